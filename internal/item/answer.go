@@ -1,0 +1,49 @@
+package item
+
+import "syscall"
+
+// MaxMeta is the most bytes in an answer's Meta: an Entry with the longest
+// symlink target.
+const MaxMeta = 4096 + 256
+
+// An Answer is an item's value.
+type Answer struct {
+	// Errno, if not 0, is a refusal that holds for the whole job, such as
+	// ENOENT, EACCES or ESTALE. Meta is then the reason in words. Passing
+	// failures are never answers.
+	Errno syscall.Errno
+	Meta  []byte
+	Body  []byte
+}
+
+// A Refusal is the error for an answer whose Errno is set. It matches its
+// Errno under errors.Is. Only a Refusal may reach a rank as anything but EIO.
+type Refusal struct {
+	Errno  syscall.Errno
+	Reason string
+}
+
+// ErrMissing is the refusal for a name that is not in its directory.
+var ErrMissing = &Refusal{Errno: syscall.ENOENT}
+
+func (r *Refusal) Error() string {
+	if r.Reason == "" {
+		return r.Errno.Error()
+	}
+	return r.Reason
+}
+
+func (r *Refusal) Unwrap() error { return r.Errno }
+
+// Answer returns the answer that carries r.
+func (r *Refusal) Answer() Answer {
+	return Answer{Errno: r.Errno, Meta: []byte(r.Reason[:min(len(r.Reason), MaxMeta)])}
+}
+
+// Err returns a's *Refusal, or nil if a is no refusal.
+func (a Answer) Err() error {
+	if a.Errno == 0 {
+		return nil
+	}
+	return &Refusal{a.Errno, string(a.Meta)}
+}

@@ -1,0 +1,116 @@
+// Package item defines what travels through the trees and rests in the caches.
+//
+// An item is the snapshot's answer to one question about one path. It never
+// changes during a job, so any copy is as good as any other. A [Key] asks the
+// question, an [Answer] answers it, and [Sealed] is an answer with the digests
+// that let every holder check it.
+package item
+
+import (
+	"encoding/binary"
+	"fmt"
+	"path"
+
+	"github.com/zeebo/xxh3"
+
+	"kestrel.example/treecache/internal/wire"
+)
+
+// ChunkSize is the most bytes in an item's body.
+const ChunkSize = 1 << 20
+
+// A Kind is a type of question.
+type Kind uint8
+
+// The kinds of item, and what their answers hold.
+const (
+	// KindEntry is one path's attributes. Meta is an Entry. Body is the whole
+	// content when Entry.Inline is set.
+	KindEntry Kind = iota
+	// KindListing is one page of a directory's names. See ReadListing.
+	KindListing
+	// KindChunk is one ChunkSize range of a file that is not inline, in Body.
+	KindChunk
+	// KindStart exists once the snapshot is pinned and the preload is done,
+	// which is when ranks may start. It is empty.
+	KindStart
+	kinds
+)
+
+// A Key names an item.
+type Key struct {
+	Kind Kind
+	// Path is absolute and clean, and no directory in it is a symlink.
+	Path string
+	// Index counts chunks or pages from 0.
+	Index uint32
+}
+
+// Start is the key of the one KindStart item.
+var Start = Key{Kind: KindStart, Path: "/"}
+
+// EntryOf returns the key of path's attributes.
+func EntryOf(path string) Key { return Key{Kind: KindEntry, Path: path} }
+
+// ListingOf returns the key of a page of dir's names.
+func ListingOf(dir string, page uint32) Key { return Key{KindListing, dir, page} }
+
+// ChunkOf returns the key of a chunk of the file at path.
+func ChunkOf(path string, index uint32) Key { return Key{KindChunk, path, index} }
+
+func (k Key) String() string {
+	switch k.Kind {
+	case KindEntry:
+		return fmt.Sprintf("%q", k.Path)
+	case KindListing:
+		return fmt.Sprintf("the names in %q", k.Path)
+	case KindChunk:
+		return fmt.Sprintf("chunk %d of %q", k.Index, k.Path)
+	default:
+		return "the job's start"
+	}
+}
+
+// Append encodes k onto w.
+func (k Key) Append(w wire.Writer) wire.Writer {
+	return w.Uint(uint64(k.Kind)).Text(k.Path).Uint(uint64(k.Index))
+}
+
+// ReadKey decodes a key, and fails r if no node could have made it.
+func ReadKey(r *wire.Reader) Key {
+	k := Key{Kind(r.Below(int(kinds))), r.Text(), uint32(r.Below(1 << 32))}
+	if !path.IsAbs(k.Path) || path.Clean(k.Path) != k.Path {
+		r.Fail()
+	}
+	return k
+}
+
+// An ID is a key's hash, short enough to index caches and the ledger.
+type ID [16]byte
+
+// ID returns k's hash.
+func (k Key) ID() ID {
+	return xxh3.HashString128Seed(k.Path, uint64(k.Kind)<<32|uint64(k.Index)).Bytes()
+}
+
+// Short returns 64 evenly spread bits of id.
+func (id ID) Short() uint64 { return binary.LittleEndian.Uint64(id[:]) }
+
+// ReadID decodes an ID that was written with Bytes.
+func ReadID(r *wire.Reader) (id ID) {
+	if b := r.Bytes(); copy(id[:], b) != len(id) || len(b) != len(id) {
+		r.Fail()
+	}
+	return id
+}
+
+// An Urgency says how soon an item is needed. Lower values are served first.
+type Urgency uint8
+
+// The urgencies.
+const (
+	Demand Urgency = iota // a rank is waiting
+	Ahead                 // a rank will almost surely ask soon
+	Guess                 // a rank may ask; worth only spare budget
+	Urgencies
+)

@@ -1,0 +1,88 @@
+// Package job holds what all nodes of a job must agree on.
+package job
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+)
+
+// A Spec is fixed when a job is planned, and is the same on every node. It
+// holds the key, so it must stay off command lines and out of logs.
+type Spec struct {
+	Key Key
+	// Instant is the snapshot's time: files changed at or after it are not served.
+	Instant time.Time
+	// Skew bounds the difference between any two clocks that matter.
+	Skew time.Duration
+	// Nodes lists the job's nodes. A node's number is its index.
+	Nodes []Address
+	// FanOut is the most children that a node has in a stripe when all are up.
+	FanOut int
+	// Stripes is the most trees to spread items over.
+	Stripes int
+
+	// Pins are absolute paths whose ancestors and names are fixed before ranks start.
+	Pins []string
+	// Hints are the pins that the user named. Directories below them are listed early.
+	Hints []string
+	// Preloads are absolute paths that are read into the caches before ranks start.
+	Preloads []string
+	// Snapshots are absolute paths of saved snapshots to serve.
+	Snapshots []string
+	// InPlace are absolute paths that ranks see through the cache without a prefix.
+	InPlace []string
+	// Order is the absolute path of an earlier launch's recorded order, or "".
+	Order string
+
+	// StorageOps is the most storage operations a second, or 0 for no limit.
+	StorageOps int
+	// StorageCalls is the most fetches from storage at one time.
+	StorageCalls int
+}
+
+// Defaults for a Spec's settings.
+const (
+	DefaultSkew         = 50 * time.Millisecond
+	DefaultFanOut       = 8
+	DefaultStripes      = 8
+	DefaultStorageCalls = 32
+)
+
+// An Address is where a node listens. Nodes with the same Host share a machine.
+type Address struct {
+	Host string
+	Port int
+}
+
+// Hosts returns each node's host, by node number.
+func (s *Spec) Hosts() []string {
+	hosts := make([]string, len(s.Nodes))
+	for i, a := range s.Nodes {
+		hosts[i] = a.Host
+	}
+	return hosts
+}
+
+// A Key is the secret that a job's nodes prove to each other.
+type Key [32]byte
+
+// NewKey returns a random key.
+func NewKey() (k Key) {
+	_, _ = rand.Read(k[:]) // never fails
+	return k
+}
+
+// String hides the key from logs.
+func (Key) String() string { return "(job key)" }
+
+// Derive returns a value that is particular to the job and to purpose, and
+// gives nothing away about the key.
+func (k Key) Derive(purpose string) [32]byte { return sha256.Sum256(append(k[:], purpose...)) }
+
+// Number is Derive, cut down to 64 bits.
+func (k Key) Number(purpose string) uint64 {
+	d := k.Derive(purpose)
+	return binary.LittleEndian.Uint64(d[:])
+}

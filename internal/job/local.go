@@ -1,0 +1,27 @@
+package job
+
+import "path/filepath"
+
+// Local is what one node's two processes are told by the supervisor that
+// starts them.
+type Local struct {
+	Spec *Spec
+	// Node is the node's number.
+	Node int
+	// Dir is the node's private directory, as an absolute path.
+	Dir Dir
+	// CacheSize is the most bytes that the cache may take.
+	CacheSize int64
+	// Incarnation is random and not 0. It stays the same while the supervisor
+	// lives, which shows that what was written under it is current.
+	Incarnation uint64
+}
+
+// A Dir is a node's private directory.
+type Dir string
+
+// Mount is the node's mount point, which is its ranks' prefix.
+func (d Dir) Mount() string { return filepath.Join(string(d), "mnt") }
+
+// Cache is the file that holds the node's cached items.
+func (d Dir) Cache() string { return filepath.Join(string(d), "cache") }

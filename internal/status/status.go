@@ -1,0 +1,80 @@
+// Package status describes a running job to people and programs.
+package status
+
+// Job is the state of all nodes.
+type Job struct {
+	Nodes []Node `json:"nodes"`
+}
+
+// Node is one node's state. Of a node that did not answer, only Node, Host and
+// Descendants are known.
+type Node struct {
+	Node int    `json:"node"`
+	Host string `json:"host"`
+	Up   bool   `json:"up"`
+	// PID is the process that serves the node's peers.
+	PID  int  `json:"pid"`
+	Root bool `json:"root"`
+	// Descendants is counted in the stripe where the node has most.
+	Descendants int `json:"descendants"`
+
+	Cache Cache `json:"cache,omitzero"`
+	Front Front `json:"front,omitzero"`
+	// Storage is set on nodes that are or were the root.
+	Storage Storage `json:"storage,omitzero"`
+}
+
+// Cache counts the work of a node's cache process since it last started.
+type Cache struct {
+	// Term rises with each change of root.
+	Term          uint64  `json:"term"`
+	Connections   int     `json:"connections"`
+	Capacity      int64   `json:"capacity_bytes"`
+	Used          int64   `json:"used_bytes"`
+	ReceivedBytes int64   `json:"received_bytes"`
+	SentBytes     int64   `json:"sent_bytes"`
+	FromKeepers   int64   `json:"items_from_keepers"`
+	Suspicions    int64   `json:"peers_given_up_on"`
+	CPUSeconds    float64 `json:"cpu_seconds"`
+	PeakMemory    int64   `json:"peak_memory_bytes"`
+}
+
+// Front counts what a node's ranks asked for, past the kernel's own caches.
+type Front struct {
+	Lookups   int64 `json:"lookups"`
+	Misses    int64 `json:"misses"`
+	Listings  int64 `json:"listings"`
+	Reads     int64 `json:"reads"`
+	ReadBytes int64 `json:"read_bytes"`
+	// Hits and Waits count items that were, and were not, in the cache when needed.
+	Hits        int64   `json:"hits"`
+	Waits       int64   `json:"waits"`
+	WaitSeconds float64 `json:"wait_seconds"`
+	// Reconnects counts the times that the cache process was lost.
+	Reconnects int64 `json:"cache_restarts"`
+	Errors     int64 `json:"errors"`
+	// Failures holds the first few errors.
+	Failures []Failure `json:"failures,omitempty"`
+}
+
+// A Failure is an error that a rank was given, other than a plain miss.
+type Failure struct {
+	Path   string `json:"path"`
+	Reason string `json:"reason"`
+}
+
+// Storage counts what reached shared storage.
+type Storage struct {
+	// Calls counts the system calls that may each cost storage an operation.
+	Calls     int64 `json:"calls"`
+	Bytes     int64 `json:"bytes"`
+	Fetches   int64 `json:"fetches"`
+	Refetches int64 `json:"refetches"`
+	Queued    int   `json:"queued"`
+	// Prefetched counts items fetched on a guess, and Unused those that no node has asked for.
+	Prefetched int64 `json:"prefetched"`
+	Unused     int64 `json:"prefetched_unused"`
+	// PreloadFound and PreloadDone are the preload's progress, in bytes.
+	PreloadFound int64 `json:"preload_found_bytes"`
+	PreloadDone  int64 `json:"preload_done_bytes"`
+}
