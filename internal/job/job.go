@@ -46,7 +46,7 @@ type Spec struct {
 const (
 	DefaultSkew         = 50 * time.Millisecond
 	DefaultFanOut       = 8
-	DefaultStripes      = 8
+	DefaultStripes      = 1
 	DefaultStorageCalls = 32
 )
 
