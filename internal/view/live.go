@@ -1,0 +1,125 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// Live returns the root of the job's snapshot of live storage.
+func Live(ctx context.Context, items Items) (Node, error) {
+	entry, err := items.Entry(ctx, "/")
+	if err != nil {
+		return nil, err
+	}
+	return &liveNode{tree: &liveTree{items: items, listings: newListings(items, maxNames)}, entry: entry}, nil
+}
+
+// A liveTree is what all nodes of one live view share.
+type liveTree struct {
+	items    Items
+	listings *listings
+}
+
+// A liveNode is a path on live storage. The kernel may hold one for every file
+// of a large tree, so it keeps its name and not its whole path.
+type liveNode struct {
+	tree   *liveTree
+	parent *liveNode // nil at the root
+	name   string
+	entry  item.Entry
+	// unlisted is set once a directory's listing has been refused.
+	unlisted atomic.Bool
+}
+
+func (n *liveNode) Entry() item.Entry { return n.entry }
+
+func (n *liveNode) path() string {
+	if n.parent == nil {
+		return "/"
+	}
+	var buf [256]byte
+	return string(n.appendPath(buf[:0]))
+}
+
+func (n *liveNode) appendPath(b []byte) []byte {
+	if n.parent == nil {
+		return b
+	}
+	return append(append(n.parent.appendPath(b), '/'), n.name...)
+}
+
+func (n *liveNode) Lookup(ctx context.Context, name string) (Node, error) {
+	if err := n.ruleOut(ctx, name); err != nil {
+		return nil, err
+	}
+	child := &liveNode{tree: n.tree, parent: n, name: name}
+	var err error
+	if child.entry, err = n.tree.items.Entry(ctx, child.path()); err != nil {
+		return nil, err
+	}
+	return child, nil
+}
+
+// ruleOut returns item.ErrMissing if the directory's listing shows that name is
+// not there, and nil if the name has to be asked for.
+func (n *liveNode) ruleOut(ctx context.Context, name string) error {
+	if n.entry.ByName || n.unlisted.Load() {
+		return nil
+	}
+	listing, err := n.List(ctx)
+	if _, refused := errors.AsType[*item.Refusal](err); refused {
+		n.unlisted.Store(true)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if _, ok := listing.Find(name); !ok {
+		return item.ErrMissing
+	}
+	return nil
+}
+
+func (n *liveNode) List(ctx context.Context) (item.Listing, error) {
+	return n.tree.listings.get(ctx, n)
+}
+
+func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
+	if len(p) == 0 {
+		return nil
+	}
+	items, path := n.tree.items, n.path()
+	if n.entry.Inline {
+		return items.ReadAt(ctx, item.EntryOf(path), p, int(off))
+	}
+	first, last := chunkAt(off), chunkAt(off+int64(len(p))-1)
+	if first == last {
+		return items.ReadAt(ctx, item.ChunkOf(path, first), p, int(off%item.ChunkSize))
+	}
+	var reads errgroup.Group
+	skip := int(off % item.ChunkSize)
+	for index := first; index <= last; index++ {
+		part, from := p[:min(len(p), item.ChunkSize-skip)], skip
+		reads.Go(func() error { return items.ReadAt(ctx, item.ChunkOf(path, index), part, from) })
+		p, skip = p[len(part):], 0
+	}
+	return reads.Wait()
+}
+
+func (n *liveNode) Prefetch(off, length int64) {
+	end := min(off+length, n.entry.Size)
+	if n.entry.Chunks() == 0 || off >= end {
+		return
+	}
+	path := n.path()
+	for index := chunkAt(off); index <= chunkAt(end-1); index++ {
+		n.tree.items.Prefetch(item.ChunkOf(path, index))
+	}
+}
+
+func chunkAt(off int64) uint32 { return uint32(off / item.ChunkSize) }

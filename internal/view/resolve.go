@@ -1,0 +1,66 @@
+package view
+
+import (
+	"context"
+	"io/fs"
+	"path"
+	"strings"
+	"syscall"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// maxLinks is the most symlinks in one path, as in Linux.
+const maxLinks = 40
+
+// Resolve returns the node at an absolute path, following symlinks.
+func Resolve(ctx context.Context, root Node, path string) (Node, error) {
+	steps, err := walk(ctx, root, path)
+	if err != nil {
+		return nil, err
+	}
+	return steps[len(steps)-1].node, nil
+}
+
+// A step is one component of a path that has no symlinks.
+type step struct {
+	name string
+	node Node
+}
+
+// walk returns the steps from root, which is the first, to what p names.
+func walk(ctx context.Context, root Node, p string) ([]step, error) {
+	fail := func(err error) ([]step, error) { return nil, &fs.PathError{Op: "resolve", Path: p, Err: err} }
+	steps := []step{{node: root}}
+	rest, links := strings.Split(p, "/"), 0
+	for len(rest) > 0 {
+		name, dir := rest[0], steps[len(steps)-1].node
+		rest = rest[1:]
+		switch {
+		case !dir.Entry().IsDir():
+			return fail(&item.Refusal{Errno: syscall.ENOTDIR})
+		case name == "" || name == ".":
+			continue
+		case name == "..":
+			steps = steps[:max(1, len(steps)-1)]
+			continue
+		}
+		child, err := dir.Lookup(ctx, name)
+		if err != nil {
+			return fail(err)
+		}
+		entry := child.Entry()
+		if !entry.IsSymlink() {
+			steps = append(steps, step{name, child})
+			continue
+		}
+		if links++; links > maxLinks {
+			return fail(&item.Refusal{Errno: syscall.ELOOP})
+		}
+		if path.IsAbs(entry.Target) {
+			steps = steps[:1]
+		}
+		rest = append(strings.Split(entry.Target, "/"), rest...)
+	}
+	return steps, nil
+}
