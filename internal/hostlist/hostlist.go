@@ -1,0 +1,156 @@
+// Package hostlist reads lists of machines: host files as people type them,
+// Open MPI and MPICH host files, PBS node files and Slurm's compressed lists.
+package hostlist
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A Host is a machine, and the port to use on it, or 0 if the list gave none.
+type Host struct {
+	Name string
+	Port int
+}
+
+// firstPort is the lowest port open to an ordinary user. A smaller number
+// after a colon is MPICH's count of ranks.
+const firstPort = 1024
+
+var (
+	lineBreak = regexp.MustCompile(`\r\n|\r|\n`)
+	// A word runs to the next separator that is outside brackets.
+	word     = regexp.MustCompile(`(?:\[[^\]]*\]|[^\s\p{Z},;"'])+`)
+	setting  = regexp.MustCompile(`(?i)\b(?:slots|max[-_]slots|cpu|count|np)\s*=\s*\d+`)
+	hostName = regexp.MustCompile(`^\w[\w-]*(?:\.\w[\w-]*)*$`)
+	numeric  = regexp.MustCompile(`^[\d.]+$`)
+)
+
+// ReadFile parses the file at path.
+func ReadFile(path string) ([]Host, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("host file: %w", err)
+	}
+	hosts, err := Parse(string(text))
+	if err != nil {
+		return nil, fmt.Errorf("host file %q: %w", path, err)
+	}
+	return hosts, nil
+}
+
+// Parse returns the hosts in text, in order of first mention. A host that is
+// repeated, even by its full and its short name, counts once for each port.
+func Parse(text string) ([]Host, error) {
+	if strings.ContainsRune(text, 0) {
+		return nil, errors.New("not plain text: save it as UTF-8")
+	}
+	var hosts set
+	for i, line := range lineBreak.Split(strings.TrimPrefix(text, "\uFEFF"), -1) {
+		line, _, _ = strings.Cut(line, "#")
+		for _, w := range word.FindAllString(setting.ReplaceAllString(line, " "), -1) {
+			if err := hosts.addWord(w); err != nil {
+				return nil, fmt.Errorf("line %d: %w", i+1, err)
+			}
+		}
+	}
+	if len(hosts.list) == 0 {
+		return nil, errors.New("no hosts are listed")
+	}
+	return hosts.list, nil
+}
+
+// Same reports whether a and b name one machine: they are equal but for case,
+// or one is the other without its domain.
+func Same(a, b string) bool {
+	return strings.EqualFold(a, b) || strings.EqualFold(a, short(b)) || strings.EqualFold(short(a), b)
+}
+
+// short drops the domain from a name, and leaves an IP address whole.
+func short(name string) string {
+	if isAddress(name) {
+		return name
+	}
+	name, _, _ = strings.Cut(name, ".")
+	return name
+}
+
+func isAddress(name string) bool {
+	_, err := netip.ParseAddr(name)
+	return err == nil
+}
+
+// A set holds distinct hosts in order.
+type set struct {
+	list    []Host
+	byShort map[string][]Host
+}
+
+func (s *set) addWord(w string) error {
+	pattern, port, err := splitPort(w)
+	if err != nil {
+		return err
+	}
+	names, err := expand(pattern)
+	if err != nil {
+		return fmt.Errorf("%q: %w", w, err)
+	}
+	for _, name := range names {
+		name = strings.TrimSuffix(name, ".")
+		if !isAddress(name) && (!hostName.MatchString(name) || numeric.MatchString(name)) {
+			return fmt.Errorf("%q is not a host name or an IP address (a comment starts with #)", name)
+		}
+		s.add(Host{name, port})
+	}
+	if len(s.list) > MaxHosts {
+		return errTooMany
+	}
+	return nil
+}
+
+// add gives every mention of a machine the spelling of the first, so that
+// callers can compare names.
+func (s *set) add(h Host) {
+	key := strings.ToLower(short(h.Name))
+	known := s.byShort[key]
+	if i := slices.IndexFunc(known, func(k Host) bool { return Same(k.Name, h.Name) }); i >= 0 {
+		h.Name = known[i].Name
+	}
+	if slices.Contains(known, h) {
+		return
+	}
+	if s.byShort == nil {
+		s.byShort = map[string][]Host{}
+	}
+	s.byShort[key] = append(known, h)
+	s.list = append(s.list, h)
+}
+
+func splitPort(w string) (name string, port int, err error) {
+	if bare := strings.TrimSuffix(strings.TrimPrefix(w, "["), "]"); isAddress(bare) {
+		return bare, 0, nil
+	}
+	i := strings.LastIndexByte(w, ':')
+	if i < 0 {
+		return w, 0, nil
+	}
+	n, err := strconv.ParseUint(w[i+1:], 10, 16)
+	if err != nil || n == 0 {
+		return "", 0, fmt.Errorf("%q: the port must be a number from %d to 65535", w, firstPort)
+	}
+	name = w[:i]
+	if host, _, err := net.SplitHostPort(w); err == nil {
+		name = host // an IPv6 address loses its brackets
+	}
+	if n < firstPort {
+		return name, 0, nil
+	}
+	return name, int(n), nil
+}

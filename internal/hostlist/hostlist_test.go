@@ -1,0 +1,71 @@
+package hostlist
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func named(names ...string) (hosts []Host) {
+	for _, name := range names {
+		hosts = append(hosts, Host{Name: name})
+	}
+	return hosts
+}
+
+func TestListsAreReadAsPeopleAndSchedulersWriteThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		text string
+		want []Host
+	}{
+		"comments and blanks": {"# rack 1\n\n  a  # spare\n\tb\n", named("a", "b")},
+		"saved on Windows":    {"\uFEFFa\r\nb\r\n", named("a", "b")},
+		"one line":            {`a, b;c "d"` + "\u00a0e,", named("a", "b", "c", "d", "e")},
+		"Open MPI":            {"a slots=4 max_slots=8\nb slots = 2", named("a", "b")},
+		"MPICH":               {"a:4\nb:128", named("a", "b")},
+		"PBS":                 {"a.hpc.example\na.hpc.example\nA\nb\nb.hpc.example.", named("a.hpc.example", "b")},
+		"two domains":         {"a.x\na.y", named("a.x", "a.y")},
+		"ports":               {"a:9000\na.x:9001\na:9000", []Host{{"a", 9000}, {"a", 9001}}},
+		"addresses":           {"10.0.0.1\n10.0.0.2:9000\nfd00::1\n[fd00::2]:9000\n[::1]", []Host{{"10.0.0.1", 0}, {"10.0.0.2", 9000}, {"fd00::1", 0}, {"fd00::2", 9000}, {"::1", 0}}},
+		"Slurm":               {"n[08-10,15],login", named("n08", "n09", "n10", "n15", "login")},
+		"Slurm, unpadded":     {"n[9-10]-ib", named("n9-ib", "n10-ib")},
+		"Slurm, two ranges":   {"r[1-2]n[1,3]", named("r1n1", "r1n3", "r2n1", "r2n3")},
+		"range with a port":   {"n[1-2]:9000", []Host{{"n1", 9000}, {"n2", 9000}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			got, err := Parse(c.text)
+			require.NoError(t, err)
+			assert.Equal(t, c.want, got)
+		})
+	}
+}
+
+func TestMistakesAreNamedWithTheirLine(t *testing.T) {
+	for text, want := range map[string]string{
+		"# only this":          "no hosts",
+		"a\nb:http":            `line 2: "b:http": the port`,
+		"a:70000":              "the port",
+		"a\r\n\r\nb 4":         `line 3: "4" is not a host name`,
+		"10.0.0.256":           "not a host name",
+		"me@a":                 "not a host name",
+		"-oProxyCommand":       "not a host name",
+		"n[1-3":                "not closed",
+		"n[3-1]":               "rising range",
+		"n[1-4000000000]":      "more than",
+		"r[1-1000]n[1-1000]":   "more than",
+		"\xff\xfea\x00\n\x00b": "UTF-8",
+	} {
+		_, err := Parse(text)
+		assert.ErrorContains(t, err, want, "%q", text)
+	}
+}
+
+func TestAFileIsNamedInItsErrors(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "my hosts")
+	require.NoError(t, os.WriteFile(path, []byte("a\nb!\n"), 0o600))
+	_, err := ReadFile(path)
+	assert.ErrorContains(t, err, `my hosts": line 2`)
+}
