@@ -1,0 +1,82 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+// jobFlags are the flags of every command that plans a job.
+type jobFlags struct{ job.Options }
+
+func (f *jobFlags) register(c *cobra.Command) {
+	flags := c.Flags()
+	flags.StringArrayVar(&f.Paths, "path", nil, "a `directory` that ranks will read; a hint, since other paths work too (repeatable)")
+	flags.StringArrayVar(&f.Snapshots, "snapshot", nil, "serve a tree from this saved snapshot `file` (repeatable)")
+	flags.StringArrayVar(&f.Preloads, "preload", nil, "hold ranks until this `path` is in the job's caches (repeatable)")
+	flags.StringArrayVar(&f.InPlace, "in-place", nil, "let ranks read this `directory` through the cache by its own name, with no prefix (repeatable)")
+	flags.StringVar(&f.Order, "order", "", "fetch ahead in the order that an earlier launch recorded in this `file`")
+	flags.IntVar(&f.FanOut, "fan-out", job.DefaultFanOut, "most children of a node in one tree")
+	flags.IntVar(&f.Stripes, "stripes", job.DefaultStripes, "most trees to spread data over")
+	flags.IntVar(&f.StorageOps, "storage-ops", 0, "most storage operations a second (default no limit)")
+	flags.IntVar(&f.StorageCalls, "storage-calls", job.DefaultStorageCalls, "most fetches from storage at one time")
+	flags.DurationVar(&f.Skew, "clock-skew", job.DefaultSkew, "most that the clocks of nodes and storage differ")
+}
+
+// plan makes the Spec of a job on nodes whose ranks will run command (nil if it
+// is not known), and tells the user what they should know before it starts.
+func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error) {
+	o := f.Options
+	o.Command, o.Environ = command, os.Environ()
+	o.SnapshotPins = func(file string) []string { return []string{file} }
+	o.Instant = func(_ []string, skew time.Duration) time.Time { return time.Now().Add(skew) }
+	return job.Plan(nodes, o)
+}
+
+// notify tells the user something, apart from the ranks' own output.
+func notify(format string, args ...any) {
+	fmt.Fprintf(os.Stderr, "treecache: "+format+"\n", args...)
+}
+
+// A sizeFlag is a number of bytes, as in 256MiB or "1.5 GB". It is 0 until set.
+type sizeFlag int64
+
+// cacheSizeFlag adds --cache-size to c.
+func cacheSizeFlag(c *cobra.Command, size *sizeFlag) {
+	c.Flags().Var(size, "cache-size", "most that each node caches, as in 256MiB or 4G (default from free space and memory, up to 16GiB)")
+}
+
+func (s *sizeFlag) Set(text string) error {
+	text = strings.TrimSpace(text)
+	if strings.Contains(text, ",") {
+		return errors.New("a comma could mean two things; write 1500MiB or 1.5GiB")
+	}
+	// A bare K, M, G or T is a power of 1024, as it is to Slurm and df.
+	if text != "" && strings.ContainsAny(text[len(text)-1:], "KMGTkmgt") {
+		text += "iB"
+	}
+	n, err := humanize.ParseBytes(text)
+	if err != nil || n == 0 || n > math.MaxInt64 {
+		return errors.New("expected a size such as 256MiB, 4G or 1.5GB")
+	}
+	*s = sizeFlag(n)
+	return nil
+}
+
+// String is empty until s is set, and otherwise exact, so Set takes it back.
+func (s *sizeFlag) String() string {
+	if *s == 0 {
+		return ""
+	}
+	return fmt.Sprint(int64(*s))
+}
+
+func (*sizeFlag) Type() string { return "size" }

@@ -1,0 +1,74 @@
+package job
+
+import (
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// PrefixVariable names the environment variable that gives a rank its prefix.
+const PrefixVariable = "TREECACHE_PREFIX"
+
+// searchVariables hold directories in which programs look for code.
+var searchVariables = []string{
+	"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "PYTHONHOME", "CONDA_PREFIX", "VIRTUAL_ENV",
+	"R_LIBS", "R_LIBS_USER", "R_LIBS_SITE", "JULIA_DEPOT_PATH", "PERL5LIB", "CLASSPATH", "HOME",
+}
+
+// maxArgumentPins bounds what a command with a long list of files adds to the start.
+const maxArgumentPins = 64
+
+// impliedPins returns the paths that a command and its environment seem to
+// name. A wrong guess costs little, since the root skips what is missing.
+func impliedPins(cwd string, command, environ []string) []string {
+	var paths []string
+	if len(command) > 0 {
+		if program, err := exec.LookPath(command[0]); err == nil {
+			paths = append(paths, program)
+		}
+		words := distinct(pathWords(command[1:]))
+		paths = append(paths, words[:min(len(words), maxArgumentPins)]...)
+	}
+	for _, setting := range environ {
+		if name, value, _ := strings.Cut(setting, "="); slices.Contains(searchVariables, name) {
+			paths = append(paths, filepath.SplitList(value)...)
+		}
+	}
+	for i, p := range paths {
+		if !filepath.IsAbs(p) {
+			p = filepath.Join(cwd, p)
+		}
+		paths[i] = filepath.Clean(p)
+	}
+	return slices.DeleteFunc(paths, func(p string) bool {
+		top, _, _ := strings.Cut(p[1:], "/")
+		return top == "dev" || top == "proc" || top == "sys"
+	})
+}
+
+// pathWords picks out the words that look like paths, also from within
+// --flag=value and from the text of a script.
+func pathWords(arguments []string) []string {
+	unprefix := strings.NewReplacer(`"`, "", "${"+PrefixVariable+"}", "", "$"+PrefixVariable, "")
+	var paths []string
+	for _, argument := range arguments {
+		argument = unprefix.Replace(argument)
+		words := strings.FieldsFunc(argument, func(r rune) bool {
+			return unicode.IsSpace(r) || strings.ContainsRune(`'=,;&|<>()`, r)
+		})
+		if filepath.IsAbs(argument) && !strings.Contains(argument, "\n") {
+			words = append(words, argument) // a path may hold spaces
+		}
+		for _, word := range words {
+			_, notNumber := strconv.ParseFloat(word, 64)
+			if strings.ContainsAny(word, "/.") && !strings.ContainsAny(word, "$*?{[:`") &&
+				word[0] != '-' && notNumber != nil && len(word) < 4096 {
+				paths = append(paths, word)
+			}
+		}
+	}
+	return paths
+}

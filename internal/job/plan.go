@@ -1,0 +1,146 @@
+package job
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Limits on a job's settings.
+const (
+	MaxNodes   = 100_000
+	MaxStripes = 64
+	// MaxSkew keeps the wait for the snapshot's instant well inside a read's deadline.
+	MaxSkew = 10 * time.Second
+)
+
+// Options is what a user chooses about a job. Paths may be relative to the
+// working directory. The settings mean what they do in a Spec.
+type Options struct {
+	Paths, Preloads, Snapshots, InPlace []string
+	Order                               string
+
+	FanOut, Stripes          int
+	StorageOps, StorageCalls int
+	Skew                     time.Duration
+
+	// Command and Environ are what ranks will run with. The paths in them are pinned.
+	Command, Environ []string
+	// SnapshotPins returns the files that make up a saved snapshot.
+	SnapshotPins func(file string) []string
+	// Instant picks the snapshot's time for the file systems that hold paths.
+	Instant func(paths []string, skew time.Duration) time.Time
+}
+
+// Plan makes the Spec of a new job on nodes, with a fresh key. The caller may
+// still fill in the nodes' ports, for which see DefaultPort.
+func Plan(nodes []Address, o Options) (*Spec, error) {
+	s := &Spec{
+		Key: NewKey(), Skew: o.Skew, Nodes: nodes, FanOut: o.FanOut, Stripes: o.Stripes,
+		StorageOps: o.StorageOps, StorageCalls: o.StorageCalls,
+	}
+	if err := s.check(); err != nil {
+		return nil, err
+	}
+	cwd, err := os.Getwd()
+	if err != nil {
+		return nil, fmt.Errorf("find the working directory: %w", err)
+	}
+	if err := s.name(cwd, o); err != nil {
+		return nil, err
+	}
+
+	pins := slices.Concat([]string{cwd}, s.Hints, s.Preloads, s.InPlace)
+	if s.Order != "" {
+		pins = append(pins, s.Order)
+	}
+	for _, file := range s.Snapshots {
+		pins = append(pins, o.SnapshotPins(file)...)
+	}
+	s.Pins = distinct(slices.Concat(pins, impliedPins(cwd, o.Command, o.Environ)))
+	s.Instant = o.Instant(s.Pins, s.Skew)
+	return s, nil
+}
+
+// DefaultPort returns the port of each host's first node, when the user names
+// none. It lies below the ephemeral range, and differs from job to job.
+func (k Key) DefaultPort() int { return 10000 + int(k.Number("port")%6000) }
+
+// check refuses settings that no job can run with.
+func (s *Spec) check() error {
+	switch {
+	case len(s.Nodes) < 1 || len(s.Nodes) > MaxNodes:
+		return fmt.Errorf("a job has 1 to %d nodes, not %d", MaxNodes, len(s.Nodes))
+	case s.FanOut < 1 || s.FanOut > MaxNodes:
+		return fmt.Errorf("--fan-out must be from 1 to %d, not %d", MaxNodes, s.FanOut)
+	case s.Stripes < 1 || s.Stripes > MaxStripes:
+		return fmt.Errorf("--stripes must be from 1 to %d, not %d", MaxStripes, s.Stripes)
+	case s.StorageOps < 0:
+		return fmt.Errorf("--storage-ops must be 0 (no limit) or more, not %d", s.StorageOps)
+	case s.StorageCalls < 1:
+		return fmt.Errorf("--storage-calls must be 1 or more, not %d", s.StorageCalls)
+	case s.Skew < 0 || s.Skew > MaxSkew:
+		return fmt.Errorf("--clock-skew must be from 0s to %v, not %v", MaxSkew, s.Skew)
+	}
+	return nil
+}
+
+// name fills in the paths that the user named, each of which must exist.
+func (s *Spec) name(cwd string, o Options) error {
+	var problems []error
+	resolve := func(flag string, paths []string) []string {
+		var resolved []string
+		for _, p := range paths {
+			p, err := existing(cwd, p)
+			if err != nil {
+				problems = append(problems, fmt.Errorf("%s: %w", flag, err))
+			}
+			resolved = append(resolved, p)
+		}
+		return distinct(resolved)
+	}
+	s.Hints = resolve("--path", o.Paths)
+	s.Preloads = resolve("--preload", o.Preloads)
+	s.Snapshots = resolve("--snapshot", o.Snapshots)
+	s.InPlace = resolve("--in-place", o.InPlace)
+	if o.Order != "" {
+		s.Order = resolve("--order", []string{o.Order})[0]
+	}
+	return errors.Join(problems...)
+}
+
+// existing returns p as a clean absolute path, if there is such a file.
+func existing(cwd, p string) (string, error) {
+	if p == "" {
+		return "", errors.New("the path is empty")
+	}
+	// The shell leaves a tilde alone in --path=~/env.
+	if home, err := os.UserHomeDir(); err == nil && (p == "~" || strings.HasPrefix(p, "~/")) {
+		p = home + p[1:]
+	}
+	if !filepath.IsAbs(p) {
+		p = cwd + "/" + p
+	}
+	_, err := os.Stat(p)
+	if err == nil && slices.Contains(strings.Split(p, "/"), "..") {
+		// After a symlink, ".." does not lead where the text says.
+		p, err = filepath.EvalSymlinks(p)
+	}
+	if bad, ok := errors.AsType[*os.PathError](err); ok {
+		return "", fmt.Errorf("%q: %w", bad.Path, bad.Err)
+	}
+	return filepath.Clean(p), err
+}
+
+// distinct drops repeats and keeps the order.
+func distinct(paths []string) []string {
+	seen := make(map[string]bool, len(paths))
+	return slices.DeleteFunc(paths, func(p string) bool {
+		defer func() { seen[p] = true }()
+		return seen[p]
+	})
+}
