@@ -1,0 +1,45 @@
+package mount
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kestrel.example/treecache/internal/status"
+)
+
+// maxFailures is how many distinct failures are kept and logged.
+const maxFailures = 10
+
+// Counters counts what ranks asked of a mount. The zero value is ready.
+type Counters struct {
+	lookups, misses, listings, reads, readBytes atomic.Int64
+
+	mu       sync.Mutex // guards the fields below
+	errors   int64
+	failures []status.Failure
+}
+
+// Report fills in the mount's part of s.
+func (c *Counters) Report(s *status.Front) {
+	s.Lookups, s.Misses, s.Listings = c.lookups.Load(), c.misses.Load(), c.listings.Load()
+	s.Reads, s.ReadBytes = c.reads.Load(), c.readBytes.Load()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.Errors, s.Failures = c.errors, slices.Clone(c.failures)
+}
+
+func (c *Counters) fail(path string, err error) {
+	failure := status.Failure{Path: path, Reason: err.Error()}
+	c.mu.Lock()
+	c.errors++
+	keep := len(c.failures) < maxFailures && !slices.Contains(c.failures, failure)
+	if keep {
+		c.failures = append(c.failures, failure)
+	}
+	c.mu.Unlock()
+	if keep {
+		slog.Warn("a rank was given an error", "path", path, "reason", failure.Reason)
+	}
+}

@@ -1,0 +1,163 @@
+package mount
+
+import (
+	"errors"
+	"path"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/view"
+)
+
+// forever is how long the kernel may keep an answer, in seconds.
+const forever = 1 << 32
+
+// blockSize is st_blksize, from which stdio and Python size their reads.
+const blockSize = 4096
+
+// A fileSystem answers the kernel's requests. The kernel itself refuses writes,
+// checks permissions and keeps locks. Interrupts are ignored, since programs do
+// not expect EINTR from a file, and every request has a deadline.
+type fileSystem struct {
+	fuse.RawFileSystem // answers ENOSYS, after which the kernel mostly stops asking
+	Options
+	inodes    *inodes
+	deadlines deadlines
+}
+
+func newFileSystem(root view.Node, o Options) *fileSystem {
+	return &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, inodes: newInodes(root)}
+}
+
+func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	fs.Counters.lookups.Add(1)
+	if len(name) > unix.NAME_MAX {
+		return fuse.Status(syscall.ENAMETOOLONG)
+	}
+	dir := fs.inodes.get(in.NodeId)
+	child, err := dir.node.Lookup(fs.deadlines.next(), name)
+	out.EntryValid = forever
+	switch {
+	case err == nil:
+		out.NodeId, out.AttrValid = fs.inodes.hold(dir, name, child), forever
+		out.Attr = fs.attr(child.Entry())
+	case errno(err) == syscall.ENOENT:
+		fs.Counters.misses.Add(1) // node ID 0 is a miss that the kernel keeps
+	default:
+		return fs.fail(path.Join(dir.path(), name), err)
+	}
+	return fuse.OK
+}
+
+func (fs *fileSystem) Forget(id, lookups uint64) { fs.inodes.forget(id, lookups) }
+
+func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	out.Attr, out.AttrValid = fs.attr(fs.inodes.get(in.NodeId).node.Entry()), forever
+	return fuse.OK
+}
+
+func (fs *fileSystem) attr(e item.Entry) fuse.Attr {
+	if e.IsSymlink() {
+		e.Size = int64(len(fs.target(e)))
+	}
+	return fuse.Attr{
+		Ino: view.Inode(e.Volume, e.Ino), Size: uint64(e.Size), Blocks: uint64(e.Blocks), Blksize: blockSize,
+		Mode: e.Mode, Nlink: e.Nlink, Owner: fuse.Owner{Uid: e.UID, Gid: e.GID}, Rdev: e.Rdev,
+		Atime: uint64(e.Mtime.Sec), Atimensec: e.Mtime.Nsec,
+		Mtime: uint64(e.Mtime.Sec), Mtimensec: e.Mtime.Nsec,
+		Ctime: uint64(e.Ctime.Sec), Ctimensec: e.Ctime.Nsec,
+	}
+}
+
+func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	link := fs.inodes.get(in.NodeId)
+	target := fs.target(link.node.Entry())
+	if len(target) >= unix.PathMax {
+		return nil, fs.fail(link.path(), &item.Refusal{Errno: syscall.ENAMETOOLONG, Reason: "the link's target is too long with the prefix"})
+	}
+	return []byte(target), fuse.OK
+}
+
+func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	file := fs.inodes.get(in.NodeId)
+	size := uint64(file.node.Entry().Size)
+	buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]
+	fs.Counters.reads.Add(1)
+	if len(buf) > 0 {
+		if err := file.node.ReadAt(fs.deadlines.next(), buf, int64(in.Offset)); err != nil {
+			return nil, fs.fail(file.path(), err)
+		}
+	}
+	fs.Counters.readBytes.Add(int64(len(buf)))
+	return fuse.ReadResultData(buf), fuse.OK
+}
+
+func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	dir := fs.inodes.get(in.NodeId)
+	listing, err := dir.node.List(fs.deadlines.next())
+	if err != nil {
+		return fs.fail(dir.path(), err)
+	}
+	if in.Offset == 0 {
+		fs.Counters.listings.Add(1)
+	}
+	self, up := dir.node.Entry(), dir.node.Entry()
+	if dir.parent != nil {
+		up = dir.parent.node.Entry()
+	}
+	dots := [...]fuse.DirEntry{
+		{Name: ".", Mode: syscall.S_IFDIR, Ino: view.Inode(self.Volume, self.Ino)},
+		{Name: "..", Mode: syscall.S_IFDIR, Ino: view.Inode(up.Volume, up.Ino)},
+	}
+	for i := in.Offset; i < uint64(len(dots)+len(listing)); i++ {
+		var next fuse.DirEntry
+		if i < uint64(len(dots)) {
+			next = dots[i]
+		} else {
+			n := listing[i-uint64(len(dots))]
+			next = fuse.DirEntry{Name: n.Name, Mode: uint32(n.Type) << 12, Ino: view.Inode(self.Volume, n.Ino)}
+		}
+		if !out.AddDirEntry(next) {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+func (*fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	*out = fuse.StatfsOut{Bsize: blockSize, Frsize: blockSize, NameLen: unix.NAME_MAX}
+	return fuse.OK
+}
+
+// Open, OpenDir and Flush answer ENOSYS, which the kernel takes as success now
+// and for all later calls.
+
+func (*fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.ENOSYS }
+
+func (*fileSystem) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
+	return fuse.ENOSYS
+}
+
+func (*fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
+
+func (*fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
+	return fuse.Status(syscall.ENOTTY)
+}
+
+// fail records that a rank is given err for path.
+func (fs *fileSystem) fail(path string, err error) fuse.Status {
+	fs.Counters.fail(path, err)
+	return fuse.Status(errno(err))
+}
+
+// errno returns what a rank sees of err. A failure may wrap any errno, even the
+// ENOENT of a socket that is gone, so only a refusal's counts.
+func errno(err error) syscall.Errno {
+	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
+		return refusal.Errno
+	}
+	return syscall.EIO
+}
