@@ -1,0 +1,131 @@
+package mount
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/view"
+)
+
+// A stub is a directory of given children, or a node whose every call runs fail.
+type stub struct {
+	view.Node
+	entry    item.Entry
+	children map[string]*stub
+	fail     func(context.Context) error
+}
+
+func (s *stub) Entry() item.Entry { return s.entry }
+
+func (s *stub) Lookup(ctx context.Context, name string) (view.Node, error) {
+	if child, ok := s.children[name]; ok {
+		return child, nil
+	}
+	return nil, s.fail(ctx)
+}
+
+func (s *stub) ReadAt(ctx context.Context, _ []byte, _ int64) error { return s.fail(ctx) }
+
+func serve(root *stub) *fileSystem {
+	return newFileSystem(root, Options{Dir: "/prefix", InPlace: []string{"/env"}, Counters: &Counters{}})
+}
+
+func lookup(fs *fileSystem, name string) (out fuse.EntryOut, code fuse.Status) {
+	code = fs.Lookup(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, name, &out)
+	return out, code
+}
+
+func TestOnlyARefusalReachesRanksAsItsErrno(t *testing.T) {
+	for err, want := range map[error]fuse.Status{
+		item.ErrMissing:                         fuse.OK,
+		&item.Refusal{Errno: syscall.ESTALE}:    fuse.Status(syscall.ESTALE),
+		fmt.Errorf("dial: %w", syscall.ENOENT):  fuse.EIO,
+		fmt.Errorf("signal: %w", syscall.EINTR): fuse.EIO,
+	} {
+		fs := serve(&stub{fail: func(context.Context) error { return err }})
+		out, code := lookup(fs, "x")
+		assert.Equal(t, want, code, err)
+		assert.Zero(t, out.NodeId)
+
+		var report status.Front
+		fs.Counters.Report(&report)
+		if want == fuse.OK {
+			assert.Equal(t, status.Front{Lookups: 1, Misses: 1}, report)
+		} else {
+			assert.Equal(t, []status.Failure{{Path: "/x", Reason: err.Error()}}, report.Failures)
+		}
+	}
+}
+
+func TestAStuckReadFailsAtItsOwnDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := serve(&stub{entry: item.Entry{Size: 1}, fail: func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}})
+		for range 2 {
+			start := time.Now()
+			_, code := fs.Read(nil, &fuse.ReadIn{InHeader: fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, Size: 1}, make([]byte, 1))
+			assert.Equal(t, fuse.EIO, code)
+			assert.WithinRange(t, time.Now(), start.Add(patience), start.Add(patience+grain))
+		}
+	})
+}
+
+func TestOnlyHardLinksShareAKernelInode(t *testing.T) {
+	file, dir := item.Entry{Mode: syscall.S_IFREG, Ino: 5}, item.Entry{Mode: syscall.S_IFDIR, Ino: 6}
+	newer, elsewhere := file, file
+	newer.Ctime.Nsec++
+	elsewhere.Volume++
+	fs := serve(&stub{children: map[string]*stub{
+		"file": {entry: file}, "link": {entry: file}, "newer": {entry: newer}, "elsewhere": {entry: elsewhere},
+		"dir": {entry: dir}, "bound": {entry: dir},
+	}})
+	id := func(name string) uint64 {
+		out, code := lookup(fs, name)
+		require.Equal(t, fuse.OK, code)
+		return out.NodeId
+	}
+	assert.Equal(t, id("file"), id("link"))
+	assert.Equal(t, id("dir"), id("dir"))
+	assert.NotEqual(t, id("file"), id("newer"))
+	assert.NotEqual(t, id("file"), id("elsewhere"))
+	assert.NotEqual(t, id("dir"), id("bound"))
+}
+
+func TestAnInodeIsDroppedWithItsLastLookup(t *testing.T) {
+	fs := serve(&stub{children: map[string]*stub{"a": {}}})
+	lookup(fs, "a")
+	out, _ := lookup(fs, "a")
+	fs.Forget(out.NodeId, 1)
+	assert.NotNil(t, fs.inodes.get(out.NodeId))
+	fs.Forget(out.NodeId, 1)
+	assert.Nil(t, fs.inodes.get(out.NodeId))
+}
+
+func TestLinksIntoSharedStorageStayInside(t *testing.T) {
+	for link, want := range map[item.Entry]string{
+		{Target: "/soft/lib", Shared: true}: "/prefix/soft/lib",
+		{Target: "/envy", Shared: true}:     "/prefix/envy",
+		{Target: "/env/lib", Shared: true}:  "/env/lib",
+		{Target: "/usr/lib"}:                "/usr/lib",
+		{Target: "../lib"}:                  "../lib",
+	} {
+		link.Mode = syscall.S_IFLNK
+		fs := serve(&stub{children: map[string]*stub{"l": {entry: link}}})
+		out, _ := lookup(fs, "l")
+		target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
+		assert.Equal(t, want, string(target))
+		assert.EqualValues(t, len(want), out.Size)
+	}
+}

@@ -1,0 +1,101 @@
+package view
+
+import (
+	"context"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// fakeItems is a node's cache that holds a whole tree and records what is asked of it.
+type fakeItems struct {
+	entries  map[string]item.Entry
+	contents map[string][]byte
+	errs     map[item.Key]error
+
+	mu         sync.Mutex // guards the fields below
+	asked      []item.Key
+	prefetched []item.Key
+}
+
+func newFake() *fakeItems {
+	f := &fakeItems{entries: map[string]item.Entry{}, contents: map[string][]byte{}, errs: map[item.Key]error{}}
+	return f.put("/", item.Entry{Mode: syscall.S_IFDIR})
+}
+
+// put adds an entry and its missing ancestors.
+func (f *fakeItems) put(p string, e item.Entry) *fakeItems {
+	if _, ok := f.entries[path.Dir(p)]; !ok && p != "/" {
+		f.put(path.Dir(p), item.Entry{Mode: syscall.S_IFDIR})
+	}
+	e.Ino = uint64(len(f.entries) + 1)
+	f.entries[p] = e
+	return f
+}
+
+func (f *fakeItems) file(p string, content []byte) *fakeItems {
+	f.contents[p] = content
+	return f.put(p, item.Entry{Mode: syscall.S_IFREG, Size: int64(len(content)), Inline: len(content) < 100})
+}
+
+func (f *fakeItems) link(p, target string) *fakeItems {
+	return f.put(p, item.Entry{Mode: syscall.S_IFLNK, Target: target})
+}
+
+func (f *fakeItems) ask(key item.Key) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.asked = append(f.asked, key)
+	return f.errs[key]
+}
+
+func (f *fakeItems) Entry(_ context.Context, p string) (item.Entry, error) {
+	if err := f.ask(item.EntryOf(p)); err != nil {
+		return item.Entry{}, err
+	}
+	e, ok := f.entries[p]
+	if !ok {
+		return e, item.ErrMissing
+	}
+	return e, nil
+}
+
+func (f *fakeItems) Listing(_ context.Context, dir string) (l item.Listing, _ error) {
+	for _, p := range slices.Sorted(maps.Keys(f.entries)) {
+		if p != "/" && path.Dir(p) == dir {
+			l = append(l, item.Name{Name: path.Base(p), Ino: f.entries[p].Ino})
+		}
+	}
+	return l, f.ask(item.ListingOf(dir, 0))
+}
+
+func (f *fakeItems) ReadAt(_ context.Context, key item.Key, p []byte, off int) error {
+	body := f.contents[key.Path][int(key.Index)*item.ChunkSize:]
+	body = body[:min(len(body), item.ChunkSize):min(len(body), item.ChunkSize)]
+	copy(p, body[off:off+len(p)])
+	return f.ask(key)
+}
+
+func (f *fakeItems) Prefetch(key item.Key) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.prefetched = append(f.prefetched, key)
+}
+
+// open returns the live view's node at p, and forgets what that asked for.
+func (f *fakeItems) open(t *testing.T, p string) Node {
+	t.Helper()
+	root, err := Live(t.Context(), f)
+	require.NoError(t, err)
+	n, err := Resolve(t.Context(), root, p)
+	require.NoError(t, err)
+	f.asked = nil
+	return n
+}

@@ -1,0 +1,49 @@
+package view
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+func TestResolveFollowsLinksAsTheKernelDoes(t *testing.T) {
+	f := newFake().file("/a/b/f", nil).link("/abs", "/a/b").link("/a/rel", "b/../b/f").link("/loop", "loop")
+	root := f.open(t, "/")
+	for _, p := range []string{"/a/b/f", "/abs/f", "/a/rel", "/abs/../rel", "/../a//./b/f"} {
+		n, err := Resolve(t.Context(), root, p)
+		require.NoError(t, err, p)
+		assert.Equal(t, f.entries["/a/b/f"], n.Entry(), p)
+	}
+	for p, want := range map[string]error{"/loop": syscall.ELOOP, "/a/rel/": syscall.ENOTDIR, "/abs/g": syscall.ENOENT} {
+		_, err := Resolve(t.Context(), root, p)
+		assert.ErrorIs(t, err, want, p)
+	}
+}
+
+func TestAGraftReplacesOrAddsOneName(t *testing.T) {
+	live := newFake().file("/p/env/old", nil).file("/p/zoo", nil).link("/home", "p")
+	tree := newFake().put("/", item.Entry{Mode: syscall.S_IFDIR, Volume: 7}).file("/new", nil).open(t, "/")
+	root, err := Graft(t.Context(), live.open(t, "/"), "/home/env", tree)
+	require.NoError(t, err)
+	root, err = Graft(t.Context(), root, "/p/gone", tree)
+	require.NoError(t, err)
+
+	for p, want := range map[string]error{"/p/env/new": nil, "/home/gone/new": nil, "/p/zoo": nil, "/p/env/old": syscall.ENOENT} {
+		_, err := Resolve(t.Context(), root, p)
+		assert.ErrorIs(t, err, want, p)
+	}
+	parent, err := Resolve(t.Context(), root, "/p")
+	require.NoError(t, err)
+	listing, err := parent.List(t.Context())
+	require.NoError(t, err)
+	require.Len(t, listing, 3)
+	for _, name := range []string{"env", "gone"} {
+		n, ok := listing.Find(name)
+		require.True(t, ok)
+		assert.Equal(t, Inode(7, tree.Entry().Ino), Inode(parent.Entry().Volume, n.Ino))
+	}
+}

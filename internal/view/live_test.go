@@ -1,0 +1,82 @@
+package view
+
+import (
+	"errors"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+func TestOneListingAnswersEveryMiss(t *testing.T) {
+	f := newFake().file("/d/a", nil)
+	dir := f.open(t, "/d")
+	for _, name := range []string{"A", "a.py", "b"} {
+		_, err := dir.Lookup(t.Context(), name)
+		assert.ErrorIs(t, err, syscall.ENOENT)
+	}
+	assert.Equal(t, []item.Key{item.ListingOf("/d", 0)}, f.asked)
+}
+
+func TestNamesAreAskedForAloneWithoutAUsableListing(t *testing.T) {
+	f := newFake().put("/huge", item.Entry{Mode: syscall.S_IFDIR, ByName: true}).file("/huge/a", nil).file("/changed/a", nil)
+	f.errs[item.ListingOf("/changed", 0)] = &item.Refusal{Errno: syscall.ESTALE}
+	for dir, first := range map[string][]item.Key{"/huge": nil, "/changed": {item.ListingOf("/changed", 0)}} {
+		n := f.open(t, dir)
+		_, err := n.Lookup(t.Context(), "a")
+		require.NoError(t, err)
+		_, err = n.Lookup(t.Context(), "b")
+		require.ErrorIs(t, err, syscall.ENOENT)
+		assert.Equal(t, append(first, item.EntryOf(dir+"/a"), item.EntryOf(dir+"/b")), f.asked)
+	}
+}
+
+func TestAFailedListingIsNeitherAMissNorRemembered(t *testing.T) {
+	f := newFake().file("/d/a", nil)
+	dir, down := f.open(t, "/d"), errors.New("storage is down")
+	f.errs[item.ListingOf("/d", 0)] = down
+	_, err := dir.Lookup(t.Context(), "b")
+	require.ErrorIs(t, err, down)
+
+	clear(f.errs)
+	_, err = dir.Lookup(t.Context(), "b")
+	require.ErrorIs(t, err, syscall.ENOENT)
+	assert.NotContains(t, f.asked, item.EntryOf("/d/b"))
+}
+
+func TestDecodedListingsStayWithinTheirLimit(t *testing.T) {
+	f := newFake().file("/a/1", nil).file("/b/1", nil).file("/c/1", nil)
+	l := newListings(f, 2*weigh(make(item.Listing, 1)))
+	for _, dir := range []string{"/a", "/b", "/c"} {
+		_, err := l.get(t.Context(), f.open(t, dir).(*liveNode))
+		require.NoError(t, err)
+	}
+	assert.Equal(t, 2, l.recent.Len())
+	assert.Equal(t, l.limit, l.weight)
+}
+
+func TestReadsReturnTheBytesOfAnyRange(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{1})
+	random := rand.New(source)
+	for _, size := range []int{1, 99, item.ChunkSize, 3*item.ChunkSize + 7} {
+		content := make([]byte, size)
+		_, _ = source.Read(content)
+		file := newFake().file("/f", content).open(t, "/f")
+		for range 20 {
+			off := random.IntN(size)
+			p := make([]byte, 1+random.IntN(size-off))
+			require.NoError(t, file.ReadAt(t.Context(), p, int64(off)))
+			require.Equal(t, content[off:off+len(p)], p)
+		}
+	}
+}
+
+func TestAReadFailsIfAnyOfItsChunksDoes(t *testing.T) {
+	f := newFake().file("/f", make([]byte, 2*item.ChunkSize))
+	f.errs[item.ChunkOf("/f", 1)] = &item.Refusal{Errno: syscall.ESTALE}
+	assert.ErrorIs(t, f.open(t, "/f").ReadAt(t.Context(), make([]byte, 2), item.ChunkSize-1), syscall.ESTALE)
+}
