@@ -1,0 +1,143 @@
+package saved
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"path"
+	"sort"
+	"sync"
+	"syscall"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/saved/format"
+	"kestrel.example/treecache/internal/view"
+)
+
+// A node is one record of a snapshot, as a view.Node.
+type node struct {
+	snapshot *Snapshot
+	parent   *node
+	number   int
+	record   format.Record
+
+	listOnce sync.Once
+	listing  item.Listing
+}
+
+func (s *Snapshot) node(number int, parent *node) *node {
+	return &node{snapshot: s, parent: parent, number: number, record: s.manifest.Record(number)}
+}
+
+func (n *node) path() string {
+	if n.parent == nil {
+		return n.snapshot.Dir()
+	}
+	return path.Join(n.parent.path(), n.record.Name)
+}
+
+func (n *node) denied() error {
+	return &item.Refusal{Errno: syscall.EACCES, Reason: fmt.Sprintf("%q was closed to the user who saved the snapshot", n.path())}
+}
+
+func (n *node) Entry() item.Entry {
+	e := n.record.Entry
+	e.ByName = e.IsDir() && n.record.Denied != 0
+	return e
+}
+
+func (n *node) Lookup(ctx context.Context, name string) (view.Node, error) {
+	s := n.snapshot
+	switch {
+	case !n.record.Entry.IsDir():
+		return nil, &item.Refusal{Errno: syscall.ENOTDIR}
+	case n.record.Denied == format.DenyRead && s.live != nil:
+		// Names here can be used but not listed, so none was saved.
+		dir, err := view.Resolve(ctx, s.live, n.path())
+		if err != nil {
+			return nil, err
+		}
+		return dir.Lookup(ctx, name)
+	case n.record.Denied != 0:
+		return nil, n.denied()
+	}
+	number, ok := s.manifest.Child(n.number, name)
+	if !ok {
+		return nil, item.ErrMissing
+	}
+	child := s.node(number, n)
+	if child.record.Denied&format.DenyStat != 0 {
+		return nil, child.denied()
+	}
+	return child, nil
+}
+
+func (n *node) List(context.Context) (item.Listing, error) {
+	switch {
+	case !n.record.Entry.IsDir():
+		return nil, &item.Refusal{Errno: syscall.ENOTDIR}
+	case n.record.Denied&format.DenyRead != 0:
+		return nil, n.denied()
+	}
+	n.listOnce.Do(func() {
+		m := n.snapshot.manifest
+		first, end := m.Children(n.number)
+		n.listing = make(item.Listing, end-first)
+		for i := range n.listing {
+			child := m.Record(first + i)
+			n.listing[i] = item.Name{Name: child.Name, Ino: child.Entry.Ino, Type: uint8(child.Entry.Mode >> 12)}
+		}
+	})
+	return n.listing, nil
+}
+
+func (n *node) ReadAt(ctx context.Context, p []byte, off int64) error {
+	switch e := n.record.Entry; {
+	case n.record.Denied != 0:
+		return n.denied()
+	case !e.IsFile() || off < 0 || off > e.Size-int64(len(p)):
+		return fmt.Errorf("%q has no %d bytes at offset %d", n.path(), len(p), off)
+	}
+	for r := range runs(n.record.Extents, off, int64(len(p))) {
+		if r.start == format.Hole {
+			clear(p[:r.length])
+		} else if err := n.snapshot.read(ctx, p[:r.length], r.start); err != nil {
+			return err
+		}
+		p = p[r.length:]
+	}
+	return nil
+}
+
+func (n *node) Prefetch(off, length int64) {
+	m := n.snapshot.manifest
+	for r := range runs(n.record.Extents, off, length) {
+		if r.start != format.Hole {
+			first, last := m.Frame(m.FrameAt(r.start)), m.Frame(m.FrameAt(r.start+r.length-1))
+			n.snapshot.source.Prefetch(first.Offset, last.Offset+int64(last.Stored)-first.Offset)
+		}
+	}
+}
+
+// A run is a range of the stream, or a hole.
+type run struct{ start, length int64 }
+
+// runs yields the pieces of a range of a file, as far as the file goes.
+func runs(extents []format.Extent, off, length int64) iter.Seq[run] {
+	return func(yield func(run) bool) {
+		i := sort.Search(len(extents), func(i int) bool { return extents[i].End > off })
+		for ; i < len(extents) && length > 0; i++ {
+			r := run{extents[i].Start, min(length, extents[i].End-off)}
+			if r.start != format.Hole {
+				r.start += off
+				if i > 0 {
+					r.start -= extents[i-1].End
+				}
+			}
+			if !yield(r) {
+				return
+			}
+			off, length = off+r.length, length-r.length
+		}
+	}
+}

@@ -1,0 +1,114 @@
+// Package saved reads saved snapshots.
+//
+// A job opens one through its live view, with [Open], so the compressed file
+// travels through the trees like any other and each node decodes what its
+// ranks read. Tools open one straight from storage, with [OpenFile].
+package saved
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/saved/format"
+	"kestrel.example/treecache/internal/view"
+)
+
+// maxHot is the most of a recorded launch that is fetched before ranks ask:
+// more could push its own beginning out of a node's cache.
+const maxHot = 160 << 20
+
+// A source is a snapshot's file. Its methods are those of view.Node.
+type source interface {
+	ReadAt(ctx context.Context, p []byte, off int64) error
+	Prefetch(off, length int64)
+}
+
+// A Snapshot is an open saved snapshot. It is safe for concurrent use.
+type Snapshot struct {
+	file     string
+	source   source
+	header   format.Header
+	manifest *format.Manifest
+	// live is the job's view of storage, or nil outside a job.
+	live view.Node
+}
+
+// Open opens the snapshot at the absolute path file in the live view whose top
+// is root, and starts to fetch what a recorded launch read.
+func Open(ctx context.Context, root view.Node, file string) (*Snapshot, error) {
+	node, err := view.Resolve(ctx, root, file)
+	if err != nil {
+		return nil, named(file, err)
+	}
+	if !node.Entry().IsFile() {
+		return nil, named(file, errNotFile)
+	}
+	s, err := load(ctx, file, node, node.Entry().Size)
+	if err != nil {
+		return nil, err
+	}
+	s.live = root
+	if h := s.header; h.HotBytes > 0 {
+		node.Prefetch(h.HotStart, min(h.HotBytes, maxHot))
+	}
+	return s, nil
+}
+
+var errNotFile = fmt.Errorf("%w: not a regular file", format.ErrForeign)
+
+func named(file string, err error) error { return fmt.Errorf("snapshot %q: %w", file, err) }
+
+// load reads and checks the header and the manifest.
+func load(ctx context.Context, file string, src source, size int64) (*Snapshot, error) {
+	s := &Snapshot{file: file, source: src}
+	head := make([]byte, min(size, format.HeaderSize))
+	// The tables are last, so ask for the end while the header is on its way.
+	if size > item.ChunkSize {
+		src.Prefetch(size-1, 1)
+	}
+	err := src.ReadAt(ctx, head, 0)
+	if err != nil {
+		return nil, named(file, err)
+	}
+	if s.header, err = format.ParseHeader(head, size); err != nil {
+		return nil, named(file, err)
+	}
+	raw, err := s.table(ctx, s.header.Manifest, s.header.ManifestOffset())
+	if err != nil {
+		return nil, named(file, fmt.Errorf("its manifest: %w", err))
+	}
+	if s.manifest, err = format.ParseManifest(raw, s.header.FrameBytes); err != nil {
+		return nil, named(file, err)
+	}
+	return s, nil
+}
+
+// table reads and decodes the manifest or the chunk table.
+func (s *Snapshot) table(ctx context.Context, b format.Block, offset int64) ([]byte, error) {
+	stored := make([]byte, b.Stored)
+	s.source.Prefetch(offset, int64(len(stored)))
+	if err := s.source.ReadAt(ctx, stored, offset); err != nil {
+		return nil, err
+	}
+	return b.Decode(nil, stored)
+}
+
+// Dir returns the absolute path of the directory that was saved.
+func (s *Snapshot) Dir() string { return s.header.Dir }
+
+// Root returns the saved directory.
+func (s *Snapshot) Root() view.Node { return s.node(0, nil) }
+
+// failure turns an error in reading frame f into one that a rank may see. What
+// storage says of the snapshot's file is not true of the files inside it, so
+// ESTALE is the only refusal that comes out.
+func (s *Snapshot) failure(f format.Frame, err error) error {
+	err = named(s.file, fmt.Errorf("the frame at byte %d: %w", f.Offset, err))
+	if _, ok := errors.AsType[*item.Refusal](err); ok {
+		return &item.Refusal{Errno: syscall.ESTALE, Reason: err.Error()}
+	}
+	return err
+}
