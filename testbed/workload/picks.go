@@ -1,0 +1,68 @@
+package workload
+
+import (
+	"iter"
+	"math/rand/v2"
+)
+
+const (
+	// readSize is the size of Random's reads, and randomReads their number in an epoch.
+	readSize    = 4 << 10
+	randomReads = 2000
+)
+
+// picks yields the numbers of the files that a rank takes in an epoch.
+func (s Spec) picks(rank, epoch int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		var order []int
+		if s.Shuffle {
+			order = s.random(rank, epoch).Perm(s.Tree.Files)
+		}
+		for i := range s.Tree.Files {
+			if order != nil {
+				i = order[i]
+			}
+			if s.wants(rank, i) && !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+// wants says whether a rank takes a file. In Mixed, files come in packages of 16:
+// one in fifty is read by every rank, one in five by a quarter of the ranks, and
+// each of the rest by one rank in fifty.
+func (s Spec) wants(rank, file int) bool {
+	switch s.Name {
+	case Mmap:
+		return file == 0
+	case Mixed:
+		pack := file / 16
+		oneIn := uint64(50)
+		switch {
+		case pack%50 == 0:
+			return true
+		case pack%5 == 1:
+			oneIn = 4
+		}
+		return rand.NewPCG(s.Tree.Seed+uint64(rank), uint64(pack)).Uint64()%oneIn == 0
+	}
+	return true
+}
+
+// spots yields the file number and offset of each of a rank's Random reads.
+func (s Spec) spots(rank, epoch int, size func(file int) int64) iter.Seq2[int, int64] {
+	return func(yield func(int, int64) bool) {
+		rng := s.random(rank, epoch)
+		for range randomReads {
+			file := rng.IntN(s.Tree.Files)
+			if !yield(file, rng.Int64N(size(file)/readSize+1)*readSize) {
+				return
+			}
+		}
+	}
+}
+
+func (s Spec) random(rank, epoch int) *rand.Rand {
+	return rand.New(rand.NewPCG(s.Tree.Seed+uint64(rank), uint64(epoch)))
+}

@@ -1,0 +1,87 @@
+// Package workload is what a benchmark's ranks do. A rank checks every byte and
+// every miss, and is light enough for thousands to share a core.
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"kestrel.example/treecache/testbed/seeded"
+)
+
+// A Name says what ranks do.
+type Name string
+
+// The workloads.
+const (
+	// Import imports torch, scipy, pandas and sklearn in a real Python.
+	Import Name = "import"
+	// Stack reads every file, each after some misses.
+	Stack Name = "stack"
+	// Input streams every file.
+	Input Name = "input"
+	// Mixed is Stack on a different subset for each rank.
+	Mixed Name = "mixed"
+	// Walk lists every directory and stats every entry, like ls -lR.
+	Walk Name = "walk"
+	// Random reads 4 KiB at random places.
+	Random Name = "random"
+	// Mmap maps the first file and touches all of it.
+	Mmap Name = "mmap"
+)
+
+var usualTree = map[Name]seeded.Kind{
+	Stack: seeded.Stack, Mixed: seeded.Stack, Walk: seeded.Stack,
+	Input: seeded.Input, Random: seeded.Input, Mmap: seeded.Input,
+}
+
+// Options vary a workload.
+type Options struct {
+	// Size is "small" or "full".
+	Size string
+	Seed uint64
+	// Kind, Files and Bytes replace those of the workload's usual tree, unless zero.
+	Kind  seeded.Kind
+	Files int
+	Bytes int64
+	// Misses is how many missing paths Stack and Mixed try before each file.
+	Misses int
+	// Epochs is how many times a rank does its work.
+	Epochs int
+	// Shuffle has each rank take files in its own order, which is new in each epoch.
+	Shuffle bool
+	// Late is how long every fourth rank waits before it begins.
+	Late time.Duration
+}
+
+// A Spec fixes the work of every rank.
+type Spec struct {
+	Name Name
+	// Tree is what the ranks read. Import has none.
+	Tree    seeded.Spec
+	Misses  int
+	Epochs  int
+	Shuffle bool
+	Late    time.Duration
+}
+
+// New returns the spec of the named workload.
+func New(name Name, o Options) (Spec, error) {
+	if name == Import {
+		return Spec{Name: name}, nil
+	}
+	kind, ok := usualTree[name]
+	if !ok {
+		return Spec{}, fmt.Errorf("unknown workload %q: use import, stack, input, mixed, walk, random or mmap", name)
+	}
+	if o.Epochs < 1 || o.Misses < 0 || o.Files < 0 || o.Bytes < 0 {
+		return Spec{}, fmt.Errorf("a workload cannot have %d epochs, %d misses, %d files and %d bytes", o.Epochs, o.Misses, o.Files, o.Bytes)
+	}
+	tree, err := seeded.Preset(cmp.Or(o.Kind, kind), o.Size, o.Seed)
+	if err != nil {
+		return Spec{}, err
+	}
+	tree.Files, tree.Bytes = cmp.Or(o.Files, tree.Files), cmp.Or(o.Bytes, tree.Bytes)
+	return Spec{Name: name, Tree: tree, Misses: o.Misses, Epochs: o.Epochs, Shuffle: o.Shuffle, Late: o.Late}, nil
+}
