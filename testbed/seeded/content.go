@@ -93,7 +93,7 @@ var text = sync.OnceValue(func() []byte {
 			table = append(table, byte(rng.IntN(256)))
 		}
 		back := 1 + rng.IntN(min(len(table), 2<<10))
-		for range 6 + rng.IntN(40) {
+		for range 6 + rng.IntN(34) {
 			table = append(table, table[len(table)-back])
 		}
 	}
