@@ -9,7 +9,6 @@ package item
 import (
 	"encoding/binary"
 	"fmt"
-	"path"
 
 	"github.com/zeebo/xxh3"
 
@@ -79,7 +78,7 @@ func (k Key) Append(w wire.Writer) wire.Writer {
 // ReadKey decodes a key, and fails r if no node could have made it.
 func ReadKey(r *wire.Reader) Key {
 	k := Key{Kind(r.Below(int(kinds))), r.Text(), uint32(r.Below(1 << 32))}
-	if !path.IsAbs(k.Path) || path.Clean(k.Path) != k.Path {
+	if !isCanonical(k.Path) {
 		r.Fail()
 	}
 	return k

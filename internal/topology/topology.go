@@ -1,8 +1,189 @@
-// Package topology computes a job's trees from its node list.
+// Package topology computes a job's trees from its node list. It does no I/O
+// and keeps no state about failures, so every node derives the same answers.
+//
+// Each stripe is a tree of machines, with a tree of nodes inside each machine.
+// So an item crosses the network to a machine once, however many nodes run there.
+//
+// A stripe also puts all nodes in one order, and a node only ever asks nodes
+// that come before it. Whatever each node believes about who is up, requests
+// cannot go round in a circle. Above the first node of every stripe is the
+// root, whichever node that is at the time.
 package topology
+
+import (
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+)
 
 // A Node is a node's number in the job.
 type Node int32
 
 // None is no node.
 const None Node = -1
+
+// A Stripe is the number of one tree.
+type Stripe int
+
+// A Topology is a job's trees and its ring of keepers.
+type Topology struct {
+	machines [][]Node // each machine's nodes
+	seats    []seat   // by node
+	ring     []Node   // neighbours are on different machines where possible
+	fanOut   int
+	stripes  int
+}
+
+// A seat says where a node is in machines and in ring.
+type seat struct{ machine, slot, ring int32 }
+
+// New returns the topology of the nodes that run on hosts, with at most the
+// given fan-out and number of stripes.
+func New(hosts []string, fanOut, stripes int) *Topology {
+	t := &Topology{seats: make([]seat, len(hosts)), fanOut: fanOut}
+	numbers := map[string]int32{}
+	for n, host := range hosts {
+		m, known := numbers[host]
+		if !known {
+			m = int32(len(t.machines))
+			numbers[host] = m
+			t.machines = append(t.machines, nil)
+		}
+		t.seats[n] = seat{machine: m, slot: int32(len(t.machines[m]))}
+		t.machines[m] = append(t.machines[m], Node(n))
+	}
+	for slot := 0; len(t.ring) < len(hosts); slot++ {
+		for _, nodes := range t.machines {
+			if slot < len(nodes) {
+				t.seats[nodes[slot]].ring = int32(len(t.ring))
+				t.ring = append(t.ring, nodes[slot])
+			}
+		}
+	}
+	members := len(t.machines)
+	if members == 1 {
+		members = len(hosts)
+	}
+	t.stripes = min(stripes, disjointTrees(members, fanOut))
+	return t
+}
+
+// Nodes returns how many nodes the job has.
+func (t *Topology) Nodes() int { return len(t.seats) }
+
+// Machines returns how many machines the job has.
+func (t *Topology) Machines() int { return len(t.machines) }
+
+// Stripes returns how many trees there are.
+func (t *Topology) Stripes() int { return t.stripes }
+
+// StripeOf returns the tree that carries an item. A file's chunks take turns.
+func (t *Topology) StripeOf(k item.Key) Stripe {
+	return Stripe((item.EntryOf(k.Path).ID().Short()>>32 + uint64(k.Index)) % uint64(t.stripes))
+}
+
+func (t *Topology) across(s Stripe) heap { return newHeap(len(t.machines), t.fanOut, s, t.stripes) }
+
+func (t *Topology) within(machine int, s Stripe) heap {
+	return newHeap(len(t.machines[machine]), t.fanOut, s, t.stripes)
+}
+
+// gateway returns the node through which a stripe enters a machine.
+func (t *Topology) gateway(machine int, s Stripe) Node {
+	return t.machines[machine][t.within(machine, s).top()]
+}
+
+// Head returns the first node of a stripe, whose parent is the root.
+func (t *Topology) Head(s Stripe) Node { return t.gateway(t.across(s).top(), s) }
+
+// Parent returns n's parent when all nodes are up, or None for the head.
+func (t *Topology) Parent(n Node, s Stripe) Node {
+	machine, slot := int(t.seats[n].machine), int(t.seats[n].slot)
+	if p, ok := t.within(machine, s).parent(slot); ok {
+		return t.machines[machine][p]
+	}
+	if p, ok := t.across(s).parent(machine); ok {
+		return t.gateway(p, s)
+	}
+	return None
+}
+
+// Children returns n's children when all nodes are up.
+func (t *Topology) Children(n Node, s Stripe) []Node {
+	machine, slot := int(t.seats[n].machine), int(t.seats[n].slot)
+	var children []Node
+	if t.gateway(machine, s) == n {
+		for _, m := range t.across(s).children(machine) {
+			children = append(children, t.gateway(m, s))
+		}
+	}
+	for _, c := range t.within(machine, s).children(slot) {
+		children = append(children, t.machines[machine][c])
+	}
+	return children
+}
+
+// Path returns the nodes from a stripe's head down to n.
+func (t *Topology) Path(n Node, s Stripe) []Node {
+	var path []Node
+	for ; n != None; n = t.Parent(n, s) {
+		path = append(path, n)
+	}
+	slices.Reverse(path)
+	return path
+}
+
+// Parents returns the nodes that n may ask, best first: its own parent, then
+// the stand-ins for when those before are lost. After them comes only the root.
+func (t *Topology) Parents(n Node, s Stripe) []Node {
+	machine, slot := int(t.seats[n].machine), int(t.seats[n].slot)
+	var parents []Node
+	for _, p := range t.within(machine, s).elders(slot) {
+		parents = append(parents, t.machines[machine][p])
+	}
+	for _, m := range t.across(s).elders(machine) {
+		parents = append(parents, t.gateway(m, s))
+	}
+	return parents
+}
+
+// Descendants returns, by node, how many are below it in the stripe where it has most.
+func (t *Topology) Descendants() []int {
+	most := make([]int, t.Nodes())
+	var count func(Node, Stripe) int
+	count = func(n Node, s Stripe) (below int) {
+		for _, c := range t.Children(n, s) {
+			below += 1 + count(c, s)
+		}
+		most[n] = max(most[n], below)
+		return below
+	}
+	for s := range Stripe(t.stripes) {
+		count(t.Head(s), s)
+	}
+	return most
+}
+
+// KeeperChoices is how many nodes may be asked to keep an item.
+const KeeperChoices = 6
+
+// Keepers returns the nodes that may keep an item, best first. They are next to
+// each other on the ring, so a keeper shares items with only a few others.
+func (t *Topology) Keepers(id item.ID) []Node {
+	return t.walkRing(int(id.Short()%uint64(len(t.ring))), 1, min(KeeperChoices, len(t.ring)))
+}
+
+// Neighbours returns the nodes that may keep what n keeps, nearest first, on
+// each side of the ring.
+func (t *Topology) Neighbours(n Node) [2][]Node {
+	at, count := int(t.seats[n].ring), min(KeeperChoices, len(t.ring))-1
+	return [2][]Node{t.walkRing(at+1, 1, count), t.walkRing(at-1, -1, count)}
+}
+
+func (t *Topology) walkRing(from, step, count int) []Node {
+	nodes := make([]Node, count)
+	for i := range nodes {
+		nodes[i] = t.ring[(from+i*step+len(t.ring))%len(t.ring)]
+	}
+	return nodes
+}

@@ -1,0 +1,50 @@
+package item
+
+import (
+	"bytes"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+)
+
+var orderWords = []string{KindEntry: "entry", KindListing: "listing", KindChunk: "chunk"}
+
+// FormatOrder writes keys as the text of an order file, one to a line:
+//
+//	entry "/sw/lib/libtorch.so"
+//	chunk "/sw/lib/libtorch.so" 12
+func FormatOrder(keys []Key) []byte {
+	var text []byte
+	for _, k := range keys {
+		text = fmt.Appendf(text, "%s %q", orderWords[k.Kind], k.Path)
+		if k.Kind != KindEntry {
+			text = fmt.Appendf(text, " %d", k.Index)
+		}
+		text = append(text, '\n')
+	}
+	return text
+}
+
+// ParseOrder reads an order file. It skips blank lines and # comments.
+func ParseOrder(text []byte) ([]Key, error) {
+	var keys []Key
+	for i, line := range strings.Split(string(bytes.TrimPrefix(text, []byte("\ufeff"))), "\n") {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == '#' {
+			continue
+		}
+		var word string
+		var k Key
+		fields, _ := fmt.Sscanf(line, "%s %q %d", &word, &k.Path, &k.Index)
+		kind := slices.Index(orderWords, word)
+		k.Kind = Kind(kind)
+		if kind < 0 || (fields == 3) == (k.Kind == KindEntry) || !isCanonical(k.Path) {
+			return nil, fmt.Errorf("line %d is not part of a recorded order: %.80q", i+1, line)
+		}
+		keys = append(keys, k)
+	}
+	return keys, nil
+}
+
+func isCanonical(p string) bool { return path.IsAbs(p) && path.Clean(p) == p }

@@ -1,0 +1,105 @@
+package item
+
+import (
+	"encoding/binary"
+	"errors"
+	"syscall"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Sealed is an answer as the root encoded it. Nodes store and forward it
+// unchanged. In little-endian order it holds:
+//
+//	8 bytes  digest of the rest of the header, the item's ID and the job's salt
+//	2 bytes  errno
+//	2 bytes  length of Meta
+//	4 bytes  length of Body
+//	8 bytes  digest of each BlockSize of Body
+//	Meta     (the header ends here)
+//	Body
+//
+// So part of a body can be checked without reading the rest, and an item never
+// passes for another item, or for the same item of another job.
+type Sealed []byte
+
+// Sizes within a sealed item.
+const (
+	BlockSize = 32 << 10
+	MaxHeader = fixedHeader + digestSize*ChunkSize/BlockSize + MaxMeta
+	MaxSealed = MaxHeader + ChunkSize
+
+	fixedHeader = 16
+	digestSize  = 8
+)
+
+// ErrDamaged reports bytes that are not the item that they were taken for.
+var ErrDamaged = errors.New("item does not match its digest")
+
+var le = binary.LittleEndian
+
+// A Salt ties digests to one job.
+type Salt uint64
+
+func (s Salt) digest(id ID, header []byte) uint64 {
+	return xxh3.HashSeed(header[digestSize:], xxh3.HashSeed(id[:], uint64(s)))
+}
+
+// Seal encodes a, reusing dst's memory.
+func (s Salt) Seal(dst []byte, id ID, a Answer) Sealed {
+	dst = le.AppendUint64(dst[:0], 0)
+	dst = le.AppendUint16(dst, uint16(a.Errno))
+	dst = le.AppendUint16(dst, uint16(len(a.Meta)))
+	dst = le.AppendUint32(dst, uint32(len(a.Body)))
+	for off := 0; off < len(a.Body); off += BlockSize {
+		dst = le.AppendUint64(dst, xxh3.Hash(a.Body[off:min(off+BlockSize, len(a.Body))]))
+	}
+	dst = append(dst, a.Meta...)
+	le.PutUint64(dst, s.digest(id, dst))
+	return append(dst, a.Body...)
+}
+
+// Open checks all of b and returns its answer, which shares b's memory.
+func (s Salt) Open(id ID, b Sealed) (Answer, error) {
+	h, err := s.Header(id, b)
+	if err != nil || len(b) != h.Len+h.BodyLen || !h.Matches(0, b[h.Len:]) {
+		return Answer{}, ErrDamaged
+	}
+	h.Answer.Body = b[h.Len:]
+	return h.Answer, nil
+}
+
+// A Header is the checked front of a sealed item.
+type Header struct {
+	// Answer lacks its Body.
+	Answer       Answer
+	Len, BodyLen int
+	digests      []byte
+}
+
+// Header checks and decodes the header that b starts with.
+func (s Salt) Header(id ID, b []byte) (Header, error) {
+	if len(b) < fixedHeader {
+		return Header{}, ErrDamaged
+	}
+	metaLen, bodyLen := int(le.Uint16(b[10:])), int(le.Uint32(b[12:]))
+	metaAt := fixedHeader + (bodyLen+BlockSize-1)/BlockSize*digestSize
+	end := metaAt + metaLen
+	if metaLen > MaxMeta || bodyLen > ChunkSize || end > len(b) || le.Uint64(b) != s.digest(id, b[:end]) {
+		return Header{}, ErrDamaged
+	}
+	answer := Answer{Errno: syscall.Errno(le.Uint16(b[8:])), Meta: b[metaAt:end]}
+	return Header{answer, end, bodyLen, b[fixedHeader:metaAt]}, nil
+}
+
+// Matches reports whether blocks are the body's whole blocks from offset off,
+// which is a multiple of BlockSize.
+func (h Header) Matches(off int, blocks []byte) bool {
+	for at := 0; at < len(blocks); at += BlockSize {
+		block := blocks[at:min(at+BlockSize, len(blocks))]
+		if xxh3.Hash(block) != le.Uint64(h.digests[(off+at)/BlockSize*digestSize:]) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,125 @@
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"sync"
+
+	"kestrel.example/treecache/internal/buffer"
+)
+
+// A Priority orders a link's outgoing messages. Within one, they stay in order.
+type Priority uint8
+
+// The priorities.
+const (
+	Urgent   Priority = iota // requests, replies, and items that a rank waits for
+	Bulk                     // items asked for ahead of need
+	Optional                 // items that nobody asked for; dropped when too many wait
+	priorities
+)
+
+const (
+	maxOptional = 4096
+	// maxQueued is far more than the windows of well-behaved peers allow.
+	maxQueued = 1 << 17
+)
+
+// ErrBacklog is why a link ends when the other end asks and does not read.
+var ErrBacklog = errors.New("too many messages waiting for the peer")
+
+// A Loader appends a message's body to dst, which has room for any item. It
+// returns nil to send nothing.
+type Loader func(dst []byte) []byte
+
+type frame struct {
+	op   Op
+	call uint32
+	body []byte
+	load Loader // in place of body
+}
+
+// outbox holds frames until the link's writer takes them. The writer runs only
+// while there are some.
+type outbox struct {
+	mu      sync.Mutex // guards queues and writing
+	queues  [priorities][]frame
+	writing bool
+}
+
+// Send queues an urgent message. It never waits, and keeps body.
+func (l *Link) Send(op Op, body []byte) { l.enqueue(Urgent, frame{op: op, body: body}) }
+
+// SendLater queues a message whose body is loaded when its turn comes, so a
+// slow peer's backlog takes next to no memory. It never waits.
+func (l *Link) SendLater(p Priority, op Op, load Loader) { l.enqueue(p, frame{op: op, load: load}) }
+
+func (l *Link) enqueue(p Priority, f frame) {
+	o := &l.out
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch waiting := len(o.queues[p]); {
+	case l.ctx.Err() != nil, p == Optional && waiting >= maxOptional:
+		return
+	case waiting >= maxQueued:
+		l.Close(ErrBacklog)
+		return
+	}
+	o.queues[p] = append(o.queues[p], f)
+	if !o.writing {
+		o.writing = true
+		go l.write()
+	}
+}
+
+// next takes the first frame. If there is none and stop is set, the writer is
+// marked as gone.
+func (o *outbox) next(stop bool) (frame, bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for p, q := range o.queues {
+		if len(q) > 0 {
+			f := q[0]
+			q[0], o.queues[p] = frame{}, q[1:]
+			return f, true
+		}
+	}
+	o.writing = !stop
+	return frame{}, false
+}
+
+// write sends frames until none is left, with one flush for all that were ready.
+func (l *Link) write() {
+	for flushed := true; ; {
+		f, ok := l.out.next(flushed)
+		var err error
+		switch {
+		case ok:
+			flushed, err = false, l.writeFrame(f)
+		case flushed:
+			return
+		default:
+			flushed, err = true, l.conn.Flush()
+		}
+		if err != nil {
+			l.Close(err)
+			return
+		}
+	}
+}
+
+func (l *Link) writeFrame(f frame) error {
+	buf := buffer.Get()
+	defer buf.Release()
+	b := append(buf[:frameHeader], f.body...)
+	if f.load != nil {
+		if b = f.load(b); b == nil {
+			return nil
+		}
+	}
+	binary.LittleEndian.PutUint32(b, uint32(len(b)-frameHeader))
+	b[4] = byte(f.op)
+	binary.LittleEndian.PutUint32(b[5:], f.call)
+	_, err := l.conn.Write(b)
+	return err
+}

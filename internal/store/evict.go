@@ -1,0 +1,121 @@
+package store
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// Transit copies may always have a quarter of the segments, so that items can
+// flow however much is kept. Last copies may have all the rest but one, and
+// spare copies take what those two leave.
+
+// loadQueues rebuilds the queues from the segment table, which may be damaged.
+func (s *Store) loadQueues() {
+	const saneEpochs = 1 << 48
+	for n := range uint32(len(s.table)) {
+		row := &s.table[n]
+		epoch, class := row.epoch.Load(), row.class.Load()
+		if epoch == 0 || epoch > saneEpochs || class >= uint32(classes) {
+			row.epoch.Store(0)
+			s.fresh = append(s.fresh, n)
+			continue
+		}
+		s.epoch = max(s.epoch, epoch)
+		s.queues[class] = append(s.queues[class], n)
+	}
+	for _, q := range s.queues {
+		slices.SortFunc(q, func(a, b uint32) int { return cmp.Compare(s.table[a].epoch.Load(), s.table[b].epoch.Load()) })
+	}
+}
+
+// usable counts the segments, less those that a full disk has no room for.
+func (s *Store) usable() int {
+	return len(s.fresh) + len(s.queues[Transit]) + len(s.queues[Spare]) + len(s.queues[Last])
+}
+
+func (s *Store) transitFloor() int { return max(s.usable()/4, 2) }
+
+// fits reports whether the segment that class is filling has size bytes left.
+func (s *Store) fits(class Class, size int) bool {
+	q := s.queues[class]
+	return len(q) > 0 && int64(s.table[q[len(q)-1]].used.Load())+int64(size) <= s.segmentSize
+}
+
+// admit lowers class if there is no room for another last copy.
+func (s *Store) admit(class Class, size int) Class {
+	if class == Last && !s.fits(Last, size) && len(s.queues[Last]) >= s.usable()-s.transitFloor()-1 {
+		return Spare
+	}
+	return class
+}
+
+// HasRoom reports whether any item could be stored in class now.
+func (s *Store) HasRoom(class Class) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.admit(class, item.MaxSealed) == class
+}
+
+// Used returns how many bytes are taken, in all and by keepers' copies.
+func (s *Store) Used() (all, kept int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for class, q := range s.queues {
+		for _, n := range q {
+			used := int64(s.table[n].used.Load())
+			all += used
+			if Class(class) > Transit {
+				kept += used
+			}
+		}
+	}
+	return all, kept
+}
+
+// room returns a segment of class with size bytes free.
+func (s *Store) room(class Class, size int) uint32 {
+	if !s.fits(class, size) {
+		n := s.free()
+		s.epoch++
+		s.table[n].epoch.Store(s.epoch)
+		s.table[n].class.Store(uint32(class))
+		s.table[n].used.Store(0)
+		s.queues[class] = append(s.queues[class], n)
+	}
+	return s.queues[class][len(s.queues[class])-1]
+}
+
+// free returns a segment that is in no queue, evicting one if it must.
+func (s *Store) free() uint32 {
+	if len(s.fresh) > 0 {
+		n := s.fresh[0]
+		err := reserve(s.file, s.offset(n), s.segmentSize)
+		if err == nil || len(s.fresh) == s.usable() { // with nothing to evict, let the write fail
+			s.fresh = s.fresh[1:]
+			return n
+		}
+		slog.Warn("the cache stays below its size limit; free some space or choose another --dir", "err", err)
+		s.fresh = nil
+	}
+	order := []Class{Spare, Transit}
+	switch {
+	case len(s.queues[Last]) > max(s.usable()-s.transitFloor()-1, 0): // a full disk has shrunk the cache
+		order = []Class{Last}
+	case len(s.queues[Transit]) > s.transitFloor():
+		order = []Class{Transit, Spare}
+	}
+	for _, sparingHeld := range []bool{true, false} {
+		for _, class := range order {
+			for i, n := range s.queues[class] {
+				if !sparingHeld || s.holds[n] == 0 {
+					s.queues[class] = slices.Delete(s.queues[class], i, i+1)
+					return n
+				}
+			}
+		}
+	}
+	panic("store: no segment in any queue")
+}

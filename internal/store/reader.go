@@ -1,0 +1,161 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/buffer"
+	"kestrel.example/treecache/internal/item"
+)
+
+// ErrAbsent reports that the cache has no sound copy of an item.
+var ErrAbsent = errors.New("not in the cache")
+
+// A Reader reads a cache that another process may be writing. It does not see
+// hidden items. It is safe for concurrent use, and lasts as long as its process.
+type Reader struct {
+	layout
+	file  *os.File
+	salt  item.Salt
+	table []segment
+	index []bucket
+}
+
+// NewReader maps a file that Prepare returned.
+func NewReader(file *os.File, salt item.Salt) (*Reader, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() < MinSize {
+		return nil, fmt.Errorf("the cache file %q has been cut short", file.Name())
+	}
+	l := layoutFor(info.Size())
+	mem, err := unix.Mmap(int(file.Fd()), 0, int(l.dataAt), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, os.NewSyscallError("mmap", err)
+	}
+	if err := unix.Madvise(mem, unix.MADV_RANDOM); err != nil {
+		return nil, os.NewSyscallError("madvise", err)
+	}
+	return &Reader{
+		layout: l, file: file, salt: salt,
+		table: unsafe.Slice((*segment)(unsafe.Pointer(&mem[stampSize])), l.segments),
+		index: unsafe.Slice((*bucket)(unsafe.Pointer(&mem[l.indexAt])), l.buckets),
+	}, nil
+}
+
+// Capacity returns how many bytes of items fit.
+func (r *Reader) Capacity() int64 { return int64(r.segments) * r.segmentSize }
+
+func halves(id item.ID) (uint64, uint64) {
+	return binary.LittleEndian.Uint64(id[:]), binary.LittleEndian.Uint64(id[8:])
+}
+
+func (r *Reader) bucket(id item.ID) *bucket {
+	_, high := halves(id) // the low half picks stripes and keepers
+	return &r.index[high%uint64(len(r.index))]
+}
+
+// find returns id's slot, live or not, or nil.
+func (r *Reader) find(id item.ID) *slot {
+	low, high := halves(id)
+	b := r.bucket(id)
+	for i := range b {
+		if b[i].id[0].Load() == low && b[i].id[1].Load() == high {
+			return &b[i]
+		}
+	}
+	return nil
+}
+
+// home returns the segment that holds s's item, or nil if s is not live.
+func (r *Reader) home(s *slot) *segment {
+	if s == nil {
+		return nil
+	}
+	n, epoch := s.segment.Load(), s.epoch.Load()
+	if epoch == 0 || int(n) >= len(r.table) || r.table[n].epoch.Load() != epoch {
+		return nil
+	}
+	return &r.table[n]
+}
+
+// place returns where in the file s says that its item is.
+func (r *Reader) place(s *slot) (off int64, length int) {
+	return r.offset(s.segment.Load()) + int64(s.start.Load()), min(int(s.length.Load()), item.MaxSealed)
+}
+
+func (r *Reader) visible(id item.ID) *slot {
+	if s := r.find(id); r.home(s) != nil && s.hidden.Load() == 0 {
+		return s
+	}
+	return nil
+}
+
+// Lists reports whether the index lists id. A read may still find it absent.
+func (r *Reader) Lists(id item.ID) bool { return r.visible(id) != nil }
+
+type headerBuffer [item.MaxHeader]byte
+
+var headerBuffers = sync.Pool{New: func() any { return new(headerBuffer) }}
+
+// withHeader calls use with id's header and the offset of its body in the file.
+func (r *Reader) withHeader(id item.ID, use func(h item.Header, bodyAt int64) error) error {
+	s := r.visible(id)
+	if s == nil {
+		return ErrAbsent
+	}
+	buf := headerBuffers.Get().(*headerBuffer)
+	defer headerBuffers.Put(buf)
+	off, length := r.place(s)
+	n, _ := r.file.ReadAt(buf[:min(length, len(buf))], off) // a failed read fails the check below
+	h, err := r.salt.Header(id, buf[:n])
+	if err != nil {
+		return ErrAbsent
+	}
+	return use(h, off+int64(h.Len))
+}
+
+// Meta returns an item's answer without its body, and the body's length.
+func (r *Reader) Meta(id item.ID) (a item.Answer, bodyLen int, err error) {
+	err = r.withHeader(id, func(h item.Header, _ int64) error {
+		a, bodyLen = item.Answer{Errno: h.Answer.Errno, Meta: slices.Clone(h.Answer.Meta)}, h.BodyLen
+		return nil
+	})
+	return a, bodyLen, err
+}
+
+// ReadAt fills p from an item's body, or returns the item's refusal.
+func (r *Reader) ReadAt(id item.ID, p []byte, off int) error {
+	return r.withHeader(id, func(h item.Header, bodyAt int64) error {
+		if err := h.Answer.Err(); err != nil {
+			return err
+		}
+		if off+len(p) > h.BodyLen {
+			return io.ErrUnexpectedEOF
+		}
+		// Only whole blocks can be checked.
+		from := off / item.BlockSize * item.BlockSize
+		to := min((off+len(p)+item.BlockSize-1)/item.BlockSize*item.BlockSize, h.BodyLen)
+		blocks := p
+		if to-from != len(p) {
+			buf := buffer.Get()
+			defer buf.Release()
+			blocks = buf[:to-from]
+			defer copy(p, blocks[off-from:])
+		}
+		if _, err := r.file.ReadAt(blocks, bodyAt+int64(from)); err != nil || !h.Matches(from, blocks) {
+			return ErrAbsent
+		}
+		return nil
+	})
+}

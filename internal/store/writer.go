@@ -1,0 +1,193 @@
+package store
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"os"
+	"sync"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// A Class says how much a copy matters. Lower classes are evicted first.
+type Class uint8
+
+// The classes.
+const (
+	Transit Class = iota // for this node's ranks and children
+	Spare                // a keeper's copy of what another keeper also holds
+	Last                 // the copy that the job counts on; never evicted
+	classes
+)
+
+// A Store is the one writer of a cache. It is safe for concurrent use.
+type Store struct {
+	*Reader
+
+	// mu guards the fields below and all writes to the file. Readers take no lock.
+	mu     sync.Mutex
+	epoch  uint64
+	queues [classes][]uint32 // segments in use, oldest first; the last one is being filled
+	fresh  []uint32          // segments never used
+	holds  map[uint32]int    // by segment
+}
+
+// Open takes over a file that Prepare returned, with what an earlier Store left in it.
+func Open(file *os.File, salt item.Salt) (*Store, error) {
+	r, err := NewReader(file, salt)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{Reader: r, holds: map[uint32]int{}}
+	s.loadQueues()
+	return s, nil
+}
+
+// Put stores a checked item in the given class or, if that is full, in a lower
+// one. It leaves a copy of at least that class as it is.
+func (s *Store) Put(id item.ID, sealed item.Sealed, class Class) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.put(id, sealed, class, false)
+}
+
+// PutHeld is Put, and also shields the copy from eviction until release is
+// called. Readers do not see a hidden copy before Reveal.
+func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class, hidden bool) (release func(), err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.put(id, sealed, class, hidden); err != nil {
+		return nil, err
+	}
+	n := s.find(id).segment.Load()
+	s.holds[n]++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.holds[n]--; s.holds[n] == 0 {
+			delete(s.holds, n)
+		}
+	}, nil
+}
+
+func (s *Store) put(id item.ID, sealed item.Sealed, class Class, hidden bool) error {
+	class = s.admit(class, len(sealed))
+	row := s.find(id)
+	if home := s.home(row); home != nil {
+		if Class(home.class.Load()) >= class {
+			return nil
+		}
+		hidden = row.hidden.Load() != 0
+	}
+	n := s.room(class, len(sealed))
+	home := &s.table[n]
+	start := home.used.Load()
+	if _, err := s.file.WriteAt(sealed, s.offset(n)+int64(start)); err != nil {
+		return err
+	}
+	home.used.Store(start + uint32(len(sealed)))
+
+	if row == nil {
+		row = s.leastNeeded(s.bucket(id))
+	}
+	low, high := halves(id)
+	row.epoch.Store(0)
+	row.id[0].Store(low)
+	row.id[1].Store(high)
+	row.segment.Store(n)
+	row.start.Store(start)
+	row.length.Store(uint32(len(sealed)))
+	row.hidden.Store(0)
+	if hidden {
+		row.hidden.Store(1)
+	}
+	row.epoch.Store(home.epoch.Load())
+	return nil
+}
+
+// leastNeeded picks the slot to overwrite: an empty one, else the oldest of an
+// evicted item, else the oldest of the lowest class.
+func (s *Store) leastNeeded(b *bucket) *slot {
+	worth := func(row *slot) uint64 {
+		if home := s.home(row); home != nil {
+			return uint64(home.class.Load()+1)<<56 | row.epoch.Load()
+		}
+		return row.epoch.Load() & (1<<56 - 1)
+	}
+	least := &b[0]
+	for i := range b {
+		if worth(&b[i]) < worth(least) {
+			least = &b[i]
+		}
+	}
+	return least
+}
+
+// Append appends the whole of an item, checked, to dst, which must have room
+// for item.MaxSealed more bytes. It forgets a damaged copy.
+func (s *Store) Append(dst []byte, id item.ID) ([]byte, error) {
+	row := s.find(id)
+	if out, err := s.appendRow(dst, id, row); err == nil || s.home(row) == nil {
+		return out, err
+	}
+	// The first try may have raced with a write. This one cannot.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	row = s.find(id)
+	out, err := s.appendRow(dst, id, row)
+	if err != nil && s.home(row) != nil {
+		slog.Debug("dropping a damaged item from the cache")
+		row.epoch.Store(0)
+	}
+	return out, err
+}
+
+func (s *Store) appendRow(dst []byte, id item.ID, row *slot) ([]byte, error) {
+	if s.home(row) == nil {
+		return nil, ErrAbsent
+	}
+	off, length := s.place(row)
+	sealed := dst[len(dst) : len(dst)+length]
+	n, _ := s.file.ReadAt(sealed, off) // a failed read fails the check below
+	if _, err := s.salt.Open(id, sealed[:n]); err != nil {
+		return nil, ErrAbsent
+	}
+	return dst[:len(dst)+n], nil
+}
+
+// Class returns the class of the copy that the index lists for id, hidden or not.
+func (s *Store) Class(id item.ID) (class Class, listed bool) {
+	if home := s.home(s.find(id)); home != nil {
+		return Class(home.class.Load()), true
+	}
+	return Transit, false
+}
+
+// Evicted reports whether id is known to have been here and gone.
+func (s *Store) Evicted(id item.ID) bool {
+	row := s.find(id)
+	return row != nil && s.home(row) == nil
+}
+
+// Reveal shows a hidden item to readers, and reports whether it was hidden.
+func (s *Store) Reveal(id item.ID) bool {
+	row := s.find(id)
+	return row != nil && row.hidden.Load() != 0 && row.hidden.Swap(0) != 0
+}
+
+// Kept returns the items held as Spare or Last.
+func (s *Store) Kept() []item.ID {
+	var ids []item.ID
+	for b := range s.index {
+		for i := range s.index[b] {
+			row := &s.index[b][i]
+			if home := s.home(row); home != nil && Class(home.class.Load()) > Transit {
+				var id item.ID
+				binary.LittleEndian.PutUint64(id[:], row.id[0].Load())
+				binary.LittleEndian.PutUint64(id[8:], row.id[1].Load())
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
