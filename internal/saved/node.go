@@ -101,7 +101,7 @@ func (n *node) ReadAt(ctx context.Context, p []byte, off int64) error {
 	for r := range runs(n.record.Extents, off, int64(len(p))) {
 		if r.start == format.Hole {
 			clear(p[:r.length])
-		} else if err := n.snapshot.read(ctx, p[:r.length], r.start); err != nil {
+		} else if err := n.snapshot.ReadStream(ctx, p[:r.length], r.start); err != nil {
 			return err
 		}
 		p = p[r.length:]

@@ -18,8 +18,8 @@ const (
 // storedBuffers hold frames between the source and the decoder.
 var storedBuffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
-// read fills p from an offset of the stream.
-func (s *Snapshot) read(ctx context.Context, p []byte, offset int64) error {
+// ReadStream fills p from an offset of the stream. The range must lie within it.
+func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error {
 	m := s.manifest
 	first, last := m.FrameAt(offset), m.FrameAt(offset+int64(len(p))-1)
 	for i := first; i <= last; i++ {
