@@ -1,0 +1,200 @@
+package standin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"kestrel.example/treecache/testbed/seeded"
+)
+
+// Config says what a server serves.
+type Config struct {
+	// Listen is a TCP address. The default is a free port on loopback.
+	Listen string
+	// Ops is the most operations a second for all clients together, or 0 for no limit.
+	Ops int
+	// Dir is a real directory whose entries appear at the top, or "".
+	Dir string
+	// Trees appear at the top too.
+	Trees []Tree
+}
+
+// A Tree is a seeded tree and its directory's name, which defaults to its kind.
+type Tree struct {
+	Name string
+	Spec seeded.Spec
+}
+
+// A Mode is how a server treats operations.
+type Mode string
+
+// The modes.
+const (
+	// Up serves them.
+	Up Mode = "up"
+	// Stall holds them until the mode changes.
+	Stall Mode = "stall"
+	// Fail answers them with EIO.
+	Fail Mode = "fail"
+	// Away drops their connections, which clients report as ENOTCONN.
+	Away Mode = "away"
+)
+
+// A Server is a running stand-in.
+type Server struct {
+	listener net.Listener
+	source   *source
+	throttle throttle
+	tally    tally
+	ctx      context.Context
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+
+	mu      sync.Mutex // guards all below
+	mode    Mode
+	changed chan struct{} // closed when mode is next set
+}
+
+// Serve starts a server.
+func Serve(c Config) (*Server, error) {
+	if c.Ops < 0 {
+		return nil, fmt.Errorf("%d operations a second: use 0 for no limit", c.Ops)
+	}
+	l, err := net.Listen("tcp", cmp.Or(c.Listen, "127.0.0.1:0"))
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{listener: l, mode: Up, changed: make(chan struct{})}
+	if s.source, err = newSource(c); err != nil {
+		l.Close()
+		return nil, err
+	}
+	if c.Ops > 0 {
+		s.throttle.interval = time.Second / time.Duration(c.Ops)
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.running.Go(s.accept)
+	return s, nil
+}
+
+// Addr returns the address that clients dial.
+func (s *Server) Addr() string { return s.listener.Addr().String() }
+
+// Counts returns what has been served since the start or the last Reset.
+func (s *Server) Counts() Counts { return s.tally.counts(false) }
+
+// Reset returns the counts and sets them to zero.
+func (s *Server) Reset() Counts { return s.tally.counts(true) }
+
+// SetMode changes how operations are treated, those now stalled included.
+func (s *Server) SetMode(m Mode) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.changed)
+	s.mode, s.changed = m, make(chan struct{})
+}
+
+// Close stops the server and drops its connections.
+func (s *Server) Close() error {
+	s.stop()
+	err := s.listener.Close()
+	s.running.Wait()
+	if s.source.disk != nil {
+		s.source.disk.close()
+	}
+	return err
+}
+
+func (s *Server) accept() {
+	for s.ctx.Err() == nil {
+		c, err := s.listener.Accept()
+		if err != nil {
+			time.Sleep(time.Millisecond) // closed, or out of descriptors for now
+			continue
+		}
+		s.running.Go(func() {
+			defer c.Close()
+			defer context.AfterFunc(s.ctx, func() { c.Close() })()
+			s.converse(newConn(c))
+		})
+	}
+}
+
+var readBuffers = sync.Pool{New: func() any { return new([MaxRead]byte) }}
+
+// converse answers requests until the connection should be dropped.
+func (s *Server) converse(c *conn) {
+	var client string
+	for {
+		var req request
+		body, err := c.receive(&req, nil, maxRequestBody)
+		if err != nil {
+			return
+		}
+		switch req.Verb {
+		case verbHello:
+			client = string(body)
+			err = c.send(reply{}, nil)
+		case verbCounts, verbTakeCounts:
+			if body, err = json.Marshal(s.tally.counts(req.Verb == verbTakeCounts)); err == nil {
+				err = c.send(reply{}, body)
+			}
+		case verbSetMode:
+			s.SetMode(Mode(body))
+			err = c.send(reply{}, nil)
+		default:
+			err = s.operate(c, client, req, string(body))
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// operate charges for one operation, counts it, and answers it.
+func (s *Server) operate(c *conn, client string, req request, name string) error {
+	switch s.awaitMode() {
+	case Fail:
+		s.tally.refuse()
+		return c.send(reply{Errno: uint32(syscall.EIO)}, nil)
+	case Away:
+		s.tally.refuse()
+		return net.ErrClosed
+	}
+	time.Sleep(time.Until(s.throttle.turn(time.Now())))
+
+	buf := readBuffers.Get().(*[MaxRead]byte)
+	defer readBuffers.Put(buf)
+	a, err := s.source.answer(req, name, buf[:])
+	if err != nil {
+		errno := syscall.EIO
+		errors.As(err, &errno)
+		a.reply, a.body = reply{Errno: uint32(errno)}, nil
+	}
+	s.tally.add(client, a.fetch)
+	return c.send(a.reply, a.body)
+}
+
+// awaitMode returns the mode once it is not Stall.
+func (s *Server) awaitMode() Mode {
+	for {
+		s.mu.Lock()
+		mode, changed := s.mode, s.changed
+		s.mu.Unlock()
+		if mode != Stall {
+			return mode
+		}
+		select {
+		case <-changed:
+		case <-s.ctx.Done():
+			return Away
+		}
+	}
+}
