@@ -1,0 +1,117 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// pageSize is what direct I/O wants addresses, offsets and lengths aligned to.
+var pageSize = os.Getpagesize()
+
+// NewBuffer returns a buffer for Entry and Chunk, which can be used again once
+// the answer's Body is no longer needed.
+func NewBuffer() []byte {
+	buf := make([]byte, item.ChunkSize+pageSize)
+	skip := int(-uintptr(unsafe.Pointer(&buf[0])) % uintptr(pageSize))
+	return buf[skip : skip+item.ChunkSize : skip+item.ChunkSize]
+}
+
+// Chunk reads a chunk of file, the snapshot's entry for path, into buf.
+func (r *Reader) Chunk(ctx context.Context, path string, file item.Entry, index uint32, buf []byte) (item.Answer, error) {
+	c := &call{Reader: r, ctx: ctx}
+	got := extent{buf: buf, offset: int64(index) * item.ChunkSize}
+	size := int(min(file.Size-got.offset, item.ChunkSize))
+	err := c.run(item.ChunkOf(path, index), func() error {
+		if !file.IsFile() || size <= 0 {
+			return hopeless{errors.New("there is no such chunk")}
+		}
+		return c.chunk(path, file, &got, size)
+	})
+	return answer(item.Answer{Body: buf[:got.n]}, err)
+}
+
+func (c *call) chunk(path string, file item.Entry, got *extent, size int) error {
+	h, err := c.open(path, file)
+	if err != nil {
+		return err
+	}
+	defer h.release()
+	// The stat serves other calls too, so it outlives this one's context.
+	prover := &call{Reader: c.Reader, ctx: context.WithoutCancel(c.ctx)}
+	var readErr error
+	st, err := h.proof.after(
+		func() { readErr = c.fill(h, got, size) },
+		func() (stat, error) { return prover.fresh(h) },
+	)
+	switch {
+	case err != nil:
+		return err
+	case !c.intact(st) || st.Ctime != file.Ctime || st.Size != file.Size:
+		return changed(path)
+	case isDenial(readErr):
+		return denied(path)
+	case readErr != nil:
+		return readErr
+	}
+	return got.check(size)
+}
+
+// An extent is the part of a range that storage has delivered so far. It lasts
+// from one attempt to the next, so that no byte is fetched twice.
+type extent struct {
+	buf    []byte
+	offset int64
+	n      int
+	// ended says that storage reported the end of the file at n.
+	ended bool
+	// doubted says that such a report has been wrong once.
+	doubted bool
+}
+
+// fill reads h until got holds size bytes, or the file ends.
+func (c *call) fill(h *handle, got *extent, size int) error {
+	end := (size + pageSize - 1) / pageSize * pageSize
+	if end > len(got.buf) {
+		return hopeless{errors.New("the buffer is too small")}
+	}
+	for got.n < size && !got.ended {
+		fd, err := h.data()
+		if err != nil {
+			return c.failed("open", h, err)
+		}
+		if err := c.spend(); err != nil {
+			return err
+		}
+		from := got.n - got.n%pageSize
+		n, err := unix.Pread(fd, got.buf[from:end], got.offset+int64(from))
+		if err != nil {
+			return c.failed("read", h, err)
+		}
+		c.bytes.Add(int64(n))
+		c.delivered = c.delivered || n > 0
+		got.n = from + n
+		got.ended = n == 0 || n%pageSize != 0
+	}
+	return nil
+}
+
+// check fails unless got holds exactly size bytes. A client that remembered an
+// older size stops short, but the fresh stat has put it right for another attempt.
+func (got *extent) check(size int) error {
+	if got.n == size {
+		return nil
+	}
+	err := fmt.Errorf("storage gave %d bytes where the file has %d", got.n, size)
+	if got.doubted {
+		return hopeless{err}
+	}
+	got.ended, got.doubted = false, true
+	return err
+}

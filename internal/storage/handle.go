@@ -1,0 +1,181 @@
+package storage
+
+import (
+	"errors"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// A handle is an O_PATH descriptor. It follows its inode through renames, spares
+// storage the walk from "/", and is harmless to hold on a FIFO or a device.
+type handle struct {
+	fd    int
+	path  string
+	mount *mount
+	// seen is the inode as last seen before the handle was shared.
+	seen  stat
+	refs  atomic.Int32
+	proof groupStat
+
+	mu     sync.Mutex // guards dataFD
+	dataFD int        // open for reading, or -1
+}
+
+// is reports whether h is the inode that e describes.
+func (h *handle) is(e item.Entry) bool {
+	if isPlaceholder(h.path, e) {
+		return h.seen.IsDir()
+	}
+	return h.seen.Volume == e.Volume && h.seen.Ino == e.Ino && (h.seen.Mode^e.Mode)&unix.S_IFMT == 0
+}
+
+// procPath names h's inode, whatever has happened to its path.
+func (h *handle) procPath() string { return "/proc/self/fd/" + strconv.Itoa(h.fd) }
+
+func (h *handle) release() {
+	if h.refs.Add(-1) > 0 {
+		return
+	}
+	_ = unix.Close(h.fd)
+	if h.dataFD >= 0 {
+		_ = unix.Close(h.dataFD)
+	}
+}
+
+// data returns a descriptor that reads h, a regular file, past the client's
+// cache and with no readahead. A local file system's cache is never stale.
+func (h *handle) data() (int, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.dataFD >= 0 {
+		return h.dataFD, nil
+	}
+	const flags = unix.O_RDONLY | unix.O_CLOEXEC
+	var err error
+	if h.mount.class == local {
+		h.dataFD, err = unix.Open(h.procPath(), flags, 0)
+		return h.dataFD, err
+	}
+	h.dataFD, err = unix.Open(h.procPath(), flags|unix.O_DIRECT, 0)
+	if !errors.Is(err, unix.EINVAL) {
+		return h.dataFD, err
+	}
+	// This file system has no direct I/O.
+	if h.dataFD, err = unix.Open(h.procPath(), flags, 0); err != nil {
+		return -1, err
+	}
+	_ = unix.Fadvise(h.dataFD, 0, 0, unix.FADV_DONTNEED)
+	_ = unix.Fadvise(h.dataFD, 0, 0, unix.FADV_RANDOM)
+	return h.dataFD, nil
+}
+
+// A handleCache keeps recently used handles that are known to be the snapshot's
+// inodes for their paths. It holds one reference to each.
+type handleCache struct {
+	mu sync.Mutex // guards all below
+	// Files are kept apart so that a flood of them pushes no directory out.
+	dirs, files *simplelru.LRU[string, *handle]
+	closed      bool
+}
+
+func newHandleCache() *handleCache {
+	limit := unix.Rlimit{Cur: 1024}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	shelf := func(size uint64) *simplelru.LRU[string, *handle] {
+		l, _ := simplelru.NewLRU(int(max(size, 1)), func(_ string, h *handle) { h.release() })
+		return l
+	}
+	return &handleCache{dirs: shelf(min(limit.Cur/4, 16384)), files: shelf(min(limit.Cur/16, 1024))}
+}
+
+func (c *handleCache) shelf(dir bool) *simplelru.LRU[string, *handle] {
+	if dir {
+		return c.dirs
+	}
+	return c.files
+}
+
+// get returns a new reference to the handle of path, or nil.
+func (c *handleCache) get(path string, dir bool) *handle {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h, ok := c.shelf(dir).Get(path)
+	if ok {
+		h.refs.Add(1)
+	}
+	return h
+}
+
+// keep stores h unless its inode is there already, and returns a new reference
+// to the one that is kept.
+func (c *handleCache) keep(h *handle) *handle {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shelf := c.shelf(h.seen.IsDir())
+	if kept, ok := shelf.Get(h.path); ok && kept.mount == h.mount && kept.is(h.seen.Entry) {
+		h = kept
+	} else if !c.closed {
+		shelf.Remove(h.path)
+		h.refs.Add(1)
+		shelf.Add(h.path, h)
+	}
+	h.refs.Add(1)
+	return h
+}
+
+func (c *handleCache) forget(h *handle) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	shelf := c.shelf(h.seen.IsDir())
+	if kept, _ := shelf.Peek(h.path); kept == h {
+		shelf.Remove(h.path)
+	}
+}
+
+func (c *handleCache) forgetMount(m *mount) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, shelf := range []*simplelru.LRU[string, *handle]{c.dirs, c.files} {
+		for _, h := range shelf.Values() {
+			if h.mount == m {
+				shelf.Remove(h.path)
+			}
+		}
+	}
+}
+
+func (c *handleCache) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	c.dirs.Purge()
+	c.files.Purge()
+}
+
+// failed returns the error for an operation on h, and drops the handles that it
+// shows to be dead, so that the next attempt starts from the path again.
+func (r *Reader) failed(op string, h *handle, err error) error {
+	table, _ := r.mounts.current()
+	switch {
+	case errors.Is(err, unix.ENOTCONN) || table[h.mount.point] != h.mount:
+		r.handles.forgetMount(h.mount)
+	case errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT):
+		r.handles.forget(h)
+	}
+	return &opError{op, h.path, err}
+}
+
+// An opError is like an os.PathError, but quotes the path.
+type opError struct {
+	op, path string
+	err      error
+}
+
+func (e *opError) Error() string { return e.op + " " + strconv.Quote(e.path) + ": " + e.err.Error() }
+func (e *opError) Unwrap() error { return e.err }

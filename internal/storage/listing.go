@@ -1,0 +1,138 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// namesPerOp is how many names count as one storage operation.
+const namesPerOp = 128
+
+var direntBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
+
+// Listing returns the names in dir, the snapshot's entry for path. With pin, the
+// names that are there now become the snapshot's, whenever they last changed.
+// A refusal is an *item.Refusal.
+func (r *Reader) Listing(ctx context.Context, path string, dir item.Entry, pin bool) (item.Listing, error) {
+	l := &lister{call: call{Reader: r, ctx: ctx}, path: path, dir: dir, pin: pin}
+	if err := l.run(item.ListingOf(path, 0), l.attempt); err != nil {
+		return nil, err
+	}
+	return sorted(l.names), nil
+}
+
+// A lister is one call of Listing.
+type lister struct {
+	call
+	path string
+	dir  item.Entry
+	pin  bool
+
+	names    item.Listing
+	complete bool
+}
+
+func (l *lister) attempt() error {
+	table, err := l.mounts.current()
+	if err != nil {
+		return err
+	}
+	if m := table.covering(l.path); isPlaceholder(l.path, l.dir) && !l.serves(m) {
+		if l.names = l.waysOn(table, l.path); len(l.names) == 0 && l.path != "/" {
+			return notServed(l.path, m)
+		}
+		return nil
+	}
+	if !l.dir.IsDir() {
+		return refuse(unix.ENOTDIR, "%q is not a directory", l.path)
+	}
+	if !l.pin && !l.old(l.dir.Ctime) {
+		return changedNames(l.path)
+	}
+
+	h, err := l.open(l.path, l.dir)
+	if err != nil {
+		return err
+	}
+	defer h.release()
+	readErr := l.read(h)
+	st, err := l.fresh(h)
+	switch {
+	case err != nil:
+		return err
+	case st.Nlink == 0:
+		return changed(l.path)
+	case !l.intact(st) && !l.pin && !h.mount.automounter():
+		return changedNames(l.path)
+	case isDenial(readErr):
+		return denied(l.path)
+	}
+	return readErr
+}
+
+// read lists h, unless an earlier attempt has.
+func (l *lister) read(h *handle) error {
+	if l.complete {
+		return nil
+	}
+	if err := l.spend(); err != nil {
+		return err
+	}
+	fd, err := unix.Open(h.procPath(), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return l.failed("open", h, err)
+	}
+	defer unix.Close(fd)
+	buf := direntBuffers.Get().(*[32 << 10]byte)
+	defer direntBuffers.Put(buf)
+
+	l.names = nil
+	for paid := namesPerOp; !l.complete; {
+		n, err := unix.Getdents(fd, buf[:])
+		// A position holds only for this descriptor, so a page is retried here.
+		if errors.Is(err, unix.EIO) || errors.Is(err, unix.EINTR) || errors.Is(err, unix.ETIMEDOUT) {
+			if l.backOff() {
+				continue
+			}
+		}
+		if err != nil {
+			return l.failed("list", h, err)
+		}
+		l.delivered, l.complete = true, n == 0
+		for l.names = appendDirents(l.names, buf[:n]); paid < len(l.names); paid += namesPerOp {
+			if err := l.spend(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// appendDirents decodes the kernel's linux_dirent64 records.
+func appendDirents(names item.Listing, records []byte) item.Listing {
+	const lengthAt, typeAt, nameAt = 16, 18, 19
+	for len(records) > 0 {
+		record := records[:binary.NativeEndian.Uint16(records[lengthAt:])]
+		records = records[len(record):]
+		name, _, _ := bytes.Cut(record[nameAt:], []byte{0})
+		if name := string(name); name != "." && name != ".." {
+			names = append(names, item.Name{Name: name, Ino: binary.NativeEndian.Uint64(record), Type: record[typeAt]})
+		}
+	}
+	return names
+}
+
+// sorted puts names in byte order, each once.
+func sorted(names item.Listing) item.Listing {
+	slices.SortFunc(names, func(a, b item.Name) int { return strings.Compare(a.Name, b.Name) })
+	return slices.CompactFunc(names, func(a, b item.Name) bool { return a.Name == b.Name })
+}

@@ -1,0 +1,237 @@
+package storage
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/moby/sys/mountinfo"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+)
+
+// A class says who can see a file system.
+type class uint8
+
+const (
+	shared class = iota // every machine
+	local               // this machine
+	pseudo              // a window on this kernel
+	own                 // a treecache mount; reading it could wait on ourselves
+)
+
+var (
+	pseudoTypes = strings.Fields(`binfmt_misc bpf cgroup cgroup2 configfs debugfs devpts devtmpfs efivarfs
+		fuse.lxcfs fusectl hugetlbfs mqueue nfsd nsfs proc pstore resctrl rpc_pipefs securityfs selinuxfs sysfs tracefs`)
+	localTypes = strings.Fields(`aufs bcachefs btrfs erofs exfat ext2 ext3 ext4 f2fs fuseblk iso9660 jfs
+		ntfs ntfs3 overlay ramfs rootfs squashfs tmpfs udf vfat xfs zfs`)
+)
+
+// classify takes any type it does not know for shared, since centres run many.
+func classify(fsType string) class {
+	switch {
+	case fsType == "fuse.treecache":
+		return own
+	case slices.Contains(pseudoTypes, fsType):
+		return pseudo
+	case slices.Contains(localTypes, fsType):
+		return local
+	}
+	return shared
+}
+
+// A mount is one mounted file system.
+type mount struct {
+	id       int // the kernel's, or 0 if unknown
+	point    string
+	fsType   string
+	class    class
+	device   uint64
+	readOnly bool
+	// lost says that storage was mounted here earlier in the job, and is not now.
+	lost bool
+	// agreements counts the names whose inode number in a listing was stat's too.
+	agreements atomic.Int64
+}
+
+func (m *mount) automounter() bool { return m.fsType == "autofs" }
+func (m *mount) fuse() bool        { return m.fsType == "fuse" || strings.HasPrefix(m.fsType, "fuse.") }
+
+// listsTrueInodes reports whether readdir's inode numbers are known to be
+// stat's. Some FUSE file systems make them all up, and overlayfs a few.
+func (m *mount) listsTrueInodes() bool {
+	const beyondChance = 2
+	return m.agreements.Load() >= beyondChance && m.fsType != "overlay" && m.fsType != "fuse.fuse-overlayfs"
+}
+
+// statMask leaves the birth time out where asking for it may cost a request.
+func (m *mount) statMask() int {
+	if m.class == local {
+		return unix.STATX_BASIC_STATS | unix.STATX_BTIME
+	}
+	return unix.STATX_BASIC_STATS
+}
+
+// volume returns the Entry.Volume of an inode of m that shows the given device.
+// Btrfs subvolumes and overlay layers each number their inodes afresh, and only
+// the device tells them apart. It is safe to use there: one machine serves them.
+func (m *mount) volume(device uint64) uint64 {
+	if m.class != local || device == m.device {
+		device = 0
+	}
+	return xxh3.HashStringSeed(m.point, device)
+}
+
+// A mountTable holds the mount that shows at each mount point. It always has
+// "/", and never changes.
+type mountTable map[string]*mount
+
+// readMounts reads the kernel's table, and carries over what previous knew.
+func readMounts(previous mountTable) (mountTable, error) {
+	infos, err := mountinfo.GetMounts(nil)
+	if err != nil {
+		return nil, fmt.Errorf("reading the mount table: %w", err)
+	}
+	return newMountTable(infos, previous), nil
+}
+
+func newMountTable(infos []*mountinfo.Info, previous mountTable) mountTable {
+	mounted := map[int]*mountinfo.Info{}
+	children := map[int][]*mountinfo.Info{}
+	for _, info := range infos {
+		mounted[info.ID] = info
+	}
+	const top = -1
+	for _, info := range infos {
+		parent := info.Parent
+		if parent == info.ID || mounted[parent] == nil {
+			parent = top
+		}
+		children[parent] = append(children[parent], info)
+	}
+
+	table := mountTable{"/": {point: "/", fsType: "rootfs", class: local}} // a chroot lists none
+	var show func(parent int)
+	show = func(parent int) {
+		points := map[string]bool{}
+		for _, info := range children[parent] {
+			points[info.Mountpoint] = true
+		}
+		for _, info := range children[parent] {
+			if hiddenBy(points, info.Mountpoint) {
+				continue
+			}
+			m := newMount(info, previous[info.Mountpoint])
+			table[m.point] = m
+			if m.class != own {
+				show(info.ID)
+			}
+		}
+	}
+	show(top)
+
+	for point, was := range previous {
+		if was.class != shared && was.class != local || was.automounter() {
+			continue
+		}
+		still, now := mounted[was.id], table[point]
+		covered := still != nil && still.Mountpoint == point && still.FSType == was.fsType
+		replaced := now != nil && (now.fsType == was.fsType || now.automounter() || now.class == own)
+		if !covered && !replaced {
+			table[point] = &mount{point: point, fsType: was.fsType, class: was.class, lost: true}
+		}
+	}
+	return table
+}
+
+// hiddenBy reports whether one of points lies above point.
+func hiddenBy(points map[string]bool, point string) bool {
+	for path.IsAbs(point) && point != "/" {
+		if point = path.Dir(point); points[point] {
+			return true
+		}
+	}
+	return false
+}
+
+// newMount returns was if info still describes it.
+func newMount(info *mountinfo.Info, was *mount) *mount {
+	device := unix.Mkdev(uint32(info.Major), uint32(info.Minor))
+	if was != nil && was.id == info.ID && was.device == device && was.fsType == info.FSType {
+		return was
+	}
+	return &mount{
+		id: info.ID, point: info.Mountpoint, fsType: info.FSType, class: classify(info.FSType),
+		device: device, readOnly: strings.HasPrefix(info.VFSOptions, "ro"),
+	}
+}
+
+// covering returns the mount that holds name, which is absolute and clean.
+func (t mountTable) covering(name string) *mount {
+	for t[name] == nil && name != "." {
+		name = path.Dir(name)
+	}
+	if name == "." {
+		name = "/"
+	}
+	return t[name]
+}
+
+func (t mountTable) has(fsType string) bool {
+	for _, m := range t {
+		if m.fsType == fsType {
+			return true
+		}
+	}
+	return false
+}
+
+// A mountWatch keeps a mountTable current.
+type mountWatch struct {
+	mu     sync.Mutex // guards all below
+	fd     int        // signals each change of the kernel's table
+	table  mountTable
+	stale  bool
+	broken error
+}
+
+func watchMounts() *mountWatch {
+	w := &mountWatch{stale: true}
+	// Not os.Open, whose poller would swallow the signals.
+	fd, err := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if w.fd = fd; err != nil {
+		w.broken = fmt.Errorf("opening /proc/self/mountinfo: %w", err)
+	}
+	_, _ = w.current() // the next use tries again, and reports
+	return w
+}
+
+func (w *mountWatch) current() (mountTable, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.broken != nil {
+		return nil, hopeless{w.broken}
+	}
+	if n, _ := unix.Poll([]unix.PollFd{{Fd: int32(w.fd), Events: unix.POLLPRI}}, 0); n != 0 || w.stale {
+		table, err := readMounts(w.table)
+		if w.stale = err != nil; w.stale {
+			return nil, err
+		}
+		w.table = table
+	}
+	return w.table, nil
+}
+
+func (w *mountWatch) close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.broken != nil {
+		return nil
+	}
+	w.broken = os.ErrClosed
+	return unix.Close(w.fd)
+}

@@ -1,0 +1,168 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+const (
+	// defaultPatience is how long a call is retried after its first failure.
+	defaultPatience = 10 * time.Second
+	firstBackoff    = 5 * time.Millisecond
+	longestBackoff  = 500 * time.Millisecond
+	// rememberedReasons bounds the memory that keeps log lines from repeating.
+	rememberedReasons = 4096
+)
+
+// ErrNothingRead is wrapped by a passing failure for which storage delivered no
+// content or names, so it need not count as a fetch.
+var ErrNothingRead = errors.New("nothing was read")
+
+// A Config describes the snapshot that a Reader serves.
+type Config struct {
+	// Instant is the snapshot's time. See the function of that name.
+	Instant time.Time
+	// Skew bounds the difference between any two clocks that matter.
+	Skew time.Duration
+	// OpsPerSecond is the most storage operations a second, or 0 for no limit.
+	OpsPerSecond int
+	// ManyMachines says that another machine may become the root, so this
+	// one's own file systems are refused.
+	ManyMachines bool
+	// Log gets a line for each path that can no longer be proved. It may be nil.
+	Log *slog.Logger
+}
+
+// A Reader reads storage and proves what it read. It is safe for concurrent use.
+type Reader struct {
+	config   Config
+	patience time.Duration
+	user     user
+	budget   *rate.Limiter
+	mounts   *mountWatch
+	handles  *handleCache
+	logged   *lru.Cache[string, struct{}]
+
+	calls, bytes atomic.Int64
+}
+
+// NewReader returns a Reader, without touching storage. Make it when the job
+// starts: it notes what is mounted, so as never to mistake the bare mount point
+// of storage that has since gone for an empty directory.
+func NewReader(config Config) *Reader {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	r := &Reader{
+		config:   config,
+		patience: defaultPatience,
+		user:     currentUser(),
+		budget:   rate.NewLimiter(rate.Inf, 0),
+		mounts:   watchMounts(),
+		handles:  newHandleCache(),
+	}
+	if config.OpsPerSecond > 0 {
+		r.budget = rate.NewLimiter(rate.Limit(config.OpsPerSecond), 1+config.OpsPerSecond/100)
+	}
+	r.logged, _ = lru.New[string, struct{}](rememberedReasons) // fails only for a size below 1
+	return r
+}
+
+// Counts returns how many lookups, stats, reads and pages of names r has asked
+// of storage, and how many bytes of content it got.
+func (r *Reader) Counts() (calls, bytes int64) { return r.calls.Load(), r.bytes.Load() }
+
+// Close releases r's descriptors. Calls in progress release theirs as they end.
+func (r *Reader) Close() error {
+	r.handles.close()
+	return r.mounts.close()
+}
+
+// old reports whether a change stamped t is part of the snapshot.
+func (r *Reader) old(t item.Timestamp) bool { return before(t, r.config.Instant) }
+
+// A call is one use of a Reader's exported methods.
+type call struct {
+	*Reader
+	ctx context.Context
+	// delivered says that storage has given content, names or a miss.
+	delivered bool
+	backoff   time.Duration
+	giveUp    time.Time // zero until the first failure
+}
+
+// A hopeless failure is a passing one that is not worth another attempt now.
+type hopeless struct{ error }
+
+func (h hopeless) Unwrap() error { return h.error }
+
+// run waits for the snapshot's instant to pass on every clock, and then repeats
+// attempt until it succeeds or is refused, or patience runs out. Attempts keep
+// what storage has delivered, so only the steps that failed cost anything again.
+func (c *call) run(what item.Key, attempt func() error) error {
+	err := awaitClock(c.ctx, c.config.Instant.Add(c.config.Skew))
+	if err == nil {
+		err = c.retry(attempt)
+	}
+	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
+		c.logStale(refusal)
+		return refusal
+	}
+	if err == nil {
+		return nil
+	}
+	// Storage's own errno stays text, so that nobody takes it for an answer.
+	err = fmt.Errorf("cannot read %v from storage: %s", what, err.Error())
+	if cause := c.ctx.Err(); cause != nil {
+		err = fmt.Errorf("%w (%w)", err, cause)
+	}
+	if !c.delivered {
+		err = fmt.Errorf("%w; %w", err, ErrNothingRead)
+	}
+	return err
+}
+
+func (c *call) retry(attempt func() error) error {
+	for {
+		err := attempt()
+		if err == nil || errors.As(err, new(*item.Refusal)) || errors.As(err, new(hopeless)) || !c.backOff() {
+			return err
+		}
+	}
+}
+
+// backOff waits after a failure, and reports whether to try again.
+func (c *call) backOff() bool {
+	if c.giveUp.IsZero() {
+		c.giveUp = time.Now().Add(c.patience)
+	}
+	c.backoff = min(max(2*c.backoff, firstBackoff), longestBackoff)
+	return time.Now().Before(c.giveUp) && sleep(c.ctx, c.backoff) == nil
+}
+
+// spend waits until the budget allows one more storage operation.
+func (c *call) spend() error {
+	if err := c.budget.Wait(c.ctx); err != nil {
+		return hopeless{err}
+	}
+	c.calls.Add(1)
+	return nil
+}
+
+func (r *Reader) logStale(refusal *item.Refusal) {
+	if refusal.Errno != unix.ESTALE {
+		return
+	}
+	if seen, _ := r.logged.ContainsOrAdd(refusal.Reason, struct{}{}); !seen {
+		r.config.Log.Warn(refusal.Reason)
+	}
+}

@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// systemDirs hold a machine's own files, even when it keeps everything on one disk.
+var systemDirs = strings.Fields("bin boot dev etc lib lib32 lib64 libx32 proc run sbin sys usr")
+
+// serves reports whether every root would see the same files on m.
+func (r *Reader) serves(m *mount) bool {
+	return m.class == shared || m.class == local && !r.config.ManyMachines
+}
+
+// placeholder returns the entry of a directory whose true attributes depend on
+// which root looks: one that is not served, or is not mounted until it is used.
+func placeholder(name string) item.Entry {
+	return item.Entry{
+		Volume: xxh3.HashString("placeholder " + name), Ino: 1,
+		Mode: unix.S_IFDIR | 0o555, Nlink: 1, ByName: true,
+	}
+}
+
+func isPlaceholder(name string, e item.Entry) bool {
+	return e.ByName && e.Volume == placeholder(name).Volume
+}
+
+// waysOn lists the names in dir that lead to a mount that r serves.
+func (r *Reader) waysOn(table mountTable, dir string) item.Listing {
+	var ways item.Listing
+	prefix := strings.TrimSuffix(dir, "/") + "/"
+	for point, m := range table {
+		if rest, ok := strings.CutPrefix(point, prefix); ok && rest != "" && r.serves(m) {
+			name, _, _ := strings.Cut(rest, "/")
+			ways = append(ways, item.Name{Name: name, Ino: 1, Type: unix.DT_DIR})
+		}
+	}
+	return sorted(ways)
+}
+
+// leadsToStorage reports whether a symlink on m with the given target should
+// resolve inside the cache. It costs shared storage nothing.
+func (r *Reader) leadsToStorage(table mountTable, m *mount, target string) bool {
+	if !path.IsAbs(target) {
+		return false
+	}
+	target = path.Clean(target)
+	if table.covering(table.followLocalLinks(target)).class == shared {
+		return true
+	}
+	top, _, _ := strings.Cut(target[1:], "/")
+	return r.serves(m) && table.covering(target) == m && !slices.Contains(systemDirs, top)
+}
+
+// followLocalLinks resolves name for as long as it stays on this machine's own
+// file systems, where /home is often only a link to the real mount.
+func (t mountTable) followLocalLinks(name string) string {
+	const mostLinks = 40
+	resolved, rest := "/", name
+	for links := 0; rest != "" && links < mostLinks; {
+		var first string
+		first, rest, _ = strings.Cut(rest, "/")
+		resolved = path.Join(resolved, first)
+		if t.covering(resolved).class != local {
+			if resolved == "/" || t.covering(resolved).class == pseudo {
+				continue
+			}
+			break
+		}
+		if target, err := os.Readlink(resolved); err == nil {
+			links++
+			resolved, rest = path.Dir(resolved), target+"/"+rest
+			if path.IsAbs(target) {
+				resolved = "/"
+			}
+		}
+	}
+	return path.Join(resolved, rest)
+}

@@ -1,0 +1,195 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// nameCacheLife is how long a FUSE client is taken to remember what a name led
+// to. Nothing short of a write makes it look again sooner. Kernel clients need
+// no such wait: a forced stat of the directory renews their names.
+const nameCacheLife = 4 * time.Second
+
+var (
+	errMountsMoved = errors.New("the mounts changed during the lookup")
+	errOtherInode  = errors.New("it is not the inode that the snapshot has, though nothing shows a change")
+)
+
+// A noEntry is storage's word that a lookup leads nowhere. It proves nothing yet.
+type noEntry struct{ errno unix.Errno }
+
+func (n noEntry) Error() string { return "lookup: " + n.errno.Error() }
+
+// lookup opens name, which is in dir, or is "/" if dir is nil. It follows no
+// symlink, and sets off an automount only if enter is set. The handle's
+// attributes may come from the client's cache.
+func (c *call) lookup(dir *handle, name string, enter bool) (*handle, error) {
+	at, flags := unix.AT_FDCWD, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC
+	if dir != nil {
+		at = dir.fd
+	}
+	if enter {
+		flags |= unix.O_DIRECTORY
+	}
+	if err := c.spend(); err != nil {
+		return nil, err
+	}
+	fd, err := unix.Openat(at, path.Base(name), flags, 0)
+	if err != nil {
+		return nil, c.lookupFailed(dir, name, err)
+	}
+	h := &handle{fd: fd, dataFD: -1, path: name}
+	h.refs.Store(1)
+	if err := c.identify(h, dir); err != nil {
+		h.release()
+		return nil, err
+	}
+	return h, nil
+}
+
+func (c *call) lookupFailed(dir *handle, name string, err error) error {
+	table, tableErr := c.mounts.current()
+	switch m := table[name]; {
+	case tableErr != nil:
+		return tableErr
+	case m != nil && m.lost:
+		return unmounted(m)
+	case m != nil:
+		return &opError{"enter the mount at", name, err}
+	}
+	errno, _ := err.(unix.Errno) //nolint:errorlint // straight from the system call
+	if isDenial(errno) || errno == unix.ENOENT || errno == unix.ENOTDIR || errno == unix.ENAMETOOLONG {
+		return noEntry{errno}
+	}
+	return c.failed("look in", dir, err)
+}
+
+func unmounted(m *mount) error {
+	return fmt.Errorf("the %s storage at %q is no longer mounted", m.fsType, m.point)
+}
+
+// identify finds the mount and the attributes of h, which was just opened in dir.
+func (c *call) identify(h, dir *handle) error {
+	table, err := c.mounts.current()
+	if err != nil {
+		return err
+	}
+	expected := table[h.path]
+	if h.mount = expected; expected == nil || expected.lost && dir != nil {
+		h.mount = dir.mount
+	}
+	if h.mount.class == own {
+		return errMountsMoved
+	}
+	if h.seen, err = statx(h.fd, h.mount, unix.AT_STATX_DONT_SYNC); err != nil {
+		return c.failed("stat", h, err)
+	}
+	if expected != nil && expected.lost && !h.automounted() {
+		return unmounted(expected)
+	}
+	if h.seen.mountID != 0 && h.mount.id != 0 && h.seen.mountID != h.mount.id {
+		if dir == nil {
+			return errMountsMoved
+		}
+		return c.failed("look in", dir, errMountsMoved)
+	}
+	return nil
+}
+
+// automounted reports whether h is a directory that an automounter looks after.
+func (h *handle) automounted() bool {
+	return h.seen.IsDir() && (h.seen.trigger || h.mount.automounter())
+}
+
+// namesSettle returns when the client can no longer remember a name in dir as it
+// was before the snapshot's instant.
+func (r *Reader) namesSettle(dir *handle) time.Time {
+	if !dir.mount.fuse() {
+		return time.Time{}
+	}
+	lastChange := r.config.Instant
+	if t := dir.seen.Ctime; r.old(t) {
+		lastChange = time.Unix(t.Sec, int64(t.Nsec))
+	}
+	return lastChange.Add(r.config.Skew + nameCacheLife)
+}
+
+// open returns a handle of want, which is the snapshot's entry for name.
+func (c *call) open(name string, want item.Entry) (*handle, error) {
+	if h := c.handles.get(name, want.IsDir()); h != nil {
+		if h.is(want) {
+			return h, nil
+		}
+		h.release()
+	}
+	trail, err := c.walk(name, want.IsDir())
+	defer func() {
+		for _, h := range trail {
+			h.release()
+		}
+	}()
+	if errors.As(err, new(noEntry)) {
+		return nil, c.explainLoss(name, want, trail, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	h := trail[len(trail)-1]
+	if !h.is(want) {
+		return nil, c.explainLoss(name, want, trail[:len(trail)-1], errOtherInode)
+	}
+	if want.IsDir() { // makes the client drop names that it cached before the last change
+		if h.seen, err = c.fresh(h); err != nil {
+			return nil, err
+		}
+	}
+	return c.handles.keep(h), nil
+}
+
+// walk returns handles from name's nearest kept ancestor down to name, or as far
+// as it got.
+func (c *call) walk(name string, isDir bool) (trail []*handle, err error) {
+	var at *handle
+	steps := []string{name}
+	for dir := name; dir != "/"; {
+		dir = path.Dir(dir)
+		if at = c.handles.get(dir, true); at != nil {
+			trail = append(trail, at)
+			break
+		}
+		steps = append(steps, dir)
+	}
+	for _, step := range slices.Backward(steps) {
+		if at, err = c.lookup(at, step, isDir || step != name); err != nil {
+			return trail, err
+		}
+		trail = append(trail, at)
+	}
+	return trail, nil
+}
+
+// explainLoss decides why name no longer leads to want. That is a change only if
+// a directory on the way, on want's own volume, shows one. Otherwise storage is
+// absent or unwell.
+func (c *call) explainLoss(name string, want item.Entry, trail []*handle, cause error) error {
+	for _, dir := range slices.Backward(trail) {
+		if dir.seen.Volume != want.Volume {
+			continue
+		}
+		unchanged, err := c.unchanged(dir)
+		if err != nil {
+			return err
+		}
+		if !unchanged {
+			return changed(name)
+		}
+	}
+	return fmt.Errorf("%q is out of reach; is its storage mounted? (%s)", name, cause.Error())
+}
