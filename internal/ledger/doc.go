@@ -1,0 +1,2 @@
+// Package ledger chooses the job's root and counts its fetches from storage.
+package ledger

@@ -1,0 +1,176 @@
+package ledger
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"kestrel.example/treecache/internal/wire"
+)
+
+// batchSize is the most bytes in an entry or a message, unless it holds a single op.
+const batchSize = 256 << 10
+
+// A call is an op whose outcome somebody waits for. done is called once.
+type call struct {
+	op
+	done func(error)
+}
+
+func finish(calls []*call, err error) {
+	for _, c := range calls {
+		c.done(err)
+	}
+}
+
+// A reign is what a node knows only while it is the root.
+type reign struct {
+	*seat
+	now   int
+	heard map[identity]int // when each member last answered
+
+	proposed [][]*call // one for each entry with ops that is not yet applied, in order
+	copying  []copying // in order
+
+	version   uint64 // of the members, when last seen
+	changed   int    // when that was new
+	changing  bool   // a change of members is proposed and not yet applied
+	gone      map[identity]bool
+	recruiter recruiter
+}
+
+// A copying is a committed publication that waits to reach a second machine.
+type copying struct {
+	index uint64
+	*call
+}
+
+func (s *seat) beginReign() {
+	s.log.Info("this node is the root", "term", s.applied.term)
+	r := &reign{seat: s, heard: map[identity]int{}, gone: map[identity]bool{}}
+	r.recruiter.next = s.core.random.IntN(len(s.core.hosts))
+	if s.lead != s.id && s.lead != raft.None {
+		r.heard[s.lead] = -patience / 2 // it has been silent for a while already
+	}
+	s.reign = r
+}
+
+// endReign fails the calls in flight. Their entries may still be committed.
+func (s *seat) endReign() {
+	r := s.reign
+	if r == nil {
+		return
+	}
+	s.reign, s.lead = nil, s.id
+	s.awaitElection()
+	for _, calls := range r.proposed {
+		finish(calls, ErrNotRoot)
+	}
+	for _, c := range r.copying {
+		c.done(ErrNotRoot)
+	}
+}
+
+// propose packs calls into as few entries as it can.
+func (r *reign) propose(calls []*call) {
+	for len(calls) > 0 {
+		data, n := calls[0].append(wire.Writer{}), 1
+		for ; n < len(calls) && len(data)+len(calls[n].value) < batchSize; n++ {
+			data = calls[n].append(data)
+		}
+		if err := r.raft.Propose(data); err != nil {
+			finish(calls, ErrNotRoot)
+			return
+		}
+		r.proposed, calls = append(r.proposed, calls[:n]), calls[n:]
+	}
+}
+
+// committed answers the calls in the oldest proposed entry.
+func (r *reign) committed(index uint64, outcomes []error) {
+	calls := r.proposed[0]
+	r.proposed[0], r.proposed = nil, r.proposed[1:]
+	for i, c := range calls {
+		if c.kind == opPublish {
+			r.copying = append(r.copying, copying{index, c})
+		} else {
+			c.done(outcomes[i])
+		}
+	}
+}
+
+// release answers the publications that a second machine holds, or all of them
+// if no member on another machine is within reach.
+func (r *reign) release() {
+	if len(r.copying) == 0 {
+		return
+	}
+	var copied uint64
+	reachable := false
+	for _, m := range r.members() {
+		if m.host != r.core.hosts[r.core.self] && m.silence < patience {
+			copied, reachable = max(copied, m.match), true
+		}
+	}
+	for len(r.copying) > 0 && (!reachable || r.copying[0].index <= copied) {
+		r.copying[0].done(nil)
+		r.copying[0], r.copying = copying{}, r.copying[1:]
+	}
+}
+
+// follow reacts to what Raft has just done.
+func (r *reign) follow() {
+	if r.version != r.applied.version {
+		r.version, r.changed, r.changing = r.applied.version, r.now, false
+		seats := r.applied.seats()
+		for id := range r.heard {
+			if !slices.Contains(seats, id) {
+				delete(r.heard, id)
+				delete(r.gone, id)
+				r.recruiter.former = append(r.recruiter.former, nodeOf(id))
+			}
+		}
+		for _, id := range seats {
+			if _, ok := r.heard[id]; !ok {
+				r.heard[id] = r.now
+			}
+		}
+		r.recall()
+		r.govern()
+	}
+	r.release()
+}
+
+func (r *reign) tick() {
+	r.now++
+	r.govern()
+	r.search()
+	r.release()
+}
+
+// hasMajority reports whether most voters have answered lately.
+func (r *reign) hasMajority() bool {
+	count := 0
+	for _, id := range r.applied.voters {
+		if id == r.id || r.now-r.heard[id] < patience {
+			count++
+		}
+	}
+	return count > len(r.applied.voters)/2
+}
+
+// members describes the council as the root sees it.
+func (r *reign) members() (all roster) {
+	r.raft.WithProgress(func(id identity, _ raft.ProgressType, p tracker.Progress) {
+		m := member{id: id, host: r.core.hosts[nodeOf(id)], voter: !p.IsLearner, match: p.Match, root: id == r.id}
+		m.current = p.State == tracker.StateReplicate && p.Match+nearly >= r.applied.index
+		if r.gone[id] || id == vacancy(nodeOf(id)) {
+			m.silence = forever
+		} else if !m.root {
+			m.silence = r.now - r.heard[id]
+		}
+		all = append(all, m)
+	})
+	return all
+}
