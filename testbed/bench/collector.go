@@ -1,0 +1,212 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/testbed/bench/board"
+	"kestrel.example/treecache/testbed/standin"
+)
+
+type collector struct {
+	*Config
+	board *board.Board
+	// present are the machines that have not gone missing, in the order of Hosts.
+	present []string
+}
+
+// A session is the collector's part in one launch.
+type session struct {
+	*collector
+	Launch
+	cleanup
+	topics topics
+	shelf  *shelf
+	// reports has one for each run so far.
+	reports []Report
+}
+
+func (c *collector) run(ctx context.Context, report func(Report)) error {
+	for i, launch := range c.Launches {
+		s := &session{collector: c, Launch: launch, topics: topics(i)}
+		var err error
+		if launch.Method == Floor {
+			err = s.floor(ctx)
+		} else {
+			err = s.hold(ctx)
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err != nil && len(s.reports) == 0 {
+			s.reports = []Report{s.newReport(0)}
+		}
+		for _, r := range s.reports {
+			r.judge(c.Config, err)
+			report(r)
+		}
+	}
+	return nil
+}
+
+// gather waits for a note from each machine, and forgets those that send none.
+func gather[Note any](ctx context.Context, c *collector, topic string, deadline time.Time) map[string]Note {
+	notes := board.Gather[Note](ctx, c.board, topic, c.present, deadline)
+	c.present = slices.DeleteFunc(slices.Clone(c.present), func(host string) bool {
+		_, ok := notes[host]
+		return !ok
+	})
+	return notes
+}
+
+// hold takes the launch from the start of the stand-in to its end.
+func (s *session) hold(ctx context.Context) (err error) {
+	defer func() { err = errors.Join(err, s.undo()) }()
+	var start starting
+	port, flags, err := s.prepare(ctx, &start)
+	s.board.Post(s.topics.open(), opening{StoragePort: port, Failed: text(err)})
+	if err != nil {
+		return err
+	}
+	err = s.begin(ctx, &start, flags)
+	start.Failed = text(err)
+	s.board.Post(s.topics.run(0), start)
+	var job status.Job
+	if err == nil {
+		job, err = s.follow(ctx, start)
+	}
+	s.board.Post(s.topics.close(), nil)
+	left := gather[leaving](ctx, s.collector, s.topics.close(), time.Now().Add(s.Patience))
+	if len(s.reports) > 0 {
+		s.reports[len(s.reports)-1].addUse(left, job)
+	}
+	return errors.Join(err, firstFailure(left, func(l leaving) string { return l.Failed }))
+}
+
+// prepare starts the stand-in, and makes what the method needs on it. It returns
+// the stand-in's port and the flags to plan the job with.
+func (s *session) prepare(ctx context.Context, start *starting) (port string, flags []string, err error) {
+	shelf, task, err := s.openShelf(ctx, s.Work)
+	if err != nil {
+		return "", nil, err
+	}
+	server, address, err := startRole(ctx, "storage", task)
+	if err != nil {
+		return "", nil, err
+	}
+	s.later(server.stop)
+	_, port, _ = net.SplitHostPort(address)
+	s.shelf, shelf.server = shelf, net.JoinHostPort(s.Collector, port)
+	if shelf.counts, err = standin.Dial(shelf.server, "collector"); err != nil {
+		return "", nil, err
+	}
+	s.later(func() error { shelf.counts.Close(); return nil })
+	switch {
+	case s.Method == Staged:
+		start.Archive, err = shelf.archive(ctx)
+	case s.Method.cached():
+		// Planning looks at storage, which a collector that runs no nodes must mount for itself.
+		if flags, err = shelf.planFlags(ctx, s.Method); err == nil && !slices.Contains(s.Hosts, s.Collector) {
+			var mounted *child
+			if mounted, err = s.mountStorage(ctx, shelf.server, s.storage()); err == nil {
+				s.later(mounted.stop)
+			}
+		}
+	}
+	return port, flags, err
+}
+
+// begin waits for the machines, then starts the clock and plans the job.
+func (s *session) begin(ctx context.Context, start *starting, flags []string) (err error) {
+	joined := gather[joining](ctx, s.collector, s.topics.open(), time.Now().Add(s.Patience))
+	if err := firstFailure(joined, func(j joining) string { return j.Failed }); err != nil {
+		return err
+	}
+	if len(s.present) < max(1, len(s.Hosts)-s.MayLose) {
+		return fmt.Errorf("only %d of %d machines joined within %v", len(s.present), len(s.Hosts), s.Patience)
+	}
+	start.Hosts, start.Witness = s.present, s.present[0]
+	for _, host := range s.present {
+		start.Stagers = append(start.Stagers, joined[host].Stagers)
+	}
+	if _, err := s.shelf.counts.Counts(ctx, true); err != nil {
+		return err
+	}
+	start.At = time.Now()
+	if s.Method.cached() {
+		start.Job, err = s.plan(ctx, flags)
+	}
+	if s.StartDelay > 0 {
+		start.At = time.Now().Add(s.StartDelay)
+	}
+	return err
+}
+
+func (s *session) plan(ctx context.Context, flags []string) ([]byte, error) {
+	dir := filepath.Join(s.Dir, "shelf")
+	hosts, file := filepath.Join(dir, "hosts"), filepath.Join(dir, "job")
+	if err := os.WriteFile(hosts, []byte(strings.Join(s.present, "\n")+"\n"), 0o644); err != nil {
+		return nil, err
+	}
+	defer os.Remove(file)
+	plan := []string{s.Treecache, "plan", "--hosts", hosts, "--nodes-per-host", strconv.Itoa(s.Nodes), "--out", file}
+	if _, err := output(ctx, nil, slices.Concat(plan, flags, s.PlanFlags)...); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(file)
+}
+
+// follow collects each run, and returns treecache's status at the end.
+func (s *session) follow(ctx context.Context, start starting) (job status.Job, failed error) {
+	if s.Fault.Action != "" {
+		relaying, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go s.relayVictim(relaying, start)
+	}
+	var before standin.Counts
+	for run := range s.Runs {
+		done := gather[finishing](ctx, s.collector, s.topics.run(run), start.At.Add(s.Limit+deliveryPatience))
+		after, err := s.shelf.counts.Counts(ctx, false)
+		failed = errors.Join(failed, err)
+		r := s.newReport(run)
+		r.Storage, r.Prepared, before = loadOf(before, after), s.shelf.made, after
+		r.addRun(s.Hosts, done)
+		s.reports = append(s.reports, r)
+
+		start = starting{At: time.Now().Add(s.StartDelay)}
+		if i := slices.IndexFunc(s.present, func(host string) bool { return done[host].Strike == nil || !s.Fault.WholeMachine }); i >= 0 {
+			start.Witness = s.present[i]
+		}
+		s.board.Post(s.topics.run(run+1), start)
+	}
+	if s.Method.cached() && start.Witness != "" {
+		deadline := time.Now().Add(statusPatience + deliveryPatience)
+		job = board.Gather[status.Job](ctx, s.board, s.topics.status(), []string{start.Witness}, deadline)[start.Witness]
+	}
+	return job, failed
+}
+
+func (s *session) relayVictim(ctx context.Context, start starting) {
+	for _, victim := range board.Gather[status.Node](ctx, s.board, s.topics.victim(), []string{start.Witness}, start.At.Add(s.Limit)) {
+		s.board.Post(s.topics.victim(), victim)
+	}
+}
+
+func firstFailure[Note any](notes map[string]Note, failure func(Note) string) error {
+	for _, host := range slices.Sorted(maps.Keys(notes)) {
+		if why := failure(notes[host]); why != "" {
+			return fmt.Errorf("%s: %s", host, why)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+// Package bench times cold launches through treecache and through its rivals.
+//
+// A benchmark has one collector and one or more machines, all given the same Config.
+// The collector serves the storage stand-in, prepares and plans each launch, and
+// sums it up. Each machine runs its nodes and ranks. They keep in step through a
+// board, in the order that messages.go lists.
+package bench
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/testbed/workload"
+)
+
+// A Method is a way to get files to ranks.
+type Method string
+
+// The methods.
+const (
+	// Live is treecache with no preparation.
+	Live Method = "live"
+	// Ordered is Live with the order that an earlier launch recorded.
+	Ordered Method = "order"
+	// Saved is treecache with a saved snapshot.
+	Saved Method = "snapshot"
+	// SavedOrdered is Saved with the snapshot laid out in a recorded order.
+	SavedOrdered Method = "snapshot-order"
+	// Direct gives each node its own mount of storage.
+	Direct Method = "direct"
+	// Staged broadcasts an archive and unpacks it on each node.
+	Staged Method = "stage"
+	// Warm reads a local copy that is already in the page cache.
+	Warm Method = "warm"
+	// Floor runs nothing. It is the least time that live storage and the links allow.
+	Floor Method = "floor"
+)
+
+var methods = []Method{Live, Ordered, Saved, SavedOrdered, Direct, Staged, Warm, Floor}
+
+func (m Method) cached() bool  { return m == Live || m.ordered() || m.saved() }
+func (m Method) ordered() bool { return m == Ordered || m == SavedOrdered }
+func (m Method) saved() bool   { return m == Saved || m == SavedOrdered }
+
+// A Launch is one cold start.
+type Launch struct {
+	Work   workload.Spec
+	Method Method
+	// Nodes is the number on each machine, and Ranks the number on each node.
+	Nodes, Ranks int
+}
+
+// A Config is a whole benchmark, and is the same on every machine.
+type Config struct {
+	Launches []Launch
+	// Runs is how many times the ranks run in each launch.
+	Runs  int
+	Fault Fault
+
+	// Hosts are the machines that run nodes. Collector may be one of them.
+	Hosts     []string
+	Collector string
+	// Port is the first of the ports that the benchmark itself listens on: the board,
+	// the stand-in, then one for each staging node. If it is 0, any free ports do.
+	Port int
+	// MayLose is how many machines may go missing in a launch that still passes.
+	MayLose int
+
+	// Treecache is the program to time. The flags are added to its plan, node and
+	// snapshot save commands.
+	Treecache                       string
+	PlanFlags, NodeFlags, SaveFlags []string
+	// Python is the environment for the import workload.
+	Python string
+	// Dir holds mounts, caches and what is prepared. It is absolute, with no symlinks.
+	Dir string
+
+	// StorageOps is the stand-in's operations a second.
+	StorageOps int
+	// Compute has the stand-in's clients compute seeded bytes, so that its link is no limit.
+	Compute bool
+	// LinkBits is a link's bits a second, or 0 if unknown. Only Floor uses it.
+	LinkBits int64
+
+	// Limit is the longest that a run may take, and Patience the longest wait for a
+	// machine to appear.
+	Limit, Patience time.Duration
+	// StartDelay, unless 0, starts the clock and all machines that long after the job
+	// is planned. Otherwise the clock starts first, and planning counts.
+	StartDelay time.Duration
+}
+
+func (c *Config) check() error {
+	for _, l := range c.Launches {
+		switch {
+		case !slices.Contains(methods, l.Method):
+			return fmt.Errorf("unknown method %q: use one of %v", l.Method, methods)
+		case l.Nodes < 1 || l.Ranks < 1:
+			return fmt.Errorf("a launch cannot have %d nodes of %d ranks", l.Nodes, l.Ranks)
+		case l.Work.Name == workload.Import && c.Python == "":
+			return errors.New("the import workload needs --python DIR; scripts/python-env makes one")
+		case c.Fault.Action != "" && !l.Method.cached():
+			return fmt.Errorf("method %q has no cache node for --fault to hit", l.Method)
+		}
+	}
+	if len(c.Hosts) == 0 || c.Runs < 1 || c.StorageOps < 1 || c.Limit <= 0 {
+		return errors.New("a benchmark needs a host, and --runs, --storage-ops and --limit above 0")
+	}
+	return c.Fault.check()
+}
+
+// storage is where every machine mounts the stand-in.
+func (c *Config) storage() string { return filepath.Join(c.Dir, "storage") }
+
+// digest returns a short name for a value.
+func digest(v ...any) string {
+	text, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256(text))
+}

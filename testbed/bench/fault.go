@@ -1,0 +1,133 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/testbed/bench/usage"
+)
+
+// A Fault is what happens to one node in the middle of each launch.
+type Fault struct {
+	// Action is "kill", "pause", or "" for no fault. A pause lasts to the launch's end.
+	Action string
+	// Victim is "root", or "interior" for the other node with the most descendants.
+	Victim string
+	At     time.Duration
+	// WholeMachine hits every treecache process on the victim's machine, and ends its
+	// ranks. Otherwise only the cache process is hit, and its supervisor may restart it.
+	WholeMachine bool
+}
+
+var signals = map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP}
+
+func (f Fault) check() error {
+	if _, ok := signals[f.Action]; !ok && f.Action != "" {
+		return fmt.Errorf("unknown fault %q: use kill or pause", f.Action)
+	}
+	if f.Action != "" && f.Victim != "root" && f.Victim != "interior" {
+		return fmt.Errorf("unknown victim %q: use root or interior", f.Victim)
+	}
+	return nil
+}
+
+// choose picks the victim. It fails until the job has a root and the victim is up.
+func (f Fault) choose(job status.Job) (victim status.Node, ok bool) {
+	root := slices.IndexFunc(job.Nodes, func(n status.Node) bool { return n.Root })
+	if root < 0 {
+		return victim, false
+	}
+	if f.Victim == "root" {
+		return job.Nodes[root], true
+	}
+	// Losing the root's machine would be the other fault.
+	spared := func(n status.Node) bool { return n.Root || f.WholeMachine && n.Host == job.Nodes[root].Host }
+	for _, n := range job.Nodes {
+		if !spared(n) && (!ok || n.Descendants > victim.Descendants) {
+			victim, ok = n, true
+		}
+	}
+	return victim, ok && victim.Up
+}
+
+// A Strike is a fault as it took place.
+type Strike struct {
+	Fault
+	Node, Descendants int
+	Host              string
+}
+
+func (s *Strike) hit(n NodeRun) bool {
+	return s != nil && (n.Node == s.Node || s.WholeMachine && n.Host == s.Host)
+}
+
+func (s *Strike) String() string {
+	what := "the cache process"
+	if s.WholeMachine {
+		what = "the whole machine"
+	}
+	return fmt.Sprintf("%s %s of %s node %d (%s, %d descendants) at %.2f s",
+		s.Action, what, s.Victim, s.Node, s.Host, s.Descendants, s.At.Seconds())
+}
+
+// inflict carries out the fault if its victim is on this machine, and lifts a pause
+// when ctx ends. The collector notices a fault that never took place.
+func (m *machine) inflict(ctx context.Context, start starting, abandon context.CancelCauseFunc) {
+	if start.Witness == m.name {
+		m.nominate(ctx)
+	}
+	var victim status.Node
+	if m.guest.Await(ctx, m.topics.victim(), &victim) != nil || victim.Host != m.name {
+		return
+	}
+	if !sleep(ctx, time.Until(start.At.Add(m.Fault.At))) {
+		return
+	}
+	// Only processes that this machine started are ever signalled.
+	pids := usage.Family(m.supervisor.pid())
+	if !m.Fault.WholeMachine {
+		pids = slices.DeleteFunc(pids, func(pid int) bool { return pid != victim.PID })
+	}
+	if len(pids) == 0 {
+		return
+	}
+	strike := &Strike{Fault: m.Fault, Node: victim.Node, Descendants: victim.Descendants, Host: m.name}
+	strike.At = time.Since(start.At)
+	m.strike.Store(strike)
+	signalAll(pids, signals[m.Fault.Action])
+	if m.Fault.WholeMachine {
+		abandon(errors.New("the machine was struck"))
+	}
+	<-ctx.Done()
+	if m.Fault.Action == "pause" {
+		signalAll(usage.Family(m.supervisor.pid()), syscall.SIGCONT)
+	}
+}
+
+// nominate asks for the job's status until it shows a victim, and tells the collector.
+func (m *machine) nominate(ctx context.Context) {
+	select {
+	case <-m.nodes[0].ready:
+	case <-ctx.Done():
+	}
+	for again := true; again; again = sleep(ctx, 250*time.Millisecond) {
+		job, _ := m.askStatus(ctx) // with no status there is no victim
+		if victim, ok := m.Fault.choose(job); ok && m.guest.Leave(ctx, m.topics.victim(), victim) == nil {
+			return
+		}
+	}
+}
+
+// sleep reports whether all of d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,184 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/treecache/testbed/bench/stage"
+	"kestrel.example/treecache/testbed/seeded"
+	"kestrel.example/treecache/testbed/standin"
+	"kestrel.example/treecache/testbed/workload"
+)
+
+// A Preparation is work that a method needs once, ahead of any number of launches.
+type Preparation struct {
+	What string        `json:"what"`
+	Took time.Duration `json:"took_ns"`
+	// Ops counts operations on storage. Writes, and reads of a local copy, are free.
+	Ops int64 `json:"storage_ops"`
+	// Reused says that an earlier launch did the work.
+	Reused bool `json:"reused"`
+}
+
+// once has fill make the directory dir, unless that has been done before.
+func once(dir, what string, fill func(p *Preparation) error) (Preparation, error) {
+	p, receipt := Preparation{What: what}, dir+".json"
+	if text, err := os.ReadFile(receipt); err == nil && json.Unmarshal(text, &p) == nil {
+		p.Reused = true
+		return p, nil
+	}
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o755)); err != nil {
+		return p, err
+	}
+	fmt.Fprintf(os.Stderr, "tcbench: preparing: %s\n", what)
+	start := time.Now()
+	if err := fill(&p); err != nil {
+		return p, fmt.Errorf("%s: %w", what, err)
+	}
+	p.Took = time.Since(start)
+	text, _ := json.Marshal(p) // it has only plain fields
+	return p, os.WriteFile(receipt, text, 0o644)
+}
+
+// localCopy returns a directory on the host's own disk that holds a workload's tree.
+func (c *Config) localCopy(host string, w workload.Spec) (string, error) {
+	if w.Name == workload.Import {
+		return filepath.EvalSymlinks(c.Python)
+	}
+	dir := filepath.Join(c.Dir, host, "copy-"+digest(w.Tree))
+	_, err := once(dir, "write a local copy", func(*Preparation) error { return writeTree(dir, w.Tree) })
+	return dir, err
+}
+
+func writeTree(top string, spec seeded.Spec) error {
+	tree, err := seeded.New(spec)
+	if err != nil {
+		return err
+	}
+	for _, dir := range tree.Dirs {
+		if err := os.MkdirAll(filepath.Join(top, dir), 0o755); err != nil {
+			return err
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(8)
+	for _, f := range tree.All() {
+		group.Go(func() error {
+			return create(filepath.Join(top, f.Path), func(w io.Writer) error {
+				_, err := io.Copy(w, io.NewSectionReader(f, 0, f.Size))
+				return err
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func create(path string, write func(io.Writer) error) error {
+	f, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(f), f.Close())
+}
+
+// A shelf is the real directory that the stand-in serves beside a workload's tree.
+// It keeps archives, snapshots and recorded orders from one launch to the next.
+type shelf struct {
+	*Config
+	work workload.Spec
+	dir  string
+	// Once the stand-in is up, server is its address and counts its connection.
+	server string
+	counts *standin.Remote
+	made   []Preparation
+}
+
+// openShelf returns the workload's shelf, and what the stand-in is to serve.
+func (c *Config) openShelf(ctx context.Context, w workload.Spec) (*shelf, storageTask, error) {
+	s := &shelf{Config: c, work: w, dir: filepath.Join(c.Dir, "shelf", digest(w.Tree))}
+	task := storageTask{Listen: c.listenAddress(storagePort), Ops: c.StorageOps, Dir: s.dir}
+	if w.Name != workload.Import {
+		task.Trees = []standin.Tree{{Spec: w.Tree}}
+		return s, task, os.MkdirAll(s.dir, 0o755)
+	}
+	s.dir = filepath.Join(c.Dir, "shelf", digest(c.Python))
+	task.Dir = s.dir
+	env := filepath.Join(s.dir, treeName(w))
+	_, err := once(env, "copy the Python environment to storage", func(*Preparation) error {
+		_, err := output(ctx, nil, "cp", "--archive", "--reflink=auto", "--", c.Python+"/.", env)
+		return err
+	})
+	return s, task, err
+}
+
+// file returns the path through storage of a file that write makes at a local path.
+// The file is made again only for another recipe.
+func (s *shelf) file(ctx context.Context, what string, recipe any, write func(path string) error) (string, error) {
+	name := filepath.Join(digest(what, recipe), "file")
+	p, err := once(filepath.Dir(filepath.Join(s.dir, name)), what, func(p *Preparation) (err error) {
+		mounted, err := s.mountStorage(ctx, s.server, s.storage())
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, mounted.stop()) }()
+		if err := write(filepath.Join(s.dir, name)); err != nil {
+			return err
+		}
+		counts, err := s.counts.Counts(ctx, true)
+		p.Ops = counts.Ops.Total
+		return err
+	})
+	s.made = append(s.made, p)
+	return filepath.Join(s.storage(), name), err
+}
+
+func (s *shelf) top() string { return filepath.Join(s.storage(), treeName(s.work)) }
+
+func (s *shelf) archive(ctx context.Context) (string, error) {
+	tree, err := s.localCopy(s.Collector, s.work)
+	if err != nil {
+		return "", err
+	}
+	return s.file(ctx, "pack an archive", nil, func(path string) error {
+		return create(path, func(w io.Writer) error { return stage.Pack(w, tree) })
+	})
+}
+
+// planFlags prepares what a cached method needs, and returns the flags that name it.
+func (s *shelf) planFlags(ctx context.Context, method Method) ([]string, error) {
+	program, err := os.Stat(s.Treecache)
+	if err != nil {
+		return nil, err
+	}
+	build := fmt.Sprint(s.Treecache, program.Size(), program.ModTime().UnixNano())
+	var flags []string
+	if method.ordered() {
+		order, err := s.file(ctx, "record an order", []any{build, s.work}, func(path string) error {
+			local := slices.Concat([]string{s.Treecache, "local", "--nodes", "1", "--path", s.top(), "--record", path}, s.NodeFlags, []string{"--"})
+			_, err := rankTask{Work: s.work, Top: s.top(), Cached: true}.alone(ctx, local)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		flags = []string{"--order", order}
+	}
+	if method.saved() {
+		save := slices.Concat(flags, s.SaveFlags)
+		snapshot, err := s.file(ctx, "save a snapshot", []any{build, save}, func(path string) error {
+			_, err := output(ctx, nil, slices.Concat([]string{s.Treecache, "snapshot", "save", s.top(), "--out", path}, save)...)
+			return err
+		})
+		return append(flags, "--snapshot", snapshot), err
+	}
+	return append(flags, "--path", s.top()), nil
+}

@@ -1,0 +1,80 @@
+package bench
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"kestrel.example/treecache/testbed/bench/stage"
+)
+
+// The benchmark starts copies of its own program for these roles. Each takes one
+// argument, which is its task as JSON.
+var roles = map[string]func(task string) error{
+	"rank":    role(rankTask.run),
+	"stager":  role(runStager),
+	"storage": role(storageTask.run),
+	"mount":   role(mountTask.run),
+}
+
+const rolePrefix = "as-"
+
+// PlayRole must be called first in main. If the benchmark started this process for
+// one of its roles, PlayRole does that work and exits.
+func PlayRole() {
+	if len(os.Args) != 3 {
+		return
+	}
+	name, ok := strings.CutPrefix(os.Args[1], rolePrefix)
+	if !ok || roles[name] == nil {
+		return
+	}
+	if err := roles[name](os.Args[2]); err != nil {
+		fmt.Fprintf(os.Stderr, "tcbench %s: %v\n", name, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func role[Task any](run func(Task) error) func(string) error {
+	return func(text string) error {
+		var task Task
+		if err := json.Unmarshal([]byte(text), &task); err != nil {
+			return err
+		}
+		return run(task)
+	}
+}
+
+func roleCommand(name string, task any) []string {
+	text, err := json.Marshal(task)
+	if err != nil {
+		panic(err)
+	}
+	return []string{self(), rolePrefix + name, string(text)}
+}
+
+// announce prints a line for the parent, and waits until it says to stop.
+func announce(line any) {
+	stop := make(chan os.Signal, 1)
+	signal.Notify(stop, syscall.SIGTERM)
+	fmt.Println(line)
+	<-stop
+}
+
+// runStager is one staging node, whose listener is its first extra descriptor.
+func runStager(link stage.Link) error {
+	l, err := net.FileListener(os.NewFile(3, "listener"))
+	if err != nil {
+		return err
+	}
+	if err := link.Run(l); err != nil {
+		return err
+	}
+	announce("unpacked")
+	return nil
+}

@@ -1,0 +1,106 @@
+package bench
+
+import (
+	"context"
+	"os"
+	"os/exec"
+
+	"kestrel.example/treecache/internal/mount"
+	"kestrel.example/treecache/testbed/standin"
+	"kestrel.example/treecache/testbed/workload"
+)
+
+// treeName is the directory on storage that a workload reads.
+func treeName(w workload.Spec) string {
+	if w.Name == workload.Import {
+		return "env"
+	}
+	return string(w.Tree.Kind)
+}
+
+// A storageTask is the stand-in's server, which prints its address.
+type storageTask standin.Config
+
+func (t storageTask) run() error {
+	server, err := standin.Serve(standin.Config(t))
+	if err != nil {
+		return err
+	}
+	announce(server.Addr())
+	return server.Close()
+}
+
+// A mountTask is one client of the stand-in.
+type mountTask struct {
+	Server, Dir string
+	standin.MountOptions
+}
+
+func (t mountTask) run() error {
+	// A benchmark that was killed may have left a dead mount here.
+	if err := mount.Detach(t.Dir); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(t.Dir, 0o755); err != nil {
+		return err
+	}
+	mounted, err := standin.Mount(t.Server, t.Dir, t.MountOptions)
+	if err != nil {
+		return err
+	}
+	announce("mounted")
+	return mounted.Close()
+}
+
+// mountStorage mounts the stand-in afresh, with nothing in the client's cache.
+func (c *Config) mountStorage(ctx context.Context, server, dir string) (*child, error) {
+	mounted, _, err := startRole(ctx, "mount", mountTask{server, dir, standin.MountOptions{Compute: c.Compute}})
+	return mounted, err
+}
+
+// startRole starts a role, and returns once it has announced itself.
+func startRole(ctx context.Context, name string, task any) (c *child, announced string, err error) {
+	argv := roleCommand(name, task)
+	if c, err = startChild(exec.Command(argv[0], argv[1:]...), 1); err != nil {
+		return nil, "", err
+	}
+	if announced, err = c.line(ctx); err != nil {
+		_ = c.stop() // the first error says more
+		return nil, "", err
+	}
+	return c, announced, nil
+}
+
+// A Load is what a run cost storage.
+type Load struct {
+	standin.Ops
+	// MostFetches is the most that one byte, listing or link was fetched in the launch
+	// so far, and MostMisses the most that one missing path was.
+	MostFetches int    `json:"most_fetches_of_an_item"`
+	MostMisses  int    `json:"most_fetches_of_a_missing_path"`
+	MostFetched string `json:"most_fetched"`
+	Refetches   int64  `json:"refetches"`
+}
+
+// loadOf returns the load between two counts.
+func loadOf(before, after standin.Counts) Load {
+	most := func(counts ...map[string]int) (n int) {
+		for _, byPath := range counts {
+			for _, count := range byPath {
+				n = max(n, count)
+			}
+		}
+		return n
+	}
+	a, b := after.Ops, before.Ops
+	return Load{
+		Ops: standin.Ops{
+			Total: a.Total - b.Total, Lookups: a.Lookups - b.Lookups, Stats: a.Stats - b.Stats, Readlinks: a.Readlinks - b.Readlinks,
+			Pages: a.Pages - b.Pages, Reads: a.Reads - b.Reads, Bytes: a.Bytes - b.Bytes,
+		},
+		MostFetches: most(after.Files, after.Listings, after.Links),
+		MostMisses:  most(after.Missing),
+		MostFetched: after.MostFetched,
+		Refetches:   after.Refetches - before.Refetches,
+	}
+}

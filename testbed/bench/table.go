@@ -1,0 +1,86 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+const rowFormat = "%-8v %-14v %6v %5v | %8v %7v %7v %6v %6v | %7v %5v %4v | %5v %5v %6v | %5v %5v %6v\n"
+
+// WriteHeading writes the top of the table.
+func WriteHeading(w io.Writer) {
+	fmt.Fprintf(w, "%-36s | %-38s | %-18s | %-18s | %s\n", "", "seconds", "storage", "most on a node", "root")
+	fmt.Fprintf(w, rowFormat, "workload", "method", "nodes", "ranks", "slowest", "1%", "median", "ready", "call",
+		"ops", "fetch", "miss", "anon", "file", "cpu", "conns", "anon", "cpu")
+}
+
+// WriteRow writes the report as a row of the table, and then its notes.
+func (r Report) WriteRow(w io.Writer) {
+	method := string(r.Method)
+	if r.Run > 1 {
+		method += fmt.Sprint(" run ", r.Run)
+	}
+	var root NodeRun
+	if r.Root != nil {
+		root = *r.Root
+	}
+	fmt.Fprintf(w, rowFormat, r.Work.Name, method, r.Nodes, r.RanksPerNode,
+		seconds(r.Slowest), seconds(r.Tail), seconds(r.Median), seconds(r.Ready), seconds(r.Healthy.SlowestCall),
+		r.Storage.Total, r.Storage.MostFetches, r.Storage.MostMisses,
+		mebibytes(r.Most.Anonymous), mebibytes(r.Most.FileBacked), cell("%.1f", r.Most.CPUSeconds),
+		cell("%.0f", float64(root.Status.Cache.Connections)), mebibytes(root.Anonymous), cell("%.1f", root.CPUSeconds))
+	for _, note := range r.notes() {
+		fmt.Fprintln(w, "    "+note)
+	}
+}
+
+func (r Report) notes() (notes []string) {
+	note := func(when bool, format string, args ...any) {
+		if when {
+			notes = append(notes, fmt.Sprintf(format, args...))
+		}
+	}
+	for _, p := range r.Prepared {
+		note(r.Run == 1, "beforehand: %s, %s s and %d operations", p.What, seconds(p.Took), p.Ops)
+	}
+	note(r.Began > 250*time.Millisecond, "the last machine began at %s s", seconds(r.Began))
+	if r.Root != nil {
+		s := r.Root.Status.Storage
+		note(s.Prefetched > 0, "the root fetched %d items ahead, %d of them unused; storage gave %s",
+			s.Prefetched, s.Unused, humanize.Bytes(uint64(r.Storage.Bytes)))
+	}
+	if r.Strike != nil {
+		note(true, "fault: %v; %d refetches; %d errors on healthy nodes, %d on struck ones",
+			r.Strike, r.Storage.Refetches, r.Healthy.Errors, r.Struck.Errors)
+	}
+	note(len(r.Lost) > 0, "lost: %s", few(r.Lost))
+	for _, p := range r.Problems {
+		note(true, "FAILED: %s", p)
+	}
+	return notes
+}
+
+func seconds(d time.Duration) string { return cell("%.2f", d.Seconds()) }
+func mebibytes(n int64) string       { return cell("%.0fM", float64(n)/(1<<20)) }
+
+// cell shows a figure, or a dash if there is none.
+func cell(format string, figure float64) string {
+	if figure == 0 {
+		return "-"
+	}
+	return fmt.Sprintf(format, figure)
+}
+
+// few lists the first few names.
+func few(names []string) string {
+	const most = 8
+	if len(names) <= most {
+		return strings.Join(names, ", ")
+	}
+	return strings.Join(names[:most], ", ") + " and " + strconv.Itoa(len(names)-most) + " more"
+}
