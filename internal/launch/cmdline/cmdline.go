@@ -1,0 +1,72 @@
+// Package cmdline finds the program in an srun or mpiexec command line, so
+// that each rank can be started through a wrapper.
+package cmdline
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// ErrNoLauncher means that a command is neither srun nor mpiexec.
+var ErrNoLauncher = errors.New("the command is not srun, mpiexec or mpirun")
+
+// Wrap returns command with wrapper put before each program that it launches.
+// It never guesses: an option whose number of values it does not know is an error.
+func Wrap(command, wrapper []string) ([]string, error) {
+	name, _, _ := strings.Cut(filepath.Base(command[0]), ".") // as in mpiexec.hydra
+	values, ok := launchers[name]
+	if !ok {
+		return nil, ErrNoLauncher
+	}
+	wrapped := []string{command[0]}
+	for rest := command[1:]; ; {
+		at, err := program(rest, values)
+		if err != nil {
+			return nil, err
+		}
+		// A colon starts another program, with options of its own.
+		end := len(rest)
+		if colon := slices.Index(rest[at:], ":"); colon > 0 {
+			end = at + colon + 1
+		}
+		wrapped = slices.Concat(wrapped, rest[:at], wrapper, []string{locate(rest[at])}, rest[at+1:end])
+		if rest = rest[end:]; len(rest) == 0 {
+			return wrapped, nil
+		}
+	}
+}
+
+// program returns the index of the first word that is no option or option's value.
+func program(words []string, values func(option string) (int, bool)) (int, error) {
+	for i := 0; i < len(words); i++ {
+		if !strings.HasPrefix(words[i], "-") {
+			return i, nil
+		}
+		if words[i] == "--" {
+			continue
+		}
+		n, ok := values(words[i])
+		if !ok {
+			return 0, fmt.Errorf("the program cannot be found or wrapped after the option %q", words[i])
+		}
+		i += n
+	}
+	return 0, errors.New("no program follows the options")
+}
+
+// locate keeps the launchers' rule that a program which is not on PATH may be
+// in the working directory.
+func locate(program string) string {
+	if _, err := exec.LookPath(program); err == nil || strings.Contains(program, "/") {
+		return program
+	}
+	if _, err := os.Stat(program); err == nil {
+		return "./" + program
+	}
+	return program
+}

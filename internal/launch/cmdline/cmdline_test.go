@@ -1,0 +1,57 @@
+package cmdline
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func wrap(line string) (string, error) {
+	wrapped, err := Wrap(strings.Fields(line), []string{"WRAP"})
+	return strings.Join(wrapped, " "), err
+}
+
+func TestTheWrapperGoesBeforeEachProgram(t *testing.T) {
+	for _, want := range []string{
+		"srun WRAP python train.py -n 3",
+		"/usr/bin/srun -N2 -n 8 -J python -p test WRAP python x",
+		"srun -ul -K1 -k -vn 4 --exclusive --cpu-bind cores --new-option=1 WRAP ./a.out",
+		"srun -n1 -- WRAP a",
+		"srun -n1 WRAP a x : -n 2 WRAP b y",
+		"mpiexec -n 4 --mca btl self,tcp -x A=b --map-by=node --oversubscribe WRAP python x",
+		"mpirun.openmpi -np 1 WRAP a : -np 2 WRAP b",
+		"mpiexec -ppn 12 --cpu-bind depth WRAP a",
+	} {
+		got, err := wrap(strings.ReplaceAll(want, "WRAP", ""))
+		require.NoError(t, err)
+		assert.Equal(t, want, got)
+	}
+}
+
+func TestNothingIsGuessed(t *testing.T) {
+	for line, want := range map[string]string{
+		"srun --new-option a b":          `"--new-option"`,
+		"srun -Y a":                      `"-Y"`,
+		"srun --bcast=/tmp/a a":          "--bcast",
+		"srun --container-image=torch a": "--container-image",
+		"srun --multi-prog file":         "--multi-prog",
+		"srun -n 4":                      "no program",
+		"mpiexec -genv A b c":            `"-genv"`,
+		"./job.sh":                       "not srun",
+	} {
+		_, err := wrap(line)
+		assert.ErrorContains(t, err, want, line)
+	}
+}
+
+func TestAProgramInTheWorkingDirectoryIsStillFound(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("a.out", nil, 0o700))
+	require.NoError(t, os.WriteFile("sh", nil, 0o700))
+	got, err := wrap("srun a.out : sh")
+	require.NoError(t, err)
+	assert.Equal(t, "srun WRAP ./a.out : WRAP sh", got)
+}

@@ -1,0 +1,79 @@
+package cmdline
+
+import (
+	"slices"
+	"strings"
+)
+
+// launchers gives, for each launcher, the number of words that follow an option
+// as its values. It gives false for an option that is unknown, or under which a
+// wrapper would change what runs.
+var launchers = map[string]func(option string) (int, bool){
+	"srun": srunValues, "mpiexec": mpiexecValues, "mpirun": mpiexecValues,
+}
+
+// From srun(1). An optional value is always joined to its option.
+var (
+	srunBare = strings.Fields(`compress contiguous disable-status exact exclusive hold immediate
+		kill-on-bad-exit label nice no-allocate no-kill overcommit overlap oversubscribe preserve-env
+		propagate pty quiet quit-on-interrupt resv-ports spread-job unbuffered use-min-nodes verbose whole x11`)
+	srunValued = strings.Fields(`accel-bind account acctg-freq begin chdir comment constraint core-spec
+		cores-per-socket cpu-bind cpu_bind cpu-freq cpus-per-gpu cpus-per-task dependency distribution epilog
+		error exclude export extra-node-info gpu-bind gpu-freq gpus gpus-per-node gpus-per-socket gpus-per-task
+		gres gres-flags het-group hint input job-name jobid licenses mem mem-bind mem-per-cpu mem-per-gpu
+		mincpus mpi msg-timeout network nodefile nodelist nodes ntasks ntasks-per-core ntasks-per-gpu
+		ntasks-per-node ntasks-per-socket open-mode output partition profile prolog qos relative reservation
+		signal slurmd-debug sockets-per-node switches task-epilog task-prolog thread-spec threads
+		threads-per-core time time-min tmp tres-bind tres-per-task wait wckey`)
+	// These copy the program, read it from a file, or run it where the wrapper is out of sight.
+	srunOpaque = []string{"bcast", "multi-prog", "container", "environment", "uenv"}
+)
+
+const (
+	srunBareLetters     = "EHOQXZlsuv"
+	srunOptionalLetters = "IKk"
+	srunValuedLetters   = "ABCDFGJLMNSTWbcdeimnopqrtwx"
+)
+
+func srunValues(option string) (int, bool) {
+	if long, ok := strings.CutPrefix(option, "--"); ok {
+		name, _, joined := strings.Cut(long, "=")
+		switch {
+		case slices.ContainsFunc(srunOpaque, func(o string) bool { return strings.HasPrefix(name, o) }):
+			return 0, false
+		case joined || slices.Contains(srunBare, name):
+			return 0, true
+		}
+		return 1, slices.Contains(srunValued, name)
+	}
+	rest := strings.TrimLeft(option[1:], srunBareLetters)
+	switch {
+	case rest == "" || strings.Contains(srunOptionalLetters, rest[:1]):
+		return 0, true
+	case len(rest) > 1:
+		return 0, strings.Contains(srunValuedLetters, rest[:1])
+	}
+	return 1, strings.Contains(srunValuedLetters, rest)
+}
+
+// The options of Open MPI, Hydra (MPICH, Intel MPI) and PALS, by their number of
+// values. Those on which they disagree are left out: -d, -env, -genv.
+var mpiexecOptions = [][]string{
+	strings.Fields(`allow-run-as-root bind-to-core bind-to-socket bycore bynode byslot display-allocation
+		display-map enable-recovery envall envnone genvall genvnone l label line-buffer merge-stderr-to-stdout
+		no-transfer no-vni nolocal nooversubscribe noprefix oversubscribe pernode prepend-rank print-rank-map q
+		quiet report-bindings tag-output timestamp-output use-hwthread-cpus v verbose`),
+	strings.Fields(`H N bind-to bootstrap c cpu-bind cpu-list cpu-set cpus-per-proc cpus-per-rank depth display
+		envlist f genvlist host hostfile hosts iface launcher machinefile map-by mem-bind n np npernode
+		npersocket output output-filename perhost ppn prefix rank-by rankfile rf stdin timeout tune wd wdir x`),
+	strings.Fields(`gmca mca pmixmca prtemca`),
+}
+
+func mpiexecValues(option string) (int, bool) {
+	name, _, joined := strings.Cut(strings.TrimLeft(option, "-"), "=")
+	n := slices.IndexFunc(mpiexecOptions, func(names []string) bool { return slices.Contains(names, name) })
+	if joined {
+		return 0, n == 1
+	}
+	return n, n >= 0
+}

@@ -1,0 +1,133 @@
+// Package scratch keeps the directories that launches make on each machine,
+// and clears away those whose owner was killed before it could.
+package scratch
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/mount"
+)
+
+const (
+	// ownerFile holds the owner's process ID. It is written once the lock is held.
+	ownerFile = "owner"
+	// unclaimedLife is how long a new directory may wait for its owner.
+	unclaimedLife = time.Hour
+)
+
+func stem() string { return fmt.Sprintf("treecache-job-%d-", os.Getuid()) }
+
+// NewName returns a path in parent that no other launch has.
+func NewName(parent string) string {
+	return filepath.Join(parent, stem()+strings.ToLower(rand.Text()[:10]))
+}
+
+// A Claim is a lock on a directory, which ends when its owner does.
+type Claim struct{ dir *os.File }
+
+// Take claims dir, which must exist, and sweeps the directories beside it.
+func Take(dir string) (*Claim, error) {
+	c, err := lock(dir, unix.LOCK_EX) // a sweep holds the lock only for a moment
+	if err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(filepath.Join(dir, ownerFile), []byte(strconv.Itoa(os.Getpid())), 0o600); err != nil {
+		return nil, errors.Join(err, c.Remove())
+	}
+	sweep(filepath.Dir(dir))
+	return c, nil
+}
+
+func lock(dir string, how int) (*Claim, error) {
+	f, err := os.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	var stat unix.Stat_t
+	if err = unix.Fstat(int(f.Fd()), &stat); err == nil && int(stat.Uid) != os.Getuid() {
+		err = unix.EPERM
+	}
+	if err == nil {
+		err = unix.Flock(int(f.Fd()), how)
+	}
+	if err != nil {
+		f.Close()
+		return nil, fmt.Errorf("lock %q: %w", dir, err)
+	}
+	return &Claim{f}, nil
+}
+
+// Remove unmounts what is below the directory, deletes it, and ends the claim.
+func (c *Claim) Remove() error {
+	defer c.dir.Close()
+	dir, err := filepath.EvalSymlinks(c.dir.Name())
+	if err != nil {
+		return err
+	}
+	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(dir))
+	if err != nil {
+		return err
+	}
+	for _, m := range mounts {
+		if err := mount.Detach(m.Mountpoint); err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(dir)
+}
+
+// sweep removes this user's abandoned directories. What it cannot remove stands
+// in no launch's way, so it reports nothing.
+func sweep(parent string) {
+	entries, _ := os.ReadDir(parent)
+	for _, e := range entries {
+		if !strings.HasPrefix(e.Name(), stem()) {
+			continue
+		}
+		dir := filepath.Join(parent, e.Name())
+		c, err := lock(dir, unix.LOCK_EX|unix.LOCK_NB)
+		if err != nil {
+			continue
+		}
+		_, unclaimed := os.Stat(filepath.Join(dir, ownerFile))
+		if info, err := e.Info(); unclaimed == nil || err == nil && time.Since(info.ModTime()) > unclaimedLife {
+			_ = c.Remove()
+		} else {
+			c.dir.Close()
+		}
+	}
+}
+
+// Owner returns the ID of the live process that has claimed dir.
+func Owner(dir string) (pid int, err error) {
+	c, err := lock(dir, unix.LOCK_SH|unix.LOCK_NB)
+	if err == nil {
+		c.dir.Close()
+		return 0, fmt.Errorf("the owner of %q has ended", dir)
+	}
+	if !errors.Is(err, unix.EWOULDBLOCK) {
+		return 0, err
+	}
+	text, err := os.ReadFile(filepath.Join(dir, ownerFile))
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(text))
+}
+
+// AwaitRelease returns when nobody has a claim on dir.
+func AwaitRelease(dir string) {
+	if c, err := lock(dir, unix.LOCK_SH); err == nil {
+		c.dir.Close()
+	}
+}
