@@ -98,10 +98,15 @@ func (n *node) ReadAt(ctx context.Context, p []byte, off int64) error {
 	case !e.IsFile() || off < 0 || off > e.Size-int64(len(p)):
 		return fmt.Errorf("%q has no %d bytes at offset %d", n.path(), len(p), off)
 	}
-	for r := range runs(n.record.Extents, off, int64(len(p))) {
+	return n.snapshot.ReadExtents(ctx, n.record.Extents, p, off)
+}
+
+// ReadExtents fills p from an offset of the file that has the given extents.
+func (s *Snapshot) ReadExtents(ctx context.Context, extents []format.Extent, p []byte, off int64) error {
+	for r := range runs(extents, off, int64(len(p))) {
 		if r.start == format.Hole {
 			clear(p[:r.length])
-		} else if err := n.snapshot.ReadStream(ctx, p[:r.length], r.start); err != nil {
+		} else if err := s.ReadStream(ctx, p[:r.length], r.start); err != nil {
 			return err
 		}
 		p = p[r.length:]

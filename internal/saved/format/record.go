@@ -29,9 +29,8 @@ type Denial uint8
 
 // The denials.
 const (
-	DenyRead   Denial = 1 << iota // read the file, or list the directory
-	DenySearch                    // look names up in the directory
-	DenyStat                      // see more of the entry than a listing shows
+	DenyRead Denial = 1 << iota // read the file, or list the directory
+	DenyStat                    // see more of the entry than a listing shows
 	denials
 )
 

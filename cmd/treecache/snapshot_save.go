@@ -1,0 +1,138 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/saved"
+	"kestrel.example/treecache/internal/saved/save"
+	"kestrel.example/treecache/internal/saved/versions"
+)
+
+// saveProgressEvery is slow enough for a batch job's log.
+const saveProgressEvery = 2 * time.Second
+
+func snapshotSaveCommand() *cobra.Command {
+	var (
+		out, orderFile string
+		storage        storageFlags
+	)
+	c := &cobra.Command{
+		Use:   "save DIR --out FILE",
+		Short: "Pack a directory into a snapshot",
+		Long: `Pack a directory into a snapshot, for --snapshot FILE on a launch.
+
+FILE becomes a symlink to the newest version in FILE.versions. Saving again
+reads only the files that changed, and jobs that use an earlier version carry
+on. To put a snapshot elsewhere, cp FILE: each version is complete in itself.`,
+		Example: "  treecache snapshot save /projects/me/env --out /projects/me/env.snap",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(c *cobra.Command, args []string) error {
+			if out == "" || args[0] == "" {
+				return errors.New("name the directory to save, and the snapshot with --out FILE")
+			}
+			if err := storage.check(); err != nil {
+				return err
+			}
+			order, err := readSaveOrder(orderFile)
+			if err != nil {
+				return err
+			}
+			var progress save.Progress
+			start := time.Now()
+			stop := showSaveProgress(&progress)
+			err = save.Save(c.Context(), args[0], out, order, storage.Storage, &progress)
+			stop()
+			if err != nil {
+				return fmt.Errorf("snapshot not saved: %w", err)
+			}
+			return reportSave(c, out, &progress, time.Since(start))
+		},
+	}
+	c.Flags().StringVar(&out, "out", "", "the snapshot's `file`, on shared storage and outside DIR")
+	c.Flags().StringVar(&orderFile, "order", "", "lay content out for the launch that --record wrote to this `file` (default as in the last save)")
+	storage.register(c)
+	return c
+}
+
+// storageFlags are the flags of the commands that read a whole tree.
+type storageFlags struct{ save.Storage }
+
+func (f *storageFlags) register(c *cobra.Command) {
+	c.Flags().IntVar(&f.Ops, "storage-ops", 0, "most storage operations a second (default no limit)")
+	c.Flags().IntVar(&f.Calls, "storage-calls", job.DefaultStorageCalls, "most fetches from storage at one time")
+	c.Flags().DurationVar(&f.Skew, "clock-skew", job.DefaultSkew, "most that the clocks of this machine and storage differ")
+}
+
+func (f *storageFlags) check() error {
+	switch {
+	case f.Ops < 0:
+		return errors.New("--storage-ops must not be negative")
+	case f.Calls < 1 || f.Calls > save.MaxCalls:
+		return fmt.Errorf("--storage-calls must be from 1 to %d", save.MaxCalls)
+	case f.Skew < 0 || f.Skew > time.Minute:
+		return errors.New("--clock-skew must be from 0s to 1m")
+	}
+	return nil
+}
+
+func readSaveOrder(file string) ([]item.Key, error) {
+	if file == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, fmt.Errorf("--order: %w", err)
+	}
+	order, err := item.ParseOrder(text)
+	if err != nil {
+		return nil, fmt.Errorf("--order %q: %w", file, err)
+	}
+	if len(order) == 0 {
+		return nil, fmt.Errorf("--order %q is empty", file)
+	}
+	return order, nil
+}
+
+func showSaveProgress(p *save.Progress) (stop func()) {
+	stopped := make(chan struct{})
+	go func() {
+		for tick := time.Tick(saveProgressEvery); ; {
+			select {
+			case <-stopped:
+				return
+			case <-tick:
+				notify("%d of %d files, %s read", p.Done.Load(), p.Found.Load(), bytesInWords(p.Read.Load()))
+			}
+		}
+	}()
+	return func() { stopped <- struct{}{} }
+}
+
+func reportSave(c *cobra.Command, out string, p *save.Progress, took time.Duration) error {
+	i, err := saved.Describe(out)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(c.OutOrStdout(), "saved %q as %q in %v: %d files, %s stored in %s (%s read, %s unchanged)\n",
+		i.Dir, out, took.Round(100*time.Millisecond), i.Files, bytesInWords(i.Bytes), bytesInWords(i.StoredBytes),
+		bytesInWords(p.Read.Load()), bytesInWords(p.Reused.Load()))
+	if n := p.Denied.Load(); n > 0 {
+		notify("entries that you may not read: %d; a job will be denied them too", n)
+	}
+	spares, err := versions.Spares(out)
+	var size int64
+	for _, s := range spares {
+		size += s.Size
+	}
+	if size > 0 {
+		notify("%s of earlier versions is kept in %q for running jobs; snapshot prune removes them", bytesInWords(size), versions.Dir(out))
+	}
+	return err
+}
