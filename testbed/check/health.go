@@ -1,0 +1,43 @@
+package check
+
+import (
+	"slices"
+
+	"kestrel.example/treecache/testbed/fault/record"
+)
+
+const (
+	// recoverySeconds is how long after a fault's end its errors are still excused.
+	recoverySeconds = 5
+	// shortStallSeconds is the longest stall of storage that must cause no error.
+	shortStallSeconds = 15
+)
+
+// faultExcusing returns the fault that made c's node unhealthy or storage
+// unavailable during c, if any.
+func faultExcusing(timeline []record.Event, c record.Call) record.Kind {
+	for _, e := range timeline {
+		if c.End < e.Start-skewSeconds || e.End != 0 && c.Start > e.End+recoverySeconds {
+			continue
+		}
+		shortStall := e.Kind == record.StorageStall && e.End != 0 && e.End-e.Start <= shortStallSeconds
+		if harm := e.Kind.Harm(); harm == record.Outage && !shortStall || harm == record.Unhealthy && slices.Contains(e.Nodes, c.Node) {
+			return e.Kind
+		}
+	}
+	return ""
+}
+
+// pausedDuring returns the seconds of c for which its whole node, rank included, was paused.
+func pausedDuring(timeline []record.Event, c record.Call) (seconds float64) {
+	for _, e := range timeline {
+		if e.Kind == record.Pause && slices.Contains(e.Nodes, c.Node) {
+			end := c.End
+			if e.End != 0 {
+				end = min(end, e.End)
+			}
+			seconds += float64(max(0, end-max(c.Start, e.Start)))
+		}
+	}
+	return seconds
+}

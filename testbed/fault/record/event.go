@@ -1,0 +1,104 @@
+package record
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"kestrel.example/treecache/testbed/fault/world"
+)
+
+// A Kind is a kind of fault.
+type Kind string
+
+// The kinds of fault.
+const (
+	KillCache Kind = "kill-cache"
+	StopCache Kind = "stop-cache"
+	KillFront Kind = "kill-front"
+	StopFront Kind = "stop-front"
+	Pause     Kind = "pause"
+	Crash     Kind = "crash"
+	PowerLoss Kind = "power-loss"
+	FillDisk  Kind = "fill-disk"
+
+	Cut       Kind = "cut"
+	CutIn     Kind = "cut-in"
+	CutOut    Kind = "cut-out"
+	Firewall  Kind = "firewall"
+	Partition Kind = "partition"
+	SlowLink  Kind = "slow-link"
+
+	StorageStall Kind = "storage-stall"
+	StorageFail  Kind = "storage-fail"
+	StorageAway  Kind = "storage-away"
+
+	Rewrite = Kind(world.Rewrite)
+	Delete  = Kind(world.Delete)
+	Create  = Kind(world.Create)
+	Swap    = Kind(world.Swap)
+)
+
+// A Harm is what a fault may rightly do to ranks.
+type Harm int
+
+// The harms.
+const (
+	// Harmless faults may cause no error anywhere.
+	Harmless Harm = iota
+	// Unhealthy faults may cause errors on the event's nodes.
+	Unhealthy
+	// Outage faults may cause errors on every node.
+	Outage
+	// Change faults may cause ESTALE on the event's path.
+	Change
+)
+
+var harms = map[Kind]Harm{
+	KillCache: Harmless, StopCache: Harmless, StopFront: Harmless, FillDisk: Harmless, SlowLink: Harmless,
+	KillFront: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy,
+	Cut: Unhealthy, CutIn: Unhealthy, CutOut: Unhealthy, Firewall: Unhealthy, Partition: Unhealthy,
+	StorageStall: Outage, StorageFail: Outage, StorageAway: Outage,
+	Rewrite: Change, Delete: Change, Create: Change, Swap: Change,
+}
+
+// Harm returns what faults of this kind may do.
+func (k Kind) Harm() Harm { return harms[k] }
+
+// Check returns an error if k is not a kind of fault.
+func (k Kind) Check() error {
+	if _, ok := harms[k]; !ok {
+		return fmt.Errorf("unknown fault %q: use one of %v", k, slices.Sorted(maps.Keys(harms)))
+	}
+	return nil
+}
+
+// An Event is one injected fault.
+type Event struct {
+	Kind Kind `json:"kind"`
+	// Nodes are those that were hit. Of a partition, they are the side that is cut off.
+	Nodes []int `json:"nodes,omitempty"`
+	// Path is what changed on storage.
+	Path  string `json:"path,omitempty"`
+	Start Time   `json:"start"`
+	// End is when the fault was undone, or 0 if it never was.
+	End Time `json:"end,omitempty"`
+	// Note is for people.
+	Note string `json:"note,omitempty"`
+}
+
+// ReadTimeline reads a file of events.
+func ReadTimeline(path string) (events []Event, err error) {
+	err = eachLine(path, func(line []byte) error {
+		var e Event
+		if err := decode(line, &e); err != nil {
+			return err
+		}
+		if e.Start <= 0 || e.End != 0 && e.End < e.Start {
+			return fmt.Errorf("a fault cannot last from %f to %f", e.Start, e.End)
+		}
+		events = append(events, e)
+		return e.Kind.Check()
+	})
+	return events, err
+}
