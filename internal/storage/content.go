@@ -53,7 +53,7 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 	switch {
 	case err != nil:
 		return err
-	case !c.intact(st) || st.Ctime != file.Ctime || st.Size != file.Size:
+	case st.Ctime != file.Ctime || st.Size != file.Size:
 		return changed(path)
 	case isDenial(readErr):
 		return denied(path)

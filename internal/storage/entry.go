@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,8 +13,6 @@ import (
 // hugeDirectory is the st_size above which a directory is not listed just to
 // answer a lookup: some 30,000 names on most file systems.
 const hugeDirectory = 1 << 20
-
-var errStaleName = errors.New("the client's view of the name disagrees with the directory's listing")
 
 // An EntryRequest asks what a path was at the snapshot's instant.
 type EntryRequest struct {
@@ -61,9 +58,6 @@ type inquiry struct {
 }
 
 func (q *inquiry) attempt() (e item.Entry, err error) {
-	if !path.IsAbs(q.Path) || path.Clean(q.Path) != q.Path {
-		return e, hopeless{errors.New("the path is not absolute and clean")}
-	}
 	if q.table, err = q.mounts.current(); err != nil {
 		return e, err
 	}
@@ -107,7 +101,7 @@ func (q *inquiry) find() (*handle, error) {
 		return nil, q.miss
 	}
 	if q.Listed == nil && q.dir != nil {
-		if wait := time.Until(q.namesSettle(q.dir)); wait > 0 {
+		if wait := q.unsettled(q.dir); wait > 0 {
 			if err := sleep(q.ctx, wait); err != nil {
 				return nil, err
 			}
@@ -131,7 +125,7 @@ func (q *inquiry) proveMiss(errno unix.Errno) error {
 		return err
 	}
 	// Only served storage has a history: an automounter's changes with each mount.
-	unchanged := q.intact(st) || q.dir.mount.automounter() || !q.serves(q.dir.mount)
+	unchanged := q.old(st.Ctime) || q.dir.mount.automounter() || !q.serves(q.dir.mount)
 	switch {
 	case errno == unix.ENAMETOOLONG:
 		return refuse(errno, "the last name in %q is too long for storage", q.Path)
@@ -141,11 +135,11 @@ func (q *inquiry) proveMiss(errno unix.Errno) error {
 		return changedAround(q.Path)
 	case errno != unix.ENOENT:
 		return noEntry{errno}
-	case q.Listed != nil && (unchanged || time.Now().Before(q.namesSettle(q.dir))):
+	case q.Listed != nil && (unchanged || q.unsettled(q.dir) > 0):
 		return errStaleName
 	case q.Listed != nil:
 		return changed(q.Path)
-	case unchanged || q.Pin && st.Nlink > 0:
+	case unchanged || q.Pin && !q.removed(st):
 		return refuse(errno, "%q does not exist", q.Path)
 	}
 	return changedAround(q.Path)
@@ -225,7 +219,7 @@ func (q *inquiry) checkListing(h *handle) (vouched bool, err error) {
 		h.mount.agreements.Add(1)
 		return true, nil
 	}
-	if time.Now().Before(q.namesSettle(q.dir)) {
+	if q.unsettled(q.dir) > 0 {
 		return false, errStaleName
 	}
 	if !h.mount.listsTrueInodes() {
@@ -246,9 +240,7 @@ func (q *inquiry) checkListing(h *handle) (vouched bool, err error) {
 func (q *inquiry) admit(h *handle, vouched bool) error {
 	st := h.seen
 	switch {
-	case st.Nlink == 0 && q.old(st.Ctime):
-		return errStaleName // removed before the instant, so the name leads elsewhere
-	case st.Nlink == 0:
+	case q.removed(st):
 		return changed(q.Path)
 	case q.old(st.Ctime), q.Pin && (st.IsDir() || st.IsSymlink()):
 		return nil

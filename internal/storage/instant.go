@@ -42,7 +42,9 @@ func coarsestTick(paths []string) time.Duration {
 	}
 	probed := map[*mount]bool{}
 	for _, path := range paths {
-		path, _ = filepath.Abs(path)
+		if path, err = filepath.Abs(path); err != nil {
+			continue // the working directory is gone, so the path leads nowhere
+		}
 		path = table.followLocalLinks(path)
 		m := table.covering(path)
 		if probed[m] || m.class == own || m.class == pseudo || m.class == local && m.readOnly {

@@ -69,9 +69,9 @@ func (l *lister) attempt() error {
 	switch {
 	case err != nil:
 		return err
-	case st.Nlink == 0:
+	case l.removed(st):
 		return changed(l.path)
-	case !l.intact(st) && !l.pin && !h.mount.automounter():
+	case !l.old(st.Ctime) && !l.pin && !h.mount.automounter():
 		return changedNames(l.path)
 	case isDenial(readErr):
 		return denied(l.path)

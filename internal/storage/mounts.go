@@ -2,11 +2,9 @@ package storage
 
 import (
 	"fmt"
-	"os"
 	"path"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/moby/sys/mountinfo"
@@ -172,11 +170,8 @@ func newMount(info *mountinfo.Info, was *mount) *mount {
 
 // covering returns the mount that holds name, which is absolute and clean.
 func (t mountTable) covering(name string) *mount {
-	for t[name] == nil && name != "." {
-		name = path.Dir(name)
-	}
-	if name == "." {
-		name = "/"
+	for t[name] == nil {
+		name = name[:max(strings.LastIndexByte(name, '/'), 1)]
 	}
 	return t[name]
 }
@@ -188,50 +183,4 @@ func (t mountTable) has(fsType string) bool {
 		}
 	}
 	return false
-}
-
-// A mountWatch keeps a mountTable current.
-type mountWatch struct {
-	mu     sync.Mutex // guards all below
-	fd     int        // signals each change of the kernel's table
-	table  mountTable
-	stale  bool
-	broken error
-}
-
-func watchMounts() *mountWatch {
-	w := &mountWatch{stale: true}
-	// Not os.Open, whose poller would swallow the signals.
-	fd, err := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if w.fd = fd; err != nil {
-		w.broken = fmt.Errorf("opening /proc/self/mountinfo: %w", err)
-	}
-	_, _ = w.current() // the next use tries again, and reports
-	return w
-}
-
-func (w *mountWatch) current() (mountTable, error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.broken != nil {
-		return nil, hopeless{w.broken}
-	}
-	if n, _ := unix.Poll([]unix.PollFd{{Fd: int32(w.fd), Events: unix.POLLPRI}}, 0); n != 0 || w.stale {
-		table, err := readMounts(w.table)
-		if w.stale = err != nil; w.stale {
-			return nil, err
-		}
-		w.table = table
-	}
-	return w.table, nil
-}
-
-func (w *mountWatch) close() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.broken != nil {
-		return nil
-	}
-	w.broken = os.ErrClosed
-	return unix.Close(w.fd)
 }

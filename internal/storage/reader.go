@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path"
 	"sync/atomic"
 	"time"
 
@@ -109,6 +110,9 @@ func (h hopeless) Unwrap() error { return h.error }
 // attempt until it succeeds or is refused, or patience runs out. Attempts keep
 // what storage has delivered, so only the steps that failed cost anything again.
 func (c *call) run(what item.Key, attempt func() error) error {
+	if !path.IsAbs(what.Path) || path.Clean(what.Path) != what.Path {
+		return fmt.Errorf("%q is not an absolute, clean path; %w", what.Path, ErrNothingRead)
+	}
 	err := awaitClock(c.ctx, c.config.Instant.Add(c.config.Skew))
 	if err == nil {
 		err = c.retry(attempt)

@@ -53,11 +53,17 @@ func (r *Reader) leadsToStorage(table mountTable, m *mount, target string) bool 
 		return false
 	}
 	target = path.Clean(target)
-	if table.covering(table.followLocalLinks(target)).class == shared {
-		return true
+	if end := table.followLocalLinks(target); table.covering(end).class == shared {
+		return !table.system(end)
 	}
-	top, _, _ := strings.Cut(target[1:], "/")
-	return r.serves(m) && table.covering(target) == m && !slices.Contains(systemDirs, top)
+	return r.serves(m) && table.covering(target) == m && !table.system(target)
+}
+
+// system reports whether name is in a system directory, and not on some other
+// file system that is mounted further down.
+func (t mountTable) system(name string) bool {
+	top, _, _ := strings.Cut(name[1:], "/")
+	return slices.Contains(systemDirs, top) && path.Dir(t.covering(name).point) == "/"
 }
 
 // followLocalLinks resolves name for as long as it stays on this machine's own
@@ -70,10 +76,7 @@ func (t mountTable) followLocalLinks(name string) string {
 		first, rest, _ = strings.Cut(rest, "/")
 		resolved = path.Join(resolved, first)
 		if t.covering(resolved).class != local {
-			if resolved == "/" || t.covering(resolved).class == pseudo {
-				continue
-			}
-			break
+			continue
 		}
 		if target, err := os.Readlink(resolved); err == nil {
 			links++

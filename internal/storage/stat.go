@@ -1,9 +1,6 @@
 package storage
 
 import (
-	"sync"
-	"time"
-
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
@@ -63,72 +60,9 @@ func (c *call) fresh(h *handle) (stat, error) {
 // unchanged reports whether h is provably as it was at the snapshot's instant.
 func (c *call) unchanged(h *handle) (bool, error) {
 	st, err := c.fresh(h)
-	return err == nil && c.intact(st), err
+	return err == nil && c.old(st.Ctime), err
 }
 
-// intact reports whether a fresh stat shows no change since the snapshot's instant.
-func (r *Reader) intact(st stat) bool { return r.old(st.Ctime) && st.Nlink > 0 }
-
-const (
-	// groupSize is how many reads are enough to share a stat.
-	groupSize = 16
-	// groupLinger is the longest that a read waits for others to finish.
-	groupLinger = 20 * time.Millisecond
-)
-
-// A groupStat lets one stat prove several reads of a file. The stat starts after
-// all of them have ended. A read waits for company only while others are under way.
-type groupStat struct {
-	mu      sync.Mutex // guards all below, and the open group's size
-	reading int
-	open    *group
-}
-
-type group struct {
-	size int
-	full chan struct{}
-	done chan struct{} // closed once st and err are set
-	st   stat
-	err  error
-}
-
-// after runs read, and returns the result of a call of prove, its own or another
-// caller's, that began after read returned.
-func (g *groupStat) after(read func(), prove func() (stat, error)) (stat, error) {
-	g.mu.Lock()
-	g.reading++
-	g.mu.Unlock()
-	read()
-
-	mine, leads := g.join()
-	if leads {
-		select {
-		case <-mine.full:
-		case <-time.After(groupLinger):
-		}
-		g.mu.Lock()
-		if g.open == mine {
-			g.open = nil
-		}
-		g.mu.Unlock()
-		mine.st, mine.err = prove()
-		close(mine.done)
-	}
-	<-mine.done
-	return mine.st, mine.err
-}
-
-func (g *groupStat) join() (mine *group, leads bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.reading--
-	if leads = g.open == nil; leads {
-		g.open = &group{full: make(chan struct{}), done: make(chan struct{})}
-	}
-	mine = g.open
-	if mine.size++; mine.size == groupSize || g.reading == 0 {
-		g.open = nil
-		close(mine.full)
-	}
-	return mine, leads
-}
+// removed reports whether st has lost its last name since the snapshot's instant.
+// The link count alone would not do: some FUSE file systems always say 0.
+func (r *Reader) removed(st stat) bool { return st.Nlink == 0 && !r.old(st.Ctime) }

@@ -19,6 +19,7 @@ const nameCacheLife = 4 * time.Second
 
 var (
 	errMountsMoved = errors.New("the mounts changed during the lookup")
+	errStaleName   = errors.New("the client's memory of the name disagrees with the snapshot")
 	errOtherInode  = errors.New("it is not the inode that the snapshot has, though nothing shows a change")
 )
 
@@ -88,7 +89,11 @@ func (c *call) identify(h, dir *handle) error {
 	if h.mount.class == own {
 		return errMountsMoved
 	}
-	if h.seen, err = statx(h.fd, h.mount, unix.AT_STATX_DONT_SYNC); err != nil {
+	sync := unix.AT_STATX_DONT_SYNC
+	if h.mount == expected { // no lookup has told the client about the top of a mount
+		sync = unix.AT_STATX_FORCE_SYNC
+	}
+	if h.seen, err = statx(h.fd, h.mount, sync); err != nil {
 		return c.failed("stat", h, err)
 	}
 	if expected != nil && expected.lost && !h.automounted() {
@@ -108,17 +113,17 @@ func (h *handle) automounted() bool {
 	return h.seen.IsDir() && (h.seen.trigger || h.mount.automounter())
 }
 
-// namesSettle returns when the client can no longer remember a name in dir as it
-// was before the snapshot's instant.
-func (r *Reader) namesSettle(dir *handle) time.Time {
+// unsettled returns for how much longer the client may remember a name in dir as
+// it was before the directory's last change that is part of the snapshot.
+func (r *Reader) unsettled(dir *handle) time.Duration {
 	if !dir.mount.fuse() {
-		return time.Time{}
+		return 0
 	}
 	lastChange := r.config.Instant
 	if t := dir.seen.Ctime; r.old(t) {
 		lastChange = time.Unix(t.Sec, int64(t.Nsec))
 	}
-	return lastChange.Add(r.config.Skew + nameCacheLife)
+	return time.Until(lastChange.Add(r.config.Skew + nameCacheLife))
 }
 
 // open returns a handle of want, which is the snapshot's entry for name.
@@ -183,11 +188,12 @@ func (c *call) explainLoss(name string, want item.Entry, trail []*handle, cause 
 		if dir.seen.Volume != want.Volume {
 			continue
 		}
-		unchanged, err := c.unchanged(dir)
-		if err != nil {
+		switch unchanged, err := c.unchanged(dir); {
+		case err != nil:
 			return err
-		}
-		if !unchanged {
+		case c.unsettled(dir) > 0:
+			return errStaleName
+		case !unchanged:
 			return changed(name)
 		}
 	}

@@ -1,0 +1,188 @@
+package storage
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/testbed/seeded"
+	"kestrel.example/treecache/testbed/standin"
+)
+
+// cost returns the stand-in's operations during do.
+func (j *job) cost(do func()) int64 {
+	before := j.server.Counts().Ops.Total
+	do()
+	return j.server.Counts().Ops.Total - before
+}
+
+func TestEachItemCostsItsLeast(t *testing.T) {
+	t.Parallel()
+	s := onStandIn(t)
+	s.write("a/b/c/small", noise(item.ChunkSize), "a/b/c/later", "text", "a/b/c/large", large, "a/b/c/empty", "", "a/b/c/d/x", "")
+	s.link("a/b/c/link", "small")
+	j := s.start()
+	j.list("a/b/c", false)
+
+	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/small") }))
+	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/link") }))
+	assert.EqualValues(t, 2, j.cost(func() { j.stat("a/b/c/empty") }))
+	assert.EqualValues(t, 2, j.cost(func() { j.stat("a/b/c/large") }))
+	assert.EqualValues(t, 4, j.cost(func() { j.list("a/b/c/d", false) }))
+	time.Sleep(standin.CacheTime + 100*time.Millisecond)
+	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/later") }), "no ancestor is walked again")
+	assert.EqualValues(t, 2*3, j.cost(func() { j.gives("a/b/c/large", large) }))
+
+	counts := j.server.Counts()
+	assert.Equal(t, 1, counts.MostFetches)
+	_, bytes := j.Counts()
+	assert.Equal(t, counts.Ops.Bytes, bytes)
+}
+
+func TestOneChunkBringsNoReadahead(t *testing.T) {
+	t.Parallel()
+	s := onStandIn(t)
+	s.write("large", large)
+	j := s.start()
+	_, err := j.chunkOf("large", 0)
+	require.NoError(t, err)
+	assert.EqualValues(t, item.ChunkSize, j.server.Counts().Ops.Bytes)
+}
+
+func TestReadsThatOverlapShareAStatThatFollowsThemAll(t *testing.T) {
+	var (
+		g            groupStat
+		started, all sync.WaitGroup
+		clock, stats atomic.Int64
+	)
+	const reads = 4 * groupSize
+	started.Add(reads)
+	for range reads {
+		all.Go(func() {
+			var ended int64
+			st, err := g.after(
+				func() { started.Done(); started.Wait(); ended = clock.Add(1) },
+				func() (stat, error) { stats.Add(1); return stat{Entry: item.Entry{Size: clock.Add(1)}}, nil },
+			)
+			assert.NoError(t, err)
+			assert.Greater(t, st.Size, ended)
+		})
+	}
+	all.Wait()
+	assert.Less(t, stats.Load(), int64(reads/2))
+}
+
+func TestSlowReadDoesNotHoldUpTheProofOfAnother(t *testing.T) {
+	var g groupStat
+	prove := func() (stat, error) { return stat{}, nil }
+	reading, stuck := make(chan struct{}), make(chan struct{})
+	defer close(stuck)
+	go func() { _, _ = g.after(func() { close(reading); <-stuck }, prove) }()
+	<-reading
+	_, err := g.after(func() {}, prove)
+	assert.NoError(t, err)
+}
+
+func TestBudgetLimitsOperations(t *testing.T) {
+	t.Parallel()
+	s := onDisk(t)
+	for i := range 30 {
+		s.write(fmt.Sprint(i), "text")
+	}
+	began := time.Now()
+	j := s.startWith(Config{OpsPerSecond: 200})
+	for i := range 30 {
+		j.gives(fmt.Sprint(i), "text")
+	}
+	calls, _ := j.Counts()
+	assert.GreaterOrEqual(t, calls, int64(90))
+	assert.LessOrEqual(t, float64(calls), 200*time.Since(began).Seconds()+3)
+}
+
+func TestDescriptorsAreBoundedAndAllClosed(t *testing.T) {
+	s := onDisk(t)
+	open := func() (n int) {
+		fds, err := os.ReadDir("/proc/self/fd")
+		require.NoError(t, err)
+		for _, fd := range fds {
+			if target, _ := os.Readlink("/proc/self/fd/" + fd.Name()); strings.HasPrefix(target, s.top) {
+				n++
+			}
+		}
+		return n
+	}
+	for i := range 10 {
+		s.write(fmt.Sprint(i, "/d/large"), large)
+	}
+	j := s.start()
+	j.handles.dirs.Resize(3)
+	j.handles.files.Resize(2)
+	for range 2 {
+		for i := range 10 {
+			j.gives(fmt.Sprint(i, "/d/large"), large)
+		}
+	}
+	assert.LessOrEqual(t, open(), 3+2*2)
+	require.NoError(t, j.Close())
+	assert.Zero(t, open())
+}
+
+// BenchmarkTree reads a whole seeded tree from throttled storage, with as many
+// calls in flight as the root has.
+func BenchmarkTree(b *testing.B) {
+	stack, err := seeded.Preset(seeded.Stack, "full", 1)
+	require.NoError(b, err)
+	input := seeded.Spec{Kind: seeded.Input, Seed: 1, Files: 16, Bytes: 8 << 30}
+	for _, spec := range []seeded.Spec{stack, input} {
+		b.Run(string(spec.Kind), func(b *testing.B) {
+			for b.Loop() {
+				readTree(b, spec)
+			}
+		})
+	}
+}
+
+func readTree(b *testing.B, spec seeded.Spec) {
+	tree, err := seeded.New(spec)
+	require.NoError(b, err)
+	j := standIn(b, standin.Config{Ops: standin.DefaultOps, Trees: []standin.Tree{{Name: "t", Spec: spec}}}).start()
+	var calls errgroup.Group
+	calls.SetLimit(32)
+	for _, dir := range tree.Dirs {
+		j.list(path.Join("t", dir), false)
+	}
+	dirOps := j.server.Counts().Ops.Total
+	for _, f := range tree.All() {
+		calls.Go(func() error {
+			defer j.bodies.Delete(j.abs("t/" + f.Path))
+			_, err := j.ask("t/"+f.Path, false)
+			return err
+		})
+	}
+	require.NoError(b, calls.Wait())
+	fileOps, chunks := j.server.Counts().Ops.Total, 0
+	for _, f := range tree.All() {
+		for index := range j.stat("t/" + f.Path).Chunks() {
+			chunks++
+			calls.Go(func() error { _, err := j.chunkOf("t/"+f.Path, index); return err })
+		}
+	}
+	require.NoError(b, calls.Wait())
+
+	counts := j.server.Counts()
+	require.Equal(b, 1, counts.MostFetches)
+	b.ReportMetric(float64(counts.Ops.Total), "ops")
+	b.ReportMetric(float64(dirOps)/float64(len(tree.Dirs)), "ops/dir")
+	b.ReportMetric(float64(fileOps-dirOps)/float64(spec.Files), "ops/file")
+	b.ReportMetric(float64(counts.Ops.Total-fileOps)/float64(chunks), "ops/chunk")
+}

@@ -1,0 +1,169 @@
+package storage
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/testbed/standin"
+)
+
+// faultyJob has asked for just enough to put one question of each kind.
+func faultyJob(s site) *job {
+	s.write("d/small", "a", "d/large", large, "d/sub/a", "a")
+	j := s.start()
+	j.stat("d/large")
+	j.stat("d/sub")
+	return j
+}
+
+func (j *job) everythingFailsInPassing() {
+	j.Helper()
+	_, entryErr := j.read("d/small")
+	_, chunkErr := j.read("d/large")
+	_, listErr := j.names("d/sub", false)
+	_, pinErr := j.names("d/sub", true)
+	for _, err := range []error{entryErr, chunkErr, listErr, pinErr, j.alone("d/absent", false), j.alone("d/absent", true)} {
+		assertPassing(j, err)
+		assert.ErrorIs(j, err, ErrNothingRead)
+	}
+}
+
+func (j *job) everythingWorks() {
+	j.Helper()
+	j.patience = defaultPatience
+	j.gives("d/small", "a")
+	j.gives("d/large", large)
+	j.gives("d/sub/a", "a")
+	assertRefusal(j, unix.ENOENT, j.alone("d/absent", false))
+}
+
+func TestFailingStorageGivesNoLastingAnswerAndServiceResumes(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []standin.Mode{standin.Fail, standin.Away} {
+		t.Run(string(mode), func(t *testing.T) {
+			t.Parallel()
+			j := faultyJob(onStandIn(t))
+			j.impatient()
+			j.server.SetMode(mode)
+			j.everythingFailsInPassing()
+			j.server.SetMode(standin.Up)
+			j.everythingWorks()
+			assert.Equal(t, 1, j.server.Counts().MostFetches)
+		})
+	}
+}
+
+func TestShortOutageIsRiddenOut(t *testing.T) {
+	t.Parallel()
+	j := faultyJob(onStandIn(t))
+	j.server.SetMode(standin.Fail)
+	go func() {
+		for j.server.Counts().Refused < 3 {
+			time.Sleep(time.Millisecond)
+		}
+		j.server.SetMode(standin.Up)
+	}()
+	j.everythingWorks()
+}
+
+func TestUnmountedStorageIsNotAnEmptyDirectory(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	j := faultyJob(onStandIn(t))
+	j.impatient()
+	require.NoError(t, unix.Unmount(j.top, unix.MNT_FORCE|unix.MNT_DETACH))
+	j.everythingFailsInPassing()
+	assertPassing(t, j.alone(".", false))
+	assertPassing(t, j.alone(".", true))
+
+	witness := j.Reader
+	j.changeRoot() // one that never saw the mount
+	j.impatient()
+	j.everythingFailsInPassing()
+
+	j.mountStandIn()
+	j.everythingWorks()
+	j.Reader = witness
+	j.everythingWorks()
+}
+
+func TestStorageMountedAgainUnderOpenDescriptorsIsUsed(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	j := faultyJob(onStandIn(t))
+	require.NoError(t, unix.Unmount(j.top, unix.MNT_FORCE|unix.MNT_DETACH))
+	j.mountStandIn()
+	j.everythingWorks()
+}
+
+func TestServerThatLosesEverythingGivesNoMisses(t *testing.T) {
+	t.Parallel()
+	j := faultyJob(onQuirks(t, &quirks{}))
+	j.impatient()
+	time.Sleep(j.unsettled(j.handles.get(j.abs("d"), true)))
+	require.NoError(t, os.Rename(j.disk, j.disk+".away"))
+	_, entryErr := j.read("d/small")
+	_, chunkErr := j.read("d/large")
+	_, listErr := j.names("d/sub", true)
+	for _, err := range []error{entryErr, chunkErr, listErr, j.alone("d/absent", true)} {
+		assertPassing(t, err)
+	}
+	require.NoError(t, os.Rename(j.disk+".away", j.disk))
+	j.everythingWorks()
+}
+
+func TestFailedProofDoesNotFetchAgain(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	j := faultyJob(onQuirks(t, q))
+	q.statFailuresAfterRead.Store(3)
+	j.gives("d/small", "a")
+	j.gives("d/large", large)
+	assert.EqualValues(t, 1+len(large), q.bytesRead.Load())
+}
+
+func TestFetchThatCannotBeProvedCountsAsOne(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	j := faultyJob(onQuirks(t, q))
+	j.impatient()
+	q.statFailuresAfterRead.Store(1 << 30)
+	_, err := j.read("d/small")
+	assertPassing(t, err)
+	assert.NotErrorIs(t, err, ErrNothingRead)
+}
+
+func TestBadRequestsFailAtOnce(t *testing.T) {
+	j := faultyJob(onDisk(t))
+	_, err := j.chunkOf("d/large", 3)
+	assert.ErrorContains(t, err, "no such chunk")
+	_, err = j.Chunk(t.Context(), j.abs("d/large"), j.stat("d/large"), 0, make([]byte, 10))
+	assert.ErrorContains(t, err, "buffer is too small")
+	for _, name := range []string{"", "relative", "/a/../b"} {
+		_, err = j.Entry(t.Context(), EntryRequest{Path: name}, nil)
+		assert.ErrorContains(t, err, "not an absolute, clean path")
+	}
+}
+
+func TestNothingIsReadBeforeTheInstant(t *testing.T) {
+	r := NewReader(Config{Instant: time.Now().Add(-time.Minute), Skew: time.Hour})
+	defer r.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	_, entryErr := r.Entry(ctx, EntryRequest{Path: "/"}, nil)
+	_, listErr := r.Listing(ctx, "/", item.Entry{Mode: unix.S_IFDIR}, true)
+	_, chunkErr := r.Chunk(ctx, "/f", item.Entry{Mode: unix.S_IFREG, Size: 1}, 0, NewBuffer())
+	for _, err := range []error{entryErr, listErr, chunkErr} {
+		assert.ErrorIs(t, err, context.DeadlineExceeded)
+		assert.ErrorIs(t, err, ErrNothingRead)
+	}
+	calls, _ := r.Counts()
+	assert.Zero(t, calls)
+}

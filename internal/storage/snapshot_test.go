@@ -1,0 +1,302 @@
+package storage
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+var large = noise(2*item.ChunkSize + 12345)
+
+func TestFilesFinishedJustBeforeTheStartAreServed(t *testing.T) {
+	everywhere(t, func(_ *testing.T, s site) {
+		sizes := []int{0, 1, 4095, 4096, 4097, item.ChunkSize - 1, item.ChunkSize, item.ChunkSize + 1, 3 * item.ChunkSize}
+		for _, size := range sizes {
+			s.write(fmt.Sprint("d/", size), noise(size))
+		}
+		j := s.start()
+		for _, size := range sizes {
+			j.gives(fmt.Sprint("d/", size), noise(size))
+			assert.Equal(s, size <= item.ChunkSize, j.stat(fmt.Sprint("d/", size)).Inline)
+		}
+	})
+}
+
+func TestEntriesSayWhatLstatSays(t *testing.T) {
+	everywhere(t, func(t *testing.T, s site) {
+		s.write("d/file", "text", "d/\xff odd\n", "")
+		s.link("d/link", "../nowhere")
+		require.NoError(t, os.Link(s.at("d/file"), s.at("d/twin")))
+		require.NoError(t, unix.Mkfifo(s.at("d/fifo"), 0o640)) // opening it would hang
+		require.NoError(t, os.Chtimes(s.at("d/file"), time.Time{}, time.Unix(1e9, 123456789)))
+		j := s.start()
+
+		assert.Equal(t, "fifo file link twin \xff odd\n", j.list("d", false))
+		for _, name := range []string{"d", "d/file", "d/twin", "d/link", "d/fifo", "d/\xff odd\n"} {
+			var st unix.Stat_t
+			require.NoError(t, unix.Lstat(s.at(name), &st))
+			e := j.stat(name)
+			assert.Equal(t,
+				[]any{st.Ino, st.Mode, st.Size, uint32(st.Nlink), st.Uid, st.Mtim.Sec, uint32(st.Mtim.Nsec), j.stat(".").Volume},
+				[]any{e.Ino, e.Mode, e.Size, e.Nlink, e.UID, e.Mtime.Sec, e.Mtime.Nsec, e.Volume}, name)
+		}
+		assert.Equal(t, "../nowhere", j.stat("d/link").Target)
+	})
+}
+
+func TestSameSizeRewriteWithItsMtimePutBackIsCaught(t *testing.T) {
+	everywhere(t, func(t *testing.T, s site) {
+		s.write("d/small", "old", "d/large", large)
+		j := s.start()
+		j.stat("d/large")
+		for name, content := range map[string]string{"d/small": "new", "d/large": "x" + large[1:]} {
+			was, err := os.Stat(s.at(name))
+			require.NoError(t, err)
+			s.write(name, content)
+			require.NoError(t, os.Chtimes(s.at(name), time.Time{}, was.ModTime()))
+			j.refuses(name, unix.ESTALE)
+		}
+	})
+}
+
+func TestChunksNeverMixVersionsOrComeShort(t *testing.T) {
+	everywhere(t, func(t *testing.T, s site) {
+		s.write("d/large", large)
+		j := s.start()
+		_, err := j.chunkOf("d/large", 0)
+		require.NoError(t, err)
+		require.NoError(t, os.Truncate(s.at("d/large"), item.ChunkSize+5))
+		for index := range uint32(3) {
+			_, err = j.chunkOf("d/large", index)
+			assertRefusal(t, unix.ESTALE, err)
+		}
+	})
+}
+
+func TestDeletedNameIsStaleAndNeverMissing(t *testing.T) {
+	everywhere(t, func(t *testing.T, s site) {
+		s.write("listed/a", "a", "unlisted/a", "a", "listed/large", large, "gone/a", "a")
+		j := s.start()
+		j.stat("listed/large")
+		j.list("gone", false)
+		for _, name := range []string{"listed/a", "unlisted/a", "listed/large", "gone"} {
+			s.remove(name)
+		}
+		for _, name := range []string{"listed/a", "unlisted/a", "listed/large", "gone/a"} {
+			j.refuses(name, unix.ESTALE)
+		}
+		j.changeRoot()
+		j.refuses("listed/large", unix.ESTALE)
+	})
+}
+
+func TestFileReplacedByAnOlderOneIsCaught(t *testing.T) {
+	everywhere(t, func(_ *testing.T, s site) {
+		s.write("listed/a", "mine", "unlisted/a", "mine", "other/1", "evil", "other/2", "evil")
+		j := s.start()
+		j.list("listed", false)
+		s.rename("other/1", "listed/a")
+		s.rename("other/2", "unlisted/a")
+		j.refuses("listed/a", unix.ESTALE)
+		j.refuses("unlisted/a", unix.ESTALE)
+	})
+}
+
+func TestDirectorySwappedByRenameIsCaught(t *testing.T) {
+	everywhere(t, func(_ *testing.T, s site) {
+		parents := []string{"listed", "unlisted", "entered"}
+		for _, p := range parents {
+			s.write(p+"/env/lib/a", "v1", p+"/next/lib/a", "v2")
+		}
+		j := s.start()
+		j.list("listed", false)
+		j.list("entered/env/lib", false)
+		for _, p := range parents {
+			s.rename(p+"/env", p+"/previous")
+			s.rename(p+"/next", p+"/env")
+		}
+		j.changeRoot()
+		for _, p := range parents {
+			j.refuses(p+"/env/lib/a", unix.ESTALE)
+		}
+	})
+}
+
+func TestDirectoryMadeAgainIsNotTakenForTheOldOne(t *testing.T) {
+	everywhere(t, func(_ *testing.T, s site) {
+		s.write("p/d/a", "v1")
+		j := s.start()
+		j.list("p", false)
+		s.remove("p/d")
+		s.write("p/d/b", "v2") // ext4 uses the inode number again
+		j.refuses("p/d/a", unix.ESTALE)
+		j.refuses("p/d/b", unix.ESTALE)
+	})
+}
+
+func TestFilesStayReadableAfterAnAncestorIsRenamed(t *testing.T) {
+	everywhere(t, func(_ *testing.T, s site) {
+		s.write("env/lib/a", "v1", "env/lib/sub/large", large, "next/lib/a", "v2")
+		j := s.start()
+		j.list("env", false)
+		s.rename("env", "previous")
+		s.rename("next", "env")
+		j.gives("env/lib/a", "v1")
+		j.gives("env/lib/sub/large", large)
+	})
+}
+
+func TestOutputBesideAScriptLeavesOldFilesReadable(t *testing.T) {
+	everywhere(t, func(t *testing.T, s site) {
+		s.write("project/run/train.py", "code", "project/run/lib/a.py", "more")
+		j := s.start()
+		s.write("project/run/out.log", "output", "elsewhere", "")
+
+		j.gives("project/run/train.py", "code")
+		j.gives("project/run/lib/a.py", "more")
+		j.refuses("project/run/lib/absent", unix.ENOENT)
+		j.refuses("project/run/out.log", unix.ESTALE)
+		j.refuses("project/run/absent", unix.ESTALE)
+		_, err := j.names("project/run", false)
+		assertRefusal(t, unix.ESTALE, err)
+	})
+}
+
+func TestChangedDirectoryInAChangedOneNeedsAListingOrAPin(t *testing.T) {
+	everywhere(t, func(t *testing.T, s site) {
+		s.write("listed/run/a", "a", "pinned/run/a", "a", "unknown/run/a", "a")
+		j := s.start()
+		j.list("listed", false)
+		for _, p := range []string{"listed", "pinned", "unknown"} {
+			j.stat(p)
+			s.write(p+"/out", "", p+"/run/out", "")
+		}
+		j.list("pinned", true)
+		j.gives("listed/run/a", "a")
+		j.gives("pinned/run/a", "a")
+		j.refuses("unknown/run/a", unix.ESTALE)
+		assert.NoError(t, j.alone("unknown/run", true))
+	})
+}
+
+func TestPinsAdmitNewNamesButNeverNewContent(t *testing.T) {
+	everywhere(t, func(t *testing.T, s site) {
+		s.write("run/script", "old")
+		j := s.start()
+		s.write("run/script", "new", "run/out/log", "")
+		s.link("run/latest", "out")
+
+		assert.Equal(t, "latest out script", j.list("run", true))
+		assert.Equal(t, "log", j.list("run/out", true))
+		j.refuses("run/latest", unix.ESTALE)
+		latest, err := j.ask("run/latest", true)
+		require.NoError(t, err)
+		assert.Equal(t, "out", latest.Target)
+		_, err = j.ask("run/script", true)
+		assertRefusal(t, unix.ESTALE, err)
+		assertRefusal(t, unix.ENOENT, j.alone("run/absent", true))
+	})
+}
+
+func TestSingleMissesAreProvedByTheirDirectory(t *testing.T) {
+	everywhere(t, func(t *testing.T, s site) {
+		s.write("d/a", "")
+		j := s.start()
+		assertRefusal(t, unix.ENOENT, j.alone("d/absent", false))
+		assertRefusal(t, unix.ENAMETOOLONG, j.alone("d/"+strings.Repeat("n", 300), false))
+		assertRefusal(t, unix.ENOTDIR, j.alone("d/a/b", false))
+		s.remove("d/a")
+		assertRefusal(t, unix.ESTALE, j.alone("d/a", false))
+	})
+}
+
+func TestNewHardLinkIsReportedAsAChange(t *testing.T) {
+	everywhere(t, func(t *testing.T, s site) {
+		s.write("d/a", "a")
+		j := s.start()
+		require.NoError(t, os.Link(s.at("d/a"), s.at("twin")))
+		j.refuses("d/a", unix.ESTALE)
+	})
+}
+
+func TestStalePathIsLoggedOnceWithItsRemedy(t *testing.T) {
+	s := onDisk(t)
+	s.write("d/large", large)
+	j := s.start()
+	j.stat("d/large")
+	s.write("d/large", "")
+	for index := range uint32(3) {
+		_, err := j.chunkOf("d/large", index)
+		assert.ErrorContains(t, err, s.at("d/large"))
+		assert.ErrorContains(t, err, "start the job again")
+	}
+	assert.Equal(t, 1, strings.Count(j.log.String(), s.at("d/large")))
+}
+
+func TestRacingWriterGetsOldBytesOrStale(t *testing.T) {
+	everywhere(t, func(t *testing.T, s site) {
+		const files = 120
+		old := func(i int) string { return strings.Repeat(fmt.Sprint(i, " "), 1+i*i) }
+		name := func(i int) string { return fmt.Sprintf("d%d/f%d", i%7, i) }
+		for i := range files {
+			s.write(name(i), old(i))
+		}
+		j := s.start()
+		j.list(".", false)
+		var all sync.WaitGroup
+		all.Go(func() {
+			for i := 0; i < files; i += 4 {
+				s.write(name(i), strings.Repeat("x", len(old(i))))
+				s.rename(name(i+1), name(i+2))
+			}
+		})
+		for i := range files {
+			all.Go(func() {
+				got, err := j.read(name(i))
+				if err != nil && i%4 != 3 {
+					assert.ErrorIs(t, err, unix.ESTALE)
+				} else {
+					assert.True(t, got == old(i), "%s: %v", name(i), err)
+				}
+			})
+		}
+		all.Wait()
+	})
+}
+
+func TestClientsMemoryFromBeforeTheStartIsNotServed(t *testing.T) {
+	t.Parallel()
+	for _, listed := range []bool{true, false} {
+		t.Run(fmt.Sprint("listed=", listed), func(t *testing.T) {
+			t.Parallel()
+			s := onStandIn(t)
+			s.write("d/moved", "v1", "d/next", "v2", "d/rewritten", "v1", "d/grown", "v1", "d/shrunk", large, "d/filled", "")
+			for _, name := range []string{"moved", "rewritten", "grown", "shrunk", "filled", "born"} {
+				_, _ = os.ReadFile(s.top + "/d/" + name) // fills the client's caches
+			}
+			s.rename("d/moved", "d/previous")
+			s.rename("d/next", "d/moved")
+			s.write("d/rewritten", "v2", "d/grown", noise(9000), "d/shrunk", "v2", "d/filled", "v2", "d/born", "v2")
+			j := s.start()
+			if !listed {
+				s.write("d/output", "")
+			}
+			var all sync.WaitGroup
+			j.stat("d")
+			for _, name := range []string{"moved", "rewritten", "shrunk", "filled", "born"} {
+				all.Go(func() { j.gives("d/"+name, "v2") })
+			}
+			j.gives("d/grown", noise(9000))
+			all.Wait()
+		})
+	}
+}
