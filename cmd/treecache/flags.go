@@ -6,12 +6,13 @@ import (
 	"math"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/saved"
+	"kestrel.example/treecache/internal/storage"
 )
 
 // jobFlags are the flags of every command that plans a job.
@@ -36,9 +37,19 @@ func (f *jobFlags) register(c *cobra.Command) {
 func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error) {
 	o := f.Options
 	o.Command, o.Environ = command, os.Environ()
-	o.SnapshotPins = func(file string) []string { return []string{file} }
-	o.Instant = func(_ []string, skew time.Duration) time.Time { return time.Now().Add(skew) }
-	return job.Plan(nodes, o)
+	o.SnapshotPins, o.Instant = saved.Pins, storage.Instant
+	spec, err := job.Plan(nodes, o)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range spec.Snapshots {
+		info, err := saved.Describe(file)
+		if err != nil {
+			return nil, err
+		}
+		notify("%v", info)
+	}
+	return spec, nil
 }
 
 // notify tells the user something, apart from the ranks' own output.

@@ -55,6 +55,9 @@ func Plan(nodes []Address, o Options) (*Spec, error) {
 	}
 
 	pins := slices.Concat([]string{cwd}, s.Hints, s.Preloads, s.InPlace)
+	if s.InPlace, err = mountPoints(s.InPlace); err != nil {
+		return nil, fmt.Errorf("--in-place: %w", err)
+	}
 	if s.Order != "" {
 		pins = append(pins, s.Order)
 	}
@@ -134,6 +137,30 @@ func existing(cwd, p string) (string, error) {
 		return "", fmt.Errorf("%q: %w", bad.Path, bad.Err)
 	}
 	return filepath.Clean(p), err
+}
+
+// mountPoints returns where the cache must be mounted to cover dirs: at their
+// real paths, and not within one another.
+func mountPoints(dirs []string) (points []string, err error) {
+	for _, dir := range dirs {
+		point, err := filepath.EvalSymlinks(dir + "/.")
+		if err != nil {
+			return nil, fmt.Errorf("%q: %w", dir, err)
+		}
+		if point == "/" {
+			return nil, errors.New(`"/" would make the whole machine read-only; name the directories that hold software or input`)
+		}
+		points = append(points, point)
+	}
+	points = distinct(points)
+	return slices.DeleteFunc(slices.Clone(points), func(p string) bool {
+		return slices.ContainsFunc(points, func(outer string) bool { return p != outer && Within(p, outer) })
+	}), nil
+}
+
+// Within reports whether path is dir or lies below it. Both must be clean.
+func Within(path, dir string) bool {
+	return path == dir || strings.HasPrefix(path, strings.TrimSuffix(dir, "/")+"/")
 }
 
 // distinct drops repeats and keeps the order.

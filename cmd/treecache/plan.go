@@ -1,0 +1,79 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/treecache/internal/hostlist"
+	"kestrel.example/treecache/internal/job"
+)
+
+func init() {
+	var (
+		flags         jobFlags
+		hostFile, out string
+		perHost, port int
+	)
+	c := &cobra.Command{
+		Use:   "plan --hosts FILE --out JOBFILE [flags]",
+		Short: "Write the file from which each machine starts its part of a job",
+		Long: `Fix a job's key, nodes and snapshot instant in a file that only you can read.
+Give it to "treecache node" on each host. Plan afresh for each job: storage is
+served as it was when the job was planned.
+
+This is for launchers of your own. "treecache run" does it for you.`,
+		Example: `  treecache plan --hosts hosts.txt --path /projects/env --out job.treecache`,
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			hosts, err := hostlist.ReadFile(hostFile)
+			if err != nil {
+				return err
+			}
+			if most := job.MaxNodes / len(hosts); perHost < 1 || perHost > most {
+				return fmt.Errorf("--nodes-per-host must be from 1 to %d, not %d", most, perHost)
+			}
+			spec, err := flags.plan(make([]job.Address, len(hosts)*perHost), nil)
+			if err != nil {
+				return err
+			}
+			if port == 0 {
+				port = spec.Key.DefaultPort()
+			}
+			if spec.Nodes, err = place(hosts, perHost, port); err != nil {
+				return err
+			}
+			return job.Save(out, spec)
+		},
+	}
+	c.Flags().StringVar(&hostFile, "hosts", "", "a `file` that lists the job's machines, as NAME or NAME:PORT")
+	c.Flags().StringVar(&out, "out", "", "the job `file` to write")
+	c.Flags().IntVar(&perHost, "nodes-per-host", 1, "how many nodes each machine runs, on consecutive ports")
+	c.Flags().IntVar(&port, "port", 0, "the port of each machine's first node (default a random one from 10000 to 15999)")
+	flags.register(c)
+	_ = c.MarkFlagRequired("hosts")
+	_ = c.MarkFlagRequired("out")
+	rootCommand.AddCommand(c)
+}
+
+// place gives each host its nodes, from its own port or else from usualPort.
+func place(hosts []hostlist.Host, perHost, usualPort int) (nodes []job.Address, err error) {
+	taken := make(map[job.Address]bool)
+	for _, h := range hosts {
+		if h.Port == 0 {
+			h.Port = usualPort
+		}
+		for i := range perHost {
+			a := job.Address{Host: h.Name, Port: h.Port + i}
+			if a.Port < 1 || a.Port > 65535 {
+				return nil, fmt.Errorf("a node on %q would have port %d, which is not from 1 to 65535", a.Host, a.Port)
+			}
+			if taken[a] {
+				return nil, fmt.Errorf("two nodes on %q would both have port %d", a.Host, a.Port)
+			}
+			taken[a] = true
+			nodes = append(nodes, a)
+		}
+	}
+	return nodes, nil
+}
