@@ -1,0 +1,138 @@
+package status
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// A Summary is a Job boiled down to a size that does not grow with its nodes.
+type Summary struct {
+	Nodes int `json:"nodes"`
+	Up    int `json:"nodes_up"`
+	// Down holds the first few of the nodes that did not answer.
+	Down []Place `json:"down"`
+	// Root is nil while there is none.
+	Root *Place `json:"root"`
+	// Slowest holds the few nodes whose ranks have waited longest.
+	Slowest []Wait `json:"slowest"`
+
+	// Ranks, Caches and Storage are totals over the nodes that answered. Of Term
+	// and PeakMemory, and of the preload's progress, they hold the highest.
+	Ranks   Front   `json:"ranks"`
+	Caches  Cache   `json:"caches"`
+	Storage Storage `json:"storage"`
+	// Problems holds the errors that ranks were given, the most widespread first.
+	Problems []Problem `json:"problems"`
+}
+
+// A Place names a node.
+type Place struct {
+	Node int    `json:"node"`
+	Host string `json:"host"`
+}
+
+// A Wait is the time that a node's ranks have spent waiting for items, summed.
+type Wait struct {
+	Place
+	Seconds float64 `json:"wait_seconds"`
+}
+
+// A Problem is a Failure, and how many nodes had it.
+type Problem struct {
+	Failure
+	Nodes int `json:"nodes"`
+}
+
+// The most entries in a Summary's lists.
+const (
+	mostDown     = 8
+	mostSlowest  = 3
+	mostProblems = 100
+)
+
+// Summarize boils j down.
+func Summarize(j Job) Summary {
+	s := Summary{Nodes: len(j.Nodes), Down: []Place{}, Slowest: []Wait{}, Problems: []Problem{}}
+	failures := make(map[Failure]int)
+	var rootTerm uint64
+	for _, n := range j.Nodes {
+		place := Place{n.Node, n.Host}
+		if !n.Up {
+			s.Down = append(s.Down, place)
+			continue
+		}
+		s.Up++
+		if n.Root && n.Cache.Term >= rootTerm {
+			s.Root, rootTerm = &place, n.Cache.Term
+		}
+		if n.Front.WaitSeconds > 0 {
+			s.Slowest = append(s.Slowest, Wait{place, n.Front.WaitSeconds})
+		}
+		for _, f := range n.Front.Failures {
+			failures[f]++
+		}
+		s.Ranks.add(n.Front)
+		s.Caches.add(n.Cache)
+		s.Storage.add(n.Storage)
+	}
+	for f, nodes := range maps.All(failures) {
+		s.Problems = append(s.Problems, Problem{f, nodes})
+	}
+	slices.SortStableFunc(s.Slowest, func(a, b Wait) int { return cmp.Compare(b.Seconds, a.Seconds) })
+	slices.SortFunc(s.Problems, func(a, b Problem) int {
+		return cmp.Or(b.Nodes-a.Nodes, cmp.Compare(a.Path, b.Path), cmp.Compare(a.Reason, b.Reason))
+	})
+	s.Down, s.Slowest, s.Problems = first(s.Down, mostDown), first(s.Slowest, mostSlowest), first(s.Problems, mostProblems)
+	return s
+}
+
+func first[T any](list []T, n int) []T { return list[:min(n, len(list))] }
+
+func (f *Front) add(g Front) {
+	f.Lookups += g.Lookups
+	f.Misses += g.Misses
+	f.Listings += g.Listings
+	f.Reads += g.Reads
+	f.ReadBytes += g.ReadBytes
+	f.Hits += g.Hits
+	f.Waits += g.Waits
+	f.WaitSeconds += g.WaitSeconds
+	f.Reconnects += g.Reconnects
+	f.Errors += g.Errors
+}
+
+func (c *Cache) add(d Cache) {
+	c.Term = max(c.Term, d.Term)
+	c.Connections += d.Connections
+	c.Capacity += d.Capacity
+	c.Used += d.Used
+	c.ReceivedBytes += d.ReceivedBytes
+	c.SentBytes += d.SentBytes
+	c.FromKeepers += d.FromKeepers
+	c.Suspicions += d.Suspicions
+	c.CPUSeconds += d.CPUSeconds
+	c.PeakMemory = max(c.PeakMemory, d.PeakMemory)
+}
+
+func (s *Storage) add(t Storage) {
+	s.Calls += t.Calls
+	s.Bytes += t.Bytes
+	s.Fetches += t.Fetches
+	s.Refetches += t.Refetches
+	s.Queued += t.Queued
+	s.Prefetched += t.Prefetched
+	s.Unused += t.Unused
+	s.PreloadFound = max(s.PreloadFound, t.PreloadFound)
+	s.PreloadDone = max(s.PreloadDone, t.PreloadDone)
+}
+
+// Holds returns about how many bytes of storage the job's caches can keep a
+// copy of. The rest of their room goes to what ranks are reading.
+func (s Summary) Holds() int64 {
+	if s.Up == 0 {
+		return 0
+	}
+	// Nodes that are still starting will have as much as the others.
+	return s.Caches.Capacity / int64(s.Up) * int64(s.Nodes) / 10 * 7
+}

@@ -1,0 +1,114 @@
+package status
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+)
+
+// shownProblems is the most errors that are spelled out for a person.
+const shownProblems = 5
+
+// A sheet is text in labelled rows.
+type sheet struct{ strings.Builder }
+
+// row adds a row of those parts that are not empty, if there are any.
+func (s *sheet) row(label string, parts ...string) {
+	var kept []string
+	for _, p := range parts {
+		if p != "" {
+			kept = append(kept, p)
+		}
+	}
+	if len(kept) > 0 {
+		fmt.Fprintf(s, "  %-9s%s\n", label, strings.Join(kept, ", "))
+	}
+}
+
+// String describes a running job to a person, in a few lines at any size.
+func (s Summary) String() string {
+	var out sheet
+	root := "no root"
+	if s.Root != nil {
+		root = "the root is " + s.Root.String()
+	}
+	fmt.Fprintf(&out, "%s of %s up, %s\n", humanize.Comma(int64(s.Up)), count(s.Nodes, "node"), root)
+	s.load(&out)
+	out.row("caches", fmt.Sprintf("%s of %s used", size(s.Caches.Used), size(s.Caches.Capacity)), size(s.Caches.SentBytes)+" sent between nodes")
+	if s.Storage.PreloadFound > 0 {
+		out.row("preload", s.Preload())
+	}
+	var slowest []string
+	for _, w := range s.Slowest {
+		slowest = append(slowest, fmt.Sprintf("%v waited %.1f s", w.Place, w.Seconds))
+	}
+	out.row("slowest", slowest...)
+	s.trouble(&out)
+	return out.String()
+}
+
+// Preload says how far the preload has come.
+func (s Summary) Preload() string {
+	return fmt.Sprintf("%s of the %s found so far", size(s.Storage.PreloadDone), size(s.Storage.PreloadFound))
+}
+
+// Overflow explains that the preload cannot fit the job's caches, or is empty.
+func (s Summary) Overflow() string {
+	if s.Up == 0 || s.Storage.PreloadFound <= s.Holds() {
+		return ""
+	}
+	return fmt.Sprintf("the preload is at least %s, but this job's caches can keep about %s. What they drop is fetched again, "+
+		"and fails after 3 fetches; raise --cache-size or use more nodes", size(s.Storage.PreloadFound), size(s.Holds()))
+}
+
+func (s Summary) load(out *sheet) {
+	r, st := s.Ranks, s.Storage
+	hitRate := ""
+	if needed := r.Hits + r.Waits; needed > 0 {
+		hitRate = fmt.Sprintf("%.1f%% hit rate", 100*float64(r.Hits)/float64(needed))
+	}
+	out.row("ranks", fmt.Sprintf("%s (%s missing)", count(r.Lookups, "lookup"), humanize.Comma(r.Misses)), size(r.ReadBytes)+" read", hitRate)
+	out.row("storage", count(st.Calls, "call"), size(st.Bytes)+" read",
+		unlessZero(st.Refetches, count(st.Refetches, "item")+" fetched again"),
+		unlessZero(st.Queued, count(st.Queued, "item")+" queued"),
+		unlessZero(st.Prefetched, fmt.Sprintf("%s of %s unused", humanize.Comma(st.Unused), count(st.Prefetched, "prefetched item"))))
+}
+
+func (s Summary) trouble(out *sheet) {
+	var down []string
+	for _, p := range s.Down {
+		down = append(down, p.String())
+	}
+	more := s.Nodes - s.Up - len(s.Down)
+	out.row("down", append(down, unlessZero(more, "and "+humanize.Comma(int64(more))+" more"))...)
+	out.row("faults",
+		unlessZero(s.Ranks.Reconnects, count(s.Ranks.Reconnects, "cache restart")),
+		unlessZero(s.Caches.Suspicions, count(s.Caches.Suspicions, "peer")+" given up on"),
+		unlessZero(s.RootChanges(), count(s.RootChanges(), "change")+" of root"))
+	out.row("errors", unlessZero(s.Ranks.Errors, humanize.Comma(s.Ranks.Errors)+" given to ranks"))
+	for _, p := range first(s.Problems, shownProblems) {
+		out.row("", fmt.Sprintf("%q on %s: %s", p.Path, count(p.Nodes, "node"), p.Reason))
+	}
+}
+
+// RootChanges returns how often the root has been replaced.
+func (s Summary) RootChanges() int64 { return max(0, int64(s.Caches.Term)-1) }
+
+func (p Place) String() string { return fmt.Sprintf("node %d (%s)", p.Node, p.Host) }
+
+func size(n int64) string { return humanize.IBytes(uint64(n)) }
+
+func count[N int | int64](n N, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return humanize.Comma(int64(n)) + " " + noun
+}
+
+func unlessZero[N int | int64](n N, text string) string {
+	if n == 0 {
+		return ""
+	}
+	return text
+}
