@@ -1,0 +1,136 @@
+// Package proc starts and watches thousands of child processes with a single
+// goroutine, where os/exec would hold a thread for each, and it learns when a
+// child is stopped.
+//
+// Once Start has been called, this package collects the exit of every child of
+// the program, orphaned descendants included. Use os/exec only within [Undisturbed].
+package proc
+
+import (
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+var (
+	// reaping is held to collect exits, and shared by whoever needs a process ID
+	// to stay valid.
+	reaping  sync.RWMutex
+	children sync.Map // process ID to *Process, until reaped
+)
+
+// A Process is a child. It is killed if this program dies.
+type Process struct {
+	pid    int
+	spared bool
+	status syscall.WaitStatus // set before done is closed
+	done   chan struct{}
+	stops  chan struct{}
+}
+
+// A Command says what to start.
+type Command struct {
+	Path      string
+	Args, Env []string
+	// Dir is the working directory, or "" for this program's.
+	Dir string
+	// Files are the child's descriptors from 0. A nil one is closed.
+	Files []*os.File
+	Attr  syscall.SysProcAttr
+	// Spared keeps the child and its descendants from SignalDescendants.
+	Spared bool
+}
+
+// Start starts c.
+func Start(c Command) (*Process, error) {
+	adopt()
+	fds := make([]uintptr, len(c.Files))
+	for i, f := range c.Files {
+		fds[i] = f.Fd()
+	}
+	c.Attr.Pdeathsig = syscall.SIGKILL
+
+	reaping.RLock()
+	defer reaping.RUnlock()
+	pid, err := syscall.ForkExec(c.Path, c.Args, &syscall.ProcAttr{Dir: c.Dir, Env: c.Env, Files: fds, Sys: &c.Attr})
+	if err != nil {
+		return nil, err
+	}
+	p := &Process{pid: pid, spared: c.Spared, done: make(chan struct{}), stops: make(chan struct{}, 1)}
+	children.Store(pid, p)
+	return p, nil
+}
+
+// Undisturbed runs f, which may start and wait for children of its own.
+func Undisturbed(f func() error) error {
+	reaping.RLock()
+	defer reaping.RUnlock()
+	return f()
+}
+
+// PID returns the process's ID.
+func (p *Process) PID() int { return p.pid }
+
+// Done is closed when the process has ended.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// Stops delivers a value after a signal has stopped the process.
+func (p *Process) Stops() <-chan struct{} { return p.stops }
+
+// Wait waits for the process to end, and says how it did.
+func (p *Process) Wait() Exit {
+	<-p.done
+	return Exit{p.status}
+}
+
+// Signal signals the process, unless it has ended.
+func (p *Process) Signal(sig syscall.Signal) {
+	reaping.RLock()
+	defer reaping.RUnlock()
+	select {
+	case <-p.done:
+	default:
+		_ = syscall.Kill(p.pid, sig) // fails only if it has changed its user
+	}
+}
+
+var adopt = sync.OnceFunc(func() {
+	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) // never fails since Linux 3.4
+	changed := make(chan os.Signal, 1)
+	signal.Notify(changed, syscall.SIGCHLD)
+	go func() {
+		for range changed {
+			reap()
+		}
+	}()
+})
+
+func reap() {
+	reaping.Lock()
+	defer reaping.Unlock()
+	for {
+		var status syscall.WaitStatus
+		pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG|syscall.WUNTRACED, nil)
+		if pid <= 0 {
+			return
+		}
+		known, ok := children.Load(pid)
+		if !ok {
+			continue
+		}
+		p := known.(*Process)
+		if status.Stopped() {
+			select {
+			case p.stops <- struct{}{}:
+			default:
+			}
+			continue
+		}
+		children.Delete(pid)
+		p.status = status
+		close(p.done)
+	}
+}
