@@ -1,0 +1,68 @@
+package job
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func fullSpec(nodes int) *Spec {
+	s := &Spec{
+		Key: Key{1, 2, 3}, Instant: time.Unix(1_800_000_000, 7), Skew: time.Second, FanOut: 3, Stripes: 4,
+		Pins: []string{"/a", "/\xff"}, Hints: []string{"/b"}, Preloads: []string{"/c"}, Snapshots: []string{"/d"},
+		InPlace: []string{"/e"}, Order: "/f", StorageOps: 5, StorageCalls: 6,
+	}
+	for i := range nodes {
+		s.Nodes = append(s.Nodes, Address{fmt.Sprintf("nid%06d", i), 12345})
+	}
+	return s
+}
+
+func TestJobFileKeepsEveryField(t *testing.T) {
+	want := fullSpec(20_000)
+	for field, value := range reflect.ValueOf(*want).Fields() {
+		require.False(t, value.IsZero(), "set %s in fullSpec", field.Name)
+	}
+	path := filepath.Join(t.TempDir(), "job")
+	require.NoError(t, os.WriteFile(path, nil, 0o644))
+	require.NoError(t, Save(path, want))
+	got, err := Load(path)
+	require.NoError(t, err)
+	assert.Equal(t, want, got)
+	assert.Less(t, len(want.Encode()), 6*len(want.Nodes))
+}
+
+func TestJobFileThatOthersCanReadIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "job")
+	require.NoError(t, Save(path, fullSpec(1)))
+	require.NoError(t, os.Chmod(path, 0o640))
+	_, err := Load(path)
+	assert.ErrorContains(t, err, "open to other users")
+}
+
+func TestDamagedJobFileIsRefused(t *testing.T) {
+	data := fullSpec(3).Encode()
+	for i := range data {
+		_, err := Decode(data[:i])
+		require.Error(t, err, "cut at %d", i)
+		flipped := slices.Clone(data)
+		flipped[i] ^= 4
+		_, err = Decode(flipped)
+		require.Error(t, err, "flipped at %d", i)
+	}
+}
+
+func BenchmarkDecode20000Nodes(b *testing.B) {
+	data := fullSpec(20_000).Encode()
+	for b.Loop() {
+		_, _ = Decode(data)
+	}
+	b.ReportMetric(float64(len(data)), "bytes")
+}

@@ -1,0 +1,82 @@
+package job
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func options() Options {
+	return Options{
+		FanOut: DefaultFanOut, Stripes: DefaultStripes, StorageCalls: DefaultStorageCalls, Skew: DefaultSkew,
+		SnapshotPins: func(file string) []string { return []string{file, file + ".1"} },
+		Instant:      func([]string, time.Duration) time.Time { return time.Unix(1, 2) },
+	}
+}
+
+// workIn makes dirs in a fresh working directory, and returns that.
+func workIn(t *testing.T, dirs ...string) string {
+	cwd, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	t.Chdir(cwd)
+	for _, dir := range dirs {
+		require.NoError(t, os.MkdirAll(dir, 0o755))
+	}
+	return cwd
+}
+
+func TestPlanPinsWhatIsNamedOrImpliedOnce(t *testing.T) {
+	cwd := workIn(t, "env", "input", "stack.snap")
+	o := options()
+	o.Paths, o.Preloads, o.Snapshots = []string{"env", "./env/", "~/input"}, []string{"input"}, []string{"stack.snap"}
+	o.Command = []string{"/bin/sh", "-c", `python train.py --rate 0.5 --in="$TREECACHE_PREFIX/data/a" https://x.example/y >/dev/null`, "/two words"}
+	o.Environ = []string{"PYTHONPATH=/lib/py::" + cwd + "/env", "EDITOR=/usr/bin/vi"}
+	t.Setenv("HOME", cwd)
+
+	s, err := Plan(make([]Address, 2), o)
+	require.NoError(t, err)
+	assert.Equal(t, []string{cwd + "/env", cwd + "/input"}, s.Hints)
+	assert.Equal(t, []string{
+		cwd, cwd + "/env", cwd + "/input", cwd + "/stack.snap", cwd + "/stack.snap.1",
+		"/bin/sh", cwd + "/train.py", "/data/a", "/two", "/two words", "/lib/py",
+	}, s.Pins)
+	assert.Equal(t, time.Unix(1, 2), s.Instant)
+	assert.NotZero(t, s.Key)
+}
+
+func TestPlanFollowsSymlinksWhereTheKernelWould(t *testing.T) {
+	cwd := workIn(t, "envs/a/lib", "envs/b")
+	require.NoError(t, os.Symlink("envs/a", "current"))
+	o := options()
+	o.Paths, o.InPlace = []string{"current/../b"}, []string{"envs/a/lib", "current"}
+	s, err := Plan(make([]Address, 1), o)
+	require.NoError(t, err)
+	assert.Equal(t, []string{cwd + "/envs/b"}, s.Hints)
+	assert.Equal(t, []string{cwd + "/envs/a"}, s.InPlace)
+	assert.Contains(t, s.Pins, cwd+"/current")
+}
+
+func TestPlanNamesTheCauseOfBadOptions(t *testing.T) {
+	cwd := workIn(t)
+	require.NoError(t, os.WriteFile("file", nil, 0o644))
+	for want, spoil := range map[string]func(*Options){
+		"--fan-out must":                         func(o *Options) { o.FanOut = 0 },
+		"--stripes must":                         func(o *Options) { o.Stripes = MaxStripes + 1 },
+		"--storage-ops must":                     func(o *Options) { o.StorageOps = -1 },
+		"--storage-calls must":                   func(o *Options) { o.StorageCalls = 0 },
+		"--clock-skew must":                      func(o *Options) { o.Skew = time.Hour },
+		`--path: "` + cwd + `/gone": no such`:    func(o *Options) { o.Paths = []string{"gone"} },
+		"--preload: the path is empty":           func(o *Options) { o.Preloads = []string{""} },
+		`--in-place: "` + cwd + `/file": not a`:  func(o *Options) { o.InPlace = []string{"file"} },
+		`--in-place: "/" would make the whole m`: func(o *Options) { o.InPlace = []string{"/"} },
+	} {
+		o := options()
+		spoil(&o)
+		_, err := Plan(make([]Address, 1), o)
+		assert.ErrorContains(t, err, want)
+	}
+}
