@@ -21,7 +21,7 @@ func (s Summary) Prometheus() string {
 	r, c, st := s.Ranks, s.Caches, s.Storage
 	metric("nodes", float64(s.Nodes), "Nodes in the job.")
 	metric("nodes_up", float64(s.Up), "Nodes that answered.")
-	metric("root_changes_total", float64(s.RootChanges()), "Times that the root was replaced.")
+	metric("elections_total", float64(s.Elections()), "Elections of a new root.")
 	metric("cache_restarts_total", float64(r.Reconnects), "Times that a cache process was lost.")
 	metric("peers_given_up_on_total", float64(c.Suspicions), "Times that a node gave up on a peer.")
 

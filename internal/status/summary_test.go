@@ -13,7 +13,7 @@ func troubledJob(nodes int) (j Job) {
 	for i := range nodes {
 		j.Nodes = append(j.Nodes, Node{
 			Node: i, Host: fmt.Sprint("n", i), Up: i%100 != 1,
-			Cache: Cache{Term: 2, Capacity: 1 << 20},
+			Cache: Cache{Term: 3, Capacity: 1 << 20},
 			Front: Front{Lookups: 10, Misses: 4, Hits: 3, Waits: 1, WaitSeconds: float64(i), Errors: 2, Failures: []Failure{
 				{"/a\nb", "it changed"}, {fmt.Sprint("/own/", i), "no answer"},
 			}},
@@ -30,7 +30,7 @@ func TestStatusSaysWhatIsWrongAndWhere(t *testing.T) {
   caches   0 B of 2.0 MiB used, 0 B sent between nodes
   slowest  node 2 (n2) waited 2.0 s
   down     node 1 (n1)
-  faults   1 change of root
+  faults   1 election of a new root
   errors   4 given to ranks
            "/a\nb" on 2 nodes: it changed
            "/own/0" on 1 node: no answer

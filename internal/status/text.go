@@ -85,15 +85,18 @@ func (s Summary) trouble(out *sheet) {
 	out.row("faults",
 		unlessZero(s.Ranks.Reconnects, count(s.Ranks.Reconnects, "cache restart")),
 		unlessZero(s.Caches.Suspicions, count(s.Caches.Suspicions, "peer")+" given up on"),
-		unlessZero(s.RootChanges(), count(s.RootChanges(), "change")+" of root"))
+		unlessZero(s.Elections(), count(s.Elections(), "election")+" of a new root"))
 	out.row("errors", unlessZero(s.Ranks.Errors, humanize.Comma(s.Ranks.Errors)+" given to ranks"))
 	for _, p := range first(s.Problems, shownProblems) {
 		out.row("", fmt.Sprintf("%q on %s: %s", p.Path, count(p.Nodes, "node"), p.Reason))
 	}
 }
 
-// RootChanges returns how often the root has been replaced.
-func (s Summary) RootChanges() int64 { return max(0, int64(s.Caches.Term)-1) }
+// Elections returns how often the job has set out to replace its root.
+func (s Summary) Elections() int64 {
+	const firstTerm = 2 // Raft spends term 1 on founding the council
+	return max(0, int64(s.Caches.Term)-firstTerm)
+}
 
 func (p Place) String() string { return fmt.Sprintf("node %d (%s)", p.Node, p.Host) }
 

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/host"
+	"kestrel.example/treecache/internal/status"
+)
+
+// endFlags are the flags of every command that ends a job.
+type endFlags struct {
+	record, report string
+	quiet          bool
+}
+
+func (f *endFlags) register(c *cobra.Command) {
+	c.Flags().StringVar(&f.record, "record", "", "write the order in which ranks read to this `file`, for a later launch's --order")
+	c.Flags().StringVar(&f.report, "report", "", "write the end report to this `file` as JSON")
+	c.Flags().BoolVarP(&f.quiet, "quiet", "q", false, "print no end report")
+}
+
+// check finds out before the job, and not after it, that a file cannot be written.
+func (f *endFlags) check() error {
+	for flag, file := range map[string]string{"--record": f.record, "--report": f.report} {
+		if file == "" {
+			continue
+		}
+		err := unix.Access(file, unix.W_OK)
+		if errors.Is(err, unix.ENOENT) {
+			err = unix.Access(filepath.Dir(file), unix.W_OK)
+		} else if unix.Access(file+"/", unix.F_OK) == nil {
+			err = unix.EISDIR
+		}
+		if err != nil {
+			return fmt.Errorf("%s: cannot write %q: %w", flag, file, err)
+		}
+	}
+	return nil
+}
+
+// finish writes the files that were asked for, while the job's nodes under state
+// still run. It returns the report to show the user, if any.
+func (f *endFlags) finish(ctx context.Context, state string, phases []status.Phase) (string, error) {
+	var recordErr error
+	if f.record != "" {
+		order, err := host.Order(ctx, state)
+		if err == nil {
+			err = os.WriteFile(f.record, order, 0o600) // it names the user's files
+		}
+		if err != nil {
+			recordErr = fmt.Errorf("--record: %w", err)
+		}
+	}
+	if f.quiet && f.report == "" {
+		return "", recordErr
+	}
+	j, err := host.Status(ctx, state)
+	text, reportErr := f.tell(status.Report{Phases: phases, Summary: status.Summarize(j)}, err)
+	return text, errors.Join(recordErr, reportErr)
+}
+
+// tell writes r's file and returns its text, unless gathering it has failed.
+func (f *endFlags) tell(r status.Report, err error) (text string, _ error) {
+	switch {
+	case f.quiet:
+	case err != nil:
+		text = "no report: " + err.Error()
+	default:
+		text = strings.TrimSuffix(r.String(), "\n")
+	}
+	if f.report == "" {
+		return text, nil
+	}
+	if err == nil {
+		data, _ := json.MarshalIndent(r, "", "  ") // it holds nothing that JSON cannot
+		err = os.WriteFile(f.report, append(data, '\n'), 0o600)
+	}
+	if err != nil {
+		return text, fmt.Errorf("--report: %w", err)
+	}
+	return text, nil
+}
+
+// showProgress tells the user what the start of the job under state is waiting
+// for, less and less often, until ctx ends.
+func showProgress(ctx context.Context, state string) {
+	const longestGap = 10 * time.Second
+	warned := false
+	for gap := time.Second; ; gap = min(2*gap, longestGap) {
+		select {
+		case <-time.After(gap):
+		case <-ctx.Done():
+			return
+		}
+		j, err := host.Status(ctx, state)
+		if err != nil || ctx.Err() != nil {
+			continue
+		}
+		s := status.Summarize(j)
+		if overflow := s.Overflow(); overflow != "" && !warned {
+			notify("%s", overflow)
+			warned = true
+		}
+		if s.Storage.PreloadFound > 0 {
+			notify("preloading: %s", s.Preload())
+		} else if gap == longestGap {
+			notify("still starting: %d of %d nodes are up, and the root has made %d calls on storage", s.Up, s.Nodes, s.Storage.Calls)
+		}
+	}
+}

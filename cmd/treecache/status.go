@@ -1,0 +1,51 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/treecache/internal/host"
+	"kestrel.example/treecache/internal/status"
+)
+
+func init() {
+	var (
+		state              string
+		asJSON, prometheus bool
+	)
+	c := &cobra.Command{
+		Use:   "status --dir STATE [--json | --prometheus]",
+		Short: "Show the health and load of a running job",
+		Long:  `Ask one of this machine's nodes to gather the whole job's state through the tree.`,
+		Example: `  treecache status --dir /tmp/myjob
+  treecache status --dir /tmp/myjob --json | jq '.nodes[] | select(.root)'`,
+		Args: cobra.NoArgs,
+		RunE: func(c *cobra.Command, _ []string) error {
+			j, err := host.Status(c.Context(), state)
+			switch {
+			case err != nil:
+			case asJSON:
+				err = json.NewEncoder(os.Stdout).Encode(j)
+			case prometheus:
+				_, err = fmt.Print(status.Summarize(j).Prometheus())
+			default:
+				_, err = fmt.Print(status.Summarize(j))
+			}
+			return err
+		},
+	}
+	stateFlag(c, &state)
+	c.Flags().BoolVar(&asJSON, "json", false, "print every node's state as JSON")
+	c.Flags().BoolVar(&prometheus, "prometheus", false, "print the job's totals in Prometheus's text format")
+	c.MarkFlagsMutuallyExclusive("json", "prometheus")
+	rootCommand.AddCommand(c)
+}
+
+// stateFlag adds a --dir that must be given.
+func stateFlag(c *cobra.Command, state *string) {
+	c.Flags().StringVar(state, "dir", "", "the `directory` on this machine that holds the job's caches and mounts")
+	_ = c.MarkFlagRequired("dir")
+}

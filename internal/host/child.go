@@ -1,0 +1,171 @@
+package host
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/proc"
+)
+
+// The subcommands by which the supervisor starts a node's processes. Each takes
+// the node's directory as its argument, and must call Inherit.
+const (
+	CacheCommand = "cache-process"
+	FrontCommand = "front-process"
+)
+
+// A child reads its orders from standard input, and inherits these descriptors.
+// On newsFD it writes readyLine, or the reason that it ends.
+const (
+	newsFD = 3 + iota
+	cacheFD
+	listenerFD
+
+	readyLine = "ready\n"
+)
+
+// orders precede the encoded Spec, and together they make up a job.Local.
+type orders struct {
+	Node, CacheSize int64
+	Incarnation     uint64
+	Listening       bool
+}
+
+// A child is one of a node's processes, as the supervisor sees it.
+type child struct {
+	*proc.Process
+	node *Node
+	name string
+	// ready delivers true if the child says so, and is closed when it has ended.
+	ready chan bool
+	// lastWords delivers what else it wrote, when it has ended.
+	lastWords chan string
+}
+
+// spawn starts command with files as its descriptors from cacheFD.
+func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*child, error) {
+	c := &child{node: n, name: strings.ReplaceAll(command, "-", " "), ready: make(chan bool, 1), lastWords: make(chan string, 1)}
+	err := n.host.inTurn(func() error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		ordersIn, ordersOut, err := os.Pipe()
+		if err != nil {
+			return err
+		}
+		defer ordersIn.Close()
+		go func() {
+			defer ordersOut.Close()
+			// A child that misses its orders says so.
+			_ = binary.Write(ordersOut, binary.LittleEndian, orders{int64(n.Node), n.CacheSize, n.Incarnation, n.listener != nil})
+			_, _ = ordersOut.Write(n.host.spec)
+		}()
+		newsIn, newsOut, err := os.Pipe()
+		if err != nil {
+			return err
+		}
+		defer newsOut.Close()
+		go c.listen(newsIn)
+
+		c.Process, err = proc.Start(proc.Command{
+			Path:  "/proc/self/exe",
+			Args:  []string{"treecache", command, string(n.Dir)},
+			Env:   n.host.environ,
+			Dir:   "/", // and not on shared storage
+			Files: append([]*os.File{ordersIn, os.Stderr, os.Stderr, newsOut}, files...),
+			// Ctrl-C is for the supervisor, which ends ranks before their mounts.
+			Attr:   syscall.SysProcAttr{Setsid: true},
+			Spared: true,
+		})
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start its %s: %w", c.name, err)
+	}
+	return c, nil
+}
+
+func (c *child) listen(news *os.File) {
+	defer news.Close()
+	defer close(c.ready)
+	r := bufio.NewReaderSize(news, 64)
+	first, _ := r.ReadString('\n')
+	if first == readyLine {
+		first = ""
+		c.ready <- true
+	}
+	rest, _ := io.ReadAll(r)
+	c.lastWords <- first + string(rest)
+}
+
+// childEnviron returns the environment of the children of a machine with so many nodes.
+func childEnviron(nodes int) []string {
+	environ := slices.DeleteFunc(os.Environ(), func(s string) bool { return strings.HasPrefix(s, "PATH=") })
+	// The search for fusermount must not start on shared storage.
+	environ = append(environ, "PATH=/usr/bin:/bin:"+os.Getenv("PATH"))
+	if os.Getenv("GOMAXPROCS") == "" {
+		// Idle threads cost memory and wake-ups, so nodes that share a machine
+		// share its cores, with some to spare for a busy one.
+		cores := runtime.GOMAXPROCS(0)
+		environ = append(environ, "GOMAXPROCS="+strconv.Itoa(max(2, min(cores, 4*cores/nodes, 16))))
+	}
+	return environ
+}
+
+// An Inheritance is what a node's process has from the supervisor.
+type Inheritance struct {
+	Local job.Local
+	Cache *os.File
+	// Ready tells the supervisor that ranks may start.
+	Ready func()
+
+	listening bool
+}
+
+// Inherit calls run with this process's inheritance, hands its error to the
+// supervisor to report, and says whether there was none.
+func Inherit(dir job.Dir, run func(Inheritance) error) (ok bool, err error) {
+	var o orders
+	var spec *job.Spec
+	if err = binary.Read(os.Stdin, binary.LittleEndian, &o); err == nil {
+		spec, err = job.Read(os.Stdin)
+	}
+	if err != nil {
+		return false, fmt.Errorf("read the supervisor's orders: %w", err)
+	}
+	_ = os.WriteFile("/proc/self/comm", []byte("treecache"), 0) // or top shows "exe"
+	syscall.CloseOnExec(newsFD)
+	syscall.CloseOnExec(cacheFD)
+	news := os.NewFile(newsFD, "supervisor")
+	failure := run(Inheritance{
+		Local:     job.Local{Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Incarnation: o.Incarnation},
+		Cache:     os.NewFile(cacheFD, dir.Cache()),
+		Ready:     func() { _, _ = news.WriteString(readyLine) },
+		listening: o.Listening,
+	})
+	if failure != nil {
+		_, err = news.WriteString(failure.Error())
+	}
+	return failure == nil, err
+}
+
+// Listener returns the cache process's port, or nil if it has none.
+func (in Inheritance) Listener() (net.Listener, error) {
+	if !in.listening {
+		return nil, nil
+	}
+	f := os.NewFile(listenerFD, "listener")
+	defer f.Close()
+	return net.FileListener(f)
+}
