@@ -5,16 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"kestrel.example/treecache/testbed/bench/stage"
-	"kestrel.example/treecache/testbed/seeded"
 	"kestrel.example/treecache/testbed/standin"
 	"kestrel.example/treecache/testbed/workload"
 )
@@ -55,39 +51,8 @@ func (c *Config) localCopy(host string, w workload.Spec) (string, error) {
 		return filepath.EvalSymlinks(c.Python)
 	}
 	dir := filepath.Join(c.Dir, host, "copy-"+digest(w.Tree))
-	_, err := once(dir, "write a local copy", func(*Preparation) error { return writeTree(dir, w.Tree) })
+	_, err := once(dir, "write a local copy", func(*Preparation) error { return w.WriteTree(dir) })
 	return dir, err
-}
-
-func writeTree(top string, spec seeded.Spec) error {
-	tree, err := seeded.New(spec)
-	if err != nil {
-		return err
-	}
-	for _, dir := range tree.Dirs {
-		if err := os.MkdirAll(filepath.Join(top, dir), 0o755); err != nil {
-			return err
-		}
-	}
-	var group errgroup.Group
-	group.SetLimit(8)
-	for _, f := range tree.All() {
-		group.Go(func() error {
-			return create(filepath.Join(top, f.Path), func(w io.Writer) error {
-				_, err := io.Copy(w, io.NewSectionReader(f, 0, f.Size))
-				return err
-			})
-		})
-	}
-	return group.Wait()
-}
-
-func create(path string, write func(io.Writer) error) error {
-	f, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(write(f), f.Close())
 }
 
 // A shelf is the real directory that the stand-in serves beside a workload's tree.
@@ -149,7 +114,11 @@ func (s *shelf) archive(ctx context.Context) (string, error) {
 		return "", err
 	}
 	return s.file(ctx, "pack an archive", nil, func(path string) error {
-		return create(path, func(w io.Writer) error { return stage.Pack(w, tree) })
+		f, err := os.Create(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(stage.Pack(f, tree), f.Close())
 	})
 }
 

@@ -125,7 +125,7 @@ func (r *rank) touch(fd int, f seeded.File) {
 		r.failed(f.Path, err)
 		return
 	}
-	defer unix.Munmap(data)
+	defer unix.Munmap(data) //nolint:errcheck // it fails only for a range that is not mapped
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if fault := recover(); fault != nil {
