@@ -163,6 +163,14 @@ func (s *Store) Class(id item.ID) (class Class, listed bool) {
 	return Transit, false
 }
 
+// Size returns the sealed size of the copy that the index lists for id, or 0.
+func (s *Store) Size(id item.ID) int {
+	if row := s.find(id); s.home(row) != nil {
+		return int(row.length.Load())
+	}
+	return 0
+}
+
 // Evicted reports whether id is known to have been here and gone.
 func (s *Store) Evicted(id item.ID) bool {
 	row := s.find(id)

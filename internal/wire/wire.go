@@ -91,6 +91,13 @@ func (r *Reader) Bytes() []byte {
 // Text reads a string.
 func (r *Reader) Text() string { return string(r.Bytes()) }
 
+// Rest reads all that is left. The result shares the message's memory.
+func (r *Reader) Rest() []byte {
+	b := r.rest
+	r.rest = nil
+	return b
+}
+
 // More reports whether any of the message is unread.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
 

@@ -1,0 +1,203 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel.example/treecache/internal/buffer"
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/link"
+	"kestrel.example/treecache/internal/mesh"
+	"kestrel.example/treecache/internal/protocol"
+)
+
+// A flight is the one effort to get an item that is not cached. It goes on
+// until the item arrives or fails, whoever loses interest.
+type flight struct {
+	key    item.Key
+	id     item.ID
+	stripe *stripe
+	done   chan struct{}
+
+	// These are guarded by node.mu, and fixed once done is closed.
+	need    protocol.Need
+	askers  []asker
+	parent  *mesh.Peer         // the one that has been asked
+	reroute context.CancelFunc // ends the current attempt
+	from    *mesh.Peer         // the one that delivered
+	err     error
+}
+
+// An asker is a link that waits for a flight.
+type asker struct {
+	link  *link.Link
+	front bool
+	need  protocol.Need
+}
+
+// ask answers a Want, now or when its flight ends.
+func (n *node) ask(w protocol.Want, a asker) {
+	a.need = w.Need
+	id := w.Key.ID()
+	if a.front && !w.Repeat && n.store.Lists(id) {
+		n.sound(id) // the front could not read it, so it may be damaged
+	}
+
+	n.mu.Lock()
+	at := -1
+	if f := n.flights[id]; f != nil {
+		at = slices.IndexFunc(f.askers, func(b asker) bool { return b.link == a.link })
+	}
+	if at < 0 && w.Repeat {
+		n.mu.Unlock()
+		return
+	}
+	f := n.join(w.Key, w.Need)
+	switch {
+	case at >= 0:
+		f.askers[at].need |= w.Need
+	case f != nil:
+		f.askers = append(f.askers, a)
+	}
+	n.mu.Unlock()
+
+	if f == nil {
+		n.deliver(w.Key, w.Need, []asker{a}, protocol.Have{ID: id})
+	}
+}
+
+// await returns once key is cached, for a caller in this process.
+func (n *node) await(ctx context.Context, key item.Key, need protocol.Need) error {
+	n.mu.Lock()
+	f := n.join(key, need)
+	n.mu.Unlock()
+	if f == nil {
+		n.deliver(key, need, nil, protocol.Have{ID: key.ID()})
+		return nil
+	}
+	select {
+	case <-f.done:
+		return f.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// join returns key's flight, which it starts or hurries if need be, or nil if
+// the item is cached. The caller holds n.mu.
+func (n *node) join(key item.Key, need protocol.Need) *flight {
+	id := key.ID()
+	f := n.flights[id]
+	if f == nil {
+		if _, cached := n.store.Class(id); cached {
+			return nil
+		}
+		f = &flight{key: key, id: id, stripe: n.stripes[n.topology.StripeOf(key)], done: make(chan struct{}), reroute: func() {}}
+		n.flights[id] = f
+		go n.fly(f)
+	}
+	if need.Urgency() < f.need.Urgency() || need&^f.need&protocol.Keeping != 0 {
+		f.reroute()
+	}
+	f.need |= need
+	return f
+}
+
+// rerouteAll has every flight choose its source again.
+func (n *node) rerouteAll() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, f := range n.flights {
+		f.reroute()
+	}
+}
+
+// end takes id's flight off the books, and returns it or nil.
+func (n *node) end(id item.ID, from *mesh.Peer, err error) *flight {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f := n.flights[id]
+	if f != nil {
+		delete(n.flights, id)
+		f.from, f.err = from, err
+		close(f.done)
+		f.reroute()
+	}
+	return f
+}
+
+// arrive stores an item that a peer sent.
+func (n *node) arrive(have protocol.Have, from *mesh.Peer) error {
+	if _, err := n.salt.Open(have.ID, have.Sealed); err != nil {
+		return err
+	}
+	n.received.Add(int64(len(have.Sealed)))
+	if err := n.store.Put(have.ID, have.Sealed, n.classOf(have.ID)); err != nil {
+		n.fail(have.ID, errCannotStore(err))
+		return nil
+	}
+	have.Sealed = nil
+	have.Hops = max(have.Hops, 1) - 1
+	n.land(have, from)
+	return nil
+}
+
+func errCannotStore(err error) error {
+	return &protocol.Fail{Reason: fmt.Sprintf("cannot write to the cache: %v", err), Local: true}
+}
+
+// land ends the flight of an item that is now cached, and passes the item on.
+func (n *node) land(have protocol.Have, from *mesh.Peer) {
+	if f := n.end(have.ID, from, nil); f != nil {
+		n.deliver(f.key, f.need, f.askers, have)
+	} else {
+		n.push(have, nil)
+	}
+}
+
+// fail ends id's flight with a passing failure.
+func (n *node) fail(id item.ID, err error) {
+	f := n.end(id, nil, err)
+	if f == nil {
+		return
+	}
+	fail := &protocol.Fail{ID: id, Reason: err.Error()}
+	if cause, ok := errors.AsType[*protocol.Fail](err); ok {
+		fail.Local = cause.Local
+	}
+	for _, a := range f.askers {
+		a.link.Send(protocol.OpFail, fail.Encode())
+	}
+}
+
+// failed handles a peer's word that it cannot get an item.
+func (n *node) failed(fail *protocol.Fail, from *mesh.Peer) {
+	n.mu.Lock()
+	f := n.flights[fail.ID]
+	current := f != nil && f.parent == from
+	if current && fail.Local {
+		f.stripe.shun(from.Node)
+		f.parent = nil
+		f.reroute()
+	}
+	n.mu.Unlock()
+	if current && !fail.Local {
+		n.fail(fail.ID, fail)
+	}
+}
+
+// load calls use with a checked copy of id, and reports whether there was one.
+func (n *node) load(id item.ID, use func(item.Sealed)) bool {
+	buf := buffer.Get()
+	defer buf.Release()
+	sealed, err := n.store.Append(buf[:0], id)
+	if err == nil {
+		use(sealed)
+	}
+	return err == nil
+}
+
+// sound reports whether id is cached and undamaged.
+func (n *node) sound(id item.ID) bool { return n.load(id, func(item.Sealed) {}) }

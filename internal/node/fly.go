@@ -1,0 +1,150 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/mesh"
+	"kestrel.example/treecache/internal/protocol"
+	"kestrel.example/treecache/internal/topology"
+)
+
+const (
+	// doubtAfter is how long a rank waits on a live parent before another is
+	// asked whether it has the item already. If it has, the parent is slow.
+	doubtAfter = 2 * time.Second
+	// insistAfter is when the other is asked to get the item too, in case the
+	// parent is cut off from above.
+	insistAfter = 3 * doubtAfter
+	// desperateAfter is how long a node that can reach none of its parents
+	// waits before it turns to the root. At a launch they are just late.
+	desperateAfter = 2 * time.Second
+)
+
+// pause waits a moment before something is tried again.
+func pause(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(25 * time.Millisecond):
+	}
+}
+
+// fly tries one source after another until f has ended.
+func (n *node) fly(f *flight) {
+	began := time.Now()
+	if n.store.Evicted(f.id) && !n.council.Leading() && n.askKeepers(n.ctx, f.id) {
+		n.land(protocol.Have{ID: f.id}, nil)
+	}
+	for n.ctx.Err() == nil {
+		ctx, need, ok := n.attempt(f)
+		if !ok {
+			return
+		}
+		switch {
+		case n.council.Leading():
+			n.fromRoot(ctx, f, need)
+		case need == protocol.Guess: // of a root that no longer is one
+			n.fail(f.id, ledger.ErrNotRoot)
+		default:
+			n.fromParent(ctx, f, need, time.Since(began) > desperateAfter)
+		}
+	}
+}
+
+// attempt returns f's need and a context that ends when f should be looked at
+// again, or false if f has ended.
+func (n *node) attempt(f *flight) (ctx context.Context, _ protocol.Need, ok bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f.reroute()
+	if n.flights[f.id] != f {
+		return nil, 0, false
+	}
+	ctx, f.reroute = context.WithCancel(n.ctx)
+	return ctx, f.need, true
+}
+
+func (n *node) fromRoot(ctx context.Context, f *flight, need protocol.Need) {
+	switch err := n.root().Fetch(ctx, f.key, need.Urgency()); {
+	case err == nil:
+		n.land(protocol.Have{ID: f.id}, nil)
+	case errors.Is(err, ledger.ErrNotRoot):
+		pause(ctx)
+	case !errors.Is(err, context.Canceled):
+		n.fail(f.id, err)
+	}
+}
+
+func (n *node) fromParent(ctx context.Context, f *flight, need protocol.Need, desperate bool) {
+	// The root fetches no more until keepers have their copies, so those must
+	// not queue behind items that it has yet to fetch.
+	if need&protocol.Keeping == 0 {
+		window := f.stripe.windows[need.Urgency()]
+		select {
+		case window <- struct{}{}:
+			defer func() { <-window }()
+		case <-ctx.Done():
+			return
+		}
+	}
+	parent := n.upstream(ctx, f.stripe, desperate)
+	if parent == nil {
+		pause(ctx)
+		return
+	}
+	defer parent.Watch()()
+
+	n.mu.Lock()
+	want := protocol.Want{Key: f.key, Need: need, Repeat: f.parent == parent}
+	f.parent = parent
+	n.mu.Unlock()
+	parent.Send(protocol.OpWant, want.Encode())
+
+	doubt := time.NewTimer(doubtAfter)
+	defer doubt.Stop()
+	for waited := doubtAfter; ; waited += doubtAfter {
+		select {
+		case <-ctx.Done():
+			return
+		case <-parent.Done():
+			return
+		case <-doubt.C:
+			if need&protocol.Demand != 0 && f.key != item.Start {
+				go n.secondOpinion(f, parent, waited%insistAfter == 0)
+			}
+			doubt.Reset(doubtAfter)
+		}
+	}
+}
+
+// secondOpinion asks the next best node for f's item, and shuns parent if that
+// one delivers first.
+func (n *node) secondOpinion(f *flight, parent *mesh.Peer, insist bool) {
+	others := f.stripe.choices()
+	others = others[slices.Index(others, parent.Node)+1:]
+	if news, _ := n.council.News(); insist && len(others) == 0 && news.Root != topology.None && news.Root != n.self {
+		others = []topology.Node{news.Root}
+	}
+	other := n.firstUp(n.ctx, others)
+	if other == nil || other == parent {
+		return
+	}
+	if insist {
+		defer other.Watch()()
+		other.Send(protocol.OpWant, protocol.Want{Key: f.key, Need: protocol.Demand}.Encode())
+	} else {
+		other.Send(protocol.OpPeek, protocol.EncodeID(f.id))
+	}
+	select {
+	case <-f.done:
+		if f.from == other {
+			f.stripe.shun(parent.Node)
+			n.rerouteAll()
+		}
+	case <-time.After(doubtAfter):
+	}
+}

@@ -1,0 +1,182 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/link"
+	"kestrel.example/treecache/internal/protocol"
+	"kestrel.example/treecache/internal/store"
+	"kestrel.example/treecache/internal/topology"
+)
+
+// Each item has a last copy and a spare, on the first two of its keepers that
+// are up and have room. The root asks the first, which sees to the second, and
+// each mends its items' copies when a neighbour on the ring is lost or replaced.
+
+// neighbourCheck is how often a keeper looks at its neighbours.
+const neighbourCheck = 2 * time.Second
+
+var errNoRoom = errors.New("no room for a last copy")
+
+// call makes a call on another node.
+func (n *node) call(ctx context.Context, to topology.Node, op link.Op, body []byte) ([]byte, error) {
+	p, err := n.mesh.Reach(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	return p.Call(ctx, op, body)
+}
+
+// classOf returns the class in which to store an item that passes through, so
+// that its usual keepers need not write it twice.
+func (n *node) classOf(id item.ID) store.Class {
+	switch slices.Index(n.topology.Keepers(id), n.self) {
+	case 0:
+		return store.Last
+	case 1:
+		return store.Spare
+	default:
+		return store.Transit
+	}
+}
+
+// askKeepers gets an item from its keepers, and reports whether one had it.
+func (n *node) askKeepers(ctx context.Context, id item.ID) bool {
+	return n.peek(ctx, id, n.topology.Keepers(id))
+}
+
+// peek gets an item from the first of nodes that has it cached.
+func (n *node) peek(ctx context.Context, id item.ID, nodes []topology.Node) bool {
+	for i, node := range nodes {
+		if node == n.self {
+			continue
+		}
+		_, err := n.call(ctx, node, protocol.OpPeek, protocol.EncodeID(id))
+		if _, cached := n.store.Class(id); cached {
+			n.fromKeepers.Add(1)
+			return true
+		}
+		if err != nil {
+			n.mesh.Warm(nodes[i:min(i+dialAhead, len(nodes))]...)
+		}
+	}
+	return false
+}
+
+// entrust returns once a keeper has an item that the root has just fetched.
+func (n *node) entrust(ctx context.Context, key item.Key) {
+	for _, keeper := range n.topology.Keepers(key.ID()) {
+		if n.relayKeep(ctx, protocol.Keep{Key: key, Keeper: keeper}, true) == nil {
+			return
+		}
+	}
+}
+
+// relayKeep passes k down the item's tree, stepping over lost nodes, so that the
+// root needs no link to each keeper. The keeper then fetches the item through
+// the same tree, where it is usually on its way already.
+func (n *node) relayKeep(ctx context.Context, k protocol.Keep, fromTop bool) (err error) {
+	if k.Keeper == n.self {
+		if err := n.await(ctx, k.Key, protocol.Keeping); err != nil {
+			return err
+		}
+		n.mend(ctx, k.Key.ID())
+		return nil
+	}
+	path := n.topology.Path(k.Keeper, n.topology.StripeOf(k.Key))
+	if !fromTop {
+		path = path[slices.Index(path, n.self)+1:]
+	}
+	for _, next := range path {
+		if next == n.self {
+			continue
+		}
+		_, err = n.call(ctx, next, protocol.OpKeep, k.Encode())
+		if _, answered := errors.AsType[link.RemoteError](err); err == nil || answered {
+			break
+		}
+	}
+	return err
+}
+
+// mend sees that an item cached here has its last copy and its spare.
+func (n *node) mend(ctx context.Context, id item.ID) {
+	last, spare := false, false
+	for _, keeper := range n.topology.Keepers(id) {
+		offer := protocol.Offer{ID: id, Last: !last}
+		var err error
+		if keeper == n.self {
+			err = n.adopt(ctx, offer, n.self)
+		} else {
+			_, err = n.call(ctx, keeper, protocol.OpOffer, offer.Encode())
+		}
+		if err == nil {
+			last, spare = true, last
+		}
+		if spare {
+			return
+		}
+	}
+}
+
+// adopt keeps a copy of an item that holder has.
+func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node) error {
+	class := store.Spare
+	if o.Last {
+		class = store.Last
+	}
+	if held, cached := n.store.Class(o.ID); cached && held >= class && n.sound(o.ID) {
+		return nil
+	}
+	if !n.store.HasRoom(class) {
+		return errNoRoom
+	}
+	err := store.ErrAbsent
+	promote := func(sealed item.Sealed) { err = n.store.Put(o.ID, sealed, class) }
+	if !n.load(o.ID, promote) && n.peek(ctx, o.ID, []topology.Node{holder}) {
+		n.load(o.ID, promote)
+	}
+	if held, _ := n.store.Class(o.ID); err == nil && held < class {
+		return errNoRoom
+	}
+	return err
+}
+
+// watchNeighbours mends all that is kept here whenever the nearest live keeper
+// on either side changes, or comes back as a new incarnation.
+func (n *node) watchNeighbours() {
+	var known [2]uint64
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-time.After(neighbourCheck):
+		}
+		if _, kept := n.store.Used(); kept == 0 {
+			continue
+		}
+		var now [2]uint64
+		for side, nodes := range n.topology.Neighbours(n.self) {
+			if p := n.firstUp(n.ctx, nodes); p != nil {
+				p.Watch()()
+				now[side] = p.Incarnation
+			}
+		}
+		if now == known {
+			continue
+		}
+		known = now
+		var mending errgroup.Group
+		mending.SetLimit(8)
+		for _, id := range n.store.Kept() {
+			mending.Go(func() error { n.mend(n.ctx, id); return nil })
+		}
+		_ = mending.Wait() // none fails
+	}
+}

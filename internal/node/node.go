@@ -1,0 +1,176 @@
+// Package node is the cache process. It answers its front and its children from
+// its cache, and gets what it lacks from a keeper, from its parent in the item's
+// stripe or, while it is the root, from storage.
+//
+// Every item that is wanted and not cached has one flight, which all who want it
+// share. Items reach askers only through the cache: a flight ends when the item
+// is stored, and each link reads it from there when its turn comes. So a slow
+// child holds no memory and delays nobody else.
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/link"
+	"kestrel.example/treecache/internal/mesh"
+	"kestrel.example/treecache/internal/protocol"
+	"kestrel.example/treecache/internal/root"
+	"kestrel.example/treecache/internal/store"
+	"kestrel.example/treecache/internal/topology"
+)
+
+type node struct {
+	ctx      context.Context
+	spec     *job.Spec
+	self     topology.Node
+	topology *topology.Topology
+	salt     item.Salt
+	store    *store.Store
+	mesh     *mesh.Mesh
+	council  *ledger.Council
+	// root is made when this node first leads.
+	root    func() *root.Root
+	wasRoot atomic.Bool
+	stripes []*stripe
+	// unkept bounds the bytes that the root has fetched and no keeper has yet.
+	unkept *semaphore.Weighted
+	front  atomic.Pointer[link.Link]
+	// askAround paces the search for news by a node that can find no root.
+	askAround rate.Sometimes
+	// opened is closed once all of the above is set.
+	opened chan struct{}
+
+	received, sent, fromKeepers atomic.Int64
+
+	mu      sync.Mutex // guards flights and each flight's fields
+	flights map[item.ID]*flight
+}
+
+// Run serves until ctx ends. With a nil listener the node works for its own
+// ranks, and its peers take it for lost.
+func Run(ctx context.Context, local job.Local, cache *os.File, peers net.Listener) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	n, err := open(ctx, local, cache)
+	if err != nil {
+		return err
+	}
+	defer n.council.Close()
+	control, err := protocol.Listen(local.Dir)
+	if err != nil {
+		return err
+	}
+	defer control.Close()
+	go n.acceptLocal(control)
+	if peers != nil {
+		defer peers.Close()
+		go n.mesh.Accept(peers)
+	}
+	go n.watchNeighbours()
+	n.spreadNews()
+	return nil
+}
+
+func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err error) {
+	spec, hosts := local.Spec, local.Spec.Hosts()
+	n := &node{
+		ctx: ctx, spec: spec, self: topology.Node(local.Node), salt: store.SaltOf(spec),
+		topology:  topology.New(hosts, spec.FanOut, spec.Stripes),
+		flights:   map[item.ID]*flight{},
+		askAround: rate.Sometimes{Interval: time.Second},
+		opened:    make(chan struct{}),
+	}
+	for s := range topology.Stripe(n.topology.Stripes()) {
+		n.stripes = append(n.stripes, newStripe(s, n.topology.Parents(n.self, s)))
+	}
+	if n.store, err = store.Open(cache, n.salt); err != nil {
+		return nil, err
+	}
+	n.unkept = semaphore.NewWeighted(max(n.store.Capacity()/8, item.MaxSealed))
+	if n.mesh, err = mesh.New(ctx, local, n.servePeer); err != nil {
+		return nil, err
+	}
+	n.council, err = ledger.Open(ledger.Config{
+		Self: n.self, Incarnation: local.Incarnation, Dir: string(local.Dir), Hosts: hosts, Log: slog.Default(),
+		Send: func(to topology.Node, msg []byte) { n.mesh.Post(to, protocol.OpCouncil, msg) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.root = sync.OnceValue(func() *root.Root {
+		defer n.wasRoot.Store(true)
+		return root.New(ctx, spec, n.council, rootCache{n})
+	})
+	close(n.opened)
+	return n, nil
+}
+
+// spreadNews reacts to each change of root, until the node stops.
+func (n *node) spreadNews() {
+	for last := topology.None; ; {
+		news, changed := n.council.News()
+		body := news.Append(nil)
+		for _, p := range n.mesh.Peers() {
+			p.Send(protocol.OpNews, body)
+		}
+		if news.Root != last {
+			last = news.Root
+			n.rerouteAll()
+		}
+		for _, s := range n.stripes {
+			if news.Root == n.self {
+				n.mesh.Warm(n.topology.Head(s.number)) // a new link carries the news
+			}
+			go n.upstream(n.ctx, s, false) // follow it, and have the link ready before a rank needs it
+		}
+		select {
+		case <-changed:
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *node) servePeer(p *mesh.Peer) error {
+	select {
+	case <-n.opened:
+	case <-p.Done():
+		return p.Err()
+	}
+	news, _ := n.council.News()
+	p.Send(protocol.OpNews, news.Append(nil))
+	defer func() {
+		for _, s := range n.stripes {
+			s.setFollower(p.Link, false)
+		}
+	}()
+	return p.Serve(func(_ *link.Link, m link.Message) error { return n.handlePeer(p, m) })
+}
+
+func (n *node) acceptLocal(control net.Listener) {
+	for {
+		conn, err := control.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			slog.Warn("cannot accept on the control socket", "err", err)
+			pause(n.ctx)
+			continue
+		}
+		go func() { _ = link.New(n.ctx, link.Batch(conn)).Serve(n.handleLocal) }()
+	}
+}

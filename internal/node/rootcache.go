@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/internal/buffer"
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/protocol"
+)
+
+// keepLimit is how long the root shields an item that no keeper has confirmed.
+const keepLimit = 20 * time.Second
+
+// rootCache is the node as its root sees it.
+type rootCache struct{ *node }
+
+func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency) error {
+	return c.await(ctx, key, protocol.NeedOf(urgency))
+}
+
+func (c rootCache) Has(key item.Key) bool {
+	_, cached := c.store.Class(key.ID())
+	return cached
+}
+
+func (c rootCache) Read(key item.Key) (answer item.Answer, ok bool) {
+	ok = c.load(key.ID(), func(sealed item.Sealed) {
+		answer, _ = c.salt.Open(key.ID(), slices.Clone(sealed)) // load has checked it
+	})
+	return answer, ok
+}
+
+func (c rootCache) Recover(ctx context.Context, key item.Key) bool {
+	return c.askKeepers(ctx, key.ID())
+}
+
+func (c rootCache) Search(ctx context.Context, key item.Key) (found, allAnswered bool) {
+	id := key.ID()
+	if c.askKeepers(ctx, id) {
+		return true, false
+	}
+	holders, answered := c.holders(ctx, id)
+	if found = c.peek(ctx, id, holders); found {
+		go c.entrustFor(key, func() {})
+	}
+	return found, answered == c.topology.Nodes()
+}
+
+func (c rootCache) Add(key item.Key, answer item.Answer) error {
+	const leastWeight = 16 << 10 // also bounds how many tiny items wait for keepers
+	id, weight := key.ID(), int64(max(len(answer.Body), leastWeight))
+	if err := c.unkept.Acquire(c.ctx, weight); err != nil {
+		return err
+	}
+	buf := buffer.Get()
+	defer buf.Release()
+	release, err := c.store.PutHeld(id, c.salt.Seal(buf[:0], id, answer), c.classOf(id), true)
+	if err != nil {
+		c.unkept.Release(weight)
+		return errCannotStore(err)
+	}
+	c.land(protocol.Have{ID: id}, nil)
+	go c.entrustFor(key, func() {
+		release()
+		c.unkept.Release(weight)
+	})
+	return nil
+}
+
+func (c rootCache) entrustFor(key item.Key, done func()) {
+	defer done()
+	ctx, cancel := context.WithTimeout(c.ctx, keepLimit)
+	defer cancel()
+	c.entrust(ctx, key)
+}

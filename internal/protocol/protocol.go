@@ -1,0 +1,174 @@
+// Package protocol defines the messages on a cache process's links: to its
+// peers, to its front, and to commands such as status.
+//
+// Items are asked for and delivered by name, not as calls. So a push, a reply
+// and a second opinion are one message, and whichever comes first ends the wait.
+package protocol
+
+import (
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/link"
+	"kestrel.example/treecache/internal/topology"
+	"kestrel.example/treecache/internal/wire"
+)
+
+// The messages. Those marked "call" are replied to.
+const (
+	OpWant    = link.FirstOp + iota // Want: answered in time by OpHave, OpReady or OpFail
+	OpHave                          // Have: an item, for a peer
+	OpReady                         // ID: an item is in the cache, for the front
+	OpFail                          // Fail
+	OpFollow                        // Follow
+	OpPeek                          // call, ID: OpHave comes before the reply if the item is cached
+	OpKeep                          // call, Keep
+	OpOffer                         // call, Offer: replies whether the copy was taken
+	OpSurvey                        // call, an ID or nothing: replies with lines from a whole subtree
+	OpNews                          // ledger.News
+	OpCouncil                       // the ledger's own business
+	OpOrder                         // call: replies with the root's order file
+	OpStatus                        // call: replies with status.Job as JSON
+	OpFront                         // says that the sender is the node's front
+	OpReport                        // call: the front replies with status.Front as JSON
+	OpPing                          // call
+)
+
+// A Need is a set of reasons to want an item.
+type Need uint8
+
+// The reasons. The first three stand for the item.Urgency of the same name.
+const (
+	Demand Need = 1 << iota
+	Ahead
+	Guess
+	Keeping // a keeper is fetching its copy
+	needs
+)
+
+// NeedOf returns the reason that stands for u.
+func NeedOf(u item.Urgency) Need { return 1 << u }
+
+// Urgency returns the most pressing of n's reasons.
+func (n Need) Urgency() item.Urgency {
+	switch {
+	case n&Demand != 0:
+		return item.Demand
+	case n&Ahead != 0:
+		return item.Ahead
+	default:
+		return item.Guess
+	}
+}
+
+// Want asks for an item.
+type Want struct {
+	Key  item.Key
+	Need Need
+	// Repeat marks a Want that only adds reasons to an earlier one on the same
+	// link. If that has been answered, this one is not.
+	Repeat bool
+}
+
+// Encode returns the message's body.
+func (m Want) Encode() []byte { return m.Key.Append(nil).Uint(uint64(m.Need)).Bool(m.Repeat) }
+
+// ReadWant decodes a body.
+func ReadWant(body []byte) (Want, error) {
+	r := wire.NewReader(body)
+	return Want{item.ReadKey(r), Need(r.Below(int(needs))), r.Bool()}, r.Close()
+}
+
+// Have delivers an item.
+type Have struct {
+	ID item.ID
+	// Hops, if not 0, asks to pass the item on to the followers of Stripe. It
+	// falls at each step, so a push dies out even while the trees are changing.
+	Hops   uint8
+	Stripe topology.Stripe
+	Sealed item.Sealed
+}
+
+// AppendHeader appends all of the body but Sealed, which must follow.
+func (m Have) AppendHeader(dst []byte) []byte {
+	return wire.Writer(dst).Bytes(m.ID[:]).Uint(uint64(m.Hops)).Uint(uint64(m.Stripe))
+}
+
+// ReadHave decodes a body. Sealed shares its memory, and is not yet checked.
+func ReadHave(body []byte, stripes int) (Have, error) {
+	r := wire.NewReader(body)
+	return Have{item.ReadID(r), uint8(r.Below(1 << 8)), topology.Stripe(r.Below(stripes)), r.Rest()}, r.Close()
+}
+
+// Fail ends a Want with a passing failure.
+type Fail struct {
+	ID     item.ID
+	Reason string
+	// Local says that the trouble is the sender's own, so another node may do better.
+	Local bool
+}
+
+func (m *Fail) Error() string { return m.Reason }
+
+// Encode returns the message's body.
+func (m *Fail) Encode() []byte { return wire.Writer(nil).Bytes(m.ID[:]).Text(m.Reason).Bool(m.Local) }
+
+// ReadFail decodes a body.
+func ReadFail(body []byte) (*Fail, error) {
+	r := wire.NewReader(body)
+	return &Fail{item.ReadID(r), r.Text(), r.Bool()}, r.Close()
+}
+
+// Follow starts or stops the pushes of one stripe to the sender.
+type Follow struct {
+	Stripe topology.Stripe
+	On     bool
+}
+
+// Encode returns the message's body.
+func (m Follow) Encode() []byte { return wire.Writer(nil).Uint(uint64(m.Stripe)).Bool(m.On) }
+
+// ReadFollow decodes a body.
+func ReadFollow(body []byte, stripes int) (Follow, error) {
+	r := wire.NewReader(body)
+	return Follow{topology.Stripe(r.Below(stripes)), r.Bool()}, r.Close()
+}
+
+// Keep travels down an item's tree, and asks Keeper to fetch the item and see
+// that it is kept.
+type Keep struct {
+	Key    item.Key
+	Keeper topology.Node
+}
+
+// Encode returns the message's body.
+func (m Keep) Encode() []byte { return m.Key.Append(nil).Uint(uint64(m.Keeper)) }
+
+// ReadKeep decodes a body.
+func ReadKeep(body []byte, nodes int) (Keep, error) {
+	r := wire.NewReader(body)
+	return Keep{item.ReadKey(r), topology.Node(r.Below(nodes))}, r.Close()
+}
+
+// Offer asks a node to keep a copy of an item that the sender has.
+type Offer struct {
+	ID item.ID
+	// Last asks for the copy that is never evicted, and not a spare.
+	Last bool
+}
+
+// Encode returns the message's body.
+func (m Offer) Encode() []byte { return wire.Writer(nil).Bytes(m.ID[:]).Bool(m.Last) }
+
+// ReadOffer decodes a body.
+func ReadOffer(body []byte) (Offer, error) {
+	r := wire.NewReader(body)
+	return Offer{item.ReadID(r), r.Bool()}, r.Close()
+}
+
+// EncodeID returns the body of a message that is just an ID.
+func EncodeID(id item.ID) []byte { return wire.Writer(nil).Bytes(id[:]) }
+
+// ReadID decodes a body.
+func ReadID(body []byte) (item.ID, error) {
+	r := wire.NewReader(body)
+	return item.ReadID(r), r.Close()
+}

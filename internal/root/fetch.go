@@ -1,0 +1,166 @@
+package root
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/storage"
+)
+
+// lastChance is how long the job is searched for an item that storage may be
+// asked for at most once more. A paused or cut-off keeper may well be back by then.
+const lastChance = 8 * time.Second
+
+// A fetch is one item on its way from storage.
+type fetch struct {
+	key     item.Key
+	urgency item.Urgency
+	pin     bool
+	// source gives the items that this one is proved against.
+	source source
+}
+
+// A read gets a fetch's answers from storage: one, or a listing's pages.
+type read func(buf []byte) ([]item.Answer, error)
+
+var buffers = sync.Pool{New: func() any { return new(storage.NewBuffer()) }}
+
+// obtain caches f's item, from storage only if the job has no copy.
+func (r *Root) obtain(ctx context.Context, f *fetch) error {
+	id := f.key.ID()
+	for {
+		if value, ok := r.council.Published(id); ok {
+			return r.addPublished(f.key, value)
+		}
+		if r.cache.Has(f.key) {
+			return nil
+		}
+		seen := r.council.Fetches(id)
+		if seen > 0 && r.recover(ctx, f.key, seen) {
+			return nil
+		}
+		read, err := r.prepare(ctx, f)
+		if refusal, ok := errors.AsType[*item.Refusal](err); ok {
+			return r.cache.Add(f.key, refusal.Answer()) // follows from what is published already
+		}
+		if err != nil {
+			return err
+		}
+		switch err := r.fetch(ctx, f, read, seen); {
+		case errors.Is(err, ledger.ErrSpent):
+			return fmt.Errorf("%v has been fetched from storage 3 times, the most that a job may, and no node has it any more: "+
+				"raise --cache-size, or read this path without the prefix", f.key)
+		case !errors.Is(err, ledger.ErrConflict):
+			return err
+		}
+	}
+}
+
+// recover looks in the job for an item that has been fetched seen times.
+func (r *Root) recover(ctx context.Context, key item.Key, seen int) bool {
+	if seen == 1 {
+		return r.cache.Recover(ctx, key)
+	}
+	for until := time.Now().Add(lastChance); ; time.Sleep(lastChance / 8) {
+		found, allAnswered := r.cache.Search(ctx, key)
+		if found || allAnswered || time.Now().After(until) || ctx.Err() != nil {
+			return found
+		}
+	}
+}
+
+// prepare gathers what storage needs to prove f's item. It returns a refusal if
+// that alone settles the matter.
+func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
+	one := func(a item.Answer, err error) ([]item.Answer, error) { return []item.Answer{a}, err }
+	if f.key.Kind == item.KindEntry {
+		request, err := r.entryRequest(ctx, f)
+		return func(buf []byte) ([]item.Answer, error) { return one(r.storage.Entry(r.ctx, request, buf)) }, err
+	}
+	entry, err := f.source.Entry(ctx, f.key.Path)
+	switch {
+	case err != nil:
+		return nil, err
+	case f.key.Kind == item.KindChunk && f.key.Index < entry.Chunks():
+		return func(buf []byte) ([]item.Answer, error) {
+			return one(r.storage.Chunk(r.ctx, f.key.Path, entry, f.key.Index, buf))
+		}, nil
+	case f.key == item.ListingOf(f.key.Path, 0) && entry.IsDir():
+		return func([]byte) ([]item.Answer, error) {
+			listing, err := r.storage.Listing(r.ctx, f.key.Path, entry, f.pin)
+			if refusal, ok := errors.AsType[*item.Refusal](err); ok {
+				return one(refusal.Answer(), nil)
+			}
+			return listing.Pages(), err
+		}, nil
+	}
+	// Later pages of a listing are published with the first.
+	return nil, fmt.Errorf("the snapshot has no such item as %v", f.key)
+}
+
+func (r *Root) entryRequest(ctx context.Context, f *fetch) (storage.EntryRequest, error) {
+	request := storage.EntryRequest{Path: f.key.Path, Pin: f.pin}
+	if f.key.Path == "/" {
+		return request, nil
+	}
+	parent, err := r.directory(ctx, f.source, path.Dir(f.key.Path))
+	if err != nil {
+		return request, err
+	}
+	if !parent.entry.IsDir() {
+		return request, &item.Refusal{Errno: syscall.ENOTDIR}
+	}
+	name := path.Base(f.key.Path)
+	request.Parent, request.Inline = parent.entry, parent.inline(name)
+	if parent.listed {
+		row, ok := parent.names.Find(name)
+		if !ok {
+			return request, item.ErrMissing
+		}
+		request.Listed = &row
+	}
+	return request, nil
+}
+
+// fetch waits its turn, is granted the fetch after the seen earlier ones, reads,
+// and caches the answers.
+func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
+	leave, err := r.queue.enter(ctx, f.urgency)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	if err := r.council.Grant(r.ctx, f.key.ID(), seen); err != nil {
+		return err
+	}
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	answers, err := read(*buf)
+	if errors.Is(err, storage.ErrNothingRead) {
+		r.council.Refund(f.key.ID())
+	}
+	if err != nil {
+		return err
+	}
+	r.fetches.Add(1)
+	if seen > 0 {
+		r.refetches.Add(1)
+	}
+	// The first page goes last, so whoever has it can get the others.
+	for page, answer := range slices.Backward(answers) {
+		key := f.key
+		key.Index += uint32(page)
+		if err := r.add(key, answer); err != nil {
+			return err
+		}
+	}
+	return nil
+}

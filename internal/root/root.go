@@ -1,0 +1,154 @@
+// Package root decides what is read from storage, and when. It runs in the cache
+// process of whichever node leads the ledger.
+//
+// Promise 2 rests on one rule, in obtain: storage is touched only just after the
+// ledger has granted that very fetch.
+package root
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path"
+	"slices"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/storage"
+)
+
+// Cache is the node that a Root runs in.
+type Cache interface {
+	// Await returns once an item is cached. It shares the node's one effort to
+	// get it, which comes back to Fetch.
+	Await(context.Context, item.Key, item.Urgency) error
+	// Has reports whether an item is cached.
+	Has(item.Key) bool
+	// Read returns a cached item.
+	Read(item.Key) (item.Answer, bool)
+	// Add caches an item, answers those who wait for it, and has it kept.
+	Add(item.Key, item.Answer) error
+	// Recover caches an item from its keepers, and reports whether it could.
+	Recover(context.Context, item.Key) bool
+	// Search is Recover from any node. It also reports whether all answered.
+	Search(context.Context, item.Key) (found, allAnswered bool)
+}
+
+// A Root is safe for concurrent use.
+type Root struct {
+	ctx     context.Context
+	spec    *job.Spec
+	council *ledger.Council
+	cache   Cache
+	storage *storage.Reader
+	queue   *queue
+	dirs    *lru.Cache[string, *directory]
+	record  record
+	pinning once
+	loading once
+
+	fetches, refetches        atomic.Int64
+	preloadFound, preloadDone atomic.Int64
+}
+
+// New returns a Root that works while council leads, until ctx ends.
+func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cache) *Root {
+	const knownDirs = 8192
+	dirs, _ := lru.New[string, *directory](knownDirs) // fails only for a size below 1
+	r := &Root{
+		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: newQueue(spec.StorageCalls),
+		storage: storage.NewReader(storage.Config{
+			Instant: spec.Instant, Skew: spec.Skew, OpsPerSecond: spec.StorageOps, Log: slog.Default(),
+			ManyMachines: slices.ContainsFunc(spec.Nodes, func(a job.Address) bool { return a.Host != spec.Nodes[0].Host }),
+		}),
+	}
+	context.AfterFunc(ctx, func() { _ = r.storage.Close() })
+	return r
+}
+
+// Fetch brings an item into the cache. If ctx ends while it waits its turn it
+// returns at once, but a fetch that has been granted is always seen through.
+func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) error {
+	if err := r.pinning.wait(ctx, r.pin); err != nil {
+		return err
+	}
+	if key == item.Start {
+		return r.start(ctx)
+	}
+	return r.obtain(ctx, &fetch{key: key, urgency: urgency, source: r.through(urgency)})
+}
+
+// through returns the items of the snapshot, got through the cache.
+func (r *Root) through(urgency item.Urgency) source {
+	return func(ctx context.Context, key item.Key) (item.Answer, error) {
+		for {
+			if err := r.cache.Await(ctx, key, urgency); err != nil {
+				return item.Answer{}, err
+			}
+			if answer, ok := r.cache.Read(key); ok {
+				return answer, nil
+			}
+		}
+	}
+}
+
+// A directory is what the root knows of one, which fetches of its children need.
+type directory struct {
+	entry item.Entry
+	// listed says that names is the directory's whole content in the snapshot.
+	listed bool
+	names  item.Listing
+}
+
+func (r *Root) directory(ctx context.Context, from source, dir string) (*directory, error) {
+	if d, ok := r.dirs.Get(dir); ok {
+		return d, nil
+	}
+	entry, err := from.Entry(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	d := &directory{entry: entry}
+	if entry.IsDir() && !entry.ByName {
+		d.names, err = from.Listing(ctx, dir)
+		if d.listed = err == nil; err != nil && !isRefusal(err) {
+			return nil, err
+		}
+	}
+	r.dirs.Add(dir, d)
+	return d, nil
+}
+
+// inline reports whether to read a small file along with its attributes, which
+// saves an operation if it is read and wastes one if it is not. Python only
+// looks at the attributes of a source file that has been compiled.
+func (d *directory) inline(name string) bool {
+	_, compiled := d.names.Find("__pycache__")
+	return !compiled || path.Ext(name) != ".py"
+}
+
+func isRefusal(err error) bool {
+	_, ok := errors.AsType[*item.Refusal](err)
+	return ok
+}
+
+// Status returns the root's counters.
+func (r *Root) Status() status.Storage {
+	s := status.Storage{
+		Fetches: r.fetches.Load(), Refetches: r.refetches.Load(), Queued: r.queue.length(),
+		PreloadFound: r.preloadFound.Load(), PreloadDone: r.preloadDone.Load(),
+	}
+	s.Calls, s.Bytes = r.storage.Counts()
+	return s
+}
+
+// Used is told of each item's first use in the job.
+func (r *Root) Used(key item.Key, _ item.Urgency) { r.record.add(key) }
+
+// Order returns the items that ranks have used, as the text of an order file.
+func (r *Root) Order() []byte { return r.record.text() }
