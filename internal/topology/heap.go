@@ -87,11 +87,11 @@ func (h heap) elders(member int) []int {
 	}
 	birthOrder := (me - 1) % h.fanOut
 	if birthOrder+1 < width {
-		add(first + (parent-first+birthOrder+1)%width)
-	}
-	// Near the top there are too few of those, and the orphans form a binary
-	// tree among themselves, under the eldest.
-	if birthOrder > 0 {
+		stride := max(width/(h.fanOut+1), 1) // neighbours are often lost together
+		add(first + (parent-first+(birthOrder+1)*stride)%width)
+	} else if birthOrder > 0 {
+		// Near the top there are too few of those, and the orphans form a
+		// binary tree among themselves, under the eldest.
 		add(me - birthOrder + (birthOrder-1)/2)
 	}
 	// The rest are scattered, so that losing a whole rack loses few of them.

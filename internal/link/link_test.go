@@ -1,0 +1,99 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func ignore(*Link, Message) error { return nil }
+
+// pair returns a link, and the connection at its other end.
+func pair(t *testing.T, handle Handler) (*Link, net.Conn) {
+	near, far := net.Pipe()
+	t.Cleanup(func() { _ = far.Close() })
+	return serve(t, near, handle), far
+}
+
+func serve(t *testing.T, conn net.Conn, handle Handler) *Link {
+	l := New(t.Context(), Batch(conn))
+	go func() { _ = l.Serve(handle) }()
+	return l
+}
+
+func TestACallMayTakeAsLongAsThePeerStaysAlive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, far := pair(t, ignore)
+		serve(t, far, func(l *Link, m Message) error {
+			body := bytes.ToUpper(m.Body)
+			l.Answer(m, func(context.Context) ([]byte, error) {
+				time.Sleep(time.Minute)
+				if len(body) == 0 {
+					return nil, errors.New("nothing asked")
+				}
+				return body, nil
+			})
+			return nil
+		})
+		reply, err := l.Call(t.Context(), FirstOp, []byte("slow"))
+		require.NoError(t, err)
+		require.Equal(t, "SLOW", string(reply))
+		_, err = l.Call(t.Context(), FirstOp, nil)
+		require.Equal(t, RemoteError("nothing asked"), err)
+	})
+}
+
+func TestASilentPeerIsGivenUpOnlyWhenSomethingIsExpectedOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := pair(t, ignore)
+		time.Sleep(time.Hour)
+		require.NoError(t, l.Err())
+
+		began := time.Now()
+		_, err := l.Call(t.Context(), FirstOp, nil)
+		require.ErrorIs(t, err, ErrSilent)
+		require.Equal(t, Patience, time.Since(began))
+	})
+}
+
+func TestUrgentMessagesPassABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, far := pair(t, ignore)
+		large := func(dst []byte) []byte { return append(dst, make([]byte, 1<<20)...) }
+		l.SendLater(Bulk, FirstOp, large)
+		synctest.Wait() // the writer is stuck in that one
+		l.SendLater(Optional, FirstOp+3, large)
+		l.SendLater(Bulk, FirstOp+2, large)
+		l.SendLater(Bulk, FirstOp+9, func([]byte) []byte { return nil })
+		l.Send(FirstOp+1, nil)
+
+		var got []Op
+		serve(t, far, func(_ *Link, m Message) error {
+			got = append(got, m.Op-FirstOp)
+			return nil
+		})
+		synctest.Wait()
+		require.Equal(t, []Op{0, 1, 2, 3}, got)
+	})
+}
+
+func TestAMalformedMessageEndsTheLinkWithItsCause(t *testing.T) {
+	for cause, frame := range map[string]string{
+		"claims to be 4294967295 bytes": "\xff\xff\xff\xff\x09\x00\x00\x00\x00",
+		"op 9: unexpected EOF":          "\x00\x00\x00\x00\x09\x00\x00\x00\x00",
+	} {
+		l, far := pair(t, func(*Link, Message) error { return io.ErrUnexpectedEOF })
+		_, err := io.WriteString(far, frame)
+		require.NoError(t, err)
+		<-l.Done()
+		require.ErrorIs(t, l.Err(), ErrProtocol)
+		require.ErrorContains(t, l.Err(), cause)
+	}
+}

@@ -1,0 +1,73 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/link"
+)
+
+// twoNodes returns a job of two nodes, and node 1's listener.
+func twoNodes(t *testing.T) (job.Spec, net.Listener) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = l.Close() })
+	address := job.Address{Host: "127.0.0.1", Port: l.Addr().(*net.TCPAddr).Port}
+	return job.Spec{Key: job.NewKey(), Nodes: []job.Address{{}, address}}, l
+}
+
+func start(t *testing.T, spec job.Spec, node int) *Mesh {
+	m, err := New(t.Context(), job.Local{Spec: &spec, Node: node, Incarnation: uint64(100 + node)}, func(p *Peer) error {
+		return p.Serve(func(l *link.Link, m link.Message) error {
+			l.Answer(m, func(context.Context) ([]byte, error) { return []byte{byte(p.Node)}, nil })
+			return nil
+		})
+	})
+	require.NoError(t, err)
+	return m
+}
+
+func TestHoldersOfTheKeyLearnWhoTheOtherIs(t *testing.T) {
+	spec, l := twoNodes(t)
+	go start(t, spec, 1).Accept(l)
+	p, err := start(t, spec, 0).Reach(t.Context(), 1)
+	require.NoError(t, err)
+	require.EqualValues(t, 101, p.Incarnation)
+	caller, err := p.Call(t.Context(), link.FirstOp, nil)
+	require.NoError(t, err)
+	require.Equal(t, []byte{0}, caller)
+}
+
+func TestAnotherKeyIsRefusedAtEitherEnd(t *testing.T) {
+	spec, l := twoNodes(t)
+	server := start(t, spec, 1)
+	go server.Accept(l)
+	spec.Key = job.NewKey()
+	stranger := start(t, spec, 0)
+	_, err := stranger.connect(1)
+	require.ErrorIs(t, err, ErrStranger)
+
+	stranger.tls.VerifyConnection = func(tls.ConnectionState) error { return nil }
+	_, err = stranger.connect(1)
+	require.Error(t, err)
+	require.Empty(t, server.Peers())
+}
+
+func TestANodeThatComesBackIsUsedAgain(t *testing.T) {
+	spec, l := twoNodes(t)
+	m := start(t, spec, 0)
+	_, err := m.Reach(t.Context(), 1) // its port is open, but nothing answers
+	require.ErrorIs(t, err, ErrDown)
+
+	go start(t, spec, 1).Accept(l)
+	require.Eventually(t, func() bool {
+		_, err := m.Reach(t.Context(), 1)
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+}
