@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/topology"
 )
@@ -152,7 +154,7 @@ func (c *core) onRaft(from topology.Node, m raftMessage) {
 	if c.seat == nil || c.seat.council != m.council {
 		c.sit(m.council, base{})
 	}
-	if c.founding != nil {
+	if c.founding != nil && m.GetType() != pb.MsgPreVote { // a deaf node sends those for ever
 		c.founding.yield()
 	}
 	c.seat.step(m.Message)

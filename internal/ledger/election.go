@@ -39,10 +39,12 @@ func (s *seat) tick() {
 func (s *seat) tickLeader() {
 	s.raft.Tick()
 	s.offerBaseAgain()
-	if s.reign == nil {
-		return
+	alone := s.silence >= patience // elected, but yet to commit anything
+	if s.reign != nil {
+		s.reign.tick()
+		alone = !s.reign.hasMajority()
 	}
-	if s.reign.tick(); !s.reign.hasMajority() {
+	if alone {
 		s.log.Warn("giving up the root: most of the council is out of reach")
 		s.abdicate()
 	}
@@ -92,6 +94,7 @@ func (s *seat) resign() {
 
 func (s *seat) onResign(m resign) {
 	if status := s.raft.BasicStatus(); status.RaftState == raft.StateFollower && status.Lead == m.id && status.GetTerm() == m.term {
+		s.resigned = m
 		s.giveUpLeader()
 	}
 }

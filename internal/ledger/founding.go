@@ -117,8 +117,7 @@ func (c *core) considerFounding() {
 		case !answered:
 			a.id = vacancy(n)
 		case !a.free:
-			a.id = vacancy(n)
-			wait += 2 * patience // let it revive the charter that it is bound to
+			return // its charter may have been committed without its knowing
 		}
 		charter.voters = append(charter.voters, a.id)
 	}

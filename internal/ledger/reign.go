@@ -50,9 +50,16 @@ func (s *seat) beginReign() {
 	s.log.Info("this node is the root", "term", s.applied.term)
 	r := &reign{seat: s, heard: map[identity]int{}, gone: map[identity]bool{}}
 	r.recruiter.next = s.core.random.IntN(len(s.core.hosts))
-	if s.lead != s.id && s.lead != raft.None {
-		r.heard[s.lead] = -patience / 2 // it has been silent for a while already
-	}
+	// Whoever missed the election has probably been silent for a while already.
+	s.raft.WithProgress(func(id identity, _ raft.ProgressType, p tracker.Progress) {
+		switch {
+		case p.Match > 0:
+		case id == s.lead:
+			r.heard[id] = -patience
+		default:
+			r.heard[id] = -(lost - 3*second/4)
+		}
+	})
 	s.reign = r
 }
 

@@ -26,6 +26,7 @@ type seat struct {
 	lead     identity // the last leader heard
 	silence  int      // since then
 	standIn  int      // until the next campaign, once the leader is given up
+	resigned resign   // the last leader that gave up
 	transfer transfer
 }
 
@@ -72,24 +73,30 @@ func (s *seat) receive(from topology.Node, m message) {
 // step gives Raft a message.
 func (s *seat) step(m *pb.Message) {
 	kind, current := m.GetType(), m.GetTerm() >= s.hard.GetTerm()
+	fromLeader := kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap
 	if current && (kind == pb.MsgHeartbeat && m.GetCommit() > s.lastIndex() || kind == pb.MsgAppResp && m.GetIndex() > s.lastIndex()) {
 		s.log.Warn("dropping a ledger message about entries that this node never had", "from", nodeOf(m.GetFrom()))
 		return
+	}
+	if s.resigned == (resign{m.GetFrom(), m.GetTerm()}) && fromLeader {
+		return // it was overtaken
 	}
 	if kind == pb.MsgSnap && !s.readyFor(m) {
 		return
 	}
 	before := s.hard.GetTerm()
 	_ = s.raft.Step(m) // fails only for an answer from a former member
-	switch {
-	case current && (kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap):
+	switch status := s.raft.BasicStatus(); {
+	case current && fromLeader:
 		s.lead, s.silence = m.GetFrom(), 0
 	case s.reign != nil && (kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp):
 		if _, ok := s.reign.heard[m.GetFrom()]; ok {
 			s.reign.heard[m.GetFrom()] = s.reign.now
 		}
 		s.reign.release()
-	case s.raft.BasicStatus().GetTerm() > before:
+	case status.RaftState == raft.StateLeader:
+		s.silence = 0
+	case status.GetTerm() > before:
 		s.awaitElection()
 	}
 }

@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/topology"
+)
+
+func TestFoundersAreSpreadOverMachines(t *testing.T) {
+	for _, c := range []struct {
+		nodes, perHost int
+		founders       []topology.Node
+	}{
+		{1, 1, []topology.Node{0}},
+		{2, 1, []topology.Node{0}},
+		{4, 2, []topology.Node{0, 2, 1}},
+		{16, 16, []topology.Node{0, 1, 2, 3, 4}},
+		{12, 4, []topology.Node{0, 4, 8, 1, 5}},
+		{9600, 40, []topology.Node{0, 40, 80, 120, 160}},
+	} {
+		l := newLayout(machines(c.nodes, c.perHost))
+		require.Equal(t, c.founders, l.founders)
+		require.Len(t, l.witnesses, min(maxWitnesses, c.nodes-len(c.founders)))
+	}
+}
+
+func TestNodeZeroIsTheRootMomentsAfterTheStart(t *testing.T) {
+	eachSize(t, 1, func(t *testing.T, seed uint64, hosts []string) {
+		s := newSim(t, seed, hosts)
+		const spread = 20 * time.Millisecond
+		for _, n := range s.nodes {
+			s.after(s.upTo(spread), func() { s.start(n) })
+		}
+		s.await("root", spread+20*time.Millisecond, s.hasRoot)
+		require.Equal(t, s.nodes[0], s.root)
+	})
+}
+
+func TestNodesMayStartFarApartOnALossyNetwork(t *testing.T) {
+	eachSize(t, 1, func(t *testing.T, seed uint64, hosts []string) {
+		s := newSim(t, seed, hosts)
+		s.loss, s.latency = 0.2, 50*time.Millisecond
+		for _, n := range s.nodes {
+			s.after(s.upTo(30*time.Second), func() { s.start(n) })
+		}
+		s.run(30 * time.Second)
+		s.awaitCalm()
+	})
+}
+
+func TestDeadFoundersDelayTheStartByLessThanASecond(t *testing.T) {
+	for _, dead := range [][]int{{0}, {0, 1}, {3, 4}, {0, 4}} {
+		eachSeed(t, fmt.Sprint(dead), func(t *testing.T, seed uint64) {
+			s := newSim(t, seed, machines(16, 1))
+			s.start(s.nodes...)
+			for _, n := range dead {
+				s.wipe(s.nodes[n])
+			}
+			s.await("root", time.Second, s.hasRoot)
+			s.await("whole council", time.Second, s.calm)
+		})
+	}
+}
+
+func TestAMinorityOfFoundersFoundsNothing(t *testing.T) {
+	s := newSim(t, 0, machines(16, 1))
+	s.start(s.nodes[3:]...)
+	s.run(time.Minute)
+	require.Empty(t, s.roots)
+}
+
+func TestFoundingOutlivesAFaultAtAnyMoment(t *testing.T) {
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		for i := range uint64(300) {
+			s := newSim(t, seed<<32|i, machines(16, 1))
+			s.latency, s.loss = 10*time.Millisecond, 0.05
+			s.start(s.nodes...)
+			s.run(s.upTo(100 * time.Millisecond))
+			n := s.nodes[s.random.IntN(2)]
+			faults[s.random.IntN(len(faults))].strike(s, n)
+			s.after(s.upTo(s.upTo(10*time.Second)), func() { s.heal(n) })
+			s.await("root", 5*time.Second, s.hasRoot)
+			s.run(3 * time.Second)
+		}
+	})
+}
+
+func TestReplacedFoundersThatComeBackEmptyFoundNoSecondCouncil(t *testing.T) {
+	eachSize(t, 16, func(t *testing.T, seed uint64, hosts []string) {
+		s := runningSim(t, seed, hosts)
+		s.gossip = true
+		var founders []*simNode
+		for _, n := range s.layout.founders {
+			founders = append(founders, s.nodes[n])
+			s.wipe(s.nodes[n])
+			s.awaitCalm()
+		}
+		terms := len(s.roots)
+		s.start(founders...)
+		s.run(time.Minute)
+		require.Len(t, s.roots, terms)
+		require.Equal(t, maxVoters, s.awake())
+	})
+}
