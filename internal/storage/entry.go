@@ -52,9 +52,10 @@ type inquiry struct {
 	dir   *handle // during an attempt; nil for "/"
 
 	// What storage has delivered to earlier attempts.
-	miss       error
-	content    extent
-	contentIno uint64
+	miss    error
+	ino     uint64 // whose content or target follows
+	content extent
+	target  string
 }
 
 func (q *inquiry) attempt() (e item.Entry, err error) {
@@ -114,37 +115,6 @@ func (q *inquiry) find() (*handle, error) {
 	return h, err
 }
 
-// proveMiss returns the refusal for a lookup that failed with errno, if the
-// directory shows that it would have failed at the snapshot's instant too.
-func (q *inquiry) proveMiss(errno unix.Errno) error {
-	if !q.serves(q.dir.mount) && (errno != unix.ENOENT || len(q.waysOn(q.table, q.dir.path)) == 0) {
-		return notServed(q.Path, q.dir.mount)
-	}
-	st, err := q.fresh(q.dir)
-	if err != nil {
-		return err
-	}
-	// Only served storage has a history: an automounter's changes with each mount.
-	unchanged := q.old(st.Ctime) || q.dir.mount.automounter() || !q.serves(q.dir.mount)
-	switch {
-	case errno == unix.ENAMETOOLONG:
-		return refuse(errno, "the last name in %q is too long for storage", q.Path)
-	case isDenial(errno) && (unchanged || q.Pin):
-		return denied(q.Path)
-	case isDenial(errno):
-		return changedAround(q.Path)
-	case errno != unix.ENOENT:
-		return noEntry{errno}
-	case q.Listed != nil && (unchanged || q.unsettled(q.dir) > 0):
-		return errStaleName
-	case q.Listed != nil:
-		return changed(q.Path)
-	case unchanged || q.Pin && !q.removed(st):
-		return refuse(errno, "%q does not exist", q.Path)
-	}
-	return changedAround(q.Path)
-}
-
 // passThrough describes h, which only this machine has. Its directories and
 // symlinks may be the way to shared storage. Nothing else is served.
 func (q *inquiry) passThrough(h *handle) (e item.Entry, err error) {
@@ -154,7 +124,8 @@ func (q *inquiry) passThrough(h *handle) (e item.Entry, err error) {
 		return e, nil
 	case h.seen.IsSymlink():
 		e.Mode, e.ByName = unix.S_IFLNK|0o777, false
-		return e, q.readLink(h, &e)
+		err = q.readLink(h)
+		return q.withTarget(e, h), err
 	}
 	return e, notServed(q.Path, h.mount)
 }
@@ -165,15 +136,15 @@ func (q *inquiry) prove(h *handle) (item.Entry, error) {
 	if err != nil {
 		return item.Entry{}, err
 	}
+	if q.ino != h.seen.Ino {
+		q.ino, q.content, q.target = h.seen.Ino, extent{buf: q.content.buf}, ""
+	}
 	inline, err := q.readContent(h)
 	if err != nil {
 		return item.Entry{}, err
 	}
-	var link item.Entry
-	if h.seen.IsSymlink() {
-		if err := q.readLink(h, &link); err != nil {
-			return item.Entry{}, err
-		}
+	if err := q.readLink(h); err != nil {
+		return item.Entry{}, err
 	}
 	st, err := q.fresh(h)
 	if err != nil {
@@ -194,7 +165,7 @@ func (q *inquiry) prove(h *handle) (item.Entry, error) {
 	case e.IsDir():
 		e.ByName = e.Size > hugeDirectory || !q.user.may(e, unix.R_OK)
 	case e.IsSymlink():
-		e.Target, e.Size, e.Shared = link.Target, link.Size, link.Shared
+		e = q.withTarget(e, h)
 	case inline && e.Size <= item.ChunkSize:
 		e.Inline = true
 		return e, q.content.check(int(e.Size))
@@ -205,65 +176,10 @@ func (q *inquiry) prove(h *handle) (item.Entry, error) {
 	return e, nil
 }
 
-// checkListing reports whether the directory's listing vouches that the name led
-// to h. If it names another inode, either the client's memory of the name is
-// stale, or the name has changed, or the listing's numbers mean nothing.
-func (q *inquiry) checkListing(h *handle) (vouched bool, err error) {
-	if q.dir == nil || h.mount != q.dir.mount {
-		return true, nil // a mount point cannot be renamed or replaced
-	}
-	if q.Listed == nil || h.seen.device != q.dir.seen.device {
-		return false, nil
-	}
-	if q.Listed.Ino == h.seen.Ino {
-		h.mount.agreements.Add(1)
-		return true, nil
-	}
-	if q.unsettled(q.dir) > 0 {
-		return false, errStaleName
-	}
-	if !h.mount.listsTrueInodes() {
-		return false, nil
-	}
-	switch unchanged, err := q.unchanged(q.dir); {
-	case err != nil:
-		return false, err
-	case unchanged:
-		return false, errStaleName
-	case q.Pin && !h.seen.IsFile():
-		return false, nil
-	}
-	return false, changed(q.Path)
-}
-
-// admit decides from h's fresh attributes whether it belongs to the snapshot.
-func (q *inquiry) admit(h *handle, vouched bool) error {
-	st := h.seen
-	switch {
-	case q.removed(st):
-		return changed(q.Path)
-	case q.old(st.Ctime), q.Pin && (st.IsDir() || st.IsSymlink()):
-		return nil
-	case !st.IsDir(), !q.old(st.born):
-		return changed(q.Path)
-	case vouched:
-		return nil
-	}
-	// A directory whose names have changed is still the way to its old children.
-	unchanged, err := q.unchanged(q.dir)
-	if err == nil && !unchanged {
-		return changedAround(q.Path)
-	}
-	return err
-}
-
 // readContent reads h if it is to be inline, and reports whether it is.
 func (q *inquiry) readContent(h *handle) (bool, error) {
 	if st := h.seen; !q.Inline || !st.IsFile() || st.Size > item.ChunkSize || !q.old(st.Ctime) {
 		return false, nil
-	}
-	if q.contentIno != h.seen.Ino {
-		q.content, q.contentIno = extent{buf: q.content.buf}, h.seen.Ino
 	}
 	err := q.fill(h, &q.content, int(h.seen.Size))
 	if isDenial(err) {
@@ -272,8 +188,11 @@ func (q *inquiry) readContent(h *handle) (bool, error) {
 	return true, err
 }
 
-// readLink fills in what e says of the target of h, a symlink.
-func (q *inquiry) readLink(h *handle, e *item.Entry) error {
+// readLink reads the target of h, if it is a symlink.
+func (q *inquiry) readLink(h *handle) error {
+	if !h.seen.IsSymlink() || q.target != "" {
+		return nil
+	}
 	if err := q.spend(); err != nil {
 		return err
 	}
@@ -282,7 +201,12 @@ func (q *inquiry) readLink(h *handle, e *item.Entry) error {
 	if err != nil {
 		return q.failed("read the link", h, err)
 	}
-	e.Target, e.Size = string(buf[:n]), int64(n)
-	e.Shared = q.leadsToStorage(q.table, h.mount, e.Target)
+	q.target, q.delivered = string(buf[:n]), true
 	return nil
+}
+
+func (q *inquiry) withTarget(e item.Entry, h *handle) item.Entry {
+	e.Target, e.Size = q.target, int64(len(q.target))
+	e.Shared = q.leadsToStorage(q.table, h.mount, q.target)
+	return e
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -107,7 +108,7 @@ func TestServerThatLosesEverythingGivesNoMisses(t *testing.T) {
 	t.Parallel()
 	j := faultyJob(onQuirks(t, &quirks{}))
 	j.impatient()
-	time.Sleep(j.unsettled(j.handles.get(j.abs("d"), true)))
+	assertRefusal(t, unix.ENOENT, j.alone("d/early", false)) // waits until names have settled
 	require.NoError(t, os.Rename(j.disk, j.disk+".away"))
 	_, entryErr := j.read("d/small")
 	_, chunkErr := j.read("d/large")
@@ -136,6 +137,29 @@ func TestFetchThatCannotBeProvedCountsAsOne(t *testing.T) {
 	j.impatient()
 	q.statFailuresAfterRead.Store(1 << 30)
 	_, err := j.read("d/small")
+	assertPassing(t, err)
+	assert.NotErrorIs(t, err, ErrNothingRead)
+}
+
+func TestListingResumesAtThePageThatFailed(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	s := onQuirks(t, q)
+	for i := range 2000 {
+		s.write(fmt.Sprint("d/", i), "")
+	}
+	j := s.start()
+	j.stat("d")
+	q.firstPages.Store(0)
+	q.laterPageFailures.Store(3)
+	names, err := j.names("d", false)
+	require.NoError(t, err)
+	assert.Len(t, names, 2000)
+	assert.EqualValues(t, 1, q.firstPages.Load())
+
+	j.impatient()
+	q.laterPageFailures.Store(1 << 30)
+	_, err = j.Listing(t.Context(), j.abs("d"), j.stat("d"), true)
 	assertPassing(t, err)
 	assert.NotErrorIs(t, err, ErrNothingRead)
 }

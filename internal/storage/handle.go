@@ -165,7 +165,7 @@ func (r *Reader) failed(op string, h *handle, err error) error {
 	switch {
 	case errors.Is(err, unix.ENOTCONN) || table[h.mount.point] != h.mount:
 		r.handles.forgetMount(h.mount)
-	case errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT):
+	case isGone(err):
 		r.handles.forget(h)
 	}
 	return &opError{op, h.path, err}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -67,8 +66,10 @@ func (l *lister) attempt() error {
 	readErr := l.read(h)
 	st, err := l.fresh(h)
 	switch {
-	case err != nil:
+	case err != nil && (l.complete || !l.delivered):
 		return err
+	case err != nil:
+		return readErr
 	case l.removed(st):
 		return changed(l.path)
 	case !l.old(st.Ctime) && !l.pin && !h.mount.automounter():
@@ -95,17 +96,16 @@ func (l *lister) read(h *handle) error {
 	buf := direntBuffers.Get().(*[32 << 10]byte)
 	defer direntBuffers.Put(buf)
 
-	l.names = nil
 	for paid := namesPerOp; !l.complete; {
 		n, err := unix.Getdents(fd, buf[:])
-		// A position holds only for this descriptor, so a page is retried here.
-		if errors.Is(err, unix.EIO) || errors.Is(err, unix.EINTR) || errors.Is(err, unix.ETIMEDOUT) {
-			if l.backOff() {
-				continue
-			}
-		}
-		if err != nil {
+		switch {
+		case err == nil:
+		case !l.delivered:
 			return l.failed("list", h, err)
+		case !isGone(err) && l.backOff():
+			continue // a position holds only for this descriptor
+		default:
+			return hopeless{l.failed("list", h, err)} // starting over would be a second fetch
 		}
 		l.delivered, l.complete = true, n == 0
 		for l.names = appendDirents(l.names, buf[:n]); paid < len(l.names); paid += namesPerOp {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -25,10 +26,12 @@ type quirks struct {
 	madeUpInodes  bool // in listings
 	noDirectIO    bool
 	directorySize uint64
+	cacheLife     time.Duration // of names and attributes
 
-	statFailuresAfterRead atomic.Int64
-	statFailures          atomic.Int64
-	requests, bytesRead   atomic.Int64
+	statFailuresAfterRead         atomic.Int64
+	statFailures                  atomic.Int64
+	laterPageFailures, firstPages atomic.Int64
+	requests, bytesRead           atomic.Int64
 }
 
 func onQuirks(t testing.TB, q *quirks) site {
@@ -44,7 +47,7 @@ func (q *quirks) mount(t testing.TB, disk, top string) {
 	if q.name != "" {
 		options.Name = q.name
 	}
-	life := time.Second
+	life := cmp.Or(q.cacheLife, time.Second)
 	raw := fs.NewNodeFS(root, &fs.Options{EntryTimeout: &life, AttrTimeout: &life})
 	server, err := fuse.NewServer(quirkyFS{raw, q, disk}, top, options)
 	require.NoError(t, err)
@@ -99,6 +102,15 @@ func (f quirkyFS) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOu
 	in.Flags &^= syscall.O_DIRECT
 	defer func() { out.OpenFlags, out.BackingID = fuse.FOPEN_KEEP_CACHE, 0 }()
 	return f.RawFileSystem.Open(cancel, in, out)
+}
+
+func (f quirkyFS) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	if in.Offset == 0 {
+		f.firstPages.Add(1)
+	} else if f.laterPageFailures.Add(-1) >= 0 {
+		return fuse.Status(unix.ENOTCONN)
+	}
+	return f.RawFileSystem.ReadDir(cancel, in, out)
 }
 
 func (f quirkyFS) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
@@ -161,6 +173,22 @@ func TestListingsWithMadeUpInodeNumbersAreNotHeldAgainstFiles(t *testing.T) {
 	s.rename("d/other", "d/c")
 	j.gives("d/b", "b")
 	j.refuses("d/c", unix.ESTALE)
+}
+
+func TestClientThatRemembersNamesForLongGivesAnErrorAndNotTheWrongFile(t *testing.T) {
+	t.Parallel()
+	s := onQuirks(t, &quirks{cacheLife: time.Hour})
+	s.write("d/a", "a", "d/b", "b", "d/name", "v1", "d/next", "v2")
+	require.FileExists(t, s.top+"/d/name")
+	s.rename("d/name", "d/previous")
+	s.rename("d/next", "d/name")
+	j := s.start()
+	j.gives("d/a", "a")
+	j.gives("d/b", "b")
+	assertRefusal(t, unix.ENOENT, j.alone("d/absent", false)) // waits until names are taken to have settled
+	j.impatient()
+	_, err := j.read("d/name")
+	assertPassing(t, err)
 }
 
 func TestStorageWithoutDirectIOIsReadOnceAndPastTheCache(t *testing.T) {

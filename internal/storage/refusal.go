@@ -46,6 +46,7 @@ func notServed(name string, m *mount) error {
 }
 
 func isDenial(err error) bool { return errors.Is(err, unix.EACCES) || errors.Is(err, unix.EPERM) }
+func isGone(err error) bool   { return errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) }
 
 // answer turns a refusal into the answer that carries it.
 func answer(a item.Answer, err error) (item.Answer, error) {

@@ -83,7 +83,7 @@ func TestChunksNeverMixVersionsOrComeShort(t *testing.T) {
 }
 
 func TestDeletedNameIsStaleAndNeverMissing(t *testing.T) {
-	everywhere(t, func(t *testing.T, s site) {
+	everywhere(t, func(_ *testing.T, s site) {
 		s.write("listed/a", "a", "unlisted/a", "a", "listed/large", large, "gone/a", "a")
 		j := s.start()
 		j.stat("listed/large")
@@ -204,6 +204,22 @@ func TestPinsAdmitNewNamesButNeverNewContent(t *testing.T) {
 		_, err = j.ask("run/script", true)
 		assertRefusal(t, unix.ESTALE, err)
 		assertRefusal(t, unix.ENOENT, j.alone("run/absent", true))
+	})
+}
+
+func TestPinAdmitsALinkReplacedSinceItsListing(t *testing.T) {
+	everywhere(t, func(t *testing.T, s site) {
+		s.write("d/a", "a", "d/b", "b")
+		s.link("d/current", "a")
+		j := s.start()
+		j.gives("d/a", "a")
+		j.gives("d/b", "b")
+		s.link("d/next", "b")
+		s.rename("d/next", "d/current")
+		j.refuses("d/current", unix.ESTALE)
+		current, err := j.ask("d/current", true)
+		require.NoError(t, err)
+		assert.Equal(t, "b", current.Target)
 	})
 }
 
