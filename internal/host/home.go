@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -26,9 +27,6 @@ const (
 	outcomeName   = "started"
 	failedOutcome = "failed"
 )
-
-// cacheProcessFiles are what a cache process makes in its node's directory.
-var cacheProcessFiles = []string{"control", "ledger.wal", "ledger.new"}
 
 // A home is a node's directory, locked against other jobs.
 type home struct {
@@ -117,12 +115,24 @@ func (h *home) release() error {
 	if err := proc.Undisturbed(func() error { return mount.Detach(h.Mount()) }); err != nil {
 		return err
 	}
-	files := append(mountns.Files(h.Dir), h.Mount(), h.Cache(), h.path(outcomeName))
-	for _, name := range cacheProcessFiles {
-		files = append(files, h.path(name))
+	entries, err := os.ReadDir(string(h.Dir))
+	if err != nil {
+		return err
 	}
-	err := removeAll(append(files, h.path(lockName)))
-	_ = unix.Rmdir(string(h.Dir))
+	ours := append(mountns.Files(h.Dir), h.Mount(), h.Cache(), h.path(outcomeName), h.path("control"))
+	foreign := false
+	for _, e := range entries {
+		if p := h.path(e.Name()); strings.HasPrefix(e.Name(), "ledger.") {
+			ours = append(ours, p)
+		} else if !slices.Contains(ours, p) && e.Name() != lockName {
+			foreign = true
+		}
+	}
+	if err := removeAll(ours); err != nil || foreign {
+		return err
+	}
+	err = os.Remove(h.path(lockName))
+	_ = unix.Rmdir(string(h.Dir)) // it may be a mount point
 	return err
 }
 

@@ -45,7 +45,10 @@ func TestUsersFilesAreNeverRemoved(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(h.path("notes"), nil, 0o600))
 	require.NoError(t, h.release())
-	require.NoError(t, os.Rename(h.path("notes"), dir.Cache()))
+	assert.FileExists(t, h.path("notes"))
+
+	dir = job.Dir(t.TempDir())
+	require.NoError(t, os.WriteFile(dir.Cache(), nil, 0o600))
 	_, err = claim(dir)
 	assert.ErrorContains(t, err, `it holds "cache", which is not treecache's`)
 	assert.FileExists(t, dir.Cache())
