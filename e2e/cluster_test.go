@@ -6,8 +6,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
+	"errors"
 	"io"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -34,7 +35,6 @@ var treecachePath string
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "treecache-e2e-")
 	if err == nil {
-		defer os.RemoveAll(dir)
 		treecachePath = filepath.Join(dir, "treecache")
 		build := exec.Command("go", "build", "-o", treecachePath, "kestrel.example/treecache/cmd/treecache")
 		build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
@@ -42,11 +42,12 @@ func TestMain(m *testing.M) {
 			err = build.Run()
 		}
 	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "build treecache:", err)
-		os.Exit(1)
+	if err == nil {
+		m.Run()
 	}
-	m.Run()
+	if err = errors.Join(err, os.RemoveAll(dir)); err != nil {
+		log.Fatal("build treecache: ", err)
+	}
 }
 
 // A transcript is a process's output so far.

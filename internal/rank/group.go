@@ -111,7 +111,7 @@ func (g *Group) End(ctx context.Context) {
 	_ = g.null.Close()
 }
 
-// Flush, called after End, waits until all output has been passed on.
+// Flush waits, after End, until all output has been passed on.
 func (g *Group) Flush(ctx context.Context) error {
 	select {
 	case <-g.copied:

@@ -1,0 +1,154 @@
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/testbed/standin"
+)
+
+// child returns the ID of a node's "cache" or "front" process.
+func (c *cluster) child(t *testing.T, node int, role string) int {
+	t.Helper()
+	pids := processesMentioning(fmt.Sprintf("%s-process %s/%d ", role, c.state, node))
+	require.Len(t, pids, 1)
+	return pids[0]
+}
+
+// cat reads a file from a process of its own, and fails if that takes 30 s.
+func cat(t *testing.T, path string) result {
+	t.Helper()
+	began := time.Now()
+	r := startProgram(t, "env", "LC_ALL=C", "cat", path).wait(t)
+	assert.Less(t, time.Since(began), 30*time.Second)
+	return r
+}
+
+// hang holds all of a process's threads in a way that SIGCONT does not undo.
+func hang(t *testing.T, pid int) {
+	held := make(chan error)
+	go func() {
+		runtime.LockOSThread() // the tracer is a thread, and this one ends with the goroutine
+		var threads []int
+		tasks, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		for _, task := range tasks {
+			if tid, _ := strconv.Atoi(task.Name()); err == nil {
+				if err = unix.PtraceSeize(tid); err == nil {
+					threads, err = append(threads, tid), unix.PtraceInterrupt(tid)
+				}
+			}
+		}
+		held <- err
+		// Its parent hears of its death only once the tracer has let go.
+		for status := unix.WaitStatus(0); err == nil && !status.Signaled(); {
+			_, err = unix.Wait4(threads[len(threads)-1], &status, unix.WALL, nil)
+		}
+	}()
+	require.NoError(t, <-held)
+}
+
+func TestRanksOutliveFaultsInTheirNode(t *testing.T) {
+	t.Parallel()
+	signal := func(sig syscall.Signal) func(*testing.T, int) {
+		return func(t *testing.T, pid int) { require.NoError(t, syscall.Kill(pid, sig)) }
+	}
+	for _, fault := range []struct {
+		role, notice string
+		strike       func(t *testing.T, pid int)
+	}{
+		{"cache", "was killed by SIGKILL", signal(syscall.SIGKILL)},
+		{"cache", "was killed by SIGTERM", signal(syscall.SIGTERM)},
+		{"cache", "was stopped", signal(syscall.SIGSTOP)},
+		{"cache", "hung", hang},
+		{"front", "was stopped", signal(syscall.SIGSTOP)},
+	} {
+		t.Run(fault.role+" "+fault.notice, func(t *testing.T) {
+			t.Parallel()
+			dir := filesNamed(t, "a")
+			c := startCluster(t, 3)
+			fault.strike(t, c.child(t, 2, fault.role))
+			assert.Equal(t, "a", cat(t, c.prefix(2)+dir+"/a").ok(t))
+			r := c.wait(t)
+			r.ok(t)
+			assert.Regexp(t, "node 2: .*"+fault.role+" process.* "+fault.notice, r.stderr)
+			assertNothingIsLeft(t, c.state)
+		})
+	}
+}
+
+func TestLostFrontGivesErrorsAndHarmsNoOtherNode(t *testing.T) {
+	t.Parallel()
+	for name, strike := range map[string]func(*testing.T, int){
+		"terminated": func(t *testing.T, pid int) { require.NoError(t, syscall.Kill(pid, syscall.SIGTERM)) },
+		"hung":       hang,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := filesNamed(t, "a")
+			c := startCluster(t, 2)
+			strike(t, c.child(t, 0, "front"))
+			require.Eventually(t, func() bool { return name == "hung" || strings.Contains(c.stderr.String(), "now fail") }, patience, time.Millisecond)
+			for range 2 {
+				assert.Regexp(t, "not connected|connection abort", cat(t, c.prefix(0)+dir+"/a").stderr)
+			}
+			assert.Equal(t, "a", cat(t, c.prefix(1)+dir+"/a").ok(t))
+			assert.True(t, c.status(t).Nodes[0].Up)
+			c.wait(t)
+			assertNothingIsLeft(t, c.state)
+		})
+	}
+}
+
+// planOnLoopback plans a job on so many hosts, which are 127.0.0.1 and up.
+func planOnLoopback(t *testing.T, hosts int, flags ...string) (file string, addresses []string) {
+	for i := range hosts {
+		l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.%d:0", i+1))
+		require.NoError(t, err)
+		addresses = append(addresses, l.Addr().String())
+		require.NoError(t, l.Close())
+	}
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(dir+"/hosts", []byte(strings.Join(addresses, "\n")), 0o644))
+	file = filepath.Join(dir, "job")
+	treecache(t, append([]string{"plan", "--hosts", dir + "/hosts", "--out", file}, flags...)...).ok(t)
+	return file, addresses
+}
+
+func TestPlannedJobRunsOnSeparateHostsThoughAPortIsTaken(t *testing.T) {
+	t.Parallel()
+	storage := mountStandin(t, serveStandin(t, standin.Config{Dir: filesNamed(t, "a")}), "all")
+	file, addresses := planOnLoopback(t, 4)
+	squatter, err := net.Listen("tcp", addresses[3])
+	require.NoError(t, err)
+	defer squatter.Close()
+
+	var hosts []*cluster
+	for i := range addresses {
+		c := &cluster{state: t.TempDir()}
+		c.process = startProgram(t, treecachePath, "node", "--job", file, "--dir", c.state, "--host", fmt.Sprint("127.0.0.", i+1))
+		hosts = append(hosts, c)
+	}
+	for i, c := range hosts {
+		c.awaitOutput(t, fmt.Sprintf("ready %d %s\n", i, c.prefix(0)), 1)
+		r := treecache(t, "exec", "--dir", c.state, "--", "sh", "-c", `cat "$TREECACHE_PREFIX$0/a"; exit $TREECACHE_NODE`, storage)
+		assert.Equal(t, result{stdout: "a", code: i}, r)
+	}
+	assert.Contains(t, hosts[3].stderr.String(), "address already in use")
+	for _, c := range hosts {
+		require.NoError(t, c.cmd.Process.Signal(syscall.SIGTERM))
+		c.wait(t).ok(t)
+		assertNothingIsLeft(t, c.state)
+	}
+}
