@@ -1,0 +1,207 @@
+package e2e
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/testbed/standin"
+)
+
+// A packedTree is a directory of files that do not compress, beside its snapshot.
+type packedTree struct {
+	top, dir, file string
+	content        map[string][]byte
+}
+
+func newPackedTree(t *testing.T) *packedTree {
+	top, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	p := &packedTree{top: top, dir: top + "/sw", file: top + "/sw.snap", content: map[string][]byte{}}
+	require.NoError(t, os.Mkdir(p.dir, 0o755))
+	for i := range 200 {
+		p.write(t, fmt.Sprint("small", i), byte(i), 1000+i)
+	}
+	p.write(t, "big", 255, 24<<20)
+	return p
+}
+
+func (p *packedTree) write(t *testing.T, name string, seed byte, size int) {
+	p.content[name] = make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(p.content[name])
+	require.NoError(t, os.WriteFile(filepath.Join(p.dir, name), p.content[name], 0o644))
+}
+
+func (p *packedTree) save(t *testing.T, flags ...string) string {
+	return treecache(t, append([]string{"snapshot", "save", p.dir, "--out", p.file}, flags...)...).ok(t)
+}
+
+func requireFiles(t *testing.T, dir string, content map[string][]byte) {
+	for name, want := range content {
+		got, err := os.ReadFile(filepath.Join(dir, name))
+		require.NoError(t, err)
+		require.True(t, string(want) == string(got), name)
+	}
+}
+
+func TestSavedTreeCostsStorageAFewLargeReads(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	require.NoError(t, os.WriteFile(p.top+"/outside", []byte("live"), 0o644))
+	server := serveStandin(t, standin.Config{Dir: p.top})
+	shared := mountStandin(t, server, "root")
+	treecache(t, "snapshot", "save", shared+"/sw", "--out", p.file).ok(t)
+	server.Reset()
+
+	// The stand-in is read-only, so the snapshot reached it from behind.
+	c := startCluster(t, 4, "--snapshot", shared+"/sw.snap")
+	assert.Regexp(t, `serving ".*/sw" from snapshot ".*/sw.snap", saved .* ago`, c.stderr.String())
+	server.Reset()
+	for node := range 4 {
+		requireFiles(t, c.prefix(node)+shared+"/sw", p.content)
+		assert.NoFileExists(t, c.prefix(node)+shared+"/sw/absent")
+	}
+	requireFiles(t, c.prefix(3)+shared, map[string][]byte{"outside": []byte("live")})
+	counts := server.Counts()
+	assert.Less(t, counts.Ops.Total, int64(100))
+	assert.Equal(t, 1, counts.MostFetches, counts.MostFetched)
+}
+
+func TestJobCarriesOnWhileItsSnapshotIsSavedAgain(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.save(t)
+	old := map[string][]byte{"big": p.content["big"], "small7": p.content["small7"]}
+	running := startCluster(t, 2, "--snapshot", p.file)
+
+	p.write(t, "big", 254, 3<<20)
+	p.write(t, "small7", 253, 10)
+	assert.Contains(t, p.save(t), "3.1 MB read")
+	assert.Contains(t, treecache(t, "snapshot", "prune", p.file).ok(t), "kept")
+	requireFiles(t, running.prefix(1)+p.dir, old)
+	requireFiles(t, startCluster(t, 1, "--snapshot", p.file).prefix(0)+p.dir, p.content)
+}
+
+func TestCopyOfASnapshotNeedsNeitherTheOriginalNorTheTree(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.save(t)
+	copied := t.TempDir() + "/copy"
+	startProgram(t, "cp", p.file, copied).wait(t).ok(t)
+	startProgram(t, "rm", "-r", p.file, p.file+".versions", p.dir).wait(t).ok(t)
+	requireFiles(t, startCluster(t, 2, "--snapshot", copied).prefix(1)+p.dir, p.content)
+}
+
+func TestRecordedLaunchOrdersASnapshot(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	order := t.TempDir() + "/order"
+	script := fmt.Sprintf(`cmp "$TREECACHE_PREFIX%[1]s/big" %[1]s/big`, p.dir)
+	runLocal(t, 2, script, "--record", order).ok(t)
+	p.save(t, "--order", order)
+	assert.Contains(t, treecache(t, "snapshot", "info", p.file).ok(t), "25 MB is fetched ahead")
+	runLocal(t, 2, script, "--snapshot", p.file).ok(t)
+}
+
+func TestDamagedSnapshotGivesErrorsAndNoWrongBytes(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.save(t)
+	f, err := os.OpenFile(p.file, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer f.Close()
+	_, err = f.WriteAt([]byte("damage"), 10<<20)
+	require.NoError(t, err)
+
+	verify := treecache(t, "snapshot", "verify", p.file)
+	assert.NotZero(t, verify.code)
+	assert.Contains(t, verify.stderr, "damaged")
+	dir := startCluster(t, 2, "--snapshot", p.file).prefix(1) + p.dir
+	_, err = os.ReadFile(dir + "/big")
+	assert.ErrorIs(t, err, syscall.EIO)
+	delete(p.content, "big")
+	requireFiles(t, dir, p.content)
+
+	require.NoError(t, f.Truncate(20<<20))
+	launch := runLocal(t, 2, "echo started", "--snapshot", p.file)
+	assert.NotZero(t, launch.code)
+	assert.Contains(t, launch.stderr, "truncated")
+	assert.Empty(t, launch.stdout)
+}
+
+func TestFailedSaveHarmsNothing(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.save(t)
+	before := treecache(t, "snapshot", "info", "--json", p.file).ok(t)
+	drafts := func() []string {
+		names, _ := filepath.Glob(p.file + ".versions/*.partial")
+		return names
+	}
+
+	full := startProgram(t, "sh", "-c", `ulimit -f 2000; exec "$@"`, "sh", treecachePath, "snapshot", "save", p.dir, "--out", p.file).wait(t)
+	assert.NotZero(t, full.code)
+	assert.Contains(t, full.stderr, "file too large")
+	assert.Empty(t, drafts())
+
+	killed := startProgram(t, treecachePath, "snapshot", "save", p.dir, "--out", p.file, "--storage-ops", "2")
+	require.Eventually(t, func() bool { return len(drafts()) > 0 }, patience, time.Millisecond)
+	require.NoError(t, killed.cmd.Process.Kill())
+	killed.wait(t)
+	assert.Contains(t, treecache(t, "snapshot", "verify", drafts()[0]).stderr, "not a treecache snapshot")
+
+	assert.Equal(t, before, treecache(t, "snapshot", "info", "--json", p.file).ok(t))
+	treecache(t, "snapshot", "verify", p.file).ok(t)
+}
+
+func TestDiffExitsAsDiffDoes(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.save(t)
+	assert.Empty(t, treecache(t, "snapshot", "diff", p.file).ok(t))
+	require.NoError(t, os.Remove(p.dir+"/big"))
+	assert.Equal(t, result{stdout: fmt.Sprintf("removed %q\n", p.dir+"/big"), code: 1}, treecache(t, "snapshot", "diff", p.file))
+	assert.Equal(t, 2, treecache(t, "snapshot", "diff", p.dir).code)
+}
+
+func TestWhatTheSaverCouldNotReadStaysClosed(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	modes := map[string]os.FileMode{"closed": 0, "unlisted": 0o111, "unsearchable": 0o444}
+	for name, mode := range modes {
+		require.NoError(t, os.Mkdir(p.dir+"/"+name, 0o755))
+		p.write(t, name+"/f", 1, 10)
+		require.NoError(t, os.Chmod(p.dir+"/"+name, mode))
+		t.Cleanup(func() { _ = os.Chmod(p.dir+"/"+name, 0o755) })
+	}
+	require.NoError(t, os.Chmod(p.dir+"/big", 0))
+	require.NoError(t, os.Chmod(p.dir+"/small0", 0))
+	save := []string{treecachePath, "snapshot", "save", p.dir, "--out", p.file}
+	if os.Geteuid() == 0 {
+		require.NoError(t, os.Chmod(filepath.Dir(p.top), 0o755))
+		require.NoError(t, os.Chmod(p.top, 0o777))
+		save = append(strings.Fields("setpriv --reuid 65534 --regid 65534 --clear-groups"), save...)
+	}
+	saving := startProgram(t, save[0], save[1:]...).wait(t)
+	saving.ok(t)
+	assert.Contains(t, saving.stderr, "may not read: 5")
+
+	dir := startCluster(t, 1, "--snapshot", p.file).prefix(0) + p.dir
+	for _, name := range []string{"big", "small0", "unsearchable/f"} {
+		_, err := os.ReadFile(dir + "/" + name)
+		assert.ErrorIs(t, err, syscall.EACCES, name)
+	}
+	for _, name := range []string{"closed", "unlisted"} {
+		_, err := os.ReadDir(dir + "/" + name)
+		assert.ErrorIs(t, err, syscall.EACCES, name)
+	}
+	requireFiles(t, dir, map[string][]byte{"unlisted/f": p.content["unlisted/f"], "small1": p.content["small1"]})
+}
