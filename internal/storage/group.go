@@ -1,19 +1,29 @@
 package storage
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
-const groupSize = 16
+const (
+	// groupSize is how many reads are enough to share a stat.
+	groupSize = 16
+	// groupLinger is the longest that a read waits for others to finish.
+	groupLinger = 20 * time.Millisecond
+)
 
-// A groupStat lets one stat prove several reads of a file. One stat runs at a
-// time, and the reads that end meanwhile share the next.
+// A groupStat lets one stat prove several reads of a file. The stat starts after
+// all of them have ended. A read waits for company only while others are under way.
 type groupStat struct {
-	running sync.Mutex // held during a stat
-	mu      sync.Mutex // guards open
+	mu      sync.Mutex // guards all below, and the open group's size
+	reading int
 	open    *group
 }
 
 type group struct {
-	once sync.Once
+	size int
+	full chan struct{}
+	done chan struct{} // closed once st and err are set
 	st   stat
 	err  error
 }
@@ -21,20 +31,40 @@ type group struct {
 // after runs read, and returns the result of a call of prove, its own or another
 // caller's, that began after read returned.
 func (g *groupStat) after(read func(), prove func() (stat, error)) (stat, error) {
-	read()
 	g.mu.Lock()
-	if g.open == nil {
-		g.open = new(group)
-	}
-	mine := g.open
+	g.reading++
 	g.mu.Unlock()
-	mine.once.Do(func() {
-		g.running.Lock()
-		defer g.running.Unlock()
+	read()
+
+	mine, leads := g.join()
+	if leads {
+		select {
+		case <-mine.full:
+		case <-time.After(groupLinger):
+		}
 		g.mu.Lock()
-		g.open = nil
+		if g.open == mine {
+			g.open = nil
+		}
 		g.mu.Unlock()
 		mine.st, mine.err = prove()
-	})
+		close(mine.done)
+	}
+	<-mine.done
 	return mine.st, mine.err
+}
+
+func (g *groupStat) join() (mine *group, leads bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.reading--
+	if leads = g.open == nil; leads {
+		g.open = &group{full: make(chan struct{}), done: make(chan struct{})}
+	}
+	mine = g.open
+	if mine.size++; mine.size == groupSize || g.reading == 0 {
+		g.open = nil
+		close(mine.full)
+	}
+	return mine, leads
 }
