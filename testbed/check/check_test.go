@@ -114,7 +114,7 @@ func TestARecordThatTestsNothingDoesNotPass(t *testing.T) {
 
 // probeStorage runs a real rank straight on storage, as if the cache did nothing.
 func probeStorage(t *testing.T, w *world.World, top string) []record.Call {
-	log, err := record.OpenLog(filepath.Join(t.TempDir(), "rank"))
+	log, err := record.CreateLog(filepath.Join(t.TempDir(), "rank"))
 	require.NoError(t, err)
 	defer log.Close()
 	// A start in the future holds the frontier at the first files, however slow the machine is.

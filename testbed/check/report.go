@@ -72,6 +72,9 @@ func total[K comparable](counts map[K]int) (sum int) {
 	return sum
 }
 
+// FaultCount returns how many faults there were.
+func (r Report) FaultCount() int { return total(r.Faults) }
+
 // Err returns nil if every promise was put to the test and kept.
 func (r Report) Err() error {
 	if len(r.Violations) > 0 {
@@ -88,7 +91,7 @@ func (r Report) Err() error {
 // Summary is the report in one line.
 func (r Report) Summary() string {
 	return fmt.Sprintf("%d faults, %d calls, %d violations, %d excused errors, slowest call %.1f s, most fetches %d",
-		total(r.Faults), r.Checked[Deadline], len(r.Violations), total(r.Excused), r.Slowest, r.MostFetches)
+		r.FaultCount(), r.Checked[Deadline], len(r.Violations), total(r.Excused), r.Slowest, r.MostFetches)
 }
 
 // String is the whole report, with the first few violations of each promise.

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// threads is above one so that a call that waits does not end the node's load.
-	threads = 2
+	// Threads is above one so that a call that waits does not end the node's load.
+	Threads = 2
 	// overdue is when a system call is recorded as pending, in case it never returns.
 	overdue = 31 * time.Second
 )
@@ -40,8 +40,8 @@ func Run(ctx context.Context, c Config) error {
 		return fmt.Errorf("write the record: %w", err)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for thread := range threads {
-		rng := rand.New(rand.NewPCG(c.World.Seed, uint64(c.Node*threads+thread)))
+	for thread := range Threads {
+		rng := rand.New(rand.NewPCG(c.World.Seed, uint64(c.Node*Threads+thread)))
 		group.Go(func() error { return c.loop(ctx, rng) })
 	}
 	return group.Wait()

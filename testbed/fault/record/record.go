@@ -82,9 +82,9 @@ type Header struct {
 // use, and buffers nothing, so a process that is killed loses nothing.
 type Log struct{ *os.File }
 
-// OpenLog opens a file to add lines to it.
-func OpenLog(path string) (Log, error) {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+// CreateLog creates a file, and refuses to overwrite evidence.
+func CreateLog(path string) (Log, error) {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	return Log{f}, err
 }
 

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/treecache/testbed/check"
+	"kestrel.example/treecache/testbed/fault"
+	"kestrel.example/treecache/testbed/fault/rig"
+)
+
+// A campaign is jobs with consecutive seeds.
+type campaign struct {
+	base             fault.Job
+	faults, parallel int
+	keep             bool
+
+	mu      sync.Mutex // guards all below, and standard output
+	started uint64
+	reports []check.Report
+	failed  []uint64
+}
+
+func runCommand() *cobra.Command {
+	c := &campaign{base: fault.Job{Config: rig.Config{Nodes: 20, CacheSize: 32 << 20}}}
+	cmd := &cobra.Command{
+		Use:     "run",
+		Short:   "Run jobs under seeded faults on this machine, and check the promises (needs root)",
+		Example: "  tcfault run --seed 7\n  tcfault run --faults 1000",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return c.run(cmd.Context()) },
+	}
+	rigFlags(cmd, &c.base.Config)
+	f := cmd.Flags()
+	f.Uint64Var(&c.base.World.Seed, "seed", 1, "the first job's seed, which fixes its files, faults and shape")
+	f.IntVar(&c.base.World.Seconds, "seconds", 60, "the length of a job")
+	f.DurationVar(&c.base.Rest, "rest", defaultRest, "a rank thread's pause between calls")
+	f.StringSliceVar(&c.base.Only, "only", nil, "inject only these faults: "+strings.Join(faultNames, ", "))
+	f.IntVar(&c.faults, "faults", 0, "run jobs until they have had this many faults (default one job)")
+	f.IntVar(&c.parallel, "parallel", max(1, runtime.NumCPU()/8), "jobs at one time")
+	f.BoolVar(&c.keep, "keep", false, "keep the logs and records of jobs that pass too")
+	return cmd
+}
+
+var faultNames = append(fault.Names(), "none")
+
+func (c *campaign) run(ctx context.Context) error {
+	for _, name := range c.base.Only {
+		if !slices.Contains(faultNames, name) {
+			return fmt.Errorf("unknown fault %q: use %s", name, strings.Join(faultNames, ", "))
+		}
+	}
+	if c.parallel < 1 || c.base.World.Seconds < 1 {
+		return errors.New("--parallel and --seconds must be at least 1")
+	}
+	if err := settle(&c.base.Config); err != nil {
+		return err
+	}
+	defer os.Remove(c.base.Out) // if it is empty
+	var lanes sync.WaitGroup
+	for range c.parallel {
+		lanes.Go(func() {
+			for job, ok := c.next(); ok && ctx.Err() == nil; job, ok = c.next() {
+				report, err := job.Test(ctx)
+				c.note(job, report, err)
+			}
+		})
+	}
+	lanes.Wait()
+	fmt.Printf("\n%v", check.Sum(c.reports))
+	if len(c.failed) > 0 {
+		return fmt.Errorf("%d of %d jobs failed, with seeds %v", len(c.failed), len(c.reports), c.failed)
+	}
+	return ctx.Err()
+}
+
+// next returns the next job, unless there have been enough faults or a job has had none.
+func (c *campaign) next() (fault.Job, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	barren := slices.ContainsFunc(c.reports, func(r check.Report) bool { return r.FaultCount() == 0 })
+	if c.started > 0 && (barren || check.Sum(c.reports).FaultCount() >= c.faults) {
+		return fault.Job{}, false
+	}
+	c.started++
+	return vary(c.base, c.base.World.Seed+c.started-1), true
+}
+
+// vary shapes a job by its seed alone, so that any job of a campaign can be run again by itself.
+func vary(j fault.Job, seed uint64) fault.Job {
+	// All the data is several times one cache, but a small share of all of them.
+	j.World.Seed, j.World.Bytes = seed, int64(j.Nodes)*j.CacheSize/6
+	j.Out = filepath.Join(j.Out, fmt.Sprint("seed", seed))
+	shapes := [][]string{{}, {"--fan-out=2"}, {"--fan-out=3", "--stripes=3"}}
+	j.PlanFlags = slices.Concat(shapes[seed%3], j.PlanFlags)
+	j.Saved = seed%5 == 0
+	if long := []string{"cut", "storage-stall", "pause", "storage-fail"}; seed%4 == 0 && j.World.Seconds >= 50 && len(j.Only) == 0 {
+		j.Long = long[seed/4%4]
+	}
+	return j
+}
+
+func (c *campaign) note(j fault.Job, report check.Report, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reports = append(c.reports, report)
+	fmt.Printf("seed %d: %s\n", j.World.Seed, report.Summary())
+	if err != nil {
+		c.failed = append(c.failed, j.World.Seed)
+		fmt.Printf("seed %d FAILED: %v\n", j.World.Seed, err)
+	}
+	if err == nil && !c.keep {
+		_ = os.RemoveAll(j.Out) // at worst some scratch is left
+		return
+	}
+	fmt.Printf("seed %d: its logs and records are in %q\n", j.World.Seed, j.Out)
+}

@@ -1,0 +1,169 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/testbed/fault/record"
+	"kestrel.example/treecache/testbed/fault/rig"
+)
+
+// A card is a fault, and how many times it is in its deck.
+type card struct {
+	copies int
+	play   func(*play) error
+}
+
+// A deck is shuffled and dealt one card at a time, so even a short job meets
+// many kinds of fault. A job deals from two decks at once.
+type deck struct {
+	cards map[string]card
+	// gap is the shortest wait after a fault. The longest is three times that.
+	gap time.Duration
+	// moves says that the deck's faults may move the root.
+	moves bool
+}
+
+// The heavy deck takes nodes away. Its gap is the time that the ledger gets to replace a member.
+var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
+	"crash":      {5, func(p *play) error { return p.crash(record.Crash, p.victims(1)) }},
+	"power-loss": {3, func(p *play) error { return p.crash(record.PowerLoss, p.victims(1)) }},
+	"tenth":      {2, func(p *play) error { return p.crash(record.Crash, p.victims(tenthOf(p.Nodes))) }},
+	"roots":      {1, (*play).killRoots},
+	"kill-front": {1, (*play).killFront},
+	"pause":      {4, breaking(record.Pause)},
+	"cut":        {2, breaking(record.Cut)},
+	"cut-in":     {1, breaking(record.CutIn)},
+	"cut-out":    {1, breaking(record.CutOut)},
+	"firewall":   {1, breaking(record.Firewall)},
+	"partition":  {2, (*play).partition},
+}}
+
+// The light deck leaves every node healthy.
+var lightDeck = deck{gap: 600 * time.Millisecond, cards: map[string]card{
+	"kill-cache":    {8, breaking(record.KillCache)},
+	"stop-cache":    {4, breaking(record.StopCache)},
+	"stop-front":    {3, breaking(record.StopFront)},
+	"slow-link":     {3, breaking(record.SlowLink)},
+	"fill-disk":     {2, breaking(record.FillDisk)},
+	"storage-stall": {2, outage(record.StorageStall)},
+	"storage-fail":  {1, outage(record.StorageFail)},
+	"storage-away":  {1, outage(record.StorageAway)},
+	"rewrite":       {3, change(record.Rewrite)},
+	"delete":        {2, change(record.Delete)},
+	"create":        {2, change(record.Create)},
+	"swap":          {2, change(record.Swap)},
+}}
+
+// Names returns the names of all faults.
+func Names() []string {
+	return slices.Concat(slices.Sorted(maps.Keys(heavyDeck.cards)), slices.Sorted(maps.Keys(lightDeck.cards)))
+}
+
+func tenthOf(nodes int) int { return (nodes + 9) / 10 }
+
+// longHold outlasts the deadline of promise 3.
+const longHold = 33 * time.Second
+
+// deal plays the card called first, if any, for longHold, and then d's cards until the calm.
+func (r *run) deal(ctx context.Context, d deck, first string) error {
+	rng := rand.New(rand.NewPCG(r.World.Seed, uint64(d.gap)))
+	var pile []string
+	for _, name := range slices.Sorted(maps.Keys(d.cards)) {
+		if len(r.Only) == 0 || slices.Contains(r.Only, name) {
+			pile = append(pile, slices.Repeat([]string{name}, d.cards[name].copies)...)
+		}
+	}
+	for i := 0; len(pile) > 0; i++ {
+		if i%len(pile) == 0 {
+			rng.Shuffle(len(pile), func(a, b int) { pile[a], pile[b] = pile[b], pile[a] })
+		}
+		time.Sleep(between(rng, d.gap, 3*d.gap))
+		if r.left() < calm {
+			break
+		}
+		// Each play has its own generator, so what it draws cannot shift later cards.
+		name, p := pile[i%len(pile)], &play{run: r, ctx: ctx, rng: rand.New(rand.NewPCG(rng.Uint64(), 0))}
+		p.hold = between(rng, d.gap/5, 4*d.gap)
+		chosen := d.cards[name]
+		if i == 0 && first != "" {
+			name, p.hold = first, longHold
+			if chosen = d.cards[name]; chosen.play == nil {
+				chosen = lightDeck.cards[name]
+			}
+		}
+		if d.moves {
+			if _, err := r.survey(ctx, nil); err != nil {
+				return err
+			}
+		}
+		err := chosen.play(p)
+		p.release()
+		if err != nil {
+			return fmt.Errorf("fault %q: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func between(rng *rand.Rand, low, high time.Duration) time.Duration {
+	return low + time.Duration(rng.Int64N(int64(high-low)))
+}
+
+// A play is one card being played.
+type play struct {
+	*run
+	ctx  context.Context
+	rng  *rand.Rand
+	hold time.Duration
+	// claimed are the machines that this play may break.
+	claimed []*rig.Machine
+}
+
+func (p *play) claim(node int) bool {
+	if !p.claims[node].TryLock() {
+		return false
+	}
+	p.claimed = append(p.claimed, p.rig.Machines[node])
+	return true
+}
+
+func (p *play) release() {
+	for _, m := range p.claimed {
+		p.claims[m.Node].Unlock()
+	}
+}
+
+// victims claims n machines. The first is most often the root or the busiest interior node.
+func (p *play) victims(n int) []*rig.Machine {
+	s := p.shape.Load()
+	p.claim([]int{s.root, s.root, s.interior, p.rng.IntN(p.Nodes), p.rng.IntN(p.Nodes)}[p.rng.IntN(5)])
+	for len(p.claimed) < n {
+		p.claim(p.rng.IntN(p.Nodes))
+	}
+	return p.claimed
+}
+
+// event begins the record of a fault on these machines.
+func (p *play) event(kind record.Kind, machines ...*rig.Machine) record.Event {
+	e := record.Event{Kind: kind, Start: record.Now()}
+	for _, m := range machines {
+		if e.Nodes = append(e.Nodes, m.Node); m.Node == p.shape.Load().root {
+			e.Note = "root"
+		}
+	}
+	return e
+}
+
+// end writes e to the timeline. A fault that could not be undone has no end.
+func (p *play) end(e record.Event, err error) error {
+	if err == nil {
+		e.End = record.Now()
+	}
+	return errors.Join(err, p.timeline.Add(e))
+}

@@ -1,0 +1,237 @@
+package fault
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/testbed/fault/record"
+	"kestrel.example/treecache/testbed/fault/rig"
+	"kestrel.example/treecache/testbed/fault/world"
+	"kestrel.example/treecache/testbed/standin"
+)
+
+const slowMegabits = 8
+
+// errNoProcess means that the process to be hit was being replaced just then.
+var errNoProcess = errors.New("no such process")
+
+// inject starts a fault on one machine. Its Undo is nil if the product has to undo it.
+func inject(kind record.Kind, m *rig.Machine) (rig.Undo, error) {
+	signal := func(which string, sig unix.Signal) (rig.Undo, error) {
+		if !m.SignalChild(which, sig) {
+			return nil, errNoProcess
+		}
+		return nil, nil
+	}
+	switch kind {
+	case record.KillCache:
+		return signal(rig.CacheProcess, unix.SIGKILL)
+	case record.StopCache:
+		return signal(rig.CacheProcess, unix.SIGSTOP)
+	case record.KillFront:
+		return signal(rig.FrontProcess, unix.SIGKILL)
+	case record.StopFront:
+		return signal(rig.FrontProcess, unix.SIGSTOP)
+	case record.Crash:
+		return nil, m.Kill()
+	case record.PowerLoss: // a crash that closes no connection
+		undo, err := rig.Drop(m.Inbound(), m.Outbound())
+		return undo, errors.Join(err, m.Kill())
+	case record.Pause:
+		m.Signal(unix.SIGSTOP)
+		return func() error { m.Signal(unix.SIGCONT); return nil }, nil
+	case record.FillDisk:
+		return m.Fill()
+	case record.Cut:
+		return rig.Drop(m.Inbound(), m.Outbound())
+	case record.CutIn:
+		return rig.Drop(m.Inbound())
+	case record.CutOut:
+		return rig.Drop(m.Outbound())
+	case record.Firewall:
+		return rig.Drop(m.Callers())
+	case record.SlowLink:
+		return m.Slow(slowMegabits)
+	}
+	return nil, fmt.Errorf("%q is not a fault of one machine", kind)
+}
+
+// undoLater ends a fault after the play's hold.
+func (p *play) undoLater(undo rig.Undo, err error) error {
+	if err != nil || undo == nil {
+		return err
+	}
+	time.Sleep(p.hold)
+	return undo()
+}
+
+func breaking(kind record.Kind) func(*play) error {
+	return func(p *play) error {
+		m := p.victims(1)[0]
+		e := p.event(kind, m)
+		err := p.undoLater(inject(kind, m))
+		if errors.Is(err, errNoProcess) {
+			return nil
+		}
+		return p.end(e, err)
+	}
+}
+
+// partition cuts off up to a third of the machines, which can still reach each other.
+func (p *play) partition() error {
+	side := p.victims(1 + p.rng.IntN(max(1, p.Nodes/3)))
+	var flows []rig.Flow
+	for _, in := range side {
+		for _, out := range p.rig.Machines {
+			if !slices.Contains(side, out) {
+				flows = append(flows, in.Towards(out), out.Towards(in))
+			}
+		}
+	}
+	e := p.event(record.Partition, side...)
+	return p.end(e, p.undoLater(rig.Drop(flows...)))
+}
+
+func (p *play) crash(kind record.Kind, machines []*rig.Machine) error {
+	e := p.event(kind, machines...)
+	var all errgroup.Group
+	for _, m := range machines {
+		all.Go(func() error {
+			undo, err := inject(kind, m)
+			if time.Sleep(p.hold); err != nil || undo == nil {
+				return err
+			}
+			return undo()
+		})
+	}
+	if err := all.Wait(); err != nil {
+		return p.end(e, err)
+	}
+	return p.revive(e)
+}
+
+// killFront leaves the ranks on a dead mount for a while, and then restarts the node.
+func (p *play) killFront() error {
+	m := p.victims(1)[0]
+	e := p.event(record.KillFront, m)
+	_, err := inject(record.KillFront, m)
+	time.Sleep(p.hold)
+	if err = errors.Join(err, m.Kill()); err != nil {
+		return p.end(e, err)
+	}
+	return p.revive(e)
+}
+
+// killRoots kills root after root, more than a ledger of five could spare, and only then restarts them.
+func (p *play) killRoots() (err error) {
+	const replacement = 3 * time.Second
+	var events []record.Event
+	for len(events) < min(4, p.Nodes/3) && p.left() > calm && err == nil {
+		root := p.shape.Load().root
+		for !p.claim(root) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		events = append(events, p.event(record.Crash, p.rig.Machines[root]))
+		if err = p.rig.Machines[root].Kill(); err == nil {
+			_, err = p.survey(p.ctx, p.claimed)
+		}
+		time.Sleep(replacement)
+		if err == nil {
+			_, err = p.survey(p.ctx, p.claimed)
+		}
+	}
+	for _, e := range events {
+		err = errors.Join(err, p.revive(e))
+	}
+	return err
+}
+
+// revive restarts the machines of e, each with some kind of disk, and ends e.
+func (p *play) revive(e record.Event) error {
+	var all errgroup.Group
+	for _, node := range e.Nodes {
+		m := p.rig.Machines[node]
+		disk, undo, err := p.swapDisk(m)
+		e.Note = strings.TrimSpace(fmt.Sprintf("%s %s-disk", e.Note, disk))
+		all.Go(func() error {
+			if err == nil {
+				err = m.Start(p.ctx)
+			}
+			if err == nil {
+				err = p.startRank(p.ctx, m)
+			}
+			if undo != nil {
+				err = errors.Join(err, undo())
+			}
+			return err
+		})
+	}
+	return p.end(e, all.Wait())
+}
+
+// swapDisk decides what a machine finds on its disk when it comes back.
+func (p *play) swapDisk(m *rig.Machine) (name string, undo rig.Undo, err error) {
+	now, err := m.Image()
+	if err != nil {
+		return "", nil, err
+	}
+	earlier, crashedBefore := p.earlier[m.Node]
+	p.earlier[m.Node] = now
+	switch roll := p.rng.IntN(7); {
+	case roll == 0:
+		return "empty", nil, m.Restore(nil)
+	case roll == 1:
+		return "foreign", nil, m.Restore(p.foreign)
+	case roll == 2:
+		err = m.Restore(nil)
+		undo, fillErr := m.Fill()
+		return "full", undo, errors.Join(err, fillErr)
+	case roll <= 4:
+		return "damaged", nil, m.Restore(now.Damaged(p.rng.Uint64()))
+	case roll == 5 && crashedBefore:
+		return "rolled-back", nil, m.Restore(earlier)
+	}
+	return "old", nil, nil
+}
+
+var modes = map[record.Kind]standin.Mode{
+	record.StorageStall: standin.Stall, record.StorageFail: standin.Fail, record.StorageAway: standin.Away,
+}
+
+func outage(kind record.Kind) func(*play) error {
+	return func(p *play) error {
+		if !p.storageClaim.TryLock() {
+			return nil
+		}
+		defer p.storageClaim.Unlock()
+		e := p.event(kind)
+		p.storage.SetMode(modes[kind])
+		time.Sleep(p.hold)
+		p.storage.SetMode(standin.Up)
+		return p.end(e, nil)
+	}
+}
+
+// change alters a group that ranks have read, are reading, or are about to read.
+func change(kind record.Kind) func(*play) error {
+	return func(p *play) (err error) {
+		frontier := int(float64(record.Now()-p.start) / float64(p.World.Seconds) * float64(p.world.Groups))
+		g := max(0, frontier-2+p.rng.IntN(5))
+		for p.changed[g] {
+			g++
+		}
+		if g >= p.world.Groups {
+			return nil
+		}
+		p.changed[g] = true
+		e := p.event(kind)
+		e.Path, err = p.world.Apply(p.disk, world.Change(kind), g)
+		return p.end(e, err)
+	}
+}

@@ -1,0 +1,249 @@
+// Package fault runs real treecache jobs under seeded faults. A [Job] tests the
+// promises, and a [Trial] times one fault. Each runs in a sandbox of its own.
+package fault
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/treecache/testbed/fault/probe"
+	"kestrel.example/treecache/testbed/fault/record"
+	"kestrel.example/treecache/testbed/fault/rig"
+	"kestrel.example/treecache/testbed/fault/world"
+	"kestrel.example/treecache/testbed/standin"
+)
+
+// The files that a Job leaves in Out, beside the nodes' logs.
+const (
+	countsFile   = "counts.json"
+	timelineFile = "timeline.jsonl"
+	rankFiles    = "rank*.jsonl"
+)
+
+const (
+	// storageOps keeps the root's queue busy, so that faults find fetches in flight.
+	storageOps = 600
+	// savedFile is the saved snapshot, from the top of storage.
+	savedFile = "saved/stack.snapshot"
+	// calm is the end of a job, in which no fault starts, so that recovery shows.
+	calm = 8 * time.Second
+	// rankLimit is how long after a job's end its ranks may still be in a call.
+	rankLimit = 70 * time.Second
+)
+
+// A Job is one run of ranks under faults.
+type Job struct {
+	rig.Config
+	World world.Spec
+	// Saved serves the stack from a saved snapshot.
+	Saved bool
+	// Long, if not "", is a fault to begin with, which outlasts the deadline.
+	Long string
+	// Only limits the faults to these names, unless it is empty.
+	Only []string
+	// Rest is a rank thread's pause between calls.
+	Rest time.Duration
+}
+
+// A run is a Job in progress.
+type run struct {
+	Job
+	world    *world.World
+	disk     string // the real directory behind the stand-in
+	storage  *standin.Server
+	rig      *rig.Rig
+	timeline record.Log
+	start    record.Time
+	// foreign is a disk that another job left.
+	foreign rig.Image
+	// earlier is each machine's disk as it was at an earlier crash. Only the heavy deck uses it.
+	earlier map[int]rig.Image
+	// changed holds the groups that have been changed. Only the light deck uses it.
+	changed map[int]bool
+	// claims has a lock for each machine, held by the fault that is breaking it.
+	claims []sync.Mutex
+	// storageClaim is held by the fault that has set the stand-in's mode.
+	storageClaim sync.Mutex
+	// shape is as last surveyed.
+	shape atomic.Pointer[shape]
+}
+
+// prepare builds storage and machines, and plans the job.
+func (j Job) prepare(ctx context.Context) (r *run, err error) {
+	r = &run{Job: j, earlier: map[int]rig.Image{}, changed: map[int]bool{}, claims: make([]sync.Mutex, j.Nodes)}
+	if r.world, err = world.New(j.World); err != nil {
+		return nil, err
+	}
+	if r.disk, err = rig.TempDir(); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(os.Chmod(r.disk, 0o755), r.world.Build(r.disk)); err != nil {
+		return nil, err
+	}
+	config := standin.Config{Dir: r.disk, Trees: r.world.Trees(), Ops: storageOps}
+	var flags []string
+	if j.Saved {
+		if err := r.save(ctx, config); err != nil {
+			return nil, err
+		}
+		flags = []string{"--snapshot", filepath.Join(rig.Storage, savedFile)}
+	}
+	if r.storage, err = standin.Serve(config); err != nil {
+		return nil, err
+	}
+	if r.rig, err = rig.New(j.Config, r.storage); err != nil {
+		return nil, err
+	}
+	if err := r.rig.Plan(ctx, flags...); err != nil {
+		return nil, err
+	}
+	r.storage.Reset()
+	r.timeline, err = record.CreateLog(filepath.Join(j.Out, timelineFile))
+	return r, err
+}
+
+// save puts a saved snapshot of the stack on storage, reading through a server with no throttle.
+func (r *run) save(ctx context.Context, config standin.Config) error {
+	config.Ops = 0
+	storage, err := standin.Serve(config)
+	if err != nil {
+		return err
+	}
+	saver, err := rig.New(rig.Config{Treecache: r.Treecache, Nodes: 1, Out: r.Out}, storage)
+	if err != nil {
+		return err
+	}
+	out := filepath.Join(r.disk, savedFile)
+	if err := os.Mkdir(filepath.Dir(out), 0o755); err != nil {
+		return err
+	}
+	return saver.Run(ctx, "snapshot", "save", filepath.Join(rig.Storage, string(r.world.Stack.Kind)), "--out", out)
+}
+
+// Run runs the job in this process's sandbox. Its error is for what no record
+// shows, such as a node that crashed or never came back.
+func (j Job) Run(ctx context.Context) error {
+	foreign, err := j.foreignDisk(ctx)
+	if err != nil {
+		return fmt.Errorf("run an earlier job: %w", err)
+	}
+	r, err := j.prepare(ctx)
+	if err != nil {
+		return err
+	}
+	r.foreign = foreign
+	if err = r.launch(ctx); err == nil {
+		if err = r.injectAll(ctx); err == nil {
+			err = r.finish(ctx)
+		}
+	}
+	counts, _ := json.Marshal(r.storage.Counts()) // never fails
+	return errors.Join(err, r.rig.Crashes(), os.WriteFile(filepath.Join(j.Out, countsFile), counts, 0o644))
+}
+
+// foreignDisk runs a short job of one node on other bytes at the same paths, and kills it.
+func (j Job) foreignDisk(ctx context.Context) (rig.Image, error) {
+	out, err := rig.TempDir()
+	if err != nil {
+		return nil, err
+	}
+	other := Job{
+		Config: rig.Config{Treecache: j.Treecache, Nodes: 1, CacheSize: j.CacheSize, Out: out},
+		World:  world.Spec{Seed: ^j.World.Seed, Seconds: 1, Bytes: 8 << 20},
+	}
+	r, err := other.prepare(ctx)
+	if err == nil {
+		err = r.launch(ctx)
+	}
+	if err == nil {
+		err = r.awaitRanks()
+	}
+	if err != nil {
+		log, _ := os.ReadFile(filepath.Join(out, "node0.log")) // it goes with the sandbox
+		return nil, fmt.Errorf("%w\n%s", err, log)
+	}
+	m := r.rig.Machines[0]
+	if err := m.Kill(); err != nil {
+		return nil, err
+	}
+	return m.Image()
+}
+
+func (r *run) launch(ctx context.Context) error {
+	if err := r.rig.Start(ctx, func(*rig.Machine) error { return nil }); err != nil {
+		return err
+	}
+	r.start = record.Now()
+	for _, m := range r.rig.Machines {
+		if err := r.startRank(ctx, m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) startRank(ctx context.Context, m *rig.Machine) error {
+	// A rank that was killed may have left half a line, so each has its own file.
+	file := filepath.Join(r.Out, fmt.Sprintf("rank%d-%d.jsonl", m.Node, time.Now().UnixMilli()))
+	_, err := m.StartRank(ctx, nil, []string{fmt.Sprint("GOMAXPROCS=", probe.Threads)}, "rank",
+		"--top", m.Top, "--node", strconv.Itoa(m.Node), "--out", file, "--rest", r.Rest.String(), "--start", fmt.Sprintf("%f", r.start),
+		"--seed", fmt.Sprint(r.World.Seed), "--seconds", strconv.Itoa(r.World.Seconds), "--bytes", fmt.Sprint(r.World.Bytes))
+	return err
+}
+
+// left returns how long the ranks have yet to run.
+func (r *run) left() time.Duration {
+	return time.Duration((float64(r.World.Seconds) - float64(record.Now()-r.start)) * float64(time.Second))
+}
+
+func (r *run) injectAll(ctx context.Context) error {
+	if _, err := r.survey(ctx, nil); err != nil {
+		return err
+	}
+	var both errgroup.Group
+	both.Go(func() error { return r.deal(ctx, heavyDeck, r.Long) })
+	both.Go(func() error { return r.deal(ctx, lightDeck, "") })
+	return both.Wait()
+}
+
+func (r *run) awaitRanks() error {
+	limit := time.After(r.left() + rankLimit)
+	for _, m := range r.rig.Machines {
+		for _, rank := range m.Ranks() {
+			select {
+			case <-rank.Done:
+			case <-limit:
+				return fmt.Errorf("the rank on node %d hangs", m.Node)
+			}
+			if rank.Err != nil {
+				return fmt.Errorf("the rank on node %d: %w", m.Node, rank.Err)
+			}
+		}
+	}
+	return nil
+}
+
+// finish waits for the ranks, and checks that every node is in use again.
+func (r *run) finish(ctx context.Context) error {
+	if err := r.awaitRanks(); err != nil {
+		return err
+	}
+	s, err := r.survey(ctx, nil)
+	for _, n := range s.Nodes {
+		if !n.Up {
+			err = errors.Join(err, fmt.Errorf("node %d is down in the last status, with every fault undone", n.Node))
+		}
+	}
+	text, _ := json.MarshalIndent(s, "", " ") // never fails
+	return errors.Join(err, os.WriteFile(filepath.Join(r.Out, "status.json"), text, 0o644))
+}

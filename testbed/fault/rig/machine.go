@@ -1,0 +1,202 @@
+package rig
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/testbed/bench/usage"
+	"kestrel.example/treecache/testbed/standin"
+)
+
+// readyLimit is how long a node may take to start: a long stall of storage and a deadline.
+const readyLimit = 70 * time.Second
+
+// A Machine is one node's pretend computer. One goroutine at a time may break it.
+type Machine struct {
+	Node int
+	// Top is the top of storage as the node's ranks see it. Start sets it.
+	Top string
+
+	rig        *Rig
+	holder     int // a process that keeps the namespaces alive
+	supervisor *exec.Cmd
+	ranks      []*Rank
+}
+
+func (m *Machine) path(name string) string {
+	return filepath.Join(m.rig.dir, strconv.Itoa(m.Node), name)
+}
+
+func (m *Machine) state() string { return m.path("disk/state") }
+
+func (m *Machine) logFile() string {
+	return filepath.Join(m.rig.Out, fmt.Sprintf("node%d.log", m.Node))
+}
+
+func (m *Machine) command(ctx context.Context, argv ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, "nsenter", slices.Concat([]string{"-t", strconv.Itoa(m.holder), "-m", "-n"}, argv)...)
+}
+
+func (m *Machine) build(storage *standin.Server) error {
+	client := m.path("client")
+	if err := errors.Join(os.MkdirAll(client, 0o755), m.makeDisk()); err != nil {
+		return err
+	}
+	if _, err := standin.Mount(storage.Addr(), client, standin.MountOptions{Name: fmt.Sprint("node", m.Node)}); err != nil {
+		return err
+	}
+	holder := exec.Command("sleep", "infinity")
+	holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNS | unix.CLONE_NEWNET}
+	if err := holder.Start(); err != nil {
+		return err
+	}
+	m.holder = holder.Process.Pid
+	_, err := output(m.command(context.Background(), "mount", "-n", "--move", client, Storage))
+	return errors.Join(err, unix.Unmount(client, unix.MNT_DETACH), m.plug())
+}
+
+// Start starts the machine's node, and waits until ranks may start.
+func (m *Machine) Start(ctx context.Context) error {
+	log, err := os.OpenFile(m.logFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	fmt.Fprintf(log, "--- started at %.3f\n", float64(time.Now().UnixMilli())/1e3)
+	cmd := m.command(ctx, m.rig.Treecache, "node", "--job", m.rig.jobFile(), "--dir", m.state(),
+		"--host", m.address(), "--cache-size", strconv.FormatInt(m.rig.CacheSize, 10))
+	news, w, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer news.Close()
+	cmd.Stdout, cmd.Stderr = w, log
+	// A machine has two cores, however many the real one has.
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	err = errors.Join(cmd.Start(), w.Close(), news.SetReadDeadline(time.Now().Add(readyLimit)))
+	if err != nil {
+		return err
+	}
+	m.supervisor = cmd
+	line, err := bufio.NewReader(news).ReadString('\n')
+	prefix, ok := strings.CutPrefix(strings.TrimSpace(line), fmt.Sprintf("ready %d ", m.Node))
+	if !ok {
+		return fmt.Errorf("node %d did not become ready, see %q: %w", m.Node, log.Name(), errors.Join(err, unexpected(line)))
+	}
+	m.Top = prefix + Storage
+	return nil
+}
+
+func unexpected(line string) error {
+	if line == "" {
+		return nil
+	}
+	return fmt.Errorf("it printed %q", line)
+}
+
+// A Rank is a process that reads through a machine's node.
+type Rank struct {
+	// Done is closed when the rank has ended, and Err and Ended are set.
+	Done  chan struct{}
+	Err   error
+	Ended time.Time
+	pid   int
+}
+
+// StartRank runs this program with args on the machine.
+func (m *Machine) StartRank(ctx context.Context, stdout io.Writer, env []string, args ...string) (*Rank, error) {
+	cmd := m.command(ctx, slices.Concat([]string{"/proc/1/exe"}, args)...)
+	cmd.Stdout, cmd.Stderr, cmd.Env = stdout, os.Stderr, append(os.Environ(), env...)
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	r := &Rank{Done: make(chan struct{}), pid: cmd.Process.Pid}
+	go func() {
+		r.Err, r.Ended = cmd.Wait(), time.Now()
+		close(r.Done)
+	}()
+	m.ranks = append(m.ranks, r)
+	return r, nil
+}
+
+// Ranks returns the ranks that have been started since the last Kill.
+func (m *Machine) Ranks() []*Rank { return m.ranks }
+
+// processes returns the machine's ranks, then its supervisor, then the node's children.
+func (m *Machine) processes() (pids []int) {
+	for _, r := range m.ranks {
+		select {
+		case <-r.Done:
+		default:
+			pids = append(pids, r.pid)
+		}
+	}
+	if m.supervisor != nil {
+		pids = append(pids, usage.Family(m.supervisor.Process.Pid)...)
+	}
+	return pids
+}
+
+// Signal signals every process on the machine.
+func (m *Machine) Signal(sig unix.Signal) {
+	for _, pid := range m.processes() {
+		_ = unix.Kill(pid, sig) // it may just have ended
+	}
+}
+
+// The node's processes, by the word in their command lines.
+const (
+	CacheProcess = "cache-process"
+	FrontProcess = "front-process"
+)
+
+// SignalChild signals one of the node's two processes, and says whether it was there.
+func (m *Machine) SignalChild(which string, sig unix.Signal) bool {
+	for _, pid := range m.processes() {
+		argv, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		if strings.Contains(string(argv), "\x00"+which+"\x00") {
+			return unix.Kill(pid, sig) == nil
+		}
+	}
+	return false
+}
+
+// Kill kills every process on the machine, and waits until they have gone.
+func (m *Machine) Kill() error {
+	m.Signal(unix.SIGSTOP) // so that the supervisor replaces nothing
+	var ends []int
+	for _, pid := range m.processes() {
+		if fd, err := unix.PidfdOpen(pid, 0); err == nil {
+			defer unix.Close(fd)
+			ends = append(ends, fd)
+			_ = unix.Kill(pid, unix.SIGKILL)
+		}
+	}
+	deadline := time.Now().Add(readyLimit)
+	for _, fd := range ends {
+		for n := 0; n <= 0; {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("a process of node %d outlived SIGKILL by %v", m.Node, readyLimit)
+			}
+			n, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 100)
+		}
+	}
+	if m.supervisor != nil {
+		_ = m.supervisor.Wait() // it was killed
+	}
+	m.supervisor, m.ranks = nil, nil
+	return nil
+}

@@ -1,0 +1,64 @@
+package fault
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/testbed/fault/rig"
+)
+
+// surveyLimit is how long a job may be without a root.
+const surveyLimit = 30 * time.Second
+
+// A shape is the nodes whose loss hurts most.
+type shape struct {
+	root int
+	// interior is the node, other than the root, with the most descendants.
+	interior int
+}
+
+// shapeOf returns false unless s has exactly one root.
+func shapeOf(s status.Job) (shape, bool) {
+	var found shape
+	roots, most := 0, -1
+	for _, n := range s.Nodes {
+		if n.Root {
+			found.root = n.Node
+			roots++
+		} else if n.Descendants > most {
+			found.interior, most = n.Node, n.Descendants
+		}
+	}
+	return found, roots == 1
+}
+
+// survey asks the machines that are not down in turn, until one names a root that is not down.
+func survey(ctx context.Context, r *rig.Rig, down []*rig.Machine) (s status.Job, found shape, err error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyLimit)
+	defer cancel()
+	for i := 0; ctx.Err() == nil; i++ {
+		m := r.Machines[len(r.Machines)-1-i%len(r.Machines)]
+		if slices.Contains(down, m) {
+			continue
+		}
+		if s, err = m.Status(ctx); err == nil {
+			if found, ok := shapeOf(s); ok && !slices.Contains(down, r.Machines[found.root]) {
+				return s, found, nil
+			}
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return s, found, fmt.Errorf("status named no single root for %v (last error: %w)", surveyLimit, err)
+}
+
+// survey brings r.shape up to date.
+func (r *run) survey(ctx context.Context, down []*rig.Machine) (status.Job, error) {
+	s, found, err := survey(ctx, r.rig, down)
+	if err == nil {
+		r.shape.Store(&found)
+	}
+	return s, err
+}
