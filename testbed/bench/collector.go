@@ -132,13 +132,15 @@ func (s *session) begin(ctx context.Context, start *starting, flags []string) (e
 	if err := firstFailure(joined, func(j joining) string { return j.Failed }); err != nil {
 		return err
 	}
-	if len(s.present) < max(1, len(s.Hosts)-s.MayLose) {
+	healthy := s.healthy(s.present)
+	if len(healthy) < max(1, len(s.healthy(s.Hosts))-s.MayLose) {
 		return fmt.Errorf("only %d of %d machines joined within %v", len(s.present), len(s.Hosts), s.Patience)
 	}
-	start.Hosts, start.Witness = s.present, s.present[0]
+	start.Hosts, start.Witness = s.present, healthy[0]
 	for _, host := range s.present {
 		start.Stagers = append(start.Stagers, joined[host].Stagers)
 	}
+	sleep(ctx, time.Until(time.Unix(s.StartAt, 0))-s.StartDelay)
 	if _, err := s.shelf.counts.Counts(ctx, true); err != nil {
 		return err
 	}
@@ -180,12 +182,13 @@ func (s *session) follow(ctx context.Context, start starting) (job status.Job, f
 		failed = errors.Join(failed, err)
 		r := s.newReport(run)
 		r.Storage, r.Prepared, before = loadOf(before, after), s.shelf.made, after
-		r.addRun(s.Hosts, done)
+		r.Started = start.At
+		r.addRun(s.Config, done)
 		s.reports = append(s.reports, r)
 
 		start = starting{At: time.Now().Add(s.StartDelay)}
-		if i := slices.IndexFunc(s.present, func(host string) bool { return done[host].Strike == nil || !s.Fault.WholeMachine }); i >= 0 {
-			start.Witness = s.present[i]
+		if i := slices.IndexFunc(r.ByNode, func(n NodeRun) bool { return !n.Struck }); i >= 0 {
+			start.Witness = r.ByNode[i].Host
 		}
 		s.board.Post(s.topics.run(run+1), start)
 	}

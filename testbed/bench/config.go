@@ -68,7 +68,10 @@ type Config struct {
 	// Port is the first of the ports that the benchmark itself listens on: the board,
 	// the stand-in, then one for each staging node. If it is 0, any free ports do.
 	Port int
-	// MayLose is how many machines may go missing in a launch that still passes.
+	// Struck are the hosts that something else will cut off or stop. They are counted
+	// apart from the healthy ones.
+	Struck []string
+	// MayLose is how many other machines may go missing in a launch that still passes.
 	MayLose int
 
 	// Treecache is the program to time. The flags are added to its plan, node and
@@ -93,6 +96,8 @@ type Config struct {
 	// StartDelay, unless 0, starts the clock and all machines that long after the job
 	// is planned. Otherwise the clock starts first, and planning counts.
 	StartDelay time.Duration
+	// StartAt is the earliest Unix time, in seconds, at which a launch starts.
+	StartAt int64
 }
 
 func (c *Config) check() error {
@@ -108,10 +113,20 @@ func (c *Config) check() error {
 			return fmt.Errorf("method %q has no cache node for --fault to hit", l.Method)
 		}
 	}
+	for _, host := range c.Struck {
+		if !slices.Contains(c.Hosts, host) {
+			return fmt.Errorf("--struck names %q, which is not in --hosts", host)
+		}
+	}
 	if len(c.Hosts) == 0 || c.Runs < 1 || c.StorageOps < 1 || c.Limit <= 0 {
 		return errors.New("a benchmark needs a host, and --runs, --storage-ops and --limit above 0")
 	}
 	return c.Fault.check()
+}
+
+// healthy returns hosts without those that are in Struck.
+func (c *Config) healthy(hosts []string) []string {
+	return slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return slices.Contains(c.Struck, host) })
 }
 
 // storage is where every machine mounts the stand-in.

@@ -27,6 +27,7 @@ type Report struct {
 	Nodes        int `json:"nodes"`
 	RanksPerNode int `json:"ranks_per_node"`
 
+	Started time.Time     `json:"started,omitzero"`
 	Slowest time.Duration `json:"slowest_rank_ns"`
 	// Tail is the time that the slowest 1% of ranks took at least.
 	Tail   time.Duration `json:"slowest_percent_ns"`
@@ -34,6 +35,9 @@ type Report struct {
 	// Began is when the last machine began, and Ready when the last node was ready.
 	Began time.Duration `json:"last_began_ns"`
 	Ready time.Duration `json:"last_ready_ns"`
+
+	// StruckSlowest is the slowest rank that finished on a node that a fault hit.
+	StruckSlowest time.Duration `json:"slowest_struck_rank_ns,omitempty"`
 
 	Healthy workload.Result `json:"healthy_nodes"`
 	Struck  workload.Result `json:"struck_nodes,omitzero"`
@@ -58,8 +62,8 @@ func (s *session) newReport(run int) Report {
 	return Report{Work: s.Work, Method: s.Method, Run: run + 1, Machines: len(s.Hosts), Nodes: len(s.Hosts) * s.Nodes, RanksPerNode: s.Ranks}
 }
 
-func (r *Report) addRun(hosts []string, done map[string]finishing) {
-	for _, host := range hosts {
+func (r *Report) addRun(c *Config, done map[string]finishing) {
+	for _, host := range c.Hosts {
 		f, ok := done[host]
 		if !ok {
 			r.Lost = append(r.Lost, host)
@@ -74,8 +78,11 @@ func (r *Report) addRun(hosts []string, done map[string]finishing) {
 	}
 	var times []time.Duration
 	for i, n := range r.ByNode {
-		if r.ByNode[i].Struck = r.Strike.hit(n); r.ByNode[i].Struck {
+		if r.ByNode[i].Struck = r.Strike.hit(n) || slices.Contains(c.Struck, n.Host); r.ByNode[i].Struck {
 			r.Struck.Add(n.Result)
+			for _, took := range n.Ranks {
+				r.StruckSlowest = max(r.StruckSlowest, took)
+			}
 			continue
 		}
 		r.Healthy.Add(n.Result)
@@ -117,7 +124,8 @@ func (r *Report) judge(c *Config, failure error) {
 	problem(failure != nil, "%v", failure)
 	problem(all.Wrong > 0, "%d wrong answers, such as %s", all.Wrong, all.FirstWrong)
 	problem(r.Healthy.Errors > 0, "%d errors on healthy nodes (%s), such as %s", r.Healthy.Errors, few(r.failing()), r.Healthy.FirstError)
-	problem(len(r.Lost) > c.MayLose, "%d machines were lost, and --may-lose is %d", len(r.Lost), c.MayLose)
+	lost := len(c.healthy(r.Lost))
+	problem(lost > c.MayLose, "%d machines were lost, and --may-lose is %d", lost, c.MayLose)
 	problem(c.Fault.Action != "" && r.Strike == nil && failure == nil, "the fault did not take place before the victim's ranks were done")
 	if r.Method.cached() {
 		fetches := max(r.Storage.MostFetches, r.Storage.MostMisses)

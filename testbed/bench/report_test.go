@@ -14,9 +14,10 @@ import (
 func TestAStruckNodeCountsOnlyForWrongAnswers(t *testing.T) {
 	summed := func(struck workload.Result) Report {
 		r := Report{Method: Live, Run: 1}
-		r.addRun([]string{"a", "b"}, map[string]finishing{
-			"a": {Nodes: []NodeRun{{Host: "a", Node: 0, Ranks: []time.Duration{1, 2, 3}}}},
-			"b": {Nodes: []NodeRun{{Host: "b", Node: 1, Ranks: []time.Duration{9}, Result: struck}}, Strike: &Strike{Node: 1}},
+		r.addRun(&Config{Hosts: []string{"a", "b", "cut"}, Struck: []string{"cut"}}, map[string]finishing{
+			"a":   {Nodes: []NodeRun{{Host: "a", Node: 0, Ranks: []time.Duration{1, 2, 3}}}},
+			"cut": {Nodes: []NodeRun{{Host: "cut", Node: 2, Ranks: []time.Duration{20}}}},
+			"b":   {Nodes: []NodeRun{{Host: "b", Node: 1, Ranks: []time.Duration{9}, Result: struck}}, Strike: &Strike{Node: 1}},
 		})
 		r.judge(&Config{}, nil)
 		return r
@@ -26,6 +27,7 @@ func TestAStruckNodeCountsOnlyForWrongAnswers(t *testing.T) {
 	assert.Equal(t, 4, r.Struck.Errors)
 	assert.EqualValues(t, 3, r.Slowest)
 	assert.EqualValues(t, 2, r.Median)
+	assert.EqualValues(t, 20, r.StruckSlowest)
 	assert.Len(t, summed(workload.Result{Wrong: 1}).Problems, 1)
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -10,11 +11,11 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-const rowFormat = "%-8v %-14v %6v %5v | %8v %7v %7v %6v %6v | %7v %5v %4v | %5v %5v %6v | %5v %5v %6v\n"
+const rowFormat = "%-8v %-16v %6v %5v | %8v %7v %7v %6v %6v | %7v %5v %4v | %5v %5v %6v | %5v %5v %6v\n"
 
 // WriteHeading writes the top of the table.
 func WriteHeading(w io.Writer) {
-	fmt.Fprintf(w, "%-36s | %-38s | %-18s | %-18s | %s\n", "", "seconds", "storage", "most on a node", "root")
+	fmt.Fprintf(w, "%-38s | %-38s | %-18s | %-18s | %s\n", "", "seconds", "storage", "most on a node", "root")
 	fmt.Fprintf(w, rowFormat, "workload", "method", "nodes", "ranks", "slowest", "1%", "median", "ready", "call",
 		"ops", "fetch", "miss", "anon", "file", "cpu", "conns", "anon", "cpu")
 }
@@ -23,7 +24,7 @@ func WriteHeading(w io.Writer) {
 func (r Report) WriteRow(w io.Writer) {
 	method := string(r.Method)
 	if r.Run > 1 {
-		method += fmt.Sprint(" run ", r.Run)
+		method += fmt.Sprint("/", r.Run)
 	}
 	var root NodeRun
 	if r.Root != nil {
@@ -54,10 +55,11 @@ func (r Report) notes() (notes []string) {
 		note(s.Prefetched > 0, "the root fetched %d items ahead, %d of them unused; storage gave %s",
 			s.Prefetched, s.Unused, humanize.Bytes(uint64(r.Storage.Bytes)))
 	}
-	if r.Strike != nil {
-		note(true, "fault: %v; %d refetches; %d errors on healthy nodes, %d on struck ones",
-			r.Strike, r.Storage.Refetches, r.Healthy.Errors, r.Struck.Errors)
-	}
+	note(r.Strike != nil, "fault: %v", r.Strike)
+	note(len(r.Lost) > 0 || slices.ContainsFunc(r.ByNode, func(n NodeRun) bool { return n.Struck }),
+		"%d refetches; %d errors on healthy nodes; %d on struck ones, whose slowest rank took %s s; started at Unix time %.1f",
+		r.Storage.Refetches, r.Healthy.Errors, r.Struck.Errors, seconds(r.StruckSlowest), float64(r.Started.UnixMilli())/1000)
+	note(r.Method.cached() && r.Run == 1 && r.Storage.Refetches > 0, "fetched most often: %q", r.Storage.MostFetched)
 	note(len(r.Lost) > 0, "lost: %s", few(r.Lost))
 	for _, p := range r.Problems {
 		note(true, "FAILED: %s", p)

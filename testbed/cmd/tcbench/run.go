@@ -33,21 +33,20 @@ func localCommand() *cobra.Command {
 
 func machineCommand() *cobra.Command {
 	var (
-		f           flags
-		hosts, name string
+		f                   flags
+		hosts, struck, name string
 	)
 	c := &cobra.Command{
 		Use:     "machine",
 		Short:   "Do one machine's part; give every machine the same flags but for --host",
 		Example: `  tcbench machine --collector m0 --hosts 'm[1-8]' --host "$(hostname -s)" --dir /var/tmp/tcbench`,
 		Args:    cobra.NoArgs,
-		RunE: func(c *cobra.Command, _ []string) error {
-			list, err := hostlist.Parse(hosts)
-			if err != nil {
+		RunE: func(c *cobra.Command, _ []string) (err error) {
+			if f.Hosts, err = hostNames(hosts); err != nil {
 				return fmt.Errorf("--hosts: %w", err)
 			}
-			for _, host := range list {
-				f.Hosts = append(f.Hosts, host.Name)
+			if f.Struck, err = hostNames(struck); err != nil {
+				return fmt.Errorf("--struck: %w", err)
 			}
 			if f.Port < 1 {
 				return errors.New("--port must be above 0, so that machines can find the collector")
@@ -59,11 +58,24 @@ func machineCommand() *cobra.Command {
 	c.Flags().StringVar(&f.Collector, "collector", "", "the `machine` that serves storage and prints the results; it may be among --hosts")
 	c.Flags().StringVar(&name, "host", "", "this machine's `name`")
 	c.Flags().IntVar(&f.Port, "port", 7400, "first of the benchmark's own ports, which are two and one for each node")
+	c.Flags().StringVar(&struck, "struck", "", "machines that you will cut off or stop yourself, to be counted apart")
+	c.Flags().Int64Var(&f.StartAt, "start-at", 0, "hold the first launch until this Unix `time`, in seconds")
 	f.register(c)
 	for _, required := range []string{"hosts", "collector", "host", "dir"} {
 		_ = c.MarkFlagRequired(required) // fails only for an unknown flag
 	}
 	return c
+}
+
+func hostNames(list string) (names []string, err error) {
+	if list == "" {
+		return nil, nil
+	}
+	hosts, err := hostlist.Parse(list)
+	for _, host := range hosts {
+		names = append(names, host.Name)
+	}
+	return names, err
 }
 
 // run does a host's part, and prints the results if it is the collector.

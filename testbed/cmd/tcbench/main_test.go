@@ -1,0 +1,45 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/testbed/bench"
+)
+
+func TestEveryMethodGivesRightAnswers(t *testing.T) {
+	dir := t.TempDir()
+	out, err := exec.Command("go", "build", "-o", dir, ".", "../../../cmd/treecache").CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	results := filepath.Join(dir, "results")
+	out, err = exec.Command(filepath.Join(dir, "tcbench"), append(strings.Fields(`local --files 64 --bytes 4MiB --nodes 3 --ranks 2
+		--method live,order,snapshot,snapshot-order,direct,stage,warm --cache-size 128MiB --limit 1m --json`), results)...).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+
+	text, err := os.ReadFile(results)
+	require.NoError(t, err)
+	reports := map[bench.Method]bench.Report{}
+	for line := range bytes.Lines(text) {
+		var r bench.Report
+		require.NoError(t, json.Unmarshal(line, &r))
+		assert.EqualValues(t, 3*2*4<<20, r.Healthy.Bytes, r.Method)
+		reports[r.Method] = r
+	}
+	require.Len(t, reports, 7)
+	assert.Equal(t, 1, reports[bench.Live].Storage.MostFetches)
+	assert.Equal(t, 1, reports[bench.Staged].Storage.MostFetches)
+	assert.GreaterOrEqual(t, reports[bench.Direct].Storage.MostFetches, 3)
+	assert.Zero(t, reports[bench.Warm].Storage.Total)
+	assert.Less(t, reports[bench.Saved].Storage.Total, reports[bench.Live].Storage.Total)
+	for _, n := range reports[bench.Live].ByNode {
+		assert.Positive(t, n.Anonymous, "node %d", n.Node)
+	}
+}
