@@ -1,0 +1,40 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/treecache/internal/doctor"
+	"kestrel.example/treecache/internal/job"
+)
+
+func init() {
+	var o doctor.Options
+	c := &cobra.Command{
+		Use:   "doctor [flags]",
+		Short: "Check that this machine can run the cache, and name remedies",
+		Long: `Try FUSE, user namespaces, cache space, clocks and ports as the present user.
+Run it on a compute node, which often differs from a login node. The exit status
+is 1 if a check failed, and 0 if there were only warnings.`,
+		Example: `  srun --nodes 1 treecache doctor`,
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) (err error) {
+			if o.Port == 0 {
+				o.Port = job.NewKey().DefaultPort()
+			}
+			for _, finding := range doctor.Examine(o) {
+				fmt.Println(finding)
+				if finding.Verdict == doctor.Failure {
+					err = exitStatus(1)
+				}
+			}
+			return err
+		},
+	}
+	tmpDirFlag(c, &o.TmpDir)
+	c.Flags().StringVar(&o.Storage, "storage", ".", "a `directory` on shared storage, where a file is made and removed to read its clock")
+	c.Flags().DurationVar(&o.Skew, "clock-skew", job.DefaultSkew, "the difference of clocks that jobs will allow for")
+	c.Flags().IntVar(&o.Port, "port", 0, "the first port that jobs will try (default a random one from 10000 to 15999)")
+	rootCommand.AddCommand(c)
+}

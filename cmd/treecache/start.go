@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/treecache/internal/launch"
+)
+
+// holdFlag makes `start` the background process that keeps the cache going.
+const holdFlag = "hold"
+
+func init() {
+	var (
+		flags launchFlags
+		hold  bool
+	)
+	c := &cobra.Command{
+		Use:   "start [flags]",
+		Short: "Start the cache for a script with several steps",
+		Long: `Start the cache as "treecache run" does, leave it running, and print the shell
+commands that set TREECACHE_PREFIX and lead later commands to it. Storage is
+served as it is now, so steps must not read each other's output through the cache.`,
+		Example: `  eval "$(treecache start --in-place "$CONDA_PREFIX")"
+  treecache run -- srun python train.py
+  treecache run -- srun python evaluate.py
+  treecache stop`,
+		Args: cobra.NoArgs,
+		RunE: func(c *cobra.Command, _ []string) error {
+			if hold {
+				return flags.hold(c.Context())
+			}
+			exports, err := launch.Detach(c.Context(), append(os.Args[1:], "--"+holdFlag))
+			if err != nil {
+				exports = "false\n" // so that eval fails too
+			}
+			fmt.Print(exports)
+			return err
+		},
+	}
+	flags.register(c)
+	c.Flags().BoolVar(&hold, holdFlag, false, "")
+	_ = c.Flags().MarkHidden(holdFlag)
+	rootCommand.AddCommand(c)
+}
+
+func (f *launchFlags) hold(ctx context.Context) error {
+	noteSignals()
+	if _, ok := launch.Running(); ok {
+		return errors.New("this job's cache is running already; `treecache stop` ends it")
+	}
+	fleet, err := f.start(ctx, nil)
+	if err != nil {
+		return err
+	}
+	var exports strings.Builder
+	for _, setting := range fleet.Variables() {
+		name, value, _ := strings.Cut(setting, "=")
+		fmt.Fprintf(&exports, "export %s=%s;\n", name, launch.Quote(value))
+	}
+	if err := fleet.Hold(ctx, exports.String()); err != nil {
+		return errors.Join(err, fleet.Stop())
+	}
+	return f.stop(context.WithoutCancel(ctx), fleet)
+}

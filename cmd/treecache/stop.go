@@ -1,0 +1,25 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/treecache/internal/launch"
+)
+
+func init() {
+	rootCommand.AddCommand(&cobra.Command{
+		Use:   "stop",
+		Short: `End the cache that "treecache start" began, and print its report`,
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			cache, ok := launch.Running()
+			if !ok {
+				return errors.New(`no cache is running for this shell; one is begun with: eval "$(treecache start)"`)
+			}
+			return cache.Release(os.Stderr)
+		},
+	})
+}

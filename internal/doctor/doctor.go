@@ -1,0 +1,65 @@
+// Package doctor checks that a machine has what treecache needs, by trying each
+// thing as the present user.
+package doctor
+
+import (
+	"fmt"
+	"time"
+)
+
+// A Verdict says how much a finding matters.
+type Verdict string
+
+// A warning limits what can be done, and a failure stops every job.
+const (
+	OK      Verdict = "ok"
+	Warning Verdict = "warning"
+	Failure Verdict = "FAILED"
+)
+
+// A Finding is the result of one check.
+type Finding struct {
+	Topic   string
+	Verdict Verdict
+	Detail  string
+	// Remedy is empty if all is well.
+	Remedy string
+}
+
+func (f Finding) String() string {
+	text := fmt.Sprintf("%-8s %-16s %s", f.Verdict, f.Topic, f.Detail)
+	if f.Remedy != "" {
+		text += fmt.Sprintf("\n%25s %s", "remedy:", f.Remedy)
+	}
+	return text
+}
+
+// Options says what a job would use.
+type Options struct {
+	// TmpDir holds the cache and the mount.
+	TmpDir string
+	// Storage is a directory on shared storage that the user can write in.
+	Storage string
+	Skew    time.Duration
+	Port    int
+}
+
+// Examine runs every check.
+func Examine(o Options) []Finding {
+	return []Finding{checkFUSE(o.TmpDir), checkNamespaces(), checkSpace(o.TmpDir), checkClock(o.Storage, o.Skew), checkPorts(o.Port)}
+}
+
+// A topic makes findings.
+type topic string
+
+func (t topic) ok(format string, args ...any) Finding {
+	return Finding{string(t), OK, fmt.Sprintf(format, args...), ""}
+}
+
+func (t topic) warn(problem any, remedy string) Finding {
+	return Finding{string(t), Warning, fmt.Sprint(problem), remedy}
+}
+
+func (t topic) fail(problem any, remedy string) Finding {
+	return Finding{string(t), Failure, fmt.Sprint(problem), remedy}
+}

@@ -1,0 +1,62 @@
+package launch
+
+import (
+	"context"
+	"os"
+	"os/exec"
+
+	"kestrel.example/treecache/internal/hostlist"
+)
+
+// An Allocation is the machines that a job has, and the way to reach them.
+type Allocation struct {
+	Hosts []hostlist.Host
+	route route
+}
+
+// A route runs programs on hosts.
+type route interface {
+	// deploy starts an agent on each of f's hosts, and may go on until ctx ends.
+	deploy(ctx context.Context, f *Fleet) error
+	// command runs argv on one host.
+	command(ctx context.Context, host string, argv []string) *exec.Cmd
+}
+
+// Find returns the hosts in hostFile or, if that is "", those of the Slurm or
+// PBS job that this process is in, or else this machine alone. Slurm's hosts
+// are reached with srun, and others with remoteShell.
+func Find(ctx context.Context, hostFile string, remoteShell []string) (a Allocation, err error) {
+	a.route = shell(remoteShell)
+	slurmJob, pbsFile := os.Getenv("SLURM_JOB_ID"), os.Getenv("PBS_NODEFILE")
+	switch {
+	case hostFile != "":
+		a.Hosts, err = hostlist.ReadFile(hostFile)
+	case slurmJob != "":
+		a.route = slurm{}
+		a.Hosts, err = slurmHosts(ctx, slurmJob)
+	case pbsFile != "":
+		a.Hosts, err = hostlist.ReadFile(pbsFile)
+	default:
+		a.Hosts = []hostlist.Host{{Name: "localhost"}}
+	}
+	return a, err
+}
+
+// Remote reports whether ranks may start elsewhere than as descendants of this process.
+func (a Allocation) Remote() bool {
+	_, scheduled := a.route.(slurm)
+	return scheduled || len(a.names()) > 1 || !isLocal(a.Hosts[0].Name)
+}
+
+// names lists each host once.
+func (a Allocation) names() []string {
+	seen := make(map[string]bool, len(a.Hosts))
+	names := make([]string, 0, len(a.Hosts))
+	for _, h := range a.Hosts {
+		if !seen[h.Name] {
+			seen[h.Name] = true
+			names = append(names, h.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,62 @@
+package launch
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrel.example/treecache/internal/host"
+	"kestrel.example/treecache/internal/status"
+)
+
+// OrderCommand is the subcommand that must print host.Order of its argument.
+const OrderCommand = "print-order"
+
+const (
+	askHosts = 2
+	askTime  = 25 * time.Second
+)
+
+// Status gathers the state of the job.
+func (f *Fleet) Status(ctx context.Context) (status.Job, error) {
+	j, err := host.Status(ctx, f.Dir)
+	if err == nil {
+		return j, nil
+	}
+	out, err := f.ask(ctx, "status", "--json", "--dir", f.Dir)
+	if err == nil {
+		err = json.Unmarshal(out, &j)
+	}
+	return j, err
+}
+
+// Order returns the order in which ranks have read.
+func (f *Fleet) Order(ctx context.Context) ([]byte, error) {
+	if order, err := host.Order(ctx, f.Dir); err == nil {
+		return order, nil
+	}
+	return f.ask(ctx, OrderCommand, f.Dir)
+}
+
+// ask runs the program on a host that is ready, for a launcher that has no node
+// beside it, as on a login node.
+func (f *Fleet) ask(ctx context.Context, arguments ...string) ([]byte, error) {
+	err := errors.New("no host is running the cache")
+	hosts := f.reached(ready)
+	for _, name := range hosts[:min(len(hosts), askHosts)] {
+		ctx, cancel := context.WithTimeout(ctx, askTime)
+		c := f.route.command(ctx, name, append([]string{f.program()}, arguments...))
+		var complaint bytes.Buffer
+		c.Stderr = &complaint
+		out, failure := c.Output()
+		cancel()
+		if failure == nil {
+			return out, nil
+		}
+		err = fmt.Errorf("%s: %w: %s", name, failure, bytes.TrimSpace(complaint.Bytes()))
+	}
+	return nil, err
+}

@@ -1,0 +1,125 @@
+package launch
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"kestrel.example/treecache/internal/host"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/cmdline"
+	"kestrel.example/treecache/internal/launch/scratch"
+)
+
+// Marks that a user may write in a command, where a shell would expand a
+// variable too early.
+const (
+	// PrefixMark stands for the prefix, in arguments and in the environment.
+	PrefixMark = "{treecache}"
+	// ExecMark, as a whole argument, stands for the wrapper of each rank.
+	ExecMark = "{treecache-exec}"
+)
+
+const (
+	// dirVariable gives the directory that the cache has on every host.
+	dirVariable = "TREECACHE_DIR"
+	// cacheVariable describes a running cache to later commands.
+	cacheVariable = "TREECACHE_CACHE"
+
+	// readyFile appears in a host's directory when its ranks may start.
+	readyFile = "ready"
+)
+
+// awaitReady is a shell command that waits for the file $0, for less than a
+// read's deadline, and then runs its arguments.
+const awaitReady = `i=0; until [ -e "$0" ]; do [ $((i+=1)) -le 25 ] || ` +
+	`{ echo "treecache: the cache did not start on $(uname -n)" >&2; exit 125; }; sleep 1; done; exec "$@"`
+
+// A Cache is what a command must know of a running cache to use it.
+type Cache struct {
+	// Dir is the same on every host.
+	Dir string
+	// Remote says that ranks may start elsewhere than as the command's descendants.
+	Remote bool
+	// InPlace says that ranks need to enter their node's mount namespace.
+	InPlace bool
+	// Partial says that some hosts were not ready at the start.
+	Partial bool
+}
+
+// Running returns the cache that the environment describes, if its launcher is
+// alive on this machine.
+func Running() (c Cache, ok bool) {
+	if json.Unmarshal([]byte(os.Getenv(cacheVariable)), &c) != nil {
+		return c, false
+	}
+	_, err := scratch.Owner(c.home())
+	return c, err == nil
+}
+
+// home is the launcher's own directory, on its own machine.
+func (c Cache) home() string { return c.Dir + "-launcher" }
+
+func (c Cache) program() string { return filepath.Join(c.Dir, "bin", "treecache") }
+
+func (c Cache) prefix() string { return host.SlotDir(c.Dir, 0).Mount() }
+
+// Variables returns the settings that lead commands to c.
+func (c Cache) Variables() []string {
+	description, _ := json.Marshal(c) // never fails
+	return []string{job.PrefixVariable + "=" + c.prefix(), dirVariable + "=" + c.Dir, cacheVariable + "=" + string(description)}
+}
+
+// Environ returns the environment for a command.
+func (c Cache) Environ() []string { return append(Fill(os.Environ(), c.prefix()), c.Variables()...) }
+
+// Fill returns words with prefix in place of each PrefixMark.
+func Fill(words []string, prefix string) []string {
+	filled := make([]string, len(words))
+	for i, word := range words {
+		filled[i] = strings.ReplaceAll(word, PrefixMark, prefix)
+	}
+	return filled
+}
+
+// Command returns what to run for the user's command, so that each rank waits for
+// its node and enters it. Where that cannot be arranged, it says what is lost.
+func (c Cache) Command(command []string) (argv []string, caveat string, err error) {
+	command = Fill(command, c.prefix())
+	wrapper := []string{c.program(), "exec", "--dir", c.Dir, "--"}
+	if c.Partial { // the program itself may not have arrived
+		wrapper = append([]string{"/bin/sh", "-c", awaitReady, filepath.Join(c.Dir, readyFile)}, wrapper...)
+	}
+	if slices.Contains(command, ExecMark) {
+		for _, word := range command {
+			if word == ExecMark {
+				argv = append(argv, wrapper...)
+			} else {
+				argv = append(argv, word)
+			}
+		}
+		return argv, "", nil
+	}
+
+	argv, err = cmdline.Wrap(command, wrapper)
+	if err == nil {
+		return argv, "", nil
+	}
+	remedy := fmt.Sprintf("%v; write %s before the ranks' program, or `treecache run --` before each step of a script", err, ExecMark)
+	if _, absent := os.Stat(c.program()); absent == nil && errors.Is(err, cmdline.ErrNoLauncher) {
+		command = append(wrapper, command...) // it is a rank itself
+	} else if c.InPlace {
+		return nil, "", errors.New("--in-place cannot reach the ranks: " + remedy)
+	}
+	switch {
+	case c.Remote && c.InPlace:
+		caveat = "--in-place covers the command and its children, but no ranks that it launches: " + remedy
+	case c.Partial:
+		caveat = "ranks on hosts that are not ready will find no files under the prefix: " + remedy
+	}
+	return command, caveat, nil
+}

@@ -1,0 +1,42 @@
+package launch
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestMarksAreFilledIn(t *testing.T) {
+	c := Cache{Dir: "/d", Remote: true, InPlace: true}
+	argv, caveat, err := c.Command(strings.Fields("aprun -n 2 {treecache-exec} python --in={treecache}/x"))
+	require.NoError(t, err)
+	assert.Empty(t, caveat)
+	assert.Equal(t, "aprun -n 2 /d/bin/treecache exec --dir /d -- python --in=/d/0/mnt/x", strings.Join(argv, " "))
+
+	t.Setenv("PYTHONPATH", "{treecache}/a:{treecache}/b")
+	assert.Contains(t, c.Environ(), "PYTHONPATH=/d/0/mnt/a:/d/0/mnt/b")
+}
+
+func TestRanksThatCannotBeWrappedNeverMissInPlaceSilently(t *testing.T) {
+	command := strings.Fields("srun --multi-prog ranks.conf")
+	argv, caveat, err := Cache{Dir: "/d", Remote: true}.Command(command)
+	require.NoError(t, err)
+	assert.Equal(t, command, argv)
+	assert.Empty(t, caveat)
+
+	_, caveat, err = Cache{Dir: "/d", Remote: true, Partial: true}.Command(command)
+	require.NoError(t, err)
+	assert.Contains(t, caveat, ExecMark)
+
+	_, _, err = Cache{Dir: "/d", Remote: true, InPlace: true}.Command(command)
+	assert.ErrorContains(t, err, ExecMark)
+}
+
+func TestAShellReadsQuotedWordsAsTheyWere(t *testing.T) {
+	out, err := exec.Command("sh", "-c", Quote("printf", "[%s]", "it's", "$HOME `x`", "", "a\nb")).Output()
+	require.NoError(t, err)
+	assert.Equal(t, "[it's][$HOME `x`][][a\nb]", string(out))
+}

@@ -1,0 +1,13 @@
+// Package launch starts a job's cache on the machines of an allocation.
+//
+// The launcher copies the program to a private directory on each host and runs
+// it there as an agent, through srun or a remote shell. They talk in lines, over
+// the agent's standard streams:
+//
+//	agent:     here HOST ADDRESS PORT   where this host's node will listen
+//	launcher:  the job file, in base64  once most hosts are here
+//	agent:     ready HOST               or: failed HOST REASON
+//
+// The agent then serves until its standard input ends. That also happens when
+// the launcher is killed, so no cache outlives its job.
+package launch

@@ -1,0 +1,147 @@
+package launch
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel.example/treecache/internal/hostlist"
+	"kestrel.example/treecache/internal/job"
+)
+
+// patience is how long the rest are awaited, once most hosts have reached a
+// stage and no more are arriving.
+const patience = 2 * time.Second
+
+var order = []stage{called, here, ready}
+
+// A roll records how far each host has come, and decides when to go on. It does no I/O.
+type roll struct {
+	hosts  []string
+	states map[string]*state
+	// moved is when a host last reached a stage.
+	moved time.Time
+}
+
+type state struct {
+	stage   stage
+	late    bool // it missed a stage, and nobody waits for it until it moves
+	address job.Address
+	reason  string // why it failed
+}
+
+func (s *state) reached(goal stage) bool {
+	return slices.Index(order, s.stage) >= slices.Index(order, goal)
+}
+
+func newRoll(hosts []string) *roll {
+	r := &roll{hosts: hosts, states: make(map[string]*state, len(hosts))}
+	for _, host := range hosts {
+		r.states[host] = new(state)
+	}
+	return r
+}
+
+// record notes m, and reports whether it was news. A host never goes back a
+// stage, and its first failure is the one that counts.
+func (r *roll) record(m message, now time.Time) bool {
+	s := r.states[m.host]
+	switch {
+	case s == nil || s.stage == failed:
+		return false
+	case m.stage == failed:
+		s.reason = m.detail
+	case s.reached(m.stage):
+		return false
+	case m.stage == here:
+		if _, err := fmt.Sscan(m.detail, &s.address.Host, &s.address.Port); err != nil {
+			return false
+		}
+	}
+	s.stage, s.late, r.moved = m.stage, false, now
+	return true
+}
+
+// split returns the hosts that have reached goal, and the others.
+func (r *roll) split(goal stage) (reached, others []string) {
+	for _, host := range r.hosts {
+		if r.states[host].reached(goal) {
+			reached = append(reached, host)
+		} else {
+			others = append(others, host)
+		}
+	}
+	return reached, others
+}
+
+// settle reports whether the launch may go on from goal, and if so stops waiting
+// for the hosts that are behind. It needs more than half of all hosts.
+func (r *roll) settle(goal stage, now time.Time) (bool, error) {
+	var reached, lost, awaited int
+	for _, s := range r.states {
+		switch {
+		case s.reached(goal):
+			reached++
+		case s.stage == failed:
+			lost++
+		case !s.late:
+			awaited++
+		}
+	}
+	if 2*lost >= len(r.hosts) {
+		return false, fmt.Errorf("the cache failed on %d of %d hosts: %s", lost, len(r.hosts), r.explain(goal))
+	}
+	if 2*reached <= len(r.hosts) || awaited > 0 && now.Sub(r.moved) < patience {
+		return false, nil
+	}
+	for _, s := range r.states {
+		s.late = !s.reached(goal)
+	}
+	return true, nil
+}
+
+// explain says briefly why hosts have not reached goal.
+func (r *roll) explain(goal stage) string {
+	const most = 3
+	byReason := map[string][]string{}
+	_, behind := r.split(goal)
+	for _, host := range behind {
+		reason := r.states[host].reason
+		if reason == "" {
+			reason = "no answer yet"
+		}
+		if len(byReason) < most || byReason[reason] != nil {
+			byReason[reason] = append(byReason[reason], host)
+		}
+	}
+	var parts []string
+	for _, reason := range slices.Sorted(maps.Keys(byReason)) {
+		hosts := byReason[reason]
+		names := strings.Join(hosts[:min(len(hosts), most)], ", ")
+		if len(hosts) > most {
+			names += fmt.Sprintf(" and %d more", len(hosts)-most)
+		}
+		parts = append(parts, names+": "+reason)
+	}
+	return strings.Join(parts, "; ")
+}
+
+// nodes returns the job's nodes. Hosts that are not here yet come last, away from
+// the top of the trees, under their own names and the usual port.
+func (r *roll) nodes(listed []hostlist.Host, usualPort int) []job.Address {
+	var present, absent []job.Address
+	for _, h := range listed {
+		s := r.states[h.Name]
+		list, a := &present, s.address
+		if !s.reached(here) {
+			list, a = &absent, job.Address{Host: h.Name, Port: usualPort}
+		}
+		if h.Port != 0 {
+			a.Port = h.Port
+		}
+		*list = append(*list, a)
+	}
+	return append(present, absent...)
+}

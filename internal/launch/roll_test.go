@@ -1,0 +1,68 @@
+package launch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/hostlist"
+	"kestrel.example/treecache/internal/job"
+)
+
+var epoch = time.Unix(0, 0)
+
+// hear records lines as hosts print them.
+func hear(t *testing.T, r *roll, messages ...message) {
+	t.Helper()
+	for _, m := range messages {
+		parsed, ok := parseMessage("a login banner with no newline" + m.String())
+		require.True(t, ok)
+		r.record(parsed, epoch)
+	}
+}
+
+func settled(t *testing.T, r *roll, goal stage, after time.Duration) bool {
+	t.Helper()
+	done, err := r.settle(goal, epoch.Add(after))
+	require.NoError(t, err)
+	return done
+}
+
+func TestASilentHostIsAwaitedOnceAndMayStillJoin(t *testing.T) {
+	r := newRoll([]string{"a", "b", "c"})
+	hear(t, r, message{called, "b", ""})
+	assert.False(t, settled(t, r, called, time.Hour), "one of three is too few")
+	hear(t, r, message{called, "c", ""})
+	assert.False(t, settled(t, r, called, patience/2))
+	assert.True(t, settled(t, r, called, patience))
+
+	hear(t, r, message{here, "b", "10.2.0.2 9001"}, message{here, "c", "c 9000"})
+	assert.True(t, settled(t, r, here, 0))
+	assert.Equal(t, []job.Address{{Host: "10.2.0.2", Port: 9001}, {Host: "c", Port: 7000}, {Host: "a", Port: 9000}},
+		r.nodes([]hostlist.Host{{Name: "a"}, {Name: "b"}, {Name: "c", Port: 7000}}, 9000))
+
+	hear(t, r, message{ready, "b", ""}, message{ready, "c", ""}, message{here, "a", "a 9000"})
+	assert.False(t, settled(t, r, ready, 0), "a host that moves is awaited again")
+	hear(t, r, message{ready, "a", ""}, message{called, "a", ""})
+	assert.True(t, settled(t, r, ready, 0))
+	assert.Empty(t, r.explain(ready))
+}
+
+func TestAFailedHostIsNotAwaitedAndHalfEndTheLaunch(t *testing.T) {
+	r := newRoll([]string{"a", "b", "c", "d"})
+	hear(t, r, message{ready, "a", ""}, message{ready, "b", ""}, message{ready, "c", ""},
+		message{failed, "d", "no FUSE"}, message{failed, "d", "it ended"}, message{ready, "stranger", ""})
+	assert.True(t, settled(t, r, ready, 0))
+
+	hear(t, r, message{failed, "c", "no FUSE"})
+	_, err := r.settle(ready, epoch)
+	assert.EqualError(t, err, "the cache failed on 2 of 4 hosts: c, d: no FUSE")
+}
+
+func TestAnExplanationStaysShortAtAnySize(t *testing.T) {
+	hosts, err := hostlist.Parse("n[1-9600]")
+	require.NoError(t, err)
+	assert.Equal(t, "n1, n2, n3 and 9597 more: no answer yet", newRoll(Allocation{Hosts: hosts}.names()).explain(here))
+}

@@ -1,0 +1,125 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel.example/treecache/internal/hostlist"
+)
+
+// slurm reaches hosts through steps of the job that this process is in.
+type slurm struct{}
+
+// stepOptions make a step that takes nothing from the user's steps, survives the
+// loss of a host, and looks nothing up on shared storage.
+var stepOptions = []string{
+	"--job-name=treecache", "--ntasks-per-node=1", "--quiet",
+	"--overlap", "--mem=0", "--gres=none", "--cpu-bind=none", "--mpi=none",
+	"--no-kill", "--kill-on-bad-exit=0", "--wait=0",
+	"--chdir=/", "--export=PATH=/usr/local/bin:/usr/bin:/bin",
+}
+
+// rankSettings start the names of variables that srun reads, and that are meant
+// for the user's ranks.
+var rankSettings = strings.Fields(`SLURM_NTASKS SLURM_NPROCS SLURM_NNODES SLURM_JOB_NUM_NODES SLURM_CPUS_PER
+	SRUN_CPUS_PER SLURM_CPU_BIND SLURM_TRES_ SLURM_GPU SLURM_MEM_ SLURM_HINT SLURM_THREADS_PER SLURM_EXACT
+	SLURM_EXCLUSIVE SLURM_DIST SLURM_HOSTFILE SLURM_LABELIO SLURM_STD SLURM_UNBUFFEREDIO SLURM_BCAST
+	SLURM_SEND_LIBS SLURM_TASK_PROLOG SLURM_TASK_EPILOG SLURM_TIMELIMIT SLURM_SIGNAL SLURM_CONTAINER SRUN_CONTAINER`)
+
+// slurmHosts asks the controller, since SLURM_JOB_NODELIST goes on naming nodes
+// that the job has lost, and a step that asks for one of those is refused.
+func slurmHosts(ctx context.Context, id string) ([]hostlist.Host, error) {
+	squeue := exec.CommandContext(ctx, "squeue", "--noheader", "--jobs="+id, "--format=%i %A %N")
+	squeue.Env = environWithout([]string{"SQUEUE_"})
+	out, err := squeue.Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = errors.New(strings.TrimSpace(string(exit.Stderr)))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("ask Slurm for the nodes of job %s: %w", id, err)
+	}
+	// The ID of a job array's last task also selects the array's other tasks.
+	for line := range strings.Lines(string(out)) {
+		if fields := strings.Fields(line); len(fields) == 3 && fields[1] == id {
+			return hostlist.Parse(fields[2])
+		}
+	}
+	return nil, fmt.Errorf("job %s, which SLURM_JOB_ID names, has no nodes", id)
+}
+
+// deploy calls the roll first, because one host that does not answer makes Slurm
+// abort both a broadcast and a step. Hosts that answer late get a step of their own.
+func (s slurm) deploy(ctx context.Context, f *Fleet) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	call, err := s.step(ctx, f, f.hosts, "sh", "-c",
+		makeDirectory+`; echo "`+message{stage: called, host: "$SLURMD_NODENAME"}.String()+`"`, "sh", f.Dir)
+	if err != nil {
+		return err
+	}
+	callEnded := f.spawn(call, f.hosts, called, nil)
+	if err := f.await(ctx, called); err != nil {
+		return err
+	}
+	started := map[string]bool{}
+	for more := true; more; {
+		select {
+		case <-callEnded:
+			more = false
+		default:
+		}
+		hosts := slices.DeleteFunc(f.reached(called), func(host string) bool { return started[host] })
+		if len(hosts) > 0 {
+			agents, err := s.step(ctx, f, hosts, append([]string{"--bcast=" + f.program(), "--send-libs=no", program}, f.agent...)...)
+			if err != nil {
+				return err
+			}
+			f.spawn(agents, hosts, "", nil)
+			for _, host := range hosts {
+				started[host] = true
+			}
+		}
+		select {
+		case <-callEnded:
+		case <-time.After(patience):
+		}
+	}
+	return nil
+}
+
+// step runs one task on each of hosts. Their names go in a file, as they may
+// be too long for an argument.
+func (slurm) step(ctx context.Context, f *Fleet, hosts []string, arguments ...string) (*exec.Cmd, error) {
+	list := filepath.Join(f.home(), fmt.Sprint("hosts-", time.Now().UnixNano()))
+	if err := os.WriteFile(list, []byte(strings.Join(hosts, "\n")+"\n"), 0o600); err != nil {
+		return nil, err
+	}
+	return srun(ctx, list, len(hosts), arguments), nil
+}
+
+func (slurm) command(ctx context.Context, host string, argv []string) *exec.Cmd {
+	return srun(ctx, host, 1, argv)
+}
+
+func srun(ctx context.Context, nodelist string, count int, arguments []string) *exec.Cmd {
+	size := []string{"--nodelist=" + nodelist, fmt.Sprint("--nodes=", count), fmt.Sprint("--ntasks=", count)}
+	c := background(ctx, slices.Concat([]string{"srun"}, stepOptions, size, arguments))
+	c.Env = environWithout(rankSettings)
+	return c
+}
+
+// environWithout returns the environment, less the variables that start with any of prefixes.
+func environWithout(prefixes []string) []string {
+	return slices.DeleteFunc(os.Environ(), func(setting string) bool {
+		return slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(setting, p) })
+	})
+}
