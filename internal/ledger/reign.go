@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"kestrel.example/treecache/internal/wire"
@@ -27,8 +28,9 @@ func finish(calls []*call, err error) {
 // A reign is what a node knows only while it is the root.
 type reign struct {
 	*seat
-	now   int
-	heard map[identity]int // when each member last answered
+	now    int
+	heard  map[identity]int // when each member last answered
+	nudged []identity       // sent an empty append since the last tick
 
 	proposed [][]*call // one for each entry with ops that is not yet applied, in order
 	copying  []copying // in order
@@ -126,6 +128,19 @@ func (r *reign) release() {
 	}
 }
 
+// canSpare reports whether m need not be sent. Raft follows every commit with
+// an empty append, which doubles the traffic. One a tick does the same work.
+func (r *reign) canSpare(m *pb.Message) bool {
+	if m.GetType() != pb.MsgApp || len(m.GetEntries()) > 0 {
+		return false
+	}
+	if slices.Contains(r.nudged, m.GetTo()) {
+		return true
+	}
+	r.nudged = append(r.nudged, m.GetTo())
+	return false
+}
+
 // follow reacts to what Raft has just done.
 func (r *reign) follow() {
 	if r.version != r.applied.version {
@@ -151,6 +166,7 @@ func (r *reign) follow() {
 
 func (r *reign) tick() {
 	r.now++
+	r.nudged = r.nudged[:0]
 	r.govern()
 	r.search()
 	r.release()

@@ -107,8 +107,11 @@ func (s *seat) advance() error {
 	if err := s.save(rd); err != nil {
 		return err
 	}
+	changes := slices.ContainsFunc(rd.CommittedEntries, isChange)
 	for _, m := range rd.Messages {
-		s.core.send(nodeOf(m.GetTo()), raftMessage{s.council, m})
+		if s.reign == nil || changes || !s.reign.canSpare(m) {
+			s.core.send(nodeOf(m.GetTo()), raftMessage{s.council, m})
+		}
 	}
 	status := s.raft.BasicStatus()
 	if s.reign != nil && (status.RaftState != raft.StateLeader || status.GetTerm() != s.applied.term) {

@@ -151,9 +151,9 @@ func (s *sim) calm() bool {
 	return len(members) == healthy && members.count(func(m member) bool { return m.voter }) == odd(healthy)
 }
 
-func (s *sim) awaitCalm() time.Duration {
+func (s *sim) awaitCalm() {
 	s.t.Helper()
-	return s.await("whole council", 30*time.Second, s.calm)
+	s.await("whole council", 30*time.Second, s.calm)
 }
 
 func (s *sim) describe() (text string) {

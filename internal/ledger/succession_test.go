@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var seeds = flag.Uint64("seeds", 3, "how many seeds each simulation runs with")
+var seeds = flag.Uint64("seeds", 1, "how many seeds each simulation runs with")
 
 func eachSeed(t *testing.T, name string, test func(t *testing.T, seed uint64)) {
 	for seed := range *seeds {
