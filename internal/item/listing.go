@@ -17,9 +17,14 @@ type Name struct {
 // A Listing is all of a directory's names but "." and "..", in byte order.
 type Listing []Name
 
+// Index returns name's place, and whether it is there.
+func (l Listing) Index(name string) (int, bool) {
+	return slices.BinarySearchFunc(l, name, func(n Name, s string) int { return strings.Compare(n.Name, s) })
+}
+
 // Find looks name up.
 func (l Listing) Find(name string) (Name, bool) {
-	i, ok := slices.BinarySearchFunc(l, name, func(n Name, s string) int { return strings.Compare(n.Name, s) })
+	i, ok := l.Index(name)
 	if !ok {
 		return Name{}, false
 	}

@@ -46,7 +46,7 @@ type Spec struct {
 const (
 	DefaultSkew         = 50 * time.Millisecond
 	DefaultFanOut       = 8
-	DefaultStripes      = 1
+	DefaultStripes      = 8
 	DefaultStorageCalls = 32
 )
 

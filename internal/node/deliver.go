@@ -8,13 +8,22 @@ import (
 	"kestrel.example/treecache/internal/protocol"
 )
 
+// What the fastest rank has asked for is pushed to all nodes, if it is small
+// enough that a round trip costs more than sending it in vain.
+const (
+	maxPushed = 64 << 10
+	pushHops  = 64
+)
+
 // deliver passes a cached item to those who asked for it, for the given need,
 // and to the stripe's followers if it is being pushed.
 func (n *node) deliver(key item.Key, need protocol.Need, askers []asker, have protocol.Have) {
 	// The root hides what it fetches until a rank wants it, so that it sees
 	// each item's first use, its own ranks' included.
 	if urgency := need.Urgency(); urgency < item.Guess && n.store.Reveal(have.ID) {
-		n.root().Used(key, urgency)
+		if popular := n.root().Used(key, urgency); popular && n.store.Size(have.ID) <= maxPushed {
+			have.Hops, have.Stripe = pushHops, n.topology.StripeOf(key)
+		}
 	}
 	for _, a := range askers {
 		if a.front {

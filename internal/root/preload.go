@@ -24,7 +24,11 @@ func (r *Root) start(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return r.add(item.Start, answer)
+	if err := r.add(item.Start, answer); err != nil {
+		return err
+	}
+	go r.prefetch()
+	return nil
 }
 
 // preload brings all that is under the job's preload paths into its caches.

@@ -49,6 +49,7 @@ type Root struct {
 	queue   *queue
 	dirs    *lru.Cache[string, *directory]
 	record  record
+	guesses guesses
 	pinning once
 	loading once
 
@@ -62,6 +63,7 @@ func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cac
 	dirs, _ := lru.New[string, *directory](knownDirs) // fails only for a size below 1
 	r := &Root{
 		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: newQueue(spec.StorageCalls),
+		guesses: guesses{guesser: guesser{dirs: map[string]*usage{}}, unused: map[item.ID]struct{}{}},
 		storage: storage.NewReader(storage.Config{
 			Instant: spec.Instant, Skew: spec.Skew, OpsPerSecond: spec.StorageOps, Log: slog.Default(),
 			ManyMachines: slices.ContainsFunc(spec.Nodes, func(a job.Address) bool { return a.Host != spec.Nodes[0].Host }),
@@ -124,11 +126,14 @@ func (r *Root) directory(ctx context.Context, from source, dir string) (*directo
 	return d, nil
 }
 
+// bytecodeDir is where Python keeps the compiled files of a directory.
+const bytecodeDir = "__pycache__"
+
 // inline reports whether to read a small file along with its attributes, which
 // saves an operation if it is read and wastes one if it is not. Python only
 // looks at the attributes of a source file that has been compiled.
 func (d *directory) inline(name string) bool {
-	_, compiled := d.names.Find("__pycache__")
+	_, compiled := d.names.Find(bytecodeDir)
 	return !compiled || path.Ext(name) != ".py"
 }
 
@@ -143,12 +148,10 @@ func (r *Root) Status() status.Storage {
 		Fetches: r.fetches.Load(), Refetches: r.refetches.Load(), Queued: r.queue.length(),
 		PreloadFound: r.preloadFound.Load(), PreloadDone: r.preloadDone.Load(),
 	}
+	s.Prefetched, s.Unused = r.guesses.account()
 	s.Calls, s.Bytes = r.storage.Counts()
 	return s
 }
-
-// Used is told of each item's first use in the job.
-func (r *Root) Used(key item.Key, _ item.Urgency) { r.record.add(key) }
 
 // Order returns the items that ranks have used, as the text of an order file.
 func (r *Root) Order() []byte { return r.record.text() }

@@ -1,0 +1,105 @@
+package root
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+const (
+	// guessWindow is how far guesses in one directory may run ahead of its use.
+	guessWindow = 128
+	// convincing is how many files, or whole directories, make a pattern.
+	convincing = 3
+)
+
+// A guesser predicts which entries ranks will want from those that they have
+// used. A wrong guess takes storage's time from a right demand, so it acts only
+// on patterns that nearly always hold. It does no I/O and knows no clock: the
+// same uses give the same guesses at any number of nodes.
+type guesser struct {
+	dirs map[string]*usage
+	// begun and finished count directories of several files with one, and with
+	// all, of them used.
+	begun, finished int
+	// bytecode is the ending of the compiled Python files in use, such as ".cpython-312.pyc".
+	bytecode string
+}
+
+// usage is what has become of one directory's files.
+type usage struct {
+	files, used int
+	// last is the place of the latest use, and streak how many in a row followed the listing.
+	last, streak int
+	// guessed counts the names guessed, which began at place first.
+	first, guessed int
+}
+
+// used notes the first use of the entry at p, whose directory holds names, and
+// returns the paths worth fetching now.
+func (g *guesser) used(p string, names item.Listing) []string {
+	dir, name := path.Dir(p), path.Base(p)
+	place, ok := names.Index(name)
+	if !ok || !mayBeFile(names[place]) {
+		return nil
+	}
+	u := g.usage(dir, names)
+	u.used++
+	if u.streak++; slices.ContainsFunc(names[min(u.last+1, place):place], mayBeFile) || place < u.last {
+		u.streak = 0
+	}
+	u.last = place
+	if u.files > 1 && u.used == u.files {
+		g.finished++
+	}
+
+	wholesale := g.finished >= convincing && 4*g.finished >= 3*(g.begun-1)
+	if _, compiled := names.Find(bytecodeDir); !wholesale && (compiled || path.Base(dir) == bytecodeDir) {
+		return g.python(dir, name)
+	}
+	if !wholesale && u.streak < convincing && (u.used < convincing || 2*u.used < u.files) {
+		return nil
+	}
+	if u.guessed == 0 {
+		u.first = place
+	}
+	var paths []string
+	for ; u.guessed < min(len(names), u.used+guessWindow); u.guessed++ {
+		paths = append(paths, path.Join(dir, names[(u.first+u.guessed)%len(names)].Name))
+	}
+	return paths
+}
+
+// python returns the compiled twin of a source file, which is read next.
+// Nothing else in a package is likely enough: an import takes a part of it.
+func (g *guesser) python(dir, name string) []string {
+	if at := strings.IndexByte(name, '.'); path.Ext(name) == ".pyc" {
+		g.bytecode = name[at:]
+	}
+	if module, isSource := strings.CutSuffix(name, ".py"); isSource && g.bytecode != "" {
+		return []string{path.Join(dir, bytecodeDir, module+g.bytecode)}
+	}
+	return nil
+}
+
+func (g *guesser) usage(dir string, names item.Listing) *usage {
+	u := g.dirs[dir]
+	if u == nil {
+		u = &usage{last: -1}
+		for _, n := range names {
+			if mayBeFile(n) {
+				u.files++
+			}
+		}
+		if u.files > 1 {
+			g.begun++
+		}
+		g.dirs[dir] = u
+	}
+	return u
+}
+
+func mayBeFile(n item.Name) bool { return n.Type == syscall.DT_REG || n.Type == syscall.DT_UNKNOWN }

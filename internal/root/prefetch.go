@@ -1,0 +1,138 @@
+package root
+
+import (
+	"fmt"
+	"log/slog"
+	"path"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/view"
+)
+
+// hintedDirs is how many directories are listed early below each --path.
+const hintedDirs = 32
+
+// guesses is the guesser, and the account of what its guesses were worth.
+type guesses struct {
+	mu      sync.Mutex // guards the fields below
+	guesser guesser
+	fetched int64
+	unused  map[item.ID]struct{}
+}
+
+func (g *guesses) noteFetched(key item.Key) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.fetched++
+	g.unused[key.ID()] = struct{}{}
+}
+
+func (g *guesses) account() (fetched, unused int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.fetched, int64(len(g.unused))
+}
+
+// Used is told of each item's first use in the job, and reports whether the
+// other nodes are likely to want it too. It does not wait.
+func (r *Root) Used(key item.Key, urgency item.Urgency) (popular bool) {
+	r.record.add(key)
+	r.guesses.mu.Lock()
+	defer r.guesses.mu.Unlock()
+	delete(r.guesses.unused, key.ID())
+	if key.Kind == item.KindEntry && urgency == item.Demand {
+		if parent, ok := r.dirs.Get(path.Dir(key.Path)); ok {
+			for _, p := range r.guesses.guesser.used(key.Path, parent.names) {
+				go r.guess(p)
+			}
+		}
+	}
+	// A preload is input, which each node may want a different part of.
+	return key.Kind != item.KindChunk && (urgency == item.Demand || r.loading.succeeded.Load())
+}
+
+// guess fetches the entry at p and, for a directory, its names. It returns nil
+// for anything but a directory.
+func (r *Root) guess(p string) *directory {
+	// Whoever demands these will hear of any failure.
+	parent, err := r.directory(r.ctx, r.through(item.Guess), path.Dir(p))
+	if err != nil {
+		return nil
+	}
+	var d *directory
+	if row, ok := parent.names.Find(path.Base(p)); row.Type == syscall.DT_DIR {
+		d, _ = r.directory(r.ctx, r.through(item.Guess), p)
+	} else if ok {
+		_ = r.cache.Await(r.ctx, item.EntryOf(p), item.Guess)
+	}
+	return d
+}
+
+// listBelow lists the first directories below a hint, before a job's own output
+// can change them and so make their names unprovable.
+func (r *Root) listBelow(top view.Node, hint string) {
+	resolved, err := view.RealPath(r.ctx, top, hint)
+	if err != nil {
+		return
+	}
+	dirs := []string{resolved}
+	for i := 0; i < min(len(dirs), hintedDirs); i++ {
+		if d := r.guess(dirs[i]); d != nil {
+			for _, n := range d.names {
+				if n.Type == syscall.DT_DIR {
+					dirs = append(dirs, path.Join(dirs[i], n.Name))
+				}
+			}
+		}
+	}
+}
+
+// replay fetches what an earlier launch used, in the order in which it did.
+func (r *Root) replay(top view.Node, file string) error {
+	node, err := view.Resolve(r.ctx, top, file)
+	if err != nil {
+		return err
+	}
+	const longest = 64 << 20
+	if e := node.Entry(); !e.IsFile() || e.Size > longest {
+		return fmt.Errorf("it is not a file of at most %d bytes", longest)
+	}
+	text := make([]byte, node.Entry().Size)
+	if err := node.ReadAt(r.ctx, text, 0); err != nil {
+		return err
+	}
+	keys, err := item.ParseOrder(text)
+	if err != nil {
+		return err
+	}
+	var fetching errgroup.Group
+	fetching.SetLimit(max(r.spec.StorageCalls/2, 1))
+	for _, key := range keys {
+		fetching.Go(func() error {
+			_ = r.cache.Await(r.ctx, key, item.Ahead) // the tree may have changed since
+			return nil
+		})
+	}
+	return fetching.Wait()
+}
+
+// prefetch starts what the job's spec says is worth fetching early.
+func (r *Root) prefetch() {
+	top, err := view.Live(r.ctx, r.through(item.Guess))
+	if err != nil {
+		return
+	}
+	for _, hint := range r.spec.Hints {
+		go r.listBelow(top, hint)
+	}
+	if r.spec.Order == "" {
+		return
+	}
+	if err := r.replay(top, r.spec.Order); err != nil {
+		slog.Warn("the launch goes on without its recorded order", "file", r.spec.Order, "err", err)
+	}
+}
