@@ -13,10 +13,15 @@ import (
 	"strings"
 	"time"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/testbed/bench/board"
 	"kestrel.example/treecache/testbed/standin"
 )
+
+// planPhase is where in a second each job is planned. On storage that stamps whole
+// seconds, a job waits for the next one; this makes that wait its average every time.
+const planPhase = 500*time.Millisecond - job.DefaultSkew
 
 type collector struct {
 	*Config
@@ -81,14 +86,14 @@ func (s *session) hold(ctx context.Context) (err error) {
 	err = s.begin(ctx, &start, flags)
 	start.Failed = text(err)
 	s.board.Post(s.topics.run(0), start)
-	var job status.Job
+	var final status.Job
 	if err == nil {
-		job, err = s.follow(ctx, start)
+		final, err = s.follow(ctx, start)
 	}
 	s.board.Post(s.topics.close(), nil)
 	left := gather[leaving](ctx, s.collector, s.topics.close(), time.Now().Add(s.Patience))
 	if len(s.reports) > 0 {
-		s.reports[len(s.reports)-1].addUse(left, job)
+		s.reports[len(s.reports)-1].addUse(left, final)
 	}
 	return errors.Join(err, firstFailure(left, func(l leaving) string { return l.Failed }))
 }
@@ -141,6 +146,9 @@ func (s *session) begin(ctx context.Context, start *starting, flags []string) (e
 		start.Stagers = append(start.Stagers, joined[host].Stagers)
 	}
 	sleep(ctx, time.Until(time.Unix(s.StartAt, 0))-s.StartDelay)
+	if s.Method.cached() {
+		sleep(ctx, time.Second-time.Duration(time.Now().Add(-planPhase).Nanosecond()))
+	}
 	if _, err := s.shelf.counts.Counts(ctx, true); err != nil {
 		return err
 	}
@@ -169,7 +177,7 @@ func (s *session) plan(ctx context.Context, flags []string) ([]byte, error) {
 }
 
 // follow collects each run, and returns treecache's status at the end.
-func (s *session) follow(ctx context.Context, start starting) (job status.Job, failed error) {
+func (s *session) follow(ctx context.Context, start starting) (final status.Job, failed error) {
 	if s.Fault.Action != "" {
 		relaying, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -194,9 +202,9 @@ func (s *session) follow(ctx context.Context, start starting) (job status.Job, f
 	}
 	if s.Method.cached() && start.Witness != "" {
 		deadline := time.Now().Add(statusPatience + deliveryPatience)
-		job = board.Gather[status.Job](ctx, s.board, s.topics.status(), []string{start.Witness}, deadline)[start.Witness]
+		final = board.Gather[status.Job](ctx, s.board, s.topics.status(), []string{start.Witness}, deadline)[start.Witness]
 	}
-	return job, failed
+	return final, failed
 }
 
 func (s *session) relayVictim(ctx context.Context, start starting) {
