@@ -56,6 +56,7 @@ func TestOneChunkBringsNoReadahead(t *testing.T) {
 	j := s.start()
 	_, err := j.chunkOf("large", 0)
 	require.NoError(t, err)
+	time.Sleep(300 * time.Millisecond) // readahead would go on after the read
 	assert.EqualValues(t, item.ChunkSize, j.server.Counts().Ops.Bytes)
 }
 

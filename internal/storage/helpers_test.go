@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -20,6 +21,12 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/testbed/standin"
 )
+
+func TestMain(m *testing.M) {
+	// Many tests spend seconds waiting for a client's cache to expire, and use no core.
+	_ = flag.Set("test.parallel", "32")
+	m.Run()
+}
 
 // A site is a directory that tests write to, and the place where a Reader sees it.
 type site struct {

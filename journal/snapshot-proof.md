@@ -1,0 +1,58 @@
+# Proving names, not only bytes
+
+A forced stat proves that an inode is unchanged. It does not prove that the path led to that inode at the
+instant, or that a miss is real. These are the holes found by thinking through each lasting answer, and
+what closes them. Each has a test in `internal/storage`.
+
+## The client remembers a name from before the instant
+
+`mv a old; mv b a` just before a launch, on another machine. The root's client still maps `a` to the first
+inode, whose change time is old, so the stat proves the wrong file. With the defence below switched off,
+`TestClientsMemoryFromBeforeTheStartIsNotServed` reads `v1` where storage has `v2`.
+
+| option | verdict |
+|---|---|
+| make FUSE look the name up again | only exclusive creates and renames do that, and we never write |
+| wait out the client's cache at every start | adds 3 s or more to every launch |
+| `RESOLVE_CACHED`, to learn whether a lookup reached the server | it also fails for unrelated reasons, so it proves nothing |
+| compare with the listing's inode number, and wait only on a mismatch or with no listing | kept: free in the usual case |
+
+The wait is 4 s from the directory's last change, on FUSE only. That is a guess at how long clients
+remember, and the manual states it as a limit. Some FUSE file systems invent the numbers in listings, so a
+mismatch that outlasts the wait counts only on a mount where two names have agreed.
+
+## Absence is not evidence
+
+An unmounted file system leaves an empty directory with an old change time, which would prove every file
+missing. A server that loses its export can say `ENOENT` to everything. So:
+
+- a miss needs a successful fresh stat of its directory, which must be the snapshot's inode;
+- the reader remembers every mount that it has seen, and a vanished one is a passing failure;
+- a path that no longer leads to its inode is `ESTALE` only if a directory on that inode's own volume shows
+  a change. Any changed ancestor would not do: `/mnt` changing says nothing about an unmounted `/mnt/lustre`.
+
+Passing failures carry storage's errno only as text, so that no caller can match it by accident.
+
+## Directories that differ between roots
+
+Node-local directories, pseudo file systems and automount points have other inode numbers on each machine.
+Serving the true ones would make a second root reject the first root's entries. They get a fixed
+placeholder entry. All local directories are passable, not just the ancestors of shared mounts, since sites
+keep links such as `/opt/site/apps` to shared storage. A miss in one is `EACCES` unless it lies above a shared
+mount: it might be the bare mount point of storage that this machine lacks.
+
+## Whole seconds
+
+Rounding the instant up to a second costs half a second on average, so it is done only where needed. A
+path with a whole-second change time is not enough to go by, since system images are built that way. A local
+inode with a birth time is taken to have nanoseconds. A wrong guess is safe, because a stamp with no fraction
+is old only when its whole second is before the instant.
+
+## Wrong guesses
+
+- I first took a link count of 0 for "removed". A FUSE server that never fills it in would have had every
+  file refused. It now counts only with a new change time.
+- I took the attributes after an `O_PATH` open to be at least as new as some lookup. The top of a FUSE mount
+  is never looked up, so it is statted afresh.
+- A listing that failed halfway was started again, which is a second fetch under one grant. It now resumes
+  on the same descriptor, or fails and is counted.
