@@ -106,3 +106,22 @@ func TestReplacedFoundersThatComeBackEmptyFoundNoSecondCouncil(t *testing.T) {
 		require.Equal(t, maxVoters, s.awake())
 	})
 }
+
+func TestACouncilFoundedInIgnoranceDissolvesWhenItMeetsTheFirst(t *testing.T) {
+	s := runningSim(t, 0, machines(16, 1))
+	for _, n := range s.nodes[:3] {
+		s.wipe(n)
+		s.awaitCalm()
+	}
+	island := newSim(t, 1, machines(16, 1))
+	island.start(island.nodes[:3]...)
+	island.await("root", time.Second, island.hasRoot)
+
+	for i, n := range island.nodes[:3] {
+		s.nodes[i].core = n.core
+		s.on(s.nodes[i], func() { n.core.hear(s.newest) })
+		require.True(t, n.core.dormant())
+	}
+	s.run(time.Minute)
+	require.True(t, s.calm())
+}

@@ -33,6 +33,8 @@ type sim struct {
 
 	newest    News
 	roots     map[uint64]topology.Node // by term
+	acked     map[identity][2]uint64   // the term and last index of each identity when it was killed
+	bookSizes map[uint64]uint64        // by the index of the last entry
 	root      *simNode                 // the last to take office
 	items     int                      // asked for so far
 	fetches   map[item.ID]int          // granted and not refunded
@@ -75,6 +77,7 @@ func (e *events) Pop() any {
 func newSim(t testing.TB, seed uint64, hosts []string) *sim {
 	s := &sim{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), layout: newLayout(hosts), latency: time.Millisecond,
+		acked: map[identity][2]uint64{}, bookSizes: map[uint64]uint64{},
 		roots: map[uint64]topology.Node{}, fetches: map[item.ID]int{}, published: map[item.ID][]byte{},
 	}
 	for n := range hosts {
@@ -168,6 +171,9 @@ func (s *sim) describe() (text string) {
 func (s *sim) start(nodes ...*simNode) {
 	for _, n := range nodes {
 		n.core = newCore(n.id, n.incarnation, s.layout, n.disk, s.random, silent)
+		if acked, ok := s.acked[n.core.id]; ok && (n.core.seat.hard.GetTerm() < acked[0] || n.core.seat.lastIndex() < acked[1]) {
+			s.t.Fatalf("node %d has resumed an identity whose state it has forgotten", n.id)
+		}
 		s.on(n, func() {})
 	}
 }
@@ -175,6 +181,9 @@ func (s *sim) start(nodes ...*simNode) {
 // kill ends the nodes' processes at once. Their calls get no answer.
 func (s *sim) kill(nodes ...*simNode) {
 	for _, n := range nodes {
+		if c := n.core; c != nil && !c.free() {
+			s.acked[c.id] = [2]uint64{c.seat.hard.GetTerm(), c.seat.lastIndex()}
+		}
 		*n = simNode{id: n.id, disk: n.disk, incarnation: n.incarnation, deaf: n.deaf, mute: n.mute}
 	}
 }
@@ -251,7 +260,7 @@ func (s *sim) transmit(from, to *simNode, msg []byte) {
 	})
 }
 
-// check holds n to the promises: one council, one root a term, and nothing
+// check holds n to the promises: one council, one book, one root a term, and nothing
 // forgotten by a new root.
 func (s *sim) check(n *simNode) {
 	c := n.core
@@ -260,6 +269,13 @@ func (s *sim) check(n *simNode) {
 	}
 	if c.news.newer(s.newest) {
 		s.newest = c.news
+	}
+	if c.seat != nil {
+		b := c.seat.book
+		if size, ok := s.bookSizes[b.index]; ok && size != b.size() {
+			s.t.Fatalf("node %d's book differs from the others at entry %d", n.id, b.index)
+		}
+		s.bookSizes[b.index] = b.size()
 	}
 	if !c.leading() {
 		return
