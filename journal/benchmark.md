@@ -26,7 +26,7 @@ collector failed the later launches for want of machines, as it should.
 
 It starts before `treecache plan`. Starting it after would hide the wait for the snapshot's
 instant, which a user pays. That wait turned out to be the largest noise: seeded trees stamp whole
-seconds, so the same 4-node job was ready after 0.28 s in one launch and 1.20 s in the next, while
+seconds, so a 4-node job was ready after 0.28 s in one launch and 1.20 s in the next, while
 the target for a killed node is 1 s in all. Planning just before a whole second would remove the
 wait and flatter us. Jobs are planned 0.45 s into a second, which gives the average wait. Six
 launches in a row were then ready after 0.62 to 0.65 s.
