@@ -89,7 +89,8 @@ func (a Agent) serve(input *bufio.Reader, say func(stage, string)) error {
 	err = h.Nodes[0].Ready(ctx)
 	started()
 	if err == nil {
-		err = os.WriteFile(filepath.Join(a.Dir, readyFile), nil, 0o600)
+		// Without a name, the cache gives its room back even after SIGKILL.
+		err = errors.Join(os.Remove(h.Nodes[0].Dir.Cache()), os.WriteFile(filepath.Join(a.Dir, readyFile), nil, 0o600))
 	}
 	if err == nil {
 		say(ready, "")

@@ -24,8 +24,7 @@ func Detach(ctx context.Context, arguments []string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	c := background(ctx, append([]string{program}, arguments...))
-	c.WaitDelay = 0 // after a signal it takes the time that it needs to clean up
+	c := background(context.WithoutCancel(ctx), append([]string{program}, arguments...))
 	stdout, outErr := c.StdoutPipe()
 	stderr, errErr := c.StderrPipe()
 	if err := errors.Join(outErr, errErr); err != nil {
@@ -34,6 +33,7 @@ func Detach(ctx context.Context, arguments []string) (string, error) {
 	if err := c.Start(); err != nil {
 		return "", err
 	}
+	defer context.AfterFunc(ctx, func() { _ = c.Cancel() })()
 	_, _ = io.Copy(os.Stderr, stderr) // the greeting shows how it went
 	greeting, err := io.ReadAll(stdout)
 	if err != nil || len(greeting) == 0 {

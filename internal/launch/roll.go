@@ -79,19 +79,21 @@ func (r *roll) split(goal stage) (reached, others []string) {
 // settle reports whether the launch may go on from goal, and if so stops waiting
 // for the hosts that are behind. It needs more than half of all hosts.
 func (r *roll) settle(goal stage, now time.Time) (bool, error) {
-	var reached, lost, awaited int
-	for _, s := range r.states {
+	var reached, awaited int
+	var lost []string
+	for _, host := range r.hosts {
+		s := r.states[host]
 		switch {
 		case s.reached(goal):
 			reached++
 		case s.stage == failed:
-			lost++
+			lost = append(lost, host)
 		case !s.late:
 			awaited++
 		}
 	}
-	if 2*lost >= len(r.hosts) {
-		return false, fmt.Errorf("the cache failed on %d of %d hosts: %s", lost, len(r.hosts), r.explain(goal))
+	if 2*len(lost) >= len(r.hosts) {
+		return false, fmt.Errorf("the cache failed on %d of %d hosts: %s", len(lost), len(r.hosts), r.reasons(lost))
 	}
 	if 2*reached <= len(r.hosts) || awaited > 0 && now.Sub(r.moved) < patience {
 		return false, nil
@@ -104,9 +106,13 @@ func (r *roll) settle(goal stage, now time.Time) (bool, error) {
 
 // explain says briefly why hosts have not reached goal.
 func (r *roll) explain(goal stage) string {
+	_, behind := r.split(goal)
+	return r.reasons(behind)
+}
+
+func (r *roll) reasons(behind []string) string {
 	const most = 3
 	byReason := map[string][]string{}
-	_, behind := r.split(goal)
 	for _, host := range behind {
 		reason := r.states[host].reason
 		if reason == "" {

@@ -13,12 +13,14 @@ import (
 	"kestrel.example/treecache/internal/hostlist"
 )
 
-// makeDirectory is a shell command that makes the private directory $1. It fails
-// if that exists, so nobody else can have prepared it.
-const makeDirectory = `umask 077; mkdir "$1" "$1/bin" || exit`
+// makeDirectory is a shell command that makes the private directory $dir on $host.
+// It fails if that exists, so nobody else can have prepared it.
+var makeDirectory = `umask 077; why=$(mkdir "$dir" "$dir/bin" 2>&1) || { echo "` +
+	message{failed, "$host", "--tmp-dir must be a directory of each host's own: $why"}.String() + `"; exit 1; }; `
 
-// receive is a shell command that saves $3 bytes of its input as the program $2, and runs it.
-const receive = makeDirectory + `; p=$2; head -c "$3" >"$p" && chmod 700 "$p" && shift 3 && exec "$p" "$@"`
+// receive is a shell command that saves so many bytes of its input as a program, and runs it.
+var receive = `host=$1 dir=$2 size=$3; shift 3; ` + makeDirectory +
+	`head -c "$size" >"$1" && [ "$(wc -c <"$1")" = "$size" ] && chmod 700 "$1" && exec "$@"; rm -r "$dir"; exit 1`
 
 // A shell reaches each host but this one with a command like ssh.
 type shell []string
@@ -32,9 +34,11 @@ func (s shell) deploy(ctx context.Context, f *Fleet) error {
 		return err
 	}
 	for _, host := range f.hosts {
-		argv := slices.Concat([]string{"sh", "-c", receive, "sh", f.Dir, f.program(), strconv.Itoa(len(program))},
+		argv := slices.Concat([]string{"sh", "-c", receive, "sh", host, f.Dir, strconv.Itoa(len(program)), f.program()},
 			f.agent, []string{"--host", host})
-		f.spawn(s.command(ctx, host, argv), []string{host}, "", program)
+		if err := f.startAgents(s.command(ctx, host, argv), []string{host}, program); err != nil {
+			return err
+		}
 	}
 	return nil
 }

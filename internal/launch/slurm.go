@@ -26,12 +26,18 @@ var stepOptions = []string{
 	"--chdir=/", "--export=PATH=/usr/local/bin:/usr/bin:/bin",
 }
 
+// noBinding is what srun makes of --cpu-bind=none where nothing is ever bound.
+const noBinding = "srun: cluster configuration lacks support for cpu binding"
+
 // rankSettings start the names of variables that srun reads, and that are meant
 // for the user's ranks.
 var rankSettings = strings.Fields(`SLURM_NTASKS SLURM_NPROCS SLURM_NNODES SLURM_JOB_NUM_NODES SLURM_CPUS_PER
 	SRUN_CPUS_PER SLURM_CPU_BIND SLURM_TRES_ SLURM_GPU SLURM_MEM_ SLURM_HINT SLURM_THREADS_PER SLURM_EXACT
 	SLURM_EXCLUSIVE SLURM_DIST SLURM_HOSTFILE SLURM_LABELIO SLURM_STD SLURM_UNBUFFEREDIO SLURM_BCAST
 	SLURM_SEND_LIBS SLURM_TASK_PROLOG SLURM_TASK_EPILOG SLURM_TIMELIMIT SLURM_SIGNAL SLURM_CONTAINER SRUN_CONTAINER`)
+
+// rollCall is the shell command by which a host answers.
+var rollCall = `host=$SLURMD_NODENAME dir=$1; ` + makeDirectory + `echo "` + message{called, "$host", ""}.String() + `"`
 
 // slurmHosts asks the controller, since SLURM_JOB_NODELIST goes on naming nodes
 // that the job has lost, and a step that asks for one of those is refused.
@@ -61,12 +67,11 @@ func (s slurm) deploy(ctx context.Context, f *Fleet) error {
 	if err != nil {
 		return err
 	}
-	call, err := s.step(ctx, f, f.hosts, "sh", "-c",
-		makeDirectory+`; echo "`+message{stage: called, host: "$SLURMD_NODENAME"}.String()+`"`, "sh", f.Dir)
+	call, err := s.step(ctx, f, f.hosts, "sh", "-c", rollCall, "sh", f.Dir)
 	if err != nil {
 		return err
 	}
-	callEnded := f.spawn(call, f.hosts, called, nil)
+	callEnded := f.callRoll(call, f.hosts)
 	if err := f.await(ctx, called); err != nil {
 		return err
 	}
@@ -80,16 +85,20 @@ func (s slurm) deploy(ctx context.Context, f *Fleet) error {
 		hosts := slices.DeleteFunc(f.reached(called), func(host string) bool { return started[host] })
 		if len(hosts) > 0 {
 			agents, err := s.step(ctx, f, hosts, append([]string{"--bcast=" + f.program(), "--send-libs=no", program}, f.agent...)...)
+			if err == nil {
+				err = f.startAgents(agents, hosts, nil)
+			}
 			if err != nil {
 				return err
 			}
-			f.spawn(agents, hosts, "", nil)
 			for _, host := range hosts {
 				started[host] = true
 			}
 		}
 		select {
 		case <-callEnded:
+		case <-f.stopping:
+			return nil
 		case <-time.After(patience):
 		}
 	}

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"io"
 	"os/exec"
@@ -12,8 +13,12 @@ import (
 	"time"
 )
 
-// maxLogLines bounds what hosts add to the job's output, whatever their number.
-const maxLogLines = 100
+const (
+	// maxLogLines bounds what hosts add to the job's output, whatever their number.
+	maxLogLines = 100
+	// lastWord is how long a command that is not needed gets to end by itself.
+	lastWord = 500 * time.Millisecond
+)
 
 // background returns a command that the terminal's signals do not reach, since
 // the cache must outlast the ranks that Ctrl-C ends.
@@ -25,45 +30,24 @@ func background(ctx context.Context, argv []string) *exec.Cmd {
 	return c
 }
 
-// spawn starts c, which speaks for hosts, and returns a channel that is closed
-// when it has ended. A roll call is done once they have reached goal. Agents
-// have no goal: they are sent program, if any, then the job, and must last.
-func (f *Fleet) spawn(c *exec.Cmd, hosts []string, goal stage, program []byte) <-chan struct{} {
-	ended := make(chan struct{})
-	output, w := io.Pipe()
-	c.Stdout, c.Stderr = w, w
-	input, err := c.StdinPipe()
-	if err == nil {
-		err = c.Start()
-	}
-	f.spawned.Go(func() {
-		defer close(ended)
-		last := "it ended"
-		if err == nil {
-			go func() { w.CloseWithError(c.Wait()) }()
-			go f.attend(c, hosts, goal, input, program)
-			last, err = f.listen(output)
-		}
-		if err != nil && last == "it ended" {
-			last = filepath.Base(c.Path) + ": " + err.Error()
-		}
-		for _, host := range hosts {
-			f.mu.Lock()
-			done := goal != "" && f.roll.states[host].reached(goal)
-			f.mu.Unlock()
-			if !done {
-				f.hear(message{failed, host, last})
-			}
-		}
+// callRoll starts c, through which hosts answer the roll call, and returns a
+// channel that is closed when it has ended.
+func (f *Fleet) callRoll(c *exec.Cmd, hosts []string) <-chan struct{} {
+	return f.spawn(c, hosts, func(s *state) bool { return s.reached(called) }, func() {
+		<-f.stopping
+		dismiss(c)
 	})
-	return ended
 }
 
-// attend feeds c, and tells it when to end. A write fails only if c has ended,
-// which spawn reports.
-func (f *Fleet) attend(c *exec.Cmd, hosts []string, goal stage, input io.WriteCloser, program []byte) {
-	if goal == "" {
-		go func() {
+// startAgents starts c, which runs the agents of hosts. It sends them program,
+// if any, and then the job.
+func (f *Fleet) startAgents(c *exec.Cmd, hosts []string, program []byte) error {
+	input, err := c.StdinPipe()
+	if err != nil {
+		return err
+	}
+	f.spawn(c, hosts, func(*state) bool { return false }, func() {
+		go func() { // a write fails only if c has ended, which spawn reports
 			_, _ = input.Write(program)
 			select {
 			case <-f.planned:
@@ -71,39 +55,66 @@ func (f *Fleet) attend(c *exec.Cmd, hosts []string, goal stage, input io.WriteCl
 			case <-f.stopping:
 			}
 		}()
-	}
-	<-f.stopping
-	input.Close()
-
-	// Only hosts that have answered have anything to clean up.
-	time.Sleep(patience / 4)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if goal != "" || !slices.ContainsFunc(hosts, func(h string) bool { return f.roll.states[h].address.Port != 0 }) {
-		_ = c.Cancel()
-	}
+		<-f.stopping
+		input.Close()
+		time.Sleep(lastWord)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		// Agents that have come may take their time to clean up.
+		if !slices.ContainsFunc(hosts, func(h string) bool { return f.roll.states[h].address.Port != 0 }) {
+			dismiss(c)
+		}
+	})
+	return nil
 }
 
-// listen handles a command's output, and returns the last line that was no message.
-func (f *Fleet) listen(output io.Reader) (last string, err error) {
-	last = "it ended"
+// dismiss ends c, which would otherwise wait long for a host that does not answer.
+func dismiss(c *exec.Cmd) {
+	_ = c.Cancel()
+	time.AfterFunc(lastWord, func() { _ = c.Process.Kill() })
+}
+
+// spawn starts c, which speaks for hosts, and calls attend beside it. When c has
+// ended, the hosts that are not done have failed, and the channel is closed.
+func (f *Fleet) spawn(c *exec.Cmd, hosts []string, done func(*state) bool, attend func()) <-chan struct{} {
+	ended := make(chan struct{})
+	f.spawned.Go(func() {
+		defer close(ended)
+		why := f.follow(c, attend)
+		for _, host := range hosts {
+			f.mu.Lock()
+			lost := !done(f.roll.states[host])
+			f.mu.Unlock()
+			if lost {
+				f.hear(message{failed, host, why})
+			}
+		}
+	})
+	return ended
+}
+
+// follow runs c, handles its output, and returns the best clue to why it ended.
+func (f *Fleet) follow(c *exec.Cmd, attend func()) (why string) {
+	output, w := io.Pipe()
+	c.Stdout, c.Stderr = w, w
+	if err := c.Start(); err != nil {
+		return err.Error()
+	}
+	go attend()
+	go func() { w.CloseWithError(c.Wait()) }()
+	var err error
 	for lines := bufio.NewReader(output); err == nil; {
 		var line string
 		line, err = lines.ReadString('\n')
-		if line = strings.TrimSpace(line); line == "" {
-			continue
-		}
+		line = strings.TrimSpace(line)
 		if m, ok := parseMessage(line); ok {
 			f.hear(m)
-		} else {
-			last = line
+		} else if line != "" && line != noBinding {
+			why = line
 			f.relay(line)
 		}
 	}
-	if err == io.EOF {
-		err = nil
-	}
-	return last, err
+	return cmp.Or(why, filepath.Base(c.Path)+" ended: "+err.Error())
 }
 
 func (f *Fleet) hear(m message) {
@@ -125,7 +136,7 @@ func (f *Fleet) relay(line string) {
 	defer f.mu.Unlock()
 	switch f.logged++; {
 	case f.logged <= maxLogLines:
-		f.notify("%s", strings.TrimPrefix(line, "treecache: "))
+		f.notify("%s", strings.Replace(line, "treecache: ", "", 1))
 	case f.logged == maxLogLines+1:
 		f.notify("further messages from hosts are left out")
 	}
