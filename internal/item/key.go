@@ -110,6 +110,7 @@ type Urgency uint8
 const (
 	Demand Urgency = iota // a rank is waiting
 	Ahead                 // a rank will almost surely ask soon
-	Guess                 // a rank may ask; worth only spare budget
+	Guess                 // a rank will probably ask soon
+	Idle                  // a rank may ask some time; worth only spare budget
 	Urgencies
 )

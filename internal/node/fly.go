@@ -47,7 +47,7 @@ func (n *node) fly(f *flight) {
 		switch {
 		case n.council.Leading():
 			n.fromRoot(ctx, f, need)
-		case need == protocol.Guess: // of a root that no longer is one
+		case need&^(protocol.Guess|protocol.Idle) == 0: // the guess of a root that no longer is one
 			n.fail(f.id, ledger.ErrNotRoot)
 		default:
 			n.fromParent(ctx, f, need, time.Since(began) > desperateAfter)

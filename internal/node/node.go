@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,9 +42,9 @@ type node struct {
 	store    *store.Store
 	mesh     *mesh.Mesh
 	council  *ledger.Council
-	// root is made when this node first leads.
+	// root is made when this node first joins the council.
 	root    func() *root.Root
-	wasRoot atomic.Bool
+	hasRoot atomic.Bool
 	stripes []*stripe
 	// unkept bounds the bytes that the root has fetched and no keeper has yet.
 	unkept *semaphore.Weighted
@@ -111,7 +112,7 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 		return nil, err
 	}
 	n.root = sync.OnceValue(func() *root.Root {
-		defer n.wasRoot.Store(true)
+		defer n.hasRoot.Store(true)
 		return root.New(ctx, spec, n.council, rootCache{n})
 	})
 	close(n.opened)
@@ -125,6 +126,9 @@ func (n *node) spreadNews() {
 		body := news.Append(nil)
 		for _, p := range n.mesh.Peers() {
 			p.Send(protocol.OpNews, body)
+		}
+		if slices.Contains(news.Members, n.self) {
+			n.root() // so that it knows which mounts to expect, should storage go away before it leads
 		}
 		if news.Root != last {
 			last = news.Root

@@ -20,6 +20,8 @@ func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency
 	return c.await(ctx, key, protocol.NeedOf(urgency))
 }
 
+func (c rootCache) Capacity() int64 { return c.store.Capacity() }
+
 func (c rootCache) Has(key item.Key) bool {
 	_, cached := c.store.Class(key.ID())
 	return cached

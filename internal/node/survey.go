@@ -101,7 +101,7 @@ func (n *node) status(ctx context.Context) status.Node {
 		Suspicions: n.mesh.Suspicions.Load(),
 		CPUSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), PeakMemory: usage.Maxrss << 10,
 	}}
-	if n.wasRoot.Load() {
+	if n.hasRoot.Load() {
 		s.Storage = n.root().Status()
 	}
 	if front := n.front.Load(); front != nil {

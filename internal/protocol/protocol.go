@@ -6,6 +6,8 @@
 package protocol
 
 import (
+	"math/bits"
+
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/link"
 	"kestrel.example/treecache/internal/topology"
@@ -35,11 +37,12 @@ const (
 // A Need is a set of reasons to want an item.
 type Need uint8
 
-// The reasons. The first three stand for the item.Urgency of the same name.
+// The reasons. The first four stand for the item.Urgency of the same name.
 const (
 	Demand Need = 1 << iota
 	Ahead
 	Guess
+	Idle
 	Keeping // a keeper is fetching its copy
 	needs
 )
@@ -49,14 +52,7 @@ func NeedOf(u item.Urgency) Need { return 1 << u }
 
 // Urgency returns the most pressing of n's reasons.
 func (n Need) Urgency() item.Urgency {
-	switch {
-	case n&Demand != 0:
-		return item.Demand
-	case n&Ahead != 0:
-		return item.Ahead
-	default:
-		return item.Guess
-	}
+	return item.Urgency(bits.TrailingZeros8(uint8(n | Idle)))
 }
 
 // Want asks for an item.

@@ -154,7 +154,7 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	if seen > 0 {
 		r.refetches.Add(1)
 	}
-	if f.urgency == item.Guess {
+	if f.urgency >= item.Guess {
 		r.guesses.noteFetched(f.key)
 	}
 	// The first page goes last, so whoever has it can get the others.

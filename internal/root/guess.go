@@ -22,8 +22,10 @@ const (
 // same uses give the same guesses at any number of nodes.
 type guesser struct {
 	dirs map[string]*usage
+	uses int
 	// begun and finished count directories of several files with one, and with
-	// all, of them used.
+	// all, of them used. They leave out Python packages, many of which are
+	// used whole by an import that takes a small part of the tree.
 	begun, finished int
 	// bytecode is the ending of the compiled Python files in use, such as ".cpython-312.pyc".
 	bytecode string
@@ -32,6 +34,7 @@ type guesser struct {
 // usage is what has become of one directory's files.
 type usage struct {
 	files, used int
+	python      bool
 	// last is the place of the latest use, and streak how many in a row followed the listing.
 	last, streak int
 	// guessed counts the names guessed, which began at place first.
@@ -47,20 +50,21 @@ func (g *guesser) used(p string, names item.Listing) []string {
 		return nil
 	}
 	u := g.usage(dir, names)
+	g.uses++
 	u.used++
 	if u.streak++; slices.ContainsFunc(names[min(u.last+1, place):place], mayBeFile) || place < u.last {
 		u.streak = 0
 	}
 	u.last = place
-	if u.files > 1 && u.used == u.files {
+	if u.telling() && u.used == u.files {
 		g.finished++
 	}
 
-	wholesale := g.finished >= convincing && 4*g.finished >= 3*(g.begun-1)
-	if _, compiled := names.Find(bytecodeDir); !wholesale && (compiled || path.Base(dir) == bytecodeDir) {
+	switch {
+	case g.wholesale():
+	case u.python:
 		return g.python(dir, name)
-	}
-	if !wholesale && u.streak < convincing && (u.used < convincing || 2*u.used < u.files) {
+	case u.streak < convincing && (u.used < convincing || 2*u.used < u.files):
 		return nil
 	}
 	if u.guessed == 0 {
@@ -72,6 +76,11 @@ func (g *guesser) used(p string, names item.Listing) []string {
 	}
 	return paths
 }
+
+// wholesale reports whether ranks read every file of the directories that they visit.
+func (g *guesser) wholesale() bool { return g.finished >= convincing && 4*g.finished >= 3*(g.begun-1) }
+
+func (u *usage) telling() bool { return u.files > 1 && !u.python }
 
 // python returns the compiled twin of a source file, which is read next.
 // Nothing else in a package is likely enough: an import takes a part of it.
@@ -88,13 +97,14 @@ func (g *guesser) python(dir, name string) []string {
 func (g *guesser) usage(dir string, names item.Listing) *usage {
 	u := g.dirs[dir]
 	if u == nil {
-		u = &usage{last: -1}
+		_, compiled := names.Find(bytecodeDir)
+		u = &usage{last: -1, python: compiled || path.Base(dir) == bytecodeDir}
 		for _, n := range names {
 			if mayBeFile(n) {
 				u.files++
 			}
 		}
-		if u.files > 1 {
+		if u.telling() {
 			g.begun++
 		}
 		g.dirs[dir] = u

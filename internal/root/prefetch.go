@@ -22,6 +22,7 @@ type guesses struct {
 	guesser guesser
 	fetched int64
 	unused  map[item.ID]struct{}
+	sweep   sweep
 }
 
 func (g *guesses) noteFetched(key item.Key) {
@@ -47,8 +48,9 @@ func (r *Root) Used(key item.Key, urgency item.Urgency) (popular bool) {
 	if key.Kind == item.KindEntry && urgency == item.Demand {
 		if parent, ok := r.dirs.Get(path.Dir(key.Path)); ok {
 			for _, p := range r.guesses.guesser.used(key.Path, parent.names) {
-				go r.guess(p)
+				go r.guess(p, item.Guess)
 			}
+			r.sweepBelow(path.Dir(key.Path))
 		}
 	}
 	// A preload is input, which each node may want a different part of.
@@ -57,17 +59,17 @@ func (r *Root) Used(key item.Key, urgency item.Urgency) (popular bool) {
 
 // guess fetches the entry at p and, for a directory, its names. It returns nil
 // for anything but a directory.
-func (r *Root) guess(p string) *directory {
+func (r *Root) guess(p string, urgency item.Urgency) *directory {
 	// Whoever demands these will hear of any failure.
-	parent, err := r.directory(r.ctx, r.through(item.Guess), path.Dir(p))
+	parent, err := r.directory(r.ctx, r.through(urgency), path.Dir(p))
 	if err != nil {
 		return nil
 	}
 	var d *directory
 	if row, ok := parent.names.Find(path.Base(p)); row.Type == syscall.DT_DIR {
-		d, _ = r.directory(r.ctx, r.through(item.Guess), p)
-	} else if ok {
-		_ = r.cache.Await(r.ctx, item.EntryOf(p), item.Guess)
+		d, _ = r.directory(r.ctx, r.through(urgency), p)
+	} else if key := item.EntryOf(p); ok && r.council.Fetches(key.ID()) == 0 {
+		_ = r.cache.Await(r.ctx, key, urgency)
 	}
 	return d
 }
@@ -81,7 +83,7 @@ func (r *Root) listBelow(top view.Node, hint string) {
 	}
 	dirs := []string{resolved}
 	for i := 0; i < min(len(dirs), hintedDirs); i++ {
-		if d := r.guess(dirs[i]); d != nil {
+		if d := r.guess(dirs[i], item.Idle); d != nil {
 			for _, n := range d.names {
 				if n.Type == syscall.DT_DIR {
 					dirs = append(dirs, path.Join(dirs[i], n.Name))
@@ -122,7 +124,7 @@ func (r *Root) replay(top view.Node, file string) error {
 
 // prefetch starts what the job's spec says is worth fetching early.
 func (r *Root) prefetch() {
-	top, err := view.Live(r.ctx, r.through(item.Guess))
+	top, err := view.Live(r.ctx, r.through(item.Ahead))
 	if err != nil {
 		return
 	}

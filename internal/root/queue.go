@@ -8,10 +8,6 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// guessesBelow is how few fetches must be under way for a guess to start.
-// Storage serves operations in turn, so each one in flight delays a rank's.
-const guessesBelow = 4
-
 // A queue admits fetches to storage: the most urgent first, and then the oldest.
 type queue struct {
 	// limits says, by urgency, how few fetches must be running for one to start.
@@ -22,11 +18,13 @@ type queue struct {
 	waiting [item.Urgencies]list.List // of chan struct{}, closed on admission
 }
 
-// newQueue returns a queue that runs at most calls fetches, and keeps an eighth
-// of those for demand.
+// newQueue returns a queue that runs at most calls fetches. Storage serves
+// operations in turn, so each one in flight delays a rank's. The less sure a
+// fetch is, the emptier storage must be for it to start.
 func newQueue(calls int) *queue {
-	ahead := calls - calls/8
-	return &queue{limits: [...]int{item.Demand: calls, item.Ahead: ahead, item.Guess: min(guessesBelow, ahead)}}
+	return &queue{limits: [...]int{
+		item.Demand: calls, item.Ahead: calls - calls/8, item.Guess: max(calls/2, 1), item.Idle: max(calls/6, 1),
+	}}
 }
 
 // enter waits for a turn, which lasts until leave is called.

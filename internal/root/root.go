@@ -27,6 +27,8 @@ type Cache interface {
 	// Await returns once an item is cached. It shares the node's one effort to
 	// get it, which comes back to Fetch.
 	Await(context.Context, item.Key, item.Urgency) error
+	// Capacity returns the size of the cache.
+	Capacity() int64
 	// Has reports whether an item is cached.
 	Has(item.Key) bool
 	// Read returns a cached item.
@@ -63,7 +65,9 @@ func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cac
 	dirs, _ := lru.New[string, *directory](knownDirs) // fails only for a size below 1
 	r := &Root{
 		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: newQueue(spec.StorageCalls),
-		guesses: guesses{guesser: guesser{dirs: map[string]*usage{}}, unused: map[item.ID]struct{}{}},
+		guesses: guesses{
+			guesser: guesser{dirs: map[string]*usage{}}, unused: map[item.ID]struct{}{}, sweep: sweep{seen: map[string]bool{}},
+		},
 		storage: storage.NewReader(storage.Config{
 			Instant: spec.Instant, Skew: spec.Skew, OpsPerSecond: spec.StorageOps, Log: slog.Default(),
 			ManyMachines: slices.ContainsFunc(spec.Nodes, func(a job.Address) bool { return a.Host != spec.Nodes[0].Host }),

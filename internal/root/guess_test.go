@@ -1,0 +1,72 @@
+package root
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// listing returns names as files, or as directories if they end in a slash.
+func listing(names ...string) (l item.Listing) {
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		n := item.Name{Name: name, Type: syscall.DT_REG}
+		if dir, ok := strings.CutSuffix(name, "/"); ok {
+			n = item.Name{Name: dir, Type: syscall.DT_DIR}
+		}
+		l = append(l, n)
+	}
+	return l
+}
+
+func numbered(count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprintf("%04d", i))
+	}
+	return names
+}
+
+func TestAnImportIsGuessedNoFurtherThanASourceFilesCompiledTwin(t *testing.T) {
+	g := guesser{dirs: map[string]*usage{}}
+	sources, compiled := listing("__pycache__/", "a.py", "b.py"), listing("a.cpython-312.pyc", "b.cpython-312.pyc")
+	g.used("/first/__pycache__/a.cpython-312.pyc", compiled)
+	for _, pkg := range numbered(20) {
+		for _, module := range []string{"a", "b"} {
+			twin := "/" + pkg + "/__pycache__/" + module + ".cpython-312.pyc"
+			require.Equal(t, []string{twin}, g.used("/"+pkg+"/"+module+".py", sources))
+			require.Empty(t, g.used(twin, compiled))
+		}
+	}
+	require.False(t, g.wholesale())
+}
+
+func TestScatteredUseOfALargeDirectoryIsNotGuessedAt(t *testing.T) {
+	g, names := guesser{dirs: map[string]*usage{}}, numbered(1000)
+	for i := range 400 {
+		require.Empty(t, g.used("/d/"+names[i*7%1000], listing(names...)))
+	}
+}
+
+func TestAWalkInOrderIsFollowedAWindowAhead(t *testing.T) {
+	g, names := guesser{dirs: map[string]*usage{}}, numbered(1000)
+	var guessed []string
+	for _, name := range names[:10] {
+		guessed = append(guessed, g.used("/d/"+name, listing(names...))...)
+	}
+	require.Len(t, guessed, 10+guessWindow)
+	require.Contains(t, guessed, "/d/0010")
+}
+
+func TestAfterAFewWholeDirectoriesTheNextIsGuessedAtItsFirstFile(t *testing.T) {
+	g, names := guesser{dirs: map[string]*usage{}}, listing("a", "b", "sub/")
+	for _, dir := range numbered(convincing) {
+		require.Empty(t, g.used("/"+dir+"/b", names))
+		g.used("/"+dir+"/a", names)
+	}
+	require.Equal(t, []string{"/next/b", "/next/sub", "/next/a"}, g.used("/next/b", names))
+}
