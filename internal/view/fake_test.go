@@ -92,7 +92,7 @@ func (f *fakeItems) Prefetch(key item.Key) {
 // open returns the live view's node at p, and forgets what that asked for.
 func (f *fakeItems) open(t *testing.T, p string) Node {
 	t.Helper()
-	root, err := Live(t.Context(), f)
+	root, err := LiveAhead(t.Context(), f, maxWindow)
 	require.NoError(t, err)
 	n, err := Resolve(t.Context(), root, p)
 	require.NoError(t, err)

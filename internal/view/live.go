@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,18 +12,24 @@ import (
 )
 
 // Live returns the root of the job's snapshot of live storage.
-func Live(ctx context.Context, items Items) (Node, error) {
+func Live(ctx context.Context, items Items) (Node, error) { return LiveAhead(ctx, items, 0) }
+
+// LiveAhead is Live for ranks. It keeps chunks on their way to those who read a
+// file in order, about budget bytes for all of them together.
+func LiveAhead(ctx context.Context, items Items, budget int64) (Node, error) {
 	entry, err := items.Entry(ctx, "/")
 	if err != nil {
 		return nil, err
 	}
-	return &liveNode{tree: &liveTree{items: items, listings: newListings(items, maxNames)}, entry: entry}, nil
+	tree := &liveTree{items: items, listings: newListings(items, maxNames), streams: streams{budget: budget}}
+	return &liveNode{tree: tree, entry: entry}, nil
 }
 
 // A liveTree is what all nodes of one live view share.
 type liveTree struct {
 	items    Items
 	listings *listings
+	streams  streams
 }
 
 // A liveNode is a path on live storage. The kernel may hold one for every file
@@ -96,6 +103,10 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 	items, path := n.tree.items, n.path()
 	if n.entry.Inline {
 		return items.ReadAt(ctx, item.EntryOf(path), p, int(off))
+	}
+	if n.entry.Chunks() > 1 && n.tree.streams.budget > 0 {
+		from, to := n.tree.streams.note(n, off, int64(len(p)), time.Now())
+		n.Prefetch(from, to-from)
 	}
 	first, last := chunkAt(off), chunkAt(off+int64(len(p))-1)
 	if first == last {

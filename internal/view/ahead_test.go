@@ -1,0 +1,70 @@
+package view
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+const kernelRead = 128 << 10
+
+func hugeFile() *liveNode { return &liveNode{entry: item.Entry{Size: 1 << 30}} }
+
+// readInOrder reads from off up to end, and returns the end of what was fetched ahead.
+func readInOrder(t *testing.T, ss *streams, file *liveNode, off, end int64, now time.Time) (fetched int64) {
+	for ; off < end; off += kernelRead {
+		if from, to := ss.note(file, off, kernelRead, now); from < to {
+			require.GreaterOrEqual(t, from, fetched, "a chunk was asked for twice")
+			fetched = to
+		}
+	}
+	return fetched
+}
+
+func TestTheWindowGrowsWithTheStreamUpToItsLimit(t *testing.T) {
+	ss, file, now := &streams{budget: 1 << 30}, hugeFile(), time.Now()
+	assert.EqualValues(t, 3<<20, readInOrder(t, ss, file, 0, kernelRead, now))
+	assert.EqualValues(t, 100<<20+maxWindow, readInOrder(t, ss, file, kernelRead, 100<<20, now))
+	assert.Equal(t, file.entry.Size, readInOrder(t, ss, file, 100<<20, file.entry.Size, now))
+}
+
+func TestScatteredReadsFetchNothingAhead(t *testing.T) {
+	ss, file, random := &streams{budget: 1 << 30}, hugeFile(), rand.New(rand.NewPCG(1, 1))
+	for range 5000 {
+		from, to := ss.note(file, random.Int64N(file.entry.Size)&^4095, 4096, time.Now())
+		require.Equal(t, from, to)
+	}
+	for _, lone := range [][2]int64{{0, 16 << 10}, {500 << 20, kernelRead}} { // a header, and a page fault
+		from, to := ss.note(hugeFile(), lone[0], lone[1], time.Now())
+		assert.Equal(t, from, to)
+	}
+}
+
+func TestStreamsShareTheBudgetUntilTheyGoIdle(t *testing.T) {
+	const budget, readers, end = 32 << 20, 8, 64 << 20
+	ss, now := &streams{budget: budget}, time.Now()
+	files, fetched := make([]*liveNode, readers), make([]int64, readers)
+	for off := int64(0); off < end; off += kernelRead {
+		for i := range files {
+			if off == 0 {
+				files[i] = hugeFile()
+			}
+			fetched[i] = max(fetched[i], readInOrder(t, ss, files[i], off, off+kernelRead, now))
+		}
+	}
+	for _, f := range fetched {
+		assert.EqualValues(t, end+budget/readers, f)
+	}
+	assert.EqualValues(t, end+1<<20+budget, readInOrder(t, ss, files[0], end, end+1<<20, now.Add(streamIdle)))
+}
+
+func TestReadingAFileFromItsStartPrefetchesItsNextChunks(t *testing.T) {
+	f := newFake().file("/f", make([]byte, 2*item.ChunkSize+1))
+	require.NoError(t, f.open(t, "/f").ReadAt(t.Context(), make([]byte, kernelRead), 0))
+	assert.Equal(t, []item.Key{item.ChunkOf("/f", 1), item.ChunkOf("/f", 2)}, f.prefetched)
+}
