@@ -5,6 +5,7 @@ package front
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 
@@ -29,47 +30,60 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err := items.AwaitStart(ctx); err != nil {
 		return err
 	}
-	root, err := assemble(ctx, items, local.Spec.Snapshots)
+	// Reading further ahead would push out of the cache what is yet to be read.
+	live, err := view.LiveAhead(ctx, items, local.CacheSize/8)
+	if err != nil {
+		return fmt.Errorf("read the root directory: %w", err)
+	}
+	root, savedDirs, err := graft(ctx, live, local.Spec.Snapshots)
 	if err != nil {
 		return err
 	}
-	dir := local.Dir.Mount()
-	gone, err := mount.Serve(root, mount.Options{Dir: dir, InPlace: local.Spec.InPlace, Counters: &counters})
+	options := mount.Options{Dir: local.Dir.Mount(), InPlace: local.Spec.InPlace, Counters: &counters}
+	gone, err := mount.Serve(root, options)
 	if err != nil {
 		return err
+	}
+	for _, dir := range savedDirs {
+		tree, err := view.Resolve(ctx, root, dir)
+		if err == nil {
+			err = mount.Cover(ctx, tree, dir, options)
+		}
+		if err != nil {
+			slog.Debug("FUSE answers the lookups in a saved snapshot", "dir", dir, "because", err)
+		}
 	}
 	ready()
 	select {
 	case <-ctx.Done():
-		return mount.Detach(dir)
+		return mount.Detach(options.Dir)
 	case <-gone:
-		return fmt.Errorf("the mount on %q was unmounted or aborted", dir)
+		return fmt.Errorf("the mount on %q was unmounted or aborted", options.Dir)
 	}
 }
 
-// assemble returns the live view with each saved snapshot grafted onto it.
-func assemble(ctx context.Context, items view.Items, files []string) (view.Node, error) {
-	root, err := view.Live(ctx, items)
-	if err != nil {
-		return nil, fmt.Errorf("read the root directory: %w", err)
-	}
+// graft returns live with the saved snapshots in files grafted onto it, and
+// their directories.
+func graft(ctx context.Context, live view.Node, files []string) (root view.Node, dirs []string, err error) {
 	snapshots := make([]*saved.Snapshot, len(files))
 	var opens errgroup.Group
 	for i, file := range files {
 		opens.Go(func() (err error) {
-			snapshots[i], err = saved.Open(ctx, root, file)
+			snapshots[i], err = saved.Open(ctx, live, file)
 			return err
 		})
 	}
 	if err := opens.Wait(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// An outer tree goes first, or it would hide the trees inside it.
 	slices.SortStableFunc(snapshots, func(a, b *saved.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
+	root = live
 	for _, s := range snapshots {
 		if root, err = view.Graft(ctx, root, s.Dir(), s.Root()); err != nil {
-			return nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
+			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}
+		dirs = append(dirs, s.Dir())
 	}
-	return root, nil
+	return root, dirs, nil
 }

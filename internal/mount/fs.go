@@ -28,8 +28,11 @@ type fileSystem struct {
 	deadlines deadlines
 }
 
-func newFileSystem(root view.Node, o Options) *fileSystem {
-	return &fileSystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, inodes: newInodes(root)}
+func newFileSystem(root view.Node, top string, o Options, beforeWait func()) *fileSystem {
+	return &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o,
+		inodes: newInodes(root, top), deadlines: deadlines{beforeWait: beforeWait},
+	}
 }
 
 func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {

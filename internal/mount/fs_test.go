@@ -36,8 +36,8 @@ func (s *stub) Lookup(ctx context.Context, name string) (view.Node, error) {
 
 func (s *stub) ReadAt(ctx context.Context, _ []byte, _ int64) error { return s.fail(ctx) }
 
-func serve(root *stub) *fileSystem {
-	return newFileSystem(root, Options{Dir: "/prefix", InPlace: []string{"/env"}, Counters: &Counters{}})
+func fileSystemOf(root *stub) *fileSystem {
+	return newFileSystem(root, "/", Options{Dir: "/prefix", InPlace: []string{"/env"}, Counters: &Counters{}}, func() {})
 }
 
 func lookup(fs *fileSystem, name string) (out fuse.EntryOut, code fuse.Status) {
@@ -52,7 +52,7 @@ func TestOnlyARefusalReachesRanksAsItsErrno(t *testing.T) {
 		fmt.Errorf("dial: %w", syscall.ENOENT):  fuse.EIO,
 		fmt.Errorf("signal: %w", syscall.EINTR): fuse.EIO,
 	} {
-		fs := serve(&stub{fail: func(context.Context) error { return err }})
+		fs := fileSystemOf(&stub{fail: func(context.Context) error { return err }})
 		out, code := lookup(fs, "x")
 		assert.Equal(t, want, code, err)
 		assert.Zero(t, out.NodeId)
@@ -69,7 +69,7 @@ func TestOnlyARefusalReachesRanksAsItsErrno(t *testing.T) {
 
 func TestAStuckReadFailsAtItsOwnDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fs := serve(&stub{entry: item.Entry{Size: 1}, fail: func(ctx context.Context) error {
+		fs := fileSystemOf(&stub{entry: item.Entry{Size: 1}, fail: func(ctx context.Context) error {
 			<-ctx.Done()
 			return ctx.Err()
 		}})
@@ -87,7 +87,7 @@ func TestOnlyHardLinksShareAKernelInode(t *testing.T) {
 	newer, elsewhere := file, file
 	newer.Ctime.Nsec++
 	elsewhere.Volume++
-	fs := serve(&stub{children: map[string]*stub{
+	fs := fileSystemOf(&stub{children: map[string]*stub{
 		"file": {entry: file}, "link": {entry: file}, "newer": {entry: newer}, "elsewhere": {entry: elsewhere},
 		"dir": {entry: dir}, "bound": {entry: dir},
 	}})
@@ -104,7 +104,7 @@ func TestOnlyHardLinksShareAKernelInode(t *testing.T) {
 }
 
 func TestAnInodeIsDroppedWithItsLastLookup(t *testing.T) {
-	fs := serve(&stub{children: map[string]*stub{"a": {}}})
+	fs := fileSystemOf(&stub{children: map[string]*stub{"a": {}}})
 	lookup(fs, "a")
 	out, _ := lookup(fs, "a")
 	fs.Forget(out.NodeId, 1)
@@ -122,7 +122,7 @@ func TestLinksIntoSharedStorageStayInside(t *testing.T) {
 		{Target: "../lib"}:                  "../lib",
 	} {
 		link.Mode = syscall.S_IFLNK
-		fs := serve(&stub{children: map[string]*stub{"l": {entry: link}}})
+		fs := fileSystemOf(&stub{children: map[string]*stub{"l": {entry: link}}})
 		out, _ := lookup(fs, "l")
 		target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
 		assert.Equal(t, want, string(target))

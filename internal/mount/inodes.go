@@ -14,7 +14,8 @@ import (
 // An inode is a node that the kernel holds.
 type inode struct {
 	node view.Node
-	// parent and name are where the node was first found. The root has no parent.
+	// parent and name are where the node was first found. The root has no
+	// parent, and its whole path for a name.
 	parent  *inode
 	name    string
 	lookups uint64 // guarded by inodes.mu
@@ -22,7 +23,7 @@ type inode struct {
 
 func (n *inode) path() string {
 	if n.parent == nil {
-		return "/"
+		return n.name
 	}
 	return path.Join(n.parent.path(), n.name)
 }
@@ -34,8 +35,8 @@ type inodes struct {
 	byID map[uint64]*inode
 }
 
-func newInodes(root view.Node) *inodes {
-	return &inodes{byID: map[uint64]*inode{fuse.FUSE_ROOT_ID: {node: root}}}
+func newInodes(root view.Node, top string) *inodes {
+	return &inodes{byID: map[uint64]*inode{fuse.FUSE_ROOT_ID: {node: root, name: top}}}
 }
 
 func (t *inodes) get(id uint64) *inode {

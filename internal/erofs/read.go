@@ -1,0 +1,84 @@
+package erofs
+
+import (
+	"context"
+	"fmt"
+)
+
+// Size returns the image's length in bytes.
+func (im *Image) Size() int64 { return int64(im.blocks) * blockSize }
+
+// ReadAt fills all of p with the image's bytes from off, or fails. The range
+// must be whole blocks within the image.
+func (im *Image) ReadAt(ctx context.Context, p []byte, off int64) error {
+	if off%blockSize != 0 || len(p)%blockSize != 0 {
+		return fmt.Errorf("%d bytes at %d are not whole blocks of the image", len(p), off)
+	}
+	for len(p) > 0 {
+		n, err := im.read(ctx, p, off/blockSize)
+		if err != nil {
+			return err
+		}
+		p, off = p[n:], off+int64(n)
+	}
+	return nil
+}
+
+// read fills at least one block of p, and returns how many bytes it filled.
+func (im *Image) read(ctx context.Context, p []byte, block int64) (int, error) {
+	if block >= im.tableEnd() {
+		block -= im.tableEnd()
+		i := im.slotAt(block)
+		n, err := im.readContent(ctx, p, i, block-int64(im.slots[i].block))
+		if err != nil {
+			return 0, fmt.Errorf("%q: %w", im.path(i), err)
+		}
+		return n, nil
+	}
+	p = p[:blockSize]
+	clear(p)
+	if block == 0 {
+		putSuper(p, len(im.slots), im.blocks)
+		return blockSize, nil
+	}
+	const perBlock = blockSize / inodeSize
+	first := uint32(block-1) * perBlock
+	for i := first; i < min(first+perBlock, uint32(len(im.slots))); i++ {
+		node, err := im.node(ctx, i)
+		if err != nil {
+			return 0, err
+		}
+		e := node.Entry()
+		e.Size = im.size(i, e)
+		putInode(p[(i-first)*inodeSize:], e, uint32(im.tableEnd())+im.slots[i].block)
+	}
+	return blockSize, nil
+}
+
+// readContent is read for a block of slot i's content.
+func (im *Image) readContent(ctx context.Context, p []byte, i uint32, block int64) (int, error) {
+	node, err := im.node(ctx, i)
+	if err != nil {
+		return 0, err
+	}
+	e := node.Entry()
+	if e.IsFile() {
+		off := block * blockSize
+		n := min(int64(len(p)), e.Size-off)
+		padded := blocksFor(n) * blockSize
+		clear(p[n:padded])
+		return int(padded), node.ReadAt(ctx, p[:n], off)
+	}
+	p = p[:blockSize]
+	clear(p)
+	if e.IsSymlink() {
+		copy(p, im.target(e)[block*blockSize:])
+		return blockSize, nil
+	}
+	var dirents []dirent
+	for pages, k := im.dirs[i].pages, im.dirs[i].pages[block]; k < pages[block+1]; k++ {
+		dirents = append(dirents, im.dirent(i, k))
+	}
+	putDirents(p, dirents)
+	return blockSize, nil
+}

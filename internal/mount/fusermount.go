@@ -1,0 +1,62 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// fusermount returns a command for the setuid helper of libfuse 3, or else 2.
+func fusermount(args ...string) *exec.Cmd {
+	if old := exec.Command("fusermount", args...); old.Err == nil {
+		if _, err := exec.LookPath("fusermount3"); err != nil {
+			return old
+		}
+	}
+	return exec.Command("fusermount3", args...)
+}
+
+// run runs cmd, and puts what it said into its error.
+func run(cmd *exec.Cmd) error {
+	out, err := cmd.CombinedOutput()
+	if err != nil && len(out) > 0 {
+		return errors.New(strings.TrimSpace(string(out)))
+	}
+	return err
+}
+
+// mountAsUser mounts a FUSE file system on dir and returns its connection.
+func mountAsUser(dir string) (int, error) {
+	// fusermount examines the mount point, so it will not cover a dead mount.
+	if err := Detach(dir); err != nil {
+		return 0, err
+	}
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(pair[0])
+	theirs := os.NewFile(uintptr(pair[1]), "fusermount")
+	defer theirs.Close()
+
+	cmd := fusermount("-o", "ro,default_permissions,fsname="+name+",subtype="+name, "--", dir)
+	cmd.Env, cmd.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
+	if err := run(cmd); err != nil {
+		return 0, err
+	}
+	control := make([]byte, unix.CmsgSpace(4))
+	_, n, _, _, err := unix.Recvmsg(pair[0], make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC|unix.MSG_DONTWAIT)
+	if err != nil {
+		return 0, fmt.Errorf("receive the connection from fusermount: %w", err)
+	}
+	if messages, _ := unix.ParseSocketControlMessage(control[:n]); len(messages) == 1 {
+		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 1 {
+			return fds[0], nil
+		}
+	}
+	return 0, errors.New("fusermount sent no connection")
+}

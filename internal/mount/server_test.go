@@ -1,0 +1,62 @@
+package mount
+
+import (
+	"context"
+	"testing"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+func TestARequestThatWaitsHoldsUpNoOther(t *testing.T) {
+	// A packet socket stands for the kernel. The server's end stays open with its reader.
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	waiting, arrive := make(chan bool), make(chan bool)
+	serve(pair[0], &stub{children: map[string]*stub{"near": {}}, fail: func(ctx context.Context) error {
+		overdue := ctx.Done()
+		waiting <- true
+		select {
+		case <-arrive:
+			return item.ErrMissing
+		case <-overdue:
+			return ctx.Err()
+		}
+	}}, "/", Options{Counters: &Counters{}})
+
+	ask := func(id uint64, name string) {
+		const opLookup = 1
+		header := fuse.InHeader{Opcode: opLookup, Unique: id, NodeId: fuse.FUSE_ROOT_ID}
+		header.Length = uint32(int(unsafe.Sizeof(header)) + len(name) + 1)
+		_, err := unix.Writev(pair[1], [][]byte{unsafe.Slice((*byte)(unsafe.Pointer(&header)), unsafe.Sizeof(header)), []byte(name + "\x00")})
+		require.NoError(t, err)
+	}
+	answered := func() uint64 {
+		buf := make([]byte, headroom)
+		_, err := unix.Read(pair[1], buf)
+		require.NoError(t, err)
+		reply := (*fuse.OutHeader)(unsafe.Pointer(&buf[0]))
+		assert.Zero(t, reply.Status)
+		return reply.Unique
+	}
+	for id := uint64(2); id < 100; id += 4 {
+		ask(id, "far")
+		<-waiting
+		ask(id+2, "near")
+		require.Equal(t, id+2, answered())
+		arrive <- true
+		require.Equal(t, id, answered())
+	}
+}
+
+func TestPollingNeedsCoresToSpare(t *testing.T) {
+	assert.True(t, coresToSpare([]byte("90.10 50.00 1.00 3/812 4567\n"), 4))
+	assert.False(t, coresToSpare([]byte("0.10 0.10 0.10 4/812 4567\n"), 4))
+	assert.False(t, coresToSpare([]byte("0.10 0.10 0.10 1/812 4567\n"), 1))
+	assert.False(t, coresToSpare(nil, 4))
+}
