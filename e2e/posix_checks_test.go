@@ -26,20 +26,24 @@ import (
 // be the same through the cache as on plain disk.
 type observer func(t *testing.T, top string) (seen []string)
 
+// bookkeepingCheck is the one check that an EROFS image cannot pass.
+const bookkeepingCheck = "bookkeeping"
+
 var posixChecks = map[string]observer{
-	"attributes":   eachPath(attributes),
-	"contents":     eachPath(content),
-	"link targets": eachPath(func(_ *testing.T, p string) string { return outcome(os.Readlink(p)) }),
-	"listings":     eachPath(listing),
-	"access":       eachPath(func(_ *testing.T, p string) string { return outcome(nil, unix.Access(p, unix.R_OK|unix.X_OK)) }),
-	"inode groups": inodeGroups,
-	"bad paths":    badPaths,
-	"crowd":        crowd,
-	"random reads": randomReads,
-	"mmap":         mappings,
-	"exec":         programs,
-	"locks":        locks,
-	"ioctl":        terminalIoctl,
+	"attributes":     eachPath(attributes),
+	bookkeepingCheck: eachPath(bookkeeping),
+	"contents":       eachPath(content),
+	"link targets":   eachPath(func(_ *testing.T, p string) string { return outcome(os.Readlink(p)) }),
+	"listings":       eachPath(listing),
+	"access":         eachPath(func(_ *testing.T, p string) string { return outcome(nil, unix.Access(p, unix.R_OK|unix.X_OK)) }),
+	"inode groups":   inodeGroups,
+	"bad paths":      badPaths,
+	"crowd":          crowd,
+	"random reads":   randomReads,
+	"mmap":           mappings,
+	"exec":           programs,
+	"locks":          locks,
+	"ioctl":          terminalIoctl,
 }
 
 // outcome puts a call's result in words that hold no path.
@@ -73,7 +77,20 @@ func lstat(t *testing.T, p string) (st unix.Stat_t) {
 
 func attributes(t *testing.T, p string) string {
 	st := lstat(t, p)
-	return fmt.Sprintf("mode %o links %d owner %d:%d size %d blocks %d mtime %v ctime %v", st.Mode, st.Nlink, st.Uid, st.Gid, st.Size, st.Blocks, st.Mtim, st.Ctim)
+	if st.Mode&unix.S_IFMT == unix.S_IFDIR {
+		st.Size = 0
+	}
+	return fmt.Sprintf("mode %o links %d owner %d:%d size %d mtime %v", st.Mode, st.Nlink, st.Uid, st.Gid, st.Size, st.Mtim)
+}
+
+// bookkeeping is what differs between file systems that hold the same tree.
+func bookkeeping(t *testing.T, p string) string {
+	st := lstat(t, p)
+	seen := fmt.Sprintf("size %d blocks %d ctime %v", st.Size, st.Blocks, st.Ctim)
+	if filepath.Base(p) == "plain" {
+		seen += " fsync " + outcome(nil, unix.Fsync(openFD(t, p)))
+	}
+	return seen
 }
 
 func content(t *testing.T, p string) string {
@@ -229,7 +246,6 @@ func locks(t *testing.T, top string) []string {
 		unix.FcntlFlock(uintptr(a), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}),
 		unix.FcntlFlock(uintptr(b), unix.F_OFD_GETLK, &asked),
 		unix.FcntlFlock(uintptr(a), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}),
-		unix.Fsync(a),
 	}
 	return []string{fmt.Sprint(errs), fmt.Sprint(asked.Type)}
 }

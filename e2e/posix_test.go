@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -24,14 +25,49 @@ func TestFilesBehaveAsOnPlainDisk(t *testing.T) {
 	})
 	t.Run("saved", func(t *testing.T) {
 		treecache(t, "snapshot", "save", disk, "--out", snapshot).ok(t)
-		compareWithDisk(t, startCluster(t, 2, "--snapshot", snapshot).prefix(1), disk)
+		prefix := startCluster(t, 2, "--snapshot", snapshot).prefix(1)
+		assert.Equal(t, mayUseImages(t), isImage(t, prefix+disk))
+		compareWithDisk(t, prefix, disk)
 	})
+}
+
+// Root of a user namespace can mount FUSE but not EROFS, like an ordinary user.
+func TestASavedSnapshotFallsBackToFUSE(t *testing.T) {
+	t.Parallel()
+	if !mayUseImages(t) {
+		t.Skip("TestFilesBehaveAsOnPlainDisk falls back here by itself")
+	}
+	out := startProgram(t, "unshare", "--user", "--map-root-user", "--mount",
+		os.Args[0], "-test.v", "-test.run=TestFilesBehaveAsOnPlainDisk/saved").wait(t)
+	require.Zero(t, out.code, out.stdout+out.stderr)
+	assert.Contains(t, out.stdout, "--- PASS: TestFilesBehaveAsOnPlainDisk/saved/"+bookkeepingCheck+" ")
+}
+
+// mayUseImages reports whether this process could mount EROFS from a file.
+func mayUseImages(t *testing.T) bool {
+	users, err := os.ReadFile("/proc/self/uid_map")
+	require.NoError(t, err)
+	config, err := unix.Fsopen("erofs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(config)
+	return strings.Contains(string(users), "4294967295") && unix.FsconfigSetFlag(config, "directio") == nil
+}
+
+func isImage(t *testing.T, dir string) bool {
+	var st unix.Statfs_t
+	require.NoError(t, unix.Statfs(dir, &st))
+	return st.Type == unix.EROFS_SUPER_MAGIC_V1
 }
 
 // compareWithDisk runs every check on the odd tree at disk, as seen through prefix.
 func compareWithDisk(t *testing.T, prefix, disk string) {
 	top := prefix + disk
 	for _, name := range slices.Sorted(maps.Keys(posixChecks)) {
+		if name == bookkeepingCheck && isImage(t, top) {
+			continue
+		}
 		var want []string
 		t.Run(name+" on disk", func(t *testing.T) { want = posixChecks[name](t, disk) })
 		t.Run(name, func(t *testing.T) { assert.Equal(t, want, posixChecks[name](t, top)) })
