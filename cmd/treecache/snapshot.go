@@ -32,7 +32,7 @@ func snapshotInfoCommand() *cobra.Command {
 		Short: "Say what a snapshot holds and how old it is",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(c *cobra.Command, args []string) error {
-			i, err := saved.Describe(args[0])
+			i, err := saved.Summarize(args[0])
 			if err != nil {
 				return err
 			}
@@ -72,7 +72,7 @@ func snapshotVerifyCommand() *cobra.Command {
 			if err := f.Verify(c.Context()); err != nil {
 				return err
 			}
-			i := f.Info()
+			i := f.Summary()
 			_, err = fmt.Fprintf(c.OutOrStdout(), "%q is intact: %d files, %s\n", i.File, i.Files, bytesInWords(i.Bytes))
 			return err
 		},

@@ -116,7 +116,7 @@ func showSaveProgress(p *save.Progress) (stop func()) {
 }
 
 func reportSave(c *cobra.Command, out string, p *save.Progress, took time.Duration) error {
-	i, err := saved.Describe(out)
+	i, err := saved.Summarize(out)
 	if err != nil {
 		return err
 	}

@@ -10,9 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-	"time"
-
-	"github.com/dustin/go-humanize"
 
 	"kestrel.example/treecache/internal/saved/format"
 )
@@ -23,14 +20,18 @@ type File struct {
 	io.Closer
 }
 
-// OpenFile opens a snapshot, and checks its header, its length and its manifest.
+// OpenFile opens a snapshot, and checks its header, length, manifest and label.
 func OpenFile(file string) (*File, error) {
-	// Without O_NONBLOCK, a FIFO given by mistake would hang.
-	f, err := os.OpenFile(file, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	f, size, err := openRegular(file)
 	if err != nil {
-		return nil, named(file, whyUnopened(file, err))
+		return nil, err
 	}
-	s, err := loadFile(f)
+	s, err := load(context.Background(), file, plainSource{f}, size)
+	if err == nil {
+		if label, bad := readLabel(f, size); bad != nil || label != s.header {
+			err = named(file, fmt.Errorf("%w: its label differs from its header", format.ErrDamaged))
+		}
+	}
 	if err != nil {
 		f.Close()
 		return nil, err
@@ -38,22 +39,40 @@ func OpenFile(file string) (*File, error) {
 	return &File{s, f}, nil
 }
 
-func whyUnopened(file string, err error) error {
-	if target, linkErr := os.Readlink(file); linkErr == nil && errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("it links to %q: %w (move a snapshot with cp -L, not mv)", target, errors.Unwrap(err))
+func openRegular(file string) (*os.File, int64, error) {
+	// Without O_NONBLOCK, a FIFO given by mistake would hang.
+	f, err := os.OpenFile(file, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, 0, named(file, whyUnopened(file, errors.Unwrap(err)))
 	}
-	return errors.Unwrap(err)
+	info, err := f.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = errNotFile
+	}
+	if err != nil {
+		f.Close()
+		return nil, 0, named(file, err)
+	}
+	return f, info.Size(), nil
 }
 
-func loadFile(f *os.File) (*Snapshot, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return nil, err
+func whyUnopened(file string, err error) error {
+	if target, linkErr := os.Readlink(file); linkErr == nil && errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("it links to %q: %w (to move a snapshot, copy it with cp)", target, err)
 	}
-	if !info.Mode().IsRegular() {
-		return nil, named(f.Name(), errNotFile)
+	return err
+}
+
+func readLabel(f *os.File, size int64) (format.Header, error) {
+	return readHeader(f, max(0, size-format.HeaderSize), size)
+}
+
+func readHeader(f *os.File, offset, size int64) (format.Header, error) {
+	b := make([]byte, min(size, format.HeaderSize))
+	if _, err := f.ReadAt(b, offset); err != nil {
+		return format.Header{}, err
 	}
-	return load(context.Background(), f.Name(), plainSource{f}, info.Size())
+	return format.ParseHeader(b, size)
 }
 
 // A plainSource leaves reading ahead to the kernel.
@@ -73,56 +92,6 @@ func (s plainSource) ReadAt(ctx context.Context, p []byte, off int64) error {
 }
 
 func (plainSource) Prefetch(_, _ int64) {}
-
-// Info describes a snapshot.
-type Info struct {
-	File    string    `json:"file"`
-	Dir     string    `json:"dir"`
-	Instant time.Time `json:"saved_at"`
-	// Entries counts all names, and Files those of regular files.
-	Entries int64 `json:"entries"`
-	Files   int64 `json:"files"`
-	// Bytes adds up the files' sizes, and DistinctBytes leaves out copies and holes.
-	Bytes         int64 `json:"bytes"`
-	DistinctBytes int64 `json:"distinct_bytes"`
-	// StoredBytes is the snapshot's size, and HotBytes the part that a recorded launch read.
-	StoredBytes int64 `json:"stored_bytes"`
-	HotBytes    int64 `json:"hot_bytes"`
-}
-
-// Info describes s.
-func (s *Snapshot) Info() Info {
-	h, m := s.header, s.manifest
-	return Info{
-		File: s.file, Dir: h.Dir, Instant: h.Instant, Entries: int64(m.Records()), Files: m.Files,
-		Bytes: m.Bytes, DistinctBytes: m.StreamLength(), StoredBytes: h.Size(), HotBytes: h.HotBytes,
-	}
-}
-
-// Age returns how long ago the snapshot was saved, in words.
-func (i Info) Age() string {
-	if time.Since(i.Instant).Abs() < 2*time.Second {
-		return "a second ago"
-	}
-	return humanize.Time(i.Instant)
-}
-
-// String is a launch's notice that it serves the snapshot.
-func (i Info) String() string {
-	return fmt.Sprintf("serving %q from snapshot %q, saved %s (%s)",
-		i.Dir, i.File, i.Age(), i.Instant.Format("2006-01-02 15:04:05 MST"))
-}
-
-// Describe checks all of a snapshot but its files' content, and describes it.
-// It reads storage directly, so a job calls it once and not on each node.
-func Describe(file string) (Info, error) {
-	f, err := OpenFile(file)
-	if err != nil {
-		return Info{}, err
-	}
-	defer f.Close()
-	return f.Info(), nil
-}
 
 // Pins returns the paths that a job must pin to keep reading the snapshot at
 // the absolute path file while it is saved again.

@@ -2,7 +2,9 @@ package saved
 
 import (
 	"bytes"
+	"compress/gzip"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"syscall"
@@ -17,11 +19,23 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
-// sample was saved by the first release. It must never be saved again.
-const sample = "testdata/v1.snap"
+// sample returns a snapshot that the first release saved. It must never be
+// saved again. It is kept gzipped for the sake of its padding.
+func sample(t testing.TB) []byte {
+	f, err := os.Open("testdata/v1.snap.gz")
+	require.NoError(t, err)
+	defer f.Close()
+	r, err := gzip.NewReader(f)
+	require.NoError(t, err)
+	data, err := io.ReadAll(r)
+	require.NoError(t, err)
+	return data
+}
 
 func TestVersionOneSampleStillOpens(t *testing.T) {
-	f, err := OpenFile(sample)
+	file := t.TempDir() + "/v1.snap"
+	require.NoError(t, os.WriteFile(file, sample(t), 0o600))
+	f, err := OpenFile(file)
 	require.NoError(t, err)
 	defer f.Close()
 	require.NoError(t, f.Verify(t.Context()))
@@ -64,8 +78,7 @@ func TestVersionOneSampleStillOpens(t *testing.T) {
 
 // FuzzReader reads snapshots whose checksums are right and whose tables are not.
 func FuzzReader(f *testing.F) {
-	data, err := os.ReadFile(sample)
-	require.NoError(f, err)
+	data := sample(f)
 	s, _, err := openBytes(f.Context(), data)
 	require.NoError(f, err)
 	h := s.header
@@ -80,14 +93,15 @@ func FuzzReader(f *testing.F) {
 		manifest, h.Manifest = format.Compress(manifest)
 		chunks, h.Chunks = format.Compress(chunks)
 		h.Instant = time.Unix(at, 0)
-		forged := bytes.Join([][]byte{h.Encode(), data[format.HeaderSize:h.ManifestOffset()], manifest, chunks}, nil)
-		forged[uint64(at)%uint64(len(forged))] ^= flip
+		forged := make([]byte, h.Size())
+		used := copy(forged, bytes.Join([][]byte{h.Encode(), data[format.HeaderSize:h.ManifestOffset()], manifest, chunks}, nil))
+		forged[uint64(at)%uint64(used)] ^= flip
 		s, _, err := openBytes(t.Context(), forged)
 		if err != nil {
 			return
 		}
 		s.live = nil
-		_, _ = s.Verify(t.Context()), s.Info().String()
+		_, _ = s.Verify(t.Context()), s.Summary().String()
 		s.Order()
 		useAll(t, s.Root())
 	})

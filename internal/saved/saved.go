@@ -65,10 +65,6 @@ func named(file string, err error) error { return fmt.Errorf("snapshot %q: %w", 
 func load(ctx context.Context, file string, src source, size int64) (*Snapshot, error) {
 	s := &Snapshot{file: file, source: src}
 	head := make([]byte, min(size, format.HeaderSize))
-	// The tables are last, so ask for the end while the header is on its way.
-	if size > item.ChunkSize {
-		src.Prefetch(size-1, 1)
-	}
 	err := src.ReadAt(ctx, head, 0)
 	if err != nil {
 		return nil, named(file, err)

@@ -30,7 +30,7 @@ func useFrames(t *testing.T, c *frameCache) *frameCache {
 
 func TestManyReadersShareFewBuffers(t *testing.T) {
 	useFrames(t, newFrameCache(3, time.Millisecond))
-	content := noise(1, 5*item.ChunkSize+123)
+	content := noise(5*item.ChunkSize + 123)
 	f, _ := openOne(t, packed(t, content, pack.Main))
 	var readers sync.WaitGroup
 	for seed := range uint64(16) {
@@ -48,7 +48,7 @@ func TestManyReadersShareFewBuffers(t *testing.T) {
 }
 
 func TestReadersInStepDecodeEachFrameOnceAndFetchAhead(t *testing.T) {
-	content := noise(1, 8*item.ChunkSize)
+	content := noise(8 * item.ChunkSize)
 	f, live := openOne(t, packed(t, content, pack.Main))
 	const upTo = 3 * item.ChunkSize
 	var readers sync.WaitGroup
@@ -69,7 +69,7 @@ func TestReadersInStepDecodeEachFrameOnceAndFetchAhead(t *testing.T) {
 }
 
 func TestScatteredReadsFetchNothingAhead(t *testing.T) {
-	f, live := openOne(t, packed(t, noise(1, 8*item.ChunkSize), pack.Main))
+	f, live := openOne(t, packed(t, noise(8*item.ChunkSize), pack.Main))
 	clear(live.reads)
 	for _, chunk := range []int64{5, 1, 7, 3} {
 		require.NoError(t, f.ReadAt(t.Context(), make([]byte, 10), chunk*item.ChunkSize))
@@ -79,7 +79,7 @@ func TestScatteredReadsFetchNothingAhead(t *testing.T) {
 }
 
 func TestRecordedLaunchIsFetchedAtOpen(t *testing.T) {
-	_, live := openOne(t, packed(t, noise(1, 3*item.ChunkSize), pack.Hot))
+	_, live := openOne(t, packed(t, noise(3*item.ChunkSize), pack.Hot))
 	assert.Equal(t, int64(len(live.data))-tables(live.data), live.prefetched)
 }
 
@@ -134,10 +134,11 @@ func TestTroubleWithTheFileIsNeverAMiss(t *testing.T) {
 }
 
 func TestNoChangedByteGoesUnnoticed(t *testing.T) {
-	content := noise(1, 300)
+	content := noise(300)
 	good := packed(t, content, pack.Main)
-	for at := range good {
-		bad := bytes.Clone(good)
+	bad := bytes.Clone(good)
+	for at := range len(good) - int(tables(good)) + 500 { // well into the padding
+		copy(bad, good[:at])
 		bad[at] ^= 0x10
 		s, _, err := openBytes(t.Context(), bad)
 		if err != nil {
@@ -155,29 +156,32 @@ func TestNoChangedByteGoesUnnoticed(t *testing.T) {
 
 func TestDescribeNamesTheFileAndTheCause(t *testing.T) {
 	dir, good := t.TempDir(), packed(t, []byte("hello"), pack.Main)
-	manifestHit := bytes.Clone(good)
-	manifestHit[int64(len(good))-tables(good)] ^= 1
-	for name, data := range map[string][]byte{"good": good, "short": good[:len(good)-1], "text": []byte("#!/bin/sh"), "hit": manifestHit} {
+	labelHit := bytes.Clone(good)
+	labelHit[len(good)-1] ^= 1
+	for name, data := range map[string][]byte{"good": good, "short": good[:len(good)-1], "text": []byte("#!/bin/sh"), "hit": labelHit} {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, name), data, 0o600))
 	}
 	require.NoError(t, syscall.Mkfifo(dir+"/fifo", 0o600))
 	require.NoError(t, os.Symlink("gone", dir+"/moved"))
 
 	for name, cause := range map[string]string{
-		"short": "truncated", "text": "not a treecache snapshot", "hit": "manifest: damaged",
+		"short": "truncated", "text": "not a treecache snapshot", "hit": "damaged: its label",
 		"fifo": "not a regular file", ".": "not a regular file", "absent": "no such file", "moved": `links to "gone"`,
 	} {
 		_, err := Describe(dir + "/" + name)
 		assert.ErrorContains(t, err, dir+"/"+name)
 		assert.ErrorContains(t, err, cause)
 	}
+	saved, err := DirOf(dir + "/hit")
+	require.NoError(t, err, "the label is not read")
+	assert.Equal(t, "/sw", saved)
 	info, err := Describe(dir + "/good")
 	require.NoError(t, err)
 	assert.Regexp(t, `^serving "/sw" from snapshot ".*/good", saved .* ago \(19`, info.String())
 }
 
 func BenchmarkReadInOrder(b *testing.B) {
-	content := noise(1, 64<<20)
+	content := noise(64 << 20)
 	for i := range content {
 		content[i] &= 3
 	}

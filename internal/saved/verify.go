@@ -1,6 +1,7 @@
 package saved
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -48,6 +49,9 @@ func (s *Snapshot) Verify(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := s.verifyPadding(ctx); err != nil {
+		return named(s.file, err)
+	}
 	contents := sync.Pool{New: func() any { return new([item.ChunkSize]byte) }}
 	checks, failed := errgroup.WithContext(ctx)
 	checks.SetLimit(runtime.GOMAXPROCS(0))
@@ -71,4 +75,15 @@ func (s *Snapshot) Verify(ctx context.Context) error {
 		})
 	}
 	return cmp.Or(checks.Wait(), context.Cause(ctx))
+}
+
+func (s *Snapshot) verifyPadding(ctx context.Context) error {
+	padding := make([]byte, s.header.LabelOffset()-s.header.PaddingOffset())
+	if err := s.source.ReadAt(ctx, padding, s.header.PaddingOffset()); err != nil {
+		return err
+	}
+	if bytes.Count(padding, []byte{0}) != len(padding) {
+		return fmt.Errorf("%w: its padding is not all zeros", format.ErrDamaged)
+	}
+	return nil
 }

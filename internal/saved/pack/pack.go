@@ -204,8 +204,8 @@ func (w *Writer) drain(keep int) error {
 // Finish completes the snapshot of dir at instant, and syncs it. Its records are
 // as format.EncodeManifest wants them, with extents from Append.
 //
-// The header goes last, once all else is on disk, so a file that was cut off at
-// any point is not taken for a snapshot.
+// The header and the label go last, once all else is on disk, so a file that
+// was cut off at any point is not taken for a snapshot.
 func (w *Writer) Finish(dir string, instant time.Time, records []format.Record) error {
 	if err := w.joinLanes(); err != nil {
 		return err
@@ -241,6 +241,9 @@ func (w *Writer) Finish(dir string, instant time.Time, records []format.Record) 
 	out := w.lanes[Main].file
 	_, err := out.Write(append(manifest, table...))
 	if err := cmp.Or(err, out.Sync()); err != nil {
+		return err
+	}
+	if _, err := out.WriteAt(h.Encode(), h.LabelOffset()); err != nil {
 		return err
 	}
 	_, err = out.WriteAt(h.Encode(), 0)

@@ -126,7 +126,7 @@ func TestSnapshotEqualsItsTree(t *testing.T) {
 	again, p := s.save()
 	s.requireSame(again.Root(), s.dir)
 	assert.Zero(t, p.Read.Load())
-	assert.Equal(t, first.Info().DistinctBytes, again.Info().DistinctBytes)
+	assert.Equal(t, first.Summary().DistinctBytes, again.Summary().DistinctBytes)
 }
 
 func TestEmptyDirectoryCanBeSaved(t *testing.T) {
@@ -140,7 +140,7 @@ func TestCopiesAndHardLinksAreStoredOnce(t *testing.T) {
 	s := newSite(t, map[string][]byte{"big": big, "copy": big, "small": noise(2, 10), "twin": noise(2, 10)})
 	require.NoError(t, os.Link(s.at("big"), s.at("link")))
 	f, p := s.save()
-	assert.EqualValues(t, len(big)+10, f.Info().DistinctBytes)
+	assert.EqualValues(t, len(big)+10, f.Summary().DistinctBytes)
 	assert.EqualValues(t, 2*len(big)+20, p.Read.Load())
 }
 

@@ -96,6 +96,10 @@ func layOut(top *node, order []item.Key) (leaves []*node, hot int) {
 	return leaves, hot
 }
 
+// longestModule is more than all but a few compiled modules take. The rest are
+// long enough to be worth a fetch of their own.
+const longestModule = 256 << 10
+
 // lane returns where a chunk of n belongs. A file of one chunk travels with its
 // entry in a live launch, so the order cannot say whether it was read.
 func (n *node) lane(index uint32) pack.Lane {
@@ -105,7 +109,7 @@ func (n *node) lane(index uint32) pack.Lane {
 		return pack.HotSource
 	case hot:
 		return pack.Hot
-	case ext == ".pyc":
+	case ext == ".pyc" && n.Entry.Size <= longestModule:
 		return pack.Bytecode
 	}
 	return pack.Main
