@@ -13,7 +13,9 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
+	"time"
 
 	"kestrel.example/treecache/internal/host"
 	"kestrel.example/treecache/internal/job"
@@ -38,7 +40,7 @@ type Agent struct {
 	Progress func(ctx context.Context, dir string)
 }
 
-// Run serves until input ends. It says how things go on output, and reports
+// Run serves until input says to stop. It says how things go on output, and reports
 // whether they went well.
 func (a Agent) Run(input io.Reader, output io.Writer) bool {
 	say := func(s stage, detail string) { fmt.Fprintln(output, message{s, a.Host, detail}) }
@@ -79,8 +81,14 @@ func (a Agent) serve(input *bufio.Reader, say func(stage, string)) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() {
-		_, _ = io.Copy(io.Discard, input) // an error ends the input too
-		cancel()
+		defer cancel()
+		if line, _ := input.ReadString('\n'); line != stopLine {
+			// The launcher, or only the way to it, is gone. Ranks that are still
+			// running would take a vanished prefix for missing files.
+			for anyProcessHas(job.PrefixVariable + "=" + h.Nodes[0].Dir.Mount()) {
+				time.Sleep(time.Second)
+			}
+		}
 	}()
 	starting, started := context.WithCancel(ctx)
 	if slots[0].Node == 0 {
@@ -99,6 +107,15 @@ func (a Agent) serve(input *bufio.Reader, say func(stage, string)) error {
 		err = nil
 	}
 	return errors.Join(err, h.Close())
+}
+
+// anyProcessHas reports whether one of the user's processes began with setting in its environment.
+func anyProcessHas(setting string) bool {
+	files, _ := filepath.Glob("/proc/[0-9]*/environ") // the pattern is sound
+	return slices.ContainsFunc(files, func(file string) bool {
+		environ, _ := os.ReadFile(file) // it may have ended, or be another user's
+		return slices.Contains(strings.Split(string(environ), "\x00"), setting)
+	})
 }
 
 func decodeJob(line string) (*job.Spec, error) {

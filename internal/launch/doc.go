@@ -7,7 +7,8 @@
 //	agent:     here HOST ADDRESS PORT   where this host's node will listen
 //	launcher:  the job file, in base64  once most hosts are here
 //	agent:     ready HOST               or: failed HOST REASON
+//	launcher:  stop
 //
-// The agent then serves until its standard input ends. That also happens when
-// the launcher is killed, so no cache outlives its job.
+// If its input ends without that word, the agent serves until its host's ranks
+// have ended. So no cache outlives its job, and none vanishes under it.
 package launch

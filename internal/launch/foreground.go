@@ -14,7 +14,7 @@ import (
 func Foreground(argv, environ []string) (int, error) {
 	c := exec.Command(argv[0], argv[1:]...)
 	c.Env, c.Stdin, c.Stdout, c.Stderr = environ, os.Stdin, os.Stdout, os.Stderr
-	// The cache ends with this process, so the command must not carry on.
+	// To kill this process is to kill the command that it stands in for.
 	c.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 
 	signals := make(chan os.Signal, 8)

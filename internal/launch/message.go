@@ -18,6 +18,9 @@ const (
 // tag tells messages from whatever else a scheduler, a login script or a node prints.
 const tag = "@treecache"
 
+// stopLine is the launcher's last word to an agent.
+const stopLine = "stop\n"
+
 // A message is a host's word that it has reached a stage.
 type message struct {
 	stage  stage

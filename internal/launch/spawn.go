@@ -40,7 +40,7 @@ func (f *Fleet) callRoll(c *exec.Cmd, hosts []string) <-chan struct{} {
 }
 
 // startAgents starts c, which runs the agents of hosts. It sends them program,
-// if any, and then the job.
+// if any, then the job, and in the end the word to stop.
 func (f *Fleet) startAgents(c *exec.Cmd, hosts []string, program []byte) error {
 	input, err := c.StdinPipe()
 	if err != nil {
@@ -48,15 +48,17 @@ func (f *Fleet) startAgents(c *exec.Cmd, hosts []string, program []byte) error {
 	}
 	f.spawn(c, hosts, func(*state) bool { return false }, func() {
 		go func() { // a write fails only if c has ended, which spawn reports
+			defer input.Close()
 			_, _ = input.Write(program)
 			select {
 			case <-f.planned:
 				_, _ = input.Write(f.jobLine)
+				<-f.stopping
+				_, _ = io.WriteString(input, stopLine)
 			case <-f.stopping:
 			}
 		}()
 		<-f.stopping
-		input.Close()
 		time.Sleep(lastWord)
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -122,7 +124,7 @@ func (f *Fleet) hear(m message) {
 	lost := f.roll.record(m, time.Now()) && m.stage == failed && f.serving
 	f.mu.Unlock()
 	if lost {
-		f.relay("no cache on " + m.host + ": " + m.detail)
+		f.relay("lost touch with " + m.host + ": " + m.detail)
 	}
 }
 

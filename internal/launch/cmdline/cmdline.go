@@ -42,7 +42,7 @@ func Wrap(command, wrapper []string) ([]string, error) {
 }
 
 // program returns the index of the first word that is no option or option's value.
-func program(words []string, values func(option string) (int, bool)) (int, error) {
+func program(words []string, values grammar) (int, error) {
 	for i := 0; i < len(words); i++ {
 		if !strings.HasPrefix(words[i], "-") {
 			return i, nil
@@ -50,7 +50,7 @@ func program(words []string, values func(option string) (int, bool)) (int, error
 		if words[i] == "--" {
 			continue
 		}
-		n, ok := values(words[i])
+		n, ok := values(words[i], words[min(i+1, len(words)-1)])
 		if !ok {
 			return 0, fmt.Errorf("the program cannot be found or wrapped after the option %q", words[i])
 		}

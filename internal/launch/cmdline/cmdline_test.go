@@ -23,7 +23,7 @@ func TestTheWrapperGoesBeforeEachProgram(t *testing.T) {
 		"srun -n1 WRAP a x : -n 2 WRAP b y",
 		"mpiexec -n 4 --mca btl self,tcp -x A=b --map-by=node --oversubscribe WRAP python x",
 		"mpirun.openmpi -np 1 WRAP a : -np 2 WRAP b",
-		"mpiexec -ppn 12 --cpu-bind depth WRAP a",
+		"mpiexec -ppn 12 --cpu-bind depth -genv A b=c --env D=e WRAP a",
 	} {
 		got, err := wrap(strings.ReplaceAll(want, "WRAP", ""))
 		require.NoError(t, err)
@@ -39,7 +39,7 @@ func TestNothingIsGuessed(t *testing.T) {
 		"srun --container-image=torch a": "--container-image",
 		"srun --multi-prog file":         "--multi-prog",
 		"srun -n 4":                      "no program",
-		"mpiexec -genv A b c":            `"-genv"`,
+		"mpiexec -d 8 a":                 `"-d"`,
 		"./job.sh":                       "not srun",
 	} {
 		_, err := wrap(line)

@@ -5,12 +5,12 @@ import (
 	"strings"
 )
 
-// launchers gives, for each launcher, the number of words that follow an option
-// as its values. It gives false for an option that is unknown, or under which a
-// wrapper would change what runs.
-var launchers = map[string]func(option string) (int, bool){
-	"srun": srunValues, "mpiexec": mpiexecValues, "mpirun": mpiexecValues,
-}
+// A grammar gives the number of words, from next, that are an option's values.
+// It gives false for an option that is unknown, or under which a wrapper would
+// change what runs.
+type grammar func(option, next string) (int, bool)
+
+var launchers = map[string]grammar{"srun": srunValues, "mpiexec": mpiexecValues, "mpirun": mpiexecValues}
 
 // From srun(1). An optional value is always joined to its option.
 var (
@@ -35,7 +35,7 @@ const (
 	srunValuedLetters   = "ABCDFGJLMNSTWbcdeimnopqrtwx"
 )
 
-func srunValues(option string) (int, bool) {
+func srunValues(option, _ string) (int, bool) {
 	if long, ok := strings.CutPrefix(option, "--"); ok {
 		name, _, joined := strings.Cut(long, "=")
 		switch {
@@ -57,7 +57,7 @@ func srunValues(option string) (int, bool) {
 }
 
 // The options of Open MPI, Hydra (MPICH, Intel MPI) and PALS, by their number of
-// values. Those on which they disagree are left out: -d, -env, -genv.
+// values. They disagree on -d, which is left out.
 var mpiexecOptions = [][]string{
 	strings.Fields(`allow-run-as-root bind-to-core bind-to-socket bycore bynode byslot display-allocation
 		display-map enable-recovery envall envnone genvall genvnone l label line-buffer merge-stderr-to-stdout
@@ -66,14 +66,17 @@ var mpiexecOptions = [][]string{
 	strings.Fields(`H N bind-to bootstrap c cpu-bind cpu-list cpu-set cpus-per-proc cpus-per-rank depth display
 		envlist f genvlist host hostfile hosts iface launcher machinefile map-by mem-bind n np npernode
 		npersocket output output-filename perhost ppn prefix rank-by rankfile rf stdin timeout tune wd wdir x`),
-	strings.Fields(`gmca mca pmixmca prtemca`),
+	strings.Fields(`env genv gmca mca pmixmca prtemca`),
 }
 
-func mpiexecValues(option string) (int, bool) {
+func mpiexecValues(option, next string) (int, bool) {
 	name, _, joined := strings.Cut(strings.TrimLeft(option, "-"), "=")
 	n := slices.IndexFunc(mpiexecOptions, func(names []string) bool { return slices.Contains(names, name) })
-	if joined {
-		return 0, n == 1
+	switch {
+	case joined:
+		return 0, n > 0
+	case n == 2 && strings.Contains(next, "="): // NAME=VALUE, in place of NAME VALUE
+		return 1, true
 	}
 	return n, n >= 0
 }

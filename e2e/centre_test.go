@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/testbed/standin"
+)
+
+// centreSetUp mounts the storage stand-in on /shared/storage of every machine,
+// and defines what the tests' scripts share.
+const centreSetUp = `set -eu
+await() { until "$@"; do sleep 0.05; done; }
+idle() { [ -z "$(squeue --noheader)" ]; }
+# batch submits its input as the user, and waits for the job to end.
+batch() { as-user sbatch --quiet --output=out --error=errors "$@"; await idle; cat out; cat errors >&2; }
+# leftovers lists whatever a launch has left on any machine.
+leftovers() {
+	for run in env "on n1" "on n2" "on n3" "on n4"; do
+		$run sh -c 'ls -d /tmp/treecache-* 2>/dev/null; grep fuse.treecache /proc/mounts' || true
+	done
+	pgrep --list-full --exact treecache || true
+}
+clean() { [ -z "$(leftovers)" ]; }
+
+standin serve --listen 10.1.0.254:7000 --dir backing >served &
+await test -s served
+mkdir storage
+chown scientist storage
+for run in "on n1" "on n2" "on n3" "on n4" env; do
+	rm -f mounted
+	$run as-user standin mount --server 10.1.0.254:7000 /shared/storage >mounted &
+	await test -s mounted
+done
+`
+
+// A centre is a finished run of testbed/slurm/cluster with four nodes.
+type centre struct {
+	result
+	shared string
+}
+
+// inCentre runs script as root on the login node of a real Slurm cluster, where
+// /shared/storage/env/data holds "cached". The script must leave nothing behind.
+func inCentre(t *testing.T, script string) centre {
+	t.Helper()
+	if _, err := exec.LookPath("/usr/sbin/slurmctld"); err != nil || os.Geteuid() != 0 {
+		t.Skip("needs root, and the packages that testbed/slurm/cluster names")
+	}
+	t.Parallel()
+	c := centre{shared: t.TempDir()}
+	for name, content := range map[string]string{
+		"backing/env/data": "cached\n",
+		"backing/env/show": "#!/bin/sh\necho $(hostname) $(cat /shared/storage/env/data)\n",
+	} {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(c.shared, name)), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(c.shared, name), []byte(content), 0o755))
+	}
+	bin := filepath.Join(c.shared, "bin") + "/"
+	startProgram(t, "go", "build", "-o", bin, "kestrel.example/treecache/testbed/cmd/standin").wait(t).ok(t)
+	startProgram(t, "cp", treecachePath, bin).wait(t).ok(t)
+
+	script = centreSetUp + script + "\nstandin counts --server 10.1.0.254:7000 --paths >counts; leftovers >leftovers"
+	c.result = startProgram(t, "../testbed/slurm/cluster", "4", c.shared, "bash", "-c", script).wait(t)
+	require.Zero(t, c.code, "%s%s", c.stdout, c.stderr)
+	assert.Empty(t, c.file(t, "leftovers"))
+	t.Log(c.stderr)
+	return c
+}
+
+func (c centre) file(t *testing.T, name string) string {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join(c.shared, name))
+	require.NoError(t, err)
+	return string(text)
+}
+
+func (c centre) counts(t *testing.T) (counts standin.Counts) {
+	t.Helper()
+	require.NoError(t, json.Unmarshal([]byte(c.file(t, "counts")), &counts))
+	return counts
+}
+
+// lines returns the script's output, sorted, since ranks print in any order.
+func (c centre) lines() []string {
+	return slices.Sorted(slices.Values(strings.Split(strings.TrimSpace(c.stdout), "\n")))
+}

@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestRunWithNoAllocationUsesThisMachine(t *testing.T) {
+	file, tmp := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "it's $odd")
+	require.NoError(t, os.WriteFile(file, []byte("cached\n"), 0o600))
+	require.NoError(t, os.Mkdir(tmp, 0o700))
+	p := startProgram(t, treecachePath, "run", "--tmp-dir", tmp, "--",
+		"sh", "-c", `trap 'cat "$0"; exit 3' TERM; echo waiting; while :; do sleep 0.05; done`, "{treecache}"+file)
+	p.awaitOutput(t, "waiting\n", 1)
+	require.NoError(t, p.cmd.Process.Signal(syscall.SIGTERM))
+
+	r := p.wait(t)
+	assert.Equal(t, "waiting\ncached\n", r.stdout)
+	assert.Equal(t, 3, r.code)
+	assert.Contains(t, r.stderr, "1 node, start")
+	left, err := os.ReadDir(tmp)
+	require.NoError(t, err)
+	assert.Empty(t, left)
+}
+
+func TestRunNamesWhatIsWrong(t *testing.T) {
+	hosts := func(text string) string {
+		file := filepath.Join(t.TempDir(), "hosts")
+		require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
+		return file
+	}
+	for want, flags := range map[string][]string{
+		"--port must be":        {"--port", "80"},
+		"--tmp-dir":             {"--tmp-dir", "/no/such"},
+		"--cache-size must be":  {"--cache-size", "1K"},
+		"line 2":                {"--hosts", hosts("a\nb!")},
+		"are both this machine": {"--hosts", hosts("localhost\n127.0.0.1")},
+		"no-such-shell":         {"--hosts", hosts("a"), "--remote-shell", "no-such-shell"},
+		"did not start in 1s":   {"--hosts", hosts("a"), "--remote-shell", "tail -q -n0 -f /dev/null", "--start-timeout", "1s"},
+	} {
+		r := treecache(t, append(append([]string{"run"}, flags...), "--", "echo", "ran")...)
+		assert.Equal(t, result{"", r.stderr, 1}, r)
+		assert.Contains(t, r.stderr, want)
+	}
+}
+
+func TestAFailedStartFailsTheScript(t *testing.T) {
+	r := startProgram(t, "sh", "-ec", `eval "$("$0" start --path /no/such)"; echo went on`, treecachePath).wait(t)
+	assert.Equal(t, result{"", r.stderr, 1}, r)
+	assert.Contains(t, r.stderr, `"/no/such"`)
+}

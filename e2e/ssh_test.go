@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAPBSNodeFileIsReachedOverSSH(t *testing.T) {
+	c := inCentre(t, gather+`printf '%s\n' n1.centre.test n1 n2.centre.test n2.centre.test n3 n4 >nodes
+on n1 as-user PBS_NODEFILE=nodes treecache run --in-place /shared/storage/env -- \
+	mpiexec --host n1,n2,n3,n4 --bind-to none python3 gather.py`)
+	assert.Equal(t, everyNode, c.lines())
+	assert.Contains(t, c.stderr, "treecache: 4 nodes, start")
+	assert.Equal(t, 1, c.counts(t).Files["env/data"])
+}
+
+func TestAHostFileMayListAHostThatIsSilent(t *testing.T) {
+	c := inCentre(t, `echo 'n[1-4]  # the whole rack' >hosts
+ip link set n1-eth0 down
+as-user treecache run --hosts hosts -- ssh n4 cat {treecache}/shared/storage/env/data`)
+	assert.Equal(t, "cached\n", c.stdout)
+	assert.Contains(t, c.stderr, "going on without 1 of 4 hosts")
+}
+
+func TestAKilledLauncherTakesItsCacheWithIt(t *testing.T) {
+	c := inCentre(t, `echo n1 n2 n3 n4 >hosts
+as-user treecache run --hosts hosts -- sh -c 'touch started; exec sleep 600' &
+await test -e started
+leftovers >running
+kill -KILL $(cat /tmp/treecache-job-*/owner)
+alone() { [ "$(leftovers | grep -cv launcher)" = 0 ] && ! pgrep -f 'sleep 600$'; }
+await alone >/dev/null
+as-user treecache run -q -- true`)
+	assert.Contains(t, c.file(t, "running"), "fuse.treecache")
+}
+
+func TestRanksKeepTheirCacheWhenOnlyTheWayToTheLauncherIsLost(t *testing.T) {
+	c := inCentre(t, `echo n1 n2 n3 n4 >hosts
+printf '#!/bin/sh\necho $$ >ssh-$1; exec ssh "$@"' >bin/noted-ssh
+chmod +x bin/noted-ssh
+echo 'touch started; until [ -e go ]; do sleep 0.05; done; cat $TREECACHE_PREFIX/shared/storage/env/data' >rank
+as-user treecache run --hosts hosts --remote-shell noted-ssh -- ssh n3 {treecache-exec} sh rank 2>errors &
+await test -e started
+kill -KILL $(cat ssh-n3)
+await grep -q 'lost touch with n3' errors
+sleep 1.5
+touch go
+wait $!
+await clean`)
+	assert.Equal(t, "cached\n", c.stdout)
+}
