@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"strings"
 	"syscall"
 	"time"
 
@@ -97,18 +96,33 @@ func (s *source) chunk(ctx context.Context, n *node, index uint32) ([]byte, erro
 	return a.Body, err
 }
 
-// scan lists the tree. Only its directories are sure to have their entries.
-func (s *source) scan(ctx context.Context) (*node, error) {
-	top := &node{listed: item.Name{Name: s.dir}, known: true}
-	name := "/"
-	for step := range strings.SplitSeq(strings.TrimSuffix(s.dir, "/"), "/") {
-		name = path.Join(name, step)
-		var err error
-		if top.Entry, _, err = s.entry(ctx, storage.EntryRequest{Path: name, Parent: top.Entry, Pin: true}); err != nil {
-			return nil, err
+// pin returns the entry of the directory that is at name now.
+func (s *source) pin(ctx context.Context, name string) (e item.Entry, err error) {
+	req := storage.EntryRequest{Path: name, Pin: true}
+	if name != "/" {
+		if req.Parent, err = s.pin(ctx, path.Dir(name)); err != nil {
+			return e, err
 		}
 	}
+	// A draft beside the tree has just changed its parent. A row of the parent's
+	// listing, if there can be one, spares a wait for the client to forget names.
+	if name == s.dir && name != "/" && !req.Parent.ByName {
+		names, _ := s.Listing(ctx, path.Dir(name), req.Parent, true)
+		if row, ok := names.Find(path.Base(name)); ok {
+			req.Listed = &row
+		}
+	}
+	e, _, err = s.entry(ctx, req)
+	return e, err
+}
 
+// scan lists the tree. Only its directories are sure to have their entries.
+func (s *source) scan(ctx context.Context) (*node, error) {
+	entry, err := s.pin(ctx, s.dir)
+	if err != nil {
+		return nil, err
+	}
+	top := &node{Record: format.Record{Entry: entry}, listed: item.Name{Name: s.dir}, known: true}
 	for level := []*node{top}; len(level) > 0; {
 		var next []*node
 		for dir, err := range each(ctx, level, func(n *node) (*node, error) { return n, s.list(ctx, n) }) {
