@@ -2,7 +2,10 @@ package check
 
 import (
 	"context"
+	"errors"
 	"os"
+	"os/exec"
+	"os/signal"
 	"path"
 	"path/filepath"
 	"slices"
@@ -18,8 +21,10 @@ import (
 	"kestrel.example/treecache/testbed/standin"
 )
 
+var spec = world.Spec{Seed: 5, Seconds: 1, Bytes: 4 << 20}
+
 func newWorld(t *testing.T) *world.World {
-	w, err := world.New(world.Spec{Seed: 5, Seconds: 1, Bytes: 4 << 20})
+	w, err := world.New(spec)
 	require.NoError(t, err)
 	return w
 }
@@ -90,6 +95,7 @@ func TestEachPlantedViolationIsCaughtAndNothingElse(t *testing.T) {
 		"ENOENT after a delete":       {calls: calls{read(nil, "ENOENT")}, timeline: changed(record.Delete, file.Path, 90), want: NoFalseMiss},
 		"error, fault elsewhere":      {calls: calls{read(nil, "EIO")}, timeline: on(record.Cut, 2, 90, 0), want: NoErrorIfWell},
 		"error long after recovery":   {calls: calls{read(nil, "EIO")}, timeline: on(record.Cut, 1, 80, 90), want: NoErrorIfWell},
+		"error after a restart":       {calls: calls{read(nil, "EIO")}, timeline: on(record.Crash, 1, 90, 99), want: NoErrorIfWell},
 		"error, cache process killed": {calls: calls{read(nil, "EIO")}, timeline: on(record.KillCache, 1, 100, 101), want: NoErrorIfWell},
 		"error in a short stall":      {calls: calls{read(nil, "EIO")}, timeline: on(record.StorageStall, 0, 95, 105), want: NoErrorIfWell},
 		"error in a long stall":       {calls: calls{read(nil, "EIO")}, timeline: on(record.StorageStall, 0, 70, 105)},
@@ -112,19 +118,31 @@ func TestARecordThatTestsNothingDoesNotPass(t *testing.T) {
 	assert.ErrorContains(t, Run(Evidence{World: newWorld(t)}).Err(), "nothing that tests")
 }
 
+// TestMain lets the test program be a rank. One that mapped files in the process
+// that serves them would deadlock.
+func TestMain(m *testing.M) {
+	if os.Args[0] != "rank" {
+		m.Run()
+		return
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	w, _ := world.New(spec)
+	// A start in the future holds the frontier at the first files, however slow the machine is.
+	if err := probe.Run(ctx, probe.Config{World: w, Top: os.Args[1], Start: record.Now() + 1e6, Log: record.Log{File: os.Stdout}}); err != nil {
+		panic(err)
+	}
+}
+
 // probeStorage runs a real rank straight on storage, as if the cache did nothing.
-func probeStorage(t *testing.T, w *world.World, top string) []record.Call {
+func probeStorage(t *testing.T, top string) []record.Call {
 	log, err := record.CreateLog(filepath.Join(t.TempDir(), "rank"))
 	require.NoError(t, err)
 	defer log.Close()
-	// A start in the future holds the frontier at the first files, however slow the machine is.
-	config := probe.Config{World: w, Top: top, Start: record.Now() + 1e6, Log: log}
-	ctx, stop := context.WithCancel(context.Background())
-	done := make(chan error)
-	go func() { done <- probe.Run(ctx, config) }()
-	require.Eventually(t, func() bool { info, _ := log.Stat(); return info.Size() > 300_000 }, time.Minute, 10*time.Millisecond)
-	stop()
-	require.NoError(t, <-done)
+	rank := exec.Cmd{Path: "/proc/self/exe", Args: []string{"rank", top}, Stdout: log.File, Stderr: os.Stderr}
+	require.NoError(t, rank.Start())
+	assert.Eventually(t, func() bool { info, _ := log.Stat(); return info.Size() > 300_000 }, time.Minute, 10*time.Millisecond)
+	require.NoError(t, errors.Join(rank.Process.Signal(os.Interrupt), rank.Wait()))
 	_, calls, err := record.ReadRank(log.Name())
 	require.NoError(t, err)
 	return calls
@@ -141,7 +159,7 @@ func TestRealRanksExposeAFileSystemThatBreaksPromises(t *testing.T) {
 		m, err := standin.Mount(server.Addr(), top, standin.MountOptions{})
 		require.NoError(t, err)
 		defer m.Close()
-		return broken(Run(Evidence{World: w, Calls: probeStorage(t, w, top), Counts: server.Reset()}))
+		return broken(Run(Evidence{World: w, Calls: probeStorage(t, top), Counts: server.Reset()}))
 	}
 	assert.Equal(t, []Promise{FewFetches}, run(), "storage alone is right, but is asked again and again")
 
@@ -157,7 +175,7 @@ func TestRealRanksExposeAFileSystemThatBreaksPromises(t *testing.T) {
 	first := filepath.Join(writable, world.File(w.Stack, 0).Path)
 	require.NoError(t, os.MkdirAll(filepath.Dir(first), 0o755))
 	require.NoError(t, os.WriteFile(first, nil, 0o644))
-	assert.Contains(t, broken(Run(Evidence{World: w, Calls: probeStorage(t, w, writable)})), NoWrites)
+	assert.Contains(t, broken(Run(Evidence{World: w, Calls: probeStorage(t, writable)})), NoWrites)
 }
 
 func TestLoadNamesWhatIsWrongWithAFile(t *testing.T) {

@@ -71,7 +71,7 @@ func tenthOf(nodes int) int { return (nodes + 9) / 10 }
 const longHold = 33 * time.Second
 
 // deal plays the card called first, if any, for longHold, and then d's cards until the calm.
-func (r *run) deal(ctx context.Context, d deck, first string) error {
+func (r *run) deal(ctx context.Context, d deck, first string) (err error) {
 	rng := rand.New(rand.NewPCG(r.World.Seed, uint64(d.gap)))
 	var pile []string
 	for _, name := range slices.Sorted(maps.Keys(d.cards)) {
@@ -79,36 +79,40 @@ func (r *run) deal(ctx context.Context, d deck, first string) error {
 			pile = append(pile, slices.Repeat([]string{name}, d.cards[name].copies)...)
 		}
 	}
-	for i := 0; len(pile) > 0; i++ {
-		if i%len(pile) == 0 {
-			rng.Shuffle(len(pile), func(a, b int) { pile[a], pile[b] = pile[b], pile[a] })
-		}
-		time.Sleep(between(rng, d.gap, 3*d.gap))
-		if r.left() < calm {
-			break
-		}
-		// Each play has its own generator, so what it draws cannot shift later cards.
-		name, p := pile[i%len(pile)], &play{run: r, ctx: ctx, rng: rand.New(rand.NewPCG(rng.Uint64(), 0))}
-		p.hold = between(rng, d.gap/5, 4*d.gap)
-		chosen := d.cards[name]
-		if i == 0 && first != "" {
-			name, p.hold = first, longHold
-			if chosen = d.cards[name]; chosen.play == nil {
-				chosen = lightDeck.cards[name]
-			}
+	playCard := func(name string, hold time.Duration) error {
+		if time.Sleep(between(rng, d.gap, 3*d.gap)); r.left() < calm {
+			return nil
 		}
 		if d.moves {
 			if _, err := r.survey(ctx, nil); err != nil {
 				return err
 			}
 		}
-		err := chosen.play(p)
-		p.release()
-		if err != nil {
+		// Each play has its own generator, so what it draws cannot shift later cards.
+		p := &play{run: r, ctx: ctx, rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), hold: hold}
+		defer p.release()
+		if err := cardNamed(name).play(p); err != nil {
 			return fmt.Errorf("fault %q: %w", name, err)
 		}
+		return nil
 	}
-	return nil
+	if first != "" {
+		err = playCard(first, longHold)
+	}
+	for i := 0; len(pile) > 0 && r.left() >= calm && err == nil; i++ {
+		if i%len(pile) == 0 {
+			rng.Shuffle(len(pile), func(a, b int) { pile[a], pile[b] = pile[b], pile[a] })
+		}
+		err = playCard(pile[i%len(pile)], between(rng, d.gap/5, 4*d.gap))
+	}
+	return err
+}
+
+func cardNamed(name string) card {
+	if c, ok := heavyDeck.cards[name]; ok {
+		return c
+	}
+	return lightDeck.cards[name]
 }
 
 func between(rng *rand.Rand, low, high time.Duration) time.Duration {

@@ -146,6 +146,7 @@ func (p *play) killRoots() (err error) {
 			_, err = p.survey(p.ctx, p.claimed)
 		}
 	}
+	time.Sleep(min(p.hold, p.left()-calm))
 	for _, e := range events {
 		err = errors.Join(err, p.revive(e))
 	}

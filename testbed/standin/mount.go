@@ -28,8 +28,8 @@ type Mounted struct {
 
 // Mount shows the server at addr on dir, read-only. Root's mount is open to all users.
 //
-// The mount is served by this process, which must not start a program that lives
-// on it or whose working directory is on it. A child process may do so.
+// The mount is served by this process, which would deadlock if it mapped a file on
+// it, or started a program that lives or has its working directory there. A child may.
 func Mount(addr, dir string, o MountOptions) (*Mounted, error) {
 	host, _ := os.Hostname()
 	remote, err := Dial(addr, cmp.Or(o.Name, host))

@@ -79,7 +79,7 @@ func (s *size) String() string {
 
 func (*size) Type() string { return "size" }
 
-func require(cmd *cobra.Command, flags ...string) *cobra.Command {
+func needing(cmd *cobra.Command, flags ...string) *cobra.Command {
 	for _, name := range flags {
 		_ = cmd.MarkFlagRequired(name) // fails only for an unknown flag
 	}

@@ -43,7 +43,7 @@ func storageCommand() *cobra.Command {
 	cmd.Flags().StringVar(&config.Listen, "listen", "", "TCP address")
 	cmd.Flags().StringVar(&config.Dir, "dir", "", "a new `directory` for the files that can be changed")
 	cmd.Flags().IntVar(&config.Ops, "ops", standin.DefaultOps, "operations a second")
-	return withWorld(require(cmd, "listen", "dir"), func(w *world.World, _ []string) error {
+	return withWorld(needing(cmd, "listen", "dir"), func(w *world.World, _ []string) error {
 		if err := w.Build(config.Dir); err != nil {
 			return err
 		}
@@ -70,7 +70,7 @@ func rankCommand() *cobra.Command {
 	f.StringVar(&out, "out", "", "the record `file` to write")
 	f.Float64Var((*float64)(&config.Start), "start", 0, "when the job's first ranks began, in Unix seconds (default now)")
 	f.DurationVar(&config.Rest, "rest", defaultRest, "a thread's pause between calls")
-	return withWorld(require(cmd, "top", "node", "out"), func(w *world.World, _ []string) (err error) {
+	return withWorld(needing(cmd, "top", "node", "out"), func(w *world.World, _ []string) (err error) {
 		if config.Log, err = record.CreateLog(out); err != nil {
 			return err
 		}
@@ -92,7 +92,7 @@ func changeCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the `directory` of tcfault storage")
 	cmd.Flags().IntVar(&group, "group", 0, "the group to change, once at most; ranks reach group G after about 2G seconds")
-	return withWorld(require(cmd, "dir", "group"), func(w *world.World, args []string) (err error) {
+	return withWorld(needing(cmd, "dir", "group"), func(w *world.World, args []string) (err error) {
 		e := record.Event{Kind: record.Kind(args[0]), Start: record.Now()}
 		if e.Path, err = w.Apply(dir, world.Change(e.Kind), group); err != nil {
 			return err
@@ -120,5 +120,5 @@ func checkCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&counts, "counts", "", "the output of standin counts --paths")
 	cmd.Flags().StringVar(&timeline, "timeline", "", `the faults, one a line, such as {"kind":"cut","nodes":[3],"start":1799000000,"end":1799000010}`)
-	return require(cmd, "counts")
+	return needing(cmd, "counts")
 }

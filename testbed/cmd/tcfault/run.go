@@ -45,6 +45,7 @@ func runCommand() *cobra.Command {
 	f.IntVar(&c.base.World.Seconds, "seconds", 60, "the length of a job")
 	f.DurationVar(&c.base.Rest, "rest", defaultRest, "a rank thread's pause between calls")
 	f.StringSliceVar(&c.base.Only, "only", nil, "inject only these faults: "+strings.Join(faultNames, ", "))
+	f.StringVar(&c.base.Long, "long", "", "open each job with this fault, held for 33 s: "+strings.Join(longFaults, ", "))
 	f.IntVar(&c.faults, "faults", 0, "run jobs until they have had this many faults (default one job)")
 	f.IntVar(&c.parallel, "parallel", max(1, runtime.NumCPU()/8), "jobs at one time")
 	f.BoolVar(&c.keep, "keep", false, "keep the logs and records of jobs that pass too")
@@ -58,6 +59,9 @@ func (c *campaign) run(ctx context.Context) error {
 		if !slices.Contains(faultNames, name) {
 			return fmt.Errorf("unknown fault %q: use %s", name, strings.Join(faultNames, ", "))
 		}
+	}
+	if c.base.Long != "" && !slices.Contains(longFaults, c.base.Long) {
+		return fmt.Errorf("--long must be one of %s, not %q", strings.Join(longFaults, ", "), c.base.Long)
 	}
 	if c.parallel < 1 || c.base.World.Seconds < 1 {
 		return errors.New("--parallel and --seconds must be at least 1")
@@ -95,6 +99,9 @@ func (c *campaign) next() (fault.Job, bool) {
 	return vary(c.base, c.base.World.Seed+c.started-1), true
 }
 
+// longFaults take turns to open every fourth job.
+var longFaults = []string{"cut", "storage-stall", "pause", "storage-fail", "roots", "tenth", "power-loss", "firewall", "cut-in", "slow-link"}
+
 // vary shapes a job by its seed alone, so that any job of a campaign can be run again by itself.
 func vary(j fault.Job, seed uint64) fault.Job {
 	// All the data is several times one cache, but a small share of all of them.
@@ -103,8 +110,8 @@ func vary(j fault.Job, seed uint64) fault.Job {
 	shapes := [][]string{{}, {"--fan-out=2"}, {"--fan-out=3", "--stripes=3"}}
 	j.PlanFlags = slices.Concat(shapes[seed%3], j.PlanFlags)
 	j.Saved = seed%5 == 0
-	if long := []string{"cut", "storage-stall", "pause", "storage-fail"}; seed%4 == 0 && j.World.Seconds >= 50 && len(j.Only) == 0 {
-		j.Long = long[seed/4%4]
+	if seed%4 == 0 && j.World.Seconds >= 50 && len(j.Only) == 0 && j.Long == "" {
+		j.Long = longFaults[seed/4%uint64(len(longFaults))]
 	}
 	return j
 }

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// programs holds tcfault and treecache, built from this checkout.
+var programs string
+
+func TestMain(m *testing.M) {
+	var err error
+	if programs, err = os.MkdirTemp("", "tcfault"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(programs)
+	build := exec.Command("go", "build", "-o", programs, ".", "../../../cmd/treecache")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if out, err := build.CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v\n%s", err, out))
+	}
+	m.Run()
+}
+
+func tcfault(args ...string) (string, error) {
+	out, err := exec.Command(filepath.Join(programs, "tcfault"), args...).CombinedOutput()
+	return string(out), err
+}
+
+func needRoot(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("network namespaces need root")
+	}
+}
+
+func TestPromisesHoldInAShortSeededRun(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	out, err := tcfault("run", "--seed", "2", "--nodes", "8", "--seconds", "32", "--cache-size", "24MiB", "--rest", "50ms")
+	t.Log(out)
+	require.NoError(t, err)
+	assert.Regexp(t, `faults: \[.*crash:.*kill-cache:`, out)
+}
+
+// The product is wrapped so that its ranks are sent straight to storage.
+func TestHarnessFailsAProductThatBypassesItsCache(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	bypass := filepath.Join(t.TempDir(), "bypass")
+	script := fmt.Sprintf("#!/bin/bash\nset -o pipefail\n%q \"$@\" | sed -uE 's|^(ready [0-9]+) .*|\\1 /|'\n", filepath.Join(programs, "treecache"))
+	require.NoError(t, os.WriteFile(bypass, []byte(script), 0o755))
+	out, err := tcfault("run", "--treecache", bypass, "--out", t.TempDir(), "--nodes", "5", "--seconds", "3", "--only", "none")
+	require.Error(t, err)
+	assert.Regexp(t, `2 at most 3 fetches +\d+ +[1-9]`, out)
+	assert.Regexp(t, `1 right bytes +[1-9]\d* +0`, out)
+}
+
+func TestBadFlagsAreNamed(t *testing.T) {
+	for want, args := range map[string][]string{
+		`unknown fault "meteor"`:  {"run", "--only", "meteor"},
+		"--nodes must be":         {"run", "--nodes", "2"},
+		"--treecache":             {"targets", "--treecache", "/missing"},
+		"inside the harness":      {"sandboxed-job", "{}"},
+		`unknown change "shrink"`: {"change", "--dir", t.TempDir(), "--group", "0", "shrink"},
+	} {
+		out, err := tcfault(args...)
+		require.Error(t, err)
+		assert.Contains(t, out, want)
+	}
+}
