@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/testbed/standin"
 )
 
 // filesNamed makes a directory of files that each hold their own name.
@@ -27,10 +28,14 @@ func filesNamed(t *testing.T, names ...string) (dir string) {
 	return dir
 }
 
-// processesMentioning returns the live processes that have text in their command line.
+// processesMentioning returns the live nodes and shells that have text in their command line.
 func processesMentioning(text string) (pids []int) {
 	files, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 	for _, file := range files {
+		// To read the command line of a stranger that is stuck in a page fault is to get stuck too.
+		if name, _ := os.ReadFile(filepath.Dir(file) + "/comm"); !slices.Contains([]string{"treecache\n", "exe\n", "sh\n"}, string(name)) {
+			continue
+		}
 		if line, _ := os.ReadFile(file); strings.Contains(strings.ReplaceAll(string(line), "\x00", " "), text) {
 			pid, _ := strconv.Atoi(strings.Split(file, "/")[2])
 			pids = append(pids, pid)
@@ -210,4 +215,26 @@ func TestStatusListsEveryNode(t *testing.T) {
 	assert.Equal(t, []any{4.0}, rootDescendants)
 	assert.Contains(t, treecache(t, "status", "--dir", c.state).ok(t), "5 of 5 nodes up")
 	assert.Contains(t, treecache(t, "status", "--dir", c.state, "--prometheus").ok(t), "\ntreecache_nodes_up 5\n")
+}
+
+func TestJobTooLargeForTheMachineIsRefused(t *testing.T) {
+	t.Parallel()
+	r := startProgram(t, "prlimit", "--nofile=256", treecachePath, "local", "--nodes", "64", "--", "true").wait(t)
+	assert.Contains(t, r.stderr, "open files on this machine, but ulimit -Hn is 25")
+}
+
+func TestJobUnderNohupOutlivesAHangUp(t *testing.T) {
+	t.Parallel()
+	r := startProgram(t, "nohup", treecachePath, "local", "--nodes", "1", "--", "sh", "-c", "kill -HUP $PPID $$; sleep 0.2; echo alive").wait(t)
+	assert.Equal(t, "alive\n", r.ok(t))
+}
+
+func TestPreloadShowsProgressAndSaysWhenItCannotFit(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(dir+"/input", make([]byte, 64<<20), 0o644))
+	storage := mountStandin(t, serveStandin(t, standin.Config{Dir: dir, Ops: 20}), "all")
+	p := startLocal(t, t.TempDir(), 2, "true", "--cache-size", "16M", "--preload", storage+"/input")
+	require.Eventually(t, func() bool { return strings.Contains(p.stderr.String(), "of the 64 MiB found so far") }, patience, 10*time.Millisecond)
+	assert.Contains(t, p.stderr.String(), "raise --cache-size")
 }

@@ -2,13 +2,8 @@ package main
 
 import (
 	"context"
-	"fmt"
-	"log"
-	"log/slog"
+	"errors"
 	"os"
-	"os/signal"
-
-	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/front"
 	"kestrel.example/treecache/internal/host"
@@ -18,52 +13,55 @@ import (
 	"kestrel.example/treecache/internal/rank"
 )
 
-// These are the subcommands by which treecache runs itself.
+// These are the ways in which treecache runs itself. They are served here,
+// before main sets up commands and signals, which would add to the threads of
+// every node. A signal thus ends a front as a crash does, and its mount stays,
+// dead, where ranks get errors and not an empty directory.
 func init() {
-	nodeProcess(host.CacheCommand, func(ctx context.Context, in host.Inheritance) error {
-		l, err := in.Listener()
-		if err != nil {
-			return err
+	if len(os.Args) < 3 {
+		return
+	}
+	var err error
+	switch dir, rest := os.Args[2], os.Args[3:]; os.Args[1] {
+	case host.CacheCommand:
+		err = host.Inherit(job.Dir(dir), runCache)
+	case host.FrontCommand:
+		err = host.Inherit(job.Dir(dir), runFront)
+	case mountns.BindCommand:
+		if err = mountns.Bind(dir, rest); err == nil {
+			os.Exit(0)
 		}
-		return node.Run(ctx, in.Local, in.Cache, l)
-	})
-	nodeProcess(host.FrontCommand, func(ctx context.Context, in host.Inheritance) error {
-		return front.Run(ctx, in.Local, in.Cache, in.Ready)
-	})
-	hidden(mountns.BindCommand, 2, func(_ context.Context, args []string) error {
-		return mountns.Bind(args[0], args[1:])
-	})
-	hidden(mountns.EnterCommand, 2, func(_ context.Context, args []string) error {
-		environ, err := mountns.Enter(args[0])
-		if err != nil {
-			return err
-		}
-		return shellStatus(rank.Become(args[1:], environ))
-	})
+	case mountns.EnterCommand:
+		err = enter(dir, rest)
+	default:
+		return
+	}
+	if code, ok := errors.AsType[exitStatus](shellStatus(err)); ok {
+		os.Exit(int(code))
+	}
+	notify("%v", err)
+	os.Exit(1)
 }
 
-func nodeProcess(name string, run func(context.Context, host.Inheritance) error) {
-	hidden(name, 1, func(ctx context.Context, args []string) error {
-		// A signal ends it as a crash does, so a front leaves its mount, dead, in place.
-		signal.Reset()
-		ok, err := host.Inherit(job.Dir(args[0]), func(in host.Inheritance) error {
-			level := slog.LevelWarn
-			_ = level.UnmarshalText([]byte(os.Getenv("TREECACHE_LOG"))) // anything but a level leaves it so
-			slog.SetLogLoggerLevel(level)
-			log.SetFlags(log.Ltime | log.Lmicroseconds | log.Lmsgprefix)
-			log.SetPrefix(fmt.Sprintf("treecache: node %d: ", in.Local.Node))
-			return run(ctx, in)
-		})
-		if !ok && err == nil {
-			return exitStatus(1)
-		}
+func runCache(in host.Inheritance) error {
+	l, err := in.Listener()
+	if err != nil {
 		return err
-	})
+	}
+	return node.Run(context.Background(), in.Local, in.Cache, l)
 }
 
-func hidden(name string, leastArgs int, run func(ctx context.Context, args []string) error) {
-	rootCommand.AddCommand(&cobra.Command{
-		Use: name, Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(leastArgs),
-		RunE: func(c *cobra.Command, args []string) error { return run(c.Context(), args) },
-	})
+func runFront(in host.Inheritance) error {
+	return front.Run(context.Background(), in.Local, in.Cache, in.Ready)
+}
+
+func enter(cwd string, command []string) error {
+	environ, err := mountns.Enter(cwd)
+	if err != nil {
+		return err
+	}
+	if len(command) == 0 {
+		return errors.New("no command to run")
+	}
+	return rank.Become(command, environ)
 }

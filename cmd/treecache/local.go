@@ -64,7 +64,7 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 	if l.ranks < 1 || l.ranks > mostRanks/l.nodes {
 		return fmt.Errorf("--ranks must be from 1 to %d, not %d", mostRanks/l.nodes, l.ranks)
 	}
-	if err := l.ending.check(); err != nil {
+	if err := errors.Join(host.CheckLimits(l.nodes, l.nodes*l.ranks), l.ending.check()); err != nil {
 		return err
 	}
 	group, err := rank.NewGroup(command, l.nodes*l.ranks)
@@ -197,6 +197,7 @@ func noteSignals() func() exitStatus {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	caught := make(chan os.Signal, 1)
 	signal.Notify(caught, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+	rank.RespectNohup()
 	return func() exitStatus {
 		select {
 		case s := <-caught:

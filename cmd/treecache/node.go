@@ -50,6 +50,9 @@ This is for launchers of your own. "treecache run" does it for you.`,
 func runNodes(ctx context.Context, spec *job.Spec, name, state string, cacheSize int64, ready func(*host.Node)) error {
 	noteSignals()
 	nodes, err := host.Identify(spec, name)
+	if err == nil {
+		err = host.CheckLimits(len(nodes), 0)
+	}
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"log"
+	"log/slog"
 	"net"
 	"os"
 	"runtime"
@@ -115,12 +117,18 @@ func childEnviron(nodes int) []string {
 	// The search for fusermount must not start on shared storage.
 	environ = append(environ, "PATH=/usr/bin:/bin:"+os.Getenv("PATH"))
 	if os.Getenv("GOMAXPROCS") == "" {
-		// Idle threads cost memory and wake-ups, so nodes that share a machine
-		// share its cores, with some to spare for a busy one.
-		cores := runtime.GOMAXPROCS(0)
-		environ = append(environ, "GOMAXPROCS="+strconv.Itoa(max(2, min(cores, 4*cores/nodes, 16))))
+		environ = append(environ, "GOMAXPROCS="+strconv.Itoa(coreShare(runtime.GOMAXPROCS(0), nodes)))
 	}
 	return environ
+}
+
+// coreShare returns how many cores each child may use. Once nodes fill the
+// machine, a second one only spins in search of work.
+func coreShare(cores, nodes int) int {
+	if nodes >= cores {
+		return 1
+	}
+	return min(cores, 4*cores/nodes, 16)
 }
 
 // An Inheritance is what a node's process has from the supervisor.
@@ -133,31 +141,44 @@ type Inheritance struct {
 	listening bool
 }
 
-// Inherit calls run with this process's inheritance, hands its error to the
-// supervisor to report, and says whether there was none.
-func Inherit(dir job.Dir, run func(Inheritance) error) (ok bool, err error) {
+// Inherit calls run with this process's inheritance. When run returns, it tells
+// the supervisor why, and exits. It returns only if there is no supervisor.
+func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 	var o orders
 	var spec *job.Spec
 	if err = binary.Read(os.Stdin, binary.LittleEndian, &o); err == nil {
 		spec, err = job.Read(os.Stdin)
 	}
 	if err != nil {
-		return false, fmt.Errorf("read the supervisor's orders: %w", err)
+		return fmt.Errorf("read the supervisor's orders: %w", err)
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("treecache"), 0) // or top shows "exe"
 	syscall.CloseOnExec(newsFD)
 	syscall.CloseOnExec(cacheFD)
 	news := os.NewFile(newsFD, "supervisor")
-	failure := run(Inheritance{
+	startLog(o.Node)
+	err = run(Inheritance{
 		Local:     job.Local{Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Incarnation: o.Incarnation},
 		Cache:     os.NewFile(cacheFD, dir.Cache()),
 		Ready:     func() { _, _ = news.WriteString(readyLine) },
 		listening: o.Listening,
 	})
-	if failure != nil {
-		_, err = news.WriteString(failure.Error())
+	if err != nil {
+		_, err = news.WriteString(err.Error())
 	}
-	return failure == nil, err
+	if err == nil {
+		os.Exit(1)
+	}
+	return err
+}
+
+// startLog sends warnings to standard error, or all from the level in TREECACHE_LOG.
+func startLog(node int64) {
+	level := slog.LevelWarn
+	_ = level.UnmarshalText([]byte(os.Getenv("TREECACHE_LOG"))) // anything but a level leaves it so
+	slog.SetLogLoggerLevel(level)
+	log.SetFlags(log.Ltime | log.Lmicroseconds | log.Lmsgprefix)
+	log.SetPrefix(fmt.Sprintf("treecache: node %d: ", node))
 }
 
 // Listener returns the cache process's port, or nil if it has none.

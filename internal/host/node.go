@@ -87,11 +87,11 @@ func (n *Node) keepCache(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		_, killed := errors.AsType[killedError](err)
-		if !killed && n.announce(err) {
-			return // it gave up by itself before the node was ready, and would again
-		}
 		delay := pace.next(time.Since(started))
+		_, killed := errors.AsType[killedError](err)
+		if (!killed || delay == longestDelay) && n.announce(err) {
+			return // the node was not yet ready, and another would fare no better
+		}
 		n.notify("%v; starting another", err)
 		select {
 		case <-time.After(delay):
@@ -145,15 +145,18 @@ func (n *Node) release() error {
 	return n.home.release()
 }
 
+// longestDelay is the most time between restarts.
+const longestDelay = 3 * time.Second
+
 // A backoff paces the restarts of a process that keeps dying.
 type backoff struct{ quickDeaths int }
 
 // next returns how long to wait after the death of a process that lived so long.
 func (b *backoff) next(lived time.Duration) time.Duration {
 	const (
-		longLife       = time.Second
-		atOnce         = 3
-		first, longest = 50 * time.Millisecond, 3 * time.Second
+		longLife = time.Second
+		atOnce   = 3
+		first    = 50 * time.Millisecond
 	)
 	if b.quickDeaths++; lived >= longLife {
 		b.quickDeaths = 0
@@ -161,5 +164,5 @@ func (b *backoff) next(lived time.Duration) time.Duration {
 	if b.quickDeaths <= atOnce {
 		return 0
 	}
-	return min(longest, first<<min(b.quickDeaths-atOnce-1, 10))
+	return min(longestDelay, first<<min(b.quickDeaths-atOnce-1, 10))
 }

@@ -85,8 +85,5 @@ func (c *child) ending() error {
 	if words := <-c.lastWords; words != "" {
 		return errors.New(words)
 	}
-	if exit.Code() == 0 { // as it does on SIGTERM
-		return killedError{fmt.Errorf("its %s was told to end", c.name)}
-	}
 	return fmt.Errorf("its %s %v", c.name, exit)
 }

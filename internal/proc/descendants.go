@@ -1,9 +1,9 @@
 package proc
 
 import (
-	"bytes"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 )
 
@@ -34,16 +34,12 @@ func spared(pid int) bool {
 	return ok && p.(*Process).spared
 }
 
+// parentOf reads status and not stat, which would wait for a stranger that is
+// stuck in exec on a stalled file system.
 func parentOf(pid int) (int, bool) {
-	stat, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
-	if err != nil {
-		return 0, false
-	}
-	// "pid (name) state parent ...", where the name may hold anything.
-	fields := bytes.SplitN(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" "), 4)
-	if len(fields) < 4 {
-		return 0, false
-	}
-	parent, err := strconv.Atoi(string(fields[2]))
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status")
+	_, rest, _ := strings.Cut(string(status), "\nPPid:\t")
+	number, _, _ := strings.Cut(rest, "\n")
+	parent, err := strconv.Atoi(number)
 	return parent, err == nil
 }

@@ -57,6 +57,13 @@ func Find(name string) (string, error) {
 // nohup, noted before it set handlers of its own.
 var ignored = slices.DeleteFunc([]os.Signal{syscall.SIGHUP, syscall.SIGINT}, func(s os.Signal) bool { return !signal.Ignored(s) })
 
+// RespectNohup goes back to ignoring hang-ups, if this program was started so.
+func RespectNohup() {
+	if slices.Contains(ignored, os.Signal(syscall.SIGHUP)) {
+		signal.Ignore(syscall.SIGHUP)
+	}
+}
+
 // Become replaces this program with a command, and returns only if that fails.
 func Become(args, environ []string) error {
 	path, err := Find(args[0])

@@ -53,13 +53,17 @@ func (s Summary) Preload() string {
 	return fmt.Sprintf("%s of the %s found so far", size(s.Storage.PreloadDone), size(s.Storage.PreloadFound))
 }
 
-// Overflow explains that the preload cannot fit the job's caches, or is empty.
+// Overflow explains that the input cannot fit the job's caches, or is empty.
 func (s Summary) Overflow() string {
-	if s.Up == 0 || s.Storage.PreloadFound <= s.Holds() {
+	input := s.Storage.PreloadFound
+	if st := s.Storage; st.Refetches > 0 && st.Fetches > 0 { // input that is read only once need not fit
+		input = max(input, st.Bytes/st.Fetches*(st.Fetches-st.Refetches))
+	}
+	if s.Up == 0 || input <= s.Holds() {
 		return ""
 	}
-	return fmt.Sprintf("the preload is at least %s, but this job's caches can keep about %s. What they drop is fetched again, "+
-		"and fails after 3 fetches; raise --cache-size or use more nodes", size(s.Storage.PreloadFound), size(s.Holds()))
+	return fmt.Sprintf("the input comes to %s so far, but this job's caches can keep about %s. What they drop is fetched again, "+
+		"and fails after 3 fetches; raise --cache-size or use more nodes", size(input), size(s.Holds()))
 }
 
 func (s Summary) load(out *sheet) {
@@ -86,6 +90,7 @@ func (s Summary) trouble(out *sheet) {
 		unlessZero(s.Ranks.Reconnects, count(s.Ranks.Reconnects, "cache restart")),
 		unlessZero(s.Caches.Suspicions, count(s.Caches.Suspicions, "peer")+" given up on"),
 		unlessZero(s.Elections(), count(s.Elections(), "election")+" of a new root"))
+	out.row("space", s.Overflow())
 	out.row("errors", unlessZero(s.Ranks.Errors, humanize.Comma(s.Ranks.Errors)+" given to ranks"))
 	for _, p := range first(s.Problems, shownProblems) {
 		out.row("", fmt.Sprintf("%q on %s: %s", p.Path, count(p.Nodes, "node"), p.Reason))
