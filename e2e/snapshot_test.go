@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/saved/format"
 	"kestrel.example/treecache/testbed/standin"
 )
 
@@ -61,10 +62,8 @@ func TestSavedTreeCostsStorageAFewLargeReads(t *testing.T) {
 	treecache(t, "snapshot", "save", shared+"/sw", "--out", p.file).ok(t)
 	server.Reset()
 
-	// The stand-in is read-only, so the snapshot reached it from behind.
 	c := startCluster(t, 4, "--snapshot", shared+"/sw.snap")
 	assert.Regexp(t, `serving ".*/sw" from snapshot ".*/sw.snap", saved .* ago`, c.stderr.String())
-	server.Reset()
 	for node := range 4 {
 		requireFiles(t, c.prefix(node)+shared+"/sw", p.content)
 		assert.NoFileExists(t, c.prefix(node)+shared+"/sw/absent")
@@ -130,11 +129,17 @@ func TestDamagedSnapshotGivesErrorsAndNoWrongBytes(t *testing.T) {
 	delete(p.content, "big")
 	requireFiles(t, dir, p.content)
 
-	require.NoError(t, f.Truncate(20<<20))
-	launch := runLocal(t, 2, "echo started", "--snapshot", p.file)
-	assert.NotZero(t, launch.code)
-	assert.Contains(t, launch.stderr, "truncated")
-	assert.Empty(t, launch.stdout)
+	refused := func(cause string) {
+		launch := runLocal(t, 2, "echo started", "--snapshot", p.file)
+		assert.NotZero(t, launch.code)
+		assert.Contains(t, launch.stderr, cause)
+		assert.Empty(t, launch.stdout)
+	}
+	_, err = f.WriteAt([]byte("damage"), format.HeaderOffset+100)
+	require.NoError(t, err)
+	refused("damaged")
+	require.NoError(t, f.Truncate(100))
+	refused("truncated")
 }
 
 func TestFailedSaveHarmsNothing(t *testing.T) {

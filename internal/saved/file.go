@@ -1,6 +1,7 @@
 package saved
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,10 +27,11 @@ func OpenFile(file string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := load(context.Background(), file, plainSource{f}, size)
+	ctx, src := context.Background(), plainSource{f}
+	s, err := load(ctx, file, src, size)
 	if err == nil {
-		if label, bad := readLabel(f, size); bad != nil || label != s.header {
-			err = named(file, fmt.Errorf("%w: its label differs from its header", format.ErrDamaged))
+		if label, bad := readLabel(ctx, src, size); bad != nil || label != s.header {
+			err = named(file, cmp.Or(bad, errLabelDiffers))
 		}
 	}
 	if err != nil {
@@ -61,18 +63,6 @@ func whyUnopened(file string, err error) error {
 		return fmt.Errorf("it links to %q: %w (to move a snapshot, copy it with cp)", target, err)
 	}
 	return err
-}
-
-func readLabel(f *os.File, size int64) (format.Header, error) {
-	return readHeader(f, max(0, size-format.HeaderSize), size)
-}
-
-func readHeader(f *os.File, offset, size int64) (format.Header, error) {
-	b := make([]byte, min(size, format.HeaderSize))
-	if _, err := f.ReadAt(b, offset); err != nil {
-		return format.Header{}, err
-	}
-	return format.ParseHeader(b, size)
 }
 
 // A plainSource leaves reading ahead to the kernel.

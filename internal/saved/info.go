@@ -1,10 +1,12 @@
 package saved
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/saved/format"
 )
@@ -23,40 +25,26 @@ func infoOf(file string, h format.Header) Info {
 	return Info{File: file, Dir: h.Dir, Instant: h.Instant, StoredBytes: h.Size(), HotBytes: h.HotBytes}
 }
 
-// Describe checks a snapshot's label and length, straight from storage. Of a
-// sound snapshot it reads no byte that a job will. A job calls it once, not on
-// each node.
-func Describe(file string) (Info, error) {
-	f, size, err := openRegular(file)
-	if err != nil {
-		return Info{}, err
-	}
-	defer f.Close()
-	if label, err := readLabel(f, size); err == nil {
-		return infoOf(file, label), nil
-	}
-	// The file's beginning tells what is wrong with its end.
-	whole, err := OpenFile(file)
-	if err != nil {
-		return Info{}, err
-	}
-	defer whole.Close()
-	return whole.Summary().Info, nil
-}
+// Describe checks a snapshot's label and length, straight from storage. It reads
+// no byte that a job will. A job calls it once, not on each node.
+func Describe(file string) (Info, error) { return describe(file, readLabel) }
 
-// DirOf returns the directory that file is a snapshot of. It reads only bytes
-// that every node has read, so it is the one to use through a job's prefix.
-func DirOf(file string) (string, error) {
+// DescribeCached is Describe for a path under a job's prefix. It reads only bytes
+// that every node has read.
+func DescribeCached(file string) (Info, error) { return describe(file, readHeader) }
+
+func describe(file string, read func(context.Context, source, int64) (format.Header, error)) (Info, error) {
 	f, size, err := openRegular(file)
 	if err != nil {
-		return "", err
+		return Info{}, err
 	}
 	defer f.Close()
-	h, err := readHeader(f, 0, size)
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) // advice: no reading ahead
+	h, err := read(context.Background(), plainSource{f}, size)
 	if err != nil {
-		return "", named(file, err)
+		return Info{}, named(file, err)
 	}
-	return h.Dir, nil
+	return infoOf(file, h), nil
 }
 
 // Age returns how long ago the snapshot was saved, in words.

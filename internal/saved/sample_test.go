@@ -86,6 +86,7 @@ func FuzzReader(f *testing.F) {
 	require.NoError(f, err)
 	chunks, err := s.table(f.Context(), h.Chunks, h.ChunksOffset())
 	require.NoError(f, err)
+	framed := data[format.FramesOffset:h.ManifestOffset()]
 	f.Add(manifest, chunks, int64(0), byte(0))
 
 	f.Fuzz(func(t *testing.T, manifest, chunks []byte, at int64, flip byte) {
@@ -93,9 +94,8 @@ func FuzzReader(f *testing.F) {
 		manifest, h.Manifest = format.Compress(manifest)
 		chunks, h.Chunks = format.Compress(chunks)
 		h.Instant = time.Unix(at, 0)
-		forged := make([]byte, h.Size())
-		used := copy(forged, bytes.Join([][]byte{h.Encode(), data[format.HeaderSize:h.ManifestOffset()], manifest, chunks}, nil))
-		forged[uint64(at)%uint64(used)] ^= flip
+		forged := bytes.Join([][]byte{data[:format.HeaderOffset], h.Encode(), framed, manifest, chunks}, nil)
+		forged[format.HeaderOffset+uint64(at)%uint64(len(forged)-format.HeaderOffset)] ^= flip
 		s, _, err := openBytes(t.Context(), forged)
 		if err != nil {
 			return

@@ -6,6 +6,7 @@
 package saved
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,19 +58,18 @@ func Open(ctx context.Context, root view.Node, file string) (*Snapshot, error) {
 	return s, nil
 }
 
-var errNotFile = fmt.Errorf("%w: not a regular file", format.ErrForeign)
+var (
+	errNotFile      = fmt.Errorf("%w: not a regular file", format.ErrForeign)
+	errLabelDiffers = fmt.Errorf("%w: its header differs from its label", format.ErrDamaged)
+)
 
 func named(file string, err error) error { return fmt.Errorf("snapshot %q: %w", file, err) }
 
 // load reads and checks the header and the manifest.
 func load(ctx context.Context, file string, src source, size int64) (*Snapshot, error) {
 	s := &Snapshot{file: file, source: src}
-	head := make([]byte, min(size, format.HeaderSize))
-	err := src.ReadAt(ctx, head, 0)
-	if err != nil {
-		return nil, named(file, err)
-	}
-	if s.header, err = format.ParseHeader(head, size); err != nil {
+	var err error
+	if s.header, err = readHeader(ctx, src, size); err != nil {
 		return nil, named(file, err)
 	}
 	raw, err := s.table(ctx, s.header.Manifest, s.header.ManifestOffset())
@@ -80,6 +80,29 @@ func load(ctx context.Context, file string, src source, size int64) (*Snapshot, 
 		return nil, named(file, err)
 	}
 	return s, nil
+}
+
+// readHeader reads the label too only if the header is unsound, to say why.
+func readHeader(ctx context.Context, src source, size int64) (format.Header, error) {
+	if size >= format.FramesOffset {
+		b := make([]byte, format.HeaderSize)
+		if err := src.ReadAt(ctx, b, format.HeaderOffset); err != nil {
+			return format.Header{}, err
+		}
+		if h, err := format.ParseHeader(b, size); err == nil {
+			return h, nil
+		}
+	}
+	_, err := readLabel(ctx, src, size)
+	return format.Header{}, cmp.Or(err, errLabelDiffers)
+}
+
+func readLabel(ctx context.Context, src source, size int64) (format.Header, error) {
+	b := make([]byte, min(size, format.HeaderSize))
+	if err := src.ReadAt(ctx, b, 0); err != nil {
+		return format.Header{}, err
+	}
+	return format.ParseHeader(b, size)
 }
 
 // table reads and decodes the manifest or the chunk table.

@@ -47,7 +47,8 @@ func TestManyReadersShareFewBuffers(t *testing.T) {
 	readers.Wait()
 }
 
-func TestReadersInStepDecodeEachFrameOnceAndFetchAhead(t *testing.T) {
+func TestReadersInStepDecodeEachFrameOnceAndAhead(t *testing.T) {
+	useFrames(t, newFrameCache(buffers, idleAfter))
 	content := noise(8 * item.ChunkSize)
 	f, live := openOne(t, packed(t, content, pack.Main))
 	const upTo = 3 * item.ChunkSize
@@ -60,22 +61,24 @@ func TestReadersInStepDecodeEachFrameOnceAndFetchAhead(t *testing.T) {
 		})
 	}
 	readers.Wait()
-	live.mu.Lock()
-	defer live.mu.Unlock()
+	require.Eventually(t, func() bool {
+		live.mu.Lock()
+		defer live.mu.Unlock()
+		const headerAndManifest = 2
+		return len(live.reads) == headerAndManifest+upTo/format.MaxFrame+maxDecodeAhead
+	}, time.Minute, time.Millisecond)
 	for off, reads := range live.reads {
 		assert.Equal(t, 1, reads, off)
 	}
-	assert.Greater(t, live.prefetched, int64(upTo+item.ChunkSize))
 }
 
-func TestScatteredReadsFetchNothingAhead(t *testing.T) {
+func TestScatteredReadsDecodeNothingAhead(t *testing.T) {
 	f, live := openOne(t, packed(t, noise(8*item.ChunkSize), pack.Main))
 	clear(live.reads)
 	for _, chunk := range []int64{5, 1, 7, 3} {
 		require.NoError(t, f.ReadAt(t.Context(), make([]byte, 10), chunk*item.ChunkSize))
 	}
 	assert.Len(t, live.reads, 4)
-	assert.Zero(t, live.prefetched)
 }
 
 func TestRecordedLaunchIsFetchedAtOpen(t *testing.T) {
@@ -137,9 +140,8 @@ func TestNoChangedByteGoesUnnoticed(t *testing.T) {
 	content := noise(300)
 	good := packed(t, content, pack.Main)
 	bad := bytes.Clone(good)
-	for at := range len(good) - int(tables(good)) + 500 { // well into the padding
-		copy(bad, good[:at])
-		bad[at] ^= 0x10
+	for at := format.HeaderOffset - 1; at < len(good); at++ {
+		bad[at-1], bad[at] = good[at-1], good[at]^0x10
 		s, _, err := openBytes(t.Context(), bad)
 		if err != nil {
 			continue
@@ -157,7 +159,7 @@ func TestNoChangedByteGoesUnnoticed(t *testing.T) {
 func TestDescribeNamesTheFileAndTheCause(t *testing.T) {
 	dir, good := t.TempDir(), packed(t, []byte("hello"), pack.Main)
 	labelHit := bytes.Clone(good)
-	labelHit[len(good)-1] ^= 1
+	labelHit[100] ^= 1
 	for name, data := range map[string][]byte{"good": good, "short": good[:len(good)-1], "text": []byte("#!/bin/sh"), "hit": labelHit} {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, name), data, 0o600))
 	}
@@ -165,16 +167,16 @@ func TestDescribeNamesTheFileAndTheCause(t *testing.T) {
 	require.NoError(t, os.Symlink("gone", dir+"/moved"))
 
 	for name, cause := range map[string]string{
-		"short": "truncated", "text": "not a treecache snapshot", "hit": "damaged: its label",
+		"short": "truncated", "text": "not a treecache snapshot", "hit": "damaged",
 		"fifo": "not a regular file", ".": "not a regular file", "absent": "no such file", "moved": `links to "gone"`,
 	} {
 		_, err := Describe(dir + "/" + name)
 		assert.ErrorContains(t, err, dir+"/"+name)
 		assert.ErrorContains(t, err, cause)
 	}
-	saved, err := DirOf(dir + "/hit")
+	cached, err := DescribeCached(dir + "/hit")
 	require.NoError(t, err, "the label is not read")
-	assert.Equal(t, "/sw", saved)
+	assert.Equal(t, "/sw", cached.Dir)
 	info, err := Describe(dir + "/good")
 	require.NoError(t, err)
 	assert.Regexp(t, `^serving "/sw" from snapshot ".*/good", saved .* ago \(19`, info.String())

@@ -4,16 +4,12 @@ import (
 	"context"
 	"sync"
 
-	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/saved/format"
 )
 
-// How far to work ahead of a reader who goes through the stream in order. Both
-// grow with the streak, so what is wasted is a fraction of what was used.
-const (
-	maxDecodeAhead = 8        // frames
-	maxFetchAhead  = 24 << 20 // stored bytes
-)
+// maxDecodeAhead is the most frames decoded ahead of a reader who goes through
+// the stream in order. The live view fetches ahead of those reads in its turn.
+const maxDecodeAhead = 8
 
 // storedBuffers hold frames between the source and the decoder.
 var storedBuffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
@@ -24,7 +20,7 @@ func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error
 	first, last := m.FrameAt(offset), m.FrameAt(offset+int64(len(p))-1)
 	for i := first; i <= last; i++ {
 		if streak, advanced := frames.visit(frameKey{s, i}); advanced {
-			s.workAhead(i, streak, last)
+			s.decodeAhead(i, streak, last)
 		}
 		f := m.Frame(i)
 		n, err := frames.copy(ctx, frameKey{s, i}, p, int(offset-f.Start))
@@ -36,20 +32,12 @@ func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error
 	return nil
 }
 
-// workAhead starts on what follows frame i, for a reader who has just read the
-// streak frames before it and needs all up to last.
-func (s *Snapshot) workAhead(i, streak, last int) {
-	m := s.manifest
-	f := m.Frame(i)
-	end := f.Offset + int64(f.Stored)
-	// Renewing the window once for each range of the file is enough.
-	if streak == 2 || streak > 2 && f.Offset/item.ChunkSize != end/item.ChunkSize {
-		window := min(item.ChunkSize+int64(streak)*format.MaxFrame/2, maxFetchAhead)
-		s.source.Prefetch(f.Offset, min(window, s.header.ManifestOffset()-f.Offset))
-	}
-	ahead := min(max(streak/2, last-i), maxDecodeAhead, m.Frames()-1-i)
-	for k := 1; k <= ahead; k++ {
-		frames.prepare(frameKey{s, i + k})
+// decodeAhead starts on what follows frame i, for a reader who has just read the
+// streak frames before it and needs all up to last. The guess grows with the
+// streak, so what is wasted is a fraction of what was used.
+func (s *Snapshot) decodeAhead(i, streak, last int) {
+	for k := range min(max(streak/2, last-i), maxDecodeAhead, s.manifest.Frames()-1-i) {
+		frames.prepare(frameKey{s, i + 1 + k})
 	}
 }
 

@@ -78,8 +78,8 @@ func (s *Snapshot) Verify(ctx context.Context) error {
 }
 
 func (s *Snapshot) verifyPadding(ctx context.Context) error {
-	padding := make([]byte, s.header.LabelOffset()-s.header.PaddingOffset())
-	if err := s.source.ReadAt(ctx, padding, s.header.PaddingOffset()); err != nil {
+	padding := make([]byte, format.HeaderOffset-format.HeaderSize)
+	if err := s.source.ReadAt(ctx, padding, format.HeaderSize); err != nil {
 		return err
 	}
 	if bytes.Count(padding, []byte{0}) != len(padding) {

@@ -1,9 +1,9 @@
 // Package format encodes and checks the bytes of a saved snapshot. It does no
 // I/O. docs/snapshot-format.md is the specification.
 //
-// A snapshot is a [Header], frames, a [Manifest], a table of [Chunk] addresses
-// and a copy of the header, called the label. The frames, decoded and joined,
-// are the stream, and a file's content is a list of extents of that stream.
+// A snapshot is a label, a [Header], frames, a [Manifest] and a table of [Chunk]
+// addresses. The frames, decoded and joined, are the stream, and a file's
+// content is a list of extents of that stream.
 package format
 
 import (
@@ -21,12 +21,17 @@ import (
 const (
 	// Version is the format that this release writes, and the newest that it reads.
 	Version = 1
-	// HeaderSize is the length of the header. The first frame follows it.
+	// HeaderSize is the length of the header, and of the label, which is a copy
+	// of it at offset 0.
 	HeaderSize = 8192
+	// HeaderOffset leaves the label alone in a range that no node reads. So a
+	// launcher can read the label, and still each byte is fetched once.
+	HeaderOffset = 1 << 20
+	// FramesOffset is where the first frame starts.
+	FramesOffset = HeaderOffset + HeaderSize
 
-	magic          = "treecache snap\r\n"
-	maxPath        = 4095
-	labelAlignment = 1 << 20
+	magic   = "treecache snap\r\n"
+	maxPath = 4095
 )
 
 // The ways in which a file is refused.
@@ -55,23 +60,13 @@ type Header struct {
 }
 
 // ManifestOffset returns where the manifest starts in the file.
-func (h Header) ManifestOffset() int64 { return HeaderSize + h.FrameBytes }
+func (h Header) ManifestOffset() int64 { return FramesOffset + h.FrameBytes }
 
 // ChunksOffset returns where the chunk table starts in the file.
 func (h Header) ChunksOffset() int64 { return h.ManifestOffset() + int64(h.Manifest.Stored) }
 
-// PaddingOffset returns where the zeros before the label start in the file.
-func (h Header) PaddingOffset() int64 { return h.ChunksOffset() + int64(h.Chunks.Stored) }
-
-// LabelOffset returns where the label starts in the file. It begins a range
-// that no node reads, so a launcher can read it and still each byte of the file
-// is fetched once.
-func (h Header) LabelOffset() int64 {
-	return (h.PaddingOffset() + labelAlignment - 1) / labelAlignment * labelAlignment
-}
-
 // Size returns the length of the whole file.
-func (h Header) Size() int64 { return h.LabelOffset() + HeaderSize }
+func (h Header) Size() int64 { return h.ChunksOffset() + int64(h.Chunks.Stored) }
 
 // Encode returns h as HeaderSize bytes.
 func (h Header) Encode() []byte {
@@ -86,8 +81,7 @@ func (h Header) Encode() []byte {
 	return b
 }
 
-// ParseHeader decodes the first HeaderSize bytes, or all if there are fewer, of
-// a file of the given size. It decodes a label too.
+// ParseHeader decodes the header or the label of a file of the given size.
 func ParseHeader(b []byte, size int64) (Header, error) {
 	switch {
 	case len(b) == 0:

@@ -60,7 +60,7 @@ func EncodeManifest(frames []Block, records []Record) []byte {
 func ParseManifest(b []byte, frameBytes int64) (*Manifest, error) {
 	r := wire.NewReader(b)
 	m := &Manifest{frames: make([]frameStart, r.Below(len(b)/minFrame+1)+1)}
-	m.frames[0].file = HeaderSize
+	m.frames[0].file = FramesOffset
 	for i := range m.Frames() {
 		block, f := readBlock(r, MaxFrame), &m.frames[i]
 		f.sum = block.Sum
@@ -73,7 +73,7 @@ func ParseManifest(b []byte, frameBytes int64) (*Manifest, error) {
 		m.offsets[i+1] = uint32(end)
 	}
 	m.raw = r.Bytes()
-	if r.Close() != nil || end != len(m.raw) || m.Records() == 0 || m.frames[m.Frames()].file != HeaderSize+frameBytes {
+	if r.Close() != nil || end != len(m.raw) || m.Records() == 0 || m.frames[m.Frames()].file != FramesOffset+frameBytes {
 		return nil, damaged("the manifest holds impossible sizes")
 	}
 	if err := m.index(); err != nil {

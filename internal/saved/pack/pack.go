@@ -85,7 +85,7 @@ const laneShift = 56
 // NewWriter returns a Writer to the empty file out. It keeps nameless files
 // beside out until it is closed.
 func NewWriter(out *os.File) (*Writer, error) {
-	if _, err := out.Seek(format.HeaderSize, io.SeekStart); err != nil {
+	if _, err := out.Seek(format.FramesOffset, io.SeekStart); err != nil {
 		return nil, err
 	}
 	w := &Writer{places: map[format.Address]int64{}}
@@ -243,7 +243,7 @@ func (w *Writer) Finish(dir string, instant time.Time, records []format.Record) 
 	if err := cmp.Or(err, out.Sync()); err != nil {
 		return err
 	}
-	if _, err := out.WriteAt(h.Encode(), h.LabelOffset()); err != nil {
+	if _, err := out.WriteAt(h.Encode(), format.HeaderOffset); err != nil {
 		return err
 	}
 	_, err = out.WriteAt(h.Encode(), 0)

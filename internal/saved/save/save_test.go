@@ -188,7 +188,7 @@ func TestSavingAgainRepairsDamage(t *testing.T) {
 	s.save()
 	f, err := os.OpenFile(s.out, os.O_WRONLY, 0)
 	require.NoError(t, err)
-	_, err = f.WriteAt([]byte("damage"), format.HeaderSize+100)
+	_, err = f.WriteAt([]byte("damage"), format.FramesOffset+100)
 	require.NoError(t, err)
 	require.NoError(t, f.Close())
 
