@@ -10,7 +10,7 @@ must not go on fetching. The job must also outlive any number of root losses.
 
 Two designs were built. The **council** (`internal/ledger`) replicates a count for each item with
 etcd's Raft. The **rival** is three fixed roots: the first one heard from serves, and each fetches
-an item at most once. It took about 110 lines against the council's 2,000, though it published
+an item at most once. It took 99 lines against the council's 2,400, though it published
 nothing and did not handle a lost disk. Commit `907dacd` holds both and the race
 (`go test ./internal/ledger -run TestRace -rival -v`); `750b707` removes the rival.
 
