@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,16 +39,18 @@ var rows = []row{
 
 // A table times each row against the same launch with no fault.
 type table struct {
-	config  rig.Config
-	name    string
-	options workload.Options
-	repeats int
-	trials  int
-	missed  int
+	config     rig.Config
+	name       string
+	options    workload.Options
+	repeats    int
+	only       string
+	inputCache int64
+	trials     int
+	missed     int
 }
 
 func targetsCommand() *cobra.Command {
-	t := &table{config: rig.Config{Nodes: 32, CacheSize: 512 << 20}, options: workload.Options{Misses: 10, Epochs: 1}}
+	t := &table{config: rig.Config{Nodes: 32, CacheSize: 512 << 20}, options: workload.Options{Misses: 10, Epochs: 1}, inputCache: 16 << 20}
 	cmd := &cobra.Command{
 		Use:   "targets",
 		Short: "Time launches with a fault half way against the same launch with none (needs root)",
@@ -61,6 +64,8 @@ func targetsCommand() *cobra.Command {
 	f.IntVar(&t.options.Files, "files", 0, "files, in place of the size's")
 	f.Var((*size)(&t.options.Bytes), "bytes", "bytes, in place of the size's")
 	f.Uint64Var(&t.options.Seed, "seed", 1, "seed of the files and of the 10% of nodes")
+	f.Var((*size)(&t.inputCache), "input-cache-size", "each node's cache in the last row")
+	f.StringVar(&t.only, "only", "", "measure only the rows whose names hold this `text`")
 	f.IntVar(&t.repeats, "repeats", 3, "launches for each row")
 	return cmd
 }
@@ -81,29 +86,49 @@ func (t *table) run(ctx context.Context) error {
 	defer os.Remove(t.config.Out) // if it is empty
 
 	fmt.Printf(tableLine, "fault", "median", "added", "at worst", "target", "errors", "refetch", "most", "")
-	calm := fault.Trial{Config: t.config, Work: work}
-	base, err := t.measure(ctx, "none", calm, 0, row{mostFetches: 1})
-	if err != nil {
-		return err
+	if err = t.measureFaults(ctx, work); err == nil && strings.Contains(inputRow, t.only) {
+		err = t.measureInput(ctx)
 	}
-	for _, r := range rows {
-		trial := calm
-		trial.Fault, trial.Target, trial.At = r.fault, r.target, base/2
-		if _, err := t.measure(ctx, fmt.Sprintf("%s: %s", r.target, r.fault), trial, base, r); err != nil {
-			return err
-		}
-	}
-
-	const smallCache = 16 << 20
-	calm.CacheSize = smallCache
-	calm.Work, err = workload.New(workload.Input, workload.Options{
-		Size: "small", Seed: t.options.Seed, Bytes: 10 * smallCache, Epochs: 3, Shuffle: true, Late: 3 * time.Second,
-	})
-	if err == nil {
-		_, err = t.measure(ctx, "input 10x cache, 3 epochs", calm, 0, row{mostFetches: 1})
+	if err == nil && t.trials == 0 {
+		err = fmt.Errorf("no row's name holds %q", t.only)
 	}
 	if err == nil && t.missed > 0 {
 		err = fmt.Errorf("%d rows missed their targets; their logs are in %q", t.missed, t.config.Out)
+	}
+	return err
+}
+
+func (t *table) measureFaults(ctx context.Context, work workload.Spec) (err error) {
+	var base time.Duration
+	for _, r := range rows {
+		name := fmt.Sprintf("%s: %s", r.target, r.fault)
+		if !strings.Contains(name, t.only) {
+			continue
+		}
+		trial := fault.Trial{Config: t.config, Work: work}
+		if base == 0 {
+			if base, err = t.measure(ctx, "none", trial, 0, row{mostFetches: 1}); err != nil {
+				return err
+			}
+		}
+		trial.Fault, trial.Target, trial.At = r.fault, r.target, base/2
+		if _, err := t.measure(ctx, name, trial, base, r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+const inputRow = "input 10x cache, 3 epochs"
+
+func (t *table) measureInput(ctx context.Context) (err error) {
+	trial := fault.Trial{Config: t.config}
+	trial.CacheSize = t.inputCache
+	trial.Work, err = workload.New(workload.Input, workload.Options{
+		Size: "small", Seed: t.options.Seed, Bytes: 10 * t.inputCache, Epochs: 3, Shuffle: true, Late: 3 * time.Second,
+	})
+	if err == nil {
+		_, err = t.measure(ctx, inputRow, trial, 0, row{mostFetches: 1})
 	}
 	return err
 }

@@ -144,7 +144,7 @@ func (a *asker) readMapped(fd int, buf []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	defer unix.Munmap(data)
+	defer func() { _ = unix.Munmap(data) }()
 	if err := a.timed(func() error { return unix.Madvise(data, unix.MADV_POPULATE_READ) }); err != nil {
 		return err
 	}
