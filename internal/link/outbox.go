@@ -15,15 +15,12 @@ type Priority uint8
 const (
 	Urgent   Priority = iota // requests, replies, and items that a rank waits for
 	Bulk                     // items asked for ahead of need
-	Optional                 // items that nobody asked for; dropped when too many wait
+	Optional                 // items that nobody asked for
 	priorities
 )
 
-const (
-	maxOptional = 4096
-	// maxQueued is far more than the windows of well-behaved peers allow.
-	maxQueued = 1 << 17
-)
+// maxQueued is far more than the windows of well-behaved peers allow.
+const maxQueued = 1 << 17
 
 // ErrBacklog is why a link ends when the other end asks and does not read.
 var ErrBacklog = errors.New("too many messages waiting for the peer")
@@ -58,11 +55,10 @@ func (l *Link) enqueue(p Priority, f frame) {
 	o := &l.out
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	switch waiting := len(o.queues[p]); {
-	case l.ctx.Err() != nil, p == Optional && waiting >= maxOptional:
-		return
-	case waiting >= maxQueued:
+	if len(o.queues[p]) >= maxQueued {
 		l.Close(ErrBacklog)
+	}
+	if l.ctx.Err() != nil {
 		return
 	}
 	o.queues[p] = append(o.queues[p], f)

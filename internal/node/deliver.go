@@ -6,9 +6,10 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/link"
 	"kestrel.example/treecache/internal/protocol"
+	"kestrel.example/treecache/internal/store"
 )
 
-// What the fastest rank has asked for is pushed to all nodes, if it is small
+// What the fastest rank has asked for, or is about to, is pushed to all nodes, if it is small
 // enough that a round trip costs more than sending it in vain.
 const (
 	maxPushed = 64 << 10
@@ -18,12 +19,8 @@ const (
 // deliver passes a cached item to those who asked for it, for the given need,
 // and to the stripe's followers if it is being pushed.
 func (n *node) deliver(key item.Key, need protocol.Need, askers []asker, have protocol.Have) {
-	// The root hides what it fetches until a rank wants it, so that it sees
-	// each item's first use, its own ranks' included.
-	if urgency := need.Urgency(); urgency < item.Guess && n.store.Reveal(have.ID) {
-		if popular := n.root().Used(key, urgency); popular && n.store.Size(have.ID) <= maxPushed {
-			have.Hops, have.Stripe = pushHops, n.topology.StripeOf(key)
-		}
+	if n.announce(key, have.ID, need.Urgency()) && n.store.Size(have.ID) <= maxPushed {
+		have.Hops, have.Stripe = pushHops, n.topology.StripeOf(key)
 	}
 	for _, a := range askers {
 		if a.front {
@@ -35,9 +32,23 @@ func (n *node) deliver(key item.Key, need protocol.Need, askers []asker, have pr
 			priority = link.Urgent
 		}
 		evicted := func() { n.ask(protocol.Want{Key: key, Need: a.need}, a) }
-		n.send(a.link, priority, have, evicted)
+		a.link.SendLater(priority, protocol.OpHave, n.loader(have, evicted))
 	}
 	n.push(have, askers)
+}
+
+// announce notes that an item is wanted, and reports whether to push it now.
+// The root hides what it fetches until a rank wants it, and so sees each item's
+// first use, even by its own ranks. Elsewhere nothing is hidden.
+func (n *node) announce(key item.Key, id item.ID, urgency item.Urgency) bool {
+	switch {
+	case urgency < item.Guess:
+		was := n.store.Expose(id, store.Visible)
+		return was != store.Visible && n.root().Used(key, urgency) && was == store.Hidden
+	case urgency == item.Guess && key.Kind != item.KindChunk:
+		return n.store.Expose(id, store.Shared) == store.Hidden
+	}
+	return false
 }
 
 // push sends an item that has hops left to the followers that did not ask for it.
@@ -45,24 +56,30 @@ func (n *node) push(have protocol.Have, askers []asker) {
 	if have.Hops == 0 {
 		return
 	}
-	for _, l := range n.stripes[have.Stripe].following() {
-		if !slices.ContainsFunc(askers, func(a asker) bool { return a.link == l }) {
-			n.send(l, link.Optional, have, nil)
+	for _, f := range n.stripes[have.Stripe].following() {
+		if slices.ContainsFunc(askers, func(a asker) bool { return a.link == f.Link }) || !f.queue(have.ID) {
+			continue
 		}
+		load := n.loader(have, func() {})
+		f.SendLater(link.Optional, protocol.OpHave, func(dst []byte) []byte {
+			if !f.dequeue(have.ID) {
+				return nil
+			}
+			return load(dst)
+		})
 	}
 }
 
-// send queues a cached item. If it is gone when its turn comes, gone is called,
-// unless that is nil.
-func (n *node) send(l *link.Link, priority link.Priority, have protocol.Have, gone func()) {
-	l.SendLater(priority, protocol.OpHave, func(dst []byte) []byte {
+// loader reads a cached item into a message when its turn comes, or calls gone.
+func (n *node) loader(have protocol.Have, gone func()) link.Loader {
+	return func(dst []byte) []byte {
 		header := have.AppendHeader(dst)
 		body, err := n.store.Append(header, have.ID)
-		if err == nil {
-			n.sent.Add(int64(len(body) - len(header)))
-		} else if gone != nil {
+		if err != nil {
 			gone()
+			return nil
 		}
+		n.sent.Add(int64(len(body) - len(header)))
 		return body
-	})
+	}
 }

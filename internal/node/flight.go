@@ -177,14 +177,24 @@ func (n *node) failed(fail *protocol.Fail, from *mesh.Peer) {
 	n.mu.Lock()
 	f := n.flights[fail.ID]
 	current := f != nil && f.parent == from
-	if current && fail.Local {
+	n.mu.Unlock()
+	switch {
+	case current && fail.Local:
 		f.stripe.shun(from.Node)
+		n.askAgain(fail.ID, from)
+	case current:
+		n.fail(fail.ID, fail)
+	}
+}
+
+// askAgain starts id's flight afresh if it still waits for parent, which has
+// nothing more to say about it.
+func (n *node) askAgain(id item.ID, parent *mesh.Peer) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if f := n.flights[id]; f != nil && f.parent == parent {
 		f.parent = nil
 		f.reroute()
-	}
-	n.mu.Unlock()
-	if current && !fail.Local {
-		n.fail(fail.ID, fail)
 	}
 }
 

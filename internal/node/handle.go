@@ -8,7 +8,6 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/link"
-	"kestrel.example/treecache/internal/mesh"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/wire"
 )
@@ -24,11 +23,20 @@ func serve[M any](m M, err error) func(act func(M)) error {
 }
 
 // handlePeer dispatches a message from another node.
-func (n *node) handlePeer(p *mesh.Peer, m link.Message) error {
+func (n *node) handlePeer(from *follower, m link.Message) error {
+	p := from.Peer
 	answer := func(work func(context.Context) ([]byte, error)) { p.Answer(m, work) }
 	switch m.Op {
 	case protocol.OpWant:
-		return serve(protocol.ReadWant(m.Body))(func(w protocol.Want) { n.ask(w, asker{link: p.Link}) })
+		return serve(protocol.ReadWant(m.Body))(func(w protocol.Want) {
+			if id := w.Key.ID(); !w.Repeat && from.crossed(id) {
+				p.Send(protocol.OpReady, protocol.EncodeID(id))
+			} else {
+				n.ask(w, asker{link: p.Link})
+			}
+		})
+	case protocol.OpReady:
+		return serve(protocol.ReadID(m.Body))(func(id item.ID) { n.askAgain(id, p) })
 	case protocol.OpHave:
 		have, err := protocol.ReadHave(m.Body, len(n.stripes))
 		if err != nil {
@@ -39,11 +47,11 @@ func (n *node) handlePeer(p *mesh.Peer, m link.Message) error {
 		return serve(protocol.ReadFail(m.Body))(func(f *protocol.Fail) { n.failed(f, p) })
 	case protocol.OpFollow:
 		return serve(protocol.ReadFollow(m.Body, len(n.stripes)))(func(f protocol.Follow) {
-			n.stripes[f.Stripe].setFollower(p.Link, f.On)
+			n.stripes[f.Stripe].setFollower(from, f.On)
 		})
 	case protocol.OpPeek:
 		return serve(protocol.ReadID(m.Body))(func(id item.ID) {
-			n.send(p.Link, link.Urgent, protocol.Have{ID: id}, nil)
+			p.SendLater(link.Urgent, protocol.OpHave, n.loader(protocol.Have{ID: id}, func() {}))
 			answer(acknowledge)
 		})
 	case protocol.OpKeep:

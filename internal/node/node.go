@@ -156,12 +156,13 @@ func (n *node) servePeer(p *mesh.Peer) error {
 	}
 	news, _ := n.council.News()
 	p.Send(protocol.OpNews, news.Append(nil))
+	from := &follower{Peer: p}
 	defer func() {
 		for _, s := range n.stripes {
-			s.setFollower(p.Link, false)
+			s.setFollower(from, false)
 		}
 	}()
-	return p.Serve(func(_ *link.Link, m link.Message) error { return n.handlePeer(p, m) })
+	return p.Serve(func(_ *link.Link, m link.Message) error { return n.handlePeer(from, m) })
 }
 
 func (n *node) acceptLocal(control net.Listener) {

@@ -58,7 +58,7 @@ func (c rootCache) Add(key item.Key, answer item.Answer) error {
 	}
 	buf := buffer.Get()
 	defer buf.Release()
-	release, err := c.store.PutHeld(id, c.salt.Seal(buf[:0], id, answer), c.classOf(id), true)
+	release, err := c.store.PutHeld(id, c.salt.Seal(buf[:0], id, answer), c.classOf(id))
 	if err != nil {
 		c.unkept.Release(weight)
 		return errCannotStore(err)

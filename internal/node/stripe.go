@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/link"
 	"kestrel.example/treecache/internal/mesh"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/topology"
@@ -33,7 +32,7 @@ type stripe struct {
 	mu        sync.Mutex // guards the fields below
 	shunned   map[topology.Node]time.Time
 	followed  *mesh.Peer
-	followers []*link.Link // replaced, never changed
+	followers []*follower // replaced, never changed
 }
 
 func newStripe(number topology.Stripe, parents []topology.Node) *stripe {
@@ -75,16 +74,16 @@ func (s *stripe) follow(p *mesh.Peer) {
 	}
 }
 
-func (s *stripe) setFollower(l *link.Link, on bool) {
+func (s *stripe) setFollower(f *follower, on bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.followers = slices.DeleteFunc(slices.Clone(s.followers), func(f *link.Link) bool { return f == l })
+	s.followers = slices.DeleteFunc(slices.Clone(s.followers), func(other *follower) bool { return other == f })
 	if on {
-		s.followers = append(s.followers, l)
+		s.followers = append(s.followers, f)
 	}
 }
 
-func (s *stripe) following() []*link.Link {
+func (s *stripe) following() []*follower {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.followers

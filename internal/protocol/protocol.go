@@ -18,7 +18,7 @@ import (
 const (
 	OpWant    = link.FirstOp + iota // Want: answered in time by OpHave, OpReady or OpFail
 	OpHave                          // Have: an item, for a peer
-	OpReady                         // ID: an item is in the cache, for the front
+	OpReady                         // ID: to the front, an item is cached; to a peer, it was just pushed
 	OpFail                          // Fail
 	OpFollow                        // Follow
 	OpPeek                          // call, ID: OpHave comes before the reply if the item is cached

@@ -43,10 +43,10 @@ type segment struct {
 // A slot is a row of the index. It is live while its epoch is its segment's.
 // After that it still tells that the item once was here.
 type slot struct {
-	id             [2]atomic.Uint64
-	epoch          atomic.Uint64
-	segment, start atomic.Uint32
-	length, hidden atomic.Uint32
+	id               [2]atomic.Uint64
+	epoch            atomic.Uint64
+	segment, start   atomic.Uint32
+	length, exposure atomic.Uint32
 }
 
 type bucket [bucketSlots]slot

@@ -95,7 +95,7 @@ func (r *Reader) place(s *slot) (off int64, length int) {
 }
 
 func (r *Reader) visible(id item.ID) *slot {
-	if s := r.find(id); r.home(s) != nil && s.hidden.Load() == 0 {
+	if s := r.find(id); r.home(s) != nil && Exposure(s.exposure.Load()) == Visible {
 		return s
 	}
 	return nil

@@ -44,7 +44,9 @@ func bodyOf(n int) []byte {
 	return bytes.Repeat([]byte{byte(n), byte(n >> 8), 1, 2, 3}, item.ChunkSize/5)
 }
 
-func (f *fixture) sealed(n int) item.Sealed { return f.salt.Seal(nil, idOf(n), item.Answer{Body: bodyOf(n)}) }
+func (f *fixture) sealed(n int) item.Sealed {
+	return f.salt.Seal(nil, idOf(n), item.Answer{Body: bodyOf(n)})
+}
 
 func (f *fixture) put(class Class, from, to int) {
 	for n := from; n < to; n++ {
@@ -114,12 +116,12 @@ func TestSparesGiveWayBeforeLastCopiesAndTransitAlwaysHasRoom(t *testing.T) {
 
 func TestAHeldItemOutlastsEviction(t *testing.T) {
 	f := newFixture(t)
-	release, err := f.PutHeld(idOf(0), f.sealed(0), Transit, true)
+	release, err := f.PutHeld(idOf(0), f.sealed(0), Transit)
 	require.NoError(t, err)
 	f.put(Transit, 1, 100)
 	require.Zero(t, f.count(0, 1), "it is hidden")
-	require.True(t, f.Reveal(idOf(0)))
-	require.False(t, f.Reveal(idOf(0)))
+	require.Equal(t, Hidden, f.Expose(idOf(0), Visible))
+	require.Equal(t, Visible, f.Expose(idOf(0), Shared))
 	require.Equal(t, 1, f.count(0, 1))
 	release()
 	f.put(Transit, 100, 101)

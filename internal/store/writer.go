@@ -20,6 +20,16 @@ const (
 	classes
 )
 
+// An Exposure says how far a copy has been let out.
+type Exposure uint32
+
+// The exposures.
+const (
+	Visible Exposure = iota
+	Shared           // hidden from readers, but sent to other nodes
+	Hidden
+)
+
 // A Store is the one writer of a cache. It is safe for concurrent use.
 type Store struct {
 	*Reader
@@ -48,15 +58,15 @@ func Open(file *os.File, salt item.Salt) (*Store, error) {
 func (s *Store) Put(id item.ID, sealed item.Sealed, class Class) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.put(id, sealed, class, false)
+	return s.put(id, sealed, class, Visible)
 }
 
-// PutHeld is Put, and also shields the copy from eviction until release is
-// called. Readers do not see a hidden copy before Reveal.
-func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class, hidden bool) (release func(), err error) {
+// PutHeld is Put for a Hidden copy, which it shields from eviction until
+// release is called.
+func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class) (release func(), err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.put(id, sealed, class, hidden); err != nil {
+	if err := s.put(id, sealed, class, Hidden); err != nil {
 		return nil, err
 	}
 	n := s.find(id).segment.Load()
@@ -70,14 +80,14 @@ func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class, hidden bool
 	}, nil
 }
 
-func (s *Store) put(id item.ID, sealed item.Sealed, class Class, hidden bool) error {
+func (s *Store) put(id item.ID, sealed item.Sealed, class Class, exposure Exposure) error {
 	class = s.admit(class, len(sealed))
 	row := s.find(id)
 	if home := s.home(row); home != nil {
 		if Class(home.class.Load()) >= class {
 			return nil
 		}
-		hidden = row.hidden.Load() != 0
+		exposure = Exposure(row.exposure.Load())
 	}
 	n := s.room(class, len(sealed))
 	home := &s.table[n]
@@ -97,10 +107,7 @@ func (s *Store) put(id item.ID, sealed item.Sealed, class Class, hidden bool) er
 	row.segment.Store(n)
 	row.start.Store(start)
 	row.length.Store(uint32(len(sealed)))
-	row.hidden.Store(0)
-	if hidden {
-		row.hidden.Store(1)
-	}
+	row.exposure.Store(uint32(exposure))
 	row.epoch.Store(home.epoch.Load())
 	return nil
 }
@@ -177,10 +184,15 @@ func (s *Store) Evicted(id item.ID) bool {
 	return row != nil && s.home(row) == nil
 }
 
-// Reveal shows a hidden item to readers, and reports whether it was hidden.
-func (s *Store) Reveal(id item.ID) bool {
-	row := s.find(id)
-	return row != nil && row.hidden.Load() != 0 && row.hidden.Swap(0) != 0
+// Expose makes a copy at least as exposed as to, and returns how it was.
+func (s *Store) Expose(id item.ID, to Exposure) (was Exposure) {
+	for row := s.find(id); row != nil; {
+		was = Exposure(row.exposure.Load())
+		if was <= to || row.exposure.CompareAndSwap(uint32(was), uint32(to)) {
+			break
+		}
+	}
+	return was
 }
 
 // Kept returns the items held as Spare or Last.
