@@ -29,7 +29,6 @@ type Lane uint8
 // The lanes.
 const (
 	Main      Lane = iota
-	Bytecode       // compiled Python, which is nearly all that an import reads of small files
 	Hot            // what a recorded launch used
 	HotSource      // Python source that it used, which is mostly just looked at
 	lanes

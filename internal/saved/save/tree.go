@@ -96,21 +96,15 @@ func layOut(top *node, order []item.Key) (leaves []*node, hot int) {
 	return leaves, hot
 }
 
-// longestModule is more than all but a few compiled modules take. The rest are
-// long enough to be worth a fetch of their own.
-const longestModule = 256 << 10
-
 // lane returns where a chunk of n belongs. A file of one chunk travels with its
 // entry in a live launch, so the order cannot say whether it was read.
 func (n *node) lane(index uint32) pack.Lane {
 	hot := n.hot[index] || n.hot != nil && n.Entry.Size <= item.ChunkSize
-	switch ext := path.Ext(n.Name); {
-	case hot && ext == ".py":
+	switch {
+	case !hot:
+		return pack.Main
+	case path.Ext(n.Name) == ".py":
 		return pack.HotSource
-	case hot:
-		return pack.Hot
-	case ext == ".pyc" && n.Entry.Size <= longestModule:
-		return pack.Bytecode
 	}
-	return pack.Main
+	return pack.Hot
 }
