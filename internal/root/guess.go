@@ -3,7 +3,6 @@ package root
 import (
 	"path"
 	"slices"
-	"strings"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
@@ -12,8 +11,11 @@ import (
 const (
 	// guessWindow is how far guesses in one directory may run ahead of its use.
 	guessWindow = 128
-	// convincing is how many files, or whole directories, make a pattern.
+	// convincing is how many whole directories make a pattern.
 	convincing = 3
+	// convincingFiles is how many files do. Libraries that are needed together
+	// have like names, so a few in a row are chance.
+	convincingFiles = 8
 )
 
 // A guesser predicts which entries ranks will want from those that they have
@@ -27,8 +29,6 @@ type guesser struct {
 	// all, of them used. They leave out Python packages, many of which are
 	// used whole by an import that takes a small part of the tree.
 	begun, finished int
-	// bytecode is the ending of the compiled Python files in use, such as ".cpython-312.pyc".
-	bytecode string
 }
 
 // usage is what has become of one directory's files.
@@ -63,8 +63,8 @@ func (g *guesser) used(p string, names item.Listing) []string {
 	switch {
 	case g.wholesale():
 	case u.python:
-		return g.python(dir, name)
-	case u.streak < convincing && (u.used < convincing || 2*u.used < u.files):
+		return nil // the imports are followed instead
+	case u.streak < convincingFiles && (u.used < convincingFiles || 2*u.used < u.files):
 		return nil
 	}
 	if u.guessed == 0 {
@@ -81,18 +81,6 @@ func (g *guesser) used(p string, names item.Listing) []string {
 func (g *guesser) wholesale() bool { return g.finished >= convincing && 4*g.finished >= 3*(g.begun-1) }
 
 func (u *usage) telling() bool { return u.files > 1 && !u.python }
-
-// python returns the compiled twin of a source file, which is read next.
-// Nothing else in a package is likely enough: an import takes a part of it.
-func (g *guesser) python(dir, name string) []string {
-	if at := strings.IndexByte(name, '.'); path.Ext(name) == ".pyc" {
-		g.bytecode = name[at:]
-	}
-	if module, isSource := strings.CutSuffix(name, ".py"); isSource && g.bytecode != "" {
-		return []string{path.Join(dir, bytecodeDir, module+g.bytecode)}
-	}
-	return nil
-}
 
 func (g *guesser) usage(dir string, names item.Listing) *usage {
 	u := g.dirs[dir]

@@ -31,14 +31,13 @@ func numbered(count int) (names []string) {
 	return names
 }
 
-func TestAnImportIsGuessedNoFurtherThanASourceFilesCompiledTwin(t *testing.T) {
+func TestPythonPackagesThatAreUsedWholeMakeNoPattern(t *testing.T) {
 	g := guesser{dirs: map[string]*usage{}}
 	sources, compiled := listing("__pycache__/", "a.py", "b.py"), listing("a.cpython-312.pyc", "b.cpython-312.pyc")
-	g.used("/first/__pycache__/a.cpython-312.pyc", compiled)
 	for _, pkg := range numbered(20) {
 		for _, module := range []string{"a", "b"} {
 			twin := "/" + pkg + "/__pycache__/" + module + ".cpython-312.pyc"
-			require.Equal(t, []string{twin}, g.used("/"+pkg+"/"+module+".py", sources))
+			require.Empty(t, g.used("/"+pkg+"/"+module+".py", sources))
 			require.Empty(t, g.used(twin, compiled))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
 )
@@ -23,6 +24,7 @@ type guesses struct {
 	fetched int64
 	unused  map[item.ID]struct{}
 	sweep   sweep
+	imports *imports.Follower
 }
 
 func (g *guesses) noteFetched(key item.Key) {
@@ -52,6 +54,7 @@ func (r *Root) Used(key item.Key, urgency item.Urgency) (popular bool) {
 			}
 			r.sweepBelow(path.Dir(key.Path))
 		}
+		r.follower().Used(key.Path)
 	}
 	// A preload is input, which each node may want a different part of.
 	return key.Kind != item.KindChunk && (urgency == item.Demand || r.loading.succeeded.Load())
@@ -72,6 +75,33 @@ func (r *Root) guess(p string, urgency item.Urgency) *directory {
 		_ = r.cache.Await(r.ctx, key, urgency)
 	}
 	return d
+}
+
+// follower returns the follower of Python's imports. The caller holds r.guesses.mu.
+func (r *Root) follower() *imports.Follower {
+	if r.guesses.imports == nil {
+		r.guesses.imports = imports.NewFollower(guessedTree{r}, max(r.spec.StorageCalls/4, 1))
+	}
+	return r.guesses.imports
+}
+
+// A guessedTree is the snapshot, fetched as guesses.
+type guessedTree struct{ *Root }
+
+func (t guessedTree) List(dir string) item.Listing {
+	d, err := t.directory(t.ctx, t.through(item.Guess), dir)
+	if err != nil {
+		return nil
+	}
+	return d.names
+}
+
+func (t guessedTree) Touch(file string) { t.guess(file, item.Guess) }
+
+func (t guessedTree) Read(file string) []byte {
+	t.Touch(file)
+	answer, _ := t.cache.Read(item.EntryOf(file))
+	return answer.Body
 }
 
 // listBelow lists the first directories below a hint, before a job's own output

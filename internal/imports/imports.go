@@ -1,0 +1,192 @@
+// Package imports fetches the Python modules that ranks are about to import.
+//
+// An import is a serial chain: each module is found and read before the next is
+// known. But a compiled module says what it imports, so a [Follower] can run
+// down the same chain, several modules at a time and in Python's own order.
+package imports
+
+import (
+	"container/heap"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/pyc"
+)
+
+// maxSteps bounds the memory of the steps that wait.
+const maxSteps = 1 << 15
+
+// A Tree is the snapshot. Its methods fetch what they are asked about, and wait.
+type Tree interface {
+	// List returns the names in a directory, or nil.
+	List(dir string) item.Listing
+	// Touch gets a file's attributes.
+	Touch(file string)
+	// Read gets a file, and returns its content if it is small.
+	Read(file string) []byte
+}
+
+// A Follower is safe for concurrent use.
+type Follower struct {
+	tree    Tree
+	workers int
+
+	mu      sync.Mutex // guards the fields below
+	agenda  agenda
+	running int
+	uses    uint32
+	// followed holds the modules whose imports have been put on the agenda.
+	followed map[module]bool
+	// searched is Python's search path, as far as ranks have shown it.
+	searched []string
+}
+
+// NewFollower returns a Follower that makes at most workers calls of tree at a time.
+func NewFollower(tree Tree, workers int) *Follower {
+	return &Follower{tree: tree, workers: workers, followed: map[module]bool{}}
+}
+
+// Used notes that a rank has looked at file. It does not wait.
+func (f *Follower) Used(file string) {
+	m, isCompiled := compiledModule(file)
+	if !isCompiled && !isExtension(path.Base(file)) {
+		return
+	}
+	f.mu.Lock()
+	f.uses++
+	at := latest(f.uses)
+	f.mu.Unlock()
+	f.plan(at, func() {
+		if !isCompiled {
+			f.search(path.Dir(file))
+		} else if f.claim(m) {
+			f.search(m.dir)
+			f.follow(at, m)
+		}
+	})
+}
+
+// search adds the directory above dir's outermost package to the search path.
+func (f *Follower) search(dir string) {
+	for dir != "/" && has(f.tree.List(dir), initFile) {
+		dir = path.Dir(dir)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !slices.Contains(f.searched, dir) {
+		f.searched = append(f.searched, dir)
+	}
+}
+
+// claim reports whether m is new.
+func (f *Follower) claim(m module) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	known := f.followed[m]
+	f.followed[m] = true
+	return !known
+}
+
+// follow reads m's compiled file, and plans its imports.
+func (f *Follower) follow(at place, m module) {
+	for i, statement := range pyc.Imports(f.tree.Read(m.compiled())) {
+		if statement.Conditional {
+			continue
+		}
+		names := strings.FieldsFunc(statement.Module, func(r rune) bool { return r == '.' })
+		at, dir := at.then(i), m.dir
+		for level := statement.Level; level > 1 && dir != "/"; level-- {
+			dir = path.Dir(dir)
+		}
+		f.plan(at, func() {
+			if statement.Level == 0 {
+				dir = f.home(names, m.tag)
+			}
+			if dir != "" {
+				f.descend(at, dir, names, statement.From, m.tag)
+			}
+		})
+	}
+}
+
+// home returns the directory of the search path that has the first of names, or "".
+func (f *Follower) home(names []string, tag string) string {
+	f.mu.Lock()
+	searched := f.searched // only ever appended to
+	f.mu.Unlock()
+	for _, dir := range searched {
+		if len(names) > 0 && find(f.tree.List(dir), names[0], tag) != "" {
+			return dir
+		}
+	}
+	return ""
+}
+
+// descend imports the path of names below dir, and then each of from in it.
+func (f *Follower) descend(at place, dir string, names, from []string, tag string) {
+	listing := f.tree.List(dir)
+	if len(names) == 0 {
+		for i, name := range from {
+			if find(listing, name, tag) != "" {
+				f.plan(at.then(i), func() { f.descend(at.then(i), dir, []string{name}, nil, tag) })
+			}
+		}
+		return
+	}
+	switch found := find(listing, names[0], tag); {
+	case found == "":
+	case isExtension(found):
+		if f.claim(module{dir: dir, name: found}) {
+			f.tree.Touch(path.Join(dir, found))
+		}
+	case path.Ext(found) == sourceExt:
+		f.load(at, module{dir, names[0], tag})
+	default:
+		dir = path.Join(dir, found)
+		f.plan(at.then(1), func() { f.descend(at.then(1), dir, names[1:], from, tag) })
+		if has(f.tree.List(dir), initFile) {
+			f.load(at.then(0), module{dir, initName, tag})
+		}
+	}
+}
+
+// load fetches what Python looks at to load m. The compiled file goes first,
+// since it leads to more.
+func (f *Follower) load(at place, m module) {
+	if !f.claim(m) {
+		return
+	}
+	if has(f.tree.List(m.dir), CacheDir) && has(f.tree.List(path.Dir(m.compiled())), path.Base(m.compiled())) {
+		f.follow(at, m)
+	}
+	f.tree.Touch(m.source())
+}
+
+// plan puts a step on the agenda, and sees that a worker will take it.
+func (f *Follower) plan(at place, do func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.agenda) >= maxSteps {
+		return
+	}
+	heap.Push(&f.agenda, step{at, do})
+	if f.running < f.workers {
+		f.running++
+		go f.work()
+	}
+}
+
+func (f *Follower) work() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for len(f.agenda) > 0 {
+		next := heap.Pop(&f.agenda).(step)
+		f.mu.Unlock()
+		next.do()
+		f.mu.Lock()
+	}
+	f.running--
+}

@@ -1,0 +1,101 @@
+// Package pyc reads what a compiled Python module imports, without running it.
+// It knows the files of CPython 3.9 to 3.14, and is safe on any bytes.
+package pyc
+
+import "encoding/binary"
+
+const (
+	headerSize = 16
+	// maxNames and longestName bound the result, whatever the file claims.
+	maxNames    = 1 << 14
+	longestName = 255
+)
+
+// An Import is an import statement outside any function or class.
+type Import struct {
+	// Level counts the leading dots.
+	Level int
+	// Module is the dotted name, which is empty in "from . import x".
+	Module string
+	// From lists the names after "from Module import".
+	From []string
+	// Conditional says that the module can be loaded without running the
+	// statement: it is in a branch of an if, or handles an exception.
+	Conditional bool
+}
+
+// Imports returns the imports of a .pyc file in order, or nil if it is not one
+// of a known version.
+func Imports(file []byte) []Import {
+	if len(file) <= headerSize || string(file[2:4]) != "\r\n" || file[headerSize]&0x7f != 'c' {
+		return nil
+	}
+	r := reader{data: file[headerSize:], version: versionOf(int(binary.LittleEndian.Uint16(file)))}
+	if r.version == nil {
+		return nil
+	}
+	fields := r.object(0, true).items
+	if r.failed {
+		return nil
+	}
+	return r.version.scan(fields[0].text, fields[1].items, fields[2].items)
+}
+
+// scan finds the imports in a module's instructions. Each takes its level and
+// its names from the two constants that were loaded last.
+func (v *version) scan(code []byte, constants, names []object) (imports []Import) {
+	var (
+		level, from object
+		arg, total  int
+		// sure is where the instructions that always run begin again.
+		sure int
+	)
+	for next := 2; next <= len(code); next += 2 {
+		op := v.ops[code[next-2]]
+		arg = (arg<<8 | int(code[next-1])) & (1<<24 - 1)
+		switch op {
+		case extendedArg:
+			continue
+		case loadConst:
+			level, from = from, at(constants, arg)
+		case loadSmallInt:
+			level, from = from, object{number: arg}
+		case importName:
+			if total += 1 + len(from.items); total > maxNames {
+				return imports
+			}
+			imports = append(imports, Import{max(level.number, 0), at(names, arg).name(), from.names(), next <= sure})
+		case branch:
+			if v.absolute > 0 {
+				sure = max(sure, arg*v.absolute)
+			} else {
+				sure = max(sure, next+v.jumpCache+2*arg)
+			}
+		case skip:
+			sure = max(sure, next+2*arg)
+		case exit:
+			if next > sure { // only handlers of exceptions follow
+				sure = len(code)
+			}
+		case other:
+		}
+		arg = 0
+	}
+	return imports
+}
+
+func at(objects []object, i int) object {
+	if i >= len(objects) {
+		return object{}
+	}
+	return objects[i]
+}
+
+func (o object) name() string { return string(o.text[:min(len(o.text), longestName)]) }
+
+func (o object) names() (names []string) {
+	for _, item := range o.items {
+		names = append(names, item.name())
+	}
+	return names
+}
