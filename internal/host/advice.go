@@ -12,16 +12,35 @@ import (
 // adviceWait bounds how long the end of a very short job waits for its advice.
 const adviceWait = time.Second
 
+// startAdvice has n advise the user, once it is ready.
+func (h *Host) startAdvice(ctx context.Context, n *Node) {
+	given := make(chan struct{})
+	go func() {
+		defer close(given)
+		if n.Ready(ctx) == nil {
+			n.advise()
+		}
+	}()
+	h.awaitAdvice = func() {
+		select {
+		case <-n.settled:
+		default:
+			return
+		}
+		select {
+		case <-given:
+		case <-time.After(adviceWait):
+		}
+	}
+}
+
 // advise warns of the environments that the user has named, and that would lead
 // ranks past the cache. One node does so for the job, while its ranks run.
-func (n *Node) advise(ctx context.Context) {
-	if n.Ready(ctx) != nil {
-		return
-	}
+func (n *Node) advise() {
 	prefix := n.Dir.Mount()
 	named := slices.Concat(n.Spec.Hints, n.Spec.Preloads, n.Spec.InPlace)
 	for _, file := range n.Spec.Snapshots {
-		if info, err := saved.Describe(prefix + file); err == nil {
+		if info, err := saved.DescribeCached(prefix + file); err == nil {
 			named = append(named, info.Dir)
 		}
 	}

@@ -16,7 +16,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
-	"time"
 
 	"kestrel.example/treecache/internal/job"
 )
@@ -55,8 +54,8 @@ type Host struct {
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	// advising is closed when node 0 has given its advice, and nil on other machines.
-	advising chan struct{}
+	// awaitAdvice is set on the machine of node 0.
+	awaitAdvice func()
 }
 
 // Start claims the nodes' directories and starts the nodes, without waiting for
@@ -81,11 +80,7 @@ func Start(c Config) (*Host, error) {
 	for _, n := range h.Nodes {
 		h.running.Go(func() { n.run(ctx) })
 		if n.Node == 0 {
-			h.advising = make(chan struct{})
-			go func() {
-				defer close(h.advising)
-				n.advise(ctx)
-			}()
+			h.startAdvice(ctx, n)
 		}
 	}
 	return h, nil
@@ -119,11 +114,8 @@ func (h *Host) claim(state string, c Config) (err error) {
 
 // Close ends the nodes, and removes their mounts and files.
 func (h *Host) Close() error {
-	if h.advising != nil {
-		select {
-		case <-h.advising:
-		case <-time.After(adviceWait):
-		}
+	if h.awaitAdvice != nil {
+		h.awaitAdvice()
 	}
 	h.stop()
 	h.running.Wait()
