@@ -1,0 +1,69 @@
+# Supervising a machine's nodes
+
+## The problem
+
+One program must run up to 2,000 nodes (4,000 processes) on a machine, or 40 on one core, restart and
+resume them, and leave nothing behind. All figures here are from a 32-core machine that other work kept
+at a load of 70 to 145, so compare them only with each other.
+
+## One reaper, not os/exec
+
+`os/exec` holds a thread for each child that it waits for, and never hears that a child is stopped.
+4,000 children and their ranks would come near Go's limit of 10,000 threads. `internal/proc` collects
+every exit and stop from one goroutine; the supervisor had 50 threads at 200 nodes. The price is that
+`os/exec` (for `fusermount`) may be used only under its lock. A pidfd for each child was the other
+option, not built: it shows no stops, and reaps no orphans.
+
+The supervisor is a subreaper, so a rank's descendant that calls `setsid` is still found and killed. A
+process group would miss it. It finds descendants from `/proc/PID/status`. The first version read
+`/proc/PID/stat`, and twice a whole test run hung for minutes. The cause was not caught in the act. The
+suspects were the two reads of strangers' files that can block on a process stuck on a FUSE mount: `stat`
+here, and `cmdline` in the tests. Both are gone.
+
+## What a node costs to start
+
+The guess was that decoding the job file and package initialisation would matter. They do not: 20,000
+nodes encode to 102 kB and decode in 2 ms, and no package takes 0.5 ms. Threads do. The first run of
+2,000 nodes used up the machine's 32,768 process IDs at node 1,850.
+
+| children | threads a node | 40 nodes on one core: start | page faults |
+|---|---|---|---|
+| as subcommands, two cores each | 15.1 | 2.4 to 2.6 s | 87,000 |
+| started before `main` installs signal handlers | 10.6 | 2.3 to 2.8 s | 80,000 |
+| that, and `GOGC=400` (not kept: little gain, more memory under load) | 10.2 | 2.0 to 2.3 s | 68,000 |
+| that, and `GOMAXPROCS=1` | 8.1 | 1.7 to 1.8 s | 59,000 |
+
+The fear was that with one core a process blocked in a read of `/dev/fuse` would starve its other
+goroutines. The opposite held. Seconds for each node's rank to read the 120 or so files of Python's `encodings` and,
+on four cores, the interpreter too:
+
+| nodes, cores | `GOMAXPROCS` 1 | 2 | 4 |
+|---|---|---|---|
+| 4, 4 | 0.68 to 0.76 | 0.81 to 0.84 | 0.79 to 0.87 |
+| 8, 4 | 1.18 to 1.25 | 1.44 to 1.58 | 1.29 to 1.33 |
+| 16, 4 | 1.79 to 2.29 | 2.16 to 2.59 | 2.51 to 2.88 |
+| 40, 1 | 9.3 to 9.8 | 18.7 to 19.4 | |
+
+So a child gets one core once nodes fill the machine. 2,000 nodes then started in 6.6 s with about 19,000
+threads, and a job that cannot fit the limits is refused before it starts. These runs had one stripe, but
+for the last. What remains is spread thin: page faults and TLS handshakes are about 15% each.
+
+## A dead mount stays
+
+Unmounting after a front dies would show ranks an empty directory, and Python would take that for missing
+files. So a dead mount stays until the job ends, and children die with the supervisor by SIGKILL and not
+by a signal that would let them unmount. For the same reason a signal simply kills a front. At the end,
+ranks go first and mounts after.
+
+## Telling hung from starved
+
+A child is probed every 4 s and killed after nine 2 s beats with no answer. Beats count only when the
+supervisor is awake for them, so a paused machine does not wake up and kill everything. 18 s leaves a new
+cache process time to meet a read's deadline: the test with a process held by `ptrace` gets its data at
+18.2 s. With 20 nodes and 200 spinning ranks on one core for a minute, nothing was killed.
+
+## Whose directory
+
+A lock file marks a directory as a node's, and only known names are ever removed. The first version
+removed the mark even when a file that it did not know remained, and the next job then refused the
+directory. Now the mark stays as long as anything else does.
