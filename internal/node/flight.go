@@ -114,19 +114,25 @@ func (n *node) rerouteAll() {
 	}
 }
 
-// end takes id's flight off the books, and returns it or nil.
-func (n *node) end(id item.ID, from *mesh.Peer, err error) *flight {
+// end takes id's flight off the books if there is one that is approved of, and
+// returns it or nil.
+func (n *node) end(id item.ID, approve func(*flight) bool, from *mesh.Peer, err error) *flight {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	f := n.flights[id]
-	if f != nil {
-		delete(n.flights, id)
-		f.from, f.err = from, err
-		close(f.done)
-		f.reroute()
+	if f == nil || !approve(f) {
+		return nil
 	}
+	delete(n.flights, id)
+	f.from, f.err = from, err
+	close(f.done)
+	f.reroute()
 	return f
 }
+
+func anyFlight(*flight) bool { return true }
+
+func (f *flight) itself(other *flight) bool { return other == f }
 
 // arrive stores an item that a peer sent.
 func (n *node) arrive(have protocol.Have, from *mesh.Peer) error {
@@ -135,12 +141,12 @@ func (n *node) arrive(have protocol.Have, from *mesh.Peer) error {
 	}
 	n.received.Add(int64(len(have.Sealed)))
 	if err := n.store.Put(have.ID, have.Sealed, n.classOf(have.ID)); err != nil {
-		n.fail(have.ID, errCannotStore(err))
+		n.fail(have.ID, anyFlight, errCannotStore(err))
 		return nil
 	}
 	have.Sealed = nil
 	have.Hops = max(have.Hops, 1) - 1
-	n.land(have, from)
+	n.land(have, anyFlight, from)
 	return nil
 }
 
@@ -149,8 +155,8 @@ func errCannotStore(err error) error {
 }
 
 // land ends the flight of an item that is now cached, and passes the item on.
-func (n *node) land(have protocol.Have, from *mesh.Peer) {
-	if f := n.end(have.ID, from, nil); f != nil {
+func (n *node) land(have protocol.Have, approve func(*flight) bool, from *mesh.Peer) {
+	if f := n.end(have.ID, approve, from, nil); f != nil {
 		n.deliver(f.key, f.need, f.askers, have)
 	} else {
 		n.push(have, nil)
@@ -158,8 +164,8 @@ func (n *node) land(have protocol.Have, from *mesh.Peer) {
 }
 
 // fail ends id's flight with a passing failure.
-func (n *node) fail(id item.ID, err error) {
-	f := n.end(id, nil, err)
+func (n *node) fail(id item.ID, approve func(*flight) bool, err error) {
+	f := n.end(id, approve, nil, err)
 	if f == nil {
 		return
 	}
@@ -174,17 +180,14 @@ func (n *node) fail(id item.ID, err error) {
 
 // failed handles a peer's word that it cannot get an item.
 func (n *node) failed(fail *protocol.Fail, from *mesh.Peer) {
-	n.mu.Lock()
-	f := n.flights[fail.ID]
-	current := f != nil && f.parent == from
-	n.mu.Unlock()
-	switch {
-	case current && fail.Local:
-		f.stripe.shun(from.Node)
-		n.askAgain(fail.ID, from)
-	case current:
-		n.fail(fail.ID, fail)
+	if !fail.Local {
+		n.fail(fail.ID, func(f *flight) bool { return f.parent == from }, fail)
+		return
 	}
+	for _, s := range n.stripes {
+		s.shun(from.Node)
+	}
+	n.askAgain(fail.ID, from)
 }
 
 // askAgain starts id's flight afresh if it still waits for parent, which has

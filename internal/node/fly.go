@@ -10,6 +10,7 @@ import (
 	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/mesh"
 	"kestrel.example/treecache/internal/protocol"
+	"kestrel.example/treecache/internal/root"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -36,8 +37,8 @@ func pause(ctx context.Context) {
 // fly tries one source after another until f has ended.
 func (n *node) fly(f *flight) {
 	began := time.Now()
-	if n.store.Evicted(f.id) && !n.council.Leading() && n.askKeepers(n.ctx, f.id) {
-		n.land(protocol.Have{ID: f.id}, nil)
+	if n.store.Evicted(f.id) && !n.council.Leading() {
+		n.askKeepers(n.ctx, f.id) // the item's arrival ends f
 	}
 	for n.ctx.Err() == nil {
 		ctx, need, ok := n.attempt(f)
@@ -48,7 +49,7 @@ func (n *node) fly(f *flight) {
 		case n.council.Leading():
 			n.fromRoot(ctx, f, need)
 		case need&^(protocol.Guess|protocol.Idle) == 0: // the guess of a root that no longer is one
-			n.fail(f.id, ledger.ErrNotRoot)
+			n.fail(f.id, f.stillFor(need), ledger.ErrNotRoot)
 		default:
 			n.fromParent(ctx, f, need, time.Since(began) > desperateAfter)
 		}
@@ -71,12 +72,19 @@ func (n *node) attempt(f *flight) (ctx context.Context, _ protocol.Need, ok bool
 func (n *node) fromRoot(ctx context.Context, f *flight, need protocol.Need) {
 	switch err := n.root().Fetch(ctx, f.key, need.Urgency()); {
 	case err == nil:
-		n.land(protocol.Have{ID: f.id}, nil)
+		n.land(protocol.Have{ID: f.id}, f.itself, nil)
 	case errors.Is(err, ledger.ErrNotRoot):
 		pause(ctx)
+	case errors.Is(err, root.ErrUnwanted):
+		n.fail(f.id, f.stillFor(need), err)
 	case !errors.Is(err, context.Canceled):
-		n.fail(f.id, err)
+		n.fail(f.id, f.itself, err)
 	}
+}
+
+// stillFor approves of f unless somebody has found another reason to want it.
+func (f *flight) stillFor(need protocol.Need) func(*flight) bool {
+	return func(other *flight) bool { return other == f && f.need == need }
 }
 
 func (n *node) fromParent(ctx context.Context, f *flight, need protocol.Need, desperate bool) {

@@ -51,8 +51,7 @@ func (n *node) handlePeer(from *follower, m link.Message) error {
 		})
 	case protocol.OpPeek:
 		return serve(protocol.ReadID(m.Body))(func(id item.ID) {
-			p.SendLater(link.Urgent, protocol.OpHave, n.loader(protocol.Have{ID: id}, func() {}))
-			answer(acknowledge)
+			answer(func(ctx context.Context) ([]byte, error) { return nil, n.show(ctx, id, p.Link) })
 		})
 	case protocol.OpKeep:
 		return serve(protocol.ReadKeep(m.Body, n.topology.Nodes()))(func(k protocol.Keep) {
@@ -100,5 +99,3 @@ func (n *node) handleLocal(l *link.Link, m link.Message) error {
 	}
 	return nil
 }
-
-func acknowledge(context.Context) ([]byte, error) { return nil, nil }

@@ -33,9 +33,15 @@ func (n *node) call(ctx context.Context, to topology.Node, op link.Op, body []by
 	return p.Call(ctx, op, body)
 }
 
+// answered reports whether a call that returned err was replied to.
+func answered(err error) bool { return err == nil || errors.As(err, new(link.RemoteError)) }
+
 // classOf returns the class in which to store an item that passes through, so
 // that its usual keepers need not write it twice.
 func (n *node) classOf(id item.ID) store.Class {
+	if class, ok := n.adopting.Load(id); ok {
+		return class.(store.Class)
+	}
 	switch slices.Index(n.topology.Keepers(id), n.self) {
 	case 0:
 		return store.Last
@@ -51,22 +57,41 @@ func (n *node) askKeepers(ctx context.Context, id item.ID) bool {
 	return n.peek(ctx, id, n.topology.Keepers(id))
 }
 
-// peek gets an item from the first of nodes that has it cached.
+// peek gets an item from the first of nodes that has it cached. In a small,
+// busy cache it may be evicted again by the time that peek returns.
 func (n *node) peek(ctx context.Context, id item.ID, nodes []topology.Node) bool {
 	for i, node := range nodes {
 		if node == n.self {
 			continue
 		}
 		_, err := n.call(ctx, node, protocol.OpPeek, protocol.EncodeID(id))
-		if _, cached := n.store.Class(id); cached {
+		if err == nil {
 			n.fromKeepers.Add(1)
 			return true
 		}
-		if err != nil {
+		if !answered(err) {
 			n.mesh.Warm(nodes[i:min(i+dialAhead, len(nodes))]...)
 		}
 	}
 	return false
+}
+
+// show answers a peek, and returns once the item is on its way.
+func (n *node) show(ctx context.Context, id item.ID, to *link.Link) error {
+	outcome := make(chan error, 1)
+	load := n.loader(protocol.Have{ID: id}, func() { outcome <- store.ErrAbsent })
+	to.SendLater(link.Urgent, protocol.OpHave, func(dst []byte) []byte {
+		if dst = load(dst); dst != nil {
+			outcome <- nil
+		}
+		return dst
+	})
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // entrust returns once a keeper has an item that the root has just fetched.
@@ -83,11 +108,7 @@ func (n *node) entrust(ctx context.Context, key item.Key) {
 // the same tree, where it is usually on its way already.
 func (n *node) relayKeep(ctx context.Context, k protocol.Keep, fromTop bool) (err error) {
 	if k.Keeper == n.self {
-		if err := n.await(ctx, k.Key, protocol.Keeping); err != nil {
-			return err
-		}
-		n.mend(ctx, k.Key.ID())
-		return nil
+		return n.keep(ctx, k.Key)
 	}
 	path := n.topology.Path(k.Keeper, n.topology.StripeOf(k.Key))
 	if !fromTop {
@@ -98,16 +119,30 @@ func (n *node) relayKeep(ctx context.Context, k protocol.Keep, fromTop bool) (er
 			continue
 		}
 		_, err = n.call(ctx, next, protocol.OpKeep, k.Encode())
-		if _, answered := errors.AsType[link.RemoteError](err); err == nil || answered {
+		if answered(err) {
 			break
 		}
 	}
 	return err
 }
 
-// mend sees that an item cached here has its last copy and its spare.
-func (n *node) mend(ctx context.Context, id item.ID) {
-	last, spare := false, false
+// keep fetches an item and sees to its copies.
+func (n *node) keep(ctx context.Context, key item.Key) error {
+	for {
+		if err := n.await(ctx, key, protocol.Keeping); err != nil {
+			return err
+		}
+		// If it is still here and yet nobody took it, the job's caches are full.
+		if n.mend(ctx, key.ID()) || n.sound(key.ID()) {
+			return nil
+		}
+	}
+}
+
+// mend sees that an item cached here has its last copy and its spare, and
+// reports whether it has the first.
+func (n *node) mend(ctx context.Context, id item.ID) (last bool) {
+	spare := false
 	for _, keeper := range n.topology.Keepers(id) {
 		offer := protocol.Offer{ID: id, Last: !last}
 		var err error
@@ -120,9 +155,10 @@ func (n *node) mend(ctx context.Context, id item.ID) {
 			last, spare = true, last
 		}
 		if spare {
-			return
+			break
 		}
 	}
+	return last
 }
 
 // adopt keeps a copy of an item that holder has.
@@ -137,12 +173,15 @@ func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node
 	if !n.store.HasRoom(class) {
 		return errNoRoom
 	}
-	err := store.ErrAbsent
-	promote := func(sealed item.Sealed) { err = n.store.Put(o.ID, sealed, class) }
-	if !n.load(o.ID, promote) && n.peek(ctx, o.ID, []topology.Node{holder}) {
-		n.load(o.ID, promote)
+	var err error
+	if !n.load(o.ID, func(sealed item.Sealed) { err = n.store.Put(o.ID, sealed, class) }) {
+		n.adopting.Store(o.ID, class)
+		defer n.adopting.Delete(o.ID)
+		if !n.peek(ctx, o.ID, []topology.Node{holder}) {
+			return store.ErrAbsent
+		}
 	}
-	if held, _ := n.store.Class(o.ID); err == nil && held < class {
+	if held, _ := n.store.Class(o.ID); err == nil && o.Last && held < class {
 		return errNoRoom
 	}
 	return err

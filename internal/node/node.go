@@ -48,7 +48,9 @@ type node struct {
 	stripes []*stripe
 	// unkept bounds the bytes that the root has fetched and no keeper has yet.
 	unkept *semaphore.Weighted
-	front  atomic.Pointer[link.Link]
+	// adopting holds the class of each item that is being copied here to be kept.
+	adopting sync.Map
+	front    atomic.Pointer[link.Link]
 	// askAround paces the search for news by a node that can find no root.
 	askAround rate.Sometimes
 	// opened is closed once all of the above is set.

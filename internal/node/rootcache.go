@@ -8,6 +8,7 @@ import (
 	"kestrel.example/treecache/internal/buffer"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/protocol"
+	"kestrel.example/treecache/internal/topology"
 )
 
 // keepLimit is how long the root shields an item that no keeper has confirmed.
@@ -34,8 +35,20 @@ func (c rootCache) Read(key item.Key) (answer item.Answer, ok bool) {
 	return answer, ok
 }
 
+// Recover also asks the council, where an earlier root may hold what it had no
+// time to have kept.
 func (c rootCache) Recover(ctx context.Context, key item.Key) bool {
-	return c.askKeepers(ctx, key.ID())
+	news, _ := c.council.News()
+	return c.askKeepers(ctx, key.ID()) || c.rescue(ctx, key, news.Members)
+}
+
+// rescue gets an item that its keepers lack from one of nodes, and has it kept.
+func (c rootCache) rescue(ctx context.Context, key item.Key, nodes []topology.Node) bool {
+	found := c.peek(ctx, key.ID(), nodes)
+	if found {
+		go c.entrustFor(key, func() {})
+	}
+	return found
 }
 
 func (c rootCache) Search(ctx context.Context, key item.Key) (found, allAnswered bool) {
@@ -44,10 +57,7 @@ func (c rootCache) Search(ctx context.Context, key item.Key) (found, allAnswered
 		return true, false
 	}
 	holders, answered := c.holders(ctx, id)
-	if found = c.peek(ctx, id, holders); found {
-		go c.entrustFor(key, func() {})
-	}
-	return found, answered == c.topology.Nodes()
+	return c.rescue(ctx, key, holders), answered == c.topology.Nodes()
 }
 
 func (c rootCache) Add(key item.Key, answer item.Answer) error {
@@ -63,7 +73,7 @@ func (c rootCache) Add(key item.Key, answer item.Answer) error {
 		c.unkept.Release(weight)
 		return errCannotStore(err)
 	}
-	c.land(protocol.Have{ID: id}, nil)
+	c.land(protocol.Have{ID: id}, anyFlight, nil)
 	go c.entrustFor(key, func() {
 		release()
 		c.unkept.Release(weight)

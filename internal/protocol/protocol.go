@@ -21,9 +21,9 @@ const (
 	OpReady                         // ID: to the front, an item is cached; to a peer, it was just pushed
 	OpFail                          // Fail
 	OpFollow                        // Follow
-	OpPeek                          // call, ID: OpHave comes before the reply if the item is cached
+	OpPeek                          // call, ID: fails unless OpHave came before the reply
 	OpKeep                          // call, Keep
-	OpOffer                         // call, Offer: replies whether the copy was taken
+	OpOffer                         // call, Offer: fails unless the copy was taken
 	OpSurvey                        // call, an ID or nothing: replies with lines from a whole subtree
 	OpNews                          // ledger.News
 	OpCouncil                       // the ledger's own business

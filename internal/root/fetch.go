@@ -15,9 +15,13 @@ import (
 	"kestrel.example/treecache/internal/storage"
 )
 
-// lastChance is how long the job is searched for an item that storage may be
-// asked for at most once more. A paused or cut-off keeper may well be back by then.
-const lastChance = 8 * time.Second
+// lastChance is how long the job is searched for an item that storage may not
+// be asked for again. A paused or cut-off keeper may well be back by then.
+const lastChance = 20 * time.Second
+
+// ErrUnwanted is returned for an item that would take a second fetch, when no
+// rank has asked for it.
+var ErrUnwanted = errors.New("not worth another fetch from storage")
 
 // A fetch is one item on its way from storage.
 type fetch struct {
@@ -26,6 +30,9 @@ type fetch struct {
 	pin     bool
 	// source gives the items that this one is proved against.
 	source source
+	// near is the path of the nearest of those, and nearEntry its entry.
+	near      string
+	nearEntry item.Entry
 }
 
 // A read gets a fetch's answers from storage: one, or a listing's pages.
@@ -46,6 +53,9 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 		seen := r.council.Fetches(id)
 		if seen > 0 && r.recover(ctx, f.key, seen) {
 			return nil
+		}
+		if seen > 0 && f.urgency >= item.Guess {
+			return ErrUnwanted
 		}
 		read, err := r.prepare(ctx, f)
 		if refusal, ok := errors.AsType[*item.Refusal](err); ok {
@@ -69,9 +79,9 @@ func (r *Root) recover(ctx context.Context, key item.Key, seen int) bool {
 	if seen == 1 {
 		return r.cache.Recover(ctx, key)
 	}
-	for until := time.Now().Add(lastChance); ; time.Sleep(lastChance / 8) {
+	for until := time.Now().Add(lastChance); ; time.Sleep(time.Second) {
 		found, allAnswered := r.cache.Search(ctx, key)
-		if found || allAnswered || time.Now().After(until) || ctx.Err() != nil {
+		if found || allAnswered || seen < ledger.MaxFetches || time.Now().After(until) || ctx.Err() != nil {
 			return found
 		}
 	}
@@ -86,6 +96,7 @@ func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
 		return func(buf []byte) ([]item.Answer, error) { return one(r.storage.Entry(r.ctx, request, buf)) }, err
 	}
 	entry, err := f.source.Entry(ctx, f.key.Path)
+	f.near, f.nearEntry = f.key.Path, entry
 	switch {
 	case err != nil:
 		return nil, err
@@ -118,6 +129,7 @@ func (r *Root) entryRequest(ctx context.Context, f *fetch) (storage.EntryRequest
 	if !parent.entry.IsDir() {
 		return request, &item.Refusal{Errno: syscall.ENOTDIR}
 	}
+	f.near, f.nearEntry = path.Dir(f.key.Path), parent.entry
 	name := path.Base(f.key.Path)
 	request.Parent, request.Inline = parent.entry, parent.inline(name)
 	if parent.listed {
@@ -138,6 +150,13 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 		return err
 	}
 	defer leave()
+	// A grant is lost with its root, so roots that came and went during one
+	// stall of storage could spend all three on nothing.
+	if seen > 0 && f.near != "" {
+		if err := r.storage.Probe(r.ctx, f.near, f.nearEntry); err != nil {
+			return err
+		}
+	}
 	if err := r.council.Grant(r.ctx, f.key.ID(), seen); err != nil {
 		return err
 	}
