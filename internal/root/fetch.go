@@ -51,7 +51,7 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 			return nil
 		}
 		seen := r.council.Fetches(id)
-		if seen > 0 && r.recover(ctx, f.key, seen) {
+		if seen > 0 && r.recover(f.key, seen) {
 			return nil
 		}
 		if seen > 0 && f.urgency >= item.Guess {
@@ -74,14 +74,15 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 	}
 }
 
-// recover looks in the job for an item that has been fetched seen times.
-func (r *Root) recover(ctx context.Context, key item.Key, seen int) bool {
+// recover looks in the job for an item that has been fetched seen times. It
+// cannot be interrupted, since a search cut short would pass for a lost item.
+func (r *Root) recover(key item.Key, seen int) bool {
 	if seen == 1 {
-		return r.cache.Recover(ctx, key)
+		return r.cache.Recover(r.ctx, key)
 	}
 	for until := time.Now().Add(lastChance); ; time.Sleep(time.Second) {
-		found, allAnswered := r.cache.Search(ctx, key)
-		if found || allAnswered || seen < ledger.MaxFetches || time.Now().After(until) || ctx.Err() != nil {
+		found, allAnswered := r.cache.Search(r.ctx, key)
+		if found || allAnswered || seen < ledger.MaxFetches || time.Now().After(until) {
 			return found
 		}
 	}
