@@ -52,6 +52,8 @@ func TestEachPlantedViolationIsCaughtAndNothingElse(t *testing.T) {
 	}
 	slow := read(data, "")
 	slow.End, slow.Longest = 131, 30.5
+	gaveUp := read(nil, "EIO")
+	gaveUp.End = 125
 	hung := slow
 	hung.Err = record.Pending
 	earlierMiss := record.Call{Node: 2, Op: record.Stat, Path: g.Absent, Start: 50, End: 51, Err: "ENOENT"}
@@ -69,39 +71,40 @@ func TestEachPlantedViolationIsCaughtAndNothingElse(t *testing.T) {
 		counts   standin.Counts
 		want     Promise
 	}{
-		"right bytes":                 {calls: calls{read(data, "")}},
-		"one wrong byte":              {calls: calls{read(append([]byte{^data[0]}, data[1:]...), "")}, want: RightBytes},
-		"silent truncation":           {calls: calls{read(data[:4096], "")}, want: RightBytes},
-		"bytes past the end":          {calls: calls{read(append(data[:file.Size:file.Size], 0), "")}, want: RightBytes},
-		"right bytes, then an error":  {calls: calls{read(data[:4096], "EIO")}, timeline: on(record.Cut, 1, 90, 0)},
-		"wrong bytes on a sick node":  {calls: calls{read(data[1:4097], "EIO")}, timeline: on(record.Cut, 1, 90, 0), want: RightBytes},
-		"new bytes after a rewrite":   {calls: calls{read(make([]byte, file.Size), "")}, timeline: changed(record.Rewrite, file.Path, 90), want: RightBytes},
-		"wrong attributes":            {calls: calls{call(record.Stat, file.Path, "")}, want: RightBytes},
-		"wrong names":                 {calls: calls{call(record.List, g.Dir, "")}, want: RightBytes},
-		"three fetches with a fault":  {counts: standin.Counts{Files: map[string]int{"f": 3}}, timeline: on(record.Crash, 0, 1, 2)},
-		"four fetches":                {counts: standin.Counts{Files: map[string]int{"f": 4}}, timeline: on(record.Crash, 0, 1, 2), want: FewFetches},
-		"four misses":                 {counts: standin.Counts{Missing: map[string]int{"f": 4}}, timeline: on(record.Crash, 0, 1, 2), want: FewFetches},
-		"two fetches with no fault":   {counts: standin.Counts{Listings: map[string]int{"d": 2}}, want: FewFetches},
-		"slow call":                   {calls: calls{slow}, timeline: on(record.Cut, 1, 90, 0), want: Deadline},
-		"call that never returned":    {calls: calls{hung}, want: Deadline},
-		"slow call of a paused rank":  {calls: calls{slow}, timeline: on(record.Pause, 1, 101, 111)},
-		"slow call, another paused":   {calls: calls{slow}, timeline: on(record.Pause, 2, 101, 111), want: Deadline},
-		"missing path found":          {calls: calls{call(record.Stat, g.Absent, "")}, timeline: changed(record.Create, g.Absent, 90), want: SameMiss},
-		"miss forgotten":              {calls: calls{earlierMiss, call(record.Stat, g.Absent, "ESTALE")}, timeline: changed(record.Create, g.Absent, 90), want: SameMiss},
-		"miss that was never proved":  {calls: calls{call(record.Stat, g.Absent, "ESTALE")}, timeline: changed(record.Delete, file.Path, 90)},
-		"write accepted":              {calls: calls{call(record.Write, file.Path, "")}, want: NoWrites},
-		"write refused":               {calls: calls{call(record.Write, file.Path, "EROFS")}},
-		"ENOENT on a sick node":       {calls: calls{read(nil, "ENOENT")}, timeline: on(record.Cut, 1, 90, 0), want: NoFalseMiss},
-		"ENOENT after a delete":       {calls: calls{read(nil, "ENOENT")}, timeline: changed(record.Delete, file.Path, 90), want: NoFalseMiss},
-		"error, fault elsewhere":      {calls: calls{read(nil, "EIO")}, timeline: on(record.Cut, 2, 90, 0), want: NoErrorIfWell},
-		"error long after recovery":   {calls: calls{read(nil, "EIO")}, timeline: on(record.Cut, 1, 80, 90), want: NoErrorIfWell},
-		"error after a restart":       {calls: calls{read(nil, "EIO")}, timeline: on(record.Crash, 1, 90, 99), want: NoErrorIfWell},
-		"error, cache process killed": {calls: calls{read(nil, "EIO")}, timeline: on(record.KillCache, 1, 100, 101), want: NoErrorIfWell},
-		"error in a short stall":      {calls: calls{read(nil, "EIO")}, timeline: on(record.StorageStall, 0, 95, 105), want: NoErrorIfWell},
-		"error in a long stall":       {calls: calls{read(nil, "EIO")}, timeline: on(record.StorageStall, 0, 70, 105)},
-		"ESTALE after a swap":         {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Swap, path.Dir(file.Path), 90)},
-		"ESTALE before the change":    {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Rewrite, file.Path, 110), want: NoErrorIfWell},
-		"ESTALE for a sibling":        {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Delete, sibling.Path, 90), want: NoErrorIfWell},
+		"right bytes":                  {calls: calls{read(data, "")}},
+		"one wrong byte":               {calls: calls{read(append([]byte{^data[0]}, data[1:]...), "")}, want: RightBytes},
+		"silent truncation":            {calls: calls{read(data[:4096], "")}, want: RightBytes},
+		"bytes past the end":           {calls: calls{read(append(data[:file.Size:file.Size], 0), "")}, want: RightBytes},
+		"right bytes, then an error":   {calls: calls{read(data[:4096], "EIO")}, timeline: on(record.Cut, 1, 90, 0)},
+		"wrong bytes on a sick node":   {calls: calls{read(data[1:4097], "EIO")}, timeline: on(record.Cut, 1, 90, 0), want: RightBytes},
+		"new bytes after a rewrite":    {calls: calls{read(make([]byte, file.Size), "")}, timeline: changed(record.Rewrite, file.Path, 90), want: RightBytes},
+		"wrong attributes":             {calls: calls{call(record.Stat, file.Path, "")}, want: RightBytes},
+		"wrong names":                  {calls: calls{call(record.List, g.Dir, "")}, want: RightBytes},
+		"three fetches with a fault":   {counts: standin.Counts{Files: map[string]int{"f": 3}}, timeline: on(record.Crash, 0, 1, 2)},
+		"four fetches":                 {counts: standin.Counts{Files: map[string]int{"f": 4}}, timeline: on(record.Crash, 0, 1, 2), want: FewFetches},
+		"four misses":                  {counts: standin.Counts{Missing: map[string]int{"f": 4}}, timeline: on(record.Crash, 0, 1, 2), want: FewFetches},
+		"two fetches with no fault":    {counts: standin.Counts{Listings: map[string]int{"d": 2}}, want: FewFetches},
+		"slow call":                    {calls: calls{slow}, timeline: on(record.Cut, 1, 90, 0), want: Deadline},
+		"call that never returned":     {calls: calls{hung}, want: Deadline},
+		"slow call of a paused rank":   {calls: calls{slow}, timeline: on(record.Pause, 1, 101, 111)},
+		"slow call, another paused":    {calls: calls{slow}, timeline: on(record.Pause, 2, 101, 111), want: Deadline},
+		"missing path found":           {calls: calls{call(record.Stat, g.Absent, "")}, timeline: changed(record.Create, g.Absent, 90), want: SameMiss},
+		"miss forgotten":               {calls: calls{earlierMiss, call(record.Stat, g.Absent, "ESTALE")}, timeline: changed(record.Create, g.Absent, 90), want: SameMiss},
+		"miss that was never proved":   {calls: calls{call(record.Stat, g.Absent, "ESTALE")}, timeline: changed(record.Delete, file.Path, 90)},
+		"write accepted":               {calls: calls{call(record.Write, file.Path, "")}, want: NoWrites},
+		"write refused":                {calls: calls{call(record.Write, file.Path, "EROFS")}},
+		"ENOENT on a sick node":        {calls: calls{read(nil, "ENOENT")}, timeline: on(record.Cut, 1, 90, 0), want: NoFalseMiss},
+		"ENOENT after a delete":        {calls: calls{read(nil, "ENOENT")}, timeline: changed(record.Delete, file.Path, 90), want: NoFalseMiss},
+		"error, fault elsewhere":       {calls: calls{read(nil, "EIO")}, timeline: on(record.Cut, 2, 90, 0), want: NoErrorIfWell},
+		"error long after recovery":    {calls: calls{read(nil, "EIO")}, timeline: on(record.Cut, 1, 80, 90), want: NoErrorIfWell},
+		"wait that outlasts an outage": {calls: calls{gaveUp}, timeline: on(record.StorageFail, 0, 99, 102), want: NoErrorIfWell},
+		"error after a restart":        {calls: calls{read(nil, "EIO")}, timeline: on(record.Crash, 1, 90, 99), want: NoErrorIfWell},
+		"error, cache process killed":  {calls: calls{read(nil, "EIO")}, timeline: on(record.KillCache, 1, 100, 101), want: NoErrorIfWell},
+		"error in a short stall":       {calls: calls{read(nil, "EIO")}, timeline: on(record.StorageStall, 0, 95, 105), want: NoErrorIfWell},
+		"error in a long stall":        {calls: calls{read(nil, "EIO")}, timeline: on(record.StorageStall, 0, 70, 105)},
+		"ESTALE after a swap":          {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Swap, path.Dir(file.Path), 90)},
+		"ESTALE before the change":     {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Rewrite, file.Path, 110), want: NoErrorIfWell},
+		"ESTALE for a sibling":         {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Delete, sibling.Path, 90), want: NoErrorIfWell},
 	} {
 		t.Run(name, func(t *testing.T) {
 			got := broken(Run(Evidence{w, c.calls, c.timeline, c.counts}))

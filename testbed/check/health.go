@@ -14,14 +14,14 @@ const (
 )
 
 // faultExcusing returns the fault that made c's node unhealthy or storage
-// unavailable during c, if any.
+// unavailable when c failed, if any.
 func faultExcusing(timeline []record.Event, c record.Call) record.Kind {
 	for _, e := range timeline {
 		recovery := record.Time(recoverySeconds)
 		if e.Kind == record.Crash || e.Kind == record.PowerLoss || e.Kind == record.KillFront {
 			recovery = 0 // these end when the node has restarted and said that it is ready
 		}
-		if c.End < e.Start-skewSeconds || e.End != 0 && c.Start > e.End+recovery {
+		if c.End < e.Start-skewSeconds || e.End != 0 && c.End > e.End+recovery {
 			continue
 		}
 		shortStall := e.Kind == record.StorageStall && e.End != 0 && e.End-e.Start <= shortStallSeconds

@@ -33,7 +33,7 @@ type deck struct {
 var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 	"crash":      {5, func(p *play) error { return p.crash(record.Crash, p.victims(1)) }},
 	"power-loss": {3, func(p *play) error { return p.crash(record.PowerLoss, p.victims(1)) }},
-	"tenth":      {2, func(p *play) error { return p.crash(record.Crash, p.victims(tenthOf(p.Nodes))) }},
+	"tenth":      {2, func(p *play) error { return p.crash(record.Crash, p.victims(tenthOf(len(p.rig.Machines)))) }},
 	"roots":      {1, (*play).killRoots},
 	"kill-front": {1, (*play).killFront},
 	"pause":      {4, breaking(record.Pause)},
@@ -129,17 +129,19 @@ type play struct {
 	claimed []*rig.Machine
 }
 
+// claim takes the machine of a node, unless a play has it.
 func (p *play) claim(node int) bool {
-	if !p.claims[node].TryLock() {
+	m := p.rig.MachineOf(node)
+	if !p.claims[m.Number].TryLock() {
 		return false
 	}
-	p.claimed = append(p.claimed, p.rig.Machines[node])
+	p.claimed = append(p.claimed, m)
 	return true
 }
 
 func (p *play) release() {
 	for _, m := range p.claimed {
-		p.claims[m.Node].Unlock()
+		p.claims[m.Number].Unlock()
 	}
 }
 
@@ -157,7 +159,7 @@ func (p *play) victims(n int) []*rig.Machine {
 func (p *play) event(kind record.Kind, machines ...*rig.Machine) record.Event {
 	e := record.Event{Kind: kind, Start: record.Now()}
 	for _, m := range machines {
-		if e.Nodes = append(e.Nodes, m.Node); m.Node == p.shape.Load().root {
+		if e.Nodes = append(e.Nodes, m.Nodes...); slices.Contains(m.Nodes, p.shape.Load().root) {
 			e.Note = "root"
 		}
 	}

@@ -3,6 +3,7 @@ package fault
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -85,7 +86,7 @@ func breaking(kind record.Kind) func(*play) error {
 
 // partition cuts off up to a third of the machines, which can still reach each other.
 func (p *play) partition() error {
-	side := p.victims(1 + p.rng.IntN(max(1, p.Nodes/3)))
+	side := p.victims(1 + p.rng.IntN(max(1, len(p.rig.Machines)/3)))
 	var flows []rig.Flow
 	for _, in := range side {
 		for _, out := range p.rig.Machines {
@@ -116,6 +117,14 @@ func (p *play) crash(kind record.Kind, machines []*rig.Machine) error {
 	return p.revive(e)
 }
 
+// arrive starts the machines that missed the launch.
+func (p *play) arrive() error {
+	e := p.event(record.Crash, p.absent()...)
+	e.Start, e.Note = p.start, "absent"
+	time.Sleep(p.hold)
+	return p.revive(e)
+}
+
 // killFront leaves the ranks on a dead mount for a while, and then restarts the node.
 func (p *play) killFront() error {
 	m := p.victims(1)[0]
@@ -132,13 +141,13 @@ func (p *play) killFront() error {
 func (p *play) killRoots() (err error) {
 	const replacement = 3 * time.Second
 	var events []record.Event
-	for len(events) < min(4, p.Nodes/3) && p.left() > calm && err == nil {
+	for len(events) < min(4, len(p.rig.Machines)/3) && p.left() > calm && err == nil {
 		root := p.shape.Load().root
 		for !p.claim(root) {
 			time.Sleep(10 * time.Millisecond)
 		}
-		events = append(events, p.event(record.Crash, p.rig.Machines[root]))
-		if err = p.rig.Machines[root].Kill(); err == nil {
+		events = append(events, p.event(record.Crash, p.rig.MachineOf(root)))
+		if err = p.rig.MachineOf(root).Kill(); err == nil {
 			_, err = p.survey(p.ctx, p.claimed)
 		}
 		time.Sleep(replacement)
@@ -156,8 +165,8 @@ func (p *play) killRoots() (err error) {
 // revive restarts the machines of e, each with some kind of disk, and ends e.
 func (p *play) revive(e record.Event) error {
 	var all errgroup.Group
-	for _, node := range e.Nodes {
-		m := p.rig.Machines[node]
+	for nodes := range slices.Chunk(e.Nodes, p.rig.PerMachine) {
+		m := p.rig.MachineOf(nodes[0])
 		disk, undo, err := p.swapDisk(m)
 		e.Note = strings.TrimSpace(fmt.Sprintf("%s %s-disk", e.Note, disk))
 		all.Go(func() error {
@@ -165,7 +174,7 @@ func (p *play) revive(e record.Event) error {
 				err = m.Start(p.ctx)
 			}
 			if err == nil {
-				err = p.startRank(p.ctx, m)
+				err = p.startRanks(p.ctx, m)
 			}
 			if undo != nil {
 				err = errors.Join(err, undo())
@@ -179,11 +188,11 @@ func (p *play) revive(e record.Event) error {
 // swapDisk decides what a machine finds on its disk when it comes back.
 func (p *play) swapDisk(m *rig.Machine) (name string, undo rig.Undo, err error) {
 	now, err := m.Image()
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // it may never have run
 		return "", nil, err
 	}
-	earlier, crashedBefore := p.earlier[m.Node]
-	p.earlier[m.Node] = now
+	earlier, crashedBefore := p.earlier[m.Number]
+	p.earlier[m.Number] = now
 	switch roll := p.rng.IntN(7); {
 	case roll == 0:
 		return "empty", nil, m.Restore(nil)

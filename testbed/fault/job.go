@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -35,11 +36,17 @@ const (
 	storageOps = 600
 	// savedFile is the saved snapshot, from the top of storage.
 	savedFile = "saved/stack.snapshot"
+	// absence is how long after the launch absent machines start.
+	absence = 5 * time.Second
 	// calm is the end of a job, in which no fault starts, so that recovery shows.
 	calm = 8 * time.Second
 	// rankLimit is how long after a job's end its ranks may still be in a call.
 	rankLimit = 70 * time.Second
 )
+
+// MinMachines is the fewest machines that can spare one. A smaller job has only
+// the faults that leave every node healthy.
+const MinMachines = 5
 
 // A Job is one run of ranks under faults.
 type Job struct {
@@ -49,6 +56,8 @@ type Job struct {
 	Saved bool
 	// Long, if not "", is a fault to begin with, which outlasts the deadline.
 	Long string
+	// Absent is how many machines start only after the ranks have.
+	Absent int
 	// Only limits the faults to these names, unless it is empty.
 	Only []string
 	// Rest is a rank thread's pause between calls.
@@ -169,7 +178,7 @@ func (j Job) foreignDisk(ctx context.Context) (rig.Image, error) {
 		err = r.awaitRanks()
 	}
 	if err != nil {
-		log, _ := os.ReadFile(filepath.Join(out, "node0.log")) // it goes with the sandbox
+		log, _ := os.ReadFile(filepath.Join(out, "machine0.log")) // it goes with the sandbox
 		return nil, fmt.Errorf("%w\n%s", err, log)
 	}
 	m := r.rig.Machines[0]
@@ -179,26 +188,35 @@ func (j Job) foreignDisk(ctx context.Context) (rig.Image, error) {
 	return m.Image()
 }
 
+// absent returns the machines that miss the launch. They are the first, where the root would be.
+func (r *run) absent() []*rig.Machine { return r.rig.Machines[:r.Absent] }
+
 func (r *run) launch(ctx context.Context) error {
-	if err := r.rig.Start(ctx, func(*rig.Machine) error { return nil }); err != nil {
+	present := r.rig.Machines[r.Absent:]
+	if err := r.rig.Start(ctx, present, func(*rig.Machine) error { return nil }); err != nil {
 		return err
 	}
 	r.start = record.Now()
-	for _, m := range r.rig.Machines {
-		if err := r.startRank(ctx, m); err != nil {
+	for _, m := range present {
+		if err := r.startRanks(ctx, m); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *run) startRank(ctx context.Context, m *rig.Machine) error {
-	// A rank that was killed may have left half a line, so each has its own file.
-	file := filepath.Join(r.Out, fmt.Sprintf("rank%d-%d.jsonl", m.Node, time.Now().UnixMilli()))
-	_, err := m.StartRank(ctx, nil, []string{fmt.Sprint("GOMAXPROCS=", probe.Threads)}, "rank",
-		"--top", m.Top, "--node", strconv.Itoa(m.Node), "--out", file, "--rest", r.Rest.String(), "--start", fmt.Sprintf("%f", r.start),
-		"--seed", fmt.Sprint(r.World.Seed), "--seconds", strconv.Itoa(r.World.Seconds), "--bytes", fmt.Sprint(r.World.Bytes))
-	return err
+func (r *run) startRanks(ctx context.Context, m *rig.Machine) error {
+	for node, top := range m.Tops {
+		// A rank that was killed may have left half a line, so each has its own file.
+		file := filepath.Join(r.Out, fmt.Sprintf("rank%d-%d.jsonl", node, time.Now().UnixMilli()))
+		_, err := m.StartRank(ctx, nil, []string{fmt.Sprint("GOMAXPROCS=", probe.Threads)}, "rank",
+			"--top", top, "--node", strconv.Itoa(node), "--out", file, "--rest", r.Rest.String(), "--start", fmt.Sprintf("%f", r.start),
+			"--seed", fmt.Sprint(r.World.Seed), "--seconds", strconv.Itoa(r.World.Seconds), "--bytes", fmt.Sprint(r.World.Bytes))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // left returns how long the ranks have yet to run.
@@ -207,11 +225,19 @@ func (r *run) left() time.Duration {
 }
 
 func (r *run) injectAll(ctx context.Context) error {
-	if _, err := r.survey(ctx, nil); err != nil {
+	if _, err := r.survey(ctx, r.absent()); err != nil {
 		return err
 	}
+	if r.Absent > 0 {
+		p := &play{run: r, ctx: ctx, rng: rand.New(rand.NewPCG(r.World.Seed, 0)), hold: absence}
+		if err := p.arrive(); err != nil {
+			return err
+		}
+	}
 	var both errgroup.Group
-	both.Go(func() error { return r.deal(ctx, heavyDeck, r.Long) })
+	if len(r.rig.Machines) >= MinMachines {
+		both.Go(func() error { return r.deal(ctx, heavyDeck, r.Long) })
+	}
 	both.Go(func() error { return r.deal(ctx, lightDeck, "") })
 	return both.Wait()
 }
@@ -223,10 +249,10 @@ func (r *run) awaitRanks() error {
 			select {
 			case <-rank.Done:
 			case <-limit:
-				return fmt.Errorf("the rank on node %d hangs", m.Node)
+				return fmt.Errorf("a rank on machine %d hangs", m.Number)
 			}
 			if rank.Err != nil {
-				return fmt.Errorf("the rank on node %d: %w", m.Node, rank.Err)
+				return fmt.Errorf("a rank on machine %d: %w", m.Number, rank.Err)
 			}
 		}
 	}

@@ -45,7 +45,7 @@ func survey(ctx context.Context, r *rig.Rig, down []*rig.Machine) (s status.Job,
 			continue
 		}
 		if s, err = m.Status(ctx); err == nil {
-			if found, ok := shapeOf(s); ok && !slices.Contains(down, r.Machines[found.root]) {
+			if found, ok := shapeOf(s); ok && !slices.Contains(down, r.MachineOf(found.root)) {
 				return s, found, nil
 			}
 		}

@@ -33,7 +33,7 @@ const (
 )
 
 // A Trial is one cold launch of a benchmark workload with at most one fault,
-// which is never undone.
+// which is never undone. Each machine has one node.
 type Trial struct {
 	rig.Config
 	Work workload.Spec
@@ -73,9 +73,10 @@ func (t Trial) Run(ctx context.Context) (o Outcome, err error) {
 		return o, err
 	}
 	results, ranks := make([]bytes.Buffer, t.Nodes), make([]*rig.Rank, t.Nodes)
-	err = r.Start(ctx, func(m *rig.Machine) (err error) {
-		work, _ := json.Marshal(Work{t.Work, m.Node, path.Join(m.Top, tree)}) // never fails
-		ranks[m.Node], err = m.StartRank(ctx, &results[m.Node], workload.Environment, WorkCommand, string(work))
+	err = r.Start(ctx, r.Machines, func(m *rig.Machine) (err error) {
+		node := m.Nodes[0]
+		work, _ := json.Marshal(Work{t.Work, node, path.Join(m.Tops[node], tree)}) // never fails
+		ranks[node], err = m.StartRank(ctx, &results[node], workload.Environment, WorkCommand, string(work))
 		return err
 	})
 	if err != nil {
@@ -127,7 +128,7 @@ func (t Trial) strike(ctx context.Context, r *rig.Rig, start time.Time) ([]int, 
 	time.Sleep(time.Until(start.Add(t.At)))
 	var all errgroup.Group
 	for _, node := range victims {
-		all.Go(func() error { _, err := inject(t.Fault, r.Machines[node]); return err })
+		all.Go(func() error { _, err := inject(t.Fault, r.MachineOf(node)); return err })
 	}
 	return victims, all.Wait()
 }

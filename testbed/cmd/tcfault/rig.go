@@ -11,14 +11,11 @@ import (
 	"kestrel.example/treecache/testbed/fault/rig"
 )
 
-// minNodes leaves a ledger of five a majority under any one fault of each deck.
-const minNodes = 5
-
 // rigFlags adds the flags that describe the machines. c holds their defaults.
 func rigFlags(cmd *cobra.Command, c *rig.Config) {
 	f := cmd.Flags()
 	f.StringVar(&c.Treecache, "treecache", "", "the `program` to test (default the treecache beside this one)")
-	f.IntVar(&c.Nodes, "nodes", c.Nodes, "machines in a job, with one node and one rank each")
+	f.IntVar(&c.Nodes, "nodes", c.Nodes, "nodes in a job, with one rank each")
 	f.Var((*size)(&c.CacheSize), "cache-size", "each node's cache")
 	f.StringArrayVar(&c.PlanFlags, "plan-flag", nil, "a `flag` for treecache plan, such as --plan-flag=--stripes=4 (repeatable)")
 	f.BoolVar(&c.Saturate, "saturate", false, "run two busy processes for each CPU")
@@ -26,7 +23,7 @@ func rigFlags(cmd *cobra.Command, c *rig.Config) {
 }
 
 // settle checks c and makes its paths absolute. Out becomes a new directory.
-func settle(c *rig.Config) (err error) {
+func settle(c *rig.Config, minNodes int) (err error) {
 	if c.Nodes < minNodes || c.Nodes > rig.MaxMachines {
 		return fmt.Errorf("--nodes must be from %d to %d, not %d", minNodes, rig.MaxMachines, c.Nodes)
 	}

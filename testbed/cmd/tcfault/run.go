@@ -66,7 +66,7 @@ func (c *campaign) run(ctx context.Context) error {
 	if c.parallel < 1 || c.base.World.Seconds < 1 {
 		return errors.New("--parallel and --seconds must be at least 1")
 	}
-	if err := settle(&c.base.Config); err != nil {
+	if err := settle(&c.base.Config, 1); err != nil {
 		return err
 	}
 	defer os.Remove(c.base.Out) // if it is empty
@@ -110,6 +110,12 @@ func vary(j fault.Job, seed uint64) fault.Job {
 	shapes := [][]string{{}, {"--fan-out=2"}, {"--fan-out=3", "--stripes=3"}}
 	j.PlanFlags = slices.Concat(shapes[seed%3], j.PlanFlags)
 	j.Saved = seed%5 == 0
+	if seed%7 == 0 && j.Nodes%2 == 0 && j.Nodes/2 >= fault.MinMachines {
+		j.PerMachine = 2
+	}
+	if seed%7 == 3 && j.Nodes >= fault.MinMachines && len(j.Only) == 0 {
+		j.Absent = 1 + int(seed/7%2)
+	}
 	if seed%4 == 0 && j.World.Seconds >= 50 && len(j.Only) == 0 && j.Long == "" {
 		j.Long = longFaults[seed/4%uint64(len(longFaults))]
 	}

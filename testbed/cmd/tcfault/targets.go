@@ -80,7 +80,7 @@ func (t *table) run(ctx context.Context) error {
 	if work.Name == workload.Import || t.repeats < 1 {
 		return errors.New("the workload must be a seeded one, and --repeats at least 1")
 	}
-	if err := settle(&t.config); err != nil {
+	if err := settle(&t.config, fault.MinMachines); err != nil {
 		return err
 	}
 	defer os.Remove(t.config.Out) // if it is empty

@@ -48,6 +48,16 @@ func TestPromisesHoldInAShortSeededRun(t *testing.T) {
 	assert.Regexp(t, `faults: \[.*crash:.*kill-cache:`, out)
 }
 
+func TestJobsOfOneOrTwoNodesOutliveTheirProcesses(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	for _, nodes := range []string{"1", "2"} {
+		out, err := tcfault("run", "--nodes", nodes, "--seconds", "14", "--cache-size", "64MiB", "--rest", "50ms", "--only", "kill-cache")
+		require.NoError(t, err, out)
+		assert.Contains(t, out, "kill-cache:")
+	}
+}
+
 // The product is wrapped so that its ranks are sent straight to storage.
 func TestHarnessFailsAProductThatBypassesItsCache(t *testing.T) {
 	needRoot(t)
@@ -64,7 +74,7 @@ func TestHarnessFailsAProductThatBypassesItsCache(t *testing.T) {
 func TestBadFlagsAreNamed(t *testing.T) {
 	for want, args := range map[string][]string{
 		`unknown fault "meteor"`:  {"run", "--only", "meteor"},
-		"--nodes must be":         {"run", "--nodes", "2"},
+		"--nodes must be":         {"run", "--nodes", "0"},
 		"--treecache":             {"targets", "--treecache", "/missing"},
 		"inside the harness":      {"sandboxed-job", "{}"},
 		`unknown change "shrink"`: {"change", "--dir", t.TempDir(), "--group", "0", "shrink"},

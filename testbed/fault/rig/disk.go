@@ -12,17 +12,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// spareDisk is a disk's room beside the cache.
+// spareDisk is a disk's room beside each cache.
 const spareDisk = 32 << 20
 
 func (m *Machine) makeDisk() error {
 	if err := os.MkdirAll(m.path("disk"), 0o755); err != nil {
 		return err
 	}
-	return unix.Mount("disk", m.path("disk"), "tmpfs", 0, fmt.Sprint("mode=755,size=", m.rig.CacheSize+spareDisk))
+	return unix.Mount("disk", m.path("disk"), "tmpfs", 0, fmt.Sprint("mode=755,size=", int64(len(m.Nodes))*(m.rig.CacheSize+spareDisk)))
 }
 
-// An Image is the regular files of a node's directory, by relative path.
+// An Image is the regular files of a machine's state directory, by relative path.
 type Image map[string][]byte
 
 // Image copies the disk of a machine that is down.
@@ -87,7 +87,7 @@ func (m *Machine) Fill() (Undo, error) {
 	}
 	defer zeros.Close()
 	if _, err := io.Copy(f, zeros); !errors.Is(err, unix.ENOSPC) {
-		return nil, fmt.Errorf("fill the disk of node %d: %w", m.Node, err)
+		return nil, fmt.Errorf("fill the disk of machine %d: %w", m.Number, err)
 	}
 	return func() error { return os.Remove(f.Name()) }, nil
 }

@@ -24,11 +24,12 @@ import (
 // readyLimit is how long a node may take to start: a long stall of storage and a deadline.
 const readyLimit = 70 * time.Second
 
-// A Machine is one node's pretend computer. One goroutine at a time may break it.
+// A Machine is a pretend computer. One goroutine at a time may break it.
 type Machine struct {
-	Node int
-	// Top is the top of storage as the node's ranks see it. Start sets it.
-	Top string
+	Number int
+	Nodes  []int
+	// Tops has the top of storage as each node's ranks see it. Start sets it.
+	Tops map[int]string
 
 	rig        *Rig
 	holder     int // a process that keeps the namespaces alive
@@ -37,13 +38,13 @@ type Machine struct {
 }
 
 func (m *Machine) path(name string) string {
-	return filepath.Join(m.rig.dir, strconv.Itoa(m.Node), name)
+	return filepath.Join(m.rig.dir, strconv.Itoa(m.Number), name)
 }
 
 func (m *Machine) state() string { return m.path("disk/state") }
 
 func (m *Machine) logFile() string {
-	return filepath.Join(m.rig.Out, fmt.Sprintf("node%d.log", m.Node))
+	return filepath.Join(m.rig.Out, fmt.Sprintf("machine%d.log", m.Number))
 }
 
 func (m *Machine) command(ctx context.Context, argv ...string) *exec.Cmd {
@@ -55,7 +56,7 @@ func (m *Machine) build(storage *standin.Server) error {
 	if err := errors.Join(os.MkdirAll(client, 0o755), m.makeDisk()); err != nil {
 		return err
 	}
-	if _, err := standin.Mount(storage.Addr(), client, standin.MountOptions{Name: fmt.Sprint("node", m.Node)}); err != nil {
+	if _, err := standin.Mount(storage.Addr(), client, standin.MountOptions{Name: fmt.Sprint("machine", m.Number)}); err != nil {
 		return err
 	}
 	holder := exec.Command("sleep", "infinity")
@@ -68,7 +69,7 @@ func (m *Machine) build(storage *standin.Server) error {
 	return errors.Join(err, unix.Unmount(client, unix.MNT_DETACH), m.plug())
 }
 
-// Start starts the machine's node, and waits until ranks may start.
+// Start starts the machine's nodes, and waits until ranks may start.
 func (m *Machine) Start(ctx context.Context) error {
 	log, err := os.OpenFile(m.logFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
@@ -91,23 +92,19 @@ func (m *Machine) Start(ctx context.Context) error {
 		return err
 	}
 	m.supervisor = cmd
-	line, err := bufio.NewReader(news).ReadString('\n')
-	prefix, ok := strings.CutPrefix(strings.TrimSpace(line), fmt.Sprintf("ready %d ", m.Node))
-	if !ok {
-		return fmt.Errorf("node %d did not become ready, see %q: %w", m.Node, log.Name(), errors.Join(err, unexpected(line)))
+	m.Tops = map[int]string{}
+	for lines := bufio.NewReader(news); len(m.Tops) < len(m.Nodes); {
+		var node int
+		var prefix string
+		if _, err := fmt.Fscanf(lines, "ready %d %s\n", &node, &prefix); err != nil {
+			return fmt.Errorf("machine %d did not become ready, see %q: %w", m.Number, log.Name(), err)
+		}
+		m.Tops[node] = prefix + Storage
 	}
-	m.Top = prefix + Storage
 	return nil
 }
 
-func unexpected(line string) error {
-	if line == "" {
-		return nil
-	}
-	return fmt.Errorf("it printed %q", line)
-}
-
-// A Rank is a process that reads through a machine's node.
+// A Rank is a process that reads through one of a machine's nodes.
 type Rank struct {
 	// Done is closed when the rank has ended, and Err and Ended are set.
 	Done  chan struct{}
@@ -135,7 +132,7 @@ func (m *Machine) StartRank(ctx context.Context, stdout io.Writer, env []string,
 // Ranks returns the ranks that have been started since the last Kill.
 func (m *Machine) Ranks() []*Rank { return m.ranks }
 
-// processes returns the machine's ranks, then its supervisor, then the node's children.
+// processes returns the machine's ranks, then its supervisor, then its nodes' processes.
 func (m *Machine) processes() (pids []int) {
 	for _, r := range m.ranks {
 		select {
@@ -157,21 +154,21 @@ func (m *Machine) Signal(sig unix.Signal) {
 	}
 }
 
-// The node's processes, by the word in their command lines.
+// A node's processes, by the word in their command lines.
 const (
 	CacheProcess = "cache-process"
 	FrontProcess = "front-process"
 )
 
-// SignalChild signals one of the node's two processes, and says whether it was there.
-func (m *Machine) SignalChild(which string, sig unix.Signal) bool {
+// SignalChild signals that process of each of the machine's nodes, and says whether there was any.
+func (m *Machine) SignalChild(which string, sig unix.Signal) (found bool) {
 	for _, pid := range m.processes() {
 		argv, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
 		if strings.Contains(string(argv), "\x00"+which+"\x00") {
-			return unix.Kill(pid, sig) == nil
+			found = unix.Kill(pid, sig) == nil || found
 		}
 	}
-	return false
+	return found
 }
 
 // Kill kills every process on the machine, and waits until they have gone.
@@ -189,7 +186,7 @@ func (m *Machine) Kill() error {
 	for _, fd := range ends {
 		for n := 0; n <= 0; {
 			if time.Now().After(deadline) {
-				return fmt.Errorf("a process of node %d outlived SIGKILL by %v", m.Node, readyLimit)
+				return fmt.Errorf("a process on machine %d outlived SIGKILL by %v", m.Number, readyLimit)
 			}
 			n, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 100)
 		}

@@ -7,10 +7,10 @@ import (
 	"os/exec"
 )
 
-func (m *Machine) address() string { return fmt.Sprintf("10.%d.0.%d", m.rig.number, m.Node+1) }
+func (m *Machine) address() string { return fmt.Sprintf("10.%d.0.%d", m.rig.number, m.Number+1) }
 
 // port is the sandbox's end of the machine's cable.
-func (m *Machine) port() string { return fmt.Sprintf("rig%dnode%d", m.rig.number, m.Node) }
+func (m *Machine) port() string { return fmt.Sprintf("rig%dm%d", m.rig.number, m.Number) }
 
 func (m *Machine) plug() error {
 	router := fmt.Sprintf("10.%d.1.1", m.rig.number)
@@ -36,9 +36,9 @@ func (m *Machine) Inbound() Flow { return Flow("to " + m.address()) }
 // Outbound is every packet from m.
 func (m *Machine) Outbound() Flow { return Flow("from " + m.address()) }
 
-// Callers is the packets to m's port, which leaves it the connections that it dials.
+// Callers is the packets to m's ports, which leaves it the connections that it dials.
 func (m *Machine) Callers() Flow {
-	return m.Inbound() + Flow(fmt.Sprint(" ipproto tcp dport ", port))
+	return m.Inbound() + Flow(fmt.Sprintf(" ipproto tcp dport %d-%d", port, port+len(m.Nodes)-1))
 }
 
 // Towards is the packets from m to other.

@@ -39,7 +39,9 @@ type Config struct {
 	// Treecache is the absolute path of the product.
 	Treecache string
 	Nodes     int
-	CacheSize int64
+	// PerMachine is how many nodes share a machine. It divides Nodes, and 0 means 1.
+	PerMachine int
+	CacheSize  int64
 	// PlanFlags are added to `treecache plan`.
 	PlanFlags []string
 	// Saturate keeps every CPU busy with two more processes.
@@ -48,7 +50,7 @@ type Config struct {
 	Out string
 }
 
-// A Rig is one job's machines, with one node on each. It lasts as long as the sandbox.
+// A Rig is one job's machines. It lasts as long as the sandbox.
 type Rig struct {
 	Config
 	Machines []*Machine
@@ -65,6 +67,7 @@ func TempDir() (string, error) { return os.MkdirTemp(scratch, "") }
 // New makes the machines, with storage mounted on each.
 func New(c Config, storage *standin.Server) (*Rig, error) {
 	rigs++
+	c.PerMachine = max(1, c.PerMachine)
 	r := &Rig{Config: c, number: rigs}
 	var err error
 	if r.dir, err = TempDir(); err != nil {
@@ -73,15 +76,21 @@ func New(c Config, storage *standin.Server) (*Rig, error) {
 	if err := errors.Join(os.MkdirAll(Storage, 0o755), os.MkdirAll(c.Out, 0o755)); err != nil {
 		return nil, err
 	}
-	for node := range c.Nodes {
-		m := &Machine{Node: node, rig: r}
+	for number := range c.Nodes / c.PerMachine {
+		m := &Machine{Number: number, rig: r}
+		for slot := range c.PerMachine {
+			m.Nodes = append(m.Nodes, number*c.PerMachine+slot)
+		}
 		if err := m.build(storage); err != nil {
-			return nil, fmt.Errorf("build machine %d: %w", node, err)
+			return nil, fmt.Errorf("build machine %d: %w", number, err)
 		}
 		r.Machines = append(r.Machines, m)
 	}
 	return r, nil
 }
+
+// MachineOf returns the machine that runs a node.
+func (r *Rig) MachineOf(node int) *Machine { return r.Machines[node/r.PerMachine] }
 
 func (r *Rig) jobFile() string { return filepath.Join(r.dir, "job") }
 
@@ -101,11 +110,12 @@ func (r *Rig) Plan(ctx context.Context, flags ...string) error {
 	if err := os.WriteFile(file, []byte(hosts.String()), 0o644); err != nil {
 		return err
 	}
-	return r.Run(ctx, slices.Concat([]string{"plan", "--hosts", file, "--port", strconv.Itoa(port), "--out", r.jobFile()}, flags, r.PlanFlags)...)
+	plan := []string{"plan", "--hosts", file, "--nodes-per-host", strconv.Itoa(r.PerMachine), "--port", strconv.Itoa(port), "--out", r.jobFile()}
+	return r.Run(ctx, slices.Concat(plan, flags, r.PlanFlags)...)
 }
 
-// Start starts every node, and calls ready for each when its ranks may start.
-func (r *Rig) Start(ctx context.Context, ready func(*Machine) error) error {
+// Start starts machines, and calls ready for each when its ranks may start.
+func (r *Rig) Start(ctx context.Context, machines []*Machine, ready func(*Machine) error) error {
 	if r.Saturate {
 		for range 2 * runtime.NumCPU() {
 			if err := exec.Command("sh", "-c", "while :; do :; done").Start(); err != nil {
@@ -114,7 +124,7 @@ func (r *Rig) Start(ctx context.Context, ready func(*Machine) error) error {
 		}
 	}
 	var all errgroup.Group
-	for _, m := range r.Machines {
+	for _, m := range machines {
 		all.Go(func() error {
 			if err := m.Start(ctx); err != nil {
 				return err
@@ -137,10 +147,10 @@ func (m *Machine) Status(ctx context.Context) (s status.Job, err error) {
 // Crashes returns an error if the log of any node shows a Go panic or a data race.
 func (r *Rig) Crashes() (err error) {
 	for _, m := range r.Machines {
-		log, _ := os.ReadFile(m.logFile()) // a node that never ran has none
+		log, _ := os.ReadFile(m.logFile()) // a machine that never ran has none
 		for line := range strings.Lines(string(log)) {
 			if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") || strings.HasPrefix(line, "WARNING: DATA RACE") {
-				err = errors.Join(err, fmt.Errorf("node %d crashed, see %q: %s", m.Node, m.logFile(), strings.TrimSpace(line)))
+				err = errors.Join(err, fmt.Errorf("a node crashed, see %q: %s", m.logFile(), strings.TrimSpace(line)))
 				break
 			}
 		}
