@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/saved"
 	"kestrel.example/treecache/internal/storage"
 )
@@ -36,7 +37,7 @@ func (f *jobFlags) register(c *cobra.Command) {
 // is not known), and tells the user what they should know before it starts.
 func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error) {
 	o := f.Options
-	o.Command, o.Environ = command, os.Environ()
+	o.Command, o.Environ = launch.Fill(command, ""), launch.Fill(os.Environ(), "")
 	o.SnapshotPins, o.Instant = saved.Pins, storage.Instant
 	spec, err := job.Plan(nodes, o)
 	if err != nil {

@@ -93,7 +93,7 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 	group.End(launch.ctx)
 	var report string
 	if launch.ctx.Err() == nil {
-		report, err = l.ending.finish(ctx, l.state, phases)
+		report, err = l.ending.finish(ctx, jobIn(l.state), phases)
 	}
 	err = errors.Join(err, h.Close(), group.Flush(ctx))
 	if report != "" {

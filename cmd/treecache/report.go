@@ -48,12 +48,24 @@ func (f *endFlags) check() error {
 	return nil
 }
 
-// finish writes the files that were asked for, while the job's nodes under state
-// still run. It returns the report to show the user, if any.
-func (f *endFlags) finish(ctx context.Context, state string, phases []status.Phase) (string, error) {
+// A runningJob can be asked about itself.
+type runningJob interface {
+	Status(context.Context) (status.Job, error)
+	Order(context.Context) ([]byte, error)
+}
+
+// jobIn is the job that has nodes under a directory on this machine.
+type jobIn string
+
+func (j jobIn) Status(ctx context.Context) (status.Job, error) { return host.Status(ctx, string(j)) }
+func (j jobIn) Order(ctx context.Context) ([]byte, error)      { return host.Order(ctx, string(j)) }
+
+// finish writes the files that were asked for, while the job's nodes still run.
+// It returns the report to show the user, if any.
+func (f *endFlags) finish(ctx context.Context, running runningJob, phases []status.Phase) (string, error) {
 	var recordErr error
 	if f.record != "" {
-		order, err := host.Order(ctx, state)
+		order, err := running.Order(ctx)
 		if err == nil {
 			err = os.WriteFile(f.record, order, 0o600) // it names the user's files
 		}
@@ -64,7 +76,7 @@ func (f *endFlags) finish(ctx context.Context, state string, phases []status.Pha
 	if f.quiet && f.report == "" {
 		return "", recordErr
 	}
-	j, err := host.Status(ctx, state)
+	j, err := running.Status(ctx)
 	text, reportErr := f.tell(status.Report{Phases: phases, Summary: status.Summarize(j)}, err)
 	return text, errors.Join(recordErr, reportErr)
 }

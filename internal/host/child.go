@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"runtime"
 	"slices"
 	"strconv"
@@ -39,9 +40,9 @@ const (
 
 // orders precede the encoded Spec, and together they make up a job.Local.
 type orders struct {
-	Node, CacheSize int64
-	Incarnation     uint64
-	Listening       bool
+	Node, CacheSize      int64
+	Incarnation          uint64
+	Listening, Steadfast bool
 }
 
 // A child is one of a node's processes, as the supervisor sees it.
@@ -70,7 +71,7 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 		go func() {
 			defer ordersOut.Close()
 			// A child that misses its orders says so.
-			_ = binary.Write(ordersOut, binary.LittleEndian, orders{int64(n.Node), n.CacheSize, n.Incarnation, n.listener != nil})
+			_ = binary.Write(ordersOut, binary.LittleEndian, orders{int64(n.Node), n.CacheSize, n.Incarnation, n.listener != nil, n.host.steadfast})
 			_, _ = ordersOut.Write(n.host.spec)
 		}()
 		newsIn, newsOut, err := os.Pipe()
@@ -153,6 +154,9 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 		return fmt.Errorf("read the supervisor's orders: %w", err)
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("treecache"), 0) // or top shows "exe"
+	if o.Steadfast {
+		signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGPIPE)
+	}
 	syscall.CloseOnExec(newsFD)
 	syscall.CloseOnExec(cacheFD)
 	news := os.NewFile(newsFD, "supervisor")

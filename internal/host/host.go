@@ -28,6 +28,9 @@ type Config struct {
 	Slots []Slot
 	// CacheSize is each node's, or 0 for a default that suits the machine.
 	CacheSize int64
+	// Steadfast makes the nodes' processes ignore the signals with which a
+	// scheduler warns a whole job, since ranks may then save their work.
+	Steadfast bool
 	// Notify tells the user of a fault.
 	Notify func(format string, args ...any)
 }
@@ -46,9 +49,10 @@ type Host struct {
 	// CacheSize is each node's.
 	CacheSize int64
 
-	spec    []byte   // encoded once for all children
-	environ []string // the children's
-	notify  func(format string, args ...any)
+	spec      []byte   // encoded once for all children
+	environ   []string // the children's
+	steadfast bool
+	notify    func(format string, args ...any)
 	// turns bounds the children that are being started at one time.
 	turns chan struct{}
 
@@ -70,6 +74,7 @@ func Start(c Config) (*Host, error) {
 		CacheSize: c.CacheSize,
 		spec:      c.Spec.Encode(),
 		environ:   childEnviron(len(c.Slots)),
+		steadfast: c.Steadfast,
 		notify:    c.Notify,
 		turns:     make(chan struct{}, runtime.GOMAXPROCS(0)),
 		stop:      stop,

@@ -73,7 +73,7 @@ func (a Agent) serve(input *bufio.Reader, say func(stage, string)) error {
 	if err != nil {
 		return err
 	}
-	h, err := host.Start(host.Config{Spec: spec, State: a.Dir, Slots: slots, CacheSize: a.CacheSize, Notify: a.Notify})
+	h, err := host.Start(host.Config{Spec: spec, State: a.Dir, Slots: slots, CacheSize: a.CacheSize, Steadfast: true, Notify: a.Notify})
 	if err != nil {
 		return err
 	}
