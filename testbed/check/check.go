@@ -82,6 +82,9 @@ func (j *judge) judgeTime(c record.Call) {
 	j.Checked[Deadline]++
 	took := c.Longest - pausedDuring(j.Timeline, c)
 	j.Slowest = max(j.Slowest, took)
+	if took > j.SlowestHealthy && undisturbed(j.Timeline, c) {
+		j.SlowestHealthy = took
+	}
 	if took > deadlineSeconds {
 		j.broken(Deadline, c, "a system call took %.1f s or more", took)
 	}

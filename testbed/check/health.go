@@ -25,11 +25,22 @@ func faultExcusing(timeline []record.Event, c record.Call) record.Kind {
 			continue
 		}
 		shortStall := e.Kind == record.StorageStall && e.End != 0 && e.End-e.Start <= shortStallSeconds
-		if harm := e.Kind.Harm(); harm == record.Outage && !shortStall || harm == record.Unhealthy && slices.Contains(e.Nodes, c.Node) {
+		if hits(e, c.Node) && !shortStall {
 			return e.Kind
 		}
 	}
 	return ""
+}
+
+// undisturbed says whether c's node was healthy and storage was up for all of c.
+func undisturbed(timeline []record.Event, c record.Call) bool {
+	return !slices.ContainsFunc(timeline, func(e record.Event) bool {
+		return hits(e, c.Node) && e.Start <= c.End && (e.End == 0 || c.Start <= e.End)
+	})
+}
+
+func hits(e record.Event, node int) bool {
+	return e.Kind.Harm() == record.Outage || e.Kind.Harm() == record.Unhealthy && slices.Contains(e.Nodes, node)
 }
 
 // pausedDuring returns the seconds of c for which its whole node, rank included, was paused.

@@ -33,9 +33,10 @@ type Report struct {
 	Faults  map[record.Kind]int
 	// Excused counts the errors that each kind of fault excused.
 	Excused map[record.Kind]int
-	// Slowest is the longest system call, in seconds.
-	Slowest     float64
-	MostFetches int
+	// Slowest is the longest system call, in seconds, and SlowestHealthy the longest
+	// on a healthy node while storage was up.
+	Slowest, SlowestHealthy float64
+	MostFetches             int
 }
 
 func newReport(e Evidence) Report {
@@ -54,7 +55,8 @@ func Sum(reports []Report) Report {
 		addAll(sum.Checked, r.Checked)
 		addAll(sum.Faults, r.Faults)
 		addAll(sum.Excused, r.Excused)
-		sum.Slowest, sum.MostFetches = max(sum.Slowest, r.Slowest), max(sum.MostFetches, r.MostFetches)
+		sum.Slowest, sum.SlowestHealthy = max(sum.Slowest, r.Slowest), max(sum.SlowestHealthy, r.SlowestHealthy)
+		sum.MostFetches = max(sum.MostFetches, r.MostFetches)
 	}
 	return sum
 }
@@ -90,8 +92,8 @@ func (r Report) Err() error {
 
 // Summary is the report in one line.
 func (r Report) Summary() string {
-	return fmt.Sprintf("%d faults, %d calls, %d violations, %d excused errors, slowest call %.1f s, most fetches %d",
-		r.FaultCount(), r.Checked[Deadline], len(r.Violations), total(r.Excused), r.Slowest, r.MostFetches)
+	return fmt.Sprintf("%d faults, %d calls, %d violations, %d excused errors, slowest call %.1f s (%.1f s if healthy), most fetches %d",
+		r.FaultCount(), r.Checked[Deadline], len(r.Violations), total(r.Excused), r.Slowest, r.SlowestHealthy, r.MostFetches)
 }
 
 // String is the whole report, with the first few violations of each promise.

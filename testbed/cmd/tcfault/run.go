@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,7 @@ func runCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.Uint64Var(&c.base.World.Seed, "seed", 1, "the first job's seed, which fixes its files, faults and shape")
 	f.IntVar(&c.base.World.Seconds, "seconds", 60, "the length of a job")
+	f.Var((*size)(&c.base.World.Bytes), "bytes", "size of the files together (default a sixth of all caches)")
 	f.DurationVar(&c.base.Rest, "rest", defaultRest, "a rank thread's pause between calls")
 	f.StringSliceVar(&c.base.Only, "only", nil, "inject only these faults: "+strings.Join(faultNames, ", "))
 	f.StringVar(&c.base.Long, "long", "", "open each job with this fault, held for 33 s: "+strings.Join(longFaults, ", "))
@@ -105,7 +107,7 @@ var longFaults = []string{"cut", "storage-stall", "pause", "storage-fail", "root
 // vary shapes a job by its seed alone, so that any job of a campaign can be run again by itself.
 func vary(j fault.Job, seed uint64) fault.Job {
 	// All the data is several times one cache, but a small share of all of them.
-	j.World.Seed, j.World.Bytes = seed, int64(j.Nodes)*j.CacheSize/6
+	j.World.Seed, j.World.Bytes = seed, cmp.Or(j.World.Bytes, int64(j.Nodes)*j.CacheSize/6)
 	j.Out = filepath.Join(j.Out, fmt.Sprint("seed", seed))
 	shapes := [][]string{{}, {"--fan-out=2"}, {"--fan-out=3", "--stripes=3"}}
 	j.PlanFlags = slices.Concat(shapes[seed%3], j.PlanFlags)
