@@ -48,8 +48,9 @@ type decoding struct {
 // A buffer is taken only when the stored frame is at hand, so nobody who waits
 // for the network keeps others from decoding.
 type frameCache struct {
-	capacity  int
-	idleAfter time.Duration
+	capacity    int
+	idleAfter   time.Duration
+	spareWorker chan *decoding
 
 	mu        sync.Mutex // guards all below, and each decoding's users and unused
 	released  sync.Cond  // a buffer may have become available
@@ -65,7 +66,7 @@ type frameCache struct {
 }
 
 func newFrameCache(capacity int, idleAfter time.Duration) *frameCache {
-	c := &frameCache{capacity: capacity, idleAfter: idleAfter, decodings: map[frameKey]*decoding{}}
+	c := &frameCache{capacity: capacity, idleAfter: idleAfter, spareWorker: make(chan *decoding), decodings: map[frameKey]*decoding{}}
 	c.released.L = &c.mu
 	return c
 }
@@ -129,13 +130,30 @@ func (c *frameCache) prepare(key frameKey) {
 	}
 	d, _ := c.use(key)
 	c.preparing++
-	go func() {
+	select {
+	case c.spareWorker <- d:
+	default:
+		go c.work(d)
+	}
+}
+
+// work decodes d and whatever it is handed soon after. A new goroutine for each
+// frame would spend a third of the decoding's time on growing its stack.
+func (c *frameCache) work(d *decoding) {
+	idle := time.NewTimer(c.idleAfter)
+	for {
 		c.decode(context.Background(), d)
 		c.release(d)
 		c.mu.Lock()
 		c.preparing--
 		c.mu.Unlock()
-	}()
+		idle.Reset(c.idleAfter)
+		select {
+		case d = <-c.spareWorker:
+		case <-idle.C:
+			return
+		}
+	}
 }
 
 // use returns the decoding of key, and whether the caller must carry it out.

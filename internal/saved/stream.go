@@ -34,11 +34,16 @@ func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error
 
 // decodeAhead starts on what follows frame i, for a reader who has just read the
 // streak frames before it and needs all up to last. The guess grows with the
-// streak, so what is wasted is a fraction of what was used.
+// streak, so less is wasted than was used.
 func (s *Snapshot) decodeAhead(i, streak, last int) {
-	for k := range min(max(streak/2, last-i), maxDecodeAhead, s.manifest.Frames()-1-i) {
+	for k := range min(max(streak-1, last-i), maxDecodeAhead, s.manifest.Frames()-1-i) {
 		frames.prepare(frameKey{s, i + 1 + k})
 	}
+}
+
+// prepare starts to decode all but the first frame of a run of the stream.
+func (s *Snapshot) prepare(r run) {
+	s.decodeAhead(s.manifest.FrameAt(r.start), 0, s.manifest.FrameAt(r.start+r.length-1))
 }
 
 // withStored reads frame i as it is stored, and lends it to use.
