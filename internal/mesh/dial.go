@@ -38,7 +38,7 @@ type contact struct {
 }
 
 // Reach returns a link to node. It waits for a dial only if the node is not
-// known to be down, and then for link.Patience at most. So callers move on
+// known to be down, and then for about link.Patience. So callers move on
 // quickly, while a dial in the background finds a node that has come back.
 func (m *Mesh) Reach(ctx context.Context, node topology.Node) (*Peer, error) {
 	for {
@@ -126,7 +126,11 @@ func (m *Mesh) giveUp(c *contact) {
 }
 
 func (m *Mesh) dial(node topology.Node, c *contact, over chan struct{}) {
-	overdue := time.AfterFunc(link.Patience, func() {
+	patience := link.Patience
+	if time.Since(m.started) < patience { // at a launch every machine is busy starting its nodes
+		patience *= 2
+	}
+	overdue := time.AfterFunc(patience, func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if c.dialling == over {

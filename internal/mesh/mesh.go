@@ -41,6 +41,7 @@ type Peer struct {
 // A Mesh is safe for concurrent use.
 type Mesh struct {
 	ctx       context.Context
+	started   time.Time
 	addresses []job.Address
 	tls       *tls.Config
 	hello     hello
@@ -60,7 +61,7 @@ type Mesh struct {
 func New(ctx context.Context, local job.Local, serve func(*Peer) error) (*Mesh, error) {
 	config, err := tlsConfig(local.Spec.Key)
 	return &Mesh{
-		ctx: ctx, addresses: local.Spec.Nodes, tls: config, serve: serve,
+		ctx: ctx, started: time.Now(), addresses: local.Spec.Nodes, tls: config, serve: serve,
 		hello:    hello{protocolVersion, topology.Node(local.Node), local.Incarnation},
 		complain: rate.Sometimes{First: 3, Interval: time.Minute},
 		contacts: map[topology.Node]*contact{},

@@ -22,15 +22,16 @@ const (
 	// parent is cut off from above.
 	insistAfter = 3 * doubtAfter
 	// desperateAfter is how long a node that can reach none of its parents
-	// waits before it turns to the root. At a launch they are just late.
+	// waits before it turns to the root.
 	desperateAfter = 2 * time.Second
+	pauseFor       = 25 * time.Millisecond
 )
 
 // pause waits a moment before something is tried again.
 func pause(ctx context.Context) {
 	select {
 	case <-ctx.Done():
-	case <-time.After(25 * time.Millisecond):
+	case <-time.After(pauseFor):
 	}
 }
 

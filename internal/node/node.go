@@ -35,6 +35,7 @@ import (
 
 type node struct {
 	ctx      context.Context
+	started  time.Time
 	spec     *job.Spec
 	self     topology.Node
 	topology *topology.Topology
@@ -90,7 +91,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, peers net.Listene
 func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err error) {
 	spec, hosts := local.Spec, local.Spec.Hosts()
 	n := &node{
-		ctx: ctx, spec: spec, self: topology.Node(local.Node), salt: store.SaltOf(spec),
+		ctx: ctx, started: time.Now(), spec: spec, self: topology.Node(local.Node), salt: store.SaltOf(spec),
 		topology:  topology.New(hosts, spec.FanOut, spec.Stripes),
 		flights:   map[item.ID]*flight{},
 		askAround: rate.Sometimes{Interval: time.Second},
@@ -140,7 +141,7 @@ func (n *node) spreadNews() {
 			if news.Root == n.self {
 				n.mesh.Warm(n.topology.Head(s.number)) // a new link carries the news
 			}
-			go n.upstream(n.ctx, s, false) // follow it, and have the link ready before a rank needs it
+			go n.attach(s)
 		}
 		select {
 		case <-changed:

@@ -21,6 +21,9 @@ const (
 	shunFor = 10 * time.Second
 	// dialAhead is how many stand-ins are dialled at once when a parent is lost.
 	dialAhead = 3
+	// lateStart is how long a node that has just started waits for each parent
+	// before it tries the next as well. At a launch they are late, not lost.
+	lateStart = 400 * time.Millisecond
 )
 
 // A stripe is this node's place in one tree.
@@ -98,8 +101,9 @@ func (n *node) upstream(ctx context.Context, s *stripe, desperate bool) *mesh.Pe
 		s.follow(nil)
 		return nil
 	}
-	p := n.firstUp(ctx, s.choices())
-	if p == nil && ctx.Err() == nil && (desperate || len(s.parents) <= n.spec.FanOut) {
+	choices, tried := s.choices(), 1+int(time.Since(n.started)/lateStart)
+	p := n.firstUp(ctx, choices[:min(tried, len(choices))])
+	if p == nil && ctx.Err() == nil && tried > len(choices) && (desperate || len(s.parents) <= n.spec.FanOut) {
 		if news.Root != topology.None {
 			p, _ = n.mesh.Reach(ctx, news.Root)
 		}
@@ -114,6 +118,17 @@ func (n *node) upstream(ctx context.Context, s *stripe, desperate bool) *mesh.Pe
 		s.follow(p)
 	}
 	return p
+}
+
+// attach follows a stripe, so that its link is ready before a rank needs it.
+func (n *node) attach(s *stripe) {
+	const tries = 4 * time.Second / pauseFor
+	for range tries {
+		if n.upstream(n.ctx, s, false) != nil || n.council.Leading() {
+			return
+		}
+		pause(n.ctx)
+	}
 }
 
 // firstUp returns the first of nodes that answers, or nil.
