@@ -1,0 +1,45 @@
+# Keepers
+
+## The problem
+
+Input outgrows one cache. A late rank or a second epoch must find evicted items in the job, since
+storage may be asked only three times. The root cannot push each item to its keepers itself: that
+triples its traffic and needs a link to every node.
+
+## Options
+
+These were weighed, not raced.
+
+| option | why not, or why |
+|---|---|
+| each item has its own tree, rooted at its keeper (a de Bruijn overlay) | Perfect striping and no hot keeper, but a cold lookup crosses two trees, and an import is a serial chain of those. |
+| items flow on toward any subtree that holds a keeper | Nothing confirms the copy, and it is lost whenever a node on the way has moved. |
+| keepers scattered by hash | A keeper shares items with every other node, so nobody can notice a lost copy. |
+| **a notice relayed down the tree; keepers are neighbours on a ring** | The keeper pulls the item through the tree, where it is usually on its way. It watches two neighbours, and mends copies when they change. |
+
+Mending is what lets a job outlive many wiped disks. Without it, losing a spare and later the last copy
+costs a fetch, and three such rounds are an error for good.
+
+## What went wrong
+
+**Refetches with no fault.** The independent check read an input of ten times one cache in three
+shuffled epochs, on 32 nodes, and saw up to 46 of 160 chunks read again, some three times.
+
+The first guess was thrashing: a peek judged success by looking in the cache afterwards, where a small,
+busy cache may have evicted the item again. That was a real flaw, and was fixed, and the next run had
+280 refetches and 3 errors. The checker's instrumented build found the cause in 145 of 145 cases. When
+a rank catches up with its read-ahead, the flight is interrupted so that it can be hurried. The
+interruption cancelled the search among keepers, and "cancelled" passed for "nobody has it". The search
+can no longer be interrupted, and the same test has 0 refetches.
+
+**Three grants and no read.** Three roots were lost during one stall of storage, each with the same
+item granted. A later grant now waits until storage has answered a stat.
+
+**Waiting for the dead.** Before its last fetch, the root searched the job for 8 s unless every node had
+answered, and in a large job some node never does. It now searches once, and waits only when the
+alternative is an error.
+
+## A limit that remains
+
+If all ranks reread an evicted input in the same order, they all turn to one keeper at a time until
+they have drifted apart. A keeper closes its idlest links past 256, so this costs handshakes and not memory.
