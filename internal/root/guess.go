@@ -11,11 +11,8 @@ import (
 const (
 	// guessWindow is how far guesses in one directory may run ahead of its use.
 	guessWindow = 128
-	// convincing is how many whole directories make a pattern.
+	// convincing is how many files, or whole directories, make a pattern.
 	convincing = 3
-	// convincingFiles is how many files do. Libraries that are needed together
-	// have like names, so a few in a row are chance.
-	convincingFiles = 8
 )
 
 // A guesser predicts which entries ranks will want from those that they have
@@ -37,6 +34,8 @@ type usage struct {
 	python      bool
 	// last is the place of the latest use, and streak how many in a row followed the listing.
 	last, streak int
+	// ahead is the place up to which the streak has been continued.
+	ahead int
 	// guessed counts the names guessed, which began at place first.
 	first, guessed int
 }
@@ -53,7 +52,7 @@ func (g *guesser) used(p string, names item.Listing) []string {
 	g.uses++
 	u.used++
 	if u.streak++; slices.ContainsFunc(names[min(u.last+1, place):place], mayBeFile) || place < u.last {
-		u.streak = 0
+		u.streak, u.ahead = 0, 0
 	}
 	u.last = place
 	if u.telling() && u.used == u.files {
@@ -62,17 +61,34 @@ func (g *guesser) used(p string, names item.Listing) []string {
 
 	switch {
 	case g.wholesale():
+		return u.rest(dir, names)
 	case u.python:
-		return nil // the imports are followed instead
-	case u.streak < convincingFiles && (u.used < convincingFiles || 2*u.used < u.files):
-		return nil
+		return nil // its imports are followed instead
+	case u.used > 2*convincing && 2*u.used >= u.files:
+		return u.rest(dir, names)
+	case u.streak >= convincing:
+		return u.next(dir, names)
 	}
+	return nil
+}
+
+// rest returns more of a directory that is being used whole, in any order.
+func (u *usage) rest(dir string, names item.Listing) (paths []string) {
 	if u.guessed == 0 {
-		u.first = place
+		u.first = u.last
 	}
-	var paths []string
 	for ; u.guessed < min(len(names), u.used+guessWindow); u.guessed++ {
 		paths = append(paths, path.Join(dir, names[(u.first+u.guessed)%len(names)].Name))
+	}
+	return paths
+}
+
+// next continues a streak, by no more than its length: libraries that are needed
+// together have like names, so a short one may be chance.
+func (u *usage) next(dir string, names item.Listing) (paths []string) {
+	end := min(u.last+1+min(u.streak, guessWindow), len(names))
+	for u.ahead = max(u.ahead, u.last+1); u.ahead < end; u.ahead++ {
+		paths = append(paths, path.Join(dir, names[u.ahead].Name))
 	}
 	return paths
 }

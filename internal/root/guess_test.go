@@ -51,14 +51,16 @@ func TestScatteredUseOfALargeDirectoryIsNotGuessedAt(t *testing.T) {
 	}
 }
 
-func TestAWalkInOrderIsFollowedAWindowAhead(t *testing.T) {
-	g, names := guesser{dirs: map[string]*usage{}}, numbered(1000)
-	var guessed []string
-	for _, name := range names[:10] {
-		guessed = append(guessed, g.used("/d/"+name, listing(names...))...)
+func TestAStreakIsContinuedByItsOwnLengthUpToAWindow(t *testing.T) {
+	for length, lead := range map[int]int{10: 10, 300: guessWindow} {
+		g, names := guesser{dirs: map[string]*usage{}}, numbered(1000)
+		var guessed []string
+		for _, name := range names[:length] {
+			guessed = append(guessed, g.used("/d/"+name, listing(names...))...)
+		}
+		require.Len(t, guessed, length+lead-convincing)
+		require.Equal(t, "/d/"+names[length+lead-1], guessed[len(guessed)-1])
 	}
-	require.Len(t, guessed, 10+guessWindow)
-	require.Contains(t, guessed, "/d/0010")
 }
 
 func TestAfterAFewWholeDirectoriesTheNextIsGuessedAtItsFirstFile(t *testing.T) {

@@ -80,25 +80,26 @@ func (r *Root) guess(p string, urgency item.Urgency) *directory {
 // follower returns the follower of Python's imports. The caller holds r.guesses.mu.
 func (r *Root) follower() *imports.Follower {
 	if r.guesses.imports == nil {
-		r.guesses.imports = imports.NewFollower(guessedTree{r}, max(r.spec.StorageCalls/4, 1))
+		r.guesses.imports = imports.NewFollower(aheadTree{r}, max(r.spec.StorageCalls/4, 1))
 	}
 	return r.guesses.imports
 }
 
-// A guessedTree is the snapshot, fetched as guesses.
-type guessedTree struct{ *Root }
+// An aheadTree is the snapshot, for a guesser that is nearly always right. What
+// it fetches is shown to ranks at once, which spares each of them a round trip.
+type aheadTree struct{ *Root }
 
-func (t guessedTree) List(dir string) item.Listing {
-	d, err := t.directory(t.ctx, t.through(item.Guess), dir)
+func (t aheadTree) List(dir string) item.Listing {
+	d, err := t.directory(t.ctx, t.through(item.Ahead), dir)
 	if err != nil {
 		return nil
 	}
 	return d.names
 }
 
-func (t guessedTree) Touch(file string) { t.guess(file, item.Guess) }
+func (t aheadTree) Touch(file string) { t.guess(file, item.Ahead) }
 
-func (t guessedTree) Read(file string) []byte {
+func (t aheadTree) Read(file string) []byte {
 	t.Touch(file)
 	answer, _ := t.cache.Read(item.EntryOf(file))
 	return answer.Body
