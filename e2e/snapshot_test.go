@@ -89,6 +89,23 @@ func TestJobCarriesOnWhileItsSnapshotIsSavedAgain(t *testing.T) {
 	requireFiles(t, startCluster(t, 1, "--snapshot", p.file).prefix(0)+p.dir, p.content)
 }
 
+func TestUnchangedFilesOutliveTheirSnapshot(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.write(t, "changed", 200, 8<<20)
+	p.write(t, "last", 201, 8<<20) // keeps the former away from the manifest's range
+	p.save(t)
+	dir := startCluster(t, 2, "--snapshot", p.file).prefix(1) + p.dir
+	require.NoError(t, os.RemoveAll(p.file+".versions"))
+	p.write(t, "changed", 202, 8<<20)
+
+	_, err := os.ReadFile(dir + "/changed")
+	assert.Error(t, err)
+	assert.NotErrorIs(t, err, syscall.ENOENT)
+	delete(p.content, "changed")
+	requireFiles(t, dir, p.content)
+}
+
 func TestCopyOfASnapshotNeedsNeitherTheOriginalNorTheTree(t *testing.T) {
 	t.Parallel()
 	p := newPackedTree(t)

@@ -88,7 +88,7 @@ func tables(snapshot []byte) int64 {
 	return h.Size() - h.ManifestOffset()
 }
 
-// A liveTop is a directory in which every name is one file.
+// A liveTop is a directory in which "sw" is itself and every other name is one file.
 type liveTop struct {
 	view.Node
 	file view.Node
@@ -96,7 +96,12 @@ type liveTop struct {
 
 func (liveTop) Entry() item.Entry { return item.Entry{Mode: syscall.S_IFDIR} }
 
-func (d liveTop) Lookup(context.Context, string) (view.Node, error) { return d.file, nil }
+func (d liveTop) Lookup(_ context.Context, name string) (view.Node, error) {
+	if name == "sw" {
+		return d, nil
+	}
+	return d.file, nil
+}
 
 func openBytes(ctx context.Context, data []byte) (*Snapshot, *liveFile, error) {
 	live := &liveFile{data: data, reads: map[int64]int{}}

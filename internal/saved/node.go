@@ -2,6 +2,7 @@ package saved
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"path"
@@ -104,7 +105,22 @@ func (n *node) ReadAt(ctx context.Context, p []byte, off int64) error {
 			n.snapshot.prepare(run{start, n.record.Extents[0].End})
 		}
 	}
-	return n.snapshot.ReadExtents(ctx, n.record.Extents, p, off)
+	err := n.snapshot.ReadExtents(ctx, n.record.Extents, p, off)
+	if err != nil && !errors.Is(err, format.ErrDamaged) && n.readLive(ctx, p, off) {
+		return nil
+	}
+	return err
+}
+
+// readLive reads the file itself, if storage still has it as it was saved, and
+// reports whether that worked. Files share the snapshot's ranges, so in a job
+// with small caches a range can use up its fetches before all of them are read.
+func (n *node) readLive(ctx context.Context, p []byte, off int64) bool {
+	if n.snapshot.live == nil || ctx.Err() != nil {
+		return false
+	}
+	file, err := view.Resolve(ctx, n.snapshot.live, n.path())
+	return err == nil && n.record.Holds(file.Entry()) && file.ReadAt(ctx, p, off) == nil
 }
 
 // ReadExtents fills p from an offset of the file that has the given extents.

@@ -136,6 +136,22 @@ func TestTroubleWithTheFileIsNeverAMiss(t *testing.T) {
 	assert.NoError(t, f.ReadAt(t.Context(), p, 0), "a failure is not remembered")
 }
 
+func TestUnreachableRangeIsReadLiveOnlyFromTheSameFile(t *testing.T) {
+	s, snapshot, err := openBytes(t.Context(), packed(t, []byte("hello"), pack.Main))
+	require.NoError(t, err)
+	snapshot.before = func(context.Context) error { return errors.New("fetched 3 times") }
+	f, err := s.Root().Lookup(t.Context(), "f")
+	require.NoError(t, err)
+	p := make([]byte, 5)
+
+	s.live = liveTop{file: &liveFile{data: []byte("hello"), reads: map[int64]int{}}}
+	require.NoError(t, f.ReadAt(t.Context(), p, 0))
+	assert.Equal(t, "hello", string(p))
+
+	s.live = liveTop{file: &liveFile{data: []byte("HELLO, again"), reads: map[int64]int{}}}
+	assert.ErrorContains(t, f.ReadAt(t.Context(), p, 0), "fetched 3 times")
+}
+
 func TestNoChangedByteGoesUnnoticed(t *testing.T) {
 	content := noise(300)
 	good := packed(t, content, pack.Main)

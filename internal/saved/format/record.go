@@ -24,6 +24,14 @@ type Record struct {
 	Extents []Extent
 }
 
+// Holds reports whether the file e is sure to be the one that rec saved. Its
+// change time was proved to lie before that save, so any later change has moved it.
+func (rec *Record) Holds(e item.Entry) bool {
+	was := &rec.Entry
+	return was.Volume == e.Volume && was.Ino == e.Ino && was.Ctime == e.Ctime &&
+		was.Mtime == e.Mtime && was.Size == e.Size && was.Mode == e.Mode
+}
+
 // A Denial is a set of things that the user who saved was not allowed to do.
 type Denial uint8
 

@@ -69,7 +69,7 @@ func (old *earlier) extents(n *node) ([]format.Extent, bool) {
 		return nil, false
 	}
 	rec := old.Manifest().Record(n.earlier)
-	if rec.Denied != 0 || !untouched(rec.Entry, n.Entry) {
+	if rec.Denied != 0 || !rec.Holds(n.Entry) {
 		return nil, false
 	}
 	for _, x := range rec.Extents {
@@ -78,13 +78,6 @@ func (old *earlier) extents(n *node) ([]format.Extent, bool) {
 		}
 	}
 	return rec.Extents, true
-}
-
-// untouched reports whether a saved file is sure to be unchanged. Its change
-// time was proved to lie before that save, so any later change has moved it.
-func untouched(was, is item.Entry) bool {
-	return was.Volume == is.Volume && was.Ino == is.Ino && was.Ctime == is.Ctime &&
-		was.Mtime == is.Mtime && was.Size == is.Size && was.Mode == is.Mode
 }
 
 // chunk returns the chunk at an offset of the stream. One that has its own
