@@ -96,13 +96,14 @@ func (r Report) Summary() string {
 		r.FaultCount(), r.Checked[Deadline], len(r.Violations), total(r.Excused), r.Slowest, r.SlowestHealthy, r.MostFetches)
 }
 
-// String is the whole report, with the first few violations of each promise.
+// String is the whole report, with the first violation of each sort.
 func (r Report) String() string {
-	const examples = 5
 	var table, first strings.Builder
-	broken := map[Promise]int{}
+	broken, shown := map[Promise]int{}, map[string]bool{}
 	for _, v := range r.Violations {
-		if broken[v.Promise]++; broken[v.Promise] <= examples {
+		broken[v.Promise]++
+		if sort := fmt.Sprint(v.Promise, v.Call.Op, v.Call.How, v.Call.Err); !shown[sort] {
+			shown[sort] = true
 			fmt.Fprintln(&first, v)
 		}
 	}
