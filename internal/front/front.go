@@ -16,6 +16,7 @@ import (
 	"kestrel.example/treecache/internal/mount"
 	"kestrel.example/treecache/internal/saved"
 	"kestrel.example/treecache/internal/view"
+	"kestrel.example/treecache/internal/warm"
 )
 
 // Run mounts the job's snapshot on the node's prefix, calls ready when ranks may
@@ -35,7 +36,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err != nil {
 		return fmt.Errorf("read the root directory: %w", err)
 	}
-	root, savedDirs, err := graft(ctx, live, local.Spec.Snapshots)
+	root, savedDirs, err := graft(ctx, live, local)
 	if err != nil {
 		return err
 	}
@@ -62,9 +63,10 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	}
 }
 
-// graft returns live with the saved snapshots in files grafted onto it, and
+// graft returns live with the job's saved snapshots grafted onto it, and
 // their directories.
-func graft(ctx context.Context, live view.Node, files []string) (root view.Node, dirs []string, err error) {
+func graft(ctx context.Context, live view.Node, local job.Local) (root view.Node, dirs []string, err error) {
+	files := local.Spec.Snapshots
 	snapshots := make([]*saved.Snapshot, len(files))
 	var opens errgroup.Group
 	for i, file := range files {
@@ -79,8 +81,10 @@ func graft(ctx context.Context, live view.Node, files []string) (root view.Node,
 	// An outer tree goes first, or it would hide the trees inside it.
 	slices.SortStableFunc(snapshots, func(a, b *saved.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
 	root = live
+	helper := warm.Helper()
 	for _, s := range snapshots {
-		if root, err = view.Graft(ctx, root, s.Dir(), s.Root()); err != nil {
+		tree := warm.Watch(s.Root(), local.Dir.Mount()+s.Dir(), s.Summary().StoredBytes <= local.CacheSize, helper)
+		if root, err = view.Graft(ctx, root, s.Dir(), tree); err != nil {
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}
 		dirs = append(dirs, s.Dir())

@@ -22,6 +22,8 @@ const (
 	// headroom is for what goes with a request's or a reply's payload.
 	headroom = 4 << 10
 
+	maxResting = 16
+
 	// Opcodes, from linux/fuse.h.
 	opRead, opReadDir = 15, 28
 )
@@ -29,8 +31,8 @@ const (
 // A server reads requests from one FUSE connection and replies to them.
 //
 // Waking a thread costs more than most requests do. So one goroutine, the
-// reader, answers each request itself, and passes the reading on to a new
-// goroutine only when another request is queued or its own has to wait.
+// reader, answers each request itself, and passes the reading on to another
+// only when a second request is queued or its own has to wait.
 type server struct {
 	fd       int
 	protocol *fuse.ProtocolServer
@@ -39,6 +41,9 @@ type server struct {
 	poller poller
 	// answering is the ID of the request that the reader is busy with, or 0.
 	answering atomic.Uint64
+	// turn wakes one of the resting workers.
+	turn    chan struct{}
+	resting atomic.Int32
 	// gone is closed when the file system has been unmounted or aborted.
 	gone chan struct{}
 }
@@ -46,7 +51,7 @@ type server struct {
 // serve starts to answer the requests on fd, which it keeps for good, from
 // root, whose path on storage is top.
 func serve(fd int, root view.Node, top string, o Options) *server {
-	s := &server{fd: fd, inbox: make([]byte, maxRead+headroom), poller: newPoller(fd), gone: make(chan struct{})}
+	s := &server{fd: fd, inbox: make([]byte, maxRead+headroom), poller: newPoller(fd), turn: make(chan struct{}), gone: make(chan struct{})}
 	s.protocol = fuse.NewProtocolServer(newFileSystem(root, top, o, s.relieve), &fuse.MountOptions{
 		MaxWrite:                 maxRead,
 		MaxBackground:            maxBackground,
@@ -59,12 +64,25 @@ func serve(fd int, root view.Node, top string, o Options) *server {
 		ExtraCapabilities:    fuse.CAP_ASYNC_DIO,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
-	go s.read()
+	go s.work()
 	return s
 }
 
-// read is the reader, until it is relieved.
-func (s *server) read() {
+// work takes turns as the reader. A few workers stay between turns, since a new
+// goroutine has to grow its stack again.
+func (s *server) work() {
+	for s.read() {
+		if s.resting.Add(1) > maxResting {
+			s.resting.Add(-1)
+			return
+		}
+		<-s.turn
+		s.resting.Add(-1)
+	}
+}
+
+// read is the reader until it is relieved, or returns false at the mount's end.
+func (s *server) read() bool {
 	for {
 		s.poller.linger()
 		n, err := unix.Read(s.fd, s.inbox)
@@ -73,7 +91,7 @@ func (s *server) read() {
 		}
 		if err != nil {
 			close(s.gone)
-			return
+			return false
 		}
 		request := slices.Clone(s.inbox[:n])
 		header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
@@ -88,15 +106,20 @@ func (s *server) read() {
 		}
 		s.answer(request, payload)
 		if !s.answering.CompareAndSwap(id, 0) {
-			return
+			return true
 		}
 	}
 }
 
 // relieve starts a new reader if the present one is busy with a request.
 func (s *server) relieve() {
-	if s.answering.Swap(0) != 0 {
-		go s.read()
+	if s.answering.Swap(0) == 0 {
+		return
+	}
+	select {
+	case s.turn <- struct{}{}:
+	default:
+		go s.work()
 	}
 }
 

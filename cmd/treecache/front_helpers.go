@@ -1,16 +1,25 @@
 package main
 
 import (
+	"os"
+
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/mount"
+	"kestrel.example/treecache/internal/warm"
 )
 
+// A front starts these for the work that touches its own mount.
 func init() {
 	rootCommand.AddCommand(&cobra.Command{
 		Use:    mount.AttachCommand + " DIR",
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
 		RunE:   func(_ *cobra.Command, args []string) error { return mount.Attach(args[0]) },
+	}, &cobra.Command{
+		Use:    warm.Command,
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE:   func(*cobra.Command, []string) error { return warm.Run(os.Stdin) },
 	})
 }
