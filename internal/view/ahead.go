@@ -13,7 +13,7 @@ const (
 	maxWindow = 48 << 20
 	// A stream's window is so many times what it has read, which bounds what is
 	// wasted on it. A reader that starts at the start mostly goes on to the end.
-	growth, growthFromStart = 4, 16
+	growth, growthFromStart = 2, 8
 	// slack is how far out of order the kernel's own reads ahead may come.
 	slack = 512 << 10
 	// minRun is the least that tells a stream from a look at a file's header.

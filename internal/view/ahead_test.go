@@ -28,7 +28,7 @@ func readInOrder(t *testing.T, ss *streams, file *liveNode, off, end int64, now 
 
 func TestTheWindowGrowsWithTheStreamUpToItsLimit(t *testing.T) {
 	ss, file, now := &streams{budget: 1 << 30}, hugeFile(), time.Now()
-	assert.EqualValues(t, 3<<20, readInOrder(t, ss, file, 0, kernelRead, now))
+	assert.EqualValues(t, 2<<20, readInOrder(t, ss, file, 0, kernelRead, now))
 	assert.EqualValues(t, 100<<20+maxWindow, readInOrder(t, ss, file, kernelRead, 100<<20, now))
 	assert.Equal(t, file.entry.Size, readInOrder(t, ss, file, 100<<20, file.entry.Size, now))
 }
@@ -65,6 +65,6 @@ func TestStreamsShareTheBudgetUntilTheyGoIdle(t *testing.T) {
 
 func TestReadingAFileFromItsStartPrefetchesItsNextChunks(t *testing.T) {
 	f := newFake().file("/f", make([]byte, 2*item.ChunkSize+1))
-	require.NoError(t, f.open(t, "/f").ReadAt(t.Context(), make([]byte, kernelRead), 0))
+	require.NoError(t, f.open(t, "/f").ReadAt(t.Context(), make([]byte, 2*kernelRead), 0))
 	assert.Equal(t, []item.Key{item.ChunkOf("/f", 1), item.ChunkOf("/f", 2)}, f.prefetched)
 }
