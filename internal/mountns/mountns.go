@@ -110,7 +110,7 @@ func Bind(prefix string, paths []string) error {
 		return fmt.Errorf("this machine allows no mounts in a user namespace (%w); see `treecache doctor`", err)
 	}
 	for _, p := range paths {
-		if err := unix.Mount(prefix+p, p, "", unix.MS_BIND, ""); err != nil {
+		if err := unix.Mount(prefix+p, p, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
 			return fmt.Errorf("put the cache over %q: %w", p, err)
 		}
 	}
