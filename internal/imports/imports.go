@@ -23,9 +23,7 @@ const maxSteps = 1 << 15
 type Tree interface {
 	// List returns the names in a directory, or nil.
 	List(dir string) item.Listing
-	// Touch gets a file's attributes.
-	Touch(file string)
-	// Read gets a file, and returns its content if it is small.
+	// Read gets a file's attributes, and returns its content if that came too.
 	Read(file string) []byte
 }
 
@@ -140,7 +138,7 @@ func (f *Follower) descend(at place, dir string, names, from []string, tag strin
 	case found == "":
 	case isExtension(found):
 		if f.claim(module{dir: dir, name: found}) {
-			f.tree.Touch(path.Join(dir, found))
+			f.tree.Read(path.Join(dir, found))
 		}
 	case path.Ext(found) == sourceExt:
 		f.load(at, module{dir, names[0], tag})
@@ -162,7 +160,7 @@ func (f *Follower) load(at place, m module) {
 	if has(f.tree.List(m.dir), CacheDir) && has(f.tree.List(path.Dir(m.compiled())), path.Base(m.compiled())) {
 		f.follow(at, m)
 	}
-	f.tree.Touch(m.source())
+	f.tree.Read(m.source())
 }
 
 // plan puts a step on the agenda, and sees that a worker will take it.

@@ -64,7 +64,7 @@ func (g *guesser) used(p string, names item.Listing) []string {
 		return u.rest(dir, names)
 	case u.python:
 		return nil // its imports are followed instead
-	case u.used > 2*convincing && 2*u.used >= u.files:
+	case u.used > 2*convincing && 4*u.used >= 3*u.files:
 		return u.rest(dir, names)
 	case u.streak >= convincing:
 		return u.next(dir, names)

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"path"
@@ -11,6 +12,7 @@ import (
 
 	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/libraries"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -19,12 +21,13 @@ const hintedDirs = 32
 
 // guesses is the guesser, and the account of what its guesses were worth.
 type guesses struct {
+	followers followers
+
 	mu      sync.Mutex // guards the fields below
 	guesser guesser
 	fetched int64
 	unused  map[item.ID]struct{}
 	sweep   sweep
-	imports *imports.Follower
 }
 
 func (g *guesses) noteFetched(key item.Key) {
@@ -44,6 +47,9 @@ func (g *guesses) account() (fetched, unused int64) {
 // other nodes are likely to want it too. It does not wait.
 func (r *Root) Used(key item.Key, urgency item.Urgency) (popular bool) {
 	r.record.add(key)
+	if key.Index == 0 {
+		go r.follow(key, urgency)
+	}
 	r.guesses.mu.Lock()
 	defer r.guesses.mu.Unlock()
 	delete(r.guesses.unused, key.ID())
@@ -54,7 +60,6 @@ func (r *Root) Used(key item.Key, urgency item.Urgency) (popular bool) {
 			}
 			r.sweepBelow(path.Dir(key.Path))
 		}
-		r.follower().Used(key.Path)
 	}
 	// A preload is input, which each node may want a different part of.
 	return key.Kind != item.KindChunk && (urgency == item.Demand || r.loading.succeeded.Load())
@@ -77,31 +82,57 @@ func (r *Root) guess(p string, urgency item.Urgency) *directory {
 	return d
 }
 
-// follower returns the follower of Python's imports. The caller holds r.guesses.mu.
-func (r *Root) follower() *imports.Follower {
-	if r.guesses.imports == nil {
-		r.guesses.imports = imports.NewFollower(aheadTree{r}, max(r.spec.StorageCalls/4, 1))
-	}
-	return r.guesses.imports
+// followers read in a file which others will be loaded next.
+type followers struct {
+	made      once // guards the fields below
+	imports   *imports.Follower
+	libraries *libraries.Follower
 }
 
-// An aheadTree is the snapshot, for a guesser that is nearly always right. What
-// it fetches is shown to ranks at once, which spares each of them a round trip.
-type aheadTree struct{ *Root }
+func (r *Root) makeFollowers() error {
+	top, err := view.Live(r.ctx, source(r.ahead))
+	f, workers := &r.guesses.followers, max(r.spec.StorageCalls/8, 1)
+	f.imports, f.libraries = imports.NewFollower(importTree{r}, workers), libraries.NewFollower(top, r.spec.InPlace, 2*workers)
+	return err
+}
 
-func (t aheadTree) List(dir string) item.Listing {
-	d, err := t.directory(t.ctx, t.through(item.Ahead), dir)
+// follow tells the followers of an item's first use. What they fetch comes back
+// here as used, which is how the libraries of libraries are found.
+func (r *Root) follow(key item.Key, urgency item.Urgency) {
+	f := &r.guesses.followers
+	if f.made.wait(r.ctx, r.makeFollowers) != nil {
+		return
+	}
+	if key.Kind == item.KindEntry && urgency == item.Demand {
+		f.imports.Used(key.Path)
+	}
+	if key.Kind != item.KindListing && libraries.Likely(key.Path) {
+		f.libraries.Follow(r.ctx, key.Path, key.Kind == item.KindChunk || urgency == item.Ahead)
+	}
+}
+
+// ahead is the source of followers. They are nearly always right, so what they
+// fetch is shown at once, which spares ranks a round trip.
+func (r *Root) ahead(ctx context.Context, key item.Key) (item.Answer, error) {
+	if r.council.Fetches(key.ID()) > 0 {
+		return r.through(item.Guess)(ctx, key) // which never fetches again
+	}
+	return r.through(item.Ahead)(ctx, key)
+}
+
+// An importTree is the snapshot as an imports.Tree.
+type importTree struct{ *Root }
+
+func (t importTree) List(dir string) item.Listing {
+	d, err := t.directory(t.ctx, t.ahead, dir)
 	if err != nil {
 		return nil
 	}
 	return d.names
 }
 
-func (t aheadTree) Touch(file string) { t.guess(file, item.Ahead) }
-
-func (t aheadTree) Read(file string) []byte {
-	t.Touch(file)
-	answer, _ := t.cache.Read(item.EntryOf(file))
+func (t importTree) Read(file string) []byte {
+	answer, _ := t.ahead(t.ctx, item.EntryOf(file)) // whoever demands it will hear of any failure
 	return answer.Body
 }
 
