@@ -59,3 +59,15 @@ still, but then an impossible manifest would be found by a rank and not at the s
 Lookups expire in 3 s, so a pass of stats before a pass of reads would cost 4 operations a file: 1.33 times the floor. The
 order is therefore fixed from listings alone, and a small file is read with its entry. The full stack took 70.0 s and 134,406 operations
 at 2,000 a second and a load of 15, which is 1.11 times the 63 s floor. At a load near 100 it took 78 to 82 s.
+
+## Whole launches, on an overloaded machine
+
+The load was 65 to 120 on 32 cores, so the counts hold and the times say little. Neither time target was met here.
+
+| launch | slowest rank | storage operations | most fetches |
+|---|---|---|---|
+| full `stack`, 8 nodes, 2,200 MiB caches | 36.6 s | 3,358 | 1 |
+| `import`, 16 nodes, no order | 14.1 and 14.9 s (warm disk: 10.3 and 6.9 s) | 508 and 521 | 1 |
+
+In a 25 s run of `stack` on one node, from local disk, fetches were waited for during 1.4 s. The rank made 84,000 FUSE reads, mostly one after
+another, and a small file took 275 µs, of which decoding explains about 12. So the next gain is in fewer and larger FUSE reads.
