@@ -70,7 +70,7 @@ func targetsCommand() *cobra.Command {
 	return cmd
 }
 
-const tableLine = "%-28s %9s %9s %9s %7s %6s %8s %5s  %s\n"
+const tableLine = "%-28s %9s %9s %9s %7s %12s %6s %8s %5s  %s\n"
 
 func (t *table) run(ctx context.Context) error {
 	work, err := workload.New(workload.Name(t.name), t.options)
@@ -85,7 +85,7 @@ func (t *table) run(ctx context.Context) error {
 	}
 	defer os.Remove(t.config.Out) // if it is empty
 
-	fmt.Printf(tableLine, "fault", "median", "added", "at worst", "target", "errors", "refetch", "most", "")
+	fmt.Printf(tableLine, "fault", "median", "added", "at worst", "target", "slowest call", "errors", "refetch", "most", "")
 	if err = t.measureFaults(ctx, work); err == nil && strings.Contains(inputRow, t.only) {
 		err = t.measureInput(ctx)
 	}
@@ -165,7 +165,7 @@ func (t *table) measure(ctx context.Context, name string, trial fault.Trial, bas
 	} else {
 		_ = os.RemoveAll(out) // at worst some scratch is left
 	}
-	fmt.Printf(tableLine, name, seconds(median), added, addedAtWorst, target,
+	fmt.Printf(tableLine, name, seconds(median), added, addedAtWorst, target, seconds(worst.SlowestCall),
 		fmt.Sprint(worst.Errors+worst.Wrong), fmt.Sprint(worst.Refetches), fmt.Sprint(worst.MostFetches), verdict+" "+note)
 	return median, nil
 }
