@@ -43,6 +43,9 @@ func (n *node) denied() error {
 
 func (n *node) Entry() item.Entry {
 	e := n.record.Entry
+	// Storage may since have given the inode's number to another file, which a
+	// job can see too. The dynamic loader would take the two for one.
+	e.Volume ^= uint64(n.snapshot.header.Instant.UnixNano())
 	e.ByName = e.IsDir() && n.record.Denied != 0
 	return e
 }
