@@ -116,6 +116,11 @@ func (d *decoding) wait(ctx context.Context) error {
 	select {
 	case <-d.done:
 		return nil
+	default: // only now use ctx.Done, which the mount takes as a sign of waiting
+	}
+	select {
+	case <-d.done:
+		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
