@@ -13,11 +13,11 @@ import (
 	"kestrel.example/treecache/internal/rank"
 )
 
-// These are the ways in which treecache runs itself. They are served here,
-// before main sets up commands and signals, which would add to the threads of
+// serveAsChild does not return if this is one of the ways in which treecache runs
+// itself. It comes before main catches signals, which would add to the threads of
 // every node. A signal thus ends a front as a crash does, and its mount stays,
 // dead, where ranks get errors and not an empty directory.
-func init() {
+func serveAsChild() {
 	if len(os.Args) < 3 {
 		return
 	}
