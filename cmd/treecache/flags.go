@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"kestrel.example/treecache/internal/hostlist"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/saved"
@@ -34,7 +36,8 @@ func (f *jobFlags) register(c *cobra.Command) {
 }
 
 // plan makes the Spec of a job on nodes whose ranks will run command (nil if it
-// is not known), and tells the user what they should know before it starts.
+// is not known), and tells the user what they should know before it starts. Of
+// the nodes, only the hosts need be known yet.
 func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error) {
 	o := f.Options
 	o.Command, o.Environ = launch.Fill(command, ""), launch.Fill(os.Environ(), "")
@@ -43,14 +46,46 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	if err != nil {
 		return nil, err
 	}
+	var savedDirs []string
 	for _, file := range spec.Snapshots {
 		info, err := saved.Describe(file)
 		if err != nil {
 			return nil, err
 		}
 		notify("%v", info)
+		savedDirs = append(savedDirs, info.Dir)
 	}
-	return spec, nil
+	return spec, checkServed(spec, savedDirs)
+}
+
+// checkServed refuses a job that names a path which neither storage nor a saved
+// snapshot would serve to its ranks.
+func checkServed(spec *job.Spec, savedDirs []string) error {
+	var problems []error
+	check := func(flag string, paths ...string) {
+		for _, p := range paths {
+			if p == "" || slices.ContainsFunc(savedDirs, func(dir string) bool { return job.Within(p, dir) }) {
+				continue
+			}
+			if err := storage.CheckServed(p, spec.ManyMachines()); err != nil {
+				problems = append(problems, fmt.Errorf("%s: %w", flag, err))
+			}
+		}
+	}
+	check("--path", spec.Hints...)
+	check("--preload", spec.Preloads...)
+	check("--in-place", spec.InPlace...)
+	check("--snapshot", spec.Snapshots...)
+	check("--order", spec.Order)
+	return errors.Join(problems...)
+}
+
+// nodesOn returns so many nodes on each host, with no ports.
+func nodesOn(hosts []hostlist.Host, perHost int) (nodes []job.Address) {
+	for _, h := range hosts {
+		nodes = append(nodes, slices.Repeat([]job.Address{{Host: h.Name}}, perHost)...)
+	}
+	return nodes
 }
 
 // notify tells the user something, apart from the ranks' own output.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/status"
 )
@@ -67,7 +66,7 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 	if err != nil {
 		return nil, err
 	}
-	spec, err := f.plan(make([]job.Address, len(allocation.Hosts)), command)
+	spec, err := f.plan(nodesOn(allocation.Hosts, 1), command)
 	if err != nil {
 		return nil, err
 	}

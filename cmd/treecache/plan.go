@@ -33,7 +33,7 @@ This is for launchers of your own. "treecache run" does it for you.`,
 			if most := job.MaxNodes / len(hosts); perHost < 1 || perHost > most {
 				return fmt.Errorf("--nodes-per-host must be from 1 to %d, not %d", most, perHost)
 			}
-			spec, err := flags.plan(make([]job.Address, len(hosts)*perHost), nil)
+			spec, err := flags.plan(nodesOn(hosts, perHost), nil)
 			if err != nil {
 				return err
 			}

@@ -73,6 +73,11 @@ func Plan(nodes []Address, o Options) (*Spec, error) {
 // none. It lies below the ephemeral range, and differs from job to job.
 func (k Key) DefaultPort() int { return 10000 + int(k.Number("port")%6000) }
 
+// ManyMachines reports whether the job's nodes are on more than one machine.
+func (s *Spec) ManyMachines() bool {
+	return slices.ContainsFunc(s.Nodes, func(a Address) bool { return a.Host != s.Nodes[0].Host })
+}
+
 // check refuses settings that no job can run with.
 func (s *Spec) check() error {
 	switch {

@@ -1,0 +1,28 @@
+package storage
+
+import (
+	"fmt"
+	"path/filepath"
+)
+
+// CheckServed returns why a root on this machine would serve nothing at or below
+// name, or nil if it would. It lets a job be refused before its ranks get errors.
+func CheckServed(name string, manyMachines bool) error {
+	table, err := readMounts(nil)
+	if err != nil {
+		return err
+	}
+	if name, err = filepath.EvalSymlinks(name); err != nil {
+		return err
+	}
+	r := Reader{config: Config{ManyMachines: manyMachines}}
+	m := table.covering(name)
+	switch {
+	case r.serves(m) || len(r.waysOn(table, name)) > 0:
+		return nil
+	case m.class == local:
+		return fmt.Errorf("%q is on this machine's own %s file system at %q, and a job on several machines is served only shared storage; "+
+			"move it there, or if the others mount it from here, start the job on one of them", name, m.fsType, m.point)
+	}
+	return notServed(name, m)
+}
