@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -31,41 +32,64 @@ func makeVenv(t *testing.T, dir string) (venv string) {
 	return venv
 }
 
-// runInPlaceOnHosts runs script on each of several hosts that see dir through
-// storage clients of their own. It requires that only the root reads storage.
-func runInPlaceOnHosts(t *testing.T, dir, script, want string) {
+// readersOnHosts runs script in dirs[0] on each of several hosts, which see dirs
+// through storage clients of their own, and requires it to print want. It returns
+// the hosts other than the root that asked storage for anything below dirs.
+func readersOnHosts(t *testing.T, dirs, flags []string, script, want string) (readers []int) {
 	const hosts = 4
-	server := serveStandin(t, standin.Config{Dir: dir})
-	file, _ := planOnLoopback(t, hosts, "--in-place", dir)
+	servers := make([]*standin.Server, len(dirs))
+	for i, dir := range dirs {
+		servers[i] = serveStandin(t, standin.Config{Dir: dir})
+	}
+	on := func(host string, args ...string) *process {
+		command := []string{"-m", "sh", "-ec", `while [ "$1" != -- ]; do mount --bind "$1" "$2"; shift 2; done; shift; exec "$@"`, "sh"}
+		for i, dir := range dirs {
+			command = append(command, mountStandin(t, servers[i], host), dir)
+		}
+		return startProgram(t, "unshare", slices.Concat(command, []string{"--", treecachePath}, args)...)
+	}
+	plan, file, _ := planOnLoopback(t, hosts)
+	on("login", append(plan, flags...)...).wait(t).ok(t)
 	clusters := make([]*cluster, hosts)
 	for i := range clusters {
 		c := &cluster{state: t.TempDir()}
-		c.process = startProgram(t, "unshare", "-m", "sh", "-c", `mount --bind "$0" "$1" && shift && exec "$@"`, mountStandin(t, server, fmt.Sprint(i)), dir,
-			treecachePath, "node", "--job", file, "--dir", c.state, "--host", fmt.Sprint("127.0.0.", i+1))
+		c.process = on(fmt.Sprint(i), "node", "--job", file, "--dir", c.state, "--host", fmt.Sprint("127.0.0.", i+1))
 		clusters[i] = c
 	}
 	for _, c := range clusters {
 		c.awaitOutput(t, "ready", 1)
 	}
+	began := time.Now()
 	for _, c := range clusters {
 		// The rank starts as a scheduler would start it: on its host, in a directory on storage.
-		r := startProgram(t, "nsenter", "-m", "-t", fmt.Sprint(c.cmd.Process.Pid), "env", "-C", dir, "LD_LIBRARY_PATH="+dir+"/lib",
+		r := startProgram(t, "nsenter", "-m", "-t", fmt.Sprint(c.cmd.Process.Pid), "env", "-C", dirs[0], "LD_LIBRARY_PATH="+dirs[0]+"/lib",
 			treecachePath, "exec", "--dir", c.state, "--", "bash", "-ec", script).wait(t)
 		assert.Equal(t, want, r.ok(t))
 	}
 
-	counts := server.Counts()
-	assert.Equal(t, 1, counts.MostFetches, counts.MostFetched)
+	// A host may examine the mount point itself, whenever its client has forgotten it.
+	ownStats := 4 + int64(time.Since(began)/(3*time.Second))
 	for _, n := range clusters[0].status(t).Nodes {
-		ops := counts.Clients[fmt.Sprint(n.Node)]
-		t.Logf("node %d: root %v, %+v", n.Node, n.Root, ops)
-		if n.Root {
-			assert.Positive(t, ops.Reads)
-		} else {
-			assert.Equal(t, standin.Ops{Total: ops.Stats, Stats: ops.Stats}, ops)
-			assert.Less(t, ops.Stats, int64(5), "only the mount point itself may be examined")
+		for i, server := range servers {
+			ops := server.Counts().Clients[fmt.Sprint(n.Node)]
+			t.Logf("node %d, root %v, in %s: %+v", n.Node, n.Root, dirs[i], ops)
+			if n.Root {
+				assert.Positive(t, ops.Reads)
+			} else if ops.Total > min(ops.Stats, ownStats) {
+				readers = append(readers, n.Node)
+			}
 		}
 	}
+	for _, server := range servers {
+		if counts := server.Counts(); readers == nil {
+			assert.Equal(t, 1, counts.MostFetches, counts.MostFetched)
+		}
+	}
+	return slices.Compact(readers)
+}
+
+func runInPlaceOnHosts(t *testing.T, dir, script, want string) {
+	assert.Empty(t, readersOnHosts(t, []string{dir}, []string{"--in-place", dir}, script, want), "only the root may read storage")
 }
 
 func TestActivatedVenvRunsInPlaceAndOnlyTheRootReadsStorage(t *testing.T) {
@@ -78,10 +102,7 @@ func TestActivatedVenvRunsInPlaceAndOnlyTheRootReadsStorage(t *testing.T) {
 
 func TestCondaEnvironmentRunsInPlaceAndOnlyTheRootReadsStorage(t *testing.T) {
 	needRoot(t)
-	env := os.Getenv("TREECACHE_TEST_ENV")
-	if env == "" {
-		t.Skip("set TREECACHE_TEST_ENV to a conda environment with torch")
-	}
+	env := condaEnv(t)
 	t.Parallel()
 	runInPlaceOnHosts(t, env, `export CONDA_PREFIX=$PWD PATH=$PWD/bin:$PATH
 		for hook in etc/conda/activate.d/*.sh; do [ ! -e "$hook" ] || . "$hook"; done
@@ -99,19 +120,14 @@ func TestLeakingEnvironmentIsNamedWithItsRemedy(t *testing.T) {
 }
 
 func TestOrdinaryUsersRanksShareOneNamespaceForEachNode(t *testing.T) {
-	needRoot(t)
-	if _, err := os.Stat("/usr/bin/fusermount3"); err != nil {
-		t.Skip("an ordinary user needs fusermount3")
-	}
+	needNobody(t)
 	t.Parallel()
 	dir, state := filesNamed(t, "a"), t.TempDir()
 	require.NoError(t, os.Chmod(filepath.Dir(dir), 0o755))
 	require.NoError(t, os.Chmod(dir, 0o777))
 	require.NoError(t, os.Chown(state, 65534, 65534))
 	rank := `touch b 2>/dev/null || echo $TREECACHE_NODE $(readlink /proc/self/ns/mnt /proc/self/ns/user) $(id -u) $(cat a) $(grep CapEff /proc/self/status)`
-	// In a mount namespace of the test's own, /dev/fuse is open to all, as it is on most machines.
-	out := startProgram(t, "unshare", "-m", "sh", "-ec", `mount -t tmpfs none /mnt; mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
-		cd "$0"; exec setpriv --reuid 65534 --regid 65534 --clear-groups "$@"`, dir,
+	out := asNobody(t, "env", "-C", dir,
 		treecachePath, "local", "--nodes", "2", "--ranks", "2", "--dir", state, "--in-place", ".", "--", "sh", "-c", rank).wait(t).ok(t)
 
 	lines := sortedLines(out)

@@ -111,8 +111,9 @@ func TestLostFrontGivesErrorsAndHarmsNoOtherNode(t *testing.T) {
 	}
 }
 
-// planOnLoopback plans a job on so many hosts, which are 127.0.0.1 and up.
-func planOnLoopback(t *testing.T, hosts int, flags ...string) (file string, addresses []string) {
+// planOnLoopback returns the arguments that plan a job in file, on so many
+// hosts, which are 127.0.0.1 and up.
+func planOnLoopback(t *testing.T, hosts int) (plan []string, file string, addresses []string) {
 	for i := range hosts {
 		l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.%d:0", i+1))
 		require.NoError(t, err)
@@ -122,14 +123,33 @@ func planOnLoopback(t *testing.T, hosts int, flags ...string) (file string, addr
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(dir+"/hosts", []byte(strings.Join(addresses, "\n")), 0o644))
 	file = filepath.Join(dir, "job")
-	treecache(t, append([]string{"plan", "--hosts", dir + "/hosts", "--out", file}, flags...)...).ok(t)
-	return file, addresses
+	return []string{"plan", "--hosts", dir + "/hosts", "--out", file}, file, addresses
+}
+
+func TestJobOnSeveralMachinesMayNotNameOneMachinesFiles(t *testing.T) {
+	t.Parallel()
+	dir, snapshots := filesNamed(t, "a"), t.TempDir()
+	treecache(t, "snapshot", "save", dir, "--out", snapshots+"/s").ok(t)
+	several, _, _ := planOnLoopback(t, 2)
+	one, _, _ := planOnLoopback(t, 1)
+	for flag, path := range map[string]string{"--in-place": dir, "--path": dir, "--preload": dir + "/a", "--snapshot": snapshots + "/s"} {
+		r := treecache(t, append(several, flag, path)...)
+		assert.Equal(t, 1, r.code)
+		assert.Regexp(t, flag+`: "/.*" is on this machine's own`, r.stderr)
+		treecache(t, append(one, flag, path)...).ok(t)
+	}
+	assert.Contains(t, treecache(t, append(one, "--path", "/proc/sys")...).stderr, "a pseudo file system")
+
+	// A local directory will do if it leads to shared storage, or has been saved there.
+	shared := mountStandin(t, serveStandin(t, standin.Config{Dir: snapshots}), "all")
+	treecache(t, append(several, "--path", filepath.Dir(shared), "--snapshot", shared+"/s", "--in-place", dir)...).ok(t)
 }
 
 func TestPlannedJobRunsOnSeparateHostsThoughAPortIsTaken(t *testing.T) {
 	t.Parallel()
 	storage := mountStandin(t, serveStandin(t, standin.Config{Dir: filesNamed(t, "a")}), "all")
-	file, addresses := planOnLoopback(t, 4)
+	plan, file, addresses := planOnLoopback(t, 4)
+	treecache(t, plan...).ok(t)
 	squatter, err := net.Listen("tcp", addresses[3])
 	require.NoError(t, err)
 	defer squatter.Close()

@@ -1,0 +1,160 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// condaEnv returns the environment that `scripts/python-env --tests` made.
+func condaEnv(t *testing.T) string {
+	if os.Getenv("TREECACHE_TEST_ENV") == "" {
+		t.Skip("set TREECACHE_TEST_ENV to an environment from `scripts/python-env --tests`")
+	}
+	env, err := filepath.Abs(os.Getenv("TREECACHE_TEST_ENV"))
+	require.NoError(t, err)
+	return env
+}
+
+// openDir returns a temporary directory that any user can write.
+func openDir(t *testing.T) string {
+	dir := t.TempDir()
+	require.NoError(t, os.Chmod(filepath.Dir(dir), 0o755))
+	require.NoError(t, os.Chmod(dir, 0o777))
+	return dir
+}
+
+// A site is a conda environment, and the directory that testdata/software/install.sh fills.
+type site struct {
+	env, dir string
+	works    []string // the names of the scripts in dir/work
+}
+
+func installSite(t *testing.T) site {
+	s := site{env: condaEnv(t), dir: openDir(t)}
+	startProgram(t, "testdata/software/install.sh", s.dir, s.env).wait(t).ok(t)
+	scripts, err := os.ReadDir(s.dir + "/work")
+	require.NoError(t, err)
+	for _, script := range scripts {
+		s.works = append(s.works, script.Name())
+	}
+	return s
+}
+
+// rank returns the command whose rank i runs the i-th work, and writes to out.
+func (s site) rank(out string) []string {
+	return append([]string{s.dir + "/rank.sh", out, s.dir, s.env}, s.works...)
+}
+
+// save saves both trees, and returns the flags that serve them so.
+func (s site) save(t *testing.T) (flags []string) {
+	dir := openDir(t)
+	for i, tree := range []string{s.env, s.dir} {
+		file := filepath.Join(dir, strconv.Itoa(i))
+		treecache(t, "snapshot", "save", tree, "--out", file).ok(t)
+		flags = append(flags, "--snapshot", file)
+	}
+	startProgram(t, "chmod", "-R", "a+rX", dir).wait(t).ok(t)
+	return flags
+}
+
+// A user starts a command as some user.
+type user func(t *testing.T, command ...string) *process
+
+func asSelf(t *testing.T, command ...string) *process {
+	return startProgram(t, command[0], command[1:]...)
+}
+
+// asNobody runs command in a mount namespace where /dev/fuse is open to all, as it is on most machines.
+func asNobody(t *testing.T, command ...string) *process {
+	return startProgram(t, "unshare", append([]string{"-m", "sh", "-ec",
+		`mount -t tmpfs none /mnt; mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
+		cd /; exec setpriv --reuid 65534 --regid 65534 --clear-groups "$@"`, "sh"}, command...)...)
+}
+
+func needNobody(t *testing.T) {
+	needRoot(t)
+	if _, err := os.Stat("/usr/bin/fusermount3"); err != nil {
+		t.Skip("an ordinary user needs fusermount3")
+	}
+}
+
+// onPlainDisk runs every work with no cache, and returns where the results are.
+func (s site) onPlainDisk(t *testing.T, as user) (out string) {
+	out = openDir(t)
+	var ranks []*process
+	for i := range s.works {
+		ranks = append(ranks, as(t, append([]string{"env", fmt.Sprint("TREECACHE_RANK=", i)}, s.rank(out)...)...))
+	}
+	for _, p := range ranks {
+		p.wait(t).ok(t)
+	}
+	return out
+}
+
+func readText(t *testing.T, dir, name string) string {
+	text, err := os.ReadFile(filepath.Join(dir, name))
+	require.NoError(t, err)
+	return string(text)
+}
+
+func TestRealSoftwareGivesTheSameResultsAsOnPlainDisk(t *testing.T) {
+	t.Parallel()
+	s := installSite(t)
+	sources := map[string][]string{"live": nil, "saved": s.save(t)}
+	ways := map[string]struct{ flags, before []string }{
+		"prefix":   {[]string{"--path", s.env, "--path", s.dir}, []string{"env", "BY_PREFIX=1"}},
+		"in place": {[]string{"--in-place", s.env, "--in-place", s.dir}, nil},
+	}
+	for name, as := range map[string]user{"self": asSelf, "nobody": asNobody} {
+		t.Run(name, func(t *testing.T) {
+			if name == "nobody" {
+				needNobody(t)
+			}
+			t.Parallel()
+			plain := s.onPlainDisk(t, as)
+			for source, sourceFlags := range sources {
+				for name, way := range ways {
+					t.Run(source+" "+name, func(t *testing.T) {
+						t.Parallel()
+						out := openDir(t)
+						// A node for each work, so that nearly all read through a peer.
+						local := []string{treecachePath, "local", "--nodes", strconv.Itoa(len(s.works)), "--cache-size", "256MiB"}
+						r := as(t, slices.Concat(local, sourceFlags, way.flags, []string{"--"}, way.before, s.rank(out))...).wait(t)
+						r.ok(t)
+						assert.Equal(t, name == "prefix", strings.Contains(r.stderr, "add --in-place"), "the warning of leaks\n%s", r.stderr)
+						for _, work := range s.works {
+							assert.Regexp(t, `^((fuse|erofs).*\n){2}$`, readText(t, out, work+".filesystems"))
+							assert.NotEmpty(t, readText(t, plain, work), work)
+							assert.Equal(t, readText(t, plain, work), readText(t, out, work), work)
+						}
+					})
+				}
+			}
+		})
+	}
+}
+
+func TestTiedTreesLeakByPrefixAndNotInPlace(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	s := installSite(t)
+	dirs := []string{s.dir, s.env}
+	script := fmt.Sprintf(`export SITE=$1%s ENV=$1%s PYTHONDONTWRITEBYTECODE=1; sh -eu "$SITE/work/trees.sh"`, s.dir, s.env)
+	want := asSelf(t, "sh", "-c", script).wait(t).ok(t)
+
+	assert.Empty(t, readersOnHosts(t, dirs, []string{"--in-place", s.dir, "--in-place", s.env}, script, want))
+	assert.Len(t, readersOnHosts(t, dirs, nil, `set "$TREECACHE_PREFIX"; cd /; `+script, want), 3)
+
+	for tree, cause := range map[string]string{s.env: "a script's interpreter", s.dir + "/venv": "the base Python", s.dir + "/spack/view": "an RPATH"} {
+		c := startCluster(t, 1, "--path", tree)
+		assert.Eventually(t, func() bool { return strings.Contains(c.stderr.String(), cause) }, patience, patience/10000, tree)
+	}
+}
