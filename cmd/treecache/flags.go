@@ -72,7 +72,7 @@ func checkServed(spec *job.Spec, savedDirs []string) error {
 			}
 		}
 	}
-	check("--path", spec.Hints...)
+	check("--path", spec.Paths...)
 	check("--preload", spec.Preloads...)
 	check("--in-place", spec.InPlace...)
 	check("--snapshot", spec.Snapshots...)

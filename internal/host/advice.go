@@ -38,7 +38,7 @@ func (h *Host) startAdvice(ctx context.Context, n *Node) {
 // ranks past the cache. One node does so for the job, while its ranks run.
 func (n *Node) advise() {
 	prefix := n.Dir.Mount()
-	named := slices.Concat(n.Spec.Hints, n.Spec.Preloads, n.Spec.InPlace)
+	named := slices.Concat(n.Spec.Paths, n.Spec.Preloads, n.Spec.InPlace)
 	for _, file := range n.Spec.Snapshots {
 		if info, err := saved.DescribeCached(prefix + file); err == nil {
 			named = append(named, info.Dir)

@@ -16,7 +16,7 @@ import (
 func fullSpec(nodes int) *Spec {
 	s := &Spec{
 		Key: Key{1, 2, 3}, Instant: time.Unix(1_800_000_000, 7), Skew: time.Second, FanOut: 3, Stripes: 4,
-		Pins: []string{"/a", "/\xff"}, Hints: []string{"/b"}, Preloads: []string{"/c"}, Snapshots: []string{"/d"},
+		Pins: []string{"/a", "/\xff"}, Paths: []string{"/b"}, Hints: []string{"/b", "/a"}, Preloads: []string{"/c"}, Snapshots: []string{"/d"},
 		InPlace: []string{"/e"}, Order: "/f", StorageOps: 5, StorageCalls: 6,
 	}
 	for i := range nodes {

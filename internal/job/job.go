@@ -25,7 +25,10 @@ type Spec struct {
 
 	// Pins are absolute paths whose ancestors and names are fixed before ranks start.
 	Pins []string
-	// Hints are the pins that the user named. Directories below them are listed early.
+	// Paths are the pins that the user said that ranks will read.
+	Paths []string
+	// Hints are the directories below which others are listed early: Paths, and
+	// those where the job's own code is likely to be.
 	Hints []string
 	// Preloads are absolute paths that are read into the caches before ranks start.
 	Preloads []string

@@ -37,6 +37,28 @@ func impliedPins(cwd string, command, environ []string) []string {
 			paths = append(paths, filepath.SplitList(value)...)
 		}
 	}
+	return absolute(cwd, paths)
+}
+
+// scriptSuffixes mark the programs that load code from beside themselves.
+var scriptSuffixes = []string{".py", ".R", ".jl", ".pl", ".sh"}
+
+// projectDirs returns the working directory and that of the command's first
+// script. People edit and jobs write below these while a job runs.
+func projectDirs(cwd string, command []string) []string {
+	dirs := []string{cwd}
+	for _, p := range absolute(cwd, pathWords(command)) {
+		if slices.Contains(scriptSuffixes, filepath.Ext(p)) {
+			dirs = append(dirs, filepath.Dir(p))
+			break
+		}
+	}
+	// Below "/" lie all of the machine's file systems, hung ones too.
+	return slices.DeleteFunc(dirs, func(dir string) bool { return dir == "/" })
+}
+
+// absolute makes paths absolute and clean, and drops those that are the kernel's.
+func absolute(cwd string, paths []string) []string {
 	for i, p := range paths {
 		if !filepath.IsAbs(p) {
 			p = filepath.Join(cwd, p)

@@ -54,7 +54,7 @@ func Plan(nodes []Address, o Options) (*Spec, error) {
 		return nil, err
 	}
 
-	pins := slices.Concat([]string{cwd}, s.Hints, s.Preloads, s.InPlace)
+	pins := slices.Concat([]string{cwd}, s.Paths, s.Preloads, s.InPlace)
 	if s.InPlace, err = mountPoints(s.InPlace); err != nil {
 		return nil, fmt.Errorf("--in-place: %w", err)
 	}
@@ -65,6 +65,7 @@ func Plan(nodes []Address, o Options) (*Spec, error) {
 		pins = append(pins, o.SnapshotPins(file)...)
 	}
 	s.Pins = distinct(slices.Concat(pins, impliedPins(cwd, o.Command, o.Environ)))
+	s.Hints = distinct(slices.Concat(s.Paths, projectDirs(cwd, o.Command)))
 	s.Instant = o.Instant(s.Pins, s.Skew)
 	return s, nil
 }
@@ -111,7 +112,7 @@ func (s *Spec) name(cwd string, o Options) error {
 		}
 		return distinct(resolved)
 	}
-	s.Hints = resolve("--path", o.Paths)
+	s.Paths = resolve("--path", o.Paths)
 	s.Preloads = resolve("--preload", o.Preloads)
 	s.Snapshots = resolve("--snapshot", o.Snapshots)
 	s.InPlace = resolve("--in-place", o.InPlace)

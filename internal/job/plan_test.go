@@ -39,13 +39,22 @@ func TestPlanPinsWhatIsNamedOrImpliedOnce(t *testing.T) {
 
 	s, err := Plan(make([]Address, 2), o)
 	require.NoError(t, err)
-	assert.Equal(t, []string{cwd + "/env", cwd + "/input"}, s.Hints)
+	assert.Equal(t, []string{cwd + "/env", cwd + "/input"}, s.Paths)
 	assert.Equal(t, []string{
 		cwd, cwd + "/env", cwd + "/input", cwd + "/stack.snap", cwd + "/stack.snap.1",
 		"/bin/sh", cwd + "/train.py", "/data/a", "/two", "/two words", "/lib/py",
 	}, s.Pins)
 	assert.Equal(t, time.Unix(1, 2), s.Instant)
 	assert.NotZero(t, s.Key)
+}
+
+func TestPlanHintsAtTheWorkingDirectoryAndTheScripts(t *testing.T) {
+	cwd := workIn(t, "code", "input")
+	o := options()
+	o.Paths, o.Command = []string{"input"}, []string{"srun", "/bin/sh", "$TREECACHE_PREFIX" + cwd + "/code/train.py", "input/a.h5"}
+	s, err := Plan(make([]Address, 1), o)
+	require.NoError(t, err)
+	assert.Equal(t, []string{cwd + "/input", cwd, cwd + "/code"}, s.Hints)
 }
 
 func TestPlanFollowsSymlinksWhereTheKernelWould(t *testing.T) {
@@ -55,7 +64,7 @@ func TestPlanFollowsSymlinksWhereTheKernelWould(t *testing.T) {
 	o.Paths, o.InPlace = []string{"current/../b"}, []string{"envs/a/lib", "current"}
 	s, err := Plan(make([]Address, 1), o)
 	require.NoError(t, err)
-	assert.Equal(t, []string{cwd + "/envs/b"}, s.Hints)
+	assert.Equal(t, []string{cwd + "/envs/b"}, s.Paths)
 	assert.Equal(t, []string{cwd + "/envs/a"}, s.InPlace)
 	assert.Contains(t, s.Pins, cwd+"/current")
 }
