@@ -87,7 +87,7 @@ func runOn(cache launch.Cache, command []string) error {
 	}
 	code, err := launch.Foreground(argv, cache.Environ())
 	if err != nil {
-		return shellStatus(&rank.StartError{Command: argv[0], Err: err})
+		return shellStatus(rank.Failed(argv[0], err))
 	}
 	if code != 0 {
 		return exitStatus(code)

@@ -94,7 +94,7 @@ func Start(c Config) (*Host, error) {
 func (h *Host) claim(state string, c Config) (err error) {
 	for _, p := range c.Spec.InPlace {
 		if resolved, _ := filepath.EvalSymlinks(state); job.Within(resolved, p) {
-			return fmt.Errorf("--in-place %q would hide the cache's own directory %q; choose a --dir outside it", p, state)
+			return fmt.Errorf("--in-place %q would hide the cache's own directory %q; keep the cache outside it, with --dir or --tmp-dir", p, state)
 		}
 	}
 	incarnation := rand.Uint64() | 1

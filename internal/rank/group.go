@@ -80,7 +80,7 @@ func (g *Group) Start(dir job.Dir, node, rank int) (*proc.Process, error) {
 	}
 	p, err := proc.Start(c)
 	if err != nil {
-		return nil, &StartError{g.command[0], err}
+		return nil, Failed(g.command[0], err)
 	}
 	return p, nil
 }

@@ -2,6 +2,7 @@
 package rank
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -44,6 +45,36 @@ func (e *StartError) Code() int {
 	return 126
 }
 
+// Failed returns the StartError of a command that the kernel refused with err. The
+// kernel blames a script for what is wrong with its first line, so it looks there.
+func Failed(command string, err error) *StartError {
+	if errors.Is(err, syscall.ENOEXEC) {
+		err = fmt.Errorf("%w; a script must start with a line such as #!/bin/sh", err)
+	} else if interpreter := interpreterOf(command); interpreter != "" && errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("its interpreter %q: %w", interpreter, syscall.ENOENT)
+		if strings.HasSuffix(interpreter, "\r") {
+			err = fmt.Errorf("%w; the script has Windows line endings, which dos2unix removes", err)
+		}
+	}
+	return &StartError{command, err}
+}
+
+// interpreterOf returns the program that a script's #! line names, or "".
+func interpreterOf(command string) string {
+	path, _ := exec.LookPath(command)
+	f, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer f.Close()
+	line, _ := bufio.NewReader(f).ReadSlice('\n')
+	rest, isScript := strings.CutPrefix(string(line), "#!")
+	if words := strings.FieldsFunc(rest, func(r rune) bool { return strings.ContainsRune(" \t\n", r) }); isScript && len(words) > 0 {
+		return words[0]
+	}
+	return ""
+}
+
 // Find looks for a program as a shell does.
 func Find(name string) (string, error) {
 	path, err := exec.LookPath(name)
@@ -73,5 +104,5 @@ func Become(args, environ []string) error {
 	for _, s := range ignored {
 		signal.Ignore(s)
 	}
-	return &StartError{args[0], syscall.Exec(path, args, environ)}
+	return Failed(args[0], syscall.Exec(path, args, environ))
 }
