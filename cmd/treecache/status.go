@@ -1,13 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/host"
+	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/status"
 )
 
@@ -17,13 +20,16 @@ func init() {
 		asJSON, prometheus bool
 	)
 	c := &cobra.Command{
-		Use:   "status --dir STATE [--json | --prometheus]",
+		Use:   "status [--dir STATE] [--json | --prometheus]",
 		Short: "Show the health and load of a running job",
 		Long:  `Ask one of this machine's nodes to gather the whole job's state through the tree.`,
 		Example: `  treecache status --dir /tmp/myjob
   treecache status --dir /tmp/myjob --json | jq '.nodes[] | select(.root)'`,
 		Args: cobra.NoArgs,
 		RunE: func(c *cobra.Command, _ []string) error {
+			if state = cmp.Or(state, os.Getenv(launch.DirVariable)); state == "" {
+				return errors.New("name the job with --dir; it can be left out under `treecache run`, and after `treecache start`")
+			}
 			j, err := host.Status(c.Context(), state)
 			switch {
 			case err != nil:
@@ -37,7 +43,7 @@ func init() {
 			return err
 		},
 	}
-	stateFlag(c, &state)
+	c.Flags().StringVar(&state, "dir", "", "the `directory` on this machine that holds the job's caches and mounts (default $"+launch.DirVariable+")")
 	c.Flags().BoolVar(&asJSON, "json", false, "print every node's state as JSON")
 	c.Flags().BoolVar(&prometheus, "prometheus", false, "print the job's totals in Prometheus's text format")
 	c.MarkFlagsMutuallyExclusive("json", "prometheus")

@@ -25,8 +25,8 @@ const (
 )
 
 const (
-	// dirVariable gives the directory that the cache has on every host.
-	dirVariable = "TREECACHE_DIR"
+	// DirVariable gives the directory that the cache has on every host.
+	DirVariable = "TREECACHE_DIR"
 	// cacheVariable describes a running cache to later commands.
 	cacheVariable = "TREECACHE_CACHE"
 
@@ -71,7 +71,7 @@ func (c Cache) prefix() string { return host.SlotDir(c.Dir, 0).Mount() }
 // Variables returns the settings that lead commands to c.
 func (c Cache) Variables() []string {
 	description, _ := json.Marshal(c) // never fails
-	return []string{job.PrefixVariable + "=" + c.prefix(), dirVariable + "=" + c.Dir, cacheVariable + "=" + string(description)}
+	return []string{job.PrefixVariable + "=" + c.prefix(), DirVariable + "=" + c.Dir, cacheVariable + "=" + string(description)}
 }
 
 // Environ returns the environment for a command.
