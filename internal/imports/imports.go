@@ -91,9 +91,6 @@ func (f *Follower) claim(m module) bool {
 // follow reads m's compiled file, and plans its imports.
 func (f *Follower) follow(at place, m module) {
 	for i, statement := range pyc.Imports(f.tree.Read(m.compiled())) {
-		if statement.Conditional {
-			continue
-		}
 		names := strings.FieldsFunc(statement.Module, func(r rune) bool { return r == '.' })
 		at, dir := at.then(i), m.dir
 		for level := statement.Level; level > 1 && dir != "/"; level-- {

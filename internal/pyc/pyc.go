@@ -11,7 +11,7 @@ const (
 	longestName = 255
 )
 
-// An Import is an import statement outside any function or class.
+// An Import is an import statement.
 type Import struct {
 	// Level counts the leading dots.
 	Level int
@@ -19,13 +19,11 @@ type Import struct {
 	Module string
 	// From lists the names after "from Module import".
 	From []string
-	// Conditional says that the module can be loaded without running the
-	// statement: it is in a branch of an if, or handles an exception.
-	Conditional bool
 }
 
-// Imports returns the imports of a .pyc file in order, or nil if it is not one
-// of a known version.
+// Imports returns in order the imports that loading a .pyc file will run, or nil
+// if it is not one of a known version. It leaves out those in a function, a
+// class, a branch of an if, or the handler of an exception.
 func Imports(file []byte) []Import {
 	if len(file) <= headerSize || string(file[2:4]) != "\r\n" || file[headerSize]&0x7f != 'c' {
 		return nil
@@ -64,15 +62,17 @@ func (v *version) scan(code []byte, constants, names []object) (imports []Import
 			if total += 1 + len(from.items); total > maxNames {
 				return imports
 			}
-			imports = append(imports, Import{max(level.number, 0), at(names, arg).name(), from.names(), next <= sure})
+			if next > sure {
+				imports = append(imports, Import{max(level.number, 0), at(names, arg).name(), from.names()})
+			}
 		case branch:
-			if v.absolute > 0 {
-				sure = max(sure, arg*v.absolute)
+			if v.absolute {
+				sure = max(sure, arg*v.unit)
 			} else {
-				sure = max(sure, next+v.jumpCache+2*arg)
+				sure = max(sure, next+v.jumpCache+arg*v.unit)
 			}
 		case skip:
-			sure = max(sure, next+2*arg)
+			sure = max(sure, next+arg*v.unit)
 		case exit:
 			if next > sure { // only handlers of exceptions follow
 				sure = len(code)

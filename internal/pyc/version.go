@@ -6,9 +6,10 @@ type version struct {
 	firstMagic int
 	// numbers and tables count the fields at the start and the end of a code object.
 	numbers, tables int
-	// absolute is the unit, in bytes, of a conditional jump's absolute target,
-	// or 0 if targets are relative.
-	absolute int
+	// unit is the bytes that a jump's argument counts in.
+	unit int
+	// absolute says that a conditional jump counts from the first instruction.
+	absolute bool
 	// jumpCache is how many bytes of cache follow a conditional jump.
 	jumpCache int
 	ops       map[byte]op
@@ -30,25 +31,25 @@ const (
 
 // versions is in the order of release, from 3.9 to 3.14.
 var versions = []version{
-	{3420, 6, 1, 1, 0, map[byte]op{
+	{3420, 6, 1, 1, true, 0, map[byte]op{
 		144: extendedArg, 100: loadConst, 108: importName, 114: branch, 115: branch, 121: branch, 110: skip, 83: exit, 130: exit,
 	}},
-	{3430, 6, 1, 2, 0, map[byte]op{
+	{3430, 6, 1, 2, true, 0, map[byte]op{
 		144: extendedArg, 100: loadConst, 108: importName, 114: branch, 115: branch, 121: branch, 110: skip, 83: exit, 130: exit,
 	}},
-	{3450, 5, 2, 0, 0, map[byte]op{
+	{3450, 5, 2, 2, false, 0, map[byte]op{
 		144: extendedArg, 100: loadConst, 108: importName, 114: branch, 115: branch, 128: branch, 129: branch,
 		110: skip, 83: exit, 130: exit,
 	}},
-	{3500, 5, 2, 0, 0, map[byte]op{
+	{3500, 5, 2, 2, false, 0, map[byte]op{
 		144: extendedArg, 100: loadConst, 108: importName, 114: branch, 115: branch, 128: branch, 129: branch,
 		110: skip, 83: exit, 121: exit, 130: exit,
 	}},
-	{3550, 5, 2, 0, 2, map[byte]op{
+	{3550, 5, 2, 2, false, 2, map[byte]op{
 		71: extendedArg, 83: loadConst, 75: importName, 97: branch, 98: branch, 99: branch, 100: branch,
 		79: skip, 36: exit, 103: exit, 101: exit,
 	}},
-	{3600, 5, 2, 0, 2, map[byte]op{
+	{3600, 5, 2, 2, false, 2, map[byte]op{
 		69: extendedArg, 82: loadConst, 94: loadSmallInt, 73: importName, 100: branch, 101: branch, 102: branch, 103: branch,
 		77: skip, 35: exit, 104: exit,
 	}},

@@ -12,7 +12,6 @@ import (
 
 	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/libraries"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -21,13 +20,12 @@ const hintedDirs = 32
 
 // guesses is the guesser, and the account of what its guesses were worth.
 type guesses struct {
-	followers followers
-
 	mu      sync.Mutex // guards the fields below
 	guesser guesser
 	fetched int64
 	unused  map[item.ID]struct{}
 	sweep   sweep
+	imports *imports.Follower
 }
 
 func (g *guesses) noteFetched(key item.Key) {
@@ -47,9 +45,6 @@ func (g *guesses) account() (fetched, unused int64) {
 // other nodes are likely to want it too. It does not wait.
 func (r *Root) Used(key item.Key, urgency item.Urgency) (popular bool) {
 	r.record.add(key)
-	if key.Index == 0 {
-		go r.follow(key, urgency)
-	}
 	r.guesses.mu.Lock()
 	defer r.guesses.mu.Unlock()
 	delete(r.guesses.unused, key.ID())
@@ -60,6 +55,7 @@ func (r *Root) Used(key item.Key, urgency item.Urgency) (popular bool) {
 			}
 			r.sweepBelow(path.Dir(key.Path))
 		}
+		r.follower().Used(key.Path)
 	}
 	// A preload is input, which each node may want a different part of.
 	return key.Kind != item.KindChunk && (urgency == item.Demand || r.loading.succeeded.Load())
@@ -82,46 +78,24 @@ func (r *Root) guess(p string, urgency item.Urgency) *directory {
 	return d
 }
 
-// followers read in a file which others will be loaded next.
-type followers struct {
-	made      once // guards the fields below
-	imports   *imports.Follower
-	libraries *libraries.Follower
+// follower returns the follower of Python's imports. The caller holds r.guesses.mu.
+func (r *Root) follower() *imports.Follower {
+	if r.guesses.imports == nil {
+		r.guesses.imports = imports.NewFollower(importTree{r}, max(r.spec.StorageCalls/4, 1))
+	}
+	return r.guesses.imports
 }
 
-func (r *Root) makeFollowers() error {
-	top, err := view.Live(r.ctx, source(r.ahead))
-	f, workers := &r.guesses.followers, max(r.spec.StorageCalls/8, 1)
-	f.imports, f.libraries = imports.NewFollower(importTree{r}, workers), libraries.NewFollower(top, r.spec.InPlace, 2*workers)
-	return err
-}
-
-// follow tells the followers of an item's first use. What they fetch comes back
-// here as used, which is how the libraries of libraries are found.
-func (r *Root) follow(key item.Key, urgency item.Urgency) {
-	f := &r.guesses.followers
-	if f.made.wait(r.ctx, r.makeFollowers) != nil {
-		return
-	}
-	if key.Kind == item.KindEntry && urgency == item.Demand {
-		f.imports.Used(key.Path)
-	}
-	if key.Kind != item.KindListing && libraries.Likely(key.Path) {
-		f.libraries.Follow(r.ctx, key.Path, key.Kind == item.KindChunk || urgency == item.Ahead)
-	}
-}
-
-// ahead is the source of followers. They are nearly always right, so what they
-// fetch is shown at once, which spares ranks a round trip.
-func (r *Root) ahead(ctx context.Context, key item.Key) (item.Answer, error) {
-	if r.council.Fetches(key.ID()) > 0 {
-		return r.through(item.Guess)(ctx, key) // which never fetches again
-	}
-	return r.through(item.Ahead)(ctx, key)
-}
-
-// An importTree is the snapshot as an imports.Tree.
+// An importTree is the snapshot as an imports.Tree. The follower is nearly always
+// right, so what it fetches is shown at once, which spares ranks a round trip.
 type importTree struct{ *Root }
+
+func (t importTree) ahead(ctx context.Context, key item.Key) (item.Answer, error) {
+	if t.council.Fetches(key.ID()) > 0 {
+		return t.through(item.Guess)(ctx, key) // which never fetches again
+	}
+	return t.through(item.Ahead)(ctx, key)
+}
 
 func (t importTree) List(dir string) item.Listing {
 	d, err := t.directory(t.ctx, t.ahead, dir)
