@@ -179,7 +179,7 @@ func (b *book) read(offset, size uint64) ([]byte, error) {
 // flush moves the tail to the file, or keeps it if the disk refuses.
 func (b *book) flush() error {
 	if b.file == nil {
-		f, err := b.disk.create(bookFile)
+		f, err := b.disk.create(bookFile, 0)
 		if err != nil {
 			return err
 		}

@@ -9,12 +9,15 @@ import (
 	"path/filepath"
 
 	"github.com/zeebo/xxh3"
+
+	"kestrel.example/treecache/internal/space"
 )
 
 // A disk holds a seat's files.
 type disk interface {
 	open(name string) (file, error)
-	create(name string) (file, error)
+	// create makes an empty file, whose first room bytes a full disk cannot refuse.
+	create(name string, room int64) (file, error)
 	rename(from, to string) error
 	remove(name string) error // succeeds if there is no such file
 }
@@ -32,8 +35,15 @@ func (d directory) path(name string) string { return filepath.Join(string(d), na
 
 func (d directory) open(name string) (file, error) { return os.OpenFile(d.path(name), os.O_RDWR, 0) }
 
-func (d directory) create(name string) (file, error) {
-	return os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+func (d directory) create(name string, room int64) (file, error) {
+	f, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := space.Reserve(f, 0, room); err != nil {
+		return nil, errors.Join(err, f.Close(), d.remove(name))
+	}
+	return f, nil
 }
 
 func (d directory) rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }

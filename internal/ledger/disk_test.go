@@ -9,13 +9,14 @@ import (
 // A memDisk is a disk in memory that can be made to fail.
 type memDisk struct {
 	files    map[string]*memFile
-	full     bool // writes stop half way
+	full     bool // writes past a file's room stop half way
 	readOnly bool // nothing can be changed, or even removed
 }
 
 type memFile struct {
 	disk *memDisk
 	data []byte
+	room int64
 }
 
 func newMemDisk() *memDisk { return &memDisk{files: map[string]*memFile{}} }
@@ -23,7 +24,7 @@ func newMemDisk() *memDisk { return &memDisk{files: map[string]*memFile{}} }
 func (d *memDisk) clone() *memDisk {
 	c := newMemDisk()
 	for name, f := range d.files {
-		c.files[name] = &memFile{c, bytes.Clone(f.data)}
+		c.files[name] = &memFile{c, bytes.Clone(f.data), f.room}
 	}
 	return c
 }
@@ -35,11 +36,14 @@ func (d *memDisk) open(name string) (file, error) {
 	return nil, fs.ErrNotExist
 }
 
-func (d *memDisk) create(name string) (file, error) {
+func (d *memDisk) create(name string, room int64) (file, error) {
 	if d.readOnly {
 		return nil, syscall.EROFS
 	}
-	d.files[name] = &memFile{disk: d}
+	if d.full && room > 0 {
+		return nil, syscall.ENOSPC
+	}
+	d.files[name] = &memFile{disk: d, room: room}
 	return d.files[name], nil
 }
 
@@ -64,7 +68,7 @@ func (f *memFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	if f.disk.readOnly {
 		return 0, syscall.EROFS
 	}
-	if f.disk.full {
+	if f.disk.full && offset+int64(len(p)) > f.room {
 		p, err = p[:len(p)/2], syscall.ENOSPC
 	}
 	f.data = append(f.data, make([]byte, max(0, int(offset)+len(p)-len(f.data)))...)

@@ -25,9 +25,10 @@
 // Raft is safe only if a voter forgets nothing. Nothing here is synced, so the
 // disk is trusted only under the same [Config.Incarnation], and only if it is
 // whole. Otherwise the node draws a new identity, and answers mail for the old
-// one by saying that it is gone. A seat that cannot write deletes its file and
-// goes on in memory. If it cannot delete either, it drops its identity before
-// it acknowledges anything.
+// one by saying that it is gone. A seat reserves space for its log, so a disk
+// that fills up costs it nothing for a long while. One that cannot write deletes
+// its file and goes on in memory until it can. If it cannot delete either, it
+// drops its identity before it acknowledges anything.
 //
 // # Founding
 //

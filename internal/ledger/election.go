@@ -17,6 +17,7 @@ const (
 )
 
 func (s *seat) tick() {
+	s.store.tick()
 	s.transfer.idle++
 	s.silence++
 	if s.raft.BasicStatus().RaftState == raft.StateLeader {

@@ -135,15 +135,30 @@ func TestACouncilWorksOnDisksThatTakeNothing(t *testing.T) {
 	require.NotEmpty(t, s.published)
 }
 
+func TestAJobOfTwoOutlivesRestartsOnAFullDisk(t *testing.T) {
+	s := runningSim(t, 0, machines(2, 1))
+	n, id := s.root, s.root.core.id
+	s.load(time.Millisecond)
+	n.disk.full = true
+	for range 3 {
+		s.run(5 * time.Second) // long enough for the log to be cut
+		s.kill(n)
+		s.start(n)
+		require.Equal(t, id, n.core.id)
+		require.True(t, s.hasRoot())
+	}
+}
+
 func TestASeatIsSavedAgainOnceItsDiskHasRoom(t *testing.T) {
 	s := runningSim(t, 0, machines(1, 1))
 	n := s.root
-	s.load(time.Millisecond)
 	n.disk.full = true
-	s.run(time.Second)
+	for i := range walRoom/MaxValue + 1 {
+		s.publish(n, idOf(i), MaxValue)
+	}
 	require.NotContains(t, n.disk.files, walFile)
 	n.disk.full = false
-	s.run(10 * time.Second)
+	s.run(time.Second + tickEvery)
 	id := n.core.id
 	s.kill(n)
 	s.start(n)

@@ -70,6 +70,7 @@ type store struct {
 	resumable   bool // the disk holds a wal of this identity
 	unsaved     bool // the disk failed, and the seat lives in memory
 
+	ticks   int
 	weight  int    // applied since the last compaction
 	lastCut uint64 // the applied index at the last compaction
 }
@@ -120,6 +121,9 @@ func (s *store) load(nodes int) error {
 	for _, u := range sv.updates {
 		s.hard = u.hard
 		_ = s.Append(u.entries) // never fails in memory
+	}
+	if f, err := s.disk.open(walFile); err == nil { // or else the next write starts another
+		s.wal = &wal{f, sv.size}
 	}
 	return nil
 }
@@ -197,14 +201,24 @@ func (s *store) survive(failure error) error {
 }
 
 // compact cuts the log when it is due. Memory keeps one more stretch than the
-// disk, for members that are a little behind. It also retries a failed disk.
+// disk, for members that are a little behind.
 func (s *store) compact() error {
 	if s.weight < compactEvery {
 		return nil
 	}
 	_ = s.Compact(s.lastCut) // fails only if there is nothing to cut
 	s.weight, s.lastCut = 0, s.applied.index
-	return s.survive(s.checkpoint())
+	if err := s.checkpoint(); s.wal == nil { // if there is one, it is whole, and only grows longer
+		return s.survive(err)
+	}
+	return nil
+}
+
+// tick tries a failed disk again, once a second.
+func (s *store) tick() {
+	if s.ticks++; s.unsaved && s.ticks%second == 0 && s.checkpoint() == nil {
+		s.log.Info("the ledger is on disk again")
+	}
 }
 
 func (s *store) closeWAL() {

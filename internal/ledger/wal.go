@@ -15,6 +15,8 @@ const (
 	walFile    = "ledger.wal"
 	walScratch = "ledger.new"
 	walHeader  = frameHeader + 8
+	// walRoom is reserved for each wal, which can then go on growing on a full disk.
+	walRoom = 4 << 20
 )
 
 // A wal is the file from which a restarted process resumes its seat. Its first
@@ -33,6 +35,7 @@ type saved struct {
 	council     uint64 // 0 unless bound
 	base        base
 	updates     []update
+	size        uint64 // of the file that it was read from
 }
 
 // An update is Raft's hard state, and entries that replace any from the same index on.
@@ -51,7 +54,7 @@ func (u update) frame() []byte {
 
 // createWAL replaces the wal on d in one step.
 func createWAL(d disk, s saved) (*wal, error) {
-	f, err := d.create(walScratch)
+	f, err := d.create(walScratch, walRoom)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +95,8 @@ func readWAL(d disk, nodes int) (s saved, err error) {
 	if !ok || len(length) != 8 || binary.LittleEndian.Uint64(length) > uint64(len(data)) {
 		return s, errDamaged
 	}
-	owner, data, ok := cutFrame(data[walHeader:max(walHeader, binary.LittleEndian.Uint64(length))])
+	s.size = max(walHeader, binary.LittleEndian.Uint64(length))
+	owner, data, ok := cutFrame(data[walHeader:s.size])
 	r := wire.NewReader(owner)
 	s.incarnation, s.id, s.council = r.Uint(), readIdentity(r, nodes), r.Uint()
 	if s.council != 0 {

@@ -1,0 +1,23 @@
+// Package space claims disk space ahead of need.
+package space
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Reserve makes sure that writes to a range of f will find space, where the file
+// system can promise that. It leaves f's size as it is.
+func Reserve(f *os.File, off, length int64) error {
+	for length > 0 {
+		switch err := unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, off, length); err {
+		case unix.EINTR:
+		case nil, unix.EOPNOTSUPP:
+			return nil
+		default:
+			return &os.PathError{Op: "reserve space in", Path: f.Name(), Err: err}
+		}
+	}
+	return nil
+}
