@@ -82,6 +82,11 @@ type result struct {
 	code           int
 }
 
+// mounting keeps programs from starting while this process has a file open on a
+// mount that it serves, as it has for a moment in standin.Mount. The child would
+// wait for us to close its copy, and our garbage collector for the child.
+var mounting sync.RWMutex
+
 // startProgram starts a program and does not wait for it.
 func startProgram(t testing.TB, program string, args ...string) *process {
 	t.Helper()
@@ -93,7 +98,10 @@ func startProgram(t testing.TB, program string, args ...string) *process {
 	var err error
 	p.stdin, err = p.cmd.StdinPipe()
 	require.NoError(t, err)
-	require.NoError(t, p.cmd.Start())
+	mounting.RLock()
+	err = p.cmd.Start()
+	mounting.RUnlock()
+	require.NoError(t, err)
 	go func() {
 		defer close(p.ended)
 		_ = p.cmd.Wait() // see ProcessState
@@ -197,7 +205,9 @@ func serveStandin(t testing.TB, c standin.Config) *standin.Server {
 func mountStandin(t testing.TB, server *standin.Server, name string) string {
 	t.Helper()
 	dir := t.TempDir()
+	mounting.Lock()
 	m, err := standin.Mount(server.Addr(), dir, standin.MountOptions{Name: name})
+	mounting.Unlock()
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, m.Close()) })
 	return dir
