@@ -41,7 +41,8 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		return fuse.Status(syscall.ENAMETOOLONG)
 	}
 	dir := fs.inodes.get(in.NodeId)
-	child, err := dir.node.Lookup(fs.deadlines.next(), name)
+	q := question{inode: in.NodeId, name: name}
+	child, err := dir.node.Lookup(fs.deadlines.next(q), name)
 	out.EntryValid = forever
 	switch {
 	case err == nil:
@@ -50,7 +51,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	case errno(err) == syscall.ENOENT:
 		fs.Counters.misses.Add(1) // node ID 0 is a miss that the kernel keeps
 	default:
-		return fs.fail(path.Join(dir.path(), name), err)
+		return fs.fail(q, path.Join(dir.path(), name), err)
 	}
 	return fuse.OK
 }
@@ -79,7 +80,7 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fu
 	link := fs.inodes.get(in.NodeId)
 	target := fs.target(link.node.Entry())
 	if len(target) >= unix.PathMax {
-		return nil, fs.fail(link.path(), &item.Refusal{Errno: syscall.ENAMETOOLONG, Reason: "the link's target is too long with the prefix"})
+		return nil, fs.fail(question{inode: in.NodeId}, link.path(), &item.Refusal{Errno: syscall.ENAMETOOLONG, Reason: "the link's target is too long with the prefix"})
 	}
 	return []byte(target), fuse.OK
 }
@@ -90,8 +91,9 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 	buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]
 	fs.Counters.reads.Add(1)
 	if len(buf) > 0 {
-		if err := file.node.ReadAt(fs.deadlines.next(), buf, int64(in.Offset)); err != nil {
-			return nil, fs.fail(file.path(), err)
+		q := question{inode: in.NodeId, off: in.Offset, end: in.Offset + uint64(len(buf))}
+		if err := file.node.ReadAt(fs.deadlines.next(q), buf, int64(in.Offset)); err != nil {
+			return nil, fs.fail(q, file.path(), err)
 		}
 	}
 	fs.Counters.readBytes.Add(int64(len(buf)))
@@ -100,9 +102,10 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 
 func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	dir := fs.inodes.get(in.NodeId)
-	listing, err := dir.node.List(fs.deadlines.next())
+	q := question{inode: in.NodeId}
+	listing, err := dir.node.List(fs.deadlines.next(q))
 	if err != nil {
-		return fs.fail(dir.path(), err)
+		return fs.fail(q, dir.path(), err)
 	}
 	if in.Offset == 0 {
 		fs.Counters.listings.Add(1)
@@ -150,9 +153,12 @@ func (*fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut,
 	return fuse.Status(syscall.ENOTTY)
 }
 
-// fail records that a rank is given err for path.
-func (fs *fileSystem) fail(path string, err error) fuse.Status {
+// fail records that a rank is given err for its question about path.
+func (fs *fileSystem) fail(q question, path string, err error) fuse.Status {
 	fs.Counters.fail(path, err)
+	if errno(err) == syscall.EIO { // a refusal costs no wait
+		fs.deadlines.failed(q)
+	}
 	return fuse.Status(errno(err))
 }
 

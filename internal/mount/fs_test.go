@@ -67,18 +67,23 @@ func TestOnlyARefusalReachesRanksAsItsErrno(t *testing.T) {
 	}
 }
 
-func TestAStuckReadFailsAtItsOwnDeadline(t *testing.T) {
+func TestAStuckReadFailsAtItsDeadlineAndItsRetriesAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fs := fileSystemOf(&stub{entry: item.Entry{Size: 1}, fail: func(ctx context.Context) error {
+		fs := fileSystemOf(&stub{entry: item.Entry{Size: 100}, fail: func(ctx context.Context) error {
 			<-ctx.Done()
 			return ctx.Err()
 		}})
-		for range 2 {
+		read := func(off uint64, size uint32) time.Duration {
 			start := time.Now()
-			_, code := fs.Read(nil, &fuse.ReadIn{InHeader: fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, Size: 1}, make([]byte, 1))
+			_, code := fs.Read(nil, &fuse.ReadIn{InHeader: fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, Offset: off, Size: size}, make([]byte, size))
 			assert.Equal(t, fuse.EIO, code)
-			assert.WithinRange(t, time.Now(), start.Add(patience), start.Add(patience+grain))
+			return time.Since(start)
 		}
+		assert.Equal(t, patience+grain, read(0, 10))
+		assert.Zero(t, read(0, 1))
+		assert.Zero(t, read(9, 1))
+		assert.Equal(t, patience+grain, read(10, 1), "another range")
+		assert.Equal(t, patience+grain, read(0, 1), "long after the failure")
 	})
 }
 

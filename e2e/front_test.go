@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/testbed/standin"
+)
+
+// The kernel retries a failed page for each rank in turn, and a saved file that
+// cannot be had from its snapshot is then tried on live storage.
+func TestRanksQueuedForAStalledPageAllGetTheirErrorInTime(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.write(t, "middle", 200, 8<<20)
+	p.write(t, "zone", 201, 8<<20) // keeps the former away from the manifest's range
+	server := serveStandin(t, standin.Config{Dir: p.top})
+	shared := mountStandin(t, server, "root")
+	treecache(t, "snapshot", "save", shared+"/sw", "--out", p.file).ok(t)
+	prefix := startCluster(t, 1, "--snapshot", shared+"/sw.snap").prefix(0)
+
+	server.SetMode(standin.Stall)
+	defer server.SetMode(standin.Up)
+	start := time.Now()
+	var ranks []*process
+	for range 4 {
+		ranks = append(ranks, startProgram(t, "env", "LC_ALL=C", "dd", "if="+prefix+shared+"/sw/middle", "bs=4096", "skip=1000", "count=1"))
+	}
+	for _, rank := range ranks {
+		assert.Contains(t, rank.wait(t).stderr, "Input/output error")
+	}
+	assert.Less(t, time.Since(start), 30*time.Second)
+}
+
+func TestFilesAreWarmedForRanksThatReadWholeDirectories(t *testing.T) {
+	t.Parallel()
+	const dirs, files = 20, 8
+	top := t.TempDir()
+	for d := range dirs {
+		require.NoError(t, os.MkdirAll(fmt.Sprint(top, "/sw/", d), 0o755))
+		for f := range files {
+			require.NoError(t, os.WriteFile(fmt.Sprint(top, "/sw/", d, "/", f), []byte(strings.Repeat(fmt.Sprint(d, f), 100)), 0o644))
+		}
+	}
+	treecache(t, "snapshot", "save", top+"/sw", "--out", top+"/sw.snap").ok(t)
+	c := startCluster(t, 1, "--snapshot", top+"/sw.snap")
+	read := func(d, f int) {
+		got, err := os.ReadFile(fmt.Sprint(c.prefix(0), top, "/sw/", d, "/", f))
+		require.NoError(t, err)
+		require.Equal(t, strings.Repeat(fmt.Sprint(d, f), 100), string(got))
+	}
+	for i := range (dirs - 1) * files {
+		read(i/files, i%files)
+	}
+	before := c.status(t).Nodes[0].Front.Reads
+	read(dirs-1, 0)
+	require.Eventually(t, func() bool { return c.status(t).Nodes[0].Front.Reads >= before+files }, patience, 10*time.Millisecond)
+	for f := range files {
+		read(dirs-1, f)
+	}
+	c.wait(t).ok(t)
+	assertNothingIsLeft(t, c.state)
+}
