@@ -1,0 +1,70 @@
+# Who answers a saved snapshot's lookups
+
+`stack` makes 400,000 misses and opens 40,000 files. Through FUSE each name is a request, and the kernel has
+no way to learn that a directory's listing is complete. A saved snapshot knows every name at the start, so
+something in the kernel could hold them.
+
+## The race
+
+One rank, one node, content computed in the server. Commit 4a5dcb3 has the race as `testbed/cmd/lookuprace`,
+with the overlay. The first column was taken on an idle machine, with go-fuse's own server. The second was
+taken at a load average near 100 on 32 cores, with the three side by side and the server of
+[fuse-requests](fuse-requests.md).
+
+| | 6 GB | the same files cut to 40 MB | set-up | FUSE requests |
+|---|---|---|---|---|
+| plain FUSE | 73.0 s | 27.4 s | | 521,000 |
+| tmpfs skeleton, overlaid on FUSE as a data-only layer | 30.7 s | 19.0 s | 0.7 s | 121,000 |
+| EROFS image in a FUSE file, buffered | 36.5 s | | 0.05 s | 67,000 |
+| EROFS image, direct I/O (kept) | 26.0 s | 10.7 s | 0.05 s | 82,000 |
+
+The overlay still looks each file up in FUSE, and its 0.7 s of set-up is a fifth of a warm `import`, spent on
+every node before any rank starts. The buffered image holds every page twice, and fresh memory is the dearest
+thing here. The image needs no set-up to speak of because it is never built: the layout takes 12 bytes a
+name, and blocks are made when the kernel reads them.
+
+## What the choice costs
+
+**The image needs root, and most users are not root.** They get plain FUSE. The overlay was raced as root, but
+is the one that could serve them, from a user namespace. It was not kept as a second tier because:
+
+- it needs data-only layers with `userxattr`, which only recent kernels have, while centres run 5.14;
+- every rank would have to enter the namespace, which a plain `srun` does not do;
+- an ordinary user's skeleton cannot hold other users' files as theirs, so owners would be wrong.
+
+It is the thing to build next if centres' kernels catch up.
+
+An image cannot show everything as storage does. The POSIX table found change times, block counts, directory
+sizes and `fsync`; `docs/mount.md` lists them. Live storage cannot use an image, since a directory's inode
+holds its size, and that takes its listing.
+
+## Warming
+
+With lookups gone, the rank still slept once for each file and each 128 KiB, and paid for each fresh page on
+its own core. A helper process now reads ahead of it into the page cache. Full `stack` from a saved snapshot
+on local disk, one node, on a busy machine; runs in one column were side by side.
+
+| | | | FUSE fallback |
+|---|---|---|---|
+| no warming | 32.4 s | | 45.1 s |
+| the rest of the directory that the rank is in | 22.5 s | 17.6 s | |
+| also 8 directories below for each cold one, 8 readers | | 12.9 s | |
+| the same with 4 readers (kept) | | 13.6 s | 39.7 s |
+
+A lead of 16 gained nothing over 8 (15.3 s against 14.7 s). Four readers are kept for their smaller share of the cores.
+The rank's own CPU time is about 7 s of that, and a node spends some 37 core-seconds in all, with no
+peak in the profile. Eight nodes on 32 cores therefore cannot do much better than 10 s.
+
+Warming hides the very reads that justify it, so every sixteenth directory is left cold as a trial. The
+sweep is off for a snapshot larger than the node's cache: that is more likely a data set, of which each
+node wants its own part.
+
+Two things that look simpler are unsafe. The front could read its own mount, or push pages with
+`FUSE_NOTIFY_STORE`. Either can leave one of its threads waiting for a request that the front itself must
+answer. Killed then, it could never close `/dev/fuse`, and ranks would hang. This was reasoned, not tried.
+For the same reason a child process mounts the image.
+
+## Wrong guesses
+
+- I expected fetching the snapshot in random order to be the limit. It was 1.3 s of waiting in 31 s.
+- The first image mount failed with EINVAL: nothing had made the kernel ask for the file's size.
