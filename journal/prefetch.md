@@ -1,0 +1,93 @@
+# Keeping storage busy with the right things
+
+With no look-ahead, `import` from live storage took 14.8 s on a quiet 8-core machine, where one node reading
+storage directly took 6.83 s and a recorded order 8.15 s. The launch was a chain of about 5,500 items at 2 ms
+each, and storage idled for half of it. Storage's own floor is 7.3 s, so there was room for almost no wrong guess.
+
+## Trees that are read whole
+
+Small `stack` on 8 real machines:
+
+| policy | seconds |
+|---|---|
+| no prefetch (commit 75990da) | not timed here; its `import` costs 14,620 operations |
+| a source file's compiled twin, and the rest of a directory; 4 in flight (212831f) | 11.3 |
+| the same with 16 in flight, and the sweep (4a6eea4) | 9.4 |
+
+## Which modules come next
+
+Each policy was replayed offline against recorded orders of four programs, given all the time that it wanted
+between two uses. Each cell is entries foreseen / fetched in vain.
+
+| policy | the `import` workload (5,174) | `scipy.optimize` (1,338) | `pandas` (1,177) | `pip list` (768) |
+|---|---|---|---|---|
+| all siblings of a used module | 3,453 / 1,251 | 927 / 619 | 747 / 581 | 469 / 643 |
+| every top-level import in a `.pyc`, all the way down | 4,858 / 3,520 | 1,202 / 5,158 | 1,056 / 5,452 | 575 / 576 |
+| only those that always run, all the way down (kept) | 4,790 / 16 | 1,183 / 27 | 1,047 / 27 | 557 / 29 |
+
+The plan was to take just the names out of a module and go a level or two deep, for fear of waste. But the
+waste comes from conditional imports, and one wrong edge drags in a whole package. Decoding the jumps costs a
+table of opcodes for each CPython, and then no limit on depth is needed. Most of what is still wasted is the
+modules frozen into the interpreter. The twin guess went, as the follower covers it.
+
+`go test ./internal/imports -run RecordedOrder -v -order FILE` repeats the last row. Record the order with
+commit 4a6eea4: a later one includes what the follower fetched.
+
+## Races on `import`
+
+On a 32-core virtual machine that ran nothing else. Its speed varied between sittings, so compare within a
+table only. In the first, the host was short of CPU: direct took 12.8 and 16.5 s, and warm 5.35 s. Single runs.
+
+| policy | 1 node | 16 nodes |
+|---|---|---|
+| twin only | | 35.2 |
+| follower, its items hidden until used (e4a4570), 3 workers | 15.7 | 20.4 |
+| the same, 8 workers | 17.8 | 24.6 |
+| follower, its items shown at once, 8 workers (kept) | 14.2 | 17.0 |
+
+Hiding lets the root count waste, but costs its own ranks a round trip for each item. With 0.3% waste there is
+little to count.
+
+In the second, direct took 7.23, 7.49 and 9.93 s, and warm 2.79 s. Order took 8.16 s on 1 node and 11.16 s on
+16, which shared the 32 cores and used some 350 CPU seconds.
+
+| policy | 1 node, three runs | 16 nodes, one run |
+|---|---|---|
+| 4 workers | 9.49, 9.67, 9.72 | |
+| 4 workers, and `DT_NEEDED` libraries followed (574eda3) | 9.25, 9.65, 9.89 | 14.29 |
+| 8 workers, and libraries | 9.76, 9.84, 10.29 | 12.07 |
+| 12 workers, but 2 while a rank waits for a library or chunk; and libraries | 9.87, 9.98, 10.51 | 12.20 |
+
+I expected the loader's chain of libraries to be the critical path, and the follower's depth in storage's queue
+to slow it. Neither following libraries nor yielding to them gained anything. Commit fb26c5a removed the
+library follower; it may yet pay for a program that is all libraries. 8 workers were kept: they lose 0.2 s
+on one node, but 4 cannot fill storage once each grant crosses a network.
+
+## Wasted guesses
+
+- 160 items of `import` were wasted in `lib/`. I blamed three like-named libraries in a row, which set off a
+  window of 128, and made a streak earn its window. The waste stayed: half of the directory's files were indeed
+  used. The threshold is now three quarters, and `import` fell from about 15,350 operations to 14,850, some of
+  that from less read-ahead of chunks.
+- The 220 unused items of `mixed` are not guesses at files. They are the listings below `--path` and the working
+  directory, which keep names provable when a job writes there. They run last, and stay.
+
+## Operations that were not saved
+
+Of about 14,800, 4,100 go on source files' attributes, 6,100 on compiled files and 2,800 on directories. Direct
+needs 9,800 because it proves nothing. So a recorded order cannot beat direct where direct is limited by the
+count of operations; it does where each call is slow.
+
+| idea | would save | why not |
+|---|---|---|
+| trust a lookup's attributes for a source file | 2,060 | they may come from the client's cache, and nothing proves that a lookup reached the server |
+| grant a directory's entry and listing together, and share the stat | 700 | the first stat is what makes a client drop names cached before the instant; without it such a listing must be thrown away and fetched again, with no fault |
+| stop reading small files along with attributes during `ls -lR` | a third of `walk` | the root never sees a read of inline content; and whether a file is inline must follow from the snapshot alone, or two fetches of one entry could differ |
+
+These three were reasoned about, and not built.
+
+## Memory
+
+Half of the root's live heap is storage's 1 MiB buffers and a third the node's, about 45 MiB in all, and the
+collector lets the heap grow to twice that. With `GOGC=25` the node's peak on `import` fell from 174 to 78 MiB
+(one run each, on a busy machine).
