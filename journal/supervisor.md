@@ -62,6 +62,15 @@ supervisor is awake for them, so a paused machine does not wake up and kill ever
 cache process time to meet a read's deadline: the test with a process held by `ptrace` gets its data at
 18.2 s. With 20 nodes and 200 spinning ranks on one core for a minute, nothing was killed.
 
+With 40 nodes and 80 spinning ranks a starved cache process once was. The 18 s were not what they seemed: a
+probe gives up after the link's 1.5 s, so a process that always answers in 2 s never answers. The same load
+for 70 s did not show it again, nor did a starved supervisor, whose late ticks do not count. It reproduces with
+the cache process alone at idle priority, on one core with 40 spinners: killed once in 45 s. Now a failed probe
+is excused while one of the child's threads is runnable and it has had under 5 s of processor time since it
+last answered, and the same run killed nothing. A stopped or deadlocked child is not excused, and a spinning
+one only for those 5 s. A probe without the link's limit was the other option, not built: it would not cover
+a child that is starved before it listens.
+
 ## Whose directory
 
 A lock file marks a directory as a node's, and only known names are ever removed. The first version

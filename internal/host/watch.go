@@ -19,6 +19,10 @@ const (
 	probeBeats = 2
 	hungBeats  = 9
 
+	// fairChance is the processor time after which a child that has answered no
+	// probe can no longer be taken for starved.
+	fairChance = 5 * time.Second
+
 	// exitWait bounds the wait for a killed child, which may be stuck in a call
 	// to stalled storage. It will run no more code of its own.
 	exitWait = 2 * time.Second
@@ -37,7 +41,8 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 
 	var (
 		silence int
-		answer  chan error // not nil while a probe is out
+		cpuTime time.Duration // the child's, at its last answer
+		answer  chan error    // not nil while a probe is out
 		resume  <-chan time.Time
 	)
 	for {
@@ -54,7 +59,9 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 			c.node.notify("resumed its %s, which was stopped", c.name)
 		case err := <-answer:
 			if answer = nil; err == nil {
-				silence = 0
+				silence, cpuTime = 0, c.CPUTime()
+			} else if c.Runnable() && c.CPUTime()-cpuTime < fairChance {
+				silence = probeBeats // it is waiting for a core, and so would another
 			}
 		case <-beats.C:
 			if silence++; silence >= hungBeats {

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -53,4 +54,12 @@ func TestUndisturbedLeavesExitsToTheCaller(t *testing.T) {
 	for range 20 {
 		require.NoError(t, Undisturbed(exec.Command("true").Run))
 	}
+}
+
+func TestBusyProcessIsRunnableAndStoppedOneIsNot(t *testing.T) {
+	p := shell(t, "while :; do :; done", Command{})
+	require.Eventually(t, func() bool { return p.Runnable() && p.CPUTime() > 10*time.Millisecond }, time.Minute, time.Millisecond)
+	p.Signal(syscall.SIGSTOP)
+	<-p.Stops()
+	assert.False(t, p.Runnable())
 }
