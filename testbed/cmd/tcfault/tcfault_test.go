@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -51,11 +52,15 @@ func TestPromisesHoldInAShortSeededRun(t *testing.T) {
 func TestJobsOfOneOrTwoNodesOutliveTheirProcesses(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
+	var both sync.WaitGroup
 	for _, nodes := range []string{"1", "2"} {
-		out, err := tcfault("run", "--nodes", nodes, "--seconds", "14", "--cache-size", "64MiB", "--rest", "50ms", "--only", "kill-cache")
-		require.NoError(t, err, out)
-		assert.Contains(t, out, "kill-cache:")
+		both.Go(func() {
+			out, err := tcfault("run", "--nodes", nodes, "--seconds", "14", "--cache-size", "64MiB", "--rest", "50ms", "--only", "kill-cache")
+			assert.NoError(t, err, out)
+			assert.Contains(t, out, "kill-cache:")
+		})
 	}
+	both.Wait()
 }
 
 // The product is wrapped so that its ranks are sent straight to storage.
