@@ -25,6 +25,7 @@ type health struct {
 
 	mu       sync.Mutex // guards the fields below
 	watchers int
+	holders  int
 	ticking  bool
 	silent   int
 	lastUse  time.Time
@@ -50,11 +51,25 @@ func (l *Link) Watch() (stop func()) {
 	}
 }
 
-// IdleSince returns when the link was last watched, and false if it is now.
+// Hold marks the link as in use until release is called, and does not judge it.
+func (l *Link) Hold() (release func()) {
+	h := &l.health
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.holders++
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.holders--
+		h.lastUse = time.Now()
+	}
+}
+
+// IdleSince returns when the link was last watched or held, and false if it is now.
 func (l *Link) IdleSince() (time.Time, bool) {
 	l.health.mu.Lock()
 	defer l.health.mu.Unlock()
-	return l.health.lastUse, l.health.watchers == 0
+	return l.health.lastUse, l.health.watchers+l.health.holders == 0
 }
 
 func (l *Link) tickLater() {

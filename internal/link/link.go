@@ -183,7 +183,9 @@ func (l *Link) Call(ctx context.Context, op Op, body []byte) ([]byte, error) {
 // Answer runs work on a goroutine of its own, and replies to the call m with
 // the result. The work's context ends with the link.
 func (l *Link) Answer(m Message, work func(context.Context) ([]byte, error)) {
+	release := l.Hold()
 	go func() {
+		defer release()
 		body, err := work(l.ctx)
 		f := frame{op: opReply, call: m.call, body: body}
 		if err != nil {

@@ -22,6 +22,10 @@ const (
 	// notice that a cut has healed.
 	connectLimit = 4 * time.Second
 	maxUnsent    = 64
+	// A node that has not been tried for staleAfter may well be back, so callers
+	// wait as long as secondChance for the dial that will tell.
+	staleAfter   = time.Second
+	secondChance = 250 * time.Millisecond
 )
 
 // ErrDown reports a node that is not answering.
@@ -29,31 +33,36 @@ var ErrDown = errors.New("node is not answering")
 
 // A contact is what is known of a node that this one has wanted to reach.
 type contact struct {
-	peer     *Peer
-	dialling chan struct{} // closed when the dial in progress is over or overdue
-	down     bool
-	pause    time.Duration
-	retryAt  time.Time
-	unsent   []func(*Peer)
+	peer      *Peer
+	dialling  chan struct{} // closed when the dial in progress is over or overdue
+	down      bool
+	pause     time.Duration
+	retryAt   time.Time
+	hopeUntil time.Time // until then, callers wait for the dial although the node was down
+	unsent    []func(*Peer)
 }
 
 // Reach returns a link to node. It waits for a dial only if the node is not
-// known to be down, and then for about link.Patience. So callers move on
-// quickly, while a dial in the background finds a node that has come back.
+// known to be down just now, and then for about link.Patience. So callers move
+// on quickly, while a dial in the background finds a node that has come back.
 func (m *Mesh) Reach(ctx context.Context, node topology.Node) (*Peer, error) {
 	for {
 		m.mu.Lock()
 		c := m.contact(node)
-		peer, down, dialling := c.peer, c.down, c.dialling
+		peer, down, dialling, hope := c.peer, c.down, c.dialling, time.Until(c.hopeUntil)
 		m.mu.Unlock()
+		var hopeless <-chan time.Time
 		switch {
 		case peer != nil:
 			return peer, nil
-		case down:
+		case down && hope <= 0:
 			return nil, ErrDown
+		case down:
+			hopeless = time.After(hope)
 		}
 		select {
 		case <-dialling:
+		case <-hopeless:
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
@@ -91,7 +100,7 @@ func (m *Mesh) heardFrom(node topology.Node) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if c := m.contacts[node]; c != nil && c.down {
-		c.retryAt = time.Time{}
+		c.retryAt = time.Time{} // long ago
 		m.contact(node)
 	}
 }
@@ -104,25 +113,35 @@ func (m *Mesh) contact(node topology.Node) *contact {
 		c = &contact{}
 		m.contacts[node] = c
 	}
-	if c.peer != nil && c.peer.Err() != nil {
-		// A link that was merely closed says nothing. The next dial will.
-		if errors.Is(c.peer.Err(), link.ErrSilent) {
-			m.giveUp(c)
-		}
-		c.peer = nil
-	}
+	m.dropEnded(c)
 	if c.peer == nil && c.dialling == nil && !time.Now().Before(c.retryAt) {
+		if time.Since(c.retryAt) > staleAfter {
+			c.hopeUntil = time.Now().Add(secondChance)
+		}
 		c.dialling = make(chan struct{})
 		go m.dial(node, c, c.dialling)
 	}
 	return c
 }
 
+// dropEnded lets go of c's link if that has ended. The caller holds m.mu.
+func (m *Mesh) dropEnded(c *contact) {
+	if c.peer == nil || c.peer.Err() == nil {
+		return
+	}
+	// A link that was merely closed says nothing. The next dial will.
+	if errors.Is(c.peer.Err(), link.ErrSilent) {
+		m.giveUp(c)
+		c.retryAt = time.Now()
+	}
+	c.peer = nil
+}
+
 func (m *Mesh) giveUp(c *contact) {
 	if !c.down && c.pause > 0 { // it was reached before
 		m.Suspicions.Add(1)
 	}
-	c.down = true
+	c.down, c.hopeUntil = true, time.Time{}
 }
 
 func (m *Mesh) dial(node topology.Node, c *contact, over chan struct{}) {
@@ -161,6 +180,10 @@ func (m *Mesh) dial(node topology.Node, c *contact, over chan struct{}) {
 		return
 	}
 	m.run(peer, m.dialled, maxDialled)
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.dropEnded(c) // or each node ever dialled would cost a link's buffers
 }
 
 func (m *Mesh) connect(node topology.Node) (*Peer, error) {

@@ -71,3 +71,46 @@ func TestANodeThatComesBackIsUsedAgain(t *testing.T) {
 		return err == nil
 	}, time.Minute, 10*time.Millisecond)
 }
+
+func TestAnOldFailureIsNotHeldAgainstANode(t *testing.T) {
+	spec, l := twoNodes(t)
+	go start(t, spec, 1).Accept(l)
+	m := start(t, spec, 0)
+	m.contacts[1] = &contact{down: true, retryAt: time.Now().Add(-time.Hour)}
+	began := time.Now()
+	if _, err := m.Reach(t.Context(), 1); err != nil { // as it may be on a starved machine
+		require.GreaterOrEqual(t, time.Since(began), secondChance)
+	}
+}
+
+func TestAnEndedLinkIsLetGo(t *testing.T) {
+	spec, l := twoNodes(t)
+	go start(t, spec, 1).Accept(l)
+	m := start(t, spec, 0)
+	p, err := m.Reach(t.Context(), 1)
+	require.NoError(t, err)
+	p.Close(errCrowded)
+	require.Eventually(t, func() bool {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return m.contacts[1].peer == nil
+	}, time.Minute, time.Millisecond)
+}
+
+func TestACrowdDoesNotCloseALinkThatIsHeld(t *testing.T) {
+	set := map[*Peer]struct{}{}
+	peers := make([]*Peer, 3)
+	for i := range peers {
+		conn, _ := net.Pipe()
+		peers[i] = &Peer{Link: link.New(t.Context(), link.Batch(conn))}
+		set[peers[i]] = struct{}{}
+	}
+	defer peers[0].Hold()()
+	peers[1].Answer(link.Message{}, func(ctx context.Context) ([]byte, error) { <-ctx.Done(); return nil, nil })
+	for range peers {
+		closeIdlest(set)
+	}
+	require.NoError(t, peers[0].Err())
+	require.NoError(t, peers[1].Err())
+	require.ErrorIs(t, peers[2].Err(), errCrowded)
+}
