@@ -27,15 +27,18 @@ type Client struct {
 
 	hits, misses, waited, reconnects atomic.Int64
 
-	mu    sync.Mutex // guards link, waits and each wait's fields
+	mu    sync.Mutex // guards the fields below, and each wait's
 	link  *link.Link // nil while the cache process is away
 	waits map[item.ID]*wait
+	// stranded is the last word that the job has no root, heard at strandedAt.
+	stranded   protocol.Stranded
+	strandedAt time.Time
 }
 
 // New returns a Client that lasts as long as its process. It calls report to
 // fill in the mount's own counters when the job's status is gathered.
 func New(local job.Local, cache *os.File, report func(*status.Front)) (*Client, error) {
-	reader, err := store.NewReader(cache, store.SaltOf(local.Spec))
+	reader, err := store.NewReader(local, cache)
 	if err != nil {
 		return nil, err
 	}
@@ -66,6 +69,12 @@ func (c *Client) handle(l *link.Link, m link.Message) error {
 	case protocol.OpFail:
 		fail, err := protocol.ReadFail(m.Body)
 		c.end(fail.ID, fail)
+		return err
+	case protocol.OpStranded:
+		stranded, err := protocol.ReadStranded(m.Body, job.MaxNodes, job.MaxStripes)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.stranded, c.strandedAt = stranded, time.Now()
 		return err
 	case protocol.OpReport:
 		l.Answer(m, func(context.Context) ([]byte, error) {

@@ -106,7 +106,16 @@ func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error
 	case <-overdue.C:
 	case <-ctx.Done():
 	}
-	return fmt.Errorf("%v did not arrive in time: storage is stalled or overloaded, or this node is cut off", key)
+	return fmt.Errorf("%v did not arrive in time: %s", key, c.whyLate())
+}
+
+func (c *Client) whyLate() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.strandedAt) < protocol.StrandedLasts {
+		return c.stranded.String()
+	}
+	return "storage is stalled or overloaded, or this node is cut off"
 }
 
 // Prefetch starts to bring an item into the cache, unless it is there or on its way.

@@ -11,6 +11,7 @@ import (
 	"kestrel.example/treecache/internal/link"
 	"kestrel.example/treecache/internal/mesh"
 	"kestrel.example/treecache/internal/protocol"
+	"kestrel.example/treecache/internal/root"
 )
 
 // A flight is the one effort to get an item that is not cached. It goes on
@@ -151,7 +152,7 @@ func (n *node) arrive(have protocol.Have, from *mesh.Peer) error {
 }
 
 func errCannotStore(err error) error {
-	return &protocol.Fail{Reason: fmt.Sprintf("cannot write to the cache: %v", err), Local: true}
+	return &protocol.Fail{Reason: fmt.Sprintf("cannot write to the cache: %v", err), Scope: protocol.Local}
 }
 
 // land ends the flight of an item that is now cached, and passes the item on.
@@ -171,7 +172,9 @@ func (n *node) fail(id item.ID, approve func(*flight) bool, err error) {
 	}
 	fail := &protocol.Fail{ID: id, Reason: err.Error()}
 	if cause, ok := errors.AsType[*protocol.Fail](err); ok {
-		fail.Local = cause.Local
+		fail.Scope = cause.Scope
+	} else if errors.Is(err, root.ErrUnwanted) {
+		fail.Scope = protocol.Unwanted
 	}
 	for _, a := range f.askers {
 		a.link.Send(protocol.OpFail, fail.Encode())
@@ -180,12 +183,15 @@ func (n *node) fail(id item.ID, approve func(*flight) bool, err error) {
 
 // failed handles a peer's word that it cannot get an item.
 func (n *node) failed(fail *protocol.Fail, from *mesh.Peer) {
-	if !fail.Local {
+	switch fail.Scope {
+	case protocol.Everywhere:
 		n.fail(fail.ID, func(f *flight) bool { return f.parent == from }, fail)
-		return
-	}
-	for _, s := range n.stripes {
-		s.shun(from.Node)
+	case protocol.Unwanted: // a rank's wish may have crossed it on the way
+		n.fail(fail.ID, func(f *flight) bool { return f.parent == from && f.need.Urgency() >= item.Guess }, root.ErrUnwanted)
+	case protocol.Local:
+		for _, s := range n.stripes {
+			s.shun(from.Node)
+		}
 	}
 	n.askAgain(fail.ID, from)
 }

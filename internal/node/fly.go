@@ -21,10 +21,7 @@ const (
 	// insistAfter is when the other is asked to get the item too, in case the
 	// parent is cut off from above.
 	insistAfter = 3 * doubtAfter
-	// desperateAfter is how long a node that can reach none of its parents
-	// waits before it turns to the root.
-	desperateAfter = 2 * time.Second
-	pauseFor       = 25 * time.Millisecond
+	pauseFor    = 25 * time.Millisecond
 )
 
 // pause waits a moment before something is tried again.
@@ -37,7 +34,7 @@ func pause(ctx context.Context) {
 
 // fly tries one source after another until f has ended.
 func (n *node) fly(f *flight) {
-	began := time.Now()
+	var lost time.Time // since when there has been nobody to ask
 	if n.store.Evicted(f.id) && !n.council.Leading() {
 		n.askKeepers(n.ctx, f.id) // the item's arrival ends f
 	}
@@ -48,11 +45,16 @@ func (n *node) fly(f *flight) {
 		}
 		switch {
 		case n.council.Leading():
+			lost = time.Time{}
 			n.fromRoot(ctx, f, need)
 		case need&^(protocol.Guess|protocol.Idle) == 0: // the guess of a root that no longer is one
 			n.fail(f.id, f.stillFor(need), ledger.ErrNotRoot)
-		default:
-			n.fromParent(ctx, f, need, time.Since(began) > desperateAfter)
+		case n.fromParent(ctx, f, need):
+			lost = time.Time{}
+		case lost.IsZero():
+			lost = time.Now()
+		case time.Since(lost) > strandedAfter:
+			n.strand(f.stripe)
 		}
 	}
 }
@@ -71,6 +73,9 @@ func (n *node) attempt(f *flight) (ctx context.Context, _ protocol.Need, ok bool
 }
 
 func (n *node) fromRoot(ctx context.Context, f *flight, need protocol.Need) {
+	n.mu.Lock()
+	f.parent = nil // a failure that it reports now must not end this fetch
+	n.mu.Unlock()
 	switch err := n.root().Fetch(ctx, f.key, need.Urgency()); {
 	case err == nil:
 		n.land(protocol.Have{ID: f.id}, f.itself, nil)
@@ -88,7 +93,9 @@ func (f *flight) stillFor(need protocol.Need) func(*flight) bool {
 	return func(other *flight) bool { return other == f && f.need == need }
 }
 
-func (n *node) fromParent(ctx context.Context, f *flight, need protocol.Need, desperate bool) {
+// fromParent asks upstream for f's item, and waits until there is reason to
+// choose again. It returns false if there was nobody to ask.
+func (n *node) fromParent(ctx context.Context, f *flight, need protocol.Need) bool {
 	// The root fetches no more until keepers have their copies, so those must
 	// not queue behind items that it has yet to fetch.
 	if need&protocol.Keeping == 0 {
@@ -97,13 +104,13 @@ func (n *node) fromParent(ctx context.Context, f *flight, need protocol.Need, de
 		case window <- struct{}{}:
 			defer func() { <-window }()
 		case <-ctx.Done():
-			return
+			return true
 		}
 	}
-	parent := n.upstream(ctx, f.stripe, desperate)
+	parent := n.upstream(ctx, f.stripe)
 	if parent == nil {
 		pause(ctx)
-		return
+		return false
 	}
 	defer parent.Watch()()
 
@@ -118,11 +125,12 @@ func (n *node) fromParent(ctx context.Context, f *flight, need protocol.Need, de
 	for waited := doubtAfter; ; waited += doubtAfter {
 		select {
 		case <-ctx.Done():
-			return
+			return true
 		case <-parent.Done():
-			return
+			return true
 		case <-doubt.C:
-			if need&protocol.Demand != 0 && f.key != item.Start {
+			// The start takes as long as the preload, so slowness tells nothing of it.
+			if need&protocol.Demand != 0 && (f.key != item.Start || f.stripe.isStranded()) {
 				go n.secondOpinion(f, parent, waited%insistAfter == 0)
 			}
 			doubt.Reset(doubtAfter)

@@ -49,6 +49,10 @@ func (n *node) handlePeer(from *follower, m link.Message) error {
 		return serve(protocol.ReadFollow(m.Body, len(n.stripes)))(func(f protocol.Follow) {
 			n.stripes[f.Stripe].setFollower(from, f.On)
 		})
+	case protocol.OpStranded:
+		return serve(protocol.ReadStranded(m.Body, n.topology.Nodes(), len(n.stripes)))(func(s protocol.Stranded) {
+			n.hearStranded(s, p)
+		})
 	case protocol.OpPeek:
 		return serve(protocol.ReadID(m.Body))(func(id item.ID) {
 			answer(func(ctx context.Context) ([]byte, error) { return nil, n.show(ctx, id, p.Link) })

@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/link"
+	"kestrel.example/treecache/internal/mesh"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/store"
 	"kestrel.example/treecache/internal/topology"
@@ -24,13 +25,19 @@ const neighbourCheck = 2 * time.Second
 
 var errNoRoom = errors.New("no room for a last copy")
 
-// call makes a call on another node.
-func (n *node) call(ctx context.Context, to topology.Node, op link.Op, body []byte) ([]byte, error) {
-	p, err := n.mesh.Reach(ctx, to)
-	if err != nil {
-		return nil, err
+// call makes a call on another node. A link may close under it while the node is
+// well, to make room or because its process is replaced, so it tries a second.
+func (n *node) call(ctx context.Context, to topology.Node, op link.Op, body []byte) (reply []byte, err error) {
+	for range 2 {
+		var p *mesh.Peer
+		if p, err = n.mesh.Reach(ctx, to); err != nil {
+			break
+		}
+		if reply, err = p.Call(ctx, op, body); answered(err) || p.Err() == nil {
+			break
+		}
 	}
-	return p.Call(ctx, op, body)
+	return reply, err
 }
 
 // answered reports whether a call that returned err was replied to.
@@ -187,10 +194,16 @@ func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node
 	return err
 }
 
+// A neighbour is one life of a node. All nodes of a machine share an incarnation.
+type neighbour struct {
+	node        topology.Node
+	incarnation uint64
+}
+
 // watchNeighbours mends all that is kept here whenever the nearest live keeper
 // on either side changes, or comes back as a new incarnation.
 func (n *node) watchNeighbours() {
-	var known [2]uint64
+	var known [2]neighbour
 	for {
 		select {
 		case <-n.ctx.Done():
@@ -200,11 +213,11 @@ func (n *node) watchNeighbours() {
 		if _, kept := n.store.Used(); kept == 0 {
 			continue
 		}
-		var now [2]uint64
+		var now [2]neighbour
 		for side, nodes := range n.topology.Neighbours(n.self) {
 			if p := n.firstUp(n.ctx, nodes); p != nil {
 				p.Watch()()
-				now[side] = p.Incarnation
+				now[side] = neighbour{p.Node, p.Incarnation}
 			}
 		}
 		if now == known {

@@ -54,6 +54,7 @@ type node struct {
 	front    atomic.Pointer[link.Link]
 	// askAround paces the search for news by a node that can find no root.
 	askAround rate.Sometimes
+	complain  rate.Sometimes
 	// opened is closed once all of the above is set.
 	opened chan struct{}
 
@@ -72,8 +73,12 @@ func Run(ctx context.Context, local job.Local, cache *os.File, peers net.Listene
 	if err != nil {
 		return err
 	}
+	return n.run(local.Dir, peers)
+}
+
+func (n *node) run(dir job.Dir, peers net.Listener) error {
 	defer n.council.Close()
-	control, err := protocol.Listen(local.Dir)
+	control, err := protocol.Listen(dir)
 	if err != nil {
 		return err
 	}
@@ -95,12 +100,13 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 		topology:  topology.New(hosts, spec.FanOut, spec.Stripes),
 		flights:   map[item.ID]*flight{},
 		askAround: rate.Sometimes{Interval: time.Second},
+		complain:  rate.Sometimes{Interval: time.Minute},
 		opened:    make(chan struct{}),
 	}
 	for s := range topology.Stripe(n.topology.Stripes()) {
 		n.stripes = append(n.stripes, newStripe(s, n.topology.Parents(n.self, s)))
 	}
-	if n.store, err = store.Open(cache, n.salt); err != nil {
+	if n.store, err = store.Open(local, cache); err != nil {
 		return nil, err
 	}
 	n.unkept = semaphore.NewWeighted(max(n.store.Capacity()/8, item.MaxSealed))

@@ -1,11 +1,11 @@
 package node
 
 import (
-	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/mesh"
@@ -19,11 +19,6 @@ const (
 	window = 256
 	// shunFor is how long a parent that is alive but of no use is passed over.
 	shunFor = 10 * time.Second
-	// dialAhead is how many stand-ins are dialled at once when a parent is lost.
-	dialAhead = 3
-	// lateStart is how long a node that has just started waits for each parent
-	// before it tries the next as well. At a launch they are late, not lost.
-	lateStart = 400 * time.Millisecond
 )
 
 // A stripe is this node's place in one tree.
@@ -31,15 +26,24 @@ type stripe struct {
 	number  topology.Stripe
 	parents []topology.Node
 	windows [item.Guess]chan struct{} // by urgency; holds a token for each item asked
+	// announcing paces the word that this node is stranded.
+	announcing rate.Sometimes
 
 	mu        sync.Mutex // guards the fields below
 	shunned   map[topology.Node]time.Time
+	orphaned  time.Time // since when no parent has answered, or zero
+	stranded  time.Time // when a node above last said that it was
 	followed  *mesh.Peer
-	followers []*follower // replaced, never changed
+	release   func()               // ends the hold on followed
+	followers []*follower          // replaced, never changed
+	holds     map[*follower]func() // keep a crowd from closing the followers' links
 }
 
 func newStripe(number topology.Stripe, parents []topology.Node) *stripe {
-	s := &stripe{number: number, parents: parents, shunned: map[topology.Node]time.Time{}}
+	s := &stripe{
+		number: number, parents: parents, announcing: rate.Sometimes{Interval: time.Second},
+		shunned: map[topology.Node]time.Time{}, holds: map[*follower]func(){},
+	}
 	for i := range s.windows {
 		s.windows[i] = make(chan struct{}, window)
 	}
@@ -71,18 +75,25 @@ func (s *stripe) follow(p *mesh.Peer) {
 	}
 	if s.followed != nil {
 		s.followed.Send(protocol.OpFollow, protocol.Follow{Stripe: s.number}.Encode())
+		s.release()
 	}
 	if s.followed = p; p != nil {
 		p.Send(protocol.OpFollow, protocol.Follow{Stripe: s.number, On: true}.Encode())
+		s.release = p.Hold()
 	}
 }
 
 func (s *stripe) setFollower(f *follower, on bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.followers = slices.DeleteFunc(slices.Clone(s.followers), func(other *follower) bool { return other == f })
-	if on {
-		s.followers = append(s.followers, f)
+	switch release, follows := s.holds[f]; {
+	case on && !follows:
+		s.holds[f] = f.Hold()
+		s.followers = append(slices.Clip(s.followers), f)
+	case !on && follows:
+		release()
+		delete(s.holds, f)
+		s.followers = slices.DeleteFunc(slices.Clone(s.followers), func(other *follower) bool { return other == f })
 	}
 }
 
@@ -92,54 +103,17 @@ func (s *stripe) following() []*follower {
 	return s.followers
 }
 
-// upstream returns the peer to ask for a stripe's items, and follows it. It
-// returns nil if this node is the root, or can reach nobody just now. Below the
-// top of the tree it turns to the root only if desperate.
-func (n *node) upstream(ctx context.Context, s *stripe, desperate bool) *mesh.Peer {
-	news, _ := n.council.News()
-	if news.Root == n.self {
-		s.follow(nil)
-		return nil
+// orphanFor notes whether all parents are out of reach, and returns how long they have been.
+func (s *stripe) orphanFor(orphan bool) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if !orphan {
+		s.orphaned = time.Time{}
+		return 0
 	}
-	choices, tried := s.choices(), 1+int(time.Since(n.started)/lateStart)
-	p := n.firstUp(ctx, choices[:min(tried, len(choices))])
-	if p == nil && ctx.Err() == nil && tried > len(choices) && (desperate || len(s.parents) <= n.spec.FanOut) {
-		if news.Root != topology.None {
-			p, _ = n.mesh.Reach(ctx, news.Root)
-		}
-		if p == nil && ctx.Err() == nil { // any new link brings news
-			n.mesh.Warm(news.Members...)
-			if desperate {
-				n.askAround.Do(func() { n.mesh.Warm(topology.Node(rand.IntN(n.topology.Nodes()))) })
-			}
-		}
+	if s.orphaned.IsZero() {
+		s.orphaned = now
 	}
-	if p != nil {
-		s.follow(p)
-	}
-	return p
-}
-
-// attach follows a stripe, so that its link is ready before a rank needs it.
-func (n *node) attach(s *stripe) {
-	const tries = 4 * time.Second / pauseFor
-	for range tries {
-		if n.upstream(n.ctx, s, false) != nil || n.council.Leading() {
-			return
-		}
-		pause(n.ctx)
-	}
-}
-
-// firstUp returns the first of nodes that answers, or nil.
-func (n *node) firstUp(ctx context.Context, nodes []topology.Node) *mesh.Peer {
-	for i, node := range nodes {
-		if i > 0 {
-			n.mesh.Warm(nodes[i:min(i+dialAhead, len(nodes))]...)
-		}
-		if p, err := n.mesh.Reach(ctx, node); err == nil || ctx.Err() != nil {
-			return p
-		}
-	}
-	return nil
+	return now.Sub(s.orphaned)
 }

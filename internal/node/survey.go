@@ -83,7 +83,7 @@ func (n *node) jobStatus(ctx context.Context) ([]byte, error) {
 	for i, below := range n.topology.Descendants() {
 		s := &nodes[i]
 		s.Node, s.Host, s.Descendants = i, n.spec.Nodes[i].Host, below
-		if s.Root = s.Up && topology.Node(i) == news.Root; s.Root {
+		if s.Root = s.Root && topology.Node(i) == news.Root; s.Root {
 			s.Descendants = len(nodes) - 1
 		}
 	}
@@ -95,7 +95,7 @@ func (n *node) status(ctx context.Context) status.Node {
 	used, _ := n.store.Used()
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail for this process
-	s := status.Node{Node: int(n.self), Up: true, PID: os.Getpid(), Cache: status.Cache{
+	s := status.Node{Node: int(n.self), Up: true, Root: n.council.Leading(), PID: os.Getpid(), Cache: status.Cache{
 		Term: news.Term, Connections: len(n.mesh.Peers()), Capacity: n.store.Capacity(), Used: used,
 		ReceivedBytes: n.received.Load(), SentBytes: n.sent.Load(), FromKeepers: n.fromKeepers.Load(),
 		Suspicions: n.mesh.Suspicions.Load(),

@@ -6,7 +6,9 @@
 package protocol
 
 import (
+	"fmt"
 	"math/bits"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/link"
@@ -16,22 +18,23 @@ import (
 
 // The messages. Those marked "call" are replied to.
 const (
-	OpWant    = link.FirstOp + iota // Want: answered in time by OpHave, OpReady or OpFail
-	OpHave                          // Have: an item, for a peer
-	OpReady                         // ID: to the front, an item is cached; to a peer, it was just pushed
-	OpFail                          // Fail
-	OpFollow                        // Follow
-	OpPeek                          // call, ID: fails unless OpHave came before the reply
-	OpKeep                          // call, Keep
-	OpOffer                         // call, Offer: fails unless the copy was taken
-	OpSurvey                        // call, an ID or nothing: replies with lines from a whole subtree
-	OpNews                          // ledger.News
-	OpCouncil                       // the ledger's own business
-	OpOrder                         // call: replies with the root's order file
-	OpStatus                        // call: replies with status.Job as JSON
-	OpFront                         // says that the sender is the node's front
-	OpReport                        // call: the front replies with status.Front as JSON
-	OpPing                          // call
+	OpWant     = link.FirstOp + iota // Want: answered in time by OpHave, OpReady or OpFail
+	OpHave                           // Have: an item, for a peer
+	OpReady                          // ID: to the front, an item is cached; to a peer, it was just pushed
+	OpFail                           // Fail
+	OpFollow                         // Follow
+	OpPeek                           // call, ID: fails unless OpHave came before the reply
+	OpKeep                           // call, Keep
+	OpOffer                          // call, Offer: fails unless the copy was taken
+	OpSurvey                         // call, an ID or nothing: replies with lines from a whole subtree
+	OpNews                           // ledger.News
+	OpCouncil                        // the ledger's own business
+	OpOrder                          // call: replies with the root's order file
+	OpStatus                         // call: replies with status.Job as JSON
+	OpFront                          // says that the sender is the node's front
+	OpReport                         // call: the front replies with status.Front as JSON
+	OpPing                           // call
+	OpStranded                       // Stranded
 )
 
 // A Need is a set of reasons to want an item.
@@ -98,19 +101,31 @@ func ReadHave(body []byte, stripes int) (Have, error) {
 type Fail struct {
 	ID     item.ID
 	Reason string
-	// Local says that the trouble is the sender's own, so another node may do better.
-	Local bool
+	Scope  Scope
 }
+
+// A Scope says how far a failure holds.
+type Scope uint8
+
+// The scopes.
+const (
+	Everywhere Scope = iota // asking elsewhere will not help
+	Local                   // the trouble is the sender's own, so another node may do better
+	Unwanted                // it holds only while no rank wants the item
+	scopes
+)
 
 func (m *Fail) Error() string { return m.Reason }
 
 // Encode returns the message's body.
-func (m *Fail) Encode() []byte { return wire.Writer(nil).Bytes(m.ID[:]).Text(m.Reason).Bool(m.Local) }
+func (m *Fail) Encode() []byte {
+	return wire.Writer(nil).Bytes(m.ID[:]).Text(m.Reason).Uint(uint64(m.Scope))
+}
 
 // ReadFail decodes a body.
 func ReadFail(body []byte) (*Fail, error) {
 	r := wire.NewReader(body)
-	return &Fail{item.ReadID(r), r.Text(), r.Bool()}, r.Close()
+	return &Fail{item.ReadID(r), r.Text(), Scope(r.Below(int(scopes)))}, r.Close()
 }
 
 // Follow starts or stops the pushes of one stripe to the sender.
@@ -126,6 +141,31 @@ func (m Follow) Encode() []byte { return wire.Writer(nil).Uint(uint64(m.Stripe))
 func ReadFollow(body []byte, stripes int) (Follow, error) {
 	r := wire.NewReader(body)
 	return Follow{topology.Stripe(r.Below(stripes)), r.Bool()}, r.Close()
+}
+
+// Stranded says that a node has long found nobody to ask for a stripe's items,
+// not even a root. It is repeated while that lasts, and flows down to the fronts.
+type Stranded struct {
+	Node   topology.Node
+	Stripe topology.Stripe
+}
+
+// StrandedLasts is how long a Stranded holds unless it is repeated.
+const StrandedLasts = 5 * time.Second
+
+func (m Stranded) String() string {
+	return fmt.Sprintf("node %d can find no root: most nodes of the ledger's council are lost, or that node is cut off", m.Node)
+}
+
+// Encode returns the message's body.
+func (m Stranded) Encode() []byte {
+	return wire.Writer(nil).Uint(uint64(m.Node)).Uint(uint64(m.Stripe))
+}
+
+// ReadStranded decodes a body.
+func ReadStranded(body []byte, nodes, stripes int) (Stranded, error) {
+	r := wire.NewReader(body)
+	return Stranded{topology.Node(r.Below(nodes)), topology.Stripe(r.Below(stripes))}, r.Close()
 }
 
 // Keep travels down an item's tree, and asks Keeper to fetch the item and see

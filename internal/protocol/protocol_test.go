@@ -17,7 +17,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(Want{key, Demand | Keeping, true}.Encode())
 	f.Add(append(Have{ID: key.ID()}.AppendHeader(nil), item.Salt(1).Seal(nil, key.ID(), item.Answer{Body: []byte("body")})...))
 	f.Add(append(Have{ID: key.ID(), Hops: 3, Stripe: 7}.AppendHeader(nil), "sealed"...))
-	f.Add((&Fail{key.ID(), "why", true}).Encode())
+	f.Add((&Fail{key.ID(), "why", Local}).Encode())
 	f.Add(Follow{7, true}.Encode())
 	f.Add(Keep{key, 99}.Encode())
 	f.Add(Offer{key.ID(), true}.Encode())
@@ -35,6 +35,9 @@ func FuzzMessages(f *testing.F) {
 			require.ErrorIs(t, err, item.ErrDamaged)
 		}
 		if m, err := ReadFollow(body, stripes); err == nil {
+			require.Less(t, int(m.Stripe), stripes)
+		}
+		if m, err := ReadStranded(body, nodes, stripes); err == nil {
 			require.Less(t, int(m.Stripe), stripes)
 		}
 		if m, err := ReadKeep(body, nodes); err == nil {

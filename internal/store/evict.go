@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/space"
 )
 
 // Transit copies may always have a quarter of the segments, so that items can
@@ -15,25 +16,37 @@ import (
 // loadQueues rebuilds the queues from the segment table, which may be damaged.
 func (s *Store) loadQueues() {
 	const saneEpochs = 1 << 48
+	var queues [classes][]uint32
+	var fresh []uint32
 	for n := range uint32(len(s.table)) {
 		row := &s.table[n]
 		epoch, class := row.epoch.Load(), row.class.Load()
 		if epoch == 0 || epoch > saneEpochs || class >= uint32(classes) {
 			row.epoch.Store(0)
-			s.fresh = append(s.fresh, n)
+			fresh = append(fresh, n)
 			continue
 		}
 		s.epoch = max(s.epoch, epoch)
-		s.queues[class] = append(s.queues[class], n)
+		queues[class] = append(queues[class], n)
 	}
-	for _, q := range s.queues {
+	for _, q := range queues {
 		slices.SortFunc(q, func(a, b uint32) int { return cmp.Compare(s.table[a].epoch.Load(), s.table[b].epoch.Load()) })
 	}
+	s.queues, s.fresh = queues, fresh
+}
+
+// wiped reports whether the table has forgotten a segment that is being filled.
+// Whatever went there could never be found.
+func (s *Store) wiped() bool {
+	return slices.ContainsFunc(s.queues[:], func(q []uint32) bool { return len(q) > 0 && s.table[q[len(q)-1]].epoch.Load() == 0 })
 }
 
 // usable counts the segments, less those that a full disk has no room for.
 func (s *Store) usable() int {
-	return len(s.fresh) + len(s.queues[Transit]) + len(s.queues[Spare]) + len(s.queues[Last])
+	if s.cramped {
+		return len(s.table) - len(s.fresh)
+	}
+	return len(s.table)
 }
 
 func (s *Store) transitFloor() int { return max(s.usable()/4, 2) }
@@ -54,6 +67,7 @@ func (s *Store) admit(class Class, size int) Class {
 
 // HasRoom reports whether any item could be stored in class now.
 func (s *Store) HasRoom(class Class) bool {
+	defer s.untrap(trap(), nil, nil)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.admit(class, item.MaxSealed) == class
@@ -61,6 +75,7 @@ func (s *Store) HasRoom(class Class) bool {
 
 // Used returns how many bytes are taken, in all and by keepers' copies.
 func (s *Store) Used() (all, kept int64) {
+	defer s.untrap(trap(), nil, nil)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for class, q := range s.queues {
@@ -92,13 +107,14 @@ func (s *Store) room(class Class, size int) uint32 {
 func (s *Store) free() uint32 {
 	if len(s.fresh) > 0 {
 		n := s.fresh[0]
-		err := reserve(s.file, s.offset(n), s.segmentSize)
-		if err == nil || len(s.fresh) == s.usable() { // with nothing to evict, let the write fail
+		err := space.Reserve(s.file, s.offset(n), s.segmentSize)
+		if s.cramped = err != nil; !s.cramped || s.usable() == 0 { // with nothing to evict, let the write fail
 			s.fresh = s.fresh[1:]
 			return n
 		}
-		slog.Warn("the cache stays below its size limit; free some space or choose another --dir", "err", err)
-		s.fresh = nil
+		s.complain.Do(func() {
+			slog.Warn("the cache stays below its size limit; free some space or choose another --dir", "err", err)
+		})
 	}
 	order := []Class{Spare, Transit}
 	switch {

@@ -21,6 +21,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/space"
 )
 
 // MinSize is the smallest cache.
@@ -54,13 +55,14 @@ type bucket [bucketSlots]slot
 // layout places the parts of a cache file.
 type layout struct {
 	segments, buckets int
-	segmentSize       int64
+	size, segmentSize int64
 	indexAt, dataAt   int64
 }
 
 func layoutFor(size int64) layout {
 	roundUp := func(n int64) int64 { return (n + page - 1) / page * page }
 	l := layout{
+		size:        size,
 		buckets:     int(min(max(size/2048, 1<<13), 1<<20) / bucketSlots),
 		segmentSize: roundUp(item.MaxSealed) * min(max(size/(32*item.MaxSealed), 1), 4),
 	}
@@ -97,12 +99,25 @@ func Prepare(local job.Local) (*os.File, error) {
 	slog.Warn("the cache disk is full, so this node caches in memory; free some space or choose another --dir",
 		"node", local.Node, "dir", string(local.Dir), "size", humanize.IBytes(uint64(size)))
 	_ = os.Remove(local.Dir.Cache()) // it may never have been made
-	fd, err := unix.MemfdCreate("treecache", unix.MFD_CLOEXEC)
+	fd, err := unix.MemfdCreate("treecache", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	f = os.NewFile(uintptr(fd), "cache in memory")
-	return f, format(f, size, SaltOf(local.Spec))
+	if err := format(f, size, SaltOf(local.Spec)); err != nil {
+		return nil, err
+	}
+	_, err = unix.FcntlInt(f.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK)
+	return f, err
+}
+
+// sizeOf returns the size that Prepare gave f. Its length is no guide, since
+// anybody may have cut a file on disk. One in memory is known by its seal.
+func sizeOf(local job.Local, f *os.File) int64 {
+	if seals, err := unix.FcntlInt(f.Fd(), unix.F_GET_SEALS, 0); err == nil && seals&unix.F_SEAL_SHRINK != 0 {
+		return min(local.CacheSize, memorySize)
+	}
+	return local.CacheSize
 }
 
 // format makes f an empty cache unless it is already this job's, and reserves
@@ -124,22 +139,9 @@ func format(f *os.File, size int64, salt item.Salt) (err error) {
 		return err
 	}
 	l := layoutFor(size)
-	if err := reserve(f, 0, l.offset(uint32(min(l.segments, int(2*classes))))); err != nil {
+	if err := space.Reserve(f, 0, l.offset(uint32(min(l.segments, int(2*classes))))); err != nil {
 		return err
 	}
 	_, err = f.WriteAt(stamp, 0)
 	return err
-}
-
-// reserve makes sure that writes to a range of f will find space.
-func reserve(f *os.File, off, length int64) error {
-	for {
-		switch err := unix.Fallocate(int(f.Fd()), 0, off, length); err {
-		case unix.EINTR:
-		case nil, unix.EOPNOTSUPP:
-			return nil
-		default:
-			return &os.PathError{Op: "reserve space in", Path: f.Name(), Err: err}
-		}
-	}
 }

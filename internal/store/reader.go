@@ -3,17 +3,19 @@ package store
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"slices"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"kestrel.example/treecache/internal/buffer"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 )
 
 // ErrAbsent reports that the cache has no sound copy of an item.
@@ -27,18 +29,13 @@ type Reader struct {
 	salt  item.Salt
 	table []segment
 	index []bucket
+
+	complain rate.Sometimes
 }
 
 // NewReader maps a file that Prepare returned.
-func NewReader(file *os.File, salt item.Salt) (*Reader, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	if info.Size() < MinSize {
-		return nil, fmt.Errorf("the cache file %q has been cut short", file.Name())
-	}
-	l := layoutFor(info.Size())
+func NewReader(local job.Local, file *os.File) (*Reader, error) {
+	l := layoutFor(sizeOf(local, file))
 	mem, err := unix.Mmap(int(file.Fd()), 0, int(l.dataAt), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, os.NewSyscallError("mmap", err)
@@ -47,7 +44,7 @@ func NewReader(file *os.File, salt item.Salt) (*Reader, error) {
 		return nil, os.NewSyscallError("madvise", err)
 	}
 	return &Reader{
-		layout: l, file: file, salt: salt,
+		layout: l, file: file, salt: SaltOf(local.Spec), complain: rate.Sometimes{Interval: time.Minute},
 		table: unsafe.Slice((*segment)(unsafe.Pointer(&mem[stampSize])), l.segments),
 		index: unsafe.Slice((*bucket)(unsafe.Pointer(&mem[l.indexAt])), l.buckets),
 	}, nil
@@ -102,14 +99,18 @@ func (r *Reader) visible(id item.ID) *slot {
 }
 
 // Lists reports whether the index lists id. A read may still find it absent.
-func (r *Reader) Lists(id item.ID) bool { return r.visible(id) != nil }
+func (r *Reader) Lists(id item.ID) bool {
+	defer r.untrap(trap(), nil, nil)
+	return r.visible(id) != nil
+}
 
 type headerBuffer [item.MaxHeader]byte
 
 var headerBuffers = sync.Pool{New: func() any { return new(headerBuffer) }}
 
 // withHeader calls use with id's header and the offset of its body in the file.
-func (r *Reader) withHeader(id item.ID, use func(h item.Header, bodyAt int64) error) error {
+func (r *Reader) withHeader(id item.ID, use func(h item.Header, bodyAt int64) error) (err error) {
+	defer r.untrap(trap(), &err, ErrAbsent)
 	s := r.visible(id)
 	if s == nil {
 		return ErrAbsent

@@ -24,8 +24,10 @@ type fixture struct {
 	local job.Local
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, local: job.Local{Spec: &job.Spec{Key: job.NewKey()}, Dir: job.Dir(t.TempDir()), CacheSize: testSize}}
+func newFixture(t *testing.T) *fixture { return fixtureIn(t, t.TempDir()) }
+
+func fixtureIn(t *testing.T, dir string) *fixture {
+	f := &fixture{t: t, local: job.Local{Spec: &job.Spec{Key: job.NewKey()}, Dir: job.Dir(dir), CacheSize: testSize}}
 	f.reopen()
 	return f
 }
@@ -34,7 +36,7 @@ func (f *fixture) reopen() {
 	file, err := Prepare(f.local)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = file.Close() })
-	f.Store, err = Open(file, SaltOf(f.local.Spec))
+	f.Store, err = Open(f.local, file)
 	require.NoError(f.t, err)
 }
 
@@ -180,4 +182,60 @@ func TestAReadThatRacesWithEvictionIsRightOrAMiss(t *testing.T) {
 func TestATinyCacheIsRefused(t *testing.T) {
 	_, err := Prepare(job.Local{CacheSize: 1 << 20})
 	require.ErrorContains(t, err, "the least is 8.0 MiB")
+}
+
+func TestAFileThatIsCutWhileInUseGivesMissesAndIsUsedAgain(t *testing.T) {
+	for _, length := range []int64{0, page, testSize / 2} {
+		f := newFixture(t)
+		front, err := NewReader(f.local, f.file)
+		require.NoError(t, err)
+		f.put(Last, 0, 20)
+		require.NoError(t, f.Put(idOf(20), f.salt.Seal(nil, idOf(20), item.Answer{}), Transit))
+		require.NoError(t, f.file.Truncate(length))
+		require.Less(t, f.count(0, 20), 20)
+
+		require.NoError(t, f.Put(idOf(21), f.salt.Seal(nil, idOf(21), item.Answer{}), Transit))
+		require.True(t, front.Lists(idOf(21)))
+
+		require.NoError(t, f.file.Truncate(length))
+		f.Store, err = Open(f.local, f.file) // the cache process restarts, and the front does not
+		require.NoError(t, err)
+		f.put(Transit, 22, 23)
+		require.NoError(t, front.ReadAt(idOf(22), make([]byte, 1), 0))
+	}
+}
+
+// smallDisk returns a directory on a disk of twice testSize, and functions that fill and empty it.
+func smallDisk(t *testing.T) (dir string, fill, empty func()) {
+	dir = t.TempDir()
+	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=64m"); err != nil {
+		t.Skipf("cannot mount a small disk: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	return dir,
+		func() {
+			require.ErrorIs(t, os.WriteFile(dir+"/filler", make([]byte, 2*testSize+1), 0o600), syscall.ENOSPC)
+		},
+		func() { require.NoError(t, os.Remove(dir+"/filler")) }
+}
+
+func TestTheCacheGrowsAgainOnceItsDiskHasRoom(t *testing.T) {
+	dir, fill, empty := smallDisk(t)
+	f := fixtureIn(t, dir)
+	fill()
+	f.put(Transit, 0, 20)
+	require.Less(t, f.count(0, 20), 10)
+	empty()
+	f.put(Transit, 20, 40)
+	require.Equal(t, 20, f.count(20, 40))
+}
+
+func TestADiskThatIsFullFromTheStartGivesACacheInMemory(t *testing.T) {
+	dir, fill, _ := smallDisk(t)
+	fill()
+	f := &fixture{t: t, local: job.Local{Spec: &job.Spec{}, Dir: job.Dir(dir), CacheSize: 1 << 30}}
+	f.reopen()
+	f.put(Transit, 0, 20)
+	require.Equal(t, 20, f.count(0, 20))
+	require.LessOrEqual(t, f.Capacity(), int64(memorySize))
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 )
 
 // A Class says how much a copy matters. Lower classes are evicted first.
@@ -35,27 +36,32 @@ type Store struct {
 	*Reader
 
 	// mu guards the fields below and all writes to the file. Readers take no lock.
-	mu     sync.Mutex
-	epoch  uint64
-	queues [classes][]uint32 // segments in use, oldest first; the last one is being filled
-	fresh  []uint32          // segments never used
-	holds  map[uint32]int    // by segment
+	mu      sync.Mutex
+	epoch   uint64
+	queues  [classes][]uint32 // segments in use, oldest first; the last one is being filled
+	fresh   []uint32          // segments never used
+	cramped bool              // the disk had no room for a fresh segment when last asked
+	holds   map[uint32]int    // by segment
 }
 
 // Open takes over a file that Prepare returned, with what an earlier Store left in it.
-func Open(file *os.File, salt item.Salt) (*Store, error) {
-	r, err := NewReader(file, salt)
+func Open(local job.Local, file *os.File) (*Store, error) {
+	r, err := NewReader(local, file)
 	if err != nil {
 		return nil, err
 	}
 	s := &Store{Reader: r, holds: map[uint32]int{}}
+	if err := r.restore(); err != nil {
+		return nil, err
+	}
 	s.loadQueues()
 	return s, nil
 }
 
 // Put stores a checked item in the given class or, if that is full, in a lower
 // one. It leaves a copy of at least that class as it is.
-func (s *Store) Put(id item.ID, sealed item.Sealed, class Class) error {
+func (s *Store) Put(id item.ID, sealed item.Sealed, class Class) (err error) {
+	defer s.untrap(trap(), &err, errCutShort)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.put(id, sealed, class, Visible)
@@ -64,6 +70,7 @@ func (s *Store) Put(id item.ID, sealed item.Sealed, class Class) error {
 // PutHeld is Put for a Hidden copy, which it shields from eviction until
 // release is called.
 func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class) (release func(), err error) {
+	defer s.untrap(trap(), &err, errCutShort)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.put(id, sealed, class, Hidden); err != nil {
@@ -81,6 +88,9 @@ func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class) (release fu
 }
 
 func (s *Store) put(id item.ID, sealed item.Sealed, class Class, exposure Exposure) error {
+	if s.wiped() {
+		s.loadQueues()
+	}
 	class = s.admit(class, len(sealed))
 	row := s.find(id)
 	if home := s.home(row); home != nil {
@@ -132,7 +142,8 @@ func (s *Store) leastNeeded(b *bucket) *slot {
 
 // Append appends the whole of an item, checked, to dst, which must have room
 // for item.MaxSealed more bytes. It forgets a damaged copy.
-func (s *Store) Append(dst []byte, id item.ID) ([]byte, error) {
+func (s *Store) Append(dst []byte, id item.ID) (_ []byte, err error) {
+	defer s.untrap(trap(), &err, ErrAbsent)
 	row := s.find(id)
 	if out, err := s.appendRow(dst, id, row); err == nil || s.home(row) == nil {
 		return out, err
@@ -164,6 +175,7 @@ func (s *Store) appendRow(dst []byte, id item.ID, row *slot) ([]byte, error) {
 
 // Class returns the class of the copy that the index lists for id, hidden or not.
 func (s *Store) Class(id item.ID) (class Class, listed bool) {
+	defer s.untrap(trap(), nil, nil)
 	if home := s.home(s.find(id)); home != nil {
 		return Class(home.class.Load()), true
 	}
@@ -172,6 +184,7 @@ func (s *Store) Class(id item.ID) (class Class, listed bool) {
 
 // Size returns the sealed size of the copy that the index lists for id, or 0.
 func (s *Store) Size(id item.ID) int {
+	defer s.untrap(trap(), nil, nil)
 	if row := s.find(id); s.home(row) != nil {
 		return int(row.length.Load())
 	}
@@ -180,12 +193,14 @@ func (s *Store) Size(id item.ID) int {
 
 // Evicted reports whether id is known to have been here and gone.
 func (s *Store) Evicted(id item.ID) bool {
+	defer s.untrap(trap(), nil, nil)
 	row := s.find(id)
 	return row != nil && s.home(row) == nil
 }
 
 // Expose makes a copy at least as exposed as to, and returns how it was.
 func (s *Store) Expose(id item.ID, to Exposure) (was Exposure) {
+	defer s.untrap(trap(), nil, nil)
 	for row := s.find(id); row != nil; {
 		was = Exposure(row.exposure.Load())
 		if was <= to || row.exposure.CompareAndSwap(uint32(was), uint32(to)) {
@@ -197,6 +212,7 @@ func (s *Store) Expose(id item.ID, to Exposure) (was Exposure) {
 
 // Kept returns the items held as Spare or Last.
 func (s *Store) Kept() []item.ID {
+	defer s.untrap(trap(), nil, nil)
 	var ids []item.ID
 	for b := range s.index {
 		for i := range s.index[b] {

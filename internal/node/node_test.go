@@ -1,0 +1,207 @@
+package node
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/client"
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/protocol"
+	"kestrel.example/treecache/internal/root"
+	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/store"
+	"kestrel.example/treecache/internal/topology"
+)
+
+func TestMain(m *testing.M) {
+	_ = flag.Set("test.parallel", "16") // the slow tests only wait for timeouts
+	m.Run()
+}
+
+func TestRanksOfAllNodesShareOneFetch(t *testing.T) {
+	const chunks, ranks = 3, 4
+	j := startJob(t, 8, chunks)
+	var reads []<-chan error
+	for _, n := range j.nodes {
+		for i := range chunks * ranks {
+			reads = append(reads, j.readLater(n, i%chunks))
+		}
+	}
+	for _, outcome := range reads {
+		require.NoError(t, <-outcome)
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
+func TestAMissIsTheSameOnEveryNodeAfterTheNameAppears(t *testing.T) {
+	j := startJob(t, 4, 2)
+	require.NoError(t, os.WriteFile(j.file+".new", nil, 0o600))
+	for _, n := range j.nodes {
+		_, err := n.front.Entry(t.Context(), j.file+".new")
+		require.ErrorIs(t, err, syscall.ENOENT)
+	}
+}
+
+func TestWhatIsEvictedComesFromKeepersAndNotFromStorage(t *testing.T) {
+	const chunks = 2 * testCacheSize / item.ChunkSize
+	j := startJob(t, 12, chunks)
+	leaf, _ := j.leaf()
+	for _, n := range []*testNode{leaf, leaf, j.nodes[5], j.root()} {
+		for i := range chunks {
+			require.NoError(t, j.read(n, i))
+		}
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
+	require.Positive(t, leaf.fromKeepers.Load())
+}
+
+func TestKeepersMendTheCopiesOfOneThatIsLostOrReplaced(t *testing.T) {
+	j := startJob(t, 8, 2)
+	require.NoError(t, j.read(j.root(), 0))
+	keepers := j.root().topology.Keepers(j.chunk(0).ID())
+	kept := func(last, spare topology.Node) func() bool {
+		return func() bool { return j.keeps(last, 0, store.Last) && j.keeps(spare, 0, store.Spare) }
+	}
+	j.eventually("two copies", kept(keepers[0], keepers[1]))
+
+	j.nodes[keepers[0]].kill()
+	j.boot(j.nodes[keepers[0]])
+	j.eventually("a copy on the empty disk", kept(keepers[0], keepers[1]))
+
+	j.lose(keepers[0])
+	j.eventually("two copies without the first keeper", kept(keepers[1], keepers[2]))
+	require.Equal(t, item.ChunkSize, j.bytesFetched())
+}
+
+func TestKeepersOnOneMachineNoticeEachOthersLoss(t *testing.T) {
+	j := startJob(t, 8, 2)
+	require.NoError(t, j.read(j.root(), 0))
+	keepers := j.root().topology.Keepers(j.chunk(0).ID())
+	time.Sleep(2 * neighbourCheck) // past the mending that follows a first look
+	j.lose(keepers[0])
+	j.eventually("a new last copy", func() bool { return j.keeps(keepers[1], 0, store.Last) })
+}
+
+func TestASlowParentIsLeftForOneThatHasTheItem(t *testing.T) {
+	j := startJob(t, 8, 16)
+	leaf, parent := j.leaf()
+	other := j.nodes[leaf.stripes[0].parents[1]]
+	parent.jam()
+	for index := range 16 {
+		// What a keeper asks for passes the jam.
+		keepers := leaf.topology.Keepers(j.chunk(index).ID())[:2]
+		if slices.ContainsFunc(keepers, func(k topology.Node) bool { return slices.Contains(leaf.topology.Path(k, 0), parent.self) }) {
+			continue
+		}
+		require.NoError(t, j.read(other, index))
+		require.NoError(t, j.read(leaf, index))
+		j.eventually("the parent to be shunned", func() bool { return leaf.stripes[0].choices()[0] == other.self })
+		return
+	}
+	t.Fatal("every chunk is kept below the parent")
+}
+
+func TestAParentThatIsCutOffFromAboveIsLeft(t *testing.T) {
+	j := planJob(t, 12, 2)
+	// The leaf's parent can be dialled, but can dial nobody.
+	parent := j.nodes[topology.New(j.spec.Hosts(), j.spec.FanOut, 1).Parent(11, 0)]
+	l, nowhere := listen(t)
+	go refuse(l)
+	cutOff := *j.spec
+	cutOff.Nodes = slices.Repeat(append(cutOff.Nodes[:0:0], nowhere), len(j.nodes))
+	parent.local.Spec = &cutOff
+	for _, n := range j.nodes {
+		j.boot(n)
+	}
+	leaf, _ := j.leaf()
+	require.NoError(t, leaf.front.AwaitStart(t.Context()))
+	require.NoError(t, j.read(leaf, 0))
+	require.NotEqual(t, parent.self, leaf.stripes[0].parent())
+}
+
+func TestAnOrphanWaitsForItsParentsOnlyOnce(t *testing.T) {
+	j := startJob(t, 6, 2)
+	orphan := j.nodes[4]
+	s := newStripe(0, []topology.Node{5, 5, 5}) // too many to turn to the root at once
+	j.lose(5)
+	j.eventually("the root as a parent", func() bool { return orphan.upstream(t.Context(), s) != nil })
+	require.NotNil(t, orphan.upstream(t.Context(), s), "the next item goes there at once")
+}
+
+func TestAReadOutlivesARestartOfItsCacheProcess(t *testing.T) {
+	j := startJob(t, 8, 2)
+	leaf, _ := j.leaf()
+	leaf.jam()
+	outcome := j.readLater(leaf, 0)
+	j.eventually("a flight", func() bool { _, flying := leaf.flightOf(j.chunk(0)); return flying })
+	leaf.kill()
+	j.spawn(leaf)
+	require.NoError(t, <-outcome)
+}
+
+func TestANewRootFetchesNothingThatIsKept(t *testing.T) {
+	j := startJob(t, 8, 2)
+	old := j.root()
+	require.NoError(t, j.read(old, 0))
+	keepers := old.topology.Keepers(j.chunk(0).ID())
+	j.eventually("two copies", func() bool { return j.keeps(keepers[0], 0, store.Last) && j.keeps(keepers[1], 0, store.Spare) })
+	j.lose(old.self)
+	for _, n := range j.nodes {
+		if n != old {
+			require.NoError(t, errors.Join(j.read(n, 0), j.read(n, 1)))
+		}
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
+func TestRanksStartOnlyWhenThePreloadIsInTheCaches(t *testing.T) {
+	j := planJob(t, 4, 6)
+	j.spec.Preloads = []string{j.file}
+	j.start()
+	require.Equal(t, len(j.content), j.bytesFetched())
+	require.NoError(t, os.Remove(j.file))
+	for i := range 6 {
+		require.NoError(t, j.read(j.nodes[i%len(j.nodes)], i))
+	}
+}
+
+func TestAPreloadThatIsMissingStopsTheStart(t *testing.T) {
+	j := planJob(t, 1, 0)
+	j.spec.Preloads = []string{j.file + ".gone"}
+	j.boot(j.nodes[0])
+	err := j.nodes[0].front.AwaitStart(t.Context())
+	require.ErrorIs(t, err, syscall.ENOENT)
+	require.ErrorContains(t, err, "--preload")
+}
+
+func TestARefusalToRefetchForAKeeperDoesNotFailARank(t *testing.T) {
+	j := startJob(t, 8, 2)
+	leaf, parent := j.leaf()
+	parent.jam()
+	key := j.chunk(0)
+	j.readLater(leaf, 0)
+	j.eventually("the parent to be asked", func() bool { _, flying := parent.flightOf(key); return flying })
+	parent.fail(key.ID(), anyFlight, root.ErrUnwanted) // as if it had been asked for a keeper's sake
+	require.NoError(t, leaf.await(t.Context(), key, protocol.Demand))
+}
+
+func TestAJobWithNoRootSaysSo(t *testing.T) {
+	j := startJob(t, 2, 2)
+	j.nodes[0].kill()
+	j.boot(j.nodes[0]) // the one voter has lost its disk
+	err := j.read(j.nodes[1], 0)
+	require.ErrorContains(t, err, "can find no root")
+	require.NotContains(t, err.Error(), "storage")
+
+	state, err := client.Status(t.Context(), j.nodes[1].local.Dir)
+	require.NoError(t, err)
+	require.True(t, state.Nodes[0].Up)
+	require.False(t, slices.ContainsFunc(state.Nodes, func(n status.Node) bool { return n.Root }))
+}
