@@ -15,7 +15,7 @@ type Priority uint8
 const (
 	Urgent   Priority = iota // requests, replies, and items that a rank waits for
 	Bulk                     // items asked for ahead of need
-	Optional                 // items that nobody asked for
+	Optional                 // items that no rank has asked for
 	priorities
 )
 
@@ -107,7 +107,8 @@ func (l *Link) write() {
 func (l *Link) writeFrame(f frame) error {
 	buf := buffer.Get()
 	defer buf.Release()
-	b := append(buf[:frameHeader], f.body...)
+	b := buf[:frameHeader]
+	b = append(b, f.body...)
 	if f.load != nil {
 		if b = f.load(b); b == nil {
 			return nil

@@ -27,14 +27,21 @@ func (n *node) deliver(key item.Key, need protocol.Need, askers []asker, have pr
 			a.link.Send(protocol.OpReady, protocol.EncodeID(have.ID))
 			continue
 		}
-		priority := link.Bulk
-		if a.need&protocol.Demand != 0 {
-			priority = link.Urgent
-		}
 		evicted := func() { n.ask(protocol.Want{Key: key, Need: a.need}, a) }
-		a.link.SendLater(priority, protocol.OpHave, n.loader(have, evicted))
+		a.link.SendLater(priorityOf(a.need), protocol.OpHave, n.loader(have, evicted))
 	}
 	n.push(have, askers)
+}
+
+func priorityOf(need protocol.Need) link.Priority {
+	switch need.Urgency() {
+	case item.Demand:
+		return link.Urgent
+	case item.Ahead:
+		return link.Bulk
+	default: // a keeper's copy, which may be far ahead of every rank below
+		return link.Optional
+	}
 }
 
 // announce notes that an item is wanted, and reports whether to push it now.
