@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,11 +21,28 @@ func TestFoundersAreSpreadOverMachines(t *testing.T) {
 		{4, 2, []topology.Node{0, 2, 1}},
 		{16, 16, []topology.Node{0, 1, 2, 3, 4}},
 		{12, 4, []topology.Node{0, 4, 8, 1, 5}},
-		{9600, 40, []topology.Node{0, 40, 80, 120, 160}},
+		{9600, 40, []topology.Node{0, 1920, 3840, 5760, 7680}},
+		{33, 1, []topology.Node{0, 6, 13, 19, 26}},
 	} {
 		l := newLayout(machines(c.nodes, c.perHost))
 		require.Equal(t, c.founders, l.founders)
 		require.Len(t, l.witnesses, min(maxWitnesses, c.nodes-len(c.founders)))
+	}
+}
+
+func (s *sim) founders() (founders []*simNode) {
+	for _, n := range s.layout.founders {
+		founders = append(founders, s.nodes[n])
+	}
+	return founders
+}
+
+func TestACouncilOutlivesTheLossOfAnyThirdOfTheHostList(t *testing.T) {
+	const nodes = 33
+	for first := range nodes - nodes/3 + 1 {
+		s := runningSim(t, 0, machines(nodes, 1))
+		s.wipe(s.nodes[first:][:nodes/3]...)
+		s.awaitCalm()
 	}
 }
 
@@ -58,7 +76,7 @@ func TestDeadFoundersDelayTheStartByLessThanASecond(t *testing.T) {
 			s := newSim(t, seed, machines(16, 1))
 			s.start(s.nodes...)
 			for _, n := range dead {
-				s.wipe(s.nodes[n])
+				s.wipe(s.nodes[s.layout.founders[n]])
 			}
 			s.await("root", time.Second, s.hasRoot)
 			s.await("whole council", time.Second, s.calm)
@@ -68,7 +86,8 @@ func TestDeadFoundersDelayTheStartByLessThanASecond(t *testing.T) {
 
 func TestAMinorityOfFoundersFoundsNothing(t *testing.T) {
 	s := newSim(t, 0, machines(16, 1))
-	s.start(s.nodes[3:]...)
+	absent := s.founders()[:3]
+	s.start(slices.DeleteFunc(slices.Clone(s.nodes), func(n *simNode) bool { return slices.Contains(absent, n) })...)
 	s.run(time.Minute)
 	require.Empty(t, s.roots)
 }
@@ -80,7 +99,7 @@ func TestFoundingOutlivesAFaultAtAnyMoment(t *testing.T) {
 			s.latency, s.loss = 10*time.Millisecond, 0.05
 			s.start(s.nodes...)
 			s.run(s.upTo(100 * time.Millisecond))
-			n := s.nodes[s.random.IntN(2)]
+			n := s.founders()[s.random.IntN(2)]
 			faults[s.random.IntN(len(faults))].strike(s, n)
 			s.after(s.upTo(s.upTo(10*time.Second)), func() { s.heal(n) })
 			s.await("root", 5*time.Second, s.hasRoot)
@@ -109,17 +128,17 @@ func TestReplacedFoundersThatComeBackEmptyFoundNoSecondCouncil(t *testing.T) {
 
 func TestACouncilFoundedInIgnoranceDissolvesWhenItMeetsTheFirst(t *testing.T) {
 	s := runningSim(t, 0, machines(16, 1))
-	for _, n := range s.nodes[:3] {
+	for _, n := range s.founders()[:3] {
 		s.wipe(n)
 		s.awaitCalm()
 	}
 	island := newSim(t, 1, machines(16, 1))
-	island.start(island.nodes[:3]...)
+	island.start(island.founders()[:3]...)
 	island.await("root", time.Second, island.hasRoot)
 
-	for i, n := range island.nodes[:3] {
-		s.nodes[i].core = n.core
-		s.on(s.nodes[i], func() { n.core.hear(s.newest) })
+	for _, n := range island.founders()[:3] {
+		s.nodes[n.id].core = n.core
+		s.on(s.nodes[n.id], func() { n.core.hear(s.newest) })
 		require.True(t, n.core.dormant())
 	}
 	s.run(time.Minute)

@@ -30,16 +30,25 @@ func newLayout(hosts []string) *layout {
 		}
 		dealt[host]++
 	}
-	order := slices.Concat(rounds[:]...)
+	l := &layout{hosts: hosts, machines: len(dealt)}
 	size := odd(min(maxVoters, len(hosts)))
-	l := &layout{hosts: hosts, machines: len(dealt), founders: slices.Clone(order[:size])}
-	// Witnesses span the job, so that they are not lost with the founders' rack.
-	rest := order[size:min(len(order), max(len(dealt), len(rounds)))]
-	count := min(maxWitnesses, len(rest))
-	for i := range count {
-		l.witnesses = append(l.witnesses, rest[i*len(rest)/count])
+	for _, round := range rounds {
+		founders := spread(round, size-len(l.founders))
+		rest := slices.DeleteFunc(round, func(n topology.Node) bool { return slices.Contains(founders, n) })
+		l.founders = append(l.founders, founders...)
+		l.witnesses = append(l.witnesses, spread(rest, maxWitnesses-len(l.witnesses))...)
 	}
 	return l
+}
+
+// spread returns at most count of nodes, evenly spaced from the first. Hosts
+// that are listed together share a rack, and are lost together.
+func spread(nodes []topology.Node, count int) []topology.Node {
+	picked := make([]topology.Node, min(count, len(nodes)))
+	for i := range picked {
+		picked[i] = nodes[i*len(nodes)/len(picked)]
+	}
+	return picked
 }
 
 // odd rounds n down to an odd number. One voter more would survive no more losses.
