@@ -128,14 +128,22 @@ func (j *testJob) spawn(n *testNode) {
 	j.Cleanup(n.kill)
 }
 
-// lose ends nodes for good.
-func (j *testJob) lose(nodes ...topology.Node) {
+// lose ends nodes. If heal is called they come back as they were.
+func (j *testJob) lose(nodes ...topology.Node) (heal func()) {
+	var refusing []net.Listener
 	for _, n := range nodes {
 		j.nodes[n].kill()
 		l, err := net.FileListener(j.nodes[n].port)
 		require.NoError(j, err)
 		j.Cleanup(func() { _ = l.Close() })
 		go refuse(l)
+		refusing = append(refusing, l)
+	}
+	return func() {
+		for i, n := range nodes {
+			require.NoError(j, refusing[i].Close())
+			j.spawn(j.nodes[n])
+		}
 	}
 }
 
@@ -184,9 +192,9 @@ func (j *testJob) bytesFetched() (total int) {
 	return total
 }
 
-// keeps reports whether n has a chunk in the given class or a higher one.
-func (j *testJob) keeps(n topology.Node, index int, class store.Class) bool {
-	held, _ := j.nodes[n].store.Class(j.chunk(index).ID())
+// keeps reports whether n has the first chunk in the given class or a higher one.
+func (j *testJob) keeps(n topology.Node, class store.Class) bool {
+	held, _ := j.nodes[n].store.Class(j.chunk(0).ID())
 	return held >= class
 }
 
@@ -203,13 +211,10 @@ func (n *testNode) jam() {
 	}
 }
 
-func (n *node) flightOf(key item.Key) (f flight, flying bool) {
+func (n *node) flying(key item.Key) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if p := n.flights[key.ID()]; p != nil {
-		return *p, true
-	}
-	return f, false
+	return n.flights[key.ID()] != nil
 }
 
 func (s *stripe) parent() topology.Node {

@@ -10,7 +10,6 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/link"
-	"kestrel.example/treecache/internal/mesh"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/store"
 	"kestrel.example/treecache/internal/topology"
@@ -23,25 +22,8 @@ import (
 // neighbourCheck is how often a keeper looks at its neighbours.
 const neighbourCheck = 2 * time.Second
 
-var errNoRoom = errors.New("no room for a last copy")
-
-// call makes a call on another node. A link may close under it while the node is
-// well, to make room or because its process is replaced, so it tries a second.
-func (n *node) call(ctx context.Context, to topology.Node, op link.Op, body []byte) (reply []byte, err error) {
-	for range 2 {
-		var p *mesh.Peer
-		if p, err = n.mesh.Reach(ctx, to); err != nil {
-			break
-		}
-		if reply, err = p.Call(ctx, op, body); answered(err) || p.Err() == nil {
-			break
-		}
-	}
-	return reply, err
-}
-
-// answered reports whether a call that returned err was replied to.
-func answered(err error) bool { return err == nil || errors.As(err, new(link.RemoteError)) }
+// errNoRoom is of the type that compares equal when a peer replies with it.
+const errNoRoom = link.RemoteError("no room for a last copy")
 
 // classOf returns the class in which to store an item that passes through, so
 // that its usual keepers need not write it twice.
@@ -59,55 +41,24 @@ func (n *node) classOf(id item.ID) store.Class {
 	}
 }
 
-// askKeepers gets an item from its keepers, and reports whether one had it.
-func (n *node) askKeepers(ctx context.Context, id item.ID) bool {
-	return n.peek(ctx, id, n.topology.Keepers(id))
-}
-
-// peek gets an item from the first of nodes that has it cached. In a small,
-// busy cache it may be evicted again by the time that peek returns.
-func (n *node) peek(ctx context.Context, id item.ID, nodes []topology.Node) bool {
-	for i, node := range nodes {
-		if node == n.self {
-			continue
+// entrust has a keeper take the last copy of an item that the root has just
+// fetched, and reports whether one did.
+func (n *node) entrust(ctx context.Context, key item.Key) bool {
+	keepers := n.topology.Keepers(key.ID())
+	for lost, keeper := range keepers {
+		// After two failures the root looks for itself, at all the rest at once.
+		if lost > 1 && keeper != n.self {
+			n.warmAfter(lost, keepers[lost:])
+			if _, err := n.mesh.Reach(ctx, keeper); err != nil {
+				continue
+			}
 		}
-		_, err := n.call(ctx, node, protocol.OpPeek, protocol.EncodeID(id))
-		if err == nil {
-			n.fromKeepers.Add(1)
-			return true
-		}
-		if !answered(err) {
-			n.mesh.Warm(nodes[i:min(i+dialAhead, len(nodes))]...)
+		err := n.relayKeep(ctx, protocol.Keep{Key: key, Keeper: keeper}, true)
+		if err == nil || errors.Is(err, errNoRoom) { // it has asked all the others
+			return err == nil
 		}
 	}
 	return false
-}
-
-// show answers a peek, and returns once the item is on its way.
-func (n *node) show(ctx context.Context, id item.ID, to *link.Link) error {
-	outcome := make(chan error, 1)
-	load := n.loader(protocol.Have{ID: id}, func() { outcome <- store.ErrAbsent })
-	to.SendLater(link.Urgent, protocol.OpHave, func(dst []byte) []byte {
-		if dst = load(dst); dst != nil {
-			outcome <- nil
-		}
-		return dst
-	})
-	select {
-	case err := <-outcome:
-		return err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-// entrust returns once a keeper has an item that the root has just fetched.
-func (n *node) entrust(ctx context.Context, key item.Key) {
-	for _, keeper := range n.topology.Keepers(key.ID()) {
-		if n.relayKeep(ctx, protocol.Keep{Key: key, Keeper: keeper}, true) == nil {
-			return
-		}
-	}
 }
 
 // relayKeep passes k down the item's tree, stepping over lost nodes, so that the
@@ -139,9 +90,11 @@ func (n *node) keep(ctx context.Context, key item.Key) error {
 		if err := n.await(ctx, key, protocol.Keeping); err != nil {
 			return err
 		}
-		// If it is still here and yet nobody took it, the job's caches are full.
-		if n.mend(ctx, key.ID()) || n.sound(key.ID()) {
+		if n.mend(ctx, key.ID()) {
 			return nil
+		}
+		if n.sound(key.ID()) { // it is still here, and yet nobody took it
+			return errNoRoom
 		}
 	}
 }
@@ -149,14 +102,19 @@ func (n *node) keep(ctx context.Context, key item.Key) error {
 // mend sees that an item cached here has its last copy and its spare, and
 // reports whether it has the first.
 func (n *node) mend(ctx context.Context, id item.ID) (last bool) {
-	spare := false
-	for _, keeper := range n.topology.Keepers(id) {
+	spare, lost := false, 0
+	keepers := n.topology.Keepers(id)
+	for i, keeper := range keepers {
 		offer := protocol.Offer{ID: id, Last: !last}
 		var err error
 		if keeper == n.self {
 			err = n.adopt(ctx, offer, n.self)
 		} else {
 			_, err = n.call(ctx, keeper, protocol.OpOffer, offer.Encode())
+			if !answered(err) {
+				lost++
+				n.warmAfter(lost, keepers[i+1:])
+			}
 		}
 		if err == nil {
 			last, spare = true, last

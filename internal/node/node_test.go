@@ -67,7 +67,7 @@ func TestKeepersMendTheCopiesOfOneThatIsLostOrReplaced(t *testing.T) {
 	require.NoError(t, j.read(j.root(), 0))
 	keepers := j.root().topology.Keepers(j.chunk(0).ID())
 	kept := func(last, spare topology.Node) func() bool {
-		return func() bool { return j.keeps(last, 0, store.Last) && j.keeps(spare, 0, store.Spare) }
+		return func() bool { return j.keeps(last, store.Last) && j.keeps(spare, store.Spare) }
 	}
 	j.eventually("two copies", kept(keepers[0], keepers[1]))
 
@@ -86,7 +86,7 @@ func TestKeepersOnOneMachineNoticeEachOthersLoss(t *testing.T) {
 	keepers := j.root().topology.Keepers(j.chunk(0).ID())
 	time.Sleep(2 * neighbourCheck) // past the mending that follows a first look
 	j.lose(keepers[0])
-	j.eventually("a new last copy", func() bool { return j.keeps(keepers[1], 0, store.Last) })
+	j.eventually("a new last copy", func() bool { return j.keeps(keepers[1], store.Last) })
 }
 
 func TestASlowParentIsLeftForOneThatHasTheItem(t *testing.T) {
@@ -140,7 +140,7 @@ func TestAReadOutlivesARestartOfItsCacheProcess(t *testing.T) {
 	leaf, _ := j.leaf()
 	leaf.jam()
 	outcome := j.readLater(leaf, 0)
-	j.eventually("a flight", func() bool { _, flying := leaf.flightOf(j.chunk(0)); return flying })
+	j.eventually("a flight", func() bool { return leaf.flying(j.chunk(0)) })
 	leaf.kill()
 	j.spawn(leaf)
 	require.NoError(t, <-outcome)
@@ -151,7 +151,7 @@ func TestANewRootFetchesNothingThatIsKept(t *testing.T) {
 	old := j.root()
 	require.NoError(t, j.read(old, 0))
 	keepers := old.topology.Keepers(j.chunk(0).ID())
-	j.eventually("two copies", func() bool { return j.keeps(keepers[0], 0, store.Last) && j.keeps(keepers[1], 0, store.Spare) })
+	j.eventually("two copies", func() bool { return j.keeps(keepers[0], store.Last) && j.keeps(keepers[1], store.Spare) })
 	j.lose(old.self)
 	for _, n := range j.nodes {
 		if n != old {
@@ -187,7 +187,7 @@ func TestARefusalToRefetchForAKeeperDoesNotFailARank(t *testing.T) {
 	parent.jam()
 	key := j.chunk(0)
 	j.readLater(leaf, 0)
-	j.eventually("the parent to be asked", func() bool { _, flying := parent.flightOf(key); return flying })
+	j.eventually("the parent to be asked", func() bool { return parent.flying(key) })
 	parent.fail(key.ID(), anyFlight, root.ErrUnwanted) // as if it had been asked for a keeper's sake
 	require.NoError(t, leaf.await(t.Context(), key, protocol.Demand))
 }
@@ -204,4 +204,48 @@ func TestAJobWithNoRootSaysSo(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, state.Nodes[0].Up)
 	require.False(t, slices.ContainsFunc(state.Nodes, func(n status.Node) bool { return n.Root }))
+}
+
+// outsiders returns the nodes that are not in the council.
+func (j *testJob) outsiders() (nodes []topology.Node) {
+	news, _ := j.root().council.News()
+	for _, n := range j.nodes {
+		if !slices.Contains(news.Members, n.self) {
+			nodes = append(nodes, n.self)
+		}
+	}
+	return nodes
+}
+
+func TestItemsAreKeptWhileAWholeStretchOfTheRingIsLost(t *testing.T) {
+	const chunks = 2 * testCacheSize / item.ChunkSize
+	j := startJob(t, 20, chunks)
+	j.lose(slices.DeleteFunc(j.outsiders(), func(n topology.Node) bool { return n > 12 })...)
+	for i := range 2 * chunks {
+		require.NoError(t, j.read(j.root(), i%chunks))
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
+func TestAFewNodesThatAreCutOffWithTheRootDoNotSpendLastFetches(t *testing.T) {
+	const chunks = 6 * testCacheSize / item.ChunkSize // more than the council's caches hold
+	j := startJob(t, 16, chunks)
+	heal, top := j.lose(j.outsiders()...), j.root()
+	var reads []<-chan error
+	for i := 0; i < 3*chunks && len(reads) == 0; i++ {
+		outcome := j.readLater(top, i%chunks)
+		select {
+		case err := <-outcome:
+			require.NoError(t, err)
+		case <-time.After(5 * time.Second): // it waits for the others to come back
+			reads = append(reads, outcome)
+		}
+	}
+	heal()
+	for _, outcome := range reads {
+		require.NoError(t, <-outcome)
+	}
+	for i := range chunks {
+		require.NoError(t, j.read(top, i))
+	}
 }

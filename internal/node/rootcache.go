@@ -8,6 +8,7 @@ import (
 	"kestrel.example/treecache/internal/buffer"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/protocol"
+	"kestrel.example/treecache/internal/store"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -22,6 +23,8 @@ func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency
 }
 
 func (c rootCache) Capacity() int64 { return c.store.Capacity() }
+
+func (c rootCache) CanKeep() bool { return c.store.HasRoom(store.Last) }
 
 func (c rootCache) Has(key item.Key) bool {
 	_, cached := c.store.Class(key.ID())
@@ -51,13 +54,13 @@ func (c rootCache) rescue(ctx context.Context, key item.Key, nodes []topology.No
 	return found
 }
 
-func (c rootCache) Search(ctx context.Context, key item.Key) (found, allAnswered bool) {
+func (c rootCache) Search(ctx context.Context, key item.Key) (found bool, silent int) {
 	id := key.ID()
 	if c.askKeepers(ctx, id) {
-		return true, false
+		return true, 0
 	}
 	holders, answered := c.holders(ctx, id)
-	return c.rescue(ctx, key, holders), answered == c.topology.Nodes()
+	return c.rescue(ctx, key, holders), c.topology.Nodes() - answered
 }
 
 func (c rootCache) Add(key item.Key, answer item.Answer) error {
@@ -85,5 +88,8 @@ func (c rootCache) entrustFor(key item.Key, done func()) {
 	defer done()
 	ctx, cancel := context.WithTimeout(c.ctx, keepLimit)
 	defer cancel()
-	c.entrust(ctx, key)
+	if !c.entrust(ctx, key) {
+		// The root keeps it, if it has room. It is a member, so later roots look here too.
+		_ = c.adopt(c.ctx, protocol.Offer{ID: key.ID(), Last: true}, c.self)
+	}
 }

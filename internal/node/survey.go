@@ -59,9 +59,10 @@ func (n *node) line(ctx context.Context, question []byte) []byte {
 // holders searches the whole job for an item. It returns some nodes that have
 // it, and how many nodes answered.
 func (n *node) holders(ctx context.Context, id item.ID) (nodes []topology.Node, answered int) {
+	const enough = 6
 	lines := n.survey(ctx, n.topology.Head(surveyStripe), protocol.EncodeID(id))
 	for line := range bytes.FieldsSeq(lines) {
-		if node, err := strconv.Atoi(string(line)); err == nil && n.isNode(node) && len(nodes) < topology.KeeperChoices {
+		if node, err := strconv.Atoi(string(line)); err == nil && n.isNode(node) && len(nodes) < enough {
 			nodes = append(nodes, topology.Node(node))
 		}
 	}

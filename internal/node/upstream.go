@@ -73,12 +73,22 @@ func (n *node) attach(s *stripe) {
 // firstUp returns the first of nodes that answers, or nil.
 func (n *node) firstUp(ctx context.Context, nodes []topology.Node) *mesh.Peer {
 	for i, node := range nodes {
-		if i > 0 {
-			n.mesh.Warm(nodes[i:min(i+dialAhead, len(nodes))]...)
-		}
+		n.warmAfter(i, nodes[i:])
 		if p, err := n.mesh.Reach(ctx, node); err == nil || ctx.Err() != nil {
 			return p
 		}
 	}
 	return nil
+}
+
+// warmAfter dials the next of those nodes that are tried in turn, once some have
+// not answered. Each lost one takes link.Patience to show, and two in a row
+// suggest that many are lost, so their waits must overlap.
+func (n *node) warmAfter(lost int, next []topology.Node) {
+	switch {
+	case lost == 1:
+		n.mesh.Warm(next[:min(dialAhead, len(next))]...)
+	case lost > 1:
+		n.mesh.Warm(next...)
+	}
 }

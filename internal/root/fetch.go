@@ -51,8 +51,8 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 			return nil
 		}
 		seen := r.council.Fetches(id)
-		if seen > 0 && r.recover(f.key, seen) {
-			return nil
+		if found, err := r.recover(f.key, seen); found || err != nil {
+			return err
 		}
 		if seen > 0 && f.urgency >= item.Guess {
 			return ErrUnwanted
@@ -67,7 +67,7 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 		switch err := r.fetch(ctx, f, read, seen); {
 		case errors.Is(err, ledger.ErrSpent):
 			return fmt.Errorf("%v has been fetched from storage 3 times, the most that a job may, and no node has it any more: "+
-				"raise --cache-size, or read this path without the prefix", f.key)
+				"unless nodes were lost, raise --cache-size, or read this path without the prefix", f.key)
 		case !errors.Is(err, ledger.ErrConflict):
 			return err
 		}
@@ -75,15 +75,27 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 }
 
 // recover looks in the job for an item that has been fetched seen times. It
-// cannot be interrupted, since a search cut short would pass for a lost item.
-func (r *Root) recover(key item.Key, seen int) bool {
-	if seen == 1 {
-		return r.cache.Recover(r.ctx, key)
+// cannot be interrupted, since a search cut short would pass for a lost item. It
+// fails if the item should not be fetched again just now.
+func (r *Root) recover(key item.Key, seen int) (found bool, err error) {
+	switch seen {
+	case 0:
+		return false, nil
+	case 1:
+		return r.cache.Recover(r.ctx, key), nil
 	}
+	nodes := len(r.spec.Nodes)
 	for until := time.Now().Add(lastChance); ; time.Sleep(time.Second) {
-		found, allAnswered := r.cache.Search(r.ctx, key)
-		if found || allAnswered || seen < ledger.MaxFetches || time.Now().After(until) {
-			return found
+		found, silent := r.cache.Search(r.ctx, key)
+		// A few nodes that are cut off with the root would soon evict what they
+		// spent the last fetch on, and the job could never have it again.
+		canKeep := 2*silent <= nodes || r.cache.CanKeep()
+		if found || silent == 0 || seen < ledger.MaxFetches && canKeep {
+			return found, nil
+		}
+		if time.Now().After(until) {
+			return false, fmt.Errorf("%v has been fetched from storage %d times, and no node within reach has it: %d of %d nodes are lost or cut off",
+				key, seen, silent, nodes)
 		}
 	}
 }

@@ -37,8 +37,10 @@ type Cache interface {
 	Add(item.Key, item.Answer) error
 	// Recover caches an item from its keepers, and reports whether it could.
 	Recover(context.Context, item.Key) bool
-	// Search is Recover from any node. It also reports whether all answered.
-	Search(context.Context, item.Key) (found, allAnswered bool)
+	// Search is Recover from any node. It also counts those that did not answer.
+	Search(context.Context, item.Key) (found bool, silent int)
+	// CanKeep reports whether there is room here for an item that no keeper takes.
+	CanKeep() bool
 }
 
 // A Root is safe for concurrent use.

@@ -164,19 +164,25 @@ func (t *Topology) Descendants() []int {
 	return most
 }
 
-// KeeperChoices is how many nodes may be asked to keep an item.
-const KeeperChoices = 6
+// These many nodes may be asked to keep an item.
+const (
+	nearKeepers = 6
+	farKeepers  = 3
+)
 
 // Keepers returns the nodes that may keep an item, best first. They are next to
-// each other on the ring, so a keeper shares items with only a few others.
+// each other on the ring, so a keeper shares items with only a few others. The
+// last few are across the ring, for when that whole stretch is lost or cut off.
 func (t *Topology) Keepers(id item.ID) []Node {
-	return t.walkRing(int(id.Short()%uint64(len(t.ring))), 1, min(KeeperChoices, len(t.ring)))
+	size := len(t.ring)
+	first, near := int(id.Short()%uint64(size)), min(nearKeepers, size)
+	return append(t.walkRing(first, 1, near), t.walkRing(first+max(size/2, near), 1, min(farKeepers, size-near))...)
 }
 
 // Neighbours returns the nodes that may keep what n keeps, nearest first, on
 // each side of the ring.
 func (t *Topology) Neighbours(n Node) [2][]Node {
-	at, count := int(t.seats[n].ring), min(KeeperChoices, len(t.ring))-1
+	at, count := int(t.seats[n].ring), min(nearKeepers, len(t.ring))-1
 	return [2][]Node{t.walkRing(at+1, 1, count), t.walkRing(at-1, -1, count)}
 }
 

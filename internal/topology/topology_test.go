@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,7 +75,7 @@ func TestKeepersAreOnDifferentMachinesAndAreEachOthersNeighbours(t *testing.T) {
 	for i := range uint32(500) {
 		keepers := top.Keepers(item.ChunkOf("/f", i).ID())
 		require.NotEqual(t, names[keepers[0]], names[keepers[1]])
-		require.Equal(t, keepers[1:], top.Neighbours(keepers[0])[0])
+		require.Equal(t, keepers[1:nearKeepers], top.Neighbours(keepers[0])[0])
 		require.Equal(t, keepers[0], top.Neighbours(keepers[1])[1][0])
 	}
 }
@@ -157,6 +158,22 @@ func TestMassFailuresAt9600NodesLeaveNoCycleNoRushAndNoOverload(t *testing.T) {
 			require.LessOrEqual(t, r.atRoot, 16)
 			require.LessOrEqual(t, r.mostAdopted, 16)
 			require.LessOrEqual(t, r.depth, 20)
+		}
+	}
+}
+
+func TestEachHalfOfTheHostListHasAKeeperOfEveryItem(t *testing.T) {
+	for _, nodes := range []int{2, 7, 12, 33, 9600} {
+		names := make([]string, nodes)
+		for n := range names {
+			names[n] = strconv.Itoa(n)
+		}
+		top := New(names, 8, 8)
+		for i := range uint32(200) {
+			keepers := top.Keepers(item.ChunkOf("/f", i).ID())
+			require.Less(t, int(slices.Min(keepers)), nodes/2)
+			require.GreaterOrEqual(t, int(slices.Max(keepers)), nodes/2)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(keepers))), len(keepers))
 		}
 	}
 }
