@@ -1,9 +1,11 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"path"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -26,6 +28,7 @@ type fileSystem struct {
 	Options
 	inodes    *inodes
 	deadlines deadlines
+	walks     walks
 }
 
 func newFileSystem(root view.Node, top string, o Options, beforeWait func()) *fileSystem {
@@ -42,12 +45,25 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	}
 	dir := fs.inodes.get(in.NodeId)
 	q := question{inode: in.NodeId, name: name}
-	child, err := dir.node.Lookup(fs.deadlines.next(q), name)
+	ctx, now := fs.deadlines.next(q), time.Now()
+	began := fs.walks.began(in.NodeId, in.Pid, now)
+	if end := began.Add(walkPatience); end.Sub(now) < patience {
+		fs.deadlines.beforeWait() // the shorter context would not
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, end)
+		defer cancel()
+	}
+	child, err := dir.node.Lookup(ctx, name)
 	out.EntryValid = forever
 	switch {
 	case err == nil:
 		out.NodeId, out.AttrValid = fs.inodes.hold(dir, name, child), forever
 		out.Attr = fs.attr(child.Entry())
+		if child.Entry().IsDir() {
+			fs.walks.took(step{found: out.NodeId, began: began, ended: time.Now()})
+		} else if child.Entry().IsSymlink() {
+			fs.walks.took(step{follower: in.Pid, began: began, ended: time.Now()})
+		}
 	case errno(err) == syscall.ENOENT:
 		fs.Counters.misses.Add(1) // node ID 0 is a miss that the kernel keeps
 	default:
