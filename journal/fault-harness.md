@@ -1,0 +1,71 @@
+# The fault harness and checker
+
+## Why ranks record and do not judge
+
+Whether an error is allowed depends on faults that a rank cannot know of, and on real machines on clocks and files that
+are gathered later. So a rank writes one line for each call, with a digest of what it got, and the checker recomputes
+the truth from the seed. The same checker then serves one machine and many, and old records can be judged again when a
+rule gets stricter. That paid off once already: see the first mistake below.
+
+## Options
+
+| question | chosen | rejected |
+|---|---|---|
+| cleaning up | each job is process 1 of new namespaces, so the kernel removes everything however it ends | named namespaces and a list of things to undo, which a killed harness leaves behind |
+| cuts | a routed star with blackhole rules: silent, one-way if wanted, and needs only iproute2 | taking a link down, which the sender sees at once; nftables, one more thing to install |
+| storage clients | one for each machine | one shared mount, whose 3 s cache would hide a new root's repeated lookups from the count |
+| load | a frontier that moves with the clock | a fixed set of files, which is all cached after seconds, so that losing the root tests nothing |
+| schedule | two shuffled decks | independent draws, which leave kinds of fault out of a short run |
+
+Storage runs at 600 operations a second here, so that a root is usually killed with fetches in flight.
+
+## Mistakes
+
+- An error was first excused if its call overlapped a fault. A two-node job that was dead for good then passed, because
+  each 25 s wait happened to span a brief outage of storage. Now the fault must be on, or just over, when the call
+  fails. It was the slowest call in the summary that gave it away.
+- The report showed the first five violations, and thousands of one sort would have hidden any other. It now shows one
+  of each sort.
+- The slowest call was always a victim's. The report now gives the slowest on a healthy node too.
+
+## What it found
+
+No run has shown a wrong byte, a false ENOENT, a call over 30 s, an accepted write or a fourth fetch. Every failure was
+an error on a healthy node, or a repeated fetch with no fault.
+
+| symptom | cause |
+|---|---|
+| 42 of 160 chunks fetched again with no fault, some three times | a search of the keepers that had been cancelled passed for a lost item. In an instrumented build, all 145 failed searches were cancelled ones, and a node held the item each time. With that fixed: none again |
+| a file refused as fetched three times, which storage had never read | roots that were lost during a stall of storage each spent a grant |
+| 10.5 s for one small file | before a third fetch the root waited for every node to answer, and some were dead |
+| EIO, "not worth another fetch" | a fix for the above let a guess fail a rank that had joined its flight |
+| `O_DIRECT` gives EINVAL in a saved snapshot | open refuses it on the file-backed EROFS image |
+| a two-node job dead after a brief full disk and a process restart | the only ledger had fallen back to the process's memory |
+
+A root on a slow link stays the root: at 8 Mbit/s, calls on healthy nodes took up to 12.6 s.
+
+## Figures
+
+All are from a 32-core virtual machine whose load average was 55 to 145 from other work.
+
+`tcfault run --faults 1000 --seed 101` at commit c3ade2b took 455 s: 27 jobs, 1,141 faults and 1,758,978 calls. Five
+jobs failed, all on the `O_DIRECT` error alone. The slowest call took 25.0 s, and 7.4 s on a healthy node.
+
+`tcfault targets` gave no error in any row below. The first columns are 32 nodes at e01b99f, medians of three launches.
+The last are 16 nodes on 8 saturated cores at a7baeaa, one launch each. Neither had a false suspicion.
+
+| fault | added | repeated fetches | added, saturated | slowest call, saturated |
+|---|---|---|---|---|
+| none | (8.22 s) | 0 | (12.65 s) | 0.08 s |
+| interior node killed | -0.58 s | 0 | -0.17 s | 0.59 s |
+| interior node paused | -0.11 s | 0 | 1.92 s | 1.69 s |
+| interior node cut off | -0.75 s | 0 | 1.50 s | 1.63 s |
+| root killed | 0.32 s | 8 | 3.63 s | 1.56 s |
+| root paused | 1.68 s | 5 | 1.92 s | 1.61 s |
+| root cut off | 0.07 s | 11 | -0.14 s | 1.53 s |
+| 10% of nodes killed | -2.36 s | 0 | -1.68 s | 0.11 s |
+
+The CPUs were the limit, so the time added is noise to within about 2 s. The slowest call is the better guide.
+
+An input of ten times one cache, in three shuffled epochs, had no error and no repeated fetch on 32 nodes, where it is
+31% of all the caches. On 16 nodes, at 62% of caches of only 16 MiB, it did not fit, and ranks got 40 errors.
