@@ -40,7 +40,7 @@ an error on a healthy node, or a repeated fetch with no fault.
 | 10.5 s for one small file | before a third fetch the root waited for every node to answer, and some were dead |
 | EIO, "not worth another fetch" | a fix for the above let a guess fail a rank that had joined its flight |
 | `O_DIRECT` gives EINVAL in a saved snapshot | open refuses it on the file-backed EROFS image |
-| a two-node job dead after a brief full disk and a process restart | the only ledger had fallen back to the process's memory |
+| a two-node job dead after a brief full disk and a process restart | the only ledger had fallen back to the process's memory; fixed in 925ae29 |
 
 A root on a slow link stays the root: at 8 Mbit/s, calls on healthy nodes took up to 12.6 s.
 
