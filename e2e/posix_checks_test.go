@@ -40,6 +40,7 @@ var posixChecks = map[string]observer{
 	"bad paths":      badPaths,
 	"crowd":          crowd,
 	"random reads":   randomReads,
+	"direct reads":   directRead,
 	"mmap":           mappings,
 	"exec":           programs,
 	"locks":          locks,
@@ -91,6 +92,18 @@ func bookkeeping(t *testing.T, p string) string {
 		seen += " fsync " + outcome(nil, unix.Fsync(openFD(t, p)))
 	}
 	return seen
+}
+
+func directRead(t *testing.T, top string) []string {
+	fd, err := unix.Open(top+"/plain", unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(fd)
+	page, err := unix.Mmap(-1, 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(page)) }()
+	n, err := unix.Read(fd, page)
+	require.NoError(t, err)
+	return []string{string(page[:n])}
 }
 
 func content(t *testing.T, p string) string {

@@ -43,7 +43,7 @@ func TestASavedSnapshotFallsBackToFUSE(t *testing.T) {
 	assert.Contains(t, out.stdout, "--- PASS: TestFilesBehaveAsOnPlainDisk/saved/"+bookkeepingCheck+" ")
 }
 
-// mayUseImages reports whether this process could mount EROFS from a file.
+// mayUseImages reports whether this process could mount EROFS on a loop device.
 func mayUseImages(t *testing.T) bool {
 	users, err := os.ReadFile("/proc/self/uid_map")
 	require.NoError(t, err)
@@ -52,7 +52,7 @@ func mayUseImages(t *testing.T) bool {
 		return false
 	}
 	defer unix.Close(config)
-	return strings.Contains(string(users), "4294967295") && unix.FsconfigSetFlag(config, "directio") == nil
+	return strings.Contains(string(users), "4294967295") && unix.Access("/dev/loop-control", unix.W_OK) == nil
 }
 
 func isImage(t *testing.T, dir string) bool {

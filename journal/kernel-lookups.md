@@ -38,6 +38,10 @@ An image cannot show everything as storage does. The POSIX table found change ti
 sizes and `fsync`; `docs/mount.md` lists them. Live storage cannot use an image, since a directory's inode
 holds its size, and that takes its listing.
 
+The image was first mounted straight from the FUSE file. The fault harness then found that such a mount refuses
+`O_DIRECT`. It now goes through a loop device with direct I/O, which does not, and which older kernels have too.
+On a busy machine, 5,000 files on 2 nodes took 1.4 to 2.6 s from the file and 1.6 to 3.2 s through the loop.
+
 ## Warming
 
 With lookups gone, the rank still slept once for each file and each 128 KiB, and paid for each fresh page on

@@ -20,8 +20,8 @@ import (
 )
 
 // Run mounts the job's snapshot on the node's prefix, calls ready when ranks may
-// start, and serves them until ctx ends. Ranks that still hold files of the
-// mount then get errors once the process exits.
+// start, and serves them for as long as the mount lasts. It never unmounts: when
+// the process ends, ranks must get errors and not an empty directory.
 func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) error {
 	var counters mount.Counters
 	items, err := client.New(local, cache, counters.Report)
@@ -55,12 +55,8 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 		}
 	}
 	ready()
-	select {
-	case <-ctx.Done():
-		return mount.Detach(options.Dir)
-	case <-gone:
-		return fmt.Errorf("the mount on %q was unmounted or aborted", options.Dir)
-	}
+	<-gone
+	return fmt.Errorf("the mount on %q was unmounted or aborted", options.Dir)
 }
 
 // graft returns live with the job's saved snapshots grafted onto it, and

@@ -14,25 +14,13 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
-// AttachCommand is the subcommand that must call Attach with its argument.
-const AttachCommand = "attach-image"
-
-// directIO is the EROFS option without which the page cache holds everything twice.
-const directIO = "directio"
-
 // Cover lays an EROFS image of tree over the same tree at path in the mount that
 // o describes. The kernel then answers lookups there by itself, and asks only
-// for content. That takes root and Linux 6.13. If it fails, the tree is still
+// for content. That takes root, EROFS and loop devices. If it fails, the tree is still
 // served as before.
 func Cover(ctx context.Context, tree view.Node, path string, o Options) error {
-	probe, err := unix.Fsopen("erofs", unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return fmt.Errorf("use EROFS: %w", err)
-	}
-	err = unix.FsconfigSetFlag(probe, directIO)
-	_ = unix.Close(probe)
-	if err != nil {
-		return fmt.Errorf("use EROFS with direct I/O: %w", err)
+	if err := unix.Access(loopControl, unix.W_OK); err != nil {
+		return fmt.Errorf("use %s: %w", loopControl, err)
 	}
 	image, err := erofs.New(ctx, tree, o.target)
 	if err != nil {
@@ -47,11 +35,6 @@ func Cover(ctx context.Context, tree view.Node, path string, o Options) error {
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", AttachCommand, o.Dir+path)
 	cmd.ExtraFiles = []*os.File{file}
 	return run(cmd)
-}
-
-// Attach mounts the image that Cover passes to this process on dir.
-func Attach(dir string) error {
-	return unix.Mount("/proc/self/fd/3", dir, "erofs", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, directIO)
 }
 
 // serveFile serves one file as a mount that is attached nowhere, and so goes
