@@ -28,7 +28,7 @@ type deadlines struct {
 }
 
 // A question is what a request asks of an inode: a name, a range of bytes, or
-// with neither, its listing.
+// with neither, about the inode itself.
 type question struct {
 	inode    uint64
 	name     string

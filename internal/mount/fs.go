@@ -46,8 +46,8 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	dir := fs.inodes.get(in.NodeId)
 	q := question{inode: in.NodeId, name: name}
 	ctx, now := fs.deadlines.next(q), time.Now()
-	began := fs.walks.began(in.NodeId, in.Pid, now)
-	if end := began.Add(walkPatience); end.Sub(now) < patience {
+	walk := fs.walks.of(in.NodeId, in.Pid, now)
+	if end := walk.began.Add(walkPatience); end.Sub(now) < patience {
 		fs.deadlines.beforeWait() // the shorter context would not
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, end)
@@ -60,9 +60,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		out.NodeId, out.AttrValid = fs.inodes.hold(dir, name, child), forever
 		out.Attr = fs.attr(child.Entry())
 		if child.Entry().IsDir() {
-			fs.walks.took(step{found: out.NodeId, began: began, ended: time.Now()})
+			fs.walks.took(step{found: out.NodeId, walk: walk, ended: time.Now()})
 		} else if child.Entry().IsSymlink() {
-			fs.walks.took(step{follower: in.Pid, began: began, ended: time.Now()})
+			fs.walks.took(step{follower: in.Pid, walk: walk, ended: time.Now()})
 		}
 	case errno(err) == syscall.ENOENT:
 		fs.Counters.misses.Add(1) // node ID 0 is a miss that the kernel keeps
@@ -75,7 +75,12 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 func (fs *fileSystem) Forget(id, lookups uint64) { fs.inodes.forget(id, lookups) }
 
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	out.Attr, out.AttrValid = fs.attr(fs.inodes.get(in.NodeId).node.Entry()), forever
+	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId}
+	node, err := n.find(fs.deadlines.next(q))
+	if err != nil {
+		return fs.fail(q, n.path(), err)
+	}
+	out.Attr, out.AttrValid = fs.attr(node.Entry()), forever
 	return fuse.OK
 }
 
@@ -93,23 +98,30 @@ func (fs *fileSystem) attr(e item.Entry) fuse.Attr {
 }
 
 func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
-	link := fs.inodes.get(in.NodeId)
-	target := fs.target(link.node.Entry())
+	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId}
+	link, err := n.find(fs.deadlines.next(q))
+	if err != nil {
+		return nil, fs.fail(q, n.path(), err)
+	}
+	target := fs.target(link.Entry())
 	if len(target) >= unix.PathMax {
-		return nil, fs.fail(question{inode: in.NodeId}, link.path(), &item.Refusal{Errno: syscall.ENAMETOOLONG, Reason: "the link's target is too long with the prefix"})
+		return nil, fs.fail(q, n.path(), &item.Refusal{Errno: syscall.ENAMETOOLONG, Reason: "the link's target is too long with the prefix"})
 	}
 	return []byte(target), fuse.OK
 }
 
 func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	file := fs.inodes.get(in.NodeId)
-	size := uint64(file.node.Entry().Size)
-	buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]
 	fs.Counters.reads.Add(1)
-	if len(buf) > 0 {
-		q := question{inode: in.NodeId, off: in.Offset, end: in.Offset + uint64(len(buf))}
-		if err := file.node.ReadAt(fs.deadlines.next(q), buf, int64(in.Offset)); err != nil {
-			return nil, fs.fail(q, file.path(), err)
+	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId, off: in.Offset, end: in.Offset + uint64(in.Size)}
+	ctx := fs.deadlines.next(q)
+	file, err := n.find(ctx)
+	if err != nil {
+		return nil, fs.fail(q, n.path(), err)
+	}
+	size := uint64(file.Entry().Size)
+	if buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]; len(buf) > 0 {
+		if err := file.ReadAt(ctx, buf, int64(in.Offset)); err != nil {
+			return nil, fs.fail(q, n.path(), err)
 		}
 	}
 	fs.Counters.readBytes.Add(int64(len(buf)))

@@ -118,6 +118,25 @@ func TestAnInodeIsDroppedWithItsLastLookup(t *testing.T) {
 	assert.Nil(t, fs.inodes.get(out.NodeId))
 }
 
+func TestSmallFilesOfAHugeTreeAreFoundAgainWhenNeeded(t *testing.T) {
+	children := map[string]*stub{"dir": {entry: item.Entry{Mode: syscall.S_IFDIR}}}
+	for i := range maxKept + 1 {
+		children[fmt.Sprint(i)] = &stub{entry: item.Entry{Ino: uint64(i), Size: int64(i)}}
+	}
+	fs := fileSystemOf(&stub{children: children})
+	var last fuse.EntryOut
+	for i := range maxKept + 1 {
+		last, _ = lookup(fs, fmt.Sprint(i))
+	}
+	assert.Nil(t, fs.inodes.get(last.NodeId).node)
+	var out fuse.AttrOut
+	require.Equal(t, fuse.OK, fs.GetAttr(nil, &fuse.GetAttrIn{InHeader: fuse.InHeader{NodeId: last.NodeId}}, &out))
+	assert.Equal(t, last.Attr, out.Attr)
+
+	dir, _ := lookup(fs, "dir")
+	assert.NotNil(t, fs.inodes.get(dir.NodeId).node)
+}
+
 func TestLinksIntoSharedStorageStayInside(t *testing.T) {
 	for link, want := range map[item.Entry]string{
 		{Target: "/soft/lib", Shared: true}: "/prefix/soft/lib",
