@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"slices"
 
@@ -76,10 +77,15 @@ func graft(ctx context.Context, live view.Node, local job.Local) (root view.Node
 	}
 	// An outer tree goes first, or it would hide the trees inside it.
 	slices.SortStableFunc(snapshots, func(a, b *saved.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
-	root = live
+	// A sweep must not fetch what would be evicted, and so fetched again, before its use.
 	helper := warm.Helper()
+	root = warm.Watch(live, local.Dir.Mount(), local.CacheSize*int64(len(local.Spec.Nodes))/2, helper)
 	for _, s := range snapshots {
-		tree := warm.Watch(s.Root(), local.Dir.Mount()+s.Dir(), s.Summary().StoredBytes <= local.CacheSize, helper)
+		var sweepBytes int64
+		if s.Summary().StoredBytes <= local.CacheSize {
+			sweepBytes = math.MaxInt64
+		}
+		tree := warm.Watch(s.Root(), local.Dir.Mount()+s.Dir(), sweepBytes, helper)
 		if root, err = view.Graft(ctx, root, s.Dir(), tree); err != nil {
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}

@@ -1,6 +1,13 @@
 package warm
 
-import "sync"
+import (
+	"path"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"kestrel.example/treecache/internal/item"
+)
 
 const (
 	// A directory with fewer files than this says little about a habit.
@@ -18,8 +25,8 @@ const (
 // A habit is how ranks have lately used the directories of a tree. It decides
 // what to warm, and does no I/O.
 type habit struct {
-	warm  func(Order)
-	sweep bool
+	warm      func(Order)
+	sweepLeft atomic.Int64 // bytes
 
 	mu     sync.Mutex        // guards the fields below
 	visits map[string]*visit // by directory, for all that were entered or swept
@@ -28,53 +35,80 @@ type habit struct {
 	// streak counts the directories entered since reading became wholesale.
 	streak int
 	// frontier holds the directories just below the visited ones, oldest first.
-	frontier []*directory
+	frontier []below
 }
 
-type visit struct{ files, read int }
+type visit struct {
+	files, read int
+	// swept says that the directory was warmed before any rank entered it, and
+	// listed that its files and subdirectories have been noted.
+	swept, listed bool
+}
 
-// fileRead notes that a file in d is being read.
-func (h *habit) fileRead(d *directory) {
+// Empty files are never read, so nearly all will do.
+func (v *visit) whole() bool { return v.swept || 8*v.read >= 7*v.files }
+
+type below struct {
+	dir    string
+	parent *visit
+}
+
+// fileRead notes that a file is being read in dir, which holds names.
+func (h *habit) fileRead(dir string, names item.Listing) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if v := h.visits[d.path]; v != nil {
+	if v := h.visits[dir]; v != nil {
 		v.read++
 		return
 	}
-	v := h.visit(d)
-	v.read++
+	v := &visit{read: 1}
+	h.visits[dir] = v
+	h.note(v, dir, names)
 	if h.streak++; !h.wholesale() {
 		h.streak = 0
 	}
 	if h.streak%trialEvery == 0 {
-		if v.files >= tellingFiles {
+		// An import reads many of these whole, and yet a small part of the tree.
+		if v.files >= tellingFiles && path.Base(dir) != "__pycache__" {
 			h.latest[h.next], h.next = v, (h.next+1)%trials
 		}
 		return
 	}
-	h.warm(Order{Dir: d.path, Urgent: true})
+	h.warm(Order{Dir: dir, Urgent: true})
 	for lead := min(h.streak/leadEvery, maxLead); lead > 0 && len(h.frontier) > 0; h.frontier = h.frontier[1:] {
-		if next := h.frontier[0]; h.visits[next.path] == nil && h.visit(next).files > 0 {
-			h.warm(Order{Dir: next.path})
+		if next := h.frontier[0]; h.visits[next.dir] == nil && next.parent.whole() && h.sweepLeft.Load() > 0 {
+			h.visits[next.dir] = &visit{swept: true}
+			h.warm(Order{Dir: next.dir})
 			lead--
 		}
 	}
 }
 
-func (h *habit) visit(d *directory) *visit {
-	files, below := d.survey()
-	if h.sweep {
-		h.frontier = append(h.frontier, below...)
+// listed notes that dir holds names.
+func (h *habit) listed(dir string, names item.Listing) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if v := h.visits[dir]; v != nil && !v.listed {
+		h.note(v, dir, names)
 	}
-	h.visits[d.path] = &visit{files: files}
-	return h.visits[d.path]
+}
+
+func (h *habit) note(v *visit, dir string, names item.Listing) {
+	v.listed = true
+	for _, name := range names {
+		switch name.Type {
+		case syscall.DT_REG:
+			v.files++
+		case syscall.DT_DIR:
+			h.frontier = append(h.frontier, below{dir + "/" + name.Name, v})
+		}
+	}
 }
 
 func (h *habit) wholesale() bool {
 	whole := 0
 	for _, v := range h.latest {
-		// Empty files are never read, so nearly all will do.
-		if v != nil && 8*v.read >= 7*v.files {
+		if v != nil && v.whole() {
 			whole++
 		}
 	}

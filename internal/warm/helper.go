@@ -77,15 +77,16 @@ func Run(orders io.Reader) error {
 	}
 }
 
-// startReaders returns a queue of directories whose files are then read.
+// startReaders returns a queue of directories whose files are then read. On live
+// storage every step may wait for the network, so each is taken by several at once.
 func startReaders(null int) chan<- string {
 	dirs, spans := make(chan string, maxQueued), make(chan span, maxFiles)
-	go func() {
-		for dir := range dirs {
-			listSpans(dir, spans)
-		}
-	}()
 	for range readers {
+		go func() {
+			for dir := range dirs {
+				listSpans(dir, spans)
+			}
+		}()
 		go func() {
 			for s := range spans {
 				s.readInto(null)

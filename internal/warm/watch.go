@@ -8,8 +8,8 @@ package warm
 
 import (
 	"context"
-	"syscall"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -21,10 +21,12 @@ type Order struct {
 }
 
 // Watch returns tree, which is mounted on dir, and calls warm as ranks read it.
-// Warm must not wait. Directories that no rank has entered are warmed only if
-// sweep is set, which at worst brings in the whole tree.
-func Watch(tree view.Node, dir string, sweep bool, warm func(Order)) view.Node {
-	return &directory{Node: tree, path: dir, habit: &habit{warm: warm, sweep: sweep, visits: map[string]*visit{}}}
+// Warm must not wait. Directories that no rank has entered are warmed only until
+// sweepBytes have been read from the tree.
+func Watch(tree view.Node, dir string, sweepBytes int64, warm func(Order)) view.Node {
+	h := &habit{warm: warm, visits: map[string]*visit{}}
+	h.sweepLeft.Store(sweepBytes)
+	return &directory{Node: tree, path: dir, habit: h}
 }
 
 type directory struct {
@@ -35,31 +37,24 @@ type directory struct {
 
 func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) {
 	child, err := d.Node.Lookup(ctx, name)
-	if err != nil || d.Entry().ByName { // what lies there was not saved
-		return child, err
-	}
-	if child.Entry().IsDir() {
+	switch {
+	case err != nil:
+		return nil, err
+	case child.Entry().IsDir():
 		return &directory{Node: child, path: d.path + "/" + name, habit: d.habit}, nil
+	case d.Entry().ByName: // too large to list, let alone to warm
+		return child, nil
 	}
 	return file{child, d}, nil
 }
 
-// survey counts d's files and returns its subdirectories. A saved snapshot has
-// both in memory. What it refuses to show is not warmed.
-func (d *directory) survey() (files int, below []*directory) {
-	listing, _ := d.List(context.Background())
-	for _, name := range listing {
-		switch name.Type {
-		case syscall.DT_REG:
-			files++
-		case syscall.DT_DIR:
-			child, _ := d.Lookup(context.Background(), name.Name)
-			if dir, ok := child.(*directory); ok {
-				below = append(below, dir)
-			}
-		}
+// List is how the habit learns what is below a directory that is being swept.
+func (d *directory) List(ctx context.Context) (item.Listing, error) {
+	names, err := d.Node.List(ctx)
+	if err == nil {
+		d.habit.listed(d.path, names)
 	}
-	return files, below
+	return names, err
 }
 
 type file struct {
@@ -69,8 +64,12 @@ type file struct {
 
 // ReadAt counts a file as read at its first byte, which the kernel asks for once.
 func (f file) ReadAt(ctx context.Context, p []byte, off int64) error {
+	h := f.dir.habit
+	h.sweepLeft.Add(-int64(len(p)))
 	if off == 0 {
-		f.dir.habit.fileRead(f.dir)
+		if names, err := f.dir.Node.List(ctx); err == nil { // at hand since the file's lookup
+			h.fileRead(f.dir.path, names)
+		}
 	}
 	return f.Node.ReadAt(ctx, p, off)
 }

@@ -52,9 +52,9 @@ type scene struct {
 	cached map[string]bool
 }
 
-func newScene(t *testing.T, sweep bool) *scene {
+func newScene(t *testing.T, sweepBytes int64) *scene {
 	s := &scene{t: t, cached: map[string]bool{}}
-	s.root = Watch(endless{mode: syscall.S_IFDIR}, "/top", sweep, func(o Order) { s.orders = append(s.orders, o) })
+	s.root = Watch(endless{mode: syscall.S_IFDIR}, "/top", sweepBytes, func(o Order) { s.orders = append(s.orders, o) })
 	return s
 }
 
@@ -78,6 +78,10 @@ func (s *scene) rank(from, end, files int) {
 		}
 		s.read(dir, files)
 		for ; s.done < len(s.orders); s.done++ {
+			ordered, err := view.Resolve(s.t.Context(), s.root, strings.TrimPrefix(s.orders[s.done].Dir, "/top"))
+			require.NoError(s.t, err)
+			_, err = ordered.List(s.t.Context())
+			require.NoError(s.t, err)
 			s.read(s.orders[s.done].Dir, filesEach)
 		}
 	}
@@ -93,13 +97,13 @@ func (s *scene) count(urgent bool) (n int) {
 }
 
 func TestRanksThatPickFilesHaveNothingWarmed(t *testing.T) {
-	s := newScene(t, true)
+	s := newScene(t, 1<<40)
 	s.rank(1, 500, filesEach/2)
 	assert.Empty(t, s.orders)
 }
 
 func TestWarmingFollowsWholesaleReadingAndEndsWithIt(t *testing.T) {
-	s := newScene(t, false)
+	s := newScene(t, 0)
 	s.rank(1, 200, filesEach)
 	assert.Greater(t, s.count(true), 170)
 	assert.Zero(t, s.count(false))
@@ -111,7 +115,7 @@ func TestWarmingFollowsWholesaleReadingAndEndsWithIt(t *testing.T) {
 }
 
 func TestASweepGetsAheadOfRanksButNotFar(t *testing.T) {
-	s := newScene(t, true)
+	s := newScene(t, 1<<40)
 	s.rank(1, 1000, filesEach)
 	assert.Less(t, s.count(true), 300, "most directories should be warm before ranks come")
 	assert.LessOrEqual(t, s.count(false), maxLead*s.count(true))
