@@ -34,7 +34,9 @@ func (c *Counters) fail(path string, err error) {
 	failure := status.Failure{Path: path, Reason: err.Error()}
 	c.mu.Lock()
 	c.errors++
-	keep := len(c.failures) < maxFailures && !slices.Contains(c.failures, failure)
+	// One changed directory fails many names, all for one reason.
+	repeated := slices.ContainsFunc(c.failures, func(f status.Failure) bool { return f.Reason == failure.Reason })
+	keep := len(c.failures) < maxFailures && !repeated
 	if keep {
 		c.failures = append(c.failures, failure)
 	}

@@ -8,9 +8,7 @@ package root
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"path"
-	"slices"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -71,8 +69,8 @@ func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cac
 			guesser: guesser{dirs: map[string]*usage{}}, unused: map[item.ID]struct{}{}, sweep: sweep{seen: map[string]bool{}},
 		},
 		storage: storage.NewReader(storage.Config{
-			Instant: spec.Instant, Skew: spec.Skew, OpsPerSecond: spec.StorageOps, Log: slog.Default(),
-			ManyMachines: slices.ContainsFunc(spec.Nodes, func(a job.Address) bool { return a.Host != spec.Nodes[0].Host }),
+			Instant: spec.Instant, Skew: spec.Skew, OpsPerSecond: spec.StorageOps,
+			ManyMachines: spec.ManyMachines(),
 		}),
 	}
 	context.AfterFunc(ctx, func() { _ = r.storage.Close() })

@@ -1,11 +1,9 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"flag"
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path"
@@ -116,7 +114,6 @@ func noise(size int) string {
 type job struct {
 	site
 	*Reader
-	log *bytes.Buffer
 
 	entries  sync.Map // of item.Entry
 	bodies   sync.Map // of string
@@ -128,8 +125,7 @@ func (s site) start() *job { return s.startWith(Config{}) }
 
 func (s site) startWith(config Config) *job {
 	config.Instant = Instant([]string{s.top}, 0)
-	j := &job{site: s, log: new(bytes.Buffer)}
-	config.Log = slog.New(slog.NewTextHandler(j.log, nil))
+	j := &job{site: s}
 	j.useReader(config)
 	_, err := j.ask(s.top, true)
 	require.NoError(s, err)

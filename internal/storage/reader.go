@@ -1,17 +1,13 @@
 package storage
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"path"
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"kestrel.example/treecache/internal/item"
@@ -22,8 +18,6 @@ const (
 	defaultPatience = 10 * time.Second
 	firstBackoff    = 5 * time.Millisecond
 	longestBackoff  = 500 * time.Millisecond
-	// rememberedReasons bounds the memory that keeps log lines from repeating.
-	rememberedReasons = 4096
 )
 
 // ErrNothingRead is wrapped by a passing failure for which storage delivered no
@@ -41,8 +35,6 @@ type Config struct {
 	// ManyMachines says that another machine may become the root, so this
 	// one's own file systems are refused.
 	ManyMachines bool
-	// Log gets a line for each path that can no longer be proved. It may be nil.
-	Log *slog.Logger
 }
 
 // A Reader reads storage and proves what it read. It is safe for concurrent use.
@@ -53,7 +45,6 @@ type Reader struct {
 	budget   *rate.Limiter
 	mounts   *mountWatch
 	handles  *handleCache
-	logged   *lru.Cache[string, struct{}]
 
 	calls, bytes atomic.Int64
 }
@@ -62,7 +53,6 @@ type Reader struct {
 // starts: it notes what is mounted, so as never to mistake the bare mount point
 // of storage that has since gone for an empty directory.
 func NewReader(config Config) *Reader {
-	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	r := &Reader{
 		config:   config,
 		patience: defaultPatience,
@@ -74,7 +64,6 @@ func NewReader(config Config) *Reader {
 	if config.OpsPerSecond > 0 {
 		r.budget = rate.NewLimiter(rate.Limit(config.OpsPerSecond), 1+config.OpsPerSecond/100)
 	}
-	r.logged, _ = lru.New[string, struct{}](rememberedReasons) // fails only for a size below 1
 	return r
 }
 
@@ -118,7 +107,6 @@ func (c *call) run(what item.Key, attempt func() error) error {
 		err = c.retry(attempt)
 	}
 	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
-		c.logStale(refusal)
 		return refusal
 	}
 	if err == nil {
@@ -160,13 +148,4 @@ func (c *call) spend() error {
 	}
 	c.calls.Add(1)
 	return nil
-}
-
-func (r *Reader) logStale(refusal *item.Refusal) {
-	if refusal.Errno != unix.ESTALE {
-		return
-	}
-	if seen, _ := r.logged.ContainsOrAdd(refusal.Reason, struct{}{}); !seen {
-		r.config.Log.Warn(refusal.Reason)
-	}
 }

@@ -20,8 +20,8 @@ func changed(name string) error {
 }
 
 func changedAround(name string) error {
-	return refuse(unix.ESTALE, "%q changed after the job started, so what %q was at the start is unknown; "+
-		"name it with --path, or write output to another directory", path.Dir(name), name)
+	return refuse(unix.ESTALE, "%q changed after the job started, so what it held at the start is unknown; "+
+		"name it with --path, or write output to another directory", path.Dir(name))
 }
 
 func changedNames(dir string) error {

@@ -244,7 +244,7 @@ func TestNewHardLinkIsReportedAsAChange(t *testing.T) {
 	})
 }
 
-func TestStalePathIsLoggedOnceWithItsRemedy(t *testing.T) {
+func TestAStaleRefusalNamesThePathAndItsRemedy(t *testing.T) {
 	s := onDisk(t)
 	s.write("d/large", large)
 	j := s.start()
@@ -255,7 +255,6 @@ func TestStalePathIsLoggedOnceWithItsRemedy(t *testing.T) {
 		assert.ErrorContains(t, err, s.at("d/large"))
 		assert.ErrorContains(t, err, "start the job again")
 	}
-	assert.Equal(t, 1, strings.Count(j.log.String(), s.at("d/large")))
 }
 
 func TestRacingWriterGetsOldBytesOrStale(t *testing.T) {
