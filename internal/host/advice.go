@@ -5,8 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"kestrel.example/treecache/internal/leak"
 	"kestrel.example/treecache/internal/saved"
+	"kestrel.example/treecache/internal/status"
 )
 
 // adviceWait bounds how long the end of a very short job waits for its advice.
@@ -42,6 +45,10 @@ func (n *Node) advise() {
 	for _, file := range n.Spec.Snapshots {
 		if info, err := saved.DescribeCached(prefix + file); err == nil {
 			named = append(named, info.Dir)
+			if holds := status.Keepable(n.CacheSize, len(n.Spec.Nodes)); info.StoredBytes > holds {
+				n.host.notify("snapshot %q takes %s, but this job's caches can keep about %s. If ranks read most of it, "+
+					"raise --cache-size or use more nodes", file, humanize.IBytes(uint64(info.StoredBytes)), humanize.IBytes(uint64(holds)))
+			}
 		}
 	}
 	slices.Sort(named)

@@ -127,12 +127,15 @@ func (s *Storage) add(t Storage) {
 	s.PreloadDone = max(s.PreloadDone, t.PreloadDone)
 }
 
-// Holds returns about how many bytes of storage the job's caches can keep a
+// Keepable returns about how many bytes of storage so many caches can keep a
 // copy of. The rest of their room goes to what ranks are reading.
+func Keepable(cacheSize int64, nodes int) int64 { return cacheSize * int64(nodes) / 10 * 7 }
+
+// Holds is Keepable for this job's caches.
 func (s Summary) Holds() int64 {
 	if s.Up == 0 {
 		return 0
 	}
 	// Nodes that are still starting will have as much as the others.
-	return s.Caches.Capacity / int64(s.Up) * int64(s.Nodes) / 10 * 7
+	return Keepable(s.Caches.Capacity/int64(s.Up), s.Nodes)
 }
