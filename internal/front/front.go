@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"runtime/debug"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +26,8 @@ import (
 // start, and serves them for as long as the mount lasts. It never unmounts: when
 // the process ends, ranks must get errors and not an empty directory.
 func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) error {
+	// The heap is mostly inodes, which stay, so room for as much garbage would be wasted.
+	debug.SetGCPercent(50)
 	var counters mount.Counters
 	items, err := client.New(local, cache, counters.Report)
 	if err != nil {
@@ -56,6 +60,9 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 		}
 	}
 	ready()
+	if len(savedDirs) > 0 {
+		debug.FreeOSMemory() // reading manifests and laying out images leaves much garbage
+	}
 	<-gone
 	return fmt.Errorf("the mount on %q was unmounted or aborted", options.Dir)
 }
@@ -81,15 +88,27 @@ func graft(ctx context.Context, live view.Node, local job.Local) (root view.Node
 	helper := warm.Helper()
 	root = warm.Watch(live, local.Dir.Mount(), local.CacheSize*int64(len(local.Spec.Nodes))/2, helper)
 	for _, s := range snapshots {
-		var sweepBytes int64
-		if s.Summary().StoredBytes <= local.CacheSize {
-			sweepBytes = math.MaxInt64
-		}
-		tree := warm.Watch(s.Root(), local.Dir.Mount()+s.Dir(), sweepBytes, helper)
-		if root, err = view.Graft(ctx, root, s.Dir(), tree); err != nil {
+		if root, err = view.Graft(ctx, root, s.Dir(), watch(ctx, s, local, helper)); err != nil {
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}
 		dirs = append(dirs, s.Dir())
 	}
 	return root, dirs, nil
+}
+
+// watch returns a snapshot's tree, warmed ahead of ranks that read it wholesale.
+// One that outgrows the cache is more likely a data set, of which each node
+// wants its own part, so it is neither swept nor fetched whole.
+func watch(ctx context.Context, s *saved.Snapshot, local job.Local, helper func(warm.Order)) view.Node {
+	dir := local.Dir.Mount() + s.Dir()
+	if s.Summary().StoredBytes > local.CacheSize {
+		return warm.Watch(s.Root(), dir, 0, helper)
+	}
+	fetchAll := sync.OnceFunc(func() { go s.FetchAll(ctx) })
+	return warm.Watch(s.Root(), dir, math.MaxInt64, func(o warm.Order) {
+		if !o.Urgent {
+			fetchAll()
+		}
+		helper(o)
+	})
 }
