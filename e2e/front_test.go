@@ -29,8 +29,8 @@ func TestRanksQueuedForAStalledPageAllGetTheirErrorInTime(t *testing.T) {
 	defer server.SetMode(standin.Up)
 	start := time.Now()
 	var ranks []*process
-	for range 4 {
-		ranks = append(ranks, startProgram(t, "env", "LC_ALL=C", "dd", "if="+prefix+shared+"/sw/middle", "bs=4096", "skip=1000", "count=1"))
+	for i := range 400 { // two for each page, and more pages than a loop device asks for at once
+		ranks = append(ranks, startProgram(t, "env", "LC_ALL=C", "dd", "if="+prefix+shared+"/sw/middle", "bs=4096", fmt.Sprint("skip=", 600+i/2*4), "count=1"))
 	}
 	for _, rank := range ranks {
 		assert.Contains(t, rank.wait(t).stderr, "Input/output error")

@@ -3,7 +3,9 @@ package mount
 import (
 	"context"
 	"errors"
+	"math"
 	"path"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,6 +22,10 @@ const forever = 1 << 32
 // blockSize is st_blksize, from which stdio and Python size their reads.
 const blockSize = 4096
 
+// loopDepth is how many reads a loop device sends at once. Any more wait in the
+// kernel, so when one of so many fails, those that come next have had their wait.
+const loopDepth = 128
+
 // A fileSystem answers the kernel's requests. The kernel itself refuses writes,
 // checks permissions and keeps locks. Interrupts are ignored, since programs do
 // not expect EINTR from a file, and every request has a deadline.
@@ -29,6 +35,7 @@ type fileSystem struct {
 	inodes    *inodes
 	deadlines deadlines
 	walks     walks
+	reading   atomic.Int64 // requests
 }
 
 func newFileSystem(root view.Node, top string, o Options, beforeWait func()) *fileSystem {
@@ -120,7 +127,12 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 	}
 	size := uint64(file.Entry().Size)
 	if buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]; len(buf) > 0 {
+		fs.reading.Add(1)
+		defer fs.reading.Add(-1)
 		if err := file.ReadAt(ctx, buf, int64(in.Offset)); err != nil {
+			if fs.reading.Load() >= loopDepth {
+				q.off, q.end = 0, math.MaxUint64
+			}
 			return nil, fs.fail(q, n.path(), err)
 		}
 	}
