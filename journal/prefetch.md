@@ -14,6 +14,17 @@ Small `stack` on 8 real machines:
 | a source file's compiled twin, and the rest of a directory; 4 in flight (212831f) | 11.3 |
 | the same with 16 in flight, and the sweep (4a6eea4) | 9.4 |
 
+Full `stack` on 8 nodes that shared a 32-core virtual machine, with 3 GiB caches, one run each:
+
+| sweep | storage's calls at 16 s | at 40 or 41 s | at 72 or 73 s | ranks' lookups at 120 or 121 s, of 3.5 million |
+|---|---|---|---|---|
+| directories listed one by one, at most 4 unused items for each use | 14,045 | 58,479 | 119,226 | 2.7 million |
+| directories listed together, and 32 for each use (kept) | 16,621 | 64,479 | 127,678 | 3.4 million |
+
+Neither had reported when it was stopped at 135 s. Storage ran at about its limit from 16 s until it had little
+left to give, near 75 s. What remained was the ranks' 400,000 misses each, at 3,000 to 5,500 FUSE lookups a
+second on a node. Look-ahead cannot shorten that, so the last column may be only the machine's mood.
+
 ## Which modules come next
 
 Each policy was replayed offline against recorded orders of four programs, given all the time that it wanted
@@ -63,14 +74,19 @@ to slow it. Neither following libraries nor yielding to them gained anything. Co
 library follower; it may yet pay for a program that is all libraries. 8 workers were kept: they lose 0.2 s
 on one node, but 4 cannot fill storage once each grant crosses a network.
 
+In a third, the kept policy took 11.02 s on 1 node, against 8.26 s direct. Replaying an order 4, 8 or 16 items
+at a time made no difference (8.26 to 8.35 s). `import` cost 14,847 operations on 1 node and 14,885 on 64; small
+`stack` cost 6,564 and 6,569. Small `mixed` on 8 nodes took 2.39, 2.58 and 2.59 s with no guesses, and 2.50,
+2.55 and 2.58 s with them, for 15 more operations.
+
 ## Wasted guesses
 
 - 160 items of `import` were wasted in `lib/`. I blamed three like-named libraries in a row, which set off a
   window of 128, and made a streak earn its window. The waste stayed: half of the directory's files were indeed
   used. The threshold is now three quarters, and `import` fell from about 15,350 operations to 14,850, some of
   that from less read-ahead of chunks.
-- The 220 unused items of `mixed` are not guesses at files. They are the listings below `--path` and the working
-  directory, which keep names provable when a job writes there. They run last, and stay.
+- The 220 unused items of `mixed` are hardly guesses at files: from an empty working directory there are 12. They are
+  the listings below `--path` and the working directory, which keep names provable when a job writes there. They run last, and stay.
 
 ## Operations that were not saved
 

@@ -10,7 +10,7 @@ import (
 )
 
 // sweepLead is how many unused guesses the sweep may leave for each file used.
-const sweepLead = 4
+const sweepLead = 32
 
 // A sweep fills storage's idle moments while ranks read a tree wholesale. Nobody
 // knows which directory they will take next, so it fetches all that lie below
@@ -73,9 +73,8 @@ func (r *Root) sweep() {
 				r.guesses.mu.Lock()
 				r.guesses.sweep.add(p)
 				r.guesses.mu.Unlock()
-			} else {
-				fetching.Go(func() error { r.guess(p, item.Idle); return nil })
 			}
+			fetching.Go(func() error { r.guess(p, item.Idle); return nil })
 		}
 	}
 }
