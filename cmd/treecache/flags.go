@@ -46,25 +46,24 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	if err != nil {
 		return nil, err
 	}
-	var savedDirs []string
 	for _, file := range spec.Snapshots {
 		info, err := saved.Describe(file)
 		if err != nil {
 			return nil, err
 		}
 		notify("%v", info)
-		savedDirs = append(savedDirs, info.Dir)
+		spec.SavedDirs = append(spec.SavedDirs, info.Dir)
 	}
-	return spec, checkServed(spec, savedDirs)
+	return spec, checkServed(spec)
 }
 
 // checkServed refuses a job that names a path which neither storage nor a saved
 // snapshot would serve to its ranks.
-func checkServed(spec *job.Spec, savedDirs []string) error {
+func checkServed(spec *job.Spec) error {
 	var problems []error
 	check := func(flag string, paths ...string) {
 		for _, p := range paths {
-			if p == "" || slices.ContainsFunc(savedDirs, func(dir string) bool { return job.Within(p, dir) }) {
+			if p == "" || spec.Saved(p) {
 				continue
 			}
 			if err := storage.CheckServed(p, spec.ManyMachines()); err != nil {

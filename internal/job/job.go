@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 )
 
@@ -34,6 +35,8 @@ type Spec struct {
 	Preloads []string
 	// Snapshots are absolute paths of saved snapshots to serve.
 	Snapshots []string
+	// SavedDirs are the directories that those were saved from.
+	SavedDirs []string
 	// InPlace are absolute paths that ranks see through the cache without a prefix.
 	InPlace []string
 	// Order is the absolute path of an earlier launch's recorded order, or "".
@@ -66,6 +69,11 @@ func (s *Spec) Hosts() []string {
 		hosts[i] = a.Host
 	}
 	return hosts
+}
+
+// Saved reports whether a saved snapshot, and not live storage, serves path.
+func (s *Spec) Saved(path string) bool {
+	return slices.ContainsFunc(s.SavedDirs, func(dir string) bool { return Within(path, dir) })
 }
 
 // A Key is the secret that a job's nodes prove to each other.

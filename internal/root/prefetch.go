@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -114,7 +115,7 @@ func (t importTree) Read(file string) []byte {
 // can change them and so make their names unprovable.
 func (r *Root) listBelow(top view.Node, hint string) {
 	resolved, err := view.RealPath(r.ctx, top, hint)
-	if err != nil {
+	if err != nil || r.spec.Saved(resolved) {
 		return
 	}
 	dirs := []string{resolved}
@@ -149,7 +150,7 @@ func (r *Root) replay(top view.Node, file string) error {
 	}
 	var fetching errgroup.Group
 	fetching.SetLimit(max(r.spec.StorageCalls/2, 1))
-	for _, key := range keys {
+	for _, key := range slices.DeleteFunc(keys, func(k item.Key) bool { return r.spec.Saved(k.Path) }) {
 		fetching.Go(func() error {
 			_ = r.cache.Await(r.ctx, key, item.Ahead) // the tree may have changed since
 			return nil
