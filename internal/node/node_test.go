@@ -131,7 +131,10 @@ func TestAnOrphanWaitsForItsParentsOnlyOnce(t *testing.T) {
 	orphan := j.nodes[4]
 	s := newStripe(0, []topology.Node{5, 5, 5}) // too many to turn to the root at once
 	j.lose(5)
-	j.eventually("the root as a parent", func() bool { return orphan.upstream(t.Context(), s) != nil })
+	j.eventually("the root as a parent", func() bool {
+		p := orphan.upstream(t.Context(), s)
+		return p != nil && p.Node != 5
+	})
 	require.NotNil(t, orphan.upstream(t.Context(), s), "the next item goes there at once")
 }
 
