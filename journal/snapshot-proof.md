@@ -56,3 +56,11 @@ is old only when its whole second is before the instant.
   is never looked up, so it is statted afresh.
 - A listing that failed halfway was started again, which is a second fetch under one grant. It now resumes
   on the same descriptor, or fails and is counted.
+
+## A truncation is not atomic to `stat`
+
+On an idle machine the racing-writer test began to fail, 9 times in 30 runs: a file that was being rewritten was
+served empty. Linux sets the new size, frees the pages, and only then sets the change time, and `stat` takes no
+lock. A stat in between proves an empty file. Now the root seeks for data first, which waits for the inode's
+lock on a local file system, and tries again if its two stats show one change time and two sizes. The test then
+ran for ten minutes without a failure.

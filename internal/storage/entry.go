@@ -146,7 +146,7 @@ func (q *inquiry) prove(h *handle) (item.Entry, error) {
 	if err := q.readLink(h); err != nil {
 		return item.Entry{}, err
 	}
-	st, err := q.fresh(h)
+	st, err := q.settled(h)
 	if err != nil {
 		return item.Entry{}, err
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
@@ -55,6 +56,23 @@ func (c *call) fresh(h *handle) (stat, error) {
 		return stat{}, c.failed("stat", h, err)
 	}
 	return st, nil
+}
+
+var errResizing = errors.New("its size is changing")
+
+// settled is fresh for a handle that was just looked up, and guards against a
+// truncation in progress, which shows its new size before its new change time.
+func (c *call) settled(h *handle) (stat, error) {
+	if h.seen.IsFile() && h.mount.class == local {
+		if fd, err := h.data(); err == nil {
+			_, _ = unix.Seek(fd, 0, unix.SEEK_DATA) // only to wait for the lock that a truncation holds
+		}
+	}
+	st, err := c.fresh(h)
+	if err == nil && st.IsFile() && st.Ctime == h.seen.Ctime && st.Size != h.seen.Size {
+		return stat{}, errResizing
+	}
+	return st, err
 }
 
 // unchanged reports whether h is provably as it was at the snapshot's instant.
