@@ -15,7 +15,7 @@ type Priority uint8
 const (
 	Urgent   Priority = iota // requests, replies, and items that a rank waits for
 	Bulk                     // items asked for ahead of need
-	Optional                 // items that no rank has asked for
+	Optional                 // items that nobody asked for
 	priorities
 )
 

@@ -33,15 +33,13 @@ func (n *node) deliver(key item.Key, need protocol.Need, askers []asker, have pr
 	n.push(have, askers)
 }
 
+// priorityOf puts a keeper's copy level with reading ahead. Any lower, and a
+// link that stays full would starve it until the root had evicted the item.
 func priorityOf(need protocol.Need) link.Priority {
-	switch need.Urgency() {
-	case item.Demand:
+	if need.Urgency() == item.Demand {
 		return link.Urgent
-	case item.Ahead:
-		return link.Bulk
-	default: // a keeper's copy, which may be far ahead of every rank below
-		return link.Optional
 	}
+	return link.Bulk
 }
 
 // announce notes that an item is wanted, and reports whether to push it now.
