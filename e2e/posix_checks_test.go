@@ -238,6 +238,9 @@ func mappings(t *testing.T, top string) (seen []string) {
 }
 
 func programs(_ *testing.T, top string) (seen []string) {
+	// These programs need only treecache's mount and the disk, so none waits for the lock.
+	mounting.RLock()
+	defer mounting.RUnlock()
 	for _, name := range []string{"bin/echo", "bin/script", "plain"} {
 		out, err := exec.Command(top+"/"+name, "hello").Output()
 		seen = append(seen, outcome(string(out), err))
