@@ -5,7 +5,7 @@ average 10 to 150). They check the benchmark, and say little about the product.
 
 ## One shape for one machine and for a thousand
 
-On a large test cluster, all we can do is run one command line on every machine, up to 30 s apart.
+The benchmark assumes only that one command line can be run on every machine, up to 30 s apart.
 
 | option | why not, or why |
 |---|---|
@@ -41,8 +41,8 @@ second toolchain. With 40 nodes on one core, the driver and its sampling took 0.
 Python is started by such a rank, not by the driver. Go holds a thread in `vfork` until `exec`
 returns, and an `exec` from throttled storage can take seconds.
 
-As a check on the whole, direct `import` on one node costs 10,223 operations here; the design
-measured 10,283 with other tools.
+As a check on the whole, direct `import` on one node costs 10,223 operations here; an
+earlier measurement with other tools gave 10,283.
 
 ## Staging, done well
 

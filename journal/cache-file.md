@@ -24,7 +24,7 @@ Once every read checks a digest that is salted with the item's name and the job,
 cases become the same case: a miss. A read that races with eviction, a torn index row, a rolled-back
 disk and a stranger's file need no code of their own, and nothing is ever synced.
 
-The design suggested BLAKE3, at 4.9 GB/s on one core. That is as dear as TLS, and would be paid on
+The first plan was BLAKE3, at 4.9 GB/s on one core. That is as dear as TLS, and would be paid on
 each read and each send. Peers are already authenticated, so the digest only has to catch accidents,
 and 64 bits of XXH3 for each 32 KiB do.
 

@@ -1,7 +1,7 @@
 # A review of the core
 
-The node, client, link, mesh, store and the root's fetch path were read by somebody who had not
-written them, with one question for each wait, cache and loop: what ends it? Other faults came from the
+The node, client, link, mesh, store and the root's fetch path were read afresh,
+with one question for each wait, cache and loop: what ends it? Other faults came from the
 fault harness and from runs on 33 real machines. All figures here are from a busy machine (load
 average 50 to 115 on 32 cores).
 

@@ -1,6 +1,6 @@
 # An independent check on real machines
 
-The check was made from the design, the issue and the manual, with no change to the product.
+The check was made from the promises and the manual, with no change to the product.
 
 **Result.** In 1.09 million calls there was no wrong byte, false ENOENT, accepted write or fourth fetch.
 Promise 3 was broken by three calls. Healthy nodes got errors when a fault took three of the first five

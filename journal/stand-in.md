@@ -5,8 +5,8 @@ flattering the cache. All figures are single runs on a 32-core virtual machine t
 
 ## Is it faithful?
 
-A direct `import torch, scipy.stats, pandas, sklearn.ensemble` through it cost 10,684 operations and 339 MB. The design
-had predicted 10,283 and 340 MB, for another build of that environment. One client that waits for each answer gets 2,006
+A direct `import torch, scipy.stats, pandas, sklearn.ensemble` through it cost 10,684 operations and 339 MB. An earlier
+measurement gave 10,283 and 340 MB, for another build of that environment. One client that waits for each answer gets 2,006
 stats a second, and parallel reads of 1 MiB reach 2.10 GB/s, which is the throttle.
 
 ## Buffered reads
