@@ -92,6 +92,12 @@ func notify(format string, args ...any) {
 	fmt.Fprintf(os.Stderr, "treecache: "+format+"\n", args...)
 }
 
+// stateFlag adds a --dir that must be given.
+func stateFlag(c *cobra.Command, state *string) {
+	c.Flags().StringVar(state, "dir", "", "the `directory` on this machine that holds the job's caches and mounts")
+	_ = c.MarkFlagRequired("dir")
+}
+
 // A sizeFlag is a number of bytes, as in 256MiB or "1.5 GB". It is 0 until set.
 type sizeFlag int64
 

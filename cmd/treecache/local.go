@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -186,24 +184,6 @@ func (run *localLaunch) await(rank int, p *proc.Process) {
 	if exit := p.Wait(); exit.Code() != 0 {
 		if run.failures++; run.failures == 1 {
 			run.firstFailed, run.exit = rank, exit
-		}
-	}
-}
-
-// noteSignals keeps a closed output from ending the program before it has
-// cleaned up. Once the command's context has ended, the function that it returns
-// gives the exit status for the signal that ended it.
-func noteSignals() func() exitStatus {
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	caught := make(chan os.Signal, 1)
-	signal.Notify(caught, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
-	rank.RespectNohup()
-	return func() exitStatus {
-		select {
-		case s := <-caught:
-			return exitStatus(128 + s.(syscall.Signal))
-		default: // it came before we listened
-			return 1
 		}
 	}
 }

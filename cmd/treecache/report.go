@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
@@ -101,32 +100,4 @@ func (f *endFlags) tell(r status.Report, err error) (text string, _ error) {
 		return text, fmt.Errorf("--report: %w", err)
 	}
 	return text, nil
-}
-
-// showProgress tells the user what the start of the job under state is waiting
-// for, less and less often, until ctx ends.
-func showProgress(ctx context.Context, state string) {
-	const longestGap = 10 * time.Second
-	warned := false
-	for gap := time.Second; ; gap = min(2*gap, longestGap) {
-		select {
-		case <-time.After(gap):
-		case <-ctx.Done():
-			return
-		}
-		j, err := host.Status(ctx, state)
-		if err != nil || ctx.Err() != nil {
-			continue
-		}
-		s := status.Summarize(j)
-		if overflow := s.Overflow(); overflow != "" && !warned {
-			notify("%s", overflow)
-			warned = true
-		}
-		if s.Storage.PreloadFound > 0 {
-			notify("preloading: %s", s.Preload())
-		} else if gap == longestGap {
-			notify("still starting: %d of %d nodes are up, and the root has made %d calls on storage", s.Up, s.Nodes, s.Storage.Calls)
-		}
-	}
 }

@@ -49,9 +49,3 @@ func init() {
 	c.MarkFlagsMutuallyExclusive("json", "prometheus")
 	rootCommand.AddCommand(c)
 }
-
-// stateFlag adds a --dir that must be given.
-func stateFlag(c *cobra.Command, state *string) {
-	c.Flags().StringVar(state, "dir", "", "the `directory` on this machine that holds the job's caches and mounts")
-	_ = c.MarkFlagRequired("dir")
-}
