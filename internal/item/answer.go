@@ -1,6 +1,9 @@
 package item
 
-import "syscall"
+import (
+	"errors"
+	"syscall"
+)
 
 // MaxMeta is the most bytes in an answer's Meta: an Entry with the longest
 // symlink target.
@@ -25,6 +28,12 @@ type Refusal struct {
 
 // ErrMissing is the refusal for a name that is not in its directory.
 var ErrMissing = &Refusal{Errno: syscall.ENOENT}
+
+// IsRefusal reports whether err is the snapshot's answer, and not a passing failure.
+func IsRefusal(err error) bool {
+	_, ok := errors.AsType[*Refusal](err)
+	return ok
+}
 
 func (r *Refusal) Error() string {
 	if r.Reason == "" {

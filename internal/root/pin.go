@@ -42,7 +42,7 @@ func (r *Root) pin() error {
 			if errors.Is(err, ledger.ErrNotRoot) {
 				return err
 			}
-			if err != nil && !isRefusal(err) {
+			if err != nil && !item.IsRefusal(err) {
 				slog.Warn("could not pin a path, so changes beside it may make it unreadable", "path", path, "err", err)
 			}
 			return nil

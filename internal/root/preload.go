@@ -42,7 +42,7 @@ func (r *Root) preload() error {
 	for _, p := range r.spec.Preloads {
 		dir, err := view.RealPath(r.ctx, top, p)
 		if err == nil {
-			err = r.walk(dir, item.Ahead, r.preloadFile)
+			err = r.preloadTree(dir)
 		}
 		if err != nil {
 			return fmt.Errorf("--preload %q: %w", p, err)
@@ -70,9 +70,9 @@ func (r *Root) preloadFile(ctx context.Context, spawn spawner, file string, entr
 // A spawner runs a task on another goroutine or, if enough are busy, on this one.
 type spawner func(task func() error)
 
-// walk fetches the entries under top in parallel, and calls visit for each
-// regular file. It does not follow symlinks, and skips what is refused.
-func (r *Root) walk(top string, urgency item.Urgency, visit func(context.Context, spawner, string, item.Entry)) error {
+// preloadTree fetches all that is under top, in parallel. It does not follow
+// symlinks, and skips what is refused.
+func (r *Root) preloadTree(top string) error {
 	ctx, stop := context.WithCancelCause(r.ctx)
 	defer stop(nil)
 	var tasks errgroup.Group
@@ -80,7 +80,7 @@ func (r *Root) walk(top string, urgency item.Urgency, visit func(context.Context
 	spawn := func(task func() error) {
 		run := func() error {
 			if ctx.Err() == nil {
-				if err := task(); err != nil && !isRefusal(err) {
+				if err := task(); err != nil && !item.IsRefusal(err) {
 					stop(err)
 				}
 			}
@@ -90,12 +90,12 @@ func (r *Root) walk(top string, urgency item.Urgency, visit func(context.Context
 			_ = run() // never fails
 		}
 	}
-	from := r.through(urgency)
+	from := r.through(item.Ahead)
 	var descend func(string) error
 	descend = func(p string) error {
 		entry, err := from.Entry(ctx, p)
 		if err == nil && entry.IsFile() {
-			visit(ctx, spawn, p, entry)
+			r.preloadFile(ctx, spawn, p, entry)
 		}
 		if err != nil || !entry.IsDir() {
 			return err

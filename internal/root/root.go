@@ -7,7 +7,6 @@ package root
 
 import (
 	"context"
-	"errors"
 	"path"
 	"sync/atomic"
 
@@ -122,7 +121,7 @@ func (r *Root) directory(ctx context.Context, from source, dir string) (*directo
 	d := &directory{entry: entry}
 	if entry.IsDir() && !entry.ByName {
 		d.names, err = from.Listing(ctx, dir)
-		if d.listed = err == nil; err != nil && !isRefusal(err) {
+		if d.listed = err == nil; err != nil && !item.IsRefusal(err) {
 			return nil, err
 		}
 	}
@@ -139,11 +138,6 @@ const bytecodeDir = "__pycache__"
 func (d *directory) inline(name string) bool {
 	_, compiled := d.names.Find(bytecodeDir)
 	return !compiled || path.Ext(name) != ".py"
-}
-
-func isRefusal(err error) bool {
-	_, ok := errors.AsType[*item.Refusal](err)
-	return ok
 }
 
 // Status returns the root's counters.

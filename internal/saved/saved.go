@@ -8,7 +8,6 @@ package saved
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"syscall"
 
@@ -126,7 +125,7 @@ func (s *Snapshot) Root() view.Node { return s.node(0, nil) }
 // ESTALE is the only refusal that comes out.
 func (s *Snapshot) failure(f format.Frame, err error) error {
 	err = named(s.file, fmt.Errorf("the frame at byte %d: %w", f.Offset, err))
-	if _, ok := errors.AsType[*item.Refusal](err); ok {
+	if item.IsRefusal(err) {
 		return &item.Refusal{Errno: syscall.ESTALE, Reason: err.Error()}
 	}
 	return err

@@ -185,7 +185,7 @@ func (j *job) row(name string, dir item.Entry, pin bool) (*item.Name, error) {
 		return nil, nil
 	}
 	names, err := j.names(path.Dir(name), pin)
-	if errors.As(err, new(*item.Refusal)) {
+	if item.IsRefusal(err) {
 		return nil, nil
 	}
 	if err != nil {

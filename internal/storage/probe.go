@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"errors"
 
 	"kestrel.example/treecache/internal/item"
 )
@@ -20,7 +19,7 @@ func (r *Reader) Probe(ctx context.Context, path string, known item.Entry) error
 		_, err = c.fresh(h)
 		return err
 	})
-	if errors.As(err, new(*item.Refusal)) { // that too is an answer
+	if item.IsRefusal(err) { // that too is an answer
 		return nil
 	}
 	return err

@@ -126,7 +126,7 @@ func (c *call) run(what item.Key, attempt func() error) error {
 func (c *call) retry(attempt func() error) error {
 	for {
 		err := attempt()
-		if err == nil || errors.As(err, new(*item.Refusal)) || errors.As(err, new(hopeless)) || !c.backOff() {
+		if err == nil || item.IsRefusal(err) || errors.As(err, new(hopeless)) || !c.backOff() {
 			return err
 		}
 	}

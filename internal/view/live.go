@@ -2,7 +2,6 @@ package view
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -79,7 +78,7 @@ func (n *liveNode) ruleOut(ctx context.Context, name string) error {
 		return nil
 	}
 	listing, err := n.List(ctx)
-	if _, refused := errors.AsType[*item.Refusal](err); refused {
+	if item.IsRefusal(err) {
 		n.unlisted.Store(true)
 		return nil
 	}

@@ -12,11 +12,11 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/saved/pack"
 	"kestrel.example/treecache/internal/saved/versions"
 )
@@ -104,7 +104,7 @@ func locate(dir, out string) (string, string, error) {
 		return "", "", err
 	}
 	out = filepath.Join(parent, name)
-	if within(dir, out) || within(dir, versions.Dir(out)) {
+	if job.Within(out, dir) || job.Within(versions.Dir(out), dir) {
 		return "", "", fmt.Errorf("%q is inside %q, which must not change while it is saved: save it somewhere else", out, dir)
 	}
 	return dir, out, nil
@@ -128,9 +128,4 @@ func resolve(dir string) (string, error) {
 		return "", fmt.Errorf("directory %q: %w", dir, err)
 	}
 	return resolved, nil
-}
-
-// within reports whether the clean path name is dir or lies below it.
-func within(dir, name string) bool {
-	return dir == "/" || strings.HasPrefix(name+"/", dir+"/")
 }

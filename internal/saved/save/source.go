@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/saved/format"
 	"kestrel.example/treecache/internal/storage"
 )
@@ -85,7 +86,7 @@ func (s *source) stat(ctx context.Context, n *node, inline bool) ([]byte, error)
 		e = item.Entry{Ino: n.listed.Ino, Mode: uint32(n.listed.Type) << 12}
 	}
 	e.Inline = false
-	e.Shared = e.Shared || path.IsAbs(e.Target) && within(s.dir, path.Clean(e.Target))
+	e.Shared = e.Shared || path.IsAbs(e.Target) && job.Within(path.Clean(e.Target), s.dir)
 	n.Entry, n.known = e, true
 	return content, s.deny(n, format.DenyStat, err)
 }

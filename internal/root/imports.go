@@ -1,0 +1,40 @@
+package root
+
+import (
+	"context"
+
+	"kestrel.example/treecache/internal/imports"
+	"kestrel.example/treecache/internal/item"
+)
+
+// follower returns the follower of Python's imports. The caller holds r.guesses.mu.
+func (r *Root) follower() *imports.Follower {
+	if r.guesses.imports == nil {
+		r.guesses.imports = imports.NewFollower(importTree{r}, max(r.spec.StorageCalls/4, 1))
+	}
+	return r.guesses.imports
+}
+
+// An importTree is the snapshot as an imports.Tree. The follower is nearly always
+// right, so what it fetches is shown at once, which spares ranks a round trip.
+type importTree struct{ *Root }
+
+func (t importTree) ahead(ctx context.Context, key item.Key) (item.Answer, error) {
+	if t.council.Fetches(key.ID()) > 0 {
+		return t.through(item.Guess)(ctx, key) // which never fetches again
+	}
+	return t.through(item.Ahead)(ctx, key)
+}
+
+func (t importTree) List(dir string) item.Listing {
+	d, err := t.directory(t.ctx, t.ahead, dir)
+	if err != nil {
+		return nil
+	}
+	return d.names
+}
+
+func (t importTree) Read(file string) []byte {
+	answer, _ := t.ahead(t.ctx, item.EntryOf(file)) // whoever demands it will hear of any failure
+	return answer.Body
+}
