@@ -43,7 +43,7 @@ The image was first mounted straight from the FUSE file. The fault harness then 
 On a busy machine, 5,000 files on 2 nodes took 1.4 to 2.6 s from the file and 1.6 to 3.2 s through the loop.
 
 At full size on a quiet machine the loop is dear. `stack` from local disk took 12.1 s against 8.9 s on one node,
-and 18.2 s against 14.4 s on eight. Twelve readers in the warming helper, or asking for each MiB in one request,
+and 18.2 s against 14.4 s on eight. Twelve readers in the warming process, or asking for each MiB in one request,
 won back 1 s at most, and the cause was not found. The loop also sends only 128 reads at once, and the rest wait
 in the kernel with no deadline: with 200 pages stalled, reads failed after 50 s. So when a read fails with that
 many under way, the next second's reads of the file get only what is at hand.
@@ -51,7 +51,7 @@ many under way, the next second's reads of the file get only what is at hand.
 ## Warming
 
 With lookups gone, the rank still slept once for each file and each 128 KiB, and paid for each fresh page on
-its own core. A helper process now reads ahead of it into the page cache. Full `stack` from a saved snapshot
+its own core. A separate process now reads ahead of it into the page cache. Full `stack` from a saved snapshot
 on local disk, one node, on a busy machine; runs in one column were side by side.
 
 | | | | FUSE fallback |
