@@ -23,6 +23,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 | [wrapping-ranks](wrapping-ranks.md) | How do ranks enter the cache with a one-line change? |
 | [stand-in](stand-in.md) | How is busy storage imitated without flattering the cache? |
 | [benchmark](benchmark.md) | How are the rivals timed fairly? |
+| [baseline](baseline.md) | How fast was the first version that did the whole job? |
 | [fault-harness](fault-harness.md) | How are the promises checked under faults, and what broke? |
 | [real-machine-check](real-machine-check.md) | Did the promises hold on 33 machines? |
 | [core-review](core-review.md) | What ends each wait, cache and loop in the core? |
