@@ -20,3 +20,4 @@ These runs were on a 32-core virtual machine that did nothing else, in turn with
 | the same, 30 machines | 74.52 | 1,963 |
 
 With one tree, a parent's link is shared by its children, so `input` takes about the link's time for each child.
+Full `stack` was not timed on this commit.
