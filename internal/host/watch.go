@@ -60,10 +60,11 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 		case err := <-answer:
 			if answer = nil; err == nil {
 				silence, cpuTime = 0, c.CPUTime()
-			} else if c.Runnable() && c.CPUTime()-cpuTime < fairChance {
-				silence = probeBeats // it is waiting for a core, and so would another
 			}
 		case <-beats.C:
+			if silence > probeBeats && c.Runnable() && c.CPUTime()-cpuTime < fairChance {
+				silence = probeBeats // it is waiting for a core, and so would another
+			}
 			if silence++; silence >= hungBeats {
 				c.kill()
 				return killedError{fmt.Errorf("its %s hung and was killed", c.name)}
