@@ -90,6 +90,7 @@ func (n *node) keep(ctx context.Context, key item.Key) error {
 		if err := n.await(ctx, key, protocol.Keeping); err != nil {
 			return err
 		}
+		n.forewarnSpare(ctx, key)
 		if n.mend(ctx, key.ID()) {
 			return nil
 		}
@@ -97,6 +98,18 @@ func (n *node) keep(ctx context.Context, key item.Key) error {
 			return errNoRoom
 		}
 	}
+}
+
+// forewarnSpare gives a chunk's second keeper a moment to get it through the tree,
+// as its ranks mostly will. A copy from the first would cross the network twice.
+func (n *node) forewarnSpare(ctx context.Context, key item.Key) {
+	keepers := n.topology.Keepers(key.ID())
+	if key.Kind != item.KindChunk || len(keepers) < 2 || keepers[0] != n.self {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, doubtAfter)
+	defer cancel()
+	_, _ = n.call(ctx, keepers[1], protocol.OpKeep, protocol.Keep{Key: key, Keeper: keepers[1]}.Encode()) // mend makes sure
 }
 
 // mend sees that an item cached here has its last copy and its spare, and
