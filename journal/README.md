@@ -26,5 +26,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 | [baseline](baseline.md) | How fast was the first version that did the whole job? |
 | [fault-harness](fault-harness.md) | How are the promises checked under faults, and what broke? |
 | [real-machine-check](real-machine-check.md) | Did the promises hold on 33 machines? |
+| [capped-links](capped-links.md) | Why does input get only part of a capped link? |
+| [scale](scale.md) | What did each step from 8 machines to 960 show? |
 | [core-review](core-review.md) | What ends each wait, cache and loop in the core? |
 | [real-software](real-software.md) | What did real programs find on the mount? |
