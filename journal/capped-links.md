@@ -1,6 +1,6 @@
 # Why input gets half of a capped link
 
-On 8 namespaces with 1 Gbit/s links, 1 GB takes about 18 s, where a staged chain takes 8.9 s. This is not fixed.
+On 8 namespaces with 1 Gbit/s links, 1 GB took about 18 s, where a staged chain takes 8.9 s. One cause is fixed, which leaves 14 s.
 
 ## What the counters show
 
@@ -19,8 +19,9 @@ On a quiet machine, 8 namespaces:
 | no keepers at all, as a bound | 14.49 | | |
 | the second keeper first gets up to 2 s to fetch the chunk through the tree | | 10.95, 12.32, 20.47 | 0.58, 0.45, 7.13 |
 
-The last row is promising, but one run in three still stalled, and it changes how copies are made. It was left out
-until it has been through the long fault run. Peeks for spares are still urgent in it, which is the next thing to try.
+The last row was kept (3f3e503), though one run in three still stalled. With it, 16 files take 13.44 to 14.41 s,
+which is the bound with no keepers. Peeks for spares are still urgent. What is left to try is reading ahead into
+the next file, and forwarding pieces smaller than 1 MiB.
 
 At a load average near 90, with 16 files, these all took 16.4 to 20.1 s: fan-out 1, 2, 3 and 8; 128 storage calls;
 a read-ahead of 192 MiB; storage computed at the root; no keepers. So that sitting separates nothing.
