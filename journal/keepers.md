@@ -39,6 +39,15 @@ item granted. A later grant now waits until storage has answered a stat.
 answered, and in a large job some node never does. It now searches once, and waits only when the
 alternative is an error.
 
+**Two copies of what cannot be replaced.** In the last long run, two roots died holding one file's grant, and later
+both of its keepers, which are neighbours, lost their disks within 3 s. An item on its third fetch is now a last
+copy on all nine of its possible keepers. Such items are rare, so this costs next to nothing.
+
+**A check is not a reservation.** A root cut off with two other machines was allowed third fetches while it had room
+to keep them. On real machines it still lost two items for good, probably because several fetches passed that check
+together. A root that reaches under a third of the job now makes no third fetch. The price is errors for such items in
+a job that really has lost two thirds of its nodes.
+
 ## A limit that remains
 
 If all ranks reread an evicted input in the same order, they all turn to one keeper at a time until

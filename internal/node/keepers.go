@@ -118,16 +118,10 @@ func (n *node) mend(ctx context.Context, id item.ID) (last bool) {
 	spare, lost := false, 0
 	keepers := n.topology.Keepers(id)
 	for i, keeper := range keepers {
-		offer := protocol.Offer{ID: id, Last: !last}
-		var err error
-		if keeper == n.self {
-			err = n.adopt(ctx, offer, n.self)
-		} else {
-			_, err = n.call(ctx, keeper, protocol.OpOffer, offer.Encode())
-			if !answered(err) {
-				lost++
-				n.warmAfter(lost, keepers[i+1:])
-			}
+		err := n.offer(ctx, protocol.Offer{ID: id, Last: !last}, keeper)
+		if keeper != n.self && !answered(err) {
+			lost++
+			n.warmAfter(lost, keepers[i+1:])
 		}
 		if err == nil {
 			last, spare = true, last
@@ -137,6 +131,15 @@ func (n *node) mend(ctx context.Context, id item.ID) (last bool) {
 		}
 	}
 	return last
+}
+
+// offer has keeper, which may be this node, keep a copy of an item cached here.
+func (n *node) offer(ctx context.Context, o protocol.Offer, keeper topology.Node) error {
+	if keeper == n.self {
+		return n.adopt(ctx, o, n.self)
+	}
+	_, err := n.call(ctx, keeper, protocol.OpOffer, o.Encode())
+	return err
 }
 
 // adopt keeps a copy of an item that holder has.

@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/treecache/internal/client"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/root"
 	"kestrel.example/treecache/internal/status"
@@ -250,5 +251,17 @@ func TestAFewNodesThatAreCutOffWithTheRootDoNotSpendLastFetches(t *testing.T) {
 	}
 	for i := range chunks {
 		require.NoError(t, j.read(top, i))
+	}
+}
+
+func TestAnItemOnItsLastFetchIsKeptByAllItsKeepers(t *testing.T) {
+	j := startJob(t, 8, 2)
+	top, id := j.root(), j.chunk(0).ID()
+	for seen := range ledger.MaxFetches - 1 { // as if two roots had died with their grants
+		require.NoError(t, top.council.Grant(t.Context(), id, seen))
+	}
+	require.NoError(t, j.read(top, 0))
+	for _, keeper := range top.topology.Keepers(id) {
+		j.eventually("a last copy on each keeper", func() bool { return j.keeps(keeper, store.Last) })
 	}
 }

@@ -89,7 +89,7 @@ func (r *Root) recover(key item.Key, seen int) (found bool, err error) {
 		found, silent := r.cache.Search(r.ctx, key)
 		// A few nodes that are cut off with the root would soon evict what they
 		// spent the last fetch on, and the job could never have it again.
-		canKeep := 2*silent <= nodes || r.cache.CanKeep()
+		canKeep := 3*(nodes-silent) >= nodes
 		if found || silent == 0 || seen < ledger.MaxFetches && canKeep {
 			return found, nil
 		}

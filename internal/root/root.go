@@ -36,8 +36,6 @@ type Cache interface {
 	Recover(context.Context, item.Key) bool
 	// Search is Recover from any node. It also counts those that did not answer.
 	Search(context.Context, item.Key) (found bool, silent int)
-	// CanKeep reports whether there is room here for an item that no keeper takes.
-	CanKeep() bool
 }
 
 // A Root is safe for concurrent use.

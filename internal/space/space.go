@@ -2,6 +2,7 @@
 package space
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -21,3 +22,6 @@ func Reserve(f *os.File, off, length int64) error {
 	}
 	return nil
 }
+
+// IsFull reports whether err says that a disk or a quota has no room.
+func IsFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }

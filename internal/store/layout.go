@@ -9,7 +9,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -92,7 +91,7 @@ func Prepare(local job.Local) (*os.File, error) {
 	if err == nil {
 		err = format(f, local.CacheSize, SaltOf(local.Spec))
 	}
-	if !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT) {
+	if !space.IsFull(err) {
 		return f, err
 	}
 	size := min(local.CacheSize, memorySize)

@@ -239,3 +239,15 @@ func TestADiskThatIsFullFromTheStartGivesACacheInMemory(t *testing.T) {
 	require.Equal(t, 20, f.count(0, 20))
 	require.LessOrEqual(t, f.Capacity(), int64(memorySize))
 }
+
+func TestHolesThatAFullDiskCannotFillAreSteppedOver(t *testing.T) {
+	dir, fill, _ := smallDisk(t)
+	f := &fixture{t: t, local: job.Local{Spec: &job.Spec{}, Dir: job.Dir(dir), CacheSize: testSize}}
+	f.reopen()
+	f.put(Transit, 0, 40)
+	require.NoError(t, f.file.Truncate(testSize/2))
+	f.reopen()
+	fill()
+	f.put(Transit, 40, 100)
+	require.Equal(t, 5, f.count(95, 100))
+}

@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/space"
 )
 
 // A Class says how much a copy matters. Lower classes are evicted first.
@@ -99,13 +100,11 @@ func (s *Store) put(id item.ID, sealed item.Sealed, class Class, exposure Exposu
 		}
 		exposure = Exposure(row.exposure.Load())
 	}
-	n := s.room(class, len(sealed))
-	home := &s.table[n]
-	start := home.used.Load()
-	if _, err := s.file.WriteAt(sealed, s.offset(n)+int64(start)); err != nil {
+	n, start, err := s.write(sealed, class)
+	if err != nil {
 		return err
 	}
-	home.used.Store(start + uint32(len(sealed)))
+	home := &s.table[n]
 
 	if row == nil {
 		row = s.leastNeeded(s.bucket(id))
@@ -120,6 +119,26 @@ func (s *Store) put(id item.ID, sealed item.Sealed, class Class, exposure Exposu
 	row.exposure.Store(uint32(exposure))
 	row.epoch.Store(home.epoch.Load())
 	return nil
+}
+
+// write appends an item to a segment of class, and returns where. A file that
+// was cut short or copied has holes that the table knows nothing of. If the disk
+// is too full to fill one, its segment is given up and another is tried.
+func (s *Store) write(sealed item.Sealed, class Class) (n, start uint32, err error) {
+	for range s.table {
+		n = s.room(class, len(sealed))
+		start = s.table[n].used.Load()
+		if _, err = s.file.WriteAt(sealed, s.offset(n)+int64(start)); err == nil {
+			s.table[n].used.Store(start + uint32(len(sealed)))
+		}
+		if !space.IsFull(err) {
+			break
+		}
+		s.table[n].epoch.Store(0)
+		s.queues[class] = s.queues[class][:len(s.queues[class])-1]
+		s.fresh = append(s.fresh, n)
+	}
+	return n, start, err
 }
 
 // leastNeeded picks the slot to overwrite: an empty one, else the oldest of an
