@@ -69,3 +69,33 @@ The CPUs were the limit, so the time added is noise to within about 2 s. The slo
 
 An input of ten times one cache, in three shuffled epochs, had no error and no repeated fetch on 32 nodes, where it is
 31% of all the caches. On 16 nodes, at 62% of caches of only 16 MiB, it did not fit, and ranks got 40 errors.
+
+## An independent repeat
+
+This was run by a checker that wrote none of the product, on the same busy machine.
+
+At 10a0e60 the earlier failures were replayed, and none came back. Seeds 1, 4, 5, 2 (two nodes) and 42 (ten nodes) had
+196 faults, 175,807 calls and no violation. The input on 16 nodes had no error and no repeated fetch with caches of 16,
+64 or 256 MiB.
+
+At 3f3e503, `tcfault run --faults 1000 --seed 101` took 443 s: 27 jobs, 1,146 faults and 1,825,843 calls. None of the
+five promises was broken, and there was no false ENOENT. The slowest call took 25.0 s, and 13.8 s on a healthy node.
+**Two jobs failed**, each with two errors on healthy nodes. The causes are inferred from records and code. Both depend
+on timing: each seed passed when it was run once more, so a pass does not show that either is fixed.
+
+| seed | symptom | likely cause |
+|---|---|---|
+| 102 | a file that storage served once was refused as fetched three times | two grants were lost with their roots, 1.7 s apart. Half a minute later its first keeper restarted with no cache, and no other copy was left |
+| 119 | EIO, "no space left on device", while the disk was full | a cache file that had been cut short was extended again with a hole, and the segments that its table listed were not reserved |
+
+### What the checker does not cover
+
+It has a test for each of the five promises, for false ENOENT and for errors on healthy nodes. But:
+
+- Its files include no symlink or hard link, so the count of fetched links is never exercised. In a separate run with
+  200 each of symlinks, dangling ones and hard links, 6 nodes and 4 kills of the root's cache process, every answer was
+  right and nothing was fetched twice.
+- It never takes away most of the ledger's members, or cuts them off with a few nodes for long. The second fails on
+  [real machines](real-machine-check.md#the-repeat).
+- It accepts any third fetch once a run has had a fault, and does not check the text of errors or logs.
+- It injects no clock skew, and runs neither `--in-place` nor an ordinary user.

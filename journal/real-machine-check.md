@@ -4,7 +4,8 @@ The check was made from the promises and the manual, with no change to the produ
 
 **Result.** In 1.09 million calls there was no wrong byte, false ENOENT, accepted write or fourth fetch.
 Promise 3 was broken by three calls. Healthy nodes got errors when a fault took three of the first five
-machines, and some of those errors outlasted the fault.
+machines, and some of those errors outlasted the fault. [A repeat](#the-repeat) after the fixes kept all
+five promises, but finding 3 remained.
 
 ## What was promised
 
@@ -70,3 +71,29 @@ The causes are inferred from records, logs and code. None was confirmed by exper
 
 Saved snapshots, `--in-place`, several nodes on a machine, an ordinary user, full or damaged disks,
 storage that returns errors, clock skew, and the time that a fault adds to a launch. Each round ran once.
+
+## The repeat
+
+The same set-up at commit 3f3e503, run once by a checker that wrote none of the product. By then the seats
+were spread over the host list, so round 5 no longer hits them. Round 6 aims the same cut at their new places.
+Faults are counted for each job, and include changes to storage.
+
+| round | faults | calls | violations | most fetches | slowest call |
+|---|---|---|---|---|---|
+| 4 | 50 | 487,225 | 0 | 3 | 25.0 s |
+| 5 | 8 | 415,372 | 0 | 2 | 25.0 s |
+| 6: each job's root and two more of its seats cut off for 33 s | 2 | 182,057 | 169 | 3 | 25.0 s |
+
+All 169 were errors on healthy nodes. No round broke one of the five promises, or gave a false ENOENT.
+
+| finding | at 3f3e503 |
+|---|---|
+| 1. calls over 25 s | not seen |
+| 2. the half with the root is slow | mostly gone: a machine there made 1,500 to 3,200 calls in 38 s of the partition. 66 calls still took over 5 s, and the slowest 15.1 s |
+| 3. a minority spends an item's fetches | **remains**. In round 6, 107 errors were the stated EIO after 25 s with no root. The other 62 came after the heal, in job A, up to its end: two items had been fetched 3 times and were on no node |
+| 4. the first three machines end the job | gone |
+
+The likely cause of finding 3, from reading the code: a cut-off root checks that it has room to keep an item before the
+third fetch, but reserves none, and does not notice when keeping it then fails.
+
+Some of round 4's power losses took 5 s to inject, so its later faults came about 12 s later than planned.
