@@ -88,6 +88,9 @@ on timing: each seed passed when it was run once more, so a pass does not show t
 | 102 | a file that storage served once was refused as fetched three times | two grants were lost with their roots, 1.7 s apart. Half a minute later its first keeper restarted with no cache, and no other copy was left |
 | 119 | EIO, "no space left on device", while the disk was full | a cache file that had been cut short was extended again with a hole, and the segments that its table listed were not reserved |
 
+Commit f35666f then changed the code for both. At d08f2c1, `tcfault run --faults 300 --seed 101` had 11 jobs, 461 faults,
+752,205 calls and no violation, and seed 119 passed. The long run was not repeated.
+
 ### What the checker does not cover
 
 It has a test for each of the five promises, for false ENOENT and for errors on healthy nodes. But:

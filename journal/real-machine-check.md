@@ -94,6 +94,7 @@ All 169 were errors on healthy nodes. No round broke one of the five promises, o
 | 4. the first three machines end the job | gone |
 
 The likely cause of finding 3, from reading the code: a cut-off root checks that it has room to keep an item before the
-third fetch, but reserves none, and does not notice when keeping it then fails.
+third fetch, but reserves none, and does not notice when keeping it then fails. Commit f35666f denies a third fetch to a
+root that reaches under a third of the nodes. Round 6 has not been run on it.
 
 Some of round 4's power losses took 5 s to inject, so its later faults came about 12 s later than planned.
