@@ -76,3 +76,10 @@ a child that is starved before it listens.
 A lock file marks a directory as a node's, and only known names are ever removed. The first version
 removed the mark even when a file that it did not know remained, and the next job then refused the
 directory. Now the mark stays as long as anything else does.
+
+## Starved fronts
+
+At 2,000 nodes on 32 cores, 3 runs in 7 gave ranks ENOTCONN, because fronts were killed as hung. A process that was
+only waiting for a core was excused when its probe failed, but a front's probe blocks and never fails. The excuse is
+now considered at every beat. Three runs then had no error, which is too few to call it cured, and one still
+replaced some cache processes.
