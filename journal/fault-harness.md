@@ -102,3 +102,9 @@ It has a test for each of the five promises, for false ENOENT and for errors on 
   [real machines](real-machine-check.md#the-repeat).
 - It accepts any third fetch once a run has had a fault, and does not check the text of errors or logs.
 - It injects no clock skew, and runs neither `--in-place` nor an ordinary user.
+
+## After the last fixes
+
+The same long run at f35666f: 27 jobs, 1,145 faults, 1,769,847 calls and no violation. The slowest call took 25.0 s,
+and 9.0 s on a healthy node. The two seeds that had failed also passed a second run before the fixes, so the evidence
+for those is mainly their unit tests.

@@ -98,3 +98,10 @@ third fetch, but reserves none, and does not notice when keeping it then fails. 
 root that reaches under a third of the nodes. Round 6 has not been run on it.
 
 Some of round 4's power losses took 5 s to inject, so its later faults came about 12 s later than planned.
+
+## The last round again, at f35666f
+
+The three machines with three of the five seats were cut off for 34 s, in four jobs with 408,973 calls. No call failed
+after the heal, where 3f3e503 had lasting errors. During the cut, each job gave 53 to 56 EIOs on the other machines, which is
+the stated limit. One of those was for a path that another node had reported missing, so the checker counts it against
+promise 4. The manual now says that this can happen. The slowest call took 27.0 s.
