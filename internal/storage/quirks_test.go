@@ -26,6 +26,8 @@ type quirks struct {
 	madeUpInodes  bool // in listings
 	noDirectIO    bool
 	directorySize uint64
+	readDirPlus   bool // listings bring attributes
+	mountOptions  []string
 	cacheLife     time.Duration // of names and attributes
 
 	statFailuresAfterRead         atomic.Int64
@@ -43,7 +45,10 @@ func onQuirks(t testing.TB, q *quirks) site {
 func (q *quirks) mount(t testing.TB, disk, top string) {
 	root, err := fs.NewLoopbackRoot(disk)
 	require.NoError(t, err)
-	options := &fuse.MountOptions{Name: "quirks", DirectMount: true, DisableReadDirPlus: true, DisableSplice: true}
+	options := &fuse.MountOptions{Name: "quirks", DirectMount: true, DisableReadDirPlus: !q.readDirPlus, DisableSplice: true, Options: q.mountOptions}
+	if q.readDirPlus {
+		options.ExtraCapabilities = fuse.CAP_READDIRPLUS_AUTO // which fails cached lookups
+	}
 	if q.name != "" {
 		options.Name = q.name
 	}
