@@ -36,6 +36,8 @@ type core struct {
 	founding *founding // while this is a founder that is free and has no news
 	seat     *seat     // once id has taken part in Raft
 	outbox   []packet
+
+	reluctant bool // to be the root
 }
 
 type packet struct {

@@ -31,7 +31,7 @@ func (s *seat) tick() {
 	case s.silence == patience:
 		s.giveUpLeader()
 	case s.bound:
-		if s.standIn--; s.standIn <= 0 {
+		if s.standIn--; s.standIn <= 0 && (!s.core.reluctant || s.standIn <= -reluctance) {
 			s.campaign()
 		}
 	}

@@ -106,7 +106,7 @@ func decode(from topology.Node, msg []byte, nodes int) (message, error) {
 func wellFormed(m *pb.Message, nodes int) bool {
 	const limit = 1 << 62
 	if !validIdentity(m.GetFrom(), nodes) || !validIdentity(m.GetTo(), nodes) || m.GetFrom() == m.GetTo() ||
-		m.GetTerm() == 0 || m.GetTerm() > limit || m.GetIndex() > limit || len(m.GetContext()) > 0 {
+		m.GetTerm() == 0 || m.GetTerm() > limit || m.GetIndex() > limit || len(m.GetContext()) > 0 && m.GetType() != pb.MsgVote {
 		return false
 	}
 	switch m.GetType() {
@@ -120,7 +120,7 @@ func wellFormed(m *pb.Message, nodes int) bool {
 	case pb.MsgSnap:
 		_, err := readBase(m.GetSnapshot().GetData(), nodes)
 		return err == nil
-	case pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
+	case pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgTimeoutNow:
 		return true
 	default:
 		return false

@@ -1,0 +1,36 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// MountPoints returns where the shared storage that holds paths is mounted, or
+// was before it was lost. It does not touch that storage.
+func (r *Reader) MountPoints(paths []string) (points []string) {
+	table, err := r.mounts.current()
+	if err != nil {
+		return nil
+	}
+	for _, p := range paths {
+		if m := table.covering(table.followLocalLinks(p)); m.class == shared && !slices.Contains(points, m.point) {
+			points = append(points, m.point)
+		}
+	}
+	return points
+}
+
+// CheckMount returns nil once shared storage at point has answered this machine.
+// It costs one operation, fetches nothing, and hangs if the mount does.
+func (r *Reader) CheckMount(point string) error {
+	if err := unix.Statx(unix.AT_FDCWD, point, unix.AT_STATX_FORCE_SYNC, unix.STATX_CTIME, new(unix.Statx_t)); err != nil {
+		return &opError{"stat", point, err}
+	}
+	table, err := r.mounts.current()
+	if m := table[point]; err == nil && (m == nil || m.class != shared || m.lost) {
+		return fmt.Errorf("no shared storage is mounted on %q", point)
+	}
+	return err
+}
