@@ -35,6 +35,9 @@ const (
 	OpReport                         // call: the front replies with status.Front as JSON
 	OpPing                           // call
 	OpStranded                       // Stranded
+	OpRead                           // Want: the front has found the item in the cache
+	OpUsed                           // Used
+	OpCheckup                        // call, mount points: fails unless the node could be the root
 )
 
 // A Need is a set of reasons to want an item.
@@ -95,6 +98,23 @@ func (m Have) AppendHeader(dst []byte) []byte {
 func ReadHave(body []byte, stripes int) (Have, error) {
 	r := wire.NewReader(body)
 	return Have{item.ReadID(r), uint8(r.Below(1 << 8)), topology.Stripe(r.Below(stripes)), r.Rest()}, r.Close()
+}
+
+// Used tells a stripe's followers of the job's first use of an item that is too
+// large to push.
+type Used struct {
+	Key  item.Key
+	Size int
+	Hops uint8 // as in Have
+}
+
+// Encode returns the message's body.
+func (m Used) Encode() []byte { return m.Key.Append(nil).Uint(uint64(m.Size)).Uint(uint64(m.Hops)) }
+
+// ReadUsed decodes a body.
+func ReadUsed(body []byte) (Used, error) {
+	r := wire.NewReader(body)
+	return Used{item.ReadKey(r), r.Below(item.MaxSealed + 1), uint8(r.Below(1 << 8))}, r.Close()
 }
 
 // Fail ends a Want with a passing failure.

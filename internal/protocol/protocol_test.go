@@ -19,6 +19,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(append(Have{ID: key.ID(), Hops: 3, Stripe: 7}.AppendHeader(nil), "sealed"...))
 	f.Add((&Fail{key.ID(), "why", Local}).Encode())
 	f.Add(Follow{7, true}.Encode())
+	f.Add(Used{key, item.MaxSealed, 3}.Encode())
 	f.Add(Keep{key, 99}.Encode())
 	f.Add(Offer{key.ID(), true}.Encode())
 	f.Add(Want{Key: item.EntryOf("/a/../b")}.Encode())
@@ -42,6 +43,9 @@ func FuzzMessages(f *testing.F) {
 		}
 		if m, err := ReadKeep(body, nodes); err == nil {
 			require.Less(t, int(m.Keeper), nodes)
+		}
+		if m, err := ReadUsed(body); err == nil {
+			require.LessOrEqual(t, m.Size, item.MaxSealed)
 		}
 		if m, err := ReadFail(body); err == nil {
 			require.LessOrEqual(t, len(m.Encode()), len(body))
