@@ -52,6 +52,7 @@ type node struct {
 	// adopting holds the class of each item that is being copied here to be kept.
 	adopting sync.Map
 	front    atomic.Pointer[link.Link]
+	fitness  fitness
 	// askAround paces the search for news by a node that can find no root.
 	askAround rate.Sometimes
 	complain  rate.Sometimes
@@ -60,8 +61,9 @@ type node struct {
 
 	received, sent, fromKeepers atomic.Int64
 
-	mu      sync.Mutex // guards flights and each flight's fields
+	mu      sync.Mutex // guards trail, flights and each flight's fields
 	flights map[item.ID]*flight
+	trail   *trail
 }
 
 // Run serves until ctx ends. With a nil listener the node works for its own
@@ -89,6 +91,9 @@ func (n *node) run(dir job.Dir, peers net.Listener) error {
 		go n.mesh.Accept(peers)
 	}
 	go n.watchNeighbours()
+	if n.spec.ManyMachines() {
+		go n.watchStorage()
+	}
 	n.spreadNews()
 	return nil
 }
@@ -109,6 +114,7 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 	if n.store, err = store.Open(local, cache); err != nil {
 		return nil, err
 	}
+	n.trail = newTrail(n.store.Capacity())
 	n.unkept = semaphore.NewWeighted(max(n.store.Capacity()/8, item.MaxSealed))
 	if n.mesh, err = mesh.New(ctx, local, n.servePeer); err != nil {
 		return nil, err

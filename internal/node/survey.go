@@ -84,6 +84,7 @@ func (n *node) jobStatus(ctx context.Context) ([]byte, error) {
 	for i, below := range n.topology.Descendants() {
 		s := &nodes[i]
 		s.Node, s.Host, s.Descendants = i, n.spec.Nodes[i].Host, below
+		s.Ledger = slices.Contains(news.Members, topology.Node(i))
 		if s.Root = s.Root && topology.Node(i) == news.Root; s.Root {
 			s.Descendants = len(nodes) - 1
 		}

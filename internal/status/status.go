@@ -6,8 +6,8 @@ type Job struct {
 	Nodes []Node `json:"nodes"`
 }
 
-// Node is one node's state. Of a node that did not answer, only Node, Host and
-// Descendants are known.
+// Node is one node's state. Of a node that did not answer, only Node, Host, Ledger
+// and Descendants are known.
 type Node struct {
 	Node int    `json:"node"`
 	Host string `json:"host"`
@@ -15,6 +15,8 @@ type Node struct {
 	// PID is the process that serves the node's peers.
 	PID  int  `json:"pid"`
 	Root bool `json:"root"`
+	// Ledger says that the node is one of those that keep the ledger.
+	Ledger bool `json:"ledger"`
 	// Descendants is counted in the stripe where the node has most.
 	Descendants int `json:"descendants"`
 
