@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
 )
 
 func ignore(*Link, Message) error { return nil }
@@ -81,6 +83,29 @@ func TestUrgentMessagesPassABacklog(t *testing.T) {
 		})
 		synctest.Wait()
 		require.Equal(t, []Op{0, 1, 2, 3}, got)
+	})
+}
+
+func TestItemsGoInTheOrderInWhichTheyAreDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, far := pair(t, ignore)
+		l.Send(FirstOp, nil)
+		synctest.Wait() // the writer is stuck in that one
+		in := func(seconds time.Duration) time.Time { return time.Now().Add(seconds * time.Second) }
+		for name, due := range map[byte]time.Time{'a': in(4), 'b': in(2), 'c': in(3), 'd': in(5)} {
+			l.SendBy(due, item.ID{name}, FirstOp, func(dst []byte) []byte { return append(dst, name) })
+		}
+		l.Hurry(in(1), item.ID{'d'})
+		l.Hurry(in(9), item.ID{'b'})
+		l.Hurry(in(0), item.ID{'x'})
+
+		var got []byte
+		serve(t, far, func(_ *Link, m Message) error {
+			got = append(got, m.Body...)
+			return nil
+		})
+		synctest.Wait()
+		require.Equal(t, "dbca", string(got))
 	})
 }
 

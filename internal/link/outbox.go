@@ -3,12 +3,16 @@ package link
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
+	"time"
 
 	"kestrel.example/treecache/internal/buffer"
+	"kestrel.example/treecache/internal/item"
 )
 
-// A Priority orders a link's outgoing messages. Within one, they stay in order.
+// A Priority orders a link's outgoing messages. Within one, they go in the order
+// in which they are due, and otherwise stay in order.
 type Priority uint8
 
 // The priorities.
@@ -34,6 +38,10 @@ type frame struct {
 	call uint32
 	body []byte
 	load Loader // in place of body
+
+	// These are set by SendBy.
+	item item.ID
+	due  time.Time
 }
 
 // outbox holds frames until the link's writer takes them. The writer runs only
@@ -51,6 +59,35 @@ func (l *Link) Send(op Op, body []byte) { l.enqueue(Urgent, frame{op: op, body: 
 // slow peer's backlog takes next to no memory. It never waits.
 func (l *Link) SendLater(p Priority, op Op, load Loader) { l.enqueue(p, frame{op: op, load: load}) }
 
+// SendBy is SendLater for a Bulk item. Items are seldom ready in the order in
+// which they were asked for, and a reader is held up by the oldest that it lacks.
+// So the one that is due first goes first.
+func (l *Link) SendBy(due time.Time, id item.ID, op Op, load Loader) {
+	l.enqueue(Bulk, frame{op: op, load: load, item: id, due: due})
+}
+
+// Hurry brings forward an item that SendBy queued, if it still waits and is due later.
+func (l *Link) Hurry(due time.Time, id item.ID) {
+	o := &l.out
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	q := o.queues[Bulk]
+	if at := slices.IndexFunc(q, func(f frame) bool { return f.item == id }); at >= 0 && due.Before(q[at].due) {
+		f := q[at]
+		f.due = due
+		o.queues[Bulk] = insert(slices.Delete(q, at, at+1), f)
+	}
+}
+
+// insert puts f behind all frames that are due no later.
+func insert(q []frame, f frame) []frame {
+	at := len(q)
+	for at > 0 && q[at-1].due.After(f.due) {
+		at--
+	}
+	return slices.Insert(q, at, f)
+}
+
 func (l *Link) enqueue(p Priority, f frame) {
 	o := &l.out
 	o.mu.Lock()
@@ -61,7 +98,7 @@ func (l *Link) enqueue(p Priority, f frame) {
 	if l.ctx.Err() != nil {
 		return
 	}
-	o.queues[p] = append(o.queues[p], f)
+	o.queues[p] = insert(o.queues[p], f)
 	if !o.writing {
 		o.writing = true
 		go l.write()

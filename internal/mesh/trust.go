@@ -93,6 +93,7 @@ func (m *Mesh) greet(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) 
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
 
+	tune(conn)
 	raw := &socket{Batched: link.Batch(conn)}
 	secure := secured{side(raw, m.tls), raw}
 	theirs := hello{}
