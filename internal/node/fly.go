@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/mesh"
 	"kestrel.example/treecache/internal/protocol"
-	"kestrel.example/treecache/internal/root"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -46,7 +44,9 @@ func (n *node) fly(f *flight) {
 		switch {
 		case n.council.Leading():
 			lost = time.Time{}
-			n.fromRoot(ctx, f, need)
+			if !n.asRoot(ctx, f, need) {
+				return
+			}
 		case need&^(protocol.Guess|protocol.Idle) == 0: // the guess of a root that no longer is one
 			n.fail(f.id, f.stillFor(need), ledger.ErrNotRoot)
 		case n.fromParent(ctx, f, need):
@@ -70,22 +70,6 @@ func (n *node) attempt(f *flight) (ctx context.Context, _ protocol.Need, ok bool
 	}
 	ctx, f.reroute = context.WithCancel(n.ctx)
 	return ctx, f.need, true
-}
-
-func (n *node) fromRoot(ctx context.Context, f *flight, need protocol.Need) {
-	n.mu.Lock()
-	f.parent = nil // a failure that it reports now must not end this fetch
-	n.mu.Unlock()
-	switch err := n.root().Fetch(ctx, f.key, need.Urgency()); {
-	case err == nil:
-		n.land(protocol.Have{ID: f.id}, f.itself, nil)
-	case errors.Is(err, ledger.ErrNotRoot):
-		pause(ctx)
-	case errors.Is(err, root.ErrUnwanted):
-		n.fail(f.id, f.stillFor(need), err)
-	case !errors.Is(err, context.Canceled):
-		n.fail(f.id, f.itself, err)
-	}
 }
 
 // stillFor approves of f unless somebody has found another reason to want it.
