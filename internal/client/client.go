@@ -30,6 +30,7 @@ type Client struct {
 	mu    sync.Mutex // guards the fields below, and each wait's
 	link  *link.Link // nil while the cache process is away
 	waits map[item.ID]*wait
+	told  item.ID // the last that tell reported
 	// stranded is the last word that the job has no root, heard at strandedAt.
 	stranded   protocol.Stranded
 	strandedAt time.Time
@@ -95,6 +96,7 @@ func (c *Client) read(ctx context.Context, key item.Key, try func(item.ID) error
 	id := key.ID()
 	if err := try(id); !errors.Is(err, store.ErrAbsent) {
 		c.hits.Add(1)
+		c.tell(key, id, protocol.Demand)
 		return err
 	}
 	c.misses.Add(1)
@@ -107,6 +109,20 @@ func (c *Client) read(ctx context.Context, key item.Key, try func(item.ID) error
 		if err := try(id); !errors.Is(err, store.ErrAbsent) {
 			return err
 		}
+	}
+}
+
+// tell reports the use of a cached item, if the cache process wants to know. That
+// guides what is fetched next, so no rank waits for it.
+func (c *Client) tell(key item.Key, id item.ID, need protocol.Need) {
+	if c.cache.Marks(id)&(store.Unused|store.Unread) == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.link != nil && c.told != id {
+		c.told = id
+		c.link.Send(protocol.OpRead, protocol.Want{Key: key, Need: need}.Encode())
 	}
 }
 

@@ -120,7 +120,8 @@ func (c *Client) whyLate() string {
 
 // Prefetch starts to bring an item into the cache, unless it is there or on its way.
 func (c *Client) Prefetch(key item.Key) {
-	if c.cache.Lists(key.ID()) {
+	if id := key.ID(); c.cache.Lists(id) {
+		c.tell(key, id, protocol.Ahead)
 		return
 	}
 	c.mu.Lock()

@@ -10,7 +10,8 @@ import (
 )
 
 // What the fastest rank has asked for, or is about to, is pushed to all nodes, if it is small
-// enough that a round trip costs more than sending it in vain.
+// enough that a round trip costs more than sending it in vain. Of anything larger they are
+// only told, and each follows that trail if its own ranks do.
 const (
 	maxPushed = 64 << 10
 	pushHops  = 64
@@ -19,41 +20,81 @@ const (
 // deliver passes a cached item to those who asked for it, for the given need,
 // and to the stripe's followers if it is being pushed.
 func (n *node) deliver(key item.Key, need protocol.Need, askers []asker, have protocol.Have) {
-	if n.announce(key, have.ID, need.Urgency()) && n.store.Size(have.ID) <= maxPushed {
+	if n.announce(key, have.ID, need.Urgency()) {
 		have.Hops, have.Stripe = pushHops, n.topology.StripeOf(key)
 	}
 	for _, a := range askers {
 		if a.front {
+			n.store.Unmark(have.ID, store.Unread)
 			a.link.Send(protocol.OpReady, protocol.EncodeID(have.ID))
 			continue
 		}
 		evicted := func() { n.ask(protocol.Want{Key: key, Need: a.need}, a) }
-		a.link.SendLater(priorityOf(a.need), protocol.OpHave, n.loader(have, evicted))
+		a.send(have.ID, n.loader(have, evicted))
 	}
 	n.push(have, askers)
 }
 
-// priorityOf puts a keeper's copy level with reading ahead. Any lower, and a
-// link that stays full would starve it until the root had evicted the item.
-func priorityOf(need protocol.Need) link.Priority {
-	if need.Urgency() == item.Demand {
-		return link.Urgent
-	}
-	return link.Bulk
-}
-
-// announce notes that an item is wanted, and reports whether to push it now.
-// The root hides what it fetches until a rank wants it, and so sees each item's
-// first use, even by its own ranks. Elsewhere nothing is hidden.
-func (n *node) announce(key item.Key, id item.ID, urgency item.Urgency) bool {
+// announce notes that an item is wanted, and reports whether to push it now. It
+// does something only where the item was fetched, since only there has it the marks.
+func (n *node) announce(key item.Key, id item.ID, urgency item.Urgency) (push bool) {
 	switch {
 	case urgency < item.Guess:
-		was := n.store.Expose(id, store.Visible)
-		return was != store.Visible && n.root().Used(key, urgency) && was == store.Hidden
+		had := n.store.Unmark(id, store.Unused|store.Unshared)
+		if had&store.Unused == 0 {
+			return false
+		}
+		popular, size := n.root().Used(key, urgency), n.store.Size(id)
+		if size > maxPushed {
+			n.passUsed(protocol.Used{Key: key, Size: size, Hops: pushHops})
+			return false
+		}
+		return popular && had&store.Unshared != 0
 	case urgency == item.Guess && key.Kind != item.KindChunk:
-		return n.store.Expose(id, store.Shared) == store.Hidden
+		return n.store.Unmark(id, store.Unshared) != 0 && n.store.Size(id) <= maxPushed
 	}
 	return false
+}
+
+// passUsed tells the followers of an item's stripe of its first use.
+func (n *node) passUsed(m protocol.Used) {
+	body := m.Encode()
+	for _, f := range n.stripes[n.topology.StripeOf(m.Key)].following() {
+		f.notify(protocol.OpUsed, body)
+	}
+}
+
+// hearUsed passes m on, and adds it to the trail unless this node's ranks were as fast.
+func (n *node) hearUsed(m protocol.Used) {
+	if m.Hops > 1 {
+		m.Hops--
+		n.passUsed(m)
+	}
+	id := m.Key.ID()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f := n.flights[id]
+	asked := f != nil && slices.ContainsFunc(f.askers, func(a asker) bool { return a.front })
+	if read := n.store.Lists(id) && n.store.Marks(id)&store.Unread == 0; !asked && !read {
+		n.fetchAhead(n.trail.extend(m.Key, m.Size))
+	}
+}
+
+// read notes that a rank has found an item in the cache.
+func (n *node) read(w protocol.Want) {
+	id := w.Key.ID()
+	n.store.Unmark(id, store.Unread)
+	n.deliver(w.Key, w.Need, nil, protocol.Have{ID: id})
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.fetchAhead(n.trail.take(id))
+}
+
+// fetchAhead starts flights that nobody waits for yet. The caller holds n.mu.
+func (n *node) fetchAhead(keys []item.Key) {
+	for _, key := range keys {
+		n.join(key, protocol.Ahead)
+	}
 }
 
 // push sends an item that has hops left to the followers that did not ask for it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel.example/treecache/internal/buffer"
 	"kestrel.example/treecache/internal/item"
@@ -12,6 +13,7 @@ import (
 	"kestrel.example/treecache/internal/mesh"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/root"
+	"kestrel.example/treecache/internal/store"
 )
 
 // A flight is the one effort to get an item that is not cached. It goes on
@@ -36,11 +38,12 @@ type asker struct {
 	link  *link.Link
 	front bool
 	need  protocol.Need
+	due   time.Time
 }
 
 // ask answers a Want, now or when its flight ends.
 func (n *node) ask(w protocol.Want, a asker) {
-	a.need = w.Need
+	a.need, a.due = w.Need, dueFor(w.Need)
 	id := w.Key.ID()
 	if a.front && !w.Repeat && n.store.Lists(id) {
 		n.sound(id) // the front could not read it, so it may be damaged
@@ -53,14 +56,18 @@ func (n *node) ask(w protocol.Want, a asker) {
 	}
 	if at < 0 && w.Repeat {
 		n.mu.Unlock()
+		a.link.Hurry(a.due, id)
 		return
 	}
 	f := n.join(w.Key, w.Need)
 	switch {
 	case at >= 0:
-		f.askers[at].need |= w.Need
+		f.askers[at].also(w.Need)
 	case f != nil:
 		f.askers = append(f.askers, a)
+	}
+	if a.front {
+		n.fetchAhead(n.trail.take(id))
 	}
 	n.mu.Unlock()
 
@@ -141,7 +148,12 @@ func (n *node) arrive(have protocol.Have, from *mesh.Peer) error {
 		return err
 	}
 	n.received.Add(int64(len(have.Sealed)))
-	if err := n.store.Put(have.ID, have.Sealed, n.classOf(have.ID)); err != nil {
+	var marks store.Marks
+	if len(have.Sealed) > maxPushed {
+		marks = store.Unread // it may be a step of the trail
+	}
+	if err := n.store.PutMarked(have.ID, have.Sealed, n.classOf(have.ID), marks); err != nil {
+		n.cacheFailed(errCannotStore(err))
 		n.fail(have.ID, anyFlight, errCannotStore(err))
 		return nil
 	}

@@ -2,8 +2,10 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/link"
 	"kestrel.example/treecache/internal/mesh"
 )
 
@@ -19,6 +21,7 @@ const (
 // item just as it is pushed, and this account keeps it from being sent twice.
 type follower struct {
 	*mesh.Peer
+	notices atomic.Int32 // that are queued
 
 	mu           sync.Mutex // guards the sets
 	queued       idSet
@@ -39,6 +42,18 @@ func (s idSet) take(id item.ID) bool {
 	_, ok := s[id]
 	delete(s, id)
 	return ok
+}
+
+// notify sends a short message ahead of any item, unless the follower is too far behind.
+func (f *follower) notify(op link.Op, body []byte) {
+	if f.notices.Load() >= maxQueuedPushes {
+		return
+	}
+	f.notices.Add(1)
+	f.SendLater(link.Urgent, op, func(dst []byte) []byte {
+		f.notices.Add(-1)
+		return append(dst, body...)
+	})
 }
 
 // queue reports whether there is room to push id.

@@ -43,6 +43,8 @@ func (n *node) handlePeer(from *follower, m link.Message) error {
 			return err
 		}
 		return n.arrive(have, p)
+	case protocol.OpUsed:
+		return serve(protocol.ReadUsed(m.Body))(n.hearUsed)
 	case protocol.OpFail:
 		return serve(protocol.ReadFail(m.Body))(func(f *protocol.Fail) { n.failed(f, p) })
 	case protocol.OpFollow:
@@ -68,6 +70,9 @@ func (n *node) handlePeer(from *follower, m link.Message) error {
 	case protocol.OpSurvey:
 		question := slices.Clone(m.Body)
 		answer(func(ctx context.Context) ([]byte, error) { return n.survey(ctx, n.self, question), nil })
+	case protocol.OpCheckup:
+		question := string(m.Body)
+		answer(func(ctx context.Context) ([]byte, error) { return nil, n.checkup(ctx, question) })
 	case protocol.OpNews:
 		r := wire.NewReader(m.Body)
 		return serve(ledger.ReadNews(r, n.topology.Nodes()), r.Close())(n.council.Hear)
@@ -86,6 +91,8 @@ func (n *node) handleLocal(l *link.Link, m link.Message) error {
 	switch m.Op {
 	case protocol.OpWant:
 		return serve(protocol.ReadWant(m.Body))(func(w protocol.Want) { n.ask(w, asker{link: l, front: true}) })
+	case protocol.OpRead:
+		return serve(protocol.ReadWant(m.Body))(n.read)
 	case protocol.OpFront:
 		n.front.Store(l)
 	case protocol.OpStatus:

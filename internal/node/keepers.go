@@ -147,6 +147,8 @@ func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node
 	class := store.Spare
 	if o.Last {
 		class = store.Last
+	} else {
+		n.awaitSpare(ctx, o.ID)
 	}
 	if held, cached := n.store.Class(o.ID); cached && held >= class && n.sound(o.ID) {
 		return nil

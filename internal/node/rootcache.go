@@ -10,6 +10,7 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/protocol"
+	"kestrel.example/treecache/internal/store"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -70,7 +71,7 @@ func (c rootCache) Add(key item.Key, answer item.Answer) error {
 	}
 	buf := buffer.Get()
 	defer buf.Release()
-	release, err := c.store.PutHeld(id, c.salt.Seal(buf[:0], id, answer), c.classOf(id))
+	release, err := c.store.PutHeld(id, c.salt.Seal(buf[:0], id, answer), c.classOf(id), store.Unused|store.Unshared)
 	if err != nil {
 		c.unkept.Release(weight)
 		return errCannotStore(err)

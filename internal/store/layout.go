@@ -27,8 +27,7 @@ import (
 const MinSize = 8 << 20
 
 const (
-	page        = 4096
-	bucketSlots = 16
+	page = 4096
 	// stampSize is the room at the file's start for the number that names its job and layout.
 	stampSize = 64
 )
@@ -39,17 +38,6 @@ type segment struct {
 	epoch       atomic.Uint64
 	class, used atomic.Uint32
 }
-
-// A slot is a row of the index. It is live while its epoch is its segment's.
-// After that it still tells that the item once was here.
-type slot struct {
-	id               [2]atomic.Uint64
-	epoch            atomic.Uint64
-	segment, start   atomic.Uint32
-	length, exposure atomic.Uint32
-}
-
-type bucket [bucketSlots]slot
 
 // layout places the parts of a cache file.
 type layout struct {
@@ -62,7 +50,7 @@ func layoutFor(size int64) layout {
 	roundUp := func(n int64) int64 { return (n + page - 1) / page * page }
 	l := layout{
 		size:        size,
-		buckets:     int(min(max(size/2048, 1<<13), 1<<20) / bucketSlots),
+		buckets:     int(min(max(size/1024, 1<<13), 1<<21)/bucketSlots) / allShares * allShares,
 		segmentSize: roundUp(item.MaxSealed) * min(max(size/(32*item.MaxSealed), 1), 4),
 	}
 	l.indexAt = roundUp(stampSize + size/l.segmentSize*int64(unsafe.Sizeof(segment{})))

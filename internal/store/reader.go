@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"io"
 	"os"
@@ -21,14 +20,14 @@ import (
 // ErrAbsent reports that the cache has no sound copy of an item.
 var ErrAbsent = errors.New("not in the cache")
 
-// A Reader reads a cache that another process may be writing. It does not see
-// hidden items. It is safe for concurrent use, and lasts as long as its process.
+// A Reader reads a cache that another process may be writing. It is safe for
+// concurrent use, and lasts as long as its process.
 type Reader struct {
 	layout
 	file  *os.File
 	salt  item.Salt
 	table []segment
-	index []bucket
+	index index
 
 	complain rate.Sometimes
 }
@@ -46,32 +45,17 @@ func NewReader(local job.Local, file *os.File) (*Reader, error) {
 	return &Reader{
 		layout: l, file: file, salt: SaltOf(local.Spec), complain: rate.Sometimes{Interval: time.Minute},
 		table: unsafe.Slice((*segment)(unsafe.Pointer(&mem[stampSize])), l.segments),
-		index: unsafe.Slice((*bucket)(unsafe.Pointer(&mem[l.indexAt])), l.buckets),
+		index: newIndex(unsafe.Slice((*bucket)(unsafe.Pointer(&mem[l.indexAt])), l.buckets)),
 	}, nil
 }
 
 // Capacity returns how many bytes of items fit.
 func (r *Reader) Capacity() int64 { return int64(r.segments) * r.segmentSize }
 
-func halves(id item.ID) (uint64, uint64) {
-	return binary.LittleEndian.Uint64(id[:]), binary.LittleEndian.Uint64(id[8:])
-}
-
-func (r *Reader) bucket(id item.ID) *bucket {
-	_, high := halves(id) // the low half picks stripes and keepers
-	return &r.index[high%uint64(len(r.index))]
-}
-
 // find returns id's slot, live or not, or nil.
 func (r *Reader) find(id item.ID) *slot {
-	low, high := halves(id)
-	b := r.bucket(id)
-	for i := range b {
-		if b[i].id[0].Load() == low && b[i].id[1].Load() == high {
-			return &b[i]
-		}
-	}
-	return nil
+	s, _ := r.index.find(id)
+	return s
 }
 
 // home returns the segment that holds s's item, or nil if s is not live.
@@ -91,17 +75,27 @@ func (r *Reader) place(s *slot) (off int64, length int) {
 	return r.offset(s.segment.Load()) + int64(s.start.Load()), min(int(s.length.Load()), item.MaxSealed)
 }
 
-func (r *Reader) visible(id item.ID) *slot {
-	if s := r.find(id); r.home(s) != nil && Exposure(s.exposure.Load()) == Visible {
+// live returns id's slot if it is live, or nil.
+func (r *Reader) live(id item.ID) *slot {
+	if s := r.find(id); r.home(s) != nil {
 		return s
 	}
 	return nil
 }
 
+// Marks returns the marks of the copy that the index lists for id, if any.
+func (r *Reader) Marks(id item.ID) Marks {
+	defer r.untrap(trap(), nil, nil)
+	if s := r.live(id); s != nil {
+		return Marks(s.marks.Load())
+	}
+	return 0
+}
+
 // Lists reports whether the index lists id. A read may still find it absent.
 func (r *Reader) Lists(id item.ID) bool {
 	defer r.untrap(trap(), nil, nil)
-	return r.visible(id) != nil
+	return r.live(id) != nil
 }
 
 type headerBuffer [item.MaxHeader]byte
@@ -111,7 +105,7 @@ var headerBuffers = sync.Pool{New: func() any { return new(headerBuffer) }}
 // withHeader calls use with id's header and the offset of its body in the file.
 func (r *Reader) withHeader(id item.ID, use func(h item.Header, bodyAt int64) error) (err error) {
 	defer r.untrap(trap(), &err, ErrAbsent)
-	s := r.visible(id)
+	s := r.live(id)
 	if s == nil {
 		return ErrAbsent
 	}

@@ -118,16 +118,52 @@ func TestSparesGiveWayBeforeLastCopiesAndTransitAlwaysHasRoom(t *testing.T) {
 
 func TestAHeldItemOutlastsEviction(t *testing.T) {
 	f := newFixture(t)
-	release, err := f.PutHeld(idOf(0), f.sealed(0), Transit)
+	release, err := f.PutHeld(idOf(0), f.sealed(0), Transit, 0)
 	require.NoError(t, err)
 	f.put(Transit, 1, 100)
-	require.Zero(t, f.count(0, 1), "it is hidden")
-	require.Equal(t, Hidden, f.Expose(idOf(0), Visible))
-	require.Equal(t, Visible, f.Expose(idOf(0), Shared))
 	require.Equal(t, 1, f.count(0, 1))
 	release()
 	f.put(Transit, 100, 101)
 	require.Zero(t, f.count(0, 1))
+}
+
+func TestEachMarkIsTakenOffOnceAndOutlastsAChangeOfClass(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.PutMarked(idOf(0), f.sealed(0), Transit, Unused|Unshared))
+	require.Equal(t, Unshared, f.Unmark(idOf(0), Unshared|Unread))
+	require.Zero(t, f.Unmark(idOf(0), Unshared))
+	f.put(Last, 0, 1)
+	require.Equal(t, Unused, f.Marks(idOf(0)))
+}
+
+func TestTinyLastCopiesFillTheIndexAndAreNeverOverwritten(t *testing.T) {
+	f := newFixture(t)
+	slots := f.buckets * bucketSlots
+	var last []item.ID
+	for n := range 2 * slots {
+		id := idOf(n)
+		require.NoError(t, f.Put(id, f.salt.Seal(nil, id, item.Answer{}), Last))
+		class, listed := f.Class(id)
+		require.True(t, listed)
+		if class == Last {
+			last = append(last, id)
+		} else {
+			require.Greater(t, n, slots*3/4, "refused early")
+		}
+	}
+	for _, id := range last {
+		require.True(t, f.Lists(id))
+	}
+	require.Equal(t, slots, len(f.Kept())) //nolint:testifylint // Len would print them all
+}
+
+func TestAFewItemsKeepToTheFirstLevelOfTheIndex(t *testing.T) {
+	f := newFixture(t)
+	f.put(Last, 0, 10)
+	for n := range 10 {
+		_, level := f.index.find(idOf(n))
+		require.Zero(t, level)
+	}
 }
 
 func TestItemsOutliveARestartButNotTheJob(t *testing.T) {

@@ -1,8 +1,8 @@
 package store
 
 import (
-	"encoding/binary"
 	"log/slog"
+	"math"
 	"os"
 	"sync"
 
@@ -22,14 +22,14 @@ const (
 	classes
 )
 
-// An Exposure says how far a copy has been let out.
-type Exposure uint32
+// Marks say what has yet to happen to a copy. They are only hints.
+type Marks uint32
 
-// The exposures.
+// The marks.
 const (
-	Visible Exposure = iota
-	Shared           // hidden from readers, but sent to other nodes
-	Hidden
+	Unused   Marks = 1 << iota // it was fetched here, and no rank of the job has wanted it
+	Unshared                   // it was fetched here, and has not been pushed
+	Unread                     // the cache process wants to know when a rank of this node reads it
 )
 
 // A Store is the one writer of a cache. It is safe for concurrent use.
@@ -61,20 +61,24 @@ func Open(local job.Local, file *os.File) (*Store, error) {
 
 // Put stores a checked item in the given class or, if that is full, in a lower
 // one. It leaves a copy of at least that class as it is.
-func (s *Store) Put(id item.ID, sealed item.Sealed, class Class) (err error) {
-	defer s.untrap(trap(), &err, errCutShort)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.put(id, sealed, class, Visible)
+func (s *Store) Put(id item.ID, sealed item.Sealed, class Class) error {
+	return s.PutMarked(id, sealed, class, 0)
 }
 
-// PutHeld is Put for a Hidden copy, which it shields from eviction until
-// release is called.
-func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class) (release func(), err error) {
+// PutMarked is Put with marks for the copy, if it is a new one.
+func (s *Store) PutMarked(id item.ID, sealed item.Sealed, class Class, marks Marks) (err error) {
 	defer s.untrap(trap(), &err, errCutShort)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := s.put(id, sealed, class, Hidden); err != nil {
+	return s.put(id, sealed, class, marks)
+}
+
+// PutHeld is PutMarked for a copy that it shields from eviction until release is called.
+func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class, marks Marks) (release func(), err error) {
+	defer s.untrap(trap(), &err, errCutShort)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.put(id, sealed, class, marks); err != nil {
 		return nil, err
 	}
 	n := s.find(id).segment.Load()
@@ -88,26 +92,28 @@ func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class) (release fu
 	}, nil
 }
 
-func (s *Store) put(id item.ID, sealed item.Sealed, class Class, exposure Exposure) error {
+func (s *Store) put(id item.ID, sealed item.Sealed, class Class, marks Marks) error {
 	if s.wiped() {
 		s.loadQueues()
 	}
 	class = s.admit(class, len(sealed))
-	row := s.find(id)
-	if home := s.home(row); home != nil {
+	row, level := s.index.find(id)
+	listed := row != nil
+	if !listed {
+		row, level = s.leastNeeded(id, class)
+	}
+	if level == finalLevel {
+		class = min(class, Spare)
+	}
+	if home := s.home(row); listed && home != nil {
 		if Class(home.class.Load()) >= class {
 			return nil
 		}
-		exposure = Exposure(row.exposure.Load())
+		marks = Marks(row.marks.Load())
 	}
 	n, start, err := s.write(sealed, class)
 	if err != nil {
 		return err
-	}
-	home := &s.table[n]
-
-	if row == nil {
-		row = s.leastNeeded(s.bucket(id))
 	}
 	low, high := halves(id)
 	row.epoch.Store(0)
@@ -116,8 +122,8 @@ func (s *Store) put(id item.ID, sealed item.Sealed, class Class, exposure Exposu
 	row.segment.Store(n)
 	row.start.Store(start)
 	row.length.Store(uint32(len(sealed)))
-	row.exposure.Store(uint32(exposure))
-	row.epoch.Store(home.epoch.Load())
+	row.marks.Store(uint32(marks))
+	row.epoch.Store(s.table[n].epoch.Load())
 	return nil
 }
 
@@ -141,22 +147,30 @@ func (s *Store) write(sealed item.Sealed, class Class) (n, start uint32, err err
 	return n, start, err
 }
 
-// leastNeeded picks the slot to overwrite: an empty one, else the oldest of an
-// evicted item, else the oldest of the lowest class.
-func (s *Store) leastNeeded(b *bucket) *slot {
-	worth := func(row *slot) uint64 {
+// leastNeeded picks the slot for a new copy of id, and returns its level too: an
+// empty one, else the oldest of an evicted item, else the oldest of the lowest
+// class. It never picks a last copy's. For a last copy it picks in the final
+// level only if it must.
+func (s *Store) leastNeeded(id item.ID, class Class) (least *slot, level int) {
+	const classShift = 56
+	const ofLast = uint64(Last+1) << classShift
+	lowest := uint64(math.MaxUint64)
+	for l, row := range s.index.chain(id) {
+		if class == Last && l == finalLevel && level != finalLevel && lowest < ofLast {
+			break
+		}
+		if row.empty() {
+			return row, l
+		}
+		worth := row.epoch.Load() & (1<<classShift - 1)
 		if home := s.home(row); home != nil {
-			return uint64(home.class.Load()+1)<<56 | row.epoch.Load()
+			worth |= uint64(home.class.Load()+1) << classShift
 		}
-		return row.epoch.Load() & (1<<56 - 1)
-	}
-	least := &b[0]
-	for i := range b {
-		if worth(&b[i]) < worth(least) {
-			least = &b[i]
+		if worth <= lowest {
+			least, level, lowest = row, l, worth
 		}
 	}
-	return least
+	return least, level
 }
 
 // Append appends the whole of an item, checked, to dst, which must have room
@@ -192,7 +206,7 @@ func (s *Store) appendRow(dst []byte, id item.ID, row *slot) ([]byte, error) {
 	return dst[:len(dst)+n], nil
 }
 
-// Class returns the class of the copy that the index lists for id, hidden or not.
+// Class returns the class of the copy that the index lists for id.
 func (s *Store) Class(id item.ID) (class Class, listed bool) {
 	defer s.untrap(trap(), nil, nil)
 	if home := s.home(s.find(id)); home != nil {
@@ -204,7 +218,7 @@ func (s *Store) Class(id item.ID) (class Class, listed bool) {
 // Size returns the sealed size of the copy that the index lists for id, or 0.
 func (s *Store) Size(id item.ID) int {
 	defer s.untrap(trap(), nil, nil)
-	if row := s.find(id); s.home(row) != nil {
+	if row := s.live(id); row != nil {
 		return int(row.length.Load())
 	}
 	return 0
@@ -217,31 +231,21 @@ func (s *Store) Evicted(id item.ID) bool {
 	return row != nil && s.home(row) == nil
 }
 
-// Expose makes a copy at least as exposed as to, and returns how it was.
-func (s *Store) Expose(id item.ID, to Exposure) (was Exposure) {
+// Unmark takes marks off a copy, and returns those of them that it had.
+func (s *Store) Unmark(id item.ID, marks Marks) Marks {
 	defer s.untrap(trap(), nil, nil)
-	for row := s.find(id); row != nil; {
-		was = Exposure(row.exposure.Load())
-		if was <= to || row.exposure.CompareAndSwap(uint32(was), uint32(to)) {
-			break
-		}
+	if row := s.live(id); row != nil && Marks(row.marks.Load())&marks != 0 {
+		return Marks(row.marks.And(^uint32(marks))) & marks
 	}
-	return was
+	return 0
 }
 
 // Kept returns the items held as Spare or Last.
-func (s *Store) Kept() []item.ID {
+func (s *Store) Kept() (ids []item.ID) {
 	defer s.untrap(trap(), nil, nil)
-	var ids []item.ID
-	for b := range s.index {
-		for i := range s.index[b] {
-			row := &s.index[b][i]
-			if home := s.home(row); home != nil && Class(home.class.Load()) > Transit {
-				var id item.ID
-				binary.LittleEndian.PutUint64(id[:], row.id[0].Load())
-				binary.LittleEndian.PutUint64(id[8:], row.id[1].Load())
-				ids = append(ids, id)
-			}
+	for row := range s.index.taken {
+		if home := s.home(row); home != nil && Class(home.class.Load()) > Transit {
+			ids = append(ids, row.item())
 		}
 	}
 	return ids

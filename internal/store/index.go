@@ -1,0 +1,106 @@
+package store
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"sync/atomic"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// The index is a series of hash tables, its levels. An item has a bucket in each,
+// and takes the first empty slot among them. So a few items touch a few pages,
+// however large the cache, and many items spill over until nearly every slot is
+// taken. A slot is never emptied, so a search ends at the first empty one.
+
+// levelShares gives each level's part of the index, out of allShares. The final
+// level takes no last copies, so there is always a slot that may be overwritten.
+var levelShares = [...]int{1, 4, 16, 128, 56, 19, 32}
+
+const (
+	allShares   = 256
+	finalLevel  = len(levelShares) - 1
+	bucketSlots = 16
+)
+
+// A slot is a row of the index. It is live while its epoch is its segment's.
+// After that it still tells that the item once was here.
+type slot struct {
+	id             [2]atomic.Uint64
+	epoch          atomic.Uint64
+	segment, start atomic.Uint32
+	length, marks  atomic.Uint32
+}
+
+type bucket [bucketSlots]slot
+
+type index [len(levelShares)][]bucket
+
+func newIndex(buckets []bucket) (x index) {
+	share := len(buckets) / allShares
+	for level, shares := range levelShares {
+		x[level], buckets = buckets[:shares*share], buckets[shares*share:]
+	}
+	return x
+}
+
+func halves(id item.ID) (uint64, uint64) {
+	return binary.LittleEndian.Uint64(id[:]), binary.LittleEndian.Uint64(id[8:])
+}
+
+func (s *slot) empty() bool { return s.id[0].Load()|s.id[1].Load() == 0 }
+
+func (s *slot) item() (id item.ID) {
+	binary.LittleEndian.PutUint64(id[:], s.id[0].Load())
+	binary.LittleEndian.PutUint64(id[8:], s.id[1].Load())
+	return id
+}
+
+// chain yields the slots that id may be in, with their levels, up to and
+// including the first empty one.
+func (x *index) chain(id item.ID) iter.Seq2[int, *slot] {
+	return func(yield func(int, *slot) bool) {
+		const scramble = 0x9e3779b97f4a7c15
+		_, hash := halves(id) // the low half picks stripes and keepers
+		for level, buckets := range x {
+			hash *= scramble
+			at, _ := bits.Mul64(hash, uint64(len(buckets)))
+			for i := range bucketSlots {
+				if s := &buckets[at][i]; !yield(level, s) || s.empty() {
+					return
+				}
+			}
+		}
+	}
+}
+
+// find returns id's slot, live or not, and its level. The slot is nil if there is none.
+func (x *index) find(id item.ID) (*slot, int) {
+	low, high := halves(id)
+	for level, s := range x.chain(id) {
+		if s.id[0].Load() == low && s.id[1].Load() == high {
+			return s, level
+		}
+	}
+	return nil, 0
+}
+
+// taken yields the slots that are not empty. It leaves alone the levels that
+// nothing can have spilled into, which would otherwise become resident.
+func (x *index) taken(yield func(*slot) bool) {
+	for _, buckets := range x {
+		spilled := false
+		for b := range buckets {
+			for i := range bucketSlots {
+				if s := &buckets[b][i]; !s.empty() && !yield(s) {
+					return
+				}
+			}
+			spilled = spilled || !buckets[b][bucketSlots-1].empty()
+		}
+		if !spilled {
+			return
+		}
+	}
+}
