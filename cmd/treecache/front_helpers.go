@@ -17,9 +17,9 @@ func init() {
 		Args:   cobra.ExactArgs(1),
 		RunE:   func(_ *cobra.Command, args []string) error { return mount.Attach(args[0]) },
 	}, &cobra.Command{
-		Use:    warm.Command,
+		Use:    warm.Command + " PREFIX",
 		Hidden: true,
-		Args:   cobra.NoArgs,
-		RunE:   func(*cobra.Command, []string) error { return warm.Run(os.Stdin) },
+		Args:   cobra.ExactArgs(1),
+		RunE:   func(_ *cobra.Command, args []string) error { return warm.Run(args[0], os.Stdin) },
 	})
 }

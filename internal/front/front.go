@@ -41,11 +41,15 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err != nil {
 		return fmt.Errorf("read the root directory: %w", err)
 	}
-	root, savedDirs, err := graft(ctx, live, local)
+	helper, err := warm.NewHelper(local.Dir.Mount())
 	if err != nil {
 		return err
 	}
-	options := mount.Options{Dir: local.Dir.Mount(), InPlace: local.Spec.InPlace, Counters: &counters}
+	root, savedDirs, err := graft(ctx, live, local, helper.Give)
+	if err != nil {
+		return err
+	}
+	options := mount.Options{Dir: local.Dir.Mount(), InPlace: local.Spec.InPlace, Counters: &counters, Guessing: helper.Has}
 	gone, err := mount.Serve(root, options)
 	if err != nil {
 		return err
@@ -69,7 +73,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 
 // graft returns live with the job's saved snapshots grafted onto it, and
 // their directories.
-func graft(ctx context.Context, live view.Node, local job.Local) (root view.Node, dirs []string, err error) {
+func graft(ctx context.Context, live view.Node, local job.Local, helper func(warm.Order)) (root view.Node, dirs []string, err error) {
 	files := local.Spec.Snapshots
 	snapshots := make([]*saved.Snapshot, len(files))
 	var opens errgroup.Group
@@ -85,8 +89,7 @@ func graft(ctx context.Context, live view.Node, local job.Local) (root view.Node
 	// An outer tree goes first, or it would hide the trees inside it.
 	slices.SortStableFunc(snapshots, func(a, b *saved.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
 	// A sweep must not fetch what would be evicted, and so fetched again, before its use.
-	helper := warm.Helper()
-	root = warm.Watch(live, local.Dir.Mount(), local.CacheSize*int64(len(local.Spec.Nodes))/2, helper)
+	root = warm.Watch(live, "/", local.CacheSize*int64(len(local.Spec.Nodes))/2, helper)
 	for _, s := range snapshots {
 		if root, err = view.Graft(ctx, root, s.Dir(), watch(ctx, s, local, helper)); err != nil {
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
@@ -100,13 +103,12 @@ func graft(ctx context.Context, live view.Node, local job.Local) (root view.Node
 // One that outgrows the cache is more likely a data set, of which each node
 // wants its own part, so it is neither swept nor fetched whole.
 func watch(ctx context.Context, s *saved.Snapshot, local job.Local, helper func(warm.Order)) view.Node {
-	dir := local.Dir.Mount() + s.Dir()
 	if s.Summary().StoredBytes > local.CacheSize {
-		return warm.Watch(s.Root(), dir, 0, helper)
+		return warm.Watch(s.Root(), s.Dir(), 0, helper)
 	}
 	fetchAll := sync.OnceFunc(func() { go s.FetchAll(ctx) })
-	return warm.Watch(s.Root(), dir, math.MaxInt64, func(o warm.Order) {
-		if !o.Urgent {
+	return warm.Watch(s.Root(), s.Dir(), math.MaxInt64, func(o warm.Order) {
+		if o.Why == warm.Swept {
 			fetchAll()
 		}
 		helper(o)

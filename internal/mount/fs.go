@@ -74,7 +74,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	case errno(err) == syscall.ENOENT:
 		fs.Counters.misses.Add(1) // node ID 0 is a miss that the kernel keeps
 	default:
-		return fs.fail(q, path.Join(dir.path(), name), err)
+		return fs.fail(in, q, path.Join(dir.path(), name), err)
 	}
 	return fuse.OK
 }
@@ -85,7 +85,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId}
 	node, err := n.find(fs.deadlines.next(q))
 	if err != nil {
-		return fs.fail(q, n.path(), err)
+		return fs.fail(&in.InHeader, q, n.path(), err)
 	}
 	out.Attr, out.AttrValid = fs.attr(node.Entry()), forever
 	return fuse.OK
@@ -108,11 +108,11 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fu
 	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId}
 	link, err := n.find(fs.deadlines.next(q))
 	if err != nil {
-		return nil, fs.fail(q, n.path(), err)
+		return nil, fs.fail(in, q, n.path(), err)
 	}
 	target := fs.target(link.Entry())
 	if len(target) >= unix.PathMax {
-		return nil, fs.fail(q, n.path(), &item.Refusal{Errno: syscall.ENAMETOOLONG, Reason: "the link's target is too long with the prefix"})
+		return nil, fs.fail(in, q, n.path(), &item.Refusal{Errno: syscall.ENAMETOOLONG, Reason: "the link's target is too long with the prefix"})
 	}
 	return []byte(target), fuse.OK
 }
@@ -123,7 +123,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 	ctx := fs.deadlines.next(q)
 	file, err := n.find(ctx)
 	if err != nil {
-		return nil, fs.fail(q, n.path(), err)
+		return nil, fs.fail(&in.InHeader, q, n.path(), err)
 	}
 	size := uint64(file.Entry().Size)
 	if buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]; len(buf) > 0 {
@@ -133,7 +133,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 			if fs.reading.Load() >= loopDepth {
 				q.off, q.end = 0, math.MaxUint64
 			}
-			return nil, fs.fail(q, n.path(), err)
+			return nil, fs.fail(&in.InHeader, q, n.path(), err)
 		}
 	}
 	fs.Counters.readBytes.Add(int64(len(buf)))
@@ -145,7 +145,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	q := question{inode: in.NodeId}
 	listing, err := dir.node.List(fs.deadlines.next(q))
 	if err != nil {
-		return fs.fail(q, dir.path(), err)
+		return fs.fail(&in.InHeader, q, dir.path(), err)
 	}
 	if in.Offset == 0 {
 		fs.Counters.listings.Add(1)
@@ -193,9 +193,11 @@ func (*fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut,
 	return fuse.Status(syscall.ENOTTY)
 }
 
-// fail records that a rank is given err for its question about path.
-func (fs *fileSystem) fail(q question, path string, err error) fuse.Status {
-	fs.Counters.fail(path, err)
+// fail records that a request is given err for its question about path.
+func (fs *fileSystem) fail(in *fuse.InHeader, q question, path string, err error) fuse.Status {
+	if !fs.Guessing(in.Pid) {
+		fs.Counters.fail(path, err)
+	}
 	if errno(err) == syscall.EIO { // a refusal costs no wait
 		fs.deadlines.failed(q)
 	}

@@ -36,8 +36,12 @@ func (s *stub) Lookup(ctx context.Context, name string) (view.Node, error) {
 
 func (s *stub) ReadAt(ctx context.Context, _ []byte, _ int64) error { return s.fail(ctx) }
 
+const helperThread = 77
+
+func isHelper(thread uint32) bool { return thread == helperThread }
+
 func fileSystemOf(root *stub) *fileSystem {
-	return newFileSystem(root, "/", Options{Dir: "/prefix", InPlace: []string{"/env"}, Counters: &Counters{}}, func() {})
+	return newFileSystem(root, "/", Options{Dir: "/prefix", InPlace: []string{"/env"}, Counters: &Counters{}, Guessing: isHelper}, func() {})
 }
 
 func lookup(fs *fileSystem, name string) (out fuse.EntryOut, code fuse.Status) {
@@ -65,6 +69,16 @@ func TestOnlyARefusalReachesRanksAsItsErrno(t *testing.T) {
 			assert.Equal(t, []status.Failure{{Path: "/x", Reason: err.Error()}}, report.Failures)
 		}
 	}
+}
+
+func TestAnErrorInReadingAheadIsNoRanksError(t *testing.T) {
+	fs := fileSystemOf(&stub{fail: func(context.Context) error { return &item.Refusal{Errno: syscall.ESTALE} }})
+	in := fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: helperThread}}
+	assert.Equal(t, fuse.Status(syscall.ESTALE), fs.Lookup(nil, &in, "x", &fuse.EntryOut{}))
+
+	var report status.Front
+	fs.Counters.Report(&report)
+	assert.Equal(t, status.Front{Lookups: 1}, report)
 }
 
 func TestAStuckReadFailsAtItsDeadlineAndItsRetriesAtOnce(t *testing.T) {

@@ -27,6 +27,9 @@ type Options struct {
 	InPlace []string
 	// Counters counts the mount's requests.
 	Counters *Counters
+	// Guessing reports whether a thread only reads ahead of ranks, so that the
+	// errors which it gets are not theirs.
+	Guessing func(thread uint32) bool
 }
 
 // Serve mounts root and answers requests until the process ends or the mount is

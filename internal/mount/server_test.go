@@ -27,7 +27,7 @@ func TestARequestThatWaitsHoldsUpNoOther(t *testing.T) {
 		case <-overdue:
 			return ctx.Err()
 		}
-	}}, "/", Options{Counters: &Counters{}})
+	}}, "/", Options{Counters: &Counters{}, Guessing: isHelper})
 
 	ask := func(id uint64, name string) {
 		const opLookup = 1

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
 )
 
@@ -69,16 +70,16 @@ func (h *habit) fileRead(dir string, names item.Listing) {
 	}
 	if h.streak%trialEvery == 0 {
 		// An import reads many of these whole, and yet a small part of the tree.
-		if v.files >= tellingFiles && path.Base(dir) != "__pycache__" {
+		if v.files >= tellingFiles && path.Base(dir) != imports.CacheDir {
 			h.latest[h.next], h.next = v, (h.next+1)%trials
 		}
 		return
 	}
-	h.warm(Order{Dir: dir, Urgent: true})
+	h.warm(Order{Entered, dir})
 	for lead := min(h.streak/leadEvery, maxLead); lead > 0 && len(h.frontier) > 0; h.frontier = h.frontier[1:] {
 		if next := h.frontier[0]; h.visits[next.dir] == nil && next.parent.whole() && h.sweepLeft.Load() > 0 {
 			h.visits[next.dir] = &visit{swept: true}
-			h.warm(Order{Dir: next.dir})
+			h.warm(Order{Swept, next.dir})
 			lead--
 		}
 	}
@@ -100,7 +101,7 @@ func (h *habit) note(v *visit, dir string, names item.Listing) {
 		case syscall.DT_REG:
 			v.files++
 		case syscall.DT_DIR:
-			h.frontier = append(h.frontier, below{dir + "/" + name.Name, v})
+			h.frontier = append(h.frontier, below{path.Join(dir, name.Name), v})
 		}
 	}
 }

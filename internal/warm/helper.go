@@ -1,37 +1,113 @@
 package warm
 
 import (
-	"bufio"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"os/exec"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
-// Command is the subcommand that must call Run with its standard input.
+// Command is the subcommand that must call Run with its argument and its standard input.
 const Command = "warm-files"
 
-const (
-	// maxQueued is the most orders that wait, in the front and again in the
-	// helper. Any more are dropped.
-	maxQueued = 4096
-	// maxFiles and maxBytes bound what one wrong order can cost.
-	maxFiles, maxBytes = 512, 64 << 20
-	// Each queue has so many readers, which take a piece at a time.
-	readers, piece = 4, 1 << 20
+// wholeWrite is the most that a pipe takes whole or not at all.
+const wholeWrite = 4096
 
-	orderFormat = "%t %q\n"
+// A Helper is the front's end of the helper process, which starts with the first
+// order and ends with the front.
+type Helper struct {
+	pipe  int
+	start func()
+	pid   atomic.Int64
+}
+
+// NewHelper returns the helper for the mount on prefix.
+func NewHelper(prefix string) (*Helper, error) {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return nil, os.NewSyscallError("pipe", err)
+	}
+	h := &Helper{pipe: ends[1]}
+	h.start = sync.OnceFunc(func() {
+		go func() { slog.Debug("files are no longer warmed", "because", h.run(prefix, ends[0])) }()
+	})
+	return h, unix.SetNonblock(h.pipe, true)
+}
+
+func (h *Helper) run(prefix string, orders int) error {
+	in := os.NewFile(uintptr(orders), "orders")
+	defer in.Close()
+	process := exec.Command("/proc/self/exe", Command, prefix)
+	process.Stdin = in
+	if err := process.Start(); err != nil {
+		return err
+	}
+	h.pid.Store(int64(process.Process.Pid))
+	return process.Wait()
+}
+
+// Give passes an order on. It drops the order rather than wait.
+func (h *Helper) Give(o Order) {
+	h.start()
+	if message := o.encode(); len(message) <= wholeWrite {
+		_, _ = unix.Write(h.pipe, message)
+	}
+}
+
+// Has reports whether a thread is the helper's.
+func (h *Helper) Has(thread uint32) bool {
+	return unix.Access(fmt.Sprintf("/proc/%d/task/%d", h.pid.Load(), thread), unix.F_OK) == nil
+}
+
+// Run carries out the orders that a Helper is given, until they end. Whatever it
+// cannot read, it leaves for ranks to find out about.
+func Run(prefix string, orders io.Reader) error {
+	files, err := openMounted(prefix)
+	if err != nil {
+		return err
+	}
+	// What ranks need now has readers of its own, so that it never waits for a sweep.
+	urgent, spare := files.startReaders(), files.startReaders()
+	entered, swept := files.startListers(urgent), files.startListers(spare)
+	modules, loaded := files.startImports(), files.startLoaders(urgent)
+	for o := range readOrders(orders) {
+		switch o.Why {
+		case Entered:
+			offer(entered, o.Path)
+		case Swept:
+			offer(swept, o.Path)
+		case Imported:
+			modules.Used(o.Path)
+		case Loaded:
+			offer(loaded, o.Path)
+		}
+	}
+	return nil
+}
+
+const (
+	// maxQueued is the most work that waits in one queue.
+	maxQueued = 4096
+	// workers is how many take from each queue, since any step may wait for the network.
+	workers = 4
 )
 
-// Helper returns a function that passes an order to the helper process without
-// waiting. That process starts with the first order, and ends with this one.
-func Helper() func(Order) {
-	queue := make(chan Order, maxQueued)
-	go func() { slog.Debug("files are no longer warmed", "because", feed(queue)) }()
-	return func(o Order) { offer(queue, o) }
+// startWorkers returns a queue on whose every entry work is called.
+func startWorkers[T any](work func(T)) chan<- T {
+	queue := make(chan T, maxQueued)
+	for range workers {
+		go func() {
+			for next := range queue {
+				work(next)
+			}
+		}()
+	}
+	return queue
 }
 
 func offer[T any](queue chan<- T, v T) {
@@ -39,91 +115,4 @@ func offer[T any](queue chan<- T, v T) {
 	case queue <- v:
 	default:
 	}
-}
-
-func feed(queue <-chan Order) error {
-	order := <-queue
-	helper := exec.Command("/proc/self/exe", Command)
-	pipe, err := helper.StdinPipe()
-	if err != nil {
-		return err
-	}
-	if err := helper.Start(); err != nil {
-		return err
-	}
-	for {
-		if _, err := fmt.Fprintf(pipe, orderFormat, order.Urgent, order.Dir); err != nil {
-			return helper.Wait()
-		}
-		order = <-queue
-	}
-}
-
-// Run carries out the orders that Helper writes, until they end. Whatever it
-// cannot read, it leaves for ranks to find out about.
-func Run(orders io.Reader) error {
-	null, err := unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	// Urgent orders have readers of their own, so that none waits for a sweep.
-	queues := map[bool]chan<- string{true: startReaders(null), false: startReaders(null)}
-	for r := bufio.NewReader(orders); ; {
-		var o Order
-		if _, err := fmt.Fscanf(r, orderFormat, &o.Urgent, &o.Dir); err != nil {
-			return nil //nolint:nilerr // the front has gone
-		}
-		offer(queues[o.Urgent], o.Dir)
-	}
-}
-
-// startReaders returns a queue of directories whose files are then read. On live
-// storage every step may wait for the network, so each is taken by several at once.
-func startReaders(null int) chan<- string {
-	dirs, spans := make(chan string, maxQueued), make(chan span, maxFiles)
-	for range readers {
-		go func() {
-			for dir := range dirs {
-				listSpans(dir, spans)
-			}
-		}()
-		go func() {
-			for s := range spans {
-				s.readInto(null)
-			}
-		}()
-	}
-	return dirs
-}
-
-// A span is a piece of a file.
-type span struct {
-	path string
-	off  int64
-}
-
-func listSpans(dir string, spans chan<- span) {
-	entries, _ := os.ReadDir(dir)
-	budget := int64(maxBytes)
-	for _, e := range entries[:min(len(entries), maxFiles)] {
-		info, err := e.Info()
-		if err != nil || !info.Mode().IsRegular() {
-			continue
-		}
-		size := min(info.Size(), budget)
-		budget -= size
-		for off := int64(0); off < size; off += piece {
-			spans <- span{dir + "/" + e.Name(), off}
-		}
-	}
-}
-
-// readInto sends s to the null device, which fills the page cache and copies nothing.
-func (s span) readInto(null int) {
-	fd, err := unix.Open(s.path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return
-	}
-	defer unix.Close(fd)
-	_, _ = unix.Sendfile(null, fd, &s.off, piece)
 }

@@ -1,26 +1,16 @@
-// Package warm reads files into the page cache just before ranks do.
-//
-// A rank that reads a tree file by file sleeps through a FUSE request for each.
-// When ranks prove to read whole directories, a helper process reads the rest of
-// each directory that they enter, and then those below, on other cores. It has
-// to be a process of its own, since the front must not touch its own mount.
 package warm
 
 import (
 	"context"
+	"path"
 
+	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/loader"
 	"kestrel.example/treecache/internal/view"
 )
 
-// An Order has a directory's files read.
-type Order struct {
-	Dir string
-	// Urgent says that a rank is in the directory now.
-	Urgent bool
-}
-
-// Watch returns tree, which is mounted on dir, and calls warm as ranks read it.
+// Watch returns tree, whose path on storage is dir, and calls warm as ranks read it.
 // Warm must not wait. Directories that no rank has entered are warmed only until
 // sweepBytes have been read from the tree.
 func Watch(tree view.Node, dir string, sweepBytes int64, warm func(Order)) view.Node {
@@ -41,11 +31,11 @@ func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) 
 	case err != nil:
 		return nil, err
 	case child.Entry().IsDir():
-		return &directory{Node: child, path: d.path + "/" + name, habit: d.habit}, nil
+		return &directory{Node: child, path: path.Join(d.path, name), habit: d.habit}, nil
 	case d.Entry().ByName: // too large to list, let alone to warm
 		return child, nil
 	}
-	return file{child, d}, nil
+	return file{child, d, name}, nil
 }
 
 // List is how the habit learns what is below a directory that is being swept.
@@ -59,7 +49,8 @@ func (d *directory) List(ctx context.Context) (item.Listing, error) {
 
 type file struct {
 	view.Node
-	dir *directory
+	dir  *directory
+	name string
 }
 
 // ReadAt counts a file as read at its first byte, which the kernel asks for once.
@@ -71,5 +62,13 @@ func (f file) ReadAt(ctx context.Context, p []byte, off int64) error {
 			h.fileRead(f.dir.path, names)
 		}
 	}
-	return f.Node.ReadAt(ctx, p, off)
+	err := f.Node.ReadAt(ctx, p, off)
+	switch {
+	case off != 0 || err != nil:
+	case path.Base(f.dir.path) == imports.CacheDir:
+		h.warm(Order{Imported, path.Join(f.dir.path, f.name)})
+	case loader.Loads(p):
+		h.warm(Order{Loaded, path.Join(f.dir.path, f.name)})
+	}
+	return err
 }

@@ -78,18 +78,18 @@ func (s *scene) rank(from, end, files int) {
 		}
 		s.read(dir, files)
 		for ; s.done < len(s.orders); s.done++ {
-			ordered, err := view.Resolve(s.t.Context(), s.root, strings.TrimPrefix(s.orders[s.done].Dir, "/top"))
+			ordered, err := view.Resolve(s.t.Context(), s.root, strings.TrimPrefix(s.orders[s.done].Path, "/top"))
 			require.NoError(s.t, err)
 			_, err = ordered.List(s.t.Context())
 			require.NoError(s.t, err)
-			s.read(s.orders[s.done].Dir, filesEach)
+			s.read(s.orders[s.done].Path, filesEach)
 		}
 	}
 }
 
-func (s *scene) count(urgent bool) (n int) {
+func (s *scene) count(why Reason) (n int) {
 	for _, o := range s.orders {
-		if o.Urgent == urgent {
+		if o.Why == why {
 			n++
 		}
 	}
@@ -105,8 +105,8 @@ func TestRanksThatPickFilesHaveNothingWarmed(t *testing.T) {
 func TestWarmingFollowsWholesaleReadingAndEndsWithIt(t *testing.T) {
 	s := newScene(t, 0)
 	s.rank(1, 200, filesEach)
-	assert.Greater(t, s.count(true), 170)
-	assert.Zero(t, s.count(false))
+	assert.Greater(t, s.count(Entered), 170)
+	assert.Zero(t, s.count(Swept))
 
 	s.rank(200, 200+4*trialEvery, 1)
 	before := len(s.orders)
@@ -117,6 +117,45 @@ func TestWarmingFollowsWholesaleReadingAndEndsWithIt(t *testing.T) {
 func TestASweepGetsAheadOfRanksButNotFar(t *testing.T) {
 	s := newScene(t, 1<<40)
 	s.rank(1, 1000, filesEach)
-	assert.Less(t, s.count(true), 300, "most directories should be warm before ranks come")
-	assert.LessOrEqual(t, s.count(false), maxLead*s.count(true))
+	assert.Less(t, s.count(Entered), 300, "most directories should be warm before ranks come")
+	assert.LessOrEqual(t, s.count(Swept), maxLead*s.count(Entered))
+}
+
+// An everyFile is an endless tree in which each file has the same content.
+type everyFile struct {
+	endless
+	content string
+}
+
+func (e everyFile) ReadAt(_ context.Context, p []byte, _ int64) error {
+	copy(p, e.content)
+	return nil
+}
+
+func (e everyFile) Lookup(_ context.Context, name string) (view.Node, error) {
+	if e.mode = syscall.S_IFDIR; strings.Contains(name, ".") {
+		e.mode = syscall.S_IFREG
+	}
+	return e, nil
+}
+
+func TestTheHelperIsToldWhenSoftwareIsReadFromItsStart(t *testing.T) {
+	const library = "\x7fELF\x02\x01"
+	for _, c := range []struct {
+		file, content string
+		off           int64
+		want          []Order
+	}{
+		{"/lib/a.so", library, 0, []Order{{Loaded, "/lib/a.so"}}},
+		{"/lib/a.so", library, 4096, nil},
+		{"/lib/a.so", "INPUT(b)", 0, nil},
+		{"/__pycache__/a.pyc", "", 0, []Order{{Imported, "/__pycache__/a.pyc"}}},
+	} {
+		var orders []Order
+		root := Watch(everyFile{endless{mode: syscall.S_IFDIR}, c.content}, "/", 0, func(o Order) { orders = append(orders, o) })
+		file, err := view.Resolve(t.Context(), root, c.file)
+		require.NoError(t, err)
+		require.NoError(t, file.ReadAt(t.Context(), make([]byte, 8), c.off))
+		assert.Equal(t, c.want, orders, c)
+	}
 }

@@ -1,0 +1,116 @@
+package warm
+
+import (
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+const (
+	// maxFiles and maxBytes bound what one wrongly chosen directory can cost.
+	maxFiles, maxBytes = 512, 64 << 20
+	// piece is how much a reader takes at a time.
+	piece = 1 << 20
+)
+
+// mounted is storage as the helper sees it, through the node's mount.
+type mounted struct{ top, null int }
+
+func openMounted(prefix string) (m mounted, err error) {
+	if m.top, err = unix.Open(prefix, unix.O_PATH|unix.O_CLOEXEC, 0); err == nil {
+		m.null, err = unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	}
+	return m, err
+}
+
+// with calls use with a path on storage open, and reports whether it could. It
+// follows no absolute symlink, which could lead every node to storage itself.
+func (m mounted) with(path string, flags uint64, use func(descriptor)) bool {
+	how := unix.OpenHow{Flags: flags | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH}
+	fd, err := unix.Openat2(m.top, "."+path, &how)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	use(descriptor(fd))
+	return true
+}
+
+// forReading does not wait for a FIFO's writer.
+const forReading = unix.O_RDONLY | unix.O_NONBLOCK
+
+// A descriptor is an open file. An os.File would ask FUSE whether it can be polled.
+type descriptor int
+
+func (d descriptor) ReadAt(p []byte, off int64) (int, error) {
+	n, err := unix.Pread(int(d), p, off)
+	return max(n, 0), err
+}
+
+// size returns the length of the regular file name in d, or of d itself for "".
+// For anything else it returns 0.
+func (d descriptor) size(name string) int64 {
+	var st unix.Stat_t
+	if unix.Fstatat(int(d), name, &st, unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG {
+		return 0
+	}
+	return st.Size
+}
+
+// A span is a piece of a file.
+type span struct {
+	path        string
+	off, length int64
+}
+
+// queueSpans has a range of a file read.
+func queueSpans(readers chan<- span, path string, off, length int64) {
+	for end := off + length; off < end; off += piece {
+		readers <- span{path, off, min(end-off, piece)}
+	}
+}
+
+// startReaders returns a queue of spans. They are sent to the null device, which
+// fills the page cache and copies nothing.
+func (m mounted) startReaders() chan<- span {
+	return startWorkers(func(s span) {
+		m.with(s.path, forReading, func(file descriptor) { _, _ = unix.Sendfile(m.null, int(file), &s.off, int(s.length)) })
+	})
+}
+
+// list returns the names in dir, or those that it could get.
+func (m mounted) list(dir string) (names item.Listing) {
+	m.with(dir, unix.O_DIRECTORY, func(d descriptor) {
+		fd, _ := unix.FcntlInt(uintptr(d), unix.F_DUPFD_CLOEXEC, 0) // a failure lists nothing
+		file := os.NewFile(uintptr(fd), dir)
+		defer file.Close()
+		entries, _ := file.ReadDir(-1)
+		for _, e := range entries {
+			name := item.Name{Name: e.Name(), Type: unix.DT_REG}
+			if e.IsDir() {
+				name.Type = unix.DT_DIR
+			}
+			names = append(names, name)
+		}
+	})
+	slices.SortFunc(names, func(a, b item.Name) int { return strings.Compare(a.Name, b.Name) })
+	return names
+}
+
+// startListers returns a queue of directories, whose files are given to readers.
+func (m mounted) startListers(readers chan<- span) chan<- string {
+	return startWorkers(func(path string) {
+		names, budget := m.list(path), int64(maxBytes)
+		m.with(path, unix.O_PATH, func(dir descriptor) {
+			for _, n := range names[:min(len(names), maxFiles)] {
+				size := min(dir.size(n.Name), budget)
+				budget -= size
+				queueSpans(readers, path+"/"+n.Name, 0, size)
+			}
+		})
+	})
+}
