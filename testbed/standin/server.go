@@ -59,7 +59,8 @@ type Server struct {
 
 	mu      sync.Mutex // guards all below
 	mode    Mode
-	changed chan struct{} // closed when mode is next set
+	broken  map[string]Mode // by client; it counts while mode is Up
+	changed chan struct{}   // closed when a mode is next set
 }
 
 // Serve starts a server.
@@ -71,7 +72,7 @@ func Serve(c Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{listener: l, mode: Up, changed: make(chan struct{})}
+	s := &Server{listener: l, mode: Up, broken: map[string]Mode{}, changed: make(chan struct{})}
 	if s.source, err = newSource(c); err != nil {
 		l.Close()
 		return nil, err
@@ -99,6 +100,14 @@ func (s *Server) SetMode(m Mode) {
 	defer s.mu.Unlock()
 	close(s.changed)
 	s.mode, s.changed = m, make(chan struct{})
+}
+
+// SetClientMode is SetMode for one client, as if only its mount were broken.
+func (s *Server) SetClientMode(client string, m Mode) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.changed)
+	s.broken[client], s.changed = m, make(chan struct{})
 }
 
 // Close stops the server and drops its connections.
@@ -160,7 +169,7 @@ func (s *Server) converse(c *conn) {
 
 // operate charges for one operation, counts it, and answers it.
 func (s *Server) operate(c *conn, client string, req request, name string) error {
-	switch s.awaitMode() {
+	switch s.awaitMode(client) {
 	case Fail:
 		s.tally.refuse()
 		return c.send(reply{Errno: uint32(syscall.EIO)}, nil)
@@ -182,11 +191,14 @@ func (s *Server) operate(c *conn, client string, req request, name string) error
 	return c.send(a.reply, a.body)
 }
 
-// awaitMode returns the mode once it is not Stall.
-func (s *Server) awaitMode() Mode {
+// awaitMode returns a client's mode once it is not Stall.
+func (s *Server) awaitMode(client string) Mode {
 	for {
 		s.mu.Lock()
 		mode, changed := s.mode, s.changed
+		if mode == Up {
+			mode = cmp.Or(s.broken[client], Up)
+		}
 		s.mu.Unlock()
 		if mode != Stall {
 			return mode
