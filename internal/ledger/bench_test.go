@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"runtime"
 	"slices"
@@ -13,7 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
 )
 
 // overTCP returns a function that carries messages to receive through a loopback socket.
@@ -89,6 +94,74 @@ func BenchmarkGrant(b *testing.B) {
 			})
 		}
 	}
+}
+
+// overSlowTCP is overTCP with a round trip of 2 ms.
+func overSlowTCP(t testing.TB, receive func([]byte)) func([]byte) {
+	type delayed struct {
+		due time.Time
+		msg []byte
+	}
+	line := make(chan delayed, 4096)
+	go func() {
+		for {
+			select {
+			case d := <-line:
+				wait := unix.NsecToTimespec(int64(time.Until(d.due)))
+				_ = unix.Nanosleep(&wait, nil) // Go's timers are a millisecond coarse
+				receive(d.msg)
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+	return overTCP(t, func(msg []byte) { line <- delayed{time.Now().Add(time.Millisecond), msg} })
+}
+
+// BenchmarkLaunch makes 700 calls a second, as a launch does, and reports what
+// one costs all members together.
+func BenchmarkLaunch(b *testing.B) {
+	listing := make([]byte, 1000)
+	calls := map[string]func(*Council, item.ID) error{
+		"grant":   func(c *Council, id item.ID) error { return c.Grant(b.Context(), id, 0) },
+		"publish": func(c *Council, id item.ID) error { _, err := c.Publish(b.Context(), id, listing); return err },
+	}
+	networks := map[string]func(testing.TB, func([]byte)) func([]byte){"local": overTCP, "2ms": overSlowTCP}
+	for _, call := range slices.Sorted(maps.Keys(calls)) {
+		for _, network := range slices.Sorted(maps.Keys(networks)) {
+			for _, nodes := range []int{1, 5, 32} {
+				b.Run(fmt.Sprintf("%s/%s/nodes=%d", call, network, nodes), func(b *testing.B) { pace(b, nodes, networks[network], calls[call]) })
+			}
+		}
+	}
+}
+
+func pace(b *testing.B, nodes int, network func(testing.TB, func([]byte)) func([]byte), call func(*Council, item.ID) error) {
+	var messages atomic.Int64
+	_, root := startJobOver(b, nodes, func(t testing.TB, receive func([]byte)) func([]byte) {
+		send := sync.OnceValue(func() func([]byte) { return network(t, receive) })
+		return func(msg []byte) { messages.Add(1); send()(msg) }
+	}).root()
+	var before, after unix.Rusage
+	var calls sync.WaitGroup
+	took, began := make([]time.Duration, b.N), time.Now()
+	messages.Store(0)
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
+	for i := range took {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / 700)))
+		calls.Go(func() {
+			start := time.Now()
+			assert.NoError(b, call(root, idOf(i)))
+			took[i] = time.Since(start)
+		})
+	}
+	calls.Wait()
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
+	each := func(total int64, unit string) { b.ReportMetric(float64(total)/float64(b.N), unit) }
+	each((after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/1000, "cpu-µs/op")
+	each(after.Nvcsw-before.Nvcsw, "sleeps/op")
+	each(messages.Load(), "messages/op")
+	reportLatency(b, took)
 }
 
 // BenchmarkLargestLedger times a new member's catching up with a million counts

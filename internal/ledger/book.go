@@ -21,6 +21,8 @@ const (
 	opGrant opKind = iota
 	opRefund
 	opPublish
+	opChargeAll // from here on, every item counts as granted at least once
+	opKinds
 )
 
 func (o op) append(w wire.Writer) wire.Writer {
@@ -30,7 +32,7 @@ func (o op) append(w wire.Writer) wire.Writer {
 func eachOp(data []byte, visit func(op)) error {
 	r := wire.NewReader(data)
 	for r.More() {
-		visit(op{opKind(r.Below(int(opPublish) + 1)), item.ReadID(r), r.Below(MaxFetches + 1), r.Bytes()})
+		visit(op{opKind(r.Below(int(opKinds))), item.ReadID(r), r.Below(MaxFetches + 1), r.Bytes()})
 	}
 	return r.Close()
 }
@@ -50,6 +52,7 @@ type book struct {
 	tail   []byte // the rest, which is short unless the disk is full
 	index  uint64 // of the last entry
 	counts map[item.ID]tally
+	least  int // every item's count is at least this
 	values map[item.ID]extent
 }
 
@@ -89,6 +92,8 @@ func loadBook(d disk) (*book, error) {
 
 func (b *book) size() uint64 { return b.filed + uint64(len(b.tail)) }
 
+func (b *book) count(id item.ID) int { return max(b.counts[id].count(), b.least) }
+
 // enter applies a committed entry, and returns each op's outcome. It skips an
 // entry that the book already has, from its file or from another member.
 func (b *book) enter(index, term uint64, data []byte) (outcomes []error) {
@@ -109,18 +114,20 @@ func (b *book) enter(index, term uint64, data []byte) (outcomes []error) {
 
 // apply carries out an op whose bytes stop at end.
 func (b *book) apply(o op, term tally, end uint64) error {
-	t := b.counts[o.id]
 	switch o.kind {
 	case opGrant:
-		if t.count() == MaxFetches {
+		count := b.count(o.id)
+		if count == MaxFetches {
 			return ErrSpent
 		}
-		if t.count() != o.seen {
+		if count != o.seen {
 			return ErrConflict
 		}
-		b.counts[o.id] = term | tally(t.count()+1)
+		b.counts[o.id] = term | tally(count+1)
+	case opChargeAll:
+		b.least = 1
 	case opRefund:
-		if t.count() > 0 && t&^3 == term {
+		if t := b.counts[o.id]; t.count() > 0 && t&^3 == term {
 			b.counts[o.id] = tally(t.count() - 1)
 		}
 	case opPublish:

@@ -88,6 +88,15 @@ func (c *core) send(to topology.Node, m message) {
 
 func (c *core) hello() hello { return hello{id: c.id, free: c.free(), news: c.news} }
 
+// helloAbout answers a node that takes id for this one's identity.
+func (c *core) helloAbout(id identity) hello {
+	h := c.hello()
+	if id != c.id {
+		h.gone = id
+	}
+	return h
+}
+
 func (c *core) ask(n topology.Node) {
 	h := c.hello()
 	h.ask = true
@@ -115,6 +124,8 @@ func (c *core) receive(from topology.Node, msg []byte) {
 		c.onHello(from, m)
 	case raftMessage:
 		c.onRaft(from, m)
+	case inquiry:
+		c.send(from, c.helloAbout(m.id))
 	default:
 		if c.seat != nil {
 			c.seat.receive(from, m)
@@ -132,6 +143,9 @@ func (c *core) onHello(from topology.Node, h hello) {
 		c.founding.answers[from] = answer{id: h.id, free: h.free, at: c.founding.now}
 		c.considerFounding()
 	}
+	if s := c.seat; s != nil && slices.Contains(s.applied.seats(), h.gone) {
+		s.gone[h.gone] = true
+	}
 	if c.leading() {
 		c.seat.reign.onHello(h)
 	}
@@ -140,13 +154,8 @@ func (c *core) onHello(from topology.Node, h hello) {
 // onRaft lets a message through to the seat if it is for this identity and for
 // the one council that this node may serve. A free node takes a seat for it.
 func (c *core) onRaft(from topology.Node, m raftMessage) {
-	reply := c.hello()
-	if m.GetTo() != c.id {
-		reply.gone = m.GetTo()
-		c.send(from, reply)
-		return
-	}
-	if c.news.Term > 0 && m.council != c.news.council || !c.free() && m.council != c.seat.council {
+	reply := c.helloAbout(m.GetTo())
+	if reply.gone != 0 || c.news.Term > 0 && m.council != c.news.council || !c.free() && m.council != c.seat.council {
 		c.send(from, reply)
 		return
 	}
@@ -256,7 +265,7 @@ func (c *core) fetches(id item.ID) int {
 	if c.seat == nil {
 		return 0
 	}
-	return c.seat.book.counts[id].count()
+	return c.seat.book.count(id)
 }
 
 func (c *core) published(id item.ID) ([]byte, bool) {

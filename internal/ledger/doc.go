@@ -53,6 +53,14 @@
 // one voter and one learner. Seats move to less crowded machines when those
 // answer. A member leaves when it hears news that does not list it.
 //
+// # Revival
+//
+// If most voters come back as somebody else, the first survivor starts a new
+// council with its own book, in which every item counts as fetched at least once.
+// That is safe because a second or third grant waits until every possible survivor
+// holds it. Members that are merely silent are never written off in this way, since
+// they may be a council still.
+//
 // # The book
 //
 // The book is the row of committed entries, with an index in memory. It only

@@ -34,6 +34,7 @@ func (s *seat) tick() {
 		if s.standIn--; s.standIn <= 0 && (!s.core.reluctant || s.standIn <= -reluctance) {
 			s.campaign()
 		}
+		s.tickRevival()
 	}
 }
 
@@ -74,7 +75,7 @@ func (s *seat) campaign() {
 		return
 	}
 	for _, id := range s.applied.voters {
-		s.core.ask(nodeOf(id)) // a learner has no other way to find that it was removed
+		s.core.send(nodeOf(id), inquiry{id}) // a learner has no other way to find that it was removed, or is orphaned
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	tagResign
 	tagWant
 	tagPiece
+	tagInquiry
+	tags
 )
 
 // A hello introduces a node. It is the founders' pledge, the root's invitation
@@ -29,6 +31,9 @@ type hello struct {
 	gone identity // an identity that the sender's node will never hold again, or 0
 	news News
 }
+
+// An inquiry asks for a hello, which says whether id is gone.
+type inquiry struct{ id identity }
 
 // A raftMessage is Raft's own traffic within one council.
 type raftMessage struct {
@@ -54,6 +59,8 @@ type piece struct {
 func (m hello) encode() wire.Writer {
 	return m.news.Append(wire.Writer{tagHello}.Bool(m.ask).Uint(m.id).Bool(m.free).Uint(m.gone))
 }
+
+func (m inquiry) encode() wire.Writer { return wire.Writer{tagInquiry}.Uint(m.id) }
 
 func (m raftMessage) encode() wire.Writer {
 	return wire.Writer{tagRaft}.Uint(m.council).Bytes(marshal(m.Message))
@@ -83,11 +90,13 @@ func decode(from topology.Node, msg []byte, nodes int) (message, error) {
 	}
 	check(from >= 0 && int(from) < nodes)
 	var m message
-	switch r.Below(tagPiece + 1) {
+	switch r.Below(tags) {
 	case tagHello:
 		h := hello{r.Bool(), readIdentity(r, nodes), r.Bool(), r.Uint(), ReadNews(r, nodes)}
 		check(nodeOf(h.id) == from && (h.gone == 0 || nodeOf(h.gone) == from))
 		m = h
+	case tagInquiry:
+		m = inquiry{readIdentity(r, nodes)}
 	case tagRaft:
 		rm := raftMessage{r.Uint(), &pb.Message{}}
 		check(proto.Unmarshal(r.Bytes(), rm.Message) == nil && nodeOf(rm.GetFrom()) == from && wellFormed(rm.Message, nodes))

@@ -25,9 +25,6 @@ type recruiter struct {
 }
 
 func (r *reign) onHello(h hello) {
-	if _, ok := r.heard[h.gone]; ok {
-		r.gone[h.gone] = true
-	}
 	if h.free && !slices.Contains(r.recruiter.offers, h.id) && len(r.recruiter.offers) < 2*widest {
 		r.recruiter.offers = append(r.recruiter.offers, h.id)
 	}

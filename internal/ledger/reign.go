@@ -33,24 +33,33 @@ type reign struct {
 	nudged []identity       // sent an empty append since the last tick
 
 	proposed [][]*call // one for each entry with ops that is not yet applied, in order
-	copying  []copying // in order
+	copying  []held    // publications that wait for a second machine, in order
+	repeats  []held    // second and third grants that wait for every heir, in order
 
 	version   uint64 // of the members, when last seen
 	changed   int    // when that was new
 	changing  bool   // a change of members is proposed and not yet applied
-	gone      map[identity]bool
 	recruiter recruiter
 }
 
-// A copying is a committed publication that waits to reach a second machine.
-type copying struct {
+// A held call has succeeded, and waits until more members hold its entry.
+type held struct {
 	index uint64
 	*call
 }
 
+// answerUpTo answers the calls in entries up to index, and returns the rest.
+func answerUpTo(index uint64, calls []held) []held {
+	for len(calls) > 0 && calls[0].index <= index {
+		calls[0].done(nil)
+		calls[0], calls = held{}, calls[1:]
+	}
+	return calls
+}
+
 func (s *seat) beginReign() {
 	s.log.Info("this node is the root", "term", s.applied.term)
-	r := &reign{seat: s, heard: map[identity]int{}, gone: map[identity]bool{}}
+	r := &reign{seat: s, heard: map[identity]int{}}
 	r.recruiter.next = s.core.random.IntN(len(s.core.hosts))
 	// Whoever missed the election has probably been silent for a while already.
 	s.raft.WithProgress(func(id identity, _ raft.ProgressType, p tracker.Progress) {
@@ -76,7 +85,7 @@ func (s *seat) endReign() {
 	for _, calls := range r.proposed {
 		finish(calls, ErrNotRoot)
 	}
-	for _, c := range r.copying {
+	for _, c := range slices.Concat(r.copying, r.repeats) {
 		c.done(ErrNotRoot)
 	}
 }
@@ -101,17 +110,25 @@ func (r *reign) committed(index uint64, outcomes []error) {
 	calls := r.proposed[0]
 	r.proposed[0], r.proposed = nil, r.proposed[1:]
 	for i, c := range calls {
-		if c.kind == opPublish {
-			r.copying = append(r.copying, copying{index, c})
-		} else {
+		switch {
+		case c.kind == opPublish:
+			r.copying = append(r.copying, held{index, c})
+		case c.seen > 0 && outcomes[i] == nil:
+			r.repeats = append(r.repeats, held{index, c})
+		default:
 			c.done(outcomes[i])
 		}
 	}
 }
 
-// release answers the publications that a second machine holds, or all of them
-// if no member on another machine is within reach.
 func (r *reign) release() {
+	r.releasePublications()
+	r.releaseRepeats()
+}
+
+// releasePublications answers those that a second machine holds, or all of them
+// if no member on another machine is within reach.
+func (r *reign) releasePublications() {
 	if len(r.copying) == 0 {
 		return
 	}
@@ -122,10 +139,10 @@ func (r *reign) release() {
 			copied, reachable = max(copied, m.match), true
 		}
 	}
-	for len(r.copying) > 0 && (!reachable || r.copying[0].index <= copied) {
-		r.copying[0].done(nil)
-		r.copying[0], r.copying = copying{}, r.copying[1:]
+	if !reachable {
+		copied = r.applied.index
 	}
+	r.copying = answerUpTo(copied, r.copying)
 }
 
 // canSpare reports whether m need not be sent. Raft follows every commit with
@@ -149,7 +166,6 @@ func (r *reign) follow() {
 		for id := range r.heard {
 			if !slices.Contains(seats, id) {
 				delete(r.heard, id)
-				delete(r.gone, id)
 				r.recruiter.former = append(r.recruiter.former, nodeOf(id))
 			}
 		}

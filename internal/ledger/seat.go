@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -28,10 +29,13 @@ type seat struct {
 	standIn  int      // until the next campaign, once the leader is given up
 	resigned resign   // the last leader that gave up
 	transfer transfer
+
+	gone     map[identity]bool // members whose nodes have dropped those identities
+	orphaned int               // for how long this member could have revived the council
 }
 
 func newSeat(c *core, st *store) *seat {
-	s := &seat{store: st, core: c}
+	s := &seat{store: st, core: c, gone: map[identity]bool{}}
 	s.boot()
 	return s
 }
@@ -84,11 +88,13 @@ func (s *seat) step(m *pb.Message) {
 	if kind == pb.MsgSnap && !s.readyFor(m) {
 		return
 	}
+	delete(s.gone, m.GetFrom()) // a disk that refused to be wiped can bring an identity back
 	before := s.hard.GetTerm()
 	_ = s.raft.Step(m) // fails only for an answer from a former member
 	switch status := s.raft.BasicStatus(); {
 	case current && fromLeader:
 		s.lead, s.silence = m.GetFrom(), 0
+		clear(s.gone)
 	case s.reign != nil && (kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp):
 		if _, ok := s.reign.heard[m.GetFrom()]; ok {
 			s.reign.heard[m.GetFrom()] = s.reign.now
@@ -135,6 +141,7 @@ func (s *seat) apply(e *pb.Entry) {
 		_ = proto.Unmarshal(e.GetData(), change) // checked on arrival
 		members := s.raft.ApplyConfChange(change)
 		s.applied.version, s.applied.voters, s.applied.learners = e.GetIndex(), members.Voters, members.Learners
+		maps.DeleteFunc(s.gone, func(id identity, _ bool) bool { return !slices.Contains(s.applied.seats(), id) })
 		return
 	}
 	if outcomes := s.book.enter(e.GetIndex(), e.GetTerm(), e.GetData()); s.reign != nil && len(outcomes) > 0 {

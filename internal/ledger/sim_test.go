@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/heap"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -34,7 +35,8 @@ type sim struct {
 	newest    News
 	roots     map[uint64]topology.Node // by term
 	acked     map[identity][2]uint64   // the term and last index of each identity when it was killed
-	bookSizes map[uint64]uint64        // by the index of the last entry
+	bookSizes map[[2]uint64]uint64     // by council, and the index of the last entry
+	councils  []uint64                 // the first, and each that has revived it
 	root      *simNode                 // the last to take office
 	items     int                      // asked for so far
 	fetches   map[item.ID]int          // granted and not refunded
@@ -77,7 +79,7 @@ func (e *events) Pop() any {
 func newSim(t testing.TB, seed uint64, hosts []string) *sim {
 	s := &sim{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), layout: newLayout(hosts), latency: time.Millisecond,
-		acked: map[identity][2]uint64{}, bookSizes: map[uint64]uint64{},
+		acked: map[identity][2]uint64{}, bookSizes: map[[2]uint64]uint64{},
 		roots: map[uint64]topology.Node{}, fetches: map[item.ID]int{}, published: map[item.ID][]byte{},
 	}
 	for n := range hosts {
@@ -264,18 +266,22 @@ func (s *sim) transmit(from, to *simNode, msg []byte) {
 // forgotten by a new root.
 func (s *sim) check(n *simNode) {
 	c := n.core
-	if c.news.Term > 0 && s.newest.Term > 0 && c.news.council != s.newest.council {
-		s.t.Fatalf("node %d is in a second council\n%s", n.id, s.describe())
+	if c.news.Term > 0 && !slices.Contains(s.councils, c.news.council) {
+		if len(s.councils) > 0 {
+			s.checkRevival(n)
+		}
+		s.councils = append(s.councils, c.news.council)
 	}
 	if c.news.newer(s.newest) {
 		s.newest = c.news
 	}
 	if c.seat != nil {
 		b := c.seat.book
-		if size, ok := s.bookSizes[b.index]; ok && size != b.size() {
+		at := [2]uint64{c.seat.council, b.index}
+		if size, ok := s.bookSizes[at]; ok && size != b.size() {
 			s.t.Fatalf("node %d's book differs from the others at entry %d", n.id, b.index)
 		}
-		s.bookSizes[b.index] = b.size()
+		s.bookSizes[at] = b.size()
 	}
 	if !c.leading() {
 		return
@@ -302,6 +308,24 @@ func (s *sim) check(n *simNode) {
 			s.t.Fatalf("the root of term %d has lost a published value", term)
 		}
 	}
+}
+
+// checkRevival lets n start a further council only in place of a dead one. It may
+// lack publications that only lost members held.
+func (s *sim) checkRevival(n *simNode) {
+	alive := 0
+	for _, id := range s.newest.seats {
+		if c := s.nodes[nodeOf(id)].core; c != nil && c.id == id {
+			alive++
+		}
+	}
+	if n.core.seat.book.least == 0 || !slices.Contains(s.newest.seats, n.core.id) || alive == len(s.newest.seats) {
+		s.t.Fatalf("node %d is in a second council\n%s", n.id, s.describe())
+	}
+	maps.DeleteFunc(s.published, func(id item.ID, _ []byte) bool {
+		_, ok := n.core.published(id)
+		return !ok
+	})
 }
 
 // fetch has n, which may be a deposed root, ask for a grant. If refund is set,

@@ -228,19 +228,6 @@ func TestAPauseOfTheWholeJobCausesNoElection(t *testing.T) {
 	require.True(t, s.calm())
 }
 
-func TestThereIsNoRootOnceAMajorityIsLost(t *testing.T) {
-	eachSize(t, 3, func(t *testing.T, seed uint64, hosts []string) {
-		s := runningSim(t, seed, hosts)
-		s.gossip = true
-		for _, n := range s.layout.founders[:len(s.layout.founders)/2+1] {
-			s.wipe(s.nodes[n])
-		}
-		s.heal(s.nodes...)
-		s.run(time.Minute)
-		require.False(t, s.hasRoot())
-	})
-}
-
 func TestTheSameSeedSendsTheSameMessages(t *testing.T) {
 	trace := func() uint64 {
 		s := runningSim(t, 1, machines(16, 2))

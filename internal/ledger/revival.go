@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// When most voters have come back as somebody else, Raft can never elect again,
+// and one survivor carries the ledger into a new council. It may lack entries
+// that only the lost ones held, so a root acts on an item's second or third grant
+// only once every heir holds it. An heir then lacks at most first grants, and
+// makes up for them by counting every item as fetched.
+
+// heirs returns the members that may revive the council, in their order.
+func (b base) heirs() []identity {
+	if len(b.voters) == 1 {
+		return slices.Sorted(slices.Values(b.seats()))
+	}
+	return slices.Sorted(slices.Values(b.voters))
+}
+
+// releaseRepeats answers the repeated grants that every heir holds.
+func (r *reign) releaseRepeats() {
+	if len(r.repeats) == 0 {
+		return
+	}
+	heirs, everywhere := r.applied.heirs(), uint64(math.MaxUint64)
+	for _, m := range r.members() {
+		if slices.Contains(heirs, m.id) {
+			everywhere = min(everywhere, m.match)
+		}
+	}
+	r.repeats = answerUpTo(everywhere, r.repeats)
+}
+
+// mayRevive reports whether the council is dead for good, and this is the first
+// heir that is left. No two members can both find so.
+func (s *seat) mayRevive() bool {
+	present := func(id identity) bool { return !s.gone[id] }
+	voters, heirs := s.applied.voters, s.applied.heirs()
+	first := slices.IndexFunc(heirs, present)
+	return first >= 0 && heirs[first] == s.id && s.core.news.version <= s.applied.version &&
+		len(slices.DeleteFunc(slices.Clone(voters), present)) > len(voters)/2
+}
+
+// tickRevival is for a member that has no leader. It leaves time for news that
+// the members have changed.
+func (s *seat) tickRevival() {
+	if s.orphaned++; !s.mayRevive() {
+		s.orphaned = 0
+	}
+	if s.orphaned >= grace {
+		s.revive()
+	}
+}
+
+func (s *seat) revive() {
+	s.log.Warn("most of the ledger's members have restarted, so every file now counts as fetched once")
+	last, term := s.lastIndex(), max(s.hard.GetTerm(), s.core.news.Term)
+	unapplied, _ := s.Entries(s.applied.index+1, last+1, math.MaxUint64) // fails only if there are none
+	for _, e := range unapplied {
+		if !isChange(e) {
+			s.book.enter(e.GetIndex(), e.GetTerm(), e.GetData())
+		}
+	}
+	s.book.enter(last+1, term, op{kind: opChargeAll}.append(nil))
+	charter := base{index: last + 1, term: term, version: last + 1, voters: []identity{s.id}}
+	s.council = xxh3.Hash(charter.encode()) | 1
+	s.reset(charter)
+	if err := s.survive(s.checkpoint()); err != nil {
+		s.core.fail(err)
+		return
+	}
+	s.core.seat = newSeat(s.core, s.store)
+	s.core.seat.campaign()
+}

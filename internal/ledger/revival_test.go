@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// mostVoters returns a random majority of the council's voters.
+func (s *sim) mostVoters() (nodes []*simNode) {
+	voters := s.root.core.seat.applied.voters
+	for _, i := range s.random.Perm(len(voters))[:len(voters)/2+1] {
+		nodes = append(nodes, s.nodes[nodeOf(voters[i])])
+	}
+	return nodes
+}
+
+// The simulation checks that each new root counts every fetch that was granted.
+func TestACouncilOutlivesRestartsOfMostOfItsMembers(t *testing.T) {
+	eachSize(t, 2, func(t *testing.T, seed uint64, hosts []string) {
+		s := runningSim(t, seed, hosts)
+		s.loss, s.latency, s.gossip = 0.05, 20*time.Millisecond, true
+		s.load(5 * time.Millisecond)
+		const rounds = 20
+		for range rounds {
+			s.run(time.Second + s.upTo(time.Second))
+			lost := s.mostVoters()
+			s.wipe(lost...)
+			s.run(s.upTo(3 * time.Second))
+			s.start(lost...)
+			s.run(2 * time.Second)
+			s.await("root", 3*time.Second, s.hasRoot)
+			s.awaitCalm()
+		}
+		require.Len(t, s.councils, 1+rounds)
+	})
+}
+
+func TestASurvivorThatWasBehindAllowsNoFourthFetch(t *testing.T) {
+	s := runningSim(t, 0, machines(16, 1))
+	s.publish(s.root, idOf(0), 10)
+	s.run(time.Second)
+	behind, lost := s.followers()[:2], append(s.followers()[2:], s.root)
+	for _, n := range behind {
+		n.deaf = true
+	}
+	fetchGreedily := func() {
+		for range 2 * MaxFetches {
+			s.fetch(s.root, idOf(0), false)
+			s.run(100 * time.Millisecond)
+		}
+	}
+	fetchGreedily()
+	require.Equal(t, 1, s.fetches[idOf(0)], "a second fetch waits for all")
+
+	s.wipe(lost...)
+	s.heal(s.nodes...)
+	s.awaitCalm()
+	fetchGreedily()
+	require.Equal(t, MaxFetches, s.fetches[idOf(0)])
+	require.Len(t, s.published, 1)
+}
+
+func TestMembersThatAreOnlyOutOfReachAreNotReplacedByAMinority(t *testing.T) {
+	eachSize(t, 3, func(t *testing.T, seed uint64, hosts []string) {
+		s := runningSim(t, seed, hosts)
+		away := s.mostVoters()
+		for _, n := range away {
+			n.paused = true
+		}
+		s.wipe(away[0])
+		s.start(away[0])
+		s.run(time.Minute)
+		require.False(t, s.hasRoot())
+		require.Len(t, s.councils, 1)
+	})
+}
+
+func TestAMemberThatWasRemovedRevivesNothing(t *testing.T) {
+	s := runningSim(t, 0, machines(16, 1))
+	s.gossip = true
+	removed := s.followers()[:2]
+	for _, n := range removed {
+		n.deaf, n.mute = true, true
+	}
+	s.awaitCalm()
+	lost := s.members()
+	s.wipe(lost...)
+	s.heal(s.nodes...)
+	s.run(time.Minute)
+	require.Len(t, s.councils, 1)
+}
