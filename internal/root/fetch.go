@@ -155,10 +155,24 @@ func (r *Root) entryRequest(ctx context.Context, f *fetch) (storage.EntryRequest
 	return request, nil
 }
 
+func (r *Root) laneOf(f *fetch) lane {
+	switch {
+	case f.urgency == item.Demand:
+		return demanded
+	case f.urgency == item.Guess:
+		return likely
+	case f.urgency == item.Idle:
+		return spare
+	case f.key.Kind == item.KindChunk || !r.loading.succeeded.Load(): // no rank runs during a preload
+		return imminent
+	}
+	return foreseen
+}
+
 // fetch waits its turn, is granted the fetch after the seen earlier ones, reads,
 // and caches the answers.
 func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
-	leave, err := r.queue.enter(ctx, f.urgency)
+	leave, err := r.queue.enter(ctx, r.laneOf(f))
 	if err != nil {
 		return err
 	}
@@ -173,9 +187,13 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	if err := r.council.Grant(r.ctx, f.key.ID(), seen); err != nil {
 		return err
 	}
-	buf := buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
-	answers, err := read(*buf)
+	var buf []byte // most files are far smaller than a chunk, and get just what they need
+	if f.key.Kind == item.KindChunk {
+		pooled := buffers.Get().(*[]byte)
+		defer buffers.Put(pooled)
+		buf = *pooled
+	}
+	answers, err := read(buf)
 	if errors.Is(err, storage.ErrNothingRead) {
 		r.council.Refund(f.key.ID())
 	}
@@ -195,6 +213,11 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 		key.Index += uint32(page)
 		if err := r.add(key, answer); err != nil {
 			return err
+		}
+	}
+	if f.key.Kind == item.KindEntry && seen == 0 {
+		if entry, err := answers[0].Entry(); err == nil {
+			r.guessChunks(f.key.Path, entry)
 		}
 	}
 	return nil

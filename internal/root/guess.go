@@ -13,6 +13,8 @@ const (
 	guessWindow = 128
 	// convincing is how many files, or whole directories, make a pattern.
 	convincing = 3
+	// manyListings is more than it takes to reach a program's first files.
+	manyListings = 16
 )
 
 // A guesser predicts which entries ranks will want from those that they have
@@ -21,7 +23,8 @@ const (
 // same uses give the same guesses at any number of nodes.
 type guesser struct {
 	dirs map[string]*usage
-	uses int
+	// files and listings count first uses.
+	files, listings int
 	// begun and finished count directories of several files with one, and with
 	// all, of them used. They leave out Python packages, many of which are
 	// used whole by an import that takes a small part of the tree.
@@ -49,7 +52,7 @@ func (g *guesser) used(p string, names item.Listing) []string {
 		return nil
 	}
 	u := g.usage(dir, names)
-	g.uses++
+	g.files++
 	u.used++
 	if u.streak++; slices.ContainsFunc(names[min(u.last+1, place):place], mayBeFile) || place < u.last {
 		u.streak, u.ahead = 0, 0
@@ -95,6 +98,10 @@ func (u *usage) next(dir string, names item.Listing) (paths []string) {
 
 // wholesale reports whether ranks read every file of the directories that they visit.
 func (g *guesser) wholesale() bool { return g.finished >= convincing && 4*g.finished >= 3*(g.begun-1) }
+
+// roaming reports whether ranks look into many more directories than they use
+// files, as find does, or a search along a long path.
+func (g *guesser) roaming() bool { return g.listings >= manyListings+g.files }
 
 func (u *usage) telling() bool { return u.files > 1 && !u.python }
 

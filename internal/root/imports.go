@@ -3,17 +3,8 @@ package root
 import (
 	"context"
 
-	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
 )
-
-// follower returns the follower of Python's imports. The caller holds r.guesses.mu.
-func (r *Root) follower() *imports.Follower {
-	if r.guesses.imports == nil {
-		r.guesses.imports = imports.NewFollower(importTree{r}, max(r.spec.StorageCalls/4, 1))
-	}
-	return r.guesses.imports
-}
 
 // An importTree is the snapshot as an imports.Tree. The follower is nearly always
 // right, so what it fetches is shown at once, which spares ranks a round trip.

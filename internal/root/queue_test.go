@@ -6,25 +6,23 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
-
-	"kestrel.example/treecache/internal/item"
 )
 
 func TestDemandGoesFirstAndThenTheOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueue(1)
-		leave, err := q.enter(t.Context(), item.Guess)
+		leave, err := q.enter(t.Context(), likely)
 		require.NoError(t, err)
 
 		var served []int
 		quitter, quit := context.WithCancel(t.Context())
-		for i, urgency := range []item.Urgency{item.Guess, item.Ahead, item.Demand, item.Demand, item.Demand} {
+		for i, l := range []lane{likely, imminent, demanded, demanded, demanded} {
 			ctx := t.Context()
 			if i == 3 {
 				ctx = quitter
 			}
 			go func() {
-				if leave, err := q.enter(ctx, urgency); err == nil {
+				if leave, err := q.enter(ctx, l); err == nil {
 					served = append(served, i)
 					leave()
 				}
@@ -43,11 +41,11 @@ func TestReadingAheadLeavesRoomForDemand(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueue(32)
 		for range 40 {
-			go func() { _, _ = q.enter(t.Context(), item.Ahead) }()
+			go func() { _, _ = q.enter(t.Context(), imminent) }()
 		}
 		synctest.Wait()
 		require.Equal(t, 12, q.length())
-		_, err := q.enter(t.Context(), item.Demand)
+		_, err := q.enter(t.Context(), demanded)
 		require.NoError(t, err)
 	})
 }

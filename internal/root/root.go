@@ -12,6 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/ledger"
@@ -48,7 +49,8 @@ type Root struct {
 	queue   *queue
 	dirs    *lru.Cache[string, *directory]
 	record  record
-	guesses guesses
+	guesses *guesses
+	imports *imports.Follower
 	pinning once
 	loading once
 
@@ -60,16 +62,15 @@ type Root struct {
 func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cache) *Root {
 	const knownDirs = 8192
 	dirs, _ := lru.New[string, *directory](knownDirs) // fails only for a size below 1
+	queue := newQueue(spec.StorageCalls)
 	r := &Root{
-		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: newQueue(spec.StorageCalls),
-		guesses: guesses{
-			guesser: guesser{dirs: map[string]*usage{}}, unused: map[item.ID]struct{}{}, sweep: sweep{seen: map[string]bool{}},
-		},
+		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: queue, guesses: newGuesses(),
 		storage: storage.NewReader(storage.Config{
 			Instant: spec.Instant, Skew: spec.Skew, OpsPerSecond: spec.StorageOps,
-			ManyMachines: spec.ManyMachines(),
+			ManyMachines: spec.ManyMachines(), Timed: queue.timed,
 		}),
 	}
+	r.imports = imports.NewFollower(importTree{r}, max(spec.StorageCalls/3, 1))
 	context.AfterFunc(ctx, func() { _ = r.storage.Close() })
 	return r
 }

@@ -4,77 +4,74 @@ import (
 	"path"
 	"syscall"
 
-	"golang.org/x/sync/errgroup"
-
 	"kestrel.example/treecache/internal/item"
 )
 
-// sweepLead is how many unused guesses the sweep may leave for each file used.
-const sweepLead = 32
-
-// A sweep fills storage's idle moments while ranks read a tree wholesale. Nobody
-// knows which directory they will take next, so it fetches all that lie below
-// those that they have been in.
+// A sweep goes through everything below the directories that it is given,
+// breadth first. It fills storage's idle moments while ranks take most of a tree,
+// in an order that nobody knows. It does no I/O.
 type sweep struct {
-	seen    map[string]bool
-	todo    []string
-	running bool
+	// dirsOnly makes it pass over all but directories.
+	dirsOnly bool
+	seen     map[string]bool
+	todo     []unswept
+	workers  int
 }
 
-func (s *sweep) add(dir string) {
+// unswept is the rest of a directory's names.
+type unswept struct {
+	dir   string
+	names item.Listing
+}
+
+func (s *sweep) add(dir string, names item.Listing) {
 	if !s.seen[dir] {
 		s.seen[dir] = true
-		s.todo = append(s.todo, dir)
+		s.todo = append(s.todo, unswept{dir, names})
 	}
 }
 
-// sweepBelow notes that a file in dir was used. The caller holds r.guesses.mu.
-func (r *Root) sweepBelow(dir string) {
-	s := &r.guesses.sweep
-	s.add(dir)
-	if !s.running && r.maySweep() {
-		s.running = true
-		go r.sweep()
-	}
-}
-
-// maySweep reports whether there is a directory to sweep, and reason to. It
-// stops well before the job's caches are full, when what it fetched could be
-// evicted unused. The caller holds r.guesses.mu.
-func (r *Root) maySweep() bool {
-	g := &r.guesses
-	_, bytes := r.storage.Counts()
-	return len(g.sweep.todo) > 0 && g.guesser.wholesale() && len(g.unused) < sweepLead*g.guesser.uses &&
-		bytes < r.cache.Capacity()*int64(len(r.spec.Nodes))/2 && r.council.Leading()
-}
-
-// nextToSweep returns a directory, or marks the sweep as paused.
-func (r *Root) nextToSweep() (dir string, ok bool) {
-	r.guesses.mu.Lock()
-	defer r.guesses.mu.Unlock()
-	s := &r.guesses.sweep
-	if s.running = r.maySweep(); s.running {
-		dir, s.todo = s.todo[0], s.todo[1:]
-	}
-	return dir, s.running
-}
-
-func (r *Root) sweep() {
-	var fetching errgroup.Group
-	fetching.SetLimit(r.spec.StorageCalls)
-	for dir, ok := r.nextToSweep(); ok; dir, ok = r.nextToSweep() {
-		d := r.guess(dir, item.Idle)
-		if d == nil {
-			continue
-		}
-		for _, n := range d.names[:min(len(d.names), guessWindow)] {
-			p := path.Join(dir, n.Name)
-			if n.Type == syscall.DT_DIR {
-				r.guesses.mu.Lock()
-				r.guesses.sweep.add(p)
-				r.guesses.mu.Unlock()
+func (s *sweep) next() (p string, ok bool) {
+	for ; len(s.todo) > 0; s.todo = s.todo[1:] {
+		for first := &s.todo[0]; len(first.names) > 0; {
+			n := first.names[0]
+			if first.names = first.names[1:]; !s.dirsOnly || n.Type == syscall.DT_DIR {
+				return path.Join(first.dir, n.Name), true
 			}
-			fetching.Go(func() error { r.guess(p, item.Idle); return nil })
 		}
 	}
+	return "", false
+}
+
+// advance starts as many of s's fetches as it has room and reason for. The
+// caller holds r.guesses.mu.
+func (r *Root) advance(s *sweep) {
+	for s.workers < r.spec.StorageCalls && r.maySweep(s) {
+		p, ok := s.next()
+		if !ok {
+			return
+		}
+		s.workers++
+		go func() {
+			d := r.guess(p, item.Idle)
+			r.guesses.mu.Lock()
+			defer r.guesses.mu.Unlock()
+			if s.workers--; d != nil {
+				s.add(p, d.names)
+			}
+			r.advance(s)
+		}()
+	}
+}
+
+// maySweep reports whether s should go on. It stops well before the job's caches
+// are full, when what it fetched could be evicted unused. The caller holds r.guesses.mu.
+func (r *Root) maySweep(s *sweep) bool {
+	g, unused := &r.guesses.guesser, len(r.guesses.unused)
+	_, bytes := r.storage.Counts()
+	worthIt := g.wholesale() && unused < fileLead*g.files
+	if s.dirsOnly {
+		worthIt = g.roaming() && unused < listingLead*g.listings
+	}
+	return worthIt && bytes < r.cache.Capacity()*int64(len(r.spec.Nodes))/2 && r.council.Leading()
 }

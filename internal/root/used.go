@@ -2,12 +2,16 @@ package root
 
 import (
 	"path"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
-	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
 )
+
+// Guesses stop when so many are unused for each file, listing or chunk that ranks have used.
+const fileLead, listingLead, chunkLead = 32, 8, 8
 
 // guesses is the guesser, and the account of what its guesses were worth.
 type guesses struct {
@@ -15,8 +19,16 @@ type guesses struct {
 	guesser guesser
 	fetched int64
 	unused  map[item.ID]struct{}
-	sweep   sweep
-	imports *imports.Follower
+	// chunksUsed counts first uses, and chunksAhead the guessed ones yet to be used.
+	chunksUsed, chunksAhead int
+	fileSweep, dirSweep     sweep
+}
+
+func newGuesses() *guesses {
+	return &guesses{
+		guesser: guesser{dirs: map[string]*usage{}}, unused: map[item.ID]struct{}{},
+		fileSweep: sweep{seen: map[string]bool{}}, dirSweep: sweep{seen: map[string]bool{}, dirsOnly: true},
+	}
 }
 
 func (g *guesses) noteFetched(key item.Key) {
@@ -24,6 +36,28 @@ func (g *guesses) noteFetched(key item.Key) {
 	defer g.mu.Unlock()
 	g.fetched++
 	g.unused[key.ID()] = struct{}{}
+	if key.Kind == item.KindChunk {
+		g.chunksAhead++
+	}
+}
+
+// noteUsed is told of an item's first use. The caller holds g.mu.
+func (g *guesses) noteUsed(key item.Key) {
+	_, guessed := g.unused[key.ID()]
+	delete(g.unused, key.ID())
+	if key.Kind == item.KindChunk {
+		if g.chunksUsed++; guessed {
+			g.chunksAhead--
+		}
+	}
+}
+
+// wantsChunks reports whether a guessed file's content is worth fetching too.
+// Ranks that only look at attributes, as du does, never make it so.
+func (g *guesses) wantsChunks(count uint32) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return count <= mostGuessedChunks && g.guesser.wholesale() && g.chunksAhead+int(count) <= chunkLead*g.chunksUsed
 }
 
 func (g *guesses) account() (fetched, unused int64) {
@@ -36,35 +70,82 @@ func (g *guesses) account() (fetched, unused int64) {
 // other nodes are likely to want it too. It does not wait.
 func (r *Root) Used(key item.Key, urgency item.Urgency) (popular bool) {
 	r.record.add(key)
-	r.guesses.mu.Lock()
-	defer r.guesses.mu.Unlock()
-	delete(r.guesses.unused, key.ID())
 	if key.Kind == item.KindEntry && urgency == item.Demand {
-		if parent, ok := r.dirs.Get(path.Dir(key.Path)); ok {
-			for _, p := range r.guesses.guesser.used(key.Path, parent.names) {
-				go r.guess(p, item.Guess)
-			}
-			r.sweepBelow(path.Dir(key.Path))
-		}
-		r.follower().Used(key.Path)
+		r.imports.Used(key.Path)
+	}
+	g := r.guesses
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.noteUsed(key)
+	switch {
+	case urgency != item.Demand:
+	case key.Kind == item.KindEntry:
+		r.usedEntry(key.Path)
+	case key.Kind == item.KindListing && key.Index == 0:
+		g.guesser.listings++
+		r.roamedIn(path.Dir(key.Path))
 	}
 	// A preload is input, which each node may want a different part of.
-	return key.Kind != item.KindChunk && (urgency == item.Demand || r.loading.succeeded.Load())
+	return urgency == item.Demand || r.loading.succeeded.Load()
+}
+
+// usedEntry guesses from a rank's use of p. The caller holds r.guesses.mu.
+func (r *Root) usedEntry(p string) {
+	g, dir := r.guesses, path.Dir(p)
+	parent, ok := r.dirs.Get(dir)
+	if !ok {
+		return
+	}
+	for _, next := range g.guesser.used(p, parent.names) {
+		go r.guess(next, item.Guess)
+	}
+	if row, _ := parent.names.Find(path.Base(p)); mayBeFile(row) {
+		g.fileSweep.add(dir, parent.names)
+		r.advance(&g.fileSweep)
+	}
+}
+
+// roamedIn notes that a rank has listed a directory in dir. Those above a pin
+// are on everybody's way, and lead to much else. The caller holds r.guesses.mu.
+func (r *Root) roamedIn(dir string) {
+	above := func(pin string) bool { return dir == "/" || strings.HasPrefix(pin, dir+"/") }
+	if d, ok := r.dirs.Get(dir); ok && (slices.Contains(r.spec.Paths, dir) || !slices.ContainsFunc(r.spec.Pins, above)) {
+		r.guesses.dirSweep.add(dir, d.names)
+		r.advance(&r.guesses.dirSweep)
+	}
 }
 
 // guess fetches the entry at p and, for a directory, its names. It returns nil
 // for anything but a directory.
 func (r *Root) guess(p string, urgency item.Urgency) *directory {
 	// Whoever demands these will hear of any failure.
-	parent, err := r.directory(r.ctx, r.through(urgency), path.Dir(p))
+	from := r.through(urgency)
+	parent, err := r.directory(r.ctx, from, path.Dir(p))
 	if err != nil {
 		return nil
 	}
-	var d *directory
-	if row, ok := parent.names.Find(path.Base(p)); row.Type == syscall.DT_DIR {
-		d, _ = r.directory(r.ctx, r.through(urgency), p)
-	} else if key := item.EntryOf(p); ok && r.council.Fetches(key.ID()) == 0 {
+	row, ok := parent.names.Find(path.Base(p))
+	if row.Type == syscall.DT_DIR {
+		d, _ := r.directory(r.ctx, from, p)
+		return d
+	}
+	if key := item.EntryOf(p); ok && r.council.Fetches(key.ID()) == 0 {
 		_ = r.cache.Await(r.ctx, key, urgency)
 	}
-	return d
+	return nil
+}
+
+// mostGuessedChunks is the size above which a file is left to its readers, who
+// stream it well enough.
+const mostGuessedChunks = 256
+
+// guessChunks fetches the content of a file whose entry has just come. The chunks
+// go together, since then they share the stat that proves them.
+func (r *Root) guessChunks(file string, entry item.Entry) {
+	if entry.Chunks() == 0 || !r.guesses.wantsChunks(entry.Chunks()) {
+		return
+	}
+	for index := range entry.Chunks() {
+		go func() { _ = r.cache.Await(r.ctx, item.ChunkOf(file, index), item.Guess) }()
+	}
 }

@@ -17,10 +17,12 @@ var pageSize = os.Getpagesize()
 
 // NewBuffer returns a buffer for Entry and Chunk, which can be used again once
 // the answer's Body is no longer needed.
-func NewBuffer() []byte {
-	buf := make([]byte, item.ChunkSize+pageSize)
+func NewBuffer() []byte { return aligned(item.ChunkSize) }
+
+func aligned(size int) []byte {
+	buf := make([]byte, size+pageSize)
 	skip := int(-uintptr(unsafe.Pointer(&buf[0])) % uintptr(pageSize))
-	return buf[skip : skip+item.ChunkSize : skip+item.ChunkSize]
+	return buf[skip : skip+size : skip+size]
 }
 
 // Chunk reads a chunk of file, the snapshot's entry for path, into buf.
@@ -34,7 +36,7 @@ func (r *Reader) Chunk(ctx context.Context, path string, file item.Entry, index 
 		}
 		return c.chunk(path, file, &got, size)
 	})
-	return answer(item.Answer{Body: buf[:got.n]}, err)
+	return answer(item.Answer{Body: got.buf[:got.n]}, err)
 }
 
 func (c *call) chunk(path string, file item.Entry, got *extent, size int) error {
@@ -79,7 +81,9 @@ type extent struct {
 func (c *call) fill(h *handle, got *extent, size int) error {
 	end := (size + pageSize - 1) / pageSize * pageSize
 	if end > len(got.buf) {
-		return hopeless{errors.New("the buffer is too small")}
+		larger := aligned(end)
+		copy(larger, got.buf[:got.n])
+		got.buf = larger
 	}
 	for got.n < size && !got.ended {
 		fd, err := h.data()

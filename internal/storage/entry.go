@@ -29,7 +29,8 @@ type EntryRequest struct {
 	Inline bool
 }
 
-// Entry answers req. An inline file's content is read into buf.
+// Entry answers req. An inline file's content is read into buf, or into a new
+// buffer if that is too small.
 func (r *Reader) Entry(ctx context.Context, req EntryRequest, buf []byte) (item.Answer, error) {
 	q := &inquiry{call: call{Reader: r, ctx: ctx}, EntryRequest: req, content: extent{buf: buf}}
 	var e item.Entry
@@ -38,8 +39,8 @@ func (r *Reader) Entry(ctx context.Context, req EntryRequest, buf []byte) (item.
 		return err
 	})
 	a := item.Answer{Meta: e.Append(nil)}
-	if e.Inline {
-		a.Body = buf[:e.Size]
+	if e.Inline && err == nil {
+		a.Body = q.content.buf[:e.Size]
 	}
 	return answer(a, err)
 }

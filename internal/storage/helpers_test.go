@@ -174,9 +174,7 @@ func (j *job) ask(name string, pin bool) (item.Entry, error) {
 			return item.Entry{}, err
 		}
 	}
-	buf := testBuffers.Get().(*[item.ChunkSize]byte)
-	defer testBuffers.Put(buf)
-	a, err := j.Entry(context.Background(), req, buf[:])
+	a, err := j.Entry(context.Background(), req, nil)
 	if err != nil {
 		return item.Entry{}, err
 	}

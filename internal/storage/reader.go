@@ -35,6 +35,8 @@ type Config struct {
 	// ManyMachines says that another machine may become the root, so this
 	// one's own file systems are refused.
 	ManyMachines bool
+	// Timed, if set, is told how long each fresh stat took, with any wait for the budget.
+	Timed func(time.Duration)
 }
 
 // A Reader reads storage and proves what it read. It is safe for concurrent use.

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"errors"
+	"time"
+
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
@@ -45,6 +47,9 @@ func statx(fd int, m *mount, sync int) (stat, error) {
 
 // fresh stats h on the server, whatever the client has cached.
 func (c *call) fresh(h *handle) (stat, error) {
+	if c.config.Timed != nil && c.serves(h.mount) {
+		defer func(began time.Time) { c.config.Timed(time.Since(began)) }(time.Now())
+	}
 	if err := c.spend(); err != nil {
 		return stat{}, err
 	}

@@ -1,0 +1,45 @@
+package root
+
+import "time"
+
+const (
+	// A stat has queued if it took half as long again as one alone does, and
+	// queueSlack more, which keeps the jitter of a quick one from counting.
+	queueSlack = 500 * time.Microsecond
+	// depthStep is how far one stat moves the depth.
+	depthStep = 1.0 / 8
+	// aloneMemory is about how many stats the time of one alone is the mean of.
+	aloneMemory = 8
+)
+
+// A pace finds how many fetches at a time just keep storage busy. Storage serves
+// in turn, so any more would gain nothing, and each would delay every step of a
+// rank's serial chain of lookups. It seeks the depth at which half of all stats
+// queue. It does no I/O.
+type pace struct {
+	depth, most float64
+	// alone is how long a stat takes while no other fetch runs. If other jobs
+	// slow storage down, the depth falls until that is measured again.
+	alone time.Duration
+}
+
+func newPace(most int) pace { return pace{depth: 1, most: float64(most)} }
+
+// note takes the time of a stat, which ended while running fetches ran.
+func (p *pace) note(took time.Duration, running int) {
+	switch {
+	case p.alone == 0:
+		p.alone = took
+	case running <= 1:
+		// One slow stat says little, but a lasting change is soon learned.
+		p.alone += (min(took, 2*p.alone) - p.alone) / aloneMemory
+	}
+	switch {
+	case running > 1 && took > p.alone+p.alone/2+queueSlack:
+		p.depth = max(p.depth-depthStep, 1)
+	case running >= p.limit(): // room that is not used proves nothing
+		p.depth = min(p.depth+depthStep, p.most)
+	}
+}
+
+func (p *pace) limit() int { return int(p.depth) }
