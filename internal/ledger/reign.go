@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"kestrel.example/treecache/internal/wire"
@@ -30,7 +29,7 @@ type reign struct {
 	*seat
 	now    int
 	heard  map[identity]int // when each member last answered
-	nudged []identity       // sent an empty append since the last tick
+	thrift thrift
 
 	proposed [][]*call // one for each entry with ops that is not yet applied, in order
 	copying  []held    // publications that wait for a second machine, in order
@@ -92,6 +91,7 @@ func (s *seat) endReign() {
 
 // propose packs calls into as few entries as it can.
 func (r *reign) propose(calls []*call) {
+	r.thrift.forAll = slices.ContainsFunc(calls, func(c *call) bool { return c.seen > 0 || c.kind == opPublish })
 	for len(calls) > 0 {
 		data, n := calls[0].append(wire.Writer{}), 1
 		for ; n < len(calls) && len(data)+len(calls[n].value) < batchSize; n++ {
@@ -145,19 +145,6 @@ func (r *reign) releasePublications() {
 	r.copying = answerUpTo(copied, r.copying)
 }
 
-// canSpare reports whether m need not be sent. Raft follows every commit with
-// an empty append, which doubles the traffic. One a tick does the same work.
-func (r *reign) canSpare(m *pb.Message) bool {
-	if m.GetType() != pb.MsgApp || len(m.GetEntries()) > 0 {
-		return false
-	}
-	if slices.Contains(r.nudged, m.GetTo()) {
-		return true
-	}
-	r.nudged = append(r.nudged, m.GetTo())
-	return false
-}
-
 // follow reacts to what Raft has just done.
 func (r *reign) follow() {
 	if r.version != r.applied.version {
@@ -182,7 +169,7 @@ func (r *reign) follow() {
 
 func (r *reign) tick() {
 	r.now++
-	r.nudged = r.nudged[:0]
+	r.sendDeferred()
 	r.govern()
 	r.search()
 	r.release()

@@ -99,6 +99,9 @@ func (s *seat) step(m *pb.Message) {
 		if _, ok := s.reign.heard[m.GetFrom()]; ok {
 			s.reign.heard[m.GetFrom()] = s.reign.now
 		}
+		if kind == pb.MsgAppResp && !m.GetReject() {
+			s.reign.answered(m.GetFrom(), m.GetIndex())
+		}
 		s.reign.release()
 	case status.RaftState == raft.StateLeader:
 		s.silence = 0
@@ -113,11 +116,16 @@ func (s *seat) advance() error {
 	if err := s.save(rd); err != nil {
 		return err
 	}
-	changes := slices.ContainsFunc(rd.CommittedEntries, isChange)
-	for _, m := range rd.Messages {
-		if s.reign == nil || changes || !s.reign.canSpare(m) {
-			s.core.send(nodeOf(m.GetTo()), raftMessage{s.council, m})
+	send := s.post
+	if s.reign != nil {
+		send = s.reign.dispatch
+		if slices.ContainsFunc(rd.CommittedEntries, isChange) { // all must hear of it at once
+			s.reign.sendDeferred()
+			send = s.post
 		}
+	}
+	for _, m := range rd.Messages {
+		send(m)
 	}
 	status := s.raft.BasicStatus()
 	if s.reign != nil && (status.RaftState != raft.StateLeader || status.GetTerm() != s.applied.term) {
@@ -132,6 +140,8 @@ func (s *seat) advance() error {
 	}
 	return s.compact()
 }
+
+func (s *seat) post(m *pb.Message) { s.core.send(nodeOf(m.GetTo()), raftMessage{s.council, m}) }
 
 func (s *seat) apply(e *pb.Entry) {
 	s.applied.index, s.applied.term = e.GetIndex(), e.GetTerm()
