@@ -26,6 +26,7 @@ type fixture struct {
 	store   *store.Store
 	process *link.Link
 	wants   chan protocol.Want
+	reads   chan protocol.Want
 }
 
 func withClient(t *testing.T, test func(*testing.T, *fixture)) {
@@ -39,6 +40,7 @@ func withClient(t *testing.T, test func(*testing.T, *fixture)) {
 		f := &fixture{
 			Client: &Client{cache: s.Reader, waits: map[item.ID]*wait{}},
 			t:      t, salt: store.SaltOf(local.Spec), store: s, wants: make(chan protocol.Want, 2*maxWaits),
+			reads: make(chan protocol.Want, 16),
 		}
 		f.connect()
 		test(t, f)
@@ -51,7 +53,9 @@ func (f *fixture) connect() {
 	go func() { _ = l.Serve(f.handle) }()
 	go func() {
 		_ = process.Serve(func(_ *link.Link, m link.Message) error {
-			if w, err := protocol.ReadWant(m.Body); err == nil {
+			if w, err := protocol.ReadWant(m.Body); err == nil && m.Op == protocol.OpRead {
+				f.reads <- w
+			} else if err == nil {
 				f.wants <- w
 			}
 			return nil
@@ -91,6 +95,20 @@ func TestRanksShareOneRequestAndThenNeedNone(t *testing.T) {
 		require.Equal(t, []protocol.Want{demand}, f.asked())
 		f.deliver()
 		require.NoError(t, errors.Join(<-first, <-second, <-f.rank()))
+		require.Empty(t, f.asked())
+	})
+}
+
+func TestTheUseOfAMarkedItemIsReportedOnceAndNotWaitedFor(t *testing.T) {
+	withClient(t, func(t *testing.T, f *fixture) {
+		f.deliver()
+		require.NoError(t, <-f.rank())
+		require.Empty(t, f.reads)
+
+		f.store.Mark(key.ID(), store.Unused)
+		require.NoError(t, errors.Join(<-f.rank(), <-f.rank()))
+		require.Equal(t, demand, <-f.reads)
+		require.Empty(t, f.reads)
 		require.Empty(t, f.asked())
 	})
 }

@@ -56,47 +56,6 @@ func (n *node) announce(key item.Key, id item.ID, urgency item.Urgency) (push bo
 	return false
 }
 
-// passUsed tells the followers of an item's stripe of its first use.
-func (n *node) passUsed(m protocol.Used) {
-	body := m.Encode()
-	for _, f := range n.stripes[n.topology.StripeOf(m.Key)].following() {
-		f.notify(protocol.OpUsed, body)
-	}
-}
-
-// hearUsed passes m on, and adds it to the trail unless this node's ranks were as fast.
-func (n *node) hearUsed(m protocol.Used) {
-	if m.Hops > 1 {
-		m.Hops--
-		n.passUsed(m)
-	}
-	id := m.Key.ID()
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	f := n.flights[id]
-	asked := f != nil && slices.ContainsFunc(f.askers, func(a asker) bool { return a.front })
-	if read := n.store.Lists(id) && n.store.Marks(id)&store.Unread == 0; !asked && !read {
-		n.fetchAhead(n.trail.extend(m.Key, m.Size))
-	}
-}
-
-// read notes that a rank has found an item in the cache.
-func (n *node) read(w protocol.Want) {
-	id := w.Key.ID()
-	n.store.Unmark(id, store.Unread)
-	n.deliver(w.Key, w.Need, nil, protocol.Have{ID: id})
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.fetchAhead(n.trail.take(id))
-}
-
-// fetchAhead starts flights that nobody waits for yet. The caller holds n.mu.
-func (n *node) fetchAhead(keys []item.Key) {
-	for _, key := range keys {
-		n.join(key, protocol.Ahead)
-	}
-}
-
 // push sends an item that has hops left to the followers that did not ask for it.
 func (n *node) push(have protocol.Have, askers []asker) {
 	if have.Hops == 0 {

@@ -66,13 +66,13 @@ func (n *node) ask(w protocol.Want, a asker) {
 	case f != nil:
 		f.askers = append(f.askers, a)
 	}
-	if a.front {
-		n.fetchAhead(n.trail.take(id))
-	}
 	n.mu.Unlock()
 
 	if f == nil {
 		n.deliver(w.Key, w.Need, []asker{a}, protocol.Have{ID: id})
+	}
+	if a.front {
+		n.launch(protocol.Ahead, n.trail.take(id)...)
 	}
 }
 
@@ -90,6 +90,15 @@ func (n *node) await(ctx context.Context, key item.Key, need protocol.Need) erro
 		return f.err
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	}
+}
+
+// launch starts flights that nobody waits for.
+func (n *node) launch(need protocol.Need, keys ...item.Key) {
+	for _, key := range keys {
+		n.mu.Lock()
+		n.join(key, need)
+		n.mu.Unlock()
 	}
 }
 
@@ -148,14 +157,13 @@ func (n *node) arrive(have protocol.Have, from *mesh.Peer) error {
 		return err
 	}
 	n.received.Add(int64(len(have.Sealed)))
-	var marks store.Marks
-	if len(have.Sealed) > maxPushed {
-		marks = store.Unread // it may be a step of the trail
-	}
-	if err := n.store.PutMarked(have.ID, have.Sealed, n.classOf(have.ID), marks); err != nil {
+	if err := n.store.Put(have.ID, have.Sealed, n.classOf(have.ID)); err != nil {
 		n.cacheFailed(errCannotStore(err))
 		n.fail(have.ID, anyFlight, errCannotStore(err))
 		return nil
+	}
+	if len(have.Sealed) > maxPushed {
+		n.store.Mark(have.ID, store.Unread) // it may be a step of the trail
 	}
 	have.Sealed = nil
 	have.Hops = max(have.Hops, 1) - 1

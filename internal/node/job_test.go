@@ -217,6 +217,12 @@ func (n *node) flying(key item.Key) bool {
 	return n.flights[key.ID()] != nil
 }
 
+func (t *trail) length() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.steps)
+}
+
 func (s *stripe) parent() topology.Node {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/link"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/store"
@@ -18,6 +19,7 @@ import (
 // Each item has a last copy and a spare, on the first two of its keepers that
 // are up and have room. The root asks the first, which sees to the second, and
 // each mends its items' copies when a neighbour on the ring is lost or replaced.
+// An item that storage will not give again has a last copy on all of its keepers.
 
 // neighbourCheck is how often a keeper looks at its neighbours.
 const neighbourCheck = 2 * time.Second
@@ -44,7 +46,7 @@ func (n *node) classOf(id item.ID) store.Class {
 // entrust has a keeper take the last copy of an item that the root has just
 // fetched, and reports whether one did.
 func (n *node) entrust(ctx context.Context, key item.Key) bool {
-	keepers := n.topology.Keepers(key.ID())
+	keepers, irreplaceable := n.topology.Keepers(key.ID()), n.council.Fetches(key.ID()) == ledger.MaxFetches
 	for lost, keeper := range keepers {
 		// After two failures the root looks for itself, at all the rest at once.
 		if lost > 1 && keeper != n.self {
@@ -53,7 +55,7 @@ func (n *node) entrust(ctx context.Context, key item.Key) bool {
 				continue
 			}
 		}
-		err := n.relayKeep(ctx, protocol.Keep{Key: key, Keeper: keeper}, true)
+		err := n.relayKeep(ctx, protocol.Keep{Key: key, Keeper: keeper, Irreplaceable: irreplaceable}, true)
 		if err == nil || errors.Is(err, errNoRoom) { // it has asked all the others
 			return err == nil
 		}
@@ -66,7 +68,7 @@ func (n *node) entrust(ctx context.Context, key item.Key) bool {
 // the same tree, where it is usually on its way already.
 func (n *node) relayKeep(ctx context.Context, k protocol.Keep, fromTop bool) (err error) {
 	if k.Keeper == n.self {
-		return n.keep(ctx, k.Key)
+		return n.keep(ctx, k)
 	}
 	path := n.topology.Path(k.Keeper, n.topology.StripeOf(k.Key))
 	if !fromTop {
@@ -85,52 +87,46 @@ func (n *node) relayKeep(ctx context.Context, k protocol.Keep, fromTop bool) (er
 }
 
 // keep fetches an item and sees to its copies.
-func (n *node) keep(ctx context.Context, key item.Key) error {
+func (n *node) keep(ctx context.Context, k protocol.Keep) error {
+	o := protocol.Offer{ID: k.Key.ID(), Irreplaceable: k.Irreplaceable}
 	for {
-		if err := n.await(ctx, key, protocol.Keeping); err != nil {
+		if err := n.await(ctx, k.Key, protocol.Keeping); err != nil {
 			return err
 		}
-		n.forewarnSpare(ctx, key)
-		if n.mend(ctx, key.ID()) {
+		if n.store.Size(o.ID) > maxPushed {
+			o.Coming = k.Key
+		}
+		if n.mend(ctx, o) {
 			return nil
 		}
-		if n.sound(key.ID()) { // it is still here, and yet nobody took it
+		if n.sound(o.ID) { // it is still here, and yet nobody took it
 			return errNoRoom
 		}
 	}
 }
 
-// forewarnSpare gives a chunk's second keeper a moment to get it through the tree,
-// as its ranks mostly will. A copy from the first would cross the network twice.
-func (n *node) forewarnSpare(ctx context.Context, key item.Key) {
-	keepers := n.topology.Keepers(key.ID())
-	if key.Kind != item.KindChunk || len(keepers) < 2 || keepers[0] != n.self {
-		return
+// mend offers an item cached here to its keepers until it has its last copies
+// and a spare, and reports whether it has any.
+func (n *node) mend(ctx context.Context, o protocol.Offer) bool {
+	keepers := n.topology.Keepers(o.ID)
+	copies, lasts, lost := 0, 1, 0
+	if o.Irreplaceable {
+		lasts = len(keepers)
 	}
-	ctx, cancel := context.WithTimeout(ctx, doubtAfter)
-	defer cancel()
-	_, _ = n.call(ctx, keepers[1], protocol.OpKeep, protocol.Keep{Key: key, Keeper: keepers[1]}.Encode()) // mend makes sure
-}
-
-// mend sees that an item cached here has its last copy and its spare, and
-// reports whether it has the first.
-func (n *node) mend(ctx context.Context, id item.ID) (last bool) {
-	spare, lost := false, 0
-	keepers := n.topology.Keepers(id)
 	for i, keeper := range keepers {
-		err := n.offer(ctx, protocol.Offer{ID: id, Last: !last}, keeper)
-		if keeper != n.self && !answered(err) {
+		o.Last = copies < lasts
+		switch err := n.offer(ctx, o, keeper); {
+		case err == nil:
+			copies++
+		case keeper != n.self && !answered(err):
 			lost++
 			n.warmAfter(lost, keepers[i+1:])
 		}
-		if err == nil {
-			last, spare = true, last
-		}
-		if spare {
+		if copies > lasts {
 			break
 		}
 	}
-	return last
+	return copies > 0
 }
 
 // offer has keeper, which may be this node, keep a copy of an item cached here.
@@ -148,12 +144,18 @@ func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node
 	if o.Last {
 		class = store.Last
 	} else {
+		if o.Coming != (item.Key{}) {
+			n.launch(protocol.Keeping, o.Coming)
+		}
 		n.awaitSpare(ctx, o.ID)
+	}
+	if o.Irreplaceable {
+		defer n.store.Mark(o.ID, store.Irreplaceable)
 	}
 	if held, cached := n.store.Class(o.ID); cached && held >= class && n.sound(o.ID) {
 		return nil
 	}
-	if !n.store.HasRoom(class) {
+	if !n.store.HasRoom(class) && !o.Irreplaceable { // of which a spare is better than nothing
 		return errNoRoom
 	}
 	var err error
@@ -203,7 +205,8 @@ func (n *node) watchNeighbours() {
 		var mending errgroup.Group
 		mending.SetLimit(8)
 		for _, id := range n.store.Kept() {
-			mending.Go(func() error { n.mend(n.ctx, id); return nil })
+			o := protocol.Offer{ID: id, Irreplaceable: n.store.Marks(id)&store.Irreplaceable != 0}
+			mending.Go(func() error { n.mend(n.ctx, o); return nil })
 		}
 		_ = mending.Wait() // none fails
 	}

@@ -47,6 +47,7 @@ type node struct {
 	root    func() *root.Root
 	hasRoot atomic.Bool
 	stripes []*stripe
+	trail   *trail
 	// unkept bounds the bytes that the root has fetched and no keeper has yet.
 	unkept *semaphore.Weighted
 	// adopting holds the class of each item that is being copied here to be kept.
@@ -61,9 +62,8 @@ type node struct {
 
 	received, sent, fromKeepers atomic.Int64
 
-	mu      sync.Mutex // guards trail, flights and each flight's fields
+	mu      sync.Mutex // guards flights and each flight's fields
 	flights map[item.ID]*flight
-	trail   *trail
 }
 
 // Run serves until ctx ends. With a nil listener the node works for its own

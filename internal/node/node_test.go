@@ -41,6 +41,26 @@ func TestRanksOfAllNodesShareOneFetch(t *testing.T) {
 	require.Equal(t, len(j.content), j.bytesFetched())
 }
 
+func TestANodeWhoseRanksFollowAnothersFetchesAheadOfThem(t *testing.T) {
+	const chunks = 2 * recentSteps
+	j := planJob(t, 8, chunks)
+	for _, n := range j.nodes {
+		n.local.CacheSize = 32 * testCacheSize
+	}
+	leaf, _ := j.start().leaf()
+	for i := range chunks {
+		require.NoError(t, j.read(j.root(), i))
+	}
+	j.eventually("word of every chunk", func() bool { return leaf.trail.length() == chunks })
+	for i := range convincingSteps {
+		require.NoError(t, j.read(leaf, i))
+	}
+	for i := range chunks {
+		j.eventually("a chunk that no rank here asked for", func() bool { return leaf.store.Lists(j.chunk(i).ID()) })
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
 func TestAMissIsTheSameOnEveryNodeAfterTheNameAppears(t *testing.T) {
 	j := startJob(t, 4, 2)
 	require.NoError(t, os.WriteFile(j.file+".new", nil, 0o600))
@@ -198,15 +218,14 @@ func TestARefusalToRefetchForAKeeperDoesNotFailARank(t *testing.T) {
 
 func TestAJobWithNoRootSaysSo(t *testing.T) {
 	j := startJob(t, 2, 2)
-	j.nodes[0].kill()
-	j.boot(j.nodes[0]) // the one voter has lost its disk
+	j.lose(0) // the one voter
 	err := j.read(j.nodes[1], 0)
 	require.ErrorContains(t, err, "can find no root")
 	require.NotContains(t, err.Error(), "storage")
 
 	state, err := client.Status(t.Context(), j.nodes[1].local.Dir)
 	require.NoError(t, err)
-	require.True(t, state.Nodes[0].Up)
+	require.True(t, state.Nodes[1].Up)
 	require.False(t, slices.ContainsFunc(state.Nodes, func(n status.Node) bool { return n.Root }))
 }
 
@@ -261,7 +280,13 @@ func TestAnItemOnItsLastFetchIsKeptByAllItsKeepers(t *testing.T) {
 		require.NoError(t, top.council.Grant(t.Context(), id, seen))
 	}
 	require.NoError(t, j.read(top, 0))
-	for _, keeper := range top.topology.Keepers(id) {
+	keepers := top.topology.Keepers(id)
+	for _, keeper := range keepers {
 		j.eventually("a last copy on each keeper", func() bool { return j.keeps(keeper, store.Last) })
 	}
+
+	wiped := j.nodes[keepers[4]]
+	wiped.kill()
+	j.boot(wiped)
+	j.eventually("a copy on the empty disk", func() bool { return j.keeps(wiped.self, store.Last) })
 }

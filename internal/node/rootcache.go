@@ -3,12 +3,10 @@ package node
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"kestrel.example/treecache/internal/buffer"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/store"
 	"kestrel.example/treecache/internal/topology"
@@ -91,13 +89,5 @@ func (c rootCache) entrustFor(key item.Key, done func()) {
 	if !c.entrust(ctx, key) {
 		// The root keeps it, if it has room. It is a member, so later roots look here too.
 		_ = c.adopt(c.ctx, protocol.Offer{ID: key.ID(), Last: true}, c.self)
-	}
-	if id := key.ID(); c.council.Fetches(id) == ledger.MaxFetches {
-		// Storage will not give it again, so two copies are too few.
-		var offering sync.WaitGroup
-		for _, keeper := range c.topology.Keepers(id) {
-			offering.Go(func() { _ = c.offer(ctx, protocol.Offer{ID: id, Last: true}, keeper) }) // each is a bonus
-		}
-		offering.Wait()
 	}
 }

@@ -1,6 +1,10 @@
 package node
 
-import "kestrel.example/treecache/internal/item"
+import (
+	"sync"
+
+	"kestrel.example/treecache/internal/item"
+)
 
 const (
 	// maxSteps is how far behind the fastest rank a node can be and still follow it.
@@ -15,11 +19,12 @@ const (
 // A trail is the large items that other nodes used before this one asked for
 // them, in that order. While this node's ranks go the same way, it says what to
 // fetch ahead of them. Ranks that each take their own part of the input never
-// do. It does no I/O, and is guarded by node.mu.
+// do. It does no I/O, and is safe for concurrent use.
 type trail struct {
 	// budget is the most bytes ahead of the ranks.
 	budget int
 
+	mu     sync.Mutex // guards the fields below
 	steps  []step
 	first  int             // the place of steps[0]
 	places map[item.ID]int // of the steps
@@ -39,6 +44,8 @@ func newTrail(capacity int64) *trail {
 
 // extend notes that another node has used an item, and returns what to fetch now.
 func (t *trail) extend(key item.Key, size int) []item.Key {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	id := key.ID()
 	if _, known := t.places[id]; known {
 		return nil
@@ -54,6 +61,8 @@ func (t *trail) extend(key item.Key, size int) []item.Key {
 
 // take notes that a rank of this node uses an item, and returns what to fetch now.
 func (t *trail) take(id item.ID) []item.Key {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	place, known := t.places[id]
 	at := place - t.first
 	if !known || t.steps[at].taken {

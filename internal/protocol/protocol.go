@@ -193,31 +193,49 @@ func ReadStranded(body []byte, nodes, stripes int) (Stranded, error) {
 type Keep struct {
 	Key    item.Key
 	Keeper topology.Node
+	// Irreplaceable says that storage will not give the item again.
+	Irreplaceable bool
 }
 
 // Encode returns the message's body.
-func (m Keep) Encode() []byte { return m.Key.Append(nil).Uint(uint64(m.Keeper)) }
+func (m Keep) Encode() []byte {
+	return m.Key.Append(nil).Uint(uint64(m.Keeper)).Bool(m.Irreplaceable)
+}
 
 // ReadKeep decodes a body.
 func ReadKeep(body []byte, nodes int) (Keep, error) {
 	r := wire.NewReader(body)
-	return Keep{item.ReadKey(r), topology.Node(r.Below(nodes))}, r.Close()
+	return Keep{item.ReadKey(r), topology.Node(r.Below(nodes)), r.Bool()}, r.Close()
 }
 
 // Offer asks a node to keep a copy of an item that the sender has.
 type Offer struct {
 	ID item.ID
 	// Last asks for the copy that is never evicted, and not a spare.
-	Last bool
+	Last          bool
+	Irreplaceable bool // as in Keep
+	// Coming, if not zero, is the item's key. It asks for a spare to be fetched through
+	// the tree, where it is likely to be on its way, rather than from the sender.
+	Coming item.Key
 }
 
 // Encode returns the message's body.
-func (m Offer) Encode() []byte { return wire.Writer(nil).Bytes(m.ID[:]).Bool(m.Last) }
+func (m Offer) Encode() []byte {
+	w := wire.Writer(nil).Bytes(m.ID[:]).Bool(m.Last).Bool(m.Irreplaceable)
+	if m.Coming != (item.Key{}) {
+		w = m.Coming.Append(w)
+	}
+	return w
+}
 
 // ReadOffer decodes a body.
 func ReadOffer(body []byte) (Offer, error) {
 	r := wire.NewReader(body)
-	return Offer{item.ReadID(r), r.Bool()}, r.Close()
+	m := Offer{ID: item.ReadID(r), Last: r.Bool(), Irreplaceable: r.Bool()}
+	if r.More() {
+		m.Coming = item.ReadKey(r)
+	}
+	return m, r.Close()
 }
 
 // EncodeID returns the body of a message that is just an ID.

@@ -20,8 +20,8 @@ func FuzzMessages(f *testing.F) {
 	f.Add((&Fail{key.ID(), "why", Local}).Encode())
 	f.Add(Follow{7, true}.Encode())
 	f.Add(Used{key, item.MaxSealed, 3}.Encode())
-	f.Add(Keep{key, 99}.Encode())
-	f.Add(Offer{key.ID(), true}.Encode())
+	f.Add(Keep{key, 99, true}.Encode())
+	f.Add(Offer{key.ID(), true, true, key}.Encode())
 	f.Add(Want{Key: item.EntryOf("/a/../b")}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if m, err := ReadWant(body); err == nil {

@@ -129,7 +129,8 @@ func TestAHeldItemOutlastsEviction(t *testing.T) {
 
 func TestEachMarkIsTakenOffOnceAndOutlastsAChangeOfClass(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, f.PutMarked(idOf(0), f.sealed(0), Transit, Unused|Unshared))
+	f.put(Transit, 0, 1)
+	f.Mark(idOf(0), Unused|Unshared)
 	require.Equal(t, Unshared, f.Unmark(idOf(0), Unshared|Unread))
 	require.Zero(t, f.Unmark(idOf(0), Unshared))
 	f.put(Last, 0, 1)

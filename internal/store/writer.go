@@ -22,14 +22,15 @@ const (
 	classes
 )
 
-// Marks say what has yet to happen to a copy. They are only hints.
+// Marks are notes on a copy. No digest covers them, so they are only hints.
 type Marks uint32
 
 // The marks.
 const (
-	Unused   Marks = 1 << iota // it was fetched here, and no rank of the job has wanted it
-	Unshared                   // it was fetched here, and has not been pushed
-	Unread                     // the cache process wants to know when a rank of this node reads it
+	Unused        Marks = 1 << iota // it was fetched here, and no rank of the job has wanted it
+	Unshared                        // it was fetched here, and has not been pushed
+	Unread                          // the cache process wants to know when a rank of this node reads it
+	Irreplaceable                   // storage will not give it again
 )
 
 // A Store is the one writer of a cache. It is safe for concurrent use.
@@ -61,19 +62,15 @@ func Open(local job.Local, file *os.File) (*Store, error) {
 
 // Put stores a checked item in the given class or, if that is full, in a lower
 // one. It leaves a copy of at least that class as it is.
-func (s *Store) Put(id item.ID, sealed item.Sealed, class Class) error {
-	return s.PutMarked(id, sealed, class, 0)
-}
-
-// PutMarked is Put with marks for the copy, if it is a new one.
-func (s *Store) PutMarked(id item.ID, sealed item.Sealed, class Class, marks Marks) (err error) {
+func (s *Store) Put(id item.ID, sealed item.Sealed, class Class) (err error) {
 	defer s.untrap(trap(), &err, errCutShort)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.put(id, sealed, class, marks)
+	return s.put(id, sealed, class, 0)
 }
 
-// PutHeld is PutMarked for a copy that it shields from eviction until release is called.
+// PutHeld is Put for a copy that has marks from the start, and is shielded from
+// eviction until release is called.
 func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class, marks Marks) (release func(), err error) {
 	defer s.untrap(trap(), &err, errCutShort)
 	s.mu.Lock()
@@ -229,6 +226,14 @@ func (s *Store) Evicted(id item.ID) bool {
 	defer s.untrap(trap(), nil, nil)
 	row := s.find(id)
 	return row != nil && s.home(row) == nil
+}
+
+// Mark puts marks on a copy, if there is one.
+func (s *Store) Mark(id item.ID, marks Marks) {
+	defer s.untrap(trap(), nil, nil)
+	if row := s.live(id); row != nil {
+		row.marks.Or(uint32(marks))
+	}
 }
 
 // Unmark takes marks off a copy, and returns those of them that it had.
