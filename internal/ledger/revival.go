@@ -38,11 +38,9 @@ func (r *reign) releaseRepeats() {
 // mayRevive reports whether the council is dead for good, and this is the first
 // heir that is left. No two members can both find so.
 func (s *seat) mayRevive() bool {
-	present := func(id identity) bool { return !s.gone[id] }
-	voters, heirs := s.applied.voters, s.applied.heirs()
-	first := slices.IndexFunc(heirs, present)
-	return first >= 0 && heirs[first] == s.id && s.core.news.version <= s.applied.version &&
-		len(slices.DeleteFunc(slices.Clone(voters), present)) > len(voters)/2
+	gone := func(id identity) bool { return s.gone[id] }
+	voters, heirs := slices.DeleteFunc(slices.Clone(s.applied.voters), gone), slices.DeleteFunc(s.applied.heirs(), gone)
+	return len(voters) <= len(s.applied.voters)/2 && slices.Index(heirs, s.id) == 0 && s.core.news.version <= s.applied.version
 }
 
 // tickRevival is for a member that has no leader. It leaves time for news that
@@ -66,6 +64,7 @@ func (s *seat) revive() {
 		}
 	}
 	s.book.enter(last+1, term, op{kind: opChargeAll}.append(nil))
+	former := s.applied.seats()
 	charter := base{index: last + 1, term: term, version: last + 1, voters: []identity{s.id}}
 	s.council = xxh3.Hash(charter.encode()) | 1
 	s.reset(charter)
@@ -75,4 +74,8 @@ func (s *seat) revive() {
 	}
 	s.core.seat = newSeat(s.core, s.store)
 	s.core.seat.campaign()
+	s.core.settle()
+	for _, id := range former {
+		s.core.ask(nodeOf(id)) // they are the first recruits, and until then there is one copy
+	}
 }

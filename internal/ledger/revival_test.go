@@ -91,3 +91,15 @@ func TestAMemberThatWasRemovedRevivesNothing(t *testing.T) {
 	s.run(time.Minute)
 	require.Len(t, s.councils, 1)
 }
+
+func TestARevivedCouncilIsSoonWholeAgain(t *testing.T) {
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		s := runningSim(t, seed, machines(16, 1))
+		s.run(time.Second)
+		lost := s.mostVoters()
+		s.wipe(lost...)
+		s.start(lost...)
+		s.await("revival", 5*time.Second, func() bool { return len(s.councils) == 2 })
+		s.await("whole council", 250*time.Millisecond, s.calm)
+	})
+}
