@@ -40,6 +40,10 @@ type Follower struct {
 	followed map[module]bool
 	// searched is Python's search path, as far as ranks have shown it.
 	searched []string
+	// tag is that of the latest compiled file that a rank used.
+	tag string
+	// homeless holds the program's own imports that are not on searched so far.
+	homeless []step
 }
 
 // NewFollower returns a Follower that makes at most workers calls of tree at a time.
@@ -50,21 +54,71 @@ func NewFollower(tree Tree, workers int) *Follower {
 // Used notes that a rank has looked at file. It does not wait.
 func (f *Follower) Used(file string) {
 	m, isCompiled := compiledModule(file)
-	if !isCompiled && !isExtension(path.Base(file)) {
+	stem, isSource := strings.CutSuffix(path.Base(file), sourceExt)
+	if !isCompiled && !isSource && !isExtension(path.Base(file)) {
 		return
 	}
 	f.mu.Lock()
 	f.uses++
-	at := latest(f.uses)
+	if isCompiled {
+		f.tag = m.tag
+	}
+	at, tag := latest(f.uses), f.tag
 	f.mu.Unlock()
-	f.plan(at, func() {
-		if !isCompiled {
-			f.search(path.Dir(file))
-		} else if f.claim(m) {
-			f.search(m.dir)
-			f.follow(at, m)
+	switch {
+	case isCompiled:
+		f.plan(at, func() {
+			if f.claim(m) {
+				f.search(m.dir)
+				f.follow(at, m, pyc.Imports(f.tree.Read(file)))
+			}
+		})
+	case !isSource:
+		f.plan(at, func() { f.search(path.Dir(file)) })
+	case tag != "": // or else it is not Python that is looking
+		f.plan(at, func() { f.script(at, module{path.Dir(file), stem, tag}) })
+	}
+}
+
+// script follows a source file that a rank has looked at, unless it is compiled.
+func (f *Follower) script(at place, m module) {
+	if f.isCompiled(m) || !f.claim(m) {
+		return
+	}
+	f.search(m.dir)
+	for i, s := range inSource(string(f.tree.Read(m.source()))) {
+		f.expect(at.then(i), m.dir, s)
+	}
+}
+
+// Expect notes the modules that the program will import, by their dotted names.
+// Unlike one that a rank has got to, they can fill the time in which it computes.
+func (f *Follower) Expect(modules []string) {
+	for i, name := range modules {
+		f.expect(latest(0).then(i), "/", pyc.Import{Module: name})
+	}
+}
+
+// expect plans one of the program's own imports. These are known before most of
+// the search path is, so one that is not found is tried again as that grows.
+func (f *Follower) expect(at place, dir string, s pyc.Import) {
+	var try func()
+	try = func() {
+		f.mu.Lock()
+		tag, known := f.tag, len(f.searched)
+		f.mu.Unlock()
+		if tag != "" && f.run(at, dir, s, tag) {
+			return
 		}
-	})
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if len(f.searched) > known {
+			f.push(step{at, try})
+		} else if len(f.homeless) < mostStatements {
+			f.homeless = append(f.homeless, step{at, try})
+		}
+	}
+	f.plan(at, try)
 }
 
 // search adds the directory above dir's outermost package to the search path.
@@ -76,6 +130,10 @@ func (f *Follower) search(dir string) {
 	defer f.mu.Unlock()
 	if !slices.Contains(f.searched, dir) {
 		f.searched = append(f.searched, dir)
+		for _, s := range f.homeless {
+			f.push(s)
+		}
+		f.homeless = nil
 	}
 }
 
@@ -88,23 +146,26 @@ func (f *Follower) claim(m module) bool {
 	return !known
 }
 
-// follow reads m's compiled file, and plans its imports.
-func (f *Follower) follow(at place, m module) {
-	for i, statement := range pyc.Imports(f.tree.Read(m.compiled())) {
-		names := strings.FieldsFunc(statement.Module, func(r rune) bool { return r == '.' })
-		at, dir := at.then(i), m.dir
-		for level := statement.Level; level > 1 && dir != "/"; level-- {
-			dir = path.Dir(dir)
-		}
-		f.plan(at, func() {
-			if statement.Level == 0 {
-				dir = f.home(names, m.tag)
-			}
-			if dir != "" {
-				f.descend(at, dir, names, statement.From, m.tag)
-			}
-		})
+// follow plans m's imports.
+func (f *Follower) follow(at place, m module, statements []pyc.Import) {
+	for i, s := range statements {
+		f.plan(at.then(i), func() { f.run(at.then(i), m.dir, s, m.tag) })
 	}
+}
+
+// run carries out a statement of a module in dir, and reports whether it knew where to look.
+func (f *Follower) run(at place, dir string, s pyc.Import, tag string) bool {
+	names := strings.FieldsFunc(s.Module, func(r rune) bool { return r == '.' })
+	for level := s.Level; level > 1 && dir != "/"; level-- {
+		dir = path.Dir(dir)
+	}
+	if s.Level == 0 {
+		dir = f.home(names, tag)
+	}
+	if dir != "" {
+		f.descend(at, dir, names, s.From, tag)
+	}
+	return dir != ""
 }
 
 // home returns the directory of the search path that has the first of names, or "".
@@ -154,20 +215,31 @@ func (f *Follower) load(at place, m module) {
 	if !f.claim(m) {
 		return
 	}
-	if has(f.tree.List(m.dir), CacheDir) && has(f.tree.List(path.Dir(m.compiled())), path.Base(m.compiled())) {
-		f.follow(at, m)
+	if !f.isCompiled(m) {
+		f.follow(at, m, inSource(string(f.tree.Read(m.source()))))
+		return
 	}
+	f.follow(at, m, pyc.Imports(f.tree.Read(m.compiled())))
 	f.tree.Read(m.source())
+}
+
+func (f *Follower) isCompiled(m module) bool {
+	return has(f.tree.List(m.dir), CacheDir) && has(f.tree.List(path.Dir(m.compiled())), path.Base(m.compiled()))
 }
 
 // plan puts a step on the agenda, and sees that a worker will take it.
 func (f *Follower) plan(at place, do func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.push(step{at, do})
+}
+
+// push is plan for a caller that holds f.mu.
+func (f *Follower) push(s step) {
 	if len(f.agenda) >= maxSteps {
 		return
 	}
-	heap.Push(&f.agenda, step{at, do})
+	heap.Push(&f.agenda, s)
 	if f.running < f.workers {
 		f.running++
 		go f.work()

@@ -67,22 +67,27 @@ func twin(name string) string {
 }
 
 // follow returns the files but compiled ones that are read after the given uses,
-// among modules with their statements. A name with an extension is a plain file.
+// among modules with their statements. A name with an extension is a plain file
+// of those lines. A use that is no path is a module that the program will import.
 func follow(t *testing.T, modules map[string][]string, uses ...string) (read []string) {
 	t.Helper()
 	files := fstest.MapFS{}
 	for name, statements := range modules {
 		if path.Ext(name) == "" {
 			files[twin(name)[1:]] = &fstest.MapFile{Data: compile(statements...)}
-			name += sourceExt
+			name, statements = name+sourceExt, nil
 		}
-		files[name[1:]] = &fstest.MapFile{}
+		files[name[1:]] = &fstest.MapFile{Data: []byte(strings.Join(statements, "\n"))}
 	}
 	synctest.Test(t, func(*testing.T) {
 		tree := &tree{files: files, listed: map[string]item.Listing{}}
 		f := NewFollower(tree, 1)
 		for _, file := range uses {
-			f.Used(file)
+			if path.IsAbs(file) {
+				f.Used(file)
+			} else {
+				f.Expect([]string{file})
+			}
 			synctest.Wait()
 		}
 		read = slices.DeleteFunc(tree.read, func(file string) bool { return path.Ext(file) == ".pyc" })
@@ -121,6 +126,20 @@ func TestNamesThatAreNotModulesLeadNowhere(t *testing.T) {
 	assert.Empty(t, follow(t, map[string][]string{
 		"/lib/main": {"", "a/b", ". ../other", "........ x", ". data.txt"}, "/lib/a/b": nil, "/other": nil, "/lib/data.txt": nil,
 	}, twin("/lib/main")))
+}
+
+func TestTheProgramsOwnImportsAreFollowedOnceTheSearchPathHasThem(t *testing.T) {
+	assert.Equal(t, []string{"/std/re.py", "/site/second.py", "/site/deep.py"}, follow(t, map[string][]string{
+		"/std/os": nil, "/std/re": nil, "/site/first": nil, "/site/second": {"deep"}, "/site/deep": nil,
+	}, "second", "absent", "re", twin("/std/os"), twin("/site/first")))
+}
+
+func TestAScriptAndModulesThatAreNotCompiledAreFollowedBySource(t *testing.T) {
+	files := map[string][]string{
+		"/std/os": nil, "/std/re": nil, "/job/train.py": {"import model"}, "/job/model.py": {"import re"},
+	}
+	assert.Equal(t, []string{"/job/train.py", "/job/model.py", "/std/re.py"}, follow(t, files, twin("/std/os"), "/job/train.py"))
+	assert.Empty(t, follow(t, files, "/job/train.py"), "no Python runs")
 }
 
 var order = flag.String("order", "", "a recorded order, for TestRecordedOrder")

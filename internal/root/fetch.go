@@ -144,7 +144,8 @@ func (r *Root) entryRequest(ctx context.Context, f *fetch) (storage.EntryRequest
 	}
 	f.near, f.nearEntry = path.Dir(f.key.Path), parent.entry
 	name := path.Base(f.key.Path)
-	request.Parent, request.Inline = parent.entry, parent.inline(name)
+	// A source file that is pinned is the job's script, which Python does read.
+	request.Parent, request.Inline = parent.entry, parent.inline(name) || slices.Contains(r.spec.Pins, f.key.Path)
 	if parent.listed {
 		row, ok := parent.names.Find(name)
 		if !ok {
@@ -163,7 +164,7 @@ func (r *Root) laneOf(f *fetch) lane {
 		return likely
 	case f.urgency == item.Idle:
 		return spare
-	case f.key.Kind == item.KindChunk || !r.loading.succeeded.Load(): // no rank runs during a preload
+	case f.key.Kind == item.KindChunk || r.preloading.Load(): // no rank runs during a preload
 		return imminent
 	}
 	return foreseen

@@ -7,7 +7,7 @@ import (
 )
 
 // An importTree is the snapshot as an imports.Tree. The follower is nearly always
-// right, so what it fetches is shown at once, which spares ranks a round trip.
+// right, so what it fetches counts as used, and goes to the other nodes at once.
 type importTree struct{ *Root }
 
 func (t importTree) ahead(ctx context.Context, key item.Key) (item.Answer, error) {

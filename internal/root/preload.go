@@ -33,6 +33,8 @@ func (r *Root) start(ctx context.Context) error {
 
 // preload brings all that is under the job's preload paths into its caches.
 func (r *Root) preload() error {
+	r.preloading.Store(true)
+	defer r.preloading.Store(false)
 	r.preloadFound.Store(0)
 	r.preloadDone.Store(0)
 	top, err := view.Live(r.ctx, r.through(item.Ahead))

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"slices"
 	"sync"
 
 	"kestrel.example/treecache/internal/item"
@@ -15,12 +16,13 @@ const (
 
 // A record lists items in the order of their first use.
 type record struct {
-	mu     sync.Mutex // guards the fields below
-	keys   []item.Key
-	chunks int
+	mu sync.Mutex // guards the fields below
+	// early holds what was fetched long before ranks got to it, and timely the rest.
+	timely, early []item.Key
+	chunks        int
 }
 
-func (r *record) add(key item.Key) {
+func (r *record) add(key item.Key, early bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if key.Kind == item.KindChunk {
@@ -28,13 +30,24 @@ func (r *record) add(key item.Key) {
 			return
 		}
 	}
-	if key != item.Start && len(r.keys) < maxRecorded {
-		r.keys = append(r.keys, key)
+	switch {
+	case key == item.Start || len(r.timely)+len(r.early) >= maxRecorded:
+	case early:
+		r.early = append(r.early, key)
+	default:
+		r.timely = append(r.timely, key)
 	}
 }
 
+// text takes from the two lists in turn. Each is in the ranks' order, but how
+// far one ran ahead of the other is unknown, and ranks must not wait for either.
 func (r *record) text() []byte {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return item.FormatOrder(r.keys)
+	both := min(len(r.timely), len(r.early))
+	var keys []item.Key
+	for i := range both {
+		keys = append(keys, r.timely[i], r.early[i])
+	}
+	return item.FormatOrder(slices.Concat(keys, r.timely[both:], r.early[both:]))
 }

@@ -50,12 +50,13 @@ type Root struct {
 	dirs    *lru.Cache[string, *directory]
 	record  record
 	guesses *guesses
-	imports *imports.Follower
 	pinning once
 	loading once
+	imports *imports.Follower
 
 	fetches, refetches        atomic.Int64
 	preloadFound, preloadDone atomic.Int64
+	preloading                atomic.Bool
 }
 
 // New returns a Root that works while council leads, until ctx ends.

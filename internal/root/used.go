@@ -69,7 +69,7 @@ func (g *guesses) account() (fetched, unused int64) {
 // Used is told of each item's first use in the job, and reports whether the
 // other nodes are likely to want it too. It does not wait.
 func (r *Root) Used(key item.Key, urgency item.Urgency) (popular bool) {
-	r.record.add(key)
+	r.record.add(key, urgency != item.Demand && key.Kind != item.KindChunk)
 	if key.Kind == item.KindEntry && urgency == item.Demand {
 		r.imports.Used(key.Path)
 	}
