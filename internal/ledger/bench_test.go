@@ -129,7 +129,7 @@ func BenchmarkLaunch(b *testing.B) {
 	networks := map[string]func(testing.TB, func([]byte)) func([]byte){"local": overTCP, "2ms": overSlowTCP}
 	for _, call := range slices.Sorted(maps.Keys(calls)) {
 		for _, network := range slices.Sorted(maps.Keys(networks)) {
-			for _, nodes := range []int{1, 5, 32} {
+			for _, nodes := range []int{1, 5, 32, 256} {
 				b.Run(fmt.Sprintf("%s/%s/nodes=%d", call, network, nodes), func(b *testing.B) { pace(b, nodes, networks[network], calls[call]) })
 			}
 		}

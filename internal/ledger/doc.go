@@ -1,6 +1,6 @@
 // Package ledger chooses the job's root and counts its fetches from storage.
 //
-// A council of up to five nodes, on different machines where there are enough,
+// A council of five to nine nodes, on different machines where there are enough,
 // replicates the ledger with Raft. Its leader is the root. The root asks for a
 // [Council.Grant] just before each fetch, and the ledger grants an item three
 // times at most, so a paused or cut-off former root can fetch only what was

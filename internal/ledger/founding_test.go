@@ -21,8 +21,9 @@ func TestFoundersAreSpreadOverMachines(t *testing.T) {
 		{4, 2, []topology.Node{0, 2, 1}},
 		{16, 16, []topology.Node{0, 1, 2, 3, 4}},
 		{12, 4, []topology.Node{0, 4, 8, 1, 5}},
-		{9600, 40, []topology.Node{0, 1920, 3840, 5760, 7680}},
-		{33, 1, []topology.Node{0, 6, 13, 19, 26}},
+		{9600, 40, []topology.Node{0, 1360, 2720, 4080, 5480, 6840, 8200}},
+		{900, 1, []topology.Node{0, 100, 200, 300, 400, 500, 600, 700, 800}},
+		{31, 1, []topology.Node{0, 6, 12, 18, 24}},
 	} {
 		l := newLayout(machines(c.nodes, c.perHost))
 		require.Equal(t, c.founders, l.founders)
@@ -122,7 +123,7 @@ func TestReplacedFoundersThatComeBackEmptyFoundNoSecondCouncil(t *testing.T) {
 		s.start(founders...)
 		s.run(time.Minute)
 		require.Len(t, s.roots, terms)
-		require.Equal(t, maxVoters, s.awake())
+		require.Equal(t, s.layout.voters, s.awake())
 	})
 }
 

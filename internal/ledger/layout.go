@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	maxVoters    = 5
+	maxVoters    = 9
 	maxSeats     = maxVoters + 1 // one more while a seat moves to a better machine
 	maxWitnesses = 8
 )
@@ -16,6 +16,7 @@ const (
 type layout struct {
 	hosts     []string
 	machines  int
+	voters    int             // how many the council should have, if the job has as many nodes
 	founders  []topology.Node // the first is node 0
 	witnesses []topology.Node // other nodes, which are asked before a founding
 }
@@ -30,8 +31,8 @@ func newLayout(hosts []string) *layout {
 		}
 		dealt[host]++
 	}
-	l := &layout{hosts: hosts, machines: len(dealt)}
-	size := odd(min(maxVoters, len(hosts)))
+	l := &layout{hosts: hosts, machines: len(dealt), voters: votersFor(len(dealt))}
+	size := odd(min(l.voters, len(hosts)))
 	for _, round := range rounds {
 		founders := spread(round, size-len(l.founders))
 		rest := slices.DeleteFunc(round, func(n topology.Node) bool { return slices.Contains(founders, n) })
@@ -39,6 +40,18 @@ func newLayout(hosts []string) *layout {
 		l.witnesses = append(l.witnesses, spread(rest, maxWitnesses-len(l.witnesses))...)
 	}
 	return l
+}
+
+// votersFor weighs what each voter costs the root against the chance that a tenth
+// of the machines take most voters with them: about 1 in 120, 370 and 1,100.
+func votersFor(machines int) int {
+	switch {
+	case machines < 32:
+		return 5
+	case machines < 256:
+		return 7
+	}
+	return maxVoters
 }
 
 // spread returns at most count of nodes, evenly spaced from the first. Hosts

@@ -37,7 +37,7 @@ func (r *reign) govern() {
 		return
 	}
 	members := r.members()
-	next := members.next(r.now-r.changed >= lost)
+	next := members.next(r.core.voters, r.now-r.changed >= lost)
 	if next == nil {
 		next = r.enlist(members)
 	}
@@ -69,7 +69,7 @@ func (r *reign) enlist(members roster) *pb.ConfChange {
 }
 
 func (r *reign) wanted(members roster, n topology.Node) bool {
-	return members.wants(r.core.hosts[n]) && !slices.ContainsFunc(members, func(m member) bool { return nodeOf(m.id) == n })
+	return members.wants(r.core.hosts[n], r.core.voters) && !slices.ContainsFunc(members, func(m member) bool { return nodeOf(m.id) == n })
 }
 
 // recall tells the nodes that were just removed, which also invites them back.
@@ -90,7 +90,7 @@ func (r *reign) search() {
 	s.offers = s.offers[s.stale:]
 	s.stale = len(s.offers)
 	members := r.members()
-	short := len(members) < min(maxVoters, nodes)
+	short := len(members) < min(r.core.voters, nodes)
 	crowded := (members.crowd()-1)*r.core.machines >= len(members)
 	if !short && !crowded {
 		return

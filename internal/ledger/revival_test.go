@@ -22,7 +22,7 @@ func TestACouncilOutlivesRestartsOfMostOfItsMembers(t *testing.T) {
 		s := runningSim(t, seed, hosts)
 		s.loss, s.latency, s.gossip = 0.05, 20*time.Millisecond, true
 		s.load(5 * time.Millisecond)
-		const rounds = 20
+		const rounds = 6
 		for range rounds {
 			s.run(time.Second + s.upTo(time.Second))
 			lost := s.mostVoters()

@@ -49,15 +49,15 @@ func (r roster) crowd() (most int) {
 	return most
 }
 
-// wants reports whether a further member on host would improve the council.
-func (r roster) wants(host string) bool {
-	return len(r) < maxVoters || len(r) < maxSeats && r.on(host)+1 < r.crowd()
+// wants reports whether a further member on host would improve a council of the given size.
+func (r roster) wants(host string, size int) bool {
+	return len(r) < size || len(r) == size && r.on(host)+1 < r.crowd()
 }
 
 // next returns the change that the present members call for, or nil. Each one
 // adds a voter that is ready or drops one that is not needed, so none weakens
 // the majority. calm says that the members have been the same for a while.
-func (r roster) next(calm bool) *pb.ConfChange {
+func (r roster) next(size int, calm bool) *pb.ConfChange {
 	voters := r.count(func(m member) bool { return m.voter })
 	ready := r.count(member.ready)
 	readyVoters := r.count(func(m member) bool { return m.voter && m.ready() })
@@ -80,11 +80,11 @@ func (r roster) next(calm bool) *pb.ConfChange {
 		}
 	}
 	switch {
-	case learner != nil && (readyVoters < odd(ready) || ready > maxVoters):
+	case learner != nil && (readyVoters < odd(ready) || ready > size):
 		return change(pb.ConfChangeAddNode, learner.id)
 	case ready < len(r):
 		return nil
-	case voters > maxVoters:
+	case voters > size:
 		return change(pb.ConfChangeRemoveNode, surplus.id)
 	case voters%2 == 0 && calm:
 		return change(pb.ConfChangeAddLearnerNode, surplus.id)

@@ -22,7 +22,7 @@ func TestALostMemberIsReplacedWithoutAnElection(t *testing.T) {
 			s.run(15 * time.Second)
 			require.Len(t, s.roots, 1)
 			require.Equal(t, 1, s.crowd())
-			require.Equal(t, maxVoters, s.awake())
+			require.Equal(t, s.layout.voters, s.awake())
 		})
 	}
 }

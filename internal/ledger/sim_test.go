@@ -148,7 +148,7 @@ func (s *sim) calm() bool {
 		}
 	}
 	healthy := 0
-	for i := 0; i < len(s.nodes) && healthy < maxVoters; i++ {
+	for i := 0; i < len(s.nodes) && healthy < s.layout.voters; i++ {
 		if s.nodes[i].healthy() {
 			healthy++
 		}

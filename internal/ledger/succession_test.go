@@ -67,7 +67,7 @@ var faults = []fault{
 	}},
 }
 
-var sizes = []struct{ nodes, perHost int }{{1, 1}, {2, 1}, {3, 1}, {4, 2}, {5, 1}, {16, 16}, {16, 2}, {9600, 40}}
+var sizes = []struct{ nodes, perHost int }{{1, 1}, {2, 1}, {3, 1}, {4, 2}, {5, 1}, {16, 16}, {16, 2}, {256, 1}, {9600, 40}}
 
 func eachSize(t *testing.T, atLeast int, test func(t *testing.T, seed uint64, hosts []string)) {
 	for _, size := range sizes {
@@ -90,7 +90,7 @@ func TestWithNoFaultEachItemIsGrantedOnceAndTheRootStays(t *testing.T) {
 		s.run(time.Minute)
 		require.Len(t, s.roots, 1)
 		require.Equal(t, s.nodes[0], s.root)
-		require.Equal(t, min(maxVoters, len(hosts)), s.awake(), "the other nodes are dormant")
+		require.Equal(t, min(s.layout.voters, len(hosts)), s.awake(), "the other nodes are dormant")
 		for i := range items {
 			require.Equal(t, 1, s.fetches[idOf(i)])
 			require.Equal(t, 1, s.root.core.fetches(idOf(i)))
@@ -129,7 +129,7 @@ func TestJobOutlivesHundredsOfRootLossesInARow(t *testing.T) {
 		require.Greater(t, len(s.roots), losses)
 		require.NotEmpty(t, s.published)
 		s.run(15 * time.Second)
-		require.Equal(t, min(maxVoters, len(hosts)), s.awake(), "former members are dormant")
+		require.Equal(t, min(s.layout.voters, len(hosts)), s.awake(), "former members are dormant")
 	})
 }
 
