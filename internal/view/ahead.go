@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// maxWindow fills a 2 GB/s path whose round trip, through storage and the
-	// trees, takes 25 ms.
-	maxWindow = 48 << 20
+	// maxWindow covers the 32 reads that the root has open on storage, which end
+	// in any order, and twice as many in the trees.
+	maxWindow = 96 << 20
 	// A stream's window is so many times what it has read, which bounds what is
 	// wasted on it. A reader that starts at the start mostly goes on to the end.
 	growth, growthFromStart = 2, 8
@@ -43,30 +43,47 @@ type streams struct {
 	all []stream
 }
 
-// note records a read, and returns a range of the file to fetch, which is mostly empty.
-func (ss *streams) note(file *liveNode, off, length int64, now time.Time) (from, to int64) {
+// A read is one that a rank has made.
+type read struct {
+	file        *liveNode
+	off, length int64
+	// credit is how much of the file's siblings has been read whole.
+	credit int64
+	at     time.Time
+}
+
+// An outlook is what follows from a read.
+type outlook struct {
+	from, to int64 // the range of the file to fetch, which is mostly empty
+	// ending says that the file is being read from its start, and all of the rest
+	// has been asked for. With whole, this read was the last.
+	ending, whole bool
+}
+
+// note records a read.
+func (ss *streams) note(r read) (next outlook) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	s := ss.find(file, off)
-	before := s.bytes
-	s.end, s.bytes, s.latest = max(s.end, off+length), s.bytes+length, now
+	s, size := ss.find(r.file, r.off), r.file.entry.Size
+	before := *s
+	s.end, s.bytes, s.latest = max(s.end, r.off+r.length), s.bytes+r.length, r.at
 
 	// One read in the middle of a file is no stream: a page fault looks the same.
-	evidence, factor := before, int64(growth)
+	evidence, factor := before.bytes, int64(growth)
 	if s.start == 0 {
-		evidence, factor = s.bytes, growthFromStart
+		evidence, factor = s.bytes+r.credit, growthFromStart
 	}
 	if evidence < minRun {
-		return 0, 0
+		return next
 	}
-	share := max(ss.budget/ss.rivals(s, now), item.ChunkSize)
-	from = max(s.fetched, chunkEnd(s.end))
-	to = min(chunkEnd(s.end+min(evidence*factor, maxWindow, share)), file.entry.Size)
-	if from >= to {
-		return 0, 0
+	share := max(ss.budget/ss.rivals(s, r.at), item.ChunkSize)
+	from, to := max(s.fetched, chunkEnd(s.end)), min(chunkEnd(s.end+min(evidence*factor, maxWindow, share)), size)
+	if from < to {
+		next.from, next.to, s.fetched = from, to, to
 	}
-	s.fetched = to
-	return from, to
+	next.ending = s.start == 0 && to == size
+	next.whole = next.ending && before.bytes < size && s.bytes >= size
+	return next
 }
 
 // find returns the stream that a read at off continues, or else a new one.

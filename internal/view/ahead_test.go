@@ -15,10 +15,16 @@ const kernelRead = 128 << 10
 
 func hugeFile() *liveNode { return &liveNode{entry: item.Entry{Size: 1 << 30}} }
 
+// ahead notes a read, and returns the range to fetch.
+func ahead(ss *streams, file *liveNode, off, length int64, now time.Time) (from, to int64) {
+	next := ss.note(read{file: file, off: off, length: length, at: now})
+	return next.from, next.to
+}
+
 // readInOrder reads from off up to end, and returns the end of what was fetched ahead.
 func readInOrder(t *testing.T, ss *streams, file *liveNode, off, end int64, now time.Time) (fetched int64) {
 	for ; off < end; off += kernelRead {
-		if from, to := ss.note(file, off, kernelRead, now); from < to {
+		if from, to := ahead(ss, file, off, kernelRead, now); from < to {
 			require.GreaterOrEqual(t, from, fetched, "a chunk was asked for twice")
 			fetched = to
 		}
@@ -36,11 +42,11 @@ func TestTheWindowGrowsWithTheStreamUpToItsLimit(t *testing.T) {
 func TestScatteredReadsFetchNothingAhead(t *testing.T) {
 	ss, file, random := &streams{budget: 1 << 30}, hugeFile(), rand.New(rand.NewPCG(1, 1))
 	for range 5000 {
-		from, to := ss.note(file, random.Int64N(file.entry.Size)&^4095, 4096, time.Now())
+		from, to := ahead(ss, file, random.Int64N(file.entry.Size)&^4095, 4096, time.Now())
 		require.Equal(t, from, to)
 	}
 	for _, lone := range [][2]int64{{0, 16 << 10}, {500 << 20, kernelRead}} { // a header, and a page fault
-		from, to := ss.note(hugeFile(), lone[0], lone[1], time.Now())
+		from, to := ahead(ss, hugeFile(), lone[0], lone[1], time.Now())
 		assert.Equal(t, from, to)
 	}
 }

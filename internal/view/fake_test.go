@@ -19,6 +19,7 @@ type fakeItems struct {
 	entries  map[string]item.Entry
 	contents map[string][]byte
 	errs     map[item.Key]error
+	pending  int
 
 	mu         sync.Mutex // guards the fields below
 	asked      []item.Key
@@ -88,6 +89,8 @@ func (f *fakeItems) Prefetch(key item.Key) {
 	defer f.mu.Unlock()
 	f.prefetched = append(f.prefetched, key)
 }
+
+func (f *fakeItems) Pending() int { return f.pending }
 
 // open returns the live view's node at p, and forgets what that asked for.
 func (f *fakeItems) open(t *testing.T, p string) Node {

@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"path"
 	"sync/atomic"
 	"time"
 
@@ -11,24 +12,42 @@ import (
 )
 
 // Live returns the root of the job's snapshot of live storage.
-func Live(ctx context.Context, items Items) (Node, error) { return LiveAhead(ctx, items, 0) }
+func Live(ctx context.Context, items Items) (Node, error) {
+	return (&liveTree{items: items}).open(ctx)
+}
+
+// Pipeline is Items that can tell how busy it is.
+type Pipeline interface {
+	Items
+	// Pending returns how many items are on their way.
+	Pending() int
+}
 
 // LiveAhead is Live for ranks. It keeps chunks on their way to those who read a
-// file in order, about budget bytes for all of them together.
-func LiveAhead(ctx context.Context, items Items, budget int64) (Node, error) {
-	entry, err := items.Entry(ctx, "/")
-	if err != nil {
-		return nil, err
-	}
-	tree := &liveTree{items: items, listings: newListings(items, maxNames), streams: streams{budget: budget}}
-	return &liveNode{tree: tree, entry: entry}, nil
+// file in order, about budget bytes for all of them together, and half as much
+// again for those who go from file to file in a directory.
+func LiveAhead(ctx context.Context, items Pipeline, budget int64) (Node, error) {
+	return (&liveTree{ctx: ctx, items: items, pending: items.Pending, streams: streams{budget: budget}}).open(ctx)
 }
 
 // A liveTree is what all nodes of one live view share.
 type liveTree struct {
 	items    Items
 	listings *listings
-	streams  streams
+
+	// These are set if the view fetches ahead.
+	ctx     context.Context
+	pending func() int
+	streams streams
+}
+
+func (t *liveTree) open(ctx context.Context) (Node, error) {
+	entry, err := t.items.Entry(ctx, "/")
+	if err != nil {
+		return nil, err
+	}
+	t.listings = newListings(t.items, maxNames)
+	return &liveNode{tree: t, entry: entry}, nil
 }
 
 // A liveNode is a path on live storage. The kernel may hold one for every file
@@ -40,6 +59,10 @@ type liveNode struct {
 	entry  item.Entry
 	// unlisted is set once a directory's listing has been refused.
 	unlisted atomic.Bool
+	// names is set by the first lookup in a directory that is listed.
+	names atomic.Pointer[sieve]
+	// tour is set once one of a directory's large files has been read whole, or nearly.
+	tour atomic.Pointer[tour]
 }
 
 func (n *liveNode) Entry() item.Entry { return n.entry }
@@ -77,6 +100,10 @@ func (n *liveNode) ruleOut(ctx context.Context, name string) error {
 	if n.entry.ByName || n.unlisted.Load() {
 		return nil
 	}
+	names := n.names.Load()
+	if names != nil && names.lacks(name) {
+		return item.ErrMissing
+	}
 	listing, err := n.List(ctx)
 	if item.IsRefusal(err) {
 		n.unlisted.Store(true)
@@ -84,6 +111,9 @@ func (n *liveNode) ruleOut(ctx context.Context, name string) error {
 	}
 	if err != nil {
 		return err
+	}
+	if names == nil {
+		n.names.Store(newSieve(listing))
 	}
 	if _, ok := listing.Find(name); !ok {
 		return item.ErrMissing
@@ -104,8 +134,7 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 		return items.ReadAt(ctx, item.EntryOf(path), p, int(off))
 	}
 	if n.entry.Chunks() > 1 && n.tree.streams.budget > 0 {
-		from, to := n.tree.streams.note(n, off, int64(len(p)), time.Now())
-		n.Prefetch(from, to-from)
+		n.fetchAhead(off, int64(len(p)))
 	}
 	first, last := chunkAt(off), chunkAt(off+int64(len(p))-1)
 	if first == last {
@@ -119,6 +148,57 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 		p, skip = p[len(part):], 0
 	}
 	return reads.Wait()
+}
+
+// fetchAhead notes a read of a large file, and fetches what is likely to follow.
+func (n *liveNode) fetchAhead(off, length int64) {
+	tree, dir := n.tree, n.parent
+	t := dir.tour.Load()
+	next := tree.streams.note(read{file: n, off: off, length: length, credit: t.credit(), at: time.Now()})
+	n.Prefetch(next.from, next.to-next.from)
+	if t == nil {
+		if next.whole || next.ending && off >= longRun {
+			dir.tour.CompareAndSwap(nil, newTour(tree.streams.budget/2, n.name, off+length))
+		}
+		return
+	}
+	if off == 0 {
+		t.begin(n.name)
+	}
+	if next.whole {
+		t.whole.Add(n.entry.Size)
+	}
+	if next.ending && tree.pending() < fullPipeline && t.hasRoom() && t.guessing.TryLock() {
+		go func() {
+			defer t.guessing.Unlock()
+			dir.fetchFilesAfter(n.name, t)
+		}()
+	}
+}
+
+// fetchFilesAfter fetches the starts of the directory's files that t expects to
+// follow name, until the pipeline is full. A rank will meet any failure for itself.
+func (n *liveNode) fetchFilesAfter(name string, t *tour) {
+	if n.entry.ByName || n.unlisted.Load() {
+		return
+	}
+	listing, err := n.List(n.tree.ctx)
+	if err != nil {
+		return
+	}
+	names := t.after(name, listing)
+	for _, name := range names {
+		n.tree.items.Prefetch(item.EntryOf(path.Join(n.path(), name)))
+	}
+	for _, name := range names {
+		file, err := n.Lookup(n.tree.ctx, name)
+		idle := fullPipeline - n.tree.pending()
+		if err != nil || idle <= 0 || !t.hasRoom() {
+			return
+		}
+		from, to := t.guess(name, file.Entry().Size, int64(idle))
+		file.Prefetch(from, to-from)
+	}
 }
 
 func (n *liveNode) Prefetch(off, length int64) {

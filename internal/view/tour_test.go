@@ -1,0 +1,88 @@
+package view
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// tourist reads files of a directory in which each has two chunks.
+type tourist struct {
+	*fakeItems
+	t   *testing.T
+	dir Node
+}
+
+func newTourist(t *testing.T, names ...string) tourist {
+	f, content := newFake(), make([]byte, 2*item.ChunkSize)
+	for _, name := range names {
+		f.file("/d/"+name, content)
+	}
+	return tourist{f, t, f.open(t, "/d")}
+}
+
+// read reads a file up to end, and returns the chunks of other files that this fetched.
+func (r tourist) read(name string, end int64) (guessed []item.Key) {
+	file, err := r.dir.Lookup(r.t.Context(), name)
+	require.NoError(r.t, err)
+	r.prefetched = nil
+	for off := int64(0); off < end; off += kernelRead {
+		require.NoError(r.t, file.ReadAt(r.t.Context(), make([]byte, kernelRead), off))
+		synctest.Wait()
+	}
+	for _, key := range r.prefetched {
+		if key.Kind == item.KindChunk && key.Path != "/d/"+name {
+			guessed = append(guessed, key)
+		}
+	}
+	return guessed
+}
+
+func bothChunks(names ...string) (keys []item.Key) {
+	for _, name := range names {
+		keys = append(keys, item.ChunkOf("/d/"+name, 0), item.ChunkOf("/d/"+name, 1))
+	}
+	return keys
+}
+
+func TestReadingFilesWholeFetchesTheNextOfTheirKindInProportion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newTourist(t, "a.h5", "b.h5", "c.log", "d.h5", "e.h5", "f.h5", "g.h5", "h.h5")
+		assert.Empty(t, r.read("d.h5", 2*item.ChunkSize))
+		assert.Equal(t, bothChunks("h.h5", "a.h5"), r.read("g.h5", kernelRead))
+		assert.Equal(t, bothChunks("b.h5"), r.read("a.h5", kernelRead), "a good guess makes room for another")
+		assert.Equal(t, bothChunks("e.h5"), r.read("b.h5", kernelRead))
+	})
+}
+
+func TestFilesThatAreReadInPartFetchNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newTourist(t, "a.so", "b.so", "c.so")
+		assert.Empty(t, r.read("a.so", item.ChunkSize))
+		assert.Empty(t, r.read("b.so", item.ChunkSize))
+	})
+}
+
+func TestGuessesOnlyFillThePipelineUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newTourist(t, "a", "b", "c")
+		r.read("a", 2*item.ChunkSize)
+		r.pending = fullPipeline
+		assert.Empty(t, r.read("b", kernelRead))
+		r.pending--
+		assert.Equal(t, []item.Key{item.ChunkOf("/d/c", 0)}, r.read("b", kernelRead))
+	})
+}
+
+func TestGuessesStayWithinTheBudget(t *testing.T) {
+	tour := newTour(3*item.ChunkSize, "a", 1<<30)
+	_, to := tour.guess("b", 1<<30, fullPipeline)
+	assert.EqualValues(t, 3*item.ChunkSize, to)
+	assert.False(t, tour.hasRoom())
+	tour.begin("b")
+	assert.True(t, tour.hasRoom())
+}
