@@ -20,6 +20,6 @@ func init() {
 		Use:    warm.Command + " PREFIX",
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
-		RunE:   func(_ *cobra.Command, args []string) error { return warm.Run(args[0], os.Stdin) },
+		RunE:   func(_ *cobra.Command, args []string) error { return warm.Run(args[0], os.Stdin, os.NewFile(3, "sweeps")) },
 	})
 }

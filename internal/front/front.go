@@ -45,7 +45,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err != nil {
 		return err
 	}
-	root, savedDirs, err := graft(ctx, live, local, helper.Give)
+	root, savedDirs, err := graft(ctx, live, local, helper)
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 
 // graft returns live with the job's saved snapshots grafted onto it, and
 // their directories.
-func graft(ctx context.Context, live view.Node, local job.Local, helper func(warm.Order)) (root view.Node, dirs []string, err error) {
+func graft(ctx context.Context, live view.Node, local job.Local, helper warm.Orders) (root view.Node, dirs []string, err error) {
 	files := local.Spec.Snapshots
 	snapshots := make([]*saved.Snapshot, len(files))
 	var opens errgroup.Group
@@ -89,9 +89,10 @@ func graft(ctx context.Context, live view.Node, local job.Local, helper func(war
 	// An outer tree goes first, or it would hide the trees inside it.
 	slices.SortStableFunc(snapshots, func(a, b *saved.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
 	// A sweep must not fetch what would be evicted, and so fetched again, before its use.
-	root = warm.Watch(live, "/", local.CacheSize*int64(len(local.Spec.Nodes))/2, helper)
+	root = warm.Watch(ctx, live, "/", warm.Reach{Lead: 8, Bytes: local.CacheSize * int64(len(local.Spec.Nodes)) / 2}, helper)
 	for _, s := range snapshots {
-		if root, err = view.Graft(ctx, root, s.Dir(), watch(ctx, s, local, helper)); err != nil {
+		tree := warm.Watch(ctx, s.Root(), s.Dir(), reachInto(s, local), fetchFirst{helper, sync.OnceFunc(func() { go s.FetchAll(ctx) })})
+		if root, err = view.Graft(ctx, root, s.Dir(), tree); err != nil {
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}
 		dirs = append(dirs, s.Dir())
@@ -99,18 +100,23 @@ func graft(ctx context.Context, live view.Node, local job.Local, helper func(war
 	return root, dirs, nil
 }
 
-// watch returns a snapshot's tree, warmed ahead of ranks that read it wholesale.
-// One that outgrows the cache is more likely a data set, of which each node
-// wants its own part, so it is neither swept nor fetched whole.
-func watch(ctx context.Context, s *saved.Snapshot, local job.Local, helper func(warm.Order)) view.Node {
+// reachInto returns how far a snapshot is swept. A wrong guess there costs storage
+// next to nothing. But one that outgrows the cache is more likely a data set, of
+// which each node wants its own part.
+func reachInto(s *saved.Snapshot, local job.Local) warm.Reach {
 	if s.Summary().StoredBytes > local.CacheSize {
-		return warm.Watch(s.Root(), s.Dir(), 0, helper)
+		return warm.Reach{}
 	}
-	fetchAll := sync.OnceFunc(func() { go s.FetchAll(ctx) })
-	return warm.Watch(s.Root(), s.Dir(), math.MaxInt64, func(o warm.Order) {
-		if o.Why == warm.Swept {
-			fetchAll()
-		}
-		helper(o)
-	})
+	return warm.Reach{Lead: 128, Bytes: math.MaxInt64}
+}
+
+// fetchFirst has a snapshot streamed into the node's cache once a sweep of it begins.
+type fetchFirst struct {
+	warm.Orders
+	fetch func()
+}
+
+func (f fetchFirst) Sweep(dir string) {
+	f.fetch()
+	f.Orders.Sweep(dir)
 }

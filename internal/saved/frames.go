@@ -88,6 +88,13 @@ func (c *frameCache) visit(key frameKey) (streak int, first bool) {
 	return streak, true
 }
 
+// has reports whether a frame is decoded, or on its way.
+func (c *frameCache) has(key frameKey) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.decodings[key] != nil
+}
+
 // copy copies from an offset of a frame to p, as much as both allow.
 func (c *frameCache) copy(ctx context.Context, key frameKey, p []byte, offset int) (int, error) {
 	for {
@@ -191,8 +198,7 @@ func (c *frameCache) decode(ctx context.Context, d *decoding) {
 	var buf []byte
 	d.err = d.key.snapshot.withStored(ctx, d.key.number, func(f format.Frame, stored []byte) (err error) {
 		if buf, err = c.takeBuffer(); err == nil {
-			d.data, err = f.Decode(buf, stored)
-			d.data = buf[:len(d.data)]
+			d.data, err = buf[:f.Raw], f.Decode(buf, stored)
 		}
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
@@ -34,6 +35,8 @@ type Snapshot struct {
 	manifest *format.Manifest
 	// live is the job's view of storage, or nil outside a job.
 	live view.Node
+	// reading counts the reads of the stream that are under way.
+	reading atomic.Int32
 }
 
 // Open opens the snapshot at the absolute path file in the live view whose top
@@ -111,7 +114,8 @@ func (s *Snapshot) table(ctx context.Context, b format.Block, offset int64) ([]b
 	if err := s.source.ReadAt(ctx, stored, offset); err != nil {
 		return nil, err
 	}
-	return b.Decode(nil, stored)
+	raw := make([]byte, b.Raw+format.Slack)
+	return raw[:b.Raw], b.Decode(raw, stored)
 }
 
 // Dir returns the absolute path of the directory that was saved.

@@ -47,13 +47,14 @@ func TestManyReadersShareFewBuffers(t *testing.T) {
 	readers.Wait()
 }
 
-func TestReadersInStepDecodeEachFrameOnceAndAhead(t *testing.T) {
+// readInStep has so many readers go through the first 3 MiB of a file, a page at
+// a time, and returns its storage and how many of its ranges that has to read.
+func readInStep(t *testing.T, count int) (live *liveFile, needed int) {
 	useFrames(t, newFrameCache(buffers, idleAfter))
-	content := noise(8 * item.ChunkSize)
-	f, live := openOne(t, packed(t, content, pack.Main))
-	const upTo = 3 * item.ChunkSize
+	f, live := openOne(t, packed(t, noise(8*item.ChunkSize), pack.Main))
+	const upTo, headerAndManifest = 3 * item.ChunkSize, 2
 	var readers sync.WaitGroup
-	for range 8 {
+	for range count {
 		readers.Go(func() {
 			for off := int64(0); off < upTo; off += 4096 {
 				assert.NoError(t, f.ReadAt(t.Context(), make([]byte, 4096), off))
@@ -61,15 +62,26 @@ func TestReadersInStepDecodeEachFrameOnceAndAhead(t *testing.T) {
 		})
 	}
 	readers.Wait()
-	require.Eventually(t, func() bool {
-		live.mu.Lock()
-		defer live.mu.Unlock()
-		const headerAndManifest = 2
-		return len(live.reads) == headerAndManifest+upTo/format.MaxFrame+maxDecodeAhead
-	}, time.Minute, time.Millisecond)
+	return live, headerAndManifest + upTo/format.MaxFrame
+}
+
+func TestReadersInStepDecodeEachFrameOnce(t *testing.T) {
+	live, needed := readInStep(t, 8)
+	live.mu.Lock()
+	defer live.mu.Unlock()
+	assert.GreaterOrEqual(t, len(live.reads), needed)
 	for off, reads := range live.reads {
 		assert.Equal(t, 1, reads, off)
 	}
+}
+
+func TestALoneReaderHasFramesDecodedAhead(t *testing.T) {
+	live, needed := readInStep(t, 1)
+	require.Eventually(t, func() bool {
+		live.mu.Lock()
+		defer live.mu.Unlock()
+		return len(live.reads) == needed+maxDecodeAhead
+	}, time.Minute, time.Millisecond)
 }
 
 func TestScatteredReadsDecodeNothingAhead(t *testing.T) {

@@ -11,11 +11,17 @@ import (
 // the stream in order. The live view fetches ahead of those reads in its turn.
 const maxDecodeAhead = 8
 
+// loneReads is how many reads the kernel makes at once for one reader. With more,
+// other cores are busy already, and handing frames to them only costs wake-ups.
+const loneReads = 2
+
 // storedBuffers hold frames between the source and the decoder.
 var storedBuffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
 // ReadStream fills p from an offset of the stream. The range must lie within it.
 func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error {
+	s.reading.Add(1)
+	defer s.reading.Add(-1)
 	m := s.manifest
 	first, last := m.FrameAt(offset), m.FrameAt(offset+int64(len(p))-1)
 	for i := first; i <= last; i++ {
@@ -23,7 +29,7 @@ func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error
 			s.decodeAhead(i, streak, last)
 		}
 		f := m.Frame(i)
-		n, err := frames.copy(ctx, frameKey{s, i}, p, int(offset-f.Start))
+		n, err := s.readFrame(ctx, i, p, int(offset-f.Start))
 		if err != nil {
 			return s.failure(f, err)
 		}
@@ -32,10 +38,23 @@ func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error
 	return nil
 }
 
+// readFrame copies from an offset of frame i to p, as much as both allow. The
+// kernel will not ask again for a frame that it takes whole, so that is not kept.
+func (s *Snapshot) readFrame(ctx context.Context, i int, p []byte, offset int) (int, error) {
+	key, length := frameKey{s, i}, s.manifest.Frame(i).Raw
+	if offset > 0 || len(p) < length || frames.has(key) {
+		return frames.copy(ctx, key, p, offset)
+	}
+	return length, s.withStored(ctx, i, func(f format.Frame, stored []byte) error { return f.Decode(p, stored) })
+}
+
 // decodeAhead starts on what follows frame i, for a reader who has just read the
 // streak frames before it and needs all up to last. The guess grows with the
 // streak, so less is wasted than was used.
 func (s *Snapshot) decodeAhead(i, streak, last int) {
+	if s.reading.Load() > loneReads {
+		return
+	}
 	for k := range min(max(streak-1, last-i), maxDecodeAhead, s.manifest.Frames()-1-i) {
 		frames.prepare(frameKey{s, i + 1 + k})
 	}

@@ -3,7 +3,6 @@ package warm
 import (
 	"path"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"kestrel.example/treecache/internal/imports"
@@ -18,16 +17,16 @@ const (
 	// Once directories are warmed, every trialEvery-th is still left to the
 	// ranks, since only those can show that the habit has ended.
 	trialEvery = 16
-	// Each directory that ranks find cold has up to maxLead more swept, one for
-	// every leadEvery that the habit has lasted.
-	maxLead, leadEvery = 8, 8
+	// A directory that ranks find cold earns a sweep of one more for every
+	// leadEvery that the habit has lasted.
+	leadEvery = 4
 )
 
 // A habit is how ranks have lately used the directories of a tree. It decides
 // what to warm, and does no I/O.
 type habit struct {
-	warm      func(Order)
-	sweepLeft atomic.Int64 // bytes
+	// maxLead is the most directories swept for each that ranks find cold.
+	maxLead int
 
 	mu     sync.Mutex        // guards the fields below
 	visits map[string]*visit // by directory, for all that were entered or swept
@@ -35,75 +34,55 @@ type habit struct {
 	next   int // in latest
 	// streak counts the directories entered since reading became wholesale.
 	streak int
-	// frontier holds the directories just below the visited ones, oldest first.
-	frontier []below
+	// lead is how many more directories may be swept.
+	lead int
+	// whole holds the directories that were read whole and are yet to be swept below.
+	whole []string
 }
 
-type visit struct {
-	files, read int
-	// swept says that the directory was warmed before any rank entered it, and
-	// listed that its files and subdirectories have been noted.
-	swept, listed bool
-}
+type visit struct{ files, read int }
 
 // Empty files are never read, so nearly all will do.
-func (v *visit) whole() bool { return v.swept || 8*v.read >= 7*v.files }
+func (v *visit) whole() bool { return 8*v.read >= 7*v.files }
 
-type below struct {
-	dir    string
-	parent *visit
-}
-
-// fileRead notes that a file is being read in dir, which holds names.
-func (h *habit) fileRead(dir string, names item.Listing) {
+// fileRead notes that a file is being read in dir, which holds names. It reports
+// whether to warm the rest of dir.
+func (h *habit) fileRead(dir string, names item.Listing) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if v := h.visits[dir]; v != nil {
-		v.read++
-		return
+	v, known := h.visits[dir]
+	if !known {
+		v = &visit{files: countFiles(names)}
+		h.visits[dir] = v
 	}
-	v := &visit{read: 1}
-	h.visits[dir] = v
-	h.note(v, dir, names)
+	was := v.whole()
+	if v.read++; v.whole() && !was {
+		h.whole = append(h.whole, dir)
+	}
+	if known {
+		return false
+	}
 	if h.streak++; !h.wholesale() {
-		h.streak = 0
+		h.streak, h.lead = 0, 0
 	}
 	if h.streak%trialEvery == 0 {
 		// An import reads many of these whole, and yet a small part of the tree.
 		if v.files >= tellingFiles && path.Base(dir) != imports.CacheDir {
 			h.latest[h.next], h.next = v, (h.next+1)%trials
 		}
-		return
+		return false
 	}
-	h.warm(Order{Entered, dir})
-	for lead := min(h.streak/leadEvery, maxLead); lead > 0 && len(h.frontier) > 0; h.frontier = h.frontier[1:] {
-		if next := h.frontier[0]; h.visits[next.dir] == nil && next.parent.whole() && h.sweepLeft.Load() > 0 {
-			h.visits[next.dir] = &visit{swept: true}
-			h.warm(Order{Swept, next.dir})
-			lead--
-		}
-	}
+	h.lead = min(h.lead+h.streak/leadEvery, h.maxLead)
+	return true
 }
 
-// listed notes that dir holds names.
-func (h *habit) listed(dir string, names item.Listing) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if v := h.visits[dir]; v != nil && !v.listed {
-		h.note(v, dir, names)
-	}
-}
-
-func (h *habit) note(v *visit, dir string, names item.Listing) {
-	v.listed = true
+func countFiles(names item.Listing) (files int) {
 	for _, name := range names {
-		switch name.Type {
-		case syscall.DT_REG:
-			v.files++
-		case syscall.DT_DIR:
-			h.frontier = append(h.frontier, below{path.Join(dir, name.Name), v})
+		if name.Type == syscall.DT_REG {
+			files++
 		}
 	}
+	return files
 }
 
 func (h *habit) wholesale() bool {
@@ -114,4 +93,41 @@ func (h *habit) wholesale() bool {
 		}
 	}
 	return 4*whole >= 3*trials
+}
+
+// nextWhole returns the oldest directory that was read whole, and forgets it.
+func (h *habit) nextWhole() (dir string, ok bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if ok = len(h.whole) > 0; ok {
+		dir, h.whole = h.whole[0], h.whole[1:]
+	}
+	return dir, ok
+}
+
+// A verdict is what a sweep should do at a directory.
+type verdict int
+
+const (
+	wait    verdict = iota // until ranks find another one cold
+	take                   // warm it and go on below it
+	descend                // it is warm, so only go on below it
+	avoid                  // ranks have left files in it unread
+)
+
+// judge decides about dir, which then counts as swept if it is to be taken.
+func (h *habit) judge(dir string) verdict {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch v := h.visits[dir]; {
+	case h.lead == 0:
+		return wait
+	case v == nil:
+		h.visits[dir] = &visit{}
+		h.lead--
+		return take
+	case v.whole():
+		return descend
+	}
+	return avoid
 }

@@ -1,8 +1,8 @@
 package warm
 
 import (
+	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -12,7 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Command is the subcommand that must call Run with its argument and its standard input.
+// Command is the subcommand that must call Run with its argument, its standard
+// input and its descriptor 3.
 const Command = "warm-files"
 
 // wholeWrite is the most that a pipe takes whole or not at all.
@@ -21,29 +22,32 @@ const wholeWrite = 4096
 // A Helper is the front's end of the helper process, which starts with the first
 // order and ends with the front.
 type Helper struct {
-	pipe  int
-	start func()
-	pid   atomic.Int64
+	orders, sweeps int // pipes
+	start          func()
+	pid            atomic.Int64
 }
 
 // NewHelper returns the helper for the mount on prefix.
 func NewHelper(prefix string) (*Helper, error) {
-	var ends [2]int
-	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+	var orders, sweeps [2]int
+	if err := errors.Join(unix.Pipe2(orders[:], unix.O_CLOEXEC), unix.Pipe2(sweeps[:], unix.O_CLOEXEC)); err != nil {
 		return nil, os.NewSyscallError("pipe", err)
 	}
-	h := &Helper{pipe: ends[1]}
+	h := &Helper{orders: orders[1], sweeps: sweeps[1]}
 	h.start = sync.OnceFunc(func() {
-		go func() { slog.Debug("files are no longer warmed", "because", h.run(prefix, ends[0])) }()
+		go func() { slog.Debug("files are no longer warmed", "because", h.run(prefix, orders[0], sweeps[0])) }()
 	})
-	return h, unix.SetNonblock(h.pipe, true)
+	// A directory counts as warm from when it is in the pipe, so that must be short.
+	_, err := unix.FcntlInt(uintptr(h.sweeps), unix.F_SETPIPE_SZ, wholeWrite)
+	return h, errors.Join(err, unix.SetNonblock(h.orders, true))
 }
 
-func (h *Helper) run(prefix string, orders int) error {
-	in := os.NewFile(uintptr(orders), "orders")
-	defer in.Close()
+func (h *Helper) run(prefix string, orders, sweeps int) error {
+	ordersIn, sweepsIn := os.NewFile(uintptr(orders), "orders"), os.NewFile(uintptr(sweeps), "sweeps")
+	defer ordersIn.Close()
+	defer sweepsIn.Close()
 	process := exec.Command("/proc/self/exe", Command, prefix)
-	process.Stdin = in
+	process.Stdin, process.ExtraFiles = ordersIn, []*os.File{sweepsIn}
 	if err := process.Start(); err != nil {
 		return err
 	}
@@ -51,68 +55,20 @@ func (h *Helper) run(prefix string, orders int) error {
 	return process.Wait()
 }
 
-// Give passes an order on. It drops the order rather than wait.
-func (h *Helper) Give(o Order) {
+// Give drops an order rather than wait.
+func (h *Helper) Give(o Order) { h.send(h.orders, o) }
+
+// Sweep implements Orders.
+func (h *Helper) Sweep(dir string) { h.send(h.sweeps, Order{Entered, dir}) }
+
+func (h *Helper) send(pipe int, o Order) {
 	h.start()
 	if message := o.encode(); len(message) <= wholeWrite {
-		_, _ = unix.Write(h.pipe, message)
+		_, _ = unix.Write(pipe, message) // ranks can do without
 	}
 }
 
 // Has reports whether a thread is the helper's.
 func (h *Helper) Has(thread uint32) bool {
 	return unix.Access(fmt.Sprintf("/proc/%d/task/%d", h.pid.Load(), thread), unix.F_OK) == nil
-}
-
-// Run carries out the orders that a Helper is given, until they end. Whatever it
-// cannot read, it leaves for ranks to find out about.
-func Run(prefix string, orders io.Reader) error {
-	files, err := openMounted(prefix)
-	if err != nil {
-		return err
-	}
-	// What ranks need now has readers of its own, so that it never waits for a sweep.
-	urgent, spare := files.startReaders(), files.startReaders()
-	entered, swept := files.startListers(urgent), files.startListers(spare)
-	modules, loaded := files.startImports(), files.startLoaders(urgent)
-	for o := range readOrders(orders) {
-		switch o.Why {
-		case Entered:
-			offer(entered, o.Path)
-		case Swept:
-			offer(swept, o.Path)
-		case Imported:
-			modules.Used(o.Path)
-		case Loaded:
-			offer(loaded, o.Path)
-		}
-	}
-	return nil
-}
-
-const (
-	// maxQueued is the most work that waits in one queue.
-	maxQueued = 4096
-	// workers is how many take from each queue, since any step may wait for the network.
-	workers = 4
-)
-
-// startWorkers returns a queue on whose every entry work is called.
-func startWorkers[T any](work func(T)) chan<- T {
-	queue := make(chan T, maxQueued)
-	for range workers {
-		go func() {
-			for next := range queue {
-				work(next)
-			}
-		}()
-	}
-	return queue
-}
-
-func offer[T any](queue chan<- T, v T) {
-	select {
-	case queue <- v:
-	default:
-	}
 }

@@ -32,7 +32,7 @@ func requireOpened(t *testing.T, prefix, file string, orders ...Order) {
 	for _, o := range orders {
 		pipe.Write(o.encode())
 	}
-	require.NoError(t, Run(prefix, &pipe))
+	require.NoError(t, Run(prefix, &pipe, &bytes.Buffer{}))
 	require.NoError(t, events.SetReadDeadline(time.Now().Add(time.Minute)))
 	_, err = events.Read(make([]byte, 4096))
 	require.NoError(t, err)

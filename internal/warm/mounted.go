@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -18,12 +19,10 @@ const (
 )
 
 // mounted is storage as the helper sees it, through the node's mount.
-type mounted struct{ top, null int }
+type mounted struct{ top int }
 
 func openMounted(prefix string) (m mounted, err error) {
-	if m.top, err = unix.Open(prefix, unix.O_PATH|unix.O_CLOEXEC, 0); err == nil {
-		m.null, err = unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0)
-	}
+	m.top, err = unix.Open(prefix, unix.O_PATH|unix.O_CLOEXEC, 0)
 	return m, err
 }
 
@@ -61,6 +60,19 @@ func (d descriptor) size(name string) int64 {
 	return st.Size
 }
 
+// A sink takes the bytes that are read only to be cached. It is one small buffer
+// many times over, so that a read is large and yet stays in the core's cache.
+var sinks = sync.Pool{New: func() any { return new(slices.Repeat([][]byte{make([]byte, sinkPart)}, piece/sinkPart)) }}
+
+const sinkPart = 32 << 10
+
+// discard reads a range of at most a piece.
+func (d descriptor) discard(off, length int64) {
+	sink := sinks.Get().(*[][]byte)
+	defer sinks.Put(sink)
+	_, _ = unix.Preadv(int(d), (*sink)[:(length+sinkPart-1)/sinkPart], off)
+}
+
 // A span is a piece of a file.
 type span struct {
 	path        string
@@ -74,12 +86,8 @@ func queueSpans(readers chan<- span, path string, off, length int64) {
 	}
 }
 
-// startReaders returns a queue of spans. They are sent to the null device, which
-// fills the page cache and copies nothing.
-func (m mounted) startReaders() chan<- span {
-	return startWorkers(func(s span) {
-		m.with(s.path, forReading, func(file descriptor) { _, _ = unix.Sendfile(m.null, int(file), &s.off, int(s.length)) })
-	})
+func (m mounted) read(s span) {
+	m.with(s.path, forReading, func(file descriptor) { file.discard(s.off, s.length) })
 }
 
 // list returns the names in dir, or those that it could get.
@@ -101,9 +109,9 @@ func (m mounted) list(dir string) (names item.Listing) {
 	return names
 }
 
-// startListers returns a queue of directories, whose files are given to readers.
-func (m mounted) startListers(readers chan<- span) chan<- string {
-	return startWorkers(func(path string) {
+// listFor returns a function that gives a directory's files to readers.
+func (m mounted) listFor(readers chan<- span) func(string) {
+	return func(path string) {
 		names, budget := m.list(path), int64(maxBytes)
 		m.with(path, unix.O_PATH, func(dir descriptor) {
 			for _, n := range names[:min(len(names), maxFiles)] {
@@ -112,5 +120,5 @@ func (m mounted) startListers(readers chan<- span) chan<- string {
 				queueSpans(readers, path+"/"+n.Name, 0, size)
 			}
 		})
-	})
+	}
 }

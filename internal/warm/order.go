@@ -17,8 +17,7 @@ type Reason byte
 
 // The reasons.
 const (
-	Entered  Reason = 'e' // a rank is reading a directory wholesale
-	Swept    Reason = 's' // ranks may come to a directory next
+	Entered  Reason = 'e' // a directory is being read whole
 	Imported Reason = 'i' // a compiled Python module is being read
 	Loaded   Reason = 'l' // a program or library is being read
 )

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/imports"
@@ -16,8 +17,8 @@ import (
 // The front tells of every program, library and module whose start is read, by
 // the helper too. So to have one followed, it is enough to read its first byte.
 
-// startImports returns a follower that reads the modules which Python is about to.
-func (m mounted) startImports() *imports.Follower {
+// followImports returns a follower that reads the modules which Python is about to.
+func (m mounted) followImports() *imports.Follower {
 	const knownDirs = 512
 	dirs, _ := lru.New[string, item.Listing](knownDirs) // fails only for a size below 1
 	return imports.NewFollower(importTree{m, dirs}, workers)
@@ -58,11 +59,14 @@ func (m mounted) touch(file string) bool {
 	return m.with(file, forReading, func(d descriptor) { _, _ = d.ReadAt(make([]byte, 1), 0) })
 }
 
-// startLoaders returns a queue of programs and libraries. Readers are given what
-// the loader will touch of each, and the libraries that it needs are looked for.
-func (m mounted) startLoaders(readers chan<- span) chan<- string {
-	var sought sync.Map // the loader too loads each name once
-	return startWorkers(func(file string) {
+// loadFor returns a function that gives readers what the loader will touch of a
+// program or library, and looks for the libraries that it needs.
+func (m mounted) loadFor(readers chan<- span) func(string) {
+	const mostSought = 16 // at once; a large library needs dozens
+	var sought sync.Map   // the loader too loads each name once
+	var finding errgroup.Group
+	finding.SetLimit(mostSought)
+	return func(file string) {
 		var plan loader.Plan
 		m.with(file, forReading, func(d descriptor) { plan = loader.PlanFor(d) })
 		for _, r := range plan.Touched {
@@ -71,10 +75,10 @@ func (m mounted) startLoaders(readers chan<- span) chan<- string {
 		dirs := searchPath(path.Dir(file), plan.Searched)
 		for _, name := range plan.Needed {
 			if _, known := sought.LoadOrStore(name, nil); !known && !strings.Contains(name, "/") {
-				m.find(dirs, name)
+				finding.Go(func() error { m.find(dirs, name); return nil })
 			}
 		}
-	})
+	}
 }
 
 // find touches the library of that name in the first of dirs that has one.

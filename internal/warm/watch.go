@@ -5,24 +5,34 @@ import (
 	"path"
 
 	"kestrel.example/treecache/internal/imports"
-	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/loader"
 	"kestrel.example/treecache/internal/view"
 )
 
-// Watch returns tree, whose path on storage is dir, and calls warm as ranks read it.
-// Warm must not wait. Directories that no rank has entered are warmed only until
-// sweepBytes have been read from the tree.
-func Watch(tree view.Node, dir string, sweepBytes int64, warm func(Order)) view.Node {
-	h := &habit{warm: warm, visits: map[string]*visit{}}
-	h.sweepLeft.Store(sweepBytes)
-	return &directory{Node: tree, path: dir, habit: h}
+// Orders is who does the warming.
+type Orders interface {
+	// Give does not wait.
+	Give(Order)
+	// Sweep has a directory warmed after all else, and waits while many others are due.
+	Sweep(dir string)
+}
+
+// Watch returns tree, whose path on storage is top, and gives helper orders as
+// ranks read it, until ctx ends.
+func Watch(ctx context.Context, tree view.Node, top string, reach Reach, helper Orders) view.Node {
+	s := &sweep{
+		tree: tree, top: top, helper: helper, cold: make(chan struct{}, 1), done: map[string]bool{},
+		habit: &habit{maxLead: reach.Lead, visits: map[string]*visit{}},
+	}
+	s.left.Store(reach.Bytes)
+	go s.run(ctx)
+	return &directory{Node: tree, path: top, sweep: s}
 }
 
 type directory struct {
 	view.Node
 	path  string
-	habit *habit
+	sweep *sweep
 }
 
 func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) {
@@ -31,20 +41,11 @@ func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) 
 	case err != nil:
 		return nil, err
 	case child.Entry().IsDir():
-		return &directory{Node: child, path: path.Join(d.path, name), habit: d.habit}, nil
+		return &directory{Node: child, path: path.Join(d.path, name), sweep: d.sweep}, nil
 	case d.Entry().ByName: // too large to list, let alone to warm
 		return child, nil
 	}
 	return file{child, d, name}, nil
-}
-
-// List is how the habit learns what is below a directory that is being swept.
-func (d *directory) List(ctx context.Context) (item.Listing, error) {
-	names, err := d.Node.List(ctx)
-	if err == nil {
-		d.habit.listed(d.path, names)
-	}
-	return names, err
 }
 
 type file struct {
@@ -55,20 +56,23 @@ type file struct {
 
 // ReadAt counts a file as read at its first byte, which the kernel asks for once.
 func (f file) ReadAt(ctx context.Context, p []byte, off int64) error {
-	h := f.dir.habit
-	h.sweepLeft.Add(-int64(len(p)))
-	if off == 0 {
-		if names, err := f.dir.Node.List(ctx); err == nil { // at hand since the file's lookup
-			h.fileRead(f.dir.path, names)
-		}
+	s := f.dir.sweep
+	s.left.Add(-int64(len(p)))
+	if off != 0 {
+		return f.Node.ReadAt(ctx, p, off)
+	}
+	// The listing is at hand since the file's lookup.
+	if names, err := f.dir.List(ctx); err == nil && s.habit.fileRead(f.dir.path, names) {
+		s.helper.Give(Order{Entered, f.dir.path})
+		offer(s.cold, struct{}{})
 	}
 	err := f.Node.ReadAt(ctx, p, off)
 	switch {
-	case off != 0 || err != nil:
+	case err != nil:
 	case path.Base(f.dir.path) == imports.CacheDir:
-		h.warm(Order{Imported, path.Join(f.dir.path, f.name)})
+		s.helper.Give(Order{Imported, path.Join(f.dir.path, f.name)})
 	case loader.Loads(p):
-		h.warm(Order{Loaded, path.Join(f.dir.path, f.name)})
+		s.helper.Give(Order{Loaded, path.Join(f.dir.path, f.name)})
 	}
 	return err
 }

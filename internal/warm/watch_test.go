@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -17,24 +19,26 @@ import (
 
 const filesEach, dirsEach = 8, 10
 
-// An endless is a tree in which every directory has files f0... and directories d0...
-type endless struct {
+// A regular is a tree in which every directory has files f0... and, down to some
+// depth, directories d0...
+type regular struct {
 	view.Node
-	mode uint32
+	mode  uint32
+	depth int
 }
 
-func (e endless) Entry() item.Entry                         { return item.Entry{Mode: e.mode} }
-func (endless) ReadAt(context.Context, []byte, int64) error { return nil }
+func (r regular) Entry() item.Entry                         { return item.Entry{Mode: r.mode} }
+func (regular) ReadAt(context.Context, []byte, int64) error { return nil }
 
-func (endless) Lookup(_ context.Context, name string) (view.Node, error) {
+func (r regular) Lookup(_ context.Context, name string) (view.Node, error) {
 	if name[0] == 'd' {
-		return endless{mode: syscall.S_IFDIR}, nil
+		return regular{mode: syscall.S_IFDIR, depth: r.depth - 1}, nil
 	}
-	return endless{mode: syscall.S_IFREG}, nil
+	return regular{mode: syscall.S_IFREG}, nil
 }
 
-func (endless) List(context.Context) (l item.Listing, _ error) {
-	for i := range dirsEach {
+func (r regular) List(context.Context) (l item.Listing, _ error) {
+	for i := range min(r.depth, 1) * dirsEach {
 		l = append(l, item.Name{Name: fmt.Sprint("d", i), Type: syscall.DT_DIR})
 	}
 	for i := range filesEach {
@@ -43,19 +47,29 @@ func (endless) List(context.Context) (l item.Listing, _ error) {
 	return l, nil
 }
 
-// A scene is a watched tree, and a helper that carries out each order at once.
+// noted is a helper that only notes what it is told.
+type noted struct {
+	orders []Order
+	swept  []string
+}
+
+func (n *noted) Give(o Order)     { n.orders = append(n.orders, o) }
+func (n *noted) Sweep(dir string) { n.swept = append(n.swept, dir) }
+
+// A scene is a watched tree, and a helper that warms each directory at once.
 type scene struct {
+	noted
 	t      *testing.T
 	root   view.Node
-	orders []Order
-	done   int
 	cached map[string]bool
 }
 
-func newScene(t *testing.T, sweepBytes int64) *scene {
-	s := &scene{t: t, cached: map[string]bool{}}
-	s.root = Watch(endless{mode: syscall.S_IFDIR}, "/top", sweepBytes, func(o Order) { s.orders = append(s.orders, o) })
-	return s
+func play(t *testing.T, reach Reach, act func(*scene)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scene{t: t, cached: map[string]bool{}}
+		s.root = Watch(t.Context(), regular{mode: syscall.S_IFDIR, depth: 3}, "/top", reach, s)
+		act(s)
+	})
 }
 
 func (s *scene) read(dir string, files int) {
@@ -64,7 +78,8 @@ func (s *scene) read(dir string, files int) {
 			s.cached[p] = true
 			n, err := view.Resolve(s.t.Context(), s.root, strings.TrimPrefix(p, "/top"))
 			require.NoError(s.t, err)
-			require.NoError(s.t, n.ReadAt(s.t.Context(), nil, 0))
+			require.NoError(s.t, n.ReadAt(s.t.Context(), make([]byte, 1), 0))
+			synctest.Wait()
 		}
 	}
 }
@@ -72,58 +87,73 @@ func (s *scene) read(dir string, files int) {
 // rank reads so many files in each of the directories numbered from up to end.
 func (s *scene) rank(from, end, files int) {
 	for n := from; n < end; n++ {
-		dir := "/top"
+		dir, orders, swept := "/top", len(s.orders), len(s.swept)
 		for _, digit := range fmt.Sprint(n) {
 			dir = path.Join(dir, "d"+string(digit))
 		}
 		s.read(dir, files)
-		for ; s.done < len(s.orders); s.done++ {
-			ordered, err := view.Resolve(s.t.Context(), s.root, strings.TrimPrefix(s.orders[s.done].Path, "/top"))
-			require.NoError(s.t, err)
-			_, err = ordered.List(s.t.Context())
-			require.NoError(s.t, err)
-			s.read(s.orders[s.done].Path, filesEach)
+		for _, o := range s.orders[orders:] {
+			s.read(o.Path, filesEach)
+		}
+		for _, dir := range s.swept[swept:] {
+			s.read(dir, filesEach)
 		}
 	}
 }
 
-func (s *scene) count(why Reason) (n int) {
-	for _, o := range s.orders {
-		if o.Why == why {
-			n++
-		}
-	}
-	return n
-}
+var farReach = Reach{Lead: 8, Bytes: 1 << 40}
 
 func TestRanksThatPickFilesHaveNothingWarmed(t *testing.T) {
-	s := newScene(t, 1<<40)
-	s.rank(1, 500, filesEach/2)
-	assert.Empty(t, s.orders)
+	play(t, farReach, func(s *scene) {
+		s.rank(1, 500, filesEach/2)
+		assert.Zero(t, s.noted)
+	})
 }
 
 func TestWarmingFollowsWholesaleReadingAndEndsWithIt(t *testing.T) {
-	s := newScene(t, 0)
-	s.rank(1, 200, filesEach)
-	assert.Greater(t, s.count(Entered), 170)
-	assert.Zero(t, s.count(Swept))
+	play(t, Reach{}, func(s *scene) {
+		s.rank(1, 200, filesEach)
+		assert.Greater(t, len(s.orders), 170)
+		assert.Empty(t, s.swept)
 
-	s.rank(200, 200+4*trialEvery, 1)
-	before := len(s.orders)
-	s.rank(300, 500, 1)
-	assert.Len(t, s.orders, before)
+		s.rank(200, 200+4*trialEvery, 1)
+		before := len(s.orders)
+		s.rank(300, 500, 1)
+		assert.Len(t, s.orders, before)
+	})
 }
 
 func TestASweepGetsAheadOfRanksButNotFar(t *testing.T) {
-	s := newScene(t, 1<<40)
-	s.rank(1, 1000, filesEach)
-	assert.Less(t, s.count(Entered), 300, "most directories should be warm before ranks come")
-	assert.LessOrEqual(t, s.count(Swept), maxLead*s.count(Entered))
+	play(t, farReach, func(s *scene) {
+		s.rank(1, 1000, filesEach)
+		assert.Less(t, len(s.orders), 300, "most directories should be warm before ranks come")
+		assert.LessOrEqual(t, len(s.swept), farReach.Lead*len(s.orders))
+		assert.True(t, slices.IsSorted(s.swept), "as a snapshot is laid out")
+	})
 }
 
-// An everyFile is an endless tree in which each file has the same content.
+func TestASweepStaysBelowWhatRanksHaveReadWhole(t *testing.T) {
+	play(t, farReach, func(s *scene) {
+		s.rank(3, 4, 1)
+		s.rank(10, 30, filesEach)
+		require.NotEmpty(t, s.swept)
+		for _, dir := range s.swept {
+			assert.Regexp(t, `^/top/d[12]/d./d.$`, dir)
+		}
+	})
+}
+
+func TestASweepEndsWithItsBytes(t *testing.T) {
+	play(t, Reach{Lead: 8, Bytes: 50 * filesEach}, func(s *scene) {
+		s.rank(1, 1000, filesEach)
+		assert.NotEmpty(t, s.swept)
+		assert.Less(t, len(s.swept), 50)
+	})
+}
+
+// An everyFile is a tree in which each file has the same content.
 type everyFile struct {
-	endless
+	regular
 	content string
 }
 
@@ -151,11 +181,11 @@ func TestTheHelperIsToldWhenSoftwareIsReadFromItsStart(t *testing.T) {
 		{"/lib/a.so", "INPUT(b)", 0, nil},
 		{"/__pycache__/a.pyc", "", 0, []Order{{Imported, "/__pycache__/a.pyc"}}},
 	} {
-		var orders []Order
-		root := Watch(everyFile{endless{mode: syscall.S_IFDIR}, c.content}, "/", 0, func(o Order) { orders = append(orders, o) })
+		var helper noted
+		root := Watch(t.Context(), everyFile{regular{mode: syscall.S_IFDIR}, c.content}, "/", Reach{}, &helper)
 		file, err := view.Resolve(t.Context(), root, c.file)
 		require.NoError(t, err)
 		require.NoError(t, file.ReadAt(t.Context(), make([]byte, 8), c.off))
-		assert.Equal(t, c.want, orders, c)
+		assert.Equal(t, c.want, helper.orders, c)
 	}
 }

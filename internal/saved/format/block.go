@@ -62,23 +62,23 @@ func (b Block) Check(stored []byte) error {
 	return nil
 }
 
-// Decode checks stored and decompresses it. The result lies in buf if that has
-// room for Raw bytes and Slack.
-func (b Block) Decode(buf, stored []byte) ([]byte, error) {
+// Decode checks stored and decompresses it into the first Raw bytes of buf. It is
+// faster if buf has Slack more, which it may overwrite.
+func (b Block) Decode(buf, stored []byte) error {
 	if err := b.Check(stored); err != nil {
-		return nil, err
+		return err
 	}
-	if cap(buf) < b.Raw+Slack {
-		buf = make([]byte, b.Raw+Slack)
-	}
-	raw, err := decoder().DecodeAll(stored, buf[:0:b.Raw+Slack])
+	raw, err := decoder().DecodeAll(stored, buf[:0:min(len(buf), b.Raw+Slack)])
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if len(raw) != b.Raw {
-		return nil, damaged("%d bytes where %d belong", len(raw), b.Raw)
+		return damaged("%d bytes where %d belong", len(raw), b.Raw)
 	}
-	return raw, nil
+	if len(raw) > 0 && &raw[0] != &buf[0] { // the decoder moved to memory of its own
+		copy(buf, raw)
+	}
+	return nil
 }
 
 func (b Block) append(w wire.Writer) wire.Writer {

@@ -127,8 +127,9 @@ func TestBlockMustDecodeToItsLength(t *testing.T) {
 	stored, b := Compress(make([]byte, MaxFrame))
 	for _, raw := range []int{1, MaxFrame - 1, MaxFrame + 1} {
 		b.Raw = raw
-		_, err := b.Decode(nil, stored)
-		assert.ErrorIs(t, err, ErrDamaged, raw)
+		for _, slack := range []int{0, Slack} {
+			assert.ErrorIs(t, b.Decode(make([]byte, raw+slack), stored), ErrDamaged, raw)
+		}
 	}
 }
 
@@ -146,9 +147,9 @@ func BenchmarkOpenManifest(b *testing.B) {
 		b.Run(fmt.Sprint(files), func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				raw, err := block.Decode(nil, stored)
-				require.NoError(b, err)
-				_, err = ParseManifest(raw, 10)
+				raw := make([]byte, block.Raw)
+				require.NoError(b, block.Decode(raw, stored))
+				_, err := ParseManifest(raw, 10)
 				require.NoError(b, err)
 			}
 		})
