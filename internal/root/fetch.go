@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel.example/treecache/internal/buffer"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/storage"
@@ -33,12 +34,13 @@ type fetch struct {
 	// near is the path of the nearest of those, and nearEntry its entry.
 	near      string
 	nearEntry item.Entry
+	// row is an entry's row in its directory's listing, if there is one.
+	row *item.Name
 }
 
-// A read gets a fetch's answers from storage: one, or a listing's pages.
-type read func(buf []byte) ([]item.Answer, error)
-
-var buffers = sync.Pool{New: func() any { return new(storage.NewBuffer()) }}
+// A read gets a fetch's answers from storage: one, or a listing's pages. An
+// entry's calls permit before it reads anything beyond attributes.
+type read func(buf []byte, permit func() error) ([]item.Answer, error)
 
 // obtain caches f's item, from storage only if the job has no copy.
 func (r *Root) obtain(ctx context.Context, f *fetch) error {
@@ -106,7 +108,10 @@ func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
 	one := func(a item.Answer, err error) ([]item.Answer, error) { return []item.Answer{a}, err }
 	if f.key.Kind == item.KindEntry {
 		request, err := r.entryRequest(ctx, f)
-		return func(buf []byte) ([]item.Answer, error) { return one(r.storage.Entry(r.ctx, request, buf)) }, err
+		return func(buf []byte, permit func() error) ([]item.Answer, error) {
+			request.Permit = permit
+			return one(r.storage.Entry(r.ctx, request, buf))
+		}, err
 	}
 	entry, err := f.source.Entry(ctx, f.key.Path)
 	f.near, f.nearEntry = f.key.Path, entry
@@ -114,11 +119,11 @@ func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
 	case err != nil:
 		return nil, err
 	case f.key.Kind == item.KindChunk && f.key.Index < entry.Chunks():
-		return func(buf []byte) ([]item.Answer, error) {
+		return func(buf []byte, _ func() error) ([]item.Answer, error) {
 			return one(r.storage.Chunk(r.ctx, f.key.Path, entry, f.key.Index, buf))
 		}, nil
 	case f.key == item.ListingOf(f.key.Path, 0) && entry.IsDir():
-		return func([]byte) ([]item.Answer, error) {
+		return func([]byte, func() error) ([]item.Answer, error) {
 			listing, err := r.storage.Listing(r.ctx, f.key.Path, entry, f.pin)
 			if refusal, ok := errors.AsType[*item.Refusal](err); ok {
 				return one(refusal.Answer(), nil)
@@ -151,7 +156,7 @@ func (r *Root) entryRequest(ctx context.Context, f *fetch) (storage.EntryRequest
 		if !ok {
 			return request, item.ErrMissing
 		}
-		request.Listed = &row
+		request.Listed, f.row = &row, &row
 	}
 	return request, nil
 }
@@ -185,19 +190,9 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 			return err
 		}
 	}
-	if err := r.council.Grant(r.ctx, f.key.ID(), seen); err != nil {
-		return err
-	}
-	var buf []byte // most files are far smaller than a chunk, and get just what they need
-	if f.key.Kind == item.KindChunk {
-		pooled := buffers.Get().(*[]byte)
-		defer buffers.Put(pooled)
-		buf = *pooled
-	}
-	answers, err := read(buf)
-	if errors.Is(err, storage.ErrNothingRead) {
-		r.council.Refund(f.key.ID())
-	}
+	buf := buffer.Get()
+	defer buf.Release()
+	answers, err := r.readGranted(f, read, seen, buf[:])
 	if err != nil {
 		return err
 	}
@@ -222,4 +217,31 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 		}
 	}
 	return nil
+}
+
+// readGranted reads f's answers under a grant. To look up a name that a listing
+// has is no fetch, so that goes on while the ledger decides. A directory's entry
+// takes no more than that, and is published, so it needs no grant at all.
+func (r *Root) readGranted(f *fetch, read read, seen int, buf []byte) ([]item.Answer, error) {
+	grant := sync.OnceValue(func() error { return r.council.Grant(r.ctx, f.key.ID(), seen) })
+	isDir := f.row != nil && f.row.Type == syscall.DT_DIR
+	switch {
+	case f.row == nil:
+		if err := grant(); err != nil {
+			return nil, err
+		}
+	case !isDir:
+		go func() { _ = grant() }() // asked again below
+	}
+	answers, err := read(buf, grant)
+	if isDir && err == nil {
+		return answers, nil
+	}
+	if err := grant(); err != nil {
+		return nil, err
+	}
+	if errors.Is(err, storage.ErrNothingRead) {
+		r.council.Refund(f.key.ID())
+	}
+	return answers, err
 }

@@ -1,8 +1,8 @@
 // Package root decides what is read from storage, and when. It runs in the cache
 // process of whichever node leads the ledger.
 //
-// Promise 2 rests on one rule, in obtain: storage is touched only just after the
-// ledger has granted that very fetch.
+// Promise 2 rests on one rule, in readGranted: content, names, a link's target
+// or a miss is read only just after the ledger has granted that very fetch.
 package root
 
 import (

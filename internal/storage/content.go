@@ -17,12 +17,10 @@ var pageSize = os.Getpagesize()
 
 // NewBuffer returns a buffer for Entry and Chunk, which can be used again once
 // the answer's Body is no longer needed.
-func NewBuffer() []byte { return aligned(item.ChunkSize) }
-
-func aligned(size int) []byte {
-	buf := make([]byte, size+pageSize)
+func NewBuffer() []byte {
+	buf := make([]byte, item.ChunkSize+pageSize)
 	skip := int(-uintptr(unsafe.Pointer(&buf[0])) % uintptr(pageSize))
-	return buf[skip : skip+size : skip+size]
+	return buf[skip : skip+item.ChunkSize : skip+item.ChunkSize]
 }
 
 // Chunk reads a chunk of file, the snapshot's entry for path, into buf.
@@ -36,7 +34,7 @@ func (r *Reader) Chunk(ctx context.Context, path string, file item.Entry, index 
 		}
 		return c.chunk(path, file, &got, size)
 	})
-	return answer(item.Answer{Body: got.buf[:got.n]}, err)
+	return answer(item.Answer{Body: buf[:got.n]}, err)
 }
 
 func (c *call) chunk(path string, file item.Entry, got *extent, size int) error {
@@ -81,9 +79,7 @@ type extent struct {
 func (c *call) fill(h *handle, got *extent, size int) error {
 	end := (size + pageSize - 1) / pageSize * pageSize
 	if end > len(got.buf) {
-		larger := aligned(end)
-		copy(larger, got.buf[:got.n])
-		got.buf = larger
+		return hopeless{errors.New("the buffer is too small")}
 	}
 	for got.n < size && !got.ended {
 		fd, err := h.data()

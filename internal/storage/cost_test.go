@@ -49,6 +49,24 @@ func TestEachItemCostsItsLeast(t *testing.T) {
 	assert.Equal(t, counts.Ops.Bytes, bytes)
 }
 
+func TestNothingIsReadWithoutItsPermit(t *testing.T) {
+	t.Parallel()
+	s := onStandIn(t)
+	s.write("d/file", "text")
+	s.link("d/link", "file")
+	j := s.start()
+	for _, name := range []string{"d/file", "d/link"} {
+		row, err := j.row(j.abs(name), j.stat("d"), false)
+		require.NoError(t, err)
+		request := EntryRequest{Path: j.abs(name), Parent: j.stat("d"), Listed: row, Inline: true}
+		request.Permit = func() error { return os.ErrClosed }
+		_, err = j.Entry(t.Context(), request, NewBuffer())
+		assert.ErrorIs(t, err, ErrNothingRead)
+	}
+	ops := j.server.Counts().Ops
+	assert.Zero(t, ops.Reads+ops.Readlinks)
+}
+
 func TestOneChunkBringsNoReadahead(t *testing.T) {
 	t.Parallel()
 	s := onStandIn(t)

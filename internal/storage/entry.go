@@ -27,10 +27,12 @@ type EntryRequest struct {
 	Pin bool
 	// Inline also reads a regular file of at most item.ChunkSize bytes.
 	Inline bool
+	// Permit, if set, is called before content or a link's target is read. If it
+	// fails, so does the request.
+	Permit func() error
 }
 
-// Entry answers req. An inline file's content is read into buf, or into a new
-// buffer if that is too small.
+// Entry answers req. An inline file's content is read into buf.
 func (r *Reader) Entry(ctx context.Context, req EntryRequest, buf []byte) (item.Answer, error) {
 	q := &inquiry{call: call{Reader: r, ctx: ctx}, EntryRequest: req, content: extent{buf: buf}}
 	var e item.Entry
@@ -39,8 +41,8 @@ func (r *Reader) Entry(ctx context.Context, req EntryRequest, buf []byte) (item.
 		return err
 	})
 	a := item.Answer{Meta: e.Append(nil)}
-	if e.Inline && err == nil {
-		a.Body = q.content.buf[:e.Size]
+	if e.Inline {
+		a.Body = buf[:e.Size]
 	}
 	return answer(a, err)
 }
@@ -194,6 +196,9 @@ func (q *inquiry) readContent(h *handle) (bool, error) {
 	if st := h.seen; !q.Inline || !st.IsFile() || st.Size > item.ChunkSize || !q.old(st.Ctime) {
 		return false, nil
 	}
+	if err := q.permitted(); err != nil {
+		return false, err
+	}
 	err := q.fill(h, &q.content, int(h.seen.Size))
 	if isDenial(err) {
 		return false, nil
@@ -206,6 +211,9 @@ func (q *inquiry) readLink(h *handle) error {
 	if !h.seen.IsSymlink() || q.target != "" {
 		return nil
 	}
+	if err := q.permitted(); err != nil {
+		return err
+	}
 	if err := q.spend(); err != nil {
 		return err
 	}
@@ -215,6 +223,16 @@ func (q *inquiry) readLink(h *handle) error {
 		return q.failed("read the link", h, err)
 	}
 	q.target, q.delivered = string(buf[:n]), true
+	return nil
+}
+
+func (q *inquiry) permitted() error {
+	if q.Permit == nil {
+		return nil
+	}
+	if err := q.Permit(); err != nil {
+		return hopeless{err}
+	}
 	return nil
 }
 

@@ -174,7 +174,9 @@ func (j *job) ask(name string, pin bool) (item.Entry, error) {
 			return item.Entry{}, err
 		}
 	}
-	a, err := j.Entry(context.Background(), req, nil)
+	buf := testBuffers.Get().(*[item.ChunkSize]byte)
+	defer testBuffers.Put(buf)
+	a, err := j.Entry(context.Background(), req, buf[:])
 	if err != nil {
 		return item.Entry{}, err
 	}
