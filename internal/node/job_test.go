@@ -30,6 +30,7 @@ type testJob struct {
 	*testing.T
 	spec    *job.Spec
 	file    string
+	names   []string // of file, which its chunks are read through in turn
 	content []byte
 	nodes   []*testNode
 	lives   []*node // every cache process that there has been
@@ -46,12 +47,17 @@ type testNode struct {
 
 const testCacheSize = 2 * store.MinSize
 
-// planJob returns a job that has yet to start.
-func planJob(t *testing.T, nodes, chunks int) *testJob {
+// planJob returns a job that has yet to start. Each of links is the suffix of another name for its file.
+func planJob(t *testing.T, nodes, chunks int, links ...string) *testJob {
 	t.Parallel()
 	j := &testJob{T: t, file: filepath.Join(t.TempDir(), "input"), content: make([]byte, chunks*item.ChunkSize)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(j.content)
 	require.NoError(t, os.WriteFile(j.file, j.content, 0o600))
+	j.names = []string{j.file}
+	for _, suffix := range links {
+		require.NoError(t, os.Link(j.file, j.file+suffix))
+		j.names = append(j.names, j.file+suffix)
+	}
 	pins := []string{filepath.Dir(j.file)}
 	j.spec = &job.Spec{
 		Key: job.NewKey(), Instant: storage.Instant(pins, job.DefaultSkew), Skew: job.DefaultSkew, Pins: pins,
@@ -161,7 +167,9 @@ func (j *testJob) root() (root *testNode) {
 	return root
 }
 
-func (j *testJob) chunk(index int) item.Key { return item.ChunkOf(j.file, uint32(index)) }
+func (j *testJob) chunk(index int) item.Key {
+	return item.ChunkOf(j.names[index%len(j.names)], uint32(index))
+}
 
 // read reads a chunk as a rank of n would, and checks its bytes.
 func (j *testJob) read(n *testNode, index int) error {

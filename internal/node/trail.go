@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 
 	"kestrel.example/treecache/internal/item"
@@ -11,6 +12,8 @@ const (
 	maxSteps = 8192
 	// A node is on the trail at a step if its ranks have taken so many of the last few.
 	convincingSteps, recentSteps = 12, 16
+	// Those must be of so many files, since reading one through says nothing of the next.
+	convincingFiles = 4
 	// These bound what is fetched beyond that step, and so what a change of ways wastes.
 	maxStepsAhead = 128
 	maxBytesAhead = 64 << 20
@@ -69,17 +72,24 @@ func (t *trail) take(id item.ID) []item.Key {
 		return nil
 	}
 	t.steps[at].taken = true
-	taken := 0
-	for _, s := range t.steps[max(at+1-recentSteps, 0) : at+1] {
-		if s.taken {
-			taken++
-		}
-	}
-	if taken < convincingSteps {
+	if !convincing(t.steps[max(at+1-recentSteps, 0) : at+1]) {
 		return nil
 	}
 	t.next = place + 1
 	return t.ahead()
+}
+
+func convincing(recent []step) bool {
+	taken, files := 0, make([]string, 0, recentSteps)
+	for _, s := range recent {
+		if !s.taken {
+			continue
+		}
+		if taken++; !slices.Contains(files, s.key.Path) {
+			files = append(files, s.key.Path)
+		}
+	}
+	return taken >= convincingSteps && len(files) >= convincingFiles
 }
 
 // ahead returns the steps within reach of next that have yet to be fetched.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,7 @@ const (
 	reach = 20
 )
 
-func stepAt(place int) item.Key { return item.ChunkOf("/file", uint32(place)) }
+func stepAt(place int) item.Key { return item.EntryOf("/" + strconv.Itoa(place)) }
 
 func stepsAt(from, to int) (keys []item.Key) {
 	for place := from; place < to; place++ {
@@ -66,6 +67,18 @@ func TestRanksThatUseAQuarterOfATrailFetchLittleOfTheRest(t *testing.T) {
 		}
 	}
 	require.Less(t, fetched, steps/100)
+}
+
+func TestReadingOneFileThroughFetchesNothingOfTheNext(t *testing.T) {
+	const chunks = 100
+	tr := laidTrail(0)
+	for i := range uint32(chunks) {
+		tr.extend(item.ChunkOf("/input", i), stepSize)
+	}
+	tr.lay(0, reach)
+	for i := range uint32(chunks) {
+		require.Empty(t, tr.take(item.ChunkOf("/input", i).ID()))
+	}
 }
 
 func TestATrailForgetsItsOldestSteps(t *testing.T) {
