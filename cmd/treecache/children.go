@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"runtime/debug"
 
 	"kestrel.example/treecache/internal/front"
 	"kestrel.example/treecache/internal/host"
@@ -49,8 +48,6 @@ func runCache(in host.Inheritance) error {
 	if err != nil {
 		return err
 	}
-	// The heap is mostly buffers, which are cheap to collect and dear to hold twice.
-	debug.SetGCPercent(40)
 	return node.Run(context.Background(), in.Local, in.Cache, l)
 }
 
