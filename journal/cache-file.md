@@ -32,9 +32,34 @@ Evicting a whole segment means raising its epoch. Index rows of the old epoch st
 out to be just what keepers needed: a bounded memory of "this was here once", which sends a node to a
 keeper and not up the tree.
 
+## An index in levels
+
+The first index was one hash table of up to 40 MiB, with buckets of 16 rows. It had two faults.
+
+- The search for kept items read all of it, so an idle node showed 40 MiB more. Even without that, 6,000 items
+  touch about 4,500 of its pages.
+- A full bucket lost a row, even a last copy's. One node refetched an item, with no fault, at about 385,000 items
+  in a million rows.
+
+Remembering which buckets had been written would have cured the first, and a choice of two buckets would have put
+off the second. Seven tables in series do both. An item takes the first empty row of its seven buckets, and the first
+table is 1/256 of the whole. The final table takes no last copies, so there is always a row to overwrite that is not
+one, and a keeper whose index is full says that it has no room. In the test, that first happens with over three
+quarters of all rows taken.
+
+An idle node now has 0.4 MiB of its index resident. The file-backed peak of a node on `import`, most of which is now
+the program, fell from 86 to 24 MiB.
+
+## Marks in place of hiding
+
+The root used to hide what it had guessed, so that its own front had to ask and the first use could be counted. That
+cost those ranks a round trip for each item. Now the row has a mark, and the front reports a marked item after
+reading it. The front does not clear the mark itself: a write to a mapped page can block on the disk, or fault on a full one.
+
 ## What it costs
 
-- The index takes 2% of the cache, up to 40 MiB, and shows as file-backed memory in both processes.
+- The index takes 4% of the cache, up to 80 MiB. Only the levels in use become resident.
 - Eviction is first in, first out within a class. The kernel's page cache above it is what favours hot files.
-- A bucket has 16 rows. With more than about one item for each 4 KiB of cache, rows are overwritten
-  before their segments are, and those items count as evicted.
+- There is a row for each KiB of cache, and at most two million. Past that, rows are overwritten before their
+  segments are, and those items count as evicted.
+- A stretch of the index that is zeroed by damage also hides the items that had spilled past it.

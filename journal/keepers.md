@@ -48,6 +48,27 @@ to keep them. On real machines it still lost two items for good, probably becaus
 together. A root that reaches under a third of the job now makes no third fetch. The price is errors for such items in
 a job that really has lost two thirds of its nodes.
 
+## One route for a spare, and a count of copies
+
+A chunk's spare used to be forewarned by one call, so that it came through the tree, and then offered by another.
+Large entries had no forewarning, so they often crossed the network twice. Now the offer of any large item carries
+its key. The extra copies of a third fetch were made by the root alone, and wore away unnoticed as disks were lost.
+They are now a mark on the copy and a count in `mend`.
+
+## Batching was not worth building
+
+Keeping costs each item a relayed call and an offer, and a profile full of wake-ups made those look dear. As an upper
+bound, a trial build did no keeping at all for items of up to 64 KiB. On 16 nodes of one busy machine, with `stack` of
+4,000 files, 100 MB and no misses, two runs each:
+
+| | seconds | CPU seconds of all cache processes | of the root's |
+|---|---|---|---|
+| as it is | 7.11, 7.14 | 40.5, 41.0 | 6.6, 6.7 |
+| no keeping | 7.16, 7.10 | 37.4, 37.6 | 6.6, 6.6 |
+
+A batch could save only part of that 8%. And at 800 items a second on 7 stripes, it would have to wait half a second
+to hold four items for one keeper, with the root shielding them meanwhile.
+
 ## A limit that remains
 
 If all ranks reread an evicted input in the same order, they all turn to one keeper at a time until
