@@ -16,16 +16,19 @@ func init() {
 		perHost, port int
 	)
 	c := &cobra.Command{
-		Use:   "plan --hosts FILE --out JOBFILE [flags]",
+		Use:   "plan --hosts FILE --out JOBFILE [flags] [-- COMMAND...]",
 		Short: "Write the file from which each machine starts its part of a job",
 		Long: `Fix a job's key, nodes and snapshot instant in a file that only you can read.
 Give it to "treecache node" on each host. Plan afresh for each job: storage is
-served as it was when the job was planned.
+served as it was when the job was planned. COMMAND is what ranks will run. It is
+not started here: its paths are pinned, and its Python imports are fetched early.
 
 This is for launchers of your own. "treecache run" does it for you.`,
 		Example: `  treecache plan --hosts hosts.txt --path /projects/env --out job.treecache`,
-		Args:    cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(c *cobra.Command, command []string) error {
+			if len(command) > 0 && c.ArgsLenAtDash() != 0 {
+				return fmt.Errorf("unexpected argument %q: the ranks' command goes after --", command[0])
+			}
 			hosts, err := hostlist.ReadFile(hostFile)
 			if err != nil {
 				return err
@@ -33,7 +36,7 @@ This is for launchers of your own. "treecache run" does it for you.`,
 			if most := job.MaxNodes / len(hosts); perHost < 1 || perHost > most {
 				return fmt.Errorf("--nodes-per-host must be from 1 to %d, not %d", most, perHost)
 			}
-			spec, err := flags.plan(nodesOn(hosts, perHost), nil)
+			spec, err := flags.plan(nodesOn(hosts, perHost), command)
 			if err != nil {
 				return err
 			}

@@ -16,7 +16,7 @@ import (
 
 // A job file is the magic, the Spec's fields, and a CRC of both.
 const (
-	magic        = "treecache job 1\n"
+	magic        = "treecache job 2\n"
 	maxFileBytes = 64 << 20
 )
 
@@ -146,5 +146,5 @@ func (s *Spec) numbers() []*int {
 }
 
 func (s *Spec) lists() []*[]string {
-	return []*[]string{&s.Pins, &s.Paths, &s.Hints, &s.Preloads, &s.Snapshots, &s.SavedDirs, &s.InPlace}
+	return []*[]string{&s.Pins, &s.Paths, &s.Hints, &s.Preloads, &s.Snapshots, &s.SavedDirs, &s.InPlace, &s.Imports}
 }

@@ -39,6 +39,8 @@ type Spec struct {
 	SavedDirs []string
 	// InPlace are absolute paths that ranks see through the cache without a prefix.
 	InPlace []string
+	// Imports are the Python modules that the ranks' command line says they will import.
+	Imports []string
 	// Order is the absolute path of an earlier launch's recorded order, or "".
 	Order string
 

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"kestrel.example/treecache/internal/imports"
 )
 
 // Limits on a job's settings.
@@ -66,6 +68,7 @@ func Plan(nodes []Address, o Options) (*Spec, error) {
 	}
 	s.Pins = distinct(slices.Concat(pins, impliedPins(cwd, o.Command, o.Environ)))
 	s.Hints = distinct(slices.Concat(s.Paths, projectDirs(cwd, o.Command)))
+	s.Imports = imports.OfCommand(o.Command)
 	s.Instant = o.Instant(s.Pins, s.Skew)
 	return s, nil
 }

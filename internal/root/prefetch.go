@@ -66,6 +66,7 @@ func (r *Root) replay(top view.Node, file string) error {
 
 // prefetch starts what the job's spec says is worth fetching early.
 func (r *Root) prefetch() {
+	r.imports.Expect(r.spec.Imports)
 	top, err := view.Live(r.ctx, r.through(item.Ahead))
 	if err != nil {
 		return
