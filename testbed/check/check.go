@@ -53,11 +53,17 @@ type judge struct {
 	buf []byte
 	// firstMiss is when each missing path was first answered with ENOENT.
 	firstMiss map[string]record.Time
+	// inodes and files hold the first pairing of each file with an inode number.
+	inodes map[*world.Entry]uint64
+	files  map[uint64]*world.Entry
 }
 
 // Run checks every call and count.
 func Run(e Evidence) Report {
-	j := &judge{Evidence: e, Report: newReport(e), firstMiss: map[string]record.Time{}}
+	j := &judge{
+		Evidence: e, Report: newReport(e), firstMiss: map[string]record.Time{},
+		inodes: map[*world.Entry]uint64{}, files: map[uint64]*world.Entry{},
+	}
 	for _, c := range e.Calls {
 		if first, seen := j.firstMiss[c.Path]; c.Err == "ENOENT" && (!seen || c.End < first) {
 			j.firstMiss[c.Path] = c.End
@@ -90,8 +96,13 @@ func (j *judge) judgeTime(c record.Call) {
 	}
 }
 
+// subject returns the path that c is about, once symlinks are followed.
+func (j *judge) subject(c record.Call) string {
+	return j.World.Resolve(c.Path, c.Op != record.Readlink)
+}
+
 func (j *judge) judgeAnswer(c record.Call) {
-	truth := j.World.Lookup(c.Path)
+	truth := j.World.Lookup(j.subject(c))
 	j.Checked[NoErrorIfWell]++
 	if truth != nil {
 		j.Checked[NoFalseMiss]++
@@ -153,15 +164,18 @@ func (j *judge) changeExcusing(c record.Call) record.Kind {
 	if c.Err != "ESTALE" && c.Err != "EFAULT" {
 		return ""
 	}
+	subject := j.subject(c)
+	truth := j.World.Lookup(subject)
 	for _, e := range j.Timeline {
 		if e.Kind.Harm() != record.Change || c.End < e.Start-skewSeconds {
 			continue
 		}
 		renamed := e.Kind != record.Rewrite
 		switch dir := path.Dir(e.Path); {
-		case c.Path == e.Path, path.Dir(c.Path) == e.Path,
-			renamed && c.Path == dir && c.Op == record.List,
-			renamed && path.Dir(c.Path) == dir && j.World.Lookup(c.Path) == nil:
+		case subject == e.Path, path.Dir(subject) == e.Path,
+			truth != nil && slices.Contains(truth.Paths, e.Path), // it is the same file
+			renamed && subject == dir && c.Op == record.List,
+			renamed && path.Dir(subject) == dir && truth == nil:
 			return e.Kind
 		}
 	}
@@ -178,6 +192,24 @@ func (j *judge) differs(c record.Call, truth *world.Entry) string {
 		return fmt.Sprintf("its %d names are not storage's %d", c.Size, len(truth.Names))
 	case c.Op == record.Stat && (c.Size != truth.Size || c.Mode != syscall.S_IFREG|0o644 || c.ModTime != standin.SeededTime.UnixNano()):
 		return fmt.Sprintf("size %d, mode %o and time %d are not storage's", c.Size, c.Mode, c.ModTime)
+	case c.Op == record.Stat:
+		return j.inodeDiffers(c, truth)
+	case c.Op == record.Readlink && (c.Sum != record.SumOf([]byte(truth.Target)) || c.Size != int64(len(truth.Target)) || c.Mode&syscall.S_IFMT != syscall.S_IFLNK):
+		return fmt.Sprintf("it is not a symlink to %q of that size", truth.Target)
+	}
+	return ""
+}
+
+// inodeDiffers holds each file to one inode number of its own, under all its names and on all nodes.
+func (j *judge) inodeDiffers(c record.Call, truth *world.Entry) string {
+	if j.inodes[truth] == 0 && j.files[c.Ino] == nil {
+		j.inodes[truth], j.files[c.Ino] = c.Ino, truth
+	}
+	switch links := max(1, len(truth.Paths)); {
+	case c.Nlink != uint64(links):
+		return fmt.Sprintf("it has %d links where storage has %d", c.Nlink, links)
+	case j.files[c.Ino] != truth:
+		return fmt.Sprintf("inode number %d is another file's, or not the one that this file has had", c.Ino)
 	}
 	return ""
 }

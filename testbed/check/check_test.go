@@ -63,6 +63,16 @@ func TestEachPlantedViolationIsCaughtAndNothingElse(t *testing.T) {
 	changed := func(kind record.Kind, path string, at record.Time) []record.Event {
 		return []record.Event{{Kind: kind, Path: path, Start: at, End: at}}
 	}
+	stat := func(path string, size int64, ino, nlink uint64) record.Call {
+		return record.Call{Op: record.Stat, Path: path, Size: size, Mode: 0o100644, ModTime: standin.SeededTime.UnixNano(), Ino: ino, Nlink: nlink}
+	}
+	readlink := func(target string, size int64) record.Call {
+		return record.Call{Op: record.Readlink, Path: g.Symlink, Mode: 0o120777, Size: size, Sum: record.SumOf([]byte(target))}
+	}
+	by := func(path string, c record.Call) record.Call {
+		c.Path = path
+		return c
+	}
 	type calls = []record.Call
 
 	for name, c := range map[string]struct {
@@ -71,40 +81,52 @@ func TestEachPlantedViolationIsCaughtAndNothingElse(t *testing.T) {
 		counts   standin.Counts
 		want     Promise
 	}{
-		"right bytes":                  {calls: calls{read(data, "")}},
-		"one wrong byte":               {calls: calls{read(append([]byte{^data[0]}, data[1:]...), "")}, want: RightBytes},
-		"silent truncation":            {calls: calls{read(data[:4096], "")}, want: RightBytes},
-		"bytes past the end":           {calls: calls{read(append(data[:file.Size:file.Size], 0), "")}, want: RightBytes},
-		"right bytes, then an error":   {calls: calls{read(data[:4096], "EIO")}, timeline: on(record.Cut, 1, 90, 0)},
-		"wrong bytes on a sick node":   {calls: calls{read(data[1:4097], "EIO")}, timeline: on(record.Cut, 1, 90, 0), want: RightBytes},
-		"new bytes after a rewrite":    {calls: calls{read(make([]byte, file.Size), "")}, timeline: changed(record.Rewrite, file.Path, 90), want: RightBytes},
-		"wrong attributes":             {calls: calls{call(record.Stat, file.Path, "")}, want: RightBytes},
-		"wrong names":                  {calls: calls{call(record.List, g.Dir, "")}, want: RightBytes},
-		"three fetches with a fault":   {counts: standin.Counts{Files: map[string]int{"f": 3}}, timeline: on(record.Crash, 0, 1, 2)},
-		"four fetches":                 {counts: standin.Counts{Files: map[string]int{"f": 4}}, timeline: on(record.Crash, 0, 1, 2), want: FewFetches},
-		"four misses":                  {counts: standin.Counts{Missing: map[string]int{"f": 4}}, timeline: on(record.Crash, 0, 1, 2), want: FewFetches},
-		"two fetches with no fault":    {counts: standin.Counts{Listings: map[string]int{"d": 2}}, want: FewFetches},
-		"slow call":                    {calls: calls{slow}, timeline: on(record.Cut, 1, 90, 0), want: Deadline},
-		"call that never returned":     {calls: calls{hung}, want: Deadline},
-		"slow call of a paused rank":   {calls: calls{slow}, timeline: on(record.Pause, 1, 101, 111)},
-		"slow call, another paused":    {calls: calls{slow}, timeline: on(record.Pause, 2, 101, 111), want: Deadline},
-		"missing path found":           {calls: calls{call(record.Stat, g.Absent, "")}, timeline: changed(record.Create, g.Absent, 90), want: SameMiss},
-		"miss forgotten":               {calls: calls{earlierMiss, call(record.Stat, g.Absent, "ESTALE")}, timeline: changed(record.Create, g.Absent, 90), want: SameMiss},
-		"miss that was never proved":   {calls: calls{call(record.Stat, g.Absent, "ESTALE")}, timeline: changed(record.Delete, file.Path, 90)},
-		"write accepted":               {calls: calls{call(record.Write, file.Path, "")}, want: NoWrites},
-		"write refused":                {calls: calls{call(record.Write, file.Path, "EROFS")}},
-		"ENOENT on a sick node":        {calls: calls{read(nil, "ENOENT")}, timeline: on(record.Cut, 1, 90, 0), want: NoFalseMiss},
-		"ENOENT after a delete":        {calls: calls{read(nil, "ENOENT")}, timeline: changed(record.Delete, file.Path, 90), want: NoFalseMiss},
-		"error, fault elsewhere":       {calls: calls{read(nil, "EIO")}, timeline: on(record.Cut, 2, 90, 0), want: NoErrorIfWell},
-		"error long after recovery":    {calls: calls{read(nil, "EIO")}, timeline: on(record.Cut, 1, 80, 90), want: NoErrorIfWell},
-		"wait that outlasts an outage": {calls: calls{gaveUp}, timeline: on(record.StorageFail, 0, 99, 102), want: NoErrorIfWell},
-		"error after a restart":        {calls: calls{read(nil, "EIO")}, timeline: on(record.Crash, 1, 90, 99), want: NoErrorIfWell},
-		"error, cache process killed":  {calls: calls{read(nil, "EIO")}, timeline: on(record.KillCache, 1, 100, 101), want: NoErrorIfWell},
-		"error in a short stall":       {calls: calls{read(nil, "EIO")}, timeline: on(record.StorageStall, 0, 95, 105), want: NoErrorIfWell},
-		"error in a long stall":        {calls: calls{read(nil, "EIO")}, timeline: on(record.StorageStall, 0, 70, 105)},
-		"ESTALE after a swap":          {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Swap, path.Dir(file.Path), 90)},
-		"ESTALE before the change":     {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Rewrite, file.Path, 110), want: NoErrorIfWell},
-		"ESTALE for a sibling":         {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Delete, sibling.Path, 90), want: NoErrorIfWell},
+		"right bytes":                   {calls: calls{read(data, "")}},
+		"one wrong byte":                {calls: calls{read(append([]byte{^data[0]}, data[1:]...), "")}, want: RightBytes},
+		"silent truncation":             {calls: calls{read(data[:4096], "")}, want: RightBytes},
+		"bytes past the end":            {calls: calls{read(append(data[:file.Size:file.Size], 0), "")}, want: RightBytes},
+		"right bytes, then an error":    {calls: calls{read(data[:4096], "EIO")}, timeline: on(record.Cut, 1, 90, 0)},
+		"wrong bytes on a sick node":    {calls: calls{read(data[1:4097], "EIO")}, timeline: on(record.Cut, 1, 90, 0), want: RightBytes},
+		"new bytes after a rewrite":     {calls: calls{read(make([]byte, file.Size), "")}, timeline: changed(record.Rewrite, file.Path, 90), want: RightBytes},
+		"wrong attributes":              {calls: calls{call(record.Stat, file.Path, "")}, want: RightBytes},
+		"wrong names":                   {calls: calls{call(record.List, g.Dir, "")}, want: RightBytes},
+		"three fetches with a fault":    {counts: standin.Counts{Files: map[string]int{"f": 3}}, timeline: on(record.Crash, 0, 1, 2)},
+		"four fetches":                  {counts: standin.Counts{Files: map[string]int{"f": 4}}, timeline: on(record.Crash, 0, 1, 2), want: FewFetches},
+		"four misses":                   {counts: standin.Counts{Missing: map[string]int{"f": 4}}, timeline: on(record.Crash, 0, 1, 2), want: FewFetches},
+		"two fetches with no fault":     {counts: standin.Counts{Listings: map[string]int{"d": 2}}, want: FewFetches},
+		"slow call":                     {calls: calls{slow}, timeline: on(record.Cut, 1, 90, 0), want: Deadline},
+		"call that never returned":      {calls: calls{hung}, want: Deadline},
+		"slow call of a paused rank":    {calls: calls{slow}, timeline: on(record.Pause, 1, 101, 111)},
+		"slow call, another paused":     {calls: calls{slow}, timeline: on(record.Pause, 2, 101, 111), want: Deadline},
+		"missing path found":            {calls: calls{call(record.Stat, g.Absent, "")}, timeline: changed(record.Create, g.Absent, 90), want: SameMiss},
+		"miss forgotten":                {calls: calls{earlierMiss, call(record.Stat, g.Absent, "ESTALE")}, timeline: changed(record.Create, g.Absent, 90), want: SameMiss},
+		"miss that was never proved":    {calls: calls{call(record.Stat, g.Absent, "ESTALE")}, timeline: changed(record.Delete, file.Path, 90)},
+		"write accepted":                {calls: calls{call(record.Write, file.Path, "")}, want: NoWrites},
+		"write refused":                 {calls: calls{call(record.Write, file.Path, "EROFS")}},
+		"ENOENT on a sick node":         {calls: calls{read(nil, "ENOENT")}, timeline: on(record.Cut, 1, 90, 0), want: NoFalseMiss},
+		"ENOENT after a delete":         {calls: calls{read(nil, "ENOENT")}, timeline: changed(record.Delete, file.Path, 90), want: NoFalseMiss},
+		"error, fault elsewhere":        {calls: calls{read(nil, "EIO")}, timeline: on(record.Cut, 2, 90, 0), want: NoErrorIfWell},
+		"error long after recovery":     {calls: calls{read(nil, "EIO")}, timeline: on(record.Cut, 1, 80, 90), want: NoErrorIfWell},
+		"wait that outlasts an outage":  {calls: calls{gaveUp}, timeline: on(record.StorageFail, 0, 99, 102), want: NoErrorIfWell},
+		"error after a restart":         {calls: calls{read(nil, "EIO")}, timeline: on(record.Crash, 1, 90, 99), want: NoErrorIfWell},
+		"error, cache process killed":   {calls: calls{read(nil, "EIO")}, timeline: on(record.KillCache, 1, 100, 101), want: NoErrorIfWell},
+		"error in a short stall":        {calls: calls{read(nil, "EIO")}, timeline: on(record.StorageStall, 0, 95, 105), want: NoErrorIfWell},
+		"error in a long stall":         {calls: calls{read(nil, "EIO")}, timeline: on(record.StorageStall, 0, 70, 105)},
+		"ESTALE after a swap":           {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Swap, path.Dir(file.Path), 90)},
+		"ESTALE before the change":      {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Rewrite, file.Path, 110), want: NoErrorIfWell},
+		"right links":                   {calls: calls{by(g.Symlink, read(data, "")), by(g.Alias+"/file1", read(data, "")), readlink("file1", 5), call(record.Stat, g.Dangling, "ENOENT")}},
+		"wrong target":                  {calls: calls{readlink("file2", 5)}, want: RightBytes},
+		"symlink of the wrong size":     {calls: calls{readlink("file1", 0)}, want: RightBytes},
+		"dangling symlink missing":      {calls: calls{call(record.Readlink, g.Dangling, "ENOENT")}, want: NoFalseMiss},
+		"dangling symlink followed":     {calls: calls{call(record.Stat, g.Dangling, "")}, timeline: changed(record.Create, g.Absent, 90), want: SameMiss},
+		"hard links share an inode":     {calls: calls{stat(sibling.Path, sibling.Size, 7, 2), stat(g.HardLink, sibling.Size, 7, 2)}},
+		"hard links apart":              {calls: calls{stat(sibling.Path, sibling.Size, 7, 2), stat(g.HardLink, sibling.Size, 8, 2)}, want: RightBytes},
+		"two files share an inode":      {calls: calls{stat(sibling.Path, sibling.Size, 7, 2), stat(file.Path, file.Size, 7, 1)}, want: RightBytes},
+		"wrong count of links":          {calls: calls{stat(g.HardLink, sibling.Size, 7, 1)}, want: RightBytes},
+		"ESTALE by another name":        {calls: calls{call(record.Stat, g.HardLink, "ESTALE")}, timeline: changed(record.Rewrite, sibling.Path, 90)},
+		"ESTALE through a symlink":      {calls: calls{by(g.Symlink, read(nil, "ESTALE"))}, timeline: changed(record.Rewrite, file.Path, 90)},
+		"ESTALE for the symlink itself": {calls: calls{call(record.Readlink, g.Symlink, "ESTALE")}, timeline: changed(record.Delete, file.Path, 90), want: NoErrorIfWell},
+		"ESTALE for a sibling":          {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Delete, sibling.Path, 90), want: NoErrorIfWell},
 	} {
 		t.Run(name, func(t *testing.T) {
 			got := broken(Run(Evidence{w, c.calls, c.timeline, c.counts}))

@@ -42,6 +42,13 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 	"cut-out":    {1, breaking(record.CutOut)},
 	"firewall":   {1, breaking(record.Firewall)},
 	"partition":  {2, (*play).partition},
+
+	"council":       {1, (*play).killCouncil},
+	"bad-disk":      {1, breaking(record.BadDisk)},
+	"bad-root-disk": {1, breakingRoot(record.BadDisk)},
+	"mount-hang":    {1, breakingRoot(record.MountHang)},
+	"mount-fail":    {1, breakingRoot(record.MountFail)},
+	"halves":        {0, (*play).halves}, // only ever a job's long fault
 }}
 
 // The light deck leaves every node healthy.
@@ -137,6 +144,15 @@ func (p *play) claim(node int) bool {
 	}
 	p.claimed = append(p.claimed, m)
 	return true
+}
+
+// insistOn claims the machine of a node, once no other play has it.
+func (p *play) insistOn(node int) *rig.Machine {
+	m := p.rig.MachineOf(node)
+	for !slices.Contains(p.claimed, m) && !p.claim(node) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return m
 }
 
 func (p *play) release() {

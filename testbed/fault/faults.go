@@ -49,6 +49,12 @@ func inject(kind record.Kind, m *rig.Machine) (rig.Undo, error) {
 		return func() error { m.Signal(unix.SIGCONT); return nil }, nil
 	case record.FillDisk:
 		return m.Fill()
+	case record.BadDisk:
+		return m.FailWrites(), nil
+	case record.MountHang:
+		return m.BreakMount(standin.Stall), nil
+	case record.MountFail:
+		return m.BreakMount(standin.Fail), nil
 	case record.Cut:
 		return rig.Drop(m.Inbound(), m.Outbound())
 	case record.CutIn:
@@ -73,20 +79,55 @@ func (p *play) undoLater(undo rig.Undo, err error) error {
 }
 
 func breaking(kind record.Kind) func(*play) error {
-	return func(p *play) error {
-		m := p.victims(1)[0]
-		e := p.event(kind, m)
-		err := p.undoLater(inject(kind, m))
-		if errors.Is(err, errNoProcess) {
-			return nil
-		}
-		return p.end(e, err)
-	}
+	return func(p *play) error { return p.hit(kind, p.victims(1)[0]) }
 }
 
-// partition cuts off up to a third of the machines, which can still reach each other.
+func breakingRoot(kind record.Kind) func(*play) error {
+	return func(p *play) error { return p.hit(kind, p.insistOn(p.shape.Load().root)) }
+}
+
+func (p *play) hit(kind record.Kind, m *rig.Machine) error {
+	e := p.event(kind, m)
+	err := p.undoLater(inject(kind, m))
+	if errors.Is(err, errNoProcess) {
+		return nil
+	}
+	return p.end(e, err)
+}
+
+// killCouncil crashes most of the ledger's members at once.
+func (p *play) killCouncil() error {
+	members := slices.Clone(p.shape.Load().members)
+	p.rng.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
+	for _, node := range members[:len(members)/2+1] {
+		p.insistOn(node)
+	}
+	err := p.crash(record.Crash, p.claimed)
+	if err == nil { // the deck's gap is for recruiting, which starts with the new root
+		_, err = p.survey(p.ctx, nil)
+	}
+	return err
+}
+
+// halves cuts off half of the machines, and leaves the root and its council with the rest.
+func (p *play) halves() error {
+	members := p.shape.Load().members
+	for _, i := range p.rng.Perm(len(p.rig.Machines)) {
+		m := p.rig.Machines[i]
+		if 2*len(p.claimed) < len(p.rig.Machines) && !slices.ContainsFunc(m.Nodes, func(n int) bool { return slices.Contains(members, n) }) {
+			p.insistOn(m.Nodes[0])
+		}
+	}
+	return p.cutOff(p.claimed)
+}
+
+// partition cuts off up to a third of the machines.
 func (p *play) partition() error {
-	side := p.victims(1 + p.rng.IntN(max(1, len(p.rig.Machines)/3)))
+	return p.cutOff(p.victims(1 + p.rng.IntN(max(1, len(p.rig.Machines)/3))))
+}
+
+// cutOff leaves the machines of side able to reach only each other.
+func (p *play) cutOff(side []*rig.Machine) error {
 	var flows []rig.Flow
 	for _, in := range side {
 		for _, out := range p.rig.Machines {
@@ -142,12 +183,9 @@ func (p *play) killRoots() (err error) {
 	const replacement = 3 * time.Second
 	var events []record.Event
 	for len(events) < min(4, len(p.rig.Machines)/3) && p.left() > calm && err == nil {
-		root := p.shape.Load().root
-		for !p.claim(root) {
-			time.Sleep(10 * time.Millisecond)
-		}
-		events = append(events, p.event(record.Crash, p.rig.MachineOf(root)))
-		if err = p.rig.MachineOf(root).Kill(); err == nil {
+		root := p.insistOn(p.shape.Load().root)
+		events = append(events, p.event(record.Crash, root))
+		if err = root.Kill(); err == nil {
 			_, err = p.survey(p.ctx, p.claimed)
 		}
 		time.Sleep(replacement)

@@ -18,6 +18,8 @@ type shape struct {
 	root int
 	// interior is the node, other than the root, with the most descendants.
 	interior int
+	// members are the nodes that keep the ledger.
+	members []int
 }
 
 // shapeOf returns false unless s has exactly one root.
@@ -25,6 +27,9 @@ func shapeOf(s status.Job) (shape, bool) {
 	var found shape
 	roots, most := 0, -1
 	for _, n := range s.Nodes {
+		if n.Ledger {
+			found.members = append(found.members, n.Node)
+		}
 		if n.Root {
 			found.root = n.Node
 			roots++

@@ -63,6 +63,29 @@ func TestJobsOfOneOrTwoNodesOutliveTheirProcesses(t *testing.T) {
 	both.Wait()
 }
 
+// Each fault lasts longer than a read may wait.
+func TestAnUnwellRootCostsHealthyNodesNoError(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	var all sync.WaitGroup
+	for fault, kind := range map[string]string{"bad-root-disk": "bad-disk", "mount-hang": "mount-hang", "mount-fail": "mount-fail"} {
+		all.Go(func() {
+			out, err := tcfault("run", "--nodes", "5", "--seconds", "14", "--rest", "50ms", "--only", "none", "--long", fault)
+			assert.NoError(t, err, out)
+			assert.Contains(t, out, "faults: ["+kind+":1]")
+		})
+	}
+	all.Wait()
+}
+
+func TestAJobOutlivesRestartsOfMostOfItsCouncil(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	out, err := tcfault("run", "--nodes", "5", "--seconds", "18", "--rest", "50ms", "--only", "council")
+	require.NoError(t, err, out)
+	assert.Contains(t, out, "faults: [crash:")
+}
+
 // The product is wrapped so that its ranks are sent straight to storage.
 func TestHarnessFailsAProductThatBypassesItsCache(t *testing.T) {
 	needRoot(t)

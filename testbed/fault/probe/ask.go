@@ -72,7 +72,10 @@ func (a *asker) ask(question record.Call) record.Call {
 		var st unix.Stat_t
 		if err = a.timed(func() error { return unix.Stat(path, &st) }); err == nil {
 			a.call.Size, a.call.Mode, a.call.ModTime = st.Size, st.Mode, st.Mtim.Nano()
+			a.call.Ino, a.call.Nlink = st.Ino, uint64(st.Nlink) //nolint:unconvert // it has 32 bits on arm64
 		}
+	case record.Readlink:
+		err = a.readlink(path)
 	case record.Write:
 		err = a.timed(func() error { return writes[question.How](path) })
 	}
@@ -156,6 +159,19 @@ func (a *asker) readMapped(fd int, buf []byte) (err error) {
 	}()
 	a.call.Size = int64(copy(buf, data))
 	return nil
+}
+
+func (a *asker) readlink(path string) error {
+	var st unix.Stat_t
+	if err := a.timed(func() error { return unix.Lstat(path, &st) }); err != nil {
+		return err
+	}
+	a.call.Size, a.call.Mode = st.Size, st.Mode
+	return a.timed(func() error {
+		n, err := unix.Readlink(path, a.buf)
+		a.call.Sum = record.SumOf(a.buf[:max(n, 0)])
+		return err
+	})
 }
 
 func (a *asker) list(fd int) error {

@@ -65,17 +65,23 @@ func (p picker) pick() record.Call {
 }
 
 func (p picker) pickLive(g world.Group) record.Call {
-	f := g.Files[p.rng.IntN(len(g.Files))]
-	switch p.rng.IntN(6) {
+	i := p.rng.IntN(len(g.Files))
+	f := g.Files[i]
+	f.Path = p.oneOf(f.Path, []string{g.HardLink, g.Symlink, path.Join(g.Alias, path.Base(f.Path))}[i])
+	switch p.rng.IntN(7) {
 	case 0:
-		return p.miss(g.Absent)
+		return p.miss(p.oneOf(g.Absent, g.Dangling))
 	case 1:
-		return record.Call{Op: record.List, Path: g.Dir}
+		return record.Call{Op: record.List, Path: p.oneOf(g.Dir, g.Alias)}
 	case 2:
 		return record.Call{Op: record.Stat, Path: f.Path}
+	case 3:
+		return record.Call{Op: record.Readlink, Path: p.oneOf(g.Alias, g.Symlink, g.Dangling)}
 	}
 	return p.read(f, p.rng.Int64N(f.Size))
 }
+
+func (p picker) oneOf(paths ...string) string { return paths[p.rng.IntN(len(paths))] }
 
 func (p picker) miss(name string) record.Call {
 	if p.rng.IntN(2) == 0 {

@@ -21,6 +21,9 @@ const (
 	Crash     Kind = "crash"
 	PowerLoss Kind = "power-loss"
 	FillDisk  Kind = "fill-disk"
+	BadDisk   Kind = "bad-disk"
+	MountHang Kind = "mount-hang"
+	MountFail Kind = "mount-fail"
 
 	Cut       Kind = "cut"
 	CutIn     Kind = "cut-in"
@@ -56,7 +59,8 @@ const (
 
 var harms = map[Kind]Harm{
 	KillCache: Harmless, StopCache: Harmless, StopFront: Harmless, FillDisk: Harmless, SlowLink: Harmless,
-	KillFront: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy,
+	MountHang: Harmless, MountFail: Harmless,
+	KillFront: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy, BadDisk: Unhealthy,
 	Cut: Unhealthy, CutIn: Unhealthy, CutOut: Unhealthy, Firewall: Unhealthy, Partition: Unhealthy,
 	StorageStall: Outage, StorageFail: Outage, StorageAway: Outage,
 	Rewrite: Change, Delete: Change, Create: Change, Swap: Change,

@@ -34,6 +34,8 @@ const (
 	Stat  Op = "stat"
 	List  Op = "list"
 	Write Op = "write"
+	// Readlink is an lstat, for the size, and then the link's target.
+	Readlink Op = "readlink"
 )
 
 // Pending is the Err of a call that was recorded because it had not returned in time.
@@ -59,10 +61,12 @@ type Call struct {
 	Err string `json:"err,omitempty"`
 	// Size is the bytes read, the file's size, or the number of names.
 	Size int64 `json:"size,omitempty"`
-	// Sum is the SumOf the bytes or the SumOfNames.
+	// Sum is the SumOf the bytes or of the target, or the SumOfNames.
 	Sum     uint64 `json:"sum,omitempty"`
 	Mode    uint32 `json:"mode,omitempty"`
 	ModTime int64  `json:"mtime_ns,omitempty"`
+	Ino     uint64 `json:"ino,omitempty"`
+	Nlink   uint64 `json:"nlink,omitempty"`
 }
 
 // SumOf returns the digest by which data is recorded.

@@ -91,3 +91,17 @@ func (m *Machine) Fill() (Undo, error) {
 	}
 	return func() error { return os.Remove(f.Name()) }, nil
 }
+
+// FailWrites makes the writes of m's cache processes fail, but for the start of
+// each file, which leaves them their logs.
+func (m *Machine) FailWrites() Undo {
+	const spared = 256 << 10
+	pids := m.children(CacheProcess)
+	limit := func(size uint64) {
+		for _, pid := range pids {
+			_ = unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil) // it may just have ended
+		}
+	}
+	limit(spared)
+	return func() error { limit(unix.RLIM_INFINITY); return nil }
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -51,12 +52,25 @@ func (m *Machine) command(ctx context.Context, argv ...string) *exec.Cmd {
 	return exec.CommandContext(ctx, "nsenter", slices.Concat([]string{"-t", strconv.Itoa(m.holder), "-m", "-n"}, argv)...)
 }
 
-func (m *Machine) build(storage *standin.Server) error {
+// client is the machine's name to the stand-in.
+func (m *Machine) client() string { return fmt.Sprint("machine", m.Number) }
+
+// BreakMount has storage treat this machine alone in the given mode.
+func (m *Machine) BreakMount(mode standin.Mode) Undo {
+	m.rig.storage.SetClientMode(m.client(), mode)
+	return func() error { m.rig.storage.SetClientMode(m.client(), standin.Up); return nil }
+}
+
+func (m *Machine) build() error {
 	client := m.path("client")
 	if err := errors.Join(os.MkdirAll(client, 0o755), m.makeDisk()); err != nil {
 		return err
 	}
-	if _, err := standin.Mount(storage.Addr(), client, standin.MountOptions{Name: fmt.Sprint("machine", m.Number)}); err != nil {
+	if _, err := standin.Mount(m.rig.storage.Addr(), client, standin.MountOptions{Name: m.client()}); err != nil {
+		return err
+	}
+	// A node that inherited the mount's device would, when the sandbox ends, wait for itself to answer.
+	if err := unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
 		return err
 	}
 	holder := exec.Command("sleep", "infinity")
@@ -160,13 +174,18 @@ const (
 	FrontProcess = "front-process"
 )
 
+// children returns that process of each of the machine's nodes.
+func (m *Machine) children(which string) []int {
+	return slices.DeleteFunc(m.processes(), func(pid int) bool {
+		argv, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		return !strings.Contains(string(argv), "\x00"+which+"\x00")
+	})
+}
+
 // SignalChild signals that process of each of the machine's nodes, and says whether there was any.
 func (m *Machine) SignalChild(which string, sig unix.Signal) (found bool) {
-	for _, pid := range m.processes() {
-		argv, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-		if strings.Contains(string(argv), "\x00"+which+"\x00") {
-			found = unix.Kill(pid, sig) == nil || found
-		}
+	for _, pid := range m.children(which) {
+		found = unix.Kill(pid, sig) == nil || found
 	}
 	return found
 }

@@ -54,6 +54,7 @@ type Config struct {
 type Rig struct {
 	Config
 	Machines []*Machine
+	storage  *standin.Server
 	number   int
 	dir      string
 }
@@ -68,7 +69,7 @@ func TempDir() (string, error) { return os.MkdirTemp(scratch, "") }
 func New(c Config, storage *standin.Server) (*Rig, error) {
 	rigs++
 	c.PerMachine = max(1, c.PerMachine)
-	r := &Rig{Config: c, number: rigs}
+	r := &Rig{Config: c, storage: storage, number: rigs}
 	var err error
 	if r.dir, err = TempDir(); err != nil {
 		return nil, err
@@ -81,7 +82,7 @@ func New(c Config, storage *standin.Server) (*Rig, error) {
 		for slot := range c.PerMachine {
 			m.Nodes = append(m.Nodes, number*c.PerMachine+slot)
 		}
-		if err := m.build(storage); err != nil {
+		if err := m.build(); err != nil {
 			return nil, fmt.Errorf("build machine %d: %w", number, err)
 		}
 		r.Machines = append(r.Machines, m)

@@ -22,6 +22,9 @@ type Group struct {
 	Files []seeded.File
 	// Absent is a missing path in Dir that a change may bring into being.
 	Absent string
+	// Alias is a symlink to Dir, beside it. In Dir, Symlink leads to the second file
+	// and Dangling to Absent, and HardLink is another name of the first file.
+	Alias, Symlink, Dangling, HardLink string
 }
 
 const twinSuffix = ".twin"
@@ -33,7 +36,10 @@ func (w *World) Group(g int) Group {
 	if g%4 == 0 {
 		sizes[2] = standin.MaxRead + 70_000 // so that a change can fall between two reads
 	}
-	group := Group{Dir: dir, Absent: dir + "/absent"}
+	group := Group{
+		Dir: dir, Absent: dir + "/absent", Alias: path.Dir(dir) + "/current",
+		Symlink: dir + "/symlink", Dangling: dir + "/dangling", HardLink: dir + "/hardlink",
+	}
 	for i, size := range sizes {
 		group.Files = append(group.Files, w.liveFile(fmt.Sprintf("%s/file%d", dir, i), size))
 	}
@@ -68,6 +74,11 @@ func (w *World) Build(top string) error {
 			return err
 		}
 		if err := write(top, f); err != nil {
+			return err
+		}
+	}
+	for _, l := range w.liveLinks() {
+		if err := l.make(top); err != nil {
 			return err
 		}
 	}

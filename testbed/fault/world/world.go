@@ -37,11 +37,14 @@ type World struct {
 	entries func() map[string]*Entry
 }
 
-// An Entry is a regular file, or a directory if IsDir is set.
+// An Entry is a regular file, a directory if IsDir is set, or a symlink if Target is.
 type Entry struct {
 	seeded.Content
-	IsDir bool
-	Names []string
+	IsDir  bool
+	Names  []string
+	Target string
+	// Paths are all those of a file that has more than one.
+	Paths []string
 }
 
 // New lays out a world.
@@ -72,7 +75,7 @@ func File(tree *seeded.Tree, i int) seeded.File {
 	return f
 }
 
-// Lookup returns what is at a path, or nil if it is missing.
+// Lookup returns what is at a path, or nil if it is missing. It follows no symlink.
 func (w *World) Lookup(p string) *Entry { return w.entries()[p] }
 
 func (w *World) index() map[string]*Entry {
@@ -96,6 +99,14 @@ func (w *World) index() map[string]*Entry {
 	}
 	for _, f := range w.liveFiles() {
 		add(f.Path, &Entry{Content: f.Content})
+	}
+	for _, l := range w.liveLinks() {
+		e := &Entry{Target: l.target}
+		if l.hard {
+			e = entries[l.leadsTo()]
+			e.Paths = []string{l.leadsTo(), l.path}
+		}
+		add(l.path, e)
 	}
 	return entries
 }
