@@ -118,7 +118,8 @@ func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case f.key.Kind == item.KindChunk && f.key.Index < entry.Chunks():
+	// An inline file has a chunk too, for a node whose entry a revived ledger has forgotten to be bare.
+	case f.key.Kind == item.KindChunk && entry.IsFile() && int64(f.key.Index)*item.ChunkSize < entry.Size:
 		return func(buf []byte, _ func() error) ([]item.Answer, error) {
 			return one(r.storage.Chunk(r.ctx, f.key.Path, entry, f.key.Index, buf))
 		}, nil
@@ -148,17 +149,16 @@ func (r *Root) entryRequest(ctx context.Context, f *fetch) (storage.EntryRequest
 		return request, &item.Refusal{Errno: syscall.ENOTDIR}
 	}
 	f.near, f.nearEntry = path.Dir(f.key.Path), parent.entry
-	name := path.Base(f.key.Path)
-	// A source file that is pinned is the job's script, which Python does read.
-	request.Parent, request.Inline = parent.entry, parent.inline(name) || slices.Contains(r.spec.Pins, f.key.Path)
 	if parent.listed {
-		row, ok := parent.names.Find(name)
+		row, ok := parent.names.Find(path.Base(f.key.Path))
 		if !ok {
 			return request, item.ErrMissing
 		}
 		request.Listed, f.row = &row, &row
 	}
-	return request, nil
+	request.Parent = parent.entry
+	request.Inline, err = r.inline(ctx, f, parent)
+	return request, err
 }
 
 func (r *Root) laneOf(f *fetch) lane {
@@ -178,6 +178,13 @@ func (r *Root) laneOf(f *fetch) lane {
 // fetch waits its turn, is granted the fetch after the seen earlier ones, reads,
 // and caches the answers.
 func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
+	if f.key.Kind == item.KindChunk && f.urgency == item.Ahead {
+		leave, err := r.inflow.enter(ctx)
+		if err != nil {
+			return err
+		}
+		defer leave()
+	}
 	leave, err := r.queue.enter(ctx, r.laneOf(f))
 	if err != nil {
 		return err
@@ -192,9 +199,13 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	}
 	buf := buffer.Get()
 	defer buf.Release()
+	began := time.Now()
 	answers, err := r.readGranted(f, read, seen, buf[:])
 	if err != nil {
 		return err
+	}
+	if len(answers[0].Body) == item.ChunkSize {
+		r.inflow.timed(time.Since(began))
 	}
 	r.fetches.Add(1)
 	if seen > 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
 )
 
@@ -29,7 +30,20 @@ type guesser struct {
 	// all, of them used. They leave out Python packages, many of which are
 	// used whole by an import that takes a small part of the tree.
 	begun, finished int
+	// inOrder counts the latest uses that followed their listings, in any directories.
+	inOrder int
+	manner  manner
 }
+
+// A manner is what ranks do with the small files that they look up. The root
+// cannot see a read of inline content, so it finds out by leaving some bare.
+type manner uint8
+
+const (
+	unknown  manner = iota
+	glancing        // they go through names in order, as ls -lR and du do, and have read none since
+	reading         // they have been seen to read; this is for good
+)
 
 // usage is what has become of one directory's files.
 type usage struct {
@@ -58,6 +72,13 @@ func (g *guesser) used(p string, names item.Listing) []string {
 		u.streak, u.ahead = 0, 0
 	}
 	u.last = place
+	if g.inOrder++; u.streak == 0 || u.python {
+		g.inOrder = 0
+	}
+	// Once a sweep runs, it would leave far too many bare before a rank read one.
+	if g.inOrder > convincing && g.manner == unknown && !g.wholesale() {
+		g.manner = glancing
+	}
 	if u.telling() && u.used == u.files {
 		g.finished++
 	}
@@ -75,10 +96,26 @@ func (g *guesser) used(p string, names item.Listing) []string {
 	return nil
 }
 
+// read notes the first use of a chunk.
+func (g *guesser) read() {
+	if g.manner == glancing {
+		g.manner = reading
+	}
+}
+
+// wanted notes that a rank waits for the entry at p, and returns the paths that
+// need not wait until it has come.
+func (g *guesser) wanted(p string, names item.Listing) []string {
+	if row, ok := names.Find(path.Base(p)); !ok || !mayBeFile(row) || !g.wholesale() {
+		return nil
+	}
+	return g.usage(path.Dir(p), names).rest(path.Dir(p), names)
+}
+
 // rest returns more of a directory that is being used whole, in any order.
 func (u *usage) rest(dir string, names item.Listing) (paths []string) {
 	if u.guessed == 0 {
-		u.first = u.last
+		u.first = max(u.last, 0)
 	}
 	for ; u.guessed < min(len(names), u.used+guessWindow); u.guessed++ {
 		paths = append(paths, path.Join(dir, names[(u.first+u.guessed)%len(names)].Name))
@@ -108,8 +145,8 @@ func (u *usage) telling() bool { return u.files > 1 && !u.python }
 func (g *guesser) usage(dir string, names item.Listing) *usage {
 	u := g.dirs[dir]
 	if u == nil {
-		_, compiled := names.Find(bytecodeDir)
-		u = &usage{last: -1, python: compiled || path.Base(dir) == bytecodeDir}
+		_, compiled := names.Find(imports.CacheDir)
+		u = &usage{last: -1, python: compiled || path.Base(dir) == imports.CacheDir}
 		for _, n := range names {
 			if mayBeFile(n) {
 				u.files++

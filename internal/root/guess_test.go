@@ -71,3 +71,34 @@ func TestAfterAFewWholeDirectoriesTheNextIsGuessedAtItsFirstFile(t *testing.T) {
 	}
 	require.Equal(t, []string{"/next/b", "/next/sub", "/next/a"}, g.used("/next/b", names))
 }
+
+func TestTheRestOfADirectoryNeedNotWaitForItsFirstFile(t *testing.T) {
+	g, names := guesser{dirs: map[string]*usage{}}, listing("a", "b")
+	for _, dir := range numbered(convincing) {
+		require.Empty(t, g.wanted("/"+dir+"/b", names))
+		g.used("/"+dir+"/b", names)
+		g.used("/"+dir+"/a", names)
+	}
+	require.Equal(t, []string{"/next/a", "/next/b"}, g.wanted("/next/b", names))
+	require.Empty(t, g.used("/next/b", names))
+}
+
+func TestNamesTakenInOrderAreAGlanceUntilOneIsRead(t *testing.T) {
+	g, names := guesser{dirs: map[string]*usage{}}, numbered(100)
+	g.read() // the program itself
+	use := func(places ...int) manner {
+		for _, i := range places {
+			g.used("/d/"+names[i], listing(names...))
+		}
+		return g.manner
+	}
+	require.Equal(t, unknown, use(50, 0, 70, 20, 90, 1))
+	require.Equal(t, glancing, use(2, 3, 4, 5))
+	g.read()
+	require.Equal(t, reading, use(6, 7, 8, 9, 10, 11))
+}
+
+func TestRanksRoamWhenTheyListFarMoreThanTheyUse(t *testing.T) {
+	require.True(t, (&guesser{listings: 30, files: 3}).roaming())
+	require.False(t, (&guesser{listings: 700, files: 4000}).roaming())
+}

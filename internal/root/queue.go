@@ -55,7 +55,8 @@ func (q *queue) limit(l lane) int {
 		// Once ranks have stopped waiting, a margin against jitter costs nothing.
 		return min(q.pace.limit()+min(q.sinceDemand/calmFetches, q.calls/8), q.limit(imminent))
 	default:
-		return max(min(q.pace.limit(), q.limit(likely)), q.calls/6)
+		// While ranks take most of a tree, it matters more that storage never idles.
+		return min(q.pace.limit()+q.calls/8, q.limit(likely))
 	}
 }
 

@@ -7,7 +7,6 @@ package root
 
 import (
 	"context"
-	"path"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -47,6 +46,7 @@ type Root struct {
 	cache   Cache
 	storage *storage.Reader
 	queue   *queue
+	inflow  *inflow
 	dirs    *lru.Cache[string, *directory]
 	record  record
 	guesses *guesses
@@ -65,7 +65,7 @@ func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cac
 	dirs, _ := lru.New[string, *directory](knownDirs) // fails only for a size below 1
 	queue := newQueue(spec.StorageCalls)
 	r := &Root{
-		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: queue, guesses: newGuesses(),
+		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: queue, inflow: newInflow(spec.StorageCalls), guesses: newGuesses(),
 		storage: storage.NewReader(storage.Config{
 			Instant: spec.Instant, Skew: spec.Skew, OpsPerSecond: spec.StorageOps,
 			ManyMachines: spec.ManyMachines(), Timed: queue.timed,
@@ -84,6 +84,9 @@ func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) er
 	}
 	if key == item.Start {
 		return r.start(ctx)
+	}
+	if key.Kind == item.KindEntry && urgency == item.Demand {
+		r.wantedEntry(key.Path)
 	}
 	return r.obtain(ctx, &fetch{key: key, urgency: urgency, source: r.through(urgency)})
 }
@@ -127,17 +130,6 @@ func (r *Root) directory(ctx context.Context, from source, dir string) (*directo
 	}
 	r.dirs.Add(dir, d)
 	return d, nil
-}
-
-// bytecodeDir is where Python keeps the compiled files of a directory.
-const bytecodeDir = "__pycache__"
-
-// inline reports whether to read a small file along with its attributes, which
-// saves an operation if it is read and wastes one if it is not. Python only
-// looks at the attributes of a source file that has been compiled.
-func (d *directory) inline(name string) bool {
-	_, compiled := d.names.Find(bytecodeDir)
-	return !compiled || path.Ext(name) != ".py"
 }
 
 // Status returns the root's counters.

@@ -46,6 +46,7 @@ func (g *guesses) noteUsed(key item.Key) {
 	_, guessed := g.unused[key.ID()]
 	delete(g.unused, key.ID())
 	if key.Kind == item.KindChunk {
+		g.guesser.read()
 		if g.chunksUsed++; guessed {
 			g.chunksAhead--
 		}
@@ -57,7 +58,14 @@ func (g *guesses) noteUsed(key item.Key) {
 func (g *guesses) wantsChunks(count uint32) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return count <= mostGuessedChunks && g.guesser.wholesale() && g.chunksAhead+int(count) <= chunkLead*g.chunksUsed
+	return count <= mostGuessedChunks && g.guesser.wholesale() && g.guesser.manner != glancing &&
+		g.chunksAhead+int(count) <= chunkLead*g.chunksUsed
+}
+
+func (g *guesses) glancing() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.guesser.manner == glancing
 }
 
 func (g *guesses) account() (fetched, unused int64) {
@@ -102,6 +110,17 @@ func (r *Root) usedEntry(p string) {
 	if row, _ := parent.names.Find(path.Base(p)); mayBeFile(row) {
 		g.fileSweep.add(dir, parent.names)
 		r.advance(&g.fileSweep)
+	}
+}
+
+// wantedEntry guesses from a rank's wait for p.
+func (r *Root) wantedEntry(p string) {
+	if parent, ok := r.dirs.Get(path.Dir(p)); ok {
+		r.guesses.mu.Lock()
+		defer r.guesses.mu.Unlock()
+		for _, next := range r.guesses.guesser.wanted(p, parent.names) {
+			go r.guess(next, item.Guess)
+		}
 	}
 }
 
