@@ -139,9 +139,13 @@ func (n *Node) open() error {
 }
 
 func (n *Node) release() error {
+	// The kernel takes about as long to free the cache's pages as the mount's.
+	var freeing sync.WaitGroup
+	defer freeing.Wait()
+	_ = os.Remove(n.Dir.Cache()) // the home's release reports what is left
+	freeing.Go(func() { _ = n.cache.Close() })
 	n.namespace.Close()
-	_ = n.cache.Close() // either may be nil
-	_ = n.listener.Close()
+	_ = n.listener.Close() // it may be nil
 	return n.home.release()
 }
 

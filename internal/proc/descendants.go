@@ -2,9 +2,12 @@ package proc
 
 import (
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // SignalDescendants signals every descendant of this program that is not spared,
@@ -12,13 +15,20 @@ import (
 func SignalDescendants(sig syscall.Signal) int {
 	reaping.Lock()
 	defer reaping.Unlock()
-	childrenOf := make(map[int][]int)
+	var pids []int
 	entries, _ := os.ReadDir("/proc")
 	for _, e := range entries {
 		if pid, err := strconv.Atoi(e.Name()); err == nil && !spared(pid) {
-			if parent, ok := parentOf(pid); ok {
-				childrenOf[parent] = append(childrenOf[parent], pid)
-			}
+			pids = append(pids, pid)
+		}
+	}
+	if !slices.ContainsFunc(pids, isChild) { // the usual end of a job, and far cheaper to tell
+		return 0
+	}
+	childrenOf := make(map[int][]int)
+	for _, pid := range pids {
+		if parent, ok := parentOf(pid); ok {
+			childrenOf[parent] = append(childrenOf[parent], pid)
 		}
 	}
 	found := childrenOf[os.Getpid()]
@@ -32,6 +42,10 @@ func SignalDescendants(sig syscall.Signal) int {
 func spared(pid int) bool {
 	p, ok := children.Load(pid)
 	return ok && p.(*Process).spared
+}
+
+func isChild(pid int) bool {
+	return unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil) == nil
 }
 
 // parentOf reads status and not stat, which would wait for a stranger that is
