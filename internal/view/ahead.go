@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// maxWindow covers the 32 reads that the root has open on storage, which end
-	// in any order, and twice as many in the trees.
-	maxWindow = 96 << 20
+	// quickWindow just fills storage and the trees. Beyond it a window only rides
+	// out late chunks, which is worth less, so it grows at half the reader's pace.
+	quickWindow, maxWindow = 24 << 20, 96 << 20
 	// A stream's window is so many times what it has read, which bounds what is
 	// wasted on it. A reader that starts at the start mostly goes on to the end.
 	growth, growthFromStart = 2, 8
@@ -47,7 +47,7 @@ type streams struct {
 type read struct {
 	file        *liveNode
 	off, length int64
-	// credit is how much of the file's siblings has been read whole.
+	// credit is what a stream from the start inherits from the files read before it.
 	credit int64
 	at     time.Time
 }
@@ -71,13 +71,17 @@ func (ss *streams) note(r read) (next outlook) {
 	// One read in the middle of a file is no stream: a page fault looks the same.
 	evidence, factor := before.bytes, int64(growth)
 	if s.start == 0 {
-		evidence, factor = s.bytes+r.credit, growthFromStart
+		evidence, factor = s.bytes, growthFromStart
 	}
 	if evidence < minRun {
 		return next
 	}
+	if s.start == 0 {
+		evidence += r.credit
+	}
 	share := max(ss.budget/ss.rivals(s, r.at), item.ChunkSize)
-	from, to := max(s.fetched, chunkEnd(s.end)), min(chunkEnd(s.end+min(evidence*factor, maxWindow, share)), size)
+	window := min(evidence*factor, quickWindow+evidence/2, maxWindow, share)
+	from, to := max(s.fetched, chunkEnd(s.end)), min(chunkEnd(s.end+window), size)
 	if from < to {
 		next.from, next.to, s.fetched = from, to, to
 	}

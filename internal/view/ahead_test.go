@@ -35,8 +35,9 @@ func readInOrder(t *testing.T, ss *streams, file *liveNode, off, end int64, now 
 func TestTheWindowGrowsWithTheStreamUpToItsLimit(t *testing.T) {
 	ss, file, now := &streams{budget: 1 << 30}, hugeFile(), time.Now()
 	assert.EqualValues(t, 2<<20, readInOrder(t, ss, file, 0, kernelRead, now))
-	assert.EqualValues(t, 100<<20+maxWindow, readInOrder(t, ss, file, kernelRead, 100<<20, now))
-	assert.Equal(t, file.entry.Size, readInOrder(t, ss, file, 100<<20, file.entry.Size, now))
+	assert.EqualValues(t, 30<<20+quickWindow, readInOrder(t, ss, file, kernelRead, 20<<20, now))
+	assert.EqualValues(t, 200<<20+maxWindow, readInOrder(t, ss, file, 20<<20, 200<<20, now))
+	assert.Equal(t, file.entry.Size, readInOrder(t, ss, file, 200<<20, file.entry.Size, now))
 }
 
 func TestScatteredReadsFetchNothingAhead(t *testing.T) {

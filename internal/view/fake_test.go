@@ -90,7 +90,18 @@ func (f *fakeItems) Prefetch(key item.Key) {
 	f.prefetched = append(f.prefetched, key)
 }
 
-func (f *fakeItems) Pending() int { return f.pending }
+// Pending takes it that no prefetched chunk has arrived.
+func (f *fakeItems) Pending() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	pending := f.pending
+	for _, key := range f.prefetched {
+		if key.Kind == item.KindChunk {
+			pending++
+		}
+	}
+	return pending
+}
 
 // open returns the live view's node at p, and forgets what that asked for.
 func (f *fakeItems) open(t *testing.T, p string) Node {

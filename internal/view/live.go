@@ -2,9 +2,7 @@ package view
 
 import (
 	"context"
-	"path"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -134,7 +132,7 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 		return items.ReadAt(ctx, item.EntryOf(path), p, int(off))
 	}
 	if n.entry.Chunks() > 1 && n.tree.streams.budget > 0 {
-		n.fetchAhead(off, int64(len(p)))
+		defer n.fetchAhead(off, int64(len(p)))()
 	}
 	first, last := chunkAt(off), chunkAt(off+int64(len(p))-1)
 	if first == last {
@@ -148,57 +146,6 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 		p, skip = p[len(part):], 0
 	}
 	return reads.Wait()
-}
-
-// fetchAhead notes a read of a large file, and fetches what is likely to follow.
-func (n *liveNode) fetchAhead(off, length int64) {
-	tree, dir := n.tree, n.parent
-	t := dir.tour.Load()
-	next := tree.streams.note(read{file: n, off: off, length: length, credit: t.credit(), at: time.Now()})
-	n.Prefetch(next.from, next.to-next.from)
-	if t == nil {
-		if next.whole || next.ending && off >= longRun {
-			dir.tour.CompareAndSwap(nil, newTour(tree.streams.budget/2, n.name, off+length))
-		}
-		return
-	}
-	if off == 0 {
-		t.begin(n.name)
-	}
-	if next.whole {
-		t.whole.Add(n.entry.Size)
-	}
-	if next.ending && tree.pending() < fullPipeline && t.hasRoom() && t.guessing.TryLock() {
-		go func() {
-			defer t.guessing.Unlock()
-			dir.fetchFilesAfter(n.name, t)
-		}()
-	}
-}
-
-// fetchFilesAfter fetches the starts of the directory's files that t expects to
-// follow name, until the pipeline is full. A rank will meet any failure for itself.
-func (n *liveNode) fetchFilesAfter(name string, t *tour) {
-	if n.entry.ByName || n.unlisted.Load() {
-		return
-	}
-	listing, err := n.List(n.tree.ctx)
-	if err != nil {
-		return
-	}
-	names := t.after(name, listing)
-	for _, name := range names {
-		n.tree.items.Prefetch(item.EntryOf(path.Join(n.path(), name)))
-	}
-	for _, name := range names {
-		file, err := n.Lookup(n.tree.ctx, name)
-		idle := fullPipeline - n.tree.pending()
-		if err != nil || idle <= 0 || !t.hasRoom() {
-			return
-		}
-		from, to := t.guess(name, file.Entry().Size, int64(idle))
-		file.Prefetch(from, to-from)
-	}
 }
 
 func (n *liveNode) Prefetch(off, length int64) {

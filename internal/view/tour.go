@@ -26,14 +26,18 @@ const (
 // A tour does no I/O, and is safe for concurrent use.
 type tour struct {
 	budget int64
-	// whole counts the bytes of files that were read from start to end.
-	whole atomic.Int64
+	// readers counts the reads under way in files that have been asked for to their ends.
+	readers atomic.Int32
 	// guessing is held by the one goroutine that acts on the guesses.
 	guessing sync.Mutex
 
 	mu     sync.Mutex // guards the fields below
 	stops  map[string]stop
 	unread int64 // the sum of the stops' guessed
+	earned int64 // see credit
+	// current is the file that was begun last. Its size is 0 once it is finished.
+	current     string
+	currentSize int64
 }
 
 // A stop is what a tour knows of one file.
@@ -45,31 +49,45 @@ type stop struct {
 // newTour returns a tour that has at most budget bytes fetched and unread. So
 // many bytes of its first file have been read.
 func newTour(budget int64, first string, read int64) *tour {
-	t := &tour{budget: budget, stops: map[string]stop{first: {done: true}}}
-	t.whole.Store(read)
-	return t
+	return &tour{budget: budget, stops: map[string]stop{first: {done: true}}, earned: read, current: first}
 }
 
-// credit returns the bytes read whole, which are none for a nil tour.
+// credit returns how many more bytes the files have that were read whole than
+// those that were left unfinished, as libraries are. A nil tour has none.
 func (t *tour) credit() int64 {
 	if t == nil {
 		return 0
 	}
-	return t.whole.Load()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return max(t.earned, 0)
 }
 
 // begin notes that a file is being read from its start.
-func (t *tour) begin(name string) {
+func (t *tour) begin(name string, size int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.unread -= t.stops[name].guessed
 	t.stops[name] = stop{done: true}
+	t.earned -= t.currentSize
+	t.current, t.currentSize = name, size
+}
+
+// finish notes that a file has been read whole.
+func (t *tour) finish(name string, size int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.earned += size; name == t.current {
+		t.currentSize = 0
+	} else {
+		t.earned += size // begin took it for unfinished
+	}
 }
 
 // room is how many more chunks may be guessed. As with a stream, the use bounds
 // the waste. The caller holds t.mu.
 func (t *tour) room() int64 {
-	return (min(t.budget, growth*t.whole.Load()) - t.unread) / item.ChunkSize
+	return max(min(t.budget, growth*t.earned)-t.unread, 0) / item.ChunkSize
 }
 
 func (t *tour) hasRoom() bool {

@@ -3,6 +3,7 @@ package view
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -32,6 +33,7 @@ func (r tourist) read(name string, end int64) (guessed []item.Key) {
 	r.prefetched = nil
 	for off := int64(0); off < end; off += kernelRead {
 		require.NoError(r.t, file.ReadAt(r.t.Context(), make([]byte, kernelRead), off))
+		time.Sleep(2 * topUpEvery) // on synctest's clock
 		synctest.Wait()
 	}
 	for _, key := range r.prefetched {
@@ -53,28 +55,32 @@ func TestReadingFilesWholeFetchesTheNextOfTheirKindInProportion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newTourist(t, "a.h5", "b.h5", "c.log", "d.h5", "e.h5", "f.h5", "g.h5", "h.h5")
 		assert.Empty(t, r.read("d.h5", 2*item.ChunkSize))
-		assert.Equal(t, bothChunks("h.h5", "a.h5"), r.read("g.h5", kernelRead))
-		assert.Equal(t, bothChunks("b.h5"), r.read("a.h5", kernelRead), "a good guess makes room for another")
-		assert.Equal(t, bothChunks("e.h5"), r.read("b.h5", kernelRead))
+		assert.Equal(t, bothChunks("h.h5", "a.h5"), r.read("g.h5", 2*item.ChunkSize)[:4])
+		assert.Subset(t, r.read("a.h5", 2*item.ChunkSize), bothChunks("f.h5"))
+		assert.NotContains(t, r.asked, item.EntryOf("/d/c.log"))
 	})
 }
 
 func TestFilesThatAreReadInPartFetchNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newTourist(t, "a.so", "b.so", "c.so")
+		r := newTourist(t, "a.so", "b.so", "c.so", "d.so", "e.so", "f.so")
 		assert.Empty(t, r.read("a.so", item.ChunkSize))
-		assert.Empty(t, r.read("b.so", item.ChunkSize))
+		assert.Empty(t, r.read("b.so", 2*item.ChunkSize))
+		r.pending = fullPipeline
+		r.read("c.so", item.ChunkSize)
+		r.pending = 0
+		assert.Empty(t, r.read("d.so", item.ChunkSize), "one that was left unfinished outweighs one that was read whole")
 	})
 }
 
 func TestGuessesOnlyFillThePipelineUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newTourist(t, "a", "b", "c")
+		r := newTourist(t, "a", "b", "c", "d")
 		r.read("a", 2*item.ChunkSize)
 		r.pending = fullPipeline
-		assert.Empty(t, r.read("b", kernelRead))
-		r.pending--
-		assert.Equal(t, []item.Key{item.ChunkOf("/d/c", 0)}, r.read("b", kernelRead))
+		assert.Empty(t, r.read("b", 2*item.ChunkSize))
+		r.pending -= 2 // room for one beside the file's own
+		assert.Equal(t, []item.Key{item.ChunkOf("/d/d", 0)}, r.read("c", kernelRead))
 	})
 }
 
@@ -83,6 +89,6 @@ func TestGuessesStayWithinTheBudget(t *testing.T) {
 	_, to := tour.guess("b", 1<<30, fullPipeline)
 	assert.EqualValues(t, 3*item.ChunkSize, to)
 	assert.False(t, tour.hasRoom())
-	tour.begin("b")
+	tour.begin("b", 1<<30)
 	assert.True(t, tour.hasRoom())
 }

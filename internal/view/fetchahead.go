@@ -1,0 +1,82 @@
+package view
+
+import (
+	"path"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// topUpEvery is how often the pipeline is filled up while a read waits.
+const topUpEvery = 10 * time.Millisecond
+
+// fetchAhead notes a read of a large file, and fetches what is likely to follow.
+// It may go on doing so until done is called, when the read is over.
+func (n *liveNode) fetchAhead(off, length int64) (done func()) {
+	tree, dir := n.tree, n.parent
+	t := dir.tour.Load()
+	if t != nil && off == 0 {
+		t.begin(n.name, n.entry.Size)
+	}
+	next := tree.streams.note(read{file: n, off: off, length: length, credit: t.credit(), at: time.Now()})
+	n.Prefetch(next.from, next.to-next.from)
+	if t == nil {
+		if next.whole || next.ending && off >= longRun {
+			dir.tour.CompareAndSwap(nil, newTour(tree.streams.budget/2, n.name, off+length))
+		}
+		return func() {}
+	}
+	if next.whole {
+		t.finish(n.name, n.entry.Size)
+	}
+	if !next.ending {
+		return func() {}
+	}
+	t.readers.Add(1)
+	if t.hasRoom() && t.guessing.TryLock() {
+		go dir.guessAfter(n.name, t)
+	}
+	return func() { t.readers.Add(-1) }
+}
+
+// guessAfter keeps the pipeline full while reads wait, and unlocks t.guessing.
+func (n *liveNode) guessAfter(name string, t *tour) {
+	defer t.guessing.Unlock()
+	for n.topUp(name, t) && t.readers.Load() > 0 {
+		time.Sleep(topUpEvery)
+	}
+}
+
+// topUp fetches the starts of the directory's files that t expects to follow
+// name, and reports whether that filled the pipeline. A rank will meet any
+// failure for itself.
+func (n *liveNode) topUp(name string, t *tour) (full bool) {
+	tree := n.tree
+	if tree.pending() >= fullPipeline {
+		return true
+	}
+	if n.entry.ByName || n.unlisted.Load() {
+		return false
+	}
+	listing, err := n.List(tree.ctx)
+	if err != nil {
+		return false
+	}
+	names := t.after(name, listing)
+	for _, name := range names {
+		tree.items.Prefetch(item.EntryOf(path.Join(n.path(), name)))
+	}
+	for _, name := range names {
+		file, err := n.Lookup(tree.ctx, name)
+		if err != nil || !t.hasRoom() {
+			return false
+		}
+		idle := fullPipeline - tree.pending()
+		if idle <= 0 {
+			break
+		}
+		from, to := t.guess(name, file.Entry().Size, int64(idle))
+		file.Prefetch(from, to-from)
+	}
+	return len(names) > 0
+}
