@@ -1,6 +1,7 @@
 package view
 
 import (
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	// A stream's window is so many times what it has read, which bounds what is
 	// wasted on it. A reader that starts at the start mostly goes on to the end.
 	growth, growthFromStart = 2, 8
+	// The loader reads the tables at a library's start, and little of the rest.
+	libraryGrowth = 1
 	// slack is how far out of order the kernel's own reads ahead may come.
 	slack = 512 << 10
 	// minRun is the least that tells a stream from a look at a file's header.
@@ -76,6 +79,9 @@ func (ss *streams) note(r read) (next outlook) {
 	if evidence < minRun {
 		return next
 	}
+	if isLibrary(r.file.name) {
+		factor = libraryGrowth
+	}
 	if s.start == 0 {
 		evidence += r.credit
 	}
@@ -118,6 +124,10 @@ func (ss *streams) rivals(s *stream, now time.Time) int64 {
 		}
 	}
 	return n
+}
+
+func isLibrary(name string) bool {
+	return strings.HasSuffix(name, ".so") || strings.Contains(name, ".so.")
 }
 
 // chunkEnd rounds off up to a chunk's boundary.

@@ -40,6 +40,14 @@ func TestTheWindowGrowsWithTheStreamUpToItsLimit(t *testing.T) {
 	assert.Equal(t, file.entry.Size, readInOrder(t, ss, file, 200<<20, file.entry.Size, now))
 }
 
+func TestLessIsFetchedAheadInALibrary(t *testing.T) {
+	for name, want := range map[string]int64{"libm.so.6": 4 << 20, "_ssl.so": 4 << 20, "table.sorted": 18 << 20} {
+		file := hugeFile()
+		file.name = name
+		assert.Equal(t, want, readInOrder(t, &streams{budget: 1 << 30}, file, 0, 2<<20, time.Now()), name)
+	}
+}
+
 func TestScatteredReadsFetchNothingAhead(t *testing.T) {
 	ss, file, random := &streams{budget: 1 << 30}, hugeFile(), rand.New(rand.NewPCG(1, 1))
 	for range 5000 {
