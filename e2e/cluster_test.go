@@ -204,7 +204,11 @@ func serveStandin(t testing.TB, c standin.Config) *standin.Server {
 // there, through a shell.
 func mountStandin(t testing.TB, server *standin.Server, name string) string {
 	t.Helper()
-	dir := t.TempDir()
+	return mountStandinOn(t, server, name, t.TempDir())
+}
+
+func mountStandinOn(t testing.TB, server *standin.Server, name, dir string) string {
+	t.Helper()
 	mounting.Lock()
 	m, err := standin.Mount(server.Addr(), dir, standin.MountOptions{Name: name})
 	mounting.Unlock()

@@ -74,6 +74,20 @@ func TestSavedTreeCostsStorageAFewLargeReads(t *testing.T) {
 	assert.Equal(t, 1, counts.MostFetches, counts.MostFetched)
 }
 
+func TestASnapshotsSymlinkIsReadOnceWhenAnotherMachinePlans(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.save(t)
+	server := serveStandin(t, standin.Config{Dir: p.top})
+	shared, files := mountStandin(t, server, "launcher"), t.TempDir()
+	require.NoError(t, os.WriteFile(files+"/hosts", []byte("127.0.0.1\n"), 0o644))
+	treecache(t, "plan", "--hosts", files+"/hosts", "--snapshot", shared+"/sw.snap", "--out", files+"/job").ok(t)
+
+	mountStandinOn(t, server, "root", shared)
+	startProgram(t, treecachePath, "node", "--job", files+"/job", "--dir", files+"/state", "--cache-size", "64MiB").awaitOutput(t, "ready", 1)
+	assert.Equal(t, map[string]int{"sw.snap": 1}, server.Counts().Links)
+}
+
 func TestJobCarriesOnWhileItsSnapshotIsSavedAgain(t *testing.T) {
 	t.Parallel()
 	p := newPackedTree(t)

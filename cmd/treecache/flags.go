@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -41,20 +42,27 @@ func (f *jobFlags) register(c *cobra.Command) {
 func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error) {
 	o := f.Options
 	o.Command, o.Environ = launch.Fill(command, ""), launch.Fill(os.Environ(), "")
-	o.SnapshotPins, o.Instant = saved.Pins, storage.Instant
+	o.OpenSnapshot, o.Instant = openSnapshot, storage.Instant
 	spec, err := job.Plan(nodes, o)
 	if err != nil {
 		return nil, err
 	}
-	for _, file := range spec.Snapshots {
-		info, err := saved.Describe(file)
-		if err != nil {
-			return nil, err
-		}
-		notify("%v", info)
-		spec.SavedDirs = append(spec.SavedDirs, info.Dir)
-	}
 	return spec, checkServed(spec)
+}
+
+// openSnapshot tells the user what a saved snapshot is. The job gets the version's
+// own path, so it serves just what was described, and reads no symlink again.
+func openSnapshot(file string) (version, dir string, err error) {
+	if version, err = filepath.EvalSymlinks(file); err != nil {
+		return "", "", fmt.Errorf("--snapshot: %w", err)
+	}
+	info, err := saved.Describe(version)
+	if err != nil {
+		return "", "", err
+	}
+	info.File = file
+	notify("%v", info)
+	return version, info.Dir, nil
 }
 
 // checkServed refuses a job that names a path which neither storage nor a saved

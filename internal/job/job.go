@@ -33,7 +33,7 @@ type Spec struct {
 	Hints []string
 	// Preloads are absolute paths that are read into the caches before ranks start.
 	Preloads []string
-	// Snapshots are absolute paths of saved snapshots to serve.
+	// Snapshots are absolute paths, with no symlinks, of saved snapshots to serve.
 	Snapshots []string
 	// SavedDirs are the directories that those were saved from.
 	SavedDirs []string

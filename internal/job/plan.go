@@ -32,8 +32,9 @@ type Options struct {
 
 	// Command and Environ are what ranks will run with. The paths in them are pinned.
 	Command, Environ []string
-	// SnapshotPins returns the files that make up a saved snapshot.
-	SnapshotPins func(file string) []string
+	// OpenSnapshot returns the version that a saved snapshot's name leads to, and
+	// the directory that it was saved from.
+	OpenSnapshot func(file string) (version, dir string, err error)
 	// Instant picks the snapshot's time for the file systems that hold paths.
 	Instant func(paths []string, skew time.Duration) time.Time
 }
@@ -63,10 +64,13 @@ func Plan(nodes []Address, o Options) (*Spec, error) {
 	if s.Order != "" {
 		pins = append(pins, s.Order)
 	}
-	for _, file := range s.Snapshots {
-		pins = append(pins, o.SnapshotPins(file)...)
+	s.SavedDirs = make([]string, len(s.Snapshots))
+	for i, file := range s.Snapshots {
+		if s.Snapshots[i], s.SavedDirs[i], err = o.OpenSnapshot(file); err != nil {
+			return nil, err
+		}
 	}
-	s.Pins = distinct(slices.Concat(pins, impliedPins(cwd, o.Command, o.Environ)))
+	s.Pins = distinct(slices.Concat(pins, s.Snapshots, impliedPins(cwd, o.Command, o.Environ)))
 	s.Hints = distinct(slices.Concat(s.Paths, projectDirs(cwd, o.Command)))
 	s.Imports = imports.OfCommand(o.Command)
 	s.Instant = o.Instant(s.Pins, s.Skew)

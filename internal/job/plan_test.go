@@ -13,7 +13,7 @@ import (
 func options() Options {
 	return Options{
 		FanOut: DefaultFanOut, Stripes: DefaultStripes, StorageCalls: DefaultStorageCalls, Skew: DefaultSkew,
-		SnapshotPins: func(file string) []string { return []string{file, file + ".1"} },
+		OpenSnapshot: func(file string) (string, string, error) { return file + ".1", "/stack", nil },
 		Instant:      func([]string, time.Duration) time.Time { return time.Unix(1, 2) },
 	}
 }
@@ -41,7 +41,7 @@ func TestPlanPinsWhatIsNamedOrImpliedOnce(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []string{cwd + "/env", cwd + "/input"}, s.Paths)
 	assert.Equal(t, []string{
-		cwd, cwd + "/env", cwd + "/input", cwd + "/stack.snap", cwd + "/stack.snap.1",
+		cwd, cwd + "/env", cwd + "/input", cwd + "/stack.snap.1",
 		"/bin/sh", cwd + "/train.py", "/data/a", "/two", "/two words", "/lib/py",
 	}, s.Pins)
 	assert.Equal(t, time.Unix(1, 2), s.Instant)
