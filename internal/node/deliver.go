@@ -7,6 +7,7 @@ import (
 	"kestrel.example/treecache/internal/link"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/store"
+	"kestrel.example/treecache/internal/topology"
 )
 
 // What the fastest rank has asked for, or is about to, is pushed to all nodes, if it is small
@@ -54,6 +55,20 @@ func (n *node) announce(key item.Key, id item.ID, urgency item.Urgency) (push bo
 		return n.store.Unmark(id, store.Unshared) != 0 && n.store.Size(id) <= maxPushed
 	}
 	return false
+}
+
+// hopsLeft returns the hops of a push that has come here with so many. If one comes
+// to the root, that has followed a parent from before its election, and the push
+// would go round and round.
+func (n *node) hopsLeft(hops uint8, s topology.Stripe) uint8 {
+	if hops == 0 {
+		return 0
+	}
+	if n.council.Leading() {
+		n.stripes[s].follow(nil)
+		return 0
+	}
+	return hops - 1
 }
 
 // push sends an item that has hops left to the followers that did not ask for it.

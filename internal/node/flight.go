@@ -166,7 +166,7 @@ func (n *node) arrive(have protocol.Have, from *mesh.Peer) error {
 		n.store.Mark(have.ID, store.Unread) // it may be a step of the trail
 	}
 	have.Sealed = nil
-	have.Hops = max(have.Hops, 1) - 1
+	have.Hops = n.hopsLeft(have.Hops, have.Stripe)
 	n.land(have, anyFlight, from)
 	return nil
 }

@@ -60,6 +60,22 @@ func TestANodeWhoseRanksFollowAnothersFetchesAheadOfThem(t *testing.T) {
 	}
 }
 
+func TestARootThatStillFollowsAParentStopsAtTheFirstPush(t *testing.T) {
+	j := planJob(t, 8, 0, "a").start()
+	top := j.root()
+	s := top.stripes[0]
+	parent := j.nodes[s.parents[0]]
+	p, err := top.mesh.Reach(t.Context(), parent.self)
+	require.NoError(t, err)
+	s.follow(p)
+	_, err = p.Call(t.Context(), protocol.OpPeek, protocol.EncodeID(item.Start.ID())) // after which it has heard
+	require.NoError(t, err)
+
+	_, err = top.front.Entry(t.Context(), j.file+"a")
+	require.NoError(t, err)
+	j.eventually("the root to follow nobody", func() bool { return s.parent() == topology.None })
+}
+
 func TestAMissIsTheSameOnEveryNodeAfterTheNameAppears(t *testing.T) {
 	j := startJob(t, 4, 2)
 	require.NoError(t, os.WriteFile(j.file+".new", nil, 0o600))

@@ -29,8 +29,7 @@ func (n *node) passUsed(m protocol.Used) {
 
 // hearUsed passes m on, and adds it to the trail unless this node's ranks were as fast.
 func (n *node) hearUsed(m protocol.Used) {
-	if m.Hops > 1 {
-		m.Hops--
+	if m.Hops = n.hopsLeft(m.Hops, n.topology.StripeOf(m.Key)); m.Hops > 0 {
 		n.passUsed(m)
 	}
 	if !n.wanted(m.Key.ID()) {
