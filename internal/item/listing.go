@@ -70,5 +70,5 @@ func ReadListing(dir string, get func(Key) (Answer, error)) (Listing, error) {
 			return nil, wire.ErrMalformed
 		}
 	}
-	return l, nil
+	return slices.Clone(l), nil // a listing may be kept for long, so it gets no spare room
 }

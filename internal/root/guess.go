@@ -136,6 +136,12 @@ func (u *usage) next(dir string, names item.Listing) (paths []string) {
 // wholesale reports whether ranks read every file of the directories that they visit.
 func (g *guesser) wholesale() bool { return g.finished >= convincing && 4*g.finished >= 3*(g.begun-1) }
 
+// halfUsed reports whether ranks have used half of dir's files.
+func (g *guesser) halfUsed(dir string) bool {
+	u := g.dirs[dir]
+	return u != nil && 2*u.used >= u.files
+}
+
 // roaming reports whether ranks look into many more directories than they use
 // files, as find does, or a search along a long path.
 func (g *guesser) roaming() bool { return g.listings >= manyListings+g.files }

@@ -64,14 +64,19 @@ func (r *Root) advance(s *sweep) {
 	}
 }
 
-// maySweep reports whether s should go on. It stops well before the job's caches
-// are full, when what it fetched could be evicted unused. The caller holds r.guesses.mu.
+// maySweep reports whether s should go on. The caller holds r.guesses.mu.
 func (r *Root) maySweep(s *sweep) bool {
 	g, unused := &r.guesses.guesser, len(r.guesses.unused)
-	_, bytes := r.storage.Counts()
 	worthIt := g.wholesale() && unused < fileLead*g.files
 	if s.dirsOnly {
 		worthIt = g.roaming() && unused < listingLead*g.listings
 	}
-	return worthIt && bytes < r.cache.Capacity()*int64(len(r.spec.Nodes))/2 && r.council.Leading()
+	return worthIt && r.hasRoom() && r.council.Leading()
+}
+
+// hasRoom reports whether the job's caches are still far from full. Later, what
+// is guessed could be evicted unused, or take the place of what is used.
+func (r *Root) hasRoom() bool {
+	_, bytes := r.storage.Counts()
+	return bytes < r.cache.Capacity()*int64(len(r.spec.Nodes))/2
 }

@@ -19,7 +19,8 @@ type guesses struct {
 	guesser guesser
 	fetched int64
 	unused  map[item.ID]struct{}
-	// chunksUsed counts first uses, and chunksAhead the guessed ones yet to be used.
+	// chunksUsed counts first uses beyond a file's first chunk, and chunksAhead
+	// the guessed chunks that are yet to be used.
 	chunksUsed, chunksAhead int
 	fileSweep, dirSweep     sweep
 }
@@ -47,19 +48,21 @@ func (g *guesses) noteUsed(key item.Key) {
 	delete(g.unused, key.ID())
 	if key.Kind == item.KindChunk {
 		g.guesser.read()
-		if g.chunksUsed++; guessed {
+		if key.Index > 0 {
+			g.chunksUsed++
+		}
+		if guessed {
 			g.chunksAhead--
 		}
 	}
 }
 
 // wantsChunks reports whether a guessed file's content is worth fetching too.
-// Ranks that only look at attributes, as du does, never make it so.
+// Ranks that look only at attributes, headers or small files never make it so.
 func (g *guesses) wantsChunks(count uint32) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return count <= mostGuessedChunks && g.guesser.wholesale() && g.guesser.manner != glancing &&
-		g.chunksAhead+int(count) <= chunkLead*g.chunksUsed
+	return count <= mostGuessedChunks && g.guesser.wholesale() && g.chunksAhead+int(count) <= chunkLead*g.chunksUsed
 }
 
 func (g *guesses) glancing() bool {
@@ -107,10 +110,10 @@ func (r *Root) usedEntry(p string) {
 	for _, next := range g.guesser.used(p, parent.names) {
 		go r.guess(next, item.Guess)
 	}
-	if row, _ := parent.names.Find(path.Base(p)); mayBeFile(row) {
+	if g.guesser.halfUsed(dir) { // one stray file must not bring in all that is below it
 		g.fileSweep.add(dir, parent.names)
-		r.advance(&g.fileSweep)
 	}
+	r.advance(&g.fileSweep)
 }
 
 // wantedEntry guesses from a rank's wait for p.
@@ -161,7 +164,7 @@ const mostGuessedChunks = 256
 // guessChunks fetches the content of a file whose entry has just come. The chunks
 // go together, since then they share the stat that proves them.
 func (r *Root) guessChunks(file string, entry item.Entry) {
-	if entry.Chunks() == 0 || !r.guesses.wantsChunks(entry.Chunks()) {
+	if entry.Chunks() == 0 || !r.hasRoom() || !r.guesses.wantsChunks(entry.Chunks()) {
 		return
 	}
 	for index := range entry.Chunks() {
