@@ -23,19 +23,22 @@ type pace struct {
 	alone time.Duration
 }
 
-func newPace(most int) pace { return pace{depth: 1, most: float64(most)} }
+// newPace starts at a depth that suits a local disk, whose stats are not timed.
+func newPace(most int) pace { return pace{depth: float64(max(most/4, 1)), most: float64(most)} }
 
 // note takes the time of a stat, which ended while running fetches ran.
 func (p *pace) note(took time.Duration, running int) {
+	// At the least depth, a rank's own fetch may never leave another quite alone.
+	alone := running <= 1 || running == 2 && p.limit() == 1
 	switch {
-	case p.alone == 0:
+	case alone && p.alone == 0:
 		p.alone = took
-	case running <= 1:
+	case alone:
 		// One slow stat says little, but a lasting change is soon learned.
 		p.alone += (min(took, 2*p.alone) - p.alone) / aloneMemory
 	}
 	switch {
-	case running > 1 && took > p.alone+p.alone/2+queueSlack:
+	case !alone && took > p.alone+p.alone/2+queueSlack:
 		p.depth = max(p.depth-depthStep, 1)
 	case running >= p.limit(): // room that is not used proves nothing
 		p.depth = min(p.depth+depthStep, p.most)

@@ -38,3 +38,12 @@ func TestDepthRecoversWhenOtherJobsSlowStorageDown(t *testing.T) {
 	server{roundTrip: 200 * time.Microsecond}.drive(&p)
 	assert.Equal(t, 28, server{roundTrip: 20 * time.Millisecond}.drive(&p))
 }
+
+func TestDepthRecoversFromAQuickFirstStatWhileARankKeepsAsking(t *testing.T) {
+	p := newPace(28)
+	p.note(time.Microsecond, 1)
+	for range 2000 {
+		p.note(3*time.Millisecond, p.limit()+1)
+	}
+	assert.Equal(t, 28, p.limit())
+}

@@ -54,7 +54,7 @@ func (r *Root) replay(top view.Node, file string) error {
 		return err
 	}
 	var fetching errgroup.Group
-	fetching.SetLimit(max(r.spec.StorageCalls/2, 1))
+	fetching.SetLimit(r.spec.StorageCalls)
 	for _, key := range slices.DeleteFunc(keys, func(k item.Key) bool { return r.spec.Saved(k.Path) }) {
 		fetching.Go(func() error {
 			_ = r.cache.Await(r.ctx, key, item.Ahead) // the tree may have changed since

@@ -71,7 +71,7 @@ func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cac
 			ManyMachines: spec.ManyMachines(), Timed: queue.timed,
 		}),
 	}
-	r.imports = imports.NewFollower(importTree{r}, max(spec.StorageCalls/3, 1))
+	r.imports = imports.NewFollower(importTree{r}, max(spec.StorageCalls/2, 1))
 	context.AfterFunc(ctx, func() { _ = r.storage.Close() })
 	return r
 }

@@ -35,7 +35,8 @@ type Config struct {
 	// ManyMachines says that another machine may become the root, so this
 	// one's own file systems are refused.
 	ManyMachines bool
-	// Timed, if set, is told how long each fresh stat took, with any wait for the budget.
+	// Timed, if set, is told how long each fresh stat of shared storage took, with
+	// any wait for the budget.
 	Timed func(time.Duration)
 }
 

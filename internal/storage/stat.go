@@ -47,7 +47,7 @@ func statx(fd int, m *mount, sync int) (stat, error) {
 
 // fresh stats h on the server, whatever the client has cached.
 func (c *call) fresh(h *handle) (stat, error) {
-	if c.config.Timed != nil && c.serves(h.mount) {
+	if c.config.Timed != nil && h.mount.class == shared {
 		defer func(began time.Time) { c.config.Timed(time.Since(began)) }(time.Now())
 	}
 	if err := c.spend(); err != nil {
