@@ -27,10 +27,10 @@ func (c *core) handOver(to topology.Node) {
 	r := c.seat.reign
 	members := r.members()
 	switch at := slices.IndexFunc(members, func(m member) bool { return nodeOf(m.id) == to }); {
-	case at < 0 || !members[at].ready() || r.changing:
+	case at < 0 || r.changing:
 	case members[at].voter:
 		r.raft.TransferLeader(members[at].id)
-	default: // the next root makes the number of voters odd again
+	case members[at].current: // the next root makes the number of voters odd again
 		r.changing = r.raft.ProposeConfChange(change(pb.ConfChangeAddNode, members[at].id)) == nil
 	}
 	c.settle()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,6 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/protocol"
-	"kestrel.example/treecache/internal/store"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -70,27 +68,6 @@ func (a *ailment) endsWithin(d time.Duration) bool {
 	}
 }
 
-// checkup answers a root that looks for its successor.
-func (n *node) checkup(ctx context.Context, question string) error {
-	if err := n.checkCache(); err != nil || question == "" {
-		return err
-	}
-	select {
-	case outcome := <-n.fitness.mountChecks.DoChan(question, func() (any, error) {
-		return nil, n.root().CheckMounts(strings.Split(question, "\x00"))
-	}):
-		return outcome.Err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-// checkCache writes an empty item that nobody will ask for.
-func (n *node) checkCache() error {
-	id := item.Key{Kind: item.KindStart, Path: time.Now().String()}.ID()
-	return n.store.Put(id, n.salt.Seal(nil, id, item.Answer{}), store.Transit)
-}
-
 // cacheFailed keeps this node from fetching, and from the lead, until its cache
 // can be written again.
 func (n *node) cacheFailed(cause error) {
@@ -114,16 +91,24 @@ func (n *node) retry(check func() error) {
 	}
 }
 
-// watchStorage checks the mounts that flights are stuck on, while this node is the root.
-func (n *node) watchStorage() {
+// awaitLead returns true once this node is the root, or false when it stops.
+func (n *node) awaitLead() bool {
 	for n.ctx.Err() == nil {
-		if _, changed := n.council.News(); !n.council.Leading() {
-			select {
-			case <-changed:
-			case <-n.ctx.Done():
-			}
-			continue
+		_, changed := n.council.News()
+		if n.council.Leading() {
+			return true
 		}
+		select {
+		case <-changed:
+		case <-n.ctx.Done():
+		}
+	}
+	return false
+}
+
+// watchStorage checks the mounts that the root's flights are stuck on.
+func (n *node) watchStorage() {
+	for n.awaitLead() {
 		suspects := n.someFlights()
 		time.Sleep(stuckAfter)
 		var paths []string
@@ -180,7 +165,7 @@ func (n *node) checkMount(point string) {
 func (n *node) endure(a *ailment) {
 	n.countAilment(1)
 	defer n.countAilment(-1)
-	warn := sync.OnceFunc(func() { slog.Warn("handing the root to another node", "why", a.cause) })
+	warn := sync.OnceFunc(func() { warnOfHandOver(a.cause) })
 	for {
 		if !n.council.Leading() {
 			if a.points != nil {
@@ -203,29 +188,19 @@ func (n *node) countAilment(step int) {
 	n.council.SetReluctant(n.fitness.ailments > 0)
 }
 
-// findHeir returns the first member to pass a checkup, if a outlasts that.
+func warnOfHandOver(cause error) { slog.Warn("handing the root to another node", "why", cause) }
+
+// findHeir returns a member that does not share a, if a lasts.
 func (n *node) findHeir(a *ailment) (heir topology.Node, ok bool) {
-	ctx, cancel := context.WithTimeout(n.ctx, checkupLimit)
-	defer cancel()
+	heir, ok = n.firstToPass(n.otherMembers(), checkupLimit, func(int) checkup { return checkup{points: a.points} })
+	a.shared.Store(!ok)
+	// When an outage ends, a member may hear from storage a moment sooner.
+	return heir, ok && (a.points == nil || !a.endsWithin(checkupLimit))
+}
+
+func (n *node) otherMembers() []topology.Node {
 	news, _ := n.council.News()
-	others := slices.DeleteFunc(slices.Clone(news.Members), func(m topology.Node) bool { return m == n.self })
-	passed := make(chan topology.Node, len(others))
-	for _, member := range others {
-		go func() {
-			if _, err := n.call(ctx, member, protocol.OpCheckup, []byte(strings.Join(a.points, "\x00"))); err == nil {
-				passed <- member
-			}
-		}()
-	}
-	select {
-	case heir = <-passed:
-		a.shared.Store(false)
-		// When an outage ends, a member may hear from storage a moment sooner.
-		return heir, a.points == nil || !a.endsWithin(checkupLimit)
-	case <-ctx.Done():
-		a.shared.Store(true)
-		return topology.None, false
-	}
+	return slices.DeleteFunc(slices.Clone(news.Members), func(m topology.Node) bool { return m == n.self })
 }
 
 // onRescue calls fly if this node turns out to have a failed mount, and is the

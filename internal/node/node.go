@@ -93,6 +93,7 @@ func (n *node) run(dir job.Dir, peers net.Listener) error {
 	go n.watchNeighbours()
 	if n.spec.ManyMachines() {
 		go n.watchStorage()
+		go n.watchLink()
 	}
 	n.spreadNews()
 	return nil

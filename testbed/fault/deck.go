@@ -48,7 +48,10 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 	"bad-root-disk": {1, breakingRoot(record.BadDisk)},
 	"mount-hang":    {1, breakingRoot(record.MountHang)},
 	"mount-fail":    {1, breakingRoot(record.MountFail)},
-	"halves":        {0, (*play).halves}, // only ever a job's long fault
+
+	// These are only ever a job's long fault.
+	"halves":    {0, (*play).halves},
+	"slow-root": {0, breakingRoot(record.SlowLink)},
 }}
 
 // The light deck leaves every node healthy.

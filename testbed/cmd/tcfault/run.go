@@ -104,7 +104,7 @@ func (c *campaign) next() (fault.Job, bool) {
 // longFaults take turns to open every fourth job.
 var longFaults = []string{
 	"cut", "storage-stall", "pause", "storage-fail", "roots", "tenth", "power-loss", "firewall", "cut-in", "slow-link",
-	"bad-root-disk", "mount-hang", "mount-fail", "halves",
+	"bad-root-disk", "mount-hang", "mount-fail", "halves", "slow-root",
 }
 
 // vary shapes a job by its seed alone, so that any job of a campaign can be run again by itself.

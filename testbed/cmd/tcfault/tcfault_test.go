@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/status"
 )
 
 // programs holds tcfault and treecache, built from this checkout.
@@ -76,6 +79,21 @@ func TestAnUnwellRootCostsHealthyNodesNoError(t *testing.T) {
 		})
 	}
 	all.Wait()
+}
+
+func TestARootOnACrawlingLinkGivesWay(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	dir := t.TempDir()
+	out, err := tcfault("run", "--nodes", "5", "--seconds", "30", "--rest", "50ms", "--only", "none", "--long", "slow-root", "--keep", "--out", dir)
+	require.NoError(t, err, out)
+	files, _ := filepath.Glob(dir + "/*/*/status.json")
+	require.Len(t, files, 1)
+	text, err := os.ReadFile(files[0])
+	require.NoError(t, err)
+	var last status.Job
+	require.NoError(t, json.Unmarshal(text, &last))
+	assert.False(t, last.Nodes[0].Root)
 }
 
 func TestAJobOutlivesRestartsOfMostOfItsCouncil(t *testing.T) {
