@@ -64,3 +64,29 @@ served empty. Linux sets the new size, frees the pages, and only then sets the c
 lock. A stat in between proves an empty file. Now the root seeks for data first, which waits for the inode's
 lock on a local file system, and tries again if its two stats show one change time and two sizes. The test then
 ran for ten minutes without a failure.
+
+## A lookup as the proof
+
+Of `import`'s 14,850 operations, 2,800 were stats that followed a lookup with no read in between. If the lookup went
+to the server, its own attributes are from after the instant, and the stat adds nothing. The table above dismissed
+`RESOLVE_CACHED` because it fails for unrelated reasons. Reading `fuse_dentry_revalidate` and `fuse_permission` in
+the kernel showed that on FUSE those reasons can be listed.
+
+| option | verdict |
+|---|---|
+| after the instant plus the client's cache life, trust any attributes | the life is a guess on FUSE, and a wrong guess would be a wrong answer, where for names it is an error; also saves nothing for 4 s of a 7 s launch |
+| `RESOLVE_CACHED` alone | fails too for a name that came with readdirplus, for expired attributes of the parent under `default_permissions`, and when a mount comes or goes |
+| the thread slept in the lookup, alone | Go's scheduler puts threads to sleep too |
+| both, on mounts without those two features | kept: 12,070 operations for `import`, and 131,300 for 134,950 on full `stack` |
+| the same on NFS | unsound: its lookup can sleep to revalidate the parent, and then use the child's cached attributes |
+
+Nothing tells a user whether a mount does readdirplus. So the root looks up the first name of its first listings: if
+that needs no sleep, the listing brought it. Three agreeing trials decide, and cost at most a stat each.
+
+An empty file keeps its stat. It is what a truncation in progress looks like, and it has no chunk whose proof would
+catch that. `TestAttributesThatTheClientCachedBeforeTheStartAreNotServed` warms the client, changes the file and
+launches, on mounts that remember for an hour and with each of the two features.
+
+The trials made `TestDirectorySwappedByRenameIsCaught` fail, by serving the old, right file where it expects `ESTALE`. A trial
+had left the old directory's name in the client's cache before the swap. Tests on the stand-in now start with the
+trials settled, which also puts all of them through the shorter proof.

@@ -43,7 +43,7 @@ passed with buffered reads too, since it looked at the counts before the readahe
 
 Local file systems are read buffered. Their cache is never stale, and nobody counts their fetches.
 
-## A directory costs 4, not 3
+## A directory costs 4, or 3
 
 Lookup and stat for the entry, then a page and a stat for the listing. Two ways to save one were rejected
 without being built. Either is worth about 2% of `stack`.
@@ -52,3 +52,26 @@ without being built. Either is worth about 2% of `stack`.
   would then deny access for the whole job.
 - List while fetching the entry, and share the stat. That reads names which the ledger has not granted, so
   root changes could take one listing past three fetches.
+
+The first is now done wherever a lookup can be [proved to have reached the server](snapshot-proof.md#a-lookup-as-the-proof).
+
+## Grants
+
+A fetch used to wait for its grant before it touched storage, which on real machines is one more round trip in each step
+of a rank's chain. Looking up a name that a listing has is not a fetch, so the grant now runs beside it, and is awaited
+before any read. A listed directory's entry takes none: it reads nothing, and is published. A file's entry still takes
+one even if nothing is read, since the count is how a root knows to ask the keepers. This gain was not timed by itself.
+
+## Files that nobody reads
+
+`walk` cost 6,491 operations and 4.1 s against direct's 2,251 and 1.1 s, since each small file was read along with its
+attributes. The root cannot see whether inline content is read, and all fetches of an entry must agree on whether it is inline.
+
+| option | verdict |
+|---|---|
+| never inline | the same count on FUSE, but a second trip through the tree for every file that is read; not built |
+| leave one file in eight bare, by hash, as a sample | every job pays for it; not built |
+| decide for each directory, in its published listing | listings are swept long before the evidence comes; not built |
+| leave files bare from a run of 4 names in order until a read, and publish that for each | kept: 2,395 operations, and 1.9 to 2.1 s on a busy machine, of which 0.6 s is the wait for the instant |
+
+The price is a job that stats a tree and then reads it. Its content used to arrive during the scan, and now comes on demand.
