@@ -108,3 +108,12 @@ It has a test for each of the five promises, for false ENOENT and for errors on 
 The same long run at f35666f: 27 jobs, 1,145 faults, 1,769,847 calls and no violation. The slowest call took 25.0 s,
 and 9.0 s on a healthy node. The two seeds that had failed also passed a second run before the fixes, so the evidence
 for those is mainly their unit tests.
+
+## Links, and faults that leave a root alive
+
+The world now has symlinks and hard links, and the checker holds each file to one inode number under all its names. An error is
+excused by what a path leads to, so a change excuses ESTALE for a symlink's target and a file's other name, but not for the symlink. They
+found nothing wrong. [Root succession](root-succession.md#a-root-that-is-alive-but-useless) has what the new faults found.
+
+One of them hung the harness. Nodes had inherited the stand-in's FUSE device, so when a sandbox ended with a request in
+flight, the node that waited for the answer also kept the mount alive.

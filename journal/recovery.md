@@ -46,3 +46,11 @@ At 768 nodes on 24 machines the root had 146 connections, with no fault. Nodes t
 their parents not yet listening, run through their stand-ins in milliseconds, and end at the root. Now
 a new node tries one more parent every 400 ms, and gives its first dials 3 s. At 960 nodes the root
 then had 55 to 60.
+
+## Half of the job cut off
+
+On real machines, the half that kept the root had calls of up to 15 s. `tcfault run --nodes 32 --long halves` shows the
+same on a busy machine: of 18,515 calls on that side, 56 took over 2 s and the slowest 8.3 s, with no error. The 25 slowest all
+began in the first 2 s, and the rate was back to normal after about 20 s. The guess had been that each item waits for lost keepers
+again, but a lost node is remembered. From the code, it is the first discovery: three rounds of 1.5 s through parents or keepers, and
+2 s before an orphan turns to the root. Dialling every stand-in at the first loss would save one round, and make every single loss dearer, so it was left.

@@ -85,12 +85,88 @@ Five bugs were then planted. The simulation caught two (a refund counted twice; 
 news) and missed three (an old disk trusted; a stale log left on a full disk; an entry applied twice),
 because the majority hid them. It now also checks that no identity forgets and that all books agree, and catches all five.
 
+## A root that is alive but useless
+
+Only silence unseated a root. Three faults were added to the harness, each held on the root for 33 s, on 6 machines.
+All figures from here on are from a machine that was busy with other work.
+
+| the root's fault | errors on healthy nodes before | after | slowest call after |
+|---|---|---|---|
+| writes to its cache fail | 53, and items spent | 0 | 0.2 s |
+| its mount gives EIO | 36 | 0 | 3.4 s |
+| its mount hangs | 12 | 0 | 3.3 s |
+
+Resigning on any trouble was the simple option, and was not built: in an outage of storage itself every root would
+resign in turn, and each takes its grants with it. So the root names a successor, which must first pass the check that
+the root is failing, and Raft's own transfer does the rest. The check of storage is a stat of the mount point. A stat of
+the stuck file would catch more, but if that file has been deleted, each check counts as a fetch of a missing path.
+
+Handing over was not enough. The former root's flights sat in calls that cannot be broken off, so its ranks and
+children would have waited on them. A goroutine for each fetch would allow giving up, at a wake-up each. Instead a
+second goroutine takes the flight over, and only after a failed mount.
+
+**A slow link** cannot be told from a busy one by the root's own figures, since its uplink is meant to be full. So it races:
+its 256 KiB against a member's. At 8 Mbit/s, with 16 machines and 400 MB of files, there were 3 errors and 1,937 calls
+without it, and 8,122 calls with it. One error remained there, on the slow node itself. With 5 machines and the usual files, ranks made
+2,464 to 2,888 calls without it and 3,432 to 3,834 with it. Links that were all capped alike (100 Mbit/s on 6 and 16 machines, 30 Mbit/s on 16) moved
+no root. The first version sent all its parcels and then asked the members, and the question never got through behind them.
+
+## Most members lost at once
+
+Three restarts among five members ended all fetching, even with whole disks.
+
+| option | verdict |
+|---|---|
+| trust a restarted member's disk | It cannot show that it is current: a rolled-back disk looks the same. |
+| every member holds every entry | Any survivor is then exact, but one lost member stalls all fetching for 2 s. |
+| a survivor and a majority of the job's nodes start again | The three may be alive behind a partition. To fence them, every repeated fetch needs the consent of a third of the job, which a job that has lost most of its nodes one by one cannot give. It is also a second consensus protocol, among nodes that keep nothing on disk. |
+| a survivor starts again once most voters have said that they are gone | **Built.** Such a council is dead for good, so nothing needs fencing. |
+| more voters | **Built**, for those that never come back. |
+
+"Charge every item one fetch" is not enough alone, since a survivor that lagged may have missed all three grants of
+an item. So second and third grants, which are rare, wait for every voter. A survivor then lacks only first grants, and
+a floor of one under every count covers those, however many revivals there are. The price is that a refetch waits until
+a dead member has been removed: 0.4 s after an election, and up to 6 s in a job of three nodes. I tried twice to cut
+those 6 s, by dropping the third voter sooner. The simulation then lost the job in the longer spell with two voters.
+
+With `tcfault run --only council`, jobs of 5 and 12 nodes died at the first fault before, and now outlived 7 each, with a
+slowest call of 4.7 s. What went wrong on the way:
+
+- The harness killed the survivor 40 ms after the revival, when it had the only copy, and the job ended. The survivor now
+  invites the former members at once, and the council is whole in 250 ms of simulated time. The window is shorter, not
+  gone. The new fault also waits for a root before the schedule's gap begins, as `roots` does.
+- The invitations first went out before the new council's news, so the recruits refused it.
+- A member whose disk refuses even deletion says that it is gone, and comes back after a restart. The mark is now
+  forgotten whenever that member or a leader is heard.
+
+A random tenth of a large job takes a majority of 5, 7 and 9 voters with a chance of 0.86%, 0.27% and 0.09%.
+
+## What a commit costs
+
+`BenchmarkLaunch` makes 700 calls a second on members in one process, over loopback TCP without TLS. Nothing is ever
+synced, so the cost is wake-ups. Processor time is all members' together, and includes about 250 µs that a lone member and the benchmark take.
+
+| a first grant | messages | processor µs | sleeps | median, local | median, 2 ms round trip |
+|---|---|---|---|---|---|
+| 5 voters, sent to all (9cd2fd6) | 8.3 | 1,245 to 1,338 | 15.3 | 0.37 to 0.43 ms | 2.67 ms |
+| 5 voters, sent to the quickest two | 4.6 | 839 to 865 | 12.1 | 0.38 ms | 2.68 ms |
+| 7 voters, the quickest three | 6.9 | 1,274 | 14.6 | 0.51 ms | |
+| 9 voters, the quickest four | 9.2 | 1,705 | 17.5 | 0.64 ms | |
+
+The last two rows are from a busier moment, when the second gave 1,001 µs and 0.49 ms. A publication of 1 kB still goes to
+all: 1,470 µs, and 0.47 or 2.7 ms. Choosing the quickest afresh in each tick keeps a slow or dead member from costing more than 50 ms.
+
+Latency is one round trip, and no change inside the ledger removes that. A standing grant for all first fetches would,
+but then each lost root would cost every item a fetch. It is hidden instead: the root looks a name up while its grant is on the
+way, and asks none for a directory's attributes.
+
 ## What it cannot do
 
 - With a majority of voters lost for good there is no root. That includes a second loss in a council of
-  three, and a third in a council of five, within the 2 to 3 s that a replacement takes. It also includes the machine with most seats
-  in a job on two machines, and node 0's disk in a job of two nodes.
+  three, and a third in a council of five, within the 2 to 3 s that a replacement takes.
+- A revival is up to one survivor, the first by identity that is not known to be gone. If that one is dead too, or
+  missed the last change of members, there is none.
 - A majority of founders that all lose their disks, and for half a second reach nobody with news, found a
   second council with empty counts. When the two meet, the one with older news dissolves. A job of
-  one node that loses its ledger is the simplest case.
+  one node that loses its ledger is the simplest case. Likewise a survivor cannot know that it had been removed, if all who knew have restarted.
 - A grant whose root dies before it reads is spent all the same.

@@ -83,3 +83,25 @@ At 2,000 nodes on 32 cores, 3 runs in 7 gave ranks ENOTCONN, because fronts were
 only waiting for a core was excused when its probe failed, but a front's probe blocks and never fails. The excuse is
 now considered at every beat. Three runs then had no error, which is too few to call it cured, and one still
 replaced some cache processes.
+
+## Where the start and the end go
+
+Milliseconds from the start of `treecache local --nodes 16 -- true`, three runs on a busy machine:
+
+| all children run | a root is elected | storage may be read | pins are published | ranks start |
+|---|---|---|---|---|
+| 44 to 64 | 78 to 88 | 105 to 108 | 133 to 144 | 146 to 164 |
+
+I expected processes and the election to matter. They hide behind twice the clock skew of 50 ms: once so that finished
+writes are before the instant on every clock, and once so that the instant has passed on every clock. Ranks cannot start sooner, since they
+may write beside what is yet to be pinned. So the start was left alone.
+
+| from the last rank's exit to the return, median ms | before | after |
+|---|---|---|
+| 16 nodes, nothing read | 81 | 57 |
+| 4 nodes, each has read 1 GiB | 508 | 394 |
+
+25 ms went to reading every process's status in search of leftover ranks. A subreaper with no unknown child has none, and
+`waitid` tells that cheaply. The rest is the kernel's freeing of pages, 230 ms a GiB for the mount and 120 for the cache, which now
+overlap. Leaving that to a process that outlives the command would hide it all, but a script that next
+unmounts the disk, or starts another job on it, would find it still in use.
