@@ -14,7 +14,7 @@ import (
 	"kestrel.example/treecache/internal/buffer"
 )
 
-// An Op says what a message means. Values from FirstOp up belong to the user.
+// An Op says what a message means. Values from FirstOp to 127 belong to the user.
 type Op uint8
 
 const (
@@ -54,11 +54,12 @@ type Handler func(*Link, Message) error
 
 // A Link is safe for concurrent use.
 type Link struct {
-	conn   Conn
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	out    outbox
-	health health
+	conn     Conn
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	out      outbox
+	squeezer squeezer
+	health   health
 
 	lastCall atomic.Uint32
 	calls    sync.Map // call number -> chan reply
@@ -123,6 +124,15 @@ func (l *Link) receive(small []byte, handle Handler) error {
 	}
 	if err := l.read(m.Body); err != nil {
 		return err
+	}
+	if m.Op&squeezed != 0 {
+		buf := buffer.Get()
+		defer buf.Release()
+		body, err := expand(buf, m.Body)
+		if err != nil {
+			return err
+		}
+		m.Op, m.Body = m.Op&^squeezed, body
 	}
 
 	switch m.Op {

@@ -113,6 +113,8 @@ func TestAMalformedMessageEndsTheLinkWithItsCause(t *testing.T) {
 	for cause, frame := range map[string]string{
 		"claims to be 4294967295 bytes": "\xff\xff\xff\xff\x09\x00\x00\x00\x00",
 		"op 9: unexpected EOF":          "\x00\x00\x00\x00\x09\x00\x00\x00\x00",
+		"corrupt input":                 "\x02\x00\x00\x00\x89\x00\x00\x00\x00\x05\xff",
+		"too large":                     "\x04\x00\x00\x00\x89\x00\x00\x00\x00\xff\xff\xff\x7f",
 	} {
 		l, far := pair(t, func(*Link, Message) error { return io.ErrUnexpectedEOF })
 		_, err := io.WriteString(far, frame)

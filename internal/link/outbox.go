@@ -132,7 +132,9 @@ func (l *Link) write() {
 		case flushed:
 			return
 		default:
+			began := time.Now()
 			flushed, err = true, l.conn.Flush()
+			l.squeezer.wrote(0, time.Since(began))
 		}
 		if err != nil {
 			l.Close(err)
@@ -151,9 +153,14 @@ func (l *Link) writeFrame(f frame) error {
 			return nil
 		}
 	}
+	if size := frameHeader + l.squeezer.squeeze(b[frameHeader:]); size < len(b) {
+		b, f.op = b[:size], f.op|squeezed
+	}
 	binary.LittleEndian.PutUint32(b, uint32(len(b)-frameHeader))
 	b[4] = byte(f.op)
 	binary.LittleEndian.PutUint32(b[5:], f.call)
+	began := time.Now()
 	_, err := l.conn.Write(b)
+	l.squeezer.wrote(len(b), time.Since(began))
 	return err
 }

@@ -108,5 +108,9 @@ func (m *Mesh) greet(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) 
 	}
 	keep()
 	raw.batching = true
-	return &Peer{link.New(m.ctx, secure), theirs.Node, theirs.Incarnation}, nil
+	l := link.New(m.ctx, secure)
+	if m.addresses[theirs.Node].Host != m.addresses[m.hello.Node].Host { // inside a machine, only the cores can be slow
+		l.CompressWhenSlow()
+	}
+	return &Peer{l, theirs.Node, theirs.Incarnation}, nil
 }
