@@ -21,6 +21,9 @@ const (
 	slack = 512 << 10
 	// minRun is the least that tells a stream from a look at a file's header.
 	minRun = 64 << 10
+	// A file is fetched whole after a seek for every chunksPerSeek of its chunks,
+	// and at least minSeeks.
+	chunksPerSeek, minSeeks = 8, 8
 
 	maxStreams = 256
 	// A stream that has not read for this long has no share in the budget.
@@ -42,7 +45,7 @@ type streams struct {
 	// budget is the most bytes ahead of all streams together.
 	budget int64
 
-	mu  sync.Mutex // guards all
+	mu  sync.Mutex // guards all, and each file's seeks
 	all []stream
 }
 
@@ -76,6 +79,9 @@ func (ss *streams) note(r read) (next outlook) {
 	if s.start == 0 {
 		evidence, factor = s.bytes, growthFromStart
 	}
+	if before.bytes == 0 && r.off > 0 {
+		next.from, next.to = ss.afterSeek(r.file)
+	}
 	if evidence < minRun {
 		return next
 	}
@@ -94,6 +100,22 @@ func (ss *streams) note(r read) (next outlook) {
 	next.ending = s.start == 0 && to == size
 	next.whole = next.ending && before.bytes < size && s.bytes >= size
 	return next
+}
+
+// afterSeek notes a read that continues no stream, and returns the range to fetch.
+// Once a reader has been all over a file that fits the budget, each seek brings in
+// more of it, since a chunk costs far less in a pipeline than alone.
+func (ss *streams) afterSeek(file *liveNode) (from, to int64) {
+	size := file.entry.Size
+	if size > ss.budget || isLibrary(file.name) {
+		return 0, 0
+	}
+	const stride = chunksPerSeek * item.ChunkSize
+	file.seeks++
+	if from = (int64(file.seeks) - max(size/stride, minSeeks) - 1) * stride; from < 0 || from >= size {
+		return 0, 0
+	}
+	return from, min(from+stride, size)
 }
 
 // find returns the stream that a read at off continues, or else a new one.

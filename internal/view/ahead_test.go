@@ -48,8 +48,22 @@ func TestLessIsFetchedAheadInALibrary(t *testing.T) {
 	}
 }
 
-func TestScatteredReadsFetchNothingAhead(t *testing.T) {
-	ss, file, random := &streams{budget: 1 << 30}, hugeFile(), rand.New(rand.NewPCG(1, 1))
+func TestSeeksAllOverAFileFetchItOnce(t *testing.T) {
+	ss, file := &streams{budget: 1 << 30}, &liveNode{entry: item.Entry{Size: 80<<20 + 1}}
+	var fetched []int64
+	for i := range int64(30) {
+		if from, to := ahead(ss, file, (1+2*i)<<20, 4096, time.Now()); from < to {
+			require.GreaterOrEqual(t, i, int64(10))
+			require.EqualValues(t, len(fetched)*8<<20, from)
+			fetched = append(fetched, to)
+		}
+	}
+	require.Len(t, fetched, 11)
+	assert.Equal(t, file.entry.Size, fetched[10])
+}
+
+func TestScatteredReadsFetchNothingAheadInAFileThatWouldNotFit(t *testing.T) {
+	ss, file, random := &streams{budget: 1 << 29}, hugeFile(), rand.New(rand.NewPCG(1, 1))
 	for range 5000 {
 		from, to := ahead(ss, file, random.Int64N(file.entry.Size)&^4095, 4096, time.Now())
 		require.Equal(t, from, to)
