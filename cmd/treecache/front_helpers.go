@@ -17,9 +17,11 @@ func init() {
 		Args:   cobra.ExactArgs(1),
 		RunE:   func(_ *cobra.Command, args []string) error { return mount.Attach(args[0]) },
 	}, &cobra.Command{
-		Use:    warm.Command + " PREFIX",
+		Use:    warm.Command + " PREFIX [MODULE]...",
 		Hidden: true,
-		Args:   cobra.ExactArgs(1),
-		RunE:   func(_ *cobra.Command, args []string) error { return warm.Run(args[0], os.Stdin, os.NewFile(3, "sweeps")) },
+		Args:   cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			return warm.Run(args[0], args[1:], os.Stdin, os.NewFile(3, "sweeps"))
+		},
 	})
 }

@@ -41,7 +41,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err != nil {
 		return fmt.Errorf("read the root directory: %w", err)
 	}
-	helper, err := warm.NewHelper(local.Dir.Mount())
+	helper, err := warm.NewHelper(local.Dir.Mount(), local.Spec.Imports)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func reachInto(s *saved.Snapshot, local job.Local) warm.Reach {
 	if s.Summary().StoredBytes > local.CacheSize {
 		return warm.Reach{}
 	}
-	return warm.Reach{Lead: 128, Bytes: math.MaxInt64}
+	return warm.Reach{Lead: 128, Bytes: math.MaxInt64, Code: true}
 }
 
 // fetchFirst has a snapshot streamed into the node's cache once a sweep of it begins.

@@ -8,8 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
 	"syscall"
 
 	"kestrel.example/treecache/internal/saved/format"
@@ -82,13 +80,3 @@ func (s plainSource) ReadAt(ctx context.Context, p []byte, off int64) error {
 }
 
 func (plainSource) Prefetch(_, _ int64) {}
-
-// Pins returns the paths that a job must pin to keep reading the snapshot at
-// the absolute path file while it is saved again.
-func Pins(file string) []string {
-	version, err := filepath.EvalSymlinks(file)
-	if err != nil {
-		return []string{file} // opening it will say what is wrong
-	}
-	return slices.Compact([]string{file, version})
-}

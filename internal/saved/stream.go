@@ -11,21 +11,19 @@ import (
 // the stream in order. The live view fetches ahead of those reads in its turn.
 const maxDecodeAhead = 8
 
-// loneReads is how many reads the kernel makes at once for one reader. With more,
-// other cores are busy already, and handing frames to them only costs wake-ups.
-const loneReads = 2
+// kernelRead is the most that the kernel reads ahead by itself. A longer read is
+// one of several that are under way, so other cores have work already.
+const kernelRead = 128 << 10
 
 // storedBuffers hold frames between the source and the decoder.
 var storedBuffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
 // ReadStream fills p from an offset of the stream. The range must lie within it.
 func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error {
-	s.reading.Add(1)
-	defer s.reading.Add(-1)
 	m := s.manifest
-	first, last := m.FrameAt(offset), m.FrameAt(offset+int64(len(p))-1)
+	first, last, long := m.FrameAt(offset), m.FrameAt(offset+int64(len(p))-1), len(p) > kernelRead
 	for i := first; i <= last; i++ {
-		if streak, advanced := frames.visit(frameKey{s, i}); advanced {
+		if streak, advanced := frames.visit(frameKey{s, i}); advanced && !long {
 			s.decodeAhead(i, streak, last)
 		}
 		f := m.Frame(i)
@@ -52,9 +50,6 @@ func (s *Snapshot) readFrame(ctx context.Context, i int, p []byte, offset int) (
 // streak frames before it and needs all up to last. The guess grows with the
 // streak, so less is wasted than was used.
 func (s *Snapshot) decodeAhead(i, streak, last int) {
-	if s.reading.Load() > loneReads {
-		return
-	}
 	for k := range min(max(streak-1, last-i), maxDecodeAhead, s.manifest.Frames()-1-i) {
 		frames.prepare(frameKey{s, i + 1 + k})
 	}

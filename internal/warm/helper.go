@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Command is the subcommand that must call Run with its argument, its standard
+// Command is the subcommand that must call Run with its arguments, its standard
 // input and its descriptor 3.
 const Command = "warm-files"
 
@@ -27,26 +27,28 @@ type Helper struct {
 	pid            atomic.Int64
 }
 
-// NewHelper returns the helper for the mount on prefix.
-func NewHelper(prefix string) (*Helper, error) {
+// NewHelper returns the helper for the mount on prefix, in a job that is known to
+// import some Python modules.
+func NewHelper(prefix string, modules []string) (*Helper, error) {
 	var orders, sweeps [2]int
 	if err := errors.Join(unix.Pipe2(orders[:], unix.O_CLOEXEC), unix.Pipe2(sweeps[:], unix.O_CLOEXEC)); err != nil {
 		return nil, os.NewSyscallError("pipe", err)
 	}
+	args := append([]string{Command, "--", prefix}, modules...)
 	h := &Helper{orders: orders[1], sweeps: sweeps[1]}
 	h.start = sync.OnceFunc(func() {
-		go func() { slog.Debug("files are no longer warmed", "because", h.run(prefix, orders[0], sweeps[0])) }()
+		go func() { slog.Debug("files are no longer warmed", "because", h.run(args, orders[0], sweeps[0])) }()
 	})
 	// A directory counts as warm from when it is in the pipe, so that must be short.
 	_, err := unix.FcntlInt(uintptr(h.sweeps), unix.F_SETPIPE_SZ, wholeWrite)
 	return h, errors.Join(err, unix.SetNonblock(h.orders, true))
 }
 
-func (h *Helper) run(prefix string, orders, sweeps int) error {
+func (h *Helper) run(args []string, orders, sweeps int) error {
 	ordersIn, sweepsIn := os.NewFile(uintptr(orders), "orders"), os.NewFile(uintptr(sweeps), "sweeps")
 	defer ordersIn.Close()
 	defer sweepsIn.Close()
-	process := exec.Command("/proc/self/exe", Command, prefix)
+	process := exec.Command("/proc/self/exe", args...)
 	process.Stdin, process.ExtraFiles = ordersIn, []*os.File{sweepsIn}
 	if err := process.Start(); err != nil {
 		return err
@@ -59,7 +61,7 @@ func (h *Helper) run(prefix string, orders, sweeps int) error {
 func (h *Helper) Give(o Order) { h.send(h.orders, o) }
 
 // Sweep implements Orders.
-func (h *Helper) Sweep(dir string) { h.send(h.sweeps, Order{Entered, dir}) }
+func (h *Helper) Sweep(dir string) { h.send(h.sweeps, Order{Why: Entered, Path: dir}) }
 
 func (h *Helper) send(pipe int, o Order) {
 	h.start()

@@ -32,7 +32,7 @@ func requireOpened(t *testing.T, prefix, file string, orders ...Order) {
 	for _, o := range orders {
 		pipe.Write(o.encode())
 	}
-	require.NoError(t, Run(prefix, &pipe, &bytes.Buffer{}))
+	require.NoError(t, Run(prefix, nil, &pipe, &bytes.Buffer{}))
 	require.NoError(t, events.SetReadDeadline(time.Now().Add(time.Minute)))
 	_, err = events.Read(make([]byte, 4096))
 	require.NoError(t, err)
@@ -42,7 +42,7 @@ func TestTheHelperReadsADirectoryWhateverItsName(t *testing.T) {
 	prefix, dir := t.TempDir(), "/a \"b\"\n\xff"
 	write(t, prefix+dir+"/file", []byte("x"))
 	require.NoError(t, unix.Mkfifo(prefix+dir+"/fifo", 0o644))
-	requireOpened(t, prefix, dir+"/file", Order{Entered, "/no/such/directory"}, Order{Entered, dir})
+	requireOpened(t, prefix, dir+"/file", Order{Why: Entered, Path: "/no/such/directory"}, Order{Why: Entered, Path: dir})
 }
 
 func TestTheHelperFindsALibraryAsTheLoaderWould(t *testing.T) {
@@ -50,7 +50,7 @@ func TestTheHelperFindsALibraryAsTheLoaderWould(t *testing.T) {
 	write(t, prefix+"/env/bin/tool", loadertest.Library("/elsewhere:${ORIGIN}/none:$ORIGIN/../lib", []string{"libc.so.6", "liba.so.1"}))
 	write(t, prefix+"/env/lib/liba.so.1.2", []byte("x"))
 	require.NoError(t, os.Symlink("liba.so.1.2", prefix+"/env/lib/liba.so.1"))
-	requireOpened(t, prefix, "/env/lib/liba.so.1.2", Order{Loaded, "/env/bin/tool"})
+	requireOpened(t, prefix, "/env/lib/liba.so.1.2", Order{Why: Loaded, Path: "/env/bin/tool"})
 }
 
 func TestTheHelperNeverLeavesTheMount(t *testing.T) {

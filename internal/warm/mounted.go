@@ -14,8 +14,8 @@ import (
 const (
 	// maxFiles and maxBytes bound what one wrongly chosen directory can cost.
 	maxFiles, maxBytes = 512, 64 << 20
-	// piece is how much a reader takes at a time.
-	piece = 1 << 20
+	// A reader takes a span at a time, and asks the kernel for a piece at a time.
+	maxSpan, piece = 4 << 20, 1 << 20
 )
 
 // mounted is storage as the helper sees it, through the node's mount.
@@ -66,11 +66,15 @@ var sinks = sync.Pool{New: func() any { return new(slices.Repeat([][]byte{make([
 
 const sinkPart = 32 << 10
 
-// discard reads a range of at most a piece.
+// discard reads a range, a piece at a time.
 func (d descriptor) discard(off, length int64) {
 	sink := sinks.Get().(*[][]byte)
 	defer sinks.Put(sink)
-	_, _ = unix.Preadv(int(d), (*sink)[:(length+sinkPart-1)/sinkPart], off)
+	for end := off + length; off < end; off += piece {
+		if n, _ := unix.Preadv(int(d), (*sink)[:(min(end-off, piece)+sinkPart-1)/sinkPart], off); n <= 0 {
+			return
+		}
+	}
 }
 
 // A span is a piece of a file.
@@ -81,13 +85,18 @@ type span struct {
 
 // queueSpans has a range of a file read.
 func queueSpans(readers chan<- span, path string, off, length int64) {
-	for end := off + length; off < end; off += piece {
-		readers <- span{path, off, min(end-off, piece)}
+	for end := off + length; off < end; off += maxSpan {
+		readers <- span{path, off, min(end-off, maxSpan)}
 	}
 }
 
 func (m mounted) read(s span) {
 	m.with(s.path, forReading, func(file descriptor) { file.discard(s.off, s.length) })
+}
+
+// advise starts to read s. Unlike read, it lets the kernel go no further.
+func (m mounted) advise(s span) {
+	m.with(s.path, forReading, func(file descriptor) { _ = unix.Fadvise(int(file), s.off, s.length, unix.FADV_WILLNEED) })
 }
 
 // list returns the names in dir, or those that it could get.

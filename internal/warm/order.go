@@ -2,6 +2,7 @@ package warm
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"iter"
 )
@@ -10,6 +11,8 @@ import (
 type Order struct {
 	Why  Reason
 	Path string
+	// Piece numbers the MiB of a file that has Faulted.
+	Piece uint32
 }
 
 // A Reason says what has happened at an order's path.
@@ -20,16 +23,19 @@ const (
 	Entered  Reason = 'e' // a directory is being read whole
 	Imported Reason = 'i' // a compiled Python module is being read
 	Loaded   Reason = 'l' // a program or library is being read
+	Faulted  Reason = 'f' // a page of one has been touched
 )
 
-func (o Order) encode() []byte { return append(append([]byte{byte(o.Why)}, o.Path...), 0) }
+const orderFormat = "%c %d %q\n"
+
+func (o Order) encode() []byte { return fmt.Appendf(nil, orderFormat, o.Why, o.Piece, o.Path) }
 
 // readOrders yields orders until r ends.
 func readOrders(r io.Reader) iter.Seq[Order] {
 	return func(yield func(Order) bool) {
 		for in := bufio.NewReader(r); ; {
-			text, err := in.ReadString(0)
-			if err != nil || len(text) < 2 || !yield(Order{Reason(text[0]), text[1 : len(text)-1]}) {
+			var o Order
+			if _, err := fmt.Fscanf(in, orderFormat, &o.Why, &o.Piece, &o.Path); err != nil || !yield(o) {
 				return
 			}
 		}

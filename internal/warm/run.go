@@ -1,6 +1,9 @@
 package warm
 
-import "io"
+import (
+	"io"
+	"runtime/debug"
+)
 
 const (
 	// maxQueued is the most urgent work that waits in one queue.
@@ -11,7 +14,8 @@ const (
 
 // Run carries out what a Helper is given, until the orders end. Whatever it cannot
 // read, it leaves for ranks to find out about.
-func Run(prefix string, orders, sweeps io.Reader) error {
+func Run(prefix string, modules []string, orders, sweeps io.Reader) error {
+	debug.SetGCPercent(300) // the heap is tiny, and every compiled module passes through it
 	files, err := openMounted(prefix)
 	if err != nil {
 		return err
@@ -25,15 +29,19 @@ func Run(prefix string, orders, sweeps io.Reader) error {
 	}()
 	readers := startWorkers(maxQueued, files.read)
 	entered, loaded := startWorkers(maxQueued, files.listFor(readers)), startWorkers(maxQueued, files.loadFor(readers))
-	modules := files.followImports()
+	faulted := startWorkers(maxQueued, files.advise)
+	follower := files.followImports()
+	follower.Expect(modules)
 	for o := range readOrders(orders) {
 		switch o.Why {
 		case Entered:
 			offer(entered, o.Path)
 		case Imported:
-			modules.Used(o.Path)
+			follower.Used(o.Path)
 		case Loaded:
 			offer(loaded, o.Path)
+		case Faulted:
+			offer(faulted, span{o.Path, int64(o.Piece) * piece, piece})
 		}
 	}
 	return nil

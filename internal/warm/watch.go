@@ -1,8 +1,10 @@
 package warm
 
 import (
+	"bytes"
 	"context"
 	"path"
+	"sync"
 
 	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/loader"
@@ -17,22 +19,46 @@ type Orders interface {
 	Sweep(dir string)
 }
 
+// A Reach bounds the guesses that may make a node fetch much in vain.
+type Reach struct {
+	// Lead is the most directories swept for each that ranks find cold.
+	Lead int
+	// Bytes is how much may have been read from the tree when the sweep stops.
+	Bytes int64
+	// Code has all the machine code of a library fetched when that is loaded.
+	Code bool
+}
+
 // Watch returns tree, whose path on storage is top, and gives helper orders as
 // ranks read it, until ctx ends.
 func Watch(ctx context.Context, tree view.Node, top string, reach Reach, helper Orders) view.Node {
-	s := &sweep{
+	w := &watcher{reach: reach, sweep: sweep{
 		tree: tree, top: top, helper: helper, cold: make(chan struct{}, 1), done: map[string]bool{},
 		habit: &habit{maxLead: reach.Lead, visits: map[string]*visit{}},
-	}
-	s.left.Store(reach.Bytes)
-	go s.run(ctx)
-	return &directory{Node: tree, path: top, sweep: s}
+	}}
+	w.left.Store(reach.Bytes)
+	go w.run(ctx)
+	return &directory{Node: tree, path: top, watcher: w}
+}
+
+// A watcher is what the nodes of one watched tree share.
+type watcher struct {
+	sweep
+	reach Reach
+	// warmed holds the pieces of large programs and libraries that are being
+	// warmed. One that is loaded has its first piece here.
+	warmed sync.Map
+}
+
+type filePiece struct {
+	dir, name string
+	number    uint32
 }
 
 type directory struct {
 	view.Node
-	path  string
-	sweep *sweep
+	path    string
+	watcher *watcher
 }
 
 func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) {
@@ -41,7 +67,7 @@ func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) 
 	case err != nil:
 		return nil, err
 	case child.Entry().IsDir():
-		return &directory{Node: child, path: path.Join(d.path, name), sweep: d.sweep}, nil
+		return &directory{Node: child, path: path.Join(d.path, name), watcher: d.watcher}, nil
 	case d.Entry().ByName: // too large to list, let alone to warm
 		return child, nil
 	}
@@ -54,25 +80,59 @@ type file struct {
 	name string
 }
 
+func (f file) path() string { return path.Join(f.dir.path, f.name) }
+
 // ReadAt counts a file as read at its first byte, which the kernel asks for once.
 func (f file) ReadAt(ctx context.Context, p []byte, off int64) error {
-	s := f.dir.sweep
-	s.left.Add(-int64(len(p)))
+	w := f.dir.watcher
+	w.left.Add(-int64(len(p)))
 	if off != 0 {
+		f.readWithin(off, len(p))
 		return f.Node.ReadAt(ctx, p, off)
 	}
 	// The listing is at hand since the file's lookup.
-	if names, err := f.dir.List(ctx); err == nil && s.habit.fileRead(f.dir.path, names) {
-		s.helper.Give(Order{Entered, f.dir.path})
-		offer(s.cold, struct{}{})
+	if names, err := f.dir.List(ctx); err == nil && w.habit.fileRead(f.dir.path, names) {
+		w.helper.Give(Order{Why: Entered, Path: f.dir.path})
+		offer(w.cold, struct{}{})
 	}
 	err := f.Node.ReadAt(ctx, p, off)
-	switch {
-	case err != nil:
-	case path.Base(f.dir.path) == imports.CacheDir:
-		s.helper.Give(Order{Imported, path.Join(f.dir.path, f.name)})
-	case loader.Loads(p):
-		s.helper.Give(Order{Loaded, path.Join(f.dir.path, f.name)})
+	if err == nil {
+		f.began(p)
 	}
 	return err
+}
+
+// began is told the bytes that f starts with.
+func (f file) began(start []byte) {
+	switch w := f.dir.watcher; {
+	case path.Base(f.dir.path) == imports.CacheDir:
+		w.helper.Give(Order{Why: Imported, Path: f.path()})
+	case loader.Loads(start):
+		w.helper.Give(Order{Why: Loaded, Path: f.path()})
+		code := loader.PlanFor(bytes.NewReader(start)).Code
+		if len(code) > 0 {
+			w.warmed.Store(filePiece{f.dir.path, f.name, 0}, nil)
+		}
+		for _, r := range code {
+			if w.reach.Code {
+				f.Prefetch(r.Offset, r.Length)
+			}
+		}
+	}
+}
+
+// pageFault is the most that the kernel reads around a page that was touched.
+const pageFault = 128 << 10
+
+// readWithin warms the piece around a page fault in a large library. Once one of
+// its pages is touched, about half of them will be.
+func (f file) readWithin(off int64, length int) {
+	w, at := f.dir.watcher, filePiece{f.dir.path, f.name, 0}
+	if _, loaded := w.warmed.Load(at); !loaded || length > pageFault {
+		return
+	}
+	at.number = uint32((off + int64(length)/2) / piece)
+	if _, known := w.warmed.LoadOrStore(at, nil); !known {
+		w.helper.Give(Order{Faulted, f.path(), at.number})
+	}
 }
