@@ -17,6 +17,7 @@ import (
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/testbed/bench/board"
 	"kestrel.example/treecache/testbed/standin"
+	"kestrel.example/treecache/testbed/workload"
 )
 
 // planPhase is where in a second each job is planned. On storage that stamps whole
@@ -170,7 +171,11 @@ func (s *session) plan(ctx context.Context, flags []string) ([]byte, error) {
 	}
 	defer os.Remove(file)
 	plan := []string{s.Treecache, "plan", "--hosts", hosts, "--nodes-per-host", strconv.Itoa(s.Nodes), "--out", file}
-	if _, err := output(ctx, nil, slices.Concat(plan, flags, s.PlanFlags)...); err != nil {
+	plan = slices.Concat(plan, flags, s.PlanFlags)
+	if s.Work.Name == workload.Import { // as "treecache run" would know it
+		plan = slices.Concat(plan, []string{"--"}, workload.Python(s.shelf.top()))
+	}
+	if _, err := output(ctx, nil, plan...); err != nil {
 		return nil, err
 	}
 	return os.ReadFile(file)
