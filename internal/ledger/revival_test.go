@@ -21,7 +21,7 @@ func TestACouncilOutlivesRestartsOfMostOfItsMembers(t *testing.T) {
 	eachSize(t, 2, func(t *testing.T, seed uint64, hosts []string) {
 		s := runningSim(t, seed, hosts)
 		s.loss, s.latency, s.gossip = 0.05, 20*time.Millisecond, true
-		s.load(5 * time.Millisecond)
+		s.load(20 * time.Millisecond)
 		const rounds = 6
 		for range rounds {
 			s.run(time.Second + s.upTo(time.Second))
@@ -41,7 +41,8 @@ func TestASurvivorThatWasBehindAllowsNoFourthFetch(t *testing.T) {
 	s := runningSim(t, 0, machines(16, 1))
 	s.publish(s.root, idOf(0), 10)
 	s.run(time.Second)
-	behind, lost := s.followers()[:2], append(s.followers()[2:], s.root)
+	members := append(s.followers(), s.root)
+	behind, lost := members[:2], members[2:]
 	for _, n := range behind {
 		n.deaf = true
 	}

@@ -27,6 +27,16 @@ func TestALostMemberIsReplacedWithoutAnElection(t *testing.T) {
 	}
 }
 
+func TestALargerJobOutlivesMoreLossesAtOnce(t *testing.T) {
+	for nodes, losses := range map[int]int{31: 2, 32: 3, 256: 4} {
+		s := runningSim(t, 0, machines(nodes, 1))
+		s.load(50 * time.Millisecond)
+		s.run(time.Second)
+		s.kill(append(s.followers()[:losses-1], s.root)...)
+		s.await("whole council", 4*time.Second, s.calm)
+	}
+}
+
 func TestANodeThatIsBackEmptyGetsItsSeatUnderANewIdentity(t *testing.T) {
 	s := runningSim(t, 0, machines(64, 1))
 	n := s.followers()[0]

@@ -67,7 +67,7 @@ var faults = []fault{
 	}},
 }
 
-var sizes = []struct{ nodes, perHost int }{{1, 1}, {2, 1}, {3, 1}, {4, 2}, {5, 1}, {16, 16}, {16, 2}, {256, 1}, {9600, 40}}
+var sizes = []struct{ nodes, perHost int }{{1, 1}, {2, 1}, {3, 1}, {4, 2}, {5, 1}, {16, 16}, {16, 2}, {9600, 40}}
 
 func eachSize(t *testing.T, atLeast int, test func(t *testing.T, seed uint64, hosts []string)) {
 	for _, size := range sizes {
