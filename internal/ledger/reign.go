@@ -18,6 +18,8 @@ type call struct {
 	done func(error)
 }
 
+func (c *call) repeated() bool { return c.seen > 0 }
+
 func finish(calls []*call, err error) {
 	for _, c := range calls {
 		c.done(err)
@@ -31,9 +33,10 @@ type reign struct {
 	heard  map[identity]int // when each member last answered
 	thrift thrift
 
-	proposed [][]*call // one for each entry with ops that is not yet applied, in order
-	copying  []held    // publications that wait for a second machine, in order
-	repeats  []held    // second and third grants that wait for every heir, in order
+	postponed []*call   // repeated grants that are not proposed while an heir is away
+	proposed  [][]*call // one for each entry with ops that is not yet applied, in order
+	copying   []held    // publications that wait for a second machine, in order
+	repeats   []held    // second and third grants that wait for every heir, in order
 
 	version   uint64 // of the members, when last seen
 	changed   int    // when that was new
@@ -81,6 +84,7 @@ func (s *seat) endReign() {
 	}
 	s.reign, s.lead = nil, s.id
 	s.awaitElection()
+	finish(r.postponed, ErrNotRoot)
 	for _, calls := range r.proposed {
 		finish(calls, ErrNotRoot)
 	}
@@ -91,7 +95,8 @@ func (s *seat) endReign() {
 
 // propose packs calls into as few entries as it can.
 func (r *reign) propose(calls []*call) {
-	r.thrift.forAll = slices.ContainsFunc(calls, func(c *call) bool { return c.seen > 0 || c.kind == opPublish })
+	calls = r.postpone(calls)
+	r.thrift.forAll = slices.ContainsFunc(calls, func(c *call) bool { return c.repeated() || c.kind == opPublish })
 	for len(calls) > 0 {
 		data, n := calls[0].append(wire.Writer{}), 1
 		for ; n < len(calls) && len(data)+len(calls[n].value) < batchSize; n++ {
@@ -113,7 +118,7 @@ func (r *reign) committed(index uint64, outcomes []error) {
 		switch {
 		case c.kind == opPublish:
 			r.copying = append(r.copying, held{index, c})
-		case c.seen > 0 && outcomes[i] == nil:
+		case c.repeated() && outcomes[i] == nil:
 			r.repeats = append(r.repeats, held{index, c})
 		default:
 			c.done(outcomes[i])
@@ -124,6 +129,10 @@ func (r *reign) committed(index uint64, outcomes []error) {
 func (r *reign) release() {
 	r.releasePublications()
 	r.releaseRepeats()
+	if calls := r.postponed; len(calls) > 0 && r.heirsReady() {
+		r.postponed = nil
+		r.propose(calls)
+	}
 }
 
 // releasePublications answers those that a second machine holds, or all of them

@@ -21,6 +21,28 @@ func (b base) heirs() []identity {
 	return slices.Sorted(slices.Values(b.voters))
 }
 
+func (r *reign) heirsReady() bool {
+	heirs := r.applied.heirs()
+	return !slices.ContainsFunc(r.members(), func(m member) bool { return slices.Contains(heirs, m.id) && !m.ready() })
+}
+
+// postpone sets repeated grants aside while an heir is away, and returns the other
+// calls. One that waited in the log would be spent if the root were lost meanwhile.
+func (r *reign) postpone(calls []*call) []*call {
+	if !slices.ContainsFunc(calls, (*call).repeated) || r.heirsReady() {
+		return calls
+	}
+	var now []*call
+	for _, c := range calls {
+		if c.repeated() {
+			r.postponed = append(r.postponed, c)
+		} else {
+			now = append(now, c)
+		}
+	}
+	return now
+}
+
 // releaseRepeats answers the repeated grants that every heir holds.
 func (r *reign) releaseRepeats() {
 	if len(r.repeats) == 0 {

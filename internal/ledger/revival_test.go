@@ -63,6 +63,19 @@ func TestASurvivorThatWasBehindAllowsNoFourthFetch(t *testing.T) {
 	require.Len(t, s.published, 1)
 }
 
+func TestARepeatedGrantThatWaitsForALostMemberIsNotSpentWithItsRoot(t *testing.T) {
+	s := runningSim(t, 0, machines(16, 1))
+	s.fetch(s.root, idOf(0), false)
+	s.run(time.Second)
+	s.kill(s.followers()[0])
+	s.run(time.Second)
+	s.fetch(s.root, idOf(0), false)
+	s.run(500 * time.Millisecond)
+	s.kill(s.root)
+	s.awaitCalm()
+	require.Equal(t, 1, s.root.core.fetches(idOf(0)))
+}
+
 func TestMembersThatAreOnlyOutOfReachAreNotReplacedByAMinority(t *testing.T) {
 	eachSize(t, 3, func(t *testing.T, seed uint64, hosts []string) {
 		s := runningSim(t, seed, hosts)
