@@ -12,11 +12,12 @@ import (
 const (
 	// squeezed is set in a frame's Op if its body is compressed.
 	squeezed Op = 1 << 7
-	// A link is slow if writing sampleBytes took longer than slowSample, which is
-	// about four times as long as compressing them would.
+	// A sample is slow if writing its bytes took eight times as long as compressing
+	// them would. Busy cores make one slow now and then, and a slow link all of them.
 	sampleBytes = 1 << 20
-	slowSample  = 10 * time.Millisecond
-	// squeezeFor is how many samples are compressed after a slow one. Compression
+	slowSample  = 20 * time.Millisecond
+	slowRun     = 2
+	// squeezeFor is how many samples are compressed after such a run. Compression
 	// hides the slowness, and that must not end it at once.
 	squeezeFor = 8
 	// minSqueezed is the shortest body that is worth the try.
@@ -30,6 +31,7 @@ type squeezer struct {
 	// bytes have been written in the current sample, and that took so long.
 	bytes int
 	took  time.Duration
+	slow  int // samples in a row
 	left  int // samples that are still to be compressed
 }
 
@@ -43,7 +45,10 @@ func (s *squeezer) wrote(bytes int, took time.Duration) {
 	if s.bytes < sampleBytes {
 		return
 	}
-	if s.left = max(s.left-1, 0); s.took > slowSample*time.Duration(s.bytes)/sampleBytes {
+	if s.slow++; s.took <= slowSample*time.Duration(s.bytes)/sampleBytes {
+		s.slow = 0
+	}
+	if s.left = max(s.left-1, 0); s.slow >= slowRun {
 		s.left = squeezeFor
 	}
 	s.bytes, s.took = 0, 0

@@ -54,7 +54,7 @@ func carry(t *testing.T, body []byte, perByte time.Duration) (ratio float64) {
 func TestOnlyASlowLinkCompressesAndOnlyWhatShrinks(t *testing.T) {
 	text, noise := bytes.Repeat([]byte("import os\n"), sampleBytes/10+1), make([]byte, sampleBytes)
 	_, _ = rand.NewChaCha8([32]byte{1}).Read(noise)
-	assert.Less(t, carry(t, text, 50*time.Nanosecond), 0.1)
+	assert.Less(t, carry(t, text, 50*time.Nanosecond), 0.2)
 	assert.InDelta(t, 1, carry(t, text, time.Nanosecond), 0.001)
 	assert.InDelta(t, 1, carry(t, noise, 50*time.Nanosecond), 0.001)
 }

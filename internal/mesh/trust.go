@@ -93,7 +93,6 @@ func (m *Mesh) greet(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) 
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
 
-	tune(conn)
 	raw := &socket{Batched: link.Batch(conn)}
 	secure := secured{side(raw, m.tls), raw}
 	theirs := hello{}
@@ -110,6 +109,7 @@ func (m *Mesh) greet(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) 
 	raw.batching = true
 	l := link.New(m.ctx, secure)
 	if m.addresses[theirs.Node].Host != m.addresses[m.hello.Node].Host { // inside a machine, only the cores can be slow
+		tune(conn)
 		l.CompressWhenSlow()
 	}
 	return &Peer{l, theirs.Node, theirs.Incarnation}, nil

@@ -11,12 +11,14 @@ const (
 	// works while storage fills its downlink, where acknowledgements then queue.
 	// BBR sizes its window for the idle round trip, and would use half the link.
 	congestionControl = "reno"
-	// maxUnsentBytes leaves a backlog in the link's own queues, where what is
-	// urgent can pass it. The kernel would take several megabytes.
-	maxUnsentBytes = 256 << 10
+	// sendBuffer, which the kernel doubles, is about the most that it allows by
+	// default. It gives a node's links equal shares of its uplink, so that no stripe
+	// falls behind, and keeps queues where what is urgent can pass them.
+	sendBuffer = 208 << 10
 )
 
-// tune sets a connection up for streams of chunks. It works without, only slower.
+// tune sets a connection between machines up for streams of chunks. It works
+// without, only slower.
 func tune(conn net.Conn) {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
@@ -25,7 +27,7 @@ func tune(conn net.Conn) {
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer)
 		})
 	}
 }

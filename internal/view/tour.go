@@ -12,7 +12,7 @@ import (
 const (
 	// fullPipeline is how many items on their way keep a node's link busy. Guesses
 	// beyond that would only delay the file that is being read.
-	fullPipeline = 40
+	fullPipeline = 56
 	// longRun is how much of a first file must be read before its end is prepared for.
 	longRun = 16 << 20
 	// filesAhead is how many files' attributes are asked for together.
