@@ -33,6 +33,11 @@ import (
 	"kestrel.example/treecache/internal/topology"
 )
 
+// maxUnkept is the most bytes that the root fetches ahead of the keepers. Its own
+// ranks need no link, and would otherwise run so far ahead that keepers' copies
+// fell due before other ranks came to them, and went first.
+const maxUnkept = 128 << 20
+
 type node struct {
 	ctx      context.Context
 	started  time.Time
@@ -116,7 +121,7 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 		return nil, err
 	}
 	n.trail = newTrail(n.store.Capacity())
-	n.unkept = semaphore.NewWeighted(max(n.store.Capacity()/8, item.MaxSealed))
+	n.unkept = semaphore.NewWeighted(max(min(n.store.Capacity()/8, maxUnkept), item.MaxSealed))
 	if n.mesh, err = mesh.New(ctx, local, n.servePeer); err != nil {
 		return nil, err
 	}
