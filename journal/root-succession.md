@@ -135,9 +135,14 @@ slowest call of 4.7 s. What went wrong on the way:
 - The harness killed the survivor 40 ms after the revival, when it had the only copy, and the job ended. The survivor now
   invites the former members at once, and the council is whole in 250 ms of simulated time. The window is shorter, not
   gone. The new fault also waits for a root before the schedule's gap begins, as `roots` does.
+- Repeated grants first waited in the log, where a root that was lost meanwhile spent them. They now wait before it.
 - The invitations first went out before the new council's news, so the recruits refused it.
 - A member whose disk refuses even deletion says that it is gone, and comes back after a restart. The mark is now
   forgotten whenever that member or a leader is heard.
+
+The charge is real: after a revival an item has two fetches left. Seed 4711 once showed it, on a machine at load 130. It had a revival, then
+several more crashes and lost roots, and one healthy node got EIO for a file that storage had served twice. That was before the
+second fix above. The seed has passed once since, which does not show that it cannot recur.
 
 A random tenth of a large job takes a majority of 5, 7 and 9 voters with a chance of 0.86%, 0.27% and 0.09%.
 
