@@ -46,6 +46,7 @@ func Open(ctx context.Context, root view.Node, file string) (*Snapshot, error) {
 	if !node.Entry().IsFile() {
 		return nil, named(file, errNotFile)
 	}
+	node = view.Streamed(node)
 	s, err := load(ctx, file, node, node.Entry().Size)
 	if err != nil {
 		return nil, err

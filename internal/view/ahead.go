@@ -107,7 +107,7 @@ func (ss *streams) note(r read) (next outlook) {
 // more of it, since a chunk costs far less in a pipeline than alone.
 func (ss *streams) afterSeek(file *liveNode) (from, to int64) {
 	size := file.entry.Size
-	if size > ss.budget || isLibrary(file.name) {
+	if size > ss.budget || file.streamed || isLibrary(file.name) {
 		return 0, 0
 	}
 	const stride = chunksPerSeek * item.ChunkSize

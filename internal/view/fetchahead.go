@@ -10,18 +10,32 @@ import (
 // topUpEvery is how often the pipeline is filled up while a read waits.
 const topUpEvery = 10 * time.Millisecond
 
+// Streamed returns a live file for a reader that knows which parts of it will be
+// needed. Only the next chunks of a run of reads are fetched ahead: never the
+// rest of the file, nor its neighbours.
+func Streamed(file Node) Node {
+	n, live := file.(*liveNode)
+	if !live {
+		return file
+	}
+	return &liveNode{tree: n.tree, parent: n.parent, name: n.name, entry: n.entry, streamed: true}
+}
+
 // fetchAhead notes a read of a large file, and fetches what is likely to follow.
 // It may go on doing so until done is called, when the read is over.
 func (n *liveNode) fetchAhead(off, length int64) (done func()) {
 	tree, dir := n.tree, n.parent
-	t := dir.tour.Load()
+	var t *tour
+	if !n.streamed {
+		t = dir.tour.Load()
+	}
 	if t != nil && off == 0 {
 		t.begin(n.name, n.entry.Size)
 	}
 	next := tree.streams.note(read{file: n, off: off, length: length, credit: t.credit(), at: time.Now()})
 	n.Prefetch(next.from, next.to-next.from)
 	if t == nil {
-		if next.whole || next.ending && off >= longRun {
+		if !n.streamed && (next.whole || next.ending && off >= longRun) {
 			dir.tour.CompareAndSwap(nil, newTour(tree.streams.budget/2, n.name, off+length))
 		}
 		return func() {}

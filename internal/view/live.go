@@ -57,6 +57,8 @@ type liveNode struct {
 	entry  item.Entry
 	// unlisted is set once a directory's listing has been refused.
 	unlisted atomic.Bool
+	// streamed marks a file that Streamed returned.
+	streamed bool
 	// seeks counts a file's scattered reads.
 	seeks uint32
 	// names is set by the first lookup in a directory that is listed.

@@ -92,3 +92,24 @@ func TestGuessesStayWithinTheBudget(t *testing.T) {
 	tour.begin("b", 1<<30)
 	assert.True(t, tour.hasRoom())
 }
+
+func TestAStreamedFileFetchesOnlyWhatFollowsARun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunks = 24
+		r := newTourist(t, "b")
+		r.file("/d/a", make([]byte, chunks*item.ChunkSize))
+		file, p := Streamed(r.open(t, "/d/a")), make([]byte, kernelRead)
+		for chunk := int64(chunks - 1); chunk > 0; chunk-- {
+			require.NoError(t, file.ReadAt(t.Context(), p, chunk*item.ChunkSize))
+		}
+		assert.Empty(t, r.prefetched)
+
+		file = Streamed(r.open(t, "/d/a"))
+		for off := int64(0); off < chunks*item.ChunkSize; off += kernelRead {
+			require.NoError(t, file.ReadAt(t.Context(), p, off))
+		}
+		time.Sleep(2 * topUpEvery)
+		synctest.Wait()
+		assert.Len(t, r.prefetched, chunks-1)
+	})
+}
