@@ -88,6 +88,76 @@ at a time made no difference (8.26 to 8.35 s). `import` cost 14,847 operations o
 - The 220 unused items of `mixed` are hardly guesses at files: from an empty working directory there are 12. They are
   the listings below `--path` and the working directory, which keep names provable when a job writes there. They run last, and stay.
 
+## A deep queue slows the rank
+
+A trace of each fetch and each wait showed why following libraries had gained nothing. With 8 imports in flight, each
+of a rank's 770 unforeseen fetches took 12 ms in place of 2, because storage serves in turn. And whatever was gained early
+was lost again: storage idled for 40% of the launch, while Python computed between top-level imports.
+
+| imports in flight, one busy machine, single runs | live `import` | the rank's waits |
+|---|---|---|
+| 8 | 12.16 | 5.2 s |
+| 3 | 10.18 | 3.6 s |
+| 2 | 9.13 | 3.0 s |
+
+No constant will do, since a round trip of 3 ms needs about 10. So `pace` seeks the depth at which half of all stats take
+longer than one alone does. It compares with stats that ran alone, and not with the quickest ever, or other jobs' load
+on storage would hold the depth at 1.
+
+My first version did that to itself. On one machine local directories are served too, and a stat of 2 µs passed for
+storage's own time. Over loopback I saw nothing wrong. With a delay of 3 ms added to the stand-in, an ordered `import`
+took 14.2 s, and 7.9 once only shared storage was timed; live, 15.1 and 12.1.
+
+The idle time went when the root learned the program's own imports, from its script or its command line. Storage is then at its
+limit from the first half second to 6.1 s. On 8-core machines that ran nothing else, one node:
+
+| machine | direct | live | live, the plan not given the command | recorded order | before: live, order |
+|---|---|---|---|---|---|
+| first | 7.43, 6.45 | 7.26, 6.79 | | 6.88, 7.15, 6.92 | |
+| second | 11.08, 7.85 | 8.64, 7.85, 7.92 | 8.38, 8.64 | | 11.56, 8.72 |
+
+An order now adds little over loopback, and is level with direct: 12,050 operations take 6.0 s, and Python's checks and exit
+0.7 s more. Programs that nothing was tuned to, with the job's start and end, two runs each:
+
+| | direct | before | now |
+|---|---|---|---|
+| `python -m pip list` | 0.95, 0.73 | 1.59, 1.40 | 1.25, 1.15 |
+| `import scipy.optimize` | 1.36, 1.36 | 3.09, 2.58 | 2.07, 2.03 |
+| `import pandas` | 1.21, 1.21 | 2.19, 2.41 | 1.70, 1.82 |
+
+I also brought the library follower back, beside the one with which each node warms its page cache. On a busy machine
+it took 11.26 and 7.97 s with both, and 8.17 and 7.80 with the nodes' alone, so it was not committed.
+
+A record used to put the loader's chain behind all the modules that had been foreseen meanwhile. It now alternates between
+the two kinds. That was not timed by itself.
+
+## The start and the tail of `stack`
+
+For its first seconds a rank's misses list one directory after another, and no file has been used, so nothing was swept. A second
+sweep now lists directories when ranks have listed more than they have used files. It also serves `mixed`: 2.19, 2.23 and 2.20 s
+on 8 nodes, against 2.45 to 2.49 before and 2.95, 2.50 and 2.25 for the baseline. Sweeps now fetch large files' chunks too.
+
+Storage then runs at 96 to 99% of its limit, and the full tree's 131,100 operations end at 67 to 70 s. Ranks need 6 to 19 s
+more. They spend that on their own misses, with everything already on the node. I expected the node's sweep to be the cause, since
+the root takes its reads for a rank's, and varied its lead and the root's depths. Two nodes on each of eight 8-core machines:
+
+| directories that a node sweeps for each cold one | seconds | last fetch | the root's CPU seconds |
+|---|---|---|---|
+| 8 (kept) | 78.4, 82.7 | 69.1, 69.8 | 106, 122 |
+| 2 | 81.4, 75.3 | 72.0, 68.8 | 129, 95 |
+| 1 | 84.8, 75.2 | 75.5, 69.2 | 129, 100 |
+| 0 | 78.6, 74.5 | 71.6, 69.5 | 105, 93 |
+| 0 or 1, with shallower guesses at the root | 75.6 to 84.2 | 70.5 to 75.8 | 93 to 124 |
+
+The time follows the machine's speed, and not the policy. So the nodes' sweep and the root's both stay: only the root's can
+keep storage busy in an order that nobody knows, and only a node's can fill its page cache.
+
+Guessed chunks were at first earned by any chunk's use, and one used file had all below its directory swept. A job that read
+150 MiB into caches of 96 MiB then fetched 1.1 GiB. Now only chunks beyond a file's first earn them, they stop with the sweep
+at half of the caches' size, and a directory must be half used.
+
+With `--misses 0`, 200,000 tiny files take 35 s and 400,000 take 70 s on a busy machine, so the root's work is linear.
+
 ## Operations that were not saved
 
 Of about 14,800, 4,100 go on source files' attributes, 6,100 on compiled files and 2,800 on directories. Direct
@@ -100,10 +170,14 @@ count of operations; it does where each call is slow.
 | grant a directory's entry and listing together, and share the stat | 700 | the first stat is what makes a client drop names cached before the instant; without it such a listing must be thrown away and fetched again, with no fault |
 | stop reading small files along with attributes during `ls -lR` | a third of `walk` | the root never sees a read of inline content; and whether a file is inline must follow from the snapshot alone, or two fetches of one entry could differ |
 
-These three were reasoned about, and not built.
+These three were reasoned about, and not built at the time. The [first](snapshot-proof.md#a-lookup-as-the-proof) and the
+[third](storage-operations.md#files-that-nobody-reads) have been since, and the first makes the second needless.
 
 ## Memory
 
 Half of the root's live heap is storage's 1 MiB buffers and a third the node's, about 45 MiB in all, and the
 collector lets the heap grow to twice that. With `GOGC=25` the node's peak on `import` fell from 174 to 78 MiB
 (one run each, on a busy machine).
+
+Buffers have since moved outside the heap. On full `stack` the root's node peaks at 145 to 170 MiB: up to 100 in the cache
+process, whose live heap is 19, and 60 in the front. Shallower guesses made no difference that I could measure.
