@@ -11,10 +11,10 @@ const (
 	// works while storage fills its downlink, where acknowledgements then queue.
 	// BBR sizes its window for the idle round trip, and would use half the link.
 	congestionControl = "reno"
-	// sendBuffer, which the kernel doubles, is about the most that it allows by
-	// default. It gives a node's links equal shares of its uplink, so that no stripe
-	// falls behind, and keeps queues where what is urgent can pass them.
-	sendBuffer = 208 << 10
+	// sendBuffer, which the kernel doubles, gives a node's links equal shares of its
+	// uplink, so that no stripe falls behind. It also leaves a backlog in the link's
+	// own queues, where what is urgent can pass it.
+	sendBuffer = 400 << 10
 )
 
 // tune sets a connection between machines up for streams of chunks. It works
