@@ -68,10 +68,11 @@ next by name. All nodes guess alike, so the trees carry each guess once.
 | 48 MiB of a file at a time, whenever fewer than 48 items are on their way | 10.65 to 10.92 | too few guesses early, and none left late |
 | whole files, whenever fewer than 64 are | 11.21 | the links were done at 9.8 s, but ranks had waited behind guesses, and still had that backlog to read |
 | 24 to 40 MiB at a time, below 24 to 48 | 11.04 to 11.71 | the last files' ends were left bare |
-| chunk by chunk, up to 40 on their way (kept) | 9.98 to 10.48 | |
+| chunk by chunk, up to 40 on their way | 9.98 to 10.48 | |
 
 On quiet machines, 16 namespaces at 400 Mbit/s with 8 files: no guesses 11.97 to 12.67 s; up to 28 on their way, 10.75 to
-11.06; up to 40, 10.62 to 10.96; up to 56, 10.47 to 12.08.
+11.06; up to 40, 10.62 to 10.96; up to 56, 10.47 to 12.08. With equal send buffers, 8 machines at 500 Mbit/s took 19.56 to 20.16 s
+with 40, and 18.91 to 19.22 with 56, which is kept.
 
 - Reads first set the pace of guesses. One late chunk then stopped both, so guessing now goes on while a read waits.
 - Unread guesses are at most twice the bytes of files that were read whole, less those left unfinished, and a sixteenth of the cache.
@@ -85,5 +86,8 @@ had a seek for every 8 of its chunks, and fits the streams' budget, now gets 8 m
 On a busy machine that took `random` from 4.34 and 4.39 s to 2.06 and 2.14, of which 0.63 is the wait for the snapshot's
 instant. It costs 1.0 GB from storage in place of 857 MB, and fewer operations, since one stat proves more chunks. Direct
 reads take 1.01 s, as they move 4 KiB and not a chunk.
+
+That rule first took in a saved snapshot's file too, whose reads are scattered. It fetched the whole of it, and the label that
+the launcher had read counted twice. Snapshots are now opened with `view.Streamed`, which only follows runs of reads.
 
 `mmap` has nothing to gain here: 0.63 of its 0.77 s is that same wait, and direct reading takes 0.07 to 0.11.
