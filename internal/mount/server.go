@@ -22,6 +22,9 @@ const (
 	// headroom is for what goes with a request's or a reply's payload.
 	headroom = 4 << 10
 
+	// longRead takes longer to answer than a thread takes to wake.
+	longRead = 64 << 10
+
 	maxResting = 16
 
 	// Opcodes, from linux/fuse.h.
@@ -32,7 +35,7 @@ const (
 //
 // Waking a thread costs more than most requests do. So one goroutine, the
 // reader, answers each request itself, and passes the reading on to another
-// only when a second request is queued or its own has to wait.
+// only when a second request is queued, or its own is long or has to wait.
 type server struct {
 	fd       int
 	protocol *fuse.ProtocolServer
@@ -101,7 +104,7 @@ func (s *server) read() bool {
 		}
 		id := header.Unique
 		s.answering.Store(id)
-		if queued(s.fd) {
+		if payload >= longRead || queued(s.fd) {
 			s.relieve()
 		}
 		s.answer(request, payload)
