@@ -123,13 +123,13 @@ func childEnviron(nodes int) []string {
 	return environ
 }
 
-// coreShare returns how many cores each child may use. Once nodes fill the
-// machine, a second one only spins in search of work.
+// coreShare returns how many cores each child may use. Any more than the node's
+// share only spin in search of work.
 func coreShare(cores, nodes int) int {
 	if nodes >= cores {
 		return 1
 	}
-	return min(cores, 4*cores/nodes, 16)
+	return min(max(cores/nodes, 2), 16)
 }
 
 // An Inheritance is what a node's process has from the supervisor.
