@@ -76,14 +76,18 @@ Six are too few, because each read's grant and proof also wait in the root's ful
 
 ## Where that leaves it
 
-| 1 GB at 1 Gbit/s, load average 28 to 85 | before | now |
+| 1 GB at 1 Gbit/s, load average 20 to 85 | before | now |
 |---|---|---|
-| 8 machines | 13.44 to 14.41 | 9.67, 9.71, 10.18, 11.00 |
-| 16 | 14.68 to 15.40 | 10.12, 10.19, 11.07 |
+| 8 machines | 13.44 to 14.41 | 9.67, 9.71, 9.76, 10.18, 11.00, 12.07 |
+| 16 | 14.68 to 15.40 | 9.94, 10.12, 10.15, 10.19, 11.07 |
 | 30 | 14.65 to 17.77 | 11.51 |
 
 What is left is the time for the first chunks to cross storage and two or three hops, about 0.3 s, and
 ranks that finish after their links do. Thirty namespaces write 60 GB of fresh page cache, so there the cores are a limit too.
+
+The run of 12.07 s shows what a send buffer cannot mend. One of the root's connections carried under half its share from the first
+second, and gained speed in a straight line for 8 s. That is how Reno behaves after a loss while its window is small, though I did
+not catch the loss itself: 14 short runs showed none. Sending a lagging stripe over a second connection is untried.
 
 | quiet, 8 machines, 400 MB at 400 Mbit/s, floor 9.0 s | before | now |
 |---|---|---|
