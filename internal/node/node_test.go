@@ -64,7 +64,7 @@ func TestARootThatStillFollowsAParentStopsAtTheFirstPush(t *testing.T) {
 	j := planJob(t, 8, 0, "a").start()
 	top := j.root()
 	s := top.stripes[0]
-	parent := j.nodes[s.parents[0]]
+	parent := j.nodes[(int(top.self)+1)%len(j.nodes)] // a root at the head of the stripe has none of its own
 	p, err := top.mesh.Reach(t.Context(), parent.self)
 	require.NoError(t, err)
 	s.follow(p)
@@ -74,6 +74,15 @@ func TestARootThatStillFollowsAParentStopsAtTheFirstPush(t *testing.T) {
 	_, err = top.front.Entry(t.Context(), j.file+"a")
 	require.NoError(t, err)
 	j.eventually("the root to follow nobody", func() bool { return s.parent() == topology.None })
+}
+
+// An order that an earlier launch recorded can ask for one.
+func TestAChunkOfAnInlineFileTakesNoSecondFetch(t *testing.T) {
+	j := startJob(t, 2, 1)
+	for _, n := range j.nodes {
+		require.NoError(t, j.read(n, 0))
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
 }
 
 func TestAMissIsTheSameOnEveryNodeAfterTheNameAppears(t *testing.T) {

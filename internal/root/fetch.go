@@ -59,6 +59,11 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 		if seen > 0 && f.urgency >= item.Guess {
 			return ErrUnwanted
 		}
+		if content, ok, err := inlineChunk(ctx, f); err != nil {
+			return err
+		} else if ok {
+			return r.cache.Add(f.key, content)
+		}
 		read, err := r.prepare(ctx, f)
 		if refusal, ok := errors.AsType[*item.Refusal](err); ok {
 			return r.cache.Add(f.key, refusal.Answer()) // follows from what is published already
@@ -118,8 +123,7 @@ func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	// An inline file has a chunk too, for a node whose entry a revived ledger has forgotten to be bare.
-	case f.key.Kind == item.KindChunk && entry.IsFile() && int64(f.key.Index)*item.ChunkSize < entry.Size:
+	case f.key.Kind == item.KindChunk && f.key.Index < entry.Chunks():
 		return func(buf []byte, _ func() error) ([]item.Answer, error) {
 			return one(r.storage.Chunk(r.ctx, f.key.Path, entry, f.key.Index, buf))
 		}, nil

@@ -21,7 +21,7 @@ func (r *Root) inline(ctx context.Context, f *fetch, parent *directory) (bool, e
 	if compiled && path.Ext(f.key.Path) == ".py" && !slices.Contains(r.spec.Pins, f.key.Path) {
 		return false, nil
 	}
-	bare := item.Key{Kind: item.KindEntry, Path: f.key.Path, Index: 1}.ID()
+	bare := item.Key{Kind: item.KindEntry, Path: f.key.Path, Index: 1}.ID() // that of no item
 	if _, ok := r.council.Published(bare); ok {
 		return false, nil
 	}
@@ -30,4 +30,19 @@ func (r *Root) inline(ctx context.Context, f *fetch, parent *directory) (bool, e
 	}
 	_, err := r.council.Publish(ctx, bare, []byte{1})
 	return false, err
+}
+
+// inlineChunk returns f's chunk if storage has already given it with the entry.
+// Whoever asks for that has seen the file bare: in an earlier launch, whose order
+// is being replayed, or before a revived ledger forgot the decision.
+func inlineChunk(ctx context.Context, f *fetch) (_ item.Answer, ok bool, _ error) {
+	if f.key != item.ChunkOf(f.key.Path, 0) {
+		return item.Answer{}, false, nil
+	}
+	answer, err := f.source(ctx, item.EntryOf(f.key.Path))
+	if err != nil {
+		return item.Answer{}, false, err
+	}
+	entry, _ := answer.Entry() // a refusal is not inline, and prepare passes it on
+	return item.Answer{Body: answer.Body}, entry.Inline, nil
 }
