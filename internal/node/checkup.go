@@ -3,73 +3,61 @@ package node
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/store"
 	"kestrel.example/treecache/internal/topology"
-	"kestrel.example/treecache/internal/wire"
 )
 
-// A checkup is what a member must pass to take the lead from an unwell root. It
-// always includes a write to the member's cache.
-type checkup struct {
-	// points are mounts of storage that must answer.
-	points []string
-	// If within is set, the member must send a parcel to receiver in that time.
-	receiver topology.Node
-	within   time.Duration
-}
-
-// A parcel is a checkup that asks nothing, but is long enough to time a link with.
+// parcelSize is long enough to time a link with.
 const parcelSize = 256 << 10
 
-func (c checkup) encode(padding int) []byte {
-	return wire.Writer(nil).Text(strings.Join(c.points, "\x00")).Uint(uint64(c.receiver)).Int(int64(c.within)).Bytes(make([]byte, padding))
-}
-
-// firstToPass gives each of members its checkup, and returns the first to pass within limit.
-func (n *node) firstToPass(members []topology.Node, limit time.Duration, checkupOf func(i int) checkup) (topology.Node, bool) {
+// firstToPass gives each of members its checkup, and returns the first to pass
+// within limit. If none does it returns None, and how many said that they failed.
+func (n *node) firstToPass(members []topology.Node, limit time.Duration, checkupOf func(i int) protocol.Checkup) (_ topology.Node, failed int) {
 	ctx, cancel := context.WithTimeout(n.ctx, limit)
 	defer cancel()
 	passed := make(chan topology.Node, len(members))
+	var failures atomic.Int32
 	for i, member := range members {
 		go func() {
-			if _, err := n.call(ctx, member, protocol.OpCheckup, checkupOf(i).encode(0)); err == nil {
+			if _, err := n.call(ctx, member, protocol.OpCheckup, checkupOf(i).Encode()); err == nil {
 				passed <- member
+			} else if answered(err) {
+				failures.Add(1)
 			}
 		}()
 	}
 	select {
 	case member := <-passed:
-		return member, true
+		return member, 0
 	case <-ctx.Done():
-		return topology.None, false
+		return topology.None, int(failures.Load())
 	}
 }
 
-// checkup answers an encoded checkup.
-func (n *node) checkup(ctx context.Context, question string) error {
-	r := wire.NewReader([]byte(question))
-	points, receiver, within, padding := r.Text(), topology.Node(r.Below(n.topology.Nodes())), time.Duration(r.Int()), r.Bytes()
-	if err := r.Close(); err != nil || len(padding) > 0 {
-		return err
+// checkup returns nil if this node passes c.
+func (n *node) checkup(ctx context.Context, c protocol.Checkup) error {
+	if c.Padding > 0 {
+		return nil
 	}
 	if err := n.checkCache(); err != nil {
 		return err
 	}
-	if within > 0 {
-		if err := n.sendParcel(ctx, receiver, within); err != nil {
+	if c.Within > 0 {
+		if err := n.sendParcel(ctx, c.Receiver, c.Within); err != nil {
 			return err
 		}
 	}
-	if points == "" {
+	if len(c.Points) == 0 {
 		return nil
 	}
 	select {
-	case outcome := <-n.fitness.mountChecks.DoChan(points, func() (any, error) {
-		return nil, n.root().CheckMounts(strings.Split(points, "\x00"))
+	case outcome := <-n.fitness.mountChecks.DoChan(strings.Join(c.Points, "\x00"), func() (any, error) {
+		return nil, n.root().CheckMounts(c.Points)
 	}):
 		return outcome.Err
 	case <-ctx.Done():
@@ -91,6 +79,6 @@ func (n *node) sendParcel(ctx context.Context, to topology.Node, within time.Dur
 	}
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	_, err = p.Call(ctx, protocol.OpCheckup, checkup{}.encode(parcelSize))
+	_, err = p.Call(ctx, protocol.OpCheckup, protocol.Checkup{Padding: parcelSize}.Encode())
 	return err
 }

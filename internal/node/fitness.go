@@ -55,7 +55,8 @@ type ailment struct {
 	points []string
 	// over is closed when the trouble is.
 	over chan struct{}
-	// shared says that no member did better, when last asked.
+	// shared says that every other member had it too, when last asked. One that
+	// does not answer in time may only be busy.
 	shared atomic.Bool
 }
 
@@ -192,10 +193,11 @@ func warnOfHandOver(cause error) { slog.Warn("handing the root to another node",
 
 // findHeir returns a member that does not share a, if a lasts.
 func (n *node) findHeir(a *ailment) (heir topology.Node, ok bool) {
-	heir, ok = n.firstToPass(n.otherMembers(), checkupLimit, func(int) checkup { return checkup{points: a.points} })
-	a.shared.Store(!ok)
+	members := n.otherMembers()
+	heir, failed := n.firstToPass(members, checkupLimit, func(int) protocol.Checkup { return protocol.Checkup{Points: a.points} })
+	a.shared.Store(failed == len(members))
 	// When an outage ends, a member may hear from storage a moment sooner.
-	return heir, ok && (a.points == nil || !a.endsWithin(checkupLimit))
+	return heir, heir != topology.None && (a.points == nil || !a.endsWithin(checkupLimit))
 }
 
 func (n *node) otherMembers() []topology.Node {

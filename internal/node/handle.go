@@ -71,8 +71,9 @@ func (n *node) handlePeer(from *follower, m link.Message) error {
 		question := slices.Clone(m.Body)
 		answer(func(ctx context.Context) ([]byte, error) { return n.survey(ctx, n.self, question), nil })
 	case protocol.OpCheckup:
-		question := string(m.Body)
-		answer(func(ctx context.Context) ([]byte, error) { return nil, n.checkup(ctx, question) })
+		return serve(protocol.ReadCheckup(m.Body, n.topology.Nodes()))(func(c protocol.Checkup) {
+			answer(func(ctx context.Context) ([]byte, error) { return nil, n.checkup(ctx, c) })
+		})
 	case protocol.OpNews:
 		r := wire.NewReader(m.Body)
 		return serve(ledger.ReadNews(r, n.topology.Nodes()), r.Close())(n.council.Hear)

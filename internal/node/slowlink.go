@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -61,10 +62,10 @@ func (n *node) reachesSoon(m topology.Node) bool { return n.sendParcel(n.ctx, m,
 // others, as it was to reach the first. No parcel goes ahead of a question or of
 // the hand-over, since on a slow link it would hold them up.
 func (n *node) outrunBy(rivals []topology.Node) (heir topology.Node, ok bool) {
-	heir, ok = n.firstToPass(rivals[1:], 4*checkupLimit, func(i int) checkup {
-		return checkup{receiver: rivals[i], within: fastParcel}
+	heir, _ = n.firstToPass(rivals[1:], 4*checkupLimit, func(i int) protocol.Checkup {
+		return protocol.Checkup{Receiver: rivals[i], Within: fastParcel}
 	})
-	return heir, ok && !slices.ContainsFunc(rivals[1:], func(m topology.Node) bool { return m != heir && n.reachesSoon(m) })
+	return heir, heir != topology.None && !slices.ContainsFunc(rivals[1:], func(m topology.Node) bool { return m != heir && n.reachesSoon(m) })
 }
 
 // giveWay hands over to heir, and leaves elections to others for a while.

@@ -37,7 +37,7 @@ const (
 	OpStranded                       // Stranded
 	OpRead                           // Want: the front has found the item in the cache
 	OpUsed                           // Used
-	OpCheckup                        // call, mount points: fails unless the node could be the root
+	OpCheckup                        // call, Checkup: fails unless the node could be the root
 )
 
 // A Need is a set of reasons to want an item.
@@ -234,6 +234,38 @@ func ReadOffer(body []byte) (Offer, error) {
 	m := Offer{ID: item.ReadID(r), Last: r.Bool(), Irreplaceable: r.Bool()}
 	if r.More() {
 		m.Coming = item.ReadKey(r)
+	}
+	return m, r.Close()
+}
+
+// Checkup is what a member must pass to take the lead from an unwell root. It
+// always includes a write to the member's cache.
+type Checkup struct {
+	// Points are mounts of storage that must answer.
+	Points []string
+	// If Within is set, the member must send a parcel to Receiver in that time.
+	Receiver topology.Node
+	Within   time.Duration
+	// Padding, if not 0, makes the message a parcel of so many bytes, which asks
+	// nothing and serves to time a link.
+	Padding int
+}
+
+// Encode returns the message's body.
+func (m Checkup) Encode() []byte {
+	w := wire.Writer(nil).Uint(uint64(m.Receiver)).Int(int64(m.Within)).Bytes(make([]byte, m.Padding))
+	for _, point := range m.Points {
+		w = w.Text(point)
+	}
+	return w
+}
+
+// ReadCheckup decodes a body.
+func ReadCheckup(body []byte, nodes int) (Checkup, error) {
+	r := wire.NewReader(body)
+	m := Checkup{Receiver: topology.Node(r.Below(nodes)), Within: time.Duration(r.Int()), Padding: len(r.Bytes())}
+	for r.More() {
+		m.Points = append(m.Points, r.Text())
 	}
 	return m, r.Close()
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"path"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,6 +23,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(Used{key, item.MaxSealed, 3}.Encode())
 	f.Add(Keep{key, 99, true}.Encode())
 	f.Add(Offer{key.ID(), true, true, key}.Encode())
+	f.Add(Checkup{[]string{"/a", "/b"}, 99, time.Second, 3}.Encode())
 	f.Add(Want{Key: item.EntryOf("/a/../b")}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if m, err := ReadWant(body); err == nil {
@@ -46,6 +48,12 @@ func FuzzMessages(f *testing.F) {
 		}
 		if m, err := ReadUsed(body); err == nil {
 			require.LessOrEqual(t, m.Size, item.MaxSealed)
+		}
+		if m, err := ReadCheckup(body, nodes); err == nil {
+			require.Less(t, int(m.Receiver), nodes)
+			again, err := ReadCheckup(m.Encode(), nodes)
+			require.NoError(t, err)
+			require.Equal(t, m, again)
 		}
 		if m, err := ReadFail(body); err == nil {
 			require.LessOrEqual(t, len(m.Encode()), len(body))
