@@ -131,6 +131,13 @@ func (c *Client) Prefetch(key item.Key) {
 	}
 }
 
+// Pending returns how many items are on their way.
+func (c *Client) Pending() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.waits)
+}
+
 // AwaitStart returns when ranks may start. It has no deadline, since a preload
 // takes as long as it takes.
 func (c *Client) AwaitStart(ctx context.Context) error {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/topology"
 )
@@ -22,14 +20,8 @@ import (
 // share, such as an outage of storage itself, moves nothing.
 
 const (
-	// checkEvery paces the root's look at its flights, and an unwell node's checkups.
+	// checkEvery paces an unwell node's checks of itself, and its search for an heir.
 	checkEvery = 250 * time.Millisecond
-	// stuckAfter is how long a flight lasts before the root checks its mount.
-	stuckAfter = time.Second
-	// A mount has failed once it has not answered for idleSilence while nothing was
-	// fetched, or else for busySilence: a check may queue behind the root's own reads.
-	idleSilence = time.Second
-	busySilence = 5 * time.Second
 	// checkupLimit is how long a member has to pass.
 	checkupLimit = 500 * time.Millisecond
 )
@@ -86,6 +78,7 @@ func (n *node) cacheFailed(cause error) {
 	}()
 }
 
+// retry returns once check passes, or the node stops.
 func (n *node) retry(check func() error) {
 	for check() != nil && n.ctx.Err() == nil {
 		time.Sleep(checkEvery)
@@ -105,61 +98,6 @@ func (n *node) awaitLead() bool {
 		}
 	}
 	return false
-}
-
-// watchStorage checks the mounts that the root's flights are stuck on.
-func (n *node) watchStorage() {
-	for n.awaitLead() {
-		suspects := n.someFlights()
-		time.Sleep(stuckAfter)
-		var paths []string
-		for _, f := range suspects {
-			select {
-			case <-f.done:
-			default:
-				if paths = append(paths, f.key.Path); f.key == item.Start {
-					paths = append(paths, n.spec.Pins...)
-				}
-			}
-		}
-		for _, point := range n.root().MountPoints(paths) {
-			n.checkMount(point)
-		}
-	}
-}
-
-// someFlights returns a sample of the flights that ranks wait for.
-func (n *node) someFlights() (sample []*flight) {
-	const enough = 64
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, f := range n.flights {
-		if f.need&protocol.Demand != 0 {
-			if sample = append(sample, f); len(sample) == enough {
-				break
-			}
-		}
-	}
-	return sample
-}
-
-// checkMount returns once the storage at point answers.
-func (n *node) checkMount(point string) {
-	a := &ailment{cause: errors.New("its mount of " + point + " fails or hangs"), points: []string{point}, over: make(chan struct{})}
-	go func() {
-		defer close(a.over)
-		n.retry(func() error { return n.root().CheckMounts(a.points) })
-	}()
-	for began := time.Now(); time.Since(began) < busySilence; {
-		before := n.root().Status().Fetches
-		if a.endsWithin(idleSilence) {
-			return
-		}
-		if n.root().Status().Fetches == before {
-			break
-		}
-	}
-	n.endure(a)
 }
 
 // endure keeps the lead away from this node, if a member would do better, until a is over.
@@ -182,6 +120,7 @@ func (n *node) endure(a *ailment) {
 	}
 }
 
+// countAilment leaves elections to others while any ailment lasts.
 func (n *node) countAilment(step int) {
 	n.fitness.mu.Lock()
 	defer n.fitness.mu.Unlock()
@@ -203,24 +142,4 @@ func (n *node) findHeir(a *ailment) (heir topology.Node, ok bool) {
 func (n *node) otherMembers() []topology.Node {
 	news, _ := n.council.News()
 	return slices.DeleteFunc(slices.Clone(news.Members), func(m topology.Node) bool { return m == n.self })
-}
-
-// onRescue calls fly if this node turns out to have a failed mount, and is the
-// root no more, before stop is called. Stop reports whether it came first.
-func (f *fitness) onRescue(fly func()) (stop func() bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.rescue == nil {
-		f.rescue, f.callRescue = context.WithCancel(context.Background())
-	}
-	return context.AfterFunc(f.rescue, fly)
-}
-
-func (f *fitness) rescueFlights() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.rescue != nil {
-		f.callRescue()
-		f.rescue = nil
-	}
 }

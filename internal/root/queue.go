@@ -12,7 +12,7 @@ type lane uint8
 
 const (
 	demanded lane = iota // a rank waits for it
-	imminent             // a rank is about to: the next chunks of a file
+	imminent             // a rank is about to: the next chunks of a file, or a preload
 	foreseen             // ranks will get to it: an import, or part of a recorded order
 	likely               // it is in a directory that ranks are reading
 	spare                // it may be wanted some time

@@ -13,7 +13,7 @@ import (
 // Guesses stop when so many are unused for each file, listing or chunk that ranks have used.
 const fileLead, listingLead, chunkLead = 32, 8, 8
 
-// guesses is the guesser, and the account of what its guesses were worth.
+// guesses is the guesser, the sweeps, and the account of what they were worth.
 type guesses struct {
 	mu      sync.Mutex // guards the fields below
 	guesser guesser
