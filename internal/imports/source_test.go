@@ -36,3 +36,14 @@ func TestACommandShowsItsImportsOnlyIfItRunsPython(t *testing.T) {
 		assert.Equal(t, *want, OfCommand(command), command)
 	}
 }
+
+func FuzzAnyTextGivesBoundedImports(f *testing.F) {
+	f.Add("import a.b as c, d; from ..e import (f,\n g)\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		found := inSource(text)
+		assert.LessOrEqual(t, len(found), mostStatements*mostNames)
+		for _, s := range found {
+			assert.LessOrEqual(t, len(s.From), mostNames)
+		}
+	})
+}

@@ -58,6 +58,7 @@ func FuzzReceive(f *testing.F) {
 	for _, msg := range messages {
 		f.Add(msg)
 	}
+	f.Add([]byte(inquiry{vacancy(1)}.encode()))
 	f.Fuzz(func(t *testing.T, msg []byte) {
 		s, _ := overheard(t)
 		for _, to := range s.nodes {
