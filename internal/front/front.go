@@ -107,7 +107,7 @@ func reachInto(s *saved.Snapshot, local job.Local) warm.Reach {
 	if s.Summary().StoredBytes > local.CacheSize {
 		return warm.Reach{}
 	}
-	return warm.Reach{Lead: 128, Bytes: math.MaxInt64, Code: true}
+	return warm.Reach{Lead: 128, Bytes: math.MaxInt64}
 }
 
 // fetchFirst has a snapshot streamed into the node's cache once a sweep of it begins.

@@ -13,6 +13,9 @@ import (
 	"strings"
 )
 
+// DenseSegment is the most code or constants that a start touches nearly all of.
+const DenseSegment = 4 << 20
+
 const (
 	// magic begins a 64-bit, little-endian ELF file.
 	magic = elf.ELFMAG + "\x02\x01"
@@ -20,11 +23,9 @@ const (
 	maxRows = 512
 	// longestText bounds a name or a search path.
 	longestText = 1024
-	// denseSegment is the most code or constants that a start touches nearly all of.
-	denseSegment = 4 << 20
-	// These bound what one segment can ask for.
-	longestTouched, longestCode = 32 << 20, 256 << 20
-	farthest                    = 1 << 62
+	// longestTouched bounds what one segment can ask for.
+	longestTouched = 32 << 20
+	farthest       = 1 << 62
 )
 
 // A Range is a part of a file.
@@ -34,8 +35,6 @@ type Range struct{ Offset, Length int64 }
 type Plan struct {
 	// Touched are the parts that will be read nearly whole.
 	Touched []Range
-	// Code is the rest of the machine code, which will be read here and there.
-	Code []Range
 	// Needed names the libraries that are loaded with the file.
 	Needed []string
 	// Searched is the file's RUNPATH or RPATH, as written.
@@ -64,11 +63,8 @@ func PlanFor(file io.ReaderAt) (plan Plan) {
 	for i, s := range loaded {
 		// The first segment has the symbols and relocations, which change the writable ones.
 		flags := elf.ProgFlag(s.Flags)
-		switch off := int64(min(s.Off, farthest)); {
-		case i == 0 && flags&elf.PF_X == 0, flags&elf.PF_W != 0, s.Filesz <= denseSegment:
-			plan.Touched = append(plan.Touched, Range{off, int64(min(s.Filesz, longestTouched))})
-		case flags&elf.PF_X != 0:
-			plan.Code = append(plan.Code, Range{off, int64(min(s.Filesz, longestCode))})
+		if i == 0 && flags&elf.PF_X == 0 || flags&elf.PF_W != 0 || s.Filesz <= DenseSegment {
+			plan.Touched = append(plan.Touched, Range{int64(min(s.Off, farthest)), int64(min(s.Filesz, longestTouched))})
 		}
 	}
 	if texts, ok := stringTable(loaded, dynamic); ok {

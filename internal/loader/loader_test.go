@@ -22,7 +22,6 @@ func TestLargeCodeAndConstantsAreNotTouchedWhole(t *testing.T) {
 		segment(elf.PF_R|elf.PF_X, 1*mib, 100*mib), segment(elf.PF_R, 101*mib, 2*mib), segment(elf.PF_R|elf.PF_W, 103*mib, 9*mib))
 	assert.Equal(t, Plan{
 		Touched:  []Range{{0, int64(len(file))}, {101 * mib, 2 * mib}, {103 * mib, 9 * mib}},
-		Code:     []Range{{1 * mib, 100 * mib}},
 		Needed:   []string{"liba.so", "libb.so.1"},
 		Searched: []string{"$ORIGIN/../lib", "/opt/lib"},
 	}, PlanFor(bytes.NewReader(file)))

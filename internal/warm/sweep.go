@@ -10,6 +10,14 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
+// A Reach bounds how far directories are warmed before any rank has entered them.
+type Reach struct {
+	// Lead is the most directories for each that ranks find cold.
+	Lead int
+	// Bytes is how much may have been read from the tree.
+	Bytes int64
+}
+
 // A sweep warms what lies below the directories that ranks have read whole. It goes
 // depth first and in byte order, which is the same on every node, and is how a
 // saved snapshot is laid out.

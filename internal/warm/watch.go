@@ -1,7 +1,6 @@
 package warm
 
 import (
-	"bytes"
 	"context"
 	"path"
 	"sync"
@@ -19,20 +18,10 @@ type Orders interface {
 	Sweep(dir string)
 }
 
-// A Reach bounds the guesses that may make a node fetch much in vain.
-type Reach struct {
-	// Lead is the most directories swept for each that ranks find cold.
-	Lead int
-	// Bytes is how much may have been read from the tree when the sweep stops.
-	Bytes int64
-	// Code has all the machine code of a library fetched when that is loaded.
-	Code bool
-}
-
 // Watch returns tree, whose path on storage is top, and gives helper orders as
 // ranks read it, until ctx ends.
 func Watch(ctx context.Context, tree view.Node, top string, reach Reach, helper Orders) view.Node {
-	w := &watcher{reach: reach, sweep: sweep{
+	w := &watcher{sweep: sweep{
 		tree: tree, top: top, helper: helper, cold: make(chan struct{}, 1), done: map[string]bool{},
 		habit: &habit{maxLead: reach.Lead, visits: map[string]*visit{}},
 	}}
@@ -44,7 +33,6 @@ func Watch(ctx context.Context, tree view.Node, top string, reach Reach, helper 
 // A watcher is what the nodes of one watched tree share.
 type watcher struct {
 	sweep
-	reach Reach
 	// warmed holds the pieces of large programs and libraries that are being
 	// warmed. One that is loaded has its first piece here.
 	warmed sync.Map
@@ -109,14 +97,8 @@ func (f file) began(start []byte) {
 		w.helper.Give(Order{Why: Imported, Path: f.path()})
 	case loader.Loads(start):
 		w.helper.Give(Order{Why: Loaded, Path: f.path()})
-		code := loader.PlanFor(bytes.NewReader(start)).Code
-		if len(code) > 0 {
+		if f.Entry().Size > loader.DenseSegment {
 			w.warmed.Store(filePiece{f.dir.path, f.name, 0}, nil)
-		}
-		for _, r := range code {
-			if w.reach.Code {
-				f.Prefetch(r.Offset, r.Length)
-			}
 		}
 	}
 }

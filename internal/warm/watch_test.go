@@ -2,7 +2,6 @@ package warm
 
 import (
 	"context"
-	"debug/elf"
 	"fmt"
 	"path"
 	"slices"
@@ -15,8 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/loader"
-	"kestrel.example/treecache/internal/loader/loadertest"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -158,12 +155,11 @@ func TestASweepEndsWithItsBytes(t *testing.T) {
 type everyFile struct {
 	regular
 	content string
-	fetched *[]loader.Range
 }
 
-func (e everyFile) Prefetch(off, length int64) {
-	*e.fetched = append(*e.fetched, loader.Range{Offset: off, Length: length})
-}
+const libraryStart = "\x7fELF\x02\x01"
+
+func (e everyFile) Entry() item.Entry { return item.Entry{Mode: e.mode, Size: 50 * piece} }
 
 func (e everyFile) ReadAt(_ context.Context, p []byte, _ int64) error {
 	copy(p, e.content)
@@ -178,19 +174,18 @@ func (e everyFile) Lookup(_ context.Context, name string) (view.Node, error) {
 }
 
 func TestTheHelperIsToldWhenSoftwareIsReadFromItsStart(t *testing.T) {
-	const library = "\x7fELF\x02\x01"
 	for _, c := range []struct {
 		file, content string
 		off           int64
 		want          []Order
 	}{
-		{"/lib/a.so", library, 0, []Order{{Why: Loaded, Path: "/lib/a.so"}}},
-		{"/lib/a.so", library, 4096, nil},
+		{"/lib/a.so", libraryStart, 0, []Order{{Why: Loaded, Path: "/lib/a.so"}}},
+		{"/lib/a.so", libraryStart, 4096, nil},
 		{"/lib/a.so", "INPUT(b)", 0, nil},
 		{"/__pycache__/a.pyc", "", 0, []Order{{Why: Imported, Path: "/__pycache__/a.pyc"}}},
 	} {
 		var helper noted
-		root := Watch(t.Context(), everyFile{regular{mode: syscall.S_IFDIR}, c.content, nil}, "/", Reach{}, &helper)
+		root := Watch(t.Context(), everyFile{regular{mode: syscall.S_IFDIR}, c.content}, "/", Reach{}, &helper)
 		file, err := view.Resolve(t.Context(), root, c.file)
 		require.NoError(t, err)
 		require.NoError(t, file.ReadAt(t.Context(), make([]byte, 8), c.off))
@@ -199,18 +194,13 @@ func TestTheHelperIsToldWhenSoftwareIsReadFromItsStart(t *testing.T) {
 }
 
 func TestAPageFaultInALargeLibraryWarmsItsPieceOnce(t *testing.T) {
-	code := elf.Prog64{Type: uint32(elf.PT_LOAD), Flags: uint32(elf.PF_X), Off: piece, Filesz: 50 * piece}
-	for reach, wantFetched := range map[Reach][]loader.Range{{}: nil, {Code: true}: {{Offset: piece, Length: 50 * piece}}} {
-		var helper noted
-		var fetched []loader.Range
-		tree := everyFile{regular{mode: syscall.S_IFDIR}, string(loadertest.Library("", nil, code)), &fetched}
-		file, err := view.Resolve(t.Context(), Watch(t.Context(), tree, "/", reach, &helper), "/a.so")
-		require.NoError(t, err)
-		for _, off := range []int64{5 * piece, 0, 7 * piece, 7*piece + pageFault} {
-			require.NoError(t, file.ReadAt(t.Context(), make([]byte, pageFault), off))
-		}
-		require.NoError(t, file.ReadAt(t.Context(), make([]byte, piece), 9*piece))
-		assert.Equal(t, []Order{{Loaded, "/a.so", 0}, {Faulted, "/a.so", 7}}, helper.orders)
-		assert.Equal(t, wantFetched, fetched)
+	var helper noted
+	tree := everyFile{regular{mode: syscall.S_IFDIR}, libraryStart}
+	file, err := view.Resolve(t.Context(), Watch(t.Context(), tree, "/", Reach{}, &helper), "/a.so")
+	require.NoError(t, err)
+	for _, off := range []int64{5 * piece, 0, 7 * piece, 7*piece + pageFault} {
+		require.NoError(t, file.ReadAt(t.Context(), make([]byte, pageFault), off))
 	}
+	require.NoError(t, file.ReadAt(t.Context(), make([]byte, piece), 9*piece))
+	assert.Equal(t, []Order{{Loaded, "/a.so", 0}, {Faulted, "/a.so", 7}}, helper.orders)
 }
