@@ -56,6 +56,17 @@ The root used to hide what it had guessed, so that its own front had to ask and 
 cost those ranks a round trip for each item. Now the row has a mark, and the front reports a marked item after
 reading it. The front does not clear the mark itself: a write to a mapped page can block on the disk, or fault on a full one.
 
+## A spare that a rank is about to read
+
+A node stores an item as a spare if it is one of its keepers, even when it fetched it for its own ranks. Once last
+copies had all their room, spares had one segment and went first, so such an item was evicted by the very next write.
+One pass over 460 MiB, by the root of three nodes with 32 MiB each, fetched 172 to 184 chunks again. It had been 9 while
+keeping was slower, since the root's shield then lasted longer.
+
+Now a spare's segment does not go before an older one in transit. The same pass fetches nothing again, with caches of 16 to
+128 MiB. These are counts from a busy machine. Storing such items as transit would have cured only the case of one segment,
+and not that of a few.
+
 ## What it costs
 
 - The index takes 4% of the cache, up to 80 MiB. Only the levels in use become resident.
