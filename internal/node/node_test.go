@@ -107,6 +107,24 @@ func TestWhatIsEvictedComesFromKeepersAndNotFromStorage(t *testing.T) {
 	require.Positive(t, leaf.fromKeepers.Load())
 }
 
+// The root needs the file's entry for each chunk, and the chunks evict it.
+func TestAFullCacheCanStillPassALargeFileThroughOnce(t *testing.T) {
+	const chunks = 2 * testCacheSize / item.ChunkSize
+	j := planJob(t, 1, chunks, "a").start()
+	n := j.root()
+	for i, size := 0, item.ChunkSize; size > 0; i++ { // until not a byte more can be kept
+		id := item.ChunkOf("/filler", uint32(i)).ID()
+		require.NoError(t, n.store.Put(id, n.salt.Seal(nil, id, item.Answer{Body: j.content[:size]}), store.Last))
+		if class, _ := n.store.Class(id); class != store.Last {
+			size /= 32
+		}
+	}
+	for i := range chunks {
+		require.NoError(t, j.read(n, i))
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
 func TestKeepersMendTheCopiesOfOneThatIsLostOrReplaced(t *testing.T) {
 	j := startJob(t, 8, 2)
 	require.NoError(t, j.read(j.root(), 0))

@@ -216,13 +216,13 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 		r.refetches.Add(1)
 	}
 	if f.urgency >= item.Guess {
-		r.guesses.noteFetched(f.key)
+		r.guesses.noteFetched(f.key, len(answers[0].Body))
 	}
 	// The first page goes last, so whoever has it can get the others.
 	for page, answer := range slices.Backward(answers) {
 		key := f.key
 		key.Index += uint32(page)
-		if err := r.add(key, answer); err != nil {
+		if err := r.add(key, answer, seen > 0); err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ func (r *Root) start(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if err := r.add(item.Start, answer); err != nil {
+	if err := r.add(item.Start, answer, false); err != nil {
 		return err
 	}
 	go r.prefetch()

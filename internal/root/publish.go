@@ -7,17 +7,10 @@ import (
 	"kestrel.example/treecache/internal/wire"
 )
 
-// add caches a fresh answer. One that says which names exist is first published
-// in the ledger: a later root might be unable to prove it again, and promise 4
-// allows no second opinion.
-func (r *Root) add(key item.Key, answer item.Answer) error {
-	if key.Kind == item.KindChunk {
+// add caches a fresh answer. With again, this was not the item's first fetch.
+func (r *Root) add(key item.Key, answer item.Answer, again bool) error {
+	if !publishable(key, answer, again) {
 		return r.cache.Add(key, answer)
-	}
-	if key.Kind == item.KindEntry {
-		if entry, err := answer.Entry(); err == nil && entry.IsFile() {
-			return r.cache.Add(key, answer)
-		}
 	}
 	value := wire.Writer(nil).Uint(uint64(answer.Errno)).Bytes(answer.Meta).Bytes(answer.Body)
 	value, err := r.council.Publish(r.ctx, key.ID(), value)
@@ -25,6 +18,19 @@ func (r *Root) add(key item.Key, answer item.Answer) error {
 		return err
 	}
 	return r.addPublished(key, value)
+}
+
+// publishable reports whether an answer must first go into the ledger. One that
+// says which names exist must: a later root might be unable to prove it again, and
+// promise 4 allows no second opinion. So must the entry of a file with chunks, once
+// it has been lost. Every chunk is proved against it, and in full caches they evict it.
+func publishable(key item.Key, answer item.Answer, again bool) bool {
+	if key.Kind == item.KindEntry {
+		if entry, err := answer.Entry(); err == nil && entry.IsFile() {
+			return again && entry.Chunks() > 0
+		}
+	}
+	return key.Kind != item.KindChunk
 }
 
 func (r *Root) addPublished(key item.Key, value []byte) error {
