@@ -11,7 +11,7 @@ import (
 type op struct {
 	kind  opKind
 	id    item.ID
-	seen  int    // opGrant only
+	seen  int    // opGrant and opIntend only
 	value []byte // opPublish only
 }
 
@@ -21,7 +21,8 @@ const (
 	opGrant opKind = iota
 	opRefund
 	opPublish
-	opChargeAll // from here on, every item counts as granted at least once
+	opChargeAll // from here on, every item counts as granted at least once, and as often as was intended
+	opIntend    // a repeated grant may follow; only an opChargeAll counts it
 	opKinds
 )
 
@@ -56,11 +57,12 @@ type book struct {
 	values map[item.ID]extent
 }
 
-// A tally is a count in its low two bits. Above them is the term of the last
-// grant, until that is refunded.
-type tally uint32
-
-func (t tally) count() int { return int(t & 3) }
+// A tally is what the book knows of one item's fetches.
+type tally struct {
+	count    uint8
+	intended uint8  // the highest count that a root has meant to reach
+	term     uint32 // of the last grant, until that is refunded
+}
 
 // An extent is a value's place among the book's bytes.
 type extent struct {
@@ -92,7 +94,7 @@ func loadBook(d disk) (*book, error) {
 
 func (b *book) size() uint64 { return b.filed + uint64(len(b.tail)) }
 
-func (b *book) count(id item.ID) int { return max(b.counts[id].count(), b.least) }
+func (b *book) count(id item.ID) int { return max(int(b.counts[id].count), b.least) }
 
 // enter applies a committed entry, and returns each op's outcome. It skips an
 // entry that the book already has, from its file or from another member.
@@ -107,15 +109,15 @@ func (b *book) enter(index, term uint64, data []byte) (outcomes []error) {
 	_ = eachOp(data, func(o op) { // checked on arrival
 		encoded = o.append(encoded[:0])
 		end += uint64(len(encoded))
-		outcomes = append(outcomes, b.apply(o, tally(term<<2), end))
+		outcomes = append(outcomes, b.apply(o, uint32(term), end))
 	})
 	return outcomes
 }
 
 // apply carries out an op whose bytes stop at end.
-func (b *book) apply(o op, term tally, end uint64) error {
+func (b *book) apply(o op, term uint32, end uint64) error {
 	switch o.kind {
-	case opGrant:
+	case opGrant, opIntend:
 		count := b.count(o.id)
 		if count == MaxFetches {
 			return ErrSpent
@@ -123,12 +125,21 @@ func (b *book) apply(o op, term tally, end uint64) error {
 		if count != o.seen {
 			return ErrConflict
 		}
-		b.counts[o.id] = term | tally(count+1)
+		t := b.counts[o.id]
+		if o.kind == opGrant {
+			t.count, t.term = uint8(count+1), term
+		} else {
+			t.intended = max(t.intended, uint8(count+1))
+		}
+		b.counts[o.id] = t
 	case opChargeAll:
 		b.least = 1
+		for id, t := range b.counts {
+			b.counts[id] = tally{count: max(t.count, t.intended)}
+		}
 	case opRefund:
-		if t := b.counts[o.id]; t.count() > 0 && t&^3 == term {
-			b.counts[o.id] = tally(t.count() - 1)
+		if t := b.counts[o.id]; t.term == term {
+			b.counts[o.id] = tally{count: t.count - 1, intended: t.intended}
 		}
 	case opPublish:
 		if _, ok := b.values[o.id]; !ok {

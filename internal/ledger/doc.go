@@ -58,8 +58,8 @@
 // If most voters come back as somebody else, the first survivor starts a new
 // council with its own book, in which every item counts as fetched at least once.
 // That is safe because a second or third grant waits until every possible survivor
-// holds it. Members that are merely silent are never written off in this way, since
-// they may be a council still.
+// holds an intent, which only a revival counts. Members that are merely silent are
+// never written off in this way, since they may be a council still.
 //
 // # The book
 //

@@ -18,7 +18,7 @@ type call struct {
 	done func(error)
 }
 
-func (c *call) repeated() bool { return c.seen > 0 }
+func (c *call) isIntent() bool { return c.kind == opIntend }
 
 func finish(calls []*call, err error) {
 	for _, c := range calls {
@@ -33,10 +33,10 @@ type reign struct {
 	heard  map[identity]int // when each member last answered
 	thrift thrift
 
-	postponed []*call   // repeated grants that are not proposed while an heir is away
+	postponed []*call   // intents that are not proposed while an heir is away
 	proposed  [][]*call // one for each entry with ops that is not yet applied, in order
 	copying   []held    // publications that wait for a second machine, in order
-	repeats   []held    // second and third grants that wait for every heir, in order
+	intents   []held    // intents that wait for every heir, in order
 
 	version   uint64 // of the members, when last seen
 	changed   int    // when that was new
@@ -50,13 +50,13 @@ type held struct {
 	*call
 }
 
-// answerUpTo answers the calls in entries up to index, and returns the rest.
-func answerUpTo(index uint64, calls []held) []held {
+// takeUpTo splits off the calls in entries up to index.
+func takeUpTo(index uint64, calls []held) (taken []*call, rest []held) {
 	for len(calls) > 0 && calls[0].index <= index {
-		calls[0].done(nil)
+		taken = append(taken, calls[0].call)
 		calls[0], calls = held{}, calls[1:]
 	}
-	return calls
+	return taken, calls
 }
 
 func (s *seat) beginReign() {
@@ -88,15 +88,24 @@ func (s *seat) endReign() {
 	for _, calls := range r.proposed {
 		finish(calls, ErrNotRoot)
 	}
-	for _, c := range slices.Concat(r.copying, r.repeats) {
+	for _, c := range slices.Concat(r.copying, r.intents) {
 		c.done(ErrNotRoot)
 	}
 }
 
-// propose packs calls into as few entries as it can.
+// propose takes new calls. A repeated grant starts as an intent.
 func (r *reign) propose(calls []*call) {
-	calls = r.postpone(calls)
-	r.thrift.forAll = slices.ContainsFunc(calls, func(c *call) bool { return c.repeated() || c.kind == opPublish })
+	for _, c := range calls {
+		if c.kind == opGrant && c.seen > 0 {
+			c.kind = opIntend
+		}
+	}
+	r.pack(r.postpone(calls))
+}
+
+// pack proposes calls in as few entries as it can.
+func (r *reign) pack(calls []*call) {
+	r.thrift.forAll = slices.ContainsFunc(calls, func(c *call) bool { return c.isIntent() || c.kind == opPublish })
 	for len(calls) > 0 {
 		data, n := calls[0].append(wire.Writer{}), 1
 		for ; n < len(calls) && len(data)+len(calls[n].value) < batchSize; n++ {
@@ -118,8 +127,8 @@ func (r *reign) committed(index uint64, outcomes []error) {
 		switch {
 		case c.kind == opPublish:
 			r.copying = append(r.copying, held{index, c})
-		case c.repeated() && outcomes[i] == nil:
-			r.repeats = append(r.repeats, held{index, c})
+		case c.isIntent() && outcomes[i] == nil:
+			r.intents = append(r.intents, held{index, c})
 		default:
 			c.done(outcomes[i])
 		}
@@ -128,10 +137,12 @@ func (r *reign) committed(index uint64, outcomes []error) {
 
 func (r *reign) release() {
 	r.releasePublications()
-	r.releaseRepeats()
-	if calls := r.postponed; len(calls) > 0 && r.heirsReady() {
-		r.postponed = nil
-		r.propose(calls)
+	calls := r.dueGrants()
+	if len(r.postponed) > 0 && r.heirsReady() {
+		calls, r.postponed = append(calls, r.postponed...), nil
+	}
+	if len(calls) > 0 {
+		r.pack(calls)
 	}
 }
 
@@ -151,7 +162,9 @@ func (r *reign) releasePublications() {
 	if !reachable {
 		copied = r.applied.index
 	}
-	r.copying = answerUpTo(copied, r.copying)
+	var safe []*call
+	safe, r.copying = takeUpTo(copied, r.copying)
+	finish(safe, nil)
 }
 
 // follow reacts to what Raft has just done.

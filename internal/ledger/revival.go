@@ -9,9 +9,11 @@ import (
 
 // When most voters have come back as somebody else, Raft can never elect again,
 // and one survivor carries the ledger into a new council. It may lack entries
-// that only the lost ones held, so a root acts on an item's second or third grant
-// only once every heir holds it. An heir then lacks at most first grants, and
-// makes up for them by counting every item as fetched.
+// that only the lost ones held, so a root proposes an item's second or third
+// grant only once every heir holds its intent to. An heir makes up for what it
+// may lack by counting every intent as a grant, and every item as fetched. Any
+// other new root ignores intents, so a root that is lost while it waits for an
+// heir has spent nothing.
 
 // heirs returns the members that may revive the council, in their order.
 func (b base) heirs() []identity {
@@ -26,15 +28,15 @@ func (r *reign) heirsReady() bool {
 	return !slices.ContainsFunc(r.members(), func(m member) bool { return slices.Contains(heirs, m.id) && !m.ready() })
 }
 
-// postpone sets repeated grants aside while an heir is away, and returns the other
-// calls. One that waited in the log would be spent if the root were lost meanwhile.
+// postpone sets intents aside while an heir is away, and returns the other calls.
+// One that waited in the log would be spent if a revival came meanwhile.
 func (r *reign) postpone(calls []*call) []*call {
-	if !slices.ContainsFunc(calls, (*call).repeated) || r.heirsReady() {
+	if !slices.ContainsFunc(calls, (*call).isIntent) || r.heirsReady() {
 		return calls
 	}
 	var now []*call
 	for _, c := range calls {
-		if c.repeated() {
+		if c.isIntent() {
 			r.postponed = append(r.postponed, c)
 		} else {
 			now = append(now, c)
@@ -43,10 +45,10 @@ func (r *reign) postpone(calls []*call) []*call {
 	return now
 }
 
-// releaseRepeats answers the repeated grants that every heir holds.
-func (r *reign) releaseRepeats() {
-	if len(r.repeats) == 0 {
-		return
+// dueGrants turns the intents that every heir holds into grants, to be proposed.
+func (r *reign) dueGrants() (grants []*call) {
+	if len(r.intents) == 0 {
+		return nil
 	}
 	heirs, everywhere := r.applied.heirs(), uint64(math.MaxUint64)
 	for _, m := range r.members() {
@@ -54,7 +56,11 @@ func (r *reign) releaseRepeats() {
 			everywhere = min(everywhere, m.match)
 		}
 	}
-	r.repeats = answerUpTo(everywhere, r.repeats)
+	grants, r.intents = takeUpTo(everywhere, r.intents)
+	for _, c := range grants {
+		c.kind = opGrant
+	}
+	return grants
 }
 
 // mayRevive reports whether the council is dead for good, and this is the first

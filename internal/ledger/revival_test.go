@@ -117,3 +117,58 @@ func TestARevivedCouncilIsSoonWholeAgain(t *testing.T) {
 		s.await("whole council", 250*time.Millisecond, s.calm)
 	})
 }
+
+// A member that has only just stopped still counts as ready, so the grant is not postponed.
+func TestRootsThatAreLostWhileAMemberIsStoppedSpendNoFetchOfARevivedLedger(t *testing.T) {
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		s := runningSim(t, seed, machines(20, 1))
+		s.run(time.Second)
+		lost := s.mostVoters()
+		s.wipe(lost...)
+		s.start(lost...)
+		s.awaitCalm()
+		require.Len(t, s.councils, 2)
+
+		for range MaxFetches {
+			s.run(time.Second)
+			root, stopped := s.root, s.followers()[0]
+			stopped.paused = true
+			s.fetch(root, idOf(0), false)
+			s.run(500 * time.Millisecond)
+			s.wipe(root)
+			s.heal(root, stopped)
+			s.awaitCalm()
+		}
+		require.Zero(t, s.fetches[idOf(0)])
+		for range MaxFetches {
+			s.fetch(s.root, idOf(0), false)
+			s.run(time.Second)
+		}
+		require.Equal(t, MaxFetches-1, s.fetches[idOf(0)], "only the revival has cost a fetch")
+	})
+}
+
+func TestASurvivorCountsARepeatedGrantOfWhichItHoldsOnlyTheIntent(t *testing.T) {
+	s := runningSim(t, 0, machines(16, 1))
+	s.fetch(s.root, idOf(0), false)
+	s.run(time.Second)
+	members := append(s.followers(), s.root)
+	behind, lost := members[:2], members[2:]
+	intent := s.root.core.seat.lastIndex() + 1
+	s.fetch(s.root, idOf(0), false)
+	s.await("second fetch", time.Second, func() bool {
+		for _, n := range behind {
+			n.deaf = n.core.seat.lastIndex() >= intent
+		}
+		return s.fetches[idOf(0)] == 2
+	})
+	for _, n := range behind {
+		require.Equal(t, intent, n.core.seat.lastIndex())
+	}
+
+	s.wipe(lost...)
+	s.run(tickEvery)
+	s.heal(s.nodes...)
+	s.awaitCalm()
+	require.Equal(t, 2, s.root.core.fetches(idOf(0)))
+}
