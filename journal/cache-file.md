@@ -63,9 +63,20 @@ copies had all their room, spares had one segment and went first, so such an ite
 One pass over 460 MiB, by the root of three nodes with 32 MiB each, fetched 172 to 184 chunks again. It had been 9 while
 keeping was slower, since the root's shield then lasted longer.
 
-Now a spare's segment does not go before an older one in transit. The same pass fetches nothing again, with caches of 16 to
-128 MiB. These are counts from a busy machine. Storing such items as transit would have cured only the case of one segment,
-and not that of a few.
+Two cures were raced, on that pass and on `import scipy.stats, pandas` with four nodes of 64 MiB, which does not fit them either.
+These are counts from a busy machine.
+
+| | chunks fetched again in the pass | items fetched again in the import | imports that met a fourth fetch |
+|---|---|---|---|
+| neither | 42 to 184 | 9 to 461 | 1 of 8 |
+| no spare goes before an older copy in transit (bec840b) | 0 | 9 to 783 | 4 of 7 |
+| a root whose cache is full stores large items as transit | 0 to 3 | 4 to 234 | 1 of 8 |
+
+The first lets keepers' chunks flush every node's small items. The second is kept: only at the root does a lost copy cost a fetch.
+
+The same runs showed that a large file's chunks evict its entry, against which the root proves each of them. The
+entry's three fetches then ran out in the middle of one pass. It is now published on its second fetch. To publish it on the first would
+add a commit to every lookup of a large file.
 
 ## What it costs
 

@@ -107,18 +107,46 @@ func TestWhatIsEvictedComesFromKeepersAndNotFromStorage(t *testing.T) {
 	require.Positive(t, leaf.fromKeepers.Load())
 }
 
+// fill leaves n's cache no room for a last copy of any size, and no free segment.
+func (j *testJob) fill(n *testNode) {
+	count := uint32(0)
+	put := func(size int, class store.Class) store.Class {
+		count++
+		id := item.ChunkOf("/filler", count).ID()
+		require.NoError(j, n.store.Put(id, n.salt.Seal(nil, id, item.Answer{Body: make([]byte, size)}), class))
+		class, _ = n.store.Class(id)
+		return class
+	}
+	for size := item.ChunkSize; size > 0; {
+		if put(size, store.Last) != store.Last {
+			size /= 32
+		}
+	}
+	for range testCacheSize / item.ChunkSize {
+		put(item.ChunkSize, store.Transit)
+	}
+}
+
+func TestARootWithAFullCacheHoldsAChunkThatWasReadAhead(t *testing.T) {
+	j := startJob(t, 1, 2)
+	n := j.root()
+	j.fill(n)
+	for i := range 2 {
+		require.NoError(t, n.await(t.Context(), j.chunk(i), protocol.Ahead))
+		all := n.store.Capacity() / 8
+		require.NoError(t, n.unkept.Acquire(t.Context(), all)) // once the root shields nothing
+		n.unkept.Release(all)
+	}
+	require.NoError(t, errors.Join(j.read(n, 0), j.read(n, 1)))
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
 // The root needs the file's entry for each chunk, and the chunks evict it.
 func TestAFullCacheCanStillPassALargeFileThroughOnce(t *testing.T) {
 	const chunks = 2 * testCacheSize / item.ChunkSize
 	j := planJob(t, 1, chunks, "a").start()
 	n := j.root()
-	for i, size := 0, item.ChunkSize; size > 0; i++ { // until not a byte more can be kept
-		id := item.ChunkOf("/filler", uint32(i)).ID()
-		require.NoError(t, n.store.Put(id, n.salt.Seal(nil, id, item.Answer{Body: j.content[:size]}), store.Last))
-		if class, _ := n.store.Class(id); class != store.Last {
-			size /= 32
-		}
-	}
+	j.fill(n)
 	for i := range chunks {
 		require.NoError(t, j.read(n, i))
 	}
@@ -190,13 +218,14 @@ func TestAParentThatIsCutOffFromAboveIsLeft(t *testing.T) {
 }
 
 func TestAnOrphanWaitsForItsParentsOnlyOnce(t *testing.T) {
-	j := startJob(t, 6, 2)
-	orphan := j.nodes[4]
-	s := newStripe(0, []topology.Node{5, 5, 5}) // too many to turn to the root at once
-	j.lose(5)
+	j := startJob(t, 8, 2)
+	outsiders := j.outsiders() // which no election makes the root
+	orphan, parent := j.nodes[outsiders[0]], outsiders[1]
+	s := newStripe(0, []topology.Node{parent, parent, parent}) // too many to turn to the root at once
+	j.lose(parent)
 	j.eventually("the root as a parent", func() bool {
 		p := orphan.upstream(t.Context(), s)
-		return p != nil && p.Node != 5
+		return p != nil && p.Node != parent
 	})
 	require.NotNil(t, orphan.upstream(t.Context(), s), "the next item goes there at once")
 }

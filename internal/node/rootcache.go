@@ -67,9 +67,13 @@ func (c rootCache) Add(key item.Key, answer item.Answer) error {
 	if err := c.unkept.Acquire(c.ctx, weight); err != nil {
 		return err
 	}
+	class := c.classOf(id)
+	if len(answer.Body) > maxPushed && !c.store.HasRoom(store.Last) {
+		class = store.Transit // as a spare, the next write would evict it before a rank had read it
+	}
 	buf := buffer.Get()
 	defer buf.Release()
-	release, err := c.store.PutHeld(id, c.salt.Seal(buf[:0], id, answer), c.classOf(id), store.Unused|store.Unshared)
+	release, err := c.store.PutHeld(id, c.salt.Seal(buf[:0], id, answer), class, store.Unused|store.Unshared)
 	if err != nil {
 		c.unkept.Release(weight)
 		return errCannotStore(err)

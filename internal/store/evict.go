@@ -11,8 +11,7 @@ import (
 
 // Transit copies may always have a quarter of the segments, so that items can
 // flow however much is kept. Last copies may have all the rest but one, and
-// spare copies take what those two leave. But no spare goes before an older transit
-// copy: it may be on its way to this node's own ranks.
+// spare copies take what those two leave.
 
 // loadQueues rebuilds the queues from the segment table, which may be damaged.
 func (s *Store) loadQueues() {
@@ -104,14 +103,6 @@ func (s *Store) room(class Class, size int) uint32 {
 	return s.queues[class][len(s.queues[class])-1]
 }
 
-// oldest returns the epoch of class's first segment, or 0 if it has none.
-func (s *Store) oldest(class Class) uint64 {
-	if q := s.queues[class]; len(q) > 0 {
-		return s.table[q[0]].epoch.Load()
-	}
-	return 0
-}
-
 // free returns a segment that is in no queue, evicting one if it must.
 func (s *Store) free() uint32 {
 	if len(s.fresh) > 0 {
@@ -129,7 +120,7 @@ func (s *Store) free() uint32 {
 	switch {
 	case len(s.queues[Last]) > max(s.usable()-s.transitFloor()-1, 0): // a full disk has shrunk the cache
 		order = []Class{Last}
-	case len(s.queues[Transit]) > s.transitFloor() || s.oldest(Transit) < s.oldest(Spare):
+	case len(s.queues[Transit]) > s.transitFloor():
 		order = []Class{Transit, Spare}
 	}
 	for _, sparingHeld := range []bool{true, false} {

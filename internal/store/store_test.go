@@ -116,17 +116,6 @@ func TestSparesGiveWayBeforeLastCopiesAndTransitAlwaysHasRoom(t *testing.T) {
 	require.Equal(t, 7, f.count(393, 400))
 }
 
-// What a node reads ahead is a spare if the node is one of its keepers.
-func TestAFullCacheHoldsItsNewestItemsWhateverTheirClass(t *testing.T) {
-	f := newFixture(t)
-	f.put(Last, 0, 40)
-	f.put(Transit, 100, 120)
-	f.put(Spare, 200, 206)
-	require.Equal(t, 6, f.count(200, 206))
-	f.put(Transit, 300, 301)
-	require.Equal(t, 6, f.count(200, 206))
-}
-
 func TestAHeldItemOutlastsEviction(t *testing.T) {
 	f := newFixture(t)
 	release, err := f.PutHeld(idOf(0), f.sealed(0), Transit, 0)
