@@ -30,7 +30,9 @@ type Client struct {
 	mu    sync.Mutex // guards the fields below, and each wait's
 	link  *link.Link // nil while the cache process is away
 	waits map[item.ID]*wait
-	told  item.ID // the last that tell reported
+	// unread holds the chunks that were prefetched and have not been read.
+	unread map[item.ID]struct{}
+	told   item.ID // the last that tell reported
 	// stranded is the last word that the job has no root, heard at strandedAt.
 	stranded   protocol.Stranded
 	strandedAt time.Time
@@ -43,7 +45,7 @@ func New(local job.Local, cache *os.File, report func(*status.Front)) (*Client, 
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{cache: reader, report: report, waits: map[item.ID]*wait{}}
+	c := &Client{cache: reader, report: report, waits: map[item.ID]*wait{}, unread: map[item.ID]struct{}{}}
 	go c.stayConnected(local.Dir)
 	return c, nil
 }
@@ -156,5 +158,8 @@ func (c *Client) Listing(ctx context.Context, dir string) (item.Listing, error) 
 
 // ReadAt fills all of p with the bytes of an item's body from off.
 func (c *Client) ReadAt(ctx context.Context, key item.Key, p []byte, off int) error {
+	c.mu.Lock()
+	delete(c.unread, key.ID())
+	c.mu.Unlock()
 	return c.read(ctx, key, func(id item.ID) error { return c.cache.ReadAt(id, p, off) })
 }

@@ -38,7 +38,7 @@ func withClient(t *testing.T, test func(*testing.T, *fixture)) {
 		s, err := store.Open(local, file)
 		require.NoError(t, err)
 		f := &fixture{
-			Client: &Client{cache: s.Reader, waits: map[item.ID]*wait{}},
+			Client: &Client{cache: s.Reader, waits: map[item.ID]*wait{}, unread: map[item.ID]struct{}{}},
 			t:      t, salt: store.SaltOf(local.Spec), store: s, wants: make(chan protocol.Want, 2*maxWaits),
 			reads: make(chan protocol.Want, 16),
 		}

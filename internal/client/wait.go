@@ -120,15 +120,27 @@ func (c *Client) whyLate() string {
 
 // Prefetch starts to bring an item into the cache, unless it is there or on its way.
 func (c *Client) Prefetch(key item.Key) {
-	if id := key.ID(); c.cache.Lists(id) {
+	id := key.ID()
+	if c.cache.Lists(id) {
 		c.tell(key, id, protocol.Ahead)
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.waits) < maxWaits {
-		c.ask(key, protocol.Ahead)
+	if len(c.waits) >= maxWaits {
+		return
 	}
+	c.ask(key, protocol.Ahead)
+	if key.Kind == item.KindChunk && !c.cache.Evicted(id) { // or else the job has it anyway
+		c.unread[id] = struct{}{}
+	}
+}
+
+// Unread returns about how many bytes were prefetched and have not been read.
+func (c *Client) Unread() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return int64(len(c.unread)) * item.ChunkSize
 }
 
 // Pending returns how many items are on their way.

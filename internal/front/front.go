@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -88,10 +87,9 @@ func graft(ctx context.Context, live view.Node, local job.Local, helper warm.Ord
 	}
 	// An outer tree goes first, or it would hide the trees inside it.
 	slices.SortStableFunc(snapshots, func(a, b *saved.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
-	// A sweep must not fetch what would be evicted, and so fetched again, before its use.
-	root = warm.Watch(ctx, live, "/", warm.Reach{Lead: 8, Bytes: local.CacheSize * int64(len(local.Spec.Nodes)) / 2}, helper)
+	root = warm.Watch(ctx, live, "/", 0, helper) // the root sweeps live storage, for all nodes
 	for _, s := range snapshots {
-		tree := warm.Watch(ctx, s.Root(), s.Dir(), reachInto(s, local), fetchFirst{helper, sync.OnceFunc(func() { go s.FetchAll(ctx) })})
+		tree := warm.Watch(ctx, s.Root(), s.Dir(), leadIn(s, local), fetchFirst{helper, sync.OnceFunc(func() { go s.FetchAll(ctx) })})
 		if root, err = view.Graft(ctx, root, s.Dir(), tree); err != nil {
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}
@@ -100,14 +98,13 @@ func graft(ctx context.Context, live view.Node, local job.Local, helper warm.Ord
 	return root, dirs, nil
 }
 
-// reachInto returns how far a snapshot is swept. A wrong guess there costs storage
-// next to nothing. But one that outgrows the cache is more likely a data set, of
-// which each node wants its own part.
-func reachInto(s *saved.Snapshot, local job.Local) warm.Reach {
+// leadIn returns how far a snapshot is swept ahead of ranks. One that outgrows the
+// cache is more likely a data set, of which each node wants its own part.
+func leadIn(s *saved.Snapshot, local job.Local) int {
 	if s.Summary().StoredBytes > local.CacheSize {
-		return warm.Reach{}
+		return 0
 	}
-	return warm.Reach{Lead: 128, Bytes: math.MaxInt64}
+	return 128
 }
 
 // fetchFirst has a snapshot streamed into the node's cache once a sweep of it begins.

@@ -71,12 +71,19 @@ func (r *Root) maySweep(s *sweep) bool {
 	if s.dirsOnly {
 		worthIt = g.roaming() && unused < listingLead*g.listings
 	}
-	return worthIt && r.hasRoom() && r.council.Leading()
+	return worthIt && r.hasRoom() && r.mayWaste(0) && r.council.Leading()
 }
 
+// allCaches returns the size of the job's caches together.
+func (r *Root) allCaches() int64 { return r.cache.Capacity() * int64(len(r.spec.Nodes)) }
+
 // hasRoom reports whether the job's caches are still far from full. Later, what
-// is guessed could be evicted unused, or take the place of what is used.
+// is guessed could be evicted unused.
 func (r *Root) hasRoom() bool {
 	_, bytes := r.storage.Counts()
-	return bytes < r.cache.Capacity()*int64(len(r.spec.Nodes))/2
+	return bytes < r.allCaches()/2
 }
+
+// mayWaste reports whether size more bytes may be guessed. Keepers hold an unused
+// guess for good, in room that ranks may come to need. The caller holds r.guesses.mu.
+func (r *Root) mayWaste(size int64) bool { return r.guesses.unusedBytes+size < r.allCaches()/8 }

@@ -18,7 +18,9 @@ type guesses struct {
 	mu      sync.Mutex // guards the fields below
 	guesser guesser
 	fetched int64
-	unused  map[item.ID]struct{}
+	// unused holds the size of each guess that no rank has used, and unusedBytes their sum.
+	unused      map[item.ID]int64
+	unusedBytes int64
 	// chunksUsed counts first uses beyond a file's first chunk, and chunksAhead
 	// the guessed chunks that are yet to be used.
 	chunksUsed, chunksAhead int
@@ -27,16 +29,17 @@ type guesses struct {
 
 func newGuesses() *guesses {
 	return &guesses{
-		guesser: guesser{dirs: map[string]*usage{}}, unused: map[item.ID]struct{}{},
+		guesser: guesser{dirs: map[string]*usage{}}, unused: map[item.ID]int64{},
 		fileSweep: sweep{seen: map[string]bool{}}, dirSweep: sweep{seen: map[string]bool{}, dirsOnly: true},
 	}
 }
 
-func (g *guesses) noteFetched(key item.Key) {
+func (g *guesses) noteFetched(key item.Key, size int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.fetched++
-	g.unused[key.ID()] = struct{}{}
+	g.unused[key.ID()] = int64(size)
+	g.unusedBytes += int64(size)
 	if key.Kind == item.KindChunk {
 		g.chunksAhead++
 	}
@@ -44,8 +47,9 @@ func (g *guesses) noteFetched(key item.Key) {
 
 // noteUsed is told of an item's first use. The caller holds g.mu.
 func (g *guesses) noteUsed(key item.Key) {
-	_, guessed := g.unused[key.ID()]
+	size, guessed := g.unused[key.ID()]
 	delete(g.unused, key.ID())
+	g.unusedBytes -= size
 	if key.Kind == item.KindChunk {
 		g.guesser.read()
 		if key.Index > 0 {
@@ -59,9 +63,8 @@ func (g *guesses) noteUsed(key item.Key) {
 
 // wantsChunks reports whether a guessed file's content is worth fetching too.
 // Ranks that look only at attributes, headers or small files never make it so.
+// The caller holds g.mu.
 func (g *guesses) wantsChunks(count uint32) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	return count <= mostGuessedChunks && g.guesser.wholesale() && g.chunksAhead+int(count) <= chunkLead*g.chunksUsed
 }
 
@@ -107,9 +110,7 @@ func (r *Root) usedEntry(p string) {
 	if !ok {
 		return
 	}
-	for _, next := range g.guesser.used(p, parent.names) {
-		go r.guess(next, item.Guess)
-	}
+	r.guessAll(g.guesser.used(p, parent.names))
 	if g.guesser.halfUsed(dir) { // one stray file must not bring in all that is below it
 		g.fileSweep.add(dir, parent.names)
 	}
@@ -121,8 +122,15 @@ func (r *Root) wantedEntry(p string) {
 	if parent, ok := r.dirs.Get(path.Dir(p)); ok {
 		r.guesses.mu.Lock()
 		defer r.guesses.mu.Unlock()
-		for _, next := range r.guesses.guesser.wanted(p, parent.names) {
-			go r.guess(next, item.Guess)
+		r.guessAll(r.guesses.guesser.wanted(p, parent.names))
+	}
+}
+
+// guessAll starts to fetch paths, if there is room. The caller holds r.guesses.mu.
+func (r *Root) guessAll(paths []string) {
+	if r.mayWaste(0) {
+		for _, p := range paths {
+			go r.guess(p, item.Guess)
 		}
 	}
 }
@@ -164,10 +172,19 @@ const mostGuessedChunks = 256
 // guessChunks fetches the content of a file whose entry has just come. The chunks
 // go together, since then they share the stat that proves them.
 func (r *Root) guessChunks(file string, entry item.Entry) {
-	if entry.Chunks() == 0 || !r.hasRoom() || !r.guesses.wantsChunks(entry.Chunks()) {
+	g, size := r.guesses, int64(entry.Chunks())*item.ChunkSize
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.wantsChunks(entry.Chunks()) || !r.hasRoom() || !r.mayWaste(size) {
 		return
 	}
+	g.unusedBytes += size // while they are on their way
 	for index := range entry.Chunks() {
-		go func() { _ = r.cache.Await(r.ctx, item.ChunkOf(file, index), item.Guess) }()
+		go func() {
+			_ = r.cache.Await(r.ctx, item.ChunkOf(file, index), item.Guess)
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.unusedBytes -= item.ChunkSize
+		}()
 	}
 }

@@ -18,7 +18,7 @@ func TestContentIsGuessedOnlyInStepWithTheLargeFilesThatRanksRead(t *testing.T) 
 
 	g.noteUsed(item.ChunkOf("/large", 1))
 	assert.True(t, g.wantsChunks(chunkLead))
-	g.noteFetched(item.ChunkOf("/guessed", 0))
+	g.noteFetched(item.ChunkOf("/guessed", 0), item.ChunkSize)
 	assert.False(t, g.wantsChunks(chunkLead))
 	g.noteUsed(item.ChunkOf("/guessed", 0))
 	assert.True(t, g.wantsChunks(chunkLead))

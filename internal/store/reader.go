@@ -98,6 +98,13 @@ func (r *Reader) Lists(id item.ID) bool {
 	return r.live(id) != nil
 }
 
+// Evicted reports whether id is known to have been here and gone.
+func (r *Reader) Evicted(id item.ID) bool {
+	defer r.untrap(trap(), nil, nil)
+	row := r.find(id)
+	return row != nil && r.home(row) == nil
+}
+
 type headerBuffer [item.MaxHeader]byte
 
 var headerBuffers = sync.Pool{New: func() any { return new(headerBuffer) }}

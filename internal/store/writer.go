@@ -221,13 +221,6 @@ func (s *Store) Size(id item.ID) int {
 	return 0
 }
 
-// Evicted reports whether id is known to have been here and gone.
-func (s *Store) Evicted(id item.ID) bool {
-	defer s.untrap(trap(), nil, nil)
-	row := s.find(id)
-	return row != nil && s.home(row) == nil
-}
-
 // Mark puts marks on a copy, if there is one.
 func (s *Store) Mark(id item.ID, marks Marks) {
 	defer s.untrap(trap(), nil, nil)

@@ -17,6 +17,8 @@ const (
 	growth, growthFromStart = 2, 8
 	// The loader reads the tables at a library's start, and little of the rest.
 	libraryGrowth = 1
+	// A thrifty stream's window is so small a share of what it has read.
+	thrift = 16
 	// slack is how far out of order the kernel's own reads ahead may come.
 	slack = 512 << 10
 	// minRun is the least that tells a stream from a look at a file's header.
@@ -55,7 +57,9 @@ type read struct {
 	off, length int64
 	// credit is what a stream from the start inherits from the files read before it.
 	credit int64
-	at     time.Time
+	// thrifty allows only a window that is small beside what the stream itself has read.
+	thrifty bool
+	at      time.Time
 }
 
 // An outlook is what follows from a read.
@@ -79,7 +83,7 @@ func (ss *streams) note(r read) (next outlook) {
 	if s.start == 0 {
 		evidence, factor = s.bytes, growthFromStart
 	}
-	if before.bytes == 0 && r.off > 0 {
+	if before.bytes == 0 && r.off > 0 && !r.thrifty {
 		next.from, next.to = ss.afterSeek(r.file)
 	}
 	if evidence < minRun {
@@ -93,6 +97,9 @@ func (ss *streams) note(r read) (next outlook) {
 	}
 	share := max(ss.budget/ss.rivals(s, r.at), item.ChunkSize)
 	window := min(evidence*factor, quickWindow+evidence/2, maxWindow, share)
+	if r.thrifty {
+		window = min(window, s.bytes/thrift/item.ChunkSize*item.ChunkSize)
+	}
 	from, to := max(s.fetched, chunkEnd(s.end)), min(chunkEnd(s.end+window), size)
 	if from < to {
 		next.from, next.to, s.fetched = from, to, to

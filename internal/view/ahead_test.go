@@ -40,6 +40,16 @@ func TestTheWindowGrowsWithTheStreamUpToItsLimit(t *testing.T) {
 	assert.Equal(t, file.entry.Size, readInOrder(t, ss, file, 200<<20, file.entry.Size, now))
 }
 
+func TestAThriftyStreamFetchesAheadOnlyOnceItIsLong(t *testing.T) {
+	ss, file := &streams{budget: 1 << 30}, hugeFile()
+	var fetched int64
+	for off := int64(0); off < 64<<20; off += kernelRead {
+		fetched = max(fetched, ss.note(read{file: file, off: off, length: kernelRead, thrifty: true, at: time.Now()}).to)
+		require.True(t, fetched == 0 || off+kernelRead >= thrift<<20, off)
+	}
+	assert.EqualValues(t, 64<<20+64<<20/thrift, fetched)
+}
+
 func TestLessIsFetchedAheadInALibrary(t *testing.T) {
 	for name, want := range map[string]int64{"libm.so.6": 4 << 20, "_ssl.so": 4 << 20, "table.sorted": 18 << 20} {
 		file := hugeFile()

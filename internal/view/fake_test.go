@@ -90,6 +90,9 @@ func (f *fakeItems) Prefetch(key item.Key) {
 	f.prefetched = append(f.prefetched, key)
 }
 
+// Unread takes it that all that was prefetched has been read.
+func (*fakeItems) Unread() int64 { return 0 }
+
 // Pending takes it that no prefetched chunk has arrived.
 func (f *fakeItems) Pending() int {
 	f.mu.Lock()

@@ -32,7 +32,7 @@ func (n *liveNode) fetchAhead(off, length int64) (done func()) {
 	if t != nil && off == 0 {
 		t.begin(n.name, n.entry.Size)
 	}
-	next := tree.streams.note(read{file: n, off: off, length: length, credit: t.credit(), at: time.Now()})
+	next := tree.streams.note(read{file: n, off: off, length: length, credit: t.credit(), thrifty: tree.thrifty(), at: time.Now()})
 	n.Prefetch(next.from, next.to-next.from)
 	if t == nil {
 		if !n.streamed && (next.whole || next.ending && off >= longRun) {
@@ -53,6 +53,9 @@ func (n *liveNode) fetchAhead(off, length int64) (done func()) {
 	return func() { t.readers.Add(-1) }
 }
 
+// thrifty reports whether the node has fetched as much in vain as it may.
+func (t *liveTree) thrifty() bool { return t.pipeline.Unread() > t.streams.budget }
+
 // guessAfter keeps the pipeline full while reads wait, and unlocks t.guessing.
 func (n *liveNode) guessAfter(name string, t *tour) {
 	defer t.guessing.Unlock()
@@ -66,7 +69,7 @@ func (n *liveNode) guessAfter(name string, t *tour) {
 // failure for itself.
 func (n *liveNode) topUp(name string, t *tour) (full bool) {
 	tree := n.tree
-	if tree.pending() >= fullPipeline {
+	if tree.pipeline.Pending() >= fullPipeline || tree.thrifty() {
 		return true
 	}
 	if n.entry.ByName || n.unlisted.Load() {
@@ -82,10 +85,10 @@ func (n *liveNode) topUp(name string, t *tour) (full bool) {
 	}
 	for _, name := range names {
 		file, err := n.Lookup(tree.ctx, name)
-		if err != nil || !t.hasRoom() {
+		if err != nil || !t.hasRoom() || tree.thrifty() {
 			return false
 		}
-		idle := fullPipeline - tree.pending()
+		idle := fullPipeline - tree.pipeline.Pending()
 		if idle <= 0 {
 			break
 		}

@@ -19,13 +19,16 @@ type Pipeline interface {
 	Items
 	// Pending returns how many items are on their way.
 	Pending() int
+	// Unread returns how many bytes were prefetched and have not been read.
+	Unread() int64
 }
 
 // LiveAhead is Live for ranks. It keeps chunks on their way to those who read a
 // file in order, about budget bytes for all of them together, and half as much
-// again for those who go from file to file in a directory.
+// again for those who go from file to file in a directory. What nobody reads still
+// takes room on its keepers, so once budget bytes are unread it guesses no more.
 func LiveAhead(ctx context.Context, items Pipeline, budget int64) (Node, error) {
-	return (&liveTree{ctx: ctx, items: items, pending: items.Pending, streams: streams{budget: budget}}).open(ctx)
+	return (&liveTree{ctx: ctx, items: items, pipeline: items, streams: streams{budget: budget}}).open(ctx)
 }
 
 // A liveTree is what all nodes of one live view share.
@@ -34,9 +37,9 @@ type liveTree struct {
 	listings *listings
 
 	// These are set if the view fetches ahead.
-	ctx     context.Context
-	pending func() int
-	streams streams
+	ctx      context.Context
+	pipeline Pipeline
+	streams  streams
 }
 
 func (t *liveTree) open(ctx context.Context) (Node, error) {

@@ -40,14 +40,35 @@ type habit struct {
 	whole []string
 }
 
-type visit struct{ files, read int }
+// A visit counts a directory's files, those that were begun, and their bytes.
+type visit struct {
+	files, begun int
+	size, read   int64
+	// swept says that the directory was warmed before any rank entered it, and noted
+	// that the sweep knows of it.
+	swept, noted bool
+}
 
-// Empty files are never read, so nearly all will do.
-func (v *visit) whole() bool { return 8*v.read >= 7*v.files }
+// Empty files are never read, so nearly all will do. Their headers alone will not.
+func (v *visit) whole() bool { return 8*v.begun >= 7*v.files && 4*v.read >= 3*v.size }
 
-// fileRead notes that a file is being read in dir, which holds names. It reports
-// whether to warm the rest of dir.
-func (h *habit) fileRead(dir string, names item.Listing) bool {
+// bytesRead notes a read of a file in dir.
+func (h *habit) bytesRead(dir string, length int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	v := h.visits[dir]
+	if v == nil {
+		return
+	}
+	if v.read += int64(length); v.whole() && !v.noted {
+		v.noted = true
+		h.whole = append(h.whole, dir)
+	}
+}
+
+// fileBegun notes that a file of some size is being read in dir, which holds
+// names. It reports whether to warm the rest of dir.
+func (h *habit) fileBegun(dir string, names item.Listing, size int64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	v, known := h.visits[dir]
@@ -55,11 +76,7 @@ func (h *habit) fileRead(dir string, names item.Listing) bool {
 		v = &visit{files: countFiles(names)}
 		h.visits[dir] = v
 	}
-	was := v.whole()
-	if v.read++; v.whole() && !was {
-		h.whole = append(h.whole, dir)
-	}
-	if known {
+	if v.begun, v.size = v.begun+1, v.size+size; known {
 		return false
 	}
 	if h.streak++; !h.wholesale() {
@@ -123,10 +140,10 @@ func (h *habit) judge(dir string) verdict {
 	case h.lead == 0:
 		return wait
 	case v == nil:
-		h.visits[dir] = &visit{}
+		h.visits[dir] = &visit{swept: true, noted: true}
 		h.lead--
 		return take
-	case v.whole():
+	case v.swept || v.whole():
 		return descend
 	}
 	return avoid

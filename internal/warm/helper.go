@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -50,6 +51,9 @@ func (h *Helper) run(args []string, orders, sweeps int) error {
 	defer sweepsIn.Close()
 	process := exec.Command("/proc/self/exe", args...)
 	process.Stdin, process.ExtraFiles = ordersIn, []*os.File{sweepsIn}
+	process.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL} // even if it is stopped
+	runtime.LockOSThread()                                           // the signal comes when this thread ends
+	defer runtime.UnlockOSThread()
 	if err := process.Start(); err != nil {
 		return err
 	}

@@ -4,29 +4,18 @@ import (
 	"context"
 	"path"
 	"strings"
-	"sync/atomic"
 	"syscall"
 
 	"kestrel.example/treecache/internal/view"
 )
 
-// A Reach bounds how far directories are warmed before any rank has entered them.
-type Reach struct {
-	// Lead is the most directories for each that ranks find cold.
-	Lead int
-	// Bytes is how much may have been read from the tree.
-	Bytes int64
-}
-
 // A sweep warms what lies below the directories that ranks have read whole. It goes
-// depth first and in byte order, which is the same on every node, and is how a
-// saved snapshot is laid out.
+// depth first and in byte order, which is how a saved snapshot is laid out.
 type sweep struct {
 	tree   view.Node
 	top    string
 	habit  *habit
 	helper Orders
-	left   atomic.Int64 // bytes
 	// cold has a token if ranks have found a directory cold since the sweep last looked.
 	cold chan struct{}
 	// done holds the directories that the sweep has been below.
@@ -46,7 +35,7 @@ func (s *sweep) run(ctx context.Context) {
 func (s *sweep) awaitCold(ctx context.Context) bool {
 	select {
 	case <-s.cold:
-		return s.left.Load() > 0
+		return true
 	case <-ctx.Done():
 		return false
 	}
@@ -73,7 +62,7 @@ func (s *sweep) below(ctx context.Context, dir string, node view.Node) {
 
 // pass warms dir when its turn comes, and reports whether to go on below it.
 func (s *sweep) pass(ctx context.Context, dir string) bool {
-	for s.left.Load() > 0 {
+	for {
 		switch s.habit.judge(dir) {
 		case take:
 			s.helper.Sweep(dir)
@@ -88,5 +77,4 @@ func (s *sweep) pass(ctx context.Context, dir string) bool {
 			}
 		}
 	}
-	return false
 }

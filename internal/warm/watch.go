@@ -19,13 +19,13 @@ type Orders interface {
 }
 
 // Watch returns tree, whose path on storage is top, and gives helper orders as
-// ranks read it, until ctx ends.
-func Watch(ctx context.Context, tree view.Node, top string, reach Reach, helper Orders) view.Node {
+// ranks read it, until ctx ends. For each directory that they find cold while they
+// read wholesale, up to lead more are swept.
+func Watch(ctx context.Context, tree view.Node, top string, lead int, helper Orders) view.Node {
 	w := &watcher{sweep: sweep{
 		tree: tree, top: top, helper: helper, cold: make(chan struct{}, 1), done: map[string]bool{},
-		habit: &habit{maxLead: reach.Lead, visits: map[string]*visit{}},
+		habit: &habit{maxLead: lead, visits: map[string]*visit{}},
 	}}
-	w.left.Store(reach.Bytes)
 	go w.run(ctx)
 	return &directory{Node: tree, path: top, watcher: w}
 }
@@ -70,16 +70,16 @@ type file struct {
 
 func (f file) path() string { return path.Join(f.dir.path, f.name) }
 
-// ReadAt counts a file as read at its first byte, which the kernel asks for once.
+// ReadAt counts a file as begun at its first byte, which the kernel asks for once.
 func (f file) ReadAt(ctx context.Context, p []byte, off int64) error {
 	w := f.dir.watcher
-	w.left.Add(-int64(len(p)))
+	defer w.habit.bytesRead(f.dir.path, len(p))
 	if off != 0 {
 		f.readWithin(off, len(p))
 		return f.Node.ReadAt(ctx, p, off)
 	}
 	// The listing is at hand since the file's lookup.
-	if names, err := f.dir.List(ctx); err == nil && w.habit.fileRead(f.dir.path, names) {
+	if names, err := f.dir.List(ctx); err == nil && w.habit.fileBegun(f.dir.path, names, f.Entry().Size) {
 		w.helper.Give(Order{Why: Entered, Path: f.dir.path})
 		offer(w.cold, struct{}{})
 	}

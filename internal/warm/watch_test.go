@@ -17,7 +17,7 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
-const filesEach, dirsEach = 8, 10
+const filesEach, dirsEach, fileSize = 8, 10, 4
 
 // A regular is a tree in which every directory has files f0... and, down to some
 // depth, directories d0...
@@ -27,7 +27,7 @@ type regular struct {
 	depth int
 }
 
-func (r regular) Entry() item.Entry                         { return item.Entry{Mode: r.mode} }
+func (r regular) Entry() item.Entry                         { return item.Entry{Mode: r.mode, Size: fileSize} }
 func (regular) ReadAt(context.Context, []byte, int64) error { return nil }
 
 func (r regular) Lookup(_ context.Context, name string) (view.Node, error) {
@@ -62,12 +62,14 @@ type scene struct {
 	t      *testing.T
 	root   view.Node
 	cached map[string]bool
+	// length is how much of each file is read.
+	length int
 }
 
-func play(t *testing.T, reach Reach, act func(*scene)) {
+func play(t *testing.T, lead int, act func(*scene)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &scene{t: t, cached: map[string]bool{}}
-		s.root = Watch(t.Context(), regular{mode: syscall.S_IFDIR, depth: 3}, "/top", reach, s)
+		s := &scene{t: t, cached: map[string]bool{}, length: fileSize}
+		s.root = Watch(t.Context(), regular{mode: syscall.S_IFDIR, depth: 3}, "/top", lead, s)
 		act(s)
 	})
 }
@@ -78,7 +80,7 @@ func (s *scene) read(dir string, files int) {
 			s.cached[p] = true
 			n, err := view.Resolve(s.t.Context(), s.root, strings.TrimPrefix(p, "/top"))
 			require.NoError(s.t, err)
-			require.NoError(s.t, n.ReadAt(s.t.Context(), make([]byte, 1), 0))
+			require.NoError(s.t, n.ReadAt(s.t.Context(), make([]byte, s.length), 0))
 			synctest.Wait()
 		}
 	}
@@ -101,17 +103,25 @@ func (s *scene) rank(from, end, files int) {
 	}
 }
 
-var farReach = Reach{Lead: 8, Bytes: 1 << 40}
+const lead = 8
 
 func TestRanksThatPickFilesHaveNothingWarmed(t *testing.T) {
-	play(t, farReach, func(s *scene) {
+	play(t, lead, func(s *scene) {
 		s.rank(1, 500, filesEach/2)
 		assert.Zero(t, s.noted)
 	})
 }
 
+func TestRanksThatReadOnlyHeadersHaveNothingWarmed(t *testing.T) {
+	play(t, lead, func(s *scene) {
+		s.length = fileSize / 2
+		s.rank(1, 500, filesEach)
+		assert.Zero(t, s.noted)
+	})
+}
+
 func TestWarmingFollowsWholesaleReadingAndEndsWithIt(t *testing.T) {
-	play(t, Reach{}, func(s *scene) {
+	play(t, 0, func(s *scene) {
 		s.rank(1, 200, filesEach)
 		assert.Greater(t, len(s.orders), 170)
 		assert.Empty(t, s.swept)
@@ -124,30 +134,22 @@ func TestWarmingFollowsWholesaleReadingAndEndsWithIt(t *testing.T) {
 }
 
 func TestASweepGetsAheadOfRanksButNotFar(t *testing.T) {
-	play(t, farReach, func(s *scene) {
+	play(t, lead, func(s *scene) {
 		s.rank(1, 1000, filesEach)
 		assert.Less(t, len(s.orders), 300, "most directories should be warm before ranks come")
-		assert.LessOrEqual(t, len(s.swept), farReach.Lead*len(s.orders))
+		assert.LessOrEqual(t, len(s.swept), lead*len(s.orders))
 		assert.True(t, slices.IsSorted(s.swept), "as a snapshot is laid out")
 	})
 }
 
 func TestASweepStaysBelowWhatRanksHaveReadWhole(t *testing.T) {
-	play(t, farReach, func(s *scene) {
+	play(t, lead, func(s *scene) {
 		s.rank(3, 4, 1)
 		s.rank(10, 30, filesEach)
 		require.NotEmpty(t, s.swept)
 		for _, dir := range s.swept {
 			assert.Regexp(t, `^/top/d[12]/d./d.$`, dir)
 		}
-	})
-}
-
-func TestASweepEndsWithItsBytes(t *testing.T) {
-	play(t, Reach{Lead: 8, Bytes: 50 * filesEach}, func(s *scene) {
-		s.rank(1, 1000, filesEach)
-		assert.NotEmpty(t, s.swept)
-		assert.Less(t, len(s.swept), 50)
 	})
 }
 
@@ -185,7 +187,7 @@ func TestTheHelperIsToldWhenSoftwareIsReadFromItsStart(t *testing.T) {
 		{"/__pycache__/a.pyc", "", 0, []Order{{Why: Imported, Path: "/__pycache__/a.pyc"}}},
 	} {
 		var helper noted
-		root := Watch(t.Context(), everyFile{regular{mode: syscall.S_IFDIR}, c.content}, "/", Reach{}, &helper)
+		root := Watch(t.Context(), everyFile{regular{mode: syscall.S_IFDIR}, c.content}, "/", 0, &helper)
 		file, err := view.Resolve(t.Context(), root, c.file)
 		require.NoError(t, err)
 		require.NoError(t, file.ReadAt(t.Context(), make([]byte, 8), c.off))
@@ -196,7 +198,7 @@ func TestTheHelperIsToldWhenSoftwareIsReadFromItsStart(t *testing.T) {
 func TestAPageFaultInALargeLibraryWarmsItsPieceOnce(t *testing.T) {
 	var helper noted
 	tree := everyFile{regular{mode: syscall.S_IFDIR}, libraryStart}
-	file, err := view.Resolve(t.Context(), Watch(t.Context(), tree, "/", Reach{}, &helper), "/a.so")
+	file, err := view.Resolve(t.Context(), Watch(t.Context(), tree, "/", 0, &helper), "/a.so")
 	require.NoError(t, err)
 	for _, off := range []int64{5 * piece, 0, 7 * piece, 7*piece + pageFault} {
 		require.NoError(t, file.ReadAt(t.Context(), make([]byte, pageFault), off))
