@@ -129,7 +129,7 @@ func (s *Storage) add(t Storage) {
 
 // Keepable returns about how many bytes of storage so many caches can keep a
 // copy of. The rest of their room goes to what ranks are reading.
-func Keepable(cacheSize int64, nodes int) int64 { return cacheSize * int64(nodes) / 10 * 7 }
+func Keepable(cacheSize int64, nodes int) int64 { return cacheSize * int64(nodes) / 5 * 3 }
 
 // Holds is Keepable for this job's caches.
 func (s Summary) Holds() int64 {

@@ -64,5 +64,5 @@ func TestPreloadThatCannotFitIsExplained(t *testing.T) {
 	j.Nodes[2].Storage.PreloadFound = 6 << 20
 	assert.Empty(t, Summarize(j).Overflow())
 	j.Nodes[2].Storage.PreloadFound = 8 << 20
-	assert.Contains(t, Summarize(j).Overflow(), "8.0 MiB so far, but this job's caches can keep about 7.0 MiB")
+	assert.Contains(t, Summarize(j).Overflow(), "8.0 MiB so far, but this job's caches can keep about 6.0 MiB")
 }

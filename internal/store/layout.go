@@ -51,7 +51,7 @@ func layoutFor(size int64) layout {
 	l := layout{
 		size:        size,
 		buckets:     int(min(max(size/1024, 1<<13), 1<<21)/bucketSlots) / allShares * allShares,
-		segmentSize: roundUp(item.MaxSealed) * min(max(size/(32*item.MaxSealed), 1), 4),
+		segmentSize: roundUp(item.MaxSealed) * min(max(size/(16*item.MaxSealed), 1), 8), // up to an item at its end is wasted
 	}
 	l.indexAt = roundUp(stampSize + size/l.segmentSize*int64(unsafe.Sizeof(segment{})))
 	l.dataAt = roundUp(l.indexAt + int64(l.buckets)*int64(unsafe.Sizeof(bucket{})))
