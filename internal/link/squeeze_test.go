@@ -9,7 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/buffer"
 )
 
 // A meteredConn counts the bytes written to it, and takes perByte over each.
@@ -57,4 +60,20 @@ func TestOnlyASlowLinkCompressesAndOnlyWhatShrinks(t *testing.T) {
 	assert.Less(t, carry(t, text, 50*time.Nanosecond), 0.2)
 	assert.InDelta(t, 1, carry(t, text, time.Nanosecond), 0.001)
 	assert.InDelta(t, 1, carry(t, noise, 50*time.Nanosecond), 0.001)
+}
+
+// FuzzExpand checks that a compressed body is refused, or stays within its buffer.
+func FuzzExpand(f *testing.F) {
+	f.Add(s2.Encode(nil, bytes.Repeat([]byte("import os\n"), 100)))
+	f.Add(s2.Encode(nil, make([]byte, buffer.Size)))
+	f.Add(s2.Encode(nil, make([]byte, buffer.Size+1)))
+	f.Fuzz(func(t *testing.T, squeezed []byte) {
+		buf := buffer.Get()
+		defer buf.Release()
+		if body, err := expand(buf, squeezed); err != nil {
+			assert.ErrorIs(t, err, ErrProtocol)
+		} else if len(body) > 0 {
+			assert.Same(t, &buf[0], &body[0])
+		}
+	})
 }
