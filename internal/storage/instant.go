@@ -61,7 +61,7 @@ func coarsestTick(paths []string) time.Duration {
 // stampsWholeSeconds judges m by path, or by its nearest ancestor that exists.
 func stampsWholeSeconds(path string, m *mount) bool {
 	var st unix.Statx_t
-	for unix.Statx(unix.AT_FDCWD, path, 0, m.statMask(), &st) != nil {
+	for unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, m.statMask(), &st) != nil {
 		if path == m.point {
 			return false
 		}
