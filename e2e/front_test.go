@@ -3,7 +3,9 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -27,11 +29,17 @@ func TestRanksQueuedForAStalledPageAllGetTheirErrorInTime(t *testing.T) {
 
 	server.SetMode(standin.Stall)
 	defer server.SetMode(standin.Up)
-	start := time.Now()
+	// Each rank waits to open this, so they read together, however long they take to start.
+	gate := filepath.Join(t.TempDir(), "gate")
+	require.NoError(t, syscall.Mkfifo(gate, 0o600))
 	var ranks []*process
 	for i := range 400 { // two for each page, and more pages than a loop device asks for at once
-		ranks = append(ranks, startProgram(t, "env", "LC_ALL=C", "dd", "if="+prefix+shared+"/sw/middle", "bs=4096", fmt.Sprint("skip=", 600+i/2*4), "count=1"))
+		ranks = append(ranks, startProgram(t, "env", "LC_ALL=C", "dd", "if="+prefix+shared+"/sw/middle", "of="+gate, "bs=4096", fmt.Sprint("skip=", 600+i/2*4), "count=1"))
 	}
+	start := time.Now()
+	open, err := os.OpenFile(gate, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer open.Close()
 	for _, rank := range ranks {
 		assert.Contains(t, rank.wait(t).stderr, "Input/output error")
 	}
