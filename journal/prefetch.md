@@ -181,3 +181,6 @@ collector lets the heap grow to twice that. With `GOGC=25` the node's peak on `i
 
 Buffers have since moved outside the heap. On full `stack` the root's node peaks at 145 to 170 MiB: up to 100 in the cache
 process, whose live heap is 19, and 60 in the front. Shallower guesses made no difference that I could measure.
+
+The counts of 12,050 and 131,100 operations above include [a shortcut](snapshot-proof.md#a-lookup-as-the-proof) that was
+later found unsound and removed. They are again about 14,800 and 134,900.

@@ -77,7 +77,7 @@ the kernel showed that on FUSE those reasons can be listed.
 | after the instant plus the client's cache life, trust any attributes | the life is a guess on FUSE, and a wrong guess would be a wrong answer, where for names it is an error; also saves nothing for 4 s of a 7 s launch |
 | `RESOLVE_CACHED` alone | fails too for a name that came with readdirplus, for expired attributes of the parent under `default_permissions`, and when a mount comes or goes |
 | the thread slept in the lookup, alone | Go's scheduler puts threads to sleep too |
-| both, on mounts without those two features | kept: 12,070 operations for `import`, and 131,300 for 134,950 on full `stack` |
+| both, on mounts without those two features | built (35aed31), and then removed: 12,070 operations for `import`, and 131,300 for 134,950 on full `stack` |
 | the same on NFS | unsound: its lookup can sleep to revalidate the parent, and then use the child's cached attributes |
 
 Nothing tells a user whether a mount does readdirplus. So the root looks up the first name of its first listings: if
@@ -90,3 +90,13 @@ launches, on mounts that remember for an hour and with each of the two features.
 The trials made `TestDirectorySwappedByRenameIsCaught` fail, by serving the old, right file where it expects `ESTALE`. A trial
 had left the old directory's name in the client's cache before the swap. Tests on the stand-in now start with the
 trials settled, which also puts all of them through the shorter proof.
+
+**It was not a proof.** An independent check warmed the client with 1,500 source files, changed them on the server and
+launched. In 4 of 13 launches one file was served with its old size and time, so Python would have run a stale `.pyc`.
+`RESOLVE_CACHED` failed by chance for 59 to 140 cached names a launch, since any mount anywhere on the machine upsets
+it, and the thread also happened to sleep in 4 of those 1,700 lookups. Two unlikely things together are only odds, and
+the unit tests had too few files to meet them. With the shortcut off, 16 launches gave no stale file.
+
+Asking twelve times over would have lengthened the odds and kept the 2,800 operations. It was not taken: the
+gain exists only on FUSE storage, which centres rarely run, and the loss is a silent wrong answer. Every entry is
+proved by a forced stat again.

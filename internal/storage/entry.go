@@ -149,18 +149,16 @@ func (q *inquiry) prove(h *handle) (item.Entry, error) {
 	if err := q.readLink(h); err != nil {
 		return item.Entry{}, err
 	}
-	if !q.lookupSuffices(h) {
-		st, err := q.settled(h)
-		if err != nil {
-			return item.Entry{}, err
-		}
-		h.seen = st
+	st, err := q.settled(h)
+	if err != nil {
+		return item.Entry{}, err
 	}
+	h.seen = st
 	if err := q.admit(h, vouched); err != nil {
 		return item.Entry{}, err
 	}
 
-	e := h.seen.Entry
+	e := st.Entry
 	rights, err := q.hiddenRights(h, e)
 	if err != nil {
 		return e, err
@@ -179,16 +177,6 @@ func (q *inquiry) prove(h *handle) (item.Entry, error) {
 		q.handles.keep(h).release()
 	}
 	return e, nil
-}
-
-// lookupSuffices reports whether h needs no stat beyond its lookup. Whatever is
-// read needs one afterwards. So does an empty file, which may be in the middle
-// of its truncation, and has no chunk whose proof would show that.
-func (q *inquiry) lookupSuffices(h *handle) bool {
-	if st := h.seen; st.IsFile() {
-		return h.current && st.Size > 0 && (!q.Inline || st.Size > item.ChunkSize)
-	}
-	return h.current && !h.seen.IsSymlink()
 }
 
 // readContent reads h if it is to be inline, and reports whether it is.

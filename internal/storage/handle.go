@@ -19,11 +19,9 @@ type handle struct {
 	path  string
 	mount *mount
 	// seen is the inode as last seen before the handle was shared.
-	seen stat
-	// current says that the server gave seen after the snapshot's instant.
-	current bool
-	refs    atomic.Int32
-	proof   groupStat
+	seen  stat
+	refs  atomic.Int32
+	proof groupStat
 
 	mu     sync.Mutex // guards dataFD
 	dataFD int        // open for reading, or -1

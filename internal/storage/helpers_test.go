@@ -136,15 +136,6 @@ func (j *job) useReader(config Config) {
 	r := NewReader(config)
 	j.Cleanup(func() { assert.NoError(j, r.Close()) })
 	j.Reader = r
-	if j.server != nil { // as the first few listings would show
-		j.mount().plainListings.Store(plainTrials)
-	}
-}
-
-func (j *job) mount() *mount {
-	table, err := j.mounts.current()
-	require.NoError(j, err)
-	return table.covering(j.top)
 }
 
 // changeRoot replaces the Reader with one that has no descriptors.

@@ -108,11 +108,7 @@ func (l *lister) read(h *handle) error {
 			return hopeless{l.failed("list", h, err)} // starting over would be a second fetch
 		}
 		l.delivered, l.complete = true, n == 0
-		had := len(l.names)
-		if l.names = appendDirents(l.names, buf[:n]); had == 0 && len(l.names) > 0 {
-			l.tryListing(h, l.names[0].Name)
-		}
-		for ; paid < len(l.names); paid += namesPerOp {
+		for l.names = appendDirents(l.names, buf[:n]); paid < len(l.names); paid += namesPerOp {
 			if err := l.spend(); err != nil {
 				return err
 			}

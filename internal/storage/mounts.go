@@ -54,10 +54,6 @@ type mount struct {
 	lost bool
 	// agreements counts the names whose inode number in a listing was stat's too.
 	agreements atomic.Int64
-	// kernelChecksAccess is FUSE's default_permissions.
-	kernelChecksAccess bool
-	// plainListings counts the listings that brought no attributes, less those that did.
-	plainListings atomic.Int64
 }
 
 func (m *mount) automounter() bool { return m.fsType == "autofs" }
@@ -169,7 +165,6 @@ func newMount(info *mountinfo.Info, was *mount) *mount {
 	return &mount{
 		id: info.ID, point: info.Mountpoint, fsType: info.FSType, class: classify(info.FSType),
 		device: device, readOnly: strings.HasPrefix(info.VFSOptions, "ro"),
-		kernelChecksAccess: slices.Contains(strings.Split(info.VFSOptions, ","), "default_permissions"),
 	}
 }
 

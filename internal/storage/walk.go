@@ -30,20 +30,23 @@ func (n noEntry) Error() string { return "lookup: " + n.errno.Error() }
 
 // lookup opens name, which is in dir, or is "/" if dir is nil. It follows no
 // symlink, and sets off an automount only if enter is set. The handle's
-// attributes may come from the client's cache, unless it says that they are current.
+// attributes may come from the client's cache.
 func (c *call) lookup(dir *handle, name string, enter bool) (*handle, error) {
-	flags := lookupFlags
+	at, flags := unix.AT_FDCWD, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC
+	if dir != nil {
+		at = dir.fd
+	}
 	if enter {
 		flags |= unix.O_DIRECTORY
 	}
 	if err := c.spend(); err != nil {
 		return nil, err
 	}
-	fd, asked, err := openIn(dir, path.Base(name), flags)
+	fd, err := unix.Openat(at, path.Base(name), flags, 0)
 	if err != nil {
 		return nil, c.lookupFailed(dir, name, err)
 	}
-	h := &handle{fd: fd, dataFD: -1, path: name, current: asked}
+	h := &handle{fd: fd, dataFD: -1, path: name}
 	h.refs.Store(1)
 	if err := c.identify(h, dir); err != nil {
 		h.release()
@@ -87,11 +90,8 @@ func (c *call) identify(h, dir *handle) error {
 		return errMountsMoved
 	}
 	sync := unix.AT_STATX_DONT_SYNC
-	switch {
-	case h.mount == expected: // no lookup has told the client about the top of a mount
-		sync, h.current = unix.AT_STATX_FORCE_SYNC, false
-	case h.current: // free, unless the server said not to rely on what the lookup brought
-		sync = unix.AT_STATX_SYNC_AS_STAT
+	if h.mount == expected { // no lookup has told the client about the top of a mount
+		sync = unix.AT_STATX_FORCE_SYNC
 	}
 	if h.seen, err = statx(h.fd, h.mount, sync); err != nil {
 		return c.failed("stat", h, err)
@@ -150,7 +150,7 @@ func (c *call) open(name string, want item.Entry) (*handle, error) {
 	if !h.is(want) {
 		return nil, c.explainLoss(name, want, trail[:len(trail)-1], errOtherInode)
 	}
-	if want.IsDir() && !h.current { // makes the client drop names that it cached before the last change
+	if want.IsDir() { // makes the client drop names that it cached before the last change
 		if h.seen, err = c.fresh(h); err != nil {
 			return nil, err
 		}

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -11,21 +10,6 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 )
-
-// writeTrials makes more than enough directories to settle what a mount's listings bring.
-func (s site) writeTrials() (dirs []string) {
-	for i := range 10 * plainTrials {
-		dirs = append(dirs, fmt.Sprint("trial", i))
-		s.write(dirs[i]+"/file", "text")
-	}
-	return dirs
-}
-
-func (j *job) listAll(dirs []string) {
-	for _, dir := range dirs {
-		j.list(dir, false)
-	}
-}
 
 func TestAttributesThatTheClientCachedBeforeTheStartAreNotServed(t *testing.T) {
 	t.Parallel()
@@ -42,7 +26,6 @@ func TestAttributesThatTheClientCachedBeforeTheStartAreNotServed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := build(t)
-			trials := s.writeTrials()
 			s.write("d/grown", large, "d/linked", large, "d/listed", large, "d/sub/file", "")
 			require.NoError(t, os.Link(s.at("d/linked"), s.at("d/twin")))
 			_, err := os.ReadDir(s.top + "/d")
@@ -55,7 +38,6 @@ func TestAttributesThatTheClientCachedBeforeTheStartAreNotServed(t *testing.T) {
 			require.NoError(t, os.Chmod(s.at("d/sub"), 0o750))
 
 			j := s.start()
-			j.listAll(trials)
 			for _, name := range []string{"grown", "twin", "listed"} {
 				assert.EqualValues(t, len(large+"more"), j.stat("d/"+name).Size, name)
 			}
@@ -73,33 +55,4 @@ func TestChangeAfterTheStartShowsInALookup(t *testing.T) {
 	s.write("d/large", "x"+large[1:])
 	_, err := j.ask("d/large", false)
 	assert.True(t, item.IsRefusal(err), err)
-}
-
-func TestLookupsAreBelievedOnlyWhereNothingElseFailsACachedOne(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		quirks   *quirks
-		believed bool
-	}{
-		"plain":               {&quirks{}, true},
-		"readdirplus":         {&quirks{readDirPlus: true, cacheLife: time.Hour}, false},
-		"default_permissions": {&quirks{mountOptions: []string{"default_permissions"}}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := onQuirks(t, test.quirks)
-			trials := s.writeTrials()
-			j := s.start()
-			j.listAll(trials)
-			assert.Equal(t, test.believed, j.mount().plainListings.Load() >= plainTrials)
-		})
-	}
-}
-
-func TestLocalLookupsAreNeverBelieved(t *testing.T) {
-	s := onDisk(t)
-	trials := s.writeTrials()
-	j := s.start()
-	j.listAll(trials)
-	assert.Zero(t, j.mount().plainListings.Load())
 }
