@@ -124,7 +124,7 @@ Three restarts among five members ended all fetching, even with whole disks.
 | more voters | **Built**, for those that never come back. |
 
 "Charge every item one fetch" is not enough alone, since a survivor that lagged may have missed all three grants of
-an item. So second and third grants, which are rare, wait for every voter. A survivor then lacks only first grants, and
+an item. So second and third grants, which are rare, wait until every voter knows of them. A survivor then lacks only first grants, and
 a floor of one under every count covers those, however many revivals there are. The price is that a refetch waits until
 a dead member has been removed: 0.4 s after an election, and up to 6 s in a job of three nodes. I tried twice to cut
 those 6 s, by dropping the third voter sooner. The simulation then lost the job in the longer spell with two voters.
@@ -142,9 +142,44 @@ slowest call of 4.7 s. What went wrong on the way:
 
 The charge is real: after a revival an item has two fetches left. Seed 4711 once showed it, on a machine at load 130. It had a revival, then
 several more crashes and lost roots, and one healthy node got EIO for a file that storage had served twice. That was before the
-second fix above. The seed has passed once since, which does not show that it cannot recur.
+second fix above. It recurred: see [the next section](#grants-that-were-spent-on-nothing).
 
 A random tenth of a large job takes a majority of 5, 7 and 9 voters with a chance of 0.86%, 0.27% and 0.09%.
+
+## Grants that were spent on nothing
+
+In a run of 1,000 faults at `26ce5fd`, the job of seed 207 refused two files for good as fetched 3 times. Storage had served each once.
+
+| second | event |
+|---|---|
+| 41.2 | The ledger is revived. Every item counts as fetched, so each later grant is a repeated one. |
+| 49.91 to 50.44 | Node 17 is stopped, and cold reads stall on all nodes. The two files are first asked for at 49.92 and 49.98. |
+| 50.45 | The root crashes. |
+| 52.1 to 52.5 | A new root serves the other 30 or so reads that were waiting. |
+| 52.51 | Node 6's cache process is killed, and cold reads stall for 0.4 s, as they do when the root restarts. |
+| 53.0 | EIO. |
+
+So the three were the revival and two lost roots. The records do not say that node 17 was a member or that node 6 was the root,
+nor which grant was used. The code did have a flaw that fits: a repeated grant was committed, and then held until every heir
+had it. Postponing helps only once an heir has been silent for 0.5 s, so whatever was asked for in that time was spent if the
+root was lost before the heir came back or was removed. In the simulation, a revival and such losses spent an item that was never read.
+
+| option | verdict |
+|---|---|
+| wait for the heirs with an *intent*, and commit the grant afterwards | **Built** (`bc8df2a`). Only a revival counts an intent. A repeated grant is now exposed no longer than a first one: from its proposal until the item is kept. |
+| a deposed root asks the next one for a refund | No help for a root that crashed, as both did here. With intents it has next to nothing to refund. |
+| charge only the items whose grants a survivor may lack | A survivor cannot know which they are, nor whether it was itself away. Only waiting for every heir before each first grant makes the set known, and then a lost member stalls fetching for 2 s, against a target of 1 s. |
+| charge only items in directories that were published before the revival | The same stall, for new directories. And both files' directories had been known for over 20 s. |
+| search harder before giving up | The search already asks every node, and this error is given only when all have answered. |
+
+A repeated fetch now takes two round trips, and after a revival that is every fetch. A revival also undoes the refund of a repeated
+grant. A member with a million counts holds 55 MiB of heap, where it had held 44.
+
+**This narrows the gap and does not close it.** The first root crashed about 14 ms after node 17 came back, and by then it might have
+committed the grants under the new rule too. An item is still lost to a revival and two roots that are each lost in the
+moments between its grant and its keeper, as it is to three such roots without a revival. No ledger can tell a grant that a dead root
+used from one that it did not. Seeds 207 and 4711 to 4713 passed afterwards (one run each, load average up to 280), but a seed does not fix
+the timing. The evidence for the change is the simulation's test, which fails without it.
 
 ## What a commit costs
 
