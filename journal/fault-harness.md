@@ -117,3 +117,41 @@ found nothing wrong. [Root succession](root-succession.md#a-root-that-is-alive-b
 
 One of them hung the harness. Nodes had inherited the stand-in's FUSE device, so when a sandbox ended with a request in
 flight, the node that waited for the answer also kept the mount alive.
+
+## A second independent check
+
+This too was run by a checker that wrote none of the product, at load averages of 15 to 200.
+
+| commit | run | result |
+|---|---|---|
+| 26ce5fd | `tcfault run --faults 1000 --seed 202` | 25 jobs, 1,073 faults, 1,460,499 calls. **Seed 207 failed**, with 4 errors on healthy nodes |
+| 26ce5fd | one job each of 1, 2, 3, 5 and 40 nodes, with seed 300 plus that number | 177 faults, no violation |
+| 4b6051b | `tcfault run --faults 500 --seed 202` | 13 jobs, 552 faults, 759,990 calls, no violation |
+
+Seed 207 depends on timing, so its later pass does not show a fix. The harness found only the first row below. The rest
+came from scripts of ordinary reads against the stand-in, with no fault. Shares are of all the job's caches.
+
+| symptom | cause | at 4b6051b |
+|---|---|---|
+| two files that storage had served once were refused as fetched three times | inferred: a revival charged each one fetch, and two more grants were lost with their roots | changed by bc8df2a |
+| **old sizes, times and modes, with no error**, for 9 files in 6 of 29 launches just after a change on the server | a cached lookup passed for one that had reached the server. `RESOLVE_CACHED` fails when any mount changes, and a thread can sleep for other reasons | the shortcut is gone; none in 8 launches |
+| 328 errors reading the first MiB of large files (30%); 2,076 reading directories but not their subdirectories (45%) | unused guesses became last copies, and left no room | each range once, in the second case and with heads of 512 KiB |
+| errors with files of 840 KiB at 64%, and of 600 KiB at 50% | segments were left part empty, so the stated 70% was too high | 60% is stated. At 59%, caches of 64 MiB or more gave no error, and 2 repeated fetches in one of ten runs |
+| a stopped `warm-files` process outlived its job | only the end of its orders ended it | it is gone with the job |
+| 421 errors when each directory has one large file that nobody reads (30%) | warming a directory was outside every bound on guesses | still there |
+
+The first try at stale attributes found nothing, and was worthless: a build that trusted every lookup passed it too. It
+had warmed every listing's first name, so the shortcut was never switched on. Try such a test on a broken build first.
+
+These found nothing wrong:
+
+- Most of the ledger's members, the root among them, were restarted again and again, three times in five with an empty disk,
+  while each name that ranks had missed was created on storage. In 51 revivals on 3, 5 and 8 nodes, no miss was
+  contradicted and nothing was fetched more than twice.
+- Storage stalled for 69 s while files were being warmed: live and saved, as root and as an ordinary user. The slowest call took
+  25.2 s. Killing the front or `warm-files` during a stall left no process and no mount.
+- Under `--in-place`, with absolute symlinks and RPATHs, nodes other than the root made at most 13 storage operations and no read.
+
+The changes to the harness since f9f371c add checks and loosen none for the old paths. The ledger's simulation now lets a
+revival forget publications, as [the promises](../docs/promises.md) do. The harness still has no load that guesses get wrong,
+and never changes storage just before a launch.
