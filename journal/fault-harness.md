@@ -134,9 +134,9 @@ came from scripts of ordinary reads against the stand-in, with no fault. Shares 
 | symptom | cause | at 4b6051b |
 |---|---|---|
 | two files that storage had served once were refused as fetched three times | inferred: a revival charged each one fetch, and two more grants were lost with their roots | changed by bc8df2a |
-| **old sizes, times and modes, with no error**, for 9 files in 6 of 29 launches just after a change on the server | a cached lookup passed for one that had reached the server. `RESOLVE_CACHED` fails when any mount changes, and a thread can sleep for other reasons | the shortcut is gone; none in 8 launches |
+| **old sizes, times and modes, with no error**, for 11 files in 8 of 37 launches just after a change on the server | a cached lookup passed for one that had reached the server. `RESOLVE_CACHED` fails when any mount changes, and a thread can sleep for other reasons | the shortcut is gone; none in 8 launches |
 | 328 errors reading the first MiB of large files (30%); 2,076 reading directories but not their subdirectories (45%) | unused guesses became last copies, and left no room | each range once, in the second case and with heads of 512 KiB |
-| errors with files of 840 KiB at 64%, and of 600 KiB at 50% | segments were left part empty, so the stated 70% was too high | 60% is stated. At 59%, caches of 64 MiB or more gave no error, and 2 repeated fetches in one of ten runs |
+| errors with files of 840 KiB at 64%, and of 600 KiB at 50% | segments were left part empty, so the stated 70% was too high | 60% is stated. At 59%, caches of 64 MiB or more gave no error, and 2 repeated fetches in one of nine runs |
 | a stopped `warm-files` process outlived its job | only the end of its orders ended it | it is gone with the job |
 | 421 errors when each directory has one large file that nobody reads (30%) | warming a directory was outside every bound on guesses | still there |
 
