@@ -16,11 +16,12 @@ import (
 func TestWrongGuessesLeaveRoomForWhatRanksUse(t *testing.T) {
 	const nodes, cache, used = 2, 64 << 20, 56 << 20
 	for name, c := range map[string]struct {
-		dirs, size, unread int
-		read               string
+		dirs, size, below, beside int
+		read                      string
 	}{
-		"the heads of large files":         {used >> 23, 16 << 20, 0, "dd bs=1M count=1 iflag=direct"},
-		"directories with raw files below": {used >> 20, 128 << 10, 512 << 10, "dd bs=128k iflag=direct"},
+		"the heads of large files":         {used >> 23, 16 << 20, 0, 0, "dd bs=1M count=1 iflag=direct"},
+		"directories with raw files below": {used >> 20, 128 << 10, 512 << 10, 0, "dd bs=128k iflag=direct"},
+		"directories with one large file":  {used >> 20, 128 << 10, 0, 32 << 20, "dd bs=128k iflag=direct"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -28,7 +29,8 @@ func TestWrongGuessesLeaveRoomForWhatRanksUse(t *testing.T) {
 			for i := range 8 * c.dirs {
 				dir := filepath.Join(disk, fmt.Sprintf("s%03d", i/8))
 				sparse(t, filepath.Join(dir, fmt.Sprint("f", i%8)), c.size)
-				sparse(t, filepath.Join(dir, "raw", fmt.Sprint("f", i%8)), c.unread)
+				sparse(t, filepath.Join(dir, "raw", fmt.Sprint("f", i%8)), c.below)
+				sparse(t, filepath.Join(dir, "large"), c.beside)
 			}
 			server := serveStandin(t, standin.Config{Dir: disk})
 			top := mountStandin(t, server, "job")

@@ -87,9 +87,9 @@ func graft(ctx context.Context, live view.Node, local job.Local, helper warm.Ord
 	}
 	// An outer tree goes first, or it would hide the trees inside it.
 	slices.SortStableFunc(snapshots, func(a, b *saved.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
-	root = warm.Watch(ctx, live, "/", 0, helper) // the root sweeps live storage, for all nodes
+	root = warm.Watch(ctx, live, "/", warm.Dear, helper)
 	for _, s := range snapshots {
-		tree := warm.Watch(ctx, s.Root(), s.Dir(), leadIn(s, local), fetchFirst{helper, sync.OnceFunc(func() { go s.FetchAll(ctx) })})
+		tree := warm.Watch(ctx, s.Root(), s.Dir(), stakesIn(s, local), fetchFirst{helper, sync.OnceFunc(func() { go s.FetchAll(ctx) })})
 		if root, err = view.Graft(ctx, root, s.Dir(), tree); err != nil {
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}
@@ -98,13 +98,13 @@ func graft(ctx context.Context, live view.Node, local job.Local, helper warm.Ord
 	return root, dirs, nil
 }
 
-// leadIn returns how far a snapshot is swept ahead of ranks. One that outgrows the
+// stakesIn returns what a wrong guess in a snapshot costs. One that outgrows the
 // cache is more likely a data set, of which each node wants its own part.
-func leadIn(s *saved.Snapshot, local job.Local) int {
+func stakesIn(s *saved.Snapshot, local job.Local) warm.Stakes {
 	if s.Summary().StoredBytes > local.CacheSize {
-		return 0
+		return warm.Dear
 	}
-	return 128
+	return warm.Cheap
 }
 
 // fetchFirst has a snapshot streamed into the node's cache once a sweep of it begins.

@@ -118,15 +118,16 @@ func (m mounted) list(dir string) (names item.Listing) {
 	return names
 }
 
-// listFor returns a function that gives a directory's files to readers.
-func (m mounted) listFor(readers chan<- span) func(string) {
-	return func(path string) {
-		names, budget := m.list(path), int64(maxBytes)
-		m.with(path, unix.O_PATH, func(dir descriptor) {
+// listFor returns a function that gives readers the files of an order's directory.
+func (m mounted) listFor(readers chan<- span) func(Order) {
+	return func(o Order) {
+		names, budget := m.list(o.Path), int64(maxBytes)
+		m.with(o.Path, unix.O_PATH, func(dir descriptor) {
 			for _, n := range names[:min(len(names), maxFiles)] {
-				size := min(dir.size(n.Name), budget)
-				budget -= size
-				queueSpans(readers, path+"/"+n.Name, 0, size)
+				if size := min(dir.size(n.Name), budget); o.Why == Entered || size <= item.ChunkSize {
+					budget -= size
+					queueSpans(readers, o.Path+"/"+n.Name, 0, size)
+				}
 			}
 		})
 	}

@@ -21,6 +21,7 @@ type Reason byte
 // The reasons.
 const (
 	Entered  Reason = 'e' // a directory is being read whole
+	Sampled  Reason = 's' // the same, but its large files are too dear to guess at
 	Imported Reason = 'i' // a compiled Python module is being read
 	Loaded   Reason = 'l' // a program or library is being read
 	Faulted  Reason = 'f' // a page of one has been touched

@@ -24,7 +24,7 @@ func Run(prefix string, modules []string, orders, sweeps io.Reader) error {
 		// A sweep has readers of its own, so that no rank's directory waits for it.
 		swept := startWorkers(0, files.listFor(startWorkers(maxFiles, files.read)))
 		for o := range readOrders(sweeps) {
-			swept <- o.Path
+			swept <- o
 		}
 	}()
 	readers := startWorkers(maxQueued, files.read)
@@ -34,8 +34,8 @@ func Run(prefix string, modules []string, orders, sweeps io.Reader) error {
 	follower.Expect(modules)
 	for o := range readOrders(orders) {
 		switch o.Why {
-		case Entered:
-			offer(entered, o.Path)
+		case Entered, Sampled:
+			offer(entered, o)
 		case Imported:
 			follower.Used(o.Path)
 		case Loaded:

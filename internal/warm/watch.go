@@ -18,21 +18,41 @@ type Orders interface {
 	Sweep(dir string)
 }
 
+// Stakes say what a wrong guess in a tree costs. What the helper reads passes for
+// used, so no bound on unused guesses holds it back.
+type Stakes int
+
+// The stakes.
+const (
+	// Dear guesses take room in the job's caches. Of the directories that ranks
+	// enter, only the small files are warmed.
+	Dear Stakes = iota
+	// Cheap guesses are in a tree that fits the node's cache, which is also swept.
+	Cheap
+)
+
+// sweepLead is the most directories swept for each that ranks find cold.
+const sweepLead = 128
+
 // Watch returns tree, whose path on storage is top, and gives helper orders as
-// ranks read it, until ctx ends. For each directory that they find cold while they
-// read wholesale, up to lead more are swept.
-func Watch(ctx context.Context, tree view.Node, top string, lead int, helper Orders) view.Node {
-	w := &watcher{sweep: sweep{
+// ranks read it, until ctx ends.
+func Watch(ctx context.Context, tree view.Node, top string, stakes Stakes, helper Orders) view.Node {
+	w := &watcher{entered: Sampled, sweep: sweep{
 		tree: tree, top: top, helper: helper, cold: make(chan struct{}, 1), done: map[string]bool{},
-		habit: &habit{maxLead: lead, visits: map[string]*visit{}},
+		habit: &habit{visits: map[string]*visit{}},
 	}}
-	go w.run(ctx)
+	if stakes == Cheap {
+		w.entered, w.habit.maxLead = Entered, sweepLead
+		go w.run(ctx)
+	}
 	return &directory{Node: tree, path: top, watcher: w}
 }
 
 // A watcher is what the nodes of one watched tree share.
 type watcher struct {
 	sweep
+	// entered is the order for a directory that ranks find cold.
+	entered Reason
 	// warmed holds the pieces of large programs and libraries that are being
 	// warmed. One that is loaded has its first piece here.
 	warmed sync.Map
@@ -80,7 +100,7 @@ func (f file) ReadAt(ctx context.Context, p []byte, off int64) error {
 	}
 	// The listing is at hand since the file's lookup.
 	if names, err := f.dir.List(ctx); err == nil && w.habit.fileBegun(f.dir.path, names, f.Entry().Size) {
-		w.helper.Give(Order{Why: Entered, Path: f.dir.path})
+		w.helper.Give(Order{Why: w.entered, Path: f.dir.path})
 		offer(w.cold, struct{}{})
 	}
 	err := f.Node.ReadAt(ctx, p, off)

@@ -66,10 +66,10 @@ type scene struct {
 	length int
 }
 
-func play(t *testing.T, lead int, act func(*scene)) {
+func play(t *testing.T, stakes Stakes, act func(*scene)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &scene{t: t, cached: map[string]bool{}, length: fileSize}
-		s.root = Watch(t.Context(), regular{mode: syscall.S_IFDIR, depth: 3}, "/top", lead, s)
+		s.root = Watch(t.Context(), regular{mode: syscall.S_IFDIR, depth: 3}, "/top", stakes, s)
 		act(s)
 	})
 }
@@ -103,17 +103,15 @@ func (s *scene) rank(from, end, files int) {
 	}
 }
 
-const lead = 8
-
 func TestRanksThatPickFilesHaveNothingWarmed(t *testing.T) {
-	play(t, lead, func(s *scene) {
+	play(t, Cheap, func(s *scene) {
 		s.rank(1, 500, filesEach/2)
 		assert.Zero(t, s.noted)
 	})
 }
 
 func TestRanksThatReadOnlyHeadersHaveNothingWarmed(t *testing.T) {
-	play(t, lead, func(s *scene) {
+	play(t, Cheap, func(s *scene) {
 		s.length = fileSize / 2
 		s.rank(1, 500, filesEach)
 		assert.Zero(t, s.noted)
@@ -121,7 +119,7 @@ func TestRanksThatReadOnlyHeadersHaveNothingWarmed(t *testing.T) {
 }
 
 func TestWarmingFollowsWholesaleReadingAndEndsWithIt(t *testing.T) {
-	play(t, 0, func(s *scene) {
+	play(t, Dear, func(s *scene) {
 		s.rank(1, 200, filesEach)
 		assert.Greater(t, len(s.orders), 170)
 		assert.Empty(t, s.swept)
@@ -134,16 +132,16 @@ func TestWarmingFollowsWholesaleReadingAndEndsWithIt(t *testing.T) {
 }
 
 func TestASweepGetsAheadOfRanksButNotFar(t *testing.T) {
-	play(t, lead, func(s *scene) {
+	play(t, Cheap, func(s *scene) {
 		s.rank(1, 1000, filesEach)
 		assert.Less(t, len(s.orders), 300, "most directories should be warm before ranks come")
-		assert.LessOrEqual(t, len(s.swept), lead*len(s.orders))
-		assert.True(t, slices.IsSorted(s.swept), "as a snapshot is laid out")
+		assert.LessOrEqual(t, len(s.swept), sweepLead*len(s.orders))
+		assert.True(t, slices.IsSorted(s.swept[:dirsEach*dirsEach]), "as a snapshot is laid out")
 	})
 }
 
 func TestASweepStaysBelowWhatRanksHaveReadWhole(t *testing.T) {
-	play(t, lead, func(s *scene) {
+	play(t, Cheap, func(s *scene) {
 		s.rank(3, 4, 1)
 		s.rank(10, 30, filesEach)
 		require.NotEmpty(t, s.swept)
@@ -187,7 +185,7 @@ func TestTheHelperIsToldWhenSoftwareIsReadFromItsStart(t *testing.T) {
 		{"/__pycache__/a.pyc", "", 0, []Order{{Why: Imported, Path: "/__pycache__/a.pyc"}}},
 	} {
 		var helper noted
-		root := Watch(t.Context(), everyFile{regular{mode: syscall.S_IFDIR}, c.content}, "/", 0, &helper)
+		root := Watch(t.Context(), everyFile{regular{mode: syscall.S_IFDIR}, c.content}, "/", Dear, &helper)
 		file, err := view.Resolve(t.Context(), root, c.file)
 		require.NoError(t, err)
 		require.NoError(t, file.ReadAt(t.Context(), make([]byte, 8), c.off))
@@ -198,7 +196,7 @@ func TestTheHelperIsToldWhenSoftwareIsReadFromItsStart(t *testing.T) {
 func TestAPageFaultInALargeLibraryWarmsItsPieceOnce(t *testing.T) {
 	var helper noted
 	tree := everyFile{regular{mode: syscall.S_IFDIR}, libraryStart}
-	file, err := view.Resolve(t.Context(), Watch(t.Context(), tree, "/", 0, &helper), "/a.so")
+	file, err := view.Resolve(t.Context(), Watch(t.Context(), tree, "/", Dear, &helper), "/a.so")
 	require.NoError(t, err)
 	for _, off := range []int64{5 * piece, 0, 7 * piece, 7*piece + pageFault} {
 		require.NoError(t, file.ReadAt(t.Context(), make([]byte, pageFault), off))
