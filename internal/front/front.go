@@ -35,8 +35,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err := items.AwaitStart(ctx); err != nil {
 		return err
 	}
-	// Reading further ahead would push out of the cache what is yet to be read.
-	live, err := view.LiveAhead(ctx, items, local.CacheSize/8)
+	live, err := view.LiveAhead(ctx, items, aheadBudget(local.CacheSize))
 	if err != nil {
 		return fmt.Errorf("read the root directory: %w", err)
 	}
@@ -68,6 +67,14 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	}
 	<-gone
 	return fmt.Errorf("the mount on %q was unmounted or aborted", options.Dir)
+}
+
+// aheadBudget returns how far a node with that much cache may fetch ahead. Only a
+// quarter of the cache is sure to be free for items in transit, and most of that
+// must be left to hold what slower nodes have yet to ask for.
+func aheadBudget(cacheSize int64) int64 {
+	const fillsALink = 48 << 20
+	return min(cacheSize/8, max(cacheSize/16, fillsALink))
 }
 
 // graft returns live with the job's saved snapshots grafted onto it, and
