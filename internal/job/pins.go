@@ -26,7 +26,9 @@ const maxArgumentPins = 64
 func impliedPins(cwd string, command, environ []string) []string {
 	var paths []string
 	if len(command) > 0 {
-		if program, err := exec.LookPath(command[0]); err == nil {
+		if strings.Contains(command[0], "/") { // LookPath would have storage read its symlinks
+			paths = append(paths, command[0])
+		} else if program, err := exec.LookPath(command[0]); err == nil {
 			paths = append(paths, program)
 		}
 		words := distinct(pathWords(command[1:]))
