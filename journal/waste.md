@@ -32,3 +32,14 @@ file's first byte was, and its own reads count as use. It now goes by bytes.
 Items do not span segments, and a segment held one to four chunks. Files of 600 KiB filled half of a small cache's
 room, and failed at 50% of the caches. Segments now hold up to eight chunks, and that case passes. Files of 840 KiB
 still fail at 64% of 256 MiB caches, so the manual now says 60% and not 70%.
+
+## Two more leaks
+
+The second check found the warming process at fault again. With 15 small files and one unread file of 32 MiB in each
+directory, 307 MB of need became 4,871 MB and 421 errors. Its reads cannot be budgeted as unused, since a rank's later hit
+in the page cache shows nowhere. On live storage it now takes only files of up to 1 MiB, and that case fetches 305 MB. Full
+`stack` took 83.84, 83.90 and 105.59 s after this, and 84.67, 87.87 and 88.41 s before.
+
+On 64 machines with 768 MiB caches, nodes received 29 GB for 20 GB of input. I took the cause to be that streams, tours and the
+trail could together fill all the room for items in transit. The budget for such caches went back to 48 MiB. I could not reproduce
+it in namespaces, where old and new both received 1.15 times the input. [The scale entry](scale.md) has the rerun.
