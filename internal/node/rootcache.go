@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/treecache/internal/buffer"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/store"
 	"kestrel.example/treecache/internal/topology"
@@ -73,7 +74,11 @@ func (c rootCache) Add(key item.Key, answer item.Answer) error {
 	}
 	buf := buffer.Get()
 	defer buf.Release()
-	release, err := c.store.PutHeld(id, c.salt.Seal(buf[:0], id, answer), class, store.Unused|store.Unshared)
+	sealed := c.salt.Seal(buf[:0], id, answer)
+	if c.council.Fetches(id) == ledger.MaxFetches {
+		c.scatter(id, sealed)
+	}
+	release, err := c.store.PutHeld(id, sealed, class, store.Unused|store.Unshared)
 	if err != nil {
 		c.unkept.Release(weight)
 		return errCannotStore(err)
@@ -84,6 +89,19 @@ func (c rootCache) Add(key item.Key, answer item.Answer) error {
 		c.unkept.Release(weight)
 	})
 	return nil
+}
+
+// scatter sends an item that storage will not give again straight to the ledger's
+// members. One paused node on the way to its keepers would leave the root with the
+// only copy for seconds.
+func (c rootCache) scatter(id item.ID, sealed item.Sealed) {
+	body := append(protocol.Have{ID: id}.AppendHeader(nil), sealed...)
+	news, _ := c.council.News()
+	for _, member := range news.Members {
+		if member != c.self {
+			c.mesh.Post(member, protocol.OpHave, body)
+		}
+	}
 }
 
 func (c rootCache) entrustFor(key item.Key, done func()) {

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/topology"
+)
+
+func TestALastFetchReachesMembersThatTheTreeWouldNotBringItTo(t *testing.T) {
+	const nodes, chunks = 20, 8
+	j := startJob(t, nodes, chunks)
+	top := j.root()
+	news, _ := top.council.News()
+	bystanders := 0
+	for index := range chunks {
+		key := j.chunk(index)
+		for seen := range ledger.MaxFetches - 1 {
+			require.NoError(t, top.council.Grant(t.Context(), key.ID(), seen))
+		}
+		require.NoError(t, j.read(top, index))
+
+		onTheWay := []topology.Node{top.self}
+		for _, keeper := range top.topology.Keepers(key.ID()) {
+			onTheWay = append(onTheWay, top.topology.Path(keeper, top.topology.StripeOf(key))...)
+		}
+		for _, member := range news.Members {
+			if !slices.Contains(onTheWay, member) {
+				bystanders++
+				j.eventually("a copy on each member", func() bool { return j.nodes[member].sound(key.ID()) })
+			}
+		}
+	}
+	require.NotZero(t, bystanders)
+}
