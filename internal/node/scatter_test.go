@@ -11,8 +11,10 @@ import (
 )
 
 func TestALastFetchReachesMembersThatTheTreeWouldNotBringItTo(t *testing.T) {
-	const nodes, chunks = 20, 8
-	j := startJob(t, nodes, chunks)
+	const nodes, chunks = 24, 8
+	j := planJob(t, nodes, chunks)
+	j.spec.FanOut = nodes // so that few nodes are on the way to any other
+	j.start()
 	top := j.root()
 	news, _ := top.council.News()
 	bystanders := 0
