@@ -97,14 +97,20 @@ func (p *play) hit(kind record.Kind, m *rig.Machine) error {
 
 // killCouncil crashes most of the ledger's members at once.
 func (p *play) killCouncil() error {
-	members := slices.Clone(p.shape.Load().members)
+	before := p.shape.Load()
+	members := slices.Clone(before.members)
 	p.rng.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
 	for _, node := range members[:len(members)/2+1] {
 		p.insistOn(node)
 	}
 	err := p.crash(record.Crash, p.claimed)
-	if err == nil { // the deck's gap is for recruiting, which starts with the new root
-		_, err = p.survey(p.ctx, nil)
+	// The deck's gap is for recruiting, which starts with the new root. An old one
+	// that has survived takes a moment to notice that it has no majority.
+	const noticesWithin = 3 * time.Second
+	for until := time.Now().Add(noticesWithin); err == nil; time.Sleep(50 * time.Millisecond) {
+		if _, err = p.survey(p.ctx, nil); p.shape.Load().term > before.term || time.Now().After(until) {
+			break
+		}
 	}
 	return err
 }

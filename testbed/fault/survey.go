@@ -20,6 +20,8 @@ type shape struct {
 	interior int
 	// members are the nodes that keep the ledger.
 	members []int
+	// term is the root's, and rises with each election.
+	term uint64
 }
 
 // shapeOf returns false unless s has exactly one root.
@@ -31,7 +33,7 @@ func shapeOf(s status.Job) (shape, bool) {
 			found.members = append(found.members, n.Node)
 		}
 		if n.Root {
-			found.root = n.Node
+			found.root, found.term = n.Node, n.Cache.Term
 			roots++
 		} else if n.Descendants > most {
 			found.interior, most = n.Node, n.Descendants
