@@ -67,3 +67,82 @@ whole file in order, once ranks read it wholesale, took a 2 GB tree on 2 machine
 Nothing new broke. Two mistakes were in the test. Finding the victim by `status` takes 8 s when 40 nodes share each
 core, so faults on 240 machines landed at the end of the launch. And a fault at a fixed time misses a launch that
 starts late. On 960 machines, faults were timed on the victim's own machine.
+
+## Earlier figures
+
+These were taken before the ledger grew to 9 voters and the links and pushes were rebuilt. Times are seconds until the slowest
+rank is done. The machines differ between sittings by up to a factor of 2, so only large changes mean anything.
+
+**960 one-core machines, 10a0e60**, with 10 nodes on each and 400 files. Each item was fetched once unless the row says otherwise.
+
+| nodes | fault | seconds | slowest call | root's links |
+|---|---|---|---|---|
+| 100 | | 8.55, 10.12 | | 51, 99 |
+| 960 | | 10.00 | | 47 |
+| 9,600 | | 11.13, 9.98 | | 47, 46 |
+| 9,600, one tree of fan-out 2 | | 10.49 | | 44 |
+| 9,600 | a stripe's head killed with its machine, at 4 s and at 5.5 s | 9.84, 10.43 | 0.90, 0.75 | 72, 62 |
+| 9,600, fan-out 2 | a node with 4,469 descendants paused with its machine, at 4 s | 10.16 | 1.61 | 29 |
+| 9,600 | 40 machines cut off, from some time after 3 s | 11.54 | 1.59 | 121 |
+| 9,600 | the root killed with its machine, at 3.5 s; 3 items were fetched again | 13.51 | 1.92 | 120 |
+
+The ranks that were cut off finished after the heal, at 31 s, with no error. Measured from outside over half a
+minute of that run, most of it waiting, the median machine used 18% of its core and the busiest 28%.
+
+**240 one-core machines, 5e335b3**, with 40 nodes on each core, which is then the limit. 200 files, 5 MB.
+
+| nodes | slowest | slowest 1% | median | all ready | operations | root's links |
+|---|---|---|---|---|---|---|
+| 120 | 33.45 | 33.43 | 29.03 | 4.30 | 657 | 43 |
+| 9,600 | 47.19 | 43.44 | 38.91 | 8.23 | 657 | 70 |
+| 9,600 | 40.77 | 37.47 | 28.13 | 5.55 | 656 | 46 |
+
+"All ready" includes starting 80 processes on one core. With 100 files, a launch took 22.96 s, and 21.84 and
+23.95 s with a head killed late in it.
+
+**Full data on four-core machines, 2e06492.** On the 64, plain TCP gave each 224 to 585 MB/s, and 400 at the median.
+
+| workload | machines | seconds |
+|---|---|---|
+| `import` | 16 | live 26.70, snapshot 15.90, staged archive 12.45, warm 4.06 |
+| `stack` | 16 | snapshot 33.86, staged archive 36.94 |
+| `stack` | 64 | live 126.58 |
+| `input`, 20 GB, 768 MiB caches | 64 | 110.38, or 181 MB/s |
+| `input`, 200 GB, 6 GiB caches (a11358b) | 64 | 1,061, or 188 MB/s |
+
+The 200 GB run is the one that fetched 277 of its 191,000 chunks twice. It has not been repeated. The baseline commit moved
+55 MB/s on 16 machines.
+
+## A slow sitting, or a slower product?
+
+At 84f9729 the 100-node launch took 15 to 19 s, where 10a0e60 had taken 8.5 to 10. Before paying for 960 machines, both were run in
+turn on five groups of ten machines. The machines were the cause.
+
+| commit | group 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| 10a0e60 | 17.17 | 16.27 | 17.81 | 15.47 | 21.54 |
+| f9f371c | 15.13 | 15.01 | | 14.11 | |
+| 84f9729 | 15.39 | 14.82 | 17.03 | 13.18 | 20.11 |
+
+The 16 four-core machines were as slow. Half an hour earlier, another 16 had run `import` in 3.3 s warm, 6.2 to 6.6 from a
+snapshot, 9.0 staged, 10.9 live, 10.3 in order and 24 to 30 direct, and `stack` in 24.7 s from a snapshot and 29.3 staged. Their speed
+drifted too. At bfb70f0, live `import` took 17.01, 18.49 and 20.29 s, and 12.08, 18.32 and 16.06 in order. A quarter of an hour later
+84f9729 took 13.6 to 15.5 s live on the same machines, though it needs 14,850 operations and not 12,070. The page has the later runs, since the
+shortcut that saved those operations was unsound. Some runs on the 16 overlapped with runs on other machines of the same pool, and one
+staged run of `stack` was lost to a time limit set too short around it.
+
+`--fault-at 3s` cannot be kept at 9,600 nodes: the victim is chosen by `status`, and the faults landed at 11.7 and 14.6 s. After the root was
+killed there, its successor ended with 320 links, against 120 at 10a0e60. That was one run, and was not looked into.
+
+## Second fetches at 20 GB
+
+With 768 MiB caches on 64 machines, 84f9729 fetched 27 chunks twice with no fault, and the median node received 28 GB for 20. f9f371c fetched none
+twice. The file fetched most often was the same in every run.
+
+| guess | test | result |
+|---|---|---|
+| reading ahead takes the room for items in transit | half the budget (073f820) | 26 and 29 chunks twice; still 28 to 29 GB |
+| a tour's wrong guess is evicted before its turn | tours off, on 9843638 | 62 fetches again, one chunk three times; 147.99 s |
+
+The extra bytes are not new, and are not read-ahead: f9f371c received 30 GB, and the seven nodes that pass little on receive exactly 20. The likely
+cause is that a parent fetches again what it has already evicted, for children that are out of step.
