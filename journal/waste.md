@@ -43,3 +43,13 @@ in the page cache shows nowhere. On live storage it now takes only files of up t
 On 64 machines with 768 MiB caches, nodes received 29 GB for 20 GB of input. I took the cause to be that streams, tours and the
 trail could together fill all the room for items in transit. The budget for such caches went back to 48 MiB. I could not reproduce
 it in namespaces, where old and new both received 1.15 times the input. [The scale entry](scale.md) has the rerun.
+
+## Second fetches with no fault
+
+That guess was wrong: the first release receives as much, since interior nodes relay again for children that are out of step. But the
+same runs fetched 26 to 29 chunks twice, where the first release fetched none.
+
+The root shields an item until its keepers have it, and bounded that by bytes, while a hold pins a whole segment. Chunks take turns
+among eight stripes, and a segment now holds eight. So one slow stripe leaves a hold in every segment: 96 holds, in a cache with 55
+to evict from. That may also explain the 277 refetches of the 200 GB run. The root now waits before a hold could cost another.
+This cause was found by reading; [the scale entry](scale.md) says what was run on the fix.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -78,7 +79,7 @@ func (c rootCache) Add(key item.Key, answer item.Answer) error {
 	if c.council.Fetches(id) == ledger.MaxFetches {
 		c.scatter(id, sealed)
 	}
-	release, err := c.store.PutHeld(id, sealed, class, store.Unused|store.Unshared)
+	release, err := c.hold(id, sealed, class)
 	if err != nil {
 		c.unkept.Release(weight)
 		return errCannotStore(err)
@@ -89,6 +90,18 @@ func (c rootCache) Add(key item.Key, answer item.Answer) error {
 		c.unkept.Release(weight)
 	})
 	return nil
+}
+
+// hold caches an item and shields it, once that costs no other held item. Chunks
+// take turns among the stripes, so one slow stripe leaves a hold in every segment.
+func (c rootCache) hold(id item.ID, sealed item.Sealed, class store.Class) (release func(), err error) {
+	for {
+		release, err = c.store.PutHeld(id, sealed, class, store.Unused|store.Unshared)
+		if !errors.Is(err, store.ErrClogged) || c.ctx.Err() != nil {
+			return release, err
+		}
+		pause(c.ctx)
+	}
 }
 
 // scatter sends an item that storage will not give again straight to the ledger's

@@ -90,6 +90,22 @@ func (s *Store) Used() (all, kept int64) {
 	return all, kept
 }
 
+// clogged reports whether holds leave so few segments to evict that one more
+// could cost a held item. One item holds its whole segment.
+func (s *Store) clogged() bool {
+	evictable := s.usable() - len(s.queues[Last])
+	if evictable-len(s.holds) > 1 {
+		return false
+	}
+	held := 0
+	for n := range s.holds {
+		if !slices.Contains(s.queues[Last], n) {
+			held++
+		}
+	}
+	return held > 0 && evictable-held <= 1
+}
+
 // room returns a segment of class with size bytes free.
 func (s *Store) room(class Class, size int) uint32 {
 	if !s.fits(class, size) {

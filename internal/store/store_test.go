@@ -127,6 +127,24 @@ func TestAHeldItemOutlastsEviction(t *testing.T) {
 	require.Zero(t, f.count(0, 1))
 }
 
+func TestHoldsInEverySegmentAreRefusedBeforeOneIsEvicted(t *testing.T) {
+	f := newFixture(t)
+	var releases []func()
+	for n := 0; ; n++ {
+		release, err := f.PutHeld(idOf(n), f.sealed(n), Transit, 0)
+		if err != nil {
+			require.ErrorIs(t, err, ErrClogged)
+			break
+		}
+		releases = append(releases, release)
+		f.put(Transit, 1000+2*n, 1002+2*n)
+		require.Equal(t, n+1, f.count(0, n+1))
+	}
+	releases[0]()
+	_, err := f.PutHeld(idOf(999), f.sealed(999), Transit, 0)
+	require.NoError(t, err)
+}
+
 func TestEachMarkIsTakenOffOnceAndOutlastsAChangeOfClass(t *testing.T) {
 	f := newFixture(t)
 	f.put(Transit, 0, 1)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"log/slog"
 	"math"
 	"os"
@@ -69,12 +70,18 @@ func (s *Store) Put(id item.ID, sealed item.Sealed, class Class) (err error) {
 	return s.put(id, sealed, class, 0)
 }
 
+// ErrClogged reports that nothing more can be held until something is released.
+var ErrClogged = errors.New("the cache is full of held items")
+
 // PutHeld is Put for a copy that has marks from the start, and is shielded from
 // eviction until release is called.
 func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class, marks Marks) (release func(), err error) {
 	defer s.untrap(trap(), &err, errCutShort)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.clogged() {
+		return nil, ErrClogged
+	}
 	if err := s.put(id, sealed, class, marks); err != nil {
 		return nil, err
 	}
