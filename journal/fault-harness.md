@@ -155,3 +155,38 @@ These found nothing wrong:
 The changes to the harness since f9f371c add checks and loosen none for the old paths. The ledger's simulation now lets a
 revival forget publications, as [the promises](../docs/promises.md) do. The harness still has no load that guesses get wrong,
 and never changes storage just before a launch.
+
+## The check repeated
+
+Again by a checker that wrote none of the product. The long runs shared the machine, at load averages of up to 320 and 140.
+
+| commit | run | result |
+|---|---|---|
+| c555272 | `tcfault run --faults 1000 --seed 202` | 27 jobs, 1,151 faults, 1,592,018 calls. **Seed 209 failed**, with 2 errors on healthy nodes |
+| c555272 | one job each of 1, 2 and 3 nodes, with seed 300 plus that number | 96 faults, no violation |
+| c555272 | `tcfault targets --repeats 1`, three times, on an idle machine | no error. **A paused root added 4.10, 5.20 and 2.89 s**, against a target of 5 |
+| 8d38d06 | the same long run, once | 27 jobs, 1,146 faults, 1,589,491 calls, no violation |
+
+In seed 209 a file that storage had served twice was refused for good. A revival had charged it one fetch, and two roots were
+lost 2.1 s apart, each after reading it. The second had served for 260 ms while another node was stopped, and about half of the
+files that were waiting then reached no rank. The inferred cause is that a copy goes to its keeper down one path of a tree, where a
+stopped node holds it up for 1.5 s. Since 8d38d06 a last fetch also goes straight to the ledger's members. A seed does not fix the timing,
+so the evidence for that is its unit test, more than the second run. A root that dies between the grant and that message still spends the fetch.
+
+The second check's scripts found nothing at c555272. Reading only the heads of large files, skipping subdirectories and skipping one large file
+in each directory all fetched each range once, with no error. Eight launches just after a change had no stale attribute, and a stopped
+`warm-files` process ended with its job.
+
+Four tests were rewritten after they had failed with nothing wrong by the documents. Each was then run against a build with its subject broken:
+
+| test | what was broken | result |
+|---|---|---|
+| `TestRanksQueuedForAStalledPageAllGetTheirErrorInTime` | the mount forgets failed questions | fails: 50.3 s |
+| `TestAnOrphanWaitsForItsParentsOnlyOnce` | an orphan waits afresh for each item | fails |
+| `TestARootThatStillFollowsAParentStopsAtTheFirstPush` | a root passes on a push | fails |
+| `TestAJobOutlivesRestartsOfMostOfItsCouncil` | no revival | fails |
+
+The last one's change (f5b6054) makes the schedule gentler, and leaves the checks alone. The harness had taken a root that had lost its majority for the
+new one. So its next crash came 53 ms after the revival, all five members were lost within 2.2 s, and the job fetched nothing more.
+[The promises](../docs/promises.md#what-stops-a-job) exclude that, so the test asked for more than they give. The limit is real all the same, and the harness no longer
+meets it. In three runs the next crash now came 1.3 to 1.4 s after the revival, and 3.5 s after the first. Both long runs had the older schedule.
