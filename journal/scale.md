@@ -137,12 +137,13 @@ killed there, its successor ended with 320 links, against 120 at 10a0e60. That w
 ## Second fetches at 20 GB
 
 With 768 MiB caches on 64 machines, 84f9729 fetched 27 chunks twice with no fault, and the median node received 28 GB for 20. f9f371c fetched none
-twice. The file fetched most often was the same in every run.
+twice. The file fetched most often was the same in all four runs that had any.
 
 | guess | test | result |
 |---|---|---|
 | reading ahead takes the room for items in transit | half the budget (073f820) | 26 and 29 chunks twice; still 28 to 29 GB |
 | a tour's wrong guess is evicted before its turn | tours off, on 9843638 | 62 fetches again, one chunk three times; 147.99 s |
+| the root evicts what no keeper has yet, when every segment has a held item | it waits instead (daba477) | none twice, in one run; 127.38 s |
 
 The extra bytes are not new, and are not read-ahead: f9f371c received 30 GB, and the seven nodes that pass little on receive exactly 20. The likely
 cause is that a parent fetches again what it has already evicted, for children that are out of step.
