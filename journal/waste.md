@@ -52,4 +52,4 @@ same runs fetched 26 to 29 chunks twice, where the first release fetched none.
 The root shields an item until its keepers have it, and bounded that by bytes, while a hold pins a whole segment. Chunks take turns
 among eight stripes, and a segment now holds eight. So one slow stripe leaves a hold in every segment: 96 holds, in a cache with 55
 to evict from. That may also explain the 277 refetches of the 200 GB run. The root now waits before a hold could cost another.
-This cause was found by reading; [the scale entry](scale.md) says what was run on the fix.
+This cause was found by reading. The one run on the fix, on the same 64 machines, fetched each chunk once.
