@@ -158,7 +158,7 @@ and never changes storage just before a launch.
 
 ## The check repeated
 
-Again by a checker that wrote none of the product. The long runs shared the machine, at load averages of up to 320 and 140.
+Again by a checker that wrote none of the product. The long runs shared the machine; the first saw a load average of 320.
 
 | commit | run | result |
 |---|---|---|
@@ -166,6 +166,7 @@ Again by a checker that wrote none of the product. The long runs shared the mach
 | c555272 | one job each of 1, 2 and 3 nodes, with seed 300 plus that number | 96 faults, no violation |
 | c555272 | `tcfault targets --repeats 1`, three times, on an idle machine | no error. **A paused root added 4.10, 5.20 and 2.89 s**, against a target of 5 |
 | 8d38d06 | the same long run, once | 27 jobs, 1,146 faults, 1,589,491 calls, no violation |
+| daba477 | the same with `--faults 300`, then in full, once each | 11 jobs and 467 faults; 27 jobs, 1,149 faults and 1,605,739 calls. No violation |
 
 In seed 209 a file that storage had served twice was refused for good. A revival had charged it one fetch, and two roots were
 lost 2.1 s apart, each after reading it. The second had served for 260 ms while another node was stopped, and about half of the
@@ -189,4 +190,4 @@ Four tests were rewritten after they had failed with nothing wrong by the docume
 The last one's change (f5b6054) makes the schedule gentler, and leaves the checks alone. The harness had taken a root that had lost its majority for the
 new one. So its next crash came 53 ms after the revival, all five members were lost within 2.2 s, and the job fetched nothing more.
 [The promises](../docs/promises.md#what-stops-a-job) exclude that, so the test asked for more than they give. The limit is real all the same, and the harness no longer
-meets it. In three runs the next crash now came 1.3 to 1.4 s after the revival, and 3.5 s after the first. Both long runs had the older schedule.
+meets it. In three runs the next crash now came 1.3 to 1.4 s after the revival, and 3.5 s after the first. The first two long runs had the older schedule.
