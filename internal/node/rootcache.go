@@ -109,11 +109,8 @@ func (c rootCache) hold(id item.ID, sealed item.Sealed, class store.Class) (rele
 // only copy for seconds.
 func (c rootCache) scatter(id item.ID, sealed item.Sealed) {
 	body := append(protocol.Have{ID: id}.AppendHeader(nil), sealed...)
-	news, _ := c.council.News()
-	for _, member := range news.Members {
-		if member != c.self {
-			c.mesh.Post(member, protocol.OpHave, body)
-		}
+	for _, member := range c.otherMembers() {
+		c.mesh.Post(member, protocol.OpHave, body)
 	}
 }
 
