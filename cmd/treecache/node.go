@@ -63,7 +63,7 @@ func runNodes(ctx context.Context, spec *job.Spec, name, state string, cacheSize
 			notify("node %d: %v; it will serve its own ranks, but no other node", node, err)
 		}
 	}
-	h, err := host.Start(host.Config{Spec: spec, State: state, Slots: slots, CacheSize: cacheSize, Notify: notify})
+	h, err := host.Start(host.Config{Spec: spec, State: state, Slots: slots, CacheSize: cacheSize, Outlived: true, Notify: notify})
 	if err != nil {
 		return err
 	}

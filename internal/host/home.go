@@ -109,8 +109,9 @@ func (h *home) announce(node int, ready bool) error {
 }
 
 // release unmounts and removes what a node keeps in the directory, and then
-// the directory, unless the user has put something there.
-func (h *home) release() error {
+// the directory, unless the user has put something there. With inUse, the bare
+// mount point stays for the ranks that still look there.
+func (h *home) release(inUse bool) error {
 	defer h.lock.Close()
 	if err := proc.Undisturbed(func() error { return mount.Detach(h.Mount()) }); err != nil {
 		return err
@@ -119,16 +120,19 @@ func (h *home) release() error {
 	if err != nil {
 		return err
 	}
-	ours := append(mountns.Files(h.Dir), h.Mount(), h.Cache(), h.path(outcomeName), h.path("control"))
-	foreign := false
+	ours := append(mountns.Files(h.Dir), h.Cache(), h.path(outcomeName), h.path("control"))
+	if !inUse {
+		ours = append(append(ours, obstructions(h.Mount())...), h.Mount())
+	}
+	others := false
 	for _, e := range entries {
 		if p := h.path(e.Name()); strings.HasPrefix(e.Name(), "ledger.") {
 			ours = append(ours, p)
 		} else if !slices.Contains(ours, p) && e.Name() != lockName {
-			foreign = true
+			others = true
 		}
 	}
-	if err := removeAll(ours); err != nil || foreign {
+	if err := removeAll(ours); err != nil || others {
 		return err
 	}
 	err = os.Remove(h.path(lockName))

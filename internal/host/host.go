@@ -31,6 +31,9 @@ type Config struct {
 	// Steadfast makes the nodes' processes ignore the signals with which a
 	// scheduler warns a whole job, since ranks may then save their work.
 	Steadfast bool
+	// Outlived says that ranks may still be running at Close. Their prefixes then
+	// stay, and give errors.
+	Outlived bool
 	// Notify tells the user of a fault.
 	Notify func(format string, args ...any)
 }
@@ -52,6 +55,8 @@ type Host struct {
 	spec      []byte   // encoded once for all children
 	environ   []string // the children's
 	steadfast bool
+	outlived  bool
+	state     string
 	notify    func(format string, args ...any)
 	// turns bounds the children that are being started at one time.
 	turns chan struct{}
@@ -75,6 +80,8 @@ func Start(c Config) (*Host, error) {
 		spec:      c.Spec.Encode(),
 		environ:   childEnviron(len(c.Slots)),
 		steadfast: c.Steadfast,
+		outlived:  c.Outlived,
+		state:     state,
 		notify:    c.Notify,
 		turns:     make(chan struct{}, runtime.GOMAXPROCS(0)),
 		stop:      stop,
@@ -124,11 +131,15 @@ func (h *Host) Close() error {
 	}
 	h.stop()
 	h.running.Wait()
+	inUse := h.outlived && job.InUse(h.state)
+	if inUse {
+		h.notify("ranks are still running, so their prefixes stay in %q and give errors", h.state)
+	}
 	problems := make([]error, len(h.Nodes))
 	var releases sync.WaitGroup
 	for i, n := range h.Nodes {
 		// Each unmount sleeps for a grace period of the kernel's, so they go together.
-		releases.Go(func() { problems[i] = h.inTurn(n.release) })
+		releases.Go(func() { problems[i] = h.inTurn(func() error { return n.release(inUse) }) })
 	}
 	releases.Wait()
 	return errors.Join(problems...)

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/proc"
 	"kestrel.example/treecache/internal/store"
 )
 
@@ -35,7 +37,7 @@ func TestDirectoryServesOneJobAtATime(t *testing.T) {
 	cancel()
 	_, err = Await(ended, dir)
 	assert.ErrorIs(t, err, context.Canceled, "the killed job's readiness must not count")
-	require.NoError(t, second.release())
+	require.NoError(t, second.release(false))
 	assert.NoDirExists(t, string(dir))
 }
 
@@ -44,7 +46,7 @@ func TestUsersFilesAreNeverRemoved(t *testing.T) {
 	h, err := claim(dir)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(h.path("notes"), nil, 0o600))
-	require.NoError(t, h.release())
+	require.NoError(t, h.release(false))
 	assert.FileExists(t, h.path("notes"))
 
 	dir = job.Dir(t.TempDir())
@@ -71,7 +73,25 @@ func TestTempStateClearsAwayKilledJobsOnly(t *testing.T) {
 	require.NoError(t, err)
 	assert.NoDirExists(t, filepath.Dir(string(killed.Dir)))
 	assert.True(t, supervised(running.Dir))
-	require.NoError(t, running.release())
+	require.NoError(t, running.release(false))
+}
+
+func TestTempStateSparesAKilledJobWhoseRankStillRuns(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	state, err := TempState()
+	require.NoError(t, err)
+	h, err := claim(SlotDir(state, 0))
+	require.NoError(t, err)
+	require.NoError(t, os.Chtimes(state, time.Time{}, time.Now().Add(-time.Hour)))
+	require.NoError(t, h.lock.Close())
+	rank, err := proc.Start(proc.Command{Path: "/bin/sleep", Args: []string{"sleep", "600"}, Env: []string{job.PrefixVariable + "=" + h.Mount()}})
+	require.NoError(t, err)
+	defer rank.Signal(syscall.SIGKILL)
+	require.Eventually(t, func() bool { return job.InUse(state) }, time.Minute, time.Millisecond)
+
+	_, err = TempState()
+	require.NoError(t, err)
+	assert.DirExists(t, h.Mount())
 }
 
 func TestDefaultCacheLeavesRoomForTheJob(t *testing.T) {

@@ -62,6 +62,7 @@ func (n *Node) notify(format string, args ...any) {
 // run keeps the node going until ctx ends.
 func (n *Node) run(ctx context.Context) {
 	err := n.host.inTurn(func() (err error) {
+		obstruct(n.Dir.Mount())
 		n.cache, err = store.Prepare(n.Local)
 		return err
 	})
@@ -138,7 +139,7 @@ func (n *Node) open() error {
 	})
 }
 
-func (n *Node) release() error {
+func (n *Node) release(inUse bool) error {
 	// The kernel takes about as long to free the cache's pages as the mount's.
 	var freeing sync.WaitGroup
 	defer freeing.Wait()
@@ -146,7 +147,7 @@ func (n *Node) release() error {
 	freeing.Go(func() { _ = n.cache.Close() })
 	n.namespace.Close()
 	_ = n.listener.Close() // it may be nil
-	return n.home.release()
+	return n.home.release(inUse)
 }
 
 // longestDelay is the most time between restarts.

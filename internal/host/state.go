@@ -53,15 +53,15 @@ func TempState() (string, error) {
 	return state, nil
 }
 
-// sweep removes state, as far as no job is using it.
+// sweep removes state, as far as no job or rank is using it.
 func sweep(state string) {
 	// A new one may belong to a job that has yet to lock it.
-	if info, err := os.Stat(state); err != nil || time.Since(info.ModTime()) < time.Minute || checkOwn(state) != nil {
+	if info, err := os.Stat(state); err != nil || time.Since(info.ModTime()) < time.Minute || checkOwn(state) != nil || job.InUse(state) {
 		return
 	}
 	for _, dir := range slots(state) {
 		if h, err := claim(dir); err == nil {
-			_ = h.release() // the next job tries again
+			_ = h.release(false) // the next job tries again
 		}
 	}
 	_ = syscall.Rmdir(state)

@@ -13,7 +13,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -83,9 +82,8 @@ func (a Agent) serve(input *bufio.Reader, say func(stage, string)) error {
 	go func() {
 		defer cancel()
 		if line, _ := input.ReadString('\n'); line != stopLine {
-			// The launcher, or only the way to it, is gone. Ranks that are still
-			// running would take a vanished prefix for missing files.
-			for anyProcessHas(job.PrefixVariable + "=" + h.Nodes[0].Dir.Mount()) {
+			// The launcher, or only the way to it, is gone, and ranks may still be running.
+			for job.InUse(h.Nodes[0].Dir.Mount()) {
 				time.Sleep(time.Second)
 			}
 		}
@@ -107,15 +105,6 @@ func (a Agent) serve(input *bufio.Reader, say func(stage, string)) error {
 		err = nil
 	}
 	return errors.Join(err, h.Close())
-}
-
-// anyProcessHas reports whether one of the user's processes began with setting in its environment.
-func anyProcessHas(setting string) bool {
-	files, _ := filepath.Glob("/proc/[0-9]*/environ") // the pattern is sound
-	return slices.ContainsFunc(files, func(file string) bool {
-		environ, _ := os.ReadFile(file) // it may have ended, or be another user's
-		return slices.Contains(strings.Split(string(environ), "\x00"), setting)
-	})
 }
 
 func decodeJob(line string) (*job.Spec, error) {

@@ -44,6 +44,9 @@ func mountAsUser(dir string) (int, error) {
 	defer theirs.Close()
 
 	cmd := fusermount("-o", "ro,default_permissions,fsname="+name+",subtype="+name, "--", dir)
+	if cmd.Args[0] == "fusermount" { // libfuse 3 needs no leave to cover the supervisor's symlinks
+		cmd.Args[2] += ",nonempty"
+	}
 	cmd.Env, cmd.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
 	if err := run(cmd); err != nil {
 		return 0, err

@@ -44,8 +44,7 @@ func Serve(root view.Node, o Options) (gone <-chan struct{}, err error) {
 		return nil, err
 	}
 	if os.Geteuid() == 0 {
-		// A restarted node finds its dead mount here, where ranks get errors. It
-		// stays, or they would see an empty directory and take that for missing files.
+		// A restarted node finds its dead mount here, and covers it.
 		data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=%d,default_permissions", fd, unix.S_IFDIR, os.Getegid())
 		if err = unix.Mount(name, o.Dir, "fuse."+name, unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, data); err != nil {
 			_ = unix.Close(fd)

@@ -15,6 +15,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mount"
 )
 
@@ -100,7 +101,8 @@ func sweep(parent string) {
 			continue
 		}
 		_, unclaimed := os.Stat(filepath.Join(dir, ownerFile))
-		if info, err := e.Info(); unclaimed == nil || err == nil && time.Since(info.ModTime()) > unclaimedLife {
+		info, err := e.Info()
+		if abandoned := unclaimed == nil || err == nil && time.Since(info.ModTime()) > unclaimedLife; abandoned && !job.InUse(dir) {
 			_ = c.Remove()
 		} else {
 			c.dir.Close()
