@@ -30,9 +30,7 @@ func (n *node) asRoot(ctx context.Context, f *flight, need protocol.Need) (flyin
 	switch fail, _ := errors.AsType[*protocol.Fail](err); {
 	case err == nil:
 		n.land(protocol.Have{ID: f.id}, f.itself, nil)
-	case fail != nil && fail.Scope == protocol.Local:
-		n.cacheFailed(err)
-	case errors.Is(err, ledger.ErrNotRoot):
+	case fail != nil && fail.Scope == protocol.Local, errors.Is(err, ledger.ErrNotRoot):
 		pause(ctx)
 	case errors.Is(err, root.ErrUnwanted):
 		n.fail(f.id, f.stillFor(need), err)

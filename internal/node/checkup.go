@@ -65,8 +65,11 @@ func (n *node) checkup(ctx context.Context, c protocol.Checkup) error {
 	}
 }
 
-// checkCache writes an empty item that nobody will ask for.
+// checkCache writes an empty item that nobody will ask for, unless another write is known to fail.
 func (n *node) checkCache() error {
+	if a := n.fitness.unwritable.Load(); a != nil {
+		return a.cause
+	}
 	id := item.Key{Kind: item.KindStart, Path: time.Now().String()}.ID()
 	return n.store.Put(id, n.salt.Seal(nil, id, item.Answer{}), store.Transit)
 }

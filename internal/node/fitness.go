@@ -35,6 +35,8 @@ type fitness struct {
 
 	mu       sync.Mutex // guards the fields below
 	ailments int
+	// unwritten counts the failed writes that are being tried again.
+	unwritten int
 	// rescue ends when flights should stop waiting for this node's mount.
 	rescue     context.Context
 	callRescue context.CancelFunc
@@ -61,21 +63,36 @@ func (a *ailment) endsWithin(d time.Duration) bool {
 	}
 }
 
-// cacheFailed keeps this node from fetching, and from the lead, until its cache
-// can be written again.
-func (n *node) cacheFailed(cause error) {
-	a := &ailment{cause: cause, over: make(chan struct{})}
-	if !n.fitness.unwritable.CompareAndSwap(nil, a) {
-		return
+// cacheFailed keeps this node from fetching, and from the lead, until each write
+// that it is given has succeeded. No other write would show as much, since a disk
+// may fail only some.
+func (n *node) cacheFailed(cause error, write func() error) {
+	f := &n.fitness
+	f.mu.Lock()
+	if f.unwritten++; f.unwritten == 1 {
+		a := &ailment{cause: cause, over: make(chan struct{})}
+		f.unwritable.Store(a)
+		go n.endure(a)
 	}
+	f.mu.Unlock()
 	n.rerouteAll() // takes fetches out of the root's queue
-	go n.endure(a)
 	go func() {
-		time.Sleep(checkEvery) // time to hand over, since a disk may fail only some writes
-		n.retry(n.checkCache)
-		n.fitness.unwritable.Store(nil)
-		close(a.over)
+		time.Sleep(checkEvery) // time to hand over, should the next try succeed by chance
+		n.retry(write)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.unwritten--; f.unwritten == 0 {
+			close(f.unwritable.Swap(nil).over)
+		}
 	}()
+}
+
+// arrivalFailed is cacheFailed for an item that a peer still has, so one is enough to try again with.
+func (n *node) arrivalFailed(have protocol.Have, cause error) {
+	if n.fitness.unwritable.Load() == nil {
+		sealed := slices.Clone(have.Sealed)
+		n.cacheFailed(cause, func() error { return n.store.Put(have.ID, sealed, n.classOf(have.ID)) })
+	}
 }
 
 // retry returns once check passes, or the node stops.

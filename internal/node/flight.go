@@ -158,7 +158,7 @@ func (n *node) arrive(have protocol.Have, from *mesh.Peer) error {
 	}
 	n.received.Add(int64(len(have.Sealed)))
 	if err := n.store.Put(have.ID, have.Sealed, n.classOf(have.ID)); err != nil {
-		n.cacheFailed(errCannotStore(err))
+		n.arrivalFailed(have, errCannotStore(err))
 		n.fail(have.ID, anyFlight, errCannotStore(err))
 		return nil
 	}

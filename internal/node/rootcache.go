@@ -63,26 +63,41 @@ func (c rootCache) Search(ctx context.Context, key item.Key) (found bool, silent
 	return c.rescue(ctx, key, holders), c.topology.Nodes() - answered
 }
 
+// Add loses nothing to a disk that fails: other nodes get the item at once, and it
+// stays in memory here until it can be written.
 func (c rootCache) Add(key item.Key, answer item.Answer) error {
-	const leastWeight = 16 << 10 // also bounds how many tiny items wait for keepers
-	id, weight := key.ID(), int64(max(len(answer.Body), leastWeight))
-	if err := c.unkept.Acquire(c.ctx, weight); err != nil {
-		return err
-	}
-	class := c.classOf(id)
-	if len(answer.Body) > maxPushed && !c.store.HasRoom(store.Last) {
-		class = store.Transit // as a spare, the next write would evict it before a rank had read it
-	}
 	buf := buffer.Get()
 	defer buf.Release()
+	id := key.ID()
 	sealed := c.salt.Seal(buf[:0], id, answer)
 	if c.council.Fetches(id) == ledger.MaxFetches {
 		c.scatter(id, sealed)
 	}
+	err := c.add(key, sealed)
+	if err == nil || c.ctx.Err() != nil {
+		return err
+	}
+	c.scatter(id, sealed)
+	unwritten := slices.Clone(sealed)
+	c.cacheFailed(errCannotStore(err), func() error { return c.add(key, unwritten) })
+	return errCannotStore(err)
+}
+
+// add waits until the root is not too far ahead of the keepers, caches an item, and has it kept.
+func (c rootCache) add(key item.Key, sealed item.Sealed) error {
+	const leastWeight = 16 << 10 // also bounds how many tiny items wait for keepers
+	id, weight := key.ID(), int64(max(len(sealed), leastWeight))
+	if err := c.unkept.Acquire(c.ctx, weight); err != nil {
+		return err
+	}
+	class := c.classOf(id)
+	if len(sealed) > maxPushed && !c.store.HasRoom(store.Last) {
+		class = store.Transit // as a spare, the next write would evict it before a rank had read it
+	}
 	release, err := c.hold(id, sealed, class)
 	if err != nil {
 		c.unkept.Release(weight)
-		return errCannotStore(err)
+		return err
 	}
 	c.land(protocol.Have{ID: id}, anyFlight, nil)
 	go c.entrustFor(key, func() {
@@ -104,13 +119,20 @@ func (c rootCache) hold(id item.ID, sealed item.Sealed, class store.Class) (rele
 	}
 }
 
-// scatter sends an item that storage will not give again straight to the ledger's
-// members. One paused node on the way to its keepers would leave the root with the
-// only copy for seconds.
+// scatter sends an item that must not be lost with this root straight to the
+// ledger's members, whose links are open and among whom the next root looks, and
+// to its usual keepers. One paused node on the way through the tree would leave
+// the root with the only copy for seconds.
 func (c rootCache) scatter(id item.ID, sealed item.Sealed) {
 	body := append(protocol.Have{ID: id}.AppendHeader(nil), sealed...)
-	for _, member := range c.otherMembers() {
-		c.mesh.Post(member, protocol.OpHave, body)
+	nodes, keepers := c.otherMembers(), c.topology.Keepers(id)
+	for _, keeper := range keepers[:min(2, len(keepers))] {
+		if keeper != c.self && !slices.Contains(nodes, keeper) {
+			nodes = append(nodes, keeper)
+		}
+	}
+	for _, node := range nodes {
+		c.mesh.Post(node, protocol.OpHave, body)
 	}
 }
 
