@@ -51,6 +51,17 @@ func (l *Link) Watch() (stop func()) {
 	}
 }
 
+// Doubt ends the link unless the other end is heard within a tick or two.
+func (l *Link) Doubt() {
+	defer l.Watch()()
+	h := &l.health
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.heard.Store(false)
+	h.silent = max(h.silent, silentTicks-2)
+	l.Send(opPing, nil)
+}
+
 // Hold marks the link as in use until release is called, and does not judge it.
 func (l *Link) Hold() (release func()) {
 	h := &l.health

@@ -65,6 +65,20 @@ func TestASilentPeerIsGivenUpOnlyWhenSomethingIsExpectedOfIt(t *testing.T) {
 	})
 }
 
+func TestADoubtedPeerIsGivenUpSoonUnlessItAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		silent, _ := pair(t, ignore)
+		live, far := pair(t, ignore)
+		serve(t, far, ignore)
+		silent.Doubt()
+		live.Doubt()
+		time.Sleep(Patience / 2)
+		require.ErrorIs(t, silent.Err(), ErrSilent)
+		time.Sleep(time.Hour)
+		require.NoError(t, live.Err())
+	})
+}
+
 func TestUrgentMessagesPassABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, far := pair(t, ignore)

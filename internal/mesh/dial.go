@@ -95,6 +95,21 @@ func (m *Mesh) Post(node topology.Node, op link.Op, body []byte) {
 	}
 }
 
+// Doubt notes that others have given up on node. Callers then wait for it only
+// as long as for one that was down a while ago.
+func (m *Mesh) Doubt(node topology.Node) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch c := m.contacts[node]; {
+	case c == nil:
+		m.contacts[node] = &contact{down: true}
+	case c.peer != nil && c.peer.Err() == nil:
+		c.peer.Doubt()
+	case !c.down:
+		c.down, c.hopeUntil = true, time.Now().Add(secondChance)
+	}
+}
+
 // heardFrom notes that node is worth dialling again at once.
 func (m *Mesh) heardFrom(node topology.Node) {
 	m.mu.Lock()

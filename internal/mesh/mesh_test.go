@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/job"
@@ -81,6 +82,23 @@ func TestAnOldFailureIsNotHeldAgainstANode(t *testing.T) {
 	if _, err := m.Reach(t.Context(), 1); err != nil { // as it may be on a starved machine
 		require.GreaterOrEqual(t, time.Since(began), secondChance)
 	}
+}
+
+func TestADoubtedNodeIsNotWaitedForAndYetIsUsedOnceItAnswers(t *testing.T) {
+	spec, l := twoNodes(t)
+	m := start(t, spec, 0)
+	m.Doubt(1)
+	_, err := m.Reach(t.Context(), 1) // its port is open, but nothing answers
+	require.ErrorIs(t, err, ErrDown)
+	m.mu.Lock()
+	assert.False(t, m.contacts[1].hopeUntil.IsZero(), "the dial had run out of patience")
+	m.mu.Unlock()
+
+	go start(t, spec, 1).Accept(l)
+	require.Eventually(t, func() bool {
+		_, err := m.Reach(t.Context(), 1)
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func TestAnEndedLinkIsLetGo(t *testing.T) {
