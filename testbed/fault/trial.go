@@ -68,6 +68,8 @@ func (t Trial) Run(ctx context.Context) (o Outcome, err error) {
 		return o, err
 	}
 	tree := string(t.Work.Tree.Kind)
+	// A launch waits for storage's next whole second, which would blur a comparison by up to that much.
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1500 * time.Millisecond)))
 	start := time.Now()
 	if err := r.Plan(ctx, "--path", path.Join(rig.Storage, tree)); err != nil {
 		return o, err
