@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"kestrel.example/treecache/internal/topology"
 )
 
 // Raft's own election timer draws from a global random source, and wakes
@@ -49,6 +51,17 @@ func (s *seat) tickLeader() {
 	if alone {
 		s.log.Warn("giving up the root: most of the council is out of reach")
 		s.abdicate()
+	}
+}
+
+// Lost says that root seems to have crashed, which spares this member the wait for
+// its silence. If that is wrong, the next heartbeat undoes it, and meanwhile only
+// a majority that thinks the same can elect.
+func (c *Council) Lost(root topology.Node) { c.do(func() { c.core.lost(root) }) }
+
+func (c *core) lost(root topology.Node) {
+	if s := c.seat; s != nil && root != c.self && nodeOf(s.lead) == root && s.silence < patience && s.raft.BasicStatus().Lead == s.lead {
+		s.giveUpLeader()
 	}
 }
 

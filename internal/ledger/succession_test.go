@@ -245,3 +245,33 @@ func TestTheSameSeedSendsTheSameMessages(t *testing.T) {
 	}
 	require.Equal(t, trace(), trace())
 }
+
+func TestARootThatIsKnownToHaveCrashedIsReplacedWithoutATimeout(t *testing.T) {
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		s := runningSim(t, seed, machines(5, 1))
+		s.run(time.Second)
+		old, followers := s.root, s.followers()
+		s.kill(old)
+		s.run(50 * time.Millisecond) // for its last messages
+		for _, n := range followers {
+			s.on(n, func() { n.core.lost(old.id) })
+		}
+		s.await("root", 500*time.Millisecond, s.hasRoot)
+	})
+}
+
+func TestAMinorityThatTakesTheRootForCrashedChangesNothing(t *testing.T) {
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		s := runningSim(t, seed, machines(5, 1))
+		s.run(time.Second)
+		root, term, mistaken := s.root, s.root.core.news.Term, s.followers()[:2]
+		for range 200 {
+			for _, n := range mistaken {
+				s.on(n, func() { n.core.lost(root.id) })
+			}
+			s.run(20 * time.Millisecond)
+		}
+		require.True(t, root.core.leading(), s.describe())
+		require.Equal(t, term, root.core.news.Term)
+	})
+}

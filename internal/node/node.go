@@ -96,6 +96,7 @@ func (n *node) run(dir job.Dir, peers net.Listener) error {
 		go n.mesh.Accept(peers)
 	}
 	go n.watchNeighbours()
+	go n.watchRoot()
 	if n.spec.ManyMachines() {
 		go n.watchStorage()
 		go n.watchLink()
