@@ -108,7 +108,7 @@ func (n *node) join(key item.Key, need protocol.Need) *flight {
 	id := key.ID()
 	f := n.flights[id]
 	if f == nil {
-		if _, cached := n.store.Class(id); cached {
+		if n.store.Lists(id) {
 			return nil
 		}
 		f = &flight{key: key, id: id, stripe: n.stripes[n.topology.StripeOf(key)], done: make(chan struct{}), reroute: func() {}}

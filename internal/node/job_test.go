@@ -202,8 +202,7 @@ func (j *testJob) bytesFetched() (total int) {
 
 // keeps reports whether n has the first chunk in the given class or a higher one.
 func (j *testJob) keeps(n topology.Node, class store.Class) bool {
-	held, _ := j.nodes[n].store.Class(j.chunk(0).ID())
-	return held >= class
+	return j.nodes[n].store.Class(j.chunk(0).ID()) >= class
 }
 
 // leaf returns the last node of the stripe but node 0, and its parent.

@@ -152,7 +152,7 @@ func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node
 	if o.Irreplaceable {
 		defer n.store.Mark(o.ID, store.Irreplaceable)
 	}
-	if held, cached := n.store.Class(o.ID); cached && held >= class && n.sound(o.ID) {
+	if n.store.Class(o.ID) >= class && n.sound(o.ID) {
 		return nil
 	}
 	if !n.store.HasRoom(class) && !o.Irreplaceable { // of which a spare is better than nothing
@@ -166,7 +166,7 @@ func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node
 			return store.ErrAbsent
 		}
 	}
-	if held, _ := n.store.Class(o.ID); err == nil && o.Last && held < class {
+	if err == nil && o.Last && n.store.Class(o.ID) < class {
 		return errNoRoom
 	}
 	return err

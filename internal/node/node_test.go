@@ -114,8 +114,7 @@ func (j *testJob) fill(n *testNode) {
 		count++
 		id := item.ChunkOf("/filler", count).ID()
 		require.NoError(j, n.store.Put(id, n.salt.Seal(nil, id, item.Answer{Body: make([]byte, size)}), class))
-		class, _ = n.store.Class(id)
-		return class
+		return n.store.Class(id)
 	}
 	for size := item.ChunkSize; size > 0; {
 		if put(size, store.Last) != store.Last {

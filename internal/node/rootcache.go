@@ -26,10 +26,7 @@ func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency
 
 func (c rootCache) Capacity() int64 { return c.store.Capacity() }
 
-func (c rootCache) Has(key item.Key) bool {
-	_, cached := c.store.Class(key.ID())
-	return cached
-}
+func (c rootCache) Has(key item.Key) bool { return c.store.Lists(key.ID()) }
 
 func (c rootCache) Read(key item.Key) (answer item.Answer, ok bool) {
 	ok = c.load(key.ID(), func(sealed item.Sealed) {

@@ -50,7 +50,7 @@ func (n *node) line(ctx context.Context, question []byte) []byte {
 		text, _ := json.Marshal(n.status(ctx)) // plain data
 		return append(text, '\n')
 	}
-	if _, cached := n.store.Class(id); !cached {
+	if !n.store.Lists(id) {
 		return []byte("\n")
 	}
 	return []byte(strconv.Itoa(int(n.self)) + "\n")

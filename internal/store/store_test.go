@@ -162,9 +162,8 @@ func TestTinyLastCopiesFillTheIndexAndAreNeverOverwritten(t *testing.T) {
 	for n := range 2 * slots {
 		id := idOf(n)
 		require.NoError(t, f.Put(id, f.salt.Seal(nil, id, item.Answer{}), Last))
-		class, listed := f.Class(id)
-		require.True(t, listed)
-		if class == Last {
+		require.True(t, f.Lists(id))
+		if f.Class(id) == Last {
 			last = append(last, id)
 		} else {
 			require.Greater(t, n, slots*3/4, "refused early")

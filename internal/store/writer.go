@@ -210,13 +210,13 @@ func (s *Store) appendRow(dst []byte, id item.ID, row *slot) ([]byte, error) {
 	return dst[:len(dst)+n], nil
 }
 
-// Class returns the class of the copy that the index lists for id.
-func (s *Store) Class(id item.ID) (class Class, listed bool) {
+// Class returns the class of the copy that the index lists for id, or Transit.
+func (s *Store) Class(id item.ID) Class {
 	defer s.untrap(trap(), nil, nil)
 	if home := s.home(s.find(id)); home != nil {
-		return Class(home.class.Load()), true
+		return Class(home.class.Load())
 	}
-	return Transit, false
+	return Transit
 }
 
 // Size returns the sealed size of the copy that the index lists for id, or 0.
