@@ -3,39 +3,63 @@ package topology
 import "slices"
 
 // A heap is one stripe's tree over the members 0 to size-1, which are machines
-// or one machine's nodes. Positions fill the tree level by level.
+// or one machine's nodes. Positions fill the tree level by level, so the first
+// few have fanOut children, the next has what is left over, and the rest none.
 //
 // Member 0 is where the job's first root runs. It takes the last position, as
 // a leaf, since its link is busy feeding the heads. The others are rotated by
-// shift, so that each is an interior member of at most one stripe.
-type heap struct{ size, fanOut, shift int }
-
-func ceilDiv(a, b int) int { return (a + b - 1) / b }
-
-// interior returns how many members must forward to reach all but member 0.
-func interior(size, fanOut int) int { return max(ceilDiv(size-2, fanOut), 1) }
-
-// disjointTrees returns how many trees can have no interior member in common.
-func disjointTrees(size, fanOut int) int { return max((size-1)/interior(size, fanOut), 1) }
+// shift, so that each has fanOut children in at most one stripe. Those that have
+// so many in none take turns to serve the leftovers.
+type heap struct {
+	size, fanOut, shift int
+	// The members that the rotation puts at these two positions change places.
+	partial, turn int
+}
 
 func newHeap(size, fanOut int, s Stripe, stripes int) heap {
-	// The narrowest tree with that many interior members loads them evenly.
-	even := max(ceilDiv(size-2, interior(size, fanOut)), 1)
-	return heap{size, even, int(s) * (size - 1) / stripes}
+	full := (size - 1) / fanOut
+	h := heap{size: size, fanOut: fanOut, shift: int(s) * full}
+	if idle := size - 1 - stripes*full; idle > 0 {
+		h.partial, h.turn = full, stripes*full+int(s)%idle-h.shift
+	}
+	return h
+}
+
+// evenFanOut returns the widest fan-out, up to most, at which no member has more
+// children than that in all of as many stripes together. With every link full,
+// one that sent more than it received would hold up all the others.
+func evenFanOut(size, most int) int {
+	for fanOut := min(most, size-1); fanOut > 1; fanOut-- {
+		idle := (size - 1) % fanOut
+		if idle == 0 || (fanOut+idle-1)/idle*(idle-1) <= fanOut { // turns, times leftovers other than member 0
+			return fanOut
+		}
+	}
+	return 1
+}
+
+func (h heap) swap(position int) int {
+	switch position {
+	case h.partial:
+		return h.turn
+	case h.turn:
+		return h.partial
+	}
+	return position
 }
 
 func (h heap) member(position int) int {
 	if position == h.size-1 {
 		return 0
 	}
-	return 1 + (position+h.shift)%(h.size-1)
+	return 1 + (h.swap(position)+h.shift)%(h.size-1)
 }
 
 func (h heap) position(member int) int {
 	if member == 0 {
 		return h.size - 1
 	}
-	return (member - 1 - h.shift + h.size - 1) % (h.size - 1)
+	return h.swap((member - 1 - h.shift + h.size - 1) % (h.size - 1))
 }
 
 func (h heap) top() int { return h.member(0) }

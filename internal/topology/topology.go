@@ -30,8 +30,9 @@ type Topology struct {
 	machines [][]Node // each machine's nodes
 	seats    []seat   // by node
 	ring     []Node   // neighbours are on different machines where possible
-	fanOut   int
 	stripes  int
+	// fanOut is that of the trees of machines, and innerFanOut of those inside one.
+	fanOut, innerFanOut int
 }
 
 // A seat says where a node is in machines and in ring.
@@ -40,7 +41,7 @@ type seat struct{ machine, slot, ring int32 }
 // New returns the topology of the nodes that run on hosts, with at most the
 // given fan-out and number of stripes.
 func New(hosts []string, fanOut, stripes int) *Topology {
-	t := &Topology{seats: make([]seat, len(hosts)), fanOut: fanOut}
+	t := &Topology{seats: make([]seat, len(hosts))}
 	numbers := map[string]int32{}
 	for n, host := range hosts {
 		m, known := numbers[host]
@@ -60,11 +61,12 @@ func New(hosts []string, fanOut, stripes int) *Topology {
 			}
 		}
 	}
-	members := len(t.machines)
-	if members == 1 {
-		members = len(hosts)
+	t.fanOut, t.innerFanOut = evenFanOut(len(t.machines), fanOut), fanOut
+	if len(t.machines) == 1 {
+		t.fanOut = evenFanOut(len(hosts), fanOut)
+		t.innerFanOut = t.fanOut
 	}
-	t.stripes = min(stripes, disjointTrees(members, fanOut))
+	t.stripes = min(stripes, t.fanOut)
 	return t
 }
 
@@ -85,7 +87,7 @@ func (t *Topology) StripeOf(k item.Key) Stripe {
 func (t *Topology) across(s Stripe) heap { return newHeap(len(t.machines), t.fanOut, s, t.stripes) }
 
 func (t *Topology) within(machine int, s Stripe) heap {
-	return newHeap(len(t.machines[machine]), t.fanOut, s, t.stripes)
+	return newHeap(len(t.machines[machine]), t.innerFanOut, s, t.stripes)
 }
 
 // gateway returns the node through which a stripe enters a machine.

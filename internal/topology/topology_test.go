@@ -21,7 +21,7 @@ func hosts(machines, each int) []string {
 }
 
 func TestEveryStripeIsOneTreeOverAllNodes(t *testing.T) {
-	for _, shape := range [][2]int{{1, 1}, {1, 2}, {2, 1}, {3, 1}, {1, 16}, {9, 1}, {10, 3}, {2, 40}, {65, 1}, {240, 40}} {
+	for _, shape := range [][2]int{{1, 1}, {1, 2}, {2, 1}, {3, 1}, {1, 16}, {9, 1}, {10, 3}, {2, 40}, {65, 1}, {14, 5}, {63, 11}, {240, 40}} {
 		for _, fanOut := range []int{1, 2, 8} {
 			top := New(hosts(shape[0], shape[1]), fanOut, 8)
 			for s := range Stripe(top.Stripes()) {
@@ -40,16 +40,21 @@ func TestEveryStripeIsOneTreeOverAllNodes(t *testing.T) {
 	}
 }
 
-func TestANodeForwardsAboutAsMuchAsItReceives(t *testing.T) {
-	for _, machines := range []int{3, 8, 9, 12, 16, 21, 33, 64, 96, 500, 9600} {
+func TestANodeForwardsNoMoreThanItReceives(t *testing.T) {
+	sizes := []int{500, 9600, 20000}
+	for machines := 2; machines < 300; machines++ {
+		sizes = append(sizes, machines)
+	}
+	for _, machines := range sizes {
 		top := New(hosts(machines, 1), 8, 8)
+		require.GreaterOrEqual(t, top.Stripes(), min(machines-1, 4))
 		for n := range Node(machines) {
 			children := 0
 			for s := range Stripe(top.Stripes()) {
 				// Node 0 is the root, and so asks no parent.
 				children += len(slices.DeleteFunc(top.Children(n, s), func(c Node) bool { return c == 0 }))
 			}
-			require.LessOrEqual(t, float64(children)/float64(top.Stripes()), 1.2, "node %d of %d", n, machines)
+			require.LessOrEqual(t, children, top.Stripes(), "node %d of %d", n, machines)
 			require.True(t, n != 0 || children == 0, "the first root has children among %d", machines)
 		}
 	}
