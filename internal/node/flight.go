@@ -31,6 +31,8 @@ type flight struct {
 	reroute context.CancelFunc // ends the current attempt
 	from    *mesh.Peer         // the one that delivered
 	err     error
+	// searched is set once the keepers have been asked in vain.
+	searched bool
 }
 
 // An asker is a link that waits for a flight.
@@ -53,6 +55,10 @@ func (n *node) ask(w protocol.Want, a asker) {
 	at := -1
 	if f := n.flights[id]; f != nil {
 		at = slices.IndexFunc(f.askers, func(b asker) bool { return b.link == a.link })
+	} else if !a.front && n.tooLate(w, id) {
+		n.mu.Unlock()
+		a.link.Send(protocol.OpFail, (&protocol.Fail{ID: id, Scope: protocol.Evicted}).Encode())
+		return
 	}
 	if at < 0 && w.Repeat {
 		n.mu.Unlock()
@@ -74,6 +80,13 @@ func (n *node) ask(w protocol.Want, a asker) {
 	if a.front {
 		n.launch(protocol.Ahead, n.trail.take(id)...)
 	}
+}
+
+// tooLate reports whether a child is better sent to the keepers. To relay what it
+// has evicted, a parent would fetch it again for each child that is out of step.
+// For less than a chunk, a new link would cost the child more than that.
+func (n *node) tooLate(w protocol.Want, id item.ID) bool {
+	return w.Key.Kind == item.KindChunk && !w.Repeat && !w.Searched && w.Need&protocol.Keeping == 0 && n.store.Evicted(id)
 }
 
 // await returns once key is cached, for a caller in this process.
@@ -212,6 +225,12 @@ func (n *node) failed(fail *protocol.Fail, from *mesh.Peer) {
 		for _, s := range n.stripes {
 			s.shun(from.Node)
 		}
+	case protocol.Evicted: // meanwhile the flight waits, and takes second opinions, as for a slow parent
+		go func() {
+			n.search(fail.ID)
+			n.askAgain(fail.ID, from)
+		}()
+		return
 	}
 	n.askAgain(fail.ID, from)
 }

@@ -34,7 +34,7 @@ func pause(ctx context.Context) {
 func (n *node) fly(f *flight) {
 	var lost time.Time // since when there has been nobody to ask
 	if n.store.Evicted(f.id) && !n.council.Leading() {
-		n.askKeepers(n.ctx, f.id) // the item's arrival ends f
+		n.search(f.id)
 	}
 	for n.ctx.Err() == nil {
 		ctx, need, ok := n.attempt(f)
@@ -56,6 +56,16 @@ func (n *node) fly(f *flight) {
 		case time.Since(lost) > strandedAfter:
 			n.strand(f.stripe)
 		}
+	}
+}
+
+// search asks the keepers for an item, whose arrival ends its flight.
+func (n *node) search(id item.ID) {
+	found := n.askKeepers(n.ctx, id)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if f := n.flights[id]; f != nil && !found {
+		f.searched = true
 	}
 }
 
@@ -99,7 +109,7 @@ func (n *node) fromParent(ctx context.Context, f *flight, need protocol.Need) bo
 	defer parent.Watch()()
 
 	n.mu.Lock()
-	want := protocol.Want{Key: f.key, Need: need, Repeat: f.parent == parent}
+	want := protocol.Want{Key: f.key, Need: need, Repeat: f.parent == parent, Searched: f.searched}
 	f.parent = parent
 	n.mu.Unlock()
 	parent.Send(protocol.OpWant, want.Encode())
@@ -136,7 +146,7 @@ func (n *node) secondOpinion(f *flight, parent *mesh.Peer, insist bool) {
 	}
 	if insist {
 		defer other.Watch()()
-		other.Send(protocol.OpWant, protocol.Want{Key: f.key, Need: protocol.Demand}.Encode())
+		other.Send(protocol.OpWant, protocol.Want{Key: f.key, Need: protocol.Demand, Searched: true}.Encode())
 	} else {
 		other.Send(protocol.OpPeek, protocol.EncodeID(f.id))
 	}

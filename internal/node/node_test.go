@@ -107,6 +107,36 @@ func TestWhatIsEvictedComesFromKeepersAndNotFromStorage(t *testing.T) {
 	require.Positive(t, leaf.fromKeepers.Load())
 }
 
+func TestALateChildGoesToTheKeepersAndNotThroughItsParent(t *testing.T) {
+	const chunks = 2 * testCacheSize / item.ChunkSize
+	j := startJob(t, 12, chunks)
+	leaf, parent := j.leaf()
+	for i := range chunks {
+		require.NoError(t, j.read(parent, i))
+	}
+	late := 0
+	for i := range chunks {
+		if id := j.chunk(i).ID(); parent.store.Evicted(id) && !slices.Contains(j.root().topology.Keepers(id)[:2], leaf.self) {
+			late++
+			require.NoError(t, j.read(leaf, i))
+			require.True(t, parent.store.Evicted(id), "the parent fetched chunk %d again", i)
+		}
+	}
+	require.Positive(t, late)
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
+func TestALateChildComesBackToItsParentForWhatNoKeeperHas(t *testing.T) {
+	j := startJob(t, 12, 2)
+	leaf, parent := j.leaf()
+	id := j.chunk(0).ID()
+	body := item.Answer{Body: j.content[:item.ChunkSize]}
+	require.NoError(t, parent.store.Put(id, parent.salt.Seal(nil, id, body), store.Transit))
+	j.fill(parent)
+	require.True(t, parent.store.Evicted(id))
+	require.NoError(t, j.read(leaf, 0))
+}
+
 // fill leaves n's cache no room for a last copy of any size, and no free segment.
 func (j *testJob) fill(n *testNode) {
 	count := uint32(0)

@@ -68,15 +68,19 @@ type Want struct {
 	// Repeat marks a Want that only adds reasons to an earlier one on the same
 	// link. If that has been answered, this one is not.
 	Repeat bool
+	// Searched says that the item's keepers have been asked in vain.
+	Searched bool
 }
 
 // Encode returns the message's body.
-func (m Want) Encode() []byte { return m.Key.Append(nil).Uint(uint64(m.Need)).Bool(m.Repeat) }
+func (m Want) Encode() []byte {
+	return m.Key.Append(nil).Uint(uint64(m.Need)).Bool(m.Repeat).Bool(m.Searched)
+}
 
 // ReadWant decodes a body.
 func ReadWant(body []byte) (Want, error) {
 	r := wire.NewReader(body)
-	return Want{item.ReadKey(r), Need(r.Below(int(needs))), r.Bool()}, r.Close()
+	return Want{item.ReadKey(r), Need(r.Below(int(needs))), r.Bool(), r.Bool()}, r.Close()
 }
 
 // Have delivers an item.
@@ -132,6 +136,7 @@ const (
 	Everywhere Scope = iota // asking elsewhere will not help
 	Local                   // the trouble is the sender's own, so another node may do better
 	Unwanted                // it holds only while no rank wants the item
+	Evicted                 // the item has passed through the sender, so its keepers should have it
 	scopes
 )
 

@@ -15,7 +15,7 @@ import (
 func FuzzMessages(f *testing.F) {
 	const stripes, nodes = 8, 100
 	key := item.ChunkOf("/a/b", 7)
-	f.Add(Want{key, Demand | Keeping, true}.Encode())
+	f.Add(Want{key, Demand | Keeping, true, true}.Encode())
 	f.Add(append(Have{ID: key.ID()}.AppendHeader(nil), item.Salt(1).Seal(nil, key.ID(), item.Answer{Body: []byte("body")})...))
 	f.Add(append(Have{ID: key.ID(), Hops: 3, Stripe: 7}.AppendHeader(nil), "sealed"...))
 	f.Add((&Fail{key.ID(), "why", Local}).Encode())
