@@ -90,6 +90,9 @@ func (n *node) relayKeep(ctx context.Context, k protocol.Keep, fromTop bool) (er
 func (n *node) keep(ctx context.Context, k protocol.Keep) error {
 	o := protocol.Offer{ID: k.Key.ID(), Irreplaceable: k.Irreplaceable}
 	for {
+		if !k.Irreplaceable && n.store.Class(o.ID) < store.Last && !n.store.HasRoom(store.Last) {
+			return n.passKeep(ctx, k)
+		}
 		if err := n.await(ctx, k.Key, protocol.Keeping); err != nil {
 			return err
 		}
@@ -103,6 +106,21 @@ func (n *node) keep(ctx context.Context, k protocol.Keep) error {
 			return errNoRoom
 		}
 	}
+}
+
+// passKeep leaves an item to the next of its keepers that answers. To fetch it
+// for them would only push other items out of this node's full cache.
+func (n *node) passKeep(ctx context.Context, k protocol.Keep) error {
+	keepers := n.topology.Keepers(k.Key.ID())
+	rest := keepers[slices.Index(keepers, n.self)+1:]
+	for lost, keeper := range rest {
+		n.warmAfter(lost, rest[lost:])
+		k.Keeper = keeper
+		if _, err := n.call(ctx, keeper, protocol.OpKeep, k.Encode()); answered(err) {
+			return err
+		}
+	}
+	return errNoRoom
 }
 
 // mend offers an item cached here to its keepers until it has its last copies
@@ -143,7 +161,7 @@ func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node
 	class := store.Spare
 	if o.Last {
 		class = store.Last
-	} else {
+	} else if n.store.HasRoom(class) {
 		if o.Coming != (item.Key{}) {
 			n.launch(protocol.Keeping, o.Coming)
 		}
@@ -155,7 +173,7 @@ func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node
 	if n.store.Class(o.ID) >= class && n.sound(o.ID) {
 		return nil
 	}
-	if !n.store.HasRoom(class) && !o.Irreplaceable { // of which a spare is better than nothing
+	if !n.store.HasRoom(class) && !o.Irreplaceable { // of which any copy is better than none
 		return errNoRoom
 	}
 	var err error

@@ -156,6 +156,27 @@ func (j *testJob) fill(n *testNode) {
 	}
 }
 
+func TestFullKeepersRefuseAChunkWithoutFetchingIt(t *testing.T) {
+	j := startJob(t, 4, 2)
+	key := j.chunk(0)
+	keepers := j.root().topology.Keepers(key.ID())
+	for _, keeper := range keepers {
+		j.fill(j.nodes[keeper])
+	}
+	require.ErrorIs(t, j.nodes[keepers[0]].keep(t.Context(), protocol.Keep{Key: key, Keeper: keepers[0]}), errNoRoom)
+	require.Zero(t, j.bytesFetched())
+}
+
+func TestAChunkIsKeptByTheFirstKeeperThatHasRoom(t *testing.T) {
+	j := startJob(t, 4, 2)
+	keepers := j.root().topology.Keepers(j.chunk(0).ID())
+	for _, keeper := range keepers[:2] {
+		j.fill(j.nodes[keeper])
+	}
+	require.NoError(t, j.read(j.root(), 0))
+	j.eventually("a last copy", func() bool { return j.keeps(keepers[2], store.Last) })
+}
+
 func TestARootWithAFullCacheHoldsAChunkThatWasReadAhead(t *testing.T) {
 	j := startJob(t, 1, 2)
 	n := j.root()

@@ -87,11 +87,7 @@ func (c rootCache) add(key item.Key, sealed item.Sealed) error {
 	if err := c.unkept.Acquire(c.ctx, weight); err != nil {
 		return err
 	}
-	class := c.classOf(id)
-	if len(sealed) > maxPushed && !c.store.HasRoom(store.Last) {
-		class = store.Transit // as a spare, the next write would evict it before a rank had read it
-	}
-	release, err := c.hold(id, sealed, class)
+	release, err := c.hold(id, sealed, c.classOf(id))
 	if err != nil {
 		c.unkept.Release(weight)
 		return err

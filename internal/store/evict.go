@@ -10,7 +10,7 @@ import (
 )
 
 // Transit copies may always have a quarter of the segments, so that items can
-// flow however much is kept. Last copies may have all the rest but one, and
+// flow however much is kept. Last copies may have all the rest, and
 // spare copies take what those two leave.
 
 // loadQueues rebuilds the queues from the segment table, which may be damaged.
@@ -57,10 +57,13 @@ func (s *Store) fits(class Class, size int) bool {
 	return len(q) > 0 && int64(s.table[q[len(q)-1]].used.Load())+int64(size) <= s.segmentSize
 }
 
-// admit lowers class if there is no room for another last copy.
+// keepable is how many segments keepers' copies may have.
+func (s *Store) keepable() int { return max(s.usable()-s.transitFloor(), 0) }
+
+// admit returns class, or Transit if last copies have left no room in it.
 func (s *Store) admit(class Class, size int) Class {
-	if class == Last && !s.fits(Last, size) && len(s.queues[Last]) >= s.usable()-s.transitFloor()-1 {
-		return Spare
+	if len(s.queues[Last]) >= s.keepable() && (class != Last || !s.fits(Last, size)) {
+		return Transit
 	}
 	return class
 }
@@ -134,7 +137,7 @@ func (s *Store) free() uint32 {
 	}
 	order := []Class{Spare, Transit}
 	switch {
-	case len(s.queues[Last]) > max(s.usable()-s.transitFloor()-1, 0): // a full disk has shrunk the cache
+	case len(s.queues[Last]) > s.keepable(): // a full disk has shrunk the cache
 		order = []Class{Last}
 	case len(s.queues[Transit]) > s.transitFloor():
 		order = []Class{Transit, Spare}
