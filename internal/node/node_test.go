@@ -14,6 +14,8 @@ import (
 	"kestrel.example/treecache/internal/client"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/link"
+	"kestrel.example/treecache/internal/mesh"
 	"kestrel.example/treecache/internal/protocol"
 	"kestrel.example/treecache/internal/root"
 	"kestrel.example/treecache/internal/status"
@@ -135,6 +137,34 @@ func TestALateChildComesBackToItsParentForWhatNoKeeperHas(t *testing.T) {
 	j.fill(parent)
 	require.True(t, parent.store.Evicted(id))
 	require.NoError(t, j.read(leaf, 0))
+}
+
+func TestASlowKeeperIsPassedOverForTheSpare(t *testing.T) {
+	j := startJob(t, 4, 2)
+	keepers := j.root().topology.Keepers(j.chunk(0).ID())
+	slow, reader := j.nodes[keepers[0]], j.nodes[keepers[2]]
+	require.NoError(t, j.read(reader, 0))
+	j.eventually("two copies", func() bool { return j.keeps(keepers[0], store.Last) && j.keeps(keepers[1], store.Spare) })
+	j.fill(reader)
+	_, _ = reader.call(t.Context(), slow.self, protocol.OpPeek, protocol.EncodeID(item.ID{})) // so that the other end has the link
+	for _, p := range slow.mesh.Peers() {
+		if p.Node == reader.self {
+			crawl(p)
+		}
+	}
+	require.NoError(t, j.read(reader, 0))
+	require.Equal(t, item.ChunkSize, j.bytesFetched())
+}
+
+// crawl queues a minute of messages that mean nothing ahead of all that p is sent.
+func crawl(p *mesh.Peer) {
+	const each = 100 * time.Millisecond
+	for range time.Minute / each {
+		p.SendLater(link.Urgent, protocol.OpCheckup, func(dst []byte) []byte {
+			time.Sleep(each)
+			return append(dst, protocol.Checkup{Padding: item.ChunkSize / 4}.Encode()...)
+		})
+	}
 }
 
 // fill leaves n's cache no room for a last copy of any size, and no free segment.

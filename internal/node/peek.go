@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/link"
@@ -32,7 +33,28 @@ func answered(err error) bool { return err == nil || errors.As(err, new(link.Rem
 
 // askKeepers gets an item from its keepers, and reports whether one had it.
 func (n *node) askKeepers(ctx context.Context, id item.ID) bool {
-	return n.peek(ctx, id, n.topology.Keepers(id))
+	keepers := n.topology.Keepers(id)
+	ctx, over := context.WithCancel(ctx)
+	defer over()
+	go n.askSpareIfLate(ctx, id, keepers[1:])
+	return n.peek(ctx, id, keepers)
+}
+
+// askSpareIfLate asks others too once a rank waits. A keeper on a crawling link
+// shows signs of life, and so is not given up.
+func (n *node) askSpareIfLate(ctx context.Context, id item.ID, others []topology.Node) {
+	for demanded := false; !demanded; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(doubtAfter):
+		}
+		n.mu.Lock()
+		f := n.flights[id]
+		demanded = f != nil && f.need&protocol.Demand != 0
+		n.mu.Unlock()
+	}
+	n.peek(ctx, id, others)
 }
 
 // peek gets an item from the first of nodes that has it cached. In a small,
