@@ -55,6 +55,17 @@ Large entries had no forewarning, so they often crossed the network twice. Now t
 its key. The extra copies of a third fetch were made by the root alone, and wore away unnoticed as disks were lost.
 They are now a mark on the copy and a count in `mend`.
 
+## Two pairs that only look alike
+
+A last fetch leaves the root twice. `scatter` is for speed: links to members are open, so the item is away before the root has even
+stored it, but those copies can be evicted. Keepers are for good, but the way to them has several hops, and one may be paused.
+To scatter to the keepers alone would put a handshake into the very gap that it is there to close.
+
+The root also has two bounds on what no keeper has yet. One counts bytes, and keeps it from running ahead of the other nodes.
+The other counts segments, and keeps one hold from evicting another. A bound on bytes that was safe for segments would allow
+one item at a time in a small cache. A bound on segments that also paced would stop the root when one slow stripe had an item in each of 16 segments,
+which is an eighth of what it may have now. Both were weighed, not raced.
+
 ## Batching was not worth building
 
 Keeping costs each item a relayed call and an offer, and a profile full of wake-ups made those look dear. As an upper

@@ -105,6 +105,12 @@ Handing over was not enough. The former root's flights sat in calls that cannot 
 children would have waited on them. A goroutine for each fetch would allow giving up, at a wake-up each. Instead a
 second goroutine takes the flight over, and only after a failed mount.
 
+**A disk that fails only large writes** passed the check, which wrote an empty item. A lone root then spent all three
+fetches of a file within seconds, and the file stayed unreadable after the disk recovered. A check with a full chunk would evict
+1 MiB four times a second, and still miss a disk that fails in one place. So the check is now the failed write itself,
+tried until it succeeds. The root keeps what it has read in memory for that, and sends it to the members and two keepers.
+Both tests now show one fetch, where they showed three and, with a hand-over, two.
+
 **A slow link** cannot be told from a busy one by the root's own figures, since its uplink is meant to be full. So it races:
 its 256 KiB against a member's. At 8 Mbit/s, with 16 machines and 400 MB of files, there were 3 errors and 1,937 calls
 without it, and 8,122 calls with it. One error remained there, on the slow node itself. With 5 machines and the usual files, ranks made
@@ -180,6 +186,55 @@ committed the grants under the new rule too. An item is still lost to a revival 
 moments between its grant and its keeper, as it is to three such roots without a revival. No ledger can tell a grant that a dead root
 used from one that it did not. Seeds 207 and 4711 to 4713 passed afterwards (one run each, load average up to 280), but a seed does not fix
 the timing. The evidence for the change is the simulation's test, which fails without it.
+
+## What a lost root costs
+
+Root faults added 2 to 5.2 s, and nobody knew why. A count of storage's operations in every 200 ms showed it at once.
+These are `tcfault targets --nodes 10 --only root` on 8 cores of a busy machine: the median of three launches, and the
+slowest call of all three.
+
+| root | f9f371c | ee212dd | 76ae9f4 |
+|---|---|---|---|
+| killed | 1.52 s; 1.74 | 2.49 s; 2.12 | 0.50 s; 0.44 |
+| paused | 1.85 s; 3.15 | 3.40 s; 3.31 | 2.75 s; 2.18 |
+| cut off | 3.39 s; 3.18 | 2.40 s; 3.17 | 2.59 s; 2.16 |
+
+| part | seconds | now |
+|---|---|---|
+| the election waited for silence, even after a crash | 1.6 | A member whose link to the root closes, and cannot be made again, votes at once. That is only a hint, since a majority must share it. |
+| the silence was found a second time | 0 or 1.5 | The former root is a parent, a keeper and a member too, and a link is judged only once something is expected of it. Whether a node had begun to wait before the election was luck, which is why the medians above jump. Now news of a new root makes every node doubt the old one, which has 0.25 to 0.5 s to answer. |
+| a repeated fetch waits until the old root has been removed as an heir | 0.4 | Left. It is the time that a live former root has to answer the new one, and the doubt runs meanwhile. |
+| the new root's sweep knows only the directories that ranks have used since, and runs dry | about 0.5 | Left. Storage is half idle for the last second. |
+| the launch waited for storage's next whole second | up to 1, either way | It was never a cost of the fault. The harness now starts every launch at the same part of a second. |
+
+The third and fourth are what was new since f9f371c. The rest of the "1 to 2 s more" was probably noise: that release's figures
+went down to -1.7 s. A shorter patience would cut a pause further, and was not tried: each false election spends the grants in flight.
+
+The root could also replace a crashed *member* at once, and not after 2 s. That was not built. A rack's members die
+moments apart, and a change of members that is under way just then is what prevents a revival.
+
+## Two gaps that stay
+
+**Roots that are lost just after their grants.** A root that read an item and died, and one that died just before, leave the
+same traces. So with at most three fetches, some number of such losses must cost the item: three, or two once
+a revival has charged it. Only the charge could be avoided, and only by a survivor that knows that it missed no grant.
+
+| way to know | why not |
+|---|---|
+| every first grant waits for every heir | A paused member stalls all fetching for 2 s, which is far more common than a revival. |
+| the survivor was the root, so its log is whole | It cannot know that the others elected nobody before they died. |
+| the survivor heard the root until the others died | A restarted node knows when it started, and not when it died. |
+| no node has a copy, so it was never fetched | That is just what a lost root leaves. |
+
+**Most members lost for good.** Silence looks the same as a partition behind which they are still granting.
+
+| way to go on | why not |
+|---|---|
+| take a refused connection as proof of death, since a supervisor holds its port for life | A firewall that rejects gives the same answer. Both sides would then grant, up to five fetches in all. |
+| keep one of the three fetches for an emergency root | Every job would have only two, and that root must be unique, which is the same problem again. |
+| let a majority of the job's nodes start a ledger | It must assume the worst of every count, unless each repeated grant had first gone to that majority. See [above](#most-members-lost-at-once). |
+
+Where promise 2 and "no error on a healthy node" cannot both hold, the promise wins.
 
 ## What a commit costs
 

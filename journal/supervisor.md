@@ -55,6 +55,25 @@ files. So a dead mount stays until the job ends, and children die with the super
 by a signal that would let them unmount. For the same reason a signal simply kills a front. At the end,
 ranks go first and mounts after.
 
+## What lies under the mount
+
+That was not enough. `fusermount` will not cover a dead mount, so an ordinary user's restart showed the empty directory
+for a moment. And a `treecache node` that got SIGTERM removed its prefix, as root too. A rank that read one file in a loop
+through five restarts got ENOENT in all three cases.
+
+| option | verdict |
+|---|---|
+| mode 0 on the bare mount point | `fusermount` must enter it and be able to write there, and root ignores modes. |
+| mount elsewhere and rename | A mount point cannot be renamed. Its parent can, but the cache process works there, and it may be a mount point itself. |
+| the prefix as a symlink to the newest mount | Real paths would no longer begin with the prefix. |
+| **a symlink to itself for each name in `/`** | Built. Every path that could exist gives ELOOP, to root too. |
+
+ELOOP is not ideal, since `pathlib` takes it for "does not exist". A target that is too long would give ENAMETOOLONG,
+but it needs a block on a disk that may be full, and `realpath` would hand it on.
+
+`treecache node` now leaves that directory behind while a process has the prefix in its environment, and a later job's
+sweep leaves a killed job's mount alone likewise. The end of a job cannot: `treecache stop` itself runs with the prefix set.
+
 ## Telling hung from starved
 
 A child is probed every 4 s and killed after nine 2 s beats with no answer. Beats count only when the

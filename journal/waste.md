@@ -33,6 +33,14 @@ Items do not span segments, and a segment held one to four chunks. Files of 600 
 room, and failed at 50% of the caches. Segments now hold up to eight chunks, and that case passes. Files of 840 KiB
 still fail at 64% of 256 MiB caches, so the manual now says 60% and not 70%.
 
+The import that [failed 1 run in 8](cache-file.md#a-spare-that-a-rank-is-about-to-read) is past that limit, and not through waste. It fetches about
+197 MiB, with some 105 small guesses unused.
+
+| four caches of | share | ranks together, 16 runs | ranks 2 s apart, 8 runs |
+|---|---|---|---|
+| 64 MiB | 77% | 1 to 76 items fetched again, no failure | all failed |
+| 83 MiB | 60% | none fetched again | none fetched again |
+
 ## Two more leaks
 
 The second check found the warming process at fault again. With 15 small files and one unread file of 32 MiB in each
