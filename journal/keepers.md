@@ -80,6 +80,46 @@ bound, a trial build did no keeping at all for items of up to 64 KiB. On 16 node
 A batch could save only part of that 8%. And at 800 items a second on 7 stripes, it would have to wait half a second
 to hold four items for one keeper, with the root shielding them meanwhile.
 
+## A late child
+
+With 20 GB through caches of 768 MiB, the median node received 1.45 times the data, while nodes with no children received it once.
+Ranks drift apart by more than a cache holds. A parent had then evicted a chunk by the time that the next child asked, and fetched it from a keeper
+again in order to relay it: about three more times for each chunk of its stripe.
+
+| option | why not, or why |
+|---|---|
+| hold back the nodes that are ahead | It moves the fewest bytes, but one late or paused rank would hold up the job. Not built. |
+| **the parent tells the child that the chunk has passed, and the child asks the keepers** | Each late chunk crosses the network once, and keepers share the load evenly. |
+
+If no keeper has it, the child says so and the parent fetches it as before. What remains is a parent that is itself late: it takes its stripe once
+for its children and once for itself, which is at most a seventh more.
+
+| | received by the median node, and the most, in inputs | seconds |
+|---|---|---|
+| 16 machines at 1 Gbit/s, 2 GB, caches of 256 MiB, a quarter of the ranks 5 s late: before | 1.19, 1.29 | 27.81 |
+| now | 1.03, 1.15 | 25.99 |
+| 150 nodes on one busy machine, 160 MB, caches of 64 MiB, a quarter 10 s late: before | 1.15, 1.24 and 1.17, 1.31 | 17.57, 15.16 |
+| now | 1.07, 1.21 twice | 18.16, 15.34 |
+
+Past 64 nodes a late child often needs a new link for a chunk. On the 150 nodes those handshakes cost as much CPU as was saved, so only
+chunks are treated this way.
+
+More reads now depend on one keeper, which showed an old hole. A keeper on a crawling link answers pings, so the search never went on to the spare,
+and a test made a healthy node's read fail at its deadline. Once a rank has waited 2 s, the other keepers are asked too.
+
+## An input that outgrows all caches
+
+One pass over 6 GB, by four nodes of 768 MiB, ran at 600 MB/s until last copies had filled the caches, and then all but stopped. A trace showed one
+node receiving 1,800 chunks a second for as long as the job lasted. A full keeper fetched each chunk in order to offer it to the others, stored it in its one
+segment for spares, lost it to the next write, and took that for a reason to start again. The root waited for those keepers.
+
+A full keeper now hands the request to the next one and fetches nothing. It stores what passes through as transit, which
+[only the root did](cache-file.md#a-spare-that-a-rank-is-about-to-read). At first I left the segment for spares unused. That lost enough room to fail
+15 of 60 runs of the test of wrong guesses, on caches of 64 MiB, so last copies now have it.
+
+The pass took 10.17 s with 48 chunks fetched twice and, on a busier machine, 12.86 s with 1,421 fetched again and 2 errors. Nothing keeps the
+rest of such an input, so ranks must stay within a quarter of a cache of each other.
+
 ## A limit that remains
 
 If all ranks reread an evicted input in the same order, they all turn to one keeper at a time until
