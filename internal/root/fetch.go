@@ -165,31 +165,14 @@ func (r *Root) entryRequest(ctx context.Context, f *fetch) (storage.EntryRequest
 	return request, err
 }
 
-func (r *Root) laneOf(f *fetch) lane {
-	switch {
-	case f.urgency == item.Demand:
-		return demanded
-	case f.urgency == item.Guess:
-		return likely
-	case f.urgency == item.Idle:
-		return spare
-	case f.key.Kind == item.KindChunk || r.preloading.Load(): // no rank runs during a preload
-		return imminent
-	}
-	return foreseen
-}
-
 // fetch waits its turn, is granted the fetch after the seen earlier ones, reads,
 // and caches the answers.
 func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
-	if f.key.Kind == item.KindChunk && f.urgency == item.Ahead {
-		leave, err := r.inflow.enter(ctx)
-		if err != nil {
-			return err
-		}
-		defer leave()
+	urgency, load := f.urgency, loadOf(f.key)
+	if load == operations && r.preloading.Load() { // no rank runs, so none can be delayed
+		urgency = item.Demand
 	}
-	leave, err := r.queue.enter(ctx, r.laneOf(f))
+	leave, err := r.queue.enter(ctx, urgency, load)
 	if err != nil {
 		return err
 	}
@@ -209,7 +192,7 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 		return err
 	}
 	if len(answers[0].Body) == item.ChunkSize {
-		r.inflow.timed(time.Since(began))
+		r.queue.timedChunk(time.Since(began))
 	}
 	r.fetches.Add(1)
 	if seen > 0 {
@@ -227,8 +210,8 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 		}
 	}
 	if f.key.Kind == item.KindEntry && seen == 0 {
-		if entry, err := answers[0].Entry(); err == nil {
-			r.guessChunks(f.key.Path, entry)
+		if entry, err := answers[0].Entry(); err == nil && entry.Chunks() > 0 {
+			r.guessChunks(f.key.Path, entry, max(f.urgency, item.Guess))
 		}
 	}
 	return nil

@@ -11,9 +11,9 @@ import (
 // latency that takes perChunk to carry each chunk.
 func settle(latency, perChunk time.Duration) float64 {
 	i := newInflow(32)
-	i.timed(latency + perChunk)
+	i.note(latency + perChunk)
 	for range 1000 {
-		i.timed(latency + time.Duration(i.depth)*perChunk)
+		i.note(latency + time.Duration(i.depth)*perChunk)
 	}
 	return i.depth
 }

@@ -26,10 +26,11 @@ type pace struct {
 // newPace starts at a depth that suits a local disk, whose stats are not timed.
 func newPace(most int) pace { return pace{depth: float64(max(most/4, 1)), most: float64(most)} }
 
-// note takes the time of a stat, which ended while running fetches ran.
-func (p *pace) note(took time.Duration, running int) {
+// note takes the time of a stat, which ended while running of p's fetches ran,
+// and so many reads of chunks.
+func (p *pace) note(took time.Duration, running, chunks int) {
 	// At the least depth, a rank's own fetch may never leave another quite alone.
-	alone := running <= 1 || running == 2 && p.limit() == 1
+	alone := running+chunks <= 1 || running == 2 && p.limit() == 1
 	switch {
 	case alone && p.alone == 0:
 		p.alone = took

@@ -13,7 +13,7 @@ type server struct{ roundTrip, interval time.Duration }
 // drive keeps as many fetches running as p allows, and returns the depth that it ends at.
 func (s server) drive(p *pace) int {
 	for range 2000 {
-		p.note(max(s.roundTrip, time.Duration(p.limit())*s.interval), p.limit())
+		p.note(max(s.roundTrip, time.Duration(p.limit())*s.interval), p.limit(), 0)
 	}
 	return p.limit()
 }
@@ -41,9 +41,9 @@ func TestDepthRecoversWhenOtherJobsSlowStorageDown(t *testing.T) {
 
 func TestDepthRecoversFromAQuickFirstStatWhileARankKeepsAsking(t *testing.T) {
 	p := newPace(28)
-	p.note(time.Microsecond, 1)
+	p.note(time.Microsecond, 1, 0)
 	for range 2000 {
-		p.note(3*time.Millisecond, p.limit()+1)
+		p.note(3*time.Millisecond, p.limit()+1, 0)
 	}
 	assert.Equal(t, 28, p.limit())
 }

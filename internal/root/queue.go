@@ -5,74 +5,92 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"kestrel.example/treecache/internal/item"
 )
 
-// A lane is a reason to fetch. Lower ones are served first.
-type lane uint8
+// A load is what a fetch mainly takes from storage. Neither kind waits for the
+// other, so that slow reads leave no operations unused.
+type load uint8
 
 const (
-	demanded lane = iota // a rank waits for it
-	imminent             // a rank is about to: the next chunks of a file, or a preload
-	foreseen             // ranks will get to it: an import, or part of a recorded order
-	likely               // it is in a directory that ranks are reading
-	spare                // it may be wanted some time
-	lanes
+	operations load = iota // an entry or a listing
+	bandwidth              // a chunk
+	loads
 )
 
-// calmFetches is how many fetches without a demand earn the foreseen one more at a time.
+func loadOf(key item.Key) load {
+	if key.Kind == item.KindChunk {
+		return bandwidth
+	}
+	return operations
+}
+
+// calmFetches is how many fetches without a demand earn those ahead one more at a time.
 const calmFetches = 32
 
-// A queue admits fetches to storage: lane by lane, and in each the oldest first.
+// A queue admits fetches to storage: the most urgent first, and of those the oldest.
 type queue struct {
 	calls int
 
 	mu      sync.Mutex // guards the fields below
 	pace    pace
-	running int
+	inflow  inflow
+	running [loads]int
 	// sinceDemand counts the fetches admitted since the last that a rank waited for.
 	sinceDemand int
-	waiting     [lanes]list.List // of chan struct{}, closed on admission
+	waiting     [item.Urgencies][loads]list.List // of chan struct{}, closed on admission
 }
 
 // newQueue returns a queue that runs at most calls fetches.
 func newQueue(calls int) *queue {
-	q := &queue{calls: calls}
-	q.pace = newPace(q.limit(imminent))
-	return q
+	return &queue{calls: calls, pace: newPace(calls - calls/8), inflow: newInflow(calls)}
 }
 
-// limit says how few fetches must be running for one in l to start. What is not
-// needed at once gets only the room that costs ranks nothing.
-func (q *queue) limit(l lane) int {
-	switch l {
-	case demanded:
-		return q.calls
-	case imminent:
-		return q.calls - q.calls/8
-	case likely:
-		return max(q.calls/2, 1)
-	case foreseen:
-		// Once ranks have stopped waiting, a margin against jitter costs nothing.
-		return min(q.pace.limit()+min(q.sinceDemand/calmFetches, q.calls/8), q.limit(imminent))
-	default:
-		// While ranks take most of a tree, it matters more that storage never idles.
-		return min(q.pace.limit()+q.calls/8, q.limit(likely))
+// hasRoom reports whether another fetch may start. What is not needed at once
+// gets only the room that costs ranks nothing.
+func (q *queue) hasRoom(u item.Urgency, l load) bool {
+	running := q.running[operations] + q.running[bandwidth]
+	if u == item.Demand {
+		return running < q.calls
 	}
+	return running < q.calls-q.calls/8 && q.running[l] < q.limit(u, l)
 }
 
-// timed notes how long storage took over a stat.
-func (q *queue) timed(took time.Duration) {
+func (q *queue) limit(u item.Urgency, l load) int {
+	switch {
+	case l == bandwidth:
+		return q.inflow.limit()
+	case u == item.Ahead:
+		// Once ranks have stopped waiting, a margin against jitter costs nothing.
+		return q.pace.limit() + min(q.sinceDemand/calmFetches, q.calls/8)
+	case u == item.Guess:
+		return max(q.calls/2, 1)
+	}
+	// While ranks take most of a tree, it matters more that storage never idles.
+	return min(q.pace.limit()+q.calls/8, q.limit(item.Guess, l))
+}
+
+// timedStat notes how long storage took over a stat.
+func (q *queue) timedStat(took time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.pace.note(took, q.running)
+	q.pace.note(took, q.running[operations], q.running[bandwidth])
 	q.admit()
 }
 
-// enter waits for a turn, which lasts until leave is called.
-func (q *queue) enter(ctx context.Context, l lane) (leave func(), err error) {
-	admitted := make(chan struct{})
+// timedChunk notes how long storage took over a whole chunk.
+func (q *queue) timedChunk(took time.Duration) {
 	q.mu.Lock()
-	place := q.waiting[l].PushBack(admitted)
+	defer q.mu.Unlock()
+	q.inflow.note(took)
+}
+
+// enter waits for a turn, which lasts until leave is called.
+func (q *queue) enter(ctx context.Context, u item.Urgency, l load) (leave func(), err error) {
+	admitted, line := make(chan struct{}), &q.waiting[u][l]
+	q.mu.Lock()
+	place := line.PushBack(admitted)
 	q.admit()
 	q.mu.Unlock()
 
@@ -84,26 +102,28 @@ func (q *queue) enter(ctx context.Context, l lane) (leave func(), err error) {
 	defer q.mu.Unlock()
 	select {
 	case <-admitted:
-		return q.leave, nil
+		return func() { q.leave(l) }, nil
 	default:
-		q.waiting[l].Remove(place)
+		line.Remove(place)
 		return nil, context.Cause(ctx)
 	}
 }
 
-func (q *queue) leave() {
+func (q *queue) leave(l load) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.running--
+	q.running[l]--
 	q.admit()
 }
 
 func (q *queue) admit() {
-	for l := range lanes {
-		for line := &q.waiting[l]; line.Len() > 0 && q.running < q.limit(l); q.running++ {
-			close(line.Remove(line.Front()).(chan struct{}))
-			if q.sinceDemand++; l == demanded {
-				q.sinceDemand = 0
+	for u := range item.Urgencies {
+		for l := range loads {
+			for line := &q.waiting[u][l]; line.Len() > 0 && q.hasRoom(u, l); q.running[l]++ {
+				close(line.Remove(line.Front()).(chan struct{}))
+				if q.sinceDemand++; u == item.Demand {
+					q.sinceDemand = 0
+				}
 			}
 		}
 	}
@@ -112,8 +132,10 @@ func (q *queue) admit() {
 func (q *queue) length() (n int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for i := range q.waiting {
-		n += q.waiting[i].Len()
+	for u := range q.waiting {
+		for l := range loads {
+			n += q.waiting[u][l].Len()
+		}
 	}
 	return n
 }

@@ -46,7 +46,6 @@ type Root struct {
 	cache   Cache
 	storage *storage.Reader
 	queue   *queue
-	inflow  *inflow
 	dirs    *lru.Cache[string, *directory]
 	record  record
 	guesses *guesses
@@ -65,10 +64,10 @@ func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cac
 	dirs, _ := lru.New[string, *directory](knownDirs) // fails only for a size below 1
 	queue := newQueue(spec.StorageCalls)
 	r := &Root{
-		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: queue, inflow: newInflow(spec.StorageCalls), guesses: newGuesses(),
+		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: queue, guesses: newGuesses(),
 		storage: storage.NewReader(storage.Config{
 			Instant: spec.Instant, Skew: spec.Skew, OpsPerSecond: spec.StorageOps,
-			ManyMachines: spec.ManyMachines(), Timed: queue.timed,
+			ManyMachines: spec.ManyMachines(), Timed: queue.timedStat,
 		}),
 	}
 	r.imports = imports.NewFollower(importTree{r}, max(spec.StorageCalls/2, 1))

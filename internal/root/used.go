@@ -3,11 +3,11 @@ package root
 import (
 	"path"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 )
 
 // Guesses stop when so many are unused for each file, listing or chunk that ranks have used.
@@ -138,7 +138,7 @@ func (r *Root) guessAll(paths []string) {
 // roamedIn notes that a rank has listed a directory in dir. Those above a pin
 // are on everybody's way, and lead to much else. The caller holds r.guesses.mu.
 func (r *Root) roamedIn(dir string) {
-	above := func(pin string) bool { return dir == "/" || strings.HasPrefix(pin, dir+"/") }
+	above := func(pin string) bool { return job.Within(path.Dir(pin), dir) }
 	if d, ok := r.dirs.Get(dir); ok && (slices.Contains(r.spec.Paths, dir) || !slices.ContainsFunc(r.spec.Pins, above)) {
 		r.guesses.dirSweep.add(dir, d.names)
 		r.advance(&r.guesses.dirSweep)
@@ -171,7 +171,7 @@ const mostGuessedChunks = 256
 
 // guessChunks fetches the content of a file whose entry has just come. The chunks
 // go together, since then they share the stat that proves them.
-func (r *Root) guessChunks(file string, entry item.Entry) {
+func (r *Root) guessChunks(file string, entry item.Entry, urgency item.Urgency) {
 	g, size := r.guesses, int64(entry.Chunks())*item.ChunkSize
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -181,7 +181,7 @@ func (r *Root) guessChunks(file string, entry item.Entry) {
 	g.unusedBytes += size // while they are on their way
 	for index := range entry.Chunks() {
 		go func() {
-			_ = r.cache.Await(r.ctx, item.ChunkOf(file, index), item.Guess)
+			_ = r.cache.Await(r.ctx, item.ChunkOf(file, index), urgency)
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			g.unusedBytes -= item.ChunkSize
