@@ -159,7 +159,8 @@ func (r *Root) guess(p string, urgency item.Urgency) *directory {
 		d, _ := r.directory(r.ctx, from, p)
 		return d
 	}
-	if key := item.EntryOf(p); ok && r.council.Fetches(key.ID()) == 0 {
+	// To await what a sweep has cached already has it pushed to the other nodes.
+	if key := item.EntryOf(p); ok && (r.council.Fetches(key.ID()) == 0 || r.cache.Has(key)) {
 		_ = r.cache.Await(r.ctx, key, urgency)
 	}
 	return nil
