@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/wire"
 )
 
 // A record is about a launch's start. It leaves out the bulk of the input, which
@@ -18,7 +19,7 @@ const (
 type record struct {
 	mu sync.Mutex // guards the fields below
 	// early holds what was fetched long before ranks got to it, and timely the rest.
-	timely, early []item.Key
+	timely, early keyList
 	chunks        int
 }
 
@@ -31,11 +32,11 @@ func (r *record) add(key item.Key, early bool) {
 		}
 	}
 	switch {
-	case key == item.Start || len(r.timely)+len(r.early) >= maxRecorded:
+	case key == item.Start || r.timely.length+r.early.length >= maxRecorded:
 	case early:
-		r.early = append(r.early, key)
+		r.early.add(key)
 	default:
-		r.timely = append(r.timely, key)
+		r.timely.add(key)
 	}
 }
 
@@ -44,10 +45,35 @@ func (r *record) add(key item.Key, early bool) {
 func (r *record) text() []byte {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	both := min(len(r.timely), len(r.early))
+	timely, early := r.timely.keys(), r.early.keys()
+	both := min(len(timely), len(early))
 	var keys []item.Key
 	for i := range both {
-		keys = append(keys, r.timely[i], r.early[i])
+		keys = append(keys, timely[i], early[i])
 	}
-	return item.FormatOrder(slices.Concat(keys, r.timely[both:], r.early[both:]))
+	return item.FormatOrder(slices.Concat(keys, timely[both:], early[both:]))
+}
+
+// A keyList holds of each path only how it differs from the one before.
+type keyList struct {
+	coded  wire.Writer
+	length int
+	last   string
+}
+
+func (l *keyList) add(key item.Key) {
+	shared := 0
+	for shared < min(len(key.Path), len(l.last)) && key.Path[shared] == l.last[shared] {
+		shared++
+	}
+	l.coded = l.coded.Uint(uint64(key.Kind)).Uint(uint64(shared)).Text(key.Path[shared:]).Uint(uint64(key.Index))
+	l.length, l.last = l.length+1, key.Path
+}
+
+func (l *keyList) keys() (keys []item.Key) {
+	var key item.Key
+	for r := wire.NewReader(l.coded); r.More(); keys = append(keys, key) {
+		key = item.Key{Kind: item.Kind(r.Uint()), Path: key.Path[:r.Uint()] + r.Text(), Index: uint32(r.Uint())}
+	}
+	return keys
 }
