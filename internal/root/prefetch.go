@@ -53,15 +53,27 @@ func (r *Root) replay(top view.Node, file string) error {
 	if err != nil {
 		return err
 	}
+	// Chunks do not wait their turn among the small items. They cost few operations,
+	// and a rank that loads libraries waits for one after another.
+	var lists [loads][]item.Key
+	for _, key := range slices.DeleteFunc(keys, func(k item.Key) bool { return r.spec.Saved(k.Path) }) {
+		lists[loadOf(key)] = append(lists[loadOf(key)], key)
+	}
+	for _, keys := range lists {
+		go r.fetchInOrder(keys)
+	}
+	return nil
+}
+
+func (r *Root) fetchInOrder(keys []item.Key) {
 	var fetching errgroup.Group
 	fetching.SetLimit(r.spec.StorageCalls)
-	for _, key := range slices.DeleteFunc(keys, func(k item.Key) bool { return r.spec.Saved(k.Path) }) {
+	for _, key := range keys {
 		fetching.Go(func() error {
 			_ = r.cache.Await(r.ctx, key, item.Ahead) // the tree may have changed since
 			return nil
 		})
 	}
-	return fetching.Wait()
 }
 
 // prefetch starts what the job's spec says is worth fetching early.
