@@ -3,9 +3,7 @@ package mount
 import (
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -14,21 +12,12 @@ import (
 )
 
 const (
-	// maxRead is the most bytes that one request reads.
-	maxRead = 1 << 20
 	// maxBackground is so high that no read waits in the kernel, where it would
 	// have no deadline, behind reads that wait for storage.
 	maxBackground = 1 << 14
-	// headroom is for what goes with a request's or a reply's payload.
-	headroom = 4 << 10
-
-	// longRead takes longer to answer than a thread takes to wake.
-	longRead = 64 << 10
-
+	// maxResting is how many workers stay between tasks, since a new goroutine has
+	// to grow its stack again.
 	maxResting = 16
-
-	// Opcodes, from linux/fuse.h.
-	opRead, opReadDir = 15, 28
 )
 
 // A server reads requests from one FUSE connection and replies to them.
@@ -36,16 +25,18 @@ const (
 // Waking a thread costs more than most requests do. So one goroutine, the
 // reader, answers each request itself, and passes the reading on to another
 // only when a second request is queued, or its own is long or has to wait.
+// While a rank makes one request after another, a [shadow] takes them instead.
 type server struct {
-	fd       int
+	fd       int // does not block
+	fs       *fileSystem
 	protocol *fuse.ProtocolServer
-	// inbox and poller belong to the reader.
-	inbox  []byte
-	poller poller
+	shadow   shadow
+	// inbox belongs to the reader.
+	inbox []byte
 	// answering is the ID of the request that the reader is busy with, or 0.
 	answering atomic.Uint64
-	// turn wakes one of the resting workers.
-	turn    chan struct{}
+	// tasks reaches the workers that are resting.
+	tasks   chan func()
 	resting atomic.Int32
 	// gone is closed when the file system has been unmounted or aborted.
 	gone chan struct{}
@@ -54,8 +45,10 @@ type server struct {
 // serve starts to answer the requests on fd, which it keeps for good, from
 // root, whose path on storage is top.
 func serve(fd int, root view.Node, top string, o Options) *server {
-	s := &server{fd: fd, inbox: make([]byte, maxRead+headroom), poller: newPoller(fd), turn: make(chan struct{}), gone: make(chan struct{})}
-	s.protocol = fuse.NewProtocolServer(newFileSystem(root, top, o, s.relieve), &fuse.MountOptions{
+	_ = unix.SetNonblock(fd, true) // fails only for a closed descriptor, which ends the reader
+	s := &server{fd: fd, inbox: newInbox(), tasks: make(chan func()), gone: make(chan struct{})}
+	s.fs, s.shadow.server = newFileSystem(root, top, o, s.relieve), s
+	s.protocol = fuse.NewProtocolServer(s.fs, &fuse.MountOptions{
 		MaxWrite:                 maxRead,
 		MaxBackground:            maxBackground,
 		DisableXAttrs:            true,
@@ -67,83 +60,78 @@ func serve(fd int, root view.Node, top string, o Options) *server {
 		ExtraCapabilities:    fuse.CAP_ASYNC_DIO,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
-	go s.work()
+	s.start(s.read)
 	return s
 }
 
-// work takes turns as the reader. A few workers stay between turns, since a new
-// goroutine has to grow its stack again.
-func (s *server) work() {
-	for s.read() {
-		if s.resting.Add(1) > maxResting {
-			s.resting.Add(-1)
-			return
+func newInbox() []byte { return make([]byte, maxRead+headroom) }
+
+// take returns the next request, or EAGAIN if none is queued.
+func (s *server) take(inbox []byte) (request, error) {
+	for {
+		switch n, err := unix.Read(s.fd, inbox); err { //nolint:errorlint // it is a bare errno
+		case nil:
+			return slices.Clone(inbox[:n]), nil
+		case unix.EINTR, unix.ENOENT: // the request was withdrawn
+		default:
+			return nil, err
 		}
-		<-s.turn
-		s.resting.Add(-1)
 	}
 }
 
-// read is the reader until it is relieved, or returns false at the mount's end.
-func (s *server) read() bool {
+// queued reports whether there is a request to take, after a wait of so many
+// milliseconds at most, or of any length for -1.
+func (s *server) queued(wait int) bool {
+	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}}, wait)
+	return n > 0
+}
+
+// read is the reader until it is relieved, or the mount ends.
+func (s *server) read() {
 	for {
-		s.poller.linger()
-		n, err := unix.Read(s.fd, s.inbox)
-		if errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT) {
+		s.shadow.makeWay()
+		r, err := s.take(s.inbox)
+		if errors.Is(err, unix.EAGAIN) {
+			s.queued(-1)
 			continue
 		}
 		if err != nil {
 			close(s.gone)
-			return false
+			return
 		}
-		request := slices.Clone(s.inbox[:n])
-		header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
-		payload := 0
-		if header.Opcode == opRead || header.Opcode == opReadDir {
-			payload = int((*fuse.ReadIn)(unsafe.Pointer(header)).Size)
-		}
-		id := header.Unique
+		s.shadow.notice(r)
+		id := r.header().Unique
 		s.answering.Store(id)
-		if payload >= longRead || queued(s.fd) {
+		if r.payload() >= longRead || s.queued(0) {
 			s.relieve()
 		}
-		s.answer(request, payload)
+		s.answer(r)
 		if !s.answering.CompareAndSwap(id, 0) {
-			return true
+			return
 		}
 	}
 }
 
 // relieve starts a new reader if the present one is busy with a request.
 func (s *server) relieve() {
-	if s.answering.Swap(0) == 0 {
-		return
-	}
-	select {
-	case s.turn <- struct{}{}:
-	default:
-		go s.work()
+	if s.answering.Swap(0) != 0 {
+		s.start(s.read)
 	}
 }
 
-// replies holds buffers by size, so that many small waiting requests take little memory.
-var replies = [...]struct {
-	payload int
-	sync.Pool
-}{{payload: 16 << 10}, {payload: 128 << 10}, {payload: maxRead}}
+// start gives task to a worker.
+func (s *server) start(task func()) {
+	select {
+	case s.tasks <- task:
+	default:
+		go s.work(task)
+	}
+}
 
-// answer replies to a request whose reply has so many bytes of payload at most.
-func (s *server) answer(request []byte, payload int) {
-	class := &replies[0]
-	for i := 1; class.payload < payload; i++ {
-		class = &replies[i]
-	}
-	buf, ok := class.Get().(*[]byte)
-	if !ok {
-		buf = new(make([]byte, class.payload+headroom))
-	}
-	defer class.Put(buf)
-	if n, _ := s.protocol.HandleRequest([][]byte{request}, [][]byte{*buf}); n > 0 {
-		_, _ = unix.Write(s.fd, (*buf)[:n]) // fails only if nobody waits for it any more
+func (s *server) work(task func()) {
+	defer s.resting.Add(-1)
+	for task(); s.resting.Add(1) <= maxResting; task() {
+		task = <-s.tasks
+		s.resting.Add(-1)
 	}
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"unsafe"
 
@@ -30,7 +31,6 @@ func TestARequestThatWaitsHoldsUpNoOther(t *testing.T) {
 	}}, "/", Options{Counters: &Counters{}, Guessing: isHelper})
 
 	ask := func(id uint64, name string) {
-		const opLookup = 1
 		header := fuse.InHeader{Opcode: opLookup, Unique: id, NodeId: fuse.FUSE_ROOT_ID}
 		header.Length = uint32(int(unsafe.Sizeof(header)) + len(name) + 1)
 		_, err := unix.Writev(pair[1], [][]byte{unsafe.Slice((*byte)(unsafe.Pointer(&header)), unsafe.Sizeof(header)), []byte(name + "\x00")})
@@ -54,9 +54,11 @@ func TestARequestThatWaitsHoldsUpNoOther(t *testing.T) {
 	}
 }
 
-func TestPollingNeedsCoresToSpare(t *testing.T) {
-	assert.True(t, coresToSpare([]byte("90.10 50.00 1.00 3/812 4567\n"), 4))
-	assert.False(t, coresToSpare([]byte("0.10 0.10 0.10 4/812 4567\n"), 4))
-	assert.False(t, coresToSpare([]byte("0.10 0.10 0.10 1/812 4567\n"), 1))
-	assert.False(t, coresToSpare(nil, 4))
+func TestAThreadsCoreIsFoundWhateverItsName(t *testing.T) {
+	stat := "7 (a) 1 (b) S" + strings.Repeat(" 0", 35) + " 12 0 0\n"
+	core, ok := lastCore([]byte(stat))
+	assert.True(t, ok)
+	assert.Equal(t, 12, core)
+	_, ok = lastCore(nil)
+	assert.False(t, ok)
 }

@@ -1,0 +1,82 @@
+package mount
+
+import (
+	"bytes"
+	"sync"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxRead is the most bytes that one request reads.
+	maxRead = 1 << 20
+	// headroom is for what goes with a request's or a reply's payload.
+	headroom = 4 << 10
+	// longRead takes longer to answer than a thread takes to wake.
+	longRead = 64 << 10
+
+	// Opcodes, from linux/fuse.h.
+	opLookup, opRead, opReadDir = 1, 15, 28
+)
+
+// A request is one message from the kernel.
+type request []byte
+
+func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r[0])) }
+
+// payload returns the most bytes of content or names that r asks for.
+func (r request) payload() int {
+	if op := r.header().Opcode; op == opRead || op == opReadDir {
+		return int((*fuse.ReadIn)(unsafe.Pointer(&r[0])).Size)
+	}
+	return 0
+}
+
+// replies holds buffers by size, so that many small waiting requests take little memory.
+var replies = [...]struct {
+	payload int
+	sync.Pool
+}{{payload: 16 << 10}, {payload: 128 << 10}, {payload: maxRead}}
+
+// answer replies to r.
+func (s *server) answer(r request) {
+	if r.header().Opcode == opLookup {
+		s.answerLookup(r)
+		return
+	}
+	class := &replies[0]
+	for i := 1; class.payload < r.payload(); i++ {
+		class = &replies[i]
+	}
+	buf, ok := class.Get().(*[]byte)
+	if !ok {
+		buf = new(make([]byte, class.payload+headroom))
+	}
+	defer class.Put(buf)
+	if n, _ := s.protocol.HandleRequest([][]byte{r}, [][]byte{*buf}); n > 0 {
+		s.reply((*buf)[:n])
+	}
+}
+
+// answerLookup goes around go-fuse, whose garbage would be most of a miss's cost,
+// and which keeps one name in the top directory for itself.
+func (s *server) answerLookup(r request) {
+	var out struct {
+		fuse.OutHeader
+		entry fuse.EntryOut
+	}
+	name, _, _ := bytes.Cut(r[unsafe.Sizeof(fuse.InHeader{}):], []byte{0})
+	status := s.fs.Lookup(nil, r.header(), string(name), &out.entry)
+	length := unsafe.Sizeof(out)
+	if !status.Ok() {
+		length = unsafe.Sizeof(out.OutHeader)
+	}
+	out.OutHeader = fuse.OutHeader{Length: uint32(length), Status: -int32(status), Unique: r.header().Unique}
+	s.reply(unsafe.Slice((*byte)(unsafe.Pointer(&out)), length))
+}
+
+func (s *server) reply(message []byte) {
+	_, _ = unix.Write(s.fd, message) // fails only if nobody waits for it any more
+}
