@@ -101,7 +101,9 @@ func (c *Client) read(ctx context.Context, key item.Key, try func(item.ID) error
 		c.tell(key, id, protocol.Demand)
 		return err
 	}
-	c.misses.Add(1)
+	if ctx.Err() == nil { // or else it only asks for the item
+		c.misses.Add(1)
+	}
 	began := time.Now()
 	defer func() { c.waited.Add(int64(time.Since(began))) }()
 	for {
@@ -158,8 +160,10 @@ func (c *Client) Listing(ctx context.Context, dir string) (item.Listing, error) 
 
 // ReadAt fills all of p with the bytes of an item's body from off.
 func (c *Client) ReadAt(ctx context.Context, key item.Key, p []byte, off int) error {
-	c.mu.Lock()
-	delete(c.unread, key.ID())
-	c.mu.Unlock()
-	return c.read(ctx, key, func(id item.ID) error { return c.cache.ReadAt(id, p, off) })
+	return c.read(ctx, key, func(id item.ID) error {
+		if key.Kind == item.KindChunk {
+			c.noteRead(id)
+		}
+		return c.cache.ReadAt(id, p, off)
+	})
 }

@@ -136,6 +136,12 @@ func (c *Client) Prefetch(key item.Key) {
 	}
 }
 
+func (c *Client) noteRead(chunk item.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.unread, chunk)
+}
+
 // Unread returns about how many bytes were prefetched and have not been read.
 func (c *Client) Unread() int64 {
 	c.mu.Lock()

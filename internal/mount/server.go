@@ -25,14 +25,15 @@ const (
 // Waking a thread costs more than most requests do. So one goroutine, the
 // reader, answers each request itself, and passes the reading on to another
 // only when a second request is queued, or its own is long or has to wait.
-// While a rank makes one request after another, a [shadow] takes them instead.
+// While a rank misses one name after another, a [shadow] takes its requests instead.
 type server struct {
 	fd       int // does not block
 	fs       *fileSystem
 	protocol *fuse.ProtocolServer
-	shadow   shadow
-	// inbox belongs to the reader.
-	inbox []byte
+	shadow   *shadow
+	// inbox and poller belong to the reader.
+	inbox  []byte
+	poller poller
 	// answering is the ID of the request that the reader is busy with, or 0.
 	answering atomic.Uint64
 	// tasks reaches the workers that are resting.
@@ -45,9 +46,15 @@ type server struct {
 // serve starts to answer the requests on fd, which it keeps for good, from
 // root, whose path on storage is top.
 func serve(fd int, root view.Node, top string, o Options) *server {
+	s := newServer(fd, root, top, o)
+	s.start(s.read)
+	return s
+}
+
+func newServer(fd int, root view.Node, top string, o Options) *server {
 	_ = unix.SetNonblock(fd, true) // fails only for a closed descriptor, which ends the reader
-	s := &server{fd: fd, inbox: newInbox(), tasks: make(chan func()), gone: make(chan struct{})}
-	s.fs, s.shadow.server = newFileSystem(root, top, o, s.relieve), s
+	s := &server{fd: fd, inbox: newInbox(), poller: newPoller(), tasks: make(chan func()), gone: make(chan struct{})}
+	s.fs, s.shadow = newFileSystem(root, top, o, s.relieve), newShadow(s)
 	s.protocol = fuse.NewProtocolServer(s.fs, &fuse.MountOptions{
 		MaxWrite:                 maxRead,
 		MaxBackground:            maxBackground,
@@ -60,7 +67,6 @@ func serve(fd int, root view.Node, top string, o Options) *server {
 		ExtraCapabilities:    fuse.CAP_ASYNC_DIO,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
-	s.start(s.read)
 	return s
 }
 
@@ -89,7 +95,9 @@ func (s *server) queued(wait int) bool {
 // read is the reader until it is relieved, or the mount ends.
 func (s *server) read() {
 	for {
-		s.shadow.makeWay()
+		if !s.shadow.makeWay() {
+			s.poller.linger(func() bool { return s.queued(0) })
+		}
 		r, err := s.take(s.inbox)
 		if errors.Is(err, unix.EAGAIN) {
 			s.queued(-1)
@@ -99,13 +107,12 @@ func (s *server) read() {
 			close(s.gone)
 			return
 		}
-		s.shadow.notice(r)
 		id := r.header().Unique
 		s.answering.Store(id)
 		if r.payload() >= longRead || s.queued(0) {
 			s.relieve()
 		}
-		s.answer(r)
+		s.shadow.notice(r, s.answer(r))
 		if !s.answering.CompareAndSwap(id, 0) {
 			return
 		}

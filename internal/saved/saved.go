@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync/atomic"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
@@ -35,8 +34,6 @@ type Snapshot struct {
 	manifest *format.Manifest
 	// live is the job's view of storage, or nil outside a job.
 	live view.Node
-	// reading counts the calls of ReadStream that are under way.
-	reading atomic.Int32
 }
 
 // Open opens the snapshot at the absolute path file in the live view whose top

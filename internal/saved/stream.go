@@ -2,7 +2,6 @@ package saved
 
 import (
 	"context"
-	"os"
 	"sync"
 
 	"kestrel.example/treecache/internal/saved/format"
@@ -12,17 +11,19 @@ import (
 // the stream in order. The live view fetches ahead of those reads in its turn.
 const maxDecodeAhead = 8
 
+// kernelRead is the most that the kernel reads ahead by itself. A longer read is
+// one of several that are under way, so other cores have work already.
+const kernelRead = 128 << 10
+
 // storedBuffers hold frames between the source and the decoder.
 var storedBuffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
 // ReadStream fills p from an offset of the stream. The range must lie within it.
 func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error {
 	m := s.manifest
-	first, last, busy := m.FrameAt(offset), m.FrameAt(offset+int64(len(p))-1), s.busy() || len(p) > 128<<10
-	s.reading.Add(1)
-	defer s.reading.Add(-1)
+	first, last, long := m.FrameAt(offset), m.FrameAt(offset+int64(len(p))-1), len(p) > kernelRead
 	for i := first; i <= last; i++ {
-		if streak, advanced := frames.visit(frameKey{s, i}); advanced && !busy {
+		if streak, advanced := frames.visit(frameKey{s, i}); advanced && !long {
 			s.decodeAhead(i, streak, last)
 		}
 		f := m.Frame(i)
@@ -34,8 +35,6 @@ func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error
 	}
 	return nil
 }
-
-func (s *Snapshot) busy() bool { return s.reading.Load() >= 2 || os.Getenv("K_AHEAD") == "0" }
 
 // readFrame copies from an offset of frame i to p, as much as both allow. The
 // kernel will not ask again for a frame that it takes whole, so that is not kept.

@@ -3,7 +3,6 @@ package warm
 import (
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -130,56 +129,6 @@ func (m mounted) listFor(readers chan<- span) func(Order) {
 					queueSpans(readers, o.Path+"/"+n.Name, 0, size)
 				}
 			}
-		})
-	}
-}
-
-func knob(name string, d int) int {
-	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return n
-	}
-	return d
-}
-
-// warmDirectory reads the files of an order's directory.
-func (m mounted) warmDirectory(window int64) func(Order) {
-	return func(o Order) {
-		names, budget := m.list(o.Path), int64(maxBytes)
-		m.with(o.Path, unix.O_PATH, func(dir descriptor) {
-			type asked struct {
-				fd          descriptor
-				end, length int64
-				last        bool
-			}
-			var queue []asked
-			var pending int64
-			drain := func(to int64) {
-				for ; pending > to; queue = queue[1:] {
-					a := queue[0]
-					a.fd.ReadAt(make([]byte, 1), a.end-1)
-					if pending -= a.length; a.last {
-						unix.Close(int(a.fd))
-					}
-				}
-			}
-			for _, n := range names[:min(len(names), maxFiles)] {
-				if size := min(dir.size(n.Name), budget); size > 0 && (o.Why == Entered || size <= item.ChunkSize) {
-					budget -= size
-					fd, err := unix.Openat(int(dir), n.Name, forReading|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-					if err != nil {
-						continue
-					}
-					for off := int64(0); off < size; off += pageFault {
-						length := min(size-off, pageFault)
-						unix.Fadvise(fd, off, length, unix.FADV_WILLNEED)
-						queue, pending = append(queue, asked{descriptor(fd), off + length, length, off+length == size}), pending+length
-						if pending > window {
-							drain(window / 2)
-						}
-					}
-				}
-			}
-			drain(0)
 		})
 	}
 }

@@ -1,9 +1,7 @@
 package warm
 
 import (
-	"golang.org/x/sys/unix"
 	"io"
-	"runtime"
 	"runtime/debug"
 )
 
@@ -25,31 +23,12 @@ func Run(prefix string, modules []string, orders, sweeps io.Reader) error {
 	go func() {
 		// A sweep has readers of its own, so that no rank's directory waits for it.
 		swept := startWorkers(0, files.listFor(startWorkers(maxFiles, files.read)))
-		if knob("K_ADV", 0) > 0 {
-			c := make(chan Order)
-			swept = c
-			for range knob("K_SWEEPERS", 2) {
-				go func() {
-					if n := knob("K_NICE", 0); n > 0 {
-						runtime.LockOSThread()
-						unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), n)
-					}
-					w := files.warmDirectory(int64(knob("K_WIN", 512)) << 10)
-					for o := range c {
-						w(o)
-					}
-				}()
-			}
-		}
 		for o := range readOrders(sweeps) {
 			swept <- o
 		}
 	}()
 	readers := startWorkers(maxQueued, files.read)
 	entered, loaded := startWorkers(maxQueued, files.listFor(readers)), startWorkers(maxQueued, files.loadFor(readers))
-	if knob("K_ADV", 0) > 0 {
-		entered = startWorkers(maxQueued, files.warmDirectory(int64(knob("K_EWIN", 1024))<<10))
-	}
 	faulted := startWorkers(maxQueued, files.advise)
 	follower := files.followImports()
 	follower.Expect(modules)

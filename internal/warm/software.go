@@ -21,7 +21,7 @@ import (
 func (m mounted) followImports() *imports.Follower {
 	const knownDirs = 512
 	dirs, _ := lru.New[string, item.Listing](knownDirs) // fails only for a size below 1
-	return imports.NewFollower(importTree{m, dirs}, knob("K_FOLLOW", 4))
+	return imports.NewFollower(importTree{m, dirs}, workers)
 }
 
 type importTree struct {

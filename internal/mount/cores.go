@@ -4,9 +4,27 @@ import (
 	"bytes"
 	"fmt"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// shortSlice is the least time slice that Linux grants.
+const shortSlice = 100 * time.Microsecond
+
+// becomeIdle puts the calling thread in the idle class, with a short slice. Once preempted, it
+// waits some 340 slices for each other thread on its core. With the usual slice that could break
+// a deadline, so becomeIdle fails on kernels that ignore the request, as those before 6.12 do.
+func becomeIdle() bool {
+	const lowest = 19
+	for _, policy := range []uint32{unix.SCHED_NORMAL, unix.SCHED_IDLE} { // only the first takes a slice
+		if unix.SchedSetAttr(0, &unix.SchedAttr{Policy: policy, Nice: lowest, Runtime: uint64(shortSlice)}, 0) != nil {
+			return false
+		}
+	}
+	got, err := unix.SchedGetAttr(0, 0)
+	return err == nil && got.Runtime == uint64(shortSlice)
+}
 
 // A tracker keeps the calling thread on the core of another.
 type tracker struct {

@@ -1,0 +1,53 @@
+package mount
+
+import (
+	"bytes"
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+)
+
+const (
+	// lingerFor is how long the reader polls for the next request before it sleeps.
+	lingerFor = time.Millisecond
+	// loadLife is how long a look at the machine's load is good for.
+	loadLife = 5 * time.Millisecond
+)
+
+// A poller keeps the reader awake between the requests of a burst. An idle core
+// takes longer to wake than a request takes to answer, and ranks that load
+// software make one request after another.
+type poller struct {
+	loadavg *os.File // nil if it cannot be read
+	spare   bool
+	looked  time.Time
+}
+
+func newPoller() poller {
+	loadavg, _ := os.Open("/proc/loadavg")
+	return poller{loadavg: loadavg}
+}
+
+// linger returns when a request is queued or the reader had better sleep.
+func (p *poller) linger(queued func() bool) {
+	start := time.Now()
+	if start.Sub(p.looked) > loadLife {
+		var buf [128]byte
+		n, _ := p.loadavg.ReadAt(buf[:], 0)
+		p.spare, p.looked = coresToSpare(buf[:n], runtime.NumCPU()), start
+	}
+	for p.spare && time.Since(start) < lingerFor {
+		if queued() {
+			return
+		}
+	}
+}
+
+// coresToSpare reports whether the text of /proc/loadavg shows a quarter of the
+// cores idle, so that polling takes time from nobody.
+func coresToSpare(loadavg []byte, cores int) bool {
+	head, _, _ := bytes.Cut(loadavg, []byte("/"))
+	runnable, err := strconv.Atoi(string(head[bytes.LastIndexByte(head, ' ')+1:]))
+	return err == nil && runnable <= cores*3/4
+}
