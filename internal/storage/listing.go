@@ -1,11 +1,7 @@
 package storage
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
-	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -26,7 +22,7 @@ func (r *Reader) Listing(ctx context.Context, path string, dir item.Entry, pin b
 	if err := l.run(item.ListingOf(path, 0), l.attempt); err != nil {
 		return nil, err
 	}
-	return sorted(l.names), nil
+	return l.names.Listing(), nil
 }
 
 // A lister is one call of Listing.
@@ -36,7 +32,7 @@ type lister struct {
 	dir  item.Entry
 	pin  bool
 
-	names    item.Listing
+	names    item.Dirents
 	complete bool
 }
 
@@ -108,31 +104,11 @@ func (l *lister) read(h *handle) error {
 			return hopeless{l.failed("list", h, err)} // starting over would be a second fetch
 		}
 		l.delivered, l.complete = true, n == 0
-		for l.names = appendDirents(l.names, buf[:n]); paid < len(l.names); paid += namesPerOp {
+		for l.names = l.names.Append(buf[:n]); paid < len(l.names); paid += namesPerOp {
 			if err := l.spend(); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-// appendDirents decodes the kernel's linux_dirent64 records.
-func appendDirents(names item.Listing, records []byte) item.Listing {
-	const lengthAt, typeAt, nameAt = 16, 18, 19
-	for len(records) > 0 {
-		record := records[:binary.NativeEndian.Uint16(records[lengthAt:])]
-		records = records[len(record):]
-		name, _, _ := bytes.Cut(record[nameAt:], []byte{0})
-		if name := string(name); name != "." && name != ".." {
-			names = append(names, item.Name{Name: name, Ino: binary.NativeEndian.Uint64(record), Type: record[typeAt]})
-		}
-	}
-	return names
-}
-
-// sorted puts names in byte order, each once.
-func sorted(names item.Listing) item.Listing {
-	slices.SortFunc(names, func(a, b item.Name) int { return strings.Compare(a.Name, b.Name) })
-	return slices.CompactFunc(names, func(a, b item.Name) bool { return a.Name == b.Name })
 }

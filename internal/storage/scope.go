@@ -33,9 +33,9 @@ func isPlaceholder(name string, e item.Entry) bool {
 	return e.ByName && e.Volume == placeholder(name).Volume
 }
 
-// waysOn lists the names in dir that lead to a mount that r serves.
-func (r *Reader) waysOn(table mountTable, dir string) item.Listing {
-	var ways item.Listing
+// waysOn returns the names in dir that lead to a mount that r serves.
+func (r *Reader) waysOn(table mountTable, dir string) item.Dirents {
+	var ways item.Dirents
 	prefix := strings.TrimSuffix(dir, "/") + "/"
 	for point, m := range table {
 		if rest, ok := strings.CutPrefix(point, prefix); ok && rest != "" && r.serves(m) {
@@ -43,7 +43,7 @@ func (r *Reader) waysOn(table mountTable, dir string) item.Listing {
 			ways = append(ways, item.Name{Name: name, Ino: 1, Type: unix.DT_DIR})
 		}
 	}
-	return sorted(ways)
+	return ways
 }
 
 // leadsToStorage reports whether a symlink on m with the given target should

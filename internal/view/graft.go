@@ -4,7 +4,6 @@ import (
 	"context"
 	"path"
 	"slices"
-	"strings"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
@@ -50,7 +49,7 @@ func (g *grafted) List(ctx context.Context) (item.Listing, error) {
 	// that is shown as the child's.
 	child := g.child.Entry()
 	name := item.Name{Name: g.name, Ino: Inode(g.Entry().Volume, Inode(child.Volume, child.Ino)), Type: syscall.DT_DIR}
-	i, found := slices.BinarySearchFunc(listing, g.name, func(n item.Name, s string) int { return strings.Compare(n.Name, s) })
+	i, found := listing.Index(g.name)
 	after := listing[i:]
 	if found {
 		after = after[1:]

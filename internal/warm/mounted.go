@@ -1,9 +1,7 @@
 package warm
 
 import (
-	"os"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -100,22 +98,15 @@ func (m mounted) advise(s span) {
 }
 
 // list returns the names in dir, or those that it could get.
-func (m mounted) list(dir string) (names item.Listing) {
+func (m mounted) list(dir string) item.Listing {
+	var names item.Dirents
 	m.with(dir, unix.O_DIRECTORY, func(d descriptor) {
-		fd, _ := unix.FcntlInt(uintptr(d), unix.F_DUPFD_CLOEXEC, 0) // a failure lists nothing
-		file := os.NewFile(uintptr(fd), dir)
-		defer file.Close()
-		entries, _ := file.ReadDir(-1)
-		for _, e := range entries {
-			name := item.Name{Name: e.Name(), Type: unix.DT_REG}
-			if e.IsDir() {
-				name.Type = unix.DT_DIR
-			}
-			names = append(names, name)
+		var records [8 << 10]byte
+		for n, _ := unix.Getdents(int(d), records[:]); n > 0; n, _ = unix.Getdents(int(d), records[:]) {
+			names = names.Append(records[:n])
 		}
 	})
-	slices.SortFunc(names, func(a, b item.Name) int { return strings.Compare(a.Name, b.Name) })
-	return names
+	return names.Listing()
 }
 
 // listFor returns a function that gives readers the files of an order's directory.
