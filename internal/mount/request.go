@@ -7,6 +7,9 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/buffer"
+	"kestrel.example/treecache/internal/view"
 )
 
 const (
@@ -40,11 +43,9 @@ func (r request) name() string {
 	return string(name)
 }
 
-// replies holds buffers by size, so that many small waiting requests take little memory.
-var replies = [...]struct {
-	payload int
-	sync.Pool
-}{{payload: 16 << 10}, {payload: 128 << 10}, {payload: maxRead}}
+// kernelReplies hold the reply to any read of the kernel's own choosing. Hundreds of those
+// may wait at once, and would in time touch all of as many of the large buffers.
+var kernelReplies = sync.Pool{New: func() any { return new([view.KernelRead + headroom]byte) }}
 
 // answer replies to r, and reports whether it was a miss.
 func (s *server) answer(r request) (missed bool) {
@@ -53,17 +54,18 @@ func (s *server) answer(r request) (missed bool) {
 		status := s.fs.Lookup(nil, r.header(), r.name(), &out.entry)
 		return s.replyToLookup(r, &out, status)
 	}
-	class := &replies[0]
-	for i := 1; class.payload < r.payload(); i++ {
-		class = &replies[i]
+	var buf []byte
+	if r.payload() <= view.KernelRead {
+		small := kernelReplies.Get().(*[view.KernelRead + headroom]byte)
+		defer kernelReplies.Put(small)
+		buf = small[:]
+	} else {
+		large := buffer.Get()
+		defer large.Release()
+		buf = large[:]
 	}
-	buf, ok := class.Get().(*[]byte)
-	if !ok {
-		buf = new(make([]byte, class.payload+headroom))
-	}
-	defer class.Put(buf)
-	if n, _ := s.protocol.HandleRequest([][]byte{r}, [][]byte{*buf}); n > 0 {
-		s.reply((*buf)[:n])
+	if n, _ := s.protocol.HandleRequest([][]byte{r}, [][]byte{buf}); n > 0 {
+		s.reply(buf[:n])
 	}
 	return false
 }

@@ -14,8 +14,8 @@ import (
 
 const (
 	bufferSize = format.MaxFrame + format.Slack
-	// buffers bounds the memory for decoded frames, at 33 MiB.
-	buffers = 256
+	// buffers bounds the memory for decoded frames, at 16 MiB.
+	buffers = 128
 	// maxPreparing is the most frames being decoded before anyone has asked.
 	maxPreparing = 32
 	// idleAfter is how long without a read it takes to give the memory back.

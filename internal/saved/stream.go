@@ -5,15 +5,12 @@ import (
 	"sync"
 
 	"kestrel.example/treecache/internal/saved/format"
+	"kestrel.example/treecache/internal/view"
 )
 
 // maxDecodeAhead is the most frames decoded ahead of a reader who goes through
 // the stream in order. The live view fetches ahead of those reads in its turn.
 const maxDecodeAhead = 8
-
-// kernelRead is the most that the kernel reads ahead by itself. A longer read is
-// one of several that are under way, so other cores have work already.
-const kernelRead = 128 << 10
 
 // storedBuffers hold frames between the source and the decoder.
 var storedBuffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
@@ -21,13 +18,14 @@ var storedBuffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 // ReadStream fills p from an offset of the stream. The range must lie within it.
 func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error {
 	m := s.manifest
-	first, last, long := m.FrameAt(offset), m.FrameAt(offset+int64(len(p))-1), len(p) > kernelRead
+	// A long read is one of several that are under way, so other cores have work already.
+	first, last, long := m.FrameAt(offset), m.FrameAt(offset+int64(len(p))-1), len(p) > view.KernelRead
 	for i := first; i <= last; i++ {
 		if streak, advanced := frames.visit(frameKey{s, i}); advanced && !long {
 			s.decodeAhead(i, streak, last)
 		}
 		f := m.Frame(i)
-		n, err := s.readFrame(ctx, i, p, int(offset-f.Start))
+		n, err := s.readFrame(ctx, i, p, int(offset-f.Start), f.Raw)
 		if err != nil {
 			return s.failure(f, err)
 		}
@@ -36,11 +34,10 @@ func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error
 	return nil
 }
 
-// readFrame copies from an offset of frame i to p, as much as both allow. The
-// kernel will not ask again for a frame that it takes whole, so that is not kept.
-func (s *Snapshot) readFrame(ctx context.Context, i int, p []byte, offset int) (int, error) {
-	key, length := frameKey{s, i}, s.manifest.Frame(i).Raw
-	if offset > 0 || len(p) < length || frames.has(key) {
+// readFrame copies from an offset of frame i, of that length, to p, as much as both allow.
+// The kernel will not ask again for a frame that it takes whole, so that is not kept.
+func (s *Snapshot) readFrame(ctx context.Context, i int, p []byte, offset, length int) (int, error) {
+	if key := (frameKey{s, i}); offset > 0 || len(p) < length || frames.has(key) {
 		return frames.copy(ctx, key, p, offset)
 	}
 	return length, s.withStored(ctx, i, func(f format.Frame, stored []byte) error { return f.Decode(p, stored) })

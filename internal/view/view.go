@@ -40,3 +40,6 @@ type Items interface {
 	// its way. It does not wait.
 	Prefetch(key item.Key)
 }
+
+// KernelRead is the most that the kernel reads by itself, ahead of a reader or around a page that was touched.
+const KernelRead = 128 << 10

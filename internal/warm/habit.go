@@ -18,15 +18,15 @@ const (
 	// ranks, since only those can show that the habit has ended.
 	trialEvery = 16
 	// A directory that ranks find cold earns a sweep of one more for every
-	// leadEvery that the habit has lasted.
-	leadEvery = 4
+	// leadEvery that the habit has lasted, up to maxLead.
+	leadEvery, maxLead = 4, 128
 )
 
 // A habit is how ranks have lately used the directories of a tree. It decides
 // what to warm, and does no I/O.
 type habit struct {
-	// maxLead is the most directories swept for each that ranks find cold.
-	maxLead int
+	// sweeping says that a sweep follows the habit.
+	sweeping bool
 
 	mu     sync.Mutex        // guards the fields below
 	visits map[string]*visit // by directory, for all that were entered or swept
@@ -60,7 +60,7 @@ func (h *habit) bytesRead(dir string, length int) {
 	if v == nil {
 		return
 	}
-	if v.read += int64(length); v.whole() && !v.noted {
+	if v.read += int64(length); h.sweeping && v.whole() && !v.noted {
 		v.noted = true
 		h.whole = append(h.whole, dir)
 	}
@@ -89,7 +89,7 @@ func (h *habit) fileBegun(dir string, names item.Listing, size int64) bool {
 		}
 		return false
 	}
-	h.lead = min(h.lead+h.streak/leadEvery, h.maxLead)
+	h.lead = min(h.lead+h.streak/leadEvery, maxLead)
 	return true
 }
 

@@ -31,18 +31,15 @@ const (
 	Cheap
 )
 
-// sweepLead is the most directories swept for each that ranks find cold.
-const sweepLead = 128
-
 // Watch returns tree, whose path on storage is top, and gives helper orders as
 // ranks read it, until ctx ends.
 func Watch(ctx context.Context, tree view.Node, top string, stakes Stakes, helper Orders) view.Node {
 	w := &watcher{entered: Sampled, sweep: sweep{
 		tree: tree, top: top, helper: helper, cold: make(chan struct{}, 1), done: map[string]bool{},
-		habit: &habit{visits: map[string]*visit{}},
+		habit: &habit{sweeping: stakes == Cheap, visits: map[string]*visit{}},
 	}}
 	if stakes == Cheap {
-		w.entered, w.habit.maxLead = Entered, sweepLead
+		w.entered = Entered
 		go w.run(ctx)
 	}
 	return &directory{Node: tree, path: top, watcher: w}
@@ -123,14 +120,11 @@ func (f file) began(start []byte) {
 	}
 }
 
-// pageFault is the most that the kernel reads around a page that was touched.
-const pageFault = 128 << 10
-
 // readWithin warms the piece around a page fault in a large library. Once one of
 // its pages is touched, about half of them will be.
 func (f file) readWithin(off int64, length int) {
 	w, at := f.dir.watcher, filePiece{f.dir.path, f.name, 0}
-	if _, loaded := w.warmed.Load(at); !loaded || length > pageFault {
+	if _, loaded := w.warmed.Load(at); !loaded || length > view.KernelRead {
 		return
 	}
 	at.number = uint32((off + int64(length)/2) / piece)

@@ -135,7 +135,7 @@ func TestASweepGetsAheadOfRanksButNotFar(t *testing.T) {
 	play(t, Cheap, func(s *scene) {
 		s.rank(1, 1000, filesEach)
 		assert.Less(t, len(s.orders), 300, "most directories should be warm before ranks come")
-		assert.LessOrEqual(t, len(s.swept), sweepLead*len(s.orders))
+		assert.LessOrEqual(t, len(s.swept), maxLead*len(s.orders))
 		assert.True(t, slices.IsSorted(s.swept[:dirsEach*dirsEach]), "as a snapshot is laid out")
 	})
 }
@@ -198,8 +198,8 @@ func TestAPageFaultInALargeLibraryWarmsItsPieceOnce(t *testing.T) {
 	tree := everyFile{regular{mode: syscall.S_IFDIR}, libraryStart}
 	file, err := view.Resolve(t.Context(), Watch(t.Context(), tree, "/", Dear, &helper), "/a.so")
 	require.NoError(t, err)
-	for _, off := range []int64{5 * piece, 0, 7 * piece, 7*piece + pageFault} {
-		require.NoError(t, file.ReadAt(t.Context(), make([]byte, pageFault), off))
+	for _, off := range []int64{5 * piece, 0, 7 * piece, 7*piece + view.KernelRead} {
+		require.NoError(t, file.ReadAt(t.Context(), make([]byte, view.KernelRead), off))
 	}
 	require.NoError(t, file.ReadAt(t.Context(), make([]byte, piece), 9*piece))
 	assert.Equal(t, []Order{{Loaded, "/a.so", 0}, {Faulted, "/a.so", 7}}, helper.orders)
