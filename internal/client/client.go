@@ -101,9 +101,7 @@ func (c *Client) read(ctx context.Context, key item.Key, try func(item.ID) error
 		c.tell(key, id, protocol.Demand)
 		return err
 	}
-	if ctx.Err() == nil { // or else it only asks for the item
-		c.misses.Add(1)
-	}
+	c.misses.Add(1)
 	began := time.Now()
 	defer func() { c.waited.Add(int64(time.Since(began))) }()
 	for {

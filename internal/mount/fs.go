@@ -46,9 +46,11 @@ func newFileSystem(root view.Node, top string, o Options, beforeWait func()) *fi
 }
 
 func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	fs.Counters.lookups.Add(1)
 	if len(name) > unix.NAME_MAX {
 		return fuse.Status(syscall.ENAMETOOLONG)
 	}
+	dir := fs.inodes.get(in.NodeId)
 	q := question{inode: in.NodeId, name: name}
 	ctx, now := fs.deadlines.next(q), time.Now()
 	walk := fs.walks.of(in.NodeId, in.Pid, now)
@@ -58,22 +60,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		ctx, cancel = context.WithDeadline(ctx, end)
 		defer cancel()
 	}
-	if err := fs.lookup(ctx, in, name, walk, out); err != nil {
-		fs.Counters.lookups.Add(1)
-		return fs.fail(in, q, path.Join(fs.inodes.get(in.NodeId).path(), name), err)
-	}
-	return fuse.OK
-}
-
-// lookupAtOnce is Lookup for what is at hand. If it reports false, nothing has been answered or counted.
-func (fs *fileSystem) lookupAtOnce(in *fuse.InHeader, name string, out *fuse.EntryOut) bool {
-	return len(name) <= unix.NAME_MAX && fs.lookup(expired, in, name, fs.walks.of(in.NodeId, in.Pid, time.Now()), out) == nil
-}
-
-// lookup fills in out for a name that is found or missing, as a step of a walk.
-func (fs *fileSystem) lookup(ctx context.Context, in *fuse.InHeader, name string, walk walk, out *fuse.EntryOut) error {
-	dir := fs.inodes.get(in.NodeId)
-	switch child, err := dir.node.Lookup(ctx, name); {
+	child, err := dir.node.Lookup(ctx, name)
+	out.EntryValid = forever
+	switch {
 	case err == nil:
 		out.NodeId, out.AttrValid = fs.inodes.hold(dir, name, child), forever
 		out.Attr = fs.attr(child.Entry())
@@ -85,11 +74,9 @@ func (fs *fileSystem) lookup(ctx context.Context, in *fuse.InHeader, name string
 	case errno(err) == syscall.ENOENT:
 		fs.Counters.misses.Add(1) // node ID 0 is a miss that the kernel keeps
 	default:
-		return err
+		return fs.fail(in, q, path.Join(dir.path(), name), err)
 	}
-	out.EntryValid = forever
-	fs.Counters.lookups.Add(1)
-	return nil
+	return fuse.OK
 }
 
 func (fs *fileSystem) Forget(id, lookups uint64) { fs.inodes.forget(id, lookups) }

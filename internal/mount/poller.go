@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"strconv"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -15,22 +17,29 @@ const (
 	loadLife = 5 * time.Millisecond
 )
 
+// queued reports whether a read of fd would return at once.
+func queued(fd int) bool {
+	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	return n > 0
+}
+
 // A poller keeps the reader awake between the requests of a burst. An idle core
 // takes longer to wake than a request takes to answer, and ranks that load
 // software make one request after another.
 type poller struct {
+	fd      int
 	loadavg *os.File // nil if it cannot be read
 	spare   bool
 	looked  time.Time
 }
 
-func newPoller() poller {
+func newPoller(fd int) poller {
 	loadavg, _ := os.Open("/proc/loadavg")
-	return poller{loadavg: loadavg}
+	return poller{fd: fd, loadavg: loadavg}
 }
 
 // linger returns when a request is queued or the reader had better sleep.
-func (p *poller) linger(queued func() bool) {
+func (p *poller) linger() {
 	start := time.Now()
 	if start.Sub(p.looked) > loadLife {
 		var buf [128]byte
@@ -38,7 +47,7 @@ func (p *poller) linger(queued func() bool) {
 		p.spare, p.looked = coresToSpare(buf[:n], runtime.NumCPU()), start
 	}
 	for p.spare && time.Since(start) < lingerFor {
-		if queued() {
+		if queued(p.fd) {
 			return
 		}
 	}

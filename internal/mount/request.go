@@ -37,22 +37,15 @@ func (r request) payload() int {
 	return 0
 }
 
-// name returns what a lookup asks for.
-func (r request) name() string {
-	name, _, _ := bytes.Cut(r[unsafe.Sizeof(fuse.InHeader{}):], []byte{0})
-	return string(name)
-}
-
 // kernelReplies hold the reply to any read of the kernel's own choosing. Hundreds of those
 // may wait at once, and would in time touch all of as many of the large buffers.
 var kernelReplies = sync.Pool{New: func() any { return new([view.KernelRead + headroom]byte) }}
 
-// answer replies to r, and reports whether it was a miss.
-func (s *server) answer(r request) (missed bool) {
+// answer replies to r.
+func (s *server) answer(r request) {
 	if r.header().Opcode == opLookup {
-		var out lookupReply
-		status := s.fs.Lookup(nil, r.header(), r.name(), &out.entry)
-		return s.replyToLookup(r, &out, status)
+		s.answerLookup(r)
+		return
 	}
 	var buf []byte
 	if r.payload() <= view.KernelRead {
@@ -67,33 +60,23 @@ func (s *server) answer(r request) (missed bool) {
 	if n, _ := s.protocol.HandleRequest([][]byte{r}, [][]byte{buf}); n > 0 {
 		s.reply(buf[:n])
 	}
-	return false
 }
 
-// answerAtOnce replies to r if it is a lookup that needs no wait.
-func (s *server) answerAtOnce(r request) (missed, answered bool) {
-	var out lookupReply
-	if r.header().Opcode != opLookup || !s.fs.lookupAtOnce(r.header(), r.name(), &out.entry) {
-		return false, false
+// answerLookup goes around go-fuse, which makes garbage for each miss, and keeps
+// one name in the top directory for itself.
+func (s *server) answerLookup(r request) {
+	var out struct {
+		fuse.OutHeader
+		entry fuse.EntryOut
 	}
-	return s.replyToLookup(r, &out, fuse.OK), true
-}
-
-// A lookupReply is made without go-fuse, whose garbage would be most of a miss's
-// cost, and which keeps one name in the top directory for itself.
-type lookupReply struct {
-	fuse.OutHeader
-	entry fuse.EntryOut
-}
-
-func (s *server) replyToLookup(r request, out *lookupReply, status fuse.Status) (missed bool) {
-	length := unsafe.Sizeof(*out)
+	name, _, _ := bytes.Cut(r[unsafe.Sizeof(fuse.InHeader{}):], []byte{0})
+	status := s.fs.Lookup(nil, r.header(), string(name), &out.entry)
+	length := unsafe.Sizeof(out)
 	if !status.Ok() {
 		length = unsafe.Sizeof(out.OutHeader)
 	}
 	out.OutHeader = fuse.OutHeader{Length: uint32(length), Status: -int32(status), Unique: r.header().Unique}
-	s.reply(unsafe.Slice((*byte)(unsafe.Pointer(out)), length))
-	return status.Ok() && out.entry.NodeId == 0
+	s.reply(unsafe.Slice((*byte)(unsafe.Pointer(&out)), length))
 }
 
 func (s *server) reply(message []byte) {

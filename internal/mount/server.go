@@ -15,8 +15,7 @@ const (
 	// maxBackground is so high that no read waits in the kernel, where it would
 	// have no deadline, behind reads that wait for storage.
 	maxBackground = 1 << 14
-	// maxResting is how many workers stay between tasks, since a new goroutine has
-	// to grow its stack again.
+
 	maxResting = 16
 )
 
@@ -25,19 +24,17 @@ const (
 // Waking a thread costs more than most requests do. So one goroutine, the
 // reader, answers each request itself, and passes the reading on to another
 // only when a second request is queued, or its own is long or has to wait.
-// While a rank misses one name after another, a [shadow] takes its requests instead.
 type server struct {
-	fd       int // does not block
+	fd       int
 	fs       *fileSystem
 	protocol *fuse.ProtocolServer
-	shadow   *shadow
 	// inbox and poller belong to the reader.
 	inbox  []byte
 	poller poller
 	// answering is the ID of the request that the reader is busy with, or 0.
 	answering atomic.Uint64
-	// tasks reaches the workers that are resting.
-	tasks   chan func()
+	// turn wakes one of the resting workers.
+	turn    chan struct{}
 	resting atomic.Int32
 	// gone is closed when the file system has been unmounted or aborted.
 	gone chan struct{}
@@ -46,15 +43,8 @@ type server struct {
 // serve starts to answer the requests on fd, which it keeps for good, from
 // root, whose path on storage is top.
 func serve(fd int, root view.Node, top string, o Options) *server {
-	s := newServer(fd, root, top, o)
-	s.start(s.read)
-	return s
-}
-
-func newServer(fd int, root view.Node, top string, o Options) *server {
-	_ = unix.SetNonblock(fd, true) // fails only for a closed descriptor, which ends the reader
-	s := &server{fd: fd, inbox: newInbox(), poller: newPoller(), tasks: make(chan func()), gone: make(chan struct{})}
-	s.fs, s.shadow = newFileSystem(root, top, o, s.relieve), newShadow(s)
+	s := &server{fd: fd, inbox: make([]byte, maxRead+headroom), poller: newPoller(fd), turn: make(chan struct{}), gone: make(chan struct{})}
+	s.fs = newFileSystem(root, top, o, s.relieve)
 	s.protocol = fuse.NewProtocolServer(s.fs, &fuse.MountOptions{
 		MaxWrite:                 maxRead,
 		MaxBackground:            maxBackground,
@@ -67,78 +57,56 @@ func newServer(fd int, root view.Node, top string, o Options) *server {
 		ExtraCapabilities:    fuse.CAP_ASYNC_DIO,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
+	go s.work()
 	return s
 }
 
-func newInbox() []byte { return make([]byte, maxRead+headroom) }
-
-// take returns the next request, or EAGAIN if none is queued.
-func (s *server) take(inbox []byte) (request, error) {
-	for {
-		switch n, err := unix.Read(s.fd, inbox); err { //nolint:errorlint // it is a bare errno
-		case nil:
-			return slices.Clone(inbox[:n]), nil
-		case unix.EINTR, unix.ENOENT: // the request was withdrawn
-		default:
-			return nil, err
+// work takes turns as the reader. A few workers stay between turns, since a new
+// goroutine has to grow its stack again.
+func (s *server) work() {
+	for s.read() {
+		if s.resting.Add(1) > maxResting {
+			s.resting.Add(-1)
+			return
 		}
+		<-s.turn
+		s.resting.Add(-1)
 	}
 }
 
-// queued reports whether there is a request to take, after a wait of so many
-// milliseconds at most, or of any length for -1.
-func (s *server) queued(wait int) bool {
-	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}}, wait)
-	return n > 0
-}
-
-// read is the reader until it is relieved, or the mount ends.
-func (s *server) read() {
+// read is the reader until it is relieved, or returns false at the mount's end.
+func (s *server) read() bool {
 	for {
-		if !s.shadow.makeWay() {
-			s.poller.linger(func() bool { return s.queued(0) })
-		}
-		r, err := s.take(s.inbox)
-		if errors.Is(err, unix.EAGAIN) {
-			s.queued(-1)
+		s.poller.linger()
+		n, err := unix.Read(s.fd, s.inbox)
+		if errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT) {
 			continue
 		}
 		if err != nil {
 			close(s.gone)
-			return
+			return false
 		}
+		r := request(slices.Clone(s.inbox[:n]))
 		id := r.header().Unique
 		s.answering.Store(id)
-		if r.payload() >= longRead || s.queued(0) {
+		if r.payload() >= longRead || queued(s.fd) {
 			s.relieve()
 		}
-		s.shadow.notice(r, s.answer(r))
+		s.answer(r)
 		if !s.answering.CompareAndSwap(id, 0) {
-			return
+			return true
 		}
 	}
 }
 
 // relieve starts a new reader if the present one is busy with a request.
 func (s *server) relieve() {
-	if s.answering.Swap(0) != 0 {
-		s.start(s.read)
+	if s.answering.Swap(0) == 0 {
+		return
 	}
-}
-
-// start gives task to a worker.
-func (s *server) start(task func()) {
 	select {
-	case s.tasks <- task:
+	case s.turn <- struct{}{}:
 	default:
-		go s.work(task)
-	}
-}
-
-func (s *server) work(task func()) {
-	defer s.resting.Add(-1)
-	for task(); s.resting.Add(1) <= maxResting; task() {
-		task = <-s.tasks
-		s.resting.Add(-1)
+		go s.work()
 	}
 }
