@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -97,13 +98,21 @@ func (p *Process) Signal(sig syscall.Signal) {
 	}
 }
 
+// reapEvery bounds the wait for news of a child when SIGCHLD does not come. Linux may
+// give it to a thread that waits in a file system, even in that of the stopped child.
+const reapEvery = time.Second
+
+var changed = make(chan os.Signal, 1)
+
 var adopt = sync.OnceFunc(func() {
 	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) // never fails since Linux 3.4
-	changed := make(chan os.Signal, 1)
 	signal.Notify(changed, syscall.SIGCHLD)
 	go func() {
-		for range changed {
-			reap()
+		for ticks := time.Tick(reapEvery); ; reap() {
+			select {
+			case <-changed:
+			case <-ticks:
+			}
 		}
 	}()
 })

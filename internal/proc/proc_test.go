@@ -3,6 +3,7 @@ package proc
 import (
 	"io"
 	"os"
+	"os/signal"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -62,4 +63,16 @@ func TestBusyProcessIsRunnableAndStoppedOneIsNot(t *testing.T) {
 	p.Signal(syscall.SIGSTOP)
 	<-p.Stops()
 	assert.False(t, p.Runnable())
+}
+
+func TestAStopIsNoticedEvenIfItsSignalIsNot(t *testing.T) {
+	p := shell(t, "exec sleep 600", Command{})
+	signal.Stop(changed)
+	defer signal.Notify(changed, syscall.SIGCHLD)
+	p.Signal(syscall.SIGSTOP)
+	select {
+	case <-p.Stops():
+	case <-time.After(time.Minute):
+		t.Fatal("the stop went unnoticed")
+	}
 }
