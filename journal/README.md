@@ -13,11 +13,13 @@ Entries describe the code as it was when they were written. [The manual](../READ
 | [keepers](keepers.md) | Where does a late rank find an evicted item? |
 | [cache-file](cache-file.md) | How do two processes share a cache with no lock? |
 | [fuse-requests](fuse-requests.md) | What does a FUSE request cost? |
+| [same-core](same-core.md) | Can a miss be answered without waking another core, and safely? |
 | [read-ahead](read-ahead.md) | How far should a node fetch ahead of a reader? |
 | [trail](trail.md) | Should a node fetch the large items that faster nodes have used? |
 | [warming](warming.md) | How is the page cache filled before ranks ask? |
 | [waste](waste.md) | What may a wrong guess cost? |
 | [buffers](buffers.md) | Why are scratch buffers outside the heap? |
+| [memory](memory.md) | Where does a node's memory go? |
 | [wide-trees](wide-trees.md) | Why were 400,000 files slow? |
 | [kernel-lookups](kernel-lookups.md) | Can the kernel answer a saved snapshot's lookups by itself? |
 | [snapshot-files](snapshot-files.md) | How can a snapshot be copied, and replaced under running jobs? |
@@ -32,6 +34,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 | [fault-harness](fault-harness.md) | How are the promises checked under faults, and what broke? |
 | [real-machine-check](real-machine-check.md) | Did the promises hold on 33 machines? |
 | [capped-links](capped-links.md) | How does input fill a capped link, and does compression pay? |
+| [even-trees](even-trees.md) | Why did some machines send more than they received? |
 | [scale](scale.md) | What did each step from 8 machines to 960 show? |
 | [core-review](core-review.md) | What ends each wait, cache and loop in the core? |
 | [real-software](real-software.md) | What did real programs find on the mount? |

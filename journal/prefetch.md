@@ -184,3 +184,37 @@ process, whose live heap is 19, and 60 in the front. Shallower guesses made no d
 
 The counts of 12,050 and 131,100 operations above include [a shortcut](snapshot-proof.md#a-lookup-as-the-proof) that was
 later found unsound and removed. They are again about 14,800 and 134,900.
+
+## Chunks and small items apart
+
+Slow reads of chunks filled the room for guesses, so storage's operations went unused while a large file came in. The queue now counts the two
+apart (aeb9590), an order's chunks are replayed beside its small items (167f16b), and a swept directory's files are pushed when ranks
+enter it (466bc5e). With as many nodes as cores the root could run only one goroutine at a time, and each call to storage held up all else.
+It now runs at least four: `import` on 8 nodes and 8 cores went from about 13 s to 11.
+
+On 32 cores over loopback, where chunks are not slow, these four together changed little. Two runs each, in turn:
+
+| `import`, seconds | before | after |
+|---|---|---|
+| live, 1 node | 8.41, 8.28 | 8.08, 8.31 |
+| live, 16 nodes | 10.48, 9.98 | 10.84, 9.88 |
+| recorded order, 16 nodes | 9.05, 8.95 | 9.10, 8.72 |
+
+Forty minutes later the same launch on 16 nodes took 8.7 to 9.4 s, with or without polling, and with 2 or 8 processors for each process. So the
+machine's own state moves it more than any of these.
+
+## The tail of `stack`, again
+
+Storage is done at 68 s, and ranks at 77 to 79. If the sweep takes k directories for each that a rank waits for, it runs out of work
+while the rank still has some to visit: a twentieth of them for k = 0, and a third for k = 2. That fits the tail. So I held the sweep back, by hand.
+
+| the sweep may start a fetch while | 8,000 files, seconds | 40,000 |
+|---|---|---|
+| as it is (kept) | 15.36, 15.60 | 78.81, 77.09 |
+| under 2 fetches run | 15.20 | 76.25 |
+| under 3 | 15.30 | |
+| under 5 | 15.91 | |
+| under 3 small items, or 2 chunks | 15.03 | 78.03 |
+
+The gain is within the noise, and depths so low would leave storage idle across a real network. In the tail the ranks are busy two thirds of the time
+with their own misses and reads.

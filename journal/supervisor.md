@@ -124,3 +124,12 @@ may write beside what is yet to be pinned. So the start was left alone.
 `waitid` tells that cheaply. The rest is the kernel's freeing of pages, 230 ms a GiB for the mount and 120 for the cache, which now
 overlap. Leaving that to a process that outlives the command would hide it all, but a script that next
 unmounts the disk, or starts another job on it, would find it still in use.
+
+## A signal that never came
+
+An independent check stopped fronts with SIGSTOP while 100 busy loops a core came and went. In 4 of 6 runs one was never resumed, and was killed as hung.
+With idle cores, 103 stops lost none. In each case that was looked into, the supervisor had SIGCHLD pending, and a thread waiting in its `statfs` probe. Linux had given the signal to that thread, and a
+wait for FUSE ends only for a fatal one. So the news that would have ended the wait was behind the wait. Busy cores only make it likely that a probe is out at the moment of the stop.
+
+Blocking signals on the probing thread would mend that one call. But the supervisor and the launcher make other calls on the mount and on storage, so `proc` now also looks
+for news of its children every second.

@@ -78,4 +78,4 @@ nearly all of a miss to be the waking of an idle core, and tried to avoid that. 
 | both pinned to one core | 43 |
 | the same, with the front in the idle class | 37 |
 
-None gained anything, so none was built.
+None gained anything, so none was built. That was the busy machine speaking: [on a quiet one](same-core.md) the last is five times as fast, and unsafe.
