@@ -1,7 +1,7 @@
 # From 8 machines to 960
 
 All runs were on small virtual machines whose traffic goes through tunnels on their own cores, with a round
-trip of 2 to 3 ms. The current figures are in `docs/figures-many-machines.md`. This is what each step showed.
+trip of 1 to 3 ms. The current figures are in `docs/figures-many-machines.md`. This is what each step showed.
 
 ## One tree or several
 
@@ -127,7 +127,7 @@ turn on five groups of ten machines. The machines were the cause.
 The 16 four-core machines were as slow. Half an hour earlier, another 16 had run `import` in 3.3 s warm, 6.2 to 6.6 from a
 snapshot, 9.0 staged, 10.9 live, 10.3 in order and 24 to 30 direct, and `stack` in 24.7 s from a snapshot and 29.3 staged. Their speed
 drifted too. At bfb70f0, live `import` took 17.01, 18.49 and 20.29 s, and 12.08, 18.32 and 16.06 in order. A quarter of an hour later
-84f9729 took 13.6 to 15.5 s live on the same machines, though it needs 14,850 operations and not 12,070. The page has the later runs, since the
+84f9729 took 13.6 to 15.5 s live on the same machines, though it needs 14,850 operations and not 12,070. The later runs are the ones to go by, since the
 shortcut that saved those operations was unsound. Some runs on the 16 overlapped with runs on other machines of the same pool, and one
 staged run of `stack` was lost to a time limit set too short around it.
 
@@ -147,3 +147,33 @@ twice. The file fetched most often was the same in all four runs that had any.
 
 The extra bytes are not new, and are not read-ahead: f9f371c received 30 GB, and the seven nodes that pass little on receive exactly 20. The likely
 cause is that a parent fetches again what it has already evicted, for children that are out of step.
+
+## Before and after even trees
+
+ee212dd and 6974cea were run in turn on the same four-core machines, 16 in one sitting and 64 in another. Runs are in the order taken.
+The last column is what the manual gave until then, from other machines, at bfb70f0, 84f9729 or daba477.
+
+| launch | machines | ee212dd | 6974cea | the figures replaced |
+|---|---|---|---|---|
+| `import`, live | 16 | 9.63, 9.49, 9.45 | 9.86, 9.39, 9.31 | 13.57, 14.29, 15.47; 14.99 on 64 |
+| `import`, snapshot | 16 | 5.94, 5.20, 4.98 | 6.52, 5.79, 4.67 | 9.51, 10.85, 11.27, 11.30 |
+| `stack`, live | 16 | 83.91 | 82.61, 83.12 | 129.33; 120.98 on 64 |
+| `stack`, snapshot | 16 | 21.59, 19.09 | 20.29, 14.66, 18.09, 21.43 | 36.07, 38.41 |
+| `input`, 4 GB | 16 | 15.75, 16.98, 17.41 | 18.39, 16.25, 17.83 | 23.15, 23.98, 26.48 |
+| `input`, 20 GB | 64 | 100.93 | 83.13, 88.17 | 127.38 |
+| GB that its median node received, and the most | | 25.7, 30.3 | 22.1, 22.6; 21.7, 22.5 | 28 to 30 at the median |
+
+Also replaced: `import` took 43 to 70 s direct, 10.8 to 12.3 in order, 8.3 to 8.7 from a snapshot in order, 16.6 to 19.3 staged and
+5.5 to 6.0 warm. `stack` took 47 to 48 s staged. Plain TCP gave the slowest of 16 machines 253 to 281 MB/s, and of 64, 200 to 254.
+Before daba477, 20 GB took 124.58 s (f9f371c), 132.46 and 138.41 (c555272), and 161.68 (84f9729).
+
+- **Only 20 GB on 64 machines shows a gain**: 13 to 18% less time, against one run of the old build. That is the case that
+  [even trees](even-trees.md) and [sending late children to the keepers](keepers.md#a-late-child) were for. Neither build fetched a chunk twice.
+- **The rest of the fall in the manual's figures is not from these commits.** The old build fell as far, and warm disk and plain TCP, which use
+  no treecache, were nearly twice as fast as before.
+- At the median the new build was 11% slower on `import` from a snapshot, and 5% on 4 GB. The runs overlap, and three each cannot settle it.
+- On 4 GB the share of plain TCP fell from 54-68% to 46-54%, and the old build got 48-55%. The median rank is done in 12 to 14 s, and a few
+  machines take up to about 5 s more. They are mostly the same four, whose plain TCP was not the slowest. That was not looked into.
+- The floor is what the slowest machine received. Among the 64, the least that one *sent* was 235 and 237 MB/s, which is about what treecache moved.
+- Direct `import` took 13 s on one machine and 22 and 25 s on two others of the same sitting, so one machine is a poor yardstick. The manual uses the best.
+- The launches of 100 and 960 nodes, and their faults, were not repeated, since no machines could be had.
