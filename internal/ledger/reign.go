@@ -16,6 +16,7 @@ const batchSize = 256 << 10
 type call struct {
 	op
 	done func(error)
+	came int // the reign's tick, for an intent
 }
 
 func (c *call) isIntent() bool { return c.kind == opIntend }
@@ -97,7 +98,7 @@ func (s *seat) endReign() {
 func (r *reign) propose(calls []*call) {
 	for _, c := range calls {
 		if c.kind == opGrant && c.seen > 0 {
-			c.kind = opIntend
+			c.kind, c.came = opIntend, r.now
 		}
 	}
 	r.pack(r.postpone(calls))
@@ -137,11 +138,9 @@ func (r *reign) committed(index uint64, outcomes []error) {
 
 func (r *reign) release() {
 	r.releasePublications()
-	calls := r.dueGrants()
-	if len(r.postponed) > 0 && r.heirsReady() {
-		calls, r.postponed = append(calls, r.postponed...), nil
-	}
-	if len(calls) > 0 {
+	waiting := r.postponed
+	r.postponed = nil
+	if calls := append(r.dueGrants(), r.postpone(waiting)...); len(calls) > 0 {
 		r.pack(calls)
 	}
 }

@@ -23,20 +23,21 @@ func (b base) heirs() []identity {
 	return slices.Sorted(slices.Values(b.voters))
 }
 
-func (r *reign) heirsReady() bool {
-	heirs := r.applied.heirs()
-	return !slices.ContainsFunc(r.members(), func(m member) bool { return slices.Contains(heirs, m.id) && !m.ready() })
+// mayIntend reports whether every heir is there to take c. An item's last fetch is
+// often wanted because of the very crash that has taken heirs away, and a revival
+// would spend it. So for that one, each must have answered since the call came.
+func (r *reign) mayIntend(c *call) bool {
+	heirs, last := r.applied.heirs(), c.seen == MaxFetches-1
+	return !slices.ContainsFunc(r.members(), func(m member) bool {
+		return slices.Contains(heirs, m.id) && (!m.ready() || last && r.now-m.silence <= c.came)
+	})
 }
 
-// postpone sets intents aside while an heir is away, and returns the other calls.
+// postpone sets intents aside while an heir may be away, and returns the other calls.
 // One that waited in the log would be spent if a revival came meanwhile.
-func (r *reign) postpone(calls []*call) []*call {
-	if !slices.ContainsFunc(calls, (*call).isIntent) || r.heirsReady() {
-		return calls
-	}
-	var now []*call
+func (r *reign) postpone(calls []*call) (now []*call) {
 	for _, c := range calls {
-		if c.isIntent() {
+		if c.isIntent() && !r.mayIntend(c) {
 			r.postponed = append(r.postponed, c)
 		} else {
 			now = append(now, c)

@@ -172,3 +172,24 @@ func TestASurvivorCountsARepeatedGrantOfWhichItHoldsOnlyTheIntent(t *testing.T) 
 	s.awaitCalm()
 	require.Equal(t, 2, s.root.core.fetches(idOf(0)))
 }
+
+func TestALastFetchThatIsWantedBecauseMostMembersCrashedIsNotSpentByTheRevival(t *testing.T) {
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		s := runningSim(t, seed, machines(16, 1))
+		for range MaxFetches - 1 {
+			s.fetch(s.root, idOf(0), false)
+			s.run(time.Second)
+		}
+		lost := s.followers()[:3]
+		s.wipe(lost...)
+		s.fetch(s.root, idOf(0), false)
+		s.run(500 * time.Millisecond)
+		s.start(lost...)
+		s.awaitCalm()
+		require.Len(t, s.councils, 2)
+
+		s.fetch(s.root, idOf(0), false)
+		s.run(time.Second)
+		require.Equal(t, MaxFetches, s.fetches[idOf(0)])
+	})
+}

@@ -333,12 +333,12 @@ func (s *sim) checkRevival(n *simNode) {
 func (s *sim) fetch(n *simNode, id item.ID, refund bool) {
 	c := n.core
 	s.on(n, func() {
-		c.propose([]*call{{op{kind: opGrant, id: id, seen: c.fetches(id)}, func(err error) {
+		c.propose([]*call{{op: op{kind: opGrant, id: id, seen: c.fetches(id)}, done: func(err error) {
 			switch {
 			case err != nil:
 			case refund:
 				s.after(0, func() {
-					back := &call{op{kind: opRefund, id: id}, func(error) {}}
+					back := &call{op: op{kind: opRefund, id: id}, done: func(error) {}}
 					s.on(n, func() { n.core.propose([]*call{back, back}) })
 				})
 			default:
@@ -354,7 +354,7 @@ func (s *sim) fetch(n *simNode, id item.ID, refund bool) {
 func (s *sim) publish(n *simNode, id item.ID, size int) {
 	c, value := n.core, bytes.Repeat([]byte{byte(s.random.Uint32())}, size)
 	s.on(n, func() {
-		c.propose([]*call{{op{kind: opPublish, id: id, value: value}, func(err error) {
+		c.propose([]*call{{op: op{kind: opPublish, id: id, value: value}, done: func(err error) {
 			if err != nil {
 				return
 			}
