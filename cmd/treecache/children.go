@@ -33,6 +33,8 @@ func serveAsChild() {
 		}
 	case mountns.EnterCommand:
 		err = enter(dir, rest)
+	case rank.ExecCommand:
+		err = rank.Exec(dir, rest, os.Environ())
 	default:
 		return
 	}

@@ -3,8 +3,8 @@ package proc
 import (
 	"io"
 	"os"
-	"os/signal"
 	"os/exec"
+	"os/signal"
 	"syscall"
 	"testing"
 	"time"

@@ -59,7 +59,9 @@ func (g *Group) Start(dir job.Dir, node, rank int) (*proc.Process, error) {
 	}
 	c := proc.Command{Path: args[0], Args: args, Env: environ, Files: []*os.File{g.null, os.Stdout, os.Stderr}}
 	if args[0] == g.command[0] {
-		c.Path = g.program
+		// The program may be on storage, and this process, which also looks after
+		// the nodes, would be held up for as long as its child's exec waited there.
+		c.Path, c.Args = "/proc/self/exe", append([]string{"treecache", ExecCommand, g.program}, args...)
 	}
 	if rank == 0 {
 		c.Files[0] = os.Stdin

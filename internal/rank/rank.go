@@ -101,6 +101,14 @@ func Become(args, environ []string) error {
 	if err != nil {
 		return err
 	}
+	return Exec(path, args, environ)
+}
+
+// ExecCommand is the subcommand that must call Exec with its arguments.
+const ExecCommand = "exec-rank"
+
+// Exec is Become for a program that has been found at path.
+func Exec(path string, args, environ []string) error {
 	for _, s := range ignored {
 		signal.Ignore(s)
 	}
