@@ -82,5 +82,5 @@ func TestARootWhoseSmallWritesSucceedSpendsNoFetchOnLargeOnes(t *testing.T) {
 	}
 	c.limitWrites(t, 0, unix.RLIM_INFINITY)
 	assert.Eventually(t, func() bool { return read("/large") }, 20*time.Second, 100*time.Millisecond)
-	assert.Equal(t, 1, server.Counts().MostFetches)
+	assert.Equal(t, 1, server.Counts().MostFetches, "%s\n%s", server.Counts().MostFetched, &c.stderr)
 }
