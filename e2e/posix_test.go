@@ -21,7 +21,8 @@ func TestFilesBehaveAsOnPlainDisk(t *testing.T) {
 	writeOddTree(t, disk)
 
 	t.Run("live", func(t *testing.T) {
-		compareWithDisk(t, startCluster(t, 2).prefix(1), disk)
+		// With no path named, this job would list ahead in its siblings, and add to other tests' counts.
+		compareWithDisk(t, startCluster(t, 2, "--path", disk).prefix(1), disk)
 	})
 	t.Run("saved", func(t *testing.T) {
 		treecache(t, "snapshot", "save", disk, "--out", snapshot).ok(t)
