@@ -24,3 +24,6 @@ Of the sizes from 9 to 20,000, 75% get 8, 18% get 7, 6% get 6, and the rest 5 or
 |---|---|---|
 | 24 namespaces, 400 MB in 2 files at 200 Mbit/s, a busy machine | 21.62, 21.65 s | 19.93, 19.93 s |
 | the most that a node sent, in inputs | 1.15 | 1.01 |
+| the same on a quiet machine, 4 GB at 1 Gbit/s with caches of 768 MiB, late children sent to keepers too | 46.31, 46.85, 46.93 s | 40.50, 40.83, 40.97 s |
+
+On 16, where the trees were even already, nothing changed.

@@ -191,3 +191,9 @@ The last one's change (f5b6054) makes the schedule gentler, and leaves the check
 new one. So its next crash came 53 ms after the revival, all five members were lost within 2.2 s, and the job fetched nothing more.
 [The promises](../docs/promises.md#what-stops-a-job) exclude that, so the test asked for more than they give. The limit is real all the same, and the harness no longer
 meets it. In three runs the next crash now came 1.3 to 1.4 s after the revival, and 3.5 s after the first. The first two long runs had the older schedule.
+
+## A second fetch that was another test's
+
+A test of a failing disk counted two fetches in 6 of 25 runs of the whole suite, and in none of 396 alone. I searched the root's retry for a race, and found none. Once the test named the item,
+it was the top directory's listing. A decoy directory showed who else read it: the POSIX test's job named no `--path`, so its root listed ahead through all the temporary directories, and into the other
+test's storage. That job now names its path. The failing test is unchanged but for its message.

@@ -265,3 +265,19 @@ way, and asks none for a directory's attributes.
   second council with empty counts. When the two meet, the one with older news dissolves. A job of
   one node that loses its ledger is the simplest case. Likewise a survivor cannot know that it had been removed, if all who knew have restarted.
 - A grant whose root dies before it reads is spent all the same.
+
+## A last fetch spent by the crash that called for it
+
+The long run's seeds had not drawn the loss of most members. With only such faults, seed 701 gave a healthy node EIO in 2 runs of 9, for a file that storage had served once.
+A first revival counts 1, and the real fetch makes 2. Then most members crashed again, and with them, it seems, the file's keepers. The root wanted the last fetch within 0.2 s, while those members
+still counted as present, and logged its intent. The second revival counted that.
+
+So the two events that I had taken for a rare coincidence have one cause.
+
+| option | verdict |
+|---|---|
+| the former root discounts its own intents | It knows which it never turned into grants, but another member may be the one to revive. |
+| a shorter silence before a member counts as away | Narrows the window, and postpones second fetches for nothing under load. |
+| **before a last fetch, every heir must have answered since it was wanted** | A crash that came first is always seen. It costs up to two heartbeats, on third fetches only. |
+
+A crash of most members in the round trip after that answer can still spend the fetch.

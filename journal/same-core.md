@@ -106,3 +106,8 @@ What stays is a lookup that goes around go-fuse. That also mends one wrong answe
 I had hoped to come near enough to the image to delete it, and with it [its different answers](../docs/mount.md#saved-snapshots-as-images). Even with the shadow, FUSE took 1.5 to 1.8
 times as long. The answers cannot be made the same from the image's side, since EROFS has no change time and computes block counts. From FUSE's
 side it would mean giving every ordinary user false change times, and `fsync`, device numbers and ESTALE would differ even so.
+
+## A cost that I could not settle
+
+With the shadow's build, `import` from a snapshot on 16 nodes took 6.87, 7.49 and 7.57 s against 6.47, 6.50 and 6.78 before, and live 11.58, 12.76 and 13.46 against 11.44, 11.91 and 12.54. Two of its three runs
+had a busy host. Sixteen real machines leaned the same way. Its reader waited in `poll` and not in `read`, which may be why. After the removal the two builds were level: 7.05 to 7.37 s against 7.14 to 8.10.

@@ -133,3 +133,7 @@ wait for FUSE ends only for a fatal one. So the news that would have ended the w
 
 Blocking signals on the probing thread would mend that one call. But the supervisor and the launcher make other calls on the mount and on storage, so `proc` now also looks
 for news of its children every second.
+
+The next check found a second way to the same end, in `local` only: a call took 42 s. A rank's program was on stalled storage, and `proc` holds a lock until a child's `exec` has
+succeeded. To drop the lock would not have done, since Go forks with `vfork`, and that thread holds up the collector's next pause too. Ranks now start as this program, which then becomes
+the command. The same script then had its answer within a second. A program that cannot be run is now reported by each rank.
