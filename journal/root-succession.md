@@ -281,3 +281,4 @@ So the two events that I had taken for a rare coincidence have one cause.
 | **before a last fetch, every heir must have answered since it was wanted** | A crash that came first is always seen. It costs up to two heartbeats, on third fetches only. |
 
 A crash of most members in the round trip after that answer can still spend the fetch.
+With the change, 45 runs of that seed had no error. Without it, 1 of 16 more did.

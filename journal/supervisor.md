@@ -137,3 +137,6 @@ for news of its children every second.
 The next check found a second way to the same end, in `local` only: a call took 42 s. A rank's program was on stalled storage, and `proc` holds a lock until a child's `exec` has
 succeeded. To drop the lock would not have done, since Go forks with `vfork`, and that thread holds up the collector's next pause too. Ranks now start as this program, which then becomes
 the command. The same script then had its answer within a second. A program that cannot be run is now reported by each rank.
+
+That left two things. The call still takes 42 s if this program is itself on the stalled storage, which is now a stated limit. And 1 rank of 40,000 outlived a killed `local`: Go may
+`exec` from any thread, and only the first has the parent-death signal. With the first thread locked, none did, though so rare an event proves little.
