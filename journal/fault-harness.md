@@ -194,6 +194,6 @@ meets it. In three runs the next crash now came 1.3 to 1.4 s after the revival, 
 
 ## A second fetch that was another test's
 
-A test of a failing disk counted two fetches in 6 of 25 runs of the whole suite, and in none of 396 alone. I searched the root's retry for a race, and found none. Once the test named the item,
+A test of a failing disk counted two fetches in 7 of 26 runs of the whole suite, and in none of 396 alone. I searched the root's retry for a race, and found none. Once the test named the item,
 it was the top directory's listing. A decoy directory showed who else read it: the POSIX test's job named no `--path`, so its root listed ahead through all the temporary directories, and into the other
 test's storage. That job now names its path. The failing test is unchanged but for its message.

@@ -37,7 +37,10 @@ func (s *farStub) Lookup(ctx context.Context, name string) (view.Node, error) {
 	overdue := ctx.Done()
 	s.waiting <- true
 	select {
-	case <-s.arrive:
+	case found := <-s.arrive:
+		if !found {
+			return nil, item.ErrMissing
+		}
 		return &stub{}, nil
 	case <-overdue:
 		return nil, ctx.Err()
@@ -79,8 +82,9 @@ func TestARequestThatWaitsHoldsUpNoOther(t *testing.T) {
 		<-k.waiting
 		k.ask(id+2, "near")
 		k.expect(id+2, true)
-		k.arrive <- true
-		k.expect(id, true)
+		found := id%8 == 2
+		k.arrive <- found
+		k.expect(id, found)
 	}
 }
 
