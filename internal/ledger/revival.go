@@ -23,21 +23,29 @@ func (b base) heirs() []identity {
 	return slices.Sorted(slices.Values(b.voters))
 }
 
+// heirs describes the heirs as the root sees them.
+func (r *reign) heirs() roster {
+	ids := r.applied.heirs()
+	return slices.DeleteFunc(r.members(), func(m member) bool { return !slices.Contains(ids, m.id) })
+}
+
 // mayIntend reports whether every heir is there to take c. An item's last fetch is
 // often wanted because of the very crash that has taken heirs away, and a revival
 // would spend it. So for that one, each must have answered since the call came.
-func (r *reign) mayIntend(c *call) bool {
-	heirs, last := r.applied.heirs(), c.seen == MaxFetches-1
-	return !slices.ContainsFunc(r.members(), func(m member) bool {
-		return slices.Contains(heirs, m.id) && (!m.ready() || last && r.now-m.silence <= c.came)
-	})
+func (r *reign) mayIntend(c *call, heirs roster) bool {
+	last := c.seen == MaxFetches-1
+	return !slices.ContainsFunc(heirs, func(m member) bool { return !m.ready() || last && r.now-m.silence <= c.came })
 }
 
 // postpone sets intents aside while an heir may be away, and returns the other calls.
 // One that waited in the log would be spent if a revival came meanwhile.
 func (r *reign) postpone(calls []*call) (now []*call) {
+	if !slices.ContainsFunc(calls, (*call).isIntent) {
+		return calls
+	}
+	heirs := r.heirs()
 	for _, c := range calls {
-		if c.isIntent() && !r.mayIntend(c) {
+		if c.isIntent() && !r.mayIntend(c, heirs) {
 			r.postponed = append(r.postponed, c)
 		} else {
 			now = append(now, c)
@@ -51,11 +59,9 @@ func (r *reign) dueGrants() (grants []*call) {
 	if len(r.intents) == 0 {
 		return nil
 	}
-	heirs, everywhere := r.applied.heirs(), uint64(math.MaxUint64)
-	for _, m := range r.members() {
-		if slices.Contains(heirs, m.id) {
-			everywhere = min(everywhere, m.match)
-		}
+	everywhere := uint64(math.MaxUint64)
+	for _, m := range r.heirs() {
+		everywhere = min(everywhere, m.match)
 	}
 	grants, r.intents = takeUpTo(everywhere, r.intents)
 	for _, c := range grants {
