@@ -45,7 +45,7 @@ func NewGroup(command []string, size int) (*Group, error) {
 		copied: make(chan struct{}),
 		turns:  make(chan struct{}, runtime.GOMAXPROCS(0)),
 		stdout: &sink{writing: writing, to: os.Stdout},
-		stderr: &sink{writing: writing, to: os.Stderr},
+		stderr: &sink{writing: writing, to: os.Stderr, refrain: []byte("treecache: " + cannotRun(command[0]))},
 	}, nil
 }
 

@@ -4,17 +4,23 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"slices"
 	"sync"
 )
 
 // maxLine is the longest line that is sure to be passed on in one piece.
 const maxLine = 1 << 20
 
-// A sink merges many ranks' output into one stream, and changes no byte of it.
+// A sink merges many ranks' output into one stream, and changes no byte of the command's.
 type sink struct {
-	writing *sync.Mutex // guards to and err
+	// refrain, if set, starts what this program says in each rank that cannot
+	// become the command. Each reason is passed on once.
+	refrain []byte
+
+	writing *sync.Mutex // guards the rest
 	to      io.Writer
-	err     error // the first failure to write
+	err     error    // the first failure to write
+	said    []string // the lines that began with refrain
 }
 
 // copyLines passes on r's lines, each whole, until r ends or writing fails.
@@ -30,6 +36,12 @@ func (s *sink) copyLines(r io.Reader) {
 func (s *sink) write(p []byte) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	if s.refrain != nil && bytes.HasPrefix(p, s.refrain) {
+		if slices.Contains(s.said, string(p)) {
+			return s.err
+		}
+		s.said = append(s.said, string(p))
+	}
 	if s.err == nil {
 		_, s.err = s.to.Write(p)
 	}

@@ -31,3 +31,12 @@ func TestOutputWithNoLinesLosesNoByte(t *testing.T) {
 	s.copyLines(bytes.NewReader(want))
 	assert.True(t, bytes.Equal(want, got.Bytes()))
 }
+
+func TestEachReasonNotToStartIsGivenOnce(t *testing.T) {
+	var got writes
+	s := &sink{writing: new(sync.Mutex), to: &got, refrain: []byte("cannot: ")}
+	for _, output := range []string{"cannot: a\n", "same\n", "cannot: b\n", "cannot: a\n", "same\n"} {
+		s.copyLines(strings.NewReader(output))
+	}
+	assert.Equal(t, writes{"cannot: a\n", "same\n", "cannot: b\n", "same\n"}, got)
+}

@@ -35,7 +35,9 @@ type StartError struct {
 	Err     error
 }
 
-func (e *StartError) Error() string { return fmt.Sprintf("cannot run %q: %v", e.Command, e.Err) }
+func (e *StartError) Error() string { return fmt.Sprint(cannotRun(e.Command), e.Err) }
+
+func cannotRun(command string) string { return fmt.Sprintf("cannot run %q: ", command) }
 
 // Code returns the exit status that a shell gives for e.
 func (e *StartError) Code() int {
