@@ -136,7 +136,42 @@ for news of its children every second.
 
 The next check found a second way to the same end, in `local` only: a call took 42 s. A rank's program was on stalled storage, and `proc` holds a lock until a child's `exec` has
 succeeded. To drop the lock would not have done, since Go forks with `vfork`, and that thread holds up the collector's next pause too. Ranks now start as this program, which then becomes
-the command. The same script then had its answer within a second. A program that cannot be run is now reported by each rank.
+the command. The same script then had its answer within a second.
 
-That left two things. The call still takes 42 s if this program is itself on the stalled storage, which is now a stated limit. And 1 rank of 40,000 outlived a killed `local`: Go may
+That left two things. The call still took 42 s if this program was itself on the stalled storage ([below](#a-program-on-stalled-storage)). And 1 rank of 40,000 outlived a killed `local`: Go may
 `exec` from any thread, and only the first has the parent-death signal. With the first thread locked, none did, though so rare an event proves little.
+
+## A program on stalled storage
+
+Users keep programs in their NFS home. With `local` or `node` run from the stand-in, a stall, and then a killed cache process, a read
+of a file on healthy storage got EIO after 25 s: the replacement's `exec` was waiting. A page fault can hold up any of the processes likewise.
+
+| option | verdict |
+|---|---|
+| lock the program's pages in memory | The usual limit is 8 MiB, and `exec` still asks storage about the file. |
+| a copy in the state directory | That may be `noexec` or full, which `local` and `node` allow today, and a killed job would leave the copy. |
+| a copy for the children only | The supervisor's own page faults remain. |
+| copy only if the file is not on a local disk | It saves the cost below, but an overlay or a loop device hides what lies under it, and the tests would seldom take that path. |
+| **always `exec` a copy in a memfd** | Built. It has no name to clean up, and the process ID, descriptors and arguments stay. Children get it through `/proc/self/exe`. |
+
+The `exec` comes before signals are caught, and from the first thread, so `nohup` and a parent-death signal still hold. A system that forbids
+it gets a warning: to refuse would stop jobs whose program is on a local disk. `--in-place` ranks still pass through the original file, as
+`treecache exec` does, since `nsenter` needs a path. That holds up only a rank that has not started.
+
+I expected the copy to read far more from storage than page faults do. But readahead was already bringing 12.7 MB of a 13.8 MB program. The first
+version copied the whole file, which for a build with debugging tables is 20 MB and took 229 reads against 187. Now it stops after the last segment.
+
+| one `node` with one node, on four cores of a busy machine | release build: before | after | plain `go build`: before | after |
+|---|---|---|---|---|
+| storage operations from start to end, readahead of 128 KiB, 2 or 3 runs | 212 to 213 | 198 to 202 | 208 to 225 | 199 to 200 |
+| the same, readahead of 1 MiB | 67 | 68 | 62 | 70 |
+| ms until ready, from local disk, median of 20 | 22 | 34 | 22 | 33 |
+| ms for `local --nodes 4 -- true`, likewise | 160 | 169 | 153 | 177 |
+
+The processes map the same 12 MB as before. But it is now part of a 14 MB copy that the kernel cannot drop, and that two jobs on a machine do not share.
+
+## Saying once that a command cannot run
+
+Each rank finds that out for itself, so 1,024 ranks said it 1,024 times. A pipe for such news would have taken a descriptor number that the
+user may be passing to ranks. Trying one rank first would make all wait for it. And ending the job at the first failure would let one node's dead
+mount end healthy ranks. The supervisor already carries ranks' standard error, so it drops repeats of that one line. With `--in-place` too.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"runtime"
 
 	"kestrel.example/treecache/internal/front"
 	"kestrel.example/treecache/internal/host"
@@ -13,14 +12,6 @@ import (
 	"kestrel.example/treecache/internal/node"
 	"kestrel.example/treecache/internal/rank"
 )
-
-// Only the first thread has the signal that ends a rank with its parent, so the
-// exec must come from that one.
-func init() {
-	if len(os.Args) > 1 && (os.Args[1] == rank.ExecCommand || os.Args[1] == mountns.EnterCommand) {
-		runtime.LockOSThread()
-	}
-}
 
 // serveAsChild does not return if this is one of the ways in which treecache runs
 // itself. It comes before main catches signals, which would add to the threads of

@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"kestrel.example/treecache/internal/host"
 )
 
 var rootCommand = &cobra.Command{
@@ -25,8 +28,19 @@ type exitStatus int
 
 func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
 
+// Only the first thread has the signal that ends a process with its parent, so an
+// exec must come from that one. A node's processes make none, and are spared the
+// further thread that a lock costs.
+func init() {
+	if len(os.Args) > 1 && os.Args[1] != host.CacheCommand && os.Args[1] != host.FrontCommand {
+		runtime.LockOSThread()
+	}
+}
+
 func main() {
 	serveAsChild()
+	leaveStorage()
+	runtime.UnlockOSThread()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	err := rootCommand.ExecuteContext(ctx)
 	stop()

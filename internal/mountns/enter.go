@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/resident"
 )
 
 // EnterCommand is the subcommand that must call Enter with its arguments.
@@ -33,7 +34,7 @@ func Wrap(dir job.Dir, command, environ []string) (wrapped, env []string, err er
 	if err != nil {
 		return nil, nil, fmt.Errorf("--in-place needs nsenter, from util-linux: %w", err)
 	}
-	self, err := os.Executable()
+	self, err := resident.Executable()
 	if err != nil {
 		return nil, nil, err
 	}

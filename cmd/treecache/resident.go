@@ -1,0 +1,19 @@
+package main
+
+import (
+	"os"
+
+	"kestrel.example/treecache/internal/resident"
+)
+
+// leaveStorage moves the commands that supervise nodes into memory. An agent
+// has no need, since its launcher has put it on the machine's own disk.
+func leaveStorage() {
+	c, _, err := rootCommand.Find(os.Args[1:])
+	if err != nil || c.Name() != "local" && c.Name() != "node" {
+		return
+	}
+	if err := resident.Become(); err != nil {
+		notify("cannot run from a copy in memory (%v); keep this program on the machine's own disk, or reads may stall with its storage", err)
+	}
+}

@@ -1,0 +1,88 @@
+// Package resident moves this program into memory.
+//
+// A process whose file is on storage waits there at each page fault, and whenever
+// it starts itself again. A supervisor and its nodes must go on when storage stalls.
+package resident
+
+import (
+	"debug/elf"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// originVariable tells the copy that it is one, and of which file.
+const originVariable = "TREECACHE_COPY_OF"
+
+// origin is that file, or "" if this is no copy.
+var origin string
+
+// Become starts this program afresh from a copy in memory, as the same process
+// with the same arguments. It returns nil in the copy. Call it on the first thread,
+// before reading input or catching signals.
+func Become() error {
+	if origin = os.Getenv(originVariable); origin != "" {
+		_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) // or top shows a number
+		return os.Unsetenv(originVariable)
+	}
+	path, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	memory, err := newMemoryFile()
+	if err != nil {
+		return err
+	}
+	defer memory.Close()
+	if err := copyProgram(memory); err != nil {
+		return err
+	}
+	environ := append([]string{originVariable + "=" + path}, os.Environ()...)
+	return os.NewSyscallError("exec", syscall.Exec(fmt.Sprint("/proc/self/fd/", memory.Fd()), os.Args, environ))
+}
+
+func newMemoryFile() (*os.File, error) {
+	const name = "treecache"
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_EXEC)
+	if errors.Is(err, unix.EINVAL) { // before Linux 6.3 there is no such flag, and no need of it
+		fd, err = unix.MemfdCreate(name, unix.MFD_CLOEXEC)
+	}
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	return os.NewFile(uintptr(fd), name), nil
+}
+
+// copyProgram writes as much of this program's file as the kernel loads. The
+// debugging tables that follow would be half as much again to read from storage.
+func copyProgram(to io.Writer) error {
+	file, err := os.Open("/proc/self/exe")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	program, err := elf.NewFile(file)
+	if err != nil {
+		return err
+	}
+	var end uint64
+	for _, segment := range program.Progs {
+		end = max(end, segment.Off+segment.Filesz)
+	}
+	_, err = io.CopyN(to, file, int64(end))
+	return err
+}
+
+// Executable returns a path by which other programs can run this one. A copy has
+// none, so it gives its original's.
+func Executable() (string, error) {
+	if origin != "" {
+		return origin, nil
+	}
+	return os.Executable()
+}
