@@ -62,13 +62,20 @@ func (s *server) answer(r request) {
 	}
 }
 
+// A lookupReply is the whole message that answers a lookup.
+type lookupReply struct {
+	fuse.OutHeader
+	entry fuse.EntryOut
+}
+
+func (r *lookupReply) bytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(r)), unsafe.Sizeof(*r))
+}
+
 // answerLookup goes around go-fuse, which makes garbage for each miss, and keeps
 // one name in the top directory for itself.
 func (s *server) answerLookup(r request) {
-	var out struct {
-		fuse.OutHeader
-		entry fuse.EntryOut
-	}
+	var out lookupReply
 	name, _, _ := bytes.Cut(r[unsafe.Sizeof(fuse.InHeader{}):], []byte{0})
 	status := s.fs.Lookup(nil, r.header(), string(name), &out.entry)
 	length := unsafe.Sizeof(out)
@@ -76,7 +83,7 @@ func (s *server) answerLookup(r request) {
 		length = unsafe.Sizeof(out.OutHeader)
 	}
 	out.OutHeader = fuse.OutHeader{Length: uint32(length), Status: -int32(status), Unique: r.header().Unique}
-	s.reply(unsafe.Slice((*byte)(unsafe.Pointer(&out)), length))
+	s.reply(out.bytes()[:length])
 }
 
 func (s *server) reply(message []byte) {

@@ -64,11 +64,8 @@ func (k *kernel) ask(id uint64, name string) {
 
 // expect takes the next reply, which must be to the given request.
 func (k *kernel) expect(id uint64, found bool) {
-	var reply struct {
-		fuse.OutHeader
-		entry fuse.EntryOut
-	}
-	_, err := unix.Read(k.fd, unsafe.Slice((*byte)(unsafe.Pointer(&reply)), unsafe.Sizeof(reply)))
+	var reply lookupReply
+	_, err := unix.Read(k.fd, reply.bytes())
 	require.NoError(k, err)
 	require.Equal(k, id, reply.Unique)
 	require.Zero(k, reply.Status)
