@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -22,7 +21,11 @@ func TestFilesBehaveAsOnPlainDisk(t *testing.T) {
 
 	t.Run("live", func(t *testing.T) {
 		// With no path named, this job would list ahead in its siblings, and add to other tests' counts.
-		compareWithDisk(t, startCluster(t, 2, "--path", disk).prefix(1), disk)
+		prefix := startCluster(t, 2, "--path", disk).prefix(1)
+		compareWithDisk(t, prefix, disk)
+		t.Run("bookkeeping", func(t *testing.T) {
+			assert.Equal(t, eachPath(bookkeeping)(t, disk), eachPath(bookkeeping)(t, prefix+disk))
+		})
 	})
 	t.Run("saved", func(t *testing.T) {
 		treecache(t, "snapshot", "save", disk, "--out", snapshot).ok(t)
@@ -41,34 +44,13 @@ func TestASavedSnapshotFallsBackToFUSE(t *testing.T) {
 	out := startProgram(t, "unshare", "--user", "--map-root-user", "--mount",
 		os.Args[0], "-test.v", "-test.run=TestFilesBehaveAsOnPlainDisk/saved").wait(t)
 	require.Zero(t, out.code, out.stdout+out.stderr)
-	assert.Contains(t, out.stdout, "--- PASS: TestFilesBehaveAsOnPlainDisk/saved/"+bookkeepingCheck+" ")
-}
-
-// mayUseImages reports whether this process could mount EROFS on a loop device.
-func mayUseImages(t *testing.T) bool {
-	users, err := os.ReadFile("/proc/self/uid_map")
-	require.NoError(t, err)
-	config, err := unix.Fsopen("erofs", unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(config)
-	return strings.Contains(string(users), "4294967295") && unix.Access("/dev/loop-control", unix.W_OK) == nil
-}
-
-func isImage(t *testing.T, dir string) bool {
-	var st unix.Statfs_t
-	require.NoError(t, unix.Statfs(dir, &st))
-	return st.Type == unix.EROFS_SUPER_MAGIC_V1
+	assert.Contains(t, out.stdout, "--- PASS: TestFilesBehaveAsOnPlainDisk/saved/attributes ")
 }
 
 // compareWithDisk runs every check on the odd tree at disk, as seen through prefix.
 func compareWithDisk(t *testing.T, prefix, disk string) {
 	top := prefix + disk
 	for _, name := range slices.Sorted(maps.Keys(posixChecks)) {
-		if name == bookkeepingCheck && isImage(t, top) {
-			continue
-		}
 		var want []string
 		t.Run(name+" on disk", func(t *testing.T) { want = posixChecks[name](t, disk) })
 		t.Run(name, func(t *testing.T) { assert.Equal(t, want, posixChecks[name](t, top)) })

@@ -19,7 +19,7 @@ import (
 const crowdSize = 100_000
 
 // oddNames are legal, but trip programs up.
-var oddNames = []string{"\xff\xfe not UTF-8", "new\nline", "-dash", "a,b:c\\d", "é", "e\u0301", "...", ".wh.hidden", "+", strings.Repeat("n", unix.NAME_MAX)}
+var oddNames = []string{"\xff\xfe not UTF-8", "new\nline", "-dash", "a,b:c\\d", "é", "e\u0301", "...", ".-", ".wh.hidden", "+", strings.Repeat("n", unix.NAME_MAX)}
 
 // writeOddTree fills top with every kind of thing that the POSIX checks look at.
 func writeOddTree(t *testing.T, top string) {
@@ -67,6 +67,7 @@ func writeOddTree(t *testing.T, top string) {
 	}
 	require.NoError(t, os.Symlink(at("plain"), at("absolute/link")))
 	require.NoError(t, unix.Mkfifo(at("fifo"), 0o644))
+	require.NoError(t, unix.Mknod(at("socket"), unix.S_IFSOCK|0o644, 0))
 	require.NoError(t, os.Mkdir(at("empty"), 0o755))
 
 	program, err := os.ReadFile("/bin/echo")

@@ -114,8 +114,7 @@ func TestUnchangedFilesOutliveTheirSnapshot(t *testing.T) {
 	p.write(t, "changed", 202, 8<<20)
 
 	_, err := os.ReadFile(dir + "/changed")
-	assert.Error(t, err)
-	assert.NotErrorIs(t, err, syscall.ENOENT)
+	assert.ErrorIs(t, err, syscall.EIO)
 	delete(p.content, "changed")
 	requireFiles(t, dir, p.content)
 }

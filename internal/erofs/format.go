@@ -10,8 +10,9 @@ import (
 // The on-disk format, from fs/erofs/erofs_fs.h in Linux. Only uncompressed
 // files in whole blocks are used, which every kernel with EROFS reads.
 const (
-	blockBits = 12
-	blockSize = 1 << blockBits
+	blockBits  = 12
+	blockSize  = 1 << blockBits
+	sectorSize = 512 // the unit of st_blocks
 
 	superOffset = 1024
 	magic       = 0xE0F5E1E2
@@ -23,17 +24,14 @@ const (
 
 var le = binary.LittleEndian
 
-// nid returns the number of the inode in a slot. The table starts at block 1.
-func nid(slot uint32) uint64 { return (blockSize + uint64(slot)*inodeSize) / nidUnit }
-
 func blocksFor(size int64) int64 { return (size + blockSize - 1) / blockSize }
 
 // putSuper writes the superblock into block 0.
-func putSuper(block []byte, inodes int, blocks uint32) {
+func putSuper(block []byte, top uint16, inodes int, blocks uint32) {
 	b := block[superOffset:]
 	le.PutUint32(b[0:], magic)
 	b[12] = blockBits
-	le.PutUint16(b[14:], uint16(nid(0)))
+	le.PutUint16(b[14:], top)
 	le.PutUint64(b[16:], uint64(inodes))
 	le.PutUint32(b[36:], blocks)
 }
@@ -55,13 +53,6 @@ func putInode(b []byte, e item.Entry, block uint32) {
 	le.PutUint32(b[44:], e.Nlink)
 }
 
-// A dirent is one name in a directory.
-type dirent struct {
-	name string
-	slot uint32
-	kind uint8 // d_type
-}
-
 // fileTypes maps d_type to a dirent's file type.
 var fileTypes = map[uint8]uint8{
 	syscall.DT_REG: 1, syscall.DT_DIR: 2, syscall.DT_CHR: 3, syscall.DT_BLK: 4,
@@ -69,13 +60,13 @@ var fileTypes = map[uint8]uint8{
 }
 
 // putDirents writes one block of a directory: fixed parts, then names.
-func putDirents(block []byte, dirents []dirent) {
+func putDirents(block []byte, dirents []item.Name) {
 	at := len(dirents) * direntSize
 	for i, d := range dirents {
 		b := block[i*direntSize:]
-		le.PutUint64(b[0:], nid(d.slot))
+		le.PutUint64(b[0:], d.Ino)
 		le.PutUint16(b[8:], uint16(at))
-		b[10] = fileTypes[d.kind]
-		at += copy(block[at:], d.name)
+		b[10] = fileTypes[d.Type]
+		at += copy(block[at:], d.Name)
 	}
 }

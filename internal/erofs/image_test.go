@@ -27,12 +27,25 @@ type fake struct {
 	err      error
 }
 
+// made counts the fakes, to give each a place of its own.
+var made int
+
+func shown(e item.Entry) item.Entry {
+	made++
+	return Shown(e, made%10_000)
+}
+
 func dir(children map[string]*fake) *fake {
-	return &fake{entry: item.Entry{Mode: syscall.S_IFDIR}, children: children}
+	size := DirectorySize(func(yield func(int) bool) {
+		for _, name := range slices.Sorted(maps.Keys(children)) {
+			yield(len(name))
+		}
+	})
+	return &fake{entry: shown(item.Entry{Mode: syscall.S_IFDIR, Size: size}), children: children}
 }
 
 func file(content string) *fake {
-	return &fake{entry: item.Entry{Mode: syscall.S_IFREG, Size: int64(len(content))}, content: content}
+	return &fake{entry: shown(item.Entry{Mode: syscall.S_IFREG, Size: int64(len(content))}), content: content}
 }
 
 func (f *fake) Entry() item.Entry { return f.entry }
@@ -43,7 +56,7 @@ func (f *fake) Lookup(_ context.Context, name string) (view.Node, error) {
 
 func (f *fake) List(context.Context) (l item.Listing, _ error) {
 	for _, name := range slices.Sorted(maps.Keys(f.children)) {
-		l = append(l, item.Name{Name: name})
+		l = append(l, item.Name{Name: name, Ino: f.children[name].entry.Ino})
 	}
 	return l, f.err
 }
@@ -53,12 +66,17 @@ func (f *fake) ReadAt(_ context.Context, p []byte, off int64) error {
 	return f.err
 }
 
+func layOut(t *testing.T, tree *fake) (*Image, error) {
+	return New(t.Context(), tree, tree.entry, func(link item.Entry) string { return link.Target })
+}
+
 // render returns the whole image of tree, read over bytes that are not zero.
-func render(t *testing.T, tree *fake) ([]byte, error) {
-	im, err := New(t.Context(), tree, nil)
+func render(t *testing.T, tree *fake) []byte {
+	im, err := layOut(t, tree)
 	require.NoError(t, err)
 	image := bytes.Repeat([]byte{0xff}, int(im.Size()))
-	return image, im.ReadAt(t.Context(), image, 0)
+	require.NoError(t, im.ReadAt(t.Context(), image, 0))
+	return image
 }
 
 func contentOf(image []byte, nid uint64) []byte {
@@ -87,13 +105,16 @@ func TestDirectoriesAreInByteOrderWithTheirDots(t *testing.T) {
 	for i := range 1000 {
 		many = append(many, fmt.Sprint(strings.Repeat("x", i%250), i))
 	}
-	for _, names := range [][]string{nil, {"+"}, {".-"}, {"a"}, many} {
+	var early []string // so that the dots are in a later block
+	for _, name := range many {
+		early = append(early, "-"+name)
+	}
+	for _, names := range [][]string{nil, {"+"}, {".-"}, {"a"}, many, early, slices.Concat(early, many)} {
 		children := map[string]*fake{}
 		for _, name := range names {
 			children[name] = file(strings.Repeat(name, 30))
 		}
-		image, err := render(t, dir(children))
-		require.NoError(t, err)
+		image := render(t, dir(children))
 		got, nids := rootNames(image)
 		require.Equal(t, slices.Sorted(slices.Values(append([]string{".", ".."}, names...))), got)
 		for _, name := range names {
@@ -104,9 +125,7 @@ func TestDirectoriesAreInByteOrderWithTheirDots(t *testing.T) {
 
 func TestHardLinksShareAnInode(t *testing.T) {
 	linked, other := file("one"), file("two")
-	linked.entry.Nlink, other.entry.Nlink, other.entry.Volume = 2, 2, 1
-	image, err := render(t, dir(map[string]*fake{"a": linked, "b": linked, "c": other}))
-	require.NoError(t, err)
+	image := render(t, dir(map[string]*fake{"a": linked, "b": linked, "c": other}))
 	_, nids := rootNames(image)
 	assert.Equal(t, nids["a"], nids["b"])
 	assert.Equal(t, "two", string(contentOf(image, nids["c"])))
@@ -114,16 +133,26 @@ func TestHardLinksShareAnInode(t *testing.T) {
 
 func TestAFailedReadNamesItsFile(t *testing.T) {
 	broken := file("x")
+	im, err := layOut(t, dir(map[string]*fake{"d": dir(map[string]*fake{"f": broken})}))
+	require.NoError(t, err)
 	broken.err = syscall.EIO
-	_, err := render(t, dir(map[string]*fake{"d": dir(map[string]*fake{"f": broken})}))
+	err = im.ReadAt(t.Context(), make([]byte, im.Size()), 0)
 	assert.ErrorContains(t, err, `"./d/f"`)
 }
 
-func TestATreeWithUnknownNamesHasNoImage(t *testing.T) {
-	closed, byName := dir(nil), dir(nil)
-	closed.err, byName.entry.ByName = syscall.EACCES, true
-	for _, sub := range []*fake{closed, byName} {
-		_, err := New(t.Context(), dir(map[string]*fake{"sub": sub}), nil)
-		assert.Error(t, err)
+func TestATreeThatAnImageWouldShowOtherwiseHasNone(t *testing.T) {
+	for what, spoil := range map[string]func(d, f *fake){
+		"closed directory": func(d, _ *fake) { d.err = syscall.EACCES },
+		"unknown names":    func(d, _ *fake) { d.entry.ByName = true },
+		"another size":     func(d, _ *fake) { d.entry.Size += blockSize },
+		"closed file":      func(_, f *fake) { f.err = syscall.EACCES },
+		"live file":        func(_, f *fake) { f.entry.Volume = 1 },
+		"overlong link":    func(_, f *fake) { f.entry.Mode, f.entry.Target = syscall.S_IFLNK, strings.Repeat("x", 4096) },
+	} {
+		f := file("x")
+		d := dir(map[string]*fake{"f": f})
+		spoil(d, f)
+		_, err := layOut(t, dir(map[string]*fake{"d": d}))
+		assert.ErrorContains(t, err, `"./d`, what)
 	}
 }

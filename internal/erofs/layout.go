@@ -12,7 +12,8 @@ import (
 	"fmt"
 	"math"
 	"sort"
-	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
@@ -21,18 +22,23 @@ import (
 // An Image is the EROFS image of a tree. It is safe for concurrent use.
 type Image struct {
 	target func(link item.Entry) string
+	// above is the directory that holds the tree.
+	above item.Entry
 	// slots has every name, breadth first from the top, so that a directory's
 	// children are consecutive.
-	slots  []slot
-	dirs   map[uint32]*directory // by slot
+	slots []slot
+	dirs  map[uint32]*directory // by slot
+	// table has, for each place in the table of inodes, the slot of that
+	// inode's first name, or vacant.
+	table  []uint32
 	blocks uint32
 }
 
-// A slot is a name's place in the table of inodes.
+const vacant = math.MaxUint32
+
+// A slot is one name in the tree.
 type slot struct {
 	parent uint32
-	// inode is the slot of the file's first name, which is mostly this one.
-	inode uint32
 	// block is where the content starts, after the table. It ends at the next slot's.
 	block uint32
 }
@@ -41,17 +47,19 @@ type directory struct {
 	node    view.Node
 	listing item.Listing
 	first   uint32 // the slot of listing[0]
-	// pages says which dirent starts each block, and then how many there are.
-	pages []int
+	breaks  []int  // see blockBreaks
 }
 
-// New lays out the image of tree, in which a symlink leads to target(link).
+// New lays out the image of tree, which is in the directory above, and in which
+// a symlink leads to target(link). The tree's entries must come from Shown.
 //
-// An image answers every lookup from its listings, so New fails for a tree with
-// any name or listing that it cannot have.
-func New(ctx context.Context, tree view.Node, target func(link item.Entry) string) (*Image, error) {
-	im := &Image{target: target, slots: []slot{{}}, dirs: map[uint32]*directory{}}
-	firstNames := map[[2]uint64]uint32{}
+// New fails unless the image would give all the answers that the tree gives. So
+// it fails for a tree with any name, listing or content that it cannot have.
+func New(ctx context.Context, tree view.Node, above item.Entry, target func(link item.Entry) string) (*Image, error) {
+	if tree.Entry().Ino > math.MaxUint16 {
+		return nil, errors.New("the top's inode number has more than 16 bits")
+	}
+	im := &Image{target: target, above: above, slots: []slot{{}}, dirs: map[uint32]*directory{}}
 	var blocks int64
 	for i := uint32(0); int(i) < len(im.slots); i++ {
 		node, err := tree, error(nil)
@@ -60,21 +68,12 @@ func New(ctx context.Context, tree view.Node, target func(link item.Entry) strin
 				return nil, err
 			}
 		}
-		im.slots[i].inode, im.slots[i].block = i, uint32(blocks)
-		e := node.Entry()
-		if e.IsDir() {
-			if err := im.addDirectory(ctx, i, node); err != nil {
-				return nil, err
-			}
-		} else if e.Nlink > 1 {
-			id := [2]uint64{e.Volume, e.Ino}
-			if first, ok := firstNames[id]; ok {
-				im.slots[i].inode = first
-				continue
-			}
-			firstNames[id] = i
+		im.slots[i].block = uint32(blocks)
+		size, err := im.add(ctx, i, node)
+		if err != nil {
+			return nil, fmt.Errorf("%q: %w", im.path(i), err)
 		}
-		if blocks += blocksFor(im.size(i, e)); im.tableEnd()+blocks >= math.MaxUint32 {
+		if blocks += blocksFor(size); im.tableEnd()+blocks >= math.MaxUint32 {
 			return nil, errors.New("the tree is larger than 16 TiB")
 		}
 	}
@@ -82,62 +81,87 @@ func New(ctx context.Context, tree view.Node, target func(link item.Entry) strin
 	return im, nil
 }
 
+// add puts the node of slot i into the table, and returns how much content that adds.
+func (im *Image) add(ctx context.Context, i uint32, node view.Node) (size int64, err error) {
+	e := node.Entry()
+	if e.Volume != view.SavedVolume {
+		return 0, errors.New("it is in no saved snapshot")
+	}
+	place := placeOf(e.Ino)
+	for len(im.table) <= place {
+		im.table = append(im.table, vacant)
+	}
+	if im.table[place] != vacant { // a hard link
+		return 0, nil
+	}
+	im.table[place], size = i, im.size(e)
+	switch {
+	case e.IsDir():
+		err = im.addDirectory(ctx, i, node)
+	case e.IsSymlink() && size >= unix.PathMax: // the kernel would cut it short
+		err = unix.ENAMETOOLONG
+	case e.IsFile() && size > 0: // an image would turn a refusal into EIO
+		err = node.ReadAt(ctx, nil, size)
+	}
+	return size, err
+}
+
 func (im *Image) addDirectory(ctx context.Context, i uint32, node view.Node) error {
 	listing, err := node.List(ctx)
 	if err != nil {
 		return err
 	}
-	if node.Entry().ByName {
-		return fmt.Errorf("the listing of %q does not answer lookups", im.path(i))
+	nameLengths := func(yield func(int) bool) {
+		for _, n := range listing {
+			if !yield(len(n.Name)) {
+				return
+			}
+		}
 	}
-	d := &directory{node: node, listing: listing, first: uint32(len(im.slots))}
-	im.dirs[i] = d
+	switch e := node.Entry(); {
+	case e.ByName:
+		return errors.New("its listing does not answer lookups")
+	case e.Size != DirectorySize(nameLengths): // another snapshot was grafted into it
+		return errors.New("its size does not fit its names")
+	}
+	im.dirs[i] = &directory{node: node, listing: listing, first: uint32(len(im.slots)), breaks: blockBreaks(nameLengths)}
 	for range listing {
 		im.slots = append(im.slots, slot{parent: i})
 	}
-	used := blockSize
-	for k := range len(listing) + 2 {
-		size := direntSize + len(im.dirent(i, k).name)
-		if used += size; used > blockSize {
-			d.pages, used = append(d.pages, k), size
-		}
-	}
-	d.pages = append(d.pages, len(listing)+2)
 	return nil
 }
 
-// dirent returns the k-th name of the directory in slot i. The kernel searches
-// by bisection, so "." and ".." take their places in byte order.
-func (im *Image) dirent(i uint32, k int) dirent {
-	d := im.dirs[i]
-	for _, dot := range []dirent{{".", i, syscall.DT_DIR}, {"..", im.slots[i].parent, syscall.DT_DIR}} {
-		if k < len(d.listing) && d.listing[k].Name < dot.name {
-			break
-		}
-		if k == 0 || k <= len(d.listing) && d.listing[k-1].Name < dot.name {
-			return dot
-		}
-		k--
+// dirents returns the names in one block of the directory in slot i.
+func (im *Image) dirents(i uint32, block int) []item.Name {
+	d, parent := im.dirs[i], im.above
+	if i > 0 {
+		parent = im.dirs[im.slots[i].parent].node.Entry()
 	}
-	n := d.listing[k]
-	return dirent{n.Name, im.slots[d.first+uint32(k)].inode, n.Type}
+	all := view.NewDirents(d.node.Entry(), parent, d.listing)
+	from, end := 0, all.Len()
+	if block > 0 {
+		from = all.Place(d.breaks[block-1])
+	}
+	if block < len(d.breaks) {
+		end = all.Place(d.breaks[block])
+	}
+	names := make([]item.Name, end-from)
+	for k := range names {
+		names[k] = all.At(from + k)
+	}
+	return names
 }
 
-// size returns the length of the content of slot i, whose entry is e.
-func (im *Image) size(i uint32, e item.Entry) int64 {
-	switch {
-	case e.IsDir():
-		return int64(len(im.dirs[i].pages)-1) * blockSize
-	case e.IsSymlink():
+// size returns the length of e's content.
+func (im *Image) size(e item.Entry) int64 {
+	if e.IsSymlink() {
 		return int64(len(im.target(e)))
-	case e.IsFile():
-		return e.Size
 	}
-	return 0
+	return e.Size
 }
 
 // tableEnd returns the first block after the table of inodes.
-func (im *Image) tableEnd() int64 { return 1 + blocksFor(int64(len(im.slots))*inodeSize) }
+func (im *Image) tableEnd() int64 { return 1 + blocksFor(int64(len(im.table))*inodeSize) }
 
 // slotAt returns the slot whose content has a block, counted from the table's end.
 func (im *Image) slotAt(block int64) uint32 {

@@ -38,19 +38,22 @@ func (im *Image) read(ctx context.Context, p []byte, block int64) (int, error) {
 	p = p[:blockSize]
 	clear(p)
 	if block == 0 {
-		putSuper(p, len(im.slots), im.blocks)
+		putSuper(p, uint16(im.dirs[0].node.Entry().Ino), len(im.slots), im.blocks)
 		return blockSize, nil
 	}
 	const perBlock = blockSize / inodeSize
-	first := uint32(block-1) * perBlock
-	for i := first; i < min(first+perBlock, uint32(len(im.slots))); i++ {
+	first := int(block-1) * perBlock
+	for k, i := range im.table[first:min(first+perBlock, len(im.table))] {
+		if i == vacant {
+			continue
+		}
 		node, err := im.node(ctx, i)
 		if err != nil {
 			return 0, err
 		}
 		e := node.Entry()
-		e.Size = im.size(i, e)
-		putInode(p[(i-first)*inodeSize:], e, uint32(im.tableEnd())+im.slots[i].block)
+		e.Size = im.size(e)
+		putInode(p[k*inodeSize:], e, uint32(im.tableEnd())+im.slots[i].block)
 	}
 	return blockSize, nil
 }
@@ -75,10 +78,6 @@ func (im *Image) readContent(ctx context.Context, p []byte, i uint32, block int6
 		copy(p, im.target(e)[block*blockSize:])
 		return blockSize, nil
 	}
-	var dirents []dirent
-	for pages, k := im.dirs[i].pages, im.dirs[i].pages[block]; k < pages[block+1]; k++ {
-		dirents = append(dirents, im.dirent(i, k))
-	}
-	putDirents(p, dirents)
+	putDirents(p, im.dirents(i, int(block)))
 	return blockSize, nil
 }

@@ -53,11 +53,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 		return err
 	}
 	for _, dir := range savedDirs {
-		tree, err := view.Resolve(ctx, root, dir)
-		if err == nil {
-			err = mount.Cover(ctx, tree, dir, options)
-		}
-		if err != nil {
+		if err := mount.Cover(ctx, root, dir, options); err != nil {
 			slog.Debug("FUSE answers the lookups in a saved snapshot", "dir", dir, "because", err)
 		}
 	}
@@ -94,6 +90,7 @@ func graft(ctx context.Context, live view.Node, local job.Local, helper warm.Ord
 	}
 	// An outer tree goes first, or it would hide the trees inside it.
 	slices.SortStableFunc(snapshots, func(a, b *saved.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
+	saved.NumberApart(snapshots)
 	root = warm.Watch(ctx, live, "/", warm.Dear, helper)
 	for _, s := range snapshots {
 		tree := warm.Watch(ctx, s.Root(), s.Dir(), stakesIn(s, local), fetchFirst{helper, sync.OnceFunc(func() { go s.FetchAll(ctx) })})

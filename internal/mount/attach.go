@@ -13,6 +13,9 @@ const AttachCommand = "attach-image"
 
 const loopControl = "/dev/loop-control"
 
+// imageOptions refuse user attributes, as FUSE does.
+const imageOptions = "nouser_xattr"
+
 // Attach mounts the image that Cover passes to this process on dir. It goes
 // through a loop device, since files in an image that is mounted straight from
 // a file cannot be opened with O_DIRECT.
@@ -30,7 +33,7 @@ func Attach(dir string) error {
 		return fmt.Errorf("set up a loop device: %w", err)
 	}
 	defer device.Close()
-	return unix.Mount(device.Name(), dir, "erofs", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, "")
+	return unix.Mount(device.Name(), dir, "erofs", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, imageOptions)
 }
 
 // loopOver returns a loop device that reads image, and goes away with its last user.

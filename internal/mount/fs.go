@@ -154,19 +154,10 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	if dir.parent != nil {
 		up = dir.parent.node.Entry()
 	}
-	dots := [...]fuse.DirEntry{
-		{Name: ".", Mode: syscall.S_IFDIR, Ino: view.Inode(self.Volume, self.Ino)},
-		{Name: "..", Mode: syscall.S_IFDIR, Ino: view.Inode(up.Volume, up.Ino)},
-	}
-	for i := in.Offset; i < uint64(len(dots)+len(listing)); i++ {
-		var next fuse.DirEntry
-		if i < uint64(len(dots)) {
-			next = dots[i]
-		} else {
-			n := listing[i-uint64(len(dots))]
-			next = fuse.DirEntry{Name: n.Name, Mode: uint32(n.Type) << 12, Ino: view.Inode(self.Volume, n.Ino)}
-		}
-		if !out.AddDirEntry(next) {
+	names := view.NewDirents(self, up, listing)
+	for i := in.Offset; i < uint64(names.Len()); i++ {
+		n := names.At(int(i))
+		if !out.AddDirEntry(fuse.DirEntry{Name: n.Name, Mode: uint32(n.Type) << 12, Ino: view.Inode(self.Volume, n.Ino)}) {
 			break
 		}
 	}
@@ -176,6 +167,29 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 func (*fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	*out = fuse.StatfsOut{Bsize: blockSize, Frsize: blockSize, NameLen: unix.NAME_MAX}
 	return fuse.OK
+}
+
+// Fsync has nothing to write. In a saved snapshot it fails as it does in an image.
+func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId}
+	node, err := n.find(fs.deadlines.next(q))
+	if err != nil {
+		return fs.fail(&in.InHeader, q, n.path(), err)
+	}
+	if node.Entry().Volume == view.SavedVolume {
+		return fuse.EINVAL
+	}
+	return fuse.OK
+}
+
+func (fs *fileSystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return fs.Fsync(cancel, in)
+}
+
+// ListXAttr gives an empty list, as an image does. GetXAttr is left to answer
+// ENOSYS, since a kernel that audits calls would ask it at every open.
+func (*fileSystem) ListXAttr(<-chan struct{}, *fuse.InHeader, []byte) (uint32, fuse.Status) {
+	return 0, fuse.OK
 }
 
 // Open, OpenDir and Flush answer ENOSYS, which the kernel takes as success now
@@ -198,7 +212,7 @@ func (fs *fileSystem) fail(in *fuse.InHeader, q question, path string, err error
 	if !fs.Guessing(in.Pid) {
 		fs.Counters.fail(path, err)
 	}
-	if errno(err) == syscall.EIO { // a refusal costs no wait
+	if !item.IsRefusal(err) { // a refusal costs no wait
 		fs.deadlines.failed(q)
 	}
 	return fuse.Status(errno(err))

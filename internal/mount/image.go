@@ -14,15 +14,23 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
-// Cover lays an EROFS image of tree over the same tree at path in the mount that
-// o describes. The kernel then answers lookups there by itself, and asks only
-// for content. That takes root, EROFS and loop devices. If it fails, the tree is still
-// served as before.
-func Cover(ctx context.Context, tree view.Node, path string, o Options) error {
+// Cover lays an EROFS image over the saved snapshot at path, in the mount of root
+// that o describes. The kernel then answers lookups there by itself, and asks only
+// for content. That takes root, EROFS and loop devices. If it fails, FUSE goes on
+// giving the same answers.
+func Cover(ctx context.Context, root view.Node, path string, o Options) error {
 	if err := unix.Access(loopControl, unix.W_OK); err != nil {
 		return fmt.Errorf("use %s: %w", loopControl, err)
 	}
-	image, err := erofs.New(ctx, tree, o.target)
+	tree, err := view.Resolve(ctx, root, path)
+	if err != nil {
+		return err
+	}
+	above, err := view.Resolve(ctx, root, path+"/..")
+	if err != nil {
+		return err
+	}
+	image, err := erofs.New(ctx, tree, above.Entry(), o.target)
 	if err != nil {
 		return err
 	}

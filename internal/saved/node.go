@@ -41,14 +41,7 @@ func (n *node) denied() error {
 	return &item.Refusal{Errno: syscall.EACCES, Reason: fmt.Sprintf("%q was closed to the user who saved the snapshot", n.path())}
 }
 
-func (n *node) Entry() item.Entry {
-	e := n.record.Entry
-	// Storage may since have given the inode's number to another file, which a
-	// job can see too. The dynamic loader would take the two for one.
-	e.Volume ^= uint64(n.snapshot.header.Instant.UnixNano())
-	e.ByName = e.IsDir() && n.record.Denied != 0
-	return e
-}
+func (n *node) Entry() item.Entry { return n.snapshot.shown.entry(n.number, &n.record) }
 
 func (n *node) Lookup(ctx context.Context, name string) (view.Node, error) {
 	s := n.snapshot
@@ -84,12 +77,10 @@ func (n *node) List(context.Context) (item.Listing, error) {
 		return nil, n.denied()
 	}
 	n.listOnce.Do(func() {
-		m := n.snapshot.manifest
-		first, end := m.Children(n.number)
+		first, end := n.snapshot.manifest.Children(n.number)
 		n.listing = make(item.Listing, end-first)
 		for i := range n.listing {
-			child := m.Record(first + i)
-			n.listing[i] = item.Name{Name: child.Name, Ino: child.Entry.Ino, Type: uint8(child.Entry.Mode >> 12)}
+			n.listing[i] = n.snapshot.shown.name(first + i)
 		}
 	})
 	return n.listing, nil

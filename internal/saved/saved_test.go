@@ -136,7 +136,7 @@ func TestTroubleWithTheFileIsNeverAMiss(t *testing.T) {
 
 	live.before = func(context.Context) error { return item.ErrMissing }
 	err := f.ReadAt(t.Context(), p, 0)
-	assert.ErrorIs(t, err, syscall.ESTALE)
+	assert.ErrorIs(t, err, syscall.EIO)
 	assert.NotErrorIs(t, err, syscall.ENOENT)
 
 	live.before = func(context.Context) error { return errors.New("no parent") }

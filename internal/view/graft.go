@@ -45,10 +45,7 @@ func (g *grafted) List(ctx context.Context) (item.Listing, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Inode is its own inverse, so this is the number in the directory's volume
-	// that is shown as the child's.
-	child := g.child.Entry()
-	name := item.Name{Name: g.name, Ino: Inode(g.Entry().Volume, Inode(child.Volume, child.Ino)), Type: syscall.DT_DIR}
+	name := item.Name{Name: g.name, Ino: InodeIn(g.Entry(), g.child.Entry()), Type: syscall.DT_DIR}
 	i, found := listing.Index(g.name)
 	after := listing[i:]
 	if found {

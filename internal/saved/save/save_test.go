@@ -74,11 +74,14 @@ func (s site) save(order ...item.Key) (*saved.File, *Progress) {
 	return f, &p
 }
 
-// requireSame holds n against the disk.
-func (s site) requireSame(n view.Node, name string) {
+// requireSame holds a snapshot against the disk.
+func (s site) requireSame(f *saved.File) { s.requireSameAt(f.Manifest(), 0, f.Root(), s.dir) }
+
+// requireSameAt holds n, which is a record of m, against the disk.
+func (s site) requireSameAt(m *format.Manifest, record int, n view.Node, name string) {
 	var st syscall.Stat_t
 	require.NoError(s, syscall.Lstat(name, &st))
-	e := n.Entry()
+	e := m.Record(record).Entry
 	require.Equal(s, fmt.Sprint(st.Ino, st.Mode, st.Size, st.Nlink, st.Uid, st.Mtim, st.Ctim),
 		fmt.Sprint(e.Ino, e.Mode, e.Size, e.Nlink, e.UID, e.Mtime, e.Ctime), name)
 	target, _ := os.Readlink(name)
@@ -98,11 +101,12 @@ func (s site) requireSame(n view.Node, name string) {
 	got, err := n.List(s.Context())
 	require.NoError(s, err)
 	require.Len(s, got, len(want))
+	first, _ := m.Children(record)
 	for i, d := range want {
 		require.Equal(s, d.Name(), got[i].Name)
 		child, err := n.Lookup(s.Context(), d.Name())
 		require.NoError(s, err)
-		s.requireSame(child, filepath.Join(name, d.Name()))
+		s.requireSameAt(m, first+i, child, filepath.Join(name, d.Name()))
 	}
 }
 
@@ -122,9 +126,9 @@ func TestSnapshotEqualsItsTree(t *testing.T) {
 	require.NoError(t, syscall.Mkfifo(s.at("fifo"), 0o600))
 
 	first, _ := s.save()
-	s.requireSame(first.Root(), s.dir)
+	s.requireSame(first)
 	again, p := s.save()
-	s.requireSame(again.Root(), s.dir)
+	s.requireSame(again)
 	assert.Zero(t, p.Read.Load())
 	assert.Equal(t, first.Summary().DistinctBytes, again.Summary().DistinctBytes)
 }
@@ -132,7 +136,7 @@ func TestSnapshotEqualsItsTree(t *testing.T) {
 func TestEmptyDirectoryCanBeSaved(t *testing.T) {
 	s := newSite(t, nil)
 	f, _ := s.save()
-	s.requireSame(f.Root(), s.dir)
+	s.requireSame(f)
 }
 
 func TestCopiesAndHardLinksAreStoredOnce(t *testing.T) {
@@ -178,7 +182,7 @@ func TestSavingAgainReadsOnlyWhatChanged(t *testing.T) {
 	require.NoError(t, os.Remove(s.at("gone")))
 
 	second, p := s.save()
-	s.requireSame(second.Root(), s.dir)
+	s.requireSame(second)
 	assert.EqualValues(t, 1050, p.Read.Load())
 	assert.NoError(t, first.Verify(t.Context()))
 }
@@ -193,7 +197,7 @@ func TestSavingAgainRepairsDamage(t *testing.T) {
 	require.NoError(t, f.Close())
 
 	repaired, p := s.save()
-	s.requireSame(repaired.Root(), s.dir)
+	s.requireSame(repaired)
 	assert.EqualValues(t, item.ChunkSize, p.Read.Load())
 }
 
@@ -203,7 +207,7 @@ func TestOrderLaysChunksOutAndOutlastsASave(t *testing.T) {
 		item.EntryOf(s.at("lib")), item.ChunkOf(s.at("lib"), 2), item.EntryOf(s.at("a")), item.EntryOf(s.at("absent")))
 	want := []item.Key{item.ChunkOf(s.at("b"), 0), item.ChunkOf(s.at("lib"), 2), item.ChunkOf(s.at("a"), 0), item.ChunkOf(s.at("c.py"), 0)}
 	assert.Equal(t, want, f.Order())
-	s.requireSame(f.Root(), s.dir)
+	s.requireSame(f)
 
 	f, _ = s.save()
 	assert.Equal(t, want, f.Order())
