@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"maps"
@@ -21,6 +22,7 @@ var snapshotChecks = map[string]observer{
 	"xattrs":        eachPath(xattrs),
 	"opens":         eachPath(opens),
 	"calls on open": eachPath(callsOnOpen),
+	"sectors":       directSectors,
 	"writes":        func(_ *testing.T, top string) []string { return []string{fmt.Sprint(tryWrites(top))} },
 }
 
@@ -139,6 +141,24 @@ func opens(t *testing.T, p string) string {
 		errs = append(errs, unix.Access(p, mode))
 	}
 	return fmt.Sprint(errs)
+}
+
+// directSectors reads with O_DIRECT in the smallest units that an image takes.
+func directSectors(t *testing.T, top string) (seen []string) {
+	fd, err := openOddly(top+"/plain", unix.O_DIRECT)
+	require.NoError(t, err)
+	defer unix.Close(fd)
+	aligned, err := unix.Mmap(-1, 0, 8192, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(aligned)) }()
+	for off := int64(0); off <= 10_240; off += 512 {
+		for _, length := range []int{512, 4096, 8192 - 512} {
+			n, err := unix.Pread(fd, aligned[:length], off)
+			require.NoError(t, err, "%d bytes at %d", length, off)
+			seen = append(seen, fmt.Sprint(off, n, sha256.Sum256(aligned[:n])))
+		}
+	}
+	return seen
 }
 
 func callsOnOpen(t *testing.T, p string) string {

@@ -131,6 +131,20 @@ func TestHardLinksShareAnInode(t *testing.T) {
 	assert.Equal(t, "two", string(contentOf(image, nids["c"])))
 }
 
+func TestAReadMayStartAndEndInsideBlocks(t *testing.T) {
+	tree := dir(map[string]*fake{"a": file(strings.Repeat("abc", 5000)), "b": file("b")})
+	image := render(t, tree)
+	im, err := layOut(t, tree)
+	require.NoError(t, err)
+	for _, length := range []int{sectorSize, blockSize, 2*blockSize + sectorSize} {
+		for off := max(0, len(image)-8*blockSize); off+length <= len(image); off += sectorSize {
+			got := make([]byte, length)
+			require.NoError(t, im.ReadAt(t.Context(), got, int64(off)))
+			require.Equal(t, image[off:off+length], got)
+		}
+	}
+}
+
 func TestAFailedReadNamesItsFile(t *testing.T) {
 	broken := file("x")
 	im, err := layOut(t, dir(map[string]*fake{"d": dir(map[string]*fake{"f": broken})}))

@@ -9,13 +9,10 @@ import (
 func (im *Image) Size() int64 { return int64(im.blocks) * blockSize }
 
 // ReadAt fills all of p with the image's bytes from off, or fails. The range
-// must be whole blocks within the image.
+// must lie within the image.
 func (im *Image) ReadAt(ctx context.Context, p []byte, off int64) error {
-	if off%blockSize != 0 || len(p)%blockSize != 0 {
-		return fmt.Errorf("%d bytes at %d are not whole blocks of the image", len(p), off)
-	}
 	for len(p) > 0 {
-		n, err := im.read(ctx, p, off/blockSize)
+		n, err := im.readSome(ctx, p, off)
 		if err != nil {
 			return err
 		}
@@ -24,7 +21,21 @@ func (im *Image) ReadAt(ctx context.Context, p []byte, off int64) error {
 	return nil
 }
 
-// read fills at least one block of p, and returns how many bytes it filled.
+// readSome fills the start of p, and returns how many bytes that is.
+func (im *Image) readSome(ctx context.Context, p []byte, off int64) (int, error) {
+	block, skip := off/blockSize, off%blockSize
+	if skip == 0 && len(p) >= blockSize {
+		return im.read(ctx, p[:len(p)-len(p)%blockSize], block)
+	}
+	// A rank's O_DIRECT read comes in sectors.
+	whole := make([]byte, blockSize)
+	if _, err := im.read(ctx, whole, block); err != nil {
+		return 0, err
+	}
+	return copy(p, whole[skip:]), nil
+}
+
+// read fills at least one of the whole blocks in p, and returns how many bytes it filled.
 func (im *Image) read(ctx context.Context, p []byte, block int64) (int, error) {
 	if block >= im.tableEnd() {
 		block -= im.tableEnd()

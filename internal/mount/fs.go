@@ -65,10 +65,11 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	switch {
 	case err == nil:
 		out.NodeId, out.AttrValid = fs.inodes.hold(dir, name, child), forever
-		out.Attr = fs.attr(child.Entry())
-		if child.Entry().IsDir() {
+		entry := child.Entry()
+		out.Attr = fs.attr(entry)
+		if entry.IsDir() {
 			fs.walks.took(step{found: out.NodeId, walk: walk, ended: time.Now()})
-		} else if child.Entry().IsSymlink() {
+		} else if entry.IsSymlink() {
 			fs.walks.took(step{follower: in.Pid, walk: walk, ended: time.Now()})
 		}
 	case errno(err) == syscall.ENOENT:
