@@ -34,8 +34,8 @@ is the one that could serve them, from a user namespace. It was not kept as a se
 
 It is the thing to build next if centres' kernels catch up.
 
-An image cannot show everything as storage does. The POSIX table found change times, block counts, directory
-sizes and `fsync`; `docs/mount.md` lists them. Live storage cannot use an image, since a directory's inode
+An image cannot show everything as storage does: see [one set of answers](#one-set-of-answers).
+Live storage cannot use an image, since a directory's inode
 holds its size, and that takes its listing.
 
 The image was first mounted straight from the FUSE file. The fault harness then found that such a mount refuses
@@ -47,6 +47,50 @@ and 18.2 s against 14.4 s on eight. Twelve readers in the warming process, or as
 won back 1 s at most, and the cause was not found. The loop also sends only 128 reads at once, and the rest wait
 in the kernel with no deadline: with 200 pages stalled, reads failed after 50 s. So when a read fails with that
 many under way, the next second's reads of the file get only what is at hand.
+
+## One set of answers
+
+At first FUSE showed a snapshot's true attributes and the image showed what EROFS can. But one job can have
+nodes of both kinds, and then ranks disagree about the same file.
+
+| option | |
+|---|---|
+| list the differences in the manual | ranks that key a cache by change time or inode number still disagree |
+| drop the image | FUSE took [1.5 to 1.8 times as long](same-core.md#the-image-stays) |
+| use images only if every node can | needs agreement before any rank starts, and two launches still differ |
+| raise the image | EROFS stores one time and no block count, and has no `fsync`; a block device has only EIO |
+| **show the image's answers through FUSE too (kept)** | ordinary users lose true change times and block counts, as in any archive |
+
+So `internal/saved` shows every record through `erofs.Shown`, and the image only lays out what it is given.
+
+- **Inode numbers.** In EROFS a number is the inode's address, so FUSE must use those. They follow from a record's
+  number in the manifest, and FUSE needs no layout: only a map of later hard links, and one of directories
+  larger than a block. A job's snapshots take consecutive ranges, with the tops first, since the superblock has 16
+  bits for the top. Live numbers are spread over 63 bits, so they meet these no sooner than two volumes' do.
+- **Order.** EROFS bisects a directory, so `.` and `..` must be in byte order. FUSE now does that everywhere.
+- **`fsync`** is EINVAL on both. Success is the kinder answer, but an image cannot give it, and a program that
+  fails on some nodes only is worse than one that fails on all.
+- **`listxattr`** was raised to the image's empty list, at a request a call: 20 to 70 µs on a busy machine, against 3.
+- **`getxattr`** was not raised. FUSE cannot cache "none", and a kernel that audits system calls asks for
+  `security.capability` at each open (read in its source, not tried). The image is mounted `nouser_xattr`
+  instead. No option does the same for `security.` and `trusted.`.
+- **A closed file** is EACCES through FUSE and could only be EIO in an image, so such a snapshot gets no image.
+- **Unaligned `O_DIRECT`** stays different. The kernel refuses it before the image is read, and FUSE never learns
+  the buffer's address.
+
+The cost to FUSE, for 400,000 files with a second link each, in directories of 25,000, on a busy machine:
+
+| | before | after |
+|---|---|---|
+| opening the snapshot | 48 to 59 ms | 126 to 146 ms |
+| the front's own time to list and look up every name | 0.39 to 0.47 s | 0.37 to 0.42 s |
+| a rank does that through the mount; four pairs side by side, two cores each | 22.9 to 26.3 s | 24.3 to 27.5 s |
+| the front's memory at the start, and after that | 42 and 146 to 156 MiB | 42 and 147 to 152 MiB |
+
+The rank was 0 to 6% slower in each of those pairs, which the front's own time does not explain.
+
+The differential test unmounts a node's image and asks FUSE, which lies under it, the same questions. Comparing the
+two also showed that an `O_DIRECT` read at a 512-byte boundary gave EIO in an image.
 
 ## Warming
 

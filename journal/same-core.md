@@ -103,9 +103,9 @@ What stays is a lookup that goes around go-fuse. That also mends one wrong answe
 
 ## The image stays
 
-I had hoped to come near enough to the image to delete it, and with it [its different answers](../docs/mount.md#saved-snapshots-as-images). Even with the shadow, FUSE took 1.5 to 1.8
-times as long. The answers cannot be made the same from the image's side, since EROFS has no change time and computes block counts. From FUSE's
-side it would mean giving every ordinary user false change times, and `fsync`, device numbers and ESTALE would differ even so.
+I had hoped to come near enough to the image to delete it, and with it its different answers. Even with the shadow, FUSE took 1.5 to 1.8
+times as long. I also judged that the answers could not be made the same, which was wrong: FUSE now gives the image's.
+See [one set of answers](kernel-lookups.md#one-set-of-answers).
 
 ## A cost that I could not settle
 
