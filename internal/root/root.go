@@ -7,8 +7,6 @@ package root
 
 import (
 	"context"
-	"runtime"
-	"sync"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -80,7 +78,6 @@ func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cac
 // Fetch brings an item into the cache. If ctx ends while it waits its turn it
 // returns at once, but a fetch that has been granted is always seen through.
 func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) error {
-	widen()
 	if err := r.pinning.wait(ctx, r.pin); err != nil {
 		return err
 	}
@@ -92,14 +89,6 @@ func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) er
 	}
 	return r.obtain(ctx, &fetch{key: key, urgency: urgency, source: r.through(urgency)})
 }
-
-// widen lets the process run more goroutines at once than a node's share of the
-// cores may. A call to storage keeps its place among those until the runtime notices
-// that it blocks, and meanwhile the answers to other calls would wait.
-var widen = sync.OnceFunc(func() {
-	const least = 4
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), least))
-})
 
 // through returns the items of the snapshot, got through the cache.
 func (r *Root) through(urgency item.Urgency) source {

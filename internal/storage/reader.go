@@ -105,6 +105,7 @@ func (c *call) run(what item.Key, attempt func() error) error {
 	if !path.IsAbs(what.Path) || path.Clean(what.Path) != what.Path {
 		return fmt.Errorf("%q is not an absolute, clean path; %w", what.Path, ErrNothingRead)
 	}
+	makeRoomToBlock()
 	err := awaitClock(c.ctx, c.config.Instant.Add(c.config.Skew))
 	if err == nil {
 		err = c.retry(attempt)
