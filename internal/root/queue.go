@@ -31,7 +31,8 @@ const calmFetches = 32
 
 // A queue admits fetches to storage: the most urgent first, and of those the oldest.
 type queue struct {
-	calls int
+	// calls is the most fetches at once, and early the most that no rank waits for.
+	calls, early int
 
 	mu      sync.Mutex // guards the fields below
 	pace    pace
@@ -44,7 +45,8 @@ type queue struct {
 
 // newQueue returns a queue that runs at most calls fetches.
 func newQueue(calls int) *queue {
-	return &queue{calls: calls, pace: newPace(calls - calls/8), inflow: newInflow(calls)}
+	early := calls - calls/8
+	return &queue{calls: calls, early: early, pace: newPace(early), inflow: newInflow(calls)}
 }
 
 // hasRoom reports whether another fetch may start. What is not needed at once
@@ -54,21 +56,21 @@ func (q *queue) hasRoom(u item.Urgency, l load) bool {
 	if u == item.Demand {
 		return running < q.calls
 	}
-	return running < q.calls-q.calls/8 && q.running[l] < q.limit(u, l)
+	return running < q.early && q.running[l] < q.limit(u, l)
 }
 
 func (q *queue) limit(u item.Urgency, l load) int {
-	switch {
-	case l == bandwidth:
+	if l == bandwidth {
 		return q.inflow.limit()
-	case u == item.Ahead:
-		// Once ranks have stopped waiting, a margin against jitter costs nothing.
-		return q.pace.limit() + min(q.sinceDemand/calmFetches, q.calls/8)
-	case u == item.Guess:
-		return max(q.calls/2, 1)
 	}
-	// While ranks take most of a tree, it matters more that storage never idles.
-	return min(q.pace.limit()+q.calls/8, q.limit(item.Guess, l))
+	depth := q.pace.limit()
+	if u == item.Idle {
+		// Ranks still have work to do on whatever a sweep has fetched, even once
+		// storage has none. So a sweep takes only turns that would go unused.
+		depth = max(depth*2/3, 1)
+	}
+	// Once ranks have stopped waiting, a margin against jitter costs nothing.
+	return depth + min(q.sinceDemand/calmFetches, q.calls-q.early)
 }
 
 // timedStat notes how long storage took over a stat.
