@@ -109,7 +109,12 @@ func wholeTree(t *testing.T, dir string) (seen []string) {
 // xattrs takes either way of saying "none" where docs/mount.md allows it.
 func xattrs(t *testing.T, p string) string {
 	buf := make([]byte, 100)
-	seen := []string{outcome(unix.Llistxattr(p, nil)), outcome(unix.Llistxattr(p, buf))}
+	if n, err := unix.Llistxattr(p, buf); err == nil {
+		assert.Zero(t, n, p)
+	} else {
+		assert.ErrorIs(t, err, unix.ENOTSUP, p)
+	}
+	var seen []string
 	for _, name := range []string{"user.a", "system.posix_acl_access", "system.posix_acl_default", "system.nfs4_acl", "lustre.lov"} {
 		seen = append(seen, name+" "+outcome(unix.Lgetxattr(p, name, buf)))
 	}

@@ -70,7 +70,8 @@ So `internal/saved` shows every record through `erofs.Shown`, and the image only
 - **Order.** EROFS bisects a directory, so `.` and `..` must be in byte order. FUSE now does that everywhere.
 - **`fsync`** is EINVAL on both. Success is the kinder answer, but an image cannot give it, and a program that
   fails on some nodes only is worse than one that fails on all.
-- **`listxattr`** was raised to the image's empty list, at a request a call: 20 to 70 µs on a busy machine, against 3.
+- **`listxattr`** was raised to the image's empty list (b09d083), and put back. It cost a request a call, 20 to 70 µs against 3, which
+  the kernel never caches. Recent versions of `ls -l` make that call for each file, on live paths too.
 - **`getxattr`** was not raised. FUSE cannot cache "none", and a kernel that audits system calls asks for
   `security.capability` at each open (read in its source, not tried). The image is mounted `nouser_xattr`
   instead. No option does the same for `security.` and `trusted.`.

@@ -187,12 +187,6 @@ func (fs *fileSystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.St
 	return fs.Fsync(cancel, in)
 }
 
-// ListXAttr gives an empty list, as an image does. GetXAttr is left to answer
-// ENOSYS, since a kernel that audits calls would ask it at every open.
-func (*fileSystem) ListXAttr(<-chan struct{}, *fuse.InHeader, []byte) (uint32, fuse.Status) {
-	return 0, fuse.OK
-}
-
 // Open, OpenDir and Flush answer ENOSYS, which the kernel takes as success now
 // and for all later calls.
 

@@ -48,6 +48,7 @@ func serve(fd int, root view.Node, top string, o Options) *server {
 	s.protocol = fuse.NewProtocolServer(s.fs, &fuse.MountOptions{
 		MaxWrite:                 maxRead,
 		MaxBackground:            maxBackground,
+		DisableXAttrs:            true,
 		DisableReadDirPlus:       true,
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,
