@@ -41,9 +41,9 @@ placeholder entry. All local directories are passable, not just the ancestors of
 keep links such as `/opt/site/apps` to shared storage. A miss in one is `EACCES` unless it lies above a shared
 mount: it might be the bare mount point of storage that this machine lacks.
 
-One name is excepted. Python 3.12 looks for `lib/python312.zip` in every ancestor of its own directory before it looks for `os.py`.
-Run by a path below the prefix, it so reached `/usr/lib`, and each node logged an error that the end report then showed. Python takes
-any error there for a miss, so ENOENT changes nothing for it.
+Python 3.12 looks for `lib/python312.zip` in every ancestor of its own directory, so it reaches `/usr/lib`, and each node logged an error.
+Commit 9bbf69e called that one name missing. That put an exception into the proof for the sake of a log line, so now the answer is
+`EACCES` again, and only the report leaves it out.
 
 ## Whole seconds
 

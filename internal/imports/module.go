@@ -17,6 +17,14 @@ const (
 	initFile  = initName + sourceExt
 )
 
+// IsZippedLibrary reports whether file is named as Python's standard library is
+// when zipped. Python seeks that in every directory above its own, the machine's
+// own included, and takes any error for a miss.
+func IsZippedLibrary(file string) bool {
+	zipped, _ := path.Match("python3*.zip", path.Base(file)) // fails only for a bad pattern
+	return zipped
+}
+
 // A module is a source file, as one interpreter loads it.
 type module struct {
 	dir, name string

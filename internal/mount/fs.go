@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
 )
@@ -202,9 +203,10 @@ func (*fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut,
 	return fuse.Status(syscall.ENOTTY)
 }
 
-// fail records that a request is given err for its question about path.
+// fail records that a request is given err for its question about path. It
+// reports only errors that can matter to a rank.
 func (fs *fileSystem) fail(in *fuse.InHeader, q question, path string, err error) fuse.Status {
-	if !fs.Guessing(in.Pid) {
+	if !fs.Guessing(in.Pid) && (errno(err) != syscall.EACCES || !imports.IsZippedLibrary(path)) {
 		fs.Counters.fail(path, err)
 	}
 	if !item.IsRefusal(err) { // a refusal costs no wait

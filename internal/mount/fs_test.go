@@ -81,6 +81,18 @@ func TestAnErrorInReadingAheadIsNoRanksError(t *testing.T) {
 	assert.Equal(t, status.Front{Lookups: 1}, report)
 }
 
+func TestPythonsSearchOfTheMachinesOwnDiskIsNotReported(t *testing.T) {
+	fs := fileSystemOf(&stub{fail: func(context.Context) error { return &item.Refusal{Errno: syscall.EACCES} }})
+	for _, name := range []string{"python312.zip", "data.zip"} {
+		_, code := lookup(fs, name)
+		assert.Equal(t, fuse.EACCES, code)
+	}
+	var report status.Front
+	fs.Counters.Report(&report)
+	assert.EqualValues(t, 1, report.Errors)
+	assert.Equal(t, "/data.zip", report.Failures[0].Path)
+}
+
 func TestAStuckReadFailsAtItsDeadlineAndItsRetriesAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := fileSystemOf(&stub{entry: item.Entry{Size: 100}, fail: func(ctx context.Context) error {

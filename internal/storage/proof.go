@@ -57,7 +57,7 @@ func (q *inquiry) admit(h *handle, vouched bool) error {
 // proveMiss returns the refusal for a lookup that failed with errno, if the
 // directory shows that it would have failed at the snapshot's instant too.
 func (q *inquiry) proveMiss(errno unix.Errno) error {
-	if !q.serves(q.dir.mount) && (errno != unix.ENOENT || !q.mayBeMissing(q.table, q.Path)) {
+	if !q.serves(q.dir.mount) && (errno != unix.ENOENT || len(q.waysOn(q.table, q.dir.path)) == 0) {
 		return notServed(q.Path, q.dir.mount)
 	}
 	st, err := q.fresh(q.dir)

@@ -46,15 +46,6 @@ func (r *Reader) waysOn(table mountTable, dir string) item.Dirents {
 	return ways
 }
 
-// mayBeMissing reports whether a name that a directory of this machine's own lacks
-// can be called missing. Most such directories could be the bare mount point of
-// storage, but not one that leads to a mount. And Python seeks its zipped library
-// in the lib of each of its ancestors, taking any error for a miss.
-func (r *Reader) mayBeMissing(table mountTable, name string) bool {
-	zipped, _ := path.Match("python3*.zip", path.Base(name))
-	return zipped || len(r.waysOn(table, path.Dir(name))) > 0
-}
-
 // leadsToStorage reports whether a symlink on m with the given target should
 // resolve inside the cache. It costs shared storage nothing.
 func (r *Reader) leadsToStorage(table mountTable, m *mount, target string) bool {

@@ -60,7 +60,6 @@ func TestManyMachinesGetSharedStorageAndTheWayToItOnly(t *testing.T) {
 	j.refuses(node.at("etc/hosts"), unix.EACCES)
 	j.refuses(node.at("etc/absent"), unix.EACCES) // it could be a bare mount point
 	j.refuses(path.Dir(s.top)+"/pyvenv.cfg", unix.ENOENT)
-	j.refuses(node.at("etc/python312.zip"), unix.ENOENT)
 	_, err := j.names(node.at("etc"), false)
 	assertRefusal(t, unix.EACCES, err)
 }
