@@ -22,8 +22,9 @@ const (
 // A server reads requests from one FUSE connection and replies to them.
 //
 // Waking a thread costs more than most requests do. So one goroutine, the
-// reader, answers each request itself, and passes the reading on to another
-// only when a second request is queued, or its own is long or has to wait.
+// reader, answers each request itself. It passes the reading on to another worker
+// only when its request has to wait, is long, or would hold up a queued one. Reads
+// that are ahead of the ranks can afford the waking, and go to workers at once.
 type server struct {
 	fd       int
 	fs       *fileSystem
@@ -33,8 +34,8 @@ type server struct {
 	poller poller
 	// answering is the ID of the request that the reader is busy with, or 0.
 	answering atomic.Uint64
-	// turn wakes one of the resting workers.
-	turn    chan struct{}
+	// tasks wakes one of the resting workers.
+	tasks   chan func()
 	resting atomic.Int32
 	// gone is closed when the file system has been unmounted or aborted.
 	gone chan struct{}
@@ -43,7 +44,7 @@ type server struct {
 // serve starts to answer the requests on fd, which it keeps for good, from
 // root, whose path on storage is top.
 func serve(fd int, root view.Node, top string, o Options) *server {
-	s := &server{fd: fd, inbox: make([]byte, maxRead+headroom), poller: newPoller(fd), turn: make(chan struct{}), gone: make(chan struct{})}
+	s := &server{fd: fd, inbox: make([]byte, maxRead+headroom), poller: newPoller(fd), tasks: make(chan func()), gone: make(chan struct{})}
 	s.fs = newFileSystem(root, top, o, s.relieve)
 	s.protocol = fuse.NewProtocolServer(s.fs, &fuse.MountOptions{
 		MaxWrite:                 maxRead,
@@ -57,25 +58,31 @@ func serve(fd int, root view.Node, top string, o Options) *server {
 		ExtraCapabilities:    fuse.CAP_ASYNC_DIO,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
-	go s.work()
+	s.delegate(s.read)
 	return s
 }
 
-// work takes turns as the reader. A few workers stay between turns, since a new
-// goroutine has to grow its stack again.
-func (s *server) work() {
-	for s.read() {
-		if s.resting.Add(1) > maxResting {
-			s.resting.Add(-1)
-			return
-		}
-		<-s.turn
-		s.resting.Add(-1)
+// delegate has a worker do task.
+func (s *server) delegate(task func()) {
+	select {
+	case s.tasks <- task:
+	default:
+		go s.work(task)
 	}
 }
 
-// read is the reader until it is relieved, or returns false at the mount's end.
-func (s *server) read() bool {
+// work does task and later ones. A few workers stay between tasks, since a new
+// goroutine has to grow its stack again.
+func (s *server) work(task func()) {
+	for task(); s.resting.Add(1) <= maxResting; task() {
+		task = <-s.tasks
+		s.resting.Add(-1)
+	}
+	s.resting.Add(-1)
+}
+
+// read is the reader until it is relieved, or the mount ends.
+func (s *server) read() {
 	for {
 		s.poller.linger()
 		n, err := unix.Read(s.fd, s.inbox)
@@ -84,29 +91,29 @@ func (s *server) read() bool {
 		}
 		if err != nil {
 			close(s.gone)
-			return false
+			return
 		}
 		r := request(slices.Clone(s.inbox[:n]))
-		id := r.header().Unique
-		s.answering.Store(id)
-		if r.payload() >= longRead || queued(s.fd) {
+		h := r.header()
+		if h.Opcode == opRead && s.fs.Guessing(h.Pid) {
+			s.delegate(func() { s.answer(r) })
+			continue
+		}
+		s.answering.Store(h.Unique)
+		// A lookup is over before another worker could wake.
+		if r.payload() >= longRead || h.Opcode != opLookup && queued(s.fd) {
 			s.relieve()
 		}
 		s.answer(r)
-		if !s.answering.CompareAndSwap(id, 0) {
-			return true
+		if !s.answering.CompareAndSwap(h.Unique, 0) {
+			return
 		}
 	}
 }
 
 // relieve starts a new reader if the present one is busy with a request.
 func (s *server) relieve() {
-	if s.answering.Swap(0) == 0 {
-		return
-	}
-	select {
-	case s.turn <- struct{}{}:
-	default:
-		go s.work()
+	if s.answering.Swap(0) != 0 {
+		s.delegate(s.read)
 	}
 }

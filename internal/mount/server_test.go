@@ -47,11 +47,18 @@ func (s *farStub) Lookup(ctx context.Context, name string) (view.Node, error) {
 	}
 }
 
+// ReadAt takes its time, and gives no sign of it.
+func (s *farStub) ReadAt(context.Context, []byte, int64) error {
+	s.waiting <- true
+	<-s.arrive
+	return nil
+}
+
 func newKernel(t *testing.T) *kernel {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0) // stays open with the reader
 	require.NoError(t, err)
 	k := &kernel{T: t, fd: pair[1], waiting: make(chan bool), arrive: make(chan bool)}
-	serve(pair[0], &farStub{kernel: k}, "/", Options{Counters: &Counters{}, Guessing: isHelper})
+	serve(pair[0], &farStub{stub{entry: item.Entry{Size: 1}}, k}, "/", Options{Counters: &Counters{}, Guessing: isHelper})
 	return k
 }
 
@@ -83,6 +90,19 @@ func TestARequestThatWaitsHoldsUpNoOther(t *testing.T) {
 		k.arrive <- found
 		k.expect(id, found)
 	}
+}
+
+func TestReadingAheadHoldsUpNoLookup(t *testing.T) {
+	k := newKernel(t)
+	read := fuse.ReadIn{Size: 1}
+	read.InHeader = fuse.InHeader{Length: uint32(unsafe.Sizeof(read)), Opcode: opRead, Unique: 2, NodeId: fuse.FUSE_ROOT_ID}
+	read.Pid = helperThread
+	_, err := unix.Write(k.fd, unsafe.Slice((*byte)(unsafe.Pointer(&read)), read.Length))
+	require.NoError(t, err)
+	<-k.waiting
+	defer close(k.arrive)
+	k.ask(4, "near")
+	k.expect(4, true)
 }
 
 func TestTheNameThatGoFuseReservesIsMissingLikeAnyOther(t *testing.T) {

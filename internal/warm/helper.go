@@ -2,7 +2,6 @@ package warm
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -76,5 +75,5 @@ func (h *Helper) send(pipe int, o Order) {
 
 // Has reports whether a thread is the helper's.
 func (h *Helper) Has(thread uint32) bool {
-	return unix.Access(fmt.Sprintf("/proc/%d/task/%d", h.pid.Load(), thread), unix.F_OK) == nil
+	return unix.Tgkill(int(h.pid.Load()), int(thread), 0) == nil // signal 0 only looks
 }
