@@ -25,8 +25,7 @@ const (
 // A habit is how ranks have lately used the directories of a tree. It decides
 // what to warm, and does no I/O.
 type habit struct {
-	// sweeping says that a sweep follows the habit.
-	sweeping bool
+	stakes Stakes
 
 	mu     sync.Mutex        // guards the fields below
 	visits map[string]*visit // by directory, for all that were entered or swept
@@ -60,7 +59,7 @@ func (h *habit) bytesRead(dir string, length int) {
 	if v == nil {
 		return
 	}
-	if v.read += int64(length); h.sweeping && v.whole() && !v.noted {
+	if v.read += int64(length); h.stakes == Cheap && v.whole() && !v.noted {
 		v.noted = true
 		h.whole = append(h.whole, dir)
 	}

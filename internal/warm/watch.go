@@ -31,15 +31,22 @@ const (
 	Cheap
 )
 
+// onEntry returns the order for a directory that ranks find cold.
+func (s Stakes) onEntry() Reason {
+	if s == Cheap {
+		return Entered
+	}
+	return Sampled
+}
+
 // Watch returns tree, whose path on storage is top, and gives helper orders as
 // ranks read it, until ctx ends.
 func Watch(ctx context.Context, tree view.Node, top string, stakes Stakes, helper Orders) view.Node {
-	w := &watcher{entered: Sampled, sweep: sweep{
+	w := &watcher{sweep: sweep{
 		tree: tree, top: top, helper: helper, cold: make(chan struct{}, 1), done: map[string]bool{},
-		habit: &habit{sweeping: stakes == Cheap, visits: map[string]*visit{}},
+		habit: &habit{stakes: stakes, visits: map[string]*visit{}},
 	}}
 	if stakes == Cheap {
-		w.entered = Entered
 		go w.run(ctx)
 	}
 	return &directory{Node: tree, path: top, watcher: w}
@@ -48,8 +55,6 @@ func Watch(ctx context.Context, tree view.Node, top string, stakes Stakes, helpe
 // A watcher is what the nodes of one watched tree share.
 type watcher struct {
 	sweep
-	// entered is the order for a directory that ranks find cold.
-	entered Reason
 	// warmed holds the pieces of large programs and libraries that are being
 	// warmed. One that is loaded has its first piece here.
 	warmed sync.Map
@@ -97,7 +102,7 @@ func (f file) ReadAt(ctx context.Context, p []byte, off int64) error {
 	}
 	// The listing is at hand since the file's lookup.
 	if names, err := f.dir.List(ctx); err == nil && w.habit.fileBegun(f.dir.path, names, f.Entry().Size) {
-		w.helper.Give(Order{Why: w.entered, Path: f.dir.path})
+		w.helper.Give(Order{Why: w.habit.stakes.onEntry(), Path: f.dir.path})
 		offer(w.cold, struct{}{})
 	}
 	err := f.Node.ReadAt(ctx, p, off)
