@@ -61,9 +61,6 @@ type Link struct {
 	squeezer squeezer
 	health   health
 
-	glimpsed Op
-	glimpse  func(start []byte, size int)
-
 	lastCall atomic.Uint32
 	calls    sync.Map // call number -> chan reply
 }
@@ -96,13 +93,6 @@ func (l *Link) Done() <-chan struct{} { return l.ctx.Done() }
 // Err returns why the link ended, or nil.
 func (l *Link) Err() error { return context.Cause(l.ctx) }
 
-// piece is how many bytes arrive between glimpses.
-const piece = 128 << 10
-
-// Glimpse has see called with the start of each long message of op, again and
-// again while it arrives. It must be called before Serve.
-func (l *Link) Glimpse(op Op, see func(start []byte, size int)) { l.glimpsed, l.glimpse = op, see }
-
 // Serve receives messages until the link ends, and returns why it did.
 func (l *Link) Serve(handle Handler) error {
 	small := make([]byte, 2048)
@@ -132,14 +122,7 @@ func (l *Link) receive(small []byte, handle Handler) error {
 	default:
 		return fmt.Errorf("%w: it claims to be %d bytes long", ErrProtocol, size)
 	}
-	got := 0
-	for ; l.glimpse != nil && m.Op == l.glimpsed && got+2*piece <= size; got += piece {
-		if err := l.read(m.Body[got : got+piece]); err != nil {
-			return err
-		}
-		l.glimpse(m.Body[:got+piece], size)
-	}
-	if err := l.read(m.Body[got:]); err != nil {
+	if err := l.read(m.Body); err != nil {
 		return err
 	}
 	if m.Op&squeezed != 0 {

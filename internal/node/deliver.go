@@ -30,11 +30,8 @@ func (n *node) deliver(key item.Key, need protocol.Need, askers []asker, have pr
 			a.link.Send(protocol.OpReady, protocol.EncodeID(have.ID))
 			continue
 		}
-		if a.relayed > 0 && a.relayed == n.store.Size(have.ID) {
-			continue
-		}
 		evicted := func() { n.ask(protocol.Want{Key: key, Need: a.need}, a) }
-		a.send(have.ID, protocol.OpHave, n.loader(have, evicted))
+		a.send(have.ID, n.loader(have, evicted))
 	}
 	n.push(have, askers)
 }

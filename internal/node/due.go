@@ -39,11 +39,11 @@ func (a *asker) also(need protocol.Need) {
 }
 
 // send queues an item for a peer that asked for it.
-func (a *asker) send(id item.ID, op link.Op, load link.Loader) {
+func (a *asker) send(id item.ID, load link.Loader) {
 	if a.need.Urgency() == item.Demand {
-		a.link.SendLater(link.Urgent, op, load)
+		a.link.SendLater(link.Urgent, protocol.OpHave, load)
 	} else {
-		a.link.SendBy(a.due, id, op, load)
+		a.link.SendBy(a.due, id, protocol.OpHave, load)
 	}
 }
 

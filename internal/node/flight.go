@@ -33,8 +33,6 @@ type flight struct {
 	err     error
 	// searched is set once the keepers have been asked in vain.
 	searched bool
-	// start is what has been passed on of the item while it arrives.
-	start []byte
 }
 
 // An asker is a link that waits for a flight.
@@ -43,9 +41,6 @@ type asker struct {
 	front bool
 	need  protocol.Need
 	due   time.Time
-	// relay is the asker as it was at the first piece, so that all stay in order.
-	relay   *asker
-	relayed int // bytes
 }
 
 // ask answers a Want, now or when its flight ends.
@@ -174,7 +169,6 @@ func (n *node) arrive(have protocol.Have, from *mesh.Peer) error {
 	if _, err := n.salt.Open(have.ID, have.Sealed); err != nil {
 		return err
 	}
-	n.cutThrough(have.ID, have.Sealed, len(have.Sealed))
 	n.received.Add(int64(len(have.Sealed)))
 	if err := n.store.Put(have.ID, have.Sealed, n.classOf(have.ID)); err != nil {
 		n.arrivalFailed(have, errCannotStore(err))

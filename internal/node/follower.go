@@ -22,9 +22,6 @@ const (
 type follower struct {
 	*mesh.Peer
 	notices atomic.Int32 // that are queued
-	// partial holds the items that it is sending in pieces. These two belong to the link's reader.
-	partial map[item.ID][]byte
-	unused  [][]byte
 
 	mu           sync.Mutex // guards the sets
 	queued       idSet

@@ -43,12 +43,6 @@ func (n *node) handlePeer(from *follower, m link.Message) error {
 			return err
 		}
 		return n.arrive(have, p)
-	case protocol.OpPiece:
-		piece, err := protocol.ReadPiece(m.Body)
-		if err != nil {
-			return err
-		}
-		return n.assemble(piece, from)
 	case protocol.OpUsed:
 		return serve(protocol.ReadUsed(m.Body))(n.hearUsed)
 	case protocol.OpFail:

@@ -178,8 +178,7 @@ func (n *node) servePeer(p *mesh.Peer) error {
 	}
 	news, _ := n.council.News()
 	p.Send(protocol.OpNews, news.Append(nil))
-	from := &follower{Peer: p, partial: map[item.ID][]byte{}}
-	p.Glimpse(protocol.OpHave, n.glimpse)
+	from := &follower{Peer: p}
 	defer func() {
 		for _, s := range n.stripes {
 			s.setFollower(from, false)

@@ -38,7 +38,6 @@ const (
 	OpRead                           // Want: the front has found the item in the cache
 	OpUsed                           // Used
 	OpCheckup                        // call, Checkup: fails unless the node could be the root
-	OpPiece                          // Piece
 )
 
 // A Need is a set of reasons to want an item.
@@ -283,22 +282,4 @@ func EncodeID(id item.ID) []byte { return wire.Writer(nil).Bytes(id[:]) }
 func ReadID(body []byte) (item.ID, error) {
 	r := wire.NewReader(body)
 	return item.ReadID(r), r.Close()
-}
-
-// Piece is a part of a sealed item, which is Size bytes long.
-type Piece struct {
-	ID        item.ID
-	Off, Size int
-	Bytes     []byte
-}
-
-// Append appends the message's body.
-func (m Piece) Append(dst []byte) []byte {
-	return append(wire.Writer(dst).Bytes(m.ID[:]).Uint(uint64(m.Off)).Uint(uint64(m.Size)), m.Bytes...)
-}
-
-// ReadPiece decodes a body, whose memory Bytes shares.
-func ReadPiece(body []byte) (Piece, error) {
-	r := wire.NewReader(body)
-	return Piece{item.ReadID(r), r.Below(item.MaxSealed), r.Below(item.MaxSealed + 1), r.Rest()}, r.Close()
 }
