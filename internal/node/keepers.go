@@ -66,7 +66,7 @@ func (n *node) entrust(ctx context.Context, key item.Key) bool {
 // relayKeep passes k down the item's tree, stepping over lost nodes, so that the
 // root needs no link to each keeper. The keeper then fetches the item through
 // the same tree, where it is usually on its way already.
-func (n *node) relayKeep(ctx context.Context, k protocol.Keep, fromTop bool) (err error) {
+func (n *node) relayKeep(ctx context.Context, k protocol.Keep, fromTop bool) error {
 	if k.Keeper == n.self {
 		return n.keep(ctx, k)
 	}
@@ -74,12 +74,16 @@ func (n *node) relayKeep(ctx context.Context, k protocol.Keep, fromTop bool) (er
 	if !fromTop {
 		path = path[slices.Index(path, n.self)+1:]
 	}
-	for _, next := range path {
-		if next == n.self {
-			continue
-		}
-		_, err = n.call(ctx, next, protocol.OpKeep, k.Encode())
-		if answered(err) {
+	path = slices.DeleteFunc(path, func(node topology.Node) bool { return node == n.self })
+	return n.sendKeep(ctx, path, func(int) protocol.Keep { return k })
+}
+
+// sendKeep calls nodes in turn until one answers, and returns what the last call
+// did. The message may depend on how many were lost before.
+func (n *node) sendKeep(ctx context.Context, nodes []topology.Node, after func(lost int) protocol.Keep) error {
+	err := error(errNoRoom)
+	for lost, next := range nodes {
+		if _, err = n.call(ctx, next, protocol.OpKeep, after(lost).Encode()); answered(err) {
 			break
 		}
 	}
@@ -113,14 +117,15 @@ func (n *node) keep(ctx context.Context, k protocol.Keep) error {
 func (n *node) passKeep(ctx context.Context, k protocol.Keep) error {
 	keepers := n.topology.Keepers(k.Key.ID())
 	rest := keepers[slices.Index(keepers, n.self)+1:]
-	for lost, keeper := range rest {
+	err := n.sendKeep(ctx, rest, func(lost int) protocol.Keep {
 		n.warmAfter(lost, rest[lost:])
-		k.Keeper = keeper
-		if _, err := n.call(ctx, keeper, protocol.OpKeep, k.Encode()); answered(err) {
-			return err
-		}
+		k.Keeper = rest[lost]
+		return k
+	})
+	if !answered(err) {
+		return errNoRoom
 	}
-	return errNoRoom
+	return err
 }
 
 // mend offers an item cached here to its keepers until it has its last copies
