@@ -33,7 +33,8 @@ Entries describe the code as it was when they were written. [The manual](../READ
 | [baseline](baseline.md) | How fast was the first version that did the whole job? |
 | [fault-harness](fault-harness.md) | How are the promises checked under faults, and what broke? |
 | [real-machine-check](real-machine-check.md) | Did the promises hold on 33 machines? |
-| [capped-links](capped-links.md) | How does input fill a capped link, and does compression pay? |
+| [capped-links](capped-links.md) | How does input fill a capped link, and do compression and cut-through pay? |
+| [fresh-memory](fresh-memory.md) | Why did input get half of plain TCP on real machines? |
 | [even-trees](even-trees.md) | Why did some machines send more than they received? |
 | [scale](scale.md) | What did each step from 8 machines to 960 show? |
 | [core-review](core-review.md) | What ends each wait, cache and loop in the core? |

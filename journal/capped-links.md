@@ -129,9 +129,26 @@ S2 makes software about 2.4 times smaller for 2.4 ms a megabyte, and gives up on
 Each of the last three columns is a different sitting, and "never" spans them, less first runs on fresh memory. Busy cores made single
 samples slow, which set compression off on fast links. The rule that is kept gives up most of the gain at 1 Gbit/s to avoid that.
 
+## Cut-through, and the size of a chunk
+
+The prototype (a4fb824, removed in a7a3a40) passed each 128 KiB of a chunk on as it arrived. For other sizes only the constant changed, and the count of
+items that fills a link. These ran in turn on 16 real machines capped at 1 Gbit/s.
+
+| 1 GB | slowest | median | storage operations |
+|---|---|---|---|
+| whole chunks of 1 MiB (kept) | 10.02, 10.12, 10.44, 10.34 | 9.47 to 9.69 | about 1,300 |
+| cut-through | 9.88, 9.83, 10.19, 10.07 | 9.46 to 9.71 | about 1,300 |
+| chunks of 256 KiB | 9.77, 9.62, 10.11, 9.61 | 9.17 to 9.49 | about 4,250 |
+| chunks of 4 MiB | 10.30, 10.43, 10.21, 10.17 | 10.02 to 10.21 | about 1,170 |
+
+With 250 MB through deeper trees, of fan-out 2, cut-through took 2.83 to 3.01 s against 3.21 to 3.41. So it saves 0.25 to 0.4 s, which should be once a job, and less
+on a faster link. That does not pay for a second way in which items travel, and for a slow child's pieces held in memory.
+
+Small chunks save about 0.45 s, but storage at 2,000 operations a second could then give at most 500 MB/s, where it now gives 1.5 GB/s.
+
 ## Wrong guesses, and what did not pay
 
 - I first blamed the ends of files, and then keepers alone. Mending both changed nothing (15.2 to 16.2 s) until BBR was found.
 - 16 stripes of fan-out 16 took 11.55 to 11.94 s, against 10.54 to 11.27 with the default (quiet, 16 machines).
 - A profile shows no one cost for each byte that stands out: sockets, ciphers, and the cache file's copies take similar parts. Nothing there was changed.
-- Forwarding pieces of chunks, and serving children one after another, were not tried. They could save only part of that 0.3 s.
+- Serving children one after another was not tried. It could save only part of that 0.3 s.
