@@ -9,6 +9,12 @@ import (
 
 // add caches a fresh answer. With again, this was not the item's first fetch.
 func (r *Root) add(key item.Key, answer item.Answer, again bool) error {
+	// Chunks that share a proof end together, and the cache seals each in a second
+	// buffer. One that was fetched again does not wait: it may be the last chance.
+	if key.Kind == item.KindChunk && !again {
+		r.sealing <- struct{}{}
+		defer func() { <-r.sealing }()
+	}
 	if !publishable(key, answer, again) {
 		return r.cache.Add(key, answer)
 	}

@@ -52,6 +52,8 @@ type Root struct {
 	pinning once
 	loading once
 	imports *imports.Follower
+	// sealing has a token for each chunk that is being given to the cache.
+	sealing chan struct{}
 
 	fetches, refetches        atomic.Int64
 	preloadFound, preloadDone atomic.Int64
@@ -60,11 +62,12 @@ type Root struct {
 
 // New returns a Root that works while council leads, until ctx ends.
 func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cache) *Root {
-	const knownDirs = 8192
+	const knownDirs, sealedAtOnce = 8192, 4
 	dirs, _ := lru.New[string, *directory](knownDirs) // fails only for a size below 1
 	queue := newQueue(spec.StorageCalls)
 	r := &Root{
 		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: queue, guesses: newGuesses(),
+		sealing: make(chan struct{}, sealedAtOnce),
 		storage: storage.NewReader(storage.Config{
 			Instant: spec.Instant, Skew: spec.Skew, OpsPerSecond: spec.StorageOps,
 			ManyMachines: spec.ManyMachines(), Timed: queue.timedStat,
