@@ -128,16 +128,6 @@ func (c *Client) tell(key item.Key, id item.ID, need protocol.Need) {
 	}
 }
 
-// Shed says that the kernel has been given all of a chunk, so that the cache need
-// not hold it in memory as well.
-func (c *Client) Shed(chunk item.Key) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.link != nil {
-		c.link.Send(protocol.OpShed, protocol.EncodeID(chunk.ID()))
-	}
-}
-
 // Entry returns the attributes of path.
 func (c *Client) Entry(ctx context.Context, path string) (item.Entry, error) {
 	var answer item.Answer

@@ -94,8 +94,6 @@ func (n *node) handleLocal(l *link.Link, m link.Message) error {
 		return serve(protocol.ReadWant(m.Body))(func(w protocol.Want) { n.ask(w, asker{link: l, front: true}) })
 	case protocol.OpRead:
 		return serve(protocol.ReadWant(m.Body))(n.read)
-	case protocol.OpShed:
-		return serve(protocol.ReadID(m.Body))(n.shedder.Shed)
 	case protocol.OpFront:
 		n.front.Store(l)
 	case protocol.OpStatus:

@@ -46,7 +46,6 @@ type node struct {
 	topology *topology.Topology
 	salt     item.Salt
 	store    *store.Store
-	shedder  *store.Shedder
 	mesh     *mesh.Mesh
 	council  *ledger.Council
 	// root is made when this node first joins the council.
@@ -122,7 +121,6 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 	if n.store, err = store.Open(local, cache); err != nil {
 		return nil, err
 	}
-	n.shedder = store.NewShedder(ctx, n.store.Reader)
 	n.trail = newTrail(n.store.Capacity())
 	n.unkept = semaphore.NewWeighted(max(min(n.store.Capacity()/8, maxUnkept), item.MaxSealed))
 	if n.mesh, err = mesh.New(ctx, local, n.servePeer); err != nil {

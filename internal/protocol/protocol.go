@@ -38,7 +38,6 @@ const (
 	OpRead                           // Want: the front has found the item in the cache
 	OpUsed                           // Used
 	OpCheckup                        // call, Checkup: fails unless the node could be the root
-	OpShed                           // ID: the front has given the kernel all of the chunk
 )
 
 // A Need is a set of reasons to want an item.

@@ -46,10 +46,8 @@ type layout struct {
 	indexAt, dataAt   int64
 }
 
-// roundUp rounds n up to whole pages.
-func roundUp(n int64) int64 { return (n + page - 1) / page * page }
-
 func layoutFor(size int64) layout {
+	roundUp := func(n int64) int64 { return (n + page - 1) / page * page }
 	l := layout{
 		size:        size,
 		buckets:     int(min(max(size/1024, 1<<13), 1<<21)/bucketSlots) / allShares * allShares,

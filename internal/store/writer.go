@@ -138,7 +138,7 @@ func (s *Store) write(sealed item.Sealed, class Class) (n, start uint32, err err
 	for range s.table {
 		n = s.room(class, len(sealed))
 		start = s.table[n].used.Load()
-		if err = s.writeAt(sealed, s.offset(n)+int64(start)); err == nil {
+		if _, err = s.file.WriteAt(sealed, s.offset(n)+int64(start)); err == nil {
 			s.table[n].used.Store(start + uint32(len(sealed)))
 		}
 		if !space.IsFull(err) {
@@ -149,21 +149,6 @@ func (s *Store) write(sealed item.Sealed, class Class) (n, start uint32, err err
 		s.fresh = append(s.fresh, n)
 	}
 	return n, start, err
-}
-
-var blankPage [page]byte
-
-// writeAt writes an item after the last in its segment. It first blanks a page
-// that the item would only begin, or the kernel would read what a shed chunk has
-// left there from the disk, and all other items would wait for that.
-func (s *Store) writeAt(sealed item.Sealed, off int64) error {
-	if lastPage := roundUp(off+int64(len(sealed))) - page; lastPage >= off {
-		if _, err := s.file.WriteAt(blankPage[:], lastPage); err != nil {
-			return err
-		}
-	}
-	_, err := s.file.WriteAt(sealed, off)
-	return err
 }
 
 // leastNeeded picks the slot for a new copy of id, and returns its level too: an

@@ -68,8 +68,6 @@ type outlook struct {
 	// ending says that the file is being read from its start, and all of the rest
 	// has been asked for. With whole, this read was the last.
 	ending, whole bool
-	// passed, if not 0, is the end of a chunk that the stream has just got through.
-	passed int64
 }
 
 // note records a read.
@@ -79,9 +77,6 @@ func (ss *streams) note(r read) (next outlook) {
 	s, size := ss.find(r.file, r.off), r.file.entry.Size
 	before := *s
 	s.end, s.bytes, s.latest = max(s.end, r.off+r.length), s.bytes+r.length, r.at
-	if end := chunkEnd(before.end + 1); s.start <= end-item.ChunkSize && end <= s.end {
-		next.passed = end
-	}
 
 	// One read in the middle of a file is no stream: a page fault looks the same.
 	evidence, factor := before.bytes, int64(growth)

@@ -107,16 +107,3 @@ func TestReadingAFileFromItsStartPrefetchesItsNextChunks(t *testing.T) {
 	require.NoError(t, f.open(t, "/f").ReadAt(t.Context(), make([]byte, 2*kernelRead), 0))
 	assert.Equal(t, []item.Key{item.ChunkOf("/f", 1), item.ChunkOf("/f", 2)}, f.prefetched)
 }
-
-func TestOnlyChunksThatARankStreamsWholeAreShed(t *testing.T) {
-	f := newFake().file("/data", make([]byte, 4*item.ChunkSize))
-	stream := func(file Node) {
-		for off := int64(item.ChunkSize / 2); off < 7*item.ChunkSize/2; off += kernelRead {
-			require.NoError(t, file.ReadAt(t.Context(), make([]byte, kernelRead), off))
-		}
-	}
-	stream(Streamed(f.open(t, "/data")))
-	assert.Empty(t, f.shed)
-	stream(f.open(t, "/data"))
-	assert.Equal(t, []item.Key{item.ChunkOf("/data", 1), item.ChunkOf("/data", 2)}, f.shed)
-}

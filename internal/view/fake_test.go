@@ -24,7 +24,6 @@ type fakeItems struct {
 	mu         sync.Mutex // guards the fields below
 	asked      []item.Key
 	prefetched []item.Key
-	shed       []item.Key
 }
 
 func newFake() *fakeItems {
@@ -89,12 +88,6 @@ func (f *fakeItems) Prefetch(key item.Key) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.prefetched = append(f.prefetched, key)
-}
-
-func (f *fakeItems) Shed(key item.Key) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.shed = append(f.shed, key)
 }
 
 // Unread takes it that all that was prefetched has been read.

@@ -34,9 +34,6 @@ func (n *liveNode) fetchAhead(off, length int64) (done func()) {
 	}
 	next := tree.streams.note(read{file: n, off: off, length: length, credit: t.credit(), thrifty: tree.thrifty(), at: time.Now()})
 	n.Prefetch(next.from, next.to-next.from)
-	if next.passed > 0 && !n.streamed { // of a snapshot, the kernel holds only what was decoded
-		tree.pipeline.Shed(item.ChunkOf(n.path(), chunkAt(next.passed-1)))
-	}
 	if t == nil {
 		if !n.streamed && (next.whole || next.ending && off >= longRun) {
 			dir.tour.CompareAndSwap(nil, newTour(tree.streams.budget/2, n.name, off+length))

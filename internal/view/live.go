@@ -14,15 +14,13 @@ func Live(ctx context.Context, items Items) (Node, error) {
 	return (&liveTree{items: items}).open(ctx)
 }
 
-// Pipeline is Items that streams flow through.
+// Pipeline is Items that can tell how busy it is.
 type Pipeline interface {
 	Items
 	// Pending returns how many items are on their way.
 	Pending() int
 	// Unread returns how many bytes were prefetched and have not been read.
 	Unread() int64
-	// Shed says that a stream has read all of a chunk.
-	Shed(chunk item.Key)
 }
 
 // LiveAhead is Live for ranks. It keeps chunks on their way to those who read a
