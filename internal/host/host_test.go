@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -39,6 +40,21 @@ func TestDirectoryServesOneJobAtATime(t *testing.T) {
 	assert.ErrorIs(t, err, context.Canceled, "the killed job's readiness must not count")
 	require.NoError(t, second.release(false))
 	assert.NoDirExists(t, string(dir))
+}
+
+func TestARankMayStartJustBeforeItsNode(t *testing.T) {
+	dir := SlotDir(t.TempDir(), 0)
+	synctest.Test(t, func(t *testing.T) {
+		time.AfterFunc(time.Second, func() {
+			home, err := claim(dir)
+			if assert.NoError(t, err) && assert.NoError(t, home.announce(7, true)) {
+				t.Cleanup(func() { assert.NoError(t, home.release(false)) })
+			}
+		})
+		node, err := Await(t.Context(), dir)
+		require.NoError(t, err)
+		assert.Equal(t, 7, node)
+	})
 }
 
 func TestUsersFilesAreNeverRemoved(t *testing.T) {

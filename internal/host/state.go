@@ -78,10 +78,17 @@ func slots(state string) (dirs []job.Dir) {
 	return dirs
 }
 
+// startGrace is how long a node that was started in the background may take to claim its directory.
+const startGrace = 3 * time.Second
+
 // Await waits until the node in dir is ready for ranks, and returns its number.
 func Await(ctx context.Context, dir job.Dir) (int, error) {
-	for supervised(dir) {
-		if outcome, err := os.Readlink(filepath.Join(string(dir), outcomeName)); outcome == failedOutcome {
+	for began := time.Now(); ; {
+		if !supervised(dir) {
+			if time.Since(began) > startGrace {
+				return 0, fmt.Errorf("no node is running in %q", dir)
+			}
+		} else if outcome, err := os.Readlink(filepath.Join(string(dir), outcomeName)); outcome == failedOutcome {
 			return 0, fmt.Errorf("the node in %q failed to start", dir)
 		} else if err == nil {
 			return strconv.Atoi(outcome)
@@ -92,7 +99,6 @@ func Await(ctx context.Context, dir job.Dir) (int, error) {
 			return 0, ctx.Err()
 		}
 	}
-	return 0, fmt.Errorf("no node is running in %q", dir)
 }
 
 // Status gathers the state of the job that has nodes under state.
