@@ -177,3 +177,51 @@ Before daba477, 20 GB took 124.58 s (f9f371c), 132.46 and 138.41 (c555272), and 
 - The floor is what the slowest machine received. Among the 64, the least that one *sent* was 235 and 237 MB/s, which is about what treecache moved.
 - Direct `import` took 13 s on one machine and 22 and 25 s on two others of the same sitting, so one machine is a poor yardstick. The manual uses the best.
 - The launches of 100 and 960 nodes, and their faults, were not repeated, since no machines could be had.
+
+## Shallower sweeps on 16 machines
+
+57a45e1 and a1e1cb6 were run in turn on the same 16 four-core machines, the older first in each pair. Among the commits between them are
+shallower sweeps (59dc0a8) and processors of their own for calls that wait for storage (0d8d42e).
+
+| live launch | 57a45e1 | a1e1cb6 |
+|---|---|---|
+| `import` | 10.62, 10.25, 10.40 | 9.98, 9.76, 11.26 |
+| `stack` | 93.31, 91.38, 94.17 | 96.69, 95.07, 99.04 |
+| its slowest call | 0.37, 0.54, 0.29 | 1.19, 0.50, 1.05 |
+| items that its root fetched ahead | 47,485, 47,501, 47,449 | 44,580, 44,850, 45,379 |
+| its root's CPU seconds | 75.8, 71.2, 80.5 | 76.0, 75.3, 87.6 |
+
+**Live `stack` is 4% slower**, by 3.4 to 4.9 s in each pair, and the runs do not overlap. Which commit costs this was not looked into.
+`import` is within the noise.
+
+## Figures replaced at a1e1cb6
+
+The sitting that replaced these was slower: warm disk took 4.5 s for `import` against 3.2, and 7.3 s for `stack` against 2.7 and 4.7.
+But staging `stack` took about the same, while the snapshot went from 19 s to 28. No older build ran from a snapshot in that sitting, so
+a slower product is not ruled out.
+
+**Four-core machines, 6974cea.** It had [a faster way to answer misses](same-core.md), since removed. Its live and snapshot runs on 16 are
+in "Before and after even trees".
+
+| launch | machines | seconds |
+|---|---|---|
+| `import` | 1 | direct 13.07, 13.17; on two other machines, 22.49 and 25.34 |
+| `import` | 16 | in order 9.18, 9.31, 9.66; snapshot in order 4.46, 5.26, 5.78; staged 12.62, 13.56, 14.06; warm 2.86, 3.19, 3.25 |
+| `import` | 64 | live 10.19 |
+| `stack` | 1 | snapshot 14.04, with storage at 200,000 operations a second |
+| `stack` | 16 | staged 36.63, 38.12, 42.30; warm 2.68, 4.69 |
+| `stack` | 64 | live 94.63 |
+
+**One-core machines, before even trees**, live, with 10 nodes on each and 400 files. Each item was fetched once, faults included.
+Faults hit the whole machine.
+
+| commit | nodes | no fault | the root killed | a stripe's head paused |
+|---|---|---|---|---|
+| c555272 | 100 | 22.72, 19.05 | | |
+| | 9,600 | 18.62, 20.24 | 24.36, at 11.7 s | 22.26, at 14.6 s |
+| 84f9729 | 100 | 19.46, 15.50 | | |
+| | 960 | 17.01, 15.81 | 20.22, at 3.1 s | 18.14, at 3.0 s |
+
+So 9,600 nodes took 0.8 to 1.1 times as long as 100, where a1e1cb6 takes 1.3. The difference is in the 100-node runs, which rest on ten
+machines. At a1e1cb6, those ten were done in 13.99 and 15.64 s as part of the 9,600, and in 13.21 and 15.48 s alone. From a snapshot they took
+7.39, 4.35 and 5.14 s, and 3.71 and 4.77 alone. In the first of these, the first launch on new machines, the median node was ready only at 4.05 s.
