@@ -78,6 +78,28 @@ The same runs showed that a large file's chunks evict its entry, against which t
 entry's three fetches then ran out in the middle of one pass. It is now published on its second fetch. To publish it on the first would
 add a commit to every lookup of a large file.
 
+## A disk that stalls
+
+Reads try `RWF_NOWAIT`, and leave the rest to another goroutine for up to 5 s. The test had four nodes with 1 GiB caches, and
+1.5 GiB read three times. One node's loop device stalled for 45 s, with its data pages dropped from memory. These are single runs on Linux 7.3.
+
+| stall | before: longest call there, EIOs on other nodes | after |
+|---|---|---|
+| the root, after the first pass | 45 s, 5 | 25 s, 0 |
+| the root, in the first pass | 25 s, 6 | 25 s, 0 |
+| another node, after the first pass | 25 s, 0 | 25 s, 0 |
+| either, with the disk's queue filled by 300 direct reads | not run | 45 s, 0 |
+
+The last row remains because `RWF_NOWAIT` starts readahead, and waits for room in the queue. Asking `mincore` first, with the kernel's
+readahead off, brought it to 25 s. It is not used, since it slows a healthy node. These are medians of three on a busy machine, on ext4.
+The first two columns are `BenchmarkCachedRead`.
+
+| | 4 KiB in memory | 128 KiB in memory | chunks from disk, out of order |
+|---|---|---|---|
+| plain `pread` | 1.9 µs | 6.7 µs | 1,370 MB/s |
+| `RWF_NOWAIT` | 2.1 µs | 6.3 µs | 1,270 MB/s |
+| `mincore` | 3.8 µs | 9.0 µs | 680 MB/s |
+
 ## What it costs
 
 - The index takes 4% of the cache, up to 80 MiB. Only the levels in use become resident.

@@ -96,19 +96,19 @@ func (c *Client) handle(l *link.Link, m link.Message) error {
 // read calls try until the item is in the cache when it looks.
 func (c *Client) read(ctx context.Context, key item.Key, try func(item.ID) error) error {
 	id := key.ID()
-	if err := try(id); !errors.Is(err, store.ErrAbsent) {
+	began := time.Now()
+	if err := outwaitDisk(ctx, key, id, began, try); !errors.Is(err, store.ErrAbsent) {
 		c.hits.Add(1)
 		c.tell(key, id, protocol.Demand)
 		return err
 	}
 	c.misses.Add(1)
-	began := time.Now()
 	defer func() { c.waited.Add(int64(time.Since(began))) }()
 	for {
 		if err := c.await(ctx, key, began); err != nil {
 			return err
 		}
-		if err := try(id); !errors.Is(err, store.ErrAbsent) {
+		if err := outwaitDisk(ctx, key, id, began, try); !errors.Is(err, store.ErrAbsent) {
 			return err
 		}
 	}
@@ -132,7 +132,7 @@ func (c *Client) tell(key item.Key, id item.ID, need protocol.Need) {
 func (c *Client) Entry(ctx context.Context, path string) (item.Entry, error) {
 	var answer item.Answer
 	err := c.read(ctx, item.EntryOf(path), func(id item.ID) (err error) {
-		answer, _, err = c.cache.Meta(id)
+		answer, _, err = c.cache.Meta(ctx, id)
 		return err
 	})
 	if err != nil {
@@ -146,11 +146,11 @@ func (c *Client) Listing(ctx context.Context, dir string) (item.Listing, error) 
 	return item.ReadListing(dir, func(page item.Key) (answer item.Answer, err error) {
 		err = c.read(ctx, page, func(id item.ID) (err error) {
 			var length int
-			if answer, length, err = c.cache.Meta(id); err != nil {
+			if answer, length, err = c.cache.Meta(ctx, id); err != nil {
 				return err
 			}
 			answer.Body = make([]byte, length)
-			return c.cache.ReadAt(id, answer.Body, 0)
+			return c.cache.ReadAt(ctx, id, answer.Body, 0)
 		})
 		return answer, err
 	})
@@ -162,6 +162,6 @@ func (c *Client) ReadAt(ctx context.Context, key item.Key, p []byte, off int) er
 		if key.Kind == item.KindChunk {
 			c.noteRead(id)
 		}
-		return c.cache.ReadAt(id, p, off)
+		return c.cache.ReadAt(ctx, id, p, off)
 	})
 }

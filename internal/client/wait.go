@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/link"
 	"kestrel.example/treecache/internal/protocol"
+	"kestrel.example/treecache/internal/store"
 )
 
 // Ranks that wait on one page or name retry one after another, each with a
@@ -109,6 +111,26 @@ func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error
 	return fmt.Errorf("%v did not arrive in time: %s", key, c.whyLate())
 }
 
+// outwaitDisk calls try until the cache's disk lets it finish, for a caller that
+// has wanted key since began.
+func outwaitDisk(ctx context.Context, key item.Key, id item.ID, began time.Time, try func(item.ID) error) error {
+	const retryEvery = 100 * time.Millisecond
+	for {
+		err := try(id)
+		if !errors.Is(err, store.ErrStalled) {
+			return err
+		}
+		if time.Since(began) < Deadline {
+			select {
+			case <-time.After(retryEvery):
+				continue
+			case <-ctx.Done():
+			}
+		}
+		return fmt.Errorf("%v could not be read in time: %w; check this node's --dir", key, err)
+	}
+}
+
 func (c *Client) whyLate() string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -168,7 +190,7 @@ func (c *Client) AwaitStart(ctx context.Context) error {
 		case <-w.done:
 		}
 		if w.err == nil {
-			start, _, _ := c.cache.Meta(item.Start.ID()) // a refusal ends the job, so nothing evicts it
+			start, _, _ := c.cache.Meta(ctx, item.Start.ID()) // a refusal ends the job, so nothing evicts it
 			return start.Err()
 		}
 		if attempt == attempts {

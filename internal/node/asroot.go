@@ -13,7 +13,7 @@ import (
 // be broken off, so another goroutine may take f over, and then it returns false.
 func (n *node) asRoot(ctx context.Context, f *flight, need protocol.Need) (flying bool) {
 	if a := n.fitness.unwritable.Load(); a != nil { // a fetch would be spent on nothing
-		if a.shared.Load() {
+		if a.shared.Load() && !errors.Is(a.cause, errStalled) { // a stall is waited for
 			n.fail(f.id, f.itself, errors.New(a.cause.Error())) // Local no longer
 		}
 		pause(ctx)

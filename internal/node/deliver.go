@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/link"
@@ -30,10 +32,26 @@ func (n *node) deliver(key item.Key, need protocol.Need, askers []asker, have pr
 			a.link.Send(protocol.OpReady, protocol.EncodeID(have.ID))
 			continue
 		}
-		evicted := func() { n.ask(protocol.Want{Key: key, Need: a.need}, a) }
-		a.send(have.ID, n.loader(have, evicted))
+		a.send(have.ID, n.loader(have, func(err error) {
+			if errors.Is(err, store.ErrStalled) {
+				a.turnAway(have.ID)
+			} else {
+				n.ask(protocol.Want{Key: key, Need: a.need}, a)
+			}
+		}))
 	}
 	n.push(have, askers)
+}
+
+// errStalled is store.ErrStalled as a trouble of this node alone.
+var errStalled = &protocol.Fail{Reason: store.ErrStalled.Error(), Scope: protocol.Local}
+
+// turnAway tells a peer to look elsewhere, since the disk is stalled. The delay
+// paces one that has nobody else to ask.
+func (a asker) turnAway(id item.ID) {
+	fail := *errStalled
+	fail.ID = id
+	time.AfterFunc(checkEvery, func() { a.link.Send(protocol.OpFail, fail.Encode()) })
 }
 
 // announce notes that an item is wanted, and reports whether to push it now. It
@@ -80,7 +98,7 @@ func (n *node) push(have protocol.Have, askers []asker) {
 		if slices.ContainsFunc(askers, func(a asker) bool { return a.link == f.Link }) || !f.queue(have.ID) {
 			continue
 		}
-		load := n.loader(have, func() {})
+		load := n.loader(have, func(error) {})
 		f.SendLater(link.Optional, protocol.OpHave, func(dst []byte) []byte {
 			if !f.dequeue(have.ID) {
 				return nil
@@ -90,13 +108,13 @@ func (n *node) push(have protocol.Have, askers []asker) {
 	}
 }
 
-// loader reads a cached item into a message when its turn comes, or calls gone.
-func (n *node) loader(have protocol.Have, gone func()) link.Loader {
+// loader reads a cached item into a message when its turn comes, or calls failed.
+func (n *node) loader(have protocol.Have, failed func(error)) link.Loader {
 	return func(dst []byte) []byte {
 		header := have.AppendHeader(dst)
 		body, err := n.store.Append(header, have.ID)
 		if err != nil {
-			gone()
+			failed(err)
 			return nil
 		}
 		n.sent.Add(int64(len(body) - len(header)))

@@ -30,7 +30,7 @@ const (
 type fitness struct {
 	// mountChecks keeps a hung mount from taking a thread for each checkup.
 	mountChecks singleflight.Group
-	// unwritable is set while the cache cannot be written.
+	// unwritable is set while the cache cannot be written, or its disk is stalled.
 	unwritable atomic.Pointer[ailment]
 
 	mu       sync.Mutex // guards the fields below
@@ -92,6 +92,16 @@ func (n *node) arrivalFailed(have protocol.Have, cause error) {
 	if n.fitness.unwritable.Load() == nil {
 		sealed := slices.Clone(have.Sealed)
 		n.cacheFailed(cause, func() error { return n.store.Put(have.ID, sealed, n.classOf(have.ID)) })
+	}
+}
+
+// watchDisk makes an ailment of each stall of the cache's disk.
+func (n *node) watchDisk() {
+	for n.ctx.Err() == nil {
+		if n.store.Stalled() != nil && n.fitness.unwritable.Load() == nil {
+			n.cacheFailed(errStalled, n.store.Stalled)
+		}
+		time.Sleep(checkEvery)
 	}
 }
 

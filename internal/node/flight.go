@@ -47,8 +47,14 @@ type asker struct {
 func (n *node) ask(w protocol.Want, a asker) {
 	a.need, a.due = w.Need, dueFor(w.Need)
 	id := w.Key.ID()
-	if a.front && !w.Repeat && n.store.Lists(id) {
-		n.sound(id) // the front could not read it, so it may be damaged
+	// What the front could not read may be damaged, and only the disk can tell.
+	if a.front && !w.Repeat && n.store.Lists(id) && errors.Is(n.verify(id), store.ErrStalled) {
+		time.AfterFunc(checkEvery, func() { n.ask(w, a) })
+		return
+	}
+	if !a.front && n.store.Stalled() != nil && !n.store.Lists(id) {
+		a.turnAway(id)
+		return
 	}
 
 	n.mu.Lock()
@@ -246,16 +252,16 @@ func (n *node) askAgain(id item.ID, parent *mesh.Peer) {
 	}
 }
 
-// load calls use with a checked copy of id, and reports whether there was one.
-func (n *node) load(id item.ID, use func(item.Sealed)) bool {
+// load calls use with a checked copy of id, or returns store.ErrAbsent or store.ErrStalled.
+func (n *node) load(id item.ID, use func(item.Sealed)) error {
 	buf := buffer.Get()
 	defer buf.Release()
 	sealed, err := n.store.Append(buf[:0], id)
 	if err == nil {
 		use(sealed)
 	}
-	return err == nil
+	return err
 }
 
-// sound reports whether id is cached and undamaged.
-func (n *node) sound(id item.ID) bool { return n.load(id, func(item.Sealed) {}) }
+// verify returns nil if id is cached and undamaged.
+func (n *node) verify(id item.ID) error { return n.load(id, func(item.Sealed) {}) }

@@ -21,6 +21,7 @@ import (
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/store"
+	"kestrel.example/treecache/internal/store/storetest"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -42,6 +43,7 @@ type testNode struct {
 	local       job.Local
 	port, cache *os.File
 	front       *client.Client
+	disk        *storetest.Disk // as the cache process sees it
 	kill        func()
 }
 
@@ -126,6 +128,7 @@ func (j *testJob) spawn(n *testNode) {
 	ended := make(chan struct{})
 	n.node, n.kill = life, func() { cancel(); <-ended }
 	require.NoError(j, err)
+	n.disk = storetest.Wrap(life.store.Reader)
 	j.lives = append(j.lives, life)
 	go func(dir job.Dir) {
 		defer close(ended)

@@ -94,7 +94,7 @@ func (n *node) sendKeep(ctx context.Context, nodes []topology.Node, after func(l
 func (n *node) keep(ctx context.Context, k protocol.Keep) error {
 	o := protocol.Offer{ID: k.Key.ID(), Irreplaceable: k.Irreplaceable}
 	for {
-		if !k.Irreplaceable && n.store.Class(o.ID) < store.Last && !n.store.HasRoom(store.Last) {
+		if n.store.Stalled() != nil || !k.Irreplaceable && n.store.Class(o.ID) < store.Last && !n.store.HasRoom(store.Last) {
 			return n.passKeep(ctx, k)
 		}
 		if err := n.await(ctx, k.Key, protocol.Keeping); err != nil {
@@ -106,7 +106,7 @@ func (n *node) keep(ctx context.Context, k protocol.Keep) error {
 		if n.mend(ctx, o) {
 			return nil
 		}
-		if n.sound(o.ID) { // it is still here, and yet nobody took it
+		if !errors.Is(n.verify(o.ID), store.ErrAbsent) { // it is still here, and yet nobody took it
 			return errNoRoom
 		}
 	}
@@ -163,6 +163,9 @@ func (n *node) offer(ctx context.Context, o protocol.Offer, keeper topology.Node
 
 // adopt keeps a copy of an item that holder has.
 func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node) error {
+	if err := n.store.Stalled(); err != nil {
+		return err
+	}
 	class := store.Spare
 	if o.Last {
 		class = store.Last
@@ -175,14 +178,14 @@ func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node
 	if o.Irreplaceable {
 		defer n.store.Mark(o.ID, store.Irreplaceable)
 	}
-	if n.store.Class(o.ID) >= class && n.sound(o.ID) {
+	if n.store.Class(o.ID) >= class && n.verify(o.ID) == nil {
 		return nil
 	}
 	if !n.store.HasRoom(class) && !o.Irreplaceable { // of which any copy is better than none
 		return errNoRoom
 	}
 	var err error
-	if !n.load(o.ID, func(sealed item.Sealed) { err = n.store.Put(o.ID, sealed, class) }) {
+	if n.load(o.ID, func(sealed item.Sealed) { err = n.store.Put(o.ID, sealed, class) }) != nil {
 		n.adopting.Store(o.ID, class)
 		defer n.adopting.Delete(o.ID)
 		if !n.peek(ctx, o.ID, []topology.Node{holder}) {

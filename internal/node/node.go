@@ -97,6 +97,7 @@ func (n *node) run(dir job.Dir, peers net.Listener) error {
 	}
 	go n.watchNeighbours()
 	go n.watchRoot()
+	go n.watchDisk()
 	if n.spec.ManyMachines() {
 		go n.watchStorage()
 		go n.watchLink()

@@ -9,7 +9,6 @@ import (
 	"kestrel.example/treecache/internal/link"
 	"kestrel.example/treecache/internal/mesh"
 	"kestrel.example/treecache/internal/protocol"
-	"kestrel.example/treecache/internal/store"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -81,7 +80,7 @@ func (n *node) peek(ctx context.Context, id item.ID, nodes []topology.Node) bool
 // show answers a peek, and returns once the item is on its way.
 func (n *node) show(ctx context.Context, id item.ID, to *link.Link) error {
 	outcome := make(chan error, 1)
-	load := n.loader(protocol.Have{ID: id}, func() { outcome <- store.ErrAbsent })
+	load := n.loader(protocol.Have{ID: id}, func(err error) { outcome <- err })
 	to.SendLater(link.Urgent, protocol.OpHave, func(dst []byte) []byte {
 		if dst = load(dst); dst != nil {
 			outcome <- nil

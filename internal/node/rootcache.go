@@ -28,11 +28,14 @@ func (c rootCache) Capacity() int64 { return c.store.Capacity() }
 
 func (c rootCache) Has(key item.Key) bool { return c.store.Lists(key.ID()) }
 
-func (c rootCache) Read(key item.Key) (answer item.Answer, ok bool) {
-	ok = c.load(key.ID(), func(sealed item.Sealed) {
+func (c rootCache) Read(key item.Key) (answer item.Answer, ok bool, err error) {
+	err = c.load(key.ID(), func(sealed item.Sealed) {
 		answer, _ = c.salt.Open(key.ID(), slices.Clone(sealed)) // load has checked it
 	})
-	return answer, ok
+	if errors.Is(err, store.ErrStalled) {
+		return answer, false, errStalled
+	}
+	return answer, err == nil, nil
 }
 
 // Recover also asks the council, where an earlier root may hold what it had no

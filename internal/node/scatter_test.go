@@ -32,7 +32,7 @@ func TestALastFetchReachesMembersThatTheTreeWouldNotBringItTo(t *testing.T) {
 		for _, member := range news.Members {
 			if !slices.Contains(onTheWay, member) {
 				bystanders++
-				j.eventually("a copy on each member", func() bool { return j.nodes[member].sound(key.ID()) })
+				j.eventually("a copy on each member", func() bool { return j.nodes[member].verify(key.ID()) == nil })
 			}
 		}
 	}

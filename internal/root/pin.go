@@ -62,8 +62,8 @@ func (r *Root) pins() source {
 	var pins source
 	pins = func(ctx context.Context, key item.Key) (item.Answer, error) {
 		for {
-			if answer, ok := r.cache.Read(key); ok {
-				return answer, nil
+			if answer, ok, err := r.cache.Read(key); ok || err != nil {
+				return answer, err
 			}
 			id := key.ID()
 			outcome := fetching.DoChan(string(id[:]), func() (any, error) {

@@ -28,8 +28,8 @@ type Cache interface {
 	Capacity() int64
 	// Has reports whether an item is cached.
 	Has(item.Key) bool
-	// Read returns a cached item.
-	Read(item.Key) (item.Answer, bool)
+	// Read returns a cached item. It fails if it cannot tell just now whether there is one.
+	Read(item.Key) (_ item.Answer, ok bool, _ error)
 	// Add caches an item, answers those who wait for it, and has it kept.
 	Add(item.Key, item.Answer) error
 	// Recover caches an item from its keepers, and reports whether it could.
@@ -100,8 +100,8 @@ func (r *Root) through(urgency item.Urgency) source {
 			if err := r.cache.Await(ctx, key, urgency); err != nil {
 				return item.Answer{}, err
 			}
-			if answer, ok := r.cache.Read(key); ok {
-				return answer, nil
+			if answer, ok, err := r.cache.Read(key); ok || err != nil {
+				return answer, err
 			}
 		}
 	}

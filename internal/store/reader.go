@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -23,6 +24,10 @@ var ErrAbsent = errors.New("not in the cache")
 // A Reader reads a cache that another process may be writing. It is safe for
 // concurrent use, and lasts as long as its process.
 type Reader struct {
+	// Disk may be replaced before the first read.
+	Disk  Disk
+	reads diskReads
+
 	layout
 	file  *os.File
 	salt  item.Salt
@@ -43,6 +48,7 @@ func NewReader(local job.Local, file *os.File) (*Reader, error) {
 		return nil, os.NewSyscallError("madvise", err)
 	}
 	return &Reader{
+		Disk: newFileDisk(file), reads: diskReads{running: make(chan struct{}, maxDiskReads)},
 		layout: l, file: file, salt: SaltOf(local.Spec), complain: rate.Sometimes{Interval: time.Minute},
 		table: unsafe.Slice((*segment)(unsafe.Pointer(&mem[stampSize])), l.segments),
 		index: newIndex(unsafe.Slice((*bucket)(unsafe.Pointer(&mem[l.indexAt])), l.buckets)),
@@ -110,7 +116,7 @@ type headerBuffer [item.MaxHeader]byte
 var headerBuffers = sync.Pool{New: func() any { return new(headerBuffer) }}
 
 // withHeader calls use with id's header and the offset of its body in the file.
-func (r *Reader) withHeader(id item.ID, use func(h item.Header, bodyAt int64) error) (err error) {
+func (r *Reader) withHeader(ctx context.Context, id item.ID, use func(h item.Header, bodyAt int64) error) (err error) {
 	defer r.untrap(trap(), &err, ErrAbsent)
 	s := r.live(id)
 	if s == nil {
@@ -119,8 +125,11 @@ func (r *Reader) withHeader(id item.ID, use func(h item.Header, bodyAt int64) er
 	buf := headerBuffers.Get().(*headerBuffer)
 	defer headerBuffers.Put(buf)
 	off, length := r.place(s)
-	n, _ := r.file.ReadAt(buf[:min(length, len(buf))], off) // a failed read fails the check below
-	h, err := r.salt.Header(id, buf[:n])
+	header := buf[:min(length, len(buf))]
+	if err := r.read(ctx, header, off); err != nil {
+		return err
+	}
+	h, err := r.salt.Header(id, header)
 	if err != nil {
 		return ErrAbsent
 	}
@@ -128,8 +137,8 @@ func (r *Reader) withHeader(id item.ID, use func(h item.Header, bodyAt int64) er
 }
 
 // Meta returns an item's answer without its body, and the body's length.
-func (r *Reader) Meta(id item.ID) (a item.Answer, bodyLen int, err error) {
-	err = r.withHeader(id, func(h item.Header, _ int64) error {
+func (r *Reader) Meta(ctx context.Context, id item.ID) (a item.Answer, bodyLen int, err error) {
+	err = r.withHeader(ctx, id, func(h item.Header, _ int64) error {
 		a, bodyLen = item.Answer{Errno: h.Answer.Errno, Meta: slices.Clone(h.Answer.Meta)}, h.BodyLen
 		return nil
 	})
@@ -137,8 +146,8 @@ func (r *Reader) Meta(id item.ID) (a item.Answer, bodyLen int, err error) {
 }
 
 // ReadAt fills p from an item's body, or returns the item's refusal.
-func (r *Reader) ReadAt(id item.ID, p []byte, off int) error {
-	return r.withHeader(id, func(h item.Header, bodyAt int64) error {
+func (r *Reader) ReadAt(ctx context.Context, id item.ID, p []byte, off int) error {
+	return r.withHeader(ctx, id, func(h item.Header, bodyAt int64) error {
 		if err := h.Answer.Err(); err != nil {
 			return err
 		}
@@ -155,7 +164,10 @@ func (r *Reader) ReadAt(id item.ID, p []byte, off int) error {
 			blocks = buf[:to-from]
 			defer copy(p, blocks[off-from:])
 		}
-		if _, err := r.file.ReadAt(blocks, bodyAt+int64(from)); err != nil || !h.Matches(from, blocks) {
+		if err := r.read(ctx, blocks, bodyAt+int64(from)); err != nil {
+			return err
+		}
+		if !h.Matches(from, blocks) {
 			return ErrAbsent
 		}
 		return nil

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -61,7 +62,7 @@ func (f *fixture) count(from, to int) (readable int) {
 	for n := from; n < to; n++ {
 		want := bodyOf(n)
 		got := make([]byte, len(want))
-		if err := f.ReadAt(idOf(n), got, 0); !errors.Is(err, ErrAbsent) {
+		if err := f.ReadAt(context.Background(), idOf(n), got, 0); !errors.Is(err, ErrAbsent) {
 			require.NoError(f.t, err)
 			require.True(f.t, bytes.Equal(want, got), "item %d", n)
 			readable++
@@ -77,16 +78,16 @@ func TestAnyRangeOfABodyCanBeRead(t *testing.T) {
 	for range 200 {
 		off := random.IntN(len(body))
 		got := make([]byte, random.IntN(len(body)-off+1))
-		require.NoError(t, f.ReadAt(idOf(1), got, off))
+		require.NoError(t, f.ReadAt(context.Background(), idOf(1), got, off))
 		require.True(t, bytes.Equal(body[off:off+len(got)], got))
 	}
-	require.Error(t, f.ReadAt(idOf(1), make([]byte, 2), len(body)-1), "a read is never short")
+	require.Error(t, f.ReadAt(context.Background(), idOf(1), make([]byte, 2), len(body)-1), "a read is never short")
 }
 
 func TestARefusalIsReadAsAnError(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.Put(idOf(1), f.salt.Seal(nil, idOf(1), item.Answer{Errno: syscall.ESTALE}), Transit))
-	require.ErrorIs(t, f.ReadAt(idOf(1), make([]byte, 1), 0), syscall.ESTALE)
+	require.ErrorIs(t, f.ReadAt(context.Background(), idOf(1), make([]byte, 1), 0), syscall.ESTALE)
 }
 
 func TestTheFileStaysWithinItsLimitAndRemembersWhatItEvicted(t *testing.T) {
@@ -255,7 +256,7 @@ func TestAFileThatIsCutWhileInUseGivesMissesAndIsUsedAgain(t *testing.T) {
 		f.Store, err = Open(f.local, f.file) // the cache process restarts, and the front does not
 		require.NoError(t, err)
 		f.put(Transit, 22, 23)
-		require.NoError(t, front.ReadAt(idOf(22), make([]byte, 1), 0))
+		require.NoError(t, front.ReadAt(context.Background(), idOf(22), make([]byte, 1), 0))
 	}
 }
 

@@ -1,11 +1,14 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"math"
 	"os"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -37,6 +40,8 @@ const (
 // A Store is the one writer of a cache. It is safe for concurrent use.
 type Store struct {
 	*Reader
+	// writing is when the write that is under way began, or nil.
+	writing atomic.Pointer[time.Time]
 
 	// mu guards the fields below and all writes to the file. Readers take no lock.
 	mu      sync.Mutex
@@ -97,6 +102,8 @@ func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class, marks Marks
 }
 
 func (s *Store) put(id item.ID, sealed item.Sealed, class Class, marks Marks) error {
+	s.writing.Store(new(time.Now()))
+	defer s.writing.Store(nil)
 	if s.wiped() {
 		s.loadQueues()
 	}
@@ -178,11 +185,12 @@ func (s *Store) leastNeeded(id item.ID, class Class) (least *slot, level int) {
 }
 
 // Append appends the whole of an item, checked, to dst, which must have room
-// for item.MaxSealed more bytes. It forgets a damaged copy.
+// for item.MaxSealed more bytes. It forgets a damaged copy, but not one that
+// the disk is late with.
 func (s *Store) Append(dst []byte, id item.ID) (_ []byte, err error) {
 	defer s.untrap(trap(), &err, ErrAbsent)
 	row := s.find(id)
-	if out, err := s.appendRow(dst, id, row); err == nil || s.home(row) == nil {
+	if out, err := s.appendRow(dst, id, row); !errors.Is(err, ErrAbsent) || s.home(row) == nil {
 		return out, err
 	}
 	// The first try may have raced with a write. This one cannot.
@@ -190,7 +198,7 @@ func (s *Store) Append(dst []byte, id item.ID) (_ []byte, err error) {
 	defer s.mu.Unlock()
 	row = s.find(id)
 	out, err := s.appendRow(dst, id, row)
-	if err != nil && s.home(row) != nil {
+	if errors.Is(err, ErrAbsent) && s.home(row) != nil {
 		slog.Debug("dropping a damaged item from the cache")
 		row.epoch.Store(0)
 	}
@@ -203,11 +211,13 @@ func (s *Store) appendRow(dst []byte, id item.ID, row *slot) ([]byte, error) {
 	}
 	off, length := s.place(row)
 	sealed := dst[len(dst) : len(dst)+length]
-	n, _ := s.file.ReadAt(sealed, off) // a failed read fails the check below
-	if _, err := s.salt.Open(id, sealed[:n]); err != nil {
+	if err := s.read(context.Background(), sealed, off); err != nil {
+		return nil, err
+	}
+	if _, err := s.salt.Open(id, sealed); err != nil {
 		return nil, ErrAbsent
 	}
-	return dst[:len(dst)+n], nil
+	return dst[:len(dst)+length], nil
 }
 
 // Class returns the class of the copy that the index lists for id, or Transit.
