@@ -5,10 +5,8 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -32,48 +30,29 @@ type Disk interface {
 	TryReadAt(p []byte, off int64) bool
 }
 
-// A fileDisk asks mincore what it can read without waiting. RWF_NOWAIT would not
-// do: it starts the missing reads itself, and so waits while the disk's queue is full.
 type fileDisk struct {
 	*os.File
 	fd int
-	// view maps the file, only to name its pages. It is nil if there is no disk behind them.
-	view []byte
+	// blind says that the kernel refuses RWF_NOWAIT here, so that any read may wait.
+	// To give every read to another thread would cost several times the read.
+	blind bool
 }
 
-func newFileDisk(file *os.File, size int64) (_ *fileDisk, err error) {
+func newFileDisk(file *os.File) *fileDisk {
 	d := &fileDisk{File: file, fd: int(file.Fd())}
-	if fs := (unix.Statfs_t{}); unix.Fstatfs(d.fd, &fs) == nil && fs.Type == unix.TMPFS_MAGIC {
-		return d, nil
-	}
-	// The kernel's own readahead would go on from within reads of what is in memory.
-	_ = unix.Fadvise(d.fd, 0, 0, unix.FADV_RANDOM)
-	d.view, err = unix.Mmap(d.fd, 0, int(size), unix.PROT_NONE, unix.MAP_SHARED)
-	return d, os.NewSyscallError("mmap", err)
+	_, err := unix.Preadv2(d.fd, [][]byte{{0}}, 0, unix.RWF_NOWAIT)
+	d.blind = err != nil && !errors.Is(err, unix.EAGAIN)
+	return d
 }
 
 func (d *fileDisk) TryReadAt(p []byte, off int64) bool {
-	if d.view != nil && !d.inMemory(off, len(p)) {
-		return false
+	var n int
+	if d.blind {
+		n, _ = d.ReadAt(p, off)
+	} else {
+		n, _ = unix.Preadv2(d.fd, [][]byte{p}, off, unix.RWF_NOWAIT)
 	}
-	_, err := d.File.ReadAt(p, off)
-	return err == nil
-}
-
-func (d *fileDisk) inMemory(off int64, length int) bool {
-	var states [buffer.Size/page + 2]byte
-	pageSize := os.Getpagesize()
-	lead := int(off) % pageSize
-	pages := states[:(lead+length+pageSize-1)/pageSize]
-	start := uintptr(unsafe.Pointer(&d.view[0])) + uintptr(off) - uintptr(lead)
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, start, uintptr(lead+length), uintptr(unsafe.Pointer(&states)))
-	return errno == 0 && !slices.ContainsFunc(pages, func(state byte) bool { return state&1 == 0 })
-}
-
-// ReadAt also starts to read what follows, which is mostly the rest of the same item.
-func (d *fileDisk) ReadAt(p []byte, off int64) (int, error) {
-	_ = unix.Fadvise(d.fd, off, buffer.Size, unix.FADV_WILLNEED) // only a hint
-	return d.File.ReadAt(p, off)
+	return n == len(p)
 }
 
 // diskReads are the reads that wait for the disk.

@@ -105,7 +105,5 @@ func TestAFileInMemoryIsReadWithoutAnotherThread(t *testing.T) {
 	defer file.Close()
 	_, err = file.WriteString("x")
 	require.NoError(t, err)
-	disk, err := newFileDisk(file, 1)
-	require.NoError(t, err)
-	require.True(t, disk.TryReadAt(make([]byte, 1), 0))
+	require.True(t, newFileDisk(file).TryReadAt(make([]byte, 1), 0))
 }

@@ -47,12 +47,8 @@ func NewReader(local job.Local, file *os.File) (*Reader, error) {
 	if err := unix.Madvise(mem, unix.MADV_RANDOM); err != nil {
 		return nil, os.NewSyscallError("madvise", err)
 	}
-	disk, err := newFileDisk(file, l.size)
-	if err != nil {
-		return nil, err
-	}
 	return &Reader{
-		Disk: disk, reads: diskReads{running: make(chan struct{}, maxDiskReads)},
+		Disk: newFileDisk(file), reads: diskReads{running: make(chan struct{}, maxDiskReads)},
 		layout: l, file: file, salt: SaltOf(local.Spec), complain: rate.Sometimes{Interval: time.Minute},
 		table: unsafe.Slice((*segment)(unsafe.Pointer(&mem[stampSize])), l.segments),
 		index: newIndex(unsafe.Slice((*bucket)(unsafe.Pointer(&mem[l.indexAt])), l.buckets)),
