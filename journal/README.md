@@ -8,6 +8,7 @@ Entries describe the code as it was when they were written. [The manual](../READ
 | [snapshot-proof](snapshot-proof.md) | How are names and misses proved unchanged, as well as bytes? |
 | [storage-operations](storage-operations.md) | How few storage operations can a proof take? |
 | [prefetch](prefetch.md) | What should the root fetch while storage is idle? |
+| [sweep-depth](sweep-depth.md) | Why did ranks finish long after storage, and why did storage idle across a network? |
 | [root-succession](root-succession.md) | Who becomes the root, and who counts fetches? |
 | [recovery](recovery.md) | When is a parent lost, and where do its children go? |
 | [keepers](keepers.md) | Where does a late rank find an evicted item? |

@@ -90,7 +90,7 @@ Reads try `RWF_NOWAIT`, and leave the rest to another goroutine for up to 5 s. T
 | another node, after the first pass | 25 s, 0 | 25 s, 0 |
 | either, with the disk's queue filled by 300 direct reads | not run | 45 s, 0 |
 
-The last row remains because `RWF_NOWAIT` starts readahead, and waits for room in the queue. Asking `mincore` first, with the kernel's
+The last row remains because `RWF_NOWAIT` starts readahead, and waits for room in the queue. Asking `mincore` first (b681703), with the kernel's
 readahead off, brought it to 25 s. It is not used, since it slows a healthy node. These are medians of three on a busy machine, on ext4.
 The first two columns are `BenchmarkCachedRead`.
 

@@ -1,5 +1,8 @@
 # Input on real machines: fresh memory
 
+One copy of each streamed byte, in place of two, saved up to a fifth of the time, and broke promise 3. The code is in 74d9793 and a13b026,
+and ed01abf removed it.
+
 ## The problem
 
 On 16 machines of 4 cores, 4 GB of `input` got half of what plain TCP does, and a few machines took up to 5 s longer than the rest.
@@ -83,3 +86,17 @@ The writer now blanks that page first. One run each, at 1 Gbit/s with caches of 
 | 150 operations a second, 3 GB | 50.83, with a change of root that I did not explain | 79.67 | 42.87 |
 
 Uncapped, the blank page may cost a little: 21.90, 21.89 and 21.28 s against 21.00, 21.52 and 21.13, with level medians.
+
+## Why it was removed
+
+The fault harness never met it, since its caches are below 1 GiB. An independent check gave four nodes 1 GiB each, and struck one's disk after the first of three epochs.
+
+| the disk | with chunks dropped from memory | without |
+|---|---|---|
+| stalls for 45 s | a read there took 45 s | EIO at 25 s |
+| the same, on the root | also 4 and 5 EIOs on healthy nodes | none |
+| gives EIO | 363 to 376 refetches, and a third fetch in two runs of three | none |
+
+The first two can also happen when the kernel drops those pages by itself, so [reads now have a deadline](cache-file.md#a-disk-that-stalls). The third has no such
+remedy: a copy that is on one disk alone is less safe than one that is also in memory. The gain was in fresh memory that only virtual machines find
+so dear, and there was none at 1 Gbit/s. That does not pay for it.

@@ -44,3 +44,18 @@ The client makes that safe for one item, by counting from its first waiter. But 
 from its snapshot is next tried on live storage, which is another item. With storage stalled, a read failed
 after 50 s. The mount now remembers for a second which name or range has failed, and lets a request for it have
 only what is at hand. `TestRanksQueuedForAStalledPageAllGetTheirErrorInTime` failed before and passes now.
+
+## Misses behind the warmer's reads
+
+For an ordinary user, full `stack` from a snapshot spent 11 s on its first 40,000 misses, and 1.5 s on each 40,000 once the sweep was done. The one reader was decoding
+the warmer's small files in person, and handing over before its large ones. Those reads now go straight to workers. A lookup no longer hands over to wake another reader either.
+
+| seconds, on 24 cores | before | the warmer's reads go to workers | and lookups never hand over (kept) |
+|---|---|---|---|
+| one node, always polling | 21.02 | | 18.18, 19.16 |
+| two nodes | 23.02, 24.73 | 21.94, 23.42 | 23.03, 22.64 |
+| six nodes | 29.41 | | 31.18 |
+| 100 shuffled ranks on one node, live, 50 misses a file | 6.06, 5.97 | 5.76, 5.79 | 5.37, 5.07 |
+
+With four cores to a node, all of them are busy during the sweep, and nothing is gained. A sweep of one or two readers only spread the loss out: 30.16 and 29.23 s.
+Eight nodes on a quiet machine took 34.58, 32.12 and 31.89 s, against 43.23, 35.48 and 33.70 before.

@@ -21,7 +21,8 @@ Large replies now use [the buffers outside the heap](buffers.md), and half as ma
 The times were within their noise, which was about 15%. Replies of up to 128 KiB stay in the heap. Hundreds of those can wait at once, and
 would in time have touched all of as many large buffers.
 
-The root could seal an item in the buffer that it was read into. That would save up to 28 MiB on one node of the job, and was not built.
+The root could seal an item in the buffer that it was read into, but the header's length is not known until after the read. It now seals only four chunks at once. From a snapshot on 3 nodes its
+node then took 118 and 120 MiB, against 141 and 139, in the same time.
 
 With 400,000 live files a front holds 35 MiB of inodes and 20 of nodes, and the root 13 of ledger and 19 of listings. The kernel forgets no inode
 until memory is short, so the front's part cannot be bounded without telling it to, which was not tried.

@@ -39,6 +39,10 @@ halves that.
 On live storage the same warming gains 0.5 s on one node (7.14 against 7.67), and costs up to a second when 16 nodes
 share the cores (11.5 to 12.8 against 10.1 to 10.9). Real nodes have cores of their own, so it stays on.
 
+A later trace of Python's own waits put nearly all of them in the first 1.5 s, in page faults on libraries, while the cores were full. I expected that holding back the modules would let the libraries
+through. On 12 nodes and 24 cores it took 4.25 to 5.23 s as it was, 4.26 to 5.39 with modules 0.6 s late, and 4.20 to 4.73 with 2 ms between them. More processors for the front or
+the warmer changed nothing either. Of the 269 MiB that a node fetches, 116 are frames that it decodes, and the 1 MiB ranges that hold those come to 216.
+
 ## Whole trees
 
 The sweep of an image had never worked. It learnt of subdirectories when the kernel listed a directory, and an image

@@ -1,0 +1,63 @@
+# The tail of a live launch
+
+Full live `stack` took 1.3 times storage's floor, though storage was never idle and was done at 69 s. [Twice before](prefetch.md#the-tail-of-stack-again) I had
+made the sweep shallower, and seen only noise. This time a rank logged where its time went, for each 2,000 files. Unless it says
+otherwise, a figure here is one run of 6 nodes on 24 cores, with other work on the machine.
+
+## Why there is a tail
+
+A rank has about 32 s of work of its own: 20 of misses, and most of the rest in large files. It takes directories in an order that nobody
+knows. Whatever the sweep has fetched and the rank has not reached is work that remains when storage has none. When storage finished, the rank was at
+file 30,000, and needed 8 s more.
+
+So storage should work on the directory that the rank is in, for as long as it can. Two things took it away from that:
+
+- The rest of a directory was fetched 16 at a time. It all came at once, and then the sweep had storage to itself while the rank worked through it.
+- About seven of the sweep's fetches were under way whenever the rank came to a new directory.
+
+I had only ever varied the second. Depths are in fetches, and "pace" is [the depth that just keeps storage busy](../docs/prefetch.md#the-depth).
+
+| guesses | sweep | 10,000 files, floor 17.4 s | the same, 1.5 ms from storage | 40,000 files |
+|---|---|---|---|---|
+| 16 | pace + 4 | 19.71, 18.19 | 19.52, 19.81, 20.42 | 78.76 |
+| 16 | pace | 18.55 | | 79.09 |
+| 4 | 1 | | | 76.20 |
+| 2 | 1 | 18.10 | | 74.68 |
+| pace | half of it | 17.64 | 20.22 | |
+| two thirds of pace | half of it | 17.64 | 19.44, 19.19, 19.26 | 74.75 |
+| pace | three quarters | 17.62 | 19.32, 19.08, 20.66 | 75.82 |
+
+For the middle column, the stand-in's client slept before each call. At full size the last row then took 79.98 s, and the first 78.43.
+That made no sense: the pace ran up to 28 while no stat queued.
+
+## Calls that kept the root's processors
+
+A dump of goroutines showed three in system calls, and some twenty that had been granted their fetch and were waiting to run. A goroutine keeps
+its processor through a system call until the runtime's monitor has seen it there twice. The monitor looks every 10 ms once it has had nothing to do. A call of 2 ms is then never
+seen twice, so it goes on having nothing to do. With four processors the root made four calls at a time, and its links and its ledger waited too.
+
+Over loopback a call is too short for that to show, which is why 8 processors had once gained nothing.
+
+| the root's processors | 10,000 files, 1.5 ms from storage | the root's anonymous MiB |
+|---|---|---|
+| 4 | 20.04 | 79 |
+| 12 | 18.36 | 94 |
+| 16 (kept) | 18.23, 18.38 | 92, 98 |
+| 36, one for every call | 18.46 | 107 |
+
+These have guesses at the pace and the sweep at two thirds of it, which is what was kept. Telling the runtime that a call will block would cost no memory. But that is a
+private function, and would need our own wrapper for each system call. The memory was won back [elsewhere](memory.md).
+
+| 8 nodes on a quiet machine, in turn | seconds |
+|---|---|
+| before | 99.96, 86.77, 83.81 |
+| both changes (ffbfbb3) | 79.04, 80.41, 79.90 |
+
+That machine's misses are slower than the first one's, so its tail is longer.
+
+## What else was tried or weighed
+
+| idea | result |
+|---|---|
+| the warmer reads large live files too | 77.71 s against 79.05, which is within the noise. It would also need a new bound on [waste](waste.md). |
+| read a directory's names before the stat that proves its entry, to save 2,500 operations | Not built. That first stat also makes an NFS client drop a listing that it cached earlier, and equal change times are only odds. |
