@@ -24,6 +24,8 @@ const (
 	checkEvery = 250 * time.Millisecond
 	// checkupLimit is how long a member has to pass.
 	checkupLimit = 500 * time.Millisecond
+	// handOverLimit is how long a root whose disk is stalled has to find an heir.
+	handOverLimit = 2 * time.Second
 )
 
 // fitness is what a node knows of its own trouble.
@@ -32,6 +34,9 @@ type fitness struct {
 	mountChecks singleflight.Group
 	// unwritable is set while the cache cannot be written, or its disk is stalled.
 	unwritable atomic.Pointer[ailment]
+	// silent makes the ledger's members take this node for lost. Its links may all be
+	// waiting for a stalled disk, and then it cannot hear an heir.
+	silent atomic.Bool
 
 	mu       sync.Mutex // guards the fields below
 	ailments int
@@ -97,11 +102,20 @@ func (n *node) arrivalFailed(have protocol.Have, cause error) {
 
 // watchDisk makes an ailment of each stall of the cache's disk.
 func (n *node) watchDisk() {
-	for n.ctx.Err() == nil {
-		if n.store.Stalled() != nil && n.fitness.unwritable.Load() == nil {
+	for lasted := time.Duration(0); n.ctx.Err() == nil; time.Sleep(checkEvery) {
+		if lasted += checkEvery; n.store.Stalled() == nil {
+			lasted = 0
+		} else if n.fitness.unwritable.Load() == nil {
 			n.cacheFailed(errStalled, n.store.Stalled)
 		}
-		time.Sleep(checkEvery)
+		n.fitness.silent.Store(lasted > handOverLimit)
+	}
+}
+
+// tellMember sends a message of the ledger, which may lose any.
+func (n *node) tellMember(to topology.Node, msg []byte) {
+	if !n.fitness.silent.Load() {
+		n.mesh.Post(to, protocol.OpCouncil, msg)
 	}
 }
 

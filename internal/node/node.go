@@ -129,7 +129,7 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 	}
 	n.council, err = ledger.Open(ledger.Config{
 		Self: n.self, Incarnation: local.Incarnation, Dir: string(local.Dir), Hosts: hosts, Log: slog.Default(),
-		Send: func(to topology.Node, msg []byte) { n.mesh.Post(to, protocol.OpCouncil, msg) },
+		Send: n.tellMember,
 	})
 	if err != nil {
 		return nil, err
