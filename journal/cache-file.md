@@ -100,6 +100,13 @@ The first two columns are `BenchmarkCachedRead`.
 | `RWF_NOWAIT` | 2.1 µs | 6.3 µs | 1,270 MB/s |
 | `mincore` | 3.8 µs | 9.0 µs | 680 MB/s |
 
+An independent check then found that the root kept the lead in 12 runs of 19, once with 9 EIOs on healthy nodes. Each of its links was waiting to
+write an item that had arrived, so it could not hear a member pass its checkup. A write that gives up would have had to leave the item's flight waiting, with nobody to
+ask again. Instead, a node that has been stalled for 7 s sends no messages of the ledger, which takes it for lost. The lead then moved in six runs of six,
+twice by that silence, and no healthy node waited over 5 s.
+
+On overlayfs, which refuses `RWF_NOWAIT`, a stall still hangs reads and goes unnoticed.
+
 ## What it costs
 
 - The index takes 4% of the cache, up to 80 MiB. Only the levels in use become resident.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -17,6 +18,18 @@ func (j *testJob) stall(n *testNode, id item.ID) (resume func()) {
 	require.ErrorIs(j, n.verify(id), store.ErrStalled)
 	j.eventually("an ailment", func() bool { return n.fitness.unwritable.Load() != nil })
 	return resume
+}
+
+func TestARootWhoseDiskStallsLosesTheLeadThoughItFindsNoHeir(t *testing.T) {
+	j := startJob(t, 4, 8)
+	top := j.root()
+	for _, n := range j.nodes {
+		if n != top {
+			n.fitness.unwritable.Store(&ailment{cause: errors.New("it passes no checkup")})
+		}
+	}
+	j.stall(top, item.EntryOf(j.file).ID())
+	j.eventually("another root", func() bool { return j.root() != top })
 }
 
 func TestARootWhoseDiskStallsHandsOverAndRecoversWithItsItems(t *testing.T) {
