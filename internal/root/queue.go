@@ -60,17 +60,18 @@ func (q *queue) hasRoom(u item.Urgency, l load) bool {
 }
 
 func (q *queue) limit(u item.Urgency, l load) int {
-	if l == bandwidth {
+	margin := q.calls - q.early
+	switch {
+	case l == bandwidth:
 		return q.inflow.limit()
+	case u == item.Ahead:
+		// Once ranks have stopped waiting, a margin against jitter costs nothing.
+		return q.pace.limit() + min(q.sinceDemand/calmFetches, margin)
+	case u == item.Guess:
+		return max(q.calls/2, 1)
 	}
-	depth := q.pace.limit()
-	if u == item.Idle {
-		// Ranks still have work to do on whatever a sweep has fetched, even once
-		// storage has none. So a sweep takes only turns that would go unused.
-		depth = max(depth*2/3, 1)
-	}
-	// Once ranks have stopped waiting, a margin against jitter costs nothing.
-	return depth + min(q.sinceDemand/calmFetches, q.calls-q.early)
+	// While ranks take most of a tree, it matters more that storage never idles.
+	return min(q.pace.limit()+margin, q.limit(item.Guess, l))
 }
 
 // timedStat notes how long storage took over a stat.

@@ -67,12 +67,3 @@ func TestSlowChunksDoNotKeepSmallItemsFromStorage(t *testing.T) {
 		require.Equal(t, q.pace.limit(), crowd(t, q, item.Ahead, operations))
 	})
 }
-
-func TestSweepLeavesRoomForTheDirectoryThatRanksAreIn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := newQueue(32)
-		q.pace.depth = 6
-		require.Equal(t, 4, crowd(t, q, item.Idle, operations))
-		require.Equal(t, 2, crowd(t, q, item.Guess, operations))
-	})
-}
