@@ -34,7 +34,7 @@ type fitness struct {
 	mountChecks singleflight.Group
 	// unwritable is set while the cache cannot be written, or its disk is stalled.
 	unwritable atomic.Pointer[ailment]
-	// silent makes the ledger's members take this node for lost. Its links may all be
+	// silent makes the ledger's members take this root for lost. Its links may all be
 	// waiting for a stalled disk, and then it cannot hear an heir.
 	silent atomic.Bool
 
@@ -108,7 +108,7 @@ func (n *node) watchDisk() {
 		} else if n.fitness.unwritable.Load() == nil {
 			n.cacheFailed(errStalled, n.store.Stalled)
 		}
-		n.fitness.silent.Store(lasted > handOverLimit)
+		n.fitness.silent.Store(lasted > handOverLimit && n.council.Leading())
 	}
 }
 
