@@ -105,6 +105,8 @@ write an item that had arrived, so it could not hear a member pass its checkup. 
 ask again. Instead, a node that has been stalled for 7 s sends no messages of the ledger, which takes it for lost. The lead then moved in six runs of six,
 twice by that silence, and no healthy node waited over 5 s.
 
+That first version (4813514) silenced members too. The next check stalled two of three voters, and a healthy root lost the lead, with EIOs on healthy nodes. Now only a root falls silent.
+
 On overlayfs, which refuses `RWF_NOWAIT`, a stall still hangs reads and goes unnoticed.
 
 ## What it costs

@@ -1,5 +1,7 @@
 # The tail of a live launch
 
+Shallow guesses shortened it on one machine and lengthened it on real ones. They are in 59dc0a8, and 6e1fecf removed them.
+
 Full live `stack` took 1.3 times storage's floor, though storage was never idle and was done at 69 s. [Twice before](prefetch.md#the-tail-of-stack-again) I had
 made the sweep shallower, and seen only noise. This time a rank logged where its time went, for each 2,000 files. Unless it says
 otherwise, a figure here is one run of 6 nodes on 24 cores, with other work on the machine.
@@ -45,15 +47,29 @@ Over loopback a call is too short for that to show, which is why 8 processors ha
 | 16 (kept) | 18.23, 18.38 | 92, 98 |
 | 36, one for every call | 18.46 | 107 |
 
-These have guesses at the pace and the sweep at two thirds of it, which is what was kept. Telling the runtime that a call will block would cost no memory. But that is a
+These have guesses at the pace and the sweep at two thirds of it, which is what 59dc0a8 has. Telling the runtime that a call will block would cost no memory. But that is a
 private function, and would need our own wrapper for each system call. The memory was won back [elsewhere](memory.md).
 
 | 8 nodes on a quiet machine, in turn | seconds |
 |---|---|
 | before | 99.96, 86.77, 83.81 |
 | both changes (ffbfbb3) | 79.04, 80.41, 79.90 |
+| the same, later and not in turn (8a65e2a) | 80.80, 78.84, 84.02 |
 
 That machine's misses are slower than the first one's, so its tail is longer.
+
+## Why the depths went back
+
+I had checked the depths against a fixed delay to storage, and took that for a network. Real machines disagreed. These are 16 of four cores, with builds in turn.
+
+| full `stack`, seconds | first sitting | second, on much slower machines |
+|---|---|---|
+| before (57a45e1) | 93.31, 91.38, 94.17 | 147.52, 145.15 |
+| more processors, and shallow | 96.69, 95.07, 99.04 | over 150, 189.68, 165.93 |
+| more processors, and deep (kept) | | 142.86, 136.26 |
+
+The first sitting's shallow build also [dropped streamed chunks from memory](fresh-memory.md). My guess at the cause is that a fetch's turn includes its grant and its
+caching, which on busy machines take longer than storage does, and that the pace times only storage. I did not confirm it. Counting only calls that are at storage is the thing to try next.
 
 ## What else was tried or weighed
 
