@@ -106,6 +106,8 @@ ask again. Instead, a node that has been stalled for 7 s sends no messages of th
 twice by that silence, and no healthy node waited over 5 s.
 
 That first version (4813514) silenced members too. The next check stalled two of three voters, and a healthy root lost the lead, with EIOs on healthy nodes. Now only a root falls silent.
+With that, one run of three still lost its root in that way, with 5 EIOs on healthy nodes. And in one of four with the root's own disk stalled, the handover was logged only at the stall's end, though
+nobody else waited. I did not trace either. The likely cause of the first is the same as above: a member's links wait to write, and so do not read the ledger's messages. Writes should leave the links' readers.
 
 On overlayfs, which refuses `RWF_NOWAIT`, a stall still hangs reads and goes unnoticed.
 
