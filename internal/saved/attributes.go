@@ -20,6 +20,9 @@ type attributes struct {
 func newAttributes(m *format.Manifest) attributes {
 	a := attributes{manifest: m, largeDirs: map[int]int64{}}
 	for i := range m.Records() {
+		if first, end := m.Children(i); first == end { // as for every file
+			continue
+		}
 		if size := erofs.DirectorySize(m.NameLengths(i)); size != erofs.SmallDirectory {
 			a.largeDirs[i] = size
 		}
