@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/saved/format"
+	"kestrel.example/treecache/internal/snapshot/format"
 	"kestrel.example/treecache/testbed/standin"
 )
 

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/host"
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 // The commands that `treecache run` and `treecache start` run on the job's hosts.
@@ -39,7 +39,7 @@ func init() {
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
 		RunE: func(c *cobra.Command, args []string) error {
-			order, err := host.Order(c.Context(), args[0])
+			order, err := supervisor.Order(c.Context(), args[0])
 			if err == nil {
 				_, err = os.Stdout.Write(order)
 			}

@@ -6,11 +6,11 @@ import (
 	"os"
 
 	"kestrel.example/treecache/internal/front"
-	"kestrel.example/treecache/internal/host"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mountns"
-	"kestrel.example/treecache/internal/node"
-	"kestrel.example/treecache/internal/rank"
+	"kestrel.example/treecache/internal/peer"
+	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/supervisor/mountns"
+	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
 // serveAsChild does not return if this is one of the ways in which treecache runs
@@ -23,10 +23,10 @@ func serveAsChild() {
 	}
 	var err error
 	switch dir, rest := os.Args[2], os.Args[3:]; os.Args[1] {
-	case host.CacheCommand:
-		err = host.Inherit(job.Dir(dir), runCache)
-	case host.FrontCommand:
-		err = host.Inherit(job.Dir(dir), runFront)
+	case supervisor.CacheCommand:
+		err = supervisor.Inherit(job.Dir(dir), runCache)
+	case supervisor.FrontCommand:
+		err = supervisor.Inherit(job.Dir(dir), runFront)
 	case mountns.BindCommand:
 		if err = mountns.Bind(dir, rest); err == nil {
 			os.Exit(0)
@@ -45,15 +45,15 @@ func serveAsChild() {
 	os.Exit(1)
 }
 
-func runCache(in host.Inheritance) error {
+func runCache(in supervisor.Inheritance) error {
 	l, err := in.Listener()
 	if err != nil {
 		return err
 	}
-	return node.Run(context.Background(), in.Local, in.Cache, l)
+	return peer.Run(context.Background(), in.Local, in.Cache, l)
 }
 
-func runFront(in host.Inheritance) error {
+func runFront(in supervisor.Inheritance) error {
 	return front.Run(context.Background(), in.Local, in.Cache, in.Ready)
 }
 

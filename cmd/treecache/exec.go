@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/host"
-	"kestrel.example/treecache/internal/rank"
+	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
 func init() {
@@ -29,8 +29,8 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 			if err != nil {
 				return err
 			}
-			dir := host.SlotDir(state, slot)
-			node, err := host.Await(c.Context(), dir)
+			dir := supervisor.SlotDir(state, slot)
+			node, err := supervisor.Await(c.Context(), dir)
 			if err != nil {
 				return err
 			}

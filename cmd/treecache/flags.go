@@ -12,11 +12,11 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/hostlist"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
-	"kestrel.example/treecache/internal/saved"
-	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/launch/hostlist"
+	"kestrel.example/treecache/internal/root/storage"
+	"kestrel.example/treecache/internal/snapshot"
 )
 
 // jobFlags are the flags of every command that plans a job.
@@ -56,7 +56,7 @@ func openSnapshot(file string) (version, dir string, err error) {
 	if version, err = filepath.EvalSymlinks(file); err != nil {
 		return "", "", fmt.Errorf("--snapshot: %w", err)
 	}
-	info, err := saved.Describe(version)
+	info, err := snapshot.Describe(version)
 	if err != nil {
 		return "", "", err
 	}

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/mount"
-	"kestrel.example/treecache/internal/warm"
+	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/front/warm"
 )
 
 // A front starts these for the work that touches its own mount.

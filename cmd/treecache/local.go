@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/host"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/proc"
-	"kestrel.example/treecache/internal/rank"
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
 // A localJob is a run of `treecache local`.
@@ -62,7 +62,7 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 	if l.ranks < 1 || l.ranks > mostRanks/l.nodes {
 		return fmt.Errorf("--ranks must be from 1 to %d, not %d", mostRanks/l.nodes, l.ranks)
 	}
-	if err := errors.Join(host.CheckLimits(l.nodes, l.nodes*l.ranks), l.ending.check()); err != nil {
+	if err := errors.Join(supervisor.CheckLimits(l.nodes, l.nodes*l.ranks), l.ending.check()); err != nil {
 		return err
 	}
 	group, err := rank.NewGroup(command, l.nodes*l.ranks)
@@ -70,7 +70,7 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 		return err
 	}
 	if l.state == "" {
-		if l.state, err = host.TempState(); err != nil {
+		if l.state, err = supervisor.TempState(); err != nil {
 			return err
 		}
 		defer os.Remove(l.state)
@@ -113,12 +113,12 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 }
 
 // start plans the job and starts its nodes.
-func (l *localJob) start(command []string) (*host.Host, error) {
-	nodes, slots := make([]job.Address, l.nodes), make([]host.Slot, l.nodes)
+func (l *localJob) start(command []string) (*supervisor.Host, error) {
+	nodes, slots := make([]job.Address, l.nodes), make([]supervisor.Slot, l.nodes)
 	for i := range nodes {
 		nodes[i].Host, slots[i].Node = "127.0.0.1", i
 		var err error
-		if slots[i].Listener, nodes[i].Port, err = host.Listen(nodes[i]); err != nil {
+		if slots[i].Listener, nodes[i].Port, err = supervisor.Listen(nodes[i]); err != nil {
 			return nil, fmt.Errorf("open a port for node %d: %w", i, err)
 		}
 	}
@@ -126,7 +126,7 @@ func (l *localJob) start(command []string) (*host.Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	return host.Start(host.Config{Spec: spec, State: l.state, Slots: slots, CacheSize: int64(l.cacheSize), Notify: notify})
+	return supervisor.Start(supervisor.Config{Spec: spec, State: l.state, Slots: slots, CacheSize: int64(l.cacheSize), Notify: notify})
 }
 
 // A localLaunch is how the ranks of a localJob fared.
@@ -143,7 +143,7 @@ type localLaunch struct {
 }
 
 // launch starts each node's ranks as soon as it is ready, and waits for them all.
-func (l *localJob) launch(run *localLaunch, h *host.Host, group *rank.Group) {
+func (l *localJob) launch(run *localLaunch, h *supervisor.Host, group *rank.Group) {
 	ctx := run.ctx
 	starting, started := context.WithCancel(ctx)
 	defer started()

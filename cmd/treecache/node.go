@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/host"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 func init() {
@@ -32,7 +32,7 @@ This is for launchers of your own. "treecache run" does it for you.`,
 			if err != nil {
 				return err
 			}
-			return runNodes(c.Context(), spec, name, state, int64(cacheSize), func(n *host.Node) {
+			return runNodes(c.Context(), spec, name, state, int64(cacheSize), func(n *supervisor.Node) {
 				fmt.Printf("ready %d %s\n", n.Node, n.Dir.Mount())
 			})
 		},
@@ -47,23 +47,23 @@ This is for launchers of your own. "treecache run" does it for you.`,
 
 // runNodes runs the nodes of the host called name until ctx ends, or until none
 // of them has been able to start.
-func runNodes(ctx context.Context, spec *job.Spec, name, state string, cacheSize int64, ready func(*host.Node)) error {
+func runNodes(ctx context.Context, spec *job.Spec, name, state string, cacheSize int64, ready func(*supervisor.Node)) error {
 	noteSignals()
-	nodes, err := host.Identify(spec, name)
+	nodes, err := supervisor.Identify(spec, name)
 	if err == nil {
-		err = host.CheckLimits(len(nodes), 0)
+		err = supervisor.CheckLimits(len(nodes), 0)
 	}
 	if err != nil {
 		return err
 	}
-	slots := make([]host.Slot, len(nodes))
+	slots := make([]supervisor.Slot, len(nodes))
 	for i, node := range nodes {
 		slots[i].Node = node
-		if slots[i].Listener, _, err = host.Listen(spec.Nodes[node]); err != nil {
+		if slots[i].Listener, _, err = supervisor.Listen(spec.Nodes[node]); err != nil {
 			notify("node %d: %v; it will serve its own ranks, but no other node", node, err)
 		}
 	}
-	h, err := host.Start(host.Config{Spec: spec, State: state, Slots: slots, CacheSize: cacheSize, Outlived: true, Notify: notify})
+	h, err := supervisor.Start(supervisor.Config{Spec: spec, State: state, Slots: slots, CacheSize: cacheSize, Outlived: true, Notify: notify})
 	if err != nil {
 		return err
 	}

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/hostlist"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/hostlist"
 )
 
 func init() {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"kestrel.example/treecache/internal/host"
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 // showProgress tells the user what the start of the job under state is waiting
@@ -19,7 +19,7 @@ func showProgress(ctx context.Context, state string) {
 		case <-ctx.Done():
 			return
 		}
-		j, err := host.Status(ctx, state)
+		j, err := supervisor.Status(ctx, state)
 		if err != nil || ctx.Err() != nil {
 			continue
 		}

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/host"
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 // endFlags are the flags of every command that ends a job.
@@ -56,8 +56,10 @@ type runningJob interface {
 // jobIn is the job that has nodes under a directory on this machine.
 type jobIn string
 
-func (j jobIn) Status(ctx context.Context) (status.Job, error) { return host.Status(ctx, string(j)) }
-func (j jobIn) Order(ctx context.Context) ([]byte, error)      { return host.Order(ctx, string(j)) }
+func (j jobIn) Status(ctx context.Context) (status.Job, error) {
+	return supervisor.Status(ctx, string(j))
+}
+func (j jobIn) Order(ctx context.Context) ([]byte, error) { return supervisor.Order(ctx, string(j)) }
 
 // finish writes the files that were asked for, while the job's nodes still run.
 // It returns the report to show the user, if any.

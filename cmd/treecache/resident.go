@@ -3,7 +3,7 @@ package main
 import (
 	"os"
 
-	"kestrel.example/treecache/internal/resident"
+	"kestrel.example/treecache/internal/supervisor/resident"
 )
 
 // leaveStorage moves the commands that supervise nodes into memory. An agent

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"kestrel.example/treecache/internal/launch"
-	"kestrel.example/treecache/internal/rank"
+	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
 func init() {

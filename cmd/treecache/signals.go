@@ -5,7 +5,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"kestrel.example/treecache/internal/rank"
+	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
 // noteSignals keeps a closed output from ending the program before it has

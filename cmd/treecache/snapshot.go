@@ -9,9 +9,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/saved"
-	"kestrel.example/treecache/internal/saved/save"
-	"kestrel.example/treecache/internal/saved/versions"
+	"kestrel.example/treecache/internal/snapshot"
+	"kestrel.example/treecache/internal/snapshot/save"
+	"kestrel.example/treecache/internal/snapshot/versions"
 )
 
 func init() {
@@ -32,7 +32,7 @@ func snapshotInfoCommand() *cobra.Command {
 		Short: "Say what a snapshot holds and how old it is",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(c *cobra.Command, args []string) error {
-			i, err := saved.Summarize(args[0])
+			i, err := snapshot.Summarize(args[0])
 			if err != nil {
 				return err
 			}
@@ -64,7 +64,7 @@ func snapshotVerifyCommand() *cobra.Command {
 		Short: "Read all of a snapshot and check it for damage",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(c *cobra.Command, args []string) error {
-			f, err := saved.OpenFile(args[0])
+			f, err := snapshot.OpenFile(args[0])
 			if err != nil {
 				return err
 			}
@@ -117,7 +117,7 @@ func diffSnapshot(c *cobra.Command, file string, storage storageFlags) ([]save.D
 	if err := storage.check(); err != nil {
 		return nil, err
 	}
-	f, err := saved.OpenFile(file)
+	f, err := snapshot.OpenFile(file)
 	if err != nil {
 		return nil, err
 	}

@@ -10,9 +10,9 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/saved"
-	"kestrel.example/treecache/internal/saved/save"
-	"kestrel.example/treecache/internal/saved/versions"
+	"kestrel.example/treecache/internal/snapshot"
+	"kestrel.example/treecache/internal/snapshot/save"
+	"kestrel.example/treecache/internal/snapshot/versions"
 )
 
 // saveProgressEvery is slow enough for a batch job's log.
@@ -116,7 +116,7 @@ func showSaveProgress(p *save.Progress) (stop func()) {
 }
 
 func reportSave(c *cobra.Command, out string, p *save.Progress, took time.Duration) error {
-	i, err := saved.Summarize(out)
+	i, err := snapshot.Summarize(out)
 	if err != nil {
 		return err
 	}

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/host"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 func init() {
@@ -30,7 +30,7 @@ func init() {
 			if state = cmp.Or(state, os.Getenv(launch.DirVariable)); state == "" {
 				return errors.New("name the job with --dir; it can be left out under `treecache run`, and after `treecache start`")
 			}
-			j, err := host.Status(c.Context(), state)
+			j, err := supervisor.Status(c.Context(), state)
 			switch {
 			case err != nil:
 			case asJSON:

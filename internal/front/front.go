@@ -13,12 +13,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrel.example/treecache/internal/client"
+	"kestrel.example/treecache/internal/front/client"
+	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/front/view"
+	"kestrel.example/treecache/internal/front/warm"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mount"
-	"kestrel.example/treecache/internal/saved"
-	"kestrel.example/treecache/internal/view"
-	"kestrel.example/treecache/internal/warm"
+	"kestrel.example/treecache/internal/snapshot"
 )
 
 // Run mounts the job's snapshot on the node's prefix, calls ready when ranks may
@@ -77,11 +77,11 @@ func aheadBudget(cacheSize int64) int64 {
 // their directories.
 func graft(ctx context.Context, live view.Node, local job.Local, helper warm.Orders) (root view.Node, dirs []string, err error) {
 	files := local.Spec.Snapshots
-	snapshots := make([]*saved.Snapshot, len(files))
+	snapshots := make([]*snapshot.Snapshot, len(files))
 	var opens errgroup.Group
 	for i, file := range files {
 		opens.Go(func() (err error) {
-			snapshots[i], err = saved.Open(ctx, live, file)
+			snapshots[i], err = snapshot.Open(ctx, live, file)
 			return err
 		})
 	}
@@ -89,8 +89,8 @@ func graft(ctx context.Context, live view.Node, local job.Local, helper warm.Ord
 		return nil, nil, err
 	}
 	// An outer tree goes first, or it would hide the trees inside it.
-	slices.SortStableFunc(snapshots, func(a, b *saved.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
-	saved.NumberApart(snapshots)
+	slices.SortStableFunc(snapshots, func(a, b *snapshot.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
+	snapshot.NumberApart(snapshots)
 	root = warm.Watch(ctx, live, "/", warm.Dear, helper)
 	for _, s := range snapshots {
 		tree := warm.Watch(ctx, s.Root(), s.Dir(), stakesIn(s, local), fetchFirst{helper, sync.OnceFunc(func() { go s.FetchAll(ctx) })})
@@ -104,7 +104,7 @@ func graft(ctx context.Context, live view.Node, local job.Local, helper warm.Ord
 
 // stakesIn returns what a wrong guess in a snapshot costs. One that outgrows the
 // cache is more likely a data set, of which each node wants its own part.
-func stakesIn(s *saved.Snapshot, local job.Local) warm.Stakes {
+func stakesIn(s *snapshot.Snapshot, local job.Local) warm.Stakes {
 	if s.Summary().StoredBytes > local.CacheSize {
 		return warm.Dear
 	}

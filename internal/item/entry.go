@@ -3,7 +3,7 @@ package item
 import (
 	"syscall"
 
-	"kestrel.example/treecache/internal/wire"
+	"kestrel.example/treecache/internal/item/wire"
 )
 
 // A Timestamp is a file time, exact for any year.

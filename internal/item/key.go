@@ -12,7 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"kestrel.example/treecache/internal/wire"
+	"kestrel.example/treecache/internal/item/wire"
 )
 
 // ChunkSize is the most bytes in an item's body.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"kestrel.example/treecache/internal/wire"
+	"kestrel.example/treecache/internal/item/wire"
 )
 
 // A Name is one directory entry, as readdir gives it.

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"kestrel.example/treecache/internal/wire"
+	"kestrel.example/treecache/internal/item/wire"
 )
 
 // A job file is the magic, the Spec's fields, and a CRC of both.

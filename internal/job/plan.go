@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"kestrel.example/treecache/internal/imports"
+	"kestrel.example/treecache/internal/plan/imports"
 )
 
 // Limits on a job's settings.

@@ -16,9 +16,9 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel.example/treecache/internal/host"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 // portTries is how many ports a host tries, going up from the job's usual one.
@@ -72,7 +72,7 @@ func (a Agent) serve(input *bufio.Reader, say func(stage, string)) error {
 	if err != nil {
 		return err
 	}
-	h, err := host.Start(host.Config{Spec: spec, State: a.Dir, Slots: slots, CacheSize: a.CacheSize, Steadfast: true, Notify: a.Notify})
+	h, err := supervisor.Start(supervisor.Config{Spec: spec, State: a.Dir, Slots: slots, CacheSize: a.CacheSize, Steadfast: true, Notify: a.Notify})
 	if err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (a Agent) Listen() (offer job.Address, listener *os.File, err error) {
 		}
 	}
 	for offer.Port = a.Port; ; offer.Port++ {
-		listener, _, err = host.Listen(offer)
+		listener, _, err = supervisor.Listen(offer)
 		if !errors.Is(err, syscall.EADDRINUSE) || offer.Port == a.Port+portTries-1 {
 			return offer, listener, err
 		}
@@ -134,19 +134,19 @@ func (a Agent) Listen() (offer job.Address, listener *os.File, err error) {
 
 // slots finds this host's nodes. They are not where it offered if the host
 // file gave their ports, or if the offer came too late.
-func (a Agent) slots(spec *job.Spec, offer job.Address, listener *os.File) (slots []host.Slot, err error) {
+func (a Agent) slots(spec *job.Spec, offer job.Address, listener *os.File) (slots []supervisor.Slot, err error) {
 	if node := slices.Index(spec.Nodes, offer); node >= 0 {
-		slots = append(slots, host.Slot{Node: node, Listener: listener})
+		slots = append(slots, supervisor.Slot{Node: node, Listener: listener})
 	} else {
 		listener.Close()
 	}
 	for node, address := range spec.Nodes {
 		if address != offer && (address.Host == offer.Host || address.Host == a.Host) {
-			listener, _, err := host.Listen(address)
+			listener, _, err := supervisor.Listen(address)
 			if err != nil {
 				return nil, err
 			}
-			slots = append(slots, host.Slot{Node: node, Listener: listener})
+			slots = append(slots, supervisor.Slot{Node: node, Listener: listener})
 		}
 	}
 	if len(slots) == 0 {

@@ -5,7 +5,7 @@ import (
 	"os"
 	"os/exec"
 
-	"kestrel.example/treecache/internal/hostlist"
+	"kestrel.example/treecache/internal/launch/hostlist"
 )
 
 // An Allocation is the machines that a job has, and the way to reach them.

@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"time"
 
-	"kestrel.example/treecache/internal/host"
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
-// OrderCommand is the subcommand that must print host.Order of its argument.
+// OrderCommand is the subcommand that must print supervisor.Order of its argument.
 const OrderCommand = "print-order"
 
 const (
@@ -22,7 +22,7 @@ const (
 
 // Status gathers the state of the job.
 func (f *Fleet) Status(ctx context.Context) (status.Job, error) {
-	j, err := host.Status(ctx, f.Dir)
+	j, err := supervisor.Status(ctx, f.Dir)
 	if err == nil {
 		return j, nil
 	}
@@ -35,7 +35,7 @@ func (f *Fleet) Status(ctx context.Context) (status.Job, error) {
 
 // Order returns the order in which ranks have read.
 func (f *Fleet) Order(ctx context.Context) ([]byte, error) {
-	if order, err := host.Order(ctx, f.Dir); err == nil {
+	if order, err := supervisor.Order(ctx, f.Dir); err == nil {
 		return order, nil
 	}
 	return f.ask(ctx, OrderCommand, f.Dir)

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strings"
 
-	"kestrel.example/treecache/internal/host"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 // Marks that a user may write in a command, where a shell would expand a
@@ -66,7 +66,7 @@ func (c Cache) home() string { return c.Dir + "-launcher" }
 
 func (c Cache) program() string { return filepath.Join(c.Dir, "bin", "treecache") }
 
-func (c Cache) prefix() string { return host.SlotDir(c.Dir, 0).Mount() }
+func (c Cache) prefix() string { return supervisor.SlotDir(c.Dir, 0).Mount() }
 
 // Variables returns the settings that lead commands to c.
 func (c Cache) Variables() []string {

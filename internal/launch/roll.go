@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"kestrel.example/treecache/internal/hostlist"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/hostlist"
 )
 
 // patience is how long the rest are awaited, once most hosts have reached a

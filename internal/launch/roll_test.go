@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/hostlist"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/hostlist"
 )
 
 var epoch = time.Unix(0, 0)

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"kestrel.example/treecache/internal/hostlist"
+	"kestrel.example/treecache/internal/launch/hostlist"
 )
 
 // makeDirectory is a shell command that makes the private directory $dir on $host.

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"kestrel.example/treecache/internal/hostlist"
+	"kestrel.example/treecache/internal/launch/hostlist"
 )
 
 // slurm reaches hosts through steps of the job that this process is in.

@@ -10,10 +10,10 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel.example/treecache/internal/buffer"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/ledger"
-	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/item/buffer"
+	"kestrel.example/treecache/internal/root/ledger"
+	"kestrel.example/treecache/internal/root/storage"
 )
 
 // lastChance is how long the job is searched for an item that storage may not

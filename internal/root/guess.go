@@ -5,8 +5,8 @@ import (
 	"slices"
 	"syscall"
 
-	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/plan/imports"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"path"
 	"slices"
 
-	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/plan/imports"
 )
 
 // inline reports whether to read a small file along with its attributes. That

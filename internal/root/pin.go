@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/ledger"
-	"kestrel.example/treecache/internal/view"
+	"kestrel.example/treecache/internal/root/ledger"
 )
 
 // pinLimit keeps a hung file system in a search path from holding up the job.

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/view"
 )
 
 // hintedDirs is how many directories are listed early below each of the job's hints.

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/view"
 )
 
 // start makes the item that lets ranks start, once the preload is done.

@@ -4,7 +4,7 @@ import (
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/wire"
+	"kestrel.example/treecache/internal/item/wire"
 )
 
 // add caches a fresh answer. With again, this was not the item's first fetch.

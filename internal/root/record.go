@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/wire"
+	"kestrel.example/treecache/internal/item/wire"
 )
 
 // A record is about a launch's start. It leaves out the bulk of the input, which

@@ -11,12 +11,12 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"kestrel.example/treecache/internal/imports"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/plan/imports"
+	"kestrel.example/treecache/internal/root/ledger"
+	"kestrel.example/treecache/internal/root/storage"
 	"kestrel.example/treecache/internal/status"
-	"kestrel.example/treecache/internal/storage"
 )
 
 // Cache is the node that a Root runs in.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"os/exec"
 
-	"kestrel.example/treecache/internal/mount"
+	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/testbed/standin"
 	"kestrel.example/treecache/testbed/workload"
 )

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"strconv"
 
+	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/mount"
 	"kestrel.example/treecache/testbed/bench/stage"
 	"kestrel.example/treecache/testbed/bench/usage"
 	"kestrel.example/treecache/testbed/workload"

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/hostlist"
+	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/testbed/bench"
 )
 

@@ -1,0 +1,167 @@
+// Package client is how a node's other processes use its cache process.
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/peer/transport/link"
+	"kestrel.example/treecache/internal/status"
+)
+
+// A Client is the front's source of items. It reads what is cached straight
+// from the cache file, and asks the cache process for the rest. If that process
+// is restarted, the Client asks the new one again. It is safe for concurrent use.
+type Client struct {
+	cache  *store.Reader
+	report func(*status.Front)
+
+	hits, misses, waited, reconnects atomic.Int64
+
+	mu    sync.Mutex // guards the fields below, and each wait's
+	link  *link.Link // nil while the cache process is away
+	waits map[item.ID]*wait
+	// unread holds the chunks that were prefetched and have not been read.
+	unread map[item.ID]struct{}
+	told   item.ID // the last that tell reported
+	// stranded is the last word that the job has no root, heard at strandedAt.
+	stranded   protocol.Stranded
+	strandedAt time.Time
+}
+
+// New returns a Client that lasts as long as its process. It calls report to
+// fill in the mount's own counters when the job's status is gathered.
+func New(local job.Local, cache *os.File, report func(*status.Front)) (*Client, error) {
+	reader, err := store.NewReader(local, cache)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{cache: reader, report: report, waits: map[item.ID]*wait{}, unread: map[item.ID]struct{}{}}
+	go c.stayConnected(local.Dir)
+	return c, nil
+}
+
+func (c *Client) stayConnected(dir job.Dir) {
+	const firstPause, longestPause = 2 * time.Millisecond, 100 * time.Millisecond
+	for pause := firstPause; ; pause = min(pause*3/2, longestPause) {
+		if l, err := connect(context.Background(), dir); err == nil {
+			c.replay(l)
+			_ = l.Serve(c.handle) // whatever ended it, the remedy is to connect again
+			c.reconnects.Add(1)
+			pause = firstPause
+		}
+		time.Sleep(pause)
+	}
+}
+
+func (c *Client) handle(l *link.Link, m link.Message) error {
+	switch m.Op {
+	case protocol.OpReady:
+		id, err := protocol.ReadID(m.Body)
+		c.end(id, nil)
+		return err
+	case protocol.OpFail:
+		fail, err := protocol.ReadFail(m.Body)
+		c.end(fail.ID, fail)
+		return err
+	case protocol.OpStranded:
+		stranded, err := protocol.ReadStranded(m.Body, job.MaxNodes, job.MaxStripes)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.stranded, c.strandedAt = stranded, time.Now()
+		return err
+	case protocol.OpReport:
+		l.Answer(m, func(context.Context) ([]byte, error) {
+			front := status.Front{
+				Hits: c.hits.Load(), Waits: c.misses.Load(), Reconnects: c.reconnects.Load(),
+				WaitSeconds: time.Duration(c.waited.Load()).Seconds(),
+			}
+			c.report(&front)
+			return json.Marshal(front)
+		})
+		return nil
+	}
+	return errors.ErrUnsupported
+}
+
+// read calls try until the item is in the cache when it looks.
+func (c *Client) read(ctx context.Context, key item.Key, try func(item.ID) error) error {
+	id := key.ID()
+	began := time.Now()
+	if err := outwaitDisk(ctx, key, id, began, try); !errors.Is(err, store.ErrAbsent) {
+		c.hits.Add(1)
+		c.tell(key, id, protocol.Demand)
+		return err
+	}
+	c.misses.Add(1)
+	defer func() { c.waited.Add(int64(time.Since(began))) }()
+	for {
+		if err := c.await(ctx, key, began); err != nil {
+			return err
+		}
+		if err := outwaitDisk(ctx, key, id, began, try); !errors.Is(err, store.ErrAbsent) {
+			return err
+		}
+	}
+}
+
+// tell reports the use of a cached item, if the cache process wants to know. That
+// guides what is fetched next, so no rank waits for it.
+func (c *Client) tell(key item.Key, id item.ID, need protocol.Need) {
+	if c.cache.Marks(id)&(store.Unused|store.Unread) == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.link != nil && c.told != id {
+		c.told = id
+		c.link.Send(protocol.OpRead, protocol.Want{Key: key, Need: need}.Encode())
+	}
+}
+
+// Entry returns the attributes of path.
+func (c *Client) Entry(ctx context.Context, path string) (item.Entry, error) {
+	var answer item.Answer
+	err := c.read(ctx, item.EntryOf(path), func(id item.ID) (err error) {
+		answer, _, err = c.cache.Meta(ctx, id)
+		return err
+	})
+	if err != nil {
+		return item.Entry{}, err
+	}
+	return answer.Entry()
+}
+
+// Listing returns the names in dir.
+func (c *Client) Listing(ctx context.Context, dir string) (item.Listing, error) {
+	return item.ReadListing(dir, func(page item.Key) (answer item.Answer, err error) {
+		err = c.read(ctx, page, func(id item.ID) (err error) {
+			var length int
+			if answer, length, err = c.cache.Meta(ctx, id); err != nil {
+				return err
+			}
+			answer.Body = make([]byte, length)
+			return c.cache.ReadAt(ctx, id, answer.Body, 0)
+		})
+		return answer, err
+	})
+}
+
+// ReadAt fills all of p with the bytes of an item's body from off.
+func (c *Client) ReadAt(ctx context.Context, key item.Key, p []byte, off int) error {
+	return c.read(ctx, key, func(id item.ID) error {
+		if key.Kind == item.KindChunk {
+			c.noteRead(id)
+		}
+		return c.cache.ReadAt(ctx, id, p, off)
+	})
+}

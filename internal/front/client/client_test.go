@@ -1,0 +1,192 @@
+package client
+
+import (
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/peer/transport/link"
+)
+
+var key = item.ChunkOf("/file", 0)
+
+// A fixture is a Client on a virtual clock. The test plays its cache process.
+type fixture struct {
+	*Client
+	t       *testing.T
+	salt    item.Salt
+	store   *store.Store
+	process *link.Link
+	wants   chan protocol.Want
+	reads   chan protocol.Want
+}
+
+func withClient(t *testing.T, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		local := job.Local{Spec: &job.Spec{}, Dir: job.Dir(t.TempDir()), CacheSize: store.MinSize}
+		file, err := store.Prepare(local)
+		require.NoError(t, err)
+		defer file.Close()
+		s, err := store.Open(local, file)
+		require.NoError(t, err)
+		f := &fixture{
+			Client: &Client{cache: s.Reader, waits: map[item.ID]*wait{}, unread: map[item.ID]struct{}{}},
+			t:      t, salt: store.SaltOf(local.Spec), store: s, wants: make(chan protocol.Want, 2*maxWaits),
+			reads: make(chan protocol.Want, 16),
+		}
+		f.connect()
+		test(t, f)
+	})
+}
+
+func (f *fixture) connect() {
+	near, far := net.Pipe()
+	l, process := link.New(f.t.Context(), link.Batch(near)), link.New(f.t.Context(), link.Batch(far))
+	go func() { _ = l.Serve(f.handle) }()
+	go func() {
+		_ = process.Serve(func(_ *link.Link, m link.Message) error {
+			if w, err := protocol.ReadWant(m.Body); err == nil && m.Op == protocol.OpRead {
+				f.reads <- w
+			} else if err == nil {
+				f.wants <- w
+			}
+			return nil
+		})
+	}()
+	f.process = process
+	f.replay(l)
+}
+
+// asked returns the wants that have come since it was last called.
+func (f *fixture) asked() (wants []protocol.Want) {
+	synctest.Wait()
+	for len(f.wants) > 0 {
+		wants = append(wants, <-f.wants)
+	}
+	return wants
+}
+
+func (f *fixture) deliver() {
+	require.NoError(f.t, f.store.Put(key.ID(), f.salt.Seal(nil, key.ID(), item.Answer{Body: []byte("x")}), store.Transit))
+	f.process.Send(protocol.OpReady, protocol.EncodeID(key.ID()))
+}
+
+// rank starts a read, and returns once it has ended or waits.
+func (f *fixture) rank() <-chan error {
+	outcome := make(chan error, 1)
+	go func() { outcome <- f.ReadAt(f.t.Context(), key, make([]byte, 1), 0) }()
+	synctest.Wait()
+	return outcome
+}
+
+var demand = protocol.Want{Key: key, Need: protocol.Demand}
+
+func TestRanksShareOneRequestAndThenNeedNone(t *testing.T) {
+	withClient(t, func(t *testing.T, f *fixture) {
+		first, second := f.rank(), f.rank()
+		require.Equal(t, []protocol.Want{demand}, f.asked())
+		f.deliver()
+		require.NoError(t, errors.Join(<-first, <-second, <-f.rank()))
+		require.Empty(t, f.asked())
+	})
+}
+
+func TestTheUseOfAMarkedItemIsReportedOnceAndNotWaitedFor(t *testing.T) {
+	withClient(t, func(t *testing.T, f *fixture) {
+		f.deliver()
+		require.NoError(t, <-f.rank())
+		require.Empty(t, f.reads)
+
+		f.store.Mark(key.ID(), store.Unused)
+		require.NoError(t, errors.Join(<-f.rank(), <-f.rank()))
+		require.Equal(t, demand, <-f.reads)
+		require.Empty(t, f.reads)
+		require.Empty(t, f.asked())
+	})
+}
+
+func TestTheDeadlineRunsFromTheFirstWaiterAndThenReadsFailAtOnce(t *testing.T) {
+	withClient(t, func(t *testing.T, f *fixture) {
+		f.Prefetch(key)
+		time.Sleep(time.Minute) // no rank is waiting yet
+		began := time.Now()
+		first := f.rank()
+		time.Sleep(Deadline / 2)
+		require.ErrorContains(t, <-f.rank(), "did not arrive in time")
+		require.Equal(t, Deadline, time.Since(began))
+		require.Error(t, <-first)
+		require.Error(t, <-f.rank())
+		require.Equal(t, Deadline, time.Since(began))
+
+		f.deliver()
+		require.NoError(t, <-f.rank())
+	})
+}
+
+func TestAFailureIsRememberedOnlyForAMoment(t *testing.T) {
+	withClient(t, func(t *testing.T, f *fixture) {
+		first := f.rank()
+		f.process.Send(protocol.OpFail, (&protocol.Fail{ID: key.ID(), Reason: "storage is away"}).Encode())
+		require.EqualError(t, <-first, "storage is away")
+		require.EqualError(t, <-f.rank(), "storage is away")
+		require.Len(t, f.asked(), 1)
+
+		time.Sleep(2 * rememberFailure)
+		later := f.rank()
+		require.Len(t, f.asked(), 1)
+		f.deliver()
+		require.NoError(t, <-later)
+	})
+}
+
+func TestARestartedCacheProcessIsAskedAgain(t *testing.T) {
+	withClient(t, func(t *testing.T, f *fixture) {
+		waiting := f.rank()
+		require.Len(t, f.asked(), 1)
+		f.process.Close(errors.New("killed"))
+		f.connect()
+		require.Equal(t, []protocol.Want{demand}, f.asked())
+		f.deliver()
+		require.NoError(t, <-waiting)
+	})
+}
+
+func TestAnItemThatIsEvictedBeforeItIsReadIsAskedForAgain(t *testing.T) {
+	withClient(t, func(t *testing.T, f *fixture) {
+		waiting := f.rank()
+		f.process.Send(protocol.OpReady, protocol.EncodeID(key.ID()))
+		require.Equal(t, []protocol.Want{demand, demand}, f.asked())
+		f.deliver()
+		require.NoError(t, <-waiting)
+	})
+}
+
+func TestPrefetchesAreBoundedAndARankHurriesOne(t *testing.T) {
+	withClient(t, func(t *testing.T, f *fixture) {
+		for i := range uint32(2 * maxWaits) {
+			f.Prefetch(item.ChunkOf(key.Path, i))
+		}
+		require.Len(t, f.asked(), maxWaits)
+		f.rank()
+		require.Equal(t, []protocol.Want{{Key: key, Need: protocol.Demand | protocol.Ahead, Repeat: true}}, f.asked())
+	})
+}
+
+func TestALateItemIsBlamedOnALostRootOnlyWhileItIsLost(t *testing.T) {
+	withClient(t, func(t *testing.T, f *fixture) {
+		waiting := f.rank()
+		time.Sleep(Deadline - time.Second)
+		f.process.Send(protocol.OpStranded, protocol.Stranded{Node: 7}.Encode())
+		require.ErrorContains(t, <-waiting, "node 7 can find no root")
+		time.Sleep(protocol.StrandedLasts)
+		require.ErrorContains(t, <-f.rank(), "storage is stalled")
+	})
+}

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/transport/link"
+	"kestrel.example/treecache/internal/status"
+)
+
+func connect(ctx context.Context, dir job.Dir) (*link.Link, error) {
+	conn, err := protocol.Dial(dir)
+	if err != nil {
+		return nil, fmt.Errorf("no cache process answers in %q: %w", dir, err)
+	}
+	return link.New(ctx, link.Batch(conn)), nil
+}
+
+// call makes one call on the cache process in dir.
+func call(ctx context.Context, dir job.Dir, op link.Op) ([]byte, error) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	l, err := connect(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	go func() { _ = l.Serve(func(*link.Link, link.Message) error { return errors.ErrUnsupported }) }()
+	return l.Call(ctx, op, nil)
+}
+
+// Ping checks that the cache process in dir is working. It gives up on one that
+// is silent for link.Patience.
+func Ping(ctx context.Context, dir job.Dir) error {
+	_, err := call(ctx, dir, protocol.OpPing)
+	return err
+}
+
+// Status gathers the state of the whole job through the node in dir.
+func Status(ctx context.Context, dir job.Dir) (status.Job, error) {
+	var state status.Job
+	text, err := call(ctx, dir, protocol.OpStatus)
+	if err != nil {
+		return state, err
+	}
+	err = json.Unmarshal(text, &state)
+	return state, err
+}
+
+// Order returns the items that ranks have used, in order of first use, as the
+// text of an order file.
+func Order(ctx context.Context, dir job.Dir) ([]byte, error) {
+	return call(ctx, dir, protocol.OpOrder)
+}

@@ -1,0 +1,202 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/peer/transport/link"
+)
+
+// Ranks that wait on one page or name retry one after another, each with a
+// request of its own. So that the last of them is not kept for the sum of their
+// waits, the deadline runs from an item's first waiter, and a failure is
+// remembered for a moment.
+const (
+	// Deadline leaves slack within the promised 30 seconds.
+	Deadline        = 25 * time.Second
+	rememberFailure = time.Second
+)
+
+// maxWaits is how many items may be on their way before Prefetch does nothing.
+const maxWaits = 1024
+
+// A wait is an item that the cache process has been asked for. It lasts until
+// that process answers, even if every rank has given up.
+type wait struct {
+	key      item.Key
+	need     protocol.Need
+	demanded time.Time // when a rank first waited
+	done     chan struct{}
+	err      error
+}
+
+// ask returns the wait for key, and tells the cache process what is new about it.
+// The caller holds c.mu.
+func (c *Client) ask(key item.Key, need protocol.Need) *wait {
+	id := key.ID()
+	w, repeat := c.waits[id]
+	if !repeat {
+		w = &wait{key: key, done: make(chan struct{})}
+		c.waits[id] = w
+	}
+	if w.need&need == 0 {
+		w.need |= need
+		if need == protocol.Demand {
+			w.demanded = time.Now()
+		}
+		if c.link != nil {
+			c.link.Send(protocol.OpWant, protocol.Want{Key: key, Need: w.need, Repeat: repeat}.Encode())
+		}
+	}
+	return w
+}
+
+// replay starts to use l, and asks it for all that is outstanding.
+func (c *Client) replay(l *link.Link) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.link = l
+	l.Send(protocol.OpFront, nil)
+	for _, w := range c.waits {
+		if w.err == nil {
+			l.Send(protocol.OpWant, protocol.Want{Key: w.key, Need: w.need}.Encode())
+		}
+	}
+}
+
+func (c *Client) end(id item.ID, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w := c.waits[id]
+	if w == nil || w.err != nil {
+		return
+	}
+	w.err = err
+	close(w.done)
+	if err == nil || w.need&protocol.Demand == 0 {
+		delete(c.waits, id)
+		return
+	}
+	time.AfterFunc(rememberFailure, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.waits, id)
+	})
+}
+
+func (c *Client) demand(key item.Key) (*wait, time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w := c.ask(key, protocol.Demand)
+	return w, w.demanded
+}
+
+// await waits until key has arrived, for a caller that has wanted it since began.
+func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error {
+	w, demanded := c.demand(key)
+	overdue := time.NewTimer(Deadline - max(time.Since(demanded), time.Since(began)))
+	defer overdue.Stop()
+	select {
+	case <-w.done:
+		return w.err
+	case <-overdue.C:
+	case <-ctx.Done():
+	}
+	return fmt.Errorf("%v did not arrive in time: %s", key, c.whyLate())
+}
+
+// outwaitDisk calls try until the cache's disk lets it finish, for a caller that
+// has wanted key since began.
+func outwaitDisk(ctx context.Context, key item.Key, id item.ID, began time.Time, try func(item.ID) error) error {
+	const retryEvery = 100 * time.Millisecond
+	for {
+		err := try(id)
+		if !errors.Is(err, store.ErrStalled) {
+			return err
+		}
+		if time.Since(began) < Deadline {
+			select {
+			case <-time.After(retryEvery):
+				continue
+			case <-ctx.Done():
+			}
+		}
+		return fmt.Errorf("%v could not be read in time: %w; check this node's --dir", key, err)
+	}
+}
+
+func (c *Client) whyLate() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.strandedAt) < protocol.StrandedLasts {
+		return c.stranded.String()
+	}
+	return "storage is stalled or overloaded, or this node is cut off"
+}
+
+// Prefetch starts to bring an item into the cache, unless it is there or on its way.
+func (c *Client) Prefetch(key item.Key) {
+	id := key.ID()
+	if c.cache.Lists(id) {
+		c.tell(key, id, protocol.Ahead)
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.waits) >= maxWaits {
+		return
+	}
+	c.ask(key, protocol.Ahead)
+	if key.Kind == item.KindChunk && !c.cache.Evicted(id) { // or else the job has it anyway
+		c.unread[id] = struct{}{}
+	}
+}
+
+func (c *Client) noteRead(chunk item.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.unread, chunk)
+}
+
+// Unread returns about how many bytes were prefetched and have not been read.
+func (c *Client) Unread() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return int64(len(c.unread)) * item.ChunkSize
+}
+
+// Pending returns how many items are on their way.
+func (c *Client) Pending() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.waits)
+}
+
+// AwaitStart returns when ranks may start. It has no deadline, since a preload
+// takes as long as it takes.
+func (c *Client) AwaitStart(ctx context.Context) error {
+	const attempts = 3
+	for attempt := 1; ; attempt++ {
+		w, _ := c.demand(item.Start)
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-w.done:
+		}
+		if w.err == nil {
+			start, _, _ := c.cache.Meta(ctx, item.Start.ID()) // a refusal ends the job, so nothing evicts it
+			return start.Err()
+		}
+		if attempt == attempts {
+			return fmt.Errorf("the job could not start: %w", w.err)
+		}
+		slog.Debug("waiting for the job's start", "err", w.err)
+		time.Sleep(2 * rememberFailure)
+	}
+}

@@ -1,0 +1,225 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"math"
+	"path"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/front/view"
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/plan/imports"
+)
+
+// forever is how long the kernel may keep an answer, in seconds.
+const forever = 1 << 32
+
+// blockSize is st_blksize, from which stdio and Python size their reads.
+const blockSize = 4096
+
+// loopDepth is how many reads a loop device sends at once. Any more wait in the
+// kernel, so when one of so many fails, those that come next have had their wait.
+const loopDepth = 128
+
+// A fileSystem answers the kernel's requests. The kernel itself refuses writes,
+// checks permissions and keeps locks. Interrupts are ignored, since programs do
+// not expect EINTR from a file, and every request has a deadline.
+type fileSystem struct {
+	fuse.RawFileSystem // answers ENOSYS, after which the kernel mostly stops asking
+	Options
+	inodes    *inodes
+	deadlines deadlines
+	walks     walks
+	reading   atomic.Int64 // requests
+}
+
+func newFileSystem(root view.Node, top string, o Options, beforeWait func()) *fileSystem {
+	return &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o,
+		inodes: newInodes(root, top), deadlines: deadlines{beforeWait: beforeWait},
+	}
+}
+
+func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	fs.Counters.lookups.Add(1)
+	if len(name) > unix.NAME_MAX {
+		return fuse.Status(syscall.ENAMETOOLONG)
+	}
+	dir := fs.inodes.get(in.NodeId)
+	q := question{inode: in.NodeId, name: name}
+	ctx, now := fs.deadlines.next(q), time.Now()
+	walk := fs.walks.of(in.NodeId, in.Pid, now)
+	if end := walk.began.Add(walkPatience); end.Sub(now) < patience {
+		fs.deadlines.beforeWait() // the shorter context would not
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, end)
+		defer cancel()
+	}
+	child, err := dir.node.Lookup(ctx, name)
+	out.EntryValid = forever
+	switch {
+	case err == nil:
+		out.NodeId, out.AttrValid = fs.inodes.hold(dir, name, child), forever
+		entry := child.Entry()
+		out.Attr = fs.attr(entry)
+		if entry.IsDir() {
+			fs.walks.took(step{found: out.NodeId, walk: walk, ended: time.Now()})
+		} else if entry.IsSymlink() {
+			fs.walks.took(step{follower: in.Pid, walk: walk, ended: time.Now()})
+		}
+	case errno(err) == syscall.ENOENT:
+		fs.Counters.misses.Add(1) // node ID 0 is a miss that the kernel keeps
+	default:
+		return fs.fail(in, q, path.Join(dir.path(), name), err)
+	}
+	return fuse.OK
+}
+
+func (fs *fileSystem) Forget(id, lookups uint64) { fs.inodes.forget(id, lookups) }
+
+func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId}
+	node, err := n.find(fs.deadlines.next(q))
+	if err != nil {
+		return fs.fail(&in.InHeader, q, n.path(), err)
+	}
+	out.Attr, out.AttrValid = fs.attr(node.Entry()), forever
+	return fuse.OK
+}
+
+func (fs *fileSystem) attr(e item.Entry) fuse.Attr {
+	if e.IsSymlink() {
+		e.Size = int64(len(fs.target(e)))
+	}
+	return fuse.Attr{
+		Ino: view.Inode(e.Volume, e.Ino), Size: uint64(e.Size), Blocks: uint64(e.Blocks), Blksize: blockSize,
+		Mode: e.Mode, Nlink: e.Nlink, Owner: fuse.Owner{Uid: e.UID, Gid: e.GID}, Rdev: e.Rdev,
+		Atime: uint64(e.Mtime.Sec), Atimensec: e.Mtime.Nsec,
+		Mtime: uint64(e.Mtime.Sec), Mtimensec: e.Mtime.Nsec,
+		Ctime: uint64(e.Ctime.Sec), Ctimensec: e.Ctime.Nsec,
+	}
+}
+
+func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId}
+	link, err := n.find(fs.deadlines.next(q))
+	if err != nil {
+		return nil, fs.fail(in, q, n.path(), err)
+	}
+	target := fs.target(link.Entry())
+	if len(target) >= unix.PathMax {
+		return nil, fs.fail(in, q, n.path(), &item.Refusal{Errno: syscall.ENAMETOOLONG, Reason: "the link's target is too long with the prefix"})
+	}
+	return []byte(target), fuse.OK
+}
+
+func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	fs.Counters.reads.Add(1)
+	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId, off: in.Offset, end: in.Offset + uint64(in.Size)}
+	ctx := fs.deadlines.next(q)
+	file, err := n.find(ctx)
+	if err != nil {
+		return nil, fs.fail(&in.InHeader, q, n.path(), err)
+	}
+	size := uint64(file.Entry().Size)
+	if buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]; len(buf) > 0 {
+		fs.reading.Add(1)
+		defer fs.reading.Add(-1)
+		if err := file.ReadAt(ctx, buf, int64(in.Offset)); err != nil {
+			if fs.reading.Load() >= loopDepth {
+				q.off, q.end = 0, math.MaxUint64
+			}
+			return nil, fs.fail(&in.InHeader, q, n.path(), err)
+		}
+	}
+	fs.Counters.readBytes.Add(int64(len(buf)))
+	return fuse.ReadResultData(buf), fuse.OK
+}
+
+func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	dir := fs.inodes.get(in.NodeId)
+	q := question{inode: in.NodeId}
+	listing, err := dir.node.List(fs.deadlines.next(q))
+	if err != nil {
+		return fs.fail(&in.InHeader, q, dir.path(), err)
+	}
+	if in.Offset == 0 {
+		fs.Counters.listings.Add(1)
+	}
+	self, up := dir.node.Entry(), dir.node.Entry()
+	if dir.parent != nil {
+		up = dir.parent.node.Entry()
+	}
+	names := view.NewDirents(self, up, listing)
+	for i := in.Offset; i < uint64(names.Len()); i++ {
+		n := names.At(int(i))
+		if !out.AddDirEntry(fuse.DirEntry{Name: n.Name, Mode: uint32(n.Type) << 12, Ino: view.Inode(self.Volume, n.Ino)}) {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+func (*fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	*out = fuse.StatfsOut{Bsize: blockSize, Frsize: blockSize, NameLen: unix.NAME_MAX}
+	return fuse.OK
+}
+
+// Fsync has nothing to write. In a saved snapshot it fails as it does in an image.
+func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId}
+	node, err := n.find(fs.deadlines.next(q))
+	if err != nil {
+		return fs.fail(&in.InHeader, q, n.path(), err)
+	}
+	if node.Entry().Volume == view.SavedVolume {
+		return fuse.EINVAL
+	}
+	return fuse.OK
+}
+
+func (fs *fileSystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return fs.Fsync(cancel, in)
+}
+
+// Open, OpenDir and Flush answer ENOSYS, which the kernel takes as success now
+// and for all later calls.
+
+func (*fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.ENOSYS }
+
+func (*fileSystem) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
+	return fuse.ENOSYS
+}
+
+func (*fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
+
+func (*fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
+	return fuse.Status(syscall.ENOTTY)
+}
+
+// fail records that a request is given err for its question about path. It
+// reports only errors that can matter to a rank.
+func (fs *fileSystem) fail(in *fuse.InHeader, q question, path string, err error) fuse.Status {
+	if !fs.Guessing(in.Pid) && (errno(err) != syscall.EACCES || !imports.IsZippedLibrary(path)) {
+		fs.Counters.fail(path, err)
+	}
+	if !item.IsRefusal(err) { // a refusal costs no wait
+		fs.deadlines.failed(q)
+	}
+	return fuse.Status(errno(err))
+}
+
+// errno returns what a rank sees of err. A failure may wrap any errno, even the
+// ENOENT of a socket that is gone, so only a refusal's counts.
+func errno(err error) syscall.Errno {
+	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
+		return refusal.Errno
+	}
+	return syscall.EIO
+}

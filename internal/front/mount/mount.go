@@ -1,0 +1,93 @@
+// Package mount shows a view to ranks as a read-only FUSE file system.
+//
+// Nothing in a view ever changes, so the kernel is told to keep every answer
+// for good, misses included, and to skip opens and closes.
+package mount
+
+import (
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/front/view"
+)
+
+const (
+	device = "/dev/fuse"
+	name   = "treecache"
+)
+
+// Options say where and how a view is shown.
+type Options struct {
+	// Dir is the mount point, as an absolute path.
+	Dir string
+	// InPlace are paths that ranks see through the cache without the prefix.
+	// Symlinks that lead into them keep their targets.
+	InPlace []string
+	// Counters counts the mount's requests.
+	Counters *Counters
+	// Guessing reports whether a thread only reads ahead of ranks, so that the
+	// errors which it gets are not theirs.
+	Guessing func(thread uint32) bool
+}
+
+// Serve mounts root and answers requests until the process ends or the mount is
+// gone, when it closes the channel that it returns. Only the user can enter the
+// mount.
+//
+// The process must not touch the mount. If it were killed while it waited for
+// itself, it could never exit, and every rank would hang with it.
+func Serve(root view.Node, o Options) (gone <-chan struct{}, err error) {
+	fd, err := openDevice()
+	if err != nil {
+		return nil, err
+	}
+	if os.Geteuid() == 0 {
+		// A restarted node finds its dead mount here, and covers it.
+		data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=%d,default_permissions", fd, unix.S_IFDIR, os.Getegid())
+		if err = unix.Mount(name, o.Dir, "fuse."+name, unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, data); err != nil {
+			_ = unix.Close(fd)
+		}
+	} else {
+		_ = unix.Close(fd) // fusermount opens its own
+		fd, err = mountAsUser(o.Dir)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("mount %q: %w", o.Dir, err)
+	}
+	return serve(fd, root, "/", o).gone, nil
+}
+
+func openDevice() (int, error) {
+	fd, err := unix.Open(device, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("FUSE is not available: open %s: %w (ask for the fuse module, or start the container with that device)", device, err)
+	}
+	return fd, nil
+}
+
+// Detach lazily unmounts everything on dir, dead or alive. It does nothing if
+// dir is no mount point.
+func Detach(dir string) error {
+	for mounted(dir) {
+		if err := unmount(dir); err != nil && mounted(dir) {
+			return fmt.Errorf("unmount %q: %w", dir, err)
+		}
+	}
+	return nil
+}
+
+// mounted reports whether dir is a mount point, without asking its server.
+func mounted(dir string) bool {
+	var st unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW, 0, &st)
+	return err == nil && st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+}
+
+func unmount(dir string) error {
+	if os.Geteuid() == 0 {
+		return unix.Unmount(dir, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW)
+	}
+	return run(fusermount("-uz", "--", dir))
+}

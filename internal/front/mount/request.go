@@ -1,0 +1,91 @@
+package mount
+
+import (
+	"bytes"
+	"sync"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/front/view"
+	"kestrel.example/treecache/internal/item/buffer"
+)
+
+const (
+	// maxRead is the most bytes that one request reads.
+	maxRead = 1 << 20
+	// headroom is for what goes with a request's or a reply's payload.
+	headroom = 4 << 10
+	// longRead takes longer to answer than a thread takes to wake.
+	longRead = 64 << 10
+
+	// Opcodes, from linux/fuse.h.
+	opLookup, opRead, opReadDir = 1, 15, 28
+)
+
+// A request is one message from the kernel.
+type request []byte
+
+func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r[0])) }
+
+// payload returns the most bytes of content or names that r asks for.
+func (r request) payload() int {
+	if op := r.header().Opcode; op == opRead || op == opReadDir {
+		return int((*fuse.ReadIn)(unsafe.Pointer(&r[0])).Size)
+	}
+	return 0
+}
+
+// kernelReplies hold the reply to any read of the kernel's own choosing. Hundreds of those
+// may wait at once, and would in time touch all of as many of the large buffers.
+var kernelReplies = sync.Pool{New: func() any { return new([view.KernelRead + headroom]byte) }}
+
+// answer replies to r.
+func (s *server) answer(r request) {
+	if r.header().Opcode == opLookup {
+		s.answerLookup(r)
+		return
+	}
+	var buf []byte
+	if r.payload() <= view.KernelRead {
+		small := kernelReplies.Get().(*[view.KernelRead + headroom]byte)
+		defer kernelReplies.Put(small)
+		buf = small[:]
+	} else {
+		large := buffer.Get()
+		defer large.Release()
+		buf = large[:]
+	}
+	if n, _ := s.protocol.HandleRequest([][]byte{r}, [][]byte{buf}); n > 0 {
+		s.reply(buf[:n])
+	}
+}
+
+// A lookupReply is the whole message that answers a lookup.
+type lookupReply struct {
+	fuse.OutHeader
+	entry fuse.EntryOut
+}
+
+func (r *lookupReply) bytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(r)), unsafe.Sizeof(*r))
+}
+
+// answerLookup goes around go-fuse, which makes garbage for each miss, and keeps
+// one name in the top directory for itself.
+func (s *server) answerLookup(r request) {
+	var out lookupReply
+	name, _, _ := bytes.Cut(r[unsafe.Sizeof(fuse.InHeader{}):], []byte{0})
+	status := s.fs.Lookup(nil, r.header(), string(name), &out.entry)
+	length := unsafe.Sizeof(out)
+	if !status.Ok() {
+		length = unsafe.Sizeof(out.OutHeader)
+	}
+	out.OutHeader = fuse.OutHeader{Length: uint32(length), Status: -int32(status), Unique: r.header().Unique}
+	s.reply(out.bytes()[:length])
+}
+
+func (s *server) reply(message []byte) {
+	_, _ = unix.Write(s.fd, message) // fails only if nobody waits for it any more
+}

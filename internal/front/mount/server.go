@@ -1,0 +1,119 @@
+package mount
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/front/view"
+)
+
+const (
+	// maxBackground is so high that no read waits in the kernel, where it would
+	// have no deadline, behind reads that wait for storage.
+	maxBackground = 1 << 14
+
+	maxResting = 16
+)
+
+// A server reads requests from one FUSE connection and replies to them.
+//
+// Waking a thread costs more than most requests do. So one goroutine, the
+// reader, answers each request itself. It passes the reading on to another worker
+// only when its request has to wait, is long, or would hold up a queued one. Reads
+// that are ahead of the ranks can afford the waking, and go to workers at once.
+type server struct {
+	fd       int
+	fs       *fileSystem
+	protocol *fuse.ProtocolServer
+	// inbox and poller belong to the reader.
+	inbox  []byte
+	poller poller
+	// answering is the ID of the request that the reader is busy with, or 0.
+	answering atomic.Uint64
+	// tasks wakes one of the resting workers.
+	tasks   chan func()
+	resting atomic.Int32
+	// gone is closed when the file system has been unmounted or aborted.
+	gone chan struct{}
+}
+
+// serve starts to answer the requests on fd, which it keeps for good, from
+// root, whose path on storage is top.
+func serve(fd int, root view.Node, top string, o Options) *server {
+	s := &server{fd: fd, inbox: make([]byte, maxRead+headroom), poller: newPoller(fd), tasks: make(chan func()), gone: make(chan struct{})}
+	s.fs = newFileSystem(root, top, o, s.relieve)
+	s.protocol = fuse.NewProtocolServer(s.fs, &fuse.MountOptions{
+		MaxWrite:                 maxRead,
+		MaxBackground:            maxBackground,
+		DisableXAttrs:            true,
+		DisableReadDirPlus:       true,
+		EnableSymlinkCaching:     true,
+		ExplicitDataCacheControl: true,
+		// EROFS reads an image with asynchronous direct I/O, and only from a
+		// file system that cannot stack on others.
+		ExtraCapabilities:    fuse.CAP_ASYNC_DIO,
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+	})
+	s.delegate(s.read)
+	return s
+}
+
+// delegate has a worker do task.
+func (s *server) delegate(task func()) {
+	select {
+	case s.tasks <- task:
+	default:
+		go s.work(task)
+	}
+}
+
+// work does task and later ones. A few workers stay between tasks, since a new
+// goroutine has to grow its stack again.
+func (s *server) work(task func()) {
+	for task(); s.resting.Add(1) <= maxResting; task() {
+		task = <-s.tasks
+		s.resting.Add(-1)
+	}
+	s.resting.Add(-1)
+}
+
+// read is the reader until it is relieved, or the mount ends.
+func (s *server) read() {
+	for {
+		s.poller.linger()
+		n, err := unix.Read(s.fd, s.inbox)
+		if errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT) {
+			continue
+		}
+		if err != nil {
+			close(s.gone)
+			return
+		}
+		r := request(slices.Clone(s.inbox[:n]))
+		h := r.header()
+		if h.Opcode == opRead && s.fs.Guessing(h.Pid) {
+			s.delegate(func() { s.answer(r) })
+			continue
+		}
+		s.answering.Store(h.Unique)
+		// A lookup is over before another worker could wake.
+		if r.payload() >= longRead || h.Opcode != opLookup && queued(s.fd) {
+			s.relieve()
+		}
+		s.answer(r)
+		if !s.answering.CompareAndSwap(h.Unique, 0) {
+			return
+		}
+	}
+}
+
+// relieve starts a new reader if the present one is busy with a request.
+func (s *server) relieve() {
+	if s.answering.Swap(0) != 0 {
+		s.delegate(s.read)
+	}
+}

@@ -1,0 +1,119 @@
+package mount
+
+import (
+	"context"
+	"testing"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/front/view"
+	"kestrel.example/treecache/internal/item"
+)
+
+// A kernel is a packet socket whose other end is a server's. In the top directory
+// "near" is at hand, "far" has to be waited for, and all else is missing.
+type kernel struct {
+	*testing.T
+	fd              int
+	waiting, arrive chan bool
+}
+
+type farStub struct {
+	stub
+	*kernel
+}
+
+func (s *farStub) Lookup(ctx context.Context, name string) (view.Node, error) {
+	switch {
+	case name == "near":
+		return &stub{}, nil
+	case name != "far":
+		return nil, item.ErrMissing
+	}
+	overdue := ctx.Done()
+	s.waiting <- true
+	select {
+	case found := <-s.arrive:
+		if !found {
+			return nil, item.ErrMissing
+		}
+		return &stub{}, nil
+	case <-overdue:
+		return nil, ctx.Err()
+	}
+}
+
+// ReadAt takes its time, and gives no sign of it.
+func (s *farStub) ReadAt(context.Context, []byte, int64) error {
+	s.waiting <- true
+	<-s.arrive
+	return nil
+}
+
+func newKernel(t *testing.T) *kernel {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0) // stays open with the reader
+	require.NoError(t, err)
+	k := &kernel{T: t, fd: pair[1], waiting: make(chan bool), arrive: make(chan bool)}
+	serve(pair[0], &farStub{stub{entry: item.Entry{Size: 1}}, k}, "/", Options{Counters: &Counters{}, Guessing: isHelper})
+	return k
+}
+
+func (k *kernel) ask(id uint64, name string) {
+	header := fuse.InHeader{Opcode: opLookup, Unique: id, NodeId: fuse.FUSE_ROOT_ID}
+	header.Length = uint32(int(unsafe.Sizeof(header)) + len(name) + 1)
+	_, err := unix.Writev(k.fd, [][]byte{unsafe.Slice((*byte)(unsafe.Pointer(&header)), unsafe.Sizeof(header)), []byte(name + "\x00")})
+	require.NoError(k, err)
+}
+
+// expect takes the next reply, which must be to the given request.
+func (k *kernel) expect(id uint64, found bool) {
+	var reply lookupReply
+	_, err := unix.Read(k.fd, reply.bytes())
+	require.NoError(k, err)
+	require.Equal(k, id, reply.Unique)
+	require.Zero(k, reply.Status)
+	require.Equal(k, found, reply.entry.NodeId != 0)
+}
+
+func TestARequestThatWaitsHoldsUpNoOther(t *testing.T) {
+	k := newKernel(t)
+	for id := uint64(2); id < 100; id += 4 {
+		k.ask(id, "far")
+		<-k.waiting
+		k.ask(id+2, "near")
+		k.expect(id+2, true)
+		found := id%8 == 2
+		k.arrive <- found
+		k.expect(id, found)
+	}
+}
+
+func TestReadingAheadHoldsUpNoLookup(t *testing.T) {
+	k := newKernel(t)
+	read := fuse.ReadIn{Size: 1}
+	read.InHeader = fuse.InHeader{Length: uint32(unsafe.Sizeof(read)), Opcode: opRead, Unique: 2, NodeId: fuse.FUSE_ROOT_ID}
+	read.Pid = helperThread
+	_, err := unix.Write(k.fd, unsafe.Slice((*byte)(unsafe.Pointer(&read)), read.Length))
+	require.NoError(t, err)
+	<-k.waiting
+	defer close(k.arrive)
+	k.ask(4, "near")
+	k.expect(4, true)
+}
+
+func TestTheNameThatGoFuseReservesIsMissingLikeAnyOther(t *testing.T) {
+	k := newKernel(t)
+	k.ask(2, ".go-fuse-epoll-hack")
+	k.expect(2, false)
+}
+
+func TestPollingNeedsCoresToSpare(t *testing.T) {
+	assert.True(t, coresToSpare([]byte("90.10 50.00 1.00 3/812 4567\n"), 4))
+	assert.False(t, coresToSpare([]byte("0.10 0.10 0.10 4/812 4567\n"), 4))
+	assert.False(t, coresToSpare([]byte("0.10 0.10 0.10 1/812 4567\n"), 1))
+	assert.False(t, coresToSpare(nil, 4))
+}

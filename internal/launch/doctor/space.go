@@ -1,0 +1,43 @@
+package doctor
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/supervisor"
+)
+
+// sharedTypes names the file systems that machines share, by their statfs type.
+var sharedTypes = map[int64]string{
+	unix.NFS_SUPER_MAGIC: "NFS", unix.CEPH_SUPER_MAGIC: "CephFS", unix.FUSE_SUPER_MAGIC: "FUSE",
+	0x0BD00BD0: "Lustre", 0x47504653: "GPFS", 0x19830326: "BeeGFS",
+}
+
+func checkSpace(dir string) Finding {
+	const t = topic("cache space")
+	var fs unix.Statfs_t
+	room, err := supervisor.RoomIn(dir)
+	if err == nil {
+		err = unix.Statfs(dir, &fs)
+	}
+	switch {
+	case err != nil:
+		return t.fail(err, chooseTmpDir)
+	case unix.Access(dir, unix.W_OK|unix.X_OK) != nil:
+		return t.fail(fmt.Sprintf("you cannot write in %q", dir), chooseTmpDir)
+	case sharedTypes[fs.Type] != "":
+		return t.fail(fmt.Sprintf("%q is on %s, and not on this machine", dir, sharedTypes[fs.Type]), chooseTmpDir)
+	case fs.Flags&unix.ST_NOEXEC != 0:
+		return t.fail(fmt.Sprintf("%q is mounted noexec, and each node runs its copy of treecache from there", dir), chooseTmpDir)
+	case room.Free < 2*store.MinSize:
+		return t.fail(fmt.Sprintf("%q has only %s free", dir, humanize.IBytes(uint64(room.Free))), "make room, or "+chooseTmpDir)
+	}
+	where := "on disk"
+	if room.Memory > 0 {
+		where = "in memory, which counts against the job's"
+	}
+	return t.ok("%q has %s free %s; the default cache is %s", dir, humanize.IBytes(uint64(room.Free)), where, humanize.IBytes(uint64(room.CacheSize(1))))
+}

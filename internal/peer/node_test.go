@@ -1,0 +1,443 @@
+package peer
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/front/client"
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/peer/topology"
+	"kestrel.example/treecache/internal/peer/transport/link"
+	"kestrel.example/treecache/internal/peer/transport/mesh"
+	"kestrel.example/treecache/internal/root"
+	"kestrel.example/treecache/internal/root/ledger"
+	"kestrel.example/treecache/internal/status"
+)
+
+func TestMain(m *testing.M) {
+	_ = flag.Set("test.parallel", "16") // the slow tests only wait for timeouts
+	m.Run()
+}
+
+func TestRanksOfAllNodesShareOneFetch(t *testing.T) {
+	const chunks, ranks = 3, 4
+	j := startJob(t, 8, chunks)
+	var reads []<-chan error
+	for _, n := range j.nodes {
+		for i := range chunks * ranks {
+			reads = append(reads, j.readLater(n, i%chunks))
+		}
+	}
+	for _, outcome := range reads {
+		require.NoError(t, <-outcome)
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
+func TestANodeWhoseRanksFollowAnothersFetchesAheadOfThem(t *testing.T) {
+	const chunks = 2 * recentSteps
+	j := planJob(t, 8, chunks, "a", "b", "c")
+	for _, n := range j.nodes {
+		n.local.CacheSize = 32 * testCacheSize
+	}
+	leaf, _ := j.start().leaf()
+	for i := range chunks {
+		require.NoError(t, j.read(j.root(), i))
+	}
+	j.eventually("word of every chunk", func() bool { return leaf.trail.length() == chunks })
+	for i := range convincingSteps {
+		require.NoError(t, j.read(leaf, i))
+	}
+	for i := range chunks {
+		j.eventually("a chunk that no rank here asked for", func() bool { return leaf.store.Lists(j.chunk(i).ID()) })
+	}
+}
+
+func TestARootThatStillFollowsAParentStopsAtTheFirstPush(t *testing.T) {
+	j := planJob(t, 8, 0, "a").start()
+	top := j.root()
+	s := top.stripes[0]
+	parent := j.nodes[(int(top.self)+1)%len(j.nodes)] // a root at the head of the stripe has none of its own
+	p, err := top.mesh.Reach(t.Context(), parent.self)
+	require.NoError(t, err)
+	s.follow(p)
+	_, err = p.Call(t.Context(), protocol.OpPeek, protocol.EncodeID(item.Start.ID())) // after which it has heard
+	require.NoError(t, err)
+
+	_, err = top.front.Entry(t.Context(), j.file+"a")
+	require.NoError(t, err)
+	j.eventually("the root to follow nobody", func() bool { return s.parent() == topology.None })
+}
+
+// An order that an earlier launch recorded can ask for one.
+func TestAChunkOfAnInlineFileTakesNoSecondFetch(t *testing.T) {
+	j := startJob(t, 2, 1)
+	for _, n := range j.nodes {
+		require.NoError(t, j.read(n, 0))
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
+func TestAMissIsTheSameOnEveryNodeAfterTheNameAppears(t *testing.T) {
+	j := startJob(t, 4, 2)
+	require.NoError(t, os.WriteFile(j.file+".new", nil, 0o600))
+	for _, n := range j.nodes {
+		_, err := n.front.Entry(t.Context(), j.file+".new")
+		require.ErrorIs(t, err, syscall.ENOENT)
+	}
+}
+
+func TestWhatIsEvictedComesFromKeepersAndNotFromStorage(t *testing.T) {
+	const chunks = 2 * testCacheSize / item.ChunkSize
+	j := startJob(t, 12, chunks)
+	leaf, _ := j.leaf()
+	for _, n := range []*testNode{leaf, leaf, j.nodes[5], j.root()} {
+		for i := range chunks {
+			require.NoError(t, j.read(n, i))
+		}
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
+	require.Positive(t, leaf.fromKeepers.Load())
+}
+
+func TestALateChildGoesToTheKeepersAndNotThroughItsParent(t *testing.T) {
+	const chunks = 2 * testCacheSize / item.ChunkSize
+	j := startJob(t, 12, chunks)
+	leaf, parent := j.leaf()
+	for i := range chunks {
+		require.NoError(t, j.read(parent, i))
+	}
+	late := 0
+	for i := range chunks {
+		if id := j.chunk(i).ID(); parent.store.Evicted(id) && !slices.Contains(j.root().topology.Keepers(id)[:2], leaf.self) {
+			late++
+			require.NoError(t, j.read(leaf, i))
+			require.True(t, parent.store.Evicted(id), "the parent fetched chunk %d again", i)
+		}
+	}
+	require.Positive(t, late)
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
+func TestALateChildComesBackToItsParentForWhatNoKeeperHas(t *testing.T) {
+	j := startJob(t, 12, 2)
+	leaf, parent := j.leaf()
+	id := j.chunk(0).ID()
+	body := item.Answer{Body: j.content[:item.ChunkSize]}
+	require.NoError(t, parent.store.Put(id, parent.salt.Seal(nil, id, body), store.Transit))
+	j.fill(parent)
+	require.True(t, parent.store.Evicted(id))
+	require.NoError(t, j.read(leaf, 0))
+}
+
+func TestASlowKeeperIsPassedOverForTheSpare(t *testing.T) {
+	j := startJob(t, 4, 2)
+	keepers := j.root().topology.Keepers(j.chunk(0).ID())
+	slow, reader := j.nodes[keepers[0]], j.nodes[keepers[2]]
+	require.NoError(t, j.read(reader, 0))
+	j.eventually("two copies", func() bool { return j.keeps(keepers[0], store.Last) && j.keeps(keepers[1], store.Spare) })
+	j.fill(reader)
+	_, _ = reader.call(t.Context(), slow.self, protocol.OpPeek, protocol.EncodeID(item.ID{})) // so that the other end has the link
+	for _, p := range slow.mesh.Peers() {
+		if p.Node == reader.self {
+			crawl(p)
+		}
+	}
+	require.NoError(t, j.read(reader, 0))
+	require.Equal(t, item.ChunkSize, j.bytesFetched())
+}
+
+// crawl queues a minute of messages that mean nothing ahead of all that p is sent.
+func crawl(p *mesh.Peer) {
+	const each = 100 * time.Millisecond
+	for range time.Minute / each {
+		p.SendLater(link.Urgent, protocol.OpCheckup, func(dst []byte) []byte {
+			time.Sleep(each)
+			return append(dst, protocol.Checkup{Padding: item.ChunkSize / 4}.Encode()...)
+		})
+	}
+}
+
+// fill leaves n's cache no room for a last copy of any size, and no free segment.
+func (j *testJob) fill(n *testNode) {
+	count := uint32(0)
+	put := func(size int, class store.Class) store.Class {
+		count++
+		id := item.ChunkOf("/filler", count).ID()
+		require.NoError(j, n.store.Put(id, n.salt.Seal(nil, id, item.Answer{Body: make([]byte, size)}), class))
+		return n.store.Class(id)
+	}
+	for size := item.ChunkSize; size > 0; {
+		if put(size, store.Last) != store.Last {
+			size /= 32
+		}
+	}
+	for range testCacheSize / item.ChunkSize {
+		put(item.ChunkSize, store.Transit)
+	}
+}
+
+func TestFullKeepersRefuseAChunkWithoutFetchingIt(t *testing.T) {
+	j := startJob(t, 4, 2)
+	key := j.chunk(0)
+	keepers := j.root().topology.Keepers(key.ID())
+	for _, keeper := range keepers {
+		j.fill(j.nodes[keeper])
+	}
+	require.ErrorIs(t, j.nodes[keepers[0]].keep(t.Context(), protocol.Keep{Key: key, Keeper: keepers[0]}), errNoRoom)
+	require.Zero(t, j.bytesFetched())
+}
+
+func TestAChunkIsKeptByTheFirstKeeperThatHasRoom(t *testing.T) {
+	j := startJob(t, 4, 2)
+	keepers := j.root().topology.Keepers(j.chunk(0).ID())
+	for _, keeper := range keepers[:2] {
+		j.fill(j.nodes[keeper])
+	}
+	require.NoError(t, j.read(j.root(), 0))
+	j.eventually("a last copy", func() bool { return j.keeps(keepers[2], store.Last) })
+}
+
+func TestARootWithAFullCacheHoldsAChunkThatWasReadAhead(t *testing.T) {
+	j := startJob(t, 1, 2)
+	n := j.root()
+	j.fill(n)
+	for i := range 2 {
+		require.NoError(t, n.await(t.Context(), j.chunk(i), protocol.Ahead))
+		all := n.store.Capacity() / 8
+		require.NoError(t, n.unkept.Acquire(t.Context(), all)) // once the root shields nothing
+		n.unkept.Release(all)
+	}
+	require.NoError(t, errors.Join(j.read(n, 0), j.read(n, 1)))
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
+// The root needs the file's entry for each chunk, and the chunks evict it.
+func TestAFullCacheCanStillPassALargeFileThroughOnce(t *testing.T) {
+	const chunks = 2 * testCacheSize / item.ChunkSize
+	j := planJob(t, 1, chunks, "a").start()
+	n := j.root()
+	j.fill(n)
+	for i := range chunks {
+		require.NoError(t, j.read(n, i))
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
+func TestKeepersMendTheCopiesOfOneThatIsLostOrReplaced(t *testing.T) {
+	j := startJob(t, 8, 2)
+	require.NoError(t, j.read(j.root(), 0))
+	keepers := j.root().topology.Keepers(j.chunk(0).ID())
+	kept := func(last, spare topology.Node) func() bool {
+		return func() bool { return j.keeps(last, store.Last) && j.keeps(spare, store.Spare) }
+	}
+	j.eventually("two copies", kept(keepers[0], keepers[1]))
+
+	j.nodes[keepers[0]].kill()
+	j.boot(j.nodes[keepers[0]])
+	j.eventually("a copy on the empty disk", kept(keepers[0], keepers[1]))
+
+	j.lose(keepers[0])
+	j.eventually("two copies without the first keeper", kept(keepers[1], keepers[2]))
+	require.Equal(t, item.ChunkSize, j.bytesFetched())
+}
+
+func TestKeepersOnOneMachineNoticeEachOthersLoss(t *testing.T) {
+	j := startJob(t, 8, 2)
+	require.NoError(t, j.read(j.root(), 0))
+	keepers := j.root().topology.Keepers(j.chunk(0).ID())
+	time.Sleep(2 * neighbourCheck) // past the mending that follows a first look
+	j.lose(keepers[0])
+	j.eventually("a new last copy", func() bool { return j.keeps(keepers[1], store.Last) })
+}
+
+func TestASlowParentIsLeftForOneThatHasTheItem(t *testing.T) {
+	j := startJob(t, 8, 16)
+	leaf, parent := j.leaf()
+	other := j.nodes[leaf.stripes[0].parents[1]]
+	parent.jam()
+	for index := range 16 {
+		// What a keeper asks for passes the jam.
+		keepers := leaf.topology.Keepers(j.chunk(index).ID())[:2]
+		if slices.ContainsFunc(keepers, func(k topology.Node) bool { return slices.Contains(leaf.topology.Path(k, 0), parent.self) }) {
+			continue
+		}
+		require.NoError(t, j.read(other, index))
+		require.NoError(t, j.read(leaf, index))
+		j.eventually("the parent to be shunned", func() bool { return leaf.stripes[0].choices()[0] == other.self })
+		return
+	}
+	t.Fatal("every chunk is kept below the parent")
+}
+
+func TestAParentThatIsCutOffFromAboveIsLeft(t *testing.T) {
+	j := planJob(t, 12, 2)
+	// The leaf's parent can be dialled, but can dial nobody.
+	parent := j.nodes[topology.New(j.spec.Hosts(), j.spec.FanOut, 1).Parent(11, 0)]
+	l, nowhere := listen(t)
+	go refuse(l)
+	cutOff := *j.spec
+	cutOff.Nodes = slices.Repeat(append(cutOff.Nodes[:0:0], nowhere), len(j.nodes))
+	parent.local.Spec = &cutOff
+	for _, n := range j.nodes {
+		j.boot(n)
+	}
+	leaf, _ := j.leaf()
+	require.NoError(t, leaf.front.AwaitStart(t.Context()))
+	require.NoError(t, j.read(leaf, 0))
+	require.NotEqual(t, parent.self, leaf.stripes[0].parent())
+}
+
+func TestAnOrphanWaitsForItsParentsOnlyOnce(t *testing.T) {
+	j := startJob(t, 8, 2)
+	outsiders := j.outsiders() // which no election makes the root
+	orphan, parent := j.nodes[outsiders[0]], outsiders[1]
+	s := newStripe(0, []topology.Node{parent, parent, parent}) // too many to turn to the root at once
+	j.lose(parent)
+	j.eventually("the root as a parent", func() bool {
+		p := orphan.upstream(t.Context(), s)
+		return p != nil && p.Node != parent
+	})
+	require.NotNil(t, orphan.upstream(t.Context(), s), "the next item goes there at once")
+}
+
+func TestAReadOutlivesARestartOfItsCacheProcess(t *testing.T) {
+	j := startJob(t, 8, 2)
+	leaf, _ := j.leaf()
+	leaf.jam()
+	outcome := j.readLater(leaf, 0)
+	j.eventually("a flight", func() bool { return leaf.flying(j.chunk(0)) })
+	leaf.kill()
+	j.spawn(leaf)
+	require.NoError(t, <-outcome)
+}
+
+func TestANewRootFetchesNothingThatIsKept(t *testing.T) {
+	j := startJob(t, 8, 2)
+	old := j.root()
+	require.NoError(t, j.read(old, 0))
+	keepers := old.topology.Keepers(j.chunk(0).ID())
+	j.eventually("two copies", func() bool { return j.keeps(keepers[0], store.Last) && j.keeps(keepers[1], store.Spare) })
+	j.lose(old.self)
+	for _, n := range j.nodes {
+		if n != old {
+			require.NoError(t, errors.Join(j.read(n, 0), j.read(n, 1)))
+		}
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
+func TestRanksStartOnlyWhenThePreloadIsInTheCaches(t *testing.T) {
+	j := planJob(t, 4, 6)
+	j.spec.Preloads = []string{j.file}
+	j.start()
+	require.Equal(t, len(j.content), j.bytesFetched())
+	require.NoError(t, os.Remove(j.file))
+	for i := range 6 {
+		require.NoError(t, j.read(j.nodes[i%len(j.nodes)], i))
+	}
+}
+
+func TestAPreloadThatIsMissingStopsTheStart(t *testing.T) {
+	j := planJob(t, 1, 0)
+	j.spec.Preloads = []string{j.file + ".gone"}
+	j.boot(j.nodes[0])
+	err := j.nodes[0].front.AwaitStart(t.Context())
+	require.ErrorIs(t, err, syscall.ENOENT)
+	require.ErrorContains(t, err, "--preload")
+}
+
+func TestARefusalToRefetchForAKeeperDoesNotFailARank(t *testing.T) {
+	j := startJob(t, 8, 2)
+	leaf, parent := j.leaf()
+	parent.jam()
+	key := j.chunk(0)
+	j.readLater(leaf, 0)
+	j.eventually("the parent to be asked", func() bool { return parent.flying(key) })
+	parent.fail(key.ID(), anyFlight, root.ErrUnwanted) // as if it had been asked for a keeper's sake
+	require.NoError(t, leaf.await(t.Context(), key, protocol.Demand))
+}
+
+func TestAJobWithNoRootSaysSo(t *testing.T) {
+	j := startJob(t, 2, 2)
+	j.lose(0) // the one voter
+	err := j.read(j.nodes[1], 0)
+	require.ErrorContains(t, err, "can find no root")
+	require.NotContains(t, err.Error(), "storage")
+
+	state, err := client.Status(t.Context(), j.nodes[1].local.Dir)
+	require.NoError(t, err)
+	require.True(t, state.Nodes[1].Up)
+	require.False(t, slices.ContainsFunc(state.Nodes, func(n status.Node) bool { return n.Root }))
+}
+
+// outsiders returns the nodes that are not in the council.
+func (j *testJob) outsiders() (nodes []topology.Node) {
+	news, _ := j.root().council.News()
+	for _, n := range j.nodes {
+		if !slices.Contains(news.Members, n.self) {
+			nodes = append(nodes, n.self)
+		}
+	}
+	return nodes
+}
+
+func TestItemsAreKeptWhileAWholeStretchOfTheRingIsLost(t *testing.T) {
+	const chunks = 2 * testCacheSize / item.ChunkSize
+	j := startJob(t, 20, chunks)
+	j.lose(slices.DeleteFunc(j.outsiders(), func(n topology.Node) bool { return n > 12 })...)
+	for i := range 2 * chunks {
+		require.NoError(t, j.read(j.root(), i%chunks))
+	}
+	require.Equal(t, len(j.content), j.bytesFetched())
+}
+
+func TestAFewNodesThatAreCutOffWithTheRootDoNotSpendLastFetches(t *testing.T) {
+	const chunks = 6 * testCacheSize / item.ChunkSize // more than the council's caches hold
+	j := startJob(t, 16, chunks)
+	heal, top := j.lose(j.outsiders()...), j.root()
+	var reads []<-chan error
+	for i := 0; i < 3*chunks && len(reads) == 0; i++ {
+		outcome := j.readLater(top, i%chunks)
+		select {
+		case err := <-outcome:
+			require.NoError(t, err)
+		case <-time.After(5 * time.Second): // it waits for the others to come back
+			reads = append(reads, outcome)
+		}
+	}
+	heal()
+	for _, outcome := range reads {
+		require.NoError(t, <-outcome)
+	}
+	for i := range chunks {
+		require.NoError(t, j.read(top, i))
+	}
+}
+
+func TestAnItemOnItsLastFetchIsKeptByAllItsKeepers(t *testing.T) {
+	j := startJob(t, 8, 2)
+	top, id := j.root(), j.chunk(0).ID()
+	for seen := range ledger.MaxFetches - 1 { // as if two roots had died with their grants
+		require.NoError(t, top.council.Grant(t.Context(), id, seen))
+	}
+	require.NoError(t, j.read(top, 0))
+	keepers := top.topology.Keepers(id)
+	for _, keeper := range keepers {
+		j.eventually("a last copy on each keeper", func() bool { return j.keeps(keeper, store.Last) })
+	}
+
+	wiped := j.nodes[keepers[4]]
+	wiped.kill()
+	j.boot(wiped)
+	j.eventually("a copy on the empty disk", func() bool { return j.keeps(wiped.self, store.Last) })
+}

@@ -1,0 +1,206 @@
+// Package link carries messages and calls, both ways, over one connection, and
+// notices when the other end stops answering.
+package link
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"kestrel.example/treecache/internal/item/buffer"
+)
+
+// An Op says what a message means. Values from FirstOp to 127 belong to the user.
+type Op uint8
+
+const (
+	opPing Op = iota
+	opPong
+	opReply
+	opFailure
+	// FirstOp is the lowest Op that a Handler sees.
+	FirstOp
+)
+
+// A frame is a 4-byte body length, an Op, a 4-byte call number (0 unless the
+// frame is a call or a reply to one) and the body.
+const (
+	frameHeader = 9
+	maxBody     = 64 << 20
+)
+
+// A Conn is a byte stream whose writes may be held back until Flush.
+type Conn interface {
+	io.ReadWriteCloser
+	Flush() error
+}
+
+// A Message is what a Handler gets.
+type Message struct {
+	Op Op
+	// Body is valid until the handler returns.
+	Body []byte
+	call uint32
+}
+
+// A Handler is called for each message in turn. Nothing more is read while it
+// runs, which is the link's back-pressure, so it must not wait for a peer. If it
+// returns an error the link closes.
+type Handler func(*Link, Message) error
+
+// A Link is safe for concurrent use.
+type Link struct {
+	conn     Conn
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	out      outbox
+	squeezer squeezer
+	health   health
+
+	lastCall atomic.Uint32
+	calls    sync.Map // call number -> chan reply
+}
+
+type reply struct {
+	body []byte
+	err  error
+}
+
+// A RemoteError is the failure that the other end replied with.
+type RemoteError string
+
+func (e RemoteError) Error() string { return string(e) }
+
+// New returns a link over conn. It lasts until ctx ends, or Close or a failure.
+// Nothing is received before Serve is called.
+func New(ctx context.Context, conn Conn) *Link {
+	l := &Link{conn: conn}
+	l.ctx, l.cancel = context.WithCancelCause(ctx)
+	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
+	return l
+}
+
+// Close ends the link for the given reason.
+func (l *Link) Close(reason error) { l.cancel(reason) }
+
+// Done is closed when the link has ended.
+func (l *Link) Done() <-chan struct{} { return l.ctx.Done() }
+
+// Err returns why the link ended, or nil.
+func (l *Link) Err() error { return context.Cause(l.ctx) }
+
+// Serve receives messages until the link ends, and returns why it did.
+func (l *Link) Serve(handle Handler) error {
+	small := make([]byte, 2048)
+	for l.ctx.Err() == nil {
+		if err := l.receive(small, handle); err != nil {
+			l.Close(err)
+		}
+	}
+	return l.Err()
+}
+
+func (l *Link) receive(small []byte, handle Handler) error {
+	if err := l.read(small[:frameHeader]); err != nil {
+		return err
+	}
+	size := int(binary.LittleEndian.Uint32(small))
+	m := Message{Op: Op(small[4]), call: binary.LittleEndian.Uint32(small[5:])}
+	switch {
+	case size <= len(small):
+		m.Body = small[:size]
+	case size <= buffer.Size:
+		buf := buffer.Get()
+		defer buf.Release()
+		m.Body = buf[:size]
+	case size <= maxBody:
+		m.Body = make([]byte, size)
+	default:
+		return fmt.Errorf("%w: it claims to be %d bytes long", ErrProtocol, size)
+	}
+	if err := l.read(m.Body); err != nil {
+		return err
+	}
+	if m.Op&squeezed != 0 {
+		buf := buffer.Get()
+		defer buf.Release()
+		body, err := expand(buf, m.Body)
+		if err != nil {
+			return err
+		}
+		m.Op, m.Body = m.Op&^squeezed, body
+	}
+
+	switch m.Op {
+	case opPing:
+		l.enqueue(Urgent, frame{op: opPong})
+	case opPong:
+	case opReply, opFailure:
+		if waiter, ok := l.calls.LoadAndDelete(m.call); ok {
+			r := reply{body: append([]byte(nil), m.Body...)}
+			if m.Op == opFailure {
+				r = reply{err: RemoteError(m.Body)}
+			}
+			waiter.(chan reply) <- r
+		}
+	default:
+		l.health.handling.Store(true)
+		defer l.health.handling.Store(false)
+		if err := handle(l, m); err != nil {
+			return fmt.Errorf("%w: op %d: %w", ErrProtocol, m.Op, err)
+		}
+	}
+	return nil
+}
+
+// ErrProtocol is why a link ends when the other end sends what it should not.
+var ErrProtocol = errors.New("bad message from peer")
+
+// read fills p. Any progress is a sign of life, however long the frame.
+func (l *Link) read(p []byte) error {
+	for len(p) > 0 {
+		n, err := l.conn.Read(p)
+		if p = p[n:]; err != nil && len(p) > 0 {
+			return err
+		}
+		l.health.heard.Store(true)
+	}
+	return nil
+}
+
+// Call sends a request and waits for its reply, for as long as the other end
+// shows signs of life.
+func (l *Link) Call(ctx context.Context, op Op, body []byte) ([]byte, error) {
+	defer l.Watch()()
+	call, waiter := l.lastCall.Add(1), make(chan reply, 1)
+	l.calls.Store(call, waiter)
+	defer l.calls.Delete(call)
+	l.enqueue(Urgent, frame{op: op, call: call, body: body})
+	select {
+	case r := <-waiter:
+		return r.body, r.err
+	case <-l.Done():
+		return nil, l.Err()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// Answer runs work on a goroutine of its own, and replies to the call m with
+// the result. The work's context ends with the link.
+func (l *Link) Answer(m Message, work func(context.Context) ([]byte, error)) {
+	release := l.Hold()
+	go func() {
+		defer release()
+		body, err := work(l.ctx)
+		f := frame{op: opReply, call: m.call, body: body}
+		if err != nil {
+			f.op, f.body = opFailure, []byte(err.Error())
+		}
+		l.enqueue(Urgent, f)
+	}()
+}

@@ -1,0 +1,116 @@
+package mesh
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"time"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/peer/topology"
+	"kestrel.example/treecache/internal/peer/transport/link"
+)
+
+// handshakeLimit ends a connection that never proves the key.
+const handshakeLimit = 10 * time.Second
+
+// ErrStranger reports a peer that does not hold the job's key.
+var ErrStranger = errors.New("peer does not hold this job's key")
+
+// tlsConfig returns mutual TLS in which both ends must sign with the key pair
+// that the job's key gives. There is no authority, name or expiry to check.
+func tlsConfig(key job.Key) (*tls.Config, error) {
+	seed := key.Derive("tls")
+	private := ed25519.NewKeyFromSeed(seed[:])
+	public := private.Public().(ed25519.PublicKey)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	cert, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		CurvePreferences:   []tls.CurveID{tls.X25519},
+		Certificates:       []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: private}},
+		ClientAuth:         tls.RequireAnyClientCert,
+		InsecureSkipVerify: true, // VerifyConnection does it
+		VerifyConnection: func(s tls.ConnectionState) error {
+			if len(s.PeerCertificates) == 0 || !public.Equal(s.PeerCertificates[0].PublicKey) {
+				return ErrStranger
+			}
+			return nil
+		},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+// protocolVersion changes whenever nodes of two releases could misread each other.
+const protocolVersion = 3
+
+// hello is what each end says first.
+type hello struct {
+	Version     uint32
+	Node        topology.Node
+	Incarnation uint64
+}
+
+// secured is a TLS connection whose records are batched.
+type secured struct {
+	*tls.Conn
+	raw *socket
+}
+
+func (s secured) Flush() error { return s.raw.Flush() }
+
+// Close skips TLS's goodbye, which could wait on a dead peer.
+func (s secured) Close() error { return s.raw.Close() }
+
+// socket holds writes back only once the handshake, which never flushes, is over.
+type socket struct {
+	*link.Batched
+	batching bool
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	if !s.batching {
+		return s.Conn.Write(p)
+	}
+	return s.Batched.Write(p)
+}
+
+// greet runs the handshake, as tls.Client or tls.Server, and swaps hellos. It
+// closes conn if it fails.
+func (m *Mesh) greet(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (_ *Peer, err error) {
+	ctx, cancel := context.WithTimeout(m.ctx, handshakeLimit)
+	defer cancel()
+	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
+
+	raw := &socket{Batched: link.Batch(conn)}
+	secure := secured{side(raw, m.tls), raw}
+	theirs := hello{}
+	if err := binary.Write(secure, binary.LittleEndian, m.hello); err != nil {
+		return nil, err
+	}
+	if err := binary.Read(secure, binary.LittleEndian, &theirs); err != nil {
+		return nil, err
+	}
+	if theirs.Version != protocolVersion || theirs.Node < 0 || int(theirs.Node) >= len(m.addresses) {
+		return nil, fmt.Errorf("%w: it runs another release or has another host list", link.ErrProtocol)
+	}
+	keep()
+	raw.batching = true
+	l := link.New(m.ctx, secure)
+	if m.addresses[theirs.Node].Host != m.addresses[m.hello.Node].Host { // inside a machine, only the cores can be slow
+		tune(conn)
+		l.CompressWhenSlow()
+	}
+	return &Peer{l, theirs.Node, theirs.Incarnation}, nil
+}

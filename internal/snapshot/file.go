@@ -1,0 +1,82 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"kestrel.example/treecache/internal/snapshot/format"
+)
+
+// A File is a snapshot that is read straight from storage.
+type File struct {
+	*Snapshot
+	io.Closer
+}
+
+// OpenFile opens a snapshot, and checks its header, length, manifest and label.
+func OpenFile(file string) (*File, error) {
+	f, size, err := openRegular(file)
+	if err != nil {
+		return nil, err
+	}
+	ctx, src := context.Background(), plainSource{f}
+	s, err := load(ctx, file, src, size)
+	if err == nil {
+		if label, bad := readLabel(ctx, src, size); bad != nil || label != s.header {
+			err = named(file, cmp.Or(bad, errLabelDiffers))
+		}
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return &File{s, f}, nil
+}
+
+func openRegular(file string) (*os.File, int64, error) {
+	// Without O_NONBLOCK, a FIFO given by mistake would hang.
+	f, err := os.OpenFile(file, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, 0, named(file, whyUnopened(file, errors.Unwrap(err)))
+	}
+	info, err := f.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = errNotFile
+	}
+	if err != nil {
+		f.Close()
+		return nil, 0, named(file, err)
+	}
+	return f, info.Size(), nil
+}
+
+func whyUnopened(file string, err error) error {
+	if target, linkErr := os.Readlink(file); linkErr == nil && errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("it links to %q: %w (to move a snapshot, copy it with cp)", target, err)
+	}
+	return err
+}
+
+// A plainSource leaves reading ahead to the kernel.
+type plainSource struct{ io.ReaderAt }
+
+func (s plainSource) ReadAt(ctx context.Context, p []byte, off int64) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if n, err := s.ReaderAt.ReadAt(p, off); n < len(p) {
+		if errors.Is(err, io.EOF) {
+			return format.ErrTruncated
+		}
+		return err
+	}
+	return nil
+}
+
+func (plainSource) Prefetch(_, _ int64) {}

@@ -1,0 +1,102 @@
+package format
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
+
+	"kestrel.example/treecache/internal/item/wire"
+)
+
+const (
+	// MaxFrame is the most bytes of the stream in one frame.
+	MaxFrame = 128 << 10
+	// Slack is the most that compression adds to a frame. It is also the spare
+	// capacity that the decoder's fastest loop needs.
+	Slack = 4 << 10
+
+	maxTable = 1 << 30 // bytes in a manifest or chunk table
+	sumSize  = 16
+)
+
+// A Sum is the XXH3-128 checksum of stored bytes.
+type Sum [sumSize]byte
+
+func sumOf(b []byte) Sum { return xxh3.Hash128(b).Bytes() }
+
+// A Block describes compressed bytes: a frame, the manifest or the chunk table.
+type Block struct {
+	// Raw and Stored are the lengths before and after compression.
+	Raw, Stored int
+	Sum         Sum
+}
+
+// The options are constants, so neither constructor can fail.
+var (
+	encoder = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true), zstd.WithWindowSize(1<<20))
+		return e
+	})
+	decoder = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(decoders), zstd.WithDecodeAllCapLimit(true))
+		return d
+	})
+)
+
+// decoders is the most blocks decoded at once. Each keeps some hundred KiB of tables.
+const decoders = 8
+
+// Compress returns the stored form of raw, and its description.
+func Compress(raw []byte) ([]byte, Block) {
+	stored := encoder().EncodeAll(raw, make([]byte, 0, len(raw)/2))
+	return stored, Block{len(raw), len(stored), sumOf(stored)}
+}
+
+// Check reports whether stored is what b describes.
+func (b Block) Check(stored []byte) error {
+	if sumOf(stored) != b.Sum {
+		return damaged("wrong checksum")
+	}
+	return nil
+}
+
+// Decode checks stored and decompresses it into the first Raw bytes of buf. It is
+// faster if buf has Slack more, which it may overwrite.
+func (b Block) Decode(buf, stored []byte) error {
+	if err := b.Check(stored); err != nil {
+		return err
+	}
+	raw, err := decoder().DecodeAll(stored, buf[:0:min(len(buf), b.Raw+Slack)])
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if len(raw) != b.Raw {
+		return damaged("%d bytes where %d belong", len(raw), b.Raw)
+	}
+	if len(raw) > 0 && &raw[0] != &buf[0] { // the decoder moved to memory of its own
+		copy(buf, raw)
+	}
+	return nil
+}
+
+func (b Block) append(w wire.Writer) wire.Writer {
+	return w.Uint(uint64(b.Raw)).Uint(uint64(b.Stored)).Bytes(b.Sum[:])
+}
+
+func readBlock(r *wire.Reader, limit int) Block {
+	b := Block{Raw: r.Below(limit + 1), Stored: r.Below(limit + Slack + 1)}
+	readExactly(r, b.Sum[:])
+	if b.Raw == 0 || b.Stored == 0 {
+		r.Fail()
+	}
+	return b
+}
+
+func readExactly(r *wire.Reader, p []byte) {
+	b := r.Bytes()
+	if copy(p, b); len(b) != len(p) {
+		r.Fail()
+	}
+}

@@ -1,0 +1,130 @@
+// Package format encodes and checks the bytes of a saved snapshot. It does no
+// I/O. docs/snapshot-format.md is the specification.
+//
+// A snapshot is a label, a [Header], frames, a [Manifest] and a table of [Chunk]
+// addresses. The frames, decoded and joined, are the stream, and a file's
+// content is a list of extents of that stream.
+package format
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+	"time"
+
+	"kestrel.example/treecache/internal/item/wire"
+)
+
+const (
+	// Version is the format that this release writes, and the newest that it reads.
+	Version = 1
+	// HeaderSize is the length of the header, and of the label, which is a copy
+	// of it at offset 0.
+	HeaderSize = 8192
+	// HeaderOffset leaves the label alone in a range that no node reads. So a
+	// launcher can read the label, and still each byte is fetched once.
+	HeaderOffset = 1 << 20
+	// FramesOffset is where the first frame starts.
+	FramesOffset = HeaderOffset + HeaderSize
+
+	magic   = "treecache snap\r\n"
+	maxPath = 4095
+)
+
+// The ways in which a file is refused.
+var (
+	ErrForeign   = errors.New("not a treecache snapshot")
+	ErrNewer     = errors.New("saved in a newer format")
+	ErrTruncated = errors.New("truncated")
+	ErrDamaged   = errors.New("damaged")
+)
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}
+
+// A Header says what a snapshot is of, and where its parts are.
+type Header struct {
+	// Dir is the directory that was saved: absolute, clean and free of symlinks.
+	Dir string
+	// Instant is the time at which Dir was as the snapshot shows it.
+	Instant time.Time
+	// FrameBytes is the stored length of all frames.
+	FrameBytes int64
+	// HotStart and HotBytes are the range of the file that a recorded launch read.
+	HotStart, HotBytes int64
+	Manifest, Chunks   Block
+}
+
+// ManifestOffset returns where the manifest starts in the file.
+func (h Header) ManifestOffset() int64 { return FramesOffset + h.FrameBytes }
+
+// ChunksOffset returns where the chunk table starts in the file.
+func (h Header) ChunksOffset() int64 { return h.ManifestOffset() + int64(h.Manifest.Stored) }
+
+// Size returns the length of the whole file.
+func (h Header) Size() int64 { return h.ChunksOffset() + int64(h.Chunks.Stored) }
+
+// Encode returns h as HeaderSize bytes.
+func (h Header) Encode() []byte {
+	fields := wire.Writer(nil).Text(h.Dir).Int(h.Instant.Unix()).Uint(uint64(h.Instant.Nanosecond())).
+		Uint(uint64(h.FrameBytes)).Uint(uint64(h.HotStart)).Uint(uint64(h.HotBytes))
+	fields = h.Chunks.append(h.Manifest.append(fields))
+
+	b := make([]byte, HeaderSize)
+	copy(b, wire.Writer(binary.LittleEndian.AppendUint32([]byte(magic), Version)).Bytes(fields))
+	sum := sumOf(b[:HeaderSize-sumSize])
+	copy(b[HeaderSize-sumSize:], sum[:])
+	return b
+}
+
+// ParseHeader decodes the header or the label of a file of the given size.
+func ParseHeader(b []byte, size int64) (Header, error) {
+	switch {
+	case len(b) == 0:
+		return Header{}, fmt.Errorf("%w: the file is empty", ErrForeign)
+	case !bytes.HasPrefix([]byte(magic), b[:min(len(b), len(magic))]):
+		return Header{}, ErrForeign
+	case len(b) < HeaderSize:
+		return Header{}, fmt.Errorf("%w: it ends within its header, after %d bytes", ErrTruncated, len(b))
+	}
+	version := binary.LittleEndian.Uint32(b[len(magic):])
+	if version > Version {
+		return Header{}, fmt.Errorf("%w (version %d, and this release reads up to %d): upgrade treecache or save it again",
+			ErrNewer, version, Version)
+	}
+	body := b[:HeaderSize-sumSize]
+	if sumOf(body) != Sum(b[len(body):]) {
+		return Header{}, damaged("the header fails its checksum")
+	}
+
+	r := wire.NewReader(wire.NewReader(body[len(magic)+4:]).Bytes())
+	h := Header{
+		Dir: r.Text(), Instant: time.Unix(r.Int(), int64(r.Below(1e9))),
+		FrameBytes: readSize(r), HotStart: readSize(r), HotBytes: readSize(r),
+		Manifest: readBlock(r, maxTable), Chunks: readBlock(r, maxTable),
+	}
+	switch {
+	case r.Close() != nil || version == 0 || h.HotStart+h.HotBytes > h.ManifestOffset():
+		return Header{}, damaged("the header holds impossible sizes")
+	case !path.IsAbs(h.Dir) || path.Clean(h.Dir) != h.Dir || !possiblePath(h.Dir):
+		return Header{}, damaged("the header names the impossible directory %q", h.Dir)
+	case size < h.Size():
+		return Header{}, fmt.Errorf("%w: it has %d of its %d bytes", ErrTruncated, size, h.Size())
+	case size > h.Size():
+		return Header{}, damaged("%d bytes follow its end", size-h.Size())
+	}
+	return h, nil
+}
+
+func possiblePath(p string) bool {
+	return p != "" && len(p) <= maxPath && !strings.ContainsRune(p, 0)
+}
+
+// maxSize bounds every size and offset, so that sums of a few cannot overflow.
+const maxSize = 1 << 52
+
+func readSize(r *wire.Reader) int64 { return int64(r.Below(maxSize)) }

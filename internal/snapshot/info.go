@@ -1,0 +1,89 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/snapshot/format"
+)
+
+// Info is what a snapshot's header says.
+type Info struct {
+	File    string    `json:"file"`
+	Dir     string    `json:"dir"`
+	Instant time.Time `json:"saved_at"`
+	// StoredBytes is the snapshot's size, and HotBytes the part that a recorded launch read.
+	StoredBytes int64 `json:"stored_bytes"`
+	HotBytes    int64 `json:"hot_bytes"`
+}
+
+func infoOf(file string, h format.Header) Info {
+	return Info{File: file, Dir: h.Dir, Instant: h.Instant, StoredBytes: h.Size(), HotBytes: h.HotBytes}
+}
+
+// Describe checks a snapshot's label and length, straight from storage. It reads
+// no byte that a job will. A job calls it once, not on each node.
+func Describe(file string) (Info, error) { return describe(file, readLabel) }
+
+// DescribeCached is Describe for a path under a job's prefix. It reads only bytes
+// that every node has read.
+func DescribeCached(file string) (Info, error) { return describe(file, readHeader) }
+
+func describe(file string, read func(context.Context, source, int64) (format.Header, error)) (Info, error) {
+	f, size, err := openRegular(file)
+	if err != nil {
+		return Info{}, err
+	}
+	defer f.Close()
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) // advice: no reading ahead
+	h, err := read(context.Background(), plainSource{f}, size)
+	if err != nil {
+		return Info{}, named(file, err)
+	}
+	return infoOf(file, h), nil
+}
+
+// Age returns how long ago the snapshot was saved, in words.
+func (i Info) Age() string {
+	if time.Since(i.Instant).Abs() < 2*time.Second {
+		return "a second ago"
+	}
+	return humanize.Time(i.Instant)
+}
+
+// String is a launch's notice that it serves the snapshot.
+func (i Info) String() string {
+	return fmt.Sprintf("serving %q from snapshot %q, saved %s (%s)",
+		i.Dir, i.File, i.Age(), i.Instant.Format("2006-01-02 15:04:05 MST"))
+}
+
+// A Summary adds to Info what the manifest says.
+type Summary struct {
+	Info
+	// Entries counts all names, and Files those of regular files.
+	Entries int64 `json:"entries"`
+	Files   int64 `json:"files"`
+	// Bytes adds up the files' sizes, and DistinctBytes leaves out copies and holes.
+	Bytes         int64 `json:"bytes"`
+	DistinctBytes int64 `json:"distinct_bytes"`
+}
+
+// Summary describes s.
+func (s *Snapshot) Summary() Summary {
+	m := s.manifest
+	return Summary{infoOf(s.file, s.header), int64(m.Records()), m.Files, m.Bytes, m.StreamLength()}
+}
+
+// Summarize checks and describes all of a snapshot but its files' content.
+func Summarize(file string) (Summary, error) {
+	f, err := OpenFile(file)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer f.Close()
+	return f.Summary(), nil
+}

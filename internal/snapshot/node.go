@@ -1,0 +1,164 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"path"
+	"sort"
+	"sync"
+	"syscall"
+
+	"kestrel.example/treecache/internal/front/view"
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/snapshot/format"
+)
+
+// A node is one record of a snapshot, as a view.Node.
+type node struct {
+	snapshot *Snapshot
+	parent   *node
+	number   int
+	record   format.Record
+
+	listOnce sync.Once
+	listing  item.Listing
+}
+
+func (s *Snapshot) node(number int, parent *node) *node {
+	return &node{snapshot: s, parent: parent, number: number, record: s.manifest.Record(number)}
+}
+
+func (n *node) path() string {
+	if n.parent == nil {
+		return n.snapshot.Dir()
+	}
+	return path.Join(n.parent.path(), n.record.Name)
+}
+
+func (n *node) denied() error {
+	return &item.Refusal{Errno: syscall.EACCES, Reason: fmt.Sprintf("%q was closed to the user who saved the snapshot", n.path())}
+}
+
+func (n *node) Entry() item.Entry { return n.snapshot.shown.entry(n.number, &n.record) }
+
+func (n *node) Lookup(ctx context.Context, name string) (view.Node, error) {
+	s := n.snapshot
+	switch {
+	case !n.record.Entry.IsDir():
+		return nil, &item.Refusal{Errno: syscall.ENOTDIR}
+	case n.record.Denied == format.DenyRead && s.live != nil:
+		// Names here can be used but not listed, so none was saved.
+		dir, err := view.Resolve(ctx, s.live, n.path())
+		if err != nil {
+			return nil, err
+		}
+		return dir.Lookup(ctx, name)
+	case n.record.Denied != 0:
+		return nil, n.denied()
+	}
+	number, ok := s.manifest.Child(n.number, name)
+	if !ok {
+		return nil, item.ErrMissing
+	}
+	child := s.node(number, n)
+	if child.record.Denied&format.DenyStat != 0 {
+		return nil, child.denied()
+	}
+	return child, nil
+}
+
+func (n *node) List(context.Context) (item.Listing, error) {
+	switch {
+	case !n.record.Entry.IsDir():
+		return nil, &item.Refusal{Errno: syscall.ENOTDIR}
+	case n.record.Denied&format.DenyRead != 0:
+		return nil, n.denied()
+	}
+	n.listOnce.Do(func() {
+		first, end := n.snapshot.manifest.Children(n.number)
+		n.listing = make(item.Listing, end-first)
+		for i := range n.listing {
+			n.listing[i] = n.snapshot.shown.name(first + i)
+		}
+	})
+	return n.listing, nil
+}
+
+func (n *node) ReadAt(ctx context.Context, p []byte, off int64) error {
+	switch e := n.record.Entry; {
+	case n.record.Denied != 0:
+		return n.denied()
+	case !e.IsFile() || off < 0 || off > e.Size-int64(len(p)):
+		return fmt.Errorf("%q has no %d bytes at offset %d", n.path(), len(p), off)
+	}
+	// Whoever starts on a file of one chunk nearly always reads it all.
+	if size := n.record.Entry.Size; off == 0 && len(p) <= view.KernelRead && format.MaxFrame < size && size <= item.ChunkSize {
+		if start := n.record.Extents[0].Start; start != format.Hole {
+			n.snapshot.prepare(run{start, n.record.Extents[0].End})
+		}
+	}
+	err := n.snapshot.ReadExtents(ctx, n.record.Extents, p, off)
+	if err != nil && !errors.Is(err, format.ErrDamaged) && n.readLive(ctx, p, off) {
+		return nil
+	}
+	return err
+}
+
+// readLive reads the file itself, if storage still has it as it was saved, and
+// reports whether that worked. Files share the snapshot's ranges, so in a job
+// with small caches a range can use up its fetches before all of them are read.
+func (n *node) readLive(ctx context.Context, p []byte, off int64) bool {
+	if n.snapshot.live == nil || ctx.Err() != nil {
+		return false
+	}
+	file, err := view.Resolve(ctx, n.snapshot.live, n.path())
+	return err == nil && n.record.Holds(file.Entry()) && file.ReadAt(ctx, p, off) == nil
+}
+
+// ReadExtents fills p from an offset of the file that has the given extents.
+func (s *Snapshot) ReadExtents(ctx context.Context, extents []format.Extent, p []byte, off int64) error {
+	for r := range runs(extents, off, int64(len(p))) {
+		if r.start == format.Hole {
+			clear(p[:r.length])
+		} else if err := s.ReadStream(ctx, p[:r.length], r.start); err != nil {
+			return err
+		}
+		p = p[r.length:]
+	}
+	return nil
+}
+
+func (n *node) Prefetch(off, length int64) {
+	m := n.snapshot.manifest
+	for r := range runs(n.record.Extents, off, length) {
+		if r.start != format.Hole {
+			first, last := m.Frame(m.FrameAt(r.start)), m.Frame(m.FrameAt(r.start+r.length-1))
+			n.snapshot.source.Prefetch(first.Offset, last.Offset+int64(last.Stored)-first.Offset)
+		}
+	}
+}
+
+// A run is a range of the stream, or a hole.
+type run struct{ start, length int64 }
+
+// runs yields the pieces of a range of a file, as far as the file goes.
+func runs(extents []format.Extent, off, length int64) iter.Seq[run] {
+	return func(yield func(run) bool) {
+		i := sort.Search(len(extents), func(i int) bool { return extents[i].End > off })
+		for ; i < len(extents) && length > 0; i++ {
+			r := run{extents[i].Start, min(length, extents[i].End-off)}
+			if r.start != format.Hole {
+				r.start += off
+				if i > 0 {
+					r.start -= extents[i-1].End
+				}
+			}
+			if !yield(r) {
+				return
+			}
+			off, length = off+r.length, length-r.length
+		}
+	}
+}

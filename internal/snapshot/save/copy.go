@@ -1,0 +1,137 @@
+package save
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"syscall"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/snapshot/format"
+	"kestrel.example/treecache/internal/snapshot/pack"
+)
+
+// A copier moves files' content into a snapshot.
+type copier struct {
+	*source
+	old    *earlier
+	writer *pack.Writer
+	// links maps each hard link that was not read to the name that was.
+	links map[*node]*node
+}
+
+// A piece is the next part of a file: a chunk, a hole, or a denial.
+type piece struct {
+	file   *node
+	index  uint32
+	chunk  pack.Chunk
+	hole   int64
+	denial error
+}
+
+var zeros [item.ChunkSize]byte
+
+func pieceOf(n *node, index uint32, data []byte) piece {
+	if bytes.Equal(data, zeros[:len(data)]) {
+		return piece{file: n, hole: int64(len(data))}
+	}
+	return piece{file: n, index: index, chunk: pack.NewChunk(data)}
+}
+
+// copy stores the leaves, and fills in their records.
+func (c *copier) copy(ctx context.Context, leaves []*node) error {
+	c.links = map[*node]*node{}
+	for p, err := range inOrder(ctx, c.reads(ctx, leaves)) {
+		switch n := p.file; {
+		case err != nil:
+		case p.denial != nil || n.Denied != 0:
+			n.Extents, err = nil, c.deny(n, format.DenyRead, p.denial)
+		case p.hole > 0:
+			n.Extents = pack.AppendHole(n.Extents, p.hole)
+		default:
+			n.Extents, err = c.writer.Append(n.Extents, n.lane(p.index), p.chunk)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for link, first := range c.links {
+		link.Extents, link.Denied = slices.Clone(first.Extents), first.Denied
+	}
+	return nil
+}
+
+// reads stats the leaves, and yields a task for each piece of their content.
+func (c *copier) reads(ctx context.Context, leaves []*node) iter.Seq[task[piece]] {
+	// A small file is read along with its entry, unless the earlier snapshot may have it.
+	stat := func(n *node) (piece, error) {
+		content, err := c.stat(ctx, n, n.earlier == 0)
+		return pieceOf(n, 0, content), err
+	}
+	return func(yield func(task[piece]) bool) {
+		read := map[item.Entry]*node{}
+		for p, err := range each(ctx, leaves, stat) {
+			c.progress.Done.Add(1)
+			switch n := p.file; {
+			case err != nil || p.hole > 0 || p.chunk.Length > 0:
+				if !yield(func() (piece, error) { return p, err }) {
+					return
+				}
+			case !n.Entry.IsFile() || n.Entry.Size == 0:
+			case read[n.Entry] != nil:
+				c.links[n] = read[n.Entry]
+			default:
+				if n.Entry.Nlink > 1 {
+					read[n.Entry] = n
+				}
+				if !c.readsOf(ctx, n, yield) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// readsOf yields a task for each piece of n, and reports whether to go on.
+func (c *copier) readsOf(ctx context.Context, n *node, yield func(task[piece]) bool) bool {
+	extents, unchanged := c.old.extents(n)
+	if !unchanged {
+		extents = findHoles(n.path(), n.Entry)
+	}
+	var off int64
+	for _, x := range extents {
+		if x.Start == format.Hole {
+			hole := piece{file: n, hole: x.End - off}
+			if off = x.End; !yield(func() (piece, error) { return hole, nil }) {
+				return false
+			}
+		}
+		for start := x.Start; off < x.End; start, off = start+item.ChunkSize, off+item.ChunkSize {
+			index, length := uint32(off/item.ChunkSize), int(min(x.End-off, item.ChunkSize))
+			read := func() (piece, error) {
+				// What is damaged in the earlier snapshot is read again.
+				if unchanged {
+					if chunk, err := c.old.chunk(ctx, start, length); err == nil {
+						c.progress.Reused.Add(int64(length))
+						return piece{file: n, index: index, chunk: chunk}, nil
+					}
+				}
+				return c.read(ctx, n, index)
+			}
+			if !yield(read) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (c *copier) read(ctx context.Context, n *node, index uint32) (piece, error) {
+	data, err := c.chunk(ctx, n, index)
+	if errors.Is(err, syscall.EACCES) {
+		return piece{file: n, denial: err}, nil
+	}
+	return pieceOf(n, index, data), err
+}

@@ -1,0 +1,104 @@
+package save
+
+import (
+	"context"
+	"errors"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/snapshot"
+	"kestrel.example/treecache/internal/snapshot/format"
+	"kestrel.example/treecache/internal/snapshot/pack"
+)
+
+// An earlier is the snapshot that a save replaces. A nil one has nothing.
+type earlier struct {
+	*snapshot.File
+	// chunks is indexed by offset in the stream.
+	chunks map[int64]format.Chunk
+}
+
+// openEarlier returns nil unless file is a snapshot that can be read.
+func openEarlier(ctx context.Context, file string) *earlier {
+	f, err := snapshot.OpenFile(file)
+	if err != nil {
+		return nil
+	}
+	chunks, err := f.Chunks(ctx)
+	if err != nil {
+		f.Close()
+		return nil
+	}
+	old := &earlier{f, make(map[int64]format.Chunk, len(chunks))}
+	var start int64
+	for _, c := range chunks {
+		old.chunks[start] = c
+		start += int64(c.Length)
+	}
+	return old
+}
+
+func (old *earlier) close() {
+	if old != nil {
+		old.Close()
+	}
+}
+
+func (old *earlier) order() []item.Key {
+	if old == nil {
+		return nil
+	}
+	return old.Order()
+}
+
+// match finds the earlier records of the nodes below dir.
+func (old *earlier) match(dir *node) {
+	if old == nil {
+		return
+	}
+	for _, n := range dir.children {
+		if number, ok := old.Manifest().Child(dir.earlier, n.Name); ok {
+			n.earlier = number
+			old.match(n)
+		}
+	}
+}
+
+// extents returns where the earlier snapshot holds n, if n has not changed since.
+func (old *earlier) extents(n *node) ([]format.Extent, bool) {
+	if n.earlier == 0 {
+		return nil, false
+	}
+	rec := old.Manifest().Record(n.earlier)
+	if rec.Denied != 0 || !rec.Holds(n.Entry) {
+		return nil, false
+	}
+	for _, x := range rec.Extents {
+		if x.End%item.ChunkSize != 0 && x.End != rec.Entry.Size {
+			return nil, false
+		}
+	}
+	return rec.Extents, true
+}
+
+// chunk returns the chunk at an offset of the stream. One that has its own
+// frames is not decoded, and so need not be compressed again.
+func (old *earlier) chunk(ctx context.Context, start int64, length int) (pack.Chunk, error) {
+	c, m := pack.Chunk{Chunk: old.chunks[start]}, old.Manifest()
+	if c.Length != length {
+		return c, errors.New("no chunk is there")
+	}
+	end := start + int64(length)
+	first, last := m.FrameAt(start), m.FrameAt(end-1)
+	if f := m.Frame(last); length <= pack.Shared || m.Frame(first).Start != start || f.Start+int64(f.Raw) != end {
+		c.Data = make([]byte, length)
+		return c, old.ReadStream(ctx, c.Data, start)
+	}
+	for i := first; i <= last; i++ {
+		stored, err := old.Stored(ctx, i)
+		if err != nil {
+			return c, err
+		}
+		c.Frames = append(c.Frames, pack.Frame{Block: m.Frame(i).Block, Bytes: stored})
+	}
+	return c, nil
+}

@@ -1,0 +1,169 @@
+package save
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"syscall"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/root/storage"
+	"kestrel.example/treecache/internal/snapshot/format"
+)
+
+// A source is a directory on live storage, as it was at one instant.
+type source struct {
+	*storage.Reader
+	dir      string
+	instant  time.Time
+	progress *Progress
+	// turns holds a buffer for each call that may be under way.
+	turns chan []byte
+}
+
+func newSource(dir string, s Storage, progress *Progress) *source {
+	instant := storage.Instant([]string{dir}, s.Skew)
+	src := &source{
+		Reader: storage.NewReader(storage.Config{Instant: instant, Skew: s.Skew, OpsPerSecond: s.Ops}),
+		dir:    dir, instant: instant, progress: progress, turns: make(chan []byte, s.Calls),
+	}
+	for range s.Calls {
+		src.turns <- storage.NewBuffer()
+	}
+	return src
+}
+
+// ask makes one call about name, in its turn, and returns a copy of the answer.
+func (s *source) ask(name string, call func(buf []byte) (item.Answer, error)) (item.Answer, error) {
+	buf := <-s.turns
+	defer func() { s.turns <- buf }()
+	a, err := call(buf)
+	if err == nil {
+		err = a.Err()
+	}
+	if errors.Is(err, syscall.ESTALE) {
+		return a, fmt.Errorf("%q changed while the tree was being read, or is stamped with a time yet to come: "+
+			"try again when nothing is writing to %q", name, s.dir)
+	}
+	a.Body = bytes.Clone(a.Body)
+	s.progress.Read.Add(int64(len(a.Body)))
+	return a, err
+}
+
+// deny records on n that err, if it is a denial, kept the user from what.
+func (s *source) deny(n *node, what format.Denial, err error) error {
+	if !errors.Is(err, syscall.EACCES) {
+		return err
+	}
+	if n.Denied == 0 {
+		s.progress.Denied.Add(1)
+	}
+	n.Denied |= what
+	return nil
+}
+
+func (s *source) entry(ctx context.Context, req storage.EntryRequest) (item.Entry, []byte, error) {
+	a, err := s.ask(req.Path, func(buf []byte) (item.Answer, error) { return s.Entry(ctx, req, buf) })
+	if err != nil {
+		return item.Entry{}, nil, err
+	}
+	e, err := a.Entry()
+	return e, a.Body, err
+}
+
+// stat fills in n's entry. With inline, it also returns the content of a
+// readable file of at most one chunk.
+func (s *source) stat(ctx context.Context, n *node, inline bool) ([]byte, error) {
+	if n.known {
+		return nil, nil
+	}
+	e, content, err := s.entry(ctx, storage.EntryRequest{Path: n.path(), Parent: n.parent.Entry, Listed: &n.listed, Inline: inline})
+	if err != nil {
+		e = item.Entry{Ino: n.listed.Ino, Mode: uint32(n.listed.Type) << 12}
+	}
+	e.Inline = false
+	e.Shared = e.Shared || path.IsAbs(e.Target) && job.Within(path.Clean(e.Target), s.dir)
+	n.Entry, n.known = e, true
+	return content, s.deny(n, format.DenyStat, err)
+}
+
+func (s *source) chunk(ctx context.Context, n *node, index uint32) ([]byte, error) {
+	name := n.path()
+	a, err := s.ask(name, func(buf []byte) (item.Answer, error) { return s.Chunk(ctx, name, n.Entry, index, buf) })
+	return a.Body, err
+}
+
+// pin returns the entry of the directory that is at name now.
+func (s *source) pin(ctx context.Context, name string) (e item.Entry, err error) {
+	req := storage.EntryRequest{Path: name, Pin: true}
+	if name != "/" {
+		if req.Parent, err = s.pin(ctx, path.Dir(name)); err != nil {
+			return e, err
+		}
+	}
+	// A draft beside the tree has just changed its parent. A row of the parent's
+	// listing, if there can be one, spares a wait for the client to forget names.
+	if name == s.dir && name != "/" && !req.Parent.ByName {
+		names, _ := s.Listing(ctx, path.Dir(name), req.Parent, true)
+		if row, ok := names.Find(path.Base(name)); ok {
+			req.Listed = &row
+		}
+	}
+	e, _, err = s.entry(ctx, req)
+	return e, err
+}
+
+// scan lists the tree. Only its directories are sure to have their entries.
+func (s *source) scan(ctx context.Context) (*node, error) {
+	entry, err := s.pin(ctx, s.dir)
+	if err != nil {
+		return nil, err
+	}
+	top := &node{Record: format.Record{Entry: entry}, listed: item.Name{Name: s.dir}, known: true}
+	for level := []*node{top}; len(level) > 0; {
+		var next []*node
+		for dir, err := range each(ctx, level, func(n *node) (*node, error) { return n, s.list(ctx, n) }) {
+			if err != nil {
+				return nil, err
+			}
+			for _, n := range dir.children {
+				if t := n.listed.Type; t == syscall.DT_DIR || t == syscall.DT_UNKNOWN {
+					next = append(next, n)
+				} else {
+					s.progress.Found.Add(1)
+				}
+			}
+		}
+		level = next
+	}
+	return top, nil
+}
+
+// list finds the children of n, which may be a directory.
+func (s *source) list(ctx context.Context, n *node) error {
+	if _, err := s.stat(ctx, n, false); err != nil {
+		return err
+	}
+	if !n.Entry.IsDir() {
+		s.progress.Found.Add(1)
+	}
+	if !n.Entry.IsDir() || n.Denied != 0 {
+		return nil
+	}
+	var names item.Listing
+	_, err := s.ask(n.path(), func([]byte) (a item.Answer, err error) {
+		names, err = s.Listing(ctx, n.path(), n.Entry, false)
+		return a, err
+	})
+	if err != nil && n.parent == nil {
+		return err
+	}
+	for _, name := range names {
+		n.children = append(n.children, &node{Record: format.Record{Name: name.Name}, parent: n, listed: name})
+	}
+	return s.deny(n, format.DenyRead, err)
+}

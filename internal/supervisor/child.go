@@ -1,0 +1,196 @@
+package supervisor
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/proc"
+)
+
+// The subcommands by which the supervisor starts a node's processes. Each takes
+// the node's directory as its argument, and must call Inherit.
+const (
+	CacheCommand = "cache-process"
+	FrontCommand = "front-process"
+)
+
+// A child reads its orders from standard input, and inherits these descriptors.
+// On newsFD it writes readyLine, or the reason that it ends.
+const (
+	newsFD = 3 + iota
+	cacheFD
+	listenerFD
+
+	readyLine = "ready\n"
+)
+
+// orders precede the encoded Spec, and together they make up a job.Local.
+type orders struct {
+	Node, CacheSize      int64
+	Incarnation          uint64
+	Listening, Steadfast bool
+}
+
+// A child is one of a node's processes, as the supervisor sees it.
+type child struct {
+	*proc.Process
+	node *Node
+	name string
+	// ready delivers true if the child says so, and is closed when it has ended.
+	ready chan bool
+	// lastWords delivers what else it wrote, when it has ended.
+	lastWords chan string
+}
+
+// spawn starts command with files as its descriptors from cacheFD.
+func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*child, error) {
+	c := &child{node: n, name: strings.ReplaceAll(command, "-", " "), ready: make(chan bool, 1), lastWords: make(chan string, 1)}
+	err := n.host.inTurn(func() error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		ordersIn, ordersOut, err := os.Pipe()
+		if err != nil {
+			return err
+		}
+		defer ordersIn.Close()
+		go func() {
+			defer ordersOut.Close()
+			// A child that misses its orders says so.
+			_ = binary.Write(ordersOut, binary.LittleEndian, orders{int64(n.Node), n.CacheSize, n.Incarnation, n.listener != nil, n.host.steadfast})
+			_, _ = ordersOut.Write(n.host.spec)
+		}()
+		newsIn, newsOut, err := os.Pipe()
+		if err != nil {
+			return err
+		}
+		defer newsOut.Close()
+		go c.listen(newsIn)
+
+		c.Process, err = proc.Start(proc.Command{
+			Path:  "/proc/self/exe",
+			Args:  []string{"treecache", command, string(n.Dir)},
+			Env:   n.host.environ,
+			Dir:   "/", // and not on shared storage
+			Files: append([]*os.File{ordersIn, os.Stderr, os.Stderr, newsOut}, files...),
+			// Ctrl-C is for the supervisor, which ends ranks before their mounts.
+			Attr:   syscall.SysProcAttr{Setsid: true},
+			Spared: true,
+		})
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start its %s: %w", c.name, err)
+	}
+	return c, nil
+}
+
+func (c *child) listen(news *os.File) {
+	defer news.Close()
+	defer close(c.ready)
+	r := bufio.NewReaderSize(news, 64)
+	first, _ := r.ReadString('\n')
+	if first == readyLine {
+		first = ""
+		c.ready <- true
+	}
+	rest, _ := io.ReadAll(r)
+	c.lastWords <- first + string(rest)
+}
+
+// childEnviron returns the environment of the children of a machine with so many nodes.
+func childEnviron(nodes int) []string {
+	environ := slices.DeleteFunc(os.Environ(), func(s string) bool { return strings.HasPrefix(s, "PATH=") })
+	// The search for fusermount must not start on shared storage.
+	environ = append(environ, "PATH=/usr/bin:/bin:"+os.Getenv("PATH"))
+	if os.Getenv("GOMAXPROCS") == "" {
+		environ = append(environ, "GOMAXPROCS="+strconv.Itoa(coreShare(runtime.GOMAXPROCS(0), nodes)))
+	}
+	return environ
+}
+
+// coreShare returns how many cores each child may use. Any more than the node's
+// share only spin in search of work.
+func coreShare(cores, nodes int) int {
+	if nodes >= cores {
+		return 1
+	}
+	return min(max(cores/nodes, 2), 16)
+}
+
+// An Inheritance is what a node's process has from the supervisor.
+type Inheritance struct {
+	Local job.Local
+	Cache *os.File
+	// Ready tells the supervisor that ranks may start.
+	Ready func()
+
+	listening bool
+}
+
+// Inherit calls run with this process's inheritance. When run returns, it tells
+// the supervisor why, and exits. It returns only if there is no supervisor.
+func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
+	var o orders
+	var spec *job.Spec
+	if err = binary.Read(os.Stdin, binary.LittleEndian, &o); err == nil {
+		spec, err = job.Read(os.Stdin)
+	}
+	if err != nil {
+		return fmt.Errorf("read the supervisor's orders: %w", err)
+	}
+	_ = os.WriteFile("/proc/self/comm", []byte("treecache"), 0) // or top shows "exe"
+	if o.Steadfast {
+		signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGPIPE)
+	}
+	syscall.CloseOnExec(newsFD)
+	syscall.CloseOnExec(cacheFD)
+	news := os.NewFile(newsFD, "supervisor")
+	startLog(o.Node)
+	err = run(Inheritance{
+		Local:     job.Local{Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Incarnation: o.Incarnation},
+		Cache:     os.NewFile(cacheFD, dir.Cache()),
+		Ready:     func() { _, _ = news.WriteString(readyLine) },
+		listening: o.Listening,
+	})
+	if err != nil {
+		_, err = news.WriteString(err.Error())
+	}
+	if err == nil {
+		os.Exit(1)
+	}
+	return err
+}
+
+// startLog sends warnings to standard error, or all from the level in TREECACHE_LOG.
+func startLog(node int64) {
+	level := slog.LevelWarn
+	_ = level.UnmarshalText([]byte(os.Getenv("TREECACHE_LOG"))) // anything but a level leaves it so
+	slog.SetLogLoggerLevel(level)
+	log.SetFlags(log.Ltime | log.Lmicroseconds | log.Lmsgprefix)
+	log.SetPrefix(fmt.Sprintf("treecache: node %d: ", node))
+}
+
+// Listener returns the cache process's port, or nil if it has none.
+func (in Inheritance) Listener() (net.Listener, error) {
+	if !in.listening {
+		return nil, nil
+	}
+	f := os.NewFile(listenerFD, "listener")
+	defer f.Close()
+	return net.FileListener(f)
+}

@@ -1,0 +1,161 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/mountns"
+	"kestrel.example/treecache/internal/supervisor/proc"
+)
+
+const (
+	// lockName marks a directory as a node's, and is locked while a supervisor runs it.
+	lockName = "treecache.lock"
+	// outcomeName is a symlink, which even a full disk has room for. It appears when
+	// the node has started, and its target is the node's number or failedOutcome.
+	outcomeName   = "started"
+	failedOutcome = "failed"
+)
+
+// A home is a node's directory, locked against other jobs.
+type home struct {
+	job.Dir
+	lock *os.File
+}
+
+func (h *home) path(name string) string { return filepath.Join(string(h.Dir), name) }
+
+// claim takes dir, which is missing, empty, or what an earlier job left.
+func claim(dir job.Dir) (*home, error) {
+	h := &home{Dir: dir}
+	if err := h.take(); err != nil {
+		_ = h.lock.Close()
+		return nil, fmt.Errorf("cannot use %q for a node: %w", dir, err)
+	}
+	return h, nil
+}
+
+func (h *home) take() (err error) {
+	if err := makeOwn(string(h.Dir)); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(string(h.Dir))
+	if err != nil {
+		return err
+	}
+	if len(entries) > 0 && !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == lockName }) {
+		return fmt.Errorf("it holds %q, which is not treecache's; choose another --dir", entries[0].Name())
+	}
+	if err := os.Chmod(string(h.Dir), 0o700); err != nil {
+		return err
+	}
+	if h.lock, err = os.OpenFile(h.path(lockName), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600); err != nil {
+		return err
+	}
+	err = unix.FcntlFlock(h.lock.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	if errors.Is(err, unix.EAGAIN) {
+		return errors.New("another job is running there; give each job its own --dir")
+	}
+	if err != nil {
+		return fmt.Errorf("lock it: %w", err)
+	}
+	// A dead mount stays for the front to replace, since old ranks may still look there.
+	if err := unix.Mkdir(h.Mount(), 0o700); err != nil && !errors.Is(err, unix.EEXIST) {
+		return err
+	}
+	return removeAll(append(mountns.Files(h.Dir), h.path(outcomeName)))
+}
+
+// makeOwn makes a private directory, unless the user has one there.
+func makeOwn(dir string) error {
+	if err := unix.Mkdir(dir, 0o700); !errors.Is(err, unix.EEXIST) {
+		return err
+	}
+	return checkOwn(dir)
+}
+
+func checkOwn(dir string) error {
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		return errors.New("it is not a directory")
+	}
+	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() {
+		return fmt.Errorf("it belongs to another user (%d)", owner)
+	}
+	return nil
+}
+
+// announce tells `treecache exec` how the node's start went.
+func (h *home) announce(node int, ready bool) error {
+	outcome := failedOutcome
+	if ready {
+		outcome = strconv.Itoa(node)
+	}
+	return os.Symlink(outcome, h.path(outcomeName))
+}
+
+// release unmounts and removes what a node keeps in the directory, and then
+// the directory, unless the user has put something there. With inUse, the bare
+// mount point stays for the ranks that still look there.
+func (h *home) release(inUse bool) error {
+	defer h.lock.Close()
+	if err := proc.Undisturbed(func() error { return mount.Detach(h.Mount()) }); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(string(h.Dir))
+	if err != nil {
+		return err
+	}
+	ours := append(mountns.Files(h.Dir), h.Cache(), h.path(outcomeName), h.path("control"))
+	if !inUse {
+		ours = append(append(ours, obstructions(h.Mount())...), h.Mount())
+	}
+	others := false
+	for _, e := range entries {
+		if p := h.path(e.Name()); strings.HasPrefix(e.Name(), "ledger.") {
+			ours = append(ours, p)
+		} else if !slices.Contains(ours, p) && e.Name() != lockName {
+			others = true
+		}
+	}
+	if err := removeAll(ours); err != nil || others {
+		return err
+	}
+	err = os.Remove(h.path(lockName))
+	_ = unix.Rmdir(string(h.Dir)) // it may be a mount point
+	return err
+}
+
+func removeAll(paths []string) error {
+	for _, p := range paths {
+		if err := os.Remove(p); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// supervised reports whether a supervisor holds dir. Asking disturbs none.
+func supervised(dir job.Dir) bool {
+	f, err := os.Open(filepath.Join(string(dir), lockName))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	lock := unix.Flock_t{Type: unix.F_RDLCK}
+	return unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
+}

@@ -1,0 +1,152 @@
+// Package supervisor is the supervisor that runs one machine's nodes.
+//
+// A node is two children, both of them this same program: the cache process,
+// which serves peers, and the front, which serves the mount. The supervisor
+// holds what must outlive them (the directory's lock, the cache file and the
+// port), replaces a cache process that dies or hangs, and ends a front that
+// hangs, which turns its ranks' waits into errors.
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+// Config says what a machine runs.
+type Config struct {
+	Spec *job.Spec
+	// State is the directory under which the i-th slot's node lives, in State/i.
+	State string
+	Slots []Slot
+	// CacheSize is each node's, or 0 for a default that suits the machine.
+	CacheSize int64
+	// Steadfast makes the nodes' processes ignore the signals with which a
+	// scheduler warns a whole job, since ranks may then save their work.
+	Steadfast bool
+	// Outlived says that ranks may still be running at Close. Their prefixes then
+	// stay, and give errors.
+	Outlived bool
+	// Notify tells the user of a fault.
+	Notify func(format string, args ...any)
+}
+
+// A Slot is one of the machine's nodes.
+type Slot struct {
+	Node int
+	// Listener is from Listen. Without one, the node only dials out.
+	Listener *os.File
+}
+
+// A Host is a machine's running nodes.
+type Host struct {
+	// Nodes are in the order of their slots.
+	Nodes []*Node
+	// CacheSize is each node's.
+	CacheSize int64
+
+	spec      []byte   // encoded once for all children
+	environ   []string // the children's
+	steadfast bool
+	outlived  bool
+	state     string
+	notify    func(format string, args ...any)
+	// turns bounds the children that are being started at one time.
+	turns chan struct{}
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	// awaitAdvice is set on the machine of node 0.
+	awaitAdvice func()
+}
+
+// Start claims the nodes' directories and starts the nodes, without waiting for
+// them. They run until Close.
+func Start(c Config) (*Host, error) {
+	state, err := makeState(c.State)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	h := &Host{
+		CacheSize: c.CacheSize,
+		spec:      c.Spec.Encode(),
+		environ:   childEnviron(len(c.Slots)),
+		steadfast: c.Steadfast,
+		outlived:  c.Outlived,
+		state:     state,
+		notify:    c.Notify,
+		turns:     make(chan struct{}, runtime.GOMAXPROCS(0)),
+		stop:      stop,
+	}
+	if err := h.claim(state, c); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	for _, n := range h.Nodes {
+		h.running.Go(func() { n.run(ctx) })
+		if n.Node == 0 {
+			h.startAdvice(ctx, n)
+		}
+	}
+	return h, nil
+}
+
+func (h *Host) claim(state string, c Config) (err error) {
+	for _, p := range c.Spec.InPlace {
+		if resolved, _ := filepath.EvalSymlinks(state); job.Within(resolved, p) {
+			return fmt.Errorf("--in-place %q would hide the cache's own directory %q; keep the cache outside it, with --dir or --tmp-dir", p, state)
+		}
+	}
+	incarnation := rand.Uint64() | 1
+	for i, slot := range c.Slots {
+		home, err := claim(SlotDir(state, i))
+		if err != nil {
+			return err
+		}
+		h.Nodes = append(h.Nodes, &Node{
+			Local: job.Local{Spec: c.Spec, Node: slot.Node, Dir: home.Dir, Incarnation: incarnation},
+			host:  h, home: home, listener: slot.Listener, settled: make(chan struct{}),
+		})
+	}
+	if h.CacheSize, err = chooseCacheSize(state, len(c.Slots), c.CacheSize); err != nil {
+		return err
+	}
+	for _, n := range h.Nodes {
+		n.CacheSize = h.CacheSize
+	}
+	return nil
+}
+
+// Close ends the nodes, and removes their mounts and files.
+func (h *Host) Close() error {
+	if h.awaitAdvice != nil {
+		h.awaitAdvice()
+	}
+	h.stop()
+	h.running.Wait()
+	inUse := h.outlived && job.InUse(h.state)
+	if inUse {
+		h.notify("ranks are still running, so their prefixes stay in %q and give errors", h.state)
+	}
+	problems := make([]error, len(h.Nodes))
+	var releases sync.WaitGroup
+	for i, n := range h.Nodes {
+		// Each unmount sleeps for a grace period of the kernel's, so they go together.
+		releases.Go(func() { problems[i] = h.inTurn(func() error { return n.release(inUse) }) })
+	}
+	releases.Wait()
+	return errors.Join(problems...)
+}
+
+func (h *Host) inTurn(f func() error) error {
+	h.turns <- struct{}{}
+	defer func() { <-h.turns }()
+	return f()
+}

@@ -1,0 +1,163 @@
+package supervisor
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/supervisor/proc"
+)
+
+func TestDirectoryServesOneJobAtATime(t *testing.T) {
+	dir := SlotDir(t.TempDir(), 0)
+	first, err := claim(dir)
+	require.NoError(t, err)
+	_, err = claim(dir)
+	assert.ErrorContains(t, err, "another job is running there")
+	require.NoError(t, first.announce(7, true))
+	node, err := Await(t.Context(), dir)
+	require.NoError(t, err)
+	assert.Equal(t, 7, node)
+
+	require.NoError(t, first.lock.Close()) // as when it is killed
+	_, err = Await(t.Context(), dir)
+	assert.ErrorContains(t, err, "no node is running")
+	second, err := claim(dir)
+	require.NoError(t, err)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = Await(ended, dir)
+	assert.ErrorIs(t, err, context.Canceled, "the killed job's readiness must not count")
+	require.NoError(t, second.release(false))
+	assert.NoDirExists(t, string(dir))
+}
+
+func TestARankMayStartJustBeforeItsNode(t *testing.T) {
+	dir := SlotDir(t.TempDir(), 0)
+	synctest.Test(t, func(t *testing.T) {
+		time.AfterFunc(time.Second, func() {
+			home, err := claim(dir)
+			if assert.NoError(t, err) && assert.NoError(t, home.announce(7, true)) {
+				t.Cleanup(func() { assert.NoError(t, home.release(false)) })
+			}
+		})
+		node, err := Await(t.Context(), dir)
+		require.NoError(t, err)
+		assert.Equal(t, 7, node)
+	})
+}
+
+func TestUsersFilesAreNeverRemoved(t *testing.T) {
+	dir := SlotDir(t.TempDir(), 0)
+	h, err := claim(dir)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(h.path("notes"), nil, 0o600))
+	require.NoError(t, h.release(false))
+	assert.FileExists(t, h.path("notes"))
+
+	dir = job.Dir(t.TempDir())
+	require.NoError(t, os.WriteFile(dir.Cache(), nil, 0o600))
+	_, err = claim(dir)
+	assert.ErrorContains(t, err, `it holds "cache", which is not treecache's`)
+	assert.FileExists(t, dir.Cache())
+}
+
+func TestTempStateClearsAwayKilledJobsOnly(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	var homes []*home
+	for range 2 {
+		state, err := TempState()
+		require.NoError(t, err)
+		h, err := claim(SlotDir(state, 0))
+		require.NoError(t, err)
+		require.NoError(t, os.Chtimes(state, time.Time{}, time.Now().Add(-time.Hour)))
+		homes = append(homes, h)
+	}
+	running, killed := homes[0], homes[1]
+	require.NoError(t, killed.lock.Close())
+	_, err := TempState()
+	require.NoError(t, err)
+	assert.NoDirExists(t, filepath.Dir(string(killed.Dir)))
+	assert.True(t, supervised(running.Dir))
+	require.NoError(t, running.release(false))
+}
+
+func TestTempStateSparesAKilledJobWhoseRankStillRuns(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	state, err := TempState()
+	require.NoError(t, err)
+	h, err := claim(SlotDir(state, 0))
+	require.NoError(t, err)
+	require.NoError(t, os.Chtimes(state, time.Time{}, time.Now().Add(-time.Hour)))
+	require.NoError(t, h.lock.Close())
+	rank, err := proc.Start(proc.Command{Path: "/bin/sleep", Args: []string{"sleep", "600"}, Env: []string{job.PrefixVariable + "=" + h.Mount()}})
+	require.NoError(t, err)
+	defer rank.Signal(syscall.SIGKILL)
+	require.Eventually(t, func() bool { return job.InUse(state) }, time.Minute, time.Millisecond)
+
+	_, err = TempState()
+	require.NoError(t, err)
+	assert.DirExists(t, h.Mount())
+}
+
+func TestDefaultCacheLeavesRoomForTheJob(t *testing.T) {
+	const GiB = 1 << 30
+	assert.EqualValues(t, 16*GiB, Room{Free: 900 * GiB}.CacheSize(1))
+	assert.EqualValues(t, 1*GiB, Room{Free: 80 * GiB}.CacheSize(40))
+	assert.EqualValues(t, 4*GiB, Room{Free: 250 * GiB, Memory: 32 * GiB}.CacheSize(1))
+	assert.EqualValues(t, store.MinSize, Room{}.CacheSize(1))
+}
+
+func TestMemoryLimitIsTheTightestAboveTheProcess(t *testing.T) {
+	limit := func(files map[string]string) int64 {
+		return cgroupLimit(func(name string) ([]byte, error) {
+			if text, ok := files[name]; ok {
+				return []byte(text), nil
+			}
+			return nil, fs.ErrNotExist
+		})
+	}
+	assert.EqualValues(t, 1000, limit(map[string]string{
+		"/proc/self/cgroup":                        "0::/slurm/job/step\n",
+		"/sys/fs/cgroup/slurm/job/step/memory.max": "max\n",
+		"/sys/fs/cgroup/slurm/job/memory.max":      "1000\n",
+		"/sys/fs/cgroup/slurm/memory.max":          "9000\n",
+	}))
+	assert.EqualValues(t, 2000, limit(map[string]string{
+		"/proc/self/cgroup": "5:cpu:/other\n4:memory:/job\n",
+		"/sys/fs/cgroup/memory/job/memory.limit_in_bytes": "2000\n",
+	}))
+}
+
+func TestOnlyAProcessThatKeepsDyingIsHeldBack(t *testing.T) {
+	var b backoff
+	for range 3 {
+		assert.Zero(t, b.next(time.Millisecond))
+	}
+	for range 100 {
+		assert.Positive(t, b.next(time.Millisecond))
+	}
+	assert.Equal(t, 3*time.Second, b.next(time.Millisecond))
+	assert.Zero(t, b.next(time.Minute))
+}
+
+func TestHostIsFoundByItsShortOrFullName(t *testing.T) {
+	spec := &job.Spec{Nodes: []job.Address{{Host: "n1.example"}, {Host: "n10"}, {Host: "n1.example"}, {Host: "10.0.0.1"}}}
+	for name, want := range map[string][]int{"n1": {0, 2}, "N10.example": {1}, "10.0.0.1": {3}} {
+		nodes, err := Identify(spec, name)
+		require.NoError(t, err)
+		assert.Equal(t, want, nodes)
+	}
+	_, err := Identify(spec, "10")
+	assert.ErrorContains(t, err, `"10" is not one of the job's hosts`)
+}

@@ -1,0 +1,173 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/front/client"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/supervisor/mountns"
+)
+
+// A Node is one supervised node.
+type Node struct {
+	job.Local
+
+	host     *Host
+	home     *home
+	listener *os.File
+	// cache and namespace are set by run, and closed after it has returned.
+	cache     *os.File
+	namespace *mountns.Namespace
+
+	settle  sync.Once
+	settled chan struct{} // closed once the node is ready or has failed to start
+	err     error         // why it failed; set before settled is closed
+}
+
+// Ready waits until the node's ranks may start.
+func (n *Node) Ready(ctx context.Context) error {
+	select {
+	case <-n.settled:
+		return n.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// announce settles the node's start, and reports whether this call did so.
+func (n *Node) announce(err error) (first bool) {
+	n.settle.Do(func() {
+		first = true
+		if err = errors.Join(err, n.home.announce(n.Node, err == nil)); err != nil {
+			n.err = fmt.Errorf("node %d cannot start: %w", n.Node, err)
+		}
+		close(n.settled)
+	})
+	return first
+}
+
+func (n *Node) notify(format string, args ...any) {
+	// A blocked terminal must not hold up the repair that is being reported.
+	go n.host.notify("node %d: %s", n.Node, fmt.Sprintf(format, args...))
+}
+
+// run keeps the node going until ctx ends.
+func (n *Node) run(ctx context.Context) {
+	err := n.host.inTurn(func() (err error) {
+		obstruct(n.Dir.Mount())
+		n.cache, err = store.Prepare(n.Local)
+		return err
+	})
+	if err != nil {
+		n.announce(err)
+		return
+	}
+	var both sync.WaitGroup
+	both.Go(func() { n.keepCache(ctx) })
+	n.runFront(ctx)
+	both.Wait()
+}
+
+// keepCache runs the cache process, and replaces it whenever it ends.
+func (n *Node) keepCache(ctx context.Context) {
+	var pace backoff
+	for {
+		started := time.Now()
+		c, err := n.spawn(ctx, CacheCommand, n.cache, n.listener)
+		if err == nil {
+			err = c.watch(ctx, func(ctx context.Context) error { return client.Ping(ctx, n.Dir) })
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		delay := pace.next(time.Since(started))
+		_, killed := errors.AsType[killedError](err)
+		if (!killed || delay == longestDelay) && n.announce(err) {
+			return // the node was not yet ready, and another would fare no better
+		}
+		n.notify("%v; starting another", err)
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// runFront runs the front. It is never replaced, since ranks hold inode numbers
+// that only it knows, and its dead mount stays: ranks must get errors there,
+// and not take an empty directory for missing files.
+func (n *Node) runFront(ctx context.Context) {
+	c, err := n.spawn(ctx, FrontCommand, n.cache)
+	if err != nil {
+		n.announce(err)
+		return
+	}
+	var opening sync.WaitGroup
+	defer opening.Wait()
+	opening.Go(func() {
+		if <-c.ready {
+			n.announce(n.open())
+		}
+	})
+	err = c.watch(ctx, func(context.Context) error {
+		// The kernel keeps no answer to statfs, and even an error shows life.
+		_ = unix.Statfs(n.Dir.Mount(), new(unix.Statfs_t))
+		return nil
+	})
+	if !n.announce(err) && ctx.Err() == nil {
+		n.notify("%v; reads on this node now fail, and it goes on serving the others", err)
+	}
+}
+
+// open makes the mount namespace that ranks will run in, if the job needs one.
+func (n *Node) open() error {
+	if len(n.Spec.InPlace) == 0 {
+		return nil
+	}
+	return n.host.inTurn(func() (err error) {
+		n.namespace, err = mountns.Make(n.Dir, n.Spec.InPlace)
+		return err
+	})
+}
+
+func (n *Node) release(inUse bool) error {
+	// The kernel takes about as long to free the cache's pages as the mount's.
+	var freeing sync.WaitGroup
+	defer freeing.Wait()
+	_ = os.Remove(n.Dir.Cache()) // the home's release reports what is left
+	freeing.Go(func() { _ = n.cache.Close() })
+	n.namespace.Close()
+	_ = n.listener.Close() // it may be nil
+	return n.home.release(inUse)
+}
+
+// longestDelay is the most time between restarts.
+const longestDelay = 3 * time.Second
+
+// A backoff paces the restarts of a process that keeps dying.
+type backoff struct{ quickDeaths int }
+
+// next returns how long to wait after the death of a process that lived so long.
+func (b *backoff) next(lived time.Duration) time.Duration {
+	const (
+		longLife = time.Second
+		atOnce   = 3
+		first    = 50 * time.Millisecond
+	)
+	if b.quickDeaths++; lived >= longLife {
+		b.quickDeaths = 0
+	}
+	if b.quickDeaths <= atOnce {
+		return 0
+	}
+	return min(longestDelay, first<<min(b.quickDeaths-atOnce-1, 10))
+}

@@ -1,0 +1,118 @@
+// Package rank runs a user's command on a node.
+package rank
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"os/signal"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/mountns"
+)
+
+// Prepare returns the command line and environment that run command as a rank
+// of a node. Each of settings is a further NAME=value.
+func Prepare(dir job.Dir, node int, command []string, settings ...string) (args, environ []string, err error) {
+	settings = append(settings, job.PrefixVariable+"="+dir.Mount(), "TREECACHE_NODE="+strconv.Itoa(node))
+	environ = slices.DeleteFunc(os.Environ(), func(old string) bool {
+		name, _, _ := strings.Cut(old, "=")
+		return slices.ContainsFunc(settings, func(s string) bool { return strings.HasPrefix(s, name+"=") })
+	})
+	return mountns.Wrap(dir, command, append(environ, settings...))
+}
+
+// A StartError is a command that could not be run.
+type StartError struct {
+	Command string
+	Err     error
+}
+
+func (e *StartError) Error() string { return fmt.Sprint(cannotRun(e.Command), e.Err) }
+
+func cannotRun(command string) string { return fmt.Sprintf("cannot run %q: ", command) }
+
+// Code returns the exit status that a shell gives for e.
+func (e *StartError) Code() int {
+	if errors.Is(e.Err, exec.ErrNotFound) || errors.Is(e.Err, fs.ErrNotExist) {
+		return 127
+	}
+	return 126
+}
+
+// Failed returns the StartError of a command that the kernel refused with err. The
+// kernel blames a script for what is wrong with its first line, so it looks there.
+func Failed(command string, err error) *StartError {
+	if errors.Is(err, syscall.ENOEXEC) {
+		err = fmt.Errorf("%w; a script must start with a line such as #!/bin/sh", err)
+	} else if interpreter := interpreterOf(command); interpreter != "" && errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("its interpreter %q: %w", interpreter, syscall.ENOENT)
+		if strings.HasSuffix(interpreter, "\r") {
+			err = fmt.Errorf("%w; the script has Windows line endings, which dos2unix removes", err)
+		}
+	}
+	return &StartError{command, err}
+}
+
+// interpreterOf returns the program that a script's #! line names, or "".
+func interpreterOf(command string) string {
+	path, _ := exec.LookPath(command)
+	f, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer f.Close()
+	line, _ := bufio.NewReader(f).ReadSlice('\n')
+	rest, isScript := strings.CutPrefix(string(line), "#!")
+	if words := strings.FieldsFunc(rest, func(r rune) bool { return strings.ContainsRune(" \t\n", r) }); isScript && len(words) > 0 {
+		return words[0]
+	}
+	return ""
+}
+
+// Find looks for a program as a shell does.
+func Find(name string) (string, error) {
+	path, err := exec.LookPath(name)
+	if err != nil && !errors.Is(err, exec.ErrDot) {
+		return "", &StartError{name, errors.Unwrap(err)}
+	}
+	return path, nil
+}
+
+// ignored holds the signals that this program was started to ignore, as by
+// nohup, noted before it set handlers of its own.
+var ignored = slices.DeleteFunc([]os.Signal{syscall.SIGHUP, syscall.SIGINT}, func(s os.Signal) bool { return !signal.Ignored(s) })
+
+// RespectNohup goes back to ignoring hang-ups, if this program was started so.
+func RespectNohup() {
+	if slices.Contains(ignored, os.Signal(syscall.SIGHUP)) {
+		signal.Ignore(syscall.SIGHUP)
+	}
+}
+
+// Become replaces this program with a command, and returns only if that fails.
+func Become(args, environ []string) error {
+	path, err := Find(args[0])
+	if err != nil {
+		return err
+	}
+	return Exec(path, args, environ)
+}
+
+// ExecCommand is the subcommand that must call Exec with its arguments.
+const ExecCommand = "exec-rank"
+
+// Exec is Become for a program that has been found at path.
+func Exec(path string, args, environ []string) error {
+	for _, s := range ignored {
+		signal.Ignore(s)
+	}
+	return Failed(args[0], syscall.Exec(path, args, environ))
+}

@@ -1,0 +1,139 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"kestrel.example/treecache/internal/front/client"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/status"
+)
+
+// SlotDir returns the directory of a machine's i-th node.
+func SlotDir(state string, i int) job.Dir { return job.Dir(filepath.Join(state, strconv.Itoa(i))) }
+
+// makeState makes the state directory if need be, and returns its absolute path.
+func makeState(state string) (string, error) {
+	state, err := filepath.Abs(state)
+	if err == nil {
+		err = os.MkdirAll(state, 0o700)
+	}
+	var info os.FileInfo
+	if err == nil {
+		info, err = os.Stat(state)
+	}
+	if err != nil {
+		return "", fmt.Errorf("--dir: %w", err)
+	}
+	// Its owner could swap a node's directory for one of their own.
+	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() && owner != 0 {
+		return "", fmt.Errorf("--dir: %q belongs to another user (%d)", state, owner)
+	}
+	return state, nil
+}
+
+// TempState makes a state directory for one job, for the caller to remove. It
+// first clears away any that the user's killed jobs have left.
+func TempState() (string, error) {
+	prefix := fmt.Sprintf("treecache-local-%d-", os.Geteuid())
+	leftovers, _ := filepath.Glob(filepath.Join(os.TempDir(), prefix+"*"))
+	for _, state := range leftovers {
+		sweep(state)
+	}
+	state, err := os.MkdirTemp("", prefix)
+	if err != nil {
+		return "", fmt.Errorf("make a directory for the caches (set --dir or TMPDIR): %w", err)
+	}
+	return state, nil
+}
+
+// sweep removes state, as far as no job or rank is using it.
+func sweep(state string) {
+	// A new one may belong to a job that has yet to lock it.
+	if info, err := os.Stat(state); err != nil || time.Since(info.ModTime()) < time.Minute || checkOwn(state) != nil || job.InUse(state) {
+		return
+	}
+	for _, dir := range slots(state) {
+		if h, err := claim(dir); err == nil {
+			_ = h.release(false) // the next job tries again
+		}
+	}
+	_ = syscall.Rmdir(state)
+}
+
+// slots returns the node directories under state.
+func slots(state string) (dirs []job.Dir) {
+	entries, _ := os.ReadDir(state)
+	for _, e := range entries {
+		if i, err := strconv.Atoi(e.Name()); err == nil {
+			dirs = append(dirs, SlotDir(state, i))
+		}
+	}
+	return dirs
+}
+
+// startGrace is how long a node that was started in the background may take to claim its directory.
+const startGrace = 3 * time.Second
+
+// Await waits until the node in dir is ready for ranks, and returns its number.
+func Await(ctx context.Context, dir job.Dir) (int, error) {
+	for began := time.Now(); ; {
+		if !supervised(dir) {
+			if time.Since(began) > startGrace {
+				return 0, fmt.Errorf("no node is running in %q", dir)
+			}
+		} else if outcome, err := os.Readlink(filepath.Join(string(dir), outcomeName)); outcome == failedOutcome {
+			return 0, fmt.Errorf("the node in %q failed to start", dir)
+		} else if err == nil {
+			return strconv.Atoi(outcome)
+		}
+		select {
+		case <-time.After(20 * time.Millisecond):
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// Status gathers the state of the job that has nodes under state.
+func Status(ctx context.Context, state string) (status.Job, error) {
+	return ask(ctx, state, client.Status)
+}
+
+// Order returns the recorded order of the job that has nodes under state.
+func Order(ctx context.Context, state string) ([]byte, error) {
+	return ask(ctx, state, client.Order)
+}
+
+// ask puts a question to the nodes under state until one answers. A node's
+// cache process may be starting or being replaced, so it goes round for a while.
+func ask[T any](ctx context.Context, state string, question func(context.Context, job.Dir) (T, error)) (answer T, err error) {
+	const retryFor, answerWithin = 2 * time.Second, 20 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	if state, err = filepath.Abs(state); err != nil {
+		return answer, err
+	}
+	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		err = nil
+		for _, dir := range slots(state) {
+			if supervised(dir) && ctx.Err() == nil {
+				if answer, err = question(ctx, dir); err == nil {
+					return answer, nil
+				}
+			}
+		}
+		if err == nil && ctx.Err() == nil {
+			return answer, fmt.Errorf("no job is running in %q", state)
+		}
+		if time.Since(start) > retryFor || ctx.Err() != nil {
+			return answer, fmt.Errorf("no node in %q answers: %w", state, errors.Join(err, context.Cause(ctx)))
+		}
+	}
+}

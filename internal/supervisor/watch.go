@@ -1,0 +1,97 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+)
+
+const (
+	// resumeAfter is how long a stopped child is left so.
+	resumeAfter = 500 * time.Millisecond
+
+	// A child's silence is counted in beats that the supervisor was awake for, so
+	// a pause of the whole machine counts as one. The most is 18 s, which leaves a
+	// new cache process time to answer within a read's deadline.
+	beat       = 2 * time.Second
+	probeBeats = 2
+	hungBeats  = 9
+
+	// fairChance is the processor time after which a child that has answered no
+	// probe can no longer be taken for starved.
+	fairChance = 5 * time.Second
+
+	// exitWait bounds the wait for a killed child, which may be stuck in a call
+	// to stalled storage. It will run no more code of its own.
+	exitWait = 2 * time.Second
+)
+
+// A killedError is the end of a child that did not choose to end.
+type killedError struct{ error }
+
+// watch resumes c when it is stopped, and kills it when ctx ends or when probe
+// has long gone without success. It returns how c ended.
+func (c *child) watch(ctx context.Context, probe func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	beats := time.NewTicker(beat)
+	defer beats.Stop()
+
+	var (
+		silence int
+		cpuTime time.Duration // the child's, at its last answer
+		answer  chan error    // not nil while a probe is out
+		resume  <-chan time.Time
+	)
+	for {
+		select {
+		case <-c.Done():
+			return c.ending()
+		case <-ctx.Done():
+			c.kill()
+			return ctx.Err()
+		case <-c.Stops():
+			resume = time.After(resumeAfter)
+		case <-resume:
+			c.Signal(syscall.SIGCONT)
+			c.node.notify("resumed its %s, which was stopped", c.name)
+		case err := <-answer:
+			if answer = nil; err == nil {
+				silence, cpuTime = 0, c.CPUTime()
+			}
+		case <-beats.C:
+			if silence > probeBeats && c.Runnable() && c.CPUTime()-cpuTime < fairChance {
+				silence = probeBeats // it is waiting for a core, and so would another
+			}
+			if silence++; silence >= hungBeats {
+				c.kill()
+				return killedError{fmt.Errorf("its %s hung and was killed", c.name)}
+			}
+			if silence >= probeBeats && answer == nil {
+				answer = make(chan error, 1)
+				go func(answer chan<- error) { answer <- probe(ctx) }(answer)
+			}
+		}
+	}
+}
+
+func (c *child) kill() {
+	c.Signal(syscall.SIGKILL)
+	select {
+	case <-c.Done():
+	case <-time.After(exitWait):
+	}
+}
+
+func (c *child) ending() error {
+	exit := c.Wait()
+	if exit.Killed() {
+		return killedError{fmt.Errorf("its %s %v", c.name, exit)}
+	}
+	if words := <-c.lastWords; words != "" {
+		return errors.New(words)
+	}
+	return fmt.Errorf("its %s %v", c.name, exit)
+}
