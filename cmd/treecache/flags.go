@@ -27,6 +27,7 @@ func (f *jobFlags) register(c *cobra.Command) {
 	flags.StringArrayVar(&f.Paths, "path", nil, "a `directory` that ranks will read; a hint, since other paths work too (repeatable)")
 	flags.StringArrayVar(&f.Snapshots, "snapshot", nil, "serve a tree from this saved snapshot `file` (repeatable)")
 	flags.StringArrayVar(&f.Preloads, "preload", nil, "hold ranks until this `path` is in the job's caches (repeatable)")
+	flags.StringArrayVar(&f.Software, "software", nil, "a `directory` of software that ranks will load through the cache (repeatable)")
 	flags.StringArrayVar(&f.InPlace, "in-place", nil, "let ranks read this `directory` through the cache by its own name, with no prefix (repeatable)")
 	flags.StringVar(&f.Order, "order", "", "fetch ahead in the order that an earlier launch recorded in this `file`")
 	flags.IntVar(&f.FanOut, "fan-out", job.DefaultFanOut, "most children of a node in one tree")
@@ -81,6 +82,7 @@ func checkServed(spec *job.Spec) error {
 	}
 	check("--path", spec.Paths...)
 	check("--preload", spec.Preloads...)
+	check("--software", spec.Software...)
 	check("--in-place", spec.InPlace...)
 	check("--snapshot", spec.Snapshots...)
 	check("--order", spec.Order)

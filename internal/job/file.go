@@ -146,5 +146,5 @@ func (s *Spec) numbers() []*int {
 }
 
 func (s *Spec) lists() []*[]string {
-	return []*[]string{&s.Pins, &s.Paths, &s.Hints, &s.Preloads, &s.Snapshots, &s.SavedDirs, &s.InPlace, &s.Imports}
+	return []*[]string{&s.Pins, &s.Paths, &s.Hints, &s.Preloads, &s.Snapshots, &s.SavedDirs, &s.Software, &s.InPlace, &s.Imports}
 }

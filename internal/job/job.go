@@ -37,6 +37,8 @@ type Spec struct {
 	Snapshots []string
 	// SavedDirs are the directories that those were saved from.
 	SavedDirs []string
+	// Software are the absolute paths of the trees that hold the job's software.
+	Software []string
 	// InPlace are absolute paths that ranks see through the cache without a prefix.
 	InPlace []string
 	// Imports are the Python modules that the ranks' command line says they will import.

@@ -23,8 +23,8 @@ const (
 // Options is what a user chooses about a job. Paths may be relative to the
 // working directory. The settings mean what they do in a Spec.
 type Options struct {
-	Paths, Preloads, Snapshots, InPlace []string
-	Order                               string
+	Paths, Preloads, Snapshots, Software, InPlace []string
+	Order                                         string
 
 	FanOut, Stripes          int
 	StorageOps, StorageCalls int
@@ -122,7 +122,8 @@ func (s *Spec) name(cwd string, o Options) error {
 	s.Paths = resolve("--path", o.Paths)
 	s.Preloads = resolve("--preload", o.Preloads)
 	s.Snapshots = resolve("--snapshot", o.Snapshots)
-	s.InPlace = resolve("--in-place", o.InPlace)
+	s.Software = resolve("--software", o.Software)
+	s.InPlace = distinct(append(resolve("--in-place", o.InPlace), s.Software...))
 	if o.Order != "" {
 		s.Order = resolve("--order", []string{o.Order})[0]
 	}
