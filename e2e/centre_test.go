@@ -52,8 +52,9 @@ type centre struct {
 // /shared/storage/env/data holds "cached". The script must leave nothing behind.
 func inCentre(t *testing.T, script string) centre {
 	t.Helper()
-	if _, err := exec.LookPath("/usr/sbin/slurmctld"); err != nil || os.Geteuid() != 0 {
-		t.Skip("needs root, and the packages that testbed/slurm/cluster names")
+	needRoot(t)
+	if _, err := exec.LookPath("/usr/sbin/slurmctld"); err != nil {
+		t.Skip("needs the packages that testbed/slurm/cluster names")
 	}
 	t.Parallel()
 	c := centre{shared: t.TempDir()}
@@ -64,9 +65,7 @@ func inCentre(t *testing.T, script string) centre {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(c.shared, name)), 0o755))
 		require.NoError(t, os.WriteFile(filepath.Join(c.shared, name), []byte(content), 0o755))
 	}
-	bin := filepath.Join(c.shared, "bin") + "/"
-	startProgram(t, "go", "build", "-o", bin, "kestrel.example/treecache/testbed/cmd/standin").wait(t).ok(t)
-	startProgram(t, "cp", treecachePath, bin).wait(t).ok(t)
+	startProgram(t, "install", "-Dt", c.shared+"/bin", treecachePath, standinPath).wait(t).ok(t)
 
 	script = centreSetUp + script + "\nstandin counts --server 10.1.0.254:7000 --paths >counts; leftovers >leftovers"
 	c.result = startProgram(t, "../testbed/slurm/cluster", "4", c.shared, "bash", "-c", script).wait(t)

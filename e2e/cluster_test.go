@@ -6,10 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
-	"log"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -28,27 +25,6 @@ import (
 
 // patience bounds every wait, and is enough for a loaded machine.
 const patience = 2 * time.Minute
-
-// treecachePath is the path of the treecache under test. Any user can run it.
-var treecachePath string
-
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "treecache-e2e-")
-	if err == nil {
-		treecachePath = filepath.Join(dir, "treecache")
-		build := exec.Command("go", "build", "-o", treecachePath, "kestrel.example/treecache/cmd/treecache")
-		build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
-		if err = os.Chmod(dir, 0o755); err == nil {
-			err = build.Run()
-		}
-	}
-	if err == nil {
-		m.Run()
-	}
-	if err = errors.Join(err, os.RemoveAll(dir)); err != nil {
-		log.Fatal("build treecache: ", err)
-	}
-}
 
 // A transcript is a process's output so far.
 type transcript struct {

@@ -27,6 +27,7 @@ var snapshotChecks = map[string]observer{
 }
 
 func TestASavedSnapshotAnswersAlikeWithAndWithoutItsImage(t *testing.T) {
+	needRoot(t)
 	t.Parallel()
 	if !mayUseImages(t) {
 		t.Skip("images need root, EROFS and loop devices")

@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,12 +13,6 @@ import (
 
 	"kestrel.example/treecache/testbed/standin"
 )
-
-func needRoot(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("only root can give each host a storage client of its own, or act as another user")
-	}
-}
 
 // makeVenv makes a venv in dir with a script, and with a module that a .pth file leads to.
 func makeVenv(t *testing.T, dir string) (venv string) {
@@ -120,14 +113,10 @@ func TestLeakingEnvironmentIsNamedWithItsRemedy(t *testing.T) {
 }
 
 func TestOrdinaryUsersRanksShareOneNamespaceForEachNode(t *testing.T) {
-	needNobody(t)
 	t.Parallel()
 	dir, state := filesNamed(t, "a"), t.TempDir()
-	require.NoError(t, os.Chmod(filepath.Dir(dir), 0o755))
-	require.NoError(t, os.Chmod(dir, 0o777))
-	require.NoError(t, os.Chown(state, 65534, 65534))
 	rank := `touch b 2>/dev/null || echo $TREECACHE_NODE $(readlink /proc/self/ns/mnt /proc/self/ns/user) $(id -u) $(cat a) $(grep CapEff /proc/self/status)`
-	out := asNobody(t, "env", "-C", dir,
+	out := startProgram(t, "env", "-C", dir,
 		treecachePath, "local", "--nodes", "2", "--ranks", "2", "--dir", state, "--in-place", ".", "--", "sh", "-c", rank).wait(t).ok(t)
 
 	lines := sortedLines(out)
@@ -135,6 +124,6 @@ func TestOrdinaryUsersRanksShareOneNamespaceForEachNode(t *testing.T) {
 	lines = slices.Compact(lines)
 	require.Len(t, lines, 2)
 	assert.NotEqual(t, strings.Fields(lines[0])[1], strings.Fields(lines[1])[1])
-	assert.Contains(t, lines[0], " 65534 a CapEff: 0000000000000000\n")
+	assert.Contains(t, lines[0], fmt.Sprintf(" %d a CapEff: 0000000000000000\n", os.Getuid()))
 	assertNothingIsLeft(t, state)
 }

@@ -56,9 +56,10 @@ func TestRanksInheritNothingOfTheCopyInMemory(t *testing.T) {
 }
 
 func TestJobRunsWhereNoCopyInMemoryCanBeMade(t *testing.T) {
+	needRoot(t)
 	t.Parallel()
-	if _, err := os.Stat("/proc/sys/vm/memfd_noexec"); err != nil || os.Geteuid() != 0 {
-		t.Skip("only root can forbid it, from Linux 6.3")
+	if _, err := os.Stat("/proc/sys/vm/memfd_noexec"); err != nil {
+		t.Skip("it can be forbidden only from Linux 6.3")
 	}
 	// The setting belongs to the new PID namespace.
 	r := startProgram(t, "unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-ec",

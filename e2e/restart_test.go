@@ -20,18 +20,15 @@ until tail -n 2 seen | grep -qx a; do sleep 0.01; done
 touch stop; wait $rank; kill $node; wait $node; sort -u seen`
 
 func TestARestartedNodesRanksNeverFindAFileMissing(t *testing.T) {
-	needNobody(t)
 	for _, signal := range []string{"KILL", "TERM"} {
-		for name, as := range map[string]user{"root": asSelf, "nobody": asNobody} {
-			t.Run(signal+" as "+name, func(t *testing.T) {
-				t.Parallel()
-				dir, files := openDir(t), filesNamed(t, "a")
-				_, _, addresses := planOnLoopback(t, 1)
-				seen := as(t, "sh", "-c", restarts, treecachePath, dir, signal, files+"/a", addresses[0]).wait(t).ok(t)
-				assert.Contains(t, strings.Fields(seen), "a")
-				assert.NotContains(t, seen, "No such file")
-				assertNothingIsLeft(t, dir+"/state")
-			})
-		}
+		t.Run(signal, func(t *testing.T) {
+			t.Parallel()
+			dir, files := t.TempDir(), filesNamed(t, "a")
+			_, _, addresses := planOnLoopback(t, 1)
+			seen := startProgram(t, "sh", "-c", restarts, treecachePath, dir, signal, files+"/a", addresses[0]).wait(t).ok(t)
+			assert.Contains(t, strings.Fields(seen), "a")
+			assert.NotContains(t, seen, "No such file")
+			assertNothingIsLeft(t, dir+"/state")
+		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -79,9 +78,12 @@ func TestASnapshotsSymlinkIsReadOnceWhenAnotherMachinePlans(t *testing.T) {
 	p := newPackedTree(t)
 	p.save(t)
 	server := serveStandin(t, standin.Config{Dir: p.top})
-	shared, files := mountStandin(t, server, "launcher"), t.TempDir()
+	shared, files := t.TempDir(), t.TempDir()
 	require.NoError(t, os.WriteFile(files+"/hosts", []byte("127.0.0.1\n"), 0o644))
-	treecache(t, "plan", "--hosts", files+"/hosts", "--snapshot", shared+"/sw.snap", "--out", files+"/job").ok(t)
+	t.Run("plan", func(t *testing.T) { // its mount ends with it
+		mountStandinOn(t, server, "launcher", shared)
+		treecache(t, "plan", "--hosts", files+"/hosts", "--snapshot", shared+"/sw.snap", "--out", files+"/job").ok(t)
+	})
 
 	mountStandinOn(t, server, "root", shared)
 	startProgram(t, treecachePath, "node", "--job", files+"/job", "--dir", files+"/state", "--cache-size", "64MiB").awaitOutput(t, "ready", 1)
@@ -219,13 +221,7 @@ func TestWhatTheSaverCouldNotReadStaysClosed(t *testing.T) {
 	}
 	require.NoError(t, os.Chmod(p.dir+"/big", 0))
 	require.NoError(t, os.Chmod(p.dir+"/small0", 0))
-	save := []string{treecachePath, "snapshot", "save", p.dir, "--out", p.file}
-	if os.Geteuid() == 0 {
-		require.NoError(t, os.Chmod(filepath.Dir(p.top), 0o755))
-		require.NoError(t, os.Chmod(p.top, 0o777))
-		save = append(strings.Fields("setpriv --reuid 65534 --regid 65534 --clear-groups"), save...)
-	}
-	saving := startProgram(t, save[0], save[1:]...).wait(t)
+	saving := treecache(t, "snapshot", "save", p.dir, "--out", p.file)
 	saving.ok(t)
 	assert.Contains(t, saving.stderr, "may not read: 5")
 

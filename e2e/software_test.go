@@ -23,14 +23,6 @@ func condaEnv(t *testing.T) string {
 	return env
 }
 
-// openDir returns a temporary directory that any user can write.
-func openDir(t *testing.T) string {
-	dir := t.TempDir()
-	require.NoError(t, os.Chmod(filepath.Dir(dir), 0o755))
-	require.NoError(t, os.Chmod(dir, 0o777))
-	return dir
-}
-
 // A site is a conda environment, and the directory that testdata/software/install.sh fills.
 type site struct {
 	env, dir string
@@ -65,33 +57,12 @@ func (s site) save(t *testing.T) (flags []string) {
 	return flags
 }
 
-// A user starts a command as some user.
-type user func(t *testing.T, command ...string) *process
-
-func asSelf(t *testing.T, command ...string) *process {
-	return startProgram(t, command[0], command[1:]...)
-}
-
-// asNobody runs command in a mount namespace where /dev/fuse is open to all, as it is on most machines.
-func asNobody(t *testing.T, command ...string) *process {
-	return startProgram(t, "unshare", append([]string{"-m", "sh", "-ec",
-		`mount -t tmpfs none /mnt; mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse
-		cd /; exec setpriv --reuid 65534 --regid 65534 --clear-groups "$@"`, "sh"}, command...)...)
-}
-
-func needNobody(t *testing.T) {
-	needRoot(t)
-	if _, err := os.Stat("/usr/bin/fusermount3"); err != nil {
-		t.Skip("an ordinary user needs fusermount3")
-	}
-}
-
 // onPlainDisk runs every work with no cache, and returns where the results are.
-func (s site) onPlainDisk(t *testing.T, as user) (out string) {
+func (s site) onPlainDisk(t *testing.T) (out string) {
 	out = openDir(t)
 	var ranks []*process
 	for i := range s.works {
-		ranks = append(ranks, as(t, append([]string{"env", fmt.Sprint("TREECACHE_RANK=", i)}, s.rank(out)...)...))
+		ranks = append(ranks, asUser(t, append([]string{"env", fmt.Sprint("TREECACHE_RANK=", i)}, s.rank(out)...)...))
 	}
 	for _, p := range ranks {
 		p.wait(t).ok(t)
@@ -113,32 +84,24 @@ func TestRealSoftwareGivesTheSameResultsAsOnPlainDisk(t *testing.T) {
 		"prefix":   {[]string{"--path", s.env, "--path", s.dir}, []string{"env", "BY_PREFIX=1"}},
 		"in place": {[]string{"--in-place", s.env, "--in-place", s.dir}, nil},
 	}
-	for name, as := range map[string]user{"self": asSelf, "nobody": asNobody} {
-		t.Run(name, func(t *testing.T) {
-			if name == "nobody" {
-				needNobody(t)
-			}
-			t.Parallel()
-			plain := s.onPlainDisk(t, as)
-			for source, sourceFlags := range sources {
-				for name, way := range ways {
-					t.Run(source+" "+name, func(t *testing.T) {
-						t.Parallel()
-						out := openDir(t)
-						// A node for each work, so that nearly all read through a peer.
-						local := []string{treecachePath, "local", "--nodes", strconv.Itoa(len(s.works)), "--cache-size", "256MiB"}
-						r := as(t, slices.Concat(local, sourceFlags, way.flags, []string{"--"}, way.before, s.rank(out))...).wait(t)
-						r.ok(t)
-						assert.Equal(t, name == "prefix", strings.Contains(r.stderr, "add --in-place"), "the warning of leaks\n%s", r.stderr)
-						for _, work := range s.works {
-							assert.Regexp(t, `^((fuse|erofs).*\n){2}$`, readText(t, out, work+".filesystems"))
-							assert.NotEmpty(t, readText(t, plain, work), work)
-							assert.Equal(t, readText(t, plain, work), readText(t, out, work), work)
-						}
-					})
+	plain := s.onPlainDisk(t)
+	for source, sourceFlags := range sources {
+		for name, way := range ways {
+			t.Run(source+" "+name, func(t *testing.T) {
+				t.Parallel()
+				out := openDir(t)
+				// A node for each work, so that nearly all read through a peer.
+				local := []string{treecachePath, "local", "--nodes", strconv.Itoa(len(s.works)), "--cache-size", "256MiB"}
+				r := asUser(t, slices.Concat(local, sourceFlags, way.flags, []string{"--"}, way.before, s.rank(out))...).wait(t)
+				r.ok(t)
+				assert.Equal(t, name == "prefix", strings.Contains(r.stderr, "add --in-place"), "the warning of leaks\n%s", r.stderr)
+				for _, work := range s.works {
+					assert.Regexp(t, `^((fuse|erofs).*\n){2}$`, readText(t, out, work+".filesystems"))
+					assert.NotEmpty(t, readText(t, plain, work), work)
+					assert.Equal(t, readText(t, plain, work), readText(t, out, work), work)
 				}
-			}
-		})
+			})
+		}
 	}
 }
 
@@ -148,7 +111,7 @@ func TestTiedTreesLeakByPrefixAndNotInPlace(t *testing.T) {
 	s := installSite(t)
 	dirs := []string{s.dir, s.env}
 	script := fmt.Sprintf(`export SITE=$1%s ENV=$1%s PYTHONDONTWRITEBYTECODE=1; sh -eu "$SITE/work/trees.sh"`, s.dir, s.env)
-	want := asSelf(t, "sh", "-c", script).wait(t).ok(t)
+	want := startProgram(t, "sh", "-c", script).wait(t).ok(t)
 
 	assert.Empty(t, readersOnHosts(t, dirs, []string{"--in-place", s.dir, "--in-place", s.env}, script, want))
 	assert.Len(t, readersOnHosts(t, dirs, nil, `set "$TREECACHE_PREFIX"; cd /; `+script, want), 3)
