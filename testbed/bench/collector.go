@@ -120,6 +120,8 @@ func (s *session) prepare(ctx context.Context, start *starting) (port string, fl
 	switch {
 	case s.Method == Staged:
 		start.Archive, err = shelf.archive(ctx)
+	case s.Method == Squashed || s.Method == SquashedRing:
+		start.Archive, start.ArchiveSize, err = shelf.image(ctx)
 	case s.Method.cached():
 		// Planning looks at storage, which a collector that runs no nodes must mount for itself.
 		if flags, err = shelf.planFlags(ctx, s.Method); err == nil && !slices.Contains(s.Hosts, s.Collector) {

@@ -35,15 +35,22 @@ const (
 	Direct Method = "direct"
 	// Staged broadcasts an archive and unpacks it on each node.
 	Staged Method = "stage"
+	// Squashed mounts a squashfs image from each node's own mount of storage.
+	Squashed Method = "squashfs"
+	// SquashedRing passes that image round a ring into each node's memory, and mounts it there.
+	SquashedRing Method = "squashfs-ring"
+	// Ring passes the files themselves round a ring into each node's memory.
+	Ring Method = "ring"
 	// Warm reads a local copy that is already in the page cache.
 	Warm Method = "warm"
 	// Floor runs nothing. It is the least time that live storage and the links allow.
 	Floor Method = "floor"
 )
 
-var methods = []Method{Live, Ordered, Saved, SavedOrdered, Direct, Staged, Warm, Floor}
+var methods = []Method{Live, Ordered, Saved, SavedOrdered, Direct, Staged, Squashed, SquashedRing, Ring, Warm, Floor}
 
 func (m Method) cached() bool  { return m == Live || m.ordered() || m.saved() }
+func (m Method) relayed() bool { return m == Staged || m == SquashedRing || m == Ring }
 func (m Method) ordered() bool { return m == Ordered || m == SavedOrdered }
 func (m Method) saved() bool   { return m == Saved || m == SavedOrdered }
 
@@ -82,6 +89,8 @@ type Config struct {
 	Python string
 	// Dir holds mounts, caches and what is prepared. It is absolute, with no symlinks.
 	Dir string
+	// MemoryDir is on tmpfs, and holds what a ring broadcasts.
+	MemoryDir string
 
 	// StorageOps is the stand-in's operations a second.
 	StorageOps int
@@ -109,6 +118,8 @@ func (c *Config) check() error {
 			return fmt.Errorf("a launch cannot have %d nodes of %d ranks", l.Nodes, l.Ranks)
 		case l.Work.Name == workload.Import && c.Python == "":
 			return errors.New("the import workload needs --python DIR; scripts/python-env makes one")
+		case l.Work.Name == workload.Import && l.Method == Ring:
+			return errors.New("method ring copies plain files only: use squashfs-ring or stage for import")
 		case c.Fault.Action != "" && !l.Method.cached():
 			return fmt.Errorf("method %q has no cache node for --fault to hit", l.Method)
 		}

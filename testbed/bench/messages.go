@@ -48,12 +48,13 @@ type starting struct {
 	Hosts []string
 	// Witness is a healthy machine, which asks treecache for the job's status.
 	Witness string
-	// Job is the job file, Archive the path on storage of the archive, and Stagers
+	// Job is the job file, Archive the path on storage of the archive or image, and Stagers
 	// each host's staging nodes. Only the first run has them.
-	Job     []byte
-	Archive string
-	Stagers [][]string
-	Failed  string
+	Job         []byte
+	Archive     string
+	ArchiveSize int64
+	Stagers     [][]string
+	Failed      string
 }
 
 type finishing struct {

@@ -122,6 +122,26 @@ func (s *shelf) archive(ctx context.Context) (string, error) {
 	})
 }
 
+// image returns the path and size of a squashfs image of the tree.
+func (s *shelf) image(ctx context.Context) (string, int64, error) {
+	tree, err := s.localCopy(s.Collector, s.work)
+	if err != nil {
+		return "", 0, err
+	}
+	image, err := s.file(ctx, "make a squashfs image", nil, func(path string) error {
+		_, err := output(ctx, nil, "mksquashfs", tree, path, "-comp", "zstd", "-Xcompression-level", "3", "-quiet", "-no-progress")
+		return err
+	})
+	if err != nil {
+		return "", 0, err
+	}
+	info, err := os.Stat(filepath.Join(s.dir, image[len(s.storage()):]))
+	if err != nil {
+		return "", 0, err
+	}
+	return image, info.Size(), nil
+}
+
 // planFlags prepares what a cached method needs, and returns the flags that name it.
 func (s *shelf) planFlags(ctx context.Context, method Method) ([]string, error) {
 	program, err := os.Stat(s.Treecache)

@@ -3,22 +3,21 @@ package bench
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"os/signal"
 	"strings"
 	"syscall"
-
-	"kestrel.example/treecache/testbed/bench/stage"
 )
 
 // The benchmark starts copies of its own program for these roles. Each takes one
 // argument, which is its task as JSON.
 var roles = map[string]func(task string) error{
-	"rank":    role(rankTask.run),
-	"stager":  role(runStager),
-	"storage": role(storageTask.run),
-	"mount":   role(mountTask.run),
+	"rank":     role(rankTask.run),
+	"stager":   role(runStager),
+	"ring":     role(ringTask.run),
+	"squashfs": role(squashTask.run),
+	"storage":  role(storageTask.run),
+	"mount":    role(mountTask.run),
 }
 
 const rolePrefix = "as-"
@@ -64,17 +63,4 @@ func announce(line any) {
 	signal.Notify(stop, syscall.SIGTERM)
 	fmt.Println(line)
 	<-stop
-}
-
-// runStager is one staging node, whose listener is its first extra descriptor.
-func runStager(link stage.Link) error {
-	l, err := net.FileListener(os.NewFile(3, "listener"))
-	if err != nil {
-		return err
-	}
-	if err := link.Run(l); err != nil {
-		return err
-	}
-	announce("unpacked")
-	return nil
 }

@@ -8,13 +8,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/testbed/bench/stage"
 	"kestrel.example/treecache/testbed/bench/usage"
 	"kestrel.example/treecache/testbed/workload"
 )
@@ -43,11 +41,11 @@ func (m *machine) prepare(ctx context.Context, storage string) (joined joining, 
 	for slot := range m.Nodes {
 		n := &node{ready: make(chan struct{})}
 		m.nodes = append(m.nodes, n)
-		switch m.Method {
-		case Direct:
-			n.top = filepath.Join(m.slotDir(slot), treeName(m.Work))
-			n.pid, err = m.mount(ctx, storage, m.slotDir(slot))
-		case Staged:
+		switch {
+		case m.Method == Direct || m.Method == Squashed:
+			n.top = filepath.Join(m.ownStorage(slot), treeName(m.Work))
+			n.pid, err = m.mount(ctx, storage, m.ownStorage(slot))
+		case m.Method.relayed():
 			var address string
 			address, err = m.listen(slot)
 			joined.Stagers = append(joined.Stagers, address)
@@ -61,6 +59,9 @@ func (m *machine) prepare(ctx context.Context, storage string) (joined joining, 
 	}
 	return joined, err
 }
+
+// ownStorage is where a node that has no cache mounts the stand-in for itself.
+func (m *machine) ownStorage(slot int) string { return m.slotDir(slot) + "-storage" }
 
 func (m *machine) mount(ctx context.Context, storage, dir string) (pid int, err error) {
 	c, err := m.mountStorage(ctx, storage, dir)
@@ -108,8 +109,8 @@ func (m *machine) supply(ctx context.Context, start starting) error {
 	switch {
 	case m.Method.cached():
 		return m.startCache(ctx, start.Job)
-	case m.Method == Staged:
-		return m.startStagers(ctx, start)
+	case m.Method != Direct && m.Method != Warm:
+		return m.startRivals(ctx, start)
 	}
 	for _, n := range m.nodes {
 		close(n.ready)
@@ -152,35 +153,12 @@ func (m *machine) startCache(ctx context.Context, jobFile []byte) (err error) {
 	return nil
 }
 
-func (m *machine) startStagers(ctx context.Context, start starting) error {
-	for slot, link := range stage.Chain(start.Archive, start.Stagers, m.index) {
-		n := m.nodes[slot]
-		link.Dir = m.slotDir(slot)
-		argv := roleCommand("stager", link)
-		cmd := exec.Command(argv[0], argv[1:]...)
-		// Each gets its share of the cores, since more workers only take more fresh memory.
-		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/m.Nodes)))
-		cmd.ExtraFiles = m.listeners[slot : slot+1]
-		stager, err := startChild(cmd, 1)
-		if err != nil {
-			return err
-		}
-		m.later(stager.stop)
-		n.top, n.pid = link.Dir, stager.pid()
-		go func() {
-			_, n.failed = stager.line(ctx)
-			close(n.ready)
-		}()
-	}
-	return nil
-}
-
 // watch begins to measure the processes that supply the nodes, by slot.
 func (m *machine) watch() (stop func() map[int]usage.Use) {
-	slots, caches := map[int]int{}, map[string]int{}
+	slots, dirs := map[int]int{}, map[string]int{}
 	var tops []int
 	for slot, n := range m.nodes {
-		caches[job.Dir(m.slotDir(slot)).Cache()] = slot
+		dirs[m.slotDir(slot)] = slot
 		if n.pid != 0 {
 			slots[n.pid], tops = slot, append(tops, n.pid)
 		}
@@ -192,16 +170,17 @@ func (m *machine) watch() (stop func() map[int]usage.Use) {
 		if slot, ok := slots[pid]; ok {
 			return slot, true
 		}
-		// A node's processes hold its cache file. One that has just forked holds them all.
-		var held []int
-		for _, path := range usage.OpenFiles(pid) {
-			if slot, ok := caches[path]; ok && !slices.Contains(held, slot) {
-				held = append(held, slot)
+		// A node's processes have its directory for an argument, or descend from one that has.
+		for ; pid > 1; pid = usage.Parent(pid) {
+			for _, argument := range usage.Arguments(pid) {
+				if slot, ok := dirs[argument]; ok {
+					return slot, true
+				}
+			}
+			if slot, ok := slots[pid]; ok {
+				return slot, slot != supervisorSlot
 			}
 		}
-		if len(held) != 1 {
-			return 0, false
-		}
-		return held[0], true
+		return 0, false
 	})
 }

@@ -78,5 +78,8 @@ func (s Spec) reads(tree *seeded.Tree, ranks int) (reads map[int]int64, bytes in
 			}
 		}
 	}
+	if s.Name == Parts || s.Name == Samples {
+		bytes /= int64(ranks)
+	}
 	return reads, bytes
 }

@@ -14,6 +14,14 @@ const (
 // picks yields the numbers of the files that a rank takes in an epoch.
 func (s Spec) picks(rank, epoch int) iter.Seq[int] {
 	return func(yield func(int) bool) {
+		if s.Name == Samples {
+			for place, file := range s.random(0, epoch).Perm(s.Tree.Files) {
+				if place%s.Ranks == rank && !yield(file) {
+					break
+				}
+			}
+			return
+		}
 		var order []int
 		if s.Shuffle {
 			order = s.random(rank, epoch).Perm(s.Tree.Files)
@@ -27,6 +35,11 @@ func (s Spec) picks(rank, epoch int) iter.Seq[int] {
 			}
 		}
 	}
+}
+
+// part returns the range of a file that is a rank's in Parts.
+func (s Spec) part(rank int, size int64) (start, end int64) {
+	return size * int64(rank) / int64(s.Ranks), size * int64(rank+1) / int64(s.Ranks)
 }
 
 // wants says whether a rank takes a file. In Mixed, files come in packages of 16:

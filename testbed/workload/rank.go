@@ -51,9 +51,13 @@ func (r *rank) epoch(epoch int) {
 		}
 	case Mmap:
 		r.use(0, r.touch)
+	case Parts:
+		for i := range r.picks(r.number, epoch) {
+			r.use(i, r.streamPart)
+		}
 	default:
 		for i := range r.picks(r.number, epoch) {
-			if r.Name != Input {
+			if r.Name == Stack || r.Name == Mixed {
 				r.search(i)
 			}
 			r.use(i, r.stream)
@@ -89,6 +93,13 @@ func (r *rank) use(i int, read func(fd int, f seeded.File)) {
 
 func (r *rank) stream(fd int, f seeded.File) {
 	for off := int64(0); off <= f.Size && r.check(fd, f, r.buffer, off); {
+		off += bufferSize
+	}
+}
+
+func (r *rank) streamPart(fd int, f seeded.File) {
+	off, end := r.part(r.number, f.Size)
+	for off < end && r.check(fd, f, r.buffer[:min(bufferSize, end-off)], off) {
 		off += bufferSize
 	}
 }

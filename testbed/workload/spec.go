@@ -21,6 +21,10 @@ const (
 	Stack Name = "stack"
 	// Input streams every file.
 	Input Name = "input"
+	// Parts has each rank stream its own part of every file.
+	Parts Name = "parts"
+	// Samples deals the files out among the ranks, in a new shuffle for each epoch.
+	Samples Name = "samples"
 	// Mixed is Stack on a different subset for each rank.
 	Mixed Name = "mixed"
 	// Walk lists every directory and stats every entry, like ls -lR.
@@ -33,7 +37,7 @@ const (
 
 var usualTree = map[Name]seeded.Kind{
 	Stack: seeded.Stack, Mixed: seeded.Stack, Walk: seeded.Stack,
-	Input: seeded.Input, Random: seeded.Input, Mmap: seeded.Input,
+	Input: seeded.Input, Parts: seeded.Input, Samples: seeded.Input, Random: seeded.Input, Mmap: seeded.Input,
 }
 
 // Options vary a workload.
@@ -64,6 +68,8 @@ type Spec struct {
 	Epochs  int
 	Shuffle bool
 	Late    time.Duration
+	// Ranks is how many the job has. Only Parts and Samples need it.
+	Ranks int
 }
 
 // New returns the spec of the named workload.
@@ -73,7 +79,7 @@ func New(name Name, o Options) (Spec, error) {
 	}
 	kind, ok := usualTree[name]
 	if !ok {
-		return Spec{}, fmt.Errorf("unknown workload %q: use import, stack, input, mixed, walk, random or mmap", name)
+		return Spec{}, fmt.Errorf("unknown workload %q: use import, stack, input, parts, samples, mixed, walk, random or mmap", name)
 	}
 	if o.Epochs < 1 || o.Misses < 0 || o.Files < 0 || o.Bytes < 0 {
 		return Spec{}, fmt.Errorf("a workload cannot have %d epochs, %d misses, %d files and %d bytes", o.Epochs, o.Misses, o.Files, o.Bytes)
@@ -83,5 +89,5 @@ func New(name Name, o Options) (Spec, error) {
 		return Spec{}, err
 	}
 	tree.Files, tree.Bytes = cmp.Or(o.Files, tree.Files), cmp.Or(o.Bytes, tree.Bytes)
-	return Spec{Name: name, Tree: tree, Misses: o.Misses, Epochs: o.Epochs, Shuffle: o.Shuffle, Late: o.Late}, nil
+	return Spec{Name: name, Tree: tree, Misses: o.Misses, Epochs: o.Epochs, Shuffle: o.Shuffle, Late: o.Late, Ranks: 1}, nil
 }

@@ -44,6 +44,19 @@ func TestEachShuffledEpochChecksEveryByte(t *testing.T) {
 	assert.NotEqual(t, slices.Collect(spec.picks(5, 0)), slices.Collect(spec.picks(6, 0)))
 }
 
+func TestShardsTogetherHoldEveryByteOnceAnEpoch(t *testing.T) {
+	for _, name := range []Name{Parts, Samples} {
+		spec, _, top := onDisk(t, name)
+		spec.Epochs, spec.Ranks = 2, 7
+		var all Result
+		for rank := range spec.Ranks {
+			all.Add(spec.Run(rank, top))
+		}
+		assert.EqualValues(t, 2*testBytes, all.Bytes, name)
+		assert.Zero(t, all.Wrong+all.Errors, name)
+	}
+}
+
 func TestPlantedDamageIsAWrongAnswer(t *testing.T) {
 	edit := func(change func([]byte) []byte) func(file, absent string) error {
 		return func(file, _ string) error {

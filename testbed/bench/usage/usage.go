@@ -4,7 +4,6 @@ package usage
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -97,16 +96,13 @@ func (w *watcher) sample() {
 	}
 }
 
-// OpenFiles returns the paths of the files that a process has open.
-func OpenFiles(pid int) []string {
-	var paths []string
-	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-	for _, link := range links {
-		if path, err := os.Readlink(link); err == nil {
-			paths = append(paths, strings.TrimSuffix(path, " (deleted)"))
-		}
-	}
-	return paths
+// Arguments returns a process's command line.
+func Arguments(pid int) []string { return strings.Split(read(pid, "cmdline"), "\x00") }
+
+// Parent returns a process's parent, or 0 if the process is gone.
+func Parent(pid int) int {
+	s, _ := stat(pid)
+	return s.parent
 }
 
 // read returns a process's file in /proc, or "" if the process is gone.

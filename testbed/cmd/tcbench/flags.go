@@ -31,8 +31,8 @@ type flags struct {
 func (f *flags) register(c *cobra.Command) {
 	s := c.Flags()
 	s.SortFlags = false
-	s.StringSliceVar(&f.workloads, "workload", []string{"stack"}, "import, stack, input, mixed, walk, random or mmap (a list)")
-	s.StringSliceVar(&f.methods, "method", []string{"live"}, "live, order, snapshot, snapshot-order, direct, stage, warm or floor (a list)")
+	s.StringSliceVar(&f.workloads, "workload", []string{"stack"}, "import, stack, input, parts, samples, mixed, walk, random or mmap (a list)")
+	s.StringSliceVar(&f.methods, "method", []string{"live"}, "live, order, snapshot, snapshot-order, direct, stage, squashfs, squashfs-ring, ring, warm or floor (a list)")
 	s.IntSliceVar(&f.nodes, "nodes", []int{1}, "nodes on each machine (a list)")
 	s.IntSliceVar(&f.ranks, "ranks", []int{1}, "ranks on each node (a list)")
 	s.IntVar(&f.repeat, "repeat", 1, "times to go through all launches")
@@ -68,6 +68,7 @@ func (f *flags) register(c *cobra.Command) {
 	s.DurationVar(&f.StartDelay, "start-delay", 0, "start the clock this long after planning, not before it")
 	s.IntVar(&f.MayLose, "may-lose", 0, "machines that may go missing in a launch that passes")
 	s.StringVar(&f.Dir, "dir", "", "`directory` for caches and mounts, which keeps snapshots and archives for next time (default a temporary one)")
+	s.StringVar(&f.MemoryDir, "memory-dir", "/dev/shm", "`directory` on tmpfs for what a ring broadcasts")
 	s.StringVar(&f.json, "json", "", "write the results to this `file` too, one JSON object a line")
 }
 
@@ -122,6 +123,7 @@ func (f *flags) listLaunches() error {
 		}
 		for _, nodes := range f.nodes {
 			for _, ranks := range f.ranks {
+				work.Ranks = len(f.Hosts) * nodes * ranks
 				for _, method := range f.methods {
 					f.Launches = append(f.Launches, bench.Launch{Work: work, Method: bench.Method(strings.TrimSpace(method)), Nodes: nodes, Ranks: ranks})
 				}
