@@ -25,6 +25,7 @@ type flags struct {
 	workloads, methods           []string
 	nodes, ranks                 []int
 	repeat                       int
+	asRoot                       bool
 	bytes, link, cacheSize, json string
 }
 
@@ -69,6 +70,7 @@ func (f *flags) register(c *cobra.Command) {
 	s.IntVar(&f.MayLose, "may-lose", 0, "machines that may go missing in a launch that passes")
 	s.StringVar(&f.Dir, "dir", "", "`directory` for caches and mounts, which keeps snapshots and archives for next time (default a temporary one)")
 	s.StringVar(&f.MemoryDir, "memory-dir", "/dev/shm", "`directory` on tmpfs for what a ring broadcasts")
+	s.BoolVar(&f.asRoot, "as-root", false, "stay root; otherwise root runs the benchmark as an ordinary user")
 	s.StringVar(&f.json, "json", "", "write the results to this `file` too, one JSON object a line")
 }
 

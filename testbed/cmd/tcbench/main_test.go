@@ -17,6 +17,7 @@ import (
 
 func TestEveryMethodGivesRightAnswers(t *testing.T) {
 	dir := t.TempDir()
+	require.NoError(t, os.Chmod(filepath.Dir(dir), 0o755), "the benchmark runs as an ordinary user")
 	out, err := exec.Command("go", "build", "-o", dir, ".", "../../../cmd/treecache").CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	results := filepath.Join(dir, "results")

@@ -84,6 +84,9 @@ func (f *flags) run(ctx context.Context, host string) error {
 	if err != nil {
 		return err
 	}
+	if os.Geteuid() == 0 && !f.asRoot {
+		return f.runAsUser(ctx)
+	}
 	remove, err := f.makeDir()
 	if err != nil {
 		return err
