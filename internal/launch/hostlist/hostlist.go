@@ -3,8 +3,10 @@
 package hostlist
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -24,20 +26,29 @@ type Host struct {
 // after a colon is MPICH's count of ranks.
 const firstPort = 1024
 
+// maxFileSize leaves room for a PBS node file, which has a line for each core.
+const maxFileSize = 128 << 20
+
 var (
-	lineBreak = regexp.MustCompile(`\r\n|\r|\n`)
-	// A word runs to the next separator that is outside brackets.
-	word     = regexp.MustCompile(`(?:\[[^\]]*\]|[^\s\p{Z},;"'])+`)
-	setting  = regexp.MustCompile(`(?i)\b(?:slots|max[-_]slots|cpu|count|np)\s*=\s*\d+`)
 	hostName = regexp.MustCompile(`^\w[\w-]*(?:\.\w[\w-]*)*$`)
 	numeric  = regexp.MustCompile(`^[\d.]+$`)
+	// span is two numbered names joined by a dash.
+	span = regexp.MustCompile(`^(\D.*?)(\d+)-(\D.*?)(\d+)$`)
 )
 
 // ReadFile parses the file at path.
 func ReadFile(path string) ([]Host, error) {
-	text, err := os.ReadFile(path)
+	f, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("host file: %w", err)
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(f, maxFileSize))
+	if err != nil {
+		return nil, fmt.Errorf("host file: %w", err)
+	}
+	if len(text) == maxFileSize {
+		return nil, fmt.Errorf("host file %q is over %d MiB", path, maxFileSize>>20)
 	}
 	hosts, err := Parse(string(text))
 	if err != nil {
@@ -52,13 +63,22 @@ func Parse(text string) ([]Host, error) {
 	if strings.ContainsRune(text, 0) {
 		return nil, errors.New("not plain text: save it as UTF-8")
 	}
+	lines := splitLines(text)
+	if len(lines) > 1 && lines[0].isHeading() {
+		lines = lines[1:]
+	}
 	var hosts set
-	for i, line := range lineBreak.Split(strings.TrimPrefix(text, "\uFEFF"), -1) {
-		line, _, _ = strings.Cut(line, "#")
-		for _, w := range word.FindAllString(setting.ReplaceAllString(line, " "), -1) {
-			if err := hosts.addWord(w); err != nil {
-				return nil, fmt.Errorf("line %d: %w", i+1, err)
-			}
+	for _, l := range lines {
+		var err error
+		for _, w := range l.words {
+			err = cmp.Or(err, hosts.addWord(w))
+		}
+		// One line with commas is a plain list, in which any names may meet.
+		if err == nil && (len(lines) > 1 || !strings.Contains(l.text, ",")) {
+			err = l.checkAlike()
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", l.number, err)
 		}
 	}
 	if len(hosts.list) == 0 {
@@ -97,6 +117,9 @@ func (s *set) addWord(w string) error {
 	pattern, port, err := splitPort(w)
 	if err != nil {
 		return err
+	}
+	if m := span.FindStringSubmatch(pattern); m != nil && m[1] == m[3] {
+		return fmt.Errorf("%q may be a range or one name: write %s[%s-%s] for the range, or %[2]s[%[3]s]-%[2]s%[4]s for the name", w, m[1], m[2], m[4])
 	}
 	names, err := expand(pattern)
 	if err != nil {

@@ -33,6 +33,10 @@ func TestListsAreReadAsPeopleAndSchedulersWriteThem(t *testing.T) {
 		"Slurm":               {"n[08-10,15],login", named("n08", "n09", "n10", "n15", "login")},
 		"Slurm, unpadded":     {"n[9-10]-ib", named("n9-ib", "n10-ib")},
 		"Slurm, two ranges":   {"r[1-2]n[1,3]", named("r1n1", "r1n3", "r2n1", "r2n3")},
+		"a heading":           {"HOSTNAMES\nn1\nn2", named("n1", "n2")},
+		"a title":             {"Nodes for my job:\n\nn1 n2", named("n1", "n2")},
+		"a head node first":   {"login\nn1", named("login", "n1")},
+		"a dash in a name":    {"r1-n16 n[01]-n16", named("r1-n16", "n01-n16")},
 		"range with a port":   {"n[1-2]:9000", []Host{{"n1", 9000}, {"n2", 9000}}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -45,18 +49,22 @@ func TestListsAreReadAsPeopleAndSchedulersWriteThem(t *testing.T) {
 
 func TestMistakesAreNamedWithTheirLine(t *testing.T) {
 	for text, want := range map[string]string{
-		"# only this":          "no hosts",
-		"a\nb:http":            `line 2: "b:http": the port`,
-		"a:70000":              "the port",
-		"a\r\n\r\nb 4":         `line 3: "4" is not a host name`,
-		"10.0.0.256":           "not a host name",
-		"me@a":                 "not a host name",
-		"-oProxyCommand":       "not a host name",
-		"n[1-3":                "not closed",
-		"n[3-1]":               "rising range",
-		"n[1-4000000000]":      "more than",
-		"r[1-1000]n[1-1000]":   "more than",
-		"\xff\xfea\x00\n\x00b": "UTF-8",
+		"# only this":              "no hosts",
+		"a\nb:http":                `line 2: "b:http": the port`,
+		"n1\nn2 down":              `line 2: "down" may be another host`,
+		"node,state\nn1,up\nn2,up": `line 2: "up" may be`,
+		"10.0.0.1 n1":              `"n1" may be another host, or say something about "10.0.0.1"`,
+		"n01-n16":                  "write n[01-16] for the range",
+		"a:70000":                  "the port",
+		"a\r\n\r\nb 4":             `line 3: "4" is not a host name`,
+		"10.0.0.256":               "not a host name",
+		"me@a":                     "not a host name",
+		"-oProxyCommand":           "not a host name",
+		"n[1-3":                    "not closed",
+		"n[3-1]":                   "rising range",
+		"n[1-4000000000]":          "more than",
+		"r[1-1000]n[1-1000]":       "more than",
+		"\xff\xfea\x00\n\x00b":     "UTF-8",
 	} {
 		_, err := Parse(text)
 		assert.ErrorContains(t, err, want, "%q", text)
@@ -68,4 +76,9 @@ func TestAFileIsNamedInItsErrors(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("a\nb!\n"), 0o600))
 	_, err := ReadFile(path)
 	assert.ErrorContains(t, err, `my hosts": line 2`)
+}
+
+func TestAnEndlessFileIsRefused(t *testing.T) {
+	_, err := ReadFile("/dev/zero")
+	assert.ErrorContains(t, err, "is over 128 MiB")
 }

@@ -1,0 +1,60 @@
+package hostlist
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	lineBreak = regexp.MustCompile(`\r\n|\r|\n`)
+	// A word runs to the next separator that is outside brackets.
+	word    = regexp.MustCompile(`(?:\[[^\]]*\]|[^\s\p{Z},;"'])+`)
+	setting = regexp.MustCompile(`(?i)\b(?:slots|max[-_]slots|cpu|count|np)\s*=\s*\d+`)
+	// caption is what people and programs call a column of hosts.
+	caption = regexp.MustCompile(`(?i)^(?:(?:host|node|machine)[-_]?(?:name|list)?s?|names?|ip|address(?:es)?):?$`)
+)
+
+// A line is one that holds words, less its comment and MPI's settings.
+type line struct {
+	number int
+	text   string
+	words  []string
+}
+
+func splitLines(text string) (lines []line) {
+	for i, text := range lineBreak.Split(strings.TrimPrefix(text, "\uFEFF"), -1) {
+		text, _, _ = strings.Cut(text, "#")
+		if len(lines) > 0 && lines[len(lines)-1].text == text { // PBS repeats a host for each core
+			continue
+		}
+		if words := word.FindAllString(setting.ReplaceAllString(text, " "), -1); len(words) > 0 {
+			lines = append(lines, line{i + 1, text, words})
+		}
+	}
+	return lines
+}
+
+// isHeading reports whether the line is a title or names columns, as sinfo's first does.
+func (l line) isHeading() bool {
+	return !hasDigit(strings.Join(l.words, "")) && slices.ContainsFunc(l.words, caption.MatchString)
+}
+
+// checkAlike refuses a line that looks like a row of a table, such as "n1 down" or
+// "10.0.0.1 n1": hosts that are listed side by side are named in the same way.
+func (l line) checkAlike() error {
+	type style struct{ address, numbered bool }
+	styleOf := func(w string) style {
+		name, _, _ := splitPort(w) // every word has been read before
+		return style{isAddress(name), hasDigit(name)}
+	}
+	for _, w := range l.words[1:] {
+		if styleOf(w) != styleOf(l.words[0]) {
+			return fmt.Errorf("%q may be another host, or say something about %q: give each host a line of its own, and start any remark with #", w, l.words[0])
+		}
+	}
+	return nil
+}
+
+func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }
