@@ -165,7 +165,7 @@ func TestBadInputGetsAClearError(t *testing.T) {
 func TestCommandThatCannotStartIsReportedOnce(t *testing.T) {
 	t.Parallel()
 	script := t.TempDir() + "/job"
-	for text, code := range map[string]int{"echo\n": 126, "#!/gone\n": 127} {
+	for text, code := range map[string]int{`no\0program`: 126, "#!/gone\n": 127} {
 		startProgram(t, "sh", "-c", `printf "$1" >"$0" && chmod +x "$0"`, script, text).wait(t).ok(t)
 		for _, flag := range []string{"--path", "--in-place"} {
 			r := treecache(t, "local", "--nodes", "3", "--ranks", "4", flag, filepath.Dir(script), "--", script)

@@ -2,8 +2,11 @@ package launch
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
+	"slices"
+	"strconv"
 
 	"kestrel.example/treecache/internal/launch/hostlist"
 )
@@ -31,6 +34,8 @@ func Find(ctx context.Context, hostFile string, remoteShell []string) (a Allocat
 	switch {
 	case hostFile != "":
 		a.Hosts, err = hostlist.ReadFile(hostFile)
+	case isOneOfManyRanks():
+		err = errors.New("each rank would start a cache of its own; put treecache before the launcher, as in: treecache run -- srun PROGRAM")
 	case slurmJob != "":
 		a.route = slurm{}
 		a.Hosts, err = slurmHosts(ctx, slurmJob)
@@ -40,6 +45,16 @@ func Find(ctx context.Context, hostFile string, remoteShell []string) (a Allocat
 		a.Hosts = []hostlist.Host{{Name: "localhost"}}
 	}
 	return a, err
+}
+
+// isOneOfManyRanks reports whether srun or mpiexec has started this command several
+// times. The shell of `srun --pty` is no rank, though its step may have more tasks.
+func isOneOfManyRanks() bool {
+	sizes := []string{"SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "PALS_LOCAL_SIZE"}
+	return os.Getenv("SLURM_PTY_PORT") == "" && slices.ContainsFunc(sizes, func(name string) bool {
+		ranks, _ := strconv.Atoi(os.Getenv(name)) // unset is none
+		return ranks > 1
+	})
 }
 
 // Remote reports whether ranks may start elsewhere than as descendants of this process.

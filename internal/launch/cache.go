@@ -75,7 +75,10 @@ func (c Cache) Variables() []string {
 }
 
 // Environ returns the environment for a command.
-func (c Cache) Environ() []string { return append(Fill(os.Environ(), c.prefix()), c.Variables()...) }
+func (c Cache) Environ() []string {
+	// HPE's mpiexec would copy the wrapper to every node, though each has its own.
+	return slices.Concat(Fill(os.Environ(), c.prefix()), c.Variables(), []string{"PALS_TRANSFER=false"})
+}
 
 // Fill returns words with prefix in place of each PrefixMark.
 func Fill(words []string, prefix string) []string {

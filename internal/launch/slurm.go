@@ -18,10 +18,11 @@ import (
 type slurm struct{}
 
 // stepOptions make a step that takes nothing from the user's steps, survives the
-// loss of a host, and looks nothing up on shared storage.
+// loss of a host, and looks nothing up on shared storage. A Slingshot node may have
+// only three virtual networks (VNIs), and TCP needs none.
 var stepOptions = []string{
 	"--job-name=treecache", "--ntasks-per-node=1", "--quiet",
-	"--overlap", "--mem=0", "--gres=none", "--cpu-bind=none", "--mpi=none",
+	"--overlap", "--mem=0", "--gres=none", "--cpu-bind=none", "--mpi=none", "--network=no_vni",
 	"--no-kill", "--kill-on-bad-exit=0", "--wait=0",
 	"--chdir=/", "--export=PATH=/usr/local/bin:/usr/bin:/bin",
 }
@@ -29,12 +30,11 @@ var stepOptions = []string{
 // noBinding is what srun makes of --cpu-bind=none where nothing is ever bound.
 const noBinding = "srun: cluster configuration lacks support for cpu binding"
 
-// rankSettings start the names of variables that srun reads, and that are meant
-// for the user's ranks.
-var rankSettings = strings.Fields(`SLURM_NTASKS SLURM_NPROCS SLURM_NNODES SLURM_JOB_NUM_NODES SLURM_CPUS_PER
-	SRUN_CPUS_PER SLURM_CPU_BIND SLURM_TRES_ SLURM_GPU SLURM_MEM_ SLURM_HINT SLURM_THREADS_PER SLURM_EXACT
-	SLURM_EXCLUSIVE SLURM_DIST SLURM_HOSTFILE SLURM_LABELIO SLURM_STD SLURM_UNBUFFEREDIO SLURM_BCAST
-	SLURM_SEND_LIBS SLURM_TASK_PROLOG SLURM_TASK_EPILOG SLURM_TIMELIMIT SLURM_SIGNAL SLURM_CONTAINER SRUN_CONTAINER`)
+// jobSettings start the names of the variables by which Slurm's commands find the
+// job and its controller. Their many others set options that the user meant for
+// ranks, such as where output goes.
+var jobSettings = strings.Fields(`SLURM_JOB_ID SLURM_JOBID SLURM_CONF SLURM_CLUSTER_NAME SLURM_CLUSTERS
+	SLURM_WORKING_CLUSTER SLURM_NODE_ALIASES SLURM_JWT SLURM_SACK`)
 
 // rollCall is the shell command by which a host answers.
 var rollCall = `host=$SLURMD_NODENAME dir=$1; ` + makeDirectory + `echo "` + message{called, "$host", ""}.String() + `"`
@@ -43,7 +43,7 @@ var rollCall = `host=$SLURMD_NODENAME dir=$1; ` + makeDirectory + `echo "` + mes
 // that the job has lost, and a step that asks for one of those is refused.
 func slurmHosts(ctx context.Context, id string) ([]hostlist.Host, error) {
 	squeue := exec.CommandContext(ctx, "squeue", "--noheader", "--jobs="+id, "--format=%i %A %N")
-	squeue.Env = environWithout([]string{"SQUEUE_"})
+	squeue.Env = slurmEnviron()
 	out, err := squeue.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		err = errors.New(strings.TrimSpace(string(exit.Stderr)))
@@ -122,13 +122,14 @@ func (slurm) command(ctx context.Context, host string, argv []string) *exec.Cmd 
 func srun(ctx context.Context, nodelist string, count int, arguments []string) *exec.Cmd {
 	size := []string{"--nodelist=" + nodelist, fmt.Sprint("--nodes=", count), fmt.Sprint("--ntasks=", count)}
 	c := background(ctx, slices.Concat([]string{"srun"}, stepOptions, size, arguments))
-	c.Env = environWithout(rankSettings)
+	c.Env = slurmEnviron()
 	return c
 }
 
-// environWithout returns the environment, less the variables that start with any of prefixes.
-func environWithout(prefixes []string) []string {
+// slurmEnviron returns the environment with none of Slurm's variables but jobSettings.
+func slurmEnviron() []string {
 	return slices.DeleteFunc(os.Environ(), func(setting string) bool {
-		return slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(setting, p) })
+		begins := func(prefix string) bool { return strings.HasPrefix(setting, prefix) }
+		return slices.ContainsFunc([]string{"SLURM_", "SRUN_", "SQUEUE_"}, begins) && !slices.ContainsFunc(jobSettings, begins)
 	})
 }

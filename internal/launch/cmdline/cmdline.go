@@ -5,8 +5,6 @@ package cmdline
 import (
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,7 +14,7 @@ import (
 var ErrNoLauncher = errors.New("the command is not srun, mpiexec or mpirun")
 
 // Wrap returns command with wrapper put before each program that it launches.
-// It never guesses: an option whose number of values it does not know is an error.
+// It never guesses: an unknown option before a word that may be the program is an error.
 func Wrap(command, wrapper []string) ([]string, error) {
 	name, _, _ := strings.Cut(filepath.Base(command[0]), ".") // as in mpiexec.hydra
 	values, ok := launchers[name]
@@ -34,7 +32,7 @@ func Wrap(command, wrapper []string) ([]string, error) {
 		if colon := slices.Index(rest[at:], ":"); colon > 0 {
 			end = at + colon + 1
 		}
-		wrapped = slices.Concat(wrapped, rest[:at], wrapper, []string{locate(rest[at])}, rest[at+1:end])
+		wrapped = slices.Concat(wrapped, rest[:at], wrapper, rest[at:end])
 		if rest = rest[end:]; len(rest) == 0 {
 			return wrapped, nil
 		}
@@ -57,16 +55,4 @@ func program(words []string, values grammar) (int, error) {
 		i += n
 	}
 	return 0, errors.New("no program follows the options")
-}
-
-// locate keeps the launchers' rule that a program which is not on PATH may be
-// in the working directory.
-func locate(program string) string {
-	if _, err := exec.LookPath(program); err == nil || strings.Contains(program, "/") {
-		return program
-	}
-	if _, err := os.Stat(program); err == nil {
-		return "./" + program
-	}
-	return program
 }

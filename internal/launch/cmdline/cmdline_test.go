@@ -1,7 +1,6 @@
 package cmdline
 
 import (
-	"os"
 	"strings"
 	"testing"
 
@@ -24,6 +23,9 @@ func TestTheWrapperGoesBeforeEachProgram(t *testing.T) {
 		"mpiexec -n 4 --mca btl self,tcp -x A=b --map-by=node --oversubscribe WRAP python x",
 		"mpirun.openmpi -np 1 WRAP a : -np 2 WRAP b",
 		"mpiexec -ppn 12 --cpu-bind depth -genv A b=c --env D=e WRAP a",
+		"mpiexec -n 8 -d 8 --pmi=pmix WRAP a",
+		"mpiexec --pmi pmix -d WRAP a",
+		"srun --tasks-per-node 4 --new-flag --new-count 3 WRAP a",
 	} {
 		got, err := wrap(strings.ReplaceAll(want, "WRAP", ""))
 		require.NoError(t, err)
@@ -39,19 +41,11 @@ func TestNothingIsGuessed(t *testing.T) {
 		"srun --container-image=torch a": "--container-image",
 		"srun --multi-prog file":         "--multi-prog",
 		"srun -n 4":                      "no program",
-		"mpiexec -d 8 a":                 `"-d"`,
+		"mpiexec --new-option a b":       `"--new-option"`,
+		"mpiexec --app=file":             "--app",
 		"./job.sh":                       "not srun",
 	} {
 		_, err := wrap(line)
 		assert.ErrorContains(t, err, want, line)
 	}
-}
-
-func TestAProgramInTheWorkingDirectoryIsStillFound(t *testing.T) {
-	t.Chdir(t.TempDir())
-	require.NoError(t, os.WriteFile("a.out", nil, 0o700))
-	require.NoError(t, os.WriteFile("sh", nil, 0o700))
-	got, err := wrap("srun a.out : sh")
-	require.NoError(t, err)
-	assert.Equal(t, "srun WRAP ./a.out : WRAP sh", got)
 }

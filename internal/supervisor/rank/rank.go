@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,9 +51,7 @@ func (e *StartError) Code() int {
 // Failed returns the StartError of a command that the kernel refused with err. The
 // kernel blames a script for what is wrong with its first line, so it looks there.
 func Failed(command string, err error) *StartError {
-	if errors.Is(err, syscall.ENOEXEC) {
-		err = fmt.Errorf("%w; a script must start with a line such as #!/bin/sh", err)
-	} else if interpreter := interpreterOf(command); interpreter != "" && errors.Is(err, fs.ErrNotExist) {
+	if interpreter := interpreterOf(command); interpreter != "" && errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("its interpreter %q: %w", interpreter, syscall.ENOENT)
 		if strings.HasSuffix(interpreter, "\r") {
 			err = fmt.Errorf("%w; the script has Windows line endings, which dos2unix removes", err)
@@ -61,16 +60,21 @@ func Failed(command string, err error) *StartError {
 	return &StartError{command, err}
 }
 
-// interpreterOf returns the program that a script's #! line names, or "".
-func interpreterOf(command string) string {
-	path, _ := exec.LookPath(command)
+// firstLine returns the start of a file, or "" if it cannot be read.
+func firstLine(path string) string {
 	f, err := os.Open(path)
 	if err != nil {
 		return ""
 	}
 	defer f.Close()
 	line, _ := bufio.NewReader(f).ReadSlice('\n')
-	rest, isScript := strings.CutPrefix(string(line), "#!")
+	return string(line)
+}
+
+// interpreterOf returns the program that a script's #! line names, or "".
+func interpreterOf(command string) string {
+	path, _ := exec.LookPath(command)
+	rest, isScript := strings.CutPrefix(firstLine(path), "#!")
 	if words := strings.FieldsFunc(rest, func(r rune) bool { return strings.ContainsRune(" \t\n", r) }); isScript && len(words) > 0 {
 		return words[0]
 	}
@@ -97,11 +101,14 @@ func RespectNohup() {
 	}
 }
 
-// Become replaces this program with a command, and returns only if that fails.
+// Become replaces this program with a command, and returns only if that fails. Like
+// srun and mpiexec, it looks in the working directory for a program that is not on PATH.
 func Become(args, environ []string) error {
 	path, err := Find(args[0])
 	if err != nil {
-		return err
+		if path, _ = Find("./" + args[0]); path == "" || filepath.IsAbs(args[0]) {
+			return err
+		}
 	}
 	return Exec(path, args, environ)
 }
@@ -114,5 +121,10 @@ func Exec(path string, args, environ []string) error {
 	for _, s := range ignored {
 		signal.Ignore(s)
 	}
-	return Failed(args[0], syscall.Exec(path, args, environ))
+	err := syscall.Exec(path, args, environ)
+	if errors.Is(err, syscall.ENOEXEC) && !strings.ContainsRune(firstLine(path), 0) {
+		// Text with no #! line is a shell script, as it is to execvp.
+		err = syscall.Exec("/bin/sh", slices.Concat([]string{"sh", "--", path}, args[1:]), environ)
+	}
+	return Failed(args[0], err)
 }

@@ -12,7 +12,7 @@ import (
 func TestScriptThatCannotStartIsExplained(t *testing.T) {
 	script := t.TempDir() + "/job"
 	for text, want := range map[string]string{
-		"echo\n":                   "must start with a line such as #!/bin/sh",
+		"no\x00program":            "exec format error",
 		"#!/bin/sh\r\necho\r\n":    "Windows line endings",
 		"#! /old/env/python -u\n1": `its interpreter "/old/env/python": no such file`,
 	} {
