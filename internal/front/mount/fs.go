@@ -28,8 +28,7 @@ const blockSize = 4096
 const loopDepth = 128
 
 // A fileSystem answers the kernel's requests. The kernel itself refuses writes,
-// checks permissions and keeps locks. Interrupts are ignored, since programs do
-// not expect EINTR from a file, and every request has a deadline.
+// checks permissions and keeps locks.
 type fileSystem struct {
 	fuse.RawFileSystem // answers ENOSYS, after which the kernel mostly stops asking
 	Options
@@ -76,7 +75,13 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	case errno(err) == syscall.ENOENT:
 		fs.Counters.misses.Add(1) // node ID 0 is a miss that the kernel keeps
 	default:
-		return fs.fail(in, q, path.Join(dir.path(), name), err)
+		status := fs.fail(in, q, path.Join(dir.path(), name), err)
+		if child = placeholderFor(dir, name, in.Pid, err); child == nil {
+			return status
+		}
+		// The kernel asks again at the name's next use, when the failure may be over.
+		*out = fuse.EntryOut{NodeId: fs.inodes.hold(dir, name, child), Attr: fs.attr(child.Entry())}
+		fs.walks.took(step{found: out.NodeId, walk: walk, ended: time.Now()})
 	}
 	return fuse.OK
 }
@@ -135,6 +140,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 			if fs.reading.Load() >= loopDepth {
 				q.off, q.end = 0, math.MaxUint64
 			}
+			defer stopIfRunning(in) // once the log has the reason
 			return nil, fs.fail(&in.InHeader, q, n.path(), err)
 		}
 	}

@@ -179,3 +179,5 @@ func TestLinksIntoSharedStorageStayInside(t *testing.T) {
 		assert.EqualValues(t, len(want), out.Size)
 	}
 }
+
+func (*stub) List(context.Context) (item.Listing, error) { return nil, nil }

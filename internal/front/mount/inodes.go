@@ -83,7 +83,7 @@ func (t *inodes) hold(parent *inode, name string, child view.Node) uint64 {
 		switch {
 		case id <= fuse.FUSE_ROOT_ID || id == ^uint64(0): // reserved
 		case known == nil:
-			if len(t.byID) >= maxKept && !entry.IsDir() && entry.Size <= item.ChunkSize {
+			if _, madeUp := child.(*placeholder); len(t.byID) >= maxKept && !entry.IsDir() && entry.Size <= item.ChunkSize && !madeUp {
 				child = nil
 			}
 			t.byID[id] = &inode{node: child, version: version, parent: parent, name: name, lookups: 1}

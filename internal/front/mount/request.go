@@ -21,7 +21,7 @@ const (
 	longRead = 64 << 10
 
 	// Opcodes, from linux/fuse.h.
-	opLookup, opRead, opReadDir = 1, 15, 28
+	opLookup, opRead, opReadDir, opInterrupt = 1, 15, 28, 36
 )
 
 // A request is one message from the kernel.
@@ -77,13 +77,18 @@ func (r *lookupReply) bytes() []byte {
 func (s *server) answerLookup(r request) {
 	var out lookupReply
 	name, _, _ := bytes.Cut(r[unsafe.Sizeof(fuse.InHeader{}):], []byte{0})
-	status := s.fs.Lookup(nil, r.header(), string(name), &out.entry)
-	length := unsafe.Sizeof(out)
-	if !status.Ok() {
-		length = unsafe.Sizeof(out.OutHeader)
+	if status := s.fs.Lookup(nil, r.header(), string(name), &out.entry); !status.Ok() {
+		s.refuse(r, unix.Errno(status))
+		return
 	}
-	out.OutHeader = fuse.OutHeader{Length: uint32(length), Status: -int32(status), Unique: r.header().Unique}
-	s.reply(out.bytes()[:length])
+	out.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(out)), Unique: r.header().Unique}
+	s.reply(out.bytes())
+}
+
+// refuse answers r with an error.
+func (s *server) refuse(r request, errno unix.Errno) {
+	out := fuse.OutHeader{Length: uint32(unsafe.Sizeof(fuse.OutHeader{})), Status: -int32(errno), Unique: r.header().Unique}
+	s.reply(unsafe.Slice((*byte)(unsafe.Pointer(&out)), out.Length))
 }
 
 func (s *server) reply(message []byte) {

@@ -95,6 +95,12 @@ func (s *server) read() {
 		}
 		r := request(slices.Clone(s.inbox[:n]))
 		h := r.header()
+		if h.Opcode == opInterrupt {
+			// Programs do not expect EINTR from a file, and every request has a
+			// deadline. After this answer the kernel sends no more interrupts.
+			s.refuse(r, unix.ENOSYS)
+			continue
+		}
 		if h.Opcode == opRead && s.fs.Guessing(h.Pid) {
 			s.delegate(func() { s.answer(r) })
 			continue
