@@ -191,7 +191,7 @@ func TestReportSaysWhatWasReadAndWhatFailed(t *testing.T) {
 	script = `d=` + dir + "; " + strings.ReplaceAll(script, "DIR", "$d")
 	r := runLocal(t, 2, script, "--report", out+"/report", "--record", out+"/order")
 	assert.Equal(t, "aa", r.ok(t))
-	assert.Contains(t, r.stderr, "treecache: 2 nodes, start ")
+	assert.Contains(t, r.stderr, "2 nodes, start ")
 
 	var report status.Report
 	text, err := os.ReadFile(out + "/report")

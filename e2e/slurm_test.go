@@ -16,7 +16,7 @@ treecache run --in-place /shared/storage/env -- srun /shared/storage/env/show
 treecache run -q -- srun -N1 -n1 sh -c 'exit 7'; echo status $?
 END`)
 	assert.Equal(t, append(slices.Sorted(slices.Values(slices.Repeat(everyNode, 2))), "status 7"), c.lines())
-	assert.Contains(t, c.stderr, "treecache: 4 nodes, start")
+	assert.Contains(t, c.stderr, "4 nodes, start")
 	assert.Equal(t, map[string]int{"env/data": 1, "env/show": 1}, c.counts(t).Files)
 }
 
@@ -28,7 +28,7 @@ as-user salloc -Q -N4 treecache run --interface ib0 -- true || echo refused`)
 	assert.Equal(t, append(slices.Clone(everyNode), "refused"), c.lines())
 	assert.Contains(t, c.file(t, "status-n1"), `"host":"10.2.0.4"`)
 	assert.NotEmpty(t, c.file(t, "order"))
-	assert.Contains(t, c.stderr, "treecache: 4 nodes, start")
+	assert.Contains(t, c.stderr, "4 nodes, start")
 	assert.Contains(t, c.stderr, `--interface "ib0" matches none of the working interfaces`)
 }
 
@@ -43,7 +43,7 @@ treecache stop
 treecache stop || echo stopped
 END`)
 	assert.Equal(t, slices.Concat([]string{"cached"}, everyNode, []string{"refused", "stopped"}), c.lines())
-	assert.Contains(t, c.stderr, "treecache: 4 nodes, start")
+	assert.Contains(t, c.stderr, "4 nodes, start")
 	assert.Equal(t, 1, c.counts(t).Files["env/data"])
 }
 
@@ -95,7 +95,7 @@ wait $!
 scontrol update nodename=n1 state=resume
 on n1 as-user treecache run -q -- true`)
 	assert.Equal(t, everyNode[1:], c.lines())
-	assert.Contains(t, c.stderr, "treecache: 3 nodes, start")
+	assert.Contains(t, c.stderr, "3 nodes, start")
 }
 
 func TestRanksKeepTheCacheWhileTheyHandleScancel(t *testing.T) {

@@ -11,7 +11,7 @@ func TestAPBSNodeFileIsReachedOverSSH(t *testing.T) {
 on n1 as-user PBS_NODEFILE=nodes treecache run --in-place /shared/storage/env -- \
 	mpiexec --host n1,n2,n3,n4 --bind-to none python3 gather.py`)
 	assert.Equal(t, everyNode, c.lines())
-	assert.Contains(t, c.stderr, "treecache: 4 nodes, start")
+	assert.Contains(t, c.stderr, "4 nodes, start")
 	assert.Equal(t, 1, c.counts(t).Files["env/data"])
 }
 

@@ -78,7 +78,7 @@ func (f *endFlags) finish(ctx context.Context, running runningJob, phases []stat
 		return "", recordErr
 	}
 	j, err := running.Status(ctx)
-	text, reportErr := f.tell(status.Report{Phases: phases, Summary: status.Summarize(j)}, err)
+	text, reportErr := f.tell(status.NewReport(j, phases), err)
 	return text, errors.Join(recordErr, reportErr)
 }
 

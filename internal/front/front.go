@@ -13,12 +13,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel.example/treecache/internal/front/bypass"
 	"kestrel.example/treecache/internal/front/client"
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/front/warm"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/root/storage"
 	"kestrel.example/treecache/internal/snapshot"
+	"kestrel.example/treecache/internal/status"
 )
 
 // Run mounts the job's snapshot on the node's prefix, calls ready when ranks may
@@ -28,7 +31,11 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	// The heap is mostly inodes, which stay, so room for as much garbage would be wasted.
 	debug.SetGCPercent(50)
 	var counters mount.Counters
-	items, err := client.New(local, cache, counters.Report)
+	around := bypass.Sampler{Prefix: local.Dir.Mount(), Storage: storage.SharedDevices}
+	items, err := client.New(local, cache, func(s *status.Front) {
+		counters.Report(s)
+		s.Bypassed = around.Trees()
+	})
 	if err != nil {
 		return err
 	}
@@ -58,6 +65,9 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 		}
 	}
 	ready()
+	if local.Node == 0 { // one node shows the habit, and the others are spared the jitter
+		go around.Run(ctx)
+	}
 	if len(savedDirs) > 0 {
 		debug.FreeOSMemory() // reading manifests and laying out images leaves much garbage
 	}

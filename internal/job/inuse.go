@@ -1,27 +1,31 @@
 package job
 
 import (
-	"fmt"
 	"os"
-	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 )
 
 // InUse reports whether another of the user's processes began with its prefix at or
 // below dir. It would take a vanished prefix for missing files.
-func InUse(dir string) bool {
-	files, _ := filepath.Glob("/proc/[0-9]*/environ") // the pattern is sound
-	own := fmt.Sprintf("/proc/%d/environ", os.Getpid())
-	for _, file := range files {
-		if file == own {
+func InUse(dir string) bool { return len(Users(dir)) > 0 }
+
+// Users returns those processes, in rising order of ID.
+func Users(dir string) (pids []int) {
+	entries, _ := os.ReadDir("/proc") // without it nothing runs
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil || pid == os.Getpid() {
 			continue
 		}
-		environ, _ := os.ReadFile(file) // it may have ended, or be another user's
+		environ, _ := os.ReadFile("/proc/" + entry.Name() + "/environ") // it may have ended, or be another user's
 		for setting := range strings.SplitSeq(string(environ), "\x00") {
 			if prefix, ok := strings.CutPrefix(setting, PrefixVariable+"="); ok && Within(prefix, dir) {
-				return true
+				pids = append(pids, pid)
 			}
 		}
 	}
-	return false
+	slices.Sort(pids)
+	return pids
 }

@@ -57,6 +57,18 @@ type Front struct {
 	Errors     int64 `json:"errors"`
 	// Failures holds the first few errors.
 	Failures []Failure `json:"failures,omitempty"`
+	// Uncompiled counts the misses of Python's compiled modules.
+	Uncompiled int64 `json:"pyc_misses"`
+	// Bypassed holds what ranks were seen to read around the cache. Only node 0 looks.
+	Bypassed []Tree `json:"bypassed,omitempty"`
+}
+
+// A Tree is a directory on storage, with the size of the files that were read below it.
+type Tree struct {
+	Dir   string `json:"dir"`
+	Bytes int64  `json:"bytes"`
+	// HasCode says that a program or library was run from it.
+	HasCode bool `json:"has_code"`
 }
 
 // A Failure is an error that a rank was given, other than a plain miss.

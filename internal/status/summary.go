@@ -100,6 +100,8 @@ func (f *Front) add(g Front) {
 	f.WaitSeconds += g.WaitSeconds
 	f.Reconnects += g.Reconnects
 	f.Errors += g.Errors
+	f.Uncompiled += g.Uncompiled
+	f.Bypassed = append(f.Bypassed, g.Bypassed...)
 }
 
 func (c *Cache) add(d Cache) {

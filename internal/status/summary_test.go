@@ -25,7 +25,7 @@ func troubledJob(nodes int) (j Job) {
 
 func TestStatusSaysWhatIsWrongAndWhere(t *testing.T) {
 	assert.Equal(t, `2 of 3 nodes up, the root is node 2 (n2)
-  ranks    20 lookups (8 missing), 0 B read, 75.0% hit rate
+  ranks    20 lookups (8 missing), 0 B read
   storage  1,234 calls, 5.0 MiB read, 3 of 10 prefetched items unused
   caches   0 B of 2.0 MiB used, 0 B sent between nodes
   slowest  node 2 (n2) waited 2.0 s

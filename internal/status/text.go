@@ -68,11 +68,7 @@ func (s Summary) Overflow() string {
 
 func (s Summary) load(out *sheet) {
 	r, st := s.Ranks, s.Storage
-	hitRate := ""
-	if needed := r.Hits + r.Waits; needed > 0 {
-		hitRate = fmt.Sprintf("%.1f%% hit rate", 100*float64(r.Hits)/float64(needed))
-	}
-	out.row("ranks", fmt.Sprintf("%s (%s missing)", count(r.Lookups, "lookup"), humanize.Comma(r.Misses)), size(r.ReadBytes)+" read", hitRate)
+	out.row("ranks", fmt.Sprintf("%s (%s missing)", count(r.Lookups, "lookup"), humanize.Comma(r.Misses)), size(r.ReadBytes)+" read")
 	out.row("storage", count(st.Calls, "call"), size(st.Bytes)+" read",
 		unlessZero(st.Refetches, count(st.Refetches, "item")+" fetched again"),
 		unlessZero(st.Queued, count(st.Queued, "item")+" queued"),

@@ -3,6 +3,7 @@ package mount
 import (
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -14,7 +15,7 @@ const maxFailures = 10
 
 // Counters counts what ranks asked of a mount. The zero value is ready.
 type Counters struct {
-	lookups, misses, listings, reads, readBytes atomic.Int64
+	lookups, misses, uncompiled, listings, reads, readBytes atomic.Int64
 
 	mu       sync.Mutex // guards the fields below
 	errors   int64
@@ -25,9 +26,17 @@ type Counters struct {
 func (c *Counters) Report(s *status.Front) {
 	s.Lookups, s.Misses, s.Listings = c.lookups.Load(), c.misses.Load(), c.listings.Load()
 	s.Reads, s.ReadBytes = c.reads.Load(), c.readBytes.Load()
+	s.Uncompiled = c.uncompiled.Load()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.Errors, s.Failures = c.errors, slices.Clone(c.failures)
+}
+
+func (c *Counters) miss(name string) {
+	c.misses.Add(1)
+	if name == "__pycache__" || strings.HasSuffix(name, ".pyc") && strings.Contains(name, ".cpython-") {
+		c.uncompiled.Add(1)
+	}
 }
 
 func (c *Counters) fail(path string, err error) {

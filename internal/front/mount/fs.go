@@ -73,7 +73,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 			fs.walks.took(step{follower: in.Pid, walk: walk, ended: time.Now()})
 		}
 	case errno(err) == syscall.ENOENT:
-		fs.Counters.misses.Add(1) // node ID 0 is a miss that the kernel keeps
+		fs.Counters.miss(name) // node ID 0 is a miss that the kernel keeps
 	default:
 		status := fs.fail(in, q, path.Join(dir.path(), name), err)
 		if child = placeholderFor(dir, name, in.Pid, err); child == nil {

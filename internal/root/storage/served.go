@@ -26,3 +26,15 @@ func CheckServed(name string, manyMachines bool) error {
 	}
 	return notServed(name, m)
 }
+
+// SharedDevices returns the mount point of each file system of shared storage.
+func SharedDevices() map[uint64]string {
+	table, _ := readMounts(nil) // then none is known
+	points := map[uint64]string{}
+	for _, m := range table {
+		if m.class == shared && !m.automounter() {
+			points[m.device] = m.point
+		}
+	}
+	return points
+}

@@ -1,0 +1,24 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestTheReportSaysWhetherTheCacheServedTheJob(t *testing.T) {
+	c := inCentre(t, `mkdir -p backing/data/set backing/code; head -c 8M /dev/zero >backing/data/set/big; echo 'x = 1' >backing/code/plain.py
+batch --nodes=1 <<'END'
+#!/bin/sh -e
+seen() { echo "exec 3<$1; $2; sleep 2"; }
+treecache run -- srun true 2>nothing
+treecache run -- srun sh -c "$(seen /shared/storage/data/set/big 'cat {treecache}/shared/storage/env/data')" 2>around
+treecache run -- srun sh -c "$(seen {treecache}/shared/storage/data/set/big 'wc -c <&3; cksum {treecache}/shared/storage/data/set/big')" 2>through
+PYTHONPATH={treecache}/shared/storage/code treecache run -- srun python3 -c 'import plain' 2>uncompiled
+END`)
+	assert.Contains(t, c.file(t, "nothing"), "treecache: the cache did NOT serve this job")
+	assert.Regexp(t, `(?s)served only a SMALL PART.*bypassed .*"/shared/storage/data/set".* 8.0 MiB.*advice .*--in-place`, c.file(t, "around"))
+	assert.Contains(t, c.file(t, "through"), "the cache served this job: ranks got 8.0 MiB")
+	assert.NotContains(t, c.file(t, "through"), "advice")
+	assert.Regexp(t, `(?s)1 lookup of .pyc files found none.*compileall`, c.file(t, "uncompiled"))
+}

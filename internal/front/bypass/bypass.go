@@ -1,0 +1,141 @@
+// Package bypass notices what a node's ranks read straight from shared storage,
+// around the cache. Nothing tells a user about another process's reads, so it
+// samples the files that ranks have open or mapped. It finds large and long reads,
+// and may miss brief ones.
+package bypass
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/status"
+)
+
+const (
+	// The gap between samples is a twentieth of the job's age, within these bounds.
+	shortestGap, longestGap = 50 * time.Millisecond, 5 * time.Second
+	// sampledRanks and rememberedFiles bound the cost of a sample, and its memory.
+	sampledRanks, rememberedFiles = 16, 10_000
+	// leastTree is the size below which a tree is not worth a user's attention.
+	leastTree = 1 << 20
+)
+
+// A Sampler watches the ranks of one node.
+type Sampler struct {
+	// Prefix is the node's, by which its ranks are known.
+	Prefix string
+	// Storage returns the mount point of each device that is shared storage.
+	Storage func() map[uint64]string
+
+	mu    sync.Mutex
+	files map[string]file
+}
+
+// A file is one on storage that a rank was seen to read.
+type file struct {
+	mountPoint string
+	size       int64
+	isCode     bool
+}
+
+// Run samples until ctx ends.
+func (s *Sampler) Run(ctx context.Context) {
+	for began := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(min(max(time.Since(began)/20, shortestGap), longestGap)):
+			s.sample()
+		}
+	}
+}
+
+func (s *Sampler) sample() {
+	storage, ranks := s.Storage(), job.Users(s.Prefix)
+	see := func(path string, device uint64, size int64, isCode bool) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.files == nil {
+			s.files = map[string]file{}
+		}
+		if point, ok := storage[device]; ok && len(s.files) < rememberedFiles {
+			was := s.files[path]
+			s.files[path] = file{point, max(size, was.size), isCode || was.isCode}
+		}
+	}
+	// The newest are the programs themselves, and not the shells that started them.
+	for _, pid := range ranks[max(0, len(ranks)-sampledRanks):] {
+		openFiles(pid, see)
+		mappedFiles(pid, see)
+	}
+}
+
+type observer func(path string, device uint64, size int64, isCode bool)
+
+// openFiles shows the files that a process has open for reading only. The process
+// may end at any moment, so errors mean nothing.
+func openFiles(pid int, see observer) {
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	for _, link := range links {
+		// The link's own mode is that of the descriptor.
+		if info, err := os.Lstat(link); err != nil || info.Mode().Perm()&0o600 != 0o400 {
+			continue
+		}
+		var st unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_SIZE, &st)
+		if path, _ := os.Readlink(link); err == nil && path != "" && st.Mode&unix.S_IFMT == unix.S_IFREG {
+			see(path, unix.Mkdev(st.Dev_major, st.Dev_minor), int64(st.Size), false)
+		}
+	}
+}
+
+// mappedFiles shows the files that a process has mapped and cannot write to.
+func mappedFiles(pid int, see observer) {
+	text, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/maps")
+	for line := range strings.Lines(string(text)) {
+		var (
+			start, end, offset int64
+			rights             string
+			major, minor       uint32
+		)
+		slash := strings.IndexByte(line, '/')
+		if slash < 0 {
+			continue
+		}
+		if _, err := fmt.Sscanf(line, "%x-%x %s %x %x:%x", &start, &end, &rights, &offset, &major, &minor); err == nil && rights[1] != 'w' {
+			see(strings.TrimSuffix(line[slash:], "\n"), unix.Mkdev(major, minor), offset+end-start, rights[2] == 'x')
+		}
+	}
+}
+
+// Trees sums up what has been seen, the largest first. Files belong to one tree if
+// they share a directory two levels below their mount point, as in /home/ann/data.
+func (s *Sampler) Trees() []status.Tree {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	trees := map[string]status.Tree{}
+	for path, f := range s.files {
+		dir := filepath.Dir(path)
+		levels := strings.SplitN(strings.TrimPrefix(dir, f.mountPoint), "/", 4)
+		group := filepath.Join(f.mountPoint, filepath.Join(levels[:min(3, len(levels))]...))
+		t := trees[group]
+		for t.Dir = cmp.Or(t.Dir, dir); !job.Within(dir, t.Dir); {
+			t.Dir = filepath.Dir(t.Dir)
+		}
+		trees[group] = status.Tree{Dir: t.Dir, Bytes: t.Bytes + f.size, HasCode: t.HasCode || f.isCode}
+	}
+	largest := slices.SortedFunc(maps.Values(trees), func(a, b status.Tree) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	return slices.DeleteFunc(largest[:min(len(largest), 5)], func(t status.Tree) bool { return t.Bytes < leastTree })
+}
