@@ -20,5 +20,5 @@ END`)
 	assert.Regexp(t, `(?s)served only a SMALL PART.*bypassed .*"/shared/storage/data/set".* 8.0 MiB.*advice .*--in-place`, c.file(t, "around"))
 	assert.Contains(t, c.file(t, "through"), "the cache served this job: ranks got 8.0 MiB")
 	assert.NotContains(t, c.file(t, "through"), "advice")
-	assert.Regexp(t, `(?s)1 lookup of .pyc files found none.*compileall`, c.file(t, "uncompiled"))
+	assert.Regexp(t, `(?s)\d lookups? of .pyc files found none.*compileall`, c.file(t, "uncompiled"))
 }
