@@ -33,7 +33,7 @@ func TestRanksQueuedForAStalledPageAllGetTheirErrorInTime(t *testing.T) {
 	gate := filepath.Join(t.TempDir(), "gate")
 	require.NoError(t, syscall.Mkfifo(gate, 0o600))
 	var ranks []*process
-	for i := range 400 { // two for each page, and more pages than a loop device asks for at once
+	for i := range 400 { // two for each page
 		ranks = append(ranks, startProgram(t, "env", "LC_ALL=C", "dd", "if="+prefix+shared+"/sw/middle", "of="+gate, "bs=4096", fmt.Sprint("skip=", 600+i/2*4), "count=1"))
 	}
 	start := time.Now()

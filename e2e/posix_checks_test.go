@@ -81,7 +81,6 @@ func attributes(t *testing.T, p string) string {
 }
 
 // bookkeeping is what differs between file systems that hold the same tree.
-// Live storage shows its own, and a saved snapshot does not.
 func bookkeeping(t *testing.T, p string) string {
 	st := lstat(t, p)
 	seen := fmt.Sprintf("size %d blocks %d ctime %v", st.Size, st.Blocks, st.Ctim)

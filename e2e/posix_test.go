@@ -23,28 +23,12 @@ func TestFilesBehaveAsOnPlainDisk(t *testing.T) {
 		// With no path named, this job would list ahead in its siblings, and add to other tests' counts.
 		prefix := startCluster(t, 2, "--path", disk).prefix(1)
 		compareWithDisk(t, prefix, disk)
-		t.Run("bookkeeping", func(t *testing.T) {
-			assert.Equal(t, eachPath(bookkeeping)(t, disk), eachPath(bookkeeping)(t, prefix+disk))
-		})
 	})
 	t.Run("saved", func(t *testing.T) {
 		treecache(t, "snapshot", "save", disk, "--out", snapshot).ok(t)
 		prefix := startCluster(t, 2, "--snapshot", snapshot).prefix(1)
-		assert.Equal(t, mayUseImages(t), isImage(t, prefix+disk))
 		compareWithDisk(t, prefix, disk)
 	})
-}
-
-// Root of a user namespace can mount FUSE but not EROFS, like an ordinary user.
-func TestASavedSnapshotFallsBackToFUSE(t *testing.T) {
-	t.Parallel()
-	if !mayUseImages(t) {
-		t.Skip("TestFilesBehaveAsOnPlainDisk falls back here by itself")
-	}
-	out := startProgram(t, "unshare", "--user", "--map-root-user", "--mount",
-		os.Args[0], "-test.v", "-test.run=TestFilesBehaveAsOnPlainDisk/saved").wait(t)
-	require.Zero(t, out.code, out.stdout+out.stderr)
-	assert.Contains(t, out.stdout, "--- PASS: TestFilesBehaveAsOnPlainDisk/saved/attributes ")
 }
 
 // compareWithDisk runs every check on the odd tree at disk, as seen through prefix.
@@ -55,6 +39,14 @@ func compareWithDisk(t *testing.T, prefix, disk string) {
 		t.Run(name+" on disk", func(t *testing.T) { want = posixChecks[name](t, disk) })
 		t.Run(name, func(t *testing.T) { assert.Equal(t, want, posixChecks[name](t, top)) })
 	}
+	t.Run("bookkeeping", func(t *testing.T) {
+		assert.Equal(t, eachPath(bookkeeping)(t, disk), eachPath(bookkeeping)(t, top))
+	})
+	t.Run("listxattr", func(t *testing.T) {
+		size, err := unix.Listxattr(top+"/plain", nil)
+		assert.NoError(t, err)
+		assert.Zero(t, size)
+	})
 	t.Run("writes are refused", func(t *testing.T) {
 		for name, err := range tryWrites(top) {
 			assert.ErrorIs(t, err, unix.EROFS, name)
@@ -70,6 +62,7 @@ func compareWithDisk(t *testing.T, prefix, disk string) {
 		var st unix.Statfs_t
 		require.NoError(t, unix.Statfs(top, &st))
 		assert.EqualValues(t, unix.NAME_MAX, st.Namelen)
+		assert.NotZero(t, st.Blocks)
 		assert.NotZero(t, st.Flags&unix.ST_RDONLY)
 	})
 }

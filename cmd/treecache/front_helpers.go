@@ -5,18 +5,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/front/warm"
 )
 
-// A front starts these for the work that touches its own mount.
+// A front starts this for the work that touches its own mount.
 func init() {
 	rootCommand.AddCommand(&cobra.Command{
-		Use:    mount.AttachCommand + " DIR",
-		Hidden: true,
-		Args:   cobra.ExactArgs(1),
-		RunE:   func(_ *cobra.Command, args []string) error { return mount.Attach(args[0]) },
-	}, &cobra.Command{
 		Use:    warm.Command + " PREFIX [MODULE]...",
 		Hidden: true,
 		Args:   cobra.MinimumNArgs(1),

@@ -5,7 +5,6 @@ package front
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -54,22 +53,17 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err != nil {
 		return err
 	}
-	options := mount.Options{Dir: local.Dir.Mount(), InPlace: local.Spec.InPlace, Counters: &counters, Guessing: helper.Has}
+	options := mount.Options{Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Counters: &counters, Guessing: helper.Has}
 	gone, err := mount.Serve(root, options)
 	if err != nil {
 		return err
-	}
-	for _, dir := range savedDirs {
-		if err := mount.Cover(ctx, root, dir, options); err != nil {
-			slog.Debug("FUSE answers the lookups in a saved snapshot", "dir", dir, "because", err)
-		}
 	}
 	ready()
 	if local.Node == 0 { // one node shows the habit, and the others are spared the jitter
 		go around.Run(ctx)
 	}
 	if len(savedDirs) > 0 {
-		debug.FreeOSMemory() // reading manifests and laying out images leaves much garbage
+		debug.FreeOSMemory() // reading manifests leaves much garbage
 	}
 	<-gone
 	return fmt.Errorf("the mount on %q was unmounted or aborted", options.Dir)
@@ -100,7 +94,6 @@ func graft(ctx context.Context, live view.Node, local job.Local, helper warm.Ord
 	}
 	// An outer tree goes first, or it would hide the trees inside it.
 	slices.SortStableFunc(snapshots, func(a, b *snapshot.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
-	snapshot.NumberApart(snapshots)
 	root = warm.Watch(ctx, live, "/", warm.Dear, helper)
 	for _, s := range snapshots {
 		tree := warm.Watch(ctx, s.Root(), s.Dir(), stakesIn(s, local), fetchFirst{helper, sync.OnceFunc(func() { go s.FetchAll(ctx) })})

@@ -41,7 +41,13 @@ func (n *node) denied() error {
 	return &item.Refusal{Errno: syscall.EACCES, Reason: fmt.Sprintf("%q was closed to the user who saved the snapshot", n.path())}
 }
 
-func (n *node) Entry() item.Entry { return n.snapshot.shown.entry(n.number, &n.record) }
+func (n *node) Entry() item.Entry {
+	e := n.record.Entry
+	e.ByName = e.IsDir() && n.record.Denied != 0
+	// Storage may have given the same inode number to another file since.
+	e.Volume ^= uint64(n.snapshot.header.Instant.UnixNano())
+	return e
+}
 
 func (n *node) Lookup(ctx context.Context, name string) (view.Node, error) {
 	s := n.snapshot
@@ -80,7 +86,12 @@ func (n *node) List(context.Context) (item.Listing, error) {
 		first, end := n.snapshot.manifest.Children(n.number)
 		n.listing = make(item.Listing, end-first)
 		for i := range n.listing {
-			n.listing[i] = n.snapshot.shown.name(first + i)
+			child := n.snapshot.node(first+i, n)
+			e := child.Entry()
+			if child.record.Denied&format.DenyStat == 0 {
+				e.Ino = view.InodeIn(n.Entry(), e)
+			}
+			n.listing[i] = item.Name{Name: child.record.Name, Ino: e.Ino, Type: uint8(e.Mode >> 12)}
 		}
 	})
 	return n.listing, nil

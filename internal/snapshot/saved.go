@@ -32,7 +32,6 @@ type Snapshot struct {
 	source   source
 	header   format.Header
 	manifest *format.Manifest
-	shown    attributes
 	// live is the job's view of storage, or nil outside a job.
 	live view.Node
 }
@@ -80,7 +79,6 @@ func load(ctx context.Context, file string, src source, size int64) (*Snapshot, 
 	if s.manifest, err = format.ParseManifest(raw, s.header.FrameBytes); err != nil {
 		return nil, named(file, err)
 	}
-	s.shown = newAttributes(s.manifest)
 	return s, nil
 }
 
@@ -121,13 +119,12 @@ func (s *Snapshot) table(ctx context.Context, b format.Block, offset int64) ([]b
 // Dir returns the absolute path of the directory that was saved.
 func (s *Snapshot) Dir() string { return s.header.Dir }
 
-// Root returns the saved directory as ranks see it. The attributes that were
-// saved are in the manifest.
+// Root returns the saved directory as ranks see it.
 func (s *Snapshot) Root() view.Node { return s.node(0, nil) }
 
 // failure turns an error in reading frame f into one that a rank may see. What
-// storage says of the snapshot's file is not true of the files inside it, and an
-// image can give no errno but EIO, so that is the only refusal that comes out.
+// storage says of the snapshot's file is not true of the files inside it, so
+// EIO is the only refusal that comes out.
 func (s *Snapshot) failure(f format.Frame, err error) error {
 	err = named(s.file, fmt.Errorf("the frame at byte %d: %w", f.Offset, err))
 	if item.IsRefusal(err) {

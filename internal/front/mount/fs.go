@@ -3,9 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
-	"math"
 	"path"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,10 +21,6 @@ const forever = 1 << 32
 // blockSize is st_blksize, from which stdio and Python size their reads.
 const blockSize = 4096
 
-// loopDepth is how many reads a loop device sends at once. Any more wait in the
-// kernel, so when one of so many fails, those that come next have had their wait.
-const loopDepth = 128
-
 // A fileSystem answers the kernel's requests. The kernel itself refuses writes,
 // checks permissions and keeps locks.
 type fileSystem struct {
@@ -35,13 +29,12 @@ type fileSystem struct {
 	inodes    *inodes
 	deadlines deadlines
 	walks     walks
-	reading   atomic.Int64 // requests
 }
 
-func newFileSystem(root view.Node, top string, o Options, beforeWait func()) *fileSystem {
+func newFileSystem(root view.Node, o Options, beforeWait func()) *fileSystem {
 	return &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o,
-		inodes: newInodes(root, top), deadlines: deadlines{beforeWait: beforeWait},
+		inodes: newInodes(root), deadlines: deadlines{beforeWait: beforeWait},
 	}
 }
 
@@ -134,12 +127,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 	}
 	size := uint64(file.Entry().Size)
 	if buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]; len(buf) > 0 {
-		fs.reading.Add(1)
-		defer fs.reading.Add(-1)
 		if err := file.ReadAt(ctx, buf, int64(in.Offset)); err != nil {
-			if fs.reading.Load() >= loopDepth {
-				q.off, q.end = 0, math.MaxUint64
-			}
 			defer stopIfRunning(in) // once the log has the reason
 			return nil, fs.fail(&in.InHeader, q, n.path(), err)
 		}
@@ -162,9 +150,12 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	if dir.parent != nil {
 		up = dir.parent.node.Entry()
 	}
-	names := view.NewDirents(self, up, listing)
-	for i := in.Offset; i < uint64(names.Len()); i++ {
-		n := names.At(int(i))
+	dots := item.Listing{{Name: ".", Ino: self.Ino, Type: syscall.DT_DIR}, {Name: "..", Ino: view.InodeIn(self, up), Type: syscall.DT_DIR}}
+	for i := in.Offset; i < uint64(len(dots)+len(listing)); i++ {
+		n := dots[min(i, 1)]
+		if i >= uint64(len(dots)) {
+			n = listing[i-uint64(len(dots))]
+		}
 		if !out.AddDirEntry(fuse.DirEntry{Name: n.Name, Mode: uint32(n.Type) << 12, Ino: view.Inode(self.Volume, n.Ino)}) {
 			break
 		}
@@ -172,30 +163,19 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	return fuse.OK
 }
 
-func (*fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	*out = fuse.StatfsOut{Bsize: blockSize, Frsize: blockSize, NameLen: unix.NAME_MAX}
+// StatFs shows a full file system. Programs divide by the totals.
+func (fs *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	blocks := uint64(fs.Size / blockSize)
+	*out = fuse.StatfsOut{Blocks: blocks, Files: blocks, Bsize: blockSize, Frsize: blockSize, NameLen: unix.NAME_MAX}
 	return fuse.OK
 }
 
-// Fsync has nothing to write. In a saved snapshot it fails as it does in an image.
-func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId}
-	node, err := n.find(fs.deadlines.next(q))
-	if err != nil {
-		return fs.fail(&in.InHeader, q, n.path(), err)
-	}
-	if node.Entry().Volume == view.SavedVolume {
-		return fuse.EINVAL
-	}
-	return fuse.OK
+func (*fileSystem) ListXAttr(<-chan struct{}, *fuse.InHeader, []byte) (uint32, fuse.Status) {
+	return 0, fuse.OK
 }
 
-func (fs *fileSystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return fs.Fsync(cancel, in)
-}
-
-// Open, OpenDir and Flush answer ENOSYS, which the kernel takes as success now
-// and for all later calls.
+// Open, OpenDir and Flush answer ENOSYS, as Fsync does by default. The kernel
+// takes that as success, now and for all later calls.
 
 func (*fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.ENOSYS }
 

@@ -24,8 +24,7 @@ type inode struct {
 	node view.Node
 	// version is a hash of the node's entry.
 	version uint64
-	// parent and name are where the node was first found. The root has no
-	// parent, and its whole path for a name.
+	// parent and name are where the node was first found. The root has no parent.
 	parent  *inode
 	name    string
 	lookups uint64 // guarded by inodes.mu
@@ -55,8 +54,8 @@ type inodes struct {
 	byID map[uint64]*inode
 }
 
-func newInodes(root view.Node, top string) *inodes {
-	return &inodes{seed: maphash.MakeSeed(), byID: map[uint64]*inode{fuse.FUSE_ROOT_ID: {node: root, name: top}}}
+func newInodes(root view.Node) *inodes {
+	return &inodes{seed: maphash.MakeSeed(), byID: map[uint64]*inode{fuse.FUSE_ROOT_ID: {node: root, name: "/"}}}
 }
 
 func (t *inodes) get(id uint64) *inode {

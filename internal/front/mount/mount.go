@@ -22,6 +22,8 @@ const (
 type Options struct {
 	// Dir is the mount point, as an absolute path.
 	Dir string
+	// Size is the total that statfs gives, in bytes.
+	Size int64
 	// InPlace are paths that ranks see through the cache without the prefix.
 	// Symlinks that lead into them keep their targets.
 	InPlace []string
@@ -56,7 +58,7 @@ func Serve(root view.Node, o Options) (gone <-chan struct{}, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("mount %q: %w", o.Dir, err)
 	}
-	return serve(fd, root, "/", o).gone, nil
+	return serve(fd, root, o).gone, nil
 }
 
 func openDevice() (int, error) {

@@ -41,21 +41,17 @@ type server struct {
 	gone chan struct{}
 }
 
-// serve starts to answer the requests on fd, which it keeps for good, from
-// root, whose path on storage is top.
-func serve(fd int, root view.Node, top string, o Options) *server {
+// serve starts to answer the requests on fd, which it keeps for good, from root.
+func serve(fd int, root view.Node, o Options) *server {
 	s := &server{fd: fd, inbox: make([]byte, maxRead+headroom), poller: newPoller(fd), tasks: make(chan func()), gone: make(chan struct{})}
-	s.fs = newFileSystem(root, top, o, s.relieve)
+	s.fs = newFileSystem(root, o, s.relieve)
 	s.protocol = fuse.NewProtocolServer(s.fs, &fuse.MountOptions{
 		MaxWrite:                 maxRead,
 		MaxBackground:            maxBackground,
-		DisableXAttrs:            true,
 		DisableReadDirPlus:       true,
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,
-		// EROFS reads an image with asynchronous direct I/O, and only from a
-		// file system that cannot stack on others.
-		ExtraCapabilities:    fuse.CAP_ASYNC_DIO,
+		// A file system that can stack on others cannot lie under as many.
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
 	s.delegate(s.read)

@@ -2,24 +2,16 @@ package view
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/zeebo/xxh3"
 
 	"kestrel.example/treecache/internal/item"
 )
 
-// SavedVolume is the one volume of all a job's saved snapshots. Its inode numbers
-// are shown as they are, since an image of a snapshot can show no others.
-const SavedVolume = math.MaxUint64
-
 // Inode returns the inode number that ranks see for a volume's inode. It is the
 // same on every node and unique within a volume. Between volumes, two numbers
 // are equal only if 63 hashed bits happen to cancel their difference.
 func Inode(volume, ino uint64) uint64 {
-	if volume == SavedVolume {
-		return ino
-	}
 	var b [8]byte
 	binary.LittleEndian.PutUint64(b[:], volume)
 	return ino ^ xxh3.Hash(b[:])>>1

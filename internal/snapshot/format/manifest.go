@@ -1,7 +1,6 @@
 package format
 
 import (
-	"iter"
 	"sort"
 
 	"kestrel.example/treecache/internal/item/wire"
@@ -165,17 +164,6 @@ func (m *Manifest) Child(i int, name string) (int, bool) {
 	first, end := m.Children(i)
 	child := first + sort.Search(end-first, func(k int) bool { return string(m.name(first+k)) >= name })
 	return child, child < end && string(m.name(child)) == name
-}
-
-// NameLengths yields the lengths of the names of record i's children.
-func (m *Manifest) NameLengths(i int) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for child, end := m.Children(i); child < end; child++ {
-			if !yield(len(m.name(child))) {
-				return
-			}
-		}
-	}
 }
 
 // FirstName returns the first record of the file that record i names. That is
