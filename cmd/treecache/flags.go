@@ -20,7 +20,10 @@ import (
 )
 
 // jobFlags are the flags of every command that plans a job.
-type jobFlags struct{ job.Options }
+type jobFlags struct {
+	job.Options
+	memory sizeFlag
+}
 
 func (f *jobFlags) register(c *cobra.Command) {
 	flags := c.Flags()
@@ -34,6 +37,8 @@ func (f *jobFlags) register(c *cobra.Command) {
 	flags.IntVar(&f.Stripes, "stripes", job.DefaultStripes, "most trees to spread data over")
 	flags.IntVar(&f.StorageOps, "storage-ops", 0, "most storage operations a second (default no limit)")
 	flags.IntVar(&f.StorageCalls, "storage-calls", job.DefaultStorageCalls, "most fetches from storage at one time")
+	flags.DurationVar(&f.Deadline, "deadline", job.DefaultDeadline, "longest that a rank's call waits before it fails; raise it to wait out a storage failover")
+	flags.Var(&f.memory, "cache-memory", "most of each node's cache that is in memory (default 1/32 of the machine's, from 64MiB to 1GiB)")
 	flags.DurationVar(&f.Skew, "clock-skew", job.DefaultSkew, "most that the clocks of nodes and storage differ")
 }
 
@@ -42,6 +47,7 @@ func (f *jobFlags) register(c *cobra.Command) {
 // the nodes, only the hosts need be known yet.
 func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error) {
 	o := f.Options
+	o.CacheMemory = int(f.memory)
 	o.Command, o.Environ = launch.Fill(command, ""), launch.Fill(os.Environ(), "")
 	o.OpenSnapshot, o.Instant = openSnapshot, storage.Instant
 	spec, err := job.Plan(nodes, o)

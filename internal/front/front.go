@@ -41,7 +41,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err := items.AwaitStart(ctx); err != nil {
 		return err
 	}
-	live, err := view.LiveAhead(ctx, items, aheadBudget(local.CacheSize))
+	live, err := view.LiveAhead(ctx, items, aheadBudget(items.Memory()))
 	if err != nil {
 		return fmt.Errorf("read the root directory: %w", err)
 	}
@@ -53,7 +53,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err != nil {
 		return err
 	}
-	options := mount.Options{Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Counters: &counters, Guessing: helper.Has}
+	options := mount.Options{Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Counters: &counters, Patience: local.Spec.Patience(), Guessing: helper.Has}
 	gone, err := mount.Serve(root, options)
 	if err != nil {
 		return err

@@ -82,6 +82,7 @@ func Read(r io.Reader) (*Spec, error) {
 // Encode returns s as the content of a job file, key included.
 func (s *Spec) Encode() []byte {
 	w := wire.Writer(magic).Bytes(s.Key[:]).Int(s.Instant.UnixNano()).Int(int64(s.Skew)).Text(s.Order)
+	w = w.Int(int64(s.Deadline))
 	for _, n := range s.numbers() {
 		w = w.Int(int64(*n))
 	}
@@ -120,6 +121,7 @@ func Decode(data []byte) (*Spec, error) {
 		r.Fail()
 	}
 	s.Instant, s.Skew, s.Order = time.Unix(0, r.Int()), time.Duration(r.Int()), r.Text()
+	s.Deadline = time.Duration(r.Int())
 	for _, n := range s.numbers() {
 		*n = int(r.Int())
 	}
@@ -142,7 +144,7 @@ func Decode(data []byte) (*Spec, error) {
 
 // numbers and lists fix the order of those fields in a job file.
 func (s *Spec) numbers() []*int {
-	return []*int{&s.FanOut, &s.Stripes, &s.StorageOps, &s.StorageCalls}
+	return []*int{&s.FanOut, &s.Stripes, &s.StorageOps, &s.StorageCalls, &s.CacheMemory}
 }
 
 func (s *Spec) lists() []*[]string {

@@ -2,6 +2,7 @@
 package job
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -50,11 +51,20 @@ type Spec struct {
 	StorageOps int
 	// StorageCalls is the most fetches from storage at one time.
 	StorageCalls int
+
+	// Deadline is the longest that a rank's call may take.
+	Deadline time.Duration
+	// CacheMemory is the most bytes of a node's cache that are in memory, or 0 to suit the machine.
+	CacheMemory int
 }
+
+// Patience returns how long a request may wait for its items, which leaves slack within the Deadline.
+func (s *Spec) Patience() time.Duration { return cmp.Or(s.Deadline, DefaultDeadline) * 5 / 6 }
 
 // Defaults for a Spec's settings.
 const (
 	DefaultSkew         = 50 * time.Millisecond
+	DefaultDeadline     = 30 * time.Second
 	DefaultFanOut       = 8
 	DefaultStripes      = 8
 	DefaultStorageCalls = 32

@@ -1,6 +1,9 @@
 package job
 
-import "path/filepath"
+import (
+	"os"
+	"path/filepath"
+)
 
 // Local is what one node's two processes are told by the supervisor that
 // starts them.
@@ -12,6 +15,8 @@ type Local struct {
 	Dir Dir
 	// CacheSize is the most bytes that the cache may take.
 	CacheSize int64
+	// Disk holds the part of the cache that is not in memory. It may be nil.
+	Disk *os.File
 	// Incarnation is random and not 0. It stays the same while the supervisor
 	// lives, which shows that what was written under it is current.
 	Incarnation uint64
@@ -23,5 +28,5 @@ type Dir string
 // Mount is the node's mount point, which is its ranks' prefix.
 func (d Dir) Mount() string { return filepath.Join(string(d), "mnt") }
 
-// Cache is the file that holds the node's cached items.
+// Cache is the file that holds the cached items that have left memory.
 func (d Dir) Cache() string { return filepath.Join(string(d), "cache") }

@@ -16,6 +16,8 @@ import (
 const (
 	MaxNodes   = 100_000
 	MaxStripes = 64
+	// MinDeadline outlasts the choice of a new root.
+	MinDeadline, MaxDeadline = 5 * time.Second, 24 * time.Hour
 	// MaxSkew keeps the wait for the snapshot's instant well inside a read's deadline.
 	MaxSkew = 10 * time.Second
 )
@@ -29,6 +31,9 @@ type Options struct {
 	FanOut, Stripes          int
 	StorageOps, StorageCalls int
 	Skew                     time.Duration
+
+	Deadline    time.Duration
+	CacheMemory int
 
 	// Command and Environ are what ranks will run with. The paths in them are pinned.
 	Command, Environ []string
@@ -45,6 +50,7 @@ func Plan(nodes []Address, o Options) (*Spec, error) {
 	s := &Spec{
 		Key: NewKey(), Skew: o.Skew, Nodes: nodes, FanOut: o.FanOut, Stripes: o.Stripes,
 		StorageOps: o.StorageOps, StorageCalls: o.StorageCalls,
+		Deadline: o.Deadline, CacheMemory: o.CacheMemory,
 	}
 	if err := s.check(); err != nil {
 		return nil, err
@@ -99,6 +105,8 @@ func (s *Spec) check() error {
 		return fmt.Errorf("--storage-ops must be 0 (no limit) or more, not %d", s.StorageOps)
 	case s.StorageCalls < 1:
 		return fmt.Errorf("--storage-calls must be 1 or more, not %d", s.StorageCalls)
+	case s.Deadline != 0 && (s.Deadline < MinDeadline || s.Deadline > MaxDeadline):
+		return fmt.Errorf("--deadline must be from %v to %v, not %v", MinDeadline, MaxDeadline, s.Deadline)
 	case s.Skew < 0 || s.Skew > MaxSkew:
 		return fmt.Errorf("--clock-skew must be from 0s to %v, not %v", MaxSkew, s.Skew)
 	}

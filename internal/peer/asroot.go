@@ -12,13 +12,6 @@ import (
 // asRoot has this node, as the root, fetch f's item. A call to storage cannot
 // be broken off, so another goroutine may take f over, and then it returns false.
 func (n *node) asRoot(ctx context.Context, f *flight, need protocol.Need) (flying bool) {
-	if a := n.fitness.unwritable.Load(); a != nil { // a fetch would be spent on nothing
-		if a.shared.Load() && !errors.Is(a.cause, errStalled) { // a stall is waited for
-			n.fail(f.id, f.itself, errors.New(a.cause.Error())) // Local no longer
-		}
-		pause(ctx)
-		return true
-	}
 	n.mu.Lock()
 	f.parent = nil // a failure that it reports now must not end this fetch
 	n.mu.Unlock()

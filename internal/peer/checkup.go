@@ -6,9 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/protocol"
-	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/topology"
 )
 
@@ -44,9 +42,6 @@ func (n *node) checkup(ctx context.Context, c protocol.Checkup) error {
 	if c.Padding > 0 {
 		return nil
 	}
-	if err := n.checkCache(); err != nil {
-		return err
-	}
 	if c.Within > 0 {
 		if err := n.sendParcel(ctx, c.Receiver, c.Within); err != nil {
 			return err
@@ -63,15 +58,6 @@ func (n *node) checkup(ctx context.Context, c protocol.Checkup) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-}
-
-// checkCache writes an empty item that nobody will ask for, unless another write is known to fail.
-func (n *node) checkCache() error {
-	if a := n.fitness.unwritable.Load(); a != nil {
-		return a.cause
-	}
-	id := item.Key{Kind: item.KindStart, Path: time.Now().String()}.ID()
-	return n.store.Put(id, n.salt.Seal(nil, id, item.Answer{}), store.Transit)
 }
 
 // sendParcel fails unless a parcel reaches another node within the given time.

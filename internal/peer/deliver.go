@@ -1,9 +1,7 @@
 package peer
 
 import (
-	"errors"
 	"slices"
-	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/protocol"
@@ -32,26 +30,9 @@ func (n *node) deliver(key item.Key, need protocol.Need, askers []asker, have pr
 			a.link.Send(protocol.OpReady, protocol.EncodeID(have.ID))
 			continue
 		}
-		a.send(have.ID, n.loader(have, func(err error) {
-			if errors.Is(err, store.ErrStalled) {
-				a.turnAway(have.ID)
-			} else {
-				n.ask(protocol.Want{Key: key, Need: a.need}, a)
-			}
-		}))
+		a.send(have.ID, n.loader(have, func(error) { n.ask(protocol.Want{Key: key, Need: a.need}, a) }))
 	}
 	n.push(have, askers)
-}
-
-// errStalled is store.ErrStalled as a trouble of this node alone.
-var errStalled = &protocol.Fail{Reason: store.ErrStalled.Error(), Scope: protocol.Local}
-
-// turnAway tells a peer to look elsewhere, since the disk is stalled. The delay
-// paces one that has nobody else to ask.
-func (a asker) turnAway(id item.ID) {
-	fail := *errStalled
-	fail.ID = id
-	time.AfterFunc(checkEvery, func() { a.link.Send(protocol.OpFail, fail.Encode()) })
 }
 
 // announce notes that an item is wanted, and reports whether to push it now. It

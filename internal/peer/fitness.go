@@ -24,24 +24,15 @@ const (
 	checkEvery = 250 * time.Millisecond
 	// checkupLimit is how long a member has to pass.
 	checkupLimit = 500 * time.Millisecond
-	// handOverLimit is how long a root whose disk is stalled has to find an heir.
-	handOverLimit = 2 * time.Second
 )
 
 // fitness is what a node knows of its own trouble.
 type fitness struct {
 	// mountChecks keeps a hung mount from taking a thread for each checkup.
 	mountChecks singleflight.Group
-	// unwritable is set while the cache cannot be written, or its disk is stalled.
-	unwritable atomic.Pointer[ailment]
-	// silent makes the ledger's members take this root for lost. Its links may all be
-	// waiting for a stalled disk, and then it cannot hear an heir.
-	silent atomic.Bool
 
 	mu       sync.Mutex // guards the fields below
 	ailments int
-	// unwritten counts the failed writes that are being tried again.
-	unwritten int
 	// rescue ends when flights should stop waiting for this node's mount.
 	rescue     context.Context
 	callRescue context.CancelFunc
@@ -68,55 +59,9 @@ func (a *ailment) endsWithin(d time.Duration) bool {
 	}
 }
 
-// cacheFailed keeps this node from fetching, and from the lead, until each write
-// that it is given has succeeded. No other write would show as much, since a disk
-// may fail only some.
-func (n *node) cacheFailed(cause error, write func() error) {
-	f := &n.fitness
-	f.mu.Lock()
-	if f.unwritten++; f.unwritten == 1 {
-		a := &ailment{cause: cause, over: make(chan struct{})}
-		f.unwritable.Store(a)
-		go n.endure(a)
-	}
-	f.mu.Unlock()
-	n.rerouteAll() // takes fetches out of the root's queue
-	go func() {
-		time.Sleep(checkEvery) // time to hand over, should the next try succeed by chance
-		n.retry(write)
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		if f.unwritten--; f.unwritten == 0 {
-			close(f.unwritable.Swap(nil).over)
-		}
-	}()
-}
-
-// arrivalFailed is cacheFailed for an item that a peer still has, so one is enough to try again with.
-func (n *node) arrivalFailed(have protocol.Have, cause error) {
-	if n.fitness.unwritable.Load() == nil {
-		sealed := slices.Clone(have.Sealed)
-		n.cacheFailed(cause, func() error { return n.store.Put(have.ID, sealed, n.classOf(have.ID)) })
-	}
-}
-
-// watchDisk makes an ailment of each stall of the cache's disk.
-func (n *node) watchDisk() {
-	for lasted := time.Duration(0); n.ctx.Err() == nil; time.Sleep(checkEvery) {
-		if lasted += checkEvery; n.store.Stalled() == nil {
-			lasted = 0
-		} else if n.fitness.unwritable.Load() == nil {
-			n.cacheFailed(errStalled, n.store.Stalled)
-		}
-		n.fitness.silent.Store(lasted > handOverLimit && n.council.Leading())
-	}
-}
-
 // tellMember sends a message of the ledger, which may lose any.
 func (n *node) tellMember(to topology.Node, msg []byte) {
-	if !n.fitness.silent.Load() {
-		n.mesh.Post(to, protocol.OpCouncil, msg)
-	}
+	n.mesh.Post(to, protocol.OpCouncil, msg)
 }
 
 // retry returns once check passes, or the node stops.

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -47,14 +46,9 @@ type asker struct {
 func (n *node) ask(w protocol.Want, a asker) {
 	a.need, a.due = w.Need, dueFor(w.Need)
 	id := w.Key.ID()
-	// What the front could not read may be damaged, and only the disk can tell.
-	if a.front && !w.Repeat && n.store.Lists(id) && errors.Is(n.verify(id), store.ErrStalled) {
-		time.AfterFunc(checkEvery, func() { n.ask(w, a) })
-		return
-	}
-	if !a.front && n.store.Stalled() != nil && !n.store.Lists(id) {
-		a.turnAway(id)
-		return
+	// What the front could not read may be damaged, and is then forgotten.
+	if a.front && !w.Repeat {
+		n.store.Check(id)
 	}
 
 	n.mu.Lock()
@@ -127,7 +121,7 @@ func (n *node) join(key item.Key, need protocol.Need) *flight {
 	id := key.ID()
 	f := n.flights[id]
 	if f == nil {
-		if n.store.Lists(id) {
+		if n.store.InMemory(id) {
 			return nil
 		}
 		f = &flight{key: key, id: id, stripe: n.stripes[n.topology.StripeOf(key)], done: make(chan struct{}), reroute: func() {}}
@@ -176,11 +170,7 @@ func (n *node) arrive(have protocol.Have, from *mesh.Peer) error {
 		return err
 	}
 	n.received.Add(int64(len(have.Sealed)))
-	if err := n.store.Put(have.ID, have.Sealed, n.classOf(have.ID)); err != nil {
-		n.arrivalFailed(have, errCannotStore(err))
-		n.fail(have.ID, anyFlight, errCannotStore(err))
-		return nil
-	}
+	n.store.Put(have.ID, have.Sealed, n.classOf(have.ID), 0)
 	if len(have.Sealed) > maxPushed {
 		n.store.Mark(have.ID, store.Unread) // it may be a step of the trail
 	}
@@ -188,10 +178,6 @@ func (n *node) arrive(have protocol.Have, from *mesh.Peer) error {
 	have.Hops = n.hopsLeft(have.Hops, have.Stripe)
 	n.land(have, anyFlight, from)
 	return nil
-}
-
-func errCannotStore(err error) error {
-	return &protocol.Fail{Reason: fmt.Sprintf("cannot write to the cache: %v", err), Scope: protocol.Local}
 }
 
 // land ends the flight of an item that is now cached, and passes the item on.
@@ -254,6 +240,9 @@ func (n *node) askAgain(id item.ID, parent *mesh.Peer) {
 
 // load calls use with a checked copy of id, or returns store.ErrAbsent or store.ErrStalled.
 func (n *node) load(id item.ID, use func(item.Sealed)) error {
+	if err := n.store.Load(n.ctx, id); err != nil {
+		return err
+	}
 	buf := buffer.Get()
 	defer buf.Release()
 	sealed, err := n.store.Append(buf[:0], id)

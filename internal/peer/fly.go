@@ -33,7 +33,10 @@ func pause(ctx context.Context) {
 // fly tries one source after another until f has ended.
 func (n *node) fly(f *flight) {
 	var lost time.Time // since when there has been nobody to ask
-	if n.store.Evicted(f.id) && !n.council.Leading() {
+	err := n.store.Load(n.ctx, f.id)
+	if err == nil {
+		n.land(protocol.Have{ID: f.id}, f.itself, nil)
+	} else if (n.store.Evicted(f.id) || n.store.Lists(f.id)) && !n.council.Leading() {
 		n.search(f.id)
 	}
 	for n.ctx.Err() == nil {

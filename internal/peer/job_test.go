@@ -19,7 +19,6 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/store"
-	"kestrel.example/treecache/internal/peer/store/storetest"
 	"kestrel.example/treecache/internal/peer/topology"
 	"kestrel.example/treecache/internal/root/storage"
 	"kestrel.example/treecache/internal/status"
@@ -43,7 +42,6 @@ type testNode struct {
 	local       job.Local
 	port, cache *os.File
 	front       *client.Client
-	disk        *storetest.Disk // as the cache process sees it
 	kill        func()
 }
 
@@ -110,7 +108,7 @@ func (j *testJob) start() *testJob {
 func (j *testJob) boot(n *testNode) {
 	n.local.Dir = job.Dir(j.TempDir())
 	n.local.Incarnation++
-	cache, err := store.Prepare(n.local)
+	cache, err := store.NewArena(n.local.CacheSize, n.local.CacheSize)
 	require.NoError(j, err)
 	j.Cleanup(func() { _ = cache.Close() })
 	n.cache = cache
@@ -128,7 +126,6 @@ func (j *testJob) spawn(n *testNode) {
 	ended := make(chan struct{})
 	n.node, n.kill = life, func() { cancel(); <-ended }
 	require.NoError(j, err)
-	n.disk = storetest.Wrap(life.store.Reader)
 	j.lives = append(j.lives, life)
 	go func(dir job.Dir) {
 		defer close(ended)

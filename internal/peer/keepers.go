@@ -94,7 +94,7 @@ func (n *node) sendKeep(ctx context.Context, nodes []topology.Node, after func(l
 func (n *node) keep(ctx context.Context, k protocol.Keep) error {
 	o := protocol.Offer{ID: k.Key.ID(), Irreplaceable: k.Irreplaceable}
 	for {
-		if n.store.Stalled() != nil || !k.Irreplaceable && n.store.Class(o.ID) < store.Last && !n.store.HasRoom(store.Last) {
+		if !k.Irreplaceable && n.store.Class(o.ID) < store.Last && !n.store.HasRoom(store.Last) {
 			return n.passKeep(ctx, k)
 		}
 		if err := n.await(ctx, k.Key, protocol.Keeping); err != nil {
@@ -163,9 +163,7 @@ func (n *node) offer(ctx context.Context, o protocol.Offer, keeper topology.Node
 
 // adopt keeps a copy of an item that holder has.
 func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node) error {
-	if err := n.store.Stalled(); err != nil {
-		return err
-	}
+	defer n.store.Settle(ctx)
 	class := store.Spare
 	if o.Last {
 		class = store.Last
@@ -184,18 +182,19 @@ func (n *node) adopt(ctx context.Context, o protocol.Offer, holder topology.Node
 	if !n.store.HasRoom(class) && !o.Irreplaceable { // of which any copy is better than none
 		return errNoRoom
 	}
-	var err error
-	if n.load(o.ID, func(sealed item.Sealed) { err = n.store.Put(o.ID, sealed, class) }) != nil {
+	if n.verify(o.ID) == nil {
+		n.store.SetClass(o.ID, class)
+	} else {
 		n.adopting.Store(o.ID, class)
 		defer n.adopting.Delete(o.ID)
 		if !n.peek(ctx, o.ID, []topology.Node{holder}) {
 			return store.ErrAbsent
 		}
 	}
-	if err == nil && o.Last && n.store.Class(o.ID) < class {
+	if o.Last && n.store.Class(o.ID) < class {
 		return errNoRoom
 	}
-	return err
+	return nil
 }
 
 // A neighbour is one life of a node. All nodes of a machine share an incarnation.

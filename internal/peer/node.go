@@ -97,7 +97,6 @@ func (n *node) run(dir job.Dir, peers net.Listener) error {
 	}
 	go n.watchNeighbours()
 	go n.watchRoot()
-	go n.watchDisk()
 	if n.spec.ManyMachines() {
 		go n.watchStorage()
 		go n.watchLink()
@@ -122,8 +121,8 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 	if n.store, err = store.Open(local, cache); err != nil {
 		return nil, err
 	}
-	n.trail = newTrail(n.store.Capacity())
-	n.unkept = semaphore.NewWeighted(max(min(n.store.Capacity()/8, maxUnkept), item.MaxSealed))
+	n.trail = newTrail(n.store.Memory())
+	n.unkept = semaphore.NewWeighted(max(min(n.store.Memory()/8, maxUnkept), item.MaxSealed))
 	if n.mesh, err = mesh.New(ctx, local, n.servePeer); err != nil {
 		return nil, err
 	}

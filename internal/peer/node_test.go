@@ -133,7 +133,7 @@ func TestALateChildComesBackToItsParentForWhatNoKeeperHas(t *testing.T) {
 	leaf, parent := j.leaf()
 	id := j.chunk(0).ID()
 	body := item.Answer{Body: j.content[:item.ChunkSize]}
-	require.NoError(t, parent.store.Put(id, parent.salt.Seal(nil, id, body), store.Transit))
+	parent.store.Put(id, parent.salt.Seal(nil, id, body), store.Transit, 0)
 	j.fill(parent)
 	require.True(t, parent.store.Evicted(id))
 	require.NoError(t, j.read(leaf, 0))
@@ -173,7 +173,7 @@ func (j *testJob) fill(n *testNode) {
 	put := func(size int, class store.Class) store.Class {
 		count++
 		id := item.ChunkOf("/filler", count).ID()
-		require.NoError(j, n.store.Put(id, n.salt.Seal(nil, id, item.Answer{Body: make([]byte, size)}), class))
+		n.store.Put(id, n.salt.Seal(nil, id, item.Answer{Body: make([]byte, size)}), class, 0)
 		return n.store.Class(id)
 	}
 	for size := item.ChunkSize; size > 0; {

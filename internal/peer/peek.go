@@ -79,6 +79,11 @@ func (n *node) peek(ctx context.Context, id item.ID, nodes []topology.Node) bool
 
 // show answers a peek, and returns once the item is on its way.
 func (n *node) show(ctx context.Context, id item.ID, to *link.Link) error {
+	if !n.store.InMemory(id) {
+		if err := n.store.Load(ctx, id); err != nil {
+			return err
+		}
+	}
 	outcome := make(chan error, 1)
 	load := n.loader(protocol.Have{ID: id}, func(err error) { outcome <- err })
 	to.SendLater(link.Urgent, protocol.OpHave, func(dst []byte) []byte {

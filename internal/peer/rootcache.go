@@ -26,15 +26,12 @@ func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency
 
 func (c rootCache) Capacity() int64 { return c.store.Capacity() }
 
-func (c rootCache) Has(key item.Key) bool { return c.store.Lists(key.ID()) }
+func (c rootCache) Has(key item.Key) bool { return c.store.Load(c.ctx, key.ID()) == nil }
 
 func (c rootCache) Read(key item.Key) (answer item.Answer, ok bool, err error) {
 	err = c.load(key.ID(), func(sealed item.Sealed) {
 		answer, _ = c.salt.Open(key.ID(), slices.Clone(sealed)) // load has checked it
 	})
-	if errors.Is(err, store.ErrStalled) {
-		return answer, false, errStalled
-	}
 	return answer, err == nil, nil
 }
 
@@ -63,8 +60,6 @@ func (c rootCache) Search(ctx context.Context, key item.Key) (found bool, silent
 	return c.rescue(ctx, key, holders), c.topology.Nodes() - answered
 }
 
-// Add loses nothing to a disk that fails: other nodes get the item at once, and it
-// stays in memory here until it can be written.
 func (c rootCache) Add(key item.Key, answer item.Answer) error {
 	buf := buffer.Get()
 	defer buf.Release()
@@ -73,14 +68,7 @@ func (c rootCache) Add(key item.Key, answer item.Answer) error {
 	if c.council.Fetches(id) == ledger.MaxFetches {
 		c.scatter(id, sealed)
 	}
-	err := c.add(key, sealed)
-	if err == nil || c.ctx.Err() != nil {
-		return err
-	}
-	c.scatter(id, sealed)
-	unwritten := slices.Clone(sealed)
-	c.cacheFailed(errCannotStore(err), func() error { return c.add(key, unwritten) })
-	return errCannotStore(err)
+	return c.add(key, sealed)
 }
 
 // add waits until the root is not too far ahead of the keepers, caches an item, and has it kept.

@@ -69,7 +69,7 @@ func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cac
 		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: queue, guesses: newGuesses(),
 		sealing: make(chan struct{}, sealedAtOnce),
 		storage: storage.NewReader(storage.Config{
-			Instant: spec.Instant, Skew: spec.Skew, OpsPerSecond: spec.StorageOps,
+			Instant: spec.Instant, Skew: spec.Skew, Deadline: spec.Deadline, OpsPerSecond: spec.StorageOps,
 			ManyMachines: spec.ManyMachines(), Timed: queue.timedStat,
 		}),
 	}

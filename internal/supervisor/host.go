@@ -52,12 +52,13 @@ type Host struct {
 	// CacheSize is each node's.
 	CacheSize int64
 
-	spec      []byte   // encoded once for all children
-	environ   []string // the children's
-	steadfast bool
-	outlived  bool
-	state     string
-	notify    func(format string, args ...any)
+	cacheMemory int64    // each node's
+	spec        []byte   // encoded once for all children
+	environ     []string // the children's
+	steadfast   bool
+	outlived    bool
+	state       string
+	notify      func(format string, args ...any)
 	// turns bounds the children that are being started at one time.
 	turns chan struct{}
 
@@ -115,7 +116,10 @@ func (h *Host) claim(state string, c Config) (err error) {
 			host:  h, home: home, listener: slot.Listener, settled: make(chan struct{}),
 		})
 	}
-	if h.CacheSize, err = chooseCacheSize(state, len(c.Slots), c.CacheSize); err != nil {
+	if h.cacheMemory, err = cacheMemory(len(c.Slots), int64(c.Spec.CacheMemory)); err != nil {
+		return err
+	}
+	if h.CacheSize, err = chooseCacheSize(state, len(c.Slots), c.CacheSize, h.cacheMemory); err != nil {
 		return err
 	}
 	for _, n := range h.Nodes {

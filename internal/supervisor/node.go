@@ -63,7 +63,8 @@ func (n *Node) notify(format string, args ...any) {
 func (n *Node) run(ctx context.Context) {
 	err := n.host.inTurn(func() (err error) {
 		obstruct(n.Dir.Mount())
-		n.cache, err = store.Prepare(n.Local)
+		n.Disk = store.NewFile(n.Dir)
+		n.cache, err = store.NewArena(n.CacheSize, n.host.cacheMemory)
 		return err
 	})
 	if err != nil {
@@ -81,7 +82,7 @@ func (n *Node) keepCache(ctx context.Context) {
 	var pace backoff
 	for {
 		started := time.Now()
-		c, err := n.spawn(ctx, CacheCommand, n.cache, n.listener)
+		c, err := n.spawn(ctx, CacheCommand, n.cache, n.Disk, n.listener)
 		if err == nil {
 			err = c.watch(ctx, func(ctx context.Context) error { return client.Ping(ctx, n.Dir) })
 		}
@@ -106,7 +107,7 @@ func (n *Node) keepCache(ctx context.Context) {
 // that only it knows, and its dead mount stays: ranks must get errors there,
 // and not take an empty directory for missing files.
 func (n *Node) runFront(ctx context.Context) {
-	c, err := n.spawn(ctx, FrontCommand, n.cache)
+	c, err := n.spawn(ctx, FrontCommand, n.cache, n.Disk)
 	if err != nil {
 		n.announce(err)
 		return
@@ -145,6 +146,7 @@ func (n *Node) release(inUse bool) error {
 	defer freeing.Wait()
 	_ = os.Remove(n.Dir.Cache()) // the home's release reports what is left
 	freeing.Go(func() { _ = n.cache.Close() })
+	freeing.Go(func() { _ = n.Disk.Close() }) // it may be nil
 	n.namespace.Close()
 	_ = n.listener.Close() // it may be nil
 	return n.home.release(inUse)

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"os"
@@ -34,9 +35,7 @@ func RoomIn(dir string) (Room, error) {
 	}
 	room := Room{Free: int64(fs.Bavail) * fs.Bsize}
 	if fs.Type == unix.TMPFS_MAGIC || fs.Type == unix.RAMFS_MAGIC {
-		var machine unix.Sysinfo_t
-		_ = unix.Sysinfo(&machine) // never fails
-		room.Memory = min(int64(machine.Totalram)*int64(machine.Unit), cgroupLimit(os.ReadFile))
+		room.Memory = jobMemory()
 		if fs.Blocks == 0 { // it has no size of its own
 			room.Free = room.Memory
 		}
@@ -55,15 +54,31 @@ func (r Room) CacheSize(nodes int) int64 {
 	return max(store.MinSize, min(total/int64(nodes), maxDefaultSize)/mebibyte*mebibyte)
 }
 
-func chooseCacheSize(state string, nodes int, asked int64) (int64, error) {
+func chooseCacheSize(state string, nodes int, asked, memory int64) (int64, error) {
 	if asked == 0 {
 		room, err := RoomIn(state)
-		return room.CacheSize(nodes), err
+		return max(room.CacheSize(nodes), memory), err
 	}
 	if asked < store.MinSize {
 		return 0, fmt.Errorf("--cache-size must be at least %s, not %s", humanize.IBytes(store.MinSize), humanize.IBytes(uint64(asked)))
 	}
 	return asked, nil
+}
+
+// cacheMemory returns how much of the cache of each of so many nodes is in memory.
+func cacheMemory(nodes int, asked int64) (int64, error) {
+	const least, most = 64 << 20, 1 << 30
+	if asked != 0 && asked < store.MinSize {
+		return 0, fmt.Errorf("--cache-memory must be at least %s, not %s", humanize.IBytes(store.MinSize), humanize.IBytes(uint64(asked)))
+	}
+	return cmp.Or(asked, min(max(jobMemory()/32/int64(nodes), least), most)), nil
+}
+
+// jobMemory returns the most memory that the job may use on this machine.
+func jobMemory() int64 {
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // never fails
+	return min(int64(machine.Totalram)*int64(machine.Unit), cgroupLimit(os.ReadFile))
 }
 
 // cgroupLimit returns the tightest memory limit on this process's control group

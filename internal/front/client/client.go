@@ -19,11 +19,12 @@ import (
 )
 
 // A Client is the front's source of items. It reads what is cached straight
-// from the cache file, and asks the cache process for the rest. If that process
+// from the arena, and asks the cache process for the rest. If that process
 // is restarted, the Client asks the new one again. It is safe for concurrent use.
 type Client struct {
-	cache  *store.Reader
-	report func(*status.Front)
+	cache    *store.Reader
+	patience time.Duration
+	report   func(*status.Front)
 
 	hits, misses, waited, reconnects atomic.Int64
 
@@ -45,10 +46,13 @@ func New(local job.Local, cache *os.File, report func(*status.Front)) (*Client, 
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{cache: reader, report: report, waits: map[item.ID]*wait{}, unread: map[item.ID]struct{}{}}
+	c := &Client{cache: reader, patience: local.Spec.Patience(), report: report, waits: map[item.ID]*wait{}, unread: map[item.ID]struct{}{}}
 	go c.stayConnected(local.Dir)
 	return c, nil
 }
+
+// Memory returns how many bytes of items the node can have at hand.
+func (c *Client) Memory() int64 { return c.cache.Memory() }
 
 func (c *Client) stayConnected(dir job.Dir) {
 	const firstPause, longestPause = 2 * time.Millisecond, 100 * time.Millisecond
@@ -97,7 +101,7 @@ func (c *Client) handle(l *link.Link, m link.Message) error {
 func (c *Client) read(ctx context.Context, key item.Key, try func(item.ID) error) error {
 	id := key.ID()
 	began := time.Now()
-	if err := outwaitDisk(ctx, key, id, began, try); !errors.Is(err, store.ErrAbsent) {
+	if err := try(id); !errors.Is(err, store.ErrAbsent) {
 		c.hits.Add(1)
 		c.tell(key, id, protocol.Demand)
 		return err
@@ -108,7 +112,7 @@ func (c *Client) read(ctx context.Context, key item.Key, try func(item.ID) error
 		if err := c.await(ctx, key, began); err != nil {
 			return err
 		}
-		if err := outwaitDisk(ctx, key, id, began, try); !errors.Is(err, store.ErrAbsent) {
+		if err := try(id); !errors.Is(err, store.ErrAbsent) {
 			return err
 		}
 	}
@@ -132,7 +136,7 @@ func (c *Client) tell(key item.Key, id item.ID, need protocol.Need) {
 func (c *Client) Entry(ctx context.Context, path string) (item.Entry, error) {
 	var answer item.Answer
 	err := c.read(ctx, item.EntryOf(path), func(id item.ID) (err error) {
-		answer, _, err = c.cache.Meta(ctx, id)
+		answer, _, err = c.cache.Meta(id)
 		return err
 	})
 	if err != nil {
@@ -146,11 +150,11 @@ func (c *Client) Listing(ctx context.Context, dir string) (item.Listing, error) 
 	return item.ReadListing(dir, func(page item.Key) (answer item.Answer, err error) {
 		err = c.read(ctx, page, func(id item.ID) (err error) {
 			var length int
-			if answer, length, err = c.cache.Meta(ctx, id); err != nil {
+			if answer, length, err = c.cache.Meta(id); err != nil {
 				return err
 			}
 			answer.Body = make([]byte, length)
-			return c.cache.ReadAt(ctx, id, answer.Body, 0)
+			return c.cache.ReadAt(id, answer.Body, 0)
 		})
 		return answer, err
 	})
@@ -162,6 +166,6 @@ func (c *Client) ReadAt(ctx context.Context, key item.Key, p []byte, off int) er
 		if key.Kind == item.KindChunk {
 			c.noteRead(id)
 		}
-		return c.cache.ReadAt(ctx, id, p, off)
+		return c.cache.ReadAt(id, p, off)
 	})
 }

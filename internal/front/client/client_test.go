@@ -19,6 +19,8 @@ import (
 var key = item.ChunkOf("/file", 0)
 
 // A fixture is a Client on a virtual clock. The test plays its cache process.
+const patience = 25 * time.Second
+
 type fixture struct {
 	*Client
 	t       *testing.T
@@ -32,13 +34,13 @@ type fixture struct {
 func withClient(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		local := job.Local{Spec: &job.Spec{}, Dir: job.Dir(t.TempDir()), CacheSize: store.MinSize}
-		file, err := store.Prepare(local)
+		file, err := store.NewArena(store.MinSize, store.MinSize)
 		require.NoError(t, err)
 		defer file.Close()
 		s, err := store.Open(local, file)
 		require.NoError(t, err)
 		f := &fixture{
-			Client: &Client{cache: s.Reader, waits: map[item.ID]*wait{}, unread: map[item.ID]struct{}{}},
+			Client: &Client{cache: s.Reader, patience: patience, waits: map[item.ID]*wait{}, unread: map[item.ID]struct{}{}},
 			t:      t, salt: store.SaltOf(local.Spec), store: s, wants: make(chan protocol.Want, 2*maxWaits),
 			reads: make(chan protocol.Want, 16),
 		}
@@ -75,7 +77,7 @@ func (f *fixture) asked() (wants []protocol.Want) {
 }
 
 func (f *fixture) deliver() {
-	require.NoError(f.t, f.store.Put(key.ID(), f.salt.Seal(nil, key.ID(), item.Answer{Body: []byte("x")}), store.Transit))
+	f.store.Put(key.ID(), f.salt.Seal(nil, key.ID(), item.Answer{Body: []byte("x")}), store.Transit, 0)
 	f.process.Send(protocol.OpReady, protocol.EncodeID(key.ID()))
 }
 
@@ -119,12 +121,12 @@ func TestTheDeadlineRunsFromTheFirstWaiterAndThenReadsFailAtOnce(t *testing.T) {
 		time.Sleep(time.Minute) // no rank is waiting yet
 		began := time.Now()
 		first := f.rank()
-		time.Sleep(Deadline / 2)
+		time.Sleep(patience / 2)
 		require.ErrorContains(t, <-f.rank(), "did not arrive in time")
-		require.Equal(t, Deadline, time.Since(began))
+		require.Equal(t, patience, time.Since(began))
 		require.Error(t, <-first)
 		require.Error(t, <-f.rank())
-		require.Equal(t, Deadline, time.Since(began))
+		require.Equal(t, patience, time.Since(began))
 
 		f.deliver()
 		require.NoError(t, <-f.rank())
@@ -183,7 +185,7 @@ func TestPrefetchesAreBoundedAndARankHurriesOne(t *testing.T) {
 func TestALateItemIsBlamedOnALostRootOnlyWhileItIsLost(t *testing.T) {
 	withClient(t, func(t *testing.T, f *fixture) {
 		waiting := f.rank()
-		time.Sleep(Deadline - time.Second)
+		time.Sleep(patience - time.Second)
 		f.process.Send(protocol.OpStranded, protocol.Stranded{Node: 7}.Encode())
 		require.ErrorContains(t, <-waiting, "node 7 can find no root")
 		time.Sleep(protocol.StrandedLasts)

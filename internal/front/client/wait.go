@@ -2,14 +2,12 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/protocol"
-	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/transport/link"
 )
 
@@ -17,11 +15,7 @@ import (
 // request of its own. So that the last of them is not kept for the sum of their
 // waits, the deadline runs from an item's first waiter, and a failure is
 // remembered for a moment.
-const (
-	// Deadline leaves slack within the promised 30 seconds.
-	Deadline        = 25 * time.Second
-	rememberFailure = time.Second
-)
+const rememberFailure = time.Second
 
 // maxWaits is how many items may be on their way before Prefetch does nothing.
 const maxWaits = 1024
@@ -100,7 +94,7 @@ func (c *Client) demand(key item.Key) (*wait, time.Time) {
 // await waits until key has arrived, for a caller that has wanted it since began.
 func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error {
 	w, demanded := c.demand(key)
-	overdue := time.NewTimer(Deadline - max(time.Since(demanded), time.Since(began)))
+	overdue := time.NewTimer(c.patience - max(time.Since(demanded), time.Since(began)))
 	defer overdue.Stop()
 	select {
 	case <-w.done:
@@ -109,26 +103,6 @@ func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error
 	case <-ctx.Done():
 	}
 	return fmt.Errorf("%v did not arrive in time: %s", key, c.whyLate())
-}
-
-// outwaitDisk calls try until the cache's disk lets it finish, for a caller that
-// has wanted key since began.
-func outwaitDisk(ctx context.Context, key item.Key, id item.ID, began time.Time, try func(item.ID) error) error {
-	const retryEvery = 100 * time.Millisecond
-	for {
-		err := try(id)
-		if !errors.Is(err, store.ErrStalled) {
-			return err
-		}
-		if time.Since(began) < Deadline {
-			select {
-			case <-time.After(retryEvery):
-				continue
-			case <-ctx.Done():
-			}
-		}
-		return fmt.Errorf("%v could not be read in time: %w; check this node's --dir", key, err)
-	}
 }
 
 func (c *Client) whyLate() string {
@@ -143,7 +117,7 @@ func (c *Client) whyLate() string {
 // Prefetch starts to bring an item into the cache, unless it is there or on its way.
 func (c *Client) Prefetch(key item.Key) {
 	id := key.ID()
-	if c.cache.Lists(id) {
+	if c.cache.InMemory(id) {
 		c.tell(key, id, protocol.Ahead)
 		return
 	}
@@ -153,7 +127,7 @@ func (c *Client) Prefetch(key item.Key) {
 		return
 	}
 	c.ask(key, protocol.Ahead)
-	if key.Kind == item.KindChunk && !c.cache.Evicted(id) { // or else the job has it anyway
+	if key.Kind == item.KindChunk && !c.cache.Evicted(id) && !c.cache.Lists(id) { // or else the job has it anyway
 		c.unread[id] = struct{}{}
 	}
 }
@@ -190,7 +164,7 @@ func (c *Client) AwaitStart(ctx context.Context) error {
 		case <-w.done:
 		}
 		if w.err == nil {
-			start, _, _ := c.cache.Meta(ctx, item.Start.ID()) // a refusal ends the job, so nothing evicts it
+			start, _, _ := c.cache.Meta(item.Start.ID()) // a refusal ends the job, so nothing evicts it
 			return start.Err()
 		}
 		if attempt == attempts {

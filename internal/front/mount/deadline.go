@@ -8,9 +8,7 @@ import (
 )
 
 const (
-	// patience is how long a request may take, however many items it needs.
-	patience = 25 * time.Second
-	// grain is how much longer it may be given.
+	// grain is how much longer than its patience a request may be given.
 	grain = 250 * time.Millisecond
 	// retryWithin is how soon after a failure the same question counts as a retry.
 	retryWithin = time.Second
@@ -19,6 +17,7 @@ const (
 // deadlines hands out requests' contexts. Requests that arrive within one grain
 // share a context, so that most cost no timer and no allocation.
 type deadlines struct {
+	patience time.Duration
 	// beforeWait is called when a request is about to wait.
 	beforeWait func()
 	latest     atomic.Pointer[deadline]
@@ -100,7 +99,7 @@ func (ds *deadlines) next(q question) context.Context {
 		return d
 	}
 	d := &deadline{made: time.Now(), beforeWait: ds.beforeWait}
-	d.Context, d.cancel = context.WithDeadline(context.Background(), d.made.Add(patience+grain))
+	d.Context, d.cancel = context.WithDeadline(context.Background(), d.made.Add(ds.patience+grain))
 	ds.latest.Store(d)
 	return d
 }

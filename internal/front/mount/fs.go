@@ -34,7 +34,7 @@ type fileSystem struct {
 func newFileSystem(root view.Node, o Options, beforeWait func()) *fileSystem {
 	return &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o,
-		inodes: newInodes(root), deadlines: deadlines{beforeWait: beforeWait},
+		inodes: newInodes(root), deadlines: deadlines{patience: o.Patience, beforeWait: beforeWait},
 	}
 }
 
@@ -47,7 +47,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	q := question{inode: in.NodeId, name: name}
 	ctx, now := fs.deadlines.next(q), time.Now()
 	walk := fs.walks.of(in.NodeId, in.Pid, now)
-	if end := walk.began.Add(walkPatience); end.Sub(now) < patience {
+	if end := walk.began.Add(walkPatience(fs.Patience)); end.Sub(now) < fs.Patience {
 		fs.deadlines.beforeWait() // the shorter context would not
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, end)

@@ -41,7 +41,7 @@ const helperThread = 77
 func isHelper(thread uint32) bool { return thread == helperThread }
 
 func fileSystemOf(root *stub) *fileSystem {
-	return newFileSystem(root, Options{Dir: "/prefix", InPlace: []string{"/env"}, Counters: &Counters{}, Guessing: isHelper}, func() {})
+	return newFileSystem(root, Options{Dir: "/prefix", Patience: patience, InPlace: []string{"/env"}, Counters: &Counters{}, Guessing: isHelper}, func() {})
 }
 
 func lookup(fs *fileSystem, name string) (out fuse.EntryOut, code fuse.Status) {
@@ -181,3 +181,5 @@ func TestLinksIntoSharedStorageStayInside(t *testing.T) {
 }
 
 func (*stub) List(context.Context) (item.Listing, error) { return nil, nil }
+
+const patience = 25 * time.Second

@@ -7,6 +7,7 @@ package mount
 import (
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -27,6 +28,8 @@ type Options struct {
 	// InPlace are paths that ranks see through the cache without the prefix.
 	// Symlinks that lead into them keep their targets.
 	InPlace []string
+	// Patience is how long a request may take, however many items it needs.
+	Patience time.Duration
 	// Counters counts the mount's requests.
 	Counters *Counters
 	// Guessing reports whether a thread only reads ahead of ranks, so that the

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// walkPatience is how long the lookups of one path may take together.
-const walkPatience = 28 * time.Second
+// walkPatience returns how long the lookups of one path may take together.
+func walkPatience(request time.Duration) time.Duration { return request * 28 / 25 }
 
 // maxWalkLinks is the most symlinks that count as one path's. A thread that meets
 // one after another for longer is making many calls, each with a wait of its own.

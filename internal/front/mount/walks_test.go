@@ -26,7 +26,7 @@ func TestAThreadThatKeepsMeetingSymlinksDoesNotRunOutOfTime(t *testing.T) {
 	now := time.Now()
 	for range 1000 {
 		walk := w.of(1, 100, now)
-		require.Less(t, now.Sub(walk.began), walkPatience/2)
+		require.Less(t, now.Sub(walk.began), walkPatience(patience)/2)
 		now = now.Add(2 * grain)
 		w.took(step{follower: 100, walk: walk, ended: now})
 	}

@@ -4,113 +4,225 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"os"
+	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
 )
 
 const (
-	// Patience is how long a read or a write may take before the disk counts as stalled.
-	Patience = 5 * time.Second
-	// maxDiskReads bounds the threads and buffers that a stalled disk can hold.
-	maxDiskReads = 64
+	// Patience is how long anybody waits for the disk.
+	Patience = 2 * time.Second
+	// maxReads and maxWrites bound the threads that a stalled disk can hold.
+	maxReads, maxWrites = 16, 2
 )
 
-// ErrStalled reports that the disk is overdue. It says nothing about any item.
+// ErrStalled reports that the disk is overdue. The copy on it may yet come back.
 var ErrStalled = errors.New("the cache's disk is stalled or overloaded")
 
-// A Disk reads the cache file.
-type Disk interface {
+// A blockFile holds the blocks.
+type blockFile interface {
 	io.ReaderAt
-	// TryReadAt fills p if it can without waiting, and reports whether it did.
-	TryReadAt(p []byte, off int64) bool
+	io.WriterAt
 }
 
-type fileDisk struct {
-	*os.File
-	fd int
-	// blind says that the kernel refuses RWF_NOWAIT here, so that any read may wait.
-	// To give every read to another thread would cost several times the read.
-	blind bool
+type disk struct {
+	file     blockFile // nil if the node has none
+	loads    singleflight.Group
+	reads    chan struct{} // holds a token for each
+	writers  int           // guarded by the Store's lock
+	complain rate.Sometimes
+	// lateReads and lateWrites count the calls that have outlasted Patience. A write
+	// that failed is late until it is time to try again.
+	lateReads, lateWrites atomic.Int32
 }
 
-func newFileDisk(file *os.File) *fileDisk {
-	d := &fileDisk{File: file, fd: int(file.Fd())}
-	_, err := unix.Preadv2(d.fd, [][]byte{{0}}, 0, unix.RWF_NOWAIT)
-	d.blind = err != nil && !errors.Is(err, unix.EAGAIN)
-	return d
-}
-
-func (d *fileDisk) TryReadAt(p []byte, off int64) bool {
-	var n int
-	if d.blind {
-		n, _ = d.ReadAt(p, off)
-	} else {
-		n, _ = unix.Preadv2(d.fd, [][]byte{p}, off, unix.RWF_NOWAIT)
+func (d *disk) init(file *os.File) {
+	d.reads, d.complain.Interval = make(chan struct{}, maxReads), time.Minute
+	if file != nil {
+		d.file = file
 	}
-	return n == len(p)
 }
 
-// diskReads are the reads that wait for the disk.
-type diskReads struct {
-	running chan struct{} // holds a token for each
-	overdue atomic.Int32
+// do makes a call on a block, and counts it in late while it is overdue.
+func (d *disk) do(call func([]byte, int64) (int, error), p []byte, block uint32, late *atomic.Int32) error {
+	overdue := time.AfterFunc(Patience, func() {
+		late.Add(1)
+		d.warn(ErrStalled)
+	})
+	_, err := call(p, int64(block-1)*segmentSize)
+	if !overdue.Stop() {
+		late.Add(-1)
+	}
+	if err != nil {
+		d.warn(err)
+	}
+	return err
 }
 
-// read fills p, of at most buffer.Size, from the file. It returns ErrAbsent if that
-// fails, and ErrStalled if it outlasts Patience or ctx, or would wait behind a read
-// that is overdue. It calls ctx.Done only when it is about to wait.
-func (r *Reader) read(ctx context.Context, p []byte, off int64) error {
-	if r.Disk.TryReadAt(p, off) {
-		return nil
-	}
-	if r.reads.overdue.Load() > 0 || ctx.Err() != nil {
-		return ErrStalled
-	}
-	ctx, leave := context.WithTimeout(ctx, Patience)
-	defer leave()
-	select {
-	case r.reads.running <- struct{}{}:
-	case <-ctx.Done():
-		return ErrStalled
-	}
-	// The read may outlive this call, so it has a buffer of its own.
-	buf, length, outcome := buffer.Get(), len(p), make(chan error)
-	go func() {
-		late := time.AfterFunc(Patience, func() { r.reads.overdue.Add(1) })
-		_, err := r.Disk.ReadAt(buf[:length], off)
-		if !late.Stop() {
-			r.reads.overdue.Add(-1)
+func (d *disk) warn(err error) {
+	d.complain.Do(func() {
+		slog.Warn("this node caches less while its disk is in trouble; free some space or choose another --dir", "err", err)
+	})
+}
+
+// Load brings an item into memory. It returns ErrAbsent if there is no sound
+// copy, and ErrStalled if the disk outlasts ctx or Patience, or already has.
+func (s *Store) Load(ctx context.Context, id item.ID) error {
+	for !s.Check(id) {
+		s.mu.Lock()
+		var a *account
+		if row, _ := s.live(id); row != nil {
+			a = s.accounts[row.segment.Load()]
 		}
-		<-r.reads.running
-		select {
-		case outcome <- err:
-		case <-ctx.Done():
-			buf.Release()
-		}
-	}()
-	select {
-	case err := <-outcome:
-		defer buf.Release()
-		if err != nil {
+		s.mu.Unlock()
+		if a == nil {
 			return ErrAbsent
 		}
-		copy(p, buf[:])
-		return nil
-	case <-ctx.Done():
+		if s.disk.lateReads.Load() > 0 {
+			return ErrStalled
+		}
+		select {
+		case outcome := <-s.disk.loads.DoChan(strconv.Itoa(int(a.epoch.Load())), func() (any, error) { return nil, s.load(a) }):
+			if outcome.Err != nil {
+				return outcome.Err
+			}
+		case <-time.After(Patience):
+			return ErrStalled
+		case <-ctx.Done():
+			return ErrStalled
+		}
+	}
+	return nil
+}
+
+// load gives a segment a frame. It reads into a buffer, so that a stalled disk holds no frame.
+func (s *Store) load(a *account) error {
+	select {
+	case s.disk.reads <- struct{}{}:
+		defer func() { <-s.disk.reads }()
+	case <-time.After(Patience):
 		return ErrStalled
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	block := a.places[onDisk].Load()
+	wanted := func() bool { return s.accounts[a.number] == a && !a.at(inMemory) }
+	if !wanted() {
+		return nil
+	}
+	buf := buffer.Get()
+	defer buf.Release()
+	bytes := buf[:a.filled.Load()]
+	s.mu.Unlock()
+	err := s.disk.do(s.disk.file.ReadAt, bytes, block, &s.disk.lateReads)
+	s.mu.Lock()
+	if err != nil {
+		if wanted() {
+			s.vacate(a, &s.tiers[onDisk])
+		}
+		return nil
+	}
+	memory, place := &s.tiers[inMemory], s.takeFrame()
+	if !wanted() {
+		memory.free = append(memory.free, place)
+		return nil
+	}
+	copy(s.frame(place), bytes) // with the lock, or a half-filled frame would pass for damage
+	s.tick(a)
+	s.assign(a, memory, place)
+	s.startSaving()
+	return nil
+}
+
+// startSaving starts a writer if there is work for one. The caller holds s.mu.
+func (s *Store) startSaving() {
+	if s.disk.writers < maxWrites && s.nextToSave() != nil {
+		s.disk.writers++
+		go s.keepSaving()
 	}
 }
 
-// Stalled returns ErrStalled while a read or a write has been under way for over Patience.
-func (s *Store) Stalled() error {
-	began := s.writing.Load()
-	if s.reads.overdue.Load() > 0 || began != nil && time.Since(*began) > Patience {
-		return ErrStalled
+// nextToSave returns the segment that most needs a block, or nil. Nothing is saved
+// until memory is half full, so a short job never touches the disk.
+func (s *Store) nextToSave() (next *account) {
+	memory, now := &s.tiers[inMemory], s.clock.Load()
+	if s.disk.file == nil || s.places[onDisk] == 0 || len(memory.free) > len(memory.owners)/2 {
+		return nil
 	}
-	return nil
+	for _, a := range memory.owners {
+		if a == nil || a.at(onDisk) || a.saving || a.copying > 0 || slices.Contains(s.open[:], a) {
+			continue
+		}
+		class := a.class()
+		// Most chunks are read once, soon after they arrive. To write those would only slow the stream.
+		if class == Transit && !a.again && (a.streamed.Load() || int(a.age(now)) < memory.taken[Transit]/2) {
+			continue
+		}
+		if s.tiers[onDisk].admits(class) && (next == nil || class > next.class() || class == next.class() && a.age(now) > next.age(now)) {
+			next = a
+		}
+	}
+	return next
+}
+
+func (s *Store) keepSaving() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for a := s.nextToSave(); a != nil; a = s.nextToSave() {
+		if s.save(a) != nil {
+			s.mu.Unlock()
+			s.disk.lateWrites.Add(1)
+			time.Sleep(Patience)
+			s.disk.lateWrites.Add(-1)
+			s.mu.Lock()
+			break
+		}
+	}
+	s.disk.writers--
+}
+
+// save gives a segment a block. It does not hold the frame meanwhile: if that is
+// taken, the segment has been evicted, and the write is void.
+func (s *Store) save(a *account) error {
+	t := &s.tiers[onDisk]
+	block := s.take(t)
+	if block == 0 {
+		return ErrClogged
+	}
+	bytes := s.frame(a.places[inMemory].Load())[:a.filled.Load()]
+	a.saving = true
+	s.mu.Unlock()
+	err := s.disk.do(s.disk.file.WriteAt, bytes, block, &s.disk.lateWrites)
+	s.mu.Lock()
+	if a.saving = false; err == nil && s.accounts[a.number] == a {
+		s.assign(a, t, block)
+		s.freed.Broadcast()
+	} else {
+		t.free = append(t.free, block)
+	}
+	return err
+}
+
+// Settle waits while last copies come faster than a working disk takes them, for
+// at most Patience. Without it a burst would be refused for lack of memory.
+func (s *Store) Settle(ctx context.Context) {
+	for began := time.Now(); s.behind() && time.Since(began) < Patience && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (s *Store) behind() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	memory := &s.tiers[inMemory]
+	return s.disk.writers > 0 && s.disk.lateWrites.Load() == 0 && s.tiers[onDisk].admits(Last) && memory.room() < len(memory.owners)/2
 }

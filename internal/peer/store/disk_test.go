@@ -1,109 +1,214 @@
 package store
 
 import (
-	"context"
-	"os"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/item/buffer"
+	"kestrel.example/treecache/internal/item"
 )
 
-// coldDisk has nothing in memory, and reads once open is closed.
-type coldDisk struct {
-	Disk
-	open  chan struct{}
-	reads atomic.Int32
+const diskCacheSize = 3 * testSize
+
+// A fakeDisk can stall and fail.
+type fakeDisk struct {
+	mu            sync.Mutex
+	bytes         []byte
+	stall         atomic.Pointer[chan struct{}]
+	broken        atomic.Bool
+	writes, stuck atomic.Int32
 }
 
-func (*coldDisk) TryReadAt([]byte, int64) bool { return false }
-
-func (d *coldDisk) ReadAt(p []byte, off int64) (int, error) {
-	d.reads.Add(1)
-	<-d.open
-	return d.Disk.ReadAt(p, off)
+func (d *fakeDisk) call(move func() int) (int, error) {
+	if over := d.stall.Load(); over != nil {
+		d.stuck.Add(1)
+		<-*over
+	}
+	if d.broken.Load() {
+		return 0, syscall.EIO
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return move(), nil
 }
 
-func TestAStalledDiskCostsOneWaitFewThreadsAndNoItem(t *testing.T) {
+func (d *fakeDisk) ReadAt(p []byte, off int64) (int, error) {
+	return d.call(func() int { return copy(p, d.bytes[off:][:len(p)]) })
+}
+
+func (d *fakeDisk) WriteAt(p []byte, off int64) (int, error) {
+	d.writes.Add(1)
+	return d.call(func() int { return copy(d.bytes[off:][:len(p)], p) })
+}
+
+func (d *fakeDisk) Stall() (resume func()) {
+	over := make(chan struct{})
+	d.stall.Store(&over)
+	return func() {
+		d.stall.Store(nil)
+		close(over)
+		synctest.Wait()
+	}
+}
+
+func withDisk(t *testing.T, test func(*testing.T, *fixture, *fakeDisk)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		f.put(Last, 0, 1)
-		disk := &coldDisk{Disk: f.Disk, open: make(chan struct{})}
-		f.Disk = disk
-		began, p := time.Now(), make([]byte, buffer.Size)
-		var readers sync.WaitGroup
-		for range 2 * maxDiskReads {
-			readers.Go(func() { _, _, _ = f.Meta(t.Context(), idOf(0)) })
+		d := &fakeDisk{bytes: make([]byte, diskCacheSize-testSize)}
+		test(t, newFixture(t, diskCacheSize, testSize, d), d)
+		time.Sleep(2 * Patience)
+	})
+}
+
+// keep stores last copies as a keeper does, and returns how many it could.
+func (f *fixture) keep(from, to int) (kept int) {
+	for n := from; n < to; n++ {
+		f.put(Transit, n, n+1)
+		if f.SetClass(idOf(n), Last) {
+			kept++
 		}
+		f.Settle(f.t.Context())
+	}
+	synctest.Wait()
+	return kept
+}
+
+// load returns how many of a range of items can be had, and checks their bytes.
+func (f *fixture) load(from, to int) (loaded int) {
+	for n := from; n < to; n++ {
+		if f.Load(f.t.Context(), idOf(n)) == nil {
+			loaded += f.count(n, n+1)
+		}
+	}
+	return loaded
+}
+
+func TestLastCopiesFillBothTiersAndOutliveTheCacheProcess(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, _ *fakeDisk) {
+		fit := int(f.Keepable() / segmentSize)
+		require.Greater(t, f.Keepable(), int64(diskCacheSize*2/3))
+		require.InDelta(t, fit+1, f.keep(0, fit+10), 1)
+		f.reopen()
+		f.put(Transit, 1000, 1100)
+		require.Equal(t, fit, f.load(0, fit))
+	})
+}
+
+func TestOnlyChunksThatNoRankHasReadOrThatCameBackAreSaved(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, d *fakeDisk) {
+		pass := func(from, to int, read bool) {
+			for n := from; n < to; n++ {
+				if f.put(Transit, n, n+1); read {
+					f.count(n, n+1)
+				}
+				synctest.Wait()
+			}
+		}
+		pass(0, 50, true)
+		require.Zero(t, d.writes.Load())
+		pass(100, 150, false)
+		for n := 100; n < 150; n++ {
+			require.Equal(t, 1, f.load(n, n+1))
+			synctest.Wait()
+		}
+		pass(0, 50, true)
+		for n := 0; n < 50; n++ {
+			require.Equal(t, 1, f.load(n, n+1))
+			synctest.Wait()
+		}
+	})
+}
+
+func TestAStalledDiskCostsOneWaitFewThreadsAndNoLastCopy(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, d *fakeDisk) {
+		require.Equal(t, 40, f.keep(0, 40))
+		resume, began := d.Stall(), time.Now()
+		f.put(Transit, 1000, 1100)
+		require.Equal(t, 20, f.count(1080, 1100))
+		require.Zero(t, time.Since(began), "items flow")
+
+		var loads sync.WaitGroup
+		for n := range 30 {
+			loads.Go(func() {
+				if err := f.Load(t.Context(), idOf(n)); err != ErrStalled { //nolint:errorlint // it is never wrapped
+					t.Errorf("item %d: %v", n, err)
+				}
+			})
+		}
+		loads.Wait()
 		synctest.Wait()
-		require.NoError(t, f.Stalled())
-		_, err := f.Append(p[:0], idOf(0))
-		require.ErrorIs(t, err, ErrStalled)
-		readers.Wait()
-		synctest.Wait()
-		require.ErrorIs(t, f.Stalled(), ErrStalled)
-		require.ErrorIs(t, f.ReadAt(t.Context(), idOf(0), p[:1], 0), ErrStalled)
+		kept := f.keep(100, 200)
+		require.Greater(t, kept, 20, "memory still keeps")
+		require.Zero(t, f.load(0, 30))
 		require.Equal(t, Patience, time.Since(began))
-		require.EqualValues(t, maxDiskReads, disk.reads.Load())
+		require.LessOrEqual(t, d.stuck.Load(), int32(maxReads+maxWrites))
 
-		close(disk.open)
+		resume()
+		require.Equal(t, 40, f.load(0, 40))
+		require.Equal(t, kept, f.load(100, 100+kept))
+	})
+}
+
+func TestADiskThatFailsOrLiesGivesMissesAndIsUsedAgain(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, d *fakeDisk) {
+		f.keep(0, 40)
+		d.broken.Store(true)
+		f.put(Transit, 1000, 1100)
 		synctest.Wait()
-		require.NoError(t, f.Stalled())
-		require.Equal(t, 1, f.count(0, 1))
-		require.Equal(t, Last, f.Class(idOf(0)))
+		require.ErrorIs(t, f.Load(t.Context(), idOf(0)), ErrAbsent)
+		require.True(t, f.Evicted(idOf(0)))
+		d.broken.Store(false)
+		time.Sleep(2 * Patience)
+		clear(d.bytes[len(d.bytes)/8:])
+		require.Less(t, f.load(0, 40), 10)
+		require.Equal(t, 40, f.keep(0, 40))
+		require.Equal(t, 40, f.load(0, 40))
 	})
 }
 
-// A watched context counts the calls by which the mount learns of a wait.
-type watched struct {
-	context.Context
-	waits atomic.Int32
-}
-
-func (w *watched) Done() <-chan struct{} {
-	w.waits.Add(1)
-	return w.Context.Done()
-}
-
-func TestOnlyAReadThatWaitsSaysSoAndItEndsWithItsContext(t *testing.T) {
+func TestANodeWithNoDiskKeepsWhatFitsInMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		f.put(Transit, 0, 1)
-		short, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		ctx, began := &watched{Context: short}, time.Now()
-		require.NoError(t, f.ReadAt(ctx, idOf(0), make([]byte, 1), 0))
-		require.Zero(t, ctx.waits.Load())
-
-		disk := &coldDisk{Disk: f.Disk, open: make(chan struct{})}
-		defer close(disk.open)
-		f.Disk = disk
-		require.ErrorIs(t, f.ReadAt(ctx, idOf(0), make([]byte, 1), 0), ErrStalled)
-		require.NotZero(t, ctx.waits.Load())
-		require.Equal(t, time.Second, time.Since(began))
+		f := newFixture(t, diskCacheSize, testSize, nil)
+		kept := f.keep(0, 100)
+		require.Greater(t, kept, 18)
+		require.Equal(t, kept, f.load(0, kept))
 	})
 }
 
-func TestItemsThatHaveLeftMemoryAreRead(t *testing.T) {
-	f := newFixture(t)
-	f.put(Transit, 0, 8)
-	require.NoError(t, f.file.Sync())
-	require.NoError(t, unix.Fadvise(int(f.file.Fd()), 0, 0, unix.FADV_DONTNEED))
-	require.Equal(t, 8, f.count(0, 8))
-}
-
-func TestAFileInMemoryIsReadWithoutAnotherThread(t *testing.T) {
-	fd, err := unix.MemfdCreate("test", unix.MFD_CLOEXEC)
-	require.NoError(t, err)
-	file := os.NewFile(uintptr(fd), "test")
-	defer file.Close()
-	_, err = file.WriteString("x")
-	require.NoError(t, err)
-	require.True(t, newFileDisk(file).TryReadAt(make([]byte, 1), 0))
+func TestNoLastCopyIsLostWhateverTheOrderOfCalls(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, _ *fakeDisk) {
+		var workers sync.WaitGroup
+		const each = 60
+		last := make([]bool, 4*each)
+		for w := range 4 {
+			workers.Go(func() {
+				random := rand.New(rand.NewPCG(1, uint64(w)))
+				for range 600 {
+					switch n := w*each + random.IntN(each); random.IntN(5) {
+					case 0, 1:
+						f.Put(idOf(n), f.sealed(n, []int{10, 50_000, 700_000, item.ChunkSize}[n%4]), Transit, 0)
+					case 2:
+						if class := Class(random.IntN(int(classes))); f.SetClass(idOf(n), class) {
+							last[n] = class == Last
+						}
+					default:
+						f.load(n, n+1)
+					}
+				}
+			})
+		}
+		workers.Wait()
+		synctest.Wait()
+		counted := [media][classes]int{f.tiers[inMemory].taken, f.tiers[onDisk].taken}
+		f.reopen()
+		require.Equal(t, counted, [media][classes]int{f.tiers[inMemory].taken, f.tiers[onDisk].taken})
+		for n := range last {
+			require.True(t, !last[n] || f.load(n, n+1) == 1, "item %d", n)
+		}
+	})
 }

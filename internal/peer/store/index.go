@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 	"math/bits"
 	"sync/atomic"
 
@@ -28,7 +29,7 @@ const (
 // After that it still tells that the item once was here.
 type slot struct {
 	id             [2]atomic.Uint64
-	epoch          atomic.Uint64
+	epoch, class   atomic.Uint32
 	segment, start atomic.Uint32
 	length, marks  atomic.Uint32
 }
@@ -55,6 +56,20 @@ func (s *slot) item() (id item.ID) {
 	binary.LittleEndian.PutUint64(id[:], s.id[0].Load())
 	binary.LittleEndian.PutUint64(id[8:], s.id[1].Load())
 	return id
+}
+
+// set points s at a copy. Until its last step, s is not live.
+func (s *slot) set(id item.ID, a *account, start, length uint32, class Class, marks Marks) {
+	low, high := halves(id)
+	s.epoch.Store(0)
+	s.id[0].Store(low)
+	s.id[1].Store(high)
+	s.segment.Store(a.number)
+	s.start.Store(start)
+	s.length.Store(length)
+	s.class.Store(uint32(class))
+	s.marks.Store(uint32(marks))
+	s.epoch.Store(a.epoch.Load())
 }
 
 // chain yields the slots that id may be in, with their levels, up to and
@@ -103,4 +118,30 @@ func (x *index) taken(yield func(*slot) bool) {
 			return
 		}
 	}
+}
+
+// leastNeeded picks the slot for a new copy of id, and returns its level too: an
+// empty one, else the oldest of an evicted item, else the oldest of the lowest
+// class. It never picks a last copy's. For a last copy it picks in the final
+// level only if it must.
+func (a *arena) leastNeeded(id item.ID, class Class) (least *slot, level int) {
+	const classShift = 32
+	const ofLast = uint64(Last+1) << classShift
+	lowest := uint64(math.MaxUint64)
+	for l, row := range a.index.chain(id) {
+		if class == Last && l == finalLevel && level != finalLevel && lowest < ofLast {
+			break
+		}
+		if row.empty() {
+			return row, l
+		}
+		worth := uint64(row.epoch.Load())
+		if a.home(row) != nil {
+			worth |= uint64(row.class.Load()+1) << classShift
+		}
+		if worth <= lowest {
+			least, level, lowest = row, l, worth
+		}
+	}
+	return least, level
 }

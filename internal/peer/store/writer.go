@@ -1,29 +1,15 @@
 package store
 
 import (
-	"context"
 	"errors"
-	"log/slog"
-	"math"
 	"os"
 	"sync"
-	"sync/atomic"
-	"time"
+
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/buffer"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/peer/space"
-)
-
-// A Class says how much a copy matters. Lower classes are evicted first.
-type Class uint8
-
-// The classes.
-const (
-	Transit Class = iota // for this node's ranks and children
-	Spare                // a keeper's copy of what another keeper also holds
-	Last                 // the copy that the job counts on; never evicted
-	classes
 )
 
 // Marks are notes on a copy. No digest covers them, so they are only hints.
@@ -37,231 +23,363 @@ const (
 	Irreplaceable                   // storage will not give it again
 )
 
-// A Store is the one writer of a cache. It is safe for concurrent use.
+// A Store is the one writer of a cache. It is safe for concurrent use. Only Load
+// and Settle wait for the disk.
 type Store struct {
 	*Reader
-	// writing is when the write that is under way began, or nil.
-	writing atomic.Pointer[time.Time]
+	disk disk
 
-	// mu guards the fields below and all writes to the file. Readers take no lock.
-	mu      sync.Mutex
-	epoch   uint64
-	queues  [classes][]uint32 // segments in use, oldest first; the last one is being filled
-	fresh   []uint32          // segments never used
-	cramped bool              // the disk had no room for a fresh segment when last asked
-	holds   map[uint32]int    // by segment
+	// mu guards the fields below, and all that is written in the tables but marks and
+	// stamps. Bytes are copied without it, and readers never take it.
+	mu       sync.Mutex
+	freed    sync.Cond // a hold has ended
+	accounts []*account
+	unused   []uint32 // a stack of the numbers that no segment has
+	tiers    [media]tier
+	open     [classes]*account // the segments that small items are appended to
+	held     int               // segments
+	touched  uint32            // the highest frame that has been written
 }
 
-// Open takes over a file that Prepare returned, with what an earlier Store left in it.
-func Open(local job.Local, file *os.File) (*Store, error) {
-	r, err := NewReader(local, file)
+// Open takes over what NewArena returned, with all that an earlier Store left in
+// it. That one may have been killed at any moment.
+func Open(local job.Local, memory *os.File) (*Store, error) {
+	r, err := NewReader(local, memory)
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{Reader: r, holds: map[uint32]int{}}
-	if err := r.restore(); err != nil {
-		return nil, err
+	s := &Store{Reader: r, accounts: make([]*account, len(r.segments))}
+	s.freed.L = &s.mu
+	s.disk.init(local.Disk)
+	for l := range media {
+		s.tiers[l] = tier{medium: l, owners: make([]*account, s.places[l])}
 	}
-	s.loadQueues()
+	for n := len(s.segments) - 1; n >= 0; n-- {
+		a := &account{segment: &s.segments[n], number: uint32(n)}
+		if !a.at(inMemory) && !a.at(onDisk) {
+			a.epoch.Store(0)
+			s.unused = append(s.unused, a.number)
+			continue
+		}
+		s.accounts[n] = a
+		for l := range media {
+			if a.at(l) {
+				s.tiers[l].owners[a.places[l].Load()-1] = a
+			}
+		}
+		s.count(a, 1)
+	}
+	for row := range s.index.taken {
+		s.countItem(row, 1)
+	}
+	for l := range media {
+		for t, place := &s.tiers[l], s.places[l]; place > 0; place-- {
+			if t.owners[place-1] == nil {
+				t.free = append(t.free, uint32(place))
+			}
+		}
+	}
 	return s, nil
 }
 
-// Put stores a checked item in the given class or, if that is full, in a lower
-// one. It leaves a copy of at least that class as it is.
-func (s *Store) Put(id item.ID, sealed item.Sealed, class Class) (err error) {
-	defer s.untrap(trap(), &err, errCutShort)
+// countItem counts row's item in or out of its segment, if it is live.
+func (s *Store) countItem(row *slot, step int) {
+	if s.home(row) != nil {
+		a := s.accounts[row.segment.Load()]
+		s.update(a, func() { a.items[row.class.Load()] += step })
+	}
+}
+
+// Put stores a checked item in memory, in the given class or, if that is full, as
+// Transit. It never lowers a copy in memory, nor changes its marks. It returns
+// the copy's class.
+func (s *Store) Put(id item.ID, sealed item.Sealed, class Class, marks Marks) Class {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.put(id, sealed, class, 0)
+	s.put(id, sealed, class, marks)
+	return s.Class(id)
 }
 
 // ErrClogged reports that nothing more can be held until something is released.
 var ErrClogged = errors.New("the cache is full of held items")
 
-// PutHeld is Put for a copy that has marks from the start, and is shielded from
-// eviction until release is called.
+// PutHeld is Put for a copy that must stay in memory until release is called.
+// One item holds its whole segment.
 func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class, marks Marks) (release func(), err error) {
-	defer s.untrap(trap(), &err, errCutShort)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.clogged() {
 		return nil, ErrClogged
 	}
-	if err := s.put(id, sealed, class, marks); err != nil {
-		return nil, err
-	}
-	n := s.find(id).segment.Load()
-	s.holds[n]++
+	a := s.put(id, sealed, class, marks)
+	s.hold(a, 1)
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.holds[n]--; s.holds[n] == 0 {
-			delete(s.holds, n)
-		}
+		s.hold(a, -1)
 	}, nil
 }
 
-func (s *Store) put(id item.ID, sealed item.Sealed, class Class, marks Marks) error {
-	s.writing.Store(new(time.Now()))
-	defer s.writing.Store(nil)
-	if s.wiped() {
-		s.loadQueues()
+// clogged reports whether one more hold could leave no frame to evict.
+func (s *Store) clogged() bool {
+	t := &s.tiers[inMemory]
+	if s.held+1 < t.floor() {
+		return false
 	}
-	class = s.admit(class, len(sealed))
+	loose := 0
+	for _, a := range t.owners {
+		if a == nil || a.holds == 0 && a.worth(inMemory) < Last {
+			loose++
+		}
+	}
+	return loose <= 1
+}
+
+func (s *Store) hold(a *account, step int) {
+	s.held -= min(a.holds, 1)
+	a.holds += step
+	s.held += min(a.holds, 1)
+	s.freed.Broadcast()
+}
+
+// put returns the segment in memory that holds the item. It lets go of s.mu for a while.
+func (s *Store) put(id item.ID, sealed item.Sealed, class Class, marks Marks) *account {
+	if row, _ := s.live(id); s.InMemory(id) {
+		if Class(row.class.Load()) >= class || !s.hasRoom(class, len(sealed)) || s.alone(row) && s.setClass(id, class) {
+			return s.accounts[row.segment.Load()]
+		}
+	}
+	if class = max(class, s.Class(id)); !s.hasRoom(class, len(sealed)) {
+		class = Transit
+	}
+	a := s.segmentFor(class, len(sealed))
+	start := a.filled.Add(uint32(len(sealed))) - uint32(len(sealed))
+	s.update(a, func() { a.items[class]++ }) // so that others see the room taken
+	s.fill(a, start, sealed)
+	s.update(a, func() { a.items[class]-- })
+
 	row, level := s.index.find(id)
-	listed := row != nil
-	if !listed {
+	switch {
+	case row == nil:
 		row, level = s.leastNeeded(id, class)
+	case s.InMemory(id) && s.Class(id) >= class: // another call was quicker
+		return s.accounts[row.segment.Load()]
+	case s.home(row) != nil:
+		marks = Marks(row.marks.Load())
+	default:
+		a.again = true
 	}
 	if level == finalLevel {
 		class = min(class, Spare)
 	}
-	if home := s.home(row); listed && home != nil {
-		if Class(home.class.Load()) >= class {
-			return nil
-		}
-		marks = Marks(row.marks.Load())
-	}
-	n, start, err := s.write(sealed, class)
-	if err != nil {
-		return err
-	}
-	low, high := halves(id)
-	row.epoch.Store(0)
-	row.id[0].Store(low)
-	row.id[1].Store(high)
-	row.segment.Store(n)
-	row.start.Store(start)
-	row.length.Store(uint32(len(sealed)))
-	row.marks.Store(uint32(marks))
-	row.epoch.Store(s.table[n].epoch.Load())
-	return nil
+	s.countItem(row, -1)
+	row.set(id, a, start, uint32(len(sealed)), class, marks)
+	s.countItem(row, 1)
+	s.startSaving()
+	return a
 }
 
-// write appends an item to a segment of class, and returns where. A file that
-// was cut short or copied has holes that the table knows nothing of. If the disk
-// is too full to fill one, its segment is given up and another is tried.
-func (s *Store) write(sealed item.Sealed, class Class) (n, start uint32, err error) {
-	for range s.table {
-		n = s.room(class, len(sealed))
-		start = s.table[n].used.Load()
-		if _, err = s.file.WriteAt(sealed, s.offset(n)+int64(start)); err == nil {
-			s.table[n].used.Store(start + uint32(len(sealed)))
-		}
-		if !space.IsFull(err) {
-			break
-		}
-		s.table[n].epoch.Store(0)
-		s.queues[class] = s.queues[class][:len(s.queues[class])-1]
-		s.fresh = append(s.fresh, n)
+// fill copies bytes into a's frame, without s.mu.
+func (s *Store) fill(a *account, start uint32, bytes []byte) {
+	place := a.places[inMemory].Load()
+	frame, fresh := s.frame(place), start == 0 && len(bytes) > item.ChunkSize/2 && s.fresh(place)
+	a.copying++
+	s.hold(a, 1)
+	s.mu.Unlock()
+	if fresh {
+		_ = unix.Madvise(frame, unix.MADV_POPULATE_WRITE) // only saves a fault for each page
 	}
-	return n, start, err
+	copy(frame[start:], bytes)
+	s.mu.Lock()
+	s.hold(a, -1)
+	a.copying--
 }
 
-// leastNeeded picks the slot for a new copy of id, and returns its level too: an
-// empty one, else the oldest of an evicted item, else the oldest of the lowest
-// class. It never picks a last copy's. For a last copy it picks in the final
-// level only if it must.
-func (s *Store) leastNeeded(id item.ID, class Class) (least *slot, level int) {
-	const classShift = 56
-	const ofLast = uint64(Last+1) << classShift
-	lowest := uint64(math.MaxUint64)
-	for l, row := range s.index.chain(id) {
-		if class == Last && l == finalLevel && level != finalLevel && lowest < ofLast {
-			break
-		}
-		if row.empty() {
-			return row, l
-		}
-		worth := row.epoch.Load() & (1<<classShift - 1)
-		if home := s.home(row); home != nil {
-			worth |= uint64(home.class.Load()+1) << classShift
-		}
-		if worth <= lowest {
-			least, level, lowest = row, l, worth
-		}
-	}
-	return least, level
+// fresh reports whether this process is about to touch a frame for the first time. Frames are first used in order.
+func (s *Store) fresh(place uint32) bool {
+	fresh := place > s.touched
+	s.touched = max(s.touched, place)
+	return fresh
 }
 
-// Append appends the whole of an item, checked, to dst, which must have room
-// for item.MaxSealed more bytes. It forgets a damaged copy, but not one that
-// the disk is late with.
-func (s *Store) Append(dst []byte, id item.ID) (_ []byte, err error) {
-	defer s.untrap(trap(), &err, ErrAbsent)
-	row := s.find(id)
-	if out, err := s.appendRow(dst, id, row); !errors.Is(err, ErrAbsent) || s.home(row) == nil {
-		return out, err
+// fits reports whether the open segment of class has size bytes left.
+func (s *Store) fits(class Class, size int) bool {
+	return size < item.ChunkSize && s.open[class] != nil && int(s.open[class].filled.Load())+size <= segmentSize
+}
+
+func (s *Store) hasRoom(class Class, size int) bool {
+	return s.tiers[inMemory].admits(class) || class > Spare && s.fits(class, size) && s.open[class].class() >= class
+}
+
+// segmentFor returns a segment in memory that has size bytes left for class.
+func (s *Store) segmentFor(class Class, size int) *account {
+	if s.fits(class, size) {
+		s.open[class].stamp.Store(s.clock.Load())
+		return s.open[class]
 	}
-	// The first try may have raced with a write. This one cannot.
+	place := s.takeFrame()
+	a := &account{number: pop(&s.unused)}
+	a.segment, s.accounts[a.number] = &s.segments[a.number], a
+	a.filled.Store(0)
+	a.streamed.Store(false)
+	a.epoch.Store(s.tick(a))
+	s.assign(a, &s.tiers[inMemory], place)
+	if size < item.ChunkSize && (s.open[class] == nil || size < int(s.open[class].filled.Load())) {
+		s.open[class] = a
+	}
+	return a
+}
+
+// takeFrame waits, if it must, for a hold to end.
+func (s *Store) takeFrame() uint32 {
+	for {
+		if place := s.take(&s.tiers[inMemory]); place != 0 {
+			return place
+		}
+		s.freed.Wait()
+	}
+}
+
+// tick advances the clock and stamps a. It never returns 0.
+func (s *Store) tick(a *account) uint32 {
+	if s.clock.Add(1) == 0 {
+		s.clock.Add(1)
+	}
+	a.stamp.Store(s.clock.Load())
+	return s.clock.Load()
+}
+
+// alone reports whether row's item has its segment to itself, and will go on to.
+func (s *Store) alone(row *slot) bool { return row.length.Load() >= item.ChunkSize }
+
+// SetClass raises or lowers a copy, and reports whether it could. Room comes back
+// only once all in a segment have been lowered, which for a chunk is at once.
+func (s *Store) SetClass(id item.ID, class Class) bool {
+	if size := s.Size(id); size < item.ChunkSize && s.Class(id) < class {
+		// In place, it would raise all its neighbours too.
+		buf := buffer.Get()
+		defer buf.Release()
+		if sealed, err := s.Append(buf[:0], id); err == nil {
+			return s.Put(id, sealed, class, 0) >= class
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	row = s.find(id)
-	out, err := s.appendRow(dst, id, row)
-	if errors.Is(err, ErrAbsent) && s.home(row) != nil {
-		slog.Debug("dropping a damaged item from the cache")
+	return s.setClass(id, class)
+}
+
+func (s *Store) setClass(id item.ID, class Class) bool {
+	row, level := s.index.find(id)
+	if s.home(row) == nil || level == finalLevel && class > Spare {
+		return false
+	}
+	a, memory, disk := s.accounts[row.segment.Load()], &s.tiers[inMemory], &s.tiers[onDisk]
+	if class > a.class() && (!a.at(onDisk) || !disk.admits(class)) {
+		if !a.at(inMemory) || !memory.admits(class) {
+			return false
+		}
+		if a.at(onDisk) {
+			s.vacate(a, disk)
+		}
+	}
+	s.countItem(row, -1)
+	row.class.Store(uint32(class))
+	s.countItem(row, 1)
+	s.startSaving()
+	return true
+}
+
+// Keepable returns how many bytes Last copies may take while the disk keeps up.
+func (s *Store) Keepable() (bytes int64) {
+	for m := range media {
+		bytes += int64(max(s.places[m]-s.tiers[m].floor(), 0)) * segmentSize
+	}
+	return bytes
+}
+
+// Footprint returns how much room an item of a sealed size takes among its like.
+func (*Store) Footprint(size int) int64 { return int64(segmentSize / (segmentSize / max(size, 1))) }
+
+// HasRoom reports whether any item could be stored in class now.
+func (s *Store) HasRoom(class Class) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tiers[inMemory].admits(class)
+}
+
+// Append appends the whole of an item in memory, checked, to dst, which must have
+// room for item.MaxSealed more bytes. It forgets a damaged copy.
+func (s *Store) Append(dst []byte, id item.ID) ([]byte, error) {
+	if out, ok := s.tryAppend(dst, id); ok {
+		return out, nil
+	}
+	// That try may have raced with a write. This one cannot.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if out, ok := s.tryAppend(dst, id); ok {
+		return out, nil
+	}
+	if row, _ := s.live(id); s.InMemory(id) {
+		s.countItem(row, -1)
 		row.epoch.Store(0)
 	}
-	return out, err
+	return nil, ErrAbsent
 }
 
-func (s *Store) appendRow(dst []byte, id item.ID, row *slot) ([]byte, error) {
-	if s.home(row) == nil {
-		return nil, ErrAbsent
-	}
-	off, length := s.place(row)
-	sealed := dst[len(dst) : len(dst)+length]
-	if err := s.read(context.Background(), sealed, off); err != nil {
-		return nil, err
-	}
-	if _, err := s.salt.Open(id, sealed); err != nil {
-		return nil, ErrAbsent
-	}
-	return dst[:len(dst)+length], nil
+func (s *Store) tryAppend(dst []byte, id item.ID) ([]byte, bool) {
+	sealed, _ := s.resident(id)
+	out := append(dst, sealed...)
+	_, err := s.salt.Open(id, out[len(dst):])
+	return out, err == nil
 }
 
-// Class returns the class of the copy that the index lists for id, or Transit.
-func (s *Store) Class(id item.ID) Class {
-	defer s.untrap(trap(), nil, nil)
-	if home := s.home(s.find(id)); home != nil {
-		return Class(home.class.Load())
+// Check reports whether id is in memory and sound. It forgets a damaged copy.
+func (s *Store) Check(id item.ID) bool {
+	if !s.InMemory(id) {
+		return false
 	}
-	return Transit
-}
-
-// Size returns the sealed size of the copy that the index lists for id, or 0.
-func (s *Store) Size(id item.ID) int {
-	defer s.untrap(trap(), nil, nil)
-	if row := s.live(id); row != nil {
-		return int(row.length.Load())
-	}
-	return 0
+	buf := buffer.Get()
+	defer buf.Release()
+	_, err := s.Append(buf[:0], id)
+	return err == nil
 }
 
 // Mark puts marks on a copy, if there is one.
 func (s *Store) Mark(id item.ID, marks Marks) {
-	defer s.untrap(trap(), nil, nil)
-	if row := s.live(id); row != nil {
+	if row, _ := s.live(id); row != nil {
 		row.marks.Or(uint32(marks))
 	}
 }
 
 // Unmark takes marks off a copy, and returns those of them that it had.
 func (s *Store) Unmark(id item.ID, marks Marks) Marks {
-	defer s.untrap(trap(), nil, nil)
-	if row := s.live(id); row != nil && Marks(row.marks.Load())&marks != 0 {
+	if row, _ := s.live(id); row != nil {
 		return Marks(row.marks.And(^uint32(marks))) & marks
 	}
 	return 0
 }
 
-// Kept returns the items held as Spare or Last.
+// Kept returns the items in any class above Transit.
 func (s *Store) Kept() (ids []item.ID) {
-	defer s.untrap(trap(), nil, nil)
 	for row := range s.index.taken {
-		if home := s.home(row); home != nil && Class(home.class.Load()) > Transit {
+		if s.home(row) != nil && Class(row.class.Load()) > Transit {
 			ids = append(ids, row.item())
 		}
 	}
 	return ids
+}
+
+// Used returns how many bytes are taken, in all and by keepers' copies.
+func (s *Store) Used() (all, kept int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range s.accounts {
+		if a == nil {
+			continue
+		}
+		if all += int64(a.filled.Load()); a.class() > Transit {
+			kept += int64(a.filled.Load())
+		}
+	}
+	return all, kept
 }

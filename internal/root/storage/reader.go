@@ -30,6 +30,8 @@ type Config struct {
 	Instant time.Time
 	// Skew bounds the difference between any two clocks that matter.
 	Skew time.Duration
+	// Deadline is the job's. One that is longer than usual is spent on retries.
+	Deadline time.Duration
 	// OpsPerSecond is the most storage operations a second, or 0 for no limit.
 	OpsPerSecond int
 	// ManyMachines says that another machine may become the root, so this
@@ -58,7 +60,7 @@ type Reader struct {
 func NewReader(config Config) *Reader {
 	r := &Reader{
 		config:   config,
-		patience: defaultPatience,
+		patience: max(defaultPatience, config.Deadline-2*defaultPatience),
 		user:     currentUser(),
 		budget:   rate.NewLimiter(rate.Inf, 0),
 		mounts:   watchMounts(),

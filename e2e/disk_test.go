@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/testbed/standin"
+)
+
+// readEverywhere has each node in turn read a file of random bytes, after strike
+// has been called for it, and returns the most that any of it was fetched.
+func readEverywhere(t *testing.T, nodes, size int, strike func(c *cluster, node int)) (fetches int) {
+	dir, content := filesNamed(t), make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	require.NoError(t, os.WriteFile(dir+"/input", content, 0o644))
+	server := serveStandin(t, standin.Config{Dir: dir})
+	top := mountStandin(t, server, "job")
+	c := startCluster(t, nodes, "--path", top, "--cache-size", "256MiB", "--cache-memory", "32MiB")
+	for node := range nodes {
+		strike(c, node)
+	}
+	for node := range nodes {
+		got, err := os.ReadFile(c.prefix(node) + top + "/input")
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(content, got), "node %d", node)
+	}
+	return server.Counts().MostFetches
+}
+
+func TestWhatOutgrowsMemoryIsKeptOnDisk(t *testing.T) {
+	t.Parallel()
+	assert.Equal(t, 1, readEverywhere(t, 3, 200<<20, func(*cluster, int) {}))
+}
+
+func TestNodesThatCannotWriteServeFromMemory(t *testing.T) {
+	t.Parallel()
+	assert.Equal(t, 1, readEverywhere(t, 3, 40<<20, func(c *cluster, node int) {
+		const limit = 8 << 20 // the ledger's files are smaller
+		require.NoError(t, unix.Prlimit(c.child(t, node, "cache"), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+	}))
+}

@@ -1,0 +1,158 @@
+package store
+
+import (
+	"math"
+	"slices"
+)
+
+// A Class says how much a copy matters. Lower classes are evicted first.
+type Class uint8
+
+// The classes. Transit copies may always have a quarter of each tier, so that
+// items can flow however much is kept. Last copies may have all the rest, and spares
+// take what those leave.
+const (
+	Transit Class = iota // for this node's ranks and children
+	Spare                // a keeper's copy of what another keeper also holds
+	Last                 // the copy that the job counts on; never evicted
+	classes
+)
+
+// An account is what the writer knows of a segment beyond its row in the table.
+type account struct {
+	*segment
+	number uint32
+	items  [classes]int
+	// holds counts the reasons why it must keep its frame, and copying those of
+	// them that are writes to it.
+	holds, copying int
+	saving         bool
+	// again says that an item in it had been evicted before.
+	again bool
+}
+
+func (a *account) at(l medium) bool { return a.places[l].Load() != 0 }
+
+// class is that of the item in it that matters most.
+func (a *account) class() Class {
+	class := Last
+	for class > Transit && a.items[class] == 0 {
+		class--
+	}
+	return class
+}
+
+// worth is the class that it competes in at a medium. A frame is cheap to lose once there is a block.
+func (a *account) worth(l medium) Class {
+	if l == inMemory && a.at(onDisk) {
+		return Transit
+	}
+	return a.class()
+}
+
+// A tier shares out the places of one medium.
+type tier struct {
+	medium medium
+	owners []*account // by place, less 1
+	free   []uint32   // a stack
+	taken  [classes]int
+	hand   int // where the next search for a victim starts
+}
+
+// floor is how many places Transit copies may always have.
+func (t *tier) floor() int { return max(len(t.owners)/4, 2) }
+
+// room is how many more places Last copies may take.
+func (t *tier) room() int { return len(t.owners) - t.floor() - t.taken[Last] }
+
+// admits reports whether class may take another place.
+func (t *tier) admits(class Class) bool {
+	return t.room() > 0 || class == Transit && len(t.owners) > 0
+}
+
+// victim picks the segment that is to give up its place, or nil.
+func (t *tier) victim(now uint32) *account {
+	order := []Class{Spare, Transit}
+	if t.taken[Transit] > t.floor() {
+		slices.Reverse(order)
+	}
+	// What has only just come is likely to have a reader on the way, whatever its class.
+	for _, minAge := range []int32{int32(t.floor() / 2), math.MinInt32} {
+		for _, c := range order {
+			if a := t.oldest(c, now); a != nil && a.age(now) >= minAge {
+				return a
+			}
+		}
+	}
+	return nil
+}
+
+// oldest returns the segment of class that has been unused longest, or nil. In a
+// large tier it looks at only the next stretch.
+func (t *tier) oldest(class Class, now uint32) (oldest *account) {
+	const stretch = 1024
+	for seen := 0; t.taken[class] > 0 && seen < len(t.owners) && (seen < stretch || oldest == nil); seen++ {
+		t.hand = (t.hand + 1) % len(t.owners)
+		a := t.owners[t.hand]
+		if a != nil && a.holds == 0 && a.worth(t.medium) == class && (oldest == nil || a.age(now) > oldest.age(now)) {
+			oldest = a
+		}
+	}
+	return oldest
+}
+
+// age may be negative, since readers stamp segments at any time.
+func (a *account) age(now uint32) int32 { return int32(now - a.stamp.Load()) }
+
+// take returns a place of t that no segment has, or 0 if all are held.
+func (s *Store) take(t *tier) uint32 {
+	if len(t.free) == 0 {
+		victim := t.victim(s.clock.Load())
+		if victim == nil {
+			return 0
+		}
+		s.vacate(victim, t)
+	}
+	return pop(&t.free)
+}
+
+// assign gives a the place that take returned.
+func (s *Store) assign(a *account, t *tier, place uint32) {
+	t.owners[place-1] = a
+	s.update(a, func() { a.places[t.medium].Store(place) })
+}
+
+// vacate frees a's place in t, and evicts a if it has no other.
+func (s *Store) vacate(a *account, t *tier) {
+	place := a.places[t.medium].Load()
+	t.owners[place-1], t.free = nil, append(t.free, place)
+	s.update(a, func() { a.places[t.medium].Store(0) })
+	if at := slices.Index(s.open[:], a); at >= 0 {
+		s.open[at] = nil
+	}
+	if !a.at(inMemory) && !a.at(onDisk) {
+		a.epoch.Store(0)
+		s.accounts[a.number], s.unused = nil, append(s.unused, a.number)
+	}
+}
+
+// update makes a change to a's items or places, and keeps the tiers' counts right.
+func (s *Store) update(a *account, change func()) {
+	s.count(a, -1)
+	change()
+	s.count(a, 1)
+}
+
+func (s *Store) count(a *account, step int) {
+	for l := range media {
+		if a.at(l) {
+			s.tiers[l].taken[a.worth(l)] += step
+		}
+	}
+}
+
+func pop(stack *[]uint32) uint32 {
+	top := (*stack)[len(*stack)-1]
+	*stack = (*stack)[:len(*stack)-1]
+	return top
+}
