@@ -44,6 +44,8 @@ type Evidence struct {
 	Calls    []record.Call
 	Timeline []record.Event
 	Counts   standin.Counts
+	// Overfull says that ranks read more than the caches hold, so that a refetch needs no fault.
+	Overfull bool
 }
 
 // A judge works through one run's evidence.
@@ -228,7 +230,7 @@ func (j *judge) readDiffers(c record.Call, truth *world.Entry) string {
 
 func (j *judge) judgeFetches() {
 	limit := maxFetches
-	if len(j.Timeline) == 0 {
+	if len(j.Timeline) == 0 && !j.Overfull {
 		limit = 1
 	}
 	for what, counts := range map[string]map[string]int{

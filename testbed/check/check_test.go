@@ -129,7 +129,7 @@ func TestEachPlantedViolationIsCaughtAndNothingElse(t *testing.T) {
 		"ESTALE for a sibling":          {calls: calls{read(nil, "ESTALE")}, timeline: changed(record.Delete, sibling.Path, 90), want: NoErrorIfWell},
 	} {
 		t.Run(name, func(t *testing.T) {
-			got := broken(Run(Evidence{w, c.calls, c.timeline, c.counts}))
+			got := broken(Run(Evidence{World: w, Calls: c.calls, Timeline: c.timeline, Counts: c.counts}))
 			if c.want == "" {
 				assert.Empty(t, got)
 			} else {
@@ -154,7 +154,7 @@ func TestMain(m *testing.M) {
 	defer stop()
 	w, _ := world.New(spec)
 	// A start in the future holds the frontier at the first files, however slow the machine is.
-	if err := probe.Run(ctx, probe.Config{World: w, Top: os.Args[1], Start: record.Now() + 1e6, Log: record.Log{File: os.Stdout}}); err != nil {
+	if err := probe.Run(ctx, probe.Config{Threads: 2, World: w, Top: os.Args[1], Start: record.Now() + 1e6, Log: record.Log{File: os.Stdout}}); err != nil {
 		panic(err)
 	}
 }

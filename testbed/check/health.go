@@ -2,13 +2,14 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"kestrel.example/treecache/testbed/fault/record"
 )
 
 const (
-	// recoverySeconds is how long after a fault's end its errors are still excused.
-	recoverySeconds = 5
+	// Recovery is how long after a fault's end its errors are still excused.
+	Recovery = 5 * time.Second
 	// shortStallSeconds is the longest stall of storage that must cause no error.
 	shortStallSeconds = 15
 )
@@ -17,8 +18,8 @@ const (
 // unavailable when c failed, if any.
 func faultExcusing(timeline []record.Event, c record.Call) record.Kind {
 	for _, e := range timeline {
-		recovery := record.Time(recoverySeconds)
-		if e.Kind == record.Crash || e.Kind == record.PowerLoss || e.Kind == record.KillFront {
+		recovery := record.Time(Recovery.Seconds())
+		if e.Kind == record.Crash || e.Kind == record.PowerLoss || e.Kind == record.KillFront || e.Kind == record.KillNamespace {
 			recovery = 0 // these end when the node has restarted and said that it is ready
 		}
 		if c.End < e.Start-skewSeconds || e.End != 0 && c.End > e.End+recovery {

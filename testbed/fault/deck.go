@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 	"power-loss": {3, func(p *play) error { return p.crash(record.PowerLoss, p.victims(1)) }},
 	"tenth":      {2, func(p *play) error { return p.crash(record.Crash, p.victims(tenthOf(len(p.rig.Machines)))) }},
 	"roots":      {1, (*play).killRoots},
-	"kill-front": {1, (*play).killFront},
+	"kill-front": {1, killing(record.KillFront)},
 	"pause":      {4, breaking(record.Pause)},
 	"cut":        {2, breaking(record.Cut)},
 	"cut-in":     {1, breaking(record.CutIn)},
@@ -43,31 +44,44 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 	"firewall":   {1, breaking(record.Firewall)},
 	"partition":  {2, (*play).partition},
 
-	"council":       {1, (*play).killCouncil},
-	"bad-disk":      {1, breaking(record.BadDisk)},
-	"bad-root-disk": {1, breakingRoot(record.BadDisk)},
-	"mount-hang":    {1, breakingRoot(record.MountHang)},
-	"mount-fail":    {1, breakingRoot(record.MountFail)},
+	"most-members":   {1, (*play).killMostMembers},
+	"all-members":    {0, (*play).restartMembers},
+	"minority":       {0, func(p *play) error { return p.crash(record.Crash, p.minority()) }},
+	"cut-minority":   {0, func(p *play) error { return p.cutOff(p.minority(), p.claimed) }},
+	"split":          {0, (*play).split},
+	"kill-namespace": {1, killing(record.KillNamespace)},
+	"stall-disk":     {0, func(p *play) error { return p.stall(p.victims(1), p.rng.IntN(2) == 0) }},
+	"stall-members":  {0, func(p *play) error { return p.stall(p.mostMembers(), false) }},
+	"bad-disk":       {1, breaking(record.BadDisk)},
+	"bad-root-disk":  {1, breakingRoot(record.BadDisk)},
+	"mount-hang":     {1, breakingRoot(record.MountHang)},
+	"mount-fail":     {1, breakingRoot(record.MountFail)},
 
-	// These are only ever a job's long fault.
-	"halves":    {0, (*play).halves},
-	"slow-root": {0, breakingRoot(record.SlowLink)},
+	// These are dealt only by name.
+	"halves":         {0, (*play).halves},
+	"wipe":           {0, (*play).wipe},
+	"stall-root":     {0, func(p *play) error { return p.stall(p.machinesOf(p.shape.Load().root), false) }},
+	"jam-root":       {0, func(p *play) error { return p.stall(p.machinesOf(p.shape.Load().root), true) }},
+	"stall-interior": {0, func(p *play) error { return p.stall(p.machinesOf(p.shape.Load().interior), false) }},
+	"slow-root":      {0, breakingRoot(record.SlowLink)},
 }}
 
 // The light deck leaves every node healthy.
 var lightDeck = deck{gap: 600 * time.Millisecond, cards: map[string]card{
-	"kill-cache":    {8, breaking(record.KillCache)},
-	"stop-cache":    {4, breaking(record.StopCache)},
-	"stop-front":    {3, breaking(record.StopFront)},
-	"slow-link":     {3, breaking(record.SlowLink)},
-	"fill-disk":     {2, breaking(record.FillDisk)},
-	"storage-stall": {2, outage(record.StorageStall)},
-	"storage-fail":  {1, outage(record.StorageFail)},
-	"storage-away":  {1, outage(record.StorageAway)},
-	"rewrite":       {3, change(record.Rewrite)},
-	"delete":        {2, change(record.Delete)},
-	"create":        {2, change(record.Create)},
-	"swap":          {2, change(record.Swap)},
+	"kill-cache":     {8, breaking(record.KillCache)},
+	"stop-cache":     {4, breaking(record.StopCache)},
+	"stop-front":     {3, breaking(record.StopFront)},
+	"stop-node":      {0, breaking(record.StopNode)},
+	"stop-namespace": {1, breaking(record.StopNamespace)},
+	"slow-link":      {3, breaking(record.SlowLink)},
+	"fill-disk":      {2, breaking(record.FillDisk)},
+	"storage-stall":  {2, outage(record.StorageStall)},
+	"storage-fail":   {1, outage(record.StorageFail)},
+	"storage-away":   {1, outage(record.StorageAway)},
+	"rewrite":        {3, change(record.Rewrite)},
+	"delete":         {2, change(record.Delete)},
+	"create":         {2, change(record.Create)},
+	"swap":           {2, change(record.Swap)},
 }}
 
 // Names returns the names of all faults.
@@ -85,8 +99,10 @@ func (r *run) deal(ctx context.Context, d deck, first string) (err error) {
 	rng := rand.New(rand.NewPCG(r.World.Seed, uint64(d.gap)))
 	var pile []string
 	for _, name := range slices.Sorted(maps.Keys(d.cards)) {
-		if len(r.Only) == 0 || slices.Contains(r.Only, name) {
+		if len(r.Only) == 0 {
 			pile = append(pile, slices.Repeat([]string{name}, d.cards[name].copies)...)
+		} else if slices.Contains(r.Only, name) {
+			pile = append(pile, name)
 		}
 	}
 	playCard := func(name string, hold time.Duration) error {
@@ -113,7 +129,7 @@ func (r *run) deal(ctx context.Context, d deck, first string) (err error) {
 		if i%len(pile) == 0 {
 			rng.Shuffle(len(pile), func(a, b int) { pile[a], pile[b] = pile[b], pile[a] })
 		}
-		err = playCard(pile[i%len(pile)], between(rng, d.gap/5, 4*d.gap))
+		err = playCard(pile[i%len(pile)], cmp.Or(r.Hold, between(rng, d.gap/5, 4*d.gap)))
 	}
 	return err
 }
@@ -135,6 +151,8 @@ type play struct {
 	ctx  context.Context
 	rng  *rand.Rand
 	hold time.Duration
+	// keepDisks has machines restart on their disks as they left them.
+	keepDisks bool
 	// claimed are the machines that this play may break.
 	claimed []*rig.Machine
 }
@@ -156,6 +174,33 @@ func (p *play) insistOn(node int) *rig.Machine {
 		time.Sleep(10 * time.Millisecond)
 	}
 	return m
+}
+
+// machinesOf insists on the machines of nodes, and returns all that the play has.
+func (p *play) machinesOf(nodes ...int) []*rig.Machine {
+	for _, node := range nodes {
+		p.insistOn(node)
+	}
+	return p.claimed
+}
+
+// mostMembers claims a bare majority of the ledger's members.
+func (p *play) mostMembers() []*rig.Machine {
+	members := slices.Clone(p.shape.Load().members)
+	p.rng.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
+	return p.machinesOf(members[:len(members)/2+1]...)
+}
+
+// minority claims as many machines as are still fewer than half, and first those
+// that the job can least spare: the root's, then the other members'.
+func (p *play) minority() []*rig.Machine {
+	s := p.shape.Load()
+	for _, node := range slices.Concat([]int{s.root}, s.members, p.rng.Perm(p.Nodes)) {
+		if len(p.claimed) < (len(p.rig.Machines)-1)/2 {
+			p.insistOn(node)
+		}
+	}
+	return p.claimed
 }
 
 func (p *play) release() {
@@ -189,6 +234,7 @@ func (p *play) event(kind record.Kind, machines ...*rig.Machine) record.Event {
 func (p *play) end(e record.Event, err error) error {
 	if err == nil {
 		e.End = record.Now()
+		p.healed.Store(time.Now().UnixNano())
 	}
 	return errors.Join(err, p.timeline.Add(e))
 }

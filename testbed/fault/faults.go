@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,13 +20,13 @@ import (
 
 const slowMegabits = 8
 
-// errNoProcess means that the process to be hit was being replaced just then.
+// errNoProcess means that the process to be hit was being replaced just then, or that the job has none.
 var errNoProcess = errors.New("no such process")
 
 // inject starts a fault on one machine. Its Undo is nil if the product has to undo it.
 func inject(kind record.Kind, m *rig.Machine) (rig.Undo, error) {
-	signal := func(which string, sig unix.Signal) (rig.Undo, error) {
-		if !m.SignalChild(which, sig) {
+	signal := func(which rig.Process, sig unix.Signal) (rig.Undo, error) {
+		if !m.Signal(which, sig) {
 			return nil, errNoProcess
 		}
 		return nil, nil
@@ -39,14 +40,20 @@ func inject(kind record.Kind, m *rig.Machine) (rig.Undo, error) {
 		return signal(rig.FrontProcess, unix.SIGKILL)
 	case record.StopFront:
 		return signal(rig.FrontProcess, unix.SIGSTOP)
+	case record.StopNode:
+		m.Signal(rig.Supervisor, unix.SIGSTOP)
+		return signal(rig.FrontProcess, unix.SIGSTOP)
+	case record.KillNamespace:
+		return signal(rig.NamespaceProcess, unix.SIGKILL)
+	case record.StopNamespace:
+		return signal(rig.NamespaceProcess, unix.SIGSTOP)
 	case record.Crash:
 		return nil, m.Kill()
 	case record.PowerLoss: // a crash that closes no connection
 		undo, err := rig.Drop(m.Inbound(), m.Outbound())
 		return undo, errors.Join(err, m.Kill())
 	case record.Pause:
-		m.Signal(unix.SIGSTOP)
-		return func() error { m.Signal(unix.SIGCONT); return nil }, nil
+		return m.Pause()
 	case record.FillDisk:
 		return m.Fill()
 	case record.BadDisk:
@@ -95,15 +102,53 @@ func (p *play) hit(kind record.Kind, m *rig.Machine) error {
 	return p.end(e, err)
 }
 
-// killCouncil crashes most of the ledger's members at once.
-func (p *play) killCouncil() error {
-	before := p.shape.Load()
-	members := slices.Clone(before.members)
-	p.rng.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
-	for _, node := range members[:len(members)/2+1] {
-		p.insistOn(node)
+// stall stalls the disks of machines, if they are of a kind that can.
+func (p *play) stall(machines []*rig.Machine, jammed bool) error {
+	if p.Disk != rig.Ext4 && p.Disk != rig.Overlay {
+		return nil
 	}
-	err := p.crash(record.Crash, p.claimed)
+	e := p.event(record.StallDisk, machines...)
+	var all errgroup.Group
+	for _, m := range machines {
+		all.Go(func() error { return m.Stall(p.hold, jammed) })
+	}
+	return p.end(e, all.Wait())
+}
+
+func (p *play) killMostMembers() error { return p.killMembers(p.mostMembers()) }
+
+// restartMembers crashes all of the ledger's members, and restarts them on their old disks.
+func (p *play) restartMembers() error {
+	p.keepDisks, p.hold = true, min(p.hold, 4*time.Second)
+	return p.killMembers(p.machinesOf(p.shape.Load().members...))
+}
+
+// wipe restarts every machine with an empty disk, four times. The job need not go
+// on, so the fault never ends, but whatever it does must keep the promises.
+func (p *play) wipe() error {
+	const life = 4 * time.Second
+	p.wiped = true
+	err := p.timeline.Add(p.event(record.Wipe))
+	for range 4 {
+		for _, m := range p.machinesOf(p.rng.Perm(p.Nodes)...) {
+			err = errors.Join(err, m.Kill(), m.Restore(nil))
+		}
+		ctx, cancel := context.WithTimeout(p.ctx, life)
+		p.start = record.Now()                                                                           // so that ranks want the first files again
+		_ = p.rig.Start(ctx, p.rig.Machines, func(m *rig.Machine) error { return p.startRanks(ctx, m) }) // they may refuse
+		<-ctx.Done()
+		cancel()
+	}
+	for _, m := range p.rig.Machines {
+		err = errors.Join(err, m.Kill())
+	}
+	return err
+}
+
+// killMembers crashes machines that have most of the ledger's members.
+func (p *play) killMembers(machines []*rig.Machine) error {
+	before := p.shape.Load()
+	err := p.crash(record.Crash, machines)
 	// The deck's gap is for recruiting, which starts with the new root. An old one
 	// that has survived takes a moment to notice that it has no majority.
 	const noticesWithin = 3 * time.Second
@@ -124,16 +169,26 @@ func (p *play) halves() error {
 			p.insistOn(m.Nodes[0])
 		}
 	}
-	return p.cutOff(p.claimed)
+	return p.cutOff(p.claimed, p.claimed)
+}
+
+// split cuts the machines into any two halves. If they are equal, neither need carry on.
+func (p *play) split() error {
+	side := p.victims(len(p.rig.Machines) / 2)
+	if 2*len(side) < len(p.rig.Machines) {
+		return p.cutOff(side, side)
+	}
+	return p.cutOff(side, p.rig.Machines)
 }
 
 // partition cuts off up to a third of the machines.
 func (p *play) partition() error {
-	return p.cutOff(p.victims(1 + p.rng.IntN(max(1, len(p.rig.Machines)/3))))
+	side := p.victims(1 + p.rng.IntN(max(1, len(p.rig.Machines)/3)))
+	return p.cutOff(side, side)
 }
 
-// cutOff leaves the machines of side able to reach only each other.
-func (p *play) cutOff(side []*rig.Machine) error {
+// cutOff leaves the machines of side able to reach only each other, which may harm those of hurt.
+func (p *play) cutOff(side, hurt []*rig.Machine) error {
 	var flows []rig.Flow
 	for _, in := range side {
 		for _, out := range p.rig.Machines {
@@ -142,7 +197,7 @@ func (p *play) cutOff(side []*rig.Machine) error {
 			}
 		}
 	}
-	e := p.event(record.Partition, side...)
+	e := p.event(record.Partition, hurt...)
 	return p.end(e, p.undoLater(rig.Drop(flows...)))
 }
 
@@ -172,16 +227,20 @@ func (p *play) arrive() error {
 	return p.revive(e)
 }
 
-// killFront leaves the ranks on a dead mount for a while, and then restarts the node.
-func (p *play) killFront() error {
-	m := p.victims(1)[0]
-	e := p.event(record.KillFront, m)
-	_, err := inject(record.KillFront, m)
-	time.Sleep(p.hold)
-	if err = errors.Join(err, m.Kill()); err != nil {
-		return p.end(e, err)
+// killing kills a process that ranks cannot do without, and later restarts the node.
+func killing(kind record.Kind) func(*play) error {
+	return func(p *play) error {
+		m := p.victims(1)[0]
+		e := p.event(kind, m)
+		if _, err := inject(kind, m); errors.Is(err, errNoProcess) {
+			return nil
+		}
+		time.Sleep(p.hold)
+		if err := m.Kill(); err != nil {
+			return p.end(e, err)
+		}
+		return p.revive(e)
 	}
-	return p.revive(e)
 }
 
 // killRoots kills root after root, more than a ledger of five could spare, and only then restarts them.
@@ -238,6 +297,7 @@ func (p *play) swapDisk(m *rig.Machine) (name string, undo rig.Undo, err error) 
 	earlier, crashedBefore := p.earlier[m.Number]
 	p.earlier[m.Number] = now
 	switch roll := p.rng.IntN(7); {
+	case p.keepDisks:
 	case roll == 0:
 		return "empty", nil, m.Restore(nil)
 	case roll == 1:

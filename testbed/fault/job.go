@@ -3,6 +3,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,13 +11,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel.example/treecache/testbed/check"
 	"kestrel.example/treecache/testbed/fault/probe"
 	"kestrel.example/treecache/testbed/fault/record"
 	"kestrel.example/treecache/testbed/fault/rig"
@@ -32,7 +33,7 @@ const (
 )
 
 const (
-	// storageOps keeps the root's queue busy, so that faults find fetches in flight.
+	// storageOps is the default. It keeps the root's queue busy, so that faults find fetches in flight.
 	storageOps = 600
 	// savedFile is the saved snapshot, from the top of storage.
 	savedFile = "saved/stack.snapshot"
@@ -40,8 +41,8 @@ const (
 	absence = 5 * time.Second
 	// calm is the end of a job, in which no fault starts, so that recovery shows.
 	calm = 8 * time.Second
-	// rankLimit is how long after a job's end its ranks may still be in a call.
-	rankLimit = 70 * time.Second
+	// rankLimit is how long after the world's seconds ranks may still be at work.
+	rankLimit = 150 * time.Second
 )
 
 // MinMachines is the fewest machines that can spare one. A smaller job has only
@@ -60,8 +61,14 @@ type Job struct {
 	Absent int
 	// Only limits the faults to these names, unless it is empty.
 	Only []string
-	// Rest is a rank thread's pause between calls.
-	Rest time.Duration
+	// Hold, if not 0, is how long each of those lasts.
+	Hold time.Duration
+	// Rank is what each node's rank does. The job fills in where and when.
+	Rank probe.Config
+	// Ops is storage's operations a second, if not the default.
+	Ops int
+	// Overfull says that the files do not fit the caches.
+	Overfull bool
 }
 
 // A run is a Job in progress.
@@ -83,6 +90,10 @@ type run struct {
 	claims []sync.Mutex
 	// storageClaim is held by the fault that has set the stand-in's mode.
 	storageClaim sync.Mutex
+	// healed is when the last fault was undone, in Unix nanoseconds.
+	healed atomic.Int64
+	// wiped says that every node has lost its disk, so that the job may be over.
+	wiped bool
 	// shape is as last surveyed.
 	shape atomic.Pointer[shape]
 }
@@ -96,10 +107,10 @@ func (j Job) prepare(ctx context.Context) (r *run, err error) {
 	if r.disk, err = rig.TempDir(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(os.Chmod(r.disk, 0o755), r.world.Build(r.disk)); err != nil {
+	if err := r.world.Build(r.disk); err != nil {
 		return nil, err
 	}
-	config := standin.Config{Dir: r.disk, Trees: r.world.Trees(), Ops: storageOps}
+	config := standin.Config{Dir: r.disk, Trees: r.world.Trees(), Ops: cmp.Or(j.Ops, storageOps), Below: rig.Below}
 	var flags []string
 	if j.Saved {
 		if err := r.save(ctx, config); err != nil {
@@ -128,12 +139,12 @@ func (r *run) save(ctx context.Context, config standin.Config) error {
 	if err != nil {
 		return err
 	}
-	saver, err := rig.New(rig.Config{Treecache: r.Treecache, Nodes: 1, Out: r.Out}, storage)
+	saver, err := rig.New(rig.Config{Treecache: r.Treecache, Nodes: 1, AsRoot: r.AsRoot, Out: r.Out}, storage)
 	if err != nil {
 		return err
 	}
 	out := filepath.Join(r.disk, savedFile)
-	if err := os.Mkdir(filepath.Dir(out), 0o755); err != nil {
+	if err := errors.Join(os.Mkdir(filepath.Dir(out), 0), os.Chmod(filepath.Dir(out), 0o777)); err != nil {
 		return err
 	}
 	return saver.Run(ctx, "snapshot", "save", filepath.Join(rig.Storage, string(r.world.Stack.Kind)), "--out", out)
@@ -167,7 +178,8 @@ func (j Job) foreignDisk(ctx context.Context) (rig.Image, error) {
 		return nil, err
 	}
 	other := Job{
-		Config: rig.Config{Treecache: j.Treecache, Nodes: 1, CacheSize: j.CacheSize, Out: out},
+		Config: rig.Config{Treecache: j.Treecache, Nodes: 1, CacheSize: min(j.CacheSize, 32<<20), AsRoot: j.AsRoot, Out: out},
+		Rank:   probe.Config{Threads: 1},
 		World:  world.Spec{Seed: ^j.World.Seed, Seconds: 1, Bytes: 8 << 20},
 	}
 	r, err := other.prepare(ctx)
@@ -208,15 +220,34 @@ func (r *run) launch(ctx context.Context) error {
 func (r *run) startRanks(ctx context.Context, m *rig.Machine) error {
 	for node, top := range m.Tops {
 		// A rank that was killed may have left half a line, so each has its own file.
-		file := filepath.Join(r.Out, fmt.Sprintf("rank%d-%d.jsonl", node, time.Now().UnixMilli()))
-		_, err := m.StartRank(ctx, nil, []string{fmt.Sprint("GOMAXPROCS=", probe.Threads)}, "rank",
-			"--top", top, "--node", strconv.Itoa(node), "--out", file, "--rest", r.Rest.String(), "--start", fmt.Sprintf("%f", r.start),
-			"--seed", fmt.Sprint(r.World.Seed), "--seconds", strconv.Itoa(r.World.Seconds), "--bytes", fmt.Sprint(r.World.Bytes))
+		log, err := record.CreateLog(filepath.Join(r.Out, fmt.Sprintf("rank%d-%d.jsonl", node, time.Now().UnixMilli())))
 		if err != nil {
+			return err
+		}
+		orders := Probe{r.Rank, r.World}
+		orders.Rank.Top, orders.Rank.Node, orders.Rank.Nodes, orders.Rank.Start = top, node, r.Nodes, r.start
+		text, _ := json.Marshal(orders) // never fails
+		_, err = m.StartRank(ctx, node, log.File, []string{"GOMAXPROCS=2"}, ProbeCommand, string(text))
+		if err = errors.Join(err, log.Close()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// A Probe is what one rank of a job does.
+type Probe struct {
+	Rank  probe.Config
+	World world.Spec
+}
+
+// Run writes the rank's record to standard output.
+func (p Probe) Run(ctx context.Context) (err error) {
+	if p.Rank.World, err = world.New(p.World); err != nil {
+		return err
+	}
+	p.Rank.Log = record.Log{File: os.Stdout}
+	return probe.Run(ctx, p.Rank)
 }
 
 // left returns how long the ranks have yet to run.
@@ -243,7 +274,7 @@ func (r *run) injectAll(ctx context.Context) error {
 }
 
 func (r *run) awaitRanks() error {
-	limit := time.After(r.left() + rankLimit)
+	limit := time.After(max(0, r.left()) + rankLimit)
 	for _, m := range r.rig.Machines {
 		for _, rank := range m.Ranks() {
 			select {
@@ -259,9 +290,30 @@ func (r *run) awaitRanks() error {
 	return nil
 }
 
-// finish waits for the ranks, and checks that every node is in use again.
+// audit reads all files once more, when no fault can excuse an error. A job that has healed must be whole.
+func (r *run) audit(ctx context.Context) error {
+	if r.Overfull {
+		return nil
+	}
+	time.Sleep(time.Duration(r.healed.Load()-time.Now().UnixNano()) + check.Recovery)
+	r.Rank.Pattern, r.Rank.Rest, r.Rank.Threads = probe.Audit, 0, 2
+	for _, m := range r.rig.Machines {
+		if err := r.startRanks(ctx, m); err != nil {
+			return err
+		}
+	}
+	return r.awaitRanks()
+}
+
+// finish waits for the ranks, and checks that every file and every node is in use again.
 func (r *run) finish(ctx context.Context) error {
 	if err := r.awaitRanks(); err != nil {
+		return err
+	}
+	if r.wiped {
+		return nil
+	}
+	if err := r.audit(ctx); err != nil {
 		return err
 	}
 	s, err := r.survey(ctx, nil)

@@ -16,9 +16,10 @@ import (
 )
 
 // The subcommands by which the harness starts its own program again. Each takes
-// the JSON of a Job, a Trial or a Work.
+// the JSON of a Job, a Probe, a Trial or a Work.
 const (
 	JobCommand   = "sandboxed-job"
+	ProbeCommand = "probe"
 	TrialCommand = "sandboxed-trial"
 	WorkCommand  = "work"
 )
@@ -34,13 +35,11 @@ func sandboxed(ctx context.Context, planned time.Duration, command string, order
 	if err != nil {
 		return nil, err
 	}
-	var complaint bytes.Buffer
-	cmd := rig.Sandboxed(ctx, command, string(text))
-	cmd.Stderr = &complaint
-	out, err := cmd.Output()
+	var out, complaint bytes.Buffer
+	err = rig.RunSandboxed(ctx, &out, &complaint, command, string(text))
 	switch {
 	case err == nil:
-		return out, nil
+		return out.Bytes(), nil
 	case errors.Is(err, os.ErrPermission):
 		return nil, fmt.Errorf("the harness needs root, to make namespaces: %w", err)
 	case ctx.Err() != nil:
@@ -60,6 +59,7 @@ func (j Job) Test(ctx context.Context) (check.Report, error) {
 	if loadErr != nil {
 		return check.Report{}, errors.Join(err, loadErr)
 	}
+	evidence.Overfull = j.Overfull
 	report := check.Run(evidence)
 	return report, errors.Join(err, report.Err())
 }

@@ -59,7 +59,7 @@ type Outcome struct {
 
 // Run runs the trial in this process's sandbox.
 func (t Trial) Run(ctx context.Context) (o Outcome, err error) {
-	storage, err := standin.Serve(standin.Config{Ops: standin.DefaultOps, Trees: []standin.Tree{{Spec: t.Work.Tree}}})
+	storage, err := standin.Serve(standin.Config{Ops: standin.DefaultOps, Below: rig.Below, Trees: []standin.Tree{{Spec: t.Work.Tree}}})
 	if err != nil {
 		return o, err
 	}
@@ -78,7 +78,7 @@ func (t Trial) Run(ctx context.Context) (o Outcome, err error) {
 	err = r.Start(ctx, r.Machines, func(m *rig.Machine) (err error) {
 		node := m.Nodes[0]
 		work, _ := json.Marshal(Work{t.Work, node, path.Join(m.Tops[node], tree)}) // never fails
-		ranks[node], err = m.StartRank(ctx, &results[node], workload.Environment, WorkCommand, string(work))
+		ranks[node], err = m.StartRank(ctx, node, &results[node], workload.Environment, WorkCommand, string(work))
 		return err
 	})
 	if err != nil {

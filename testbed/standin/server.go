@@ -24,6 +24,8 @@ type Config struct {
 	Dir string
 	// Trees appear at the top too.
 	Trees []Tree
+	// Below, if not "", is the path from the mount point to the top. Real projects lie deep.
+	Below string
 }
 
 // A Tree is a seeded tree and its directory's name, which defaults to its kind.

@@ -27,13 +27,14 @@ type file interface {
 type source struct {
 	disk  *disk // nil if there is no real directory
 	trees []*computedTree
+	below []string // the names in Config.Below
 }
 
 // A handle's high bits are 0 for a real file, or one more than the index of its tree.
 const treeShift = 48
 
 func newSource(c Config) (*source, error) {
-	s := &source{}
+	s := &source{below: strings.FieldsFunc(c.Below, func(r rune) bool { return r == '/' })}
 	if len(c.Trees) >= PageNames {
 		return nil, fmt.Errorf("%d trees: the limit is %d", len(c.Trees), PageNames-1)
 	}
@@ -69,11 +70,10 @@ func (s *source) tree(name string) file {
 
 func (s *source) open(h handle) (file, error) {
 	switch tree := int(h >> treeShift); {
-	case h == topHandle && s.disk != nil:
-		dir, err := s.disk.open(h)
-		return top{dir, s}, err
 	case h == topHandle:
-		return top{emptyTop, s}, nil
+		return s.atDepth(0)
+	case tree == PageNames:
+		return s.atDepth(int(h - firstAncestor))
 	case tree == 0 && s.disk != nil:
 		return s.disk.open(h)
 	case tree > 0 && tree <= len(s.trees):
@@ -89,6 +89,8 @@ type top struct {
 	file
 	source *source
 }
+
+func (t top) handle() handle { return handleAtDepth(len(t.source.below)) }
 
 func (t top) lookup(name string) (file, error) {
 	if tree := t.source.tree(name); tree != nil {

@@ -19,7 +19,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "tcfault", Short: "Test treecache's promises under faults", SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(
-		runCommand(), targetsCommand(), storageCommand(), rankCommand(), changeCommand(), checkCommand(),
+		runCommand(), scenariosCommand(), targetsCommand(), storageCommand(), rankCommand(), changeCommand(), checkCommand(),
 		internal(fault.JobCommand, func(ctx context.Context, j fault.Job) (any, error) {
 			if err := rig.EnterSandbox(); err != nil {
 				return nil, err
@@ -32,6 +32,20 @@ func main() {
 			}
 			return t.Run(ctx)
 		}),
+		&cobra.Command{
+			Use: fault.ProbeCommand + " JSON", Hidden: true, Args: cobra.ExactArgs(1),
+			RunE: func(cmd *cobra.Command, args []string) error {
+				var p fault.Probe
+				if err := json.Unmarshal([]byte(args[0]), &p); err != nil {
+					return err
+				}
+				return p.Run(cmd.Context())
+			},
+		},
+		&cobra.Command{
+			Use: rig.DriveCommand + " FILE", Hidden: true, Args: cobra.ExactArgs(1),
+			RunE: func(_ *cobra.Command, args []string) error { return rig.ServeDrive(args[0]) },
+		},
 		internal(fault.WorkCommand, func(_ context.Context, w fault.Work) (any, error) { return w.Run(), nil }),
 	)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)

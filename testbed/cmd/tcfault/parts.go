@@ -60,7 +60,7 @@ func storageCommand() *cobra.Command {
 
 func rankCommand() *cobra.Command {
 	var (
-		config probe.Config
+		config = probe.Config{Threads: 2}
 		out    string
 	)
 	cmd := &cobra.Command{Use: "rank --top DIR --node N --out FILE", Short: "Read through a node, and record every call", Args: cobra.NoArgs}

@@ -14,10 +14,17 @@ import (
 // rigFlags adds the flags that describe the machines. c holds their defaults.
 func rigFlags(cmd *cobra.Command, c *rig.Config) {
 	f := cmd.Flags()
-	f.StringVar(&c.Treecache, "treecache", "", "the `program` to test (default the treecache beside this one)")
+	productFlags(cmd, c)
 	f.IntVar(&c.Nodes, "nodes", c.Nodes, "nodes in a job, with one rank each")
 	f.Var((*size)(&c.CacheSize), "cache-size", "each node's cache")
+}
+
+// productFlags adds the flags that say what is tested, and how it is run.
+func productFlags(cmd *cobra.Command, c *rig.Config) {
+	f := cmd.Flags()
+	f.StringVar(&c.Treecache, "treecache", "", "the `program` to test (default the treecache beside this one)")
 	f.StringArrayVar(&c.PlanFlags, "plan-flag", nil, "a `flag` for treecache plan, such as --plan-flag=--stripes=4 (repeatable)")
+	f.BoolVar(&c.AsRoot, "as-root", false, "run treecache and its ranks as root, and not as an ordinary user")
 	f.BoolVar(&c.Saturate, "saturate", false, "run two busy processes for each CPU")
 	f.StringVar(&c.Out, "out", "", "a `directory` in which to keep the logs and records of failed jobs (default the temporary one)")
 }

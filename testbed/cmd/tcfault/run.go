@@ -16,6 +16,7 @@ import (
 
 	"kestrel.example/treecache/testbed/check"
 	"kestrel.example/treecache/testbed/fault"
+	"kestrel.example/treecache/testbed/fault/probe"
 	"kestrel.example/treecache/testbed/fault/rig"
 )
 
@@ -28,11 +29,11 @@ type campaign struct {
 	mu      sync.Mutex // guards all below, and standard output
 	started uint64
 	reports []check.Report
-	failed  []uint64
+	failed  []string
 }
 
 func runCommand() *cobra.Command {
-	c := &campaign{base: fault.Job{Config: rig.Config{Nodes: 20, CacheSize: 32 << 20}}}
+	c := &campaign{base: fault.Job{Config: rig.Config{Nodes: 20, CacheSize: 32 << 20}, Rank: probe.Config{Threads: 2}}}
 	cmd := &cobra.Command{
 		Use:     "run",
 		Short:   "Run jobs under seeded faults on this machine, and check the promises (needs root)",
@@ -45,7 +46,7 @@ func runCommand() *cobra.Command {
 	f.Uint64Var(&c.base.World.Seed, "seed", 1, "the first job's seed, which fixes its files, faults and shape")
 	f.IntVar(&c.base.World.Seconds, "seconds", 60, "the length of a job")
 	f.Var((*size)(&c.base.World.Bytes), "bytes", "size of the files together (default a sixth of all caches)")
-	f.DurationVar(&c.base.Rest, "rest", defaultRest, "a rank thread's pause between calls")
+	f.DurationVar(&c.base.Rank.Rest, "rest", defaultRest, "a rank thread's pause between calls")
 	f.StringSliceVar(&c.base.Only, "only", nil, "inject only these faults: "+strings.Join(faultNames, ", "))
 	f.StringVar(&c.base.Long, "long", "", "open each job with this fault, held for 33 s: "+strings.Join(longFaults, ", "))
 	f.IntVar(&c.faults, "faults", 0, "run jobs until they have had this many faults (default one job)")
@@ -77,14 +78,18 @@ func (c *campaign) run(ctx context.Context) error {
 		lanes.Go(func() {
 			for job, ok := c.next(); ok && ctx.Err() == nil; job, ok = c.next() {
 				report, err := job.Test(ctx)
-				c.note(job, report, err)
+				c.note(fmt.Sprint("seed ", job.World.Seed), job, report, err)
 			}
 		})
 	}
 	lanes.Wait()
+	return c.verdict(ctx)
+}
+
+func (c *campaign) verdict(ctx context.Context) error {
 	fmt.Printf("\n%v", check.Sum(c.reports))
 	if len(c.failed) > 0 {
-		return fmt.Errorf("%d of %d jobs failed, with seeds %v", len(c.failed), len(c.reports), c.failed)
+		return fmt.Errorf("%d of %d jobs failed: %s", len(c.failed), len(c.reports), strings.Join(c.failed, ", "))
 	}
 	return ctx.Err()
 }
@@ -105,6 +110,7 @@ func (c *campaign) next() (fault.Job, bool) {
 var longFaults = []string{
 	"cut", "storage-stall", "pause", "storage-fail", "roots", "tenth", "power-loss", "firewall", "cut-in", "slow-link",
 	"bad-root-disk", "mount-hang", "mount-fail", "halves", "slow-root",
+	"minority", "cut-minority", "split", "stall-root", "jam-root", "stall-members", "stall-interior",
 }
 
 // vary shapes a job by its seed alone, so that any job of a campaign can be run again by itself.
@@ -115,6 +121,8 @@ func vary(j fault.Job, seed uint64) fault.Job {
 	shapes := [][]string{{}, {"--fan-out=2"}, {"--fan-out=3", "--stripes=3"}}
 	j.PlanFlags = slices.Concat(shapes[seed%3], j.PlanFlags)
 	j.Saved = seed%5 == 0
+	j.InPlace, j.Rank.Signals = seed%8 < 4 == (seed%2 == 0), seed%3 != 1
+	j.Disk = []rig.Disk{rig.Ext4, rig.Overlay, rig.Tmpfs}[seed/3%3]
 	if seed%7 == 0 && j.Nodes%2 == 0 && j.Nodes/2 >= fault.MinMachines {
 		j.PerMachine = 2
 	}
@@ -124,21 +132,24 @@ func vary(j fault.Job, seed uint64) fault.Job {
 	if seed%4 == 0 && j.World.Seconds >= 50 && len(j.Only) == 0 && j.Long == "" {
 		j.Long = longFaults[seed/4%uint64(len(longFaults))]
 	}
+	if j.Disk == rig.Tmpfs && (strings.HasPrefix(j.Long, "stall-") || j.Long == "jam-root") {
+		j.Disk = rig.Ext4
+	}
 	return j
 }
 
-func (c *campaign) note(j fault.Job, report check.Report, err error) {
+func (c *campaign) note(name string, j fault.Job, report check.Report, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reports = append(c.reports, report)
-	fmt.Printf("seed %d: %s\n", j.World.Seed, report.Summary())
+	fmt.Printf("%s: %s\n", name, report.Summary())
 	if err != nil {
-		c.failed = append(c.failed, j.World.Seed)
-		fmt.Printf("seed %d FAILED: %v\n", j.World.Seed, err)
+		c.failed = append(c.failed, name)
+		fmt.Printf("%s FAILED: %v\n", name, err)
 	}
 	if err == nil && !c.keep {
 		_ = os.RemoveAll(j.Out) // at worst some scratch is left
 		return
 	}
-	fmt.Printf("seed %d: its logs and records are in %q\n", j.World.Seed, j.Out)
+	fmt.Printf("%s: its logs and records are in %q\n", name, j.Out)
 }

@@ -24,6 +24,7 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(programs)
+	_ = os.Chmod(programs, 0o755) // a wrapper runs the product from there, as an ordinary user
 	build := exec.Command("go", "build", "-o", programs, ".", "../../../cmd/treecache")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := build.CombinedOutput(); err != nil {
@@ -96,10 +97,10 @@ func TestARootOnACrawlingLinkGivesWay(t *testing.T) {
 	assert.False(t, last.Nodes[0].Root)
 }
 
-func TestAJobOutlivesRestartsOfMostOfItsCouncil(t *testing.T) {
+func TestAJobOutlivesRestartsOfMostMembers(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	out, err := tcfault("run", "--nodes", "5", "--seconds", "18", "--rest", "50ms", "--only", "council")
+	out, err := tcfault("run", "--nodes", "5", "--seconds", "18", "--rest", "50ms", "--only", "most-members")
 	require.NoError(t, err, out)
 	assert.Contains(t, out, "faults: [crash:")
 }
@@ -111,7 +112,7 @@ func TestHarnessFailsAProductThatBypassesItsCache(t *testing.T) {
 	bypass := filepath.Join(t.TempDir(), "bypass")
 	script := fmt.Sprintf("#!/bin/bash\nset -o pipefail\n%q \"$@\" | sed -uE 's|^(ready [0-9]+) .*|\\1 /|'\n", filepath.Join(programs, "treecache"))
 	require.NoError(t, os.WriteFile(bypass, []byte(script), 0o755))
-	out, err := tcfault("run", "--treecache", bypass, "--out", t.TempDir(), "--nodes", "5", "--seconds", "3", "--only", "none")
+	out, err := tcfault("run", "--treecache", bypass, "--out", t.TempDir(), "--nodes", "5", "--seconds", "3", "--only", "none", "--seed", "1")
 	require.Error(t, err)
 	assert.Regexp(t, `2 at most 3 fetches +\d+ +[1-9]`, out)
 	assert.Regexp(t, `1 right bytes +[1-9]\d* +0`, out)

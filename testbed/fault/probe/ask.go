@@ -15,6 +15,8 @@ import (
 const (
 	direct = "direct"
 	mapped = "mmap"
+	// touched is mapped, and leaves the pages with the kernel, as the loader does.
+	touched = "touch"
 )
 
 var pageSize = int64(os.Getpagesize())
@@ -88,14 +90,11 @@ func (a *asker) ask(question record.Call) record.Call {
 	return a.call
 }
 
-// timed makes one system call. It repeats one that a signal interrupted, as C libraries do.
+// timed makes one system call. EINTR is an error like any other: a disk never gives it.
 func (a *asker) timed(syscall func() error) error {
 	start := time.Now()
 	defer time.AfterFunc(overdue, a.onOverdue).Stop()
 	err := syscall()
-	for errors.Is(err, unix.EINTR) {
-		err = syscall()
-	}
 	a.call.Longest = max(a.call.Longest, time.Since(start).Round(time.Microsecond).Seconds())
 	return err
 }
@@ -113,12 +112,15 @@ func (a *asker) withOpen(path string, use func(fd int) error) error {
 
 func (a *asker) read(fd int) (err error) {
 	buf := a.buf[:a.call.Length]
-	if a.call.How == mapped {
+	if a.call.How == mapped || a.call.How == touched {
 		err = a.readMapped(fd, buf)
 	} else {
 		err = a.readPlain(fd, buf)
 	}
 	a.call.Sum = record.SumOf(buf[:a.call.Size])
+	if a.call.How == touched {
+		return err
+	}
 	// Or else the kernel would answer the next read, and eviction would never show.
 	return errors.Join(err, a.timed(func() error { return unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) }))
 }

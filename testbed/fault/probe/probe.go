@@ -5,60 +5,70 @@ package probe
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
+	"iter"
+	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/testbed/fault/record"
 	"kestrel.example/treecache/testbed/fault/world"
 )
 
-const (
-	// Threads is above one so that a call that waits does not end the node's load.
-	Threads = 2
-	// overdue is when a system call is recorded as pending, in case it never returns.
-	overdue = 31 * time.Second
-)
+// overdue is when a system call is recorded as pending, in case it never returns.
+const overdue = 31 * time.Second
 
 // Config says what a rank does.
 type Config struct {
-	World *world.World
+	World *world.World `json:"-"`
 	// Top is the top of storage, as seen through the cache.
-	Top  string
-	Node int
+	Top string
+	// Node is one of Nodes, each of which has a rank.
+	Node, Nodes int
+	Pattern     Pattern
+	// Threads is best above one, so that a call that waits does not end the node's load.
+	Threads int
 	// Start is when the job's ranks began. Ranks that agree on it want the same new files at the same time.
 	Start record.Time
 	// Rest is each thread's pause between calls.
 	Rest time.Duration
-	Log  record.Log
+	// Signals interrupts each thread many times a second, as a profiler does.
+	Signals bool
+	Log     record.Log `json:"-"`
 }
 
-// Run makes calls until ctx ends or the world's seconds have passed.
+// Run makes calls until ctx or the pattern ends.
 func Run(ctx context.Context, c Config) error {
 	if err := c.Log.Add(record.Header{World: c.World.Spec}); err != nil {
 		return fmt.Errorf("write the record: %w", err)
 	}
+	threads, err := c.questions()
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	for thread := range Threads {
-		rng := rand.New(rand.NewPCG(c.World.Seed, uint64(c.Node*Threads+thread)))
-		group.Go(func() error { return c.loop(ctx, rng) })
+	for _, questions := range threads {
+		group.Go(func() error { return c.loop(ctx, questions) })
 	}
 	return group.Wait()
 }
 
-func (c Config) loop(ctx context.Context, rng *rand.Rand) error {
+func (c Config) loop(ctx context.Context, questions iter.Seq[record.Call]) error {
 	a, err := newAsker(c.Top)
 	if err != nil {
 		return err
 	}
 	defer a.close()
-	for ctx.Err() == nil {
-		elapsed := float64(record.Now() - c.Start)
-		if elapsed >= float64(c.World.Seconds) {
+	if c.Signals {
+		runtime.LockOSThread()
+		go interrupt(ctx, unix.Gettid())
+	}
+	for question := range questions {
+		if ctx.Err() != nil {
 			break
 		}
-		question := picker{c.World, rng, max(0, elapsed)}.pick()
 		question.Node, question.Start = c.Node, record.Now()
 		a.onOverdue = func() {
 			pending := question
@@ -71,4 +81,11 @@ func (c Config) loop(ctx context.Context, rng *rand.Rand) error {
 		time.Sleep(c.Rest)
 	}
 	return nil
+}
+
+// interrupt keeps sending a thread a signal, which Go's runtime handles and ignores.
+func interrupt(ctx context.Context, thread int) {
+	for ctx.Err() == nil && unix.Tgkill(os.Getpid(), thread, unix.SIGALRM) == nil {
+		time.Sleep(20 * time.Millisecond)
+	}
 }

@@ -17,11 +17,18 @@ const (
 	StopCache Kind = "stop-cache"
 	KillFront Kind = "kill-front"
 	StopFront Kind = "stop-front"
-	Pause     Kind = "pause"
-	Crash     Kind = "crash"
-	PowerLoss Kind = "power-loss"
+	// StopNode stops a supervisor and its fronts.
+	StopNode      Kind = "stop-node"
+	KillNamespace Kind = "kill-namespace"
+	StopNamespace Kind = "stop-namespace"
+	Pause         Kind = "pause"
+	Crash         Kind = "crash"
+	PowerLoss     Kind = "power-loss"
+	// Wipe restarts every node with an empty disk, after which a job may be over.
+	Wipe      Kind = "wipe"
 	FillDisk  Kind = "fill-disk"
 	BadDisk   Kind = "bad-disk"
+	StallDisk Kind = "stall-disk"
 	MountHang Kind = "mount-hang"
 	MountFail Kind = "mount-fail"
 
@@ -59,10 +66,10 @@ const (
 
 var harms = map[Kind]Harm{
 	KillCache: Harmless, StopCache: Harmless, StopFront: Harmless, FillDisk: Harmless, SlowLink: Harmless,
-	MountHang: Harmless, MountFail: Harmless,
-	KillFront: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy, BadDisk: Unhealthy,
+	MountHang: Harmless, MountFail: Harmless, StopNode: Harmless, StopNamespace: Harmless, StallDisk: Harmless,
+	KillFront: Unhealthy, KillNamespace: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy, BadDisk: Unhealthy,
 	Cut: Unhealthy, CutIn: Unhealthy, CutOut: Unhealthy, Firewall: Unhealthy, Partition: Unhealthy,
-	StorageStall: Outage, StorageFail: Outage, StorageAway: Outage,
+	StorageStall: Outage, StorageFail: Outage, StorageAway: Outage, Wipe: Outage,
 	Rewrite: Change, Delete: Change, Create: Change, Swap: Change,
 }
 

@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,11 +17,64 @@ import (
 // spareDisk is a disk's room beside each cache.
 const spareDisk = 32 << 20
 
-func (m *Machine) makeDisk() error {
-	if err := os.MkdirAll(m.path("disk"), 0o755); err != nil {
+// A Disk is a kind of file system. Only those on a block device can stall.
+type Disk string
+
+// The kinds of disk.
+const (
+	Tmpfs Disk = "tmpfs"
+	Ext4  Disk = "ext4"
+	// Overlay is overlayfs on ext4, as in a container.
+	Overlay Disk = "overlay"
+)
+
+func (m *Machine) makeDisk() (err error) {
+	disk, size := m.path("disk"), int64(len(m.Nodes))*(m.rig.CacheSize+spareDisk)
+	if err := os.MkdirAll(disk, 0o755); err != nil {
 		return err
 	}
-	return unix.Mount("disk", m.path("disk"), "tmpfs", 0, fmt.Sprint("mode=755,size=", int64(len(m.Nodes))*(m.rig.CacheSize+spareDisk)))
+	if m.rig.Disk == "" || m.rig.Disk == Tmpfs {
+		return unix.Mount("disk", disk, "tmpfs", 0, fmt.Sprint("mode=1777,size=", size))
+	}
+	if m.drive, err = newDrive(m.path("blocks"), size+size/8); err != nil {
+		return err
+	}
+	script := `mkfs.ext4 -q -m 0 -b 4096 -N 20000 -E nodiscard "$0"; mkdir ext4 lower; mount "$0" ext4; mkdir -m 1777 ext4/upper ext4/work
+		case $1 in
+		ext4) mount --bind ext4/upper disk ;;
+		overlay) mount -t overlay -o lowerdir=lower,upperdir=ext4/upper,workdir=ext4/work overlay disk ;;
+		*) echo "unknown disk $1" >&2; exit 1
+		esac`
+	format := exec.Command("sh", "-ec", script, m.drive.device, string(m.rig.Disk))
+	format.Dir = m.path("")
+	_, err = output(format)
+	return err
+}
+
+// Stall has m's drive finish no request for the time given, and waits that out.
+// So that the page cache hides none of it, the disk's files are first dropped from
+// there, and writes wait for the drive. If jammed, the drive's queue is full too.
+func (m *Machine) Stall(hold time.Duration, jammed bool) error {
+	ext4 := m.path("ext4")
+	if err := unix.Mount("", ext4, "", unix.MS_REMOUNT|unix.MS_SYNCHRONOUS, ""); err != nil {
+		return fmt.Errorf("make the writes of machine %d wait: %w", m.Number, err)
+	}
+	_ = filepath.WalkDir(ext4, func(name string, e fs.DirEntry, err error) error { // files come and go
+		if err == nil && e.Type().IsRegular() {
+			if f, err := os.Open(name); err == nil {
+				_ = errors.Join(f.Sync(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close())
+			}
+		}
+		return nil
+	})
+	if err := m.drive.stall(hold); err != nil {
+		return err
+	}
+	if jammed {
+		m.drive.jam()
+	}
+	time.Sleep(hold)
+	return unix.Mount("", ext4, "", unix.MS_REMOUNT, "")
 }
 
 // An Image is the regular files of a machine's state directory, by relative path.
@@ -43,7 +98,10 @@ func (m *Machine) Restore(image Image) error {
 		name = filepath.Join(m.state(), name)
 		err = errors.Join(err, os.MkdirAll(filepath.Dir(name), 0o700), os.WriteFile(name, data, 0o600))
 	}
-	return err
+	if err != nil || len(image) == 0 {
+		return err
+	}
+	return filepath.WalkDir(m.state(), func(name string, _ fs.DirEntry, err error) error { return errors.Join(err, m.rig.user.Own(name)) })
 }
 
 // Damaged returns a copy with bits flipped and pages zeroed or misplaced all over
@@ -96,7 +154,7 @@ func (m *Machine) Fill() (Undo, error) {
 // each file, which leaves them their logs.
 func (m *Machine) FailWrites() Undo {
 	const spared = 256 << 10
-	pids := m.children(CacheProcess)
+	pids := m.find(CacheProcess)
 	limit := func(size uint64) {
 		for _, pid := range pids {
 			_ = unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil) // it may just have ended

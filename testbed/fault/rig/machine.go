@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/testbed/bench/usage"
 	"kestrel.example/treecache/testbed/standin"
 )
 
@@ -33,7 +32,9 @@ type Machine struct {
 	Tops map[int]string
 
 	rig        *Rig
-	holder     int // a process that keeps the namespaces alive
+	holder     int    // a process that keeps the namespaces alive
+	drive      *drive // nil for a disk in memory
+	processes  cgroup // "" while the machine is down
 	supervisor *exec.Cmd
 	ranks      []*Rank
 }
@@ -50,6 +51,16 @@ func (m *Machine) logFile() string {
 
 func (m *Machine) command(ctx context.Context, argv ...string) *exec.Cmd {
 	return exec.CommandContext(ctx, "nsenter", slices.Concat([]string{"-t", strconv.Itoa(m.holder), "-m", "-n"}, argv)...)
+}
+
+// userCommand is a command of the job's user, who has a plain environment.
+func (m *Machine) userCommand(ctx context.Context, argv ...string) *exec.Cmd {
+	if !m.rig.AsRoot {
+		argv = m.rig.user.Argv(argv...)
+	}
+	cmd := m.command(ctx, argv...)
+	cmd.Env = []string{"PATH=/usr/bin:/usr/sbin", "XDG_CACHE_HOME=" + scratch + "/cache"}
+	return cmd
 }
 
 // client is the machine's name to the stand-in.
@@ -79,7 +90,7 @@ func (m *Machine) build() error {
 		return err
 	}
 	m.holder = holder.Process.Pid
-	_, err := output(m.command(context.Background(), "mount", "-n", "--move", client, Storage))
+	_, err := output(m.command(context.Background(), "mount", "-n", "--move", client, mountPoint))
 	return errors.Join(err, unix.Unmount(client, unix.MNT_DETACH), m.plug())
 }
 
@@ -91,7 +102,7 @@ func (m *Machine) Start(ctx context.Context) error {
 	}
 	defer log.Close()
 	fmt.Fprintf(log, "--- started at %.3f\n", float64(time.Now().UnixMilli())/1e3)
-	cmd := m.command(ctx, m.rig.Treecache, "node", "--job", m.rig.jobFile(), "--dir", m.state(),
+	cmd := m.userCommand(ctx, m.rig.Treecache, "node", "--job", m.rig.jobFile(), "--dir", m.state(),
 		"--host", m.address(), "--cache-size", strconv.FormatInt(m.rig.CacheSize, 10))
 	news, w, err := os.Pipe()
 	if err != nil {
@@ -100,8 +111,11 @@ func (m *Machine) Start(ctx context.Context) error {
 	defer news.Close()
 	cmd.Stdout, cmd.Stderr = w, log
 	// A machine has two cores, however many the real one has.
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
-	err = errors.Join(cmd.Start(), w.Close(), news.SetReadDeadline(time.Now().Add(readyLimit)))
+	cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
+	if m.processes, err = m.rig.cgroup.child(); err != nil {
+		return err
+	}
+	err = errors.Join(m.processes.start(cmd), w.Close(), news.SetReadDeadline(time.Now().Add(readyLimit)))
 	if err != nil {
 		return err
 	}
@@ -112,6 +126,9 @@ func (m *Machine) Start(ctx context.Context) error {
 		var prefix string
 		if _, err := fmt.Fscanf(lines, "ready %d %s\n", &node, &prefix); err != nil {
 			return fmt.Errorf("machine %d did not become ready, see %q: %w", m.Number, log.Name(), err)
+		}
+		if m.rig.InPlace {
+			prefix = ""
 		}
 		m.Tops[node] = prefix + Storage
 	}
@@ -124,17 +141,20 @@ type Rank struct {
 	Done  chan struct{}
 	Err   error
 	Ended time.Time
-	pid   int
 }
 
-// StartRank runs this program with args on the machine.
-func (m *Machine) StartRank(ctx context.Context, stdout io.Writer, env []string, args ...string) (*Rank, error) {
-	cmd := m.command(ctx, slices.Concat([]string{"/proc/1/exe"}, args)...)
-	cmd.Stdout, cmd.Stderr, cmd.Env = stdout, os.Stderr, append(os.Environ(), env...)
-	if err := cmd.Start(); err != nil {
+// StartRank runs this program with args as a rank of one of the machine's nodes.
+func (m *Machine) StartRank(ctx context.Context, node int, stdout io.Writer, env []string, args ...string) (*Rank, error) {
+	argv := append([]string{self}, args...)
+	if m.rig.InPlace {
+		argv = append([]string{m.rig.Treecache, "exec", "--dir", m.state(), "--slot", strconv.Itoa(node - m.Nodes[0]), "--"}, argv...)
+	}
+	cmd := m.userCommand(ctx, argv...)
+	cmd.Stdout, cmd.Stderr, cmd.Env = stdout, os.Stderr, append(cmd.Env, env...)
+	if err := m.processes.start(cmd); err != nil {
 		return nil, err
 	}
-	r := &Rank{Done: make(chan struct{}), pid: cmd.Process.Pid}
+	r := &Rank{Done: make(chan struct{})}
 	go func() {
 		r.Err, r.Ended = cmd.Wait(), time.Now()
 		close(r.Done)
@@ -146,73 +166,57 @@ func (m *Machine) StartRank(ctx context.Context, stdout io.Writer, env []string,
 // Ranks returns the ranks that have been started since the last Kill.
 func (m *Machine) Ranks() []*Rank { return m.ranks }
 
-// processes returns the machine's ranks, then its supervisor, then its nodes' processes.
-func (m *Machine) processes() (pids []int) {
-	for _, r := range m.ranks {
-		select {
-		case <-r.Done:
-		default:
-			pids = append(pids, r.pid)
-		}
-	}
-	if m.supervisor != nil {
-		pids = append(pids, usage.Family(m.supervisor.Process.Pid)...)
-	}
-	return pids
+// Pause freezes every process on the machine.
+func (m *Machine) Pause() (Undo, error) {
+	return func() error { return m.processes.set("freeze", "0") }, m.processes.set("freeze", "1")
 }
 
-// Signal signals every process on the machine.
-func (m *Machine) Signal(sig unix.Signal) {
-	for _, pid := range m.processes() {
-		_ = unix.Kill(pid, sig) // it may just have ended
-	}
-}
+// A Process is one of treecache's, by the first word of its arguments.
+type Process string
 
-// A node's processes, by the word in their command lines.
+// The processes.
 const (
-	CacheProcess = "cache-process"
-	FrontProcess = "front-process"
+	Supervisor       Process = "node"
+	CacheProcess     Process = "cache-process"
+	FrontProcess     Process = "front-process"
+	NamespaceProcess Process = "namespace-process"
 )
 
-// children returns that process of each of the machine's nodes.
-func (m *Machine) children(which string) []int {
-	return slices.DeleteFunc(m.processes(), func(pid int) bool {
+// find returns those processes on the machine.
+func (m *Machine) find(which Process) []int {
+	return slices.DeleteFunc(m.processes.processes(), func(pid int) bool {
 		argv, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-		return !strings.Contains(string(argv), "\x00"+which+"\x00")
+		_, args, _ := strings.Cut(string(argv), "\x00")
+		return !strings.HasPrefix(args, string(which)+"\x00")
 	})
 }
 
-// SignalChild signals that process of each of the machine's nodes, and says whether there was any.
-func (m *Machine) SignalChild(which string, sig unix.Signal) (found bool) {
-	for _, pid := range m.children(which) {
+// Signal signals those processes on the machine, and says whether there was any.
+func (m *Machine) Signal(which Process, sig unix.Signal) (found bool) {
+	for _, pid := range m.find(which) {
 		found = unix.Kill(pid, sig) == nil || found
 	}
 	return found
 }
 
+// Shutdown ends the machine's nodes as the end of a job does.
+func (m *Machine) Shutdown() error {
+	m.Signal(Supervisor, unix.SIGTERM)
+	err := m.supervisor.Wait()
+	return errors.Join(err, m.Kill())
+}
+
 // Kill kills every process on the machine, and waits until they have gone.
 func (m *Machine) Kill() error {
-	m.Signal(unix.SIGSTOP) // so that the supervisor replaces nothing
-	var ends []int
-	for _, pid := range m.processes() {
-		if fd, err := unix.PidfdOpen(pid, 0); err == nil {
-			defer unix.Close(fd)
-			ends = append(ends, fd)
-			_ = unix.Kill(pid, unix.SIGKILL)
-		}
+	if m.processes == "" {
+		return nil
 	}
-	deadline := time.Now().Add(readyLimit)
-	for _, fd := range ends {
-		for n := 0; n <= 0; {
-			if time.Now().After(deadline) {
-				return fmt.Errorf("a process on machine %d outlived SIGKILL by %v", m.Number, readyLimit)
-			}
-			n, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 100)
-		}
+	if err := m.processes.remove(); err != nil {
+		return fmt.Errorf("on machine %d: %w", m.Number, err)
 	}
 	if m.supervisor != nil {
 		_ = m.supervisor.Wait() // it was killed
 	}
-	m.supervisor, m.ranks = nil, nil
+	m.processes, m.supervisor, m.ranks = "", nil, nil
 	return nil
 }

@@ -1,6 +1,6 @@
 // Package rig runs a job on pretend machines, and has the levers to break them.
-// It drives treecache only through its command line. It needs root, iproute2 and
-// util-linux.
+// It drives treecache only through its command line. It needs root, cgroup2,
+// iproute2, util-linux and e2fsprogs. The product and its ranks run as an ordinary user.
 //
 // Each machine has its own network and mount namespaces, disk and storage client.
 // The sandbox routes between machines, so it can drop any of their traffic
@@ -23,12 +23,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/testbed/account"
 	"kestrel.example/treecache/testbed/standin"
 )
 
 const (
-	// Storage is where every machine mounts the stand-in.
-	Storage = scratch + "/storage"
+	// mountPoint is where every machine mounts the stand-in.
+	mountPoint = scratch + "/storage"
+	// Below is how deep in storage the stand-in must put its top, and Storage is that top.
+	Below   = "projects/climate/shared/site"
+	Storage = mountPoint + "/" + Below
 	// MaxMachines is as many as fit one subnet.
 	MaxMachines = 250
 	port        = 7000
@@ -44,6 +48,12 @@ type Config struct {
 	CacheSize  int64
 	// PlanFlags are added to `treecache plan`.
 	PlanFlags []string
+	// InPlace has ranks read storage by its own path, and not by the prefix.
+	InPlace bool
+	// Disk is what nodes keep their state on.
+	Disk Disk
+	// AsRoot runs the product and its ranks as root.
+	AsRoot bool
 	// Saturate keeps every CPU busy with two more processes.
 	Saturate bool
 	// Out is the directory for logs.
@@ -57,13 +67,19 @@ type Rig struct {
 	storage  *standin.Server
 	number   int
 	dir      string
+	user     account.User
+	cgroup   cgroup
 }
 
 // rigs counts the rigs in this sandbox.
 var rigs int
 
 // TempDir makes a directory that goes with the sandbox.
-func TempDir() (string, error) { return os.MkdirTemp(scratch, "") }
+// Any user can write there.
+func TempDir() (string, error) {
+	dir, err := os.MkdirTemp(scratch, "")
+	return dir, errors.Join(err, os.Chmod(dir, 0o777))
+}
 
 // New makes the machines, with storage mounted on each.
 func New(c Config, storage *standin.Server) (*Rig, error) {
@@ -74,7 +90,16 @@ func New(c Config, storage *standin.Server) (*Rig, error) {
 	if r.dir, err = TempDir(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(os.MkdirAll(Storage, 0o755), os.MkdirAll(c.Out, 0o755)); err != nil {
+	if r.cgroup, err = ownCgroup(); err != nil {
+		return nil, err
+	}
+	if !c.AsRoot {
+		if r.user, err = account.Get(); err != nil {
+			return nil, err
+		}
+	}
+	r.Treecache = filepath.Join(r.dir, "treecache")
+	if err := errors.Join(install(c.Treecache, r.Treecache), os.MkdirAll(mountPoint, 0o755), os.MkdirAll(c.Out, 0o755)); err != nil {
 		return nil, err
 	}
 	for number := range c.Nodes / c.PerMachine {
@@ -97,7 +122,7 @@ func (r *Rig) jobFile() string { return filepath.Join(r.dir, "job") }
 
 // Run runs a treecache command on the first machine, at the top of storage.
 func (r *Rig) Run(ctx context.Context, args ...string) error {
-	_, err := output(r.Machines[0].command(ctx, slices.Concat([]string{"env", "-i", "-C", Storage, r.Treecache}, args)...))
+	_, err := output(r.Machines[0].userCommand(ctx, slices.Concat([]string{"env", "-C", Storage, r.Treecache}, args)...))
 	return err
 }
 
@@ -112,6 +137,9 @@ func (r *Rig) Plan(ctx context.Context, flags ...string) error {
 		return err
 	}
 	plan := []string{"plan", "--hosts", file, "--nodes-per-host", strconv.Itoa(r.PerMachine), "--port", strconv.Itoa(port), "--out", r.jobFile()}
+	if r.InPlace {
+		plan = append(plan, "--in-place", Storage)
+	}
 	return r.Run(ctx, slices.Concat(plan, flags, r.PlanFlags)...)
 }
 
@@ -138,7 +166,7 @@ func (r *Rig) Start(ctx context.Context, machines []*Machine, ready func(*Machin
 
 // Status asks m for the state of the job.
 func (m *Machine) Status(ctx context.Context) (s status.Job, err error) {
-	out, err := output(m.command(ctx, m.rig.Treecache, "status", "--dir", m.state(), "--json"))
+	out, err := output(m.userCommand(ctx, m.rig.Treecache, "status", "--dir", m.state(), "--json"))
 	if err != nil {
 		return s, err
 	}

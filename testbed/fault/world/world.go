@@ -20,6 +20,8 @@ type Spec struct {
 	Seconds int `json:"seconds"`
 	// Bytes is the size of the seeded trees together.
 	Bytes int64 `json:"bytes"`
+	// OneInput, if not 0, is the size of the input, which is then one file. Bytes is then the stack's size.
+	OneInput int64 `json:"one_input,omitempty"`
 }
 
 const (
@@ -54,12 +56,16 @@ func New(spec Spec) (*World, error) {
 	}
 	w := &World{Spec: spec, Groups: 1 + spec.Seconds/2}
 	w.entries = sync.OnceValue(w.index)
+	stack := seeded.Spec{Kind: seeded.Stack, Seed: spec.Seed, Files: filesPerSecond * spec.Seconds, Bytes: spec.Bytes / 2}
+	input := seeded.Spec{Kind: seeded.Input, Seed: spec.Seed, Files: inputFiles, Bytes: spec.Bytes / 2}
+	if spec.OneInput != 0 {
+		stack.Bytes, input.Files, input.Bytes = spec.Bytes, 1, spec.OneInput
+	}
 	var err error
-	w.Stack, err = seeded.New(seeded.Spec{Kind: seeded.Stack, Seed: spec.Seed, Files: filesPerSecond * spec.Seconds, Bytes: spec.Bytes / 2})
-	if err != nil {
+	if w.Stack, err = seeded.New(stack); err != nil {
 		return nil, err
 	}
-	w.Input, err = seeded.New(seeded.Spec{Kind: seeded.Input, Seed: spec.Seed, Files: inputFiles, Bytes: spec.Bytes / 2})
+	w.Input, err = seeded.New(input)
 	return w, err
 }
 

@@ -1,0 +1,72 @@
+package fault
+
+import (
+	"time"
+
+	"kestrel.example/treecache/testbed/fault/probe"
+	"kestrel.example/treecache/testbed/fault/rig"
+	"kestrel.example/treecache/testbed/fault/world"
+)
+
+const mib = 1 << 20
+
+// Scenarios are jobs that each put one hard case to the product, by name.
+func Scenarios() map[string]Job {
+	return map[string]Job{
+		"read-once-then-epochs": reading(probe.Epochs, 8, 128*mib, world.Spec{Seconds: 12, Bytes: 250e6, OneInput: 1500e6}),
+		"shuffled-records":      reading(probe.Records, 4, 128*mib, world.Spec{Seconds: 1, Bytes: mib, OneInput: 1e9}),
+		"touched-library":       reading(probe.Touch, 1, 256*mib, world.Spec{Seconds: 1, Bytes: mib, OneInput: 600e6}),
+		"scattered-readers":     scattered(256*mib, 800*mib),
+		"scattered-overfull":    scattered(64*mib, 3200*mib),
+
+		"healed-cuts":  halfFull(healedCuts()),
+		"healed-split": halfFull(held("split", rig.Tmpfs)),
+
+		"stall-overlay":  held("stall-root", rig.Overlay),
+		"stall-queue":    held("jam-root", rig.Ext4),
+		"stall-members":  held("stall-members", rig.Ext4),
+		"stall-interior": held("stall-interior", rig.Ext4),
+		"lose-minority":  held("minority", rig.Tmpfs),
+		"cut-minority":   held("cut-minority", rig.Tmpfs),
+		"all-members":    held("all-members", rig.Ext4),
+		"wipe":           held("wipe", rig.Tmpfs),
+		"stop-node":      held("stop-node", rig.Tmpfs),
+	}
+}
+
+// reading is a job with no fault, whose files do not fit its caches.
+func reading(pattern probe.Pattern, nodes int, cache int64, files world.Spec) Job {
+	return Job{
+		Config: rig.Config{Nodes: nodes, CacheSize: cache}, World: files, Overfull: true,
+		Only: []string{"none"}, Ops: 2000, Rank: probe.Config{Pattern: pattern, Threads: 2},
+	}
+}
+
+// scattered has 800 readers, who need 20 s of storage's time at one operation each.
+func scattered(cache, input int64) Job {
+	j := reading(probe.Scatter, 8, cache, world.Spec{Seconds: 1, Bytes: mib, OneInput: input})
+	j.Ops, j.Rank.Threads, j.PlanFlags = 40, 100, []string{"--path", rig.Storage + "/input"}
+	return j
+}
+
+// held is a job whose only fault outlasts the deadline.
+func held(fault string, disk rig.Disk) Job {
+	return Job{
+		Config: rig.Config{Nodes: 8, CacheSize: 32 * mib, Disk: disk}, World: world.Spec{Seconds: 40, Bytes: 64 * mib},
+		Long: fault, Only: []string{"none"}, Rank: probe.Config{Threads: 2, Rest: 40 * time.Millisecond},
+	}
+}
+
+// healedCuts has time for eight cuts of 7 s.
+func healedCuts() Job {
+	j := held("", rig.Tmpfs)
+	j.World.Seconds, j.Only, j.Hold = 80, []string{"partition"}, 7*time.Second
+	return j
+}
+
+// halfFull gives a job files of half the size of all its caches.
+func halfFull(j Job) Job {
+	j.CacheSize = 64 * mib
+	j.World.Bytes, j.Rank.Rest = int64(j.Nodes)*j.CacheSize/2, 10*time.Millisecond
+	return j
+}
