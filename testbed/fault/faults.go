@@ -104,7 +104,7 @@ func (p *play) hit(kind record.Kind, m *rig.Machine) error {
 
 // stall stalls the disks of machines, if they are of a kind that can.
 func (p *play) stall(machines []*rig.Machine, jammed bool) error {
-	if p.Disk != rig.Ext4 && p.Disk != rig.Overlay {
+	if !p.Disk.CanStall() {
 		return nil
 	}
 	e := p.event(record.StallDisk, machines...)
@@ -302,7 +302,7 @@ func (p *play) swapDisk(m *rig.Machine) (name string, undo rig.Undo, err error) 
 		return "empty", nil, m.Restore(nil)
 	case roll == 1:
 		return "foreign", nil, m.Restore(p.foreign)
-	case roll == 2:
+	case roll == 2 && !p.Disk.CanStall(): // a full ext4 has no room even for a directory
 		err = m.Restore(nil)
 		undo, fillErr := m.Fill()
 		return "full", undo, errors.Join(err, fillErr)

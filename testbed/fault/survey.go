@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -58,7 +59,7 @@ func survey(ctx context.Context, r *rig.Rig, down []*rig.Machine) (s status.Job,
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
-	return s, found, fmt.Errorf("status named no single root for %v (last error: %w)", surveyLimit, err)
+	return s, found, errors.Join(fmt.Errorf("status named no single root for %v", surveyLimit), err)
 }
 
 // survey brings r.shape up to date.

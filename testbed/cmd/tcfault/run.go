@@ -121,7 +121,7 @@ func vary(j fault.Job, seed uint64) fault.Job {
 	shapes := [][]string{{}, {"--fan-out=2"}, {"--fan-out=3", "--stripes=3"}}
 	j.PlanFlags = slices.Concat(shapes[seed%3], j.PlanFlags)
 	j.Saved = seed%5 == 0
-	j.InPlace, j.Rank.Signals = seed%8 < 4 == (seed%2 == 0), seed%3 != 1
+	j.InPlace, j.Rank.Signals = (seed+1)%8 >= 4, seed%3 != 1
 	j.Disk = []rig.Disk{rig.Ext4, rig.Overlay, rig.Tmpfs}[seed/3%3]
 	if seed%7 == 0 && j.Nodes%2 == 0 && j.Nodes/2 >= fault.MinMachines {
 		j.PerMachine = 2

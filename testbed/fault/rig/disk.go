@@ -17,7 +17,7 @@ import (
 // spareDisk is a disk's room beside each cache.
 const spareDisk = 32 << 20
 
-// A Disk is a kind of file system. Only those on a block device can stall.
+// A Disk is a kind of file system.
 type Disk string
 
 // The kinds of disk.
@@ -28,12 +28,15 @@ const (
 	Overlay Disk = "overlay"
 )
 
+// CanStall says whether d is on a block device.
+func (d Disk) CanStall() bool { return d != "" && d != Tmpfs }
+
 func (m *Machine) makeDisk() (err error) {
 	disk, size := m.path("disk"), int64(len(m.Nodes))*(m.rig.CacheSize+spareDisk)
 	if err := os.MkdirAll(disk, 0o755); err != nil {
 		return err
 	}
-	if m.rig.Disk == "" || m.rig.Disk == Tmpfs {
+	if !m.rig.Disk.CanStall() {
 		return unix.Mount("disk", disk, "tmpfs", 0, fmt.Sprint("mode=1777,size=", size))
 	}
 	if m.drive, err = newDrive(m.path("blocks"), size+size/8); err != nil {

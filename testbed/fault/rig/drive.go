@@ -160,5 +160,8 @@ func ServeDrive(file string) (err error) {
 			b.running.Unlock()
 		}
 	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
 	return err
 }
