@@ -30,8 +30,9 @@ import (
 const (
 	// mountPoint is where every machine mounts the stand-in.
 	mountPoint = scratch + "/storage"
-	// Below is how deep in storage the stand-in must put its top, and Storage is that top.
-	Below   = "projects/climate/shared/site"
+	// Below is how deep in storage the stand-in must put its top.
+	Below = "projects/climate/shared/site"
+	// Storage is that top.
 	Storage = mountPoint + "/" + Below
 	// MaxMachines is as many as fit one subnet.
 	MaxMachines = 250
