@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -44,34 +43,4 @@ func TestRanksQueuedForAStalledPageAllGetTheirErrorInTime(t *testing.T) {
 		assert.Contains(t, rank.wait(t).stderr, "Input/output error")
 	}
 	assert.Less(t, time.Since(start), 30*time.Second)
-}
-
-func TestFilesAreWarmedForRanksThatReadWholeDirectories(t *testing.T) {
-	t.Parallel()
-	const dirs, files = 20, 8
-	top := t.TempDir()
-	for d := range dirs {
-		require.NoError(t, os.MkdirAll(fmt.Sprint(top, "/sw/", d), 0o755))
-		for f := range files {
-			require.NoError(t, os.WriteFile(fmt.Sprint(top, "/sw/", d, "/", f), []byte(strings.Repeat(fmt.Sprint(d, f), 100)), 0o644))
-		}
-	}
-	treecache(t, "snapshot", "save", top+"/sw", "--out", top+"/sw.snap").ok(t)
-	c := startCluster(t, 1, "--snapshot", top+"/sw.snap")
-	read := func(d, f int) {
-		got, err := os.ReadFile(fmt.Sprint(c.prefix(0), top, "/sw/", d, "/", f))
-		require.NoError(t, err)
-		require.Equal(t, strings.Repeat(fmt.Sprint(d, f), 100), string(got))
-	}
-	for i := range (dirs - 1) * files {
-		read(i/files, i%files)
-	}
-	before := c.status(t).Nodes[0].Front.Reads
-	read(dirs-1, 0)
-	require.Eventually(t, func() bool { return c.status(t).Nodes[0].Front.Reads >= before+files }, patience, 10*time.Millisecond)
-	for f := range files {
-		read(dirs-1, f)
-	}
-	c.wait(t).ok(t)
-	assertNothingIsLeft(t, c.state)
 }

@@ -11,11 +11,11 @@ import (
 // A front starts this for the work that touches its own mount.
 func init() {
 	rootCommand.AddCommand(&cobra.Command{
-		Use:    warm.Command + " PREFIX [MODULE]...",
+		Use:    warm.Command + " PREFIX",
 		Hidden: true,
-		Args:   cobra.MinimumNArgs(1),
+		Args:   cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return warm.Run(args[0], args[1:], os.Stdin, os.NewFile(3, "sweeps"))
+			return warm.Run(args[0], os.Stdin)
 		},
 	})
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -66,6 +68,7 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 	if err != nil {
 		return nil, err
 	}
+	f.Ranks, _ = strconv.Atoi(os.Getenv("SLURM_NTASKS")) // or else it is not known
 	spec, err := f.plan(nodesOn(allocation.Hosts, 1), command)
 	if err != nil {
 		return nil, err

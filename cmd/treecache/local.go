@@ -122,6 +122,7 @@ func (l *localJob) start(command []string) (*supervisor.Host, error) {
 			return nil, fmt.Errorf("open a port for node %d: %w", i, err)
 		}
 	}
+	l.Ranks = l.nodes * l.ranks
 	spec, err := l.plan(nodes, command)
 	if err != nil {
 		return nil, err

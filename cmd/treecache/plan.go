@@ -11,9 +11,9 @@ import (
 
 func init() {
 	var (
-		flags         jobFlags
-		hostFile, out string
-		perHost, port int
+		flags                jobFlags
+		hostFile, out        string
+		perHost, port, ranks int
 	)
 	c := &cobra.Command{
 		Use:   "plan --hosts FILE --out JOBFILE [flags] [-- COMMAND...]",
@@ -36,6 +36,7 @@ This is for launchers of your own. "treecache run" does it for you.`,
 			if most := job.MaxNodes / len(hosts); perHost < 1 || perHost > most {
 				return fmt.Errorf("--nodes-per-host must be from 1 to %d, not %d", most, perHost)
 			}
+			flags.Ranks = max(ranks, 0) * len(hosts) * perHost
 			spec, err := flags.plan(nodesOn(hosts, perHost), command)
 			if err != nil {
 				return err
@@ -52,6 +53,7 @@ This is for launchers of your own. "treecache run" does it for you.`,
 	c.Flags().StringVar(&hostFile, "hosts", "", "a `file` that lists the job's machines, as NAME or NAME:PORT")
 	c.Flags().StringVar(&out, "out", "", "the job `file` to write")
 	c.Flags().IntVar(&perHost, "nodes-per-host", 1, "how many nodes each machine runs, on consecutive ports")
+	c.Flags().IntVar(&ranks, "ranks", 0, "how many ranks each node will run (default as many as it has cores)")
 	c.Flags().IntVar(&port, "port", 0, "the port of each machine's first node (default a random one from 10000 to 15999)")
 	flags.register(c)
 	_ = c.MarkFlagRequired("hosts")

@@ -8,7 +8,6 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +17,7 @@ import (
 	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/front/warm"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/plan"
 	"kestrel.example/treecache/internal/root/storage"
 	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/status"
@@ -38,26 +38,32 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err != nil {
 		return err
 	}
-	if err := items.AwaitStart(ctx); err != nil {
+	earlier, err := items.AwaitStart(ctx)
+	if err != nil {
 		return err
 	}
-	live, err := view.LiveAhead(ctx, items, aheadBudget(items.Memory()))
+	budget := aheadBudget(items.Memory())
+	live, err := view.LiveAhead(ctx, items, view.Room{
+		Ahead: budget, Node: local.CacheSize, Job: status.Keepable(local.CacheSize, len(local.Spec.Nodes)),
+	})
 	if err != nil {
 		return fmt.Errorf("read the root directory: %w", err)
 	}
-	helper, err := warm.NewHelper(local.Dir.Mount(), local.Spec.Imports)
+	helper, err := warm.NewHelper(local.Dir.Mount())
 	if err != nil {
 		return err
 	}
-	root, savedDirs, err := graft(ctx, live, local, helper)
+	root, savedDirs, err := graft(ctx, live, local)
 	if err != nil {
 		return err
 	}
+	root = plan.Follow(ctx, root, plan.Config{Spec: local.Spec, Earlier: earlier, Budget: budget, Ask: items.Prefetch, Warm: helper.Warm})
 	options := mount.Options{Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Counters: &counters, Patience: local.Spec.Patience(), Guessing: helper.Has}
 	gone, err := mount.Serve(root, options)
 	if err != nil {
 		return err
 	}
+	helper.Mounted()
 	ready()
 	if local.Node == 0 { // one node shows the habit, and the others are spared the jitter
 		go around.Run(ctx)
@@ -79,7 +85,7 @@ func aheadBudget(cacheSize int64) int64 {
 
 // graft returns live with the job's saved snapshots grafted onto it, and
 // their directories.
-func graft(ctx context.Context, live view.Node, local job.Local, helper warm.Orders) (root view.Node, dirs []string, err error) {
+func graft(ctx context.Context, live view.Node, local job.Local) (root view.Node, dirs []string, err error) {
 	files := local.Spec.Snapshots
 	snapshots := make([]*snapshot.Snapshot, len(files))
 	var opens errgroup.Group
@@ -94,33 +100,12 @@ func graft(ctx context.Context, live view.Node, local job.Local, helper warm.Ord
 	}
 	// An outer tree goes first, or it would hide the trees inside it.
 	slices.SortStableFunc(snapshots, func(a, b *snapshot.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
-	root = warm.Watch(ctx, live, "/", warm.Dear, helper)
+	root = live
 	for _, s := range snapshots {
-		tree := warm.Watch(ctx, s.Root(), s.Dir(), stakesIn(s, local), fetchFirst{helper, sync.OnceFunc(func() { go s.FetchAll(ctx) })})
-		if root, err = view.Graft(ctx, root, s.Dir(), tree); err != nil {
+		if root, err = view.Graft(ctx, root, s.Dir(), s.Root()); err != nil {
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}
 		dirs = append(dirs, s.Dir())
 	}
 	return root, dirs, nil
-}
-
-// stakesIn returns what a wrong guess in a snapshot costs. One that outgrows the
-// cache is more likely a data set, of which each node wants its own part.
-func stakesIn(s *snapshot.Snapshot, local job.Local) warm.Stakes {
-	if s.Summary().StoredBytes > local.CacheSize {
-		return warm.Dear
-	}
-	return warm.Cheap
-}
-
-// fetchFirst has a snapshot streamed into the node's cache once a sweep of it begins.
-type fetchFirst struct {
-	warm.Orders
-	fetch func()
-}
-
-func (f fetchFirst) Sweep(dir string) {
-	f.fetch()
-	f.Orders.Sweep(dir)
 }

@@ -15,8 +15,13 @@ import (
 	"kestrel.example/treecache/internal/item/wire"
 )
 
-// ChunkSize is the most bytes in an item's body.
-const ChunkSize = 1 << 20
+const (
+	// ChunkSize is the most bytes in an item's body.
+	ChunkSize = 1 << 20
+	// PieceSize is the most bytes in a piece, and Pieces how many make a chunk.
+	PieceSize = 128 << 10
+	Pieces    = ChunkSize / PieceSize
+)
 
 // A Kind is a type of question.
 type Kind uint8
@@ -31,8 +36,14 @@ const (
 	// KindChunk is one ChunkSize range of a file that is not inline, in Body.
 	KindChunk
 	// KindStart exists once the snapshot is pinned and the preload is done,
-	// which is when ranks may start. It is empty.
+	// which is when ranks may start. Body is an earlier launch's order, packed.
 	KindStart
+	// KindPiece is one PieceSize range of a file that has chunks, in Body. Scattered
+	// reads ask for pieces when whole chunks would not fit the job's caches.
+	KindPiece
+	// KindSweep is empty. To ask for it tells the root that ranks have used all of a
+	// directory's files, as is their habit, so that it may fetch what lies below.
+	KindSweep
 	kinds
 )
 
@@ -41,7 +52,7 @@ type Key struct {
 	Kind Kind
 	// Path is absolute and clean, and no directory in it is a symlink.
 	Path string
-	// Index counts chunks or pages from 0.
+	// Index counts chunks, pieces or pages from 0.
 	Index uint32
 }
 
@@ -57,6 +68,31 @@ func ListingOf(dir string, page uint32) Key { return Key{KindListing, dir, page}
 // ChunkOf returns the key of a chunk of the file at path.
 func ChunkOf(path string, index uint32) Key { return Key{KindChunk, path, index} }
 
+// PieceOf returns the key of a piece of the file at path.
+func PieceOf(path string, index uint32) Key { return Key{KindPiece, path, index} }
+
+// SweepOf returns the key that asks for a sweep below dir, with or without the
+// content of large files.
+func SweepOf(dir string, content bool) Key {
+	if content {
+		return Key{KindSweep, dir, 1}
+	}
+	return Key{KindSweep, dir, 0}
+}
+
+// Range returns the part of its file that a chunk or a piece covers, if the file
+// is long enough. For any other item, length is 0.
+func (k Key) Range() (offset, length int64) {
+	switch k.Kind {
+	case KindChunk:
+		length = ChunkSize
+	case KindPiece:
+		length = PieceSize
+	default:
+	}
+	return int64(k.Index) * length, length
+}
+
 func (k Key) String() string {
 	switch k.Kind {
 	case KindEntry:
@@ -65,6 +101,10 @@ func (k Key) String() string {
 		return fmt.Sprintf("the names in %q", k.Path)
 	case KindChunk:
 		return fmt.Sprintf("chunk %d of %q", k.Index, k.Path)
+	case KindPiece:
+		return fmt.Sprintf("piece %d of %q", k.Index, k.Path)
+	case KindSweep:
+		return fmt.Sprintf("the sweep of %q", k.Path)
 	default:
 		return "the job's start"
 	}
@@ -102,15 +142,3 @@ func ReadID(r *wire.Reader) (id ID) {
 	}
 	return id
 }
-
-// An Urgency says how soon an item is needed. Lower values are served first.
-type Urgency uint8
-
-// The urgencies.
-const (
-	Demand Urgency = iota // a rank is waiting
-	Ahead                 // a rank will almost surely ask soon
-	Guess                 // a rank will probably ask soon
-	Idle                  // a rank may ask some time; worth only spare budget
-	Urgencies
-)

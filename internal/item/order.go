@@ -3,9 +3,14 @@ package item
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/klauspost/compress/flate"
+
+	"kestrel.example/treecache/internal/item/wire"
 )
 
 var orderWords = []string{KindEntry: "entry", KindListing: "listing", KindChunk: "chunk"}
@@ -45,6 +50,34 @@ func ParseOrder(text []byte) ([]Key, error) {
 		keys = append(keys, k)
 	}
 	return keys, nil
+}
+
+// PackOrder compresses as many of keys, from the first on, as fit an item's body.
+func PackOrder(keys []Key) []byte {
+	for ; len(keys) > 0; keys = keys[:len(keys)*3/4] {
+		var plain wire.Writer
+		for _, k := range keys {
+			plain = k.Append(plain)
+		}
+		var packed bytes.Buffer
+		w, _ := flate.NewWriter(&packed, flate.BestSpeed) // a buffer takes every write
+		_, _ = w.Write(plain)
+		if _ = w.Close(); packed.Len() <= ChunkSize {
+			return packed.Bytes()
+		}
+	}
+	return nil
+}
+
+// UnpackOrder undoes PackOrder. An order is only a hint, so damage just cuts it short.
+func UnpackOrder(packed []byte) (keys []Key) {
+	plain, _ := io.ReadAll(flate.NewReader(bytes.NewReader(packed)))
+	for r := wire.NewReader(plain); r.More(); {
+		if k := ReadKey(r); isCanonical(k.Path) {
+			keys = append(keys, k)
+		}
+	}
+	return keys
 }
 
 func isCanonical(p string) bool { return path.IsAbs(p) && path.Clean(p) == p }

@@ -47,6 +47,9 @@ type Spec struct {
 	// Order is the absolute path of an earlier launch's recorded order, or "".
 	Order string
 
+	// Ranks is how many ranks the job has on all nodes together, or 0 if that is not known.
+	Ranks int
+
 	// StorageOps is the most storage operations a second, or 0 for no limit.
 	StorageOps int
 	// StorageCalls is the most fetches from storage at one time.

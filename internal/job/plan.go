@@ -29,6 +29,7 @@ type Options struct {
 	Order                                         string
 
 	FanOut, Stripes          int
+	Ranks                    int
 	StorageOps, StorageCalls int
 	Skew                     time.Duration
 
@@ -49,7 +50,7 @@ type Options struct {
 func Plan(nodes []Address, o Options) (*Spec, error) {
 	s := &Spec{
 		Key: NewKey(), Skew: o.Skew, Nodes: nodes, FanOut: o.FanOut, Stripes: o.Stripes,
-		StorageOps: o.StorageOps, StorageCalls: o.StorageCalls,
+		Ranks: o.Ranks, StorageOps: o.StorageOps, StorageCalls: o.StorageCalls,
 		Deadline: o.Deadline, CacheMemory: o.CacheMemory,
 	}
 	if err := s.check(); err != nil {

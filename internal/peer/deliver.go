@@ -15,15 +15,11 @@ import (
 // only told, and each follows that trail if its own ranks do.
 const (
 	maxPushed = 64 << 10
-	pushHops  = 64
 )
 
 // deliver passes a cached item to those who asked for it, for the given need,
 // and to the stripe's followers if it is being pushed.
-func (n *node) deliver(key item.Key, need protocol.Need, askers []asker, have protocol.Have) {
-	if n.announce(key, have.ID, need.Urgency()) {
-		have.Hops, have.Stripe = pushHops, n.topology.StripeOf(key)
-	}
+func (n *node) deliver(key item.Key, _ protocol.Need, askers []asker, have protocol.Have) {
 	for _, a := range askers {
 		if a.front {
 			n.store.Unmark(have.ID, store.Unread)
@@ -33,27 +29,6 @@ func (n *node) deliver(key item.Key, need protocol.Need, askers []asker, have pr
 		a.send(have.ID, n.loader(have, func(error) { n.ask(protocol.Want{Key: key, Need: a.need}, a) }))
 	}
 	n.push(have, askers)
-}
-
-// announce notes that an item is wanted, and reports whether to push it now. It
-// does something only where the item was fetched, since only there has it the marks.
-func (n *node) announce(key item.Key, id item.ID, urgency item.Urgency) (push bool) {
-	switch {
-	case urgency < item.Guess:
-		had := n.store.Unmark(id, store.Unused|store.Unshared)
-		if had&store.Unused == 0 {
-			return false
-		}
-		popular, size := n.root().Used(key, urgency), n.store.Size(id)
-		if size > maxPushed {
-			n.passUsed(protocol.Used{Key: key, Size: size, Hops: pushHops})
-			return false
-		}
-		return popular && had&store.Unshared != 0
-	case urgency == item.Guess && key.Kind != item.KindChunk:
-		return n.store.Unmark(id, store.Unshared) != 0 && n.store.Size(id) <= maxPushed
-	}
-	return false
 }
 
 // hopsLeft returns the hops of a push that has come here with so many. If one comes

@@ -212,7 +212,7 @@ func (n *node) failed(fail *protocol.Fail, from *mesh.Peer) {
 	case protocol.Everywhere:
 		n.fail(fail.ID, func(f *flight) bool { return f.parent == from }, fail)
 	case protocol.Unwanted: // a rank's wish may have crossed it on the way
-		n.fail(fail.ID, func(f *flight) bool { return f.parent == from && f.need.Urgency() >= item.Guess }, root.ErrUnwanted)
+		n.fail(fail.ID, func(f *flight) bool { return f.parent == from && f.need.Urgency() != item.Demand }, root.ErrUnwanted)
 	case protocol.Local:
 		for _, s := range n.stripes {
 			s.shun(from.Node)

@@ -50,7 +50,7 @@ func (n *node) fly(f *flight) {
 			if !n.asRoot(ctx, f, need) {
 				return
 			}
-		case need&^(protocol.Guess|protocol.Idle) == 0: // the guess of a root that no longer is one
+		case need == protocol.Idle: // the guess of a root that no longer is one
 			n.fail(f.id, f.stillFor(need), ledger.ErrNotRoot)
 		case n.fromParent(ctx, f, need):
 			lost = time.Time{}

@@ -97,7 +97,8 @@ func (j *testJob) start() *testJob {
 		j.boot(n)
 	}
 	for _, n := range j.nodes {
-		require.NoError(j, n.front.AwaitStart(j.Context()))
+		_, err := n.front.AwaitStart(j.Context())
+		require.NoError(j, err)
 	}
 	_, err := j.root().front.Entry(j.Context(), j.file)
 	require.NoError(j, err)

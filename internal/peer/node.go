@@ -152,6 +152,9 @@ func (n *node) spreadNews() {
 		if slices.Contains(news.Members, n.self) {
 			n.root() // so that it knows which mounts to expect, should storage go away before it leads
 		}
+		if news.Root == n.self {
+			n.root().Lead()
+		}
 		if news.Root != last {
 			last = news.Root
 			n.rerouteAll()

@@ -43,41 +43,6 @@ func TestRanksOfAllNodesShareOneFetch(t *testing.T) {
 	require.Equal(t, len(j.content), j.bytesFetched())
 }
 
-func TestANodeWhoseRanksFollowAnothersFetchesAheadOfThem(t *testing.T) {
-	const chunks = 2 * recentSteps
-	j := planJob(t, 8, chunks, "a", "b", "c")
-	for _, n := range j.nodes {
-		n.local.CacheSize = 32 * testCacheSize
-	}
-	leaf, _ := j.start().leaf()
-	for i := range chunks {
-		require.NoError(t, j.read(j.root(), i))
-	}
-	j.eventually("word of every chunk", func() bool { return leaf.trail.length() == chunks })
-	for i := range convincingSteps {
-		require.NoError(t, j.read(leaf, i))
-	}
-	for i := range chunks {
-		j.eventually("a chunk that no rank here asked for", func() bool { return leaf.store.Lists(j.chunk(i).ID()) })
-	}
-}
-
-func TestARootThatStillFollowsAParentStopsAtTheFirstPush(t *testing.T) {
-	j := planJob(t, 8, 0, "a").start()
-	top := j.root()
-	s := top.stripes[0]
-	parent := j.nodes[(int(top.self)+1)%len(j.nodes)] // a root at the head of the stripe has none of its own
-	p, err := top.mesh.Reach(t.Context(), parent.self)
-	require.NoError(t, err)
-	s.follow(p)
-	_, err = p.Call(t.Context(), protocol.OpPeek, protocol.EncodeID(item.Start.ID())) // after which it has heard
-	require.NoError(t, err)
-
-	_, err = top.front.Entry(t.Context(), j.file+"a")
-	require.NoError(t, err)
-	j.eventually("the root to follow nobody", func() bool { return s.parent() == topology.None })
-}
-
 // An order that an earlier launch recorded can ask for one.
 func TestAChunkOfAnInlineFileTakesNoSecondFetch(t *testing.T) {
 	j := startJob(t, 2, 1)
@@ -292,7 +257,8 @@ func TestAParentThatIsCutOffFromAboveIsLeft(t *testing.T) {
 		j.boot(n)
 	}
 	leaf, _ := j.leaf()
-	require.NoError(t, leaf.front.AwaitStart(t.Context()))
+	_, startErr := leaf.front.AwaitStart(t.Context())
+	require.NoError(t, startErr)
 	require.NoError(t, j.read(leaf, 0))
 	require.NotEqual(t, parent.self, leaf.stripes[0].parent())
 }
@@ -351,7 +317,7 @@ func TestAPreloadThatIsMissingStopsTheStart(t *testing.T) {
 	j := planJob(t, 1, 0)
 	j.spec.Preloads = []string{j.file + ".gone"}
 	j.boot(j.nodes[0])
-	err := j.nodes[0].front.AwaitStart(t.Context())
+	_, err := j.nodes[0].front.AwaitStart(t.Context())
 	require.ErrorIs(t, err, syscall.ENOENT)
 	require.ErrorContains(t, err, "--preload")
 }

@@ -42,6 +42,10 @@ func (c rootCache) Recover(ctx context.Context, key item.Key) bool {
 	return c.askKeepers(ctx, key.ID()) || c.rescue(ctx, key, news.Members)
 }
 
+func (c rootCache) Kept(ctx context.Context, key item.Key) bool {
+	return c.Has(key) || c.Recover(ctx, key)
+}
+
 // rescue gets an item that its keepers lack from one of nodes, and has it kept.
 func (c rootCache) rescue(ctx context.Context, key item.Key, nodes []topology.Node) bool {
 	found := c.peek(ctx, key.ID(), nodes)

@@ -25,7 +25,7 @@ const (
 type stripe struct {
 	number  topology.Stripe
 	parents []topology.Node
-	windows [item.Guess]chan struct{} // by urgency; holds a token for each item asked
+	windows [item.Idle]chan struct{} // by urgency; holds a token for each item asked
 	// announcing paces the word that this node is stranded.
 	announcing rate.Sometimes
 

@@ -12,6 +12,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
+	"kestrel.example/treecache/internal/plan/imports"
 	"kestrel.example/treecache/internal/root/ledger"
 	"kestrel.example/treecache/internal/root/storage"
 )
@@ -20,8 +21,8 @@ import (
 // be asked for again. A paused or cut-off keeper may well be back by then.
 const lastChance = 20 * time.Second
 
-// ErrUnwanted is returned for an item that would take a second fetch, when no
-// rank has asked for it.
+// ErrUnwanted is returned for an item that no rank waits for, when that would take
+// a fetch which a rank may come to need.
 var ErrUnwanted = errors.New("not worth another fetch from storage")
 
 // A fetch is one item on its way from storage.
@@ -56,13 +57,13 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 		if found, err := r.recover(f.key, seen); found || err != nil {
 			return err
 		}
-		if seen > 0 && f.urgency >= item.Guess {
-			return ErrUnwanted
-		}
-		if content, ok, err := inlineChunk(ctx, f); err != nil {
+		if answer, ok, err := r.derive(ctx, f); err != nil {
 			return err
 		} else if ok {
-			return r.cache.Add(f.key, content)
+			return r.cache.Add(f.key, answer)
+		}
+		if spent := r.spent(f.key); spent > 0 && (f.urgency == item.Idle || f.urgency == item.Ahead && spent+1 >= ledger.MaxFetches) {
+			return ErrUnwanted
 		}
 		read, err := r.prepare(ctx, f)
 		if refusal, ok := errors.AsType[*item.Refusal](err); ok {
@@ -120,12 +121,12 @@ func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
 	}
 	entry, err := f.source.Entry(ctx, f.key.Path)
 	f.near, f.nearEntry = f.key.Path, entry
-	switch {
+	switch offset, length := f.key.Range(); {
 	case err != nil:
 		return nil, err
-	case f.key.Kind == item.KindChunk && f.key.Index < entry.Chunks():
+	case length > 0 && entry.Chunks() > 0 && offset < entry.Size:
 		return func(buf []byte, _ func() error) ([]item.Answer, error) {
-			return one(r.storage.Chunk(r.ctx, f.key.Path, entry, f.key.Index, buf))
+			return one(r.storage.Range(r.ctx, f.key, entry, buf))
 		}, nil
 	case f.key == item.ListingOf(f.key.Path, 0) && entry.IsDir():
 		return func([]byte, func() error) ([]item.Answer, error) {
@@ -161,18 +162,17 @@ func (r *Root) entryRequest(ctx context.Context, f *fetch) (storage.EntryRequest
 		request.Listed, f.row = &row, &row
 	}
 	request.Parent = parent.entry
-	request.Inline, err = r.inline(ctx, f, parent)
-	return request, err
+	// Reading a small file along with its attributes saves ranks a round trip. But of
+	// a compiled source Python wants only the attributes, unless it is the job's script.
+	_, compiled := parent.names.Find(imports.CacheDir)
+	request.Inline = !compiled || path.Ext(f.key.Path) != ".py" || slices.Contains(r.spec.Pins, f.key.Path)
+	return request, nil
 }
 
 // fetch waits its turn, is granted the fetch after the seen earlier ones, reads,
 // and caches the answers.
 func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
-	urgency, load := f.urgency, loadOf(f.key)
-	if load == operations && r.preloading.Load() { // no rank runs, so none can be delayed
-		urgency = item.Demand
-	}
-	leave, err := r.queue.enter(ctx, urgency, load)
+	leave, err := r.queue.enter(ctx, f.urgency, f.key)
 	if err != nil {
 		return err
 	}
@@ -198,8 +198,8 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	if seen > 0 {
 		r.refetches.Add(1)
 	}
-	if f.urgency >= item.Guess {
-		r.guesses.noteFetched(f.key, len(answers[0].Body))
+	if seen == 0 && (f.urgency != item.Idle || !r.walksInput()) {
+		r.record.add(f.key)
 	}
 	// The first page goes last, so whoever has it can get the others.
 	for page, answer := range slices.Backward(answers) {
@@ -209,11 +209,6 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 			return err
 		}
 	}
-	if f.key.Kind == item.KindEntry && seen == 0 {
-		if entry, err := answers[0].Entry(); err == nil && entry.Chunks() > 0 {
-			r.guessChunks(f.key.Path, entry, max(f.urgency, item.Guess))
-		}
-	}
 	return nil
 }
 
@@ -221,7 +216,7 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 // has is no fetch, so that goes on while the ledger decides. A directory's entry
 // takes no more than that, and is published, so it needs no grant at all.
 func (r *Root) readGranted(f *fetch, read read, seen int, buf []byte) ([]item.Answer, error) {
-	grant := sync.OnceValue(func() error { return r.council.Grant(r.ctx, f.key.ID(), seen) })
+	grant := sync.OnceValue(func() error { return r.grant(f.key, seen) })
 	isDir := f.row != nil && f.row.Type == syscall.DT_DIR
 	switch {
 	case f.row == nil:

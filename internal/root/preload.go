@@ -1,114 +1,81 @@
 package root
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
-	"path"
+	"sync/atomic"
+	"syscall"
+	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/dustin/go-humanize"
 
-	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/root/ledger"
 )
 
-// start makes the item that lets ranks start, once the preload is done.
-func (r *Root) start(ctx context.Context) error {
-	if value, ok := r.council.Published(item.Start.ID()); ok {
-		return r.addPublished(item.Start, value)
-	}
-	var answer item.Answer
-	err := r.loading.wait(ctx, r.preload)
-	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
-		answer = (&item.Refusal{Errno: refusal.Errno, Reason: err.Error()}).Answer()
-	} else if err != nil {
-		return err
-	}
-	if err := r.add(item.Start, answer, false); err != nil {
-		return err
-	}
-	go r.prefetch()
-	return nil
-}
+// watchEvery is how often a root that holds ranks looks whether it still must.
+const watchEvery = 20 * time.Millisecond
 
-// preload brings all that is under the job's preload paths into its caches.
+// preload returns once all that is under the job's preload paths is in its caches,
+// or refuses the start if that cannot be.
 func (r *Root) preload() error {
-	r.preloading.Store(true)
-	defer r.preloading.Store(false)
-	r.preloadFound.Store(0)
-	r.preloadDone.Store(0)
-	top, err := view.Live(r.ctx, r.through(item.Ahead))
-	if err != nil {
-		return err
+	if len(r.spec.Preloads) == 0 {
+		return nil
 	}
+	// A quarter of each cache is for items in transit.
+	room := r.allCaches() / 4 * 3
+	var keys []item.Key
+	w := &walk{
+		root: r, urgency: item.Ahead,
+		may: func(p progress) (bool, bool) { return p.found <= room, true },
+		got: func(key item.Key, _ int64, _ bool) { keys = append(keys, key) },
+	}
+	r.load.Store(w)
 	for _, p := range r.spec.Preloads {
-		dir, err := view.RealPath(r.ctx, top, p)
-		if err == nil {
-			err = r.preloadTree(dir)
-		}
+		resolved, err := r.realPath(p)
 		if err != nil {
 			return fmt.Errorf("--preload %q: %w", p, err)
 		}
+		w.add(resolved)
 	}
-	return nil
-}
-
-func (r *Root) preloadFile(ctx context.Context, spawn spawner, file string, entry item.Entry) {
-	r.preloadFound.Add(entry.Size)
-	if entry.Inline {
-		r.preloadDone.Add(entry.Size)
-	}
-	for index := range entry.Chunks() {
-		spawn(func() (err error) {
-			if key := item.ChunkOf(file, index); r.council.Fetches(key.ID()) == 0 { // or else an earlier root did
-				err = r.cache.Await(ctx, key, item.Ahead)
-			}
-			r.preloadDone.Add(min(item.ChunkSize, entry.Size-int64(index)*item.ChunkSize))
-			return err
-		})
-	}
-}
-
-// A spawner runs a task on another goroutine or, if enough are busy, on this one.
-type spawner func(task func() error)
-
-// preloadTree fetches all that is under top, in parallel. It does not follow
-// symlinks, and skips what is refused.
-func (r *Root) preloadTree(top string) error {
-	ctx, stop := context.WithCancelCause(r.ctx)
-	defer stop(nil)
-	var tasks errgroup.Group
-	tasks.SetLimit(2 * r.spec.StorageCalls)
-	spawn := func(task func() error) {
-		run := func() error {
-			if ctx.Err() == nil {
-				if err := task(); err != nil && !item.IsRefusal(err) {
-					stop(err)
-				}
-			}
+	err := r.watch(w, func(p progress) bool { return p.found > room })
+	if err == nil && w.progress().found <= room {
+		if err = r.confirm(keys); err == nil {
 			return nil
 		}
-		if !tasks.TryGo(run) {
-			_ = run() // never fails
+	}
+	if err != nil && !errors.Is(err, ErrUnwanted) {
+		return fmt.Errorf("--preload: %w", err)
+	}
+	return &item.Refusal{Errno: syscall.ENOSPC, Reason: fmt.Sprintf(
+		"--preload: this job's caches, of %s in all, cannot keep about %s; raise --cache-size, use more nodes, or name it with --path",
+		humanize.IBytes(uint64(r.allCaches())), humanize.IBytes(uint64(w.progress().bytes())))}
+}
+
+// watch waits until w has finished or failed, or has come far enough.
+func (r *Root) watch(w *walk, enough func(progress) bool) error {
+	for ; r.council.Leading(); time.Sleep(watchEvery) {
+		if p, err := w.progress(), w.failure(); err != nil || p.finished() || enough(p) {
+			return cmp.Or(err, w.failure())
 		}
 	}
-	from := r.through(item.Ahead)
-	var descend func(string) error
-	descend = func(p string) error {
-		entry, err := from.Entry(ctx, p)
-		if err == nil && entry.IsFile() {
-			r.preloadFile(ctx, spawn, p, entry)
-		}
-		if err != nil || !entry.IsDir() {
+	return ledger.ErrNotRoot
+}
+
+// confirm goes through keys until it finds them all kept, since nodes may have been
+// lost meanwhile. An item that is lost again and again ends it with ErrUnwanted.
+func (r *Root) confirm(keys []item.Key) error {
+	for range ledger.MaxFetches {
+		var lost atomic.Bool
+		err := r.forEach(keys, func(key item.Key) error {
+			brought, err := r.ensure(r.ctx, key, item.Ahead)
+			lost.CompareAndSwap(false, brought)
+			return err
+		})
+		if err != nil || !lost.Load() {
 			return err
 		}
-		names, err := from.Listing(ctx, p)
-		for _, n := range names {
-			spawn(func() error { return descend(path.Join(p, n.Name)) })
-		}
-		return err
 	}
-	spawn(func() error { return descend(top) })
-	_ = tasks.Wait() // failures stop ctx
-	return context.Cause(ctx)
+	return ErrUnwanted
 }

@@ -36,14 +36,18 @@ func publishable(key item.Key, answer item.Answer, again bool) bool {
 			return again && entry.Chunks() > 0
 		}
 	}
-	return key.Kind != item.KindChunk
+	return loadOf(key) == operations
 }
 
 func (r *Root) addPublished(key item.Key, value []byte) error {
-	v := wire.NewReader(value)
-	answer := item.Answer{Errno: syscall.Errno(v.Uint()), Meta: v.Bytes(), Body: v.Bytes()}
-	if err := v.Close(); err != nil {
+	answer, err := decodePublished(value)
+	if err != nil {
 		return err
 	}
 	return r.cache.Add(key, answer)
+}
+
+func decodePublished(value []byte) (item.Answer, error) {
+	v := wire.NewReader(value)
+	return item.Answer{Errno: syscall.Errno(v.Uint()), Meta: v.Bytes(), Body: v.Bytes()}, v.Close()
 }

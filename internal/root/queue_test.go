@@ -2,6 +2,7 @@ package root
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -13,18 +14,18 @@ import (
 func TestDemandGoesFirstAndThenTheOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueue(1)
-		leave, err := q.enter(t.Context(), item.Guess, operations)
+		leave, err := q.enter(t.Context(), item.Idle, item.EntryOf("/f"))
 		require.NoError(t, err)
 
 		var served []int
 		quitter, quit := context.WithCancel(t.Context())
-		for i, u := range []item.Urgency{item.Guess, item.Ahead, item.Demand, item.Demand, item.Demand} {
+		for i, u := range []item.Urgency{item.Idle, item.Ahead, item.Demand, item.Demand, item.Demand} {
 			ctx := t.Context()
 			if i == 3 {
 				ctx = quitter
 			}
 			go func() {
-				if leave, err := q.enter(ctx, u, operations); err == nil {
+				if leave, err := q.enter(ctx, u, item.EntryOf("/f")); err == nil {
 					served = append(served, i)
 					leave()
 				}
@@ -39,12 +40,14 @@ func TestDemandGoesFirstAndThenTheOldest(t *testing.T) {
 	})
 }
 
-// crowd has 40 fetches enter q and stay, and returns how many were admitted.
-func crowd(t *testing.T, q *queue, u item.Urgency, l load) int {
+// fill has 40 fetches enter q and stay, and returns how many were admitted.
+func fill(t *testing.T, q *queue, u item.Urgency, l load) int {
 	const fetches = 40
 	before := q.length()
 	for range fetches {
-		go func() { _, _ = q.enter(t.Context(), u, l) }()
+		go func() {
+			_, _ = q.enter(t.Context(), u, map[load]item.Key{operations: item.EntryOf("/f"), bandwidth: item.ChunkOf("/f", 0)}[l])
+		}()
 	}
 	synctest.Wait()
 	return fetches - (q.length() - before)
@@ -54,16 +57,37 @@ func TestFetchingAheadLeavesRoomForDemand(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueue(32)
 		q.inflow.depth = 32
-		require.Equal(t, 28, crowd(t, q, item.Ahead, bandwidth))
-		require.Zero(t, crowd(t, q, item.Guess, operations))
-		require.Equal(t, 4, crowd(t, q, item.Demand, operations))
+		require.Equal(t, 28, fill(t, q, item.Ahead, bandwidth))
+		require.Zero(t, fill(t, q, item.Idle, operations))
+		require.Equal(t, 4, fill(t, q, item.Demand, operations))
 	})
 }
 
 func TestSlowChunksDoNotKeepSmallItemsFromStorage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueue(32)
-		require.Equal(t, 12, crowd(t, q, item.Guess, bandwidth))
-		require.Equal(t, q.pace.limit(), crowd(t, q, item.Ahead, operations))
+		require.Equal(t, 12, fill(t, q, item.Idle, bandwidth))
+		require.Equal(t, q.pace.limit(), fill(t, q, item.Ahead, operations))
+	})
+}
+
+func TestReadsOfOneFileAreAdmittedTogetherAndNoneIsPassedOverForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueue(1)
+		leave, err := q.enter(t.Context(), item.Demand, item.EntryOf("/f"))
+		require.NoError(t, err)
+		served := ""
+		for i := range uint32(2 * (batch + 2)) {
+			name := "ab"[i%2 : i%2+1]
+			go func() {
+				leave, _ := q.enter(t.Context(), item.Demand, item.ChunkOf("/"+name, i))
+				served += name
+				leave()
+			}()
+			synctest.Wait()
+		}
+		leave()
+		synctest.Wait()
+		require.Equal(t, strings.Repeat("a", batch)+strings.Repeat("b", batch)+"aabb", served)
 	})
 }

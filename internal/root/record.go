@@ -1,79 +1,88 @@
 package root
 
 import (
+	"bytes"
+	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/item/wire"
 )
 
-// A record is about a launch's start. It leaves out the bulk of the input, which
-// readers stream well enough by themselves.
 const (
-	maxRecorded       = 100_000
-	maxRecordedChunks = 8192
+	// A record is about a launch's start. It leaves out the bulk of the input, which
+	// readers stream well enough by themselves.
+	maxRecorded, maxRecordedChunks = 100_000, 8192
+	// recordEvery is how much of the record a lost root can take with it.
+	recordEvery = 200 * time.Millisecond
 )
 
-// A record lists items in the order of their first use.
-type record struct {
-	mu sync.Mutex // guards the fields below
-	// early holds what was fetched long before ranks got to it, and timely the rest.
-	timely, early keyList
-	chunks        int
+// A publisher keeps the first value that it is given for each ID, for all roots.
+type publisher interface {
+	Publish(context.Context, item.ID, []byte) (first []byte, _ error)
+	Published(item.ID) ([]byte, bool)
 }
 
-func (r *record) add(key item.Key, early bool) {
+// A record lists items in the order in which they were first fetched. It is kept
+// in the ledger, a page at a time, so that the next root carries it on.
+type record struct {
+	ctx    context.Context
+	ledger publisher
+
+	// writing is held while a page is published. It guards next, a page that may be free.
+	writing sync.Mutex
+	next    uint32
+
+	mu            sync.Mutex // guards the fields below
+	unwritten     []item.Key
+	items, chunks int
+}
+
+func recordPage(n uint32) item.ID {
+	return item.Key{Kind: item.KindStart, Path: "/record", Index: n}.ID()
+}
+
+func (r *record) add(key item.Key) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if key.Kind == item.KindChunk {
-		if r.chunks++; r.chunks > maxRecordedChunks {
+		r.chunks++
+	}
+	if r.items >= maxRecorded || key.Kind == item.KindPiece || key.Kind == item.KindChunk && r.chunks > maxRecordedChunks {
+		return
+	}
+	r.items++
+	if r.unwritten = append(r.unwritten, key); len(r.unwritten) == 1 {
+		time.AfterFunc(recordEvery, r.write)
+	}
+}
+
+// write publishes what has gathered, as the first page that is free.
+func (r *record) write() {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	r.mu.Lock()
+	keys := r.unwritten
+	r.unwritten = nil
+	r.mu.Unlock()
+	for page := item.PackOrder(keys); page != nil; r.next++ {
+		if _, taken := r.ledger.Published(recordPage(r.next)); taken {
+			continue
+		}
+		if first, err := r.ledger.Publish(r.ctx, recordPage(r.next), page); err != nil || bytes.Equal(first, page) {
 			return
 		}
 	}
-	switch {
-	case key == item.Start || r.timely.length+r.early.length >= maxRecorded:
-	case early:
-		r.early.add(key)
-	default:
-		r.timely.add(key)
-	}
 }
 
-// text takes from the two lists in turn. Each is in the ranks' order, but how
-// far one ran ahead of the other is unknown, and ranks must not wait for either.
-func (r *record) text() []byte {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	timely, early := r.timely.keys(), r.early.keys()
-	both := min(len(timely), len(early))
-	var keys []item.Key
-	for i := range both {
-		keys = append(keys, timely[i], early[i])
+func (r *record) keys() (keys []item.Key) {
+	r.write()
+	for n := uint32(0); ; n++ {
+		page, ok := r.ledger.Published(recordPage(n))
+		if !ok {
+			return slices.Clip(keys)
+		}
+		keys = append(keys, item.UnpackOrder(page)...)
 	}
-	return item.FormatOrder(slices.Concat(keys, timely[both:], early[both:]))
-}
-
-// A keyList holds of each path only how it differs from the one before.
-type keyList struct {
-	coded  wire.Writer
-	length int
-	last   string
-}
-
-func (l *keyList) add(key item.Key) {
-	shared := 0
-	for shared < min(len(key.Path), len(l.last)) && key.Path[shared] == l.last[shared] {
-		shared++
-	}
-	l.coded = l.coded.Uint(uint64(key.Kind)).Uint(uint64(shared)).Text(key.Path[shared:]).Uint(uint64(key.Index))
-	l.length, l.last = l.length+1, key.Path
-}
-
-func (l *keyList) keys() (keys []item.Key) {
-	var key item.Key
-	for r := wire.NewReader(l.coded); r.More(); keys = append(keys, key) {
-		key = item.Key{Kind: item.Kind(r.Uint()), Path: key.Path[:r.Uint()] + r.Text(), Index: uint32(r.Uint())}
-	}
-	return keys
 }

@@ -7,13 +7,13 @@ package root
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/plan/imports"
 	"kestrel.example/treecache/internal/root/ledger"
 	"kestrel.example/treecache/internal/root/storage"
 	"kestrel.example/treecache/internal/status"
@@ -34,6 +34,8 @@ type Cache interface {
 	Add(item.Key, item.Answer) error
 	// Recover caches an item from its keepers, and reports whether it could.
 	Recover(context.Context, item.Key) bool
+	// Kept reports whether a keeper has an item.
+	Kept(context.Context, item.Key) bool
 	// Search is Recover from any node. It also counts those that did not answer.
 	Search(context.Context, item.Key) (found bool, silent int)
 }
@@ -48,16 +50,19 @@ type Root struct {
 	queue   *queue
 	dirs    *lru.Cache[string, *directory]
 	record  record
-	guesses *guesses
+	sweep   sweep
 	pinning once
 	loading once
-	imports *imports.Follower
+	// overlap makes one step of checking and granting a fetch of a chunk or its pieces.
+	overlap [256]sync.RWMutex
 	// sealing has a token for each chunk that is being given to the cache.
 	sealing chan struct{}
 
-	fetches, refetches        atomic.Int64
-	preloadFound, preloadDone atomic.Int64
-	preloading                atomic.Bool
+	fetches, refetches atomic.Int64
+	// load is the walk of the preloads or the named input, once there is one.
+	load atomic.Pointer[walk]
+	// leading is set while lead runs.
+	leading atomic.Bool
 }
 
 // New returns a Root that works while council leads, until ctx ends.
@@ -66,14 +71,15 @@ func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cac
 	dirs, _ := lru.New[string, *directory](knownDirs) // fails only for a size below 1
 	queue := newQueue(spec.StorageCalls)
 	r := &Root{
-		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: queue, guesses: newGuesses(),
+		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: queue,
 		sealing: make(chan struct{}, sealedAtOnce),
 		storage: storage.NewReader(storage.Config{
 			Instant: spec.Instant, Skew: spec.Skew, Deadline: spec.Deadline, OpsPerSecond: spec.StorageOps,
 			ManyMachines: spec.ManyMachines(), Timed: queue.timedStat,
 		}),
 	}
-	r.imports = imports.NewFollower(importTree{r}, max(spec.StorageCalls/2, 1))
+	r.record.ctx, r.record.ledger = ctx, council
+	r.sweep.init(r)
 	context.AfterFunc(ctx, func() { _ = r.storage.Close() })
 	return r
 }
@@ -84,11 +90,12 @@ func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) er
 	if err := r.pinning.wait(ctx, r.pin); err != nil {
 		return err
 	}
-	if key == item.Start {
+	switch key.Kind {
+	case item.KindStart:
 		return r.start(ctx)
-	}
-	if key.Kind == item.KindEntry && urgency == item.Demand {
-		r.wantedEntry(key.Path)
+	case item.KindSweep:
+		return r.sweep.below(ctx, key)
+	default:
 	}
 	return r.obtain(ctx, &fetch{key: key, urgency: urgency, source: r.through(urgency)})
 }
@@ -136,14 +143,18 @@ func (r *Root) directory(ctx context.Context, from source, dir string) (*directo
 
 // Status returns the root's counters.
 func (r *Root) Status() status.Storage {
-	s := status.Storage{
-		Fetches: r.fetches.Load(), Refetches: r.refetches.Load(), Queued: r.queue.length(),
-		PreloadFound: r.preloadFound.Load(), PreloadDone: r.preloadDone.Load(),
+	s := status.Storage{Fetches: r.fetches.Load(), Refetches: r.refetches.Load(), Queued: r.queue.length()}
+	if w := r.load.Load(); w != nil {
+		p := w.progress()
+		s.PreloadFound, s.PreloadDone = p.bytes(), p.done
 	}
-	s.Prefetched, s.Unused = r.guesses.account()
+	s.Prefetched, s.Unused = r.sweep.account()
 	s.Calls, s.Bytes = r.storage.Counts()
 	return s
 }
 
-// Order returns the items that ranks have used, as the text of an order file.
-func (r *Root) Order() []byte { return r.record.text() }
+// Recorded returns the items that the job has fetched, in order, under any root.
+func (r *Root) Recorded() []item.Key { return r.record.keys() }
+
+// Order is Recorded as the text of an order file.
+func (r *Root) Order() []byte { return item.FormatOrder(r.Recorded()) }

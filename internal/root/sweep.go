@@ -1,89 +1,94 @@
 package root
 
 import (
+	"context"
 	"path"
-	"syscall"
+	"sync"
 
 	"kestrel.example/treecache/internal/item"
 )
 
-// A sweep goes through everything below the directories that it is given,
-// breadth first. It fills storage's idle moments while ranks take most of a tree,
-// in an order that nobody knows. It does no I/O.
+// sweepLead is how many files may be swept and unused for each that ranks have used.
+const sweepLead = 32
+
+// A sweep fetches what lies below the directories that ranks have used whole. It
+// fills storage's idle moments while they take most of a tree, in an order that
+// nobody knows. What it fetches goes only to the keepers.
 type sweep struct {
-	// dirsOnly makes it pass over all but directories.
-	dirsOnly bool
-	seen     map[string]bool
-	todo     []unswept
-	workers  int
+	walk
+
+	mu sync.Mutex // guards the fields below, and is taken after the walk's
+	// content says that ranks read large files too.
+	content bool
+	// used counts the files in whole directories, and fetched the items swept.
+	used, fetched int64
+	// unused holds what was swept in each directory that is not yet whole, and waste its sum.
+	unused map[string]haul
+	whole  map[string]bool
+	waste  haul
 }
 
-// unswept is the rest of a directory's names.
-type unswept struct {
-	dir   string
-	names item.Listing
+type haul struct{ items, bytes int64 }
+
+func (s *sweep) init(r *Root) {
+	s.root, s.urgency, s.may, s.got = r, item.Idle, s.hasRoom, s.note
+	s.unused, s.whole = map[string]haul{}, map[string]bool{}
 }
 
-func (s *sweep) add(dir string, names item.Listing) {
-	if !s.seen[dir] {
-		s.seen[dir] = true
-		s.todo = append(s.todo, unswept{dir, names})
+// below answers a node's word that it has used a directory whole. The word is
+// published, so a later root learns from it which directories above are being swept.
+func (s *sweep) below(ctx context.Context, key item.Key) error {
+	r := s.root
+	if err := r.add(key, item.Answer{}, false); err != nil || r.spec.Saved(key.Path) {
+		return err
 	}
-}
-
-func (s *sweep) next() (p string, ok bool) {
-	for ; len(s.todo) > 0; s.todo = s.todo[1:] {
-		for first := &s.todo[0]; len(first.names) > 0; {
-			n := first.names[0]
-			if first.names = first.names[1:]; !s.dirsOnly || n.Type == syscall.DT_DIR {
-				return path.Join(first.dir, n.Name), true
-			}
+	d, err := r.directory(ctx, r.through(item.Ahead), key.Path)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	if s.content = key == item.SweepOf(key.Path, true); !s.whole[key.Path] {
+		s.whole[key.Path] = true
+		s.used += int64(len(d.names))
+		s.waste = haul{s.waste.items - s.unused[key.Path].items, s.waste.bytes - s.unused[key.Path].bytes}
+		delete(s.unused, key.Path)
+	}
+	s.mu.Unlock()
+	for dir := key.Path; dir != "/"; dir = path.Dir(dir) {
+		_, bare := r.council.Published(item.SweepOf(dir, false).ID())
+		if _, full := r.council.Published(item.SweepOf(dir, true).ID()); bare || full {
+			s.add(dir)
 		}
 	}
-	return "", false
+	return nil
 }
 
-// advance starts as many of s's fetches as it has room and reason for. The
-// caller holds r.guesses.mu.
-func (r *Root) advance(s *sweep) {
-	for s.workers < r.spec.StorageCalls && r.maySweep(s) {
-		p, ok := s.next()
-		if !ok {
-			return
-		}
-		s.workers++
-		go func() {
-			d := r.guess(p, item.Idle)
-			r.guesses.mu.Lock()
-			defer r.guesses.mu.Unlock()
-			if s.workers--; d != nil {
-				s.add(p, d.names)
-			}
-			r.advance(s)
-		}()
+// hasRoom bounds what a wrong guess costs. It holds room that ranks may come to need
+// and, once the caches fill, it could be evicted unused.
+func (s *sweep) hasRoom(progress) (goOn, content bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	caches := s.root.allCaches()
+	_, fetched := s.root.storage.Counts()
+	underWay := int64(s.workers) * item.ChunkSize
+	return s.waste.items < sweepLead*s.used && s.waste.bytes+underWay < caches/8 && fetched < caches/2, s.content
+}
+
+func (s *sweep) note(key item.Key, size int64, fresh bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if dir := path.Dir(key.Path); fresh && !s.whole[dir] {
+		s.fetched++
+		s.unused[dir] = haul{s.unused[dir].items + 1, s.unused[dir].bytes + size}
+		s.waste = haul{s.waste.items + 1, s.waste.bytes + size}
 	}
 }
 
-// maySweep reports whether s should go on. The caller holds r.guesses.mu.
-func (r *Root) maySweep(s *sweep) bool {
-	g, unused := &r.guesses.guesser, len(r.guesses.unused)
-	worthIt := g.wholesale() && unused < fileLead*g.files
-	if s.dirsOnly {
-		worthIt = g.roaming() && unused < listingLead*g.listings
-	}
-	return worthIt && r.hasRoom() && r.mayWaste(0) && r.council.Leading()
+func (s *sweep) account() (fetched, unused int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.fetched, s.waste.items
 }
 
 // allCaches returns the size of the job's caches together.
 func (r *Root) allCaches() int64 { return r.cache.Capacity() * int64(len(r.spec.Nodes)) }
-
-// hasRoom reports whether the job's caches are still far from full. Later, what
-// is guessed could be evicted unused.
-func (r *Root) hasRoom() bool {
-	_, bytes := r.storage.Counts()
-	return bytes < r.allCaches()/2
-}
-
-// mayWaste reports whether size more bytes may be guessed. Keepers hold an unused
-// guess for good, in room that ranks may come to need. The caller holds r.guesses.mu.
-func (r *Root) mayWaste(size int64) bool { return r.guesses.unusedBytes+size < r.allCaches()/8 }

@@ -33,7 +33,6 @@ type Client struct {
 	waits map[item.ID]*wait
 	// unread holds the chunks that were prefetched and have not been read.
 	unread map[item.ID]struct{}
-	told   item.ID // the last that tell reported
 	// stranded is the last word that the job has no root, heard at strandedAt.
 	stranded   protocol.Stranded
 	strandedAt time.Time
@@ -101,13 +100,17 @@ func (c *Client) handle(l *link.Link, m link.Message) error {
 func (c *Client) read(ctx context.Context, key item.Key, try func(item.ID) error) error {
 	id := key.ID()
 	began := time.Now()
+	byRank := item.UrgencyOf(ctx) == item.Demand
 	if err := try(id); !errors.Is(err, store.ErrAbsent) {
-		c.hits.Add(1)
-		c.tell(key, id, protocol.Demand)
+		if byRank {
+			c.hits.Add(1)
+		}
 		return err
 	}
-	c.misses.Add(1)
-	defer func() { c.waited.Add(int64(time.Since(began))) }()
+	if byRank {
+		c.misses.Add(1)
+		defer func() { c.waited.Add(int64(time.Since(began))) }()
+	}
 	for {
 		if err := c.await(ctx, key, began); err != nil {
 			return err
@@ -115,20 +118,6 @@ func (c *Client) read(ctx context.Context, key item.Key, try func(item.ID) error
 		if err := try(id); !errors.Is(err, store.ErrAbsent) {
 			return err
 		}
-	}
-}
-
-// tell reports the use of a cached item, if the cache process wants to know. That
-// guides what is fetched next, so no rank waits for it.
-func (c *Client) tell(key item.Key, id item.ID, need protocol.Need) {
-	if c.cache.Marks(id)&(store.Unused|store.Unread) == 0 {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.link != nil && c.told != id {
-		c.told = id
-		c.link.Send(protocol.OpRead, protocol.Want{Key: key, Need: need}.Encode())
 	}
 }
 
@@ -147,17 +136,20 @@ func (c *Client) Entry(ctx context.Context, path string) (item.Entry, error) {
 
 // Listing returns the names in dir.
 func (c *Client) Listing(ctx context.Context, dir string) (item.Listing, error) {
-	return item.ReadListing(dir, func(page item.Key) (answer item.Answer, err error) {
-		err = c.read(ctx, page, func(id item.ID) (err error) {
-			var length int
-			if answer, length, err = c.cache.Meta(id); err != nil {
-				return err
-			}
-			answer.Body = make([]byte, length)
-			return c.cache.ReadAt(id, answer.Body, 0)
-		})
-		return answer, err
+	return item.ReadListing(dir, func(page item.Key) (item.Answer, error) { return c.whole(ctx, page) })
+}
+
+// whole returns a copy of an item.
+func (c *Client) whole(ctx context.Context, key item.Key) (answer item.Answer, err error) {
+	err = c.read(ctx, key, func(id item.ID) (err error) {
+		var length int
+		if answer, length, err = c.cache.Meta(id); err != nil || length == 0 {
+			return err
+		}
+		answer.Body = make([]byte, length)
+		return c.cache.ReadAt(id, answer.Body, 0)
 	})
+	return answer, err
 }
 
 // ReadAt fills all of p with the bytes of an item's body from off.

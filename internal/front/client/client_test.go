@@ -28,7 +28,6 @@ type fixture struct {
 	store   *store.Store
 	process *link.Link
 	wants   chan protocol.Want
-	reads   chan protocol.Want
 }
 
 func withClient(t *testing.T, test func(*testing.T, *fixture)) {
@@ -42,7 +41,6 @@ func withClient(t *testing.T, test func(*testing.T, *fixture)) {
 		f := &fixture{
 			Client: &Client{cache: s.Reader, patience: patience, waits: map[item.ID]*wait{}, unread: map[item.ID]struct{}{}},
 			t:      t, salt: store.SaltOf(local.Spec), store: s, wants: make(chan protocol.Want, 2*maxWaits),
-			reads: make(chan protocol.Want, 16),
 		}
 		f.connect()
 		test(t, f)
@@ -55,9 +53,7 @@ func (f *fixture) connect() {
 	go func() { _ = l.Serve(f.handle) }()
 	go func() {
 		_ = process.Serve(func(_ *link.Link, m link.Message) error {
-			if w, err := protocol.ReadWant(m.Body); err == nil && m.Op == protocol.OpRead {
-				f.reads <- w
-			} else if err == nil {
+			if w, err := protocol.ReadWant(m.Body); err == nil {
 				f.wants <- w
 			}
 			return nil
@@ -101,17 +97,15 @@ func TestRanksShareOneRequestAndThenNeedNone(t *testing.T) {
 	})
 }
 
-func TestTheUseOfAMarkedItemIsReportedOnceAndNotWaitedFor(t *testing.T) {
+func TestARankIsNotFailedWithTheGuessThatItHasJoined(t *testing.T) {
 	withClient(t, func(t *testing.T, f *fixture) {
+		f.Prefetch(key)
+		outcome := f.rank()
+		require.Len(t, f.asked(), 2)
+		f.process.Send(protocol.OpFail, (&protocol.Fail{ID: key.ID(), Scope: protocol.Unwanted}).Encode())
+		require.Equal(t, []protocol.Want{{Key: key, Need: protocol.Demand | protocol.Ahead}}, f.asked())
 		f.deliver()
-		require.NoError(t, <-f.rank())
-		require.Empty(t, f.reads)
-
-		f.store.Mark(key.ID(), store.Unused)
-		require.NoError(t, errors.Join(<-f.rank(), <-f.rank()))
-		require.Equal(t, demand, <-f.reads)
-		require.Empty(t, f.reads)
-		require.Empty(t, f.asked())
+		require.NoError(t, <-outcome)
 	})
 }
 

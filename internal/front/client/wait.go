@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -71,6 +72,10 @@ func (c *Client) end(id item.ID, err error) {
 	if w == nil || w.err != nil {
 		return
 	}
+	if fail, ok := errors.AsType[*protocol.Fail](err); ok && fail.Scope == protocol.Unwanted && w.need&protocol.Demand != 0 {
+		c.link.Send(protocol.OpWant, protocol.Want{Key: w.key, Need: w.need}.Encode()) // a rank's wish has crossed it
+		return
+	}
 	w.err = err
 	close(w.done)
 	if err == nil || w.need&protocol.Demand == 0 {
@@ -84,16 +89,20 @@ func (c *Client) end(id item.ID, err error) {
 	})
 }
 
-func (c *Client) demand(key item.Key) (*wait, time.Time) {
+// want returns the wait for key, and since when a rank has waited for it.
+func (c *Client) want(key item.Key, urgency item.Urgency) (*wait, time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	w := c.ask(key, protocol.Demand)
+	w := c.ask(key, protocol.NeedOf(urgency))
+	if urgency != item.Demand {
+		return w, time.Now()
+	}
 	return w, w.demanded
 }
 
 // await waits until key has arrived, for a caller that has wanted it since began.
 func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error {
-	w, demanded := c.demand(key)
+	w, demanded := c.want(key, item.UrgencyOf(ctx))
 	overdue := time.NewTimer(c.patience - max(time.Since(demanded), time.Since(began)))
 	defer overdue.Stop()
 	select {
@@ -118,7 +127,6 @@ func (c *Client) whyLate() string {
 func (c *Client) Prefetch(key item.Key) {
 	id := key.ID()
 	if c.cache.InMemory(id) {
-		c.tell(key, id, protocol.Ahead)
 		return
 	}
 	c.mu.Lock()
@@ -145,30 +153,23 @@ func (c *Client) Unread() int64 {
 	return int64(len(c.unread)) * item.ChunkSize
 }
 
-// Pending returns how many items are on their way.
-func (c *Client) Pending() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.waits)
-}
-
-// AwaitStart returns when ranks may start. It has no deadline, since a preload
-// takes as long as it takes.
-func (c *Client) AwaitStart(ctx context.Context) error {
+// AwaitStart returns when ranks may start, with what an earlier launch fetched. It
+// has no deadline, since a preload takes as long as it takes.
+func (c *Client) AwaitStart(ctx context.Context) (earlier []item.Key, _ error) {
 	const attempts = 3
 	for attempt := 1; ; attempt++ {
-		w, _ := c.demand(item.Start)
+		w, _ := c.want(item.Start, item.Demand)
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return nil, context.Cause(ctx)
 		case <-w.done:
 		}
 		if w.err == nil {
-			start, _, _ := c.cache.Meta(item.Start.ID()) // a refusal ends the job, so nothing evicts it
-			return start.Err()
+			start, _ := c.whole(ctx, item.Start) // a refusal ends the job, so nothing evicts it
+			return item.UnpackOrder(start.Body), start.Err()
 		}
 		if attempt == attempts {
-			return fmt.Errorf("the job could not start: %w", w.err)
+			return nil, fmt.Errorf("the job could not start: %w", w.err)
 		}
 		slog.Debug("waiting for the job's start", "err", w.err)
 		time.Sleep(2 * rememberFailure)

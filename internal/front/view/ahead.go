@@ -41,84 +41,97 @@ type stream struct {
 	latest     time.Time
 }
 
-// streams decides what to fetch ahead of a node's readers. It does no I/O. Reads
-// carry no file handle, so a stream is known by where it left off.
-type streams struct {
-	// budget is the most bytes ahead of all streams together.
-	budget int64
-
-	mu  sync.Mutex // guards all, and each file's seeks
-	all []stream
+// Room is the sizes that bound a node's reading ahead.
+type Room struct {
+	// Ahead is the most bytes ahead of all the node's readers together.
+	Ahead int64
+	// Node is the size of its cache, and Job how much the job's caches can keep.
+	Node, Job int64
 }
 
-// A read is one that a rank has made.
-type read struct {
-	file        *liveNode
-	off, length int64
-	// credit is what a stream from the start inherits from the files read before it.
-	credit int64
-	// thrifty allows only a window that is small beside what the stream itself has read.
-	thrifty bool
-	at      time.Time
+// streams decides what to fetch for a node's readers of large files. It does no I/O.
+// Reads carry no file handle, so a stream is known by where it left off.
+type streams struct {
+	room Room
+	// unread returns how many bytes were fetched ahead and have not been read.
+	unread func() int64
+
+	mu  sync.Mutex // guards the fields below, and each file's seeks
+	all []stream
+	// seeks counts the reads that continued no stream, and scattered is the size of their files.
+	seeks, scattered int64
 }
 
 // An outlook is what follows from a read.
 type outlook struct {
-	from, to int64 // the range of the file to fetch, which is mostly empty
-	// ending says that the file is being read from its start, and all of the rest
-	// has been asked for. With whole, this read was the last.
-	ending, whole bool
+	from, to int64 // the range of the file to fetch ahead, which is mostly empty
+	// byPieces says to ask for no more than the read needs.
+	byPieces bool
 }
 
-// note records a read.
-func (ss *streams) note(r read) (next outlook) {
+// Streamed returns a live file for a reader that knows which parts of it will be
+// needed. Only the next chunks of a run of reads are fetched ahead.
+func Streamed(file Node) Node {
+	n, live := file.(*liveNode)
+	if !live {
+		return file
+	}
+	return &liveNode{tree: n.tree, parent: n.parent, name: n.name, entry: n.entry, streamed: true}
+}
+
+// note records a rank's read.
+func (ss *streams) note(file *liveNode, off, length int64, now time.Time) (next outlook) {
+	// What nobody reads still takes room on its keepers.
+	thrifty := ss.unread() > ss.room.Ahead+ss.room.Ahead/2
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	s, size := ss.find(r.file, r.off), r.file.entry.Size
-	before := *s
-	s.end, s.bytes, s.latest = max(s.end, r.off+r.length), s.bytes+r.length, r.at
-
+	s := ss.find(file, off)
 	// One read in the middle of a file is no stream: a page fault looks the same.
-	evidence, factor := before.bytes, int64(growth)
-	if s.start == 0 {
+	evidence, factor := s.bytes, int64(growth)
+	s.end, s.bytes, s.latest = max(s.end, off+length), s.bytes+length, now
+	switch {
+	case s.start == 0:
 		evidence, factor = s.bytes, growthFromStart
+	case evidence == 0:
+		if file.seeks++; file.seeks == 1 {
+			ss.scattered += file.entry.Size
+		}
+		if ss.seeks++; !thrifty && !ss.crowded() {
+			next.from, next.to = ss.afterSeek(file)
+		}
 	}
-	if before.bytes == 0 && r.off > 0 && !r.thrifty {
-		next.from, next.to = ss.afterSeek(r.file)
-	}
-	if evidence < minRun {
+	if next.byPieces = s.start > 0 && evidence < item.ChunkSize && ss.crowded(); next.byPieces || evidence < minRun {
 		return next
 	}
-	if isLibrary(r.file.name) {
+	if isLibrary(file.name) {
 		factor = libraryGrowth
 	}
-	if s.start == 0 {
-		evidence += r.credit
-	}
-	share := max(ss.budget/ss.rivals(s, r.at), item.ChunkSize)
+	share := max(ss.room.Ahead/ss.rivals(s, now), item.ChunkSize)
 	window := min(evidence*factor, quickWindow+evidence/2, maxWindow, share)
-	if r.thrifty {
+	if thrifty {
 		window = min(window, s.bytes/thrift/item.ChunkSize*item.ChunkSize)
 	}
-	from, to := max(s.fetched, chunkEnd(s.end)), min(chunkEnd(s.end+window), size)
-	if from < to {
+	if from, to := max(s.fetched, chunkEnd(s.end)), min(chunkEnd(s.end+window), file.entry.Size); from < to {
 		next.from, next.to, s.fetched = from, to, to
 	}
-	next.ending = s.start == 0 && to == size
-	next.whole = next.ending && before.bytes < size && s.bytes >= size
 	return next
 }
 
-// afterSeek notes a read that continues no stream, and returns the range to fetch.
+// crowded reports whether scattered reads are about to evict each other's chunks. Each
+// would then be fetched again for its other parts, until it had no fetch left.
+func (ss *streams) crowded() bool {
+	return ss.scattered > ss.room.Job && ss.seeks*item.ChunkSize > ss.room.Node/4
+}
+
+// afterSeek returns the range to fetch after a read that continues no stream.
 // Once a reader has been all over a file that fits the budget, each seek brings in
 // more of it, since a chunk costs far less in a pipeline than alone.
 func (ss *streams) afterSeek(file *liveNode) (from, to int64) {
 	size := file.entry.Size
-	if size > ss.budget || file.streamed || isLibrary(file.name) {
+	if size > ss.room.Ahead || file.streamed || isLibrary(file.name) {
 		return 0, 0
 	}
 	const stride = chunksPerSeek * item.ChunkSize
-	file.seeks++
 	if from = (int64(file.seeks) - max(size/stride, minSeeks) - 1) * stride; from < 0 || from >= size {
 		return 0, 0
 	}

@@ -13,11 +13,15 @@ import (
 
 const kernelRead = 128 << 10
 
+func newStreams(ahead int64) *streams {
+	return &streams{room: Room{Ahead: ahead, Node: 1 << 40, Job: 1 << 40}, unread: func() int64 { return 0 }}
+}
+
 func hugeFile() *liveNode { return &liveNode{entry: item.Entry{Size: 1 << 30}} }
 
 // ahead notes a read, and returns the range to fetch.
 func ahead(ss *streams, file *liveNode, off, length int64, now time.Time) (from, to int64) {
-	next := ss.note(read{file: file, off: off, length: length, at: now})
+	next := ss.note(file, off, length, now)
 	return next.from, next.to
 }
 
@@ -33,7 +37,7 @@ func readInOrder(t *testing.T, ss *streams, file *liveNode, off, end int64, now 
 }
 
 func TestTheWindowGrowsWithTheStreamUpToItsLimit(t *testing.T) {
-	ss, file, now := &streams{budget: 1 << 30}, hugeFile(), time.Now()
+	ss, file, now := newStreams(1<<30), hugeFile(), time.Now()
 	assert.EqualValues(t, 2<<20, readInOrder(t, ss, file, 0, kernelRead, now))
 	assert.EqualValues(t, 30<<20+quickWindow, readInOrder(t, ss, file, kernelRead, 20<<20, now))
 	assert.EqualValues(t, 200<<20+maxWindow, readInOrder(t, ss, file, 20<<20, 200<<20, now))
@@ -41,10 +45,11 @@ func TestTheWindowGrowsWithTheStreamUpToItsLimit(t *testing.T) {
 }
 
 func TestAThriftyStreamFetchesAheadOnlyOnceItIsLong(t *testing.T) {
-	ss, file := &streams{budget: 1 << 30}, hugeFile()
+	ss, file := newStreams(1<<30), hugeFile()
+	ss.unread = func() int64 { return 2 << 30 }
 	var fetched int64
 	for off := int64(0); off < 64<<20; off += kernelRead {
-		fetched = max(fetched, ss.note(read{file: file, off: off, length: kernelRead, thrifty: true, at: time.Now()}).to)
+		fetched = max(fetched, ss.note(file, off, kernelRead, time.Now()).to)
 		require.True(t, fetched == 0 || off+kernelRead >= thrift<<20, off)
 	}
 	assert.EqualValues(t, 64<<20+64<<20/thrift, fetched)
@@ -54,12 +59,12 @@ func TestLessIsFetchedAheadInALibrary(t *testing.T) {
 	for name, want := range map[string]int64{"libm.so.6": 4 << 20, "_ssl.so": 4 << 20, "table.sorted": 18 << 20} {
 		file := hugeFile()
 		file.name = name
-		assert.Equal(t, want, readInOrder(t, &streams{budget: 1 << 30}, file, 0, 2<<20, time.Now()), name)
+		assert.Equal(t, want, readInOrder(t, newStreams(1<<30), file, 0, 2<<20, time.Now()), name)
 	}
 }
 
 func TestSeeksAllOverAFileFetchItOnce(t *testing.T) {
-	ss, file := &streams{budget: 1 << 30}, &liveNode{entry: item.Entry{Size: 80<<20 + 1}}
+	ss, file := newStreams(1<<30), &liveNode{entry: item.Entry{Size: 80<<20 + 1}}
 	var fetched []int64
 	for i := range int64(30) {
 		if from, to := ahead(ss, file, (1+2*i)<<20, 4096, time.Now()); from < to {
@@ -73,7 +78,7 @@ func TestSeeksAllOverAFileFetchItOnce(t *testing.T) {
 }
 
 func TestScatteredReadsFetchNothingAheadInAFileThatWouldNotFit(t *testing.T) {
-	ss, file, random := &streams{budget: 1 << 29}, hugeFile(), rand.New(rand.NewPCG(1, 1))
+	ss, file, random := newStreams(1<<29), hugeFile(), rand.New(rand.NewPCG(1, 1))
 	for range 5000 {
 		from, to := ahead(ss, file, random.Int64N(file.entry.Size)&^4095, 4096, time.Now())
 		require.Equal(t, from, to)
@@ -86,7 +91,7 @@ func TestScatteredReadsFetchNothingAheadInAFileThatWouldNotFit(t *testing.T) {
 
 func TestStreamsShareTheBudgetUntilTheyGoIdle(t *testing.T) {
 	const budget, readers, end = 32 << 20, 8, 64 << 20
-	ss, now := &streams{budget: budget}, time.Now()
+	ss, now := newStreams(budget), time.Now()
 	files, fetched := make([]*liveNode, readers), make([]int64, readers)
 	for off := int64(0); off < end; off += kernelRead {
 		for i := range files {
@@ -106,4 +111,17 @@ func TestReadingAFileFromItsStartPrefetchesItsNextChunks(t *testing.T) {
 	f := newFake().file("/f", make([]byte, 2*item.ChunkSize+1))
 	require.NoError(t, f.open(t, "/f").ReadAt(t.Context(), make([]byte, 2*kernelRead), 0))
 	assert.Equal(t, []item.Key{item.ChunkOf("/f", 1), item.ChunkOf("/f", 2)}, f.prefetched)
+}
+
+func TestScatteredReadsGoByPiecesOnceTheirChunksWouldNotFit(t *testing.T) {
+	for room, want := range map[int64]bool{512 << 20: true, 2 << 30: false} {
+		ss, file := newStreams(8<<20), hugeFile()
+		ss.room.Node, ss.room.Job = 64<<20, room
+		for i := int64(1); i < 100; i++ {
+			require.Equal(t, want && i > 16, ss.note(file, i<<22, kernelRead, time.Now()).byPieces, i)
+		}
+		// A reader that goes on is a stream again.
+		assert.Equal(t, int64(920<<20+8<<20), readInOrder(t, ss, file, 900<<20, 920<<20, time.Now().Add(streamIdle)))
+		assert.False(t, ss.note(file, 920<<20, kernelRead, time.Now()).byPieces)
+	}
 }

@@ -19,7 +19,6 @@ type fakeItems struct {
 	entries  map[string]item.Entry
 	contents map[string][]byte
 	errs     map[item.Key]error
-	pending  int
 
 	mu         sync.Mutex // guards the fields below
 	asked      []item.Key
@@ -93,23 +92,10 @@ func (f *fakeItems) Prefetch(key item.Key) {
 // Unread takes it that all that was prefetched has been read.
 func (*fakeItems) Unread() int64 { return 0 }
 
-// Pending takes it that no prefetched chunk has arrived.
-func (f *fakeItems) Pending() int {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	pending := f.pending
-	for _, key := range f.prefetched {
-		if key.Kind == item.KindChunk {
-			pending++
-		}
-	}
-	return pending
-}
-
 // open returns the live view's node at p, and forgets what that asked for.
 func (f *fakeItems) open(t *testing.T, p string) Node {
 	t.Helper()
-	root, err := LiveAhead(t.Context(), f, maxWindow)
+	root, err := LiveAhead(t.Context(), f, Room{Ahead: maxWindow, Job: 1 << 40})
 	require.NoError(t, err)
 	n, err := Resolve(t.Context(), root, p)
 	require.NoError(t, err)

@@ -3,6 +3,7 @@ package view
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,32 +15,24 @@ func Live(ctx context.Context, items Items) (Node, error) {
 	return (&liveTree{items: items}).open(ctx)
 }
 
-// Pipeline is Items that can tell how busy it is.
+// Pipeline is Items that can tell how much it has fetched in vain.
 type Pipeline interface {
 	Items
-	// Pending returns how many items are on their way.
-	Pending() int
 	// Unread returns how many bytes were prefetched and have not been read.
 	Unread() int64
 }
 
-// LiveAhead is Live for ranks. It keeps chunks on their way to those who read a
-// file in order, about budget bytes for all of them together, and half as much
-// again for those who go from file to file in a directory. What nobody reads still
-// takes room on its keepers, so once budget bytes are unread it guesses no more.
-func LiveAhead(ctx context.Context, items Pipeline, budget int64) (Node, error) {
-	return (&liveTree{ctx: ctx, items: items, pipeline: items, streams: streams{budget: budget}}).open(ctx)
+// LiveAhead is Live for ranks. It keeps chunks on their way to those who read a file in order.
+func LiveAhead(ctx context.Context, items Pipeline, room Room) (Node, error) {
+	return (&liveTree{items: items, streams: &streams{room: room, unread: items.Unread}}).open(ctx)
 }
 
 // A liveTree is what all nodes of one live view share.
 type liveTree struct {
 	items    Items
 	listings *listings
-
-	// These are set if the view fetches ahead.
-	ctx      context.Context
-	pipeline Pipeline
-	streams  streams
+	// streams is nil unless the view fetches ahead.
+	streams *streams
 }
 
 func (t *liveTree) open(ctx context.Context) (Node, error) {
@@ -66,8 +59,6 @@ type liveNode struct {
 	seeks uint32
 	// names is set by the first lookup in a directory that is listed.
 	names atomic.Pointer[sieve]
-	// tour is set once one of a directory's large files has been read whole, or nearly.
-	tour atomic.Pointer[tour]
 }
 
 func (n *liveNode) Entry() item.Entry { return n.entry }
@@ -138,18 +129,23 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 	if n.entry.Inline {
 		return items.ReadAt(ctx, item.EntryOf(path), p, int(off))
 	}
-	if n.entry.Chunks() > 1 && n.tree.streams.budget > 0 {
-		defer n.fetchAhead(off, int64(len(p)))()
+	unit := item.ChunkOf(path, 0)
+	if n.entry.Chunks() > 1 && n.tree.streams != nil && item.UrgencyOf(ctx) == item.Demand {
+		next := n.tree.streams.note(n, off, int64(len(p)), time.Now())
+		if n.Prefetch(next.from, next.to-next.from); next.byPieces {
+			unit = item.PieceOf(path, 0)
+		}
 	}
-	first, last := chunkAt(off), chunkAt(off+int64(len(p))-1)
-	if first == last {
-		return items.ReadAt(ctx, item.ChunkOf(path, first), p, int(off%item.ChunkSize))
+	_, size := unit.Range()
+	unit.Index = uint32(off / size)
+	skip := int(off % size)
+	if skip+len(p) <= int(size) {
+		return items.ReadAt(ctx, unit, p, skip)
 	}
 	var reads errgroup.Group
-	skip := int(off % item.ChunkSize)
-	for index := first; index <= last; index++ {
-		part, from := p[:min(len(p), item.ChunkSize-skip)], skip
-		reads.Go(func() error { return items.ReadAt(ctx, item.ChunkOf(path, index), part, from) })
+	for ; len(p) > 0; unit.Index++ {
+		key, part, from := unit, p[:min(len(p), int(size)-skip)], skip
+		reads.Go(func() error { return items.ReadAt(ctx, key, part, from) })
 		p, skip = p[len(part):], 0
 	}
 	return reads.Wait()

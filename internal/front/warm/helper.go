@@ -1,7 +1,12 @@
+// Package warm reads files into the kernel's caches just before ranks do.
+//
+// A rank that loads software sleeps through a FUSE request for each file and each
+// page fault. So a helper process makes those requests first, on other cores, for
+// what the plan gives it. It has to be a process of its own, since the front must
+// not touch its own mount.
 package warm
 
 import (
-	"errors"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -12,44 +17,49 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Command is the subcommand that must call Run with its arguments, its standard
-// input and its descriptor 3.
+// Command is the subcommand that must call Run with its argument and its standard input.
 const Command = "warm-files"
 
-// wholeWrite is the most that a pipe takes whole or not at all.
-const wholeWrite = 4096
+const (
+	// wholeWrite is the most that a pipe takes whole or not at all.
+	wholeWrite = 4096
+	// backlog is the pipe's size, which holds some thousands of orders.
+	backlog = 1 << 20
+)
 
-// A Helper is the front's end of the helper process, which starts with the first
-// order and ends with the front.
+// A Helper is the front's end of the helper process, which ends with the front.
 type Helper struct {
-	orders, sweeps int // pipes
-	start          func()
-	pid            atomic.Int64
+	orders int // a pipe
+	start  func()
+	// mounted is closed once there is a mount to read.
+	mounted chan struct{}
+	pid     atomic.Int64
 }
 
-// NewHelper returns the helper for the mount on prefix, in a job that is known to
-// import some Python modules.
-func NewHelper(prefix string, modules []string) (*Helper, error) {
-	var orders, sweeps [2]int
-	if err := errors.Join(unix.Pipe2(orders[:], unix.O_CLOEXEC), unix.Pipe2(sweeps[:], unix.O_CLOEXEC)); err != nil {
+// NewHelper returns the helper for a mount on prefix. Its process starts once it has
+// been given an order and Mounted has been called.
+func NewHelper(prefix string) (*Helper, error) {
+	var pipe [2]int
+	if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("pipe", err)
 	}
-	args := append([]string{Command, "--", prefix}, modules...)
-	h := &Helper{orders: orders[1], sweeps: sweeps[1]}
+	h := &Helper{orders: pipe[1], mounted: make(chan struct{})}
 	h.start = sync.OnceFunc(func() {
-		go func() { slog.Debug("files are no longer warmed", "because", h.run(args, orders[0], sweeps[0])) }()
+		go func() { slog.Debug("files are no longer warmed", "because", h.run(prefix, pipe[0])) }()
 	})
-	// A directory counts as warm from when it is in the pipe, so that must be short.
-	_, err := unix.FcntlInt(uintptr(h.sweeps), unix.F_SETPIPE_SZ, wholeWrite)
-	return h, errors.Join(err, unix.SetNonblock(h.orders, true))
+	_, _ = unix.FcntlInt(uintptr(h.orders), unix.F_SETPIPE_SZ, backlog) // past a user's quota, more orders are dropped
+	return h, unix.SetNonblock(h.orders, true)
 }
 
-func (h *Helper) run(args []string, orders, sweeps int) error {
-	ordersIn, sweepsIn := os.NewFile(uintptr(orders), "orders"), os.NewFile(uintptr(sweeps), "sweeps")
-	defer ordersIn.Close()
-	defer sweepsIn.Close()
-	process := exec.Command("/proc/self/exe", args...)
-	process.Stdin, process.ExtraFiles = ordersIn, []*os.File{sweepsIn}
+// Mounted says that the mount is there.
+func (h *Helper) Mounted() { close(h.mounted) }
+
+func (h *Helper) run(prefix string, pipe int) error {
+	orders := os.NewFile(uintptr(pipe), "orders")
+	defer orders.Close()
+	<-h.mounted
+	process := exec.Command("/proc/self/exe", Command, "--", prefix)
+	process.Stdin = orders
 	process.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL} // even if it is stopped
 	runtime.LockOSThread()                                           // the signal comes when this thread ends
 	defer runtime.UnlockOSThread()
@@ -60,16 +70,12 @@ func (h *Helper) run(args []string, orders, sweeps int) error {
 	return process.Wait()
 }
 
-// Give drops an order rather than wait.
-func (h *Helper) Give(o Order) { h.send(h.orders, o) }
-
-// Sweep implements Orders.
-func (h *Helper) Sweep(dir string) { h.send(h.sweeps, Order{Why: Entered, Path: dir}) }
-
-func (h *Helper) send(pipe int, o Order) {
+// Warm has the file at a path on storage looked up, and up to a chunk of it read.
+// It drops the order rather than wait.
+func (h *Helper) Warm(path string, off, length int64) {
 	h.start()
-	if message := o.encode(); len(message) <= wholeWrite {
-		_, _ = unix.Write(pipe, message) // ranks can do without
+	if message := (order{path, off, length}).encode(); len(message) <= wholeWrite {
+		_, _ = unix.Write(h.orders, message) // ranks can do without
 	}
 }
 

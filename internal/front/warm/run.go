@@ -1,68 +1,87 @@
 package warm
 
 import (
+	"bufio"
 	"io"
-	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
 )
 
 const (
-	// maxQueued is the most urgent work that waits in one queue.
-	maxQueued = 4096
-	// workers is how many take from each queue, since any step may wait for the network.
-	workers = 4
+	// readers is how many orders are carried out at a time.
+	readers = 4
+	// sinkPart is the buffer that a read fills many times over, so that it is large
+	// and yet stays in the core's cache.
+	sinkPart = 32 << 10
 )
 
-// Run carries out what a Helper is given, until the orders end. Whatever it cannot
-// read, it leaves for ranks to find out about.
-func Run(prefix string, modules []string, orders, sweeps io.Reader) error {
-	debug.SetGCPercent(300) // the heap is tiny, and every compiled module passes through it
-	files, err := openMounted(prefix)
+// An order is a range of at most a chunk, of a file on storage.
+type order struct {
+	path        string
+	off, length int64
+}
+
+// encode ends with the one byte that no path has.
+func (o order) encode() []byte {
+	return []byte(strconv.FormatInt(o.off, 10) + " " + strconv.FormatInt(o.length, 10) + " " + o.path + "\x00")
+}
+
+func decode(text string) (o order) {
+	if fields := strings.SplitN(strings.TrimSuffix(text, "\x00"), " ", 3); len(fields) == 3 {
+		o.off, _ = strconv.ParseInt(fields[0], 10, 64)
+		o.length, _ = strconv.ParseInt(fields[1], 10, 64)
+		o.path = fields[2]
+	}
+	return o
+}
+
+// Run carries out what a Helper is given, on the mount at prefix, until the orders
+// end. Whatever it cannot read, it leaves for ranks to find out about.
+func Run(prefix string, orders io.Reader) error {
+	top, err := unix.Open(prefix, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	go func() {
-		// A sweep has readers of its own, so that no rank's directory waits for it.
-		swept := startWorkers(0, files.listFor(startWorkers(maxFiles, files.read)))
-		for o := range readOrders(sweeps) {
-			swept <- o
-		}
-	}()
-	readers := startWorkers(maxQueued, files.read)
-	entered, loaded := startWorkers(maxQueued, files.listFor(readers)), startWorkers(maxQueued, files.loadFor(readers))
-	faulted := startWorkers(maxQueued, files.advise)
-	follower := files.followImports()
-	follower.Expect(modules)
-	for o := range readOrders(orders) {
-		switch o.Why {
-		case Entered, Sampled:
-			offer(entered, o)
-		case Imported:
-			follower.Used(o.Path)
-		case Loaded:
-			offer(loaded, o.Path)
-		case Faulted:
-			offer(faulted, span{o.Path, int64(o.Piece) * piece, piece})
-		}
+	defer unix.Close(top)
+	var (
+		mu      sync.Mutex // guards in
+		in      = bufio.NewReader(orders)
+		reading sync.WaitGroup
+	)
+	for range readers {
+		reading.Go(func() {
+			sink := slices.Repeat([][]byte{make([]byte, sinkPart)}, item.ChunkSize/sinkPart)
+			for {
+				mu.Lock()
+				text, err := in.ReadString(0)
+				mu.Unlock()
+				if err != nil {
+					return
+				}
+				decode(text).carryOut(top, sink)
+			}
+		})
 	}
+	reading.Wait()
 	return nil
 }
 
-// startWorkers returns a queue of the given length, on whose every entry work is called.
-func startWorkers[T any](length int, work func(T)) chan<- T {
-	queue := make(chan T, length)
-	for range workers {
-		go func() {
-			for next := range queue {
-				work(next)
-			}
-		}()
+// carryOut follows no absolute symlink, which could lead every node to storage
+// itself. It uses bare descriptors: an os.File would ask FUSE whether it can be polled.
+func (o order) carryOut(top int, sink [][]byte) {
+	how := unix.OpenHow{Flags: unix.O_RDONLY | unix.O_NONBLOCK | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH}
+	fd, err := unix.Openat2(top, "."+o.path, &how)
+	if err != nil {
+		return
 	}
-	return queue
-}
-
-func offer[T any](queue chan<- T, v T) {
-	select {
-	case queue <- v:
-	default:
+	defer unix.Close(fd)
+	if o.length > 0 {
+		_, _ = unix.Preadv(fd, sink[:(min(o.length, item.ChunkSize)+sinkPart-1)/sinkPart], o.off)
 	}
 }

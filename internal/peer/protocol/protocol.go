@@ -43,11 +43,10 @@ const (
 // A Need is a set of reasons to want an item.
 type Need uint8
 
-// The reasons. The first four stand for the item.Urgency of the same name.
+// The reasons. The first three stand for the item.Urgency of the same name.
 const (
 	Demand Need = 1 << iota
 	Ahead
-	Guess
 	Idle
 	Keeping // a keeper is fetching its copy
 	needs

@@ -6,36 +6,33 @@
 package imports
 
 import (
-	"container/heap"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/plan/agenda"
 	"kestrel.example/treecache/internal/plan/pyc"
 )
-
-// maxSteps bounds the memory of the steps that wait.
-const maxSteps = 1 << 15
 
 // A Tree is the snapshot. Its methods fetch what they are asked about, and wait.
 type Tree interface {
 	// List returns the names in a directory, or nil.
 	List(dir string) item.Listing
-	// Read gets a file's attributes, and returns its content if that came too.
-	Read(file string) []byte
+	// Load fetches what Python will use of a file. It returns the content of a module
+	// that is small and no extension.
+	Load(at agenda.Place, file string) []byte
+	// Stat fetches a file's attributes.
+	Stat(file string)
 }
 
 // A Follower is safe for concurrent use.
 type Follower struct {
-	tree    Tree
-	workers int
+	tree   Tree
+	agenda *agenda.Agenda
 
-	mu      sync.Mutex // guards the fields below
-	agenda  agenda
-	running int
-	uses    uint32
+	mu sync.Mutex // guards the fields below
 	// followed holds the modules whose imports have been put on the agenda.
 	followed map[module]bool
 	// searched is Python's search path, as far as ranks have shown it.
@@ -46,9 +43,14 @@ type Follower struct {
 	homeless []step
 }
 
-// NewFollower returns a Follower that makes at most workers calls of tree at a time.
-func NewFollower(tree Tree, workers int) *Follower {
-	return &Follower{tree: tree, workers: workers, followed: map[module]bool{}}
+type step struct {
+	at agenda.Place
+	do func()
+}
+
+// NewFollower returns a Follower whose calls of tree are steps on an agenda.
+func NewFollower(tree Tree, steps *agenda.Agenda) *Follower {
+	return &Follower{tree: tree, agenda: steps, followed: map[module]bool{}}
 }
 
 // Used notes that a rank has looked at file. It does not wait.
@@ -59,35 +61,34 @@ func (f *Follower) Used(file string) {
 		return
 	}
 	f.mu.Lock()
-	f.uses++
 	if isCompiled {
 		f.tag = m.tag
 	}
-	at, tag := latest(f.uses), f.tag
+	at, tag := f.agenda.Now(), f.tag
 	f.mu.Unlock()
 	switch {
 	case isCompiled:
-		f.plan(at, func() {
+		f.agenda.Add(at, func() {
 			if f.claim(m) {
 				f.search(m.dir)
-				f.follow(at, m, pyc.Imports(f.tree.Read(file)))
+				f.follow(at, m, pyc.Imports(f.tree.Load(at, file)))
 			}
 		})
 	case !isSource:
-		f.plan(at, func() { f.search(path.Dir(file)) })
+		f.agenda.Add(at, func() { f.search(path.Dir(file)) })
 	case tag != "": // or else it is not Python that is looking
-		f.plan(at, func() { f.script(at, module{path.Dir(file), stem, tag}) })
+		f.agenda.Add(at, func() { f.script(at, module{path.Dir(file), stem, tag}) })
 	}
 }
 
 // script follows a source file that a rank has looked at, unless it is compiled.
-func (f *Follower) script(at place, m module) {
+func (f *Follower) script(at agenda.Place, m module) {
 	if f.isCompiled(m) || !f.claim(m) {
 		return
 	}
 	f.search(m.dir)
-	for i, s := range inSource(string(f.tree.Read(m.source()))) {
-		f.expect(at.then(i), m.dir, s)
+	for i, s := range inSource(string(f.tree.Load(at, m.source()))) {
+		f.expect(at.Then(i), m.dir, s)
 	}
 }
 
@@ -95,13 +96,13 @@ func (f *Follower) script(at place, m module) {
 // Unlike one that a rank has got to, they can fill the time in which it computes.
 func (f *Follower) Expect(modules []string) {
 	for i, name := range modules {
-		f.expect(latest(0).then(i), "/", pyc.Import{Module: name})
+		f.expect(agenda.Later.Then(1).Then(i), "/", pyc.Import{Module: name})
 	}
 }
 
 // expect plans one of the program's own imports. These are known before most of
 // the search path is, so one that is not found is tried again as that grows.
-func (f *Follower) expect(at place, dir string, s pyc.Import) {
+func (f *Follower) expect(at agenda.Place, dir string, s pyc.Import) {
 	var try func()
 	try = func() {
 		f.mu.Lock()
@@ -113,12 +114,12 @@ func (f *Follower) expect(at place, dir string, s pyc.Import) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if len(f.searched) > known {
-			f.push(step{at, try})
+			f.agenda.Add(at, try)
 		} else if len(f.homeless) < mostStatements {
 			f.homeless = append(f.homeless, step{at, try})
 		}
 	}
-	f.plan(at, try)
+	f.agenda.Add(at, try)
 }
 
 // search adds the directory above dir's outermost package to the search path.
@@ -131,7 +132,7 @@ func (f *Follower) search(dir string) {
 	if !slices.Contains(f.searched, dir) {
 		f.searched = append(f.searched, dir)
 		for _, s := range f.homeless {
-			f.push(s)
+			f.agenda.Add(s.at, s.do)
 		}
 		f.homeless = nil
 	}
@@ -147,14 +148,14 @@ func (f *Follower) claim(m module) bool {
 }
 
 // follow plans m's imports.
-func (f *Follower) follow(at place, m module, statements []pyc.Import) {
+func (f *Follower) follow(at agenda.Place, m module, statements []pyc.Import) {
 	for i, s := range statements {
-		f.plan(at.then(i), func() { f.run(at.then(i), m.dir, s, m.tag) })
+		f.agenda.Add(at.Then(i), func() { f.run(at.Then(i), m.dir, s, m.tag) })
 	}
 }
 
 // run carries out a statement of a module in dir, and reports whether it knew where to look.
-func (f *Follower) run(at place, dir string, s pyc.Import, tag string) bool {
+func (f *Follower) run(at agenda.Place, dir string, s pyc.Import, tag string) bool {
 	names := strings.FieldsFunc(s.Module, func(r rune) bool { return r == '.' })
 	for level := s.Level; level > 1 && dir != "/"; level-- {
 		dir = path.Dir(dir)
@@ -182,12 +183,12 @@ func (f *Follower) home(names []string, tag string) string {
 }
 
 // descend imports the path of names below dir, and then each of from in it.
-func (f *Follower) descend(at place, dir string, names, from []string, tag string) {
+func (f *Follower) descend(at agenda.Place, dir string, names, from []string, tag string) {
 	listing := f.tree.List(dir)
 	if len(names) == 0 {
 		for i, name := range from {
 			if find(listing, name, tag) != "" {
-				f.plan(at.then(i), func() { f.descend(at.then(i), dir, []string{name}, nil, tag) })
+				f.agenda.Add(at.Then(i), func() { f.descend(at.Then(i), dir, []string{name}, nil, tag) })
 			}
 		}
 		return
@@ -196,64 +197,33 @@ func (f *Follower) descend(at place, dir string, names, from []string, tag strin
 	case found == "":
 	case isExtension(found):
 		if f.claim(module{dir: dir, name: found}) {
-			f.tree.Read(path.Join(dir, found))
+			f.tree.Load(at, path.Join(dir, found))
 		}
 	case path.Ext(found) == sourceExt:
 		f.load(at, module{dir, names[0], tag})
 	default:
 		dir = path.Join(dir, found)
-		f.plan(at.then(1), func() { f.descend(at.then(1), dir, names[1:], from, tag) })
+		f.agenda.Add(at.Then(1), func() { f.descend(at.Then(1), dir, names[1:], from, tag) })
 		if has(f.tree.List(dir), initFile) {
-			f.load(at.then(0), module{dir, initName, tag})
+			f.load(at.Then(0), module{dir, initName, tag})
 		}
 	}
 }
 
 // load fetches what Python looks at to load m. The compiled file goes first,
 // since it leads to more.
-func (f *Follower) load(at place, m module) {
+func (f *Follower) load(at agenda.Place, m module) {
 	if !f.claim(m) {
 		return
 	}
 	if !f.isCompiled(m) {
-		f.follow(at, m, inSource(string(f.tree.Read(m.source()))))
+		f.follow(at, m, inSource(string(f.tree.Load(at, m.source()))))
 		return
 	}
-	f.follow(at, m, pyc.Imports(f.tree.Read(m.compiled())))
-	f.tree.Read(m.source())
+	f.follow(at, m, pyc.Imports(f.tree.Load(at, m.compiled())))
+	f.tree.Stat(m.source())
 }
 
 func (f *Follower) isCompiled(m module) bool {
 	return has(f.tree.List(m.dir), CacheDir) && has(f.tree.List(path.Dir(m.compiled())), path.Base(m.compiled()))
-}
-
-// plan puts a step on the agenda, and sees that a worker will take it.
-func (f *Follower) plan(at place, do func()) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.push(step{at, do})
-}
-
-// push is plan for a caller that holds f.mu.
-func (f *Follower) push(s step) {
-	if len(f.agenda) >= maxSteps {
-		return
-	}
-	heap.Push(&f.agenda, s)
-	if f.running < f.workers {
-		f.running++
-		go f.work()
-	}
-}
-
-func (f *Follower) work() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for len(f.agenda) > 0 {
-		next := heap.Pop(&f.agenda).(step)
-		f.mu.Unlock()
-		next.do()
-		f.mu.Lock()
-	}
-	f.running--
 }

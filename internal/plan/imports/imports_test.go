@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/plan/agenda"
 )
 
 // A tree notes what one worker asks of it.
@@ -38,7 +39,9 @@ func (t *tree) List(dir string) item.Listing {
 	return t.listed[dir]
 }
 
-func (t *tree) Read(file string) []byte {
+func (t *tree) Stat(file string) { t.Load("", file) }
+
+func (t *tree) Load(_ agenda.Place, file string) []byte {
 	t.read = append(t.read, file)
 	content, _ := fs.ReadFile(t.files, file[1:])
 	return content
@@ -81,7 +84,7 @@ func follow(t *testing.T, modules map[string][]string, uses ...string) (read []s
 	}
 	synctest.Test(t, func(*testing.T) {
 		tree := &tree{files: files, listed: map[string]item.Listing{}}
-		f := NewFollower(tree, 1)
+		f := NewFollower(tree, agenda.New(1))
 		for _, file := range uses {
 			if path.IsAbs(file) {
 				f.Used(file)
@@ -156,7 +159,7 @@ func TestRecordedOrder(t *testing.T) {
 	keys = slices.DeleteFunc(keys, func(k item.Key) bool { return k.Kind != item.KindEntry })
 	synctest.Test(t, func(t *testing.T) {
 		tree := &tree{files: os.DirFS("/"), listed: map[string]item.Listing{}}
-		f, foreseen := NewFollower(tree, 1), 0
+		f, foreseen := NewFollower(tree, agenda.New(1)), 0
 		for _, k := range keys {
 			if _, listed := tree.listed[k.Path]; listed || slices.Contains(tree.read, k.Path) {
 				foreseen++

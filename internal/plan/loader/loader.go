@@ -13,8 +13,8 @@ import (
 	"strings"
 )
 
-// DenseSegment is the most code or constants that a start touches nearly all of.
-const DenseSegment = 4 << 20
+// denseSegment is the most code or constants that a start touches nearly all of.
+const denseSegment = 4 << 20
 
 const (
 	// magic begins a 64-bit, little-endian ELF file.
@@ -63,7 +63,7 @@ func PlanFor(file io.ReaderAt) (plan Plan) {
 	for i, s := range loaded {
 		// The first segment has the symbols and relocations, which change the writable ones.
 		flags := elf.ProgFlag(s.Flags)
-		if i == 0 && flags&elf.PF_X == 0 || flags&elf.PF_W != 0 || s.Filesz <= DenseSegment {
+		if i == 0 && flags&elf.PF_X == 0 || flags&elf.PF_W != 0 || s.Filesz <= denseSegment {
 			plan.Touched = append(plan.Touched, Range{int64(min(s.Off, farthest)), int64(min(s.Filesz, longestTouched))})
 		}
 	}

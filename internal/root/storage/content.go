@@ -25,14 +25,19 @@ func NewBuffer() []byte {
 
 // Chunk reads a chunk of file, the snapshot's entry for path, into buf.
 func (r *Reader) Chunk(ctx context.Context, path string, file item.Entry, index uint32, buf []byte) (item.Answer, error) {
+	return r.Range(ctx, item.ChunkOf(path, index), file, buf)
+}
+
+// Range is Chunk for the key of a chunk or a piece.
+func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf []byte) (item.Answer, error) {
 	c := &call{Reader: r, ctx: ctx}
-	got := extent{buf: buf, offset: int64(index) * item.ChunkSize}
-	size := int(min(file.Size-got.offset, item.ChunkSize))
-	err := c.run(item.ChunkOf(path, index), func() error {
+	offset, length := key.Range()
+	got, size := extent{buf: buf, offset: offset}, int(min(file.Size-offset, length))
+	err := c.run(key, func() error {
 		if !file.IsFile() || size <= 0 {
 			return hopeless{errors.New("there is no such chunk")}
 		}
-		return c.chunk(path, file, &got, size)
+		return c.chunk(key.Path, file, &got, size)
 	})
 	return answer(item.Answer{Body: buf[:got.n]}, err)
 }

@@ -8,8 +8,9 @@ import (
 const (
 	// groupSize is how many reads are enough to share a stat.
 	groupSize = 16
-	// groupLinger is the longest that a read waits for others to finish.
-	groupLinger = 20 * time.Millisecond
+	// A read waits for others to finish for groupLinger or, on slow or busy storage,
+	// for groupSize times as long as it took itself, up to longestLinger.
+	groupLinger, longestLinger = 20 * time.Millisecond, time.Second
 )
 
 // A groupStat lets one stat prove several reads of a file. The stat starts after
@@ -34,13 +35,14 @@ func (g *groupStat) after(read func(), prove func() (stat, error)) (stat, error)
 	g.mu.Lock()
 	g.reading++
 	g.mu.Unlock()
+	began := time.Now()
 	read()
 
 	mine, leads := g.join()
 	if leads {
 		select {
 		case <-mine.full:
-		case <-time.After(groupLinger):
+		case <-time.After(min(max(groupSize*time.Since(began), groupLinger), longestLinger)):
 		}
 		g.mu.Lock()
 		if g.open == mine {

@@ -1,0 +1,267 @@
+package plan
+
+import (
+	"context"
+	"path"
+	"slices"
+	"syscall"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/plan/agenda"
+	"kestrel.example/treecache/internal/plan/imports"
+)
+
+// The rule for directories: where ranks have been using all the names of a kind,
+// fetch the next names of that kind. The kinds are files, large files' content, and
+// subdirectories. A wrong guess takes storage's time and the caches' room, so the
+// rule acts only on what nearly always holds, and stops when too much lies unused.
+// Guesses are never warmed, so that their use can be seen.
+
+const (
+	// lead is how many names may be guessed ahead of a directory's use.
+	lead = 128
+	// convincing is how many files in a row, or whole directories, make a pattern.
+	convincing = 3
+	// manyDirs is more than it takes to reach a program's first files, and dirLead how
+	// many may be listed ahead for each that ranks enter.
+	manyDirs, dirLead = 16, 8
+	// A file of longFile bytes is worth following into the next, by up to handOver.
+	longFile, handOver = 8 << 20, 32 << 20
+)
+
+// A habit is how a node's ranks have used directories.
+type habit struct {
+	// files and dirs count those that were used, and listed the directories guessed.
+	files, dirs, listed int
+	// begun and finished count the directories of several files with one, and with
+	// all, of them used. They leave out Python packages, many of which are used whole
+	// by an import that takes a small part of the tree.
+	begun, finished int
+	// large and largeRead count the large files that were looked up, and read whole.
+	large, largeRead int
+	// unused is the bytes that were guessed and have not been used.
+	unused int64
+	// unswept are the whole directories that the root has not been told of.
+	unswept []string
+	// unlisted are the directories that may be listed next.
+	unlisted []string
+}
+
+// wholesale reports whether ranks use every file of the directories that they visit.
+func (h *habit) wholesale() bool { return h.finished >= convincing && 4*h.finished >= 3*(h.begun-1) }
+
+// readsLarge reports whether they read large files, and do not just look at them.
+func (h *habit) readsLarge() bool { return h.largeRead > 1 && 2*h.largeRead >= h.large }
+
+// roaming reports whether they enter many more directories than they use files, as
+// find does, or a search along a long path.
+func (h *habit) roaming() bool { return h.dirs >= manyDirs+h.files }
+
+// A mark is what has become of a name.
+type mark uint8
+
+const (
+	used mark = 1 << iota
+	guessed
+	foreseen
+)
+
+// usage is what has become of one directory's names.
+type usage struct {
+	marks       []mark // by place in the listing
+	files, used int
+	python      bool
+	// last is the place of the latest use, and streak how many in a row followed the listing.
+	last, streak int
+	// ahead counts the names that were guessed and are not yet used, and next is where guessing goes on.
+	ahead, next int
+	// unused holds the bytes that each guess has fetched.
+	unused   map[string]int64
+	explored bool
+}
+
+func mayBeFile(n item.Name) bool { return n.Type == syscall.DT_REG || n.Type == syscall.DT_UNKNOWN }
+
+// markOf returns a name's mark, or a blank one if it is not in names. The caller holds plan.mu.
+func (d *directory) markOf(names item.Listing, name string) *mark {
+	place, ok := names.Index(name)
+	if !ok {
+		return new(mark)
+	}
+	if d.marks == nil {
+		_, compiled := names.Find(imports.CacheDir)
+		d.marks, d.python = make([]mark, len(names)), compiled || path.Base(d.path) == imports.CacheDir
+		for _, n := range names {
+			if mayBeFile(n) {
+				d.files++
+			}
+		}
+	}
+	return &d.marks[place]
+}
+
+// used notes a lookup of f among names, and reports whether it was surely a
+// rank's. The caller holds p.mu.
+func (p *plan) used(f *file, names item.Listing) bool {
+	d, h := f.dir, &p.habit
+	m := d.markOf(names, f.name)
+	if h.files++; *m&(used|foreseen) != 0 || names == nil {
+		return *m&foreseen == 0
+	}
+	if *m |= used; *m&guessed != 0 {
+		d.ahead--
+	}
+	if f.Entry().Size > item.ChunkSize {
+		h.large++
+	} else {
+		p.redeem(f)
+	}
+	place, _ := names.Index(f.name)
+	if d.streak++; d.used == 0 || place < d.last || slices.ContainsFunc(names[d.last+1:max(place, d.last+1)], mayBeFile) {
+		d.streak, d.next = 0, place
+	}
+	d.last, d.used = place, d.used+1
+	p.tally(d)
+	switch {
+	case h.wholesale():
+		p.guess(d, names, lead)
+	case d.streak >= convincing && !d.python:
+		// Libraries that are needed together have like names, so a short streak may be chance.
+		p.guess(d, names, min(d.streak, lead))
+	}
+	return true
+}
+
+// tally counts d's latest use towards the habit, and tells the root of whole directories.
+func (p *plan) tally(d *directory) {
+	h, telling := &p.habit, d.files > 1 && !d.python
+	if telling && d.used == 1 {
+		h.begun++
+	}
+	if d.used < d.files {
+		return
+	}
+	if telling {
+		h.finished++
+	}
+	if h.unswept = append(h.unswept[max(len(h.unswept)-lead, 0):], d.path); h.wholesale() {
+		for _, dir := range h.unswept {
+			p.Ask(item.SweepOf(dir, h.readsLarge()))
+		}
+		h.unswept = nil
+	}
+}
+
+// guess fetches more of d's files, until so many are ahead of its use. The caller holds p.mu.
+func (p *plan) guess(d *directory, names item.Listing, most int) {
+	at := p.agenda.Now()
+	for i := 0; i < min(len(names), 4*lead) && d.ahead < most && d.ahead+d.used < d.files && p.habit.unused < p.Budget; i++ {
+		if d.next = (d.next + 1) % len(names); d.marks[d.next] == 0 && mayBeFile(names[d.next]) {
+			name, length := names[d.next].Name, int64(0)
+			if p.habit.readsLarge() {
+				length = p.Budget
+			}
+			d.marks[d.next], d.ahead = guessed, d.ahead+1
+			p.agenda.Add(at.Then(i), func() { p.fetchGuess(d, name, length) })
+		}
+	}
+}
+
+// fetchGuess fetches a file's entry and, if it is large, up to length bytes of it.
+func (p *plan) fetchGuess(d *directory, name string, length int64) {
+	node, err := d.Lookup(p.ahead, name)
+	f, ok := node.(*file)
+	if err != nil || !ok {
+		return
+	}
+	names, size := d.names(p.ahead), f.Entry().Size
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case *d.markOf(names, name)&used != 0:
+		return
+	case size > item.ChunkSize:
+		// Half of the budget is left to those who are reading.
+		size = max(min(size, length, p.Budget/2-p.habit.unused), 0)
+		f.Prefetch(0, size)
+	case !f.Entry().Inline:
+		f.Prefetch(0, min(size, length))
+	}
+	if d.unused == nil {
+		d.unused = map[string]int64{}
+	}
+	p.habit.unused += size - d.unused[name]
+	d.unused[name] = size
+}
+
+// redeem notes that what was guessed of f has been of use. The caller holds p.mu.
+func (p *plan) redeem(f *file) {
+	p.habit.unused -= f.dir.unused[f.name]
+	delete(f.dir.unused, f.name)
+}
+
+// readLarge notes that ranks read so many more bytes of a large file. The trees would
+// run dry at its end, so reading ahead goes on into the next file like it. Which
+// that is nobody knows, but a wrong guess costs nothing if it is read in the end.
+func (p *plan) readLarge(ctx context.Context, f *file, length int64) {
+	size, read := f.Entry().Size, f.read.Add(length)
+	reaches := func(bytes int64) bool { return read-length < bytes && bytes <= read }
+	window := min(size/2, handOver, p.Budget/2)
+	ending := size >= longFile && reaches(size-window)
+	if !reaches(1) && !reaches(size) && !ending {
+		return
+	}
+	names := f.dir.names(ctx)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.redeem(f); reaches(size) {
+		p.habit.largeRead++
+	}
+	d := f.dir
+	place, _ := names.Index(f.name)
+	for i := 1; ending && d.marks != nil && i < min(len(names), lead); i++ {
+		next := (place + i) % len(names)
+		if name := names[next].Name; d.marks[next]&^guessed == 0 && d.unused[name] == 0 && mayBeFile(names[next]) && path.Ext(name) == path.Ext(f.name) {
+			p.agenda.Add(p.agenda.Now(), func() { p.fetchGuess(d, name, window) })
+			return
+		}
+	}
+}
+
+// entered notes ranks' first lookup in d. While they roam, its neighbours are listed.
+func (p *plan) entered(d *directory) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.habit.dirs++; d.parent != nil && p.habit.roaming() && !p.onEveryWay(d.parent.path) {
+		p.agenda.Add(agenda.Later.Then(2), func() { p.explore(d.parent) })
+	}
+}
+
+// onEveryWay reports whether dir lies above where the job works, and so leads to much else.
+func (p *plan) onEveryWay(dir string) bool {
+	above := func(pin string) bool { return job.Within(path.Dir(pin), dir) }
+	return !slices.Contains(p.Spec.Paths, dir) && slices.ContainsFunc(p.Spec.Pins, above)
+}
+
+// explore lists d, and as many of the directories below it as roaming has earned.
+func (p *plan) explore(d *directory) {
+	names := d.names(p.ahead)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	h := &p.habit
+	for _, n := range names {
+		if n.Type == syscall.DT_DIR && !d.explored {
+			h.unlisted = append(h.unlisted, path.Join(d.path, n.Name))
+		}
+	}
+	for d.explored = true; len(h.unlisted) > 0 && h.roaming() && h.listed < dirLead*h.dirs; h.listed++ {
+		next := h.unlisted[0]
+		h.unlisted = h.unlisted[1:]
+		p.agenda.Add(agenda.Later.Then(2).Then(h.listed), func() {
+			if sub, ok := p.find(next).(*directory); ok {
+				p.explore(sub)
+			}
+		})
+	}
+}

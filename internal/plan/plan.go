@@ -1,0 +1,185 @@
+// Package plan fetches what a node's ranks will need, before they ask.
+//
+// A launch is mostly a serial chain of lookups, during which storage, links and
+// cores would sit idle. Each front has one ordered stream of steps, an agenda, that
+// fills this time. Three sources feed it:
+//
+//   - an earlier launch's order (earlier.go);
+//   - what code says that it will load: Python's imports and a program's libraries (code.go);
+//   - ranks' habit of using whole directories (directory.go).
+//
+// A step asks for an item as a rank would, but less urgently. So the same steps of
+// many nodes merge in the trees, the root serves them in order, a new root is simply
+// asked again, and a node gets only what its own ranks call for. What is all but
+// sure to be read is then handed to the warmer. No step changes an answer.
+package plan
+
+import (
+	"context"
+	"path"
+	"sync"
+	"sync/atomic"
+
+	"kestrel.example/treecache/internal/front/view"
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/plan/agenda"
+	"kestrel.example/treecache/internal/plan/imports"
+)
+
+// workers is how many steps wait for their items at a time.
+const workers = 32
+
+// Config is what a plan is made from.
+type Config struct {
+	Spec *job.Spec
+	// Earlier is what an earlier launch fetched, in order.
+	Earlier []item.Key
+	// Budget is the most bytes that may be fetched on a guess and not yet used.
+	Budget int64
+	// Ask starts to get an item that belongs to no file. It does not wait.
+	Ask func(item.Key)
+	// Warm has a file's attributes and a range of it brought into the kernel's
+	// caches. It does not wait.
+	Warm func(path string, off, length int64)
+}
+
+type plan struct {
+	Config
+	// ahead is the context of every step's reads.
+	ahead   context.Context
+	top     *directory
+	agenda  *agenda.Agenda
+	imports *imports.Follower
+	// sought holds the names of libraries, each of which the loader too loads once.
+	sought sync.Map
+
+	mu      sync.Mutex // guards the fields below, and each directory's usage
+	habit   habit
+	earlier earlier
+}
+
+// Follow returns tree, and fetches ahead of those who read what it returns, until ctx ends.
+func Follow(ctx context.Context, tree view.Node, c Config) view.Node {
+	p := &plan{Config: c, ahead: item.WithUrgency(ctx, item.Ahead), agenda: agenda.New(workers)}
+	p.top = &directory{Node: tree, plan: p, path: "/"}
+	p.imports = imports.NewFollower(importTree{p}, p.agenda)
+	p.imports.Expect(c.Spec.Imports)
+	p.replay(c.Earlier)
+	p.Earlier = nil
+	return p.top
+}
+
+// A directory tells the plan what ranks do in it. There is one for each path.
+type directory struct {
+	view.Node
+	plan   *plan
+	parent *directory // nil at the top
+	path   string
+	// below holds the *directory of each name that has been found to be one.
+	below   sync.Map
+	entered atomic.Bool
+	usage
+}
+
+func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) {
+	byRank := item.UrgencyOf(ctx) == item.Demand
+	if byRank && !d.entered.Load() && !d.entered.Swap(true) {
+		d.plan.entered(d)
+	}
+	if sub, ok := d.below.Load(name); ok {
+		return sub.(*directory), nil
+	}
+	child, err := d.Node.Lookup(ctx, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case child.Entry().IsDir():
+		sub, _ := d.below.LoadOrStore(name, &directory{Node: child, plan: d.plan, parent: d, path: path.Join(d.path, name)})
+		return sub.(*directory), nil
+	case !child.Entry().IsFile():
+		return child, nil
+	}
+	f := &file{Node: child, dir: d, name: name}
+	if byRank {
+		d.plan.lookedUp(ctx, f)
+	}
+	return f, nil
+}
+
+// names returns d's listing, or nil if it has none that is worth going by.
+func (d *directory) names(ctx context.Context) item.Listing {
+	if d.Entry().ByName {
+		return nil
+	}
+	names, _ := d.List(ctx) // whoever demands it will hear of any failure
+	return names
+}
+
+// find returns what is at a path, or nil. It follows symlinks.
+func (p *plan) find(at string) view.Node {
+	node, _ := view.Resolve(p.ahead, p.top, at)
+	return node
+}
+
+// A file tells the plan how ranks read it.
+type file struct {
+	view.Node
+	dir  *directory
+	name string
+	// foreseen says that the warmer may be the one who looked it up.
+	foreseen bool
+	read     atomic.Int64 // bytes
+}
+
+func (f *file) path() string { return path.Join(f.dir.path, f.name) }
+
+func (f *file) ReadAt(ctx context.Context, p []byte, off int64) error {
+	if f.foreseen || item.UrgencyOf(ctx) != item.Demand {
+		return f.Node.ReadAt(ctx, p, off)
+	}
+	if f.Entry().Size > item.ChunkSize {
+		f.dir.plan.readLarge(ctx, f, int64(len(p)))
+	}
+	err := f.Node.ReadAt(ctx, p, off)
+	if err == nil && off == 0 {
+		f.dir.plan.began(f, p)
+	}
+	return err
+}
+
+// lookedUp is told of each file that the kernel asks about.
+func (p *plan) lookedUp(ctx context.Context, f *file) {
+	names, at := f.dir.names(ctx), f.path()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.earn(at)
+	if f.foreseen = !p.used(f, names); !f.foreseen {
+		p.imports.Used(at)
+	}
+}
+
+// foresee marks a file as one that ranks are all but sure to use, and reports whether that is new.
+func (p *plan) foresee(f *file) bool {
+	names := f.dir.names(p.ahead)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	m := f.dir.markOf(names, f.name)
+	was := *m
+	*m |= foreseen
+	return was&foreseen == 0
+}
+
+// warm fetches a range of a file, a chunk to a step, and hands each to the warmer.
+// If that asked first, its wait would be as urgent as a rank's.
+func (p *plan) warm(at agenda.Place, f *file, off, length int64) {
+	for end := min(off+length, f.Entry().Size); off < end; {
+		from, to := off, min(off-off%item.ChunkSize+item.ChunkSize, end)
+		p.agenda.Add(at, func() {
+			if f.ReadAt(p.ahead, make([]byte, 1), from) == nil {
+				p.Warm(f.path(), from, to-from)
+			}
+		})
+		off = to
+	}
+}

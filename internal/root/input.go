@@ -1,0 +1,142 @@
+package root
+
+import (
+	"cmp"
+	"errors"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/root/ledger"
+	"kestrel.example/treecache/internal/status"
+)
+
+// If every reader of a large job asks for a different part of the input at once,
+// the last waits for all the others, and that can outlast a read's deadline. No
+// order of service helps. So such a job's named input is fetched from the start, and
+// ranks are held until what is left can come within the deadline.
+
+const (
+	// readersPerRank allows for threads and loader processes, and opsPerRead for
+	// reads that share no stat.
+	readersPerRank, opsPerRead = 8, 2
+	// slowChunk is what a chunk is taken to cost until that has been measured.
+	slowChunk = 5 * time.Millisecond
+	// measureFor is the least time in which storage's rate is measured.
+	measureFor = 250 * time.Millisecond
+)
+
+// fetchingInput is published by a root that releases ranks before all input is fetched.
+var fetchingInput = item.Key{Kind: item.KindStart, Path: "/input"}.ID()
+
+// A crowd is the ranks of a job, as a load on storage. It does no I/O.
+type crowd struct {
+	ranks int
+	// patience is the longest that the last of them should wait.
+	patience time.Duration
+}
+
+// served reports whether storage gives ops in time, if each takes so long.
+func (c crowd) served(ops int64, each time.Duration) bool {
+	return time.Duration(ops)*each <= c.patience
+}
+
+// small reports whether all readers may ask at once.
+func (c crowd) small(each time.Duration) bool {
+	return c.served(int64(c.ranks)*readersPerRank*opsPerRead, each)
+}
+
+// judge decides about ranks whose input has been walked for some time.
+func (c crowd) judge(p progress, elapsed time.Duration) (release, small bool) {
+	if elapsed < measureFor || p.ops == 0 {
+		return false, false
+	}
+	each := elapsed / time.Duration(p.ops)
+	left, known := p.opsLeft()
+	// Only content shows what storage's link can carry.
+	small = p.done > 0 && c.small(each)
+	return small || known && c.served(left, each), small
+}
+
+// holdForInput returns once ranks can no longer overload storage with named input.
+func (r *Root) holdForInput() error {
+	machines := len(slices.Compact(slices.Sorted(slices.Values(r.spec.Hosts()))))
+	c := crowd{cmp.Or(r.spec.Ranks, max(len(r.spec.Nodes), machines*runtime.NumCPU())), r.spec.Patience() * 3 / 5}
+	each := max(r.queue.meanStat(), slowChunk/opsPerRead)
+	if r.spec.StorageOps > 0 {
+		each = max(each, time.Second/time.Duration(r.spec.StorageOps))
+	}
+	if c.small(each) {
+		return nil
+	}
+	var small atomic.Bool
+	w, began := r.walkInput(&small), time.Now()
+	err := r.watch(w, func(p progress) bool {
+		release, isSmall := c.judge(p, time.Since(began))
+		small.Store(isSmall)
+		return release || !r.fits(p)
+	})
+	// Whatever else went wrong, the rank that needs it will hear of it.
+	if errors.Is(err, ledger.ErrNotRoot) {
+		return err
+	}
+	if small.Load() {
+		r.load.Store(nil)
+		return nil
+	}
+	_, err = r.council.Publish(r.ctx, fetchingInput, []byte{1})
+	return err
+}
+
+// resumeInput carries on with the input that an earlier root was fetching.
+func (r *Root) resumeInput() {
+	if _, wanted := r.council.Published(fetchingInput); !wanted {
+		return
+	}
+	if r.walksInput() {
+		r.load.Load().wake()
+	} else {
+		r.walkInput(new(atomic.Bool))
+	}
+}
+
+func (r *Root) walksInput() bool {
+	w := r.load.Load()
+	return w != nil && w.urgency == item.Idle
+}
+
+// walkInput starts to fetch the job's named input, until that proves too large or stop is set.
+func (r *Root) walkInput(stop *atomic.Bool) *walk {
+	w := &walk{
+		root: r, urgency: item.Idle, got: func(item.Key, int64, bool) {},
+		may: func(p progress) (bool, bool) { return !stop.Load() && r.fits(p), true },
+	}
+	for _, p := range r.spec.Paths {
+		if resolved, err := r.realPath(p); err == nil && !r.isSoftware(resolved) {
+			w.add(resolved)
+		}
+	}
+	if !w.progress().finished() {
+		r.load.Store(w)
+	}
+	return w
+}
+
+// fits reports whether the job's caches can keep what a walk has found.
+func (r *Root) fits(p progress) bool {
+	return p.found <= status.Keepable(r.cache.Capacity(), len(r.spec.Nodes))
+}
+
+// isSoftware reports whether dir is a tree of which all ranks read the same small part.
+func (r *Root) isSoftware(dir string) bool {
+	d, err := r.directory(r.ctx, r.through(item.Ahead), dir)
+	if err != nil {
+		return false
+	}
+	_, conda := d.names.Find("conda-meta")
+	_, venv := d.names.Find("pyvenv.cfg")
+	return conda || venv || slices.ContainsFunc(r.spec.Software, func(top string) bool { return job.Within(dir, top) })
+}

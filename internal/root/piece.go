@@ -1,0 +1,71 @@
+package root
+
+import (
+	"context"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/root/ledger"
+)
+
+// The same bytes can be asked for as a chunk and as a piece of it. The ledger counts
+// the two apart, so the limit on fetches applies to their sum.
+
+// chunkAround returns the chunk that holds a piece, or key itself if that is no piece.
+func chunkAround(key item.Key) item.Key {
+	if key.Kind == item.KindPiece {
+		return item.ChunkOf(key.Path, key.Index/item.Pieces)
+	}
+	return key
+}
+
+// spent returns the most times that any byte of key has been fetched.
+func (r *Root) spent(key item.Key) int {
+	overlapping := 0
+	switch key.Kind {
+	case item.KindPiece:
+		overlapping = r.council.Fetches(chunkAround(key).ID())
+	case item.KindChunk:
+		for i := range uint32(item.Pieces) {
+			overlapping = max(overlapping, r.council.Fetches(item.PieceOf(key.Path, key.Index*item.Pieces+i).ID()))
+		}
+	default:
+	}
+	return r.council.Fetches(key.ID()) + overlapping
+}
+
+// grant asks the ledger for the fetch of key that follows the seen earlier ones.
+func (r *Root) grant(key item.Key, seen int) error {
+	switch lock := &r.overlap[chunkAround(key).ID().Short()%uint64(len(r.overlap))]; key.Kind {
+	case item.KindChunk:
+		lock.Lock()
+		defer lock.Unlock()
+	case item.KindPiece:
+		lock.RLock()
+		defer lock.RUnlock()
+	default:
+	}
+	if r.spent(key) >= ledger.MaxFetches {
+		return ledger.ErrSpent
+	}
+	return r.council.Grant(r.ctx, key.ID(), seen)
+}
+
+// derive returns f's answer if it is part of another item that the job has: a piece
+// of a chunk, or the first chunk of an inline file, which an old order may name.
+func (r *Root) derive(ctx context.Context, f *fetch) (_ item.Answer, ok bool, _ error) {
+	switch chunk := chunkAround(f.key); {
+	case f.key.Kind == item.KindPiece:
+		if r.council.Fetches(chunk.ID()) == 0 || !r.cache.Has(chunk) && !r.cache.Recover(ctx, chunk) {
+			return item.Answer{}, false, nil
+		}
+		answer, ok, err := r.cache.Read(chunk)
+		from := min(int(f.key.Index%item.Pieces)*item.PieceSize, len(answer.Body))
+		answer.Body = answer.Body[from:min(from+item.PieceSize, len(answer.Body))]
+		return answer, ok, err
+	case f.key == item.ChunkOf(f.key.Path, 0):
+		answer, err := f.source(ctx, item.EntryOf(f.key.Path))
+		entry, _ := answer.Entry() // a refusal is not inline, and prepare passes it on
+		return item.Answer{Body: answer.Body}, err == nil && entry.Inline, err
+	}
+	return item.Answer{}, false, nil
+}

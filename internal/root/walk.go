@@ -1,0 +1,224 @@
+package root
+
+import (
+	"context"
+	"path"
+	"sync"
+	"syscall"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// What an item costs storage, in operations.
+const entryOps, chunkOps = 3, 1
+
+// A walk brings all that is below some paths into the job's caches. It lists every
+// directory first, and so soon knows how much is left. It follows no symlink, and
+// skips what is refused.
+type walk struct {
+	root    *Root
+	urgency item.Urgency
+	// may is asked before each item, and pauses the walk until the next wake. It also
+	// says whether large files' content is wanted.
+	may func(progress) (goOn, content bool)
+	// got is told of each item that is in the job's caches, and whether the walk
+	// was the first to fetch it.
+	got func(key item.Key, size int64, fresh bool)
+
+	mu           sync.Mutex // guards the fields below
+	dirs         []string
+	files        []unvisited
+	large        []unfetched
+	seen         map[string]bool
+	workers      int
+	state        progress
+	firstFailure error
+}
+
+// unvisited is the rest of a directory's names, and unfetched the rest of a file.
+type (
+	unvisited struct {
+		dir   string
+		names item.Listing
+	}
+	unfetched struct {
+		file      string
+		off, size int64
+	}
+)
+
+// progress is how far a walk has come. What is under way counts as left.
+type progress struct {
+	dirsLeft, filesLeft, chunksLeft int64
+	// files counts those whose size is known, and found is their bytes, of which done are cached.
+	files, found, done int64
+	// ops is about how many operations the walk has had from storage.
+	ops int64
+}
+
+func (p progress) finished() bool { return p.dirsLeft+p.filesLeft+p.chunksLeft == 0 }
+
+// unsized guesses the bytes in the files that are left from those seen so far.
+func (p progress) unsized() int64 { return p.filesLeft * (p.found / max(p.files, 1)) }
+
+// bytes returns about how large the whole is.
+func (p progress) bytes() int64 { return p.found + p.unsized() }
+
+// opsLeft returns about how many operations are left, once that can be told.
+func (p progress) opsLeft() (_ int64, known bool) {
+	return p.filesLeft*entryOps + (p.chunksLeft+p.unsized()/item.ChunkSize)*chunkOps, p.dirsLeft == 0 && (p.files > 0 || p.filesLeft == 0)
+}
+
+// add extends the walk to a path that has no symlinks.
+func (w *walk) add(p string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.addDir(p)
+	w.advance()
+}
+
+func (w *walk) wake() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.advance()
+}
+
+func (w *walk) addDir(p string) {
+	if w.seen == nil {
+		w.seen = map[string]bool{}
+	}
+	if !w.seen[p] && !w.root.spec.Saved(p) {
+		w.seen[p], w.dirs = true, append(w.dirs, p)
+		w.state.dirsLeft++
+	}
+}
+
+func (w *walk) progress() progress {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.state
+}
+
+func (w *walk) failure() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.firstFailure
+}
+
+// advance starts as many fetches as there is room and reason for. The caller holds w.mu.
+func (w *walk) advance() {
+	for w.workers < 2*w.root.spec.StorageCalls && w.root.council.Leading() {
+		goOn, content := w.may(w.state)
+		if !goOn {
+			return
+		}
+		task, left := w.next(content)
+		if task == nil {
+			return
+		}
+		w.workers++
+		go func() {
+			err := task(w.root.ctx)
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			if w.firstFailure == nil && !item.IsRefusal(err) {
+				w.firstFailure = err
+			}
+			w.workers--
+			*left--
+			w.advance()
+		}()
+	}
+}
+
+// next takes a task off the lists, and returns the count that it is in. A file's
+// chunks go together, since then they share the stat that proves them.
+func (w *walk) next(content bool) (task func(context.Context) error, left *int64) {
+	switch {
+	case len(w.dirs) > 0:
+		p := w.dirs[0]
+		w.dirs = w.dirs[1:]
+		return func(ctx context.Context) error { return w.visit(ctx, p) }, &w.state.dirsLeft
+	case len(w.large) > 0 && content:
+		rest := &w.large[0]
+		key, size := item.ChunkOf(rest.file, uint32(rest.off/item.ChunkSize)), min(rest.size-rest.off, item.ChunkSize)
+		if rest.off += size; rest.off == rest.size {
+			w.large = w.large[1:]
+		}
+		return func(ctx context.Context) error { return w.fetchChunk(ctx, key, size) }, &w.state.chunksLeft
+	case len(w.files) > 0:
+		rest := &w.files[0]
+		p := path.Join(rest.dir, rest.names[0].Name)
+		if rest.names = rest.names[1:]; len(rest.names) == 0 {
+			w.files = w.files[1:]
+		}
+		return func(ctx context.Context) error { return w.visit(ctx, p) }, &w.state.filesLeft
+	}
+	return nil, nil
+}
+
+// visit fetches the entry at p, and puts what it leads to on the lists.
+func (w *walk) visit(ctx context.Context, p string) error {
+	from, key := w.root.through(w.urgency), item.EntryOf(p)
+	fresh := w.root.council.Fetches(key.ID()) == 0
+	entry, err := from.Entry(ctx, p)
+	var names item.Listing
+	if err == nil && entry.IsDir() {
+		names, err = from.Listing(ctx, p)
+	}
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var files item.Listing
+	for _, n := range names {
+		if n.Type == syscall.DT_DIR {
+			w.addDir(path.Join(p, n.Name))
+		} else {
+			files = append(files, n)
+		}
+	}
+	if len(files) > 0 {
+		w.files = append(w.files, unvisited{p, files})
+		w.state.filesLeft += int64(len(files))
+	}
+	if !entry.IsFile() {
+		w.state.ops += entryOps
+		return nil
+	}
+	w.state.files, w.state.found = w.state.files+1, w.state.found+entry.Size
+	if entry.Chunks() > 0 {
+		w.large = append(w.large, unfetched{file: p, size: entry.Size})
+		w.state.chunksLeft += int64(entry.Chunks())
+		entry.Size = 0
+	}
+	w.count(key, entry.Size, entryOps, fresh)
+	return nil
+}
+
+func (w *walk) fetchChunk(ctx context.Context, key item.Key, size int64) error {
+	fresh, err := w.root.ensure(ctx, key, w.urgency)
+	if err == nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.count(key, size, chunkOps, fresh)
+	}
+	return err
+}
+
+func (w *walk) count(key item.Key, size, ops int64, fresh bool) {
+	if w.state.done += size; fresh {
+		w.state.ops += ops
+	}
+	w.got(key, size, fresh)
+}
+
+// ensure returns once key is in the job's caches, and reports whether it had to be
+// brought there. That an item was once fetched proves nothing: its keepers may be gone.
+func (r *Root) ensure(ctx context.Context, key item.Key, urgency item.Urgency) (brought bool, _ error) {
+	if r.council.Fetches(key.ID()) > 0 && r.cache.Kept(ctx, key) {
+		return false, nil
+	}
+	return true, r.cache.Await(ctx, key, urgency)
+}
