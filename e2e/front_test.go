@@ -44,3 +44,24 @@ func TestRanksQueuedForAStalledPageAllGetTheirErrorInTime(t *testing.T) {
 	}
 	assert.Less(t, time.Since(start), 30*time.Second)
 }
+
+func TestRefusedWritesAreCounted(t *testing.T) {
+	t.Parallel()
+	if scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope"); len(scope) > 0 && scope[0] != '0' && os.Geteuid() != 0 {
+		t.Skip("Yama hides the ranks' system calls")
+	}
+	top := t.TempDir()
+	c := startCluster(t, 1)
+	cached := c.prefix(0) + top
+	require.NoFileExists(t, cached+"/absent")
+	// A thread's call is hidden until it sleeps, so each kind of write is tried a few times.
+	for i := range 4 {
+		require.ErrorIs(t, os.WriteFile(fmt.Sprint(cached, "/lock", i), nil, 0o644), syscall.EROFS)
+		require.ErrorIs(t, os.Mkdir(fmt.Sprint(cached, "/build", i), 0o755), syscall.EROFS)
+	}
+	front := c.status(t).Nodes[0].Front
+	assert.Len(t, front.Written, int(front.RefusedWrites))
+	assert.Regexp(t, top+"/lock", front.Written)
+	assert.Regexp(t, top+"/build", front.Written)
+	assert.NotContains(t, front.Written, top+"/absent")
+}

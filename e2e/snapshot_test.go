@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/user"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -235,4 +237,42 @@ func TestWhatTheSaverCouldNotReadStaysClosed(t *testing.T) {
 		assert.ErrorIs(t, err, syscall.EACCES, name)
 	}
 	requireFiles(t, dir, map[string][]byte{"unlisted/f": p.content["unlisted/f"], "small1": p.content["small1"]})
+}
+
+func TestSavingAgainKeepsTheReaders(t *testing.T) {
+	t.Parallel()
+	groups, err := os.Getgroups()
+	require.NoError(t, err)
+	gid := slices.Max(append(groups, os.Getgid()))
+	if i := slices.IndexFunc(groups, func(g int) bool { return g != os.Getgid() }); i >= 0 {
+		gid = groups[i] // a project's, and not the user's own
+	}
+	team, err := user.LookupGroupId(fmt.Sprint(gid))
+	require.NoError(t, err)
+	p := newPackedTree(t)
+	readers := func(file string) string {
+		var st syscall.Stat_t
+		require.NoError(t, syscall.Stat(file, &st))
+		return fmt.Sprintf("%o %d", st.Mode&0o777, st.Gid)
+	}
+	p.save(t)
+	assert.Equal(t, fmt.Sprint("600 ", os.Getgid()), readers(p.file))
+	for _, flags := range [][]string{{"--group", team.Name}, nil} {
+		p.save(t, flags...)
+		assert.Equal(t, fmt.Sprint("640 ", gid), readers(p.file))
+		assert.Equal(t, fmt.Sprint("750 ", gid), readers(p.file+".versions"))
+	}
+	assert.Contains(t, treecache(t, "snapshot", "save", p.dir, "--out", p.file, "--group", "no-such").stderr, `there is no group "no-such"`)
+}
+
+func TestALaunchSaysThatPackagesWereInstalledSinceTheSave(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	site := p.dir + "/lib/python3.12/site-packages"
+	require.NoError(t, os.MkdirAll(site, 0o755))
+	p.save(t)
+	const notice = "Ranks will NOT see them"
+	assert.NotContains(t, runLocal(t, 1, "true", "--snapshot", p.file).stderr, notice)
+	require.NoError(t, os.Mkdir(site+"/new", 0o755))
+	assert.Regexp(t, `site-packages" changed .*`+notice, runLocal(t, 1, "true", "--snapshot", p.file).stderr)
 }

@@ -69,6 +69,10 @@ func openSnapshot(file string) (version, dir string, err error) {
 	}
 	info.File = file
 	notify("%v", info)
+	if changed, when := info.InstalledSince(); changed != "" {
+		notify("%q changed %s, so packages were probably installed or removed after that save. Ranks will NOT see them; to save again: "+
+			"treecache snapshot save %q --out %q", changed, humanize.Time(when), info.Dir, file)
+	}
 	return version, info.Dir, nil
 }
 

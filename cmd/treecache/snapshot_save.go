@@ -20,8 +20,8 @@ const saveProgressEvery = 2 * time.Second
 
 func snapshotSaveCommand() *cobra.Command {
 	var (
-		out, orderFile string
-		storage        storageFlags
+		out, group, orderFile string
+		storage               storageFlags
 	)
 	c := &cobra.Command{
 		Use:   "save DIR --out FILE",
@@ -47,7 +47,7 @@ on. To put a snapshot elsewhere, cp FILE: each version is complete in itself.`,
 			var progress save.Progress
 			start := time.Now()
 			stop := showSaveProgress(&progress)
-			err = save.Save(c.Context(), args[0], out, order, storage.Storage, &progress)
+			err = save.Save(c.Context(), args[0], out, group, order, storage.Storage, &progress)
 			stop()
 			if err != nil {
 				return fmt.Errorf("snapshot not saved: %w", err)
@@ -56,6 +56,7 @@ on. To put a snapshot elsewhere, cp FILE: each version is complete in itself.`,
 		},
 	}
 	c.Flags().StringVar(&out, "out", "", "the snapshot's `file`, on shared storage and outside DIR")
+	c.Flags().StringVar(&group, "group", "", "let this `group` read the snapshot, and so every file in it (default as in the last save, or only you)")
 	c.Flags().StringVar(&orderFile, "order", "", "lay content out for the launch that --record wrote to this `file` (default as in the last save)")
 	storage.register(c)
 	return c

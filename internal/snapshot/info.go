@@ -3,6 +3,9 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -59,6 +62,22 @@ func (i Info) Age() string {
 func (i Info) String() string {
 	return fmt.Sprintf("serving %q from snapshot %q, saved %s (%s)",
 		i.Dir, i.File, i.Age(), i.Instant.Format("2006-01-02 15:04:05 MST"))
+}
+
+// InstalledSince returns a directory in which installers put packages, and that has
+// changed on storage since the save, or "". It costs a listing and a few stats.
+func (i Info) InstalledSince() (dir string, when time.Time) {
+	sites, _ := fs.Glob(os.DirFS(i.Dir), "lib/python3*") // the pattern is sound
+	for n, site := range sites {
+		sites[n] = site + "/site-packages"
+	}
+	for _, name := range append(sites, "conda-meta", "bin", "lib", ".") {
+		var st unix.Stat_t
+		if dir = filepath.Join(i.Dir, name); unix.Lstat(dir, &st) == nil && time.Unix(st.Ctim.Unix()).After(i.Instant) {
+			return dir, time.Unix(st.Ctim.Unix())
+		}
+	}
+	return "", when
 }
 
 // A Summary adds to Info what the manifest says.

@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -41,6 +42,8 @@ func (s Summary) advice() string {
 		return fmt.Sprintf("if ranks only read %q, add --in-place with it; or else read it as %q", r.Bypassed[0].Dir, "{treecache}"+r.Bypassed[0].Dir)
 	case s.servedBytes() == 0 && r.Listings == 0:
 		return "activate the environment before this command, or name it with --software; read input below {treecache}"
+	case slices.ContainsFunc(r.Written, func(p string) bool { return !strings.Contains(p, "__pycache__") }):
+		return "the cache is read-only: have ranks write elsewhere (HF_DATASETS_CACHE, TORCH_EXTENSIONS_DIR, JULIA_DEPOT_PATH), or cover only what they read"
 	case r.Uncompiled > 0:
 		return "run python -m compileall on the environment once, so that ranks need not each compile it"
 	}
@@ -74,6 +77,9 @@ func (r Report) String() string {
 		out.row("bypassed", fmt.Sprintf("ranks read %q straight from storage: files of %s on one node", tree.Dir, size(tree.Bytes)))
 	}
 	out.row("python", unlessZero(r.Ranks.Uncompiled, count(r.Ranks.Uncompiled, "lookup")+" of .pyc files found none"))
+	if written := r.Ranks.Written; len(written) > 0 {
+		out.row("writes", fmt.Sprintf("at least %s refused, such as %q", count(r.Ranks.RefusedWrites, "write"), first(written, shownProblems)))
+	}
 	r.trouble(&out)
 	out.row("advice", r.Advice)
 	return out.String()

@@ -57,6 +57,10 @@ type Front struct {
 	Errors     int64 `json:"errors"`
 	// Failures holds the first few errors.
 	Failures []Failure `json:"failures,omitempty"`
+	// RefusedWrites counts the new files and directories that ranks were seen to try, and
+	// Written holds the first few. A write to a file that exists is refused unseen.
+	RefusedWrites int64    `json:"refused_writes"`
+	Written       []string `json:"refused_paths,omitempty"`
 	// Uncompiled counts the misses of Python's compiled modules.
 	Uncompiled int64 `json:"pyc_misses"`
 	// Bypassed holds what ranks were seen to read around the cache. Only node 0 looks.

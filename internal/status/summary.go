@@ -100,6 +100,10 @@ func (f *Front) add(g Front) {
 	f.WaitSeconds += g.WaitSeconds
 	f.Reconnects += g.Reconnects
 	f.Errors += g.Errors
+	f.RefusedWrites += g.RefusedWrites
+	if len(f.Written) == 0 { // other nodes' ranks try much the same
+		f.Written = g.Written
+	}
 	f.Uncompiled += g.Uncompiled
 	f.Bypassed = append(f.Bypassed, g.Bypassed...)
 }

@@ -20,6 +20,8 @@ type Counters struct {
 	mu       sync.Mutex // guards the fields below
 	errors   int64
 	failures []status.Failure
+	refused  int64
+	written  []string // the first few of those
 }
 
 // Report fills in the mount's part of s.
@@ -29,6 +31,7 @@ func (c *Counters) Report(s *status.Front) {
 	s.Uncompiled = c.uncompiled.Load()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	s.RefusedWrites, s.Written = c.refused, slices.Clone(c.written)
 	s.Errors, s.Failures = c.errors, slices.Clone(c.failures)
 }
 
@@ -36,6 +39,14 @@ func (c *Counters) miss(name string) {
 	c.misses.Add(1)
 	if name == "__pycache__" || strings.HasSuffix(name, ".pyc") && strings.Contains(name, ".cpython-") {
 		c.uncompiled.Add(1)
+	}
+}
+
+func (c *Counters) refuseWrite(path string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.refused++; len(c.written) < maxFailures && !slices.Contains(c.written, path) {
+		c.written = append(c.written, path)
 	}
 }
 

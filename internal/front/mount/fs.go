@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"path"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/item"
@@ -29,12 +31,14 @@ type fileSystem struct {
 	inodes    *inodes
 	deadlines deadlines
 	walks     walks
+	// glances limits the misses that are checked for being writes, which takes as long as a miss.
+	glances *rate.Limiter
 }
 
 func newFileSystem(root view.Node, o Options, beforeWait func()) *fileSystem {
 	return &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o,
-		inodes: newInodes(root), deadlines: deadlines{patience: o.Patience, beforeWait: beforeWait},
+		glances: rate.NewLimiter(200, 2000), inodes: newInodes(root), deadlines: deadlines{patience: o.Patience, beforeWait: beforeWait},
 	}
 }
 
@@ -67,6 +71,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		}
 	case errno(err) == syscall.ENOENT:
 		fs.Counters.miss(name) // node ID 0 is a miss that the kernel keeps
+		if !strings.Contains(name, ".so") && fs.glances.AllowN(now, 1) && creating(in.Pid) {
+			fs.Counters.refuseWrite(path.Join(dir.path(), name))
+		}
 	default:
 		status := fs.fail(in, q, path.Join(dir.path(), name), err)
 		if child = placeholderFor(dir, name, in.Pid, err); child == nil {

@@ -10,6 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// ErrMountPoint says that the directory is at fault, and not FUSE.
+var ErrMountPoint = errors.New("fusermount allows no mount on this kind of file system, such as ramfs; choose another with --tmp-dir or --dir")
+
 // fusermount returns a command for the setuid helper of libfuse 3, or else 2.
 func fusermount(args ...string) *exec.Cmd {
 	if old := exec.Command("fusermount", args...); old.Err == nil {
@@ -49,6 +52,9 @@ func mountAsUser(dir string) (int, error) {
 	}
 	cmd.Env, cmd.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
 	if err := run(cmd); err != nil {
+		if strings.Contains(err.Error(), "filesystem type") { // "mounting over filesystem type 0x858458f6 is forbidden"
+			err = fmt.Errorf("%w: %w", ErrMountPoint, err)
+		}
 		return 0, err
 	}
 	control := make([]byte, unix.CmsgSpace(4))

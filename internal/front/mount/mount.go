@@ -5,13 +5,16 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/view"
+	"kestrel.example/treecache/internal/item"
 )
 
 const (
@@ -61,7 +64,21 @@ func Serve(root view.Node, o Options) (gone <-chan struct{}, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("mount %q: %w", o.Dir, err)
 	}
-	return serve(fd, root, o).gone, nil
+	s := newServer(fd, root, o)
+	if err := s.greet(); err != nil {
+		return nil, errors.Join(err, unix.Close(fd), Detach(o.Dir))
+	}
+	s.delegate(s.read)
+	return s.gone, nil
+}
+
+// Try mounts an empty view on dir as Serve does, and removes it again.
+func Try(dir string) error {
+	empty := &placeholder{item.Entry{Mode: unix.S_IFDIR | 0o700}, item.ErrMissing}
+	if _, err := Serve(empty, Options{Dir: dir, Counters: new(Counters), Guessing: func(uint32) bool { return true }}); err != nil {
+		return err
+	}
+	return Detach(dir)
 }
 
 func openDevice() (int, error) {
@@ -83,11 +100,13 @@ func Detach(dir string) error {
 	return nil
 }
 
-// mounted reports whether dir is a mount point, without asking its server.
+// mounted reports whether dir is a mount point, without asking its server. It
+// compares devices, since statx names a mount's root only from Linux 5.8.
 func mounted(dir string) bool {
-	var st unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW, 0, &st)
-	return err == nil && st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+	const flags = unix.AT_STATX_DONT_SYNC | unix.AT_SYMLINK_NOFOLLOW
+	var own, above unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, dir, flags, 0, &own) == nil && unix.Statx(unix.AT_FDCWD, filepath.Dir(dir)+"/", flags, 0, &above) == nil &&
+		(own.Dev_major != above.Dev_major || own.Dev_minor != above.Dev_minor)
 }
 
 func unmount(dir string) error {

@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"fmt"
-	"os"
 	"path"
 	"regexp"
 	"slices"
@@ -70,15 +69,11 @@ type searcher struct {
 }
 
 func searcherOf(thread uint32) searcher {
-	about := func(name string) string {
-		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", thread, name)) // the names that it asks for tell something too
-		return string(text)
-	}
-	mapped := about("maps")
+	mapped := about(thread, "maps")
 	call := unix.SYS_OPENAT
-	_, _ = fmt.Sscan(about("syscall"), &call)
+	_, _ = fmt.Sscan(about(thread, "syscall"), &call)
 	s := searcher{interpreter: interpreters.MatchString(mapped), shell: shells.MatchString(mapped), opening: call == unix.SYS_OPENAT}
-	for setting := range strings.SplitSeq(about("environ"), "\x00") {
+	for setting := range strings.SplitSeq(about(thread, "environ"), "\x00") {
 		if name, value, _ := strings.Cut(setting, "="); strings.HasSuffix(name, "PATH") {
 			s.dirs = append(s.dirs, strings.Split(value, ":")...)
 		}

@@ -2,8 +2,10 @@ package mount
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -41,8 +43,8 @@ type server struct {
 	gone chan struct{}
 }
 
-// serve starts to answer the requests on fd, which it keeps for good, from root.
-func serve(fd int, root view.Node, o Options) *server {
+// newServer returns the server of root on fd, which it keeps for good.
+func newServer(fd int, root view.Node, o Options) *server {
 	s := &server{fd: fd, inbox: make([]byte, maxRead+headroom), poller: newPoller(fd), tasks: make(chan func()), gone: make(chan struct{})}
 	s.fs = newFileSystem(root, o, s.relieve)
 	s.protocol = fuse.NewProtocolServer(s.fs, &fuse.MountOptions{
@@ -54,8 +56,25 @@ func serve(fd int, root view.Node, o Options) *server {
 		// A file system that can stack on others cannot lie under as many.
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
-	s.delegate(s.read)
 	return s
+}
+
+// ErrOldKernel says that the kernel's FUSE cannot keep the promises.
+var ErrOldKernel = errors.New("this kernel's FUSE cannot skip opens or look names up in parallel; treecache needs Linux 5.1, or RHEL 8's 4.18 with its updates")
+
+// greet answers the kernel's first request, which says what it can do. Its version
+// would not tell, since vendors bring features back to old kernels.
+func (s *server) greet() error {
+	const needed = fuse.CAP_NO_OPEN_SUPPORT | fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_PARALLEL_DIROPS
+	n, err := unix.Read(s.fd, s.inbox)
+	if err != nil {
+		return fmt.Errorf("read the kernel's greeting: %w", err)
+	}
+	if (*fuse.InitIn)(unsafe.Pointer(&s.inbox[0])).Flags&needed != needed {
+		return ErrOldKernel
+	}
+	s.answer(s.inbox[:n])
+	return nil
 }
 
 // delegate has a worker do task.

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"unsafe"
 
@@ -58,7 +59,8 @@ func newKernel(t *testing.T) *kernel {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0) // stays open with the reader
 	require.NoError(t, err)
 	k := &kernel{T: t, fd: pair[1], waiting: make(chan bool), arrive: make(chan bool)}
-	serve(pair[0], &farStub{stub{entry: item.Entry{Size: 1}}, k}, Options{Patience: patience, Counters: &Counters{}, Guessing: isHelper})
+	s := newServer(pair[0], &farStub{stub{entry: item.Entry{Size: 1}}, k}, Options{Patience: patience, Counters: &Counters{}, Guessing: isHelper})
+	s.delegate(s.read)
 	return k
 }
 
@@ -116,4 +118,24 @@ func TestPollingNeedsCoresToSpare(t *testing.T) {
 	assert.False(t, coresToSpare([]byte("0.10 0.10 0.10 4/812 4567\n"), 4))
 	assert.False(t, coresToSpare([]byte("0.10 0.10 0.10 1/812 4567\n"), 1))
 	assert.False(t, coresToSpare(nil, 4))
+}
+
+func TestAKernelIsJudgedByWhatItOffers(t *testing.T) {
+	const rhel8 = fuse.CAP_NO_OPEN_SUPPORT | fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_PARALLEL_DIROPS
+	for flags, want := range map[uint32]error{rhel8: nil, rhel8 &^ fuse.CAP_NO_OPENDIR_SUPPORT: ErrOldKernel} {
+		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+		require.NoError(t, err)
+		const opInit, length = 26, 56 // the greeting has grown since
+		hello := fuse.InitIn{InHeader: fuse.InHeader{Length: length, Opcode: opInit, Unique: 2}, Major: 7, Minor: 31, Flags: flags}
+		_, err = unix.Write(pair[1], unsafe.Slice((*byte)(unsafe.Pointer(&hello)), length))
+		require.NoError(t, err)
+		require.Equal(t, want, newServer(pair[0], &stub{}, Options{}).greet())
+		if want == nil {
+			var reply fuse.OutHeader
+			_, err = unix.Read(pair[1], unsafe.Slice((*byte)(unsafe.Pointer(&reply)), unsafe.Sizeof(reply)))
+			require.NoError(t, err)
+			assert.Zero(t, reply.Status)
+		}
+		require.NoError(t, errors.Join(unix.Close(pair[0]), unix.Close(pair[1])))
+	}
 }

@@ -1,13 +1,15 @@
 package doctor
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/front/mount"
 )
 
 const chooseTmpDir = "choose a directory of each node's own, such as /tmp or /dev/shm, with --tmp-dir"
@@ -24,12 +26,12 @@ func checkFUSE(tmpDir string) Finding {
 		return t.fail(fmt.Errorf("no place for a trial mount: %w", err), chooseTmpDir)
 	}
 	defer os.Remove(dir)
-	server, err := fuse.NewServer(fuse.NewDefaultRawFileSystem(), dir, &fuse.MountOptions{DirectMountStrict: os.Geteuid() == 0})
-	if err == nil {
-		go server.Serve()
-		err = server.Unmount()
-	}
-	if err != nil {
+	switch err := mount.Try(dir); {
+	case errors.Is(err, mount.ErrMountPoint):
+		return t.fail(err, chooseTmpDir)
+	case errors.Is(err, mount.ErrOldKernel):
+		return t.fail(err, "ask staff for a newer kernel")
+	case err != nil:
 		return t.fail(fmt.Sprintf("a trial mount failed: %q", err), "ask staff to install fuse3, with fusermount3 setuid root and allowed in jobs")
 	}
 	return t.ok("a trial mount worked")

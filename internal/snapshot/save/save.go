@@ -43,8 +43,9 @@ type Progress struct {
 
 // Save packs dir into a new version of the snapshot out. It reads only what
 // differs from the version that out leads to now. The chunks that order names
-// are laid out together; with no order, those of the earlier version's are.
-func Save(ctx context.Context, dir, out string, order []item.Key, storage Storage, progress *Progress) error {
+// are laid out together; with no order, those of the earlier version's are. Likewise
+// group may read it, or with none, whoever could read the earlier version.
+func Save(ctx context.Context, dir, out, group string, order []item.Key, storage Storage, progress *Progress) error {
 	dir, out, err := locate(dir, out)
 	if err != nil {
 		return err
@@ -54,6 +55,9 @@ func Save(ctx context.Context, dir, out string, order []item.Key, storage Storag
 		return err
 	}
 	defer draft.Discard()
+	if err := draft.Share(group); err != nil {
+		return err
+	}
 	writer, err := pack.NewWriter(draft.File)
 	if err != nil {
 		return err

@@ -66,7 +66,7 @@ func (s site) rewriteUnseen(name string) {
 
 func (s site) save(order ...item.Key) (*snapshot.File, *Progress) {
 	var p Progress
-	require.NoError(s, Save(s.Context(), s.dir, s.out, order, unlimited, &p))
+	require.NoError(s, Save(s.Context(), s.dir, s.out, "", order, unlimited, &p))
 	f, err := snapshot.OpenFile(s.out)
 	require.NoError(s, err)
 	s.Cleanup(func() { f.Close() })
@@ -211,7 +211,7 @@ func TestOrderLaysChunksOutAndOutlastsASave(t *testing.T) {
 
 	f, _ = s.save()
 	assert.Equal(t, want, f.Order())
-	err := Save(t.Context(), s.dir, s.out, []item.Key{item.EntryOf("/elsewhere")}, unlimited, new(Progress))
+	err := Save(t.Context(), s.dir, s.out, "", []item.Key{item.EntryOf("/elsewhere")}, unlimited, new(Progress))
 	assert.ErrorContains(t, err, "names no file")
 }
 
@@ -223,7 +223,7 @@ func TestTreeThatChangesIsNotSaved(t *testing.T) {
 	s := newSite(t, files)
 	var p Progress
 	failed := make(chan error)
-	go func() { failed <- Save(t.Context(), s.dir, s.out, nil, Storage{Ops: 500, Calls: 8}, &p) }()
+	go func() { failed <- Save(t.Context(), s.dir, s.out, "", nil, Storage{Ops: 500, Calls: 8}, &p) }()
 	// The last file keeps changing from before the save until it has ended.
 	for {
 		s.rewriteUnseen("299")
@@ -245,7 +245,7 @@ func TestCancelledSaveLeavesTheEarlierSnapshot(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, Save(ctx, s.dir, s.out, nil, unlimited, new(Progress)), context.Canceled)
+	require.ErrorIs(t, Save(ctx, s.dir, s.out, "", nil, unlimited, new(Progress)), context.Canceled)
 	after, err := filepath.EvalSymlinks(s.out)
 	require.NoError(t, err)
 	assert.Equal(t, before, after)
@@ -285,7 +285,7 @@ func TestHarmfulOrImpossibleRequestsAreRefused(t *testing.T) {
 		{top + "/absent", s.out, "no such file"},
 		{top + "/thesis", s.out, "not a directory"},
 	} {
-		assert.ErrorContains(t, Save(t.Context(), c.dir, c.out, nil, unlimited, new(Progress)), c.reason, c)
+		assert.ErrorContains(t, Save(t.Context(), c.dir, c.out, "", nil, unlimited, new(Progress)), c.reason, c)
 	}
 	thesis, err := os.ReadFile(top + "/thesis")
 	require.NoError(t, err)
