@@ -1,12 +1,17 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/status"
 )
 
 func TestWritingBesideAScriptLeavesItsProjectAsItWas(t *testing.T) {
@@ -35,4 +40,48 @@ func TestScriptEditedAfterTheStartIsNeverRunEdited(t *testing.T) {
 	require.NoError(t, os.WriteFile(script, []byte("echo first"), 0o644))
 	r := runLocal(t, 1, `echo echo second >`+script+`; sh $TREECACHE_PREFIX`+script)
 	assert.Equal(t, "first\n", r.ok(t))
+}
+
+func TestChangesBetweenPlanAndNodeDoNotGetIn(t *testing.T) {
+	t.Parallel()
+	r := startProgram(t, "bash", "-ec", `cd `+t.TempDir()+`; mkdir p; echo old >p/v1; echo new >p/v2; ln -s v1 p/current; touch p/removed
+		echo 127.0.0.1 >hosts
+		"$0" plan --hosts hosts --out job --path p --path p/current
+		ln -sfn v2 p/current; rm p/removed; touch p/added
+		coproc "$0" node --job job --dir state --host 127.0.0.1
+		trap 'kill $COPROC_PID; wait' EXIT
+		read -r _ _ prefix <&"${COPROC[0]}"
+		cat "$prefix$PWD/p/current"; echo $(cd "$prefix$PWD/p"; echo *)
+		LC_ALL=C cat "$prefix$PWD/p/removed" 2>&1 | sed 's/.*: //'`, treecachePath).wait(t)
+	assert.Equal(t, "old\ncurrent removed v1 v2\nStale file handle\n", r.ok(t))
+}
+
+func TestCompilingAVenvDuringTheJobBreaksNoImport(t *testing.T) {
+	t.Parallel()
+	venv := t.TempDir()
+	site, modules := venv+"/lib/python3.12/site-packages", []string{"space.inner"}
+	for i := range 40 {
+		modules = append(modules, fmt.Sprint("p", i), fmt.Sprint("p", i, ".sub"), fmt.Sprint("p", i, ".sub.deep"))
+	}
+	for _, module := range modules {
+		dir := filepath.Join(site, strings.ReplaceAll(module, ".", "/"))
+		require.NoError(t, os.MkdirAll(dir, 0o755))
+		require.NoError(t, os.WriteFile(dir+"/__init__.py", []byte("found = True"), 0o644))
+	}
+	python := func(dir, code string) {
+		startProgram(t, "env", "-u", "PYTHONDONTWRITEBYTECODE", "PYTHONPATH="+dir, "python3", "-c", code).wait(t).ok(t)
+	}
+	python(site, "import p0") // leaves one package compiled in part
+	c := startCluster(t, 1, "--path", venv)
+	calls := int64(-1)
+	require.Eventually(t, func() bool {
+		before := calls
+		calls = status.Summarize(c.status(t)).Storage.Calls
+		return calls == before
+	}, patience, time.Second, "the root never came to rest")
+
+	all := fmt.Sprintf("import importlib\nfor m in %q.split(): assert importlib.import_module(m).found", strings.Join(modules, " "))
+	python(site, all)
+	require.DirExists(t, site+"/p39/sub/deep/__pycache__")
+	python(c.prefix(0)+site, all)
 }

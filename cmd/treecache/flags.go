@@ -49,11 +49,14 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	o := f.Options
 	o.CacheMemory = int(f.memory)
 	o.Command, o.Environ = launch.Fill(command, ""), launch.Fill(os.Environ(), "")
-	o.OpenSnapshot, o.Instant = openSnapshot, storage.Instant
+	o.OpenSnapshot = openSnapshot
 	spec, err := job.Plan(nodes, o)
 	if err != nil {
 		return nil, err
 	}
+	spec.Instant, spec.Pinned = storage.Take(spec.Pins, storage.Config{
+		Skew: spec.Skew, OpsPerSecond: spec.StorageOps, ManyMachines: spec.ManyMachines(),
+	})
 	return spec, checkServed(spec)
 }
 

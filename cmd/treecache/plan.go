@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
+	"kestrel.example/treecache/internal/root/storage"
 )
 
 func init() {
@@ -47,7 +49,8 @@ This is for launchers of your own. "treecache run" does it for you.`,
 			if spec.Nodes, err = place(hosts, perHost, port); err != nil {
 				return err
 			}
-			return job.Save(out, spec)
+			// Whatever is changed once this command has ended must come after the instant.
+			return errors.Join(job.Save(out, spec), storage.AwaitClock(c.Context(), spec.Instant.Add(spec.Skew)))
 		},
 	}
 	c.Flags().StringVar(&hostFile, "hosts", "", "a `file` that lists the job's machines, as NAME or NAME:PORT")

@@ -82,7 +82,7 @@ func Read(r io.Reader) (*Spec, error) {
 // Encode returns s as the content of a job file, key included.
 func (s *Spec) Encode() []byte {
 	w := wire.Writer(magic).Bytes(s.Key[:]).Int(s.Instant.UnixNano()).Int(int64(s.Skew)).Text(s.Order)
-	w = w.Int(int64(s.Deadline))
+	w = w.Int(int64(s.Deadline)).Bytes(s.Pinned)
 	for _, n := range s.numbers() {
 		w = w.Int(int64(*n))
 	}
@@ -121,7 +121,7 @@ func Decode(data []byte) (*Spec, error) {
 		r.Fail()
 	}
 	s.Instant, s.Skew, s.Order = time.Unix(0, r.Int()), time.Duration(r.Int()), r.Text()
-	s.Deadline = time.Duration(r.Int())
+	s.Deadline, s.Pinned = time.Duration(r.Int()), r.Bytes()
 	for _, n := range s.numbers() {
 		*n = int(r.Int())
 	}

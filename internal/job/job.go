@@ -16,6 +16,8 @@ type Spec struct {
 	Key Key
 	// Instant is the snapshot's time: files changed at or after it are not served.
 	Instant time.Time
+	// Pinned is what storage held around the Pins just then. See storage.Take.
+	Pinned []byte
 	// Skew bounds the difference between any two clocks that matter.
 	Skew time.Duration
 	// Nodes lists the job's nodes. A node's number is its index.
@@ -25,7 +27,7 @@ type Spec struct {
 	// Stripes is the most trees to spread items over.
 	Stripes int
 
-	// Pins are absolute paths whose ancestors and names are fixed before ranks start.
+	// Pins are absolute paths whose ancestors and names are read when the job is planned.
 	Pins []string
 	// Paths are the pins that the user said that ranks will read.
 	Paths []string

@@ -41,12 +41,10 @@ type Options struct {
 	// OpenSnapshot returns the version that a saved snapshot's name leads to, and
 	// the directory that it was saved from.
 	OpenSnapshot func(file string) (version, dir string, err error)
-	// Instant picks the snapshot's time for the file systems that hold paths.
-	Instant func(paths []string, skew time.Duration) time.Time
 }
 
-// Plan makes the Spec of a new job on nodes, with a fresh key. The caller may
-// still fill in the nodes' ports, for which see DefaultPort.
+// Plan makes the Spec of a new job on nodes, with a fresh key. The caller takes
+// the snapshot, and may still fill in the nodes' ports, for which see DefaultPort.
 func Plan(nodes []Address, o Options) (*Spec, error) {
 	s := &Spec{
 		Key: NewKey(), Skew: o.Skew, Nodes: nodes, FanOut: o.FanOut, Stripes: o.Stripes,
@@ -80,7 +78,6 @@ func Plan(nodes []Address, o Options) (*Spec, error) {
 	s.Pins = distinct(slices.Concat(pins, s.Snapshots, impliedPins(cwd, o.Command, o.Environ)))
 	s.Hints = distinct(slices.Concat(s.Paths, projectDirs(cwd, o.Command)))
 	s.Imports = imports.OfCommand(o.Command)
-	s.Instant = o.Instant(s.Pins, s.Skew)
 	return s, nil
 }
 

@@ -14,7 +14,6 @@ func options() Options {
 	return Options{
 		FanOut: DefaultFanOut, Stripes: DefaultStripes, StorageCalls: DefaultStorageCalls, Skew: DefaultSkew,
 		OpenSnapshot: func(file string) (string, string, error) { return file + ".1", "/stack", nil },
-		Instant:      func([]string, time.Duration) time.Time { return time.Unix(1, 2) },
 	}
 }
 
@@ -44,7 +43,6 @@ func TestPlanPinsWhatIsNamedOrImpliedOnce(t *testing.T) {
 		cwd, cwd + "/env", cwd + "/input", cwd + "/stack.snap.1",
 		"/bin/sh", cwd + "/train.py", "/data/a", "/two", "/two words", "/lib/py",
 	}, s.Pins)
-	assert.Equal(t, time.Unix(1, 2), s.Instant)
 	assert.NotZero(t, s.Key)
 }
 

@@ -59,8 +59,9 @@ func planJob(t *testing.T, nodes, chunks int, links ...string) *testJob {
 		j.names = append(j.names, j.file+suffix)
 	}
 	pins := []string{filepath.Dir(j.file)}
+	instant, pinned := storage.Take(pins, storage.Config{Skew: job.DefaultSkew})
 	j.spec = &job.Spec{
-		Key: job.NewKey(), Instant: storage.Instant(pins, job.DefaultSkew), Skew: job.DefaultSkew, Pins: pins,
+		Key: job.NewKey(), Instant: instant, Pinned: pinned, Skew: job.DefaultSkew, Pins: pins,
 		FanOut: 2, Stripes: 1, StorageCalls: job.DefaultStorageCalls,
 	}
 	for i := range nodes {

@@ -29,7 +29,6 @@ var ErrUnwanted = errors.New("not worth another fetch from storage")
 type fetch struct {
 	key     item.Key
 	urgency item.Urgency
-	pin     bool
 	// source gives the items that this one is proved against.
 	source source
 	// near is the path of the nearest of those, and nearEntry its entry.
@@ -130,7 +129,7 @@ func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
 		}, nil
 	case f.key == item.ListingOf(f.key.Path, 0) && entry.IsDir():
 		return func([]byte, func() error) ([]item.Answer, error) {
-			listing, err := r.storage.Listing(r.ctx, f.key.Path, entry, f.pin)
+			listing, err := r.storage.Listing(r.ctx, f.key.Path, entry)
 			if refusal, ok := errors.AsType[*item.Refusal](err); ok {
 				return one(refusal.Answer(), nil)
 			}
@@ -142,7 +141,7 @@ func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
 }
 
 func (r *Root) entryRequest(ctx context.Context, f *fetch) (storage.EntryRequest, error) {
-	request := storage.EntryRequest{Path: f.key.Path, Pin: f.pin}
+	request := storage.EntryRequest{Path: f.key.Path}
 	if f.key.Path == "/" {
 		return request, nil
 	}

@@ -2,82 +2,135 @@ package root
 
 import (
 	"context"
-	"errors"
-	"log/slog"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/root/ledger"
+	"kestrel.example/treecache/internal/plan/imports"
 )
 
-// pinLimit keeps a hung file system in a search path from holding up the job.
-const pinLimit = 15 * time.Second
+// A directory's names can be proved only until it changes. Those of the job's pins
+// were read when it was planned. This file fetches what else is likely to change.
 
-// pinned is published once the pins are, so that a later root pins nothing.
-var pinned = item.Key{Kind: item.KindStart, Path: "/", Index: 1}.ID()
+const (
+	// pinLimit keeps a hung file system in a search path from holding up the job.
+	pinLimit = 5 * time.Second
+	// hintedDirs is how many directories are listed early below each of the job's hints.
+	hintedDirs = 32
+	// A directory with more subdirectories than mostPackages holds no code, and nor
+	// does one with more than fewPackages and no source of its own.
+	mostPackages, fewPackages = 2048, 16
+)
 
-// pin fixes the ancestors and names of the job's pins as they are now, changed
-// or not. It comes before any other fetch, and so before any rank.
-func (r *Root) pin() error {
-	if _, done := r.council.Published(pinned); done {
-		return nil
-	}
+// fetchPins fetches the job's pins before ranks start, so that a script which is
+// edited afterwards is still served.
+func (r *Root) fetchPins() {
 	ctx, cancel := context.WithTimeout(r.ctx, pinLimit)
 	defer cancel()
-	top, err := view.Live(ctx, r.pins())
+	top, err := view.Live(ctx, r.through(item.Demand))
 	if err != nil {
-		return err
+		return // as with all failures here, whoever needs the item will hear of it
 	}
-	var pinning errgroup.Group
-	for _, path := range append([]string{"/"}, r.spec.Pins...) {
-		pinning.Go(func() error {
-			node, err := view.Resolve(ctx, top, path)
-			if err == nil && node.Entry().IsDir() && !node.Entry().ByName {
-				_, err = node.List(ctx)
-			}
-			if errors.Is(err, ledger.ErrNotRoot) {
-				return err
-			}
-			if err != nil && !item.IsRefusal(err) {
-				slog.Warn("could not pin a path, so changes beside it may make it unreadable", "path", path, "err", err)
-			}
-			return nil
-		})
+	var all sync.WaitGroup
+	for _, pin := range r.spec.Pins {
+		all.Go(func() { _, _ = view.Resolve(ctx, top, pin) })
 	}
-	if err := pinning.Wait(); err != nil {
-		return err
-	}
-	_, err = r.council.Publish(r.ctx, pinned, []byte{1})
-	return err
+	all.Wait()
 }
 
-// pins returns a source that pins what it fetches. It goes round the node's
-// flights, which may all be waiting for it.
-func (r *Root) pins() source {
-	var fetching singleflight.Group
-	var pins source
-	pins = func(ctx context.Context, key item.Key) (item.Answer, error) {
-		for {
-			if answer, ok, err := r.cache.Read(key); ok || err != nil {
-				return answer, err
+// listEarly lists, with spare operations, the directories that the job's output
+// is likely to change, and those in which Python will write __pycache__ as soon as
+// anyone runs it.
+func (r *Root) listEarly() {
+	for _, name := range slices.Concat(r.spec.Hints, r.spec.Software, r.spec.InPlace) {
+		go func() {
+			dir, err := r.realPath(name)
+			if err != nil || r.spec.Saved(dir) {
+				return
 			}
-			id := key.ID()
-			outcome := fetching.DoChan(string(id[:]), func() (any, error) {
-				return nil, r.obtain(ctx, &fetch{key: key, urgency: item.Demand, pin: true, source: pins})
-			})
-			select {
-			case result := <-outcome:
-				if result.Err != nil {
-					return item.Answer{}, result.Err
+			if slices.Contains(r.spec.Hints, name) {
+				go r.listFirst(dir)
+			}
+			if f := r.folder(dir); f.source || slices.Contains(r.spec.Software, name) {
+				r.listUncompiled(f, false)
+			}
+			for _, library := range r.folder(dir + "/lib").dirs {
+				if strings.HasPrefix(path.Base(library), "python") {
+					r.listUncompiled(r.folder(library+"/site-packages"), false)
+					r.listUncompiled(r.folder(library), false)
 				}
-			case <-ctx.Done():
-				return item.Answer{}, context.Cause(ctx)
 			}
+		}()
+	}
+}
+
+func (r *Root) listFirst(top string) {
+	dirs := []string{top}
+	for i := 0; i < min(len(dirs), hintedDirs); i++ {
+		dirs = append(dirs, r.folder(dirs[i]).dirs...)
+	}
+}
+
+// listUncompiled lists the packages in f, and goes on into those that have never been
+// compiled. If many are like that, the rest were compiled only as far as they have
+// been run, so it goes on into all, as it does with eager.
+func (r *Root) listUncompiled(f folder, eager bool) {
+	names := slices.DeleteFunc(slices.Clone(f.dirs), func(dir string) bool {
+		return strings.ContainsAny(path.Base(dir), ".-") || path.Base(dir) == imports.CacheDir
+	})
+	if len(names) > mostPackages {
+		return
+	}
+	var all sync.WaitGroup
+	packages := make([]folder, len(names))
+	for i, dir := range names {
+		all.Go(func() { packages[i] = r.folder(dir) })
+	}
+	all.Wait()
+	balance := 0
+	for _, p := range packages {
+		if p.uncompiled() {
+			balance += 3
+		} else if p.source {
+			balance--
 		}
 	}
-	return pins
+	eager = eager || balance > 0
+	for _, p := range packages {
+		if p.uncompiled() || eager && (p.source || len(p.dirs) <= fewPackages && !f.bare) {
+			p.bare = !p.source
+			all.Go(func() { r.listUncompiled(p, true) })
+		}
+	}
+	all.Wait()
+}
+
+// A folder is what listEarly needs to know of a directory.
+type folder struct {
+	dirs             []string // the paths of its subdirectories
+	source, compiled bool     // it has .py files; it has a __pycache__
+	// bare says that it was entered only in case it is a namespace package.
+	bare bool
+}
+
+func (f folder) uncompiled() bool { return f.source && !f.compiled }
+
+// folder lists dir. It returns zero if that fails.
+func (r *Root) folder(dir string) (f folder) {
+	d, err := r.directory(r.ctx, r.through(item.Idle), path.Clean(dir))
+	if err != nil {
+		return f
+	}
+	for _, n := range d.names {
+		f.source, f.compiled = f.source || path.Ext(n.Name) == ".py", f.compiled || n.Name == imports.CacheDir
+		if n.Type == syscall.DT_DIR {
+			f.dirs = append(f.dirs, path.Join(dir, n.Name))
+		}
+	}
+	return f
 }

@@ -51,7 +51,6 @@ type Root struct {
 	dirs    *lru.Cache[string, *directory]
 	record  record
 	sweep   sweep
-	pinning once
 	loading once
 	// overlap makes one step of checking and granting a fetch of a chunk or its pieces.
 	overlap [256]sync.RWMutex
@@ -74,7 +73,7 @@ func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cac
 		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: queue,
 		sealing: make(chan struct{}, sealedAtOnce),
 		storage: storage.NewReader(storage.Config{
-			Instant: spec.Instant, Skew: spec.Skew, Deadline: spec.Deadline, OpsPerSecond: spec.StorageOps,
+			Instant: spec.Instant, Pinned: spec.Pinned, Skew: spec.Skew, Deadline: spec.Deadline, OpsPerSecond: spec.StorageOps,
 			ManyMachines: spec.ManyMachines(), Timed: queue.timedStat,
 		}),
 	}
@@ -87,9 +86,6 @@ func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cac
 // Fetch brings an item into the cache. If ctx ends while it waits its turn it
 // returns at once, but a fetch that has been granted is always seen through.
 func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) error {
-	if err := r.pinning.wait(ctx, r.pin); err != nil {
-		return err
-	}
 	switch key.Kind {
 	case item.KindStart:
 		return r.start(ctx)

@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path"
 	"slices"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +23,7 @@ func (r *Root) start(ctx context.Context) error {
 	}
 	var answer item.Answer
 	err := r.loading.wait(ctx, func() error {
+		r.fetchPins()
 		if err := r.preload(); err != nil {
 			return err
 		}
@@ -57,7 +56,7 @@ func (r *Root) Lead() {
 		if err != nil || start.Errno != 0 {
 			return
 		}
-		go r.listHints()
+		go r.listEarly()
 		go r.resumeInput()
 		r.replay(item.UnpackOrder(start.Body))
 	}()
@@ -124,31 +123,6 @@ func (r *Root) forEach(keys []item.Key, do func(item.Key) error) error {
 		tasks.Go(func() error { return do(key) })
 	}
 	return tasks.Wait()
-}
-
-// listHints lists the first directories below each hint, before a job's own output
-// can change them and so make their names unprovable.
-func (r *Root) listHints() {
-	const hintedDirs = 32
-	for _, hint := range r.spec.Hints {
-		go func() {
-			resolved, err := r.realPath(hint)
-			if err != nil || r.spec.Saved(resolved) {
-				return
-			}
-			for i, dirs := 0, []string{resolved}; i < min(len(dirs), hintedDirs); i++ {
-				d, err := r.directory(r.ctx, r.through(item.Idle), dirs[i])
-				if err != nil {
-					continue
-				}
-				for _, n := range d.names {
-					if n.Type == syscall.DT_DIR {
-						dirs = append(dirs, path.Join(dirs[i], n.Name))
-					}
-				}
-			}
-		}()
-	}
 }
 
 func (r *Root) realPath(p string) (string, error) {

@@ -51,8 +51,8 @@ func TestChangeAfterTheStartShowsInALookup(t *testing.T) {
 	s := onStandIn(t)
 	s.write("d/large", large)
 	j := s.start()
-	j.list("d", false)
+	j.list("d")
 	s.write("d/large", "x"+large[1:])
-	_, err := j.ask("d/large", false)
+	_, err := j.ask("d/large")
 	assert.True(t, item.IsRefusal(err), err)
 }

@@ -53,13 +53,13 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 	var readErr error
 	st, err := h.proof.after(
 		func() { readErr = c.fill(h, got, size) },
-		func() (stat, error) { return prover.fresh(h) },
+		func() (stat, error) { return prover.settled(h) },
 	)
 	switch {
 	case err != nil:
 		return err
 	case st.Ctime != file.Ctime || st.Size != file.Size:
-		return changed(path)
+		return changedFile(path, st, st.Nlink != file.Nlink && st.Mtime == file.Mtime)
 	case isDenial(readErr):
 		return denied(path)
 	case readErr != nil:

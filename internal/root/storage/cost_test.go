@@ -32,13 +32,13 @@ func TestEachItemCostsItsLeast(t *testing.T) {
 	s.write("a/b/c/small", noise(item.ChunkSize), "a/b/c/later", "text", "a/b/c/large", large, "a/b/c/empty", "", "a/b/c/d/x", "")
 	s.link("a/b/c/link", "small")
 	j := s.start()
-	j.list("a/b/c", false)
+	j.list("a/b/c")
 
 	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/small") }))
 	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/link") }))
 	assert.EqualValues(t, 2, j.cost(func() { j.stat("a/b/c/empty") }))
 	assert.EqualValues(t, 2, j.cost(func() { j.stat("a/b/c/large") }))
-	assert.EqualValues(t, 4, j.cost(func() { j.list("a/b/c/d", false) }))
+	assert.EqualValues(t, 3, j.cost(func() { j.list("a/b/c/d") }))
 	time.Sleep(standin.CacheTime + 100*time.Millisecond)
 	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/later") }), "no ancestor is walked again")
 	assert.EqualValues(t, 2*3, j.cost(func() { j.gives("a/b/c/large", large) }))
@@ -56,7 +56,7 @@ func TestNothingIsReadWithoutItsPermit(t *testing.T) {
 	s.link("d/link", "file")
 	j := s.start()
 	for _, name := range []string{"d/file", "d/link"} {
-		row, err := j.row(j.abs(name), j.stat("d"), false)
+		row, err := j.row(j.abs(name), j.stat("d"))
 		require.NoError(t, err)
 		request := EntryRequest{Path: j.abs(name), Parent: j.stat("d"), Listed: row, Inline: true}
 		request.Permit = func() error { return os.ErrClosed }
@@ -178,13 +178,13 @@ func readTree(b *testing.B, spec seeded.Spec) {
 	var calls errgroup.Group
 	calls.SetLimit(32)
 	for _, dir := range tree.Dirs {
-		j.list(path.Join("t", dir), false)
+		j.list(path.Join("t", dir))
 	}
 	dirOps := j.server.Counts().Ops.Total
 	for _, f := range tree.All() {
 		calls.Go(func() error {
 			defer j.bodies.Delete(j.abs("t/" + f.Path))
-			_, err := j.ask("t/"+f.Path, false)
+			_, err := j.ask("t/" + f.Path)
 			return err
 		})
 	}

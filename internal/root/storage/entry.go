@@ -20,11 +20,11 @@ type EntryRequest struct {
 	Path string
 	// Parent is the snapshot's entry of Path's directory. It is zero for "/".
 	Parent item.Entry
-	// Listed is Path's row in Parent's proved or pinned listing, if there is one.
+	// Listed is Path's row in Parent's listing, if there is one.
 	Listed *item.Name
-	// Pin makes the directory, symlink or miss that is there now the snapshot's,
-	// whenever it last changed. It never admits a changed file.
-	Pin bool
+	// Known is what Path was in an earlier snapshot, or zero. If it is still the
+	// Same, no content or target is read, and the answer is not inline.
+	Known item.Entry
 	// Inline also reads a regular file of at most item.ChunkSize bytes.
 	Inline bool
 	// Permit, if set, is called before content or a link's target is read. If it
@@ -38,6 +38,7 @@ func (r *Reader) Entry(ctx context.Context, req EntryRequest, buf []byte) (item.
 	var e item.Entry
 	err := q.run(item.EntryOf(req.Path), func() (err error) {
 		e, err = q.attempt()
+		q.retrying = true
 		return err
 	})
 	a := item.Answer{Meta: e.Append(nil)}
@@ -54,6 +55,9 @@ type inquiry struct {
 	table mountTable
 	dir   *handle // during an attempt; nil for "/"
 
+	// retrying says that an attempt has failed, perhaps through the client's cache.
+	retrying bool
+
 	// What storage has delivered to earlier attempts.
 	miss    error
 	ino     uint64 // whose content or target follows
@@ -65,7 +69,7 @@ func (q *inquiry) attempt() (e item.Entry, err error) {
 	if q.table, err = q.mounts.current(); err != nil {
 		return e, err
 	}
-	if m := q.table.covering(q.Path); m.class == own || m.class == pseudo {
+	if m := q.table.covering(q.Path); m.class != shared && m.class != local {
 		if q.Path == m.point || len(q.waysOn(q.table, q.Path)) > 0 {
 			return placeholder(q.Path), nil
 		}
@@ -79,6 +83,13 @@ func (q *inquiry) attempt() (e item.Entry, err error) {
 			return e, err
 		}
 		defer q.dir.release()
+		switch p, ok := q.pinned.find(q.Path, q.dir.mount); {
+		case ok && p.entry.IsSymlink():
+			q.target = p.entry.Target
+			return q.withTarget(p.entry, q.dir.mount), nil
+		case ok && p.missing() && q.Listed == nil:
+			return e, missing(q.Path)
+		}
 	}
 
 	h, err := q.find()
@@ -111,7 +122,17 @@ func (q *inquiry) find() (*handle, error) {
 			}
 		}
 	}
-	h, err := q.lookup(q.dir, q.Path, false)
+	// A forced lookup holds up all others in its directory, so it is left out
+	// where the listing checks the name and a stat will follow the read anyway.
+	var how manner
+	if q.Listed == nil || q.retrying || !q.Inline || q.Known.Mode != 0 || q.Listed.Type == unix.DT_DIR {
+		how = afresh
+	}
+	h, err := q.lookup(q.dir, q.Path, how)
+	if err == nil && h.automounted() && (q.pinning || q.pinned.pins[q.Path].entry.IsDir()) {
+		h.release()
+		h, err = q.lookup(q.dir, q.Path, entering)
+	}
 	if q.Listed == nil && errors.Is(err, noEntry{unix.ENOENT}) {
 		q.miss, q.delivered = err, true
 	}
@@ -128,37 +149,29 @@ func (q *inquiry) passThrough(h *handle) (e item.Entry, err error) {
 	case h.seen.IsSymlink():
 		e.Mode, e.ByName = unix.S_IFLNK|0o777, false
 		err = q.readLink(h)
-		return q.withTarget(e, h), err
+		return q.withTarget(e, h.mount), err
 	}
 	return e, notServed(q.Path, h.mount)
 }
 
 // prove reads what the entry needs of h, and then shows that it is the snapshot's.
 func (q *inquiry) prove(h *handle) (item.Entry, error) {
+	if p, ok := q.pinned.find(q.Path, h.mount); ok && p.entry.IsDir() {
+		return q.provePin(h, p.entry)
+	}
 	vouched, err := q.checkListing(h)
 	if err != nil {
 		return item.Entry{}, err
 	}
-	if q.ino != h.seen.Ino {
-		q.ino, q.content, q.target = h.seen.Ino, extent{buf: q.content.buf}, ""
-	}
-	inline, err := q.readContent(h)
+	inline, err := q.read(h)
 	if err != nil {
 		return item.Entry{}, err
 	}
-	if err := q.readLink(h); err != nil {
-		return item.Entry{}, err
-	}
-	st, err := q.settled(h)
-	if err != nil {
-		return item.Entry{}, err
-	}
-	h.seen = st
 	if err := q.admit(h, vouched); err != nil {
 		return item.Entry{}, err
 	}
 
-	e := st.Entry
+	e := h.seen.Entry
 	rights, err := q.hiddenRights(h, e)
 	if err != nil {
 		return e, err
@@ -168,7 +181,7 @@ func (q *inquiry) prove(h *handle) (item.Entry, error) {
 	case e.IsDir():
 		e.ByName = e.Size > hugeDirectory || !q.user.may(e, unix.R_OK)
 	case e.IsSymlink():
-		e = q.withTarget(e, h)
+		e = q.withTarget(e, h.mount)
 	case inline && e.Size <= item.ChunkSize:
 		e.Inline = true
 		return e, q.content.check(int(e.Size))
@@ -179,14 +192,68 @@ func (q *inquiry) prove(h *handle) (item.Entry, error) {
 	return e, nil
 }
 
+// read gets the content or target that the entry needs of h, and then attributes
+// that storage gave afterwards. It reports whether the content is inline.
+func (q *inquiry) read(h *handle) (inline bool, err error) {
+	if q.ino != h.seen.Ino {
+		q.ino, q.content, q.target = h.seen.Ino, extent{buf: q.content.buf}, ""
+	}
+	if Same(q.Known, h.seen.Entry) {
+		if err := q.refresh(h); err != nil {
+			return false, err
+		}
+		if Same(q.Known, h.seen.Entry) {
+			q.target = q.Known.Target
+			return false, nil
+		}
+	}
+	// An empty file is what a truncation in progress looks like, so it gets a second look.
+	if h.seen.IsSymlink() || h.seen.IsFile() && h.seen.Size == 0 {
+		h.current = false
+	}
+	if q.mayBeInUse(h) {
+		if err := q.awaitWriters(h); err != nil {
+			return false, err
+		}
+	}
+	if inline, err = q.readContent(h); err != nil {
+		return false, err
+	}
+	if err := q.readLink(h); err != nil {
+		return false, err
+	}
+	return inline, q.refresh(h)
+}
+
+// refresh makes h's attributes current.
+func (q *inquiry) refresh(h *handle) error {
+	if h.current {
+		return nil
+	}
+	st, err := q.settled(h)
+	if err == nil {
+		h.seen, h.current = st, true
+	}
+	return err
+}
+
+// Same reports whether two snapshots' entries are sure to stand for the same
+// content, names or target. The earlier one's change time must have been proved to
+// lie before its instant, so that any change since has moved it.
+func Same(a, b item.Entry) bool {
+	return a.Volume == b.Volume && a.Ino == b.Ino && a.Ctime == b.Ctime && a.Mtime == b.Mtime &&
+		(a.Size == b.Size || a.IsSymlink()) && (a.Mode^b.Mode)&unix.S_IFMT == 0
+}
+
 // readContent reads h if it is to be inline, and reports whether it is.
 func (q *inquiry) readContent(h *handle) (bool, error) {
-	if st := h.seen; !q.Inline || !st.IsFile() || st.Size > item.ChunkSize || !q.old(st.Ctime) {
+	if st := h.seen; !q.Inline || !st.IsFile() || st.Size > item.ChunkSize || !q.old(h.mount, st.Ctime) {
 		return false, nil
 	}
 	if err := q.permitted(); err != nil {
 		return false, err
 	}
+	h.current = false
 	err := q.fill(h, &q.content, int(h.seen.Size))
 	if isDenial(err) {
 		return false, nil
@@ -224,8 +291,8 @@ func (q *inquiry) permitted() error {
 	return nil
 }
 
-func (q *inquiry) withTarget(e item.Entry, h *handle) item.Entry {
+func (q *inquiry) withTarget(e item.Entry, m *mount) item.Entry {
 	e.Target, e.Size = q.target, int64(len(q.target))
-	e.Shared = q.leadsToStorage(q.table, h.mount, q.target)
+	e.Shared = q.leadsToStorage(q.table, m, q.target)
 	return e
 }

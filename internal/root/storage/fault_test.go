@@ -28,9 +28,8 @@ func (j *job) everythingFailsInPassing() {
 	j.Helper()
 	_, entryErr := j.read("d/small")
 	_, chunkErr := j.read("d/large")
-	_, listErr := j.names("d/sub", false)
-	_, pinErr := j.names("d/sub", true)
-	for _, err := range []error{entryErr, chunkErr, listErr, pinErr, j.alone("d/absent", false), j.alone("d/absent", true)} {
+	_, listErr := j.names("d/sub")
+	for _, err := range []error{entryErr, chunkErr, listErr, j.alone("d/absent")} {
 		assertPassing(j, err)
 		assert.ErrorIs(j, err, ErrNothingRead)
 	}
@@ -42,7 +41,7 @@ func (j *job) everythingWorks() {
 	j.gives("d/small", "a")
 	j.gives("d/large", large)
 	j.gives("d/sub/a", "a")
-	assertRefusal(j, unix.ENOENT, j.alone("d/absent", false))
+	assertRefusal(j, unix.ENOENT, j.alone("d/absent"))
 }
 
 func TestFailingStorageGivesNoLastingAnswerAndServiceResumes(t *testing.T) {
@@ -81,8 +80,7 @@ func TestUnmountedStorageIsNotAnEmptyDirectory(t *testing.T) {
 	j.impatient()
 	require.NoError(t, unix.Unmount(j.top, unix.MNT_FORCE|unix.MNT_DETACH))
 	j.everythingFailsInPassing()
-	assertPassing(t, j.alone(".", false))
-	assertPassing(t, j.alone(".", true))
+	assertPassing(t, j.alone("."))
 
 	witness := j.Reader
 	j.changeRoot() // one that never saw the mount
@@ -108,12 +106,12 @@ func TestServerThatLosesEverythingGivesNoMisses(t *testing.T) {
 	t.Parallel()
 	j := faultyJob(onQuirks(t, &quirks{}))
 	j.impatient()
-	assertRefusal(t, unix.ENOENT, j.alone("d/early", false)) // waits until names have settled
+	assertRefusal(t, unix.ENOENT, j.alone("d/early")) // waits until names have settled
 	require.NoError(t, os.Rename(j.disk, j.disk+".away"))
 	_, entryErr := j.read("d/small")
 	_, chunkErr := j.read("d/large")
-	_, listErr := j.names("d/sub", true)
-	for _, err := range []error{entryErr, chunkErr, listErr, j.alone("d/absent", true)} {
+	_, listErr := j.names("d/sub")
+	for _, err := range []error{entryErr, chunkErr, listErr, j.alone("d/absent")} {
 		assertPassing(t, err)
 	}
 	require.NoError(t, os.Rename(j.disk+".away", j.disk))
@@ -152,14 +150,14 @@ func TestListingResumesAtThePageThatFailed(t *testing.T) {
 	j.stat("d")
 	q.firstPages.Store(0)
 	q.laterPageFailures.Store(3)
-	names, err := j.names("d", false)
+	names, err := j.names("d")
 	require.NoError(t, err)
 	assert.Len(t, names, 2000)
 	assert.EqualValues(t, 1, q.firstPages.Load())
 
 	j.impatient()
 	q.laterPageFailures.Store(1 << 30)
-	_, err = j.Listing(t.Context(), j.abs("d"), j.stat("d"), true)
+	_, err = j.Listing(t.Context(), j.abs("d"), j.stat("d"))
 	assertPassing(t, err)
 	assert.NotErrorIs(t, err, ErrNothingRead)
 }
@@ -182,7 +180,7 @@ func TestNothingIsReadBeforeTheInstant(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
 	_, entryErr := r.Entry(ctx, EntryRequest{Path: "/"}, nil)
-	_, listErr := r.Listing(ctx, "/", item.Entry{Mode: unix.S_IFDIR}, true)
+	_, listErr := r.Listing(ctx, "/", item.Entry{Mode: unix.S_IFDIR})
 	_, chunkErr := r.Chunk(ctx, "/f", item.Entry{Mode: unix.S_IFREG, Size: 1}, 0, NewBuffer())
 	for _, err := range []error{entryErr, listErr, chunkErr} {
 		assert.ErrorIs(t, err, context.DeadlineExceeded)

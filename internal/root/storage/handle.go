@@ -19,9 +19,11 @@ type handle struct {
 	path  string
 	mount *mount
 	// seen is the inode as last seen before the handle was shared.
-	seen  stat
-	refs  atomic.Int32
-	proof groupStat
+	seen stat
+	// current says that storage itself gave seen, and not the client's cache.
+	current bool
+	refs    atomic.Int32
+	proof   groupStat
 
 	mu     sync.Mutex // guards dataFD
 	dataFD int        // open for reading, or -1

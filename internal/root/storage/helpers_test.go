@@ -120,15 +120,25 @@ type job struct {
 	listings sync.Map // of item.Listing
 }
 
-// start takes a snapshot now, and pins the way to the site's top.
-func (s site) start() *job { return s.startWith(Config{}) }
+// start takes a snapshot now, with the site's top and pins pinned, and enters the top.
+func (s site) start(pins ...string) *job { return s.startWith(Config{}, pins...) }
 
-func (s site) startWith(config Config) *job {
-	config.Instant = Instant([]string{s.top}, 0)
+func (s site) startWith(config Config, pins ...string) *job {
+	j := s.plan(config, pins...)
+	j.stat(".")
+	return j
+}
+
+// plan takes a snapshot as the command of that name does.
+func (s site) plan(config Config, pins ...string) *job {
 	j := &job{site: s}
+	paths := []string{s.top}
+	for _, pin := range pins {
+		paths = append(paths, j.abs(pin))
+	}
+	config.Instant, config.Pinned = Take(paths, config)
+	require.NoError(s, AwaitClock(s.Context(), config.Instant.Add(config.Skew)))
 	j.useReader(config)
-	_, err := j.ask(s.top, true)
-	require.NoError(s, err)
 	return j
 }
 
@@ -150,18 +160,18 @@ func (j *job) abs(name string) string {
 
 var testBuffers = sync.Pool{New: func() any { return (*[item.ChunkSize]byte)(NewBuffer()) }}
 
-func (j *job) ask(name string, pin bool) (item.Entry, error) {
+func (j *job) ask(name string) (item.Entry, error) {
 	name = j.abs(name)
 	if e, ok := j.entries.Load(name); ok {
 		return e.(item.Entry), nil
 	}
-	req := EntryRequest{Path: name, Pin: pin, Inline: true}
+	req := EntryRequest{Path: name, Inline: true}
 	if name != "/" {
 		var err error
-		if req.Parent, err = j.ask(path.Dir(name), pin); err != nil {
+		if req.Parent, err = j.ask(path.Dir(name)); err != nil {
 			return item.Entry{}, err
 		}
-		if req.Listed, err = j.row(name, req.Parent, pin); err != nil {
+		if req.Listed, err = j.row(name, req.Parent); err != nil {
 			return item.Entry{}, err
 		}
 	}
@@ -180,11 +190,11 @@ func (j *job) ask(name string, pin bool) (item.Entry, error) {
 }
 
 // row returns name's row in its directory's listing, if that can be had.
-func (j *job) row(name string, dir item.Entry, pin bool) (*item.Name, error) {
+func (j *job) row(name string, dir item.Entry) (*item.Name, error) {
 	if dir.ByName {
 		return nil, nil
 	}
-	names, err := j.names(path.Dir(name), pin)
+	names, err := j.names(path.Dir(name))
 	if item.IsRefusal(err) {
 		return nil, nil
 	}
@@ -197,16 +207,16 @@ func (j *job) row(name string, dir item.Entry, pin bool) (*item.Name, error) {
 	return nil, item.ErrMissing
 }
 
-func (j *job) names(dir string, pin bool) (item.Listing, error) {
+func (j *job) names(dir string) (item.Listing, error) {
 	dir = j.abs(dir)
 	if l, ok := j.listings.Load(dir); ok {
 		return l.(item.Listing), nil
 	}
-	e, err := j.ask(dir, pin)
+	e, err := j.ask(dir)
 	if err != nil {
 		return nil, err
 	}
-	l, err := j.Listing(context.Background(), dir, e, pin)
+	l, err := j.Listing(context.Background(), dir, e)
 	if err == nil {
 		j.listings.Store(dir, l)
 	}
@@ -214,8 +224,8 @@ func (j *job) names(dir string, pin bool) (item.Listing, error) {
 }
 
 // list returns the names in dir, joined by spaces.
-func (j *job) list(dir string, pin bool) string {
-	l, err := j.names(dir, pin)
+func (j *job) list(dir string) string {
+	l, err := j.names(dir)
 	require.NoError(j, err)
 	var names []string
 	for _, n := range l {
@@ -226,15 +236,15 @@ func (j *job) list(dir string, pin bool) string {
 
 func (j *job) stat(name string) item.Entry {
 	j.Helper()
-	e, err := j.ask(name, false)
+	e, err := j.ask(name)
 	require.NoError(j, err)
 	return e
 }
 
 // alone asks for name with no help from a listing.
-func (j *job) alone(name string, pin bool) error {
+func (j *job) alone(name string) error {
 	name = j.abs(name)
-	a, err := j.Entry(context.Background(), EntryRequest{Path: name, Parent: j.stat(path.Dir(name)), Pin: pin}, nil)
+	a, err := j.Entry(context.Background(), EntryRequest{Path: name, Parent: j.stat(path.Dir(name))}, nil)
 	return errors.Join(err, a.Err())
 }
 
@@ -246,7 +256,7 @@ func (j *job) chunkOf(name string, index uint32) (string, error) {
 }
 
 func (j *job) read(name string) (string, error) {
-	e, err := j.ask(name, false)
+	e, err := j.ask(name)
 	if err != nil {
 		return "", err
 	}

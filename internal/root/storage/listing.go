@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -14,15 +15,17 @@ const namesPerOp = 128
 
 var direntBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
 
-// Listing returns the names in dir, the snapshot's entry for path. With pin, the
-// names that are there now become the snapshot's, whenever they last changed.
+// Listing returns the names in dir, the snapshot's entry for path.
 // A refusal is an *item.Refusal.
-func (r *Reader) Listing(ctx context.Context, path string, dir item.Entry, pin bool) (item.Listing, error) {
-	l := &lister{call: call{Reader: r, ctx: ctx}, path: path, dir: dir, pin: pin}
+func (r *Reader) Listing(ctx context.Context, path string, dir item.Entry) (item.Listing, error) {
+	if p := r.pinned.pins[path]; p.listed && p.entry == dir {
+		return p.names, nil
+	}
+	l := &lister{call: call{Reader: r, ctx: ctx}, path: path, dir: dir}
 	if err := l.run(item.ListingOf(path, 0), l.attempt); err != nil {
 		return nil, err
 	}
-	return l.names.Listing(), nil
+	return slices.DeleteFunc(l.names.Listing(), isClockProbe), nil
 }
 
 // A lister is one call of Listing.
@@ -30,7 +33,6 @@ type lister struct {
 	call
 	path string
 	dir  item.Entry
-	pin  bool
 
 	names    item.Dirents
 	complete bool
@@ -41,7 +43,8 @@ func (l *lister) attempt() error {
 	if err != nil {
 		return err
 	}
-	if m := table.covering(l.path); isPlaceholder(l.path, l.dir) && !l.serves(m) {
+	m := table.covering(l.path)
+	if isPlaceholder(l.path, l.dir) && !l.serves(m) {
 		if l.names = l.waysOn(table, l.path); len(l.names) == 0 && l.path != "/" {
 			return notServed(l.path, m)
 		}
@@ -50,15 +53,15 @@ func (l *lister) attempt() error {
 	if !l.dir.IsDir() {
 		return refuse(unix.ENOTDIR, "%q is not a directory", l.path)
 	}
-	if !l.pin && !l.old(l.dir.Ctime) {
-		return changedNames(l.path)
-	}
 
 	h, err := l.open(l.path, l.dir)
 	if err != nil {
 		return err
 	}
 	defer h.release()
+	if !l.old(h.mount, l.dir.Ctime) {
+		return changedNames(l.path)
+	}
 	readErr := l.read(h)
 	st, err := l.fresh(h)
 	switch {
@@ -66,9 +69,9 @@ func (l *lister) attempt() error {
 		return err
 	case err != nil:
 		return readErr
-	case l.removed(st):
+	case l.removed(h.mount, st):
 		return changed(l.path)
-	case !l.old(st.Ctime) && !l.pin && !h.mount.automounter():
+	case (!l.old(h.mount, st.Ctime) || l.pinned.outdated(h, st)) && !h.mount.automounter():
 		return changedNames(l.path)
 	case isDenial(readErr):
 		return denied(l.path)

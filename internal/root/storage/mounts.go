@@ -2,9 +2,11 @@ package storage
 
 import (
 	"fmt"
+	"os"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/moby/sys/mountinfo"
@@ -16,10 +18,11 @@ import (
 type class uint8
 
 const (
-	shared class = iota // every machine
-	local               // this machine
-	pseudo              // a window on this kernel
-	own                 // a treecache mount; reading it could wait on ourselves
+	shared     class = iota // every machine
+	local                   // this machine
+	pseudo                  // a window on this kernel
+	own                     // a treecache mount; reading it could wait on ourselves
+	unprovable              // every machine, but its client hides changes
 )
 
 var (
@@ -50,10 +53,15 @@ type mount struct {
 	class    class
 	device   uint64
 	readOnly bool
+	client
+	// identity is the same for two mounts only if they show the same files.
+	identity uint64
 	// lost says that storage was mounted here earlier in the job, and is not now.
 	lost bool
 	// agreements counts the names whose inode number in a listing was stat's too.
 	agreements atomic.Int64
+	// fractions says that a change time with a fraction of a second has been seen.
+	fractions atomic.Bool
 }
 
 func (m *mount) automounter() bool { return m.fsType == "autofs" }
@@ -162,11 +170,25 @@ func newMount(info *mountinfo.Info, was *mount) *mount {
 	if was != nil && was.id == info.ID && was.device == device && was.fsType == info.FSType {
 		return was
 	}
-	return &mount{
+	m := &mount{
 		id: info.ID, point: info.Mountpoint, fsType: info.FSType, class: classify(info.FSType),
 		device: device, readOnly: strings.HasPrefix(info.VFSOptions, "ro"),
 	}
+	if m.client = clientOf(m, info.VFSOptions); m.flaw != "" {
+		m.class = unprovable
+	}
+	source := info.Source
+	if m.class == local {
+		source = fmt.Sprint(thisBoot(), device)
+	}
+	m.identity = xxh3.HashString(fmt.Sprintf("%q", []string{m.point, m.fsType, source, info.Root}))
+	return m
 }
+
+var thisBoot = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without /proc nothing is read at all
+	return string(id)
+})
 
 // covering returns the mount that holds name, which is absolute and clean.
 func (t mountTable) covering(name string) *mount {

@@ -1,6 +1,10 @@
 package storage
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
 
 // checkListing reports whether the directory's listing vouches that the name led
 // to h. If it names another inode, either the client's memory of the name is
@@ -16,42 +20,63 @@ func (q *inquiry) checkListing(h *handle) (vouched bool, err error) {
 		h.mount.agreements.Add(1)
 		return true, nil
 	}
-	if q.unsettled(q.dir) > 0 {
+	if q.unsettled(q.dir) > 0 || h.mount.forcible && !h.current {
 		return false, errStaleName
 	}
 	if !h.mount.listsTrueInodes() {
 		return false, nil
 	}
-	switch unchanged, err := q.unchanged(q.dir); {
+	switch unchanged, err := q.dirUnchanged(); {
 	case err != nil:
 		return false, err
 	case unchanged:
 		return false, errStaleName
-	case q.Pin && !h.seen.IsFile():
-		return false, nil
 	}
 	return false, changed(q.Path)
 }
 
 // admit decides from h's fresh attributes whether it belongs to the snapshot.
 func (q *inquiry) admit(h *handle, vouched bool) error {
-	st := h.seen
+	st, m := h.seen, h.mount
 	switch {
-	case q.removed(st):
+	case q.removed(m, st):
 		return changed(q.Path)
-	case q.old(st.Ctime), q.Pin && (st.IsDir() || st.IsSymlink()):
+	case q.old(m, st.Ctime):
 		return nil
-	case !st.IsDir(), !q.old(st.born):
+	case st.IsFile():
+		return changedFile(q.Path, st, st.Nlink > 1 && q.old(m, st.Mtime))
+	case !st.IsDir(), !q.old(m, st.born):
 		return changed(q.Path)
 	case vouched:
 		return nil
 	}
 	// A directory whose names have changed is still the way to its old children.
-	unchanged, err := q.unchanged(q.dir)
+	unchanged, err := q.dirUnchanged()
 	if err == nil && !unchanged {
 		return changedAround(q.Path)
 	}
 	return err
+}
+
+// provePin returns the directory that was pinned, if h is still that one.
+func (q *inquiry) provePin(h *handle, dir item.Entry) (item.Entry, error) {
+	if err := q.refresh(h); err != nil {
+		return dir, err
+	}
+	if !h.is(dir) && q.unsettled(q.dir) > 0 {
+		return dir, errStaleName
+	}
+	if !h.is(dir) || q.removed(h.mount, h.seen) || !q.old(h.mount, h.seen.born) {
+		return dir, changed(q.Path)
+	}
+	q.handles.keep(h).release()
+	return dir, nil
+}
+
+// dirUnchanged reports whether the directory is provably as the snapshot has it.
+func (q *inquiry) dirUnchanged() (bool, error) {
+	st, err := q.fresh(q.dir)
+	return err == nil && q.old(q.dir.mount, st.Ctime) && !q.pinned.outdated(q.dir, st), err
 }
 
 // proveMiss returns the refusal for a lookup that failed with errno, if the
@@ -60,16 +85,16 @@ func (q *inquiry) proveMiss(errno unix.Errno) error {
 	if !q.serves(q.dir.mount) && (errno != unix.ENOENT || len(q.waysOn(q.table, q.dir.path)) == 0) {
 		return notServed(q.Path, q.dir.mount)
 	}
-	st, err := q.fresh(q.dir)
+	unchanged, err := q.dirUnchanged()
 	if err != nil {
 		return err
 	}
 	// Only served storage has a history: an automounter's changes with each mount.
-	unchanged := q.old(st.Ctime) || q.dir.mount.automounter() || !q.serves(q.dir.mount)
+	unchanged = unchanged || q.dir.mount.automounter() || !q.serves(q.dir.mount)
 	switch {
 	case errno == unix.ENAMETOOLONG:
 		return refuse(errno, "the last name in %q is too long for storage", q.Path)
-	case isDenial(errno) && (unchanged || q.Pin):
+	case isDenial(errno) && unchanged:
 		return denied(q.Path)
 	case isDenial(errno):
 		return changedAround(q.Path)
@@ -79,8 +104,8 @@ func (q *inquiry) proveMiss(errno unix.Errno) error {
 		return errStaleName
 	case q.Listed != nil:
 		return changed(q.Path)
-	case unchanged || q.Pin && !q.removed(st):
-		return refuse(errno, "%q does not exist", q.Path)
+	case unchanged:
+		return missing(q.Path)
 	}
 	return changedAround(q.Path)
 }

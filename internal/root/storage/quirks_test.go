@@ -12,6 +12,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -23,7 +24,9 @@ import (
 type quirks struct {
 	name          string // the mount's type is "fuse." and this
 	wholeSeconds  bool
-	madeUpInodes  bool // in listings
+	roundFiles    bool  // only files are stamped with whole seconds
+	lag           int64 // seconds by which its clock is behind
+	madeUpInodes  bool  // in listings
 	noDirectIO    bool
 	directorySize uint64
 	readDirPlus   bool // listings bring attributes
@@ -73,7 +76,8 @@ type quirkyFS struct {
 
 func (q *quirks) distort(a *fuse.Attr) {
 	q.requests.Add(1)
-	if q.wholeSeconds {
+	a.Ctime, a.Mtime = uint64(int64(a.Ctime)-q.lag), uint64(int64(a.Mtime)-q.lag)
+	if q.wholeSeconds || q.roundFiles && a.IsRegular() {
 		a.Atimensec, a.Mtimensec, a.Ctimensec = 0, 0, 0
 	}
 	if q.directorySize > 0 && a.IsDir() {
@@ -87,6 +91,10 @@ func (q *quirks) distort(a *fuse.Attr) {
 func (f quirkyFS) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	defer f.distort(&out.Attr)
 	return f.RawFileSystem.Lookup(cancel, in, name, out)
+}
+
+func (f quirkyFS) Statx(<-chan struct{}, *fuse.StatxIn, *fuse.StatxOut) fuse.Status {
+	return fuse.ENOSYS
 }
 
 func (f quirkyFS) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -133,9 +141,10 @@ func TestWholeSecondStampsMoveTheInstantToAWholeSecond(t *testing.T) {
 	t.Parallel()
 	s := onQuirks(t, &quirks{wholeSeconds: true})
 	s.write("d/kept", "old", "d/rewritten", "old")
-	assert.Zero(t, Instant([]string{"/", s.top + "/not/there/yet"}, 0).Nanosecond())
+	instant, _ := Take([]string{"/", s.top + "/not/there/yet"}, Config{})
+	assert.Zero(t, instant.Nanosecond())
 	j := s.start()
-	j.list("d", false)
+	j.list("d")
 	s.write("d/rewritten", "new")
 	j.gives("d/kept", "old")
 	j.refuses("d/rewritten", unix.ESTALE)
@@ -146,26 +155,72 @@ func TestWholeSecondStampsThatNobodyNoticedGiveNoWrongAnswer(t *testing.T) {
 	s := onQuirks(t, &quirks{wholeSeconds: true})
 	s.write("d/a", "old")
 	j := s.start()
-	j.list("d", false)
+	j.list("d")
 	instant := time.Now().Add(time.Millisecond)
 	j.useReader(Config{Instant: instant})
-	require.NoError(t, awaitClock(context.Background(), instant))
+	require.NoError(t, AwaitClock(context.Background(), instant))
 	s.write("d/a", "new")
 	j.refuses("d/a", unix.ESTALE)
 }
 
 func TestStampIsOldOnlyIfItsWholeTickIs(t *testing.T) {
+	r, m := Reader{config: Config{Instant: time.Unix(100, 500)}}, new(mount)
 	for stamp, want := range map[item.Timestamp]bool{
 		{Sec: 99}: true, {Sec: 99, Nsec: 999999999}: true, {Sec: -1 << 62}: true, {Sec: 100, Nsec: 499}: true,
 		{Sec: 100}: false, {Sec: 100, Nsec: 500}: false, {Sec: 101}: false, {Sec: 1 << 62}: false,
 	} {
-		assert.Equal(t, want, before(stamp, time.Unix(100, 500)), stamp)
+		assert.Equal(t, want, r.old(m, stamp), stamp)
+	}
+}
+
+func TestRoundStampOnStorageWithFractionsIsOld(t *testing.T) {
+	t.Parallel()
+	s := onQuirks(t, &quirks{roundFiles: true})
+	s.write("d/a", "a")
+	s.start().gives("d/a", "a")
+}
+
+func TestStorageWhoseClockIsWrongGivesTheSnapshotAllTheSame(t *testing.T) {
+	t.Parallel()
+	for _, q := range []*quirks{{lag: 10}, {lag: -10}, {lag: 10, wholeSeconds: true}} {
+		t.Run(fmt.Sprint(q.lag, q.wholeSeconds), func(t *testing.T) {
+			t.Parallel()
+			s := onQuirks(t, q)
+			s.write("d/kept", "old", "d/rewritten", "old")
+			j := s.startWith(Config{Skew: 50 * time.Millisecond})
+			j.list("d")
+			s.write("d/rewritten", "new")
+			j.gives("d/kept", "old")
+			j.refuses("d/rewritten", unix.ESTALE)
+			left, err := os.ReadDir(s.disk)
+			require.NoError(t, err)
+			assert.Len(t, left, 1)
+		})
+	}
+}
+
+func TestMountsWhoseOptionsHideChangesAreRefused(t *testing.T) {
+	defer func(was string) { fstab = was }(fstab)
+	fstab = t.TempDir() + "/fstab"
+	require.NoError(t, os.WriteFile(fstab, []byte("a /exact gpfs rw,mtime,dev=a 0 0\nb /lazy gpfs rw,nomtime,dev=b 0 0\n"), 0o644))
+	for line, want := range map[string]string{
+		"/exact gpfs rw": "", "/lazy gpfs rw": "-E no", "/other gpfs rw,nomtime": "-E no",
+		"/d dvs ro,attrcache_timeout=14400,cache": "14400 s", "/d dvs ro,attrcache_timeout=3": "3 s",
+		"/d dvs ro,attrcache_timeout=0": "", "/d dvs rw,attrcache_timeout=0.5,cache": "", "/d dvs rw,attrcache_timeout=60": "60 s",
+	} {
+		info := new(mountinfo.Info)
+		_, err := fmt.Sscan(line, &info.Mountpoint, &info.FSType, &info.VFSOptions)
+		require.NoError(t, err)
+		m := newMount(info, nil)
+		if assert.Equal(t, want == "", new(Reader).serves(m), line) && want != "" {
+			assert.ErrorContains(t, notServed("/x", m), want)
+		}
 	}
 }
 
 func TestFineStampsKeepTheInstantClose(t *testing.T) {
 	earliest := time.Now().Add(time.Minute)
-	instant := Instant([]string{t.TempDir(), "/usr/bin", "/proc", "relative"}, time.Minute)
+	instant, _ := Take([]string{t.TempDir(), "/usr/bin", "/proc"}, Config{Skew: time.Minute})
 	assert.WithinRange(t, instant, earliest, time.Now().Add(time.Minute+fineTick))
 }
 
@@ -180,17 +235,34 @@ func TestListingsWithMadeUpInodeNumbersAreNotHeldAgainstFiles(t *testing.T) {
 	j.refuses("d/c", unix.ESTALE)
 }
 
-func TestClientThatRemembersNamesForLongGivesAnErrorAndNotTheWrongFile(t *testing.T) {
-	t.Parallel()
+// remembersOldName starts a job on a client that takes d/name to be v1, where storage has v2.
+func remembersOldName(t *testing.T) *job {
 	s := onQuirks(t, &quirks{cacheLife: time.Hour})
 	s.write("d/a", "a", "d/b", "b", "d/name", "v1", "d/next", "v2")
 	require.FileExists(t, s.top+"/d/name")
 	s.rename("d/name", "d/previous")
 	s.rename("d/next", "d/name")
-	j := s.start()
+	return s.start()
+}
+
+func TestClientThatRemembersNamesForLongIsMadeToAskAgain(t *testing.T) {
+	t.Parallel()
+	if !kernelForcesLookups() {
+		t.Skip("needs Linux 5.11")
+	}
+	remembersOldName(t).gives("d/name", "v2")
+	j := remembersOldName(t)
+	j.write("d/output", "") // so that there is no listing to go by
+	j.gives("d/name", "v2")
+}
+
+func TestClientThatCannotBeMadeToAskGivesAnErrorAndNotTheWrongFile(t *testing.T) {
+	t.Parallel()
+	j := remembersOldName(t)
+	j.mounts.table[j.top].client = client{nameLife: time.Second}
 	j.gives("d/a", "a")
 	j.gives("d/b", "b")
-	assertRefusal(t, unix.ENOENT, j.alone("d/absent", false)) // waits until names are taken to have settled
+	assertRefusal(t, unix.ENOENT, j.alone("d/absent")) // waits until names are taken to have settled
 	j.impatient()
 	_, err := j.read("d/name")
 	assertPassing(t, err)
@@ -226,7 +298,7 @@ func TestHugeDirectoryIsAskedByNameButCanBeListed(t *testing.T) {
 	assert.True(t, j.stat("d").ByName)
 	j.gives("d/7", "")
 	j.refuses("d/absent", unix.ENOENT)
-	names, err := j.names("d", false)
+	names, err := j.names("d")
 	require.NoError(t, err)
 	assert.Len(t, names, 1500)
 }

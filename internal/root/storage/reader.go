@@ -26,8 +26,10 @@ var ErrNothingRead = errors.New("nothing was read")
 
 // A Config describes the snapshot that a Reader serves.
 type Config struct {
-	// Instant is the snapshot's time. See the function of that name.
+	// Instant is the snapshot's time, and Pinned what was read of storage just then.
+	// Both come from Take.
 	Instant time.Time
+	Pinned  []byte
 	// Skew bounds the difference between any two clocks that matter.
 	Skew time.Duration
 	// Deadline is the job's. One that is longer than usual is spent on retries.
@@ -50,6 +52,9 @@ type Reader struct {
 	budget   *rate.Limiter
 	mounts   *mountWatch
 	handles  *handleCache
+	pinned   pinned
+	// pinning marks the Reader in Take, for which all that is there now is old.
+	pinning bool
 
 	calls, bytes atomic.Int64
 }
@@ -65,6 +70,7 @@ func NewReader(config Config) *Reader {
 		budget:   rate.NewLimiter(rate.Inf, 0),
 		mounts:   watchMounts(),
 		handles:  newHandleCache(),
+		pinned:   decodePinned(config.Pinned),
 	}
 	if config.OpsPerSecond > 0 {
 		r.budget = rate.NewLimiter(rate.Limit(config.OpsPerSecond), 1+config.OpsPerSecond/100)
@@ -81,9 +87,6 @@ func (r *Reader) Close() error {
 	r.handles.close()
 	return r.mounts.close()
 }
-
-// old reports whether a change stamped t is part of the snapshot.
-func (r *Reader) old(t item.Timestamp) bool { return before(t, r.config.Instant) }
 
 // A call is one use of a Reader's exported methods.
 type call struct {
@@ -108,7 +111,10 @@ func (c *call) run(what item.Key, attempt func() error) error {
 		return fmt.Errorf("%q is not an absolute, clean path; %w", what.Path, ErrNothingRead)
 	}
 	makeRoomToBlock()
-	err := awaitClock(c.ctx, c.config.Instant.Add(c.config.Skew))
+	var err error
+	if !c.pinning {
+		err = AwaitClock(c.ctx, c.config.Instant.Add(c.config.Skew))
+	}
 	if err == nil {
 		err = c.retry(attempt)
 	}

@@ -14,19 +14,33 @@ func refuse(errno unix.Errno, format string, args ...any) error {
 	return &item.Refusal{Errno: errno, Reason: fmt.Sprintf(format, args...)}
 }
 
+const remedy = "start the job again, and if the job itself writes there, name that very directory with --path"
+
 func changed(name string) error {
 	return refuse(unix.ESTALE, "%q was changed, moved or removed after the job started; "+
 		"start the job again, or use this path without the cache", name)
 }
 
+// changedFile is changed for a file that is now as st says. With relinked, all that
+// shows is a change in its hard links.
+func changedFile(name string, st stat, relinked bool) error {
+	if !relinked || st.Nlink == 0 {
+		return changed(name)
+	}
+	return refuse(unix.ESTALE, "%q most likely gained or lost a hard link after the job started, as when conda or uv "+
+		"installs the same package elsewhere, and storage stamps that as it does a write; start the job again", name)
+}
+
+func missing(name string) error { return refuse(unix.ENOENT, "%q does not exist", name) }
+
 func changedAround(name string) error {
 	return refuse(unix.ESTALE, "%q changed after the job started, so what it held at the start is unknown; "+
-		"name it with --path, or write output to another directory", path.Dir(name))
+		remedy, path.Dir(name))
 }
 
 func changedNames(dir string) error {
 	return refuse(unix.ESTALE, "the names in %q changed after the job started; "+
-		"name it with --path, or write output to another directory", dir)
+		remedy, dir)
 }
 
 func denied(name string) error {
@@ -36,6 +50,9 @@ func denied(name string) error {
 func notServed(name string, m *mount) error {
 	what := "a pseudo file system"
 	switch m.class {
+	case unprovable:
+		return refuse(unix.EACCES, "%q is on %s storage at %q that %s, so the cache could serve outdated files; "+
+			"use this path without the cache, or through a mount without that option", name, m.fsType, m.point, m.flaw)
 	case own:
 		what = "a mount of the cache itself"
 	case local:

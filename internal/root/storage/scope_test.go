@@ -25,9 +25,9 @@ func TestTheCachesOwnMountIsRefusedUntouched(t *testing.T) {
 
 	assert.True(t, j.stat("mnt").IsDir())
 	j.refuses("mnt/a", unix.EACCES)
-	_, err := j.names("mnt", true)
+	_, err := j.names("mnt")
 	assertRefusal(t, unix.EACCES, err)
-	Instant([]string{s.at("mnt/a")}, 0)
+	Take([]string{s.at("mnt/a")}, Config{})
 	assert.Zero(t, q.requests.Load())
 }
 
@@ -41,7 +41,7 @@ func TestPseudoFileSystemsAreRefusedButLeadToStorage(t *testing.T) {
 	assert.True(t, j.stat("/proc").IsDir())
 	j.refuses("/proc/self", unix.EACCES)
 	j.refuses("proc/absent", unix.EACCES)
-	assert.Equal(t, "sys", j.list("proc", false))
+	assert.Equal(t, "sys", j.list("proc"))
 	j.gives("proc/sys/fs/a", "a")
 }
 
@@ -51,16 +51,16 @@ func TestManyMachinesGetSharedStorageAndTheWayToItOnly(t *testing.T) {
 	s.write("a", "shared")
 	node.write("etc/hosts", "local")
 	node.link("home", s.top)
-	j := s.startWith(Config{ManyMachines: true})
+	j := s.startWith(Config{ManyMachines: true}, node.at("home"))
 
 	j.gives("a", "shared")
-	assert.Contains(t, j.list(path.Dir(s.top), false), path.Base(s.top))
+	assert.Contains(t, j.list(path.Dir(s.top)), path.Base(s.top))
 	assert.Equal(t, placeholder("/"), j.stat("/"), "nothing of this machine shows")
 	assert.True(t, j.stat(node.at("home")).Shared)
 	j.refuses(node.at("etc/hosts"), unix.EACCES)
 	j.refuses(node.at("etc/absent"), unix.EACCES) // it could be a bare mount point
 	j.refuses(path.Dir(s.top)+"/pyvenv.cfg", unix.ENOENT)
-	_, err := j.names(node.at("etc"), false)
+	_, err := j.names(node.at("etc"))
 	assertRefusal(t, unix.EACCES, err)
 }
 
@@ -87,9 +87,7 @@ func TestOnlyAbsoluteLinksIntoStorageStayInside(t *testing.T) {
 	for i, c := range cases {
 		c.from.link(fmt.Sprint(i), c.target)
 	}
-	j := remote.start()
-	_, err := j.ask(disk.top, true)
-	require.NoError(t, err)
+	j := remote.start(disk.top)
 	for i, c := range cases {
 		assert.Equal(t, c.shared, j.stat(fmt.Sprint(c.from.top, "/", i)).Shared, c.target)
 	}
@@ -186,7 +184,7 @@ func TestUnreadableFilesAndDirectoriesAnswerAsOnStorage(t *testing.T) {
 	assert.True(t, j.stat("searchable").ByName)
 	j.gives("searchable/a", "a")
 	j.refuses("searchable/absent", unix.ENOENT)
-	_, err := j.names("searchable", false)
+	_, err := j.names("searchable")
 	assertRefusal(t, unix.EACCES, err)
 	j.refuses("closed/a", unix.EACCES)
 }

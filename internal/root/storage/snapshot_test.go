@@ -40,7 +40,7 @@ func TestEntriesSayWhatLstatSays(t *testing.T) {
 		require.NoError(t, os.Chtimes(s.at("d/file"), time.Time{}, time.Unix(1e9, 123456789)))
 		j := s.start()
 
-		assert.Equal(t, "fifo file link twin \xff odd\n", j.list("d", false))
+		assert.Equal(t, "fifo file link twin \xff odd\n", j.list("d"))
 		for _, name := range []string{"d", "d/file", "d/twin", "d/link", "d/fifo", "d/\xff odd\n"} {
 			var st unix.Stat_t
 			require.NoError(t, unix.Lstat(s.at(name), &st))
@@ -87,7 +87,7 @@ func TestDeletedNameIsStaleAndNeverMissing(t *testing.T) {
 		s.write("listed/a", "a", "unlisted/a", "a", "listed/large", large, "gone/a", "a")
 		j := s.start()
 		j.stat("listed/large")
-		j.list("gone", false)
+		j.list("gone")
 		for _, name := range []string{"listed/a", "unlisted/a", "listed/large", "gone"} {
 			s.remove(name)
 		}
@@ -103,7 +103,7 @@ func TestFileReplacedByAnOlderOneIsCaught(t *testing.T) {
 	everywhere(t, func(_ *testing.T, s site) {
 		s.write("listed/a", "mine", "unlisted/a", "mine", "other/1", "evil", "other/2", "evil")
 		j := s.start()
-		j.list("listed", false)
+		j.list("listed")
 		s.rename("other/1", "listed/a")
 		s.rename("other/2", "unlisted/a")
 		j.refuses("listed/a", unix.ESTALE)
@@ -118,8 +118,8 @@ func TestDirectorySwappedByRenameIsCaught(t *testing.T) {
 			s.write(p+"/env/lib/a", "v1", p+"/next/lib/a", "v2")
 		}
 		j := s.start()
-		j.list("listed", false)
-		j.list("entered/env/lib", false)
+		j.list("listed")
+		j.list("entered/env/lib")
 		for _, p := range parents {
 			s.rename(p+"/env", p+"/previous")
 			s.rename(p+"/next", p+"/env")
@@ -135,7 +135,7 @@ func TestDirectoryMadeAgainIsNotTakenForTheOldOne(t *testing.T) {
 	everywhere(t, func(_ *testing.T, s site) {
 		s.write("p/d/a", "v1")
 		j := s.start()
-		j.list("p", false)
+		j.list("p")
 		s.remove("p/d")
 		s.write("p/d/b", "v2") // ext4 uses the inode number again
 		j.refuses("p/d/a", unix.ESTALE)
@@ -147,7 +147,7 @@ func TestFilesStayReadableAfterAnAncestorIsRenamed(t *testing.T) {
 	everywhere(t, func(_ *testing.T, s site) {
 		s.write("env/lib/a", "v1", "env/lib/sub/large", large, "next/lib/a", "v2")
 		j := s.start()
-		j.list("env", false)
+		j.list("env")
 		s.rename("env", "previous")
 		s.rename("next", "env")
 		j.gives("env/lib/a", "v1")
@@ -166,81 +166,110 @@ func TestOutputBesideAScriptLeavesOldFilesReadable(t *testing.T) {
 		j.refuses("project/run/lib/absent", unix.ENOENT)
 		j.refuses("project/run/out.log", unix.ESTALE)
 		j.refuses("project/run/absent", unix.ESTALE)
-		_, err := j.names("project/run", false)
+		_, err := j.names("project/run")
 		assertRefusal(t, unix.ESTALE, err)
 	})
 }
 
 func TestChangedDirectoryInAChangedOneNeedsAListingOrAPin(t *testing.T) {
-	everywhere(t, func(t *testing.T, s site) {
+	everywhere(t, func(_ *testing.T, s site) {
 		s.write("listed/run/a", "a", "pinned/run/a", "a", "unknown/run/a", "a")
-		j := s.start()
-		j.list("listed", false)
+		j := s.start("pinned")
+		j.list("listed")
 		for _, p := range []string{"listed", "pinned", "unknown"} {
 			j.stat(p)
 			s.write(p+"/out", "", p+"/run/out", "")
 		}
-		j.list("pinned", true)
 		j.gives("listed/run/a", "a")
 		j.gives("pinned/run/a", "a")
 		j.refuses("unknown/run/a", unix.ESTALE)
-		assert.NoError(t, j.alone("unknown/run", true))
 	})
 }
 
-func TestPinsAdmitNewNamesButNeverNewContent(t *testing.T) {
+func TestChangesBetweenPlanningAndTheFirstReadGiveOldAnswersOrErrors(t *testing.T) {
 	everywhere(t, func(t *testing.T, s site) {
-		s.write("run/script", "old")
-		j := s.start()
+		s.write("run/script", "old", "run/removed", "", "run/kept", "kept", "run/v1/a", "v1", "run/v2/a", "v2", "run/env/a", "v1", "next/a", "v2")
+		s.link("run/current", "v1")
+		s.link("run/other", "v1")
+		j := s.plan(Config{}, "run/current/a", "run/script", "run/removed", "run/env")
 		s.write("run/script", "new", "run/out/log", "")
-		s.link("run/latest", "out")
+		s.remove("run/removed")
+		for _, link := range []string{"run/current", "run/other"} {
+			s.remove(link)
+			s.link(link, "v2")
+		}
+		s.rename("run/env", "previous")
+		s.rename("next", "run/env")
 
-		assert.Equal(t, "latest out script", j.list("run", true))
-		assert.Equal(t, "log", j.list("run/out", true))
-		j.refuses("run/latest", unix.ESTALE)
-		latest, err := j.ask("run/latest", true)
-		require.NoError(t, err)
-		assert.Equal(t, "out", latest.Target)
-		_, err = j.ask("run/script", true)
-		assertRefusal(t, unix.ESTALE, err)
-		assertRefusal(t, unix.ENOENT, j.alone("run/absent", true))
+		assert.Equal(t, "current env kept other removed script v1 v2", j.list("run"))
+		assert.Equal(t, "v1", j.stat("run/current").Target)
+		j.gives("run/kept", "kept")
+		j.refuses("run/out", unix.ENOENT)
+		for _, name := range []string{"run/script", "run/removed", "run/other", "run/env/a"} {
+			j.refuses(name, unix.ESTALE)
+		}
 	})
 }
 
-func TestPinAdmitsALinkReplacedSinceItsListing(t *testing.T) {
-	everywhere(t, func(t *testing.T, s site) {
-		s.write("d/a", "a", "d/b", "b")
-		s.link("d/current", "a")
-		j := s.start()
-		j.gives("d/a", "a")
-		j.gives("d/b", "b")
-		s.link("d/next", "b")
-		s.rename("d/next", "d/current")
-		j.refuses("d/current", unix.ESTALE)
-		current, err := j.ask("d/current", true)
-		require.NoError(t, err)
-		assert.Equal(t, "b", current.Target)
+func TestPinsAreFetchedOnceForAllRoots(t *testing.T) {
+	t.Parallel()
+	s := onStandIn(t)
+	s.write("d/a", "a")
+	s.link("link", "d")
+	j := s.start("link", "d/a")
+	j.gives(j.stat("link").Target+"/a", "a")
+	j.changeRoot()
+	_, err := j.Listing(t.Context(), j.abs("d"), j.stat("d"))
+	require.NoError(t, err)
+	assert.Equal(t, 1, s.server.Counts().MostFetches)
+}
+
+func TestNameRemovedBetweenItsPinAndTheInstantIsStale(t *testing.T) {
+	everywhere(t, func(_ *testing.T, s site) {
+		s.write("d/a", "a")
+		j := s.plan(Config{}, "d")
+		s.remove("d/a")
+		j.config.Instant = time.Now().Add(time.Millisecond)
+		j.changeRoot()
+		j.refuses("d/a", unix.ESTALE)
 	})
+}
+
+func TestPinsOfAnotherMachinesFileSystemAreIgnored(t *testing.T) {
+	s := onTmpfs(t)
+	s.write("planner", "")
+	j := s.plan(Config{})
+	mountAt(t, s.top, "tmpfs", "")
+	s.write("root", "")
+	j.config.Instant = time.Now().Add(time.Millisecond)
+	j.changeRoot()
+	assert.Equal(t, "root", j.list("."))
 }
 
 func TestSingleMissesAreProvedByTheirDirectory(t *testing.T) {
 	everywhere(t, func(t *testing.T, s site) {
 		s.write("d/a", "")
 		j := s.start()
-		assertRefusal(t, unix.ENOENT, j.alone("d/absent", false))
-		assertRefusal(t, unix.ENAMETOOLONG, j.alone("d/"+strings.Repeat("n", 300), false))
-		assertRefusal(t, unix.ENOTDIR, j.alone("d/a/b", false))
+		assertRefusal(t, unix.ENOENT, j.alone("d/absent"))
+		assertRefusal(t, unix.ENAMETOOLONG, j.alone("d/"+strings.Repeat("n", 300)))
+		assertRefusal(t, unix.ENOTDIR, j.alone("d/a/b"))
 		s.remove("d/a")
-		assertRefusal(t, unix.ESTALE, j.alone("d/a", false))
+		assertRefusal(t, unix.ESTALE, j.alone("d/a"))
 	})
 }
 
 func TestNewHardLinkIsReportedAsAChange(t *testing.T) {
 	everywhere(t, func(t *testing.T, s site) {
-		s.write("d/a", "a")
+		s.write("d/a", "a", "d/large", large)
 		j := s.start()
+		j.stat("d/large")
 		require.NoError(t, os.Link(s.at("d/a"), s.at("twin")))
+		require.NoError(t, os.Link(s.at("d/large"), s.at("large twin")))
 		j.refuses("d/a", unix.ESTALE)
+		_, err := j.read("d/a")
+		assert.ErrorContains(t, err, "hard link")
+		_, err = j.chunkOf("d/large", 0)
+		assert.ErrorContains(t, err, "hard link")
 	})
 }
 
@@ -266,7 +295,7 @@ func TestRacingWriterGetsOldBytesOrStale(t *testing.T) {
 			s.write(name(i), old(i))
 		}
 		j := s.start()
-		j.list(".", false)
+		j.list(".")
 		var all sync.WaitGroup
 		all.Go(func() {
 			for i := 0; i < files; i += 4 {

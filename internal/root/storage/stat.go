@@ -36,6 +36,9 @@ func statx(fd int, m *mount, sync int) (stat, error) {
 		device:  device,
 		trigger: x.Attributes&unix.STATX_ATTR_AUTOMOUNT != 0,
 	}
+	if x.Ctime.Nsec != 0 {
+		m.fractions.Store(true)
+	}
 	if x.Mask&unix.STATX_MNT_ID != 0 {
 		st.mountID = int(x.Mnt_id)
 	}
@@ -65,12 +68,12 @@ func (c *call) fresh(h *handle) (stat, error) {
 
 var errResizing = errors.New("its size is changing")
 
-// settled is fresh for a handle that was just looked up, and guards against a
+// settled is fresh for a handle that has just been read, and guards against a
 // truncation in progress, which shows its new size before its new change time.
 func (c *call) settled(h *handle) (stat, error) {
 	if h.seen.IsFile() && h.mount.class == local {
-		if fd, err := h.data(); err == nil {
-			_, _ = unix.Seek(fd, 0, unix.SEEK_DATA) // only to wait for the lock that a truncation holds
+		if err := c.awaitWriters(h); err != nil {
+			return stat{}, err
 		}
 	}
 	st, err := c.fresh(h)
@@ -80,12 +83,6 @@ func (c *call) settled(h *handle) (stat, error) {
 	return st, err
 }
 
-// unchanged reports whether h is provably as it was at the snapshot's instant.
-func (c *call) unchanged(h *handle) (bool, error) {
-	st, err := c.fresh(h)
-	return err == nil && c.old(st.Ctime), err
-}
-
 // removed reports whether st has lost its last name since the snapshot's instant.
 // The link count alone would not do: some FUSE file systems always say 0.
-func (r *Reader) removed(st stat) bool { return st.Nlink == 0 && !r.old(st.Ctime) }
+func (r *Reader) removed(m *mount, st stat) bool { return st.Nlink == 0 && !r.old(m, st.Ctime) }

@@ -12,11 +12,6 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// nameCacheLife is how long a FUSE client is taken to remember what a name led
-// to. Nothing short of a write makes it look again sooner. Kernel clients need
-// no such wait: a forced stat of the directory renews their names.
-const nameCacheLife = 4 * time.Second
-
 var (
 	errMountsMoved = errors.New("the mounts changed during the lookup")
 	errStaleName   = errors.New("the client's memory of the name disagrees with the snapshot")
@@ -28,19 +23,32 @@ type noEntry struct{ errno unix.Errno }
 
 func (n noEntry) Error() string { return "lookup: " + n.errno.Error() }
 
+// A manner is a set of options for a lookup.
+type manner uint8
+
+const (
+	entering manner = 1 << iota // the name must be a directory, and an automount is set off
+	afresh                      // a client that can be made to asks storage, whatever it remembers
+)
+
 // lookup opens name, which is in dir, or is "/" if dir is nil. It follows no
-// symlink, and sets off an automount only if enter is set. The handle's
-// attributes may come from the client's cache.
-func (c *call) lookup(dir *handle, name string, enter bool) (*handle, error) {
+// symlink. The handle's attributes may come from the client's cache.
+func (c *call) lookup(dir *handle, name string, how manner) (*handle, error) {
 	at, flags := unix.AT_FDCWD, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC
 	if dir != nil {
 		at = dir.fd
 	}
-	if enter {
+	if how&entering != 0 {
 		flags |= unix.O_DIRECTORY
 	}
 	if err := c.spend(); err != nil {
 		return nil, err
+	}
+	began, forced := time.Now(), how&afresh != 0 && dir != nil && dir.mount.forcible
+	if forced {
+		if err := forceLookup(at, path.Base(name)); err != nil {
+			return nil, c.lookupFailed(dir, name, err)
+		}
 	}
 	fd, err := unix.Openat(at, path.Base(name), flags, 0)
 	if err != nil {
@@ -51,6 +59,9 @@ func (c *call) lookup(dir *handle, name string, enter bool) (*handle, error) {
 	if err := c.identify(h, dir); err != nil {
 		h.release()
 		return nil, err
+	}
+	if h.current = forced && h.mount == dir.mount; h.current && c.config.Timed != nil {
+		c.config.Timed(time.Since(began))
 	}
 	return h, nil
 }
@@ -116,14 +127,14 @@ func (h *handle) automounted() bool {
 // unsettled returns for how much longer the client may remember a name in dir as
 // it was before the directory's last change that is part of the snapshot.
 func (r *Reader) unsettled(dir *handle) time.Duration {
-	if !dir.mount.fuse() {
+	if dir.mount.nameLife == 0 {
 		return 0
 	}
-	lastChange := r.config.Instant
-	if t := dir.seen.Ctime; r.old(t) {
-		lastChange = time.Unix(t.Sec, int64(t.Nsec))
+	lastChange := r.stamped(dir.mount, dir.seen.Ctime)
+	if lastChange.After(r.config.Instant) {
+		lastChange = r.config.Instant
 	}
-	return time.Until(lastChange.Add(r.config.Skew + nameCacheLife))
+	return time.Until(lastChange.Add(r.config.Skew + dir.mount.nameLife))
 }
 
 // open returns a handle of want, which is the snapshot's entry for name.
@@ -150,7 +161,7 @@ func (c *call) open(name string, want item.Entry) (*handle, error) {
 	if !h.is(want) {
 		return nil, c.explainLoss(name, want, trail[:len(trail)-1], errOtherInode)
 	}
-	if want.IsDir() { // makes the client drop names that it cached before the last change
+	if want.IsDir() && !h.current { // makes the client drop names that it cached before the last change
 		if h.seen, err = c.fresh(h); err != nil {
 			return nil, err
 		}
@@ -172,7 +183,11 @@ func (c *call) walk(name string, isDir bool) (trail []*handle, err error) {
 		steps = append(steps, dir)
 	}
 	for _, step := range slices.Backward(steps) {
-		if at, err = c.lookup(at, step, isDir || step != name); err != nil {
+		how := afresh
+		if isDir || step != name {
+			how |= entering
+		}
+		if at, err = c.lookup(at, step, how); err != nil {
 			return trail, err
 		}
 		trail = append(trail, at)
@@ -188,12 +203,12 @@ func (c *call) explainLoss(name string, want item.Entry, trail []*handle, cause 
 		if dir.seen.Volume != want.Volume {
 			continue
 		}
-		switch unchanged, err := c.unchanged(dir); {
+		switch st, err := c.fresh(dir); {
 		case err != nil:
 			return err
 		case c.unsettled(dir) > 0:
 			return errStaleName
-		case !unchanged:
+		case !c.old(dir.mount, st.Ctime), c.pinned.outdated(dir, st):
 			return changed(name)
 		}
 	}

@@ -26,10 +26,11 @@ type source struct {
 }
 
 func newSource(dir string, s Storage, progress *Progress) *source {
-	instant := storage.Instant([]string{dir}, s.Skew)
+	config := storage.Config{Skew: s.Skew, OpsPerSecond: s.Ops}
+	config.Instant, config.Pinned = storage.Take([]string{dir}, config)
 	src := &source{
-		Reader: storage.NewReader(storage.Config{Instant: instant, Skew: s.Skew, OpsPerSecond: s.Ops}),
-		dir:    dir, instant: instant, progress: progress, turns: make(chan []byte, s.Calls),
+		Reader: storage.NewReader(config),
+		dir:    dir, instant: config.Instant, progress: progress, turns: make(chan []byte, s.Calls),
 	}
 	for range s.Calls {
 		src.turns <- storage.NewBuffer()
@@ -97,9 +98,9 @@ func (s *source) chunk(ctx context.Context, n *node, index uint32) ([]byte, erro
 	return a.Body, err
 }
 
-// pin returns the entry of the directory that is at name now.
+// pin returns the entry of name, which is the tree or a directory above it.
 func (s *source) pin(ctx context.Context, name string) (e item.Entry, err error) {
-	req := storage.EntryRequest{Path: name, Pin: true}
+	req := storage.EntryRequest{Path: name}
 	if name != "/" {
 		if req.Parent, err = s.pin(ctx, path.Dir(name)); err != nil {
 			return e, err
@@ -108,7 +109,7 @@ func (s *source) pin(ctx context.Context, name string) (e item.Entry, err error)
 	// A draft beside the tree has just changed its parent. A row of the parent's
 	// listing, if there can be one, spares a wait for the client to forget names.
 	if name == s.dir && name != "/" && !req.Parent.ByName {
-		names, _ := s.Listing(ctx, path.Dir(name), req.Parent, true)
+		names, _ := s.Listing(ctx, path.Dir(name), req.Parent)
 		if row, ok := names.Find(path.Base(name)); ok {
 			req.Listed = &row
 		}
@@ -156,7 +157,7 @@ func (s *source) list(ctx context.Context, n *node) error {
 	}
 	var names item.Listing
 	_, err := s.ask(n.path(), func([]byte) (a item.Answer, err error) {
-		names, err = s.Listing(ctx, n.path(), n.Entry, false)
+		names, err = s.Listing(ctx, n.path(), n.Entry)
 		return a, err
 	})
 	if err != nil && n.parent == nil {

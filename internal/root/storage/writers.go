@@ -1,0 +1,79 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Two kinds of writer change a file's bytes after its change time was stamped. A
+// write call is stamped when it begins. A store into a shared mapping is stamped
+// only if the page was clean, which on a disk it becomes about every 30 seconds,
+// and on tmpfs never.
+
+// writerLife is how long after its last stamp such a writer may still be at work.
+const writerLife = time.Minute
+
+// mayBeInUse reports whether h is a file that is worth a look for writers.
+func (r *Reader) mayBeInUse(h *handle) bool {
+	return h.seen.IsFile() && (h.mount.class == local || r.recent(h))
+}
+
+func (r *Reader) recent(h *handle) bool {
+	return r.stamped(h.mount, h.seen.Ctime).After(r.config.Instant.Add(-writerLife))
+}
+
+// awaitWriters waits for a write or truncation of h that is under way. It refuses h
+// if a process that this one can see has it mapped for writing, and sees to it that
+// the next store of any other is stamped. Each step works only on some storage, so
+// their failures say nothing.
+func (c *call) awaitWriters(h *handle) error {
+	fd, err := h.data()
+	if err != nil {
+		return nil // whoever reads it will find out
+	}
+	_, _ = unix.Seek(fd, 0, unix.SEEK_DATA) // takes the lock that writers hold
+	if h.mount.class == local {
+		// A file's owner gets a read lease unless it is open for writing.
+		_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK)
+		if err == nil {
+			_, _ = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK)
+			return nil
+		}
+		if errors.Is(err, unix.EAGAIN) {
+			if pid, ok := mapper(h); ok {
+				return refuse(unix.ESTALE, "%q is mapped for writing by process %s, so it can change unnoticed; "+
+					"start the job when that has finished", h.path, pid)
+			}
+		}
+	}
+	switch {
+	case !c.recent(h):
+	case h.mount.fuse() || h.mount.fsType == "overlay": // the pages are another file system's
+		_ = unix.Fdatasync(fd)
+	default:
+		_ = unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	}
+	return nil
+}
+
+// mapper finds a process with a shared, writable mapping of h. It goes by the
+// mount's device, which for a Btrfs subvolume is not the one that stat shows.
+func mapper(h *handle) (pid string, ok bool) {
+	inode := fmt.Sprintf(" %02x:%02x %d ", unix.Major(h.mount.device), unix.Minor(h.mount.device), h.seen.Ino)
+	files, _ := filepath.Glob("/proc/[0-9]*/maps")
+	for _, file := range files {
+		maps, _ := os.ReadFile(file) // other users' are closed
+		for line := range strings.Lines(string(maps)) {
+			if start, _, ok := strings.Cut(line, inode); ok && (strings.Contains(start, "w-s") || strings.Contains(start, "wxs")) {
+				return filepath.Base(filepath.Dir(file)), true
+			}
+		}
+	}
+	return "", false
+}
