@@ -210,33 +210,5 @@ func (j *testJob) keeps(n topology.Node, class store.Class) bool {
 // leaf returns the last node of the stripe but node 0, and its parent.
 func (j *testJob) leaf() (leaf, parent *testNode) {
 	leaf = j.nodes[len(j.nodes)-1]
-	return leaf, j.nodes[leaf.stripes[0].parents[0]]
-}
-
-// jam keeps n from asking its parent for what ranks want, though it stays alive.
-func (n *testNode) jam() {
-	for range window {
-		n.stripes[0].windows[item.Demand] <- struct{}{}
-	}
-}
-
-func (n *node) flying(key item.Key) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.flights[key.ID()] != nil
-}
-
-func (t *trail) length() int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.steps)
-}
-
-func (s *stripe) parent() topology.Node {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.followed == nil {
-		return topology.None
-	}
-	return s.followed.Node
+	return leaf, j.nodes[leaf.topology.Parent(leaf.self, 0)]
 }

@@ -2,16 +2,16 @@
 // its cache, and gets what it lacks from a keeper, from its parent in the item's
 // stripe or, while it is the root, from storage.
 //
-// Every item that is wanted and not cached has one flight, which all who want it
-// share. Items reach askers only through the cache: a flight ends when the item
-// is stored, and each link reads it from there when its turn comes. So a slow
-// child holds no memory and delays nobody else.
+// Package core makes every decision. This package is its driver: it gives the core a clock,
+// links, a store and a root. The core has no goroutine of its own. Whoever brings an
+// event, such as a link's reader, takes the one lock and also does the work that follows.
+// Bytes are checked and copied outside that lock, and nothing waits under it.
 package peer
 
 import (
 	"context"
-	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -20,11 +20,16 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/peer/core"
+	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/keep"
 	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/route"
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/topology"
 	"kestrel.example/treecache/internal/peer/transport/link"
@@ -33,14 +38,8 @@ import (
 	"kestrel.example/treecache/internal/root/ledger"
 )
 
-// maxUnkept is the most bytes that the root fetches ahead of the keepers. Its own
-// ranks need no link, and would otherwise run so far ahead that keepers' copies
-// fell due before other ranks came to them, and went first.
-const maxUnkept = 128 << 20
-
 type node struct {
 	ctx      context.Context
-	started  time.Time
 	spec     *job.Spec
 	self     topology.Node
 	topology *topology.Topology
@@ -48,27 +47,26 @@ type node struct {
 	store    *store.Store
 	mesh     *mesh.Mesh
 	council  *ledger.Council
-	// root is made when this node first joins the council.
+	// root is made when this node first may need one.
 	root    func() *root.Root
 	hasRoot atomic.Bool
-	stripes []*stripe
-	trail   *trail
-	// unkept bounds the bytes that the root has fetched and no keeper has yet.
-	unkept *semaphore.Weighted
-	// adopting holds the class of each item that is being copied here to be kept.
-	adopting sync.Map
+	// unkept bounds what the root has fetched and no keeper has yet.
+	unkept   *semaphore.Weighted
+	mounts   singleflight.Group // keeps a hung mount from taking a thread for each checkup
 	front    atomic.Pointer[link.Link]
-	fitness  fitness
-	// askAround paces the search for news by a node that can find no root.
-	askAround rate.Sometimes
-	complain  rate.Sometimes
-	// opened is closed once all of the above is set.
-	opened chan struct{}
+	complain rate.Sometimes
 
-	received, sent, fromKeepers atomic.Int64
+	received, sent atomic.Int64
 
-	mu      sync.Mutex // guards flights and each flight's fields
-	flights map[item.ID]*flight
+	mu      sync.Mutex // guards the fields below
+	core    *core.Node
+	ticking bool
+	// A node asks over the links that it dialled, and answers over those that it accepted,
+	// so the two ends never have to agree on which to keep. Local processes count as accepted.
+	dialled  map[topology.Node]*outlet
+	accepted map[topology.Node]*link.Link
+	// interrupts has a way to interrupt each of the root's fetches.
+	interrupts map[item.ID]context.CancelFunc
 }
 
 // Run serves until ctx ends. With a nil listener the node works for its own
@@ -83,6 +81,40 @@ func Run(ctx context.Context, local job.Local, cache *os.File, peers net.Listene
 	return n.run(local.Dir, peers)
 }
 
+func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err error) {
+	spec, hosts := local.Spec, local.Spec.Hosts()
+	n := &node{
+		ctx: ctx, spec: spec, self: topology.Node(local.Node), salt: store.SaltOf(spec),
+		topology: topology.New(hosts, spec.FanOut, spec.Stripes), complain: rate.Sometimes{Interval: time.Minute},
+		dialled: map[topology.Node]*outlet{}, accepted: map[topology.Node]*link.Link{}, interrupts: map[item.ID]context.CancelFunc{},
+	}
+	n.mu.Lock() // the ledger and the core both start to send at once
+	defer n.mu.Unlock()
+	if n.store, err = store.Open(local, cache); err != nil {
+		return nil, err
+	}
+	if n.mesh, err = mesh.New(ctx, local); err != nil {
+		return nil, err
+	}
+	n.unkept = semaphore.NewWeighted(keep.MaxUnkept(n.store.Memory()))
+	n.root = sync.OnceValue(func() *root.Root {
+		defer n.hasRoot.Store(true)
+		return root.New(ctx, spec, n.council, rootCache{n})
+	})
+	n.council, err = ledger.Open(ledger.Config{
+		Self: n.self, Incarnation: local.Incarnation, Dir: string(local.Dir), Hosts: hosts, Log: slog.Default(),
+		Send: func(to topology.Node, msg []byte) { n.post(to, protocol.OpCouncil, msg) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.core = core.New(core.Config{
+		Self: n.self, Topology: n.topology, Nonce: rand.Uint64() >> 32,
+		Network: network{n}, Cache: coreCache{n.store, n}, Host: host{n},
+	})
+	return n, nil
+}
+
 func (n *node) run(dir job.Dir, peers net.Listener) error {
 	defer n.council.Close()
 	control, err := protocol.Listen(dir)
@@ -93,114 +125,88 @@ func (n *node) run(dir job.Dir, peers net.Listener) error {
 	go n.acceptLocal(control)
 	if peers != nil {
 		defer peers.Close()
-		go n.mesh.Accept(peers)
+		go n.mesh.Accept(peers, n.serveAccepted)
 	}
-	go n.watchNeighbours()
-	go n.watchRoot()
 	if n.spec.ManyMachines() {
 		go n.watchStorage()
-		go n.watchLink()
 	}
-	n.spreadNews()
-	return nil
-}
-
-func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err error) {
-	spec, hosts := local.Spec, local.Spec.Hosts()
-	n := &node{
-		ctx: ctx, started: time.Now(), spec: spec, self: topology.Node(local.Node), salt: store.SaltOf(spec),
-		topology:  topology.New(hosts, spec.FanOut, spec.Stripes),
-		flights:   map[item.ID]*flight{},
-		askAround: rate.Sometimes{Interval: time.Second},
-		complain:  rate.Sometimes{Interval: time.Minute},
-		opened:    make(chan struct{}),
-	}
-	for s := range topology.Stripe(n.topology.Stripes()) {
-		n.stripes = append(n.stripes, newStripe(s, n.topology.Parents(n.self, s)))
-	}
-	if n.store, err = store.Open(local, cache); err != nil {
-		return nil, err
-	}
-	n.trail = newTrail(n.store.Memory())
-	n.unkept = semaphore.NewWeighted(max(min(n.store.Memory()/8, maxUnkept), item.MaxSealed))
-	if n.mesh, err = mesh.New(ctx, local, n.servePeer); err != nil {
-		return nil, err
-	}
-	n.council, err = ledger.Open(ledger.Config{
-		Self: n.self, Incarnation: local.Incarnation, Dir: string(local.Dir), Hosts: hosts, Log: slog.Default(),
-		Send: n.tellMember,
-	})
-	if err != nil {
-		return nil, err
-	}
-	n.root = sync.OnceValue(func() *root.Root {
-		defer n.hasRoot.Store(true)
-		return root.New(ctx, spec, n.council, rootCache{n})
-	})
-	close(n.opened)
-	return n, nil
-}
-
-// spreadNews reacts to each change of root, until the node stops.
-func (n *node) spreadNews() {
-	for last := topology.None; ; {
-		news, changed := n.council.News()
-		body := news.Append(nil)
-		for _, p := range n.mesh.Peers() {
-			p.Send(protocol.OpNews, body)
-		}
-		if slices.Contains(news.Members, n.self) {
-			n.root() // so that it knows which mounts to expect, should storage go away before it leads
-		}
-		if news.Root == n.self {
-			n.root().Lead()
-		}
-		if news.Root != last {
-			last = news.Root
-			n.rerouteAll()
-		}
-		for _, s := range n.stripes {
-			if news.Root == n.self {
-				n.mesh.Warm(n.topology.Head(s.number)) // a new link carries the news
-			}
-			go n.attach(s)
-		}
+	patrols := time.NewTicker(health.PatrolEvery)
+	defer patrols.Stop()
+	for changed := n.followNews(); ; {
 		select {
 		case <-changed:
+			changed = n.followNews()
+		case <-patrols.C:
+			n.do(func() { n.core.Patrol(); n.trimAccepted() })
 		case <-n.ctx.Done():
-			return
+			return nil
 		}
 	}
 }
 
-func (n *node) servePeer(p *mesh.Peer) error {
+// do runs one event on the core. The next tick is set only after the last, so a
+// starved process counts time slowly, and an idle one does not wake.
+func (n *node) do(event func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.ctx.Err() != nil {
+		return
+	}
+	if event(); !n.ticking && n.core.Busy() {
+		n.ticking = true
+		time.AfterFunc(health.Beat, func() { n.do(func() { n.ticking = false; n.core.Tick() }) })
+	}
+}
+
+// await runs an event that ends with a callback, and waits for that.
+func await[T any](ctx context.Context, n *node, start func(done func(T))) (result T, _ error) {
+	outcome := make(chan T, 1)
+	n.do(func() { start(func(result T) { outcome <- result }) })
 	select {
-	case <-n.opened:
-	case <-p.Done():
-		return p.Err()
+	case result = <-outcome:
+		return result, nil
+	case <-ctx.Done():
+		return result, context.Cause(ctx)
 	}
-	news, _ := n.council.News()
-	p.Send(protocol.OpNews, news.Append(nil))
-	from := &follower{Peer: p}
-	defer func() {
-		for _, s := range n.stripes {
-			s.setFollower(from, false)
-		}
-	}()
-	return p.Serve(func(_ *link.Link, m link.Message) error { return n.handlePeer(from, m) })
 }
 
-func (n *node) acceptLocal(control net.Listener) {
-	for {
-		conn, err := control.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil {
-			slog.Warn("cannot accept on the control socket", "err", err)
-			pause(n.ctx)
-			continue
-		}
-		go func() { _ = link.New(n.ctx, link.Batch(conn)).Serve(n.handleLocal) }()
+// followNews tells the core and all peers who the root is, and returns when to do so again.
+func (n *node) followNews() <-chan struct{} {
+	news, changed := n.council.News()
+	if slices.Contains(news.Members, n.self) {
+		n.root() // so that it knows which mounts to expect, should storage go away before it leads
 	}
+	if news.Root == n.self {
+		n.root().Lead()
+	}
+	lead := route.Lead{Root: news.Root, Leading: n.council.Leading(), Members: news.Members}
+	n.do(func() {
+		n.broadcast(protocol.OpNews, news.Append(nil))
+		n.core.Follow(lead)
+	})
+	return changed
+}
+
+// coreCache is the store as the core sees it: what waits for the disk calls back.
+type coreCache struct {
+	*store.Store
+	node *node
+}
+
+func (c coreCache) Load(id item.ID, done func(ok bool)) {
+	go func() {
+		err := c.Store.Load(c.node.ctx, id)
+		c.node.do(func() { done(err == nil) })
+	}()
+}
+
+func (c coreCache) Settle(done func()) {
+	if !c.Behind() {
+		done()
+		return
+	}
+	go func() {
+		c.Store.Settle(c.node.ctx)
+		c.node.do(done)
+	}()
 }

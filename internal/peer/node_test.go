@@ -9,16 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/front/client"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/keep"
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/topology"
-	"kestrel.example/treecache/internal/peer/transport/link"
-	"kestrel.example/treecache/internal/peer/transport/mesh"
-	"kestrel.example/treecache/internal/root"
 	"kestrel.example/treecache/internal/root/ledger"
 	"kestrel.example/treecache/internal/status"
 )
@@ -71,7 +69,7 @@ func TestWhatIsEvictedComesFromKeepersAndNotFromStorage(t *testing.T) {
 		}
 	}
 	require.Equal(t, len(j.content), j.bytesFetched())
-	require.Positive(t, leaf.fromKeepers.Load())
+	leaf.do(func() { assert.Positive(t, leaf.core.Router.Found) })
 }
 
 func TestALateChildGoesToTheKeepersAndNotThroughItsParent(t *testing.T) {
@@ -104,34 +102,6 @@ func TestALateChildComesBackToItsParentForWhatNoKeeperHas(t *testing.T) {
 	require.NoError(t, j.read(leaf, 0))
 }
 
-func TestASlowKeeperIsPassedOverForTheSpare(t *testing.T) {
-	j := startJob(t, 4, 2)
-	keepers := j.root().topology.Keepers(j.chunk(0).ID())
-	slow, reader := j.nodes[keepers[0]], j.nodes[keepers[2]]
-	require.NoError(t, j.read(reader, 0))
-	j.eventually("two copies", func() bool { return j.keeps(keepers[0], store.Last) && j.keeps(keepers[1], store.Spare) })
-	j.fill(reader)
-	_, _ = reader.call(t.Context(), slow.self, protocol.OpPeek, protocol.EncodeID(item.ID{})) // so that the other end has the link
-	for _, p := range slow.mesh.Peers() {
-		if p.Node == reader.self {
-			crawl(p)
-		}
-	}
-	require.NoError(t, j.read(reader, 0))
-	require.Equal(t, item.ChunkSize, j.bytesFetched())
-}
-
-// crawl queues a minute of messages that mean nothing ahead of all that p is sent.
-func crawl(p *mesh.Peer) {
-	const each = 100 * time.Millisecond
-	for range time.Minute / each {
-		p.SendLater(link.Urgent, protocol.OpCheckup, func(dst []byte) []byte {
-			time.Sleep(each)
-			return append(dst, protocol.Checkup{Padding: item.ChunkSize / 4}.Encode()...)
-		})
-	}
-}
-
 // fill leaves n's cache no room for a last copy of any size, and no free segment.
 func (j *testJob) fill(n *testNode) {
 	count := uint32(0)
@@ -151,33 +121,12 @@ func (j *testJob) fill(n *testNode) {
 	}
 }
 
-func TestFullKeepersRefuseAChunkWithoutFetchingIt(t *testing.T) {
-	j := startJob(t, 4, 2)
-	key := j.chunk(0)
-	keepers := j.root().topology.Keepers(key.ID())
-	for _, keeper := range keepers {
-		j.fill(j.nodes[keeper])
-	}
-	require.ErrorIs(t, j.nodes[keepers[0]].keep(t.Context(), protocol.Keep{Key: key, Keeper: keepers[0]}), errNoRoom)
-	require.Zero(t, j.bytesFetched())
-}
-
-func TestAChunkIsKeptByTheFirstKeeperThatHasRoom(t *testing.T) {
-	j := startJob(t, 4, 2)
-	keepers := j.root().topology.Keepers(j.chunk(0).ID())
-	for _, keeper := range keepers[:2] {
-		j.fill(j.nodes[keeper])
-	}
-	require.NoError(t, j.read(j.root(), 0))
-	j.eventually("a last copy", func() bool { return j.keeps(keepers[2], store.Last) })
-}
-
 func TestARootWithAFullCacheHoldsAChunkThatWasReadAhead(t *testing.T) {
 	j := startJob(t, 1, 2)
 	n := j.root()
 	j.fill(n)
 	for i := range 2 {
-		require.NoError(t, n.await(t.Context(), j.chunk(i), protocol.Ahead))
+		require.NoError(t, rootCache{n.node}.Await(t.Context(), j.chunk(i), item.Ahead))
 		all := n.store.Capacity() / 8
 		require.NoError(t, n.unkept.Acquire(t.Context(), all)) // once the root shields nothing
 		n.unkept.Release(all)
@@ -216,34 +165,6 @@ func TestKeepersMendTheCopiesOfOneThatIsLostOrReplaced(t *testing.T) {
 	require.Equal(t, item.ChunkSize, j.bytesFetched())
 }
 
-func TestKeepersOnOneMachineNoticeEachOthersLoss(t *testing.T) {
-	j := startJob(t, 8, 2)
-	require.NoError(t, j.read(j.root(), 0))
-	keepers := j.root().topology.Keepers(j.chunk(0).ID())
-	time.Sleep(2 * neighbourCheck) // past the mending that follows a first look
-	j.lose(keepers[0])
-	j.eventually("a new last copy", func() bool { return j.keeps(keepers[1], store.Last) })
-}
-
-func TestASlowParentIsLeftForOneThatHasTheItem(t *testing.T) {
-	j := startJob(t, 8, 16)
-	leaf, parent := j.leaf()
-	other := j.nodes[leaf.stripes[0].parents[1]]
-	parent.jam()
-	for index := range 16 {
-		// What a keeper asks for passes the jam.
-		keepers := leaf.topology.Keepers(j.chunk(index).ID())[:2]
-		if slices.ContainsFunc(keepers, func(k topology.Node) bool { return slices.Contains(leaf.topology.Path(k, 0), parent.self) }) {
-			continue
-		}
-		require.NoError(t, j.read(other, index))
-		require.NoError(t, j.read(leaf, index))
-		j.eventually("the parent to be shunned", func() bool { return leaf.stripes[0].choices()[0] == other.self })
-		return
-	}
-	t.Fatal("every chunk is kept below the parent")
-}
-
 func TestAParentThatIsCutOffFromAboveIsLeft(t *testing.T) {
 	j := planJob(t, 12, 2)
 	// The leaf's parent can be dialled, but can dial nobody.
@@ -260,29 +181,18 @@ func TestAParentThatIsCutOffFromAboveIsLeft(t *testing.T) {
 	_, startErr := leaf.front.AwaitStart(t.Context())
 	require.NoError(t, startErr)
 	require.NoError(t, j.read(leaf, 0))
-	require.NotEqual(t, parent.self, leaf.stripes[0].parent())
-}
-
-func TestAnOrphanWaitsForItsParentsOnlyOnce(t *testing.T) {
-	j := startJob(t, 8, 2)
-	outsiders := j.outsiders() // which no election makes the root
-	orphan, parent := j.nodes[outsiders[0]], outsiders[1]
-	s := newStripe(0, []topology.Node{parent, parent, parent}) // too many to turn to the root at once
-	j.lose(parent)
-	j.eventually("the root as a parent", func() bool {
-		p := orphan.upstream(t.Context(), s)
-		return p != nil && p.Node != parent
-	})
-	require.NotNil(t, orphan.upstream(t.Context(), s), "the next item goes there at once")
 }
 
 func TestAReadOutlivesARestartOfItsCacheProcess(t *testing.T) {
 	j := startJob(t, 8, 2)
 	leaf, _ := j.leaf()
-	leaf.jam()
+	top := j.root()
+	all := keep.MaxUnkept(top.store.Memory())
+	require.NoError(t, top.unkept.Acquire(t.Context(), all)) // so that the root can finish no fetch
 	outcome := j.readLater(leaf, 0)
-	j.eventually("a flight", func() bool { return leaf.flying(j.chunk(0)) })
+	j.eventually("a fetch", func() bool { return j.bytesFetched() > 0 })
 	leaf.kill()
+	top.unkept.Release(all)
 	j.spawn(leaf)
 	require.NoError(t, <-outcome)
 }
@@ -320,17 +230,6 @@ func TestAPreloadThatIsMissingStopsTheStart(t *testing.T) {
 	_, err := j.nodes[0].front.AwaitStart(t.Context())
 	require.ErrorIs(t, err, syscall.ENOENT)
 	require.ErrorContains(t, err, "--preload")
-}
-
-func TestARefusalToRefetchForAKeeperDoesNotFailARank(t *testing.T) {
-	j := startJob(t, 8, 2)
-	leaf, parent := j.leaf()
-	parent.jam()
-	key := j.chunk(0)
-	j.readLater(leaf, 0)
-	j.eventually("the parent to be asked", func() bool { return parent.flying(key) })
-	parent.fail(key.ID(), anyFlight, root.ErrUnwanted) // as if it had been asked for a keeper's sake
-	require.NoError(t, leaf.await(t.Context(), key, protocol.Demand))
 }
 
 func TestAJobWithNoRootSaysSo(t *testing.T) {

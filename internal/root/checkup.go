@@ -3,13 +3,5 @@ package root
 // MountPoints returns where the shared storage that holds paths is mounted.
 func (r *Root) MountPoints(paths []string) []string { return r.storage.MountPoints(paths) }
 
-// CheckMounts returns nil once the storage at each of points has answered. It
-// hangs if a mount does.
-func (r *Root) CheckMounts(points []string) error {
-	for _, point := range points {
-		if err := r.storage.CheckMount(point); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+// CheckMount returns nil once the storage at point has answered. It hangs if the mount does.
+func (r *Root) CheckMount(point string) error { return r.storage.CheckMount(point) }

@@ -17,10 +17,6 @@ import (
 	"kestrel.example/treecache/internal/root/storage"
 )
 
-// lastChance is how long the job is searched for an item that storage may not
-// be asked for again. A paused or cut-off keeper may well be back by then.
-const lastChance = 20 * time.Second
-
 // ErrUnwanted is returned for an item that no rank waits for, when that would take
 // a fetch which a rank may come to need.
 var ErrUnwanted = errors.New("not worth another fetch from storage")
@@ -73,36 +69,9 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 		}
 		switch err := r.fetch(ctx, f, read, seen); {
 		case errors.Is(err, ledger.ErrSpent):
-			return fmt.Errorf("%v has been fetched from storage 3 times, the most that a job may, and no node has it any more: "+
-				"unless nodes were lost, raise --cache-size, or read this path without the prefix", f.key)
+			return r.errSpent(f.key)
 		case !errors.Is(err, ledger.ErrConflict):
 			return err
-		}
-	}
-}
-
-// recover looks in the job for an item that has been fetched seen times. It
-// cannot be interrupted, since a search cut short would pass for a lost item. It
-// fails if the item should not be fetched again just now.
-func (r *Root) recover(key item.Key, seen int) (found bool, err error) {
-	switch seen {
-	case 0:
-		return false, nil
-	case 1:
-		return r.cache.Recover(r.ctx, key), nil
-	}
-	nodes := len(r.spec.Nodes)
-	for until := time.Now().Add(lastChance); ; time.Sleep(time.Second) {
-		found, silent := r.cache.Search(r.ctx, key)
-		// A few nodes that are cut off with the root would soon evict what they
-		// spent the last fetch on, and the job could never have it again.
-		canKeep := 3*(nodes-silent) >= nodes
-		if found || silent == 0 || seen < ledger.MaxFetches && canKeep {
-			return found, nil
-		}
-		if time.Now().After(until) {
-			return false, fmt.Errorf("%v has been fetched from storage %d times, and no node within reach has it: %d of %d nodes are lost or cut off",
-				key, seen, silent, nodes)
 		}
 	}
 }
@@ -195,7 +164,7 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	}
 	r.fetches.Add(1)
 	if seen > 0 {
-		r.refetches.Add(1)
+		r.noteRefetch()
 	}
 	if seen == 0 && (f.urgency != item.Idle || !r.walksInput()) {
 		r.record.add(f.key)

@@ -36,8 +36,11 @@ type Cache interface {
 	Recover(context.Context, item.Key) bool
 	// Kept reports whether a keeper has an item.
 	Kept(context.Context, item.Key) bool
-	// Search is Recover from any node. It also counts those that did not answer.
-	Search(context.Context, item.Key) (found bool, silent int)
+	// Search is Recover from any node. It also counts those that did not answer, and
+	// says whether the others could keep one more irreplaceable item.
+	Search(context.Context, item.Key) (found bool, silent int, canKeep bool)
+	// Crowded reports whether last copies have had to give way for lack of room.
+	Crowded() bool
 }
 
 // A Root is safe for concurrent use.
@@ -58,6 +61,8 @@ type Root struct {
 	sealing chan struct{}
 
 	fetches, refetches atomic.Int64
+	// warned is done once the user has been told that the job does not fit.
+	warned sync.Once
 	// load is the walk of the preloads or the named input, once there is one.
 	load atomic.Pointer[walk]
 	// leading is set while lead runs.

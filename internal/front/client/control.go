@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/transport/link"
 	"kestrel.example/treecache/internal/status"
@@ -29,12 +31,22 @@ func call(ctx context.Context, dir job.Dir, op link.Op) ([]byte, error) {
 		return nil, err
 	}
 	go func() { _ = l.Serve(func(*link.Link, link.Message) error { return errors.ErrUnsupported }) }()
+	if op != protocol.OpPing { // it may take long, but not because the process has stopped
+		go func() {
+			for ; l.Err() == nil; time.Sleep(health.PatrolEvery) {
+				if err := Ping(ctx, dir); err != nil {
+					l.Close(err)
+				}
+			}
+		}()
+	}
 	return l.Call(ctx, op, nil)
 }
 
-// Ping checks that the cache process in dir is working. It gives up on one that
-// is silent for link.Patience.
+// Ping checks that the cache process in dir is working.
 func Ping(ctx context.Context, dir job.Dir) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, 2*health.Patience.Duration(), errors.New("the cache process does not answer"))
+	defer cancel()
 	_, err := call(ctx, dir, protocol.OpPing)
 	return err
 }

@@ -1,8 +1,8 @@
 // Package protocol defines the messages on a cache process's links: to its
 // peers, to its front, and to commands such as status.
 //
-// Items are asked for and delivered by name, not as calls. So a push, a reply
-// and a second opinion are one message, and whichever comes first ends the wait.
+// Items are asked for and delivered by name, not as calls. So the answers of a parent,
+// a keeper and a hedged request are one message, and whichever comes first ends the wait.
 package protocol
 
 import (
@@ -19,37 +19,58 @@ import (
 // The messages. Those marked "call" are replied to.
 const (
 	OpWant     = link.FirstOp + iota // Want: answered in time by OpHave, OpReady or OpFail
-	OpHave                           // Have: an item, for a peer
-	OpReady                          // ID: to the front, an item is cached; to a peer, it was just pushed
+	OpPeek                           // Peek: answered by OpHave or OpFail
+	OpHave                           // an ID and the sealed item
 	OpFail                           // Fail
-	OpFollow                         // Follow
-	OpPeek                           // call, ID: fails unless OpHave came before the reply
-	OpKeep                           // call, Keep
-	OpOffer                          // call, Offer: fails unless the copy was taken
-	OpSurvey                         // call, an ID or nothing: replies with lines from a whole subtree
+	OpStranded                       // Stranded
 	OpNews                           // ledger.News
 	OpCouncil                        // the ledger's own business
-	OpOrder                          // call: replies with the root's order file
-	OpStatus                         // call: replies with status.Job as JSON
-	OpFront                          // says that the sender is the node's front
-	OpReport                         // call: the front replies with status.Front as JSON
-	OpPing                           // call
-	OpStranded                       // Stranded
-	OpRead                           // Want: the front has found the item in the cache
-	OpUsed                           // Used
-	OpCheckup                        // call, Checkup: fails unless the node could be the root
+
+	// Calls between nodes. See package call.
+	OpReply
+	OpKeep    // Keep: succeeds once the item has a last copy; replies with a byte if all keepers were full
+	OpOffer   // Offer: succeeds once the copy is taken
+	OpHolds   // ID: succeeds if the item is cached
+	OpSurvey  // an ID or nothing: replies with the answers of a whole subtree
+	OpCheckup // a mount point: succeeds if the storage there answers
+
+	// Between the processes of one node.
+	OpReady  // ID: the item is in the cache's memory
+	OpFront  // says that the sender is the node's front
+	OpReport // call: the front replies with status.Front as JSON
+	OpStatus // call: replies with status.Job as JSON
+	OpOrder  // call, also between nodes: replies with the root's order file
+	OpPing   // call
 )
+
+// A Network carries a node's messages. A node asks over the links that it dialled,
+// and answers over those that it accepted. No method waits, or calls back.
+type Network interface {
+	// Ask sends a request, once the link is open.
+	Ask(to topology.Node, op link.Op, body []byte)
+	// Answer sends a message to a node that has asked something, if it is still there.
+	Answer(to topology.Node, op link.Op, body []byte)
+	// Deliver answers with an item, which is read from the cache when its turn comes.
+	Deliver(to topology.Node, id item.ID, need Need)
+	// Hurry gives a delivery that is still queued the turn that suits need.
+	Hurry(to topology.Node, id item.ID, need Need)
+}
+
+// IsLocal reports whether an asker is a process of this node. Those are numbered
+// downward from topology.None.
+func IsLocal(asker topology.Node) bool { return asker < topology.None }
 
 // A Need is a set of reasons to want an item.
 type Need uint8
 
-// The reasons. The first three stand for the item.Urgency of the same name.
+// The reasons. All but the last stand for the item.Urgency of the same name.
 const (
-	Demand Need = 1 << iota
-	Ahead
-	Idle
-	Keeping // a keeper is fetching its copy
-	needs
+	Demand  Need = 1 << item.Demand
+	Ahead   Need = 1 << item.Ahead
+	Idle    Need = 1 << item.Idle
+	Keeping Need = 1 << item.Urgencies // a keeper is fetching its copy
+
+	needs = int(Keeping) << 1
 )
 
 // NeedOf returns the reason that stands for u.
@@ -60,7 +81,7 @@ func (n Need) Urgency() item.Urgency {
 	return item.Urgency(bits.TrailingZeros8(uint8(n | Idle)))
 }
 
-// Want asks for an item.
+// Want asks for an item, from wherever it takes.
 type Want struct {
 	Key  item.Key
 	Need Need
@@ -79,48 +100,34 @@ func (m Want) Encode() []byte {
 // ReadWant decodes a body.
 func ReadWant(body []byte) (Want, error) {
 	r := wire.NewReader(body)
-	return Want{item.ReadKey(r), Need(r.Below(int(needs))), r.Bool(), r.Bool()}, r.Close()
+	return Want{item.ReadKey(r), Need(r.Below(needs)), r.Bool(), r.Bool()}, r.Close()
 }
 
-// Have delivers an item.
-type Have struct {
-	ID item.ID
-	// Hops, if not 0, asks to pass the item on to the followers of Stripe. It
-	// falls at each step, so a push dies out even while the trees are changing.
-	Hops   uint8
-	Stripe topology.Stripe
-	Sealed item.Sealed
-}
-
-// AppendHeader appends all of the body but Sealed, which must follow.
-func (m Have) AppendHeader(dst []byte) []byte {
-	return wire.Writer(dst).Bytes(m.ID[:]).Uint(uint64(m.Hops)).Uint(uint64(m.Stripe))
-}
-
-// ReadHave decodes a body. Sealed shares its memory, and is not yet checked.
-func ReadHave(body []byte, stripes int) (Have, error) {
-	r := wire.NewReader(body)
-	return Have{item.ReadID(r), uint8(r.Below(1 << 8)), topology.Stripe(r.Below(stripes)), r.Rest()}, r.Close()
-}
-
-// Used tells a stripe's followers of the job's first use of an item that is too
-// large to push.
-type Used struct {
-	Key  item.Key
-	Size int
-	Hops uint8 // as in Have
+// Peek asks for an item only if it is cached.
+type Peek struct {
+	ID   item.ID
+	Need Need
 }
 
 // Encode returns the message's body.
-func (m Used) Encode() []byte { return m.Key.Append(nil).Uint(uint64(m.Size)).Uint(uint64(m.Hops)) }
+func (m Peek) Encode() []byte { return wire.Writer(nil).Bytes(m.ID[:]).Uint(uint64(m.Need)) }
 
-// ReadUsed decodes a body.
-func ReadUsed(body []byte) (Used, error) {
+// ReadPeek decodes a body.
+func ReadPeek(body []byte) (Peek, error) {
 	r := wire.NewReader(body)
-	return Used{item.ReadKey(r), r.Below(item.MaxSealed + 1), uint8(r.Below(1 << 8))}, r.Close()
+	return Peek{item.ReadID(r), Need(r.Below(needs))}, r.Close()
 }
 
-// Fail ends a Want with a passing failure.
+// AppendHave appends all of an OpHave's body but the sealed item, which must follow.
+func AppendHave(dst []byte, id item.ID) []byte { return wire.Writer(dst).Bytes(id[:]) }
+
+// ReadHave decodes a body. The item shares its memory, and is not yet checked.
+func ReadHave(body []byte) (item.ID, item.Sealed, error) {
+	r := wire.NewReader(body)
+	return item.ReadID(r), r.Rest(), r.Close()
+}
+
+// Fail ends a Want or a Peek with a passing failure.
 type Fail struct {
 	ID     item.ID
 	Reason string
@@ -133,9 +140,8 @@ type Scope uint8
 // The scopes.
 const (
 	Everywhere Scope = iota // asking elsewhere will not help
-	Local                   // the trouble is the sender's own, so another node may do better
-	Unwanted                // it holds only while no rank wants the item
-	Evicted                 // the item has passed through the sender, so its keepers should have it
+	Unwanted                // it holds only while no rank waits for the item
+	Absent                  // the sender does not have the item, but its keepers should
 	scopes
 )
 
@@ -152,23 +158,8 @@ func ReadFail(body []byte) (*Fail, error) {
 	return &Fail{item.ReadID(r), r.Text(), Scope(r.Below(int(scopes)))}, r.Close()
 }
 
-// Follow starts or stops the pushes of one stripe to the sender.
-type Follow struct {
-	Stripe topology.Stripe
-	On     bool
-}
-
-// Encode returns the message's body.
-func (m Follow) Encode() []byte { return wire.Writer(nil).Uint(uint64(m.Stripe)).Bool(m.On) }
-
-// ReadFollow decodes a body.
-func ReadFollow(body []byte, stripes int) (Follow, error) {
-	r := wire.NewReader(body)
-	return Follow{topology.Stripe(r.Below(stripes)), r.Bool()}, r.Close()
-}
-
 // Stranded says that a node has long found nobody to ask for a stripe's items,
-// not even a root. It is repeated while that lasts, and flows down to the fronts.
+// not even a root. It is repeated while that lasts, and flows down to the fronts that wait.
 type Stranded struct {
 	Node   topology.Node
 	Stripe topology.Stripe
@@ -178,7 +169,7 @@ type Stranded struct {
 const StrandedLasts = 5 * time.Second
 
 func (m Stranded) String() string {
-	return fmt.Sprintf("node %d can find no root: most nodes of the ledger's council are lost, or that node is cut off", m.Node)
+	return fmt.Sprintf("node %d can find no root: most of the job's nodes are lost, or that node is cut off", m.Node)
 }
 
 // Encode returns the message's body.
@@ -192,84 +183,68 @@ func ReadStranded(body []byte, nodes, stripes int) (Stranded, error) {
 	return Stranded{topology.Node(r.Below(nodes)), topology.Stripe(r.Below(stripes))}, r.Close()
 }
 
-// Keep travels down an item's tree, and asks Keeper to fetch the item and see
-// that it is kept.
+// A Worth says how much a keeper's copy matters. Lower ones give way first.
+type Worth uint8
+
+// The worths. From Once upward, the copy is the last copy: the one that the job counts on.
+const (
+	Spare         Worth = iota // another keeper has the last copy
+	Extra                      // the same, for an item that is irreplaceable
+	Once                       // nobody has come back for the item, and it has fetches left
+	InUse                      // it has been read or fetched again
+	Irreplaceable              // storage will not give it again
+	Worths
+)
+
+// Keep travels down an item's tree, and asks Keeper to see that the item is kept.
 type Keep struct {
 	Key    item.Key
+	Size   int
+	Worth  Worth
 	Keeper topology.Node
-	// Irreplaceable says that storage will not give the item again.
-	Irreplaceable bool
 }
 
 // Encode returns the message's body.
 func (m Keep) Encode() []byte {
-	return m.Key.Append(nil).Uint(uint64(m.Keeper)).Bool(m.Irreplaceable)
+	return m.Key.Append(nil).Uint(uint64(m.Size)).Uint(uint64(m.Worth)).Uint(uint64(m.Keeper))
 }
 
 // ReadKeep decodes a body.
 func ReadKeep(body []byte, nodes int) (Keep, error) {
 	r := wire.NewReader(body)
-	return Keep{item.ReadKey(r), topology.Node(r.Below(nodes)), r.Bool()}, r.Close()
+	return Keep{item.ReadKey(r), r.Below(item.MaxSealed + 1), Worth(r.Below(int(Worths))), topology.Node(r.Below(nodes))}, r.Close()
 }
 
-// Offer asks a node to keep a copy of an item that the sender has.
+// Offer asks a node to keep a copy of an item.
 type Offer struct {
-	ID item.ID
-	// Last asks for the copy that is never evicted, and not a spare.
-	Last          bool
-	Irreplaceable bool // as in Keep
-	// Coming, if not zero, is the item's key. It asks for a spare to be fetched through
-	// the tree, where it is likely to be on its way, rather than from the sender.
-	Coming item.Key
+	ID    item.ID
+	Size  int
+	Worth Worth
+	// Force says that no keeper has free room, so that another last copy should give way.
+	Force bool
+	// Holder has the item. If it is topology.None, the item comes through the tree, by Key.
+	Holder topology.Node
+	Key    item.Key
 }
 
 // Encode returns the message's body.
 func (m Offer) Encode() []byte {
-	w := wire.Writer(nil).Bytes(m.ID[:]).Bool(m.Last).Bool(m.Irreplaceable)
-	if m.Coming != (item.Key{}) {
-		w = m.Coming.Append(w)
+	w := wire.Writer(nil).Bytes(m.ID[:]).Uint(uint64(m.Size)).Uint(uint64(m.Worth)).Bool(m.Force).Uint(uint64(m.Holder + 1))
+	if m.Holder == topology.None {
+		w = m.Key.Append(w)
 	}
 	return w
 }
 
 // ReadOffer decodes a body.
-func ReadOffer(body []byte) (Offer, error) {
+func ReadOffer(body []byte, nodes int) (Offer, error) {
 	r := wire.NewReader(body)
-	m := Offer{ID: item.ReadID(r), Last: r.Bool(), Irreplaceable: r.Bool()}
-	if r.More() {
-		m.Coming = item.ReadKey(r)
+	m := Offer{
+		ID: item.ReadID(r), Size: r.Below(item.MaxSealed + 1), Worth: Worth(r.Below(int(Worths))),
+		Force: r.Bool(), Holder: topology.Node(r.Below(nodes+1) - 1),
 	}
-	return m, r.Close()
-}
-
-// Checkup is what a member must pass to take the lead from an unwell root. It
-// always includes a write to the member's cache.
-type Checkup struct {
-	// Points are mounts of storage that must answer.
-	Points []string
-	// If Within is set, the member must send a parcel to Receiver in that time.
-	Receiver topology.Node
-	Within   time.Duration
-	// Padding, if not 0, makes the message a parcel of so many bytes, which asks
-	// nothing and serves to time a link.
-	Padding int
-}
-
-// Encode returns the message's body.
-func (m Checkup) Encode() []byte {
-	w := wire.Writer(nil).Uint(uint64(m.Receiver)).Int(int64(m.Within)).Bytes(make([]byte, m.Padding))
-	for _, point := range m.Points {
-		w = w.Text(point)
-	}
-	return w
-}
-
-// ReadCheckup decodes a body.
-func ReadCheckup(body []byte, nodes int) (Checkup, error) {
-	r := wire.NewReader(body)
-	m := Checkup{Receiver: topology.Node(r.Below(nodes)), Within: time.Duration(r.Int()), Padding: len(r.Bytes())}
-	for r.More() {
-		m.Points = append(m.Points, r.Text())
+	if m.Holder == topology.None {
+		m.Key = item.ReadKey(r)
 	}
 	return m, r.Close()
 }

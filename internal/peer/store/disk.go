@@ -215,12 +215,13 @@ func (s *Store) save(a *account) error {
 // Settle waits while last copies come faster than a working disk takes them, for
 // at most Patience. Without it a burst would be refused for lack of memory.
 func (s *Store) Settle(ctx context.Context) {
-	for began := time.Now(); s.behind() && time.Since(began) < Patience && ctx.Err() == nil; {
+	for began := time.Now(); s.Behind() && time.Since(began) < Patience && ctx.Err() == nil; {
 		time.Sleep(time.Millisecond)
 	}
 }
 
-func (s *Store) behind() bool {
+// Behind reports whether Settle would wait.
+func (s *Store) Behind() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	memory := &s.tiers[inMemory]

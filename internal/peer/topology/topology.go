@@ -35,8 +35,8 @@ type Topology struct {
 	fanOut, innerFanOut int
 }
 
-// A seat says where a node is in machines and in ring.
-type seat struct{ machine, slot, ring int32 }
+// A seat says where a node is in machines.
+type seat struct{ machine, slot int32 }
 
 // New returns the topology of the nodes that run on hosts, with at most the
 // given fan-out and number of stripes.
@@ -56,7 +56,6 @@ func New(hosts []string, fanOut, stripes int) *Topology {
 	for slot := 0; len(t.ring) < len(hosts); slot++ {
 		for _, nodes := range t.machines {
 			if slot < len(nodes) {
-				t.seats[nodes[slot]].ring = int32(len(t.ring))
 				t.ring = append(t.ring, nodes[slot])
 			}
 		}
@@ -75,6 +74,9 @@ func (t *Topology) Nodes() int { return len(t.seats) }
 
 // Machines returns how many machines the job has.
 func (t *Topology) Machines() int { return len(t.machines) }
+
+// FanOut returns the most children that a machine has in a stripe, or a node in a machine.
+func (t *Topology) FanOut() int { return t.innerFanOut }
 
 // Stripes returns how many trees there are.
 func (t *Topology) Stripes() int { return t.stripes }
@@ -178,20 +180,13 @@ const (
 func (t *Topology) Keepers(id item.ID) []Node {
 	size := len(t.ring)
 	first, near := int(id.Short()%uint64(size)), min(nearKeepers, size)
-	return append(t.walkRing(first, 1, near), t.walkRing(first+max(size/2, near), 1, min(farKeepers, size-near))...)
+	return append(t.walkRing(first, near), t.walkRing(first+max(size/2, near), min(farKeepers, size-near))...)
 }
 
-// Neighbours returns the nodes that may keep what n keeps, nearest first, on
-// each side of the ring.
-func (t *Topology) Neighbours(n Node) [2][]Node {
-	at, count := int(t.seats[n].ring), min(nearKeepers, len(t.ring))-1
-	return [2][]Node{t.walkRing(at+1, 1, count), t.walkRing(at-1, -1, count)}
-}
-
-func (t *Topology) walkRing(from, step, count int) []Node {
+func (t *Topology) walkRing(from, count int) []Node {
 	nodes := make([]Node, count)
 	for i := range nodes {
-		nodes[i] = t.ring[(from+i*step+len(t.ring))%len(t.ring)]
+		nodes[i] = t.ring[(from+i)%len(t.ring)]
 	}
 	return nodes
 }

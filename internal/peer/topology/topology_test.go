@@ -74,14 +74,12 @@ func TestAnItemEntersEachMachineOnce(t *testing.T) {
 	}
 }
 
-func TestKeepersAreOnDifferentMachinesAndAreEachOthersNeighbours(t *testing.T) {
+func TestKeepersAreOnDifferentMachines(t *testing.T) {
 	names := hosts(24, 40)
 	top := New(names, 8, 8)
 	for i := range uint32(500) {
 		keepers := top.Keepers(item.ChunkOf("/f", i).ID())
 		require.NotEqual(t, names[keepers[0]], names[keepers[1]])
-		require.Equal(t, keepers[1:nearKeepers], top.Neighbours(keepers[0])[0])
-		require.Equal(t, keepers[0], top.Neighbours(keepers[1])[1][0])
 	}
 }
 

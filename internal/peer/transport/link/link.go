@@ -1,5 +1,4 @@
-// Package link carries messages and calls, both ways, over one connection, and
-// notices when the other end stops answering.
+// Package link carries messages and calls, both ways, over one connection.
 package link
 
 import (
@@ -59,7 +58,8 @@ type Link struct {
 	cancel   context.CancelCauseFunc
 	out      outbox
 	squeezer squeezer
-	health   health
+	// heard is set by every read. While handling is set, the reader could not hear.
+	heard, handling atomic.Bool
 
 	lastCall atomic.Uint32
 	calls    sync.Map // call number -> chan reply
@@ -148,8 +148,8 @@ func (l *Link) receive(small []byte, handle Handler) error {
 			waiter.(chan reply) <- r
 		}
 	default:
-		l.health.handling.Store(true)
-		defer l.health.handling.Store(false)
+		l.handling.Store(true)
+		defer l.handling.Store(false)
 		if err := handle(l, m); err != nil {
 			return fmt.Errorf("%w: op %d: %w", ErrProtocol, m.Op, err)
 		}
@@ -167,15 +167,19 @@ func (l *Link) read(p []byte) error {
 		if p = p[n:]; err != nil && len(p) > 0 {
 			return err
 		}
-		l.health.heard.Store(true)
+		l.heard.Store(true)
 	}
 	return nil
 }
 
-// Call sends a request and waits for its reply, for as long as the other end
-// shows signs of life.
+// Ping has the other end send something, whatever it is busy with.
+func (l *Link) Ping() { l.Send(opPing, nil) }
+
+// Heard reports whether any byte has come since the last call, or may have.
+func (l *Link) Heard() bool { return l.heard.Swap(false) || l.handling.Load() }
+
+// Call sends a request and waits for its reply.
 func (l *Link) Call(ctx context.Context, op Op, body []byte) ([]byte, error) {
-	defer l.Watch()()
 	call, waiter := l.lastCall.Add(1), make(chan reply, 1)
 	l.calls.Store(call, waiter)
 	defer l.calls.Delete(call)
@@ -193,9 +197,7 @@ func (l *Link) Call(ctx context.Context, op Op, body []byte) ([]byte, error) {
 // Answer runs work on a goroutine of its own, and replies to the call m with
 // the result. The work's context ends with the link.
 func (l *Link) Answer(m Message, work func(context.Context) ([]byte, error)) {
-	release := l.Hold()
 	go func() {
-		defer release()
 		body, err := work(l.ctx)
 		f := frame{op: opReply, call: m.call, body: body}
 		if err != nil {

@@ -52,30 +52,17 @@ func TestACallMayTakeAsLongAsThePeerStaysAlive(t *testing.T) {
 	})
 }
 
-func TestASilentPeerIsGivenUpOnlyWhenSomethingIsExpectedOfIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, _ := pair(t, ignore)
-		time.Sleep(time.Hour)
-		require.NoError(t, l.Err())
-
-		began := time.Now()
-		_, err := l.Call(t.Context(), FirstOp, nil)
-		require.ErrorIs(t, err, ErrSilent)
-		require.Equal(t, Patience, time.Since(began))
-	})
-}
-
-func TestADoubtedPeerIsGivenUpSoonUnlessItAnswers(t *testing.T) {
+func TestOnlyALivePeerIsHeardAfterAPing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		silent, _ := pair(t, ignore)
 		live, far := pair(t, ignore)
 		serve(t, far, ignore)
-		silent.Doubt()
-		live.Doubt()
-		time.Sleep(Patience / 2)
-		require.ErrorIs(t, silent.Err(), ErrSilent)
-		time.Sleep(time.Hour)
-		require.NoError(t, live.Err())
+		silent.Ping()
+		live.Ping()
+		synctest.Wait()
+		require.False(t, silent.Heard())
+		require.True(t, live.Heard())
+		require.False(t, live.Heard())
 	})
 }
 

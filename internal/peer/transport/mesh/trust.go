@@ -53,7 +53,7 @@ func tlsConfig(key job.Key) (*tls.Config, error) {
 }
 
 // protocolVersion changes whenever nodes of two releases could misread each other.
-const protocolVersion = 3
+const protocolVersion = 4
 
 // hello is what each end says first.
 type hello struct {

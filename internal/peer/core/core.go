@@ -1,0 +1,162 @@
+// Package core joins a node's state machines: health judges peers, route brings items,
+// and keep holds on to them. It has no clock, goroutine or I/O, so the same code runs
+// under the real driver, package peer, and under the simulation, package sim.
+//
+// A driver makes one call at a time. It calls Tick every health.Beat while Busy, and
+// Patrol every health.PatrolEvery.
+package core
+
+import (
+	"errors"
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/call"
+	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/keep"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/route"
+	"kestrel.example/treecache/internal/peer/topology"
+	"kestrel.example/treecache/internal/peer/transport/link"
+)
+
+// Network is a node's links.
+type Network interface {
+	health.Links
+	protocol.Network
+}
+
+// Cache is a node's own cache.
+type Cache interface {
+	route.Cache
+	keep.Cache
+}
+
+// Host is the rest of a node's process. No method waits, or calls back before it returns.
+type Host interface {
+	route.Storage
+	// Serve answers an OpCheckup, an OpOrder, or an OpSurvey with this node's status.
+	Serve(op link.Op, request []byte, reply call.Reply)
+	// Stranded is told, now and then, while there is nobody to ask for items.
+	Stranded(protocol.Stranded)
+}
+
+// Config is what a Node works with.
+type Config struct {
+	Self     topology.Node
+	Topology *topology.Topology
+	// Nonce must differ widely between a node's processes.
+	Nonce   uint64
+	Network Network
+	Cache   Cache
+	Host    Host
+}
+
+// A Node is all of one node's decisions.
+type Node struct {
+	Config
+	Health *health.Monitor
+	Calls  *call.Table
+	Router *route.Router
+	Keeper *keep.Keeper
+	lead   route.Lead
+}
+
+// New returns a Node that knows of no root.
+func New(c Config) *Node {
+	n := &Node{Config: c, lead: route.Lead{Root: topology.None}}
+	n.Health = health.New(c.Network, n.judged)
+	n.Calls = call.NewTable(c.Network, n.Health, c.Nonce)
+	n.Router = route.New(route.Config{
+		Self: c.Self, Topology: c.Topology, Health: n.Health, Network: c.Network,
+		Cache: c.Cache, Storage: c.Host, Stranded: c.Host.Stranded,
+	})
+	n.Keeper = keep.New(keep.Config{Self: c.Self, Topology: c.Topology, Health: n.Health, Calls: n.Calls, Cache: c.Cache, Source: n.Router})
+	return n
+}
+
+func (n *Node) judged(node topology.Node, lost bool) {
+	n.Router.Judged(node, lost)
+	if lost {
+		n.Calls.Lose(node)
+	}
+}
+
+// Follow takes news of the root.
+func (n *Node) Follow(lead route.Lead) {
+	former := n.lead.Root
+	n.lead, n.Keeper.Leading = lead, lead.Leading
+	n.Router.Follow(lead)
+	if former != lead.Root && former != topology.None && former != n.Self {
+		n.Health.Suspect(former) // it may be a parent or a keeper too, and its loss should cost one wait
+	}
+}
+
+// Tick lets one beat pass.
+func (n *Node) Tick() {
+	n.Health.Tick()
+	n.Calls.Tick()
+	n.Router.Tick()
+	n.Keeper.Tick()
+}
+
+// Busy reports whether the Node needs ticks.
+func (n *Node) Busy() bool {
+	return n.Health.Busy() || n.Calls.Busy() || n.Router.Busy() || n.Keeper.Busy()
+}
+
+// Patrol makes the slow checks.
+func (n *Node) Patrol() {
+	n.Health.Patrol()
+	n.Keeper.Patrol()
+}
+
+// on acts on a decoded message, or returns why it could not be decoded.
+func on[M any](m M, err error) func(act func(M)) error {
+	return func(act func(M)) error {
+		if err == nil {
+			act(m)
+		}
+		return err
+	}
+}
+
+// Receive takes a message, and does not keep body. An OpHave is for the driver, which
+// stores the item and tells the Router.
+func (n *Node) Receive(from topology.Node, op link.Op, body []byte) error {
+	switch op {
+	case protocol.OpWant:
+		return on(protocol.ReadWant(body))(func(w protocol.Want) { n.Router.Want(from, w) })
+	case protocol.OpPeek:
+		return on(protocol.ReadPeek(body))(func(p protocol.Peek) {
+			if n.Router.Peek(from, p); p.Need != protocol.Keeping {
+				n.Keeper.Peeked(from, p.ID)
+			}
+		})
+	case protocol.OpFail:
+		return on(protocol.ReadFail(body))(func(f *protocol.Fail) { n.Router.Failed(from, f) })
+	case protocol.OpStranded:
+		return on(protocol.ReadStranded(body, n.Topology.Nodes(), n.Topology.Stripes()))(n.Router.PassStranded)
+	case protocol.OpReply:
+		return n.Calls.Replied(from, body)
+	}
+	request, reply, err := n.Calls.Accept(from, body)
+	if err != nil {
+		return err
+	}
+	switch op {
+	case protocol.OpKeep:
+		return on(protocol.ReadKeep(request, n.Topology.Nodes()))(func(k protocol.Keep) { n.Keeper.Keep(k, reply) })
+	case protocol.OpOffer:
+		return on(protocol.ReadOffer(request, n.Topology.Nodes()))(func(o protocol.Offer) { n.Keeper.Offered(o, reply) })
+	case protocol.OpHolds:
+		return on(protocol.ReadID(request))(func(id item.ID) { reply(call.If(n.Cache.Lists(id)), nil) })
+	case protocol.OpSurvey:
+		n.survey(n.Self, slices.Clone(request), func(answers []byte) { reply(call.Done, answers) })
+	case protocol.OpCheckup, protocol.OpOrder:
+		n.Host.Serve(op, slices.Clone(request), reply)
+	default:
+		return errors.ErrUnsupported
+	}
+	return nil
+}

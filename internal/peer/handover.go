@@ -1,0 +1,132 @@
+package peer
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/call"
+	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/topology"
+)
+
+// A root whose own mount of storage fails or hangs still answers its peers, so no election
+// would replace it. It therefore looks for a member whose mount answers, and hands over.
+// An outage of storage itself, which all members share, moves nothing.
+
+const (
+	// stuckAfter is how long ranks wait before the root checks its mount, and how long that
+	// has to answer while nothing is being fetched.
+	stuckAfter = health.PatrolEvery / 2
+	// busyFactor allows for a check that queues behind the root's own reads.
+	busyFactor = 5
+	// checkupLimit is how long a member's mount has to answer.
+	checkupLimit = stuckAfter / 2
+)
+
+// checkMount reports whether the storage at point answers a member's checkup.
+func (n *node) checkMount(point string) bool {
+	select {
+	case outcome := <-n.mounts.DoChan(point, func() (any, error) { return nil, n.root().CheckMount(point) }):
+		return outcome.Err == nil
+	case <-time.After(checkupLimit):
+		return false
+	}
+}
+
+// watchStorage checks the mounts that the root's fetches are stuck on, until the node stops.
+func (n *node) watchStorage() {
+	const sample = 64
+	for n.ctx.Err() == nil {
+		if _, changed := n.council.News(); !n.council.Leading() {
+			select {
+			case <-changed:
+			case <-n.ctx.Done():
+			}
+			continue
+		}
+		var before, after []item.Key
+		n.do(func() { before = n.core.Router.Demanded(sample) })
+		time.Sleep(stuckAfter)
+		n.do(func() { after = n.core.Router.Demanded(sample) })
+		var paths []string
+		for _, key := range after {
+			if slices.Contains(before, key) {
+				if paths = append(paths, key.Path); key == item.Start {
+					paths = append(paths, n.spec.Pins...)
+				}
+			}
+		}
+		for _, point := range n.root().MountPoints(paths) {
+			n.awaitMount(point)
+		}
+	}
+}
+
+// awaitMount returns once the storage at point answers. If that takes long, it keeps
+// the lead away from this node meanwhile.
+func (n *node) awaitMount(point string) {
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		for n.root().CheckMount(point) != nil && n.ctx.Err() == nil {
+			time.Sleep(checkupLimit / 2)
+		}
+	}()
+	answersWithin := func(d time.Duration) bool {
+		select {
+		case <-answered:
+			return true
+		case <-time.After(d):
+			return n.ctx.Err() != nil
+		}
+	}
+	for range busyFactor {
+		before := n.root().Status().Fetches
+		if answersWithin(stuckAfter) {
+			return
+		}
+		if n.root().Status().Fetches == before {
+			break
+		}
+	}
+	n.council.SetReluctant(true)
+	defer n.council.SetReluctant(false)
+	for {
+		heir := n.findHeir(point)
+		if answersWithin(checkupLimit) { // when an outage ends, a member may hear from storage a moment sooner
+			return
+		}
+		if heir != topology.None {
+			slog.Warn("handing the root to another node", "why", "its mount of "+point+" fails or hangs")
+			n.council.HandOver(heir)
+		}
+	}
+}
+
+// findHeir returns the first member whose mount at point answers, if this node is the root.
+func (n *node) findHeir(point string) topology.Node {
+	if !n.council.Leading() {
+		return topology.None
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, checkupLimit)
+	defer cancel()
+	members := n.otherMembers()
+	passed := make(chan topology.Node, len(members))
+	for _, member := range members {
+		go func() {
+			if _, outcome := n.call(ctx, member, protocol.OpCheckup, []byte(point)); outcome == call.Done {
+				passed <- member
+			}
+		}()
+	}
+	select {
+	case heir := <-passed:
+		return heir
+	case <-ctx.Done():
+		return topology.None
+	}
+}

@@ -1,0 +1,28 @@
+package health
+
+import "time"
+
+// The state machines have no clock. They count the ticks that their driver gives
+// them, so time for which the process was paused or starved is never held against a peer.
+const (
+	// Beat is the time between ticks, while there is anything to wait for.
+	Beat = 100 * time.Millisecond
+	// PatrolEvery is the time between the slow checks that go on in an idle node too.
+	PatrolEvery = time.Duration(Doubt) * Beat
+)
+
+// Beats is a time, counted in ticks.
+type Beats int64
+
+// All other waits are multiples of these.
+const (
+	// Hesitation is the silence after which a peer is avoided.
+	Hesitation Beats = 6
+	// Patience is the silence after which it is given up.
+	Patience Beats = 15
+	// Doubt is how long a live peer may take over a request before another is tried too.
+	Doubt Beats = 20
+)
+
+// Duration returns how long b takes in a process that keeps up.
+func (b Beats) Duration() time.Duration { return time.Duration(b) * Beat }

@@ -1,0 +1,270 @@
+// Package keep sees that the job holds on to what it has fetched, since storage may be
+// asked only a few times. It is a state machine with no clock, goroutine or I/O.
+//
+// An item's keepers are a few nodes in a fixed order. The first that is up and has
+// room takes the last copy, and the next a spare. If none has room, the last copy
+// that is worth least gives way. The root asks one keeper, which places the copies.
+// Whenever a node that shares items with this one is lost or comes back, all that is
+// kept here is placed again, which makes the missing copies and gives up the extra ones.
+package keep
+
+import (
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/call"
+	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/ordered"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/peer/topology"
+)
+
+// Cache is the node's own cache. No method waits.
+type Cache interface {
+	// Size returns the size of a cached item, or 0.
+	Size(item.ID) int
+	Class(item.ID) store.Class
+	// SetClass reports whether the item is there, and the class has room.
+	SetClass(item.ID, store.Class) bool
+	// Marks outlast the process, as classes do.
+	Mark(item.ID, store.Marks)
+	Marks(item.ID) store.Marks
+	// Kept returns the items of a class above store.Transit.
+	Kept() []item.ID
+	// Keepable returns how many bytes last copies may take, and Footprint how many one does.
+	Keepable() int64
+	Footprint(size int) int64
+	// Settle calls done, perhaps at once, when the disk is not far behind.
+	Settle(done func())
+}
+
+// Source brings items here. It is a route.Router.
+type Source interface {
+	Await(item.Key, protocol.Need, func(error))
+	Join(item.ID, protocol.Need, func(error)) bool
+	Find(item.ID, []topology.Node, protocol.Need, func(found bool))
+}
+
+// Config is what a Keeper works with.
+type Config struct {
+	Self     topology.Node
+	Topology *topology.Topology
+	Health   *health.Monitor
+	Calls    *call.Table
+	Cache    Cache
+	Source   Source
+}
+
+// entrustFor is how long the root waits for a keeper before it keeps an item itself.
+const entrustFor = 10 * health.Doubt
+
+// A Keeper is one node's keeping.
+type Keeper struct {
+	Config
+	// Leading says that this node is the root.
+	Leading bool
+	// Crowded says that a keeper has told this root that all of an item's keepers were full.
+	Crowded bool
+	room    room
+	pace    pace
+	mending mending
+	// full holds the keepers that have had no room since the last patrol.
+	full map[topology.Node]bool
+	// entrusted holds what the root has fetched and no keeper has confirmed.
+	entrusted ordered.Map[*trust, *trust]
+}
+
+type trust struct {
+	keep protocol.Keep
+	ends health.Beats
+	done func()
+}
+
+// New returns a Keeper that takes over what an earlier process kept in the cache.
+func New(c Config) *Keeper {
+	k := &Keeper{Config: c, room: room{cache: c.Cache}, full: map[topology.Node]bool{}}
+	for _, id := range c.Cache.Kept() {
+		switch {
+		case c.Cache.Class(id) < store.Last:
+		case c.Cache.Marks(id)&store.Irreplaceable != 0:
+			k.room.put(id, c.Cache.Size(id), protocol.Irreplaceable)
+		default:
+			k.room.put(id, c.Cache.Size(id), protocol.Once)
+		}
+		k.mending.due = true
+	}
+	return k
+}
+
+// Entrust has an item that the root has just fetched kept, and then calls done. Until
+// then the root must shield its own copy.
+func (k *Keeper) Entrust(key item.Key, size int, worth protocol.Worth, done func()) {
+	t := &trust{protocol.Keep{Key: key, Size: size, Worth: worth}, k.Health.Now() + entrustFor, done}
+	k.entrusted.Push(t, t)
+	k.entrust(t, k.Topology.Keepers(key.ID()), 0)
+}
+
+func (k *Keeper) entrust(t *trust, keepers []topology.Node, lost int) {
+	if len(keepers) == 0 {
+		k.settle(t, false)
+		return
+	}
+	if lost == 2 { // many may be lost, and their silences should overlap
+		for _, keeper := range keepers {
+			if keeper != k.Self {
+				k.Health.Expect(keeper)
+			}
+		}
+	}
+	t.keep.Keeper = keepers[0]
+	k.relay(t.keep, k.Topology.Path(keepers[0], k.Topology.StripeOf(t.keep.Key)), func(o call.Outcome, crowded []byte) {
+		k.Crowded = k.Crowded || len(crowded) > 0
+		if o == call.Lost && k.entrusted.Get(t) != nil {
+			k.entrust(t, keepers[1:], lost+1)
+		} else {
+			k.settle(t, o == call.Done)
+		}
+	})
+}
+
+// settle ends a trust. The root keeps what no keeper has taken: it is a member of the
+// ledger, and later roots look among those too.
+func (k *Keeper) settle(t *trust, kept bool) {
+	if k.entrusted.Get(t) == nil {
+		return
+	}
+	k.entrusted.Delete(t)
+	if kept {
+		t.done()
+		return
+	}
+	offer := protocol.Offer{ID: t.keep.Key.ID(), Size: t.keep.Size, Worth: t.keep.Worth, Force: true, Holder: k.Self}
+	k.Offered(offer, func(call.Outcome, []byte) { t.done() })
+}
+
+// Keep takes a request that is on its way down an item's tree.
+func (k *Keeper) Keep(m protocol.Keep, reply call.Reply) {
+	path := k.Topology.Path(m.Keeper, k.Topology.StripeOf(m.Key))
+	k.relay(m, path[slices.Index(path, k.Self)+1:], reply)
+}
+
+// relay passes m along path, stepping over unwell nodes, so that the root needs no link
+// to each keeper. The keeper then fetches the item through the same tree, where it is
+// usually on its way already.
+func (k *Keeper) relay(m protocol.Keep, path []topology.Node, reply call.Reply) {
+	if m.Keeper == k.Self {
+		id := m.Key.ID()
+		keepers := k.Topology.Keepers(id)
+		p := &placement{
+			offer:   protocol.Offer{ID: id, Size: m.Size, Worth: m.Worth, Holder: topology.None, Key: m.Key},
+			keepers: keepers[max(slices.Index(keepers, k.Self), 0):], fresh: true,
+		}
+		p.done = func(kept bool) {
+			var crowded []byte
+			if p.offer.Force {
+				crowded = []byte{1}
+			}
+			reply(call.If(kept), crowded)
+		}
+		k.place(p)
+		return
+	}
+	at := slices.IndexFunc(path, func(node topology.Node) bool { return node != k.Self && k.Health.Verdict(node) == health.Up })
+	if at < 0 {
+		reply(call.Lost, nil)
+		return
+	}
+	k.Calls.Call(path[at], protocol.OpKeep, m.Encode(), func(o call.Outcome, body []byte) {
+		if o == call.Lost && k.Health.Verdict(path[at]) != health.Up { // and not a node beyond it
+			k.relay(m, path[at+1:], reply)
+		} else {
+			reply(o, body)
+		}
+	})
+}
+
+// Offered takes a copy of an item, if there is room for it.
+func (k *Keeper) Offered(o protocol.Offer, reply call.Reply) {
+	if o.Force && k.pace.holds() && !k.room.hasRoom(o) {
+		k.pace.delay(k.Health.Now(), func() { k.take(o, reply) })
+	} else {
+		k.take(o, reply)
+	}
+}
+
+func (k *Keeper) take(o protocol.Offer, reply call.Reply) {
+	if !k.room.reserve(o) {
+		reply(call.Refused, nil)
+		return
+	}
+	finish := func() {
+		if !k.room.confirm(o) {
+			reply(call.Refused, nil)
+			return
+		}
+		keepers := k.Topology.Keepers(o.ID)
+		if at := slices.Index(keepers, k.Self); at >= 0 {
+			keepers = keepers[:min(at+2, len(keepers))]
+		}
+		k.watch(keepers...)
+		k.watch(o.Holder)
+		k.Cache.Settle(func() { reply(call.Done, nil) })
+	}
+	switch arrived := func(error) { finish() }; {
+	case k.Cache.Size(o.ID) > 0, o.Holder == k.Self:
+		finish()
+	case o.Holder == topology.None:
+		k.Source.Await(o.Key, protocol.Keeping, arrived)
+	case o.Worth > protocol.Spare || !k.Source.Join(o.ID, protocol.Keeping, arrived): // or it would cross the network twice
+		k.Source.Find(o.ID, []topology.Node{o.Holder}, protocol.Keeping, func(bool) { finish() })
+	}
+}
+
+// Peeked notes that a node has come for an item that it could not get from its tree.
+func (k *Keeper) Peeked(from topology.Node, id item.ID) {
+	c := k.room.copies[id]
+	if c == nil {
+		return
+	}
+	if k.pace.note(from, c.serial, k.room.serial, len(k.room.copies), k.Health.Now()) {
+		k.room.reuse(c)
+	}
+	k.pace.release(k.Health.Now())
+}
+
+// HasReserves reports whether irreplaceable items take under half of the room.
+func (k *Keeper) HasReserves() bool {
+	return 2*k.room.bytes[protocol.Irreplaceable] < k.Cache.Keepable()
+}
+
+// Tick lets one beat pass.
+func (k *Keeper) Tick() {
+	now := k.Health.Now()
+	for t := k.entrusted.Oldest(); t != nil && now >= t.ends; t = k.entrusted.Oldest() {
+		k.settle(t, false)
+	}
+	k.pace.tick(now)
+}
+
+// Busy reports whether the Keeper needs ticks.
+func (k *Keeper) Busy() bool { return k.entrusted.Len() > 0 || k.pace.holds() }
+
+// WorthOf returns the worth of an item's last copy, by its fetches made and left.
+func WorthOf(fetches, left int) protocol.Worth {
+	switch {
+	case left <= 0:
+		return protocol.Irreplaceable
+	case fetches > 1:
+		return protocol.InUse
+	}
+	return protocol.Once
+}
+
+// MaxUnkept returns how much a root with so much memory may hold that no keeper has yet, by
+// Weight. Its own ranks need no link, and would otherwise run so far ahead that keepers'
+// copies fell due before other ranks came to them, and went first.
+func MaxUnkept(memory int64) int64 { return max(min(memory/8, 128<<20), item.MaxSealed) }
+
+// Weight is an item's size, or enough to bound how many tiny ones wait for keepers.
+func Weight(size int) int64 { return int64(max(size, 16<<10)) }

@@ -1,0 +1,141 @@
+package keep
+
+import (
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/ordered"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/store"
+)
+
+// room decides which copies the cache may not evict. It is a segmented LRU: a queue for
+// each worth, and the oldest copy of the lowest worth gives way first. Spares are not
+// counted, since the cache evicts those by itself.
+type room struct {
+	cache  Cache
+	copies map[item.ID]*kept
+	queues [protocol.Worths]ordered.Map[item.ID, *kept]
+	bytes  [protocol.Worths]int64
+	// serial numbers the copies in the order in which they came.
+	serial int
+}
+
+type kept struct {
+	id           item.ID
+	size, serial int
+	worth        protocol.Worth
+}
+
+// hasFetchesLeft reports whether storage would give the copy's item again.
+func (c *kept) hasFetchesLeft() bool { return c.worth == protocol.Once || c.worth == protocol.InUse }
+
+// put makes a copy the newest of its worth.
+func (r *room) put(id item.ID, size int, worth protocol.Worth) {
+	c := r.remove(id)
+	if worth == protocol.Spare {
+		return
+	}
+	if c == nil {
+		r.serial++
+		c = &kept{id: id, size: size, serial: r.serial}
+	}
+	if r.copies == nil {
+		r.copies = map[item.ID]*kept{}
+	}
+	c.worth, r.copies[id] = worth, c
+	r.queues[worth].Push(id, c)
+	r.bytes[worth] += r.cache.Footprint(c.size)
+	// Yesterday's favourites must leave new items time to be read again.
+	if worth == protocol.InUse && 4*r.bytes[worth] > 3*r.cache.Keepable() {
+		oldest := r.queues[worth].Oldest()
+		r.put(oldest.id, oldest.size, protocol.Once)
+	}
+}
+
+func (r *room) remove(id item.ID) *kept {
+	c := r.copies[id]
+	if c != nil {
+		delete(r.copies, id)
+		r.queues[c.worth].Delete(id)
+		r.bytes[c.worth] -= r.cache.Footprint(c.size)
+	}
+	return c
+}
+
+// giveUp leaves a copy to be evicted like any that passes through.
+func (r *room) giveUp(id item.ID) {
+	r.remove(id)
+	r.cache.SetClass(id, store.Transit)
+}
+
+// reuse notes that a copy's item is being read again.
+func (r *room) reuse(c *kept) {
+	if c.hasFetchesLeft() {
+		r.put(c.id, c.size, protocol.InUse)
+	}
+}
+
+// fits reports whether size more bytes would fit if all copies worth less than least gave way.
+func (r *room) fits(size int, least protocol.Worth) bool {
+	need := r.cache.Footprint(size)
+	for _, bytes := range r.bytes[least:] {
+		need += bytes
+	}
+	return need <= r.cache.Keepable()
+}
+
+// hasRoom reports whether an offer can be taken at no cost in last copies.
+func (r *room) hasRoom(o protocol.Offer) bool {
+	return r.copies[o.ID] != nil || r.fits(o.Size, min(o.Worth, protocol.Once))
+}
+
+// reserve makes room for an offered copy, which may have yet to come, and reports whether it could.
+func (r *room) reserve(o protocol.Offer) bool {
+	if c := r.copies[o.ID]; c != nil {
+		switch {
+		case o.Worth >= protocol.Once && c.worth == protocol.Extra:
+			r.put(o.ID, o.Size, protocol.Irreplaceable)
+		case o.Worth > c.worth, o.Worth == protocol.Extra, o.Worth == protocol.Spare && c.hasFetchesLeft():
+			r.put(o.ID, o.Size, o.Worth)
+		}
+		return true
+	}
+	if !r.hasRoom(o) && (!o.Force || !r.fits(o.Size, protocol.Irreplaceable)) {
+		return false
+	}
+	for !r.fits(o.Size, protocol.Spare) {
+		r.giveUp(r.victim().id)
+	}
+	r.put(o.ID, o.Size, o.Worth)
+	return true
+}
+
+// victim returns the copy that gives way next, or nil.
+func (r *room) victim() *kept {
+	for worth := range protocol.Irreplaceable {
+		if oldest := r.queues[worth].Oldest(); oldest != nil {
+			return oldest
+		}
+	}
+	return nil
+}
+
+// confirm ends a reservation, and reports whether the copy has come and is now kept.
+func (r *room) confirm(o protocol.Offer) bool {
+	worth, class := protocol.Spare, store.Spare
+	if c := r.copies[o.ID]; c != nil {
+		if worth, class = c.worth, store.Last; !c.hasFetchesLeft() {
+			r.cache.Mark(o.ID, store.Irreplaceable)
+		}
+	}
+	// The cache frees room a chunk's worth at a time, so small items may have left it none yet.
+	for freed := 0; !r.cache.SetClass(o.ID, class); {
+		victim := r.victim()
+		if !o.Force || freed > item.ChunkSize || victim == nil || victim.id == o.ID || r.cache.Size(o.ID) == 0 {
+			r.remove(o.ID)
+			return false
+		}
+		r.giveUp(victim.id)
+		freed += victim.size
+	}
+	return worth >= min(o.Worth, protocol.Once) // or it has given way meanwhile
+}

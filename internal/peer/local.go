@@ -1,0 +1,157 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"kestrel.example/treecache/internal/peer/call"
+	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/topology"
+	"kestrel.example/treecache/internal/peer/transport/link"
+	"kestrel.example/treecache/internal/status"
+)
+
+// acceptLocal serves the node's other processes, and commands such as status.
+func (n *node) acceptLocal(control net.Listener) {
+	for asker := topology.None - 1; ; asker-- {
+		conn, err := control.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			slog.Warn("cannot accept on the control socket", "err", err)
+			time.Sleep(health.Beat)
+			continue
+		}
+		go func() {
+			l := link.New(n.ctx, link.Batch(conn))
+			n.do(func() { n.accepted[asker] = l })
+			_ = l.Serve(func(l *link.Link, m link.Message) error { return n.handleLocal(asker, l, m) })
+			n.do(func() { n.dismiss(asker, l) })
+		}()
+	}
+}
+
+func (n *node) handleLocal(asker topology.Node, l *link.Link, m link.Message) error {
+	switch m.Op {
+	case protocol.OpWant:
+		w, err := protocol.ReadWant(m.Body)
+		if err != nil {
+			return err
+		}
+		if !w.Repeat { // what the front could not read may be damaged, and is then forgotten
+			n.store.Check(w.Key.ID())
+		}
+		n.do(func() { n.core.Router.Want(asker, w) })
+	case protocol.OpFront:
+		n.front.Store(l)
+	case protocol.OpStatus:
+		l.Answer(m, n.jobStatus)
+	case protocol.OpOrder:
+		l.Answer(m, n.order)
+	case protocol.OpPing:
+		l.Answer(m, func(context.Context) ([]byte, error) {
+			n.do(func() {}) // shows that the node is not deadlocked
+			return nil, nil
+		})
+	default:
+		return errors.ErrUnsupported
+	}
+	return nil
+}
+
+// jobStatus gathers every node's status, as JSON.
+func (n *node) jobStatus(ctx context.Context) ([]byte, error) {
+	lines, err := await(ctx, n, n.core.Statuses)
+	if err != nil {
+		return nil, err
+	}
+	nodes := make([]status.Node, n.topology.Nodes())
+	for line := range bytes.Lines(lines) {
+		var s status.Node
+		if err := json.Unmarshal(line, &s); err == nil && 0 <= s.Node && s.Node < len(nodes) {
+			nodes[s.Node] = s
+		}
+	}
+	news, _ := n.council.News()
+	for i, below := range n.topology.Descendants() {
+		s := &nodes[i]
+		s.Node, s.Host, s.Descendants = i, n.spec.Nodes[i].Host, below
+		s.Ledger = slices.Contains(news.Members, topology.Node(i))
+		if s.Root = s.Root && topology.Node(i) == news.Root; s.Root {
+			s.Descendants = len(nodes) - 1
+		}
+	}
+	return json.Marshal(status.Job{Nodes: nodes})
+}
+
+// statusLine returns this node's status as a line of JSON.
+func (n *node) statusLine() []byte {
+	news, _ := n.council.News()
+	used, _ := n.store.Used()
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail for this process
+	s := status.Node{Node: int(n.self), Up: true, Root: n.council.Leading(), PID: os.Getpid(), Cache: status.Cache{
+		Term: news.Term, Capacity: n.store.Capacity(), Used: used, ReceivedBytes: n.received.Load(), SentBytes: n.sent.Load(),
+		CPUSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), PeakMemory: usage.Maxrss << 10,
+	}}
+	n.do(func() {
+		s.Cache.FromKeepers, s.Cache.Suspicions, s.Cache.Connections = n.core.Router.Found, n.core.Health.GivenUp, len(n.dialled)
+		for from := range n.accepted {
+			if !protocol.IsLocal(from) {
+				s.Cache.Connections++
+			}
+		}
+	})
+	if n.hasRoot.Load() {
+		s.Storage = n.root().Status()
+	}
+	if front := n.front.Load(); front != nil {
+		ctx, cancel := context.WithTimeout(n.ctx, health.Doubt.Duration())
+		defer cancel()
+		if text, err := front.Call(ctx, protocol.OpReport, nil); err == nil {
+			_ = json.Unmarshal(text, &s.Front) // a front that cannot report shows as idle
+		}
+	}
+	text, _ := json.Marshal(s) // plain data
+	return append(text, '\n')
+}
+
+var errNoRoot = errors.New("the job has no root just now")
+
+// order returns the root's record of the items that ranks have used.
+func (n *node) order(ctx context.Context) ([]byte, error) {
+	switch news, _ := n.council.News(); news.Root {
+	case n.self:
+		return n.root().Order(), nil
+	case topology.None:
+		return nil, errNoRoot
+	default:
+		text, outcome := n.call(ctx, news.Root, protocol.OpOrder, nil)
+		if outcome != call.Done {
+			return nil, errNoRoot
+		}
+		return text, nil
+	}
+}
+
+// call waits for a peer's reply. If ctx ends first, the peer counts as lost.
+func (n *node) call(ctx context.Context, to topology.Node, op link.Op, request []byte) ([]byte, call.Outcome) {
+	var body []byte
+	outcome, err := await(ctx, n, func(done func(call.Outcome)) {
+		n.core.Calls.Call(to, op, request, func(o call.Outcome, reply []byte) { body = reply; done(o) })
+	})
+	if err != nil {
+		return nil, call.Lost
+	}
+	return body, outcome
+}

@@ -1,0 +1,230 @@
+package peer
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/peer/topology"
+	"kestrel.example/treecache/internal/peer/transport/link"
+	"kestrel.example/treecache/internal/peer/transport/mesh"
+	"kestrel.example/treecache/internal/root/ledger"
+)
+
+const (
+	// maxAccepted is how many accepted links stay open when they are not in use.
+	maxAccepted = 256
+	// maxUnsent is how many messages may wait for a dial before posts are dropped.
+	maxUnsent = 64
+)
+
+var errHungUp = errors.New("hung up")
+
+// An outlet is a link that this node dials. Until it is open, it holds the messages for it.
+type outlet struct {
+	link   *link.Link
+	unsent []link.Message
+}
+
+// network is the node as the core's links. Its methods run under the node's lock.
+type network struct{ *node }
+
+func (n network) Dial(to topology.Node) {
+	o := &outlet{}
+	n.dialled[to] = o
+	go func() {
+		p, err := n.mesh.Dial(to)
+		if err == nil {
+			n.do(func() {
+				o.link = p.Link
+				for _, m := range o.unsent {
+					p.Send(m.Op, m.Body)
+				}
+				o.unsent = nil
+				n.core.Health.Opened(to, p.Incarnation)
+			})
+			n.serve(p)
+		}
+		n.do(func() {
+			if n.dialled[to] == o {
+				delete(n.dialled, to)
+				n.core.Health.Closed(to)
+			}
+		})
+		// A root whose port is closed need not be waited for. Silence is for the ledger to judge.
+		if failure, _ := errors.AsType[net.Error](err); err != nil && (failure == nil || !failure.Timeout()) && n.isRoot(to) {
+			n.council.Lost(to)
+		}
+	}()
+}
+
+func (n *node) isRoot(peer topology.Node) bool {
+	news, _ := n.council.News()
+	return news.Root == peer
+}
+
+func (n network) HangUp(to topology.Node) {
+	n.dialled[to].link.Close(errHungUp)
+	delete(n.dialled, to)
+}
+
+func (n network) Ping(to topology.Node) { n.dialled[to].link.Ping() }
+
+func (n network) Heard(to topology.Node) bool {
+	o := n.dialled[to]
+	return o != nil && o.link != nil && o.link.Heard()
+}
+
+func (n network) Ask(to topology.Node, op link.Op, body []byte) {
+	if o := n.dialled[to]; o.link != nil {
+		o.link.Send(op, body)
+	} else {
+		o.unsent = append(o.unsent, link.Message{Op: op, Body: body})
+	}
+}
+
+func (n network) Answer(to topology.Node, op link.Op, body []byte) {
+	if l := n.accepted[to]; l != nil {
+		l.Send(op, body)
+	}
+}
+
+func (n network) Deliver(to topology.Node, id item.ID, need protocol.Need) {
+	l := n.accepted[to]
+	if l == nil {
+		return
+	}
+	l.SendBy(dueFor(need), id, protocol.OpHave, func(dst []byte) []byte {
+		header := protocol.AppendHave(dst, id)
+		body, err := n.store.Append(header, id)
+		if err != nil {
+			n.do(func() { n.core.Router.Peek(to, protocol.Peek{ID: id, Need: need}) })
+			return nil
+		}
+		n.sent.Add(int64(len(body) - len(header)))
+		return body
+	})
+}
+
+func (n network) Hurry(to topology.Node, id item.ID, need protocol.Need) {
+	if l := n.accepted[to]; l != nil {
+		l.Hurry(dueFor(need), id)
+	}
+}
+
+// dueFor returns when an item is due that is sent now. A keeper's copy gives way to
+// reading ahead, since the keeper's own ranks mostly come to it meanwhile. It cannot give
+// way for ever, or a link that stays full would starve it until the root had evicted it.
+func dueFor(need protocol.Need) time.Time {
+	switch need.Urgency() {
+	case item.Demand:
+		return time.Time{}
+	case item.Ahead:
+		return time.Now()
+	}
+	return time.Now().Add(health.Doubt.Duration())
+}
+
+// post sends a message that nobody waits on, and that may be lost.
+func (n *node) post(to topology.Node, op link.Op, body []byte) {
+	n.do(func() {
+		if n.core.Health.Post(to) && len(n.dialled[to].unsent) < maxUnsent {
+			network{n}.Ask(to, op, body)
+		}
+	})
+}
+
+// broadcast sends a message over every open link to a peer. The caller holds n.mu.
+func (n *node) broadcast(op link.Op, body []byte) {
+	for _, o := range n.dialled {
+		if o.link != nil {
+			o.link.Send(op, body)
+		}
+	}
+	for from, l := range n.accepted {
+		if !protocol.IsLocal(from) {
+			l.Send(op, body)
+		}
+	}
+}
+
+func (n *node) serveAccepted(p *mesh.Peer) {
+	n.do(func() {
+		n.dismiss(p.Node, n.accepted[p.Node])
+		n.accepted[p.Node] = p.Link
+		n.core.Health.Greeted(p.Node, p.Incarnation)
+	})
+	n.serve(p)
+	n.do(func() {
+		if n.dismiss(p.Node, p.Link); n.isRoot(p.Node) {
+			n.core.Health.Probe(p.Node)
+		}
+	})
+}
+
+// dismiss ends an accepted link, unless it has been replaced. The caller holds n.mu.
+func (n *node) dismiss(from topology.Node, l *link.Link) {
+	if l != nil && n.accepted[from] == l {
+		l.Close(errHungUp)
+		delete(n.accepted, from)
+		n.core.Router.Forget(from)
+	}
+}
+
+// trimAccepted closes links that have been quiet since its last call, while there are many.
+// A peer that waits for an answer is not quiet, since it pings. The caller holds n.mu.
+func (n *node) trimAccepted() {
+	for from, l := range n.accepted {
+		if len(n.accepted) > maxAccepted && !protocol.IsLocal(from) && !l.Heard() {
+			n.dismiss(from, l)
+		}
+	}
+}
+
+// serve takes a peer's messages until its link ends.
+func (n *node) serve(p *mesh.Peer) {
+	news, _ := n.council.News()
+	p.Send(protocol.OpNews, news.Append(nil))
+	n.mesh.Report(p.Node, p.Serve(func(_ *link.Link, m link.Message) (err error) {
+		switch m.Op {
+		case protocol.OpHave:
+			return n.arrive(p.Node, m.Body)
+		case protocol.OpCouncil:
+			n.council.Receive(p.Node, slices.Clone(m.Body))
+		case protocol.OpNews:
+			r := wire.NewReader(m.Body)
+			news := ledger.ReadNews(r, n.topology.Nodes())
+			if err = r.Close(); err == nil {
+				n.council.Hear(news)
+			}
+		default:
+			n.do(func() {
+				if p.Err() == nil { // or else it may have been replaced, and its requests forgotten
+					err = n.core.Receive(p.Node, m.Op, m.Body)
+				}
+			})
+		}
+		return err
+	}))
+}
+
+// arrive checks and stores an item that a peer sent.
+func (n *node) arrive(from topology.Node, body []byte) error {
+	id, sealed, err := protocol.ReadHave(body)
+	if err == nil {
+		_, err = n.salt.Open(id, sealed)
+	}
+	if err != nil {
+		return err
+	}
+	n.received.Add(int64(len(sealed)))
+	n.store.Put(id, sealed, store.Transit, 0)
+	n.do(func() { n.core.Router.Arrived(id, from) })
+	return nil
+}

@@ -1,0 +1,413 @@
+// Package route brings items to a node that lacks them, and passes them on to
+// those who asked. It is a state machine with no clock, goroutine or I/O.
+//
+// Every item that is wanted and not in memory has one flight, which all who want it
+// share. [Router.advance] is the whole miss path. Nothing moves unless it is asked for.
+// Items reach askers only through the cache: each link reads them from there when its
+// turn comes, so a slow child holds no memory and delays nobody else.
+package route
+
+import (
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/ordered"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/topology"
+)
+
+// Cache is the node's own cache. No method waits, or calls back before it returns.
+type Cache interface {
+	InMemory(item.ID) bool
+	// Lists reports whether an item is in memory or on disk.
+	Lists(item.ID) bool
+	// Evicted reports whether an item is known to have been here and gone.
+	Evicted(item.ID) bool
+	// Load brings an item from disk into memory. A disk that stalls just fails.
+	Load(id item.ID, done func(ok bool))
+}
+
+// Storage is where the root gets items. No method waits, or calls back.
+type Storage interface {
+	// Fetch is answered by Router.Fetched, after Router.Arrived if it succeeds.
+	Fetch(item.Key, item.Urgency)
+	// Interrupt ends a Fetch early, if it is still waiting for its turn.
+	Interrupt(item.ID)
+}
+
+// Config is what a Router works with.
+type Config struct {
+	Self     topology.Node
+	Topology *topology.Topology
+	Health   *health.Monitor
+	Network  protocol.Network
+	Cache    Cache
+	Storage  Storage
+	// Stranded is told, now and then, while there is nobody at all to ask.
+	Stranded func(protocol.Stranded)
+}
+
+// Lead is what a node knows of the root.
+type Lead struct {
+	// Root may have died since, or be topology.None.
+	Root topology.Node
+	// Leading says that this node is the root, and ready to fetch.
+	Leading bool
+	// Members are the first to know of a new root.
+	Members []topology.Node
+}
+
+// A Router is one node's routing.
+type Router struct {
+	Config
+	lead     Lead
+	stripes  []stripe
+	flights  ordered.Map[item.ID, *flight]
+	searches ordered.Map[item.ID, *search]
+	// fetching holds the items that Storage has yet to answer for. A flight may end,
+	// or go elsewhere, long before a hung call to storage does.
+	fetching map[item.ID]bool
+	// Found counts the items that searches have brought.
+	Found int64
+}
+
+// A flight is the one effort to get an item. It goes on until the item arrives or
+// fails, whoever loses interest.
+type flight struct {
+	key     item.Key
+	id      item.ID
+	stripe  *stripe
+	need    protocol.Need
+	askers  []asker
+	waiters []func(error)
+
+	stage stage
+	// loaded and searched say that the disk, and the keepers, have been tried.
+	loaded, searched bool
+	// lane is where it is queued, or holds a place in the window, if placed is set.
+	lane   lane
+	placed bool
+	// parent has been asked, and hedge too if it was late.
+	parent, hedge topology.Node
+	// doubtAt is when another source is worth trying.
+	doubtAt health.Beats
+}
+
+type stage uint8
+
+const (
+	unsent  stage = iota // it is tried again at the next tick
+	looking              // on disk, or among the keepers
+	queued               // for room in the window, or for a parent
+	asked                // of a parent
+	atStorage
+)
+
+type asker struct {
+	node topology.Node
+	need protocol.Need
+}
+
+// New returns a Router that knows of no root, and dials its parents.
+func New(c Config) *Router {
+	r := &Router{Config: c, lead: Lead{Root: topology.None}, fetching: map[item.ID]bool{}}
+	r.stripes = make([]stripe, c.Topology.Stripes())
+	for i := range r.stripes {
+		number := topology.Stripe(i)
+		s := &r.stripes[i]
+		if s.number, s.parents = number, c.Topology.Parents(c.Self, number); len(s.parents) > 0 {
+			c.Health.Expect(s.parents[0])
+		}
+	}
+	return r
+}
+
+// advance sends a flight to the first source that it has yet to try.
+func (r *Router) advance(f *flight) {
+	switch {
+	case !f.loaded && r.Cache.Lists(f.id):
+		f.stage, f.loaded = looking, true
+		r.Cache.Load(f.id, r.after(f))
+	case r.lead.Leading: // Storage searches the job itself, if the item was ever fetched
+		r.release(f)
+		if f.stage, f.parent = atStorage, topology.None; !r.fetching[f.id] {
+			r.fetching[f.id] = true
+			r.Storage.Fetch(f.key, f.need.Urgency())
+		}
+	case !f.searched && (f.loaded || r.Cache.Evicted(f.id) || r.searches.Get(f.id) != nil):
+		r.askKeepers(f)
+	case f.need&(protocol.Demand|protocol.Ahead|protocol.Keeping) == 0:
+		r.fail(f, &protocol.Fail{Reason: "this node is no longer the root", Scope: protocol.Unwanted})
+	default:
+		r.enqueue(f)
+	}
+}
+
+func (r *Router) askKeepers(f *flight) {
+	r.release(f)
+	f.stage, f.parent, f.searched, f.doubtAt = looking, topology.None, true, r.Health.Now()+2*health.Doubt
+	r.Find(f.id, r.Topology.Keepers(f.id), f.need|protocol.Ahead, r.after(f))
+}
+
+// after returns what follows a look for f's item.
+func (r *Router) after(f *flight) func(found bool) {
+	return func(found bool) {
+		if r.flights.Get(f.id) != f {
+			return
+		}
+		if found {
+			r.Arrived(f.id, r.Self)
+		} else if f.stage == looking {
+			r.advance(f)
+		}
+	}
+}
+
+// Want answers a request, now or when its flight ends.
+func (r *Router) Want(from topology.Node, w protocol.Want) {
+	id, at := w.Key.ID(), -1
+	f := r.flights.Get(id)
+	if f != nil {
+		at = slices.IndexFunc(f.askers, func(a asker) bool { return a.node == from })
+	}
+	switch {
+	case at >= 0:
+		f.askers[at].need |= w.Need
+		r.hurry(f, w.Need)
+	case w.Repeat:
+		r.Network.Hurry(from, id, w.Need)
+	case f != nil:
+		f.askers = append(f.askers, asker{from, w.Need})
+		r.hurry(f, w.Need)
+	case r.Cache.InMemory(id):
+		r.answer(asker{from, w.Need}, id)
+	case r.tooLate(from, w, id):
+		r.sayAbsent(from, id)
+	default:
+		r.launch(&flight{key: w.Key, id: id, need: w.Need, askers: []asker{{from, w.Need}}, searched: w.Searched})
+	}
+}
+
+// tooLate reports whether a child is better sent to the keepers. To relay what it
+// has evicted, a parent would fetch it again for each child that is out of step.
+// For less than a chunk, a new link would cost the child more than that.
+func (r *Router) tooLate(from topology.Node, w protocol.Want, id item.ID) bool {
+	return !protocol.IsLocal(from) && w.Key.Kind == item.KindChunk && !w.Searched && w.Need&protocol.Keeping == 0 && r.Cache.Evicted(id)
+}
+
+// Await is Want for a caller in this process.
+func (r *Router) Await(key item.Key, need protocol.Need, done func(error)) {
+	id := key.ID()
+	switch {
+	case r.Join(id, need, done):
+	case r.Cache.InMemory(id):
+		done(nil)
+	default: // a keeper's item has only just been fetched, so no other keeper has it
+		r.launch(&flight{key: key, id: id, need: need, waiters: []func(error){done}, searched: need == protocol.Keeping})
+	}
+}
+
+// Join is Await for an item that is on its way already, and reports whether it is.
+func (r *Router) Join(id item.ID, need protocol.Need, done func(error)) bool {
+	f := r.flights.Get(id)
+	if f != nil {
+		f.waiters = append(f.waiters, done)
+		r.hurry(f, need)
+	}
+	return f != nil
+}
+
+func (r *Router) launch(f *flight) {
+	f.stripe, f.parent, f.hedge = &r.stripes[r.Topology.StripeOf(f.key)], topology.None, topology.None
+	r.flights.Push(f.id, f)
+	r.advance(f)
+}
+
+// hurry adds reasons to a flight, and tells its source if they make a difference.
+func (r *Router) hurry(f *flight, need protocol.Need) {
+	sooner := need.Urgency() < f.need.Urgency()
+	unbounded := need&^f.need&protocol.Keeping != 0
+	f.need |= need
+	switch {
+	case f.stage == atStorage && sooner:
+		r.Storage.Interrupt(f.id)
+	case (f.stage == queued || f.stage == asked) && (sooner || unbounded):
+		r.enqueue(f)
+	}
+}
+
+// Arrived reports that an item is now in memory.
+func (r *Router) Arrived(id item.ID, from topology.Node) {
+	r.excuse(id, from)
+	if f := r.flights.Get(id); f != nil {
+		r.noteRace(f, from)
+		r.end(f)
+		for _, a := range f.askers {
+			r.answer(a, id)
+		}
+		for _, done := range f.waiters {
+			done(nil)
+		}
+	}
+	if s := r.searches.Get(id); s != nil {
+		r.Found++
+		r.conclude(s, true)
+	}
+}
+
+func (r *Router) answer(a asker, id item.ID) {
+	if protocol.IsLocal(a.node) {
+		r.Network.Answer(a.node, protocol.OpReady, protocol.EncodeID(id))
+	} else {
+		r.Network.Deliver(a.node, id, a.need)
+	}
+}
+
+func (r *Router) end(f *flight) {
+	r.flights.Delete(f.id)
+	r.release(f)
+	if f.stage == atStorage {
+		r.Storage.Interrupt(f.id)
+	}
+}
+
+// fail ends a flight with a passing failure, unless a rank has come to want the item
+// since it was found unwanted.
+func (r *Router) fail(f *flight, cause *protocol.Fail) {
+	if cause.Scope == protocol.Unwanted && f.need&protocol.Demand != 0 {
+		f.parent = topology.None
+		r.advance(f)
+		return
+	}
+	r.end(f)
+	fail := &protocol.Fail{ID: f.id, Reason: cause.Reason, Scope: cause.Scope}
+	for _, a := range f.askers {
+		r.Network.Answer(a.node, protocol.OpFail, fail.Encode())
+	}
+	for _, done := range f.waiters {
+		done(fail)
+	}
+}
+
+// Failed takes a peer's word that it cannot give an item.
+func (r *Router) Failed(from topology.Node, fail *protocol.Fail) {
+	r.excuse(fail.ID, from)
+	if s := r.searches.Get(fail.ID); s != nil && fail.Scope == protocol.Absent {
+		r.missed(s, from)
+	}
+	switch f := r.flights.Get(fail.ID); {
+	case f == nil || f.stage != asked || f.parent != from:
+	case fail.Scope == protocol.Absent:
+		r.askKeepers(f)
+	default:
+		r.fail(f, fail)
+	}
+}
+
+// Fetched ends a Fetch. If its flight is left and there is no failure, it is tried
+// again: at once if it was interrupted, and otherwise after a moment.
+func (r *Router) Fetched(id item.ID, interrupted bool, fail *protocol.Fail) {
+	delete(r.fetching, id)
+	switch f := r.flights.Get(id); {
+	case f == nil || f.stage != atStorage:
+	case fail != nil:
+		r.fail(f, fail)
+	case r.Cache.InMemory(id):
+		r.Arrived(id, r.Self)
+	case interrupted:
+		r.advance(f)
+	default:
+		f.stage, f.loaded = unsent, false
+	}
+}
+
+// Forget drops the requests of an asker whose link has ended.
+func (r *Router) Forget(node topology.Node) {
+	for _, f := range r.flights.All() {
+		f.askers = slices.DeleteFunc(f.askers, func(a asker) bool { return a.node == node })
+	}
+}
+
+// Follow takes news of the root.
+func (r *Router) Follow(lead Lead) {
+	former := r.lead.Root
+	r.lead = lead
+	for i := range r.stripes {
+		// A new link carries the news to the head, and is ready before a rank needs it.
+		if head := r.Topology.Head(topology.Stripe(i)); lead.Root == r.Self && head != r.Self {
+			r.Health.Probe(head)
+		} else if head == r.Self && lead.Root != r.Self && lead.Root != topology.None {
+			r.Health.Probe(lead.Root)
+		}
+	}
+	for id, f := range r.flights.All() {
+		switch {
+		case f.stage == atStorage && !lead.Leading:
+			r.Storage.Interrupt(id)
+			r.advance(f)
+		case f.stage == queued && lead.Leading, f.stage == asked && (lead.Leading || f.parent == former && former != lead.Root):
+			r.advance(f)
+		}
+	}
+	r.pumpAll()
+}
+
+// Judged takes a new verdict on a peer. From one that is only slow it moves just
+// what ranks wait for, so that a false alarm costs little.
+func (r *Router) Judged(node topology.Node, lost bool) {
+	if lost || r.Health.Verdict(node) != health.Up {
+		for _, f := range r.flights.All() {
+			if f.stage != asked || f.parent != node {
+				continue
+			}
+			if lost {
+				f.parent = topology.None
+			}
+			if lost || f.need&protocol.Demand != 0 {
+				r.enqueue(f)
+			}
+		}
+		for _, s := range r.searches.All() {
+			r.rethink(s, node, lost)
+		}
+	}
+	r.pumpAll()
+}
+
+// Tick lets one beat pass.
+func (r *Router) Tick() {
+	now := r.Health.Now()
+	for _, f := range r.flights.All() {
+		late := f.need&protocol.Demand != 0 && now >= f.doubtAt
+		switch {
+		case f.stage == unsent, f.stage == looking && f.searched && late:
+			r.advance(f)
+		case f.stage == asked:
+			if r.Health.Expect(f.parent); late {
+				r.sendHedge(f)
+			}
+		}
+	}
+	for _, s := range r.searches.All() {
+		r.tickSearch(s)
+	}
+	for i := range r.stripes {
+		r.tickStripe(&r.stripes[i])
+	}
+}
+
+// Busy reports whether the Router needs ticks.
+func (r *Router) Busy() bool {
+	return r.flights.Len()+r.searches.Len() > 0 || slices.ContainsFunc(r.stripes, func(s stripe) bool { return s.overtaken != nil })
+}
+
+// Demanded returns some of the items that ranks wait for this node to fetch.
+func (r *Router) Demanded(most int) (keys []item.Key) {
+	for _, f := range r.flights.All() {
+		if f.stage == atStorage && f.need&protocol.Demand != 0 && len(keys) < most {
+			keys = append(keys, f.key)
+		}
+	}
+	return keys
+}

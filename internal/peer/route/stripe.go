@@ -1,0 +1,271 @@
+package route
+
+import (
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/ordered"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/topology"
+)
+
+const (
+	// window is how many items of one lane a node asks of a stripe at a time. It
+	// bounds every queue above, whatever the size of the subtree.
+	window = 256
+	// lateStart is how long a node that has just started gives each parent before it
+	// tries the next. At a launch they are late, not lost.
+	lateStart = 2 * health.Hesitation / 3
+	// desperateAfter is how long a node that can reach none of its parents waits
+	// before it turns to the root.
+	desperateAfter = health.Patience
+	// strandedAfter is how long there is nobody to ask before that is reported. A new
+	// root takes about two seconds.
+	strandedAfter = 4 * health.Doubt
+)
+
+// A lane has a window of its own, so that no kind of request waits behind another.
+type lane uint8
+
+const (
+	demandLane lane = iota
+	aheadLane
+	// keepingLane has no bound. The root fetches no more until keepers have their
+	// copies, so those must not queue behind items that it has yet to fetch.
+	keepingLane
+	lanes
+)
+
+func laneOf(need protocol.Need) lane {
+	switch {
+	case need&protocol.Keeping != 0:
+		return keepingLane
+	case need&protocol.Demand != 0:
+		return demandLane
+	}
+	return aheadLane
+}
+
+// A stripe is this node's place in one tree.
+type stripe struct {
+	number  topology.Stripe
+	parents []topology.Node
+	queues  [lanes]ordered.Map[item.ID, *flight]
+	open    [lanes]int // places taken in each window
+	// orphaned and stranded count the beats for which flights have found no parent
+	// up, and nobody to ask.
+	orphaned, stranded health.Beats
+	// These pace what is done only now and then.
+	hedgeAt, probeAt, reportAt health.Beats
+	overtaken                  *race
+}
+
+// A race is a hedged request that has been won by the stand-in. The parent is to
+// blame only if it does not follow soon: both may have waited for storage.
+type race struct {
+	id     item.ID
+	parent topology.Node
+	ends   health.Beats
+}
+
+// enqueue has a flight ask the best parent, when there is one and the window allows.
+func (r *Router) enqueue(f *flight) {
+	s := f.stripe
+	if f.stage == asked {
+		if parent := r.upstream(s); parent != topology.None {
+			r.ask(f, parent)
+			return
+		}
+	}
+	r.release(f)
+	f.stage, f.lane, f.placed = queued, laneOf(f.need), true
+	s.queues[f.lane].Push(f.id, f)
+	r.pump(s)
+}
+
+// release takes a flight out of its queue, or frees its place in the window.
+func (r *Router) release(f *flight) {
+	if !f.placed {
+		return
+	}
+	f.placed = false
+	if s := f.stripe; f.stage == queued {
+		s.queues[f.lane].Delete(f.id)
+	} else {
+		s.open[f.lane]--
+		r.pump(s)
+	}
+}
+
+func (r *Router) pump(s *stripe) {
+	for l := range lanes {
+		for q := &s.queues[l]; q.Len() > 0 && (s.open[l] < window || l == keepingLane); {
+			parent := r.upstream(s)
+			if parent == topology.None {
+				return
+			}
+			f := q.Oldest()
+			q.Delete(f.id)
+			s.open[l]++
+			r.ask(f, parent)
+		}
+	}
+}
+
+func (r *Router) pumpAll() {
+	for i := range r.stripes {
+		r.pump(&r.stripes[i])
+	}
+}
+
+func (r *Router) ask(f *flight, parent topology.Node) {
+	want := protocol.Want{Key: f.key, Need: f.need, Repeat: parent == f.parent, Searched: f.searched && f.need != protocol.Keeping}
+	f.stage, f.parent, f.doubtAt = asked, parent, r.Health.Now()+health.Doubt
+	r.Health.Expect(parent)
+	r.Network.Ask(parent, protocol.OpWant, want.Encode())
+}
+
+// upstream returns the node to ask for a stripe's items, or None.
+func (r *Router) upstream(s *stripe) topology.Node {
+	if r.lead.Root == r.Self {
+		return topology.None
+	}
+	return r.best(s, topology.None)
+}
+
+// best returns the first of a stripe's sources that is up, or else the first that is
+// slow, or else None. It passes over one of them.
+func (r *Router) best(s *stripe, except topology.Node) topology.Node {
+	fallback := topology.None
+	for i, node := range r.sources(s) {
+		if i == 2 && r.Health.Now() >= s.probeAt { // two in a row suggest many, whose silences should overlap
+			s.probeAt = r.Health.Now() + health.Doubt
+			for _, other := range s.parents[min(i, len(s.parents)):] {
+				r.Health.Expect(other)
+			}
+		}
+		switch verdict := r.Health.Verdict(node); {
+		case node == except:
+		case verdict == health.Up:
+			if i < len(s.parents) {
+				s.orphaned = 0
+			}
+			return node
+		case verdict == health.Slow && fallback == topology.None:
+			fallback = node
+		}
+	}
+	return fallback
+}
+
+// sources returns the nodes that may be asked for a stripe's items, best first. Below
+// the top of the tree the root is one only for a desperate orphan, or thousands
+// could rush it.
+func (r *Router) sources(s *stripe) []topology.Node {
+	if tried := 1 + int(r.Health.Now()/lateStart); tried <= len(s.parents) {
+		return s.parents[:tried]
+	}
+	nearTop := len(s.parents) <= r.Topology.FanOut()
+	if root := r.lead.Root; root != topology.None && root != r.Self && (nearTop || s.orphaned > desperateAfter) {
+		return append(slices.Clip(s.parents), root)
+	}
+	return s.parents
+}
+
+// sendHedge asks a second node for an item that a rank has long waited for. Silence
+// cannot show a parent that has a crawling link, or is cut off from above. Slow storage
+// makes every item late, so only a sample is hedged.
+func (r *Router) sendHedge(f *flight) {
+	s, now := f.stripe, r.Health.Now()
+	if now < s.hedgeAt {
+		return
+	}
+	s.hedgeAt, f.doubtAt = now+health.Doubt, now+health.Doubt
+	if f.hedge = r.best(s, f.parent); f.hedge != topology.None {
+		r.Health.Expect(f.hedge)
+		r.Network.Ask(f.hedge, protocol.OpWant, protocol.Want{Key: f.key, Need: protocol.Demand, Searched: true}.Encode())
+	}
+}
+
+// noteRace is told who has delivered f's item.
+func (r *Router) noteRace(f *flight, from topology.Node) {
+	if s := f.stripe; f.stage == asked && from == f.hedge && from != f.parent && s.overtaken == nil {
+		s.overtaken = &race{f.id, f.parent, r.Health.Now() + health.Hesitation}
+	}
+}
+
+// excuse is told of every answer, in case it comes from a parent that was overtaken.
+func (r *Router) excuse(id item.ID, from topology.Node) {
+	for i := range r.stripes {
+		if s := &r.stripes[i]; s.overtaken != nil && s.overtaken.id == id && s.overtaken.parent == from {
+			s.overtaken = nil
+		}
+	}
+}
+
+func (r *Router) tickStripe(s *stripe) {
+	if lost := s.overtaken; lost != nil && r.Health.Now() >= lost.ends {
+		s.overtaken = nil
+		r.Health.Shun(lost.parent)
+	}
+	waiting := 0
+	for l := range lanes {
+		waiting += s.queues[l].Len() + s.open[l]
+	}
+	if waiting == 0 {
+		s.stranded = 0
+		return
+	}
+	s.orphaned++ // until a parent is found up
+	parent := r.upstream(s)
+	if r.pump(s); parent != topology.None && r.Health.Verdict(parent) == health.Up {
+		s.stranded = 0
+		return
+	}
+	if len(s.parents) <= r.Topology.FanOut() || s.orphaned > desperateAfter {
+		r.seekNews(s)
+	}
+	if s.stranded++; s.stranded > strandedAfter && parent == topology.None && r.Health.Now() >= s.reportAt {
+		m := protocol.Stranded{Node: r.Self, Stripe: s.number}
+		r.Stranded(m)
+		r.PassStranded(m)
+	}
+}
+
+// seekNews dials nodes that may know of a new root, since every link carries the news.
+func (r *Router) seekNews(s *stripe) {
+	if r.Health.Now() < lateStart*health.Beats(len(s.parents)) || s.stranded%health.Hesitation != 0 {
+		return
+	}
+	nodes := r.lead.Members
+	if s.stranded > desperateAfter {
+		const largePrime = 1_000_003
+		stranger := (int64(r.Self) + int64(r.Health.Now())*largePrime) % int64(r.Topology.Nodes())
+		nodes = append(slices.Clip(nodes), topology.Node(stranger))
+	}
+	for _, node := range nodes {
+		if node != r.Self {
+			r.Health.Probe(node)
+		}
+	}
+}
+
+// PassStranded tells all who wait for a stripe's items why, so that a rank's error can
+// name the cause. Nothing fails for it: a root may yet appear in time.
+func (r *Router) PassStranded(m protocol.Stranded) {
+	s := &r.stripes[m.Stripe]
+	if r.Health.Now() < s.reportAt {
+		return
+	}
+	s.reportAt = r.Health.Now() + health.Patience
+	told := map[topology.Node]bool{}
+	for _, f := range r.flights.All() {
+		for _, a := range f.askers {
+			if f.stripe == s && !told[a.node] {
+				told[a.node] = true
+				r.Network.Answer(a.node, protocol.OpStranded, m.Encode())
+			}
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/ordered"
+	"kestrel.example/treecache/internal/peer/store"
+)
+
+// A cache models the store: it evicts the oldest copy in transit, or a spare once those
+// are down to a quarter of it.
+type cache struct {
+	node    *node
+	copies  map[item.ID]*cached // nil for an item that was evicted
+	classes [store.Last + 1]ordered.Map[item.ID, *cached]
+	bytes   [store.Last + 1]int64
+}
+
+type cached struct {
+	id    item.ID
+	class store.Class
+	marks store.Marks
+	holds int
+	// stuck says that it is on a disk that has stalled.
+	stuck bool
+}
+
+func newCache(n *node) *cache { return &cache{node: n, copies: map[item.ID]*cached{}} }
+
+func (c *cache) file(e *cached, class store.Class) {
+	e.class = class
+	c.classes[class].Push(e.id, e)
+	c.bytes[class] += int64(c.node.sizes[e.id])
+}
+
+func (c *cache) unfile(e *cached) {
+	c.classes[e.class].Delete(e.id)
+	c.bytes[e.class] -= int64(c.node.sizes[e.id])
+}
+
+func (c *cache) kept() int64 { return c.bytes[store.Last] }
+
+func (c *cache) put(id item.ID) *cached {
+	if e := c.copies[id]; e != nil {
+		e.stuck = false
+		return e
+	}
+	size := c.node.setup.cache
+	for c.bytes[store.Transit]+c.bytes[store.Spare]+c.kept()+int64(c.node.sizes[id]) > size {
+		class := store.Transit
+		if c.bytes[store.Transit] < size/4 && c.bytes[store.Spare] > 0 {
+			class = store.Spare
+		}
+		e := c.classes[class].Oldest()
+		if c.unfile(e); e.holds > 0 {
+			c.file(e, store.Transit)
+		} else {
+			c.copies[e.id] = nil
+		}
+	}
+	c.copies[id] = &cached{id: id}
+	c.file(c.copies[id], store.Transit)
+	return c.copies[id]
+}
+
+// stall has all that is cached go to a disk that does not answer, or come back.
+func (c *cache) stall(stalled bool) {
+	for _, e := range c.copies {
+		if e != nil {
+			e.stuck = stalled
+		}
+	}
+}
+
+func (c *cache) Lists(id item.ID) bool    { return c.copies[id] != nil }
+func (c *cache) InMemory(id item.ID) bool { return c.Lists(id) && !c.copies[id].stuck }
+func (c *cache) Keepable() int64          { return c.node.setup.cache / 4 * 3 }
+func (c *cache) Footprint(size int) int64 { return int64(size) }
+func (c *cache) Settle(done func())       { done() }
+
+func (c *cache) Evicted(id item.ID) bool {
+	e, known := c.copies[id]
+	return known && e == nil
+}
+
+func (c *cache) Load(id item.ID, done func(bool)) {
+	c.node.later(time.Millisecond, func() { done(c.InMemory(id)) })
+}
+
+func (c *cache) Size(id item.ID) int {
+	if c.Lists(id) {
+		return c.node.sizes[id]
+	}
+	return 0
+}
+
+func (c *cache) Class(id item.ID) store.Class {
+	if c.Lists(id) {
+		return c.copies[id].class
+	}
+	return store.Transit
+}
+
+func (c *cache) Marks(id item.ID) store.Marks { return c.copies[id].marks }
+
+func (c *cache) Mark(id item.ID, marks store.Marks) {
+	if c.Lists(id) {
+		c.copies[id].marks |= marks
+	}
+}
+
+func (c *cache) SetClass(id item.ID, class store.Class) bool {
+	e := c.copies[id]
+	if e == nil || class >= store.Last && e.class < store.Last && c.kept()+int64(c.Size(id)) > c.Keepable() {
+		return false
+	}
+	c.unfile(e)
+	c.file(e, class)
+	return true
+}
+
+func (c *cache) Kept() (ids []item.ID) {
+	for class := store.Spare; class <= store.Last; class++ {
+		for id := range c.classes[class].All() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

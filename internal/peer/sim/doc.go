@@ -1,0 +1,9 @@
+// Package sim runs whole jobs of up to 9,600 nodes on a virtual clock. It holds only tests.
+//
+// Each node is the real core.Node. The network, the cache, storage, the ledger and the
+// ranks are models. A run depends on nothing but its seed:
+//
+//	go test ./internal/peer/sim -v            # prints each scenario's figures
+//	go test ./internal/peer/sim -v -whole     # at full size, in a few minutes
+//	go test ./internal/peer/sim -seeds 100    # tries more random faults
+package sim

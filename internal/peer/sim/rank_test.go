@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/ordered"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/topology"
+	"kestrel.example/treecache/internal/peer/transport/link"
+)
+
+const deadline = 25 * time.Second
+
+// A habit is how a rank reads.
+type habit struct {
+	// ahead is how many items its front asks for early, and work how long it spends on each.
+	ahead int
+	work  time.Duration
+}
+
+// A rank reads items in turn, through a front of its own.
+type rank struct {
+	*node
+	habit
+	asker     topology.Node
+	keys      []item.Key
+	at, asked int
+	waiting   bool
+	since     time.Duration
+	wants     ordered.Map[item.ID, *protocol.Want]
+	// told counts the times that it has heard that there is no root.
+	told int
+}
+
+// files returns new items of one size.
+func (w *world) files(dir string, count, size int) (keys []item.Key) {
+	for i := range count {
+		key := item.EntryOf(fmt.Sprintf("/%s/%d", dir, i))
+		if size == item.ChunkSize {
+			key = item.ChunkOf("/"+dir, uint32(i))
+		}
+		keys, w.sizes[key.ID()] = append(keys, key), size
+	}
+	return keys
+}
+
+// epochs returns keys in a new order, so many times over.
+func (w *world) epochs(keys []item.Key, count int) (all []item.Key) {
+	keys = slices.Clone(keys)
+	for range count {
+		w.random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+		all = append(all, keys...)
+	}
+	return all
+}
+
+// read starts a rank. It is paused with its node, and waits while that is dead.
+func (n *node) read(keys []item.Key, h habit) *rank {
+	r := &rank{node: n, habit: h, keys: keys, asker: topology.None - 1 - topology.Node(len(n.ranks))}
+	n.ranks = append(n.ranks, r)
+	n.reading++
+	n.after(0, r.next)
+	return r
+}
+
+// readAll starts a rank on every node but some.
+func (w *world) readAll(keys []item.Key, h habit, except ...*node) {
+	for _, n := range w.all {
+		if !slices.Contains(except, n) {
+			n.read(keys, h)
+		}
+	}
+}
+
+func (r *rank) next() {
+	if r.at == len(r.keys) {
+		r.reading--
+		return
+	}
+	for r.asked = max(r.asked, r.at+1); r.asked < min(r.at+1+r.ahead, len(r.keys)); r.asked++ {
+		if key := r.keys[r.asked]; !r.cache.InMemory(key.ID()) {
+			r.want(key, protocol.Ahead)
+		}
+	}
+	r.waiting, r.since = true, r.now
+	if at := r.at; !r.try() {
+		r.after(deadline, func() {
+			if r.at == at {
+				r.end("it did not arrive in time")
+			}
+		})
+	}
+}
+
+func (r *rank) try() bool {
+	key := r.keys[r.at]
+	if !r.cache.InMemory(key.ID()) {
+		r.want(key, protocol.Demand)
+		return false
+	}
+	r.readBytes += int64(r.sizes[key.ID()])
+	r.end("")
+	return true
+}
+
+func (r *rank) end(failure string) {
+	if r.slowest = max(r.slowest, r.now-r.since); failure != "" {
+		r.errors = append(r.errors, fmt.Sprintf("at %v, node %d, %v: %s", r.now, r.self, r.keys[r.at], failure))
+	}
+	r.at++
+	r.waiting = false
+	r.after(r.work, r.next)
+}
+
+func (r *rank) want(key item.Key, need protocol.Need) {
+	w := protocol.Want{Key: key, Need: need}
+	if earlier := r.wants.Get(key.ID()); earlier != nil {
+		w.Need, w.Repeat = earlier.Need|need, true
+	}
+	r.wants.Push(key.ID(), &w)
+	r.later(0, func() { r.core.Router.Want(r.asker, w) })
+}
+
+// askAgain is for a new cache process.
+func (r *rank) askAgain() {
+	for _, w := range r.wants.All() {
+		r.core.Router.Want(r.asker, protocol.Want{Key: w.Key, Need: w.Need})
+	}
+}
+
+func (r *rank) hear(op link.Op, body []byte) {
+	fail := &protocol.Fail{}
+	var err error
+	switch op {
+	case protocol.OpStranded:
+		r.told++
+		return
+	case protocol.OpFail:
+		fail, err = protocol.ReadFail(body)
+	default:
+		fail.ID, err = protocol.ReadID(body)
+	}
+	require.NoError(r, err)
+	r.wants.Delete(fail.ID)
+	switch {
+	case !r.waiting || r.keys[r.at].ID() != fail.ID:
+	case op == protocol.OpFail && fail.Scope != protocol.Unwanted:
+		r.end(fail.Reason)
+	default:
+		r.try()
+	}
+}

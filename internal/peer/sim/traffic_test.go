@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+func TestARunDependsOnlyOnItsSeed(t *testing.T) {
+	t.Parallel()
+	run := func(seed uint64) []int64 {
+		w := storm(t, seed)
+		return []int64{int64(w.now), int64(w.serial), w.messages, w.bytes}
+	}
+	require.Equal(t, run(1), run(1))
+	require.NotEqual(t, run(1), run(2))
+}
+
+func TestShardedTrafficGrowsOnlyWithTheDepth(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range sizes() {
+		w := start(t, setup{nodes: nodes, storageRate: 20_000})
+		each := max(6400/nodes, 2)
+		for _, n := range w.all {
+			n.read(w.files(fmt.Sprint(n.self), each, 40*kB), habit{ahead: 8})
+		}
+		w.finish()
+		w.wait(100 * time.Millisecond)
+		depth := len(w.topology.Path(0, 0))
+		carried, messages := float64(w.bytes)/float64(w.readBytes), float64(w.messages)/float64(nodes*each)
+		t.Logf("%d nodes, depth %d: %.1f times what was read, %.1f messages a file", nodes, depth, carried, messages)
+		require.Empty(t, w.errors)
+		require.Zero(t, w.refetches())
+		require.LessOrEqual(t, carried, float64(2*depth))
+		require.LessOrEqual(t, messages, float64(10*depth))
+		if nodes == 64 {
+			require.LessOrEqual(t, carried, 8.0)
+		}
+	}
+}
+
+func TestASharedInputEntersEachNodeOnceAtLinkSpeed(t *testing.T) {
+	t.Parallel()
+	const chunks, rate = 1024, 250e6
+	for _, nodes := range []int{4, 16, 64} {
+		w := start(t, setup{nodes: nodes, cache: 4 * GiB, linkRate: rate})
+		w.readAll(w.files("input", chunks, item.ChunkSize), habit{ahead: 96})
+		share := chunks * MiB / w.finish().Seconds() / rate
+		t.Logf("%d nodes: %.0f%% of a link", nodes, 100*share)
+		require.Empty(t, w.errors)
+		require.Zero(t, w.refetches())
+		require.Greater(t, share, 0.85)
+		for _, n := range w.all {
+			require.LessOrEqual(t, n.taken, int64(chunks*MiB*101/100), "node %d", n.self)
+		}
+	}
+}
+
+func TestNodesThatStartLateDoNotSendOthersToTheRoot(t *testing.T) {
+	t.Parallel()
+	w := plan(t, setup{nodes: 960})
+	keys := w.files("stack", 20, 10*kB)
+	for _, n := range w.all {
+		w.after(time.Duration(w.random.Int64N(int64(time.Second))), func() { n.boot(); n.read(keys, habit{}) })
+	}
+	w.wait(time.Second)
+	took := w.finish()
+	t.Logf("done %v after the last start, with %d links to the root", took, len(w.ledger.leader.accepted))
+	require.Empty(t, w.errors)
+	require.Less(t, took, time.Second/2)
+	require.Less(t, len(w.ledger.leader.accepted), 64)
+}
+
+func TestAnIdleNodeHardlyWakes(t *testing.T) {
+	t.Parallel()
+	const idle = 60
+	w := start(t, setup{nodes: 64})
+	w.readAll(w.files("stack", 2000, 10*kB), habit{ahead: 64})
+	w.finish()
+	w.wait(10 * time.Second)
+	for _, n := range w.all {
+		n.wakeUps = 0
+	}
+	w.wait(idle * time.Second)
+	var most int64
+	for _, n := range w.all {
+		most = max(most, n.wakeUps)
+	}
+	t.Logf("%.1f wake-ups a second on the busiest", float64(most)/idle)
+	require.LessOrEqual(t, most, int64(4*idle))
+}

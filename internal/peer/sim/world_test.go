@@ -1,0 +1,248 @@
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/core"
+	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/topology"
+)
+
+const (
+	kB  = 1000
+	MiB = 1 << 20
+	GiB = 1 << 30
+)
+
+// A setup describes a job. Zero fields have defaults.
+type setup struct {
+	nodes, fanOut int
+	cache         int64
+	// linkRate is the bytes that a node can send in a second, and storageRate the fetches.
+	linkRate, storageRate int
+	seed                  uint64
+}
+
+// A world is a job and all around it.
+type world struct {
+	*testing.T
+	setup
+	now      time.Duration
+	events   events
+	serial   int
+	random   *rand.Rand
+	topology *topology.Topology
+	all      []*node
+	sizes    map[item.ID]int
+	ledger   ledger
+	// held are the packets that wait for a cut to heal.
+	held []func()
+
+	messages, bytes, readBytes int64
+	reading                    int // ranks
+	errors                     []string
+	slowest                    time.Duration
+}
+
+type event struct {
+	at     time.Duration
+	serial int
+	run    func()
+}
+
+type events []event
+
+func (e events) Len() int      { return len(e) }
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)   { *e = append(*e, x.(event)) }
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].serial < e[j].serial
+}
+
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
+
+// start returns a job whose nodes have been up for a while, with node 0 as the root.
+func start(t *testing.T, s setup) *world {
+	w := plan(t, s)
+	for _, n := range w.all {
+		n.boot()
+	}
+	w.wait(4 * time.Second)
+	w.messages, w.bytes = 0, 0
+	return w
+}
+
+// plan returns a job whose nodes have yet to boot.
+func plan(t *testing.T, s setup) *world {
+	or := func(n *int, usual int) {
+		if *n == 0 {
+			*n = usual
+		}
+	}
+	or(&s.fanOut, 8)
+	or(&s.linkRate, 2500e6)
+	or(&s.storageRate, 2000)
+	if s.cache == 0 {
+		s.cache = GiB
+	}
+	hosts := make([]string, s.nodes)
+	for i := range hosts {
+		hosts[i] = fmt.Sprint(i)
+	}
+	w := &world{
+		T: t, setup: s, random: rand.New(rand.NewPCG(s.seed, 1)), sizes: map[item.ID]int{},
+		topology: topology.New(hosts, s.fanOut, 8), ledger: ledger{fetches: map[item.ID]int{}},
+	}
+	for i := range hosts {
+		w.all = append(w.all, &node{world: w, self: topology.Node(i), linkRate: s.linkRate})
+	}
+	w.after(time.Millisecond, w.superviseRoot)
+	return w
+}
+
+func (w *world) after(d time.Duration, run func()) {
+	w.serial++
+	heap.Push(&w.events, event{w.now + d, w.serial, run})
+}
+
+func (w *world) step() {
+	e := heap.Pop(&w.events).(event)
+	w.now = e.at
+	e.run()
+}
+
+func (w *world) wait(d time.Duration) {
+	over := false
+	for w.after(d, func() { over = true }); !over; {
+		w.step()
+	}
+}
+
+// finish runs until all ranks are done, and returns how long that took.
+func (w *world) finish() time.Duration {
+	began := w.now
+	for w.reading > 0 {
+		w.step()
+	}
+	return w.now - began
+}
+
+// A node is a machine. Its process is nil while it is dead.
+type node struct {
+	*world
+	*process
+	self     topology.Node
+	cache    *cache
+	life     uint64
+	linkRate int
+	// side is the part of a cut network that it is in. A deaf node can be dialled, but can dial nobody.
+	side           int
+	deaf           bool
+	paused         bool
+	deferred       []func()
+	ranks          []*rank
+	wakeUps, taken int64
+}
+
+// A process is one run of a node's cache process.
+type process struct {
+	core    *core.Node
+	ticking bool
+	network
+	root
+}
+
+// boot starts a node with an empty cache.
+func (n *node) boot() {
+	n.life++
+	n.cache = newCache(n)
+	n.spawn()
+}
+
+// spawn starts a cache process on the cache that the node has.
+func (n *node) spawn() {
+	n.process = &process{}
+	n.network.init()
+	n.root.init()
+	n.core = core.New(core.Config{Self: n.self, Topology: n.topology, Nonce: n.random.Uint64() >> 1, Network: n, Cache: n.cache, Host: n})
+	n.later(0, func() {
+		n.hearLead()
+		for _, r := range n.ranks {
+			r.askAgain()
+		}
+	})
+	var patrol func()
+	patrol = func() {
+		n.core.Patrol()
+		n.later(health.PatrolEvery, patrol)
+	}
+	n.later(time.Duration(n.random.Int64N(int64(health.PatrolEvery))), patrol)
+}
+
+// later runs an event in the node's present process.
+func (n *node) later(d time.Duration, run func()) {
+	p := n.process
+	n.after(d, func() { n.in(p, run) })
+}
+
+// in runs an event now if p is running, and as the driver does, sees to the ticks.
+func (n *node) in(p *process, run func()) {
+	switch {
+	case p == nil || n.process != p:
+	case n.paused:
+		n.deferred = append(n.deferred, func() { n.in(p, run) })
+	default:
+		n.wakeUps++
+		if run(); !p.ticking && p.core.Busy() {
+			p.ticking = true
+			n.later(health.Beat, func() { p.ticking = false; p.core.Tick() })
+		}
+	}
+}
+
+// kill ends the node's process, which closes its links.
+func (n *node) kill() {
+	if n.process != nil {
+		n.closeLinks()
+		n.process, n.paused, n.deferred = nil, false, nil
+	}
+}
+
+func (n *node) pause() { n.paused = true }
+
+func (n *node) resume() {
+	n.paused = false
+	for _, run := range n.deferred {
+		n.after(0, run)
+	}
+	n.deferred = nil
+}
+
+func (w *world) cut(nodes ...*node) {
+	for _, n := range nodes {
+		n.side = 1
+	}
+}
+
+func (w *world) heal() {
+	for _, n := range w.all {
+		n.side = 0
+	}
+	held := w.held
+	w.held = nil
+	for _, run := range held {
+		run()
+	}
+}
+
+// busiest returns the node that has most below it.
+func (w *world) busiest() *node { return w.all[w.topology.Head(0)] }
