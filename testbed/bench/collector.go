@@ -172,7 +172,7 @@ func (s *session) plan(ctx context.Context, flags []string) ([]byte, error) {
 		return nil, err
 	}
 	defer os.Remove(file)
-	plan := []string{s.Treecache, "plan", "--hosts", hosts, "--nodes-per-host", strconv.Itoa(s.Nodes), "--out", file}
+	plan := []string{s.Treecache, "plan", "--hosts", hosts, "--nodes-per-host", strconv.Itoa(s.Nodes), "--ranks", strconv.Itoa(s.Ranks), "--out", file}
 	plan = slices.Concat(plan, flags, s.PlanFlags)
 	if s.Work.Name == workload.Import { // as "treecache run" would know it
 		plan = slices.Concat(plan, []string{"--"}, workload.Python(s.shelf.top()))

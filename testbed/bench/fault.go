@@ -103,6 +103,10 @@ func (m *machine) inflict(ctx context.Context, start starting, abandon context.C
 	if m.Fault.WholeMachine {
 		abandon(errors.New("the machine was struck"))
 	}
+	// A stopped supervisor has the kernel resume it, which a paused machine could not.
+	for m.Fault.Action == "pause" && m.Fault.WholeMachine && sleep(ctx, 5*time.Millisecond) {
+		signalAll(pids, syscall.SIGSTOP)
+	}
 	<-ctx.Done()
 	if m.Fault.Action == "pause" {
 		signalAll(usage.Family(m.supervisor.pid()), syscall.SIGCONT)
