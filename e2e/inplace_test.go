@@ -3,14 +3,19 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/testbed/account"
 	"kestrel.example/treecache/testbed/standin"
 )
 
@@ -25,91 +30,240 @@ func makeVenv(t *testing.T, dir string) (venv string) {
 	return venv
 }
 
-// readersOnHosts runs script in dirs[0] on each of several hosts, which see dirs
-// through storage clients of their own, and requires it to print want. It returns
-// the hosts other than the root that asked storage for anything below dirs.
-func readersOnHosts(t *testing.T, dirs, flags []string, script, want string) (readers []int) {
-	const hosts = 4
-	servers := make([]*standin.Server, len(dirs))
-	for i, dir := range dirs {
-		servers[i] = serveStandin(t, standin.Config{Dir: dir})
-	}
+// hosts is a job on four machines, each with its own client of one storage, which
+// they mount over dir. The product runs as an ordinary user.
+type hosts struct {
+	nodes   []*cluster
+	storage *standin.Server
+}
+
+func startHosts(t *testing.T, dir string, flags ...string) *hosts {
+	const count = 4
+	h := &hosts{storage: serveStandin(t, standin.Config{Dir: dir})}
 	on := func(host string, args ...string) *process {
-		command := []string{"-m", "sh", "-ec", `while [ "$1" != -- ]; do mount --bind "$1" "$2"; shift 2; done; shift; exec "$@"`, "sh"}
-		for i, dir := range dirs {
-			command = append(command, mountStandin(t, servers[i], host), dir)
-		}
-		return startProgram(t, "unshare", slices.Concat(command, []string{"--", treecachePath}, args)...)
+		mount := []string{"-m", "sh", "-ec", `mount --bind "$1" "$2"; shift 2; exec "$@"`, "sh", mountStandin(t, h.storage, host), dir}
+		return startProgram(t, "unshare", append(mount, userArgv(t, append([]string{treecachePath}, args...)...)...)...)
 	}
-	plan, file, _ := planOnLoopback(t, hosts)
+	plan, file, _ := planOnLoopback(t, count)
+	user, err := account.Get()
+	require.NoError(t, err)
+	require.NoError(t, user.Own(filepath.Dir(file)))
 	on("login", append(plan, flags...)...).wait(t).ok(t)
-	clusters := make([]*cluster, hosts)
-	for i := range clusters {
-		c := &cluster{state: t.TempDir()}
+	for i := range count {
+		c := &cluster{state: openDir(t)}
 		c.process = on(fmt.Sprint(i), "node", "--job", file, "--dir", c.state, "--host", fmt.Sprint("127.0.0.", i+1))
-		clusters[i] = c
+		h.nodes = append(h.nodes, c)
 	}
-	for _, c := range clusters {
+	for _, c := range h.nodes {
 		c.awaitOutput(t, "ready", 1)
 	}
-	began := time.Now()
-	for _, c := range clusters {
-		// The rank starts as a scheduler would start it: on its host, in a directory on storage.
-		r := startProgram(t, "nsenter", "-m", "-t", fmt.Sprint(c.cmd.Process.Pid), "env", "-C", dirs[0], "LD_LIBRARY_PATH="+dirs[0]+"/lib",
-			treecachePath, "exec", "--dir", c.state, "--", "bash", "-ec", script).wait(t)
-		assert.Equal(t, want, r.ok(t))
-	}
+	return h
+}
 
-	// A host may examine the mount point itself, whenever its client has forgotten it.
-	ownStats := 4 + int64(time.Since(began)/(3*time.Second))
-	for _, n := range clusters[0].status(t).Nodes {
-		for i, server := range servers {
-			ops := server.Counts().Clients[fmt.Sprint(n.Node)]
-			t.Logf("node %d, root %v, in %s: %+v", n.Node, n.Root, dirs[i], ops)
-			if n.Root {
-				assert.Positive(t, ops.Reads)
-			} else if ops.Total > min(ops.Stats, ownStats) {
-				readers = append(readers, n.Node)
-			}
+// each runs script as a rank on every host, and requires it to print want.
+func (h *hosts) each(t *testing.T, script, want string) {
+	t.Helper()
+	user, err := account.Get()
+	require.NoError(t, err)
+	for _, c := range h.nodes {
+		rank := user.Argv(treecachePath, "exec", "--dir", c.state, "--", "bash", "-ec", script)
+		assert.Equal(t, want, startProgram(t, "nsenter", append([]string{"-m", "-t", fmt.Sprint(c.cmd.Process.Pid)}, rank...)...).wait(t).ok(t))
+	}
+}
+
+// assertOnlyTheRootAsked checks that storage has had no call at all from another node.
+func (h *hosts) assertOnlyTheRootAsked(t *testing.T) {
+	t.Helper()
+	counts := h.storage.Counts()
+	for _, n := range h.nodes[0].status(t).Nodes {
+		if ops := counts.Clients[fmt.Sprint(n.Node)]; n.Root {
+			assert.Positive(t, ops.Reads)
+		} else {
+			assert.Zero(t, ops.Total, "node %d: %+v", n.Node, ops)
 		}
 	}
-	for _, server := range servers {
-		if counts := server.Counts(); readers == nil {
-			assert.Equal(t, 1, counts.MostFetches, counts.MostFetched)
+}
+
+// shell runs a script in dir, and returns what it prints.
+func shell(t *testing.T, dir, script string) string {
+	t.Helper()
+	return startProgram(t, "sh", "-ec", `cd "$0"; `+script, dir).wait(t).ok(t)
+}
+
+func TestInPlaceLeansOnStorageForNothing(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	dir := openDir(t)
+	shell(t, dir, `mkdir -p a/b/c/env/lib a/b/c/next/lib; ln -s b/c/env a/current; echo old >a/b/c/env/lib/f; echo new >a/b/c/next/lib/f`)
+	h := startHosts(t, dir, "--in-place", dir+"/a/current")
+	read := fmt.Sprintf("cat %s/a/current/lib/f; cd %[1]s/a/b; stat -c %%F . ..; cd c/env; cat lib/f; realpath lib/f", dir)
+	want := "old\ndirectory\ndirectory\nold\n" + dir + "/a/b/c/env/lib/f\n"
+	h.each(t, read, want)
+	h.assertOnlyTheRootAsked(t)
+
+	shell(t, dir, "mv a/b/c/env a/b/c/gone; mv a/b/c/next a/b/c/env")
+	time.Sleep(standin.CacheTime) // until every client would ask again
+	for _, mode := range []standin.Mode{standin.Away, standin.Fail, standin.Stall, standin.Up} {
+		h.storage.SetMode(mode)
+		h.each(t, read, want)
+	}
+	h.assertOnlyTheRootAsked(t)
+}
+
+func TestVenvAndItsEditableSourcesRunInPlace(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	dir := openDir(t)
+	deep := dir + "/projects/mine"
+	require.NoError(t, os.MkdirAll(deep, 0o755))
+	h := startHosts(t, dir, "--software", makeVenv(t, deep))
+	h.each(t, ". "+deep+"/venv/bin/activate; Greet", "hello "+deep+"/src/greeting.py\n")
+	h.assertOnlyTheRootAsked(t)
+}
+
+// writableStorage returns a new directory, and a mount of it that counts as shared storage.
+func writableStorage(t *testing.T) (backing, mounted string) {
+	backing, mounted = t.TempDir(), t.TempDir()
+	root, err := fs.NewLoopbackRoot(backing)
+	require.NoError(t, err)
+	mounting.Lock()
+	server, err := fs.Mount(mounted, root, &fs.Options{MountOptions: fuse.MountOptions{Name: "storage", EnableLocks: true}})
+	mounting.Unlock()
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, server.Unmount()) })
+	return backing, mounted
+}
+
+func TestOutputBesideAndAboveACoveredDirectoryKeepsItsPath(t *testing.T) {
+	t.Parallel()
+	backing, storage := writableStorage(t)
+	shell(t, backing, `mkdir -p group/me/env group/me/old group/work other; echo code >group/me/env/f; echo 0 >group/me/count
+		chgrp -R "$(id -G | awk '{print $NF}')" group; chmod -R g+s group; chmod a-w .`)
+	t.Cleanup(func() { _ = os.Chmod(backing, 0o700) })
+	script := `set -e; me=$0/group/me; n=$TREECACHE_RANK
+		for i in $(seq 50); do
+			echo $n $i >>$me/log
+			flock $me/count sh -c 'echo $(($(cat $0) + 1)) 1<>$0' $me/count
+		done
+		mkdir $me/out$n; echo a >$me/tmp$n; mv $me/tmp$n $me/out$n/a; ln $me/out$n/a $0/group/a$n; ln -s out$n $me/link$n
+		python3 -c 'import mmap, os, sys; f = open(sys.argv[1], "w+b"); f.truncate(2); m = mmap.mmap(f.fileno(), 2); m[:] = b"m\n"; m.close()' $me/map$n
+		echo w >w$n; echo o >$0/other/o$n
+		if [ $n = 0 ]; then
+			rmdir $me/old; sed -i s/a/b/ $me/out0/a
+			touch $me/env/g 2>/dev/null || mv $me/env $me/x 2>/dev/null || mv $me $0/group/x 2>/dev/null || cat $me/env/f
+			pwd -P; findmnt -nr -o FSTYPE -T . | tail -1; findmnt -nr -o FSTYPE -T $0/other | tail -1
+		fi`
+	r := startProgram(t, "env", "-C", storage+"/group/work", treecachePath, "local", "-q", "--nodes", "2", "--ranks", "2", "--dir", t.TempDir(),
+		"--in-place", "../me/env", "--", "sh", "-c", script, storage).wait(t)
+	assert.Equal(t, "code\n"+storage+"/group/work\nfuse.storage\nfuse.storage\n", r.ok(t))
+	assert.Contains(t, r.stderr, fmt.Sprintf("other files in %q, but for the working directory's, reach storage through a relay", storage+"/group"))
+	assert.Equal(t, "200\n200\nb a a m w o\n", shell(t, backing, `cd group/me; sort -u log | wc -l; cat count; test ! -e old
+		echo $(cat link0/a out3/a ../a2 map1 ../work/w3 ../../other/o2)`))
+}
+
+func TestLinksInPlaceReadAndLeadAsOnStorage(t *testing.T) {
+	t.Parallel()
+	backing, storage := writableStorage(t)
+	shell(t, backing, `mkdir -p deep/code scratch; echo f >deep/code/f; ln -s `+storage+`/scratch deep/code/ckpt; ln -s `+storage+`/deep/code/f deep/code/self`)
+	c := startCluster(t, 1, "--in-place", storage+"/deep/code")
+	out := treecache(t, "exec", "--dir", c.state, "--", "sh", "-ec", `cd $0
+		echo 1 >scratch/direct; echo 2 >deep/code/ckpt/through; cat deep/code/ckpt/* deep/code/self; cp -a deep/code deep/copy`, storage)
+	assert.Equal(t, "1\n2\nf\n", out.ok(t))
+	assert.Equal(t, storage+"/scratch\n"+storage+"/deep/code/f\n", shell(t, backing, "readlink deep/copy/ckpt deep/copy/self"))
+
+	// A reader outside the namespace still stays in the cache.
+	link, err := os.Readlink(c.prefix(0) + storage + "/deep/code/self")
+	require.NoError(t, err)
+	assert.Equal(t, c.prefix(0)+storage+"/deep/code/f", link)
+}
+
+func TestSavedSnapshotAloneIsServedAtItsOwnPath(t *testing.T) {
+	t.Parallel()
+	_, storage := writableStorage(t)
+	for _, dir := range []string{storage, t.TempDir()} {
+		tree, saved := dir+"/a/b/tree", dir+"/s"
+		shell(t, dir, "mkdir -p a/b/tree; echo saved >a/b/tree/f")
+		treecache(t, "snapshot", "save", tree, "--out", saved).ok(t)
+		shell(t, dir, "echo live >a/b/tree/f")
+		run := []string{treecachePath, "run", "--snapshot", saved, "--", "sh", "-c", `cat "$0" ` + tree + "/f", tree + "/f"}
+		assert.Equal(t, "saved\nsaved\n", startProgram(t, run[0], run[1:]...).wait(t).ok(t))
+		shell(t, dir, "rm -r a/b/tree")
+		assert.Equal(t, "saved\nsaved\n", startProgram(t, run[0], run[1:]...).wait(t).ok(t))
+	}
+}
+
+func TestWithoutUserNamespacesASnapshotIsServedByThePrefix(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	dir := openDir(t)
+	// The kernel gives no user namespace to a process whose root is not that of its mount namespace.
+	chrooted := func(script string) result {
+		jail := []string{"-m", "sh", "-ec", `mount --rbind / "$0"; exec chroot "$0" "$@"`, t.TempDir()}
+		return startProgram(t, "unshare", append(jail, userArgv(t, "sh", "-ec", script, treecachePath, dir)...)...).wait(t)
+	}
+	r := chrooted(`cd $1; mkdir tree; echo saved >tree/f; $0 snapshot save tree --out s >&2; echo live >tree/f
+		$0 local --nodes 1 --snapshot s -- cat $1/tree/f`)
+	assert.Equal(t, "saved\n", r.ok(t))
+	assert.Contains(t, r.stderr, "cannot be served in place: this machine refuses mounts in a user namespace")
+
+	r = chrooted(`$0 local --nodes 1 --in-place $1/tree -- echo ran`)
+	assert.Equal(t, result{"", r.stderr, 1}, r)
+	assert.Contains(t, r.stderr, "--in-place cannot be used")
+}
+
+func TestALostMountStopsThatNodesRanks(t *testing.T) {
+	t.Parallel()
+	kill := func(role string) func(*testing.T, *cluster, string) {
+		return func(t *testing.T, c *cluster, _ string) {
+			require.NoError(t, syscall.Kill(c.child(t, 0, role), syscall.SIGKILL))
 		}
 	}
-	return slices.Compact(readers)
+	for want, strike := range map[string]func(*testing.T, *cluster, string){
+		"was renamed or removed":   func(t *testing.T, _ *cluster, local string) { shell(t, local, "mv a b") },
+		"relay process has ended":  kill("relay"),
+		"front process was killed": kill("front"),
+	} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			backing, storage := writableStorage(t)
+			local := t.TempDir()
+			shell(t, local, "mkdir -p a/env "+backing+"/env")
+			c := &cluster{state: t.TempDir()}
+			c.process = startLocal(t, c.state, 1, "echo ready; exec env -i sleep 600", "--in-place", local+"/a/env", "--in-place", storage+"/env")
+			c.awaitOutput(t, "ready", 1)
+			strike(t, c, local)
+			r := c.wait(t)
+			assert.Equal(t, 128+int(syscall.SIGKILL), r.code)
+			assert.Regexp(t, "node 0: .*"+want+".*its ranks were stopped", r.stderr)
+			assertNothingIsLeft(t, c.state)
+		})
+	}
 }
 
-func runInPlaceOnHosts(t *testing.T, dir, script, want string) {
-	assert.Empty(t, readersOnHosts(t, []string{dir}, []string{"--in-place", dir}, script, want), "only the root may read storage")
-}
-
-func TestActivatedVenvRunsInPlaceAndOnlyTheRootReadsStorage(t *testing.T) {
-	needRoot(t)
-	t.Parallel()
-	dir := t.TempDir()
-	makeVenv(t, dir)
-	runInPlaceOnHosts(t, dir, ". venv/bin/activate; Greet", "hello "+dir+"/src/greeting.py\n")
-}
-
-func TestCondaEnvironmentRunsInPlaceAndOnlyTheRootReadsStorage(t *testing.T) {
-	needRoot(t)
-	env := condaEnv(t)
-	t.Parallel()
-	runInPlaceOnHosts(t, env, `export CONDA_PREFIX=$PWD PATH=$PWD/bin:$PATH
-		for hook in etc/conda/activate.d/*.sh; do [ ! -e "$hook" ] || . "$hook"; done
-		f2py -v >/dev/null; python -c 'import sys, torch; print(sys.prefix, int(torch.ones(3).sum()))'`, env+" 3\n")
-}
-
-func TestLeakingEnvironmentIsNamedWithItsRemedy(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	venv := makeVenv(t, dir)
-	c := startCluster(t, 2, "--path", venv)
-	require.Eventually(t, func() bool { return strings.Contains(c.stderr.String(), "--in-place") }, patience, patience/10000)
-	assert.Contains(t, c.stderr.String(), fmt.Sprintf("add --in-place %q --in-place %q\n", venv, dir+"/src"))
-	assert.NotContains(t, runLocal(t, 2, "true", "--path", venv, "--in-place", dir).stderr, "--in-place")
+func TestInPlaceOutlastsTheAutomounterAndTheServerOnNFS(t *testing.T) {
+	r := inGuest(t, "2", `
+mkdir -p /export/p/group/me/{env,next} /export/p/group/work
+(cd /export/p/group/me; echo old >env/f; echo new >next/f; chown -R scientist:project /export/p; chmod -R g+s /export/p)
+printf '10.1.0.1\n10.1.0.2\n' >hosts; chmod 777 .
+on n1 as-user treecache plan --hosts hosts --out job --in-place /auto/p/group/me/env --in-place /nfs3/p/group/me/env
+for n in n1 n2; do on $n as-user treecache node --job job --dir /tmp/c --cache-size 64MiB >$n.out & done
+await grep -q ready n1.out; await grep -q ready n2.out
+other=n$(on n1 as-user treecache status --dir /tmp/c --json | python3 -c 'import json, sys
+print(*[n["node"] + 1 for n in json.load(sys.stdin)["nodes"] if not n.get("root")])')
+rank() { on $other as-user treecache exec --dir /tmp/c -- sh -ec "$1"; }
+look() { echo $1 $(rank 'cat /auto/p/group/me/env/f /nfs3/p/group/me/env/f'); }
+before=$(rpcs $other)
+look first
+mv /export/p/group/me/{env,gone}; mv /export/p/group/me/{next,env}
+look swapped
+echo calls $(($(rpcs $other) - before))
+write() { rank "echo $1 >>/auto/p/group/me/out; mkdir /nfs3/p/group/$1"; }
+write one
+expire $other; look expired
+write two
+storage down; look down; storage up
+echo $(cat /export/p/group/me/out) $(stat -c %G /export/p/group/two)`)
+	assert.Equal(t, "first old old\nswapped old old\ncalls 0\nexpired old old\ndown old old\none two project\n", r.stdout)
 }
 
 func TestOrdinaryUsersRanksShareOneNamespaceForEachNode(t *testing.T) {

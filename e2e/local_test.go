@@ -250,3 +250,9 @@ func TestPreloadShowsProgress(t *testing.T) {
 	p := startLocal(t, t.TempDir(), 2, "true", "--preload", storage+"/input")
 	require.Eventually(t, func() bool { return strings.Contains(p.stderr.String(), "of the 64 MiB found so far") }, patience, 10*time.Millisecond)
 }
+
+func TestCleanUpSparesAChildThatWasOnlyInherited(t *testing.T) {
+	t.Parallel()
+	script := `("$0" local -q --nodes 1 --dir "$1" -- seq 1000 > >(sort -n | wc -l)); true`
+	assert.Equal(t, "1000\n", startProgram(t, "bash", "-c", script, treecachePath, t.TempDir()).wait(t).ok(t))
+}

@@ -105,19 +105,15 @@ func TestRealSoftwareGivesTheSameResultsAsOnPlainDisk(t *testing.T) {
 	}
 }
 
-func TestTiedTreesLeakByPrefixAndNotInPlace(t *testing.T) {
+func TestTiedTreesDoNotLeakInPlace(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	s := installSite(t)
-	dirs := []string{s.dir, s.env}
 	script := fmt.Sprintf(`export SITE=$1%s ENV=$1%s PYTHONDONTWRITEBYTECODE=1; sh -eu "$SITE/work/trees.sh"`, s.dir, s.env)
 	want := startProgram(t, "sh", "-c", script).wait(t).ok(t)
 
-	assert.Empty(t, readersOnHosts(t, dirs, []string{"--in-place", s.dir, "--in-place", s.env}, script, want))
-	assert.Len(t, readersOnHosts(t, dirs, nil, `set "$TREECACHE_PREFIX"; cd /; `+script, want), 3)
-
-	for tree, cause := range map[string]string{s.env: "a script's interpreter", s.dir + "/venv": "the base Python", s.dir + "/spack/view": "an RPATH"} {
-		c := startCluster(t, 1, "--path", tree)
-		assert.Eventually(t, func() bool { return strings.Contains(c.stderr.String(), cause) }, patience, patience/10000, tree)
-	}
+	openDir(t) // which lets the user into all of this test's directories
+	h := startHosts(t, s.dir, "--in-place", s.dir)
+	h.each(t, script, want)
+	h.assertOnlyTheRootAsked(t)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/testbed/standin"
 )
 
@@ -171,4 +172,51 @@ func TestPlannedJobRunsOnSeparateHostsThoughAPortIsTaken(t *testing.T) {
 		c.wait(t).ok(t)
 		assertNothingIsLeft(t, c.state)
 	}
+}
+
+func TestPlanReplacesOnlyAJobFile(t *testing.T) {
+	t.Parallel()
+	plan, file, addresses := planOnLoopback(t, 1)
+	treecache(t, plan...).ok(t)
+	treecache(t, plan...).ok(t)
+	hosts := filepath.Dir(file) + "/hosts"
+	r := treecache(t, "plan", "--hosts", hosts, "--out", hosts)
+	assert.Equal(t, 1, r.code)
+	assert.Contains(t, r.stderr, "is no job file")
+	assert.Equal(t, addresses[0], cat(t, hosts).ok(t))
+}
+
+func TestAFailedUnmountIsReported(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	for _, command := range []string{"run --tmp-dir", "local --nodes 1 --dir"} {
+		// The helper is there for the mount, and is swapped for one that fails before the unmount.
+		dir := openDir(t)
+		user := userArgv(t, "sh", "-c", `$0 `+command+` $1 -- sh -c 'touch $0/started; until [ -e $0/swapped ]; do sleep 0.05; done' $1`, treecachePath, dir)
+		script := `"$@" & until [ -e $0/started ]; do sleep 0.05; done
+			nsenter -m -t $! mount --bind /bin/false /usr/bin/fusermount3; touch $0/swapped; wait $!`
+		r := startProgram(t, "sh", append([]string{"-c", script, dir}, user...)...).wait(t)
+		assert.Equal(t, 1, r.code, command)
+		assert.Regexp(t, `unmount ".*/mnt"`, r.stderr, command)
+	}
+}
+
+func TestRanksOutliveAStopOfTheSupervisorAndBothItsChildren(t *testing.T) {
+	t.Parallel()
+	dir := filesNamed(t, "a")
+	c := startCluster(t, 1)
+	for _, pid := range []int{c.cmd.Process.Pid, c.child(t, 0, "front"), c.child(t, 0, "cache")} {
+		require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	}
+	assert.Equal(t, "a", cat(t, c.prefix(0)+dir+"/a").ok(t))
+}
+
+func TestCtrlZHoldsTheSupervisorUntilTheShellResumesIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	require.NoError(t, c.cmd.Process.Signal(syscall.SIGTSTP))
+	time.Sleep(3 * proc.Beat)
+	assert.Contains(t, cat(t, fmt.Sprintf("/proc/%d/status", c.cmd.Process.Pid)).ok(t), "T (stopped)")
+	require.NoError(t, c.cmd.Process.Signal(syscall.SIGCONT))
+	c.wait(t).ok(t)
 }

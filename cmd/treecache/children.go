@@ -7,10 +7,12 @@ import (
 
 	"kestrel.example/treecache/internal/front"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/peer"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/rank"
+	"kestrel.example/treecache/internal/supervisor/relay"
 )
 
 // serveAsChild does not return if this is one of the ways in which treecache runs
@@ -18,6 +20,9 @@ import (
 // every node. A signal thus ends a front as a crash does, and its mount stays,
 // dead, where ranks get errors and not an empty directory.
 func serveAsChild() {
+	if cache, ok := launch.Shimmed(); ok {
+		exit(runShim(cache))
+	}
 	if len(os.Args) < 3 {
 		return
 	}
@@ -27,17 +32,21 @@ func serveAsChild() {
 		err = supervisor.Inherit(job.Dir(dir), runCache)
 	case supervisor.FrontCommand:
 		err = supervisor.Inherit(job.Dir(dir), runFront)
-	case mountns.BindCommand:
-		if err = mountns.Bind(dir, rest); err == nil {
-			os.Exit(0)
-		}
+	case supervisor.NamespaceCommand:
+		err = supervisor.Inherit(job.Dir(dir), func(in supervisor.Inheritance) error { return mountns.Keep(in.Local, in.Ready) })
+	case relay.Command:
+		err = relay.Serve()
 	case mountns.EnterCommand:
 		err = enter(dir, rest)
 	case rank.ExecCommand:
-		err = rank.Exec(dir, rest, os.Environ())
+		err = rank.Become(os.Args[2:], os.Environ())
 	default:
 		return
 	}
+	exit(err)
+}
+
+func exit(err error) {
 	if code, ok := errors.AsType[exitStatus](shellStatus(err)); ok {
 		os.Exit(int(code))
 	}

@@ -23,14 +23,16 @@ import (
 type jobFlags struct {
 	job.Options
 	memory sizeFlag
+	// noFind leaves the software to what the user names.
+	noFind bool
 }
 
 func (f *jobFlags) register(c *cobra.Command) {
 	flags := c.Flags()
 	flags.StringArrayVar(&f.Paths, "path", nil, "a `directory` that ranks will read; a hint, since other paths work too (repeatable)")
-	flags.StringArrayVar(&f.Snapshots, "snapshot", nil, "serve a tree from this saved snapshot `file` (repeatable)")
+	flags.StringArrayVar(&f.Snapshots, "snapshot", nil, "serve a tree, at its own path, from this saved snapshot `file` (repeatable)")
 	flags.StringArrayVar(&f.Preloads, "preload", nil, "hold ranks until this `path` is in the job's caches (repeatable)")
-	flags.StringArrayVar(&f.Software, "software", nil, "a `directory` of software that ranks will load through the cache (repeatable)")
+	flags.StringArrayVar(&f.Software, "software", nil, "a `directory` of software to serve, beside any that is found (repeatable)")
 	flags.StringArrayVar(&f.InPlace, "in-place", nil, "let ranks read this `directory` through the cache by its own name, with no prefix (repeatable)")
 	flags.StringVar(&f.Order, "order", "", "fetch ahead in the order that an earlier launch recorded in this `file`")
 	flags.IntVar(&f.FanOut, "fan-out", job.DefaultFanOut, "most children of a node in one tree")
@@ -42,6 +44,11 @@ func (f *jobFlags) register(c *cobra.Command) {
 	flags.DurationVar(&f.Skew, "clock-skew", job.DefaultSkew, "most that the clocks of nodes and storage differ")
 }
 
+// findFlag is for the commands whose ranks will have this process's environment.
+func (f *jobFlags) findFlag(c *cobra.Command) {
+	c.Flags().BoolVar(&f.noFind, "no-find", false, "do not look for software in the environment; serve only what flags name")
+}
+
 // plan makes the Spec of a job on nodes whose ranks will run command (nil if it
 // is not known), and tells the user what they should know before it starts. Of
 // the nodes, only the hosts need be known yet.
@@ -50,6 +57,14 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	o.CacheMemory = int(f.memory)
 	o.Command, o.Environ = launch.Fill(command, ""), launch.Fill(os.Environ(), "")
 	o.OpenSnapshot = openSnapshot
+	mounts, err := storage.ReadMounts()
+	if err != nil {
+		return nil, err
+	}
+	tie, err := findSoftware(&o, f.noFind, mounts)
+	if err != nil {
+		return nil, err
+	}
 	spec, err := job.Plan(nodes, o)
 	if err != nil {
 		return nil, err
@@ -57,7 +72,11 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	spec.Instant, spec.Pinned = storage.Take(spec.Pins, storage.Config{
 		Skew: spec.Skew, OpsPerSecond: spec.StorageOps, ManyMachines: spec.ManyMachines(),
 	})
-	return spec, checkServed(spec)
+	if err := checkServed(spec); err != nil {
+		return nil, err
+	}
+	announce(spec, tie, mounts)
+	return spec, nil
 }
 
 // openSnapshot tells the user what a saved snapshot is. The job gets the version's

@@ -29,6 +29,7 @@ type launchFlags struct {
 
 func (f *launchFlags) register(c *cobra.Command) {
 	f.jobFlags.register(c)
+	f.findFlag(c)
 	f.ending.register(c)
 	cacheSizeFlag(c, &f.cacheSize)
 	tmpDirFlag(c, &f.options.Parent)

@@ -37,7 +37,7 @@ COMMAND on each, and clean up. Storage path /a/b is $TREECACHE_PREFIX/a/b.
 Ranks also get TREECACHE_NODE, TREECACHE_RANK and TREECACHE_RANKS. Their output
 is passed on in whole lines. The exit status is 0 only if every rank's is.`,
 		Example: `  treecache local --nodes 4 -- sh -c 'sha256sum "$TREECACHE_PREFIX/projects/data.h5"'
-  treecache local --nodes 16 --ranks 2 --in-place "$CONDA_PREFIX" -- python -c 'import torch'`,
+  treecache local --nodes 16 --ranks 2 -- python -c 'import torch'`,
 		Args: needsCommand,
 		RunE: func(c *cobra.Command, command []string) error { return shellStatus(l.run(c.Context(), command)) },
 	}
@@ -48,6 +48,7 @@ is passed on in whole lines. The exit status is 0 only if every rank's is.`,
 	flags.StringVar(&l.state, "dir", "", "a `directory` on this machine for caches and mounts (default a temporary one)")
 	cacheSizeFlag(c, &l.cacheSize)
 	l.register(c)
+	l.findFlag(c)
 	l.ending.register(c)
 	_ = c.MarkFlagRequired("nodes")
 	rootCommand.AddCommand(c)

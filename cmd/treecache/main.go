@@ -32,7 +32,7 @@ func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)
 // exec must come from that one. A node's processes make none, and are spared the
 // further thread that a lock costs.
 func init() {
-	if len(os.Args) > 1 && os.Args[1] != supervisor.CacheCommand && os.Args[1] != supervisor.FrontCommand {
+	if len(os.Args) < 2 || os.Args[1] != supervisor.CacheCommand && os.Args[1] != supervisor.FrontCommand {
 		runtime.LockOSThread()
 	}
 }

@@ -6,11 +6,11 @@ import (
 	"kestrel.example/treecache/internal/supervisor/resident"
 )
 
-// leaveStorage moves the commands that supervise nodes into memory. An agent
-// has no need, since its launcher has put it on the machine's own disk.
+// leaveStorage moves the commands that supervise nodes into memory. Even the
+// machine's own disk, where an agent's program lies, can stall.
 func leaveStorage() {
 	c, _, err := rootCommand.Find(os.Args[1:])
-	if err != nil || c.Name() != "local" && c.Name() != "node" {
+	if err != nil || c.Name() != "local" && c.Name() != "node" && c.Name() != "agent" {
 		return
 	}
 	if err := resident.Become(); err != nil {

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -20,12 +22,15 @@ func init() {
 		Long: `Start the cache on the nodes of this Slurm or PBS job (or on --hosts, or else on
 this machine), run COMMAND, report, clean up, and exit as COMMAND did.
 
+The active conda environment or venv, loaded modules, and what search paths lead
+to on shared storage are cached with no flag.
+
 With --in-place DIR, ranks read DIR through the cache under its own name. Any
 other path /a/b is cached as {treecache}/a/b in COMMAND and in variables, and as
 $TREECACHE_PREFIX/a/b to ranks.
 
 After "treecache start", this uses the cache that is running, and takes no flags.`,
-		Example: `  treecache run --in-place "$CONDA_PREFIX" -- srun python train.py
+		Example: `  treecache run -- srun python train.py
   treecache run --path /projects/data -- mpiexec -n 512 ./solve {treecache}/projects/data`,
 		Args: needsCommand,
 		RunE: func(c *cobra.Command, command []string) error {
@@ -93,4 +98,16 @@ func runOn(cache launch.Cache, command []string) error {
 		return exitStatus(code)
 	}
 	return nil
+}
+
+// runShim becomes the real launcher, with the ranks of its line wrapped.
+func runShim(cache launch.Cache) error {
+	argv, caveat, err := cache.Command(append([]string{filepath.Base(os.Args[0])}, os.Args[1:]...))
+	if err != nil {
+		return err
+	}
+	if caveat != "" {
+		notify("%s", caveat)
+	}
+	return rank.Become(argv, os.Environ())
 }

@@ -26,7 +26,7 @@ func init() {
 		Long: `Start the cache as "treecache run" does, leave it running, and print the shell
 commands that set TREECACHE_PREFIX and lead later commands to it. Storage is
 served as it is now, so steps must not read each other's output through the cache.`,
-		Example: `  eval "$(treecache start --in-place "$CONDA_PREFIX")"
+		Example: `  eval "$(treecache start)"
   treecache run -- srun python train.py
   treecache run -- srun python evaluate.py
   treecache stop`,

@@ -22,8 +22,11 @@ const (
 
 var errDamaged = errors.New("it is damaged or cut short")
 
-// Save writes s to a file that only the user can read, in place of any that is there.
+// Save writes s to a file that only the user can read, in place of any job file that is there.
 func Save(path string, s *Spec) error {
+	if !replaceable(path) {
+		return fmt.Errorf("%q exists and is no job file; remove it, or choose another --out", path)
+	}
 	f, err := os.CreateTemp(filepath.Dir(path), ".treecache-job-")
 	if err != nil {
 		return fmt.Errorf("write job file %q: %w", path, err)
@@ -37,6 +40,21 @@ func Save(path string, s *Spec) error {
 		return fmt.Errorf("write job file %q: %w", path, err)
 	}
 	return nil
+}
+
+// replaceable reports whether path is missing, empty, or any release's job file.
+func replaceable(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return err != nil || info.Mode().IsRegular()
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	start, _ := io.ReadAll(io.LimitReader(f, int64(len(magic))))
+	return bytes.HasPrefix(start, []byte("treecache job "))
 }
 
 // Load reads a job file, or standard input if path is "-". It refuses a file
@@ -81,7 +99,7 @@ func Read(r io.Reader) (*Spec, error) {
 
 // Encode returns s as the content of a job file, key included.
 func (s *Spec) Encode() []byte {
-	w := wire.Writer(magic).Bytes(s.Key[:]).Int(s.Instant.UnixNano()).Int(int64(s.Skew)).Text(s.Order)
+	w := wire.Writer(magic).Bytes(s.Key[:]).Int(s.Instant.UnixNano()).Int(int64(s.Skew)).Text(s.Order).Text(s.WorkDir)
 	w = w.Int(int64(s.Deadline)).Bytes(s.Pinned)
 	for _, n := range s.numbers() {
 		w = w.Int(int64(*n))
@@ -121,6 +139,7 @@ func Decode(data []byte) (*Spec, error) {
 		r.Fail()
 	}
 	s.Instant, s.Skew, s.Order = time.Unix(0, r.Int()), time.Duration(r.Int()), r.Text()
+	s.WorkDir = r.Text()
 	s.Deadline, s.Pinned = time.Duration(r.Int()), r.Bytes()
 	for _, n := range s.numbers() {
 		*n = int(r.Int())
@@ -148,5 +167,5 @@ func (s *Spec) numbers() []*int {
 }
 
 func (s *Spec) lists() []*[]string {
-	return []*[]string{&s.Pins, &s.Paths, &s.Hints, &s.Preloads, &s.Snapshots, &s.SavedDirs, &s.Software, &s.InPlace, &s.Imports}
+	return []*[]string{&s.Pins, &s.Paths, &s.Hints, &s.Preloads, &s.Snapshots, &s.SavedDirs, &s.Software, &s.InPlace, &s.Aliases, &s.Imports}
 }

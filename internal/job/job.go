@@ -44,6 +44,10 @@ type Spec struct {
 	Software []string
 	// InPlace are absolute paths that ranks see through the cache without a prefix.
 	InPlace []string
+	// Aliases are other paths, with symlinks, by which ranks reach Software and InPlace.
+	Aliases []string
+	// WorkDir is the real path of the directory that the job was planned in.
+	WorkDir string
 	// Imports are the Python modules that the ranks' command line says they will import.
 	Imports []string
 	// Order is the absolute path of an earlier launch's recorded order, or "".

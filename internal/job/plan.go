@@ -27,6 +27,8 @@ const (
 type Options struct {
 	Paths, Preloads, Snapshots, Software, InPlace []string
 	Order                                         string
+	// Tied says that Software holds absolute paths, so that it must be served in place.
+	Tied bool
 
 	FanOut, Stripes          int
 	Ranks                    int
@@ -62,10 +64,7 @@ func Plan(nodes []Address, o Options) (*Spec, error) {
 		return nil, err
 	}
 
-	pins := slices.Concat([]string{cwd}, s.Paths, s.Preloads, s.InPlace)
-	if s.InPlace, err = mountPoints(s.InPlace); err != nil {
-		return nil, fmt.Errorf("--in-place: %w", err)
-	}
+	pins := slices.Concat([]string{cwd}, s.Paths, s.Preloads, s.InPlace, s.Software)
 	if s.Order != "" {
 		pins = append(pins, s.Order)
 	}
@@ -74,6 +73,9 @@ func Plan(nodes []Address, o Options) (*Spec, error) {
 		if s.Snapshots[i], s.SavedDirs[i], err = o.OpenSnapshot(file); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.cover(cwd, o.Tied); err != nil {
+		return nil, err
 	}
 	s.Pins = distinct(slices.Concat(pins, s.Snapshots, impliedPins(cwd, o.Command, o.Environ)))
 	s.Hints = distinct(slices.Concat(s.Paths, projectDirs(cwd, o.Command)))
@@ -117,7 +119,7 @@ func (s *Spec) name(cwd string, o Options) error {
 	resolve := func(flag string, paths []string) []string {
 		var resolved []string
 		for _, p := range paths {
-			p, err := existing(cwd, p)
+			p, err := Existing(cwd, p)
 			if err != nil {
 				problems = append(problems, fmt.Errorf("%s: %w", flag, err))
 			}
@@ -129,15 +131,15 @@ func (s *Spec) name(cwd string, o Options) error {
 	s.Preloads = resolve("--preload", o.Preloads)
 	s.Snapshots = resolve("--snapshot", o.Snapshots)
 	s.Software = resolve("--software", o.Software)
-	s.InPlace = distinct(append(resolve("--in-place", o.InPlace), s.Software...))
+	s.InPlace = resolve("--in-place", o.InPlace)
 	if o.Order != "" {
 		s.Order = resolve("--order", []string{o.Order})[0]
 	}
 	return errors.Join(problems...)
 }
 
-// existing returns p as a clean absolute path, if there is such a file.
-func existing(cwd, p string) (string, error) {
+// Existing returns p as a clean absolute path, if there is such a file.
+func Existing(cwd, p string) (string, error) {
 	if p == "" {
 		return "", errors.New("the path is empty")
 	}
@@ -159,28 +161,31 @@ func existing(cwd, p string) (string, error) {
 	return filepath.Clean(p), err
 }
 
-// mountPoints returns where the cache must be mounted to cover dirs: at their
-// real paths, and not within one another.
-func mountPoints(dirs []string) (points []string, err error) {
-	for _, dir := range dirs {
-		point, err := filepath.EvalSymlinks(dir + "/.")
-		if err != nil {
-			return nil, fmt.Errorf("%q: %w", dir, err)
-		}
-		if point == "/" {
-			return nil, errors.New(`"/" would make the whole machine read-only; name the directories that hold software or input`)
-		}
-		points = append(points, point)
+// cover settles where the cache is mounted: at real paths, and not within one another.
+// Once there is a namespace, software goes in place too, which leaks nothing.
+func (s *Spec) cover(cwd string, tied bool) (err error) {
+	if s.WorkDir, err = filepath.EvalSymlinks(cwd); err != nil {
+		return err
 	}
-	points = distinct(points)
-	return slices.DeleteFunc(slices.Clone(points), func(p string) bool {
-		return slices.ContainsFunc(points, func(outer string) bool { return p != outer && Within(p, outer) })
-	}), nil
-}
-
-// Within reports whether path is dir or lies below it. Both must be clean.
-func Within(path, dir string) bool {
-	return path == dir || strings.HasPrefix(path, strings.TrimSuffix(dir, "/")+"/")
+	resolve := func(flag string, dirs []string) (real []string) {
+		for _, dir := range dirs {
+			point, bad := filepath.EvalSymlinks(dir + "/.")
+			if bad != nil {
+				err = fmt.Errorf("%s: %q: %w", flag, dir, bad)
+			} else if point == "/" {
+				err = fmt.Errorf(`%s: "/" would make the whole machine read-only; name the directories that hold software or input`, flag)
+			} else if point != dir {
+				s.Aliases = append(s.Aliases, dir)
+			}
+			real = append(real, point)
+		}
+		return Outermost(real)
+	}
+	s.Software, s.InPlace = resolve("--software", s.Software), resolve("--in-place", s.InPlace)
+	if tied || len(s.InPlace)+len(s.SavedDirs) > 0 {
+		s.InPlace = Outermost(slices.Concat(s.InPlace, s.Software, s.SavedDirs))
+	}
+	return err
 }
 
 // distinct drops repeats and keeps the order.

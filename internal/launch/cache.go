@@ -45,8 +45,11 @@ type Cache struct {
 	Dir string
 	// Remote says that ranks may start elsewhere than as the command's descendants.
 	Remote bool
-	// InPlace says that ranks need to enter their node's mount namespace.
+	// InPlace says that the user has asked for ranks to enter their node's mount namespace.
 	InPlace bool
+	// Software says that ranks which are not wrapped miss the cache for their
+	// software or a saved snapshot.
+	Software bool
 	// Partial says that some hosts were not ready at the start.
 	Partial bool
 }
@@ -90,7 +93,8 @@ func Fill(words []string, prefix string) []string {
 }
 
 // Command returns what to run for the user's command, so that each rank waits for
-// its node and enters it. Where that cannot be arranged, it says what is lost.
+// its node and enters it. Where that cannot be arranged, it says what is lost. For any
+// other command than a launcher's, it puts the shims on this process's PATH.
 func (c Cache) Command(command []string) (argv []string, caveat string, err error) {
 	command = Fill(command, c.prefix())
 	wrapper := []string{c.program(), "exec", "--dir", c.Dir, "--"}
@@ -108,19 +112,27 @@ func (c Cache) Command(command []string) (argv []string, caveat string, err erro
 		return argv, "", nil
 	}
 
-	argv, err = cmdline.Wrap(command, wrapper)
+	argv, err = wrap(command, wrapper)
 	if err == nil {
 		return argv, "", nil
 	}
-	remedy := fmt.Sprintf("%v; write %s before the ranks' program, or `treecache run --` before each step of a script", err, ExecMark)
-	if _, absent := os.Stat(c.program()); absent == nil && errors.Is(err, cmdline.ErrNoLauncher) {
-		command = append(wrapper, command...) // it is a rank itself
-	} else if c.InPlace {
-		return nil, "", errors.New("--in-place cannot reach the ranks: " + remedy)
+	if errors.Is(err, cmdline.ErrNoProgram) { // as in `srun --version`
+		return command, "", nil
 	}
+	if errors.Is(err, cmdline.ErrNoLauncher) {
+		if _, absent := os.Stat(c.program()); absent == nil {
+			command = append(wrapper, command...) // it may be a rank itself
+		}
+		if shims, _ := os.ReadDir(c.shims()); len(shims) > 0 || !c.Remote {
+			return command, "", os.Setenv("PATH", c.shims()+":"+os.Getenv("PATH"))
+		}
+	}
+	remedy := fmt.Sprintf("%v; write %s before the ranks' program", err, ExecMark)
 	switch {
-	case c.Remote && c.InPlace:
-		caveat = "--in-place covers the command and its children, but no ranks that it launches: " + remedy
+	case c.InPlace && !errors.Is(err, cmdline.ErrNoLauncher):
+		return nil, "", errors.New("--in-place cannot reach the ranks: " + remedy)
+	case c.InPlace || c.Software:
+		caveat = "the ranks that this command launches will read live storage, but for paths with the prefix: " + remedy
 	case c.Partial:
 		caveat = "ranks on hosts that are not ready will find no files under the prefix: " + remedy
 	}

@@ -58,6 +58,8 @@ type Fleet struct {
 	roll    *roll
 	serving bool // Start has returned
 	logged  int
+	// unclean holds the first failures that agents reported as they ended.
+	unclean []error
 }
 
 // Start runs the job's nodes on a, and returns when most are ready and the rest
@@ -65,7 +67,7 @@ type Fleet struct {
 func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 	dir := scratch.NewName(o.Parent)
 	f := &Fleet{
-		Cache: Cache{Dir: dir, Remote: a.Remote(), InPlace: len(spec.InPlace) > 0},
+		Cache: Cache{Dir: dir, Remote: a.Remote(), InPlace: spec.InPlaceByName(), Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		route: a.route, hosts: a.names(), roll: newRoll(a.names()), notify: o.Notify,
 		agent:   append([]string{"agent", "--dir", dir, "--port", strconv.Itoa(o.Port)}, o.AgentFlags...),
 		planned: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
@@ -73,6 +75,9 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	err := os.Mkdir(f.home(), 0o700)
 	if err == nil {
 		f.claim, err = scratch.Take(f.home())
+	}
+	if err == nil {
+		err = f.makeShims()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--tmp-dir: %w", err)
@@ -160,5 +165,5 @@ func (f *Fleet) Stop() error {
 	<-f.ended
 	timeout.Stop()
 	f.kill()
-	return f.claim.Remove()
+	return errors.Join(append(f.unclean, f.claim.Remove())...)
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"os/exec"
 	"path/filepath"
@@ -111,6 +112,7 @@ func (f *Fleet) follow(c *exec.Cmd, attend func()) (why string) {
 		line = strings.TrimSpace(line)
 		if m, ok := parseMessage(line); ok {
 			f.hear(m)
+			f.noteUnclean(m)
 		} else if line != "" && line != noBinding {
 			why = line
 			f.relay(line)
@@ -125,6 +127,19 @@ func (f *Fleet) hear(m message) {
 	f.mu.Unlock()
 	if lost {
 		f.relay("lost touch with " + m.host + ": " + m.detail)
+	}
+}
+
+func (f *Fleet) noteUnclean(m message) {
+	const most = 10
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	select {
+	case <-f.stopping:
+		if m.stage == failed && f.serving && len(f.unclean) < most {
+			f.unclean = append(f.unclean, fmt.Errorf("%s did not end cleanly: %s", m.host, m.detail))
+		}
+	default:
 	}
 }
 

@@ -2,12 +2,10 @@ package supervisor
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
-	"kestrel.example/treecache/internal/launch/leak"
 	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/status"
 )
@@ -37,24 +35,15 @@ func (h *Host) startAdvice(ctx context.Context, n *Node) {
 	}
 }
 
-// advise warns of the environments that the user has named, and that would lead
-// ranks past the cache. One node does so for the job, while its ranks run.
+// advise warns of a saved snapshot that is too large. One node does so for the job.
 func (n *Node) advise() {
 	prefix := n.Dir.Mount()
-	named := slices.Concat(n.Spec.Paths, n.Spec.Preloads, n.Spec.InPlace)
 	for _, file := range n.Spec.Snapshots {
 		if info, err := snapshot.DescribeCached(prefix + file); err == nil {
-			named = append(named, info.Dir)
 			if holds := status.Keepable(n.CacheSize, len(n.Spec.Nodes)); info.StoredBytes > holds {
 				n.host.notify("snapshot %q takes %s, but this job's caches can keep about %s. If ranks read most of it, "+
 					"raise --cache-size or use more nodes", file, humanize.IBytes(uint64(info.StoredBytes)), humanize.IBytes(uint64(holds)))
 			}
-		}
-	}
-	slices.Sort(named)
-	for _, env := range slices.Compact(named) {
-		if leaks := leak.Find(prefix, env, n.Spec.InPlace); len(leaks) > 0 {
-			n.host.notify("%s", leak.Advice(env, leaks))
 		}
 	}
 }

@@ -18,14 +18,16 @@ import (
 	"syscall"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // The subcommands by which the supervisor starts a node's processes. Each takes
 // the node's directory as its argument, and must call Inherit.
 const (
-	CacheCommand = "cache-process"
-	FrontCommand = "front-process"
+	CacheCommand     = "cache-process"
+	FrontCommand     = "front-process"
+	NamespaceCommand = "namespace-process"
 )
 
 // A child reads its orders from standard input, and inherits these descriptors.
@@ -82,14 +84,18 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 		defer newsOut.Close()
 		go c.listen(newsIn)
 
+		var attr syscall.SysProcAttr
+		if command == NamespaceCommand {
+			attr = mountns.Attr()
+		}
+		attr.Setsid = true // Ctrl-C is for the supervisor, which ends ranks before their mounts
 		c.Process, err = proc.Start(proc.Command{
-			Path:  "/proc/self/exe",
-			Args:  []string{"treecache", command, string(n.Dir)},
-			Env:   n.host.environ,
-			Dir:   "/", // and not on shared storage
-			Files: append([]*os.File{ordersIn, os.Stderr, os.Stderr, newsOut}, files...),
-			// Ctrl-C is for the supervisor, which ends ranks before their mounts.
-			Attr:   syscall.SysProcAttr{Setsid: true},
+			Path:   "/proc/self/exe",
+			Args:   []string{"treecache", command, string(n.Dir)},
+			Env:    n.host.environ,
+			Dir:    "/", // and not on shared storage
+			Files:  append([]*os.File{ordersIn, os.Stderr, os.Stderr, newsOut}, files...),
+			Attr:   attr,
 			Spared: true,
 		})
 		return err

@@ -17,6 +17,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
 const (
@@ -74,7 +75,7 @@ func (h *home) take() (err error) {
 	if err := unix.Mkdir(h.Mount(), 0o700); err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
 	}
-	return removeAll(append(mountns.Files(h.Dir), h.path(outcomeName)))
+	return removeAll(append(mountns.Files(h.Dir), rank.MovesFile(h.Dir), h.path(outcomeName)))
 }
 
 // makeOwn makes a private directory, unless the user has one there.
@@ -105,6 +106,7 @@ func (h *home) announce(node int, ready bool) error {
 	if ready {
 		outcome = strconv.Itoa(node)
 	}
+	_ = os.Remove(h.path(outcomeName)) // a node that was ready may fail
 	return os.Symlink(outcome, h.path(outcomeName))
 }
 
@@ -120,7 +122,7 @@ func (h *home) release(inUse bool) error {
 	if err != nil {
 		return err
 	}
-	ours := append(mountns.Files(h.Dir), h.Cache(), h.path(outcomeName), h.path("control"))
+	ours := append(mountns.Files(h.Dir), rank.MovesFile(h.Dir), h.Cache(), h.path(outcomeName), h.path("control"))
 	if !inUse {
 		ours = append(append(ours, obstructions(h.Mount())...), h.Mount())
 	}

@@ -18,6 +18,8 @@ import (
 	"sync"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/mountns"
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // Config says what a machine runs.
@@ -75,6 +77,9 @@ func Start(c Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.Spec, err = fitToMachine(c); err != nil {
+		return nil, err
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	h := &Host{
 		CacheSize: c.CacheSize,
@@ -99,10 +104,31 @@ func Start(c Config) (*Host, error) {
 	return h, nil
 }
 
+// fitToMachine returns the job as this machine can run it.
+func fitToMachine(c Config) (*job.Spec, error) {
+	if len(c.Spec.InPlace) == 0 {
+		return c.Spec, nil
+	}
+	err := proc.Undisturbed(mountns.Check)
+	if err == nil {
+		return c.Spec, nil
+	}
+	if c.Spec.InPlaceByName() {
+		return nil, fmt.Errorf("--in-place cannot be used: %w; see `treecache doctor`", err)
+	}
+	if c.Slots[0].Node == 0 {
+		c.Notify("%q cannot be served in place: %v. Paths in the ranks' command and environment now go through $%s, "+
+			"but ranks that find an absolute path elsewhere read live storage", c.Spec.InPlace, err, job.PrefixVariable)
+	}
+	spec := *c.Spec
+	spec.InPlace = nil
+	return &spec, nil
+}
+
 func (h *Host) claim(state string, c Config) (err error) {
 	for _, p := range c.Spec.InPlace {
 		if resolved, _ := filepath.EvalSymlinks(state); job.Within(resolved, p) {
-			return fmt.Errorf("--in-place %q would hide the cache's own directory %q; keep the cache outside it, with --dir or --tmp-dir", p, state)
+			return fmt.Errorf("serving %q in place would hide the cache's own directory %q; keep the cache outside it, with --dir or --tmp-dir", p, state)
 		}
 	}
 	incarnation := rand.Uint64() | 1

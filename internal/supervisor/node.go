@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,6 +15,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/supervisor/mountns"
+	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
 // A Node is one supervised node.
@@ -23,9 +25,12 @@ type Node struct {
 	host     *Host
 	home     *home
 	listener *os.File
-	// cache and namespace are set by run, and closed after it has returned.
-	cache     *os.File
-	namespace *mountns.Namespace
+	// cache is set by run, and closed after it has returned.
+	cache *os.File
+	// namespace names the ranks' mount namespace, if they have one.
+	namespace atomic.Pointer[string]
+	losing    sync.Once
+	lost      error // set by losing
 
 	settle  sync.Once
 	settled chan struct{} // closed once the node is ready or has failed to start
@@ -112,32 +117,55 @@ func (n *Node) runFront(ctx context.Context) {
 		n.announce(err)
 		return
 	}
+	// The probe goes by a handle, since the mount's path lies on a disk that may stall.
+	var mount atomic.Pointer[os.File]
+	defer func() { _ = mount.Load().Close() }()
 	var opening sync.WaitGroup
 	defer opening.Wait()
 	opening.Go(func() {
 		if <-c.ready {
-			n.announce(n.open())
+			fd, _ := unix.Open(n.Dir.Mount(), unix.O_PATH|unix.O_CLOEXEC, 0)
+			mount.Store(os.NewFile(uintptr(fd), "mount"))
+			n.open(ctx)
 		}
 	})
 	err = c.watch(ctx, func(context.Context) error {
 		// The kernel keeps no answer to statfs, and even an error shows life.
-		_ = unix.Statfs(n.Dir.Mount(), new(unix.Statfs_t))
+		_ = unix.Fstatfs(int(mount.Load().Fd()), new(unix.Statfs_t))
 		return nil
 	})
-	if !n.announce(err) && ctx.Err() == nil {
+	switch {
+	case n.announce(err) || ctx.Err() != nil:
+	case len(n.Spec.InPlace)+len(n.Spec.Software) > 0:
+		n.lose(err)
+	default:
 		n.notify("%v; reads on this node now fail, and it goes on serving the others", err)
 	}
 }
 
-// open makes the mount namespace that ranks will run in, if the job needs one.
-func (n *Node) open() error {
+// open lets ranks in: by the prefix, or by a mount namespace that it keeps until ctx ends.
+func (n *Node) open(ctx context.Context) {
 	if len(n.Spec.InPlace) == 0 {
-		return nil
+		n.announce(rank.Move(n.Dir, n.Spec.Moved()))
+		return
 	}
-	return n.host.inTurn(func() (err error) {
-		n.namespace, err = mountns.Make(n.Dir, n.Spec.InPlace)
-		return err
+	c, err := n.spawn(ctx, NamespaceCommand)
+	if err != nil {
+		n.announce(err)
+		return
+	}
+	var publishing sync.WaitGroup
+	defer publishing.Wait()
+	publishing.Go(func() {
+		if <-c.ready {
+			name, err := mountns.Publish(n.Dir, c.PID())
+			n.namespace.Store(&name)
+			n.announce(err)
+		}
 	})
+	if err := c.watch(ctx, nil); !n.announce(err) && ctx.Err() == nil {
+		n.lose(err)
+	}
 }
 
 func (n *Node) release(inUse bool) error {
@@ -147,9 +175,8 @@ func (n *Node) release(inUse bool) error {
 	_ = os.Remove(n.Dir.Cache()) // the home's release reports what is left
 	freeing.Go(func() { _ = n.cache.Close() })
 	freeing.Go(func() { _ = n.Disk.Close() }) // it may be nil
-	n.namespace.Close()
 	_ = n.listener.Close() // it may be nil
-	return n.home.release(inUse)
+	return errors.Join(n.lost, n.home.release(inUse))
 }
 
 // longestDelay is the most time between restarts.

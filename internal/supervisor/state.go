@@ -89,7 +89,7 @@ func Await(ctx context.Context, dir job.Dir) (int, error) {
 				return 0, fmt.Errorf("no node is running in %q", dir)
 			}
 		} else if outcome, err := os.Readlink(filepath.Join(string(dir), outcomeName)); outcome == failedOutcome {
-			return 0, fmt.Errorf("the node in %q failed to start", dir)
+			return 0, fmt.Errorf("the node in %q failed to start, or has lost its mount", dir)
 		} else if err == nil {
 			return strconv.Atoi(outcome)
 		}

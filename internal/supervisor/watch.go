@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"syscall"
 	"time"
+
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 const (
@@ -15,7 +17,6 @@ const (
 	// A child's silence is counted in beats that the supervisor was awake for, so
 	// a pause of the whole machine counts as one. The most is 18 s, which leaves a
 	// new cache process time to answer within a read's deadline.
-	beat       = 2 * time.Second
 	probeBeats = 2
 	hungBeats  = 9
 
@@ -31,12 +32,12 @@ const (
 // A killedError is the end of a child that did not choose to end.
 type killedError struct{ error }
 
-// watch resumes c when it is stopped, and kills it when ctx ends or when probe
-// has long gone without success. It returns how c ended.
+// watch resumes c when it is stopped, and kills it when ctx ends or when probe,
+// if any, has long gone without success. It returns how c ended.
 func (c *child) watch(ctx context.Context, probe func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	beats := time.NewTicker(beat)
+	beats := time.NewTimer(proc.UntilBeat())
 	defer beats.Stop()
 
 	var (
@@ -62,8 +63,15 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 				silence, cpuTime = 0, c.CPUTime()
 			}
 		case <-beats.C:
+			beats.Reset(proc.UntilBeat())
+			if probe == nil {
+				continue
+			}
 			if silence > probeBeats && c.Runnable() && c.CPUTime()-cpuTime < fairChance {
 				silence = probeBeats // it is waiting for a core, and so would another
+			}
+			if silence > probeBeats && c.name == "front process" && c.Blocked() {
+				silence = probeBeats // the disk may come back, but a killed front does not
 			}
 			if silence++; silence >= hungBeats {
 				c.kill()

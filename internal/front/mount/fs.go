@@ -61,6 +61,10 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	out.EntryValid = forever
 	switch {
 	case err == nil:
+		child, byAll := fs.linkFor(in.Pid, dir, child)
+		if !byAll {
+			out.EntryValid = 0
+		}
 		out.NodeId, out.AttrValid = fs.inodes.hold(dir, name, child), forever
 		entry := child.Entry()
 		out.Attr = fs.attr(entry)

@@ -166,8 +166,7 @@ func TestSmallFilesOfAHugeTreeAreFoundAgainWhenNeeded(t *testing.T) {
 func TestLinksIntoSharedStorageStayInside(t *testing.T) {
 	for link, want := range map[item.Entry]string{
 		{Target: "/soft/lib", Shared: true}: "/prefix/soft/lib",
-		{Target: "/envy", Shared: true}:     "/prefix/envy",
-		{Target: "/env/lib", Shared: true}:  "/env/lib",
+		{Target: "/env/lib", Shared: true}:  "/prefix/env/lib",
 		{Target: "/usr/lib"}:                "/usr/lib",
 		{Target: "../lib"}:                  "../lib",
 	} {

@@ -82,12 +82,12 @@ func (t *inodes) hold(parent *inode, name string, child view.Node) uint64 {
 		switch {
 		case id <= fuse.FUSE_ROOT_ID || id == ^uint64(0): // reserved
 		case known == nil:
-			if _, madeUp := child.(*placeholder); len(t.byID) >= maxKept && !entry.IsDir() && entry.Size <= item.ChunkSize && !madeUp {
+			if _, madeUp := child.(*placeholder); len(t.byID) >= maxKept && !entry.IsDir() && entry.Size <= item.ChunkSize && !madeUp && !entry.IsSymlink() {
 				child = nil
 			}
 			t.byID[id] = &inode{node: child, version: version, parent: parent, name: name, lookups: 1}
 			return id
-		case known.parent == parent && known.name == name, !entry.IsDir() && known.version == version:
+		case known.parent == parent && known.name == name && !entry.IsSymlink(), !entry.IsDir() && known.version == version:
 			known.lookups++
 			return id
 		}

@@ -29,7 +29,6 @@ type Options struct {
 	// Size is the total that statfs gives, in bytes.
 	Size int64
 	// InPlace are paths that ranks see through the cache without the prefix.
-	// Symlinks that lead into them keep their targets.
 	InPlace []string
 	// Patience is how long a request may take, however many items it needs.
 	Patience time.Duration

@@ -13,6 +13,9 @@ import (
 // ErrNoLauncher means that a command is neither srun nor mpiexec.
 var ErrNoLauncher = errors.New("the command is not srun, mpiexec or mpirun")
 
+// ErrNoProgram means that a launcher's line starts nothing.
+var ErrNoProgram = errors.New("no program follows the options")
+
 // Wrap returns command with wrapper put before each program that it launches.
 // It never guesses: an unknown option before a word that may be the program is an error.
 func Wrap(command, wrapper []string) ([]string, error) {
@@ -54,5 +57,5 @@ func program(words []string, values grammar) (int, error) {
 		}
 		i += n
 	}
-	return 0, errors.New("no program follows the options")
+	return 0, ErrNoProgram
 }

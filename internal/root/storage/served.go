@@ -38,3 +38,25 @@ func SharedDevices() map[uint64]string {
 	}
 	return points
 }
+
+// Mounts is this machine's mount table.
+type Mounts struct{ table mountTable }
+
+// ReadMounts reads the table, which asks no file system.
+func ReadMounts() (Mounts, error) {
+	table, err := readMounts(nil)
+	return Mounts{table}, err
+}
+
+// Shared returns the outermost mount point of shared storage, or of an automounter,
+// at or above name, which is absolute and clean. It is "/" only if there is no other.
+func (m Mounts) Shared(name string) (point string, ok bool) {
+	for ; ; name = filepath.Dir(name) {
+		if at := m.table[name]; at != nil && at.class == shared && (name != "/" || !ok) {
+			point, ok = name, true
+		}
+		if name == "/" {
+			return point, ok
+		}
+	}
+}

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"strings"
 	"syscall"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/supervisor/resident"
 )
 
 // EnterCommand is the subcommand that must call Enter with its arguments.
@@ -27,16 +25,8 @@ const heldBack = "TREECACHE_HELD_"
 // one. So nsenter joins, and then Enter becomes the command. It is one process
 // throughout, and keeps its descriptors and CPU binding.
 func Wrap(dir job.Dir, command, environ []string) (wrapped, env []string, err error) {
-	if _, err := os.Lstat(link(dir, "mnt")); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Lstat(link(dir, "mnt")); errors.Is(err, fs.ErrNotExist) || inside(dir) {
 		return command, environ, nil
-	}
-	nsenter, err := exec.LookPath("/usr/bin/nsenter")
-	if err != nil {
-		return nil, nil, fmt.Errorf("--in-place needs nsenter, from util-linux: %w", err)
-	}
-	self, err := resident.Executable()
-	if err != nil {
-		return nil, nil, err
 	}
 	cwd, err := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
 	if err != nil {
@@ -52,7 +42,14 @@ func Wrap(dir job.Dir, command, environ []string) (wrapped, env []string, err er
 		}
 		env = append(env, setting)
 	}
-	return append(append(wrapped, "--", self, EnterCommand, cwd), command...), env, nil
+	return append(append(wrapped, "--", link(dir, "exe"), EnterCommand, cwd), command...), env, nil
+}
+
+// inside reports whether this process is in the namespace already.
+func inside(dir job.Dir) bool {
+	ours, _ := os.Stat("/proc/self/ns/mnt")
+	theirs, _ := os.Stat(link(dir, "mnt"))
+	return os.SameFile(ours, theirs)
 }
 
 // Enter runs in the namespace. It finds the working directory again, so that it

@@ -10,109 +10,62 @@ package mountns
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
-// BindCommand is the subcommand that must call Bind with its arguments.
-const BindCommand = "bind-in-place"
+const nsenter = "/usr/bin/nsenter"
 
-// A Namespace lives until it is closed and its last rank has ended.
-type Namespace struct{ handles []*os.File }
-
-// link is the symlink by which ranks find a node's namespace of some kind.
-func link(dir job.Dir, kind string) string { return filepath.Join(string(dir), kind+".ns") }
-
-// Files returns the files that Make may leave in dir.
-func Files(dir job.Dir) []string { return []string{link(dir, "mnt"), link(dir, "user")} }
-
-// Make makes the namespace of the node in dir, whose mount must be up. No
-// directory in paths may be a symlink.
-func Make(dir job.Dir, paths []string) (*Namespace, error) {
-	kinds := []string{"mnt"}
+// Attr returns the attributes of the process that must call Keep.
+func Attr() syscall.SysProcAttr {
 	attr := syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNS}
 	if uid, gid := os.Geteuid(), os.Getegid(); uid != 0 {
-		kinds = append(kinds, "user")
 		attr.Cloneflags |= unix.CLONE_NEWUSER
 		attr.UidMappings = []syscall.SysProcIDMap{{ContainerID: uid, HostID: uid, Size: 1}}
 		attr.GidMappings = []syscall.SysProcIDMap{{ContainerID: gid, HostID: gid, Size: 1}}
-		attr.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN}
+		attr.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_SYS_CHROOT} // to mount, and to change namespaces
 	}
-	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, err
-	}
-	ours, theirs := os.NewFile(uintptr(fds[0]), "binder"), os.NewFile(uintptr(fds[1]), "supervisor")
-	defer ours.Close()
-	binder, err := proc.Start(proc.Command{
-		Path:   "/proc/self/exe",
-		Args:   append([]string{"treecache", BindCommand, dir.Mount()}, paths...),
-		Dir:    "/",
-		Files:  []*os.File{theirs, theirs, theirs},
-		Attr:   attr,
-		Spared: true,
-	})
-	_ = theirs.Close()
-	if err != nil {
-		return nil, fmt.Errorf("--in-place needs user namespaces, which this machine refuses (%w); see `treecache doctor`", err)
-	}
-
-	// The binder waits while we take hold of its namespaces, and then speaks only to complain.
-	ns := new(Namespace)
-	for _, kind := range kinds {
-		err = errors.Join(err, ns.hold(dir, binder.PID(), kind))
-	}
-	_ = unix.Shutdown(fds[0], unix.SHUT_WR)
-	complaint, _ := io.ReadAll(ours)
-	if exit := binder.Wait(); exit.Code() != 0 {
-		err = fmt.Errorf("--in-place: the binder %v: %s", exit, complaint)
-	}
-	if err != nil {
-		ns.Close()
-		return nil, err
-	}
-	return ns, nil
+	return attr
 }
 
-func (ns *Namespace) hold(dir job.Dir, pid int, kind string) error {
-	f, err := os.Open(fmt.Sprintf("/proc/%d/ns/%s", pid, kind))
-	if err != nil {
-		return err
+// Check returns why this machine cannot serve a directory in place, if it cannot.
+func Check() error {
+	// nsenter is needed too, so it serves as the trial's program.
+	trial, attr := exec.Command(nsenter, "--version"), Attr()
+	attr.Unshareflags = unix.CLONE_NEWNS // for which Go makes a mount
+	trial.SysProcAttr, trial.Env = &attr, []string{}
+	if _, err := exec.LookPath(nsenter); err != nil {
+		return fmt.Errorf("nsenter, from util-linux, is missing (%w)", errors.Unwrap(err))
 	}
-	ns.handles = append(ns.handles, f)
-	return os.Symlink(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), f.Fd()), link(dir, kind))
-}
-
-// Close lets go of ns, which may be nil.
-func (ns *Namespace) Close() {
-	if ns == nil {
-		return
-	}
-	for _, f := range ns.handles {
-		_ = f.Close()
-	}
-}
-
-// Bind runs in the new namespace, and lays each path's view under prefix over it.
-func Bind(prefix string, paths []string) error {
-	if _, err := io.Copy(io.Discard, os.Stdin); err != nil {
-		return err
-	}
-	// The machine's later mounts still come in, as automounts must; ours stay here.
-	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
-		return fmt.Errorf("this machine allows no mounts in a user namespace (%w); see `treecache doctor`", err)
-	}
-	for _, p := range paths {
-		if err := unix.Mount(prefix+p, p, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
-			return fmt.Errorf("put the cache over %q: %w", p, err)
-		}
+	if err := trial.Run(); err != nil {
+		return fmt.Errorf("this machine refuses mounts in a user namespace (%w)", errors.Unwrap(err))
 	}
 	return nil
+}
+
+// link is the symlink by which ranks find a node's namespace of some kind, or its program.
+func link(dir job.Dir, kind string) string { return filepath.Join(string(dir), kind+".ns") }
+
+// Files returns the files that Publish may leave in dir.
+func Files(dir job.Dir) []string {
+	return []string{link(dir, "mnt"), link(dir, "user"), link(dir, "exe")}
+}
+
+// Publish leads the ranks of the node in dir into the namespaces of process pid.
+// It returns the mount namespace's name, as /proc/PID/ns/mnt gives it.
+func Publish(dir job.Dir, pid int) (name string, err error) {
+	own := fmt.Sprintf("/proc/%d/", pid)
+	if os.Geteuid() != 0 {
+		err = os.Symlink(own+"ns/user", link(dir, "user"))
+	}
+	if err = errors.Join(err, os.Symlink(own+"exe", link(dir, "exe")), os.Symlink(own+"ns/mnt", link(dir, "mnt"))); err != nil {
+		return "", err
+	}
+	return os.Readlink(own + "ns/mnt")
 }

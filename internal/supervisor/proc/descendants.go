@@ -15,13 +15,7 @@ import (
 func SignalDescendants(sig syscall.Signal) int {
 	reaping.Lock()
 	defer reaping.Unlock()
-	var pids []int
-	entries, _ := os.ReadDir("/proc")
-	for _, e := range entries {
-		if pid, err := strconv.Atoi(e.Name()); err == nil && !spared(pid) {
-			pids = append(pids, pid)
-		}
-	}
+	pids := slices.DeleteFunc(All(), spared)
 	if !slices.ContainsFunc(pids, isChild) { // the usual end of a job, and far cheaper to tell
 		return 0
 	}
@@ -39,9 +33,20 @@ func SignalDescendants(sig syscall.Signal) int {
 	return len(found)
 }
 
+// All returns the IDs of the machine's processes.
+func All() (pids []int) {
+	entries, _ := os.ReadDir("/proc") // without it nothing runs
+	for _, e := range entries {
+		if pid, err := strconv.Atoi(e.Name()); err == nil {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
 func spared(pid int) bool {
 	p, ok := children.Load(pid)
-	return ok && p.(*Process).spared
+	return ok && p.(*Process).spared || slices.Contains(inherited, pid)
 }
 
 func isChild(pid int) bool {

@@ -12,11 +12,16 @@ import (
 )
 
 // Runnable reports whether one of the process's threads is on a core or waiting for one.
-func (p *Process) Runnable() bool {
+func (p *Process) Runnable() bool { return p.hasThread("R") }
+
+// Blocked reports whether one of its threads is waiting for a disk.
+func (p *Process) Blocked() bool { return p.hasThread("D") }
+
+func (p *Process) hasThread(state string) bool {
 	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.pid))
 	return slices.ContainsFunc(files, func(file string) bool {
 		status, _ := os.ReadFile(file)
-		return bytes.Contains(status, []byte("\nState:\tR"))
+		return bytes.Contains(status, []byte("\nState:\t"+state))
 	})
 }
 

@@ -8,10 +8,9 @@ package proc
 
 import (
 	"os"
-	"os/signal"
+	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,6 +20,9 @@ var (
 	// to stay valid.
 	reaping  sync.RWMutex
 	children sync.Map // process ID to *Process, until reaped
+	// inherited are the children that this process had before it became this program,
+	// such as a shell's `> >(sort)`.
+	inherited []int
 )
 
 // A Process is a child. It is killed if this program dies.
@@ -98,23 +100,10 @@ func (p *Process) Signal(sig syscall.Signal) {
 	}
 }
 
-// reapEvery bounds the wait for news of a child when SIGCHLD does not come. Linux may
-// give it to a thread that waits in a file system, even in that of the stopped child.
-const reapEvery = time.Second
-
-var changed = make(chan os.Signal, 1)
-
 var adopt = sync.OnceFunc(func() {
 	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) // never fails since Linux 3.4
-	signal.Notify(changed, syscall.SIGCHLD)
-	go func() {
-		for ticks := time.Tick(reapEvery); ; reap() {
-			select {
-			case <-changed:
-			case <-ticks:
-			}
-		}
-	}()
+	inherited = slices.DeleteFunc(All(), func(pid int) bool { return !isChild(pid) })
+	keepWatch()
 })
 
 func reap() {

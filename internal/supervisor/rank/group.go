@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -18,7 +20,6 @@ import (
 // process group, so the terminal's signals reach them.
 type Group struct {
 	command []string
-	program string // where command[0] was found
 	size    int
 	null    *os.File
 	// turns bounds the ranks that are being started at one time.
@@ -31,8 +32,7 @@ type Group struct {
 
 // NewGroup returns a group of size ranks that will each run command.
 func NewGroup(command []string, size int) (*Group, error) {
-	program, err := Find(command[0])
-	if err != nil {
+	if _, err := Find(command[0]); err != nil {
 		return nil, err
 	}
 	null, err := os.Open(os.DevNull)
@@ -41,7 +41,7 @@ func NewGroup(command []string, size int) (*Group, error) {
 	}
 	writing := new(sync.Mutex) // both streams may lead to one file
 	return &Group{
-		command: command, program: program, size: size, null: null,
+		command: command, size: size, null: null,
 		copied: make(chan struct{}),
 		turns:  make(chan struct{}, runtime.GOMAXPROCS(0)),
 		stdout: &sink{writing: writing, to: os.Stdout},
@@ -58,10 +58,10 @@ func (g *Group) Start(dir job.Dir, node, rank int) (*proc.Process, error) {
 		return nil, err
 	}
 	c := proc.Command{Path: args[0], Args: args, Env: environ, Files: []*os.File{g.null, os.Stdout, os.Stderr}}
-	if args[0] == g.command[0] {
+	if !slices.Contains(args, mountns.EnterCommand) {
 		// The program may be on storage, and this process, which also looks after
 		// the nodes, would be held up for as long as its child's exec waited there.
-		c.Path, c.Args = "/proc/self/exe", append([]string{"treecache", ExecCommand, g.program}, args...)
+		c.Path, c.Args = "/proc/self/exe", append([]string{"treecache", ExecCommand}, args...)
 	}
 	if rank == 0 {
 		c.Files[0] = os.Stdin

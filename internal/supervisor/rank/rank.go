@@ -19,15 +19,22 @@ import (
 	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
+// NodeVariable gives a rank its node's number.
+const NodeVariable = "TREECACHE_NODE"
+
 // Prepare returns the command line and environment that run command as a rank
 // of a node. Each of settings is a further NAME=value.
 func Prepare(dir job.Dir, node int, command []string, settings ...string) (args, environ []string, err error) {
-	settings = append(settings, job.PrefixVariable+"="+dir.Mount(), "TREECACHE_NODE="+strconv.Itoa(node))
+	settings = append(settings, job.PrefixVariable+"="+dir.Mount(), NodeVariable+"="+strconv.Itoa(node))
 	environ = slices.DeleteFunc(os.Environ(), func(old string) bool {
 		name, _, _ := strings.Cut(old, "=")
 		return slices.ContainsFunc(settings, func(s string) bool { return strings.HasPrefix(s, name+"=") })
 	})
-	return mountns.Wrap(dir, command, append(environ, settings...))
+	m, err := moverOf(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	return mountns.Wrap(dir, m.command(command), append(m.environ(environ), settings...))
 }
 
 // A StartError is a command that could not be run.
@@ -101,27 +108,27 @@ func RespectNohup() {
 	}
 }
 
+// ExecCommand is the subcommand that must call Become with its arguments.
+const ExecCommand = "exec-rank"
+
 // Become replaces this program with a command, and returns only if that fails. Like
 // srun and mpiexec, it looks in the working directory for a program that is not on PATH.
 func Become(args, environ []string) error {
-	path, err := Find(args[0])
+	for _, setting := range environ {
+		if name, value, _ := strings.Cut(setting, "="); name == "PATH" || name == job.PrefixVariable {
+			_ = os.Setenv(name, value) // for the search
+		}
+	}
+	path, err := Find(starter(args[0]))
 	if err != nil {
 		if path, _ = Find("./" + args[0]); path == "" || filepath.IsAbs(args[0]) {
 			return err
 		}
 	}
-	return Exec(path, args, environ)
-}
-
-// ExecCommand is the subcommand that must call Exec with its arguments.
-const ExecCommand = "exec-rank"
-
-// Exec is Become for a program that has been found at path.
-func Exec(path string, args, environ []string) error {
 	for _, s := range ignored {
 		signal.Ignore(s)
 	}
-	err := syscall.Exec(path, args, environ)
+	err = syscall.Exec(path, args, environ)
 	if errors.Is(err, syscall.ENOEXEC) && !strings.ContainsRune(firstLine(path), 0) {
 		// Text with no #! line is a shell script, as it is to execvp.
 		err = syscall.Exec("/bin/sh", slices.Concat([]string{"sh", "--", path}, args[1:]), environ)

@@ -16,23 +16,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// originVariable tells the copy that it is one, and of which file.
-const originVariable = "TREECACHE_COPY_OF"
-
-// origin is that file, or "" if this is no copy.
-var origin string
+// copyVariable tells the copy that it is one.
+const copyVariable = "TREECACHE_IS_COPY"
 
 // Become starts this program afresh from a copy in memory, as the same process
 // with the same arguments. It returns nil in the copy. Call it on the first thread,
 // before reading input or catching signals.
 func Become() error {
-	if origin = os.Getenv(originVariable); origin != "" {
+	if os.Getenv(copyVariable) != "" {
 		_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) // or top shows a number
-		return os.Unsetenv(originVariable)
-	}
-	path, err := os.Executable()
-	if err != nil {
-		return err
+		return os.Unsetenv(copyVariable)
 	}
 	memory, err := newMemoryFile()
 	if err != nil {
@@ -42,7 +35,7 @@ func Become() error {
 	if err := copyProgram(memory); err != nil {
 		return err
 	}
-	environ := append([]string{originVariable + "=" + path}, os.Environ()...)
+	environ := append([]string{copyVariable + "=1"}, os.Environ()...)
 	return os.NewSyscallError("exec", syscall.Exec(fmt.Sprint("/proc/self/fd/", memory.Fd()), os.Args, environ))
 }
 
@@ -76,13 +69,4 @@ func copyProgram(to io.Writer) error {
 	}
 	_, err = io.CopyN(to, file, int64(end))
 	return err
-}
-
-// Executable returns a path by which other programs can run this one. A copy has
-// none, so it gives its original's.
-func Executable() (string, error) {
-	if origin != "" {
-		return origin, nil
-	}
-	return os.Executable()
 }

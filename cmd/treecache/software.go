@@ -1,0 +1,85 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/root/storage"
+)
+
+// findSoftware replaces the software that o names with all that its ranks will load.
+// It returns what ties that to its place, if anything does.
+func findSoftware(o *job.Options, onlyNamed bool, mounts storage.Mounts) (tie string, err error) {
+	s := software.Search{Command: o.Command, Environ: o.Environ, OnlyNamed: onlyNamed}
+	if s.WorkDir, err = unix.Getwd(); err != nil {
+		return "", fmt.Errorf("find the working directory: %w", err)
+	}
+	for _, dir := range o.Software {
+		if dir, err = job.Existing(s.WorkDir, dir); err == nil {
+			_, err = os.Stat(dir + "/.")
+		}
+		if err != nil {
+			return "", fmt.Errorf("--software: %w", err)
+		}
+		s.Named = append(s.Named, dir)
+	}
+	for _, dir := range o.InPlace {
+		dir, _ = job.Existing(s.WorkDir, dir) // planning says what is wrong with it
+		if real, err := filepath.EvalSymlinks(dir); err == nil {
+			s.Covered = append(s.Covered, real)
+		}
+	}
+	s.Shared = func(path string) bool {
+		// Where "/" itself is shared, the system's own directories are left alone.
+		point, shared := mounts.Shared(path)
+		return shared && point != "/" && storage.CheckServed(path, true) == nil
+	}
+	found := software.Find(s)
+	o.Software, o.Tied = found.Trees, found.Tie != ""
+	return found.Tie, nil
+}
+
+// announce says in one line what software was chosen, and what serving in place costs.
+func announce(spec *job.Spec, tie string, mounts storage.Mounts) {
+	switch {
+	case len(spec.Software) == 0:
+	case len(spec.InPlace) == 0:
+		notify("software, by the prefix: %s (--no-find turns this off)", some(spec.Software))
+	case tie != "":
+		notify("software, in place because of %q: %s (--no-find turns this off)", tie, some(spec.Software))
+	default:
+		notify("software, in place: %s (--no-find turns this off)", some(spec.Software))
+	}
+	var relayed []string
+	for _, dir := range spec.InPlace {
+		point, shared := mounts.Shared(dir)
+		for shared && dir != point {
+			if dir = filepath.Dir(dir); point != "/" && unix.Access(dir, unix.W_OK) == nil {
+				relayed = append(relayed, dir)
+			}
+		}
+	}
+	if len(relayed) > 0 {
+		but := ""
+		if job.WithinAny(spec.WorkDir, relayed) && !slices.Contains(relayed, spec.WorkDir) {
+			but = ", but for the working directory's,"
+		}
+		notify("other files in %s%s reach storage through a relay on each node, which is slower", some(job.Outermost(relayed)), but)
+	}
+}
+
+// some lists the first few paths.
+func some(paths []string) string {
+	const most = 6
+	list := fmt.Sprintf("%q", paths[:min(len(paths), most)])
+	if list = list[1 : len(list)-1]; len(paths) > most {
+		list += fmt.Sprintf(" and %d more", len(paths)-most)
+	}
+	return list
+}

@@ -1,0 +1,107 @@
+package view
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"strings"
+	"syscall"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+)
+
+// WithScripts returns root with job.ScriptsDir in it, which is not listed.
+//
+// A script such as a conda environment's torchrun names its interpreter by an
+// absolute path, which leads out of the prefix, and ranks must see its exact bytes.
+// So ScriptsDir mirrors the tree, but has only a starter for each such script whose
+// interpreter lies in one of trees. It goes before the real directory on PATH.
+func WithScripts(root Node, prefix string, trees []string) Node {
+	if len(trees) == 0 {
+		return root
+	}
+	return withScripts{root, &mirror{root, "/", prefix, trees}}
+}
+
+type withScripts struct {
+	Node
+	scripts Node
+}
+
+func (w withScripts) Lookup(ctx context.Context, name string) (Node, error) {
+	if name == job.ScriptsDir[1:] {
+		return w.scripts, nil
+	}
+	return w.Node.Lookup(ctx, name)
+}
+
+// A mirror is a directory in ScriptsDir.
+type mirror struct {
+	Node
+	path, prefix string
+	trees        []string
+}
+
+func (*mirror) List(context.Context) (item.Listing, error) { return nil, nil }
+
+// starterText is both a shell script and a Python one, for `python $(which torchrun)`.
+const starterText = `#!/bin/sh
+''''exec' %s '%s' "$@" #'''
+import os, runpy, sys
+sys.argv[0] = '%[2]s'
+sys.path[0] = os.path.dirname(sys.argv[0])
+runpy.run_path(sys.argv[0], run_name='__main__')
+`
+
+func (m *mirror) Lookup(ctx context.Context, name string) (Node, error) {
+	const longestLine = 256 // that the kernel reads
+	file := path.Join(m.path, name)
+	child, err := m.Node.Lookup(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	e := child.Entry()
+	switch {
+	case e.IsDir():
+		return &mirror{child, file, m.prefix, m.trees}, nil
+	case e.IsSymlink() && e.Shared:
+		e.Target = job.ScriptsDir + e.Target
+		return made{Node: child, entry: e}, nil
+	case e.IsSymlink() && !path.IsAbs(e.Target):
+		return child, nil
+	case e.Mode&syscall.S_IFMT == syscall.S_IFREG && e.Mode&0o111 != 0 && e.Size > 0:
+		head := make([]byte, min(e.Size, longestLine))
+		if err := child.ReadAt(ctx, head, 0); err != nil {
+			return nil, err
+		}
+		line, _, _ := strings.Cut(string(head), "\n")
+		line, script := strings.CutPrefix(line, "#!")
+		interpreter, option, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if script && job.WithinAny(interpreter, m.trees) && !strings.ContainsAny(m.prefix+file+line, `'\`) {
+			command := "'" + m.prefix + interpreter + "'"
+			if option != "" {
+				command += " '" + strings.TrimSpace(option) + "'"
+			}
+			text := fmt.Sprintf(starterText, command, m.prefix+file)
+			e.Size, e.Ino = int64(len(text)), ^e.Ino
+			return made{child, e, text}, nil
+		}
+	}
+	return nil, &item.Refusal{Errno: syscall.ENOENT}
+}
+
+// A made node is one that storage does not have.
+type made struct {
+	Node
+	entry item.Entry
+	text  string
+}
+
+func (m made) Entry() item.Entry { return m.entry }
+func (made) Prefetch(_, _ int64) {}
+
+func (m made) ReadAt(_ context.Context, p []byte, off int64) error {
+	copy(p, m.text[off:])
+	return nil
+}

@@ -1,0 +1,138 @@
+package software
+
+import (
+	"bytes"
+	"debug/elf"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+// follow has add take dir, to which an absolute path in file leads. Ranks would
+// follow that out of the prefix, so if dir is the job's, file ties it to its place.
+func (f *finder) follow(file, dir string, add func(dir string)) {
+	if dir = strings.TrimSpace(dir); !filepath.IsAbs(dir) {
+		return
+	}
+	dir = filepath.Clean(dir)
+	add(dir)
+	if job.WithinAny(dir, f.Trees) || holds(dir, f.Trees) {
+		f.tie(file)
+	}
+}
+
+// base adds the Python that a venv was made from.
+func (f *finder) base(venv string) {
+	config := venv + "/pyvenv.cfg"
+	for line := range strings.Lines(head(config)) {
+		if key, bin, _ := strings.Cut(line, "="); strings.TrimSpace(key) == "home" {
+			f.follow(config, bin, f.programs)
+		}
+	}
+	for _, name := range []string{"python", "python3"} {
+		target, _ := os.Readlink(filepath.Join(venv, "bin", name)) // it may be a copy
+		f.follow(config, filepath.Dir(target), f.programs)
+	}
+}
+
+var (
+	// mapping is where setuptools lists the packages of an editable install.
+	mapping = regexp.MustCompile(`(?m)^MAPPING\b.*`)
+	quoted  = regexp.MustCompile(`'(/[^']*)'`)
+	// hooks are the usual .pth files that hold only code.
+	hooks = regexp.MustCompile(`^distutils-precedence\.pth$|-nspkg\.pth$`)
+)
+
+// editables adds the directories that an environment's packages have put on Python's path.
+func (f *finder) editables(env string) {
+	for _, lib := range subdirectories(env + "/lib") {
+		if !strings.HasPrefix(filepath.Base(lib), "python3") {
+			continue
+		}
+		entries, _ := os.ReadDir(lib + "/site-packages") // then it has none
+		for _, e := range entries {
+			var dirs []string
+			name, file := e.Name(), filepath.Join(lib, "site-packages", e.Name())
+			if strings.HasSuffix(name, ".pth") && !hooks.MatchString(name) {
+				dirs = strings.Split(head(file), "\n")
+			} else if strings.HasPrefix(name, "__editable__") && strings.HasSuffix(name, "_finder.py") {
+				for _, match := range quoted.FindAllStringSubmatch(mapping.FindString(head(file)), -1) {
+					dirs = append(dirs, match[1])
+				}
+			}
+			for _, dir := range dirs {
+				f.follow(file, dir, f.sources)
+			}
+		}
+	}
+}
+
+// sample looks for absolute paths in a few of the programs or libraries in dir, which
+// belongs to top. Those that the command names come first.
+func (f *finder) sample(top, dir string) {
+	const files = 2
+	if !job.WithinAny(dir, f.Trees) {
+		return
+	}
+	var named, others []string
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		switch name := e.Name(); {
+		case slices.ContainsFunc(f.Command, func(word string) bool { return filepath.Base(word) == name }):
+			named = append(named, name)
+		case !e.IsDir() && (strings.Contains(name, ".so") || !strings.HasPrefix(filepath.Base(dir), "lib")):
+			others = append(others, name)
+		}
+	}
+	for _, name := range append(named, others[:min(len(others), files)]...) {
+		file := filepath.Join(dir, name)
+		if real := realPath(file); !job.Within(real, realPath(top)) { // as in a Spack view
+			f.follow(file, filepath.Dir(real), f.programs)
+		}
+		text := head(file)
+		// The mount has a starter for a script that names only its interpreter.
+		if _, body, _ := strings.Cut(text, "\n"); strings.HasPrefix(text, "#!") && slices.ContainsFunc(f.Trees, func(tree string) bool {
+			return job.Within(tree, top) && strings.Contains(body, tree)
+		}) {
+			f.tie(file)
+		}
+		if strings.HasPrefix(text, elf.ELFMAG) {
+			for _, dir := range runPaths(file) {
+				f.follow(file, dir, f.programs)
+			}
+		}
+	}
+}
+
+func runPaths(file string) (dirs []string) {
+	program, err := elf.Open(file)
+	if err != nil {
+		return nil
+	}
+	defer program.Close()
+	for _, tag := range []elf.DynTag{elf.DT_RPATH, elf.DT_RUNPATH} {
+		lists, _ := program.DynString(tag) // a static program has none
+		dirs = append(dirs, filepath.SplitList(strings.Join(lists, ":"))...)
+	}
+	return dirs
+}
+
+// head returns the start of a regular file, or "". It opens nothing that could block, such as a FIFO.
+func head(file string) string {
+	if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() {
+		return ""
+	}
+	r, err := os.Open(file)
+	if err != nil {
+		return ""
+	}
+	defer r.Close()
+	var text bytes.Buffer
+	_, _ = io.CopyN(&text, r, 16<<10) // most are shorter
+	return text.String()
+}

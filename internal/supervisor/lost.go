@@ -1,0 +1,48 @@
+package supervisor
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"syscall"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/proc"
+	"kestrel.example/treecache/internal/supervisor/rank"
+)
+
+// lose stops n's ranks, whose software the cache no longer serves. They would carry
+// on with whatever lies under the mount, or comes next on their search paths.
+func (n *Node) lose(why error) {
+	n.losing.Do(func() {
+		n.lost = fmt.Errorf("node %d lost its mount", n.Node)
+		_ = n.home.announce(n.Node, false) // so that no more start
+		if name := n.namespace.Load(); name != nil {
+			killAll(func(about string) bool {
+				theirs, _ := os.Readlink(about + "/ns/mnt")
+				return theirs == *name
+			})
+		}
+		killAll(func(about string) bool {
+			environ, _ := os.ReadFile(about + "/environ")
+			has := func(setting string) bool { return bytes.Contains(environ, []byte(setting+"\x00")) }
+			return has(job.PrefixVariable+"="+n.Dir.Mount()) && has(fmt.Sprint(rank.NodeVariable, "=", n.Node))
+		})
+		n.host.notify("node %d: %v; its ranks were stopped, since they would have gone on without the cache", n.Node, why)
+	})
+}
+
+// killAll kills the processes whose directories in /proc match, and any that they start meanwhile.
+func killAll(match func(about string) bool) {
+	killed := map[int]bool{os.Getpid(): true}
+	for before := 0; len(killed) > before; {
+		before = len(killed)
+		for _, pid := range proc.All() {
+			if !killed[pid] && match("/proc/"+strconv.Itoa(pid)) {
+				killed[pid] = true
+				_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
+			}
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package rank
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+// A mover puts the prefix before the paths in a rank's command and environment that
+// lead into certain trees. That serves software which can be relocated, and needs no
+// namespace.
+type mover struct {
+	prefix string
+	trees  []string
+}
+
+// MovesFile is where a node lists those trees.
+func MovesFile(dir job.Dir) string { return filepath.Join(string(dir), "moves") }
+
+// Move has the ranks of the node in dir reach trees by its prefix.
+func Move(dir job.Dir, trees []string) error {
+	if len(trees) == 0 {
+		return nil
+	}
+	list, _ := json.Marshal(trees) // never fails
+	return os.WriteFile(MovesFile(dir), list, 0o600)
+}
+
+func moverOf(dir job.Dir) (m mover, err error) {
+	m.prefix = dir.Mount()
+	list, err := os.ReadFile(MovesFile(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return m, nil
+	}
+	return m, errors.Join(err, json.Unmarshal(list, &m.trees))
+}
+
+func (m mover) path(p string) string {
+	if job.WithinAny(filepath.Clean(p), m.trees) {
+		return m.prefix + p
+	}
+	return p
+}
+
+// word moves a path, a list of paths, or either after an equals sign.
+func (m mover) word(w string) string {
+	if name, value, ok := strings.Cut(w, "="); ok && !filepath.IsAbs(w) {
+		return name + "=" + m.word(value)
+	}
+	paths := strings.Split(w, ":")
+	for i, p := range paths {
+		paths[i] = m.path(p)
+	}
+	return strings.Join(paths, ":")
+}
+
+func (m mover) command(words []string) (moved []string) {
+	for _, w := range words {
+		moved = append(moved, m.word(w))
+	}
+	return moved
+}
+
+func (m mover) environ(settings []string) (moved []string) {
+	for _, setting := range settings {
+		switch name, value, _ := strings.Cut(setting, "="); {
+		case slices.Contains(job.WrittenVariables, name):
+		case name == "PATH":
+			var dirs []string
+			for dir := range strings.SplitSeq(value, ":") {
+				if m.path(dir) != dir {
+					dirs = append(dirs, m.prefix+job.ScriptsDir+dir)
+				}
+				dirs = append(dirs, m.path(dir))
+			}
+			setting = "PATH=" + strings.Join(dirs, ":")
+		default:
+			setting = name + "=" + m.word(value)
+		}
+		moved = append(moved, setting)
+	}
+	return moved
+}
+
+// starter returns what the mount offers in place of a script under the prefix, or
+// else program itself.
+func starter(program string) string {
+	prefix := os.Getenv(job.PrefixVariable)
+	if rest, ok := strings.CutPrefix(program, prefix+"/"); ok && prefix != "" {
+		if _, err := os.Stat(filepath.Join(prefix, job.ScriptsDir, rest)); err == nil {
+			return filepath.Join(prefix, job.ScriptsDir, rest)
+		}
+	}
+	return program
+}

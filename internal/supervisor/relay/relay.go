@@ -1,0 +1,125 @@
+// Package relay stands in for shared storage above the directories that are
+// served in place.
+//
+// A mount on a directory of shared storage makes every node ask storage about the
+// directory and its ancestors, and vanishes when one answer is bad. So ranks get a
+// FUSE mount on storage's own mount point instead. It answers for the fixed way
+// down to each covered directory by itself, and passes all other calls, writes
+// included, to the real storage, which this process still sees.
+package relay
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// Command is the subcommand that must call Serve.
+const Command = "relay-process"
+
+// Orders say what a relay serves.
+type Orders struct {
+	// Anchors are the mount points. Their FUSE connections are the descriptors from 3.
+	Anchors []string
+	// Steps are the directories and symlinks on the way to the covered directories,
+	// the anchors and those directories included, by path.
+	Steps map[string]Step
+	// WorkDir is the job's working directory.
+	WorkDir string
+}
+
+// A Step is a directory or symlink for which storage is not asked.
+type Step struct {
+	Attr   fuse.Attr
+	Target string
+}
+
+type relay struct {
+	workDir string
+	// bind has the real directory mounted over the relay's copy of it.
+	bind func(dir string)
+
+	mu    sync.Mutex // guards the rest
+	steps map[string]Step
+	// shortcuts has a channel for each one that has been entered, which is closed
+	// when it is mounted, and nil for the others.
+	shortcuts map[string]chan struct{}
+	// sentBack holds the threads that were told to walk their path again.
+	sentBack map[uint32]bool
+}
+
+// Serve reads Orders from standard input, and serves them until it is killed. It
+// must run in a mount namespace of its own. It asks for a shortcut by writing the
+// path to standard output, and is told on standard input when that is done.
+func Serve() error {
+	var o Orders
+	in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	if err := in.Decode(&o); err != nil {
+		return err
+	}
+	var asking sync.Mutex
+	r := &relay{workDir: o.WorkDir, steps: o.Steps, shortcuts: map[string]chan struct{}{}, sentBack: map[uint32]bool{}}
+	r.bind = func(dir string) {
+		asking.Lock()
+		defer asking.Unlock()
+		_, _ = out.Encode(dir), in.Decode(new(any)) // without it, calls are only slower
+	}
+	signal.Ignore(unix.SIGTERM, unix.SIGINT, unix.SIGHUP) // warned ranks may still save their work
+	unix.Umask(0)                                         // the kernel has applied the caller's
+	var serving sync.WaitGroup
+	for i, anchor := range o.Anchors {
+		if err := unix.Unmount(anchor, unix.MNT_DETACH); err != nil {
+			return fmt.Errorf("uncover %q: %w", anchor, err)
+		}
+		root := &node{LoopbackNode: &fs.LoopbackNode{RootData: &fs.LoopbackRoot{Path: anchor}}, relay: r}
+		// No timeouts: other nodes write here too, so the kernel must keep no answer.
+		files := fs.NewNodeFS(root, &fs.Options{NullPermissions: true})
+		if os.Geteuid() != 0 {
+			files = allOwn{files, *fuse.CurrentOwner()}
+		}
+		server, err := fuse.NewServer(files, fmt.Sprint("/dev/fd/", 3+i), &fuse.MountOptions{
+			MaxWrite: 1 << 20, MaxBackground: 64, EnableLocks: true, IgnoreSecurityLabels: true,
+			DisableReadDirPlus: true, DisableSplice: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+		})
+		if err != nil {
+			return err
+		}
+		serving.Go(server.Serve)
+	}
+	serving.Wait()
+	return errors.New("the relay was unmounted")
+}
+
+func (r *relay) step(path string) (Step, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s, ok := r.steps[path]
+	return s, ok
+}
+
+// refresh takes a directory's attributes anew. Its times matter to ranks that use
+// other names in it, and for those storage is being asked anyway.
+func (r *relay) refresh(dir string) {
+	if attr, err := Lstat(dir); err == nil && attr.IsDir() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		attr.Ino = r.steps[dir].Attr.Ino
+		r.steps[dir] = Step{Attr: attr}
+	}
+}
+
+// Lstat returns a file's attributes.
+func Lstat(path string) (fuse.Attr, error) {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return fuse.Attr{}, err
+	}
+	return *fuse.ToAttr(info), nil
+}
