@@ -39,6 +39,7 @@ func (f *jobFlags) register(c *cobra.Command) {
 	flags.IntVar(&f.Stripes, "stripes", job.DefaultStripes, "most trees to spread data over")
 	flags.IntVar(&f.StorageOps, "storage-ops", 0, "most storage operations a second (default no limit)")
 	flags.IntVar(&f.StorageCalls, "storage-calls", job.DefaultStorageCalls, "most fetches from storage at one time")
+	flags.IntVar(&f.MaxFetches, "max-fetches", job.DefaultMaxFetches, "most times that storage serves the same bytes; raise it to read on when the data does not fit the caches")
 	flags.DurationVar(&f.Deadline, "deadline", job.DefaultDeadline, "longest that a rank's call waits before it fails; raise it to wait out a storage failover")
 	flags.Var(&f.memory, "cache-memory", "most of each node's cache that is in memory (default 1/32 of the machine's, from 64MiB to 1GiB)")
 	flags.DurationVar(&f.Skew, "clock-skew", job.DefaultSkew, "most that the clocks of nodes and storage differ")

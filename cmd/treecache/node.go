@@ -32,7 +32,7 @@ This is for launchers of your own. "treecache run" does it for you.`,
 			if err != nil {
 				return err
 			}
-			return runNodes(c.Context(), spec, name, state, int64(cacheSize), func(n *supervisor.Node) {
+			return runNodes(c.Context(), spec, file, name, state, int64(cacheSize), func(n *supervisor.Node) {
 				fmt.Printf("ready %d %s\n", n.Node, n.Dir.Mount())
 			})
 		},
@@ -47,7 +47,7 @@ This is for launchers of your own. "treecache run" does it for you.`,
 
 // runNodes runs the nodes of the host called name until ctx ends, or until none
 // of them has been able to start.
-func runNodes(ctx context.Context, spec *job.Spec, name, state string, cacheSize int64, ready func(*supervisor.Node)) error {
+func runNodes(ctx context.Context, spec *job.Spec, file, name, state string, cacheSize int64, ready func(*supervisor.Node)) error {
 	noteSignals()
 	nodes, err := supervisor.Identify(spec, name)
 	if err == nil {
@@ -63,7 +63,9 @@ func runNodes(ctx context.Context, spec *job.Spec, name, state string, cacheSize
 			notify("node %d: %v; it will serve its own ranks, but no other node", node, err)
 		}
 	}
-	h, err := supervisor.Start(supervisor.Config{Spec: spec, State: state, Slots: slots, CacheSize: cacheSize, Outlived: true, Notify: notify})
+	h, err := supervisor.Start(supervisor.Config{
+		Spec: spec, State: state, Slots: slots, CacheSize: cacheSize, Outlived: true, Restartable: true, JobFile: file, Notify: notify,
+	})
 	if err != nil {
 		return err
 	}

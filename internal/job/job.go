@@ -60,6 +60,8 @@ type Spec struct {
 	StorageOps int
 	// StorageCalls is the most fetches from storage at one time.
 	StorageCalls int
+	// MaxFetches is how often storage may serve one item in the job.
+	MaxFetches int
 
 	// Deadline is the longest that a rank's call may take.
 	Deadline time.Duration
@@ -77,6 +79,7 @@ const (
 	DefaultFanOut       = 8
 	DefaultStripes      = 8
 	DefaultStorageCalls = 32
+	DefaultMaxFetches   = 3
 )
 
 // An Address is where a node listens. Nodes with the same Host share a machine.

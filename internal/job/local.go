@@ -17,6 +17,8 @@ type Local struct {
 	CacheSize int64
 	// Disk holds the part of the cache that is not in memory. It may be nil.
 	Disk *os.File
+	// Ledger is the memory that holds the node's ledger. The front has none.
+	Ledger *os.File
 	// Incarnation is random and not 0. It stays the same while the supervisor
 	// lives, which shows that what was written under it is current.
 	Incarnation uint64

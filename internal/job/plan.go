@@ -18,6 +18,7 @@ const (
 	MaxStripes = 64
 	// MinDeadline outlasts the choice of a new root.
 	MinDeadline, MaxDeadline = 5 * time.Second, 24 * time.Hour
+	mostFetches              = 1_000_000_000
 	// MaxSkew keeps the wait for the snapshot's instant well inside a read's deadline.
 	MaxSkew = 10 * time.Second
 )
@@ -33,6 +34,7 @@ type Options struct {
 	FanOut, Stripes          int
 	Ranks                    int
 	StorageOps, StorageCalls int
+	MaxFetches               int
 	Skew                     time.Duration
 
 	Deadline    time.Duration
@@ -50,7 +52,7 @@ type Options struct {
 func Plan(nodes []Address, o Options) (*Spec, error) {
 	s := &Spec{
 		Key: NewKey(), Skew: o.Skew, Nodes: nodes, FanOut: o.FanOut, Stripes: o.Stripes,
-		Ranks: o.Ranks, StorageOps: o.StorageOps, StorageCalls: o.StorageCalls,
+		Ranks: o.Ranks, StorageOps: o.StorageOps, StorageCalls: o.StorageCalls, MaxFetches: o.MaxFetches,
 		Deadline: o.Deadline, CacheMemory: o.CacheMemory,
 	}
 	if err := s.check(); err != nil {
@@ -103,6 +105,8 @@ func (s *Spec) check() error {
 		return fmt.Errorf("--stripes must be from 1 to %d, not %d", MaxStripes, s.Stripes)
 	case s.StorageOps < 0:
 		return fmt.Errorf("--storage-ops must be 0 (no limit) or more, not %d", s.StorageOps)
+	case s.MaxFetches < 1 || s.MaxFetches > mostFetches:
+		return fmt.Errorf("--max-fetches must be from 1 to %d, not %d", mostFetches, s.MaxFetches)
 	case s.StorageCalls < 1:
 		return fmt.Errorf("--storage-calls must be 1 or more, not %d", s.StorageCalls)
 	case s.Deadline != 0 && (s.Deadline < MinDeadline || s.Deadline > MaxDeadline):

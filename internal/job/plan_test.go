@@ -12,7 +12,7 @@ import (
 
 func options() Options {
 	return Options{
-		FanOut: DefaultFanOut, Stripes: DefaultStripes, StorageCalls: DefaultStorageCalls, Skew: DefaultSkew,
+		FanOut: DefaultFanOut, Stripes: DefaultStripes, StorageCalls: DefaultStorageCalls, MaxFetches: DefaultMaxFetches, Skew: DefaultSkew,
 		OpenSnapshot: func(file string) (string, string, error) { return file + ".1", "/stack", nil },
 	}
 }
@@ -74,6 +74,7 @@ func TestPlanNamesTheCauseOfBadOptions(t *testing.T) {
 		"--fan-out must":                         func(o *Options) { o.FanOut = 0 },
 		"--stripes must":                         func(o *Options) { o.Stripes = MaxStripes + 1 },
 		"--storage-ops must":                     func(o *Options) { o.StorageOps = -1 },
+		"--max-fetches must":                     func(o *Options) { o.MaxFetches = 0 },
 		"--storage-calls must":                   func(o *Options) { o.StorageCalls = 0 },
 		"--clock-skew must":                      func(o *Options) { o.Skew = time.Hour },
 		`--path: "` + cwd + `/gone": no such`:    func(o *Options) { o.Paths = []string{"gone"} },

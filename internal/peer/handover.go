@@ -41,7 +41,7 @@ func (n *node) checkMount(point string) bool {
 func (n *node) watchStorage() {
 	const sample = 64
 	for n.ctx.Err() == nil {
-		if _, changed := n.council.News(); !n.council.Leading() {
+		if _, changed := n.ledger.View(); !n.ledger.Leading() {
 			select {
 			case <-changed:
 			case <-n.ctx.Done():
@@ -93,8 +93,8 @@ func (n *node) awaitMount(point string) {
 			break
 		}
 	}
-	n.council.SetReluctant(true)
-	defer n.council.SetReluctant(false)
+	n.ledger.SetEligible(false)
+	defer n.ledger.SetEligible(true)
 	for {
 		heir := n.findHeir(point)
 		if answersWithin(checkupLimit) { // when an outage ends, a member may hear from storage a moment sooner
@@ -102,14 +102,14 @@ func (n *node) awaitMount(point string) {
 		}
 		if heir != topology.None {
 			slog.Warn("handing the root to another node", "why", "its mount of "+point+" fails or hangs")
-			n.council.HandOver(heir)
+			n.ledger.Transfer(heir)
 		}
 	}
 }
 
 // findHeir returns the first member whose mount at point answers, if this node is the root.
 func (n *node) findHeir(point string) topology.Node {
-	if !n.council.Leading() {
+	if !n.ledger.Leading() {
 		return topology.None
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, checkupLimit)

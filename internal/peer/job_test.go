@@ -20,6 +20,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/topology"
+	"kestrel.example/treecache/internal/root/ledger"
 	"kestrel.example/treecache/internal/root/storage"
 	"kestrel.example/treecache/internal/status"
 )
@@ -62,7 +63,7 @@ func planJob(t *testing.T, nodes, chunks int, links ...string) *testJob {
 	instant, pinned := storage.Take(pins, storage.Config{Skew: job.DefaultSkew})
 	j.spec = &job.Spec{
 		Key: job.NewKey(), Instant: instant, Pinned: pinned, Skew: job.DefaultSkew, Pins: pins,
-		FanOut: 2, Stripes: 1, StorageCalls: job.DefaultStorageCalls,
+		FanOut: 2, Stripes: 1, StorageCalls: job.DefaultStorageCalls, MaxFetches: job.DefaultMaxFetches,
 	}
 	for i := range nodes {
 		l, address := listen(t)
@@ -110,6 +111,11 @@ func (j *testJob) start() *testJob {
 func (j *testJob) boot(n *testNode) {
 	n.local.Dir = job.Dir(j.TempDir())
 	n.local.Incarnation++
+	memory, err := os.Create(filepath.Join(j.TempDir(), "ledger"))
+	require.NoError(j, err)
+	j.Cleanup(func() { _ = memory.Close() })
+	require.NoError(j, ledger.Prepare(memory, n.local.Incarnation == 1))
+	n.local.Ledger = memory
 	cache, err := store.NewArena(n.local.CacheSize, n.local.CacheSize)
 	require.NoError(j, err)
 	j.Cleanup(func() { _ = cache.Close() })
@@ -162,7 +168,7 @@ func (j *testJob) eventually(what string, done func() bool) {
 
 func (j *testJob) root() (root *testNode) {
 	j.eventually("a root", func() bool {
-		at := slices.IndexFunc(j.nodes, func(n *testNode) bool { return n.council.Leading() })
+		at := slices.IndexFunc(j.nodes, func(n *testNode) bool { return n.ledger.Leading() })
 		root = j.nodes[max(at, 0)]
 		return at >= 0
 	})

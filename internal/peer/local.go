@@ -82,12 +82,12 @@ func (n *node) jobStatus(ctx context.Context) ([]byte, error) {
 			nodes[s.Node] = s
 		}
 	}
-	news, _ := n.council.News()
+	view, _ := n.ledger.View()
 	for i, below := range n.topology.Descendants() {
 		s := &nodes[i]
 		s.Node, s.Host, s.Descendants = i, n.spec.Nodes[i].Host, below
-		s.Ledger = slices.Contains(news.Members, topology.Node(i))
-		if s.Root = s.Root && topology.Node(i) == news.Root; s.Root {
+		s.Ledger = slices.Contains(view.Members, topology.Node(i))
+		if s.Root = s.Root && topology.Node(i) == view.Leader; s.Root {
 			s.Descendants = len(nodes) - 1
 		}
 	}
@@ -96,12 +96,12 @@ func (n *node) jobStatus(ctx context.Context) ([]byte, error) {
 
 // statusLine returns this node's status as a line of JSON.
 func (n *node) statusLine() []byte {
-	news, _ := n.council.News()
+	view, _ := n.ledger.View()
 	used, _ := n.store.Used()
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail for this process
-	s := status.Node{Node: int(n.self), Up: true, Root: n.council.Leading(), PID: os.Getpid(), Cache: status.Cache{
-		Term: news.Term, Capacity: n.store.Capacity(), Used: used, ReceivedBytes: n.received.Load(), SentBytes: n.sent.Load(),
+	s := status.Node{Node: int(n.self), Up: true, Root: n.ledger.Leading(), PID: os.Getpid(), Cache: status.Cache{
+		Term: view.Term, Capacity: n.store.Capacity(), Used: used, ReceivedBytes: n.received.Load(), SentBytes: n.sent.Load(),
 		CPUSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), PeakMemory: usage.Maxrss << 10,
 	}}
 	n.do(func() {
@@ -130,13 +130,13 @@ var errNoRoot = errors.New("the job has no root just now")
 
 // order returns the root's record of the items that ranks have used.
 func (n *node) order(ctx context.Context) ([]byte, error) {
-	switch news, _ := n.council.News(); news.Root {
+	switch view, _ := n.ledger.View(); view.Leader {
 	case n.self:
 		return n.root().Order(), nil
 	case topology.None:
 		return nil, errNoRoot
 	default:
-		text, outcome := n.call(ctx, news.Root, protocol.OpOrder, nil)
+		text, outcome := n.call(ctx, view.Leader, protocol.OpOrder, nil)
 		if outcome != call.Done {
 			return nil, errNoRoot
 		}

@@ -3,7 +3,6 @@ package peer
 import (
 	"errors"
 	"net"
-	"slices"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
@@ -59,14 +58,14 @@ func (n network) Dial(to topology.Node) {
 		})
 		// A root whose port is closed need not be waited for. Silence is for the ledger to judge.
 		if failure, _ := errors.AsType[net.Error](err); err != nil && (failure == nil || !failure.Timeout()) && n.isRoot(to) {
-			n.council.Lost(to)
+			n.ledger.Lost(to)
 		}
 	}()
 }
 
 func (n *node) isRoot(peer topology.Node) bool {
-	news, _ := n.council.News()
-	return news.Root == peer
+	view, _ := n.ledger.View()
+	return view.Leader == peer
 }
 
 func (n network) HangUp(to topology.Node) {
@@ -189,19 +188,19 @@ func (n *node) trimAccepted() {
 
 // serve takes a peer's messages until its link ends.
 func (n *node) serve(p *mesh.Peer) {
-	news, _ := n.council.News()
-	p.Send(protocol.OpNews, news.Append(nil))
+	view, _ := n.ledger.View()
+	p.Send(protocol.OpNews, view.Append(nil))
 	n.mesh.Report(p.Node, p.Serve(func(_ *link.Link, m link.Message) (err error) {
 		switch m.Op {
 		case protocol.OpHave:
 			return n.arrive(p.Node, m.Body)
-		case protocol.OpCouncil:
-			n.council.Receive(p.Node, slices.Clone(m.Body))
+		case protocol.OpLedger:
+			n.ledger.Receive(p.Node, m.Body)
 		case protocol.OpNews:
 			r := wire.NewReader(m.Body)
-			news := ledger.ReadNews(r, n.topology.Nodes())
+			view := ledger.ReadView(r, n.topology.Nodes())
 			if err = r.Close(); err == nil {
-				n.council.Hear(news)
+				n.ledger.Hear(view)
 			}
 		default:
 			n.do(func() {

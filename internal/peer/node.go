@@ -46,7 +46,7 @@ type node struct {
 	salt     item.Salt
 	store    *store.Store
 	mesh     *mesh.Mesh
-	council  *ledger.Council
+	ledger   *ledger.Ledger
 	// root is made when this node first may need one.
 	root    func() *root.Root
 	hasRoot atomic.Bool
@@ -99,15 +99,16 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 	n.unkept = semaphore.NewWeighted(keep.MaxUnkept(n.store.Memory()))
 	n.root = sync.OnceValue(func() *root.Root {
 		defer n.hasRoot.Store(true)
-		return root.New(ctx, spec, n.council, rootCache{n})
+		return root.New(ctx, spec, n.ledger, rootCache{n})
 	})
-	n.council, err = ledger.Open(ledger.Config{
-		Self: n.self, Incarnation: local.Incarnation, Dir: string(local.Dir), Hosts: hosts, Log: slog.Default(),
-		Send: func(to topology.Node, msg []byte) { n.post(to, protocol.OpCouncil, msg) },
-	})
+	memory, err := ledger.Map(local.Ledger)
 	if err != nil {
 		return nil, err
 	}
+	n.ledger = ledger.Open(ledger.Config{
+		Self: n.self, Hosts: hosts, MaxFetches: spec.MaxFetches, Memory: memory, Log: slog.Default(),
+		Send: func(to topology.Node, msg []byte) { n.post(to, protocol.OpLedger, msg) },
+	})
 	n.core = core.New(core.Config{
 		Self: n.self, Topology: n.topology, Nonce: rand.Uint64() >> 32,
 		Network: network{n}, Cache: coreCache{n.store, n}, Host: host{n},
@@ -116,7 +117,7 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 }
 
 func (n *node) run(dir job.Dir, peers net.Listener) error {
-	defer n.council.Close()
+	defer n.ledger.Close()
 	control, err := protocol.Listen(dir)
 	if err != nil {
 		return err
@@ -172,16 +173,16 @@ func await[T any](ctx context.Context, n *node, start func(done func(T))) (resul
 
 // followNews tells the core and all peers who the root is, and returns when to do so again.
 func (n *node) followNews() <-chan struct{} {
-	news, changed := n.council.News()
-	if slices.Contains(news.Members, n.self) {
+	view, changed := n.ledger.View()
+	if slices.Contains(view.Members, n.self) {
 		n.root() // so that it knows which mounts to expect, should storage go away before it leads
 	}
-	if news.Root == n.self {
+	if view.Leader == n.self {
 		n.root().Lead()
 	}
-	lead := route.Lead{Root: news.Root, Leading: n.council.Leading(), Members: news.Members}
+	lead := route.Lead{Root: view.Leader, Leading: n.ledger.Leading(), Members: view.Members}
 	n.do(func() {
-		n.broadcast(protocol.OpNews, news.Append(nil))
+		n.broadcast(protocol.OpNews, view.Append(nil))
 		n.core.Follow(lead)
 	})
 	return changed

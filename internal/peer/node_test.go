@@ -17,7 +17,6 @@ import (
 	"kestrel.example/treecache/internal/peer/keep"
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/topology"
-	"kestrel.example/treecache/internal/root/ledger"
 	"kestrel.example/treecache/internal/status"
 )
 
@@ -245,11 +244,11 @@ func TestAJobWithNoRootSaysSo(t *testing.T) {
 	require.False(t, slices.ContainsFunc(state.Nodes, func(n status.Node) bool { return n.Root }))
 }
 
-// outsiders returns the nodes that are not in the council.
+// outsiders returns the nodes that are not members of the ledger.
 func (j *testJob) outsiders() (nodes []topology.Node) {
-	news, _ := j.root().council.News()
+	view, _ := j.root().ledger.View()
 	for _, n := range j.nodes {
-		if !slices.Contains(news.Members, n.self) {
+		if !slices.Contains(view.Members, n.self) {
 			nodes = append(nodes, n.self)
 		}
 	}
@@ -267,7 +266,7 @@ func TestItemsAreKeptWhileAWholeStretchOfTheRingIsLost(t *testing.T) {
 }
 
 func TestAFewNodesThatAreCutOffWithTheRootDoNotSpendLastFetches(t *testing.T) {
-	const chunks = 6 * testCacheSize / item.ChunkSize // more than the council's caches hold
+	const chunks = 6 * testCacheSize / item.ChunkSize // more than the members' caches hold
 	j := startJob(t, 16, chunks)
 	heal, top := j.lose(j.outsiders()...), j.root()
 	var reads []<-chan error
@@ -292,8 +291,8 @@ func TestAFewNodesThatAreCutOffWithTheRootDoNotSpendLastFetches(t *testing.T) {
 func TestAnItemOnItsLastFetchIsKeptByAllItsKeepers(t *testing.T) {
 	j := startJob(t, 8, 2)
 	top, id := j.root(), j.chunk(0).ID()
-	for seen := range ledger.MaxFetches - 1 { // as if two roots had died with their grants
-		require.NoError(t, top.council.Grant(t.Context(), id, seen))
+	for seen := range j.spec.MaxFetches - 1 { // as if two roots had died with their grants
+		require.NoError(t, top.ledger.Grant(t.Context(), id, seen))
 	}
 	require.NoError(t, j.read(top, 0))
 	keepers := top.topology.Keepers(id)

@@ -31,7 +31,7 @@ func (h host) Fetch(key item.Key, urgency item.Urgency) {
 		defer interrupt()
 		var fail *protocol.Fail
 		switch err := h.root().Fetch(ctx, key, urgency); {
-		case err == nil, errors.Is(err, context.Canceled), errors.Is(err, ledger.ErrNotRoot):
+		case err == nil, errors.Is(err, context.Canceled), errors.Is(err, ledger.ErrNotLeader):
 		case errors.Is(err, root.ErrUnwanted):
 			fail = &protocol.Fail{Reason: err.Error(), Scope: protocol.Unwanted}
 		default:
@@ -109,8 +109,8 @@ func (c rootCache) Crowded() (crowded bool) {
 }
 
 func (c rootCache) worth(key item.Key) protocol.Worth {
-	fetches := c.council.Fetches(key.ID())
-	return keep.WorthOf(fetches, ledger.MaxFetches-fetches)
+	fetches := c.ledger.Fetches(key.ID())
+	return keep.WorthOf(fetches, c.ledger.Left(key.ID()))
 }
 
 func (c rootCache) Recover(ctx context.Context, key item.Key) bool {
@@ -179,6 +179,6 @@ func (c rootCache) scatter(id item.ID, sealed item.Sealed) {
 }
 
 func (n *node) otherMembers() []topology.Node {
-	news, _ := n.council.News()
-	return slices.DeleteFunc(slices.Clone(news.Members), func(m topology.Node) bool { return m == n.self })
+	view, _ := n.ledger.View()
+	return slices.DeleteFunc(slices.Clone(view.Members), func(m topology.Node) bool { return m == n.self })
 }

@@ -42,13 +42,13 @@ type read func(buf []byte, permit func() error) ([]item.Answer, error)
 func (r *Root) obtain(ctx context.Context, f *fetch) error {
 	id := f.key.ID()
 	for {
-		if value, ok := r.council.Published(id); ok {
+		if value, ok := r.ledger.Get(id); ok {
 			return r.addPublished(f.key, value)
 		}
 		if r.cache.Has(f.key) {
 			return nil
 		}
-		seen := r.council.Fetches(id)
+		seen := r.ledger.Fetches(id)
 		if found, err := r.recover(f.key, seen); found || err != nil {
 			return err
 		}
@@ -57,7 +57,7 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 		} else if ok {
 			return r.cache.Add(f.key, answer)
 		}
-		if spent := r.spent(f.key); spent > 0 && (f.urgency == item.Idle || f.urgency == item.Ahead && spent+1 >= ledger.MaxFetches) {
+		if seen+r.overlapping(f.key) > 0 && (f.urgency == item.Idle || f.urgency == item.Ahead && r.left(f.key) <= 1) {
 			return ErrUnwanted
 		}
 		read, err := r.prepare(ctx, f)
@@ -202,7 +202,7 @@ func (r *Root) readGranted(f *fetch, read read, seen int, buf []byte) ([]item.An
 		return nil, err
 	}
 	if errors.Is(err, storage.ErrNothingRead) {
-		r.council.Refund(f.key.ID())
+		r.ledger.Refund(f.key.ID())
 	}
 	return answers, err
 }

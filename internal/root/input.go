@@ -80,20 +80,20 @@ func (r *Root) holdForInput() error {
 		return release || !r.fits(p)
 	})
 	// Whatever else went wrong, the rank that needs it will hear of it.
-	if errors.Is(err, ledger.ErrNotRoot) {
+	if errors.Is(err, ledger.ErrNotLeader) {
 		return err
 	}
 	if small.Load() {
 		r.load.Store(nil)
 		return nil
 	}
-	_, err = r.council.Publish(r.ctx, fetchingInput, []byte{1})
+	_, err = r.ledger.Publish(r.ctx, fetchingInput, []byte{1})
 	return err
 }
 
 // resumeInput carries on with the input that an earlier root was fetching.
 func (r *Root) resumeInput() {
-	if _, wanted := r.council.Published(fetchingInput); !wanted {
+	if _, wanted := r.ledger.Get(fetchingInput); !wanted {
 		return
 	}
 	if r.walksInput() {

@@ -18,19 +18,21 @@ func chunkAround(key item.Key) item.Key {
 	return key
 }
 
-// spent returns the most times that any byte of key has been fetched.
-func (r *Root) spent(key item.Key) int {
-	overlapping := 0
+// left returns how many more times all bytes of key may be fetched.
+func (r *Root) left(key item.Key) int { return r.ledger.Left(key.ID()) - r.overlapping(key) }
+
+// overlapping returns the most times that any byte of key has been fetched as another item.
+func (r *Root) overlapping(key item.Key) (overlapping int) {
 	switch key.Kind {
 	case item.KindPiece:
-		overlapping = r.council.Fetches(chunkAround(key).ID())
+		overlapping = r.ledger.Fetches(chunkAround(key).ID())
 	case item.KindChunk:
 		for i := range uint32(item.Pieces) {
-			overlapping = max(overlapping, r.council.Fetches(item.PieceOf(key.Path, key.Index*item.Pieces+i).ID()))
+			overlapping = max(overlapping, r.ledger.Fetches(item.PieceOf(key.Path, key.Index*item.Pieces+i).ID()))
 		}
 	default:
 	}
-	return r.council.Fetches(key.ID()) + overlapping
+	return overlapping
 }
 
 // grant asks the ledger for the fetch of key that follows the seen earlier ones.
@@ -44,10 +46,14 @@ func (r *Root) grant(key item.Key, seen int) error {
 		defer lock.RUnlock()
 	default:
 	}
-	if r.spent(key) >= ledger.MaxFetches {
+	overlapping := r.overlapping(key)
+	if overlapping > 0 && r.left(key) <= 0 {
 		return ledger.ErrSpent
 	}
-	return r.council.Grant(r.ctx, key.ID(), seen)
+	if err := r.ledger.Grant(r.ctx, key.ID(), seen); err != nil || overlapping == 0 {
+		return err
+	}
+	return r.ledger.Commit(r.ctx) // the ledger may have taken it for a first fetch
 }
 
 // derive returns f's answer if it is part of another item that the job has: a piece
@@ -55,7 +61,7 @@ func (r *Root) grant(key item.Key, seen int) error {
 func (r *Root) derive(ctx context.Context, f *fetch) (_ item.Answer, ok bool, _ error) {
 	switch chunk := chunkAround(f.key); {
 	case f.key.Kind == item.KindPiece:
-		if r.council.Fetches(chunk.ID()) == 0 || !r.cache.Has(chunk) && !r.cache.Recover(ctx, chunk) {
+		if r.ledger.Fetches(chunk.ID()) == 0 || !r.cache.Has(chunk) && !r.cache.Recover(ctx, chunk) {
 			return item.Answer{}, false, nil
 		}
 		answer, ok, err := r.cache.Read(chunk)

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/root/ledger"
 )
 
@@ -55,18 +56,18 @@ func (r *Root) preload() error {
 
 // watch waits until w has finished or failed, or has come far enough.
 func (r *Root) watch(w *walk, enough func(progress) bool) error {
-	for ; r.council.Leading(); time.Sleep(watchEvery) {
+	for ; r.ledger.Leading(); time.Sleep(watchEvery) {
 		if p, err := w.progress(), w.failure(); err != nil || p.finished() || enough(p) {
 			return cmp.Or(err, w.failure())
 		}
 	}
-	return ledger.ErrNotRoot
+	return ledger.ErrNotLeader
 }
 
 // confirm goes through keys until it finds them all kept, since nodes may have been
 // lost meanwhile. An item that is lost again and again ends it with ErrUnwanted.
 func (r *Root) confirm(keys []item.Key) error {
-	for range ledger.MaxFetches {
+	for range min(r.spec.MaxFetches, job.DefaultMaxFetches) {
 		var lost atomic.Bool
 		err := r.forEach(keys, func(key item.Key) error {
 			brought, err := r.ensure(r.ctx, key, item.Ahead)

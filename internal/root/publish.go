@@ -15,28 +15,40 @@ func (r *Root) add(key item.Key, answer item.Answer, again bool) error {
 		r.sealing <- struct{}{}
 		defer func() { <-r.sealing }()
 	}
-	if !publishable(key, answer, again) {
+	if !recorded(key, answer, again) {
 		return r.cache.Add(key, answer)
 	}
-	value := wire.Writer(nil).Uint(uint64(answer.Errno)).Bytes(answer.Meta).Bytes(answer.Body)
-	value, err := r.council.Publish(r.ctx, key.ID(), value)
+	value := []byte(wire.Writer(nil).Uint(uint64(answer.Errno)).Bytes(answer.Meta).Bytes(answer.Body))
+	var err error
+	if final(key, answer) {
+		value, err = r.ledger.Publish(r.ctx, key.ID(), value)
+	} else {
+		err = r.ledger.Put(key.ID(), value)
+	}
 	if err != nil {
 		return err
 	}
 	return r.addPublished(key, value)
 }
 
-// publishable reports whether an answer must first go into the ledger. One that
-// says which names exist must: a later root might be unable to prove it again, and
-// promise 4 allows no second opinion. So must the entry of a file with chunks, once
-// it has been lost. Every chunk is proved against it, and in full caches they evict it.
-func publishable(key item.Key, answer item.Answer, again bool) bool {
+// recorded reports whether an answer goes into the ledger. All but content does,
+// since a later root might be unable to prove it again. So does the entry of a
+// file with chunks, once it has been lost: every chunk is proved against it, and
+// in full caches they evict it.
+func recorded(key item.Key, answer item.Answer, again bool) bool {
 	if key.Kind == item.KindEntry {
 		if entry, err := answer.Entry(); err == nil && entry.IsFile() {
 			return again && entry.Chunks() > 0
 		}
 	}
-	return loadOf(key) == operations
+	return key.Kind != item.KindChunk
+}
+
+// final reports whether an answer must be committed before any rank sees it,
+// because it says that names are missing: promise 4 allows no second opinion. A
+// commit covers all that was recorded before, such as a listing's later pages.
+func final(key item.Key, answer item.Answer) bool {
+	return answer.Errno != 0 || key.Kind != item.KindEntry && key.Index == 0
 }
 
 func (r *Root) addPublished(key item.Key, value []byte) error {

@@ -21,7 +21,7 @@ const (
 // A publisher keeps the first value that it is given for each ID, for all roots.
 type publisher interface {
 	Publish(context.Context, item.ID, []byte) (first []byte, _ error)
-	Published(item.ID) ([]byte, bool)
+	Get(item.ID) ([]byte, bool)
 }
 
 // A record lists items in the order in which they were first fetched. It is kept
@@ -67,7 +67,7 @@ func (r *record) write() {
 	r.unwritten = nil
 	r.mu.Unlock()
 	for page := item.PackOrder(keys); page != nil; r.next++ {
-		if _, taken := r.ledger.Published(recordPage(r.next)); taken {
+		if _, taken := r.ledger.Get(recordPage(r.next)); taken {
 			continue
 		}
 		if first, err := r.ledger.Publish(r.ctx, recordPage(r.next), page); err != nil || bytes.Equal(first, page) {
@@ -79,7 +79,7 @@ func (r *record) write() {
 func (r *record) keys() (keys []item.Key) {
 	r.write()
 	for n := uint32(0); ; n++ {
-		page, ok := r.ledger.Published(recordPage(n))
+		page, ok := r.ledger.Get(recordPage(n))
 		if !ok {
 			return slices.Clip(keys)
 		}

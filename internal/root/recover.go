@@ -8,14 +8,13 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/root/ledger"
 )
 
 // recover looks in the job for an item that has been fetched seen times. It
 // cannot be interrupted, since a search cut short would pass for a lost item. It
 // fails if the item should not be fetched again just now.
 func (r *Root) recover(key item.Key, seen int) (found bool, err error) {
-	left := ledger.MaxFetches - seen
+	left := r.left(key)
 	switch {
 	case seen == 0:
 		return false, nil
@@ -50,7 +49,7 @@ func (r *Root) errSpent(key item.Key) error {
 	if r.cache.Crowded() {
 		why = r.tooSmall()
 	}
-	return fmt.Errorf("%v has been fetched from storage %d times, the most that this job may, and no node has it any more: %s", key, ledger.MaxFetches, why)
+	return fmt.Errorf("%v has been fetched from storage %d times, the most that this job may, and no node has it any more: %s", key, r.spec.MaxFetches, why)
 }
 
 func (r *Root) tooSmall() string {

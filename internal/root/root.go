@@ -47,7 +47,7 @@ type Cache interface {
 type Root struct {
 	ctx     context.Context
 	spec    *job.Spec
-	council *ledger.Council
+	ledger  *ledger.Ledger
 	cache   Cache
 	storage *storage.Reader
 	queue   *queue
@@ -69,20 +69,20 @@ type Root struct {
 	leading atomic.Bool
 }
 
-// New returns a Root that works while council leads, until ctx ends.
-func New(ctx context.Context, spec *job.Spec, council *ledger.Council, cache Cache) *Root {
+// New returns a Root that works while l leads, until ctx ends.
+func New(ctx context.Context, spec *job.Spec, l *ledger.Ledger, cache Cache) *Root {
 	const knownDirs, sealedAtOnce = 8192, 4
 	dirs, _ := lru.New[string, *directory](knownDirs) // fails only for a size below 1
 	queue := newQueue(spec.StorageCalls)
 	r := &Root{
-		ctx: ctx, spec: spec, council: council, cache: cache, dirs: dirs, queue: queue,
+		ctx: ctx, spec: spec, ledger: l, cache: cache, dirs: dirs, queue: queue,
 		sealing: make(chan struct{}, sealedAtOnce),
 		storage: storage.NewReader(storage.Config{
 			Instant: spec.Instant, Pinned: spec.Pinned, Skew: spec.Skew, Deadline: spec.Deadline, OpsPerSecond: spec.StorageOps,
 			ManyMachines: spec.ManyMachines(), Timed: queue.timedStat,
 		}),
 	}
-	r.record.ctx, r.record.ledger = ctx, council
+	r.record.ctx, r.record.ledger = ctx, l
 	r.sweep.init(r)
 	context.AfterFunc(ctx, func() { _ = r.storage.Close() })
 	return r

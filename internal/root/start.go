@@ -18,7 +18,7 @@ import (
 // start makes the item that lets ranks start, once they need be held no longer.
 // It carries the order of an earlier launch to every node, and to every later root.
 func (r *Root) start(ctx context.Context) error {
-	if value, ok := r.council.Published(item.Start.ID()); ok {
+	if value, ok := r.ledger.Get(item.Start.ID()); ok {
 		return r.addPublished(item.Start, value)
 	}
 	var answer item.Answer
@@ -46,7 +46,7 @@ func (r *Root) start(ctx context.Context) error {
 // Lead is called when this node becomes the root. It takes up, in the background,
 // the fetching ahead that the job's start called for and an earlier root left undone.
 func (r *Root) Lead() {
-	value, started := r.council.Published(item.Start.ID())
+	value, started := r.ledger.Get(item.Start.ID())
 	if !started || !r.leading.CompareAndSwap(false, true) {
 		return
 	}
@@ -102,7 +102,7 @@ func (r *Root) replay(keys []item.Key) {
 	for l := range loads {
 		lists.Go(func() error {
 			return r.forEach(slices.DeleteFunc(slices.Clone(keys), func(k item.Key) bool { return loadOf(k) != l }), func(key item.Key) error {
-				if !r.spec.Saved(key.Path) && r.council.Fetches(key.ID()) == 0 {
+				if !r.spec.Saved(key.Path) && r.ledger.Fetches(key.ID()) == 0 {
 					_ = r.cache.Await(r.ctx, key, item.Ahead) // the tree may have changed since
 				}
 				return nil
@@ -117,8 +117,8 @@ func (r *Root) forEach(keys []item.Key, do func(item.Key) error) error {
 	tasks, ctx := errgroup.WithContext(r.ctx)
 	tasks.SetLimit(r.spec.StorageCalls)
 	for _, key := range keys {
-		if ctx.Err() != nil || !r.council.Leading() {
-			return cmp.Or(tasks.Wait(), ledger.ErrNotRoot)
+		if ctx.Err() != nil || !r.ledger.Leading() {
+			return cmp.Or(tasks.Wait(), ledger.ErrNotLeader)
 		}
 		tasks.Go(func() error { return do(key) })
 	}

@@ -55,8 +55,8 @@ func (s *sweep) below(ctx context.Context, key item.Key) error {
 	}
 	s.mu.Unlock()
 	for dir := key.Path; dir != "/"; dir = path.Dir(dir) {
-		_, bare := r.council.Published(item.SweepOf(dir, false).ID())
-		if _, full := r.council.Published(item.SweepOf(dir, true).ID()); bare || full {
+		_, bare := r.ledger.Get(item.SweepOf(dir, false).ID())
+		if _, full := r.ledger.Get(item.SweepOf(dir, true).ID()); bare || full {
 			s.add(dir)
 		}
 	}

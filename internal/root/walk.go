@@ -107,7 +107,7 @@ func (w *walk) failure() error {
 
 // advance starts as many fetches as there is room and reason for. The caller holds w.mu.
 func (w *walk) advance() {
-	for w.workers < 2*w.root.spec.StorageCalls && w.root.council.Leading() {
+	for w.workers < 2*w.root.spec.StorageCalls && w.root.ledger.Leading() {
 		goOn, content := w.may(w.state)
 		if !goOn {
 			return
@@ -160,7 +160,7 @@ func (w *walk) next(content bool) (task func(context.Context) error, left *int64
 // visit fetches the entry at p, and puts what it leads to on the lists.
 func (w *walk) visit(ctx context.Context, p string) error {
 	from, key := w.root.through(w.urgency), item.EntryOf(p)
-	fresh := w.root.council.Fetches(key.ID()) == 0
+	fresh := w.root.ledger.Fetches(key.ID()) == 0
 	entry, err := from.Entry(ctx, p)
 	var names item.Listing
 	if err == nil && entry.IsDir() {
@@ -217,7 +217,7 @@ func (w *walk) count(key item.Key, size, ops int64, fresh bool) {
 // ensure returns once key is in the job's caches, and reports whether it had to be
 // brought there. That an item was once fetched proves nothing: its keepers may be gone.
 func (r *Root) ensure(ctx context.Context, key item.Key, urgency item.Urgency) (brought bool, _ error) {
-	if r.council.Fetches(key.ID()) > 0 && r.cache.Kept(ctx, key) {
+	if r.ledger.Fetches(key.ID()) > 0 && r.cache.Kept(ctx, key) {
 		return false, nil
 	}
 	return true, r.cache.Await(ctx, key, urgency)

@@ -95,8 +95,7 @@ func (s Summary) trouble(out *sheet) {
 
 // Elections returns how often the job has set out to replace its root.
 func (s Summary) Elections() int64 {
-	const firstTerm = 2 // Raft spends term 1 on founding the council
-	return max(0, int64(s.Caches.Term)-firstTerm)
+	return max(0, int64(s.Caches.Term)-1)
 }
 
 func (p Place) String() string { return fmt.Sprintf("node %d (%s)", p.Node, p.Host) }

@@ -36,6 +36,7 @@ const (
 	newsFD = 3 + iota
 	cacheFD
 	diskFD
+	ledgerFD
 	listenerFD
 
 	readyLine = "ready\n"
@@ -43,9 +44,9 @@ const (
 
 // orders precede the encoded Spec, and together they make up a job.Local.
 type orders struct {
-	Node, CacheSize            int64
-	Incarnation                uint64
-	Disk, Listening, Steadfast bool
+	Node, CacheSize                    int64
+	Incarnation                        uint64
+	Disk, Ledger, Listening, Steadfast bool
 }
 
 // A child is one of a node's processes, as the supervisor sees it.
@@ -74,7 +75,7 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 		go func() {
 			defer ordersOut.Close()
 			// A child that misses its orders says so.
-			_ = binary.Write(ordersOut, binary.LittleEndian, orders{int64(n.Node), n.CacheSize, n.Incarnation, n.Disk != nil, n.listener != nil, n.host.steadfast})
+			_ = binary.Write(ordersOut, binary.LittleEndian, orders{int64(n.Node), n.CacheSize, n.Incarnation, n.Disk != nil, command == CacheCommand, n.listener != nil, n.host.steadfast})
 			_, _ = ordersOut.Write(n.host.spec)
 		}()
 		newsIn, newsOut, err := os.Pipe()
@@ -171,10 +172,15 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 		syscall.CloseOnExec(diskFD)
 		disk = os.NewFile(diskFD, dir.Cache())
 	}
+	var ledger *os.File
+	if o.Ledger {
+		syscall.CloseOnExec(ledgerFD)
+		ledger = os.NewFile(ledgerFD, "ledger")
+	}
 	news := os.NewFile(newsFD, "supervisor")
 	startLog(o.Node)
 	err = run(Inheritance{
-		Local:     job.Local{Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Disk: disk, Incarnation: o.Incarnation},
+		Local:     job.Local{Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Disk: disk, Ledger: ledger, Incarnation: o.Incarnation},
 		Cache:     os.NewFile(cacheFD, "arena"),
 		Ready:     func() { _, _ = news.WriteString(readyLine) },
 		listening: o.Listening,

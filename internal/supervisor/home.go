@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -128,9 +127,7 @@ func (h *home) release(inUse bool) error {
 	}
 	others := false
 	for _, e := range entries {
-		if p := h.path(e.Name()); strings.HasPrefix(e.Name(), "ledger.") {
-			ours = append(ours, p)
-		} else if !slices.Contains(ours, p) && e.Name() != lockName {
+		if p := h.path(e.Name()); !slices.Contains(ours, p) && e.Name() != lockName {
 			others = true
 		}
 	}

@@ -36,6 +36,9 @@ type Config struct {
 	// Outlived says that ranks may still be running at Close. Their prefixes then
 	// stay, and give errors.
 	Outlived bool
+	// Restartable says that the same nodes may be started again, from JobFile ("-" for a pipe).
+	Restartable bool
+	JobFile     string
 	// Notify tells the user of a fault.
 	Notify func(format string, args ...any)
 }
@@ -150,6 +153,9 @@ func (h *Host) claim(state string, c Config) (err error) {
 	}
 	for _, n := range h.Nodes {
 		n.CacheSize = h.CacheSize
+		if err := n.openLedger(c); err != nil {
+			return err
+		}
 	}
 	return nil
 }

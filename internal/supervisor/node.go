@@ -25,6 +25,8 @@ type Node struct {
 	host     *Host
 	home     *home
 	listener *os.File
+	// ledgerPath is the name of its Ledger, if that has one.
+	ledgerPath string
 	// cache is set by run, and closed after it has returned.
 	cache *os.File
 	// namespace names the ranks' mount namespace, if they have one.
@@ -87,7 +89,7 @@ func (n *Node) keepCache(ctx context.Context) {
 	var pace backoff
 	for {
 		started := time.Now()
-		c, err := n.spawn(ctx, CacheCommand, n.cache, n.Disk, n.listener)
+		c, err := n.spawn(ctx, CacheCommand, n.cache, n.Disk, n.Ledger, n.listener)
 		if err == nil {
 			err = c.watch(ctx, func(ctx context.Context) error { return client.Ping(ctx, n.Dir) })
 		}
@@ -175,6 +177,7 @@ func (n *Node) release(inUse bool) error {
 	_ = os.Remove(n.Dir.Cache()) // the home's release reports what is left
 	freeing.Go(func() { _ = n.cache.Close() })
 	freeing.Go(func() { _ = n.Disk.Close() }) // it may be nil
+	n.closeLedger(inUse)
 	_ = n.listener.Close() // it may be nil
 	return errors.Join(n.lost, n.home.release(inUse))
 }

@@ -23,8 +23,8 @@ const (
 	OpHave                           // an ID and the sealed item
 	OpFail                           // Fail
 	OpStranded                       // Stranded
-	OpNews                           // ledger.News
-	OpCouncil                        // the ledger's own business
+	OpNews                           // ledger.View
+	OpLedger                         // the ledger's own business
 
 	// Calls between nodes. See package call.
 	OpReply

@@ -1,284 +1,260 @@
 package ledger
 
 import (
-	"errors"
-	"io/fs"
 	"log/slog"
-	"math/rand/v2"
-	"slices"
+	"math"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
-	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/topology"
 )
 
-// The core's only clock is the tick. Durations in this package count ticks.
 const (
-	tickEvery = 50 * time.Millisecond
-	second    = int(time.Second / tickEvery)
+	// heartbeatEvery is how often the leader shows itself to the members and to the
+	// tree's top row. All other times follow from it.
+	heartbeatEvery = 500 * time.Millisecond
+	// lease is how long after hearing the leader a node still vetoes elections.
+	lease = 2 * heartbeatEvery
+	// electionTimeout is how long the first member waits for the leader, and the
+	// leader for a quorum.
+	electionTimeout = 3 * heartbeatEvery
+	// idleRoundEvery is how often an idle leader shows itself to all other nodes.
+	idleRoundEvery = 8 * heartbeatEvery
+	// stagger keeps candidates apart.
+	stagger = heartbeatEvery / 5
+	// patience is how long a relay waits for a child before it takes over its children.
+	patience = heartbeatEvery * 4 / 5
+	// retryAfter is the shortest wait before something is tried again, or another way.
+	retryAfter = heartbeatEvery / 20
+	// linger is how long a relay holds an incomplete sum, in the hope of more replies.
+	linger = heartbeatEvery / 100
+
+	never = time.Duration(math.MaxInt64)
 )
 
-// A core makes all of one node's decisions. It has no lock, clock or socket:
-// events come in as calls, and messages gather in the outbox. Given the same
-// events, disk and random source, it does the same.
-type core struct {
-	*layout
-	self        topology.Node
-	incarnation uint64
-	disk        disk
-	random      *rand.Rand
-	log         *slog.Logger
-
-	id       identity
-	news     News
-	founding *founding // while this is a founder that is free and has no news
-	seat     *seat     // once id has taken part in Raft
-	outbox   []packet
-
-	reluctant bool // to be the root
+// Config describes a node's place in the job.
+type Config struct {
+	Self topology.Node
+	// Hosts names each node's machine, by node number.
+	Hosts []string
+	// MaxFetches is how often one item may be granted in a job.
+	MaxFetches int
+	Memory     Memory
+	// Send must not block, may lose messages, and owns msg.
+	Send func(to topology.Node, msg []byte)
+	Log  *slog.Logger
 }
 
-type packet struct {
-	to  topology.Node
-	msg []byte
+// A Core is one node's part in the ledger, as a state machine. Its methods take
+// the time on any clock that never goes back, and call Config.Send before they return.
+//
+// A node is a candidate or the leader if it began its current round, and
+// otherwise a follower.
+type Core struct {
+	cfg  Config
+	tree tree
+	log  *log
+	view View
+
+	relay
+	progress progress // of a round that this node began
+	leader   *leader  // nil unless it leads
+
+	// newest is the highest term that a refusal has named.
+	newest term
+	// leaseUntil is when this node stops vouching for the leader, and electAt when
+	// it campaigns. deposes is the term whose leader it knows to be gone.
+	leaseUntil, electAt time.Duration
+	deposes             term
+	ineligible          bool
+	// witnessed is the first round of this term that it saw while recovering.
+	witnessed roundID
+	// reports are owed to the next leader, for terms in which this node led.
+	reports  []report
+	reportAt time.Duration
+	// full says that the last write to Memory failed.
+	full bool
+
+	// now leaves out the time for which this node overslept its deadlines.
+	now, overslept, deadline time.Duration
 }
 
-func newCore(self topology.Node, incarnation uint64, l *layout, d disk, random *rand.Rand, log *slog.Logger) *core {
-	c := &core{
-		layout: l, self: self, incarnation: incarnation, disk: d, random: random, log: log,
-		id:   drawIdentity(self, random),
-		news: News{Root: topology.None, Members: l.founders},
+// NewCore returns a node that carries on from what cfg.Memory holds.
+func NewCore(cfg Config, now time.Duration) *Core {
+	c := &Core{cfg: cfg, tree: newTree(len(cfg.Hosts)), log: openLog(cfg.Memory), view: View{Leader: topology.None}, now: now, deadline: now}
+	c.children = map[topology.Node]*child{}
+	// Node 0 starts the first election. A node of the top row that has been
+	// restarted is vetoed, and has thereby told the leader that it is back.
+	switch position := c.tree.position(cfg.Self); {
+	case position == 0:
+		c.electAt = now
+	case position < fanOut:
+		c.electAt = now + heartbeatEvery + time.Duration(position)*stagger
+	default:
+		c.resetTimer()
 	}
-	s := c.newStore()
-	switch err := s.load(len(l.hosts)); {
-	case err == nil:
-		c.id = s.id
-		c.seat = newSeat(c, s)
-		c.seat.resume()
-	case !errors.Is(err, fs.ErrNotExist):
-		log.Warn("discarding the ledger's state on disk", "why", err)
-		c.wipe()
+	if last := c.log.config(); last.term != 0 && last.term == c.log.term() && last.term.leader() == cfg.Self && c.log.voter() {
+		c.lead(last, false) // only its process was replaced, and its log is whole
 	}
-	if rank := slices.Index(l.founders, self); rank >= 0 && c.free() {
-		c.founding = &founding{rank: rank, answers: map[topology.Node]answer{}}
-		c.canvass()
-		c.considerFounding()
-	}
-	c.settle()
 	return c
 }
 
-func (c *core) newStore() *store {
-	s := &store{disk: c.disk, log: c.log, incarnation: c.incarnation, id: c.id, book: newBook(c.disk)}
-	s.reset(base{})
-	return s
+// Deadline returns when Tick is next due. Any other call may change it.
+func (c *Core) Deadline() time.Duration { return c.deadline + c.overslept }
+
+// Tick does what is due.
+func (c *Core) Tick(now time.Duration) {
+	c.setClock(now)
+	c.step()
 }
 
-func (c *core) free() bool    { return c.seat == nil || !c.seat.bound }
-func (c *core) dormant() bool { return c.seat == nil && c.founding == nil }
-func (c *core) leading() bool { return c.seat != nil && c.seat.reign != nil }
+// View returns the newest view.
+func (c *Core) View() View { return c.view }
 
-func (c *core) send(to topology.Node, m message) {
-	if to != c.self {
-		c.outbox = append(c.outbox, packet{to, m.encode()})
+// Hear keeps v if it is newer than the node's own view.
+func (c *Core) Hear(v View) {
+	if v.Newer(c.view) {
+		c.view = v
 	}
 }
 
-func (c *core) hello() hello { return hello{id: c.id, free: c.free(), news: c.news} }
+// Leading reports whether this node is the leader and knows all that earlier ones committed.
+func (c *Core) Leading() bool { return c.leader != nil && c.leader.committed > 0 }
 
-// helloAbout answers a node that takes id for this one's identity.
-func (c *core) helloAbout(id identity) hello {
-	h := c.hello()
-	if id != c.id {
-		h.gone = id
-	}
-	return h
-}
-
-func (c *core) ask(n topology.Node) {
-	h := c.hello()
-	h.ask = true
-	c.send(n, h)
-}
-
-func (c *core) tick() {
-	if c.founding != nil {
-		c.tickFounding()
-	}
-	if c.seat != nil {
-		c.seat.tick()
-	}
-	c.settle()
-}
-
-func (c *core) receive(from topology.Node, msg []byte) {
-	m, err := decode(from, msg, len(c.hosts))
-	if err != nil {
-		c.log.Warn("dropping a ledger message", "from", from, "err", err)
+// Receive takes a message that from's Config.Send was given.
+func (c *Core) Receive(now time.Duration, from topology.Node, msg []byte) {
+	var m message
+	if err := m.decode(msg, c.tree.nodes); err != nil {
+		c.cfg.Log.Warn("ignoring a message of the ledger", "from", from, "err", err)
 		return
 	}
-	switch m := m.(type) {
-	case hello:
-		c.onHello(from, m)
-	case raftMessage:
-		c.onRaft(from, m)
-	case inquiry:
-		c.send(from, c.helloAbout(m.id))
-	default:
-		if c.seat != nil {
-			c.seat.receive(from, m)
+	c.setClock(now)
+	switch m.kind {
+	case preVote:
+		c.onPreVote(from, &m)
+	case vote, appendLog:
+		c.onRound(from, &m)
+	case reply:
+		c.onReply(from, &m)
+	case heartbeat:
+		c.follow(m.round.term)
+	case timeoutNow:
+		if m.round.term == c.log.term() {
+			c.deposes, c.electAt = m.round.term, c.now
 		}
+	case settle:
+		c.onSettle(from, &m)
+	case settled:
+		c.forgetReport(m.round.term)
 	}
-	c.settle()
+	c.step()
 }
 
-func (c *core) onHello(from topology.Node, h hello) {
-	c.hear(h.news)
-	if h.ask {
-		c.send(from, c.hello())
+// follow notes word from the leader or winner of a term, unless that is over.
+func (c *Core) follow(t term) bool {
+	if t < c.log.term() || t.leader() == c.cfg.Self {
+		return false
 	}
-	if c.founding != nil {
-		c.founding.answers[from] = answer{id: h.id, free: h.free, at: c.founding.now}
-		c.considerFounding()
+	c.log.setTerm(t)
+	if c.began() || c.round.kind == preVote || c.round.term < t {
+		c.stepDown()
 	}
-	if s := c.seat; s != nil && slices.Contains(s.applied.seats(), h.gone) {
-		s.gone[h.gone] = true
-	}
-	if c.leading() {
-		c.seat.reign.onHello(h)
-	}
+	c.leaseUntil, c.deposes = c.now+lease, 0
+	c.resetTimer()
+	return true
 }
 
-// onRaft lets a message through to the seat if it is for this identity and for
-// the one council that this node may serve. A free node takes a seat for it.
-func (c *core) onRaft(from topology.Node, m raftMessage) {
-	reply := c.helloAbout(m.GetTo())
-	if reply.gone != 0 || c.news.Term > 0 && m.council != c.news.council || !c.free() && m.council != c.seat.council {
-		c.send(from, reply)
+// onRound takes a vote or an append.
+func (c *Core) onRound(from topology.Node, m *message) {
+	r := m.round
+	if !c.follow(r.term) {
+		c.answer(from, m, tally{newer: c.log.term()})
 		return
 	}
-	if !c.free() && c.news.Term > 0 && !slices.Contains(c.news.seats, m.GetFrom()) {
-		c.send(from, reply) // the sender may not know that it was removed
+	if r.kind == appendLog {
+		if m.prev.end <= c.log.end() && c.log.markAt(m.prev.end) == m.prev && !c.write(m.prev.end, m.data) {
+			return // its silence sends the round another way
+		}
+		c.recover(r)
+		c.sendReports(r.term)
 	}
-	if c.seat == nil || c.seat.council != m.council {
-		c.sit(m.council, base{})
+	if r.term != c.round.term || r.seq > c.round.seq {
+		c.join(r)
 	}
-	if c.founding != nil && m.GetType() != pb.MsgPreVote { // a deaf node sends those for ever
-		c.founding.yield()
-	}
-	c.seat.step(m.Message)
+	c.owe(from, m)
 }
 
-// sit gives a free identity a seat in council. It keeps its term and vote.
-func (c *core) sit(council uint64, b base) {
-	s := c.newStore()
-	if c.seat != nil {
-		s.hard, s.resumable = c.seat.hard, c.seat.resumable
-		c.seat.close()
+// recover makes a recovering node a voter, once a round that began after its
+// restart has been committed by the others. Whatever it had promised or
+// acknowledged before is then either in its log, or over.
+func (c *Core) recover(r round) {
+	if c.witnessed.term != r.term {
+		c.witnessed = roundID{r.kind, r.term, r.seq}
 	}
-	s.council = council
-	s.reset(b)
-	c.seat = newSeat(c, s)
-}
-
-// hear keeps n if it is newer, and gives up a seat that it shows to be void.
-func (c *core) hear(n News) {
-	if !n.newer(c.news) {
-		return
-	}
-	c.news, c.founding = n, nil
-	switch s := c.seat; {
-	case s == nil:
-	case s.council != n.council && s.bound:
-		c.leave("another council has taken its place")
-	case s.council != n.council:
-		c.sit(n.council, base{})
-	case s.bound && n.version >= s.applied.version && !slices.Contains(n.seats, c.id):
-		c.leave("the council has let this node go")
-	case s.reign != nil && n.Term > s.applied.term:
-		s.abdicate()
+	if r.admit > c.witnessed.number && c.holds(r.last) {
+		c.log.setVoter()
 	}
 }
 
-// settle does the work that Raft has ready, until there is none.
-func (c *core) settle() {
-	for c.seat != nil && c.seat.raft.HasReady() {
-		s := c.seat
-		if err := s.advance(); err != nil {
-			c.fail(err)
-			return
-		}
-		if s.bound {
-			c.founding = nil
-		}
-		if s.applied.index > charterIndex {
-			c.hear(s.report())
-		}
-		if c.leading() {
-			s.reign.follow()
+func (c *Core) holds(m mark) bool { return c.log.config().term == m.term && c.log.end() >= m.end }
+
+// write changes the log, and reports whether there was room.
+func (c *Core) write(at int, entries []byte) bool {
+	err := c.log.write(at, entries)
+	if err != nil && !c.full {
+		c.cfg.Log.Warn("this node has no room for the ledger, and leaves it to the others", "err", err)
+	}
+	if len(entries) > 0 {
+		c.full = err != nil
+	}
+	return err == nil
+}
+
+// step does all that follows from an event, and sets the next deadline.
+func (c *Core) step() {
+	if !c.began() && c.now >= c.electAt {
+		c.campaign()
+	}
+	for again := true; again; {
+		c.deadline = never
+		sum := c.spread()
+		switch {
+		case c.leader != nil:
+			again = c.stepLeader(sum)
+		case c.began():
+			again = c.stepCandidate(sum)
+		default:
+			c.passUp(sum)
+			c.wakeAt(c.electAt)
+			again = false
 		}
 	}
-}
-
-// fail gives up a seat whose disk cannot be trusted.
-func (c *core) fail(err error) {
-	c.log.Error("the ledger's disk has failed", "err", err)
-	c.leave("its disk has failed")
-}
-
-// leave drops the seat and the identity, for good. To the council that is a
-// crash, so it is always safe.
-func (c *core) leave(why string) {
-	c.log.Info("leaving the council", "why", why)
-	c.stop()
-	c.wipe()
-	c.id = drawIdentity(c.self, c.random)
-}
-
-func (c *core) wipe() {
-	if err := errors.Join(c.disk.remove(walFile), c.disk.remove(bookFile)); err != nil {
-		c.log.Warn("cannot remove the ledger's old state", "err", err)
+	if last := c.log.config(); last.term != 0 && last.term == c.log.term() {
+		c.Hear(View{last.term.number(), last.term.leader(), last.members, uint64(last.start)})
 	}
 }
 
-// stop makes the core dormant and leaves its disk as it is.
-func (c *core) stop() {
-	if c.seat != nil {
-		c.seat.endReign()
-		c.seat.close()
+// setClock takes no account of time for which the node was paused or starved,
+// since replies may be waiting that it has not yet read.
+func (c *Core) setClock(now time.Duration) {
+	if late := now - c.Deadline(); late > stagger {
+		c.overslept += late
 	}
-	c.seat, c.founding = nil, nil
+	c.now = now - c.overslept
 }
 
-func (c *core) propose(calls []*call) {
-	if !c.leading() {
-		finish(calls, ErrNotRoot)
-		return
+func (c *Core) wakeAt(t time.Duration) { c.deadline = min(c.deadline, t) }
+
+// due reports whether t has come, and otherwise sets a deadline for it.
+func (c *Core) due(t time.Duration) bool {
+	if c.now < t {
+		c.wakeAt(t)
 	}
-	c.seat.reign.propose(calls)
-	c.settle()
+	return c.now >= t
 }
 
-func (c *core) fetches(id item.ID) int {
-	if c.seat == nil {
-		return 0
-	}
-	return c.seat.book.count(id)
-}
+func (c *Core) send(to topology.Node, m message) { c.cfg.Send(to, m.encode()) }
 
-func (c *core) published(id item.ID) ([]byte, bool) {
-	if c.seat == nil {
-		return nil, false
-	}
-	e, ok := c.seat.book.values[id]
-	if !ok {
-		return nil, false
-	}
-	value, err := c.seat.book.value(e)
-	if err != nil {
-		c.fail(err)
-	}
-	return value, err == nil
+// tell sends a message that carries only a term.
+func (c *Core) tell(to topology.Node, k kind, t term) {
+	c.send(to, message{kind: k, round: round{roundID: roundID{term: t}}})
 }

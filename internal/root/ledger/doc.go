@@ -1,70 +1,44 @@
-// Package ledger chooses the job's root and counts its fetches from storage.
+// Package ledger elects the job's root and counts its fetches from storage.
 //
-// A council of five to nine nodes, on different machines where there are enough,
-// replicates the ledger with Raft. Its leader is the root. The root asks for a
-// [Council.Grant] just before each fetch, and the ledger grants an item three
-// times at most, so a paused or cut-off former root can fetch only what was
-// counted already. The ledger also holds published values: answers that no
-// later root may give differently.
+// It is a replicated log in the manner of Raft and Paxos, in which every node of
+// the job is a voter. So any majority of the nodes can carry on, there is no
+// membership to change, and bootstrap is just the first election. The leader is
+// the root. It asks for a [Ledger.Grant] before each fetch, and publishes each
+// answer that no later root may give differently.
+//
+// # Rounds
+//
+// A leader or candidate cannot talk to thousands of nodes itself. It sends a
+// round down a fixed tree, and each relay sums up the replies from below. A
+// relay takes over the children of a child that is silent. Pre-votes, votes and
+// log entries all travel this way.
+//
+// # Quorums
+//
+// An election needs more than half of the nodes, and a commit at least half, so
+// the two always overlap.
+//
+// A round for each fetch would wake the whole job thousands of times a second.
+// So an item's first grant is decided once it is on the members: the leader and
+// two other nodes, which the log names. A member that wins the next election
+// therefore has every grant. If all three are lost, the winner cannot know which
+// first grants it lacks, nor whether they are still being made behind a
+// partition. It sets a floor: any item with no grant in the log may have had
+// one. The former leader lifts the floor if it comes back, by reporting what it
+// did grant.
+//
+// # Recovery
+//
+// A node's term and log are in [Memory], which outlives its process. A node that
+// has lost that has also forgotten its promises. It relays and catches up, but
+// counts towards no quorum until the others have committed a round without it.
+//
+// If too few voters are left for that, the job waits until all its nodes answer,
+// since no better log can then turn up, and goes on from the best one, under a
+// floor. If no node has a log, the floor is the limit, and nothing is granted.
 //
 // # Parts
 //
-// [Council] is the only part with a clock or a lock. It feeds events to a core,
-// which makes every decision, and which the tests run on a virtual clock,
-// network and disk. Every node has a core. A core has
-//
-//   - a founding, while it is a founder that knows of no council;
-//   - a seat, while it takes part in Raft, with a store on disk and the book,
-//     which is the ledger itself;
-//   - a reign, while it is the root.
-//
-// With none of them it is dormant: it has no timer, and only answers hellos.
-//
-// # Identity
-//
-// Raft is safe only if a voter forgets nothing. Nothing here is synced, so the
-// disk is trusted only under the same [Config.Incarnation], and only if it is
-// whole. Otherwise the node draws a new identity, and answers mail for the old
-// one by saying that it is gone. A seat reserves space for its log, so a disk
-// that fills up costs it nothing for a long while. One that cannot write deletes
-// its file and goes on in memory until it can. If it cannot delete either, it
-// drops its identity before it acknowledges anything.
-//
-// # Founding
-//
-// Founders greet each other and a few witnesses. One that has heard from a
-// majority of founders, all free, draws up a charter of their identities, with
-// a vacancy for each absent founder, and stands for election under it. An
-// identity has one vote a term whatever the charter, and is bound to the first
-// charter whose log it accepts. Every charter has a place for every founder, so
-// only one can gather a majority. Node 0 stands at once if all founders and
-// most witnesses have answered. Otherwise founders take turns, after half a
-// second in which any [News] of an earlier council stops them for good.
-//
-// Nothing can stop a majority of founders that have all lost their disks and
-// reach nobody who knows better. When two such councils meet, the one with the
-// older news dissolves.
-//
-// # Members
-//
-// The root removes a member that has been silent for two seconds, and invites
-// nodes in widening rounds, the removed one first. A recruit is a learner until
-// it has caught up. The number of voters is kept odd, so a job of two nodes has
-// one voter and one learner. Seats move to less crowded machines when those
-// answer. A member leaves when it hears news that does not list it.
-//
-// # Revival
-//
-// If most voters come back as somebody else, the first survivor starts a new
-// council with its own book, in which every item counts as fetched at least once.
-// That is safe because a second or third grant waits until every possible survivor
-// holds an intent, which only a revival counts. Members that are merely silent are
-// never written off in this way, since they may be a council still.
-//
-// # The book
-//
-// The book is the row of committed entries, with an index in memory. It only
-// grows, and is the same on all members. So a Raft snapshot is just a length,
-// and a member that is behind pulls the bytes that it lacks, in pieces, from
-// whoever leads. Values stay in the file, and the log is cut every megabyte.
+// [Core] makes every decision, and has no clock, goroutine or I/O. [Ledger] gives
+// it a clock and a lock.
 package ledger

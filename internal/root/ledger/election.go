@@ -1,132 +1,189 @@
 package ledger
 
 import (
+	"cmp"
+	"math"
 	"slices"
-
-	"go.etcd.io/raft/v3"
+	"time"
 
 	"kestrel.example/treecache/internal/peer/topology"
 )
 
-// Raft's own election timer draws from a global random source, and wakes
-// anywhere between one and two timeouts. So only a leader's Raft is ticked, and
-// the others are told here when to forget the leader and when to campaign.
-const (
-	heartbeat = 2
-	patience  = 8 * second / 5 // silence after which the root, or its majority, counts as lost
-	stagger   = 2              // between one voter's first campaign and the next one's
-	forsaken  = 10 * second    // silence after which a seat that holds nothing is dropped
-)
-
-func (s *seat) tick() {
-	s.store.tick()
-	s.transfer.idle++
-	s.silence++
-	if s.raft.BasicStatus().RaftState == raft.StateLeader {
-		s.tickLeader()
-		return
+// Lost says that a node's process has surely ended. If that was the leader, its
+// members need not wait for its silence.
+func (c *Core) Lost(now time.Duration, node topology.Node) {
+	c.setClock(now)
+	last := c.log.config()
+	if rank := slices.Index(last.members, c.cfg.Self); rank > 0 && node == last.term.leader() && last.term == c.log.term() {
+		c.deposes, c.electAt = last.term, min(c.electAt, c.now+time.Duration(rank-1)*stagger+c.reluctance())
 	}
-	switch {
-	case s.silence < patience:
-	case !s.bound && s.silence >= forsaken && s.core.news.Term > 0:
-		s.core.leave("the root has stopped calling")
-	case s.silence == patience:
-		s.giveUpLeader()
-	case s.bound:
-		if s.standIn--; s.standIn <= 0 && (!s.core.reluctant || s.standIn <= -reluctance) {
-			s.campaign()
+	c.step()
+}
+
+// SetEligible says whether this node would be a good leader. One that would not
+// campaigns later than others, but does so in the end.
+func (c *Core) SetEligible(eligible bool) { c.ineligible = !eligible }
+
+func (c *Core) reluctance() time.Duration {
+	if c.ineligible {
+		return lease
+	}
+	return 0
+}
+
+// resetTimer sets when this node campaigns if it hears no more. The members go
+// first, then the top row, and then those that hear only the leader's rounds.
+func (c *Core) resetTimer() {
+	position := c.tree.position(c.cfg.Self)
+	wait := 2*idleRoundEvery + time.Duration(math.Log2(float64(position+1)/fanOut)*float64(heartbeatEvery))
+	if rank := slices.Index(c.log.config().members, c.cfg.Self); rank >= 0 {
+		wait = electionTimeout + time.Duration((rank+maxMembers-1)%maxMembers)*stagger
+	} else if position < fanOut {
+		wait = electionTimeout + time.Duration(maxMembers+position)*stagger
+	}
+	c.electAt = c.now + wait + c.reluctance()
+}
+
+// campaign starts with a pre-vote, so that a node that cannot win disturbs nobody.
+func (c *Core) campaign() {
+	c.stepDown()
+	known := max(c.log.term(), c.view.term(), c.newest)
+	if former := known.leader(); known != 0 && former != c.cfg.Self {
+		k := c.child(former) // is not worth waiting for
+		k.id, k.askedAt = max(k.id, 1), c.now-patience
+	}
+	c.begin(round{roundID: roundID{kind: preVote, term: termOf(known.number()+1, c.cfg.Self)}, member: c.member(), deposes: c.deposes})
+}
+
+// member reports whether this node's log has every grant that was made in its last term.
+func (c *Core) member() bool { return c.log.voter() && c.log.config().has(c.cfg.Self) }
+
+// stepDown ends this node's part in the current round.
+func (c *Core) stepDown() {
+	if c.leader != nil {
+		c.abdicate()
+	}
+	c.round, c.parents = round{}, nil
+	c.resetTimer()
+}
+
+func (c *Core) onPreVote(from topology.Node, m *message) {
+	r, known := m.round, max(c.log.term(), c.view.term())
+	switch own := (round{last: c.log.last(), member: c.member()}); {
+	case c.leader != nil:
+		c.leader.missed = true
+		c.answer(from, m, tally{veto: true})
+	case c.now < c.leaseUntil && r.deposes != c.log.term() || c.began() && c.round.kind == vote:
+		c.answer(from, m, tally{veto: true})
+	case r.term <= known:
+		c.answer(from, m, tally{newer: known})
+	case compareLogs(own, r) > 0:
+		// It knows more than the candidate, and so should be one itself.
+		c.answer(from, m, tally{})
+		if !c.began() {
+			c.deposes = max(c.deposes, r.deposes)
+			c.campaign()
 		}
-		s.tickRevival()
+	case !c.prefers(r):
+		c.answer(from, m, tally{})
+	default:
+		if c.began() || r.hears {
+			c.resetTimer() // and a deaf candidate keeps nobody from standing
+		}
+		c.join(r)
+		c.owe(from, m)
 	}
 }
 
-func (s *seat) tickLeader() {
-	s.raft.Tick()
-	s.offerBaseAgain()
-	alone := s.silence >= patience // elected, but yet to commit anything
-	if s.reign != nil {
-		s.reign.tick()
-		alone = !s.reign.hasMajority()
+// prefers reports whether a pre-vote should replace the current round. A node
+// backs one candidate at a time, so that rivals seldom both go on to a vote.
+func (c *Core) prefers(r round) bool {
+	old := c.round
+	if old.kind != preVote || c.now-c.askedAt > lease {
+		return true
 	}
-	if alone {
-		s.log.Warn("giving up the root: most of the council is out of reach")
-		s.abdicate()
+	if r.term.leader() == old.term.leader() {
+		return r.seq >= old.seq
 	}
+	return cmp.Or(
+		compareFlags(r.hears, old.hears),
+		compareLogs(r, old),
+		cmp.Compare(c.tree.position(old.term.leader()), c.tree.position(r.term.leader())),
+	) > 0
 }
 
-// Lost says that root seems to have crashed, which spares this member the wait for
-// its silence. If that is wrong, the next heartbeat undoes it, and meanwhile only
-// a majority that thinks the same can elect.
-func (c *Council) Lost(root topology.Node) { c.do(func() { c.core.lost(root) }) }
+func compareLogs(a, b round) int {
+	return cmp.Or(a.last.compare(b.last), compareFlags(a.member, b.member))
+}
 
-func (c *core) lost(root topology.Node) {
-	if s := c.seat; s != nil && root != c.self && nodeOf(s.lead) == root && s.silence < patience && s.raft.BasicStatus().Lead == s.lead {
-		s.giveUpLeader()
+func compareFlags(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
 	}
+	return -1
 }
 
-// giveUpLeader frees this node to vote, and sets its turn to campaign.
-func (s *seat) giveUpLeader() {
-	_ = s.raft.ForgetLeader() // cannot fail
-	rivals := slices.DeleteFunc(slices.Clone(s.applied.voters), func(id identity) bool { return id == s.lead })
-	place := slices.Index(rivals, s.id)
-	if place < 0 {
-		place = len(rivals)
+// stepCandidate acts on the replies to a pre-vote or a vote. It reports whether
+// there is more to send.
+func (c *Core) stepCandidate(sum tally) bool {
+	majority, everyone := sum.voters >= c.tree.electionQuorum(), sum.heard == c.tree.nodes
+	switch {
+	case sum.veto, c.round.kind == vote && c.stalled(sum):
+		c.stepDown()
+		c.deposes = 0
+	case sum.newer != 0:
+		c.newest = max(c.newest, sum.newer)
+		c.campaign()
+	case c.round.kind == vote && (majority || everyone):
+		c.win(majority)
+	case c.round.kind == preVote && (everyone || majority && c.waitedForMembers()):
+		c.log.setTerm(c.round.term)
+		c.begin(round{roundID: roundID{kind: vote, term: c.round.term}})
+	default:
+		c.round.hears = slices.ContainsFunc(c.asked, func(k *child) bool { return k.round == c.round.roundID })
+		return c.insist()
 	}
-	s.silence, s.standIn = patience, 1+place*stagger
+	return true
 }
 
-// awaitElection leaves a new term's candidate time to win.
-func (s *seat) awaitElection() {
-	s.silence, s.standIn = max(s.silence, patience), second/2+s.core.random.IntN(second/2)
+// waitedForMembers gives a member time to answer, and to take over the campaign,
+// if this node could win only under a floor.
+func (c *Core) waitedForMembers() bool {
+	if c.progress.quorumAt == 0 {
+		c.progress.quorumAt = c.now
+	}
+	return !c.mayLackGrants() || c.due(c.progress.quorumAt+lease)
 }
 
-func (s *seat) campaign() {
-	s.silence, s.standIn = max(s.silence, patience), second/4+s.core.random.IntN(second/4)
-	if slices.Contains(s.applied.voters, s.id) {
-		_ = s.raft.Campaign() // cannot fail
+func (c *Core) mayLackGrants() bool {
+	last := c.log.config()
+	return last.term != 0 && !c.member() && c.membersDecide(last)
+}
+
+// win begins a term. Without a majority of voters, this node's log is only the
+// best that is left.
+func (c *Core) win(majority bool) {
+	last := c.log.config()
+	next := config{term: c.round.term, floor: last.floor, floorFor: last.floorFor}
+	switch {
+	case !majority && last.term == 0:
+		next.floor = c.cfg.MaxFetches
+	case !majority:
+		c.cfg.Log.Warn("most nodes have been restarted, so any file may have been fetched once more than the ledger knows")
+		next.floor, next.floorFor = max(next.floor, 1), 0
+	case c.mayLackGrants():
+		c.cfg.Log.Warn("all members of the ledger are lost, so any file may have been fetched once more than it knows")
+		next.floor, next.floorFor = 1, last.term
+	}
+	next.members = c.chooseMembers([]topology.Node{c.cfg.Self})
+	if !c.write(c.log.end(), next.entry()) {
+		c.stepDown()
 		return
 	}
-	for _, id := range s.applied.voters {
-		s.core.send(nodeOf(id), inquiry{id}) // a learner has no other way to find that it was removed, or is orphaned
-	}
-}
-
-// abdicate ends this node's lead, and spares the others the wait to notice.
-func (s *seat) abdicate() {
-	s.endReign()
-	s.boot()
-	s.resign()
-}
-
-func (s *seat) resign() {
-	for _, id := range s.applied.seats() {
-		s.core.send(nodeOf(id), resign{s.id, s.hard.GetTerm()})
-	}
-	s.lead = s.id
-	s.giveUpLeader()
-}
-
-func (s *seat) onResign(m resign) {
-	if status := s.raft.BasicStatus(); status.RaftState == raft.StateFollower && status.Lead == m.id && status.GetTerm() == m.term {
-		s.resigned = m
-		s.giveUpLeader()
-	}
-}
-
-// resume picks up a seat that an earlier process left on disk.
-func (s *seat) resume() {
-	s.core.settle()
-	if s.core.seat != s || !s.bound {
-		return
-	}
-	if s.applied.index > charterIndex {
-		s.core.hear(s.report())
-	}
-	if s.hard.GetVote() == s.id { // it may have been the root
-		s.resign()
-	}
-	if len(s.applied.voters) == 1 {
-		s.campaign()
-	}
+	c.log.setVoter()
+	c.lead(c.log.config(), !majority)
+	c.leader.whole = true
 }

@@ -1,145 +1,140 @@
 package ledger
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
+	"math"
 
 	"kestrel.example/treecache/internal/item/wire"
-	"kestrel.example/treecache/internal/peer/topology"
 )
 
-// A message is one of the types below.
-type message interface{ encode() wire.Writer }
+type kind int
 
-// The first field of each type of message.
 const (
-	tagHello = iota
-	tagRaft
-	tagResign
-	tagWant
-	tagPiece
-	tagInquiry
-	tags
+	// These three are the kinds of round, and each gets a reply.
+	preVote   kind = iota + 1 // would you vote for me?
+	vote                      // promise to follow no earlier term
+	appendLog                 // hold my log up to this mark
+
+	reply
+	heartbeat  // the leader is alive
+	timeoutNow // the leader has resigned: campaign at once
+	settle     // a former leader's last grants
+	settled    // the answer to settle
+	kinds
 )
 
-// A hello introduces a node. It is the founders' pledge, the root's invitation
-// and its answer, and the reply to whoever seems out of date.
-type hello struct {
-	ask  bool     // a hello is wanted in return
-	id   identity // the sender's
-	free bool     // id is bound to no council
-	gone identity // an identity that the sender's node will never hold again, or 0
-	news News
+// A roundID tells a round from all others. Its term names the node that began it.
+type roundID struct {
+	kind   kind
+	term   term
+	number int
 }
 
-// An inquiry asks for a hello, which says whether id is gone.
-type inquiry struct{ id identity }
+// A round is one question to every node of the job.
+type round struct {
+	roundID
+	// seq starts at number, and grows each time that the question is asked again.
+	seq int
+	// last is where the log of the leader or candidate ended when it began the round.
+	last mark
 
-// A raftMessage is Raft's own traffic within one council.
-type raftMessage struct {
-	council uint64
-	*pb.Message
+	// In a pre-vote: whether the candidate is a member, whether it has heard from
+	// any node, and the term whose leader it knows to be gone.
+	member, hears bool
+	deposes       term
+	// admit, in an append, is the number of the last round that was committed. A
+	// recovering node that was up before then is a voter again.
+	admit int
 }
 
-// A resign says that id does not lead term any more.
-type resign struct {
-	id   identity
-	term uint64
+// A tally sums up the replies to a round from one part of the tree.
+type tally struct {
+	// heard counts the nodes that have replied, or in an election, that have agreed.
+	heard int
+	// voters counts those of them that are not recovering, and holders those
+	// voters that have the log up to the round's mark.
+	voters, holders int
+	// waiting says that more replies are expected soon.
+	waiting bool
+	// veto says that some node still hears a leader.
+	veto bool
+	// newer is a term that some node knows, if that rules out the round's.
+	newer term
 }
 
-// A want asks for the book from offset on.
-type want struct{ council, offset uint64 }
-
-// A piece answers a want.
-type piece struct {
-	want
-	data []byte
+func (t tally) plus(o tally) tally {
+	return tally{
+		t.heard + o.heard, t.voters + o.voters, t.holders + o.holders,
+		t.waiting || o.waiting, t.veto || o.veto, max(t.newer, o.newer),
+	}
 }
 
-func (m hello) encode() wire.Writer {
-	return m.news.Append(wire.Writer{tagHello}.Bool(m.ask).Uint(m.id).Bool(m.free).Uint(m.gone))
+// A message has the fields of every kind. Those that are not set take a byte each.
+type message struct {
+	kind kind
+	// id matches a reply to its request.
+	id int
+	// round is the one that is being asked or answered. Other kinds use only its term.
+	round round
+
+	// A request's data are the entries that follow prev. With urgent, the sender
+	// does not want its reply held until the nodes below have answered.
+	prev   mark
+	data   []byte
+	urgent bool
+
+	// A reply has the sum so far, and the state of the node that sends it.
+	tally   tally
+	voter   bool
+	history []mark
 }
 
-func (m inquiry) encode() wire.Writer { return wire.Writer{tagInquiry}.Uint(m.id) }
-
-func (m raftMessage) encode() wire.Writer {
-	return wire.Writer{tagRaft}.Uint(m.council).Bytes(marshal(m.Message))
+// fields fixes the order of m's plain fields on the wire.
+func (m *message) fields() ([]*int, []*term, []*bool) {
+	r, t := &m.round, &m.tally
+	return []*int{(*int)(&m.kind), &m.id, (*int)(&r.kind), &r.number, &r.seq, &r.last.end, &r.admit, &m.prev.end, &t.heard, &t.voters, &t.holders},
+		[]*term{&r.term, &r.last.term, &r.deposes, &m.prev.term, &t.newer},
+		[]*bool{&r.member, &r.hears, &m.urgent, &t.waiting, &t.veto, &m.voter}
 }
 
-func (m resign) encode() wire.Writer { return wire.Writer{tagResign}.Uint(m.id).Uint(m.term) }
-
-func (m want) encode() wire.Writer { return wire.Writer{tagWant}.Uint(m.council).Uint(m.offset) }
-
-func (m piece) encode() wire.Writer {
-	return wire.Writer{tagPiece}.Uint(m.council).Uint(m.offset).Bytes(m.data)
+func (m *message) encode() []byte {
+	w := make(wire.Writer, 0, 64+len(m.data))
+	numbers, terms, flags := m.fields()
+	for _, n := range numbers {
+		w = w.Uint(uint64(*n))
+	}
+	for _, t := range terms {
+		w = w.Uint(uint64(*t))
+	}
+	for _, f := range flags {
+		w = w.Bool(*f)
+	}
+	w = w.Uint(uint64(len(m.history)))
+	for _, h := range m.history {
+		w = w.Uint(uint64(h.term)).Uint(uint64(h.end))
+	}
+	return append(w, m.data...)
 }
 
-// marshal encodes one of Raft's types, which have no field that could fail.
-func marshal(m proto.Message) []byte {
-	b, _ := proto.Marshal(m)
-	return b
-}
-
-// decode reads a message, and refuses one that from could not have sent.
-func decode(from topology.Node, msg []byte, nodes int) (message, error) {
-	r := wire.NewReader(msg)
-	check := func(ok bool) {
-		if !ok {
+// decode fills m from data, whose memory it then shares.
+func (m *message) decode(data []byte, nodes int) error {
+	r := wire.NewReader(data)
+	numbers, terms, flags := m.fields()
+	for _, n := range numbers {
+		*n = r.Below(math.MaxInt)
+	}
+	for _, t := range terms {
+		if *t = term(r.Uint()); int(t.leader()) >= nodes {
 			r.Fail()
 		}
 	}
-	check(from >= 0 && int(from) < nodes)
-	var m message
-	switch r.Below(tags) {
-	case tagHello:
-		h := hello{r.Bool(), readIdentity(r, nodes), r.Bool(), r.Uint(), ReadNews(r, nodes)}
-		check(nodeOf(h.id) == from && (h.gone == 0 || nodeOf(h.gone) == from))
-		m = h
-	case tagInquiry:
-		m = inquiry{readIdentity(r, nodes)}
-	case tagRaft:
-		rm := raftMessage{r.Uint(), &pb.Message{}}
-		check(proto.Unmarshal(r.Bytes(), rm.Message) == nil && nodeOf(rm.GetFrom()) == from && wellFormed(rm.Message, nodes))
-		m = rm
-	case tagResign:
-		m = resign{readIdentity(r, nodes), r.Uint()}
-	case tagWant:
-		m = want{r.Uint(), r.Uint()}
-	case tagPiece:
-		m = piece{want{r.Uint(), r.Uint()}, r.Bytes()}
+	for _, f := range flags {
+		*f = r.Bool()
 	}
-	return m, r.Close()
-}
-
-// wellFormed checks what Raft takes on trust, and would panic over.
-func wellFormed(m *pb.Message, nodes int) bool {
-	const limit = 1 << 62
-	if !validIdentity(m.GetFrom(), nodes) || !validIdentity(m.GetTo(), nodes) || m.GetFrom() == m.GetTo() ||
-		m.GetTerm() == 0 || m.GetTerm() > limit || m.GetIndex() > limit || len(m.GetContext()) > 0 && m.GetType() != pb.MsgVote {
-		return false
+	for range r.Below(len(data)) {
+		m.history = append(m.history, mark{term(r.Uint()), r.Below(math.MaxInt)})
 	}
-	switch m.GetType() {
-	case pb.MsgApp:
-		for i, e := range m.GetEntries() {
-			if e.GetIndex() != m.GetIndex()+1+uint64(i) || e.GetTerm() == 0 || e.GetTerm() > m.GetTerm() || !wellFormedEntry(e, nodes) {
-				return false
-			}
-		}
-		return m.GetIndex() == 0 || m.GetLogTerm() > 0
-	case pb.MsgSnap:
-		_, err := readBase(m.GetSnapshot().GetData(), nodes)
-		return err == nil
-	case pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgTimeoutNow:
-		return true
-	default:
-		return false
+	if m.data = r.Rest(); m.kind >= kinds || m.kind < reply && m.kind != m.round.kind {
+		r.Fail()
 	}
-}
-
-func wellFormedEntry(e *pb.Entry, nodes int) bool {
-	if e.GetType() == pb.EntryNormal {
-		return eachOp(e.GetData(), func(op) {}) == nil
-	}
-	var change pb.ConfChange
-	return e.GetType() == pb.EntryConfChange && proto.Unmarshal(e.GetData(), &change) == nil && validIdentity(change.GetNodeId(), nodes)
+	return r.Close()
 }

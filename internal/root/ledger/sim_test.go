@@ -1,10 +1,10 @@
 package ledger
 
 import (
-	"bytes"
-	"container/heap"
+	stdheap "container/heap"
+	"encoding/binary"
 	"fmt"
-	"maps"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -16,49 +16,42 @@ import (
 	"kestrel.example/treecache/internal/peer/topology"
 )
 
-// A sim runs the cores of a whole job on a virtual clock, network and disks,
-// and holds them to the ledger's promises after every event.
+// A sim is a job on a virtual clock and network. It fails its test as soon as an
+// item is fetched too often, or is published with two values.
 type sim struct {
-	t      testing.TB
-	random *rand.Rand
-	layout *layout
-	nodes  []*simNode
-	now    time.Duration
-	events events
-	serial int
+	t          testing.TB
+	rng        *rand.Rand
+	maxFetches int
+	hosts      []string
+	nodes      []*simNode
+	now        time.Duration
+	events     events
+	serial     int
 
+	// cut reports whether messages between two nodes are lost. Others are with the chance loss.
+	cut     func(from, to int) bool
 	loss    float64
-	latency time.Duration    // a message takes up to this long
-	gossip  bool             // the trees carry news to every node
-	tap     func(msg []byte) // if set, sees every message
+	latency time.Duration
+	arrives map[[2]int]time.Duration // of the last message on each link, which keeps order
 
-	newest    News
-	roots     map[uint64]topology.Node // by term
-	acked     map[identity][2]uint64   // the term and last index of each identity when it was killed
-	bookSizes map[[2]uint64]uint64     // by council, and the index of the last entry
-	councils  []uint64                 // the first, and each that has revived it
-	root      *simNode                 // the last to take office
-	items     int                      // asked for so far
-	fetches   map[item.ID]int          // granted and not refunded
-	published map[item.ID][]byte
+	fetched   map[item.ID]int
+	published map[item.ID]string
+	messages  int
 }
 
 type simNode struct {
-	id          topology.Node
-	core        *core // nil while down
-	disk        *memDisk
-	incarnation uint64
-	ticking     bool
-	hurrying    bool
-	deaf, mute  bool
-	paused      bool
-	backlog     []func() // what arrived during the pause
+	*Core  // nil while it is down
+	memory Memory
+	paused bool
+	held   []func() // what reached it while it was paused
+	tickAt time.Duration
+	wakes  int
 }
 
 type event struct {
 	at     time.Duration
 	serial int
-	do     func()
+	run    func()
 }
 
 type events []event
@@ -75,340 +68,267 @@ func (e *events) Pop() any {
 	return last
 }
 
-// newSim returns a job whose nodes are all down.
-func newSim(t testing.TB, seed uint64, hosts []string) *sim {
+// planSim returns a job whose nodes have yet to start.
+func planSim(t testing.TB, nodes int, seed uint64) *sim {
 	s := &sim{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), layout: newLayout(hosts), latency: time.Millisecond,
-		acked: map[identity][2]uint64{}, bookSizes: map[[2]uint64]uint64{},
-		roots: map[uint64]topology.Node{}, fetches: map[item.ID]int{}, published: map[item.ID][]byte{},
+		t: t, rng: rand.New(rand.NewPCG(seed, 1)), maxFetches: 3, latency: 200 * time.Microsecond,
+		arrives: map[[2]int]time.Duration{}, fetched: map[item.ID]int{}, published: map[item.ID]string{},
 	}
-	for n := range hosts {
-		s.nodes = append(s.nodes, &simNode{id: topology.Node(n), disk: newMemDisk()})
+	for i := range nodes {
+		s.hosts = append(s.hosts, fmt.Sprint("host", i))
+		s.nodes = append(s.nodes, &simNode{memory: NewHeap(true)})
 	}
+	s.heal()
 	return s
 }
 
-// runningSim returns a job with a root and a full council.
-func runningSim(t testing.TB, seed uint64, hosts []string) *sim {
-	s := newSim(t, seed, hosts)
-	s.start(s.nodes...)
-	s.awaitCalm()
+// newSim returns a job that has a leader.
+func newSim(t testing.TB, nodes int) *sim { return planSim(t, nodes, 1).launch() }
+
+func (s *sim) launch() *sim {
+	s.start(s.all()...)
+	s.awaitLeader(time.Second)
+	s.run(time.Second)
 	return s
 }
 
-func (s *sim) after(d time.Duration, do func()) {
-	s.serial++
-	heap.Push(&s.events, event{s.now + d, s.serial, do})
-}
+func (s *sim) all() []int { return s.except() }
 
-func (s *sim) upTo(d time.Duration) time.Duration {
-	return time.Duration(s.random.Int64N(int64(d) + 1))
-}
-
-// until runs the job until done, for at most limit, and returns how long that took.
-func (s *sim) until(limit time.Duration, done func() bool) (took time.Duration, ok bool) {
-	start := s.now
-	for !done() {
-		if len(s.events) == 0 || s.events[0].at > start+limit {
-			s.now = start + limit
-			return limit, false
+func (s *sim) except(nodes ...int) (rest []int) {
+	out := s.set(nodes)
+	for i := range s.nodes {
+		if !out[i] {
+			rest = append(rest, i)
 		}
-		e := heap.Pop(&s.events).(event)
-		s.now = e.at
-		e.do()
 	}
-	return s.now - start, true
+	return rest
+}
+
+func (s *sim) set(nodes []int) []bool {
+	in := make([]bool, len(s.nodes))
+	for _, i := range nodes {
+		in[i] = true
+	}
+	return in
+}
+
+func (s *sim) after(d time.Duration, run func()) {
+	s.serial++
+	stdheap.Push(&s.events, event{s.now + d, s.serial, run})
+}
+
+// until runs until done or for at most limit, and reports whether it was done.
+func (s *sim) until(limit time.Duration, done func() bool) bool {
+	for end := s.now + limit; !done(); {
+		if len(s.events) == 0 || s.events[0].at > end {
+			s.now = end
+			return false
+		}
+		e := stdheap.Pop(&s.events).(event)
+		s.now = e.at
+		e.run()
+	}
+	return true
 }
 
 func (s *sim) run(d time.Duration) { s.until(d, func() bool { return false }) }
 
-func (s *sim) await(what string, limit time.Duration, done func() bool) time.Duration {
-	s.t.Helper()
-	took, ok := s.until(limit, done)
-	if !ok {
-		require.FailNow(s.t, fmt.Sprintf("no %s after %v", what, limit), s.describe())
-	}
-	return took
-}
-
-func (n *simNode) healthy() bool { return n.core != nil && !n.paused && !n.deaf && !n.mute }
-
-func (s *sim) hasRoot() bool { return s.root != nil && s.root.healthy() && s.root.core.leading() }
-
-// calm reports whether the council is as large as it can be, and all is well with it.
-func (s *sim) calm() bool {
-	if !s.hasRoot() || s.root.core.seat.reign.changing {
-		return false
-	}
-	members := s.root.core.seat.reign.members()
-	for _, m := range members {
-		n := s.nodes[nodeOf(m.id)]
-		if !n.healthy() || n.core.id != m.id || n.core.free() || n.core.seat.applied.version != s.root.core.news.version {
-			return false
-		}
-	}
-	healthy := 0
-	for i := 0; i < len(s.nodes) && healthy < s.layout.voters; i++ {
-		if s.nodes[i].healthy() {
-			healthy++
-		}
-	}
-	return len(members) == healthy && members.count(func(m member) bool { return m.voter }) == odd(healthy)
-}
-
-func (s *sim) awaitCalm() {
-	s.t.Helper()
-	s.await("whole council", 30*time.Second, s.calm)
-}
-
-func (s *sim) describe() (text string) {
-	for _, n := range s.nodes {
-		if c := n.core; c != nil && c.seat != nil {
-			text += fmt.Sprintf("node %d id %d healthy %v bound %v %v %+v\n", n.id, c.id, n.healthy(), c.seat.bound, c.seat.raft.BasicStatus().RaftState, c.seat.applied)
-		}
-	}
-	return text
-}
-
-func (s *sim) start(nodes ...*simNode) {
-	for _, n := range nodes {
-		n.core = newCore(n.id, n.incarnation, s.layout, n.disk, s.random, silent)
-		if acked, ok := s.acked[n.core.id]; ok && (n.core.seat.hard.GetTerm() < acked[0] || n.core.seat.lastIndex() < acked[1]) {
-			s.t.Fatalf("node %d has resumed an identity whose state it has forgotten", n.id)
-		}
-		s.on(n, func() {})
+// start runs a new process on each node, with the memory that the node has.
+func (s *sim) start(nodes ...int) {
+	for _, i := range nodes {
+		n := s.nodes[i]
+		n.paused, n.held, n.tickAt = false, nil, never
+		n.Core = NewCore(Config{
+			Self: topology.Node(i), Hosts: s.hosts, MaxFetches: s.maxFetches, Memory: n.memory, Log: slog.New(slog.DiscardHandler),
+			Send: func(to topology.Node, msg []byte) { s.send(i, int(to), msg) },
+		}, s.now)
+		s.on(i, func(*Core) {})
 	}
 }
 
-// kill ends the nodes' processes at once. Their calls get no answer.
-func (s *sim) kill(nodes ...*simNode) {
-	for _, n := range nodes {
-		if c := n.core; c != nil && !c.free() {
-			s.acked[c.id] = [2]uint64{c.seat.hard.GetTerm(), c.seat.lastIndex()}
-		}
-		*n = simNode{id: n.id, disk: n.disk, incarnation: n.incarnation, deaf: n.deaf, mute: n.mute}
+func (s *sim) kill(nodes ...int) {
+	for _, i := range nodes {
+		s.nodes[i].Core = nil
 	}
 }
 
-// wipe kills the nodes and empties their disks.
-func (s *sim) wipe(nodes ...*simNode) {
-	s.kill(nodes...)
-	for _, n := range nodes {
-		n.disk = newMemDisk()
+// reboot restarts nodes with no memory.
+func (s *sim) reboot(nodes ...int) {
+	for _, i := range nodes {
+		s.nodes[i].memory = NewHeap(false)
+	}
+	s.start(nodes...)
+}
+
+func (s *sim) pause(nodes ...int) {
+	for _, i := range nodes {
+		s.nodes[i].paused = true
 	}
 }
 
-// heal ends whatever is wrong with the nodes' processes and links.
-func (s *sim) heal(nodes ...*simNode) {
-	for _, n := range nodes {
-		backlog := n.backlog
-		n.deaf, n.mute, n.paused, n.backlog = false, false, false, nil
-		for _, do := range backlog {
-			s.on(n, do)
-		}
-		if n.core == nil {
-			s.start(n)
+func (s *sim) resume(nodes ...int) {
+	for _, i := range nodes {
+		n := s.nodes[i]
+		held := n.held
+		n.paused, n.held = false, nil
+		for _, run := range held {
+			run()
 		}
 	}
 }
 
-// on runs an event on n's core and then does what Council would.
-func (s *sim) on(n *simNode, do func()) {
-	c := n.core
-	if c == nil {
+// partition leaves the nodes of side able to reach only each other.
+func (s *sim) partition(side ...int) {
+	in := s.set(side)
+	s.cut = func(from, to int) bool { return in[from] != in[to] }
+}
+
+func (s *sim) heal() { s.cut = func(int, int) bool { return false } }
+
+// on gives a node an event, and keeps its timer set.
+func (s *sim) on(i int, event func(*Core)) {
+	n := s.nodes[i]
+	if n.Core == nil {
 		return
 	}
 	if n.paused {
-		n.backlog = append(n.backlog, do)
+		n.held = append(n.held, func() { s.on(i, event) })
 		return
 	}
-	do()
-	s.check(n)
-	timer := func(set *bool, wanted bool, d time.Duration, fire func()) {
-		if wanted && !*set {
-			*set = true
-			s.after(d+s.upTo(d/50), func() {
-				if n.core == c {
-					s.on(n, func() { *set = false; fire() })
-				}
-			})
-		}
-	}
-	timer(&n.ticking, !c.dormant(), tickEvery, c.tick)
-	timer(&n.hurrying, c.hurried(), hurryEvery, c.canvass)
-	for _, p := range c.outbox {
-		s.transmit(n, s.nodes[p.to], p.msg)
-	}
-	c.outbox = nil
+	n.wakes++
+	event(n.Core)
+	s.setTimer(i)
 }
 
-func (s *sim) transmit(from, to *simNode, msg []byte) {
-	if len(msg) > 2<<20 {
-		s.t.Fatalf("a message of %d bytes", len(msg))
-	}
-	if s.tap != nil {
-		s.tap(msg)
-	}
-	if from.mute || to.deaf || s.random.Float64() < s.loss {
+func (s *sim) setTimer(i int) {
+	n := s.nodes[i]
+	core, at := n.Core, max(n.Deadline(), s.now)
+	if at >= n.tickAt {
 		return
 	}
-	s.after(s.upTo(s.latency), func() {
-		s.on(to, func() {
-			if s.gossip && to.core.dormant() {
-				to.core.hear(s.newest)
+	n.tickAt = at
+	s.after(at-s.now, func() {
+		if n.Core != core || n.tickAt != at {
+			return
+		}
+		if n.tickAt = never; n.Deadline() > s.now {
+			s.setTimer(i) // a real timer would have been reset
+		} else {
+			s.on(i, func(c *Core) { c.Tick(s.now) })
+		}
+	})
+}
+
+func (s *sim) send(from, to int, msg []byte) {
+	s.messages++
+	if s.cut(from, to) || s.loss > 0 && s.rng.Float64() < s.loss {
+		return
+	}
+	link, core := [2]int{from, to}, s.nodes[to].Core
+	s.arrives[link] = max(s.arrives[link], s.now+s.latency+time.Duration(s.rng.Int64N(int64(s.latency))))
+	s.after(s.arrives[link]-s.now, func() {
+		if s.nodes[to].Core == core { // connections end with their process
+			s.on(to, func(c *Core) { c.Receive(s.now, topology.Node(from), msg) })
+		}
+	})
+}
+
+// leaders returns those of nodes that are running and take themselves for the leader.
+func (s *sim) leaders(nodes []int) (leaders []int) {
+	for _, i := range nodes {
+		if n := s.nodes[i]; n.Core != nil && !n.paused && n.Leading() {
+			leaders = append(leaders, i)
+		}
+	}
+	return leaders
+}
+
+func (s *sim) awaitLeader(limit time.Duration) int { return s.awaitLeaderAmong(s.all(), limit) }
+
+func (s *sim) awaitLeaderAmong(nodes []int, limit time.Duration) int {
+	s.t.Helper()
+	for end := s.now + limit; len(s.leaders(nodes)) != 1; s.run(5 * time.Millisecond) {
+		require.Less(s.t, s.now, end, "leaders: %v", s.leaders(nodes))
+	}
+	return s.leaders(nodes)[0]
+}
+
+func (s *sim) leader() *Core { return s.nodes[s.awaitLeader(0)].Core }
+
+func (s *sim) members() (members []int) {
+	for _, m := range s.leader().View().Members {
+		members = append(members, int(m))
+	}
+	return members
+}
+
+func idOf(n int) (id item.ID) {
+	binary.LittleEndian.PutUint64(id[:], uint64(n))
+	return id
+}
+
+// startFetch has a node ask for a grant, and fetch if it gets one.
+func (s *sim) startFetch(node, n int, done func(error)) {
+	id := idOf(n)
+	s.on(node, func(c *Core) {
+		c.Grant(s.now, id, c.Fetches(id), func(err error) {
+			if err == nil {
+				s.fetched[id]++
+				require.LessOrEqual(s.t, s.fetched[id], s.maxFetches, "fetches of item %d at %v", n, s.now)
 			}
-			to.core.receive(from.id, msg)
+			done(err)
 		})
 	})
 }
 
-// check holds n to the promises: one council, one book, one root a term, and nothing
-// forgotten by a new root.
-func (s *sim) check(n *simNode) {
-	c := n.core
-	if c.news.Term > 0 && !slices.Contains(s.councils, c.news.council) {
-		if len(s.councils) > 0 {
-			s.checkRevival(n)
-		}
-		s.councils = append(s.councils, c.news.council)
-	}
-	if c.news.newer(s.newest) {
-		s.newest = c.news
-	}
-	if c.seat != nil {
-		b := c.seat.book
-		at := [2]uint64{c.seat.council, b.index}
-		if size, ok := s.bookSizes[at]; ok && size != b.size() {
-			s.t.Fatalf("node %d's book differs from the others at entry %d", n.id, b.index)
-		}
-		s.bookSizes[at] = b.size()
-	}
-	if !c.leading() {
-		return
-	}
-	term := c.seat.applied.term
-	if root, ok := s.roots[term]; ok {
-		if root != n.id {
-			s.t.Fatalf("nodes %d and %d both lead term %d", root, n.id, term)
-		}
-		return
-	}
-	s.roots[term] = n.id
-	if term < s.newest.Term {
-		return
-	}
-	s.root = n
-	for id, count := range s.fetches {
-		if c.fetches(id) < count {
-			s.t.Fatalf("the root of term %d counts %d of %d fetches", term, c.fetches(id), count)
-		}
-	}
-	for id, want := range s.published {
-		if got, ok := c.published(id); !ok || !bytes.Equal(got, want) {
-			s.t.Fatalf("the root of term %d has lost a published value", term)
-		}
-	}
-}
-
-// checkRevival lets n start a further council only in place of a dead one. It may
-// lack publications that only lost members held.
-func (s *sim) checkRevival(n *simNode) {
-	alive := 0
-	for _, id := range s.newest.seats {
-		if c := s.nodes[nodeOf(id)].core; c != nil && c.id == id {
-			alive++
-		}
-	}
-	if n.core.seat.book.least == 0 || !slices.Contains(s.newest.seats, n.core.id) || alive == len(s.newest.seats) {
-		s.t.Fatalf("node %d is in a second council\n%s", n.id, s.describe())
-	}
-	maps.DeleteFunc(s.published, func(id item.ID, _ []byte) bool {
-		_, ok := n.core.published(id)
-		return !ok
-	})
-}
-
-// fetch has n, which may be a deposed root, ask for a grant. If refund is set,
-// its fetch reads nothing, and it asks for the refund twice.
-func (s *sim) fetch(n *simNode, id item.ID, refund bool) {
-	c := n.core
-	s.on(n, func() {
-		c.propose([]*call{{op: op{kind: opGrant, id: id, seen: c.fetches(id)}, done: func(err error) {
-			switch {
-			case err != nil:
-			case refund:
-				s.after(0, func() {
-					back := &call{op: op{kind: opRefund, id: id}, done: func(error) {}}
-					s.on(n, func() { n.core.propose([]*call{back, back}) })
-				})
-			default:
-				if s.fetches[id]++; s.fetches[id] > MaxFetches {
-					s.t.Fatalf("a fourth fetch was granted")
+// startPublish has a node publish a value of its own, and show the one that counts.
+func (s *sim) startPublish(node, n int, done func(error)) {
+	id, value := idOf(-n), fmt.Sprint(node, "@", s.now)
+	s.on(node, func(c *Core) {
+		c.Publish(s.now, id, []byte(value), func(err error) {
+			s.after(0, func() {
+				if shown, ok := c.Get(id); ok {
+					if _, seen := s.published[id]; !seen {
+						s.published[id] = string(shown)
+					}
+					require.Equal(s.t, s.published[id], string(shown), "value %d at %v", n, s.now)
 				}
-			}
-		}}})
+				done(err)
+			})
+		})
 	})
 }
 
-// publish has n offer a value of its own for id.
-func (s *sim) publish(n *simNode, id item.ID, size int) {
-	c, value := n.core, bytes.Repeat([]byte{byte(s.random.Uint32())}, size)
-	s.on(n, func() {
-		c.propose([]*call{{op: op{kind: opPublish, id: id, value: value}, done: func(err error) {
-			if err != nil {
-				return
-			}
-			got, ok := c.published(id)
-			if first, known := s.published[id]; !ok || known && !bytes.Equal(first, got) {
-				s.t.Fatalf("a published value has changed")
-			}
-			s.published[id] = got
-		}}})
-	})
+func (s *sim) call(start func(node, n int, done func(error)), node, n int) (outcome error) {
+	s.t.Helper()
+	over := false
+	start(node, n, func(err error) { outcome, over = err, true })
+	require.True(s.t, s.until(10*time.Second, func() bool { return over }), "a call hangs")
+	return outcome
 }
 
-// load keeps every node that takes itself for the root busy, with new items and
-// with greedy repeats of recent ones.
-func (s *sim) load(every time.Duration) {
-	var recent []*simNode
-	var next func()
-	next = func() {
-		recent = slices.DeleteFunc(recent, func(n *simNode) bool { return n.core == nil || !n.core.leading() })
-		if s.root != nil && !slices.Contains(recent, s.root) {
-			recent = append(recent, s.root)
-		}
-		for _, n := range recent {
-			s.items++
-			id := idOf(s.items/8 - s.random.IntN(4))
-			if s.items%16 == 0 {
-				s.publish(n, id, s.random.IntN(200))
-			} else {
-				s.fetch(n, id, s.items%7 == 0)
-			}
-		}
-		s.after(s.upTo(2*every), next)
+func (s *sim) fetch(node, n int) error { return s.call(s.startFetch, node, n) }
+
+func (s *sim) publish(node, n int) error { return s.call(s.startPublish, node, n) }
+
+// exhaust fetches an item for as long as the node grants it, and returns how often that was.
+func (s *sim) exhaust(node, n int) (fetches int) {
+	for s.fetch(node, n) == nil {
+		fetches++
 	}
-	next()
+	return fetches
 }
 
-// members returns the nodes of the newest council.
-func (s *sim) members() (nodes []*simNode) {
-	for _, n := range s.newest.Members {
-		nodes = append(nodes, s.nodes[n])
-	}
-	return nodes
+// timed returns how long f takes on the virtual clock.
+func (s *sim) timed(f func()) time.Duration {
+	began := s.now
+	f()
+	return s.now - began
 }
 
-// followers returns the members other than the root.
-func (s *sim) followers() []*simNode {
-	return slices.DeleteFunc(s.members(), func(n *simNode) bool { return n == s.root })
-}
-
-func (s *sim) awake() (count int) {
-	for _, n := range s.nodes {
-		if n.core != nil && !n.core.dormant() {
-			count++
-		}
-	}
-	return count
+// pick returns count of nodes at random.
+func (s *sim) pick(nodes []int, count int) []int {
+	nodes = slices.Clone(nodes)
+	s.rng.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	return nodes[:count]
 }

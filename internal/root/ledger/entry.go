@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/peer/topology"
+)
+
+// An entry is one record of the log: its kind, the size of its body, and the body.
+type entry []byte
+
+type entryKind byte
+
+const (
+	entryConfig  entryKind = iota // a config
+	entryCount                    // an item, and how often it may have been fetched
+	entryPart                     // some bytes of the next entry's value
+	entryValue                    // an item, and the last bytes of its value
+	entrySettled                  // a term whose leader has reported its last grants
+)
+
+// maxPart keeps entries small, so that a large value holds up no heartbeat on a slow link.
+const maxPart = 32 << 10
+
+func newEntry(kind entryKind, body []byte) entry { return entry(wire.Writer{byte(kind)}.Bytes(body)) }
+
+// firstEntry returns the entry that data starts with, or nil.
+func firstEntry(data []byte) entry {
+	if len(data) == 0 {
+		return nil
+	}
+	size, n := binary.Uvarint(data[1:])
+	if n <= 0 || size > uint64(len(data)-1-n) {
+		return nil
+	}
+	return data[:1+n+int(size)]
+}
+
+func (e entry) kind() entryKind { return entryKind(e[0]) }
+
+func (e entry) body() []byte {
+	_, n := binary.Uvarint(e[1:])
+	return e[1+n:]
+}
+
+// item splits the body of a count or a value.
+func (e entry) item() (id item.ID, rest []byte) {
+	body := e.body()
+	return id, body[copy(id[:], body):]
+}
+
+func countEntry(id item.ID, count int) entry {
+	return newEntry(entryCount, wire.Writer(id[:]).Uint(uint64(count)))
+}
+
+func valueEntries(id item.ID, value []byte) (entries []byte) {
+	for ; len(value) > maxPart; value = value[maxPart:] {
+		entries = append(entries, newEntry(entryPart, value[:maxPart])...)
+	}
+	return append(entries, newEntry(entryValue, append(id[:], value...))...)
+}
+
+// A config begins each term. Another follows whenever a part of it changes.
+type config struct {
+	term    term
+	members []topology.Node // the leader first
+	// floor is how often an item may have been fetched that had no count in the
+	// log when the floor was set.
+	floor int
+	// floorFor is the term whose leader can lift the floor, if any can.
+	floorFor term
+
+	start int // the entry's offset in the log
+}
+
+func (c config) has(n topology.Node) bool { return slices.Contains(c.members, n) }
+
+func (c config) entry() entry {
+	return newEntry(entryConfig, appendNodes(wire.Writer{}.Uint(uint64(c.term)).Uint(uint64(c.floor)).Uint(uint64(c.floorFor)), c.members))
+}
+
+func readConfig(e entry, start int) config {
+	r := wire.NewReader(e.body())
+	return config{term: term(r.Uint()), floor: int(r.Uint()), floorFor: term(r.Uint()), members: readNodes(r, 1<<nodeBits), start: start}
+}

@@ -1,0 +1,221 @@
+package ledger
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/topology"
+)
+
+// Leadership is all that a node needs to know of the ledger, unless it is the root.
+type Leadership interface {
+	// View returns the newest view, and a channel that is closed when the view or
+	// the answer of Leading changes.
+	View() (View, <-chan struct{})
+	// Leading reports whether this node is the root.
+	Leading() bool
+	// Hear takes a view that a peer has passed on.
+	Hear(View)
+	// Lost says that a node's process has surely ended.
+	Lost(topology.Node)
+	// Transfer has this node, if it is the root, pass the lead to a member.
+	Transfer(to topology.Node)
+	// SetEligible says whether this node would be a good root.
+	SetEligible(bool)
+}
+
+// A Ledger is a [Core] that runs on the real clock, and is safe for concurrent
+// use. It has no goroutine: whoever brings an event does the work that follows.
+type Ledger struct {
+	send   func(topology.Node, []byte)
+	opened time.Time
+	shown  atomic.Pointer[shown]
+
+	mu      sync.Mutex // guards the rest
+	core    *Core
+	timer   *time.Timer
+	wakeAt  time.Duration
+	outbox  []packet
+	sending bool // a goroutine is emptying the outbox
+	closed  bool
+}
+
+var _ Leadership = (*Ledger)(nil)
+
+// shown is what callers may read without the lock.
+type shown struct {
+	view    View
+	leading bool
+	changed chan struct{}
+}
+
+type packet struct {
+	to  topology.Node
+	msg []byte
+}
+
+// Open starts a node's part in the ledger.
+func Open(cfg Config) *Ledger {
+	l := &Ledger{send: cfg.Send, opened: time.Now()}
+	cfg.Send = func(to topology.Node, msg []byte) { l.outbox = append(l.outbox, packet{to, msg}) }
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.core = NewCore(cfg, 0)
+	l.shown.Store(&shown{view: l.core.View(), changed: make(chan struct{})})
+	l.timer = time.AfterFunc(0, func() { l.do(l.core.Tick) })
+	return l
+}
+
+// Close stops the ledger. Calls that are waiting fail with ErrNotLeader.
+func (l *Ledger) Close() {
+	l.do(func(time.Duration) {
+		l.closed = true
+		l.core.stepDown()
+	})
+}
+
+// Receive takes a message that from's Config.Send was given. It does not keep msg.
+func (l *Ledger) Receive(from topology.Node, msg []byte) {
+	l.do(func(now time.Duration) { l.core.Receive(now, from, msg) })
+}
+
+// View is part of Leadership.
+func (l *Ledger) View() (View, <-chan struct{}) {
+	s := l.shown.Load()
+	return s.view, s.changed
+}
+
+// Leading is part of Leadership.
+func (l *Ledger) Leading() bool { return l.shown.Load().leading }
+
+// Hear is part of Leadership.
+func (l *Ledger) Hear(v View) {
+	if v.Newer(l.shown.Load().view) {
+		l.do(func(time.Duration) { l.core.Hear(v) })
+	}
+}
+
+// Lost is part of Leadership.
+func (l *Ledger) Lost(node topology.Node) { l.do(func(now time.Duration) { l.core.Lost(now, node) }) }
+
+// Transfer is part of Leadership.
+func (l *Ledger) Transfer(to topology.Node) {
+	l.do(func(now time.Duration) { l.core.Transfer(now, to) })
+}
+
+// SetEligible is part of Leadership.
+func (l *Ledger) SetEligible(eligible bool) {
+	l.do(func(time.Duration) { l.core.SetEligible(eligible) })
+}
+
+// Fetches is [Core.Fetches].
+func (l *Ledger) Fetches(id item.ID) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.core.Fetches(id)
+}
+
+// Left is [Core.Left].
+func (l *Ledger) Left(id item.ID) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.core.Left(id)
+}
+
+// Get is [Core.Get].
+func (l *Ledger) Get(id item.ID) (value []byte, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.core.Get(id)
+}
+
+// Grant is [Core.Grant], and waits for the outcome.
+func (l *Ledger) Grant(ctx context.Context, id item.ID, seen int) error {
+	done := l.call(func(now time.Duration, done func(error)) { l.core.Grant(now, id, seen, done) })
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		go func() {
+			if <-done == nil {
+				l.Refund(id) // nobody is left to use the grant
+			}
+		}()
+		return ctx.Err()
+	}
+}
+
+// Refund is [Core.Refund].
+func (l *Ledger) Refund(id item.ID) { l.do(func(now time.Duration) { l.core.Refund(now, id) }) }
+
+// Publish is [Core.Publish]. It waits, and returns the value that counts.
+func (l *Ledger) Publish(ctx context.Context, id item.ID, value []byte) ([]byte, error) {
+	if err := l.wait(ctx, func(now time.Duration, done func(error)) { l.core.Publish(now, id, value, done) }); err != nil {
+		return nil, err
+	}
+	first, ok := l.Get(id)
+	if !ok {
+		return nil, ErrNotLeader
+	}
+	return first, nil
+}
+
+// Commit is [Core.Commit], and waits for the outcome.
+func (l *Ledger) Commit(ctx context.Context) error { return l.wait(ctx, l.core.Commit) }
+
+// Put is [Core.Put].
+func (l *Ledger) Put(id item.ID, value []byte) error {
+	return <-l.call(func(now time.Duration, done func(error)) { done(l.core.Put(now, id, value)) })
+}
+
+func (l *Ledger) wait(ctx context.Context, event func(now time.Duration, done func(error))) error {
+	select {
+	case err := <-l.call(event):
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// call runs an event that has an outcome.
+func (l *Ledger) call(event func(now time.Duration, done func(error))) <-chan error {
+	outcome := make(chan error, 1)
+	if !l.do(func(now time.Duration) { event(now, func(err error) { outcome <- err }) }) {
+		outcome <- ErrNotLeader
+	}
+	return outcome
+}
+
+// do runs one event on the core, unless the ledger is closed, and carries out what
+// it decides. Messages leave in order, and with no lock held.
+func (l *Ledger) do(event func(now time.Duration)) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return false
+	}
+	now := time.Since(l.opened)
+	event(now)
+	if deadline := l.core.Deadline(); deadline != l.wakeAt || now >= deadline {
+		l.wakeAt = deadline
+		l.timer.Reset(deadline - time.Since(l.opened))
+	}
+	if old := l.shown.Load(); l.core.Leading() != old.leading || l.core.View().Newer(old.view) {
+		l.shown.Store(&shown{l.core.View(), l.core.Leading(), make(chan struct{})})
+		close(old.changed)
+	}
+	for !l.sending && len(l.outbox) > 0 {
+		out := l.outbox
+		l.outbox, l.sending = nil, true
+		l.mu.Unlock()
+		for _, p := range out {
+			l.send(p.to, p.msg)
+		}
+		l.mu.Lock()
+		l.sending = false
+	}
+	return true
+}

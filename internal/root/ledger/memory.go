@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Memory holds what a node must not forget when its process is replaced: a few
+// words, and then its log.
+type Memory interface {
+	// Grow returns all of the memory, which is then at least size bytes long.
+	Grow(size int) ([]byte, error)
+}
+
+// A word is the offset of a number in Memory. Each is stored by one instruction,
+// so a process can be killed at any moment.
+type word int
+
+const (
+	wordTerm  word = 8 * iota // the highest term that the node has promised to follow
+	wordVoter                 // 1 if the node has forgotten nothing
+	wordSeq                   // the last number that it gave to a round
+	wordEnd                   // the length of its log
+
+	headerSize = int(8 * iota)
+)
+
+func (w word) load(memory []byte) uint64 { return binary.LittleEndian.Uint64(memory[w:]) }
+
+func (w word) store(memory []byte, v uint64) { binary.LittleEndian.PutUint64(memory[w:], v) }
+
+// emptyMemory returns the content of a new Memory. Only a node that has never run
+// before can be sure that it has promised nothing.
+func emptyMemory(firstStart bool) []byte {
+	memory := make([]byte, headerSize)
+	if firstStart {
+		wordVoter.store(memory, 1)
+	}
+	return memory
+}
+
+// NewHeap returns Memory that lasts only as long as this process, for simulations.
+func NewHeap(firstStart bool) Memory { return &heap{emptyMemory(firstStart)} }
+
+type heap struct{ bytes []byte }
+
+func (h *heap) Grow(size int) ([]byte, error) {
+	h.bytes = append(h.bytes, make([]byte, max(0, size-len(h.bytes)))...)
+	return h.bytes, nil
+}
+
+// maxMemory is address space only. A grant takes 19 bytes of it.
+const maxMemory = 4 << 30
+
+// Prepare makes f, a file in memory, ready for Map. It keeps what an earlier run
+// of the same node has left there.
+func Prepare(f *os.File, firstStart bool) error {
+	info, err := f.Stat()
+	if err != nil || info.Size() == maxMemory {
+		return err
+	}
+	if _, err := f.WriteAt(emptyMemory(firstStart), 0); err != nil {
+		return err
+	}
+	return f.Truncate(maxMemory)
+}
+
+// Map returns a prepared file as Memory.
+func Map(f *os.File) (Memory, error) {
+	bytes, err := unix.Mmap(int(f.Fd()), 0, maxMemory, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map the ledger's memory: %w", err)
+	}
+	return &mapping{f, bytes[:headerSize]}, nil
+}
+
+type mapping struct {
+	file  *os.File
+	bytes []byte // as far as pages are allocated; touching others could raise SIGBUS
+}
+
+func (m *mapping) Grow(size int) ([]byte, error) {
+	const step = 64 << 10
+	if have := len(m.bytes); size > have {
+		size += step - size%step
+		if size > maxMemory {
+			return nil, errors.New("it has reached its limit of 4 GiB")
+		}
+		var err error = unix.EINTR
+		for errors.Is(err, unix.EINTR) {
+			err = unix.Fallocate(int(m.file.Fd()), 0, int64(have), int64(size-have))
+		}
+		if err != nil {
+			return nil, err
+		}
+		m.bytes = m.bytes[:size]
+	}
+	return m.bytes, nil
+}

@@ -1,0 +1,280 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/internal/peer/topology"
+)
+
+const (
+	// maxData is about the most of the log in one message.
+	maxData = 128 << 10
+	// maxUnanswered bounds the nodes that a relay tries at one time. One that is cut
+	// off would otherwise dial the whole job at once.
+	maxUnanswered = 64
+)
+
+// A relay is a node's part in the current round: it passes the question and the
+// log down the tree, and the sum of the replies up.
+type relay struct {
+	round round
+	// askedAt is when the round was last asked, or asked again.
+	askedAt time.Duration
+	// parents are the nodes that have asked: one, unless the tree is being mended.
+	parents []parent
+	// passUpAt is when an incomplete sum is sent anyway, or 0.
+	passUpAt time.Duration
+
+	children map[topology.Node]*child
+	// asked are the children that the last walk of the tree came to, in order.
+	// unanswered and silent count some of them.
+	asked              []*child
+	unanswered, silent int
+	walks, requests    int
+}
+
+type parent struct {
+	node   topology.Node
+	id     int // of its last request
+	owed   bool
+	urgent bool
+	told   tally
+}
+
+// A child is a node that this one sends to. It has one request outstanding at a
+// time, so a slow child gets fewer and larger ones.
+type child struct {
+	node topology.Node
+	walk int // the last that came to it
+
+	id              int // of the outstanding request, or 0
+	askedAt, sentAt time.Duration
+	sent            roundID
+	seq             int
+
+	// The rest is from its last reply.
+	replied bool
+	voter   bool
+	history []mark
+	round   roundID
+	tally   tally
+}
+
+// silentFor reports whether k has left a request unanswered for d.
+func (c *Core) silentFor(k *child, d time.Duration) bool { return k.id != 0 && c.now-k.askedAt >= d }
+
+// began reports whether this node is the leader or a candidate.
+func (c *Core) began() bool { return c.round.kind != 0 && c.round.term.leader() == c.cfg.Self }
+
+// join makes r the current round.
+func (c *Core) join(r round) {
+	if r.roundID != c.round.roundID {
+		// A parent that is still waiting gets its reply in the new round.
+		c.parents = slices.DeleteFunc(c.parents, func(p parent) bool { return !p.owed })
+	}
+	c.round, c.askedAt = r, c.now
+}
+
+// owe notes a request, which passUp will answer.
+func (c *Core) owe(from topology.Node, m *message) {
+	c.parents = slices.DeleteFunc(c.parents, func(p parent) bool { return p.node == from })
+	c.parents = append(c.parents, parent{node: from, id: m.id, owed: true, urgent: m.urgent})
+}
+
+// answer replies to a request without taking part in its round.
+func (c *Core) answer(to topology.Node, m *message, t tally) { c.reply(to, m.id, m.round.roundID, t) }
+
+func (c *Core) reply(to topology.Node, id int, r roundID, t tally) {
+	history := []mark{c.log.last()}
+	if history[0].term != r.term {
+		history = c.log.history()
+	}
+	c.send(to, message{kind: reply, id: id, round: round{roundID: r}, tally: t, voter: c.log.voter(), history: history})
+}
+
+func (c *Core) onReply(from topology.Node, m *message) {
+	k := c.children[from]
+	if k == nil || m.id < k.id {
+		if k != nil {
+			k.askedAt = c.now // it is alive, though behind
+		}
+		return
+	}
+	k.id, k.replied, k.voter, k.history, k.round, k.tally = 0, true, m.voter, m.history, m.round.roundID, m.tally
+}
+
+// passUp tells the parents of sum, once it is complete or has lingered.
+func (c *Core) passUp(sum tally) {
+	// A node that is behind answers at once, to be sent the next piece.
+	hurry := !sum.waiting || c.round.kind == appendLog && !c.holds(c.round.last)
+	held := false
+	for i := range c.parents {
+		p := &c.parents[i]
+		if !p.owed && p.told == sum {
+			continue
+		}
+		if c.passUpAt == 0 {
+			c.passUpAt = c.now + linger
+		}
+		if hurry || p.owed && p.urgent || c.due(c.passUpAt) {
+			c.reply(p.node, p.id, c.round.roundID, sum)
+			p.owed, p.told = false, sum
+		} else {
+			held = true
+		}
+	}
+	if !held {
+		c.passUpAt = 0
+	}
+}
+
+// spread sends each child what it is due, and returns the sum of the replies so
+// far, this node's included.
+func (c *Core) spread() tally {
+	if c.round.kind == 0 {
+		return tally{}
+	}
+	crowd := c.silent
+	c.walks++
+	c.asked, c.unanswered, c.silent = c.asked[:0], 0, 0
+	position := c.tree.position(c.cfg.Self)
+	if c.began() {
+		position = above
+	}
+	sum := c.own().plus(c.walk(position, 0, crowd))
+	if c.leader != nil {
+		for _, member := range c.log.config().members[1:] {
+			if k := c.children[member]; k == nil || k.walk != c.walks {
+				c.ask(c.child(member), 0) // its tally comes through its parent
+			}
+		}
+	}
+	if len(c.children) > len(c.asked) {
+		maps.DeleteFunc(c.children, func(_ topology.Node, k *child) bool { return k.walk != c.walks })
+	}
+	return sum
+}
+
+// own returns this node's reply to the round.
+func (c *Core) own() (t tally) {
+	if c.round.kind != appendLog && c.log.last().compare(c.round.last) > 0 {
+		return t
+	}
+	if t.heard = 1; c.log.voter() {
+		if t.voters = 1; c.holds(c.round.last) {
+			t.holders = 1
+		}
+	}
+	return t
+}
+
+// walk asks the nodes just below a position, and those below any that is silent.
+// Each part of the tree is counted by one way only, so no node counts twice.
+// The more nodes are silent, the less often those below them are tried again.
+func (c *Core) walk(position, slowdown, crowd int) (sum tally) {
+	first, end := c.tree.children(position)
+	for p := first; p < end; p++ {
+		node := c.tree.node(p)
+		if node == c.round.term.leader() { // it counts itself, and relays nothing
+			sum = sum.plus(c.walk(p, slowdown, crowd))
+			continue
+		}
+		if c.children[node] == nil && c.unanswered >= maxUnanswered {
+			sum.waiting = true
+			continue
+		}
+		k := c.child(node)
+		c.ask(k, slowdown)
+		switch {
+		case k.id != 0 && c.due(k.askedAt+patience):
+			c.silent++
+			sum = sum.plus(c.walk(p, crowd/maxUnanswered, crowd))
+			continue
+		case k.round == c.round.roundID:
+			sum = sum.plus(k.tally)
+		default:
+			sum.waiting = true
+		}
+		if k.id != 0 {
+			c.unanswered++
+		}
+	}
+	return sum
+}
+
+func (c *Core) child(node topology.Node) *child {
+	if c.children[node] == nil {
+		c.children[node] = &child{node: node}
+	}
+	return c.children[node]
+}
+
+// ask sends k the round and the next piece of the log, if either is news to it.
+func (c *Core) ask(k *child, slowdown int) {
+	k.walk, c.asked = c.walks, append(c.asked, k)
+	m := message{kind: c.round.kind, round: c.round, urgent: c.leader != nil && c.log.config().has(k.node)}
+	news := k.sent != c.round.roundID || k.seq != c.round.seq
+	if k.id != 0 {
+		// Either message may have been lost. Only the question is repeated, since
+		// the data may just be slow.
+		if !news || c.now < k.sentAt+backoff(c.now-k.askedAt)*time.Duration(1+slowdown) {
+			return
+		}
+	} else {
+		if m.kind == appendLog && k.replied && c.log.config().term == c.round.term {
+			from, to := c.log.shared(k.history), c.round.last.end
+			if m.urgent {
+				to = c.log.end()
+			}
+			m.prev, m.data = c.log.markAt(from), c.log.read(from, min(to, from+maxData))
+		}
+		if !news && len(m.data) == 0 {
+			return
+		}
+		c.requests++
+		k.id, k.askedAt = c.requests, c.now
+	}
+	m.id, k.sent, k.seq, k.sentAt = k.id, c.round.roundID, c.round.seq, c.now
+	c.send(k.node, m)
+}
+
+// backoff returns how long to wait before repeating what has gone unanswered for age.
+func backoff(age time.Duration) time.Duration { return min(max(age/4, retryAfter), heartbeatEvery/2) }
+
+// A progress is how a round is going for the node that began it.
+type progress struct {
+	beganAt time.Duration
+	// heard is the most nodes that have answered, and grewAt when that last rose.
+	heard  int
+	grewAt time.Duration
+	// quorumAt is when a pre-vote first had a majority, or 0.
+	quorumAt time.Duration
+}
+
+// begin starts a round of this node's own.
+func (c *Core) begin(r round) {
+	r.number, r.last = c.log.nextSeq(), c.log.last()
+	r.seq = r.number
+	c.join(r)
+	c.parents, c.progress = nil, progress{beganAt: c.now, grewAt: c.now}
+}
+
+// insist asks the round again if it is time to, and reports whether it did.
+// Relays repeat nothing by themselves, so an idle job sends nothing to lost nodes.
+func (c *Core) insist() bool {
+	if !c.due(c.askedAt + backoff(c.askedAt-c.progress.beganAt)) {
+		return false
+	}
+	c.round.seq, c.askedAt = c.log.nextSeq(), c.now
+	return true
+}
+
+// stalled reports whether the round has found no more nodes for too long.
+func (c *Core) stalled(sum tally) bool {
+	if p := &c.progress; sum.heard > p.heard {
+		p.heard, p.grewAt = sum.heard, c.now
+	}
+	return c.due(c.progress.grewAt + electionTimeout)
+}

@@ -1,0 +1,392 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"math/bits"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/peer/topology"
+)
+
+func TestNodeZeroLeadsAtOnceAndAllKnow(t *testing.T) {
+	for _, nodes := range []int{1, 2, 3, 4, 8, 9, 64, 1000} {
+		s := planSim(t, nodes, 1)
+		s.start(s.all()...)
+		require.Equal(t, 0, s.awaitLeader(20*time.Millisecond))
+		s.run(20 * time.Millisecond)
+		for _, n := range s.nodes {
+			require.Equal(t, topology.Node(0), n.View().Leader)
+			require.EqualValues(t, 1, n.View().Term)
+			require.Len(t, n.View().Members, min(nodes, maxMembers))
+		}
+		require.Equal(t, 3, s.exhaust(0, 1))
+		require.ErrorIs(t, s.fetch(0, 1), ErrSpent)
+	}
+}
+
+func TestAJobStartsOnceMostOfItsNodesHave(t *testing.T) {
+	s := planSim(t, 200, 1)
+	order := append([]int{0}, s.pick(s.except(0), 199)...)
+	for _, node := range order[:100] {
+		s.start(node)
+		s.run(30 * time.Millisecond)
+	}
+	require.Empty(t, s.leaders(s.all()))
+	s.start(order[100:120]...)
+	require.Equal(t, 0, s.awaitLeader(2*time.Second))
+
+	s = planSim(t, 20, 1)
+	s.start(s.except(0, 1, 2, 3, 4, 5)...)
+	s.awaitLeader(1500 * time.Millisecond)
+}
+
+func TestMembersAreOnDifferentMachines(t *testing.T) {
+	s := planSim(t, 24, 1)
+	for i := range s.hosts {
+		s.hosts[i] = fmt.Sprint(i / 8)
+	}
+	machines := map[string]bool{}
+	for _, m := range s.launch().members() {
+		machines[s.hosts[m]] = true
+	}
+	require.Len(t, machines, 3)
+}
+
+// Every minority of a small job is lost in turn: for good, or behind a partition where it carries on.
+func TestAnyMajorityCarriesOn(t *testing.T) {
+	for _, nodes := range []int{3, 5, 8} {
+		for mask := range 1 << nodes {
+			if bits.OnesCount(uint(mask)) != (nodes-1)/2 {
+				continue
+			}
+			for _, killed := range []bool{true, false} {
+				s := newSim(t, nodes)
+				lost := slices.DeleteFunc(s.all(), func(i int) bool { return mask>>i&1 == 0 })
+				allMembers := !slices.ContainsFunc(s.members(), func(m int) bool { return !slices.Contains(lost, m) })
+				require.NoError(t, s.publish(0, 1))
+				require.Equal(t, 3, s.exhaust(0, 2))
+				require.NoError(t, s.fetch(0, 3))
+				if s.partition(lost...); killed {
+					s.kill(lost...)
+				}
+				s.startFetch(0, 4, func(error) { s.after(0, func() { s.startFetch(0, 4, func(error) {}) }) })
+				s.startPublish(0, 2, func(error) {})
+
+				leader := s.awaitLeaderAmong(s.except(lost...), 4*time.Second)
+				require.NoError(t, s.publish(leader, 1))
+				require.NoError(t, s.publish(leader, 2))
+				require.Zero(t, s.exhaust(leader, 2))
+				require.Equal(t, 2, s.exhaust(leader, 3))
+				s.exhaust(leader, 4)
+				if allMembers {
+					require.Equal(t, 2, s.exhaust(leader, 5))
+				} else {
+					require.Equal(t, 3, s.exhaust(leader, 5), "lost %v", lost)
+				}
+			}
+		}
+	}
+}
+
+func TestTheHalfWithTheLeaderCarriesOn(t *testing.T) {
+	for _, nodes := range []int{2, 4, 20} {
+		s := newSim(t, nodes)
+		s.partition(s.all()[:nodes/2]...)
+		for n := range 10 {
+			require.NoError(t, s.publish(0, n))
+			require.Equal(t, 3, s.exhaust(0, n))
+			s.run(2 * time.Second)
+		}
+		s.heal()
+		s.run(10 * time.Second)
+		require.EqualValues(t, 1, s.leader().View().Term)
+	}
+}
+
+func TestALimitOfOneOutlivesAllMembers(t *testing.T) {
+	s := planSim(t, 8, 1)
+	s.maxFetches = 1
+	require.NoError(t, s.launch().fetch(0, 1))
+	s.kill(s.members()...)
+	leader := s.awaitLeader(3 * time.Second)
+	require.Zero(t, s.exhaust(leader, 1))
+	require.Equal(t, 1, s.exhaust(leader, 2))
+}
+
+func TestAHighLimitTakesFewEntries(t *testing.T) {
+	s := planSim(t, 5, 1)
+	s.maxFetches = 5000
+	s.launch()
+	for range 1000 {
+		require.NoError(t, s.fetch(0, 1))
+	}
+	require.Less(t, s.leader().log.end(), 20*len(countEntry(idOf(1), 1)))
+	s.kill(0)
+	require.Greater(t, s.exhaust(s.awaitLeader(2*time.Second), 1), 3400)
+}
+
+func TestAHealedJobHasLostNoFetch(t *testing.T) {
+	s := newSim(t, 12)
+	for cut := range 8 {
+		leader, side := s.awaitLeader(0), s.members()[:1+cut%3]
+		s.startFetch(leader, 100*cut, func(error) {}) // reaches the members, whose replies may be cut off
+		s.partition(side...)
+		for n := range 10 {
+			s.startFetch(leader, 100*cut+1+n, func(error) {})
+		}
+		s.run(7 * time.Second)
+		require.NoError(t, s.fetch(s.awaitLeaderAmong(s.except(side...), 0), 100*cut+1))
+		s.heal()
+		s.run(7 * time.Second)
+	}
+	for n := range 800 {
+		require.Equal(t, 3-s.fetched[idOf(n)], s.leader().Left(idOf(n)), "item %d", n)
+	}
+}
+
+func TestRestartsThatKeepTheirMemoryCostNothing(t *testing.T) {
+	for _, nodes := range []int{1, 2, 8} {
+		s := newSim(t, nodes)
+		for fetches := range 3 {
+			require.NoError(t, s.fetch(0, 1))
+			s.start(s.all()...)
+			require.Equal(t, 0, s.awaitLeader(100*time.Millisecond))
+			require.Equal(t, 2-fetches, s.leader().Left(idOf(1)))
+			require.Equal(t, 3, s.leader().Left(idOf(2)))
+		}
+	}
+}
+
+func TestAJobOutlivesRebootsOfAllButOneNode(t *testing.T) {
+	for _, nodes := range []int{2, 3, 5, 8, 20} {
+		for survivor := range nodes {
+			s := newSim(t, nodes)
+			require.NoError(t, s.publish(0, 1))
+			require.Equal(t, 3, s.exhaust(0, 1))
+			s.run(10 * time.Millisecond)
+			require.NoError(t, s.fetch(0, 2))
+			s.reboot(s.except(survivor)...)
+			s.run(5 * time.Second)
+			leader := s.awaitLeader(0)
+			require.NoError(t, s.publish(leader, 1))
+			require.Zero(t, s.exhaust(leader, 1))
+			require.Equal(t, 2, s.exhaust(leader, 2))
+			require.GreaterOrEqual(t, s.exhaust(leader, 3), 2)
+		}
+	}
+}
+
+func TestNoSecondLedgerCountsFromZero(t *testing.T) {
+	for _, nodes := range []int{1, 2, 3, 20} {
+		s := newSim(t, nodes)
+		require.NoError(t, s.fetch(0, 1))
+		for range 4 {
+			s.reboot(s.all()...)
+			require.ErrorIs(t, s.fetch(s.awaitLeader(time.Second), 1), ErrForgotten)
+		}
+	}
+}
+
+// A node that has forgotten what it acknowledged must not make up a majority with those that never knew.
+func TestARebootedNodeDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
+	s := newSim(t, 3)
+	s.partition(2)
+	require.Equal(t, 3, s.exhaust(0, 1))
+	s.reboot(1)
+	s.partition(0)
+	s.run(20 * time.Second)
+	require.Empty(t, s.leaders(s.all()))
+	s.heal()
+	require.Zero(t, s.exhaust(s.awaitLeader(time.Second), 1))
+}
+
+func TestRollingRebootsCostNothing(t *testing.T) {
+	s := newSim(t, 5)
+	for node := range 15 {
+		s.reboot(node % 5)
+		s.run(4 * time.Second)
+	}
+	require.Equal(t, 3, s.exhaust(s.awaitLeader(0), 1))
+}
+
+func TestWhatALostLeaderCosts(t *testing.T) {
+	faults := []struct {
+		name   string
+		limit  time.Duration
+		strike func(*sim)
+	}{
+		{"crash", 100 * time.Millisecond, func(s *sim) {
+			s.kill(0)
+			for i := range s.nodes {
+				s.on(i, func(c *Core) { c.Lost(s.now, 0) })
+			}
+		}},
+		{"transfer", 100 * time.Millisecond, func(s *sim) {
+			s.startFetch(0, 2, func(error) {})
+			s.on(0, func(c *Core) { c.Transfer(s.now, c.View().Members[2]) })
+		}},
+		{"pause", 1700 * time.Millisecond, func(s *sim) { s.pause(0) }},
+		{"deaf", 1700 * time.Millisecond, func(s *sim) {
+			s.cut = func(_, to int) bool { return to == 0 }
+			s.startFetch(0, 2, func(error) {})
+		}},
+		{"with a tenth of the job", 2900 * time.Millisecond, func(s *sim) {
+			s.kill(append(s.pick(s.except(s.members()[2]), len(s.nodes)/10), 0)...)
+		}},
+	}
+	for _, nodes := range []int{5, 64, 9600} {
+		for _, f := range faults {
+			s := newSim(t, nodes)
+			require.NoError(t, s.fetch(0, 1))
+			took := s.timed(func() {
+				f.strike(s)
+				require.Equal(t, 2, s.exhaust(s.awaitLeaderAmong(s.except(0), 10*time.Second), 1))
+			})
+			t.Logf("%d nodes, %s: %v", nodes, f.name, took)
+			require.Less(t, took, f.limit, "%d nodes, %s", nodes, f.name)
+		}
+	}
+}
+
+func TestALargeJobOutlivesNearlyHalfOfItsNodes(t *testing.T) {
+	const nodes, lost = 600, 299
+	for name, victims := range map[string]func(*sim) []int{
+		"random":      func(s *sim) []int { return append(s.pick(s.except(s.members()...), lost-3), s.members()...) },
+		"first racks": func(s *sim) []int { return s.all()[:lost] },
+		"the top of the tree": func(s *sim) (top []int) {
+			for p := range lost {
+				top = append(top, int(s.leader().tree.node(p)))
+			}
+			return top
+		},
+	} {
+		s := newSim(t, nodes)
+		s.kill(victims(s)...)
+		took := s.timed(func() { require.NoError(t, s.publish(s.awaitLeader(24*time.Second), 1)) })
+		t.Logf("%s: %v", name, took)
+	}
+}
+
+func TestALostMemberOrRelayDelaysLittle(t *testing.T) {
+	for _, nodes := range []int{3, 16, 600} {
+		s := newSim(t, nodes)
+		member := s.members()[1]
+		s.pause(member)
+		for n := range 200 {
+			require.Less(t, s.timed(func() { require.NoError(t, s.fetch(0, n)) }), 50*time.Millisecond)
+			require.Less(t, s.timed(func() { require.NoError(t, s.publish(0, n)) }), 50*time.Millisecond)
+			s.run(5 * time.Millisecond)
+		}
+		if s.run(time.Second); nodes > maxMembers {
+			require.NotContains(t, s.members(), member)
+		}
+		s.resume(member)
+		s.run(10 * time.Second)
+		require.EqualValues(t, 1, s.leader().View().Term)
+	}
+}
+
+func TestANodeThatIsCutOffDisturbsNobody(t *testing.T) {
+	for node := 1; node < 12; node++ {
+		for _, cut := range []func(from, to int) bool{
+			func(_, to int) bool { return to == node },
+			func(from, to int) bool { return to == node || from == node },
+			func(from, to int) bool { return from == 0 && to == node },
+		} {
+			s := newSim(t, 12)
+			s.cut = cut
+			s.run(20 * time.Second)
+			s.heal()
+			s.run(5 * time.Second)
+			require.EqualValues(t, 1, s.leader().View().Term)
+		}
+	}
+}
+
+func TestADeafCandidateBlocksNoElection(t *testing.T) {
+	s := newSim(t, 20)
+	deaf := s.members()[1]
+	s.cut = func(_, to int) bool { return to == deaf }
+	s.kill(0)
+	require.NotEqual(t, deaf, s.awaitLeader(2500*time.Millisecond))
+}
+
+func TestAnIneligibleNodeCampaignsLast(t *testing.T) {
+	s := newSim(t, 5)
+	members := s.members()
+	s.nodes[members[1]].SetEligible(false)
+	s.run(time.Second)
+	s.kill(0)
+	require.Equal(t, members[2], s.awaitLeader(2*time.Second))
+}
+
+func TestAFirstGrantWakesOnlyTheMembers(t *testing.T) {
+	s := newSim(t, 600)
+	before := s.messages
+	took := s.timed(func() {
+		for n := range 100 {
+			require.NoError(t, s.fetch(0, n))
+		}
+	})
+	require.Less(t, took, 100*4*s.latency)
+	require.LessOrEqual(t, s.messages-before, 100*4+fanOut+maxMembers)
+}
+
+func TestAnIdleJobSeldomWakes(t *testing.T) {
+	const seconds = 20
+	s := newSim(t, 600)
+	s.kill(s.pick(s.except(s.members()...), 30)...)
+	s.run(10 * time.Second)
+	for _, n := range s.nodes {
+		n.wakes = 0
+	}
+	s.run(seconds * time.Second)
+	var wakes []int
+	for _, n := range s.nodes {
+		wakes = append(wakes, n.wakes)
+	}
+	slices.Sort(wakes)
+	t.Logf("events in %d s: median %d, most %d, leader %d", seconds, wakes[300], wakes[599], s.nodes[0].wakes)
+	require.LessOrEqual(t, wakes[300], seconds/2)
+	require.LessOrEqual(t, wakes[599], 10*seconds)
+}
+
+func TestValuesOutliveTheirLeader(t *testing.T) {
+	s := newSim(t, 20)
+	large := bytes.Repeat([]byte("0123456"), MaxValue/7)
+	s.on(0, func(c *Core) {
+		require.NoError(t, c.Put(s.now, idOf(1), []byte("old")))
+		require.NoError(t, c.Put(s.now, idOf(1), large))
+		require.ErrorIs(t, c.Put(s.now, idOf(2), make([]byte, MaxValue+1)), ErrTooLarge)
+		c.Publish(s.now, idOf(3), nil, func(err error) { require.NoError(t, err) })
+		_, shown := c.Get(idOf(3))
+		require.False(t, shown, "before it is committed")
+	})
+	s.run(100 * time.Millisecond)
+	s.kill(s.members()...)
+	s.awaitLeader(4 * time.Second)
+	value, _ := s.leader().Get(idOf(1))
+	require.Equal(t, large, value)
+	_, shown := s.leader().Get(idOf(3))
+	require.True(t, shown)
+}
+
+func TestARefundIsMadeOnceAndOnlyInItsTerm(t *testing.T) {
+	s := newSim(t, 3)
+	refund := func(node, n int) { s.on(node, func(c *Core) { c.Refund(s.now, idOf(n)) }) }
+	require.NoError(t, s.fetch(0, 1))
+	require.NoError(t, s.fetch(0, 1))
+	refund(0, 1)
+	refund(0, 1)
+	require.NoError(t, s.fetch(0, 2))
+	s.kill(0)
+	leader := s.awaitLeader(2 * time.Second)
+	refund(leader, 2)
+	require.Equal(t, 1, s.leader().Fetches(idOf(1)))
+	require.Equal(t, 1, s.leader().Fetches(idOf(2)))
+}

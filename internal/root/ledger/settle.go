@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/peer/topology"
+)
+
+// When a leader is deposed, its successor must assume the worst of its last
+// grants: that those in the log were used, and under a floor, that others were
+// too. A former leader that is still alive knows better, and reports it. So a
+// partition that has healed has cost no fetch that was not made.
+
+// A report lists the grants that were not committed when a term ended.
+type report struct {
+	term   term
+	grants []grant
+}
+
+type grant struct {
+	id   item.ID
+	end  int // of its entry
+	used bool
+}
+
+// maxReport is the most grants that fit a message. A leader makes nothing like
+// as many before it finds that it has no quorum.
+const maxReport = MaxValue / 32
+
+func (l *leader) markUsed(id item.ID, end int) {
+	if i, ok := slices.BinarySearchFunc(l.recent, end, func(g grant, end int) int { return g.end - end }); ok && l.recent[i].id == id {
+		l.recent[i].used = true
+	}
+}
+
+// sendReports sends the leader of t what is owed, now and then until it answers.
+func (c *Core) sendReports(t term) {
+	if len(c.reports) == 0 || c.now < c.reportAt {
+		return
+	}
+	c.reportAt = c.now + retryAfter
+	c.reports = slices.DeleteFunc(c.reports, func(r report) bool { return len(r.grants) > maxReport })
+	for _, r := range c.reports {
+		var w wire.Writer
+		for _, g := range r.grants {
+			w = w.Bytes(g.id[:]).Uint(uint64(g.end)).Bool(g.used)
+		}
+		c.send(t.leader(), message{kind: settle, round: round{roundID: roundID{term: r.term}}, data: w})
+	}
+}
+
+func (c *Core) onSettle(from topology.Node, m *message) {
+	r, w := report{term: m.round.term}, wire.NewReader(m.data)
+	for w.More() {
+		r.grants = append(r.grants, grant{item.ReadID(w), w.Below(maxMemory), w.Bool()})
+	}
+	if w.Close() == nil && c.Leading() && r.term < c.round.term {
+		c.settle(r)
+		c.tell(from, settled, r.term)
+	}
+}
+
+func (c *Core) forgetReport(t term) {
+	c.reports = slices.DeleteFunc(c.reports, func(r report) bool { return r.term == t })
+}
+
+// settle corrects the counts by a report. The order of the entries makes it safe
+// for any part of them to be lost: no refund is made twice, and the floor goes last.
+func (c *Core) settle(r report) {
+	if c.leader.settled[r.term] || !c.append(newEntry(entrySettled, wire.Writer{}.Uint(uint64(r.term)))) {
+		return
+	}
+	survived := c.log.shared([]mark{{r.term, maxMemory}})
+	for _, g := range r.grants {
+		switch count := c.Fetches(g.id); {
+		case g.used && g.end > survived:
+			c.append(countEntry(g.id, count+1))
+		case !g.used && g.end <= survived && count > 0:
+			c.append(countEntry(g.id, count-1))
+		}
+	}
+	if next := c.log.config(); next.floorFor == r.term && !c.full {
+		next.floor, next.floorFor = 0, 0
+		c.append(next.entry())
+	}
+}
