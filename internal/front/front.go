@@ -58,7 +58,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 		return err
 	}
 	root = plan.Follow(ctx, root, plan.Config{Spec: local.Spec, Earlier: earlier, Budget: budget, Ask: items.Prefetch, Warm: helper.Warm})
-	options := mount.Options{Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Counters: &counters, Patience: local.Spec.Patience(), Guessing: helper.Has}
+	options := mount.Options{Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Counters: &counters, Patience: local.Spec.Patience(), Guessing: helper.Has, Reading: warm.NewPager(helper).Note}
 	gone, err := mount.Serve(view.WithScripts(root, options.Dir, local.Spec.Moved()), options)
 	if err != nil {
 		return err

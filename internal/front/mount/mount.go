@@ -32,6 +32,8 @@ type Options struct {
 	InPlace []string
 	// Patience is how long a request may take, however many items it needs.
 	Patience time.Duration
+	// Reading is told of each range that a rank's request asks of a file.
+	Reading func(file uint64, path func() string, size, off, end int64)
 	// Counters counts the mount's requests.
 	Counters *Counters
 	// Guessing reports whether a thread only reads ahead of ranks, so that the

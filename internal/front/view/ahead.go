@@ -21,6 +21,8 @@ const (
 	thrift = 16
 	// slack is how far out of order the kernel's own reads ahead may come.
 	slack = 512 << 10
+	// pagerSlack is the same for a long stream, whose pages the front reads ahead too.
+	pagerSlack = 24 << 20
 	// minRun is the least that tells a stream from a look at a file's header.
 	minRun = 64 << 10
 	// A file is fetched whole after a seek for every chunksPerSeek of its chunks,
@@ -143,7 +145,8 @@ func (ss *streams) find(file *liveNode, off int64) *stream {
 	oldest := 0
 	for i := range ss.all {
 		s := &ss.all[i]
-		if s.file == file && s.end-slack <= off && off <= s.end+slack {
+		near := min(max(slack, s.bytes/2), pagerSlack)
+		if s.file == file && s.end-near <= off && off <= s.end+near {
 			return s
 		}
 		if s.latest.Before(ss.all[oldest].latest) {

@@ -71,10 +71,12 @@ func (h *Helper) run(prefix string, pipe int) error {
 }
 
 // Warm has the file at a path on storage looked up, and up to a chunk of it read.
-// It drops the order rather than wait.
-func (h *Helper) Warm(path string, off, length int64) {
+func (h *Helper) Warm(path string, off, length int64) { h.give(order{read, path, off, length}) }
+
+// give drops an order rather than wait.
+func (h *Helper) give(o order) {
 	h.start()
-	if message := (order{path, off, length}).encode(); len(message) <= wholeWrite {
+	if message := o.encode(); len(message) <= wholeWrite {
 		_, _ = unix.Write(h.orders, message) // ranks can do without
 	}
 }

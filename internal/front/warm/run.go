@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/item"
 )
 
@@ -21,19 +22,30 @@ const (
 	sinkPart = 32 << 10
 )
 
-// An order is a range of at most a chunk, of a file on storage.
+// A verb says what to do with the pages of a range.
+type verb byte
+
+const (
+	read      verb = 'r' // at most a chunk
+	readAhead verb = 'a' // without waiting for them
+	drop      verb = 'd' // unless they are mapped
+)
+
+// An order is about a range of a file on storage.
 type order struct {
+	verb        verb
 	path        string
 	off, length int64
 }
 
 // encode ends with the one byte that no path has.
 func (o order) encode() []byte {
-	return []byte(strconv.FormatInt(o.off, 10) + " " + strconv.FormatInt(o.length, 10) + " " + o.path + "\x00")
+	return []byte(string(o.verb) + strconv.FormatInt(o.off, 10) + " " + strconv.FormatInt(o.length, 10) + " " + o.path + "\x00")
 }
 
 func decode(text string) (o order) {
-	if fields := strings.SplitN(strings.TrimSuffix(text, "\x00"), " ", 3); len(fields) == 3 {
+	o.verb = verb(text[0])
+	if fields := strings.SplitN(strings.TrimSuffix(text[1:], "\x00"), " ", 3); len(fields) == 3 {
 		o.off, _ = strconv.ParseInt(fields[0], 10, 64)
 		o.length, _ = strconv.ParseInt(fields[1], 10, 64)
 		o.path = fields[2]
@@ -81,7 +93,14 @@ func (o order) carryOut(top int, sink [][]byte) {
 		return
 	}
 	defer unix.Close(fd)
-	if o.length > 0 {
+	switch {
+	case o.verb == readAhead:
+		for off, end := o.off, o.off+o.length; off < end; off += view.KernelRead { // the kernel ignores any more
+			_ = unix.Fadvise(fd, off, min(view.KernelRead, end-off), unix.FADV_WILLNEED)
+		}
+	case o.verb == drop:
+		_ = unix.Fadvise(fd, o.off, o.length, unix.FADV_DONTNEED)
+	case o.length > 0:
 		_, _ = unix.Preadv(fd, sink[:(min(o.length, item.ChunkSize)+sinkPart-1)/sinkPart], o.off)
 	}
 }

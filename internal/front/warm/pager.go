@@ -1,0 +1,118 @@
+package warm
+
+import (
+	"slices"
+	"sync"
+)
+
+const (
+	// A stream is followed in steps.
+	step = 2 << 20
+	// A run of reads counts as a stream from minStream, and has its pages read ahead
+	// by a quarter of its length, up to maxLead.
+	minStream, maxLead = 2 * step, 8 * step
+	// slack is how far out of order the kernel's own reads ahead may come.
+	slack = 512 << 10
+	// firstTrail is how many steps stay in the page cache behind a node's streams,
+	// until a rank comes back for one that has gone.
+	firstTrail = 128
+	maxRuns    = 256
+	// maxDropped bounds the memory of steps that have gone, which covers 512 GiB.
+	maxDropped = 1 << 18
+	// marker is the size of the hole that is left at the start of each step.
+	marker = 4096
+)
+
+// A Pager manages the kernel's page cache for ranks that stream large files.
+//
+// By itself the kernel reads a FUSE file 128 KiB ahead, on the rank's own time, and
+// fills all memory with pages that are never read again. So the helper reads further
+// ahead, and drops pages behind, which are then used again. The front hears nothing
+// of reads that the page cache answers, so a page of each step is left out, and the
+// request for it tells how far the fastest rank has come.
+type Pager struct {
+	give func(order)
+
+	mu   sync.Mutex // guards the fields below
+	runs []*run     // the latest first
+	// trail holds the steps that were streamed last, oldest first, up to maxTrail.
+	trail    []streamed
+	maxTrail int
+	// dropped gives the number of each step that has left the trail, among all count.
+	dropped map[stepID]int
+	count   int
+}
+
+// A run is reads that follow each other in one file.
+type run struct {
+	file       uint64
+	start, end int64
+	// ahead and behind count steps: the next to read ahead, and the next to join the trail.
+	ahead, behind int64
+}
+
+type stepID struct {
+	file  uint64
+	index int64
+}
+
+type streamed struct {
+	stepID
+	path string
+}
+
+// NewPager returns the pager of h's mount.
+func NewPager(h *Helper) *Pager { return newPager(h.give) }
+
+func newPager(give func(order)) *Pager {
+	return &Pager{give: give, maxTrail: firstTrail, dropped: map[stepID]int{}}
+}
+
+// Note takes in a rank's request for a range of a file of the given size. It does not wait.
+func (p *Pager) Note(file uint64, path func() string, size, off, end int64) {
+	if size < 2*minStream {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if number, ok := p.dropped[stepID{file, off / step}]; ok { // a slower rank, or another epoch
+		p.maxTrail = max(p.maxTrail, 2*(p.count-number))
+	}
+	r := p.follow(file, off, end)
+	length := r.end - r.start
+	if length < minStream {
+		return
+	}
+	r.ahead = max(r.ahead, r.end/step+1)
+	for ; r.ahead*step < min(r.end+min(length/4, maxLead)+step, size); r.ahead++ {
+		p.give(order{readAhead, path(), r.ahead*step + marker, step - marker})
+	}
+	passed := r.end / step
+	if r.ahead*step >= size && passed == r.ahead-1 { // no request will tell of the last step
+		passed++
+	}
+	for ; r.behind < passed; r.behind++ {
+		p.trail, p.count = append(p.trail, streamed{stepID{file, r.behind}, path()}), p.count+1
+	}
+	for ; len(p.trail) > p.maxTrail; p.trail = p.trail[1:] {
+		if len(p.dropped) < maxDropped {
+			p.dropped[p.trail[0].stepID] = p.count - len(p.trail)
+		}
+		p.give(order{drop, p.trail[0].path, p.trail[0].index * step, step})
+	}
+}
+
+// follow returns the run that a request continues, or else a new one.
+func (p *Pager) follow(file uint64, off, end int64) *run {
+	at := slices.IndexFunc(p.runs, func(r *run) bool {
+		return r.file == file && r.end-slack <= off && off <= max(r.end, r.ahead*step)+slack
+	})
+	if at < 0 {
+		at = min(len(p.runs), maxRuns-1)
+		p.runs = append(p.runs[:at], &run{file: file, start: off, behind: off / step})
+	}
+	r := p.runs[at]
+	copy(p.runs[1:], p.runs[:at])
+	p.runs[0], r.end = r, max(r.end, end)
+	return r
+}

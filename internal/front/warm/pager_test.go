@@ -1,0 +1,95 @@
+package warm
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// A pageCache is the kernel's, for one file, in units of a marker.
+type pageCache struct {
+	*Pager
+	pages    []bool
+	held     int
+	requests int // by ranks
+}
+
+func newPageCache(size int64) *pageCache {
+	c := &pageCache{pages: make([]bool, size/marker)}
+	c.Pager = newPager(func(o order) { c.set(o.off, o.off+o.length, o.verb == readAhead) })
+	return c
+}
+
+func (c *pageCache) set(off, end int64, present bool) {
+	for i := off / marker; i < min(end/marker, int64(len(c.pages))); i++ {
+		if c.pages[i] != present {
+			c.pages[i] = present
+			c.held += map[bool]int{true: marker, false: -marker}[present]
+		}
+	}
+}
+
+// read asks for what is missing of a range, as the kernel does for a rank.
+func (c *pageCache) read(off, end int64) {
+	size := int64(len(c.pages)) * marker
+	for ; off < end; off += marker {
+		to := off
+		for to < min(off+128<<10, size) && !c.pages[to/marker] {
+			to += marker
+		}
+		if to > off {
+			c.requests++
+			c.set(off, to, true)
+			c.Note(1, func() string { return "/f" }, size, off, to)
+		}
+	}
+}
+
+const gib = 1 << 30
+
+func TestAStreamCostsItsRankOneRequestAStepAndBoundedMemory(t *testing.T) {
+	c := newPageCache(2 * gib)
+	c.read(0, 2*gib)
+	assert.InDelta(t, 2*gib/step, c.requests, 64)
+	assert.InDelta(t, firstTrail*step, c.held, 2*step)
+}
+
+func TestRanksInStepShareAStream(t *testing.T) {
+	const lag = firstTrail * step / 2
+	c := newPageCache(2 * gib)
+	for off := int64(0); off < 2*gib; off += step {
+		c.read(off, off+step)
+		c.read(max(off-lag, 0), max(off-lag+step, 0))
+	}
+	assert.InDelta(t, 2*gib/step, c.requests, 64)
+}
+
+func TestPagesStayOnceRanksHaveComeBackForThem(t *testing.T) {
+	c := newPageCache(gib)
+	for range 3 { // the second pass pushes out nothing, not even the end of the first
+		c.requests = 0
+		c.read(0, gib)
+	}
+	assert.Zero(t, c.requests)
+}
+
+func TestEachPartOfAFileIsAStreamAndLittleIsReadPastItsEnd(t *testing.T) {
+	const part = 16 << 20
+	c := newPageCache(8 * gib)
+	for off := int64(0); off < part; off += 1 << 20 {
+		for rank := range int64(8) {
+			c.read(rank*gib+off, rank*gib+off+1<<20)
+		}
+	}
+	assert.Less(t, c.requests, 8*64)
+	assert.LessOrEqual(t, c.held, 8*part*3/2)
+}
+
+func TestScatteredReadsAreLeftAlone(t *testing.T) {
+	c := newPageCache(8 * gib)
+	for i := range int64(4000) {
+		off := i * 7919 % 8192 << 20
+		c.read(off, off+128<<10)
+	}
+	assert.Equal(t, 4000*128<<10, c.held)
+}
