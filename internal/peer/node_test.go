@@ -233,7 +233,7 @@ func TestAPreloadThatIsMissingStopsTheStart(t *testing.T) {
 
 func TestAJobWithNoRootSaysSo(t *testing.T) {
 	j := startJob(t, 2, 2)
-	j.lose(0) // the one voter
+	j.lose(0) // which leaves no majority
 	err := j.read(j.nodes[1], 0)
 	require.ErrorContains(t, err, "can find no root")
 	require.NotContains(t, err.Error(), "storage")
@@ -258,7 +258,7 @@ func (j *testJob) outsiders() (nodes []topology.Node) {
 func TestItemsAreKeptWhileAWholeStretchOfTheRingIsLost(t *testing.T) {
 	const chunks = 2 * testCacheSize / item.ChunkSize
 	j := startJob(t, 20, chunks)
-	j.lose(slices.DeleteFunc(j.outsiders(), func(n topology.Node) bool { return n > 12 })...)
+	j.lose(1, 2, 3, 4, 5, 6, 7, 8, 9, 10) // with one more, there would be no root
 	for i := range 2 * chunks {
 		require.NoError(t, j.read(j.root(), i%chunks))
 	}
