@@ -145,10 +145,7 @@ func (h *Host) claim(state string, c Config) (err error) {
 			host:  h, home: home, listener: slot.Listener, settled: make(chan struct{}),
 		})
 	}
-	if h.cacheMemory, err = cacheMemory(len(c.Slots), int64(c.Spec.CacheMemory)); err != nil {
-		return err
-	}
-	if h.CacheSize, err = chooseCacheSize(state, len(c.Slots), c.CacheSize, h.cacheMemory); err != nil {
+	if h.CacheSize, h.cacheMemory, err = chooseCacheSize(state, len(c.Slots), c.CacheSize, int64(c.Spec.CacheMemory)); err != nil {
 		return err
 	}
 	for _, n := range h.Nodes {

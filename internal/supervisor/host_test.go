@@ -112,10 +112,20 @@ func TestTempStateSparesAKilledJobWhoseRankStillRuns(t *testing.T) {
 
 func TestDefaultCacheLeavesRoomForTheJob(t *testing.T) {
 	const GiB = 1 << 30
-	assert.EqualValues(t, 16*GiB, Room{Free: 900 * GiB}.CacheSize(1))
-	assert.EqualValues(t, 1*GiB, Room{Free: 80 * GiB}.CacheSize(40))
-	assert.EqualValues(t, 4*GiB, Room{Free: 250 * GiB, Memory: 32 * GiB}.CacheSize(1))
-	assert.EqualValues(t, store.MinSize, Room{}.CacheSize(1))
+	for _, c := range []struct {
+		room         Room
+		nodes        int
+		size, memory int64
+	}{
+		{Room{Disk: 900 * GiB, Memory: 256 * GiB}, 1, 16 * GiB, GiB},
+		{Room{Disk: 80 * GiB, Memory: 80 * GiB}, 40, GiB, GiB / 16},
+		{Room{Memory: 32 * GiB}, 1, 4 * GiB, 4 * GiB},
+		{Room{Disk: GiB, Memory: 256 * GiB}, 1, 16 * GiB, 16 * GiB},
+		{Room{}, 1, store.MinSize, store.MinSize},
+	} {
+		size, memory := c.room.CacheSize(c.nodes)
+		assert.Equal(t, []int64{c.size, c.memory}, []int64{size, memory}, "%+v", c.room)
+	}
 }
 
 func TestMemoryLimitIsTheTightestAboveTheProcess(t *testing.T) {

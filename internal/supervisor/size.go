@@ -15,15 +15,11 @@ import (
 	"kestrel.example/treecache/internal/peer/store"
 )
 
-// maxDefaultSize is the most that a node caches unless it is told to.
-const maxDefaultSize = 16 << 30
-
-// Room is what a directory has for caches.
+// Room is what a machine has for caches.
 type Room struct {
-	// Free is the file system's free space.
-	Free int64
-	// Memory is the most memory that the job may use, if files in the directory
-	// count against that, and otherwise 0.
+	// Disk is the free space in the cache's directory, or 0 if that is not on a disk of its own.
+	Disk int64
+	// Memory is the most memory that the job may use.
 	Memory int64
 }
 
@@ -33,52 +29,41 @@ func RoomIn(dir string) (Room, error) {
 	if err := unix.Statfs(dir, &fs); err != nil {
 		return Room{}, fmt.Errorf("measure the free space in %q: %w", dir, err)
 	}
-	room := Room{Free: int64(fs.Bavail) * fs.Bsize}
-	if fs.Type == unix.TMPFS_MAGIC || fs.Type == unix.RAMFS_MAGIC {
-		room.Memory = jobMemory()
-		if fs.Blocks == 0 { // it has no size of its own
-			room.Free = room.Memory
-		}
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // never fails
+	memory := int64(machine.Totalram) * int64(machine.Unit)
+	room := Room{Memory: min(memory, cgroupLimit(os.ReadFile))}
+	// A machine with no disk often runs from an overlay on tmpfs, which only its size gives away.
+	inMemory := fs.Type == unix.TMPFS_MAGIC || fs.Type == unix.RAMFS_MAGIC ||
+		fs.Type == unix.OVERLAYFS_SUPER_MAGIC && int64(fs.Blocks)*fs.Bsize <= memory
+	if !inMemory && fs.Type != unix.NFS_SUPER_MAGIC {
+		room.Disk = int64(fs.Bavail) * fs.Bsize
 	}
 	return room, nil
 }
 
-// CacheSize returns the default size of the cache of each of so many nodes.
-// Together they take half of the free space, or an eighth of the job's memory.
-func (r Room) CacheSize(nodes int) int64 {
-	total := r.Free / 2
-	if r.Memory > 0 {
-		total = min(total, r.Memory/8)
+// CacheSize returns the default size of the cache of each of so many nodes, and how
+// much of it is memory. Together they take half of the free disk and a little memory
+// or, where that would be far less, an eighth of the job's memory.
+func (r Room) CacheSize(nodes int) (size, memory int64) {
+	const mebibyte, most = 1 << 20, 16 << 30
+	share := func(total int64) int64 { return max(store.MinSize, min(total/int64(nodes), most)/mebibyte*mebibyte) }
+	if disk := share(r.Disk / 2); r.Disk > 0 && disk >= share(r.Memory/8)/2 {
+		return disk, min(max(share(r.Memory/32), 64<<20), 1<<30, disk)
 	}
-	const mebibyte = 1 << 20
-	return max(store.MinSize, min(total/int64(nodes), maxDefaultSize)/mebibyte*mebibyte)
+	return share(r.Memory / 8), share(r.Memory / 8)
 }
 
-func chooseCacheSize(state string, nodes int, asked, memory int64) (int64, error) {
-	if asked == 0 {
-		room, err := RoomIn(state)
-		return max(room.CacheSize(nodes), memory), err
+// chooseCacheSize fills in what the user has left at 0.
+func chooseCacheSize(state string, nodes int, size, memory int64) (int64, int64, error) {
+	for flag, asked := range map[string]int64{"--cache-size": size, "--cache-memory": memory} {
+		if asked != 0 && asked < store.MinSize {
+			return 0, 0, fmt.Errorf("%s must be at least %s, not %s", flag, humanize.IBytes(store.MinSize), humanize.IBytes(uint64(asked)))
+		}
 	}
-	if asked < store.MinSize {
-		return 0, fmt.Errorf("--cache-size must be at least %s, not %s", humanize.IBytes(store.MinSize), humanize.IBytes(uint64(asked)))
-	}
-	return asked, nil
-}
-
-// cacheMemory returns how much of the cache of each of so many nodes is in memory.
-func cacheMemory(nodes int, asked int64) (int64, error) {
-	const least, most = 64 << 20, 1 << 30
-	if asked != 0 && asked < store.MinSize {
-		return 0, fmt.Errorf("--cache-memory must be at least %s, not %s", humanize.IBytes(store.MinSize), humanize.IBytes(uint64(asked)))
-	}
-	return cmp.Or(asked, min(max(jobMemory()/32/int64(nodes), least), most)), nil
-}
-
-// jobMemory returns the most memory that the job may use on this machine.
-func jobMemory() int64 {
-	var machine unix.Sysinfo_t
-	_ = unix.Sysinfo(&machine) // never fails
-	return min(int64(machine.Totalram)*int64(machine.Unit), cgroupLimit(os.ReadFile))
+	room, err := RoomIn(state)
+	usualSize, usualMemory := room.CacheSize(nodes)
+	return cmp.Or(size, max(usualSize, memory)), cmp.Or(memory, usualMemory), err
 }
 
 // cgroupLimit returns the tightest memory limit on this process's control group

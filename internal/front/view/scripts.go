@@ -47,7 +47,7 @@ func (*mirror) List(context.Context) (item.Listing, error) { return nil, nil }
 
 // starterText is both a shell script and a Python one, for `python $(which torchrun)`.
 const starterText = `#!/bin/sh
-''''exec' %s '%s' "$@" #'''
+'''exec' %s '%s' "$@" #'''
 import os, runpy, sys
 sys.argv[0] = '%[2]s'
 sys.path[0] = os.path.dirname(sys.argv[0])

@@ -6,7 +6,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/supervisor"
 )
 
@@ -15,6 +14,9 @@ var sharedTypes = map[int64]string{
 	unix.NFS_SUPER_MAGIC: "NFS", unix.CEPH_SUPER_MAGIC: "CephFS", unix.FUSE_SUPER_MAGIC: "FUSE",
 	0x0BD00BD0: "Lustre", 0x47504653: "GPFS", 0x19830326: "BeeGFS",
 }
+
+// programRoom holds a node's copy of this program.
+const programRoom = 32 << 20
 
 func checkSpace(dir string) Finding {
 	const t = topic("cache space")
@@ -32,12 +34,10 @@ func checkSpace(dir string) Finding {
 		return t.fail(fmt.Sprintf("%q is on %s, and not on this machine", dir, sharedTypes[fs.Type]), chooseTmpDir)
 	case fs.Flags&unix.ST_NOEXEC != 0:
 		return t.fail(fmt.Sprintf("%q is mounted noexec, and each node runs its copy of treecache from there", dir), chooseTmpDir)
-	case room.Free < 2*store.MinSize:
-		return t.fail(fmt.Sprintf("%q has only %s free", dir, humanize.IBytes(uint64(room.Free))), "make room, or "+chooseTmpDir)
+	case fs.Blocks > 0 && int64(fs.Bavail)*fs.Bsize < programRoom:
+		return t.fail(fmt.Sprintf("%q has only %s free", dir, humanize.IBytes(fs.Bavail*uint64(fs.Bsize))), "make room, or "+chooseTmpDir)
 	}
-	where := "on disk"
-	if room.Memory > 0 {
-		where = "in memory, which counts against the job's"
-	}
-	return t.ok("%q has %s free %s; the default cache is %s", dir, humanize.IBytes(uint64(room.Free)), where, humanize.IBytes(uint64(room.CacheSize(1))))
+	size, memory := room.CacheSize(1)
+	return t.ok("%q has %s of free disk; the default cache is %s, of which %s counts against the job's memory",
+		dir, humanize.IBytes(uint64(room.Disk)), humanize.IBytes(uint64(size)), humanize.IBytes(uint64(memory)))
 }

@@ -64,7 +64,8 @@ func walk(prefix, p string, steps map[string]relay.Step) (err error) {
 				at = "/"
 			}
 		} else {
-			at = next
+			_, err := os.Lstat(filepath.Join(prefix, next, relay.Landmark))
+			at, step.NoLib = next, os.IsNotExist(err)
 		}
 		steps[next] = step
 	}

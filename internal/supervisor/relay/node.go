@@ -36,6 +36,9 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	dir, path := n.path(""), n.path(name)
 	step, fixed := n.relay.step(path)
 	if !fixed {
+		if caller, _ := fuse.FromContext(ctx); n.relay.pythonStarting(caller.Pid, dir, name) {
+			return nil, syscall.ENOENT
+		}
 		if errno := n.enter(ctx); errno != fs.OK {
 			return nil, errno
 		}

@@ -14,6 +14,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -39,6 +41,8 @@ type Orders struct {
 type Step struct {
 	Attr   fuse.Attr
 	Target string
+	// NoLib says that the directory had no Landmark when the job began.
+	NoLib bool
 }
 
 type relay struct {
@@ -53,6 +57,8 @@ type relay struct {
 	shortcuts map[string]chan struct{}
 	// sentBack holds the threads that were told to walk their path again.
 	sentBack map[uint32]bool
+	// sought holds the directories in which a thread has looked for the Landmark.
+	sought map[seeker]bool
 }
 
 // Serve reads Orders from standard input, and serves them until it is killed. It
@@ -65,7 +71,7 @@ func Serve() error {
 		return err
 	}
 	var asking sync.Mutex
-	r := &relay{workDir: o.WorkDir, steps: o.Steps, shortcuts: map[string]chan struct{}{}, sentBack: map[uint32]bool{}}
+	r := &relay{workDir: o.WorkDir, steps: o.Steps, shortcuts: map[string]chan struct{}{}, sentBack: map[uint32]bool{}, sought: map[seeker]bool{}}
 	r.bind = func(dir string) {
 		asking.Lock()
 		defer asking.Unlock()
@@ -110,9 +116,32 @@ func (r *relay) refresh(dir string) {
 	if attr, err := Lstat(dir); err == nil && attr.IsDir() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		attr.Ino = r.steps[dir].Attr.Ino
-		r.steps[dir] = Step{Attr: attr}
+		step := r.steps[dir]
+		step.Attr = attr
+		r.steps[dir] = step
 	}
+}
+
+// Landmark is what Python, from 3.11, seeks in each of its ancestors as it starts.
+const Landmark = "lib"
+
+type seeker struct {
+	thread uint32
+	dir    string
+}
+
+// pythonStarting reports whether a lookup is that search, and would find nothing.
+// Passed on, it would have every node walk down storage to each ancestor.
+func (r *relay) pythonStarting(thread uint32, dir, name string) bool {
+	if step, _ := r.step(dir); name != Landmark || !step.NoLib {
+		return false
+	}
+	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", thread))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	first := !r.sought[seeker{thread, dir}]
+	r.sought[seeker{thread, dir}] = true
+	return first && strings.HasPrefix(filepath.Base(program), "python")
 }
 
 // Lstat returns a file's attributes.

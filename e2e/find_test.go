@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// centreSoftware installs, deep in the centre's storage, a Python laid out as a conda
+// environment, a venv on it with an editable install, and a module with an RPATH.
+// From then on `only-root` requires that n1, the batch host, and the root were the
+// only nodes to ask storage for anything.
+const centreSoftware = `
+at=/shared/storage/projects/me in=backing/projects/me
+python=$(basename "$(realpath /usr/bin/python3)")
+mkdir -p $in/conda/{bin,conda-meta,lib/$python/site-packages} $in/code/greeting $in/tool/{bin,lib} $in/dep/lib modules
+cp /usr/bin/$python $in/conda/bin; ln -s $python $in/conda/bin/python
+(cd /usr/lib/$python; cp -a --parents __pycache__ *.py encodings json re collections importlib /shared/$in/conda/lib/$python)
+mkdir $in/conda/lib/$python/lib-dynload
+printf '#!%s\nimport json, socket_free\n' $at/conda/bin/python >$in/conda/bin/entry; chmod +x $in/conda/bin/entry
+echo 'import os; print(os.uname()[1], "cached")' >$in/conda/lib/$python/socket_free.py
+
+mkdir -p $in/venv/{bin,lib/$python/site-packages}
+ln -s $at/conda/bin/python $in/venv/bin/python; echo "home = $at/conda/bin" >$in/venv/pyvenv.cfg
+echo $at/code >$in/venv/lib/$python/site-packages/__editable__.greeting.pth
+echo 'import json, socket_free' >$in/code/greeting/__init__.py
+
+echo 'const char *word(void) { return "cached"; }' | gcc -shared -xc - -o $in/dep/lib/libdep.so
+echo 'int puts(const char *); const char *word(void); int main(void) { puts(word()); }' |
+	gcc -xc - -o $in/tool/bin/tool -L$in/dep/lib -ldep -Wl,-rpath,$at/dep/lib
+echo "prepend_path('PATH', '$at/tool/bin')" >modules/tool.lua
+
+printf '#!/bin/sh\nsrun "$@"\n' >launch.sh; chmod +x launch.sh
+echo '# as in Red Hat' >/etc/ssh/ssh_config.d/site.conf; echo 'Include /etc/ssh/ssh_config.d/*.conf' >>/etc/ssh/ssh_config
+chown -R scientist backing
+
+cat >bin/only-root <<'END'
+#!/bin/sh -e
+standin counts --server 10.1.0.254:7000 --reset >/dev/null
+treecache run --report report -- "$@"
+standin counts --server 10.1.0.254:7000 | /usr/bin/python3 -I -c '
+import json, sys
+asked = {name: ops for name, ops in json.load(sys.stdin)["clients"].items() if ops["total"] and name != "n1"}
+assert len(asked) <= 1, asked'
+END
+chmod +x bin/only-root
+`
+
+func repeated(lines []string, times int) []string {
+	return slices.Sorted(slices.Values(slices.Repeat(lines, times)))
+}
+
+func TestACondaEnvironmentIsFoundAndNeedsNoNamespace(t *testing.T) {
+	c := inCentre(t, centreSoftware+`batch --nodes=4 <<END
+#!/bin/sh -e
+export CONDA_PREFIX=$at/conda PATH=$at/conda/bin:\$PATH
+only-root srun python -c 'import json, socket_free'
+only-root srun $at/conda/bin/entry
+only-root timeout 60 env X=1 srun sh -c 'python \$(command -v entry)'
+only-root ./launch.sh sh -c entry
+treecache run -- srun -N1 -w n2 sh -ec 'ssh n3 true; mkdir from; touch from/f; chgrp project from/f; rsync -a from/ to; stat -c %G to/f'
+treecache run --no-find -- srun -N1 python -c 'import sys; print(sys.prefix)'
+END`)
+	assert.Equal(t, slices.Concat([]string{"/shared/storage/projects/me/conda"}, repeated(everyNode, 4), []string{"project"}), c.lines())
+	assert.Equal(t, 5, strings.Count(c.stderr, `software, by the prefix: "/shared/storage/projects/me/conda" (`))
+}
+
+func TestAVenvItsBaseAndEditablesAndAModuleAreFound(t *testing.T) {
+	c := inCentre(t, centreSoftware+`batch --nodes=4 <<END
+#!/bin/bash -e
+(
+	export VIRTUAL_ENV=$at/venv PATH=$at/venv/bin:\$PATH
+	only-root srun python -c 'import greeting'
+	only-root ./launch.sh $at/venv/bin/python -c 'import greeting'
+	treecache run -- sh -c 'ssh n3 echo ssh works >out2; cat out2'
+)
+. /usr/share/lmod/lmod/init/bash; module use /shared/modules; module load tool
+only-root srun sh -c 'echo \$(hostname) \$(tool)'
+END`)
+	assert.Equal(t, append(repeated(everyNode, 3), "ssh works"), c.lines())
+	const at = `"/shared/storage/projects/me/`
+	assert.Contains(t, c.stderr, `in place because of `+at+`venv/pyvenv.cfg": `+at+`venv" `+at+`conda" `+at+`code" (`)
+	assert.Contains(t, c.stderr, `in place because of `+at+`tool/bin/tool": `+at+`tool" `+at+`dep/lib" (`)
+}
