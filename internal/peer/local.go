@@ -33,7 +33,7 @@ func (n *node) acceptLocal(control net.Listener) {
 			continue
 		}
 		go func() {
-			l := link.New(n.ctx, link.Batch(conn))
+			l := link.New(n.ctx, conn)
 			n.do(func() { n.accepted[asker] = l })
 			_ = l.Serve(func(l *link.Link, m link.Message) error { return n.handleLocal(asker, l, m) })
 			n.do(func() { n.dismiss(asker, l) })

@@ -9,7 +9,6 @@ import (
 	"kestrel.example/treecache/internal/item/wire"
 	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/protocol"
-	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/topology"
 	"kestrel.example/treecache/internal/peer/transport/link"
 	"kestrel.example/treecache/internal/peer/transport/mesh"
@@ -223,7 +222,7 @@ func (n *node) arrive(from topology.Node, body []byte) error {
 		return err
 	}
 	n.received.Add(int64(len(sealed)))
-	n.store.Put(id, sealed, store.Transit, 0)
+	n.store.Put(id, sealed)
 	n.do(func() { n.core.Router.Arrived(id, from) })
 	return nil
 }

@@ -95,7 +95,7 @@ func TestALateChildComesBackToItsParentForWhatNoKeeperHas(t *testing.T) {
 	leaf, parent := j.leaf()
 	id := j.chunk(0).ID()
 	body := item.Answer{Body: j.content[:item.ChunkSize]}
-	parent.store.Put(id, parent.salt.Seal(nil, id, body), store.Transit, 0)
+	parent.store.Put(id, parent.salt.Seal(nil, id, body))
 	j.fill(parent)
 	require.True(t, parent.store.Evicted(id))
 	require.NoError(t, j.read(leaf, 0))
@@ -107,7 +107,8 @@ func (j *testJob) fill(n *testNode) {
 	put := func(size int, class store.Class) store.Class {
 		count++
 		id := item.ChunkOf("/filler", count).ID()
-		n.store.Put(id, n.salt.Seal(nil, id, item.Answer{Body: make([]byte, size)}), class, 0)
+		n.store.Put(id, n.salt.Seal(nil, id, item.Answer{Body: make([]byte, size)}))
+		n.store.SetClass(id, class)
 		return n.store.Class(id)
 	}
 	for size := item.ChunkSize; size > 0; {

@@ -156,7 +156,7 @@ func (c rootCache) Add(key item.Key, answer item.Answer) error {
 // share segments, so one slow stripe can leave a hold in every segment.
 func (c rootCache) hold(id item.ID, sealed item.Sealed) (release func(), err error) {
 	for ; ; time.Sleep(time.Millisecond) {
-		if release, err = c.store.PutHeld(id, sealed, store.Transit, 0); !errors.Is(err, store.ErrClogged) || c.ctx.Err() != nil {
+		if release, err = c.store.PutHeld(id, sealed); !errors.Is(err, store.ErrClogged) || c.ctx.Err() != nil {
 			return release, err
 		}
 	}

@@ -49,7 +49,7 @@ func withClient(t *testing.T, test func(*testing.T, *fixture)) {
 
 func (f *fixture) connect() {
 	near, far := net.Pipe()
-	l, process := link.New(f.t.Context(), link.Batch(near)), link.New(f.t.Context(), link.Batch(far))
+	l, process := link.New(f.t.Context(), near), link.New(f.t.Context(), far)
 	go func() { _ = l.Serve(f.handle) }()
 	go func() {
 		_ = process.Serve(func(_ *link.Link, m link.Message) error {
@@ -73,7 +73,7 @@ func (f *fixture) asked() (wants []protocol.Want) {
 }
 
 func (f *fixture) deliver() {
-	f.store.Put(key.ID(), f.salt.Seal(nil, key.ID(), item.Answer{Body: []byte("x")}), store.Transit, 0)
+	f.store.Put(key.ID(), f.salt.Seal(nil, key.ID(), item.Answer{Body: []byte("x")}))
 	f.process.Send(protocol.OpReady, protocol.EncodeID(key.ID()))
 }
 

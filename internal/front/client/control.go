@@ -19,7 +19,7 @@ func connect(ctx context.Context, dir job.Dir) (*link.Link, error) {
 	if err != nil {
 		return nil, fmt.Errorf("no cache process answers in %q: %w", dir, err)
 	}
-	return link.New(ctx, link.Batch(conn)), nil
+	return link.New(ctx, conn), nil
 }
 
 // call makes one call on the cache process in dir.

@@ -16,8 +16,11 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// Size holds any sealed item, with room for a message's own fields.
-const Size = item.MaxSealed + 1024
+// Size holds any sealed item, and Spare bytes for what goes with it.
+const (
+	Size  = item.MaxSealed + Spare
+	Spare = 128 << 10
+)
 
 // idleFor is how long a buffer lies unused before its memory is given back.
 const idleFor = time.Second

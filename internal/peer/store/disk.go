@@ -151,18 +151,22 @@ func (s *Store) startSaving() {
 	}
 }
 
-// nextToSave returns the segment that most needs a block, or nil. Nothing is saved
-// until memory is half full, so a short job never touches the disk.
+// nextToSave returns the segment that most needs a block, or nil. Only what is
+// at risk of eviction is saved, so most jobs never touch the disk.
 func (s *Store) nextToSave() (next *account) {
 	memory, now := &s.tiers[inMemory], s.clock.Load()
 	if s.disk.file == nil || s.places[onDisk] == 0 || len(memory.free) > len(memory.owners)/2 {
 		return nil
 	}
+	crowded := memory.taken[Spare]+memory.taken[Last] > len(memory.owners)/4
 	for _, a := range memory.owners {
 		if a == nil || a.at(onDisk) || a.saving || a.copying > 0 || slices.Contains(s.open[:], a) {
 			continue
 		}
 		class := a.class()
+		if class > Transit && !crowded {
+			continue
+		}
 		// Most chunks are read once, soon after they arrive. To write those would only slow the stream.
 		if class == Transit && !a.again && (a.streamed.Load() || int(a.age(now)) < memory.taken[Transit]/2) {
 			continue
@@ -225,5 +229,5 @@ func (s *Store) Behind() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	memory := &s.tiers[inMemory]
-	return s.disk.writers > 0 && s.disk.lateWrites.Load() == 0 && s.tiers[onDisk].admits(Last) && memory.room() < len(memory.owners)/2
+	return s.disk.writers > 0 && s.disk.lateWrites.Load() == 0 && s.tiers[onDisk].admits(Last) && memory.taken[Last] > len(memory.owners)/2
 }

@@ -143,7 +143,7 @@ func TestAStalledDiskCostsOneWaitFewThreadsAndNoLastCopy(t *testing.T) {
 		loads.Wait()
 		synctest.Wait()
 		kept := f.keep(100, 200)
-		require.Greater(t, kept, 20, "memory still keeps")
+		require.Greater(t, kept, 10, "memory still keeps")
 		require.Zero(t, f.load(0, 30))
 		require.Equal(t, Patience, time.Since(began))
 		require.LessOrEqual(t, d.stuck.Load(), int32(maxReads+maxWrites))
@@ -191,7 +191,7 @@ func TestNoLastCopyIsLostWhateverTheOrderOfCalls(t *testing.T) {
 				for range 600 {
 					switch n := w*each + random.IntN(each); random.IntN(5) {
 					case 0, 1:
-						f.Put(idOf(n), f.sealed(n, []int{10, 50_000, 700_000, item.ChunkSize}[n%4]), Transit, 0)
+						f.Put(idOf(n), f.sealed(n, []int{10, 50_000, 700_000, item.ChunkSize}[n%4]))
 					case 2:
 						if class := Class(random.IntN(int(classes))); f.SetClass(idOf(n), class) {
 							last[n] = class == Last

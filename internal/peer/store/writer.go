@@ -15,13 +15,8 @@ import (
 // Marks are notes on a copy. No digest covers them, so they are only hints.
 type Marks uint32
 
-// The marks.
-const (
-	Unused        Marks = 1 << iota // it was fetched here, and no rank of the job has wanted it
-	Unshared                        // it was fetched here, and has not been pushed
-	Unread                          // the cache process wants to know when a rank of this node reads it
-	Irreplaceable                   // storage will not give it again
-)
+// Irreplaceable says that storage will not give the item again.
+const Irreplaceable Marks = 1
 
 // A Store is the one writer of a cache. It is safe for concurrent use. Only Load
 // and Settle wait for the disk.
@@ -90,14 +85,11 @@ func (s *Store) countItem(row *slot, step int) {
 	}
 }
 
-// Put stores a checked item in memory, in the given class or, if that is full, as
-// Transit. It never lowers a copy in memory, nor changes its marks. It returns
-// the copy's class.
-func (s *Store) Put(id item.ID, sealed item.Sealed, class Class, marks Marks) Class {
+// Put stores a checked item in memory, as Transit, unless it is there.
+func (s *Store) Put(id item.ID, sealed item.Sealed) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.put(id, sealed, class, marks)
-	return s.Class(id)
+	s.put(id, sealed, Transit)
 }
 
 // ErrClogged reports that nothing more can be held until something is released.
@@ -105,13 +97,13 @@ var ErrClogged = errors.New("the cache is full of held items")
 
 // PutHeld is Put for a copy that must stay in memory until release is called.
 // One item holds its whole segment.
-func (s *Store) PutHeld(id item.ID, sealed item.Sealed, class Class, marks Marks) (release func(), err error) {
+func (s *Store) PutHeld(id item.ID, sealed item.Sealed) (release func(), err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.clogged() {
 		return nil, ErrClogged
 	}
-	a := s.put(id, sealed, class, marks)
+	a := s.put(id, sealed, Transit)
 	s.hold(a, 1)
 	return func() {
 		s.mu.Lock()
@@ -142,10 +134,11 @@ func (s *Store) hold(a *account, step int) {
 	s.freed.Broadcast()
 }
 
-// put returns the segment in memory that holds the item. It lets go of s.mu for a while.
-func (s *Store) put(id item.ID, sealed item.Sealed, class Class, marks Marks) *account {
+// put stores an item in class or, if that is full, as Transit. It never lowers a copy
+// in memory. It returns the segment in memory that holds the item, and lets go of s.mu for a while.
+func (s *Store) put(id item.ID, sealed item.Sealed, class Class) *account {
 	if row, _ := s.live(id); s.InMemory(id) {
-		if Class(row.class.Load()) >= class || !s.hasRoom(class, len(sealed)) || s.alone(row) && s.setClass(id, class) {
+		if Class(row.class.Load()) >= class || !s.hasRoom(class, len(sealed)) {
 			return s.accounts[row.segment.Load()]
 		}
 	}
@@ -159,14 +152,13 @@ func (s *Store) put(id item.ID, sealed item.Sealed, class Class, marks Marks) *a
 	s.update(a, func() { a.items[class]-- })
 
 	row, level := s.index.find(id)
+	marks := s.Marks(id)
 	switch {
 	case row == nil:
 		row, level = s.leastNeeded(id, class)
 	case s.InMemory(id) && s.Class(id) >= class: // another call was quicker
 		return s.accounts[row.segment.Load()]
-	case s.home(row) != nil:
-		marks = Marks(row.marks.Load())
-	default:
+	case s.home(row) == nil:
 		a.again = true
 	}
 	if level == finalLevel {
@@ -249,9 +241,6 @@ func (s *Store) tick(a *account) uint32 {
 	return s.clock.Load()
 }
 
-// alone reports whether row's item has its segment to itself, and will go on to.
-func (s *Store) alone(row *slot) bool { return row.length.Load() >= item.ChunkSize }
-
 // SetClass raises or lowers a copy, and reports whether it could. Room comes back
 // only once all in a segment have been lowered, which for a chunk is at once.
 func (s *Store) SetClass(id item.ID, class Class) bool {
@@ -260,7 +249,10 @@ func (s *Store) SetClass(id item.ID, class Class) bool {
 		buf := buffer.Get()
 		defer buf.Release()
 		if sealed, err := s.Append(buf[:0], id); err == nil {
-			return s.Put(id, sealed, class, 0) >= class
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.put(id, sealed, class)
+			return s.Class(id) == class
 		}
 	}
 	s.mu.Lock()
@@ -299,13 +291,6 @@ func (s *Store) Keepable() (bytes int64) {
 
 // Footprint returns how much room an item of a sealed size takes among its like.
 func (*Store) Footprint(size int) int64 { return int64(segmentSize / (segmentSize / max(size, 1))) }
-
-// HasRoom reports whether any item could be stored in class now.
-func (s *Store) HasRoom(class Class) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.tiers[inMemory].admits(class)
-}
 
 // Append appends the whole of an item in memory, checked, to dst, which must have
 // room for item.MaxSealed more bytes. It forgets a damaged copy.
@@ -349,14 +334,6 @@ func (s *Store) Mark(id item.ID, marks Marks) {
 	if row, _ := s.live(id); row != nil {
 		row.marks.Or(uint32(marks))
 	}
-}
-
-// Unmark takes marks off a copy, and returns those of them that it had.
-func (s *Store) Unmark(id item.ID, marks Marks) Marks {
-	if row, _ := s.live(id); row != nil {
-		return Marks(row.marks.And(^uint32(marks))) & marks
-	}
-	return 0
 }
 
 // Kept returns the items in any class above Transit.

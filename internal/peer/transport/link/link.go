@@ -2,6 +2,7 @@
 package link
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -13,7 +14,7 @@ import (
 	"kestrel.example/treecache/internal/item/buffer"
 )
 
-// An Op says what a message means. Values from FirstOp to 127 belong to the user.
+// An Op says what a message means. Values from FirstOp on belong to the user.
 type Op uint8
 
 const (
@@ -32,12 +33,6 @@ const (
 	maxBody     = 64 << 20
 )
 
-// A Conn is a byte stream whose writes may be held back until Flush.
-type Conn interface {
-	io.ReadWriteCloser
-	Flush() error
-}
-
 // A Message is what a Handler gets.
 type Message struct {
 	Op Op
@@ -53,11 +48,11 @@ type Handler func(*Link, Message) error
 
 // A Link is safe for concurrent use.
 type Link struct {
-	conn     Conn
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	out      outbox
-	squeezer squeezer
+	conn   io.Writer
+	in     *bufio.Reader // large reads go past it
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	out    outbox
 	// heard is set by every read. While handling is set, the reader could not hear.
 	heard, handling atomic.Bool
 
@@ -77,8 +72,8 @@ func (e RemoteError) Error() string { return string(e) }
 
 // New returns a link over conn. It lasts until ctx ends, or Close or a failure.
 // Nothing is received before Serve is called.
-func New(ctx context.Context, conn Conn) *Link {
-	l := &Link{conn: conn}
+func New(ctx context.Context, conn io.ReadWriteCloser) *Link {
+	l := &Link{conn: conn, in: bufio.NewReader(conn)}
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 	return l
@@ -125,19 +120,10 @@ func (l *Link) receive(small []byte, handle Handler) error {
 	if err := l.read(m.Body); err != nil {
 		return err
 	}
-	if m.Op&squeezed != 0 {
-		buf := buffer.Get()
-		defer buf.Release()
-		body, err := expand(buf, m.Body)
-		if err != nil {
-			return err
-		}
-		m.Op, m.Body = m.Op&^squeezed, body
-	}
 
 	switch m.Op {
 	case opPing:
-		l.enqueue(Urgent, frame{op: opPong})
+		l.Send(opPong, nil)
 	case opPong:
 	case opReply, opFailure:
 		if waiter, ok := l.calls.LoadAndDelete(m.call); ok {
@@ -163,7 +149,7 @@ var ErrProtocol = errors.New("bad message from peer")
 // read fills p. Any progress is a sign of life, however long the frame.
 func (l *Link) read(p []byte) error {
 	for len(p) > 0 {
-		n, err := l.conn.Read(p)
+		n, err := l.in.Read(p)
 		if p = p[n:]; err != nil && len(p) > 0 {
 			return err
 		}
@@ -183,7 +169,7 @@ func (l *Link) Call(ctx context.Context, op Op, body []byte) ([]byte, error) {
 	call, waiter := l.lastCall.Add(1), make(chan reply, 1)
 	l.calls.Store(call, waiter)
 	defer l.calls.Delete(call)
-	l.enqueue(Urgent, frame{op: op, call: call, body: body})
+	l.enqueue(&l.out.messages, frame{op: op, call: call, body: body})
 	select {
 	case r := <-waiter:
 		return r.body, r.err
@@ -203,6 +189,6 @@ func (l *Link) Answer(m Message, work func(context.Context) ([]byte, error)) {
 		if err != nil {
 			f.op, f.body = opFailure, []byte(err.Error())
 		}
-		l.enqueue(Urgent, f)
+		l.enqueue(&l.out.messages, f)
 	}()
 }

@@ -25,7 +25,7 @@ func pair(t *testing.T, handle Handler) (*Link, net.Conn) {
 }
 
 func serve(t *testing.T, conn net.Conn, handle Handler) *Link {
-	l := New(t.Context(), Batch(conn))
+	l := New(t.Context(), conn)
 	go func() { _ = l.Serve(handle) }()
 	return l
 }
@@ -66,15 +66,14 @@ func TestOnlyALivePeerIsHeardAfterAPing(t *testing.T) {
 	})
 }
 
-func TestUrgentMessagesPassABacklog(t *testing.T) {
+func TestMessagesPassABacklogOfItems(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, far := pair(t, ignore)
 		large := func(dst []byte) []byte { return append(dst, make([]byte, 1<<20)...) }
-		l.SendLater(Bulk, FirstOp, large)
+		l.SendBy(time.Time{}, item.ID{}, FirstOp, large)
 		synctest.Wait() // the writer is stuck in that one
-		l.SendLater(Optional, FirstOp+3, large)
-		l.SendLater(Bulk, FirstOp+2, large)
-		l.SendLater(Bulk, FirstOp+9, func([]byte) []byte { return nil })
+		l.SendBy(time.Time{}, item.ID{}, FirstOp+2, large)
+		l.SendBy(time.Time{}, item.ID{}, FirstOp+9, func([]byte) []byte { return nil })
 		l.Send(FirstOp+1, nil)
 
 		var got []Op
@@ -83,7 +82,7 @@ func TestUrgentMessagesPassABacklog(t *testing.T) {
 			return nil
 		})
 		synctest.Wait()
-		require.Equal(t, []Op{0, 1, 2, 3}, got)
+		require.Equal(t, []Op{0, 1, 2}, got)
 	})
 }
 
@@ -114,8 +113,6 @@ func TestAMalformedMessageEndsTheLinkWithItsCause(t *testing.T) {
 	for cause, frame := range map[string]string{
 		"claims to be 4294967295 bytes": "\xff\xff\xff\xff\x09\x00\x00\x00\x00",
 		"op 9: unexpected EOF":          "\x00\x00\x00\x00\x09\x00\x00\x00\x00",
-		"corrupt input":                 "\x02\x00\x00\x00\x89\x00\x00\x00\x00\x05\xff",
-		"too large":                     "\x04\x00\x00\x00\x89\x00\x00\x00\x00\xff\xff\xff\x7f",
 	} {
 		l, far := pair(t, func(*Link, Message) error { return io.ErrUnexpectedEOF })
 		_, err := io.WriteString(far, frame)

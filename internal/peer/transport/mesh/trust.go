@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bufio"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -11,6 +12,7 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"sync"
 	"time"
 
 	"kestrel.example/treecache/internal/job"
@@ -62,28 +64,52 @@ type hello struct {
 	Incarnation uint64
 }
 
-// secured is a TLS connection whose records are batched.
+// secured is a TLS connection that makes one system call for many records.
 type secured struct {
 	*tls.Conn
 	raw *socket
 }
 
-func (s secured) Flush() error { return s.raw.Flush() }
+var batches = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
+
+// Write must not be called before the handshake is over, nor twice at once.
+func (s secured) Write(p []byte) (int, error) {
+	batch := batches.Get().(*bufio.Writer)
+	defer batches.Put(batch)
+	batch.Reset(s.raw.Conn)
+	_ = s.raw.use(batch) // there is none to flush
+	n, err := s.Conn.Write(p)
+	return n, errors.Join(err, s.raw.use(nil))
+}
 
 // Close skips TLS's goodbye, which could wait on a dead peer.
 func (s secured) Close() error { return s.raw.Close() }
 
-// socket holds writes back only once the handshake, which never flushes, is over.
+// A socket is a connection whose writes may go through a batch.
 type socket struct {
-	*link.Batched
-	batching bool
+	net.Conn
+	mu    sync.Mutex // TLS also writes when it reads, as for an alert
+	batch *bufio.Writer
+}
+
+// use flushes the batch, if there is one, and replaces it.
+func (s *socket) use(batch *bufio.Writer) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.batch != nil {
+		err = s.batch.Flush()
+	}
+	s.batch = batch
+	return err
 }
 
 func (s *socket) Write(p []byte) (int, error) {
-	if !s.batching {
-		return s.Conn.Write(p)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.batch != nil {
+		return s.batch.Write(p)
 	}
-	return s.Batched.Write(p)
+	return s.Conn.Write(p)
 }
 
 // greet runs the handshake, as tls.Client or tls.Server, and swaps hellos. It
@@ -93,8 +119,8 @@ func (m *Mesh) greet(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) 
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
 
-	raw := &socket{Batched: link.Batch(conn)}
-	secure := secured{side(raw, m.tls), raw}
+	raw := &socket{Conn: conn}
+	secure := side(raw, m.tls)
 	theirs := hello{}
 	if err := binary.Write(secure, binary.LittleEndian, m.hello); err != nil {
 		return nil, err
@@ -106,11 +132,9 @@ func (m *Mesh) greet(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) 
 		return nil, fmt.Errorf("%w: it runs another release or has another host list", link.ErrProtocol)
 	}
 	keep()
-	raw.batching = true
-	l := link.New(m.ctx, secure)
+	l := link.New(m.ctx, secured{secure, raw})
 	if m.addresses[theirs.Node].Host != m.addresses[m.hello.Node].Host { // inside a machine, only the cores can be slow
 		tune(conn)
-		l.CompressWhenSlow()
 	}
 	return &Peer{l, theirs.Node, theirs.Incarnation}, nil
 }
