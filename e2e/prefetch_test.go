@@ -1,0 +1,143 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/testbed/standin"
+)
+
+// slowStorage serves files of one size at so many operations a second.
+func slowStorage(t *testing.T, ops, size int, names ...string) (server *standin.Server, top string) {
+	disk := t.TempDir()
+	for _, name := range names {
+		sparse(t, filepath.Join(disk, name), size)
+	}
+	server = serveStandin(t, standin.Config{Dir: disk, Ops: ops})
+	return server, mountStandin(t, server, "job")
+}
+
+func numbered(format string, count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprintf(format, i))
+	}
+	return names
+}
+
+func awaitReads(t *testing.T, server *standin.Server, reads int) {
+	t.Helper()
+	require.Eventually(t, func() bool { return server.Counts().Ops.Reads >= int64(reads) }, patience, 10*time.Millisecond)
+}
+
+// killRoot ends the root's cache process, which its supervisor replaces.
+func (c *cluster) killRoot(t *testing.T) {
+	t.Helper()
+	nodes := c.status(t).Nodes
+	at := slices.IndexFunc(nodes, func(n status.Node) bool { return n.Root })
+	require.GreaterOrEqual(t, at, 0)
+	require.NoError(t, syscall.Kill(nodes[at].PID, syscall.SIGKILL))
+}
+
+func TestAPreloadIsWholeWhenRanksStartThoughTheRootIsLostMidway(t *testing.T) {
+	t.Parallel()
+	const chunks = 64
+	server, top := slowStorage(t, 20, chunks<<20, "input")
+	c := &cluster{state: t.TempDir()}
+	c.process = startLocal(t, c.state, 3, "echo ready; exec cat", "--preload", top+"/input")
+	awaitReads(t, server, chunks/4)
+	c.killRoot(t) // which holds grants for chunks that it has not read yet
+	c.awaitOutput(t, "ready\n", 3)
+	assert.EqualValues(t, chunks<<20, status.Summarize(c.status(t)).Storage.PreloadDone)
+
+	before := server.Counts().Ops.Reads
+	assert.Len(t, readText(t, c.prefix(1)+top, "input"), chunks<<20)
+	assert.Equal(t, before, server.Counts().Ops.Reads)
+}
+
+func TestAPreloadThatCannotFitStartsNoRank(t *testing.T) {
+	t.Parallel()
+	_, top := slowStorage(t, 0, 64<<20, "input")
+	r := runLocal(t, 2, "echo ready", "--cache-size", "16M", "--preload", top+"/input")
+	assert.NotZero(t, r.code)
+	assert.Empty(t, r.stdout)
+	assert.Contains(t, r.stderr, "cannot keep about 64 MiB; raise --cache-size")
+}
+
+func TestAnOrderAndItsRecordOutliveTheRoot(t *testing.T) {
+	t.Parallel()
+	const files = 300
+	names := numbered("f%03d", files)
+	server, top := slowStorage(t, 200, 100, names...)
+	// Each node goes only so far by itself, and no rank reads: the rest is up to the roots.
+	keys := slices.Repeat([]item.Key{item.ChunkOf(top+"/none", 0)}, 300)
+	for _, name := range names {
+		keys = append(keys, item.EntryOf(top+"/"+name))
+	}
+	order, record := t.TempDir()+"/order", t.TempDir()+"/record"
+	require.NoError(t, os.WriteFile(order, item.FormatOrder(keys), 0o644))
+	c := startCluster(t, 3, "--order", order, "--record", record)
+	awaitReads(t, server, files/2)
+	c.killRoot(t)
+	const lostWithTheRoot = 64 // those under way, and the record's last moment
+	awaitReads(t, server, files-lostWithTheRoot)
+	require.Eventually(t, func() bool { return server.Counts().Files[names[files-1]] == 1 }, patience, 10*time.Millisecond)
+	c.wait(t).ok(t)
+
+	recorded := readText(t, filepath.Dir(record), "record")
+	assert.Contains(t, recorded, top+"/"+names[0])
+	assert.Greater(t, strings.Count(recorded, top+"/f"), files-lostWithTheRoot)
+}
+
+func TestTheRootSweepsBelowDirectoriesThatAreUsedWhole(t *testing.T) {
+	t.Parallel()
+	server, top := slowStorage(t, 0, 100, slices.Concat(numbered("a/f%d", 4), numbered("b/f%d", 4), numbered("c/f%d", 4), numbered("a/x/y/f%d", 20), []string{"other/f"})...)
+	c := startCluster(t, 2)
+	for _, name := range slices.Concat(numbered("a/f%d", 4), numbered("b/f%d", 4), numbered("c/f%d", 4)) {
+		readText(t, c.prefix(1)+top, name)
+	}
+	awaitReads(t, server, 32)
+	assert.NotContains(t, server.Counts().Files, "other/f")
+}
+
+func TestScatteredReadsCostAboutOneOperationAChunk(t *testing.T) {
+	t.Parallel()
+	const files, chunks = 4, 64
+	server, top := slowStorage(t, 100, chunks<<20, numbered("f%d", files)...)
+	script := fmt.Sprintf(`for i in $(seq %d); do for f in "$TREECACHE_PREFIX"%s/f*; do
+		dd if=$f of=/dev/null bs=4k count=1 skip=$((i*256-100)) status=none & done; done; wait`, chunks, top)
+	runLocal(t, 1, script, "--cache-size", "640MiB").ok(t)
+	counts := server.Counts().Ops
+	assert.EqualValues(t, files*chunks, counts.Reads)
+	assert.Less(t, counts.Stats, counts.Reads/4)
+}
+
+func TestOnlyAJobThatCouldOverloadStorageIsHeldForItsInput(t *testing.T) {
+	const chunks, ops = 320, 40 // 8 s, of which a deadline of 6 s leaves 3 to ranks
+	for ranks, held := range map[int]bool{1: false, 32: true} {
+		t.Run(fmt.Sprint(ranks), func(t *testing.T) {
+			t.Parallel()
+			server, top := slowStorage(t, ops, chunks/4<<20, numbered("input/f%d", 4)...)
+			p := startLocal(t, t.TempDir(), 2, "echo ready; exec cat", "--ranks", fmt.Sprint(ranks), "--path", top+"/input", "--deadline", "6s", "--cache-size", "384MiB")
+			p.awaitOutput(t, "ready\n", 1)
+			reads := server.Counts().Ops.Reads
+			if !held {
+				assert.Zero(t, reads)
+				return
+			}
+			assert.GreaterOrEqual(t, reads, int64(chunks-3*ops))
+			assert.Less(t, reads, int64(chunks))
+			awaitReads(t, server, chunks)
+		})
+	}
+}

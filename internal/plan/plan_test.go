@@ -1,0 +1,281 @@
+package plan
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/front/view"
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/plan/loader/loadertest"
+)
+
+const budget = 64 << 20
+
+// A world is a node's cache that holds a whole tree, and notes what is fetched ahead.
+type world struct {
+	t       *testing.T
+	entries map[string]item.Entry
+	content map[string]string
+	top     view.Node
+
+	mu     sync.Mutex // guards the fields below
+	ahead  map[item.Key]bool
+	warmed map[string]bool
+}
+
+func inWorld(t *testing.T, test func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		test(&world{
+			t: t, entries: map[string]item.Entry{"/": {Mode: syscall.S_IFDIR}}, content: map[string]string{},
+			ahead: map[item.Key]bool{}, warmed: map[string]bool{},
+		})
+	})
+}
+
+func (w *world) put(p string, e item.Entry) {
+	if _, ok := w.entries[path.Dir(p)]; !ok {
+		w.put(path.Dir(p), item.Entry{Mode: syscall.S_IFDIR})
+	}
+	w.entries[p] = e
+}
+
+func (w *world) file(p, content string) {
+	w.content[p] = content
+	w.put(p, item.Entry{Mode: syscall.S_IFREG, Size: int64(len(content)), Inline: true})
+}
+
+// files makes so many files of one size in dir, and returns them in name order.
+func (w *world) files(dir string, count int, size int64) (paths []string) {
+	for i := range count {
+		paths = append(paths, fmt.Sprintf("%s/f%04d", dir, i))
+		w.put(paths[i], item.Entry{Mode: syscall.S_IFREG, Size: size, Inline: size <= item.ChunkSize})
+	}
+	return paths
+}
+
+func (w *world) start(spec job.Spec, earlier ...item.Key) {
+	live, err := view.Live(w.t.Context(), w)
+	require.NoError(w.t, err)
+	w.top = Follow(w.t.Context(), live, Config{Spec: &spec, Earlier: earlier, Budget: budget, Ask: w.Prefetch, Warm: func(p string, _, _ int64) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.warmed[p] = true
+	}})
+	synctest.Wait()
+}
+
+// read has a rank read files whole, with time for the plan after each read, and
+// returns how many of them it had to wait for.
+func (w *world) read(paths ...string) (waits int) {
+	for _, p := range paths {
+		if !w.ahead[item.EntryOf(p)] {
+			waits++
+		}
+		node := w.stat(p)
+		for off, size := int64(0), node.Entry().Size; off < size; off += item.ChunkSize {
+			require.NoError(w.t, node.ReadAt(w.t.Context(), make([]byte, min(size-off, item.ChunkSize)), off))
+			synctest.Wait()
+		}
+	}
+	return waits
+}
+
+func (w *world) stat(p string) view.Node {
+	node, _ := view.Resolve(w.t.Context(), w.top, p)
+	synctest.Wait()
+	return node
+}
+
+// fetched counts the items of a kind that were fetched ahead, at or below a path.
+func (w *world) fetched(kind item.Kind, below string) (n int) {
+	for key := range w.ahead {
+		if key.Kind == kind && job.Within(key.Path, below) {
+			n++
+		}
+	}
+	return n
+}
+
+func (w *world) Prefetch(key item.Key) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ahead[key] = true
+}
+
+func (w *world) note(ctx context.Context, key item.Key) {
+	if item.UrgencyOf(ctx) != item.Demand {
+		w.Prefetch(key)
+	}
+}
+
+func (w *world) Entry(ctx context.Context, p string) (item.Entry, error) {
+	w.note(ctx, item.EntryOf(p))
+	if e, ok := w.entries[p]; ok {
+		return e, nil
+	}
+	return item.Entry{}, item.ErrMissing
+}
+
+func (w *world) Listing(ctx context.Context, dir string) (l item.Listing, _ error) {
+	w.note(ctx, item.ListingOf(dir, 0))
+	for _, p := range slices.Sorted(maps.Keys(w.entries)) {
+		if p != "/" && path.Dir(p) == dir {
+			l = append(l, item.Name{Name: path.Base(p), Type: uint8(w.entries[p].Mode >> 12)})
+		}
+	}
+	return l, nil
+}
+
+func (w *world) ReadAt(ctx context.Context, key item.Key, p []byte, off int) error {
+	w.note(ctx, key)
+	copy(p, w.content[key.Path][min(off, len(w.content[key.Path])):])
+	return nil
+}
+
+func backwards(paths []string) []string {
+	slices.Reverse(paths)
+	return paths
+}
+
+func TestOnceDirectoriesAreUsedWholeOnlyTheFirstFileOfEachIsWaitedFor(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var dirs [][]string
+		for i := range 20 {
+			dirs = append(dirs, backwards(w.files(fmt.Sprint("/d", i), 10, 100)))
+		}
+		w.start(job.Spec{})
+		w.read(slices.Concat(dirs[:10]...)...)
+		assert.Equal(t, 10, w.read(slices.Concat(dirs[10:]...)...))
+		assert.Equal(t, 20, w.fetched(item.KindSweep, "/"))
+		assert.Empty(t, w.warmed)
+	})
+}
+
+func TestNothingIsGuessedForRanksThatTakeAFewFilesOfEachDirectory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var some []string
+		for i := range 40 {
+			files := w.files(fmt.Sprint("/d", i), 10, 100)
+			some = append(some, files[7], files[2], files[3])
+		}
+		w.start(job.Spec{})
+		w.read(some...)
+		assert.Empty(t, w.ahead)
+	})
+}
+
+func TestARunOfNamesIsContinuedByNoMoreThanItsLength(t *testing.T) {
+	inWorld(t, func(w *world) {
+		files := w.files("/d", 1000, 100)
+		w.start(job.Spec{})
+		assert.Equal(t, convincing+1, w.read(files[:20]...))
+		assert.LessOrEqual(t, w.fetched(item.KindEntry, "/d"), 40)
+	})
+}
+
+func TestLargeFilesAreGuessedOnlyForRanksThatReadThemAndWithinTheBudget(t *testing.T) {
+	inWorld(t, func(w *world) {
+		looked, read := w.files("/looked", 8, 2<<20), w.files("/read", 200, 2<<20)
+		w.start(job.Spec{})
+		for _, p := range looked {
+			w.stat(p)
+		}
+		assert.Zero(t, w.fetched(item.KindChunk, "/looked"))
+		w.read(read[:100]...)
+		assert.True(t, w.ahead[item.ChunkOf(read[100], 1)])
+		assert.Zero(t, w.fetched(item.KindChunk, read[100+budget/(2<<20)]))
+	})
+}
+
+func TestReadingAheadGoesOnIntoTheNextFile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		files := w.files("/input", 4, 100<<20)
+		w.start(job.Spec{})
+		w.read(files[1])
+		assert.Equal(t, handOver>>20, w.fetched(item.KindChunk, files[2]))
+		assert.Equal(t, handOver>>20, w.fetched(item.KindChunk, "/input"))
+	})
+}
+
+func TestDirectoriesAreListedAheadOfRanksThatRoamButNotAboveTheJob(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for i := range 100 {
+			w.files(fmt.Sprint("/projects/sw/d", i), 1, 100)
+		}
+		w.files("/projects/other", 1, 100)
+		w.start(job.Spec{Pins: []string{"/projects/sw"}})
+		for i := range manyDirs {
+			w.stat(fmt.Sprint("/projects/sw/d", i, "/absent"))
+		}
+		assert.True(t, w.ahead[item.ListingOf("/projects/sw/d99", 0)])
+		assert.Zero(t, w.fetched(item.KindListing, "/projects/other"))
+	})
+}
+
+func TestAScriptsImportsAreFetchedAndWarmed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.file("/std/__pycache__/os.cpython-312.pyc", "x")
+		w.file("/job/train.py", "import model")
+		w.file("/job/model.py", "import layers")
+		w.file("/job/layers.py", "pass")
+		w.file("/job/unused.py", "pass")
+		w.start(job.Spec{})
+		w.read("/std/__pycache__/os.cpython-312.pyc", "/job/train.py")
+		assert.Zero(t, w.read("/job/model.py", "/job/layers.py"))
+		assert.True(t, w.warmed["/job/layers.py"])
+		assert.False(t, w.ahead[item.EntryOf("/job/unused.py")])
+	})
+}
+
+func TestLibrariesAreFoundAsTheLoaderWould(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.file("/env/bin/tool", string(loadertest.Library("/elsewhere:${ORIGIN}/none:$ORIGIN/../lib", []string{"libc.so.6", "liba.so.1"})))
+		w.file("/env/lib/liba.so.1.2", string(loadertest.Library("/spack/b", []string{"libb.so"})))
+		w.put("/env/lib/liba.so.1", item.Entry{Mode: syscall.S_IFLNK, Target: "liba.so.1.2"})
+		w.file("/spack/b/libb.so", string(loadertest.Library("", nil)))
+		w.file("/elsewhere/libc.so.6", "not read through the cache")
+		w.start(job.Spec{InPlace: []string{"/spack"}})
+		w.read("/env/bin/tool")
+		assert.True(t, w.warmed["/env/lib/liba.so.1.2"] && w.warmed["/spack/b/libb.so"])
+		assert.Zero(t, w.fetched(item.KindEntry, "/elsewhere"))
+	})
+}
+
+func TestAnEarlierLaunchIsFollowedAsFarAsThisNodesRanksRepeatIt(t *testing.T) {
+	const files, chunksEach = 320, 4 // five times the first credit
+	for step, whole := range map[int]bool{1: true, 15: false} {
+		inWorld(t, func(w *world) {
+			var order []item.Key
+			small, large := w.files("/small", files, 100), w.files("/large", files, chunksEach<<20)
+			for i := range files {
+				order = append(order, item.EntryOf(small[i]), item.EntryOf(large[i]))
+				for index := range uint32(chunksEach) {
+					order = append(order, item.ChunkOf(large[i], index))
+				}
+			}
+			w.start(job.Spec{}, order...)
+			waits := 0
+			for i := 0; i < files; i += step {
+				waits += w.read(small[i])
+			}
+			if whole {
+				assert.Zero(t, waits)
+				assert.Equal(t, files*chunksEach, w.fetched(item.KindChunk, "/large"))
+				assert.True(t, w.warmed[large[files-1]] && w.warmed[small[0]])
+			} else {
+				assert.Less(t, w.fetched(item.KindChunk, "/large"), files*chunksEach/3)
+			}
+		})
+	}
+}
