@@ -101,12 +101,16 @@ func TestAnOrderAndItsRecordOutliveTheRoot(t *testing.T) {
 
 func TestTheRootSweepsBelowDirectoriesThatAreUsedWhole(t *testing.T) {
 	t.Parallel()
-	server, top := slowStorage(t, 0, 100, slices.Concat(numbered("a/f%d", 4), numbered("b/f%d", 4), numbered("c/f%d", 4), numbered("a/x/y/f%d", 20), []string{"other/f"})...)
+	var used []string
+	for _, dir := range numbered("d%d", 8) {
+		used = append(used, numbered(dir+"/f%d", 4)...)
+	}
+	server, top := slowStorage(t, 0, 100, slices.Concat(used, numbered("d0/x/y/f%d", 20), []string{"other/f"})...)
 	c := startCluster(t, 2)
-	for _, name := range slices.Concat(numbered("a/f%d", 4), numbered("b/f%d", 4), numbered("c/f%d", 4)) {
+	for _, name := range used {
 		readText(t, c.prefix(1)+top, name)
 	}
-	awaitReads(t, server, 32)
+	awaitReads(t, server, len(used)+20)
 	assert.NotContains(t, server.Counts().Files, "other/f")
 }
 

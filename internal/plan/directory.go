@@ -23,6 +23,9 @@ const (
 	lead = 128
 	// convincing is how many files in a row, or whole directories, make a pattern.
 	convincing = 3
+	// lasting is how many whole directories it takes to ask for a sweep, since among
+	// thousands of nodes some will meet a few by chance.
+	lasting = 8
 	// manyDirs is more than it takes to reach a program's first files, and dirLead how
 	// many may be listed ahead for each that ranks enter.
 	manyDirs, dirLead = 16, 8
@@ -42,6 +45,8 @@ type habit struct {
 	large, largeRead int
 	// unused is the bytes that were guessed and have not been used.
 	unused int64
+	// unfetched are the guesses at large files that wait for room.
+	unfetched []largeGuess
 	// unswept are the whole directories that the root has not been told of.
 	unswept []string
 	// unlisted are the directories that may be listed next.
@@ -145,7 +150,7 @@ func (p *plan) tally(d *directory) {
 	if telling {
 		h.finished++
 	}
-	if h.unswept = append(h.unswept[max(len(h.unswept)-lead, 0):], d.path); h.wholesale() {
+	if h.unswept = append(h.unswept[max(len(h.unswept)-lead, 0):], d.path); h.wholesale() && h.finished >= lasting {
 		for _, dir := range h.unswept {
 			p.Ask(item.SweepOf(dir, h.readsLarge()))
 		}
@@ -175,30 +180,56 @@ func (p *plan) fetchGuess(d *directory, name string, length int64) {
 	if err != nil || !ok {
 		return
 	}
-	names, size := d.names(p.ahead), f.Entry().Size
+	names := d.names(p.ahead)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
+	switch size := f.Entry().Size; {
 	case *d.markOf(names, name)&used != 0:
-		return
-	case size > item.ChunkSize:
-		// Half of the budget is left to those who are reading.
-		size = max(min(size, length, p.Budget/2-p.habit.unused), 0)
-		f.Prefetch(0, size)
-	case !f.Entry().Inline:
+	case size <= item.ChunkSize:
 		f.Prefetch(0, min(size, length))
+		p.owe(f, size)
+	case length > 0:
+		h := &p.habit
+		h.unfetched = append(h.unfetched[max(len(h.unfetched)-lead, 0):], largeGuess{f, min(size, length), d.markOf(names, name)})
+		p.fetchLarge()
 	}
+}
+
+// A largeGuess is the start of a large file, which waits for room.
+type largeGuess struct {
+	file   *file
+	length int64
+	mark   *mark
+}
+
+// fetchLarge fetches guessed content, in half of the budget. The caller holds p.mu.
+func (p *plan) fetchLarge() {
+	for h := &p.habit; len(h.unfetched) > 0 && h.unused < p.Budget/2; h.unfetched = h.unfetched[1:] {
+		if g := h.unfetched[0]; *g.mark&used == 0 {
+			length := min(g.length, p.Budget/2)
+			g.file.Prefetch(0, length)
+			p.owe(g.file, length)
+		}
+	}
+}
+
+// owe notes how many bytes of f are fetched on a guess and unused. The caller holds p.mu.
+func (p *plan) owe(f *file, bytes int64) {
+	d := f.dir
 	if d.unused == nil {
 		d.unused = map[string]int64{}
 	}
-	p.habit.unused += size - d.unused[name]
-	d.unused[name] = size
+	p.habit.unused += bytes - d.unused[f.name]
+	d.unused[f.name] = bytes
 }
 
 // redeem notes that what was guessed of f has been of use. The caller holds p.mu.
 func (p *plan) redeem(f *file) {
-	p.habit.unused -= f.dir.unused[f.name]
-	delete(f.dir.unused, f.name)
+	if bytes, ok := f.dir.unused[f.name]; ok {
+		p.habit.unused -= bytes
+		delete(f.dir.unused, f.name)
+		p.fetchLarge()
+	}
 }
 
 // readLarge notes that ranks read so many more bytes of a large file. The trees would

@@ -65,7 +65,7 @@ func (c crowd) judge(p progress, elapsed time.Duration) (release, small bool) {
 func (r *Root) holdForInput() error {
 	machines := len(slices.Compact(slices.Sorted(slices.Values(r.spec.Hosts()))))
 	c := crowd{cmp.Or(r.spec.Ranks, max(len(r.spec.Nodes), machines*runtime.NumCPU())), r.spec.Patience() * 3 / 5}
-	each := max(r.queue.meanStat(), slowChunk/opsPerRead)
+	each := max(r.queue.perOperation(), slowChunk/opsPerRead)
 	if r.spec.StorageOps > 0 {
 		each = max(each, time.Second/time.Duration(r.spec.StorageOps))
 	}

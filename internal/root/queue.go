@@ -79,7 +79,8 @@ type queue struct {
 
 	mu   sync.Mutex // guards the fields below
 	pace pace
-	// stats counts those that were timed, and statTime is their sum.
+	// stats counts those that were timed, and statTime sums the time of each
+	// over the number of fetches that shared it.
 	stats    int
 	statTime time.Duration
 	inflow   inflow
@@ -122,13 +123,13 @@ func (q *queue) limit(u item.Urgency, l load) int {
 func (q *queue) timedStat(took time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.stats, q.statTime = q.stats+1, q.statTime+took
+	q.stats, q.statTime = q.stats+1, q.statTime+took/time.Duration(max(q.running[operations]+q.running[bandwidth], 1))
 	q.pace.note(took, q.running[operations], q.running[bandwidth])
 	q.admit()
 }
 
-// meanStat returns how long a stat of shared storage has taken, with its wait in line there.
-func (q *queue) meanStat() time.Duration {
+// perOperation returns how much of storage's time a stat has taken, on average.
+func (q *queue) perOperation() time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.statTime / time.Duration(max(q.stats, 1))

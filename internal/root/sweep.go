@@ -9,7 +9,7 @@ import (
 )
 
 // sweepLead is how many files may be swept and unused for each that ranks have used.
-const sweepLead = 32
+const sweepLead = 4
 
 // A sweep fetches what lies below the directories that ranks have used whole. It
 // fills storage's idle moments while they take most of a tree, in an order that
