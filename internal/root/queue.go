@@ -103,20 +103,20 @@ func (q *queue) hasRoom(u item.Urgency, l load) bool {
 	if u == item.Demand {
 		return running < q.calls
 	}
-	return running < q.early && q.running[l] < q.limit(u, l)
+	return running < q.early && q.running[l] < q.limit(l)
 }
 
-func (q *queue) limit(u item.Urgency, l load) int {
+func (q *queue) limit(l load) int {
 	margin := q.calls - q.early
 	switch {
 	case l == bandwidth:
 		return q.inflow.limit()
-	case u == item.Ahead:
-		// Once ranks have stopped waiting, a margin against jitter costs nothing.
-		return q.pace.limit() + min(q.sinceDemand/calmFetches, margin)
+	case q.waiting[item.Idle][l].Len() > 0:
+		// While ranks take most of a tree, or are held, it matters more that storage never idles.
+		return q.pace.limit() + margin
 	}
-	// While ranks take most of a tree, or are held, it matters more that storage never idles.
-	return q.pace.limit() + margin
+	// Once ranks have stopped waiting, a margin against jitter costs nothing.
+	return q.pace.limit() + min(q.sinceDemand/calmFetches, margin)
 }
 
 // timedStat notes how long storage took over a stat.
