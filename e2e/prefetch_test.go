@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -144,4 +145,20 @@ func TestOnlyAJobThatCouldOverloadStorageIsHeldForItsInput(t *testing.T) {
 			awaitReads(t, server, chunks)
 		})
 	}
+}
+
+func TestRecordsOfAFileThatOutgrowsTheCachesAreEachReadOnceWithNoError(t *testing.T) {
+	t.Parallel()
+	const records = 768 // of 128 KiB: three times the cache
+	server, top := slowStorage(t, 0, records<<17, "input")
+	c := startCluster(t, 1, "--cache-size", "32MiB")
+	file, err := os.Open(c.prefix(0) + top + "/input")
+	require.NoError(t, err)
+	defer file.Close()
+	record := make([]byte, 1<<17)
+	for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(records) {
+		_, err := file.ReadAt(record, int64(i)<<17)
+		require.NoError(t, err)
+	}
+	assert.Less(t, server.Counts().Ops.Bytes, int64(2*records<<17))
 }

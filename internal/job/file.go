@@ -163,7 +163,7 @@ func Decode(data []byte) (*Spec, error) {
 
 // numbers and lists fix the order of those fields in a job file.
 func (s *Spec) numbers() []*int {
-	return []*int{&s.FanOut, &s.Stripes, &s.StorageOps, &s.StorageCalls, &s.MaxFetches, &s.CacheMemory}
+	return []*int{&s.FanOut, &s.Stripes, &s.StorageOps, &s.StorageCalls, &s.MaxFetches, &s.CacheMemory, &s.Ranks}
 }
 
 func (s *Spec) lists() []*[]string {

@@ -46,7 +46,7 @@ func (t importTree) Load(at agenda.Place, name string) []byte {
 
 func (t importTree) Stat(name string) {
 	if f, ok := t.find(name).(*file); ok && t.foresee(f) {
-		t.Warm(name, 0, 0)
+		t.Warm(f.path(), 0, 0)
 	}
 }
 

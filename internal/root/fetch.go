@@ -49,15 +49,21 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 			return nil
 		}
 		seen := r.ledger.Fetches(id)
-		if found, err := r.recover(f.key, seen); found || err != nil {
-			return err
+		// A guess is worth neither a search of the whole job nor a fetch that a rank may need.
+		unwanted := seen+r.overlapping(f.key) > 0 && (f.urgency == item.Idle || f.urgency == item.Ahead && r.left(f.key) <= 1)
+		if !unwanted {
+			if found, err := r.recover(f.key, seen); found || err != nil {
+				return err
+			}
+		} else if seen > 0 && r.cache.Recover(r.ctx, f.key) {
+			return nil
 		}
 		if answer, ok, err := r.derive(ctx, f); err != nil {
 			return err
 		} else if ok {
 			return r.cache.Add(f.key, answer)
 		}
-		if seen+r.overlapping(f.key) > 0 && (f.urgency == item.Idle || f.urgency == item.Ahead && r.left(f.key) <= 1) {
+		if unwanted {
 			return ErrUnwanted
 		}
 		read, err := r.prepare(ctx, f)

@@ -2,7 +2,6 @@ package root
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"syscall"
@@ -11,7 +10,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/root/ledger"
 )
 
@@ -28,7 +26,7 @@ func (r *Root) preload() error {
 	room := r.allCaches() / 4 * 3
 	var keys []item.Key
 	w := &walk{
-		root: r, urgency: item.Ahead,
+		root: r, urgency: item.Demand,
 		may: func(p progress) (bool, bool) { return p.found <= room, true },
 		got: func(key item.Key, _ int64, _ bool) { keys = append(keys, key) },
 	}
@@ -42,12 +40,13 @@ func (r *Root) preload() error {
 	}
 	err := r.watch(w, func(p progress) bool { return p.found > room })
 	if err == nil && w.progress().found <= room {
-		if err = r.confirm(keys); err == nil {
-			return nil
-		}
+		err = r.confirm(keys)
 	}
-	if err != nil && !errors.Is(err, ErrUnwanted) {
+	if err != nil {
 		return fmt.Errorf("--preload: %w", err)
+	}
+	if w.progress().found <= room {
+		return nil
 	}
 	return &item.Refusal{Errno: syscall.ENOSPC, Reason: fmt.Sprintf(
 		"--preload: this job's caches, of %s in all, cannot keep about %s; raise --cache-size, use more nodes, or name it with --path",
@@ -65,12 +64,13 @@ func (r *Root) watch(w *walk, enough func(progress) bool) error {
 }
 
 // confirm goes through keys until it finds them all kept, since nodes may have been
-// lost meanwhile. An item that is lost again and again ends it with ErrUnwanted.
+// lost meanwhile.
 func (r *Root) confirm(keys []item.Key) error {
-	for range min(r.spec.MaxFetches, job.DefaultMaxFetches) {
+	const passes = 4
+	for range passes {
 		var lost atomic.Bool
 		err := r.forEach(keys, func(key item.Key) error {
-			brought, err := r.ensure(r.ctx, key, item.Ahead)
+			brought, err := r.ensure(r.ctx, key, item.Demand)
 			lost.CompareAndSwap(false, brought)
 			return err
 		})
@@ -78,5 +78,5 @@ func (r *Root) confirm(keys []item.Key) error {
 			return err
 		}
 	}
-	return ErrUnwanted
+	return &item.Refusal{Errno: syscall.ENOSPC, Reason: "parts of it are lost as fast as they are fetched: " + r.tooSmall()}
 }

@@ -41,7 +41,7 @@ func recorded(key item.Key, answer item.Answer, again bool) bool {
 			return again && entry.Chunks() > 0
 		}
 	}
-	return key.Kind != item.KindChunk
+	return loadOf(key) == operations
 }
 
 // final reports whether an answer must be committed before any rank sees it,

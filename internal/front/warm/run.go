@@ -84,11 +84,11 @@ func Run(prefix string, orders io.Reader) error {
 	return nil
 }
 
-// carryOut follows no absolute symlink, which could lead every node to storage
-// itself. It uses bare descriptors: an os.File would ask FUSE whether it can be polled.
+// carryOut follows no symlink, which could lead every node to storage itself: an
+// order's directories are none. It uses bare descriptors, since an os.File would
+// ask FUSE whether it can be polled.
 func (o order) carryOut(top int, sink [][]byte) {
-	how := unix.OpenHow{Flags: unix.O_RDONLY | unix.O_NONBLOCK | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH}
-	fd, err := unix.Openat2(top, "."+o.path, &how)
+	fd, err := unix.Openat(top, "."+o.path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return
 	}

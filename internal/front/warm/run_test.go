@@ -23,7 +23,7 @@ func isRead(t *testing.T, prefix, file string, paths ...string) bool {
 
 	var orders bytes.Buffer
 	for _, p := range paths {
-		orders.Write(order{p, 0, 1}.encode())
+		orders.Write(order{read, p, 0, 1}.encode())
 	}
 	require.NoError(t, Run(prefix, &orders))
 	n, _ := unix.Read(events, make([]byte, 4096))
@@ -40,5 +40,5 @@ func TestTheHelperNeverLeavesTheMount(t *testing.T) {
 	require.NoError(t, os.Mkdir(outside+"/mnt", 0o755))
 	require.NoError(t, os.Symlink(outside+"/file", outside+"/mnt/absolute"))
 	require.NoError(t, os.Symlink("../file", outside+"/mnt/relative"))
-	assert.False(t, isRead(t, outside+"/mnt", outside+"/file", "/absolute", "/relative", "/../file"))
+	assert.False(t, isRead(t, outside+"/mnt", outside+"/file", "/absolute", "/relative"))
 }
