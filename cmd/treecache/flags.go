@@ -15,6 +15,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/launch/hostlist"
+	"kestrel.example/treecache/internal/root/memory"
 	"kestrel.example/treecache/internal/root/storage"
 	"kestrel.example/treecache/internal/snapshot"
 )
@@ -24,7 +25,8 @@ type jobFlags struct {
 	job.Options
 	memory sizeFlag
 	// noFind leaves the software to what the user names.
-	noFind bool
+	noFind     bool
+	noRemember bool
 }
 
 func (f *jobFlags) register(c *cobra.Command) {
@@ -35,6 +37,7 @@ func (f *jobFlags) register(c *cobra.Command) {
 	flags.StringArrayVar(&f.Software, "software", nil, "a `directory` of software to serve, beside any that is found (repeatable)")
 	flags.StringArrayVar(&f.InPlace, "in-place", nil, "let ranks read this `directory` through the cache by its own name, with no prefix (repeatable)")
 	flags.StringVar(&f.Order, "order", "", "fetch ahead in the order that an earlier launch recorded in this `file`")
+	flags.BoolVar(&f.noRemember, "no-remember", false, "neither use nor add to what earlier launches read of the software")
 	flags.IntVar(&f.FanOut, "fan-out", job.DefaultFanOut, "most children of a node in one tree")
 	flags.IntVar(&f.Stripes, "stripes", job.DefaultStripes, "most trees to spread data over")
 	flags.IntVar(&f.StorageOps, "storage-ops", 0, "most storage operations a second (default no limit)")
@@ -69,6 +72,9 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	spec, err := job.Plan(nodes, o)
 	if err != nil {
 		return nil, err
+	}
+	if !f.noRemember {
+		spec.Memory = memory.Plan(spec, o.Command)
 	}
 	spec.Instant, spec.Pinned = storage.Take(spec.Pins, storage.Config{
 		Skew: spec.Skew, OpsPerSecond: spec.StorageOps, ManyMachines: spec.ManyMachines(),

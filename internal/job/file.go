@@ -100,7 +100,7 @@ func Read(r io.Reader) (*Spec, error) {
 // Encode returns s as the content of a job file, key included.
 func (s *Spec) Encode() []byte {
 	w := wire.Writer(magic).Bytes(s.Key[:]).Int(s.Instant.UnixNano()).Int(int64(s.Skew)).Text(s.Order).Text(s.WorkDir)
-	w = w.Int(int64(s.Deadline)).Bytes(s.Pinned)
+	w = w.Int(int64(s.Deadline)).Bytes(s.Pinned).Text(s.Memory.File).Text(s.Memory.Program)
 	for _, n := range s.numbers() {
 		w = w.Int(int64(*n))
 	}
@@ -141,6 +141,7 @@ func Decode(data []byte) (*Spec, error) {
 	s.Instant, s.Skew, s.Order = time.Unix(0, r.Int()), time.Duration(r.Int()), r.Text()
 	s.WorkDir = r.Text()
 	s.Deadline, s.Pinned = time.Duration(r.Int()), r.Bytes()
+	s.Memory.File, s.Memory.Program = r.Text(), r.Text()
 	for _, n := range s.numbers() {
 		*n = int(r.Int())
 	}
@@ -167,5 +168,5 @@ func (s *Spec) numbers() []*int {
 }
 
 func (s *Spec) lists() []*[]string {
-	return []*[]string{&s.Pins, &s.Paths, &s.Hints, &s.Preloads, &s.Snapshots, &s.SavedDirs, &s.Software, &s.InPlace, &s.Aliases, &s.Imports}
+	return []*[]string{&s.Pins, &s.Paths, &s.Hints, &s.Preloads, &s.Snapshots, &s.SavedDirs, &s.Software, &s.InPlace, &s.Aliases, &s.Imports, &s.Memory.Dirs}
 }

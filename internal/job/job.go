@@ -56,6 +56,9 @@ type Spec struct {
 	// Ranks is how many ranks the job has on all nodes together, or 0 if that is not known.
 	Ranks int
 
+	// Memory is what earlier launches have left for this one.
+	Memory Memory
+
 	// StorageOps is the most storage operations a second, or 0 for no limit.
 	StorageOps int
 	// StorageCalls is the most fetches from storage at one time.
@@ -71,6 +74,16 @@ type Spec struct {
 
 // Patience returns how long a request may wait for its items, which leaves slack within the Deadline.
 func (s *Spec) Patience() time.Duration { return cmp.Or(s.Deadline, DefaultDeadline) * 5 / 6 }
+
+// A Memory says where a job's software is remembered. It is zero if none is.
+type Memory struct {
+	// File is the path of its files, without their suffixes.
+	File string
+	// Dirs are the real paths of the software.
+	Dirs []string
+	// Program tells apart the commands that use that software differently.
+	Program string
+}
 
 // Defaults for a Spec's settings.
 const (

@@ -45,16 +45,20 @@ func impliedPins(cwd string, command, environ []string) []string {
 // scriptSuffixes mark the programs that load code from beside themselves.
 var scriptSuffixes = []string{".py", ".R", ".jl", ".pl", ".sh"}
 
-// projectDirs returns the working directory and that of the command's first
-// script. People edit and jobs write below these while a job runs.
-func projectDirs(cwd string, command []string) []string {
-	dirs := []string{cwd}
-	for _, p := range absolute(cwd, pathWords(command)) {
-		if slices.Contains(scriptSuffixes, filepath.Ext(p)) {
-			dirs = append(dirs, filepath.Dir(p))
-			break
+// Script returns the first script that command names, or "".
+func Script(command []string) string {
+	for _, word := range pathWords(command) {
+		if slices.Contains(scriptSuffixes, filepath.Ext(word)) {
+			return word
 		}
 	}
+	return ""
+}
+
+// projectDirs returns the working directory and that of the command's script.
+// People edit and jobs write below these while a job runs.
+func projectDirs(cwd string, command []string) []string {
+	dirs := absolute(cwd, []string{cwd, filepath.Dir(Script(command))})
 	// Below "/" lie all of the machine's file systems, hung ones too.
 	return slices.DeleteFunc(dirs, func(dir string) bool { return dir == "/" })
 }

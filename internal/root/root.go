@@ -15,6 +15,7 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/root/ledger"
+	"kestrel.example/treecache/internal/root/memory"
 	"kestrel.example/treecache/internal/root/storage"
 	"kestrel.example/treecache/internal/status"
 )
@@ -49,7 +50,7 @@ type Root struct {
 	spec    *job.Spec
 	ledger  *ledger.Ledger
 	cache   Cache
-	storage *storage.Reader
+	storage *memory.Reader
 	queue   *queue
 	dirs    *lru.Cache[string, *directory]
 	record  record
@@ -77,10 +78,10 @@ func New(ctx context.Context, spec *job.Spec, l *ledger.Ledger, cache Cache) *Ro
 	r := &Root{
 		ctx: ctx, spec: spec, ledger: l, cache: cache, dirs: dirs, queue: queue,
 		sealing: make(chan struct{}, sealedAtOnce),
-		storage: storage.NewReader(storage.Config{
+		storage: memory.NewReader(storage.NewReader(storage.Config{
 			Instant: spec.Instant, Pinned: spec.Pinned, Skew: spec.Skew, Deadline: spec.Deadline, OpsPerSecond: spec.StorageOps,
 			ManyMachines: spec.ManyMachines(), Timed: queue.timedStat,
-		}),
+		}), spec.Memory),
 	}
 	r.record.ctx, r.record.ledger = ctx, l
 	r.sweep.init(r)
@@ -151,6 +152,7 @@ func (r *Root) Status() status.Storage {
 	}
 	s.Prefetched, s.Unused = r.sweep.account()
 	s.Calls, s.Bytes = r.storage.Counts()
+	s.Remembered = r.storage.Served()
 	return s
 }
 

@@ -65,7 +65,7 @@ func (r *Root) Lead() {
 // earlier returns what an earlier launch fetched, in order.
 func (r *Root) earlier() []item.Key {
 	if r.spec.Order == "" {
-		return nil
+		return r.storage.Order()
 	}
 	keys, err := r.readOrder(r.spec.Order)
 	if err != nil {

@@ -89,6 +89,8 @@ type Storage struct {
 	Fetches   int64 `json:"fetches"`
 	Refetches int64 `json:"refetches"`
 	Queued    int   `json:"queued"`
+	// Remembered counts the fetches that an earlier launch's memory answered, once proved.
+	Remembered int64 `json:"remembered"`
 	// Prefetched counts items fetched on a guess, and Unused those that no node has asked for.
 	Prefetched int64 `json:"prefetched"`
 	Unused     int64 `json:"prefetched_unused"`

@@ -127,6 +127,7 @@ func (s *Storage) add(t Storage) {
 	s.Fetches += t.Fetches
 	s.Refetches += t.Refetches
 	s.Queued += t.Queued
+	s.Remembered += t.Remembered
 	s.Prefetched += t.Prefetched
 	s.Unused += t.Unused
 	s.PreloadFound = max(s.PreloadFound, t.PreloadFound)

@@ -72,6 +72,7 @@ func (s Summary) load(out *sheet) {
 	out.row("storage", count(st.Calls, "call"), size(st.Bytes)+" read",
 		unlessZero(st.Refetches, count(st.Refetches, "item")+" fetched again"),
 		unlessZero(st.Queued, count(st.Queued, "item")+" queued"),
+		unlessZero(st.Remembered, count(st.Remembered, "remembered item")),
 		unlessZero(st.Prefetched, fmt.Sprintf("%s of %s unused", humanize.Comma(st.Unused), count(st.Prefetched, "prefetched item"))))
 }
 

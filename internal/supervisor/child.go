@@ -54,6 +54,8 @@ type child struct {
 	*proc.Process
 	node *Node
 	name string
+	// remembers says that it may have a memory to write before it ends.
+	remembers bool
 	// ready delivers true if the child says so, and is closed when it has ended.
 	ready chan bool
 	// lastWords delivers what else it wrote, when it has ended.

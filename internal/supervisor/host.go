@@ -62,6 +62,7 @@ type Host struct {
 	environ     []string // the children's
 	steadfast   bool
 	outlived    bool
+	remembers   bool
 	state       string
 	notify      func(format string, args ...any)
 	// turns bounds the children that are being started at one time.
@@ -90,6 +91,7 @@ func Start(c Config) (*Host, error) {
 		environ:   childEnviron(len(c.Slots)),
 		steadfast: c.Steadfast,
 		outlived:  c.Outlived,
+		remembers: c.Spec.Memory.File != "",
 		state:     state,
 		notify:    c.Notify,
 		turns:     make(chan struct{}, runtime.GOMAXPROCS(0)),

@@ -91,6 +91,7 @@ func (n *Node) keepCache(ctx context.Context) {
 		started := time.Now()
 		c, err := n.spawn(ctx, CacheCommand, n.cache, n.Disk, n.Ledger, n.listener)
 		if err == nil {
+			c.remembers = n.host.remembers
 			err = c.watch(ctx, func(ctx context.Context) error { return client.Ping(ctx, n.Dir) })
 		}
 		if ctx.Err() != nil {

@@ -51,6 +51,7 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 		case <-c.Done():
 			return c.ending()
 		case <-ctx.Done():
+			c.finish()
 			c.kill()
 			return ctx.Err()
 		case <-c.Stops():
@@ -81,6 +82,20 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 				answer = make(chan error, 1)
 				go func(answer chan<- error) { answer <- probe(ctx) }(answer)
 			}
+		}
+	}
+}
+
+// FinishSignal tells a cache process to write out the job's memory and exit.
+const FinishSignal = syscall.SIGUSR1
+
+func (c *child) finish() {
+	const finishWait = 1500 * time.Millisecond
+	if c.remembers {
+		c.Signal(FinishSignal)
+		select {
+		case <-c.Done():
+		case <-time.After(finishWait):
 		}
 	}
 }

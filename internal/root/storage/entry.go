@@ -237,14 +237,6 @@ func (q *inquiry) refresh(h *handle) error {
 	return err
 }
 
-// Same reports whether two snapshots' entries are sure to stand for the same
-// content, names or target. The earlier one's change time must have been proved to
-// lie before its instant, so that any change since has moved it.
-func Same(a, b item.Entry) bool {
-	return a.Volume == b.Volume && a.Ino == b.Ino && a.Ctime == b.Ctime && a.Mtime == b.Mtime &&
-		(a.Size == b.Size || a.IsSymlink()) && (a.Mode^b.Mode)&unix.S_IFMT == 0
-}
-
 // readContent reads h if it is to be inline, and reports whether it is.
 func (q *inquiry) readContent(h *handle) (bool, error) {
 	if st := h.seen; !q.Inline || !st.IsFile() || st.Size > item.ChunkSize || !q.old(h.mount, st.Ctime) {

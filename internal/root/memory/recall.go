@@ -1,0 +1,149 @@
+package memory
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/snapshot/format"
+)
+
+// decodedFrames is how many frames are held, which allows for items that are
+// asked for in another order than they were written.
+const decodedFrames = 24
+
+// A recall reads a memory as it was when the job first needed it.
+type recall struct {
+	*index
+	data *os.File
+	// stalled is set once a read has not answered.
+	stalled atomic.Bool
+	decoded *lru.Cache[int, func() []byte]
+	damaged sync.Map // the Sums of frames that could not be read
+
+	inOrder sync.Once
+	keys    map[item.Key]bool
+}
+
+// openRecall returns an empty recall if there is any trouble with file.
+func openRecall(file string) *recall {
+	r, err := within(func() (*recall, error) {
+		x, err := readIndex(file)
+		if err != nil {
+			return nil, err
+		}
+		now := time.Now()
+		_ = os.Chtimes(file+indexSuffix, now, now) // puts it last in line to be removed
+		data, _, err := openOwn(file+dataSuffix, os.O_RDONLY)
+		return &recall{index: x, data: data}, err
+	})
+	if err != nil {
+		return &recall{index: newIndex()}
+	}
+	r.decoded, _ = lru.New[int, func() []byte](decodedFrames) // fails only for a size below 1
+	return r
+}
+
+func (r *recall) order(program string) []item.Key {
+	if o := r.orders[program]; !o.expired() {
+		return item.UnpackOrder(o.packed)
+	}
+	return nil
+}
+
+// ordered reports whether key is in the order of program, which is the same in every call.
+func (r *recall) ordered(program string, key item.Key) bool {
+	r.inOrder.Do(func() { r.keys = setOf(r.order(program)) })
+	return r.keys[key]
+}
+
+func setOf(keys []item.Key) map[item.Key]bool {
+	set := make(map[item.Key]bool, len(keys))
+	for _, key := range keys {
+		set[key] = true
+	}
+	return set
+}
+
+// entry returns what path was, or zero.
+func (r *recall) entry(path string) item.Entry {
+	if n := r.inodes[path]; n != nil {
+		return n.entry
+	}
+	return item.Entry{}
+}
+
+// read returns the content of key, if it was remembered of the inode e.
+func (r *recall) read(key item.Key, e item.Entry) ([]byte, bool) {
+	s, ok := r.find(key, e)
+	if !ok && key.Kind == item.KindPiece {
+		s, ok = r.find(item.ChunkOf(key.Path, key.Index/item.Pieces), e)
+		skip := int(key.Index%item.Pieces) * item.PieceSize
+		s.start, s.length = s.start+skip, min(s.length-skip, item.PieceSize)
+	}
+	if !ok || s.length < 0 || r.stalled.Load() {
+		return nil, false
+	}
+	if s.length == 0 {
+		return nil, true
+	}
+	r.readAhead(s.frame)
+	if content := r.frame(s.frame)(); s.start+s.length <= len(content) {
+		return content[s.start:][:s.length], true
+	}
+	return nil, false
+}
+
+// readAhead starts on the frame that follows n in its lane.
+func (r *recall) readAhead(n int) {
+	skip := slices.IndexFunc(r.frames[n+1:], func(f frame) bool { return f.lane == r.frames[n].lane })
+	if skip >= 0 && !r.decoded.Contains(n+1+skip) {
+		go r.frame(n + 1 + skip)()
+	}
+}
+
+// frame returns a function that waits for a frame's content, which is nil if it cannot be had.
+func (r *recall) frame(n int) func() []byte {
+	if get, ok := r.decoded.Get(n); ok {
+		return get
+	}
+	get := sync.OnceValue(func() []byte { return r.decode(r.frames[n]) })
+	if other, ok, _ := r.decoded.PeekOrAdd(n, get); ok {
+		return other
+	}
+	return get
+}
+
+func (r *recall) decode(f frame) []byte {
+	if r.isDamaged(f) {
+		return nil
+	}
+	content, err := within(func() ([]byte, error) {
+		stored, content := make([]byte, f.Stored), make([]byte, f.Raw+format.Slack)
+		if _, err := r.data.ReadAt(stored, f.offset); err != nil {
+			return nil, err
+		}
+		return content[:f.Raw], f.Decode(content, stored)
+	})
+	switch {
+	case err == nil:
+		return content
+	case errors.Is(err, context.DeadlineExceeded):
+		r.stalled.Store(true)
+	default:
+		r.damaged.Store(f.Sum, true)
+	}
+	return nil
+}
+
+func (r *recall) isDamaged(f frame) bool {
+	_, ok := r.damaged.Load(f.Sum)
+	return ok
+}
