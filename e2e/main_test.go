@@ -32,7 +32,11 @@ var (
 // root, it then runs as root those tests that called needRoot.
 func TestMain(m *testing.M) {
 	if os.Getenv(passVariable) != "" {
-		os.Exit(m.Run())
+		memories, _ := os.MkdirTemp("", "treecache-e2e-memory-") // or they would fill the user's own
+		_ = os.Setenv("TREECACHE_MEMORY", memories)
+		code := m.Run()
+		_ = os.RemoveAll(memories)
+		os.Exit(code)
 	}
 	flag.Parse()
 	dir, err := os.MkdirTemp("", "treecache-e2e-")
