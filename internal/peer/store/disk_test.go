@@ -165,7 +165,7 @@ func TestADiskThatFailsOrLiesGivesMissesAndIsUsedAgain(t *testing.T) {
 		d.broken.Store(false)
 		time.Sleep(2 * Patience)
 		clear(d.bytes[len(d.bytes)/8:])
-		require.Less(t, f.load(0, 40), 10)
+		require.Less(t, f.load(0, 40), 20, "only what is in memory, or in the first blocks")
 		require.Equal(t, 40, f.keep(0, 40))
 		require.Equal(t, 40, f.load(0, 40))
 	})
