@@ -18,9 +18,10 @@ import (
 const (
 	// ChunkSize is the most bytes in an item's body.
 	ChunkSize = 1 << 20
-	// PieceSize is the most bytes in a piece, and Pieces how many make a chunk.
+	// PieceSize is the most bytes in a piece.
 	PieceSize = 128 << 10
-	Pieces    = ChunkSize / PieceSize
+	// Pieces is how many make a chunk.
+	Pieces = ChunkSize / PieceSize
 )
 
 // A Kind is a type of question.

@@ -66,7 +66,10 @@ func (r *record) write() {
 	keys := r.unwritten
 	r.unwritten = nil
 	r.mu.Unlock()
-	for page := item.PackOrder(keys); page != nil; r.next++ {
+	if len(keys) == 0 {
+		return
+	}
+	for page := item.PackOrder(keys); ; r.next++ {
 		if _, taken := r.ledger.Get(recordPage(r.next)); taken {
 			continue
 		}

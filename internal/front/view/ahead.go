@@ -23,6 +23,8 @@ const (
 	slack = 512 << 10
 	// pagerSlack is the same for a long stream, whose pages the front reads ahead too.
 	pagerSlack = 24 << 20
+	// proven is more than any run of reads comes to by chance.
+	proven = 3 << 20
 	// minRun is the least that tells a stream from a look at a file's header.
 	minRun = 64 << 10
 	// A file is fetched whole after a seek for every chunksPerSeek of its chunks,
@@ -41,6 +43,15 @@ type stream struct {
 	bytes      int64 // read between them
 	fetched    int64 // the end of what was fetched ahead
 	latest     time.Time
+}
+
+// gaps returns how much of a young stream has been skipped. Shuffled reads that fall
+// together by chance leave many.
+func (s *stream) gaps() int64 {
+	if s.bytes > proven {
+		return 0
+	}
+	return max(s.end-s.start-s.bytes, 0)
 }
 
 // Room is the sizes that bound a node's reading ahead.
@@ -102,7 +113,7 @@ func (ss *streams) note(file *liveNode, off, length int64, now time.Time) (next 
 			next.from, next.to = ss.afterSeek(file)
 		}
 	}
-	if next.byPieces = s.start > 0 && evidence < item.ChunkSize && ss.crowded(); next.byPieces || evidence < minRun {
+	if next.byPieces = s.start > 0 && evidence < item.ChunkSize+item.Pieces*s.gaps() && ss.crowded(); next.byPieces || evidence < minRun {
 		return next
 	}
 	if isLibrary(file.name) {
@@ -146,7 +157,7 @@ func (ss *streams) find(file *liveNode, off int64) *stream {
 	for i := range ss.all {
 		s := &ss.all[i]
 		near := min(max(slack, s.bytes/2), pagerSlack)
-		if s.file == file && s.end-near <= off && off <= s.end+near {
+		if s.file == file && max(s.start, s.end-near) <= off && off <= s.end+near-s.gaps() {
 			return s
 		}
 		if s.latest.Before(ss.all[oldest].latest) {

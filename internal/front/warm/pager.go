@@ -47,6 +47,8 @@ type Pager struct {
 type run struct {
 	file       uint64
 	start, end int64
+	// skipped is what has not been read of a run that is no stream yet. Shuffled reads leave much.
+	skipped int64
 	// ahead and behind count steps: the next to read ahead, and the next to join the trail.
 	ahead, behind int64
 }
@@ -105,14 +107,17 @@ func (p *Pager) Note(file uint64, path func() string, size, off, end int64) {
 // follow returns the run that a request continues, or else a new one.
 func (p *Pager) follow(file uint64, off, end int64) *run {
 	at := slices.IndexFunc(p.runs, func(r *run) bool {
-		return r.file == file && r.end-slack <= off && off <= max(r.end, r.ahead*step)+slack
+		return r.file == file && r.end-slack <= off && off <= max(r.end, r.ahead*step)+slack-r.skipped
 	})
 	if at < 0 {
 		at = min(len(p.runs), maxRuns-1)
-		p.runs = append(p.runs[:at], &run{file: file, start: off, behind: off / step})
+		p.runs = append(p.runs[:at], &run{file: file, start: off, end: off, behind: off / step})
 	}
 	r := p.runs[at]
 	copy(p.runs[1:], p.runs[:at])
+	if r.skipped = max(r.skipped+max(end-r.end, 0)-(end-off), 0); r.ahead > 0 {
+		r.skipped = 0
+	}
 	p.runs[0], r.end = r, max(r.end, end)
 	return r
 }
