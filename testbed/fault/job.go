@@ -55,6 +55,11 @@ type Job struct {
 	World world.Spec
 	// Saved serves the stack from a saved snapshot.
 	Saved bool
+	// Remembered has the job follow an earlier launch of the same software, some of which has changed since.
+	Remembered bool
+	// Preloaded holds ranks until the input is cached, and crashes the first machines
+	// meanwhile. Storage then fails for good, which excuses nothing.
+	Preloaded bool
 	// Long, if not "", is a fault to begin with, which outlasts the deadline.
 	Long string
 	// Absent is how many machines start only after the ranks have.
@@ -118,6 +123,15 @@ func (j Job) prepare(ctx context.Context) (r *run, err error) {
 		}
 		flags = []string{"--snapshot", filepath.Join(rig.Storage, savedFile)}
 	}
+	if j.Preloaded {
+		flags = append(flags, "--preload", filepath.Join(rig.Storage, string(r.world.Input.Kind)))
+	}
+	if j.Remembered {
+		flags = append(flags, "--software", rig.Storage)
+		if err := r.launchEarlier(ctx, config, flags); err != nil {
+			return nil, fmt.Errorf("run the earlier launch: %w", err)
+		}
+	}
 	if r.storage, err = standin.Serve(config); err != nil {
 		return nil, err
 	}
@@ -130,24 +144,6 @@ func (j Job) prepare(ctx context.Context) (r *run, err error) {
 	r.storage.Reset()
 	r.timeline, err = record.CreateLog(filepath.Join(j.Out, timelineFile))
 	return r, err
-}
-
-// save puts a saved snapshot of the stack on storage, reading through a server with no throttle.
-func (r *run) save(ctx context.Context, config standin.Config) error {
-	config.Ops = 0
-	storage, err := standin.Serve(config)
-	if err != nil {
-		return err
-	}
-	saver, err := rig.New(rig.Config{Treecache: r.Treecache, Nodes: 1, AsRoot: r.AsRoot, Out: r.Out}, storage)
-	if err != nil {
-		return err
-	}
-	out := filepath.Join(r.disk, savedFile)
-	if err := errors.Join(os.Mkdir(filepath.Dir(out), 0), os.Chmod(filepath.Dir(out), 0o777)); err != nil {
-		return err
-	}
-	return saver.Run(ctx, "snapshot", "save", filepath.Join(rig.Storage, string(r.world.Stack.Kind)), "--out", out)
 }
 
 // Run runs the job in this process's sandbox. Its error is for what no record
@@ -171,42 +167,25 @@ func (j Job) Run(ctx context.Context) error {
 	return errors.Join(err, r.rig.Crashes(), os.WriteFile(filepath.Join(j.Out, countsFile), counts, 0o644))
 }
 
-// foreignDisk runs a short job of one node on other bytes at the same paths, and kills it.
-func (j Job) foreignDisk(ctx context.Context) (rig.Image, error) {
-	out, err := rig.TempDir()
-	if err != nil {
-		return nil, err
-	}
-	other := Job{
-		Config: rig.Config{Treecache: j.Treecache, Nodes: 1, CacheSize: min(j.CacheSize, 32<<20), AsRoot: j.AsRoot, Out: out},
-		Rank:   probe.Config{Threads: 1},
-		World:  world.Spec{Seed: ^j.World.Seed, Seconds: 1, Bytes: 8 << 20},
-	}
-	r, err := other.prepare(ctx)
-	if err == nil {
-		err = r.launch(ctx)
-	}
-	if err == nil {
-		err = r.awaitRanks()
-	}
-	if err != nil {
-		log, _ := os.ReadFile(filepath.Join(out, "machine0.log")) // it goes with the sandbox
-		return nil, fmt.Errorf("%w\n%s", err, log)
-	}
-	m := r.rig.Machines[0]
-	if err := m.Kill(); err != nil {
-		return nil, err
-	}
-	return m.Image()
-}
-
 // absent returns the machines that miss the launch. They are the first, where the root would be.
 func (r *run) absent() []*rig.Machine { return r.rig.Machines[:r.Absent] }
 
 func (r *run) launch(ctx context.Context) error {
 	present := r.rig.Machines[r.Absent:]
-	if err := r.rig.Start(ctx, present, func(*rig.Machine) error { return nil }); err != nil {
+	var all errgroup.Group
+	for i, m := range present {
+		all.Go(func() error {
+			if r.Preloaded && 2*(i+1) < len(present) {
+				return r.startTwice(ctx, m)
+			}
+			return m.Start(ctx)
+		})
+	}
+	if err := all.Wait(); err != nil {
 		return err
+	}
+	if r.Preloaded {
+		r.storage.SetMode(standin.Fail)
 	}
 	r.start = record.Now()
 	for _, m := range present {
@@ -215,6 +194,17 @@ func (r *run) launch(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// startTwice crashes m while it starts, and starts it again with an empty disk.
+func (r *run) startTwice(ctx context.Context, m *rig.Machine) error {
+	first, cancel := context.WithTimeout(ctx, 4*time.Second)
+	defer cancel()
+	_ = m.Start(first) // it is killed
+	e := record.Event{Kind: record.Crash, Nodes: m.Nodes, Start: record.Now()}
+	err := errors.Join(m.Kill(), m.Restore(nil), m.Start(ctx))
+	e.End = record.Now()
+	return errors.Join(err, r.timeline.Add(e))
 }
 
 func (r *run) startRanks(ctx context.Context, m *rig.Machine) error {

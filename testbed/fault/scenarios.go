@@ -31,6 +31,10 @@ func Scenarios() map[string]Job {
 		"all-members":    held("all-members", rig.Ext4),
 		"wipe":           held("wipe", rig.Tmpfs),
 		"stop-node":      held("stop-node", rig.Tmpfs),
+		"storage-fail":   crowded(held("storage-fail", rig.Tmpfs)),
+		"storage-stall":  crowded(held("storage-stall", rig.Tmpfs)),
+		"preload":        preloaded(),
+		"remembered":     remembered(),
 	}
 }
 
@@ -45,7 +49,7 @@ func reading(pattern probe.Pattern, nodes int, cache int64, files world.Spec) Jo
 // scattered has 800 readers, who need 20 s of storage's time at one operation each.
 func scattered(cache, input int64) Job {
 	j := reading(probe.Scatter, 8, cache, world.Spec{Seconds: 1, Bytes: mib, OneInput: input})
-	j.Ops, j.Rank.Threads, j.PlanFlags = 40, 100, []string{"--path", rig.Storage + "/input"}
+	j.Ops, j.Rank.Threads, j.PlanFlags = 40, 100, []string{"--path", rig.Storage + "/input", "--ranks=100"}
 	return j
 }
 
@@ -68,5 +72,23 @@ func healedCuts() Job {
 func halfFull(j Job) Job {
 	j.CacheSize = 64 * mib
 	j.World.Bytes, j.Rank.Rest = int64(j.Nodes)*j.CacheSize/2, 10*time.Millisecond
+	return j
+}
+
+// crowded gives a job so many threads that an outage meets every kind of call.
+func crowded(j Job) Job {
+	j.Rank.Threads, j.Rank.Rest, j.Rank.Signals = 64, 500*time.Millisecond, true
+	return j
+}
+
+func preloaded() Job {
+	j := reading(probe.Records, 8, 128*mib, world.Spec{Seconds: 1, Bytes: mib, OneInput: 256 * mib})
+	j.Ops, j.Preloaded = 40, true
+	return j
+}
+
+func remembered() Job {
+	j := held("", rig.Tmpfs)
+	j.World.Seconds, j.Only, j.Remembered = 20, nil, true
 	return j
 }

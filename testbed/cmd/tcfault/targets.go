@@ -29,11 +29,11 @@ type row struct {
 
 var rows = []row{
 	{fault.Interior, record.Crash, time.Second, 1},
-	{fault.Interior, record.Pause, 3 * time.Second, 1},
-	{fault.Interior, record.Cut, 3 * time.Second, 1},
-	{fault.Root, record.Crash, 5 * time.Second, 2},
-	{fault.Root, record.Pause, 5 * time.Second, 2},
-	{fault.Root, record.Cut, 5 * time.Second, 2},
+	{fault.Interior, record.Pause, time.Second, 1},
+	{fault.Interior, record.Cut, time.Second, 1},
+	{fault.Root, record.Crash, 3 * time.Second, 2},
+	{fault.Root, record.Pause, 3 * time.Second, 2},
+	{fault.Root, record.Cut, 3 * time.Second, 2},
 	{fault.Tenth, record.Crash, 5 * time.Second, 3},
 }
 

@@ -23,6 +23,8 @@ const (
 	Frontier Pattern = "frontier"
 	// Audit reads every byte of the seeded trees once, and lists their directories.
 	Audit Pattern = "audit"
+	// Tour reads the stack, and asks all that can be asked of the groups that may change.
+	Tour Pattern = "tour"
 	// Epochs reads the input once, and then the stack ten times in shuffled order.
 	Epochs Pattern = "epochs"
 	// Records reads each 128 KiB of the input once, in shuffled order.
@@ -82,6 +84,14 @@ func (c Config) rounds() (rounds [][]record.Call, err error) {
 			lists = append(lists, record.Call{Op: record.List, Path: path.Join(string(w.Stack.Kind), dir)})
 		}
 		rounds = append(rounds, lists, reads(w.Stack, "pread", maxRead, maxRead), reads(w.Input, "pread", maxRead, maxRead))
+	case Tour:
+		var live []record.Call
+		for g := range w.Groups {
+			for range 200 {
+				live = append(live, picker{World: w, rng: rng}.pickLive(w.Group(g)))
+			}
+		}
+		rounds = append(rounds, reads(w.Stack, "pread", maxRead, maxRead), live)
 	case Epochs:
 		rounds = append(rounds, reads(w.Input, "pread", maxRead, maxRead))
 		for range 10 {

@@ -113,6 +113,13 @@ func New(c Config, storage *standin.Server) (*Rig, error) {
 		}
 		r.Machines = append(r.Machines, m)
 	}
+	if r.Saturate {
+		for range 2 * runtime.NumCPU() {
+			if err := exec.Command("sh", "-c", "while :; do :; done").Start(); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return r, nil
 }
 
@@ -138,6 +145,9 @@ func (r *Rig) Plan(ctx context.Context, flags ...string) error {
 		return err
 	}
 	plan := []string{"plan", "--hosts", file, "--nodes-per-host", strconv.Itoa(r.PerMachine), "--port", strconv.Itoa(port), "--out", r.jobFile()}
+	if r.Disk.CanStall() { // or else so small a cache would never use its disk
+		plan = append(plan, fmt.Sprint("--cache-memory=", r.CacheSize/2))
+	}
 	if r.InPlace {
 		plan = append(plan, "--in-place", Storage)
 	}
@@ -146,13 +156,6 @@ func (r *Rig) Plan(ctx context.Context, flags ...string) error {
 
 // Start starts machines, and calls ready for each when its ranks may start.
 func (r *Rig) Start(ctx context.Context, machines []*Machine, ready func(*Machine) error) error {
-	if r.Saturate {
-		for range 2 * runtime.NumCPU() {
-			if err := exec.Command("sh", "-c", "while :; do :; done").Start(); err != nil {
-				return err
-			}
-		}
-	}
 	var all errgroup.Group
 	for _, m := range machines {
 		all.Go(func() error {

@@ -124,7 +124,7 @@ func (w *World) Apply(top string, c Change, g int) (string, error) {
 		return "", fmt.Errorf("no group %d: there are %d", g, w.Groups)
 	}
 	group := w.Group(g)
-	f := group.Files[(2+g%4)%len(group.Files)] // the large one, where there is one
+	f := group.victim(g)
 	switch c {
 	case Rewrite:
 		f.ID++
@@ -139,3 +139,19 @@ func (w *World) Apply(top string, c Change, g int) (string, error) {
 	}
 	return "", fmt.Errorf("unknown change %q: use rewrite, delete, create or swap", c)
 }
+
+// Undo puts back what Apply changed, but for a Delete, and returns the path.
+func (w *World) Undo(top string, c Change, g int) (string, error) {
+	switch group := w.Group(g); c {
+	case Rewrite:
+		return group.victim(g).Path, write(top, group.victim(g))
+	case Create:
+		return group.Absent, os.Remove(filepath.Join(top, group.Absent))
+	case Swap:
+		return w.Apply(top, c, g)
+	}
+	return "", fmt.Errorf("cannot undo %q", c)
+}
+
+// victim is the file of group number n that changes: the large one, where there is one.
+func (g Group) victim(n int) seeded.File { return g.Files[(2+n%4)%len(g.Files)] }
