@@ -51,7 +51,7 @@ func inject(kind record.Kind, m *rig.Machine) (rig.Undo, error) {
 		return nil, m.Kill()
 	case record.PowerLoss: // a crash that closes no connection
 		undo, err := rig.Drop(m.Inbound(), m.Outbound())
-		return undo, errors.Join(err, m.Kill())
+		return undo, errors.Join(err, m.Kill(), m.Reboot())
 	case record.Pause:
 		return m.Pause()
 	case record.FillDisk:
@@ -117,10 +117,16 @@ func (p *play) stall(machines []*rig.Machine, jammed bool) error {
 
 func (p *play) killMostMembers() error { return p.killMembers(p.mostMembers()) }
 
-// restartMembers crashes all of the ledger's members, and restarts them on their old disks.
+// restartMembers crashes all of the ledger's members, and reboots them on their old disks.
 func (p *play) restartMembers() error {
 	p.keepDisks, p.hold = true, min(p.hold, 4*time.Second)
 	return p.killMembers(p.machinesOf(p.shape.Load().members...))
+}
+
+// restartMajority crashes just over half of the machines, which soon come back.
+func (p *play) restartMajority() error {
+	p.hold = min(p.hold, 4*time.Second)
+	return p.killMembers(p.victims(len(p.rig.Machines)/2 + 1))
 }
 
 // wipe restarts every machine with an empty disk, four times. The job need not go
@@ -298,6 +304,7 @@ func (p *play) swapDisk(m *rig.Machine) (name string, undo rig.Undo, err error) 
 	p.earlier[m.Number] = now
 	switch roll := p.rng.IntN(7); {
 	case p.keepDisks:
+		return "old", nil, m.Reboot()
 	case roll == 0:
 		return "empty", nil, m.Restore(nil)
 	case roll == 1:

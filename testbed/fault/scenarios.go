@@ -29,6 +29,7 @@ func Scenarios() map[string]Job {
 		"lose-minority":  held("minority", rig.Tmpfs),
 		"cut-minority":   held("cut-minority", rig.Tmpfs),
 		"all-members":    held("all-members", rig.Ext4),
+		"majority":       held("majority", rig.Tmpfs),
 		"wipe":           held("wipe", rig.Tmpfs),
 		"stop-node":      held("stop-node", rig.Tmpfs),
 		"storage-fail":   crowded(held("storage-fail", rig.Tmpfs)),

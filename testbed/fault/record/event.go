@@ -66,8 +66,8 @@ const (
 
 var harms = map[Kind]Harm{
 	KillCache: Harmless, StopCache: Harmless, StopFront: Harmless, FillDisk: Harmless, SlowLink: Harmless,
-	MountHang: Harmless, MountFail: Harmless, StopNode: Harmless, StopNamespace: Harmless, StallDisk: Harmless,
-	KillFront: Unhealthy, KillNamespace: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy, BadDisk: Unhealthy,
+	MountHang: Harmless, MountFail: Harmless, StopNode: Harmless, StopNamespace: Harmless, StallDisk: Harmless, BadDisk: Harmless,
+	KillFront: Unhealthy, KillNamespace: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy,
 	Cut: Unhealthy, CutIn: Unhealthy, CutOut: Unhealthy, Firewall: Unhealthy, Partition: Unhealthy,
 	StorageStall: Outage, StorageFail: Outage, StorageAway: Outage, Wipe: Outage,
 	Rewrite: Change, Delete: Change, Create: Change, Swap: Change,

@@ -94,9 +94,9 @@ func (m *Machine) Image() (Image, error) {
 	})
 }
 
-// Restore makes image all that is on the disk of a machine that is down.
+// Restore makes image all that is on the disk of a machine that is down, and reboots it.
 func (m *Machine) Restore(image Image) error {
-	err := os.RemoveAll(m.state())
+	err := errors.Join(os.RemoveAll(m.state()), m.Reboot())
 	for name, data := range image {
 		name = filepath.Join(m.state(), name)
 		err = errors.Join(err, os.MkdirAll(filepath.Dir(name), 0o700), os.WriteFile(name, data, 0o600))

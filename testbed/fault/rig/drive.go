@@ -146,7 +146,7 @@ func ServeDrive(file string) (err error) {
 		return err
 	}
 	_, err = fs.Mount(file+".served", root, &fs.Options{
-		MountOptions: fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20},
+		MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableSplice: true, MaxWrite: 1 << 20},
 		OnAdd: func(ctx context.Context) {
 			root.AddChild("blocks", root.NewPersistentInode(ctx, b, fs.StableAttr{}), false)
 		},

@@ -90,7 +90,7 @@ func (m *Machine) build() error {
 		return err
 	}
 	m.holder = holder.Process.Pid
-	_, err := output(m.command(context.Background(), "mount", "-n", "--move", client, mountPoint))
+	_, err := output(m.command(context.Background(), "sh", "-ec", `mount -n --move "$0" "$1"; mount -n -t tmpfs shm /dev/shm`, client, mountPoint))
 	return errors.Join(err, unix.Unmount(client, unix.MNT_DETACH), m.plug())
 }
 
@@ -197,6 +197,12 @@ func (m *Machine) Signal(which Process, sig unix.Signal) (found bool) {
 		found = unix.Kill(pid, sig) == nil || found
 	}
 	return found
+}
+
+// Reboot empties the memory of a machine that is down.
+func (m *Machine) Reboot() error {
+	_, err := output(m.command(context.Background(), "find", "/dev/shm", "-mindepth", "1", "-delete"))
+	return err
 }
 
 // Shutdown ends the machine's nodes as the end of a job does.
