@@ -14,6 +14,7 @@ import (
 	"kestrel.example/treecache/internal/front/bypass"
 	"kestrel.example/treecache/internal/front/client"
 	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/front/unpack"
 	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/front/warm"
 	"kestrel.example/treecache/internal/job"
@@ -31,8 +32,10 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	debug.SetGCPercent(50)
 	var counters mount.Counters
 	around := bypass.Sampler{Prefix: local.Dir.Mount(), Storage: storage.SharedDevices}
+	unpacker := unpack.New(local)
 	items, err := client.New(local, cache, func(s *status.Front) {
 		counters.Report(s)
+		unpacker.Report(s)
 		s.Bypassed = around.Trees()
 	})
 	if err != nil {
@@ -53,7 +56,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err != nil {
 		return err
 	}
-	root, savedDirs, err := graft(ctx, live, local)
+	root, err := graft(ctx, live, local.Spec.Snapshots, func(s *snapshot.Snapshot) view.Node { return unpacker.Watch(ctx, s, budget) })
 	if err != nil {
 		return err
 	}
@@ -68,7 +71,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if local.Node == 0 { // one node shows the habit, and the others are spared the jitter
 		go around.Run(ctx)
 	}
-	if len(savedDirs) > 0 {
+	if len(local.Spec.Snapshots) > 0 {
 		debug.FreeOSMemory() // reading manifests leaves much garbage
 	}
 	<-gone
@@ -83,10 +86,8 @@ func aheadBudget(cacheSize int64) int64 {
 	return min(cacheSize/8, max(cacheSize/16, fillsALink))
 }
 
-// graft returns live with the job's saved snapshots grafted onto it, and
-// their directories.
-func graft(ctx context.Context, live view.Node, local job.Local) (root view.Node, dirs []string, err error) {
-	files := local.Spec.Snapshots
+// graft returns live with saved snapshots grafted onto it, each as tree shows it.
+func graft(ctx context.Context, live view.Node, files []string, tree func(*snapshot.Snapshot) view.Node) (root view.Node, err error) {
 	snapshots := make([]*snapshot.Snapshot, len(files))
 	var opens errgroup.Group
 	for i, file := range files {
@@ -96,16 +97,15 @@ func graft(ctx context.Context, live view.Node, local job.Local) (root view.Node
 		})
 	}
 	if err := opens.Wait(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	// An outer tree goes first, or it would hide the trees inside it.
 	slices.SortStableFunc(snapshots, func(a, b *snapshot.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
 	root = live
 	for _, s := range snapshots {
-		if root, err = view.Graft(ctx, root, s.Dir(), s.Root()); err != nil {
-			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
+		if root, err = view.Graft(ctx, root, s.Dir(), tree(s)); err != nil {
+			return nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}
-		dirs = append(dirs, s.Dir())
 	}
-	return root, dirs, nil
+	return root, nil
 }

@@ -15,6 +15,10 @@ type Local struct {
 	Dir Dir
 	// CacheSize is the most bytes that the cache may take.
 	CacheSize int64
+	// UnpackRoom is the most bytes that unpacked snapshots may take, and Cores the
+	// node's share of the machine's.
+	UnpackRoom int64
+	Cores      int
 	// Disk holds the part of the cache that is not in memory. It may be nil.
 	Disk *os.File
 	// Ledger is the memory that holds the node's ledger. The front has none.
@@ -32,3 +36,6 @@ func (d Dir) Mount() string { return filepath.Join(string(d), "mnt") }
 
 // Cache is the file that holds the cached items that have left memory.
 func (d Dir) Cache() string { return filepath.Join(string(d), "cache") }
+
+// Unpacked is the directory that holds the node's unpacked snapshots.
+func (d Dir) Unpacked() string { return filepath.Join(string(d), "unpacked") }

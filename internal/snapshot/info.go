@@ -36,7 +36,7 @@ func Describe(file string) (Info, error) { return describe(file, readLabel) }
 // that every node has read.
 func DescribeCached(file string) (Info, error) { return describe(file, readHeader) }
 
-func describe(file string, read func(context.Context, source, int64) (format.Header, error)) (Info, error) {
+func describe(file string, read func(context.Context, Source, int64) (format.Header, error)) (Info, error) {
 	f, size, err := openRegular(file)
 	if err != nil {
 		return Info{}, err

@@ -20,8 +20,8 @@ import (
 // more could push its own beginning out of a node's cache.
 const maxHot = 160 << 20
 
-// A source is a snapshot's file. Its methods are those of view.Node.
-type source interface {
+// A Source is a snapshot's file. Its methods are those of view.Node.
+type Source interface {
 	ReadAt(ctx context.Context, p []byte, off int64) error
 	Prefetch(off, length int64)
 }
@@ -29,7 +29,7 @@ type source interface {
 // A Snapshot is an open saved snapshot. It is safe for concurrent use.
 type Snapshot struct {
 	file     string
-	source   source
+	source   Source
 	header   format.Header
 	manifest *format.Manifest
 	// live is the job's view of storage, or nil outside a job.
@@ -66,7 +66,7 @@ var (
 func named(file string, err error) error { return fmt.Errorf("snapshot %q: %w", file, err) }
 
 // load reads and checks the header and the manifest.
-func load(ctx context.Context, file string, src source, size int64) (*Snapshot, error) {
+func load(ctx context.Context, file string, src Source, size int64) (*Snapshot, error) {
 	s := &Snapshot{file: file, source: src}
 	var err error
 	if s.header, err = readHeader(ctx, src, size); err != nil {
@@ -83,7 +83,7 @@ func load(ctx context.Context, file string, src source, size int64) (*Snapshot, 
 }
 
 // readHeader reads the label too only if the header is unsound, to say why.
-func readHeader(ctx context.Context, src source, size int64) (format.Header, error) {
+func readHeader(ctx context.Context, src Source, size int64) (format.Header, error) {
 	if size >= format.FramesOffset {
 		b := make([]byte, format.HeaderSize)
 		if err := src.ReadAt(ctx, b, format.HeaderOffset); err != nil {
@@ -97,7 +97,7 @@ func readHeader(ctx context.Context, src source, size int64) (format.Header, err
 	return format.Header{}, cmp.Or(err, errLabelDiffers)
 }
 
-func readLabel(ctx context.Context, src source, size int64) (format.Header, error) {
+func readLabel(ctx context.Context, src Source, size int64) (format.Header, error) {
 	b := make([]byte, min(size, format.HeaderSize))
 	if err := src.ReadAt(ctx, b, 0); err != nil {
 		return format.Header{}, err
@@ -118,6 +118,9 @@ func (s *Snapshot) table(ctx context.Context, b format.Block, offset int64) ([]b
 
 // Dir returns the absolute path of the directory that was saved.
 func (s *Snapshot) Dir() string { return s.header.Dir }
+
+// Source returns the snapshot's file.
+func (s *Snapshot) Source() Source { return s.source }
 
 // Root returns the saved directory as ranks see it.
 func (s *Snapshot) Root() view.Node { return s.node(0, nil) }

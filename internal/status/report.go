@@ -30,7 +30,7 @@ func NewReport(j Job, phases []Phase) Report {
 }
 
 // servedBytes is what reached ranks' kernels, on all nodes.
-func (s Summary) servedBytes() int64 { return s.Ranks.ReadBytes }
+func (s Summary) servedBytes() int64 { return s.Ranks.ReadBytes + s.Ranks.UnpackedBytes }
 
 // advice names the change that would spare storage most.
 func (s Summary) advice() string {
@@ -73,6 +73,7 @@ func (r Report) String() string {
 		job = append(job, fmt.Sprintf("%s %.2f s", p.Name, p.Seconds))
 	}
 	out.row("job", strings.Join(job, ", "))
+	out.row("unpacked", unlessZero(r.Ranks.UnpackedBytes, size(r.Ranks.UnpackedBytes)+" of saved snapshots, on all nodes together"))
 	for _, tree := range r.Ranks.Bypassed {
 		out.row("bypassed", fmt.Sprintf("ranks read %q straight from storage: files of %s on one node", tree.Dir, size(tree.Bytes)))
 	}

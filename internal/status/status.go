@@ -48,6 +48,9 @@ type Front struct {
 	Listings  int64 `json:"listings"`
 	Reads     int64 `json:"reads"`
 	ReadBytes int64 `json:"read_bytes"`
+	// UnpackedBytes is the size of the saved snapshots that ranks now read from the
+	// node's own file system, where nothing counts their calls.
+	UnpackedBytes int64 `json:"unpacked_bytes"`
 	// Hits and Waits count items that were, and were not, in the cache when needed.
 	Hits        int64   `json:"hits"`
 	Waits       int64   `json:"waits"`

@@ -95,6 +95,7 @@ func (f *Front) add(g Front) {
 	f.Listings += g.Listings
 	f.Reads += g.Reads
 	f.ReadBytes += g.ReadBytes
+	f.UnpackedBytes += g.UnpackedBytes
 	f.Hits += g.Hits
 	f.Waits += g.Waits
 	f.WaitSeconds += g.WaitSeconds

@@ -57,7 +57,10 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		ctx, cancel = context.WithDeadline(ctx, end)
 		defer cancel()
 	}
-	child, err := dir.node.Lookup(ctx, name)
+	child, err := view.Node(emptyDir{}), error(nil)
+	if dir.parent != nil || name != emptyName {
+		child, err = dir.node.Lookup(ctx, name)
+	}
 	out.EntryValid = forever
 	switch {
 	case err == nil:
@@ -198,10 +201,6 @@ func (*fileSystem) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.St
 }
 
 func (*fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
-
-func (*fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
-	return fuse.Status(syscall.ENOTTY)
-}
 
 // fail records that a request is given err for its question about path. It
 // reports only errors that can matter to a rank.

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/view"
-	"kestrel.example/treecache/internal/item"
 )
 
 const (
@@ -75,8 +74,7 @@ func Serve(root view.Node, o Options) (gone <-chan struct{}, err error) {
 
 // Try mounts an empty view on dir as Serve does, and removes it again.
 func Try(dir string) error {
-	empty := &placeholder{item.Entry{Mode: unix.S_IFDIR | 0o700}, item.ErrMissing}
-	if _, err := Serve(empty, Options{Dir: dir, Counters: new(Counters), Guessing: func(uint32) bool { return true }}); err != nil {
+	if _, err := Serve(emptyDir{}, Options{Dir: dir, Counters: new(Counters), Guessing: func(uint32) bool { return true }}); err != nil {
 		return err
 	}
 	return Detach(dir)

@@ -21,7 +21,7 @@ const (
 	longRead = 64 << 10
 
 	// Opcodes, from linux/fuse.h.
-	opLookup, opRead, opReadDir, opInterrupt = 1, 15, 28, 36
+	opLookup, opRead, opReadDir, opInterrupt, opIoctl = 1, 15, 28, 36, 39
 )
 
 // A request is one message from the kernel.

@@ -108,26 +108,30 @@ func (s *server) read() {
 			close(s.gone)
 			return
 		}
-		r := request(slices.Clone(s.inbox[:n]))
-		h := r.header()
-		if h.Opcode == opInterrupt {
+		r := request(s.inbox[:n])
+		switch h := *r.header(); {
+		case h.Opcode == opIoctl:
+			// Python asks whether each file that it opens is a terminal. The kernel keeps
+			// no answer, so this is the one request that every rank repeats.
+			s.refuse(r, unix.ENOTTY)
+		case h.Opcode == opInterrupt:
 			// Programs do not expect EINTR from a file, and every request has a
 			// deadline. After this answer the kernel sends no more interrupts.
 			s.refuse(r, unix.ENOSYS)
-			continue
-		}
-		if h.Opcode == opRead && s.fs.Guessing(h.Pid) {
-			s.delegate(func() { s.answer(r) })
-			continue
-		}
-		s.answering.Store(h.Unique)
-		// A lookup is over before another worker could wake.
-		if r.payload() >= longRead || h.Opcode != opLookup && queued(s.fd) {
-			s.relieve()
-		}
-		s.answer(r)
-		if !s.answering.CompareAndSwap(h.Unique, 0) {
-			return
+		case h.Opcode == opRead && s.fs.Guessing(h.Pid):
+			own := slices.Clone(r)
+			s.delegate(func() { s.answer(own) })
+		default:
+			r = slices.Clone(r) // the inbox may pass to another reader
+			s.answering.Store(h.Unique)
+			// A lookup is over before another worker could wake.
+			if r.payload() >= longRead || h.Opcode != opLookup && queued(s.fd) {
+				s.relieve()
+			}
+			s.answer(r)
+			if !s.answering.CompareAndSwap(h.Unique, 0) {
+				return
+			}
 		}
 	}
 }

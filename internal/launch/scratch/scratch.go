@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/front/unpack"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -84,7 +85,7 @@ func (c *Claim) Remove() error {
 			return err
 		}
 	}
-	return os.RemoveAll(dir)
+	return unpack.Remove(dir)
 }
 
 // sweep removes this user's abandoned directories. What it cannot remove stands

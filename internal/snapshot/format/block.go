@@ -39,14 +39,11 @@ var (
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true), zstd.WithWindowSize(1<<20))
 		return e
 	})
-	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(decoders), zstd.WithDecodeAllCapLimit(true))
+	decoders = sync.Pool{New: func() any {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 		return d
-	})
+	}}
 )
-
-// decoders is the most blocks decoded at once. Each keeps some hundred KiB of tables.
-const decoders = 8
 
 // Compress returns the stored form of raw, and its description.
 func Compress(raw []byte) ([]byte, Block) {
@@ -68,7 +65,9 @@ func (b Block) Decode(buf, stored []byte) error {
 	if err := b.Check(stored); err != nil {
 		return err
 	}
-	raw, err := decoder().DecodeAll(stored, buf[:0:min(len(buf), b.Raw+Slack)])
+	decoder := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(decoder)
+	raw, err := decoder.DecodeAll(stored, buf[:0:min(len(buf), b.Raw+Slack)])
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}

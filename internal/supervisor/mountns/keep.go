@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/exec"
 	"runtime"
@@ -13,6 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/front/unpack"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/root/storage"
 	"kestrel.example/treecache/internal/supervisor/relay"
@@ -59,6 +62,7 @@ func Keep(local job.Local, ready func()) error {
 		err = bind(string(held), string(local.Dir))
 	}
 	for _, p := range local.Spec.InPlace {
+		_ = mount.Overlay(held.Mount(), p) // it only saves time
 		err = errors.Join(err, bind(held.Mount()+p, p))
 	}
 	if err = errors.Join(err, guard.arm()); err != nil {
@@ -66,6 +70,9 @@ func Keep(local job.Local, ready func()) error {
 	}
 	keepSSHWorking()
 	ready()
+	if len(local.Spec.SavedDirs) > 0 {
+		go func() { slog.Info("no snapshot can be shown unpacked", "because", unpack.Serve(held)) }()
+	}
 	go func() { lost <- guard.wait() }()
 	return <-lost
 }

@@ -1,0 +1,176 @@
+package e2e
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/testbed/standin"
+)
+
+// startRanks is startCluster, and also returns each node's "/" as its ranks see it.
+func startRanks(t *testing.T, state string, nodes int, flags ...string) (c *cluster, roots []string) {
+	c = &cluster{state: state}
+	hold := t.TempDir() + "/hold" // the other ranks end with rank 0
+	require.NoError(t, syscall.Mkfifo(hold, 0o600))
+	c.process = startLocal(t, state, nodes, "echo $TREECACHE_NODE /proc/$$/root; [ $TREECACHE_RANK = 0 ] && exec cat 3<>"+hold+"; exec cat "+hold, flags...)
+	c.awaitOutput(t, "/root\n", nodes)
+	for _, line := range sortedLines(c.stdout.String()) {
+		roots = append(roots, strings.Fields(line)[1])
+	}
+	return c, roots
+}
+
+// search misses so many new names in dir, as a long search path does.
+func search(t *testing.T, dir string, names int) {
+	for i := range names {
+		_, err := os.Lstat(fmt.Sprint(dir, "/absent", time.Now().UnixNano(), i))
+		require.ErrorIs(t, err, syscall.ENOENT)
+	}
+}
+
+// searchUntilUnpacked returns when a node shows the snapshot of dir unpacked.
+func (c *cluster) searchUntilUnpacked(t *testing.T, node int, dir string) {
+	for end := time.Now().Add(patience); c.status(t).Nodes[node].Front.UnpackedBytes == 0; search(t, dir, 2000) {
+		require.True(t, time.Now().Before(end), "not unpacked: %s", &c.stderr)
+	}
+}
+
+func TestAnUnpackedSnapshotBehavesAsOnPlainDisk(t *testing.T) {
+	t.Parallel()
+	dir, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	disk := dir + "/tree"
+	writeOddTree(t, disk)
+	require.NoError(t, os.Chmod(disk+"/hard", 0o555))
+	defer os.Chmod(disk+"/hard", 0o755) //nolint:errcheck // the directory's removal would say so
+	treecache(t, "snapshot", "save", disk, "--out", disk+".snap").ok(t)
+	c, roots := startRanks(t, t.TempDir(), 1, "--snapshot", disk+".snap")
+
+	top := roots[0] + disk
+	c.searchUntilUnpacked(t, 0, top)
+	before := c.status(t).Nodes[0].Front
+	for _, name := range slices.Sorted(maps.Keys(posixChecks)) {
+		var want []string
+		t.Run(name+" on disk", func(t *testing.T) { want = posixChecks[name](t, disk) })
+		t.Run(name, func(t *testing.T) {
+			seen := posixChecks[name](t, top)
+			for i := range seen {
+				seen[i] = strings.TrimPrefix(seen[i], disk) // a working directory does not show the way through /proc
+			}
+			assert.Equal(t, want, seen)
+		})
+	}
+	for name, err := range tryWrites(top) {
+		assert.ErrorIs(t, err, unix.EROFS, name)
+	}
+	search(t, roots[0]+c.prefix(0)+disk, 100)
+	assert.ErrorIs(t, tryWrites(roots[0] + c.prefix(0) + disk)["create"], unix.EROFS)
+	after := c.status(t).Nodes[0].Front
+	assert.Equal(t, before.Reads, after.Reads)
+	assert.Less(t, after.Misses-before.Misses, int64(10), "the kernel answers, by prefix too")
+	c.wait(t).ok(t)
+	assertNothingIsLeft(t, c.state)
+}
+
+func TestASparseLaunchUnpacksNothing(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.save(t)
+	c, roots := startRanks(t, t.TempDir(), 1, "--snapshot", p.file)
+	requireFiles(t, roots[0]+p.dir, map[string][]byte{"small7": p.content["small7"]})
+	search(t, roots[0]+p.dir, 500)
+	time.Sleep(time.Second)
+	now := c.status(t).Nodes[0]
+	assert.Zero(t, now.Front.UnpackedBytes)
+	assert.Less(t, now.Storage.Bytes, int64(12<<20))
+}
+
+func TestALibraryIsNotLoadedTwiceAcrossUnpacking(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	require.NoError(t, os.WriteFile(p.top+"/hello.c", []byte(`int puts(const char *); __attribute__((constructor)) void hello(void) { puts("loaded"); }`), 0o644))
+	require.NoError(t, exec.Command("cc", "-shared", "-fPIC", "-o", p.dir+"/hello.so", p.top+"/hello.c").Run())
+	p.save(t)
+	const script = `import ctypes, itertools, os, sys
+top = sys.argv[1]
+ctypes.CDLL(top + "/hello.so")
+device = os.stat(top).st_dev
+for i in itertools.takewhile(lambda _: os.stat(top).st_dev == device, itertools.count()):
+    assert not os.path.exists(f"{top}/absent{i}")
+ctypes.CDLL(top + "/./hello.so")`
+	assert.Equal(t, "loaded\n", runLocal(t, 1, fmt.Sprintf("%s -c '%s' %s", systemPython, script, p.dir), "--snapshot", p.file).ok(t))
+}
+
+func TestUnpackingOutlastsFaultsAndCostsStorageOneRead(t *testing.T) {
+	t.Parallel()
+	const nodes = 3
+	p := newPackedTree(t)
+	server := serveStandin(t, standin.Config{Dir: p.top})
+	shared := mountStandin(t, server, "root")
+	treecache(t, "snapshot", "save", shared+"/sw", "--out", p.file).ok(t)
+	c, roots := startRanks(t, t.TempDir(), nodes, "--snapshot", shared+"/sw.snap")
+
+	server.SetMode(standin.Stall)
+	defer server.SetMode(standin.Up)
+	for _, root := range roots {
+		search(t, root+shared+"/sw", 3000) // each node now waits for the snapshot, and no rank does
+	}
+	for _, n := range c.status(t).Nodes {
+		if assert.Zero(t, n.Front.UnpackedBytes); !n.Root {
+			require.NoError(t, syscall.Kill(n.PID, syscall.SIGKILL))
+		}
+	}
+	server.SetMode(standin.Up)
+	for node, root := range roots {
+		c.searchUntilUnpacked(t, node, root+shared+"/sw")
+		requireFiles(t, root+shared+"/sw", p.content)
+	}
+	for _, n := range c.status(t).Nodes {
+		assert.Zero(t, n.Storage.Refetches)
+	}
+}
+
+func TestADamagedSnapshotIsNotShownUnpacked(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.save(t)
+	f, err := os.OpenFile(p.file, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = f.WriteAt([]byte("damage"), 12<<20)
+	require.NoError(t, err)
+	require.NoError(t, f.Close())
+	time.Sleep(100 * time.Millisecond) // past the clocks' skew
+	c, roots := startRanks(t, t.TempDir(), 1, "--snapshot", p.file)
+	search(t, roots[0]+p.dir, 3000)
+	require.Eventually(t, func() bool { return strings.Contains(c.stderr.String(), "is not unpacked") }, patience, 10*time.Millisecond)
+	_, err = os.ReadFile(roots[0] + p.dir + "/big")
+	assert.ErrorIs(t, err, syscall.EIO)
+	left, _ := filepath.Glob(c.state + "/0/unpacked/*/*")
+	assert.Empty(t, left)
+}
+
+func TestTheNextJobClearsWhatAKilledOneUnpacked(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	require.NoError(t, os.Chmod(p.dir, 0o555))
+	defer os.Chmod(p.dir, 0o755) //nolint:errcheck // the directory's removal would say so
+	p.save(t)
+	c, roots := startRanks(t, t.TempDir(), 1, "--snapshot", p.file)
+	c.searchUntilUnpacked(t, 0, roots[0]+p.dir)
+	require.NoError(t, c.cmd.Process.Kill())
+	c.wait(t)
+	assert.Equal(t, "0\n", startLocal(t, c.state, 1, "ls "+c.state+"/0/unpacked | wc -l").wait(t).ok(t))
+	assertNothingIsLeft(t, c.state)
+}

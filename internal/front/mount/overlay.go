@@ -1,0 +1,39 @@
+package mount
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/front/view"
+	"kestrel.example/treecache/internal/item"
+)
+
+// emptyName is an empty directory at the top of every mount, which no listing shows.
+const emptyName = ".treecache-empty-layer"
+
+type emptyDir struct{ view.Node }
+
+func (emptyDir) Entry() item.Entry                                 { return item.Entry{Mode: unix.S_IFDIR | 0o555, Nlink: 2} }
+func (emptyDir) Lookup(context.Context, string) (view.Node, error) { return nil, item.ErrMissing }
+func (emptyDir) List(context.Context) (item.Listing, error)        { return nil, nil }
+
+// Overlay covers a directory below prefix with an overlay of itself. That changes no
+// answer, but the kernel then refuses ioctls without asking, and Python makes one
+// for each file that each rank opens. It takes the right to mount, and Linux 5.11.
+//
+// An overlay needs a second layer. With both on one file system, it keeps their inode numbers.
+func Overlay(prefix, dir string) error {
+	var layers [2]any
+	for i, p := range []string{dir, "/" + emptyName} {
+		fd, err := unix.Open(prefix+p, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0) // a path may hold the option's separators
+		if err != nil {
+			return err
+		}
+		defer unix.Close(fd)
+		layers[i] = fd
+	}
+	options := fmt.Sprintf("lowerdir=/proc/self/fd/%d:/proc/self/fd/%d", layers[:]...)
+	return unix.Mount(name, prefix+dir, "overlay", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options)
+}
