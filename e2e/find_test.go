@@ -19,13 +19,19 @@ mkdir -p $in/conda/{bin,conda-meta,lib/$python/site-packages} $in/code/greeting 
 cp /usr/bin/$python $in/conda/bin; ln -s $python $in/conda/bin/python
 (cd /usr/lib/$python; cp -a --parents __pycache__ *.py encodings json re collections importlib /shared/$in/conda/lib/$python)
 mkdir $in/conda/lib/$python/lib-dynload
-printf '#!%s\nimport json, socket_free\n' $at/conda/bin/python >$in/conda/bin/entry; chmod +x $in/conda/bin/entry
-echo 'import os; print(os.uname()[1], "cached")' >$in/conda/lib/$python/socket_free.py
+printf '#!%s\nimport json, hello\n' $at/conda/bin/python >$in/conda/bin/entry; chmod +x $in/conda/bin/entry
+cat >$in/conda/bin/long <<END; chmod +x $in/conda/bin/long
+#!/bin/sh
+'''exec' $at/conda/bin/python "\$0" "\$@"
+' '''
+import hello
+END
+echo 'import os; print(os.uname()[1], "cached")' >$in/conda/lib/$python/hello.py
 
 mkdir -p $in/venv/{bin,lib/$python/site-packages}
 ln -s $at/conda/bin/python $in/venv/bin/python; echo "home = $at/conda/bin" >$in/venv/pyvenv.cfg
 echo $at/code >$in/venv/lib/$python/site-packages/__editable__.greeting.pth
-echo 'import json, socket_free' >$in/code/greeting/__init__.py
+echo 'import json, hello' >$in/code/greeting/__init__.py
 
 echo 'const char *word(void) { return "cached"; }' | gcc -shared -xc - -o $in/dep/lib/libdep.so
 echo 'int puts(const char *); const char *word(void); int main(void) { puts(word()); }' |
@@ -56,10 +62,10 @@ func TestACondaEnvironmentIsFoundAndNeedsNoNamespace(t *testing.T) {
 	c := inCentre(t, centreSoftware+`batch --nodes=4 <<END
 #!/bin/sh -e
 export CONDA_PREFIX=$at/conda PATH=$at/conda/bin:\$PATH
-only-root srun python -c 'import json, socket_free'
+only-root srun python -c 'import json, hello'
 only-root srun $at/conda/bin/entry
 only-root timeout 60 env X=1 srun sh -c 'python \$(command -v entry)'
-only-root ./launch.sh sh -c entry
+only-root ./launch.sh sh -c long
 treecache run -- srun -N1 -w n2 sh -ec 'ssh n3 true; mkdir from; touch from/f; chgrp project from/f; rsync -a from/ to; stat -c %G to/f'
 treecache run --no-find -- srun -N1 python -c 'import sys; print(sys.prefix)'
 END`)

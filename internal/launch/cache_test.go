@@ -40,3 +40,13 @@ func TestAShellReadsQuotedWordsAsTheyWere(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "[it's][$HOME `x`][][a\nb]", string(out))
 }
+
+func TestALauncherIsFoundAfterAPreludeOnly(t *testing.T) {
+	for line, want := range map[string]string{
+		"timeout 60 env X=1 /usr/bin/srun -n2 a": "timeout 60 env X=1 /usr/bin/srun -n2 W a",
+		"echo srun a":                            "",
+	} {
+		argv, _ := wrap(strings.Fields(line), []string{"W"})
+		assert.Equal(t, want, strings.Join(argv, " "))
+	}
+}

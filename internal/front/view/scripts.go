@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -54,8 +55,11 @@ sys.path[0] = os.path.dirname(sys.argv[0])
 runpy.run_path(sys.argv[0], run_name='__main__')
 `
 
+// interpreterLine matches a script's interpreter and its option. Where the path might
+// be too long for the kernel, pip and conda have the shell start it.
+var interpreterLine = regexp.MustCompile(`^#!(?:/bin/sh\n'''exec')? *"?(/[^\s"'\\]+)"?( -\w+)? *(?:"\$0" "\$@".*)?\n`)
+
 func (m *mirror) Lookup(ctx context.Context, name string) (Node, error) {
-	const longestLine = 256 // that the kernel reads
 	file := path.Join(m.path, name)
 	child, err := m.Node.Lookup(ctx, name)
 	if err != nil {
@@ -71,18 +75,13 @@ func (m *mirror) Lookup(ctx context.Context, name string) (Node, error) {
 	case e.IsSymlink() && !path.IsAbs(e.Target):
 		return child, nil
 	case e.Mode&syscall.S_IFMT == syscall.S_IFREG && e.Mode&0o111 != 0 && e.Size > 0:
-		head := make([]byte, min(e.Size, longestLine))
+		head := make([]byte, min(e.Size, 1024))
 		if err := child.ReadAt(ctx, head, 0); err != nil {
 			return nil, err
 		}
-		line, _, _ := strings.Cut(string(head), "\n")
-		line, script := strings.CutPrefix(line, "#!")
-		interpreter, option, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if script && job.WithinAny(interpreter, m.trees) && !strings.ContainsAny(m.prefix+file+line, `'\`) {
-			command := "'" + m.prefix + interpreter + "'"
-			if option != "" {
-				command += " '" + strings.TrimSpace(option) + "'"
-			}
+		line := interpreterLine.FindStringSubmatch(string(head))
+		if line != nil && job.WithinAny(line[1], m.trees) && !strings.ContainsAny(m.prefix+file, `'\`) {
+			command := "'" + m.prefix + line[1] + "'" + line[2]
 			text := fmt.Sprintf(starterText, command, m.prefix+file)
 			e.Size, e.Ino = int64(len(text)), ^e.Ino
 			return made{child, e, text}, nil

@@ -80,6 +80,7 @@ func Find(s Search) Found {
 		}
 	}
 	f.Trees = job.Outermost(f.Trees)
+	f.scripts()
 	return f.Found
 }
 

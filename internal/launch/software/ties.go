@@ -44,6 +44,8 @@ var (
 	// mapping is where setuptools lists the packages of an editable install.
 	mapping = regexp.MustCompile(`(?m)^MAPPING\b.*`)
 	quoted  = regexp.MustCompile(`'(/[^']*)'`)
+	// activates is a shell command that puts an environment's own path on PATH.
+	activates = regexp.MustCompile(`(?m)^[^#\n]*(conda|mamba|source) activate`)
 	// hooks are the usual .pth files that hold only code.
 	hooks = regexp.MustCompile(`^distutils-precedence\.pth$|-nspkg\.pth$`)
 )
@@ -135,4 +137,19 @@ func head(file string) string {
 	var text bytes.Buffer
 	_, _ = io.CopyN(&text, r, 16<<10) // most are shorter
 	return text.String()
+}
+
+// scripts looks in the command for shell text that leads back to the trees' own paths.
+func (f *finder) scripts() {
+	for i, word := range f.Command {
+		cause, text := "the command", word
+		if !strings.ContainsAny(word, " \n") {
+			if text = ""; strings.HasSuffix(word, ".sh") || i == 0 && strings.HasPrefix(word, "./") {
+				cause, text = word, head(f.absolute(word))
+			}
+		}
+		if len(f.Trees) > 0 && activates.MatchString(text) || slices.ContainsFunc(f.Trees, func(tree string) bool { return strings.Contains(text, tree+"/") }) {
+			f.tie(cause)
+		}
+	}
 }

@@ -17,7 +17,10 @@ import (
 // namespace.
 type mover struct {
 	prefix string
-	trees  []string
+	Trees  []string
+	// OpenSSL is the settings file of a conda environment among them, whose library
+	// knows it by an absolute path, and reads it in every Python that imports ssl.
+	OpenSSL string
 }
 
 // MovesFile is where a node lists those trees.
@@ -28,7 +31,13 @@ func Move(dir job.Dir, trees []string) error {
 	if len(trees) == 0 {
 		return nil
 	}
-	list, _ := json.Marshal(trees) // never fails
+	m := mover{Trees: trees}
+	for _, tree := range slices.Backward(trees) {
+		if _, err := os.Lstat(dir.Mount() + tree + "/ssl/openssl.cnf"); err == nil {
+			m.OpenSSL = tree + "/ssl/openssl.cnf"
+		}
+	}
+	list, _ := json.Marshal(m) // never fails
 	return os.WriteFile(MovesFile(dir), list, 0o600)
 }
 
@@ -38,11 +47,11 @@ func moverOf(dir job.Dir) (m mover, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return m, nil
 	}
-	return m, errors.Join(err, json.Unmarshal(list, &m.trees))
+	return m, errors.Join(err, json.Unmarshal(list, &m))
 }
 
 func (m mover) path(p string) string {
-	if job.WithinAny(filepath.Clean(p), m.trees) {
+	if job.WithinAny(filepath.Clean(p), m.Trees) {
 		return m.prefix + p
 	}
 	return p
@@ -68,6 +77,9 @@ func (m mover) command(words []string) (moved []string) {
 }
 
 func (m mover) environ(settings []string) (moved []string) {
+	if m.OpenSSL != "" && os.Getenv("OPENSSL_CONF") == "" {
+		settings = append(settings, "OPENSSL_CONF="+m.OpenSSL)
+	}
 	for _, setting := range settings {
 		switch name, value, _ := strings.Cut(setting, "="); {
 		case slices.Contains(job.WrittenVariables, name):
