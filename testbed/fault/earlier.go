@@ -65,7 +65,7 @@ func (j Job) foreignDisk(ctx context.Context) (rig.Image, error) {
 // launchEarlier has one node read the world and end, for treecache to remember.
 // Two groups in three are otherwise while it does, in bytes or names but not in
 // sizes or modification times.
-func (r *run) launchEarlier(ctx context.Context, config standin.Config, flags []string) (err error) {
+func (r *run) launchEarlier(ctx context.Context, flags []string) (err error) {
 	changes := []world.Change{world.Rewrite, world.Swap, world.Create}
 	forChanged := func(do func(top string, c world.Change, g int) (string, error)) (err error) {
 		for g := range r.world.Groups {
@@ -78,12 +78,7 @@ func (r *run) launchEarlier(ctx context.Context, config standin.Config, flags []
 	}
 	earlier := &run{Job: Job{World: r.World, Rank: probe.Config{Pattern: probe.Tour, Threads: 2}}}
 	earlier.Config = rig.Config{Treecache: r.Treecache, Nodes: 1, CacheSize: 4 * r.World.Bytes, AsRoot: r.AsRoot, InPlace: r.InPlace, Out: filepath.Join(r.Out, "earlier")}
-	config.Ops = 0
-	storage, err := standin.Serve(config)
-	if err != nil {
-		return err
-	}
-	if earlier.rig, err = rig.New(earlier.Config, storage); err != nil {
+	if earlier.rig, err = rig.New(earlier.Config, r.storage); err != nil {
 		return err
 	}
 	for _, step := range []func() error{

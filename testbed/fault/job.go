@@ -126,14 +126,14 @@ func (j Job) prepare(ctx context.Context) (r *run, err error) {
 	if j.Preloaded {
 		flags = append(flags, "--preload", filepath.Join(rig.Storage, string(r.world.Input.Kind)))
 	}
-	if j.Remembered {
-		flags = append(flags, "--software", rig.Storage)
-		if err := r.launchEarlier(ctx, config, flags); err != nil {
-			return nil, fmt.Errorf("run the earlier launch: %w", err)
-		}
-	}
 	if r.storage, err = standin.Serve(config); err != nil {
 		return nil, err
+	}
+	if j.Remembered {
+		flags = append(flags, "--software", rig.Storage)
+		if err := r.launchEarlier(ctx, flags); err != nil {
+			return nil, fmt.Errorf("run the earlier launch: %w", err)
+		}
 	}
 	if r.rig, err = rig.New(j.Config, r.storage); err != nil {
 		return nil, err
@@ -305,6 +305,9 @@ func (r *run) finish(ctx context.Context) error {
 	}
 	if err := r.audit(ctx); err != nil {
 		return err
+	}
+	if r.Remembered && len(r.storage.Counts().Files) >= r.world.Stack.Files {
+		return errors.New("the job took nothing from the earlier launch")
 	}
 	s, err := r.survey(ctx, nil)
 	for _, n := range s.Nodes {
