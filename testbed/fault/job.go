@@ -130,7 +130,7 @@ func (j Job) prepare(ctx context.Context) (r *run, err error) {
 		return nil, err
 	}
 	if j.Remembered {
-		flags = append(flags, "--software", rig.Storage)
+		flags = append(flags, "--software", rig.Storage+"/stack", "--software", rig.Storage+"/live")
 		if err := r.launchEarlier(ctx, flags); err != nil {
 			return nil, fmt.Errorf("run the earlier launch: %w", err)
 		}
