@@ -162,3 +162,11 @@ func TestRecordsOfAFileThatOutgrowsTheCachesAreEachReadOnceWithNoError(t *testin
 	}
 	assert.Less(t, server.Counts().Ops.Bytes, int64(2*records<<17))
 }
+
+func TestAJobIsToldAtItsStartThatItsInputWillNotFit(t *testing.T) {
+	t.Parallel()
+	server, top := slowStorage(t, 0, 100<<20, numbered("input/f%d", 10)...)
+	c := startCluster(t, 2, "--path", top+"/input")
+	require.Eventually(t, func() bool { return strings.Contains(c.stderr.String(), "--path is about 1000 MiB") }, patience, 10*time.Millisecond)
+	assert.Zero(t, server.Counts().Ops.Reads)
+}

@@ -138,8 +138,7 @@ func (r *Root) entryRequest(ctx context.Context, f *fetch) (storage.EntryRequest
 	request.Parent = parent.entry
 	// Reading a small file along with its attributes saves ranks a round trip. But of
 	// a compiled source Python wants only the attributes, unless it is the job's script.
-	_, compiled := parent.names.Find(imports.CacheDir)
-	request.Inline = !compiled || path.Ext(f.key.Path) != ".py" || slices.Contains(r.spec.Pins, f.key.Path)
+	request.Inline = !parent.has(imports.CacheDir) || path.Ext(f.key.Path) != ".py" || slices.Contains(r.spec.Pins, f.key.Path)
 	return request, nil
 }
 

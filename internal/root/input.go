@@ -3,10 +3,16 @@ package root
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"log/slog"
+	"path"
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -77,7 +83,7 @@ func (r *Root) holdForInput() error {
 	err := r.watch(w, func(p progress) bool {
 		release, isSmall := c.judge(p, time.Since(began))
 		small.Store(isSmall)
-		return release || !r.fits(p)
+		return release || p.found > r.keepable()
 	})
 	// Whatever else went wrong, the rank that needs it will hear of it.
 	if errors.Is(err, ledger.ErrNotLeader) {
@@ -112,12 +118,10 @@ func (r *Root) walksInput() bool {
 func (r *Root) walkInput(stop *atomic.Bool) *walk {
 	w := &walk{
 		root: r, urgency: item.Idle, got: func(item.Key, int64, bool) {},
-		may: func(p progress) (bool, bool) { return !stop.Load() && r.fits(p), true },
+		may: func(p progress) (bool, bool) { return !stop.Load() && p.found <= r.keepable(), true },
 	}
-	for _, p := range r.spec.Paths {
-		if resolved, err := r.realPath(p); err == nil && !r.isSoftware(resolved) {
-			w.add(resolved)
-		}
+	for _, p := range r.inputs() {
+		w.add(p)
 	}
 	if !w.progress().finished() {
 		r.load.Store(w)
@@ -125,18 +129,47 @@ func (r *Root) walkInput(stop *atomic.Bool) *walk {
 	return w
 }
 
-// fits reports whether the job's caches can keep what a walk has found.
-func (r *Root) fits(p progress) bool {
-	return p.found <= status.Keepable(r.cache.Capacity(), len(r.spec.Nodes))
+// keepable returns how much of storage the job's caches can keep.
+func (r *Root) keepable() int64 { return status.Keepable(r.cache.Capacity(), len(r.spec.Nodes)) }
+
+// inputs returns the real paths of what the user named, but for software, of which
+// all ranks read the same small part.
+func (r *Root) inputs() (paths []string) {
+	for _, name := range r.spec.Paths {
+		p, err := r.realPath(name)
+		if err != nil || r.spec.Saved(p) || slices.ContainsFunc(r.spec.Software, func(top string) bool { return job.Within(p, top) }) {
+			continue
+		}
+		if d, err := r.directory(r.ctx, r.through(item.Ahead), p); err == nil && !d.has("conda-meta") && !d.has("pyvenv.cfg") {
+			paths = append(paths, p)
+		}
+	}
+	return paths
 }
 
-// isSoftware reports whether dir is a tree of which all ranks read the same small part.
-func (r *Root) isSoftware(dir string) bool {
-	d, err := r.directory(r.ctx, r.through(item.Ahead), dir)
-	if err != nil {
-		return false
+// warnOfLargeInput tells the user if the named input is plainly more than the caches keep.
+// It goes by the names at the top of each path, and the smallest of three of them.
+func (r *Root) warnOfLargeInput() {
+	var total int64
+	from := r.through(item.Idle)
+	for _, p := range r.inputs() {
+		d, err := r.directory(r.ctx, from, p)
+		if err != nil {
+			continue
+		}
+		files := slices.DeleteFunc(slices.Clone(d.names), func(n item.Name) bool { return n.Type == syscall.DT_DIR })
+		if total += d.entry.Size; len(files) == 0 {
+			continue
+		}
+		size := func(i int) int64 {
+			entry, _ := from.Entry(r.ctx, path.Join(p, files[i*len(files)/4].Name)) // or else it counts for nothing
+			return entry.Size
+		}
+		total += int64(len(files)) * min(size(1), size(2), size(3))
 	}
-	_, conda := d.names.Find("conda-meta")
-	_, venv := d.names.Find("pyvenv.cfg")
-	return conda || venv || slices.ContainsFunc(r.spec.Software, func(top string) bool { return job.Within(dir, top) })
+	if total > r.keepable() {
+		slog.Warn(fmt.Sprintf("the input named by --path is about %s, and this job's caches keep about %s. It can be read once, "+
+			"but reads will fail when it has been fetched %d times; to go through it more often, raise --cache-size or --max-fetches",
+			humanize.IBytes(uint64(total)), humanize.IBytes(uint64(r.keepable())), r.spec.MaxFetches))
+	}
 }

@@ -124,6 +124,11 @@ type directory struct {
 	names  item.Listing
 }
 
+func (d *directory) has(name string) bool {
+	_, ok := d.names.Index(name)
+	return ok
+}
+
 func (r *Root) directory(ctx context.Context, from source, dir string) (*directory, error) {
 	if d, ok := r.dirs.Get(dir); ok {
 		return d, nil

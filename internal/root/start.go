@@ -39,6 +39,7 @@ func (r *Root) start(ctx context.Context) error {
 	if err := r.add(item.Start, answer, false); err != nil {
 		return err
 	}
+	go r.warnOfLargeInput()
 	r.Lead()
 	return nil
 }
