@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 
@@ -30,6 +31,8 @@ import (
 func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) error {
 	// The heap is mostly inodes, which stay, so room for as much garbage would be wasted.
 	debug.SetGCPercent(50)
+	// But a small heap would be collected all the time. This counts, and is never touched.
+	defer runtime.KeepAlive(make([]byte, 32<<20))
 	var counters mount.Counters
 	around := bypass.Sampler{Prefix: local.Dir.Mount(), Storage: storage.SharedDevices}
 	unpacker := unpack.New(local)

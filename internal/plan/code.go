@@ -26,20 +26,19 @@ func (t importTree) Load(at agenda.Place, name string) []byte {
 	if !ok {
 		return nil
 	}
-	size, fresh := f.Entry().Size, t.foresee(f)
-	switch {
-	case fresh && path.Ext(name) == ".so":
-		t.load(at, f)
-		return nil
-	case fresh:
-		t.warm(at, f, 0, size)
-	}
-	if size > item.ChunkSize || path.Ext(name) == ".so" {
+	fresh := t.foresee(f)
+	if path.Ext(name) == ".so" {
+		if fresh {
+			t.load(at, f)
+		}
 		return nil
 	}
-	content := make([]byte, size)
+	content := make([]byte, min(f.Entry().Size, item.ChunkSize))
 	if f.ReadAt(t.ahead, content, 0) != nil {
 		return nil
+	}
+	if fresh {
+		t.Warm(f.path(), 0, int64(len(content)))
 	}
 	return content
 }

@@ -51,6 +51,8 @@ type plan struct {
 	top     *directory
 	agenda  *agenda.Agenda
 	imports *imports.Follower
+	// dirs holds the *directory of each path that has been found to be one.
+	dirs sync.Map
 	// sought holds the names of libraries, each of which the loader too loads once.
 	sought sync.Map
 
@@ -76,8 +78,6 @@ type directory struct {
 	plan   *plan
 	parent *directory // nil at the top
 	path   string
-	// below holds the *directory of each name that has been found to be one.
-	below   sync.Map
 	entered atomic.Bool
 	usage
 }
@@ -87,15 +87,13 @@ func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) 
 	if byRank && !d.entered.Load() && !d.entered.Swap(true) {
 		d.plan.entered(d)
 	}
-	if sub, ok := d.below.Load(name); ok {
-		return sub.(*directory), nil
-	}
 	child, err := d.Node.Lookup(ctx, name)
 	switch {
 	case err != nil:
 		return nil, err
 	case child.Entry().IsDir():
-		sub, _ := d.below.LoadOrStore(name, &directory{Node: child, plan: d.plan, parent: d, path: path.Join(d.path, name)})
+		at := path.Join(d.path, name)
+		sub, _ := d.plan.dirs.LoadOrStore(at, &directory{Node: child, plan: d.plan, parent: d, path: at})
 		return sub.(*directory), nil
 	case !child.Entry().IsFile():
 		return child, nil
@@ -118,6 +116,14 @@ func (d *directory) names(ctx context.Context) item.Listing {
 
 // find returns what is at a path, or nil. It follows symlinks.
 func (p *plan) find(at string) view.Node {
+	if d, ok := p.dirs.Load(at); ok {
+		return d.(*directory)
+	}
+	if d, ok := p.dirs.Load(path.Dir(at)); ok {
+		if node, err := d.(*directory).Lookup(p.ahead, path.Base(at)); err != nil || !node.Entry().IsSymlink() {
+			return node
+		}
+	}
 	node, _ := view.Resolve(p.ahead, p.top, at)
 	return node
 }

@@ -6,15 +6,15 @@ const (
 	// A stat has queued if it took half as long again as one alone does, and
 	// queueSlack more, which keeps the jitter of a quick one from counting.
 	queueSlack = 500 * time.Microsecond
-	// depthStep is how far one stat moves the depth.
-	depthStep = 1.0 / 8
+	// A stat that has queued moves the depth by stepDown, and any other by stepUp.
+	stepDown, stepUp = 1.0 / 16, 1.0 / 4
 	// aloneMemory is about how many stats the time of one alone is the mean of.
 	aloneMemory = 8
 )
 
 // A pace finds how many fetches at a time just keep storage busy. Storage serves
 // in turn, so any more would gain nothing, and each would delay every step of a
-// rank's serial chain of lookups. It seeks the depth at which half of all stats
+// rank's serial chain of lookups. It seeks the depth at which four stats in five
 // queue. It does no I/O.
 type pace struct {
 	depth, most float64
@@ -40,9 +40,9 @@ func (p *pace) note(took time.Duration, running, chunks int) {
 	}
 	switch {
 	case !alone && took > p.alone+p.alone/2+queueSlack:
-		p.depth = max(p.depth-depthStep, 1)
+		p.depth = max(p.depth-stepDown, 1)
 	case running >= p.limit(): // room that is not used proves nothing
-		p.depth = min(p.depth+depthStep, p.most)
+		p.depth = min(p.depth+stepUp, p.most)
 	}
 }
 

@@ -61,7 +61,13 @@ func (r *Root) grant(key item.Key, seen int) error {
 func (r *Root) derive(ctx context.Context, f *fetch) (_ item.Answer, ok bool, _ error) {
 	switch chunk := chunkAround(f.key); {
 	case f.key.Kind == item.KindPiece:
-		if r.ledger.Fetches(chunk.ID()) == 0 || !r.cache.Has(chunk) && !r.cache.Recover(ctx, chunk) {
+		switch _, fetched := r.storage.Counts(); {
+		case fetched < r.keepable() && r.left(chunk) >= max(r.spec.MaxFetches-1, 1) && !r.cache.Crowded():
+			// While there is room, the whole chunk costs no more, and none of it is fetched twice.
+			if err := r.cache.Await(ctx, chunk, f.urgency); err != nil {
+				return item.Answer{}, false, err
+			}
+		case r.ledger.Fetches(chunk.ID()) == 0 || !r.cache.Has(chunk) && !r.cache.Recover(ctx, chunk):
 			return item.Answer{}, false, nil
 		}
 		answer, ok, err := r.cache.Read(chunk)

@@ -71,8 +71,15 @@ type streams struct {
 
 	mu  sync.Mutex // guards the fields below, and each file's seeks
 	all []stream
-	// seeks counts the reads that continued no stream, and scattered is the size of their files.
-	seeks, scattered int64
+	// sought holds the chunks in which a read continued no stream, until they would
+	// fill the node's cache, and scattered is the size of their files.
+	sought    map[fileChunk]bool
+	scattered int64
+}
+
+type fileChunk struct {
+	file  *liveNode
+	index uint32
 }
 
 // An outlook is what follows from a read.
@@ -109,7 +116,10 @@ func (ss *streams) note(file *liveNode, off, length int64, now time.Time) (next 
 		if file.seeks++; file.seeks == 1 {
 			ss.scattered += file.entry.Size
 		}
-		if ss.seeks++; !thrifty && !ss.crowded() {
+		if !ss.full() {
+			ss.sought[fileChunk{file, chunkAt(off)}] = true
+		}
+		if !thrifty && !ss.crowded() {
 			next.from, next.to = ss.afterSeek(file)
 		}
 	}
@@ -132,9 +142,9 @@ func (ss *streams) note(file *liveNode, off, length int64, now time.Time) (next 
 
 // crowded reports whether scattered reads are about to evict each other's chunks. Each
 // would then be fetched again for its other parts, until it had no fetch left.
-func (ss *streams) crowded() bool {
-	return ss.scattered > ss.room.Job && ss.seeks*item.ChunkSize > ss.room.Node/4
-}
+func (ss *streams) crowded() bool { return ss.scattered > ss.room.Job && ss.full() }
+
+func (ss *streams) full() bool { return int64(len(ss.sought))*item.ChunkSize > ss.room.Node/2 }
 
 // afterSeek returns the range to fetch after a read that continues no stream.
 // Once a reader has been all over a file that fits the budget, each seek brings in

@@ -14,7 +14,7 @@ import (
 const kernelRead = 128 << 10
 
 func newStreams(ahead int64) *streams {
-	return &streams{room: Room{Ahead: ahead, Node: 1 << 40, Job: 1 << 40}, unread: func() int64 { return 0 }}
+	return &streams{room: Room{Ahead: ahead, Node: 1 << 40, Job: 1 << 40}, unread: func() int64 { return 0 }, sought: map[fileChunk]bool{}}
 }
 
 func hugeFile() *liveNode { return &liveNode{entry: item.Entry{Size: 1 << 30}} }
@@ -118,7 +118,7 @@ func TestScatteredReadsGoByPiecesOnceTheirChunksWouldNotFit(t *testing.T) {
 		ss, file := newStreams(8<<20), hugeFile()
 		ss.room.Node, ss.room.Job = 64<<20, room
 		for i := int64(1); i < 100; i++ {
-			require.Equal(t, want && i > 16, ss.note(file, i<<22, kernelRead, time.Now()).byPieces, i)
+			require.Equal(t, want && i > 32, ss.note(file, i<<22, kernelRead, time.Now()).byPieces, i)
 		}
 		// A reader that goes on is a stream again.
 		assert.Equal(t, int64(920<<20+8<<20), readInOrder(t, ss, file, 900<<20, 920<<20, time.Now().Add(streamIdle)))

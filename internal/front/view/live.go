@@ -24,7 +24,7 @@ type Pipeline interface {
 
 // LiveAhead is Live for ranks. It keeps chunks on their way to those who read a file in order.
 func LiveAhead(ctx context.Context, items Pipeline, room Room) (Node, error) {
-	return (&liveTree{items: items, streams: &streams{room: room, unread: items.Unread}}).open(ctx)
+	return (&liveTree{items: items, streams: &streams{room: room, unread: items.Unread, sought: map[fileChunk]bool{}}}).open(ctx)
 }
 
 // A liveTree is what all nodes of one live view share.

@@ -20,8 +20,8 @@ import (
 type Tree interface {
 	// List returns the names in a directory, or nil.
 	List(dir string) item.Listing
-	// Load fetches what Python will use of a file. It returns the content of a module
-	// that is small and no extension.
+	// Load fetches what Python will use of a file. It returns the first MiB of a
+	// module that is no extension.
 	Load(at agenda.Place, file string) []byte
 	// Stat fetches a file's attributes.
 	Stat(file string)

@@ -95,6 +95,9 @@ func (r *reader) object(depth int, keep bool) (o object) {
 }
 
 func (r *reader) objects(count, depth int, keep bool) (items []object) {
+	if keep {
+		items = make([]object, 0, min(max(count, 0), 64))
+	}
 	for i := 0; i < count && !r.failed; i++ {
 		if o := r.object(depth+1, keep); keep {
 			items = append(items, o)
