@@ -98,8 +98,15 @@ func (c rootCache) Read(key item.Key) (_ item.Answer, ok bool, _ error) {
 	return answer, err == nil, nil
 }
 
-func (c rootCache) Kept(ctx context.Context, key item.Key) bool {
-	kept, _ := await(ctx, c.node, func(done func(bool)) { c.core.IsKept(key.ID(), done) })
+func (c rootCache) Keep(ctx context.Context, key item.Key) bool {
+	id, worth := key.ID(), c.worth(key)
+	isKept := func(done func(bool)) { c.core.IsKept(id, done) }
+	kept, _ := await(ctx, c.node, isKept)
+	if !kept && (c.Has(key) || c.Recover(ctx, key)) {
+		kept, _ = await(ctx, c.node, func(done func(bool)) {
+			c.core.Keeper.Entrust(key, c.store.Size(id), worth, func() { isKept(done) })
+		})
+	}
 	return kept
 }
 
@@ -109,8 +116,7 @@ func (c rootCache) Crowded() (crowded bool) {
 }
 
 func (c rootCache) worth(key item.Key) protocol.Worth {
-	fetches := c.ledger.Fetches(key.ID())
-	return keep.WorthOf(fetches, c.ledger.Left(key.ID()))
+	return keep.WorthOf(c.ledger.Fetches(key.ID()), c.root().Left(key))
 }
 
 func (c rootCache) Recover(ctx context.Context, key item.Key) bool {

@@ -75,9 +75,9 @@ func Follow(ctx context.Context, tree view.Node, c Config) view.Node {
 // A directory tells the plan what ranks do in it. There is one for each path.
 type directory struct {
 	view.Node
-	plan   *plan
-	parent *directory // nil at the top
-	path   string
+	plan    *plan
+	parent  *directory // nil at the top
+	path    string
 	entered atomic.Bool
 	usage
 }

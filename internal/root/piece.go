@@ -2,6 +2,7 @@ package root
 
 import (
 	"context"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/root/ledger"
@@ -20,6 +21,14 @@ func chunkAround(key item.Key) item.Key {
 
 // left returns how many more times all bytes of key may be fetched.
 func (r *Root) left(key item.Key) int { return r.ledger.Left(key.ID()) - r.overlapping(key) }
+
+// Left returns how many more times storage may give an item that the root has cached.
+func (r *Root) Left(key item.Key) int {
+	if r.ledger.Fetches(key.ID()) == 0 { // it was never fetched as such
+		return r.ledger.Left(key.ID())
+	}
+	return r.left(key)
+}
 
 // overlapping returns the most times that any byte of key has been fetched as another item.
 func (r *Root) overlapping(key item.Key) (overlapping int) {
@@ -61,14 +70,8 @@ func (r *Root) grant(key item.Key, seen int) error {
 func (r *Root) derive(ctx context.Context, f *fetch) (_ item.Answer, ok bool, _ error) {
 	switch chunk := chunkAround(f.key); {
 	case f.key.Kind == item.KindPiece:
-		switch _, fetched := r.storage.Counts(); {
-		case fetched < r.keepable() && r.left(chunk) >= max(r.spec.MaxFetches-1, 1) && !r.cache.Crowded():
-			// While there is room, the whole chunk costs no more, and none of it is fetched twice.
-			if err := r.cache.Await(ctx, chunk, f.urgency); err != nil {
-				return item.Answer{}, false, err
-			}
-		case r.ledger.Fetches(chunk.ID()) == 0 || !r.cache.Has(chunk) && !r.cache.Recover(ctx, chunk):
-			return item.Answer{}, false, nil
+		if err := r.findChunk(ctx, chunk, f.urgency); err != nil {
+			return item.Answer{}, false, err
 		}
 		answer, ok, err := r.cache.Read(chunk)
 		from := min(int(f.key.Index%item.Pieces)*item.PieceSize, len(answer.Body))
@@ -80,4 +83,20 @@ func (r *Root) derive(ctx context.Context, f *fetch) (_ item.Answer, ok bool, _ 
 		return item.Answer{Body: answer.Body}, err == nil && entry.Inline, err
 	}
 	return item.Answer{}, false, nil
+}
+
+// findChunk caches the chunk around a piece, if the job has it or has room for it. It
+// then costs no more than the piece, and none of it need be fetched twice.
+func (r *Root) findChunk(ctx context.Context, chunk item.Key, urgency item.Urgency) error {
+	if r.ledger.Fetches(chunk.ID()) > 0 { // or is being fetched
+		// An idle wish never fetches again, but may join a guess that waits behind all ranks.
+		briefly, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_ = r.cache.Await(briefly, chunk, item.Idle)
+		return ctx.Err()
+	}
+	if _, bytes := r.storage.Counts(); bytes < r.keepable() && r.overlapping(chunk) == 0 && !r.cache.Crowded() {
+		return r.cache.Await(ctx, chunk, urgency)
+	}
+	return nil
 }

@@ -35,8 +35,8 @@ type Cache interface {
 	Add(item.Key, item.Answer) error
 	// Recover caches an item from its keepers, and reports whether it could.
 	Recover(context.Context, item.Key) bool
-	// Kept reports whether a keeper has an item.
-	Kept(context.Context, item.Key) bool
+	// Keep sees that a keeper has an item, if a copy is at hand, and reports whether one has.
+	Keep(context.Context, item.Key) bool
 	// Search is Recover from any node. It also counts those that did not answer, and
 	// says whether the others could keep one more irreplaceable item.
 	Search(context.Context, item.Key) (found bool, silent int, canKeep bool)

@@ -217,7 +217,7 @@ func (w *walk) count(key item.Key, size, ops int64, fresh bool) {
 // ensure returns once key is in the job's caches, and reports whether it had to be
 // brought there. That an item was once fetched proves nothing: its keepers may be gone.
 func (r *Root) ensure(ctx context.Context, key item.Key, urgency item.Urgency) (brought bool, _ error) {
-	if r.ledger.Fetches(key.ID()) > 0 && r.cache.Kept(ctx, key) {
+	if r.ledger.Fetches(key.ID()) > 0 && r.cache.Keep(ctx, key) {
 		return false, nil
 	}
 	return true, r.cache.Await(ctx, key, urgency)

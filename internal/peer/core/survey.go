@@ -117,7 +117,7 @@ func (n *Node) Search(key item.Key, worth protocol.Worth, done func(Finding)) {
 	})
 }
 
-// IsKept reports whether this node, one of an item's keepers or a member of the ledger has it.
+// IsKept reports whether this node, one of an item's keepers or a member of the ledger keeps it.
 func (n *Node) IsKept(id item.ID, done func(bool)) {
 	nodes := slices.Concat([]topology.Node{n.Self}, n.Topology.Keepers(id), n.lead.Members)
 	var next call.Reply
@@ -128,7 +128,7 @@ func (n *Node) IsKept(id item.ID, done func(bool)) {
 		}
 		node := nodes[0]
 		if nodes = nodes[1:]; node == n.Self {
-			next(call.If(n.Cache.Lists(id)), nil)
+			next(call.If(n.Keeper.Holds(id)), nil)
 		} else {
 			n.Calls.Call(node, protocol.OpHolds, protocol.EncodeID(id), next)
 		}

@@ -233,6 +233,11 @@ func (k *Keeper) Peeked(from topology.Node, id item.ID) {
 	k.pace.release(k.Health.Now())
 }
 
+// Holds reports whether this node keeps an item. A copy in transit can go at any time.
+func (k *Keeper) Holds(id item.ID) bool {
+	return k.Cache.Size(id) > 0 && k.Cache.Class(id) > store.Transit
+}
+
 // HasReserves reports whether irreplaceable items take under half of the room.
 func (k *Keeper) HasReserves() bool {
 	return 2*k.room.bytes[protocol.Irreplaceable] < k.Cache.Keepable()

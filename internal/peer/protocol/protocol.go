@@ -30,7 +30,7 @@ const (
 	OpReply
 	OpKeep    // Keep: succeeds once the item has a last copy; replies with a byte if all keepers were full
 	OpOffer   // Offer: succeeds once the copy is taken
-	OpHolds   // ID: succeeds if the item is cached
+	OpHolds   // ID: succeeds if the item is kept
 	OpSurvey  // an ID or nothing: replies with the answers of a whole subtree
 	OpCheckup // a mount point: succeeds if the storage there answers
 
