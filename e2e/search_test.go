@@ -5,12 +5,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/testbed/standin"
 )
@@ -129,19 +129,21 @@ signal.setitimer(signal.ITIMER_REAL, 0)`
 		rank.awaitOutput(t, "asking", 1)
 	}
 	front := c.child(t, 0, "front")
-	time.Sleep(time.Second)
-	before := cpuTime(t, front)
-	time.Sleep(3 * time.Second)
-	assert.Less(t, cpuTime(t, front)-before, 500*time.Millisecond, "the front spins")
+	before := writeCalls(t, front)
+	time.Sleep(4 * time.Second)
+	assert.Less(t, writeCalls(t, front)-before, 1000, "the front spins")
 	server.SetMode(standin.Up)
 	for _, rank := range waiting {
 		rank.wait(t).ok(t)
 	}
 }
 
-// cpuTime returns how long a process's threads have run.
-func cpuTime(t *testing.T, pid int) time.Duration {
-	var used unix.Timespec
-	require.NoError(t, unix.ClockGettime(int32(^pid<<3|2), &used)) // as clock_getcpuclockid numbers it
-	return time.Duration(used.Nano())
+// writeCalls returns how many writes a process has made. A front makes one for each request.
+func writeCalls(t *testing.T, pid int) (writes int) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
+	require.NoError(t, err)
+	_, rest, _ := strings.Cut(string(text), "syscw:")
+	_, err = fmt.Sscan(rest, &writes)
+	require.NoError(t, err)
+	return writes
 }

@@ -83,6 +83,10 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		}
 	default:
 		status := fs.fail(in, q, path.Join(dir.path(), name), err)
+		if time.Since(now) > grain {
+			// Others may have queued for the directory's lock, unseen, all this while.
+			fs.walks.took(step{found: in.NodeId, walk: walk, ended: time.Now()})
+		}
 		if child = placeholderFor(dir, name, in.Pid, err); child == nil {
 			return status
 		}

@@ -113,6 +113,28 @@ func TestAStuckReadFailsAtItsDeadlineAndItsRetriesAtOnce(t *testing.T) {
 	})
 }
 
+// A mkdir locks the directory, so lookups of different names can queue in the kernel.
+func TestLookupsThatQueuedBehindAFailedOneShareItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := fileSystemOf(&stub{fail: func(ctx context.Context) error {
+			select {
+			case <-ctx.Done():
+			case <-time.After(10 * time.Second):
+			}
+			return syscall.EIO
+		}})
+		start := time.Now()
+		for i := range 64 {
+			assert.Equal(t, fuse.EIO, fs.Lookup(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, fmt.Sprint(i), new(fuse.EntryOut)))
+		}
+		assert.Equal(t, walkPatience(patience), time.Since(start))
+		time.Sleep(2 * retryWithin)
+		start = time.Now()
+		fs.Lookup(nil, &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, "later", new(fuse.EntryOut))
+		assert.Equal(t, 10*time.Second, time.Since(start))
+	})
+}
+
 func TestOnlyHardLinksShareAKernelInode(t *testing.T) {
 	file, dir := item.Entry{Mode: syscall.S_IFREG, Ino: 5}, item.Entry{Mode: syscall.S_IFDIR, Ino: 6}
 	newer, elsewhere := file, file
