@@ -63,7 +63,7 @@ func TestLongListingSpansPages(t *testing.T) {
 	for i := range 30_000 {
 		want = append(want, Name{fmt.Sprintf("%06d%s", i, strings.Repeat("x", 80)), uint64(i), syscall.DT_REG})
 	}
-	pages := want.Pages()
+	pages := want.Pages(true)
 	require.Len(t, pages, 3)
 	got, err := ReadListing("/d", func(k Key) (Answer, error) {
 		require.LessOrEqual(t, len(pages[k.Index].Body), ChunkSize)

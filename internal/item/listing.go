@@ -31,44 +31,61 @@ func (l Listing) Find(name string) (Name, bool) {
 	return l[i], true
 }
 
-// Pages encodes l as the answers to its KindListing keys, at least one.
-func (l Listing) Pages() []Answer {
+// A Page is one KindListing item. Its names are in byte order. So are a listing's
+// pages, unless storage was so slow that the first were needed before the last were read.
+type Page struct {
+	Names Listing
+	Last  bool
+}
+
+// Pages encodes l as answers to KindListing keys, at least one. With last, they end their listing.
+func (l Listing) Pages(last bool) []Answer {
 	const longestName = 4096 + 32
-	bodies := []wire.Writer{nil}
+	var (
+		pages []Answer
+		body  wire.Writer
+	)
 	for _, n := range l {
-		if len(bodies[len(bodies)-1]) > ChunkSize-longestName {
-			bodies = append(bodies, nil)
+		if len(body) > ChunkSize-longestName {
+			pages, body = append(pages, Answer{Meta: wire.Writer(nil).Bool(false), Body: body}), nil
 		}
-		last := &bodies[len(bodies)-1]
-		*last = last.Text(n.Name).Uint(n.Ino).Uint(uint64(n.Type))
+		body = body.Text(n.Name).Uint(n.Ino).Uint(uint64(n.Type))
 	}
-	pages := make([]Answer, len(bodies))
-	for i, body := range bodies {
-		pages[i] = Answer{Meta: wire.Writer(nil).Uint(uint64(len(bodies))), Body: body}
+	return append(pages, Answer{Meta: wire.Writer(nil).Bool(last), Body: body})
+}
+
+// ReadPage decodes the page that get returns for key, or returns its refusal or error.
+func ReadPage(key Key, get func(Key) (Answer, error)) (Page, error) {
+	a, err := get(key)
+	if err == nil {
+		err = a.Err()
 	}
-	return pages
+	if err != nil {
+		return Page{}, err
+	}
+	meta, body := wire.NewReader(a.Meta), wire.NewReader(a.Body)
+	names, last := Listing(nil), meta.Bool()
+	for body.More() {
+		names = append(names, Name{body.Text(), body.Uint(), uint8(body.Below(1 << 8))})
+	}
+	if meta.Close() != nil || body.Close() != nil {
+		return Page{}, wire.ErrMalformed
+	}
+	return Page{slices.Clone(names), last}, nil // it may be kept for long, so it gets no spare room
 }
 
 // ReadListing assembles dir's listing from the pages that get returns, or
 // returns the first refusal or error.
 func ReadListing(dir string, get func(Key) (Answer, error)) (Listing, error) {
-	var l Listing
-	for page, pages := uint32(0), uint32(1); page < pages; page++ {
-		a, err := get(ListingOf(dir, page))
-		if err != nil {
+	var parts []Listing
+	for page := (Page{}); !page.Last; parts = append(parts, page.Names) {
+		var err error
+		if page, err = ReadPage(ListingOf(dir, uint32(len(parts))), get); err != nil {
 			return nil, err
-		}
-		if err := a.Err(); err != nil {
-			return nil, err
-		}
-		meta, body := wire.NewReader(a.Meta), wire.NewReader(a.Body)
-		pages = uint32(meta.Below(1 << 32))
-		for body.More() {
-			l = append(l, Name{body.Text(), body.Uint(), uint8(body.Below(1 << 8))})
-		}
-		if meta.Close() != nil || body.Close() != nil {
-			return nil, wire.ErrMalformed
 		}
 	}
-	return slices.Clone(l), nil // a listing may be kept for long, so it gets no spare room
+	if len(parts) == 1 {
+		return parts[0], nil
+	}
+	return Dirents(slices.Concat(parts...)).Listing(), nil
 }

@@ -105,6 +105,11 @@ func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) 
 	return f, nil
 }
 
+// ReadDir lets a huge directory be read before all of it has arrived.
+func (d *directory) ReadDir(ctx context.Context, from int) (item.Listing, error) {
+	return view.ReadDir(ctx, d.Node, from)
+}
+
 // names returns d's listing, or nil if it has none that is worth going by.
 func (d *directory) names(ctx context.Context) item.Listing {
 	if d.Entry().ByName {

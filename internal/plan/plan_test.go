@@ -127,14 +127,15 @@ func (w *world) Entry(ctx context.Context, p string) (item.Entry, error) {
 	return item.Entry{}, item.ErrMissing
 }
 
-func (w *world) Listing(ctx context.Context, dir string) (l item.Listing, _ error) {
-	w.note(ctx, item.ListingOf(dir, 0))
+func (w *world) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
+	w.note(ctx, key)
+	var l item.Listing
 	for _, p := range slices.Sorted(maps.Keys(w.entries)) {
-		if p != "/" && path.Dir(p) == dir {
+		if p != "/" && path.Dir(p) == key.Path {
 			l = append(l, item.Name{Name: path.Base(p), Type: uint8(w.entries[p].Mode >> 12)})
 		}
 	}
-	return l, nil
+	return l.Pages(true)[0], nil
 }
 
 func (w *world) ReadAt(ctx context.Context, key item.Key, p []byte, off int) error {

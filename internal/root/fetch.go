@@ -32,14 +32,19 @@ type fetch struct {
 	nearEntry item.Entry
 	// row is an entry's row in its directory's listing, if there is one.
 	row *item.Name
+	// page is where a listing has come to.
+	page uint32
 }
 
-// A read gets a fetch's answers from storage: one, or a listing's pages. An
+// A read gets a fetch's answer from storage: for a listing, its last page. An
 // entry's calls permit before it reads anything beyond attributes.
-type read func(buf []byte, permit func() error) ([]item.Answer, error)
+type read func(buf []byte, permit func() error) (item.Answer, error)
 
 // obtain caches f's item, from storage only if the job has no copy.
 func (r *Root) obtain(ctx context.Context, f *fetch) error {
+	if f.key.Kind == item.KindListing {
+		return r.obtainPage(ctx, f)
+	}
 	id := f.key.ID()
 	for {
 		if value, ok := r.ledger.Get(id); ok {
@@ -49,9 +54,7 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 			return nil
 		}
 		seen := r.ledger.Fetches(id)
-		// A guess is worth neither a search of the whole job nor a fetch that a rank may need.
-		unwanted := seen+r.overlapping(f.key) > 0 && (f.urgency == item.Idle || f.urgency == item.Ahead && r.left(f.key) <= 1)
-		if !unwanted {
+		if !r.unwanted(f, seen) {
 			if found, err := r.recover(f.key, seen); found || err != nil {
 				return err
 			}
@@ -63,34 +66,44 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 		} else if ok {
 			return r.cache.Add(f.key, answer)
 		}
-		if unwanted {
-			return ErrUnwanted
-		}
-		read, err := r.prepare(ctx, f)
-		if refusal, ok := errors.AsType[*item.Refusal](err); ok {
-			return r.cache.Add(f.key, refusal.Answer()) // follows from what is published already
-		}
-		if err != nil {
-			return err
-		}
-		switch err := r.fetch(ctx, f, read, seen); {
-		case errors.Is(err, ledger.ErrSpent):
-			return r.errSpent(f.key)
-		case !errors.Is(err, ledger.ErrConflict):
+		if err := r.fromStorage(ctx, f, seen); !errors.Is(err, ledger.ErrConflict) {
 			return err
 		}
 	}
 }
 
+// unwanted reports whether f is a guess that is worth neither a search of the whole
+// job nor a fetch that a rank may need.
+func (r *Root) unwanted(f *fetch, seen int) bool {
+	return seen+r.overlapping(f.key) > 0 && (f.urgency == item.Idle || f.urgency == item.Ahead && r.left(f.key) <= 1)
+}
+
+// fromStorage caches f's item by the fetch that follows the seen earlier ones.
+func (r *Root) fromStorage(ctx context.Context, f *fetch, seen int) error {
+	if r.unwanted(f, seen) {
+		return ErrUnwanted
+	}
+	read, err := r.prepare(ctx, f)
+	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
+		return r.cache.Add(f.key, refusal.Answer()) // follows from what is published already
+	}
+	if err == nil {
+		err = r.fetch(ctx, f, read, seen)
+	}
+	if errors.Is(err, ledger.ErrSpent) {
+		return r.errSpent(f.key)
+	}
+	return err
+}
+
 // prepare gathers what storage needs to prove f's item. It returns a refusal if
 // that alone settles the matter.
 func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
-	one := func(a item.Answer, err error) ([]item.Answer, error) { return []item.Answer{a}, err }
 	if f.key.Kind == item.KindEntry {
 		request, err := r.entryRequest(ctx, f)
-		return func(buf []byte, permit func() error) ([]item.Answer, error) {
+		return func(buf []byte, permit func() error) (item.Answer, error) {
 			request.Permit = permit
-			return one(r.storage.Entry(r.ctx, request, buf))
+			return r.storage.Entry(r.ctx, request, buf)
 		}, err
 	}
 	entry, err := f.source.Entry(ctx, f.key.Path)
@@ -99,19 +112,12 @@ func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
 	case err != nil:
 		return nil, err
 	case length > 0 && entry.Chunks() > 0 && offset < entry.Size:
-		return func(buf []byte, _ func() error) ([]item.Answer, error) {
-			return one(r.storage.Range(r.ctx, f.key, entry, buf))
+		return func(buf []byte, _ func() error) (item.Answer, error) {
+			return r.storage.Range(r.ctx, f.key, entry, buf)
 		}, nil
-	case f.key == item.ListingOf(f.key.Path, 0) && entry.IsDir():
-		return func([]byte, func() error) ([]item.Answer, error) {
-			listing, err := r.storage.Listing(r.ctx, f.key.Path, entry)
-			if refusal, ok := errors.AsType[*item.Refusal](err); ok {
-				return one(refusal.Answer(), nil)
-			}
-			return listing.Pages(), err
-		}, nil
+	case f.key.Kind == item.KindListing && entry.IsDir():
+		return func([]byte, func() error) (item.Answer, error) { return r.readListing(f, entry) }, nil
 	}
-	// Later pages of a listing are published with the first.
 	return nil, fmt.Errorf("the snapshot has no such item as %v", f.key)
 }
 
@@ -143,7 +149,7 @@ func (r *Root) entryRequest(ctx context.Context, f *fetch) (storage.EntryRequest
 }
 
 // fetch waits its turn, is granted the fetch after the seen earlier ones, reads,
-// and caches the answers.
+// and caches the answer.
 func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	leave, err := r.queue.enter(ctx, f.urgency, f.key)
 	if err != nil {
@@ -160,11 +166,11 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	buf := buffer.Get()
 	defer buf.Release()
 	began := time.Now()
-	answers, err := r.readGranted(f, read, seen, buf[:])
+	answer, err := r.readGranted(f, read, seen, buf[:])
 	if err != nil {
 		return err
 	}
-	if len(answers[0].Body) == item.ChunkSize {
+	if len(answer.Body) == item.ChunkSize {
 		r.queue.timedChunk(time.Since(began))
 	}
 	r.fetches.Add(1)
@@ -174,40 +180,34 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	if seen == 0 && (f.urgency != item.Idle || !r.walksInput()) {
 		r.record.add(f.key)
 	}
-	// The first page goes last, so whoever has it can get the others.
-	for page, answer := range slices.Backward(answers) {
-		key := f.key
-		key.Index += uint32(page)
-		if err := r.add(key, answer, seen > 0); err != nil {
-			return err
-		}
-	}
-	return nil
+	key := f.key
+	key.Index += f.page
+	return r.add(key, answer, seen > 0)
 }
 
-// readGranted reads f's answers under a grant. To look up a name that a listing
+// readGranted reads f's answer under a grant. To look up a name that a listing
 // has is no fetch, so that goes on while the ledger decides. A directory's entry
 // takes no more than that, and is published, so it needs no grant at all.
-func (r *Root) readGranted(f *fetch, read read, seen int, buf []byte) ([]item.Answer, error) {
+func (r *Root) readGranted(f *fetch, read read, seen int, buf []byte) (item.Answer, error) {
 	grant := sync.OnceValue(func() error { return r.grant(f.key, seen) })
 	isDir := f.row != nil && f.row.Type == syscall.DT_DIR
 	switch {
 	case f.row == nil:
 		if err := grant(); err != nil {
-			return nil, err
+			return item.Answer{}, err
 		}
 	case !isDir:
 		go func() { _ = grant() }() // asked again below
 	}
-	answers, err := read(buf, grant)
+	answer, err := read(buf, grant)
 	if isDir && err == nil {
-		return answers, nil
+		return answer, nil
 	}
 	if err := grant(); err != nil {
-		return nil, err
+		return item.Answer{}, err
 	}
 	if errors.Is(err, storage.ErrNothingRead) {
 		r.ledger.Refund(f.key.ID())
 	}
-	return answers, err
+	return answer, err
 }

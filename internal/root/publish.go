@@ -1,10 +1,12 @@
 package root
 
 import (
+	"bytes"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/root/ledger"
 )
 
 // add caches a fresh answer. With again, this was not the item's first fetch.
@@ -18,7 +20,7 @@ func (r *Root) add(key item.Key, answer item.Answer, again bool) error {
 	if !recorded(key, answer, again) {
 		return r.cache.Add(key, answer)
 	}
-	value := []byte(wire.Writer(nil).Uint(uint64(answer.Errno)).Bytes(answer.Meta).Bytes(answer.Body))
+	value := encodePublished(answer)
 	var err error
 	if final(key, answer) {
 		value, err = r.ledger.Publish(r.ctx, key.ID(), value)
@@ -29,6 +31,20 @@ func (r *Root) add(key item.Key, answer item.Answer, again bool) error {
 		return err
 	}
 	return r.addPublished(key, value)
+}
+
+// addOwn publishes and caches an answer that later ones build on. It fails if
+// another root has published a different one meanwhile.
+func (r *Root) addOwn(key item.Key, answer item.Answer) error {
+	value := encodePublished(answer)
+	first, err := r.ledger.Publish(r.ctx, key.ID(), value)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(first, value) {
+		return ledger.ErrConflict
+	}
+	return r.cache.Add(key, answer)
 }
 
 // recorded reports whether an answer goes into the ledger. All but content does,
@@ -45,10 +61,9 @@ func recorded(key item.Key, answer item.Answer, again bool) bool {
 }
 
 // final reports whether an answer must be committed before any rank sees it,
-// because it says that names are missing: promise 4 allows no second opinion. A
-// commit covers all that was recorded before, such as a listing's later pages.
+// because it says that names are missing: promise 4 allows no second opinion.
 func final(key item.Key, answer item.Answer) bool {
-	return answer.Errno != 0 || key.Kind != item.KindEntry && key.Index == 0
+	return answer.Errno != 0 || key.Kind != item.KindEntry
 }
 
 func (r *Root) addPublished(key item.Key, value []byte) error {
@@ -57,6 +72,10 @@ func (r *Root) addPublished(key item.Key, value []byte) error {
 		return err
 	}
 	return r.cache.Add(key, answer)
+}
+
+func encodePublished(a item.Answer) []byte {
+	return wire.Writer(nil).Uint(uint64(a.Errno)).Bytes(a.Meta).Bytes(a.Body)
 }
 
 func decodePublished(value []byte) (item.Answer, error) {

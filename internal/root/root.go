@@ -56,6 +56,8 @@ type Root struct {
 	record  record
 	sweep   sweep
 	loading once
+	// listers has a lock for each directory that is being listed.
+	listers locks
 	// overlap makes one step of checking and granting a fetch of a chunk or its pieces.
 	overlap [256]sync.RWMutex
 	// sealing has a token for each chunk that is being given to the cache.

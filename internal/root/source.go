@@ -23,6 +23,8 @@ func (s source) Listing(ctx context.Context, dir string) (item.Listing, error) {
 	return item.ReadListing(dir, func(key item.Key) (item.Answer, error) { return s(ctx, key) })
 }
 
+func (s source) Whole(ctx context.Context, key item.Key) (item.Answer, error) { return s(ctx, key) }
+
 func (s source) ReadAt(ctx context.Context, key item.Key, p []byte, off int) error {
 	answer, err := s(ctx, key)
 	switch {

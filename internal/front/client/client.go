@@ -134,13 +134,8 @@ func (c *Client) Entry(ctx context.Context, path string) (item.Entry, error) {
 	return answer.Entry()
 }
 
-// Listing returns the names in dir.
-func (c *Client) Listing(ctx context.Context, dir string) (item.Listing, error) {
-	return item.ReadListing(dir, func(page item.Key) (item.Answer, error) { return c.whole(ctx, page) })
-}
-
-// whole returns a copy of an item.
-func (c *Client) whole(ctx context.Context, key item.Key) (answer item.Answer, err error) {
+// Whole returns a copy of an item.
+func (c *Client) Whole(ctx context.Context, key item.Key) (answer item.Answer, err error) {
 	err = c.read(ctx, key, func(id item.ID) (err error) {
 		var length int
 		if answer, length, err = c.cache.Meta(id); err != nil || length == 0 {

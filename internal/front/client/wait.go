@@ -165,7 +165,7 @@ func (c *Client) AwaitStart(ctx context.Context) (earlier []item.Key, _ error) {
 		case <-w.done:
 		}
 		if w.err == nil {
-			start, _ := c.whole(ctx, item.Start) // a refusal ends the job, so nothing evicts it
+			start, _ := c.Whole(ctx, item.Start) // a refusal ends the job, so nothing evicts it
 			return item.UnpackOrder(start.Body), start.Err()
 		}
 		if attempt == attempts {

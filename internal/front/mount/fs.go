@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"math"
 	"path"
 	"strings"
 	"syscall"
@@ -160,7 +161,9 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	dir := fs.inodes.get(in.NodeId)
 	q := question{inode: in.NodeId}
-	listing, err := dir.node.List(fs.deadlines.next(q))
+	const dotNames = 2
+	from := max(min(in.Offset, math.MaxInt32), dotNames) - dotNames
+	listing, err := view.ReadDir(fs.deadlines.next(q), dir.node, int(from))
 	if err != nil {
 		return fs.fail(&in.InHeader, q, dir.path(), err)
 	}
@@ -172,13 +175,11 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 		up = dir.parent.node.Entry()
 	}
 	dots := item.Listing{{Name: ".", Ino: self.Ino, Type: syscall.DT_DIR}, {Name: "..", Ino: view.InodeIn(self, up), Type: syscall.DT_DIR}}
-	for i := in.Offset; i < uint64(len(dots)+len(listing)); i++ {
-		n := dots[min(i, 1)]
-		if i >= uint64(len(dots)) {
-			n = listing[i-uint64(len(dots))]
-		}
-		if !out.AddDirEntry(fuse.DirEntry{Name: n.Name, Mode: uint32(n.Type) << 12, Ino: view.Inode(self.Volume, n.Ino)}) {
-			break
+	for _, names := range []item.Listing{dots[min(in.Offset, dotNames):], listing} {
+		for _, n := range names {
+			if !out.AddDirEntry(fuse.DirEntry{Name: n.Name, Mode: uint32(n.Type) << 12, Ino: view.Inode(self.Volume, n.Ino)}) {
+				return fuse.OK
+			}
 		}
 	}
 	return fuse.OK

@@ -67,13 +67,14 @@ func (f *fakeItems) Entry(_ context.Context, p string) (item.Entry, error) {
 	return e, nil
 }
 
-func (f *fakeItems) Listing(_ context.Context, dir string) (l item.Listing, _ error) {
+func (f *fakeItems) Whole(_ context.Context, key item.Key) (item.Answer, error) {
+	var l item.Listing
 	for _, p := range slices.Sorted(maps.Keys(f.entries)) {
-		if p != "/" && path.Dir(p) == dir {
+		if p != "/" && path.Dir(p) == key.Path {
 			l = append(l, item.Name{Name: path.Base(p), Ino: f.entries[p].Ino})
 		}
 	}
-	return l, f.ask(item.ListingOf(dir, 0))
+	return l.Pages(true)[key.Index], f.ask(key)
 }
 
 func (f *fakeItems) ReadAt(_ context.Context, key item.Key, p []byte, off int) error {

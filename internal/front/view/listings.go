@@ -10,50 +10,130 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// maxNames bounds the decoded listings, at about 60 bytes a name.
-const maxNames = 1 << 17
+// maxNames bounds the decoded listings, at about 60 bytes a name. It is enough
+// for a training set of a million files that is opened in shuffled order.
+const maxNames = 1 << 21
 
-// listings keeps the most recently used listings decoded. The latest one stays
-// whatever its size, since reading a directory takes many calls.
+// A part is one page of a directory's listing, or all of it.
+type part struct {
+	dir  *liveNode
+	page int
+}
+
+const allPages = -1
+
+// listings keeps the most recently used parts decoded, one copy of each. The
+// latest one stays whatever its size, since reading a directory takes many calls.
 type listings struct {
 	items Items
 	limit int
 
 	mu     sync.Mutex // guards the fields below
-	recent *simplelru.LRU[*liveNode, item.Listing]
+	recent *simplelru.LRU[part, item.Page]
 	weight int
+	// loading has a channel for each load in progress, which is closed at its end.
+	loading map[load]chan struct{}
+}
+
+// A load has an urgency, so that no rank waits behind a guess.
+type load struct {
+	part
+	urgency item.Urgency
 }
 
 func newListings(items Items, limit int) *listings {
-	l := &listings{items: items, limit: limit}
+	l := &listings{items: items, limit: limit, loading: map[load]chan struct{}{}}
 	l.recent, _ = simplelru.NewLRU(math.MaxInt, // fails only for a size below 1
-		func(_ *liveNode, evicted item.Listing) { l.weight -= weigh(evicted) })
+		func(_ part, evicted item.Page) { l.weight -= weigh(evicted) })
 	return l
 }
 
-// weigh counts a listing's names, and its bookkeeping as a few more.
-func weigh(listing item.Listing) int { return len(listing) + 4 }
+// weigh counts a page's names, and its bookkeeping as a few more.
+func weigh(page item.Page) int { return len(page.Names) + 4 }
 
-func (l *listings) get(ctx context.Context, dir *liveNode) (item.Listing, error) {
-	l.mu.Lock()
-	listing, ok := l.recent.Get(dir)
-	l.mu.Unlock()
-	if ok {
-		return listing, nil
+// get returns p. Of those who want it at once, one decodes it. If that fails, the
+// next tries within its own deadline.
+func (l *listings) get(ctx context.Context, p part) (item.Page, error) {
+	key := load{p, item.UrgencyOf(ctx)}
+	for {
+		l.mu.Lock()
+		page, ok := l.recent.Get(p)
+		other := l.loading[key]
+		if !ok && other == nil {
+			l.loading[key] = make(chan struct{})
+		}
+		l.mu.Unlock()
+		switch {
+		case ok:
+			return page, nil
+		case other == nil:
+			page, err := l.read(ctx, p)
+			l.finish(key, page, err == nil)
+			return page, err
+		}
+		select {
+		case <-other:
+		case <-ctx.Done():
+			return l.read(ctx, p) // waits no more, and names the cause
+		}
 	}
-	listing, err := l.items.Listing(ctx, dir.path())
-	if err != nil {
-		return nil, err
-	}
+}
 
+func (l *listings) read(ctx context.Context, p part) (item.Page, error) {
+	get := func(key item.Key) (item.Answer, error) { return l.items.Whole(ctx, key) }
+	if p.page != allPages {
+		return item.ReadPage(item.ListingOf(p.dir.path(), uint32(p.page)), get)
+	}
+	names, err := item.ReadListing(p.dir.path(), get)
+	return item.Page{Names: names, Last: true}, err
+}
+
+func (l *listings) finish(key load, page item.Page, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.recent.Contains(dir) {
-		l.recent.Add(dir, listing)
-		l.weight += weigh(listing)
+	close(l.loading[key])
+	delete(l.loading, key)
+	if ok && !l.recent.Contains(key.part) {
+		l.recent.Add(key.part, page)
+		l.weight += weigh(page)
 	}
 	for l.weight > l.limit && l.recent.Len() > 1 {
 		l.recent.RemoveOldest()
 	}
-	return listing, nil
+}
+
+// ReadDir returns some of a directory's names from a place in it on, and none only
+// at its end. Unlike List, it need not wait for the whole of a huge directory.
+func ReadDir(ctx context.Context, dir Node, from int) (item.Listing, error) {
+	if paged, ok := dir.(interface {
+		ReadDir(context.Context, int) (item.Listing, error)
+	}); ok {
+		return paged.ReadDir(ctx, from)
+	}
+	names, err := dir.List(ctx)
+	return names[min(from, len(names)):], err
+}
+
+// ReadDir goes through a huge directory page by page.
+func (n *liveNode) ReadDir(ctx context.Context, from int) (item.Listing, error) {
+	p, start := part{n, allPages}, 0
+	var starts []int
+	if n.entry.ByName {
+		if known := n.pageStarts.Load(); known != nil {
+			starts = *known
+		}
+		for p.page = 0; p.page < len(starts) && starts[p.page] <= from; p.page++ {
+			start = starts[p.page]
+		}
+	}
+	for ; ; p.page++ {
+		page, err := n.tree.listings.get(ctx, p)
+		if end := start + len(page.Names); err != nil || page.Last || from < end {
+			return page.Names[min(from, end)-start:], err
+		}
+		start += len(page.Names)
+		longer := append(starts[:p.page:p.page], start)
+		starts = longer
+		n.pageStarts.Store(&longer)
+	}
 }

@@ -59,6 +59,8 @@ type liveNode struct {
 	seeks uint32
 	// names is set by the first lookup in a directory that is listed.
 	names atomic.Pointer[sieve]
+	// pageStarts has the place of each page but the first, as far as ReadDir has come.
+	pageStarts atomic.Pointer[[]int]
 }
 
 func (n *liveNode) Entry() item.Entry { return n.entry }
@@ -118,7 +120,8 @@ func (n *liveNode) ruleOut(ctx context.Context, name string) error {
 }
 
 func (n *liveNode) List(ctx context.Context) (item.Listing, error) {
-	return n.tree.listings.get(ctx, n)
+	all, err := n.tree.listings.get(ctx, part{n, allPages})
+	return all.Names, err
 }
 
 func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {

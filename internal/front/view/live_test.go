@@ -2,6 +2,7 @@ package view
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -50,13 +51,44 @@ func TestAFailedListingIsNeitherAMissNorRemembered(t *testing.T) {
 
 func TestDecodedListingsStayWithinTheirLimit(t *testing.T) {
 	f := newFake().file("/a/1", nil).file("/b/1", nil).file("/c/1", nil)
-	l := newListings(f, 2*weigh(make(item.Listing, 1)))
+	l := newListings(f, 2*weigh(item.Page{Names: make(item.Listing, 1)}))
 	for _, dir := range []string{"/a", "/b", "/c"} {
-		_, err := l.get(t.Context(), f.open(t, dir).(*liveNode))
+		_, err := l.get(t.Context(), part{f.open(t, dir).(*liveNode), allPages})
 		require.NoError(t, err)
 	}
 	assert.Equal(t, 2, l.recent.Len())
 	assert.Equal(t, l.limit, l.weight)
+}
+
+func TestAHugeDirectoryIsReadAsItsPagesArrive(t *testing.T) {
+	f := newFake().put("/huge", item.Entry{Mode: syscall.S_IFDIR, ByName: true})
+	var want, got []string
+	for i := range 700 {
+		want = append(want, fmt.Sprintf("%04000d", i))
+		f.file("/huge/"+want[i], nil)
+	}
+	dir, late := f.open(t, "/huge"), errors.New("it has not arrived")
+	f.errs[item.ListingOf("/huge", 2)] = late
+	for {
+		names, err := ReadDir(t.Context(), dir, len(got))
+		if errors.Is(err, late) {
+			require.Greater(t, len(got), 500)
+			clear(f.errs)
+			continue
+		}
+		require.NoError(t, err)
+		if len(names) == 0 {
+			break
+		}
+		for _, n := range names[:min(len(names), 100)] {
+			got = append(got, n.Name)
+		}
+	}
+	require.Equal(t, want, got)
+	again, err := ReadDir(t.Context(), dir, 300)
+	require.NoError(t, err)
+	require.Equal(t, want[300], again[0].Name)
+	assert.Len(t, f.asked, 4, "each page once, and the one that failed twice")
 }
 
 func TestReadsReturnTheBytesOfAnyRange(t *testing.T) {

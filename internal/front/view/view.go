@@ -32,8 +32,8 @@ type Node interface {
 type Items interface {
 	// Entry returns the attributes of path.
 	Entry(ctx context.Context, path string) (item.Entry, error)
-	// Listing returns the names in dir.
-	Listing(ctx context.Context, dir string) (item.Listing, error)
+	// Whole returns a copy of an item, and a refusal as that item.
+	Whole(ctx context.Context, key item.Key) (item.Answer, error)
 	// ReadAt fills all of p with the bytes of an item's body from off.
 	ReadAt(ctx context.Context, key item.Key, p []byte, off int) error
 	// Prefetch starts to bring an item into the cache, unless it is there or on

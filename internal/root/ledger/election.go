@@ -129,7 +129,11 @@ func compareFlags(a, b bool) int {
 // stepCandidate acts on the replies to a pre-vote or a vote. It reports whether
 // there is more to send.
 func (c *Core) stepCandidate(sum tally) bool {
-	majority, everyone := sum.voters >= c.tree.electionQuorum(), sum.heard == c.tree.nodes
+	quorum := c.tree.electionQuorum()
+	if c.round.term == termOf(1, 0) {
+		quorum = c.tree.commitQuorum() // there is no earlier term to learn of
+	}
+	majority, everyone := sum.voters >= quorum, sum.heard == c.tree.nodes
 	switch {
 	case sum.veto, c.round.kind == vote && c.stalled(sum):
 		c.stepDown()

@@ -32,13 +32,17 @@ func TestNodeZeroLeadsAtOnceAndAllKnow(t *testing.T) {
 func TestAJobStartsOnceMostOfItsNodesHave(t *testing.T) {
 	s := planSim(t, 200, 1)
 	order := append([]int{0}, s.pick(s.except(0), 199)...)
-	for _, node := range order[:100] {
+	for _, node := range order[:99] {
 		s.start(node)
 		s.run(30 * time.Millisecond)
 	}
 	require.Empty(t, s.leaders(s.all()))
-	s.start(order[100:120]...)
+	s.start(order[99:120]...)
 	require.Equal(t, 0, s.awaitLeader(2*time.Second))
+
+	s = planSim(t, 2, 1)
+	s.start(0)
+	require.Equal(t, 0, s.awaitLeader(time.Second))
 
 	s = planSim(t, 20, 1)
 	s.start(s.except(0, 1, 2, 3, 4, 5)...)

@@ -124,12 +124,12 @@ func (r *Reader) Listing(ctx context.Context, path string, dir item.Entry) (item
 	key := item.ListingOf(path, 0)
 	if names, ok := r.earlier().read(key, dir); ok {
 		r.recalled(key)
-		page := item.Listing(nil).Pages()[0]
+		page := item.Listing(nil).Pages(true)[0]
 		page.Body = names
 		return item.ReadListing(path, func(item.Key) (item.Answer, error) { return page, nil })
 	}
 	names, err := r.Reader.Listing(ctx, path, dir)
-	if pages := names.Pages(); err == nil && len(pages) == 1 {
+	if pages := names.Pages(true); err == nil && len(pages) == 1 {
 		r.learn(key, dir, pages[0].Body)
 	}
 	return names, err

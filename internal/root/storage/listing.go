@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,21 +19,33 @@ var direntBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
 // Listing returns the names in dir, the snapshot's entry for path.
 // A refusal is an *item.Refusal.
 func (r *Reader) Listing(ctx context.Context, path string, dir item.Entry) (item.Listing, error) {
+	return r.ListingInRuns(ctx, path, dir, 0, nil)
+}
+
+// ListingInRuns is Listing for a directory that may take long. Every so often it
+// proves the names that it has gathered and gives them to emit. It returns the rest.
+func (r *Reader) ListingInRuns(ctx context.Context, path string, dir item.Entry, every time.Duration, emit func(item.Listing) error) (item.Listing, error) {
 	if p := r.pinned.pins[path]; p.listed && p.entry == dir {
 		return p.names, nil
 	}
-	l := &lister{call: call{Reader: r, ctx: ctx}, path: path, dir: dir}
+	l := &lister{call: call{Reader: r, ctx: ctx}, path: path, dir: dir, every: every, emit: emit, emitted: time.Now()}
 	if err := l.run(item.ListingOf(path, 0), l.attempt); err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(l.names.Listing(), isClockProbe), nil
+	return l.gathered(), nil
 }
+
+func (l *lister) gathered() item.Listing { return slices.DeleteFunc(l.names.Listing(), isClockProbe) }
 
 // A lister is one call of Listing.
 type lister struct {
 	call
 	path string
 	dir  item.Entry
+
+	every   time.Duration
+	emit    func(item.Listing) error
+	emitted time.Time
 
 	names    item.Dirents
 	complete bool
@@ -69,14 +82,42 @@ func (l *lister) attempt() error {
 		return err
 	case err != nil:
 		return readErr
+	}
+	if err := l.unchanged(h, st); err != nil {
+		return err
+	}
+	if isDenial(readErr) {
+		return denied(l.path)
+	}
+	return readErr
+}
+
+// unchanged returns a refusal unless st shows that the directory has the snapshot's names.
+func (l *lister) unchanged(h *handle, st stat) error {
+	switch {
 	case l.removed(h.mount, st):
 		return changed(l.path)
 	case (!l.old(h.mount, st.Ctime) || l.pinned.outdated(h, st)) && !h.mount.automounter():
 		return changedNames(l.path)
-	case isDenial(readErr):
-		return denied(l.path)
 	}
-	return readErr
+	return nil
+}
+
+// flush emits the names so far, if it is time to and they can be proved just now.
+func (l *lister) flush(h *handle) error {
+	if l.emit == nil || l.complete || time.Since(l.emitted) < l.every {
+		return nil
+	}
+	if st, err := l.fresh(h); err == nil {
+		if err := l.unchanged(h, st); err != nil {
+			return err
+		}
+		if err := l.emit(l.gathered()); err != nil {
+			return hopeless{err}
+		}
+		l.names, l.emitted = nil, time.Now()
+	}
+	return nil
 }
 
 // read lists h, unless an earlier attempt has.
@@ -95,7 +136,7 @@ func (l *lister) read(h *handle) error {
 	buf := direntBuffers.Get().(*[32 << 10]byte)
 	defer direntBuffers.Put(buf)
 
-	for paid := namesPerOp; !l.complete; {
+	for unpaid := -namesPerOp; !l.complete; {
 		n, err := unix.Getdents(fd, buf[:])
 		switch {
 		case err == nil:
@@ -107,10 +148,15 @@ func (l *lister) read(h *handle) error {
 			return hopeless{l.failed("list", h, err)} // starting over would be a second fetch
 		}
 		l.delivered, l.complete = true, n == 0
-		for l.names = l.names.Append(buf[:n]); paid < len(l.names); paid += namesPerOp {
+		had := len(l.names)
+		l.names = l.names.Append(buf[:n])
+		for unpaid += len(l.names) - had; unpaid > 0; unpaid -= namesPerOp {
 			if err := l.spend(); err != nil {
 				return err
 			}
+		}
+		if err := l.flush(h); err != nil {
+			return err
 		}
 	}
 	return nil
