@@ -3,8 +3,10 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -39,7 +41,7 @@ func TestNoSecondLedgerCountsFromZero(t *testing.T) {
 			assert.Equal(t, "a", r.ok(t))
 		} else {
 			assert.Contains(t, r.stderr, "Input/output error")
-			nodes[1].awaitOutput(t, "--max-fetches", 1)
+			assert.Eventually(t, func() bool { return strings.Contains(nodes[1].stderr.String(), "--max-fetches") }, patience, time.Millisecond)
 			assert.Equal(t, "b", cat(t, nodes[1].prefix(0)+storage+"/b").ok(t))
 			signal = syscall.SIGTERM
 		}

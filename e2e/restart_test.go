@@ -8,9 +8,9 @@ import (
 )
 
 // restarts stops a node with the signal $2 and starts it again, a few times, under
-// a rank that keeps reading the file $3. It prints what the rank saw.
+// a rank that keeps reading the file $3, which each life fetches anew. It prints what the rank saw.
 const restarts = `cd "$1"; export LC_ALL=C
-echo "$4" >hosts; "$0" plan --hosts hosts --out job || exit
+echo "$4" >hosts; "$0" plan --hosts hosts --out job --max-fetches 9 || exit
 start() { : >ready; "$0" node --job job --host 127.0.0.1 --dir state >ready & node=$!; until [ -s ready ]; do sleep 0.01; done; }
 start
 "$0" exec --dir state -- sh -c 'until [ -e stop ]; do cat "$TREECACHE_PREFIX$0"; echo; done' "$3" >seen 2>&1 & rank=$!

@@ -86,25 +86,35 @@ func namedMemory(node string, start int) (f *os.File, path string) {
 	}
 	pathOf := func(start int) string { return filepath.Join(dir, fmt.Sprintf("ledger-%s-%d", node, start)) }
 	path = pathOf(start)
-	if f = lockFile(pathOf(start-1), 0); f != nil && os.Rename(f.Name(), path) != nil {
+	// A supervisor that was killed just now has a cache process that is still ending.
+	for until := time.Now().Add(startGrace); time.Now().Before(until); time.Sleep(5 * time.Millisecond) {
+		var err error
+		if f, err = lockFile(pathOf(start-1), 0); !errors.Is(err, unix.EWOULDBLOCK) {
+			break
+		}
+	}
+	if f != nil && os.Rename(f.Name(), path) != nil {
 		_ = f.Close()
 		return nil, ""
 	}
 	removeOld(dir, "ledger-*", time.Hour)
 	if f == nil {
-		f = lockFile(path, os.O_CREATE|os.O_EXCL)
+		f, _ = lockFile(path, os.O_CREATE|os.O_EXCL)
 	}
 	return f, path
 }
 
-// lockFile opens a file that no other process has locked, or returns nil.
-func lockFile(path string, flags int) *os.File {
+// lockFile opens a file that no other process has locked.
+func lockFile(path string, flags int) (*os.File, error) {
 	f, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
-	if err == nil && unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
-		_ = f.Close()
-		return nil
+	if err != nil {
+		return nil, err
 	}
-	return f
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		_ = f.Close()
+		return nil, err
+	}
+	return f, nil
 }
 
 // removeOld clears away what earlier jobs have left in dir, and none is using.
@@ -112,7 +122,7 @@ func removeOld(dir, pattern string, age time.Duration) {
 	paths, _ := filepath.Glob(filepath.Join(dir, pattern))
 	for _, p := range paths {
 		if info, err := os.Lstat(p); err == nil && time.Since(info.ModTime()) > age {
-			if f := lockFile(p, 0); f != nil || !info.Mode().IsRegular() {
+			if f, _ := lockFile(p, 0); f != nil || !info.Mode().IsRegular() {
 				_ = os.Remove(p)
 				_ = f.Close()
 			}
