@@ -31,6 +31,7 @@ type poller struct {
 	loadavg *os.File // nil if it cannot be read
 	spare   bool
 	looked  time.Time
+	until   time.Time
 }
 
 func newPoller(fd int) poller {
@@ -38,15 +39,21 @@ func newPoller(fd int) poller {
 	return poller{fd: fd, loadavg: loadavg}
 }
 
+// expect notes a request that another is likely to follow soon.
+func (p *poller) expect() { p.until = time.Now().Add(lingerFor) }
+
 // linger returns when a request is queued or the reader had better sleep.
 func (p *poller) linger() {
 	start := time.Now()
+	if start.After(p.until) {
+		return
+	}
 	if start.Sub(p.looked) > loadLife {
 		var buf [128]byte
 		n, _ := p.loadavg.ReadAt(buf[:], 0)
 		p.spare, p.looked = coresToSpare(buf[:n], runtime.NumCPU()), start
 	}
-	for p.spare && time.Since(start) < lingerFor {
+	for p.spare && time.Now().Before(p.until) {
 		if queued(p.fd) {
 			return
 		}

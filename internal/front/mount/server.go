@@ -122,6 +122,9 @@ func (s *server) read() {
 			own := slices.Clone(r)
 			s.delegate(func() { s.answer(own) })
 		default:
+			if h.Opcode != opRead { // a stream would keep a core busy for nothing
+				s.poller.expect()
+			}
 			r = slices.Clone(r) // the inbox may pass to another reader
 			s.answering.Store(h.Unique)
 			// A lookup is over before another worker could wake.

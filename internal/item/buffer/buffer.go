@@ -22,8 +22,12 @@ const (
 	Spare = 128 << 10
 )
 
-// idleFor is how long a buffer lies unused before its memory is given back.
-const idleFor = time.Second
+const (
+	// idleFor is how long a buffer lies unused before its memory is given back.
+	idleFor = time.Second
+	// alwaysKept buffers stay, so that an idle process's few messages set no timer.
+	alwaysKept = 2
+)
 
 // A Buffer is scratch memory with arbitrary content. It starts at a page's start.
 type Buffer [Size]byte
@@ -66,7 +70,7 @@ func (b *Buffer) Release() {
 	pool.Lock()
 	defer pool.Unlock()
 	pool.free = append(pool.free, b)
-	if !pool.trimming {
+	if !pool.trimming && len(pool.free) > alwaysKept {
 		pool.trimming = true
 		time.AfterFunc(idleFor, trim)
 	}
@@ -75,10 +79,10 @@ func (b *Buffer) Release() {
 // trim unmaps the idle buffers.
 func trim() {
 	pool.Lock()
-	idle := pool.free[:pool.idle]
-	pool.free = pool.free[pool.idle:]
+	idle := pool.free[:min(pool.idle, max(len(pool.free)-alwaysKept, 0))]
+	pool.free = pool.free[len(idle):]
 	pool.idle = len(pool.free)
-	if pool.trimming = pool.idle > 0; pool.trimming {
+	if pool.trimming = pool.idle > alwaysKept; pool.trimming {
 		time.AfterFunc(idleFor, trim)
 	}
 	pool.Unlock()

@@ -12,10 +12,12 @@ import (
 
 func TestTheBusiestBufferIsKeptAndIdleOnesAreGivenBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		idle, busy := Get(), Get()
-		require.NotSame(t, idle, busy)
+		idle, busy := []*Buffer{Get(), Get(), Get(), Get()}, Get()
+		require.NotSame(t, idle[0], busy)
 		require.Zero(t, uintptr(unsafe.Pointer(busy))%uintptr(os.Getpagesize()))
-		idle.Release()
+		for _, b := range idle {
+			b.Release()
+		}
 		busy.Release()
 		for range 10 {
 			time.Sleep(idleFor / 3)
@@ -24,9 +26,7 @@ func TestTheBusiestBufferIsKeptAndIdleOnesAreGivenBack(t *testing.T) {
 			b[Size-1]++ // it is still mapped
 			b.Release()
 		}
-		require.Equal(t, 1, spare())
-		time.Sleep(3 * idleFor)
-		require.Zero(t, spare())
+		require.Equal(t, alwaysKept, spare())
 	})
 }
 

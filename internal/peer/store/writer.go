@@ -167,7 +167,9 @@ func (s *Store) put(id item.ID, sealed item.Sealed, class Class) *account {
 	s.countItem(row, -1)
 	row.set(id, a, start, uint32(len(sealed)), class, marks)
 	s.countItem(row, 1)
-	s.startSaving()
+	if start == 0 {
+		s.startSaving()
+	}
 	return a
 }
 
