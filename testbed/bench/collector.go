@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/root/memory"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/testbed/bench/board"
 	"kestrel.example/treecache/testbed/standin"
@@ -177,7 +178,7 @@ func (s *session) plan(ctx context.Context, flags []string) ([]byte, error) {
 	if s.Work.Name == workload.Import { // as "treecache run" would know it
 		plan = slices.Concat(plan, []string{"--"}, workload.Python(s.shelf.top()))
 	}
-	if _, err := output(ctx, nil, plan...); err != nil {
+	if _, err := output(ctx, []string{memory.Variable + "=" + s.shelf.memory}, plan...); err != nil {
 		return nil, err
 	}
 	return os.ReadFile(file)

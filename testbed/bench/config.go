@@ -23,8 +23,10 @@ type Method string
 
 // The methods.
 const (
-	// Live is treecache with no preparation.
+	// Live is treecache's first launch, with no preparation.
 	Live Method = "live"
+	// Remembered is its second launch, with what the first left on storage.
+	Remembered Method = "remembered"
 	// Ordered is Live with the order that an earlier launch recorded.
 	Ordered Method = "order"
 	// Saved is treecache with a saved snapshot.
@@ -47,9 +49,9 @@ const (
 	Floor Method = "floor"
 )
 
-var methods = []Method{Live, Ordered, Saved, SavedOrdered, Direct, Staged, Squashed, SquashedRing, Ring, Warm, Floor}
+var methods = []Method{Live, Remembered, Ordered, Saved, SavedOrdered, Direct, Staged, Squashed, SquashedRing, Ring, Warm, Floor}
 
-func (m Method) cached() bool  { return m == Live || m.ordered() || m.saved() }
+func (m Method) cached() bool  { return m == Live || m == Remembered || m.ordered() || m.saved() }
 func (m Method) relayed() bool { return m == Staged || m == SquashedRing || m == Ring }
 func (m Method) ordered() bool { return m == Ordered || m == SavedOrdered }
 func (m Method) saved() bool   { return m == Saved || m == SavedOrdered }
@@ -120,6 +122,8 @@ func (c *Config) check() error {
 			return errors.New("the import workload needs --python DIR; scripts/python-env makes one")
 		case l.Work.Name == workload.Import && l.Method == Ring:
 			return errors.New("method ring copies plain files only: use squashfs-ring or stage for import")
+		case l.Method == Remembered && !l.Work.IsSoftware():
+			return fmt.Errorf("only software is remembered, and workload %q reads input", l.Work.Name)
 		case c.Fault.Action != "" && !l.Method.cached():
 			return fmt.Errorf("method %q has no cache node for --fault to hit", l.Method)
 		}
@@ -142,6 +146,10 @@ func (c *Config) healthy(hosts []string) []string {
 
 // storage is where every machine mounts the stand-in.
 func (c *Config) storage() string { return filepath.Join(c.Dir, "storage") }
+
+// blankMemory is where a first launch leaves what it would remember. Each machine
+// removes its own afterwards.
+func (c *Config) blankMemory() string { return filepath.Join(c.Dir, "memory") }
 
 // digest returns a short name for a value.
 func digest(v ...any) string {

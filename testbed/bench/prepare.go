@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/treecache/internal/root/memory"
 	"kestrel.example/treecache/testbed/bench/stage"
 	"kestrel.example/treecache/testbed/standin"
 	"kestrel.example/treecache/testbed/workload"
@@ -65,6 +66,8 @@ type shelf struct {
 	server string
 	counts *standin.Remote
 	made   []Preparation
+	// memory is the launch's directory of remembered launches.
+	memory string
 }
 
 // openShelf returns the workload's shelf, and what the stand-in is to serve.
@@ -149,12 +152,24 @@ func (s *shelf) planFlags(ctx context.Context, method Method) ([]string, error) 
 		return nil, err
 	}
 	build := fmt.Sprint(s.Treecache, program.Size(), program.ModTime().UnixNano())
+	tree := []string{"--path", s.top()}
+	if s.work.IsSoftware() {
+		tree[0] = "--software"
+	}
+	// rehearse runs a launch of one rank.
+	rehearse := func(memoryDir string, flags ...string) error {
+		local := slices.Concat([]string{"env", memory.Variable + "=" + memoryDir, s.Treecache, "local", "--nodes", "1", "--no-find"}, tree, flags, s.NodeFlags, []string{"--"})
+		_, err := rankTask{Work: s.work, Top: s.top(), Cached: true}.alone(ctx, local)
+		return err
+	}
+	if s.memory = s.blankMemory(); method == Remembered {
+		s.memory, err = s.file(ctx, "run a first launch", []any{build, s.work}, func(path string) error { return rehearse(path) })
+		return tree, err
+	}
 	var flags []string
 	if method.ordered() {
 		order, err := s.file(ctx, "record an order", []any{build, s.work}, func(path string) error {
-			local := slices.Concat([]string{s.Treecache, "local", "--nodes", "1", "--path", s.top(), "--record", path}, s.NodeFlags, []string{"--"})
-			_, err := rankTask{Work: s.work, Top: s.top(), Cached: true}.alone(ctx, local)
-			return err
+			return rehearse(s.memory, "--no-remember", "--record", path)
 		})
 		if err != nil {
 			return nil, err
@@ -169,5 +184,5 @@ func (s *shelf) planFlags(ctx context.Context, method Method) ([]string, error) 
 		})
 		return append(flags, "--snapshot", snapshot), err
 	}
-	return append(flags, "--path", s.top()), nil
+	return append(flags, tree...), nil
 }

@@ -35,6 +35,7 @@ func (m *machine) prepare(ctx context.Context, storage string) (joined joining, 
 		return joined, err
 	}
 	m.later(func() error { return os.RemoveAll(m.state()) })
+	m.later(func() error { return os.RemoveAll(m.blankMemory()) })
 	if _, err := m.mount(ctx, storage, m.storage()); err != nil {
 		return joined, err
 	}

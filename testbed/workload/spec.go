@@ -72,6 +72,9 @@ type Spec struct {
 	Ranks int
 }
 
+// IsSoftware reports whether ranks load a program, and do not read input.
+func (s Spec) IsSoftware() bool { return s.Name == Import || s.Tree.Kind == seeded.Stack }
+
 // New returns the spec of the named workload.
 func New(name Name, o Options) (Spec, error) {
 	if name == Import {

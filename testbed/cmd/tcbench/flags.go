@@ -33,7 +33,7 @@ func (f *flags) register(c *cobra.Command) {
 	s := c.Flags()
 	s.SortFlags = false
 	s.StringSliceVar(&f.workloads, "workload", []string{"stack"}, "import, stack, input, parts, samples, mixed, walk, random or mmap (a list)")
-	s.StringSliceVar(&f.methods, "method", []string{"live"}, "live, order, snapshot, snapshot-order, direct, stage, squashfs, squashfs-ring, ring, warm or floor (a list)")
+	s.StringSliceVar(&f.methods, "method", []string{"live"}, "live, remembered, order, snapshot, snapshot-order, direct, stage, squashfs, squashfs-ring, ring, warm or floor (a list)")
 	s.IntSliceVar(&f.nodes, "nodes", []int{1}, "nodes on each machine (a list)")
 	s.IntSliceVar(&f.ranks, "ranks", []int{1}, "ranks on each node (a list)")
 	s.IntVar(&f.repeat, "repeat", 1, "times to go through all launches")

@@ -22,7 +22,7 @@ func TestEveryMethodGivesRightAnswers(t *testing.T) {
 	require.NoError(t, err, "%s", out)
 	results := filepath.Join(dir, "results")
 	out, err = exec.Command(filepath.Join(dir, "tcbench"), append(strings.Fields(`local --files 64 --bytes 4MiB --nodes 3 --ranks 2
-		--method live,order,snapshot,snapshot-order,direct,stage,squashfs,squashfs-ring,ring,warm --cache-size 128MiB --limit 1m --json`), results)...).CombinedOutput()
+		--method live,remembered,order,snapshot,snapshot-order,direct,stage,squashfs,squashfs-ring,ring,warm --cache-size 128MiB --limit 1m --json`), results)...).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 
 	text, err := os.ReadFile(results)
@@ -34,13 +34,14 @@ func TestEveryMethodGivesRightAnswers(t *testing.T) {
 		assert.EqualValues(t, 3*2*4<<20, r.Healthy.Bytes, r.Method)
 		reports[r.Method] = r
 	}
-	require.Len(t, reports, 10)
+	require.Len(t, reports, 11)
 	assert.Equal(t, 1, reports[bench.Live].Storage.MostFetches)
 	assert.Equal(t, 1, reports[bench.Staged].Storage.MostFetches)
 	assert.Equal(t, 1, reports[bench.Ring].Storage.MostFetches)
 	assert.Equal(t, 1, reports[bench.SquashedRing].Storage.MostFetches)
 	assert.GreaterOrEqual(t, reports[bench.Squashed].Storage.MostFetches, 3)
 	assert.GreaterOrEqual(t, reports[bench.Direct].Storage.MostFetches, 3)
+	assert.Less(t, reports[bench.Remembered].Storage.Total, reports[bench.Live].Storage.Total)
 	assert.Zero(t, reports[bench.Warm].Storage.Total)
 	assert.Less(t, reports[bench.Saved].Storage.Total, reports[bench.Live].Storage.Total)
 	for _, n := range reports[bench.Live].ByNode {
