@@ -23,7 +23,7 @@ small files that are each open for a millisecond, though a tree that holds a ran
 the files, not bytes read, since `pread` and `mmap` leave no offset behind.
 
 Only node 0 samples. Ranks of one job have the same habits, and a scan of `/proc` on every node would be jitter. The gap is a quarter of the
-job's age, from 50 ms to 5 s, and a sample takes three ranks. A twentieth and sixteen ranks cost the node 1.5 CPU seconds in a 9 s import.
+job's age, so an idle node is left alone, and a sample takes three ranks. A twentieth and sixteen ranks cost the node 1.5 CPU seconds in a 9 s import.
 
 ## Launch lines
 

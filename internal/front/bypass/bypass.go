@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// The gap between samples is a quarter of the job's age, within these bounds.
-	shortestGap, longestGap = 50 * time.Millisecond, 5 * time.Second
+	// The gap between samples is a quarter of the job's age, or this if it is longer.
+	shortestGap = 50 * time.Millisecond
 	// sampledRanks and rememberedFiles bound the cost of a sample, and its memory.
 	sampledRanks, rememberedFiles = 3, 10_000
 	// leastTree is the size below which a tree is not worth a user's attention.
@@ -56,7 +56,7 @@ func (s *Sampler) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(min(max(time.Since(began)/4, shortestGap), longestGap)):
+		case <-time.After(max(time.Since(began)/4, shortestGap)):
 			s.sample()
 		}
 	}
