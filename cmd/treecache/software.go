@@ -31,8 +31,8 @@ func findSoftware(o *job.Options, onlyNamed bool, mounts storage.Mounts) (tie st
 	}
 	for _, dir := range o.InPlace {
 		dir, _ = job.Existing(s.WorkDir, dir) // planning says what is wrong with it
-		if real, err := filepath.EvalSymlinks(dir); err == nil {
-			s.Covered = append(s.Covered, real)
+		if resolved, err := filepath.EvalSymlinks(dir); err == nil {
+			s.Covered = append(s.Covered, resolved)
 		}
 	}
 	s.Shared = func(path string) bool {

@@ -171,19 +171,20 @@ func (s *Spec) cover(cwd string, tied bool) (err error) {
 	if s.WorkDir, err = filepath.EvalSymlinks(cwd); err != nil {
 		return err
 	}
-	resolve := func(flag string, dirs []string) (real []string) {
+	resolve := func(flag string, dirs []string) (points []string) {
 		for _, dir := range dirs {
 			point, bad := filepath.EvalSymlinks(dir + "/.")
-			if bad != nil {
+			switch {
+			case bad != nil:
 				err = fmt.Errorf("%s: %q: %w", flag, dir, bad)
-			} else if point == "/" {
+			case point == "/":
 				err = fmt.Errorf(`%s: "/" would make the whole machine read-only; name the directories that hold software or input`, flag)
-			} else if point != dir {
+			case point != dir:
 				s.Aliases = append(s.Aliases, dir)
 			}
-			real = append(real, point)
+			points = append(points, point)
 		}
-		return Outermost(real)
+		return Outermost(points)
 	}
 	s.Software, s.InPlace = resolve("--software", s.Software), resolve("--in-place", s.InPlace)
 	if tied || len(s.InPlace)+len(s.SavedDirs) > 0 {

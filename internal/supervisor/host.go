@@ -97,6 +97,7 @@ func Start(c Config) (*Host, error) {
 		turns:     make(chan struct{}, runtime.GOMAXPROCS(0)),
 		stop:      stop,
 	}
+	runtime.GOMAXPROCS(min(cap(h.turns), len(c.Slots))) // any more only wake each other, which is jitter to ranks
 	if err := h.claim(state, c); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}

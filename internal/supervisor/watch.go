@@ -18,7 +18,7 @@ const (
 	// a pause of the whole machine counts as one. The most is 18 s, which leaves a
 	// new cache process time to answer within a read's deadline.
 	probeBeats = 2
-	hungBeats  = 9
+	hungBeats  = 6
 
 	// fairChance is the processor time after which a child that has answered no
 	// probe can no longer be taken for starved.

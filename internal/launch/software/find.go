@@ -118,21 +118,21 @@ func (f *finder) visit(role, dir string) bool {
 		return false
 	}
 	f.seen[role+dir] = true
-	real, err := filepath.EvalSymlinks(dir + "/.")
-	return err == nil && (f.Shared(real) || slices.ContainsFunc(f.Named, func(n string) bool { return job.Within(dir, f.absolute(n)) }))
+	resolved, err := filepath.EvalSymlinks(dir + "/.")
+	return err == nil && (f.Shared(resolved) || slices.ContainsFunc(f.Named, func(n string) bool { return job.Within(dir, f.absolute(n)) }))
 }
 
 // holds reports whether one of paths lies within dir, under either of its names.
 func holds(dir string, paths []string) bool {
-	real := realPath(dir)
+	resolved := realPath(dir)
 	return slices.ContainsFunc(paths, func(p string) bool {
-		return job.Within(filepath.Clean(p), dir) || job.Within(filepath.Clean(p), real)
+		return job.Within(filepath.Clean(p), dir) || job.Within(filepath.Clean(p), resolved)
 	})
 }
 
 func realPath(p string) string {
-	if real, err := filepath.EvalSymlinks(p); err == nil {
-		return real
+	if resolved, err := filepath.EvalSymlinks(p); err == nil {
+		return resolved
 	}
 	return p
 }

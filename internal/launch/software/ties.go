@@ -93,8 +93,8 @@ func (f *finder) sample(top, dir string) {
 	}
 	for _, name := range append(named, others[:min(len(others), files)]...) {
 		file := filepath.Join(dir, name)
-		if real := realPath(file); !job.Within(real, realPath(top)) { // as in a Spack view
-			f.follow(file, filepath.Dir(real), f.programs)
+		if resolved := realPath(file); !job.Within(resolved, realPath(top)) { // as in a Spack view
+			f.follow(file, filepath.Dir(resolved), f.programs)
 		}
 		text := head(file)
 		// The mount has a starter for a script that names only its interpreter.

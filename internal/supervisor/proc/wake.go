@@ -32,7 +32,7 @@ func (a alarm) set(d time.Duration) {
 }
 
 // Beat is how often a supervisor wakes when nothing happens.
-const Beat = 2 * time.Second
+const Beat = 3 * time.Second
 
 // UntilBeat returns the time to the next beat. Whatever waits for one shares the wake-up.
 func UntilBeat() time.Duration { return Beat - time.Since(firstBeat)%Beat }
@@ -49,7 +49,7 @@ func keepWatch() {
 	signal.Notify(suspended, syscall.SIGTSTP, syscall.SIGTTIN)
 	go func() {
 		for wake := newAlarm(); ; reap() {
-			wake.set(Beat * 3 / 2)
+			wake.set(Beat + time.Second)
 			select {
 			case <-changed:
 			// Linux may give SIGCHLD to a thread that waits in a file system, even
