@@ -161,6 +161,14 @@ func TestOutputBesideAndAboveACoveredDirectoryKeepsItsPath(t *testing.T) {
 		echo $(cat link0/a out3/a ../a2 map1 ../work/w3 ../../other/o2)`))
 }
 
+func TestFilesAtTheTopOfStorageCanBeMadeAndUsedOnceRemoved(t *testing.T) {
+	t.Parallel()
+	backing, storage := writableStorage(t)
+	shell(t, backing, "mkdir env")
+	script := `exec 3<>` + storage + `/f; printf abc >&3; rm ` + storage + `/f; python3 -c 'import os; print(os.fstat(3).st_size)'`
+	assert.Equal(t, "3\n", runLocal(t, 1, script, "--in-place", storage+"/env").ok(t))
+}
+
 func TestLinksInPlaceReadAndLeadAsOnStorage(t *testing.T) {
 	t.Parallel()
 	backing, storage := writableStorage(t)

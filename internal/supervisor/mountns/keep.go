@@ -119,6 +119,12 @@ func startRelay(dir job.Dir, orders relay.Orders, lost chan<- error) error {
 		return err
 	}
 	go makeShortcuts(cmd.Process.Pid, out, in)
+	for _, anchor := range orders.Anchors {
+		// Until it has asked, the kernel takes a mount's top for root's, and refuses writes there.
+		if _, err := os.Stat(anchor); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -32,6 +32,13 @@ func layOut(local job.Local, mounts storage.Mounts) (relay.Orders, error) {
 		}
 	}
 	o.Anchors = slices.DeleteFunc(job.Outermost(anchors), func(p string) bool { return p == "/" || job.WithinAny(p, spec.InPlace) })
+	for p, step := range o.Steps {
+		if step.Attr.IsDir() && job.WithinAny(p, o.Anchors) && !job.WithinAny(p, spec.InPlace) {
+			_, err := os.Lstat(filepath.Join(local.Dir.Mount(), p, relay.Landmark))
+			step.NoLib = os.IsNotExist(err)
+			o.Steps[p] = step
+		}
+	}
 	return o, nil
 }
 
@@ -64,8 +71,7 @@ func walk(prefix, p string, steps map[string]relay.Step) (err error) {
 				at = "/"
 			}
 		} else {
-			_, err := os.Lstat(filepath.Join(prefix, next, relay.Landmark))
-			at, step.NoLib = next, os.IsNotExist(err)
+			at = next
 		}
 		steps[next] = step
 	}

@@ -21,8 +21,10 @@ func (n *node) WrapChild(_ context.Context, child fs.InodeEmbedder) fs.InodeEmbe
 	return &node{child.(*fs.LoopbackNode), n.relay}
 }
 
-// path returns where n, or a name in it, is on storage.
-func (n *node) path(name string) string { return filepath.Join(n.RootData.Path, n.Path(nil), name) }
+// path returns where n, or a name in it, is on storage. For a removed file that is nowhere.
+func (n *node) path(name string) string {
+	return filepath.Join(n.RootData.Path, n.Path(n.Root()), name)
+}
 
 // enter is for each call that shows a thread to be inside n.
 func (n *node) enter(ctx context.Context) syscall.Errno {
