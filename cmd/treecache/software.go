@@ -41,6 +41,13 @@ func findSoftware(o *job.Options, onlyNamed bool, mounts storage.Mounts) (tie st
 		return shared && point != "/" && storage.CheckServed(path, true) == nil
 	}
 	found := software.Find(s)
+	for _, dir := range s.Named {
+		overlaps := func(tree string) bool { return job.Within(tree, dir) || job.Within(dir, tree) }
+		if len(s.Covered) == 0 && !slices.ContainsFunc(found.Trees, overlaps) {
+			return "", fmt.Errorf("--software: %q must stay writable, as the job works in it, and has no subdirectory to serve; "+
+				"start the job elsewhere, or make it read-only with --in-place", dir)
+		}
+	}
 	o.Software, o.Tied = found.Trees, found.Tie != ""
 	return found.Tie, nil
 }

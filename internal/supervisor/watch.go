@@ -17,7 +17,7 @@ const (
 	// A child's silence is counted in beats that the supervisor was awake for, so
 	// a pause of the whole machine counts as one. The most is 18 s, which leaves a
 	// new cache process time to answer within a read's deadline.
-	probeBeats = 2
+	probeBeats = 3
 	hungBeats  = 6
 
 	// fairChance is the processor time after which a child that has answered no

@@ -20,7 +20,7 @@ type Search struct {
 	// what they lead to are found.
 	Named     []string
 	OnlyNamed bool
-	// Covered are served in place already.
+	// Covered are real paths that the user has served in place by name.
 	Covered []string
 	// Shared reports whether a real path is on storage that the job can serve.
 	Shared func(path string) bool
@@ -140,7 +140,7 @@ func realPath(p string) string {
 // take adds dir, or if that must stay writable, those of its subdirectories that are code.
 func (f *finder) take(dir string, whole bool, code func(dir string) bool) (tookWhole bool) {
 	if whole && !holds(dir, f.written) {
-		if !job.WithinAny(realPath(dir), f.Covered) {
+		if !slices.Contains(f.Covered, realPath(dir)) {
 			f.Trees = append(f.Trees, dir)
 		}
 		return true
@@ -191,7 +191,7 @@ func (f *finder) named(dir string) {
 	if !holds(dir, f.searched) {
 		f.tie(dir) // only its own path can lead ranks there
 	}
-	if !f.take(dir, true, func(sub string) bool { return isCodeDir(sub) || isPackage(sub) }) {
+	if !f.take(dir, true, func(sub string) bool { return !isOutputDir(sub) || isPackage(sub) }) {
 		f.tie(dir)
 	}
 	f.installation(dir, "")

@@ -52,6 +52,7 @@ func TestFind(t *testing.T) {
 		"a job script that names the environment": {
 			files: conda + "work/go.sh=@/conda/bin/python", environ: "CONDA_PREFIX=@/conda", command: "srun go.sh", trees: "conda", tie: "go.sh",
 		},
+		"a named tree that the job works in": {files: "work/app/x work/out/y", named: "@/work", trees: "work/app", tie: "work"},
 		"a tree that no search path reaches": {files: "app/x", named: "@/app", trees: "app", tie: "app"},
 	} {
 		t.Run(name, func(t *testing.T) {
