@@ -20,7 +20,7 @@ import (
 const (
 	// stuckAfter is how long ranks wait before the root checks its mount, and how long that
 	// has to answer while nothing is being fetched.
-	stuckAfter = health.PatrolEvery / 2
+	stuckAfter = time.Duration(health.Doubt) * health.Beat / 2
 	// busyFactor allows for a check that queues behind the root's own reads.
 	busyFactor = 5
 	// checkupLimit is how long a member's mount has to answer.
@@ -41,15 +41,16 @@ func (n *node) checkMount(point string) bool {
 func (n *node) watchStorage() {
 	const sample = 64
 	for n.ctx.Err() == nil {
-		if _, changed := n.ledger.View(); !n.ledger.Leading() {
+		var before, after []item.Key
+		idle := true
+		n.do(func() { before, idle = n.core.Router.Demanded(sample), len(n.interrupts) == 0 })
+		if idle {
 			select {
-			case <-changed:
+			case <-n.fetchBegan:
 			case <-n.ctx.Done():
 			}
 			continue
 		}
-		var before, after []item.Key
-		n.do(func() { before = n.core.Router.Demanded(sample) })
 		time.Sleep(stuckAfter)
 		n.do(func() { after = n.core.Router.Demanded(sample) })
 		var paths []string

@@ -138,20 +138,6 @@ func (n *node) post(to topology.Node, op link.Op, body []byte) {
 	})
 }
 
-// broadcast sends a message over every open link to a peer. The caller holds n.mu.
-func (n *node) broadcast(op link.Op, body []byte) {
-	for _, o := range n.dialled {
-		if o.link != nil {
-			o.link.Send(op, body)
-		}
-	}
-	for from, l := range n.accepted {
-		if !protocol.IsLocal(from) {
-			l.Send(op, body)
-		}
-	}
-}
-
 func (n *node) serveAccepted(p *mesh.Peer) {
 	n.do(func() {
 		n.dismiss(p.Node, n.accepted[p.Node])
@@ -188,14 +174,14 @@ func (n *node) trimAccepted() {
 // serve takes a peer's messages until its link ends.
 func (n *node) serve(p *mesh.Peer) {
 	view, _ := n.ledger.View()
-	p.Send(protocol.OpNews, view.Append(nil))
+	p.Send(protocol.OpView, view.Append(nil))
 	n.mesh.Report(p.Node, p.Serve(func(_ *link.Link, m link.Message) (err error) {
 		switch m.Op {
 		case protocol.OpHave:
 			return n.arrive(p.Node, m.Body)
 		case protocol.OpLedger:
 			n.ledger.Receive(p.Node, m.Body)
-		case protocol.OpNews:
+		case protocol.OpView:
 			r := wire.NewReader(m.Body)
 			view := ledger.ReadView(r, n.topology.Nodes())
 			if err = r.Close(); err == nil {

@@ -51,16 +51,20 @@ type node struct {
 	root    func() *root.Root
 	hasRoot atomic.Bool
 	// unkept bounds what the root has fetched and no keeper has yet.
-	unkept   *semaphore.Weighted
-	mounts   singleflight.Group // keeps a hung mount from taking a thread for each checkup
-	front    atomic.Pointer[link.Link]
-	complain rate.Sometimes
+	unkept *semaphore.Weighted
+	mounts singleflight.Group // keeps a hung mount from taking a thread for each checkup
+	// fetchBegan wakes the watch on storage.
+	fetchBegan         chan struct{}
+	front              atomic.Pointer[link.Link]
+	complain, trimming rate.Sometimes
 
 	received, sent atomic.Int64
 
-	mu      sync.Mutex // guards the fields below
-	core    *core.Node
-	ticking bool
+	mu    sync.Mutex // guards the fields below
+	core  *core.Node
+	timer *time.Timer
+	// sleep is what the timer was last set to, or 0 if it has fired.
+	sleep health.Beats
 	// A node asks over the links that it dialled, and answers over those that it accepted,
 	// so the two ends never have to agree on which to keep. Local processes count as accepted.
 	dialled  map[topology.Node]*outlet
@@ -85,8 +89,10 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 	spec, hosts := local.Spec, local.Spec.Hosts()
 	n := &node{
 		ctx: ctx, spec: spec, self: topology.Node(local.Node), salt: store.SaltOf(spec),
-		topology: topology.New(hosts, spec.FanOut, spec.Stripes), complain: rate.Sometimes{Interval: time.Minute},
+		topology: topology.New(hosts, spec.FanOut, spec.Stripes),
+		complain: rate.Sometimes{Interval: time.Minute}, trimming: rate.Sometimes{Interval: health.Doubt.Duration()},
 		dialled: map[topology.Node]*outlet{}, accepted: map[topology.Node]*link.Link{}, interrupts: map[item.ID]context.CancelFunc{},
+		fetchBegan: make(chan struct{}, 1),
 	}
 	n.mu.Lock() // the ledger and the core both start to send at once
 	defer n.mu.Unlock()
@@ -113,6 +119,7 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 		Self: n.self, Topology: n.topology, Nonce: rand.Uint64() >> 32,
 		Network: network{n}, Cache: coreCache{n.store, n}, Host: host{n},
 	})
+	n.timer = time.AfterFunc(health.Beat, n.tick)
 	return n, nil
 }
 
@@ -131,14 +138,9 @@ func (n *node) run(dir job.Dir, peers net.Listener) error {
 	if n.spec.ManyMachines() {
 		go n.watchStorage()
 	}
-	patrols := time.NewTicker(health.PatrolEvery)
-	defer patrols.Stop()
-	for changed := n.followNews(); ; {
+	for {
 		select {
-		case <-changed:
-			changed = n.followNews()
-		case <-patrols.C:
-			n.do(func() { n.core.Patrol(); n.trimAccepted() })
+		case <-n.followLeader():
 		case <-n.ctx.Done():
 			return nil
 		}
@@ -153,10 +155,19 @@ func (n *node) do(event func()) {
 	if n.ctx.Err() != nil {
 		return
 	}
-	if event(); !n.ticking && n.core.Busy() {
-		n.ticking = true
-		time.AfterFunc(health.Beat, func() { n.do(func() { n.ticking = false; n.core.Tick() }) })
+	event()
+	if sleep := n.core.Sleep(); n.sleep == 0 || sleep < n.sleep {
+		n.sleep = sleep
+		n.timer.Reset(sleep.Duration())
 	}
+}
+
+func (n *node) tick() {
+	n.do(func() {
+		n.core.Tick(n.sleep)
+		n.sleep = 0
+		n.trimming.Do(n.trimAccepted)
+	})
 }
 
 // await runs an event that ends with a callback, and waits for that.
@@ -171,8 +182,8 @@ func await[T any](ctx context.Context, n *node, start func(done func(T))) (resul
 	}
 }
 
-// followNews tells the core and all peers who the root is, and returns when to do so again.
-func (n *node) followNews() <-chan struct{} {
+// followLeader tells the core who the root is, and returns when to do so again.
+func (n *node) followLeader() <-chan struct{} {
 	view, changed := n.ledger.View()
 	if slices.Contains(view.Members, n.self) {
 		n.root() // so that it knows which mounts to expect, should storage go away before it leads
@@ -181,10 +192,7 @@ func (n *node) followNews() <-chan struct{} {
 		n.root().Lead()
 	}
 	lead := route.Lead{Root: view.Leader, Leading: n.ledger.Leading(), Members: view.Members}
-	n.do(func() {
-		n.broadcast(protocol.OpNews, view.Append(nil))
-		n.core.Follow(lead)
-	})
+	n.do(func() { n.core.Follow(lead) })
 	return changed
 }
 

@@ -27,6 +27,10 @@ func (h host) Fetch(key item.Key, urgency item.Urgency) {
 	ctx, interrupt := context.WithCancel(h.ctx)
 	id := key.ID()
 	h.interrupts[id] = interrupt
+	select {
+	case h.fetchBegan <- struct{}{}:
+	default:
+	}
 	go func() {
 		defer interrupt()
 		var fail *protocol.Fail

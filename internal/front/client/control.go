@@ -33,7 +33,7 @@ func call(ctx context.Context, dir job.Dir, op link.Op) ([]byte, error) {
 	go func() { _ = l.Serve(func(*link.Link, link.Message) error { return errors.ErrUnsupported }) }()
 	if op != protocol.OpPing { // it may take long, but not because the process has stopped
 		go func() {
-			for ; l.Err() == nil; time.Sleep(health.PatrolEvery) {
+			for ; l.Err() == nil; time.Sleep(health.Doubt.Duration()) {
 				if err := Ping(ctx, dir); err != nil {
 					l.Close(err)
 				}

@@ -2,8 +2,7 @@
 // and keep holds on to them. It has no clock, goroutine or I/O, so the same code runs
 // under the real driver, package peer, and under the simulation, package sim.
 //
-// A driver makes one call at a time. It calls Tick every health.Beat while Busy, and
-// Patrol every health.PatrolEvery.
+// A driver makes one call at a time. After each it asks Sleep when to call Tick.
 package core
 
 import (
@@ -60,7 +59,13 @@ type Node struct {
 	Router *route.Router
 	Keeper *keep.Keeper
 	lead   route.Lead
+	// A patrol makes the slow checks. alert counts those that are left before the node naps.
+	sincePatrol health.Beats
+	alert       int
 }
+
+// alertPatrols is how many patrols follow any work, or any change in a peer.
+const alertPatrols = 3
 
 // New returns a Node that knows of no root.
 func New(c Config) *Node {
@@ -76,6 +81,7 @@ func New(c Config) *Node {
 }
 
 func (n *Node) judged(node topology.Node, lost bool) {
+	n.alert = alertPatrols
 	n.Router.Judged(node, lost)
 	if lost {
 		n.Calls.Lose(node)
@@ -92,23 +98,32 @@ func (n *Node) Follow(lead route.Lead) {
 	}
 }
 
-// Tick lets one beat pass.
-func (n *Node) Tick() {
+// Sleep returns how long the driver may wait before it calls Tick. Any event may shorten that.
+func (n *Node) Sleep() health.Beats {
+	switch {
+	case n.Calls.Busy() || n.Router.Busy() || n.Keeper.Busy():
+		n.alert = alertPatrols
+		return 1
+	case n.Health.Busy():
+		return 1
+	case n.alert > 0:
+		return max(health.Doubt-n.sincePatrol, 1)
+	}
+	return health.Nap
+}
+
+// Tick ends a sleep of the given length. Nobody was being waited for during a long
+// one, so it counts as one beat for all but the patrol.
+func (n *Node) Tick(slept health.Beats) {
 	n.Health.Tick()
 	n.Calls.Tick()
 	n.Router.Tick()
 	n.Keeper.Tick()
-}
-
-// Busy reports whether the Node needs ticks.
-func (n *Node) Busy() bool {
-	return n.Health.Busy() || n.Calls.Busy() || n.Router.Busy() || n.Keeper.Busy()
-}
-
-// Patrol makes the slow checks.
-func (n *Node) Patrol() {
-	n.Health.Patrol()
-	n.Keeper.Patrol()
+	if n.sincePatrol += slept; n.sincePatrol >= health.Doubt {
+		n.sincePatrol, n.alert = 0, max(n.alert-1, 0)
+		n.Health.Patrol()
+		n.Keeper.Patrol()
+	}
 }
 
 // on acts on a decoded message, or returns why it could not be decoded.

@@ -86,8 +86,8 @@ type Finding struct {
 	// Silent counts the nodes that may have the item, and could not give it.
 	Silent int
 	// CanKeep says that the nodes within reach could hold on to the item if it were fetched
-	// for the last time. A few that are cut off with the root would soon have no room, and
-	// the job could never have it again.
+	// for the last time. In a partition they may run out of room, and then the job could
+	// never have it again.
 	CanKeep bool
 }
 
@@ -108,7 +108,7 @@ func (n *Node) Search(key item.Key, worth protocol.Worth, done func(Finding)) {
 				}
 			}
 			finding.Silent = nodes - answered + len(holders) // if one does not give it, its disk is stalled
-			finding.CanKeep = 3*answered >= nodes && 2*roomy > answered
+			finding.CanKeep = 2*roomy > answered
 			look(holders)
 		})
 	}, func(found bool) {

@@ -73,8 +73,6 @@ type peer struct {
 	// expected says that it owes a sign of life, as it has for silent beats.
 	expected bool
 	silent   Beats
-	// posted says that it has been sent messages that nobody waits on.
-	posted bool
 	// idle counts the patrols since its last use.
 	idle                                       int
 	shunnedUntil, retryAt, retryUntil, backoff Beats
@@ -144,12 +142,12 @@ func (m *Monitor) Expect(node topology.Node) {
 	m.dial(p)
 }
 
-// Post reports whether a message that may be lost is worth sending to node. Its link
-// is judged at the next patrol.
+// Post reports whether a message that may be lost is worth sending to node. Nobody waits
+// on it, so an open link is not judged for it.
 func (m *Monitor) Post(node topology.Node) bool {
 	m.Verdict(node)
 	p := m.peer(node)
-	if p.idle, p.posted = 0, true; p.link == closed {
+	if p.idle = 0; p.link == closed {
 		m.Expect(node)
 	}
 	return p.link != closed
@@ -234,7 +232,7 @@ func (m *Monitor) Closed(node topology.Node) {
 		}
 		p.retryAt = m.now + p.backoff
 		m.giveUp(p)
-	case p.idle < 2:
+	case p.idle < 2 || p.expected:
 		m.Expect(node)
 		m.dial(p)
 		m.judge(p, Slow, true)
@@ -295,13 +293,10 @@ func (m *Monitor) hangUp(p *peer) {
 	}
 }
 
-// Patrol judges the links that only carry posts, and closes idle ones if there are many.
+// Patrol closes idle links, if there are many.
 func (m *Monitor) Patrol() {
-	for node, p := range m.linked.All() {
-		if p.idle++; p.posted {
-			p.posted = false
-			m.Probe(node)
-		} else if p.idle > 1 && !p.expected && m.linked.Len() > maxLinks {
+	for _, p := range m.linked.All() {
+		if p.idle++; p.idle > 1 && !p.expected && m.linked.Len() > maxLinks {
 			m.hangUp(p)
 		}
 	}

@@ -4,12 +4,9 @@ import "time"
 
 // The state machines have no clock. They count the ticks that their driver gives
 // them, so time for which the process was paused or starved is never held against a peer.
-const (
-	// Beat is the time between ticks, while there is anything to wait for.
-	Beat = 100 * time.Millisecond
-	// PatrolEvery is the time between the slow checks that go on in an idle node too.
-	PatrolEvery = time.Duration(Doubt) * Beat
-)
+//
+// Beat is the time between ticks, while there is anything to wait for.
+const Beat = 100 * time.Millisecond
 
 // Beats is a time, counted in ticks.
 type Beats int64
@@ -22,6 +19,8 @@ const (
 	Patience Beats = 15
 	// Doubt is how long a live peer may take over a request before another is tried too.
 	Doubt Beats = 20
+	// Nap is the longest that an idle node sleeps. Each wake-up is jitter to the job's ranks.
+	Nap = 15 * Doubt
 )
 
 // Duration returns how long b takes in a process that keeps up.

@@ -204,11 +204,15 @@ func (k *Keeper) take(o protocol.Offer, reply call.Reply) {
 			return
 		}
 		keepers := k.Topology.Keepers(o.ID)
-		if at := slices.Index(keepers, k.Self); at >= 0 {
-			keepers = keepers[:min(at+2, len(keepers))]
+		switch at := slices.Index(keepers, k.Self); {
+		case at == 0 || at == 1 && o.Worth == protocol.Spare: // as is usual, so the other has its copy
+			k.watchFromNow(keepers[min(1-at, len(keepers)-1)])
+		case at > 0:
+			k.watch(keepers[:at]...)
+		default:
+			k.watch(keepers...)
 		}
-		k.watch(keepers...)
-		k.watch(o.Holder)
+		k.watchFromNow(o.Holder)
 		k.Cache.Settle(func() { reply(call.Done, nil) })
 	}
 	switch arrived := func(error) { finish() }; {

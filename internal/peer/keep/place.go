@@ -1,6 +1,8 @@
 package keep
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"kestrel.example/treecache/internal/item"
@@ -105,12 +107,29 @@ func (k *Keeper) watch(nodes ...topology.Node) {
 	}
 }
 
+// unseen stands for the life of a partner that has yet to be reached, and is taken to be well.
+const unseen = math.MaxUint64
+
+// watchFromNow is watch for a node whose first sign of life is no news.
+func (k *Keeper) watchFromNow(node topology.Node) {
+	known := k.mending.partners.Get(node) != nil
+	k.watch(node)
+	if life := k.mending.partners.Get(node); !known && life != nil && *life == 0 {
+		*life = unseen
+		k.Health.Probe(node)
+	}
+}
+
 // Patrol looks at the nodes that share items with this one, and mends if any has changed.
 func (k *Keeper) Patrol() {
 	clear(k.full)
 	m := &k.mending
 	for node, life := range m.partners.All() {
-		m.due = m.due || *life != k.Health.Life(node)
+		if now := k.Health.Life(node); *life == unseen && k.Health.Verdict(node) == health.Up {
+			*life = cmp.Or(now, unseen)
+		} else if *life != now {
+			m.due = true
+		}
 		k.Health.Probe(node)
 	}
 	if m.due && len(m.todo)+m.running == 0 {

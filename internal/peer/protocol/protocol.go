@@ -23,7 +23,7 @@ const (
 	OpHave                           // an ID and the sealed item
 	OpFail                           // Fail
 	OpStranded                       // Stranded
-	OpNews                           // ledger.View
+	OpView                           // ledger.View
 	OpLedger                         // the ledger's own business
 
 	// Calls between nodes. See package call.

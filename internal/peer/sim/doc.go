@@ -1,7 +1,7 @@
 // Package sim runs whole jobs of up to 9,600 nodes on a virtual clock. It holds only tests.
 //
-// Each node is the real core.Node. The network, the cache, storage, the ledger and the
-// ranks are models. A run depends on nothing but its seed:
+// Each node is the real core.Node and ledger.Core. The network, the cache, the root's queue,
+// storage and the ranks are models. A run depends on nothing but its seed:
 //
 //	go test ./internal/peer/sim -v            # prints each scenario's figures
 //	go test ./internal/peer/sim -v -whole     # at full size, in a few minutes

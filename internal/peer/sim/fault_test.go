@@ -27,7 +27,7 @@ func sizes() []int {
 
 func TestWhatAFaultCostsALaunch(t *testing.T) {
 	t.Parallel()
-	interior, root := (*world).busiest, func(w *world) *node { return w.ledger.leader }
+	interior, root := (*world).busiest, func(w *world) *node { return w.leader }
 	cutOff := func(n *node) { n.cut(n) }
 	for _, c := range []struct {
 		name   string
@@ -51,11 +51,11 @@ func TestWhatAFaultCostsALaunch(t *testing.T) {
 				w.readAll(keys, habit{work: work}, victim)
 				w.after(5*work, func() { c.fault(victim) })
 				cost := w.finish() - time.Duration(len(keys))*work
-				t.Logf("slowest call %v, %d refetches, %d links to the root", w.slowest, w.refetches(), len(w.ledger.leader.accepted))
+				t.Logf("slowest call %v, %d refetches, %d children of the root", w.slowest, w.refetches(), len(w.leader.children))
 				require.Empty(t, w.errors)
 				require.Less(t, w.slowest, c.limit)
 				require.Less(t, cost, c.limit+time.Duration(len(keys))*3*work) // each read has its trip to storage
-				require.Less(t, len(w.ledger.leader.accepted), 100)
+				require.Less(t, len(w.leader.children), 24)
 			})
 		}
 	}
@@ -127,7 +127,7 @@ func TestSlowStorageDoesNotShakeTheTrees(t *testing.T) {
 	}
 	w.finish()
 	require.Empty(t, w.errors)
-	require.Less(t, len(w.ledger.leader.accepted), 24)
+	require.Less(t, len(w.leader.children), 24)
 	require.Less(t, w.bytes, 10*w.readBytes)
 }
 
@@ -165,7 +165,7 @@ func storm(t *testing.T, seed uint64) *world {
 	for range 24 {
 		n, lasts := w.all[w.random.IntN(w.nodes)], time.Duration(w.random.Int64N(int64(4*time.Second)))
 		if w.random.IntN(4) == 0 {
-			n = w.ledger.leader
+			n = w.leader
 		}
 		var undo func()
 		switch w.random.IntN(5) {

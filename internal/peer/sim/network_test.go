@@ -11,6 +11,7 @@ import (
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/topology"
 	"kestrel.example/treecache/internal/peer/transport/link"
+	"kestrel.example/treecache/internal/root/ledger"
 )
 
 const (
@@ -27,6 +28,8 @@ type network struct {
 	dialled, accepted map[topology.Node]*connection
 	uplink            [item.Urgencies][]delivery
 	sending           bool
+	// children are the nodes that have asked this one for items.
+	children map[topology.Node]bool
 }
 
 type delivery struct {
@@ -46,6 +49,7 @@ type connection struct {
 }
 
 func (n *network) init() {
+	n.children = map[topology.Node]bool{}
 	n.dialled, n.accepted = map[topology.Node]*connection{}, map[topology.Node]*connection{}
 }
 
@@ -71,7 +75,16 @@ func (c *connection) send(to, size int, arrive func()) {
 
 func (c *connection) message(to int, op link.Op, body []byte) {
 	n := c.ends[to]
-	c.send(to, len(body), func() { require.NoError(n, n.core.Receive(c.ends[1-to].self, op, body)) })
+	c.send(to, len(body), func() {
+		if from := c.ends[1-to].self; op == protocol.OpLedger {
+			n.inLedger(func(l *ledger.Core) { l.Receive(n.now, from, body) })
+		} else {
+			if op == protocol.OpWant {
+				n.children[from] = true
+			}
+			require.NoError(n, n.core.Receive(from, op, body))
+		}
+	})
 }
 
 // close tells one end that the other has gone.
@@ -83,7 +96,9 @@ func (c *connection) close(to int) {
 			n.core.Health.Closed(other)
 		} else {
 			delete(n.accepted, other)
-			n.core.Router.Forget(other)
+			if n.core.Router.Forget(other); n.view.Leader == other {
+				n.core.Health.Probe(other)
+			}
 		}
 	})
 }
@@ -110,7 +125,11 @@ func (n *node) Dial(to topology.Node) {
 		}
 	}
 	if other.side == n.side && (other.process == nil || n.deaf) {
-		n.later(2*latency, fail)
+		n.later(2*latency, func() {
+			if fail(); n.view.Leader == to {
+				n.inLedger(func(l *ledger.Core) { l.Lost(n.now, to) })
+			}
+		})
 		return
 	}
 	if n.later(dialLimit, fail); other.side != n.side {
@@ -127,12 +146,14 @@ func (n *node) Dial(to topology.Node) {
 			other.accepted[n.self] = c
 			other.core.Router.Forget(n.self)
 			other.core.Health.Greeted(n.self, n.life)
+			other.inLedger(func(l *ledger.Core) { l.Hear(n.view) })
 			c.send(0, 0, func() {
 				c.open = true
 				for _, send := range c.unsent {
 					send()
 				}
 				n.core.Health.Opened(to, other.life)
+				n.inLedger(func(l *ledger.Core) { l.Hear(other.view) })
 			})
 		})
 	})

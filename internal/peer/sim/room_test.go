@@ -9,6 +9,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/root/ledger"
 )
 
 // copies returns how many nodes keep an item as a last copy, and how many as a spare.
@@ -121,7 +122,7 @@ func TestAHealedJobIsWhole(t *testing.T) {
 		extra := 0
 		for _, key := range input {
 			last, _ := w.copies(key)
-			if w.ledger.fetches[key.ID()] < maxFetches {
+			if w.leader.ledger.Left(key.ID()) > 0 {
 				extra += max(last-1, 0)
 			}
 		}
@@ -177,7 +178,10 @@ func TestAnItemOnItsLastFetchIsKeptByAllItsKeepers(t *testing.T) {
 	t.Parallel()
 	w := start(t, setup{nodes: 16})
 	keys := w.files("f", 1, kB)
-	w.ledger.fetches[keys[0].ID()] = maxFetches - 1
+	for seen := range maxFetches - 1 { // as if two roots had died with their grants
+		w.leader.inLedger(func(l *ledger.Core) { l.Grant(w.now, keys[0].ID(), seen, func(err error) { require.NoError(t, err) }) })
+		w.wait(time.Second)
+	}
 	w.all[3].read(keys, habit{})
 	w.finish()
 	keepers := w.topology.Keepers(keys[0].ID())

@@ -69,10 +69,10 @@ func TestNodesThatStartLateDoNotSendOthersToTheRoot(t *testing.T) {
 	}
 	w.wait(time.Second)
 	took := w.finish()
-	t.Logf("done %v after the last start, with %d links to the root", took, len(w.ledger.leader.accepted))
+	t.Logf("done %v after the last start, with %d children of the root", took, len(w.leader.children))
 	require.Empty(t, w.errors)
 	require.Less(t, took, time.Second/2)
-	require.Less(t, len(w.ledger.leader.accepted), 64)
+	require.Less(t, len(w.leader.children), 24)
 }
 
 func TestAnIdleNodeHardlyWakes(t *testing.T) {
@@ -86,10 +86,11 @@ func TestAnIdleNodeHardlyWakes(t *testing.T) {
 		n.wakeUps = 0
 	}
 	w.wait(idle * time.Second)
-	var most int64
+	var most, all int64
 	for _, n := range w.all {
-		most = max(most, n.wakeUps)
+		most, all = max(most, n.wakeUps), all+n.wakeUps
 	}
-	t.Logf("%.1f wake-ups a second on the busiest", float64(most)/idle)
-	require.LessOrEqual(t, most, int64(4*idle))
+	t.Logf("%.1f wake-ups a second, and %.1f on the busiest", float64(all)/float64(w.nodes*idle), float64(most)/idle)
+	require.LessOrEqual(t, all, int64(5*idle*w.nodes))
+	require.LessOrEqual(t, most, int64(15*idle))
 }

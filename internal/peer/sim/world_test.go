@@ -3,6 +3,7 @@ package sim
 import (
 	"container/heap"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -10,7 +11,9 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/core"
 	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/topology"
+	"kestrel.example/treecache/internal/root/ledger"
 )
 
 const (
@@ -39,7 +42,12 @@ type world struct {
 	topology *topology.Topology
 	all      []*node
 	sizes    map[item.ID]int
-	ledger   ledger
+	hosts    []string
+	// leader is the last node to have become the root.
+	leader *node
+	// fetches counts what storage has served, and storageFree is when it can start another.
+	fetches     map[item.ID]int
+	storageFree time.Duration
 	// held are the packets that wait for a cut to heal.
 	held []func()
 
@@ -100,12 +108,11 @@ func plan(t *testing.T, s setup) *world {
 	}
 	w := &world{
 		T: t, setup: s, random: rand.New(rand.NewPCG(s.seed, 1)), sizes: map[item.ID]int{},
-		topology: topology.New(hosts, s.fanOut, 8), ledger: ledger{fetches: map[item.ID]int{}},
+		topology: topology.New(hosts, s.fanOut, 8), hosts: hosts, fetches: map[item.ID]int{},
 	}
 	for i := range hosts {
 		w.all = append(w.all, &node{world: w, self: topology.Node(i), linkRate: s.linkRate})
 	}
-	w.after(time.Millisecond, w.superviseRoot)
 	return w
 }
 
@@ -142,6 +149,7 @@ type node struct {
 	*process
 	self     topology.Node
 	cache    *cache
+	memory   ledger.Memory
 	life     uint64
 	linkRate int
 	// side is the part of a cut network that it is in. A deaf node can be dialled, but can dial nobody.
@@ -155,8 +163,14 @@ type node struct {
 
 // A process is one run of a node's cache process.
 type process struct {
-	core    *core.Node
-	ticking bool
+	core *core.Node
+	// sleep is the length of the present one, or 0, and sleeps counts them.
+	sleep   health.Beats
+	sleeps  int
+	ledger  *ledger.Core
+	wakeAt  time.Duration
+	view    ledger.View
+	leading bool
 	network
 	root
 }
@@ -164,28 +178,30 @@ type process struct {
 // boot starts a node with an empty cache.
 func (n *node) boot() {
 	n.life++
-	n.cache = newCache(n)
+	n.cache, n.memory = newCache(n), ledger.NewHeap(n.life == 1)
 	n.spawn()
 }
 
 // spawn starts a cache process on the cache that the node has.
 func (n *node) spawn() {
-	n.process = &process{}
+	n.process = &process{view: ledger.View{Leader: topology.None}}
 	n.network.init()
 	n.root.init()
 	n.core = core.New(core.Config{Self: n.self, Topology: n.topology, Nonce: n.random.Uint64() >> 1, Network: n, Cache: n.cache, Host: n})
+	n.ledger = ledger.NewCore(ledger.Config{
+		Self: n.self, Hosts: n.hosts, MaxFetches: maxFetches, Memory: n.memory, Log: slog.New(slog.DiscardHandler),
+		Send: func(to topology.Node, msg []byte) {
+			if n.core.Health.Post(to) {
+				n.Ask(to, protocol.OpLedger, msg)
+			}
+		},
+	}, n.now)
 	n.later(0, func() {
-		n.hearLead()
+		n.inLedger(func(*ledger.Core) {})
 		for _, r := range n.ranks {
 			r.askAgain()
 		}
 	})
-	var patrol func()
-	patrol = func() {
-		n.core.Patrol()
-		n.later(health.PatrolEvery, patrol)
-	}
-	n.later(time.Duration(n.random.Int64N(int64(health.PatrolEvery))), patrol)
 }
 
 // later runs an event in the node's present process.
@@ -202,9 +218,16 @@ func (n *node) in(p *process, run func()) {
 		n.deferred = append(n.deferred, func() { n.in(p, run) })
 	default:
 		n.wakeUps++
-		if run(); !p.ticking && p.core.Busy() {
-			p.ticking = true
-			n.later(health.Beat, func() { p.ticking = false; p.core.Tick() })
+		run()
+		if sleep := p.core.Sleep(); p.sleep == 0 || sleep < p.sleep {
+			p.sleep = sleep
+			p.sleeps++
+			this := p.sleeps
+			n.after(sleep.Duration(), func() {
+				if p.sleeps == this {
+					n.in(p, func() { p.core.Tick(sleep); p.sleep = 0 })
+				}
+			})
 		}
 	}
 }

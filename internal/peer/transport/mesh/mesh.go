@@ -10,8 +10,10 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
+	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"kestrel.example/treecache/internal/job"
@@ -19,8 +21,9 @@ import (
 	"kestrel.example/treecache/internal/peer/transport/link"
 )
 
-// connectLimit is short because TCP's own retries grow too far apart to notice that a cut has healed.
-const connectLimit = 2500 * time.Millisecond
+// silenceLimit ends a dial, or a dialled link whose bytes go unacknowledged. It is short
+// because TCP's own retries grow too far apart to notice that a cut has healed.
+const silenceLimit = 2500 * time.Millisecond
 
 // A Peer is a link to a node that holds the job's key.
 type Peer struct {
@@ -75,7 +78,11 @@ func (m *Mesh) Accept(l net.Listener, serve func(*Peer)) {
 func (m *Mesh) Dial(node topology.Node) (_ *Peer, err error) {
 	defer func() { m.Report(node, err) }()
 	address := m.addresses[node]
-	dialer := net.Dialer{Timeout: connectLimit}
+	dialer := net.Dialer{Timeout: silenceLimit, Control: func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceLimit.Milliseconds())) // or else a heal is noticed later
+		})
+	}}
 	conn, err := dialer.DialContext(m.ctx, "tcp", net.JoinHostPort(address.Host, strconv.Itoa(address.Port)))
 	if err != nil {
 		return nil, err
