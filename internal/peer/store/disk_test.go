@@ -212,3 +212,19 @@ func TestNoLastCopyIsLostWhateverTheOrderOfCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestASegmentThatIsFullToItsLastByteComesBackFromDisk(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, _ *fakeDisk) {
+		const size = page - 24 // with its header, a page
+		require.Len(t, f.sealed(0, size), page)
+		for n := range 2 * segmentSize / page {
+			f.Put(idOf(n), f.sealed(n, size))
+		}
+		for n := 1000; n < 1040; n++ {
+			f.put(Transit, n, n+1)
+			synctest.Wait()
+		}
+		require.False(t, f.InMemory(idOf(0)))
+		require.Equal(t, segmentSize/page, f.load(0, segmentSize/page))
+	})
+}
