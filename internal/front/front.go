@@ -48,9 +48,9 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err != nil {
 		return err
 	}
-	budget := aheadBudget(items.Memory())
+	budget, keepable := aheadBudget(items.Memory()), status.Keepable(local.CacheSize, len(local.Spec.Nodes))
 	live, err := view.LiveAhead(ctx, items, view.Room{
-		Ahead: budget, Node: local.CacheSize, Job: status.Keepable(local.CacheSize, len(local.Spec.Nodes)),
+		Ahead: budget, Node: local.CacheSize, Job: keepable,
 	})
 	if err != nil {
 		return fmt.Errorf("read the root directory: %w", err)
@@ -64,7 +64,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 		return err
 	}
 	root = plan.Follow(ctx, root, plan.Config{Spec: local.Spec, Earlier: earlier, Budget: budget, Ask: items.Prefetch, Warm: helper.Warm})
-	options := mount.Options{Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Counters: &counters, Patience: local.Spec.Patience(), Guessing: helper.Has, Reading: warm.NewPager(helper).Note}
+	options := mount.Options{Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Counters: &counters, Patience: local.Spec.Patience(), Guessing: helper.Has, Reading: warm.NewPager(helper, keepable).Note}
 	gone, err := mount.Serve(view.WithScripts(root, options.Dir, local.Spec.Moved()), options)
 	if err != nil {
 		return err

@@ -17,7 +17,7 @@ const (
 	// until a rank comes back for one that has gone.
 	firstTrail = 128
 	maxRuns    = 256
-	// maxDropped bounds the memory of steps that have gone, which covers 512 GiB.
+	// maxDropped bounds the memory of steps that have gone, to 512 GiB of them.
 	maxDropped = 1 << 18
 	// marker is the size of the hole that is left at the start of each step.
 	marker = 4096
@@ -32,6 +32,8 @@ const (
 // request for it tells how far the fastest rank has come.
 type Pager struct {
 	give func(order)
+	// mayDrop is how many steps may ever be dropped.
+	mayDrop int
 
 	mu   sync.Mutex // guards the fields below
 	runs []*run     // the latest first
@@ -63,11 +65,13 @@ type streamed struct {
 	path string
 }
 
-// NewPager returns the pager of h's mount.
-func NewPager(h *Helper) *Pager { return newPager(h.give) }
+// NewPager returns the pager of h's mount, in a job whose caches can keep so many
+// bytes. It drops no more than half of that, so that ranks which come back for those
+// pages cannot use up their fetches.
+func NewPager(h *Helper, keepable int64) *Pager { return newPager(h.give, keepable) }
 
-func newPager(give func(order)) *Pager {
-	return &Pager{give: give, maxTrail: firstTrail, dropped: map[stepID]int{}}
+func newPager(give func(order), keepable int64) *Pager {
+	return &Pager{give: give, mayDrop: int(min(keepable/2/step, maxDropped)), maxTrail: firstTrail, dropped: map[stepID]int{}}
 }
 
 // Note takes in a rank's request for a range of a file of the given size. It does not wait.
@@ -97,10 +101,10 @@ func (p *Pager) Note(file uint64, path func() string, size, off, end int64) {
 		p.trail, p.count = append(p.trail, streamed{stepID{file, r.behind}, path()}), p.count+1
 	}
 	for ; len(p.trail) > p.maxTrail; p.trail = p.trail[1:] {
-		if len(p.dropped) < maxDropped {
-			p.dropped[p.trail[0].stepID] = p.count - len(p.trail)
+		if oldest := p.trail[0]; len(p.dropped) < p.mayDrop {
+			p.dropped[oldest.stepID] = p.count - len(p.trail)
+			p.give(order{drop, oldest.path, oldest.index * step, step})
 		}
-		p.give(order{drop, p.trail[0].path, p.trail[0].index * step, step})
 	}
 }
 

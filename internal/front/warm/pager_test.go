@@ -16,7 +16,7 @@ type pageCache struct {
 
 func newPageCache(size int64) *pageCache {
 	c := &pageCache{pages: make([]bool, size/marker)}
-	c.Pager = newPager(func(o order) { c.set(o.off, o.off+o.length, o.verb == readAhead) })
+	c.Pager = newPager(func(o order) { c.set(o.off, o.off+o.length, o.verb == readAhead) }, keepable)
 	return c
 }
 
@@ -45,7 +45,13 @@ func (c *pageCache) read(off, end int64) {
 	}
 }
 
-const gib = 1 << 30
+const gib, keepable = 1 << 30, 6 << 30
+
+func TestNoMoreIsDroppedThanTheJobCouldKeep(t *testing.T) {
+	c := newPageCache(5 * gib)
+	c.read(0, 5*gib)
+	assert.Equal(t, 5*gib-keepable/2, c.held)
+}
 
 func TestAStreamCostsItsRankOneRequestAStepAndBoundedMemory(t *testing.T) {
 	c := newPageCache(2 * gib)

@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestPagesAreDroppedBehindAStreamAndCanBeMappedAgain(t *testing.T) {
+	t.Parallel()
+	const size = 400 << 20
+	name, want := filesNamed(t)+"/input", crc32.NewIEEE()
+	input, err := os.Create(name)
+	require.NoError(t, err)
+	_, err = io.CopyN(io.MultiWriter(input, want), rand.NewChaCha8([32]byte{}), size)
+	require.NoError(t, err)
+	require.NoError(t, input.Close())
+	c := startCluster(t, 1, "--cache-size", "1GiB")
+
+	f, err := os.Open(c.prefix(0) + name)
+	require.NoError(t, err)
+	defer f.Close()
+	mapped, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, unix.Munmap(mapped)) }()
+	cached := func() (bytes int) {
+		pages := make([]byte, size/os.Getpagesize())
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), size, uintptr(unsafe.Pointer(&pages[0])))
+		assert.Zero(t, errno)
+		for _, page := range pages {
+			bytes += int(page&1) * os.Getpagesize()
+		}
+		return bytes
+	}
+
+	got := crc32.NewIEEE()
+	_, err = io.Copy(got, f)
+	require.NoError(t, err)
+	require.Equal(t, want.Sum32(), got.Sum32())
+	require.Eventually(t, func() bool { return cached() < 300<<20 }, patience, 50*time.Millisecond)
+
+	require.Equal(t, want.Sum32(), crc32.ChecksumIEEE(mapped))
+	assert.Equal(t, size, cached())
+}
