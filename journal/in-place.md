@@ -1,5 +1,7 @@
 # Putting the cache over the original path
 
+This is the first design. [The relay](relay.md) replaced its bind, and [the search for software](finding-software.md) its warning of leaks.
+
 ## The problem
 
 A venv's script starts `#!/projects/venv/bin/python`, and from there on nothing goes through the prefix.
