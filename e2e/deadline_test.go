@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/testbed/standin"
+)
+
+func TestAShortDeadlineEndsTheWaitForStalledStorage(t *testing.T) {
+	t.Parallel()
+	server := serveStandin(t, standin.Config{Dir: filesNamed(t, "a")})
+	top := mountStandin(t, server, "job")
+	c := startCluster(t, 2, "--deadline", "8s")
+	server.SetMode(standin.Stall)
+	defer server.SetMode(standin.Up)
+	began := time.Now()
+	_, err := os.ReadFile(c.prefix(1) + top + "/a")
+	require.ErrorIs(t, err, syscall.EIO)
+	assert.InDelta(t, 7, time.Since(began).Seconds(), 1)
+}
+
+func TestALongDeadlineOutlastsAFailoverOfStorage(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []standin.Mode{standin.Stall, standin.Fail} {
+		t.Run(string(mode), func(t *testing.T) {
+			t.Parallel()
+			server := serveStandin(t, standin.Config{Dir: filesNamed(t, "a")})
+			top := mountStandin(t, server, "job")
+			c := startCluster(t, 2, "--deadline", "2m")
+			server.SetMode(mode)
+			time.AfterFunc(32*time.Second, func() { server.SetMode(standin.Up) })
+			got, err := os.ReadFile(c.prefix(1) + top + "/a")
+			require.NoError(t, err)
+			assert.Equal(t, "a", string(got))
+		})
+	}
+}
+
+func TestADeadlineThatNoJobCouldKeepIsRefused(t *testing.T) {
+	t.Parallel()
+	assert.Contains(t, treecache(t, "local", "--nodes", "1", "--deadline", "1s", "--", "true").stderr, "--deadline must be from 5s")
+}
