@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"os"
 	"path"
 	"strings"
 	"syscall"
@@ -199,7 +200,13 @@ func (*fileSystem) ListXAttr(<-chan struct{}, *fuse.InHeader, []byte) (uint32, f
 // Open, OpenDir and Flush answer ENOSYS, as Fsync does by default. The kernel
 // takes that as success, now and for all later calls.
 
-func (*fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.ENOSYS }
+func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if os.Getenv("RACE_DIRECT") == "" {
+		return fuse.ENOSYS
+	}
+	out.OpenFlags = fuse.FOPEN_DIRECT_IO
+	return fuse.OK
+}
 
 func (*fileSystem) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
 	return fuse.ENOSYS
