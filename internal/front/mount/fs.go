@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"os"
 	"path"
 	"strings"
 	"syscall"
@@ -200,13 +199,7 @@ func (*fileSystem) ListXAttr(<-chan struct{}, *fuse.InHeader, []byte) (uint32, f
 // Open, OpenDir and Flush answer ENOSYS, as Fsync does by default. The kernel
 // takes that as success, now and for all later calls.
 
-func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if os.Getenv("RACE_DIRECT") == "" {
-		return fuse.ENOSYS
-	}
-	out.OpenFlags = fuse.FOPEN_DIRECT_IO
-	return fuse.OK
-}
+func (*fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.ENOSYS }
 
 func (*fileSystem) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
 	return fuse.ENOSYS

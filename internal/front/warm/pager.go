@@ -1,7 +1,6 @@
 package warm
 
 import (
-	"os"
 	"slices"
 	"sync"
 )
@@ -71,20 +70,13 @@ type streamed struct {
 // pages cannot use up their fetches.
 func NewPager(h *Helper, keepable int64) *Pager { return newPager(h.give, keepable) }
 
-var race = os.Getenv("RACE_PAGER")
-
-func newPager(all func(order), keepable int64) *Pager {
-	give := func(o order) {
-		if race == "" || race == string(o.verb) {
-			all(o)
-		}
-	}
+func newPager(give func(order), keepable int64) *Pager {
 	return &Pager{give: give, mayDrop: int(min(keepable/2/step, maxDropped)), maxTrail: firstTrail, dropped: map[stepID]int{}}
 }
 
 // Note takes in a rank's request for a range of a file of the given size. It does not wait.
 func (p *Pager) Note(file uint64, path func() string, size, off, end int64) {
-	if size < 2*minStream || race == "off" {
+	if size < 2*minStream {
 		return
 	}
 	p.mu.Lock()

@@ -71,7 +71,7 @@ type arena struct {
 // NewFile returns an empty cache file, or nil if the disk does not give one.
 func NewFile(dir job.Dir) *os.File {
 	_ = os.Remove(dir.Cache()) // a stalled process of an earlier job may still write to its own
-	f, err := os.OpenFile(dir.Cache(), os.O_RDWR|os.O_CREATE|os.O_EXCL|unix.O_NOATIME|map[string]int{"1": unix.O_DIRECT}[os.Getenv("RACE_DISK_DIRECT")], 0o600)
+	f, err := os.OpenFile(dir.Cache(), os.O_RDWR|os.O_CREATE|os.O_EXCL|unix.O_NOATIME, 0o600)
 	if err != nil {
 		slog.Warn("this node caches only in memory; free some space or choose another --dir", "err", err)
 	}

@@ -58,7 +58,7 @@ func (d *disk) do(call func([]byte, int64) (int, error), p []byte, block uint32,
 		late.Add(1)
 		d.warn(ErrStalled)
 	})
-	_, err := call(p[:(len(p)+page-1)/page*page], int64(block-1)*segmentSize)
+	_, err := call(p, int64(block-1)*segmentSize)
 	if !overdue.Stop() {
 		late.Add(-1)
 	}

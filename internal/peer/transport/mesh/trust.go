@@ -10,10 +10,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"math/big"
 	"net"
-	"os"
 	"sync"
 	"time"
 
@@ -134,12 +132,7 @@ func (m *Mesh) greet(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) 
 		return nil, fmt.Errorf("%w: it runs another release or has another host list", link.ErrProtocol)
 	}
 	keep()
-	var stream io.ReadWriteCloser = secured{secure, raw}
-	if os.Getenv("RACE_NO_CIPHER") != "" { // the most that any other cipher could gain
-		time.Sleep(200 * time.Millisecond) // or TLS reads what follows its last record
-		stream = conn
-	}
-	l := link.New(m.ctx, stream)
+	l := link.New(m.ctx, secured{secure, raw})
 	if m.addresses[theirs.Node].Host != m.addresses[m.hello.Node].Host { // inside a machine, only the cores can be slow
 		tune(conn)
 	}
