@@ -48,10 +48,8 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err != nil {
 		return err
 	}
-	budget, keepable := aheadBudget(items.Memory()), status.Keepable(local.CacheSize, len(local.Spec.Nodes))
-	live, err := view.LiveAhead(ctx, items, view.Room{
-		Ahead: budget, Node: local.CacheSize, Job: keepable,
-	})
+	room := view.Room{Ahead: aheadBudget(items.Memory()), Node: local.CacheSize, Job: status.Keepable(local.CacheSize, len(local.Spec.Nodes))}
+	live, err := view.LiveAhead(ctx, items, room)
 	if err != nil {
 		return fmt.Errorf("read the root directory: %w", err)
 	}
@@ -59,12 +57,12 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err != nil {
 		return err
 	}
-	root, err := graft(ctx, live, local.Spec.Snapshots, func(s *snapshot.Snapshot) view.Node { return unpacker.Watch(ctx, s, budget) })
+	root, err := graft(ctx, live, local.Spec.Snapshots, func(s *snapshot.Snapshot) view.Node { return unpacker.Watch(ctx, s, room.Ahead) })
 	if err != nil {
 		return err
 	}
-	root = plan.Follow(ctx, root, plan.Config{Spec: local.Spec, Earlier: earlier, Budget: budget, Ask: items.Prefetch, Warm: helper.Warm})
-	options := mount.Options{Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Counters: &counters, Patience: local.Spec.Patience(), Guessing: helper.Has, Reading: warm.NewPager(helper, keepable).Note}
+	root = plan.Follow(ctx, root, plan.Config{Spec: local.Spec, Earlier: earlier, Budget: room.Ahead, Keepable: room.Job, Ask: items.Prefetch, Warm: helper.Warm})
+	options := mount.Options{Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Counters: &counters, Patience: local.Spec.Patience(), Guessing: helper.Has, Reading: warm.NewPager(helper, room.Job).Note}
 	gone, err := mount.Serve(view.WithScripts(root, options.Dir, local.Spec.Moved()), options)
 	if err != nil {
 		return err

@@ -250,6 +250,8 @@ func (p *plan) readLarge(ctx context.Context, f *file, length int64) {
 		p.habit.largeRead++
 	}
 	d := f.dir
+	// In input that outgrows the caches it would be evicted first, and have spent a fetch.
+	ending = ending && (d.streak > 0 || size*int64(d.files) <= p.Keepable)
 	place, _ := names.Index(f.name)
 	for i := 1; ending && d.marks != nil && i < min(len(names), lead); i++ {
 		next := (place + i) % len(names)

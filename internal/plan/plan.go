@@ -35,8 +35,9 @@ type Config struct {
 	Spec *job.Spec
 	// Earlier is what an earlier launch fetched, in order.
 	Earlier []item.Key
-	// Budget is the most bytes that may be fetched on a guess and not yet used.
-	Budget int64
+	// Budget is the most bytes that may be fetched on a guess and not yet used, and
+	// Keepable how many the job's caches can keep.
+	Budget, Keepable int64
 	// Ask starts to get an item that belongs to no file. It does not wait.
 	Ask func(item.Key)
 	// Warm has a file's attributes and a range of it brought into the kernel's

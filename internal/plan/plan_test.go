@@ -67,7 +67,7 @@ func (w *world) files(dir string, count int, size int64) (paths []string) {
 func (w *world) start(spec job.Spec, earlier ...item.Key) {
 	live, err := view.Live(w.t.Context(), w)
 	require.NoError(w.t, err)
-	w.top = Follow(w.t.Context(), live, Config{Spec: &spec, Earlier: earlier, Budget: budget, Ask: w.Prefetch, Warm: func(p string, _, _ int64) {
+	w.top = Follow(w.t.Context(), live, Config{Spec: &spec, Earlier: earlier, Budget: budget, Keepable: 1 << 30, Ask: w.Prefetch, Warm: func(p string, _, _ int64) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.warmed[p] = true
@@ -206,6 +206,17 @@ func TestReadingAheadGoesOnIntoTheNextFile(t *testing.T) {
 		w.read(files[1])
 		assert.Equal(t, handOver>>20, w.fetched(item.KindChunk, files[2]))
 		assert.Equal(t, handOver>>20, w.fetched(item.KindChunk, "/input"))
+	})
+}
+
+func TestInInputThatOutgrowsTheCachesTheNextFileIsGuessedOnlyByNameOrder(t *testing.T) {
+	inWorld(t, func(w *world) {
+		files := w.files("/input", 40, 100<<20)
+		w.start(job.Spec{})
+		w.read(files[20], files[5])
+		assert.Zero(t, w.fetched(item.KindChunk, "/input"))
+		w.read(files[6])
+		assert.Equal(t, handOver>>20, w.fetched(item.KindChunk, files[7]))
 	})
 }
 

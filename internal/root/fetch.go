@@ -155,6 +155,7 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	if err != nil {
 		return err
 	}
+	leave = sync.OnceFunc(leave)
 	defer leave()
 	// A grant is lost with its root, so roots that came and went during one
 	// stall of storage could spend all three on nothing.
@@ -172,6 +173,11 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	}
 	if len(answer.Body) == item.ChunkSize {
 		r.queue.timedChunk(time.Since(began))
+	}
+	// Storage need not idle while the answer is published and cached, unless many wait for that.
+	if r.finishing.TryAcquire(1) {
+		defer r.finishing.Release(1)
+		leave()
 	}
 	r.fetches.Add(1)
 	if seen > 0 {

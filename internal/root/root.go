@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -60,6 +61,8 @@ type Root struct {
 	listers locks
 	// overlap makes one step of checking and granting a fetch of a chunk or its pieces.
 	overlap [256]sync.RWMutex
+	// finishing bounds the fetches that have left the queue and are not yet cached.
+	finishing *semaphore.Weighted
 	// sealing has a token for each chunk that is being given to the cache.
 	sealing chan struct{}
 
@@ -79,7 +82,8 @@ func New(ctx context.Context, spec *job.Spec, l *ledger.Ledger, cache Cache) *Ro
 	queue := newQueue(spec.StorageCalls)
 	r := &Root{
 		ctx: ctx, spec: spec, ledger: l, cache: cache, dirs: dirs, queue: queue,
-		sealing: make(chan struct{}, sealedAtOnce),
+		finishing: semaphore.NewWeighted(int64(spec.StorageCalls)),
+		sealing:   make(chan struct{}, sealedAtOnce),
 		storage: memory.NewReader(storage.NewReader(storage.Config{
 			Instant: spec.Instant, Pinned: spec.Pinned, Skew: spec.Skew, Deadline: spec.Deadline, OpsPerSecond: spec.StorageOps,
 			ManyMachines: spec.ManyMachines(), Timed: queue.timedStat,
