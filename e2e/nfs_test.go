@@ -6,40 +6,57 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// The node's NFS client has every name cached from before the launch, so only a
-// fresh look can tell it of the changes.
-func TestTheSnapshotRuleHoldsOnNFS(t *testing.T) {
-	r := inGuest(t, "1", `
-for v in 3 4; do
-	mkdir -p /export/$v/deep/env/{steady,swapped,twin,emptied,filled}
-	(cd /export/$v/deep/env; for f in steady/{same,early,rewritten} swapped/f emptied/f; do echo old >$f; done; echo new >twin/f)
-done
-cat >rank <<'END'
-for v in 3 4; do read -r _ <$TREECACHE_PREFIX/nfs$v/$v/deep/env/steady/early; done
-touch started; until [ -e changed ]; do sleep 0.1; done
-for v in 3 4; do
-	cd $TREECACHE_PREFIX/nfs$v/$v/deep/env
-	for f in steady/{same,early,rewritten} swapped/f emptied/f filled/f; do
-		echo $v $f $(LC_ALL=C cat $f 2>&1 | sed 's/.*: //')
-	done
-done
+func TestSnapshotRuleAndMemoryOnRealNFS(t *testing.T) {
+	r := inGuest(t, "2", `
+launch() { on n1 as-user env TREECACHE_MEMORY=/tmp/memory treecache local -q --nodes 1 --cache-size 64M "$@"; }
+mkdir -m 777 /export/mapped /export/lazy /shared/flags
+
+# A file is rewritten through a mapping, on the root's machine and on another, between two reads.
+cat >/export/writer.py <<'END'
+import mmap, os, sys, time
+name, flag = sys.argv[1:]
+pages = mmap.mmap(os.open(name, os.O_RDWR), 0)
+pages[:] = b'o' * len(pages)
+open(flag + '.dirty', 'w').close()
+while not os.path.exists(flag + '.read'): time.sleep(0.1)
+pages[:] = b'n' * len(pages)
+pages.flush()
+open(flag + '.rewritten', 'w').close()
 END
-on n1 as-user sh -c 'cat /nfs3/3/deep/env/*/* /nfs4/4/deep/env/*/* >/dev/null'
-on n1 as-user treecache local -q --nodes 1 --cache-size 64MiB -- bash rank &
-await test -e started
-for v in 3 4; do (
-	cd /export/$v/deep/env
-	for f in steady/{early,rewritten}; do echo new 1<>$f; touch -r steady/same $f; done
-	mv swapped gone; mv twin swapped; rm emptied/f; echo new >filled/f
-) done
-touch changed; wait $!`)
-	const stale = "Stale file handle"
-	for _, v := range []string{"3", "4"} {
-		for file, allowed := range map[string]string{
-			"steady/same": "old", "steady/early": "old", "steady/rewritten": "old|" + stale,
-			"swapped/f": "old|" + stale, "emptied/f": "old|" + stale, "filled/f": "No such file or directory|" + stale,
-		} {
-			assert.Regexp(t, "(?m)^"+v+" "+file+" ("+allowed+")$", r.stdout)
-		}
-	}
+cat >/export/rank.sh <<'END'
+first=$(head -c 1 "$TREECACHE_PREFIX$1") || first=o
+touch "$2.read"
+until [ -e "$2.rewritten" ]; do sleep 0.1; done
+last=$(dd status=none if="$TREECACHE_PREFIX$1" bs=1 count=1 skip=15M) || last=o
+echo "mapped: $first$last"
+END
+for writer in n1 n2; do
+	head -c 16M /dev/zero | tr '\0' o >/export/mapped/$writer
+	chmod 666 /export/mapped/$writer
+	set -- /nfs4/mapped/$writer /shared/flags/$writer
+	on $writer python3 /nfs4/writer.py "$@" &
+	await test -e "$2.dirty"
+	launch -- sh /nfs4/rank.sh "$@"
+	wait
+done
+
+touch /export/lazy/old
+launch --path /auto/lazy -- sh -c 'touch /nfs3/lazy/new; echo pinned: $(ls $TREECACHE_PREFIX/auto/lazy)'
+
+mkdir -p /export/env/lib
+for i in $(seq 200); do echo old >/export/env/lib/$i; done
+edit() { touch -r "$1" /tmp/was; echo new >"$1"; touch -r /tmp/was "$1"; }
+load() { launch --software /nfs4/env -- sh -c 'echo "$0:" $(cat $TREECACHE_PREFIX/nfs4/env/lib/* | grep -c new)' "$1"; }
+edit /export/env/lib/1
+load first
+edit /export/env/lib/99
+load "warm client"
+edit /export/env/lib/150
+echo 3 >/proc/sys/vm/drop_caches
+before=$(rpcs n1)
+load "cold client"
+calls=$(($(rpcs n1) - before))
+((calls < 150)) || echo "$calls calls for 200 files"
+`)
+	assert.Equal(t, "mapped: oo\nmapped: oo\npinned: old\nfirst: 1\nwarm client: 2\ncold client: 3\n", r.stdout)
 }

@@ -13,6 +13,7 @@ import (
 	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/root/ledger"
+	"kestrel.example/treecache/internal/status"
 )
 
 // start makes the item that lets ranks start, once they need be held no longer.
@@ -66,7 +67,7 @@ func (r *Root) Lead() {
 // earlier returns what an earlier launch fetched, in order.
 func (r *Root) earlier() []item.Key {
 	if r.spec.Order == "" {
-		return r.storage.Order()
+		return r.storage.Order(status.Keepable(r.cache.Capacity(), len(r.spec.Nodes)))
 	}
 	keys, err := r.readOrder(r.spec.Order)
 	if err != nil {

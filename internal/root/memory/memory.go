@@ -42,7 +42,7 @@ var current atomic.Pointer[Reader]
 // touches no file until it is used.
 func NewReader(live *storage.Reader, spec job.Memory) *Reader {
 	r := &Reader{Reader: live, spec: spec, writer: newWriter(spec)}
-	r.earlier = sync.OnceValue(func() *recall { return openRecall(spec.File) })
+	r.earlier = sync.OnceValue(func() *recall { return openRecall(spec) })
 	current.Store(r)
 	return r
 }
@@ -58,12 +58,25 @@ func Finish() {
 // Without it that happens soon after fetching comes to rest.
 func (r *Reader) Flush() { r.writer.flush() }
 
-// Order returns what earlier launches of this program fetched of its software, in order.
-func (r *Reader) Order() []item.Key {
+// Order returns what earlier launches of this program fetched of its software, in
+// order, as far as it fits in so many bytes.
+func (r *Reader) Order(room int64) []item.Key {
 	if r.spec.File == "" {
 		return nil
 	}
-	return r.earlier().order(r.spec.Program)
+	earlier := r.earlier()
+	for i, key := range earlier.order {
+		if n := earlier.inodes[key.Path]; n != nil {
+			if key.Kind == item.KindEntry && n.entry.Size <= item.ChunkSize {
+				key.Kind = item.KindChunk
+			}
+			room -= int64(n.parts[part{key.Kind, key.Index}].length)
+		}
+		if room < 0 {
+			return earlier.order[:i]
+		}
+	}
+	return earlier.order
 }
 
 // Served returns how many items have come from the memory.
@@ -126,7 +139,9 @@ func (r *Reader) Listing(ctx context.Context, path string, dir item.Entry) (item
 		r.recalled(key)
 		page := item.Listing(nil).Pages(true)[0]
 		page.Body = names
-		return item.ReadListing(path, func(item.Key) (item.Answer, error) { return page, nil })
+		listing, err := item.ReadListing(path, func(item.Key) (item.Answer, error) { return page, nil })
+		r.Expect(ctx, path, dir, r.earlier().wanted[path], len(listing))
+		return listing, err
 	}
 	names, err := r.Reader.Listing(ctx, path, dir)
 	if pages := names.Pages(true); err == nil && len(pages) == 1 {
@@ -137,7 +152,7 @@ func (r *Reader) Listing(ctx context.Context, path string, dir item.Entry) (item
 
 func (r *Reader) recalled(key item.Key) {
 	r.served.Add(1)
-	if !r.earlier().ordered(r.spec.Program, key) {
+	if !r.earlier().ordered[key] {
 		r.writer.add(lesson{key: key})
 	}
 }
@@ -147,7 +162,7 @@ func (r *Reader) learn(key item.Key, e item.Entry, content []byte) {
 	l := lesson{key: key}
 	if r.Lasting(key.Path, e) && (key.Kind != item.KindEntry || !e.IsDir()) {
 		l.entry, l.content, l.damaged = e, slices.Clone(content), r.earlier().isDamaged
-	} else if r.earlier().ordered(r.spec.Program, key) {
+	} else if r.earlier().ordered[key] {
 		return
 	}
 	r.writer.add(l)

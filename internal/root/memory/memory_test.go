@@ -141,7 +141,8 @@ func TestSecondLaunchCostsOneOperationAName(t *testing.T) {
 	assert.EqualValues(t, 0o600, again.Mode())
 
 	r := s.start()
-	assert.Equal(t, []item.Key{item.EntryOf(s.top + "/env"), item.ListingOf(s.top+"/env", 0), item.EntryOf(s.top + "/env/d0")}, r.Order()[:3])
+	assert.Equal(t, []item.Key{item.EntryOf(s.top + "/env"), item.ListingOf(s.top+"/env", 0), item.EntryOf(s.top + "/env/d0")}, r.Order(1 << 30)[:3])
+	assert.NotContains(t, r.Order(4*item.ChunkSize), item.ChunkOf(s.top+"/env/d0/large", 4))
 	large := s.top + "/env/d0/large"
 	piece, err := r.Range(t.Context(), item.PieceOf(large, item.Pieces+1), r.earlier().entry(large), nil)
 	require.NoError(t, err)

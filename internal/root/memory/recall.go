@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/snapshot/format"
 )
 
@@ -28,12 +30,15 @@ type recall struct {
 	decoded *lru.Cache[int, func() []byte]
 	damaged sync.Map // the Sums of frames that could not be read
 
-	inOrder sync.Once
-	keys    map[item.Key]bool
+	// order is the job's program's, ordered its keys, and wanted their entries' names by directory.
+	order   []item.Key
+	ordered map[item.Key]bool
+	wanted  map[string][]string
 }
 
-// openRecall returns an empty recall if there is any trouble with file.
-func openRecall(file string) *recall {
+// openRecall returns an empty recall if there is any trouble with the memory.
+func openRecall(spec job.Memory) *recall {
+	file := spec.File
 	r, err := within(func() (*recall, error) {
 		x, err := readIndex(file)
 		if err != nil {
@@ -48,20 +53,16 @@ func openRecall(file string) *recall {
 		return &recall{index: newIndex()}
 	}
 	r.decoded, _ = lru.New[int, func() []byte](decodedFrames) // fails only for a size below 1
-	return r
-}
-
-func (r *recall) order(program string) []item.Key {
-	if o := r.orders[program]; !o.expired() {
-		return item.UnpackOrder(o.packed)
+	if o := r.orders[spec.Program]; !o.expired() {
+		r.order = item.UnpackOrder(o.packed)
 	}
-	return nil
-}
-
-// ordered reports whether key is in the order of program, which is the same in every call.
-func (r *recall) ordered(program string, key item.Key) bool {
-	r.inOrder.Do(func() { r.keys = setOf(r.order(program)) })
-	return r.keys[key]
+	r.ordered, r.wanted = setOf(r.order), map[string][]string{}
+	for _, key := range r.order {
+		if dir := path.Dir(key.Path); key.Kind == item.KindEntry {
+			r.wanted[dir] = append(r.wanted[dir], path.Base(key.Path))
+		}
+	}
+	return r
 }
 
 func setOf(keys []item.Key) map[item.Key]bool {

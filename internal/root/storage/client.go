@@ -19,6 +19,8 @@ import (
 type client struct {
 	// forcible says that forceLookup works.
 	forcible bool
+	// listsAttributes says that it is NFS. See Expect.
+	listsAttributes bool
 	// nameLife is how long it may remember what a name led to, whatever is done.
 	nameLife time.Duration
 	// flaw says why its stats prove nothing, or is "".
@@ -42,6 +44,8 @@ func clientOf(m *mount, options string) client {
 		return client{forcible: true}
 	case m.fuse():
 		return client{nameLife: fuseNameLife}
+	case m.fsType == "nfs" || m.fsType == "nfs4":
+		return client{listsAttributes: true}
 	case m.fsType == "dvs":
 		// Cray DVS keeps names for this long, and on a read-only mount attributes too.
 		_, value, _ := strings.Cut(options, "attrcache_timeout=")

@@ -23,7 +23,9 @@ type handle struct {
 	// current says that storage itself gave seen, and not the client's cache.
 	current bool
 	refs    atomic.Int32
-	proof   groupStat
+	// uncached holds names in a directory. See Expect.
+	uncached atomic.Pointer[map[string]bool]
+	proof    groupStat
 
 	mu     sync.Mutex // guards dataFD
 	dataFD int        // open for reading, or -1

@@ -49,6 +49,8 @@ type lister struct {
 
 	names    item.Dirents
 	complete bool
+	// turnPage, if set, is called after each page of names.
+	turnPage func()
 }
 
 func (l *lister) attempt() error {
@@ -154,6 +156,9 @@ func (l *lister) read(h *handle) error {
 			if err := l.spend(); err != nil {
 				return err
 			}
+		}
+		if l.turnPage != nil && len(l.names) > 0 {
+			l.turnPage()
 		}
 		if err := l.flush(h); err != nil {
 			return err

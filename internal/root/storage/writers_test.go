@@ -3,10 +3,16 @@ package storage
 import (
 	"bytes"
 	"os"
+	"strings"
+	"sync"
 	"testing"
+	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
 )
 
 // mapped maps a file for writing, and dirties every page, so that no later store is stamped.
@@ -64,4 +70,50 @@ func TestFileThatIsMerelyOpenForWritingIsServed(t *testing.T) {
 		defer f.Close()
 		s.start().gives("d/large", large)
 	})
+}
+
+// stalling returns memory of which all but the first filled bytes are zeros that
+// cannot be touched, even by the kernel, until release is called.
+func stalling(t *testing.T, filled, size int) (pages []byte, release func()) {
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC, 0, 0)
+	if errno != 0 {
+		t.Skip("needs userfaultfd: ", errno)
+	}
+	release = sync.OnceFunc(func() { _ = unix.Close(int(fd)) })
+	t.Cleanup(release)
+	pages, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	require.NoError(t, err)
+	_ = unix.Madvise(pages, unix.MADV_NOHUGEPAGE) // if the kernel has any
+	copy(pages, strings.Repeat("x", filled))
+	const api, register, version, missing = 0xc018aa3f, 0xc020aa00, 0xaa, 1
+	control := func(request uintptr, fields [4]uint64) {
+		_, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(&fields)))
+		require.Zero(t, errno)
+	}
+	control(api, [4]uint64{version})
+	control(register, [4]uint64{uint64(uintptr(unsafe.Pointer(&pages[0]))), uint64(size), missing})
+	return pages, release
+}
+
+func TestWriteThatBeganBeforeTheStartIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	const half = 4 * item.ChunkSize
+	s := onDisk(t)
+	s.write("d/large", noise(2*half))
+	f, err := os.OpenFile(s.at("d/large"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer f.Close()
+	pages, release := stalling(t, half, 2*half)
+	defer release()
+	go func() { _, _ = f.Write(pages) }()
+	time.Sleep(100 * time.Millisecond) // a read could not tell that it has begun: XFS would make it wait
+
+	j := s.start()
+	time.AfterFunc(3*time.Second, release)
+	got, err := j.read("d/large")
+	if err != nil { // the call began late after all
+		assertRefusal(t, unix.ESTALE, err)
+	} else {
+		require.True(t, got == string(pages) || got == noise(2*half))
+	}
 }
