@@ -55,13 +55,15 @@ func (c *call) lookup(dir *handle, name string, how manner) (*handle, error) {
 	if err != nil {
 		return nil, c.lookupFailed(dir, name, err)
 	}
-	h := &handle{fd: fd, dataFD: -1, path: name, current: uncached}
+	h := &handle{fd: fd, dataFD: -1, path: name}
 	h.refs.Store(1)
 	if err := c.identify(h, dir); err != nil {
 		h.release()
 		return nil, err
 	}
-	if h.current = h.current || forced && h.mount == dir.mount; forced && c.config.Timed != nil {
+	// A server may leave the change time out of what it sends unasked.
+	h.current = (forced || uncached) && h.mount == dir.mount && h.seen.Ctime != (item.Timestamp{})
+	if forced && c.config.Timed != nil {
 		c.config.Timed(time.Since(began))
 	}
 	return h, nil
@@ -104,8 +106,6 @@ func (c *call) identify(h, dir *handle) error {
 	sync := unix.AT_STATX_DONT_SYNC
 	if h.mount == expected { // no lookup has told the client about the top of a mount
 		sync = unix.AT_STATX_FORCE_SYNC
-	} else if h.current {
-		sync = unix.AT_STATX_SYNC_AS_STAT
 	}
 	if h.seen, err = statx(h.fd, h.mount, sync); err != nil {
 		return c.failed("stat", h, err)
