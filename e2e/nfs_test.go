@@ -43,15 +43,15 @@ done
 touch /export/lazy/old
 launch --path /auto/lazy -- sh -c 'touch /nfs3/lazy/new; echo pinned: $(ls $TREECACHE_PREFIX/auto/lazy)'
 
-mkdir -p /export/env/lib
-for i in $(seq 200); do echo old >/export/env/lib/$i; done
+mkdir -p /export/env/pkg
+for i in $(seq 200); do echo old >/export/env/pkg/$i; done
 edit() { touch -r "$1" /tmp/was; echo new >"$1"; touch -r /tmp/was "$1"; }
-load() { launch --software /nfs4/env -- sh -c 'echo "$0:" $(cat $TREECACHE_PREFIX/nfs4/env/lib/* | grep -c new)' "$1"; }
-edit /export/env/lib/1
+load() { launch --software /nfs4/env -- sh -c 'echo "$0:" $(cat $TREECACHE_PREFIX/nfs4/env/pkg/* | grep -c new)' "$1"; }
+edit /export/env/pkg/1
 load first
-edit /export/env/lib/99
+edit /export/env/pkg/99
 load "warm client"
-edit /export/env/lib/150
+edit /export/env/pkg/150
 echo 3 >/proc/sys/vm/drop_caches
 before=$(rpcs n1)
 load "cold client"

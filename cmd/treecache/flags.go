@@ -65,7 +65,11 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	if err != nil {
 		return nil, err
 	}
-	tie, err := findSoftware(&o, f.noFind, mounts)
+	planner := storage.NewPlanner(storage.Config{
+		Skew: o.Skew, OpsPerSecond: o.StorageOps, ManyMachines: (&job.Spec{Nodes: nodes}).ManyMachines(),
+	})
+	defer planner.Close()
+	tie, err := findSoftware(&o, f.noFind, mounts, planner)
 	if err != nil {
 		return nil, err
 	}
@@ -76,9 +80,7 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	if !f.noRemember {
 		spec.Memory = memory.Plan(spec, o.Command)
 	}
-	spec.Instant, spec.Pinned = storage.Take(spec.Pins, storage.Config{
-		Skew: spec.Skew, OpsPerSecond: spec.StorageOps, ManyMachines: spec.ManyMachines(),
-	})
+	spec.Instant, spec.Pinned = planner.Take(spec.Pins)
 	if err := checkServed(spec); err != nil {
 		return nil, err
 	}

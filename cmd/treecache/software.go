@@ -15,8 +15,8 @@ import (
 
 // findSoftware replaces the software that o names with all that its ranks will load.
 // It returns what ties that to its place, if anything does.
-func findSoftware(o *job.Options, onlyNamed bool, mounts storage.Mounts) (tie string, err error) {
-	s := software.Search{Command: o.Command, Environ: o.Environ, OnlyNamed: onlyNamed}
+func findSoftware(o *job.Options, onlyNamed bool, mounts storage.Mounts, files *storage.Planner) (tie string, err error) {
+	s := software.Search{Command: o.Command, Environ: o.Environ, OnlyNamed: onlyNamed, Files: files}
 	if s.WorkDir, err = unix.Getwd(); err != nil {
 		return "", fmt.Errorf("find the working directory: %w", err)
 	}

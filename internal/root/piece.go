@@ -20,7 +20,13 @@ func chunkAround(key item.Key) item.Key {
 }
 
 // left returns how many more times all bytes of key may be fetched.
-func (r *Root) left(key item.Key) int { return r.ledger.Left(key.ID()) - r.overlapping(key) }
+func (r *Root) left(key item.Key) int {
+	left := r.ledger.Left(key.ID()) - r.overlapping(key)
+	if r.storage.Sampled(key.Path) && r.spec.MaxFetches > 1 {
+		left--
+	}
+	return left
+}
 
 // Left returns how many more times storage may give an item that the root has cached.
 func (r *Root) Left(key item.Key) int {
@@ -56,7 +62,7 @@ func (r *Root) grant(key item.Key, seen int) error {
 	default:
 	}
 	overlapping := r.overlapping(key)
-	if overlapping > 0 && r.left(key) <= 0 {
+	if (overlapping > 0 || r.storage.Sampled(key.Path)) && r.left(key) <= 0 {
 		return ledger.ErrSpent
 	}
 	if err := r.ledger.Grant(r.ctx, key.ID(), seen); err != nil || overlapping == 0 {

@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/root/storage"
 )
 
 // A Search says where to look.
@@ -24,6 +26,8 @@ type Search struct {
 	Covered []string
 	// Shared reports whether a real path is on storage that the job can serve.
 	Shared func(path string) bool
+	// Files is what the search reads through, so that the job need not read it again.
+	Files *storage.Planner
 }
 
 // Found is the result of a Search.
@@ -45,7 +49,7 @@ type finder struct {
 	seen      map[string]bool
 }
 
-// Find reads a few small files of each tree, straight from storage.
+// Find reads a few directories and small files of each tree.
 func Find(s Search) Found {
 	f := &finder{Search: s, seen: map[string]bool{}}
 	// `env NAME=value srun ...` sets variables too.
@@ -145,7 +149,7 @@ func (f *finder) take(dir string, whole bool, code func(dir string) bool) (tookW
 		}
 		return true
 	}
-	for _, sub := range subdirectories(dir) {
+	for _, sub := range f.subdirectories(dir) {
 		if code(sub) {
 			f.take(sub, true, code)
 		}
@@ -153,11 +157,10 @@ func (f *finder) take(dir string, whole bool, code func(dir string) bool) (tookW
 	return false
 }
 
-func subdirectories(dir string) (dirs []string) {
-	entries, _ := os.ReadDir(dir) // what cannot be listed is left to storage
-	for _, e := range entries {
-		if e.IsDir() {
-			dirs = append(dirs, filepath.Join(dir, e.Name()))
+func (f *finder) subdirectories(dir string) (dirs []string) {
+	for _, e := range f.Files.List(dir) {
+		if e.Type == syscall.DT_DIR {
+			dirs = append(dirs, filepath.Join(dir, e.Name))
 		}
 	}
 	return dirs
@@ -230,7 +233,7 @@ func (f *finder) installation(top, part string) bool {
 		}
 	default:
 		// A project's directory has bin and lib too, beside its output.
-		subs := subdirectories(top)
+		subs := f.subdirectories(top)
 		plain := len(subs) > 1 && !slices.ContainsFunc(subs, func(sub string) bool { return !isInstalledDir(sub) }) &&
 			!slices.ContainsFunc(f.mentioned, func(p string) bool { return holds(top, []string{p}) && !exists(p) })
 		f.take(top, plain, isCodeDir)
@@ -248,7 +251,7 @@ func (f *finder) sources(dir string) {
 	if !f.visit("sources", dir) || job.WithinAny(dir, f.Trees) {
 		return
 	}
-	output := slices.ContainsFunc(subdirectories(dir), func(sub string) bool { return isOutputDir(sub) && !isPackage(sub) }) ||
+	output := slices.ContainsFunc(f.subdirectories(dir), func(sub string) bool { return isOutputDir(sub) && !isPackage(sub) }) ||
 		slices.ContainsFunc(f.mentioned, func(p string) bool {
 			if !holds(dir, []string{p}) {
 				return false

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/root/storage"
 )
 
 func TestFind(t *testing.T) {
@@ -66,7 +67,10 @@ func TestFind(t *testing.T) {
 				require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(top, name)), 0o755))
 				require.NoError(t, os.WriteFile(filepath.Join(top, name), []byte(content), 0o755))
 			}
+			files := storage.NewPlanner(storage.Config{})
+			defer files.Close()
 			found := Find(Search{
+				Files:   files,
 				Command: words(c.command), Environ: words(c.environ), Named: words(c.named), WorkDir: top + "/work",
 				Shared: func(p string) bool { return job.Within(p, top) },
 			})

@@ -1,14 +1,12 @@
 package software
 
 import (
-	"bytes"
 	"debug/elf"
-	"io"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 
 	"kestrel.example/treecache/internal/job"
 )
@@ -29,13 +27,13 @@ func (f *finder) follow(file, dir string, add func(dir string)) {
 // base adds the Python that a venv was made from.
 func (f *finder) base(venv string) {
 	config := venv + "/pyvenv.cfg"
-	for line := range strings.Lines(head(config)) {
+	for line := range strings.Lines(f.head(config)) {
 		if key, bin, _ := strings.Cut(line, "="); strings.TrimSpace(key) == "home" {
 			f.follow(config, bin, f.programs)
 		}
 	}
 	for _, name := range []string{"python", "python3"} {
-		target, _ := os.Readlink(filepath.Join(venv, "bin", name)) // it may be a copy
+		target := f.Files.Target(filepath.Join(venv, "bin", name)) // it may be a copy
 		f.follow(config, filepath.Dir(target), f.programs)
 	}
 }
@@ -52,18 +50,17 @@ var (
 
 // editables adds the directories that an environment's packages have put on Python's path.
 func (f *finder) editables(env string) {
-	for _, lib := range subdirectories(env + "/lib") {
+	for _, lib := range f.subdirectories(env + "/lib") {
 		if !strings.HasPrefix(filepath.Base(lib), "python3") {
 			continue
 		}
-		entries, _ := os.ReadDir(lib + "/site-packages") // then it has none
-		for _, e := range entries {
+		for _, e := range f.Files.List(lib + "/site-packages") {
 			var dirs []string
-			name, file := e.Name(), filepath.Join(lib, "site-packages", e.Name())
+			name, file := e.Name, filepath.Join(lib, "site-packages", e.Name)
 			if strings.HasSuffix(name, ".pth") && !hooks.MatchString(name) {
-				dirs = strings.Split(head(file), "\n")
+				dirs = strings.Split(f.head(file), "\n")
 			} else if strings.HasPrefix(name, "__editable__") && strings.HasSuffix(name, "_finder.py") {
-				for _, match := range quoted.FindAllStringSubmatch(mapping.FindString(head(file)), -1) {
+				for _, match := range quoted.FindAllStringSubmatch(mapping.FindString(f.head(file)), -1) {
 					dirs = append(dirs, match[1])
 				}
 			}
@@ -82,12 +79,11 @@ func (f *finder) sample(top, dir string) {
 		return
 	}
 	var named, others []string
-	entries, _ := os.ReadDir(dir)
-	for _, e := range entries {
-		switch name := e.Name(); {
+	for _, e := range f.Files.List(dir) {
+		switch name := e.Name; {
 		case slices.ContainsFunc(f.Command, func(word string) bool { return filepath.Base(word) == name }):
 			named = append(named, name)
-		case !e.IsDir() && (strings.Contains(name, ".so") || !strings.HasPrefix(filepath.Base(dir), "lib")):
+		case e.Type != syscall.DT_DIR && (strings.Contains(name, ".so") || !strings.HasPrefix(filepath.Base(dir), "lib")):
 			others = append(others, name)
 		}
 	}
@@ -96,7 +92,7 @@ func (f *finder) sample(top, dir string) {
 		if resolved := realPath(file); !job.Within(resolved, realPath(top)) { // as in a Spack view
 			f.follow(file, filepath.Dir(resolved), f.programs)
 		}
-		text := head(file)
+		text := f.head(file)
 		// The mount has a starter for a script that names only its interpreter.
 		if _, body, _ := strings.Cut(text, "\n"); strings.HasPrefix(text, "#!") && slices.ContainsFunc(f.Trees, func(tree string) bool {
 			return job.Within(tree, top) && strings.Contains(body, tree)
@@ -104,19 +100,23 @@ func (f *finder) sample(top, dir string) {
 			f.tie(file)
 		}
 		if strings.HasPrefix(text, elf.ELFMAG) {
-			for _, dir := range runPaths(file) {
+			for _, dir := range f.runPaths(file) {
 				f.follow(file, dir, f.programs)
 			}
 		}
 	}
 }
 
-func runPaths(file string) (dirs []string) {
-	program, err := elf.Open(file)
+func (f *finder) runPaths(file string) (dirs []string) {
+	content, err := f.Files.Open(file)
 	if err != nil {
 		return nil
 	}
-	defer program.Close()
+	defer content.Close()
+	program, err := elf.NewFile(content)
+	if err != nil {
+		return nil
+	}
 	for _, tag := range []elf.DynTag{elf.DT_RPATH, elf.DT_RUNPATH} {
 		lists, _ := program.DynString(tag) // a static program has none
 		dirs = append(dirs, filepath.SplitList(strings.Join(lists, ":"))...)
@@ -124,19 +124,16 @@ func runPaths(file string) (dirs []string) {
 	return dirs
 }
 
-// head returns the start of a regular file, or "". It opens nothing that could block, such as a FIFO.
-func head(file string) string {
-	if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() {
-		return ""
-	}
-	r, err := os.Open(file)
+// head returns the start of a regular file, or "".
+func (f *finder) head(file string) string {
+	content, err := f.Files.Open(file)
 	if err != nil {
 		return ""
 	}
-	defer r.Close()
-	var text bytes.Buffer
-	_, _ = io.CopyN(&text, r, 16<<10) // most are shorter
-	return text.String()
+	defer content.Close()
+	text := make([]byte, 16<<10) // most are shorter
+	n, _ := content.ReadAt(text, 0)
+	return string(text[:n])
 }
 
 // scripts looks in the command for shell text that leads back to the trees' own paths.
@@ -145,7 +142,7 @@ func (f *finder) scripts() {
 		cause, text := "the command", word
 		if !strings.ContainsAny(word, " \n") {
 			if text = ""; strings.HasSuffix(word, ".sh") || i == 0 && strings.HasPrefix(word, "./") {
-				cause, text = word, head(f.absolute(word))
+				cause, text = word, f.head(f.absolute(word))
 			}
 		}
 		if len(f.Trees) > 0 && activates.MatchString(text) || slices.ContainsFunc(f.Trees, func(tree string) bool { return strings.Contains(text, tree+"/") }) {

@@ -8,6 +8,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
+
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
 	"kestrel.example/treecache/internal/root/storage"
@@ -45,6 +48,25 @@ type frame struct {
 }
 
 const lanes = 2
+
+// compress returns a frame's stored form. It runs beside a first launch's ranks, so it
+// uses S2, which takes a quarter of the time of a saved snapshot's Zstandard.
+func compress(content []byte) ([]byte, format.Block) {
+	stored := s2.Encode(nil, content)
+	return stored, format.Block{Raw: len(content), Stored: len(stored), Sum: xxh3.Hash128(stored).Bytes()}
+}
+
+// read returns f's content.
+func (f frame) read(data io.ReaderAt) ([]byte, error) {
+	stored := make([]byte, f.Stored)
+	if _, err := data.ReadAt(stored, f.offset); err != nil {
+		return nil, err
+	}
+	if err := f.Check(stored); err != nil {
+		return nil, err
+	}
+	return s2.Decode(nil, stored)
+}
 
 // An inode is a file, directory or symlink as it was when its parts were read.
 type inode struct {

@@ -14,7 +14,6 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/snapshot/format"
 )
 
 // decodedFrames is how many frames are held, which allows for items that are
@@ -126,13 +125,7 @@ func (r *recall) decode(f frame) []byte {
 	if r.isDamaged(f) {
 		return nil
 	}
-	content, err := within(func() ([]byte, error) {
-		stored, content := make([]byte, f.Stored), make([]byte, f.Raw+format.Slack)
-		if _, err := r.data.ReadAt(stored, f.offset); err != nil {
-			return nil, err
-		}
-		return content[:f.Raw], f.Decode(content, stored)
-	})
+	content, err := within(func() ([]byte, error) { return f.read(r.data) })
 	switch {
 	case err == nil:
 		return content

@@ -21,7 +21,7 @@ import (
 
 const (
 	// compressors is how many frames are compressed at once.
-	compressors = 4
+	compressors = 2
 	// roomStep is how much room is made at a time.
 	roomStep = 64 << 20
 	// maxOrders is how many programs' orders a memory holds.
@@ -147,7 +147,7 @@ func (u *update) close(lane int) {
 		return
 	}
 	content := d.content
-	d.lane, d.compressed = lane, sync.OnceValues(func() ([]byte, format.Block) { return format.Compress(content) })
+	d.lane, d.compressed = lane, sync.OnceValues(func() ([]byte, format.Block) { return compress(content) })
 	go d.compressed()
 	u.closed = append(u.closed, d)
 	u.drain(compressors)

@@ -32,6 +32,9 @@ func (r *Reader) Chunk(ctx context.Context, path string, file item.Entry, index 
 func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf []byte) (item.Answer, error) {
 	c := &call{Reader: r, ctx: ctx}
 	offset, length := key.Range()
+	if p := r.pinned.pins[key.Path]; p.entry.Inline && Same(p.entry, file) && offset == 0 {
+		return item.Answer{Body: buf[:copy(buf, p.content)]}, nil
+	}
 	got, size := extent{buf: buf, offset: offset}, int(min(file.Size-offset, length))
 	err := c.run(key, func() error {
 		if !file.IsFile() || size <= 0 {

@@ -87,6 +87,9 @@ func (q *inquiry) attempt() (e item.Entry, err error) {
 		case ok && p.entry.IsSymlink():
 			q.target = p.entry.Target
 			return q.withTarget(p.entry, q.dir.mount), nil
+		case ok && p.entry.Inline:
+			q.content.n, p.entry.Inline = copy(q.content.buf, p.content), q.Inline
+			return p.entry, nil
 		case ok && p.missing() && q.Listed == nil:
 			return e, missing(q.Path)
 		}

@@ -16,7 +16,7 @@ const (
 	// fineTick is a whole number of ticks of any storage that stamps fractions
 	// of a second, and jiffy the most that a kernel's stamps lag its clock.
 	fineTick, jiffy = time.Millisecond, 10 * time.Millisecond
-	// probeLimit is how long Take waits for storage to show its clock.
+	// probeLimit is how long a Planner waits for storage to show its clock.
 	probeLimit = 2 * time.Second
 	// clockProbe starts the name of a directory that is made only to be stamped.
 	clockProbe = ".treecache-clock-"

@@ -27,7 +27,7 @@ var ErrNothingRead = errors.New("nothing was read")
 // A Config describes the snapshot that a Reader serves.
 type Config struct {
 	// Instant is the snapshot's time, and Pinned what was read of storage just then.
-	// Both come from Take.
+	// Both come from Planner.Take.
 	Instant time.Time
 	Pinned  []byte
 	// Skew bounds the difference between any two clocks that matter.
@@ -53,7 +53,7 @@ type Reader struct {
 	mounts   *mountWatch
 	handles  *handleCache
 	pinned   pinned
-	// pinning marks the Reader in Take, for which all that is there now is old.
+	// pinning marks a Planner's Reader, for which all that is there now is old.
 	pinning bool
 
 	calls, bytes atomic.Int64

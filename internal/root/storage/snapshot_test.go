@@ -344,3 +344,30 @@ func TestClientsMemoryFromBeforeTheStartIsNotServed(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatThePlannerHasReadIsNotFetchedAgain(t *testing.T) {
+	t.Parallel()
+	s := onStandIn(t)
+	s.write("env/lib/a.pth", "text", "env/lib/b.py", "code", "env/lib/large", large)
+	s.link("env/lib64", "lib")
+	p := NewPlanner(Config{})
+	defer p.Close()
+	assert.Len(t, p.List(s.top+"/env/lib64"), 3)
+	for _, name := range []string{"a.pth", "a.pth", "b.py", "large"} {
+		f, err := p.Open(s.top + "/env/lib64/" + name)
+		require.NoError(t, err)
+		require.NoError(t, f.Close())
+	}
+	j := &job{site: s}
+	instant, pinned := p.Take([]string{s.top + "/env/lib"})
+	j.useReader(Config{Instant: instant, Pinned: pinned})
+
+	j.gives("env/lib/a.pth", "text")
+	code, err := j.chunkOf("env/lib/b.py", 0)
+	require.NoError(t, err)
+	assert.Equal(t, "code", code)
+	assert.Equal(t, "lib", j.stat("env/lib64").Target)
+	assert.Equal(t, 1, s.server.Counts().MostFetches)
+	assert.False(t, j.Sampled(j.abs("env/lib/a.pth")))
+	assert.True(t, j.Sampled(j.abs("env/lib/large")))
+}

@@ -1,0 +1,222 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+const (
+	// pinLimit keeps a hung file system in a search path from holding up the job.
+	pinLimit = 10 * time.Second
+	// Every node is sent the pins. So a directory that only leads to one is listed up to
+	// an st_size of largeAncestor, and files are pinned up to smallFile each and mostContent in all.
+	largeAncestor, smallFile, mostContent = 64 << 10, 64 << 10, 256 << 10
+)
+
+// A Planner reads storage while a job is being planned, and pins what it reads. Its
+// paths are absolute, and may have symlinks. What it cannot read, it leaves out.
+type Planner struct {
+	reader *Reader
+	// These hold a function for each path, so that each is read once.
+	entries, listings, files sync.Map
+
+	mu      sync.Mutex // guards the fields below
+	found   map[string]pin
+	content int64
+}
+
+// NewPlanner returns a Planner of a snapshot that will be read as config says.
+func NewPlanner(config Config) *Planner {
+	config.Instant = time.Now()
+	r := NewReader(config)
+	r.pinning, r.patience = true, fuseNameLife+time.Second
+	return &Planner{reader: r, found: map[string]pin{}}
+}
+
+// Close releases p's descriptors.
+func (p *Planner) Close() { _ = p.reader.Close() }
+
+// Take is Planner.Take for a caller that has nothing else to read.
+func Take(paths []string, config Config) (instant time.Time, encoded []byte) {
+	p := NewPlanner(config)
+	defer p.Close()
+	return p.Take(paths)
+}
+
+// Take starts the snapshot, and returns the Instant and Pinned of its Config. It pins
+// the way to each of paths, and the names in those that are directories.
+func (p *Planner) Take(paths []string) (instant time.Time, encoded []byte) {
+	skew := p.reader.config.Skew
+	clocks := readClocks(paths, skew)
+	instant = clocks.instant(skew)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		var all sync.WaitGroup
+		for _, name := range paths {
+			all.Go(func() { p.listing(p.resolve(name), hugeDirectory) })
+		}
+		all.Wait()
+	}()
+	select {
+	case <-done:
+	case <-time.After(pinLimit):
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return instant, pinned{maps.Clone(p.found), clocks.lags}.encode()
+}
+
+// List returns the names in dir, with types that are sure to tell directories.
+func (p *Planner) List(dir string) item.Listing {
+	dir = p.resolve(dir)
+	names, _ := p.listing(dir, hugeDirectory)
+	names = slices.Clone(names)
+	for i, n := range names {
+		if n.Type == unix.DT_UNKNOWN && p.entry(path.Join(dir, n.Name)).IsDir() {
+			names[i].Type = unix.DT_DIR
+		}
+	}
+	return names
+}
+
+// Target returns the target of a symlink, or "".
+func (p *Planner) Target(link string) string {
+	return p.entry(path.Join(p.resolve(path.Dir(link)), path.Base(link))).Target
+}
+
+// A File is an open regular file.
+type File interface {
+	io.ReaderAt
+	io.Closer
+}
+
+type pinnedFile struct{ *bytes.Reader }
+
+func (pinnedFile) Close() error { return nil }
+
+// Open opens a regular file. A small one is pinned whole. To read any other costs the
+// job one of that file's fetches.
+func (p *Planner) Open(file string) (File, error) {
+	resolved := p.resolve(file)
+	if found := once(&p.files, resolved, func() pin { return p.file(resolved) }); found.entry.Inline {
+		return pinnedFile{bytes.NewReader(found.content)}, nil
+	}
+	// It need not be on storage that the job is served.
+	if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() {
+		return nil, errors.Join(err, os.ErrInvalid)
+	}
+	return os.Open(file)
+}
+
+func (p *Planner) file(name string) pin {
+	req, ok := p.request(name)
+	if !ok {
+		return pin{}
+	}
+	answer, e, _ := p.ask(req, nil)
+	if !e.IsFile() {
+		return pin{}
+	}
+	p.mu.Lock()
+	if req.Inline = e.Size <= smallFile && p.content+e.Size <= mostContent; req.Inline {
+		p.content += e.Size
+	}
+	p.mu.Unlock()
+	if req.Inline {
+		answer, e, _ = p.ask(req, NewBuffer())
+	}
+	found := pin{entry: e, content: bytes.Clone(answer.Body)}
+	if e.IsFile() {
+		p.note(name, found)
+	}
+	return found
+}
+
+func once[T any](m *sync.Map, key string, get func() T) T {
+	f, _ := m.LoadOrStore(key, sync.OnceValue(get))
+	return f.(func() T)()
+}
+
+func (p *Planner) resolve(name string) string {
+	return resolve(name, func(step string) string { return p.entry(step).Target })
+}
+
+// request returns the request for name, unless its directory shows that there is none.
+func (p *Planner) request(name string) (req EntryRequest, ok bool) {
+	if req.Path = name; name == "/" {
+		return req, true
+	}
+	req.Parent = p.entry(path.Dir(name))
+	if names, listed := p.listing(path.Dir(name), largeAncestor); listed {
+		row, ok := names.Find(path.Base(name))
+		req.Listed = &row
+		return req, ok
+	}
+	return req, req.Parent.IsDir()
+}
+
+func (p *Planner) ask(req EntryRequest, buf []byte) (item.Answer, item.Entry, error) {
+	answer, err := p.reader.Entry(context.Background(), req, buf)
+	if err != nil {
+		return answer, item.Entry{}, err
+	}
+	e, err := answer.Entry()
+	return answer, e, err
+}
+
+// entry pins name if it is a directory, a symlink or a miss. It returns zero for what
+// cannot be read, and may for a file.
+func (p *Planner) entry(name string) item.Entry {
+	return once(&p.entries, name, func() item.Entry {
+		req, ok := p.request(name)
+		if !ok || req.Listed != nil && req.Listed.Type == unix.DT_REG {
+			return item.Entry{}
+		}
+		_, e, err := p.ask(req, nil)
+		if e.IsDir() && !isPlaceholder(name, e) || e.IsSymlink() || errors.Is(err, unix.ENOENT) {
+			p.note(name, pin{entry: e})
+		}
+		return e
+	})
+}
+
+// listing pins the names in dir, if it is a directory of at most that st_size.
+func (p *Planner) listing(dir string, largest int64) (_ item.Listing, ok bool) {
+	e := p.entry(dir)
+	if !e.IsDir() || e.ByName || e.Size > largest {
+		return nil, false
+	}
+	found := once(&p.listings, dir, func() pin {
+		names, err := p.reader.Listing(context.Background(), dir, e)
+		found := pin{entry: e, listed: err == nil, names: names}
+		p.note(dir, found)
+		return found
+	})
+	return found.names, found.listed
+}
+
+func (p *Planner) note(name string, found pin) {
+	table, err := p.reader.mounts.current()
+	if err != nil {
+		return
+	}
+	if m := table.covering(name); p.reader.serves(m) && !m.automounter() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		found.mount = m.identity
+		p.found[name] = found
+	}
+}
