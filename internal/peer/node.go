@@ -162,12 +162,19 @@ func (n *node) do(event func()) {
 	}
 }
 
+// tick ends a sleep. An idle ledger does not watch its leader, so it is told of any doubt.
 func (n *node) tick() {
+	view, _ := n.ledger.View()
+	doubted := false
 	n.do(func() {
 		n.core.Tick(n.sleep)
 		n.sleep = 0
 		n.trimming.Do(n.trimAccepted)
+		doubted = n.core.Health.Doubts(view.Leader)
 	})
+	if doubted {
+		n.ledger.Suspect(view.Leader)
+	}
 }
 
 // await runs an event that ends with a callback, and waits for that.

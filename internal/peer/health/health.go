@@ -125,6 +125,11 @@ func (m *Monitor) Verdict(node topology.Node) Verdict {
 	return p.verdict
 }
 
+// Doubts reports whether a peer has failed to answer in time, without trying it again.
+func (m *Monitor) Doubts(node topology.Node) bool {
+	return m.peers[node] != nil && m.peers[node].verdict != Up
+}
+
 // Life returns the incarnation of a peer's supervisor, or 0 if it is down or unknown.
 func (m *Monitor) Life(node topology.Node) uint64 { return m.peer(node).life }
 

@@ -9,16 +9,18 @@ import (
 )
 
 const (
-	// heartbeatEvery is how often the leader shows itself to the members and to the
-	// tree's top row. All other times follow from it.
+	// heartbeatEvery is how often a busy leader shows itself to the members and to
+	// the tree's top row. All other times follow from it.
 	heartbeatEvery = 500 * time.Millisecond
 	// lease is how long after hearing the leader a node still vetoes elections.
 	lease = 2 * heartbeatEvery
 	// electionTimeout is how long the first member waits for the leader, and the
 	// leader for a quorum.
 	electionTimeout = 3 * heartbeatEvery
-	// idleRoundEvery is how often an idle leader shows itself to all other nodes.
-	idleRoundEvery = 8 * heartbeatEvery
+	// idleRoundEvery is how often the leader shows itself to all nodes, and idleTimeout
+	// how long they wait for that. An idle job needs no root, and should not be woken.
+	idleRoundEvery = 16 * heartbeatEvery
+	idleTimeout    = 24 * heartbeatEvery
 	// stagger keeps candidates apart.
 	stagger = heartbeatEvery / 5
 	// patience is how long a relay waits for a child before it takes over its children.
@@ -66,6 +68,10 @@ type Core struct {
 	leaseUntil, electAt time.Duration
 	deposes             term
 	ineligible          bool
+	// pulse is the kind of the leader's last heartbeat, if it has sent any.
+	pulse kind
+	// vetoedUntil is when a campaign on mere suspicion is next worth trying.
+	vetoedUntil time.Duration
 	// witnessed is the first round of this term that it saw while recovering.
 	witnessed roundID
 	// reports are owed to the next leader, for terms in which this node led.
@@ -135,8 +141,11 @@ func (c *Core) Receive(now time.Duration, from topology.Node, msg []byte) {
 		c.onRound(from, &m)
 	case reply:
 		c.onReply(from, &m)
-	case heartbeat:
-		c.follow(m.round.term)
+	case heartbeat, lastHeartbeat:
+		if c.follow(m.round.term) {
+			c.pulse = m.kind
+			c.resetTimer()
+		}
 	case timeoutNow:
 		if m.round.term == c.log.term() {
 			c.deposes, c.electAt = m.round.term, c.now

@@ -27,6 +27,12 @@
 // one. The former leader lifts the floor if it comes back, by reporting what it
 // did grant.
 //
+// # Failure detection
+//
+// A busy leader sends heartbeats to a few nodes, which campaign when those stop.
+// An idle one only sends a round now and then. Its loss is found by the first node
+// that needs it, or failing that, by a long timeout.
+//
 // # Recovery
 //
 // A node's term and log are in [Memory], which outlives its process. A node that

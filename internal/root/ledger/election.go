@@ -20,6 +20,16 @@ func (c *Core) Lost(now time.Duration, node topology.Node) {
 	c.step()
 }
 
+// Suspect says that a node is slow to answer. If that is the leader, this node
+// campaigns, which is how a job that was idle finds that it has lost its root.
+func (c *Core) Suspect(now time.Duration, node topology.Node) {
+	c.setClock(now)
+	if backing := c.round.kind == preVote && c.now-c.askedAt < lease; node == c.view.Leader && !backing && !c.ineligible {
+		c.electAt = min(c.electAt, max(c.leaseUntil+stagger, c.vetoedUntil))
+	}
+	c.step()
+}
+
 // SetEligible says whether this node would be a good leader. One that would not
 // campaigns later than others, but does so in the end.
 func (c *Core) SetEligible(eligible bool) { c.ineligible = !eligible }
@@ -32,14 +42,18 @@ func (c *Core) reluctance() time.Duration {
 }
 
 // resetTimer sets when this node campaigns if it hears no more. The members go
-// first, then the top row, and then those that hear only the leader's rounds.
+// first, then the top row, and then those that get no heartbeats.
 func (c *Core) resetTimer() {
-	position := c.tree.position(c.cfg.Self)
-	wait := 2*idleRoundEvery + time.Duration(math.Log2(float64(position+1)/fanOut)*float64(heartbeatEvery))
+	position, wait := c.tree.position(c.cfg.Self), electionTimeout
+	if c.pulse == lastHeartbeat {
+		wait = idleTimeout
+	}
 	if rank := slices.Index(c.log.config().members, c.cfg.Self); rank >= 0 {
-		wait = electionTimeout + time.Duration((rank+maxMembers-1)%maxMembers)*stagger
+		wait += time.Duration((rank+maxMembers-1)%maxMembers) * stagger
 	} else if position < fanOut {
-		wait = electionTimeout + time.Duration(maxMembers+position)*stagger
+		wait += time.Duration(maxMembers+position) * stagger
+	} else {
+		wait = idleTimeout + time.Duration(math.Log2(float64(position))*float64(heartbeatEvery))
 	}
 	c.electAt = c.now + wait + c.reluctance()
 }
@@ -52,7 +66,7 @@ func (c *Core) campaign() {
 		k := c.child(former) // is not worth waiting for
 		k.id, k.askedAt = max(k.id, 1), c.now-patience
 	}
-	c.begin(round{roundID: roundID{kind: preVote, term: termOf(known.number()+1, c.cfg.Self)}, member: c.member(), deposes: c.deposes})
+	c.begin(round{roundID: roundID{kind: preVote, term: termOf(known.number()+1, c.cfg.Self)}, member: c.member(), eligible: !c.ineligible, deposes: c.deposes})
 }
 
 // member reports whether this node's log has every grant that was made in its last term.
@@ -108,6 +122,7 @@ func (c *Core) prefers(r round) bool {
 	return cmp.Or(
 		compareFlags(r.hears, old.hears),
 		compareLogs(r, old),
+		compareFlags(r.eligible, old.eligible),
 		cmp.Compare(c.tree.position(old.term.leader()), c.tree.position(r.term.leader())),
 	) > 0
 }
@@ -137,13 +152,13 @@ func (c *Core) stepCandidate(sum tally) bool {
 	switch {
 	case sum.veto, c.round.kind == vote && c.stalled(sum):
 		c.stepDown()
-		c.deposes = 0
+		c.deposes, c.vetoedUntil = 0, c.now+electionTimeout
 	case sum.newer != 0:
 		c.newest = max(c.newest, sum.newer)
 		c.campaign()
 	case c.round.kind == vote && (majority || everyone):
 		c.win(majority)
-	case c.round.kind == preVote && (everyone || majority && c.waitedForMembers()):
+	case c.round.kind == preVote && (everyone || majority && c.waitedLongEnough()):
 		c.log.setTerm(c.round.term)
 		c.begin(round{roundID: roundID{kind: vote, term: c.round.term}})
 	default:
@@ -153,13 +168,14 @@ func (c *Core) stepCandidate(sum tally) bool {
 	return true
 }
 
-// waitedForMembers gives a member time to answer, and to take over the campaign,
-// if this node could win only under a floor.
-func (c *Core) waitedForMembers() bool {
+// waitedLongEnough gives an idle leader time to veto. If this node could win only
+// under a floor, it also gives a member time to take over the campaign.
+func (c *Core) waitedLongEnough() bool {
 	if c.progress.quorumAt == 0 {
 		c.progress.quorumAt = c.now
 	}
-	return !c.mayLackGrants() || c.due(c.progress.quorumAt+lease)
+	leaderIsGone := c.deposes == c.log.term() || c.pulse == heartbeat && c.due(c.leaseUntil-lease+electionTimeout)
+	return leaderIsGone && !c.mayLackGrants() || c.due(c.progress.quorumAt+lease)
 }
 
 func (c *Core) mayLackGrants() bool {

@@ -30,7 +30,9 @@ type leader struct {
 	// done says that the current round is committed, and missed that some node has
 	// since started an election.
 	done, missed bool
-	heartbeatAt  time.Duration
+	// It sends heartbeats until busyUntil, and then one last.
+	heartbeatAt, busyUntil time.Duration
+	idle                   bool
 }
 
 // A waiter is a call that waits for the log to be decided up to end.
@@ -43,7 +45,7 @@ type waiter struct {
 // lead starts to lead in the term of the log's last config. With admitAll, the
 // nodes that are recovering count as soon as they have the log.
 func (c *Core) lead(last config, admitAll bool) {
-	c.leader = &leader{index: newIndex(), unpublished: map[item.ID]bool{}, heartbeatAt: c.now + heartbeatEvery}
+	c.leader = &leader{index: newIndex(), unpublished: map[item.ID]bool{}}
 	r := round{roundID: roundID{kind: appendLog, term: last.term}}
 	if admitAll {
 		r.admit = math.MaxInt - 1
@@ -102,12 +104,14 @@ func (c *Core) stepLeader(sum tally) bool {
 	}
 	l.firsts, l.others = release(l.firsts, l.committed), release(l.others, l.committed)
 
-	beat := c.now >= l.heartbeatAt
+	behind := c.log.end() > l.committed || l.missed || sum.heard > sum.voters
+	if behind {
+		l.busyUntil, l.idle = c.now+electionTimeout, false
+	}
+	beat := !l.idle && c.due(l.heartbeatAt)
 	if beat {
-		l.heartbeatAt = c.now + heartbeatEvery
 		c.sendHeartbeats()
 	}
-	c.wakeAt(l.heartbeatAt)
 	if !l.done {
 		return c.insist()
 	}
@@ -118,7 +122,7 @@ func (c *Core) stepLeader(sum tally) bool {
 	// rounds bring others up to date, and show them that the leader is alive.
 	urgent := len(l.others) > 0 || c.log.config().start >= l.committed ||
 		len(l.firsts) > 0 && (onMembers < l.committed || c.due(l.firsts[0].since+retryAfter))
-	if urgent || beat && (c.log.end() > l.committed || l.missed || sum.heard > sum.voters || c.now >= c.progress.beganAt+idleRoundEvery-stagger) {
+	if urgent || beat && behind || c.due(c.progress.beganAt+idleRoundEvery) {
 		l.done, l.missed = false, false
 		c.begin(round{roundID: c.round.roundID, admit: c.round.number})
 		return true
@@ -159,9 +163,15 @@ func (c *Core) onMembers() int {
 }
 
 func (c *Core) sendHeartbeats() {
+	l, pulse := c.leader, heartbeat
+	if l.heartbeatAt, l.idle = c.now+heartbeatEvery, c.now >= l.busyUntil; l.idle {
+		pulse = lastHeartbeat
+	} else {
+		c.wakeAt(l.heartbeatAt)
+	}
 	for _, k := range c.asked {
 		if c.tree.position(k.node) < fanOut || c.log.config().has(k.node) {
-			c.tell(k.node, heartbeat, c.round.term)
+			c.tell(k.node, pulse, c.round.term)
 		}
 	}
 }

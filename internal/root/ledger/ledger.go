@@ -21,6 +21,8 @@ type Leadership interface {
 	Hear(View)
 	// Lost says that a node's process has surely ended.
 	Lost(topology.Node)
+	// Suspect says that a node is slow to answer. It may be called again and again.
+	Suspect(topology.Node)
 	// Transfer has this node, if it is the root, pass the lead to a member.
 	Transfer(to topology.Node)
 	// SetEligible says whether this node would be a good root.
@@ -100,6 +102,11 @@ func (l *Ledger) Hear(v View) {
 
 // Lost is part of Leadership.
 func (l *Ledger) Lost(node topology.Node) { l.do(func(now time.Duration) { l.core.Lost(now, node) }) }
+
+// Suspect is part of Leadership.
+func (l *Ledger) Suspect(node topology.Node) {
+	l.do(func(now time.Duration) { l.core.Suspect(now, node) })
+}
 
 // Transfer is part of Leadership.
 func (l *Ledger) Transfer(to topology.Node) {

@@ -15,10 +15,11 @@ const (
 	appendLog                 // hold my log up to this mark
 
 	reply
-	heartbeat  // the leader is alive
-	timeoutNow // the leader has resigned: campaign at once
-	settle     // a former leader's last grants
-	settled    // the answer to settle
+	heartbeat     // the leader is alive
+	lastHeartbeat // and has nothing to do
+	timeoutNow    // the leader has resigned: campaign at once
+	settle        // a former leader's last grants
+	settled       // the answer to settle
 	kinds
 )
 
@@ -37,10 +38,10 @@ type round struct {
 	// last is where the log of the leader or candidate ended when it began the round.
 	last mark
 
-	// In a pre-vote: whether the candidate is a member, whether it has heard from
-	// any node, and the term whose leader it knows to be gone.
-	member, hears bool
-	deposes       term
+	// In a pre-vote: whether the candidate is a member, is eligible, and has heard
+	// from any node; and the term whose leader it knows to be gone.
+	member, eligible, hears bool
+	deposes                 term
 	// admit, in an append, is the number of the last round that was committed. A
 	// recovering node that was up before then is a voter again.
 	admit int
@@ -93,7 +94,7 @@ func (m *message) fields() ([]*int, []*term, []*bool) {
 	r, t := &m.round, &m.tally
 	return []*int{(*int)(&m.kind), &m.id, (*int)(&r.kind), &r.number, &r.seq, &r.last.end, &r.admit, &m.prev.end, &t.heard, &t.voters, &t.holders},
 		[]*term{&r.term, &r.last.term, &r.deposes, &m.prev.term, &t.newer},
-		[]*bool{&r.member, &r.hears, &m.urgent, &t.waiting, &t.veto, &m.voter}
+		[]*bool{&r.member, &r.eligible, &r.hears, &m.urgent, &t.waiting, &t.veto, &m.voter}
 }
 
 func (m *message) encode() []byte {

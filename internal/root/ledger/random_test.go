@@ -31,11 +31,11 @@ func TestRandomFaults(t *testing.T) {
 			}
 			s.loss = 0
 			s.mend()
-			s.run(15 * time.Second)
+			s.run(20 * time.Second)
 			leader := s.awaitLeader(0)
 			require.NoError(t, s.publish(leader, 1<<20))
 			require.GreaterOrEqual(t, s.exhaust(leader, 1<<20), max(1, s.maxFetches-1))
-			s.run(5 * time.Second)
+			s.run(10 * time.Second)
 			for _, n := range s.nodes {
 				require.True(t, n.log.voter())
 				require.Equal(t, s.leader().log.bytes(), n.log.bytes())
@@ -97,6 +97,7 @@ func (s *sim) strike() {
 		s.cut = func(from, to int) bool { return in[to] && !in[from] }
 	case 6: // a false alarm
 		s.on(victims[len(victims)-1], func(c *Core) { c.Lost(s.now, c.View().Leader) })
+		s.on(victims[0], func(c *Core) { c.Suspect(s.now, c.View().Leader) })
 	case 7:
 		// What a majority has forgotten all at once, nothing can bring back.
 		forgotten := 0

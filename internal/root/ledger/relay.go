@@ -63,7 +63,7 @@ type child struct {
 }
 
 // silentFor reports whether k has left a request unanswered for d.
-func (c *Core) silentFor(k *child, d time.Duration) bool { return k.id != 0 && c.now-k.askedAt >= d }
+func (c *Core) silentFor(k *child, d time.Duration) bool { return k.id != 0 && c.due(k.askedAt+d) }
 
 // began reports whether this node is the leader or a candidate.
 func (c *Core) began() bool { return c.round.kind != 0 && c.round.term.leader() == c.cfg.Self }
@@ -188,7 +188,7 @@ func (c *Core) walk(position, slowdown, crowd int) (sum tally) {
 		k := c.child(node)
 		c.ask(k, slowdown)
 		switch {
-		case k.id != 0 && c.due(k.askedAt+patience):
+		case c.silentFor(k, patience):
 			c.silent++
 			sum = sum.plus(c.walk(p, crowd/maxUnanswered, crowd))
 			continue

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -239,14 +240,21 @@ func TestWhatALostLeaderCosts(t *testing.T) {
 			s.cut = func(_, to int) bool { return to == 0 }
 			s.startFetch(0, 2, func(error) {})
 		}},
+		{"pause while idle", 1700 * time.Millisecond, func(s *sim) { s.pause(0) }},
 		{"with a tenth of the job", 2900 * time.Millisecond, func(s *sim) {
 			s.kill(append(s.pick(s.except(s.members()[2]), len(s.nodes)/10), 0)...)
 		}},
 	}
 	for _, nodes := range []int{5, 64, 9600} {
-		for _, f := range faults {
+		for i, f := range faults {
+			if nodes > 1000 && i < 3 { // to save time
+				continue
+			}
 			s := newSim(t, nodes)
 			require.NoError(t, s.fetch(0, 1))
+			if strings.HasSuffix(f.name, "idle") {
+				s.run(5 * time.Second)
+			}
 			took := s.timed(func() {
 				f.strike(s)
 				require.Equal(t, 2, s.exhaust(s.awaitLeaderAmong(s.except(0), 10*time.Second), 1))
@@ -312,6 +320,26 @@ func TestANodeThatIsCutOffDisturbsNobody(t *testing.T) {
 	}
 }
 
+func TestAnIdleJobReplacesItsLeaderInTheEnd(t *testing.T) {
+	s := newSim(t, 20)
+	s.idle = true
+	s.run(5 * time.Second)
+	s.kill(0)
+	s.awaitLeader(idleTimeout + 2*time.Second)
+}
+
+func TestNeitherSuspicionNorARestartUnseatsAnIdleLeader(t *testing.T) {
+	s := newSim(t, 12)
+	for _, node := range s.except(0) {
+		s.run(5 * time.Second)
+		s.on(node, func(c *Core) { c.Suspect(s.now, 0) })
+		s.run(5 * time.Second)
+		s.start(node)
+	}
+	s.run(5 * time.Second)
+	require.EqualValues(t, 1, s.leader().View().Term)
+}
+
 func TestADeafCandidateBlocksNoElection(t *testing.T) {
 	s := newSim(t, 20)
 	deaf := s.members()[1]
@@ -326,7 +354,7 @@ func TestAnIneligibleNodeCampaignsLast(t *testing.T) {
 	s.nodes[members[1]].SetEligible(false)
 	s.run(time.Second)
 	s.kill(0)
-	require.Equal(t, members[2], s.awaitLeader(2*time.Second))
+	require.Equal(t, members[2], s.awaitLeader(2500*time.Millisecond))
 }
 
 func TestAFirstGrantWakesOnlyTheMembers(t *testing.T) {
@@ -342,7 +370,7 @@ func TestAFirstGrantWakesOnlyTheMembers(t *testing.T) {
 }
 
 func TestAnIdleJobSeldomWakes(t *testing.T) {
-	const seconds = 20
+	const seconds = 80
 	s := newSim(t, 600)
 	s.kill(s.pick(s.except(s.members()...), 30)...)
 	s.run(10 * time.Second)
@@ -356,8 +384,8 @@ func TestAnIdleJobSeldomWakes(t *testing.T) {
 	}
 	slices.Sort(wakes)
 	t.Logf("events in %d s: median %d, most %d, leader %d", seconds, wakes[300], wakes[599], s.nodes[0].wakes)
-	require.LessOrEqual(t, wakes[300], seconds/2)
-	require.LessOrEqual(t, wakes[599], 10*seconds)
+	require.LessOrEqual(t, wakes[300], seconds/6)
+	require.LessOrEqual(t, wakes[599], 5*seconds)
 }
 
 func TestValuesOutliveTheirLeader(t *testing.T) {

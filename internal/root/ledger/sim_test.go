@@ -34,6 +34,9 @@ type sim struct {
 	latency time.Duration
 	arrives map[[2]int]time.Duration // of the last message on each link, which keeps order
 
+	// idle says that no node needs the root.
+	idle bool
+
 	fetched   map[item.ID]int
 	published map[item.ID]string
 	messages  int
@@ -247,7 +250,13 @@ func (s *sim) awaitLeader(limit time.Duration) int { return s.awaitLeaderAmong(s
 
 func (s *sim) awaitLeaderAmong(nodes []int, limit time.Duration) int {
 	s.t.Helper()
-	for end := s.now + limit; len(s.leaders(nodes)) != 1; s.run(5 * time.Millisecond) {
+	for began, end := s.now, s.now+limit; len(s.leaders(nodes)) != 1; s.run(5 * time.Millisecond) {
+		// A few nodes want something of the root, and soon notice that it does not answer.
+		if waited := s.now - began; !s.idle && waited > 400*time.Millisecond && waited%(100*time.Millisecond) == 0 {
+			for _, i := range nodes[max(0, len(nodes)-8):] {
+				s.on(i, func(c *Core) { c.Suspect(s.now, c.View().Leader) })
+			}
+		}
 		require.Less(s.t, s.now, end, "leaders: %v", s.leaders(nodes))
 	}
 	return s.leaders(nodes)[0]
