@@ -106,13 +106,13 @@ func BenchmarkCalls(b *testing.B) {
 	}
 }
 
-// BenchmarkIndex is what a new leader does before it serves, after a million grants.
+// BenchmarkIndex is what a new leader that was no member does before it serves, after a million grants.
 func BenchmarkIndex(b *testing.B) {
 	l := openLog(NewHeap(true))
 	for n := range 1_000_000 {
 		require.NoError(b, l.write(l.end(), countEntry(idOf(n), 1)))
 	}
 	for b.Loop() {
-		newIndex().update(l)
+		newIndex().update(l, l.end())
 	}
 }

@@ -52,10 +52,11 @@ type Config struct {
 // A node is a candidate or the leader if it began its current round, and
 // otherwise a follower.
 type Core struct {
-	cfg  Config
-	tree tree
-	log  *log
-	view View
+	cfg   Config
+	tree  tree
+	log   *log
+	index *index // may be nil or behind, unless the node is leading
+	view  View
 
 	relay
 	progress progress // of a round that this node began
@@ -225,6 +226,7 @@ func (c *Core) step() {
 	}
 	for again := true; again; {
 		c.deadline = never
+		c.updateIndex()
 		sum := c.spread()
 		switch {
 		case c.leader != nil:

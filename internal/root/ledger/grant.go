@@ -24,7 +24,7 @@ func (c *Core) Fetches(id item.ID) int {
 	if !c.Leading() {
 		return 0
 	}
-	return int(c.leader.counts[id].granted)
+	return int(c.index.counts[id].granted)
 }
 
 // Left returns how many more grants id can get. Only the leader knows.
@@ -32,7 +32,7 @@ func (c *Core) Left(id item.ID) int {
 	if !c.Leading() {
 		return c.cfg.MaxFetches
 	}
-	return max(0, c.cfg.MaxFetches-c.leader.spent(id))
+	return max(0, c.cfg.MaxFetches-c.index.spent(id))
 }
 
 // membersDecide reports whether, under a config, a first grant needs only the
@@ -49,7 +49,7 @@ func (c *Core) Grant(now time.Duration, id item.ID, seen int, done func(error)) 
 		done(ErrNotLeader)
 	case c.Fetches(id) != seen:
 		done(ErrConflict)
-	case c.leader.floor == c.cfg.MaxFetches:
+	case c.index.floor == c.cfg.MaxFetches:
 		done(ErrForgotten)
 	case left == 0:
 		done(ErrSpent)
@@ -60,7 +60,7 @@ func (c *Core) Grant(now time.Duration, id item.ID, seen int, done func(error)) 
 
 func (c *Core) grant(id item.ID, seen, left int, done func(error)) {
 	l, first := c.leader, seen == 0 && c.membersDecide(c.log.config())
-	if int(l.counts[id].logged) == seen {
+	if int(c.index.counts[id].logged) == seen {
 		// Under a high limit, each entry covers as many grants again as have been made,
 		// so that a job that reads on for days does not fill its memory with counts.
 		// The next leader takes them all as used.
@@ -71,9 +71,9 @@ func (c *Core) grant(id item.ID, seen, left int, done func(error)) {
 		}
 		l.recent = append(l.recent, grant{id: id, end: c.log.end()})
 	}
-	n := l.counts[id]
+	n := c.index.counts[id]
 	n.granted, n.refundable = int32(seen+1), true
-	l.counts[id] = n
+	c.index.counts[id] = n
 	end := c.log.end()
 	c.await(first, func(err error) {
 		if err == nil {
@@ -86,7 +86,7 @@ func (c *Core) grant(id item.ID, seen, left int, done func(error)) {
 // Refund undoes this leader's last grant of id, for a fetch that read nothing.
 func (c *Core) Refund(now time.Duration, id item.ID) {
 	c.setClock(now)
-	if c.Leading() && c.leader.counts[id].refundable {
+	if c.Leading() && c.index.counts[id].refundable {
 		c.append(countEntry(id, c.Fetches(id)-1))
 	}
 	c.step()
@@ -97,7 +97,7 @@ func (c *Core) Refund(now time.Duration, id item.ID) {
 func (c *Core) Publish(now time.Duration, id item.ID, value []byte, done func(error)) {
 	c.setClock(now)
 	defer c.step()
-	if c.Leading() && c.leader.values[id] > 0 {
+	if c.Leading() && c.index.values[id] > 0 {
 		c.await(false, done)
 	} else if err := c.put(id, value); err != nil {
 		done(err)
@@ -144,7 +144,7 @@ func (c *Core) Get(id item.ID) (value []byte, ok bool) {
 	if !c.Leading() || c.leader.unpublished[id] {
 		return nil, false
 	}
-	if at, ok := c.leader.values[id]; ok {
+	if at, ok := c.index.values[id]; ok {
 		return c.log.value(at), true
 	}
 	return nil, false

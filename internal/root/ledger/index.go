@@ -6,12 +6,14 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// An index is what a log adds up to. Only a leader builds one.
+// An index is what a log adds up to. Only the members build one, since only
+// they are likely to lead.
 type index struct {
-	end     int // how much of the log it covers
-	counts  map[item.ID]count
-	values  map[item.ID]int // where each value's entries start
-	settled map[term]bool
+	end         int // how much of the log it covers
+	truncations int // the log's, when the index was begun
+	counts      map[item.ID]count
+	values      map[item.ID]int // where each value's entries start
+	settled     map[term]bool
 	// floor is the last config's, and floors counts how often one has been set.
 	floor  int
 	floors int32
@@ -33,9 +35,29 @@ func newIndex() *index {
 	return &index{counts: map[item.ID]count{}, values: map[item.ID]int{}, settled: map[term]bool{}}
 }
 
-// update takes in the entries that l has gained.
-func (x *index) update(l *log) {
+// updateIndex takes in some more of the log, if this node needs an index. Millions
+// of entries take seconds, and heartbeats must go on meanwhile.
+func (c *Core) updateIndex() {
+	const slice = 256 << 10
+	if c.leader == nil && !c.member() {
+		c.index = nil
+		return
+	}
+	if c.index == nil || c.index.truncations != c.log.truncations {
+		c.index = newIndex()
+		c.index.truncations = c.log.truncations
+	}
+	if c.index.update(c.log, c.index.end+slice); c.index.end < c.log.end() {
+		c.wakeAt(c.now)
+	}
+}
+
+// update takes in the entries of l that start before an offset.
+func (x *index) update(l *log, before int) {
 	for start, e := range l.entries(x.end) {
+		if start >= before {
+			return
+		}
 		x.end = start + len(e)
 		parts := 0
 		switch e.kind() {

@@ -15,7 +15,6 @@ const maxMembers = 3
 
 // A leader is the state that lasts for one term.
 type leader struct {
-	*index
 	// committed is how much of the log a quorum holds, as of this term.
 	committed int
 	// firsts wait for the members or for a quorum, and others for a quorum.
@@ -45,7 +44,7 @@ type waiter struct {
 // lead starts to lead in the term of the log's last config. With admitAll, the
 // nodes that are recovering count as soon as they have the log.
 func (c *Core) lead(last config, admitAll bool) {
-	c.leader = &leader{index: newIndex(), unpublished: map[item.ID]bool{}}
+	c.leader = &leader{unpublished: map[item.ID]bool{}}
 	r := round{roundID: roundID{kind: appendLog, term: last.term}}
 	if admitAll {
 		r.admit = math.MaxInt - 1
@@ -75,7 +74,7 @@ func (c *Core) resign(heir topology.Node) {
 // abdicate fails the calls that are waiting.
 func (c *Core) abdicate() {
 	l := c.leader
-	c.leader = nil
+	c.leader, c.index = nil, nil // its counts are ahead of the log
 	if l.whole {
 		c.reports = append(c.reports, report{c.round.term, l.recent})
 	}
@@ -95,7 +94,7 @@ func (c *Core) stepLeader(sum tally) bool {
 	case c.full || !l.done && sum.voters < quorum && c.stalled(sum):
 		c.resign(last.members[min(1, len(last.members)-1)])
 		return true
-	case !l.done && sum.holders >= quorum:
+	case !l.done && sum.holders >= quorum && c.index.end == c.log.end():
 		c.commit()
 	}
 	onMembers := c.onMembers()
@@ -133,7 +132,6 @@ func (c *Core) stepLeader(sum tally) bool {
 // commit notes that a quorum holds the current round.
 func (c *Core) commit() {
 	l := c.leader
-	l.update(c.log)
 	l.done, l.whole, l.committed = true, true, c.round.last.end
 	l.recent = slices.DeleteFunc(l.recent, func(g grant) bool { return g.end <= l.committed })
 	for len(c.reports) > 0 {
@@ -216,6 +214,6 @@ func (c *Core) chooseMembers(members []topology.Node) []topology.Node {
 // append adds entries to the leader's log, and reports whether there was room.
 func (c *Core) append(entries []byte) bool {
 	ok := c.write(c.log.end(), entries)
-	c.leader.update(c.log)
+	c.index.update(c.log, c.log.end())
 	return ok
 }

@@ -21,9 +21,10 @@ func (m mark) compare(o mark) int {
 // A log is a row of entries in Memory, addressed by byte. It is never compacted,
 // since nearly all of it is live: an item has few counts, and mostly one value.
 type log struct {
-	source  Memory
-	memory  []byte
-	configs []config // all that are in the log
+	source      Memory
+	memory      []byte
+	configs     []config // all that are in the log
+	truncations int
 }
 
 func openLog(source Memory) *log {
@@ -155,6 +156,7 @@ func (l *log) write(at int, entries []byte) error {
 		defer wordVoter.store(memory, wordVoter.load(memory))
 		wordVoter.store(memory, 0)
 		wordEnd.store(memory, uint64(at))
+		l.truncations++
 		l.configs = slices.DeleteFunc(l.configs, func(c config) bool { return c.start >= at })
 	}
 	copy(memory[headerSize+at:], entries)

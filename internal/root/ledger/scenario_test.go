@@ -408,6 +408,20 @@ func TestValuesOutliveTheirLeader(t *testing.T) {
 	require.True(t, shown)
 }
 
+func TestALongLogOutlivesAllMembers(t *testing.T) {
+	const items = 40_000
+	s := newSim(t, 8)
+	for n := range items {
+		s.startFetch(0, n, func(error) {})
+	}
+	s.run(2 * time.Second)
+	s.kill(s.members()...)
+	s.awaitLeader(4 * time.Second)
+	for n := range items {
+		require.Equal(t, 1, s.leader().Fetches(idOf(n)))
+	}
+}
+
 func TestARefundIsMadeOnceAndOnlyInItsTerm(t *testing.T) {
 	s := newSim(t, 3)
 	refund := func(node, n int) { s.on(node, func(c *Core) { c.Refund(s.now, idOf(n)) }) }

@@ -69,7 +69,7 @@ func (c *Core) forgetReport(t term) {
 // settle corrects the counts by a report. The order of the entries makes it safe
 // for any part of them to be lost: no refund is made twice, and the floor goes last.
 func (c *Core) settle(r report) {
-	if c.leader.settled[r.term] || !c.append(newEntry(entrySettled, wire.Writer{}.Uint(uint64(r.term)))) {
+	if c.index.settled[r.term] || !c.append(newEntry(entrySettled, wire.Writer{}.Uint(uint64(r.term)))) {
 		return
 	}
 	survived := c.log.shared([]mark{{r.term, maxMemory}})
