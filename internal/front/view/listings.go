@@ -132,8 +132,8 @@ func (n *liveNode) ReadDir(ctx context.Context, from int) (item.Listing, error) 
 			return page.Names[min(from, end)-start:], err
 		}
 		start += len(page.Names)
-		longer := append(starts[:p.page:p.page], start)
-		starts = longer
+		starts = append(starts[:p.page:p.page], start)
+		longer := starts
 		n.pageStarts.Store(&longer)
 	}
 }

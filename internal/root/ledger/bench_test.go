@@ -15,10 +15,6 @@ import (
 
 // openJob returns the leader of a job in this process, whose messages go through channels.
 func openJob(t testing.TB, nodes int, messages *atomic.Int64) *Ledger {
-	type mail struct {
-		from topology.Node
-		msg  []byte
-	}
 	hosts, inboxes := make([]string, nodes), make([]chan mail, nodes)
 	for i := range inboxes {
 		inboxes[i] = make(chan mail, 1024)
@@ -30,7 +26,7 @@ func openJob(t testing.TB, nodes int, messages *atomic.Int64) *Ledger {
 			Send: func(to topology.Node, msg []byte) {
 				messages.Add(1)
 				select {
-				case inboxes[to] <- mail{topology.Node(i), msg}:
+				case inboxes[to] <- mail{i, int(to), msg}:
 				default:
 				}
 			},
@@ -40,7 +36,7 @@ func openJob(t testing.TB, nodes int, messages *atomic.Int64) *Ledger {
 			for {
 				select {
 				case m := <-inboxes[i]:
-					l.Receive(m.from, m.msg)
+					l.Receive(topology.Node(m.from), m.msg)
 				case <-t.Context().Done():
 					return
 				}

@@ -39,6 +39,20 @@ func firstEntry(data []byte) entry {
 	return data[:1+n+int(size)]
 }
 
+// wellFormed reports whether data is whole entries that fit a job of so many nodes.
+func wellFormed(data []byte, nodes int) bool {
+	for e := firstEntry(data); e != nil; e = firstEntry(data) {
+		if e.kind() == entryConfig {
+			c := readConfig(e, 0)
+			if len(c.members) == 0 || c.members[0] != c.term.leader() || int(slices.Max(c.members)) >= nodes {
+				return false
+			}
+		}
+		data = data[len(e):]
+	}
+	return len(data) == 0
+}
+
 func (e entry) kind() entryKind { return entryKind(e[0]) }
 
 func (e entry) body() []byte {

@@ -134,7 +134,7 @@ func (m *message) decode(data []byte, nodes int) error {
 	for range r.Below(len(data)) {
 		m.history = append(m.history, mark{term(r.Uint()), r.Below(math.MaxInt)})
 	}
-	if m.data = r.Rest(); m.kind >= kinds || m.kind < reply && m.kind != m.round.kind {
+	if m.data = r.Rest(); m.kind >= kinds || m.kind < reply && m.kind != m.round.kind || m.kind == appendLog && !wellFormed(m.data, nodes) {
 		r.Fail()
 	}
 	return r.Close()

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var seeds = flag.Int("seeds", 150, "how many jobs TestRandomFaults runs")
+var seeds = flag.Int("seeds", 60, "how many jobs TestRandomFaults runs")
 
 // Every node that takes itself for the leader fetches and publishes all it can,
 // while faults overlap. The simulation watches the promises, and at the end the

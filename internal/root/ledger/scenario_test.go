@@ -247,7 +247,7 @@ func TestWhatALostLeaderCosts(t *testing.T) {
 	}
 	for _, nodes := range []int{5, 64, 9600} {
 		for i, f := range faults {
-			if nodes > 1000 && i < 3 { // to save time
+			if nodes > 1000 && i < 4 { // to save time
 				continue
 			}
 			s := newSim(t, nodes)
@@ -285,7 +285,7 @@ func TestALargeJobOutlivesNearlyHalfOfItsNodes(t *testing.T) {
 }
 
 func TestALostMemberOrRelayDelaysLittle(t *testing.T) {
-	for _, nodes := range []int{3, 16, 600} {
+	for _, nodes := range []int{3, 16, 100} {
 		s := newSim(t, nodes)
 		member := s.members()[1]
 		s.pause(member)

@@ -40,6 +40,8 @@ type sim struct {
 	fetched   map[item.ID]int
 	published map[item.ID]string
 	messages  int
+	// tap, if set, sees each message.
+	tap func(from, to int, msg []byte)
 }
 
 type simNode struct {
@@ -223,7 +225,9 @@ func (s *sim) setTimer(i int) {
 }
 
 func (s *sim) send(from, to int, msg []byte) {
-	s.messages++
+	if s.messages++; s.tap != nil {
+		s.tap(from, to, msg)
+	}
 	if s.cut(from, to) || s.loss > 0 && s.rng.Float64() < s.loss {
 		return
 	}
