@@ -104,6 +104,12 @@ func (n *node) ReadAt(ctx context.Context, p []byte, off int64) error {
 	case !e.IsFile() || off < 0 || off > e.Size-int64(len(p)):
 		return fmt.Errorf("%q has no %d bytes at offset %d", n.path(), len(p), off)
 	}
+	// Whoever starts on a file of one chunk nearly always reads it all.
+	if size := n.record.Entry.Size; off == 0 && len(p) <= view.KernelRead && format.MaxFrame < size && size <= item.ChunkSize {
+		if start := n.record.Extents[0].Start; start != format.Hole {
+			n.snapshot.prepare(run{start, n.record.Extents[0].End})
+		}
+	}
 	err := n.snapshot.ReadExtents(ctx, n.record.Extents, p, off)
 	if err != nil && !errors.Is(err, format.ErrDamaged) && n.readLive(ctx, p, off) {
 		return nil
