@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// lingerFor is how long the reader polls for the next request before it sleeps.
+	// lingerFor is how long after a miss the reader polls for requests.
 	lingerFor = time.Millisecond
 	// loadLife is how long a look at the machine's load is good for.
 	loadLife = 5 * time.Millisecond
@@ -23,14 +23,15 @@ func queued(fd int) bool {
 	return n > 0
 }
 
-// A poller keeps the reader awake between the requests of a burst. An idle core
-// takes longer to wake than a request takes to answer, and ranks that load
-// software make one request after another.
+// A poller keeps the reader awake while ranks search. An idle core takes longer to
+// wake than a miss takes to answer, and misses come one after another. Other
+// requests are mostly the warmer's, for which no rank waits.
 type poller struct {
 	fd      int
 	loadavg *os.File // nil if it cannot be read
 	spare   bool
 	looked  time.Time
+	misses  int64
 	until   time.Time
 }
 
@@ -39,19 +40,17 @@ func newPoller(fd int) poller {
 	return poller{fd: fd, loadavg: loadavg}
 }
 
-// expect notes a request that another is likely to follow soon.
-func (p *poller) expect() { p.until = time.Now().Add(lingerFor) }
-
-// linger returns when a request is queued or the reader had better sleep.
-func (p *poller) linger() {
-	start := time.Now()
-	if start.After(p.until) {
-		return
-	}
-	if start.Sub(p.looked) > loadLife {
-		var buf [128]byte
-		n, _ := p.loadavg.ReadAt(buf[:], 0)
-		p.spare, p.looked = coresToSpare(buf[:n], runtime.NumCPU()), start
+// linger returns when a request is queued or the reader had better sleep. It is
+// given the number of misses so far.
+func (p *poller) linger(misses int64) {
+	if misses != p.misses {
+		now := time.Now()
+		if now.Sub(p.looked) > loadLife {
+			var buf [128]byte
+			n, _ := p.loadavg.ReadAt(buf[:], 0)
+			p.spare, p.looked = coresToSpare(buf[:n], runtime.NumCPU()), now
+		}
+		p.misses, p.until = misses, now.Add(lingerFor)
 	}
 	for p.spare && time.Now().Before(p.until) {
 		if queued(p.fd) {

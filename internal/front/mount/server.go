@@ -99,7 +99,7 @@ func (s *server) work(task func()) {
 // read is the reader until it is relieved, or the mount ends.
 func (s *server) read() {
 	for {
-		s.poller.linger()
+		s.poller.linger(s.fs.Counters.misses.Load())
 		n, err := unix.Read(s.fd, s.inbox)
 		if errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT) {
 			continue
@@ -122,9 +122,6 @@ func (s *server) read() {
 			own := slices.Clone(r)
 			s.delegate(func() { s.answer(own) })
 		default:
-			if h.Opcode != opRead { // a stream would keep a core busy for nothing
-				s.poller.expect()
-			}
 			r = slices.Clone(r) // the inbox may pass to another reader
 			s.answering.Store(h.Unique)
 			// A lookup is over before another worker could wake.

@@ -85,8 +85,8 @@ func (u *Unpacker) unpack(ctx context.Context, s *snapshot.Snapshot, use *usage,
 	if err != nil {
 		return err
 	}
-	w := newWriter(s.Manifest(), patient{s.Source()})
-	if err = w.write(ctx, dir, ahead); err != nil {
+	w := newWriter(s.Manifest(), patient{s.Source()}, ahead)
+	if err = w.write(ctx, dir); err != nil {
 		return errors.Join(err, Remove(dir))
 	}
 	// From here on the tree stays, since even a request that seems to fail may show it.

@@ -43,6 +43,7 @@ type span struct {
 type writer struct {
 	*format.Manifest
 	source snapshot.Source
+	ahead  int64
 	top    int
 	// paths are the records' paths from top.
 	paths []string
@@ -52,8 +53,10 @@ type writer struct {
 	foreign []string
 }
 
-func newWriter(m *format.Manifest, source snapshot.Source) *writer {
-	w := &writer{Manifest: m, source: source, paths: make([]string, m.Records())}
+// newWriter plans the work, and from now on keeps about ahead bytes of the snapshot on their way.
+func newWriter(m *format.Manifest, source snapshot.Source, ahead int64) *writer {
+	source.Prefetch(format.FramesOffset, ahead)
+	w := &writer{Manifest: m, source: source, ahead: ahead, paths: make([]string, m.Records())}
 	for first := 0; first < m.Frames(); {
 		end := m.FrameAt(min(m.Frame(first).Start+spanSize, m.StreamLength())-1) + 1
 		w.spans, first = append(w.spans, span{first: first, end: end}), end
@@ -91,13 +94,12 @@ func (w *writer) addPieces(record int, extents []format.Extent) {
 	}
 }
 
-// write fills dir, which is empty. It keeps about ahead bytes of the snapshot on their way.
-func (w *writer) write(ctx context.Context, dir string, ahead int64) (err error) {
+// write fills dir, which is empty.
+func (w *writer) write(ctx context.Context, dir string) (err error) {
 	if w.top, err = unix.Open(dir, unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
 		return err
 	}
 	defer unix.Close(w.top)
-	w.source.Prefetch(format.FramesOffset, ahead)
 	// Records are in breadth-first order, so the children of a level are the next level.
 	for first, end := 0, 1; first < end && err == nil; {
 		next, _ := w.Children(first)
@@ -106,7 +108,7 @@ func (w *writer) write(ctx context.Context, dir string, ahead int64) (err error)
 		err = w.eachRecord(ctx, first, end, w.makeDir)
 	}
 	if err == nil {
-		err = inParallel(ctx, len(w.spans), func(ctx context.Context, i int) error { return w.writeSpan(ctx, w.spans[i], ahead) })
+		err = inParallel(ctx, len(w.spans), func(ctx context.Context, i int) error { return w.writeSpan(ctx, w.spans[i]) })
 	}
 	// A link needs its target, and each new name changes its directory's time.
 	for _, step := range []func(int, *format.Record) error{w.complete, w.link, w.setAttributes} {
@@ -161,11 +163,11 @@ type scratch struct {
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-func (w *writer) writeSpan(ctx context.Context, s span, ahead int64) error {
+func (w *writer) writeSpan(ctx context.Context, s span) error {
 	buf := scratches.Get().(*scratch)
 	defer scratches.Put(buf)
 	from, last := w.Frame(s.first).Offset, w.Frame(s.end-1)
-	w.source.Prefetch(from+ahead, last.Offset+int64(last.Stored)-from)
+	w.source.Prefetch(from+w.ahead, last.Offset+int64(last.Stored)-from)
 	sort.Slice(s.pieces, func(a, b int) bool { return s.pieces[a].start < s.pieces[b].start })
 	for pieces := s.pieces; s.first < s.end; {
 		start := w.Frame(s.first).Start
