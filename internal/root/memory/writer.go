@@ -49,14 +49,12 @@ func newWriter(spec job.Memory) *writer { return &writer{spec: spec, wake: make(
 func (w *writer) add(l lesson) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if time.Now().Before(w.notBefore) {
-		return
-	}
-	if w.bytes+len(l.content) > maxBacklog {
+	resting := time.Now().Before(w.notBefore)
+	if resting || w.bytes+len(l.content) > maxBacklog {
 		l = lesson{key: l.key}
 	}
 	w.backlog, w.bytes = append(w.backlog, l), w.bytes+len(l.content)
-	if w.done == nil {
+	if w.done == nil && !resting {
 		w.done = make(chan struct{})
 		go w.run()
 	}
@@ -92,7 +90,10 @@ func (w *writer) run() {
 		}
 		if more = err == nil && len(w.backlog) > 0 && w.deadline.IsZero(); !more {
 			close(w.done)
-			w.backlog, w.bytes, w.done = nil, 0, nil
+			for i, l := range w.backlog { // a later update must not find an order without its start
+				w.backlog[i] = lesson{key: l.key}
+			}
+			w.bytes, w.done = 0, nil
 		}
 		w.mu.Unlock()
 	}
