@@ -68,6 +68,8 @@ func TestCompilingAVenvDuringTheJobBreaksNoImport(t *testing.T) {
 		require.NoError(t, os.MkdirAll(dir, 0o755))
 		require.NoError(t, os.WriteFile(dir+"/__init__.py", []byte("found = True"), 0o644))
 	}
+	require.NoError(t, os.WriteFile(site+"/p0/late.py", []byte("found = True"), 0o644))
+	modules = append(modules, "p0.late")
 	python := func(dir, code string) {
 		startProgram(t, "env", "-u", "PYTHONDONTWRITEBYTECODE", "PYTHONPATH="+dir, "python3", "-c", code).wait(t).ok(t)
 	}

@@ -20,6 +20,10 @@ Two things I had missed. `plan` returned 50 ms *before* the instant, so a script
 in; it now waits. And a pin is read before the instant, so a name can go in between while its directory still
 counts as old. That gave ten seconds of retries and `EIO` until directories were compared with their pins too.
 
+The search for software came later, with its own `ReadDir` calls, and a listing was then fetched three times with no
+fault. It now reads through the planner, so its listings and small files are pins too. Pinning the parts of large programs that
+it samples would put megabytes in the job file. Those are read twice, and the root allows them one fetch fewer.
+
 ## A venv that is compiled during the job
 
 One run of Python outside the job makes `__pycache__` in every package. Imports need those listings.

@@ -20,6 +20,8 @@ exactly where an edit between two quick launches hides.
 Since Linux 5.11 FUSE asks its server again about any name that is about to be created, and the reply renews the
 attributes. The earlier entry dismissed this because "we never write", but the call need not be able to write. It holds the
 directory's lock, so it is used only where it saves the stat. It also ended the 4 s wait for stale names.
+At first the wait for that lock was timed as storage's, so the root thought storage busy and kept too few calls going: 1,150
+to 1,750 operations a second on a loaded machine, against 1,850 to 1,950 without it.
 
 ## NFS
 
@@ -44,8 +46,16 @@ Calls of a kernel client, for 700 small files in 21 directories:
 
 The saved-snapshot format would not do as it is: it has no way to hold half a file, wants a record for every listed name,
 and is written once, at the end. A job cannot end with 6 GB still to write. So a memory uses that format's
-checked zstd blocks, but appends them as the root fetches, and replaces a small index whenever fetching rests. If storage
+checked blocks, but appends them as the root fetches, and replaces a small index whenever fetching rests. If storage
 falls behind, content is dropped and left for a later launch. A lock lets one of many array tasks write.
+
+Compression runs beside the first launch, where Zstandard took half of the root's CPU. On 40 frames of `import`'s 544 MB:
+
+| | ratio | CPU s/GB to write | to read |
+|---|---|---|---|
+| Zstandard, as in a saved snapshot | 3.4 | 10.9 | 1.7 |
+| its fastest level | 3.2 | 7.0 | 1.8 |
+| S2 (kept) | 2.3 | 2.4 | 0.9 |
 
 Pins are never remembered. They are read before the instant, so a change in the same tick could keep the same stamp.
 

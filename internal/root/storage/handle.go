@@ -25,6 +25,7 @@ type handle struct {
 	refs    atomic.Int32
 	// uncached holds names in a directory. See Expect.
 	uncached atomic.Pointer[map[string]bool]
+	forcing  sync.Mutex // is held during a forced lookup in a directory
 	proof    groupStat
 
 	mu     sync.Mutex // guards dataFD

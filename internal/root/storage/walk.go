@@ -44,9 +44,9 @@ func (c *call) lookup(dir *handle, name string, how manner) (*handle, error) {
 	if err := c.spend(); err != nil {
 		return nil, err
 	}
-	began, forced := time.Now(), how&afresh != 0 && dir != nil && dir.mount.forcible
+	forced := how&afresh != 0 && dir != nil && dir.mount.forcible
 	if forced {
-		if err := forceLookup(at, path.Base(name)); err != nil {
+		if err := c.force(dir, path.Base(name)); err != nil {
 			return nil, c.lookupFailed(dir, name, err)
 		}
 	}
@@ -63,10 +63,18 @@ func (c *call) lookup(dir *handle, name string, how manner) (*handle, error) {
 	}
 	// A server may leave the change time out of what it sends unasked.
 	h.current = (forced || uncached) && h.mount == dir.mount && h.seen.Ctime != (item.Timestamp{})
-	if forced && c.config.Timed != nil {
-		c.config.Timed(time.Since(began))
-	}
 	return h, nil
+}
+
+// force is forceLookup, timed as a fresh stat is. The kernel lets one at a time into a
+// directory, and the wait for that turn says nothing of how busy storage is.
+func (c *call) force(dir *handle, name string) error {
+	dir.forcing.Lock()
+	defer dir.forcing.Unlock()
+	if c.config.Timed != nil {
+		defer func(began time.Time) { c.config.Timed(time.Since(began)) }(time.Now())
+	}
+	return forceLookup(dir.fd, name)
 }
 
 func (c *call) lookupFailed(dir *handle, name string, err error) error {
