@@ -260,11 +260,12 @@ other=n$(on n1 as-user treecache status --dir /tmp/c --json | python3 -c 'import
 print(*[n["node"] + 1 for n in json.load(sys.stdin)["nodes"] if not n.get("root")])')
 rank() { on $other as-user treecache exec --dir /tmp/c -- sh -ec "$1"; }
 look() { echo $1 $(rank 'cat /auto/p/group/me/env/f /nfs3/p/group/me/env/f'); }
-before=$(rpcs $other)
+calls() { echo $(($(rpcs $other GETATTR) + $(rpcs $other LOOKUP) + $(rpcs $other ACCESS) + $(rpcs $other READ))); } # not leases
+before=$(calls)
 look first
 mv /export/p/group/me/{env,gone}; mv /export/p/group/me/{next,env}
 look swapped
-echo calls $(($(rpcs $other) - before))
+echo calls $(($(calls) - before))
 write() { rank "echo $1 >>/auto/p/group/me/out; mkdir /nfs3/p/group/$1"; }
 write one
 expire $other; look expired

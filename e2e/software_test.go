@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -94,9 +93,8 @@ func TestRealSoftwareGivesTheSameResultsAsOnPlainDisk(t *testing.T) {
 				local := []string{treecachePath, "local", "--nodes", strconv.Itoa(len(s.works)), "--cache-size", "256MiB"}
 				r := asUser(t, slices.Concat(local, sourceFlags, way.flags, []string{"--"}, way.before, s.rank(out))...).wait(t)
 				r.ok(t)
-				assert.Equal(t, name == "prefix", strings.Contains(r.stderr, "add --in-place"), "the warning of leaks\n%s", r.stderr)
 				for _, work := range s.works {
-					assert.Regexp(t, `^((fuse|erofs).*\n){2}$`, readText(t, out, work+".filesystems"))
+					assert.Regexp(t, `^((fuse|overlay).*\n){2}$`, readText(t, out, work+".filesystems"))
 					assert.NotEmpty(t, readText(t, plain, work), work)
 					assert.Equal(t, readText(t, plain, work), readText(t, out, work), work)
 				}

@@ -73,7 +73,8 @@ and the answer depends on the caller's mount namespace.
 
 Four hosts as an ordinary user, a tree four deep behind a symlink, swapped by rename and then with storage away, failing and
 stalled: the old bytes each time, and 0 operations from the three that are not the root. On kernel NFS, by an indirect and by
-a direct automount, 0 RPCs from that node for the covered reads, also after expiry; output mounts storage again by itself.
+a direct automount, 0 RPCs from that node for the covered reads, also after expiry; output mounts storage again by itself. Two
+NFS clients each appended 30 lines and counted 30 times under `flock` through their relays, and none was lost.
 
 A directory on the machine's own disk gets a plain bind, since a relay over `/tmp` would cut off sockets. inotify and the mount
 table show when it has gone, and the node's ranks are killed. A rank can read the new directory in the milliseconds between.

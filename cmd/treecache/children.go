@@ -37,7 +37,9 @@ func serveAsChild() {
 	case supervisor.NamespaceCommand:
 		err = supervisor.Inherit(job.Dir(dir), func(in supervisor.Inheritance) error { return mountns.Keep(in.Local, in.Ready) })
 	case relay.Command:
-		err = relay.Serve()
+		if err = relay.Serve(); err == nil {
+			os.Exit(0)
+		}
 	case mountns.EnterCommand:
 		err = enter(dir, rest)
 	case rank.ExecCommand:

@@ -84,7 +84,7 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	if err := checkServed(spec); err != nil {
 		return nil, err
 	}
-	announce(spec, tie, mounts)
+	f.announce(spec, tie, mounts)
 	return spec, nil
 }
 

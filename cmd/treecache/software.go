@@ -53,21 +53,30 @@ func findSoftware(o *job.Options, onlyNamed bool, mounts storage.Mounts, files *
 }
 
 // announce says in one line what software was chosen, and what serving in place costs.
-func announce(spec *job.Spec, tie string, mounts storage.Mounts) {
-	switch {
-	case len(spec.Software) == 0:
-	case len(spec.InPlace) == 0:
-		notify("software, by the prefix: %s (--no-find turns this off)", some(spec.Software))
-	case tie != "":
-		notify("software, in place because of %q: %s (--no-find turns this off)", tie, some(spec.Software))
-	default:
-		notify("software, in place: %s (--no-find turns this off)", some(spec.Software))
+func (f *jobFlags) announce(spec *job.Spec, tie string, mounts storage.Mounts) {
+	off := " (--no-find turns this off)"
+	if f.noFind {
+		off = ""
+	}
+	how := "by the prefix"
+	if len(spec.InPlace) > 0 {
+		if how = "in place"; tie != "" {
+			how += fmt.Sprintf(" because of %q", tie)
+		}
+	}
+	if len(spec.Software) > 0 {
+		notify("software, %s: %s%s", how, some(spec.Software), off)
 	}
 	var relayed []string
 	for _, dir := range spec.InPlace {
 		point, shared := mounts.Shared(dir)
+		if point == "/" {
+			notify("%q is on this machine's shared root, so each node will ask storage about its ancestors, "+
+				"and an outage may stop that node's ranks", dir)
+			continue
+		}
 		for shared && dir != point {
-			if dir = filepath.Dir(dir); point != "/" && unix.Access(dir, unix.W_OK) == nil {
+			if dir = filepath.Dir(dir); unix.Access(dir, unix.W_OK) == nil {
 				relayed = append(relayed, dir)
 			}
 		}

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"syscall"
 
-	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
 const chooseTmpDir = "choose a directory of each node's own, such as /tmp or /dev/shm, with --tmp-dir"
@@ -39,20 +37,9 @@ func checkFUSE(tmpDir string) Finding {
 
 func checkNamespaces() Finding {
 	const t = topic("user namespaces")
-	const without = "; until then use the prefix, and not --in-place"
-	// nsenter is needed too, so it serves as the trial's program. Go makes a mount on the way.
-	trial := exec.Command("/usr/bin/nsenter", "--version")
-	if _, err := exec.LookPath(trial.Path); err != nil {
-		return t.warn(err, "ask staff to install util-linux"+without)
-	}
-	trial.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
-	if uid := os.Geteuid(); uid != 0 {
-		trial.SysProcAttr.Cloneflags = unix.CLONE_NEWUSER
-		trial.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{ContainerID: uid, HostID: uid, Size: 1}}
-	}
-	if err := trial.Run(); err != nil {
-		return t.warn(fmt.Errorf("a mount in a new namespace was refused: %w", err),
-			"ask staff to set user.max_user_namespaces above 0 and, on Ubuntu, kernel.apparmor_restrict_unprivileged_userns to 0"+without)
+	if err := mountns.Check(); err != nil {
+		return t.warn(err, "ask staff for util-linux, user.max_user_namespaces above 0 and, on Ubuntu, "+
+			"kernel.apparmor_restrict_unprivileged_userns at 0; until then only the prefix is cached")
 	}
 	return t.ok("--in-place can be used")
 }

@@ -31,7 +31,7 @@ func layOut(local job.Local, mounts storage.Mounts) (relay.Orders, error) {
 			anchors = append(anchors, filepath.Dir(p)) // only a saved snapshot has it
 		}
 	}
-	o.Anchors = slices.DeleteFunc(job.Outermost(anchors), func(p string) bool { return p == "/" || job.WithinAny(p, spec.InPlace) })
+	o.Anchors = job.Outermost(slices.DeleteFunc(anchors, func(p string) bool { return p == "/" || job.WithinAny(p, spec.InPlace) }))
 	for p, step := range o.Steps {
 		if step.Attr.IsDir() && job.WithinAny(p, o.Anchors) && !job.WithinAny(p, spec.InPlace) {
 			_, err := os.Lstat(filepath.Join(local.Dir.Mount(), p, relay.Landmark))

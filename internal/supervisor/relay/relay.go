@@ -10,7 +10,6 @@ package relay
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -61,7 +60,7 @@ type relay struct {
 	sought map[seeker]bool
 }
 
-// Serve reads Orders from standard input, and serves them until it is killed. It
+// Serve reads Orders from standard input, and serves them until the namespace ends. It
 // must run in a mount namespace of its own. It asks for a shortcut by writing the
 // path to standard output, and is told on standard input when that is done.
 func Serve() error {
@@ -100,7 +99,7 @@ func Serve() error {
 		serving.Go(server.Serve)
 	}
 	serving.Wait()
-	return errors.New("the relay was unmounted")
+	return nil
 }
 
 func (r *relay) step(path string) (Step, bool) {
