@@ -28,3 +28,13 @@ END`)
 	assert.Equal(t, slices.Sorted(slices.Values(slices.Repeat(everyNode, 2))), c.lines())
 	assert.Equal(t, 1, c.counts(t).Files["env/data"])
 }
+
+func TestOpenMPIRunsInPlaceFromAScriptThatWorksBesideTheTree(t *testing.T) {
+	c := inCentre(t, gather+`printf '#!/bin/sh\ncd /shared/storage\nmpirun --bind-to none python3 /shared/gather.py\n' >launch.sh; chmod +x launch.sh
+batch --nodes=4 --ntasks-per-node=2 <<'END'
+#!/bin/sh
+treecache run --in-place /shared/storage/env -- ./launch.sh
+END`)
+	assert.Equal(t, repeated(everyNode, 2), c.lines())
+	assert.Equal(t, 1, c.counts(t).Files["env/data"])
+}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 
-
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 )
