@@ -39,8 +39,8 @@ Calls of a kernel client, for 700 small files in 21 directories:
 | no cache | 2,168 | 2,168 |
 | first launch | 2,930 | 2,931 |
 | remembered, cold client, lookup and stat (scaled from 400 files) | 1,550 | 1,610 |
-| remembered, cold client, with the listing | 154 | NFS4COLD |
-| remembered, warm client | 758 | NFS4WARM |
+| remembered, cold client, with the listing | 154 | 105 |
+| remembered, warm client | 758 | 755 |
 
 ## The files
 

@@ -9,6 +9,9 @@
 // name then led to the same inode at T if the directory's listing says so, or
 // the directory is unchanged, or the inode is: rename and link stamp it too.
 //
+// A [Planner] reads the directories around a job as the snapshot is taken, since
+// the job will change them. Every Reader is given those pins, and serves them.
+//
 // A refusal lasts for the whole job, so each needs evidence from storage that
 // works. Everything else is a passing failure, which is retried for a while
 // and then returned as an error that is not an [item.Refusal].

@@ -78,7 +78,8 @@ func probeClocks(paths []string, skew time.Duration) clocks {
 			c.tick = time.Second
 		}
 		ticked[m] = true
-		if m.class == shared && !m.readOnly && !timed[m] {
+		// Lustre and GPFS have no clock of their own: each machine stamps what it writes.
+		if m.class == shared && !m.readOnly && !timed[m] && m.fsType != "lustre" && m.fsType != "gpfs" {
 			var lag time.Duration
 			if lag, timed[m] = measureLag(name, m, skew); lag != 0 {
 				c.lags[m.point] = lag
