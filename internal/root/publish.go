@@ -63,7 +63,7 @@ func recorded(key item.Key, answer item.Answer, again bool) bool {
 // final reports whether an answer must be committed before any rank sees it,
 // because it says that names are missing: promise 4 allows no second opinion.
 func final(key item.Key, answer item.Answer) bool {
-	return answer.Errno != 0 || key.Kind != item.KindEntry
+	return answer.Errno != 0 || key.Kind == item.KindListing
 }
 
 func (r *Root) addPublished(key item.Key, value []byte) error {

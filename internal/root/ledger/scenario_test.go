@@ -210,6 +210,43 @@ func TestARebootedNodeDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
 	require.Zero(t, s.exhaust(s.awaitLeader(time.Second), 1))
 }
 
+func TestRebootedNodesDoNotBackALeaderThatTheyHadReplaced(t *testing.T) {
+	s := newSim(t, 5)
+	members := s.members()
+	s.partition(0)
+	s.pause(0)
+	require.Equal(t, 3, s.exhaust(s.awaitLeader(3*time.Second), 1))
+	s.reboot(members[1:]...)
+	s.partition(members...)
+	s.resume(0)
+	require.Zero(t, s.exhaust(0, 1))
+}
+
+func TestACandidateThatFellBehindAfterItsPreVoteLoses(t *testing.T) {
+	s := newSim(t, 3)
+	late := s.members()[1]
+	s.cut = func(from, to int) bool { return from+to == late } // between it and the leader
+	s.on(late, func(c *Core) { c.Lost(s.now, 0) })
+	s.pause(late)
+	s.run(10 * time.Millisecond)
+	require.Equal(t, 3, s.exhaust(0, 1))
+	s.kill(0)
+	s.resume(late)
+	require.Zero(t, s.exhaust(s.awaitLeader(5*time.Second), 1))
+}
+
+func TestNewMembersDecideNothingUntilAQuorumKnowsOfThem(t *testing.T) {
+	s := newSim(t, 9)
+	old, first := s.members()[1:], s.leader()
+	s.pause(old...)
+	require.NoError(t, s.publish(0, 1))
+	replaced := func() bool { return !first.log.config().has(topology.Node(old[0])) }
+	s.cut = func(_, to int) bool { return replaced() && !first.log.config().has(topology.Node(to)) }
+	require.True(t, s.until(3*time.Second, replaced))
+	require.NotContains(t, s.members(), old[1])
+	require.Zero(t, s.exhaust(0, 1))
+}
+
 func TestRollingRebootsCostNothing(t *testing.T) {
 	s := newSim(t, 5)
 	for node := range 15 {
