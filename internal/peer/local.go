@@ -51,7 +51,7 @@ func (n *node) handleLocal(asker topology.Node, l *link.Link, m link.Message) er
 		if !w.Repeat { // what the front could not read may be damaged, and is then forgotten
 			n.store.Check(w.Key.ID())
 		}
-		n.do(func() { n.core.Router.Want(asker, w) })
+		n.do(func() { n.core.Want(asker, w) })
 	case protocol.OpFront:
 		n.front.Store(l)
 	case protocol.OpStatus:

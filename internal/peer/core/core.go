@@ -126,6 +126,12 @@ func (n *Node) Tick(slept health.Beats) {
 	}
 }
 
+// Want takes a request of this node's front.
+func (n *Node) Want(asker topology.Node, w protocol.Want) {
+	n.Router.Want(asker, w)
+	n.Keeper.Progress()
+}
+
 // on acts on a decoded message, or returns why it could not be decoded.
 func on[M any](m M, err error) func(act func(M)) error {
 	return func(act func(M)) error {

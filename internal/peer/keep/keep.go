@@ -30,6 +30,8 @@ type Cache interface {
 	// Marks outlast the process, as classes do.
 	Mark(item.ID, store.Marks)
 	Marks(item.ID) store.Marks
+	// Streamed reports whether a rank of this node has read a chunk to its end.
+	Streamed(item.ID) bool
 	// Kept returns the items of a class above store.Transit.
 	Kept() []item.ID
 	// Keepable returns how many bytes last copies may take, and Footprint how many one does.
@@ -83,7 +85,7 @@ type trust struct {
 
 // New returns a Keeper that takes over what an earlier process kept in the cache.
 func New(c Config) *Keeper {
-	k := &Keeper{Config: c, room: room{cache: c.Cache}, full: map[topology.Node]bool{}}
+	k := &Keeper{Config: c, room: room{cache: c.Cache, copies: map[item.ID]*kept{}}, full: map[topology.Node]bool{}}
 	for _, id := range c.Cache.Kept() {
 		switch {
 		case c.Cache.Class(id) < store.Last:
@@ -186,8 +188,8 @@ func (k *Keeper) relay(m protocol.Keep, path []topology.Node, reply call.Reply) 
 
 // Offered takes a copy of an item, if there is room for it.
 func (k *Keeper) Offered(o protocol.Offer, reply call.Reply) {
-	if o.Force && k.pace.holds() && !k.room.hasRoom(o) {
-		k.pace.delay(k.Health.Now(), func() { k.take(o, reply) })
+	if o.Force && k.trailing() && !k.room.hasRoom(o) {
+		k.delay(func() { k.take(o, reply) })
 	} else {
 		k.take(o, reply)
 	}
@@ -197,6 +199,9 @@ func (k *Keeper) take(o protocol.Offer, reply call.Reply) {
 	if !k.room.reserve(o) {
 		reply(call.Refused, nil)
 		return
+	}
+	if c := k.room.copies[o.ID]; c != nil && c.size >= item.ChunkSize && c.came == k.room.clock {
+		k.pace.unread.Push(c.id, c)
 	}
 	finish := func() {
 		if !k.room.confirm(o) {
@@ -225,16 +230,15 @@ func (k *Keeper) take(o protocol.Offer, reply call.Reply) {
 	}
 }
 
-// Peeked notes that a node has come for an item that it could not get from its tree.
+// Peeked notes that a node has come for an item that it could not get from its tree. For
+// a chunk that may only be a late reader of a stream, unless the node has come before.
 func (k *Keeper) Peeked(from topology.Node, id item.ID) {
-	c := k.room.copies[id]
-	if c == nil {
-		return
+	if c := k.room.copies[id]; c != nil {
+		if c.size < item.ChunkSize || c.peeker == from {
+			k.room.reuse(c)
+		}
+		c.peeker = from
 	}
-	if k.pace.note(from, c.serial, k.room.serial, len(k.room.copies), k.Health.Now()) {
-		k.room.reuse(c)
-	}
-	k.pace.release(k.Health.Now())
 }
 
 // Holds reports whether this node keeps an item. A copy in transit can go at any time.
@@ -253,11 +257,11 @@ func (k *Keeper) Tick() {
 	for t := k.entrusted.Oldest(); t != nil && now >= t.ends; t = k.entrusted.Oldest() {
 		k.settle(t, false)
 	}
-	k.pace.tick(now)
+	k.Progress()
 }
 
 // Busy reports whether the Keeper needs ticks.
-func (k *Keeper) Busy() bool { return k.entrusted.Len() > 0 || k.pace.holds() }
+func (k *Keeper) Busy() bool { return k.entrusted.Len() > 0 || len(k.pace.delayed) > 0 }
 
 // WorthOf returns the worth of an item's last copy, by its fetches made and left.
 func WorthOf(fetches, left int) protocol.Worth {

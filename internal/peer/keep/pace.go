@@ -1,22 +1,33 @@
 package keep
 
 import (
-	"maps"
-
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/health"
-	"kestrel.example/treecache/internal/peer/topology"
+	"kestrel.example/treecache/internal/peer/ordered"
 )
 
-// pace holds the fastest readers back when an input streams through caches that are too
-// small for it. A node that fell behind by more than they hold would have the whole input
-// fetched again, and a few such nodes would use up its fetches. So while one is reading
-// the older half of what is kept here, new copies wait, and the root waits for them.
+const (
+	// convincingRun is how many kept chunks in a row this node's ranks must have read, to
+	// count as reading all of a stream. Ranks that read shards or at random never get so far.
+	convincingRun = 32
+	// stalledAfter is how long they may make no progress before nobody waits for them.
+	stalledAfter = 3 * health.Doubt
+)
+
+// pace holds the fastest nodes back when an input streams through caches that are too small
+// for it. A node that fell behind by more than they hold would have the whole input fetched
+// again, and a few such nodes would use up its fetches. So each keeper looks out for its own
+// ranks: while they are still in the older half of what it keeps, it is slow to take new
+// copies, and the root waits for that.
 type pace struct {
-	// reached is the serial of the newest copy that each node has come for.
-	reached map[topology.Node]int
-	// trailing holds when each node that is far behind stops counting, unless it moves on.
-	trailing map[topology.Node]health.Beats
-	delayed  []delayed
+	// unread holds the kept chunks from the first that this node's ranks have yet to read.
+	unread ordered.Map[item.ID, *kept]
+	// run counts the chunks before that one which they did read.
+	run int
+	// next is the chunk that they were last found at, and since says from when.
+	next    *kept
+	since   health.Beats
+	delayed []delayed
 }
 
 type delayed struct {
@@ -24,39 +35,43 @@ type delayed struct {
 	take  func()
 }
 
-// note records that a node has come for one of count copies. It reports whether the node has
-// gone back, as one that reads a stream never does.
-func (p *pace) note(node topology.Node, serial, newest, count int, now health.Beats) (wentBack bool) {
-	if p.reached == nil {
-		p.reached, p.trailing = map[topology.Node]int{}, map[topology.Node]health.Beats{}
+// trailing reports whether this node's ranks will soon need what new copies would push out.
+func (k *Keeper) trailing() bool {
+	p, now := &k.pace, k.Health.Now()
+	c := p.unread.Oldest()
+	for ; c != nil; c = p.unread.Oldest() {
+		if k.room.copies[c.id] != c {
+			p.run = 0
+		} else if k.Cache.Streamed(c.id) {
+			p.run++
+		} else {
+			break
+		}
+		p.unread.Delete(c.id)
 	}
-	if serial < p.reached[node]-count/4 {
-		return true
+	victim := k.room.victim()
+	if c == nil || victim == nil || p.run < convincingRun || 2*c.came > victim.filed+k.room.clock {
+		return false
 	}
-	if p.reached[node] = max(p.reached[node], serial); p.reached[node] < newest-count/2 {
-		p.trailing[node] = now + health.Doubt
-	} else {
-		delete(p.trailing, node)
+	if c != p.next {
+		p.next, p.since = c, now
 	}
-	return false
+	return now < p.since+stalledAfter
 }
-
-func (p *pace) holds() bool { return len(p.trailing) > 0 }
 
 // delay has take wait, but never so long that a very slow node could cause others errors.
-func (p *pace) delay(now health.Beats, take func()) {
-	p.delayed = append(p.delayed, delayed{now + health.Doubt, take})
+// A keeper of a larger job sees less of the stream, and so must hold each copy longer.
+func (k *Keeper) delay(take func()) {
+	limit := min(health.Doubt*health.Beats(max(k.Topology.Nodes()/4, 1)), entrustFor/2)
+	k.pace.delayed = append(k.pace.delayed, delayed{k.Health.Now() + limit, take})
 }
 
-func (p *pace) release(now health.Beats) {
-	for len(p.delayed) > 0 && (!p.holds() || now >= p.delayed[0].until) {
+// Progress takes the delayed copies that need wait no longer. It is called whenever this
+// node's ranks may have moved on.
+func (k *Keeper) Progress() {
+	for p := &k.pace; len(p.delayed) > 0 && (k.Health.Now() >= p.delayed[0].until || !k.trailing()); {
 		take := p.delayed[0].take
 		p.delayed = p.delayed[1:]
 		take()
 	}
-}
-
-func (p *pace) tick(now health.Beats) {
-	maps.DeleteFunc(p.trailing, func(_ topology.Node, until health.Beats) bool { return now >= until })
-	p.release(now)
 }

@@ -5,6 +5,7 @@ import (
 	"kestrel.example/treecache/internal/peer/ordered"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/peer/topology"
 )
 
 // room decides which copies the cache may not evict. It is a segmented LRU: a queue for
@@ -15,40 +16,63 @@ type room struct {
 	copies map[item.ID]*kept
 	queues [protocol.Worths]ordered.Map[item.ID, *kept]
 	bytes  [protocol.Worths]int64
-	// serial numbers the copies in the order in which they came.
-	serial int
+	// clock counts the bytes of all copies that have come.
+	clock int64
 }
 
 type kept struct {
-	id           item.ID
-	size, serial int
-	worth        protocol.Worth
+	id   item.ID
+	size int
+	// came and filed are the clock when it came, and when it joined its queue.
+	came, filed int64
+	peeker      topology.Node // the last to have come for it
+	worth       protocol.Worth
 }
 
 // hasFetchesLeft reports whether storage would give the copy's item again.
 func (c *kept) hasFetchesLeft() bool { return c.worth == protocol.Once || c.worth == protocol.InUse }
 
+const (
+	// tiny is the size up to which a copy counts as in use from the start, and does not
+	// age. Giving it up would free nothing, and it is often the entry of a file being read.
+	tiny = 1 << 10
+	// inUseFor is how many times the room may be filled anew before a copy that nobody has
+	// come for no longer counts as in use.
+	inUseFor = 4
+)
+
 // put makes a copy the newest of its worth.
 func (r *room) put(id item.ID, size int, worth protocol.Worth) {
+	if worth == protocol.Once && size <= tiny {
+		worth = protocol.InUse
+	}
+	r.file(id, size, worth)
+	// Yesterday's favourites must leave new items time to be read again.
+	for c := r.queues[protocol.InUse].Oldest(); c != nil; c = r.queues[protocol.InUse].Oldest() {
+		crowded, stale := 4*r.bytes[protocol.InUse] > 3*r.cache.Keepable(), r.clock-c.filed > inUseFor*r.cache.Keepable()
+		switch {
+		case crowded || stale && c.size > tiny:
+			r.file(c.id, c.size, protocol.Once)
+		case stale:
+			r.file(c.id, c.size, protocol.InUse)
+		default:
+			return
+		}
+	}
+}
+
+func (r *room) file(id item.ID, size int, worth protocol.Worth) {
 	c := r.remove(id)
 	if worth == protocol.Spare {
 		return
 	}
 	if c == nil {
-		r.serial++
-		c = &kept{id: id, size: size, serial: r.serial}
+		r.clock += int64(size)
+		c = &kept{id: id, size: size, came: r.clock, peeker: topology.None}
 	}
-	if r.copies == nil {
-		r.copies = map[item.ID]*kept{}
-	}
-	c.worth, r.copies[id] = worth, c
+	c.worth, c.filed, r.copies[id] = worth, r.clock, c
 	r.queues[worth].Push(id, c)
 	r.bytes[worth] += r.cache.Footprint(c.size)
-	// Yesterday's favourites must leave new items time to be read again.
-	if worth == protocol.InUse && 4*r.bytes[worth] > 3*r.cache.Keepable() {
-		oldest := r.queues[worth].Oldest()
-		r.put(oldest.id, oldest.size, protocol.Once)
-	}
 }
 
 func (r *room) remove(id item.ID) *kept {

@@ -293,10 +293,9 @@ func (r *Router) fail(f *flight, cause *protocol.Fail) {
 // Failed takes a peer's word that it cannot give an item.
 func (r *Router) Failed(from topology.Node, fail *protocol.Fail) {
 	r.excuse(fail.ID, from)
-	if s := r.searches.Get(fail.ID); s != nil && fail.Scope == protocol.Absent {
-		r.missed(s, from)
-	}
-	switch f := r.flights.Get(fail.ID); {
+	switch f, s := r.flights.Get(fail.ID), r.searches.Get(fail.ID); {
+	case fail.Scope == protocol.Absent && s != nil && slices.Contains(s.pending, from):
+		r.missed(s, from) // if it was sent a Want too, that has an answer of its own
 	case f == nil || f.stage != asked || f.parent != from:
 	case fail.Scope == protocol.Absent:
 		r.askKeepers(f)

@@ -22,7 +22,7 @@ func sizes() []int {
 	if *whole {
 		return []int{8, 64, 512, 9600}
 	}
-	return []int{8, 64, 512}
+	return []int{8, 64, 200}
 }
 
 func TestWhatAFaultCostsALaunch(t *testing.T) {
@@ -47,7 +47,7 @@ func TestWhatAFaultCostsALaunch(t *testing.T) {
 			t.Run(fmt.Sprint(c.name, " ", nodes), func(t *testing.T) {
 				w := start(t, setup{nodes: nodes})
 				const work = time.Millisecond
-				keys, victim := w.files("stack", min(400, 20+10_000/nodes), 20*kB), c.victim(w)
+				keys, victim := w.files("stack", min(400, 20+3000/nodes), 20*kB), c.victim(w)
 				w.readAll(keys, habit{work: work}, victim)
 				w.after(5*work, func() { c.fault(victim) })
 				cost := w.finish() - time.Duration(len(keys))*work

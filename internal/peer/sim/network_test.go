@@ -75,6 +75,9 @@ func (c *connection) send(to, size int, arrive func()) {
 
 func (c *connection) message(to int, op link.Op, body []byte) {
 	n := c.ends[to]
+	if op == protocol.OpLedger {
+		n.ledgerBytes += int64(len(body) + overhead)
+	}
 	c.send(to, len(body), func() {
 		if from := c.ends[1-to].self; op == protocol.OpLedger {
 			n.inLedger(func(l *ledger.Core) { l.Receive(n.now, from, body) })
@@ -146,14 +149,14 @@ func (n *node) Dial(to topology.Node) {
 			other.accepted[n.self] = c
 			other.core.Router.Forget(n.self)
 			other.core.Health.Greeted(n.self, n.life)
-			other.inLedger(func(l *ledger.Core) { l.Hear(n.view) })
+			other.inLedger(func(l *ledger.Core) { l.Hear(c.processes[0].view) })
 			c.send(0, 0, func() {
 				c.open = true
 				for _, send := range c.unsent {
 					send()
 				}
 				n.core.Health.Opened(to, other.life)
-				n.inLedger(func(l *ledger.Core) { l.Hear(other.view) })
+				n.inLedger(func(l *ledger.Core) { l.Hear(c.processes[1].view) })
 			})
 		})
 	})

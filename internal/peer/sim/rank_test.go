@@ -103,6 +103,7 @@ func (r *rank) try() bool {
 		r.want(key, protocol.Demand)
 		return false
 	}
+	r.cache.copies[key.ID()].streamed = true
 	r.readBytes += int64(r.sizes[key.ID()])
 	r.end("")
 	return true
@@ -123,13 +124,13 @@ func (r *rank) want(key item.Key, need protocol.Need) {
 		w.Need, w.Repeat = earlier.Need|need, true
 	}
 	r.wants.Push(key.ID(), &w)
-	r.later(0, func() { r.core.Router.Want(r.asker, w) })
+	r.later(0, func() { r.core.Want(r.asker, w) })
 }
 
 // askAgain is for a new cache process.
 func (r *rank) askAgain() {
 	for _, w := range r.wants.All() {
-		r.core.Router.Want(r.asker, protocol.Want{Key: w.Key, Need: w.Need})
+		r.core.Want(r.asker, protocol.Want{Key: w.Key, Need: w.Need})
 	}
 }
 

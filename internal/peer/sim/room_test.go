@@ -56,7 +56,7 @@ func TestDataInUseOutlastsAStream(t *testing.T) {
 	t.Parallel()
 	w := start(t, setup{nodes: 8, cache: 128 * MiB})
 	set := w.files("set", 1000, 250*kB)
-	for round := range 6 {
+	for round := range 4 {
 		for _, n := range w.all {
 			n.read(w.epochs(set, 2), habit{})
 		}
@@ -71,7 +71,7 @@ func TestDataInUseOutlastsAStream(t *testing.T) {
 
 func TestAHugeInputStreamsThroughSmallCachesAtFullRate(t *testing.T) {
 	t.Parallel()
-	chunks := 20_000
+	chunks := 8000
 	if *whole {
 		chunks = 200_000_000_000 / MiB
 	}

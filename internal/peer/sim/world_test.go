@@ -51,10 +51,10 @@ type world struct {
 	// held are the packets that wait for a cut to heal.
 	held []func()
 
-	messages, bytes, readBytes int64
-	reading                    int // ranks
-	errors                     []string
-	slowest                    time.Duration
+	messages, bytes, ledgerBytes, readBytes int64
+	reading                                 int // ranks
+	errors                                  []string
+	slowest                                 time.Duration
 }
 
 type event struct {
@@ -85,7 +85,7 @@ func start(t *testing.T, s setup) *world {
 		n.boot()
 	}
 	w.wait(4 * time.Second)
-	w.messages, w.bytes = 0, 0
+	w.messages, w.bytes, w.ledgerBytes = 0, 0, 0
 	return w
 }
 

@@ -39,6 +39,12 @@ func (r *Reader) InMemory(id item.ID) bool {
 	return seg != nil && seg.places[inMemory].Load() != 0
 }
 
+// Streamed reports whether id is a chunk that a rank of this node has read to its end.
+func (r *Reader) Streamed(id item.ID) bool {
+	_, seg := r.live(id)
+	return seg != nil && seg.streamed.Load()
+}
+
 // Evicted reports whether id is known to have been here and gone.
 func (r *Reader) Evicted(id item.ID) bool {
 	s, _ := r.index.find(id)
