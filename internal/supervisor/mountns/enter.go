@@ -45,11 +45,12 @@ func Wrap(dir job.Dir, command, environ []string) (wrapped, env []string, err er
 	return append(append(wrapped, "--", link(dir, "exe"), EnterCommand, cwd), command...), env, nil
 }
 
-// inside reports whether this process is in the namespace already.
+// inside reports whether this process is in the namespace already, as the ranks of a
+// script's mpirun are. From there it may not follow the links.
 func inside(dir job.Dir) bool {
-	ours, _ := os.Stat("/proc/self/ns/mnt")
-	theirs, _ := os.Stat(link(dir, "mnt"))
-	return os.SameFile(ours, theirs)
+	ours, err := os.Readlink("/proc/self/ns/mnt")
+	theirs, _ := os.Readlink(link(dir, "name"))
+	return err == nil && ours == theirs
 }
 
 // Enter runs in the namespace. It finds the working directory again, so that it

@@ -54,7 +54,7 @@ func link(dir job.Dir, kind string) string { return filepath.Join(string(dir), k
 
 // Files returns the files that Publish may leave in dir.
 func Files(dir job.Dir) []string {
-	return []string{link(dir, "mnt"), link(dir, "user"), link(dir, "exe")}
+	return []string{link(dir, "mnt"), link(dir, "user"), link(dir, "exe"), link(dir, "name")}
 }
 
 // Publish leads the ranks of the node in dir into the namespaces of process pid.
@@ -67,5 +67,6 @@ func Publish(dir job.Dir, pid int) (name string, err error) {
 	if err = errors.Join(err, os.Symlink(own+"exe", link(dir, "exe")), os.Symlink(own+"ns/mnt", link(dir, "mnt"))); err != nil {
 		return "", err
 	}
-	return os.Readlink(own + "ns/mnt")
+	name, err = os.Readlink(own + "ns/mnt")
+	return name, errors.Join(err, os.Symlink(name, link(dir, "name")))
 }
