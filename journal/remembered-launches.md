@@ -39,8 +39,8 @@ Calls of a kernel client, for 700 small files in 21 directories:
 | no cache | 2,168 | 2,168 |
 | first launch | 2,930 | 2,931 |
 | remembered, cold client, lookup and stat (scaled from 400 files) | 1,550 | 1,610 |
-| remembered, cold client, with the listing | 154 | 105 |
-| remembered, warm client | 758 | 755 |
+| remembered, cold client, with the listing | 104 | 105 |
+| remembered, warm client | 756 | 755 |
 
 ## The files
 
@@ -61,7 +61,8 @@ Pins are never remembered. They are read before the instant, so a change in the 
 
 Content is shared by all programs that use the same software, and each has its own order. A launch that follows an order
 fetches all of it and so cannot see what has fallen out of use. Orders therefore only grow, and expire after a week.
-One is followed only as far as the caches can keep it, or replaying would spend fetches that ranks need.
+At first `import numpy` also grew by 15 MiB with every launch: replayed chunks set off read-ahead, which was then remembered. So
+further chunks of a known file are kept, but not ordered. An order is followed only as far as the caches can keep it, or replaying would spend fetches that ranks need.
 
 ## Results
 

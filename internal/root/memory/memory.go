@@ -152,17 +152,17 @@ func (r *Reader) Listing(ctx context.Context, path string, dir item.Entry) (item
 
 func (r *Reader) recalled(key item.Key) {
 	r.served.Add(1)
-	if !r.earlier().ordered[key] {
-		r.writer.add(lesson{key: key})
+	if r.earlier().lacks(key) {
+		r.writer.add(lesson{key: key, ordered: true})
 	}
 }
 
 // learn remembers what storage has just given for key, of the inode e.
 func (r *Reader) learn(key item.Key, e item.Entry, content []byte) {
-	l := lesson{key: key}
+	l := lesson{key: key, ordered: r.earlier().lacks(key)}
 	if r.Lasting(key.Path, e) && (key.Kind != item.KindEntry || !e.IsDir()) {
 		l.entry, l.content, l.damaged = e, slices.Clone(content), r.earlier().isDamaged
-	} else if r.earlier().ordered[key] {
+	} else if !l.ordered {
 		return
 	}
 	r.writer.add(l)

@@ -172,6 +172,17 @@ func TestChangesBetweenLaunchesAreServedNewAndThenRemembered(t *testing.T) {
 	s.assertRemembered()
 }
 
+func TestMoreOfAKnownFileIsRememberedButNotAddedToTheOrder(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.launch()
+	order := s.start().Order(1 << 30)
+	s.write("env/d0/large", noise(7*item.ChunkSize))
+	s.launch()
+	s.assertRemembered()
+	assert.Equal(t, order, s.start().Order(1<<30))
+}
+
 func TestOnlySoftwareIsRemembered(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)

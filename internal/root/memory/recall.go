@@ -72,6 +72,15 @@ func setOf(keys []item.Key) map[item.Key]bool {
 	return set
 }
 
+// lacks reports whether key should be added to the order. More of a file that is in it
+// should not: following the order reads ahead, so each launch would take it further.
+func (r *recall) lacks(key item.Key) bool {
+	if key.Kind == item.KindChunk {
+		key = item.EntryOf(key.Path)
+	}
+	return key.Kind != item.KindPiece && !r.ordered[key]
+}
+
 // entry returns what path was, or zero.
 func (r *recall) entry(path string) item.Entry {
 	if n := r.inodes[path]; n != nil {

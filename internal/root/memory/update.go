@@ -103,7 +103,9 @@ func (u *update) load() error {
 }
 
 func (u *update) add(l lesson) {
-	u.keys = append(u.keys, l.key)
+	if l.ordered {
+		u.keys = append(u.keys, l.key)
+	}
 	key, lane := l.key, 0
 	switch {
 	case l.entry.Mode == 0:
@@ -208,7 +210,7 @@ func (u *update) extendOrder() {
 	keys := item.UnpackOrder(o.packed)
 	had, set := len(keys), setOf(keys)
 	for _, key := range u.keys {
-		if !set[key] && key.Kind != item.KindPiece {
+		if !set[key] {
 			keys, set[key] = append(keys, key), true
 		}
 	}

@@ -22,6 +22,8 @@ const (
 // A lesson is an item that the job has fetched.
 type lesson struct {
 	key item.Key
+	// ordered says that it goes in the order.
+	ordered bool
 	// entry is zero if only the item's place in the order is to be remembered.
 	entry   item.Entry
 	content []byte
@@ -51,7 +53,7 @@ func (w *writer) add(l lesson) {
 	defer w.mu.Unlock()
 	resting := time.Now().Before(w.notBefore)
 	if resting || w.bytes+len(l.content) > maxBacklog {
-		l = lesson{key: l.key}
+		l = lesson{key: l.key, ordered: l.ordered}
 	}
 	w.backlog, w.bytes = append(w.backlog, l), w.bytes+len(l.content)
 	if w.done == nil && !resting {
@@ -91,7 +93,7 @@ func (w *writer) run() {
 		if more = err == nil && len(w.backlog) > 0 && w.deadline.IsZero(); !more {
 			close(w.done)
 			for i, l := range w.backlog { // a later update must not find an order without its start
-				w.backlog[i] = lesson{key: l.key}
+				w.backlog[i] = lesson{key: l.key, ordered: l.ordered}
 			}
 			w.bytes, w.done = 0, nil
 		}
