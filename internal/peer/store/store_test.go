@@ -161,7 +161,7 @@ func TestAHeldItemOutlastsEviction(t *testing.T) {
 	require.Zero(t, f.count(0, 1))
 }
 
-func TestHoldsInEverySegmentAreRefusedBeforeOneIsEvicted(t *testing.T) {
+func TestHoldsAreRefusedBeforeOneIsEvicted(t *testing.T) {
 	f := inMemoryOnly(t)
 	var releases []func()
 	for n := 0; ; n++ {
@@ -177,6 +177,16 @@ func TestHoldsInEverySegmentAreRefusedBeforeOneIsEvicted(t *testing.T) {
 	releases[0]()
 	_, err := f.PutHeld(idOf(999), f.sealed(999, item.ChunkSize))
 	require.NoError(t, err)
+}
+
+func TestItemsFlowHoweverMuchIsHeldAndThenKept(t *testing.T) {
+	f := inMemoryOnly(t)
+	for n := range 100 {
+		_, _ = f.PutHeld(idOf(n), f.sealed(n, item.ChunkSize))
+	}
+	f.put(Last, 100, 200)
+	f.put(Transit, 200, 201)
+	require.Equal(t, 1, f.count(200, 201))
 }
 
 func TestTinyLastCopiesFillTheIndexAndAreNeverOverwritten(t *testing.T) {

@@ -5,19 +5,6 @@ import (
 	"slices"
 )
 
-// A Class says how much a copy matters. Lower classes are evicted first.
-type Class uint8
-
-// The classes. Transit copies may always have a quarter of each tier, so that
-// items can flow however much is kept. Last copies may have all the rest, and spares
-// take what those leave.
-const (
-	Transit Class = iota // for this node's ranks and children
-	Spare                // a keeper's copy of what another keeper also holds
-	Last                 // the copy that the job counts on; never evicted
-	classes
-)
-
 // An account is what the writer knows of a segment beyond its row in the table.
 type account struct {
 	*segment

@@ -12,12 +12,6 @@ import (
 	"kestrel.example/treecache/internal/job"
 )
 
-// Marks are notes on a copy. No digest covers them, so they are only hints.
-type Marks uint32
-
-// Irreplaceable says that storage will not give the item again.
-const Irreplaceable Marks = 1
-
 // A Store is the one writer of a cache. It is safe for concurrent use. Only Load
 // and Settle wait for the disk.
 type Store struct {
@@ -100,7 +94,9 @@ var ErrClogged = errors.New("the cache is full of held items")
 func (s *Store) PutHeld(id item.ID, sealed item.Sealed) (release func(), err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.clogged() {
+	// However much is kept, one frame must stay free to evict, or a Put could wait for ever.
+	shares := !s.InMemory(id) && s.fits(Transit, len(sealed)) && s.open[Transit].holds > 0
+	if s.held+1 >= s.tiers[inMemory].floor() && !shares {
 		return nil, ErrClogged
 	}
 	a := s.put(id, sealed, Transit)
@@ -112,21 +108,6 @@ func (s *Store) PutHeld(id item.ID, sealed item.Sealed) (release func(), err err
 	}, nil
 }
 
-// clogged reports whether one more hold could leave no frame to evict.
-func (s *Store) clogged() bool {
-	t := &s.tiers[inMemory]
-	if s.held+1 < t.floor() {
-		return false
-	}
-	loose := 0
-	for _, a := range t.owners {
-		if a == nil || a.holds == 0 && a.worth(inMemory) < Last {
-			loose++
-		}
-	}
-	return loose <= 1
-}
-
 func (s *Store) hold(a *account, step int) {
 	s.held -= min(a.holds, 1)
 	a.holds += step
@@ -135,7 +116,8 @@ func (s *Store) hold(a *account, step int) {
 }
 
 // put stores an item in class or, if that is full, as Transit. It never lowers a copy
-// in memory. It returns the segment in memory that holds the item, and lets go of s.mu for a while.
+// in memory. It returns the segment in memory that holds the item.
+// It lets go of s.mu for a while.
 func (s *Store) put(id item.ID, sealed item.Sealed, class Class) *account {
 	if row, _ := s.live(id); s.InMemory(id) {
 		if Class(row.class.Load()) >= class || !s.hasRoom(class, len(sealed)) {
@@ -189,7 +171,8 @@ func (s *Store) fill(a *account, start uint32, bytes []byte) {
 	a.copying--
 }
 
-// fresh reports whether this process is about to touch a frame for the first time. Frames are first used in order.
+// fresh reports whether this process is about to touch a frame for the first time.
+// Frames are first used in order.
 func (s *Store) fresh(place uint32) bool {
 	fresh := place > s.touched
 	s.touched = max(s.touched, place)
@@ -243,57 +226,6 @@ func (s *Store) tick(a *account) uint32 {
 	return s.clock.Load()
 }
 
-// SetClass raises or lowers a copy, and reports whether it could. Room comes back
-// only once all in a segment have been lowered, which for a chunk is at once.
-func (s *Store) SetClass(id item.ID, class Class) bool {
-	if size := s.Size(id); size < item.ChunkSize && s.Class(id) < class {
-		// In place, it would raise all its neighbours too.
-		buf := buffer.Get()
-		defer buf.Release()
-		if sealed, err := s.Append(buf[:0], id); err == nil {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.put(id, sealed, class)
-			return s.Class(id) == class
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.setClass(id, class)
-}
-
-func (s *Store) setClass(id item.ID, class Class) bool {
-	row, level := s.index.find(id)
-	if s.home(row) == nil || level == finalLevel && class > Spare {
-		return false
-	}
-	a, memory, disk := s.accounts[row.segment.Load()], &s.tiers[inMemory], &s.tiers[onDisk]
-	if class > a.class() && (!a.at(onDisk) || !disk.admits(class)) {
-		if !a.at(inMemory) || !memory.admits(class) {
-			return false
-		}
-		if a.at(onDisk) {
-			s.vacate(a, disk)
-		}
-	}
-	s.countItem(row, -1)
-	row.class.Store(uint32(class))
-	s.countItem(row, 1)
-	s.startSaving()
-	return true
-}
-
-// Keepable returns how many bytes Last copies may take while the disk keeps up.
-func (s *Store) Keepable() (bytes int64) {
-	for m := range media {
-		bytes += int64(max(s.places[m]-s.tiers[m].floor(), 0)) * segmentSize
-	}
-	return bytes
-}
-
-// Footprint returns how much room an item of a sealed size takes among its like.
-func (*Store) Footprint(size int) int64 { return int64(segmentSize / (segmentSize / max(size, 1))) }
-
 // Append appends the whole of an item in memory, checked, to dst, which must have
 // room for item.MaxSealed more bytes. It forgets a damaged copy.
 func (s *Store) Append(dst []byte, id item.ID) ([]byte, error) {
@@ -315,9 +247,9 @@ func (s *Store) Append(dst []byte, id item.ID) ([]byte, error) {
 
 func (s *Store) tryAppend(dst []byte, id item.ID) ([]byte, bool) {
 	sealed, _ := s.resident(id)
-	out := append(dst, sealed...)
-	_, err := s.salt.Open(id, out[len(dst):])
-	return out, err == nil
+	dst = append(dst, sealed...)
+	_, err := s.salt.Open(id, dst[len(dst)-len(sealed):])
+	return dst, err == nil
 }
 
 // Check reports whether id is in memory and sound. It forgets a damaged copy.
@@ -329,36 +261,4 @@ func (s *Store) Check(id item.ID) bool {
 	defer buf.Release()
 	_, err := s.Append(buf[:0], id)
 	return err == nil
-}
-
-// Mark puts marks on a copy, if there is one.
-func (s *Store) Mark(id item.ID, marks Marks) {
-	if row, _ := s.live(id); row != nil {
-		row.marks.Or(uint32(marks))
-	}
-}
-
-// Kept returns the items in any class above Transit.
-func (s *Store) Kept() (ids []item.ID) {
-	for row := range s.index.taken {
-		if s.home(row) != nil && Class(row.class.Load()) > Transit {
-			ids = append(ids, row.item())
-		}
-	}
-	return ids
-}
-
-// Used returns how many bytes are taken, in all and by keepers' copies.
-func (s *Store) Used() (all, kept int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, a := range s.accounts {
-		if a == nil {
-			continue
-		}
-		if all += int64(a.filled.Load()); a.class() > Transit {
-			kept += int64(a.filled.Load())
-		}
-	}
-	return all, kept
 }

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/buffer"
+)
+
+// A Class says how much a copy matters. Lower classes are evicted first.
+type Class uint8
+
+// The classes. Transit copies may always have a quarter of each tier, so that
+// items can flow however much is kept. Last copies may have all the rest, and spares
+// take what those leave.
+const (
+	Transit Class = iota // for this node's ranks and children
+	Spare                // a keeper's copy of what another keeper also holds
+	Last                 // the copy that the job counts on; never evicted
+	classes
+)
+
+// Marks are notes on a copy. No digest covers them, so they are only hints.
+type Marks uint32
+
+// Irreplaceable says that storage will not give the item again.
+const Irreplaceable Marks = 1
+
+// SetClass raises or lowers a copy, and reports whether it could. Room comes back
+// only once all in a segment have been lowered, which for a chunk is at once.
+func (s *Store) SetClass(id item.ID, class Class) bool {
+	if size := s.Size(id); size < item.ChunkSize && s.Class(id) < class {
+		// In place, it would raise all its neighbours too.
+		buf := buffer.Get()
+		defer buf.Release()
+		if sealed, err := s.Append(buf[:0], id); err == nil {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.put(id, sealed, class)
+			return s.Class(id) == class
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.setClass(id, class)
+}
+
+func (s *Store) setClass(id item.ID, class Class) bool {
+	row, level := s.index.find(id)
+	if s.home(row) == nil || level == finalLevel && class > Spare {
+		return false
+	}
+	a, memory, disk := s.accounts[row.segment.Load()], &s.tiers[inMemory], &s.tiers[onDisk]
+	if class > a.class() && (!a.at(onDisk) || !disk.admits(class)) {
+		if !a.at(inMemory) || !memory.admits(class) {
+			return false
+		}
+		if a.at(onDisk) {
+			s.vacate(a, disk)
+		}
+	}
+	s.countItem(row, -1)
+	row.class.Store(uint32(class))
+	s.countItem(row, 1)
+	s.startSaving()
+	return true
+}
+
+// Keepable returns how many bytes Last copies may take while the disk keeps up.
+func (s *Store) Keepable() (bytes int64) {
+	for m := range media {
+		bytes += int64(max(s.places[m]-s.tiers[m].floor(), 0)) * segmentSize
+	}
+	return bytes
+}
+
+// Footprint returns how much room an item of a sealed size takes among its like.
+func (*Store) Footprint(size int) int64 { return int64(segmentSize / (segmentSize / max(size, 1))) }
+
+// Mark puts marks on a copy, if there is one.
+func (s *Store) Mark(id item.ID, marks Marks) {
+	if row, _ := s.live(id); row != nil {
+		row.marks.Or(uint32(marks))
+	}
+}
+
+// Kept returns the items in any class above Transit.
+func (s *Store) Kept() (ids []item.ID) {
+	for row := range s.index.taken {
+		if s.home(row) != nil && Class(row.class.Load()) > Transit {
+			ids = append(ids, row.item())
+		}
+	}
+	return ids
+}
+
+// Used returns how many bytes are taken, in all and by keepers' copies.
+func (s *Store) Used() (all, kept int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range s.accounts {
+		if a == nil {
+			continue
+		}
+		if all += int64(a.filled.Load()); a.class() > Transit {
+			kept += int64(a.filled.Load())
+		}
+	}
+	return all, kept
+}
