@@ -3,6 +3,7 @@ package root
 import (
 	"context"
 	"path"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -159,6 +160,9 @@ func (w *walk) next(content bool) (task func(context.Context) error, left *int64
 
 // visit fetches the entry at p, and puts what it leads to on the lists.
 func (w *walk) visit(ctx context.Context, p string) error {
+	if w.urgency == item.Idle && slices.Contains(w.root.spec.Snapshots, p) {
+		return nil // fronts know which parts they need, and the launcher has read the first
+	}
 	from, key := w.root.through(w.urgency), item.EntryOf(p)
 	fresh := w.root.ledger.Fetches(key.ID()) == 0
 	entry, err := from.Entry(ctx, p)
