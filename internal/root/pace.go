@@ -7,7 +7,7 @@ const (
 	// queueSlack more, which keeps the jitter of a quick one from counting.
 	queueSlack = 500 * time.Microsecond
 	// A stat that has queued moves the depth by stepDown, and any other by stepUp.
-	stepDown, stepUp = 1.0 / 8, 1.0 / 8
+	stepDown, stepUp = 1.0 / 16, 1.0 / 4
 	// aloneMemory is about how many stats the time of one alone is the mean of.
 	aloneMemory = 8
 )
