@@ -85,6 +85,7 @@ func (n *Node) judged(node topology.Node, lost bool) {
 	n.Router.Judged(node, lost)
 	if lost {
 		n.Calls.Lose(node)
+		n.Keeper.Lose(node)
 	}
 }
 
@@ -121,7 +122,6 @@ func (n *Node) Tick(slept health.Beats) {
 	n.Keeper.Tick()
 	if n.sincePatrol += slept; n.sincePatrol >= health.Doubt {
 		n.sincePatrol, n.alert = 0, max(n.alert-1, 0)
-		n.Health.Patrol()
 		n.Keeper.Patrol()
 	}
 }

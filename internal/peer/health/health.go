@@ -51,7 +51,7 @@ type Monitor struct {
 	changed func(node topology.Node, lost bool)
 	now     Beats
 	peers   map[topology.Node]*peer
-	// timed are the peers that need ticks, and linked those with an open link.
+	// timed are the peers that need ticks, and linked those with an open link, by last use.
 	timed, linked ordered.Map[topology.Node, *peer]
 	// GivenUp counts the times that a peer which had been reached went down.
 	GivenUp int64
@@ -71,11 +71,9 @@ type peer struct {
 	verdict Verdict // by its signs of life alone
 	life    uint64
 	// expected says that it owes a sign of life, as it has for silent beats.
-	expected bool
-	silent   Beats
-	// idle counts the patrols since its last use.
-	idle                                       int
-	shunnedUntil, retryAt, retryUntil, backoff Beats
+	expected                                           bool
+	silent                                             Beats
+	usedAt, shunnedUntil, retryAt, retryUntil, backoff Beats
 }
 
 // New returns a Monitor that takes every peer to be up.
@@ -103,6 +101,16 @@ func (m *Monitor) time(p *peer) {
 		m.timed.Push(p.node, p)
 	}
 }
+
+func (m *Monitor) use(p *peer) {
+	if p.usedAt != m.now && p.link == open {
+		m.linked.Push(p.node, p)
+	}
+	p.usedAt = m.now
+}
+
+// awaited reports whether anybody may be waiting for p.
+func (m *Monitor) awaited(p *peer) bool { return p.expected || m.now-p.usedAt < 2 }
 
 // Verdict judges a peer that the caller would like to use. One that is down is
 // therefore dialled in the background, so that its return is noticed.
@@ -137,7 +145,7 @@ func (m *Monitor) Life(node topology.Node) uint64 { return m.peer(node).life }
 // the peer calls it before sending, and again at every tick.
 func (m *Monitor) Expect(node topology.Node) {
 	p := m.peer(node)
-	p.idle = 0
+	m.use(p)
 	if p.expected || p.verdict == Down {
 		return
 	}
@@ -152,7 +160,7 @@ func (m *Monitor) Expect(node topology.Node) {
 func (m *Monitor) Post(node topology.Node) bool {
 	m.Verdict(node)
 	p := m.peer(node)
-	if p.idle = 0; p.link == closed {
+	if m.use(p); p.link == closed {
 		m.Expect(node)
 	}
 	return p.link != closed
@@ -210,6 +218,9 @@ func (m *Monitor) judge(p *peer, v Verdict, lost bool) {
 func (m *Monitor) Opened(node topology.Node, life uint64) {
 	p := m.peer(node)
 	p.link, p.life, p.expected, p.silent, p.backoff = open, life, false, 0, 0
+	for oldest := m.linked.Oldest(); m.linked.Len() >= maxLinks && !m.awaited(oldest); oldest = m.linked.Oldest() {
+		m.hangUp(oldest)
+	}
 	m.linked.Push(node, p)
 	m.judge(p, Up, false)
 }
@@ -237,10 +248,12 @@ func (m *Monitor) Closed(node topology.Node) {
 		}
 		p.retryAt = m.now + p.backoff
 		m.giveUp(p)
-	case p.idle < 2 || p.expected:
+	case m.awaited(p):
 		m.Expect(node)
 		m.dial(p)
 		m.judge(p, Slow, true)
+	default:
+		m.changed(node, true)
 	}
 }
 
@@ -295,14 +308,5 @@ func (m *Monitor) hangUp(p *peer) {
 		p.link = closed
 		m.linked.Delete(p.node)
 		m.links.HangUp(p.node)
-	}
-}
-
-// Patrol closes idle links, if there are many.
-func (m *Monitor) Patrol() {
-	for _, p := range m.linked.All() {
-		if p.idle++; p.idle > 1 && !p.expected && m.linked.Len() > maxLinks {
-			m.hangUp(p)
-		}
 	}
 }

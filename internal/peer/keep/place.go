@@ -120,6 +120,13 @@ func (k *Keeper) watchFromNow(node topology.Node) {
 	}
 }
 
+// Lose notes that the link to a node has ended. If it is a partner, the next patrol should know why.
+func (k *Keeper) Lose(node topology.Node) {
+	if k.mending.partners.Get(node) != nil {
+		k.Health.Expect(node)
+	}
+}
+
 // Patrol looks at the nodes that share items with this one, and mends if any has changed.
 func (k *Keeper) Patrol() {
 	clear(k.full)

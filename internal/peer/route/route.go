@@ -32,6 +32,8 @@ type Cache interface {
 type Storage interface {
 	// Fetch is answered by Router.Fetched, after Router.Arrived if it succeeds.
 	Fetch(item.Key, item.Urgency)
+	// HasFetched reports whether any root has fetched an item.
+	HasFetched(item.ID) bool
 	// Interrupt ends a Fetch early, if it is still waiting for its turn.
 	Interrupt(item.ID)
 }
@@ -105,8 +107,14 @@ const (
 )
 
 type asker struct {
-	node topology.Node
-	need protocol.Need
+	node     topology.Node
+	need     protocol.Need
+	searched bool
+}
+
+// maySearch reports whether a can be told to look among the item's keepers itself.
+func (a asker) maySearch() bool {
+	return !protocol.IsLocal(a.node) && !a.searched && a.need&protocol.Keeping == 0
 }
 
 // New returns a Router that knows of no root, and dials its parents.
@@ -166,10 +174,10 @@ func (r *Router) after(f *flight) func(found bool) {
 
 // Want answers a request, now or when its flight ends.
 func (r *Router) Want(from topology.Node, w protocol.Want) {
-	id, at := w.Key.ID(), -1
+	id, a, at := w.Key.ID(), asker{from, w.Need, w.Searched}, -1
 	f := r.flights.Get(id)
 	if f != nil {
-		at = slices.IndexFunc(f.askers, func(a asker) bool { return a.node == from })
+		at = slices.IndexFunc(f.askers, func(b asker) bool { return b.node == from })
 	}
 	switch {
 	case at >= 0:
@@ -178,22 +186,21 @@ func (r *Router) Want(from topology.Node, w protocol.Want) {
 	case w.Repeat:
 		r.Network.Hurry(from, id, w.Need)
 	case f != nil:
-		f.askers = append(f.askers, asker{from, w.Need})
+		f.askers = append(f.askers, a)
 		r.hurry(f, w.Need)
 	case r.Cache.InMemory(id):
-		r.answer(asker{from, w.Need}, id)
-	case r.tooLate(from, w, id):
+		r.answer(a, id)
+	case a.maySearch() && r.hasPassed(id):
 		r.sayAbsent(from, id)
 	default:
-		r.launch(&flight{key: w.Key, id: id, need: w.Need, askers: []asker{{from, w.Need}}, searched: w.Searched})
+		r.launch(&flight{key: w.Key, id: id, need: w.Need, askers: []asker{a}, searched: w.Searched})
 	}
 }
 
-// tooLate reports whether a child is better sent to the keepers. To relay what it
-// has evicted, a parent would fetch it again for each child that is out of step.
-// For less than a chunk, a new link would cost the child more than that.
-func (r *Router) tooLate(from topology.Node, w protocol.Want, id item.ID) bool {
-	return !protocol.IsLocal(from) && w.Key.Kind == item.KindChunk && !w.Searched && w.Need&protocol.Keeping == 0 && r.Cache.Evicted(id)
+// hasPassed reports whether an item has been here and gone. A child is then better sent to
+// the keepers, or the parent would fetch it again for each child that is out of step.
+func (r *Router) hasPassed(id item.ID) bool {
+	return r.Cache.Evicted(id) || r.lead.Leading && !r.Cache.Lists(id) && r.Storage.HasFetched(id)
 }
 
 // Await is Want for a caller in this process.
@@ -297,10 +304,12 @@ func (r *Router) Failed(from topology.Node, fail *protocol.Fail) {
 	case fail.Scope == protocol.Absent && s != nil && slices.Contains(s.pending, from):
 		r.missed(s, from) // if it was sent a Want too, that has an answer of its own
 	case f == nil || f.stage != asked || f.parent != from:
-	case fail.Scope == protocol.Absent:
-		r.askKeepers(f)
-	default:
+	case fail.Scope != protocol.Absent:
 		r.fail(f, fail)
+	case len(f.askers) == 1 && len(f.waiters) == 0 && f.askers[0].maySearch():
+		r.fail(f, fail) // or the few nodes at the top would relay every shard's second epoch
+	default:
+		r.askKeepers(f)
 	}
 }
 

@@ -102,6 +102,8 @@ func (n *node) Fetch(key item.Key, urgency item.Urgency) {
 	}
 }
 
+func (n *node) HasFetched(id item.ID) bool { return n.ledger.Fetches(id) > 0 }
+
 func (n *node) Interrupt(id item.ID) {
 	if n.waiting[id] != nil {
 		delete(n.waiting, id)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,6 +42,32 @@ func TestShardedTrafficGrowsOnlyWithTheDepth(t *testing.T) {
 			require.LessOrEqual(t, carried, 8.0)
 		}
 	}
+}
+
+func TestLaterEpochsOfShardsComeStraightFromKeepers(t *testing.T) {
+	t.Parallel()
+	const nodes, each = 128, 40
+	w := start(t, setup{nodes: nodes, cache: 4 * MiB, storageRate: 20_000})
+	files := w.files("samples", nodes*each, 40*kB)
+	var most int64
+	for range 2 {
+		w.bytes, w.readBytes = 0, 0
+		for i, shard := range slices.Collect(slices.Chunk(w.epochs(files, 1), each)) {
+			w.all[i].taken = 0
+			w.all[i].read(shard, habit{ahead: 4})
+		}
+		w.finish()
+		w.wait(time.Second)
+	}
+	for _, n := range w.all {
+		most = max(most, n.taken)
+	}
+	carried := float64(w.bytes) / float64(w.readBytes)
+	t.Logf("%.1f times what was read; the busiest node took in %.1f shards", carried, float64(most)/(each*40*kB))
+	require.Empty(t, w.errors)
+	require.Zero(t, w.refetches())
+	require.Less(t, carried, 2.0)
+	require.Less(t, most, int64(4*each*40*kB))
 }
 
 func TestASharedInputEntersEachNodeOnceAtLinkSpeed(t *testing.T) {
