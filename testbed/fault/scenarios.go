@@ -22,6 +22,10 @@ func Scenarios() map[string]Job {
 		"healed-cuts":  halfFull(healedCuts()),
 		"healed-split": halfFull(held("split", rig.Tmpfs)),
 
+		"bad-root-disk":  held("bad-root-disk", rig.Ext4),
+		"mount-hang":     held("mount-hang", rig.Tmpfs),
+		"mount-fail":     held("mount-fail", rig.Tmpfs),
+		"slow-root":      held("slow-root", rig.Tmpfs),
 		"stall-overlay":  held("stall-root", rig.Overlay),
 		"stall-queue":    held("jam-root", rig.Ext4),
 		"stall-members":  held("stall-members", rig.Ext4),

@@ -120,8 +120,8 @@ func vary(j fault.Job, seed uint64) fault.Job {
 	j.Out = filepath.Join(j.Out, fmt.Sprint("seed", seed))
 	shapes := [][]string{{}, {"--fan-out=2"}, {"--fan-out=3", "--stripes=3"}}
 	j.PlanFlags = slices.Concat(shapes[seed%3], j.PlanFlags)
-	j.Saved, j.Remembered = seed%5 == 0, seed%5 == 4
 	j.InPlace, j.Rank.Signals = (seed+1)%8 >= 4, seed%3 != 1
+	j.Saved, j.Remembered = seed%5 == 0, seed%5 == 4 && !j.InPlace
 	j.Disk = []rig.Disk{rig.Ext4, rig.Overlay, rig.Tmpfs}[seed/3%3]
 	if seed%7 == 0 && j.Nodes%2 == 0 && j.Nodes/2 >= fault.MinMachines {
 		j.PerMachine = 2

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,8 +10,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"kestrel.example/treecache/internal/status"
 )
 
 // programs holds tcfault and treecache, built from this checkout.
@@ -44,13 +41,19 @@ func needRoot(t *testing.T) {
 	}
 }
 
-func TestPromisesHoldInAShortSeededRun(t *testing.T) {
+// Seed 2 reads by the prefix, and seed 3 in place.
+func TestPromisesHoldInShortSeededRuns(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	out, err := tcfault("run", "--seed", "2", "--nodes", "8", "--seconds", "32", "--cache-size", "24MiB", "--rest", "50ms")
-	t.Log(out)
-	require.NoError(t, err)
-	assert.Regexp(t, `faults: \[.*crash:.*kill-cache:`, out)
+	var both sync.WaitGroup
+	for _, seed := range []string{"2", "3"} {
+		both.Go(func() {
+			out, err := tcfault("run", "--seed", seed, "--nodes", "8", "--seconds", "32", "--cache-size", "32MiB", "--rest", "50ms")
+			assert.NoError(t, err, out)
+			assert.Regexp(t, `faults: \[.*crash:.*kill-cache:`, out)
+		})
+	}
+	both.Wait()
 }
 
 func TestJobsOfOneOrTwoNodesOutliveTheirProcesses(t *testing.T) {
@@ -67,34 +70,21 @@ func TestJobsOfOneOrTwoNodesOutliveTheirProcesses(t *testing.T) {
 	both.Wait()
 }
 
-// Each fault lasts longer than a read may wait.
-func TestAnUnwellRootCostsHealthyNodesNoError(t *testing.T) {
+// These mostly wait, so they can share two cores. `tcfault scenarios` runs the rest too.
+func TestScenariosOfFaults(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	var all sync.WaitGroup
-	for fault, kind := range map[string]string{"bad-root-disk": "bad-disk", "mount-hang": "mount-hang", "mount-fail": "mount-fail"} {
-		all.Go(func() {
-			out, err := tcfault("run", "--nodes", "5", "--seconds", "14", "--rest", "50ms", "--only", "none", "--long", fault)
-			assert.NoError(t, err, out)
-			assert.Contains(t, out, "faults: ["+kind+":1]")
-		})
-	}
-	all.Wait()
+	out, err := tcfault("scenarios", "--parallel", "6", "bad-root-disk", "mount-hang", "mount-fail", "slow-root", "stall-overlay",
+		"stall-members", "lose-minority", "all-members", "stop-node", "wipe", "remembered", "preload")
+	require.NoError(t, err, out)
+	assert.Regexp(t, `faults: \[.*bad-disk:.*crash:.*mount-fail:.*mount-hang:.*slow-link:.*stall-disk:.*stop-node:.*wipe:`, out)
 }
 
-func TestARootOnACrawlingLinkGivesWay(t *testing.T) {
+// These keep the cores busy, so they run alone.
+func TestScenariosOfRoom(t *testing.T) {
 	needRoot(t)
-	t.Parallel()
-	dir := t.TempDir()
-	out, err := tcfault("run", "--nodes", "5", "--seconds", "30", "--rest", "50ms", "--only", "none", "--long", "slow-root", "--keep", "--out", dir)
+	out, err := tcfault("scenarios", "--parallel", "2", "scattered-readers", "read-once-then-epochs", "shuffled-records", "touched-library")
 	require.NoError(t, err, out)
-	files, _ := filepath.Glob(dir + "/*/*/status.json")
-	require.Len(t, files, 1)
-	text, err := os.ReadFile(files[0])
-	require.NoError(t, err)
-	var last status.Job
-	require.NoError(t, json.Unmarshal(text, &last))
-	assert.False(t, last.Nodes[0].Root)
 }
 
 func TestAJobOutlivesRestartsOfMostMembers(t *testing.T) {
