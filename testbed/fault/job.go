@@ -11,12 +11,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/testbed/check"
 	"kestrel.example/treecache/testbed/fault/probe"
 	"kestrel.example/treecache/testbed/fault/record"
@@ -39,6 +41,8 @@ const (
 	savedFile = "saved/stack.snapshot"
 	// absence is how long after the launch absent machines start.
 	absence = 5 * time.Second
+	// unpacking is time enough for nodes to unpack a snapshot.
+	unpacking = 3 * time.Second
 	// calm is the end of a job, in which no fault starts, so that recovery shows.
 	calm = 8 * time.Second
 	// rankLimit is how long after the world's seconds ranks may still be at work.
@@ -53,7 +57,7 @@ const MinMachines = 5
 type Job struct {
 	rig.Config
 	World world.Spec
-	// Saved serves the stack from a saved snapshot.
+	// Saved serves the stack from a saved snapshot. In place, nodes must also unpack it.
 	Saved bool
 	// Remembered has the job follow an earlier launch of the same software, some of which has changed since.
 	Remembered bool
@@ -118,6 +122,9 @@ func (j Job) prepare(ctx context.Context) (r *run, err error) {
 	config := standin.Config{Dir: r.disk, Trees: r.world.Trees(), Ops: cmp.Or(j.Ops, storageOps), Below: rig.Below}
 	var flags []string
 	if j.Saved {
+		if j.InPlace { // so that nodes unpack it
+			r.Spare, r.Rank.Misses = 3*j.World.Bytes, 1500
+		}
 		if err := r.save(ctx, config); err != nil {
 			return nil, err
 		}
@@ -135,7 +142,7 @@ func (j Job) prepare(ctx context.Context) (r *run, err error) {
 			return nil, fmt.Errorf("run the earlier launch: %w", err)
 		}
 	}
-	if r.rig, err = rig.New(j.Config, r.storage); err != nil {
+	if r.rig, err = rig.New(r.Config, r.storage); err != nil {
 		return nil, err
 	}
 	if err := r.rig.Plan(ctx, flags...); err != nil {
@@ -249,6 +256,9 @@ func (r *run) injectAll(ctx context.Context) error {
 	if _, err := r.survey(ctx, r.absent()); err != nil {
 		return err
 	}
+	if r.Saved && r.InPlace && r.Long != "" {
+		time.Sleep(unpacking)
+	}
 	if r.Absent > 0 {
 		p := &play{run: r, ctx: ctx, rng: rand.New(rand.NewPCG(r.World.Seed, 0)), hold: absence}
 		if err := p.arrive(); err != nil {
@@ -314,6 +324,9 @@ func (r *run) finish(ctx context.Context) error {
 		if !n.Up {
 			err = errors.Join(err, fmt.Errorf("node %d is down in the last status, with every fault undone", n.Node))
 		}
+	}
+	if r.Saved && r.InPlace && !slices.ContainsFunc(s.Nodes, func(n status.Node) bool { return n.Front.UnpackedBytes > 0 }) {
+		err = errors.Join(err, errors.New("no node unpacked the snapshot"))
 	}
 	text, _ := json.MarshalIndent(s, "", " ") // never fails
 	return errors.Join(err, os.WriteFile(filepath.Join(r.Out, "status.json"), text, 0o644))

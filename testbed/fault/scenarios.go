@@ -22,24 +22,27 @@ func Scenarios() map[string]Job {
 		"healed-cuts":  halfFull(healedCuts()),
 		"healed-split": halfFull(held("split", rig.Tmpfs)),
 
-		"bad-root-disk":  held("bad-root-disk", rig.Ext4),
-		"mount-hang":     held("mount-hang", rig.Tmpfs),
-		"mount-fail":     held("mount-fail", rig.Tmpfs),
-		"slow-root":      held("slow-root", rig.Tmpfs),
-		"stall-overlay":  held("stall-root", rig.Overlay),
-		"stall-queue":    held("jam-root", rig.Ext4),
-		"stall-members":  held("stall-members", rig.Ext4),
-		"stall-interior": held("stall-interior", rig.Ext4),
-		"lose-minority":  held("minority", rig.Tmpfs),
-		"cut-minority":   held("cut-minority", rig.Tmpfs),
-		"all-members":    held("all-members", rig.Ext4),
-		"majority":       held("majority", rig.Tmpfs),
-		"wipe":           held("wipe", rig.Tmpfs),
-		"stop-node":      held("stop-node", rig.Tmpfs),
-		"storage-fail":   crowded(held("storage-fail", rig.Tmpfs)),
-		"storage-stall":  crowded(held("storage-stall", rig.Tmpfs)),
-		"preload":        preloaded(),
-		"remembered":     remembered(),
+		"bad-root-disk":   held("bad-root-disk", rig.Ext4),
+		"mount-hang":      held("mount-hang", rig.Tmpfs),
+		"mount-fail":      held("mount-fail", rig.Tmpfs),
+		"slow-root":       held("slow-root", rig.Tmpfs),
+		"stall-overlay":   held("stall-root", rig.Overlay),
+		"stall-queue":     held("jam-root", rig.Ext4),
+		"stall-members":   held("stall-members", rig.Ext4),
+		"stall-interior":  held("stall-interior", rig.Ext4),
+		"lose-minority":   held("minority", rig.Tmpfs),
+		"cut-minority":    held("cut-minority", rig.Tmpfs),
+		"all-members":     held("all-members", rig.Ext4),
+		"majority":        held("majority", rig.Tmpfs),
+		"wipe":            held("wipe", rig.Tmpfs),
+		"stop-node":       held("stop-node", rig.Tmpfs),
+		"storage-fail":    crowded(held("storage-fail", rig.Tmpfs)),
+		"storage-stall":   crowded(held("storage-stall", rig.Tmpfs)),
+		"unpacked-stall":  unpacked(held("stall-interior", rig.Ext4)),
+		"unpacked-faults": unpacked(mixed(rig.Overlay)),
+		"crawling-root":   crowded(held("slow-root", rig.Tmpfs)),
+		"preload":         preloaded(),
+		"remembered":      remembered(),
 	}
 }
 
@@ -92,8 +95,20 @@ func preloaded() Job {
 	return j
 }
 
+// mixed is a short job with all kinds of fault.
+func mixed(disk rig.Disk) Job {
+	j := held("", disk)
+	j.World.Seconds, j.Only = 25, nil
+	return j
+}
+
 func remembered() Job {
-	j := held("", rig.Tmpfs)
-	j.World.Seconds, j.Only, j.Remembered = 20, nil, true
+	j := mixed(rig.Tmpfs)
+	j.Remembered = true
+	return j
+}
+
+func unpacked(j Job) Job {
+	j.Saved, j.InPlace = true, true
 	return j
 }

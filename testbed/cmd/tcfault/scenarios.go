@@ -49,7 +49,7 @@ func scenariosCommand() *cobra.Command {
 			j, base := scenarios[name], c.base
 			j.Treecache, j.AsRoot, j.Saturate, j.Out = base.Treecache, base.AsRoot, base.Saturate, filepath.Join(base.Out, name)
 			j.World.Seed, j.PlanFlags = base.World.Seed, slices.Concat(j.PlanFlags, base.PlanFlags)
-			j.InPlace, j.Rank.Signals = base.InPlace, j.Rank.Signals || base.InPlace
+			j.InPlace, j.Rank.Signals = j.InPlace || base.InPlace && !j.Remembered, j.Rank.Signals || base.InPlace
 			lanes.Go(func() error {
 				report, err := j.Test(cmd.Context())
 				c.note(name, j, report, err)

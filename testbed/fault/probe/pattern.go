@@ -61,6 +61,12 @@ func share(calls []record.Call, i, of int) []record.Call {
 func (c Config) frontier(thread int) iter.Seq[record.Call] {
 	rng := rand.New(rand.NewPCG(c.World.Seed, uint64(c.Node*c.Threads+thread)))
 	return func(yield func(record.Call) bool) {
+		for k := range c.Misses {
+			stack := c.World.Stack
+			if !yield(record.Call{Op: record.Stat, Path: path.Join(string(stack.Kind), stack.Missing(k%stack.Files, 1+thread))}) {
+				return
+			}
+		}
 		for {
 			elapsed := float64(record.Now() - c.Start)
 			if elapsed >= float64(c.World.Seconds) || !yield(picker{c.World, rng, max(0, elapsed)}.pick()) {

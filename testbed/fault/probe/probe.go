@@ -34,6 +34,8 @@ type Config struct {
 	Start record.Time
 	// Rest is each thread's pause between calls.
 	Rest time.Duration
+	// Misses is how many missing paths each thread begins Frontier with, as an interpreter would.
+	Misses int
 	// Signals interrupts each thread many times a second, as a profiler does.
 	Signals bool
 	Log     record.Log `json:"-"`
@@ -65,6 +67,7 @@ func (c Config) loop(ctx context.Context, questions iter.Seq[record.Call]) error
 		runtime.LockOSThread()
 		go interrupt(ctx, unix.Gettid())
 	}
+	asked := 0
 	for question := range questions {
 		if ctx.Err() != nil {
 			break
@@ -78,7 +81,9 @@ func (c Config) loop(ctx context.Context, questions iter.Seq[record.Call]) error
 		if err := c.Log.Add(a.ask(question)); err != nil {
 			return fmt.Errorf("write the record: %w", err)
 		}
-		time.Sleep(c.Rest)
+		if asked++; asked > c.Misses {
+			time.Sleep(c.Rest)
+		}
 	}
 	return nil
 }

@@ -111,7 +111,7 @@ func (m *Machine) Start(ctx context.Context) error {
 	defer news.Close()
 	cmd.Stdout, cmd.Stderr = w, log
 	// A machine has two cores, however many the real one has.
-	cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
+	cmd.Env = append(cmd.Env, "GOMAXPROCS=2", "TREECACHE_LOG=info")
 	if m.processes, err = m.rig.cgroup.child(); err != nil {
 		return err
 	}
