@@ -174,3 +174,38 @@ func TestTheNextJobClearsWhatAKilledOneUnpacked(t *testing.T) {
 	assert.Equal(t, "0\n", startLocal(t, c.state, 1, "ls "+c.state+"/0/unpacked | wc -l").wait(t).ok(t))
 	assertNothingIsLeft(t, c.state)
 }
+
+func TestWhatTheSaverCouldNotReadStaysClosedWhenUnpacked(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() == 0 {
+		t.Skip("root reads everything")
+	}
+	p := newPackedTree(t)
+	require.NoError(t, os.Chmod(p.dir+"/small1", 0o044))
+	require.NoError(t, os.MkdirAll(p.dir+"/unlisted/known", 0o755))
+	require.NoError(t, os.Chmod(p.dir+"/unlisted", 0o111))
+	defer os.Chmod(p.dir+"/unlisted", 0o755) //nolint:errcheck // the directory's removal would say so
+	p.save(t)
+	c, roots := startRanks(t, t.TempDir(), 1, "--snapshot", p.file)
+	top := roots[0] + p.dir
+	c.searchUntilUnpacked(t, 0, top)
+	_, err := os.ReadFile(top + "/small1")
+	assert.ErrorIs(t, err, syscall.EACCES)
+	assert.EqualValues(t, 0o044, lstat(t, top+"/small1").Mode&0o777)
+	assert.DirExists(t, top+"/unlisted/known")
+}
+
+func TestRanksInPlaceAskTheFrontNothingTwice(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.save(t)
+	c, roots := startRanks(t, t.TempDir(), 1, "--snapshot", p.file)
+	front := c.child(t, 0, "front")
+	fd, before := openFD(t, roots[0]+p.dir+"/small1"), writeCalls(t, front)
+	for range 2000 {
+		_, err := unix.IoctlGetTermios(fd, unix.TCGETS)
+		require.ErrorIs(t, err, unix.ENOTTY)
+	}
+	assert.Less(t, writeCalls(t, front)-before, 200)
+	assert.Equal(t, lstat(t, c.prefix(0)+p.dir+"/small1").Ino, lstat(t, roots[0]+p.dir+"/small1").Ino)
+}

@@ -5,11 +5,13 @@ package front
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
 
+	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/treecache/internal/front/bypass"
@@ -57,12 +59,21 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	if err != nil {
 		return err
 	}
-	root, err := graft(ctx, live, local.Spec.Snapshots, func(s *snapshot.Snapshot) view.Node { return unpacker.Watch(ctx, s, room.Ahead) })
+	root, err := graft(ctx, live, local.Spec.Snapshots, func(s *snapshot.Snapshot) view.Node {
+		if info := s.Summary(); local.Node == 0 && info.StoredBytes > room.Job {
+			slog.Warn(fmt.Sprintf("snapshot %q takes %s, but this job's caches can keep about %s. If ranks read most of it, raise --cache-size or use more nodes",
+				info.File, humanize.IBytes(uint64(info.StoredBytes)), humanize.IBytes(uint64(room.Job))))
+		}
+		return unpacker.Watch(ctx, s, room.Ahead)
+	})
 	if err != nil {
 		return err
 	}
 	root = plan.Follow(ctx, root, plan.Config{Spec: local.Spec, Earlier: earlier, Budget: room.Ahead, Keepable: room.Job, Ask: items.Prefetch, Warm: helper.Warm})
-	options := mount.Options{Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Counters: &counters, Patience: local.Spec.Patience(), Guessing: helper.Has, Reading: warm.NewPager(helper, room.Job).Note}
+	options := mount.Options{
+		Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Patience: local.Spec.Patience(),
+		Counters: &counters, Guessing: helper.Has, Reading: warm.NewPager(helper, room.Job).Note,
+	}
 	gone, err := mount.Serve(view.WithScripts(root, options.Dir, local.Spec.Moved()), options)
 	if err != nil {
 		return err

@@ -30,20 +30,14 @@ func infoOf(file string, h format.Header) Info {
 
 // Describe checks a snapshot's label and length, straight from storage. It reads
 // no byte that a job will. A job calls it once, not on each node.
-func Describe(file string) (Info, error) { return describe(file, readLabel) }
-
-// DescribeCached is Describe for a path under a job's prefix. It reads only bytes
-// that every node has read.
-func DescribeCached(file string) (Info, error) { return describe(file, readHeader) }
-
-func describe(file string, read func(context.Context, Source, int64) (format.Header, error)) (Info, error) {
+func Describe(file string) (Info, error) {
 	f, size, err := openRegular(file)
 	if err != nil {
 		return Info{}, err
 	}
 	defer f.Close()
 	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) // advice: no reading ahead
-	h, err := read(context.Background(), plainSource{f}, size)
+	h, err := readLabel(context.Background(), plainSource{f}, size)
 	if err != nil {
 		return Info{}, named(file, err)
 	}

@@ -202,9 +202,6 @@ func TestDescribeNamesTheFileAndTheCause(t *testing.T) {
 		assert.ErrorContains(t, err, dir+"/"+name)
 		assert.ErrorContains(t, err, cause)
 	}
-	cached, err := DescribeCached(dir + "/hit")
-	require.NoError(t, err, "the label is not read")
-	assert.Equal(t, "/sw", cached.Dir)
 	info, err := Describe(dir + "/good")
 	require.NoError(t, err)
 	assert.Regexp(t, `^serving "/sw" from snapshot ".*/good", saved .* ago \(19`, info.String())

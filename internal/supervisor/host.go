@@ -70,8 +70,6 @@ type Host struct {
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	// awaitAdvice is set on the machine of node 0.
-	awaitAdvice func()
 }
 
 // Start claims the nodes' directories and starts the nodes, without waiting for
@@ -103,9 +101,6 @@ func Start(c Config) (*Host, error) {
 	}
 	for _, n := range h.Nodes {
 		h.running.Go(func() { n.run(ctx) })
-		if n.Node == 0 {
-			h.startAdvice(ctx, n)
-		}
 	}
 	return h, nil
 }
@@ -153,7 +148,7 @@ func (h *Host) claim(state string, c Config) (err error) {
 	}
 	room, _ := RoomIn(state) // with none, nothing is unpacked
 	for _, n := range h.Nodes {
-		n.CacheSize, n.UnpackRoom, n.Cores = h.CacheSize, room.forUnpacking(len(c.Slots)), max(1, runtime.GOMAXPROCS(0)/len(c.Slots))
+		n.CacheSize, n.UnpackRoom, n.Cores = h.CacheSize, room.forUnpacking(len(c.Slots)), max(1, cap(h.turns)/len(c.Slots))
 		if err := n.openLedger(c); err != nil {
 			return err
 		}
@@ -163,9 +158,6 @@ func (h *Host) claim(state string, c Config) (err error) {
 
 // Close ends the nodes, and removes their mounts and files.
 func (h *Host) Close() error {
-	if h.awaitAdvice != nil {
-		h.awaitAdvice()
-	}
 	h.stop()
 	h.running.Wait()
 	inUse := h.outlived && job.InUse(h.state)

@@ -12,7 +12,7 @@ import (
 // have read-only directories, and gigabytes that take one core seconds to free.
 func Remove(dir string) error {
 	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
+	workers.SetLimit(min(runtime.NumCPU(), 16))
 	var empty func(dir string)
 	empty = func(dir string) {
 		_ = os.Chmod(dir, 0o700) // RemoveAll reports what is left
