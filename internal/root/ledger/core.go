@@ -19,8 +19,8 @@ const (
 	electionTimeout = 3 * heartbeatEvery
 	// idleRoundEvery is how often the leader shows itself to all nodes, and idleTimeout
 	// how long they wait for that. An idle job needs no root, and should not be woken.
-	idleRoundEvery = 16 * heartbeatEvery
-	idleTimeout    = 24 * heartbeatEvery
+	idleRoundEvery = 32 * heartbeatEvery
+	idleTimeout    = 40 * heartbeatEvery
 	// stagger keeps candidates apart.
 	stagger = heartbeatEvery / 5
 	// patience is how long a relay waits for a child before it takes over its children.
@@ -89,13 +89,13 @@ type Core struct {
 func NewCore(cfg Config, now time.Duration) *Core {
 	c := &Core{cfg: cfg, tree: newTree(len(cfg.Hosts)), log: openLog(cfg.Memory), view: View{Leader: topology.None}, now: now, deadline: now}
 	c.children = map[topology.Node]*child{}
-	// Node 0 starts the first election. A node of the top row that has been
-	// restarted is vetoed, and has thereby told the leader that it is back.
+	// Node 0 starts the first election. A node that has been restarted is vetoed,
+	// and has thereby told the leader that it is back.
 	switch position := c.tree.position(cfg.Self); {
 	case position == 0:
 		c.electAt = now
-	case position < fanOut:
-		c.electAt = now + heartbeatEvery + time.Duration(position)*stagger
+	case position < fanOut || !c.log.voter():
+		c.electAt = now + heartbeatEvery + spaced(position, 2*stagger)
 	default:
 		c.resetTimer()
 	}
@@ -119,8 +119,12 @@ func (c *Core) View() View { return c.view }
 
 // Hear keeps v if it is newer than the node's own view.
 func (c *Core) Hear(v View) {
-	if v.Newer(c.view) {
-		c.view = v
+	if !v.Newer(c.view) {
+		return
+	}
+	if c.view = v; c.leader != nil && v.term() > c.round.term {
+		c.stepDown()
+		c.electAt, c.deadline = c.now, c.now // so that the new leader hears of this node
 	}
 }
 
@@ -240,7 +244,7 @@ func (c *Core) step() {
 		}
 	}
 	if last := c.log.config(); last.term != 0 && last.term == c.log.term() {
-		c.Hear(View{last.term.number(), last.term.leader(), last.members, uint64(last.start)})
+		c.Hear(View{last.term.number(), last.term.leader(), last.members, last.version})
 	}
 }
 

@@ -19,13 +19,14 @@
 // the two always overlap.
 //
 // A round for each fetch would wake the whole job thousands of times a second.
-// So an item's first grant is decided once it is on the members: the leader and
-// two other nodes, which the log names. A member that wins the next election
-// therefore has every grant. If all three are lost, the winner cannot know which
+// So an item's first grant takes a fast path, and needs only the members: the
+// leader and two other nodes, which the log names. A winner of the next election that has
+// a member's vote therefore has every grant. If all three are lost, the winner cannot know which
 // first grants it lacks, nor whether they are still being made behind a
 // partition. It sets a floor: any item with no grant in the log may have had
 // one. The former leader lifts the floor if it comes back, by reporting what it
-// did grant.
+// did grant. The fast path is closed whenever the job is idle, and then no loss
+// sets a floor.
 //
 // # Failure detection
 //

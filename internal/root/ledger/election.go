@@ -53,9 +53,14 @@ func (c *Core) resetTimer() {
 	} else if position < fanOut {
 		wait += time.Duration(maxMembers+position) * stagger
 	} else {
-		wait = idleTimeout + time.Duration(math.Log2(float64(position))*float64(heartbeatEvery))
+		wait = idleTimeout + spaced(position, heartbeatEvery/2)
 	}
 	c.electAt = c.now + wait + c.reluctance()
+}
+
+// spaced returns a delay that keeps the first positions apart, and is short even for the last.
+func spaced(position int, step time.Duration) time.Duration {
+	return time.Duration(math.Log2(float64(position)) * float64(step))
 }
 
 // campaign starts with a pre-vote, so that a node that cannot win disturbs nobody.
@@ -66,10 +71,13 @@ func (c *Core) campaign() {
 		k := c.child(former) // is not worth waiting for
 		k.id, k.askedAt = max(k.id, 1), c.now-patience
 	}
-	c.begin(round{roundID: roundID{kind: preVote, term: termOf(known.number()+1, c.cfg.Self)}, member: c.member(), eligible: !c.ineligible, deposes: c.deposes})
+	c.begin(round{
+		roundID: roundID{kind: preVote, term: termOf(known.number()+1, c.cfg.Self)},
+		members: c.log.config().members, member: c.member(), eligible: !c.ineligible, deposes: c.deposes,
+	})
 }
 
-// member reports whether this node's log has every grant that was made in its last term.
+// member reports whether this node is a member, as far as its own log says.
 func (c *Core) member() bool { return c.log.voter() && c.log.config().has(c.cfg.Self) }
 
 // stepDown ends this node's part in the current round.
@@ -149,6 +157,8 @@ func (c *Core) stepCandidate(sum tally) bool {
 		quorum = c.tree.commitQuorum() // there is no earlier term to learn of
 	}
 	majority, everyone := sum.voters >= quorum, sum.heard == c.tree.nodes
+	// A member votes only for a log that has every grant of the fast path.
+	complete := sum.member || !c.log.config().fast
 	switch {
 	case sum.veto, c.round.kind == vote && c.stalled(sum):
 		c.stepDown()
@@ -156,11 +166,12 @@ func (c *Core) stepCandidate(sum tally) bool {
 	case sum.newer != 0:
 		c.newest = max(c.newest, sum.newer)
 		c.campaign()
-	case c.round.kind == vote && (majority || everyone):
-		c.win(majority)
-	case c.round.kind == preVote && (everyone || majority && c.waitedLongEnough()):
+	case c.round.kind == vote && (everyone || majority && (c.progress.membersLost || c.waitedFor(complete))):
+		c.win(majority, complete)
+	case c.round.kind == preVote && (everyone || majority && c.waitedFor(complete && c.leaderIsGone(sum))):
 		c.log.setTerm(c.round.term)
-		c.begin(round{roundID: roundID{kind: vote, term: c.round.term}})
+		c.begin(round{roundID: roundID{kind: vote, term: c.round.term}, members: c.round.members})
+		c.progress.membersLost = !complete
 	default:
 		c.round.hears = slices.ContainsFunc(c.asked, func(k *child) bool { return k.round == c.round.roundID })
 		return c.insist()
@@ -168,24 +179,23 @@ func (c *Core) stepCandidate(sum tally) bool {
 	return true
 }
 
-// waitedLongEnough gives an idle leader time to veto. If this node could win only
-// under a floor, it also gives a member time to take over the campaign.
-func (c *Core) waitedLongEnough() bool {
+// waitedFor reports whether something has come about, or the candidate has had a
+// majority for long enough to go on without it.
+func (c *Core) waitedFor(something bool) bool {
 	if c.progress.quorumAt == 0 {
 		c.progress.quorumAt = c.now
 	}
-	leaderIsGone := c.deposes == c.log.term() || c.pulse == heartbeat && c.due(c.leaseUntil-lease+electionTimeout)
-	return leaderIsGone && !c.mayLackGrants() || c.due(c.progress.quorumAt+lease)
+	return something || c.due(c.progress.quorumAt+lease)
 }
 
-func (c *Core) mayLackGrants() bool {
-	last := c.log.config()
-	return last.term != 0 && !c.member() && c.membersDecide(last)
+// leaderIsGone reports whether there is no need to give an idle leader time to veto.
+func (c *Core) leaderIsGone(sum tally) bool {
+	return c.deposes == c.log.term() || c.pulse == heartbeat && !sum.idle && c.due(c.leaseUntil-lease+electionTimeout)
 }
 
 // win begins a term. Without a majority of voters, this node's log is only the
 // best that is left.
-func (c *Core) win(majority bool) {
+func (c *Core) win(majority, complete bool) {
 	last := c.log.config()
 	next := config{term: c.round.term, floor: last.floor, floorFor: last.floorFor}
 	switch {
@@ -194,7 +204,7 @@ func (c *Core) win(majority bool) {
 	case !majority:
 		c.cfg.Log.Warn("most nodes have been restarted, so any file may have been fetched once more than the ledger knows")
 		next.floor, next.floorFor = max(next.floor, 1), 0
-	case c.mayLackGrants():
+	case !complete:
 		c.cfg.Log.Warn("all members of the ledger are lost, so any file may have been fetched once more than it knows")
 		next.floor, next.floorFor = 1, last.term
 	}

@@ -81,6 +81,9 @@ func valueEntries(id item.ID, value []byte) (entries []byte) {
 type config struct {
 	term    term
 	members []topology.Node // the leader first
+	version uint64          // counts the changes of members in this term
+	// fast says that first grants need only the members, and not a quorum.
+	fast bool
 	// floor is how often an item may have been fetched that had no count in the
 	// log when the floor was set.
 	floor int
@@ -93,10 +96,14 @@ type config struct {
 func (c config) has(n topology.Node) bool { return slices.Contains(c.members, n) }
 
 func (c config) entry() entry {
-	return newEntry(entryConfig, appendNodes(wire.Writer{}.Uint(uint64(c.term)).Uint(uint64(c.floor)).Uint(uint64(c.floorFor)), c.members))
+	w := wire.Writer{}.Uint(uint64(c.term)).Uint(c.version).Bool(c.fast).Uint(uint64(c.floor)).Uint(uint64(c.floorFor))
+	return newEntry(entryConfig, appendNodes(w, c.members))
 }
 
 func readConfig(e entry, start int) config {
 	r := wire.NewReader(e.body())
-	return config{term: term(r.Uint()), floor: int(r.Uint()), floorFor: term(r.Uint()), members: readNodes(r, 1<<nodeBits), start: start}
+	return config{
+		term: term(r.Uint()), version: r.Uint(), fast: r.Bool(), floor: int(r.Uint()), floorFor: term(r.Uint()),
+		members: readNodes(r, 1<<nodeBits), start: start,
+	}
 }

@@ -35,10 +35,6 @@ func (c *Core) Left(id item.ID) int {
 	return max(0, c.cfg.MaxFetches-c.index.spent(id))
 }
 
-// membersDecide reports whether, under a config, a first grant needs only the
-// members. That risks a floor, which must leave each item a fetch and a spare.
-func (c *Core) membersDecide(last config) bool { return last.floor == 0 && c.cfg.MaxFetches >= 3 }
-
 // Grant permits one fetch of id, if Fetches still returns seen. It calls done
 // once, now or from a later call of the Core, and done must not call the Core.
 func (c *Core) Grant(now time.Duration, id item.ID, seen int, done func(error)) {
@@ -59,7 +55,15 @@ func (c *Core) Grant(now time.Duration, id item.ID, seen int, done func(error)) 
 }
 
 func (c *Core) grant(id item.ID, seen, left int, done func(error)) {
-	l, first := c.leader, seen == 0 && c.membersDecide(c.log.config())
+	// The fast path risks a floor, which must leave each item a fetch and a spare.
+	l, last := c.leader, c.log.config()
+	first := seen == 0 && last.floor == 0 && c.cfg.MaxFetches >= 3
+	if first && !last.fast {
+		if last.fast = true; !c.append(last.entry()) {
+			done(ErrNotLeader)
+			return
+		}
+	}
 	if int(c.index.counts[id].logged) == seen {
 		// Under a high limit, each entry covers as many grants again as have been made,
 		// so that a job that reads on for days does not fill its memory with counts.

@@ -44,6 +44,7 @@ type waiter struct {
 // lead starts to lead in the term of the log's last config. With admitAll, the
 // nodes that are recovering count as soon as they have the log.
 func (c *Core) lead(last config, admitAll bool) {
+	c.pulse = 0
 	c.leader = &leader{unpublished: map[item.ID]bool{}}
 	r := round{roundID: roundID{kind: appendLog, term: last.term}}
 	if admitAll {
@@ -108,6 +109,11 @@ func (c *Core) stepLeader(sum tally) bool {
 		l.busyUntil, l.idle = c.now+electionTimeout, false
 	}
 	beat := !l.idle && c.due(l.heartbeatAt)
+	if beat && last.fast && c.now >= l.busyUntil {
+		last.fast = false // so that no loss can cost an idle job a floor
+		c.append(last.entry())
+		return true
+	}
 	if beat {
 		c.sendHeartbeats()
 	}
@@ -189,6 +195,7 @@ func (c *Core) reviewMembers() bool {
 	if next.members = c.chooseMembers(fit); len(next.members) == len(fit) {
 		return false
 	}
+	next.version++
 	return c.append(next.entry())
 }
 

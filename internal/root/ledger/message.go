@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/peer/topology"
 )
 
 type kind int
@@ -37,6 +38,8 @@ type round struct {
 	seq int
 	// last is where the log of the leader or candidate ended when it began the round.
 	last mark
+	// members, in an election, are those that the candidate's log names.
+	members []topology.Node
 
 	// In a pre-vote: whether the candidate is a member, is eligible, and has heard
 	// from any node; and the term whose leader it knows to be gone.
@@ -54,10 +57,12 @@ type tally struct {
 	// voters counts those of them that are not recovering, and holders those
 	// voters that have the log up to the round's mark.
 	voters, holders int
+	// member says that one of the round's members is among the voters.
+	member bool
 	// waiting says that more replies are expected soon.
 	waiting bool
-	// veto says that some node still hears a leader.
-	veto bool
+	// veto says that some node still hears a leader, and idle that one expects not to.
+	veto, idle bool
 	// newer is a term that some node knows, if that rules out the round's.
 	newer term
 }
@@ -65,7 +70,7 @@ type tally struct {
 func (t tally) plus(o tally) tally {
 	return tally{
 		t.heard + o.heard, t.voters + o.voters, t.holders + o.holders,
-		t.waiting || o.waiting, t.veto || o.veto, max(t.newer, o.newer),
+		t.member || o.member, t.waiting || o.waiting, t.veto || o.veto, t.idle || o.idle, max(t.newer, o.newer),
 	}
 }
 
@@ -94,7 +99,7 @@ func (m *message) fields() ([]*int, []*term, []*bool) {
 	r, t := &m.round, &m.tally
 	return []*int{(*int)(&m.kind), &m.id, (*int)(&r.kind), &r.number, &r.seq, &r.last.end, &r.admit, &m.prev.end, &t.heard, &t.voters, &t.holders},
 		[]*term{&r.term, &r.last.term, &r.deposes, &m.prev.term, &t.newer},
-		[]*bool{&r.member, &r.eligible, &r.hears, &m.urgent, &t.waiting, &t.veto, &m.voter}
+		[]*bool{&r.member, &r.eligible, &r.hears, &m.urgent, &t.member, &t.waiting, &t.veto, &t.idle, &m.voter}
 }
 
 func (m *message) encode() []byte {
@@ -109,7 +114,7 @@ func (m *message) encode() []byte {
 	for _, f := range flags {
 		w = w.Bool(*f)
 	}
-	w = w.Uint(uint64(len(m.history)))
+	w = appendNodes(w, m.round.members).Uint(uint64(len(m.history)))
 	for _, h := range m.history {
 		w = w.Uint(uint64(h.term)).Uint(uint64(h.end))
 	}
@@ -131,6 +136,7 @@ func (m *message) decode(data []byte, nodes int) error {
 	for _, f := range flags {
 		*f = r.Bool()
 	}
+	m.round.members = readNodes(r, nodes)
 	for range r.Below(len(data)) {
 		m.history = append(m.history, mark{term(r.Uint()), r.Below(math.MaxInt)})
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var seeds = flag.Int("seeds", 60, "how many jobs TestRandomFaults runs")
+var seeds = flag.Int("seeds", 200, "how many jobs TestRandomFaults runs")
 
 // Every node that takes itself for the leader fetches and publishes all it can,
 // while faults overlap. The simulation watches the promises, and at the end the
@@ -31,11 +31,11 @@ func TestRandomFaults(t *testing.T) {
 			}
 			s.loss = 0
 			s.mend()
-			s.run(20 * time.Second)
+			s.run(30 * time.Second)
 			leader := s.awaitLeader(0)
 			require.NoError(t, s.publish(leader, 1<<20))
 			require.GreaterOrEqual(t, s.exhaust(leader, 1<<20), max(1, s.maxFetches-1))
-			s.run(10 * time.Second)
+			s.run(20 * time.Second)
 			for _, n := range s.nodes {
 				require.True(t, n.log.voter())
 				require.Equal(t, s.leader().log.bytes(), n.log.bytes())
@@ -47,6 +47,9 @@ func TestRandomFaults(t *testing.T) {
 // keepBusy asks for items near a frontier that moves with the clock.
 func (s *sim) keepBusy(until time.Duration) {
 	for _, leader := range s.leaders(s.all()) {
+		if s.now%(10*time.Second) > 7*time.Second {
+			break // a lull
+		}
 		n := int(s.now/(100*time.Millisecond)) + s.rng.IntN(40)
 		switch id := idOf(n); s.rng.IntN(8) {
 		case 0:

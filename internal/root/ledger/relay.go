@@ -162,7 +162,9 @@ func (c *Core) own() (t tally) {
 	if c.round.kind != appendLog && c.log.last().compare(c.round.last) > 0 {
 		return t
 	}
+	t.idle = c.round.kind == preVote && c.pulse == lastHeartbeat
 	if t.heard = 1; c.log.voter() {
+		t.member = slices.Contains(c.round.members, c.cfg.Self)
 		if t.voters = 1; c.holds(c.round.last) {
 			t.holders = 1
 		}
@@ -249,8 +251,10 @@ type progress struct {
 	// heard is the most nodes that have answered, and grewAt when that last rose.
 	heard  int
 	grewAt time.Duration
-	// quorumAt is when a pre-vote first had a majority, or 0.
+	// quorumAt is when an election first had a majority, or 0.
 	quorumAt time.Duration
+	// membersLost says that no member answered the pre-vote.
+	membersLost bool
 }
 
 // begin starts a round of this node's own.

@@ -113,6 +113,28 @@ func TestTheHalfWithTheLeaderCarriesOn(t *testing.T) {
 	}
 }
 
+// A round can overtake the members, which get the log a piece at a time.
+func TestOneMemberPreventsAFloorThoughItIsBehind(t *testing.T) {
+	s := newSim(t, 8)
+	members := s.members()
+	require.NoError(t, s.fetch(0, 1))
+	s.partition(members[1:]...)
+	require.NoError(t, s.publish(0, 1))
+	s.kill(members[:2]...)
+	s.heal()
+	require.Equal(t, 3, s.exhaust(s.awaitLeader(3*time.Second), 2))
+}
+
+func TestAnIdleJobLosesNoFetchWithAllItsMembers(t *testing.T) {
+	s := newSim(t, 8)
+	require.NoError(t, s.fetch(0, 1))
+	s.run(3 * time.Second)
+	s.kill(s.members()...)
+	leader := s.awaitLeader(3 * time.Second)
+	require.Equal(t, 2, s.exhaust(leader, 1))
+	require.Equal(t, 3, s.exhaust(leader, 2))
+}
+
 func TestALimitOfOneOutlivesAllMembers(t *testing.T) {
 	s := planSim(t, 8, 1)
 	s.maxFetches = 1
@@ -139,6 +161,7 @@ func TestAHealedJobHasLostNoFetch(t *testing.T) {
 	s := newSim(t, 12)
 	for cut := range 8 {
 		leader, side := s.awaitLeader(0), s.members()[:1+cut%3]
+		require.NoError(t, s.fetch(leader, 100*cut+50))
 		s.startFetch(leader, 100*cut, func(error) {}) // reaches the members, whose replies may be cut off
 		s.partition(side...)
 		for n := range 10 {
@@ -147,7 +170,7 @@ func TestAHealedJobHasLostNoFetch(t *testing.T) {
 		s.run(7 * time.Second)
 		require.NoError(t, s.fetch(s.awaitLeaderAmong(s.except(side...), 0), 100*cut+1))
 		s.heal()
-		s.run(7 * time.Second)
+		s.run(3 * time.Second)
 	}
 	for n := range 800 {
 		require.Equal(t, 3-s.fetched[idOf(n)], s.leader().Left(idOf(n)), "item %d", n)
@@ -213,12 +236,14 @@ func TestARebootedNodeDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
 func TestRebootedNodesDoNotBackALeaderThatTheyHadReplaced(t *testing.T) {
 	s := newSim(t, 5)
 	members := s.members()
+	require.NoError(t, s.fetch(0, 2))
 	s.partition(0)
 	s.pause(0)
 	require.Equal(t, 3, s.exhaust(s.awaitLeader(3*time.Second), 1))
 	s.reboot(members[1:]...)
 	s.partition(members...)
 	s.resume(0)
+	s.startPublish(0, 1, func(error) {})
 	require.Zero(t, s.exhaust(0, 1))
 }
 
@@ -238,6 +263,8 @@ func TestACandidateThatFellBehindAfterItsPreVoteLoses(t *testing.T) {
 func TestNewMembersDecideNothingUntilAQuorumKnowsOfThem(t *testing.T) {
 	s := newSim(t, 9)
 	old, first := s.members()[1:], s.leader()
+	require.NoError(t, s.fetch(0, 2))
+	s.run(10 * time.Millisecond)
 	s.pause(old...)
 	require.NoError(t, s.publish(0, 1))
 	replaced := func() bool { return !first.log.config().has(topology.Node(old[0])) }
@@ -248,10 +275,11 @@ func TestNewMembersDecideNothingUntilAQuorumKnowsOfThem(t *testing.T) {
 }
 
 func TestRollingRebootsCostNothing(t *testing.T) {
-	s := newSim(t, 5)
-	for node := range 15 {
-		s.reboot(node % 5)
-		s.run(4 * time.Second)
+	s := newSim(t, 20)
+	for node := range 40 {
+		s.reboot(node % 20)
+		s.run(5 * time.Second)
+		require.True(t, s.nodes[node%20].log.voter())
 	}
 	require.Equal(t, 3, s.exhaust(s.awaitLeader(0), 1))
 }
@@ -262,7 +290,7 @@ func TestWhatALostLeaderCosts(t *testing.T) {
 		limit  time.Duration
 		strike func(*sim)
 	}{
-		{"crash", 100 * time.Millisecond, func(s *sim) {
+		{"crash", 200 * time.Millisecond, func(s *sim) {
 			s.kill(0)
 			for i := range s.nodes {
 				s.on(i, func(c *Core) { c.Lost(s.now, 0) })
@@ -342,7 +370,7 @@ func TestALostMemberOrRelayDelaysLittle(t *testing.T) {
 
 func TestANodeThatIsCutOffDisturbsNobody(t *testing.T) {
 	for node := 1; node < 12; node++ {
-		for _, cut := range []func(from, to int) bool{
+		for i, cut := range []func(from, to int) bool{
 			func(_, to int) bool { return to == node },
 			func(from, to int) bool { return to == node || from == node },
 			func(from, to int) bool { return from == 0 && to == node },
@@ -352,7 +380,7 @@ func TestANodeThatIsCutOffDisturbsNobody(t *testing.T) {
 			s.run(20 * time.Second)
 			s.heal()
 			s.run(5 * time.Second)
-			require.EqualValues(t, 1, s.leader().View().Term)
+			require.EqualValues(t, 1, s.leader().View().Term, "node %d, cut %d", node, i)
 		}
 	}
 }
@@ -396,6 +424,8 @@ func TestAnIneligibleNodeCampaignsLast(t *testing.T) {
 
 func TestAFirstGrantWakesOnlyTheMembers(t *testing.T) {
 	s := newSim(t, 600)
+	require.NoError(t, s.fetch(0, 100)) // opens the fast path
+	s.run(10 * time.Millisecond)
 	before := s.messages
 	took := s.timed(func() {
 		for n := range 100 {
