@@ -60,14 +60,27 @@ func (e entry) body() []byte {
 	return e[1+n:]
 }
 
-// item splits the body of a count or a value.
-func (e entry) item() (id item.ID, rest []byte) {
+// value splits the body of an entryValue.
+func (e entry) value() (id item.ID, rest []byte) {
 	body := e.body()
 	return id, body[copy(id[:], body):]
 }
 
-func countEntry(id item.ID, count int) entry {
-	return newEntry(entryCount, wire.Writer(id[:]).Uint(uint64(count)))
+// A counter is the first half of an item's ID, since every node holds every count.
+// Two items that shared one would only have fewer fetches.
+type counter [8]byte
+
+func counterOf(id item.ID) counter { return counter(id[:]) }
+
+// count splits the body of an entryCount.
+func (e entry) count() (of counter, count int) {
+	body := e.body()
+	n, _ := binary.Uvarint(body[copy(of[:], body):])
+	return of, int(n)
+}
+
+func countEntry(of counter, count int) entry {
+	return newEntry(entryCount, wire.Writer(of[:]).Uint(uint64(count)))
 }
 
 func valueEntries(id item.ID, value []byte) (entries []byte) {

@@ -24,7 +24,7 @@ func (c *Core) Fetches(id item.ID) int {
 	if !c.Leading() {
 		return 0
 	}
-	return int(c.index.counts[id].granted)
+	return int(c.index.counts[counterOf(id)].granted)
 }
 
 // Left returns how many more grants id can get. Only the leader knows.
@@ -32,7 +32,7 @@ func (c *Core) Left(id item.ID) int {
 	if !c.Leading() {
 		return c.cfg.MaxFetches
 	}
-	return max(0, c.cfg.MaxFetches-c.index.spent(id))
+	return max(0, c.cfg.MaxFetches-c.index.spent(counterOf(id)))
 }
 
 // Grant permits one fetch of id, if Fetches still returns seen. It calls done
@@ -50,11 +50,11 @@ func (c *Core) Grant(now time.Duration, id item.ID, seen int, done func(error)) 
 	case left == 0:
 		done(ErrSpent)
 	default:
-		c.grant(id, seen, left, done)
+		c.grant(counterOf(id), seen, left, done)
 	}
 }
 
-func (c *Core) grant(id item.ID, seen, left int, done func(error)) {
+func (c *Core) grant(id counter, seen, left int, done func(error)) {
 	// The fast path risks a floor, which must leave each item a fetch and a spare.
 	l, last := c.leader, c.log.config()
 	first := seen == 0 && last.floor == 0 && c.cfg.MaxFetches >= 3
@@ -90,8 +90,8 @@ func (c *Core) grant(id item.ID, seen, left int, done func(error)) {
 // Refund undoes this leader's last grant of id, for a fetch that read nothing.
 func (c *Core) Refund(now time.Duration, id item.ID) {
 	c.setClock(now)
-	if c.Leading() && c.index.counts[id].refundable {
-		c.append(countEntry(id, c.Fetches(id)-1))
+	if c.Leading() && c.index.counts[counterOf(id)].refundable {
+		c.append(countEntry(counterOf(id), c.Fetches(id)-1))
 	}
 	c.step()
 }

@@ -11,7 +11,7 @@ import (
 type index struct {
 	end         int // how much of the log it covers
 	truncations int // the log's, when the index was begun
-	counts      map[item.ID]count
+	counts      map[counter]count
 	values      map[item.ID]int // where each value's entries start
 	settled     map[term]bool
 	// floor is the last config's, and floors counts how often one has been set.
@@ -32,7 +32,7 @@ type count struct {
 }
 
 func newIndex() *index {
-	return &index{counts: map[item.ID]count{}, values: map[item.ID]int{}, settled: map[term]bool{}}
+	return &index{counts: map[counter]count{}, values: map[item.ID]int{}, settled: map[term]bool{}}
 }
 
 // updateIndex takes in some more of the log, if this node needs an index. Millions
@@ -68,8 +68,7 @@ func (x *index) update(l *log, before int) {
 			}
 			x.floor = floor
 		case entryCount:
-			id, rest := e.item()
-			n, _ := binary.Uvarint(rest)
+			id, n := e.count()
 			c := x.counts[id]
 			if c.logged == 0 {
 				c.floors = x.floors
@@ -78,7 +77,7 @@ func (x *index) update(l *log, before int) {
 		case entryPart:
 			parts = x.parts + len(e)
 		case entryValue:
-			id, _ := e.item()
+			id, _ := e.value()
 			x.values[id] = start - x.parts
 		case entrySettled:
 			t, _ := binary.Uvarint(e.body())
@@ -89,7 +88,7 @@ func (x *index) update(l *log, before int) {
 }
 
 // spent returns how often an item may have been fetched, at most.
-func (x *index) spent(id item.ID) int {
+func (x *index) spent(id counter) int {
 	c := x.counts[id]
 	if c.logged > 0 && c.floors < x.floors {
 		return int(c.granted) // its first grant is older than the floor, and so is not in doubt

@@ -129,7 +129,7 @@ func (l *log) value(from int) []byte {
 	value := []byte{}
 	for _, e := range l.entries(from) {
 		if e.kind() == entryValue {
-			_, rest := e.item()
+			_, rest := e.value()
 			return append(value, rest...)
 		}
 		value = append(value, e.body()...)

@@ -53,7 +53,7 @@ func (h *heap) Grow(size int) ([]byte, error) {
 	return h.bytes, nil
 }
 
-// maxMemory is address space only. A grant takes 19 bytes of it.
+// maxMemory is address space only. A grant takes 11 bytes of it.
 const maxMemory = 4 << 30
 
 // Prepare makes f, a file in memory, ready for Map. It keeps what an earlier run

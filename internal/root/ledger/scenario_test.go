@@ -152,7 +152,7 @@ func TestAHighLimitTakesFewEntries(t *testing.T) {
 	for range 1000 {
 		require.NoError(t, s.fetch(0, 1))
 	}
-	require.Less(t, s.leader().log.end(), 20*len(countEntry(idOf(1), 1)))
+	require.Less(t, s.leader().log.end(), 25*len(countEntry(counter{}, 1)))
 	s.kill(0)
 	require.Greater(t, s.exhaust(s.awaitLeader(2*time.Second), 1), 3400)
 }

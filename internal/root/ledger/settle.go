@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
 	"kestrel.example/treecache/internal/peer/topology"
 )
@@ -20,7 +19,7 @@ type report struct {
 }
 
 type grant struct {
-	id   item.ID
+	id   counter
 	end  int // of its entry
 	used bool
 }
@@ -29,7 +28,7 @@ type grant struct {
 // as many before it finds that it has no quorum.
 const maxReport = MaxValue / 32
 
-func (l *leader) markUsed(id item.ID, end int) {
+func (l *leader) markUsed(id counter, end int) {
 	if i, ok := slices.BinarySearchFunc(l.recent, end, func(g grant, end int) int { return g.end - end }); ok && l.recent[i].id == id {
 		l.recent[i].used = true
 	}
@@ -54,7 +53,9 @@ func (c *Core) sendReports(t term) {
 func (c *Core) onSettle(from topology.Node, m *message) {
 	r, w := report{term: m.round.term}, wire.NewReader(m.data)
 	for w.More() {
-		r.grants = append(r.grants, grant{item.ReadID(w), w.Below(maxMemory), w.Bool()})
+		var id counter
+		copy(id[:], w.Bytes())
+		r.grants = append(r.grants, grant{id, w.Below(maxMemory), w.Bool()})
 	}
 	if w.Close() == nil && c.Leading() && r.term < c.round.term {
 		c.settle(r)
@@ -74,7 +75,7 @@ func (c *Core) settle(r report) {
 	}
 	survived := c.log.shared([]mark{{r.term, maxMemory}})
 	for _, g := range r.grants {
-		switch count := c.Fetches(g.id); {
+		switch count := int(c.index.counts[g.id].granted); {
 		case g.used && g.end > survived:
 			c.append(countEntry(g.id, count+1))
 		case !g.used && g.end <= survived && count > 0:
