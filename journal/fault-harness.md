@@ -197,3 +197,25 @@ meets it. In three runs the next crash now came 1.3 to 1.4 s after the revival, 
 A test of a failing disk counted two fetches in 7 of 26 runs of the whole suite, and in none of 396 alone. I searched the root's retry for a race, and found none. Once the test named the item,
 it was the top directory's listing. A decoy directory showed who else read it: the POSIX test's job named no `--path`, so its root listed ahead through all the temporary directories, and into the other
 test's storage. That job now names its path. The failing test is unchanged but for its message.
+
+## Long runs before the core was rebuilt
+
+`tcfault run --faults 1000 --seed 202` has about 26 jobs, and takes about 8 minutes on 32 cores.
+
+| commit | faults | calls | violations | slowest call | on a healthy node |
+|---|---|---|---|---|---|
+| 6e1fecf | 1,144 | 1,612,480 | none | 25.0 s | 6.5 s |
+| 4813514 | 1,128 | 1,557,110 | none | 25.0 s | 5.7 s |
+| 6716eb8 | 1,138 | 1,648,627 | none | 25.0 s | 6.9 s |
+| a1e1cb6 | 1,153 | 1,698,661 | none | 25.0 s | 7.1 s |
+| 15e4651 | 1,145 | 1,653,547 | none | 25.0 s | 6.3 s |
+| d8ce346 | 1,164 | 1,788,691 | none | 25.0 s | 6.4 s |
+| 76ae9f4 | 1,087 | 1,638,863 | none | 25.0 s | 7.2 s |
+| daba477 | 1,149 | 1,605,739 | none | 25.0 s | 6.1 s |
+| 8d38d06 | 1,146 | 1,589,491 | none | 25.0 s | 6.3 s |
+| c555272 | 1,151 | 1,592,018 | 2 errors on healthy nodes, for one file whose last fetch was lost with its root | 25.0 s | 6.1 s |
+
+Commit 8d38d06 makes that loss less likely, but it could still happen.
+
+That seed may draw no loss of many nodes at once. `tcfault run --seed 701 --only council,roots,tenth` does, and on 15e4651 45 runs of it
+had 529 faults, 3,367,139 calls and no violation.

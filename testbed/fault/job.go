@@ -51,7 +51,7 @@ const (
 
 // MinMachines is the fewest machines that can spare one. A smaller job has only
 // the faults that leave every node healthy.
-const MinMachines = 5
+const MinMachines = 3
 
 // A Job is one run of ranks under faults.
 type Job struct {

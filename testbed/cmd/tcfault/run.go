@@ -127,7 +127,7 @@ func vary(j fault.Job, seed uint64) fault.Job {
 		j.PerMachine = 2
 	}
 	if seed%7 == 3 && j.Nodes >= fault.MinMachines && len(j.Only) == 0 {
-		j.Absent = 1 + int(seed/7%2)
+		j.Absent = min(1+int(seed/7%2), (j.Nodes-1)/2)
 	}
 	if seed%4 == 0 && j.World.Seconds >= 50 && len(j.Only) == 0 && j.Long == "" {
 		j.Long = longFaults[seed/4%uint64(len(longFaults))]
