@@ -120,7 +120,10 @@ func (p *play) killMostMembers() error { return p.killMembers(p.mostMembers()) }
 // restartMembers crashes all of the ledger's members, and reboots them on their old disks.
 func (p *play) restartMembers() error {
 	p.keepDisks, p.hold = true, min(p.hold, 4*time.Second)
-	return p.killMembers(p.machinesOf(p.shape.Load().members...))
+	if len(p.machinesOf(p.shape.Load().members...)) == len(p.rig.Machines) {
+		return nil // that would be a wipe
+	}
+	return p.killMembers(p.claimed)
 }
 
 // restartMajority crashes just over half of the machines, which soon come back.
