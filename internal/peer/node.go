@@ -55,6 +55,7 @@ type node struct {
 	mounts singleflight.Group // keeps a hung mount from taking a thread for each checkup
 	// fetchBegan wakes the watch on storage.
 	fetchBegan         chan struct{}
+	backlog            backlog
 	front              atomic.Pointer[link.Link]
 	complain, trimming rate.Sometimes
 

@@ -2,10 +2,9 @@ package health
 
 import "time"
 
-// The state machines have no clock. They count the ticks that their driver gives
-// them, so time for which the process was paused or starved is never held against a peer.
-//
-// Beat is the time between ticks, while there is anything to wait for.
+// Beat is the time between ticks, while there is anything to wait for. The state machines
+// have no clock. They count the ticks that their driver gives them, so time for which the
+// process was paused or starved is never held against a peer.
 const Beat = 100 * time.Millisecond
 
 // Beats is a time, counted in ticks.

@@ -40,12 +40,12 @@ func (k *Keeper) trailing() bool {
 	p, now := &k.pace, k.Health.Now()
 	c := p.unread.Oldest()
 	for ; c != nil; c = p.unread.Oldest() {
-		if k.room.copies[c.id] != c {
-			p.run = 0
-		} else if k.Cache.Streamed(c.id) {
-			p.run++
-		} else {
+		givenUp := k.room.copies[c.id] != c
+		if !givenUp && !k.Cache.Streamed(c.id) {
 			break
+		}
+		if p.run++; givenUp {
+			p.run = 0
 		}
 		p.unread.Delete(c.id)
 	}
