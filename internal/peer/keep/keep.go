@@ -230,14 +230,15 @@ func (k *Keeper) take(o protocol.Offer, reply call.Reply) {
 	}
 }
 
-// Peeked notes that a node has come for an item that it could not get from its tree. For
-// a chunk that may only be a late reader of a stream, unless the node has come before.
+// Peeked notes that a node has come for an item that it could not get from its tree. The
+// first time, it may only be a late reader of a stream.
 func (k *Keeper) Peeked(from topology.Node, id item.ID) {
 	if c := k.room.copies[id]; c != nil {
-		if c.size < item.ChunkSize || c.peeker == from {
+		bit := uint64(1) << (from % 64)
+		if c.peekers&bit != 0 {
 			k.room.reuse(c)
 		}
-		c.peeker = from
+		c.peekers |= bit
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"kestrel.example/treecache/internal/peer/ordered"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/store"
-	"kestrel.example/treecache/internal/peer/topology"
 )
 
 // room decides which copies the cache may not evict. It is a segmented LRU: a queue for
@@ -25,8 +24,9 @@ type kept struct {
 	size int
 	// came and filed are the clock when it came, and when it joined its queue.
 	came, filed int64
-	peeker      topology.Node // the last to have come for it
-	worth       protocol.Worth
+	// peekers has a bit for each node that has come for it. In a large job nodes share bits.
+	peekers uint64
+	worth   protocol.Worth
 }
 
 // hasFetchesLeft reports whether storage would give the copy's item again.
@@ -49,7 +49,7 @@ func (r *room) put(id item.ID, size int, worth protocol.Worth) {
 	r.file(id, size, worth)
 	// Yesterday's favourites must leave new items time to be read again.
 	for c := r.queues[protocol.InUse].Oldest(); c != nil; c = r.queues[protocol.InUse].Oldest() {
-		crowded, stale := 4*r.bytes[protocol.InUse] > 3*r.cache.Keepable(), r.clock-c.filed > inUseFor*r.cache.Keepable()
+		crowded, stale := 2*r.bytes[protocol.InUse] > r.cache.Keepable(), r.clock-c.filed > inUseFor*r.cache.Keepable()
 		switch {
 		case crowded || stale && c.size > tiny:
 			r.file(c.id, c.size, protocol.Once)
@@ -68,7 +68,7 @@ func (r *room) file(id item.ID, size int, worth protocol.Worth) {
 	}
 	if c == nil {
 		r.clock += int64(size)
-		c = &kept{id: id, size: size, came: r.clock, peeker: topology.None}
+		c = &kept{id: id, size: size, came: r.clock}
 	}
 	c.worth, c.filed, r.copies[id] = worth, r.clock, c
 	r.queues[worth].Push(id, c)

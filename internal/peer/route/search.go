@@ -10,7 +10,7 @@ import (
 )
 
 // A search peeks into the caches of some nodes, one after another, outside the trees.
-// It fails only once each has said no or is down, since a failure can cost a fetch.
+// It fails only once each has said no, is down or is very late, since a failure can cost a fetch.
 type search struct {
 	peek protocol.Peek
 	// todo are yet to be asked, and pending have yet to answer.
@@ -93,7 +93,10 @@ func (r *Router) tickSearch(s *search) {
 	for _, node := range s.pending {
 		r.Health.Expect(node)
 	}
-	if r.Health.Now() >= s.doubtAt {
+	switch now := r.Health.Now(); {
+	case now >= s.doubtAt+2*health.Doubt: // a fetch is better than a holder whose link crawls
+		r.conclude(s, false)
+	case now >= s.doubtAt:
 		r.proceed(s, true)
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -121,8 +122,8 @@ func TestAHealedJobIsWhole(t *testing.T) {
 		w.wait(10 * time.Second)
 		extra := 0
 		for _, key := range input {
-			last, _ := w.copies(key)
-			if w.leader.ledger.Left(key.ID()) > 0 {
+			irreplaceable := func(n *node) bool { return n.cache.Lists(key.ID()) && n.cache.Marks(key.ID()) != 0 }
+			if last, _ := w.copies(key); !slices.ContainsFunc(w.all, irreplaceable) { // whose extra copies are meant
 				extra += max(last-1, 0)
 			}
 		}

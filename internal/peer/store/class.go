@@ -24,9 +24,19 @@ type Marks uint32
 // Irreplaceable says that storage will not give the item again.
 const Irreplaceable Marks = 1
 
-// SetClass raises or lowers a copy, and reports whether it could. Room comes back
-// only once all in a segment have been lowered, which for a chunk is at once.
+// SetClass raises or lowers a copy, and reports whether it could. To Last it can
+// while those take less than Keepable, give or take the gaps between small ones.
 func (s *Store) SetClass(id item.ID, class Class) bool {
+	const mostCompactions = 5 // enough to free a whole segment
+	for tries := 0; !s.trySetClass(id, class); tries++ {
+		if class < Last || tries == mostCompactions || !s.Lists(id) || !s.compact() {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Store) trySetClass(id item.ID, class Class) bool {
 	if size := s.Size(id); size < item.ChunkSize && s.Class(id) < class {
 		// In place, it would raise all its neighbours too.
 		buf := buffer.Get()

@@ -262,3 +262,26 @@ func TestATinyCacheIsRefused(t *testing.T) {
 	_, err := NewArena(1<<20, 1<<30)
 	require.ErrorContains(t, err, "the least is 8.0 MiB")
 }
+
+func TestAFewSmallLastCopiesDoNotHoldWholeSegments(t *testing.T) {
+	const size, apart = 40_000, 20
+	f, small := inMemoryOnly(t), 0
+	for ; ; small++ {
+		if f.Put(idOf(small), f.sealed(small, size)); !f.SetClass(idOf(small), Last) {
+			break
+		}
+	}
+	for n := range small {
+		if n%apart != 0 {
+			f.SetClass(idOf(n), Transit)
+		}
+	}
+	f.put(Last, small+1, small+1+testSize/item.ChunkSize)
+	_, kept := f.Used()
+	require.Greater(t, kept, f.Keepable()*9/10)
+	require.GreaterOrEqual(t, len(f.Kept()), small/apart+int(f.Keepable()/item.ChunkSize)*8/10)
+	for n := 0; n < small; n += apart {
+		require.Equal(t, Last, f.Class(idOf(n)))
+		require.Equal(t, 1, f.count(n, n+1))
+	}
+}

@@ -3,6 +3,8 @@ package store
 import (
 	"math"
 	"slices"
+
+	"kestrel.example/treecache/internal/item"
 )
 
 // An account is what the writer knows of a segment beyond its row in the table.
@@ -10,6 +12,9 @@ type account struct {
 	*segment
 	number uint32
 	items  [classes]int
+	// kept lists the items that have been Last in it, and keptBytes is the room of those that are.
+	kept      []item.ID
+	keptBytes int64
 	// holds counts the reasons why it must keep its frame, and copying those of
 	// them that are writes to it.
 	holds, copying int

@@ -76,6 +76,11 @@ func (s *Store) countItem(row *slot, step int) {
 	if s.home(row) != nil {
 		a := s.accounts[row.segment.Load()]
 		s.update(a, func() { a.items[row.class.Load()] += step })
+		if Class(row.class.Load()) == Last {
+			if a.keptBytes += int64(step) * s.Footprint(int(row.length.Load())); step > 0 {
+				a.kept = append(a.kept, row.item())
+			}
+		}
 	}
 }
 
