@@ -66,6 +66,7 @@ func (s *Store) setClass(id item.ID, class Class) bool {
 		if a.at(onDisk) {
 			s.vacate(a, disk)
 		}
+		a.displaced = false
 	}
 	s.countItem(row, -1)
 	row.class.Store(uint32(class))

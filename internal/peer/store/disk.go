@@ -160,7 +160,7 @@ func (s *Store) nextToSave() (next *account) {
 	}
 	crowded := memory.taken[Spare]+memory.taken[Last] > len(memory.owners)/4
 	for _, a := range memory.owners {
-		if a == nil || a.at(onDisk) || a.saving || a.copying > 0 || slices.Contains(s.open[:], a) {
+		if a == nil || a.at(onDisk) || a.saving || a.displaced || a.copying > 0 || slices.Contains(s.open[:], a) {
 			continue
 		}
 		class := a.class()

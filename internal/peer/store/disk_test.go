@@ -23,6 +23,7 @@ type fakeDisk struct {
 	stall         atomic.Pointer[chan struct{}]
 	broken        atomic.Bool
 	writes, stuck atomic.Int32
+	maxWrites     int32 // if not 0, any more fail
 }
 
 func (d *fakeDisk) call(move func() int) (int, error) {
@@ -43,7 +44,9 @@ func (d *fakeDisk) ReadAt(p []byte, off int64) (int, error) {
 }
 
 func (d *fakeDisk) WriteAt(p []byte, off int64) (int, error) {
-	d.writes.Add(1)
+	if d.writes.Add(1) > d.maxWrites && d.maxWrites > 0 {
+		return 0, syscall.EIO
+	}
 	return d.call(func() int { return copy(d.bytes[off:][:len(p)], p) })
 }
 
@@ -226,5 +229,18 @@ func TestASegmentThatIsFullToItsLastByteComesBackFromDisk(t *testing.T) {
 		}
 		require.False(t, f.InMemory(idOf(0)))
 		require.Equal(t, segmentSize/page, f.load(0, segmentSize/page))
+	})
+}
+
+func TestADiskWithLessRoomThanMemoryWritesEachSegmentOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &fakeDisk{bytes: make([]byte, MinSize), maxWrites: 100}
+		f := newFixture(t, testSize+MinSize, testSize, d)
+		for n := range 100 {
+			f.put([]Class{Transit, Spare}[n%2], n, n+1)
+			synctest.Wait()
+		}
+		require.InDelta(t, 75, d.writes.Load(), 25)
+		time.Sleep(2 * Patience)
 	})
 }

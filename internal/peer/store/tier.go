@@ -19,6 +19,9 @@ type account struct {
 	// them that are writes to it.
 	holds, copying int
 	saving         bool
+	// displaced says that it has lost a block since it was last raised. To save it again
+	// would only take the block of another, which would want it back.
+	displaced bool
 	// again says that an item in it had been evicted before.
 	again bool
 }
@@ -119,6 +122,7 @@ func (s *Store) vacate(a *account, t *tier) {
 	place := a.places[t.medium].Load()
 	t.owners[place-1], t.free = nil, append(t.free, place)
 	s.update(a, func() { a.places[t.medium].Store(0) })
+	a.displaced = a.displaced || t.medium == onDisk
 	if at := slices.Index(s.open[:], a); at >= 0 {
 		s.open[at] = nil
 	}
