@@ -129,20 +129,26 @@ func TestScatteredReadsCostAboutOneOperationAChunk(t *testing.T) {
 
 func TestOnlyAJobThatCouldOverloadStorageIsHeldForItsInput(t *testing.T) {
 	const chunks, ops = 320, 40 // 8 s, of which a deadline of 6 s leaves 3 to ranks
-	for ranks, held := range map[int]bool{1: false, 32: true} {
+	for ranks, held := range map[int]bool{1: false, 20: true} {
 		t.Run(fmt.Sprint(ranks), func(t *testing.T) {
 			t.Parallel()
 			server, top := slowStorage(t, ops, chunks/4<<20, numbered("input/f%d", 4)...)
-			p := startLocal(t, t.TempDir(), 2, "echo ready; exec cat", "--ranks", fmt.Sprint(ranks), "--path", top+"/input", "--deadline", "6s", "--cache-size", "384MiB")
+			p := &cluster{state: t.TempDir()}
+			p.process = startLocal(t, p.state, 3, "echo ready; exec cat", "--ranks", fmt.Sprint(ranks), "--path", top+"/input", "--deadline", "6s")
+			if held {
+				awaitReads(t, server, ops)
+				p.killRoot(t)
+			}
 			p.awaitOutput(t, "ready\n", 1)
 			reads := server.Counts().Ops.Reads
 			if !held {
 				assert.Zero(t, reads)
 				return
 			}
-			assert.GreaterOrEqual(t, reads, int64(chunks-3*ops))
+			const lostWithTheRoot = 32
+			assert.GreaterOrEqual(t, reads, int64(chunks-3*ops-lostWithTheRoot))
 			assert.Less(t, reads, int64(chunks))
-			awaitReads(t, server, chunks)
+			awaitReads(t, server, chunks-lostWithTheRoot)
 		})
 	}
 }

@@ -54,6 +54,8 @@ type plan struct {
 	imports *imports.Follower
 	// dirs holds the *directory of each path that has been found to be one.
 	dirs sync.Map
+	// warmed holds the keys of the chunks that the warmer has been given.
+	warmed sync.Map
 	// sought holds the names of libraries, each of which the loader too loads once.
 	sought sync.Map
 
@@ -146,8 +148,22 @@ type file struct {
 
 func (f *file) path() string { return path.Join(f.dir.path, f.name) }
 
+func (f *file) chunkAt(off int64) item.Key { return item.ChunkOf(f.path(), uint32(off/item.ChunkSize)) }
+
+func (f *file) isWarmed(off int64) bool {
+	if f.Entry().Chunks() <= 1 {
+		return false
+	}
+	_, ok := f.dir.plan.warmed.Load(f.chunkAt(off))
+	return ok
+}
+
 func (f *file) ReadAt(ctx context.Context, p []byte, off int64) error {
 	if f.foreseen || item.UrgencyOf(ctx) != item.Demand {
+		// The warmer's reads must not pass for a stream, or each launch would remember more.
+		if f.isWarmed(off) && f.isWarmed(off+int64(len(p))-1) && f.Node.ReadAt(item.WithUrgency(ctx, item.Ahead), p, off) == nil {
+			return nil
+		}
 		return f.Node.ReadAt(ctx, p, off)
 	}
 	if f.Entry().Size > item.ChunkSize {
@@ -189,6 +205,9 @@ func (p *plan) warm(at agenda.Place, f *file, off, length int64) {
 		from, to := off, min(off-off%item.ChunkSize+item.ChunkSize, end)
 		p.agenda.Add(at, func() {
 			if f.ReadAt(p.ahead, make([]byte, 1), from) == nil {
+				if f.Entry().Chunks() > 1 {
+					p.warmed.Store(f.chunkAt(from), nil)
+				}
 				p.Warm(f.path(), from, to-from)
 			}
 		})

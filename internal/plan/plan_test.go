@@ -28,6 +28,8 @@ type world struct {
 	entries map[string]item.Entry
 	content map[string]string
 	top     view.Node
+	// readAhead is the budget of streams.
+	readAhead int64
 
 	mu     sync.Mutex // guards the fields below
 	ahead  map[item.Key]bool
@@ -66,6 +68,9 @@ func (w *world) files(dir string, count int, size int64) (paths []string) {
 
 func (w *world) start(spec job.Spec, earlier ...item.Key) {
 	live, err := view.Live(w.t.Context(), w)
+	if w.readAhead > 0 {
+		live, err = view.LiveAhead(w.t.Context(), w, view.Room{Ahead: w.readAhead, Job: 1 << 40})
+	}
 	require.NoError(w.t, err)
 	w.top = Follow(w.t.Context(), live, Config{Spec: &spec, Earlier: earlier, Budget: budget, Keepable: 1 << 30, Ask: w.Prefetch, Warm: func(p string, _, _ int64) {
 		w.mu.Lock()
@@ -290,4 +295,16 @@ func TestAnEarlierLaunchIsFollowedAsFarAsThisNodesRanksRepeatIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (*world) Unread() int64 { return 0 }
+
+func TestWarmingAnEarlierLaunchsChunksBringsNoOthers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		file := w.files("/lib", 1, 100<<20)[0]
+		w.readAhead = budget
+		w.start(job.Spec{}, item.ChunkOf(file, 0), item.ChunkOf(file, 1))
+		require.NoError(t, w.stat(file).ReadAt(t.Context(), make([]byte, 2<<20), 0))
+		assert.Equal(t, 2, w.fetched(item.KindChunk, file))
+	})
 }

@@ -2,6 +2,7 @@ package root
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"sync"
@@ -15,7 +16,7 @@ const entryOps, chunkOps = 3, 1
 
 // A walk brings all that is below some paths into the job's caches. It lists every
 // directory first, and so soon knows how much is left. It follows no symlink, and
-// skips what is refused.
+// skips what is refused, or not worth another fetch.
 type walk struct {
 	root    *Root
 	urgency item.Urgency
@@ -122,7 +123,7 @@ func (w *walk) advance() {
 			err := task(w.root.ctx)
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			if w.firstFailure == nil && !item.IsRefusal(err) {
+			if w.firstFailure == nil && !item.IsRefusal(err) && !errors.Is(err, ErrUnwanted) {
 				w.firstFailure = err
 			}
 			w.workers--

@@ -101,6 +101,7 @@ func (o order) carryOut(top int, sink [][]byte) {
 	case o.verb == drop:
 		_ = unix.Fadvise(fd, o.off, o.length, unix.FADV_DONTNEED)
 	case o.length > 0:
+		_ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) // or the kernel would read on into the next chunk
 		_, _ = unix.Preadv(fd, sink[:(min(o.length, item.ChunkSize)+sinkPart-1)/sinkPart], o.off)
 	}
 }
