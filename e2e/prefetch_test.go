@@ -176,3 +176,21 @@ func TestAJobIsToldAtItsStartThatItsInputWillNotFit(t *testing.T) {
 	require.Eventually(t, func() bool { return strings.Contains(c.stderr.String(), "--path is about 1000 MiB") }, patience, 10*time.Millisecond)
 	assert.Zero(t, server.Counts().Ops.Reads)
 }
+
+func TestAFileThatHasChangedIsRefusedWithoutAskingStorageForEachChunk(t *testing.T) {
+	t.Parallel()
+	const chunks = 8
+	disk := t.TempDir()
+	sparse(t, disk+"/input", 4*chunks<<20)
+	server := serveStandin(t, standin.Config{Dir: disk})
+	top := mountStandin(t, server, "job")
+	file, err := os.Open(startCluster(t, 1).prefix(0) + top + "/input")
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, os.Truncate(disk+"/input", 5*chunks<<20))
+	for i := range int64(chunks) {
+		_, err := file.ReadAt(make([]byte, 1), (4*i+1)<<20)
+		require.ErrorIs(t, err, syscall.ESTALE)
+	}
+	assert.LessOrEqual(t, server.Counts().Ops.Reads, int64(1))
+}

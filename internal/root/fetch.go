@@ -80,6 +80,9 @@ func (r *Root) unwanted(f *fetch, seen int) bool {
 
 // fromStorage caches f's item by the fetch that follows the seen earlier ones.
 func (r *Root) fromStorage(ctx context.Context, f *fetch, seen int) error {
+	if refusal, ok := r.refused(f.key); ok {
+		return r.cache.Add(f.key, refusal)
+	}
 	if r.unwanted(f, seen) {
 		return ErrUnwanted
 	}
@@ -173,6 +176,9 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	}
 	if len(answer.Body) == item.ChunkSize {
 		r.queue.timedChunk(time.Since(began))
+	}
+	if answer.Errno != 0 && loadOf(f.key) == bandwidth {
+		_ = r.ledger.Put(refusalOf(f.key.Path), encodePublished(answer)) // or else the next root finds out again
 	}
 	// Storage need not idle while the answer is published and cached, unless many wait for that.
 	if r.finishing.TryAcquire(1) {

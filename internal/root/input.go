@@ -35,7 +35,7 @@ const (
 	measureFor = 250 * time.Millisecond
 )
 
-// fetchingInput is published by a root that releases ranks before all input is fetched.
+// fetchingInput tells later roots whether the named input is being fetched.
 var fetchingInput = item.Key{Kind: item.KindStart, Path: "/input"}.ID()
 
 // A crowd is the ranks of a job, as a load on storage. It does no I/O.
@@ -75,8 +75,12 @@ func (r *Root) holdForInput() error {
 	if r.spec.StorageOps > 0 {
 		each = max(each, time.Second/time.Duration(r.spec.StorageOps))
 	}
-	if c.small(each) {
+	// A root that takes over has timed too little to overrule the one before.
+	if c.small(each) && !r.wantsInput() {
 		return nil
+	}
+	if err := r.ledger.Put(fetchingInput, []byte{1}); err != nil {
+		return err
 	}
 	var small atomic.Bool
 	w, began := r.walkInput(&small), time.Now()
@@ -91,15 +95,19 @@ func (r *Root) holdForInput() error {
 	}
 	if small.Load() {
 		r.load.Store(nil)
-		return nil
+		return r.ledger.Put(fetchingInput, []byte{0})
 	}
-	_, err = r.ledger.Publish(r.ctx, fetchingInput, []byte{1})
-	return err
+	return nil
+}
+
+func (r *Root) wantsInput() bool {
+	value, _ := r.ledger.Get(fetchingInput)
+	return slices.Equal(value, []byte{1})
 }
 
 // resumeInput carries on with the input that an earlier root was fetching.
 func (r *Root) resumeInput() {
-	if _, wanted := r.ledger.Get(fetchingInput); !wanted {
+	if !r.wantsInput() {
 		return
 	}
 	if r.walksInput() {

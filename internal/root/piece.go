@@ -71,6 +71,20 @@ func (r *Root) grant(key item.Key, seen int) error {
 	return r.ledger.Commit(r.ctx) // the ledger may have taken it for a first fetch
 }
 
+// refusalOf names the ledger's record that storage has refused a range of a file.
+func refusalOf(file string) item.ID { return item.Key{Kind: item.KindEntry, Path: file, Index: 1}.ID() }
+
+// refused returns the refusal for a range that the job lacks, if another range of its
+// file has had one. A file that has changed stays changed, so storage is not asked again.
+func (r *Root) refused(key item.Key) (_ item.Answer, ok bool) {
+	if loadOf(key) != bandwidth {
+		return item.Answer{}, false
+	}
+	value, ok := r.ledger.Get(refusalOf(key.Path))
+	answer, err := decodePublished(value)
+	return answer, ok && err == nil
+}
+
 // derive returns f's answer if it is part of another item that the job has: a piece
 // of a chunk, or the first chunk of an inline file, which an old order may name.
 func (r *Root) derive(ctx context.Context, f *fetch) (_ item.Answer, ok bool, _ error) {
