@@ -66,6 +66,9 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 		} else if ok {
 			return r.cache.Add(f.key, answer)
 		}
+		if refusal, ok := r.ledger.Get(contentOf(f.key)); ok && loadOf(f.key) == bandwidth {
+			return r.addPublished(f.key, refusal)
+		}
 		if err := r.fromStorage(ctx, f, seen); !errors.Is(err, ledger.ErrConflict) {
 			return err
 		}

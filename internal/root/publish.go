@@ -11,6 +11,11 @@ import (
 
 // add caches a fresh answer. With again, this was not the item's first fetch.
 func (r *Root) add(key item.Key, answer item.Answer, again bool) error {
+	if answer.Errno != 0 && loadOf(key) == bandwidth {
+		if _, err := r.ledger.Publish(r.ctx, contentOf(key), encodePublished(answer)); err != nil {
+			return err
+		}
+	}
 	// Chunks that share a proof end together, and the cache seals each in a second
 	// buffer. One that was fetched again does not wait: it may be the last chance.
 	if key.Kind == item.KindChunk && !again {
@@ -31,6 +36,12 @@ func (r *Root) add(key item.Key, answer item.Answer, again bool) error {
 		return err
 	}
 	return r.addPublished(key, value)
+}
+
+// contentOf is where the ledger holds the refusal of any range of key's file. It stands
+// for all that the job has no copy of, so they need no fetch and no lookup.
+func contentOf(key item.Key) item.ID {
+	return item.Key{Kind: item.KindEntry, Path: key.Path, Index: 1}.ID() // that of no item
 }
 
 // addOwn publishes and caches an answer that later ones build on. It fails if

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/testbed/seeded"
@@ -47,6 +48,25 @@ func TestEachItemCostsItsLeast(t *testing.T) {
 	assert.Equal(t, 1, counts.MostFetches)
 	_, bytes := j.Counts()
 	assert.Equal(t, counts.Ops.Bytes, bytes)
+}
+
+func TestRemovedFileIsLookedUpOnceForAllItsChunks(t *testing.T) {
+	t.Parallel()
+	s := onStandIn(t)
+	s.write("d/large", large)
+	j := s.start()
+	j.stat("d/large")
+	s.remove("d/large")
+	j.changeRoot()
+	var all sync.WaitGroup
+	for i := range uint32(12) {
+		all.Go(func() {
+			_, err := j.chunkOf("d/large", i%3)
+			assertRefusal(t, unix.ESTALE, err)
+		})
+	}
+	all.Wait()
+	assert.LessOrEqual(t, s.server.Counts().MostFetches, 2, "a client asks twice about a name that it had")
 }
 
 func TestNothingIsReadWithoutItsPermit(t *testing.T) {

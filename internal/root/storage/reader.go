@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"kestrel.example/treecache/internal/item"
@@ -53,6 +55,8 @@ type Reader struct {
 	mounts   *mountWatch
 	handles  *handleCache
 	pinned   pinned
+	opening  singleflight.Group
+	gone     sync.Map // the refusals of files that their paths no longer lead to
 	// pinning marks a Planner's Reader, for which all that is there now is old.
 	pinning bool
 

@@ -148,14 +148,42 @@ func (r *Reader) unsettled(dir *handle) time.Duration {
 	return time.Until(lastChange.Add(r.config.Skew + dir.mount.nameLife))
 }
 
-// open returns a handle of want, which is the snapshot's entry for name.
-func (c *call) open(name string, want item.Entry) (*handle, error) {
-	if h := c.handles.get(name, want.IsDir()); h != nil {
-		if h.is(want) {
-			return h, nil
+// open returns a handle of want, which is the snapshot's entry for name. Calls that
+// find none kept take turns, so that a path is walked once, also to a file that is gone.
+func (c *call) open(name string, want item.Entry) (h *handle, err error) {
+	for h == nil && err == nil {
+		if h = c.kept(name, want); h == nil {
+			_, _, _ = c.opening.Do(name, func() (any, error) {
+				h, err = c.reopen(name, want)
+				return nil, nil
+			})
 		}
-		h.release()
 	}
+	return h, err
+}
+
+func (c *call) kept(name string, want item.Entry) *handle {
+	h := c.handles.get(name, want.IsDir())
+	if h != nil && !h.is(want) {
+		h.release()
+		return nil
+	}
+	return h
+}
+
+func (c *call) reopen(name string, want item.Entry) (*handle, error) {
+	if refusal, ok := c.gone.Load(name); ok {
+		return nil, refusal.(*item.Refusal)
+	}
+	h, err := c.reach(name, want)
+	if refusal, ok := errors.AsType[*item.Refusal](err); ok && want.IsFile() {
+		c.gone.Store(name, refusal)
+	}
+	return h, err
+}
+
+// reach walks to want, and keeps its handle.
+func (c *call) reach(name string, want item.Entry) (*handle, error) {
 	trail, err := c.walk(name, want.IsDir())
 	defer func() {
 		for _, h := range trail {
