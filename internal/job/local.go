@@ -17,7 +17,7 @@ type Local struct {
 	CacheSize int64
 	// UnpackRoom is the most bytes that unpacked snapshots may take, and Cores the
 	// node's share of the machine's.
-	UnpackRoom int64
+	UnpackRoom Space
 	Cores      int
 	// Disk holds the part of the cache that is not in memory. It may be nil.
 	Disk *os.File
@@ -27,6 +27,9 @@ type Local struct {
 	// lives, which shows that what was written under it is current.
 	Incarnation uint64
 }
+
+// Space is a number of bytes in memory, and one on disk.
+type Space struct{ Memory, Disk int64 }
 
 // A Dir is a node's private directory.
 type Dir string

@@ -44,7 +44,8 @@ const (
 
 // orders precede the encoded Spec, and together they make up a job.Local.
 type orders struct {
-	Node, CacheSize, UnpackRoom, Cores int64
+	Node, CacheSize, Cores             int64
+	UnpackRoom                         job.Space
 	Incarnation                        uint64
 	Disk, Ledger, Listening, Steadfast bool
 }
@@ -77,7 +78,7 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 		go func() {
 			defer ordersOut.Close()
 			// A child that misses its orders says so.
-			_ = binary.Write(ordersOut, binary.LittleEndian, orders{int64(n.Node), n.CacheSize, n.UnpackRoom, int64(n.Cores), n.Incarnation, n.Disk != nil, command == CacheCommand, n.listener != nil, n.host.steadfast})
+			_ = binary.Write(ordersOut, binary.LittleEndian, orders{int64(n.Node), n.CacheSize, int64(n.Cores), n.UnpackRoom, n.Incarnation, n.Disk != nil, command == CacheCommand, n.listener != nil, n.host.steadfast})
 			_, _ = ordersOut.Write(n.host.spec)
 		}()
 		newsIn, newsOut, err := os.Pipe()

@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/store"
 )
 
@@ -19,8 +20,6 @@ import (
 type Room struct {
 	// Disk is the free space in the cache's directory, or 0 if that is not on a disk of its own.
 	Disk int64
-	// Tmpfs is the free space in that directory if it is in memory.
-	Tmpfs int64
 	// Memory is the most memory that the job may use.
 	Memory int64
 }
@@ -38,9 +37,7 @@ func RoomIn(dir string) (Room, error) {
 	// A machine with no disk often runs from an overlay on tmpfs, which only its size gives away.
 	inMemory := fs.Type == unix.TMPFS_MAGIC || fs.Type == unix.RAMFS_MAGIC ||
 		fs.Type == unix.OVERLAYFS_SUPER_MAGIC && int64(fs.Blocks)*fs.Bsize <= memory
-	if inMemory {
-		room.Tmpfs = int64(fs.Bavail) * fs.Bsize
-	} else if fs.Type != unix.NFS_SUPER_MAGIC {
+	if !inMemory && fs.Type != unix.NFS_SUPER_MAGIC {
 		room.Disk = int64(fs.Bavail) * fs.Bsize
 	}
 	return room, nil
@@ -61,8 +58,12 @@ func (r Room) CacheSize(nodes int) (size, memory int64) {
 // forUnpacking returns what each of so many nodes may spend on unpacked snapshots.
 // On a disk they take only page cache, which the kernel gives back when the job
 // needs it, but they are no faster than FUSE unless they fit there.
-func (r Room) forUnpacking(nodes int) int64 {
-	return max(min(r.Disk/3, r.Memory/2), min(r.Tmpfs/2, r.Memory/8)) / int64(nodes)
+func (r Room) forUnpacking(nodes int) job.Space {
+	memory := r.Memory / 16
+	if r.Disk == 0 {
+		memory = r.Memory / 8
+	}
+	return job.Space{Memory: memory / int64(nodes), Disk: min(r.Disk/3, r.Memory/2) / int64(nodes)}
 }
 
 // chooseCacheSize fills in what the user has left at 0.

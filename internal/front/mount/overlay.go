@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -10,8 +11,8 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// emptyName is an empty directory at the top of every mount, which no listing shows.
-const emptyName = ".treecache-empty-layer"
+// EmptyName is an empty directory at the top of every mount, which no listing shows.
+const EmptyName = ".treecache-empty-layer"
 
 type emptyDir struct{ view.Node }
 
@@ -19,15 +20,18 @@ func (emptyDir) Entry() item.Entry                                 { return item
 func (emptyDir) Lookup(context.Context, string) (view.Node, error) { return nil, item.ErrMissing }
 func (emptyDir) List(context.Context) (item.Listing, error)        { return nil, nil }
 
-// Overlay covers a directory below prefix with an overlay of itself. That changes no
-// answer, but the kernel then refuses ioctls without asking, and Python makes one
-// for each file that each rank opens. It takes the right to mount, and Linux 5.11.
+// Overlay covers dir with a read-only overlay of itself, which changes no answer but
+// gives two sooner. It refuses ioctls, of which Python makes one for each file that
+// each rank opens, and it remembers misses, which tmpfs does not. It takes the right
+// to mount, and Linux 5.11.
 //
-// An overlay needs a second layer. With both on one file system, it keeps their inode numbers.
-func Overlay(prefix, dir string) error {
+// An overlay needs a second layer. It keeps inode numbers if that is on the same file
+// system, so empty must be, and outside dir's parent.
+func Overlay(dir, empty string) error {
+	// The top of an overlay has no link count, so that is the parent.
 	var layers [2]any
-	for i, p := range []string{dir, "/" + emptyName} {
-		fd, err := unix.Open(prefix+p, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0) // a path may hold the option's separators
+	for i, p := range []string{filepath.Dir(dir), empty} {
+		fd, err := unix.Open(p, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0) // a path may hold the option's separators
 		if err != nil {
 			return err
 		}
@@ -35,5 +39,9 @@ func Overlay(prefix, dir string) error {
 		layers[i] = fd
 	}
 	options := fmt.Sprintf("lowerdir=/proc/self/fd/%d:/proc/self/fd/%d", layers[:]...)
-	return unix.Mount(name, prefix+dir, "overlay", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options)
+	if err := unix.Mount(name, empty, "overlay", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+		return err
+	}
+	defer unix.Unmount(empty, unix.MNT_DETACH) //nolint:errcheck // it would only be a spare
+	return unix.Mount(filepath.Join(empty, filepath.Base(dir)), dir, "", unix.MS_BIND, "")
 }

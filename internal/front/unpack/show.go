@@ -1,6 +1,7 @@
 package unpack
 
 import (
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -11,16 +12,26 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 )
 
 // A request asks the process that keeps the ranks' namespace to show an unpacked tree.
 type request struct {
-	// Name is the tree's in the node's directory of them, and Dir is the saved directory.
-	Name, Dir string
+	// Tree is its directory among the node's, and Dir is the saved directory.
+	Tree, Dir string
 	// Foreign are paths below Dir that FUSE must go on serving.
 	Foreign []string
 }
+
+// These are in a node's directory of unpacked trees.
+const (
+	socketName = "socket"
+	// memoryLink leads to a tmpfs that only the ranks' namespace has, and that goes with it.
+	memoryLink = "memory"
+	// Each tree is in a directory of its own, beside an empty one for its overlay.
+	treeName, emptyName = "layer/tree", "empty"
+)
 
 // maxForeign bounds the mounts for one tree.
 const maxForeign = 4096
@@ -35,23 +46,25 @@ func atSocket[T any](dir job.Dir, use func(network, address string) (T, error)) 
 		return none, err
 	}
 	defer d.Close()
-	return use("unix", fmt.Sprintf("/proc/self/fd/%d/socket", d.Fd()))
+	return use("unix", fmt.Sprintf("/proc/self/fd/%d/%s", d.Fd(), socketName))
+}
+
+// dial waits for Serve, since a snapshot can be wanted before the namespace is there.
+func dial(dir job.Dir) (conn net.Conn, err error) {
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if conn, err = atSocket(dir, net.Dial); err == nil {
+			break
+		}
+	}
+	return conn, err
 }
 
 // ask has Serve carry out r.
-func ask(dir job.Dir, r request) error {
+func ask(conn net.Conn, r request) error {
 	if len(r.Foreign) > maxForeign {
 		return fmt.Errorf("%d of its names would have to stay on FUSE", len(r.Foreign))
 	}
 	r.Foreign = job.Outermost(r.Foreign)
-	conn, err := atSocket(dir, net.Dial)
-	for end := time.Now().Add(10 * time.Second); err != nil && time.Now().Before(end); conn, err = atSocket(dir, net.Dial) {
-		time.Sleep(10 * time.Millisecond) // a small tree can be there before the namespace
-	}
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
 	var complaint string
 	if err := errors.Join(gob.NewEncoder(conn).Encode(r), gob.NewDecoder(conn).Decode(&complaint)); err != nil || complaint == "" {
 		return err
@@ -63,7 +76,20 @@ func ask(dir job.Dir, r request) error {
 // the right to mount in the ranks' namespace, where the node's mount must be shared
 // with the binds that are made from it. It returns only if it cannot go on.
 func Serve(dir job.Dir) error {
-	_ = os.Remove(filepath.Join(dir.Unpacked(), "socket")) // of the node's last start, if any
+	top := dir.Unpacked()
+	link, point := filepath.Join(top, memoryLink), filepath.Join(top, "tmpfs")
+	_, _ = os.Remove(link), os.Remove(filepath.Join(top, socketName)) // of the node's last start, if any
+	if err := cmp.Or(os.MkdirAll(point, 0o700), unix.Mount("treecache", point, "tmpfs", 0, "mode=700")); err != nil {
+		return err
+	}
+	memory, err := os.Open(point)
+	if err != nil {
+		return err
+	}
+	defer memory.Close()
+	if err := os.Symlink(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), memory.Fd()), link); err != nil {
+		return err
+	}
 	l, err := atSocket(dir, net.Listen)
 	for err == nil {
 		var conn net.Conn
@@ -79,7 +105,7 @@ func answer(dir job.Dir, conn net.Conn) {
 	var r request
 	err := gob.NewDecoder(conn).Decode(&r)
 	if err == nil {
-		err = show(filepath.Join(dir.Unpacked(), r.Name), dir.Mount()+r.Dir, r.Foreign)
+		err = show(filepath.Join(dir.Unpacked(), r.Tree), dir.Mount()+r.Dir, r.Foreign)
 	}
 	var complaint string
 	if err != nil {
@@ -88,10 +114,14 @@ func answer(dir job.Dir, conn net.Conn) {
 	_ = gob.NewEncoder(conn).Encode(complaint) // the front may have ended
 }
 
-// show mounts tree over served, read-only. It is put together aside, so that ranks see all of it at once.
-func show(tree, served string, foreign []string) error {
-	if err := bind(tree, tree); err != nil {
-		return err
+// show mounts the tree in dir over served, read-only. It is put together aside, so that ranks see all of it at once.
+func show(dir, served string, foreign []string) error {
+	tree := filepath.Join(dir, treeName)
+	// Only a tree in memory has the empty directory, and does without on an old kernel.
+	if mount.Overlay(tree, filepath.Join(dir, emptyName)) != nil {
+		if err := bind(tree, tree); err != nil {
+			return err
+		}
 	}
 	defer unix.Unmount(tree, unix.MNT_DETACH) //nolint:errcheck // it would only be a spare
 	// In a user namespace this fails on a file system that forbids programs, as it should.

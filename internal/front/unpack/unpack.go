@@ -10,6 +10,7 @@ package unpack
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"os"
@@ -33,7 +34,7 @@ type Unpacker struct {
 	bytes atomic.Int64 // of the trees that are shown
 
 	// room is what the snapshots that have been watched so far have left.
-	room int64
+	room job.Space
 	turn sync.Mutex // one tree takes all cores
 }
 
@@ -54,19 +55,26 @@ func (u *Unpacker) Watch(ctx context.Context, s *snapshot.Snapshot, ahead int64)
 	const perEntry = 4 << 10 // an inode, and on average half a block
 	summary := s.Summary()
 	need := summary.Bytes + summary.Entries*perEntry
-	if need > u.room {
+	// A disk can stall, and no deadline reaches a rank that reads from it. But the job
+	// cannot have memory back, so only a little of that is taken.
+	inMemory := need <= u.room.Memory && os.Getenv("ZDISK") == ""
+	switch {
+	case inMemory:
+		u.room.Memory -= need
+	case need <= u.room.Disk:
+		u.room.Disk -= need
+	default:
 		slog.Info("a snapshot is too large to unpack", "dir", s.Dir(), "needs", need, "room", u.room)
 		return s.Root()
 	}
-	u.room -= need
 	use := &usage{programs: map[string]bool{}, limits: limitsFor(summary, u.local.Cores, len(slices.Compact(spec.Hosts())) > 1)}
 	use.unpack = sync.OnceFunc(func() {
 		go func() {
 			began := time.Now()
-			if err := u.unpack(item.WithUrgency(ctx, item.Ahead), s, use, ahead); err != nil {
+			if err := u.unpack(item.WithUrgency(ctx, item.Ahead), s, use, inMemory, ahead); err != nil {
 				slog.Warn("a snapshot is not unpacked, and FUSE goes on serving it", "dir", s.Dir(), "because", err)
 			} else {
-				slog.Info("a snapshot is unpacked", "dir", s.Dir(), "took", time.Since(began))
+				slog.Info("a snapshot is unpacked", "dir", s.Dir(), "memory", inMemory, "took", time.Since(began))
 			}
 		}()
 	})
@@ -74,23 +82,32 @@ func (u *Unpacker) Watch(ctx context.Context, s *snapshot.Snapshot, ahead int64)
 	return &watched{Node: s.Root(), usage: use}
 }
 
-func (u *Unpacker) unpack(ctx context.Context, s *snapshot.Snapshot, use *usage, ahead int64) (err error) {
+func (u *Unpacker) unpack(ctx context.Context, s *snapshot.Snapshot, use *usage, inMemory bool, ahead int64) (err error) {
 	u.turn.Lock()
 	defer u.turn.Unlock()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(u.local.Cores, runtime.GOMAXPROCS(0))))
-	if err := os.MkdirAll(u.local.Dir.Unpacked(), 0o700); err != nil {
-		return err
-	}
-	dir, err := os.MkdirTemp(u.local.Dir.Unpacked(), "")
+	conn, err := dial(u.local.Dir)
 	if err != nil {
 		return err
 	}
+	defer conn.Close()
+	name := rand.Text()[:8]
+	if inMemory {
+		name = filepath.Join(memoryLink, name)
+	}
+	dir := filepath.Join(u.local.Dir.Unpacked(), name)
 	w := newWriter(s.Manifest(), patient{s.Source()}, ahead)
-	if err = w.write(ctx, dir); err != nil {
+	if err = os.MkdirAll(filepath.Join(dir, treeName), 0o700); err == nil && inMemory && os.Getenv("ZNOOVL") == "" {
+		err = os.Mkdir(filepath.Join(dir, emptyName), 0o700)
+	}
+	if err == nil {
+		err = w.write(ctx, filepath.Join(dir, treeName))
+	}
+	if err != nil {
 		return errors.Join(err, Remove(dir))
 	}
 	// From here on the tree stays, since even a request that seems to fail may show it.
-	err = ask(u.local.Dir, request{Name: filepath.Base(dir), Dir: s.Dir(), Foreign: append(w.foreign, use.loaded()...)})
+	err = ask(conn, request{Tree: name, Dir: s.Dir(), Foreign: append(w.foreign, use.loaded()...)})
 	if err == nil {
 		u.bytes.Add(s.Summary().Bytes)
 	}
