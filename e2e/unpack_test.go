@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/testbed/standin"
 )
 
@@ -157,13 +158,19 @@ func TestADamagedSnapshotIsNotShownUnpacked(t *testing.T) {
 	require.Eventually(t, func() bool { return strings.Contains(c.stderr.String(), "is not unpacked") }, patience, 10*time.Millisecond)
 	_, err = os.ReadFile(roots[0] + p.dir + "/big")
 	assert.ErrorIs(t, err, syscall.EIO)
-	left, _ := filepath.Glob(c.state + "/0/unpacked/*/*")
+	left, _ := filepath.Glob(c.state + "/0/unpacked/memory/*")
 	assert.Empty(t, left)
 }
 
 func TestTheNextJobClearsWhatAKilledOneUnpacked(t *testing.T) {
 	t.Parallel()
 	p := newPackedTree(t)
+	// A hole makes the tree too large for memory.
+	room, err := supervisor.RoomIn(p.top)
+	if require.NoError(t, err); room.Disk/4 < room.Memory/15 {
+		t.Skip("the disk has too little room")
+	}
+	require.NoError(t, os.Truncate(p.dir+"/small0", room.Memory/15))
 	require.NoError(t, os.Chmod(p.dir, 0o555))
 	defer os.Chmod(p.dir, 0o755) //nolint:errcheck // the directory's removal would say so
 	p.save(t)
@@ -171,7 +178,9 @@ func TestTheNextJobClearsWhatAKilledOneUnpacked(t *testing.T) {
 	c.searchUntilUnpacked(t, 0, roots[0]+p.dir)
 	require.NoError(t, c.cmd.Process.Kill())
 	c.wait(t)
-	assert.Equal(t, "0\n", startLocal(t, c.state, 1, "ls "+c.state+"/0/unpacked | wc -l").wait(t).ok(t))
+	left, _ := filepath.Glob(c.state + "/0/unpacked/*/big")
+	require.Len(t, left, 1)
+	assert.Equal(t, "0\n", startLocal(t, c.state, 1, "ls "+c.state+"/0/unpacked/*/big | wc -l").wait(t).ok(t))
 	assertNothingIsLeft(t, c.state)
 }
 
@@ -207,5 +216,9 @@ func TestRanksInPlaceAskTheFrontNothingTwice(t *testing.T) {
 		require.ErrorIs(t, err, unix.ENOTTY)
 	}
 	assert.Less(t, writeCalls(t, front)-before, 200)
-	assert.Equal(t, lstat(t, c.prefix(0)+p.dir+"/small1").Ino, lstat(t, roots[0]+p.dir+"/small1").Ino)
+	for _, name := range []string{p.dir, p.dir + "/small1"} {
+		outside, inside := lstat(t, c.prefix(0)+name), lstat(t, roots[0]+name)
+		outside.Dev = inside.Dev
+		assert.Equal(t, outside, inside)
+	}
 }

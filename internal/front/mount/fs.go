@@ -59,7 +59,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		defer cancel()
 	}
 	child, err := view.Node(emptyDir{}), error(nil)
-	if dir.parent != nil || name != EmptyName {
+	if dir.parent != nil || name != emptyName {
 		child, err = dir.node.Lookup(ctx, name)
 	}
 	out.EntryValid = forever

@@ -11,8 +11,8 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// EmptyName is an empty directory at the top of every mount, which no listing shows.
-const EmptyName = ".treecache-empty-layer"
+// emptyName is an empty directory at the top of every mount, which no listing shows.
+const emptyName = ".treecache-empty-layer"
 
 type emptyDir struct{ view.Node }
 
@@ -20,15 +20,13 @@ func (emptyDir) Entry() item.Entry                                 { return item
 func (emptyDir) Lookup(context.Context, string) (view.Node, error) { return nil, item.ErrMissing }
 func (emptyDir) List(context.Context) (item.Listing, error)        { return nil, nil }
 
-// Overlay covers dir with a read-only overlay of itself, which changes no answer but
-// gives two sooner. It refuses ioctls, of which Python makes one for each file that
-// each rank opens, and it remembers misses, which tmpfs does not. It takes the right
-// to mount, and Linux 5.11.
-//
-// An overlay needs a second layer. It keeps inode numbers if that is on the same file
-// system, so empty must be, and outside dir's parent.
-func Overlay(dir, empty string) error {
-	// The top of an overlay has no link count, so that is the parent.
+// Overlay covers a directory below prefix with an overlay of itself. That changes no
+// answer, but the kernel then refuses ioctls without asking, and Python makes one
+// for each file that each rank opens. It takes the right to mount, and Linux 5.11.
+func Overlay(prefix, dir string) error {
+	// An overlay needs a second layer, and keeps inode numbers if that is on the same
+	// file system. Its top has no link count, so that is the parent.
+	dir, empty := prefix+dir, prefix+"/"+emptyName
 	var layers [2]any
 	for i, p := range []string{filepath.Dir(dir), empty} {
 		fd, err := unix.Open(p, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0) // a path may hold the option's separators

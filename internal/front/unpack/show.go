@@ -12,13 +12,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 )
 
 // A request asks the process that keeps the ranks' namespace to show an unpacked tree.
 type request struct {
-	// Tree is its directory among the node's, and Dir is the saved directory.
+	// Tree is its path among the node's unpacked trees, and Dir is the saved directory.
 	Tree, Dir string
 	// Foreign are paths below Dir that FUSE must go on serving.
 	Foreign []string
@@ -29,8 +28,6 @@ const (
 	socketName = "socket"
 	// memoryLink leads to a tmpfs that only the ranks' namespace has, and that goes with it.
 	memoryLink = "memory"
-	// Each tree is in a directory of its own, beside an empty one for its overlay.
-	treeName, emptyName = "layer/tree", "empty"
 )
 
 // maxForeign bounds the mounts for one tree.
@@ -114,14 +111,10 @@ func answer(dir job.Dir, conn net.Conn) {
 	_ = gob.NewEncoder(conn).Encode(complaint) // the front may have ended
 }
 
-// show mounts the tree in dir over served, read-only. It is put together aside, so that ranks see all of it at once.
-func show(dir, served string, foreign []string) error {
-	tree := filepath.Join(dir, treeName)
-	// Only a tree in memory has the empty directory, and does without on an old kernel.
-	if mount.Overlay(tree, filepath.Join(dir, emptyName)) != nil {
-		if err := bind(tree, tree); err != nil {
-			return err
-		}
+// show mounts tree over served, read-only. It is put together aside, so that ranks see all of it at once.
+func show(tree, served string, foreign []string) error {
+	if err := bind(tree, tree); err != nil {
+		return err
 	}
 	defer unix.Unmount(tree, unix.MNT_DETACH) //nolint:errcheck // it would only be a spare
 	// In a user namespace this fails on a file system that forbids programs, as it should.

@@ -3,9 +3,9 @@
 // Every launch starts through FUSE, which fetches only what is read. A helper can
 // read files ahead of ranks, but nobody can foresee the names that they will miss,
 // and each miss is a FUSE request. So once ranks search much of a snapshot, the
-// front writes all of it into the node's directory, and has that mounted read-only
-// over the tree in the ranks' namespace. Ranks never wait for this. If any part of
-// it fails, FUSE goes on serving them.
+// front writes all of it to memory or to the node's disk, and has that mounted
+// read-only over the tree in the ranks' namespace. Ranks never wait for this. If any
+// part of it fails, FUSE goes on serving them.
 package unpack
 
 import (
@@ -57,7 +57,7 @@ func (u *Unpacker) Watch(ctx context.Context, s *snapshot.Snapshot, ahead int64)
 	need := summary.Bytes + summary.Entries*perEntry
 	// A disk can stall, and no deadline reaches a rank that reads from it. But the job
 	// cannot have memory back, so only a little of that is taken.
-	inMemory := need <= u.room.Memory && os.Getenv("ZDISK") == ""
+	inMemory := need <= u.room.Memory
 	switch {
 	case inMemory:
 		u.room.Memory -= need
@@ -97,11 +97,8 @@ func (u *Unpacker) unpack(ctx context.Context, s *snapshot.Snapshot, use *usage,
 	}
 	dir := filepath.Join(u.local.Dir.Unpacked(), name)
 	w := newWriter(s.Manifest(), patient{s.Source()}, ahead)
-	if err = os.MkdirAll(filepath.Join(dir, treeName), 0o700); err == nil && inMemory && os.Getenv("ZNOOVL") == "" {
-		err = os.Mkdir(filepath.Join(dir, emptyName), 0o700)
-	}
-	if err == nil {
-		err = w.write(ctx, filepath.Join(dir, treeName))
+	if err = os.Mkdir(dir, 0o700); err == nil {
+		err = w.write(ctx, dir)
 	}
 	if err != nil {
 		return errors.Join(err, Remove(dir))

@@ -62,7 +62,7 @@ func Keep(local job.Local, ready func()) error {
 		err = bind(string(held), string(local.Dir))
 	}
 	for _, p := range local.Spec.InPlace {
-		_ = mount.Overlay(held.Mount()+p, held.Mount()+"/"+mount.EmptyName) // it only saves time
+		_ = mount.Overlay(held.Mount(), p) // it only saves time
 		err = errors.Join(err, bind(held.Mount()+p, p))
 	}
 	if err = errors.Join(err, guard.arm()); err != nil {
