@@ -194,3 +194,16 @@ func TestAFileThatHasChangedIsRefusedWithoutAskingStorageForEachChunk(t *testing
 	}
 	assert.LessOrEqual(t, server.Counts().Ops.Reads, int64(1))
 }
+
+func TestAnEarlierLaunchIsInEachNodesPageCacheBeforeRanksRead(t *testing.T) {
+	t.Parallel()
+	_, top := slowStorage(t, 0, 100, "module")
+	order := t.TempDir() + "/order"
+	require.NoError(t, os.WriteFile(order, item.FormatOrder([]item.Key{item.EntryOf(top + "/module")}), 0o644))
+	c := startCluster(t, 2, "--order", order)
+	for node := range 2 {
+		require.Eventually(t, func() bool {
+			return startProgram(t, "fincore", "--noheadings", "--raw", "--output=PAGES", c.prefix(node)+top+"/module").wait(t).stdout == "1\n"
+		}, patience, 50*time.Millisecond)
+	}
+}
