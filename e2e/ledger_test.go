@@ -63,4 +63,9 @@ func TestNoSecondLedgerCountsFromZero(t *testing.T) {
 		_ = c.cmd.Process.Signal(os.Interrupt)
 		c.wait(t)
 	}
+
+	treecache(t, plan...).ok(t)
+	marks, err := os.ReadDir(file + ".started")
+	require.NoError(t, err)
+	assert.Empty(t, marks)
 }

@@ -54,14 +54,14 @@ only half of the nodes, since nothing came before it. Otherwise a job of two wit
 Bitmaps would allow any overlap, at 1.2 kB a reply.
 
 **A relay takes over a silent child's children**, at most 64 unanswered at a time. Handing a range to a substitute would keep the
-fan-out at 8, but a node could then hold two places. With 999 of 2,000 nodes lost, the simulation had a root again after 5 s,
-or 16 s if they were exactly the top of the tree.
+fan-out at 8, but a node could then hold two places. With 999 of 2,000 nodes lost, the simulation had a root again after 5 s. If they were
+exactly the top of the tree it took 16 s, with only timeouts to start the election. At 600 nodes, and with the suspicion described below, all cases take under 4 s.
 
 **The log goes to every node.** At 9,600 nodes a 19-byte grant cost 4.6 times the bytes of a 40 kB file. It is now 11 bytes. That is 22 kB/s for each
-node at 2,000 fetches a second, in two messages. It is the one cost that still grows with the job.
+node at 2,000 fetches a second, in two batches. It is the one cost that still grows with the job.
 
 **It is never compacted.** Under a high `--max-fetches` one entry covers as many grants again as have been made, up to an eighth
-of those left. A thousand fetches of an item take about a dozen entries.
+of those left. A thousand fetches of an item take under 25 entries.
 
 ## Forgetting
 
@@ -88,7 +88,7 @@ under a floor, but only once *every* node has answered. While one is missing it 
 
 ## Idle
 
-Heartbeats twice a second cost a node about 12 context switches a second, since each wake-up of a Go process takes about ten. An idle
+Each wake-up of a Go process costs up to ten context switches, so even two heartbeats a second are too many. An idle
 job needs no root, so they stop 3 s after the last fetch. The first node that finds the root slow then campaigns, and waits 1 s for its veto.
 Voluntary context switches a second in the cache processes of 16 idle nodes, which includes the new core's own savings:
 
@@ -96,10 +96,11 @@ Voluntary context switches a second in the cache processes of 16 idle nodes, whi
 |---|---|---|---|
 | `edae2e4` | 474 | 360 | 70 |
 | a round every 8 s | 15 | 4 | 4 |
-| every 16 s | IDLEROOT | IDLEREST | IDLEREST |
+| every 16 s | 9 | 3 | 3 |
 
 In the simulation a silent root is replaced in 1.5 s, busy or idle, at 5 nodes and at 9,600, and with a tenth of the job lost too.
-REALLOSS
+On real processes at load 400 (`tcfault targets --nodes 10 --only root`, medians of three), the slowest call was 0.3 s after a crash and 1.6 s after a pause
+or a cut. The launch took 2.1, 2.7 and 2.3 s longer. With the root of 16 idle nodes stopped, the next cold read took 1.8 s (three runs).
 
 ## Wrong guesses
 

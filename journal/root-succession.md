@@ -1,5 +1,7 @@
 # Root succession
 
+This is the first ledger, up to `edae2e4`. [Another](ledger-majority.md) has replaced it.
+
 ## The problem
 
 Only the root reads storage, and promise 2 allows three fetches of an item in a whole job. So

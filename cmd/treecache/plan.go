@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -9,6 +8,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/root/storage"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 func init() {
@@ -49,8 +49,12 @@ This is for launchers of your own. "treecache run" does it for you.`,
 			if spec.Nodes, err = place(hosts, perHost, port); err != nil {
 				return err
 			}
+			if err := job.Save(out, spec); err != nil {
+				return err
+			}
+			supervisor.ForgetStarts(out)
 			// Whatever is changed once this command has ended must come after the instant.
-			return errors.Join(job.Save(out, spec), storage.AwaitClock(c.Context(), spec.Instant.Add(spec.Skew)))
+			return storage.AwaitClock(c.Context(), spec.Instant.Add(spec.Skew))
 		},
 	}
 	c.Flags().StringVar(&hostFile, "hosts", "", "a `file` that lists the job's machines, as NAME or NAME:PORT")

@@ -164,7 +164,7 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	leave = sync.OnceFunc(leave)
 	defer leave()
 	// A grant is lost with its root, so roots that came and went during one
-	// stall of storage could spend all three on nothing.
+	// stall of storage could spend all of them on nothing.
 	if seen > 0 && f.near != "" {
 		if err := r.storage.Probe(r.ctx, f.near, f.nearEntry); err != nil {
 			return err

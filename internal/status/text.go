@@ -63,7 +63,7 @@ func (s Summary) Overflow() string {
 		return ""
 	}
 	return fmt.Sprintf("the input comes to %s so far, but this job's caches can keep about %s. What they drop is fetched again, "+
-		"and fails after 3 fetches; raise --cache-size or use more nodes", size(input), size(s.Holds()))
+		"and fails once --max-fetches is used up; raise that or --cache-size, or use more nodes", size(input), size(s.Holds()))
 }
 
 func (s Summary) load(out *sheet) {

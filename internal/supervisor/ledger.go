@@ -20,6 +20,8 @@ import (
 // a node that can be started twice leaves a mark elsewhere at each start. Its
 // ledger is then in /dev/shm, where it outlives a supervisor that is killed.
 
+const markPattern = "*-[0-9]*.[0-9]*"
+
 // openLedger gives the node the memory for its ledger.
 func (n *Node) openLedger(c Config) (err error) {
 	start := 1
@@ -56,13 +58,16 @@ func markStart(jobFile, node string) (start int, err error) {
 		}
 		if err == nil {
 			if dir != startsOf(jobFile) {
-				removeOld(dir, "*.[0-9]*", 90*24*time.Hour)
+				removeOld(dir, markPattern, 90*24*time.Hour)
 			}
 			return start, nil
 		}
 	}
 	return 0, fmt.Errorf("cannot note that this node has started, beside the job file or in /var/tmp or /dev/shm: %w", err)
 }
+
+// ForgetStarts removes the marks of the jobs that a job file used to hold.
+func ForgetStarts(jobFile string) { removeOld(startsOf(jobFile), markPattern, -job.MaxSkew) }
 
 func startsOf(jobFile string) string {
 	if jobFile == "-" {
@@ -119,9 +124,11 @@ func lockFile(path string, flags int) (*os.File, error) {
 
 // removeOld clears away what earlier jobs have left in dir, and none is using.
 func removeOld(dir, pattern string, age time.Duration) {
-	paths, _ := filepath.Glob(filepath.Join(dir, pattern))
-	for _, p := range paths {
-		if info, err := os.Lstat(p); err == nil && time.Since(info.ModTime()) > age {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		p := filepath.Join(dir, e.Name())
+		ours, _ := filepath.Match(pattern, e.Name())
+		if info, err := e.Info(); ours && err == nil && time.Since(info.ModTime()) > age {
 			if f, _ := lockFile(p, 0); f != nil || !info.Mode().IsRegular() {
 				_ = os.Remove(p)
 				_ = f.Close()

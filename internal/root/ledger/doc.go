@@ -20,13 +20,12 @@
 //
 // A round for each fetch would wake the whole job thousands of times a second.
 // So an item's first grant takes a fast path, and needs only the members: the
-// leader and two other nodes, which the log names. A winner of the next election that has
-// a member's vote therefore has every grant. If all three are lost, the winner cannot know which
-// first grants it lacks, nor whether they are still being made behind a
-// partition. It sets a floor: any item with no grant in the log may have had
-// one. The former leader lifts the floor if it comes back, by reporting what it
-// did grant. The fast path is closed whenever the job is idle, and then no loss
-// sets a floor.
+// leader and two other nodes, which the log names. So a candidate that has a
+// member's vote has every grant. If all three members are lost, the winner
+// cannot know which first grants it lacks, nor whether they are still being made
+// behind a partition. It sets a floor: any item with no grant in the log may have
+// had one. The former leader lifts the floor if it comes back, by reporting what
+// it did grant. An idle leader closes the fast path, and then no loss sets a floor.
 //
 // # Failure detection
 //
