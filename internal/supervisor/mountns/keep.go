@@ -61,8 +61,10 @@ func Keep(local job.Local, ready func()) error {
 	if job.WithinAny(string(local.Dir), orders.Anchors) {
 		err = bind(string(held), string(local.Dir))
 	}
-	for _, p := range local.Spec.InPlace {
+	for _, p := range job.Outermost(local.Spec.SavedDirs) {
 		_ = mount.Overlay(held.Mount(), p) // it only saves time
+	}
+	for _, p := range local.Spec.InPlace {
 		err = errors.Join(err, bind(held.Mount()+p, p))
 	}
 	if err = errors.Join(err, guard.arm()); err != nil {
