@@ -38,7 +38,7 @@ const (
 	tiny = 1 << 10
 	// inUseFor is how many times the room may be filled anew before a copy that nobody has
 	// come for no longer counts as in use.
-	inUseFor = 4
+	inUseFor = 2
 )
 
 // put makes a copy the newest of its worth.

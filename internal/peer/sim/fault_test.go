@@ -205,3 +205,21 @@ func TestRandomFaultsCauseNoError(t *testing.T) {
 		}
 	}
 }
+
+func TestOneCrawlingLinkDoesNotHoldUpAStream(t *testing.T) {
+	t.Parallel()
+	const chunks = 4000
+	for _, nodes := range []int{8, 32} {
+		if nodes > 8 && !*whole {
+			break
+		}
+		w := start(t, setup{nodes: nodes, cache: 2 * GiB, linkRate: 250e6})
+		slow := w.busiest()
+		slow.linkRate = 1e6
+		w.readAll(w.files("input", chunks, item.ChunkSize), habit{ahead: 64}, slow)
+		took, floor := w.finish(), chunks*MiB*time.Second/time.Duration(w.linkRate)
+		t.Logf("%d nodes: %v against %v, slowest call %v, %d refetches", nodes, took, floor, w.slowest, w.refetches())
+		require.Empty(t, w.errors)
+		require.Less(t, took, 3*floor)
+	}
+}

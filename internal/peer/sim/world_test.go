@@ -225,10 +225,17 @@ func (n *node) in(p *process, run func()) {
 			this := p.sleeps
 			n.after(sleep.Duration(), func() {
 				if p.sleeps == this {
-					n.in(p, func() { p.core.Tick(sleep); p.sleep = 0 })
+					n.in(p, n.tick)
 				}
 			})
 		}
+	}
+}
+
+func (n *node) tick() {
+	n.core.Tick(n.sleep)
+	if n.sleep = 0; n.core.Health.Doubts(n.view.Leader) {
+		n.inLedger(func(l *ledger.Core) { l.Suspect(n.now, n.view.Leader) })
 	}
 }
 
