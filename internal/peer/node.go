@@ -53,9 +53,8 @@ type node struct {
 	// unkept bounds what the root has fetched and no keeper has yet.
 	unkept *semaphore.Weighted
 	mounts singleflight.Group // keeps a hung mount from taking a thread for each checkup
-	// fetchBegan wakes the watch on storage.
+	// fetchBegan wakes watchSelf.
 	fetchBegan         chan struct{}
-	backlog            backlog
 	front              atomic.Pointer[link.Link]
 	complain, trimming rate.Sometimes
 
@@ -137,7 +136,7 @@ func (n *node) run(dir job.Dir, peers net.Listener) error {
 		go n.mesh.Accept(peers, n.serveAccepted)
 	}
 	if n.spec.ManyMachines() {
-		go n.watchStorage()
+		go n.watchSelf()
 	}
 	for {
 		select {
