@@ -306,3 +306,15 @@ func TestAnItemOnItsLastFetchIsKeptByAllItsKeepers(t *testing.T) {
 	j.boot(wiped)
 	j.eventually("a copy on the empty disk", func() bool { return j.keeps(wiped.self, store.Last) })
 }
+
+func TestAChunkIsMadeOfPiecesWhenOneOfThoseHasUsedUpItsFetches(t *testing.T) {
+	j := startJob(t, 4, 2)
+	top, piece := j.root(), item.PieceOf(j.file, 3)
+	for seen := range j.spec.MaxFetches - 1 { // as if it had been evicted twice
+		require.NoError(t, top.ledger.Grant(t.Context(), piece.ID(), seen))
+	}
+	require.NoError(t, top.front.ReadAt(t.Context(), piece, make([]byte, 1), 0))
+	leaf, _ := j.leaf()
+	require.NoError(t, j.read(leaf, 0))
+	require.Equal(t, item.ChunkSize, j.bytesFetched())
+}

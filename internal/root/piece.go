@@ -86,7 +86,7 @@ func (r *Root) refused(key item.Key) (_ item.Answer, ok bool) {
 }
 
 // derive returns f's answer if it is part of another item that the job has: a piece
-// of a chunk, or the first chunk of an inline file, which an old order may name.
+// of a chunk, a chunk made of pieces, or the first chunk of an inline file, which an old order may name.
 func (r *Root) derive(ctx context.Context, f *fetch) (_ item.Answer, ok bool, _ error) {
 	switch chunk := chunkAround(f.key); {
 	case f.key.Kind == item.KindPiece:
@@ -97,6 +97,9 @@ func (r *Root) derive(ctx context.Context, f *fetch) (_ item.Answer, ok bool, _ 
 		from := min(int(f.key.Index%item.Pieces)*item.PieceSize, len(answer.Body))
 		answer.Body = answer.Body[from:min(from+item.PieceSize, len(answer.Body))]
 		return answer, ok, err
+	case f.key.Kind == item.KindChunk && f.urgency == item.Demand && r.overlapping(f.key) > 0 && r.left(f.key) <= 0:
+		answer, err := r.assemble(ctx, f)
+		return answer, err == nil, err
 	case f.key == item.ChunkOf(f.key.Path, 0):
 		answer, err := f.source(ctx, item.EntryOf(f.key.Path))
 		entry, _ := answer.Entry() // a refusal is not inline, and prepare passes it on
@@ -105,9 +108,31 @@ func (r *Root) derive(ctx context.Context, f *fetch) (_ item.Answer, ok bool, _ 
 	return item.Answer{}, false, nil
 }
 
+// assemble makes a chunk from its pieces. One that has used up its fetches is being kept,
+// and bars a fetch of the whole, while the others may still be fetched.
+func (r *Root) assemble(ctx context.Context, f *fetch) (chunk item.Answer, _ error) {
+	r.assembling.Store(f.key, true)
+	defer r.assembling.Delete(f.key)
+	entry, err := f.source.Entry(ctx, f.key.Path)
+	if err != nil {
+		return chunk, err
+	}
+	for i := f.key.Index * item.Pieces; i < (f.key.Index+1)*item.Pieces && int64(i)*item.PieceSize < entry.Size; i++ {
+		piece, err := f.source(ctx, item.PieceOf(f.key.Path, i))
+		if err != nil || piece.Errno != 0 {
+			return piece, err
+		}
+		chunk.Body = append(chunk.Body, piece.Body...)
+	}
+	return chunk, nil
+}
+
 // findChunk caches the chunk around a piece, if the job has it or has room for it. It
 // then costs no more than the piece, and none of it need be fetched twice.
 func (r *Root) findChunk(ctx context.Context, chunk item.Key, urgency item.Urgency) error {
+	if _, waitsForPiece := r.assembling.Load(chunk); waitsForPiece {
+		return nil
+	}
 	if r.ledger.Fetches(chunk.ID()) > 0 { // or is being fetched
 		// An idle wish never fetches again, but may join a guess that waits behind all ranks.
 		briefly, cancel := context.WithTimeout(ctx, time.Second)

@@ -59,6 +59,8 @@ type Root struct {
 	loading once
 	// listers has a lock for each directory that is being listed.
 	listers locks
+	// assembling holds the chunks that are being made from their pieces.
+	assembling sync.Map
 	// overlap makes one step of checking and granting a fetch of a chunk or its pieces.
 	overlap [256]sync.RWMutex
 	// finishing bounds the fetches that have left the queue and are not yet cached.
