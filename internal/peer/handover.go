@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
@@ -34,6 +35,32 @@ func (n *node) handOver(heir topology.Node, why string) {
 	n.ledger.Transfer(heir)
 }
 
+// backlog is a stretch of time in which the root's items have waited long for their links.
+type backlog struct {
+	mu          sync.Mutex // guards the rest
+	began, last time.Time
+	sent        int64         // when it began
+	first       topology.Node // the peer that it began with
+	handedOver  bool
+}
+
+// noteBacklog is told of each item that has waited long to be sent. If that goes on for more
+// than one peer while little is sent, it is this node's own link that crawls. A node hands
+// over for that only once, in case all links are like it.
+func (n *node) noteBacklog(to topology.Node) {
+	b, now := &n.backlog, time.Now()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if now.Sub(b.last) > busyFactor*stuckAfter || float64(n.sent.Load()-b.sent) > crawl*max(now.Sub(b.began), stuckAfter).Seconds() {
+		b.began, b.sent, b.first = now, n.sent.Load(), to
+	}
+	b.last = now
+	if members := n.otherMembers(); to != b.first && now.Sub(b.began) > stuckAfter && len(members) > 0 && !b.handedOver {
+		b.handedOver = true
+		n.handOver(members[0], "its link is very slow")
+	}
+}
+
 // checkMount reports whether the storage at point answers a member's checkup.
 func (n *node) checkMount(point string) bool {
 	select {
@@ -44,14 +71,13 @@ func (n *node) checkMount(point string) bool {
 	}
 }
 
-// watchSelf looks at the root's link, and at the mounts that its fetches are stuck on, until the node stops.
-func (n *node) watchSelf() {
+// watchStorage checks the mounts that the root's fetches are stuck on, until the node stops.
+func (n *node) watchStorage() {
 	const sample = 64
-	blamedLink := false // only once, in case all links are like it
 	for n.ctx.Err() == nil {
 		var before, after []item.Key
-		idle, clogged := true, false
-		n.do(func() { before, idle = n.core.Router.Demanded(sample), len(n.interrupts) == 0 && !n.core.Keeper.Busy() })
+		idle := true
+		n.do(func() { before, idle = n.core.Router.Demanded(sample), len(n.interrupts) == 0 })
 		if idle {
 			select {
 			case <-n.fetchBegan:
@@ -59,13 +85,8 @@ func (n *node) watchSelf() {
 			}
 			continue
 		}
-		sent := n.sent.Load()
 		time.Sleep(stuckAfter)
-		n.do(func() { after, clogged = n.core.Router.Demanded(sample), n.core.Keeper.Clogged() })
-		if members := n.otherMembers(); clogged && n.sent.Load()-sent < crawl && !blamedLink && len(members) > 0 && n.ledger.Leading() {
-			blamedLink = true
-			n.handOver(members[0], "its link is very slow")
-		}
+		n.do(func() { after = n.core.Router.Demanded(sample) })
 		var paths []string
 		for _, key := range after {
 			if slices.Contains(before, key) {

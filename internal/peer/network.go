@@ -98,7 +98,11 @@ func (n network) Deliver(to topology.Node, id item.ID, need protocol.Need) {
 	if l == nil {
 		return
 	}
+	queued := time.Now()
 	l.SendBy(dueFor(need), id, protocol.OpHave, func(dst []byte) []byte {
+		if time.Since(queued) > health.Doubt.Duration() && n.ledger.Leading() && n.spec.ManyMachines() {
+			n.noteBacklog(to)
+		}
 		header := protocol.AppendHave(dst, id)
 		body, err := n.store.Append(header, id)
 		if err != nil {

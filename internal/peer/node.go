@@ -53,8 +53,9 @@ type node struct {
 	// unkept bounds what the root has fetched and no keeper has yet.
 	unkept *semaphore.Weighted
 	mounts singleflight.Group // keeps a hung mount from taking a thread for each checkup
-	// fetchBegan wakes watchSelf.
+	// fetchBegan wakes the watch on storage.
 	fetchBegan         chan struct{}
+	backlog            backlog
 	front              atomic.Pointer[link.Link]
 	complain, trimming rate.Sometimes
 
@@ -136,7 +137,7 @@ func (n *node) run(dir job.Dir, peers net.Listener) error {
 		go n.mesh.Accept(peers, n.serveAccepted)
 	}
 	if n.spec.ManyMachines() {
-		go n.watchSelf()
+		go n.watchStorage()
 	}
 	for {
 		select {

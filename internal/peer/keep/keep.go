@@ -75,14 +75,12 @@ type Keeper struct {
 	full map[topology.Node]bool
 	// entrusted holds what the root has fetched and no keeper has confirmed.
 	entrusted ordered.Map[*trust, *trust]
-	// promptAt is when a keeper last confirmed an item without delay.
-	promptAt health.Beats
 }
 
 type trust struct {
-	keep  protocol.Keep
-	began health.Beats
-	done  func()
+	keep protocol.Keep
+	ends health.Beats
+	done func()
 }
 
 // New returns a Keeper that takes over what an earlier process kept in the cache.
@@ -104,7 +102,7 @@ func New(c Config) *Keeper {
 // Entrust has an item that the root has just fetched kept, and then calls done. Until
 // then the root must shield its own copy.
 func (k *Keeper) Entrust(key item.Key, size int, worth protocol.Worth, done func()) {
-	t := &trust{protocol.Keep{Key: key, Size: size, Worth: worth}, k.Health.Now(), done}
+	t := &trust{protocol.Keep{Key: key, Size: size, Worth: worth}, k.Health.Now() + entrustFor, done}
 	k.entrusted.Push(t, t)
 	k.entrust(t, k.Topology.Keepers(key.ID()), 0)
 }
@@ -140,9 +138,6 @@ func (k *Keeper) settle(t *trust, kept bool) {
 	}
 	k.entrusted.Delete(t)
 	if kept {
-		if k.Health.Now()-t.began < health.Hesitation {
-			k.promptAt = k.Health.Now()
-		}
 		t.done()
 		return
 	}
@@ -252,13 +247,6 @@ func (k *Keeper) Holds(id item.ID) bool {
 	return k.Cache.Size(id) > 0 && k.Cache.Class(id) > store.Transit
 }
 
-// Clogged reports whether all that the root has entrusted lately has been slow to get there.
-// A few keepers that are slow or lost do not make it so.
-func (k *Keeper) Clogged() bool {
-	t := k.entrusted.Oldest()
-	return t != nil && k.Health.Now()-max(t.began, k.promptAt) > health.Doubt+health.Hesitation
-}
-
 // HasReserves reports whether irreplaceable items take under half of the room.
 func (k *Keeper) HasReserves() bool {
 	return 2*k.room.bytes[protocol.Irreplaceable] < k.Cache.Keepable()
@@ -267,7 +255,7 @@ func (k *Keeper) HasReserves() bool {
 // Tick lets one beat pass.
 func (k *Keeper) Tick() {
 	now := k.Health.Now()
-	for t := k.entrusted.Oldest(); t != nil && now >= t.began+entrustFor; t = k.entrusted.Oldest() {
+	for t := k.entrusted.Oldest(); t != nil && now >= t.ends; t = k.entrusted.Oldest() {
 		k.settle(t, false)
 	}
 	k.Progress()
