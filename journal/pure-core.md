@@ -32,10 +32,10 @@ Slowest call in the simulation, which runs the real ledger too:
 
 | fault | 8 nodes | 64 | 9,600 |
 |---|---|---|---|
-| a stripe's head killed, or its disk stalled | 2 ms | 3 ms | 3 ms |
+| a stripe's head killed, or its disk stalled | 2 ms | 3 ms | 4 ms |
 | paused, or cut off | 0.55 s | 0.55 s | 0.55 s |
-| the root killed | 8 ms | 14 ms | 20 ms |
-| paused, or cut off | 2.10 s | 1.51 s | 1.42 s |
+| the root killed | 8 ms | 13 ms | 19 ms |
+| paused, or cut off | 1.51 s | 1.51 s | 1.52 s |
 
 The simulation has no handshakes and no CPU, so the milliseconds are floors. With 32 of 65 nodes cut off, the slowest call on the
 other side was 3.3 s.
@@ -57,12 +57,10 @@ the pushes), and 5.6 times now. The cache processes took 132 and 51 CPU seconds.
 |---|---|---|---|
 | 8 | 2 | 3.1 | 13 |
 | 64 | 4 | 5.7 | 23 |
-| 512 | 5 | 8.0 | 31 |
-| 9,600 | 6 | 15.7, of which 11.1 without the ledger | 53 |
+| 512 | 5 | 8.0 | 32 |
+| 9,600 | 6 | 13.8, of which the ledger 2.6 | 47 |
 
-The ledger's log goes to every node, about 19 bytes an item. It is the one cost that still grows with the nodes.
-
-LAUNCH
+The ledger's log goes to every node, about 11 bytes an item. It is the one cost that still grows with the nodes.
 
 A parent that has evicted an item sends the child to the keepers. At first the child searched even if it was only a relay, so in a
 second epoch of shards the few nodes below the heads would have relayed everything. A relay with one asker now passes the word
@@ -72,13 +70,22 @@ down, and that epoch carries 1.0 times what is read.
 
 The race of parcels between members was deleted first, as it seemed to buy little: behind a root on 8 Mbit/s, two threads a node
 got no error. With 64 threads a node, healthy nodes got 7. So the root now hands over when its items wait 2 s for more than one peer
-while it sends under 4 MiB/s. That sends nothing extra. It took 12 s to notice, since a queued item is looked at only when its turn comes.
+while it sends under 4 MiB/s. That sends nothing extra, and no read failed, but the slowest took 23 and 25 s.
+
+| sign of a crawling link | handed over after |
+|---|---|
+| **items that waited 2 s in a link's queue** | 12 s |
+| links that were never empty for 2 s | 15 s |
+| no prompt word from any keeper for 2.6 s (added and reverted by "Notice a crawling root" and the commit after next) | 13 s; sound roots handed over too |
+
+Single runs on a very busy machine. The likely reason why all are late is that storage comes over the same link, so the root has little to send.
+Only a probe, as the race was, can tell that from slow storage.
 
 ## An idle node
 
 Each event costs the Go runtime 3 to 25 context switches, so ten a second allows about one event. Probing partners every 2 s, and
 the links that the ledger uses, gave 27 to 51 switches a second in a cache process (64 to 73 at edae2e4, and 340 to 520 on members).
-Patrols now come every 30 s unless there has been work or a change, and `TCP_USER_TIMEOUT` judges links that nobody waits on. IDLE
+Patrols now come every 30 s unless there has been work or a change, and `TCP_USER_TIMEOUT` judges links that nobody waits on. With the ledger and the supervisor quieter too, 16 idle nodes showed 3 to 5 (8 on the root), and most fronts 1 to 4.
 The price: a keeper that is paused or cut off in an idle job is noticed after up to 30 s. One that dies is noticed at once.
 
 ## What the simulation found, and what it missed

@@ -18,13 +18,14 @@ read once, then what is in use. An irreplaceable copy never goes. So a wrong cho
 Compaction came in the same step, so the two were not measured apart. The store frees whole segments, and a few small survivors
 in each had made it refuse copies far below its limit. Tiny copies never age, since a large file's entry is needed for each of its chunks.
 
-Much of what is still fetched again there comes from pieces: they are kept beside the chunks that they were cut from.
+Pieces are kept beside the chunks that they were cut from, which doubles the room that this set takes. One run in four still had 3 errors: a
+piece had used up its fetches, which barred the whole chunk for another reader. The root now makes such a chunk of its pieces.
 
 ## Extra copies
 
 Copies are offered to an item's keepers in their fixed order, and a node is offered a spare only after one before it has confirmed the last
 copy. That offer is therefore also permission to step down, and no two nodes can step down for each other. The same pass makes missing copies
-and gives up extra ones. Over 60 seeds of eight 7 s cuts in the simulation, no read failed, during the cuts or after.
+and gives up extra ones. Over 100 seeds of eight 7 s cuts in the simulation, no read failed, during the cuts or after.
 
 While nodes are out of reach, an item's last fetch is made only if most of the others have half of their room free of irreplaceable copies.
 

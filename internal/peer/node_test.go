@@ -318,3 +318,14 @@ func TestAChunkIsMadeOfPiecesWhenOneOfThoseHasUsedUpItsFetches(t *testing.T) {
 	require.NoError(t, j.read(leaf, 0))
 	require.Equal(t, item.ChunkSize, j.bytesFetched())
 }
+
+func TestAJobThatCannotFitIsToldSo(t *testing.T) {
+	const chunks = 4 * testCacheSize / item.ChunkSize
+	j := startJob(t, 2, chunks)
+	var err error
+	for i := 0; err == nil && i < (j.spec.MaxFetches+1)*chunks; i++ {
+		err = j.read(j.nodes[1], i%chunks)
+	}
+	require.ErrorContains(t, err, "does not fit its caches")
+	require.Equal(t, j.spec.MaxFetches*len(j.content), j.bytesFetched())
+}
