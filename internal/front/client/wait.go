@@ -111,6 +111,11 @@ func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error
 	case <-overdue.C:
 	case <-ctx.Done():
 	}
+	select {
+	case <-w.done: // a failure that is remembered names the true cause
+		return w.err
+	default:
+	}
 	return fmt.Errorf("%v did not arrive in time: %s", key, c.whyLate())
 }
 

@@ -32,6 +32,7 @@ const (
 // request for it tells how far the fastest rank has come.
 type Pager struct {
 	give func(order)
+	lead int64
 	// mayDrop is how many steps may ever be dropped.
 	mayDrop int
 
@@ -68,15 +69,21 @@ type streamed struct {
 // NewPager returns the pager of h's mount, in a job whose caches can keep so many
 // bytes. It drops no more than half of that, so that ranks which come back for those
 // pages cannot use up their fetches.
-func NewPager(h *Helper, keepable int64) *Pager { return newPager(h.give, keepable) }
+//
+// A chunk must stay in the node's memory until its marker is read, so a small one allows less lead.
+func NewPager(h *Helper, keepable, memory int64) *Pager {
+	p := newPager(h.give, keepable)
+	p.lead = min(p.lead, memory/64)
+	return p
+}
 
 func newPager(give func(order), keepable int64) *Pager {
-	return &Pager{give: give, mayDrop: int(min(keepable/2/step, maxDropped)), maxTrail: firstTrail, dropped: map[stepID]int{}}
+	return &Pager{give: give, lead: maxLead, mayDrop: int(min(keepable/2/step, maxDropped)), maxTrail: firstTrail, dropped: map[stepID]int{}}
 }
 
 // Note takes in a rank's request for a range of a file of the given size. It does not wait.
 func (p *Pager) Note(file uint64, path func() string, size, off, end int64) {
-	if size < 2*minStream {
+	if size < 2*minStream || p.lead < step/3 {
 		return
 	}
 	p.mu.Lock()
@@ -90,7 +97,7 @@ func (p *Pager) Note(file uint64, path func() string, size, off, end int64) {
 		return
 	}
 	r.ahead = max(r.ahead, r.end/step+1)
-	for ; r.ahead*step < min(r.end+min(length/4, maxLead)+step, size); r.ahead++ {
+	for ; r.ahead*step < min(r.end+min(length/4, p.lead)+step, size); r.ahead++ {
 		p.give(order{readAhead, path(), r.ahead*step + marker, step - marker})
 	}
 	passed := r.end / step
