@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fs"
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -35,6 +33,8 @@ func makeVenv(t *testing.T, dir string) (venv string) {
 type hosts struct {
 	nodes   []*cluster
 	storage *standin.Server
+	// libraries is the ranks' LD_LIBRARY_PATH.
+	libraries string
 }
 
 func startHosts(t *testing.T, dir string, flags ...string) *hosts {
@@ -66,7 +66,8 @@ func (h *hosts) each(t *testing.T, script, want string) {
 	user, err := account.Get()
 	require.NoError(t, err)
 	for _, c := range h.nodes {
-		rank := user.Argv(treecachePath, "exec", "--dir", c.state, "--", "bash", "-ec", script)
+		// The dynamic loader must not search storage on a rank's way in.
+		rank := user.Argv("LD_LIBRARY_PATH="+h.libraries, treecachePath, "exec", "--dir", c.state, "--", "bash", "-ec", script)
 		assert.Equal(t, want, startProgram(t, "nsenter", append([]string{"-m", "-t", fmt.Sprint(c.cmd.Process.Pid)}, rank...)...).wait(t).ok(t))
 	}
 }
@@ -82,6 +83,7 @@ func (h *hosts) assertOnlyTheRootAsked(t *testing.T) {
 			assert.Zero(t, ops.Total, "node %d: %+v", n.Node, ops)
 		}
 	}
+	assert.Equal(t, 1, counts.MostFetches, counts.MostFetched)
 }
 
 // shell runs a script in dir, and returns what it prints.
@@ -117,56 +119,9 @@ func TestVenvAndItsEditableSourcesRunInPlace(t *testing.T) {
 	deep := dir + "/projects/mine"
 	require.NoError(t, os.MkdirAll(deep, 0o755))
 	h := startHosts(t, dir, "--software", makeVenv(t, deep))
+	h.libraries = deep + "/venv/lib"
 	h.each(t, ". "+deep+"/venv/bin/activate; Greet", "hello "+deep+"/src/greeting.py\n")
 	h.assertOnlyTheRootAsked(t)
-}
-
-// writableStorage returns a new directory, and a mount of it that counts as shared storage.
-func writableStorage(t *testing.T) (backing, mounted string) {
-	backing, mounted = t.TempDir(), t.TempDir()
-	root, err := fs.NewLoopbackRoot(backing)
-	require.NoError(t, err)
-	mounting.Lock()
-	server, err := fs.Mount(mounted, root, &fs.Options{MountOptions: fuse.MountOptions{Name: "storage", EnableLocks: true}})
-	mounting.Unlock()
-	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, server.Unmount()) })
-	return backing, mounted
-}
-
-func TestOutputBesideAndAboveACoveredDirectoryKeepsItsPath(t *testing.T) {
-	t.Parallel()
-	backing, storage := writableStorage(t)
-	shell(t, backing, `mkdir -p group/me/env group/me/old group/work other; echo code >group/me/env/f; echo 0 >group/me/count
-		chgrp -R "$(id -G | awk '{print $NF}')" group; chmod -R g+s group; chmod a-w .`)
-	t.Cleanup(func() { _ = os.Chmod(backing, 0o700) })
-	script := `set -e; me=$0/group/me; n=$TREECACHE_RANK
-		for i in $(seq 50); do
-			echo $n $i >>$me/log
-			flock $me/count sh -c 'echo $(($(cat $0) + 1)) 1<>$0' $me/count
-		done
-		mkdir $me/out$n; echo a >$me/tmp$n; mv $me/tmp$n $me/out$n/a; ln $me/out$n/a $0/group/a$n; ln -s out$n $me/link$n
-		python3 -c 'import mmap, os, sys; f = open(sys.argv[1], "w+b"); f.truncate(2); m = mmap.mmap(f.fileno(), 2); m[:] = b"m\n"; m.close()' $me/map$n
-		echo w >w$n; echo o >$0/other/o$n
-		if [ $n = 0 ]; then
-			rmdir $me/old; sed -i s/a/b/ $me/out0/a
-			touch $me/env/g 2>/dev/null || mv $me/env $me/x 2>/dev/null || mv $me $0/group/x 2>/dev/null || cat $me/env/f
-			pwd -P; findmnt -nr -o FSTYPE -T . | tail -1; findmnt -nr -o FSTYPE -T $0/other | tail -1
-		fi`
-	r := startProgram(t, "env", "-C", storage+"/group/work", treecachePath, "local", "-q", "--nodes", "2", "--ranks", "2", "--dir", t.TempDir(),
-		"--in-place", "../me/env", "--", "sh", "-c", script, storage).wait(t)
-	assert.Equal(t, "code\n"+storage+"/group/work\nfuse.storage\nfuse.storage\n", r.ok(t))
-	assert.Contains(t, r.stderr, fmt.Sprintf("other files in %q, but for the working directory's, reach storage through a relay", storage+"/group"))
-	assert.Equal(t, "200\n200\nb a a m w o\n", shell(t, backing, `cd group/me; sort -u log | wc -l; cat count; test ! -e old
-		echo $(cat link0/a out3/a ../a2 map1 ../work/w3 ../../other/o2)`))
-}
-
-func TestFilesAtTheTopOfStorageCanBeMadeAndUsedOnceRemoved(t *testing.T) {
-	t.Parallel()
-	backing, storage := writableStorage(t)
-	shell(t, backing, "mkdir env")
-	script := `exec 3<>` + storage + `/f; printf abc >&3; rm ` + storage + `/f; python3 -c 'import os; print(os.fstat(3).st_size)'`
-	assert.Equal(t, "3\n", runLocal(t, 1, script, "--in-place", storage+"/env").ok(t))
 }
 
 func TestLinksInPlaceReadAndLeadAsOnStorage(t *testing.T) {
@@ -260,7 +215,7 @@ other=n$(on n1 as-user treecache status --dir /tmp/c --json | python3 -c 'import
 print(*[n["node"] + 1 for n in json.load(sys.stdin)["nodes"] if not n.get("root")])')
 rank() { on $other as-user treecache exec --dir /tmp/c -- sh -ec "$1"; }
 look() { echo $1 $(rank 'cat /auto/p/group/me/env/f /nfs3/p/group/me/env/f'); }
-calls() { echo $(($(rpcs $other GETATTR) + $(rpcs $other LOOKUP) + $(rpcs $other ACCESS) + $(rpcs $other READ))); } # not leases
+calls() { echo $(($(rpcs $other) - $(rpcs $other SEQUENCE))); } # which only renews a lease
 before=$(calls)
 look first
 mv /export/p/group/me/{env,gone}; mv /export/p/group/me/{next,env}

@@ -107,11 +107,33 @@ func TestTiedTreesDoNotLeakInPlace(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	s := installSite(t)
-	script := fmt.Sprintf(`export SITE=$1%s ENV=$1%s PYTHONDONTWRITEBYTECODE=1; sh -eu "$SITE/work/trees.sh"`, s.dir, s.env)
+	script := fmt.Sprintf(`export SITE=$1%s ENV=%s PYTHONDONTWRITEBYTECODE=1; sh -eu "$SITE/work/trees.sh"`, s.dir, s.env)
 	want := startProgram(t, "sh", "-c", script).wait(t).ok(t)
 
 	openDir(t) // which lets the user into all of this test's directories
-	h := startHosts(t, s.dir, "--in-place", s.dir)
-	h.each(t, script, want)
+	for _, storage := range []string{s.dir, s.env} {
+		h := startHosts(t, storage, "--in-place", storage)
+		h.each(t, script, want)
+		h.assertOnlyTheRootAsked(t)
+	}
+
+	// By the prefix alone they do leak, so the counts above can tell.
+	h := startHosts(t, s.dir)
+	h.each(t, `set "$TREECACHE_PREFIX"; `+script, want)
+	for i := range h.nodes {
+		assert.Positive(t, h.storage.Counts().Clients[fmt.Sprint(i)].Reads)
+	}
+}
+
+func TestACondaEnvironmentInPlaceIsReadOnlyByTheRoot(t *testing.T) {
+	env := condaEnv(t)
+	needRoot(t)
+	t.Parallel()
+	openDir(t)
+	h := startHosts(t, env, "--in-place", env)
+	h.libraries = env + "/lib"
+	h.each(t, "cd "+env+`; export CONDA_PREFIX=$PWD PATH=$PWD/bin:$PATH
+		for hook in etc/conda/activate.d/*.sh; do [ ! -e "$hook" ] || . "$hook"; done
+		f2py -v >/dev/null; python -c 'import sys, torch; print(sys.prefix, int(torch.ones(3).sum()))'`, env+" 3\n")
 	h.assertOnlyTheRootAsked(t)
 }

@@ -2,80 +2,107 @@ package relay
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"slices"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
-// Every write reaches storage before it returns. What was read may be kept, as NFS
-// keeps it: until the file is opened or locked, or its size or mtime changes.
+// A file is one open of a node. Every write reaches storage before it returns.
+type file struct {
+	*fs.LoopbackFile
+	node  *node
+	fd    int
+	flags uint32
+}
 
 // notPassed are the flags of open that the relay's own call must not have.
-const notPassed = unix.O_DIRECT | fuse.FMODE_EXEC
+const notPassed = unix.O_DIRECT | unix.O_NOFOLLOW | fuse.FMODE_EXEC
 
-// caching returns how the kernel is to treat a file. It knows neither the end to
-// which other nodes append, nor needs the pages of a file that cannot be read.
-func caching(flags uint32) uint32 {
-	if flags&unix.O_APPEND != 0 || flags&unix.O_ACCMODE == unix.O_WRONLY {
+// byDescriptor returns a path to what fd has open, whatever has become of its name.
+func byDescriptor(fd int) string { return fmt.Sprint("/proc/self/fd/", fd) }
+
+// Open keeps O_APPEND, which go-fuse's loopback drops, so storage finds the end.
+func (n *node) Open(_ context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	fd, err := n.open(int(flags &^ notPassed))
+	if err != nil {
+		return nil, 0, fs.ToErrno(err)
+	}
+	f := n.opened(fs.NewLoopbackFileFromOS(os.NewFile(uintptr(fd), "")), flags)
+	return f, f.caching(), fs.OK
+}
+
+func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
+	child, handle, _, errno := n.LoopbackNode.Create(ctx, name, flags&^notPassed, mode, out)
+	if errno != fs.OK {
+		return nil, nil, 0, errno
+	}
+	f := child.Operations().(*node).opened(handle.(*fs.LoopbackFile), flags)
+	_, err := unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, int(flags&unix.O_APPEND))
+	return child, f, f.caching(), fs.ToErrno(err)
+}
+
+func (n *node) opened(handle *fs.LoopbackFile, flags uint32) *file {
+	f := &file{LoopbackFile: handle, node: n, flags: flags}
+	f.fd, _ = handle.PassthroughFd()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.files = append(n.files, f)
+	return f
+}
+
+// caching returns how the kernel is to treat f. It knows neither the end to which
+// other nodes append, nor needs the pages of a file that cannot be read.
+func (f *file) caching() uint32 {
+	if f.flags&unix.O_APPEND != 0 || f.flags&unix.O_ACCMODE == unix.O_WRONLY {
 		return fuse.FOPEN_DIRECT_IO | fuse.FOPEN_PARALLEL_DIRECT_WRITES
 	}
 	return 0
 }
 
-// Open keeps O_APPEND, which go-fuse's loopback drops, so storage finds the end.
-func (n *node) Open(_ context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	fd, err := unix.Open(n.path(""), int(flags&^notPassed)|unix.O_CLOEXEC, 0)
+func (f *file) Read(_ context.Context, p []byte, off int64) (fuse.ReadResult, syscall.Errno) {
+	version := f.node.version.Load()
+	size, err := unix.Pread(f.fd, p, off)
 	if err != nil {
-		return nil, 0, fs.ToErrno(err)
+		return nil, fs.ToErrno(err)
 	}
-	return fs.NewLoopbackFile(fd), caching(flags), fs.OK
+	if f.caching() == 0 && f.node.mappable() {
+		f.node.relay.twins.keep(page{f.node, version, off}, p[:size])
+	} else {
+		f.node.dropTwins()
+	}
+	return fuse.ReadResultData(p[:size]), fs.OK
 }
 
-func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
-	child, file, _, errno := n.LoopbackNode.Create(ctx, name, flags&^notPassed, mode, out)
-	if errno == fs.OK && flags&unix.O_APPEND != 0 {
-		fd, _ := file.(*fs.LoopbackFile).PassthroughFd()
-		_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_APPEND)
-		errno = fs.ToErrno(err)
-	}
-	return child, file, caching(flags), errno
+// mappable reports whether a rank could change n through a mapping.
+func (n *node) mappable() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.ContainsFunc(n.files, func(f *file) bool { return f.flags&unix.O_ACCMODE == unix.O_RDWR })
 }
 
-// closeLag is how long after a rank's close its locks may still be held here, since
-// the kernel does not wait for the relay to hear of it.
-const closeLag = 100 * time.Millisecond
-
-func (n *node) Setlk(ctx context.Context, f fs.FileHandle, owner uint64, lock *fuse.FileLock, flags uint32) syscall.Errno {
-	return n.lock(ctx, f, owner, lock, flags, time.After(closeLag))
+func (f *file) Write(ctx context.Context, p []byte, off int64) (uint32, syscall.Errno) {
+	if caller, _ := fuse.FromContext(ctx); caller.Pid == pageCache {
+		return uint32(len(p)), fs.ToErrno(f.writeBack(p, off))
+	}
+	defer f.node.dropTwins()
+	return f.LoopbackFile.Write(ctx, p, off)
 }
 
-func (n *node) Setlkw(ctx context.Context, f fs.FileHandle, owner uint64, lock *fuse.FileLock, flags uint32) syscall.Errno {
-	return n.lock(ctx, f, owner, lock, flags, nil)
+func (f *file) Allocate(ctx context.Context, off, size uint64, mode uint32) syscall.Errno {
+	defer f.node.dropTwins()
+	return f.LoopbackFile.Allocate(ctx, off, size, mode)
 }
 
-// lock polls, because a rank could not be killed while the relay waited for it.
-func (n *node) lock(ctx context.Context, f fs.FileHandle, owner uint64, lock *fuse.FileLock, flags uint32, giveUp <-chan time.Time) syscall.Errno {
-	file, ok := f.(fs.FileSetlker)
-	if !ok {
-		return syscall.ENOLCK
-	}
-	for pause := 100 * time.Microsecond; ; pause = min(2*pause, closeLag/4) {
-		errno := file.Setlk(ctx, owner, lock, flags)
-		if errno == fs.OK && lock.Typ != unix.F_UNLCK {
-			_ = n.NotifyContent(0, 0) // the last holder may have written on another node
-		}
-		if errno != syscall.EAGAIN {
-			return errno
-		}
-		select {
-		case <-time.After(pause):
-		case <-giveUp:
-			return errno
-		case <-ctx.Done():
-			return syscall.EINTR
-		}
-	}
+func (f *file) Release(ctx context.Context) syscall.Errno {
+	n := f.node
+	n.mu.Lock()
+	n.files = slices.DeleteFunc(n.files, func(other *file) bool { return other == f })
+	n.mu.Unlock()
+	n.unlock(func(h *holder) bool { return h.through == f })
+	return f.LoopbackFile.Release(ctx)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -15,10 +17,18 @@ import (
 type node struct {
 	*fs.LoopbackNode
 	relay *relay
+	// version tells its twins from those that no longer hold.
+	version atomic.Uint64
+	// watched says that it is a step whose times a rank may go by, since one has listed it.
+	watched atomic.Bool
+
+	mu      sync.Mutex // guards the rest
+	files   []*file
+	holders []*holder
 }
 
 func (n *node) WrapChild(_ context.Context, child fs.InodeEmbedder) fs.InodeEmbedder {
-	return &node{child.(*fs.LoopbackNode), n.relay}
+	return &node{LoopbackNode: child.(*fs.LoopbackNode), relay: n.relay}
 }
 
 // path returns where n, or a name in it, is on storage. For a removed file that is nowhere.
@@ -44,12 +54,12 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 		if errno := n.enter(ctx); errno != fs.OK {
 			return nil, errno
 		}
-		child, errno := n.LoopbackNode.Lookup(ctx, name, out)
-		if _, beside := n.relay.step(dir); !beside {
-			return child, errno
+		// The kernel decides by this answer whether a name can be made, so no NFS client's cache may give it.
+		if err := n.verify(unix.AT_FDCWD, dir, unix.AT_STATX_FORCE_SYNC); err != nil {
+			return nil, fs.ToErrno(err)
 		}
-		n.relay.refresh(dir)
-		if errno != fs.OK || !n.relay.offer(dir, path, out.Attr) {
+		child, errno := n.LoopbackNode.Lookup(ctx, name, out)
+		if _, beside := n.relay.step(dir); !beside || errno != fs.OK || !n.relay.offer(dir, path, out.Attr) {
 			return child, errno
 		}
 		step.Attr = out.Attr
@@ -65,12 +75,14 @@ func (n *node) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 }
 
 func (n *node) Getattr(ctx context.Context, f fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
-	if step, fixed := n.relay.step(n.path("")); fixed {
-		out.Attr = step.Attr
-		out.Ino = n.StableAttr().Ino
-		return fs.OK
+	step, fixed := n.relay.step(n.path(""))
+	if !fixed {
+		return n.LoopbackNode.Getattr(ctx, f, out)
 	}
-	return n.LoopbackNode.Getattr(ctx, f, out)
+	if !n.watched.Load() || n.LoopbackNode.Getattr(ctx, nil, out) != fs.OK {
+		out.Attr = step.Attr
+	}
+	return fs.OK
 }
 
 func (n *node) Readlink(ctx context.Context) ([]byte, syscall.Errno) {
@@ -91,11 +103,17 @@ func (n *node) Access(ctx context.Context, mask uint32) syscall.Errno {
 	return fs.ToErrno(unix.Access(n.path(""), mask))
 }
 
-func (n *node) OpendirHandle(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
+func (n *node) OpendirHandle(ctx context.Context, _ uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	if errno := n.enter(ctx); errno != fs.OK {
 		return nil, 0, errno
 	}
-	return n.LoopbackNode.OpendirHandle(ctx, flags)
+	n.watched.Store(true)
+	fd, err := n.open(unix.O_DIRECTORY)
+	if err != nil {
+		return nil, 0, fs.ToErrno(err)
+	}
+	stream, errno := fs.NewLoopbackDirStreamFd(fd)
+	return stream, 0, errno
 }
 
 // change removes or renames paths, unless one is a step.
@@ -113,22 +131,13 @@ func (n *node) Unlink(_ context.Context, name string) syscall.Errno {
 	return n.change(func() error { return unix.Unlink(path) }, path)
 }
 
-func (n *node) Rmdir(_ context.Context, name string) syscall.Errno {
+// Rmdir allows for NFS, which keeps a removed file under another name while it is open here.
+func (n *node) Rmdir(ctx context.Context, name string) syscall.Errno {
 	path := n.path(name)
-	return n.change(func() error { return unix.Rmdir(path) }, path)
+	return retry(ctx, syscall.ENOTEMPTY, closeLag, func() syscall.Errno { return n.change(func() error { return unix.Rmdir(path) }, path) })
 }
 
 func (n *node) Rename(_ context.Context, name string, parent fs.InodeEmbedder, newName string, flags uint32) syscall.Errno {
 	from, to := n.path(name), parent.(*node).path(newName)
 	return n.change(func() error { return unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, uint(flags)) }, from, to)
-}
-
-// Ioctl passes nothing on. Lustre's commands carry more than their numbers declare.
-func (*node) Ioctl(context.Context, fs.FileHandle, uint32, uint64, []byte, []byte) (int32, syscall.Errno) {
-	return 0, syscall.ENOTTY
-}
-
-// Statx makes the kernel use Getattr.
-func (*node) Statx(context.Context, fs.FileHandle, uint32, uint32, *fuse.StatxOut) syscall.Errno {
-	return syscall.ENOSYS
 }

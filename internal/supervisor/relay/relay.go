@@ -47,7 +47,8 @@ type Step struct {
 type relay struct {
 	workDir string
 	// bind has the real directory mounted over the relay's copy of it.
-	bind func(dir string)
+	bind  func(dir string)
+	twins twins
 
 	mu    sync.Mutex // guards the rest
 	steps map[string]Step
@@ -77,7 +78,6 @@ func Serve() error {
 		_, _ = out.Encode(dir), in.Decode(new(any)) // without it, calls are only slower
 	}
 	signal.Ignore(unix.SIGTERM, unix.SIGINT, unix.SIGHUP) // warned ranks may still save their work
-	unix.Umask(0)                                         // the kernel has applied the caller's
 	var serving sync.WaitGroup
 	for i, anchor := range o.Anchors {
 		if err := unix.Unmount(anchor, unix.MNT_DETACH); err != nil {
@@ -85,13 +85,11 @@ func Serve() error {
 		}
 		root := &node{LoopbackNode: &fs.LoopbackNode{RootData: &fs.LoopbackRoot{Path: anchor}}, relay: r}
 		// No timeouts: other nodes write here too, so the kernel must keep no answer.
-		files := fs.NewNodeFS(root, &fs.Options{NullPermissions: true})
-		if os.Geteuid() != 0 {
-			files = allOwn{files, *fuse.CurrentOwner()}
-		}
+		files := kernelSide{fs.NewNodeFS(root, &fs.Options{NullPermissions: true})}
 		server, err := fuse.NewServer(files, fmt.Sprint("/dev/fd/", 3+i), &fuse.MountOptions{
 			MaxWrite: 1 << 20, MaxBackground: 64, EnableLocks: true, IgnoreSecurityLabels: true,
 			DisableReadDirPlus: true, DisableSplice: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+			ExtraCapabilities: fuse.CAP_DONT_MASK | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		})
 		if err != nil {
 			return err
@@ -107,18 +105,6 @@ func (r *relay) step(path string) (Step, bool) {
 	defer r.mu.Unlock()
 	s, ok := r.steps[path]
 	return s, ok
-}
-
-// refresh takes a directory's attributes anew. Its times matter to ranks that use
-// other names in it, and for those storage is being asked anyway.
-func (r *relay) refresh(dir string) {
-	if attr, err := Lstat(dir); err == nil && attr.IsDir() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		step := r.steps[dir]
-		step.Attr = attr
-		r.steps[dir] = step
-	}
 }
 
 // Landmark is what Python, from 3.11, seeks in each of its ancestors as it starts.
