@@ -236,6 +236,22 @@ func TestJobTooLargeForTheMachineIsRefused(t *testing.T) {
 	assert.Contains(t, r.stderr, "open files on this machine, but ulimit -Hn is 25")
 }
 
+func TestALowThreadLimitIsRefusedOrEnough(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	// The limit is on all of a user's threads, so this user is one that nothing else runs as.
+	const script = `mount -t tmpfs none /mnt; mknod -m 666 /mnt/fuse c 10 229; mount --bind /mnt/fuse /dev/fuse; mkdir /mnt/env; cd /mnt
+		echo "counted:x:$1:$1::/mnt:/bin/sh" | cat /etc/passwd - >passwd; mount --bind passwd /etc/passwd
+		user="setpriv --reuid $1 --regid $1 --clear-groups env TREECACHE_MEMORY=/mnt/memory TMPDIR=/mnt"
+		for i in $(seq 100); do $user sleep 600 & sleepers="$sleepers $!"; done
+		for limit in 120 140 170 200 230 260 290 320 400; do for command in "run --tmp-dir /mnt" "local --nodes 2"; do
+			$user prlimit --nproc=$limit $0 $command -q --cache-size 8M --in-place env -- echo ran 2>&1 | head -1
+		done; done
+		kill $sleepers`
+	out := startProgram(t, "unshare", "-m", "sh", "-ec", script, treecachePath, strconv.Itoa(1<<22+os.Getpid())).wait(t).ok(t)
+	assert.Regexp(t, `^(.*threads on this machine, but ulimit -u is \d+, and you have 1\d\d running\n){2}((ran|.*but ulimit -u is.*)\n){14}ran\nran\n$`, out)
+}
+
 func TestJobUnderNohupOutlivesAHangUp(t *testing.T) {
 	t.Parallel()
 	r := startProgram(t, "nohup", treecachePath, "local", "--nodes", "1", "--", "sh", "-c", "kill -HUP $PPID $$; sleep 0.2; echo alive").wait(t)

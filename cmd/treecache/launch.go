@@ -12,8 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 // launchFlags are the flags of the commands that start a cache on an allocation.
@@ -56,7 +58,7 @@ func (f *launchFlags) check() error {
 	case strings.TrimSpace(f.remoteShell) == "":
 		return errors.New("--remote-shell is empty")
 	}
-	return f.ending.check()
+	return errors.Join(f.ending.check(), supervisor.CheckLimits(new(job.Spec), 0, 0))
 }
 
 // start plans a job for command, which may be nil, and starts its cache.

@@ -63,7 +63,7 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 	if l.ranks < 1 || l.ranks > mostRanks/l.nodes {
 		return fmt.Errorf("--ranks must be from 1 to %d, not %d", mostRanks/l.nodes, l.ranks)
 	}
-	if err := errors.Join(supervisor.CheckLimits(l.nodes, l.nodes*l.ranks), l.ending.check()); err != nil {
+	if err := errors.Join(supervisor.CheckLimits(new(job.Spec), l.nodes, l.nodes*l.ranks), l.ending.check()); err != nil {
 		return err
 	}
 	group, err := rank.NewGroup(command, l.nodes*l.ranks)

@@ -50,9 +50,6 @@ This is for launchers of your own. "treecache run" does it for you.`,
 func runNodes(ctx context.Context, spec *job.Spec, file, name, state string, cacheSize int64, ready func(*supervisor.Node)) error {
 	noteSignals()
 	nodes, err := supervisor.Identify(spec, name)
-	if err == nil {
-		err = supervisor.CheckLimits(len(nodes), 0)
-	}
 	if err != nil {
 		return err
 	}

@@ -75,6 +75,9 @@ type Host struct {
 // Start claims the nodes' directories and starts the nodes, without waiting for
 // them. They run until Close.
 func Start(c Config) (*Host, error) {
+	if err := CheckLimits(c.Spec, len(c.Slots), c.Spec.Ranks*len(c.Slots)/len(c.Spec.Nodes)); err != nil {
+		return nil, err
+	}
 	state, err := makeState(c.State)
 	if err != nil {
 		return nil, err

@@ -2,44 +2,61 @@ package supervisor
 
 import (
 	"fmt"
+	"math"
 	"os"
-	"strconv"
-	"strings"
+	"runtime"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
-// What a node takes at the least: the threads of its two processes, and the
-// descriptors that the supervisor holds for it.
-const (
-	threadsPerNode = 10
-	filesPerNode   = 5
-)
-
-// CheckLimits refuses more nodes and ranks than the machine can run. To find
-// that out by trying would leave no process IDs for anyone else.
-func CheckLimits(nodes, ranks int) error {
-	const filesPerRank, spareFiles = 2, 64
-	var files, threads unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // neither can fail
-	_ = unix.Getrlimit(unix.RLIMIT_NPROC, &threads)
-	text, _ := os.ReadFile("/proc/sys/kernel/pid_max")
-	ids, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
-	if err != nil {
-		ids = unix.RLIM_INFINITY
+// CheckLimits refuses more nodes and ranks than the machine can run for spec. Go ends
+// a process that is refused a thread, and to find that out by trying would leave no
+// process IDs for anyone else.
+func CheckLimits(spec *job.Spec, nodes, ranks int) error {
+	// A Go process has a thread for each core that it uses, one for each call that
+	// blocks, and a few more. Any node may become the root, whose calls are to storage.
+	const few, launcherAndSupervisor = 6, 24
+	cores := runtime.GOMAXPROCS(0)
+	perNode := 2 * (coreShare(cores, max(nodes, 1)) + few)
+	if len(spec.InPlace) > 0 {
+		perNode += 2 * few
 	}
-	for _, limit := range []struct {
-		what, name string
-		need       int
-		most       uint64
-	}{
-		{"open files", "ulimit -Hn", nodes*filesPerNode + ranks*filesPerRank + spareFiles, files.Cur},
-		{"threads", "ulimit -u", nodes*threadsPerNode + ranks, threads.Cur},
-		{"threads", "kernel.pid_max", nodes*threadsPerNode + ranks, ids},
-	} {
-		if uint64(limit.need) > limit.most {
-			return fmt.Errorf("a job of this size needs about %d %s on this machine, but %s is %d", limit.need, limit.what, limit.name, limit.most)
+	threads := launcherAndSupervisor + min(cores, nodes) + spec.StorageCalls + nodes*perNode + ranks
+	const filesPerNode, filesPerRank, spareFiles = 5, 2, 64
+	files := nodes*filesPerNode + ranks*filesPerRank + spareFiles
+
+	var all, ids int
+	scan("/proc/loadavg", "%f %f %f %d/%d", new(float64), new(float64), new(float64), new(int), &all)
+	scan("/proc/sys/kernel/pid_max", "%d", &ids)
+	refuse := func(need int, what, limit string, most int) error {
+		return fmt.Errorf("a job of this size needs about %d %s on this machine, but %s is %d", need, what, limit, most)
+	}
+	if most := limit(unix.RLIMIT_NOFILE); files > most {
+		return refuse(files, "open files", "ulimit -Hn", most)
+	}
+	if ids > 0 && threads > ids {
+		return refuse(threads, "threads", "kernel.pid_max", ids)
+	}
+	// The limit is on all the user's threads, which are worth counting only if it is near.
+	if most := limit(unix.RLIMIT_NPROC); os.Getuid() != 0 && all+threads > most {
+		if running := proc.UsersOtherThreads(); running+threads > most {
+			return fmt.Errorf("%w, and you have %d running", refuse(threads, "threads", "ulimit -u", most), running)
 		}
 	}
 	return nil
+}
+
+func limit(resource int) int {
+	var l unix.Rlimit
+	_ = unix.Getrlimit(resource, &l) // never fails
+	return int(min(l.Cur, math.MaxInt))
+}
+
+// scan leaves values as they are if file cannot be read.
+func scan(file, format string, values ...any) {
+	text, _ := os.ReadFile(file)
+	_, _ = fmt.Sscanf(string(text), format, values...)
 }

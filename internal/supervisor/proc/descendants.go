@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strconv"
@@ -21,9 +22,8 @@ func SignalDescendants(sig syscall.Signal) int {
 	}
 	childrenOf := make(map[int][]int)
 	for _, pid := range pids {
-		if parent, ok := parentOf(pid); ok {
-			childrenOf[parent] = append(childrenOf[parent], pid)
-		}
+		parent := statusField(pid, "PPid")
+		childrenOf[parent] = append(childrenOf[parent], pid)
 	}
 	found := childrenOf[os.Getpid()]
 	for i := 0; i < len(found); i++ {
@@ -53,12 +53,22 @@ func isChild(pid int) bool {
 	return unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil) == nil
 }
 
-// parentOf reads status and not stat, which would wait for a stranger that is
-// stuck in exec on a stalled file system.
-func parentOf(pid int) (int, bool) {
+// UsersOtherThreads counts the threads of this user's other processes.
+func UsersOtherThreads() (threads int) {
+	for _, pid := range All() {
+		if pid != os.Getpid() && statusField(pid, "Uid") == os.Getuid() {
+			threads += max(statusField(pid, "Threads"), 0)
+		}
+	}
+	return threads
+}
+
+// statusField returns a field's first number, or -1 if the process has ended. It reads status
+// and not stat, which would wait for a stranger that is stuck in exec on a stalled file system.
+func statusField(pid int, name string) int {
 	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status")
-	_, rest, _ := strings.Cut(string(status), "\nPPid:\t")
-	number, _, _ := strings.Cut(rest, "\n")
-	parent, err := strconv.Atoi(number)
-	return parent, err == nil
+	_, rest, _ := strings.Cut(string(status), "\n"+name+":")
+	number := -1
+	_, _ = fmt.Sscan(rest, &number)
+	return number
 }
