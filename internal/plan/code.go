@@ -11,6 +11,9 @@ import (
 	"kestrel.example/treecache/internal/plan/loader"
 )
 
+// smallLibrary is the size up to which the loader touches every chunk.
+const smallLibrary = 4 << 20
+
 // importTree is the plan's tree as an imports.Tree.
 type importTree struct{ *plan }
 
@@ -60,6 +63,9 @@ func (p *plan) began(f *file, start []byte) {
 // load fetches what the dynamic loader will touch of a program or library, and
 // then of the libraries that it needs.
 func (p *plan) load(at agenda.Place, f *file) {
+	if size := f.Entry().Size; size <= smallLibrary {
+		f.Prefetch(0, size) // or its start and its tables would come one after the other
+	}
 	loading := loader.PlanFor(readerAt{p, f})
 	dirs := p.searchPath(f.dir.path, loading.Searched)
 	for i, name := range loading.Needed {

@@ -84,6 +84,9 @@ type usage struct {
 	// unused holds the bytes that each guess has fetched.
 	unused   map[string]int64
 	explored bool
+	// ofKind counts the latest subdirectories that ranks entered, which had the extension kind.
+	kind   string
+	ofKind int
 }
 
 func mayBeFile(n item.Name) bool { return n.Type == syscall.DT_REG || n.Type == syscall.DT_UNKNOWN }
@@ -262,12 +265,34 @@ func (p *plan) readLarge(ctx context.Context, f *file, length int64) {
 	}
 }
 
-// entered notes ranks' first lookup in d. While they roam, its neighbours are listed.
-func (p *plan) entered(d *directory) {
+// entered notes ranks' first lookup in d, or listing of it. While they roam, its neighbours
+// are listed. So are those of its kind, once ranks go through them, as through *.dist-info.
+func (p *plan) entered(ctx context.Context, d *directory) {
+	if d.parent == nil || item.UrgencyOf(ctx) != item.Demand || d.entered.Load() || d.entered.Swap(true) {
+		return
+	}
+	parent, kind := d.parent, path.Ext(d.path)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.habit.dirs++; d.parent != nil && p.habit.roaming() && !p.onEveryWay(d.parent.path) {
-		p.agenda.Add(agenda.Later.Then(2), func() { p.explore(d.parent) })
+	if p.habit.dirs++; p.habit.roaming() && !p.onEveryWay(parent.path) {
+		p.agenda.Add(agenda.Later.Then(2), func() { p.explore(parent) })
+	}
+	if kind == "" {
+		return
+	}
+	if kind != parent.kind {
+		parent.kind, parent.ofKind = kind, 0
+	}
+	if parent.ofKind++; parent.ofKind == convincing {
+		p.agenda.Add(p.agenda.Now(), func() { p.listKind(parent, kind) })
+	}
+}
+
+func (p *plan) listKind(d *directory, kind string) {
+	at, names := p.agenda.Now(), slices.Clone(d.subdirectories(p.ahead))
+	names = slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != kind })
+	for i, name := range names[:min(len(names), dirLead*lead)] {
+		p.agenda.Add(at.Then(i), func() { _, _ = d.Lookup(p.ahead, name) }) // which asks for its listing
 	}
 }
 

@@ -17,8 +17,10 @@ package plan
 import (
 	"context"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/item"
@@ -82,13 +84,21 @@ type directory struct {
 	parent  *directory // nil at the top
 	path    string
 	entered atomic.Bool
+	// subdirs is the sorted names of its directories, from the first lookup on.
+	subdirs atomic.Pointer[[]string]
 	usage
 }
 
 func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) {
 	byRank := item.UrgencyOf(ctx) == item.Demand
-	if byRank && !d.entered.Load() && !d.entered.Swap(true) {
-		d.plan.entered(d)
+	d.plan.entered(ctx, d)
+	// What always follows a lookup need not wait for its answer.
+	if _, isDir := slices.BinarySearch(d.subdirectories(ctx), name); isDir {
+		if at := path.Join(d.path, name); !d.plan.Spec.Saved(at) {
+			d.plan.Ask(item.ListingOf(at, 0))
+		}
+	} else if byRank && path.Ext(name) == ".py" {
+		d.plan.imports.Used(path.Join(d.path, name))
 	}
 	child, err := d.Node.Lookup(ctx, name)
 	switch {
@@ -110,6 +120,7 @@ func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) 
 
 // ReadDir lets a huge directory be read before all of it has arrived.
 func (d *directory) ReadDir(ctx context.Context, from int) (item.Listing, error) {
+	d.plan.entered(ctx, d)
 	return view.ReadDir(ctx, d.Node, from)
 }
 
@@ -120,6 +131,19 @@ func (d *directory) names(ctx context.Context) item.Listing {
 	}
 	names, _ := d.List(ctx) // whoever demands it will hear of any failure
 	return names
+}
+
+func (d *directory) subdirectories(ctx context.Context) (subdirs []string) {
+	if known := d.subdirs.Load(); known != nil {
+		return *known
+	}
+	for _, n := range d.names(ctx) {
+		if n.Type == syscall.DT_DIR {
+			subdirs = append(subdirs, n.Name)
+		}
+	}
+	d.subdirs.Store(&subdirs)
+	return subdirs
 }
 
 // find returns what is at a path, or nil. It follows symlinks.
@@ -182,7 +206,7 @@ func (p *plan) lookedUp(ctx context.Context, f *file) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.earn(at)
-	if f.foreseen = !p.used(f, names); !f.foreseen {
+	if f.foreseen = !p.used(f, names); !f.foreseen && path.Ext(f.name) != ".py" {
 		p.imports.Used(at)
 	}
 }

@@ -177,7 +177,8 @@ func TestNothingIsGuessedForRanksThatTakeAFewFilesOfEachDirectory(t *testing.T) 
 		}
 		w.start(job.Spec{})
 		w.read(some...)
-		assert.Empty(t, w.ahead)
+		assert.Zero(t, w.fetched(item.KindEntry, "/")+w.fetched(item.KindSweep, "/"))
+		assert.Equal(t, 40, w.fetched(item.KindListing, "/"), "each is asked for with its attributes")
 	})
 }
 
@@ -306,5 +307,31 @@ func TestWarmingAnEarlierLaunchsChunksBringsNoOthers(t *testing.T) {
 		w.start(job.Spec{}, item.ChunkOf(file, 0), item.ChunkOf(file, 1))
 		require.NoError(t, w.stat(file).ReadAt(t.Context(), make([]byte, 2<<20), 0))
 		assert.Equal(t, 2, w.fetched(item.KindChunk, file))
+	})
+}
+
+func TestDirectoriesOfOneKindAreListedOnceRanksGoThroughThem(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for i := range 10 {
+			w.files(fmt.Sprint("/site/p", i, ".dist-info"), 1, 100)
+			w.files(fmt.Sprint("/site/p", i), 1, 100)
+		}
+		w.start(job.Spec{})
+		for i := range convincing {
+			w.stat(fmt.Sprint("/site/p", i, ".dist-info/absent"))
+		}
+		assert.Equal(t, 1+10, w.fetched(item.KindListing, "/site"))
+	})
+}
+
+func TestALookAtASourceFetchesItsCompiledTwin(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, file := range []string{"/std/__pycache__/os.cpython-312.pyc", "/std/__pycache__/re.cpython-312.pyc", "/std/re.py"} {
+			w.file(file, "x")
+		}
+		w.start(job.Spec{})
+		w.read("/std/__pycache__/os.cpython-312.pyc")
+		w.stat("/std/re.py")
+		assert.Zero(t, w.read("/std/__pycache__/re.cpython-312.pyc"))
 	})
 }

@@ -117,6 +117,8 @@ func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
 	switch offset, length := f.key.Range(); {
 	case err != nil:
 		return nil, err
+	case f.key.Kind == item.KindListing && f.urgency == item.Ahead && entry.ByName:
+		return nil, ErrUnwanted // nodes ask before they know that it is huge
 	case length > 0 && entry.Chunks() > 0 && offset < entry.Size:
 		return func(buf []byte, _ func() error) (item.Answer, error) {
 			return r.storage.Range(r.ctx, f.key, entry, buf)

@@ -81,12 +81,16 @@ func (f *Follower) Used(file string) {
 	}
 }
 
-// script follows a source file that a rank has looked at, unless it is compiled.
+// script follows a module whose source a rank has looked at.
 func (f *Follower) script(at agenda.Place, m module) {
-	if f.isCompiled(m) || !f.claim(m) {
+	if !f.claim(m) {
 		return
 	}
 	f.search(m.dir)
+	if f.isCompiled(m) {
+		f.follow(at, m, pyc.Imports(f.tree.Load(at, m.compiled())))
+		return
+	}
 	for i, s := range inSource(string(f.tree.Load(at, m.source()))) {
 		f.expect(at.Then(i), m.dir, s)
 	}
