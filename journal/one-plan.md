@@ -74,6 +74,19 @@ A node that warms a file can no longer see whether ranks read it. So guesses in 
   I could not tell the two apart in seconds here. Commit e7b6cd1 has the other.
 - Fewer steps at a time (8 or 16, not 32), and finding all libraries before reading any, changed nothing.
 
+## Trips
+
+On real machines a first `import` took 19 s with idle cores: each item that nothing foresees cost 10 to 40 ms there. So I delayed each of a front's requests by 15 ms, and logged what the rank
+waited for. I had guessed that 32 steps at a time were too few, but 256 changed nothing, live or with an order. The time was in chains: a source and then its compiled twin, a directory and then its listing,
+and 30 `*.dist-info` directories one after another.
+
+| with 15 ms added | seconds | entries, listings and chunks that the rank was first to ask for |
+|---|---|---|
+| before | 17.3, 16.9 | 250, 49, 125 |
+| twins, listings and small libraries asked for at once; directories of one kind listed (kept) | 13.9, 14.3 | 181, 0, 125 |
+
+It costs no more operations. Replaying the log, to fetch the chunks on each side of a page fault would save 38 of 120 trips for 83 MB, which is no gain on a link of 110 MB/s. It was not built.
+
 ## Where it ends
 
 | edae2e4 and now, in turn | before | now |
@@ -83,6 +96,6 @@ A node that warms a file can no longer see whether ranks read it. So guesses in 
 | R; Julia; MPI, at a load of 45 | 3.9; 7.1; 1.5 | 3.7; 6.7; 1.6 to 1.9 |
 
 Storage runs at its limit from the first second of `stack` until it has nothing left. What remains is the [tail](sweep-depth.md), in which the rank is busy with its own misses.
-On `import` it does so for 6 s. Then Python needs about 320 entries, 75 listings and 130 chunks that nothing foresees, one at a time: imports inside functions, and page faults in libtorch.
+On `import` it does so for 6 s. Then Python needs about 180 entries and 125 chunks that nothing foresees, one at a time: imports inside functions, and page faults in libtorch.
 
 The mechanisms are fewer, but the code is not shorter: what was deleted about equals [what busy jobs needed](busy-jobs.md).

@@ -31,7 +31,7 @@ type sweep struct {
 type haul struct{ items, bytes int64 }
 
 func (s *sweep) init(r *Root) {
-	s.root, s.urgency, s.may, s.got = r, item.Idle, s.hasRoom, s.note
+	s.root, s.urgency, s.guessing, s.may, s.got = r, item.Idle, true, s.hasRoom, s.note
 	s.unused, s.whole = map[string]haul{}, map[string]bool{}
 }
 

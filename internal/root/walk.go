@@ -20,6 +20,8 @@ const entryOps, chunkOps = 3, 1
 type walk struct {
 	root    *Root
 	urgency item.Urgency
+	// guessing passes over files that were fetched before, without looking for them.
+	guessing bool
 	// may is asked before each item, and pauses the walk until the next wake. It also
 	// says whether large files' content is wanted.
 	may func(progress) (goOn, content bool)
@@ -140,7 +142,7 @@ func (w *walk) next(content bool) (task func(context.Context) error, left *int64
 	case len(w.dirs) > 0:
 		p := w.dirs[0]
 		w.dirs = w.dirs[1:]
-		return func(ctx context.Context) error { return w.visit(ctx, p) }, &w.state.dirsLeft
+		return func(ctx context.Context) error { return w.visit(ctx, p, true) }, &w.state.dirsLeft
 	case len(w.large) > 0 && content:
 		rest := &w.large[0]
 		key, size := item.ChunkOf(rest.file, uint32(rest.off/item.ChunkSize)), min(rest.size-rest.off, item.ChunkSize)
@@ -154,18 +156,21 @@ func (w *walk) next(content bool) (task func(context.Context) error, left *int64
 		if rest.names = rest.names[1:]; len(rest.names) == 0 {
 			w.files = w.files[1:]
 		}
-		return func(ctx context.Context) error { return w.visit(ctx, p) }, &w.state.filesLeft
+		return func(ctx context.Context) error { return w.visit(ctx, p, false) }, &w.state.filesLeft
 	}
 	return nil, nil
 }
 
 // visit fetches the entry at p, and puts what it leads to on the lists.
-func (w *walk) visit(ctx context.Context, p string) error {
+func (w *walk) visit(ctx context.Context, p string, isDir bool) error {
 	if w.urgency == item.Idle && slices.Contains(w.root.spec.Snapshots, p) {
 		return nil // fronts know which parts they need, and the launcher has read the first
 	}
 	from, key := w.root.through(w.urgency), item.EntryOf(p)
 	fresh := w.root.ledger.Fetches(key.ID()) == 0
+	if w.guessing && !fresh && !isDir {
+		return nil
+	}
 	entry, err := from.Entry(ctx, p)
 	var names item.Listing
 	if err == nil && entry.IsDir() {
