@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"os"
@@ -16,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/testbed/account"
 	"kestrel.example/treecache/testbed/standin"
 )
 
@@ -98,10 +99,12 @@ func TestASparseLaunchUnpacksNothing(t *testing.T) {
 	assert.Less(t, now.Storage.Bytes, int64(12<<20))
 }
 
+const helloLibrary = `int puts(const char *); __attribute__((constructor)) void hello(void) { puts("loaded"); }`
+
 func TestALibraryIsNotLoadedTwiceAcrossUnpacking(t *testing.T) {
 	t.Parallel()
 	p := newPackedTree(t)
-	require.NoError(t, os.WriteFile(p.top+"/hello.c", []byte(`int puts(const char *); __attribute__((constructor)) void hello(void) { puts("loaded"); }`), 0o644))
+	require.NoError(t, os.WriteFile(p.top+"/hello.c", []byte(helloLibrary), 0o644))
 	require.NoError(t, exec.Command("cc", "-shared", "-fPIC", "-o", p.dir+"/hello.so", p.top+"/hello.c").Run())
 	p.save(t)
 	const script = `import ctypes, itertools, os, sys
@@ -158,29 +161,22 @@ func TestADamagedSnapshotIsNotShownUnpacked(t *testing.T) {
 	require.Eventually(t, func() bool { return strings.Contains(c.stderr.String(), "is not unpacked") }, patience, 10*time.Millisecond)
 	_, err = os.ReadFile(roots[0] + p.dir + "/big")
 	assert.ErrorIs(t, err, syscall.EIO)
-	left, _ := filepath.Glob(c.state + "/0/unpacked/memory/*")
+	left, _ := filepath.Glob(c.state + "/0/unpacked/*")
 	assert.Empty(t, left)
 }
 
-func TestTheNextJobClearsWhatAKilledOneUnpacked(t *testing.T) {
+func TestAKilledJobLeavesNothingUnpacked(t *testing.T) {
 	t.Parallel()
 	p := newPackedTree(t)
-	// A hole makes the tree too large for memory.
-	room, err := supervisor.RoomIn(p.top)
-	if require.NoError(t, err); room.Disk/4 < room.Memory/15 {
-		t.Skip("the disk has too little room")
-	}
-	require.NoError(t, os.Truncate(p.dir+"/small0", room.Memory/15))
-	require.NoError(t, os.Chmod(p.dir, 0o555))
-	defer os.Chmod(p.dir, 0o755) //nolint:errcheck // the directory's removal would say so
 	p.save(t)
 	c, roots := startRanks(t, t.TempDir(), 1, "--snapshot", p.file)
 	c.searchUntilUnpacked(t, 0, roots[0]+p.dir)
 	require.NoError(t, c.cmd.Process.Kill())
 	c.wait(t)
-	left, _ := filepath.Glob(c.state + "/0/unpacked/*/big")
-	require.Len(t, left, 1)
-	assert.Equal(t, "0\n", startLocal(t, c.state, 1, "ls "+c.state+"/0/unpacked/*/big | wc -l").wait(t).ok(t))
+	require.Eventually(t, func() bool { return len(processesMentioning(c.state)) == 0 }, patience, 10*time.Millisecond)
+	left, _ := filepath.Glob(c.state + "/0/unpacked/*")
+	assert.Empty(t, left, "the tmpfs has gone with its namespace")
+	startLocal(t, c.state, 1, "true").wait(t).ok(t)
 	assertNothingIsLeft(t, c.state)
 }
 
@@ -221,4 +217,44 @@ func TestRanksInPlaceAskTheFrontNothingTwice(t *testing.T) {
 		outside.Dev = inside.Dev
 		assert.Equal(t, outside, inside)
 	}
+}
+
+// The test is root so that it can say how much memory is free.
+func TestAnUnpackedTreeGivesItsMemoryBack(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	user, err := account.Get()
+	require.NoError(t, err)
+	top := openDir(t)
+	p := &packedTree{top: top, dir: top + "/sw", file: top + "/sw.snap", content: map[string][]byte{}}
+	require.NoError(t, os.Mkdir(p.dir, 0o755))
+	p.write(t, "big", 1, 24<<20)
+	require.NoError(t, os.WriteFile(top+"/hello.c", []byte(helloLibrary), 0o644))
+	require.NoError(t, exec.Command("cc", "-shared", "-fPIC", "-o", p.dir+"/hello.so", top+"/hello.c").Run())
+	require.NoError(t, os.WriteFile(top+"/meminfo", []byte("MemTotal: 9000000 kB\nMemAvailable: 0090000 kB\n"), 0o644))
+	require.NoError(t, user.Own(top, top+"/meminfo"))
+	asUser(t, treecachePath, "snapshot", "save", p.dir, "--out", p.file).wait(t).ok(t)
+
+	const script = `import ctypes, hashlib, itertools, os, sys, time
+top, meminfo = sys.argv[1:]
+fuse = os.stat(top).st_dev
+for i in itertools.takewhile(lambda _: os.stat(top).st_dev == fuse, itertools.count()):
+    assert not os.path.exists(f"{top}/absent{i}")
+os.chdir(top)
+ctypes.CDLL(top + "/hello.so")
+used = lambda: (lambda s: (s.f_blocks - s.f_bfree) * s.f_frsize)(os.statvfs("."))
+assert used() > 24 << 20
+with open(meminfo, "r+") as f:
+    f.write("MemTotal: 9000000 kB\nMemAvailable: 0001000 kB")
+while used() > 1 << 20:
+    time.sleep(0.01)
+assert os.stat(top).st_dev == os.lstat(top + "/big").st_dev == fuse
+ctypes.CDLL(top + "/./hello.so")
+for name in "big", top + "/big":
+    print(hashlib.sha256(open(name, "rb").read()).hexdigest())`
+	job := userArgv(t, treecachePath, "local", "--nodes", "1", "--cache-size", "64MiB", "--snapshot", p.file, "--", systemPython, "-c", script, p.dir, top+"/meminfo")
+	pretend := []string{"--mount", "sh", "-c", `mount --bind "$0" /proc/meminfo && cd / && exec "$@"`, top + "/meminfo"}
+	out := startProgram(t, "unshare", append(pretend, job...)...).wait(t).ok(t)
+	sum := fmt.Sprintf("%x\n", sha256.Sum256(p.content["big"]))
+	assert.ElementsMatch(t, []string{"loaded\n", sum, sum}, sortedLines(out))
 }

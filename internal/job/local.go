@@ -15,10 +15,6 @@ type Local struct {
 	Dir Dir
 	// CacheSize is the most bytes that the cache may take.
 	CacheSize int64
-	// UnpackRoom is the most bytes that unpacked snapshots may take, and Cores the
-	// node's share of the machine's.
-	UnpackRoom Space
-	Cores      int
 	// Disk holds the part of the cache that is not in memory. It may be nil.
 	Disk *os.File
 	// Ledger is the memory that holds the node's ledger. The front has none.
@@ -28,9 +24,6 @@ type Local struct {
 	Incarnation uint64
 }
 
-// Space is a number of bytes in memory, and one on disk.
-type Space struct{ Memory, Disk int64 }
-
 // A Dir is a node's private directory.
 type Dir string
 
@@ -39,6 +32,3 @@ func (d Dir) Mount() string { return filepath.Join(string(d), "mnt") }
 
 // Cache is the file that holds the cached items that have left memory.
 func (d Dir) Cache() string { return filepath.Join(string(d), "cache") }
-
-// Unpacked is the directory that holds the node's unpacked snapshots.
-func (d Dir) Unpacked() string { return filepath.Join(string(d), "unpacked") }

@@ -44,8 +44,7 @@ const (
 
 // orders precede the encoded Spec, and together they make up a job.Local.
 type orders struct {
-	Node, CacheSize, Cores             int64
-	UnpackRoom                         job.Space
+	Node, CacheSize                    int64
 	Incarnation                        uint64
 	Disk, Ledger, Listening, Steadfast bool
 }
@@ -78,7 +77,7 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 		go func() {
 			defer ordersOut.Close()
 			// A child that misses its orders says so.
-			_ = binary.Write(ordersOut, binary.LittleEndian, orders{int64(n.Node), n.CacheSize, int64(n.Cores), n.UnpackRoom, n.Incarnation, n.Disk != nil, command == CacheCommand, n.listener != nil, n.host.steadfast})
+			_ = binary.Write(ordersOut, binary.LittleEndian, orders{int64(n.Node), n.CacheSize, n.Incarnation, n.Disk != nil, command == CacheCommand, n.listener != nil, n.host.steadfast})
 			_, _ = ordersOut.Write(n.host.spec)
 		}()
 		newsIn, newsOut, err := os.Pipe()
@@ -183,7 +182,7 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 	news := os.NewFile(newsFD, "supervisor")
 	startLog(o.Node)
 	err = run(Inheritance{
-		Local:     job.Local{Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, UnpackRoom: o.UnpackRoom, Cores: int(o.Cores), Disk: disk, Ledger: ledger, Incarnation: o.Incarnation},
+		Local:     job.Local{Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Disk: disk, Ledger: ledger, Incarnation: o.Incarnation},
 		Cache:     os.NewFile(cacheFD, "arena"),
 		Ready:     func() { _, _ = news.WriteString(readyLine) },
 		listening: o.Listening,

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/mount"
-	"kestrel.example/treecache/internal/front/unpack"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
@@ -75,11 +74,6 @@ func (h *home) take() (err error) {
 	if err := unix.Mkdir(h.Mount(), 0o700); err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
 	}
-	if _, err := os.Lstat(h.Unpacked()); err == nil && !job.InUse(string(h.Dir)) { // old ranks would take it for missing
-		if err := unpack.Remove(h.Unpacked()); err != nil {
-			return err
-		}
-	}
 	return removeAll(append(mountns.Files(h.Dir), rank.MovesFile(h.Dir), h.path(outcomeName)))
 }
 
@@ -122,11 +116,6 @@ func (h *home) release(inUse bool) error {
 	defer h.lock.Close()
 	if err := proc.Undisturbed(func() error { return mount.Detach(h.Mount()) }); err != nil {
 		return err
-	}
-	if !inUse {
-		if err := unpack.Remove(h.Unpacked()); err != nil {
-			return err
-		}
 	}
 	entries, err := os.ReadDir(string(h.Dir))
 	if err != nil {

@@ -149,9 +149,8 @@ func (h *Host) claim(state string, c Config) (err error) {
 	if h.CacheSize, h.cacheMemory, err = chooseCacheSize(state, len(c.Slots), c.CacheSize, int64(c.Spec.CacheMemory)); err != nil {
 		return err
 	}
-	room, _ := RoomIn(state) // with none, nothing is unpacked
 	for _, n := range h.Nodes {
-		n.CacheSize, n.UnpackRoom, n.Cores = h.CacheSize, room.forUnpacking(len(c.Slots)), max(1, cap(h.turns)/len(c.Slots))
+		n.CacheSize = h.CacheSize
 		if err := n.openLedger(c); err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package supervisor
 
 import (
 	"context"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -126,27 +125,6 @@ func TestDefaultCacheLeavesRoomForTheJob(t *testing.T) {
 		size, memory := c.room.CacheSize(c.nodes)
 		assert.Equal(t, []int64{c.size, c.memory}, []int64{size, memory}, "%+v", c.room)
 	}
-}
-
-func TestMemoryLimitIsTheTightestAboveTheProcess(t *testing.T) {
-	limit := func(files map[string]string) int64 {
-		return cgroupLimit(func(name string) ([]byte, error) {
-			if text, ok := files[name]; ok {
-				return []byte(text), nil
-			}
-			return nil, fs.ErrNotExist
-		})
-	}
-	assert.EqualValues(t, 1000, limit(map[string]string{
-		"/proc/self/cgroup":                        "0::/slurm/job/step\n",
-		"/sys/fs/cgroup/slurm/job/step/memory.max": "max\n",
-		"/sys/fs/cgroup/slurm/job/memory.max":      "1000\n",
-		"/sys/fs/cgroup/slurm/memory.max":          "9000\n",
-	}))
-	assert.EqualValues(t, 2000, limit(map[string]string{
-		"/proc/self/cgroup": "5:cpu:/other\n4:memory:/job\n",
-		"/sys/fs/cgroup/memory/job/memory.limit_in_bytes": "2000\n",
-	}))
 }
 
 func TestOnlyAProcessThatKeepsDyingIsHeldBack(t *testing.T) {

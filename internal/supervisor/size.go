@@ -3,17 +3,13 @@ package supervisor
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"os"
-	"path"
-	"strconv"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // Room is what a machine has for caches.
@@ -30,13 +26,14 @@ func RoomIn(dir string) (Room, error) {
 	if err := unix.Statfs(dir, &fs); err != nil {
 		return Room{}, fmt.Errorf("measure the free space in %q: %w", dir, err)
 	}
+	var room Room
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine) // never fails
-	memory := int64(machine.Totalram) * int64(machine.Unit)
-	room := Room{Memory: min(memory, cgroupLimit(os.ReadFile))}
+	machineMemory := int64(machine.Totalram) * int64(machine.Unit)
+	room.Memory, _ = proc.Memory(os.DirFS("/"))
 	// A machine with no disk often runs from an overlay on tmpfs, which only its size gives away.
 	inMemory := fs.Type == unix.TMPFS_MAGIC || fs.Type == unix.RAMFS_MAGIC ||
-		fs.Type == unix.OVERLAYFS_SUPER_MAGIC && int64(fs.Blocks)*fs.Bsize <= memory
+		fs.Type == unix.OVERLAYFS_SUPER_MAGIC && int64(fs.Blocks)*fs.Bsize <= machineMemory
 	if !inMemory && fs.Type != unix.NFS_SUPER_MAGIC {
 		room.Disk = int64(fs.Bavail) * fs.Bsize
 	}
@@ -55,17 +52,6 @@ func (r Room) CacheSize(nodes int) (size, memory int64) {
 	return share(r.Memory / 8), share(r.Memory / 8)
 }
 
-// forUnpacking returns what each of so many nodes may spend on unpacked snapshots.
-// On a disk they take only page cache, which the kernel gives back when the job
-// needs it, but they are no faster than FUSE unless they fit there.
-func (r Room) forUnpacking(nodes int) job.Space {
-	memory := r.Memory / 16
-	if r.Disk == 0 {
-		memory = r.Memory / 8
-	}
-	return job.Space{Memory: memory / int64(nodes), Disk: min(r.Disk/3, r.Memory/2) / int64(nodes)}
-}
-
 // chooseCacheSize fills in what the user has left at 0.
 func chooseCacheSize(state string, nodes int, size, memory int64) (int64, int64, error) {
 	for flag, asked := range map[string]int64{"--cache-size": size, "--cache-memory": memory} {
@@ -76,28 +62,4 @@ func chooseCacheSize(state string, nodes int, size, memory int64) (int64, int64,
 	room, err := RoomIn(state)
 	usualSize, usualMemory := room.CacheSize(nodes)
 	return cmp.Or(size, max(usualSize, memory)), cmp.Or(memory, usualMemory), err
-}
-
-// cgroupLimit returns the tightest memory limit on this process's control group
-// and its ancestors. A scheduler puts the job's limit on one of them.
-func cgroupLimit(readFile func(string) ([]byte, error)) int64 {
-	tightest := int64(math.MaxInt64)
-	groups, _ := readFile("/proc/self/cgroup")
-	for line := range strings.Lines(string(groups)) {
-		_, line, _ = strings.Cut(strings.TrimSpace(line), ":")
-		controllers, group, _ := strings.Cut(line, ":")
-		top, file := "/sys/fs/cgroup", "memory.max"
-		if strings.Contains(controllers, "memory") {
-			top, file = "/sys/fs/cgroup/memory", "memory.limit_in_bytes"
-		} else if controllers != "" {
-			continue
-		}
-		for dir := path.Join(top, group); strings.HasPrefix(dir, top); dir = path.Dir(dir) {
-			text, _ := readFile(path.Join(dir, file))
-			if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-				tightest = min(tightest, limit)
-			}
-		}
-	}
-	return tightest
 }

@@ -15,30 +15,37 @@ import (
 	"kestrel.example/treecache/internal/job"
 )
 
-// A request asks the process that keeps the ranks' namespace to show an unpacked tree.
-type request struct {
-	// Tree is its path among the node's unpacked trees, and Dir is the saved directory.
-	Tree, Dir string
-	// Foreign are paths below Dir that FUSE must go on serving.
-	Foreign []string
-}
-
-// These are in a node's directory of unpacked trees.
+// These are in a node's directory.
 const (
-	socketName = "socket"
-	// memoryLink leads to a tmpfs that only the ranks' namespace has, and that goes with it.
-	memoryLink = "memory"
+	socketName = "unpack.socket"
+	// Trees are in a tmpfs that only the ranks' namespace has, and that goes with it.
+	// A symlink leads there from outside.
+	pointName, linkName = "unpack.tmpfs", "unpacked"
 )
 
-// maxForeign bounds the mounts for one tree.
-const maxForeign = 4096
+// Files returns the files that Serve may leave in dir.
+func Files(dir job.Dir) []string {
+	return []string{in(dir, socketName), in(dir, pointName), in(dir, linkName)}
+}
+
+func in(dir job.Dir, name string) string { return filepath.Join(string(dir), name) }
+
+// A request asks the process that keeps the ranks' namespace to show an unpacked
+// tree in place of FUSE, or to show FUSE again.
+type request struct {
+	Show bool
+	// Tree is its name in the tmpfs, and Dir is the saved directory.
+	Tree, Dir string
+	// Except are paths below Dir that stay as they are.
+	Except []string
+}
+
+// maxExceptions bounds the mounts for one request.
+const maxExceptions = 4096
 
 // atSocket calls use with the address of dir's socket, which is short however long dir is.
 func atSocket[T any](dir job.Dir, use func(network, address string) (T, error)) (none T, err error) {
-	if err := os.MkdirAll(dir.Unpacked(), 0o700); err != nil {
-		return none, err
-	}
-	d, err := os.Open(dir.Unpacked())
+	d, err := os.Open(string(dir))
 	if err != nil {
 		return none, err
 	}
@@ -58,12 +65,12 @@ func dial(dir job.Dir) (conn net.Conn, err error) {
 
 // ask has Serve carry out r.
 func ask(conn net.Conn, r request) error {
-	if len(r.Foreign) > maxForeign {
-		return fmt.Errorf("%d of its names would have to stay on FUSE", len(r.Foreign))
+	if len(r.Except) > maxExceptions {
+		return fmt.Errorf("%d of its names would need mounts of their own", len(r.Except))
 	}
-	r.Foreign = job.Outermost(r.Foreign)
+	r.Except = job.Outermost(r.Except)
 	var complaint string
-	if err := errors.Join(gob.NewEncoder(conn).Encode(r), gob.NewDecoder(conn).Decode(&complaint)); err != nil || complaint == "" {
+	if err := cmp.Or(gob.NewEncoder(conn).Encode(r), gob.NewDecoder(conn).Decode(&complaint)); err != nil || complaint == "" {
 		return err
 	}
 	return errors.New(complaint)
@@ -73,10 +80,8 @@ func ask(conn net.Conn, r request) error {
 // the right to mount in the ranks' namespace, where the node's mount must be shared
 // with the binds that are made from it. It returns only if it cannot go on.
 func Serve(dir job.Dir) error {
-	top := dir.Unpacked()
-	link, point := filepath.Join(top, memoryLink), filepath.Join(top, "tmpfs")
-	_, _ = os.Remove(link), os.Remove(filepath.Join(top, socketName)) // of the node's last start, if any
-	if err := cmp.Or(os.MkdirAll(point, 0o700), unix.Mount("treecache", point, "tmpfs", 0, "mode=700")); err != nil {
+	point := in(dir, pointName)
+	if err := cmp.Or(os.Mkdir(point, 0o700), unix.Mount("treecache", point, "tmpfs", 0, "mode=700")); err != nil {
 		return err
 	}
 	memory, err := os.Open(point)
@@ -84,14 +89,14 @@ func Serve(dir job.Dir) error {
 		return err
 	}
 	defer memory.Close()
-	if err := os.Symlink(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), memory.Fd()), link); err != nil {
+	if err := os.Symlink(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), memory.Fd()), in(dir, linkName)); err != nil {
 		return err
 	}
 	l, err := atSocket(dir, net.Listen)
 	for err == nil {
 		var conn net.Conn
 		if conn, err = l.Accept(); err == nil {
-			answer(dir, conn)
+			go answer(dir, conn)
 		}
 	}
 	return err
@@ -99,39 +104,43 @@ func Serve(dir job.Dir) error {
 
 func answer(dir job.Dir, conn net.Conn) {
 	defer conn.Close()
-	var r request
-	err := gob.NewDecoder(conn).Decode(&r)
-	if err == nil {
-		err = show(filepath.Join(dir.Unpacked(), r.Tree), dir.Mount()+r.Dir, r.Foreign)
+	for r := (request{}); gob.NewDecoder(conn).Decode(&r) == nil; r = (request{}) {
+		var complaint string
+		if err := r.carryOut(filepath.Join(in(dir, pointName), r.Tree), dir.Mount()+r.Dir); err != nil {
+			complaint = err.Error()
+		}
+		_ = gob.NewEncoder(conn).Encode(complaint) // the front may have ended
 	}
-	var complaint string
-	if err != nil {
-		complaint = err.Error()
-	}
-	_ = gob.NewEncoder(conn).Encode(complaint) // the front may have ended
 }
 
-// show mounts tree over served, read-only. It is put together aside, so that ranks see all of it at once.
-func show(tree, served string, foreign []string) error {
-	if err := bind(tree, tree); err != nil {
+func (r request) carryOut(tree, served string) error {
+	// What is shown is put together aside, so that ranks see all of it at once.
+	if err := bind(tree, tree, "."); err != nil {
 		return err
 	}
 	defer unix.Unmount(tree, unix.MNT_DETACH) //nolint:errcheck // it would only be a spare
-	// In a user namespace this fails on a file system that forbids programs, as it should.
 	if err := unix.Mount("", tree, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, ""); err != nil {
 		return fmt.Errorf("make it read-only: %w", err)
 	}
-	for _, p := range foreign {
-		if err := bind(filepath.Join(served, p), filepath.Join(tree, p)); err != nil {
+	if !r.Show {
+		if err := unix.Unmount(served, unix.MNT_DETACH); err != nil {
 			return err
 		}
+		_ = bind(tree, served, r.Except...) // FUSE has the same bytes
+		return nil
 	}
-	return bind(tree, served)
+	if err := bind(served, tree, r.Except...); err != nil {
+		return err
+	}
+	return bind(tree, served, ".")
 }
 
-func bind(from, to string) error {
-	if err := unix.Mount(from, to, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
-		return fmt.Errorf("mount over %q: %w", to, err)
+// bind mounts each of some paths below from on the same path below to.
+func bind(from, to string, paths ...string) error {
+	for _, p := range paths {
+		if err := unix.Mount(filepath.Join(from, p), filepath.Join(to, p), "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
+			return fmt.Errorf("mount over %q: %w", filepath.Join(to, p), err)
+		}
 	}
 	return nil
 }

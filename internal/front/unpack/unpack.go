@@ -1,17 +1,20 @@
-// Package unpack moves a saved snapshot from FUSE to the node's own file system.
+// Package unpack moves a saved snapshot from FUSE to a tmpfs.
 //
 // Every launch starts through FUSE, which fetches only what is read. A helper can
 // read files ahead of ranks, but nobody can foresee the names that they will miss,
 // and each miss is a FUSE request. So once ranks search much of a snapshot, the
-// front writes all of it to memory or to the node's disk, and has that mounted
-// read-only over the tree in the ranks' namespace. Ranks never wait for this. If any
-// part of it fails, FUSE goes on serving them.
+// front writes all of it to memory, and has that mounted read-only over the tree in
+// the ranks' namespace. Ranks never wait for this. FUSE goes on serving them if any
+// part of it fails, and takes over again if the job runs short of memory.
+//
+// A disk would not do, since no deadline reaches a rank that reads from a stalled one.
 package unpack
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -21,6 +24,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -28,87 +33,106 @@ import (
 	"kestrel.example/treecache/internal/status"
 )
 
+// page is about what a name takes in a tmpfs, besides its content.
+const page = 4 << 10
+
+var errShortage = errors.New("the job needs the memory")
+
 // An Unpacker unpacks those of a node's snapshots for which that pays.
 type Unpacker struct {
 	local job.Local
-	bytes atomic.Int64 // of the trees that are shown
-
-	// room is what the snapshots that have been watched so far have left.
-	room job.Space
-	turn sync.Mutex // one tree takes all cores
+	// nodes is how many share the machine, and cores is the share of each.
+	nodes, cores int
+	bytes        atomic.Int64 // of the trees that have been shown
+	turn         sync.Mutex   // one tree takes all cores
 }
 
 // New returns a node's Unpacker.
-func New(local job.Local) *Unpacker { return &Unpacker{local: local, room: local.UnpackRoom} }
+func New(local job.Local) *Unpacker {
+	own := local.Spec.Nodes[local.Node].Host
+	nodes := len(slices.DeleteFunc(local.Spec.Hosts(), func(host string) bool { return host != own }))
+	return &Unpacker{local: local, nodes: nodes, cores: max(1, runtime.NumCPU()/nodes)}
+}
 
 // Report fills in the Unpacker's part of s.
 func (u *Unpacker) Report(s *status.Front) { s.UnpackedBytes = u.bytes.Load() }
 
 // Watch returns the tree of s, and unpacks s once the use of that tree calls for it.
-// It then keeps about ahead bytes on their way. Calls must not overlap.
+// It then keeps about ahead bytes on their way.
 func (u *Unpacker) Watch(ctx context.Context, s *snapshot.Snapshot, ahead int64) view.Node {
 	spec := u.local.Spec
 	hidesAnother := slices.ContainsFunc(spec.SavedDirs, func(dir string) bool { return dir != s.Dir() && job.Within(dir, s.Dir()) })
 	if hidesAnother || !job.WithinAny(s.Dir(), spec.InPlace) { // ranks have a namespace only for what is in place
 		return s.Root()
 	}
-	const perEntry = 4 << 10 // an inode, and on average half a block
-	summary := s.Summary()
-	need := summary.Bytes + summary.Entries*perEntry
-	// A disk can stall, and no deadline reaches a rank that reads from it. But the job
-	// cannot have memory back, so only a little of that is taken.
-	inMemory := need <= u.room.Memory
-	switch {
-	case inMemory:
-		u.room.Memory -= need
-	case need <= u.room.Disk:
-		u.room.Disk -= need
-	default:
-		slog.Info("a snapshot is too large to unpack", "dir", s.Dir(), "needs", need, "room", u.room)
-		return s.Root()
-	}
-	use := &usage{programs: map[string]bool{}, limits: limitsFor(summary, u.local.Cores, len(slices.Compact(spec.Hosts())) > 1)}
+	use := &usage{programs: map[string]bool{}, limits: limitsFor(s.Summary(), u.cores, spec.ManyMachines())}
 	use.unpack = sync.OnceFunc(func() {
 		go func() {
-			began := time.Now()
-			if err := u.unpack(item.WithUrgency(ctx, item.Ahead), s, use, inMemory, ahead); err != nil {
-				slog.Warn("a snapshot is not unpacked, and FUSE goes on serving it", "dir", s.Dir(), "because", err)
-			} else {
-				slog.Info("a snapshot is unpacked", "dir", s.Dir(), "memory", inMemory, "took", time.Since(began))
+			err, level := u.keep(item.WithUrgency(ctx, item.Ahead), s, use, ahead), slog.LevelWarn
+			if errors.Is(err, errShortage) {
+				level = slog.LevelInfo
 			}
+			slog.Log(ctx, level, "a snapshot is not unpacked, and FUSE serves it", "dir", s.Dir(), "because", err)
 		}()
 	})
 	use.consider()
 	return &watched{Node: s.Root(), usage: use}
 }
 
-func (u *Unpacker) unpack(ctx context.Context, s *snapshot.Snapshot, use *usage, inMemory bool, ahead int64) (err error) {
-	u.turn.Lock()
-	defer u.turn.Unlock()
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(u.local.Cores, runtime.GOMAXPROCS(0))))
+// keep unpacks s and shows it for as long as it can, and returns why that has ended.
+func (u *Unpacker) keep(ctx context.Context, s *snapshot.Snapshot, use *usage, ahead int64) error {
 	conn, err := dial(u.local.Dir)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	name := rand.Text()[:8]
-	if inMemory {
-		name = filepath.Join(memoryLink, name)
+	u.turn.Lock()
+	endTurn := sync.OnceFunc(u.turn.Unlock)
+	defer endTurn()
+	began, summary := time.Now(), s.Summary()
+	need := (summary.Bytes + summary.Entries*page) * int64(u.nodes)
+	if free := freeMemory(); need > free/2 || need < 0 {
+		return fmt.Errorf("%w: it would take %s of the %s that are free", errShortage, humanize.IBytes(uint64(need)), humanize.IBytes(uint64(max(free, 0))))
 	}
-	dir := filepath.Join(u.local.Dir.Unpacked(), name)
-	w := newWriter(s.Manifest(), patient{s.Source()}, ahead)
-	if err = os.Mkdir(dir, 0o700); err == nil {
-		err = w.write(ctx, dir)
-	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		awaitShortage(ctx, need/2, runtime.NumCPU())
+		stop(errShortage)
+	}()
+
+	dir, err := os.MkdirTemp(in(u.local.Dir, linkName), "")
 	if err != nil {
-		return errors.Join(err, Remove(dir))
+		return err
 	}
-	// From here on the tree stays, since even a request that seems to fail may show it.
-	err = ask(conn, request{Tree: name, Dir: s.Dir(), Foreign: append(w.foreign, use.loaded()...)})
-	if err == nil {
-		u.bytes.Add(s.Summary().Bytes)
+	top, err := os.Open(dir)
+	if err != nil {
+		return err
 	}
-	return err
+	defer top.Close()
+	w := newWriter(s.Manifest(), patient{s.Source()}, ahead)
+	usual := runtime.GOMAXPROCS(max(u.cores, runtime.GOMAXPROCS(0)))
+	err = w.write(ctx, int(top.Fd()))
+	if runtime.GOMAXPROCS(usual); err != nil {
+		return errors.Join(cmp.Or(context.Cause(ctx), err), os.RemoveAll(dir))
+	}
+	r := request{Show: true, Tree: filepath.Base(dir), Dir: s.Dir(), Except: append(w.foreign, use.loaded()...)}
+	if err := ask(conn, r); err != nil {
+		w.giveBack(s.Dir(), nil)
+		return err
+	}
+	u.bytes.Add(summary.Bytes)
+	slog.Info("a snapshot is unpacked", "dir", s.Dir(), "took", time.Since(began))
+	endTurn()
+
+	<-ctx.Done()
+	r.Show, r.Except = false, w.loaded()
+	r.Except = r.Except[:min(len(r.Except), maxExceptions)]
+	if err := ask(conn, r); err != nil {
+		return err
+	}
+	w.giveBack(s.Dir(), r.Except)
+	return context.Cause(ctx)
 }
 
 // A patient source outlasts a fault that is longer than one read may wait.

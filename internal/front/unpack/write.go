@@ -94,12 +94,9 @@ func (w *writer) addPieces(record int, extents []format.Extent) {
 	}
 }
 
-// write fills dir, which is empty.
-func (w *writer) write(ctx context.Context, dir string) (err error) {
-	if w.top, err = unix.Open(dir, unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
-		return err
-	}
-	defer unix.Close(w.top)
+// write fills the empty directory top.
+func (w *writer) write(ctx context.Context, top int) (err error) {
+	w.top = top
 	// Records are in breadth-first order, so the children of a level are the next level.
 	for first, end := 0, 1; first < end && err == nil; {
 		next, _ := w.Children(first)
@@ -261,18 +258,14 @@ func (w *writer) setAttributes(i int, rec *format.Record) error {
 	if rec.Denied != 0 {
 		return nil
 	}
-	if e.UID != uid || e.GID != gid {
-		// A user may give a file only to a group of their own.
-		if unix.Fchownat(w.top, name, int(e.UID), int(e.GID), unix.AT_SYMLINK_NOFOLLOW) != nil {
-			_ = unix.Fchownat(w.top, name, -1, int(e.GID), unix.AT_SYMLINK_NOFOLLOW)
-		}
+	if uid == 0 { // in a user's namespace no other owner exists
+		_ = unix.Fchownat(w.top, name, int(e.UID), int(e.GID), unix.AT_SYMLINK_NOFOLLOW) // nor in that of a container's root
 	}
-	// The access time stays recent, or a cleaner of temporary files might remove the file.
 	mtime := unix.Timespec{Sec: e.Mtime.Sec, Nsec: int64(e.Mtime.Nsec)}
-	if err := unix.UtimesNanoAt(w.top, name, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, mtime}, unix.AT_SYMLINK_NOFOLLOW); err != nil || e.IsSymlink() {
+	if err := unix.UtimesNanoAt(w.top, name, []unix.Timespec{mtime, mtime}, unix.AT_SYMLINK_NOFOLLOW); err != nil || e.IsSymlink() {
 		return err
 	}
 	return unix.Fchmodat(w.top, name, e.Mode&0o7777, 0)
 }
 
-var uid, gid = uint32(os.Geteuid()), uint32(os.Getegid())
+var uid = os.Geteuid()

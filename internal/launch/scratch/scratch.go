@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/mount"
-	"kestrel.example/treecache/internal/front/unpack"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -85,7 +84,7 @@ func (c *Claim) Remove() error {
 			return err
 		}
 	}
-	return unpack.Remove(dir)
+	return os.RemoveAll(dir)
 }
 
 // sweep removes this user's abandoned directories. What it cannot remove stands

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/front/unpack"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -52,9 +53,9 @@ func Check() error {
 // link is the symlink by which ranks find a node's namespace of some kind, or its program.
 func link(dir job.Dir, kind string) string { return filepath.Join(string(dir), kind+".ns") }
 
-// Files returns the files that Publish may leave in dir.
+// Files returns the files that Keep and Publish may leave in dir.
 func Files(dir job.Dir) []string {
-	return []string{link(dir, "mnt"), link(dir, "user"), link(dir, "exe"), link(dir, "name")}
+	return append(unpack.Files(dir), link(dir, "mnt"), link(dir, "user"), link(dir, "exe"), link(dir, "name"))
 }
 
 // Publish leads the ranks of the node in dir into the namespaces of process pid.
