@@ -37,7 +37,8 @@ Slowest call in the simulation, which runs the real ledger too:
 | the root killed | 8 ms | 13 ms | 19 ms |
 | paused, or cut off | 1.51 s | 1.51 s | 1.52 s |
 
-The simulation has no handshakes and no CPU, so the milliseconds are floors. With 32 of 65 nodes cut off, the slowest call on the
+The simulation has no handshakes and no CPU, so the milliseconds are floors. On 8 real nodes in network namespaces, the slowest call of
+a launch was 0.08 s with an interior machine killed, 0.54 s with it paused, and 0.07 and 1.51 s for the root. With 32 of 65 simulated nodes cut off, the slowest call on the
 other side was 3.3 s.
 
 ## Nothing is pushed
@@ -62,6 +63,15 @@ the pushes), and 5.6 times now. The cache processes took 132 and 51 CPU seconds.
 
 The ledger's log goes to every node, about 11 bytes an item. It is the one cost that still grows with the nodes.
 
+Launches in which all ranks read the same files, in turn with edae2e4 on one very busy machine. The rest of the product changed
+too, so this is no clean ablation, and loopback hides the round trips that pushes saved.
+
+| seconds | edae2e4 | now |
+|---|---|---|
+| small `stack`, 16 nodes, median of 5 | 4.39 | 4.57 |
+| the same, from when the last node was ready | 3.72 | 3.68 |
+| `import`, 8 nodes | 11.05, 8.85, 8.67 | 10.35, 11.49, 7.98 |
+
 A parent that has evicted an item sends the child to the keepers. At first the child searched even if it was only a relay, so in a
 second epoch of shards the few nodes below the heads would have relayed everything. A relay with one asker now passes the word
 down, and that epoch carries 1.0 times what is read.
@@ -76,7 +86,7 @@ while it sends under 4 MiB/s. That sends nothing extra, and no read failed, but 
 |---|---|
 | **items that waited 2 s in a link's queue** | 12 s |
 | links that were never empty for 2 s | 15 s |
-| no prompt word from any keeper for 2.6 s (added and reverted by "Notice a crawling root" and the commit after next) | 13 s; sound roots handed over too |
+| no prompt word from any keeper for 2.6 s (21f0ad9) | 13 s; sound roots handed over too |
 
 Single runs on a very busy machine. The likely reason why all are late is that storage comes over the same link, so the root has little to send.
 Only a probe, as the race was, can tell that from slow storage.
