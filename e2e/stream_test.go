@@ -50,3 +50,13 @@ func TestPagesAreDroppedBehindAStreamAndCanBeMappedAgain(t *testing.T) {
 	require.Equal(t, want.Sum32(), crc32.ChecksumIEEE(mapped))
 	assert.Equal(t, size, cached())
 }
+
+func TestAStreamThroughAFullCacheTakesOneFetch(t *testing.T) {
+	t.Parallel()
+	name := filesNamed(t) + "/input"
+	sparse(t, name, 200<<20)
+	for _, size := range []string{"16MiB", "32MiB", "128MiB"} {
+		treecache(t, "local", "--nodes", "1", "--cache-size", size, "--max-fetches", "1", "--",
+			"sh", "-c", `cmp -n 200MiB "$TREECACHE_PREFIX$0" /dev/zero`, name).ok(t)
+	}
+}

@@ -146,10 +146,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 	}
 	size := uint64(file.Entry().Size)
 	if buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]; len(buf) > 0 {
-		if !fs.Guessing(in.Pid) {
-			fs.Reading(in.NodeId, n.path, int64(size), int64(in.Offset), int64(in.Offset)+int64(len(buf)))
-		}
-		if err := file.ReadAt(ctx, buf, int64(in.Offset)); err != nil {
+		if err := fs.ReadAt(ctx, file, in.NodeId, n.path, !fs.Guessing(in.Pid), buf, int64(in.Offset)); err != nil {
 			defer stopIfRunning(in) // once the log has the reason
 			return nil, fs.fail(&in.InHeader, q, n.path(), err)
 		}

@@ -41,7 +41,7 @@ const helperThread = 77
 func isHelper(thread uint32) bool { return thread == helperThread }
 
 func fileSystemOf(root *stub) *fileSystem {
-	return newFileSystem(root, Options{Dir: "/prefix", Patience: patience, InPlace: []string{"/env"}, Counters: &Counters{}, Guessing: isHelper, Reading: func(uint64, func() string, int64, int64, int64) {}}, func() {})
+	return newFileSystem(root, Options{Dir: "/prefix", Patience: patience, InPlace: []string{"/env"}, Counters: &Counters{}, Guessing: isHelper, ReadAt: plainRead}, func() {})
 }
 
 func lookup(fs *fileSystem, name string) (out fuse.EntryOut, code fuse.Status) {
@@ -204,3 +204,7 @@ func TestLinksIntoSharedStorageStayInside(t *testing.T) {
 func (*stub) List(context.Context) (item.Listing, error) { return nil, nil }
 
 const patience = 25 * time.Second
+
+func plainRead(ctx context.Context, file view.Node, _ uint64, _ func() string, _ bool, p []byte, off int64) error {
+	return file.ReadAt(ctx, p, off)
+}

@@ -5,6 +5,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -31,8 +32,8 @@ type Options struct {
 	InPlace []string
 	// Patience is how long a request may take, however many items it needs.
 	Patience time.Duration
-	// Reading is told of each range that a rank's request asks of a file.
-	Reading func(file uint64, path func() string, size, off, end int64)
+	// ReadAt reads a range of a file for a request, and may act on the kernel's page cache.
+	ReadAt func(ctx context.Context, file view.Node, inode uint64, path func() string, byRank bool, p []byte, off int64) error
 	// Counters counts the mount's requests.
 	Counters *Counters
 	// Guessing reports whether a thread only reads ahead of ranks, so that the

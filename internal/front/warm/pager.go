@@ -1,8 +1,15 @@
 package warm
 
 import (
+	"context"
+	"os"
 	"slices"
 	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"kestrel.example/treecache/internal/front/view"
+	"kestrel.example/treecache/internal/item"
 )
 
 const (
@@ -10,7 +17,7 @@ const (
 	step = 2 << 20
 	// A run of reads counts as a stream from minStream, and has its pages read ahead
 	// by a quarter of its length, up to maxLead.
-	minStream, maxLead = 2 * step, 8 * step
+	minStream, maxLead = 2 * step, 9 * step
 	// slack is how far out of order the kernel's own reads ahead may come.
 	slack = 512 << 10
 	// firstTrail is how many steps stay in the page cache behind a node's streams,
@@ -19,9 +26,10 @@ const (
 	maxRuns    = 256
 	// maxDropped bounds the memory of steps that have gone, to 512 GiB of them.
 	maxDropped = 1 << 18
-	// marker is the size of the hole that is left at the start of each step.
-	marker = 4096
 )
+
+// marker is the size of the hole that is left at the start of each step.
+var marker = int64(os.Getpagesize())
 
 // A Pager manages the kernel's page cache for ranks that stream large files.
 //
@@ -32,9 +40,12 @@ const (
 // request for it tells how far the fastest rank has come.
 type Pager struct {
 	give func(order)
-	lead int64
 	// mayDrop is how many steps may ever be dropped.
 	mayDrop int
+	lead    int64
+	// markers holds the pages that were left out, since their chunks may have been
+	// evicted by the time that a rank comes for them.
+	markers *lru.Cache[markerID, []byte]
 
 	mu   sync.Mutex // guards the fields below
 	runs []*run     // the latest first
@@ -61,31 +72,53 @@ type stepID struct {
 	index int64
 }
 
+// A markerID has the file's entry, since an inode's number may pass to another file.
+type markerID struct {
+	stepID
+	entry item.Entry
+}
+
 type streamed struct {
 	stepID
 	path string
 }
 
-// NewPager returns the pager of h's mount, in a job whose caches can keep so many
-// bytes. It drops no more than half of that, so that ranks which come back for those
-// pages cannot use up their fetches.
-//
-// A chunk must stay in the node's memory until its marker is read, so a small one allows less lead.
-func NewPager(h *Helper, keepable, memory int64) *Pager {
-	p := newPager(h.give, keepable)
-	p.lead = min(p.lead, memory/64)
-	return p
-}
+// NewPager returns the pager of h's mount. It drops no more than half of what the job
+// can keep, so that ranks which come back for those pages cannot use up their fetches.
+func NewPager(h *Helper, room view.Room) *Pager { return newPager(h.give, room) }
 
-func newPager(give func(order), keepable int64) *Pager {
-	return &Pager{give: give, lead: maxLead, mayDrop: int(min(keepable/2/step, maxDropped)), maxTrail: firstTrail, dropped: map[stepID]int{}}
-}
-
-// Note takes in a rank's request for a range of a file of the given size. It does not wait.
-func (p *Pager) Note(file uint64, path func() string, size, off, end int64) {
-	if size < 2*minStream || p.lead < step/3 {
-		return
+func newPager(give func(order), room view.Room) *Pager {
+	markers, _ := lru.New[markerID, []byte](maxRuns * maxLead / step) // fails only for a size of 0
+	return &Pager{
+		give: give, mayDrop: int(min(room.Job/2/step, maxDropped)), lead: min(room.Ahead/2-step, maxLead), markers: markers,
+		maxTrail: firstTrail, dropped: map[stepID]int{},
 	}
+}
+
+// ReadAt answers a request of a rank or the helper for a range of file, whose inode and path are given.
+func (p *Pager) ReadAt(ctx context.Context, file view.Node, inode uint64, path func() string, byRank bool, buf []byte, off int64) error {
+	id, size := markerID{stepID{inode, off / step}, file.Entry()}, file.Entry().Size
+	switch {
+	case size < 2*minStream:
+	case byRank:
+		p.note(inode, path, size, off, off+int64(len(buf)))
+		if page, ok := p.markers.Peek(id); ok && off%step == 0 && len(buf) <= len(page) {
+			copy(buf, page)
+			p.markers.Remove(id)
+			return nil
+		}
+	case off%step == marker:
+		page := make([]byte, marker)
+		if err := file.ReadAt(ctx, page, off-marker); err != nil {
+			return err
+		}
+		p.markers.Add(id, page)
+	}
+	return file.ReadAt(ctx, buf, off)
+}
+
+// note takes in a rank's request for a range of a file of the given size. It does not wait.
+func (p *Pager) note(file uint64, path func() string, size, off, end int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if number, ok := p.dropped[stepID{file, off / step}]; ok { // a slower rank, or another epoch
@@ -97,7 +130,7 @@ func (p *Pager) Note(file uint64, path func() string, size, off, end int64) {
 		return
 	}
 	r.ahead = max(r.ahead, r.end/step+1)
-	for ; r.ahead*step < min(r.end+min(length/4, p.lead)+step, size); r.ahead++ {
+	for ; r.ahead*step < min(r.end+min(length/4+step, p.lead), size); r.ahead++ {
 		p.give(order{readAhead, path(), r.ahead*step + marker, step - marker})
 	}
 	passed := r.end / step

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/front/view"
 )
 
 // A pageCache is the kernel's, for one file, in units of a marker.
@@ -16,7 +18,7 @@ type pageCache struct {
 
 func newPageCache(size int64) *pageCache {
 	c := &pageCache{pages: make([]bool, size/marker)}
-	c.Pager = newPager(func(o order) { c.set(o.off, o.off+o.length, o.verb == readAhead) }, keepable)
+	c.Pager = newPager(func(o order) { c.set(o.off, o.off+o.length, o.verb == readAhead) }, view.Room{Ahead: 64 << 20, Job: keepable})
 	return c
 }
 
@@ -24,7 +26,7 @@ func (c *pageCache) set(off, end int64, present bool) {
 	for i := off / marker; i < min(end/marker, int64(len(c.pages))); i++ {
 		if c.pages[i] != present {
 			c.pages[i] = present
-			c.held += map[bool]int{true: marker, false: -marker}[present]
+			c.held += map[bool]int{true: 1, false: -1}[present] * int(marker)
 		}
 	}
 }
@@ -40,7 +42,7 @@ func (c *pageCache) read(off, end int64) {
 		if to > off {
 			c.requests++
 			c.set(off, to, true)
-			c.Note(1, func() string { return "/f" }, size, off, to)
+			c.note(1, func() string { return "/f" }, size, off, to)
 		}
 	}
 }

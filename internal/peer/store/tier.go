@@ -54,8 +54,9 @@ type tier struct {
 	hand   int // where the next search for a victim starts
 }
 
-// floor is how many places Transit copies may always have.
-func (t *tier) floor() int { return max(len(t.owners)/4, 2) }
+// floor is how many places Transit copies may always have. The least is for a
+// reader's chunk, those just ahead of it, and the small items that go with them.
+func (t *tier) floor() int { return max(len(t.owners)/4, min(len(t.owners)/2+1, 5)) }
 
 // room is how many more places Last copies may take.
 func (t *tier) room() int { return len(t.owners) - t.floor() - t.taken[Last] }
@@ -89,7 +90,7 @@ func (t *tier) oldest(class Class, now uint32) (oldest *account) {
 	for seen := 0; t.taken[class] > 0 && seen < len(t.owners) && (seen < stretch || oldest == nil); seen++ {
 		t.hand = (t.hand + 1) % len(t.owners)
 		a := t.owners[t.hand]
-		if a != nil && a.holds == 0 && a.worth(t.medium) == class && (oldest == nil || a.age(now) > oldest.age(now)) {
+		if a != nil && a.holds == 0 && a.worth(t.medium) == class && (oldest == nil || a.staleness(now) > oldest.staleness(now)) {
 			oldest = a
 		}
 	}
@@ -98,6 +99,15 @@ func (t *tier) oldest(class Class, now uint32) (oldest *account) {
 
 // age may be negative, since readers stamp segments at any time.
 func (a *account) age(now uint32) int32 { return int32(now - a.stamp.Load()) }
+
+// staleness is the age by which segments are evicted. Chunks arrive out of order, so one
+// that awaits its reader must outlast younger ones that have been read.
+func (a *account) staleness(now uint32) int64 {
+	if a.streamed.Load() {
+		return 4 * int64(a.age(now))
+	}
+	return int64(a.age(now))
+}
 
 // take returns a place of t that no segment has, or 0 if all are held.
 func (s *Store) take(t *tier) uint32 {
