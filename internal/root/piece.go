@@ -2,6 +2,7 @@ package root
 
 import (
 	"context"
+	"path"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
@@ -65,7 +66,7 @@ func (r *Root) grant(key item.Key, seen int) error {
 	if (overlapping > 0 || r.storage.Sampled(key.Path)) && r.left(key) <= 0 {
 		return ledger.ErrSpent
 	}
-	if err := r.ledger.Grant(r.ctx, key.ID(), seen); err != nil || overlapping == 0 {
+	if err := r.ledger.GrantAfter(r.ctx, key.ID(), r.listedIn(key), seen); err != nil || overlapping == 0 {
 		return err
 	}
 	return r.ledger.Commit(r.ctx) // the ledger may have taken it for a first fetch
@@ -83,6 +84,15 @@ func (r *Root) refused(key item.Key) (_ item.Answer, ok bool) {
 	value, ok := r.ledger.Get(refusalOf(key.Path))
 	answer, err := decodePublished(value)
 	return answer, ok && err == nil
+}
+
+// listedIn returns the listing that any root publishes before it can fetch key, if that is known.
+func (r *Root) listedIn(key item.Key) item.ID {
+	parent := path.Dir(key.Path)
+	if d, ok := r.dirs.Peek(parent); ok && d.listed && key.Path != "/" {
+		return item.ListingOf(parent, 0).ID()
+	}
+	return item.ID{}
 }
 
 // derive returns f's answer if it is part of another item that the job has: a piece

@@ -106,7 +106,7 @@ func BenchmarkCalls(b *testing.B) {
 func BenchmarkIndex(b *testing.B) {
 	l := openLog(NewHeap(true))
 	for n := range 1_000_000 {
-		require.NoError(b, l.write(l.end(), countEntry(counterOf(idOf(n)), 1)))
+		require.NoError(b, l.write(l.end(), countEntry(entryCount, counterOf(idOf(n)), 1)))
 	}
 	for b.Loop() {
 		newIndex().update(l, l.end())

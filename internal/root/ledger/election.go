@@ -153,7 +153,7 @@ func compareFlags(a, b bool) int {
 // there is more to send.
 func (c *Core) stepCandidate(sum tally) bool {
 	quorum := c.tree.electionQuorum()
-	if c.round.term == termOf(1, 0) {
+	if c.round.term == termOf(1, 0) && c.log.voter() {
 		quorum = c.tree.commitQuorum() // there is no earlier term to learn of
 	}
 	majority, everyone := sum.voters >= quorum, sum.heard == c.tree.nodes
@@ -197,16 +197,16 @@ func (c *Core) leaderIsGone(sum tally) bool {
 // best that is left.
 func (c *Core) win(majority, complete bool) {
 	last := c.log.config()
-	next := config{term: c.round.term, floor: last.floor, floorFor: last.floorFor}
+	next := config{term: c.round.term, floor: last.floor, floorAt: last.floorAt, floorFor: last.floorFor}
 	switch {
 	case !majority && last.term == 0:
 		next.floor = c.cfg.MaxFetches
 	case !majority:
 		c.cfg.Log.Warn("most nodes have been restarted, so any file may have been fetched once more than the ledger knows")
-		next.floor, next.floorFor = max(next.floor, 1), 0
+		next.floor, next.floorAt, next.floorFor = max(next.floor, 1), c.log.end(), 0
 	case !complete:
 		c.cfg.Log.Warn("all members of the ledger are lost, so any file may have been fetched once more than it knows")
-		next.floor, next.floorFor = 1, last.term
+		next.floor, next.floorAt, next.floorFor = 1, c.log.end(), last.term
 	}
 	next.members = c.chooseMembers([]topology.Node{c.cfg.Self})
 	if !c.write(c.log.end(), next.entry()) {

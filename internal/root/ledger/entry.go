@@ -15,11 +15,12 @@ type entry []byte
 type entryKind byte
 
 const (
-	entryConfig  entryKind = iota // a config
-	entryCount                    // an item, and how often it may have been fetched
-	entryPart                     // some bytes of the next entry's value
-	entryValue                    // an item, and the last bytes of its value
-	entrySettled                  // a term whose leader has reported its last grants
+	entryConfig     entryKind = iota // a config
+	entryCount                       // an item, and how often it may have been fetched
+	entryExactCount                  // the same, for an item that was out of reach when the floor was set
+	entryPart                        // some bytes of the next entry's value
+	entryValue                       // an item, and the last bytes of its value
+	entrySettled                     // a term whose leader has reported its last grants
 )
 
 // maxPart keeps entries small, so that a large value holds up no heartbeat on a slow link.
@@ -79,8 +80,8 @@ func (e entry) count() (of counter, count int) {
 	return of, int(n)
 }
 
-func countEntry(of counter, count int) entry {
-	return newEntry(entryCount, wire.Writer(of[:]).Uint(uint64(count)))
+func countEntry(kind entryKind, of counter, count int) entry {
+	return newEntry(kind, wire.Writer(of[:]).Uint(uint64(count)))
 }
 
 func valueEntries(id item.ID, value []byte) (entries []byte) {
@@ -100,6 +101,8 @@ type config struct {
 	// floor is how often an item may have been fetched that had no count in the
 	// log when the floor was set.
 	floor int
+	// floorAt is the offset at which it was last set.
+	floorAt int
 	// floorFor is the term whose leader can lift the floor, if any can.
 	floorFor term
 
@@ -109,14 +112,15 @@ type config struct {
 func (c config) has(n topology.Node) bool { return slices.Contains(c.members, n) }
 
 func (c config) entry() entry {
-	w := wire.Writer{}.Uint(uint64(c.term)).Uint(c.version).Bool(c.fast).Uint(uint64(c.floor)).Uint(uint64(c.floorFor))
+	w := wire.Writer{}.Uint(uint64(c.term)).Uint(c.version).Bool(c.fast).Uint(uint64(c.floor)).Uint(uint64(c.floorAt)).Uint(uint64(c.floorFor))
 	return newEntry(entryConfig, appendNodes(w, c.members))
 }
 
 func readConfig(e entry, start int) config {
 	r := wire.NewReader(e.body())
 	return config{
-		term: term(r.Uint()), version: r.Uint(), fast: r.Bool(), floor: int(r.Uint()), floorFor: term(r.Uint()),
+		term: term(r.Uint()), version: r.Uint(), fast: r.Bool(),
+		floor: int(r.Uint()), floorAt: int(r.Uint()), floorFor: term(r.Uint()),
 		members: readNodes(r, 1<<nodeBits), start: start,
 	}
 }

@@ -38,23 +38,36 @@ func (c *Core) Left(id item.ID) int {
 // Grant permits one fetch of id, if Fetches still returns seen. It calls done
 // once, now or from a later call of the Core, and done must not call the Core.
 func (c *Core) Grant(now time.Duration, id item.ID, seen int, done func(error)) {
+	c.GrantAfter(now, id, item.ID{}, seen, done)
+}
+
+// GrantAfter is Grant for an item that no root asks for before it has published a
+// value for after. If that is newer than a floor, the floor does not apply.
+func (c *Core) GrantAfter(now time.Duration, id, after item.ID, seen int, done func(error)) {
 	c.setClock(now)
 	defer c.step()
-	switch left := c.Left(id); {
-	case !c.Leading():
+	if !c.Leading() {
 		done(ErrNotLeader)
+		return
+	}
+	kind, left := entryCount, c.Left(id)
+	last := c.log.config()
+	if seen == 0 && last.floor > 0 && c.index.values[after] > last.floorAt {
+		kind, left = entryExactCount, c.cfg.MaxFetches
+	}
+	switch {
 	case c.Fetches(id) != seen:
 		done(ErrConflict)
-	case c.index.floor == c.cfg.MaxFetches:
+	case c.log.configs[0].floor > 0: // the log began with all nodes recovering
 		done(ErrForgotten)
 	case left == 0:
 		done(ErrSpent)
 	default:
-		c.grant(counterOf(id), seen, left, done)
+		c.grant(kind, counterOf(id), seen, left, done)
 	}
 }
 
-func (c *Core) grant(id counter, seen, left int, done func(error)) {
+func (c *Core) grant(kind entryKind, id counter, seen, left int, done func(error)) {
 	// The fast path risks a floor, which must leave each item a fetch and a spare.
 	l, last := c.leader, c.log.config()
 	first := seen == 0 && last.floor == 0 && c.cfg.MaxFetches >= 3
@@ -69,7 +82,7 @@ func (c *Core) grant(id counter, seen, left int, done func(error)) {
 		// so that a job that reads on for days does not fill its memory with counts.
 		// The next leader takes them all as used.
 		const cautious = 8
-		if !c.append(countEntry(id, seen+max(1, min(seen, left/cautious)))) {
+		if !c.append(countEntry(kind, id, seen+max(1, min(seen, left/cautious)))) {
 			done(ErrNotLeader)
 			return
 		}
@@ -91,7 +104,7 @@ func (c *Core) grant(id counter, seen, left int, done func(error)) {
 func (c *Core) Refund(now time.Duration, id item.ID) {
 	c.setClock(now)
 	if c.Leading() && c.index.counts[counterOf(id)].refundable {
-		c.append(countEntry(counterOf(id), c.Fetches(id)-1))
+		c.append(countEntry(entryCount, counterOf(id), c.Fetches(id)-1))
 	}
 	c.step()
 }

@@ -67,11 +67,14 @@ func (x *index) update(l *log, before int) {
 				x.floors++
 			}
 			x.floor = floor
-		case entryCount:
+		case entryCount, entryExactCount:
 			id, n := e.count()
 			c := x.counts[id]
 			if c.logged == 0 {
 				c.floors = x.floors
+			}
+			if e.kind() == entryExactCount {
+				c.floors = x.floors - 1
 			}
 			x.counts[id] = count{granted: int32(n), logged: int32(n), floors: c.floors}
 		case entryPart:

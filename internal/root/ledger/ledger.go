@@ -141,7 +141,12 @@ func (l *Ledger) Get(id item.ID) (value []byte, ok bool) {
 
 // Grant is [Core.Grant], and waits for the outcome.
 func (l *Ledger) Grant(ctx context.Context, id item.ID, seen int) error {
-	done := l.call(func(now time.Duration, done func(error)) { l.core.Grant(now, id, seen, done) })
+	return l.GrantAfter(ctx, id, item.ID{}, seen)
+}
+
+// GrantAfter is [Core.GrantAfter], and waits for the outcome.
+func (l *Ledger) GrantAfter(ctx context.Context, id, after item.ID, seen int) error {
+	done := l.call(func(now time.Duration, done func(error)) { l.core.GrantAfter(now, id, after, seen, done) })
 	select {
 	case err := <-done:
 		return err

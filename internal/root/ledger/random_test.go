@@ -23,13 +23,16 @@ func TestRandomFaults(t *testing.T) {
 			s.maxFetches = []int{3, 3, 3, 1, 40}[seed%5]
 			s.loss = []float64{0, 0.02, 0.2}[seed%3]
 			s.latency = []time.Duration{200 * time.Microsecond, 5 * time.Millisecond, 60 * time.Millisecond}[s.rng.IntN(3)]
+			if s.rng.IntN(2) == 0 {
+				s.listed = func(n int) int { return 1000 + n/20 }
+			}
 			s.start(s.all()...)
 			s.keepBusy(40 * time.Second)
 			for s.now < 40*time.Second {
 				s.strike()
 				s.run(time.Duration(s.rng.ExpFloat64() * float64(time.Second)))
 			}
-			s.loss = 0
+			s.loss, s.listed = 0, nil
 			s.mend()
 			s.run(30 * time.Second)
 			leader := s.awaitLeader(0)

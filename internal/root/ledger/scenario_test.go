@@ -125,6 +125,25 @@ func TestOneMemberPreventsAFloorThoughItIsBehind(t *testing.T) {
 	require.Equal(t, 3, s.exhaust(s.awaitLeader(3*time.Second), 2))
 }
 
+func TestAFloorSparesDirectoriesThatWereListedLater(t *testing.T) {
+	s := newSim(t, 8)
+	s.listed = func(n int) int { return n / 10 }
+	require.NoError(t, s.publish(0, 1))
+	require.NoError(t, s.fetch(0, 10))
+	s.kill(s.members()...)
+	leader := s.awaitLeader(4 * time.Second)
+	require.NoError(t, s.publish(leader, 2))
+	require.Equal(t, 2, s.exhaust(leader, 11))
+	require.NoError(t, s.fetch(leader, 20))
+
+	s.reboot(s.except(leader)...)
+	s.run(5 * time.Second)
+	leader = s.awaitLeader(0)
+	require.Equal(t, 2, s.exhaust(leader, 20))
+	require.Equal(t, 2, s.exhaust(leader, 21), "under the second floor")
+	require.Zero(t, s.exhaust(leader, 11))
+}
+
 func TestAnIdleJobLosesNoFetchWithAllItsMembers(t *testing.T) {
 	s := newSim(t, 8)
 	require.NoError(t, s.fetch(0, 1))
@@ -152,7 +171,7 @@ func TestAHighLimitTakesFewEntries(t *testing.T) {
 	for range 1000 {
 		require.NoError(t, s.fetch(0, 1))
 	}
-	require.Less(t, s.leader().log.end(), 25*len(countEntry(counter{}, 1)))
+	require.Less(t, s.leader().log.end(), 25*len(countEntry(entryCount, counter{}, 1)))
 	s.kill(0)
 	require.Greater(t, s.exhaust(s.awaitLeader(2*time.Second), 1), 3400)
 }
@@ -231,6 +250,17 @@ func TestARebootedNodeDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
 	require.Empty(t, s.leaders(s.all()))
 	s.heal()
 	require.Zero(t, s.exhaust(s.awaitLeader(time.Second), 1))
+}
+
+func TestARebootedNodeZeroDoesNotBootstrapTheOtherHalf(t *testing.T) {
+	s := planSim(t, 4, 1)
+	s.start(0, 1)
+	require.Equal(t, 3, s.exhaust(s.awaitLeader(time.Second), 1))
+	s.partition(1)
+	s.reboot(0)
+	s.start(2, 3)
+	s.run(5 * time.Second)
+	require.Empty(t, s.leaders(s.all()))
 }
 
 func TestRebootedNodesDoNotBackALeaderThatTheyHadReplaced(t *testing.T) {

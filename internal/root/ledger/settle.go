@@ -77,9 +77,9 @@ func (c *Core) settle(r report) {
 	for _, g := range r.grants {
 		switch count := int(c.index.counts[g.id].granted); {
 		case g.used && g.end > survived:
-			c.append(countEntry(g.id, count+1))
+			c.append(countEntry(entryCount, g.id, count+1))
 		case !g.used && g.end <= survived && count > 0:
-			c.append(countEntry(g.id, count-1))
+			c.append(countEntry(entryCount, g.id, count-1))
 		}
 	}
 	if next := c.log.config(); next.floorFor == r.term && !c.full {

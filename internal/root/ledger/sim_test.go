@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	stdheap "container/heap"
 	"encoding/binary"
 	"fmt"
@@ -34,6 +35,8 @@ type sim struct {
 	latency time.Duration
 	arrives map[[2]int]time.Duration // of the last message on each link, which keeps order
 
+	// listed, if set, returns the value that must be published before an item is fetched.
+	listed func(item int) int
 	// idle says that no node needs the root.
 	idle bool
 
@@ -284,7 +287,15 @@ func idOf(n int) (id item.ID) {
 func (s *sim) startFetch(node, n int, done func(error)) {
 	id := idOf(n)
 	s.on(node, func(c *Core) {
-		c.Grant(s.now, id, c.Fetches(id), func(err error) {
+		var after item.ID
+		if s.listed != nil {
+			after = idOf(-s.listed(n))
+		}
+		if _, ok := c.Get(after); s.listed != nil && !ok {
+			c.Publish(s.now, after, nil, func(err error) { done(cmp.Or(err, ErrConflict)) })
+			return
+		}
+		c.GrantAfter(s.now, id, after, c.Fetches(id), func(err error) {
 			if err == nil {
 				s.fetched[id]++
 				require.LessOrEqual(s.t, s.fetched[id], s.maxFetches, "fetches of item %d at %v", n, s.now)
