@@ -92,10 +92,14 @@ It costs no more operations. Replaying the log, to fetch the chunks on each side
 | edae2e4 and now, in turn | before | now |
 |---|---|---|
 | `stack`, 8,000 files, 2 nodes; its operations take 13.2 s | 16.6, 16.2 | 16.6, 15.9 |
-| `mixed` | 2.04, 2.34, 2.13 | 2.09, 2.25, 2.08 |
+| `stack`, 4,000 files, 2 nodes | 8.2, 8.2 | 8.8, 8.6 |
+| `mixed` | 2.17, 1.89 | 1.94, 1.77 |
 | R; Julia; MPI, at a load of 45 | 3.9; 7.1; 1.5 | 3.7; 6.7; 1.6 to 1.9 |
 
-Storage runs at its limit from the first second of `stack` until it has nothing left. What remains is the [tail](sweep-depth.md), in which the rank is busy with its own misses.
+The full `stack` on one node took 75.2 s in one run, which is 1.14 times its 132,104 operations. A first `import` on 3 nodes took 8.8 and 9.2 s, with 6.6 to 7.2 CPU seconds
+on a node and 10.5 to 11.6 on the root, which also writes the launch's memory. Over half of that is the cache process, which moves 415 MB.
+
+A small `stack` loses half a second while the habit is being established. From then on storage runs at its limit until it has nothing left. What remains is the [tail](sweep-depth.md), in which the rank is busy with its own misses.
 On `import` it does so for 6 s. Then Python needs about 180 entries and 125 chunks that nothing foresees, one at a time: imports inside functions, and page faults in libtorch.
 
 The mechanisms are fewer, but the code is not shorter: what was deleted about equals [what busy jobs needed](busy-jobs.md).
