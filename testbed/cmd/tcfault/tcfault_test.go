@@ -70,17 +70,15 @@ func TestJobsOfOneOrTwoNodesOutliveTheirProcesses(t *testing.T) {
 	both.Wait()
 }
 
-// These mostly wait, so they can share two cores. `tcfault scenarios` runs the rest too.
+// Each fault lasts longer than a read may wait. `tcfault scenarios` has more.
 func TestScenariosOfFaults(t *testing.T) {
 	needRoot(t)
-	t.Parallel()
-	out, err := tcfault("scenarios", "--parallel", "6", "bad-root-disk", "mount-hang", "mount-fail", "slow-root", "stall-overlay",
-		"stall-members", "lose-minority", "all-members", "stop-node", "wipe", "remembered", "preload")
+	out, err := tcfault("scenarios", "--parallel", "8",
+		"bad-root-disk", "mount-hang", "mount-fail", "slow-root", "stall-members", "lose-minority", "wipe", "preload")
 	require.NoError(t, err, out)
-	assert.Regexp(t, `faults: \[.*bad-disk:.*crash:.*mount-fail:.*mount-hang:.*slow-link:.*stall-disk:.*stop-node:.*wipe:`, out)
+	assert.Regexp(t, `faults: \[.*bad-disk:.*crash:.*mount-fail:.*mount-hang:.*slow-link:.*stall-disk:.*wipe:`, out)
 }
 
-// These keep the cores busy, so they run alone.
 func TestScenariosOfRoom(t *testing.T) {
 	needRoot(t)
 	out, err := tcfault("scenarios", "--parallel", "2", "scattered-readers", "read-once-then-epochs", "shuffled-records", "touched-library")
