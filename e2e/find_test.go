@@ -73,6 +73,20 @@ END`)
 	assert.Equal(t, 5, strings.Count(c.stderr, `software, by the prefix: "/shared/storage/projects/me/conda" (`))
 }
 
+func TestWhatRanksRecordOfTheirSoftwareOutlivesTheJob(t *testing.T) {
+	c := inCentre(t, centreSoftware+`printf '#!/bin/sh\npython -c "import sys; print(sys.prefix)"\n' >next
+cp -r /usr/lib/$python/{venv,logging} $in/conda/lib/$python
+batch --nodes=2 <<END
+#!/bin/sh -e
+export CONDA_PREFIX=$at/conda PATH=$at/conda/bin:\$PATH
+treecache run -q -- srun -N1 -w n2 python -c 'import os; os.system("sbatch -Q --output=later next")'
+treecache run -q -- srun -N1 python -m venv --without-pip made
+made/bin/python -c 'import sys; print(sys.base_prefix)'
+END
+cat later`)
+	assert.Equal(t, repeated([]string{"/shared/storage/projects/me/conda"}, 2), c.lines())
+}
+
 func TestAVenvItsBaseAndEditablesAndAModuleAreFound(t *testing.T) {
 	c := inCentre(t, centreSoftware+`batch --nodes=4 <<END
 #!/bin/bash -e
@@ -89,4 +103,15 @@ END`)
 	const at = `"/shared/storage/projects/me/`
 	assert.Contains(t, c.stderr, `in place because of `+at+`venv/pyvenv.cfg": `+at+`venv" `+at+`conda" `+at+`code" (`)
 	assert.Contains(t, c.stderr, `in place because of `+at+`tool/bin/tool": `+at+`tool" `+at+`dep/lib" (`)
+}
+
+func TestNamedSoftwareIsServedAndRememberedOrElseRefused(t *testing.T) {
+	t.Parallel()
+	dir := filesNamed(t, "a")
+	local := func(flags ...string) result {
+		command := []string{"-C", dir, "TREECACHE_MEMORY=" + t.TempDir(), "sh", "-ec", `"$0" local -q --nodes 1 "$@" -- cat a; "$0" memory`, treecachePath}
+		return startProgram(t, "env", append(command, flags...)...).wait(t)
+	}
+	assert.Contains(t, local("--software", ".", "--in-place", t.TempDir()).stderr, "must stay writable")
+	assert.Contains(t, local("--software", ".", "--in-place", ".").ok(t), dir)
 }

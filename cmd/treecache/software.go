@@ -32,7 +32,7 @@ func findSoftware(o *job.Options, onlyNamed bool, mounts storage.Mounts, files *
 	for _, dir := range o.InPlace {
 		dir, _ = job.Existing(s.WorkDir, dir) // planning says what is wrong with it
 		if resolved, err := filepath.EvalSymlinks(dir); err == nil {
-			s.Covered = append(s.Covered, resolved)
+			s.ReadOnly = append(s.ReadOnly, resolved)
 		}
 	}
 	s.Shared = func(path string) bool {
@@ -43,7 +43,7 @@ func findSoftware(o *job.Options, onlyNamed bool, mounts storage.Mounts, files *
 	found := software.Find(s)
 	for _, dir := range s.Named {
 		overlaps := func(tree string) bool { return job.Within(tree, dir) || job.Within(dir, tree) }
-		if len(s.Covered) == 0 && !slices.ContainsFunc(found.Trees, overlaps) {
+		if !slices.ContainsFunc(found.Trees, overlaps) {
 			return "", fmt.Errorf("--software: %q must stay writable, as the job works in it, and has no subdirectory to serve; "+
 				"start the job elsewhere, or make it read-only with --in-place", dir)
 		}

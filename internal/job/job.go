@@ -44,6 +44,8 @@ type Spec struct {
 	Software []string
 	// InPlace are absolute paths that ranks see through the cache without a prefix.
 	InPlace []string
+	// Insisted are those of InPlace that the user named so, for which the prefix will not do.
+	Insisted []string
 	// Aliases are other paths, with symlinks, by which ranks reach Software and InPlace.
 	Aliases []string
 	// WorkDir is the real path of the directory that the job was planned in.

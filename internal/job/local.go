@@ -30,5 +30,8 @@ type Dir string
 // Mount is the node's mount point, which is its ranks' prefix.
 func (d Dir) Mount() string { return filepath.Join(string(d), "mnt") }
 
+// Entrance holds what ranks need to enter the node.
+func (d Dir) Entrance() string { return filepath.Join(string(d), "entrance") }
+
 // Cache is the file that holds the cached items that have left memory.
 func (d Dir) Cache() string { return filepath.Join(string(d), "cache") }

@@ -186,9 +186,9 @@ func (s *Spec) cover(cwd string, tied bool) (err error) {
 		}
 		return Outermost(points)
 	}
-	s.Software, s.InPlace = resolve("--software", s.Software), resolve("--in-place", s.InPlace)
-	if tied || len(s.InPlace)+len(s.SavedDirs) > 0 {
-		s.InPlace = Outermost(slices.Concat(s.InPlace, s.Software, s.SavedDirs))
+	s.Software, s.Insisted = resolve("--software", s.Software), resolve("--in-place", s.InPlace)
+	if tied || len(s.Insisted)+len(s.SavedDirs) > 0 {
+		s.InPlace = Outermost(slices.Concat(s.Insisted, s.Software, s.SavedDirs))
 	}
 	return err
 }

@@ -22,12 +22,6 @@ func (s *Spec) Moved() []string {
 	return slices.Concat(s.Software, s.SavedDirs, s.Aliases)
 }
 
-// InPlaceByName reports whether the user asked for something to be served in place,
-// so that the prefix will not do instead.
-func (s *Spec) InPlaceByName() bool {
-	return slices.ContainsFunc(s.InPlace, func(p string) bool { return !WithinAny(p, slices.Concat(s.Software, s.SavedDirs)) })
-}
-
 // Within reports whether path is dir or lies below it. Both must be clean.
 func Within(path, dir string) bool {
 	return path == dir || strings.HasPrefix(path, strings.TrimSuffix(dir, "/")+"/")

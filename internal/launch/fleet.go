@@ -67,7 +67,7 @@ type Fleet struct {
 func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 	dir := scratch.NewName(o.Parent)
 	f := &Fleet{
-		Cache: Cache{Dir: dir, Remote: a.Remote(), InPlace: spec.InPlaceByName(), Software: len(spec.Software)+len(spec.SavedDirs) > 0},
+		Cache: Cache{Dir: dir, Remote: a.Remote(), InPlace: len(spec.Insisted) > 0, Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		route: a.route, hosts: a.names(), roll: newRoll(a.names()), notify: o.Notify,
 		agent:   append([]string{"agent", "--dir", dir, "--port", strconv.Itoa(o.Port)}, o.AgentFlags...),
 		planned: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),

@@ -13,10 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/front/unpack"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
-	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
 const (
@@ -74,7 +73,17 @@ func (h *home) take() (err error) {
 	if err := unix.Mkdir(h.Mount(), 0o700); err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
 	}
-	return removeAll(append(mountns.Files(h.Dir), rank.MovesFile(h.Dir), h.path(outcomeName)))
+	return errors.Join(h.clear(), os.Mkdir(h.Entrance(), 0o700))
+}
+
+// clear removes what a node keeps in the directory, but for its lock and mount point.
+func (h *home) clear() (err error) {
+	for _, p := range append(unpack.Files(h.Dir), h.path(outcomeName), h.Cache(), h.path("control")) {
+		if bad := os.Remove(p); !errors.Is(bad, fs.ErrNotExist) {
+			err = errors.Join(err, bad)
+		}
+	}
+	return errors.Join(err, os.RemoveAll(h.Entrance()))
 }
 
 // makeOwn makes a private directory, unless the user has one there.
@@ -117,35 +126,16 @@ func (h *home) release(inUse bool) error {
 	if err := proc.Undisturbed(func() error { return mount.Detach(h.Mount()) }); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(string(h.Dir))
-	if err != nil {
-		return err
-	}
-	ours := append(mountns.Files(h.Dir), rank.MovesFile(h.Dir), h.Cache(), h.path(outcomeName), h.path("control"))
+	err := h.clear()
 	if !inUse {
-		ours = append(append(ours, obstructions(h.Mount())...), h.Mount())
+		err = errors.Join(err, removeMountPoint(h.Mount()))
 	}
-	others := false
-	for _, e := range entries {
-		if p := h.path(e.Name()); !slices.Contains(ours, p) && e.Name() != lockName {
-			others = true
-		}
-	}
-	if err := removeAll(ours); err != nil || others {
+	if left, _ := os.ReadDir(string(h.Dir)); err != nil || len(left) > 1 { // the lock must go on marking it
 		return err
 	}
 	err = os.Remove(h.path(lockName))
 	_ = unix.Rmdir(string(h.Dir)) // it may be a mount point
 	return err
-}
-
-func removeAll(paths []string) error {
-	for _, p := range paths {
-		if err := os.Remove(p); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
 }
 
 // supervised reports whether a supervisor holds dir. Asking disturbs none.

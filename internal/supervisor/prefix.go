@@ -18,14 +18,17 @@ func obstruct(point string) {
 	}
 }
 
-// obstructions returns what obstruct has put in a bare mount point.
-func obstructions(point string) (paths []string) {
+// removeMountPoint removes a bare mount point, and nothing in it but what obstruct has put there.
+func removeMountPoint(point string) error {
 	entries, _ := os.ReadDir(point) // its removal reports any trouble
 	for _, e := range entries {
 		p := filepath.Join(point, e.Name())
 		if target, _ := os.Readlink(p); target == e.Name() {
-			paths = append(paths, p)
+			_ = os.Remove(p)
 		}
 	}
-	return paths
+	if err := os.Remove(point); !os.IsNotExist(err) {
+		return err
+	}
+	return nil
 }

@@ -22,8 +22,8 @@ type Search struct {
 	// what they lead to are found.
 	Named     []string
 	OnlyNamed bool
-	// Covered are real paths that the user has served in place by name.
-	Covered []string
+	// ReadOnly are real paths that the user serves in place by name, even if the job works there.
+	ReadOnly []string
 	// Shared reports whether a real path is on storage that the job can serve.
 	Shared func(path string) bool
 	// Files is what the search reads through, so that the job need not read it again.
@@ -143,10 +143,8 @@ func realPath(p string) string {
 
 // take adds dir, or if that must stay writable, those of its subdirectories that are code.
 func (f *finder) take(dir string, whole bool, code func(dir string) bool) (tookWhole bool) {
-	if whole && !holds(dir, f.written) {
-		if !slices.Contains(f.Covered, realPath(dir)) {
-			f.Trees = append(f.Trees, dir)
-		}
+	if whole && (!holds(dir, f.written) || job.WithinAny(realPath(dir), f.ReadOnly)) {
+		f.Trees = append(f.Trees, dir)
 		return true
 	}
 	for _, sub := range f.subdirectories(dir) {

@@ -53,6 +53,10 @@ func TestFind(t *testing.T) {
 		"a job script that names the environment": {
 			files: conda + "work/go.sh=@/conda/bin/python", environ: "CONDA_PREFIX=@/conda", command: "srun go.sh", trees: "conda", tie: "go.sh",
 		},
+		"a command that makes a venv": {files: conda, environ: "CONDA_PREFIX=@/conda", command: "python -m venv new", trees: "conda", tie: "the command"},
+		"a script that builds an extension": {
+			files: conda + "work/t.py=import\ttorch.utils.cpp_extension", environ: "CONDA_PREFIX=@/conda", command: "srun python t.py", trees: "conda", tie: "t.py",
+		},
 		"a named tree that the job works in": {files: "work/app/x work/out/y", named: "@/work", trees: "work/app", tie: "work"},
 		"a tree that no search path reaches": {files: "app/x", named: "@/app", trees: "app", tie: "app"},
 	} {

@@ -42,8 +42,9 @@ var (
 	// mapping is where setuptools lists the packages of an editable install.
 	mapping = regexp.MustCompile(`(?m)^MAPPING\b.*`)
 	quoted  = regexp.MustCompile(`'(/[^']*)'`)
-	// activates is a shell command that puts an environment's own path on PATH.
-	activates = regexp.MustCompile(`(?m)^[^#\n]*(conda|mamba|source) activate`)
+	// needsOwnPaths is a command or module that puts an environment's own path on PATH,
+	// or that records the paths of its software for use after the job, when the prefix is gone.
+	needsOwnPaths = regexp.MustCompile(`(?m)^[^#\n]*((conda|mamba|source) activate|(-m ?|uv |import )venv|virtualenv |cmake |submitit|cpp_extension)`)
 	// hooks are the usual .pth files that hold only code.
 	hooks = regexp.MustCompile(`^distutils-precedence\.pth$|-nspkg\.pth$`)
 )
@@ -136,17 +137,27 @@ func (f *finder) head(file string) string {
 	return string(text[:n])
 }
 
-// scripts looks in the command for shell text that leads back to the trees' own paths.
+// scripts looks in the command, and the scripts that it names, for a need of the trees' own paths.
 func (f *finder) scripts() {
+	names := func(text string) bool {
+		return slices.ContainsFunc(f.Trees, func(tree string) bool { return strings.Contains(text, tree+"/") })
+	}
+	if len(f.Trees) == 0 {
+		return
+	}
+	if needsOwnPaths.MatchString(strings.Join(f.Command, " ")) {
+		f.tie("the command")
+	}
 	for i, word := range f.Command {
-		cause, text := "the command", word
-		if !strings.ContainsAny(word, " \n") {
-			if text = ""; strings.HasSuffix(word, ".sh") || i == 0 && strings.HasPrefix(word, "./") {
-				cause, text = word, f.head(f.absolute(word))
+		switch ext := filepath.Ext(word); {
+		case strings.ContainsAny(word, " \n"): // text for a shell, in which no path gains the prefix
+			if names(word) {
+				f.tie("the command")
 			}
-		}
-		if len(f.Trees) > 0 && activates.MatchString(text) || slices.ContainsFunc(f.Trees, func(tree string) bool { return strings.Contains(text, tree+"/") }) {
-			f.tie(cause)
+		case ext == ".sh" || ext == ".py" || i == 0 && strings.HasPrefix(word, "./"):
+			if text := f.head(f.absolute(word)); names(text) || needsOwnPaths.MatchString(text) {
+				f.tie(word)
+			}
 		}
 	}
 }

@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/front/unpack"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -51,12 +50,7 @@ func Check() error {
 }
 
 // link is the symlink by which ranks find a node's namespace of some kind, or its program.
-func link(dir job.Dir, kind string) string { return filepath.Join(string(dir), kind+".ns") }
-
-// Files returns the files that Keep and Publish may leave in dir.
-func Files(dir job.Dir) []string {
-	return append(unpack.Files(dir), link(dir, "mnt"), link(dir, "user"), link(dir, "exe"), link(dir, "name"))
-}
+func link(dir job.Dir, kind string) string { return filepath.Join(dir.Entrance(), kind) }
 
 // Publish leads the ranks of the node in dir into the namespaces of process pid.
 // It returns the mount namespace's name, as /proc/PID/ns/mnt gives it.

@@ -17,14 +17,24 @@ import (
 // namespace.
 type mover struct {
 	prefix string
+	shims  []string
 	Trees  []string
 	// OpenSSL is the settings file of a conda environment among them, whose library
 	// knows it by an absolute path, and reads it in every Python that imports ssl.
 	OpenSSL string
 }
 
-// MovesFile is where a node lists those trees.
-func MovesFile(dir job.Dir) string { return filepath.Join(string(dir), "moves") }
+// submitters are the programs that hand a rank's environment to a later job, by the
+// variable that shows their scheduler.
+var submitters = map[string]string{"SLURM_JOB_ID": "sbatch", "PBS_JOBID": "qsub"}
+
+// submitShim takes the prefix off again, since it ends with this job.
+const submitShim = `#!/bin/bash
+treecache_prefix=${0%/*/*}/mnt PATH=$PATH:
+PATH=${PATH//"${0%/*}:"} PATH=${PATH//"$treecache_prefix` + job.ScriptsDir + `"} PATH=${PATH%:}
+for name in $(compgen -e); do export "$name=${!name//"$treecache_prefix"}"; done
+exec "${0##*/}" "${@//"$treecache_prefix"}"
+`
 
 // Move has the ranks of the node in dir reach trees by its prefix.
 func Move(dir job.Dir, trees []string) error {
@@ -38,15 +48,22 @@ func Move(dir job.Dir, trees []string) error {
 		}
 	}
 	list, _ := json.Marshal(m) // never fails
-	return os.WriteFile(MovesFile(dir), list, 0o600)
+	err := os.WriteFile(dir.Entrance()+"/moves", list, 0o600)
+	for variable, name := range submitters {
+		if os.Getenv(variable) != "" {
+			err = errors.Join(err, os.WriteFile(filepath.Join(dir.Entrance(), name), []byte(submitShim), 0o700))
+		}
+	}
+	return err
 }
 
 func moverOf(dir job.Dir) (m mover, err error) {
 	m.prefix = dir.Mount()
-	list, err := os.ReadFile(MovesFile(dir))
+	list, err := os.ReadFile(dir.Entrance() + "/moves")
 	if errors.Is(err, fs.ErrNotExist) {
 		return m, nil
 	}
+	m.shims = []string{dir.Entrance()}
 	return m, errors.Join(err, json.Unmarshal(list, &m))
 }
 
@@ -84,7 +101,7 @@ func (m mover) environ(settings []string) (moved []string) {
 		switch name, value, _ := strings.Cut(setting, "="); {
 		case slices.Contains(job.WrittenVariables, name):
 		case name == "PATH":
-			var dirs []string
+			dirs := slices.Clone(m.shims)
 			for dir := range strings.SplitSeq(value, ":") {
 				if m.path(dir) != dir {
 					dirs = append(dirs, m.prefix+job.ScriptsDir+dir)
