@@ -17,8 +17,9 @@ const (
 	MaxNodes   = 100_000
 	MaxStripes = 64
 	// MinDeadline outlasts the choice of a new root.
-	MinDeadline, MaxDeadline = 5 * time.Second, 24 * time.Hour
-	mostFetches              = 1_000_000_000
+	MinDeadline = 5 * time.Second
+	MaxDeadline = 24 * time.Hour
+	mostFetches = 1_000_000_000
 	// MaxSkew keeps the wait for the snapshot's instant well inside a read's deadline.
 	MaxSkew = 10 * time.Second
 )
