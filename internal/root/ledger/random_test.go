@@ -27,10 +27,12 @@ func TestRandomFaults(t *testing.T) {
 				s.listed = func(n int) int { return 1000 + n/20 }
 			}
 			s.start(s.all()...)
-			s.keepBusy(40 * time.Second)
-			for s.now < 40*time.Second {
+			gap := []time.Duration{time.Second, 200 * time.Millisecond, 20 * time.Millisecond}[s.rng.IntN(3)]
+			end := min(40*time.Second, 150*gap)
+			s.keepBusy(end)
+			for s.now < end {
 				s.strike()
-				s.run(time.Duration(s.rng.ExpFloat64() * float64(time.Second)))
+				s.run(time.Duration(s.rng.ExpFloat64() * float64(gap)))
 			}
 			s.loss, s.listed = 0, nil
 			s.mend()
