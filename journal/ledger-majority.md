@@ -42,7 +42,7 @@ voters. A lone grant now takes 4, since there are only two.
 
 **Why not etcd's Raft.** Its leader tracks and sends to each voter itself, which is 19,200 messages a commit at the root, and it
 has one kind of quorum. Without membership changes, snapshots and disk, what was left of it is a vote and a log match. The
-package went from 2,785 lines and that library to 2,300 without it. I had hoped for half: the relay tree (300 lines) and failure
+package went from 2,785 lines and that library to 2,330 without it. I had hoped for half: the relay tree (300 lines) and failure
 detection took back most of what founding, revival and the disk gave.
 
 ## Choices inside
@@ -82,6 +82,11 @@ If no node has a log, every item may have had all its fetches, so the job refuse
 **A grant whose root dies is spent.** A root that read the item and one that died just before leave the same traces. A root
 that was only deposed reports which grants it used, so a partition costs none.
 
+**So is one fetch of each item, under a floor that nobody lifts.** Two things narrow that. An idle leader closes the fast path, so only a
+loss during fetching sets a floor. And a directory that was first listed later is spared, since a listing is on half of the job before
+anything in it is fetched. Under repeated crashes of the root with 3 to 5 of 8 nodes, every 3 s and with their caches, the harness still saw small
+files refused that storage had served twice or less (1 job of 7, before the second change). A large file's entry is only a `stat`, and is served even when spent.
+
 **Half or more of the nodes forget at once, and the others had been cut off from them.** The survivors see silence and then empty nodes. That
 is the same whether those were off all along, or fetching. To stop would turn every reboot of most nodes into the end of the job, so it goes on
 under a floor, but only once *every* node has answered. While one is missing it may hold a better log, and the job waits.
@@ -108,8 +113,10 @@ or a cut. The launch took 2.1, 2.7 and 2.3 s longer. With the root of 16 idle no
   that is waiting for its next piece. Another node then won under a floor, with both members alive. Now a member's vote is enough.
 - A candidate that had missed the last heartbeat took an idle leader for dead. Voters now say that they expect silence.
 - A new leader built its index in one go: 1.2 s for a million grants, with no heartbeat meanwhile. A few million would have made elections for ever.
+- The first term needs only half of the nodes, but a rebooted node 0 took that quorum too, and began term 1 again with the other half. One random job in a thousand found it.
 - A killed supervisor's cache process still holds the ledger's lock for a moment. Its successor must wait for that, or it starts empty.
 - An old test restarted one node five times and read the same file. It passed only because each life counted from 0.
 
 I planted ten bugs. Random faults and the first scenarios caught six. The four others each need two events within one round trip (a
 stale vote, a change of members, and a rebooted node counted too early, twice), and now have scenarios of their own.
+The last long runs had 8,000 and 12,000 random jobs, with no violation.

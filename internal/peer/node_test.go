@@ -329,3 +329,15 @@ func TestAJobThatCannotFitIsToldSo(t *testing.T) {
 	require.ErrorContains(t, err, "does not fit its caches")
 	require.Equal(t, j.spec.MaxFetches*len(j.content), j.bytesFetched())
 }
+
+func TestALargeFileIsReadThoughRootsDiedWithAllGrantsOfItsEntry(t *testing.T) {
+	j := planJob(t, 3, 2, ".other").start()
+	top, other := j.root(), j.file+".other"
+	for seen := range j.spec.MaxFetches {
+		require.NoError(t, top.ledger.Grant(t.Context(), item.EntryOf(other).ID(), seen))
+	}
+	entry, err := top.front.Entry(t.Context(), other)
+	require.NoError(t, err)
+	require.EqualValues(t, len(j.content), entry.Size)
+	require.NoError(t, j.read(top, 1))
+}

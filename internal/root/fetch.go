@@ -217,7 +217,8 @@ func (r *Root) readGranted(f *fetch, read read, seen int, buf []byte) (item.Answ
 		go func() { _ = grant() }() // asked again below
 	}
 	answer, err := read(buf, grant)
-	if isDir && err == nil {
+	// An entry that came without permission holds only attributes, such as a large file's.
+	if err == nil && (isDir || errors.Is(grant(), ledger.ErrSpent)) {
 		return answer, nil
 	}
 	if err := grant(); err != nil {
