@@ -42,7 +42,7 @@ voters. A lone grant now takes 4, since there are only two.
 
 **Why not etcd's Raft.** Its leader tracks and sends to each voter itself, which is 19,200 messages a commit at the root, and it
 has one kind of quorum. Without membership changes, snapshots and disk, what was left of it is a vote and a log match. The
-package went from 2,785 lines and that library to 2,330 without it. I had hoped for half: the relay tree (300 lines) and failure
+package went from 2,785 lines and that library to 2,324 without it. I had hoped for half: the relay tree (300 lines) and failure
 detection took back most of what founding, revival and the disk gave.
 
 ## Choices inside
@@ -85,7 +85,7 @@ that was only deposed reports which grants it used, so a partition costs none.
 **So is one fetch of each item, under a floor that nobody lifts.** Two things narrow that. An idle leader closes the fast path, so only a
 loss during fetching sets a floor. And a directory that was first listed later is spared, since a listing is on half of the job before
 anything in it is fetched. Under repeated crashes of the root with 3 to 5 of 8 nodes, every 3 s and with their caches, the harness still saw small
-files refused that storage had served twice or less (1 job of 7, before the second change). A large file's entry is only a `stat`, and is served even when spent.
+files refused that storage had served twice or less (1 job of 7 before the second change, and 1 of 2 after it: `tcfault run --seed 601 --nodes 8 --only majority,minority,split,cut-minority,kill-cache,storage-fail,storage-stall,stall-members`). A large file's entry is only a `stat`, and is served even when spent.
 
 **Half or more of the nodes forget at once, and the others had been cut off from them.** The survivors see silence and then empty nodes. That
 is the same whether those were off all along, or fetching. To stop would turn every reboot of most nodes into the end of the job, so it goes on
