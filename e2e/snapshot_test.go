@@ -276,3 +276,17 @@ func TestALaunchSaysThatPackagesWereInstalledSinceTheSave(t *testing.T) {
 	require.NoError(t, os.Mkdir(site+"/new", 0o755))
 	assert.Regexp(t, `site-packages" changed .*`+notice, runLocal(t, 1, "true", "--snapshot", p.file).stderr)
 }
+
+func TestALaunchFetchesAtOnceWhatTheLastUsedOfASnapshot(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.save(t)
+	fetched := func(c *cluster) int64 { return c.status(t).Nodes[0].Storage.Bytes }
+	first := startCluster(t, 1, "--snapshot", p.file)
+	assert.Less(t, fetched(first), int64(4<<20))
+	requireFiles(t, first.prefix(0)+p.dir, map[string][]byte{"big": p.content["big"]})
+	first.wait(t).ok(t)
+	second := startCluster(t, 1, "--snapshot", p.file)
+	require.Eventually(t, func() bool { return fetched(second) >= 24<<20 }, patience, 10*time.Millisecond)
+	assert.Zero(t, second.status(t).Nodes[0].Front.ReadBytes)
+}

@@ -168,5 +168,5 @@ func (s *Spec) numbers() []*int {
 }
 
 func (s *Spec) lists() []*[]string {
-	return []*[]string{&s.Pins, &s.Paths, &s.Hints, &s.Preloads, &s.Snapshots, &s.SavedDirs, &s.Software, &s.InPlace, &s.Insisted, &s.Aliases, &s.Imports, &s.Memory.Dirs}
+	return []*[]string{&s.Pins, &s.Paths, &s.Hints, &s.Preloads, &s.Snapshots, &s.SavedDirs, &s.Software, &s.InPlace, &s.Insisted, &s.Aliases, &s.Imports, &s.Memory.Dirs, &s.Memory.Snapshots}
 }

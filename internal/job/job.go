@@ -83,6 +83,8 @@ type Memory struct {
 	File string
 	// Dirs are the real paths of the software.
 	Dirs []string
+	// Snapshots are saved ones, of which only the order of use is kept.
+	Snapshots []string
 	// Program tells apart the commands that use that software differently.
 	Program string
 }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"path"
+	"slices"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/plan/agenda"
@@ -73,7 +74,9 @@ func (p *plan) spend() {
 	for e := &p.earlier; e.credit > 0 && e.next < len(e.keys); e.next++ {
 		key, at := e.keys[e.next], agenda.Later.Then(0).Then(e.next)
 		_, probe := e.probes[key.Path]
-		e.credit -= weigh(key)
+		if !slices.Contains(p.Spec.Snapshots, key.Path) { // whose use earns nothing
+			e.credit -= weigh(key)
+		}
 		p.agenda.Add(at, func() { p.repeat(at, key, probe) })
 	}
 }
@@ -89,6 +92,8 @@ func (p *plan) repeat(at agenda.Place, key item.Key, probe bool) {
 		off, length := key.Range()
 		switch entry := node.Entry(); {
 		case probe:
+		case slices.Contains(p.Spec.Snapshots, key.Path): // only the front reads it
+			_ = node.ReadAt(p.ahead, make([]byte, min(length, 1, max(entry.Size-off, 0))), off)
 		case length > 0:
 			p.foresee(node)
 			p.warm(at, node, off, length)

@@ -25,6 +25,10 @@ import (
 // patience is how long a launch waits for its memory before it does without.
 const patience = 5 * time.Second
 
+// mostRanges is the most ranges of saved snapshots in an order that is followed. A launch
+// that reads more has them unpacked, and the next may want few of them.
+const mostRanges = 512
+
 // A Reader is a storage.Reader that remembers. It is safe for concurrent use.
 type Reader struct {
 	*storage.Reader
@@ -65,19 +69,27 @@ func (r *Reader) Order(room int64) []item.Key {
 		return nil
 	}
 	earlier := r.earlier()
-	for i, key := range earlier.order {
-		if n := earlier.inodes[key.Path]; n != nil {
+	order := slices.DeleteFunc(slices.Clone(earlier.order), r.inSnapshot)
+	if len(earlier.order)-len(order) <= mostRanges {
+		order = earlier.order
+	}
+	for i, key := range order {
+		if r.inSnapshot(key) {
+			room -= item.ChunkSize
+		} else if n := earlier.inodes[key.Path]; n != nil {
 			if key.Kind == item.KindEntry && n.entry.Size <= item.ChunkSize {
 				key.Kind = item.KindChunk
 			}
 			room -= int64(n.parts[part{key.Kind, key.Index}].length)
 		}
 		if room < 0 {
-			return earlier.order[:i]
+			return order[:i]
 		}
 	}
-	return earlier.order
+	return order
 }
+
+func (r *Reader) inSnapshot(key item.Key) bool { return slices.Contains(r.spec.Snapshots, key.Path) }
 
 // Served returns how many items have come from the memory.
 func (r *Reader) Served() int64 { return r.served.Load() }
@@ -115,6 +127,9 @@ func (r *Reader) Entry(ctx context.Context, req storage.EntryRequest, buf []byte
 
 // Range is storage.Reader's.
 func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf []byte) (item.Answer, error) {
+	if r.inSnapshot(key) && key.Kind == item.KindChunk && !r.earlier().ordered[key] {
+		r.writer.add(lesson{key: key, ordered: true})
+	}
 	if !r.covers(key.Path) {
 		return r.Reader.Range(ctx, key, file, buf)
 	}

@@ -52,12 +52,13 @@ func Plan(spec *job.Spec, command []string) (m job.Memory) {
 		}
 	}
 	dir, err := Dir()
-	if err != nil || len(m.Dirs) == 0 {
+	if err != nil || len(m.Dirs)+len(spec.Snapshots) == 0 {
 		return job.Memory{}
 	}
-	m.Dirs = slices.Sorted(slices.Values(job.Outermost(m.Dirs)))
-	m.File = filepath.Join(dir, fmt.Sprintf("%x", xxh3.HashString128(strings.Join(m.Dirs, "\x00")).Bytes()))
-	m.Program = strings.Join(append([]string{filepath.Base(job.Script(command))}, spec.Imports...), " ")
+	m.Dirs, m.Snapshots = slices.Sorted(slices.Values(job.Outermost(m.Dirs))), spec.Snapshots
+	name := cmp.Or(strings.Join(m.Dirs, "\x00"), "saved "+strings.Join(spec.SavedDirs, "\x00"))
+	m.File = filepath.Join(dir, fmt.Sprintf("%x", xxh3.HashString128(name).Bytes()))
+	m.Program = strings.Join(slices.Concat([]string{filepath.Base(job.Script(command))}, spec.Imports, m.Snapshots), " ")
 	return m
 }
 
