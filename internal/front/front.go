@@ -64,9 +64,6 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 			slog.Warn(fmt.Sprintf("snapshot %q takes %s, but this job's caches can keep about %s. If ranks read most of it, raise --cache-size or use more nodes",
 				info.File, humanize.IBytes(uint64(info.StoredBytes)), humanize.IBytes(uint64(room.Job))))
 		}
-		if s.Summary().StoredBytes < local.CacheSize/2 { // so that no guess costs a fetch
-			s.FetchNearby()
-		}
 		return unpacker.Watch(ctx, s, room.Ahead)
 	})
 	if err != nil {

@@ -28,10 +28,8 @@ type Source interface {
 
 // A Snapshot is an open saved snapshot. It is safe for concurrent use.
 type Snapshot struct {
-	file   string
-	source Source
-	// forRanks is source, as the frames of files are read from it.
-	forRanks Source
+	file     string
+	source   Source
 	header   format.Header
 	manifest *format.Manifest
 	// live is the job's view of storage, or nil outside a job.
@@ -69,7 +67,7 @@ func named(file string, err error) error { return fmt.Errorf("snapshot %q: %w", 
 
 // load reads and checks the header and the manifest.
 func load(ctx context.Context, file string, src Source, size int64) (*Snapshot, error) {
-	s := &Snapshot{file: file, source: src, forRanks: src}
+	s := &Snapshot{file: file, source: src}
 	var err error
 	if s.header, err = readHeader(ctx, src, size); err != nil {
 		return nil, named(file, err)

@@ -93,18 +93,6 @@ func TestScatteredReadsDecodeNothingAhead(t *testing.T) {
 	assert.Len(t, live.reads, 4)
 }
 
-func TestTwoReadsNearEachOtherFetchTheirSurroundings(t *testing.T) {
-	s, live, err := openBytes(t.Context(), packed(t, noise(30*item.ChunkSize), pack.Main))
-	require.NoError(t, err)
-	s.FetchNearby()
-	for _, chunk := range []int64{2, 12} {
-		require.NoError(t, s.ReadStream(t.Context(), make([]byte, 10), chunk*item.ChunkSize))
-	}
-	assert.Zero(t, live.prefetched)
-	require.NoError(t, s.ReadStream(t.Context(), make([]byte, 10), 15*item.ChunkSize))
-	assert.EqualValues(t, format.HeaderOffset+(15+reach+1)*item.ChunkSize, live.prefetched)
-}
-
 func TestRecordedLaunchIsFetchedAtOpen(t *testing.T) {
 	_, live := openOne(t, packed(t, noise(3*item.ChunkSize), pack.Hot))
 	assert.Equal(t, int64(len(live.data))-tables(live.data), live.prefetched)

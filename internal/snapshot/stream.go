@@ -62,7 +62,7 @@ func (s *Snapshot) withStored(ctx context.Context, i int, use func(f format.Fram
 	buf := storedBuffers.Get().(*[bufferSize]byte)
 	defer storedBuffers.Put(buf)
 	f := s.manifest.Frame(i)
-	if err := s.forRanks.ReadAt(ctx, buf[:f.Stored], f.Offset); err != nil {
+	if err := s.source.ReadAt(ctx, buf[:f.Stored], f.Offset); err != nil {
 		return err
 	}
 	return use(f, buf[:f.Stored])
