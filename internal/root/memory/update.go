@@ -98,7 +98,7 @@ func (u *update) load() error {
 		_ = os.Remove(u.spec.File + indexSuffix) // if there is one
 		u.index, u.begin = newIndex(), 0
 	}
-	u.dirs, u.end = u.spec.Dirs, u.begin
+	u.dirs, u.end = slices.Concat(u.spec.Dirs, u.spec.Snapshots), u.begin
 	return nil
 }
 
