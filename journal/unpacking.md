@@ -81,4 +81,5 @@ The guesses more than halved the waits, but they filled the link and got into th
 ## What else was tried
 
 - A plain LRU in place of the frame cache (7065d69) was 280 lines shorter. It took a fifth more CPU, and read a large file at up to half the speed.
+  With decoding ahead put back it is as fast, for 0.2 CPU s more on `import`, and 220 lines shorter. That is what stays.
 - The reader now polls only after a miss. Hits and reads are mostly the warmer's, for which no rank waits.

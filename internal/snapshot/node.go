@@ -107,7 +107,8 @@ func (n *node) ReadAt(ctx context.Context, p []byte, off int64) error {
 	// Whoever starts on a file of one chunk nearly always reads it all.
 	if size := n.record.Entry.Size; off == 0 && len(p) <= view.KernelRead && format.MaxFrame < size && size <= item.ChunkSize {
 		if start := n.record.Extents[0].Start; start != format.Hole {
-			n.snapshot.prepare(run{start, n.record.Extents[0].End})
+			first := n.snapshot.manifest.FrameAt(start)
+			n.snapshot.decodeAhead(first, n.snapshot.manifest.FrameAt(start+n.record.Extents[0].End-1)-first)
 		}
 	}
 	err := n.snapshot.ReadExtents(ctx, n.record.Extents, p, off)

@@ -20,16 +20,7 @@ import (
 	"kestrel.example/treecache/internal/snapshot/pack"
 )
 
-// useFrames gives the test a frame cache of its own.
-func useFrames(t *testing.T, c *frameCache) *frameCache {
-	before := frames
-	frames = c
-	t.Cleanup(func() { frames = before })
-	return c
-}
-
-func TestManyReadersShareFewBuffers(t *testing.T) {
-	useFrames(t, newFrameCache(3, time.Millisecond))
+func TestManyReadersGetTheRightBytes(t *testing.T) {
 	content := noise(5*item.ChunkSize + 123)
 	f, _ := openOne(t, packed(t, content, pack.Main))
 	var readers sync.WaitGroup
@@ -47,41 +38,18 @@ func TestManyReadersShareFewBuffers(t *testing.T) {
 	readers.Wait()
 }
 
-// readInStep has so many readers go through the first 3 MiB of a file, a page at
-// a time, and returns its storage and how many of its ranges that has to read.
-func readInStep(t *testing.T, count int) (live *liveFile, needed int) {
-	useFrames(t, newFrameCache(buffers, idleAfter))
+func TestAReaderInOrderHasFramesDecodedAhead(t *testing.T) {
 	f, live := openOne(t, packed(t, noise(8*item.ChunkSize), pack.Main))
-	const upTo, headerAndManifest = 3 * item.ChunkSize, 2
-	var readers sync.WaitGroup
-	for range count {
-		readers.Go(func() {
-			for off := int64(0); off < upTo; off += 4096 {
-				assert.NoError(t, f.ReadAt(t.Context(), make([]byte, 4096), off))
-			}
-		})
+	clear(live.reads)
+	const upTo = 3 * item.ChunkSize
+	for off := int64(0); off < upTo; off += 4096 {
+		require.NoError(t, f.ReadAt(t.Context(), make([]byte, 4096), off))
+		require.Eventually(t, func() bool { return len(decodingAhead) == 0 }, time.Minute, 50*time.Microsecond)
 	}
-	readers.Wait()
-	return live, headerAndManifest + upTo/format.MaxFrame
-}
-
-func TestReadersInStepDecodeEachFrameOnce(t *testing.T) {
-	live, needed := readInStep(t, 8)
-	live.mu.Lock()
-	defer live.mu.Unlock()
-	assert.GreaterOrEqual(t, len(live.reads), needed)
+	assert.Len(t, live.reads, upTo/format.MaxFrame+maxDecodeAhead)
 	for off, reads := range live.reads {
 		assert.Equal(t, 1, reads, off)
 	}
-}
-
-func TestALoneReaderHasFramesDecodedAhead(t *testing.T) {
-	live, needed := readInStep(t, 1)
-	require.Eventually(t, func() bool {
-		live.mu.Lock()
-		defer live.mu.Unlock()
-		return len(live.reads) == needed+maxDecodeAhead
-	}, time.Minute, time.Millisecond)
 }
 
 func TestScatteredReadsDecodeNothingAhead(t *testing.T) {
@@ -96,21 +64,6 @@ func TestScatteredReadsDecodeNothingAhead(t *testing.T) {
 func TestRecordedLaunchIsFetchedAtOpen(t *testing.T) {
 	_, live := openOne(t, packed(t, noise(3*item.ChunkSize), pack.Hot))
 	assert.Equal(t, int64(len(live.data))-tables(live.data), live.prefetched)
-}
-
-func TestIdleCacheGivesItsMemoryBack(t *testing.T) {
-	c := useFrames(t, newFrameCache(4, time.Millisecond))
-	f, _ := openOne(t, packed(t, []byte("hello"), pack.Main))
-	for range 2 {
-		p := make([]byte, 5)
-		require.NoError(t, f.ReadAt(t.Context(), p, 0))
-		assert.Equal(t, "hello", string(p))
-		require.Eventually(t, func() bool {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			return c.arena == nil
-		}, time.Minute, time.Millisecond)
-	}
 }
 
 func TestReaderWhoGivesUpFailsNobodyElse(t *testing.T) {

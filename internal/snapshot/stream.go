@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"kestrel.example/treecache/internal/front/view"
 	"kestrel.example/treecache/internal/snapshot/format"
 )
@@ -12,20 +14,37 @@ import (
 // the stream in order. The live view fetches ahead of those reads in its turn.
 const maxDecodeAhead = 8
 
+type frameKey struct {
+	snapshot *Snapshot
+	number   int
+}
+
+// These serve all the snapshots of a process. Making one fails only for a size of 0.
+var (
+	// decoded keeps the frames that were last read in part, in at most 16 MiB. Small
+	// files share a frame, and the kernel's reads do not end where frames do.
+	decoded, _ = lru.New[frameKey, func() ([]byte, error)](128)
+	// streaks holds, for frames that were read lately, how many in a row ended with each.
+	streaks, _ = lru.New[frameKey, int](128)
+	// decodingAhead holds a token for each frame that is being decoded before anyone has asked.
+	decodingAhead = make(chan struct{}, 32)
+)
+
 // storedBuffers hold frames between the source and the decoder.
-var storedBuffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+var storedBuffers = sync.Pool{New: func() any { return new([format.MaxFrame + format.Slack]byte) }}
 
 // ReadStream fills p from an offset of the stream. The range must lie within it.
 func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error {
-	m := s.manifest
 	// A long read is one of several that are under way, so other cores have work already.
-	first, last, long := m.FrameAt(offset), m.FrameAt(offset+int64(len(p))-1), len(p) > view.KernelRead
-	for i := first; i <= last; i++ {
-		if streak, advanced := frames.visit(frameKey{s, i}); advanced && !long {
-			s.decodeAhead(i, streak, last)
+	long := len(p) > view.KernelRead
+	for i := s.manifest.FrameAt(offset); len(p) > 0; i++ {
+		if streak, _ := streaks.Peek(frameKey{s, i - 1}); !long {
+			if known, _ := streaks.ContainsOrAdd(frameKey{s, i}, streak+1); !known {
+				s.decodeAhead(i, streak-1) // so less is wasted than was used
+			}
 		}
-		f := m.Frame(i)
-		n, err := s.readFrame(ctx, i, p, int(offset-f.Start), f.Raw)
+		f := s.manifest.Frame(i)
+		n, err := s.readFrame(ctx, i, p, int(offset-f.Start))
 		if err != nil {
 			return s.failure(f, err)
 		}
@@ -34,36 +53,48 @@ func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error
 	return nil
 }
 
-// readFrame copies from an offset of frame i, of that length, to p, as much as both allow.
-// The kernel will not ask again for a frame that it takes whole, so that is not kept.
-func (s *Snapshot) readFrame(ctx context.Context, i int, p []byte, offset, length int) (int, error) {
-	if key := (frameKey{s, i}); offset > 0 || len(p) < length || frames.has(key) {
-		return frames.copy(ctx, key, p, offset)
+// decodeAhead has other cores start on so many frames after frame i.
+func (s *Snapshot) decodeAhead(i, frames int) {
+	for next := i + 1; next <= min(i+frames, i+maxDecodeAhead, s.manifest.Frames()-1); next++ {
+		if decoded.Contains(frameKey{s, next}) {
+			continue
+		}
+		select {
+		case decodingAhead <- struct{}{}:
+			go func() {
+				_, _ = s.readFrame(context.Background(), next, nil, 0) // its reader will meet any failure
+				<-decodingAhead
+			}()
+		default:
+		}
 	}
-	return length, s.withStored(ctx, i, func(f format.Frame, stored []byte) error { return f.Decode(p, stored) })
 }
 
-// decodeAhead starts on what follows frame i, for a reader who has just read the
-// streak frames before it and needs all up to last. The guess grows with the
-// streak, so less is wasted than was used.
-func (s *Snapshot) decodeAhead(i, streak, last int) {
-	for k := range min(max(streak-1, last-i), maxDecodeAhead, s.manifest.Frames()-1-i) {
-		frames.prepare(frameKey{s, i + 1 + k})
+// readFrame copies from an offset of frame i to p, as much as both allow.
+func (s *Snapshot) readFrame(ctx context.Context, i int, p []byte, offset int) (int, error) {
+	f, key := s.manifest.Frame(i), frameKey{s, i}
+	decode, known := decoded.Get(key)
+	if !known {
+		stored := storedBuffers.Get().(*[format.MaxFrame + format.Slack]byte)
+		defer storedBuffers.Put(stored)
+		if err := s.source.ReadAt(ctx, stored[:f.Stored], f.Offset); err != nil {
+			return 0, err
+		}
+		if offset == 0 && len(p) >= f.Raw { // the kernel will not ask for it again
+			return f.Raw, f.Decode(p, stored[:f.Stored])
+		}
+		// Readers share only the decoding, so none waits for the network on another's deadline.
+		decode = sync.OnceValues(func() ([]byte, error) {
+			raw := make([]byte, f.Raw+format.Slack)
+			return raw[:f.Raw], f.Decode(raw, stored[:f.Stored])
+		})
+		if first, raced, _ := decoded.PeekOrAdd(key, decode); raced {
+			decode = first
+		}
 	}
-}
-
-// prepare starts to decode all but the first frame of a run of the stream.
-func (s *Snapshot) prepare(r run) {
-	s.decodeAhead(s.manifest.FrameAt(r.start), 0, s.manifest.FrameAt(r.start+r.length-1))
-}
-
-// withStored reads frame i as it is stored, and lends it to use.
-func (s *Snapshot) withStored(ctx context.Context, i int, use func(f format.Frame, stored []byte) error) error {
-	buf := storedBuffers.Get().(*[bufferSize]byte)
-	defer storedBuffers.Put(buf)
-	f := s.manifest.Frame(i)
-	if err := s.source.ReadAt(ctx, buf[:f.Stored], f.Offset); err != nil {
-		return err
+	raw, err := decode()
+	if err != nil {
+		return 0, err
 	}
-	return use(f, buf[:f.Stored])
+	return copy(p, raw[offset:]), nil
 }
