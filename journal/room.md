@@ -44,6 +44,16 @@ every 6 s. Ranks that each read part of every chunk are not paced, and neither i
 
 The simulation streams 200 GB through four caches of 512 MiB in 95.4 s, which is storage's floor, with each chunk fetched once.
 
+## Keeping is not what limits a stream
+
+Samples of the root showed most fetches waiting for keepers. But that is where any backlog below comes to rest. As an upper bound, a trial build kept no chunks at all.
+Four nodes on one very busy machine, in turn:
+
+| seconds (CPU seconds of the cache processes, the root's counted twice) | as it is | no keeping |
+|---|---|---|
+| 8 GB, caches of 1 GiB in memory | 12.5 (95), 23.7 (106) | 11.8 (94), 24.9 (96) |
+| 6 GB, 512 MiB in memory and 1 GB on disk | 12.4 (77), 7.8 (68) | 9.2 (69), 7.9 (58) |
+
 ## Saying why
 
 A keeper that had to push a copy out tells the root. The first refetch after that logs that the job does not fit, and the error for a spent item names
