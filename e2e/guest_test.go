@@ -24,7 +24,7 @@ func inGuest(t *testing.T, nodes, script string) result {
 	}
 	t.Parallel()
 	shared := t.TempDir()
-	startProgram(t, "install", "-Dt", shared+"/bin", treecachePath).wait(t).ok(t)
+	startProgram(t, "install", "-Dt", shared+"/bin", treecachePath, "testdata/output.py").wait(t).ok(t)
 	p := startProgram(t, "../testbed/nfs/guest", nodes, shared, "bash", "-c", guestSetUp+script)
 	select {
 	case <-p.ended:

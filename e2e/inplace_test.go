@@ -226,6 +226,10 @@ write one
 expire $other; look expired
 write two
 storage down; look down; storage up
+mkdir -m 777 meeting
+ranks=(); for n in n1 n2; do
+	on $n as-user env MEETING=/shared/meeting treecache exec --dir /tmp/c -- python3 /shared/bin/output.py /nfs3/p/group/me removed_names_can_be_made_again & ranks+=($!)
+done; wait "${ranks[@]}"
 echo $(cat /export/p/group/me/out) $(stat -c %G /export/p/group/two)`)
 	assert.Equal(t, "first old old\nswapped old old\ncalls 0\nexpired old old\ndown old old\none two project\n", r.stdout)
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"kestrel.example/treecache/internal/job"
@@ -44,18 +45,19 @@ const (
 
 // orders precede the encoded Spec, and together they make up a job.Local.
 type orders struct {
-	Node, CacheSize                    int64
-	Incarnation                        uint64
-	Disk, Ledger, Listening, Steadfast bool
+	Node, CacheSize int64
+	Incarnation     uint64
+	Steadfast       bool
+	// Passed says which of the descriptors from cacheFD are there.
+	Passed [listenerFD + 1 - cacheFD]bool
 }
 
 // A child is one of a node's processes, as the supervisor sees it.
 type child struct {
 	*proc.Process
 	node *Node
-	name string
-	// remembers says that it may have a memory to write before it ends.
-	remembers bool
+	// command is its subcommand, and name what the user is told.
+	command, name string
 	// ready delivers true if the child says so, and is closed when it has ended.
 	ready chan bool
 	// lastWords delivers what else it wrote, when it has ended.
@@ -64,7 +66,11 @@ type child struct {
 
 // spawn starts command with files as its descriptors from cacheFD.
 func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*child, error) {
-	c := &child{node: n, name: strings.ReplaceAll(command, "-", " "), ready: make(chan bool, 1), lastWords: make(chan string, 1)}
+	c := &child{node: n, command: command, name: strings.ReplaceAll(command, "-", " "), ready: make(chan bool, 1), lastWords: make(chan string, 1)}
+	o := orders{Node: int64(n.Node), CacheSize: n.CacheSize, Incarnation: n.Incarnation, Steadfast: n.host.steadfast}
+	for i, f := range files {
+		o.Passed[i] = f != nil
+	}
 	err := n.host.inTurn(func() error {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -77,7 +83,7 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 		go func() {
 			defer ordersOut.Close()
 			// A child that misses its orders says so.
-			_ = binary.Write(ordersOut, binary.LittleEndian, orders{int64(n.Node), n.CacheSize, n.Incarnation, n.Disk != nil, command == CacheCommand, n.listener != nil, n.host.steadfast})
+			_ = binary.Write(ordersOut, binary.LittleEndian, o)
 			_, _ = ordersOut.Write(n.host.spec)
 		}()
 		newsIn, newsOut, err := os.Pipe()
@@ -107,6 +113,17 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 		return nil, fmt.Errorf("start its %s: %w", c.name, err)
 	}
 	return c, nil
+}
+
+// whenReady calls f, in the background, if the child says that it is ready.
+func (c *child) whenReady(f func()) *sync.WaitGroup {
+	called := new(sync.WaitGroup)
+	called.Go(func() {
+		if <-c.ready {
+			f()
+		}
+	})
+	return called
 }
 
 func (c *child) listen(news *os.File) {
@@ -149,7 +166,7 @@ type Inheritance struct {
 	// Ready tells the supervisor that ranks may start.
 	Ready func()
 
-	listening bool
+	listener *os.File
 }
 
 // Inherit calls run with this process's inheritance. When run returns, it tells
@@ -167,25 +184,16 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 	if o.Steadfast {
 		signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGPIPE)
 	}
-	syscall.CloseOnExec(newsFD)
-	syscall.CloseOnExec(cacheFD)
-	var disk *os.File
-	if o.Disk {
-		syscall.CloseOnExec(diskFD)
-		disk = os.NewFile(diskFD, dir.Cache())
-	}
-	var ledger *os.File
-	if o.Ledger {
-		syscall.CloseOnExec(ledgerFD)
-		ledger = os.NewFile(ledgerFD, "ledger")
-	}
-	news := os.NewFile(newsFD, "supervisor")
+	news := o.file(newsFD, "supervisor")
 	startLog(o.Node)
 	err = run(Inheritance{
-		Local:     job.Local{Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Disk: disk, Ledger: ledger, Incarnation: o.Incarnation},
-		Cache:     os.NewFile(cacheFD, "arena"),
-		Ready:     func() { _, _ = news.WriteString(readyLine) },
-		listening: o.Listening,
+		Local: job.Local{
+			Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Incarnation: o.Incarnation,
+			Disk: o.file(diskFD, dir.Cache()), Ledger: o.file(ledgerFD, "ledger"),
+		},
+		Cache:    o.file(cacheFD, "arena"),
+		Ready:    func() { _, _ = news.WriteString(readyLine) },
+		listener: o.file(listenerFD, "listener"),
 	})
 	if err != nil {
 		_, err = news.WriteString(err.Error())
@@ -194,6 +202,15 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 		os.Exit(1)
 	}
 	return err
+}
+
+// file returns an inherited descriptor, or nil if the supervisor passed none there.
+func (o orders) file(fd int, name string) *os.File {
+	if fd >= cacheFD && !o.Passed[fd-cacheFD] {
+		return nil
+	}
+	syscall.CloseOnExec(fd)
+	return os.NewFile(uintptr(fd), name)
 }
 
 // startLog sends warnings to standard error, or all from the level in TREECACHE_LOG.
@@ -207,10 +224,9 @@ func startLog(node int64) {
 
 // Listener returns the cache process's port, or nil if it has none.
 func (in Inheritance) Listener() (net.Listener, error) {
-	if !in.listening {
+	if in.listener == nil {
 		return nil, nil
 	}
-	f := os.NewFile(listenerFD, "listener")
-	defer f.Close()
-	return net.FileListener(f)
+	defer in.listener.Close()
+	return net.FileListener(in.listener)
 }

@@ -62,7 +62,6 @@ type Host struct {
 	environ     []string // the children's
 	steadfast   bool
 	outlived    bool
-	remembers   bool
 	state       string
 	notify      func(format string, args ...any)
 	// turns bounds the children that are being started at one time.
@@ -92,7 +91,6 @@ func Start(c Config) (*Host, error) {
 		environ:   childEnviron(len(c.Slots)),
 		steadfast: c.Steadfast,
 		outlived:  c.Outlived,
-		remembers: c.Spec.Memory.File != "",
 		state:     state,
 		notify:    c.Notify,
 		turns:     make(chan struct{}, runtime.GOMAXPROCS(0)),

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/supervisor/rank"
 )
@@ -18,13 +19,10 @@ func (n *Node) lose(why error) {
 	n.losing.Do(func() {
 		n.lost = fmt.Errorf("node %d lost its mount", n.Node)
 		_ = n.home.announce(n.Node, false) // so that no more start
-		if name := n.namespace.Load(); name != nil {
-			killAll(func(about string) bool {
-				theirs, _ := os.Readlink(about + "/ns/mnt")
-				return theirs == *name
-			})
-		}
 		killAll(func(about string) bool {
+			if mountns.Holds(n.Dir, about) {
+				return true
+			}
 			environ, _ := os.ReadFile(about + "/environ")
 			has := func(setting string) bool { return bytes.Contains(environ, []byte(setting+"\x00")) }
 			return has(job.PrefixVariable+"="+n.Dir.Mount()) && has(fmt.Sprint(rank.NodeVariable, "=", n.Node))

@@ -28,11 +28,9 @@ type Node struct {
 	// ledgerPath is the name of its Ledger, if that has one.
 	ledgerPath string
 	// cache is set by run, and closed after it has returned.
-	cache *os.File
-	// namespace names the ranks' mount namespace, if they have one.
-	namespace atomic.Pointer[string]
-	losing    sync.Once
-	lost      error // set by losing
+	cache  *os.File
+	losing sync.Once
+	lost   error // set by losing
 
 	settle  sync.Once
 	settled chan struct{} // closed once the node is ready or has failed to start
@@ -91,7 +89,6 @@ func (n *Node) keepCache(ctx context.Context) {
 		started := time.Now()
 		c, err := n.spawn(ctx, CacheCommand, n.cache, n.Disk, n.Ledger, n.listener)
 		if err == nil {
-			c.remembers = n.host.remembers
 			err = c.watch(ctx, func(ctx context.Context) error { return client.Ping(ctx, n.Dir) })
 		}
 		if ctx.Err() != nil {
@@ -123,15 +120,11 @@ func (n *Node) runFront(ctx context.Context) {
 	// The probe goes by a handle, since the mount's path lies on a disk that may stall.
 	var mount atomic.Pointer[os.File]
 	defer func() { _ = mount.Load().Close() }()
-	var opening sync.WaitGroup
-	defer opening.Wait()
-	opening.Go(func() {
-		if <-c.ready {
-			fd, _ := unix.Open(n.Dir.Mount(), unix.O_PATH|unix.O_CLOEXEC, 0)
-			mount.Store(os.NewFile(uintptr(fd), "mount"))
-			n.open(ctx)
-		}
-	})
+	defer c.whenReady(func() {
+		fd, _ := unix.Open(n.Dir.Mount(), unix.O_PATH|unix.O_CLOEXEC, 0)
+		mount.Store(os.NewFile(uintptr(fd), "mount"))
+		n.open(ctx)
+	}).Wait()
 	err = c.watch(ctx, func(context.Context) error {
 		// The kernel keeps no answer to statfs, and even an error shows life.
 		_ = unix.Fstatfs(int(mount.Load().Fd()), new(unix.Statfs_t))
@@ -157,15 +150,7 @@ func (n *Node) open(ctx context.Context) {
 		n.announce(err)
 		return
 	}
-	var publishing sync.WaitGroup
-	defer publishing.Wait()
-	publishing.Go(func() {
-		if <-c.ready {
-			name, err := mountns.Publish(n.Dir, c.PID())
-			n.namespace.Store(&name)
-			n.announce(err)
-		}
-	})
+	defer c.whenReady(func() { n.announce(mountns.Publish(n.Dir, c.PID())) }).Wait()
 	if err := c.watch(ctx, nil); !n.announce(err) && ctx.Err() == nil {
 		n.lose(err)
 	}

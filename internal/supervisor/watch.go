@@ -71,7 +71,7 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 			if silence > probeBeats && c.Runnable() && c.CPUTime()-cpuTime < fairChance {
 				silence = probeBeats // it is waiting for a core, and so would another
 			}
-			if silence > probeBeats && c.name == "front process" && c.Blocked() {
+			if silence > probeBeats && c.command == FrontCommand && c.Blocked() {
 				silence = probeBeats // the disk may come back, but a killed front does not
 			}
 			if silence++; silence >= hungBeats {
@@ -91,7 +91,7 @@ const FinishSignal = syscall.SIGUSR1
 
 func (c *child) finish() {
 	const finishWait = 1500 * time.Millisecond
-	if c.remembers {
+	if c.command == CacheCommand && c.node.Spec.Memory.File != "" {
 		c.Signal(FinishSignal)
 		select {
 		case <-c.Done():

@@ -217,18 +217,19 @@ func (f *finder) installation(top, part string) bool {
 	if !f.visit("installation", top) {
 		return job.WithinAny(part, f.Trees)
 	}
+	// Most packages find their files from where they are. These have their paths compiled
+	// in or, as Julia does, compile everything again for a new one.
+	for _, fixed := range []string{top + "/lib/R", top + "/lib/openmpi", top + "/lib/julia"} {
+		if exists(fixed) {
+			f.tie(fixed)
+		}
+	}
 	switch {
 	case exists(top + "/pyvenv.cfg"):
 		f.take(top, true, isCodeDir)
 		f.base(top)
 	case exists(top + "/conda-meta"):
 		f.take(top, true, isCodeDir)
-		// Conda's packages find their files from where they are, but for these.
-		for _, fixed := range []string{top + "/lib/R", top + "/lib/openmpi"} {
-			if exists(fixed) {
-				f.tie(fixed)
-			}
-		}
 	default:
 		// A project's directory has bin and lib too, beside its output.
 		subs := f.subdirectories(top)

@@ -28,7 +28,8 @@ func TestFind(t *testing.T) {
 		"variables set by env":                       {files: "lib/m.py", command: "env PYTHONPATH=@/lib srun x", trees: "lib"},
 		"conda's R is tied":                          {files: conda + "conda/lib/R/x", environ: "CONDA_PREFIX=@/conda", trees: "conda", tie: "conda/lib/R"},
 		"Julia's depot stays writable": {
-			files: conda + "conda/share/julia/x conda/lib/x", environ: "CONDA_PREFIX=@/conda JULIA_DEPOT_PATH=@/conda/share/julia:", trees: "conda/bin conda/lib",
+			files: conda + "conda/share/julia/x conda/lib/julia/x", environ: "CONDA_PREFIX=@/conda JULIA_DEPOT_PATH=@/conda/share/julia:",
+			trees: "conda/bin conda/lib", tie: "conda/lib/julia",
 		},
 		"a venv on the machine's own Python": {files: "v/pyvenv.cfg=home=/usr/bin", environ: "VIRTUAL_ENV=@/v", trees: "v"},
 		"a venv on a shared base": {

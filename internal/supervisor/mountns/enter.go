@@ -25,7 +25,7 @@ const heldBack = "TREECACHE_HELD_"
 // one. So nsenter joins, and then Enter becomes the command. It is one process
 // throughout, and keeps its descriptors and CPU binding.
 func Wrap(dir job.Dir, command, environ []string) (wrapped, env []string, err error) {
-	if _, err := os.Lstat(link(dir, "mnt")); errors.Is(err, fs.ErrNotExist) || inside(dir) {
+	if _, err := os.Lstat(link(dir, "mnt")); errors.Is(err, fs.ErrNotExist) || Holds(dir, "/proc/self") {
 		return command, environ, nil
 	}
 	cwd, err := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
@@ -45,12 +45,12 @@ func Wrap(dir job.Dir, command, environ []string) (wrapped, env []string, err er
 	return append(append(wrapped, "--", link(dir, "exe"), EnterCommand, cwd), command...), env, nil
 }
 
-// inside reports whether this process is in the namespace already, as the ranks of a
-// script's mpirun are. From there it may not follow the links.
-func inside(dir job.Dir) bool {
-	ours, err := os.Readlink("/proc/self/ns/mnt")
-	theirs, _ := os.Readlink(link(dir, "name"))
-	return err == nil && ours == theirs
+// Holds reports whether the namespace of the node in dir holds the process that has
+// the directory about in /proc. From inside, as for a script's mpirun, no link may be followed.
+func Holds(dir job.Dir, about string) bool {
+	its, err := os.Readlink(about + "/ns/mnt")
+	name, _ := os.Readlink(link(dir, "name"))
+	return err == nil && its == name
 }
 
 // Enter runs in the namespace. It finds the working directory again, so that it

@@ -53,15 +53,11 @@ func Check() error {
 func link(dir job.Dir, kind string) string { return filepath.Join(dir.Entrance(), kind) }
 
 // Publish leads the ranks of the node in dir into the namespaces of process pid.
-// It returns the mount namespace's name, as /proc/PID/ns/mnt gives it.
-func Publish(dir job.Dir, pid int) (name string, err error) {
+func Publish(dir job.Dir, pid int) error {
 	own := fmt.Sprintf("/proc/%d/", pid)
+	name, err := os.Readlink(own + "ns/mnt")
 	if os.Geteuid() != 0 {
-		err = os.Symlink(own+"ns/user", link(dir, "user"))
+		err = errors.Join(err, os.Symlink(own+"ns/user", link(dir, "user")))
 	}
-	if err = errors.Join(err, os.Symlink(own+"exe", link(dir, "exe")), os.Symlink(own+"ns/mnt", link(dir, "mnt"))); err != nil {
-		return "", err
-	}
-	name, err = os.Readlink(own + "ns/mnt")
-	return name, errors.Join(err, os.Symlink(name, link(dir, "name")))
+	return errors.Join(err, os.Symlink(name, link(dir, "name")), os.Symlink(own+"exe", link(dir, "exe")), os.Symlink(own+"ns/mnt", link(dir, "mnt")))
 }
