@@ -29,6 +29,8 @@ func (q *inquiry) checkListing(h *handle) (vouched bool, err error) {
 	switch unchanged, err := q.dirUnchanged(); {
 	case err != nil:
 		return false, err
+	case unchanged && q.retrying && h.mount.nameLife == 0:
+		return false, nil // storage itself says both, as where its server has a mount
 	case unchanged:
 		return false, errStaleName
 	}

@@ -103,6 +103,19 @@ func TestVolumesDifferByMountAndOutliveTheRoot(t *testing.T) {
 	assert.Equal(t, j.stat("one"), other.stat("one"))
 }
 
+func TestMountOnTheServerIsServedThoughItsListingNamesAnotherInode(t *testing.T) {
+	s, other := onStandIn(t), onDisk(t)
+	s.write("d/a", "a", "d/b", "b", "d/mounted/hidden", "")
+	other.write("c", "c")
+	needRoot(t)
+	require.NoError(t, unix.Mount(other.disk, s.at("d/mounted"), "", unix.MS_BIND, ""))
+	defer func() { _ = unix.Unmount(s.at("d/mounted"), unix.MNT_DETACH) }()
+	j := s.start()
+	j.gives("d/a", "a")
+	j.gives("d/b", "b")
+	j.gives("d/mounted/c", "c")
+}
+
 func TestOverlayLayersKeepTheirInodesApart(t *testing.T) {
 	s := onDisk(t)
 	mountAt(t, s.at("one"), "tmpfs", "")
