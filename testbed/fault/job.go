@@ -123,7 +123,7 @@ func (j Job) prepare(ctx context.Context) (r *run, err error) {
 	var flags []string
 	if j.Saved {
 		if j.InPlace { // so that nodes unpack it
-			r.Spare, r.Rank.Misses = 3*j.World.Bytes, 4000
+			r.Rank.Misses = 4000
 		}
 		if err := r.save(ctx, config); err != nil {
 			return nil, err

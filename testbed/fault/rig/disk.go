@@ -32,7 +32,7 @@ const (
 func (d Disk) CanStall() bool { return d != "" && d != Tmpfs }
 
 func (m *Machine) makeDisk() (err error) {
-	disk, size := m.path("disk"), int64(len(m.Nodes))*(m.rig.CacheSize+spareDisk+m.rig.Spare)
+	disk, size := m.path("disk"), int64(len(m.Nodes))*(m.rig.CacheSize+spareDisk)
 	if err := os.MkdirAll(disk, 0o755); err != nil {
 		return err
 	}

@@ -53,8 +53,6 @@ type Config struct {
 	InPlace bool
 	// Disk is what nodes keep their state on.
 	Disk Disk
-	// Spare is more room on the disk for each node.
-	Spare int64
 	// AsRoot runs the product and its ranks as root.
 	AsRoot bool
 	// Saturate keeps every CPU busy with two more processes.
