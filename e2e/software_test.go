@@ -85,21 +85,23 @@ func TestRealSoftwareGivesTheSameResultsAsOnPlainDisk(t *testing.T) {
 	}
 	plain := s.onPlainDisk(t)
 	for source, sourceFlags := range sources {
-		for name, way := range ways {
-			t.Run(source+" "+name, func(t *testing.T) {
-				t.Parallel()
-				out := openDir(t)
-				// A node for each work, so that nearly all read through a peer.
-				local := []string{treecachePath, "local", "--nodes", strconv.Itoa(len(s.works)), "--cache-size", "256MiB"}
-				r := asUser(t, slices.Concat(local, sourceFlags, way.flags, []string{"--"}, way.before, s.rank(out))...).wait(t)
-				r.ok(t)
-				for _, work := range s.works {
-					assert.Regexp(t, `^((fuse|overlay).*\n){2}$`, readText(t, out, work+".filesystems"))
-					assert.NotEmpty(t, readText(t, plain, work), work)
-					assert.Equal(t, readText(t, plain, work), readText(t, out, work), work)
-				}
-			})
-		}
+		t.Run(source, func(t *testing.T) {
+			t.Parallel()
+			for name, way := range ways { // in turn, since each keeps nine ranks busy
+				t.Run(name, func(t *testing.T) {
+					out := openDir(t)
+					// A node for each work, so that nearly all read through a peer.
+					local := []string{treecachePath, "local", "--nodes", strconv.Itoa(len(s.works)), "--cache-size", "256MiB"}
+					r := asUser(t, slices.Concat(local, sourceFlags, way.flags, []string{"--"}, way.before, s.rank(out))...).wait(t)
+					r.ok(t)
+					for _, work := range s.works {
+						assert.Regexp(t, `^((fuse|overlay).*\n){2}$`, readText(t, out, work+".filesystems"))
+						assert.NotEmpty(t, readText(t, plain, work), work)
+						assert.Equal(t, readText(t, plain, work), readText(t, out, work), work)
+					}
+				})
+			}
+		})
 	}
 }
 
