@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -98,38 +99,36 @@ func TestOneChunkBringsNoReadahead(t *testing.T) {
 	assert.EqualValues(t, item.ChunkSize, j.server.Counts().Ops.Bytes)
 }
 
-func TestReadsThatOverlapShareAStatThatFollowsThemAll(t *testing.T) {
-	var (
-		g            groupStat
-		started, all sync.WaitGroup
-		clock, stats atomic.Int64
-	)
-	const reads = 4 * groupSize
-	started.Add(reads)
-	for range reads {
-		all.Go(func() {
-			var ended int64
-			st, err := g.after(
-				func() { started.Done(); started.Wait(); ended = clock.Add(1) },
-				func() (stat, error) { stats.Add(1); return stat{Entry: item.Entry{Size: clock.Add(1)}}, nil },
-			)
-			assert.NoError(t, err)
-			assert.Greater(t, st.Size, ended)
-		})
-	}
-	all.Wait()
-	assert.Less(t, stats.Load(), int64(reads/2))
-}
-
-func TestSlowReadDoesNotHoldUpTheProofOfAnother(t *testing.T) {
-	var g groupStat
-	prove := func() (stat, error) { return stat{}, nil }
-	reading, stuck := make(chan struct{}), make(chan struct{})
-	defer close(stuck)
-	go func() { _, _ = g.after(func() { close(reading); <-stuck }, prove) }()
-	<-reading
-	_, err := g.after(func() {}, prove)
-	assert.NoError(t, err)
+func TestReadsThatEndDuringAStatShareOneThatFollowsThemAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			g            groupStat
+			all          sync.WaitGroup
+			clock, stats atomic.Int64
+		)
+		const reads = 64
+		answer := make(chan struct{})
+		look := func() (stat, error) {
+			began := clock.Add(1)
+			if stats.Add(1) == 1 {
+				<-answer
+			}
+			return stat{Entry: item.Entry{Size: began}}, nil
+		}
+		for range reads {
+			all.Go(func() {
+				ended := clock.Add(1)
+				st, err := g.prove(look)
+				assert.NoError(t, err)
+				assert.Greater(t, st.Size, ended)
+			})
+			synctest.Wait()
+		}
+		assert.EqualValues(t, 1, stats.Load(), "the first read waits for no other")
+		close(answer)
+		all.Wait()
+		assert.EqualValues(t, 2, stats.Load())
+	})
 }
 
 func TestBudgetLimitsOperations(t *testing.T) {
