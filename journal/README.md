@@ -1,42 +1,96 @@
 # Journal
 
-Each entry records one decision or check: the problem, the options with their numbers, and what failed.
-Entries describe the code as it was when they were written. [The manual](../README.md#manual) describes it now.
+Each entry records one decision or check: the problem, the options with their numbers, and what failed. Entries describe the code
+as it was when they were written, and [the manual](../README.md#manual) describes it now. Commit edae2e4 is the last of the first design.
+The last column names what an entry describes that is gone.
+
+## Storage and its proofs
+
+| entry | question | gone |
+|---|---|---|
+| [snapshot-proof](snapshot-proof.md) | How are names and misses proved unchanged, as well as bytes? | |
+| [unstamped-changes](unstamped-changes.md) | Which changes does a change time miss? | |
+| [pins-at-planning](pins-at-planning.md) | Who fixes the directories around a job, and when? | |
+| [storage-operations](storage-operations.md) | How few storage operations can a proof take? | small files' entries without content |
+| [remembered-launches](remembered-launches.md) | How can a launch reuse the last one's reads, and prove each with one operation? | |
+
+## Fetching ahead
+
+| entry | question | gone |
+|---|---|---|
+| [one-plan](one-plan.md) | Which guesses pay, and where should they live? | |
+| [busy-jobs](busy-jobs.md) | How does a job with more readers than storage can serve avoid errors? | |
+| [read-ahead](read-ahead.md) | How far should a node fetch ahead of a reader? | |
+| [sweep-depth](sweep-depth.md) | Why did ranks finish long after storage, and why did storage idle? | |
+| [prefetch](prefetch.md) | What should the root fetch while storage is idle? | most of the root's guessing; pushes |
+| [warming](warming.md) | How is the page cache filled before ranks ask? | the warmer's own guessing; warming whole trees |
+| [waste](waste.md) | What may a wrong guess cost? | most of the guesses that it bounds |
+
+## Nodes, links and the ledger
+
+| entry | question | gone |
+|---|---|---|
+| [pure-core](pure-core.md) | How does a node decide, so that 9,600 can be simulated? | |
+| [ledger-majority](ledger-majority.md) | How can any majority carry on, and still count fetches? | |
+| [arena](arena.md) | How does nothing wait on a disk? | |
+| [room](room.md) | What gives way when the caches are full? | |
+| [small-items](small-items.md) | What do small items and idle time cost a node? | |
+| [even-trees](even-trees.md) | Why did some machines send more than they received? | |
+| [buffers](buffers.md) | Why are scratch buffers outside the heap? | |
+| [recovery](recovery.md) | When is a parent lost, and where do its children go? | its detectors |
+| [keepers](keepers.md) | Where does a late rank find an evicted item? | last copies that never give way |
+| [capped-links](capped-links.md) | How does input fill a capped link? | compression |
+
+## The mount and saved snapshots
+
+| entry | question | gone |
+|---|---|---|
+| [fuse-requests](fuse-requests.md) | What does a FUSE request cost? | |
+| [errors-as-misses](errors-as-misses.md) | How is an error kept from passing for a missing module? | |
+| [large-listings](large-listings.md) | How do many ranks share a huge directory? | |
+| [wide-trees](wide-trees.md) | Why were 400,000 files slow? | |
+| [memory](memory.md) | Where does a node's memory go? | its figures predate the arena |
+| [unpacking](unpacking.md) | How is a dense launch taken off FUSE, when, and where to? | |
+| [snapshot-files](snapshot-files.md) | How can a snapshot be copied, and replaced under running jobs? | |
+| [snapshot-frames](snapshot-frames.md) | Which codec, frame size and layout suit a snapshot? | |
+
+## Launching
+
+| entry | question | gone |
+|---|---|---|
+| [launching](launching.md) | How do the program and the key reach every node? | |
+| [wrapping-ranks](wrapping-ranks.md) | How do ranks enter the cache with a one-line change? | |
+| [finding-software](finding-software.md) | How is the software found, and when is the prefix enough? | |
+| [relay](relay.md) | How is a directory served in place without leaning on storage? | |
+| [in-place](in-place.md) | How do ranks enter one namespace? | the bind onto storage; the warning of leaks |
+| [supervisor](supervisor.md) | How does one program look after thousands of processes? | |
+| [report](report.md) | How can the report tell that the cache was not used? | |
+
+## Tests and measurements
 
 | entry | question |
 |---|---|
-| [snapshot-proof](snapshot-proof.md) | How are names and misses proved unchanged, as well as bytes? |
-| [storage-operations](storage-operations.md) | How few storage operations can a proof take? |
-| [prefetch](prefetch.md) | What should the root fetch while storage is idle? |
-| [sweep-depth](sweep-depth.md) | Why did ranks finish long after storage, and why did storage idle across a network? |
-| [root-succession](root-succession.md) | Who becomes the root, and who counts fetches? |
-| [recovery](recovery.md) | When is a parent lost, and where do its children go? |
-| [keepers](keepers.md) | Where does a late rank find an evicted item? |
-| [cache-file](cache-file.md) | How do two processes share a cache with no lock? |
-| [fuse-requests](fuse-requests.md) | What does a FUSE request cost? |
-| [same-core](same-core.md) | Can a miss be answered without waking another core, and safely? |
-| [read-ahead](read-ahead.md) | How far should a node fetch ahead of a reader? |
-| [trail](trail.md) | Should a node fetch the large items that faster nodes have used? |
-| [warming](warming.md) | How is the page cache filled before ranks ask? |
-| [waste](waste.md) | What may a wrong guess cost? |
-| [buffers](buffers.md) | Why are scratch buffers outside the heap? |
-| [memory](memory.md) | Where does a node's memory go? |
-| [wide-trees](wide-trees.md) | Why were 400,000 files slow? |
-| [kernel-lookups](kernel-lookups.md) | Can the kernel answer a saved snapshot's lookups by itself? |
-| [snapshot-files](snapshot-files.md) | How can a snapshot be copied, and replaced under running jobs? |
-| [snapshot-frames](snapshot-frames.md) | Which codec, frame size and layout suit a snapshot? |
-| [supervisor](supervisor.md) | How does one program look after thousands of processes? |
-| [in-place](in-place.md) | How is the cache put over the original path? |
-| [launching](launching.md) | How do the program and the key reach every node? |
-| [wrapping-ranks](wrapping-ranks.md) | How do ranks enter the cache with a one-line change? |
 | [stand-in](stand-in.md) | How is busy storage imitated without flattering the cache? |
 | [benchmark](benchmark.md) | How are the rivals timed fairly? |
-| [baseline](baseline.md) | How fast was the first version that did the whole job? |
 | [fault-harness](fault-harness.md) | How are the promises checked under faults, and what broke? |
-| [real-machine-check](real-machine-check.md) | Did the promises hold on 33 machines? |
-| [capped-links](capped-links.md) | How does input fill a capped link, and do compression and cut-through pay? |
-| [fresh-memory](fresh-memory.md) | Why did input get half of plain TCP on real machines? |
-| [even-trees](even-trees.md) | Why did some machines send more than they received? |
-| [scale](scale.md) | What did each step from 8 machines to 960 show? |
-| [core-review](core-review.md) | What ends each wait, cache and loop in the core? |
+| [testing-as-users](testing-as-users.md) | What did testing as root hide? |
 | [real-software](real-software.md) | What did real programs find on the mount? |
+| [recipes](recipes.md) | Do the manual's recipes work as written? |
+| [baseline](baseline.md) | How fast was the first version that did the whole job? |
+
+## The first design
+
+These mechanisms are gone, and these checks were of code that has been replaced.
+
+| entry | question | replaced by |
+|---|---|---|
+| [root-succession](root-succession.md) | Can a Raft group of 5 to 9 nodes choose the root and count fetches? | [ledger-majority](ledger-majority.md) |
+| [cache-file](cache-file.md) | How do two processes share a cache file with no lock? | [arena](arena.md), which keeps its digests |
+| [trail](trail.md) | Should a node fetch the large items that faster nodes have used? | [one-plan](one-plan.md) |
+| [kernel-lookups](kernel-lookups.md) | Can the kernel answer a saved snapshot's lookups from an EROFS image? | [unpacking](unpacking.md) |
+| [same-core](same-core.md) | Can a miss be answered without waking another core, and safely? | removed |
+| [fresh-memory](fresh-memory.md) | Why did input get half of plain TCP on real machines? | [arena](arena.md) |
+| [core-review](core-review.md) | What ended each wait, cache and loop in the core? | [pure-core](pure-core.md) |
+| [real-machine-check](real-machine-check.md) | Did the promises hold on 33 machines? | |
+| [scale](scale.md) | What did each step from 8 machines to 960 show? | |
+| first figures on [one machine](first-figures-one-machine.md) and [many](first-figures-many-machines.md) | How fast was it? | [today's figures](../docs/figures.md) |

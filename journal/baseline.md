@@ -1,7 +1,7 @@
 # The baseline
 
-**Commit 75990da is the baseline.** It is the first that did the whole job: one tree, no prefetch and no saved
-snapshots. Today's benchmark times it:
+**Commit 75990da is the baseline.** It is the first that did the whole job: one tree and no prefetch. It
+serves saved snapshots too, which were not timed here. Today's benchmark times it:
 
     mkdir base && git archive 75990da | tar x -C base
     (cd base && CGO_ENABLED=0 go build -o treecache ./cmd/treecache)
@@ -9,7 +9,7 @@ snapshots. Today's benchmark times it:
     bin/tcbench netns --treecache base/treecache --workload input --machines 16 --link 1Gbit
 
 These runs were on a 32-core virtual machine that did nothing else, in turn with the runs of
-[the current figures](../docs/figures-one-machine.md). Every answer was right, and each byte was fetched once.
+[the first figures](first-figures-one-machine.md). Every answer was right, and each byte was fetched once.
 
 | launch | slowest rank, seconds | storage operations |
 |---|---|---|

@@ -23,7 +23,7 @@ it has mapped, which call it is in, and its `*PATH` variables. The rule is a lis
 - A read by `execve` carries a flag. A failed one ends the caller with SIGBUS, as the kernel does for any later page.
 - An overlay keeps a placeholder for good, and then gives ESTALE. So [overlays](unpacking.md#the-terminal-ioctl) lie only over saved snapshots.
 
-What remains is in [the manual](../docs/mount.md#code-that-cannot-be-had). To Python's `stat` of a name that no listing
+What remains is in [the manual](../docs/mount.md#code-that-cannot-be-fetched). To Python's `stat` of a name that no listing
 shows, both "there" and "not there" would be guesses.
 
 ## Signals

@@ -1,7 +1,7 @@
 # From 8 machines to 960
 
 All runs were on small virtual machines whose traffic goes through tunnels on their own cores, with a round
-trip of 1 to 3 ms. The current figures are in `docs/figures-many-machines.md`. This is what each step showed.
+trip of 1 to 3 ms. [The figures](first-figures-many-machines.md) are apart. This is what each step showed.
 
 ## One tree or several
 

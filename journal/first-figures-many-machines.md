@@ -1,4 +1,6 @@
-# Figures on many machines
+# The first design's figures on many machines
+
+These runs are of the code up to edae2e4. [Today's figures](../docs/figures.md) are in the manual.
 
 The machines are virtual, with 1 or 4 cores and 4 GiB a core. Their traffic goes through tunnels that use those
 cores. A round trip takes 1 to 3 ms, to storage too. Speeds differ by up to a factor of 2 between machines, and from
@@ -6,14 +8,14 @@ one hour to the next, so compare figures only within a table. One more machine, 
 2,000 operations a second.
 
 Times are seconds until the slowest rank is done, from a cold start, as root, with every answer checked. Each time
-is one run of `tcbench machine` ([the benchmark](benchmark.md#many-machines)). No run gave a wrong answer, a call
+is one run of `tcbench machine` ([the benchmark](../docs/benchmark.md)). No run gave a wrong answer, a call
 over 30 s, or a failed read on a healthy node. `import` has no figure for its slowest call.
 
 ## 9,600 nodes on 960 machines
 
-![Launch times at 100 and 9,600 nodes](figures-many-machines.svg)
+![Launch times at 100 and 9,600 nodes](first-figures-many-machines.svg)
 
-`scripts/plot-launches` draws this from [figures-many-machines.csv](figures-many-machines.csv).
+`scripts/plot-launches` (at edae2e4) drew this from [first-figures-many-machines.csv](first-figures-many-machines.csv).
 
     --workload stack --nodes 10 --files 400 --bytes 10MB --cache-size 64MiB --start-delay 3s --method snapshot,live
 
@@ -71,7 +73,7 @@ Operations and ratios are of medians. Through treecache, each item was fetched o
 | 16 | warm local disk | 4.37, 4.54, 4.81 | | | | |
 
 Storage's floor is the launch's own operations at 2,000 a second. Direct reading pays a round trip for each operation in
-turn, so it does worse here than [on one machine](figures-one-machine.md). It also depends on the machine: the best in another
+turn, so it does worse here than [on one machine](first-figures-one-machine.md). It also depends on the machine: the best in another
 sitting took 13.07 s, against which both targets are still met.
 
 ## Full `stack`
@@ -87,7 +89,7 @@ sitting took 13.07 s, against which both targets are still met.
 | 16 | staged archive | 40.14, 39.16, 39.88 | 1,791 | 24 | | |
 | 16 | warm local disk | 7.26 | | | | |
 
-That commit had [shallower guesses](../journal/sweep-depth.md), since removed, which slowed live launches: 57a45e1 took 91.38, 93.31 and 94.17 s in turn with it.
+That commit had [shallower guesses](sweep-depth.md), since removed, which slowed live launches: 57a45e1 took 91.38, 93.31 and 94.17 s in turn with it.
 No missing path was fetched at all. Warm disk is the snapshot's floor on these machines. The same machine was the slowest in every
 snapshot, staged and warm run; from the snapshot, the median rank was done in 22.6 to 23.6 s.
 
@@ -108,7 +110,7 @@ capped, that is what the slowest machine receives by plain TCP in 6 s from eight
 
 - Above 1 Gbit/s these machines are the limit. First use of their memory takes about 3 s a GiB, and each byte needs that twice: in the
   cache file, and in the mount. One of them also sent only 230 to 320 MB/s of plain TCP, and nearly every node passes on as much as it receives.
-- [The baseline](../journal/baseline.md) moved 55 MB/s uncapped, on another 16 machines. These runs are 4.1 times that, and the later ones
+- [The baseline](baseline.md) moved 55 MB/s uncapped, on another 16 machines. These runs are 4.1 times that, and the later ones
   2.8 times, against a target of 3.
 
 With `--bytes 20GB --cache-size 768MiB`, 64 machines took 83.13 and 88.17 s (6974cea). That is 60 to 78% of plain TCP, whose least was 379 MB/s
@@ -129,5 +131,5 @@ If that extra time is fixed, it adds little. If it grows with the work, it is 1.
 
 Faster links and cores should move these toward the first column. The full data has not been run on more than 64
 machines, and nothing has been run on a real parallel file system. The journal has runs of earlier commits that were not repeated:
-[live launches on 64 machines and a paused head among 9,600 nodes](../journal/scale.md#figures-replaced-at-a1e1cb6), and
-[200 GB of input, 40 nodes on a core, and 40 machines cut off](../journal/scale.md#earlier-figures).
+[live launches on 64 machines and a paused head among 9,600 nodes](scale.md#figures-replaced-at-a1e1cb6), and
+[200 GB of input, 40 nodes on a core, and 40 machines cut off](scale.md#earlier-figures).

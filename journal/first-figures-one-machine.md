@@ -1,17 +1,19 @@
-# Figures on one machine
+# The first design's figures on one machine
+
+These runs are of the code up to edae2e4. [Today's figures](../docs/figures.md) are in the manual.
 
 All nodes, ranks and the storage stand-in share one virtual machine that ran nothing else: 32 AMD EPYC cores, 125 GB.
 Storage serves 2,000 operations a second. A time is the seconds until the slowest rank is done, from a cold
-start, with every answer checked. [The benchmark](benchmark.md) explains the methods.
+start, with every answer checked. [The benchmark](../docs/benchmark.md) explains the methods.
 
-![Launch times by method](figures-one-machine.svg)
+![Launch times by method](first-figures-one-machine.svg)
 
-`scripts/plot-launches` draws this from [figures-one-machine.csv](figures-one-machine.csv). Bars are medians.
+`scripts/plot-launches` (at edae2e4) drew this from [first-figures-one-machine.csv](first-figures-one-machine.csv). Bars are medians.
 
 Figures are of commit 8a65e2a unless one is named, and ratios are of medians. "Before" is 57a45e1, run in turn with it.
-That commit had [shallower guesses](../journal/sweep-depth.md), since removed, which bear on live launches of whole directories.
-[The baseline](../journal/baseline.md) is the first version that did the whole job. "Ordinary user" is the same
-command under `scripts/as-user`, where a snapshot is served by FUSE and not [as an image](mount.md#saved-snapshots-as-images).
+That commit had [shallower guesses](sweep-depth.md), since removed, which bear on live launches of whole directories.
+[The baseline](baseline.md) is the first version that did the whole job. "Ordinary user" is the same
+command under `scripts/as-user`, where a snapshot is served by FUSE and not [as an image](kernel-lookups.md).
 
 The machine gives freed memory back to its host, and touching it again is up to fifty times slower. So the first large run of a
 sitting is often the worst.
@@ -34,7 +36,7 @@ in a sitting where it took 6.89 and the warm copy 4.08. The column for one node 
 | warm local disk | 2.75, 3.09, 3.17 | 3.72, 4.08, 4.11 | | | |
 
 - Proving what it reads costs treecache half as many operations again as direct reading. Storage alone takes 7.4 s, so no
-  order can do much better than direct reading here. It does [where calls cross a network](figures-many-machines.md).
+  order can do much better than direct reading here. It does [where calls cross a network](first-figures-many-machines.md).
 - Sixteen nodes are slower than one because they share the cores, as the warm runs show too.
 - A snapshot cannot be twice as fast as staging here, for that would beat the warm copy.
 
