@@ -139,12 +139,15 @@ func (u *Unpacker) keep(ctx context.Context, s *snapshot.Snapshot, use *usage, a
 type patient struct{ snapshot.Source }
 
 func (s patient) ReadAt(ctx context.Context, p []byte, off int64) (err error) {
-	const attempts, pause = 5, 2 * time.Second
-	for range attempts {
+	const attempts = 5
+	for attempt := range time.Duration(attempts) {
 		if err = s.Source.ReadAt(ctx, p, off); err == nil || item.IsRefusal(err) || ctx.Err() != nil {
 			break
 		}
-		time.Sleep(pause)
+		// Only a demand gets a range's last fetch. Where caches are that short, nothing
+		// makes better use of one than a tree that is never read again.
+		ctx = item.WithUrgency(ctx, item.Demand)
+		time.Sleep(attempt * time.Second)
 	}
 	return err
 }
