@@ -27,7 +27,10 @@ type Counters struct {
 // Report fills in the mount's part of s.
 func (c *Counters) Report(s *status.Front) {
 	s.Lookups, s.Misses, s.Listings = c.lookups.Load(), c.misses.Load(), c.listings.Load()
-	s.Reads, s.ReadBytes = c.reads.Load(), c.readBytes.Load()
+	// The bytes include those read ahead for ranks, unless no rank has come to read.
+	if s.Reads = c.reads.Load(); s.Reads > 0 || s.Listings > 0 {
+		s.ReadBytes = c.readBytes.Load()
+	}
 	s.Uncompiled = c.uncompiled.Load()
 	c.mu.Lock()
 	defer c.mu.Unlock()

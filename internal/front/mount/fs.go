@@ -137,7 +137,9 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fu
 }
 
 func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	fs.Counters.reads.Add(1)
+	if !fs.Guessing(in.Pid) {
+		fs.Counters.reads.Add(1)
+	}
 	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId, off: in.Offset, end: in.Offset + uint64(in.Size)}
 	ctx := fs.deadlines.next(q)
 	file, err := n.find(ctx)

@@ -135,6 +135,21 @@ func TestLookupsThatQueuedBehindAFailedOneShareItsDeadline(t *testing.T) {
 	})
 }
 
+func TestReadingAheadForNobodyServesNobody(t *testing.T) {
+	fs := fileSystemOf(&stub{entry: item.Entry{Size: 100}, fail: func(context.Context) error { return nil }})
+	served := func(thread uint32) int64 {
+		in := &fuse.ReadIn{InHeader: fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, Size: 10}
+		in.Pid = thread
+		_, code := fs.Read(nil, in, make([]byte, 10))
+		assert.Equal(t, fuse.OK, code)
+		var front status.Front
+		fs.Counters.Report(&front)
+		return front.ReadBytes
+	}
+	assert.Zero(t, served(helperThread))
+	assert.EqualValues(t, 20, served(helperThread+1))
+}
+
 func TestOnlyHardLinksShareAKernelInode(t *testing.T) {
 	file, dir := item.Entry{Mode: syscall.S_IFREG, Ino: 5}, item.Entry{Mode: syscall.S_IFDIR, Ino: 6}
 	newer, elsewhere := file, file
