@@ -52,6 +52,16 @@ func TestOutputBesideAndAboveACoveredDirectoryKeepsItsPath(t *testing.T) {
 		echo $(cat link0/a out3/a ../a2 map1 ../work/w3 ../../other/o2)`))
 }
 
+func TestARankThatMovesToAnotherDirectoryLeavesTheRelay(t *testing.T) {
+	t.Parallel()
+	backing, storage := writableStorage(t)
+	shell(t, backing, "mkdir -p env work scratch/run; chmod a-w .")
+	t.Cleanup(func() { _ = os.Chmod(backing, 0o700) })
+	const rank = `import os, sys; os.chdir(sys.argv[1]); open("a", "w").close(); os.rename("a", os.path.abspath("b"))`
+	startProgram(t, "env", "-C", storage+"/work", treecachePath, "local", "--nodes", "1", "--in-place", "../env", "--",
+		"python3", "-c", rank, storage+"/scratch/run").wait(t).ok(t)
+}
+
 func TestFilesAtTheTopOfStorageCanBeMadeAndUsedOnceRemoved(t *testing.T) {
 	t.Parallel()
 	backing, storage := writableStorage(t)

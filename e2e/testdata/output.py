@@ -7,6 +7,7 @@ import fcntl
 import importlib
 import mmap
 import os
+import random
 import shutil
 import sqlite3
 import stat
@@ -139,18 +140,37 @@ def mappings_share_a_page():
 
 @check
 def mappings_and_writes_mix():
-    with open(f"mixed{rank}", "w+b", buffering=0) as f, open(f.name, "a+b") as appender:
-        f.write(b"aaaa")
-        with mmap.mmap(f.fileno(), 0) as pages:
-            same(pages[:], b"aaaa")
-            os.pwrite(f.fileno(), b"bb", 0)
-            pages[0:1] = b"a"
-            pages.flush()
-            pages[3:4] = b"c"
-            pages.flush()
-            pages[3:4] = b"a"
-        appender.write(b"z")
-    same(read(f.name), b"abaaz")
+    chance, size = random.Random(rank), 20000
+    model = bytearray(size)
+    with open(f"mixed{rank}", "w+b", buffering=0) as f:
+        f.truncate(size)
+        pages = mmap.mmap(f.fileno(), 0)
+        for _ in range(1500):
+            start = chance.randrange(size)
+            end = min(size, start + chance.choice([1, 100, 5000]))
+            data = bytes([chance.randrange(3)]) * (end - start)
+            step = chance.randrange(10)
+            if step < 4:
+                pages[start:end] = model[start:end] = data
+            elif step == 4:
+                os.pwrite(f.fileno(), data, start)
+                model[start:end] = data
+            elif step == 5:
+                f.truncate(start)
+                f.truncate(size)
+                model[start:] = bytes(size - start)
+            elif step == 6:
+                pages.flush()
+            elif step == 7:
+                same(os.pread(f.fileno(), end - start, start), model[start:end])
+            elif step == 8:
+                with open(f.name, "a+b", buffering=0) as uncached:
+                    same(os.pread(uncached.fileno(), 100, start & -4096), model[start & -4096 :][:100])
+            else:
+                same(pages[start:end], model[start:end])
+        pages.close()
+    meet()
+    same(read(f.name), model)
 
 
 @check

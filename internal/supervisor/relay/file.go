@@ -70,7 +70,8 @@ func (f *file) Read(_ context.Context, p []byte, off int64) (fuse.ReadResult, sy
 	if err != nil {
 		return nil, fs.ToErrno(err)
 	}
-	if f.caching() == 0 && f.node.mappable() {
+	forPages := f.caching() == 0 && f.flags&unix.O_DIRECT == 0 && (int(off)|len(p))%pageSize == 0
+	if forPages && f.node.mappable() {
 		f.node.relay.twins.keep(page{f.node, version, off}, p[:size])
 	} else {
 		f.node.dropTwins()

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -55,8 +56,8 @@ type relay struct {
 	// shortcuts has a channel for each one that has been entered, which is closed
 	// when it is mounted, and nil for the others.
 	shortcuts map[string]chan struct{}
-	// sentBack holds the threads that were told to walk their path again.
-	sentBack map[uint32]bool
+	// sentBack holds when each thread was last told to walk its path again.
+	sentBack map[uint32]time.Time
 	// sought holds the directories in which a thread has looked for the Landmark.
 	sought map[seeker]bool
 }
@@ -71,7 +72,7 @@ func Serve() error {
 		return err
 	}
 	var asking sync.Mutex
-	r := &relay{workDir: o.WorkDir, steps: o.Steps, shortcuts: map[string]chan struct{}{}, sentBack: map[uint32]bool{}, sought: map[seeker]bool{}}
+	r := &relay{workDir: o.WorkDir, steps: o.Steps, shortcuts: map[string]chan struct{}{}, sentBack: map[uint32]time.Time{}, sought: map[seeker]bool{}}
 	r.bind = func(dir string) {
 		asking.Lock()
 		defer asking.Unlock()

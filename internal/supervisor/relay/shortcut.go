@@ -25,6 +25,9 @@ func (r *relay) offer(parent, dir string, attr fuse.Attr) bool {
 	return true
 }
 
+// oneCall is how long a thread that was sent back may still be in the same call.
+const oneCall = 5 * time.Second
+
 // enter reports whether a thread that enters dir must go back and take the shortcut.
 // It has passed the mount point by then, and holds a lock that mounting needs. ESTALE
 // makes the kernel walk the path again, but a second ESTALE would reach the rank.
@@ -43,8 +46,9 @@ func (r *relay) enter(dir string, thread uint32) (goBack bool) {
 			r.bind(dir)
 		}()
 	}
-	goBack = !r.sentBack[thread]
-	r.sentBack[thread] = true
+	if goBack = time.Since(r.sentBack[thread]) > oneCall; goBack {
+		r.sentBack[thread] = time.Now()
+	}
 	return goBack
 }
 
@@ -56,7 +60,7 @@ func (r *relay) await(dir string) {
 	if made != nil {
 		select {
 		case <-made:
-		case <-time.After(time.Second):
+		case <-time.After(oneCall / 2):
 		}
 	}
 }
