@@ -31,7 +31,7 @@ type jobFlags struct {
 
 func (f *jobFlags) register(c *cobra.Command) {
 	flags := c.Flags()
-	flags.StringArrayVar(&f.Paths, "path", nil, "a `directory` that ranks will read; a hint, since other paths work too (repeatable)")
+	flags.StringArrayVar(&f.Paths, "path", nil, "a `directory` of input that ranks will read by the prefix; a large job fetches it early (repeatable)")
 	flags.StringArrayVar(&f.Snapshots, "snapshot", nil, "serve a tree, at its own path, from this saved snapshot `file` (repeatable)")
 	flags.StringArrayVar(&f.Preloads, "preload", nil, "hold ranks until this `path` is in the job's caches (repeatable)")
 	flags.StringArrayVar(&f.Software, "software", nil, "a `directory` of software to serve, beside any that is found (repeatable)")

@@ -26,7 +26,7 @@ served as it was when the job was planned. COMMAND is what ranks will run. It is
 not started here: its paths are pinned, and its Python imports are fetched early.
 
 This is for launchers of your own. "treecache run" does it for you.`,
-		Example: `  treecache plan --hosts hosts.txt --path /projects/env --out job.treecache`,
+		Example: `  treecache plan --hosts hosts.txt --software /projects/env --out job.treecache`,
 		RunE: func(c *cobra.Command, command []string) error {
 			if len(command) > 0 && c.ArgsLenAtDash() != 0 {
 				return fmt.Errorf("unexpected argument %q: the ranks' command goes after --", command[0])
