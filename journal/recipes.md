@@ -7,11 +7,12 @@ journal, since that was also what went out of date fastest. edae2e4 has the long
 ## The check
 
 Each recipe ran under `testbed/slurm/cluster` with three nodes, as an ordinary user, with the software on the stand-in. The environment was
-conda-forge's Python 3.12 and NumPy. These are single runs at c5ddb34, and the counts are the end report's.
+conda-forge's Python 3.12 and NumPy. These are single runs from c5ddb34 to 0124523, and the counts are the end report's.
 
 | recipe | outcome |
 |---|---|
 | conda, twice | by the prefix; 930 calls to storage, then 417 |
+| `conda activate` inside a launch script | not cached, as the report said; cached with `--software` |
 | a venv on it, with a `.pth` to a source tree | all three trees in place; 939 calls |
 | Lmod, and a program whose RPATH leads to another package | both found, in place |
 | input by `--path`, and by `--in-place` with `--preload` | the right sums |
@@ -21,10 +22,11 @@ conda-forge's Python 3.12 and NumPy. These are single runs at c5ddb34, and the c
 | a snapshot saved with `--group`, used by a second account on one node | worked; 111 calls |
 | `start` and `stop`, a script that calls `srun`, `--hosts`, and `plan`, `node` and `exec` | worked |
 
-A changed file, a write, a preload that cannot fit, a fourth pass over too much input, `srun treecache run` and a reused job file each gave
+A changed file, a write, a preload that cannot fit, a fourth pass over too much input, `srun treecache run`, an outdated snapshot and a reused job file each gave
 the message that [the table of errors](../docs/errors.md) quotes. Its other rows were checked against the code only.
+One `read` of 1 GiB, in a file that changed after its first MiB was fetched, returned that MiB, and the next gave `ESTALE`. The promises had denied such short counts.
 
-Spack itself and a setuid Apptainer were not run. The advice to add `--userns` to the latter follows from FUSE's rule that root cannot enter a user's mount.
+Spack itself and a setuid Apptainer were not run, since neither Debian 12 nor conda-forge had them. The advice to add `--userns` to the latter follows from FUSE's rule that root cannot enter a user's mount.
 
 ## Reasons that the old manual gave, and that still hold
 
