@@ -129,26 +129,29 @@ func TestScatteredReadsCostAboutOneOperationAChunk(t *testing.T) {
 
 func TestOnlyAJobThatCouldOverloadStorageIsHeldForItsInput(t *testing.T) {
 	const chunks, ops = 320, 40 // 8 s, of which a deadline of 6 s leaves 3 to ranks
-	for ranks, held := range map[int]bool{1: false, 20: true} {
-		t.Run(fmt.Sprint(ranks), func(t *testing.T) {
+	for name, c := range map[string]struct {
+		ranks           int
+		held            bool
+		lostWithTheRoot int64
+	}{"few ranks": {1, false, 0}, "many": {20, true, 0}, "many, and a lost root": {20, true, 32}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			server, top := slowStorage(t, ops, chunks/4<<20, numbered("input/f%d", 4)...)
 			p := &cluster{state: t.TempDir()}
-			p.process = startLocal(t, p.state, 3, "echo ready; exec cat", "--ranks", fmt.Sprint(ranks), "--path", top+"/input", "--deadline", "6s")
-			if held {
+			p.process = startLocal(t, p.state, 3, "echo ready; exec cat", "--ranks", fmt.Sprint(c.ranks), "--path", top+"/input", "--deadline", "6s")
+			if c.lostWithTheRoot > 0 {
 				awaitReads(t, server, ops)
 				p.killRoot(t)
 			}
 			p.awaitOutput(t, "ready\n", 1)
 			reads := server.Counts().Ops.Reads
-			if !held {
+			if !c.held {
 				assert.Zero(t, reads)
 				return
 			}
-			const lostWithTheRoot = 32
-			assert.GreaterOrEqual(t, reads, int64(chunks-3*ops-lostWithTheRoot))
+			assert.GreaterOrEqual(t, reads, chunks-3*ops-c.lostWithTheRoot)
 			assert.Less(t, reads, int64(chunks))
-			awaitReads(t, server, chunks-lostWithTheRoot)
+			awaitReads(t, server, chunks-int(c.lostWithTheRoot))
 		})
 	}
 }
