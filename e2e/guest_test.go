@@ -10,7 +10,7 @@ import (
 
 // guestSetUp defines what the tests' scripts share.
 const guestSetUp = `set -eu
-await() { until "$@"; do sleep 0.1; done; }
+await() { until "$@"; do sleep 0.5; done; }
 `
 
 // inGuest runs script as root on the NFS server of testbed/nfs/guest, which has

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -57,21 +58,31 @@ before=$(rpcs n1)
 load "cold client"
 calls=$(($(rpcs n1) - before))
 ((calls < 150)) || echo "$calls calls for 200 files"
-`)
-	assert.Equal(t, "mapped: oo\nmapped: oo\npinned: old\nfirst: 1\nwarm client: 2\ncold client: 3\n", r.stdout)
+`+changesOnNFS)
+	first, second, _ := strings.Cut(r.stdout, "changes:")
+	assert.Equal(t, "mapped: oo\nmapped: oo\npinned: old\nfirst: 1\nwarm client: 2\ncold client: 3\n", first)
+
+	const stale = "Stale file handle"
+	for _, v := range []string{"3", "4"} {
+		for file, allowed := range map[string]string{
+			"steady/same": "old", "steady/early": "old", "steady/rewritten": "old|" + stale,
+			"swapped/f": "old|" + stale, "emptied/f": "old|" + stale, "filled/f": "No such file or directory|" + stale,
+		} {
+			assert.Regexp(t, "(?m)^"+v+" "+file+" ("+allowed+")$", second)
+		}
+	}
 }
 
-// The node's NFS client has every name cached from before the launch, so only a
-// fresh look can tell it of the changes.
-func TestChangesAfterTheLaunchAreNeverServedOnNFS(t *testing.T) {
-	r := inGuest(t, "1", `
+// changesOnNFS changes files under a job. The node's client has every name cached
+// from before the launch, so only a fresh look can tell it of that.
+const changesOnNFS = `echo changes:
 for v in 3 4; do
 	mkdir -p /export/$v/deep/env/{steady,swapped,twin,emptied,filled}
 	(cd /export/$v/deep/env; for f in steady/{same,early,rewritten} swapped/f emptied/f; do echo old >$f; done; echo new >twin/f)
 done
 cat >rank <<'END'
 for v in 3 4; do read -r _ <$TREECACHE_PREFIX/nfs$v/$v/deep/env/steady/early; done
-touch started; until [ -e changed ]; do sleep 0.1; done
+touch started; until [ -e changed ]; do sleep 0.5; done
 for v in 3 4; do
 	cd $TREECACHE_PREFIX/nfs$v/$v/deep/env
 	for f in steady/{same,early,rewritten} swapped/f emptied/f filled/f; do
@@ -87,14 +98,4 @@ for v in 3 4; do (
 	for f in steady/{early,rewritten}; do echo new 1<>$f; touch -r steady/same $f; done
 	mv swapped gone; mv twin swapped; rm emptied/f; echo new >filled/f
 ) done
-touch changed; wait $!`)
-	const stale = "Stale file handle"
-	for _, v := range []string{"3", "4"} {
-		for file, allowed := range map[string]string{
-			"steady/same": "old", "steady/early": "old", "steady/rewritten": "old|" + stale,
-			"swapped/f": "old|" + stale, "emptied/f": "old|" + stale, "filled/f": "No such file or directory|" + stale,
-		} {
-			assert.Regexp(t, "(?m)^"+v+" "+file+" ("+allowed+")$", r.stdout)
-		}
-	}
-}
+touch changed; wait $!`

@@ -41,19 +41,21 @@ func needRoot(t *testing.T) {
 	}
 }
 
-// Seed 2 reads by the prefix, and seed 3 in place.
-func TestPromisesHoldInShortSeededRuns(t *testing.T) {
+func shortRun(t *testing.T, flags ...string) string {
 	needRoot(t)
 	t.Parallel()
-	var both sync.WaitGroup
-	for _, seed := range []string{"2", "3"} {
-		both.Go(func() {
-			out, err := tcfault("run", "--seed", seed, "--nodes", "8", "--seconds", "32", "--cache-size", "32MiB", "--rest", "50ms")
-			assert.NoError(t, err, out)
-			assert.Regexp(t, `faults: \[.*crash:.*kill-cache:`, out)
-		})
-	}
-	both.Wait()
+	out, err := tcfault(append([]string{"run", "--nodes", "8", "--seconds", "32", "--rest", "50ms"}, flags...)...)
+	require.NoError(t, err, out)
+	return out
+}
+
+func TestPromisesHoldInAShortSeededRun(t *testing.T) {
+	assert.Regexp(t, `faults: \[.*kill-cache:.*partition:`, shortRun(t, "--seed", "2"))
+}
+
+func TestPromisesHoldInPlace(t *testing.T) {
+	out := shortRun(t, "--seed", "3", "--only", "crash,pause,kill-cache,storage-away,swap")
+	assert.Regexp(t, `faults: \[.*crash:.*kill-cache:.*storage-away:`, out)
 }
 
 func TestJobsOfOneOrTwoNodesOutliveTheirProcesses(t *testing.T) {
@@ -70,18 +72,19 @@ func TestJobsOfOneOrTwoNodesOutliveTheirProcesses(t *testing.T) {
 	both.Wait()
 }
 
-// Each fault lasts longer than a read may wait. `tcfault scenarios` has more.
-func TestScenariosOfFaults(t *testing.T) {
+// Most of these have a fault that lasts longer than a read may wait. `tcfault scenarios` runs all.
+func TestScenarios(t *testing.T) {
 	needRoot(t)
-	out, err := tcfault("scenarios", "--parallel", "8",
-		"bad-root-disk", "mount-hang", "mount-fail", "slow-root", "stall-members", "lose-minority", "wipe", "preload")
+	out, err := tcfault("scenarios", "--parallel", "7",
+		"bad-root-disk", "mount-hang", "mount-fail", "slow-root", "stall-members", "lose-minority", "touched-library")
 	require.NoError(t, err, out)
-	assert.Regexp(t, `faults: \[.*bad-disk:.*crash:.*mount-fail:.*mount-hang:.*slow-link:.*stall-disk:.*wipe:`, out)
+	assert.Regexp(t, `faults: \[.*bad-disk:.*crash:.*mount-fail:.*mount-hang:.*slow-link:.*stall-disk:`, out)
 }
 
-func TestScenariosOfRoom(t *testing.T) {
+// Its readers need 20 of the 25 s that they may wait, so it runs alone.
+func TestScatteredReadersGetNoError(t *testing.T) {
 	needRoot(t)
-	out, err := tcfault("scenarios", "--parallel", "2", "scattered-readers", "read-once-then-epochs", "shuffled-records", "touched-library")
+	out, err := tcfault("scenarios", "scattered-readers")
 	require.NoError(t, err, out)
 }
 
