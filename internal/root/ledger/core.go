@@ -3,6 +3,7 @@ package ledger
 import (
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"kestrel.example/treecache/internal/peer/topology"
@@ -59,6 +60,7 @@ type Core struct {
 	view  View
 
 	relay
+	recovery
 	progress progress // of a round that this node began
 	leader   *leader  // nil unless it leads
 
@@ -73,8 +75,6 @@ type Core struct {
 	pulse kind
 	// vetoedUntil is when a campaign on mere suspicion is next worth trying.
 	vetoedUntil time.Duration
-	// witnessed is the first round of this term that it saw while recovering.
-	witnessed roundID
 	// reports are owed to the next leader, for terms in which this node led.
 	reports  []report
 	reportAt time.Duration
@@ -88,7 +88,7 @@ type Core struct {
 // NewCore returns a node that carries on from what cfg.Memory holds.
 func NewCore(cfg Config, now time.Duration) *Core {
 	c := &Core{cfg: cfg, tree: newTree(len(cfg.Hosts)), log: openLog(cfg.Memory), view: View{Leader: topology.None}, now: now, deadline: now}
-	c.children = map[topology.Node]*child{}
+	c.children, c.incarnation = map[topology.Node]*child{}, 1<<30+rand.IntN(1<<30) // of one length on the wire
 	// Node 0 starts the first election. A node that has been restarted is vetoed,
 	// and has thereby told the leader that it is back.
 	switch position := c.tree.position(cfg.Self); {
@@ -101,6 +101,7 @@ func NewCore(cfg Config, now time.Duration) *Core {
 	}
 	if last := c.log.config(); last.term != 0 && last.term == c.log.term() && last.term.leader() == cfg.Self && c.log.voter() {
 		c.lead(last, false) // only its process was replaced, and its log is whole
+		c.leader.recent = c.uncommittedGrants()
 	}
 	return c
 }
@@ -155,6 +156,12 @@ func (c *Core) Receive(now time.Duration, from topology.Node, msg []byte) {
 		if m.round.term == c.log.term() {
 			c.deposes, c.electAt = m.round.term, c.now
 		}
+	case rejoin:
+		c.onRejoin(from, m.id)
+	case admitted:
+		if m.id == c.incarnation {
+			c.admittedAt = m.prev
+		}
 	case settle:
 		c.onSettle(from, &m)
 	case settled:
@@ -195,18 +202,6 @@ func (c *Core) onRound(from topology.Node, m *message) {
 		c.join(r)
 	}
 	c.owe(from, m)
-}
-
-// recover makes a recovering node a voter, once a round that began after its
-// restart has been committed by the others. Whatever it had promised or
-// acknowledged before is then either in its log, or over.
-func (c *Core) recover(r round) {
-	if c.witnessed.term != r.term {
-		c.witnessed = roundID{r.kind, r.term, r.seq}
-	}
-	if r.admit > c.witnessed.number && c.holds(r.last) {
-		c.log.setVoter()
-	}
 }
 
 func (c *Core) holds(m mark) bool { return c.log.config().term == m.term && c.log.end() >= m.end }

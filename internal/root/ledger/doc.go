@@ -37,7 +37,7 @@
 //
 // A node's term and log are in [Memory], which outlives its process. A node that
 // has lost that has also forgotten its promises. It relays and catches up, but
-// counts towards no quorum until the others have committed a round without it.
+// counts towards no quorum until the others have committed a new entry without it.
 //
 // If too few voters are left for that, the job waits until all its nodes answer,
 // since no better log can then turn up, and goes on from the best one, under a

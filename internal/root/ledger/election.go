@@ -209,11 +209,11 @@ func (c *Core) win(majority, complete bool) {
 		next.floor, next.floorAt, next.floorFor = 1, c.log.end(), last.term
 	}
 	next.members = c.chooseMembers([]topology.Node{c.cfg.Self})
+	c.log.setCommitted(c.log.end())
 	if !c.write(c.log.end(), next.entry()) {
 		c.stepDown()
 		return
 	}
 	c.log.setVoter()
 	c.lead(c.log.config(), !majority)
-	c.leader.whole = true
 }

@@ -21,6 +21,7 @@ const (
 	entryPart                        // some bytes of the next entry's value
 	entryValue                       // an item, and the last bytes of its value
 	entrySettled                     // a term whose leader has reported its last grants
+	entryBlank                       // nothing: see recovery
 )
 
 // maxPart keeps entries small, so that a large value holds up no heartbeat on a slow link.

@@ -67,10 +67,12 @@ func (c *Core) GrantAfter(now time.Duration, id, after item.ID, seen int, done f
 	}
 }
 
+// mayGoFast reports whether first grants may risk a floor, which must leave each item a fetch and a spare.
+func (c *Core) mayGoFast() bool { return c.log.config().floor == 0 && c.cfg.MaxFetches >= 3 }
+
 func (c *Core) grant(kind entryKind, id counter, seen, left int, done func(error)) {
-	// The fast path risks a floor, which must leave each item a fetch and a spare.
 	l, last := c.leader, c.log.config()
-	first := seen == 0 && last.floor == 0 && c.cfg.MaxFetches >= 3
+	first := seen == 0 && c.mayGoFast()
 	if first && !last.fast {
 		if last.fast = true; !c.append(last.entry()) {
 			done(ErrNotLeader)

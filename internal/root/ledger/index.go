@@ -85,6 +85,7 @@ func (x *index) update(l *log, before int) {
 		case entrySettled:
 			t, _ := binary.Uvarint(e.body())
 			x.settled[term(t)] = true
+		case entryBlank:
 		}
 		x.parts = parts
 	}

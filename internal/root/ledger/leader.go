@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -21,10 +20,8 @@ type leader struct {
 	firsts, others []waiter
 	// unpublished are the items whose values must not be shown yet.
 	unpublished map[item.ID]bool
-	// recent are the grants that are not committed, and whole says that an earlier
-	// process of this node has left none out.
+	// recent are the grants that are not committed.
 	recent []grant
-	whole  bool
 
 	// done says that the current round is committed, and missed that some node has
 	// since started an election.
@@ -46,11 +43,7 @@ type waiter struct {
 func (c *Core) lead(last config, admitAll bool) {
 	c.pulse = 0
 	c.leader = &leader{unpublished: map[item.ID]bool{}}
-	r := round{roundID: roundID{kind: appendLog, term: last.term}}
-	if admitAll {
-		r.admit = math.MaxInt - 1
-	}
-	c.begin(r)
+	c.begin(round{roundID: roundID{kind: appendLog, term: last.term}, admitAll: admitAll})
 }
 
 // Transfer has the leader resign in favour of a member.
@@ -76,9 +69,7 @@ func (c *Core) resign(heir topology.Node) {
 func (c *Core) abdicate() {
 	l := c.leader
 	c.leader, c.index = nil, nil // its counts are ahead of the log
-	if l.whole {
-		c.reports = append(c.reports, report{c.round.term, l.recent})
-	}
+	c.reports = append(c.reports, report{c.round.term, l.recent})
 	for _, w := range slices.Concat(l.firsts, l.others) {
 		w.done(ErrNotLeader)
 	}
@@ -129,7 +120,7 @@ func (c *Core) stepLeader(sum tally) bool {
 		len(l.firsts) > 0 && (onMembers < l.committed || c.due(l.firsts[0].since+retryAfter))
 	if urgent || beat && behind || c.due(c.progress.beganAt+idleRoundEvery) {
 		l.done, l.missed = false, false
-		c.begin(round{roundID: c.round.roundID, admit: c.round.number})
+		c.begin(round{roundID: c.round.roundID})
 		return true
 	}
 	return false
@@ -138,7 +129,8 @@ func (c *Core) stepLeader(sum tally) bool {
 // commit notes that a quorum holds the current round.
 func (c *Core) commit() {
 	l := c.leader
-	l.done, l.whole, l.committed = true, true, c.round.last.end
+	l.done, l.committed = true, c.round.last.end
+	c.log.setCommitted(l.committed)
 	l.recent = slices.DeleteFunc(l.recent, func(g grant) bool { return g.end <= l.committed })
 	for len(c.reports) > 0 {
 		c.settle(c.reports[0])

@@ -47,6 +47,10 @@ func (l *log) voter() bool { return wordVoter.load(l.memory) == 1 }
 
 func (l *log) setVoter() { wordVoter.store(l.memory, 1) }
 
+func (l *log) committed() int { return int(wordCommitted.load(l.memory)) }
+
+func (l *log) setCommitted(end int) { wordCommitted.store(l.memory, uint64(end)) }
+
 func (l *log) nextSeq() int {
 	seq := wordSeq.load(l.memory) + 1
 	wordSeq.store(l.memory, seq)

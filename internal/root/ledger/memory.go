@@ -21,10 +21,11 @@ type Memory interface {
 type word int
 
 const (
-	wordTerm  word = 8 * iota // the highest term that the node has promised to follow
-	wordVoter                 // 1 if the node has forgotten nothing
-	wordSeq                   // the last number that it gave to a round
-	wordEnd                   // the length of its log
+	wordTerm      word = 8 * iota // the highest term that the node has promised to follow
+	wordVoter                     // 1 if the node has forgotten nothing
+	wordSeq                       // the last number that it gave to a round
+	wordEnd                       // the length of its log
+	wordCommitted                 // in a term that it leads, the offset before which it has no grant to report
 
 	headerSize = int(8 * iota)
 )

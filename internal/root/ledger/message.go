@@ -19,6 +19,8 @@ const (
 	heartbeat     // the leader is alive
 	lastHeartbeat // and has nothing to do
 	timeoutNow    // the leader has resigned: campaign at once
+	rejoin        // a recovering node asks to be a voter again
+	admitted      // and is one, once it holds the log up to prev
 	settle        // a former leader's last grants
 	settled       // the answer to settle
 	kinds
@@ -45,9 +47,8 @@ type round struct {
 	// from any node; and the term whose leader it knows to be gone.
 	member, eligible, hears bool
 	deposes                 term
-	// admit, in an append, is the number of the last round that was committed. A
-	// recovering node that was up before then is a voter again.
-	admit int
+	// admitAll, in an append, makes a voter of every node that holds the log.
+	admitAll bool
 }
 
 // A tally sums up the replies to a round from one part of the tree.
@@ -97,9 +98,9 @@ type message struct {
 // fields fixes the order of m's plain fields on the wire.
 func (m *message) fields() ([]*int, []*term, []*bool) {
 	r, t := &m.round, &m.tally
-	return []*int{(*int)(&m.kind), &m.id, (*int)(&r.kind), &r.number, &r.seq, &r.last.end, &r.admit, &m.prev.end, &t.heard, &t.voters, &t.holders},
+	return []*int{(*int)(&m.kind), &m.id, (*int)(&r.kind), &r.number, &r.seq, &r.last.end, &m.prev.end, &t.heard, &t.voters, &t.holders},
 		[]*term{&r.term, &r.last.term, &r.deposes, &m.prev.term, &t.newer},
-		[]*bool{&r.member, &r.eligible, &r.hears, &m.urgent, &t.member, &t.waiting, &t.veto, &t.idle, &m.voter}
+		[]*bool{&r.member, &r.eligible, &r.hears, &r.admitAll, &m.urgent, &t.member, &t.waiting, &t.veto, &t.idle, &m.voter}
 }
 
 func (m *message) encode() []byte {

@@ -10,7 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var seeds = flag.Int("seeds", 200, "how many jobs TestRandomFaults runs")
+var (
+	seeds    = flag.Int("seeds", 200, "how many jobs TestRandomFaults runs")
+	largeJob = flag.Int("large", 1000, "how many nodes a large job has")
+)
 
 // Every node that takes itself for the leader fetches and publishes all it can,
 // while faults overlap. The simulation watches the promises, and at the end the

@@ -9,7 +9,7 @@ import (
 
 // When a leader is deposed, its successor must assume the worst of its last
 // grants: that those in the log were used, and under a floor, that others were
-// too. A former leader that is still alive knows better, and reports it. So a
+// too. A former leader that still has its Memory knows better, and reports it. So a
 // partition that has healed has cost no fetch that was not made.
 
 // A report lists the grants that were not committed when a term ended.
@@ -32,6 +32,30 @@ func (l *leader) markUsed(id counter, end int) {
 	if i, ok := slices.BinarySearchFunc(l.recent, end, func(g grant, end int) int { return g.end - end }); ok && l.recent[i].id == id {
 		l.recent[i].used = true
 	}
+}
+
+// uncommittedGrants returns the first grants that an earlier process of this leader
+// may have used on the word of the members alone.
+func (c *Core) uncommittedGrants() (grants []grant) {
+	if !c.mayGoFast() {
+		return nil
+	}
+	latest := map[counter]int{} // where each item's first grant ends, unless it was refunded
+	for start, e := range c.log.entries(c.log.committed()) {
+		if e.kind() != entryCount {
+			continue
+		}
+		if id, count := e.count(); count <= 1 {
+			latest[id] = count * (start + len(e))
+		}
+	}
+	for id, end := range latest {
+		if end > 0 {
+			grants = append(grants, grant{id, end, true})
+		}
+	}
+	slices.SortFunc(grants, func(a, b grant) int { return a.end - b.end })
+	return grants
 }
 
 // sendReports sends the leader of t what is owed, now and then until it answers.
