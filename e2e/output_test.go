@@ -100,6 +100,21 @@ func TestARankThatOutlivesItsRelayKeepsWhatItWroteAndGetsErrors(t *testing.T) {
 	assert.Equal(t, "saved\n", shell(t, backing, "cat out"))
 }
 
+func TestRunLetsWhatAScriptLeavesBehindFinishItsOutput(t *testing.T) {
+	t.Parallel()
+	backing, storage := writableStorage(t)
+	shell(t, backing, "mkdir env")
+	run := func(script string) result {
+		return treecache(t, "run", "-q", "--in-place", storage+"/env", "--", "bash", "-c", script, storage)
+	}
+	run(`exec > >(sleep 1; sort -r >$0/log); seq 3`).ok(t)
+	assert.Equal(t, "3\n2\n1\n", shell(t, backing, "cat log"))
+
+	r := run(`sleep 600 >/dev/null 2>&1 & echo -n $!`)
+	shell(t, backing, "kill "+r.ok(t))
+	assert.Contains(t, r.stderr, "processes ["+r.stdout+"] are still running")
+}
+
 func TestEveryConfirmedWriteSurvivesTheRelaysDeath(t *testing.T) {
 	t.Parallel()
 	backing, storage := writableStorage(t)

@@ -4,7 +4,7 @@
 
 [The relay](relay.md) passes on writes beside a covered directory. It stood on go-fuse's loopback, and its tests had used
 shell commands. A second reader wrote down what jobs expect of a directory (`e2e/testdata/output.py`), and ran that on two
-nodes. Nine of fifteen checks failed, and six of them with no error.
+nodes. Ten of sixteen checks failed, and seven of them with no error.
 
 | what a job does | what happened | now |
 |---|---|---|
@@ -38,6 +38,12 @@ A thread was sent to such a mount only once in its life, and entering the workin
 changed to its scratch directory stayed in the relay, and got that EXDEV. Now another thread enters first, and the turn comes
 back after 5 s.
 
+## The job's end
+
+A script's `exec > >(sort >log)` ends just after the script, and by then its relay was gone: no log, and exit 0. A relay that
+outlived the node would not help, since Slurm kills it with the cache's step. So `run` waits up to 5 s for the namespace to
+empty, and then names the processes that are left.
+
 ## Mappings
 
 The kernel writes back whole pages. That is also what NFS does, but Lustre and GPFS keep mappings coherent, and
@@ -64,7 +70,7 @@ a walk of a data set would use up the descriptors. To check the inode costs one 
 
 | recorded by | before | now |
 |---|---|---|
-| `sbatch` or `qsub` in a rank | the next job's `PATH` led nowhere, so it ran the system's Python | a shim takes the prefix off |
+| `sbatch` or `qsub` in a rank | the next job's `PATH` led nowhere | a shim takes the prefix off |
 | a new venv, CMake, submitit, a PyTorch extension | a path that ends with the job | in place, if the command or its script names one |
 | conda's Julia | it compiled its standard library in every job: 14 s against 0.9 | in place |
 

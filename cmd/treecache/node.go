@@ -28,13 +28,7 @@ This is for launchers of your own. "treecache run" does it for you.`,
 		Example: `  ssh n17 treecache node --job - --dir /tmp/myjob < job.treecache`,
 		Args:    cobra.NoArgs,
 		RunE: func(c *cobra.Command, _ []string) error {
-			spec, err := job.Load(file)
-			if err != nil {
-				return err
-			}
-			return runNodes(c.Context(), spec, file, name, state, int64(cacheSize), func(n *supervisor.Node) {
-				fmt.Printf("ready %d %s\n", n.Node, n.Dir.Mount())
-			})
+			return runNodes(c.Context(), file, name, state, int64(cacheSize))
 		},
 	}
 	c.Flags().StringVar(&file, "job", "", "the `file` from \"treecache plan\", or - for standard input")
@@ -47,7 +41,11 @@ This is for launchers of your own. "treecache run" does it for you.`,
 
 // runNodes runs the nodes of the host called name until ctx ends, or until none
 // of them has been able to start.
-func runNodes(ctx context.Context, spec *job.Spec, file, name, state string, cacheSize int64, ready func(*supervisor.Node)) error {
+func runNodes(ctx context.Context, file, name, state string, cacheSize int64) error {
+	spec, err := job.Load(file)
+	if err != nil {
+		return err
+	}
 	noteSignals()
 	nodes, err := supervisor.Identify(spec, name)
 	if err != nil {
@@ -60,9 +58,7 @@ func runNodes(ctx context.Context, spec *job.Spec, file, name, state string, cac
 			notify("node %d: %v; it will serve its own ranks, but no other node", node, err)
 		}
 	}
-	h, err := supervisor.Start(supervisor.Config{
-		Spec: spec, State: state, Slots: slots, CacheSize: cacheSize, Outlived: true, Restartable: true, JobFile: file, Notify: notify,
-	})
+	h, err := supervisor.Start(supervisor.Config{Spec: spec, State: state, Slots: slots, CacheSize: cacheSize, JobFile: file, Notify: notify})
 	if err != nil {
 		return err
 	}
@@ -76,7 +72,7 @@ func runNodes(ctx context.Context, spec *job.Spec, file, name, state string, cac
 		starting.Go(func() {
 			if failures[i] = n.Ready(ctx); failures[i] == nil {
 				anyReady.Store(true)
-				ready(n)
+				fmt.Printf("ready %d %s\n", n.Node, n.Dir.Mount())
 			}
 		})
 	}

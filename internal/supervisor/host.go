@@ -33,12 +33,9 @@ type Config struct {
 	// Steadfast makes the nodes' processes ignore the signals with which a
 	// scheduler warns a whole job, since ranks may then save their work.
 	Steadfast bool
-	// Outlived says that ranks may still be running at Close. Their prefixes then
-	// stay, and give errors.
-	Outlived bool
-	// Restartable says that the same nodes may be started again, from JobFile ("-" for a pipe).
-	Restartable bool
-	JobFile     string
+	// JobFile ("-" for a pipe) is set if the same nodes may be started again from it.
+	// Ranks may then still be running at Close. Their prefixes stay, and give errors.
+	JobFile string
 	// Notify tells the user of a fault.
 	Notify func(format string, args ...any)
 }
@@ -90,7 +87,7 @@ func Start(c Config) (*Host, error) {
 		spec:      c.Spec.Encode(),
 		environ:   childEnviron(len(c.Slots)),
 		steadfast: c.Steadfast,
-		outlived:  c.Outlived,
+		outlived:  c.JobFile != "",
 		state:     state,
 		notify:    c.Notify,
 		turns:     make(chan struct{}, runtime.GOMAXPROCS(0)),

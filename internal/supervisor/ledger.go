@@ -25,7 +25,7 @@ const markPattern = "*-[0-9]*.[0-9]*"
 // openLedger gives the node the memory for its ledger.
 func (n *Node) openLedger(c Config) (err error) {
 	start := 1
-	if c.Restartable {
+	if c.JobFile != "" {
 		name := fmt.Sprintf("%s-%d", jobName(n.Spec), n.Node)
 		if start, err = markStart(c.JobFile, name); err != nil {
 			return err

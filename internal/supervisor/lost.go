@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"strconv"
+	"slices"
 	"syscall"
+	"time"
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/mountns"
@@ -31,16 +32,32 @@ func (n *Node) lose(why error) {
 	})
 }
 
-// killAll kills the processes whose directories in /proc match, and any that they start meanwhile.
+// killAll kills the processes that match, and any that they start meanwhile.
 func killAll(match func(about string) bool) {
-	killed := map[int]bool{os.Getpid(): true}
-	for before := 0; len(killed) > before; {
+	killed := map[int]bool{}
+	for before := -1; len(killed) > before; {
 		before = len(killed)
-		for _, pid := range proc.All() {
-			if !killed[pid] && match("/proc/"+strconv.Itoa(pid)) {
-				killed[pid] = true
-				_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
-			}
+		for _, pid := range matching(match) {
+			killed[pid] = true
+			_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
+		}
+	}
+}
+
+// matching returns the other processes whose directories in /proc match.
+func matching(match func(about string) bool) []int {
+	return slices.DeleteFunc(proc.All(), func(pid int) bool { return pid == os.Getpid() || !match(fmt.Sprint("/proc/", pid)) })
+}
+
+// Linger gives what ranks have left running in place, such as a script's `> >(tee log)`,
+// a little time to finish, since its output may pass through a relay that ends with the
+// node under state. It returns the processes that are left.
+func Linger(state string) (left []int) {
+	const most = 5 * time.Second
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		left = matching(func(about string) bool { return mountns.Holds(SlotDir(state, 0), about) })
+		if len(left) == 0 || time.Since(began) > most {
+			return left
 		}
 	}
 }

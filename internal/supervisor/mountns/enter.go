@@ -48,12 +48,16 @@ func Wrap(dir job.Dir, command, environ []string) (wrapped, env []string, err er
 	return append(append(wrapped, "--", link(dir, "exe"), EnterCommand, cwd), command...), env, nil
 }
 
-// Holds reports whether the namespace of the node in dir holds the process that has
-// the directory about in /proc. From inside, as for a script's mpirun, no link may be followed.
+// Holds reports whether the process that has the directory about in /proc is a rank in the
+// namespace of the node in dir. From inside, as for a script's mpirun, no link may be followed.
 func Holds(dir job.Dir, about string) bool {
-	its, err := os.Readlink(about + "/ns/mnt")
-	name, _ := os.Readlink(link(dir, "name"))
-	return err == nil && its == name
+	name, err := os.Readlink(link(dir, "name"))
+	if err != nil {
+		return false
+	}
+	keepers, _ := os.Readlink(link(dir, "mnt"))
+	its, _ := os.Readlink(about + "/ns/mnt")
+	return its == name && about+"/ns/mnt" != keepers
 }
 
 // Enter runs in the namespace. It finds the working directory again, so that it
