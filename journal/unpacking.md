@@ -40,7 +40,7 @@ The price is that inodes change under running ranks.
 |---|---|---|
 | ext4 | 0.72 to 0.83 | 10.6, 10.8 |
 | **tmpfs (kept)** | 0.86 to 0.91 | 10.3, 9.9 |
-| tmpfs with huge pages | 1.7 to 2.2 | |
+| tmpfs with huge pages | 1.7 to 2.2 | 1 to 3 s more than plain tmpfs, in three later pairs |
 | an overlay on tmpfs, so that misses are cached | | 15.3, 14.8 |
 
 I was sure that cached misses would win. But ranks in step all reach each new miss together, and all but one sleep until it is answered. On tmpfs
@@ -53,6 +53,9 @@ A job that takes the rest faster than the tree is freed can still run out.
 
 The writer reads the snapshot once, in order, in spans of 4 MiB. Through the cache it takes 1.3 to 2.5 s, where storage's floor is 0.95. A window of 192 MiB or
 96 storage calls changed nothing.
+
+In the end, at a load near 100, a first launch of `stack` with 16 ranks took 10.5 and 9.7 s, staging 10.0 and 10.5, and a warm disk 4.8 and 5.2. So the target of
+1.4 times warm is missed. The tree is there after 1.8 s, and the rest is the ranks' own time: a warm disk has their misses cached, and no new tree can.
 
 With no user namespace nothing is unpacked: 103 s against 12.6, at a load of 350.
 
