@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/proc"
@@ -71,10 +72,12 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 		return err
 	}
 	if l.state == "" {
-		if l.state, err = supervisor.TempState(); err != nil {
-			return err
+		l.state = scratch.NewName(os.TempDir())
+		claim, err := scratch.Make(l.state)
+		if err != nil {
+			return fmt.Errorf("make a directory for the caches (set --dir or TMPDIR): %w", err)
 		}
-		defer os.Remove(l.state)
+		defer func() { _ = proc.Undisturbed(claim.Remove) }() // Close has reported what cannot go
 	}
 	h, err := l.start(command)
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"sync"
 	"time"
@@ -72,11 +71,8 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 		agent:   append([]string{"agent", "--dir", dir, "--port", strconv.Itoa(o.Port)}, o.AgentFlags...),
 		planned: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
-	err := os.Mkdir(f.home(), 0o700)
-	if err == nil {
-		f.claim, err = scratch.Take(f.home())
-	}
-	if err == nil {
+	var err error
+	if f.claim, err = scratch.Make(f.home()); err == nil {
 		err = f.makeShims()
 	}
 	if err != nil {

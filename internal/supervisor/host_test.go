@@ -3,8 +3,6 @@ package supervisor
 import (
 	"context"
 	"os"
-	"path/filepath"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +12,6 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/store"
-	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 func TestDirectoryServesOneJobAtATime(t *testing.T) {
@@ -69,44 +66,6 @@ func TestUsersFilesAreNeverRemoved(t *testing.T) {
 	_, err = claim(dir)
 	assert.ErrorContains(t, err, `it holds "cache", which is not treecache's`)
 	assert.FileExists(t, dir.Cache())
-}
-
-func TestTempStateClearsAwayKilledJobsOnly(t *testing.T) {
-	t.Setenv("TMPDIR", t.TempDir())
-	var homes []*home
-	for range 2 {
-		state, err := TempState()
-		require.NoError(t, err)
-		h, err := claim(SlotDir(state, 0))
-		require.NoError(t, err)
-		require.NoError(t, os.Chtimes(state, time.Time{}, time.Now().Add(-time.Hour)))
-		homes = append(homes, h)
-	}
-	running, killed := homes[0], homes[1]
-	require.NoError(t, killed.lock.Close())
-	_, err := TempState()
-	require.NoError(t, err)
-	assert.NoDirExists(t, filepath.Dir(string(killed.Dir)))
-	assert.True(t, supervised(running.Dir))
-	require.NoError(t, running.release(false))
-}
-
-func TestTempStateSparesAKilledJobWhoseRankStillRuns(t *testing.T) {
-	t.Setenv("TMPDIR", t.TempDir())
-	state, err := TempState()
-	require.NoError(t, err)
-	h, err := claim(SlotDir(state, 0))
-	require.NoError(t, err)
-	require.NoError(t, os.Chtimes(state, time.Time{}, time.Now().Add(-time.Hour)))
-	require.NoError(t, h.lock.Close())
-	rank, err := proc.Start(proc.Command{Path: "/bin/sleep", Args: []string{"sleep", "600"}, Env: []string{job.PrefixVariable + "=" + h.Mount()}})
-	require.NoError(t, err)
-	defer rank.Signal(syscall.SIGKILL)
-	require.Eventually(t, func() bool { return job.InUse(state) }, time.Minute, time.Millisecond)
-
-	_, err = TempState()
-	require.NoError(t, err)
-	assert.DirExists(t, h.Mount())
 }
 
 func TestDefaultCacheLeavesRoomForTheJob(t *testing.T) {

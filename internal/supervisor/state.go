@@ -38,35 +38,6 @@ func makeState(state string) (string, error) {
 	return state, nil
 }
 
-// TempState makes a state directory for one job, for the caller to remove. It
-// first clears away any that the user's killed jobs have left.
-func TempState() (string, error) {
-	prefix := fmt.Sprintf("treecache-local-%d-", os.Geteuid())
-	leftovers, _ := filepath.Glob(filepath.Join(os.TempDir(), prefix+"*"))
-	for _, state := range leftovers {
-		sweep(state)
-	}
-	state, err := os.MkdirTemp("", prefix)
-	if err != nil {
-		return "", fmt.Errorf("make a directory for the caches (set --dir or TMPDIR): %w", err)
-	}
-	return state, nil
-}
-
-// sweep removes state, as far as no job or rank is using it.
-func sweep(state string) {
-	// A new one may belong to a job that has yet to lock it.
-	if info, err := os.Stat(state); err != nil || time.Since(info.ModTime()) < time.Minute || checkOwn(state) != nil || job.InUse(state) {
-		return
-	}
-	for _, dir := range slots(state) {
-		if h, err := claim(dir); err == nil {
-			_ = h.release(false) // the next job tries again
-		}
-	}
-	_ = syscall.Rmdir(state)
-}
-
 // slots returns the node directories under state.
 func slots(state string) (dirs []job.Dir) {
 	entries, _ := os.ReadDir(state)

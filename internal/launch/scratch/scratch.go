@@ -36,6 +36,14 @@ func NewName(parent string) string {
 // A Claim is a lock on a directory, which ends when its owner does.
 type Claim struct{ dir *os.File }
 
+// Make makes dir, and takes it.
+func Make(dir string) (*Claim, error) {
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return Take(dir)
+}
+
 // Take claims dir, which must exist, and sweeps the directories beside it.
 func Take(dir string) (*Claim, error) {
 	c, err := lock(dir, unix.LOCK_EX) // a sweep holds the lock only for a moment
