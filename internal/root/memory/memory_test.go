@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -181,6 +182,14 @@ func TestMoreOfAKnownFileIsRememberedButNotAddedToTheOrder(t *testing.T) {
 	s.launch()
 	s.assertRemembered()
 	assert.Equal(t, order, s.start().Order(1<<30))
+}
+
+func TestCommandsShareAnOrderOnlyIfTheyLoadTheSame(t *testing.T) {
+	of := func(line string) string { return program(strings.Fields(line), nil) }
+	assert.Equal(t, of("srun python train.py --name a"), of("srun -n 4 python ./train.py --name b"))
+	assert.Equal(t, of("srun solve in7"), of("srun solve in12"))
+	assert.NotEqual(t, of("srun solve"), of("srun sleep"))
+	assert.NotEqual(t, of("srun sleep"), of(""))
 }
 
 func TestOnlySoftwareIsRemembered(t *testing.T) {

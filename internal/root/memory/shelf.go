@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -60,6 +61,16 @@ func Plan(spec *job.Spec, command []string) (m job.Memory) {
 	m.File = filepath.Join(dir, fmt.Sprintf("%x", xxh3.HashString128(name).Bytes()))
 	m.Program = strings.Join(slices.Concat([]string{filepath.Base(job.Script(command))}, spec.Imports, m.Snapshots), " ")
 	return m
+}
+
+// program names what a command loads: by its script and imports if it has any, or
+// else by its words, less the digits in which array tasks differ.
+func program(command, imports []string) string {
+	if script := job.Script(command); script != "" || len(imports) > 0 {
+		return strings.Join(append([]string{filepath.Base(script)}, imports...), " ")
+	}
+	words := strings.FieldsFunc(strings.Join(command, " "), unicode.IsDigit)
+	return fmt.Sprintf("%x", xxh3.HashString(strings.Join(words, "")))
 }
 
 // An Info describes one memory.
