@@ -45,6 +45,9 @@ const (
 	// KindSweep is empty. To ask for it tells the root that ranks have used all of a
 	// directory's files, as is their habit, so that it may fetch what lies below.
 	KindSweep
+	// KindStat is a listed regular file's attributes, in Meta. It takes no fetch and little
+	// room, so a node asks for it in place of the entry while its ranks only look at files.
+	KindStat
 	kinds
 )
 
@@ -62,6 +65,9 @@ var Start = Key{Kind: KindStart, Path: "/"}
 
 // EntryOf returns the key of path's attributes.
 func EntryOf(path string) Key { return Key{Kind: KindEntry, Path: path} }
+
+// StatOf returns the key of a regular file's attributes alone.
+func StatOf(path string) Key { return Key{Kind: KindStat, Path: path} }
 
 // ListingOf returns the key of a page of dir's names.
 func ListingOf(dir string, page uint32) Key { return Key{KindListing, dir, page} }
@@ -96,7 +102,7 @@ func (k Key) Range() (offset, length int64) {
 
 func (k Key) String() string {
 	switch k.Kind {
-	case KindEntry:
+	case KindEntry, KindStat:
 		return fmt.Sprintf("%q", k.Path)
 	case KindListing:
 		return fmt.Sprintf("the names in %q", k.Path)

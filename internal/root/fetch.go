@@ -83,9 +83,6 @@ func (r *Root) unwanted(f *fetch, seen int) bool {
 
 // fromStorage caches f's item by the fetch that follows the seen earlier ones.
 func (r *Root) fromStorage(ctx context.Context, f *fetch, seen int) error {
-	if refusal, ok := r.refused(f.key); ok {
-		return r.cache.Add(f.key, refusal)
-	}
 	if r.unwanted(f, seen) {
 		return ErrUnwanted
 	}
@@ -105,7 +102,7 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch, seen int) error {
 // prepare gathers what storage needs to prove f's item. It returns a refusal if
 // that alone settles the matter.
 func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
-	if f.key.Kind == item.KindEntry {
+	if f.key.Kind == item.KindEntry || f.key.Kind == item.KindStat {
 		request, err := r.entryRequest(ctx, f)
 		return func(buf []byte, permit func() error) (item.Answer, error) {
 			request.Permit = permit
@@ -152,7 +149,8 @@ func (r *Root) entryRequest(ctx context.Context, f *fetch) (storage.EntryRequest
 	request.Parent = parent.entry
 	// Reading a small file along with its attributes saves ranks a round trip. But of
 	// a compiled source Python wants only the attributes, unless it is the job's script.
-	request.Inline = !parent.has(imports.CacheDir) || path.Ext(f.key.Path) != ".py" || slices.Contains(r.spec.Pins, f.key.Path)
+	compiled := parent.has(imports.CacheDir) && path.Ext(f.key.Path) == ".py" && !slices.Contains(r.spec.Pins, f.key.Path)
+	request.Inline = f.key.Kind == item.KindEntry && !compiled
 	return request, nil
 }
 
@@ -165,9 +163,7 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	}
 	leave = sync.OnceFunc(leave)
 	defer leave()
-	// A grant is lost with its root, so roots that came and went during one
-	// stall of storage could spend all of them on nothing.
-	if seen > 0 && f.near != "" {
+	if f.near != "" && r.mustProbe(f.key, seen) {
 		if err := r.storage.Probe(r.ctx, f.near, f.nearEntry); err != nil {
 			return err
 		}
@@ -182,9 +178,7 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	if len(answer.Body) == item.ChunkSize {
 		r.queue.timedChunk(time.Since(began))
 	}
-	if answer.Errno != 0 && loadOf(f.key) == bandwidth {
-		_ = r.ledger.Put(refusalOf(f.key.Path), encodePublished(answer)) // or else the next root finds out again
-	}
+	r.answeredAt.Store(new(time.Now()))
 	// Storage need not idle while the answer is published and cached, unless many wait for that.
 	if r.finishing.TryAcquire(1) {
 		defer r.finishing.Release(1)
@@ -202,10 +196,21 @@ func (r *Root) fetch(ctx context.Context, f *fetch, read read, seen int) error {
 	return r.add(key, answer, seen > 0)
 }
 
+// mustProbe reports whether storage has to answer before key may be granted. A grant
+// is lost with its root, so roots that came and went during one outage of storage
+// could spend all of them on nothing. Under a floor, even a first fetch has none to spare.
+func (r *Root) mustProbe(key item.Key, seen int) bool {
+	const lately = 100 * time.Millisecond
+	return seen > 0 || time.Since(*r.answeredAt.Load()) > lately && r.ledger.Left(key.ID()) < r.spec.MaxFetches
+}
+
 // readGranted reads f's answer under a grant. To look up a name that a listing
 // has is no fetch, so that goes on while the ledger decides. A directory's entry
 // takes no more than that, and is published, so it needs no grant at all.
 func (r *Root) readGranted(f *fetch, read read, seen int, buf []byte) (item.Answer, error) {
+	if f.key.Kind == item.KindStat {
+		return read(buf, nil)
+	}
 	grant := sync.OnceValue(func() error { return r.grant(f.key, seen) })
 	isDir := f.row != nil && f.row.Type == syscall.DT_DIR
 	switch {

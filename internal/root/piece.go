@@ -72,20 +72,6 @@ func (r *Root) grant(key item.Key, seen int) error {
 	return r.ledger.Commit(r.ctx) // the ledger may have taken it for a first fetch
 }
 
-// refusalOf names the ledger's record that storage has refused a range of a file.
-func refusalOf(file string) item.ID { return item.Key{Kind: item.KindEntry, Path: file, Index: 1}.ID() }
-
-// refused returns the refusal for a range that the job lacks, if another range of its
-// file has had one. A file that has changed stays changed, so storage is not asked again.
-func (r *Root) refused(key item.Key) (_ item.Answer, ok bool) {
-	if loadOf(key) != bandwidth {
-		return item.Answer{}, false
-	}
-	value, ok := r.ledger.Get(refusalOf(key.Path))
-	answer, err := decodePublished(value)
-	return answer, ok && err == nil
-}
-
 // listedIn returns the listing that any root publishes before it can fetch key, if that is known.
 func (r *Root) listedIn(key item.Key) item.ID {
 	parent := path.Dir(key.Path)
@@ -96,7 +82,8 @@ func (r *Root) listedIn(key item.Key) item.ID {
 }
 
 // derive returns f's answer if it is part of another item that the job has: a piece
-// of a chunk, a chunk made of pieces, or the first chunk of an inline file, which an old order may name.
+// of a chunk, a chunk made of pieces, an entry's attributes, or the first chunk of an inline
+// file, which an old order may name.
 func (r *Root) derive(ctx context.Context, f *fetch) (_ item.Answer, ok bool, _ error) {
 	switch chunk := chunkAround(f.key); {
 	case f.key.Kind == item.KindPiece:
@@ -110,6 +97,14 @@ func (r *Root) derive(ctx context.Context, f *fetch) (_ item.Answer, ok bool, _ 
 	case f.key.Kind == item.KindChunk && f.urgency == item.Demand && r.overlapping(f.key) > 0 && r.left(f.key) <= 0:
 		answer, err := r.assemble(ctx, f)
 		return answer, err == nil, err
+	case f.key.Kind == item.KindStat && r.ledger.Fetches(item.EntryOf(f.key.Path).ID()) > 0:
+		r.findCopy(ctx, item.EntryOf(f.key.Path)) // the file may have changed since
+		answer, ok, _ := r.cache.Read(item.EntryOf(f.key.Path))
+		if entry, err := answer.Entry(); ok && err == nil {
+			entry.Inline = false
+			answer = item.Answer{Meta: entry.Append(nil)}
+		}
+		return answer, ok, nil
 	case f.key == item.ChunkOf(f.key.Path, 0):
 		answer, err := f.source(ctx, item.EntryOf(f.key.Path))
 		entry, _ := answer.Entry() // a refusal is not inline, and prepare passes it on
@@ -137,6 +132,14 @@ func (r *Root) assemble(ctx context.Context, f *fetch) (chunk item.Answer, _ err
 	return chunk, nil
 }
 
+// findCopy caches an item that has been granted, if the job still has it. An idle request
+// never fetches again, but may join one that waits behind all ranks, so its time is limited.
+func (r *Root) findCopy(ctx context.Context, key item.Key) {
+	briefly, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = r.cache.Await(briefly, key, item.Idle)
+}
+
 // findChunk caches the chunk around a piece, if the job has it or has room for it. It
 // then costs no more than the piece, and none of it need be fetched twice.
 func (r *Root) findChunk(ctx context.Context, chunk item.Key, urgency item.Urgency) error {
@@ -144,10 +147,7 @@ func (r *Root) findChunk(ctx context.Context, chunk item.Key, urgency item.Urgen
 		return nil
 	}
 	if r.ledger.Fetches(chunk.ID()) > 0 { // or is being fetched
-		// An idle wish never fetches again, but may join a guess that waits behind all ranks.
-		briefly, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		_ = r.cache.Await(briefly, chunk, item.Idle)
+		r.findCopy(ctx, chunk)
 		return ctx.Err()
 	}
 	if _, bytes := r.storage.Counts(); bytes < r.keepable() && r.overlapping(chunk) == 0 && !r.cache.Crowded() {

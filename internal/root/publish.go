@@ -63,7 +63,7 @@ func (r *Root) addOwn(key item.Key, answer item.Answer) error {
 // file with chunks, once it has been lost: every chunk is proved against it, and
 // in full caches they evict it.
 func recorded(key item.Key, answer item.Answer, again bool) bool {
-	if key.Kind == item.KindEntry {
+	if key.Kind == item.KindEntry || key.Kind == item.KindStat {
 		if entry, err := answer.Entry(); err == nil && entry.IsFile() {
 			return again && entry.Chunks() > 0
 		}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -69,6 +70,8 @@ type Root struct {
 	sealing chan struct{}
 
 	fetches, refetches atomic.Int64
+	// answeredAt is when storage last completed a fetch.
+	answeredAt atomic.Pointer[time.Time]
 	// warned is done once the user has been told that the job does not fit.
 	warned sync.Once
 	// load is the walk of the preloads or the named input, once there is one.
@@ -93,6 +96,7 @@ func New(ctx context.Context, spec *job.Spec, l *ledger.Ledger, cache Cache) *Ro
 	}
 	r.record.ctx, r.record.ledger = ctx, l
 	r.sweep.init(r)
+	r.answeredAt.Store(new(time.Time))
 	context.AfterFunc(ctx, func() { _ = r.storage.Close() })
 	return r
 }

@@ -96,7 +96,7 @@ func Streamed(file Node) Node {
 	if !live {
 		return file
 	}
-	return &liveNode{tree: n.tree, parent: n.parent, name: n.name, entry: n.entry, streamed: true}
+	return &liveNode{tree: n.tree, parent: n.parent, name: n.name, entry: n.entry, statOnly: n.statOnly, streamed: true}
 }
 
 // note records a rank's read.

@@ -79,6 +79,18 @@ func (l *listings) get(ctx context.Context, p part) (item.Page, error) {
 	}
 }
 
+// typeOf returns the type of a name in dir, as far as the decoded listings show it.
+func (l *listings) typeOf(dir *liveNode, name string) uint8 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for p := (part{dir, allPages}); ; p.page++ {
+		page, decoded := l.recent.Peek(p)
+		if row, found := page.Names.Find(name); found || !decoded && p.page != allPages {
+			return row.Type
+		}
+	}
+}
+
 func (l *listings) read(ctx context.Context, p part) (item.Page, error) {
 	get := func(key item.Key) (item.Answer, error) { return l.items.Whole(ctx, key) }
 	if p.page != allPages {

@@ -24,7 +24,9 @@ type Pipeline interface {
 
 // LiveAhead is Live for ranks. It keeps chunks on their way to those who read a file in order.
 func LiveAhead(ctx context.Context, items Pipeline, room Room) (Node, error) {
-	return (&liveTree{items: items, streams: &streams{room: room, unread: items.Unread, sought: map[fileChunk]bool{}}}).open(ctx)
+	t := &liveTree{items: items, streams: &streams{room: room, unread: items.Unread, sought: map[fileChunk]bool{}}}
+	t.unread.limit = min(room.Node, room.Job) / 4
+	return t.open(ctx)
 }
 
 // A liveTree is what all nodes of one live view share.
@@ -33,6 +35,7 @@ type liveTree struct {
 	listings *listings
 	// streams is nil unless the view fetches ahead.
 	streams *streams
+	unread  unreadContent
 }
 
 func (t *liveTree) open(ctx context.Context) (Node, error) {
@@ -53,8 +56,8 @@ type liveNode struct {
 	entry  item.Entry
 	// unlisted is set once a directory's listing has been refused.
 	unlisted atomic.Bool
-	// streamed marks a file that Streamed returned.
-	streamed bool
+	// streamed marks a file that Streamed returned, and statOnly one whose entry is from a KindStat item.
+	streamed, statOnly bool
 	// seeks counts a file's scattered reads.
 	seeks uint32
 	// names is set by the first lookup in a directory that is listed.
@@ -85,8 +88,7 @@ func (n *liveNode) Lookup(ctx context.Context, name string) (Node, error) {
 		return nil, err
 	}
 	child := &liveNode{tree: n.tree, parent: n, name: name}
-	var err error
-	if child.entry, err = n.tree.items.Entry(ctx, child.path()); err != nil {
+	if err := child.getEntry(ctx); err != nil {
 		return nil, err
 	}
 	return child, nil
@@ -129,7 +131,12 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 		return nil
 	}
 	items, path := n.tree.items, n.path()
-	if n.entry.Inline {
+	if inline, err := n.isInline(ctx); err != nil {
+		return err
+	} else if inline {
+		if item.UrgencyOf(ctx) == item.Demand {
+			n.tree.unread.read(len(p))
+		}
 		return items.ReadAt(ctx, item.EntryOf(path), p, int(off))
 	}
 	unit := item.ChunkOf(path, 0)
@@ -156,7 +163,7 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 
 func (n *liveNode) Prefetch(off, length int64) {
 	end := min(off+length, n.entry.Size)
-	if n.entry.Chunks() == 0 || off >= end {
+	if n.entry.Chunks() == 0 || n.statOnly && n.entry.Size <= item.ChunkSize || off >= end {
 		return
 	}
 	path := n.path()
