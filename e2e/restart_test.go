@@ -32,3 +32,28 @@ func TestARestartedNodesRanksNeverFindAFileMissing(t *testing.T) {
 		})
 	}
 }
+
+const readInEachLife = `cd "$1"; export LC_ALL=C
+echo "$4" >hosts; "$0" plan --hosts hosts --out job --deadline 6s || exit
+start() { : >ready; "$0" node --job job --host 127.0.0.1 --dir state >ready & node=$!; until [ -s ready ]; do sleep 0.01; done; }
+start
+"$0" exec --dir state -- sh -c ': >running; until [ -e stop ]; do sleep 0.01; done' & rank=$!
+until [ -e running ]; do sleep 0.01; done
+for _ in 1 2 3 4 5; do
+	"$0" exec --dir state -- sh -c 'cat "$TREECACHE_PREFIX$0"' "$3" 2>&1 | sed 's/.*: //' | grep .
+	kill -$2 $node; wait $node; start
+done
+touch stop; wait $rank; kill $node; wait $node; true`
+
+// Each restart of the job's only node loses its cache, but not the count of fetches.
+func TestRestartsThatUseUpAFilesFetchesGiveAnErrorAndNoMiss(t *testing.T) {
+	for _, signal := range []string{"KILL", "TERM"} {
+		t.Run(signal, func(t *testing.T) {
+			t.Parallel()
+			dir, files := t.TempDir(), filesNamed(t, "a")
+			_, _, addresses := planOnLoopback(t, 1)
+			seen := startProgram(t, "sh", "-c", readInEachLife, treecachePath, dir, signal, files+"/a", addresses[0]).wait(t).ok(t)
+			assert.Equal(t, strings.Repeat("a\n", 3)+strings.Repeat("Input/output error\n", 2), seen)
+		})
+	}
+}

@@ -5,17 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/wire"
 	"kestrel.example/treecache/internal/root/ledger"
+	"kestrel.example/treecache/internal/root/storage"
 )
 
 // A listing is one fetch, counted as its first page's, that yields many pages. A
 // huge directory can take storage longer than a rank's deadline. Its names are then
-// published in runs as they come, and a root that finds a listing unfinished reads
-// it again and publishes the names that are left.
+// published in runs as they come, and a root that finds a listing unfinished goes
+// on from the last run's bookmark, or else reads it again, and publishes the names that are left.
 
 // obtainPage caches a page of a listing.
 func (r *Root) obtainPage(ctx context.Context, f *fetch) error {
@@ -58,9 +61,18 @@ func (r *Root) published(dir string) (pages []item.Page) {
 	}
 }
 
+// bookmarkOf is where the ledger holds how far the published pages of dir reach.
+func bookmarkOf(dir string) item.ID { return item.ListingOf(dir, math.MaxUint32).ID() }
+
+func (r *Root) bookmark(dir string) storage.Bookmark {
+	value, _ := r.ledger.Get(bookmarkOf(dir))
+	v := wire.NewReader(value) // which gives zeros if there is none
+	return storage.Bookmark{Offset: v.Int(), Name: v.Text()}
+}
+
 // readListing lists f's directory, publishes all pages but the last, and returns that.
 func (r *Root) readListing(f *fetch, dir item.Entry) (item.Answer, error) {
-	earlier := r.published(f.key.Path)
+	from, earlier := r.bookmark(f.key.Path), r.published(f.key.Path)
 	f.page = uint32(len(earlier))
 	// unseen leaves out names that are published, since storage may also repeat one.
 	unseen := func(names item.Listing) item.Listing {
@@ -86,13 +98,17 @@ func (r *Root) readListing(f *fetch, dir item.Entry) (item.Answer, error) {
 		err, failed error
 	)
 	if dir.ByName {
-		names, err = r.storage.ListingInRuns(r.ctx, f.key.Path, dir, r.spec.Patience()/3, func(run item.Listing) error {
+		emit := func(run item.Listing, reached storage.Bookmark) error {
 			if run = unseen(run); len(run) > 0 {
 				earlier = append(earlier, item.Page{Names: run})
 				failed = publish(run.Pages(false))
 			}
+			if failed == nil {
+				failed = r.ledger.Put(bookmarkOf(f.key.Path), wire.Writer(nil).Int(reached.Offset).Text(reached.Name))
+			}
 			return failed
-		})
+		}
+		names, err = r.storage.ListingInRuns(r.ctx, f.key.Path, dir, storage.Runs{Emit: emit, Every: r.spec.Patience() / 3, From: from})
 	} else {
 		names, err = r.storage.Listing(r.ctx, f.key.Path, dir)
 	}

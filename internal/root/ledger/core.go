@@ -3,7 +3,6 @@ package ledger
 import (
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"kestrel.example/treecache/internal/peer/topology"
@@ -42,6 +41,8 @@ type Config struct {
 	// MaxFetches is how often one item may be granted in a job.
 	MaxFetches int
 	Memory     Memory
+	// Incarnation tells this process from the node's earlier ones. Open draws it.
+	Incarnation int
 	// Send must not block, may lose messages, and owns msg.
 	Send func(to topology.Node, msg []byte)
 	Log  *slog.Logger
@@ -88,7 +89,7 @@ type Core struct {
 // NewCore returns a node that carries on from what cfg.Memory holds.
 func NewCore(cfg Config, now time.Duration) *Core {
 	c := &Core{cfg: cfg, tree: newTree(len(cfg.Hosts)), log: openLog(cfg.Memory), view: View{Leader: topology.None}, now: now, deadline: now}
-	c.children, c.incarnation = map[topology.Node]*child{}, 1<<30+rand.IntN(1<<30) // of one length on the wire
+	c.children = map[topology.Node]*child{}
 	// Node 0 starts the first election. A node that has been restarted is vetoed,
 	// and has thereby told the leader that it is back.
 	switch position := c.tree.position(cfg.Self); {
@@ -159,7 +160,7 @@ func (c *Core) Receive(now time.Duration, from topology.Node, msg []byte) {
 	case rejoin:
 		c.onRejoin(from, m.id)
 	case admitted:
-		if m.id == c.incarnation {
+		if m.id == c.cfg.Incarnation {
 			c.admittedAt = m.prev
 		}
 	case settle:
@@ -218,6 +219,16 @@ func (c *Core) write(at int, entries []byte) bool {
 	return err == nil
 }
 
+// hasRoom reports whether this node could begin a term. One that cannot must not
+// keep winning elections.
+func (c *Core) hasRoom() bool {
+	if !c.full {
+		return true
+	}
+	_, err := c.cfg.Memory.Grow(headerSize + c.log.end() + maxPart)
+	return err == nil
+}
+
 // step does all that follows from an event, and sets the next deadline.
 func (c *Core) step() {
 	if !c.began() && c.now >= c.electAt {
@@ -246,10 +257,13 @@ func (c *Core) step() {
 // setClock takes no account of time for which the node was paused or starved,
 // since replies may be waiting that it has not yet read.
 func (c *Core) setClock(now time.Duration) {
-	if late := now - c.Deadline(); late > stagger {
+	late := now - c.Deadline()
+	if late > stagger {
 		c.overslept += late
 	}
-	c.now = now - c.overslept
+	if c.now = now - c.overslept; late > electionTimeout { // the leader may have been paused too
+		c.electAt = max(c.electAt, c.now+lease)
+	}
 }
 
 func (c *Core) wakeAt(t time.Duration) { c.deadline = min(c.deadline, t) }

@@ -65,7 +65,9 @@ func spaced(position int, step time.Duration) time.Duration {
 
 // campaign starts with a pre-vote, so that a node that cannot win disturbs nobody.
 func (c *Core) campaign() {
-	c.stepDown()
+	if c.stepDown(); !c.hasRoom() {
+		return
+	}
 	known := max(c.log.term(), c.view.term(), c.newest)
 	if former := known.leader(); known != 0 && former != c.cfg.Self {
 		k := c.child(former) // is not worth waiting for
@@ -99,7 +101,7 @@ func (c *Core) onPreVote(from topology.Node, m *message) {
 		c.answer(from, m, tally{veto: true})
 	case r.term <= known:
 		c.answer(from, m, tally{newer: known})
-	case compareLogs(own, r) > 0:
+	case compareLogs(own, r) > 0 && c.hasRoom():
 		// It knows more than the candidate, and so should be one itself.
 		c.answer(from, m, tally{})
 		if !c.began() {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,7 @@ type packet struct {
 // Open starts a node's part in the ledger.
 func Open(cfg Config) *Ledger {
 	l := &Ledger{send: cfg.Send, opened: time.Now()}
+	cfg.Incarnation = int(rand.Int32())
 	cfg.Send = func(to topology.Node, msg []byte) { l.outbox = append(l.outbox, packet{to, msg}) }
 	l.mu.Lock()
 	defer l.mu.Unlock()

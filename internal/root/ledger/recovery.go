@@ -14,8 +14,6 @@ import (
 
 // A recovery is how far a node has come towards being a voter again.
 type recovery struct {
-	// incarnation tells answers to this process from those to an earlier one.
-	incarnation int
 	// askAt is when the leader may next be asked, and admittedAt the mark that it named.
 	askAt      time.Duration
 	admittedAt mark
@@ -29,7 +27,7 @@ func (c *Core) recover(r round) {
 		c.log.setVoter()
 	case !r.admitAll && c.admittedAt.term != r.term && c.now >= c.askAt:
 		c.askAt = c.now + heartbeatEvery
-		c.send(r.term.leader(), message{kind: rejoin, id: c.incarnation})
+		c.send(r.term.leader(), message{kind: rejoin, id: c.cfg.Incarnation})
 	}
 }
 

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"math/bits"
+	"reflect"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -532,4 +534,99 @@ func TestARefundIsMadeOnceAndOnlyInItsTerm(t *testing.T) {
 	refund(leader, 2)
 	require.Equal(t, 1, s.leader().Fetches(idOf(1)))
 	require.Equal(t, 1, s.leader().Fetches(idOf(2)))
+}
+
+func TestOnlyTheLeaderGrantsAndPublishes(t *testing.T) {
+	s := newSim(t, 5)
+	for _, node := range s.except(0) {
+		require.ErrorIs(t, s.fetch(node, 1), ErrNotLeader)
+		require.ErrorIs(t, s.publish(node, 1), ErrNotLeader)
+	}
+}
+
+func TestAJobOutlivesHundredsOfLeadersInARow(t *testing.T) {
+	s := newSim(t, 7)
+	for n := range 300 {
+		leader := s.awaitLeader(4 * time.Second)
+		require.NoError(t, s.fetch(leader, n))
+		require.NoError(t, s.publish(leader, n%10))
+		s.kill(leader)
+		s.awaitLeader(4 * time.Second)
+		s.reboot(leader)
+		s.run(2 * time.Second)
+	}
+	for n := range 300 {
+		require.Equal(t, 2, s.leader().Left(idOf(n)))
+	}
+}
+
+func TestAPauseOfTheWholeJobCausesNoElection(t *testing.T) {
+	for seed := range uint64(20) {
+		s := planSim(t, 20, seed).launch()
+		s.startPublish(0, 1, func(error) {})
+		s.run(time.Duration(seed) * 100 * time.Microsecond)
+		s.pause(s.all()...)
+		s.run(time.Minute)
+		s.resume(s.pick(s.all(), 20)...)
+		s.run(5 * time.Second)
+		require.EqualValues(t, 1, s.leader().View().Term, "seed %d", seed)
+	}
+}
+
+func TestAMinorityThatTakesTheLeaderForCrashedChangesNothing(t *testing.T) {
+	s := newSim(t, 9)
+	require.NoError(t, s.fetch(0, 1))
+	members := s.members()[1:]
+	s.cut = func(from, to int) bool { return to == 0 && slices.Contains(members, from) }
+	for _, m := range members {
+		s.on(m, func(c *Core) { c.Lost(s.now, 0) })
+	}
+	s.run(5 * time.Second)
+	require.EqualValues(t, 1, s.leader().View().Term)
+	require.Equal(t, 2, s.exhaust(0, 1))
+}
+
+func TestTheSameSeedSendsTheSameMessages(t *testing.T) {
+	run := func() (sent []mail) {
+		s := planSim(t, 30, 7)
+		s.tap = func(from, to int, msg []byte) { sent = append(sent, mail{from, to, msg}) }
+		s.launch().keepBusy(10 * time.Second)
+		for range 20 {
+			s.strike()
+			s.run(500 * time.Millisecond)
+		}
+		return sent
+	}
+	require.True(t, reflect.DeepEqual(run(), run()))
+}
+
+// fullMemory is Memory that has no room to grow.
+type fullMemory struct{ bytes []byte }
+
+func (m fullMemory) Grow(size int) ([]byte, error) {
+	if size > len(m.bytes) {
+		return nil, syscall.ENOSPC
+	}
+	return m.bytes, nil
+}
+
+func TestAJobOutlivesAMinorityWhoseMemoryIsFull(t *testing.T) {
+	for _, room := range []int{0, 200} {
+		for _, full := range [][]int{{0}, {0, 2}, {0, 2, 4}, {2, 4}, {1, 3, 5}} {
+			s := planSim(t, 7, 1)
+			for _, node := range full {
+				s.nodes[node].memory = fullMemory{append(emptyMemory(true), make([]byte, room)...)}
+			}
+			s.start(s.all()...)
+			took := s.timed(func() {
+				for n := 0; n < 50; {
+					if s.fetch(s.awaitLeader(10*time.Second), n) == nil {
+						n++
+					}
+					require.Less(t, s.now, time.Minute)
+				}
+			})
+			require.Less(t, took, 8*time.Second, "room %d on %v", room, full)
+		}
+	}
 }

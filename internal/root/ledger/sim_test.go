@@ -147,7 +147,8 @@ func (s *sim) start(nodes ...int) {
 		n := s.nodes[i]
 		n.paused, n.held, n.tickAt = false, nil, never
 		n.Core = NewCore(Config{
-			Self: topology.Node(i), Hosts: s.hosts, MaxFetches: s.maxFetches, Memory: n.memory, Log: slog.New(slog.DiscardHandler),
+			Self: topology.Node(i), Hosts: s.hosts, MaxFetches: s.maxFetches, Memory: n.memory, Incarnation: s.serial,
+			Log:  slog.New(slog.DiscardHandler),
 			Send: func(to topology.Node, msg []byte) { s.send(i, int(to), msg) },
 		}, s.now)
 		s.on(i, func(*Core) {})

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -19,16 +20,33 @@ var direntBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
 // Listing returns the names in dir, the snapshot's entry for path.
 // A refusal is an *item.Refusal.
 func (r *Reader) Listing(ctx context.Context, path string, dir item.Entry) (item.Listing, error) {
-	return r.ListingInRuns(ctx, path, dir, 0, nil)
+	return r.ListingInRuns(ctx, path, dir, Runs{})
 }
 
-// ListingInRuns is Listing for a directory that may take long. Every so often it
-// proves the names that it has gathered and gives them to emit. It returns the rest.
-func (r *Reader) ListingInRuns(ctx context.Context, path string, dir item.Entry, every time.Duration, emit func(item.Listing) error) (item.Listing, error) {
+// Runs asks for a listing in parts.
+type Runs struct {
+	// Emit is given the names that have been gathered and proved, Every so often, and
+	// a bookmark before which there are no others.
+	Emit  func(item.Listing, Bookmark) error
+	Every time.Duration
+	// From, if set, lets the listing leave out the names before it.
+	From Bookmark
+}
+
+// A Bookmark is a place in a directory. An offset need not mean the same to another
+// client, so it counts only if it leads to the same name.
+type Bookmark struct {
+	Offset int64
+	Name   string
+}
+
+// ListingInRuns is Listing for a directory that may take long. It returns the names
+// that it has not emitted.
+func (r *Reader) ListingInRuns(ctx context.Context, path string, dir item.Entry, runs Runs) (item.Listing, error) {
 	if p := r.pinned.pins[path]; p.listed && p.entry == dir {
 		return p.names, nil
 	}
-	l := &lister{call: call{Reader: r, ctx: ctx}, path: path, dir: dir, every: every, emit: emit, emitted: time.Now()}
+	l := &lister{call: call{Reader: r, ctx: ctx}, path: path, dir: dir, Runs: runs, emitted: time.Now()}
 	if err := l.run(item.ListingOf(path, 0), l.attempt); err != nil {
 		return nil, err
 	}
@@ -43,9 +61,9 @@ type lister struct {
 	path string
 	dir  item.Entry
 
-	every   time.Duration
-	emit    func(item.Listing) error
+	Runs
 	emitted time.Time
+	reached Bookmark
 
 	names    item.Dirents
 	complete bool
@@ -107,19 +125,35 @@ func (l *lister) unchanged(h *handle, st stat) error {
 
 // flush emits the names so far, if it is time to and they can be proved just now.
 func (l *lister) flush(h *handle) error {
-	if l.emit == nil || l.complete || time.Since(l.emitted) < l.every {
+	if l.Emit == nil || l.complete || time.Since(l.emitted) < l.Every {
 		return nil
 	}
 	if st, err := l.fresh(h); err == nil {
 		if err := l.unchanged(h, st); err != nil {
 			return err
 		}
-		if err := l.emit(l.gathered()); err != nil {
+		if err := l.Emit(l.gathered(), l.reached); err != nil {
 			return hopeless{err}
 		}
 		l.names, l.emitted = nil, time.Now()
 	}
 	return nil
+}
+
+// resume moves fd to l.From, if that holds for this client, and else leaves it at the start.
+func (l *lister) resume(fd int, buf []byte) error {
+	if l.From.Offset == 0 {
+		return nil
+	}
+	var offset int64
+	if _, err := unix.Seek(fd, l.From.Offset, io.SeekStart); err == nil {
+		n, _ := unix.Getdents(fd, buf)
+		if next := item.Dirents(nil).Append(buf[:max(n, 0)]); len(next) > 0 && next[0].Name == l.From.Name {
+			offset = l.From.Offset
+		}
+	}
+	_, err := unix.Seek(fd, offset, io.SeekStart)
+	return err
 }
 
 // read lists h, unless an earlier attempt has.
@@ -138,7 +172,11 @@ func (l *lister) read(h *handle) error {
 	buf := direntBuffers.Get().(*[32 << 10]byte)
 	defer direntBuffers.Put(buf)
 
+	if err := l.resume(fd, buf[:]); err != nil {
+		return l.failed("list", h, err)
+	}
 	for unpaid := -namesPerOp; !l.complete; {
+		offset, _ := unix.Seek(fd, 0, io.SeekCurrent) // a wrong one leads to another name
 		n, err := unix.Getdents(fd, buf[:])
 		switch {
 		case err == nil:
@@ -151,7 +189,9 @@ func (l *lister) read(h *handle) error {
 		}
 		l.delivered, l.complete = true, n == 0
 		had := len(l.names)
-		l.names = l.names.Append(buf[:n])
+		if l.names = l.names.Append(buf[:n]); len(l.names) > had {
+			l.reached = Bookmark{offset, l.names[had].Name}
+		}
 		for unpaid += len(l.names) - had; unpaid > 0; unpaid -= namesPerOp {
 			if err := l.spend(); err != nil {
 				return err
