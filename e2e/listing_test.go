@@ -23,16 +23,17 @@ func TestAHugeDirectoryIsListedThoughThatOutlastsTheDeadline(t *testing.T) {
 		want[i] = fmt.Sprintf("%060d", i)
 		require.NoError(t, os.Link(top+"/a", filepath.Join(dir, want[i])))
 	}
-	for _, loseRoot := range []bool{false, true} {
-		t.Run(fmt.Sprint("root lost ", loseRoot), func(t *testing.T) {
+	// To read back to the last of these would take the next root longer than a call may.
+	for name, loseRootAfter := range map[string]int{"no fault": 0, "root lost early": 100, "root lost late": 30_000} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 3, "--deadline", "5s", "--storage-ops", "40", "--no-find")
 			f, err := os.Open(c.prefix(2) + dir)
 			require.NoError(t, err)
 			defer f.Close()
-			got, err := f.Readdirnames(100)
+			got, err := f.Readdirnames(max(100, loseRootAfter))
 			require.NoError(t, err)
-			if loseRoot {
+			if loseRootAfter > 0 {
 				require.NoError(t, syscall.Kill(c.child(t, 0, "cache"), syscall.SIGKILL))
 			}
 			for err == nil {

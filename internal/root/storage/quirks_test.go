@@ -288,6 +288,37 @@ func TestStorageWithoutDirectIOIsReadOnceAndPastTheCache(t *testing.T) {
 	assert.EqualValues(t, item.ChunkSize, q.bytesRead.Load())
 }
 
+func TestAListingGoesOnOnlyFromABookmarkThatHolds(t *testing.T) {
+	t.Parallel()
+	const files = 5000
+	s := onDisk(t)
+	for i := range files {
+		s.write(fmt.Sprint("d/", i), "")
+	}
+	j := s.start()
+	var (
+		emitted  item.Listing
+		bookmark Bookmark
+	)
+	list := func(runs Runs) item.Listing {
+		rest, err := j.ListingInRuns(t.Context(), j.abs("d"), j.stat("d"), runs)
+		require.NoError(t, err)
+		return rest
+	}
+	list(Runs{Emit: func(run item.Listing, reached Bookmark) error {
+		if len(emitted) < files/2 {
+			emitted, bookmark = append(emitted, run...), reached
+		}
+		return nil
+	}})
+	rest := list(Runs{From: bookmark})
+	assert.Less(t, len(rest), files*3/4)
+	assert.Len(t, item.Dirents(append(emitted, rest...)).Listing(), files)
+	for _, foreign := range []Bookmark{{bookmark.Offset, "another"}, {-1, bookmark.Name}, {1 << 62, "another"}} {
+		assert.Len(t, list(Runs{From: foreign}), files)
+	}
+}
+
 func TestHugeDirectoryIsAskedByNameButCanBeListed(t *testing.T) {
 	t.Parallel()
 	s := onQuirks(t, &quirks{directorySize: hugeDirectory + 1})
