@@ -72,7 +72,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 	root = plan.Follow(ctx, root, plan.Config{Spec: local.Spec, Earlier: earlier, Budget: room.Ahead, Keepable: room.Job, Ask: items.Prefetch, Warm: helper.Warm})
 	options := mount.Options{
 		Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Patience: local.Spec.Patience(),
-		Counters: &counters, Guessing: helper.Has, ReadAt: warm.NewPager(helper, room).ReadAt,
+		Counters: &counters, IsWarmer: helper.Has, ReadAt: warm.NewPager(helper, room).ReadAt,
 	}
 	gone, err := mount.Serve(view.WithScripts(root, options.Dir, local.Spec.Moved()), options)
 	if err != nil {

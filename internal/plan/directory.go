@@ -16,10 +16,10 @@ import (
 // fetch the next names of that kind. The kinds are files, large files' content, and
 // subdirectories. A wrong guess takes storage's time and the caches' room, so the
 // rule acts only on what nearly always holds, and stops when too much lies unused.
-// Guesses are never warmed, so that their use can be seen.
+// Prefetched files are never warmed, so that their use can be seen.
 
 const (
-	// lead is how many names may be guessed ahead of a directory's use.
+	// lead is how many names may be fetched ahead of a directory's use.
 	lead = 128
 	// convincing is how many files in a row, or whole directories, make a pattern.
 	convincing = 3
@@ -35,7 +35,7 @@ const (
 
 // A habit is how a node's ranks have used directories.
 type habit struct {
-	// files and dirs count those that were used, and listed the directories guessed.
+	// files and dirs count those that were used, and listed the directories prefetched.
 	files, dirs, listed int
 	// begun and finished count the directories of several files with one, and with
 	// all, of them used. They leave out Python packages, many of which are used whole
@@ -43,10 +43,10 @@ type habit struct {
 	begun, finished int
 	// large and largeRead count the large files that were looked up, and read whole.
 	large, largeRead int
-	// unused is the bytes that were guessed and have not been used.
+	// unused is the bytes that were prefetched and have not been used.
 	unused int64
-	// unfetched are the guesses at large files that wait for room.
-	unfetched []largeGuess
+	// unfetched are the starts of large files that wait for room.
+	unfetched []largeStart
 	// unswept are the whole directories that the root has not been told of.
 	unswept []string
 	// unlisted are the directories that may be listed next.
@@ -68,7 +68,7 @@ type mark uint8
 
 const (
 	used mark = 1 << iota
-	guessed
+	prefetched
 	foreseen
 )
 
@@ -79,9 +79,9 @@ type usage struct {
 	python      bool
 	// last is the place of the latest use, and streak how many in a row followed the listing.
 	last, streak int
-	// ahead counts the names that were guessed and are not yet used, and next is where guessing goes on.
+	// ahead counts the names that were prefetched and are not yet used, and next is where prefetching goes on.
 	ahead, next int
-	// unused holds the bytes that each guess has fetched.
+	// unused holds the bytes that were prefetched of each file.
 	unused   map[string]int64
 	explored bool
 	// ofKind counts the latest subdirectories that ranks entered, which had the extension kind.
@@ -117,7 +117,7 @@ func (p *plan) used(f *file, names item.Listing) bool {
 	if h.files++; *m&(used|foreseen) != 0 || names == nil {
 		return *m&foreseen == 0
 	}
-	if *m |= used; *m&guessed != 0 {
+	if *m |= used; *m&prefetched != 0 {
 		d.ahead--
 	}
 	if f.Entry().Size > item.ChunkSize {
@@ -133,10 +133,10 @@ func (p *plan) used(f *file, names item.Listing) bool {
 	p.tally(d)
 	switch {
 	case h.wholesale():
-		p.guess(d, names, lead)
+		p.prefetch(d, names, lead)
 	case d.streak >= convincing && !d.python:
 		// Libraries that are needed together have like names, so a short streak may be chance.
-		p.guess(d, names, min(d.streak, lead))
+		p.prefetch(d, names, min(d.streak, lead))
 	}
 	return true
 }
@@ -161,8 +161,8 @@ func (p *plan) tally(d *directory) {
 	}
 }
 
-// guess fetches more of d's files, until so many are ahead of its use. The caller holds p.mu.
-func (p *plan) guess(d *directory, names item.Listing, most int) {
+// prefetch fetches more of d's files, until so many are ahead of its use. The caller holds p.mu.
+func (p *plan) prefetch(d *directory, names item.Listing, most int) {
 	at := p.agenda.Now()
 	for i := 0; i < min(len(names), 4*lead) && d.ahead < most && d.ahead+d.used < d.files && p.habit.unused < p.Budget; i++ {
 		if d.next = (d.next + 1) % len(names); d.marks[d.next] == 0 && mayBeFile(names[d.next]) {
@@ -170,14 +170,14 @@ func (p *plan) guess(d *directory, names item.Listing, most int) {
 			if p.habit.readsLarge() {
 				length = p.Budget
 			}
-			d.marks[d.next], d.ahead = guessed, d.ahead+1
-			p.agenda.Add(at.Then(i), func() { p.fetchGuess(d, name, length) })
+			d.marks[d.next], d.ahead = prefetched, d.ahead+1
+			p.agenda.Add(at.Then(i), func() { p.prefetchFile(d, name, length) })
 		}
 	}
 }
 
-// fetchGuess fetches a file's entry and, if it is large, up to length bytes of it.
-func (p *plan) fetchGuess(d *directory, name string, length int64) {
+// prefetchFile fetches a file's entry and, if it is large, up to length bytes of it.
+func (p *plan) prefetchFile(d *directory, name string, length int64) {
 	node, err := d.Lookup(p.ahead, name)
 	f, ok := node.(*file)
 	if err != nil || !ok {
@@ -193,19 +193,19 @@ func (p *plan) fetchGuess(d *directory, name string, length int64) {
 		p.owe(f, size)
 	case length > 0:
 		h := &p.habit
-		h.unfetched = append(h.unfetched[max(len(h.unfetched)-lead, 0):], largeGuess{f, min(size, length), d.markOf(names, name)})
+		h.unfetched = append(h.unfetched[max(len(h.unfetched)-lead, 0):], largeStart{f, min(size, length), d.markOf(names, name)})
 		p.fetchLarge()
 	}
 }
 
-// A largeGuess is the start of a large file, which waits for room.
-type largeGuess struct {
+// A largeStart is the start of a large file, which waits for room.
+type largeStart struct {
 	file   *file
 	length int64
 	mark   *mark
 }
 
-// fetchLarge fetches guessed content, in half of the budget. The caller holds p.mu.
+// fetchLarge prefetches the starts of large files, in half of the budget. The caller holds p.mu.
 func (p *plan) fetchLarge() {
 	for h := &p.habit; len(h.unfetched) > 0 && h.unused < p.Budget/2; h.unfetched = h.unfetched[1:] {
 		if g := h.unfetched[0]; *g.mark&used == 0 {
@@ -216,7 +216,7 @@ func (p *plan) fetchLarge() {
 	}
 }
 
-// owe notes how many bytes of f are fetched on a guess and unused. The caller holds p.mu.
+// owe notes how many bytes of f are prefetched and unused. The caller holds p.mu.
 func (p *plan) owe(f *file, bytes int64) {
 	d := f.dir
 	if d.unused == nil {
@@ -226,7 +226,7 @@ func (p *plan) owe(f *file, bytes int64) {
 	d.unused[f.name] = bytes
 }
 
-// redeem notes that what was guessed of f has been of use. The caller holds p.mu.
+// redeem notes that what was prefetched of f has been of use. The caller holds p.mu.
 func (p *plan) redeem(f *file) {
 	if bytes, ok := f.dir.unused[f.name]; ok {
 		p.habit.unused -= bytes
@@ -258,8 +258,8 @@ func (p *plan) readLarge(ctx context.Context, f *file, length int64) {
 	place, _ := names.Index(f.name)
 	for i := 1; ending && d.marks != nil && i < min(len(names), lead); i++ {
 		next := (place + i) % len(names)
-		if name := names[next].Name; d.marks[next]&^guessed == 0 && d.unused[name] == 0 && mayBeFile(names[next]) && path.Ext(name) == path.Ext(f.name) {
-			p.agenda.Add(p.agenda.Now(), func() { p.fetchGuess(d, name, window) })
+		if name := names[next].Name; d.marks[next]&^prefetched == 0 && d.unused[name] == 0 && mayBeFile(names[next]) && path.Ext(name) == path.Ext(f.name) {
+			p.agenda.Add(p.agenda.Now(), func() { p.prefetchFile(d, name, window) })
 			return
 		}
 	}

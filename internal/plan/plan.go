@@ -37,7 +37,7 @@ type Config struct {
 	Spec *job.Spec
 	// Earlier is what an earlier launch fetched, in order.
 	Earlier []item.Key
-	// Budget is the most bytes that may be fetched on a guess and not yet used, and
+	// Budget is the most bytes that may be prefetched and not yet used, and
 	// Keepable how many the job's caches can keep.
 	Budget, Keepable int64
 	// Ask starts to get an item that belongs to no file. It does not wait.

@@ -168,7 +168,7 @@ func TestOnceDirectoriesAreUsedWholeOnlyTheFirstFileOfEachIsWaitedFor(t *testing
 	})
 }
 
-func TestNothingIsGuessedForRanksThatTakeAFewFilesOfEachDirectory(t *testing.T) {
+func TestNothingIsPrefetchedForRanksThatTakeAFewFilesOfEachDirectory(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var some []string
 		for i := range 40 {
@@ -191,7 +191,7 @@ func TestARunOfNamesIsContinuedByNoMoreThanItsLength(t *testing.T) {
 	})
 }
 
-func TestLargeFilesAreGuessedOnlyForRanksThatReadThemAndWithinTheBudget(t *testing.T) {
+func TestLargeFilesArePrefetchedOnlyForRanksThatReadThemAndWithinTheBudget(t *testing.T) {
 	inWorld(t, func(w *world) {
 		looked, read := w.files("/looked", 8, 2<<20), w.files("/read", 200, 2<<20)
 		w.start(job.Spec{})
@@ -215,7 +215,7 @@ func TestReadingAheadGoesOnIntoTheNextFile(t *testing.T) {
 	})
 }
 
-func TestInInputThatOutgrowsTheCachesTheNextFileIsGuessedOnlyByNameOrder(t *testing.T) {
+func TestInInputThatOutgrowsTheCachesTheNextFileIsPrefetchedOnlyByNameOrder(t *testing.T) {
 	inWorld(t, func(w *world) {
 		files := w.files("/input", 40, 100<<20)
 		w.start(job.Spec{})

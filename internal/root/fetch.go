@@ -36,8 +36,8 @@ type fetch struct {
 	page uint32
 }
 
-// A read gets a fetch's answer from storage: for a listing, its last page. An
-// entry's calls permit before it reads anything beyond attributes.
+// A read gets a fetch's answer from storage: for a listing, its last page. The
+// read of an entry calls permit before it reads anything beyond attributes.
 type read func(buf []byte, permit func() error) (item.Answer, error)
 
 // obtain caches f's item, from storage only if the job has no copy.
@@ -66,7 +66,7 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 		} else if ok {
 			return r.cache.Add(f.key, answer)
 		}
-		if refusal, ok := r.ledger.Get(contentOf(f.key)); ok && loadOf(f.key) == bandwidth {
+		if refusal, ok := r.ledger.Get(refusalOf(f.key.Path)); ok && loadOf(f.key) == bandwidth {
 			return r.addPublished(f.key, refusal)
 		}
 		if err := r.fromStorage(ctx, f, seen); !errors.Is(err, ledger.ErrConflict) {
@@ -75,8 +75,8 @@ func (r *Root) obtain(ctx context.Context, f *fetch) error {
 	}
 }
 
-// unwanted reports whether f is a guess that is worth neither a search of the whole
-// job nor a fetch that a rank may need.
+// unwanted reports whether f is a prefetch that is worth neither a search of the
+// whole job nor a fetch that a rank may need.
 func (r *Root) unwanted(f *fetch, seen int) bool {
 	return seen+r.overlapping(f.key) > 0 && (f.urgency == item.Idle || f.urgency == item.Ahead && r.left(f.key) <= 1)
 }

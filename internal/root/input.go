@@ -36,7 +36,7 @@ const (
 )
 
 // fetchingInput tells later roots whether the named input is being fetched.
-var fetchingInput = item.Key{Kind: item.KindStart, Path: "/input"}.ID()
+var fetchingInput = noteID("input")
 
 // A crowd is the ranks of a job, as a load on storage. It does no I/O.
 type crowd struct {

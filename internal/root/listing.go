@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -61,8 +60,8 @@ func (r *Root) published(dir string) (pages []item.Page) {
 	}
 }
 
-// bookmarkOf is where the ledger holds how far the published pages of dir reach.
-func bookmarkOf(dir string) item.ID { return item.ListingOf(dir, math.MaxUint32).ID() }
+// bookmarkOf is the note of how far the published pages of dir reach.
+func bookmarkOf(dir string) item.ID { return noteID("bookmark " + dir) }
 
 func (r *Root) bookmark(dir string) storage.Bookmark {
 	value, _ := r.ledger.Get(bookmarkOf(dir))

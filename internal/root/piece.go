@@ -66,7 +66,7 @@ func (r *Root) grant(key item.Key, seen int) error {
 	if (overlapping > 0 || r.storage.Sampled(key.Path)) && r.left(key) <= 0 {
 		return ledger.ErrSpent
 	}
-	if err := r.ledger.GrantAfter(r.ctx, key.ID(), r.listedIn(key), seen); err != nil || overlapping == 0 {
+	if err := r.ledger.Grant(r.ctx, key.ID(), r.listedIn(key), seen); err != nil || overlapping == 0 {
 		return err
 	}
 	return r.ledger.Commit(r.ctx) // the ledger may have taken it for a first fetch

@@ -12,7 +12,7 @@ import (
 // add caches a fresh answer. With again, this was not the item's first fetch.
 func (r *Root) add(key item.Key, answer item.Answer, again bool) error {
 	if answer.Errno != 0 && loadOf(key) == bandwidth {
-		if _, err := r.ledger.Publish(r.ctx, contentOf(key), encodePublished(answer)); err != nil {
+		if _, err := r.ledger.Publish(r.ctx, refusalOf(key.Path), encodePublished(answer)); err != nil {
 			return err
 		}
 	}
@@ -38,11 +38,12 @@ func (r *Root) add(key item.Key, answer item.Answer, again bool) error {
 	return r.addPublished(key, value)
 }
 
-// contentOf is where the ledger holds the refusal of any range of key's file. It stands
-// for all that the job has no copy of, so they need no fetch and no lookup.
-func contentOf(key item.Key) item.ID {
-	return item.Key{Kind: item.KindEntry, Path: key.Path, Index: 1}.ID() // that of no item
-}
+// noteID is where the ledger holds a note to later roots, which is no item.
+func noteID(topic string) item.ID { return item.Key{Kind: item.KindStart, Path: topic}.ID() }
+
+// refusalOf is the note that storage has refused a range of a file. It stands for all
+// ranges that the job has no copy of, since a file that has changed stays changed.
+func refusalOf(file string) item.ID { return noteID("refusal " + file) }
 
 // addOwn publishes and caches an answer that later ones build on. It fails if
 // another root has published a different one meanwhile.

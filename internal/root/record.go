@@ -3,11 +3,12 @@ package root
 import (
 	"bytes"
 	"context"
-	"slices"
+	"fmt"
 	"sync"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/root/ledger"
 )
 
 const (
@@ -18,17 +19,11 @@ const (
 	recordEvery = 200 * time.Millisecond
 )
 
-// A publisher keeps the first value that it is given for each ID, for all roots.
-type publisher interface {
-	Publish(context.Context, item.ID, []byte) (first []byte, _ error)
-	Get(item.ID) ([]byte, bool)
-}
-
 // A record lists items in the order in which they were first fetched. It is kept
 // in the ledger, a page at a time, so that the next root carries it on.
 type record struct {
 	ctx    context.Context
-	ledger publisher
+	ledger *ledger.Ledger
 
 	// writing is held while a page is published. It guards next, a page that may be free.
 	writing sync.Mutex
@@ -39,9 +34,7 @@ type record struct {
 	items, chunks int
 }
 
-func recordPage(n uint32) item.ID {
-	return item.Key{Kind: item.KindStart, Path: "/record", Index: n}.ID()
-}
+func recordPage(n uint32) item.ID { return noteID(fmt.Sprint("record ", n)) }
 
 func (r *record) add(key item.Key) {
 	r.mu.Lock()
@@ -84,7 +77,7 @@ func (r *record) keys() (keys []item.Key) {
 	for n := uint32(0); ; n++ {
 		page, ok := r.ledger.Get(recordPage(n))
 		if !ok {
-			return slices.Clip(keys)
+			return keys
 		}
 		keys = append(keys, item.UnpackOrder(page)...)
 	}

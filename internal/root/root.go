@@ -173,8 +173,11 @@ func (r *Root) Status() status.Storage {
 	return s
 }
 
-// Recorded returns the items that the job has fetched, in order, under any root.
-func (r *Root) Recorded() []item.Key { return r.record.keys() }
+// Order returns an order file of the items that the job has fetched, under any root.
+func (r *Root) Order() []byte { return item.FormatOrder(r.record.keys()) }
 
-// Order is Recorded as the text of an order file.
-func (r *Root) Order() []byte { return item.FormatOrder(r.Recorded()) }
+// MountPoints returns where the shared storage that holds paths is mounted.
+func (r *Root) MountPoints(paths []string) []string { return r.storage.MountPoints(paths) }
+
+// CheckMount returns nil once the storage at point has answered. It hangs if the mount does.
+func (r *Root) CheckMount(point string) error { return r.storage.CheckMount(point) }

@@ -31,11 +31,11 @@ type sweep struct {
 type haul struct{ items, bytes int64 }
 
 func (s *sweep) init(r *Root) {
-	s.root, s.urgency, s.guessing, s.may, s.got = r, item.Idle, true, s.hasRoom, s.note
+	s.root, s.urgency, s.skipFetched, s.may, s.got = r, item.Idle, true, s.hasRoom, s.note
 	s.unused, s.whole = map[string]haul{}, map[string]bool{}
 }
 
-// below answers a node's word that it has used a directory whole. The word is
+// below takes a node's notice that it has used a directory whole. The notice is
 // published, so a later root learns from it which directories above are being swept.
 func (s *sweep) below(ctx context.Context, key item.Key) error {
 	r := s.root
@@ -63,7 +63,7 @@ func (s *sweep) below(ctx context.Context, key item.Key) error {
 	return nil
 }
 
-// hasRoom bounds what a wrong guess costs. It holds room that ranks may come to need
+// hasRoom bounds what is swept in vain. That holds room that ranks may come to need
 // and, once the caches fill, it could be evicted unused.
 func (s *sweep) hasRoom(progress) (goOn, content bool) {
 	s.mu.Lock()

@@ -20,8 +20,8 @@ const entryOps, chunkOps = 3, 1
 type walk struct {
 	root    *Root
 	urgency item.Urgency
-	// guessing passes over files that were fetched before, without looking for them.
-	guessing bool
+	// skipFetched passes over files that were fetched before, without looking for them.
+	skipFetched bool
 	// may is asked before each item, and pauses the walk until the next wake. It also
 	// says whether large files' content is wanted.
 	may func(progress) (goOn, content bool)
@@ -62,7 +62,7 @@ type progress struct {
 
 func (p progress) finished() bool { return p.dirsLeft+p.filesLeft+p.chunksLeft == 0 }
 
-// unsized guesses the bytes in the files that are left from those seen so far.
+// unsized estimates the bytes in the files that are left from those seen so far.
 func (p progress) unsized() int64 { return p.filesLeft * (p.found / max(p.files, 1)) }
 
 // bytes returns about how large the whole is.
@@ -168,7 +168,7 @@ func (w *walk) visit(ctx context.Context, p string, isDir bool) error {
 	}
 	from, key := w.root.through(w.urgency), item.EntryOf(p)
 	fresh := w.root.ledger.Fetches(key.ID()) == 0
-	if w.guessing && !fresh && !isDir {
+	if w.skipFetched && !fresh && !isDir {
 		return nil
 	}
 	entry, err := from.Entry(ctx, p)

@@ -169,7 +169,7 @@ func (p *play) killMembers(machines []*rig.Machine) error {
 	return err
 }
 
-// halves cuts off half of the machines, and leaves the root and its council with the rest.
+// halves cuts off half of the machines, and leaves the ledger's members with the rest.
 func (p *play) halves() error {
 	members := p.shape.Load().members
 	for _, i := range p.rng.Perm(len(p.rig.Machines)) {

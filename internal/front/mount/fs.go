@@ -137,7 +137,7 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fu
 }
 
 func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	if !fs.Guessing(in.Pid) {
+	if !fs.IsWarmer(in.Pid) {
 		fs.Counters.reads.Add(1)
 	}
 	n, q := fs.inodes.get(in.NodeId), question{inode: in.NodeId, off: in.Offset, end: in.Offset + uint64(in.Size)}
@@ -148,7 +148,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 	}
 	size := uint64(file.Entry().Size)
 	if buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]; len(buf) > 0 {
-		if err := fs.ReadAt(ctx, file, in.NodeId, n.path, !fs.Guessing(in.Pid), buf, int64(in.Offset)); err != nil {
+		if err := fs.ReadAt(ctx, file, in.NodeId, n.path, !fs.IsWarmer(in.Pid), buf, int64(in.Offset)); err != nil {
 			defer stopIfRunning(in) // once the log has the reason
 			return nil, fs.fail(&in.InHeader, q, n.path(), err)
 		}
@@ -209,7 +209,7 @@ func (*fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fu
 // fail records that a request is given err for its question about path. It
 // reports only errors that can matter to a rank.
 func (fs *fileSystem) fail(in *fuse.InHeader, q question, path string, err error) fuse.Status {
-	if !fs.Guessing(in.Pid) && (errno(err) != syscall.EACCES || !imports.IsZippedLibrary(path)) {
+	if !fs.IsWarmer(in.Pid) && (errno(err) != syscall.EACCES || !imports.IsZippedLibrary(path)) {
 		fs.Counters.fail(path, err)
 	}
 	if !item.IsRefusal(err) { // a refusal costs no wait

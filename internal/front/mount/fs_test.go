@@ -41,7 +41,7 @@ const helperThread = 77
 func isHelper(thread uint32) bool { return thread == helperThread }
 
 func fileSystemOf(root *stub) *fileSystem {
-	return newFileSystem(root, Options{Dir: "/prefix", Patience: patience, InPlace: []string{"/env"}, Counters: &Counters{}, Guessing: isHelper, ReadAt: plainRead}, func() {})
+	return newFileSystem(root, Options{Dir: "/prefix", Patience: patience, InPlace: []string{"/env"}, Counters: &Counters{}, IsWarmer: isHelper, ReadAt: plainRead}, func() {})
 }
 
 func lookup(fs *fileSystem, name string) (out fuse.EntryOut, code fuse.Status) {

@@ -36,9 +36,9 @@ type Options struct {
 	ReadAt func(ctx context.Context, file view.Node, inode uint64, path func() string, byRank bool, p []byte, off int64) error
 	// Counters counts the mount's requests.
 	Counters *Counters
-	// Guessing reports whether a thread only reads ahead of ranks, so that the
+	// IsWarmer reports whether a thread only reads ahead of ranks, so that the
 	// errors which it gets are not theirs.
-	Guessing func(thread uint32) bool
+	IsWarmer func(thread uint32) bool
 }
 
 // Serve mounts root and answers requests until the process ends or the mount is
@@ -75,7 +75,7 @@ func Serve(root view.Node, o Options) (gone <-chan struct{}, err error) {
 
 // Try mounts an empty view on dir as Serve does, and removes it again.
 func Try(dir string) error {
-	if _, err := Serve(emptyDir{}, Options{Dir: dir, Counters: new(Counters), Guessing: func(uint32) bool { return true }}); err != nil {
+	if _, err := Serve(emptyDir{}, Options{Dir: dir, Counters: new(Counters), IsWarmer: func(uint32) bool { return true }}); err != nil {
 		return err
 	}
 	return Detach(dir)

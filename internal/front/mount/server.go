@@ -118,7 +118,7 @@ func (s *server) read() {
 			// Programs do not expect EINTR from a file, and every request has a
 			// deadline. After this answer the kernel sends no more interrupts.
 			s.refuse(r, unix.ENOSYS)
-		case h.Opcode == opRead && s.fs.Guessing(h.Pid):
+		case h.Opcode == opRead && s.fs.IsWarmer(h.Pid):
 			own := slices.Clone(r)
 			s.delegate(func() { s.answer(own) })
 		default:

@@ -59,7 +59,7 @@ func newKernel(t *testing.T) *kernel {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0) // stays open with the reader
 	require.NoError(t, err)
 	k := &kernel{T: t, fd: pair[1], waiting: make(chan bool), arrive: make(chan bool)}
-	s := newServer(pair[0], &farStub{stub{entry: item.Entry{Size: 1}}, k}, Options{Patience: patience, Counters: &Counters{}, Guessing: isHelper, ReadAt: plainRead})
+	s := newServer(pair[0], &farStub{stub{entry: item.Entry{Size: 1}}, k}, Options{Patience: patience, Counters: &Counters{}, IsWarmer: isHelper, ReadAt: plainRead})
 	s.delegate(s.read)
 	return k
 }

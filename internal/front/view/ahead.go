@@ -17,8 +17,8 @@ const (
 	growth, growthFromStart = 2, 8
 	// The loader reads the tables at a library's start, and little of the rest.
 	libraryGrowth = 1
-	// A thrifty stream's window is so small a share of what it has read.
-	thrift = 16
+	// While much lies unread, a window is so many times less than what its stream has read.
+	throttle = 16
 	// slack is how far out of order the kernel's own reads ahead may come.
 	slack = 512 << 10
 	// pagerSlack is the same for a long stream, whose pages the front reads ahead too.
@@ -102,7 +102,7 @@ func Streamed(file Node) Node {
 // note records a rank's read.
 func (ss *streams) note(file *liveNode, off, length int64, now time.Time) (next outlook) {
 	// What nobody reads still takes room on its keepers.
-	thrifty := ss.unread() > ss.room.Ahead+ss.room.Ahead/2
+	throttled := ss.unread() > ss.room.Ahead+ss.room.Ahead/2
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	s := ss.find(file, off)
@@ -119,7 +119,7 @@ func (ss *streams) note(file *liveNode, off, length int64, now time.Time) (next 
 		if !ss.full() {
 			ss.sought[fileChunk{file, chunkAt(off)}] = true
 		}
-		if !thrifty && !ss.crowded() {
+		if !throttled && !ss.crowded() {
 			next.from, next.to = ss.afterSeek(file)
 		}
 	}
@@ -131,8 +131,8 @@ func (ss *streams) note(file *liveNode, off, length int64, now time.Time) (next 
 	}
 	share := max(ss.room.Ahead/ss.rivals(s, now), item.ChunkSize)
 	window := min(evidence*factor, quickWindow+evidence/2, maxWindow, share)
-	if thrifty {
-		window = min(window, s.bytes/thrift/item.ChunkSize*item.ChunkSize)
+	if throttled {
+		window = min(window, s.bytes/throttle/item.ChunkSize*item.ChunkSize)
 	}
 	if from, to := max(s.fetched, chunkEnd(s.end)), min(chunkEnd(s.end+window), file.entry.Size); from < to {
 		next.from, next.to, s.fetched = from, to, to

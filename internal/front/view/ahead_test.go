@@ -44,15 +44,15 @@ func TestTheWindowGrowsWithTheStreamUpToItsLimit(t *testing.T) {
 	assert.Equal(t, file.entry.Size, readInOrder(t, ss, file, 200<<20, file.entry.Size, now))
 }
 
-func TestAThriftyStreamFetchesAheadOnlyOnceItIsLong(t *testing.T) {
+func TestAThrottledStreamFetchesAheadOnlyOnceItIsLong(t *testing.T) {
 	ss, file := newStreams(1<<30), hugeFile()
 	ss.unread = func() int64 { return 2 << 30 }
 	var fetched int64
 	for off := int64(0); off < 64<<20; off += kernelRead {
 		fetched = max(fetched, ss.note(file, off, kernelRead, time.Now()).to)
-		require.True(t, fetched == 0 || off+kernelRead >= thrift<<20, off)
+		require.True(t, fetched == 0 || off+kernelRead >= throttle<<20, off)
 	}
-	assert.EqualValues(t, 64<<20+64<<20/thrift, fetched)
+	assert.EqualValues(t, 64<<20+64<<20/throttle, fetched)
 }
 
 func TestLessIsFetchedAheadInALibrary(t *testing.T) {

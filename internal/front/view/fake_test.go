@@ -68,10 +68,14 @@ func (f *fakeItems) Entry(_ context.Context, p string) (item.Entry, error) {
 }
 
 func (f *fakeItems) Whole(_ context.Context, key item.Key) (item.Answer, error) {
+	if e := f.entries[key.Path]; key.Kind == item.KindStat {
+		e.Inline = false
+		return item.Answer{Meta: e.Append(nil)}, f.ask(key)
+	}
 	var l item.Listing
 	for _, p := range slices.Sorted(maps.Keys(f.entries)) {
 		if p != "/" && path.Dir(p) == key.Path {
-			l = append(l, item.Name{Name: path.Base(p), Ino: f.entries[p].Ino})
+			l = append(l, item.Name{Name: path.Base(p), Ino: f.entries[p].Ino, Type: uint8(f.entries[p].Mode >> 12)})
 		}
 	}
 	return l.Pages(true)[key.Index], f.ask(key)

@@ -35,7 +35,7 @@ type listings struct {
 	loading map[load]chan struct{}
 }
 
-// A load has an urgency, so that no rank waits behind a guess.
+// A load has an urgency, so that no rank waits behind a prefetch.
 type load struct {
 	part
 	urgency item.Urgency

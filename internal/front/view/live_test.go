@@ -112,3 +112,33 @@ func TestAReadFailsIfAnyOfItsChunksDoes(t *testing.T) {
 	f.errs[item.ChunkOf("/f", 1)] = &item.Refusal{Errno: syscall.ESTALE}
 	assert.ErrorIs(t, f.open(t, "/f").ReadAt(t.Context(), make([]byte, 2), item.ChunkSize-1), syscall.ESTALE)
 }
+
+func TestOnlyAttributesAreAskedForWhileMuchContentLiesUnread(t *testing.T) {
+	for _, byName := range []bool{false, true} {
+		f := newFake().put("/d", item.Entry{Mode: syscall.S_IFDIR, ByName: byName}).link("/d/link", "a")
+		for _, name := range []string{"a", "b", "c", "d"} {
+			f.file("/d/"+name, []byte(name+"23456"))
+		}
+		top, err := LiveAhead(t.Context(), f, Room{Node: 40, Job: 40})
+		require.NoError(t, err)
+		dir, err := top.Lookup(t.Context(), "d")
+		require.NoError(t, err)
+		_, err = ReadDir(t.Context(), dir, 0)
+		require.NoError(t, err)
+		lookUp := func(name string, want func(string) item.Key) Node {
+			n, err := dir.Lookup(t.Context(), name)
+			require.NoError(t, err)
+			require.Equal(t, want("/d/"+name), f.asked[len(f.asked)-1])
+			return n
+		}
+		lookUp("a", item.EntryOf)
+		lookUp("b", item.EntryOf)
+		c := lookUp("c", item.StatOf)
+		lookUp("link", item.EntryOf)
+		content := make([]byte, 6)
+		require.NoError(t, c.ReadAt(t.Context(), content, 0))
+		require.Equal(t, "c23456", string(content))
+		require.Equal(t, item.EntryOf("/d/c"), f.asked[len(f.asked)-1])
+		lookUp("d", item.EntryOf)
+	}
+}

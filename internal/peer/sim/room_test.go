@@ -180,7 +180,9 @@ func TestAnItemOnItsLastFetchIsKeptByAllItsKeepers(t *testing.T) {
 	w := start(t, setup{nodes: 16})
 	keys := w.files("f", 1, kB)
 	for seen := range maxFetches - 1 { // as if two roots had died with their grants
-		w.leader.inLedger(func(l *ledger.Core) { l.Grant(w.now, keys[0].ID(), seen, func(err error) { require.NoError(t, err) }) })
+		w.leader.inLedger(func(l *ledger.Core) {
+			l.Grant(w.now, keys[0].ID(), item.ID{}, seen, func(err error) { require.NoError(t, err) })
+		})
 		w.wait(time.Second)
 	}
 	w.all[3].read(keys, habit{})

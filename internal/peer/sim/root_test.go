@@ -123,7 +123,7 @@ func (n *node) admit() {
 			n.running++
 			n.later(0, func() {
 				n.inLedger(func(l *ledger.Core) {
-					l.Grant(n.now, id, f.seen, func(err error) { n.later(0, func() { n.granted(f, err) }) })
+					l.Grant(n.now, id, item.ID{}, f.seen, func(err error) { n.later(0, func() { n.granted(f, err) }) })
 				})
 			})
 		}

@@ -28,20 +28,20 @@ type Stripe int
 // A Topology is a job's trees and its ring of keepers.
 type Topology struct {
 	machines [][]Node // each machine's nodes
-	seats    []seat   // by node
+	places   []place  // by node
 	ring     []Node   // neighbours are on different machines where possible
 	stripes  int
 	// fanOut is that of the trees of machines, and innerFanOut of those inside one.
 	fanOut, innerFanOut int
 }
 
-// A seat says where a node is in machines.
-type seat struct{ machine, slot int32 }
+// A place says where a node is in machines.
+type place struct{ machine, slot int32 }
 
 // New returns the topology of the nodes that run on hosts, with at most the
 // given fan-out and number of stripes.
 func New(hosts []string, fanOut, stripes int) *Topology {
-	t := &Topology{seats: make([]seat, len(hosts))}
+	t := &Topology{places: make([]place, len(hosts))}
 	numbers := map[string]int32{}
 	for n, host := range hosts {
 		m, known := numbers[host]
@@ -50,7 +50,7 @@ func New(hosts []string, fanOut, stripes int) *Topology {
 			numbers[host] = m
 			t.machines = append(t.machines, nil)
 		}
-		t.seats[n] = seat{machine: m, slot: int32(len(t.machines[m]))}
+		t.places[n] = place{machine: m, slot: int32(len(t.machines[m]))}
 		t.machines[m] = append(t.machines[m], Node(n))
 	}
 	for slot := 0; len(t.ring) < len(hosts); slot++ {
@@ -70,7 +70,7 @@ func New(hosts []string, fanOut, stripes int) *Topology {
 }
 
 // Nodes returns how many nodes the job has.
-func (t *Topology) Nodes() int { return len(t.seats) }
+func (t *Topology) Nodes() int { return len(t.places) }
 
 // Machines returns how many machines the job has.
 func (t *Topology) Machines() int { return len(t.machines) }
@@ -102,7 +102,7 @@ func (t *Topology) Head(s Stripe) Node { return t.gateway(t.across(s).top(), s) 
 
 // Parent returns n's parent when all nodes are up, or None for the head.
 func (t *Topology) Parent(n Node, s Stripe) Node {
-	machine, slot := int(t.seats[n].machine), int(t.seats[n].slot)
+	machine, slot := int(t.places[n].machine), int(t.places[n].slot)
 	if p, ok := t.within(machine, s).parent(slot); ok {
 		return t.machines[machine][p]
 	}
@@ -114,7 +114,7 @@ func (t *Topology) Parent(n Node, s Stripe) Node {
 
 // Children returns n's children when all nodes are up.
 func (t *Topology) Children(n Node, s Stripe) []Node {
-	machine, slot := int(t.seats[n].machine), int(t.seats[n].slot)
+	machine, slot := int(t.places[n].machine), int(t.places[n].slot)
 	var children []Node
 	if t.gateway(machine, s) == n {
 		for _, m := range t.across(s).children(machine) {
@@ -140,7 +140,7 @@ func (t *Topology) Path(n Node, s Stripe) []Node {
 // Parents returns the nodes that n may ask, best first: its own parent, then
 // the stand-ins for when those before are lost. After them comes only the root.
 func (t *Topology) Parents(n Node, s Stripe) []Node {
-	machine, slot := int(t.seats[n].machine), int(t.seats[n].slot)
+	machine, slot := int(t.places[n].machine), int(t.places[n].slot)
 	var parents []Node
 	for _, p := range t.within(machine, s).elders(slot) {
 		parents = append(parents, t.machines[machine][p])

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/topology"
 )
 
@@ -57,7 +58,7 @@ func TestConcurrentCallersGetEachGrantOnce(t *testing.T) {
 	for range 8 {
 		callers.Go(func() {
 			for n := range 200 {
-				if l.Grant(t.Context(), idOf(n), 0) == nil {
+				if l.Grant(t.Context(), idOf(n), item.ID{}, 0) == nil {
 					granted.Add(1)
 				}
 			}
@@ -71,7 +72,7 @@ func TestConcurrentCallersGetEachGrantOnce(t *testing.T) {
 		require.Equal(t, "first", string(got))
 	}
 	l.Close()
-	require.ErrorIs(t, l.Grant(t.Context(), idOf(1), 1), ErrNotLeader)
+	require.ErrorIs(t, l.Grant(t.Context(), idOf(1), item.ID{}, 1), ErrNotLeader)
 }
 
 // BenchmarkCalls has 32 callers, as the root has by default.
@@ -88,7 +89,7 @@ func BenchmarkCalls(b *testing.B) {
 					callers.Go(func() {
 						for n := int(next.Add(1)); n <= b.N; n = int(next.Add(1)) {
 							if call == "grant" {
-								_ = l.Grant(b.Context(), idOf(n), 0)
+								_ = l.Grant(b.Context(), idOf(n), item.ID{}, 0)
 							} else {
 								_, _ = l.Publish(b.Context(), idOf(n), make([]byte, 300))
 							}

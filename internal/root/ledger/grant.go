@@ -37,13 +37,10 @@ func (c *Core) Left(id item.ID) int {
 
 // Grant permits one fetch of id, if Fetches still returns seen. It calls done
 // once, now or from a later call of the Core, and done must not call the Core.
-func (c *Core) Grant(now time.Duration, id item.ID, seen int, done func(error)) {
-	c.GrantAfter(now, id, item.ID{}, seen, done)
-}
-
-// GrantAfter is Grant for an item that no root asks for before it has published a
-// value for after. If that is newer than a floor, the floor does not apply.
-func (c *Core) GrantAfter(now time.Duration, id, after item.ID, seen int, done func(error)) {
+//
+// If no root asks for id before it has published a value, after names that value.
+// A floor that is older than the value does not apply.
+func (c *Core) Grant(now time.Duration, id, after item.ID, seen int, done func(error)) {
 	c.setClock(now)
 	defer c.step()
 	if !c.Leading() {

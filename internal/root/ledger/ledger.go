@@ -11,25 +11,6 @@ import (
 	"kestrel.example/treecache/internal/peer/topology"
 )
 
-// Leadership is all that a node needs to know of the ledger, unless it is the root.
-type Leadership interface {
-	// View returns the newest view, and a channel that is closed when the view or
-	// the answer of Leading changes.
-	View() (View, <-chan struct{})
-	// Leading reports whether this node is the root.
-	Leading() bool
-	// Hear takes a view that a peer has passed on.
-	Hear(View)
-	// Lost says that a node's process has surely ended.
-	Lost(topology.Node)
-	// Suspect says that a node is slow to answer. It may be called again and again.
-	Suspect(topology.Node)
-	// Transfer has this node, if it is the root, pass the lead to a member.
-	Transfer(to topology.Node)
-	// SetEligible says whether this node would be a good root.
-	SetEligible(bool)
-}
-
 // A Ledger is a [Core] that runs on the real clock, and is safe for concurrent
 // use. It has no goroutine: whoever brings an event does the work that follows.
 type Ledger struct {
@@ -45,8 +26,6 @@ type Ledger struct {
 	sending bool // a goroutine is emptying the outbox
 	closed  bool
 }
-
-var _ Leadership = (*Ledger)(nil)
 
 // shown is what callers may read without the lock.
 type shown struct {
@@ -86,36 +65,37 @@ func (l *Ledger) Receive(from topology.Node, msg []byte) {
 	l.do(func(now time.Duration) { l.core.Receive(now, from, msg) })
 }
 
-// View is part of Leadership.
+// View returns the newest view, and a channel that is closed when the view or
+// the answer of Leading changes.
 func (l *Ledger) View() (View, <-chan struct{}) {
 	s := l.shown.Load()
 	return s.view, s.changed
 }
 
-// Leading is part of Leadership.
+// Leading is [Core.Leading].
 func (l *Ledger) Leading() bool { return l.shown.Load().leading }
 
-// Hear is part of Leadership.
+// Hear is [Core.Hear].
 func (l *Ledger) Hear(v View) {
 	if v.Newer(l.shown.Load().view) {
 		l.do(func(time.Duration) { l.core.Hear(v) })
 	}
 }
 
-// Lost is part of Leadership.
+// Lost is [Core.Lost].
 func (l *Ledger) Lost(node topology.Node) { l.do(func(now time.Duration) { l.core.Lost(now, node) }) }
 
-// Suspect is part of Leadership.
+// Suspect is [Core.Suspect].
 func (l *Ledger) Suspect(node topology.Node) {
 	l.do(func(now time.Duration) { l.core.Suspect(now, node) })
 }
 
-// Transfer is part of Leadership.
+// Transfer is [Core.Transfer].
 func (l *Ledger) Transfer(to topology.Node) {
 	l.do(func(now time.Duration) { l.core.Transfer(now, to) })
 }
 
-// SetEligible is part of Leadership.
+// SetEligible is [Core.SetEligible].
 func (l *Ledger) SetEligible(eligible bool) {
 	l.do(func(time.Duration) { l.core.SetEligible(eligible) })
 }
@@ -142,13 +122,8 @@ func (l *Ledger) Get(id item.ID) (value []byte, ok bool) {
 }
 
 // Grant is [Core.Grant], and waits for the outcome.
-func (l *Ledger) Grant(ctx context.Context, id item.ID, seen int) error {
-	return l.GrantAfter(ctx, id, item.ID{}, seen)
-}
-
-// GrantAfter is [Core.GrantAfter], and waits for the outcome.
-func (l *Ledger) GrantAfter(ctx context.Context, id, after item.ID, seen int) error {
-	done := l.call(func(now time.Duration, done func(error)) { l.core.GrantAfter(now, id, after, seen, done) })
+func (l *Ledger) Grant(ctx context.Context, id, after item.ID, seen int) error {
+	done := l.call(func(now time.Duration, done func(error)) { l.core.Grant(now, id, after, seen, done) })
 	select {
 	case err := <-done:
 		return err

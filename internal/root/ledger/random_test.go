@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
 )
 
 var (
@@ -64,7 +66,7 @@ func (s *sim) keepBusy(until time.Duration) {
 			s.startPublish(leader, n, func(error) {})
 		case 1: // storage fails
 			s.on(leader, func(c *Core) {
-				c.Grant(s.now, id, c.Fetches(id), func(err error) {
+				c.Grant(s.now, id, item.ID{}, c.Fetches(id), func(err error) {
 					if err == nil {
 						s.after(0, func() { s.on(leader, func(c *Core) { c.Refund(s.now, id) }) })
 					}

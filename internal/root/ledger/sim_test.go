@@ -296,7 +296,7 @@ func (s *sim) startFetch(node, n int, done func(error)) {
 			c.Publish(s.now, after, nil, func(err error) { done(cmp.Or(err, ErrConflict)) })
 			return
 		}
-		c.GrantAfter(s.now, id, after, c.Fetches(id), func(err error) {
+		c.Grant(s.now, id, after, c.Fetches(id), func(err error) {
 			if err == nil {
 				s.fetched[id]++
 				require.LessOrEqual(s.t, s.fetched[id], s.maxFetches, "fetches of item %d at %v", n, s.now)
