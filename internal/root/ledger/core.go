@@ -79,6 +79,8 @@ type Core struct {
 	// reports are owed to the next leader, for terms in which this node led.
 	reports  []report
 	reportAt time.Duration
+	// restarted says that this process has heard of no leader yet.
+	restarted bool
 	// full says that the last write to Memory failed.
 	full bool
 
@@ -89,7 +91,7 @@ type Core struct {
 // NewCore returns a node that carries on from what cfg.Memory holds.
 func NewCore(cfg Config, now time.Duration) *Core {
 	c := &Core{cfg: cfg, tree: newTree(len(cfg.Hosts)), log: openLog(cfg.Memory), view: View{Leader: topology.None}, now: now, deadline: now}
-	c.children = map[topology.Node]*child{}
+	c.children, c.restarted = map[topology.Node]*child{}, true
 	// Node 0 starts the first election. A node that has been restarted is vetoed,
 	// and has thereby told the leader that it is back.
 	switch position := c.tree.position(cfg.Self); {
@@ -176,6 +178,10 @@ func (c *Core) follow(t term) bool {
 	if t < c.log.term() || t.leader() == c.cfg.Self {
 		return false
 	}
+	if last := c.log.config().term; c.restarted && c.member() && last < t && last.leader() != c.cfg.Self {
+		c.reports = append(c.reports, report{last, c.uncommittedGrants()}) // its leader may be gone for good
+	}
+	c.restarted = false
 	c.log.setTerm(t)
 	if c.began() || c.round.kind == preVote || c.round.term < t {
 		c.stepDown()
@@ -195,6 +201,9 @@ func (c *Core) onRound(from topology.Node, m *message) {
 	if r.kind == appendLog {
 		if m.prev.end <= c.log.end() && c.log.markAt(m.prev.end) == m.prev && !c.write(m.prev.end, m.data) {
 			return // its silence sends the round another way
+		}
+		if c.log.config().term == r.term {
+			c.log.setCommitted(min(r.committed, c.log.end()))
 		}
 		c.recover(r)
 		c.sendReports(r.term)

@@ -217,5 +217,6 @@ func (c *Core) win(majority, complete bool) {
 		return
 	}
 	c.log.setVoter()
+	c.restarted = false
 	c.lead(c.log.config(), !majority)
 }

@@ -133,7 +133,9 @@ func (c *Core) commit() {
 	c.log.setCommitted(l.committed)
 	l.recent = slices.DeleteFunc(l.recent, func(g grant) bool { return g.end <= l.committed })
 	for len(c.reports) > 0 {
-		c.settle(c.reports[0])
+		if c.mayReport(c.cfg.Self, c.reports[0].term) {
+			c.settle(c.reports[0])
+		}
 		c.reports = c.reports[1:]
 	}
 }

@@ -159,6 +159,7 @@ func (l *log) write(at int, entries []byte) error {
 		// Killed half way, the node would have neither the old entries nor the new.
 		defer wordVoter.store(memory, wordVoter.load(memory))
 		wordVoter.store(memory, 0)
+		l.setCommitted(min(l.committed(), at))
 		wordEnd.store(memory, uint64(at))
 		l.truncations++
 		l.configs = slices.DeleteFunc(l.configs, func(c config) bool { return c.start >= at })

@@ -25,7 +25,7 @@ const (
 	wordVoter                     // 1 if the node has forgotten nothing
 	wordSeq                       // the last number that it gave to a round
 	wordEnd                       // the length of its log
-	wordCommitted                 // in a term that it leads, the offset before which it has no grant to report
+	wordCommitted                 // the offset before which it has no grant to report
 
 	headerSize = int(8 * iota)
 )

@@ -47,6 +47,8 @@ type round struct {
 	// from any node; and the term whose leader it knows to be gone.
 	member, eligible, hears bool
 	deposes                 term
+	// committed, in an append, is where the leader's uncommitted entries start.
+	committed int
 	// admitAll, in an append, makes a voter of every node that holds the log.
 	admitAll bool
 }
@@ -98,7 +100,7 @@ type message struct {
 // fields fixes the order of m's plain fields on the wire.
 func (m *message) fields() ([]*int, []*term, []*bool) {
 	r, t := &m.round, &m.tally
-	return []*int{(*int)(&m.kind), &m.id, (*int)(&r.kind), &r.number, &r.seq, &r.last.end, &m.prev.end, &t.heard, &t.voters, &t.holders},
+	return []*int{(*int)(&m.kind), &m.id, (*int)(&r.kind), &r.number, &r.seq, &r.last.end, &r.committed, &m.prev.end, &t.heard, &t.voters, &t.holders},
 		[]*term{&r.term, &r.last.term, &r.deposes, &m.prev.term, &t.newer},
 		[]*bool{&r.member, &r.eligible, &r.hears, &r.admitAll, &m.urgent, &t.member, &t.waiting, &t.veto, &t.idle, &m.voter}
 }

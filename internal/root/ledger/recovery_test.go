@@ -62,18 +62,53 @@ func TestOldRoundsDoNotMakeARebootedNodeAVoter(t *testing.T) {
 	require.False(t, s.nodes[below].log.voter())
 }
 
-func TestALeaderThatComesBackWithItsMemoryLiftsTheFloor(t *testing.T) {
-	s := newSim(t, 8)
-	members := s.members()
+func TestAnyMemberThatComesBackWithItsMemoryLiftsTheFloor(t *testing.T) {
+	for back := range maxMembers {
+		s := newSim(t, 8)
+		members := s.members()
+		require.NoError(t, s.fetch(0, 1))
+		s.partition(members...)
+		require.NoError(t, s.fetch(0, 2))
+		s.kill(members...)
+		s.heal()
+		leader := s.awaitLeader(4 * time.Second)
+		s.start(members[back])
+		s.run(3 * time.Second)
+		require.Equal(t, []int{2, 2, 3}, []int{s.exhaust(leader, 1), s.exhaust(leader, 2), s.exhaust(leader, 3)})
+	}
+}
+
+func TestAFormerMemberLiftsNoFloor(t *testing.T) {
+	s := newSim(t, 11)
+	former := s.members()[1]
 	require.NoError(t, s.fetch(0, 1))
-	s.partition(members...)
+	s.kill(former)
 	require.NoError(t, s.fetch(0, 2))
+	s.run(2 * lease)
+	require.NoError(t, s.fetch(0, 3))
+	members := s.members()
+	require.NotContains(t, members, former)
+	s.partition(members...)
+	require.NoError(t, s.fetch(0, 4))
 	s.kill(members...)
+	s.heal()
+	leader := s.awaitLeader(4 * time.Second)
+	s.start(former)
+	s.run(3 * time.Second)
+	require.Equal(t, 2, s.exhaust(leader, 4))
+}
+
+func TestAGrantThatOnlyARestartedLeaderHasIsNotCounted(t *testing.T) {
+	s := newSim(t, 8)
+	require.NoError(t, s.fetch(0, 1))
+	s.partition(0)
+	s.startFetch(0, 2, func(error) {})
+	s.kill(0)
 	s.heal()
 	leader := s.awaitLeader(4 * time.Second)
 	s.start(0)
 	s.run(3 * time.Second)
-	require.Equal(t, []int{2, 2, 3}, []int{s.exhaust(leader, 1), s.exhaust(leader, 2), s.exhaust(leader, 3)})
+	require.Equal(t, 3, s.exhaust(leader, 2))
 }
 
 func TestALargeJobSettlesOnOneLeaderWithoutAStorm(t *testing.T) {

@@ -259,7 +259,7 @@ type progress struct {
 
 // begin starts a round of this node's own.
 func (c *Core) begin(r round) {
-	r.number, r.last = c.log.nextSeq(), c.log.last()
+	r.number, r.last, r.committed = c.log.nextSeq(), c.log.last(), c.log.committed()
 	r.seq = r.number
 	c.join(r)
 	c.parents, c.progress = nil, progress{beganAt: c.now, grewAt: c.now}

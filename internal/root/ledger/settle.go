@@ -10,7 +10,8 @@ import (
 // When a leader is deposed, its successor must assume the worst of its last
 // grants: that those in the log were used, and under a floor, that others were
 // too. A former leader that still has its Memory knows better, and reports it. So a
-// partition that has healed has cost no fetch that was not made.
+// partition that has healed has cost no fetch that was not made. A member that comes
+// back with its Memory has all that was granted, and so can at least lift the floor.
 
 // A report lists the grants that were not committed when a term ended.
 type report struct {
@@ -34,8 +35,8 @@ func (l *leader) markUsed(id counter, end int) {
 	}
 }
 
-// uncommittedGrants returns the first grants that an earlier process of this leader
-// may have used on the word of the members alone.
+// uncommittedGrants returns the first grants in the log that may have been used on
+// the word of the members alone.
 func (c *Core) uncommittedGrants() (grants []grant) {
 	if !c.mayGoFast() {
 		return nil
@@ -82,9 +83,21 @@ func (c *Core) onSettle(from topology.Node, m *message) {
 		r.grants = append(r.grants, grant{id, w.Below(maxMemory), w.Bool()})
 	}
 	if w.Close() == nil && c.Leading() && r.term < c.round.term {
-		c.settle(r)
+		if c.mayReport(from, r.term) {
+			c.settle(r)
+		}
 		c.tell(from, settled, r.term)
 	}
+}
+
+// mayReport reports whether a node's account of a term is whole, and of any use.
+func (c *Core) mayReport(node topology.Node, t term) bool {
+	for _, last := range slices.Backward(c.log.configs) {
+		if last.term == t && c.log.config().floorFor == t {
+			return last.has(node)
+		}
+	}
+	return node == t.leader()
 }
 
 func (c *Core) forgetReport(t term) {
@@ -100,7 +113,7 @@ func (c *Core) settle(r report) {
 	survived := c.log.shared([]mark{{r.term, maxMemory}})
 	for _, g := range r.grants {
 		switch count := int(c.index.counts[g.id].granted); {
-		case g.used && g.end > survived:
+		case g.used && g.end > survived && c.log.config().floor > 0: // with no floor, none was lost
 			c.append(countEntry(entryCount, g.id, count+1))
 		case !g.used && g.end <= survived && count > 0:
 			c.append(countEntry(entryCount, g.id, count-1))
