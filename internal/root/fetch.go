@@ -38,7 +38,7 @@ type fetch struct {
 
 // A read gets a fetch's answer from storage: for a listing, its last page. The
 // read of an entry calls permit before it reads anything beyond attributes.
-type read func(buf []byte, permit func() error) (item.Answer, error)
+type read func(ctx context.Context, buf []byte, permit func() error) (item.Answer, error)
 
 // obtain caches f's item, from storage only if the job has no copy.
 func (r *Root) obtain(ctx context.Context, f *fetch) error {
@@ -104,9 +104,9 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch, seen int) error {
 func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
 	if f.key.Kind == item.KindEntry || f.key.Kind == item.KindStat {
 		request, err := r.entryRequest(ctx, f)
-		return func(buf []byte, permit func() error) (item.Answer, error) {
+		return func(ctx context.Context, buf []byte, permit func() error) (item.Answer, error) {
 			request.Permit = permit
-			return r.storage.Entry(r.ctx, request, buf)
+			return r.storage.Entry(ctx, request, buf)
 		}, err
 	}
 	entry, err := f.source.Entry(ctx, f.key.Path)
@@ -117,11 +117,13 @@ func (r *Root) prepare(ctx context.Context, f *fetch) (read, error) {
 	case f.key.Kind == item.KindListing && f.urgency == item.Ahead && entry.ByName:
 		return nil, ErrUnwanted // nodes ask before they know that it is huge
 	case length > 0 && entry.Chunks() > 0 && offset < entry.Size:
-		return func(buf []byte, _ func() error) (item.Answer, error) {
-			return r.storage.Range(r.ctx, f.key, entry, buf)
+		return func(ctx context.Context, buf []byte, _ func() error) (item.Answer, error) {
+			return r.storage.Range(ctx, f.key, entry, buf)
 		}, nil
 	case f.key.Kind == item.KindListing && entry.IsDir():
-		return func([]byte, func() error) (item.Answer, error) { return r.readListing(f, entry) }, nil
+		return func(ctx context.Context, _ []byte, _ func() error) (item.Answer, error) {
+			return r.readListing(ctx, f, entry)
+		}, nil
 	}
 	return nil, fmt.Errorf("the snapshot has no such item as %v", f.key)
 }
@@ -209,7 +211,7 @@ func (r *Root) mustProbe(key item.Key, seen int) bool {
 // takes no more than that, and is published, so it needs no grant at all.
 func (r *Root) readGranted(f *fetch, read read, seen int, buf []byte) (item.Answer, error) {
 	if f.key.Kind == item.KindStat {
-		return read(buf, nil)
+		return read(r.ctx, buf, nil)
 	}
 	grant := sync.OnceValue(func() error { return r.grant(f.key, seen) })
 	isDir := f.row != nil && f.row.Type == syscall.DT_DIR
@@ -221,7 +223,21 @@ func (r *Root) readGranted(f *fetch, read read, seen int, buf []byte) (item.Answ
 	case !isDir:
 		go func() { _ = grant() }() // asked again below
 	}
-	answer, err := read(buf, grant)
+	// No grant is held through an outage of storage, in which it could be lost with this root.
+	var lapsed error
+	ctx := storage.BeforeRetry(r.ctx, func() error {
+		if !isDir && f.near != "" && grant() == nil {
+			r.ledger.Refund(f.key.ID())
+			if lapsed = r.storage.Probe(r.ctx, f.near, f.nearEntry); lapsed == nil {
+				lapsed = r.grant(f.key, seen)
+			}
+		}
+		return lapsed
+	})
+	answer, err := read(ctx, buf, grant)
+	if lapsed != nil {
+		return item.Answer{}, lapsed
+	}
 	// An entry that came without permission holds only attributes, such as a large file's.
 	if err == nil && (isDir || errors.Is(grant(), ledger.ErrSpent)) {
 		return answer, nil

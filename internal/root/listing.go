@@ -70,7 +70,7 @@ func (r *Root) bookmark(dir string) storage.Bookmark {
 }
 
 // readListing lists f's directory, publishes all pages but the last, and returns that.
-func (r *Root) readListing(f *fetch, dir item.Entry) (item.Answer, error) {
+func (r *Root) readListing(ctx context.Context, f *fetch, dir item.Entry) (item.Answer, error) {
 	from, earlier := r.bookmark(f.key.Path), r.published(f.key.Path)
 	f.page = uint32(len(earlier))
 	// unseen leaves out names that are published, since storage may also repeat one.
@@ -107,9 +107,9 @@ func (r *Root) readListing(f *fetch, dir item.Entry) (item.Answer, error) {
 			}
 			return failed
 		}
-		names, err = r.storage.ListingInRuns(r.ctx, f.key.Path, dir, storage.Runs{Emit: emit, Every: r.spec.Patience() / 3, From: from})
+		names, err = r.storage.ListingInRuns(ctx, f.key.Path, dir, storage.Runs{Emit: emit, Every: r.spec.Patience() / 3, From: from})
 	} else {
-		names, err = r.storage.Listing(r.ctx, f.key.Path, dir)
+		names, err = r.storage.Listing(ctx, f.key.Path, dir)
 	}
 	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
 		return refusal.Answer(), nil

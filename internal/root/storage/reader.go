@@ -102,6 +102,14 @@ type call struct {
 	giveUp    time.Time // zero until the first failure
 }
 
+type beforeRetry struct{}
+
+// BeforeRetry has calls under the returned context run f before they try again, if
+// storage has delivered nothing so far. If f fails, so does the call.
+func BeforeRetry(ctx context.Context, f func() error) context.Context {
+	return context.WithValue(ctx, beforeRetry{}, f)
+}
+
 // A hopeless failure is a passing one that is not worth another attempt now.
 type hopeless struct{ error }
 
@@ -144,6 +152,11 @@ func (c *call) retry(attempt func() error) error {
 		err := attempt()
 		if err == nil || item.IsRefusal(err) || errors.As(err, new(hopeless)) || !c.backOff() {
 			return err
+		}
+		if before, ok := c.ctx.Value(beforeRetry{}).(func() error); ok && !c.delivered {
+			if err := before(); err != nil {
+				return err
+			}
 		}
 	}
 }
