@@ -59,7 +59,7 @@ func Plan(spec *job.Spec, command []string) (m job.Memory) {
 	m.Dirs, m.Snapshots = slices.Sorted(slices.Values(job.Outermost(m.Dirs))), spec.Snapshots
 	name := cmp.Or(strings.Join(m.Dirs, "\x00"), "saved "+strings.Join(spec.SavedDirs, "\x00"))
 	m.File = filepath.Join(dir, fmt.Sprintf("%x", xxh3.HashString128(name).Bytes()))
-	m.Program = strings.Join(slices.Concat([]string{filepath.Base(job.Script(command))}, spec.Imports, m.Snapshots), " ")
+	m.Program = strings.Join(append([]string{program(command, spec.Imports)}, m.Snapshots...), " ")
 	return m
 }
 
