@@ -76,3 +76,7 @@ Stand-in at 2,000 operations a second, an ordinary user, one machine.
 
 The tasks had a client each, and read the memory through the stand-in too. Their times are from a machine with a load
 of about 200, where storage was still the limit.
+
+Two targets for time are not shown. On that machine one rank took 51 to 58 s over the full `stack`, though the root had
+finished after about 28: the rest was the rank's own 400,000 misses through FUSE. On eight 4-core machines 3 ms apart, a
+remembered `import` took 13.5 and 14.4 s against 5 to 6.3 warm, waiting on round trips and not on storage.

@@ -108,7 +108,7 @@ func TestReadsThatEndDuringAStatShareOneThatFollowsThemAll(t *testing.T) {
 		)
 		const reads = 64
 		answer := make(chan struct{})
-		look := func() (stat, error) {
+		look := func() (stat, error) { //nolint:unparam // the type that prove takes
 			began := clock.Add(1)
 			if stats.Add(1) == 1 {
 				<-answer
