@@ -11,7 +11,8 @@ The last column names what an entry describes that is gone.
 | [snapshot-proof](snapshot-proof.md) | How are names and misses proved unchanged, as well as bytes? | |
 | [unstamped-changes](unstamped-changes.md) | Which changes does a change time miss? | |
 | [pins-at-planning](pins-at-planning.md) | Who fixes the directories around a job, and when? | |
-| [storage-operations](storage-operations.md) | How few storage operations can a proof take? | small files' entries without content |
+| [storage-operations](storage-operations.md) | How few storage operations can a proof take? | entries in two forms |
+| [shared-proof](shared-proof.md) | When should a read wait for others to share its proof? | |
 | [remembered-launches](remembered-launches.md) | How can a launch reuse the last one's reads, and prove each with one operation? | |
 
 ## Fetching ahead
@@ -32,8 +33,10 @@ The last column names what an entry describes that is gone.
 |---|---|---|
 | [pure-core](pure-core.md) | How does a node decide, so that 9,600 can be simulated? | |
 | [ledger-majority](ledger-majority.md) | How can any majority carry on, and still count fetches? | |
+| [ledger-review](ledger-review.md) | What did a second reader find in the ledger, `du` and huge listings? | |
 | [arena](arena.md) | How does nothing wait on a disk? | |
 | [room](room.md) | What gives way when the caches are full? | |
+| [streams](streams.md) | What does a streamed byte cost? | |
 | [small-items](small-items.md) | What do small items and idle time cost a node? | |
 | [even-trees](even-trees.md) | Why did some machines send more than they received? | |
 | [buffers](buffers.md) | Why are scratch buffers outside the heap? | |
@@ -62,6 +65,7 @@ The last column names what an entry describes that is gone.
 | [wrapping-ranks](wrapping-ranks.md) | How do ranks enter the cache with a one-line change? | |
 | [finding-software](finding-software.md) | How is the software found, and when is the prefix enough? | |
 | [relay](relay.md) | How is a directory served in place without leaning on storage? | |
+| [output-through-the-relay](output-through-the-relay.md) | Can the relay be trusted with output? | |
 | [in-place](in-place.md) | How do ranks enter one namespace? | the bind onto storage; the warning of leaks |
 | [supervisor](supervisor.md) | How does one program look after thousands of processes? | |
 | [report](report.md) | How can the report tell that the cache was not used? | |
