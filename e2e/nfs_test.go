@@ -47,7 +47,7 @@ launch --path /auto/lazy -- sh -c 'touch /nfs3/lazy/new; echo pinned: $(ls $TREE
 mkdir -p /export/env/pkg
 for i in $(seq 200); do echo old >/export/env/pkg/$i; done
 edit() { touch -r "$1" /tmp/was; echo new >"$1"; touch -r /tmp/was "$1"; }
-load() { launch --software /nfs4/env -- sh -c 'echo "$0:" $(cat $TREECACHE_PREFIX/nfs4/env/pkg/* | grep -c new)' "$1"; }
+load() { echo -n "$1: "; launch --software /nfs4/env -- sh -c 'cat $TREECACHE_PREFIX/nfs4/env/pkg/* | grep -c new'; }
 edit /export/env/pkg/1
 load first
 edit /export/env/pkg/99
