@@ -23,6 +23,7 @@ var searches = map[string]string{
 	"module":          `PYTHONPATH=$FIRST/py:$SECOND/py ` + systemPython + ` -Bc 'import pick'`,
 	"package":         `PYTHONPATH=$FIRST/py ` + systemPython + ` -Bc 'import pack'`,
 	"inserted module": systemPython + ` -Bc "import sys; sys.path[:0] = '$FIRST/py', '$SECOND/py'; import pick"`,
+	"inserted deep":   systemPython + ` -Bc "import sys; sys.path[:0] = '$FIRST/own/v1.2/src', '$SECOND/py'; import pick"`,
 	"library":         `LD_LIBRARY_PATH=$FIRST/libs:$SECOND/libs ` + systemPython + ` -c 'import ctypes; ctypes.CDLL("libpick.so.1")'`,
 	"program by dash": `PATH=$FIRST/tools:$SECOND/tools; pick`,
 	"program by bash": `bash -c 'PATH=$FIRST/tools:$SECOND/tools; pick'`,
@@ -35,7 +36,7 @@ var searches = map[string]string{
 func installSought(t *testing.T, name string) (top string, files []string) {
 	top = t.TempDir()
 	for file, text := range map[string]string{
-		"py/pick.py": "print('%s')", "py/pack/__init__.py": "print('%s')", "tools/pick": "#!/bin/sh\necho %s",
+		"py/pick.py": "print('%s')", "own/v1.2/src/pick.py": "print('%s')", "py/pack/__init__.py": "print('%s')", "tools/pick": "#!/bin/sh\necho %s",
 		"libs/libpick.so.1": `int puts(const char *); __attribute__((constructor)) void hello(void) { puts("%s"); }`,
 	} {
 		file = filepath.Join(top, file)
@@ -74,9 +75,19 @@ func TestCodeThatChangedIsNotPassedOver(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // past the clocks' skew
 	prefix := startCluster(t, 1).prefix(0)
 	elsewhere := t.TempDir()
-	for _, file := range files {
-		require.NoError(t, os.Link(file, filepath.Join(elsewhere, filepath.Base(file))))
+	for i, file := range files {
+		require.NoError(t, os.Link(file, fmt.Sprint(elsewhere, "/", i)))
 	}
+	assertSearches(t, prefix+first, second, true)
+}
+
+func TestCodeInAReplacedDirectoryIsNotPassedOver(t *testing.T) {
+	t.Parallel()
+	first, _ := installSought(t, "first")
+	second, _ := installSought(t, "second")
+	time.Sleep(100 * time.Millisecond) // past the clocks' skew
+	prefix := startCluster(t, 1).prefix(0)
+	shell(t, first, "cd own; mv v1.2 old; cp -r old v1.2")
 	assertSearches(t, prefix+first, second, true)
 }
 
@@ -93,6 +104,8 @@ func TestCodeOnFailingStorageIsNotPassedOver(t *testing.T) {
 
 	server.SetMode(standin.Fail)
 	assertSearches(t, cached, second, true)
+	const retry = `import os, sys; print(sum(os.path.exists(sys.argv[1]) for _ in range(4)))`
+	assert.Equal(t, "0\n", startProgram(t, systemPython, "-c", retry, cached+"/own/absent").wait(t).ok(t), "a retry is no import")
 	server.SetMode(standin.Up)
 	require.Eventually(t, func() bool { _, err := os.ReadFile(cached + "/pick.c"); return err == nil }, patience, 100*time.Millisecond)
 	time.Sleep(2 * time.Second) // failures are remembered for a second

@@ -23,8 +23,25 @@ it has mapped, which call it is in, and its `*PATH` variables. The rule is a lis
 - A read by `execve` carries a flag. A failed one ends the caller with SIGBUS, as the kernel does for any later page.
 - An overlay keeps a placeholder for good, and then gives ESTALE. So [overlays](unpacking.md#the-terminal-ioctl) lie only over saved snapshots.
 
-What remains is in [the manual](../docs/mount.md#code-that-cannot-be-fetched). To Python's `stat` of a name that no listing
-shows, both "there" and "not there" would be guesses.
+## A directory that no listing shows
+
+A program put `own/v1.2/src` on `sys.path`, `own` could not be listed, and Python ran the next `pick.py`. To one `stat` of such a name,
+both "there" and "not there" are guesses.
+
+| option | why not |
+|---|---|
+| a placeholder for each name with no extension | `os.path.exists` of a missing path would be true |
+| a placeholder at the second `stat` | so would a retry |
+| read the caller's stack | it needs the right to trace, and differs with each Python |
+| **know the import by its three calls (kept)** | |
+
+Python first tries each entry as a place in a zip file: it stats the entry, its parent, and then the entry again. The kernel would answer for
+the parent itself, so after a failure it may keep none of that directory's attributes for a minute. The placeholder must outlast that
+one `stat`: if the next one fails, Python takes its empty listing for current, and says nothing.
+
+It is evidence and not proof. It misses an entry relative to a working directory that is itself the unlisted one, since no parent is then
+asked for, and a directory named like a file (`my.lib`). And a Python thread that stats a failing name with no extension, makes exactly one other
+call through that directory, and stats the name again, sees a directory that gives the error when it is used.
 
 ## Signals
 

@@ -32,13 +32,14 @@ type fileSystem struct {
 	inodes    *inodes
 	deadlines deadlines
 	walks     walks
+	importers importers
 	// glances limits the misses that are checked for being writes, which takes as long as a miss.
 	glances *rate.Limiter
 }
 
 func newFileSystem(root view.Node, o Options, beforeWait func()) *fileSystem {
 	return &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o,
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, importers: importers{tries: map[uint32]*try{}},
 		glances: rate.NewLimiter(200, 2000), inodes: newInodes(root), deadlines: deadlines{patience: o.Patience, beforeWait: beforeWait},
 	}
 }
@@ -69,7 +70,8 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		if !byAll {
 			out.EntryValid = 0
 		}
-		out.NodeId, out.AttrValid = fs.inodes.hold(dir, name, child), forever
+		out.NodeId = fs.inodes.hold(dir, name, child)
+		out.AttrValid = fs.importers.attrValid(out.NodeId, 0)
 		entry := child.Entry()
 		out.Attr = fs.attr(entry)
 		if entry.IsDir() {
@@ -88,7 +90,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 			// Others may have queued for the directory's lock, unseen, all this while.
 			fs.walks.took(step{found: in.NodeId, walk: walk, ended: time.Now()})
 		}
-		if child = placeholderFor(dir, name, in.Pid, err); child == nil {
+		if child = fs.placeholderFor(dir, q, in.Pid, err); child == nil {
 			return status
 		}
 		// The kernel asks again at the name's next use, when the failure may be over.
@@ -106,7 +108,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if err != nil {
 		return fs.fail(&in.InHeader, q, n.path(), err)
 	}
-	out.Attr, out.AttrValid = fs.attr(node.Entry()), forever
+	out.Attr, out.AttrValid = fs.attr(node.Entry()), fs.importers.attrValid(in.NodeId, in.Pid)
 	return fuse.OK
 }
 
@@ -164,6 +166,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	from := max(min(in.Offset, math.MaxInt32), dotNames) - dotNames
 	listing, err := view.ReadDir(fs.deadlines.next(q), dir.node, int(from))
 	if err != nil {
+		fs.importers.told(in.Pid)
 		return fs.fail(&in.InHeader, q, dir.path(), err)
 	}
 	if in.Offset == 0 {

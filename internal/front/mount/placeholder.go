@@ -36,14 +36,17 @@ func (p *placeholder) Prefetch(_, _ int64)                               {}
 
 // placeholderFor returns what a thread is given for a name in dir whose lookup
 // failed with err, or nil if it is given the error.
-func placeholderFor(dir *inode, name string, thread uint32, err error) view.Node {
+func (fs *fileSystem) placeholderFor(dir *inode, q question, thread uint32, err error) view.Node {
 	if code := errno(err); code != syscall.EIO && code != syscall.ESTALE {
 		return nil // storage would have said the same
 	}
 	listing, _ := dir.node.List(expired)
-	listed, _ := listing.Find(name)
-	file := path.Join(dir.path(), name)
+	listed, _ := listing.Find(q.name)
+	file := path.Join(dir.path(), q.name)
 	kind := searcherOf(thread).seeks(file, listed.Type, errno(err) == syscall.EIO)
+	if kind == 0 && listed.Type != syscall.DT_REG && fs.importers.failed(thread, dir, q) {
+		kind = syscall.S_IFDIR
+	}
 	if kind == 0 {
 		return nil
 	}

@@ -78,11 +78,25 @@ func (s *server) answerLookup(r request) {
 	var out lookupReply
 	name, _, _ := bytes.Cut(r[unsafe.Sizeof(fuse.InHeader{}):], []byte{0})
 	if status := s.fs.Lookup(nil, r.header(), string(name), &out.entry); !status.Ok() {
+		if dir := r.header().NodeId; s.fs.importers.watches(dir, 0) {
+			s.expireAttr(dir)
+		}
 		s.refuse(r, unix.Errno(status))
 		return
 	}
 	out.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(out)), Unique: r.header().Unique}
 	s.reply(out.bytes())
+}
+
+// expireAttr makes the kernel forget an inode's attributes, and keep its pages.
+func (s *server) expireAttr(id uint64) {
+	var out struct {
+		fuse.OutHeader
+		fuse.NotifyInvalInodeOut
+	}
+	out.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(out)), Status: -fuse.NOTIFY_INVAL_INODE}
+	out.Ino, out.Off = id, -1
+	s.reply(unsafe.Slice((*byte)(unsafe.Pointer(&out)), unsafe.Sizeof(out)))
 }
 
 // refuse answers r with an error.
