@@ -99,6 +99,20 @@ func TestASparseLaunchUnpacksNothing(t *testing.T) {
 	assert.Less(t, now.Storage.Bytes, int64(12<<20))
 }
 
+func TestASnapshotThatTheCachesCannotKeepLeavesRanksTheirFetches(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.write(t, "huge", 9, 96<<20)
+	p.save(t)
+	c, roots := startRanks(t, t.TempDir(), 4, "--snapshot", p.file, "--cache-size", "16MiB")
+	for _, root := range roots[:3] { // one after another, so that they share no fetch
+		search(t, root+p.dir, 12000)
+		time.Sleep(time.Second)
+	}
+	assert.Less(t, c.status(t).Nodes[0].Storage.Bytes, int64(48<<20))
+	requireFiles(t, roots[3]+p.dir, p.content)
+}
+
 const helloLibrary = `int puts(const char *); __attribute__((constructor)) void hello(void) { puts("loaded"); }`
 
 func TestALibraryIsNotLoadedTwiceAcrossUnpacking(t *testing.T) {

@@ -34,6 +34,9 @@ The price is that inodes change under running ranks.
 - Filling the top layer of a mounted overlay would keep every inode. But a directory that was entered before it was complete asks FUSE for
   good, and `stack` enters them all at once.
 
+A snapshot that the job's caches cannot keep is never unpacked. Nodes that unpack at different times each fetch it again: three of them, with
+16 MiB each, read 361 MiB for a snapshot of about 120, which is every fetch that a range has. Nor does the writer ask for a range's last fetch.
+
 ## Where
 
 | 6 GB in 40,000 files | to write it, s | `stack`, 16 ranks, s (race 880eea4) |

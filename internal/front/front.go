@@ -60,9 +60,12 @@ func Run(ctx context.Context, local job.Local, cache *os.File, ready func()) err
 		return err
 	}
 	root, err := graft(ctx, live, local.Spec.Snapshots, func(s *snapshot.Snapshot) view.Node {
-		if info := s.Summary(); local.Node == 0 && info.StoredBytes > room.Job {
-			slog.Warn(fmt.Sprintf("snapshot %q takes %s, but this job's caches can keep about %s. If ranks read most of it, raise --cache-size or use more nodes",
-				info.File, humanize.IBytes(uint64(info.StoredBytes)), humanize.IBytes(uint64(room.Job))))
+		if info := s.Summary(); info.StoredBytes > room.Job {
+			if local.Node == 0 {
+				slog.Warn(fmt.Sprintf("snapshot %q takes %s, but this job's caches can keep about %s. If ranks read most of it, raise --cache-size or use more nodes",
+					info.File, humanize.IBytes(uint64(info.StoredBytes)), humanize.IBytes(uint64(room.Job))))
+			}
+			return s.Root() // each node that unpacked it would spend one of every range's fetches
 		}
 		return unpacker.Watch(ctx, s, room.Ahead)
 	})

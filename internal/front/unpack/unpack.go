@@ -144,9 +144,6 @@ func (s patient) ReadAt(ctx context.Context, p []byte, off int64) (err error) {
 		if err = s.Source.ReadAt(ctx, p, off); err == nil || item.IsRefusal(err) || ctx.Err() != nil {
 			break
 		}
-		// Only a demand gets a range's last fetch. Where caches are that short, nothing
-		// makes better use of one than a tree that is never read again.
-		ctx = item.WithUrgency(ctx, item.Demand)
 		time.Sleep(attempt * time.Second)
 	}
 	return err
