@@ -70,12 +70,22 @@ func TestFilesAtTheTopOfStorageCanBeMadeAndUsedOnceRemoved(t *testing.T) {
 	assert.Equal(t, "3\n", runLocal(t, 1, script, "--in-place", storage+"/env").ok(t))
 }
 
+func TestTheRelayChangesAGroupOnlyWhenThatIsMeant(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	const job = `cd $1; project=$(id -G | awk '{print $NF}'); mkdir top top/env; chgrp $project top; chmod g+s top
+		touch top/a top/b top/c; $0 snapshot save top/env --out saved >&2; rmdir top/env
+		$0 local -q --nodes 1 --snapshot saved -- sh -ec 'cd top; stat -fc %T .; chgrp $(id -g) a; chown $(id -u):$(id -g) b; sed -i 1d c'
+		stat -c %g top/a top/b top/c | sed "s/^$project$/project/; s/^$(id -g)$/own/"`
+	assert.Regexp(t, `^fuse\w*\nown\nown\nproject\n$`, asUser(t, "sh", "-ec", job, treecachePath, openDir(t)).wait(t).ok(t))
+}
+
 func TestOutputThroughTheRelayBehavesAsOnStorage(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	dir := openDir(t)
 	// A directory that only a saved snapshot has puts the relay over a file system of the kernel's own.
-	setUp := `cp testdata/output.py $0; cd $0; mkdir top; mount -t tmpfs -o size=4M,mode=777 storage top
+	setUp := `cp testdata/output.py $0; cd $0; mkdir top; mount -t tmpfs -o size=304M,mode=777 storage top; yes | head -c 300M >top/ballast
 		touch top/anothers; truncate -s 8M top/sparse; chmod 666 top/*; mkdir -m 777 top/acl
 		python3 -c 'import os, struct
 os.setxattr("top/acl", "system.posix_acl_default", struct.pack("<I" + "HHi" * 3, 2, 1, 7, -1, 4, 7, -1, 32, 7, -1))'

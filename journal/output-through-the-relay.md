@@ -52,9 +52,21 @@ WAL and every single writer. So the relay keeps a twin of each page as the kerne
 and stores the differences through a mapping of its own. A `pwrite` for each run would be hundreds for a page of small
 floats. It ran 60,000 random stores, writes, reads and truncations on each of two nodes with no difference from a model.
 
-Three limits remain. A mapping does not show another node's later stores until the file is read, locked or opened again.
-Twins are kept for the last 128 to 256 MiB that are not zero, and a `write` to the file on that node drops them; a page
-without one is stored whole. And a store that puts back the value which the node last saw is not noticed.
+At first a `write` on the node dropped a file's twins, only the last 128 to 256 MiB were kept, and a page without one was stored whole.
+Both erased another node's bytes in a test. Now a `write` goes into the twin as it goes into the kernel's page. An old twin leaves a sum
+of 8 bytes: if storage's page still has that sum, it is the twin. If not, nobody can tell whose bytes are whose. That page is then not stored,
+`msync` gives EIO, and the log names the file. To make the kernel write back before a twin goes would avoid the error, but the relay would
+wait for itself, and if killed then could never exit. To keep every twin would double the memory of a large file opened for update.
+
+Two limits remain. A mapping does not show another node's later stores until the file is read, locked or opened again.
+And a store that puts back the value which the node last saw is not noticed.
+
+## Groups
+
+The namespace can name one group, so every file shows as the user's, and the relay dropped each change of owner as one that only meant to keep it.
+That swallowed `chgrp` to the user's own group. Now a call that names only the group is passed on, and so is any from `chown`. Another
+program's call that names both is still dropped: `os.chown(f, uid, gid)` is the very call by which `sed -i` keeps what it saw. To pass it on
+would take a project's files out of its group. To refuse it would too, since `sed` and `cp` then try the group alone.
 
 ## Why not a descriptor for each node?
 

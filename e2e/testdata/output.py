@@ -2,6 +2,7 @@
 
 Usage: output.py DIR [CHECK...], by two ranks on different nodes, which meet in $MEETING.
 """
+import ctypes
 import errno
 import fcntl
 import importlib
@@ -136,6 +137,65 @@ def mappings_share_a_page():
         pages.flush()
     meet()
     same(read("array"), b"ab" * 5000)
+
+
+@check
+def a_write_leaves_a_shared_page_shared():
+    if first:
+        write("headed", bytes(9000))
+    meet()
+    for turn, mode in enumerate(["r+b", "a+b"]):
+        with open("headed", mode, buffering=0) as f, mmap.mmap(f.fileno(), 9000) as pages:
+            pages[100 + rank] = 1 + turn
+            meet()
+            os.pwrite(f.fileno(), b"w", 200 + rank)
+            meet()
+            pages.flush()
+        meet()
+        same((read("headed")[100:102], read("headed")[200:202]), (bytes([1 + turn]) * 2, b"ww"))
+        meet()
+
+
+@check
+def a_hole_in_a_mapping_can_be_filled_as_it_was():
+    punch_and_keep_size = 3
+    write(f"punched{rank}", b"." * 9000)
+    with open(f"punched{rank}", "r+b") as f, mmap.mmap(f.fileno(), 0) as pages:
+        whole = pages[:]
+        ctypes.CDLL(None).fallocate(f.fileno(), punch_and_keep_size, ctypes.c_long(10), ctypes.c_long(8500))
+        pages[:] = whole
+    same(read(f.name), whole)
+
+
+@check
+def a_page_mapped_long_ago_is_saved_or_refused():
+    if not os.path.exists("ballast"):
+        return
+    if first:
+        write("aged", b"." * 8192)
+    meet()
+    if first:
+        with open("aged", "r+b") as f, open("ballast", "r+b") as ballast:
+            alone, shared = (mmap.mmap(f.fileno(), 4096, offset=at) for at in (0, 4096))
+            alone[0] = shared[0] = 0
+            while ballast.read(1 << 20):
+                pass
+            meet()
+            meet()
+            alone.flush()
+            try:
+                shared.flush()
+            except OSError as e:
+                same(e.errno, errno.EIO)
+            else:
+                same(read("aged")[4096], 0)
+    else:
+        meet()
+        with open("aged", "r+b") as f:
+            os.pwrite(f.fileno(), b"b", 4097)
+        meet()
+    meet()
+    same((read("aged")[:2], read("aged")[4097:4098]), (b"\0.", b"b"))
 
 
 @check

@@ -51,7 +51,9 @@ func (n *node) opened(handle *fs.LoopbackFile, flags uint32) *file {
 	f.fd, _ = handle.PassthroughFd()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.files = append(n.files, f)
+	if n.files = append(n.files, f); n.sums == nil {
+		n.sums = sums{}
+	}
 	return f
 }
 
@@ -64,17 +66,14 @@ func (f *file) caching() uint32 {
 	return 0
 }
 
-func (f *file) Read(_ context.Context, p []byte, off int64) (fuse.ReadResult, syscall.Errno) {
-	version := f.node.version.Load()
+func (f *file) Read(ctx context.Context, p []byte, off int64) (fuse.ReadResult, syscall.Errno) {
 	size, err := unix.Pread(f.fd, p, off)
 	if err != nil {
 		return nil, fs.ToErrno(err)
 	}
-	forPages := f.caching() == 0 && f.flags&unix.O_DIRECT == 0 && (int(off)|len(p))%pageSize == 0
-	if forPages && f.node.mappable() {
-		f.node.relay.twins.keep(page{f.node, version, off}, p[:size])
-	} else {
-		f.node.dropTwins()
+	if caller, _ := fuse.FromContext(ctx); caller.Pid != uncached && f.node.mappable() {
+		clear(p[size:]) // as the kernel does
+		f.keepTwins(p, off)
 	}
 	return fuse.ReadResultData(p[:size]), fs.OK
 }
@@ -89,20 +88,27 @@ func (n *node) mappable() bool {
 func (f *file) Write(ctx context.Context, p []byte, off int64) (uint32, syscall.Errno) {
 	if caller, _ := fuse.FromContext(ctx); caller.Pid == pageCache {
 		return uint32(len(p)), fs.ToErrno(f.writeBack(p, off))
+	} else if caller.Pid != uncached {
+		f.patchTwins(p, off)
 	}
-	defer f.node.dropTwins()
 	return f.LoopbackFile.Write(ctx, p, off)
 }
 
 func (f *file) Allocate(ctx context.Context, off, size uint64, mode uint32) syscall.Errno {
-	defer f.node.dropTwins()
+	if mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 { // the kernel keeps the pages at both ends
+		zeros := make([]byte, min(size, uint64(pageSize)))
+		f.patchTwins(zeros, int64(off))
+		f.patchTwins(zeros, int64(off+size)-int64(len(zeros)))
+	}
 	return f.LoopbackFile.Allocate(ctx, off, size, mode)
 }
 
 func (f *file) Release(ctx context.Context) syscall.Errno {
 	n := f.node
 	n.mu.Lock()
-	n.files = slices.DeleteFunc(n.files, func(other *file) bool { return other == f })
+	if n.files = slices.DeleteFunc(n.files, func(other *file) bool { return other == f }); len(n.files) == 0 {
+		n.sums = nil
+	}
 	n.mu.Unlock()
 	n.unlock(func(h *holder) bool { return h.through == f })
 	return f.LoopbackFile.Release(ctx)

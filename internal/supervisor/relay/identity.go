@@ -59,9 +59,6 @@ func (n *node) at(call func(path string) error) syscall.Errno {
 }
 
 func (n *node) Setattr(ctx context.Context, f fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
-	if _, ok := in.GetSize(); ok {
-		defer n.dropTwins()
-	}
 	if f, ok := f.(*file); ok { // as for ftruncate
 		return f.Setattr(ctx, in, out)
 	}

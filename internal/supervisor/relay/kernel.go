@@ -16,6 +16,9 @@ type kernelSide struct{ fuse.RawFileSystem }
 const (
 	// pageCache stands for the calling thread when the kernel writes a mapping back.
 	pageCache = math.MaxUint32
+	// uncached stands for it in a read or write that leaves the kernel's pages alone.
+	// Only those name a lock's owner.
+	uncached = pageCache - 1
 	// closing marks the unlock that a process's close implies.
 	closing = 1 << 31
 )
@@ -53,17 +56,27 @@ func (k kernelSide) GetAttr(c <-chan struct{}, in *fuse.GetAttrIn, out *fuse.Att
 	return own(&out.Attr, status)
 }
 
-// SetAttr leaves the true owner, which `sed -i` or `cp -p` only means to keep.
+// SetAttr passes on a change of group. But `sed -i` and `cp -p` name both owner and
+// group as they saw them, and mean only to keep the true ones.
 func (k kernelSide) SetAttr(c <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if user.Uid != 0 {
+	if user.Uid != 0 && in.Valid&fuse.FATTR_UID != 0 && programOf(in.Pid) != "chown" {
 		in.Valid &^= fuse.FATTR_UID | fuse.FATTR_GID
 	}
 	return own(&out.Attr, k.RawFileSystem.SetAttr(c, in, out))
 }
 
+func (k kernelSide) Read(c <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+		in.Pid = uncached
+	}
+	return k.RawFileSystem.Read(c, in, buf)
+}
+
 func (k kernelSide) Writev(c <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		in.Pid = pageCache
+	} else if in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
+		in.Pid = uncached
 	}
 	return k.RawFileSystem.Writev(c, in, data)
 }

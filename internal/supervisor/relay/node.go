@@ -17,14 +17,15 @@ import (
 type node struct {
 	*fs.LoopbackNode
 	relay *relay
-	// version tells its twins from those that no longer hold.
-	version atomic.Uint64
+	// twinning is held from finding a twin to replacing it.
+	twinning sync.Mutex
 	// watched says that it is a step whose times a rank may go by, since one has listed it.
 	watched atomic.Bool
 
 	mu      sync.Mutex // guards the rest
 	files   []*file
 	holders []*holder
+	sums    sums // nil unless it is open
 }
 
 func (n *node) WrapChild(_ context.Context, child fs.InodeEmbedder) fs.InodeEmbedder {

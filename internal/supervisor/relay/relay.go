@@ -122,12 +122,18 @@ func (r *relay) pythonStarting(thread uint32, dir, name string) bool {
 	if step, _ := r.step(dir); name != Landmark || !step.NoLib {
 		return false
 	}
-	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", thread))
+	program := programOf(thread)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	first := !r.sought[seeker{thread, dir}]
 	r.sought[seeker{thread, dir}] = true
-	return first && strings.HasPrefix(filepath.Base(program), "python")
+	return first && strings.HasPrefix(program, "python")
+}
+
+// programOf returns the name of the program that a thread runs, if that can be told.
+func programOf(thread uint32) string {
+	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", thread))
+	return filepath.Base(program)
 }
 
 // Lstat returns a file's attributes.
