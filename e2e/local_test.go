@@ -162,6 +162,20 @@ func TestBadInputGetsAClearError(t *testing.T) {
 	}
 }
 
+func TestAProgramIsFoundAndRunAsLaunchersDo(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	shell(t, dir, `echo 'echo here "$@"' >a.out; cp a.out echo; chmod +x a.out echo`) // with no #! line
+	for _, flag := range []string{"--path", "--in-place"} {
+		assert.Equal(t, "here\n", treecache(t, "local", "--nodes", "1", flag, dir, "--", dir+"/a.out").ok(t))
+		c := startCluster(t, 1, flag, dir)
+		for program, want := range map[string]string{"./a.out": "here a  b\n", "a.out": "here a  b\n", "echo": "a  b\n"} {
+			job := startProgram(t, "env", "-C", dir, treecachePath, "exec", "--dir", c.state, "--", program, "a  b")
+			assert.Equal(t, want, job.wait(t).ok(t), "%s %s", flag, program)
+		}
+	}
+}
+
 func TestCommandThatCannotStartIsReportedOnce(t *testing.T) {
 	t.Parallel()
 	script := t.TempDir() + "/job"

@@ -35,7 +35,7 @@ func TestOnlyAbandonedDirectoriesAreSwept(t *testing.T) {
 	t.Cleanup(func() { _ = rank.Wait() })
 	starting, neverStarted, foreign := mkdir(NewName(parent)), mkdir(NewName(parent)), mkdir(filepath.Join(parent, "data"))
 	old := time.Now().Add(-2 * unclaimedLife)
-	for _, dir := range []string{live, neverStarted, foreign} {
+	for _, dir := range []string{live, outlived, neverStarted, foreign} {
 		require.NoError(t, os.Chtimes(dir, old, old))
 	}
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -172,6 +173,34 @@ func TestADiskThatFailsOrLiesGivesMissesAndIsUsedAgain(t *testing.T) {
 		require.Equal(t, 40, f.keep(0, 40))
 		require.Equal(t, 40, f.load(0, 40))
 	})
+}
+
+func TestAFullDiskLosesNoLastCopyAndIsUsedOnceItHasRoom(t *testing.T) {
+	dir := t.TempDir()
+	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=96m"); err != nil {
+		t.Skipf("cannot mount a small disk: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	for _, room := range []int{0, 5 << 19} { // the second ends within a write
+		file, err := os.Create(dir + "/cache")
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(dir+"/filler", make([]byte, 96<<20-room), 0o600))
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, diskCacheSize, testSize, file)
+			kept := f.keep(0, 40)
+			require.Greater(t, kept, 18)
+			require.Less(t, kept, 40)
+			f.put(Transit, 1000, 1100)
+			require.Equal(t, 5, f.count(1095, 1100))
+			require.Equal(t, kept, f.load(0, 40))
+			require.NoError(t, os.Remove(dir+"/filler"))
+			time.Sleep(2 * Patience)
+			require.Equal(t, 40, f.keep(0, 40))
+			require.Equal(t, 40, f.load(0, 40))
+			time.Sleep(2 * Patience)
+		})
+		require.NoError(t, file.Close())
+	}
 }
 
 func TestANodeWithNoDiskKeepsWhatFitsInMemory(t *testing.T) {
