@@ -48,6 +48,17 @@ held while storage was failing, and died with.
 - Only a living former leader could lift a floor. Now any member that comes back with its memory can, from its log. One that
   was merely cut off keeps quiet, since the leader's own report is exact and a term is settled once.
 
+Each of the three closes a way to lose a fetch, and the first and last have a test that failed before. **But the harness shows no gain.** These
+jobs failed, with `--nodes 8 --only majority,minority,split,cut-minority,kill-cache,storage-fail,storage-stall,stall-members`, at a load of 130 to 400:
+
+| seed | before | after |
+|---|---|---|
+| 601 | 0 of 8 | 3 of 11 |
+| 603 | 3 of 7 | 3 of 6 |
+
+That is too few runs to tell a loss from chance. Each failure after the change was one or two small files that storage had served once or twice, in a job
+that had set a floor. These jobs wipe three to five of eight machines every ten seconds, so both copies of a file are often lost twice.
+
 What stays: a read that hangs in storage when its root dies may have happened, and so counts. So does a floor, if all three members lost their memory.
 
 ## `du`
