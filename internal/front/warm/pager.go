@@ -38,6 +38,10 @@ var marker = int64(os.Getpagesize())
 // ahead, and drops pages behind, which are then used again. The front hears nothing
 // of reads that the page cache answers, so a page of each step is left out, and the
 // request for it tells how far the fastest rank has come.
+//
+// Only what has reached the node is read ahead. A rank may come to wait for any page
+// that is being read, so such a read is as urgent as its own, and many streams would
+// ask storage for far more than it can give within the deadline.
 type Pager struct {
 	give func(order)
 	// mayDrop is how many steps may ever be dropped.
@@ -101,7 +105,7 @@ func (p *Pager) ReadAt(ctx context.Context, file view.Node, inode uint64, path f
 	switch {
 	case size < 2*minStream:
 	case byRank:
-		p.note(inode, path, size, off, off+int64(len(buf)))
+		p.note(inode, path, size, off, off+int64(len(buf)), func(at int64) bool { return hasArrived(file, at) })
 		if page, ok := p.markers.Peek(id); ok && off%step == 0 && len(buf) <= len(page) {
 			copy(buf, page)
 			p.markers.Remove(id)
@@ -117,8 +121,20 @@ func (p *Pager) ReadAt(ctx context.Context, file view.Node, inode uint64, path f
 	return file.ReadAt(ctx, buf, off)
 }
 
+// hasArrived reports whether the step at an offset can be read without waiting.
+func hasArrived(file view.Node, at int64) bool {
+	now, expire := context.WithCancel(item.WithUrgency(context.Background(), item.Ahead))
+	expire()
+	for off := at; off < min(at+step, file.Entry().Size); off += item.ChunkSize {
+		if file.ReadAt(now, make([]byte, 1), off) != nil {
+			return false
+		}
+	}
+	return true
+}
+
 // note takes in a rank's request for a range of a file of the given size. It does not wait.
-func (p *Pager) note(file uint64, path func() string, size, off, end int64) {
+func (p *Pager) note(file uint64, path func() string, size, off, end int64, arrived func(at int64) bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if number, ok := p.dropped[stepID{file, off / step}]; ok { // a slower rank, or another epoch
@@ -130,7 +146,7 @@ func (p *Pager) note(file uint64, path func() string, size, off, end int64) {
 		return
 	}
 	r.ahead = max(r.ahead, r.end/step+1)
-	for ; r.ahead*step < min(r.end+min(length/4+step, p.lead), size); r.ahead++ {
+	for ; r.ahead*step < min(r.end+min(length/4+step, p.lead), size) && arrived(r.ahead*step); r.ahead++ {
 		p.give(order{readAhead, path(), r.ahead*step + marker, step - marker})
 	}
 	passed := r.end / step

@@ -14,10 +14,12 @@ type pageCache struct {
 	pages    []bool
 	held     int
 	requests int // by ranks
+	// arrived is how much of the file has reached the node.
+	arrived int64
 }
 
 func newPageCache(size int64) *pageCache {
-	c := &pageCache{pages: make([]bool, size/marker)}
+	c := &pageCache{pages: make([]bool, size/marker), arrived: size}
 	c.Pager = newPager(func(o order) { c.set(o.off, o.off+o.length, o.verb == readAhead) }, view.Room{Ahead: 64 << 20, Job: keepable})
 	return c
 }
@@ -42,7 +44,7 @@ func (c *pageCache) read(off, end int64) {
 		if to > off {
 			c.requests++
 			c.set(off, to, true)
-			c.note(1, func() string { return "/f" }, size, off, to)
+			c.note(1, func() string { return "/f" }, size, off, to, func(at int64) bool { return at < c.arrived })
 		}
 	}
 }
@@ -60,6 +62,13 @@ func TestAStreamCostsItsRankOneRequestAStepAndBoundedMemory(t *testing.T) {
 	c.read(0, 2*gib)
 	assert.InDelta(t, 2*gib/step, c.requests, 64)
 	assert.InDelta(t, firstTrail*step, c.held, 2*step)
+}
+
+func TestNothingIsReadAheadThatHasYetToArrive(t *testing.T) {
+	c := newPageCache(gib)
+	c.arrived = 64 << 20
+	c.read(0, c.arrived)
+	assert.EqualValues(t, c.arrived, c.held)
 }
 
 func TestRanksInStepShareAStream(t *testing.T) {

@@ -113,7 +113,7 @@ func TestReadsThatEndDuringAStatShareOneThatFollowsThemAll(t *testing.T) {
 			if stats.Add(1) == 1 {
 				<-answer
 			}
-			return stat{Entry: item.Entry{Size: began}}, nil
+			return stat{Entry: item.Entry{Size: began}}, t.Context().Err()
 		}
 		for range reads {
 			all.Go(func() {
