@@ -10,6 +10,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
@@ -56,12 +57,20 @@ func compress(content []byte) ([]byte, format.Block) {
 	return stored, format.Block{Raw: len(content), Stored: len(stored), Sum: xxh3.Hash128(stored).Bytes()}
 }
 
-// read returns f's content.
-func (f frame) read(data io.ReaderAt) ([]byte, error) {
-	stored := make([]byte, f.Stored)
-	if _, err := data.ReadAt(stored, f.offset); err != nil {
+// read returns f's content. It reads whole pages into whole pages, as direct I/O demands.
+func (f frame) read(data *os.File) ([]byte, error) {
+	page := os.Getpagesize()
+	skip := int(f.offset % int64(page))
+	pages, err := unix.Mmap(-1, 0, (skip+f.Stored)/page*page+page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
 		return nil, err
 	}
+	defer unix.Munmap(pages) //nolint:errcheck // it fails only for what Mmap did not return
+	// The last page may be cut short by the file's end.
+	if n, err := data.ReadAt(pages, f.offset-int64(skip)); n < skip+f.Stored {
+		return nil, err
+	}
+	stored := pages[skip:][:f.Stored]
 	if err := f.Check(stored); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -46,7 +47,12 @@ func openRecall(spec job.Memory) *recall {
 		now := time.Now()
 		_ = os.Chtimes(file+indexSuffix, now, now) // puts it last in line to be removed
 		data, _, err := openOwn(file+dataSuffix, os.O_RDONLY)
-		return &recall{index: x, data: data}, err
+		if err != nil {
+			return nil, err
+		}
+		// Through the client's cache a frame would be read 128 KiB at a time. Not every file system has direct I/O.
+		_, _ = unix.FcntlInt(data.Fd(), unix.F_SETFL, unix.O_DIRECT)
+		return &recall{index: x, data: data}, nil
 	})
 	if err != nil {
 		return &recall{index: newIndex()}
