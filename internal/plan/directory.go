@@ -16,11 +16,13 @@ import (
 // fetch the next names of that kind. The kinds are files, large files' content, and
 // subdirectories. A wrong guess takes storage's time and the caches' room, so the
 // rule acts only on what nearly always holds, and stops when too much lies unused.
-// Prefetched files are never warmed, so that their use can be seen.
+// The use of a warmed file cannot be seen, so some files of each directory stay cold.
 
 const (
 	// lead is how many names may be fetched ahead of a directory's use.
 	lead = 128
+	// warmLead is how many files are warmed for each cold one that ranks read.
+	warmLead = 32
 	// convincing is how many files in a row, or whole directories, make a pattern.
 	convincing = 3
 	// lasting is how many whole directories it takes to ask for a sweep, since among
@@ -70,6 +72,8 @@ const (
 	used mark = 1 << iota
 	prefetched
 	foreseen
+	// presumed is a warmed file, whose lookup by the warmer stands for its use.
+	presumed
 )
 
 // usage is what has become of one directory's names.
@@ -115,12 +119,12 @@ func (p *plan) used(f *file, names item.Listing) bool {
 	d, h := f.dir, &p.habit
 	m := d.markOf(names, f.name)
 	if h.files++; *m&(used|foreseen) != 0 || names == nil {
-		return *m&foreseen == 0
+		return *m&(foreseen|presumed) == 0
 	}
 	if *m |= used; *m&prefetched != 0 {
 		d.ahead--
 	}
-	if f.Entry().Size > item.ChunkSize {
+	if f.Entry().Size > item.ChunkSize && *m&presumed == 0 {
 		h.large++
 	} else {
 		p.redeem(f)
@@ -138,7 +142,7 @@ func (p *plan) used(f *file, names item.Listing) bool {
 		// Libraries that are needed together have like names, so a short streak may be chance.
 		p.prefetch(d, names, min(d.streak, lead))
 	}
-	return true
+	return *m&presumed == 0
 }
 
 // tally counts d's latest use towards the habit, and tells the root of whole directories.
@@ -196,6 +200,48 @@ func (p *plan) prefetchFile(d *directory, name string, length int64) {
 		h.unfetched = append(h.unfetched[max(len(h.unfetched)-lead, 0):], largeStart{f, min(size, length), d.markOf(names, name)})
 		p.fetchLarge()
 	}
+}
+
+// warmAfter warms the files that follow f, which ranks have had to read through FUSE.
+// Ranks that run in step all sleep through each such read, and waking them costs more
+// than the read. One file stays cold, so only ranks can make the directory whole.
+func (p *plan) warmAfter(ctx context.Context, f *file) {
+	d, names := f.dir, f.dir.names(ctx)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.habit.wholesale() || d.python || d.marks == nil {
+		return
+	}
+	place, _ := names.Index(f.name)
+	var cold []int
+	for i := 1; i < min(len(names), lead) && len(cold) <= warmLead; i++ {
+		if next := (place + i) % len(names); d.marks[next]&^prefetched == 0 && mayBeFile(names[next]) {
+			cold = append(cold, next)
+		}
+	}
+	at, largest := p.agenda.Now(), int64(item.ChunkSize)
+	if p.habit.readsLarge() {
+		largest = longFile // the pager sees to longer ones
+	}
+	for i, next := range cold[:max(len(cold)-1, 0)] {
+		p.agenda.Add(at.Then(i), func() {
+			node, _ := d.Lookup(p.ahead, names[next].Name)
+			if g, ok := node.(*file); ok && g.Entry().Size <= largest && p.presume(&d.marks[next]) {
+				p.warm(at.Then(i), g, 0, largest)
+			}
+		})
+	}
+}
+
+// presume marks a file as warmed, unless it is too late for that.
+func (p *plan) presume(m *mark) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	cold := *m&^prefetched == 0
+	if cold {
+		*m |= presumed
+	}
+	return cold
 }
 
 // A largeStart is the start of a large file, which waits for room.

@@ -193,6 +193,9 @@ func (f *file) ReadAt(ctx context.Context, p []byte, off int64) error {
 	if f.Entry().Size > item.ChunkSize {
 		f.dir.plan.readLarge(ctx, f, int64(len(p)))
 	}
+	if off == 0 {
+		f.dir.plan.warmAfter(ctx, f)
+	}
 	err := f.Node.ReadAt(ctx, p, off)
 	if err == nil && off == 0 {
 		f.dir.plan.began(f, p)
