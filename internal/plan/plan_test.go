@@ -164,6 +164,43 @@ func TestOnceDirectoriesAreUsedWholeOnlyTheFirstFileOfEachIsWaitedFor(t *testing
 		w.read(slices.Concat(dirs[:10]...)...)
 		assert.Equal(t, 10, w.read(slices.Concat(dirs[10:]...)...))
 		assert.Equal(t, 20, w.fetched(item.KindSweep, "/"))
+		for _, dir := range dirs[10:] {
+			cold := slices.DeleteFunc(dir, func(p string) bool { return w.warmed[p] })
+			assert.Len(t, cold, 2, "the first file, and one that shows whether ranks go on")
+		}
+	})
+}
+
+func TestWarmingEndsWhenRanksCeaseToUseDirectoriesWhole(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var dirs [][]string
+		for i := range 40 {
+			dirs = append(dirs, w.files(fmt.Sprint("/d", i), 10, 100))
+		}
+		w.start(job.Spec{})
+		w.read(slices.Concat(dirs[:10]...)...)
+		for _, dir := range dirs[10:] {
+			clear(w.warmed)
+			w.read(dir[0])
+			for p := range maps.Clone(w.warmed) {
+				w.read(p) // as the warmer does
+			}
+		}
+		assert.Empty(t, w.warmed)
+		assert.Equal(t, 10, w.fetched(item.KindSweep, "/"))
+	})
+}
+
+func TestNothingIsWarmedForRanksThatOnlyLookAtFiles(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var paths []string
+		for i := range 20 {
+			paths = append(paths, w.files(fmt.Sprint("/d", i), 10, 100)...)
+		}
+		w.start(job.Spec{})
+		for _, p := range paths {
+			w.stat(p)
+		}
 		assert.Empty(t, w.warmed)
 	})
 }

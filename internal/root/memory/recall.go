@@ -8,10 +8,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -24,7 +24,10 @@ const decodedFrames = 24
 // A recall reads a memory as it was when the job first needed it.
 type recall struct {
 	*index
-	data *os.File
+	// A frame's first read is direct, since a client's cache may fill 128 KiB at a time. A launch
+	// that has no order comes back to frames, so further reads go through that cache.
+	data, direct *os.File
+	begun        sync.Map // the offsets of frames that have been read
 	// stalled is set once a read has not answered.
 	stalled atomic.Bool
 	decoded *lru.Cache[int, func() []byte]
@@ -50,9 +53,11 @@ func openRecall(spec job.Memory) *recall {
 		if err != nil {
 			return nil, err
 		}
-		// Through the client's cache a frame would be read 128 KiB at a time. Not every file system has direct I/O.
-		_, _ = unix.FcntlInt(data.Fd(), unix.F_SETFL, unix.O_DIRECT)
-		return &recall{index: x, data: data}, nil
+		direct, _, err := openOwn(file+dataSuffix, os.O_RDONLY|syscall.O_DIRECT)
+		if err != nil { // not every file system has direct I/O
+			direct = data
+		}
+		return &recall{index: x, data: data, direct: direct}, nil
 	})
 	if err != nil {
 		return &recall{index: newIndex()}
@@ -140,7 +145,11 @@ func (r *recall) decode(f frame) []byte {
 	if r.isDamaged(f) {
 		return nil
 	}
-	content, err := within(func() ([]byte, error) { return f.read(r.data) })
+	from := r.direct
+	if _, again := r.begun.LoadOrStore(f.offset, true); again {
+		from = r.data
+	}
+	content, err := within(func() ([]byte, error) { return f.read(from) })
 	switch {
 	case err == nil:
 		return content
