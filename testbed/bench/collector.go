@@ -18,7 +18,6 @@ import (
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/testbed/bench/board"
 	"kestrel.example/treecache/testbed/standin"
-	"kestrel.example/treecache/testbed/workload"
 )
 
 // planPhase is where in a second each job is planned. On storage that stamps whole
@@ -175,9 +174,7 @@ func (s *session) plan(ctx context.Context, flags []string) ([]byte, error) {
 	defer os.Remove(file)
 	plan := []string{s.Treecache, "plan", "--hosts", hosts, "--nodes-per-host", strconv.Itoa(s.Nodes), "--ranks", strconv.Itoa(s.Ranks), "--out", file}
 	plan = slices.Concat(plan, flags, s.PlanFlags)
-	if s.Work.Name == workload.Import { // as "treecache run" would know it
-		plan = slices.Concat(plan, []string{"--"}, workload.Python(s.shelf.top()))
-	}
+	plan = slices.Concat(plan, []string{"--"}, s.shelf.rank().command()) // as "treecache run" would know it
 	if _, err := output(ctx, []string{memory.Variable + "=" + s.shelf.memory}, plan...); err != nil {
 		return nil, err
 	}

@@ -111,6 +111,9 @@ func (s *shelf) file(ctx context.Context, what string, recipe any, write func(pa
 
 func (s *shelf) top() string { return filepath.Join(s.storage(), treeName(s.work)) }
 
+// rank returns the first rank of a launch through treecache.
+func (s *shelf) rank() rankTask { return rankTask{Work: s.work, Top: s.top(), Cached: true} }
+
 func (s *shelf) archive(ctx context.Context) (string, error) {
 	tree, err := s.localCopy(s.Collector, s.work)
 	if err != nil {
@@ -159,7 +162,7 @@ func (s *shelf) planFlags(ctx context.Context, method Method) ([]string, error) 
 	// rehearse runs a launch of one rank.
 	rehearse := func(memoryDir string, flags ...string) error {
 		local := slices.Concat([]string{"env", memory.Variable + "=" + memoryDir, s.Treecache, "local", "--nodes", "1", "--no-find"}, tree, flags, s.NodeFlags, []string{"--"})
-		_, err := rankTask{Work: s.work, Top: s.top(), Cached: true}.alone(ctx, local)
+		_, err := s.rank().alone(ctx, local)
 		return err
 	}
 	if s.memory = s.blankMemory(); method == Remembered {

@@ -38,9 +38,18 @@ func (t rankTask) run() error {
 	return json.NewEncoder(os.Stdout).Encode(t.Work.Run(t.Number, top))
 }
 
+// command returns the rank's command line. Treecache knows a launch's order by it, and
+// finds Python's imports in it, so it ends with the Python that the rank will become.
+func (t rankTask) command() []string {
+	if t.Work.Name == workload.Import {
+		return append(roleCommand("rank", t), workload.Python(t.Top)...)
+	}
+	return roleCommand("rank", t)
+}
+
 // launch runs the rank as a process, behind a wrapper command if there is one.
 func (t rankTask) launch(ctx context.Context, wrapper []string) workload.Result {
-	out, err := output(ctx, workload.Environment, slices.Concat(wrapper, roleCommand("rank", t))...)
+	out, err := output(ctx, workload.Environment, slices.Concat(wrapper, t.command())...)
 	var result workload.Result
 	if err == nil {
 		err = json.Unmarshal(out, &result)

@@ -25,7 +25,7 @@ const rolePrefix = "as-"
 // PlayRole must be called first in main. If the benchmark started this process for
 // one of its roles, PlayRole does that work and exits.
 func PlayRole() {
-	if len(os.Args) != 3 {
+	if len(os.Args) < 3 {
 		return
 	}
 	name, ok := strings.CutPrefix(os.Args[1], rolePrefix)
