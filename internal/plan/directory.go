@@ -219,29 +219,25 @@ func (p *plan) warmAfter(ctx context.Context, f *file) {
 			cold = append(cold, next)
 		}
 	}
-	at, largest := p.agenda.Now(), int64(item.ChunkSize)
-	if p.habit.readsLarge() {
-		largest = longFile // the pager sees to longer ones
+	at, room := p.agenda.Now(), p.Budget
+	// admit reports whether a file of some size is to be warmed, and if so marks it.
+	admit := func(m *mark, size int64) bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if *m&^prefetched != 0 || size > room || size > item.ChunkSize && !p.habit.readsLarge() {
+			return false
+		}
+		*m, room = *m|presumed, room-size
+		return true
 	}
 	for i, next := range cold[:max(len(cold)-1, 0)] {
 		p.agenda.Add(at.Then(i), func() {
 			node, _ := d.Lookup(p.ahead, names[next].Name)
-			if g, ok := node.(*file); ok && g.Entry().Size <= largest && p.presume(&d.marks[next]) {
-				p.warm(at.Then(i), g, 0, largest)
+			if g, ok := node.(*file); ok && admit(&d.marks[next], g.Entry().Size) {
+				p.warm(at.Then(i), g, 0, g.Entry().Size)
 			}
 		})
 	}
-}
-
-// presume marks a file as warmed, unless it is too late for that.
-func (p *plan) presume(m *mark) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	cold := *m&^prefetched == 0
-	if cold {
-		*m |= presumed
-	}
-	return cold
 }
 
 // A largeStart is the start of a large file, which waits for room.
