@@ -25,7 +25,7 @@ const (
 	warmLead = 32
 	// convincing is how many files in a row, or whole directories, make a pattern.
 	convincing = 3
-	// lasting is how many whole directories it takes to ask for a sweep, since among
+	// lasting is how many whole directories it takes to sweep or to warm, since among
 	// thousands of nodes some will meet a few by chance.
 	lasting = 8
 	// manyDirs is more than it takes to reach a program's first files, and dirLead how
@@ -57,6 +57,9 @@ type habit struct {
 
 // wholesale reports whether ranks use every file of the directories that they visit.
 func (h *habit) wholesale() bool { return h.finished >= convincing && 4*h.finished >= 3*(h.begun-1) }
+
+// settled reports whether they have done so for too long for it to be chance.
+func (h *habit) settled() bool { return h.wholesale() && h.finished >= lasting }
 
 // readsLarge reports whether they read large files, and do not just look at them.
 func (h *habit) readsLarge() bool { return h.largeRead > 1 && 2*h.largeRead >= h.large }
@@ -157,7 +160,7 @@ func (p *plan) tally(d *directory) {
 	if telling {
 		h.finished++
 	}
-	if h.unswept = append(h.unswept[max(len(h.unswept)-lead, 0):], d.path); h.wholesale() && h.finished >= lasting {
+	if h.unswept = append(h.unswept[max(len(h.unswept)-lead, 0):], d.path); h.settled() {
 		for _, dir := range h.unswept {
 			p.Ask(item.SweepOf(dir, h.readsLarge()))
 		}
@@ -209,7 +212,7 @@ func (p *plan) warmAfter(ctx context.Context, f *file) {
 	d, names := f.dir, f.dir.names(ctx)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.habit.wholesale() || d.python || d.marks == nil {
+	if !p.habit.settled() || d.python || d.marks == nil {
 		return
 	}
 	place, _ := names.Index(f.name)
