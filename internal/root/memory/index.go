@@ -61,7 +61,7 @@ func compress(content []byte) ([]byte, format.Block) {
 func (f frame) read(data *os.File) ([]byte, error) {
 	page := os.Getpagesize()
 	skip := int(f.offset % int64(page))
-	pages, err := unix.Mmap(-1, 0, (skip+f.Stored)/page*page+page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	pages, err := unix.Mmap(-1, 0, (skip+f.Stored+page-1)/page*page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return nil, err
 	}

@@ -21,9 +21,6 @@ import (
 // asked for in another order than they were written.
 const decodedFrames = 24
 
-// smallFrame is too little to gain by a direct read, which would repeat its neighbours' pages.
-const smallFrame = 128 << 10
-
 // A recall reads a memory as it was when the job first needed it.
 type recall struct {
 	*index
@@ -149,7 +146,7 @@ func (r *recall) decode(f frame) []byte {
 		return nil
 	}
 	from := r.direct
-	if _, again := r.begun.LoadOrStore(f.offset, true); again || f.Stored < smallFrame {
+	if _, again := r.begun.LoadOrStore(f.offset, true); again {
 		from = r.data
 	}
 	content, err := within(func() ([]byte, error) { return f.read(from) })

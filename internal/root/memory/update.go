@@ -165,6 +165,7 @@ func (u *update) drain(left int) {
 
 func (u *update) write(d draft) (err error) {
 	stored, block := d.compressed()
+	u.end += -u.end & int64(os.Getpagesize()-1) // or direct reads would fetch a shared page twice
 	if need := u.end + int64(len(stored)); need > u.room {
 		if u.room, err = makeRoom(u.spec.File, need, need+roomStep); err != nil {
 			return err
