@@ -203,6 +203,26 @@ func TestALostMountStopsThatNodesRanks(t *testing.T) {
 	}
 }
 
+// The kernel gives an ended namespace's number to the next one that is made.
+func TestALostMountStopsNoProcessOfALaterNamespace(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	plan, job, _ := planOnLoopback(t, 1)
+	treecache(t, append(plan, "--in-place", filesNamed(t, "a"))...).ok(t)
+	// In a PID namespace, a node that goes wrong can kill nothing but these strangers.
+	r := startProgram(t, "unshare", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", `cd "$2"; : >log
+		await() { until "$@"; do sleep 0.02; done; }
+		"$0" node --host 127.0.0.1 --job "$1" --dir "$2/state" >>log 2>&1 & node=$!
+		await grep -q ready log
+		keeper=$(pgrep -f '^[^ ]* namespace-process')
+		kill -STOP $node; kill -KILL $keeper; await test ! -e /proc/$keeper/ns/mnt; sleep 0.2
+		for i in $(seq 100); do unshare -m sleep 600 & done; sleep 0.5
+		kill -CONT $node; await grep -q 'ranks were stopped' log
+		sleep 0.2; jobs -r | grep -c unshare
+		kill $node; wait $node || true`, treecachePath, job, t.TempDir()).wait(t)
+	assert.Equal(t, "100\n", r.ok(t))
+}
+
 func TestInPlaceOutlastsTheAutomounterAndTheServerOnNFS(t *testing.T) {
 	r := inGuest(t, "2", `
 mkdir -p /export/p/group/me/{env,next} /export/p/group/work

@@ -51,6 +51,7 @@ Each was first run on edae2e4.
 | in place, a library gave ESTALE after an outage had ended | an overlay over the mount kept the placeholder that FUSE had dropped | the overlay is only over saved snapshots |
 | `read-once-then-epochs` failed on one seed of two | small last copies pinned whole segments | fixed in 3897686 |
 | the simulation never ended in CI | a spent item was asked for again and again | fixed |
+| once in CI, a test found its relay gone; 95 reruns alone passed | a node that loses its mount kills every process in its namespace, which it knew by number. Once that namespace ended, the kernel gave the number to the next one, so a stranger was killed: 3 times of 3 when arranged. That a sibling test's node did so in CI is inferred. The first guess, a race in how the test reads `/proc`, found nothing | the supervisor holds the namespace open |
 
 The write storm broke no promise. It showed only as CPU time: the campaign took 31 minutes in the kernel.
 

@@ -25,7 +25,7 @@ func CheckLimits(spec *job.Spec, nodes, ranks int) error {
 		perNode += 2 * few
 	}
 	threads := launcherAndSupervisor + min(cores, nodes) + spec.StorageCalls + nodes*perNode + ranks
-	const filesPerNode, filesPerRank, spareFiles = 5, 2, 64
+	const filesPerNode, filesPerRank, spareFiles = 6, 2, 64
 	files := nodes*filesPerNode + ranks*filesPerRank + spareFiles
 
 	var all, ids int

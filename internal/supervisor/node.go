@@ -27,8 +27,9 @@ type Node struct {
 	listener *os.File
 	// ledgerPath is the name of its Ledger, if that has one.
 	ledgerPath string
-	// cache is set by run, and closed after it has returned.
-	cache  *os.File
+	// cache and namespace are set by run, and closed after it has returned.
+	cache, namespace *os.File
+
 	losing sync.Once
 	lost   error // set by losing
 
@@ -150,7 +151,11 @@ func (n *Node) open(ctx context.Context) {
 		n.announce(err)
 		return
 	}
-	defer c.whenReady(func() { n.announce(mountns.Publish(n.Dir, c.PID())) }).Wait()
+	defer c.whenReady(func() {
+		var err error
+		n.namespace, err = mountns.Publish(n.Dir, c.PID())
+		n.announce(err)
+	}).Wait()
 	if err := c.watch(ctx, nil); !n.announce(err) && ctx.Err() == nil {
 		n.lose(err)
 	}
@@ -163,6 +168,7 @@ func (n *Node) release(inUse bool) error {
 	_ = os.Remove(n.Dir.Cache()) // the home's release reports what is left
 	freeing.Go(func() { _ = n.cache.Close() })
 	freeing.Go(func() { _ = n.Disk.Close() }) // it may be nil
+	_ = n.namespace.Close()                   // likewise
 	n.closeLedger(inUse)
 	_ = n.listener.Close() // it may be nil
 	return errors.Join(n.lost, n.home.release(inUse))

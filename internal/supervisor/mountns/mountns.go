@@ -53,11 +53,17 @@ func Check() error {
 func link(dir job.Dir, kind string) string { return filepath.Join(dir.Entrance(), kind) }
 
 // Publish leads the ranks of the node in dir into the namespaces of process pid.
-func Publish(dir job.Dir, pid int) error {
+// Keep the file open for as long as Holds is asked: ranks are known by the number of
+// their namespace, and once nothing holds that, the kernel gives it to a stranger.
+func Publish(dir job.Dir, pid int) (*os.File, error) {
 	own := fmt.Sprintf("/proc/%d/", pid)
+	held, err := os.Open(own + "ns/mnt")
+	if err != nil {
+		return nil, err
+	}
 	name, err := os.Readlink(own + "ns/mnt")
 	if os.Geteuid() != 0 {
 		err = errors.Join(err, os.Symlink(own+"ns/user", link(dir, "user")))
 	}
-	return errors.Join(err, os.Symlink(name, link(dir, "name")), os.Symlink(own+"exe", link(dir, "exe")), os.Symlink(own+"ns/mnt", link(dir, "mnt")))
+	return held, errors.Join(err, os.Symlink(name, link(dir, "name")), os.Symlink(own+"exe", link(dir, "exe")), os.Symlink(own+"ns/mnt", link(dir, "mnt")))
 }
