@@ -19,12 +19,12 @@ The last column names what an entry describes that is gone.
 
 | entry | question | gone |
 |---|---|---|
-| [one-plan](one-plan.md) | Which guesses pay, and where should they live? | |
+| [one-plan](one-plan.md) | Which guesses pay, and where should they live? | its verdict on warming directories, which [is back](dense-launches.md) |
 | [busy-jobs](busy-jobs.md) | How does a job with more readers than storage can serve avoid errors? | |
 | [read-ahead](read-ahead.md) | How far should a node fetch ahead of a reader? | |
 | [sweep-depth](sweep-depth.md) | Why did ranks finish long after storage, and why did storage idle? | |
 | [prefetch](prefetch.md) | What should the root fetch while storage is idle? | most of the root's guessing; pushes |
-| [warming](warming.md) | How is the page cache filled before ranks ask? | the warmer's own guessing; warming whole trees |
+| [warming](warming.md) | How is the page cache filled before ranks ask? | the warmer's own guessing |
 | [waste](waste.md) | What may a wrong guess cost? | most of the guesses that it bounds |
 
 ## Nodes, links and the ledger
@@ -53,6 +53,7 @@ The last column names what an entry describes that is gone.
 | [large-listings](large-listings.md) | How do many ranks share a huge directory? | |
 | [wide-trees](wide-trees.md) | Why were 400,000 files slow? | |
 | [memory](memory.md) | Where does a node's memory go? | its figures predate the arena |
+| [dense-launches](dense-launches.md) | Why did a dense launch with many ranks get slower on FUSE? | |
 | [unpacking](unpacking.md) | How is a dense launch taken off FUSE, when, and where to? | |
 | [snapshot-files](snapshot-files.md) | How can a snapshot be copied, and replaced under running jobs? | |
 | [snapshot-frames](snapshot-frames.md) | Which codec, frame size and layout suit a snapshot? | |
@@ -78,6 +79,7 @@ The last column names what an entry describes that is gone.
 | [benchmark](benchmark.md) | How are the rivals timed fairly? |
 | [fault-harness](fault-harness.md) | How are the promises checked under faults, and what broke? |
 | [testing-as-users](testing-as-users.md) | What did testing as root hide? |
+| [independent-check](independent-check.md) | Does the rebuilt core keep each promise, and which tests got weaker? |
 | [real-software](real-software.md) | What did real programs find on the mount? |
 | [recipes](recipes.md) | Do the manual's recipes work as written? |
 | [baseline](baseline.md) | How fast was the first version that did the whole job? |
