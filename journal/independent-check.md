@@ -22,6 +22,10 @@ Two answers are accepted though they are not storage's. A stat of code that cann
 time of 0: it is judged as an error, so it needs a fault to excuse it. A file in an unpacked snapshot has its disk's
 inode number.
 
+Some clauses are outside `tcfault`. End-to-end tests check that no fault passes for a missing module, that a hung process
+is replaced or ended, and other values of `--deadline`. The checker accepts any error for a write on a node whose errors
+are excused. It does not see directories' attributes, changes of mode or owner, or clock skew.
+
 ## Do the scenarios bite?
 
 Each was first run on edae2e4.
@@ -46,7 +50,7 @@ Each was first run on edae2e4.
 | with 64 threads a node, calls took 33 s in an outage of storage | the kernel runs one lookup of a name at a time, so a call waits unseen behind another's and then gets a deadline of its own. Two threads a node had never met this | fixed: 28.0 s at most |
 | ranks were released with 5 chunks of a preload in no cache | a copy in transit passed for a kept one | fixed in 21acbb8 |
 | a cache process wrote 153 GB in 48 s, in a job of 64 MB with no fault | saving one segment pushed another off the disk, which was then saved again (the checker's reading) | fixed in 40883c7 |
-| a root on an 8 Mbit/s link gave healthy nodes EIO | the rule that moved such a root had been deleted as buying little. That was measured with two threads a node | a root hands over again; calls still take up to 23.7 s of the 25 |
+| a root on an 8 Mbit/s link gave healthy nodes EIO | the rule that moved such a root had been deleted as buying little. That was measured with two threads a node | a root hands over again; [it can still fail](#what-still-fails) |
 | reads of an unpacked snapshot hung for a whole stall of the disk, 33 s | the kernel serves them, and nothing can give them a deadline | trees are unpacked only to memory, since b19ca30 |
 | in place, a library gave ESTALE after an outage had ended | an overlay over the mount kept the placeholder that FUSE had dropped | the overlay is only over saved snapshots |
 | `read-once-then-epochs` failed on one seed of two | small last copies pinned whole segments | fixed in 3897686 |
@@ -64,6 +68,13 @@ No run gave a wrong byte, a false ENOENT or a fourth fetch. These give errors on
   fetch is charged for what the ledger may have missed. With storage failing too (at 2022994, `--seed 601 --nodes 8 --only
   majority,minority,split,cut-minority,kill-cache,storage-fail,storage-stall,stall-members`), an item was spent that
   storage had never served; the entry of a large file is now served even then. Promise 2 is kept at the cost of an error.
+- A root's link crawls while ranks ask for much. At 325d5a4, beside the campaign, `crawling-root` gave two EIOs. The root
+  took 15 s to hand over, and then the new root stalled too. The old one still answers pings, so it stays a keeper. The new
+  root waits up to 20 s for it to confirm each copy, those copies fill the allowance for unkept items, and every other
+  fetch waits behind them. A build that logged those waits ran seeds 1 to 3 side by side, and one failed. In that one the new root's
+  fetches waited up to 12 s, and all 88 of its slow confirmations were of items that the old root keeps. Waiting 4 s in
+  place of 20 passed all three, but the hand-over came after 18 to 20 s and a call still took 24.1 s. It also shortens
+  the delay by which keepers pace a stream, so it was not kept. The root has to tell a keeper that crawls from one that paces.
 - When all nodes reboot at once, the job refuses to start again, even on old disks. In a job of three, all nodes are members.
 
 One margin has shrunk: an input of 62% of 16 MiB caches, in shuffled epochs, has 176 refetches where edae2e4 had none.
@@ -71,10 +82,13 @@ At 50% there are none.
 
 ## Results
 
-All are from a 32-core machine that other work kept busy. None had a violation.
+All are from a 32-core machine that other work kept busy. The two at 325d5a4 ran together, once, and the scenarios had the
+only violations: the two errors of `crawling-root` above. The other 27 scenarios passed.
 
 | commit | `tcfault` | faults | calls | slowest call, and on a healthy node | took |
 |---|---|---|---|---|---|
+| 325d5a4 | `run --seed 3000 --faults 500 --nodes 12 --parallel 4` | 640 | 870,179 | 25.0 s, 4.3 s | 4.6 min |
+| 325d5a4 | `scenarios --parallel 7`: **2 violations** | 62 | 570,127 | 28.0 s, 25.9 s | 3.1 min |
 | e6b4925 | `run --seed 2000 --faults 1000 --parallel 4` | 1,128 | 2,472,352 | 27.5 s, 6.4 s | 8.5 min |
 | 1b29236 | `run --seed 3000 --faults 500 --nodes 12 --parallel 4` | 630 | 809,609 | 25.0 s, 5.1 s | 4.7 min |
 | 1b29236 | `scenarios --parallel 7` | 62 | 549,138 | 28.0 s, 22.2 s | 3.2 min |
