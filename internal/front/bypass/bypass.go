@@ -11,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,6 +32,9 @@ const (
 	// leastTree is the size below which a tree is not worth a user's attention.
 	leastTree = 1 << 20
 )
+
+// installation finds the top of the tree that a program or library was installed in.
+var installation = regexp.MustCompile(`^(/.+?)/(?:bin|lib|lib64)/`)
 
 // A Sampler watches the ranks of one node.
 type Sampler struct {
@@ -128,6 +132,9 @@ func (s *Sampler) Trees() []status.Tree {
 	trees := map[string]status.Tree{}
 	for path, f := range s.files {
 		dir := filepath.Dir(path)
+		if top := installation.FindStringSubmatch(path); f.isCode && top != nil {
+			dir = top[1]
+		}
 		levels := strings.SplitN(strings.TrimPrefix(dir, f.mountPoint), "/", 4)
 		group := filepath.Join(f.mountPoint, filepath.Join(levels[:min(3, len(levels))]...))
 		t := trees[group]
