@@ -69,6 +69,7 @@ The last column names what an entry describes that is gone.
 | [output-through-the-relay](output-through-the-relay.md) | Can the relay be trusted with output? | |
 | [in-place](in-place.md) | How do ranks enter one namespace? | the bind onto storage; the warning of leaks |
 | [supervisor](supervisor.md) | How does one program look after thousands of processes? | |
+| [hundreds-of-machines](hundreds-of-machines.md) | What did the new core show on 250 machines? | |
 | [report](report.md) | How can the report tell that the cache was not used? | |
 
 ## Tests and measurements
