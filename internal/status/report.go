@@ -26,8 +26,11 @@ type Phase struct {
 // NewReport judges a job that has ended.
 func NewReport(j Job, phases []Phase) Report {
 	s := Summarize(j)
-	return Report{Phases: phases, Served: s.servedBytes() > 0 || s.Ranks.Listings > 0, Advice: s.advice(), Summary: s}
+	return Report{Phases: phases, Served: s.served(), Advice: s.advice(), Summary: s}
 }
+
+// served reports whether anything was read or listed through the cache.
+func (s Summary) served() bool { return s.servedBytes() > 0 || s.Ranks.Listings > 0 }
 
 // servedBytes is what reached ranks' kernels, on all nodes.
 func (s Summary) servedBytes() int64 { return s.Ranks.ReadBytes + s.Ranks.UnpackedBytes }
@@ -40,7 +43,7 @@ func (s Summary) advice() string {
 		return fmt.Sprintf("add --software %q", r.Bypassed[0].Dir)
 	case len(r.Bypassed) > 0:
 		return fmt.Sprintf("if ranks only read %q, add --in-place with it; or else read it as %q", r.Bypassed[0].Dir, "{treecache}"+r.Bypassed[0].Dir)
-	case s.servedBytes() == 0 && r.Listings == 0:
+	case !s.served():
 		return "activate the environment before this command, or name it with --software; read input below {treecache}"
 	case slices.ContainsFunc(r.Written, func(p string) bool { return !strings.Contains(p, "__pycache__") }):
 		return "the cache is read-only: have ranks write elsewhere (HF_DATASETS_CACHE, TORCH_EXTENSIONS_DIR, JULIA_DEPOT_PATH), or cover only what they read"
