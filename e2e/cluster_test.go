@@ -159,6 +159,12 @@ func startCluster(t testing.TB, nodes int, flags ...string) *cluster {
 // prefix returns a node's prefix.
 func (c *cluster) prefix(node int) string { return filepath.Join(c.state, strconv.Itoa(node), "mnt") }
 
+// startRank starts a command as a rank of the first node.
+func (c *cluster) startRank(t testing.TB, command ...string) *process {
+	t.Helper()
+	return startProgram(t, treecachePath, append([]string{"exec", "--dir", c.state, "--"}, command...)...)
+}
+
 // status returns what `treecache status` says.
 func (c *cluster) status(t testing.TB) (j status.Job) {
 	t.Helper()

@@ -50,7 +50,7 @@ func TestNoCallOfACrowdOnOverloadedStoragePassesTheDeadline(t *testing.T) {
 	const ranks = 260
 	_, top := slowStorage(t, 24, 8*ranks<<20, "input")
 	out := startProgram(t, "taskset", "-c", fourCores(t), treecachePath, "local", "--nodes", "1", "--dir", t.TempDir(), "--cache-size", "2GiB", "--",
-		"sh", "-c", fmt.Sprint(systemPython, ` -c "$0" "$TREECACHE_PREFIX"`, top, "/input ", ranks), readingCrowd).wait(t).ok(t)
+		"sh", "-c", fmt.Sprint("TREECACHE_PLAIN_ERRORS=1 ", systemPython, ` -c "$0" "$TREECACHE_PREFIX"`, top, "/input ", ranks), readingCrowd).wait(t).ok(t)
 	calls, slowest := 0, 0.0
 	for line := range strings.Lines(out) {
 		var seconds float64

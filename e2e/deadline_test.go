@@ -46,3 +46,24 @@ func TestADeadlineThatNoJobCouldKeepIsRefused(t *testing.T) {
 	t.Parallel()
 	assert.Contains(t, treecache(t, "local", "--nodes", "1", "--deadline", "1s", "--", "true").stderr, "--deadline must be from 5s")
 }
+
+func TestACallThatHasWaitedLongEndsInTimeThoughTheFrontHangs(t *testing.T) {
+	t.Parallel()
+	for name, held := range map[string][]string{"alone": {"front"}, "with the supervisor": {"supervisor", "front"}, "with the lifeline": {"lifeline", "front"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := serveStandin(t, standin.Config{Dir: filesNamed(t, "a")})
+			top := mountStandin(t, server, "job")
+			c := startLoneNode(t)
+			server.SetMode(standin.Stall)
+			defer server.SetMode(standin.Up)
+			began := time.Now()
+			reader := c.startRank(t, "env", "LC_ALL=C", "cat", c.prefix(0)+top+"/a")
+			time.Sleep(20 * time.Second)
+			loss{held: held}.strike(t, c)
+			assert.Regexp(t, "not connected|connection abort", reader.wait(t).stderr)
+			assert.Less(t, time.Since(began), 30*time.Second)
+			t.Log(time.Since(began))
+		})
+	}
+}

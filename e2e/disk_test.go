@@ -2,14 +2,17 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/testbed/standin"
 )
 
@@ -60,15 +63,27 @@ func TestACacheProcessIsReplacedWhileItsDiskIsStalled(t *testing.T) {
 	for name, strike := range map[string]func(*testing.T, int){"killed": kill, "hung": hang} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			dir, scratch := filesNamed(t, "a"), t.TempDir()
+			dir, scratch := writeTree(t, map[string]int{"spilled": 64 << 20, "0/far/down/a": 1, "1/far/down/a": 1, "2/far/down/a": 1}), t.TempDir()
 			shell(t, scratch, "truncate -s 512M image; mkfs.ext4 -q image; mkdir disk; mount image disk")
 			t.Cleanup(func() { shell(t, scratch, "umount disk") })
 			c := &cluster{state: scratch + "/disk/state"}
-			c.process = startLocal(t, c.state, 1, "echo ready; exec cat")
-			c.awaitOutput(t, "ready", 1)
+			c.process = startLocal(t, c.state, 3, "echo ready; exec cat", "--cache-memory", "16MiB")
+			c.awaitOutput(t, "ready", 3)
 			freezeDisk(t, scratch+"/disk")
-			strike(t, c.child(t, 0, "cache"))
-			assert.Equal(t, "a", cat(t, c.prefix(0)+dir+"/a").ok(t))
+			// A process cannot end while one of its threads waits to write, and so its links stay open.
+			struck := c.child(t, 0, "cache")
+			shell(t, dir, "cmp spilled "+c.prefix(0)+dir+"/spilled")
+			require.Eventually(t, proc.ID(struck).Blocked, patience, time.Millisecond)
+			strike(t, struck)
+			began := time.Now()
+			var readers []*process
+			for node := range 3 {
+				readers = append(readers, startProgram(t, "cat", fmt.Sprint(c.prefix(node), dir, "/", node, "/far/down/a")))
+			}
+			for _, reader := range readers {
+				assert.Equal(t, "x", reader.wait(t).ok(t))
+			}
+			assert.True(t, name == "hung" || time.Since(began) < 15*time.Second, "it was not found dead before it counted as hung")
 		})
 	}
 }

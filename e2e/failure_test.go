@@ -30,6 +30,11 @@ func inShell(t *testing.T, dir, line string) result {
 	return startProgram(t, "env", "D="+dir, "bash", "-c", line).wait(t)
 }
 
+// inRank is inShell, as a rank of c's first node.
+func (c *cluster) inRank(t *testing.T, dir, line string) result {
+	return c.startRank(t, "env", "D="+dir, "bash", "-c", line).wait(t)
+}
+
 func TestDataThatChangedGivesAnErrorAndNoMadeUpAttributes(t *testing.T) {
 	t.Parallel()
 	top := writeTree(t, map[string]int{"data/train.csv": 3_000_000})
@@ -64,8 +69,8 @@ func TestAFileThatNeverExistedIsNotFoundWhileStorageFails(t *testing.T) {
 
 func TestWhoIsKilledForAFailureInSoftware(t *testing.T) {
 	t.Parallel()
-	names := []string{"lib/deep/table.dat", "lib/deep/__pycache__/m.cpython-311.pyc", "input/deep/a.csv"}
-	top := writeTree(t, map[string]int{names[0]: 1, names[1]: 1, names[2]: 1})
+	names := []string{"lib/deep/table.dat", "lib/deep/__pycache__/m.cpython-311.pyc", "input/deep/a.csv", "input/deep/model.pth", "input/bin/train.dat"}
+	top := writeTree(t, map[string]int{names[0]: 1, names[1]: 1, names[2]: 1, names[3]: 1, names[4]: 1})
 	c := startCluster(t, 1, "--software", top, "--path", top+"/input")
 	for _, name := range names {
 		require.NoError(t, os.WriteFile(top+"/"+name, []byte("changed"), 0o644))
@@ -79,13 +84,17 @@ func TestWhoIsKilledForAFailureInSoftware(t *testing.T) {
 		`TREECACHE_PLAIN_ERRORS=1 cat $D/` + names[0]: toldOfIt,
 		`cat $D/` + names[1]:                          toldOfIt,
 		`cat $D/` + names[2]:                          toldOfIt,
+		`cat $D/` + names[3]:                          toldOfIt,
+		`cat $D/` + names[4]:                          toldOfIt,
+		`env -i cat $D/` + names[0]:                   killed,
 		// Such a process hides what it is.
 		python(`import ctypes; ctypes.CDLL(None).prctl(4, 0); open('$D/` + names[0] + `')`): toldOfIt,
 	} {
-		r := inShell(t, c.prefix(0)+top, line+"; echo $?")
+		r := c.inRank(t, c.prefix(0)+top, line+"; echo $?")
 		assert.Equal(t, want, r.stdout, line)
 		assert.Equal(t, want == toldOfIt, strings.Contains(r.stderr, "Stale file handle"), "%s: %s", line, r.stderr)
 	}
+	assert.Equal(t, toldOfIt, inShell(t, c.prefix(0)+top, `cat $D/`+names[0]+"; echo $?").stdout, "a shell outside the job")
 	assert.Regexp(t, `killed process \d+ \(".*/cat"\).* "`+top+"/"+names[0]+`" .*was changed`, c.stderr.String())
 }
 
@@ -95,7 +104,7 @@ func TestALibraryThatCannotBeReadToItsEndIsNotPassedOver(t *testing.T) {
 	c := startCluster(t, 1, "--software", top)
 	require.FileExists(t, c.prefix(0)+top+"/lib/modules.zip")
 	require.NoError(t, os.Link(top+"/lib/modules.zip", t.TempDir()+"/link"))
-	r := inShell(t, c.prefix(0)+top, `PYTHONPATH=$D/lib/modules.zip:$D/other `+python(`import pick`)+"; echo $?")
+	r := c.inRank(t, c.prefix(0)+top, `PYTHONPATH=$D/lib/modules.zip:$D/other `+python(`import pick`)+"; echo $?")
 	assert.Equal(t, "137\n", r.stdout)
 }
 
@@ -105,7 +114,7 @@ func TestAZipThatAProgramHasAddedIsNotPassedOverIfItCannotBeRead(t *testing.T) {
 	c := startCluster(t, 1, "--path", top+"/other")
 	require.FileExists(t, c.prefix(0)+top+"/modules.zip")
 	require.NoError(t, os.Link(top+"/modules.zip", t.TempDir()+"/link"))
-	r := inShell(t, c.prefix(0)+top, python(`import sys; sys.path[:0] = '$D/modules.zip', '$D/other'; import pick`)+"; echo $?")
+	r := c.inRank(t, c.prefix(0)+top, python(`import sys; sys.path[:0] = '$D/modules.zip', '$D/other'; import pick`)+"; echo $?")
 	assert.Equal(t, "137\n", r.stdout)
 }
 
@@ -114,6 +123,17 @@ func TestALookAtDataBesideAShellsOwnPathGetsThePlainError(t *testing.T) {
 	top := writeTree(t, map[string]int{"tools/pick": 1, "data/DONE": 1})
 	c := startCluster(t, 1)
 	require.NoError(t, os.Link(top+"/data/DONE", t.TempDir()+"/link"))
-	r := inShell(t, c.prefix(0)+top, `PATH=$D/tools:$D/data/bin:$PATH; note="$D/data: no DONE yet"; [ -f $D/data/DONE ] || echo no`)
+	r := c.inRank(t, c.prefix(0)+top, `PATH=$D/tools:$D/data/bin:$PATH; note="$D/data: no DONE yet"; [ -f $D/data/DONE ] || echo no`)
 	assert.Equal(t, "no\n", r.ok(t))
+}
+
+// pytest asks this of each directory beside those that lead to its tests.
+func TestALookAtWhatADirectoryBesideTheSoftwareIsGetsThePlainError(t *testing.T) {
+	t.Parallel()
+	top := writeTree(t, map[string]int{"far/env/bin/tool": 1, "far/other/deep/log": 1})
+	c := startCluster(t, 1, "--software", top+"/far/env")
+	shell(t, top, "touch far/other/deep/new")
+	r := c.inRank(t, c.prefix(0)+top+"/far/other/deep", `stat $D/pyvenv.cfg $D/__init__.py; echo $?; stat $D/module.py; echo $?`)
+	assert.Equal(t, "1\n137\n", r.stdout)
+	assert.Equal(t, 2, strings.Count(r.stderr, "Stale file handle"))
 }

@@ -59,18 +59,20 @@ func repeated(lines []string, times int) []string {
 }
 
 func TestACondaEnvironmentIsFoundAndNeedsNoNamespace(t *testing.T) {
-	c := inCentre(t, centreSoftware+`batch --nodes=4 <<END
+	c := inCentre(t, centreSoftware+`printf '#!/usr/bin/env python\nimport hello\n' >script; printf '#!/bin/sh\nexec "$@"\n' >wrapper; chmod +x script wrapper
+batch --nodes=4 <<END
 #!/bin/sh -e
 export CONDA_PREFIX=$at/conda PATH=$at/conda/bin:\$PATH
 only-root srun python -c 'import json, hello'
 only-root srun $at/conda/bin/entry
-only-root timeout 60 env X=1 srun sh -c 'python \$(command -v entry)'
-only-root ./launch.sh sh -c long
+only-root timeout 60 env X=1 srun ./script
+only-root ./launch.sh long
+only-root srun ./wrapper {treecache-exec} python -c 'import subprocess, sys; subprocess.run([sys.executable, "-c", "import hello"])' --mode eval
 treecache run -- srun -N1 -w n2 sh -ec 'ssh n3 true; mkdir from; touch from/f; chgrp project from/f; rsync -a from/ to; stat -c %G to/f'
 treecache run --no-find -- srun -N1 python -c 'import sys; print(sys.prefix)'
 END`)
-	assert.Equal(t, slices.Concat([]string{"/shared/storage/projects/me/conda"}, repeated(everyNode, 4), []string{"project"}), c.lines())
-	assert.Equal(t, 5, strings.Count(c.stderr, `software, by the prefix: "/shared/storage/projects/me/conda"`+"\n"))
+	assert.Equal(t, slices.Concat([]string{"/shared/storage/projects/me/conda"}, repeated(everyNode, 5), []string{"project"}), c.lines())
+	assert.Equal(t, 5, strings.Count(c.stderr, `cached: "/shared/storage/projects/me/conda" (`))
 }
 
 func TestWhatRanksRecordOfTheirSoftwareOutlivesTheJob(t *testing.T) {
@@ -87,12 +89,24 @@ cat later`)
 	assert.Equal(t, repeated([]string{"/shared/storage/projects/me/conda"}, 2), c.lines())
 }
 
+func TestASubmittedJobGetsRealSearchPaths(t *testing.T) {
+	c := inCentre(t, centreSoftware+`printf '#!/bin/sh\necho $PYTHONPATH $1 ${PIP_USER-unset}\n' >next
+batch --nodes=2 <<END
+#!/bin/sh -e
+export PYTHONPATH=$at/code PATH=$at/conda/bin:\$PATH
+treecache run -q --software $at/code -- srun -N1 -w n2 python -c 'import os, sys; os.system("echo \$PYTHONPATH; sbatch -Q --output=later next " + sys.executable)'
+END
+cat later`)
+	const at = "/shared/storage/projects/me"
+	assert.Regexp(t, "^/tmp/.*/mnt"+at+"/code\n"+at+"/code "+at+"/conda/bin/python unset\n$", c.stdout)
+}
+
 func TestAVenvAndItsBaseAreFoundAndNeedNoNamespace(t *testing.T) {
 	c := inCentre(t, centreSoftware+`rm $in/venv/lib/$python/site-packages/*.pth
 cat >$in/venv/lib/$python/site-packages/parent.py <<END
 import os, sys
-assert os.path.samefile(sys.prefix + "/lib", os.environ["VIRTUAL_ENV"] + "/lib") and sys.prefix != sys.base_prefix
-assert open(os.environ["VIRTUAL_ENV"] + "/pyvenv.cfg").read() == "home = $at/conda/bin\n"
+assert os.environ["VIRTUAL_ENV"] == "$at/venv" and sys.prefix != sys.base_prefix
+assert open(os.environ["TREECACHE_PREFIX"] + "$at/venv/pyvenv.cfg").read() == "home = $at/conda/bin\n"
 assert sorted(os.listdir(sys.prefix)) == ["bin", "lib", "pyvenv.cfg"]
 assert open("/proc/self/uid_map").read().split()[2] == "4294967295"
 os.execv(sys.executable, [sys.executable, "-c", "import child"])
@@ -105,11 +119,11 @@ only-root srun $at/venv/bin/python -c 'import child'
 export VIRTUAL_ENV=$at/venv PATH=$at/venv/bin:\$PATH
 only-root srun python -c 'import parent'
 only-root srun entry
-only-root srun env X=1 $at/venv/bin/entry
+only-root srun /usr/bin/env X=1 $at/venv/bin/entry
 only-root ./launch.sh $at/venv/bin/python -c 'import parent'
 END`)
 	assert.Equal(t, repeated(everyNode, 5), c.lines())
-	assert.Equal(t, 5, strings.Count(c.stderr, `software, by the prefix: "/shared/storage/projects/me/venv" "/shared/storage/projects/me/conda"`))
+	assert.Equal(t, 5, strings.Count(c.stderr, `cached: "/shared/storage/projects/me/venv" "/shared/storage/projects/me/conda"`))
 }
 
 func TestAbsolutePathsLeadToStorageUnlessTheirTreeIsNamed(t *testing.T) {
@@ -119,16 +133,16 @@ func TestAbsolutePathsLeadToStorageUnlessTheirTreeIsNamed(t *testing.T) {
 export VIRTUAL_ENV=$at/venv PATH=$at/venv/bin:\$PATH
 treecache run -q -- srun -N1 sh -ec 'python -c "import greeting" >/dev/null; tool; chgrp project out'
 treecache run -q -- srun -N1 tool
-export FLAGS="--software $at/tool" TREECACHE_SOFTWARE=$at/code
+treecache run -q -- srun -N1 python -c pass
+export FLAGS="--software $at/tool --software $at/venv" TREECACHE_SOFTWARE=$at/code
 only-root srun sh -c 'python -c "import greeting"; tool'
 treecache run -- sh -c 'ssh n3 echo ssh works >out2; cat out2'
 END`)
 	assert.Equal(t, slices.Concat(repeated([]string{"cached"}, 6), everyNode, []string{"ssh works"}), c.lines())
 	const at = `"/shared/storage/projects/me/`
 	assert.Contains(t, c.stderr, `left on storage: `+at+`code" (an editable install)`)
-	assert.Contains(t, c.stderr, `left on storage: `+at+`tool" (`+at+`tool/bin/tool" has absolute paths)`)
-	assert.Contains(t, c.stderr, `in place: `+at+`code" (an editable install)`)
-	assert.Contains(t, c.stderr, `in place: `+at+`dep/lib" (`+at+`tool/bin/tool" has absolute paths)`)
+	assert.Contains(t, c.stderr, `left on storage: `+at+`dep/lib" (`+at+`tool/bin/tool" names it)`)
+	assert.Contains(t, c.stderr, `at its own path: `+at+`dep/lib" (`+at+`tool/bin/tool" names it)`)
 }
 
 func TestNamedSoftwareIsServedAndRemembered(t *testing.T) {

@@ -174,6 +174,12 @@ func TestWithoutUserNamespacesASnapshotIsServedByThePrefix(t *testing.T) {
 	assert.Equal(t, "saved\n", r.ok(t))
 	assert.Contains(t, r.stderr, "cannot be served in place: this machine refuses mounts in a user namespace")
 
+	// A shell script could unload what has the prefix, so its search paths stay on storage.
+	r = chrooted(`cd /; export PYTHONPATH=$1/tree
+		$0 local -q --nodes 1 --software $1/tree -- sh -c 'echo $PYTHONPATH'`)
+	assert.Equal(t, dir+"/tree\n", r.ok(t))
+	assert.Contains(t, r.stderr, "All else is read from storage")
+
 	r = chrooted(`$0 local --nodes 1 --in-place $1/tree -- echo ran`)
 	assert.Equal(t, result{"", r.stderr, 1}, r)
 	assert.Contains(t, r.stderr, "--in-place cannot be used")
@@ -195,7 +201,7 @@ func TestALostMountStopsThatNodesRanks(t *testing.T) {
 			shell(t, dirs.storage, "ls deep/env")
 		},
 		"namespace process was killed": kill("namespace"),
-		"front process was killed":     kill("front"),
+		"mount process was killed":     kill("front"),
 	} {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()
@@ -305,17 +311,16 @@ func TestOrdinaryUsersRanksShareOneNamespaceForEachNode(t *testing.T) {
 	assertNothingIsLeft(t, state)
 }
 
-func TestSearchPathsIntoASnapshotNeedNoWalkOnStorage(t *testing.T) {
+func TestAProgramInASavedEnvironmentNeedsNoWalkOnStorage(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	shell(t, dir, `mkdir -p deep/env/bin deep/env/conda-meta other; printf '#!/bin/sh\necho saved\n' >deep/env/bin/tool
-		sed s/saved/other/ deep/env/bin/tool >other/tool; chmod +x deep/env/bin/tool other/tool`)
+	shell(t, dir, `mkdir -p deep/env/bin deep/env/conda-meta; echo saved >deep/env/bin/word; cp /usr/bin/perl deep/env/bin`)
 	server := serveStandin(t, standin.Config{Dir: dir})
 	storage := mountStandin(t, server, "node")
 	env := storage + "/deep/env"
 	treecache(t, "snapshot", "save", env, "--out", dir+"/env.snap").ok(t)
-	job := startProgram(t, "env", "CONDA_PREFIX="+env, "PATH="+env+"/bin:"+dir+"/other:/usr/bin", treecachePath, "local", "--nodes", "1", "--snapshot", storage+"/env.snap",
-		"--", "sh", "-c", "tool; read _; hash -r; tool")
+	job := startProgram(t, "env", "PATH="+env+"/bin:/usr/bin", treecachePath, "local", "--nodes", "1", "--snapshot", storage+"/env.snap",
+		"--", "perl", "-e", `@show = ("/bin/cat", $^X =~ s/perl$/word/r); system @show; <STDIN>; system @show`)
 	job.awaitOutput(t, "saved", 1)
 	server.SetMode(standin.Fail)
 	defer server.SetMode(standin.Up)

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/testbed/standin"
 )
 
 // project makes a working directory on storage, four deep. Its package finds its
@@ -53,7 +55,6 @@ treecache stop
 END`, "work-on-storage")
 	assert.Equal(t, "first\nfirst\nfirst\n", c.stdout)
 	const file = `"/shared/storage/projects/me/study/run/configs/run.yaml"`
-	assert.Contains(t, c.stderr, "is frozen and read-only")
 	assert.Equal(t, 1, strings.Count(c.stderr, "treecache: "+file+" changed after the cache started"))
 	assert.Regexp(t, `"changed": \[\s*`+file+`\s*\]`, c.file(t, "report"))
 }
@@ -68,7 +69,7 @@ printf '#!/bin/bash\nmodule unload tool2; solver\n' >rank; chmod +x rank
 batch --nodes=4 <<END
 #!/bin/bash -e
 . /usr/share/lmod/lmod/init/bash; module use /shared/modules; module load tool1 tool2
-only-root srun solver
+FLAGS="--software $at/tool2" only-root srun solver
 treecache run -- srun -N1 ./rank
 treecache run -- srun -N1 timeout -s KILL 60 ./rank
 treecache run --software $at/tool1 --software $at/tool2 -- srun -N1 ./rank
@@ -94,7 +95,7 @@ END`)
 	assert.Equal(t, "n2 cached\nother\n", c.stdout)
 }
 
-func TestPackagesOfPipUserGoByThePrefix(t *testing.T) {
+func TestNamedPackagesOfPipUserGoByThePrefix(t *testing.T) {
 	c := inCentre(t, centreSoftware+`site=$in/home/.local/lib/$python/site-packages
 mkdir -p $site $in/home/.local/bin
 echo 'import hello' >$site/mine.py
@@ -102,6 +103,7 @@ printf '#!%s\nimport mine\n' $at/conda/bin/python >$in/home/.local/bin/mine; chm
 batch --nodes=4 <<END
 #!/bin/sh -e
 export CONDA_PREFIX=$at/conda PATH=$at/home/.local/bin:$at/conda/bin:\$PATH TREECACHE_MEMORY=/shared/memory
+export FLAGS="--software $at/home/.local"
 HOME=$at/home only-root srun python -c 'import mine'
 HOME=$at/home only-root srun mine
 HOME=$at/tool only-root srun python -c 'import hello'
@@ -109,7 +111,7 @@ END`)
 	assert.Equal(t, repeated(everyNode, 3), c.lines())
 }
 
-func TestPipInstallInAJobFailsAndLeavesHomeAlone(t *testing.T) {
+func TestPipInstallByACachedPythonFailsAndLeavesHomeAlone(t *testing.T) {
 	c := inCentre(t, centreSoftware+`/usr/bin/python3 -m venv --system-site-packages $in/pipenv
 mkdir -p wheel/w-1.dist-info
 (cd wheel; touch w.py w-1.dist-info/RECORD
@@ -119,7 +121,7 @@ mkdir -p wheel/w-1.dist-info
 batch --nodes=2 <<END
 #!/bin/sh -e
 export VIRTUAL_ENV=$at/pipenv PATH=$at/pipenv/bin:\$PATH
-treecache run -- srun -N1 python -m pip install --no-index w-1-py3-none-any.whl >&2 || echo failed
+treecache run -- srun -N1 python -c 'import sys, os; os.execl(sys.executable, sys.executable, *sys.argv[1:])' -m pip install --no-index w-1-py3-none-any.whl >&2 || echo failed
 [ -e .local ] || echo untouched
 END`)
 	assert.Equal(t, []string{"failed", "untouched"}, c.lines())
@@ -137,4 +139,16 @@ END`)
 	run := startProgram(t, "env", "-C", dir, treecachePath, "local", "--nodes", "1", "--software", ".", "--exclude", "configs", "--exclude", "results", "--", "sh", "run.sh")
 	assert.Equal(t, "refused\n", run.wait(t).ok(t))
 	assert.Equal(t, "2\n", readText(t, dir, "results/out"))
+}
+
+func TestAJobEndsThoughTheStorageOfItsSoftwareIsStalled(t *testing.T) {
+	t.Parallel()
+	server := serveStandin(t, standin.Config{Dir: filesNamed(t, "a")})
+	top := mountStandin(t, server, "root")
+	run := startProgram(t, "env", "PYTHONPATH="+top, treecachePath, "local", "--nodes", "1", "--no-remember", "--software", top, "--",
+		"sh", "-c", "cat "+top+"/a; echo ' read'; read _ || true")
+	run.awaitOutput(t, "read", 1)
+	server.SetMode(standin.Stall)
+	defer server.SetMode(standin.Up)
+	assert.Equal(t, "a read\n", run.wait(t).ok(t))
 }

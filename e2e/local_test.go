@@ -153,7 +153,7 @@ func TestBadInputGetsAClearError(t *testing.T) {
 		"plan --hosts DIR/a --out DIR/job --nodes-per-host 0": "--nodes-per-host must be",
 		"plan --hosts DIR/a --out DIR/job --ranks -4":         "--ranks must be",
 		"python train.py":                                     "treecache run -- PROGRAM",
-		"run --deadline 60 -- true":                           "--deadline takes a time such as",
+		"run --deadline soon -- true":                         "--deadline takes a time such as",
 		"run --softwear . -- true":                            "see `treecache run --help`",
 		"snapshot save DIR DIR.snap":                          "the form is: treecache snapshot save",
 		"node --job DIR/a --dir DIR/s":                        "open to other users",
@@ -236,7 +236,7 @@ func TestReportSaysWhatWasReadAndWhatFailed(t *testing.T) {
 	script := strings.ReplaceAll(`cat P/a P/gone; echo >DIR/sub/$TREECACHE_RANK; cat P/sub/$TREECACHE_RANK; true`, "P/", "$TREECACHE_PREFIX/DIR/")
 	script = `d=` + dir + "; " + strings.ReplaceAll(script, "DIR", "$d")
 	r := runLocal(t, 2, script, "--report", out+"/report", "--record", out+"/order")
-	assert.Equal(t, "aa", r.ok(t))
+	assert.Equal(t, result{"aa", r.stderr, 1}, r)
 	assert.Contains(t, r.stderr, "2 nodes, start ")
 
 	var report status.Report

@@ -75,7 +75,7 @@ func (l loss) strike(t *testing.T, c *cluster) {
 	}
 	if l.held == nil && l.killed == nil {
 		require.NoError(t, c.cmd.Process.Signal(syscall.SIGTERM))
-		c.wait(t).ok(t)
+		assert.Equal(t, 1, c.wait(t).code, "it was ended under its rank")
 	}
 }
 
@@ -132,7 +132,8 @@ for i in itertools.count():
 			ranks = append(ranks, rank)
 		}
 		own := []int{c.child(t, 0, "front"), c.child(t, 0, "lifeline"), processesMentioning(c.state + " --cache-size")[0]}
-		shell(t, dir, fmt.Sprintf(`core=$(taskset -pc $$ | grep -o '[0-9]*$'); for p in %d %d %d %d %d %d %d; do taskset -apc $core $p; done; taskset -c $core kill -9 %[1]d %[2]d %[3]d`,
+		shell(t, dir, fmt.Sprintf(`core=$(taskset -pc $$ | grep -o '[0-9]*$'); for p in %d %d %d %d %d %d %d; do taskset -apc $core $p; done; taskset -c $core kill -9 %[1]d %[2]d %[3]d ||
+			[ ! -e /proc/%[2]d ] # the supervisor may end the lifeline first`,
 			own[0], own[1], own[2], ranks[0].cmd.Process.Pid, ranks[1].cmd.Process.Pid, ranks[2].cmd.Process.Pid, ranks[3].cmd.Process.Pid))
 		for _, rank := range ranks {
 			assert.Equal(t, result{stdout: "ready\n", code: -1}, rank.wait(t))
@@ -168,7 +169,7 @@ PATH=/shared/storage/env:$PATH treecache run --software /shared/storage/env -- s
 echo $? >status
 END
 for node in n1 n2 n3 n4; do await test -e started-$node-0 -a -e started-$node-1; done
-scancel --signal=KILL $(squeue --steps --noheader --format=%i | head -1)
+scancel --signal=KILL $(squeue --steps --noheader --format="%i %j" | sed -n "s| treecache$||p")
 await idle
 batch --nodes=4 <<'END'
 #!/bin/sh

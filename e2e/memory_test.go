@@ -35,7 +35,7 @@ func TestLaunchesRememberTheirSoftwareButNeverServeItStale(t *testing.T) {
 	top, dots := mountStandin(t, server, "root"), strings.Repeat(".", 200)
 	launch := func(want string, flags ...string) (bytes int64) {
 		before := server.Counts().Ops.Bytes
-		args := append([]string{"local", "--nodes", "2", "--cache-size", "64MiB", "--path", top, "--path", top + "/venv"}, flags...)
+		args := append([]string{"local", "--nodes", "5", "--cache-size", "64MiB", "--path", top, "--path", top + "/venv"}, flags...)
 		script := `[ $TREECACHE_RANK = 0 ] || exit 0; cd $TREECACHE_PREFIX` + top + `; cat venv/lib/* input; echo`
 		assert.Equal(t, dots+want+"input\n", remembering(t, memory, append(args, "--", "sh", "-c", script)...).wait(t).ok(t))
 		return server.Counts().Ops.Bytes - before
@@ -58,6 +58,27 @@ func TestLaunchesRememberTheirSoftwareButNeverServeItStale(t *testing.T) {
 	assert.Contains(t, remembering(t, memory, "memory").wait(t).ok(t), top+"/venv")
 	remembering(t, memory, "memory", "--clear").wait(t).ok(t)
 	assert.Equal(t, cold, launch("new"))
+}
+
+func TestALaterLaunchProvesOnlyWhatItsProgramUses(t *testing.T) {
+	t.Parallel()
+	const packages = 200
+	disk, memory := t.TempDir(), t.TempDir()
+	for i := range packages {
+		dir := fmt.Sprint(disk, "/venv/lib/python3.12/site-packages/p", i)
+		require.NoError(t, os.MkdirAll(dir, 0o755))
+		require.NoError(t, os.WriteFile(dir+"/__init__.py", []byte("used"), 0o644))
+	}
+	server := serveStandin(t, standin.Config{Dir: disk, Age: time.Hour})
+	venv := mountStandin(t, server, "root") + "/venv"
+	launch := func() (ops int64) {
+		before := server.Counts().Ops.Total
+		script := `cat $TREECACHE_PREFIX` + venv + `/lib/python3.12/site-packages/p7/__init__.py; sleep 1`
+		assert.Equal(t, "used", remembering(t, memory, "local", "--nodes", "1", "--software", venv, "--", "sh", "-c", script).wait(t).ok(t))
+		return server.Counts().Ops.Total - before
+	}
+	first := launch() // which lists every package, in case it is compiled
+	assert.Less(t, launch(), int64(packages/4), "after %d", first)
 }
 
 func TestALaunchSaysWhenItCannotBeRemembered(t *testing.T) {
@@ -135,7 +156,7 @@ func TestAMemoryIsReadOnceHoweverManyNodesUseIt(t *testing.T) {
 	assert.Equal(t, 1, counts.MostFetches)
 	assert.Greater(t, counts.Ops.Bytes, int64(20<<20))
 	for name := range counts.Files {
-		assert.Contains(t, []string{".snap", ".order", ".misses"}, filepath.Ext(name))
+		assert.Contains(t, []string{".snap", ".trace", ".roster"}, filepath.Ext(name))
 	}
 }
 

@@ -37,7 +37,7 @@ for writer in n1 n2; do
 	set -- /nfs4/mapped/$writer /shared/flags/$writer
 	on $writer python3 /nfs4/writer.py "$@" &
 	await test -e "$2.dirty"
-	launch -- sh /nfs4/rank.sh "$@"
+	launch -- env TREECACHE_PLAIN_ERRORS=1 sh /nfs4/rank.sh "$@"
 	wait
 done
 
@@ -92,7 +92,7 @@ for v in 3 4; do
 done
 END
 on n1 as-user sh -c 'cat /nfs3/3/deep/env/*/* /nfs4/4/deep/env/*/* >/dev/null'
-on n1 as-user treecache local -q --nodes 1 --cache-size 64MiB -- bash rank &
+on n1 as-user treecache local -q --nodes 1 --cache-size 64MiB -- env TREECACHE_PLAIN_ERRORS=1 bash rank &
 await test -e started
 for v in 3 4; do (
 	cd /export/$v/deep/env

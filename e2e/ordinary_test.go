@@ -16,12 +16,22 @@ func TestJobsThatLookAroundTheirEnvironmentAreTheSameWithAndWithoutTheCache(t *t
 			ordinaryJob{name: "leave", want: "left\nleft\nleft\n"},
 			ordinaryJob{name: "around", want: "rate: 2 True\nrate: 3\nwritten\nTrue\nTrue\n"},
 			ordinaryJob{name: "starter", want: "entry\nfunction\ndistinct\nalias\nfunction\ndistinct\n"},
+			ordinaryJob{name: "install_between", want: "1\n2\n3\n"},
+			ordinaryJob{name: "variables", want: `.*PYTHONPATH.*\n`},
 			ordinaryJob{name: "uninstall", want: "extra==1\nremoved\n"},
-			ordinaryJob{name: "helper", want: "/shared/fs/base\n"})
+			ordinaryJob{name: "new_venv", want: "/shared/fs/base\n"})
 	})
 	t.Run("modules", func(t *testing.T) {
 		t.Parallel()
-		compareWays(t, coherent, modules, []way{plain, noFlag, bySoftware}, ordinaryJob{name: "unload_in_python", want: "tool1\n"})
+		compareWays(t, coherent, modules, []way{plain, noFlag, bySoftware},
+			ordinaryJob{name: "unload_in_python", want: "tool1\n"},
+			ordinaryJob{name: "purge", want: "2.0\n"},
+			ordinaryJob{name: "link", want: "tool1\n/shared/fs/sw/tool1/lib\n"},
+			ordinaryJob{name: "twice", want: "loaded\n"})
+	})
+	t.Run("own module", func(t *testing.T) {
+		t.Parallel()
+		compareWays(t, coherent, modules, []way{plain, noFlag}, ordinaryJob{name: "own_module", want: "1 1\n2 2\n3 3\n"})
 	})
 }
 

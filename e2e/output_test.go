@@ -80,7 +80,7 @@ func TestARankThatOutlivesTheCacheStillWritesItsOutput(t *testing.T) {
 	rank := startProgram(t, treecachePath, "exec", "--dir", c.state, "--", "sh", "-c",
 		`exec 3>$0/out; echo saved >&3; echo ready; cat; /bin/echo late >&3; mkdir $0/new`, storage)
 	rank.awaitOutput(t, "ready", 1)
-	c.wait(t).ok(t)
+	assert.Contains(t, c.wait(t).stderr, "was ended under its ranks")
 	assert.Equal(t, "ready\n", rank.wait(t).ok(t))
 	assert.Equal(t, "saved\nlate\nnew\n", shell(t, backing, "cat out; ls -d new"))
 }

@@ -57,7 +57,7 @@ var ordinaryJobs = []ordinaryJob{
 		switch {
 		case inNamespace(l, w):
 			return "cache, namespace\n"
-		case w == noFlag && (l == source || l == editable):
+		case w == noFlag && l != conda && l != venv:
 			return ""
 		}
 		return "cache, no namespace\n"
@@ -69,16 +69,19 @@ var ordinaryJobs = []ordinaryJob{
  +2 crossed_locks_are_refused 1
  +2 output_is_on_storages_own_mount True
  +2 tools_keep_a_setgid_group see the files\n`},
-	{name: "groups", want: "acl\nssh\ncopy project\nb.gz project\na project\nc project\n", instead: func(l layout, w way) string {
-		return when(inNamespace(l, w), "ssh\ncopy scientist\nb.gz scientist\na scientist\nc scientist\n")
+	// Its rank is a shell, for which every flag takes a namespace.
+	{name: "groups", want: "acl\nssh\ncopy project\nb.gz project\na project\nc project\n", instead: func(_ layout, w way) string {
+		return when(w != noFlag, "ssh\ncopy scientist\nb.gz scientist\na scientist\nc scientist\n")
 	}},
-	{name: "sweep", layouts: []layout{source, editable}, want: "1\n2\n3\n", instead: func(l layout, w way) string {
-		return when(w == bySoftware && l == source, "(1\nfailed\n){3}|(failed\n){3}")
-	}},
+	{name: "sweep", layouts: []layout{source, editable}, want: "1\n2\n3\n"},
 	{name: "unload", layouts: []layout{modules}, want: "tool2\ntool1\ntool2\n"},
-	{name: "pip", layouts: []layout{conda, venv}, want: "(conda|project)\n", instead: func(layout, way) string { return "refused\n" }},
+	{name: "pip", layouts: []layout{conda, venv}, want: "(conda|project)\n", instead: func(l layout, w way) string {
+		return when(inNamespace(l, w), "refused\n")
+	}},
 	{name: "copy", layouts: []layout{venv, source}, want: "word = \"hello\"\nexcluded\n"},
-	{name: "changed", layouts: []layout{source}, want: "(right or failed\n){4}"},
+	{name: "changed", layouts: []layout{source}, want: "(right or failed\n){4}", instead: func(layout, way) string {
+		return "(right or failed\n){4}status 1\n"
+	}},
 	{name: "signals", layouts: []layout{pipUser}, want: "hello\nhello\n"},
 }
 

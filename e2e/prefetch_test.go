@@ -81,7 +81,10 @@ func TestAnOrderAndItsRecordOutliveTheRoot(t *testing.T) {
 	names := numbered("f%03d", files)
 	server, top := slowStorage(t, 200, 100, names...)
 	// Each node goes only so far by itself, and no rank reads: the rest is up to the roots.
-	keys := slices.Repeat([]item.Key{item.ChunkOf(top+"/none", 0)}, 300)
+	var keys []item.Key
+	for _, name := range numbered("/none%d", 300) {
+		keys = append(keys, item.ChunkOf(top+name, 0))
+	}
 	for _, name := range names {
 		keys = append(keys, item.EntryOf(top+"/"+name))
 	}
@@ -100,7 +103,7 @@ func TestAnOrderAndItsRecordOutliveTheRoot(t *testing.T) {
 	assert.Greater(t, strings.Count(recorded, top+"/f"), files-lostWithTheRoot)
 }
 
-func TestTheRootSweepsBelowDirectoriesThatAreUsedWhole(t *testing.T) {
+func TestANodeSweepsBelowDirectoriesThatAreUsedWhole(t *testing.T) {
 	t.Parallel()
 	var used []string
 	for _, dir := range numbered("d%d", 8) {

@@ -36,18 +36,26 @@ func TestAPrefixThatIsNotSafelyTheUsersIsTemporary(t *testing.T) {
 treecache run -q -- srun sh -c 'echo $TREECACHE_PREFIX $(cat {treecache}/shared/storage/env/data)'
 END
 batch --nodes=2 show
-on n2 mkdir -m 777 /tmp/treecache-4242
-batch --nodes=2 --exclusive show
-on n2 rmdir /tmp/treecache-4242
 on n2 as-user sh -c 'mkdir /tmp/mine; touch /tmp/mine/owner; ln -s mine /tmp/treecache-4242'
 batch --nodes=2 --exclusive show
 on n2 rm /tmp/mine/owner /tmp/treecache-4242
 batch --nodes=2 --exclusive --wrap 'treecache run -q -- env -u TREECACHE_CACHE -u TREECACHE_PREFIX PATH=$PATH sh show'`)
-	assert.Len(t, c.lines(), 8)
+	assert.Len(t, c.lines(), 6)
 	for _, line := range c.lines() {
 		assert.Regexp(t, `^/tmp/treecache-job-4242-\w+/0/mnt cached$`, line)
 	}
 	assert.Equal(t, 1, strings.Count(c.stderr, "temporary, since the job does not have whole nodes"))
-	assert.Equal(t, 2, strings.Count(c.stderr, `temporary, since "/tmp/treecache-4242" is taken on n2`))
+	assert.Equal(t, 1, strings.Count(c.stderr, `temporary, since "/tmp/treecache-4242" is taken on n2`))
 	assert.Equal(t, 1, strings.Count(c.stderr, `temporary, since "/tmp/treecache-4242" is taken on n1`))
+}
+
+func TestNoRankStartsWhereAnotherUserHasMadeTheStablePrefix(t *testing.T) {
+	c := inCentre(t, `saved=/tmp/treecache-4242/0/mnt/shared/storage/env
+on n2 sh -c "mkdir -p $saved; echo planted >$saved/data"
+for share in --exclusive --oversubscribe; do
+	batch --nodes=4 $share --wrap "treecache run -q -- srun cat $saved/data; echo status \$?"
+done
+on n2 rm -r /tmp/treecache-4242`)
+	assert.Equal(t, "status 1\nstatus 1\n", c.stdout)
+	assert.Equal(t, 2, strings.Count(c.stderr, `"/tmp/treecache-4242", where your jobs have their prefix, belongs to another user (0)`))
 }

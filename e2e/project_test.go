@@ -33,10 +33,15 @@ venv="export VIRTUAL_ENV=$at/venv PATH=$at/venv/bin:\$PATH"
 
 const projectDir = "/shared/storage/projects/me/study/run"
 
+// saved returns what `count name` saw.
+func (c centre) saved(t *testing.T, name string) (counts standin.Counts) {
+	require.NoError(t, json.Unmarshal([]byte(c.file(t, "count-"+name)), &counts))
+	return counts
+}
+
 // mostOfTheRest returns the most operations that `count name` saw from a node other than the root.
 func (c centre) mostOfTheRest(t *testing.T, name string) (most int64) {
-	var counts standin.Counts
-	require.NoError(t, json.Unmarshal([]byte(c.file(t, "count-"+name)), &counts))
+	counts := c.saved(t, name)
 	require.Positive(t, counts.Clients["n1"].Total, "the root")
 	for _, node := range []string{"n2", "n3", "n4"} {
 		most = max(most, counts.Clients[node].Total)
@@ -83,24 +88,25 @@ END`, "work-on-storage")
 	}
 }
 
-func TestALargeJobIsToldWhatIsLeftAndTheLineToUse(t *testing.T) {
+func TestALaunchPrintsOneLineThatLeavesNothingOnStorage(t *testing.T) {
 	c := inCentre(t, centreSoftware+deepProject+`seq -f n%g 9600 >hosts
-batch --nodes=4 <<END
+batch --nodes=2 <<END
 #!/bin/sh -e
-$login; $conda
+$login; $conda; PATH=\$PATH:$at/tool/bin
 treecache run --dry-run --hosts /shared/hosts -- srun python train.py 'a b' >/shared/dry
+treecache run --dry-run --hosts /shared/hosts --software $at/tool -- srun tool >/shared/large
 treecache run --dry-run --exclude $at/conda -- srun python -c pass >/shared/excluded
-count left treecache run -q --storage-ops 60 -- srun python train.py /dev/null
-treecache run -q -- srun python train.py /dev/null 2>/shared/small
+treecache run -q -- srun python train.py /dev/null 2>/shared/first
+eval "\$(grep '^  treecache run' /shared/first)" 2>/shared/second
 END`, "work-on-storage")
-	assert.Contains(t, c.file(t, "dry"), `software, by the prefix: "/shared/storage/projects/me/conda"`)
-	assert.Contains(t, c.file(t, "dry"), "about 82 operations: on 9600 nodes that keeps storage busy for about 6m34s")
-	assert.Contains(t, c.file(t, "dry"), "\n  treecache run --software . --hosts /shared/hosts -- srun python train.py 'a b'\n")
-	assert.Contains(t, c.file(t, "excluded"), "no software was found")
-	assert.Contains(t, c.file(t, "small"), `left on storage: "`+projectDir+`"`)
-	assert.NotContains(t, c.file(t, "small"), "busy")
-	assert.Contains(t, c.stderr, "about 82 operations: on 4 nodes that keeps storage busy for about 5s")
-	assert.InEpsilon(t, 82, c.mostOfTheRest(t, "left"), 0.5, "the estimate is about right")
+	assert.Contains(t, c.file(t, "dry"), `cached: "/shared/storage/projects/me/conda"`)
+	assert.Contains(t, c.file(t, "dry"), "\n  treecache run --software . --software /shared/storage/projects/me/tool --hosts /shared/hosts -- srun python train.py 'a b'\n")
+	assert.NotContains(t, c.file(t, "dry"), "operations", "it cannot know what is left costs")
+	assert.Contains(t, c.file(t, "large"), "about 12800 operations a second")
+	assert.Contains(t, c.file(t, "excluded"), "no software would be cached")
+	assert.Contains(t, c.file(t, "first"), `left on storage: "`+projectDir+`"`)
+	assert.Contains(t, c.file(t, "second"), `cached: "`+projectDir+`"`)
+	assert.NotContains(t, c.file(t, "second"), "left on storage")
 }
 
 func TestPlanAndExecMoveAProjectAsRunDoes(t *testing.T) {
@@ -113,22 +119,4 @@ func TestPlanAndExecMoveAProjectAsRunDoes(t *testing.T) {
 		"$0" node --job "$2/job" --dir "$2" --host 127.0.0.1 >/dev/null & trap "kill $!; wait" EXIT
 		"$0" exec --dir "$2" -- python3 train.py "$1/result"; cat result`, treecachePath, dir, state).wait(t).ok(t)
 	assert.Equal(t, state+"/0/mnt"+dir+"/train.py "+dir+"\nout", out)
-}
-
-func TestOpenMPIAndItsDaemonsAreLedToThePrefixForThisJobOnly(t *testing.T) {
-	c := inCentre(t, centreSoftware+`mkdir -p $in/conda/{lib/openmpi,share/pmix}
-printf '#!/bin/sh\nenv | grep -E "^(OPAL|PMIX)_PREFIX|launch_agent|PIP_USER" || echo none\n' >show; chmod +x show
-batch --nodes=2 <<END
-#!/bin/sh -e
-export CONDA_PREFIX=$at/conda PATH=$at/conda/bin:\$PATH
-treecache run -q -- srun -N1 --mpi=pmi2 python -c 'import os; os.system("./show >moved; sbatch -Q --output=later show")'
-treecache run -q -- srun -N1 --mpi=pmi2 /usr/bin/python3 -c 'import os; os.system("./show >other")'
-treecache run -q -- srun -N1 python -c 'import os; os.system("./show >alone")'
-END`)
-	assert.Regexp(t, `OPAL_PREFIX=/tmp/.*/mnt/shared/storage/projects/me/conda\n`, c.file(t, "moved"))
-	assert.Regexp(t, `PMIX_PREFIX=/tmp/.*/mnt/shared/storage/projects/me/conda\n`, c.file(t, "moved"))
-	assert.Regexp(t, `prte_launch_agent=/tmp/.*/treecache exec --dir .* -- prted\n`, c.file(t, "moved"))
-	assert.NotContains(t, c.file(t, "other"), "OPAL_PREFIX", "a program of the machine's may have another MPI")
-	assert.NotContains(t, c.file(t, "alone"), "OPAL_PREFIX", "a rank that is no MPI process may start another MPI")
-	assert.Equal(t, "none\n", c.file(t, "later"))
 }

@@ -19,8 +19,8 @@ func TestStepsWithTheirOwnMountNamespacesSeeTheCache(t *testing.T) {
 		t.Run(tmp[1:], func(t *testing.T) {
 			c := inCentre(t, ownProgram+`batch --nodes=2 --ntasks-per-node=2 <<'END'
 #!/bin/sh -e
-PATH=/shared/storage/tool/bin:$PATH
-eval "$(treecache start --tmp-dir `+tmp+` --software /shared/storage/tool)"
+eval "$(treecache start --tmp-dir `+tmp+`)"
+PATH=$TREECACHE_PREFIX/shared/storage/tool/bin:$PATH
 treecache run -- srun uname
 treecache run -- srun --chdir {treecache}/shared/storage/tool/bin ./uname
 treecache run -- uname
@@ -31,6 +31,20 @@ END`, "private-tmp")
 			assert.Equal(t, 1, c.counts(t).Files["tool/bin/uname"])
 		})
 	}
+}
+
+func TestStepsWithTheirOwnMountNamespacesGetTheSoftwareThatStartNamed(t *testing.T) {
+	c := inCentre(t, ownProgram+`batch --nodes=2 --ntasks-per-node=2 <<'END'
+#!/bin/sh -e
+PATH=/shared/storage/tool/bin:$PATH
+eval "$(treecache start --tmp-dir /tmp --software /shared/storage/tool)"
+treecache run -- srun uname | cut -d' ' -f1,2
+treecache run -- srun --chdir {treecache}/shared/storage/tool/bin ./uname | cut -d' ' -f1,2
+treecache run -- uname | cut -d' ' -f1,2
+treecache stop
+END`, "private-tmp")
+	assert.Equal(t, slices.Concat(slices.Repeat([]string{"n1 own"}, 5), slices.Repeat([]string{"n2 own"}, 4)), c.lines())
+	assert.Equal(t, 1, c.counts(t).Files["tool/bin/uname"])
 }
 
 func TestARankThatCannotSeeItsMountNeverStarts(t *testing.T) {

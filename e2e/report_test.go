@@ -18,9 +18,18 @@ PYTHONPATH={treecache}/shared/storage/code treecache run -- srun python3 -c 'imp
 END`)
 	assert.Contains(t, c.file(t, "nothing"), "treecache: the cache did NOT serve this job")
 	assert.Regexp(t, `(?s)served only PART.*bypassed .*"/shared/storage/data/set".* 8.0 MiB.*advice .*--in-place`, c.file(t, "around"))
-	assert.Contains(t, c.file(t, "through"), "the cache served this job: ranks got 8.0 MiB")
+	assert.Contains(t, c.file(t, "through"), "the cache was used: ranks got 8.0 MiB")
 	assert.NotContains(t, c.file(t, "through"), "advice")
 	assert.Regexp(t, `(?s)\d lookups? of .pyc files found none.*compileall`, c.file(t, "uncompiled"))
+}
+
+func TestTheReportClaimsNoJobWhoseEnvironmentWasLeftOnStorage(t *testing.T) {
+	c := inCentre(t, centreSoftware+`batch --nodes=1 <<END
+#!/bin/sh -e
+PATH=$at/conda/bin:\$PATH treecache run --report report -- srun sh -c 'cat {treecache}/shared/storage/env/data; entry'
+END`)
+	assert.NotContains(t, c.stderr, "served this job")
+	assert.Regexp(t, `"served": false,\s*"left": \[\s*"/shared/storage/projects/me/conda/bin"`, c.file(t, "report"))
 }
 
 func TestTheReportNoticesManySmallFilesReadAroundTheCache(t *testing.T) {
@@ -61,5 +70,5 @@ END`)
 
 func TestAScriptOnALoginNodeGetsItsReport(t *testing.T) {
 	c := inCentre(t, `as-user salloc -Q -N2 treecache run -- sh -c 'srun cat {treecache}/shared/storage/env/data'`)
-	assert.Contains(t, c.stderr, "the cache served this job")
+	assert.Contains(t, c.stderr, "the cache was used")
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -68,87 +69,117 @@ func installSought(t *testing.T, name string) (top string, files []string) {
 	return top, append(files, top+"/py.zip")
 }
 
-// assertSearches runs all searches at once. Each must find the first code, or
-// with mayFail, fail and run nothing.
-func assertSearches(t *testing.T, searches map[string]string, first, second string, mayFail bool) {
-	running := map[string]*process{}
+// unseenSearches look like a use of data, unless they are in the job's software.
+var unseenSearches = regexp.MustCompile(`^inserted|^named|own PATH|^relative|relative PATH|^site`)
+
+// runSearches runs all searches at once, as ranks of c.
+func (c *cluster) runSearches(t *testing.T, first, second string) map[string]result {
+	running, results := map[string]*process{}, map[string]result{}
 	for name, line := range searches {
-		running[name] = startProgram(t, "env", "FIRST="+first, "SECOND="+second, "dash", "-c", line)
+		running[name] = c.startRank(t, "env", "FIRST="+first, "SECOND="+second, "dash", "-c", line)
 	}
 	for name, p := range running {
-		if r := p.wait(t); r.code == 0 || !mayFail {
-			assert.Equal(t, "first\n", r.stdout, "%s: %s", name, r.stderr)
-		} else {
-			assert.Empty(t, r.stdout, name)
-		}
+		results[name] = p.wait(t)
+	}
+	return results
+}
+
+func (c *cluster) assertFound(t *testing.T, first, second string) {
+	for name, r := range c.runSearches(t, first, second) {
+		assert.Equal(t, "first\n", r.stdout, "%s: %s", name, r.stderr)
 	}
 }
 
+// assertStopped requires that each search which the layout shows finds the first code, or fails and runs nothing.
+// It reports whether any search has missed that code.
+func (c *cluster) assertStopped(t *testing.T, layout, first, second string) (missed bool) {
+	for name, r := range c.runSearches(t, first, second) {
+		missed = missed || r.stdout != "first\n"
+		switch {
+		case layout == "input":
+			assert.NotContains(t, c.stderr.String(), "killed process", "nothing there is code")
+		case layout == "unnamed" && unseenSearches.MatchString(name):
+		case r.code == 0:
+			assert.Equal(t, "first\n", r.stdout, "%s: %s", name, r.stderr)
+		default:
+			assert.Empty(t, r.stdout, name)
+		}
+	}
+	return missed
+}
+
+// assertFails ends the job, which must fail for a path below dir.
+func (c *cluster) assertFails(t *testing.T, dir string) {
+	r := c.wait(t)
+	assert.Equal(t, 1, r.code)
+	assert.Contains(t, r.stderr, `a rank could not read "`+dir+"/")
+}
+
 // inEachLayout runs a test with code that the job knows nothing of, in its software, and in its input.
-func inEachLayout(t *testing.T, test func(t *testing.T, searches map[string]string, flags func(top string) []string)) {
+func inEachLayout(t *testing.T, test func(t *testing.T, layout string, flags func(top string) []string)) {
 	t.Parallel()
-	t.Run("unnamed", func(t *testing.T) {
-		t.Parallel()
-		test(t, searches, func(string) []string { return nil })
-	})
-	for name, flag := range map[string]string{"software": "--software", "input": "--path"} {
-		t.Run(name, func(t *testing.T) {
+	for layout, flag := range map[string]string{"unnamed": "", "software": "--software", "input": "--path"} {
+		t.Run(layout, func(t *testing.T) {
 			t.Parallel()
-			test(t, searches, func(top string) []string { return []string{flag, top} })
+			test(t, layout, func(top string) []string {
+				if flag == "" {
+					return nil
+				}
+				return []string{flag, top}
+			})
 		})
 	}
 }
 
 func TestCodeThatChangedIsNotPassedOver(t *testing.T) {
-	inEachLayout(t, func(t *testing.T, searches map[string]string, flags func(string) []string) {
+	inEachLayout(t, func(t *testing.T, layout string, flags func(string) []string) {
 		first, files := installSought(t, "first")
 		second, _ := installSought(t, "second")
-		assertSearches(t, searches, first, second, false)
 		time.Sleep(100 * time.Millisecond) // past the clocks' skew
 		c := startCluster(t, 1, flags(first)...)
 		elsewhere := t.TempDir()
 		for i, file := range files {
 			require.NoError(t, os.Link(file, fmt.Sprint(elsewhere, "/", i)))
 		}
-		assertSearches(t, searches, c.prefix(0)+first, second, true)
-		assert.Regexp(t, `killed process \d+ \(".*python.*"\).* "`+first+`/own/v1.2/src/pick.py" .*hard link`, c.stderr.String())
+		c.assertStopped(t, layout, c.prefix(0)+first, second)
+		c.assertFails(t, first)
 	})
 }
 
 func TestCodeInAReplacedDirectoryIsNotPassedOver(t *testing.T) {
-	inEachLayout(t, func(t *testing.T, searches map[string]string, flags func(string) []string) {
+	inEachLayout(t, func(t *testing.T, layout string, flags func(string) []string) {
 		first, _ := installSought(t, "first")
 		second, _ := installSought(t, "second")
 		time.Sleep(100 * time.Millisecond) // past the clocks' skew
-		prefix := startCluster(t, 1, flags(first)...).prefix(0)
-		require.DirExists(t, prefix+first+"/near")
+		c := startCluster(t, 1, flags(first)...)
+		require.DirExists(t, c.prefix(0)+first+"/near")
 		shell(t, first, "for d in own/v1.2 own/pack own/my.lib near/src site; do mv $d $d.old; cp -r $d.old $d; done")
-		assertSearches(t, searches, prefix+first, second, true)
+		if c.assertStopped(t, layout, c.prefix(0)+first, second) { // input may have been fetched in time
+			c.assertFails(t, first)
+		}
 	})
 }
 
 func TestCodeOnFailingStorageIsNotPassedOver(t *testing.T) {
-	inEachLayout(t, func(t *testing.T, searches map[string]string, flags func(string) []string) {
+	inEachLayout(t, func(t *testing.T, layout string, flags func(string) []string) {
 		first, _ := installSought(t, "first")
 		second, _ := installSought(t, "second")
 		time.Sleep(100 * time.Millisecond) // past the clocks' skew
 		server := serveStandin(t, standin.Config{Dir: first})
 		shared := mountStandin(t, server, "root")
-		cached := startCluster(t, 1, flags(shared)...).prefix(0) + shared
+		c := startCluster(t, 1, flags(shared)...)
+		cached := c.prefix(0) + shared
 		_, err := os.ReadDir(cached)
 		require.NoError(t, err)
 		require.DirExists(t, cached+"/near")
 
 		server.SetMode(standin.Fail)
-		assertSearches(t, searches, cached, second, true)
-		if flags(shared) == nil {
-			const retry = `import os, sys; print(sum(os.path.exists(sys.argv[1]) for _ in range(4)))`
-			assert.Equal(t, "0\n", startProgram(t, systemPython, "-c", retry, cached+"/own/absent").wait(t).ok(t), "a retry is no import")
-		}
+		c.assertStopped(t, layout, cached, second)
 		server.SetMode(standin.Up)
 		require.Eventually(t, func() bool { _, err := os.ReadFile(cached + "/pick.c"); return err == nil }, patience, 100*time.Millisecond)
 		time.Sleep(2 * time.Second) // failures are remembered for a second
-		assertSearches(t, searches, cached, second, false)
+		c.assertFound(t, cached, second)
+		c.assertFails(t, shared) // though the retries have worked
 	})
 }
 

@@ -2,104 +2,76 @@ package e2e
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/testbed/standin"
 )
 
-// siteStack has a second user, the installer, put two tools and 300 Python modules on the centre's
-// storage, save them, and name the snapshot in a modulefile. `job` runs its input with that loaded.
-const siteStack = `
-echo 'installer:*:4300:4300::/shared:/bin/sh' >>/etc/passwd; echo 'installer:x:4300:' >>/etc/group
-installer() { setpriv --reuid installer --regid installer --clear-groups "$@"; }
-sw=/shared/storage/sw
-mkdir -p backing/sw modules
-(cd backing/sw
-	mkdir -p stack/{one,two}/{bin,lib/python3.11/site-packages}
-	for tool in one two; do printf '#!/bin/sh\necho %s\n' $tool >stack/$tool/bin/tool; chmod +x stack/$tool/bin/tool; done
-	for i in $(seq 300); do echo "n = $i" >stack/one/lib/python3.11/site-packages/m$i.py; done)
+// Each launch is a user's first, of a stack of 300 Python modules whose modulefile names a snapshot.
+func TestACentresSnapshotOnlySpeedsUpWhatIsCachedAndIsNeverStale(t *testing.T) {
+	t.Parallel()
+	disk := t.TempDir()
+	shell(t, disk, `mkdir stack; for i in $(seq 300); do echo "n = $i" >stack/m$i.py; done`)
+	server := serveStandin(t, standin.Config{Dir: disk, Age: time.Hour})
+	top := mountStandin(t, server, "root")
+	treecache(t, "snapshot", "save", top+"/stack", "--out", disk+"/stack.snap").ok(t)
+	launch := func(sum string, variables ...string) (filesRead int, stderr string) {
+		time.Sleep(standin.CacheTime + time.Second/10)
+		server.Reset()
+		r := startProgram(t, "env", slices.Concat(
+			[]string{"PYTHONPATH=" + top + "/stack", "TREECACHE_SNAPSHOTS=" + top + "/stack.snap", "TREECACHE_MEMORY=" + t.TempDir()}, variables,
+			[]string{treecachePath, "local", "--nodes", "1", "--", "python3", "-Bc", `import sys
+print(sum(__import__(f"m{i}").n for i in range(1, 301)), "/mnt/" in sys.modules["m1"].__file__, open("/proc/self/uid_map").read().split()[2] == "1")`})...).wait(t)
+		assert.Equal(t, sum, r.ok(t), "the sum, and whether it came through the cache, and in a namespace")
+		for file := range server.Counts().Files {
+			filesRead += strings.Count(file, ".py")
+		}
+		return filesRead, r.stderr
+	}
+	named := "TREECACHE_SOFTWARE=" + top + "/stack"
+	read, _ := launch("45150 True False\n", named)
+	assert.Zero(t, read)
+
+	shell(t, disk+"/stack", `sed -i s/7/8/ m7.py
+		cp -p m9.py ../old; echo 'n = 0' 1<>m9.py; touch -r ../old m9.py
+		echo 'n = 200' >../older; touch -d '1 year ago' ../older; mv ../older m300.py`)
+	read, _ = launch("45042 True False\n", named)
+	assert.Equal(t, 3, read, "after sed -i, an edit in place and a rollback")
+
+	launch("45042 False False\n", "TREECACHE_UNPACK=yes")
+	_, stderr := launch("45042 True False\n", named, "TREECACHE_SNAPSHOTS=/absent::"+top+"/old")
+	assert.Contains(t, stderr, `ignoring "/absent"`)
+	assert.Contains(t, stderr, `ignoring "`+top+`/old"`)
+}
+
+// The stand-in is read-only, so the installer writes to what it serves, and waits for its clients to forget.
+func TestAJobLoadsAStackFromTheSnapshotThatAnotherUserSaved(t *testing.T) {
+	c := inCentre(t, `echo 'installer:*:4300:4300::/shared:/bin/sh' >>/etc/passwd; echo 'installer:x:4300:' >>/etc/group
+mkdir -p backing/sw/stack
+for i in $(seq 300); do echo "n = $i" >backing/sw/stack/m$i.py; done
 chown -R installer: backing/sw
-cat >modules/one.lua <<END
-prepend_path("PATH", "$sw/stack/one/bin")
-prepend_path("PYTHONPATH", "$sw/stack/one/lib/python3.11/site-packages")
-prepend_path("TREECACHE_SNAPSHOTS", "$sw/stack.snap")
-END
-echo "prepend_path('PATH', '$sw/stack/two/bin')" >modules/two.lua
-echo 'setenv("TREECACHE_UNPACK", "yes")' >modules/unpacked.lua
-
-# The stand-in is read-only, so the installer writes to what it serves, and lets its clients forget.
-save() {
-	unshare -m sh -ec 'mount --make-rprivate /; mount --bind backing storage; exec "$@"' sh setpriv --reuid installer --regid installer --clear-groups \
-		treecache snapshot save $sw/stack --out $sw/stack.snap "$@" >&2
-}
-forget() { sleep 3.1; }
-cat >load.py <<'END'
-import importlib, os
-total = sum(importlib.import_module(f"m{i}").n for i in range(1, 301))
-print(total, "namespace" if open("/proc/self/uid_map").read().split()[2] == "1" else "no namespace", flush=True)
-END
-job() {
-	standin counts --server 10.1.0.254:7000 --reset >/dev/null
-	{ echo '#!/bin/bash -e'; echo '. /usr/share/lmod/lmod/init/bash; module use /shared/modules; module load one'; cat; } | batch --nodes=2
-	standin counts --server 10.1.0.254:7000 | python3 -c 'import json, sys; print("cheap" if json.load(sys.stdin)["ops"]["total"] < 150 else "costly")'
-}
-`
-
-func TestAModulefilesSnapshotServesThePlainLineWhileItCanBeTrusted(t *testing.T) {
-	c := inCentre(t, siteStack+`save --public
-job <<<'treecache run -q -- srun python3 -B load.py'
-job <<<'module load unpacked; treecache run -q -- srun -N1 sh -c "python3 -B load.py; stat -fc %T /shared/storage/sw/stack"'
-job <<<'module load unpacked; treecache run --dry-run -- srun python3 load.py 2>&1 | grep -o "from snapshot\|to be unpacked"'
-printf '#!/bin/bash\ntool; module unload two; tool\n' >unload.sh; chmod +x unload.sh
-job <<<'module load two; treecache run -q -- srun -N1 ./unload.sh'
-
-echo installed since
-installer sh -c 'echo "n = 0" >backing/sw/stack/one/lib/python3.11/site-packages/new.py'; forget
-job <<<'treecache run -q -- srun -N1 python3 -B -c "import new, load"'
-
-echo saved again
-save; forget
-job <<<'treecache run -q -- srun -N1 python3 -B -c "import new, load"'
-
-echo writable
-chgrp project backing/sw/stack/one/bin; chmod g+w backing/sw/stack/one/bin; save; forget
-job <<<'treecache run -q -- srun -N1 python3 -B load.py'
-echo broken
-job <<<'TREECACHE_SNAPSHOTS=/absent::/shared/load.py treecache run -q -- srun -N1 tool'`)
-	assert.Equal(t, `45150 no namespace
-45150 no namespace
-cheap
-45150 namespace
-tmpfs
-cheap
-from snapshot
-to be unpacked
-cheap
-two
-one
-cheap
-installed since
-45150 no namespace
-costly
-saved again
-45150 no namespace
-cheap
-writable
-45150 no namespace
-costly
-broken
-one
-cheap
-`, c.stdout)
-	const stack = `"/shared/storage/sw/stack`
-	assert.Equal(t, 4, strings.Count(c.stderr, `serving `+stack+`" from snapshot `+stack+`.snap", saved `))
-	assert.Regexp(t, `saved .* ago \(\d{4}-\d\d-\d\d `, c.stderr)
-	assert.Regexp(t, `ignoring .*: it was saved .*site-packages" changed `, c.stderr)
-	assert.Contains(t, c.stderr, `you can change `+stack+`/one/bin"`)
-	assert.Contains(t, c.stderr, `ignoring "/absent"`)
-	assert.Contains(t, c.stderr, `ignoring "/shared/load.py"`)
+sleep 41 # a snapshot proves nothing of files that had changed more recently
+setpriv --reuid installer --regid installer --clear-groups treecache snapshot save storage/sw/stack --out backing/sw/stack.snap --public >&2
+sleep 3.1
+standin counts --server 10.1.0.254:7000 --reset >/dev/null
+batch --nodes=2 <<'END'
+#!/bin/sh -e
+stack=/shared/storage/sw/stack
+export PYTHONPATH=$stack TREECACHE_SOFTWARE=$stack TREECACHE_SNAPSHOTS=$stack.snap
+treecache run -- srun python3 -Bc 'import sys; print(sum(__import__(f"m{i}").n for i in range(1, 301)), "/mnt/" in sys.modules["m1"].__file__)'
+END`, "work-on-storage") // for a mount that is open to both users
+	assert.Equal(t, []string{"45150 True", "45150 True"}, c.lines(), "the sum, and whether it came through the cache")
+	files := c.counts(t).Files
+	assert.NotEmpty(t, files)
+	for file := range files {
+		require.Contains(t, file, "sw/stack.snap", "nothing else is read")
+	}
 }
 
 func TestSavingForOthersRefusesWhatTheyCouldNotRead(t *testing.T) {

@@ -35,18 +35,29 @@ as-user treecache run -q -- true`)
 	assert.Contains(t, c.file(t, "running"), "fuse.treecache")
 }
 
-func TestRanksKeepTheirCacheWhenOnlyTheWayToTheLauncherIsLost(t *testing.T) {
-	c := inCentre(t, `echo n1 n2 n3 n4 >hosts
+// cutOffFromLauncher runs a rank on n3, which reads once the launcher has lost touch with that host, and meanwhile has run.
+func cutOffFromLauncher(t *testing.T, meanwhile string) centre {
+	return inCentre(t, `echo n1 n2 n3 n4 >hosts
 printf '#!/bin/sh\necho $$ >ssh-$1; exec ssh "$@"' >bin/noted-ssh
 chmod +x bin/noted-ssh
-echo 'touch started; until [ -e go ]; do sleep 0.05; done; cat $TREECACHE_PREFIX/shared/storage/env/data' >rank
+echo 'touch started; until [ -e go ]; do sleep 0.05; done; cat $TREECACHE_PREFIX/shared/storage/env/data; true' >rank
 as-user treecache run --hosts hosts --remote-shell noted-ssh -- ssh n3 {treecache-exec} sh rank 2>errors &
 await test -e started
 kill -KILL $(cat ssh-n3)
 await grep -q 'lost touch with n3' errors
+`+meanwhile+`
 sleep 1.5
 touch go
-wait $!
+wait $! || echo status $?
 await clean`)
-	assert.Equal(t, "cached\n", c.stdout)
+}
+
+func TestRanksKeepTheirCacheWhenOnlyTheWayToTheLauncherIsLost(t *testing.T) {
+	assert.Equal(t, "cached\n", cutOffFromLauncher(t, "").stdout)
+}
+
+func TestAnErrorFailsTheJobThoughTheWayToTheLauncherIsLost(t *testing.T) {
+	c := cutOffFromLauncher(t, "echo changed >backing/env/data")
+	assert.Equal(t, "status 1\n", c.stdout)
+	assert.Contains(t, c.file(t, "errors"), `a rank could not read "/shared/storage/env/data"`)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/testbed/standin"
@@ -84,4 +85,50 @@ func TestShardsOfAFileThatOutgrowsTheCacheTakeOneFetch(t *testing.T) {
 	// Each shard ends in the middle of a chunk, where one began that has been read and evicted.
 	const script = `for shard in 2 1 0; do dd if=$input of=/dev/null iflag=direct bs=128k skip=$((shard*1003)) count=1003 status=none; done`
 	assert.Equal(t, 1, mostFetches(t, script, "--cache-size", "64MiB"))
+}
+
+func TestNodesReadAnInputThatOutgrowsTheCachesOnceEachAtItsOwnPace(t *testing.T) {
+	t.Parallel()
+	const nodes, chunks = 6, 6 * 32 * 3 / 2
+	server, top := slowStorage(t, 0, chunks<<20, "input")
+	c := startCluster(t, nodes, "--cache-size", "32MiB")
+	c.onEachNode(t, nodes, top+"/input", func(node int, file *os.File) (err error) {
+		for i, buf := 0, make([]byte, 1<<20); i < chunks && err == nil; i++ {
+			_, err = io.ReadFull(file, buf)
+			time.Sleep(time.Millisecond << node / 2)
+		}
+		return err
+	})
+	assert.Less(t, server.Counts().Ops.Bytes, int64(chunks<<20)*3/2)
+}
+
+func TestNodesReadEachSmallRecordOfAnInputThatOutgrowsTheCachesOnce(t *testing.T) {
+	t.Parallel()
+	const nodes, size = 2, 2 * 16 << 20 * 3 / 2
+	for _, record := range []int{32 << 10, 30_000} {
+		server, top := slowStorage(t, 0, size, "input")
+		c := startCluster(t, nodes, "--cache-size", "16MiB")
+		order := rand.New(rand.NewPCG(1, 1)).Perm(size / record)
+		c.onEachNode(t, nodes, top+"/input", func(node int, file *os.File) (err error) {
+			for i, buf := node, make([]byte, record); i < len(order) && err == nil; i += nodes {
+				_, err = file.ReadAt(buf, int64(order[i]*record))
+			}
+			return err
+		})
+		assert.Less(t, server.Counts().Ops.Bytes, int64(2*size))
+	}
+}
+
+// onEachNode opens a file on each node, and has all read it at once.
+func (c *cluster) onEachNode(t *testing.T, nodes int, name string, read func(node int, _ *os.File) error) {
+	var readers errgroup.Group
+	for node := range nodes {
+		file, err := os.Open(c.prefix(node) + name)
+		require.NoError(t, err)
+		readers.Go(func() error {
+			defer file.Close()
+			return read(node, file)
+		})
+	}
+	require.NoError(t, readers.Wait())
 }

@@ -85,7 +85,7 @@ func TestRanksOutliveFaultsInTheirNode(t *testing.T) {
 			assert.Equal(t, "a", cat(t, c.prefix(2)+dir+"/a").ok(t))
 			r := c.wait(t)
 			r.ok(t)
-			assert.Regexp(t, "node 2: .*"+fault.role+" process.* "+fault.notice, r.stderr)
+			assert.Regexp(t, "node 2: .*"+strings.Replace(fault.role, "front", "mount", 1)+" process.* "+fault.notice, r.stderr)
 			assertNothingIsLeft(t, c.state)
 		})
 	}

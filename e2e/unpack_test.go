@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -91,6 +92,22 @@ func TestAnUnpackedSnapshotBehavesAsOnPlainDisk(t *testing.T) {
 	assertNothingIsLeft(t, c.state)
 }
 
+// Ranks that take listdir(d)[rank::n] need every node to agree.
+func TestADirectoryIsListedInOneOrderWhetherOrNotItIsUnpacked(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	p.addTinyFiles(t, 1200)
+	require.NoError(t, errors.Join(os.Link(p.dir+"/small1", p.dir+"/a link"), os.Symlink("small1", p.dir+"/m"), os.Mkdir(p.dir+"/n", 0o755)))
+	p.save(t)
+	list := func(flags ...string) string {
+		return runLocal(t, 1, "cd $TREECACHE_PREFIX"+p.dir+" && find", flags...).ok(t)
+	}
+	live := list()
+	assert.Greater(t, strings.Count(live, "\n"), 1200)
+	assert.Equal(t, live, list("--snapshot", p.file, "--unpack", "no"))
+	assert.Equal(t, live, list("--snapshot", p.file, "--unpack", "yes"))
+}
+
 func TestATreeIsUnpackedIfTheLastLaunchUsedMostOfIt(t *testing.T) {
 	t.Parallel()
 	// With nothing to go by, an environment is taken to be used sparsely, and any other tree densely.
@@ -119,20 +136,6 @@ func TestATreeIsUnpackedIfTheLastLaunchUsedMostOfIt(t *testing.T) {
 	}
 }
 
-func TestADenseTreeThatStaysOnFUSEIsReadAheadOfRanks(t *testing.T) {
-	t.Parallel()
-	p := newPackedTree(t)
-	p.addTinyFiles(t, 1000)
-	p.save(t)
-	c := startCluster(t, 1, "--snapshot", p.file, "--unpack", "no")
-	// Bytes that are read ahead show only once a rank has used the mount, here outside the tree.
-	_, err := os.ReadDir(c.prefix(0) + p.top)
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { return c.status(t).Nodes[0].Front.ReadBytes >= 24<<20 }, patience, 10*time.Millisecond)
-	assert.Zero(t, c.status(t).Nodes[0].Front.Reads, "no rank has asked")
-	requireFiles(t, c.prefix(0)+p.dir, p.content)
-}
-
 // In each of these ways a job used to notice that its tree was being unpacked under it.
 func TestATreeKeepsItsInodesAndLocksFromStartToEnd(t *testing.T) {
 	t.Parallel()
@@ -151,16 +154,17 @@ func TestATreeKeepsItsInodesAndLocksFromStartToEnd(t *testing.T) {
 }
 
 // An overlay saves Python a request for each file that it opens, and makes every miss dearer.
-func TestOnlyASnapshotWithPythonInItGetsAnOverlay(t *testing.T) {
+func TestOnlyManyRanksOnASnapshotWithPythonInItGetAnOverlay(t *testing.T) {
 	t.Parallel()
 	p := newPackedTree(t)
-	filesystem := func() string {
+	filesystem := func(ranks string) string {
 		p.save(t)
-		return runLocal(t, 1, "stat -fc %T "+p.dir, "--snapshot", p.file, "--unpack", "no").ok(t)
+		return runLocal(t, 1, "[ $TREECACHE_RANK != 0 ] || stat -fc %T "+p.dir, "--snapshot", p.file, "--unpack", "no", "--ranks", ranks).ok(t)
 	}
-	assert.Equal(t, "fuseblk\n", filesystem())
+	assert.Equal(t, "fuseblk\n", filesystem("9"))
 	require.NoError(t, os.MkdirAll(p.dir+"/lib/package/__pycache__", 0o755))
-	assert.Equal(t, "overlayfs\n", filesystem())
+	assert.Equal(t, "overlayfs\n", filesystem("9"))
+	assert.Equal(t, "fuseblk\n", filesystem("8"))
 }
 
 func TestABadChoiceOfUnpackingIsRefused(t *testing.T) {
@@ -277,7 +281,7 @@ func TestRanksInPlaceAskTheFrontNothingTwice(t *testing.T) {
 	p := newPackedTree(t)
 	require.NoError(t, os.Mkdir(p.dir+"/__pycache__", 0o755)) // it is Python that makes these calls
 	p.save(t)
-	c, roots := startRanks(t, t.TempDir(), 1, "--snapshot", p.file)
+	c, roots := startRanks(t, t.TempDir(), 1, "--snapshot", p.file, "--ranks", "9")
 	front := c.child(t, 0, "front")
 	fd, before := openFD(t, roots[0]+p.dir+"/small1"), writeCalls(t, front)
 	for range 2000 {

@@ -1,8 +1,145 @@
 # Journal
 
 Each entry records one decision or check: the problem, the options with their numbers, and what failed. Entries describe the code
-as it was when they were written, and [the manual](../README.md#manual) describes it now. Commit edae2e4 is the last of the first design, and 3764adb of the second.
-The last column names what an entry describes that is gone.
+as it was when they were written, and [the manual](../README.md#manual) describes it now. Commit edae2e4 is the last of the first design, 3764adb of the second, and 4be865c of the third.
+
+## What exists today
+
+Each gain was measured as its entry says, most of them in single runs. The tables after this one list all entries, and their last column names what is gone.
+
+| mechanism | what it gains by itself | the test that guards it | entry |
+|---|---|---|---|
+| **What is cached** | | | |
+| the program, or its `#!` interpreter, runs from under the prefix | the real `import` costs a node that is not the root 3 operations; the root does 12,512 | `TestTheREADMEsLinesReadARealEnvironmentOnlyOnce`, `TestWhichPathsGainThePrefix` | [only-the-program](only-the-program.md) |
+| small venvs and starters in `.treecache-scripts` | a venv's base: all of its modules in place of none; `torchrun --help` 0 operations a node in place of 8,800 (earlier figure) | `TestAVenvAndItsBaseAreFoundAndNeedNoNamespace` | [installed-only](installed-only.md), [finding-software](finding-software.md) |
+| installers, Julia, R and an environment that leads to the user's source stay on storage | right results; speed not measured | `TestWithNoFlagOnlyTheProgramsEnvironmentIsCached`, `TestJobsThatLookAroundTheirEnvironmentAreTheSameWithAndWithoutTheCache` | [only-the-program](only-the-program.md), [ordinary-jobs](ordinary-jobs.md) |
+| `PIP_USER=0` | pip fails, where it would install in `~/.local` | `TestPipInstallByACachedPythonFailsAndLeavesHomeAlone` | [only-the-program](only-the-program.md) |
+| `--software` by the prefix: program, script, search paths | a project costs a node no more than `srun true`, and 0 with `--chdir` | `TestAProjectCostsANodeNoMoreThanSrunTrue` | [installed-only](installed-only.md) |
+| `OPENSSL_CONF` and `PYTHONUSERBASE`, with `--software` | 3 operations a node for OpenSSL; 7 in place of 4 for a venv without the other | the two tests above | [only-the-program](only-the-program.md) |
+| `--software` in place: mount point, shell script, or ELF headers that name the tree | a module's MPI program behind a wrapper: 0 operations a node in place of 76 to 90 | `TestAModulesMPIProgramBehindAWrapperCostsTheOtherNodesNothing`, `TestANamedTreeGoesInPlaceWhereThePrefixIsNotEnough` | [only-the-program](only-the-program.md) |
+| `mpirun`'s daemons start as ranks | 0 operations a node with it; not measured without | `TestAModulesMPIProgramBehindAWrapperCostsTheOtherNodesNothing` | [only-the-program](only-the-program.md) |
+| a step checks its environments' install directories | the new version after `pip install` | parity job install_between | [only-the-program](only-the-program.md) |
+| a step and the report name changed files of `--software` | a warning; not measured | `TestAChangeToWhatSoftwareServedIsToldAtTheNextStepAndTheEnd` | [installed-only](installed-only.md) |
+| one suggested line that covers what is left | not measured | `TestALaunchPrintsOneLineThatLeavesNothingOnStorage`, check in find_test.go | [only-the-program](only-the-program.md) |
+| `srun`, `mpiexec` and `mpirun` shims | a script's ranks are cached | `TestACondaEnvironmentIsFoundAndNeedsNoNamespace` | [finding-software](finding-software.md) |
+| `sbatch` and `qsub` shims, with a flag | a submitted job gets real search paths; not measured | `TestASubmittedJobGetsRealSearchPaths` | [finding-software](finding-software.md) |
+| `--exclude` as a symlink to storage | a directory stays live even from `__file__` | `TestWhatIsExcludedFromAProjectIsRealEvenFromItsOwnPath` | [installed-only](installed-only.md) |
+| the bind in a namespace, its guard and outage watch | not measured again | e2e/inplace_test.go, e2e/outage_test.go | [guarded-bind](guarded-bind.md) |
+| sampling what ranks read around the cache | the report's `bypassed` row; not measured | `TestTheReportNoticesManySmallFilesReadAroundTheCache` | [report](report.md) |
+| **Errors** | | | |
+| the front tells the supervisor of an error before the rank has it | a swallowed error gives status 1, not 0 | `TestEveryCommandFailsIfARankSwallowedAnError` | [errors-fail-the-job](errors-fail-the-job.md) |
+| telling read-ahead and outsiders from ranks | no job fails for an error that no rank saw | `TestWhichErrorsFailAJob`, `TestAShellOutsideTheJobFailsNothing` | [errors-fail-the-job](errors-fail-the-job.md) |
+| ranks enrol, and hosts say when they are occupied | a lost mount or host fails a job only under ranks; costs a rank 1.5 ms of CPU | `TestAMountThatDiesFailsTheJobOnlyUnderRanks`, `TestOneHostOfManyFailsAJobOnlyIfItsRanksWereHarmed` | [errors-fail-the-job](errors-fail-the-job.md) |
+| a cut-off agent keeps its news | a lost ssh connection fails no job and hides no error | `TestRanksKeepTheirCacheWhenOnlyTheWayToTheLauncherIsLost`, `TestAnErrorFailsTheJobThoughTheWayToTheLauncherIsLost` | [errors-fail-the-job](errors-fail-the-job.md) |
+| killing a rank that cannot get code | the next match on a search path never runs | `TestCodeThatChangedIsNotPassedOver`, `TestWhoIsKilledForAFailureInSoftware` | [errors-fail-the-job](errors-fail-the-job.md), [failed-searches](failed-searches.md) |
+| the tether | with all of a node's processes killed at once, a rank saw an error in 0 of 40 runs, against 20 of 20 | `TestNoCallFailsWhenAllOfANodesProcessesAreKilledTogether` | [dead-fronts](dead-fronts.md) |
+| the lifeline, and the supervisor's search for ranks | children outside a rank's group stop too, whichever of the two is lost | `TestNoRankRunsAnotherProgramWhicheverOfItsNodesProcessesAreLost` | [dead-fronts](dead-fronts.md) |
+| the alarm for an overdue call | a read under a hung front ends at 27 s, not 36 | `TestACallThatHasWaitedLongEndsInTimeThoughTheFrontHangs` | [errors-fail-the-job](errors-fail-the-job.md) |
+| one deadline for all of a call's requests | calls end within 30 s; gain not measured again | `TestNoCallOfACrowdOnOverloadedStoragePassesTheDeadline`, mount/deadline_test.go | [call-deadline](call-deadline.md) |
+| replacing and resuming a node's processes | a cache process's death, stop or hang costs only time | `TestRanksOutliveFaultsInTheirNode`, `TestRanksOutliveAStopOfTheSupervisorAndBothItsChildren` | [supervisor](supervisor.md) |
+| leaving a cache process that a stalled disk keeps from ending | data in about 5 s, not EIO | `TestACacheProcessIsReplacedWhileItsDiskIsStalled` | [errors-fail-the-job](errors-fail-the-job.md) |
+| raising ranks' OOM score | a rank scores above the node's own processes; no real shortage tried | `TestTheOOMKillerPrefersARankToTheNodesOwnProcesses` | [errors-fail-the-job](errors-fail-the-job.md) |
+| refusing a host where another user has the stable prefix | no saved path leads to that user's files | `TestNoRankStartsWhereAnotherUserHasMadeTheStablePrefix` | [errors-fail-the-job](errors-fail-the-job.md) |
+| a read ends with the oldest call that waits for its pages | 15.2 to 10.5 s, at a patience of 10 | `TestACallThatOnlyWaitsForOthersRequestsEndsInTime` | [call-deadline](call-deadline.md) |
+| **The start** | | | |
+| seeds, and a tree down which hosts fetch the program and the description | the launcher sends 37 MB to 90 hosts over ssh, not 1,056; a full or private `/tmp` stops no other host | `TestTheLauncherSendsTheProgramOnlyToSeeds`, `TestANodeWithAFullDiskIsNamedAndLeftOut`, `TestHostsBelowADeadPausedOrWrongOneGetTheProgramAndTheJob` | [start-down-a-tree](start-down-a-tree.md) |
+| a roll call inside the agents' step | a link that drops costs its node and 1.5 s, not the launch | `TestALinkThatDropsDuringTheStartCostsOnlyItsNode`, `TestAStepGoesOnOnlyIfAllOfItsHostsAnswer` | [start-down-a-tree](start-down-a-tree.md) |
+| going on without hosts after 2 s of no progress | a dead node costs 2 s, not the timeout | `TestADeadNodeDoesNotHoldUpTheStart`, `TestRanksOfASlowNodeWaitForItsCache` | [launching](launching.md) |
+| agents choose their ports | two jobs on a node never clash | `TestTwoJobsShareNodesAndEvenAskForOnePort` | [launching](launching.md) |
+| agents outlive a lost launcher; sweeping of abandoned directories | ranks keep their cache; nothing blocks the next job | `TestRanksKeepTheirCacheWhenOnlyTheWayToTheLauncherIsLost`, `TestWhatSIGKILLLeavesIsSweptByTheNextJob` | [launching](launching.md) |
+| no step for a batch job of one node | start 0.42 s to 0.14 (as of f01e521) | testbed/slurm/start-time only | [start-at-scale](start-at-scale.md) |
+| choosing the fastest network that works | not measured | `TestNodesTakeTheFastestNetworkThatWorks`, `TestOneHostInAHundredMayLackTheFastestNetwork` | [start-down-a-tree](start-down-a-tree.md) |
+| the lobby: 256 unproved connections a port | bounds what strangers cost; not measured | `TestSilentConnectionsAreBoundedAndKeepNobodyOut`, `TestAStrangerIsNeitherReadNorAnswered` | [start-down-a-tree](start-down-a-tree.md) |
+| patience with late relays in the first pre-vote | 588 links at the root to 83, of 9,625 simulated nodes | `TestNodesThatStartOverSecondsCostNoNodeManyLinks` | [costs-that-grow](costs-that-grow.md) |
+| status merged at each hop | no hop grows with the job; not timed | `TestASummaryThatIsMergedOnItsWayUpIsThatOfEveryNodesStatus` | [costs-that-grow](costs-that-grow.md) |
+| timer slack where nodes outnumber cores | 231 nodes on 12 cores: 33.9 s to 27.0; nothing with one node a machine | `TestOnlyTheChildThatAsksHasMoreTimerSlack` | [costs-that-grow](costs-that-grow.md) |
+| reading imports from `.pyc` files, 3.9 to 3.15 | not measured this round | `TestOnlyImportsThatAlwaysRunAreFound` | [prefetch](prefetch.md), [start-down-a-tree](start-down-a-tree.md) |
+| **Storage and the root** | | | |
+| the scribe: the last node writes the memory | the root's cache process takes 12 CPU s a GB of stack for 29 (two sittings) | `TestLaunchesRememberTheirSoftwareButNeverServeItStale`, `TestAScribeThatWasCutOffMissesNothing` | [scribe](scribe.md) |
+| a memory, proved by one forced lookup a file | full stack: 133,000 operations become about 45,000; `import` 12,500 become 5,400 | `TestSecondLaunchCostsOneOperationAName` | [remembered-launches](remembered-launches.md), [memory-as-snapshot](memory-as-snapshot.md) |
+| a centre's snapshot as segments of the memory | a first launch reads no content, and is never stale; time not measured | `TestACentresSnapshotIsCheckedFileByFile`, `TestACentresSnapshotDoesNotServeWhatHadJustChanged` | [scribe](scribe.md) |
+| the root replays the trace | not measured alone | `TestTheRootFollowsATraceWithTheItemsThatNodesWillAskFor` | [keeping-storage-busy](keeping-storage-busy.md) |
+| the roster of what all nodes used | not measured | `TestOnlyAJobOfSeveralNodesFollowsWhatAllOfThemUsed` | [keeping-storage-busy](keeping-storage-busy.md) |
+| lanes for stats, and replay by directory | second launch of 10,000 files: storage done at 7.1 s for 10.5 (floor 5.7) | `TestADirectorysStatsWaitForEachOtherAndForNoLessUrgentOnes`, `TestADirectorysStatsAreReplayedAsOneRun` | [keeping-storage-busy](keeping-storage-busy.md) |
+| no early listing of packages when there is a trace | 435 operations become under 50 on an uncompiled venv of 200 packages | `TestALaterLaunchProvesOnlyWhatItsProgramUses` | [keeping-storage-busy](keeping-storage-busy.md) |
+| early listing of uncompiled packages, with no trace | no error when they are compiled mid-job | `TestCompilingAVenvDuringTheJobBreaksNoImport` | [pins-at-planning](pins-at-planning.md) |
+| the backlog: idle bytes bounded by what keepers confirm in a second | with 64 calls, full first launch: storage done at 75.5 s for 88 | `TestIdleChunksMayBeAsManyAsKeepersConfirmInASecond`, `TestAPreloadGoesNoFasterThanKeepersTakeIt` | [keeping-storage-busy](keeping-storage-busy.md) |
+| the pace of guesses at storage | not measured this round | `TestDepthJustCoversTheRoundTrip` | [prefetch](prefetch.md) |
+| the depth of chunk reads | not measured this round | `TestFewerChunksAreReadAtOnceOnlyWhereTheyWouldQueue` | [input-rate](input-rate.md) |
+| reads of one file together, sharing one stat | 1.08 operations a chunk for 2 | `TestReadsOfOneFileAreAdmittedTogetherAndNoneIsPassedOverForLong`, `TestReadsThatEndDuringAStatShareOneThatFollowsThemAll` | [shared-proof](shared-proof.md), [storage-operations](storage-operations.md) |
+| a demand brings its file's reads along | not measured this round | `TestADemandBringsItsFilesReadsAlongUnlessStorageIsSlow` | [input-rate](input-rate.md) |
+| reserved grants | 1,979 chunks a second for 1,200 on 256 simulated nodes | `TestFetchesPrepareInTimeButNotFarAhead`, `TestTheHoldFetchesAsFastAsStorageAndTheRootsLinkAllow` | [reserved-grants](reserved-grants.md) |
+| one walk: preload, hold and head start | no read passes its deadline in a large job; the head start takes a simulated launch from 11.98 s to 10.04 | `TestRanksAreHeldUntilTheSlowerOfStorageAndLinksCanBringTheRestInTime`, `TestTheHoldOutlastsAFailureOfStorageWheneverItBegins` | [input-while-loading](input-while-loading.md), [hold-through-failures](hold-through-failures.md) |
+| one copy from storage's buffer into the arena | not measured alone; storage to arena is 0.5 CPU s a GB | none: every read checks the result | [keeping-storage-busy](keeping-storage-busy.md) |
+| NFS: a listing brings the attributes (`Expect`) | 104 calls for 1,550 on a cold client | `TestSnapshotRuleAndMemoryOnRealNFS` | [remembered-launches](remembered-launches.md) |
+| kept descriptors of directories | 2.98 operations a file for 4.34 | `TestEachItemCostsItsLeast` | [storage-operations](storage-operations.md) |
+| **Links and routing** | | | |
+| stripes in which no machine sends more than it receives | 21.6 to 19.9 s on 24 namespaces; one stripe runs at half the speed | `TestANodeForwardsNoMoreThanItReceives`, `TestASharedInputEntersEachNodeOnceAtLinkSpeed` | [even-trees](even-trees.md) |
+| relays for a parent with a backlog | 41% to 98% of the mean uplink (simulated); 70 to 43 s on 16 uneven namespaces; costs 0.65 s once on equal 100 MB/s links | `TestAStreamMovesAtTheMeanOfUnevenUplinks`, `TestARelayWaitsForItsOwnCopyOnlyFromTheCommonParent`, `TestTheParentIsAskedAgainIfARelayRefusesOrCrawls` | [relays](relays.md) |
+| a rank hurries the search that it joins | no 2 s stall behind a keeper's copy; not measured apart | `TestARankHurriesTheSearchThatItJoins` | [relays](relays.md) |
+| a parent holds a chunk until its children have asked | a slow node's chunks from keepers: 61% to 11% (simulated) | `TestANodeThatFallsBehindStaysWithItsParents`, `TestAChunkThatIsOwedToAChildOutlastsTheStream` | [relays](relays.md) |
+| a small machine's root may lead its keepers by 128 MiB | 61% to 76% of a link (simulated); within the noise on real machines | `TestAStreamIsNotPacedByTheMemoryOfASmallMachine` | [relays](relays.md) |
+| AES-GCM records of 256 KiB after the TLS handshake | 1.75 to 1.2 CPU s a GB for a hop | `TestRecordsOfAnySizeAreHiddenAndComeWhole`, `TestARecordPassesOnlyUnchangedOnceAndOneWay`; speed by `BenchmarkHop` | [records](records.md) |
+| Reno, and at most 256 KiB unsent in a socket | Reno: 13.6 to 10.9 s; the limit: a tenth on small machines against a send buffer, and 3% slower on one shaped link | none (socket options) | [capped-links](capped-links.md), [relays](relays.md) |
+| a link sends what is due first | 10.7-11.3 to 10.6-10.8 s; no demand waits behind read-ahead | `TestItemsGoInTheOrderInWhichTheyAreDue`, `TestMessagesPassABacklogOfItems` | [capped-links](capped-links.md) |
+| items are sent straight from the arena | 1.3 to 0.3 MB a busy link; 8% of CPU | `TestALinkThatWaitsHasCopiedOnlyTheStartOfAnItem`, `TestAnItemThatWasTornWhileItWasSentIsSentAgain` | [crowds](crowds.md) |
+| the top of a tree refers what is not popular to its keepers | shards come at 73 to 83% of all links, not through 8 heads | `TestCachedShardsComeAtHalfOfAllLinksOrMore`, `TestACachedInputThatAllNodesReadStillComesThroughTheTrees` | [referrals](referrals.md) |
+| only nodes with over sqrt(N) below them refer | most peers at 9,600: 1,568 to 62 | `TestACrowdNeverConvergesOnOneNode` | [crowds](crowds.md) |
+| a trickle is served and not referred | not measured | none of its own | [referrals](referrals.md) |
+| proxies on the way to keepers | at most about 300 peers at 9,600 | `TestShuffledSmallFilesNeedFewPeers`, `TestACrowdThatRereadsWhatItHasEvictedGoesThroughProxies` | [referrals](referrals.md) |
+| one window type with priorities, for stripes, keepers and prefetches | keepers: 8.2 to 5.9 s for shards; prefetches: a slow link's longest call 25.7 to 23 s | `TestEachPriorityHasTheRoomThatEarlierOnesLeave`, `TestAFrontsIdleRequestsYieldToItsOthers`, `TestPrefetchesDoNotKeepARankWaitingOnASlowLink` | [referrals](referrals.md), [slow-links](slow-links.md) |
+| hedges, from a budget of bytes | a parent that only answers pings is left after 2 s; overload is not multiplied | `TestAParentThatAnswersOnlyPingsIsLeft`, `TestOverloadIsNotMultipliedByHedging` | [referrals](referrals.md) |
+| a slow link is found by padding, and its node steps back | one link of ten five times slower costs healthy nodes 1.1 to 1.3 times | `TestPaddingShowsThatALinkHasRoomAndSparesAnIgnoredPeer`; scenarios crawling-root, equal-links | [comparing-uplinks](comparing-uplinks.md), [relays](relays.md) |
+| a request that is queued again is no repeat | it is not dropped by a new process | `TestARequestThatWasQueuedAgainIsNoRepeat` | none |
+| **Copies and the ledger** | | | |
+| two counted copies, placed as a chain | root and a standby rebooted ten times at 31%: 117 refetches to 0 (simulated) | `TestWhereTwoCopiesFitLosingOneNodeAtATimeCostsNoFetch` | [counted-copies](counted-copies.md) |
+| copies ranked by fetches left; four of an item with none | three nodes rebooted at once at 40%: errors to none (simulated, with the row above) | `TestLosingSeveralNodesAtOnceAgainAndAgainCausesNoError`, `TestAnItemOnItsLastFetchIsKeptByAllItsKeepers` | [counted-copies](counted-copies.md) |
+| a node that has rebooted twice is offered copies last | `reboot-one`: 14 errors to none (with the rows above) | `TestANodeThatKeepsRebootingLosesLittleAndThenNothing` | [counted-copies](counted-copies.md) |
+| an item with no fetch left forces room on a trusted node | `reboot-one`: errors in 3 of 3 runs to 0 of 15 | `TestAnItemWithNoFetchLeftIsNotLeftToANodeThatKeepsRebooting` | [counted-copies](counted-copies.md) |
+| mending when a partner changes, repeated once; retrying short items | not measured | `TestKeepersMendCopies`, `TestAHealedJobIsWhole` | [keepers](keepers.md), [counted-copies](counted-copies.md) |
+| first copies give way, those in use last | a set read after a stream: 50 to 107 errors to none | `TestDataReadOnceGivesWayToDataInUse`, `TestDataInUseOutlastsAStream` | [room](room.md) |
+| a second chance for chunks that ranks have not finished | 30 to 73 refetches to 0 to 4 in 12 GB | none in the simulation | [one-pass](one-pass.md) |
+| a congested keeper passes fresh copies on | not measured alone | `TestOneCrawlingLinkDoesNotHoldUpAStream`, `TestAHoldFillsTheRootsLinkAndCarriesEachCopyOnce` | [direct-hold](direct-hold.md) |
+| a walk's items go straight to their keepers | hold on 16 machines: 3.26x to 1.9x the input, 34.6 s to 27.6-29.2 (2.17x on later code); on 125, 4.4x to 2.17x | `TestAHoldFillsTheRootsLinkAndCarriesEachCopyOnce`, `TestAHoldOfALargeJobNeedsFewConnections` | [direct-hold](direct-hold.md) |
+| the root keeps what no keeper takes | not measured | `TestItemsAreKeptWhileAWholeStretchOfTheRingIsLost` | [keepers](keepers.md) |
+| compaction, off the node's lock, copying before it frees | not measured | `TestAFewSmallLastCopiesDoNotHoldWholeSegments`, `TestALastCopyIsNeverAbsentWhileItIsMoved` | [room](room.md), [counted-copies](counted-copies.md) |
+| one census at a time before last fetches | 300 items on 400 nodes: 77,559 messages in all, where a survey each would be 240,000 alone | `TestManyItemsOnTheirLastFetchShareTheSearchOfTheJob` | [counted-copies](counted-copies.md) |
+| no last fetch unless most nodes could keep it | not measured | `TestAFewNodesThatAreCutOffWithTheRootDoNotSpendLastFetches` | [keepers](keepers.md), [room](room.md) |
+| a ledger on which every node votes | any majority carries on | `TestAnyMajorityCarriesOn` | [ledger-majority](ledger-majority.md), [ledger-one-quorum](ledger-one-quorum.md) |
+| grants reserved while fetches queue | see the entry | `TestAGrantWaitsOnlyIfItsReservationIsNotCommitted` | [reserved-grants](reserved-grants.md) |
+| refunds of a deposed leader's unused grants | a healed cut costs no unmade fetch | `TestAHealedJobHasLostNoFetch` | [ledger-majority](ledger-majority.md) |
+| the log moves into the process while /dev/shm is full | three fetches spent in 0.06 s, to none | `TestAFullFileSystemOnAnyNodesCostsNoFetchAndNoRoot` | [full-shm](full-shm.md) |
+| the ledger replies over the link that asked | most connections at 9,600 simulated nodes: 669 to 115 | `TestNoNodeHasMoreThanAFewHundredConnections` | [direct-hold](direct-hold.md) |
+| judging peers by pings, only while waited for | a paused parent costs under 1 s | `TestWhatAFaultCostsALaunch` | [recovery](recovery.md) |
+| handing over when the root's mount fails | slowest call 3 s | tcfault scenarios mount-hang, mount-fail | [root-succession](root-succession.md) |
+| **Reading input** | | | |
+| the root's sliding window over fetches (`root/readers.go`, `client/recent.go`) | 8 nodes at their own paces: 768 MiB fetched and no error, for 2,150 MiB and EIO | `TestNodesReadAnInputThatOutgrowsTheCachesOnceEachAtItsOwnPace` (sim and e2e), root/readers_test.go | [slowest-reader](slowest-reader.md) |
+| pieces down to 4 KiB, once scattered files outgrow the caches | each 32 KiB record once: 1.1 to 1.4 times the input fetched, and no EIO | `TestNodesReadEachSmallRecordOfAnInputThatOutgrowsTheCachesOnce`, `TestShuffledRecordsGoByPiecesOnceTheirChunksWouldNotFit`, `TestAPageIsFetchedThreeTimesInAllWhateverPiecesItIsIn` | [slowest-reader](slowest-reader.md) |
+| a stream's window, a multiple of what it has read; less in libraries and past shards' ends | `import`: 188 waits for 269 (an earlier figure) | `TestTheWindowGrowsWithTheStreamUpToItsLimit`, `TestLessIsFetchedAheadInALibrary`, `TestInALargeJobLittleIsFetchedPastTheEndsOfShards` | [read-ahead](read-ahead.md) |
+| after waste, fetch only to where earlier streams ended | not measured on machines; bounds waste to an eighth | `TestTheStartsOfManyFilesWasteLittleAndSlowNoLaterStream`, `TestWrongGuessesLeaveRoomForWhatRanksUse` | [one-stream](one-stream.md) |
+| fetch the rest of a small file after many seeks | `random`: 2.1 s for 4.3 (an earlier figure) | `TestSeeksAllOverAFileFetchItOnce` | [read-ahead](read-ahead.md) |
+| the helper reads a stream's window into the page cache | 12 GB on one large node: 10 and 12 s for 24 and 29 (a busy machine) | `TestAStreamCostsItsRankFewRequestsAndBoundedMemory` | [one-stream](one-stream.md) |
+| pages are dropped behind a stream, once | 4 GB on 16 machines: 12 s for 14 (an earlier figure) | `TestPagesAreDroppedBehindAStreamAndCanBeMappedAgain`, `TestAPageIsDroppedOnlyOnce` | [streams](streams.md), [fresh-memory](fresh-memory.md) |
+| direct writes of chunks to the disk tier | 0.25 CPU seconds a GB for 1.0 | `TestOnlyChunksThatAreUnlikelyToBeReadBackGoPastThePageCache` | [one-stream](one-stream.md) |
+| the page cache takes a burst on a slow disk | not measured on a real disk | `TestThePageCacheTakesABurstThatASlowDiskCannot` | [one-stream](one-stream.md) |
+| the arena, read with no lock and checked by digests | not measured by itself | peer/store/store_test.go | [arena](arena.md), [cache-file](cache-file.md) |
+| chunks that were read, or only pass the root, are not saved | not measured by itself | `TestOnlyChunksThatNoRankHasReadOrThatCameBackAreSaved`, `TestChunksThatOnlyPassThroughAreNotSaved` | [arena](arena.md) |
+| a chunk that was read ages four times as fast | not measured by itself | `TestAStreamThroughAFullCacheTakesOneFetch` | [streams](streams.md) |
+| **Loading software** | | | |
+| item IDs keyed by the job's secret | two paths cannot be made one item | `TestEveryPartOfAnIDDependsOnAllOfTheSalt` | [keyed-ids](keyed-ids.md) |
+| a trace, walked in steps behind gates | a quarter of the stack on a small machine: about 10 s to 4.5 | `TestWhatRanksDidIsInTheKernelsCachesInTheNextLaunch`, `TestAStalledWarmerHoldsRanksOnlyBriefly` | [trace-in-steps](trace-in-steps.md) |
+| pages stored in a blank | 3 to 4 s of 11 on the yardstick; not measured here | `TestARealNameLeadsToABlankOnlyOnceItIsStoredAndHasItsTrueSize`, `TestNoProcessOutlivesSIGKILLWhilePagesAreStored` | [stores](stores.md) |
+| the warmer's lanes on the reader's core | 83 to 70 CPU seconds a node; 42 to 39 s | none (it only saves time) | [trace-in-steps](trace-in-steps.md) |
+| the next names of a directory | `stack`: 8.8 to 7.7 s, on an earlier build | `TestOnceDirectoriesAreUsedWholeOnlyTheFirstFileOfEachIsWaitedFor`, `TestARunOfNamesIsContinuedByNoMoreThanItsLength` | [one-plan](one-plan.md) |
+| each node's sweep | not measured alone | `TestSoftwareThatIsUsedWholeIsSweptInProportionToItsUse`, `TestASavedSnapshotIsSweptFurtherAhead` | [trace-in-steps](trace-in-steps.md) |
+| listing ahead of ranks that roam | `mixed`: 2.22 to 1.85 s, on an earlier build | `TestDirectoriesAreListedAheadOfRanksThatRoamButNotAboveTheJob` | [one-plan](one-plan.md) |
+| following Python's imports | `import`: 21.5 to 9.4 s, on an earlier build | `TestAScriptsImportsAreFetchedAndWarmed` | [one-plan](one-plan.md) |
+| following the loader | an MPI program: 1.91 to 1.27 s, on an earlier build | `TestLibrariesAreFoundAsTheLoaderWould` | [one-plan](one-plan.md) |
+| gates that space a convoy out | 23 to 12 s on the yardstick | `TestAFollowerIsHeldAtAGateUntilTheLeaderIsAtTheNextOrStops` | [misses](misses.md), [unknown-misses](unknown-misses.md) |
+| the reader escorts a searcher | bound ranks: 10.2 to 6.5 s; others: 17.5 to 10.8 | `TestTheReaderSitsBesideABoundSearcherAndMovesNobodyElse`, `TestTheReaderStaysAwakeOnlyWhileOneThreadSearches` | [unknown-misses](unknown-misses.md) |
+| an overlay for over 8 Python ranks | 3 s for 100 ranks, on an earlier build | `TestRanksInPlaceAskTheFrontNothingTwice` | [unpacking](unpacking.md), [unknown-misses](unknown-misses.md) |
+| unpacking, in one order | a snapshot's first launch on a large node: 3.7 to 0.8 s | `TestAnUnpackedSnapshotBehavesAsOnPlainDisk`, `TestADirectoryIsListedInOneOrderWhetherOrNotItIsUnpacked` | [unpacking-first](unpacking-first.md), [generality](generality.md) |
+| a rank at a gate hurries its step | a second launch on a large node: 6.8 to 6.1 s | `TestARankAtAGateHurriesThatStepAndNoOther` | [trace-in-steps](trace-in-steps.md) |
 
 ## Storage and its proofs
 
@@ -14,24 +151,30 @@ The last column names what an entry describes that is gone.
 | [pins-at-planning](pins-at-planning.md) | Who fixes the directories around a job, and when? | |
 | [storage-operations](storage-operations.md) | How few storage operations can a proof take? | entries in two forms |
 | [shared-proof](shared-proof.md) | When should a read wait for others to share its proof? | |
-| [remembered-launches](remembered-launches.md) | How can a launch reuse the last one's reads, and prove each with one operation? | its file format, and its locks |
-| [memory-as-snapshot](memory-as-snapshot.md) | Can what a launch remembers be stored, and sent, as a snapshot? | |
-| [second-launch](second-launch.md) | Why was a second launch slower than its operations? | |
+| [remembered-launches](remembered-launches.md) | How can a launch reuse the last one's reads, and prove each with one operation? | its file format, and its locks; its order file |
+| [memory-as-snapshot](memory-as-snapshot.md) | Can what a launch remembers be stored, and sent, as a snapshot? | the root as writer; the memory's own read-ahead |
+| [second-launch](second-launch.md) | Why was a second launch slower than its operations? | the order moved by sweeps |
 | [lustre](lustre.md) | What did a trial on Lustre show, and change? | |
+| [keyed-ids](keyed-ids.md) | Can two paths be one item? | |
+| [scribe](scribe.md) | Who should write the memory? | |
+| [keeping-storage-busy](keeping-storage-busy.md) | Why was storage not busy on real machines? | |
 
 ## Fetching ahead
 
 | entry | question | gone |
 |---|---|---|
-| [one-plan](one-plan.md) | Which guesses pay, and where should they live? | its verdict on warming directories, which [is back](dense-launches.md) |
-| [busy-jobs](busy-jobs.md) | How does a job with more readers than storage can serve avoid errors? | a hold that timed only storage |
+| [one-plan](one-plan.md) | Which guesses pay, and where should they live? | its verdict on warming directories, which [is back](dense-launches.md); probes; the root's sweep |
+| [busy-jobs](busy-jobs.md) | How does a job with more readers than storage can serve avoid errors? | a hold that timed only storage; pieces of one size |
 | [hold-through-failures](hold-through-failures.md) | What should the hold do when storage fails? | |
 | [input-while-loading](input-while-loading.md) | Can input be fetched while the software loads? | |
-| [read-ahead](read-ahead.md) | How far should a node fetch ahead of a reader? | |
-| [sweep-depth](sweep-depth.md) | Why did ranks finish long after storage, and why did storage idle? | |
+| [read-ahead](read-ahead.md) | How far should a node fetch ahead of a reader? | the slower growth past 24 MiB |
+| [sweep-depth](sweep-depth.md) | Why did ranks finish long after storage, and why did storage idle? | the root's sweep |
 | [prefetch](prefetch.md) | What should the root fetch while storage is idle? | most of the root's guessing; pushes |
-| [warming](warming.md) | How is the page cache filled before ranks ask? | the warmer's own guessing |
-| [waste](waste.md) | What may a wrong guess cost? | most of the guesses that it bounds |
+| [warming](warming.md) | How is the page cache filled before ranks ask? | the warmer's own guessing; the helper's reads |
+| [waste](waste.md) | What may a wrong guess cost? | most of the guesses that it bounds; the count of unread chunks |
+| [trace-in-steps](trace-in-steps.md) | How does a stack get into the kernel before ranks ask? | |
+| [one-stream](one-stream.md) | What is left of a streamed byte's cost on a node? | |
+| [slowest-reader](slowest-reader.md) | How can an input that outgrows the caches be read once? | |
 
 ## Nodes, links and the ledger
 
@@ -39,27 +182,32 @@ The last column names what an entry describes that is gone.
 |---|---|---|
 | [pure-core](pure-core.md) | How does a node decide, so that 9,600 can be simulated? | |
 | [root-in-simulation](root-in-simulation.md) | How does the simulation run the real root, and why did the hold end too early? | |
-| [ledger-one-quorum](ledger-one-quorum.md) | Can every grant wait for half of the job? | |
+| [ledger-one-quorum](ledger-one-quorum.md) | Can every grant wait for half of the job? | resigning when `/dev/shm` is full |
 | [reserved-grants](reserved-grants.md) | Why did a large job not keep storage busy? | |
 | [ledger-cpu](ledger-cpu.md) | Does the ledger's cost to a node grow with the job? | |
 | [ledger-search](ledger-search.md) | How is every order of events searched, on the ledger's real code? | |
 | [ledger-majority](ledger-majority.md) | How can any majority carry on, and still count fetches? | the fast path, its recorders and floors; carrying on after most nodes have rebooted |
 | [ledger-review](ledger-review.md) | What did a second reader find in the ledger, `du` and huge listings? | the same |
 | [arena](arena.md) | How does nothing wait on a disk? | |
-| [room](room.md) | What gives way when the caches are full? | |
-| [streams](streams.md) | What does a streamed byte cost? | |
-| [one-pass](one-pass.md) | Why was a byte fetched twice with no fault? | |
-| [input-rate](input-rate.md) | How does one node read 200 GB at storage's rate? | |
+| [room](room.md) | What gives way when the caches are full? | keepers that pace readers; extra copies |
+| [streams](streams.md) | What does a streamed byte cost? | TLS for data; the pager's own detector |
+| [one-pass](one-pass.md) | Why was a byte fetched twice with no fault? | keepers that pace readers |
+| [input-rate](input-rate.md) | How does one node read 200 GB at storage's rate? | copies of marker pages |
 | [small-items](small-items.md) | What do small items and idle time cost a node? | |
 | [even-trees](even-trees.md) | Why did some machines send more than they received? | |
 | [buffers](buffers.md) | Why are scratch buffers outside the heap? | |
 | [recovery](recovery.md) | When is a parent lost, and where do its children go? | its detectors |
-| [keepers](keepers.md) | Where does a late rank find an evicted item? | last copies that never give way |
+| [keepers](keepers.md) | Where does a late rank find an evicted item? | last copies that never give way; uncounted spares |
 | [referrals](referrals.md) | Who serves a shard, so that every node's link is used? | |
 | [slow-links](slow-links.md) | How is a link found that is slow, and still answers? | filler from a third node; a check for each child |
 | [comparing-uplinks](comparing-uplinks.md) | How is that link found in a second? | |
 | [crowds](crowds.md) | Why did 1,172 nodes dial one, and what does forwarding cost? | |
-| [capped-links](capped-links.md) | How does input fill a capped link? | compression |
+| [capped-links](capped-links.md) | How does input fill a capped link? | compression; the send buffer |
+| [relays](relays.md) | What paces a stream on small machines? | |
+| [records](records.md) | What does a hop cost? | |
+| [counted-copies](counted-copies.md) | Why did one rebooting node cause errors on the others? | |
+| [direct-hold](direct-hold.md) | How should held input reach its keepers? | |
+| [full-shm](full-shm.md) | What should the ledger do when /dev/shm is full? | |
 
 ## The mount and saved snapshots
 
@@ -67,37 +215,44 @@ The last column names what an entry describes that is gone.
 |---|---|---|
 | [fuse-requests](fuse-requests.md) | What does a FUSE request cost? | polling by the machine's load |
 | [call-deadline](call-deadline.md) | How does a whole system call keep the deadline, when the mount sees only its parts? | |
-| [failed-searches](failed-searches.md) | How is an error kept from passing for a missing module, with nothing made up? | |
-| [misses](misses.md) | What do hundreds of thousands of missing paths cost, and can they be looked up ahead? | |
-| [miss-floor](miss-floor.md) | What is the least that a miss can cost, and why did a snapshot's cost ten times that? | |
+| [failed-searches](failed-searches.md) | How is an error kept from passing for a missing module, with nothing made up? | the search of heaps; the tracking of imports |
+| [misses](misses.md) | What do hundreds of thousands of missing paths cost, and can they be looked up ahead? | credits and probes; gates on misses |
+| [miss-floor](miss-floor.md) | What is the least that a miss can cost, and why did a snapshot's cost ten times that? | its poller |
 | [large-listings](large-listings.md) | How do many ranks share a huge directory? | |
 | [wide-trees](wide-trees.md) | Why were 400,000 files slow? | |
 | [memory](memory.md) | Where does a node's memory go? | its figures predate the arena |
-| [dense-launches](dense-launches.md) | Why did a dense launch with many ranks get slower on FUSE? | |
+| [dense-launches](dense-launches.md) | Why did a dense launch with many ranks get slower on FUSE? | warming by reads |
 | [unpacking](unpacking.md) | How is a dense launch taken off FUSE, when, and where to? | unpacking under running ranks; giving memory back |
 | [unpacking-first](unpacking-first.md) | Why is unpacking settled before ranks start, and what does that cost? | |
-| [site-snapshots](site-snapshots.md) | When may a centre's snapshot serve a user who gave no flag? | |
+| [site-snapshots](site-snapshots.md) | When may a centre's snapshot serve a user who gave no flag? | the test of install directories |
 | [snapshot-files](snapshot-files.md) | How can a snapshot be copied, and replaced under running jobs? | |
 | [snapshot-frames](snapshot-frames.md) | Which codec, frame size and layout suit a snapshot? | |
+| [stores](stores.md) | How can pages be pushed into the kernel safely? | |
+| [unknown-misses](unknown-misses.md) | What can be done about misses that nobody foresees? | |
+| [errors-fail-the-job](errors-fail-the-job.md) | How does a swallowed error fail the job, and who is killed? | |
 
 ## Launching
 
 | entry | question | gone |
 |---|---|---|
-| [launching](launching.md) | How do the program and the key reach every node? | sending each node the job's description by itself |
-| [start-at-scale](start-at-scale.md) | What does a start cost at 9,600 nodes? | |
+| [launching](launching.md) | How do the program and the key reach every node? | sending each node the job's description by itself; `--bcast`; the program sent to each host |
+| [start-at-scale](start-at-scale.md) | What does a start cost at 9,600 nodes? | the broadcast of the description |
 | [centres](centres.md) | What broke on centres that set Slurm up differently? | |
 | [wrapping-ranks](wrapping-ranks.md) | How do ranks enter the cache with a one-line change? | |
 | [finding-software](finding-software.md) | How is the software found, and when is the prefix enough? | taking the user's own source, and going in place, with no flag |
-| [installed-only](installed-only.md) | What may be frozen with no flag, and how does a venv do without a namespace? | |
-| [ordinary-jobs](ordinary-jobs.md) | Which ordinary jobs did the prefix still change? | |
+| [installed-only](installed-only.md) | What may be frozen with no flag, and how does a venv do without a namespace? | all but its venvs and `--software .` |
+| [ordinary-jobs](ordinary-jobs.md) | Which ordinary jobs did the prefix still change? | the search for words |
 | [guarded-bind](guarded-bind.md) | Why was the relay deleted, and what does a plain bind need? | |
 | [in-place](in-place.md) | How do ranks enter one namespace? | a bind with no guard; the warning of leaks |
 | [dead-fronts](dead-fronts.md) | Who stops the ranks when their front dies, if its supervisor is lost too? | |
 | [supervisor](supervisor.md) | How does one program look after thousands of processes? | |
 | [hundreds-of-machines](hundreds-of-machines.md) | What did the new core show on 250 machines? | shards that only the trees served |
 | [whole-launch](whole-launch.md) | What does the whole launch take, on real machines? | |
-| [report](report.md) | How can the report tell that the cache was not used? | |
+| [report](report.md) | How can the report tell that the cache was not used? | the word "served" |
+| [only-the-program](only-the-program.md) | What may gain the prefix with no flag? | |
+| [start-down-a-tree](start-down-a-tree.md) | How do 9,600 hosts get the program, though some are broken? | |
+| [costs-that-grow](costs-that-grow.md) | What grew between 231 nodes and 9,625? | |
+| [proof](proof.md) | One build, measured whole | |
 
 ## Tests and measurements
 
@@ -115,6 +270,9 @@ The last column names what an entry describes that is gone.
 | [first-mistakes](first-mistakes.md) | What happens when a new user gets the line wrong? |
 | [baseline](baseline.md) | How fast was the first version that did the whole job? |
 | [size](size.md) | How large is the product, and what would each way to shrink it cost? |
+| [fair-benchmark](fair-benchmark.md) | What flattered the benchmark, and what is a launch's limit? |
+| [generality](generality.md) | Did the work for small machines slow anything else? |
+| [fourth-independent-check](fourth-independent-check.md) | The fourth independent check |
 
 ## The second design
 

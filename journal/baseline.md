@@ -4,7 +4,8 @@
 serves saved snapshots too, which were not timed here. Today's benchmark times it:
 
     mkdir base && git archive 75990da | tar x -C base
-    (cd base && CGO_ENABLED=0 go build -o treecache ./cmd/treecache)
+    (cd base && CGO_ENABLED=0 go build -o treecache-baseline ./cmd/treecache)
+    cp testbed/baseline/treecache base/    # translates today's flags, for first launches
     bin/tcbench local --treecache base/treecache --workload import --python ENV --nodes 16 --ranks 1,2
     bin/tcbench netns --treecache base/treecache --workload input --machines 16 --link 1Gbit
 

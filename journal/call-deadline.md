@@ -51,3 +51,23 @@ A symlink can lead anywhere, so the thread's next lookups were all taken for the
 | **compare the path that each call names** | Chosen. It is read from `/proc` only for a symlink within 4 s of a long wait. Where it is hidden, the wait is still inherited. |
 
 With `--deadline 10s`, Python stats a symlink through a 7 s stall, and then another file through a 4 s stall. The second gave `EIO` after 1.6 s, and now succeeds.
+
+## Calls that make no request
+
+[The fourth check](fourth-independent-check.md) found two calls of 30.2 and 30.4 s in one fault run. Each had waited for a page that a neighbour was reading, and then for one that a younger call was.
+The mount charged a request only with its own thread's call, and only with the waits that had ended when it arrived.
+
+| option | verdict |
+|---|---|
+| charge every read with all waits in the 8 MiB before it | A stream slower than 0.3 MB/s would get errors. |
+| do so if another thread made the earlier read | Ranks in step would get them, and one thread can make both requests. |
+| **when time would be up, look in `/proc` for threads that sleep in a read of that file (kept)** | It costs one look a second, and only after 26 s of trouble. Where `/proc` hides calls, the old guess of 1 MiB stands. |
+
+A waiting read now also looks at the history again each second. With a patience of 10 s, a test's rider ended after 15.2 s before, and 10.5 now.
+
+The repeat of that check found that my first form of this did harm. It left an alarm armed after a call had turned out to be new, which had a healthy front killed. And it took any sleeping read of a file of the same
+base name for a waiter, however short. Both are mended, and the checker's scripts now pass. So does its `link`, whose second path had been given a new deadline: 43.7 s before, and 26.0 now.
+
+The next check found that those two mends did harm in turn. A loop of `link` calls, with lookups of 0.4 s, counted as one call: 26 of 90 got a false `EIO`. A slow lookup now notes its call's first path, and counts only
+for a call with the same one; none of 90 fails. And whole paths hid a waiter that read through another hard link: 15.6 s with a patience of 10. Under the prefix a waiter is now known by its inode number, and ends after 10.5 s.
+In place the number cannot be trusted, since another job's mount shows the same one, so there paths are still compared.

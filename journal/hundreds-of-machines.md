@@ -1,6 +1,6 @@
 # What did the new core show on 250 machines?
 
-The figures are in `docs/figures.md`. We wanted 256 machines or more. Of 266 that were asked for, 234 started, so the largest job had 250
+The figures are in `docs/figures.md` as it was at 4be865c. We wanted 256 machines or more. Of 266 that were asked for, 234 started, so the largest job had 250
 with the 16 from before. 9,750 nodes ran on those, ten to a core, and not on 1,000 machines.
 
 | runs | commit |

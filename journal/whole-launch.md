@@ -1,6 +1,6 @@
 # What does the whole launch take, on real machines?
 
-The figures are in `docs/figures.md`. Those from machines are of 17b22a9, but for the 125 machines, which are of fef29d9. Those from one node were of 19e7fd1,
+The figures are in `docs/figures.md` as it was at 4be865c. Those from machines are of 17b22a9, but for the 125 machines, which are of fef29d9. Those from one node were of 19e7fd1,
 and [have been taken again](#one-node-again). The rest of this entry is of the earlier builds.
 
 ## The benchmark did not have the shape of a job

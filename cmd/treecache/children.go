@@ -46,9 +46,11 @@ func serveAsChild() {
 	case warm.Command:
 		runtime.UnlockOSThread()
 		proc.IgnoreRanksSignals(true) // it ends with the front
-		err = warm.Run(os.Args[len(os.Args)-1], os.Stdin, os.NewFile(3, "misses"))
+		err = warm.Run(os.Args[len(os.Args)-1])
 	case launch.AgentCommand:
 		err = runAgent(dir, rest)
+	case launch.SummaryCommand:
+		err = printJSON(supervisor.Summary(context.Background(), dir))
 	case launch.OrderCommand:
 		var order []byte
 		if order, err = supervisor.Order(context.Background(), dir); err == nil {
@@ -86,7 +88,7 @@ func runCache(in supervisor.Inheritance) error {
 }
 
 func runFront(in supervisor.Inheritance) error {
-	return front.Run(context.Background(), in.Local, in.Cache, in.Extra, in.Ready)
+	return front.Run(context.Background(), in.Local, in.Cache, in.Supervision(), in.Ready)
 }
 
 func enter(cwd string, command []string) error {

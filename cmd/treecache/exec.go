@@ -17,6 +17,7 @@ func init() {
 	var (
 		state, workDir string
 		slot           int
+		onStorage      []string
 	)
 	c := &cobra.Command{
 		Use:   "exec --dir STATE [--slot I] -- COMMAND...",
@@ -39,7 +40,11 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 			if err != nil {
 				return err
 			}
-			args, environ, err := rank.Prepare(dir, node, command)
+			var settings []string
+			if len(onStorage) > 0 {
+				settings = []string{rank.OnStorageVariable + "=" + strings.Join(onStorage, ":")}
+			}
+			args, environ, err := rank.Prepare(dir, node, command, settings...)
 			if err != nil {
 				return err
 			}
@@ -50,5 +55,8 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 	stateFlag(c, &state)
 	c.Flags().IntVar(&slot, "slot", 0, "which of this machine's nodes, from 0")
 	c.Flags().StringVar(&workDir, "chdir", "", "a `directory` to start in, which may lie under the prefix")
+	// A step gives this as a flag, since a launcher need not pass variables on.
+	c.Flags().StringArrayVar(&onStorage, "on-storage", nil, "an environment that has changed since the cache started")
+	_ = c.Flags().MarkHidden("on-storage")
 	rootCommand.AddCommand(c)
 }

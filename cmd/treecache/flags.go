@@ -20,6 +20,8 @@ type jobFlags struct {
 	// Spec holds only what the user has chosen. plan makes the job's from it.
 	job.Spec
 	cacheMemory sizeFlag
+	// steps says that the cache will serve whatever ranks are launched while it runs.
+	steps bool
 	// noFind leaves the software to what the user names.
 	noFind     bool
 	noRemember bool
@@ -34,13 +36,14 @@ func (f *jobFlags) register(c *cobra.Command) {
 }
 
 // registerWhat adds the flags that choose what is cached, and when. With none of them, a job
-// caches only installed software, in the one way that cannot change its results.
+// caches only the environment that holds its ranks' program.
 func (f *jobFlags) registerWhat(flags *pflag.FlagSet) {
 	// Gain: a Python job's own code costs storage 4 operations a node, in place of 48 to 59.
 	// Off because the tree is frozen: a program that finds its configuration or output from
 	// __file__ gets old files or EROFS. Turn it on for any large job whose code does not
-	// change while it runs. See journal/installed-only.md.
-	flags.StringArrayVar(&f.Software, "software", nil, "freeze and serve this `directory` of code, beside the installed software that is found (repeatable)")
+	// change while it runs, and for modules: on their mount point, only the root then reads them.
+	// See journal/installed-only.md and journal/only-the-program.md.
+	flags.StringArrayVar(&f.Software, "software", nil, "cache this `directory` of code too, read-only and as it is at the start (repeatable)")
 
 	// Gain: none in speed, since every node reads the directory from storage. Use it for
 	// configuration or output that lies inside cached software. See journal/installed-only.md.
@@ -135,7 +138,7 @@ func (f *jobFlags) findFlag(c *cobra.Command) {
 	// Gain: nothing is frozen but what flags name. Off because each node then loads the software
 	// from storage: 347 to 411 operations for a small Python job, in place of 48 to 59. Turn it on
 	// for a job that installs packages, or needs only its input cached. See journal/installed-only.md.
-	c.Flags().BoolVar(&f.noFind, "no-find", false, "do not look for software in the environment; serve only what flags name")
+	c.Flags().BoolVar(&f.noFind, "no-find", false, "do not look for the program's environment; cache only what flags name")
 }
 
 // notify tells the user something, apart from the ranks' own output.

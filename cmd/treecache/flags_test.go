@@ -1,10 +1,13 @@
 package main
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestSizesAreReadAsPeopleTypeThem(t *testing.T) {
@@ -17,6 +20,25 @@ func TestSizesAreReadAsPeopleTypeThem(t *testing.T) {
 	}
 	for _, text := range []string{"", "0", "-1G", "1,5G", "lots", "G", "9EiB", "1e30"} {
 		assert.Error(t, new(sizeFlag).Set(text), text)
+	}
+}
+
+func TestEveryDurationFlagReadsTimesAsPeopleTypeThem(t *testing.T) {
+	widenDurations(rootCommand)
+	for line, name := range map[string]string{"run": "deadline", "start": "start-timeout", "doctor": "clock-skew", "snapshot prune": "older-than"} {
+		c, _, err := rootCommand.Find(strings.Fields(line))
+		require.NoError(t, err)
+		for text, want := range map[string]time.Duration{
+			"60": time.Minute, " 0.5 ": time.Second / 2, "0": 0, "00:05:00": 5 * time.Minute, "1:30": 90 * time.Second, "08:09": 489 * time.Second,
+			"1-02:00:00": 26 * time.Hour, "7d": 168 * time.Hour, "1h30m": 90 * time.Minute, "90 S": 90 * time.Second, "50ms": 50 * time.Millisecond,
+		} {
+			require.NoError(t, c.Flags().Set(name, text))
+			got, _ := c.Flags().GetDuration(name)
+			assert.Equal(t, want, got, text)
+		}
+		for _, text := range []string{"", "soon", "1:2:3:4", "1,5", "1-2", "1-02:00", "5:", "1e99", "999999d", "NaN"} {
+			assert.Error(t, c.Flags().Set(name, text), text)
+		}
 	}
 }
 

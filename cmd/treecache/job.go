@@ -50,10 +50,9 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 		}
 	}
 	warnOfUnmarkedInput(spec, command)
-	f.found = software.Find(spec, f.search(command, mounts, planner))
-	if !f.noFind {
-		addSiteSnapshots(spec, &f.found, mounts, planner)
-	}
+	search := searchFor(command, mounts)
+	search.Steps, search.OnlyNamed, search.Files = search.Steps && f.steps, f.noFind, planner
+	f.found = software.Find(spec, search)
 	if f.dryRun {
 		return nil, f.describe(spec, mounts)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/supervisor"
 )
 
@@ -30,7 +31,7 @@ func (f *launchFlags) register(c *cobra.Command) {
 	flags := c.Flags()
 	flags.StringVar(&f.hosts, "hosts", "", "a `file` that lists the machines (default those of the Slurm or PBS job)")
 	flags.StringVar(&f.remoteShell, "remote-shell", "ssh -T -o BatchMode=yes", "the `command` that reaches the hosts of PBS or --hosts")
-	flags.StringVar(&f.options.Interface, "interface", "", "the network interface to use, by `name` or pattern, as in ib0 or 'hsn*' (default where host names lead)")
+	flags.StringVar(&f.options.Interface, "interface", "", "the network interface to use, by `name` or pattern, as in ib0 or 'hsn*' (default the fastest on which the nodes reach each other)")
 	flags.IntVar(&f.options.Port, "port", 0, "the first port that each node tries (default a random one from 10000 to 15999)")
 	flags.DurationVar(&f.options.Timeout, "start-timeout", 2*time.Minute, "give up if most hosts are not ready in this time, not counting --preload")
 }
@@ -57,6 +58,9 @@ func (f *launchFlags) check() error {
 func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Fleet, error) {
 	if err := errors.Join(f.begin(), f.check()); err != nil {
 		return nil, err
+	}
+	if cmdline.Detaches(command) {
+		return nil, errors.New("srun --async returns at once, so the cache would end before its ranks: leave it out, or run a script that ends with swait")
 	}
 	allocation, err := launch.Find(ctx, f.hosts, strings.Fields(f.remoteShell))
 	if err != nil {

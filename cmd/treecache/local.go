@@ -42,7 +42,8 @@ COMMAND on each, and clean up. Storage path /a/b is {treecache}/a/b in COMMAND,
 and $TREECACHE_PREFIX/a/b to ranks.
 
 Ranks also get TREECACHE_NODE, TREECACHE_RANK and TREECACHE_RANKS. Their output
-is passed on in whole lines. The exit status is 0 only if every rank's is.`,
+is passed on in whole lines. The exit status is 0 only if every rank's is, and
+the cache gave no rank an error.`,
 		Example: `  treecache local --nodes 4 -- sha256sum {treecache}/projects/data.h5
   treecache local --nodes 16 --ranks 2 -- python -c 'import torch'`,
 		Args: needsCommand,
@@ -98,7 +99,7 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 	if running.Err() == nil {
 		report, err = l.finish(ctx, jobIn(l.state), ranksEnded)
 	}
-	err = errors.Join(err, h.Close(), group.Flush(ctx))
+	err = errors.Join(err, h.Close(), group.Flush(ctx), h.Failure())
 	if report != "" {
 		notify("%s", report)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -68,5 +69,31 @@ func planMemory(spec *job.Spec, command []string, mounts storage.Mounts) (err er
 	if err != nil {
 		notify("every launch will read its software anew, unless %s names a directory on shared storage that you can write: %v", memory.Variable, err)
 	}
+	spec.Memory.Snapshots = centreSnapshots(spec, mounts)
+	spec.Pins = append(spec.Pins, spec.Memory.Snapshots...)
 	return nil
+}
+
+// centreSnapshots returns those of a centre's snapshots that hold any of the job's software.
+// The job can do without them, so one that cannot be used is left out.
+func centreSnapshots(spec *job.Spec, mounts storage.Mounts) (versions []string) {
+	for _, file := range filepath.SplitList(os.Getenv(memory.SnapshotsVariable)) {
+		if file == "" || len(spec.Memory.Dirs) == 0 {
+			continue
+		}
+		version, info, err := describeSnapshot(file)
+		if err == nil {
+			err = mounts.CheckServed(version, spec.ManyMachines())
+		}
+		switch {
+		case err != nil:
+			notify("%s: ignoring %q: %v", memory.SnapshotsVariable, file, err)
+		case slices.Contains(versions, version), !job.WithinAny(info.Dir, spec.Memory.Dirs) && !job.Holds(info.Dir, spec.Memory.Dirs...):
+		case !mounts.StampsLast(info.Dir):
+			notify("%s: ignoring %q: the change times in %q do not show whether a file has changed", memory.SnapshotsVariable, file, info.Dir)
+		default:
+			versions = append(versions, version)
+		}
+	}
+	return versions
 }

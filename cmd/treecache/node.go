@@ -24,6 +24,7 @@ func init() {
 		Short: "Run this machine's part of a planned job",
 		Long: `Run this machine's nodes until signalled, then clean up. For each node, print
 "ready NODE PREFIX" when its ranks may start. The i-th node lives in STATE/i.
+It fails if the cache gave one of its ranks an error.
 
 This is for launchers of your own. "treecache run" does it for you.`,
 		Example: `  ssh n17 treecache node --job - --dir /tmp/myjob < job.treecache`,
@@ -90,5 +91,5 @@ func runNodes(ctx context.Context, file, name, state string, cacheSize int64) er
 		}
 	}
 	<-ctx.Done()
-	return h.Close()
+	return errors.Join(h.Close(), h.Failure())
 }

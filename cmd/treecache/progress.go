@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"
 )
 
@@ -19,11 +18,10 @@ func showProgress(ctx context.Context, state string) {
 		case <-ctx.Done():
 			return
 		}
-		j, err := supervisor.Status(ctx, state)
+		s, err := supervisor.Summary(ctx, state)
 		if err != nil || ctx.Err() != nil {
 			continue
 		}
-		s := status.Summarize(j)
 		if overflow := s.Overflow(); overflow != "" && !warned {
 			notify("%s", overflow)
 			warned = true

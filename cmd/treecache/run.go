@@ -2,15 +2,19 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
@@ -22,9 +26,9 @@ func init() {
 		Long: `Start the cache on the nodes of this Slurm or PBS job (or on --hosts, or else on
 this machine), run COMMAND, report, clean up, and exit as COMMAND did.
 
-Installed software on shared storage is cached with no flag: the conda environment
-or venv, pip --user packages and loaded modules. Your own code stays on storage,
-unless you name its directory with --software, as a large job should.
+With no flag, the conda environment or venv that holds the ranks' program is cached.
+All else stays on storage: modules, your own code, and an environment behind a
+wrapper script. Name those with --software; the launch prints the line to use.
 
 With --in-place DIR, ranks read DIR through the cache under its own name. Any
 other path /a/b is cached as {treecache}/a/b in COMMAND and in variables, and as
@@ -33,6 +37,7 @@ $TREECACHE_PREFIX/a/b to ranks.
 After "treecache start", this uses the cache that is running, and takes no flags.`,
 		Example: `  treecache run -- srun python train.py
   treecache run --software . -- srun python train.py
+  treecache run --software /sw -- srun ./select_gpu app
   treecache run --path /projects/data -- mpiexec -n 512 ./solve {treecache}/projects/data`,
 		Args: needsCommand,
 		RunE: func(c *cobra.Command, command []string) error {
@@ -53,7 +58,7 @@ func (f *launchFlags) run(ctx context.Context, command []string) error {
 	if _, err := rank.Find(command[0]); err != nil && !strings.Contains(command[0], "{treecache") {
 		return err
 	}
-	fleet, err := f.start(ctx, command)
+	fleet, err := f.startForSteps(ctx, command)
 	if err != nil {
 		if ctx.Err() != nil {
 			return interrupted()
@@ -79,18 +84,51 @@ func runStep(c *cobra.Command, cache launch.Cache, command []string) (err error)
 			err = fmt.Errorf("--%s: this job's cache is running already; give the flag where it is started, or stop it first", f.Name)
 		}
 	})
+	if err == nil {
+		cache, err = forStep(cache, command)
+	}
 	if err != nil {
 		return err
 	}
-	warnOfChanges(cache)
-	return runOn(cache, command)
+	failure := cache.WatchFailures()
+	if err := runOn(cache, command); err != nil {
+		return err
+	}
+	return failure()
 }
 
-// warnOfChanges comes before each step on a cache that is already running.
-func warnOfChanges(cache launch.Cache) {
-	if files := cache.Changed(); len(files) > 0 {
+// startForSteps is start, for a cache on which further commands may be launched.
+func (f *launchFlags) startForSteps(ctx context.Context, command []string) (*launch.Fleet, error) {
+	f.steps = true
+	fleet, err := f.start(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	if err := fleet.SaveInstalled(f.found.Installed); err != nil {
+		return nil, errors.Join(fmt.Errorf("--tmp-dir: %w", err), fleet.Stop())
+	}
+	return fleet, nil
+}
+
+// forStep returns a cache that is already running as a step should now use it, and tells the user what it will not serve.
+func forStep(cache launch.Cache, command []string) (launch.Cache, error) {
+	installed, err := cache.Installed()
+	if err != nil {
+		return cache, err
+	}
+	if cache.OnStorage = installed.Changed(); len(cache.OnStorage) > 0 {
+		notify("packages were installed in %s, or removed, after the cache started, so this step reads it from storage; "+
+			"start the cache again to cache it", firstFew(cache.OnStorage))
+	}
+	if mounts, err := storage.ReadMounts(); err == nil {
+		if env := installed.Unknown(searchFor(command, mounts)); env != "" {
+			notify("left on storage: %q (the environment of this step's program); to cache it, activate it before the cache starts", env)
+		}
+	}
+	if files := slices.DeleteFunc(cache.Changed(), func(file string) bool { return job.WithinAny(file, cache.OnStorage) }); len(files) > 0 {
 		notify("%s changed after the cache started, and --software still serves the old version; start the cache again to see the new", firstFew(files))
 	}
+	return cache, nil
 }
 
 func runOn(cache launch.Cache, command []string) error {
@@ -113,8 +151,10 @@ func runShim() (err error) {
 	argv := append([]string{filepath.Base(os.Args[0])}, os.Args[1:]...)
 	cache, ours := launch.LeaveShims()
 	if ours {
-		warnOfChanges(cache)
-		if argv, err = cache.Command(argv, notify); err != nil {
+		if cache, err = forStep(cache, argv); err == nil {
+			argv, err = cache.Command(argv, notify)
+		}
+		if err != nil {
 			return err
 		}
 	}

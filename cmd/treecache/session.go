@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"
@@ -63,15 +64,15 @@ func (s *session) begin() error {
 
 // A runningJob can be asked about itself.
 type runningJob interface {
-	Status(context.Context) (status.Job, error)
+	Summary(context.Context) (status.Summary, error)
 	Order(context.Context) ([]byte, error)
 }
 
 // jobIn is the job that has nodes under a directory on this machine.
 type jobIn string
 
-func (j jobIn) Status(ctx context.Context) (status.Job, error) {
-	return supervisor.Status(ctx, string(j))
+func (j jobIn) Summary(ctx context.Context) (status.Summary, error) {
+	return supervisor.Summary(ctx, string(j))
 }
 func (j jobIn) Order(ctx context.Context) ([]byte, error) { return supervisor.Order(ctx, string(j)) }
 
@@ -82,7 +83,9 @@ func (s *session) changed(ctx context.Context, running runningJob) []string {
 	}
 	order, _ := running.Order(ctx) // if the job cannot be asked, the report says so
 	fetched, _ := item.ParseOrder(order)
-	return s.found.Changed(fetched)
+	const limit = 2 * time.Second // they only bring a warning, and storage may be stalled
+	files, _ := memory.Within(limit, func() ([]string, error) { return s.found.Changed(fetched), nil })
+	return files
 }
 
 // finish writes the files that were asked for, while the job's nodes still run.
@@ -101,16 +104,16 @@ func (s *session) finish(ctx context.Context, running runningJob, ranksEnded tim
 	if s.quiet && s.report == "" {
 		return "", recordErr
 	}
-	j, err := running.Status(ctx)
+	summary, err := running.Summary(ctx)
 	if err != nil && s.report != "" {
 		return "", errors.Join(recordErr, fmt.Errorf("--report: %w", err))
 	} else if err != nil {
 		return "no report: " + err.Error(), recordErr
 	}
-	r := status.NewReport(j, []status.Phase{
+	r := status.NewReport(summary, []status.Phase{
 		{Name: "start", Seconds: s.ready.Sub(s.began).Seconds()},
 		{Name: "ranks", Seconds: ranksEnded.Sub(s.ready).Seconds()},
-	})
+	}, status.Launch{Left: s.found.LeftOutside, Named: s.found.Named})
 	r.Changed = s.changed(ctx, running)
 	if s.report != "" {
 		data, _ := json.MarshalIndent(r, "", "  ") // it holds nothing that JSON cannot

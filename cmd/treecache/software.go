@@ -1,15 +1,16 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
+	"sync"
+	"syscall"
 
 	"al.essio.dev/pkg/shellescape"
+	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/job"
@@ -17,14 +18,15 @@ import (
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/software"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
 // softwareVariable is a list of directories that adds to --software, as a modulefile may.
 // It gains and costs what that flag does.
 const softwareVariable = "TREECACHE_SOFTWARE"
 
-// search says where to look for the software of the ranks that command starts.
-func (f *jobFlags) search(command []string, mounts storage.Mounts, files *storage.Planner) software.Search {
+// searchFor says where to look for the software of the ranks that command starts.
+func searchFor(command []string, mounts storage.Mounts) software.Search {
 	launcher, ranks := cmdline.Split(command)
 	if at := slices.Index(command, launch.ExecMark); at >= 0 {
 		launcher, ranks = command[:at], command[at+1:]
@@ -32,8 +34,13 @@ func (f *jobFlags) search(command []string, mounts storage.Mounts, files *storag
 	workDir, cached := strings.CutPrefix(cmdline.WorkDir(launcher), job.PrefixMark)
 	return software.Search{
 		Command: job.Fill(ranks, ""), WorkDir: workDir, WorkDirCached: cached,
-		Environ:   job.Fill(slices.Concat(os.Environ(), launcher), ""), // which may begin with `env NAME=value`
-		OnlyNamed: f.noFind, Files: files,
+		Environ: job.Fill(slices.Concat(os.Environ(), launcher), ""), // which may begin with `env NAME=value`
+		Steps:   len(launcher) == 0,
+		IsMountPoint: func(dir string) bool {
+			mounted, _ := mountinfo.Mounted(dir) // what cannot be looked at is none
+			return mounted
+		},
+		HasNamespaces: sync.OnceValue(func() bool { return mountns.Check() == nil }),
 		Shared: func(path string) bool {
 			// Where "/" itself is shared, the system's own directories are left alone.
 			point, shared := mounts.Shared(path)
@@ -44,73 +51,53 @@ func (f *jobFlags) search(command []string, mounts storage.Mounts, files *storag
 
 // dryRunFlag is for the commands that plan a job in the foreground.
 func (f *jobFlags) dryRunFlag(c *cobra.Command) {
-	c.Flags().BoolVar(&f.dryRun, "dry-run", false, "print what would be cached, how, and what the rest would cost storage; start nothing")
+	c.Flags().BoolVar(&f.dryRun, "dry-run", false, "print what would be cached and what would not; start nothing")
 }
 
-// announce says what will be served and how, and what is left on storage.
+// announce says what will be cached and how, and what is left on storage.
 func (f *jobFlags) announce(spec *job.Spec, mounts storage.Mounts, say func(format string, args ...any)) {
-	if len(f.found.Relocated) > 0 {
-		say("software, by the prefix: %s", firstFew(f.found.Relocated))
-	}
-	for _, t := range spec.Trees {
-		if (t.Kind == job.Project || t.Kind == job.Named) && t.Path == t.Real && !job.WithinAny(t.Real, spec.InPlace) {
-			say("what programs in %q find from their own paths, as from __file__, is frozen and read-only; the working directory stays real", t.Path)
-		}
+	for _, r := range byReason(f.found.Relocated) {
+		say("cached: %s (%s)", firstFew(r.dirs), r.why)
 	}
 	for _, r := range byReason(f.found.InPlace) {
-		say("software, in place: %s (%s)", firstFew(r.dirs), r.why)
+		say("cached in place, at its own path: %s (%s)", firstFew(r.dirs), r.why)
 	}
 	if len(f.found.InPlace) > 0 {
 		say("for that, ranks run in a user namespace, where copies of files can lose their group")
 	}
-	if ops := walkCost(mounts, spec.InPlace...); ops > 0 { // a client asks again about each directory every 3 s
-		say("the way down to %s is real storage: ranks that use those paths cost it up to %.1f operations a second, "+
-			"and if it fails, their searches may skip those trees, and the job ends with an error",
-			firstFew(spec.InPlace), float64(ops*machines(spec))/3)
+	// A client asks again about each directory every 3 s.
+	if ops := walkCost(mounts, spec.InPlace...) * machines(spec) / 3; ops > 0 && (ops >= manyOperations || f.dryRun) {
+		say("the directories above %s are not cached. While ranks use those paths, the job's nodes keep asking storage about them: "+
+			"about %d operations a second. If ranks write nothing below its mount point, naming that avoids this", firstFew(spec.InPlace), ops)
 	}
 	for _, r := range byReason(f.found.Left) {
-		say("left on storage: %s (%s); --software covers it", firstFew(r.dirs), r.why)
+		say("left on storage: %s (%s)", firstFew(r.dirs), r.why)
 	}
 	if f.found.ImportsWorkDir {
 		say("left on storage: what `python -m` finds in the working directory; --software covers it only with `srun --chdir %s$PWD`", job.PrefixMark)
 	}
-	f.forecast(spec, mounts, say)
+	if len(f.found.Cover) > 0 {
+		say("each node reads that for itself. To cache it too, read-only:\n  treecache %s", shellescape.QuoteCommand(f.coveringLine()))
+	}
 }
 
-// forecast tells a job that will suffer for it how long its nodes will keep storage busy, and what to do.
-func (f *jobFlags) forecast(spec *job.Spec, mounts storage.Mounts, say func(format string, args ...any)) {
-	const usualRate, noticeable, manyOps = 2000, 3 * time.Second, 300
-	rate, nodes := cmp.Or(spec.StorageOps, usualRate), machines(spec)
-	busy := func(ops int) time.Duration { return time.Duration(ops*nodes) * time.Second / time.Duration(rate) }
-	if busy(manyOps) < noticeable && !f.dryRun {
-		return // nor need it pay for the estimate
-	}
-	var left, flags []string
-	for _, n := range f.found.Left {
-		left = append(left, n.Dir)
-	}
-	left = job.Outermost(left)
-	ops := walkCost(mounts, left...)
-	for _, dir := range left {
-		ops += software.Operations(dir)
-		if dir == f.found.WorkDir {
+// manyOperations a second are a twentieth of what usual storage can serve.
+const manyOperations = 100
+
+// coveringLine returns this command's arguments, with the flags that cache what it leaves on storage.
+func (f *jobFlags) coveringLine() []string {
+	line := slices.Clone(os.Args[1:2])
+	cwd, _ := syscall.Getwd()
+	for _, dir := range f.found.Cover {
+		if dir == cwd {
 			dir = "."
 		}
-		flags = append(flags, "--software", dir)
+		line = append(line, "--software", dir)
 	}
-	if len(left) > 0 && (busy(ops) >= noticeable || f.dryRun) {
-		line := slices.DeleteFunc(slices.Clone(os.Args[1:]), func(word string) bool { return word == "--"+daemonFlag || word == "--dry-run" })
-		say("what is left costs each node about %d operations: on %d nodes that keeps storage busy for about %v, at %d a second. To cache it too:\n  treecache %s",
-			ops, nodes, busy(ops).Round(time.Second), rate, shellescape.QuoteCommand(slices.Insert(line, 1, flags...)))
-	}
-	ops = walkCost(mounts, f.found.WorkDir)
-	if f.found.ImportsWorkDir {
-		ops += software.Operations(f.found.WorkDir)
-	}
-	if !f.found.WorkDirCached && ops > 0 && (busy(ops) >= noticeable || f.dryRun) {
-		say("the working directory is real storage, and costs each node about %d operations (%v in all) before any relative name. "+
-			"If the ranks' output paths are absolute, `srun --chdir %s$PWD` avoids that", ops, busy(ops).Round(time.Second), job.PrefixMark)
-	}
+	flags := os.Args[2:]
+	end := slices.Index(append(slices.Clone(flags), "--"), "--")
+	own := slices.DeleteFunc(slices.Clone(flags[:end]), func(word string) bool { return word == "--"+daemonFlag || word == "--dry-run" })
+	return slices.Concat(line, own, flags[end:])
 }
 
 // walkCost counts the directories of shared storage on the way down to dirs.
@@ -130,11 +117,11 @@ func (f *jobFlags) describe(spec *job.Spec, mounts storage.Mounts) error {
 	if input := slices.Concat(spec.Paths, spec.Preloads); len(input) > 0 {
 		say("input, below %s: %s", job.PrefixMark, firstFew(input))
 	}
-	if len(spec.InPlace) > 0 {
-		say("in place, in a user namespace: %s", firstFew(spec.InPlace))
+	if asked := slices.Concat(spec.RequiredInPlace, spec.SavedDirs); len(asked) > 0 {
+		say("cached in place, in a user namespace: %s", firstFew(asked))
 	}
-	if len(spec.Software) == 0 {
-		say("no software was found on shared storage")
+	if len(spec.Software)+len(spec.SavedDirs) == 0 {
+		say("no software would be cached")
 	}
 	f.announce(spec, mounts, say)
 	return exitStatus(0)

@@ -52,7 +52,7 @@ func (f *launchFlags) runDaemon(ctx context.Context) error {
 	if _, ok := launch.Running(); ok {
 		return errors.New("this job's cache is running already; `treecache stop` ends it")
 	}
-	fleet, err := f.start(ctx, nil)
+	fleet, err := f.startForSteps(ctx, nil)
 	if err != nil {
 		return err
 	}
@@ -62,8 +62,9 @@ func (f *launchFlags) runDaemon(ctx context.Context) error {
 		fmt.Fprintf(&exports, "export %s=%s;\n", name, shellescape.Quote(value))
 	}
 	exports.WriteString("# Unless eval has run these lines, paste them into your shell, so that later commands find the cache.\n")
-	if err := fleet.BecomeDaemon(ctx, exports.String()); err != nil {
+	end, err := fleet.BecomeDaemon(ctx, exports.String())
+	if err != nil {
 		return errors.Join(err, fleet.Stop())
 	}
-	return f.stop(context.WithoutCancel(ctx), fleet)
+	return end(f.stop(context.WithoutCancel(ctx), fleet))
 }

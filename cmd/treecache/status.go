@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/launch"
-	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"
 )
 
@@ -31,15 +30,16 @@ func init() {
 			if state == "" {
 				return errors.New("name the job with --dir; it can be left out under `treecache run`, and after `treecache start`")
 			}
-			j, err := supervisor.Status(c.Context(), state)
+			if asJSON {
+				return printJSON(supervisor.Status(c.Context(), state))
+			}
+			s, err := supervisor.Summary(c.Context(), state)
 			switch {
 			case err != nil:
-			case asJSON:
-				err = json.NewEncoder(os.Stdout).Encode(j)
 			case prometheus:
-				_, err = fmt.Print(status.Summarize(j).Prometheus())
+				_, err = fmt.Print(s.Prometheus())
 			default:
-				_, err = fmt.Print(status.Summarize(j))
+				_, err = fmt.Print(s)
 			}
 			return err
 		},
@@ -49,4 +49,12 @@ func init() {
 	c.Flags().BoolVar(&prometheus, "prometheus", false, "print the job's totals in Prometheus's text format")
 	c.MarkFlagsMutuallyExclusive("json", "prometheus")
 	rootCommand.AddCommand(c)
+}
+
+// printJSON prints an answer, unless there is an error in its place.
+func printJSON(answer any, err error) error {
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(answer)
 }

@@ -19,7 +19,7 @@ func init() {
 	}
 	rootCommand.SetFlagErrorFunc(func(c *cobra.Command, err error) error {
 		if bad, ok := errors.AsType[*pflag.InvalidValueError](err); ok && bad.GetFlag().Value.Type() == "duration" {
-			return fmt.Errorf("--%s takes a time such as 500ms, 90s, 10m or 168h, not %q", bad.GetFlag().Name, bad.GetValue())
+			return fmt.Errorf("--%s takes a time such as 500ms, 90 (seconds), 10m, 00:05:00 or 7d, not %q", bad.GetFlag().Name, bad.GetValue())
 		}
 		return fmt.Errorf("%w; see `%s --help`", err, c.CommandPath())
 	})

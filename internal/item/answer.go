@@ -26,9 +26,6 @@ type Refusal struct {
 	Reason string
 }
 
-// ExecutableNote ends the reason for refusing a changed file that is now executable.
-const ExecutableNote = " (the file is executable)"
-
 // ErrMissing is the refusal for a name that is not in its directory.
 var ErrMissing = &Refusal{Errno: syscall.ENOENT}
 

@@ -17,34 +17,34 @@ func randomAnswer(size int) Answer {
 }
 
 func TestSealedAnswerOpensAsItWas(t *testing.T) {
-	id := ChunkOf("/a", 3).ID()
+	id := testSalt.ID(ChunkOf("/a", 3))
 	for _, size := range []int{0, 1, BlockSize, BlockSize + 1, ChunkSize} {
 		want := randomAnswer(size)
-		got, err := Salt(7).Open(id, Salt(7).Seal(nil, id, want))
+		got, err := testSalt.Open(id, testSalt.Seal(nil, id, want))
 		require.NoError(t, err)
 		require.Equal(t, want, got)
 	}
 }
 
 func TestAnyChangeToASealedItemIsCaught(t *testing.T) {
-	id := ChunkOf("/a", 3).ID()
-	sealed := Salt(7).Seal(nil, id, randomAnswer(BlockSize+100))
+	id := testSalt.ID(ChunkOf("/a", 3))
+	sealed := testSalt.Seal(nil, id, randomAnswer(BlockSize+100))
 	for at := 0; at < len(sealed); at += 1 + at/64 {
 		sealed[at] ^= 1
-		_, err := Salt(7).Open(id, sealed)
+		_, err := testSalt.Open(id, sealed)
 		require.ErrorIs(t, err, ErrDamaged, "byte %d flipped", at)
 		sealed[at] ^= 1
-		_, err = Salt(7).Open(id, sealed[:at])
+		_, err = testSalt.Open(id, sealed[:at])
 		require.ErrorIs(t, err, ErrDamaged, "cut at %d", at)
 	}
 }
 
 func TestAnItemPassesForNoOtherItemOrJob(t *testing.T) {
-	id := ChunkOf("/a", 3).ID()
-	sealed := Salt(7).Seal(nil, id, randomAnswer(10))
-	_, err := Salt(8).Open(id, sealed)
+	id := testSalt.ID(ChunkOf("/a", 3))
+	sealed := testSalt.Seal(nil, id, randomAnswer(10))
+	_, err := Salt{8}.Open(id, sealed)
 	require.ErrorIs(t, err, ErrDamaged)
-	_, err = Salt(7).Open(ChunkOf("/a", 4).ID(), sealed)
+	_, err = testSalt.Open(testSalt.ID(ChunkOf("/a", 4)), sealed)
 	require.ErrorIs(t, err, ErrDamaged)
 }
 

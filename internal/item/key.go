@@ -7,10 +7,7 @@
 package item
 
 import (
-	"encoding/binary"
 	"fmt"
-
-	"github.com/zeebo/xxh3"
 
 	"kestrel.example/treecache/internal/item/wire"
 )
@@ -18,10 +15,6 @@ import (
 const (
 	// ChunkSize is the most bytes in an item's body.
 	ChunkSize = 1 << 20
-	// PieceSize is the most bytes in a piece.
-	PieceSize = 128 << 10
-	// Pieces is how many make a chunk.
-	Pieces = ChunkSize / PieceSize
 )
 
 // A Kind is a type of question.
@@ -39,12 +32,9 @@ const (
 	// KindStart exists once the snapshot is pinned and the preload is done,
 	// which is when ranks may start. Body is an earlier launch's order, packed.
 	KindStart
-	// KindPiece is one PieceSize range of a file that has chunks, in Body. Scattered
+	// KindPiece is a part of a chunk, in Body. Scattered
 	// reads ask for pieces when whole chunks would not fit the job's caches.
 	KindPiece
-	// KindSweep is empty. To ask for it tells the root that ranks have used all of a
-	// directory's files, as they did in earlier ones, so that it may fetch what lies below.
-	KindSweep
 	// KindStat is a listed regular file's attributes, in Meta. It takes no fetch and little
 	// room, so a node asks for it in place of the entry while its ranks only look at files.
 	KindStat
@@ -56,7 +46,7 @@ type Key struct {
 	Kind Kind
 	// Path is absolute and clean, and no directory in it is a symlink.
 	Path string
-	// Index counts chunks, pieces or pages from 0.
+	// Index counts chunks or pages from 0. RangeOf gives a piece's.
 	Index uint32
 }
 
@@ -75,31 +65,6 @@ func ListingOf(dir string, page uint32) Key { return Key{KindListing, dir, page}
 // ChunkOf returns the key of a chunk of the file at path.
 func ChunkOf(path string, index uint32) Key { return Key{KindChunk, path, index} }
 
-// PieceOf returns the key of a piece of the file at path.
-func PieceOf(path string, index uint32) Key { return Key{KindPiece, path, index} }
-
-// SweepOf returns the key that asks for a sweep below dir, with or without the
-// content of large files.
-func SweepOf(dir string, content bool) Key {
-	if content {
-		return Key{KindSweep, dir, 1}
-	}
-	return Key{KindSweep, dir, 0}
-}
-
-// Range returns the part of its file that a chunk or a piece covers, if the file
-// is long enough. For any other item, length is 0.
-func (k Key) Range() (offset, length int64) {
-	switch k.Kind {
-	case KindChunk:
-		length = ChunkSize
-	case KindPiece:
-		length = PieceSize
-	default:
-	}
-	return int64(k.Index) * length, length
-}
-
 func (k Key) String() string {
 	switch k.Kind {
 	case KindEntry, KindStat:
@@ -109,9 +74,8 @@ func (k Key) String() string {
 	case KindChunk:
 		return fmt.Sprintf("chunk %d of %q", k.Index, k.Path)
 	case KindPiece:
-		return fmt.Sprintf("piece %d of %q", k.Index, k.Path)
-	case KindSweep:
-		return fmt.Sprintf("the sweep of %q", k.Path)
+		offset, length := k.Range()
+		return fmt.Sprintf("the %d KiB at byte %d of %q", length>>10, offset, k.Path)
 	default:
 		return "the job's start"
 	}
@@ -129,31 +93,4 @@ func ReadKey(r *wire.Reader) Key {
 		r.Fail()
 	}
 	return k
-}
-
-// An ID is a key's hash, short enough to index caches and the ledger.
-type ID [16]byte
-
-// ID returns k's hash: 12 bytes that depend on all of k, and then its Place.
-func (k Key) ID() ID {
-	id := ID(xxh3.HashString128Seed(k.Path, uint64(k.Kind)<<32|uint64(k.Index)).Bytes())
-	binary.LittleEndian.PutUint32(id[placeAt:], uint32(xxh3.HashString(k.Path))+k.Index)
-	return id
-}
-
-const placeAt = 12
-
-// Place returns a number that is random for each path, and counts up along a file. It
-// lets a file's chunks take turns on stripes and keepers, which is more even than hashing.
-func (id ID) Place() uint32 { return binary.LittleEndian.Uint32(id[placeAt:]) }
-
-// Short returns 64 evenly spread bits of id.
-func (id ID) Short() uint64 { return binary.LittleEndian.Uint64(id[:]) }
-
-// ReadID decodes an ID that was written with Bytes.
-func ReadID(r *wire.Reader) (id ID) {
-	if b := r.Bytes(); copy(id[:], b) != len(id) || len(b) != len(id) {
-		r.Fail()
-	}
-	return id
 }

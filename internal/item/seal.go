@@ -3,6 +3,7 @@ package item
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
@@ -38,16 +39,18 @@ var ErrDamaged = errors.New("item does not match its digest")
 
 var le = binary.LittleEndian
 
-// A Salt ties digests to one job.
-type Salt uint64
-
 func (s Salt) digest(id ID, header []byte) uint64 {
-	return xxh3.HashSeed(header[digestSize:], xxh3.HashSeed(id[:], uint64(s)))
+	return xxh3.HashSeed(header[digestSize:], xxh3.HashSeed(id[:], s[0]))
 }
 
 // Seal encodes a, reusing dst's memory.
 func (s Salt) Seal(dst []byte, id ID, a Answer) Sealed {
-	dst = le.AppendUint64(dst[:0], 0)
+	return append(s.SealHeader(dst, id, a), a.Body...)
+}
+
+// SealHeader is Seal without the body, which need not be copied to follow it.
+func (s Salt) SealHeader(dst []byte, id ID, a Answer) []byte {
+	dst = le.AppendUint64(slices.Grow(dst[:0], fixedHeader+digestSize*(len(a.Body)/BlockSize+1)+len(a.Meta)), 0)
 	dst = le.AppendUint16(dst, uint16(a.Errno))
 	dst = le.AppendUint16(dst, uint16(len(a.Meta)))
 	dst = le.AppendUint32(dst, uint32(len(a.Body)))
@@ -56,7 +59,7 @@ func (s Salt) Seal(dst []byte, id ID, a Answer) Sealed {
 	}
 	dst = append(dst, a.Meta...)
 	le.PutUint64(dst, s.digest(id, dst))
-	return append(dst, a.Body...)
+	return dst
 }
 
 // Open checks all of b and returns its answer, which shares b's memory.

@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"kestrel.example/treecache/internal/item"
 )
 
 // A Spec is fixed when a job is planned, and is the same on every node. It
@@ -43,20 +45,20 @@ type Spec struct {
 	Snapshots []string
 	// SavedDirs are the directories that those were saved from.
 	SavedDirs []string
-	// SiteDirs are those of SavedDirs whose snapshots the centre named, and not the user.
-	SiteDirs []string
 	// Unpack says whether nodes unpack snapshots to memory.
 	Unpack Unpack
-	// Software are the absolute paths of the trees that hold the job's software.
+	// Software are the real paths of the software that the launch found or was told, and caches.
 	Software []string
 	// InPlace are absolute paths that ranks see through the cache without a prefix.
 	InPlace []string
 	// RequiredInPlace are those of InPlace that --in-place named. A node that cannot bind one of
-	// them fails. For the rest of InPlace it falls back to the prefix.
+	// them fails. The rest of InPlace then goes by the prefix where that is safe, and else stays on storage.
 	RequiredInPlace []string
-	// Trees are Software in detail, and Venvs the venvs among them whose base Python is served too. See Relocation.
-	Trees []Tree
-	Venvs []string
+	// Trees and Environments are Software in detail: what --software named, and what the launch found. See Relocation.
+	Trees        []Tree
+	Environments []Environment
+	// MPIDaemons says that Open MPI is in place, so that mpirun's daemons should start as ranks do.
+	MPIDaemons bool
 	// Excluded are the directories that the user has left out of Software.
 	Excluded []string
 	// Imports are the Python modules that the ranks' command line says they will import.
@@ -91,8 +93,10 @@ type Memory struct {
 	// Dir is the real path of the memory, and Dirs are those of the software.
 	Dir  string
 	Dirs []string
-	// Order and Misses are the files in Dir that belong to this program. They need not exist.
-	Order, Misses string
+	// Snapshots are a centre's saved snapshots of any of that software, which serve as a part of the memory.
+	Snapshots []string
+	// Trace is the file in Dir that has this program's trace. It need not exist.
+	Trace string
 	// Size is the most bytes in all of the user's memories together.
 	Size int64
 }
@@ -103,7 +107,7 @@ const (
 	DefaultDeadline     = 30 * time.Second
 	DefaultFanOut       = 8
 	DefaultStripes      = 8
-	DefaultStorageCalls = 32
+	DefaultStorageCalls = 64
 	DefaultMaxFetches   = 3
 )
 
@@ -142,6 +146,9 @@ func (Key) String() string { return "(job key)" }
 // Derive returns a value that is particular to the job and to purpose, and
 // gives nothing away about the key.
 func (k Key) Derive(purpose string) [32]byte { return sha256.Sum256(append(k[:], purpose...)) }
+
+// Salt returns what keys the job's items.
+func (k Key) Salt() item.Salt { return item.Salt{k.Number("salt 0"), k.Number("salt 1")} }
 
 // Number is Derive, cut down to 64 bits.
 func (k Key) Number(purpose string) uint64 {

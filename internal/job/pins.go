@@ -10,10 +10,7 @@ import (
 )
 
 // SearchVariables hold directories in which programs look for code.
-var SearchVariables = []string{
-	"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "PYTHONHOME", "CONDA_PREFIX", "VIRTUAL_ENV",
-	"R_LIBS", "R_LIBS_USER", "R_LIBS_SITE", "JULIA_DEPOT_PATH", "PERL5LIB", "CLASSPATH", "HOME",
-}
+var SearchVariables = append(strings.Fields("CONDA_PREFIX VIRTUAL_ENV JULIA_DEPOT_PATH HOME"), SearchPaths...)
 
 // maxArgumentPins bounds what a command with a long list of files adds to the start.
 const maxArgumentPins = 64
@@ -65,10 +62,7 @@ func projectDirs(cwd string, command []string) []string {
 // absolute makes paths absolute and clean, and drops those that are the kernel's.
 func absolute(cwd string, paths []string) []string {
 	for i, p := range paths {
-		if !filepath.IsAbs(p) {
-			p = filepath.Join(cwd, p)
-		}
-		paths[i] = filepath.Clean(p)
+		paths[i] = Absolute(cwd, p)
 	}
 	return slices.DeleteFunc(paths, func(p string) bool {
 		top, _, _ := strings.Cut(p[1:], "/")

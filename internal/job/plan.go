@@ -167,6 +167,11 @@ func (s *Spec) resolve() (err error) {
 	// A bind needs a directory. A saved tree that storage no longer has is served by the prefix.
 	gone := func(dir string) bool { return errors.Is(unix.Access(dir, unix.F_OK), unix.ENOENT) }
 	s.InPlace = Outermost(slices.Concat(s.RequiredInPlace, slices.DeleteFunc(slices.Clone(s.SavedDirs), gone)))
+	for _, dir := range s.SavedDirs {
+		if !WithinAny(dir, s.InPlace) {
+			s.Trees = append(s.Trees, Tree{Path: dir, Real: dir, Kind: Project})
+		}
+	}
 	for _, dir := range s.Excluded {
 		if WithinAny(dir, slices.Concat(s.InPlace, s.SavedDirs)) {
 			err = fmt.Errorf("--exclude: %q cannot stay live, since --in-place or --snapshot covers it", dir)

@@ -5,6 +5,8 @@ import "strings"
 const (
 	// PrefixVariable names the environment variable that gives a rank its prefix.
 	PrefixVariable = "TREECACHE_PREFIX"
+	// NodeVariable gives a rank its node's number.
+	NodeVariable = "TREECACHE_NODE"
 	// PrefixMark stands for the prefix in a user's command and environment, where
 	// the shell would expand PrefixVariable before it is set.
 	PrefixMark = "{treecache}"

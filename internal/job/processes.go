@@ -1,10 +1,14 @@
 package job
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // OtherProcesses returns the IDs of the machine's processes but this one, in rising order.
@@ -38,5 +42,19 @@ func Users(dir string) []int {
 // Uses reports whether a process began with its prefix at or below dir.
 func Uses(pid int, dir string) bool {
 	prefix := Getenv(EnvironOf(pid), PrefixVariable)
-	return prefix != "" && Within(prefix, dir)
+	return prefix != "" && Within(prefix, dir) && Shares(pid, prefix)
+}
+
+// Shares reports whether prefix may mean the same to a process as to this one. It does not if each is
+// in a job with a private /tmp. A step can have a mount of its own there, and a container only the mount.
+func Shares(pid int, prefix string) bool {
+	return slices.ContainsFunc([]string{filepath.Dir(prefix), prefix}, func(dir string) bool {
+		const flags = unix.AT_STATX_DONT_SYNC // so that no mount is asked
+		var ours, theirs unix.Statx_t
+		_ = unix.Statx(unix.AT_FDCWD, dir, flags, unix.STATX_INO, &ours) // it may be missing for both
+		if err := unix.Statx(unix.AT_FDCWD, "/proc/"+strconv.Itoa(pid)+"/root"+dir, flags, unix.STATX_INO, &theirs); err != nil {
+			return !errors.Is(err, unix.ENOENT) || ours.Ino == 0
+		}
+		return ours.Ino == theirs.Ino && ours.Dev_major == theirs.Dev_major && ours.Dev_minor == theirs.Dev_minor
+	})
 }

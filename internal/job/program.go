@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"io"
 	"path/filepath"
 	"regexp"
@@ -14,119 +15,160 @@ var ExecWrappers = strings.Fields("env timeout time nice ionice nohup setsid std
 const shells = `(ba|da|a|k|mk|z|c|tc|fi)?sh`
 
 var (
-	shell       = regexp.MustCompile(`(^|/)` + shells + `$|\.sh$`)
+	shell       = regexp.MustCompile(`(^|/)` + shells + `$`)
 	interpreter = regexp.MustCompile(`(^|/)(python|pypy|torchrun|deepspeed|accelerate|Rscript|julia|perl|` + shells + `)[\d.]*$`)
+	// installer matches the programs, and the modules of `python -m`, that write to an environment or record its path.
+	installer = regexp.MustCompile(`(^|/)(pip|pipx|ensurepip|uv|uvx|conda|mamba|micromamba|poetry|pdm|pixi|venv|virtualenv|cmake|meson)[\d.]*$`)
 	// codeOption is followed by the code itself, and valueOption by a word that is no script.
 	codeOption  = regexp.MustCompile(`^-[a-z]*c[a-z]*$`)
 	valueOption = regexp.MustCompile(`^(-[a-z]*[oOWX]|--.*)$`)
-	// shellText is the start of a shell script, and pythonStub that of a Python script
-	// whose interpreter's path is too long for a #! line.
-	shellText  = regexp.MustCompile(`^#!.*[/ ]` + shells + `\s`)
-	pythonStub = regexp.MustCompile(`^#!/bin/sh\n'''`)
-	// interpreterLines name a script's interpreter, in either way.
-	interpreterLines = regexp.MustCompile(`^#!.*(\n'''.*)?`)
-	// moduleCall is a use of the module command from another language than the shell's.
-	moduleCall = regexp.MustCompile(`\bmodule\W+(unload|rm|purge|swap|switch|load|reset)\b|\benv_modules_python\b`)
-	// pathEdit matches every way in which a shell can change its PATH: by name, in code that it
-	// reads from elsewhere, or through conda's function. A venv's own path counts too, since
-	// scripts find the project around it from that.
-	pathEdit = regexp.MustCompile(`(?m)^[^#\n]*(\b(PATH|VIRTUAL_ENV|source|eval|(de)?activate)\b|(^|[;&|({]|then|do|else)\s*\.\s)`)
-	// savesPaths matches a command or Python module that saves the paths of its software for later use.
-	// pip counts where it compares them with sys.prefix, and would find that a venv has no packages of its own.
-	savesPaths = regexp.MustCompile(`(?m)^[^#\n]*((-m ?|import )venv|\buv (venv|run|sync)|virtualenv |cmake |submitit|cpp_extension|\bpip3? (uninstall|(list|freeze).* (-l|--local)\b))`)
+	// moduleOption is Python's -m, perhaps joined to other options or to its module.
+	moduleOption = regexp.MustCompile(`^-[bBdEiIOPqsSuv]*m(.*)$`)
+	// shellLine is the first line of a shell script.
+	shellLine = regexp.MustCompile(`^#!.*[/ ]` + shells + `\s`)
+	// interpreterLine matches a script's interpreter and its one argument. Where the path might
+	// be too long for the kernel, or has a space, pip and conda have the shell start it.
+	interpreterLine = regexp.MustCompile(`^#!(?:/bin/sh\n'''exec')?[ \t]*(?:["'](/[^"'\\\n]+)["']|(/[^\s"'\\]+))(?:[ \t]+([\w.-]+))?[ \t]*(?:"\$0" "\$@".*)?\n`)
 )
 
-// A Program is what a rank's command line shows of how it will treat paths. The
-// launcher and each rank work it out in the same way.
+// A Program is what a rank's command line, and its program's #! line, say about what it runs.
+// The launcher and each rank work it out in the same way.
 type Program struct {
-	// Code are the indexes of the words that name the program, and then any script that it interprets.
-	Code []int
-	// Text is the code that it runs, in which no path gains the prefix: the arguments that
-	// have spaces, and the start of each script but for its interpreter.
-	Text string
-	// Shell says that it may run `module unload`, which would not recognize an entry with the prefix.
+	// At is the index of the word that names the program, and File is its absolute path.
+	// File is "" if the program cannot be told, and then so is all the rest.
+	At   int
+	File string
+	// Interpreter is the absolute path that File's #! line leads to, and Option what that line gives it.
+	Interpreter, Option string
+	// Script is the index of the word that the program interprets, or 0. Module is that of `python -m`.
+	Script int
+	Module string
+	// Shell says that it is a shell or a shell script. Those edit search paths, as by
+	// `module unload`, and would not recognize an entry that has the prefix.
 	Shell bool
-	// EditsPath says that it is a shell script which may take its environment off PATH.
-	EditsPath bool
-	// SavesPaths says that it may save the paths of its software, which the prefix would not outlast.
-	SavesPaths bool
-	// Modules says that environment modules or Spack packages are loaded.
-	Modules bool
+	// Installer says that it must see its environment as it is on storage.
+	Installer bool
 }
 
-// Inspect describes command. It calls find for a program's path, and head for the start
-// of a file. Both return "" if there is none.
-func Inspect(command, environ []string, find, head func(string) string) Program {
-	p := Program{Shell: slices.ContainsFunc(command, shell.MatchString)}
-	p.Modules = Getenv(environ, "LOADEDMODULES")+Getenv(environ, "SPACK_LOADED_HASHES") != ""
-	for _, word := range command {
-		if strings.ContainsAny(word, " \n") {
-			p.Text += word + "\n"
-		}
-	}
+// Files is how Inspect looks at absolute paths.
+type Files interface {
+	// CanRun reports whether file is a regular file that can be executed.
+	CanRun(file string) bool
+	// Head returns the start of a file, or "".
+	Head(file string) string
+}
+
+// Inspect describes a command that starts in workDir.
+func Inspect(command, environ []string, workDir string, files Files) Program {
 	// The program is the first word or, after a wrapper such as env, the first other one that can be run.
-	at := slices.IndexFunc(command, func(word string) bool {
-		return !slices.Contains(ExecWrappers, filepath.Base(command[0])) || !slices.Contains(ExecWrappers, filepath.Base(word)) && find(word) != ""
-	})
-	if at >= 0 {
-		p.Code = []int{at}
-		if text := head(find(command[at])); !strings.ContainsRune(text, 0) {
-			// The shell also runs text that has no #! line.
-			p.Shell = p.Shell || shellText.MatchString(text) && !pythonStub.MatchString(text) || text != "" && !strings.HasPrefix(text, "#!")
-			p.Text += interpreterLines.ReplaceAllString(text, "")
-		}
-		if script := scriptOf(command[at:]); script > 0 {
-			p.Code = append(p.Code, at+script)
-			p.Text += interpreterLines.ReplaceAllString(head(command[at+script]), "")
-		}
-		if slices.ContainsFunc(command[:at], func(word string) bool { return strings.HasPrefix(word, "-C") || strings.HasPrefix(word, "--chdir") }) {
-			p.Code = nil // after `env -C`, relative names mean other files
+	search, wrapper := programSearch{files, workDir, Getenv(environ, "PATH")}, ""
+	for at, word := range command {
+		switch searchPath, setsPath := strings.CutPrefix(word, "PATH="); {
+		case slices.Contains(ExecWrappers, filepath.Base(word)):
+			wrapper = filepath.Base(word)
+		case at == 0: // srun and mpiexec also look in the working directory
+			file := search.find(word)
+			if file == "" && !strings.Contains(word, "/") {
+				file = search.find("./" + word)
+			}
+			return search.describe(command, 0, file)
+		case setsPath:
+			search.path = searchPath
+		case wrapper == "env" && strings.HasPrefix(word, "-") && !unsetsOther(command[at:]):
+			return Program{} // names may then mean other files
+		case !strings.HasPrefix(word, "-") && !strings.Contains(word, "="):
+			if file := search.find(word); file != "" {
+				return search.describe(command, at, file)
+			}
 		}
 	}
-	p.EditsPath = p.Shell && pathEdit.MatchString(p.Text)
-	return p.AlsoRunning(strings.Join(command, " ") + "\n" + p.Text)
+	return Program{}
 }
 
-// AlsoRunning returns p, updated for further code that it runs, such as the modules that it imports.
-func (p Program) AlsoRunning(code string) Program {
-	p.Shell, p.SavesPaths = p.Shell || moduleCall.MatchString(code), p.SavesPaths || savesPaths.MatchString(code)
+// unsetsOther reports whether env's next option does no more than unset a variable other than PATH.
+func unsetsOther(options []string) bool {
+	name, ok := strings.CutPrefix(options[0], "--unset=")
+	if options[0] == "-u" && len(options) > 1 {
+		name, ok = options[1], true
+	}
+	return ok && name != "PATH"
+}
+
+// A programSearch finds programs as execvp does.
+type programSearch struct {
+	Files
+	workDir, path string
+}
+
+func (s programSearch) find(name string) string {
+	dirs := []string{"."}
+	if !strings.Contains(name, "/") {
+		dirs = filepath.SplitList(s.path)
+	}
+	for _, dir := range dirs {
+		if file := Absolute(Absolute(s.workDir, dir), name); s.CanRun(file) {
+			return file
+		}
+	}
+	return ""
+}
+
+func (s programSearch) describe(command []string, at int, file string) Program {
+	if file == "" {
+		return Program{}
+	}
+	p, head := Program{At: at, File: file}, s.Head(file)
+	if p.Interpreter, p.Option = InterpreterOf(head); filepath.Base(p.Interpreter) == "env" {
+		p.Interpreter, p.Option = s.find(p.Option), ""
+	}
+	// The shell also runs text that has no #! line.
+	bareText := head != "" && !strings.HasPrefix(head, "#!") && !strings.ContainsRune(head, 0)
+	p.Shell = bareText || shell.MatchString(file) || shell.MatchString(p.Interpreter) || p.Interpreter == "" && shellLine.MatchString(head)
+	script, module := operand(command[at:])
+	if script > 0 {
+		p.Script = at + script
+	}
+	p.Module, p.Installer = module, installer.MatchString(file) || installer.MatchString(module)
 	return p
 }
 
-// scriptOf returns the index of the script that command interprets, or 0. Later
-// words are the script's arguments, and may be its output.
-func scriptOf(command []string) int {
-	if !interpreter.MatchString(command[0]) {
-		return 0
+// Runs returns the file that the kernel starts for p.
+func (p Program) Runs() string { return cmp.Or(p.Interpreter, p.File) }
+
+// InterpreterOf returns what the #! line at the head of a script names, or "".
+func InterpreterOf(head string) (path, argument string) {
+	if line := interpreterLine.FindStringSubmatch(head); line != nil {
+		return line[1] + line[2], line[3]
+	}
+	return "", ""
+}
+
+// operand returns the index of the script that command interprets, or 0, and any module that
+// it runs. Later words are the script's arguments, and may be its output.
+func operand(command []string) (script int, module string) {
+	if len(command) == 0 || !interpreter.MatchString(command[0]) {
+		return 0, ""
 	}
 	// Shells and Python take their first operand, whatever its name. Launchers have subcommands and many options.
-	first := shell.MatchString(command[0]) || strings.HasPrefix(filepath.Base(command[0]), "python")
+	python := strings.HasPrefix(filepath.Base(command[0]), "python")
+	first := python || shell.MatchString(command[0])
 	for i := 1; i < len(command); i++ {
-		switch word := command[i]; {
+		word := command[i]
+		switch m := moduleOption.FindStringSubmatch(word); {
+		case first && python && m != nil: // which may be a launcher, as torch.distributed.run is
+			if first, module = false, m[1]; module == "" && i+1 < len(command) {
+				module = command[i+1]
+			}
 		case first && codeOption.MatchString(word):
-			return 0
+			return 0, ""
 		case isScript(word), first && !strings.HasPrefix(word, "-") && !valueOption.MatchString(command[i-1]):
-			return i
+			return i, module
 		}
-		first = first && command[i] != "-m"
 	}
-	return 0
+	return 0, module
 }
 
-// CanRelocate reports whether p runs as it would on storage, when trees of that kind are relocated.
-func (p Program) CanRelocate(kind Kind) bool {
-	switch {
-	case kind == Project:
-		return true
-	case kind == Fixed || p.SavesPaths:
-		return false
-	case kind == Environment:
-		return !p.EditsPath
-	}
-	return !p.Shell || kind == Named && !p.Modules
-}
-
-// Head returns as much of a file's start as Inspect needs.
+// Head returns the start of a file: enough for a #! line, a pyvenv.cfg or a .pth file.
 func Head(file io.ReaderAt) string {
 	text := make([]byte, 64<<10)
 	n, _ := file.ReadAt(text, 0) // most are shorter

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// RankDir is the directory below the prefix that has what a rank needs at its start, and is first
-	// on its PATH. The mount serves it, so that a node whose disk is full can still start ranks.
+	// RankDir is the directory below the prefix that has what a rank needs at its start. A flag that
+	// names software puts it on PATH. The mount serves it, so that a node whose disk is full can still start ranks.
 	RankDir = "/.treecache-rank"
 	// RelocationFile is the file there that holds the job's Relocation, as a gob.
 	RelocationFile = ".relocation"
@@ -36,7 +36,7 @@ exec "${0##*/}" "${@//"$treecache_prefix"}"
 
 // RankFiles returns the content of each file in RankDir. It has none if the job has no software.
 func (m Relocation) RankFiles() map[string]string {
-	if !m.ReadOnly && len(m.InPlace) == 0 {
+	if !m.Frozen && len(m.InPlace)+len(m.Environments) == 0 {
 		return nil
 	}
 	var encoded bytes.Buffer

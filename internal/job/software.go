@@ -1,6 +1,7 @@
 package job
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -9,68 +10,107 @@ import (
 // and venvs of relocated trees, whose #! lines and pyvenv.cfg would otherwise lead back to storage.
 const ScriptsDir = "/.treecache-scripts"
 
-// WrittenVariables name directories that programs write in, often beside what they read.
-var WrittenVariables = strings.Fields(`PWD OLDPWD HOME TMPDIR XDG_CACHE_HOME XDG_DATA_HOME XDG_STATE_HOME JULIA_DEPOT_PATH
-	JULIA_PROJECT HF_HOME HF_DATASETS_CACHE HF_HUB_CACHE TORCH_HOME TORCH_EXTENSIONS_DIR TRITON_CACHE_DIR NUMBA_CACHE_DIR
-	PYTHONPYCACHEPREFIX MPLCONFIGDIR CONDA_PKGS_DIRS`)
+// NoUserInstall keeps pip from taking a read-only environment as a reason to install in ~/.local.
+const NoUserInstall = "PIP_USER=0"
 
-// A Tree is a directory of software. To relocate it is to put the prefix before the paths
-// in a rank's command and environment that lead into it, which needs no namespace.
+// SearchPaths are the variables that list directories of code. --software relocates no others.
+var SearchPaths = strings.Fields("PATH LD_LIBRARY_PATH PYTHONPATH PYTHONHOME PYTHONUSERBASE R_LIBS R_LIBS_USER R_LIBS_SITE PERL5LIB CLASSPATH")
+
+// A Tree is a directory that --software names. To relocate it is to put the prefix before
+// a rank's program, script and search paths where they lead into it, which needs no namespace.
 type Tree struct {
-	// Path is the directory as a flag or search path names it, and Real the same with no symlinks.
+	// Path is the directory as it was named, and Real the same with no symlinks.
 	Path, Real string
 	Kind       Kind
-	// Settings are variables, as NAME=path, that override a path which is built into the software.
-	// Ranks get them with the prefix.
-	Settings []string
-	// MPISettings are the same, but would mislead a program that loads another MPI than this tree's.
-	MPISettings []string
 }
 
-// A Kind says when it is safe to relocate a Tree. See Program.CanRelocate.
+// A Kind says for which ranks a Tree is relocated, when it is not in place.
 type Kind uint8
 
 // The kinds of Tree.
 const (
-	Named       Kind = iota // by --software, and nothing more is known of it
-	Project                 // named, and the job works in it, so it holds output too
-	Environment             // conda's, a venv, or the packages of `pip --user`
-	Module                  // any other installation, which `module unload` may take off the search paths
-	Fixed                   // one that works only at its own path, as Julia, which would compile everything again
+	Named      Kind = iota // for all but shell scripts
+	MountPoint             // the same. In place it costs storage nothing, so nothing in it needs the prefix
+	Project                // for all. The job works in it, or it is a saved tree that storage no longer has
+	Fixed                  // for none, since its own path is built into it
 )
+
+// An Environment is conda's or a venv. A rank's program that lies in its bin is run
+// from under the prefix, even with no flag, and Python finds its packages from there.
+type Environment struct {
+	// Path is its top as the command or PATH names it, and Real the same with no symlinks.
+	Path, Real string
+	// Dirs hold its code and that of a venv's base, by all of their names.
+	Dirs []string
+	// HasBase says that it is a venv whose base Python the job serves too.
+	HasBase bool
+	// Settings are variables, as NAME=value, for its programs. Values may hold the PrefixMark.
+	Settings []string
+}
 
 // A Relocation is what a rank must know to give its own command and environment the prefix.
 type Relocation struct {
-	Trees []Tree
-	// Except are the directories whose paths never gain the prefix, even within Trees.
+	Trees        []Tree
+	Environments []Environment
+	// Except are the directories whose paths never gain the prefix.
 	Except []string
+	// Saved are the trees of saved snapshots that cannot be in place. Only the prefix leads
+	// to what was saved, so every argument and variable that leads there gains it.
+	Saved []string
 	// InPlace are the directories that ranks see in place, with and without symlinks resolved.
 	InPlace []string
-	// Venvs are those whose base the job serves too.
-	Venvs []string
-	// ReadOnly says that the job has software which ranks cannot write, relocated or not.
-	ReadOnly bool
+	// Frozen says that a flag has made software read-only, relocated or not.
+	Frozen bool
 }
 
-// Relocation leaves out of the job's trees those that the user has excluded, or wants at their own paths.
-// Software inside a saved snapshot is relocated too, although the snapshot is bound in place. By the
-// prefix, ranks need not look up the directories above that bind, which are real storage.
+// Relocation returns what goes by the prefix. A tree in place does not. An environment inside one still
+// does, unless that is a mount point, since the directories on the way to a bind are real storage.
 func (s *Spec) Relocation() Relocation {
-	trees := slices.Clone(s.Trees)
-	for _, dir := range s.SavedDirs {
-		if !slices.Contains(s.SiteDirs, dir) && !WithinAny(dir, s.InPlace) { // its directory is gone, so only the prefix leads to it
-			trees = append(trees, Tree{Path: dir, Real: dir})
-		}
-	}
-	m := Relocation{Except: slices.Concat(s.RequiredInPlace, s.Excluded), Venvs: s.Venvs, ReadOnly: len(trees)+len(s.SavedDirs) > 0}
-	m.InPlace = slices.Clone(s.InPlace)
-	for _, t := range trees {
-		if WithinAny(t.Real, s.InPlace) {
+	m := Relocation{Except: slices.Concat(s.RequiredInPlace, s.Excluded), InPlace: slices.Clone(s.InPlace), Frozen: len(s.Trees)+len(s.SavedDirs) > 0}
+	for _, t := range s.Trees {
+		inPlace := WithinAny(t.Real, s.InPlace)
+		if inPlace {
 			m.InPlace = append(m.InPlace, t.Path)
 		}
+		if t.Kind == Fixed || t.Kind == MountPoint && inPlace {
+			m.Except = append(m.Except, t.Path, t.Real)
+		} else if !inPlace && !WithinAny(t.Real, s.Excluded) {
+			m.Trees = append(m.Trees, t)
+		}
 	}
-	m.Trees = slices.DeleteFunc(trees, func(t Tree) bool { return WithinAny(t.Real, m.Except) })
+	for _, dir := range s.SavedDirs {
+		if !WithinAny(dir, s.InPlace) {
+			m.Trees, m.Saved = append(m.Trees, Tree{Path: dir, Real: dir}), append(m.Saved, dir)
+		}
+	}
+	m.Environments = slices.DeleteFunc(slices.Clone(s.Environments), func(e Environment) bool { return WithinAny(e.Real, m.Except) })
 	return m
+}
+
+// EnvironmentOf returns the environment whose programs p is one of, if it may be run from under the prefix.
+func (m Relocation) EnvironmentOf(p Program) (e Environment, ok bool) {
+	at := slices.IndexFunc(m.Environments, func(e Environment) bool { return e.Path+"/bin" == filepath.Dir(p.Runs()) })
+	if at < 0 || p.Shell || p.Installer || WithinAny(p.Runs(), m.Except) {
+		return e, false
+	}
+	return m.Environments[at], true
+}
+
+// Relocates reports whether p's code or search paths gain the prefix where they hold a clean path.
+func (m Relocation) Relocates(path string, p Program) bool {
+	tree, ok := TreeOf(path, m.Trees)
+	return ok && !WithinAny(path, m.Except) && (tree.Kind == Project || p.File != "" && !p.Shell && !p.Installer)
+}
+
+// Dirs returns all directories that may be reached by the prefix.
+func (m Relocation) Dirs() (dirs []string) {
+	for _, t := range m.Trees {
+		dirs = append(dirs, t.Path)
+	}
+	for _, e := range m.Environments {
+		dirs = append(dirs, e.Dirs...)
+	}
+	return dirs
 }
 
 // TreeOf returns the innermost of trees that holds a clean path.
@@ -81,26 +121,4 @@ func TreeOf(path string, trees []Tree) (inner Tree, ok bool) {
 		}
 	}
 	return inner, ok
-}
-
-// Within reports whether path is dir or lies below it. Both must be clean.
-func Within(path, dir string) bool {
-	return path == dir || strings.HasPrefix(path, strings.TrimSuffix(dir, "/")+"/")
-}
-
-// WithinAny reports whether path is within one of dirs.
-func WithinAny(path string, dirs []string) bool {
-	return slices.ContainsFunc(dirs, func(dir string) bool { return Within(path, dir) })
-}
-
-// Holds reports whether one of paths is within dir.
-func Holds(dir string, paths ...string) bool {
-	return slices.ContainsFunc(paths, func(p string) bool { return Within(p, dir) })
-}
-
-// Outermost returns dirs without repeats, and without those that lie within another.
-func Outermost(dirs []string) []string {
-	return slices.DeleteFunc(distinct(slices.Clone(dirs)), func(p string) bool {
-		return slices.ContainsFunc(dirs, func(outer string) bool { return p != outer && Within(p, outer) })
-	})
 }

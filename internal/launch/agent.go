@@ -5,17 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
-	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/supervisor"
 )
@@ -24,7 +26,7 @@ import (
 const portTries = 100
 
 // AgentCommand is the subcommand that must call Agent.Run. Its arguments are the launch's
-// directory, the AgentSettings as JSON and, unless Slurm gives it, the host's name.
+// directory, the AgentSettings as JSON and the host's name.
 const AgentCommand = "agent"
 
 // AgentSettings are what an agent must know before it is sent the job.
@@ -32,7 +34,7 @@ type AgentSettings struct {
 	// Port is the first port that a host tries.
 	Port int
 	// Interface is a pattern for the name of the network interface to use, or ""
-	// to be reached by the host's name.
+	// to let the launcher choose.
 	Interface string
 	// CacheSize is each node's, or 0 to suit the machine.
 	CacheSize int64
@@ -59,7 +61,7 @@ func (a Agent) Run(input io.Reader, output io.Writer) bool {
 	say := func(s stage, detail string) { fmt.Fprintln(output, message{s, a.Host, detail}) }
 	claim, err := scratch.Take(a.Dir)
 	if err == nil {
-		err = a.serve(input, say)
+		err = a.serve(input, say, a.reporter(output))
 		err = errors.Join(err, claim.Remove())
 	}
 	if err != nil {
@@ -68,28 +70,52 @@ func (a Agent) Run(input io.Reader, output io.Writer) bool {
 	return err == nil
 }
 
-func (a Agent) serve(input io.Reader, say func(stage, string)) (err error) {
+func (a Agent) serve(input io.Reader, say, report func(stage, string)) (err error) {
+	if err := scratch.CheckStable(filepath.Dir(a.Dir)); err != nil {
+		report(harmed, err.Error()) // to go on without this host would not stop ranks that are not wrapped
+		return err
+	}
 	address, listener, err := a.Listen(a.Host)
 	if err != nil {
 		return err
 	}
-	broadcastAddress, broadcastSocket, err := a.Listen(a.Host)
+	relayListener, err := a.listenForRelay()
 	if err != nil {
 		return err
 	}
+	defer relayListener.Close()
+	sources := strings.Fields(os.Getenv(relay.SourcesVariable))
+	r := relay.New(a.Host, os.Getenv(relay.PassVariable), Cache{Dir: a.Dir}.program(), relay.Networks(), sources)
+	go r.Serve(relayListener)
 	var stable *scratch.Claim
 	if a.Stable {
 		stable = scratch.MakeStable(filepath.Dir(a.Dir))
 	}
 	defer func() { err = errors.Join(err, stable.Remove()) }()
-	say(listening, reservation{address, broadcastAddress.Port, stable != nil}.String())
+	ctx, parcels := readInput(input)
+	o := reservation{Address: address, RelayPort: relayListener.Addr().(*net.TCPAddr).Port, Stable: stable != nil, Seed: len(sources) == 0}
+	if _, isName := netip.ParseAddr(address.Host); isName != nil { // or else the user has chosen the network
+		o.Faster = r.Faster(ctx)
+	}
+	say(listening, o.String())
 
-	lines := readLines(input)
-	desc, err := awaitDescription(lines, broadcastSocket, func(times int) { say(waiting, strconv.Itoa(times)) })
-	if desc == nil {
+	parcel, described := <-parcels
+	if !described {
+		return nil // the launch has been cancelled
+	}
+	encoded, err := r.Open(ctx, parcel)
+	if ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	desc, err := job.Decode[description](encoded)
+	if err != nil {
 		return err
 	}
 	c := supervisor.Config{Spec: desc.Spec, State: a.Dir, CacheSize: a.CacheSize, IgnoreTerm: true, Notify: a.Notify}
+	c.Failed = func(why error) { report(harmed, why.Error()) }
+	c.Occupied = func(is bool) { report(map[bool]stage{true: occupied, false: vacant}[is], "") }
 	if c.Slots, err = a.slots(c.Spec.Nodes, desc.Hosts, address, listener); err != nil {
 		return err
 	}
@@ -107,26 +133,22 @@ func (a Agent) serve(input io.Reader, say func(stage, string)) (err error) {
 		_ = stable.Remove() // another launch may have use for it
 		stable = nil
 	}
-	return a.supervise(c, lines, func() { say(ready, "") })
+	return a.supervise(ctx, c, parcels, func() { say(ready, "") })
 }
 
 // supervise runs the host's nodes until the launcher says to stop.
-func (a Agent) supervise(c supervisor.Config, lines <-chan string, ready func()) error {
+func (a Agent) supervise(ctx context.Context, c supervisor.Config, input <-chan relay.Parcel, ready func()) error {
 	h, err := supervisor.Start(c)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for line := range lines {
-			if line == stopWord {
-				return
-			}
-		}
-		// The launcher has died, or only the connection to it. Ranks may still be running, so serve until they end.
-		for job.InUse(h.Nodes[0].Dir.Mount()) {
+		<-input // there is no second parcel, so this is its end
+		// Unless it said to stop, the launcher has died, or only the connection to it. Ranks may still be running, so serve until they end.
+		for ctx.Err() == nil && job.InUse(h.Nodes[0].Dir.Mount()) {
 			time.Sleep(time.Second)
 		}
 	}()
@@ -167,6 +189,19 @@ func (a AgentSettings) Listen(host string) (address job.Address, listener *os.Fi
 	}
 }
 
+// relayPort is the last of the job's ports, out of the way of nodes', which go up from the first.
+func (a AgentSettings) relayPort() int { return min(a.Port+portTries-1, math.MaxUint16) }
+
+// listenForRelay listens on every interface, since other hosts may know this one only by its name.
+func (a AgentSettings) listenForRelay() (net.Listener, error) {
+	for port := a.relayPort(); ; port-- {
+		l, err := net.Listen("tcp", fmt.Sprint(":", port))
+		if !errors.Is(err, syscall.EADDRINUSE) || port == a.relayPort()-portTries+1 {
+			return l, err
+		}
+	}
+}
+
 // slots finds this host's nodes, and gives each a listener. A node uses the reserved one,
 // unless the host file gave it another port, or the job was described before this host had answered.
 func (a Agent) slots(nodes []job.Address, hosts []string, reserved job.Address, listener *os.File) (slots []supervisor.Slot, err error) {
@@ -193,29 +228,14 @@ func (a Agent) slots(nodes []job.Address, hosts []string, reserved job.Address, 
 	return slots, err
 }
 
-// interfaceAddress returns an address of the first working interface that
-// matches pattern. It prefers IPv4.
+// interfaceAddress returns the address of the fastest working interface that matches pattern.
 func interfaceAddress(pattern string) (string, error) {
-	interfaces, err := net.Interfaces()
-	if err != nil {
-		return "", err
-	}
 	var usable []string
-	for _, i := range interfaces {
-		addresses, _ := i.Addrs() // then it has none
-		var ips []netip.Addr
-		for _, address := range addresses {
-			if p, err := netip.ParsePrefix(address.String()); err == nil && !p.Addr().IsLinkLocalUnicast() {
-				ips = append(ips, p.Addr())
-			}
+	for _, n := range relay.Networks() {
+		if match, _ := path.Match(pattern, n.Name); match {
+			return n.Address.String(), nil
 		}
-		if i.Flags&net.FlagUp == 0 || len(ips) == 0 {
-			continue
-		}
-		if match, _ := path.Match(pattern, i.Name); match {
-			return slices.MinFunc(ips, netip.Addr.Compare).String(), nil
-		}
-		usable = append(usable, i.Name)
+		usable = append(usable, n.Name)
 	}
 	return "", fmt.Errorf("--interface %q matches none of the working interfaces %q", pattern, usable)
 }

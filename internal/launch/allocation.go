@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -24,8 +25,8 @@ type Allocation struct {
 
 // An executor runs programs on hosts, by srun or by a remote shell.
 type executor interface {
-	// deploy starts an agent on each of f's hosts, and may go on until ctx ends.
-	deploy(ctx context.Context, f *Fleet) error
+	// deploy starts an agent on each of hosts, which get the program by way of the relays of seeds.
+	deploy(ctx context.Context, f *Fleet, seeds, hosts []string)
 	// command runs argv on one host.
 	command(ctx context.Context, host string, argv []string) *exec.Cmd
 }
@@ -48,6 +49,9 @@ func Find(ctx context.Context, hostFile string, shellCommand []string) (a Alloca
 	default:
 		a.Hosts = []hostlist.Host{{Name: "localhost"}}
 	}
+	if local := slices.DeleteFunc(a.names(), func(h string) bool { return !isLocal(h) }); len(local) > 1 && !a.scheduled() {
+		err = fmt.Errorf("the hosts %s and %s are both this machine; for several nodes here, use `treecache local`", local[0], local[1])
+	}
 	return a, err
 }
 
@@ -63,8 +67,12 @@ func isOneOfManyRanks() bool {
 
 // Remote reports whether ranks may start elsewhere than as descendants of this process.
 func (a Allocation) Remote() bool {
-	_, scheduled := a.executor.(slurm)
-	return scheduled || len(a.names()) > 1 || !isLocal(a.Hosts[0].Name)
+	return a.scheduled() || len(a.names()) > 1 || !isLocal(a.Hosts[0].Name)
+}
+
+func (a Allocation) scheduled() bool {
+	_, is := a.executor.(slurm)
+	return is
 }
 
 // names lists each host once.

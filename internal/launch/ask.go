@@ -12,21 +12,24 @@ import (
 	"kestrel.example/treecache/internal/supervisor"
 )
 
-// OrderCommand is the subcommand that must print supervisor.Order of its argument.
-const OrderCommand = "print-order"
+// These subcommands must print supervisor.Order of their argument, and supervisor.Summary as JSON.
+const (
+	OrderCommand   = "print-order"
+	SummaryCommand = "print-summary"
+)
 
 const (
 	askHosts = 2
 	askTime  = 25 * time.Second
 )
 
-// Status gathers the state of the job.
-func (f *Fleet) Status(ctx context.Context) (status.Job, error) {
-	j, err := supervisor.Status(ctx, f.Dir)
+// Summary gathers the job's totals.
+func (f *Fleet) Summary(ctx context.Context) (status.Summary, error) {
+	j, err := supervisor.Summary(ctx, f.Dir)
 	if err == nil {
 		return j, nil
 	}
-	out, err := f.ask(ctx, "status", "--json", "--dir", f.Dir)
+	out, err := f.ask(ctx, SummaryCommand, f.Dir)
 	if err == nil {
 		err = json.Unmarshal(out, &j)
 	}

@@ -62,10 +62,12 @@ type Cache struct {
 	// Software says that ranks which are not wrapped miss the cache for their
 	// software or a saved snapshot.
 	Software bool
-	// OpenMPI says that the job's Open MPI goes by the prefix, and so can its daemons.
+	// OpenMPI says that the job's Open MPI is in place, and so can be cached for its daemons.
 	OpenMPI bool
 	// Partial says that some hosts were not ready at the start.
 	Partial bool
+	// OnStorage are the environments that a step must not run from under the prefix. See Installed.
+	OnStorage []string `json:"-"`
 }
 
 func schedulersJob() string { return cmp.Or(os.Getenv("SLURM_JOB_ID"), os.Getenv("PBS_JOBID")) }
@@ -104,7 +106,7 @@ func (c Cache) Environ() []string {
 	environ := slices.Concat(job.Fill(os.Environ(), c.Prefix), c.Variables(), []string{"PALS_TRANSFER=false"})
 	// mpirun starts a daemon on each node, which loads most of Open MPI, so that is wrapped like a
 	// rank. mpirun splits these settings at spaces. They go first, so that any of the user's own win.
-	if wrapper := c.wrapper(nil); c.OpenMPI && !c.Partial && !strings.Contains(c.Dir, " ") {
+	if wrapper := c.wrapper(nil); c.OpenMPI && !c.Partial && !strings.Contains(strings.Join(wrapper, ""), " ") {
 		agent := strings.Join(wrapper, " ")
 		return append([]string{"OMPI_MCA_orte_launch_agent=" + agent + " orted", "PRTE_MCA_prte_launch_agent=" + agent + " prted"}, environ...)
 	}
@@ -115,6 +117,9 @@ func (c Cache) Environ() []string {
 // `treecache exec`, which waits for the host's node, and then becomes the program.
 func (c Cache) wrapper(command []string) []string {
 	wrapper := []string{c.program(), "exec", "--dir", c.Dir}
+	for _, env := range c.OnStorage {
+		wrapper = append(wrapper, "--on-storage", env)
+	}
 	launcher, ranks := cmdline.Split(command)
 	dir := cmdline.WorkDir(launcher)
 	if dir != "" && c.Partial {

@@ -3,13 +3,31 @@ package launch
 import (
 	"context"
 	"encoding/gob"
+	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/software"
 )
 
-// changedSocket is in the launcher's own directory, which is new for each launch.
-const changedSocket = "changed.socket"
+// These are in the launcher's own directory, which is new for each launch.
+const changedSocket, installedFile = "changed.socket", "installed"
+
+// SaveInstalled keeps what Installed returns to later steps.
+func (c Cache) SaveInstalled(installed software.Installed) error {
+	return os.WriteFile(filepath.Join(c.launcherDir(), installedFile), job.Encode(installed), 0o600)
+}
+
+// Installed returns the job's environments as they were when c started.
+func (c Cache) Installed() (*software.Installed, error) {
+	data, err := os.ReadFile(filepath.Join(c.launcherDir(), installedFile))
+	if err != nil {
+		return nil, fmt.Errorf("find what the running cache holds: %w", err)
+	}
+	return job.Decode[software.Installed](data)
+}
 
 // AnswerChanged has Cache.Changed return what changed does, until ctx ends. Steps ask the
 // launcher, since only it can reach the job from a login node.

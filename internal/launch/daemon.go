@@ -1,7 +1,6 @@
 package launch
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +19,11 @@ import (
 
 // log is where the daemon keeps its messages, and its end report, for StopDaemon.
 func (c Cache) log() string { return filepath.Join(c.launcherDir(), "log") }
+
+// outcome is where the daemon leaves its last word: succeeded, or why it has not.
+func (c Cache) outcome() string { return filepath.Join(c.launcherDir(), "outcome") }
+
+const succeeded = "succeeded"
 
 // StartDaemon runs this program with arguments in the background, passes on its
 // messages until it calls BecomeDaemon, and returns the exports that it gave there.
@@ -48,30 +52,37 @@ func StartDaemon(ctx context.Context, arguments []string) (string, error) {
 
 // BecomeDaemon gives exports to the process that called StartDaemon, sends its own further output
 // to the log, which lets that process end, and returns when ctx ends or no agent is left.
-func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) error {
-	log, err := os.OpenFile(f.log(), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
+// The daemon must pass its result to end, for StopDaemon.
+func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(error) error, err error) {
+	log, logErr := os.OpenFile(f.log(), os.O_WRONLY|os.O_CREATE, 0o600)
+	outcome, err := os.OpenFile(f.outcome(), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err := errors.Join(logErr, err); err != nil {
+		return nil, err
 	}
 	defer log.Close()
-	_ = unix.Flock(int(log.Fd()), unix.LOCK_EX) // until this process ends, for StopDaemon to wait on
+	_, _ = outcome.WriteString("the cache was killed") // which also keeps room on a disk that fills up
+	_ = unix.Flock(int(log.Fd()), unix.LOCK_EX)        // until this process ends, for StopDaemon to wait on
 	if _, err := fmt.Print(exports); err != nil {
-		return err
+		return nil, err
 	}
 	for _, stream := range []int{unix.Stdout, unix.Stderr} {
 		if err := unix.Dup3(int(log.Fd()), stream, 0); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	select {
 	case <-ctx.Done():
 	case <-f.ended:
 	}
-	return nil
+	return func(result error) error {
+		word := succeeded
+		if result != nil {
+			word = result.Error()
+		}
+		_, err := outcome.WriteAt([]byte(word), 0)
+		return errors.Join(err, outcome.Truncate(int64(len(word))))
+	}, nil
 }
-
-// uncleanText is how the daemon says that a host has reported a failure at its end.
-const uncleanText = "did not end cleanly"
 
 // StopDaemon ends the daemon that runs c, and copies its messages to w. It fails as `treecache run` would.
 func (c Cache) StopDaemon(w io.Writer) error {
@@ -82,6 +93,11 @@ func (c Cache) StopDaemon(w io.Writer) error {
 		return err
 	}
 	defer log.Close()
+	outcome, err := os.Open(c.outcome())
+	if err != nil {
+		return err
+	}
+	defer outcome.Close()
 	pid, err := scratch.Owner(c.launcherDir())
 	if err == nil {
 		err = syscall.Kill(pid, syscall.SIGTERM)
@@ -90,9 +106,9 @@ func (c Cache) StopDaemon(w io.Writer) error {
 		return err
 	}
 	_ = unix.Flock(int(log.Fd()), unix.LOCK_SH)
-	messages, err := io.ReadAll(io.TeeReader(log, w))
-	if bytes.Contains(messages, []byte(uncleanText)) {
-		return errors.New("the cache " + uncleanText)
+	_, err = io.Copy(w, log)
+	if word, _ := io.ReadAll(outcome); string(word) != succeeded {
+		return errors.New(string(word))
 	}
 	return err
 }

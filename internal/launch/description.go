@@ -2,17 +2,15 @@ package launch
 
 import (
 	"bufio"
-	"encoding/base64"
+	"context"
+	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"strings"
-	"sync"
-	"time"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/launch/broadcast"
+	"kestrel.example/treecache/internal/launch/relay"
 )
 
 // A description tells the agents what to run. It is the same for all of them.
@@ -24,133 +22,52 @@ type description struct {
 	Stable bool
 }
 
-// The words that begin the lines of an agent's input. The first two are followed by base64.
-const keyWord, descriptionWord, stopWord = "key", "description", "stop"
+// stopWord is the last line of an agent's input.
+const stopWord = "stop"
 
-const (
-	// inputBudget is the most bytes, for all hosts together, that are sent on the agents' input
-	// without first trying a broadcast.
-	inputBudget = 1 << 20
-	// An agent that has the key but no description asks for it every askEvery. After mostRequests
-	// requests the launcher concludes that broadcasts cannot reach it, and uses the input.
-	askEvery, mostRequests = 300 * time.Millisecond, 6
-)
-
-// A dispatcher gets the description to the agents.
-//
-// srun sends a copy of its input to each host, which for a large job would be gigabytes. So the
-// input carries only a key, and the description is broadcast down a tree. Agents that lie below a
-// dead or paused host miss it. They ask again, and get a new broadcast among themselves. The input
-// is the last resort, as where a login node cannot reach the job's network.
-type dispatcher struct {
-	key     broadcast.Key
-	encoded []byte // set before planned is closed
-	// planned is closed when there is a description, and byInput when it must go on the input.
-	planned, byInput chan struct{}
-	useInput         func()
-
-	mu     sync.Mutex
-	asking []string // the addresses for the next broadcast
+// describe lets feed announce the job.
+func (f *Fleet) describe(d description) {
+	f.parcel = relay.Seal(job.Encode(d))
+	close(f.described)
 }
 
-func newDispatcher() *dispatcher {
-	d := &dispatcher{key: broadcast.Key(job.NewKey()), planned: make(chan struct{}), byInput: make(chan struct{})}
-	d.useInput = sync.OnceFunc(func() { close(d.byInput) })
-	return d
-}
-
-// dispatch sends desc to the agents that listen at addresses, and to any that come later.
-func (d *dispatcher) dispatch(desc description, addresses []string) {
-	d.encoded = job.Encode(desc)
-	if len(d.encoded)*len(addresses) <= inputBudget {
-		d.useInput()
-	} else {
-		go broadcast.Send(d.key, d.encoded, addresses)
+// feed writes all that one srun or ssh passes on to its agents. srun sends a copy to each host, so only a
+// seed is given more than a few short lines. A write fails only if the agents have ended.
+func (f *Fleet) feed(input io.Writer, seed bool) {
+	_, _ = fmt.Fprintln(input, f.pass)
+	if seed {
+		_, _ = input.Write(f.executable)
 	}
-	close(d.planned)
-}
-
-// answer deals with an agent that has asked for the description so many times.
-func (d *dispatcher) answer(address string, times int) {
-	if times >= mostRequests {
-		d.useInput()
-		return
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.asking = append(d.asking, address)
-	if len(d.asking) == 1 {
-		time.AfterFunc(askEvery/10, func() { // a whole subtree asks at about the same time
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			go broadcast.Send(d.key, d.encoded, d.asking)
-			d.asking = nil
-		})
-	}
-}
-
-// feed writes all that one srun or ssh passes on to its agents: the key, the description if it
-// must go that way, and in the end "stop". A write fails only if the agents have ended.
-func (d *dispatcher) feed(input io.Writer, stopping <-chan struct{}) {
 	select {
-	case <-d.planned:
-		_, _ = fmt.Fprintln(input, keyWord, base64.StdEncoding.EncodeToString(d.key[:]))
-		select {
-		case <-d.byInput:
-			_, _ = fmt.Fprintln(input, descriptionWord, base64.StdEncoding.EncodeToString(d.encoded))
-		case <-stopping:
+	case <-f.described:
+		parcel := f.parcel
+		if !seed {
+			parcel.Sealed = nil
 		}
-	case <-stopping:
+		_ = json.NewEncoder(input).Encode(parcel)
+	case <-f.stopping:
 	}
-	<-stopping
+	<-f.stopping
 	_, _ = fmt.Fprintln(input, stopWord)
 }
 
-// readLines delivers the whole lines of an agent's input, and is closed at its end.
-func readLines(input io.Reader) <-chan string {
-	lines := make(chan string)
+// readInput follows an agent's input. The channel gives the parcel, if one comes, and is closed at
+// the input's end. The context ends when the launcher says to stop.
+func readInput(input io.Reader) (context.Context, <-chan relay.Parcel) {
+	ctx, stop := context.WithCancel(context.Background())
+	parcels := make(chan relay.Parcel, 1)
 	go func() {
-		defer close(lines)
-		r := bufio.NewReader(input)
+		defer close(parcels)
+		r := bufio.NewReader(io.MultiReader(strings.NewReader(os.Getenv(heardVariable)+"\n"), input))
 		for line, err := r.ReadString('\n'); err == nil; line, err = r.ReadString('\n') {
-			lines <- strings.TrimSpace(line)
+			if strings.TrimSpace(line) == stopWord {
+				stop()
+				return
+			}
+			if p := new(relay.Parcel); json.Unmarshal([]byte(line), p) == nil {
+				parcels <- *p
+			}
 		}
 	}()
-	return lines
-}
-
-// awaitDescription returns the description, from the agent's input or from a broadcast to
-// socket, which it closes. It returns nil if the launch has been cancelled.
-func awaitDescription(lines <-chan string, socket *os.File, ask func(times int)) (*description, error) {
-	listener, err := net.FileListener(socket)
-	_ = socket.Close() // the listener has its own descriptor
-	if err != nil {
-		return nil, err
-	}
-	defer listener.Close()
-	var late <-chan time.Time
-	received := make(chan []byte, mostRequests+1) // one for each broadcast that may come
-	for times := 1; ; {
-		select {
-		case line, open := <-lines:
-			word, text, _ := strings.Cut(line, " ")
-			data, _ := base64.StdEncoding.DecodeString(text) // damaged data fails the checks that follow
-			switch {
-			case !open || word == stopWord:
-				return nil, nil
-			case word == descriptionWord:
-				return job.Decode[description](data)
-			case word == keyWord && len(data) == len(broadcast.Key{}):
-				go broadcast.Receive(listener, broadcast.Key(data), func(message []byte) { received <- message })
-				late = time.After(askEvery)
-			}
-		case data := <-received:
-			return job.Decode[description](data)
-		case <-late:
-			ask(times)
-			if times < mostRequests {
-				times, late = times+1, time.After(askEvery)
-			}
-		}
-	}
+	return ctx, parcels
 }

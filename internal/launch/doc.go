@@ -1,13 +1,14 @@
 // Package launch starts a job's cache on the machines of an allocation.
 //
-// The launcher is the process of `treecache run` or `start`. It copies this program to a
-// private directory on each host, and runs it there as an agent, through srun or ssh. The
-// agent supervises that host's node. The two talk in lines, over the agent's standard streams:
+// The launcher is the process of `treecache run` or `start`. Through srun or ssh it has a shell on each host put this
+// program in a private directory, and run it as an agent, which supervises that host's node. It sends the program and
+// the job's description only to a few seeds. Other hosts fetch both from each other (package relay).
+// The launcher and a host talk in lines, over the host's standard streams:
 //
-//	agent:     listening HOST RESERVATION   the ports that it has opened
-//	launcher:  key KEY                      once most hosts listen; it decrypts the broadcast of the job's description
-//	agent:     waiting HOST N               if that broadcast does not arrive
-//	launcher:  description DESCRIPTION      in a small job, or as a last resort
+//	shell:     reachable HOST
+//	launcher:  PASS                         which relays ask for; to a seed, the program follows
+//	agent:     listening HOST RESERVATION   the ports that it has opened, and its networks
+//	launcher:  PARCEL                       once most hosts listen: the description's key and size; to a seed, all of it
 //	agent:     ready HOST                   or: failed HOST REASON
 //	launcher:  stop
 //

@@ -2,13 +2,15 @@ package launch
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
+	"io"
+	"math"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +18,7 @@ import (
 	"unicode"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/resident"
@@ -47,13 +50,18 @@ type Fleet struct {
 
 	allocation Allocation
 	hosts      []string
-	executable string   // the program that hosts are sent
-	inMemory   *os.File // holds that in memory, or is nil
-	agent      []string // the agent's arguments
+	executable []byte // the program that hosts get
+	sha256     string // of that
+	settings   string // the AgentSettings
+	pass       string // which relays ask for
+	relayPort  int    // the first that a relay tries
 	notify     func(format string, args ...any)
 	claim      *scratch.Claim
 	tracker    *tracker
-	dispatcher *dispatcher
+	verdict    verdict
+
+	parcel    relay.Parcel // set before described is closed
+	described chan struct{}
 
 	serving  atomic.Bool        // Start has returned
 	stopping chan struct{}      // closed when agents are to end
@@ -74,17 +82,18 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	f := &Fleet{
 		Cache:      Cache{Dir: dir, Job: schedulersJob(), Remote: a.Remote(), InPlace: len(spec.RequiredInPlace) > 0, Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		allocation: a, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
-		dispatcher: newDispatcher(), stopping: make(chan struct{}), ended: make(chan struct{}),
+		pass: rand.Text(), relayPort: o.relayPort(),
+		described: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
-	f.OpenMPI = len(spec.InPlace) == 0 && slices.ContainsFunc(spec.Relocation().Trees, func(t job.Tree) bool { return t.MPISettings != nil })
+	f.OpenMPI = spec.MPIDaemons
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	f.executable = self
-	if inMemory, err := resident.Copy(); err == nil { // it is a third smaller, and stays open for late hosts
-		f.executable, f.inMemory = fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), inMemory.Fd()), inMemory
+	if f.executable, err = readProgram(self); err != nil {
+		return nil, err
 	}
+	f.sha256 = fmt.Sprintf("%x", sha256.Sum256(f.executable))
 	if f.claim, err = scratch.Make(f.launcherDir()); err == nil {
 		err = f.makeShims(self)
 	}
@@ -97,12 +106,22 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	return f, nil
 }
 
+// readProgram returns the program that is at path and is running, if possible without its debugging tables, which are a third of it.
+func readProgram(path string) ([]byte, error) {
+	stripped, err := resident.Copy()
+	if err != nil {
+		return os.ReadFile(path)
+	}
+	defer stripped.Close()
+	return io.ReadAll(io.NewSectionReader(stripped, 0, math.MaxInt64))
+}
+
 // start deploys the agents, waits until most are listening, sends them the job, and waits until most are ready.
 func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	temporary := whyTemporary(f.allocation, o.Parent)
 	o.Stable = temporary == ""
 	settings, _ := json.Marshal(o.AgentSettings) // never fails
-	f.agent = []string{AgentCommand, f.Dir, string(settings)}
+	f.settings = string(settings)
 	life, kill := context.WithCancel(context.WithoutCancel(ctx))
 	f.kill = kill
 	ctx, abort := context.WithCancelCause(ctx)
@@ -111,9 +130,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	defer timeout.Stop()
 	go func() {
 		defer close(f.ended)
-		if err := f.allocation.executor.deploy(life, f); err != nil {
-			abort(err)
-		}
+		f.deploy(life)
 		f.spawned.Wait()
 	}()
 	if err := f.await(ctx, listening); err != nil {
@@ -122,17 +139,19 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 
 	// The job gets the stable prefix if every host that has answered holds it. Silent hosts do not
 	// count, or one dead node would break the saved paths of a job that resumes from a checkpoint.
-	var addresses []string
 	present, _ := f.tracker.partition(listening)
 	for _, host := range present {
-		addresses = append(addresses, f.broadcastAddress(host))
-		if temporary == "" && !f.tracker.reservationOf(host).stable {
+		if temporary == "" && !f.tracker.reservationOf(host).Stable {
 			temporary = fmt.Sprintf("%q is taken on %s", scratch.StableName(o.Parent), host)
 		}
 	}
+	network, notice := chooseNetwork(present, f.tracker.reservationOf)
+	if notice != "" {
+		f.notify("%s", notice)
+	}
 	var hosts []string
-	spec.Nodes, hosts = f.tracker.nodes(f.allocation, o.Port)
-	f.dispatcher.dispatch(description{spec, hosts, temporary == ""}, addresses)
+	spec.Nodes, hosts = f.tracker.nodes(f.allocation, o.Port, network)
+	f.describe(description{spec, hosts, temporary == ""})
 	f.Prefix = supervisor.SlotDir(scratch.StableName(o.Parent), 0).Mount()
 	if temporary != "" {
 		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()
@@ -148,7 +167,11 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	f.serving.Store(true)
 	if _, behind := f.tracker.partition(ready); len(behind) > 0 {
 		f.Partial = true
-		f.notify("going on without %d of %d hosts, which may still join: %s", len(behind), len(f.hosts), f.tracker.explain(ready))
+		hope := ""
+		if _, pending := f.tracker.sift(behind, ready); pending > 0 {
+			hope = ", which may still join"
+		}
+		f.notify("going on without %d of %d hosts%s: %s", len(behind), len(f.hosts), hope, f.tracker.explain(ready))
 	}
 	return nil
 }
@@ -170,6 +193,9 @@ func whyTemporary(a Allocation, parent string) string {
 func (f *Fleet) await(ctx context.Context, goal stage) error {
 	for notice := time.Now().Add(noticeEvery); ; {
 		done, err := f.tracker.canProceed(goal, time.Now())
+		if f.verdict.hasFailed() {
+			return errors.New("no rank was started") // Stop says why
+		}
 		if err == nil && ctx.Err() != nil { // the tracker's own error names the hosts already
 			err = fmt.Errorf("%w: %s", context.Cause(ctx), f.tracker.explain(goal))
 		} else if !done && goal == listening && time.Now().After(notice) {
@@ -187,18 +213,12 @@ func (f *Fleet) await(ctx context.Context, goal stage) error {
 	}
 }
 
-func (f *Fleet) broadcastAddress(host string) string {
-	o := f.tracker.reservationOf(host)
-	return net.JoinHostPort(f.allocation.address(o.Host), strconv.Itoa(o.broadcastPort))
-}
-
-// Stop ends the agents, which clean up after themselves.
+// Stop ends the agents, which clean up after themselves. It fails if the cache gave a rank an error.
 func (f *Fleet) Stop() error {
 	close(f.stopping)
 	timeout := time.AfterFunc(stopTime, f.kill)
 	<-f.ended
 	timeout.Stop()
 	f.kill()
-	_ = f.inMemory.Close()
-	return errors.Join(append(f.unclean, f.claim.Remove())...)
+	return errors.Join(append(f.unclean, f.failure(), f.claim.Remove())...)
 }

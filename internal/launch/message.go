@@ -1,23 +1,23 @@
 package launch
 
 import (
+	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/relay"
 )
 
 // A stage is a step in a host's start.
 type stage string
 
 const (
-	reachable stage = "reachable" // Slurm has run a command there, which has made the launch's directory
+	reachable stage = "reachable" // a shell runs there
 	listening stage = "listening" // its agent has opened its ports, and waits for the job's description
 	ready     stage = "ready"     // ranks may start
 	failed    stage = "failed"
-	// waiting is a request, and no stage: the agent has not had the description.
-	// The message's detail is how many times it has asked.
-	waiting stage = "waiting"
 )
 
 // tag marks a message, among whatever else a scheduler, a login script or a node prints.
@@ -42,20 +42,25 @@ func parseMessage(line string) (m message, ok bool) {
 	return m, ok
 }
 
-// A reservation is what an agent holds for the job. It is the detail of its listening message.
+// A reservation is what an agent holds for the job. As JSON, it is the detail of its listening message.
 type reservation struct {
 	job.Address
-	// broadcastPort is where the agent listens for the job's description.
-	broadcastPort int
-	// stable says that the host holds the directory of the user's stable prefix.
-	stable bool
+	RelayPort int
+	// Stable says that the host holds the directory of the user's stable prefix.
+	Stable bool
+	// Seed says that the host has had nobody to try its Faster networks with.
+	Seed   bool
+	Faster []relay.Network
 }
 
 func (o reservation) String() string {
-	return fmt.Sprint(o.Host, " ", o.Port, " ", o.broadcastPort, " ", o.stable)
+	text, _ := json.Marshal(o) // never fails
+	return string(text)
 }
 
-func parseReservation(text string) (o reservation, err error) {
-	_, err = fmt.Sscan(text, &o.Host, &o.Port, &o.broadcastPort, &o.stable)
-	return o, err
+func (o reservation) network(name string) (relay.Network, bool) {
+	if i := slices.IndexFunc(o.Faster, func(n relay.Network) bool { return n.Name == name }); i >= 0 {
+		return o.Faster[i], true
+	}
+	return relay.Network{}, false
 }

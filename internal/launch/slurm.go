@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"kestrel.example/treecache/internal/launch/hostlist"
 )
@@ -21,6 +19,8 @@ import (
 type slurm struct {
 	// srunPath is found at the start, before a shim of that name comes on PATH.
 	srunPath string
+	// alone says that this process is the batch script of a job of one node. It has all that the job has, and needs no step.
+	alone bool
 }
 
 // stepOptions make a step that takes nothing from the user's steps, survives the
@@ -33,9 +33,8 @@ var stepOptions = []string{
 	"--chdir=/", "--export=PATH=/usr/local/bin:/usr/bin:/bin",
 }
 
-// routineLines matches the messages of srun that users need not see: one about --cpu-bind=none
-// on a cluster with no CPU binding, and those about a failed broadcast, from which runAgents recovers.
-var routineLines = regexp.MustCompile(`^srun: .*(lacks support for cpu binding|REQUEST_FILE_BCAST|Failed to broadcast)`)
+// routineLines matches what srun says of --cpu-bind=none on a cluster with no CPU binding. Users need not see it.
+var routineLines = regexp.MustCompile(`^srun: .*lacks support for cpu binding`)
 
 // jobSettings start the names of the variables by which Slurm's commands find the
 // job and its controller. Their many others set options that the user meant for
@@ -43,14 +42,10 @@ var routineLines = regexp.MustCompile(`^srun: .*(lacks support for cpu binding|R
 var jobSettings = strings.Fields(`SLURM_JOB_ID SLURM_JOBID SLURM_CONF SLURM_CLUSTER_NAME SLURM_CLUSTERS
 	SLURM_WORKING_CLUSTER SLURM_NODE_ALIASES SLURM_JWT SLURM_SACK`)
 
-// probeScript is the shell command by which a host makes the launch's directory, and says that it is reachable.
-var probeScript = `host=$SLURMD_NODENAME dir=$1; ` + makeDirectory + `echo "` + message{reachable, "$host", ""}.String() + `"`
-
 // slurmAllocation asks the controller, since SLURM_JOB_NODELIST goes on naming nodes
 // that the job has lost, and a step that asks for one of those is refused.
 func slurmAllocation(ctx context.Context, id string) (Allocation, error) {
-	srunPath, _ := exec.LookPath("srun") // the first step says if there is none
-	a := Allocation{executor: slurm{cmp.Or(srunPath, "srun")}, addresses: map[string]string{}}
+	a := Allocation{addresses: map[string]string{}}
 	jobs, err := query(ctx, "squeue", "--jobs="+id, "--format=%A %N %C %h")
 	if err != nil {
 		return a, fmt.Errorf("ask Slurm for the nodes of job %s: %w", id, err)
@@ -60,10 +55,13 @@ func slurmAllocation(ctx context.Context, id string) (Allocation, error) {
 	if i < 0 {
 		return a, fmt.Errorf("job %s, which SLURM_JOB_ID names, has no nodes", id)
 	}
-	list, jobCPUs, mayShare := jobs[i][1], jobs[i][2], jobs[i][3] != "NO"
+	list, jobCPUs, mayShare := jobs[i][1], jobs[i][2], !exclusive(ctx, jobs[i][3])
 	if a.Hosts, err = hostlist.Parse(list); err != nil {
 		return a, err
 	}
+	step := os.Getenv("SLURM_STEP_ID")   // in a batch script it is unset, or negative
+	srunPath, _ := exec.LookPath("srun") // the first step says if there is none
+	a.executor = slurm{cmp.Or(srunPath, "srun"), list == os.Getenv("SLURMD_NODENAME") && (step == "" || step[0] == '-')}
 	nodes, _ := query(ctx, "sinfo", "--all", "--Node", "--nodes="+list, "--format=%N %o %c") // a centre may hide them
 	allCPUs := 0
 	for _, row := range nodes {
@@ -74,6 +72,19 @@ func slurmAllocation(ctx context.Context, id string) (Allocation, error) {
 	}
 	a.shared = mayShare && jobCPUs != strconv.Itoa(allCPUs)
 	return a, nil
+}
+
+// exclusive reports whether Slurm says that the job has whole nodes. From 26.05 a variable does. Until
+// then squeue's %h was NO for just such jobs, where now it is NO for most.
+func exclusive(ctx context.Context, overSubscribe string) bool {
+	if kind, said := os.LookupEnv("SLURM_JOB_EXCLUSIVE"); said {
+		return kind == "NODE" || kind == "TOPO"
+	}
+	if overSubscribe != "NO" {
+		return false
+	}
+	rows, _ := query(ctx, "squeue", "--version") // such as "slurm-wlm 22.05.8"
+	return len(rows) == 1 && len(rows[0]) == 2 && rows[0][1] < "26.05"
 }
 
 // query returns the words of each line that one of Slurm's commands prints.
@@ -90,85 +101,33 @@ func query(ctx context.Context, command string, arguments ...string) (rows [][]s
 	return rows, err
 }
 
-// deploy takes two steps, because Slurm aborts a step, and its broadcast of the program, if one
-// host does not answer. The first only finds out which hosts do, which they show before that abort.
-// The second starts the agents on those. Hosts that answer late get a step of their own.
-func (s slurm) deploy(ctx context.Context, f *Fleet) error {
-	// A batch script has all that its job has on its node, so a job of one node needs no step.
-	if slices.Equal(f.hosts, []string{os.Getenv("SLURMD_NODENAME")}) && os.Getenv("SLURM_STEP_ID") == "" {
-		return f.sendProgram(func(_ string, argv []string) *exec.Cmd { return background(ctx, argv) })
+// deploy starts one step on hosts. Slurm aborts a step, some seconds in, if one of its hosts has not answered.
+// So the step's tasks begin with a roll call, and go on only if all answer. If not, those that have
+// answered get a new step, and so do those that answer later.
+func (s slurm) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
+	list, err := os.CreateTemp(f.launcherDir(), "hosts-") // their names may be too long for an argument
+	if err == nil {
+		_, err = fmt.Fprintln(list, strings.Join(hosts, "\n"))
+		err = errors.Join(err, list.Close())
 	}
-	step, err := s.steps(ctx, f, f.hosts)
 	if err != nil {
-		return err
+		f.markFailed(hosts, err.Error())
+		return
 	}
-	probeEnded := make(chan struct{})
-	f.spawned.Go(func() {
-		defer close(probeEnded)
-		probe := step("/bin/sh", "-c", probeScript, "sh", f.Dir)
-		why := f.follow(probe, func() { <-f.stopping; terminate(probe) })
-		_, silent := f.tracker.partition(reachable)
-		f.markFailed(silent, why)
+	// Slurm passes a step's arguments down a tree of its own, so they can hold ours.
+	step := s.srun(ctx, list.Name(), len(hosts), f.bootstrap("", "", f.tree(seeds, hosts)))
+	f.runAgents(step, hosts, false, func(answered, silent []string) {
+		f.tracker.skip(silent)
+		if !f.isStopping() {
+			f.spawned.Go(func() { s.deploy(ctx, f, seeds, answered) })
+		}
 	})
-	if err := f.await(ctx, reachable); err != nil {
-		return err
-	}
-	started := map[string]bool{}
-	for last := false; ; {
-		answered, _ := f.tracker.partition(reachable)
-		if hosts := slices.DeleteFunc(answered, func(host string) bool { return started[host] }); len(hosts) > 0 {
-			for _, host := range hosts {
-				started[host] = true
-			}
-			f.spawned.Go(func() { f.markFailed(hosts, s.runAgents(ctx, f, hosts)) })
-		}
-		if last {
-			return nil
-		}
-		select {
-		case <-probeEnded:
-			last = true
-		case <-f.stopping:
-			return nil
-		case <-time.After(stragglerWait):
-		}
-	}
-}
-
-// runAgents returns when the agents of hosts have ended, with the likeliest reason.
-//
-// A broadcast sends the program down Slurm's own tree. But slurmd writes it, and cannot
-// see a /tmp that a plugin has made private to the job's steps. There it goes on the step's
-// input instead, which srun sends to each host by itself.
-func (s slurm) runAgents(ctx context.Context, f *Fleet, hosts []string) (why string) {
-	step, err := s.steps(ctx, f, hosts)
-	if err != nil {
-		return err.Error()
-	}
-	options := []string{"--bcast=" + f.program(), "--send-libs=no"}
-	if len(hosts) > 8 { // it nearly halves the program, in the time that sending a few copies takes
-		options = append(options, "--compress")
-	}
-	why = f.runAgents(step(slices.Concat(options, []string{f.executable}, f.agent)...), hosts, nil)
-	if !strings.Contains(why, "Failed to broadcast") {
-		return why
-	}
-	program, err := os.ReadFile(f.executable)
-	if err != nil {
-		return err.Error()
-	}
-	return f.runAgents(step(f.bootstrap("", len(program))...), hosts, program)
-}
-
-// steps returns a maker of steps that run one task on each of hosts. Their names go
-// in a file, as they may be too long for an argument.
-func (s slurm) steps(ctx context.Context, f *Fleet, hosts []string) (func(arguments ...string) *exec.Cmd, error) {
-	list := filepath.Join(f.launcherDir(), fmt.Sprint("hosts-", time.Now().UnixNano()))
-	step := func(arguments ...string) *exec.Cmd { return s.srun(ctx, list, len(hosts), arguments) }
-	return step, os.WriteFile(list, []byte(strings.Join(hosts, "\n")+"\n"), 0o600)
 }
 
 func (s slurm) command(ctx context.Context, host string, argv []string) *exec.Cmd {
+	if s.alone {
+		return background(ctx, argv)
+	}
 	return s.srun(ctx, host, 1, argv)
 }
 

@@ -8,8 +8,6 @@ import (
 	"io"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -32,26 +30,34 @@ func background(ctx context.Context, argv []string) *exec.Cmd {
 	return c
 }
 
-// runAgents runs c, which starts the agents of hosts. It sends them program, if any, and
-// then the dispatcher's lines. It returns the likeliest reason that c ended.
-func (f *Fleet) runAgents(c *exec.Cmd, hosts []string, program []byte) (why string) {
+// runAgents runs c, which starts the agents of hosts, until it ends. They start only if all answer
+// its roll call. If only some do, those are passed to replace.
+func (f *Fleet) runAgents(c *exec.Cmd, hosts []string, seed bool, replace func(answered, silent []string)) {
 	input, err := c.StdinPipe()
 	if err != nil {
-		return err.Error()
+		f.markFailed(hosts, err.Error())
+		return
 	}
-	return f.follow(c, func() {
-		go func() {
-			defer input.Close()
-			_, _ = input.Write(program) // it fails only if c has ended, which follow reports
-			f.dispatcher.feed(input, f.stopping)
-		}()
-		<-f.stopping
-		time.Sleep(exitGrace)
-		// If any of its agents has started, c gets time to clean up. Otherwise it can end now.
-		if !slices.ContainsFunc(hosts, func(h string) bool { return f.tracker.reservationOf(h) != reservation{} }) {
+	r, why := newRoll(len(hosts)), ""
+	go func() {
+		defer close(r.answers)
+		why = f.follow(c, r, func() {
+			select {
+			case complete := <-r.complete:
+				if complete {
+					f.feed(input, seed)
+					_ = input.Close()
+					return // c gets time to clean up
+				}
+			case <-f.stopping:
+			}
+			_ = input.Close()
+			<-f.stopping
 			terminate(c)
-		}
-	})
+		})
+	}()
+	left := r.call(hosts, replace)
+	f.markFailed(left, why)
 }
 
 // terminate ends c, which would otherwise wait long for a host that does not answer.
@@ -62,7 +68,7 @@ func terminate(c *exec.Cmd) {
 
 // follow starts c, calls control in the background, and handles c's output until it ends. It returns
 // the last line that was no message, as the likeliest reason for the end, or else c's exit status.
-func (f *Fleet) follow(c *exec.Cmd, control func()) (why string) {
+func (f *Fleet) follow(c *exec.Cmd, r *roll, control func()) (why string) {
 	output, w := io.Pipe()
 	c.Stdout, c.Stderr = w, w
 	if err := c.Start(); err != nil {
@@ -77,6 +83,11 @@ func (f *Fleet) follow(c *exec.Cmd, control func()) (why string) {
 		line = strings.TrimSpace(line)
 		if m, ok := parseMessage(line); ok {
 			f.handle(m)
+			if m.stage == reachable {
+				r.answers <- m.host
+			}
+		} else if r.abandoned.Load() {
+			why = "Slurm could not start a task there" // srun's own words are about the tasks that it then kills
 		} else if line != "" {
 			why = line
 			if !routineLines.MatchString(line) {
@@ -99,9 +110,7 @@ func (f *Fleet) markFailed(hosts []string, why string) {
 // handle acts on a host's message. Failures during the start are reported by Fleet.await,
 // and later ones here.
 func (f *Fleet) handle(m message) {
-	if m.stage == waiting {
-		times, _ := strconv.Atoi(m.detail)
-		f.dispatcher.answer(f.broadcastAddress(m.host), times)
+	if f.judge(m) {
 		return
 	}
 	isNews := f.tracker.record(m, time.Now())
@@ -113,7 +122,7 @@ func (f *Fleet) handle(m message) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.isStopping() && len(f.unclean) < mostUnclean {
-		f.unclean = append(f.unclean, fmt.Errorf("%s %s: %s", m.host, uncleanText, m.detail))
+		f.unclean = append(f.unclean, fmt.Errorf("%s did not end cleanly: %s", m.host, m.detail))
 	}
 }
 

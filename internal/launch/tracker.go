@@ -2,6 +2,7 @@ package launch
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -61,11 +62,11 @@ func (t *tracker) record(m message, now time.Time) bool {
 		return false
 	case m.stage == failed:
 		s.reason = m.detail
+	case m.stage == reachable && s.stage == reachable: // in a new step
 	case s.reached(m.stage):
 		return false
 	case m.stage == listening:
-		var err error
-		if s.reservation, err = parseReservation(m.detail); err != nil {
+		if json.Unmarshal([]byte(m.detail), &s.reservation) != nil {
 			return false
 		}
 	}
@@ -85,6 +86,29 @@ func (t *tracker) partition(goal stage) (reached, others []string) {
 		}
 	}
 	return reached, others
+}
+
+// sift returns those of hosts that have reached goal, and counts the others that still may.
+func (t *tracker) sift(hosts []string, goal stage) (reached []string, pending int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, host := range hosts {
+		if s := t.states[host]; s.reached(goal) {
+			reached = append(reached, host)
+		} else if s.stage != failed {
+			pending++
+		}
+	}
+	return reached, pending
+}
+
+// skip stops waiting for those of hosts that have yet to answer, until they do.
+func (t *tracker) skip(hosts []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, host := range hosts {
+		t.states[host].skipped = !t.states[host].reached(reachable)
+	}
 }
 
 // canProceed reports whether the launch may go on from goal, and if so stops waiting
@@ -141,26 +165,33 @@ func (t *tracker) reasons(behind []string) string {
 	}
 	var parts []string
 	for _, reason := range slices.Sorted(maps.Keys(byReason)) {
-		hosts := byReason[reason]
-		names := strings.Join(hosts[:min(len(hosts), most)], ", ")
-		if len(hosts) > most {
-			names += fmt.Sprintf(" and %d more", len(hosts)-most)
-		}
-		parts = append(parts, names+": "+reason)
+		parts = append(parts, firstFew(byReason[reason])+": "+reason)
 	}
 	return strings.Join(parts, "; ")
 }
 
+func firstFew(hosts []string) string {
+	const most = 3
+	if len(hosts) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(hosts[:most], ", "), len(hosts)-most)
+	}
+	return strings.Join(hosts, ", ")
+}
+
 // nodes returns the job's nodes, and the name of each one's host. Hosts that are not yet
 // listening may never be, so they come last, away from the top of the trees. They are expected
-// at usualPort, which is the first that they will try.
-func (t *tracker) nodes(a Allocation, usualPort int) (nodes []job.Address, hosts []string) {
+// at usualPort, which is the first that they will try. Hosts that have the named network are addressed on it.
+func (t *tracker) nodes(a Allocation, usualPort int, network string) (nodes []job.Address, hosts []string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, present := range []bool{true, false} {
 		for _, h := range a.Hosts {
 			if s := t.states[h.Name]; s.reached(listening) == present {
-				nodes = append(nodes, job.Address{Host: a.address(cmp.Or(s.reservation.Host, h.Name)), Port: cmp.Or(h.Port, s.reservation.Port, usualPort)})
+				address := a.address(cmp.Or(s.reservation.Host, h.Name))
+				if n, has := s.reservation.network(network); has {
+					address = n.Address.String()
+				}
+				nodes = append(nodes, job.Address{Host: address, Port: cmp.Or(h.Port, s.reservation.Port, usualPort)})
 				hosts = append(hosts, h.Name)
 			}
 		}

@@ -32,19 +32,19 @@ func settled(t *testing.T, r *tracker, goal stage, after time.Duration) bool {
 
 func TestASilentHostIsAwaitedOnceAndMayStillJoin(t *testing.T) {
 	r := newTracker([]string{"a", "b", "c"})
-	hear(t, r, message{reachable, "b", ""})
-	assert.False(t, settled(t, r, reachable, time.Hour), "one of three is too few")
-	hear(t, r, message{reachable, "c", ""})
-	assert.False(t, settled(t, r, reachable, stragglerWait/2))
-	assert.True(t, settled(t, r, reachable, stragglerWait))
-
-	hear(t, r, message{listening, "b", "10.2.0.2 9001 9100 true"}, message{listening, "c", "c 9000 9100 true"})
-	assert.True(t, settled(t, r, listening, 0))
-	nodes, hosts := r.nodes(Allocation{Hosts: []hostlist.Host{{Name: "a"}, {Name: "b"}, {Name: "c", Port: 7000}}}, 9000)
+	listens := func(host, address string, port int) message {
+		return message{listening, host, reservation{Address: job.Address{Host: address, Port: port}}.String()}
+	}
+	hear(t, r, listens("b", "10.2.0.2", 9001))
+	assert.False(t, settled(t, r, listening, time.Hour), "one of three is too few")
+	hear(t, r, listens("c", "c", 9000))
+	assert.False(t, settled(t, r, listening, stragglerWait/2))
+	assert.True(t, settled(t, r, listening, stragglerWait))
+	nodes, hosts := r.nodes(Allocation{Hosts: []hostlist.Host{{Name: "a"}, {Name: "b"}, {Name: "c", Port: 7000}}}, 9000, "")
 	assert.Equal(t, []job.Address{{Host: "10.2.0.2", Port: 9001}, {Host: "c", Port: 7000}, {Host: "a", Port: 9000}}, nodes)
 	assert.Equal(t, []string{"b", "c", "a"}, hosts)
 
-	hear(t, r, message{ready, "b", ""}, message{ready, "c", ""}, message{listening, "a", "a 9000 9100 false"})
+	hear(t, r, message{ready, "b", ""}, message{ready, "c", ""}, listens("a", "a", 9000))
 	assert.False(t, settled(t, r, ready, 0), "a host that moves is awaited again")
 	hear(t, r, message{ready, "a", ""}, message{reachable, "a", ""})
 	assert.True(t, settled(t, r, ready, 0))

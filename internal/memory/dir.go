@@ -27,13 +27,15 @@ const (
 	Variable = "TREECACHE_MEMORY"
 	// SizeVariable names the one that sets how much they take together.
 	SizeVariable = "TREECACHE_MEMORY_SIZE"
+	// SnapshotsVariable names the one that lists a centre's saved snapshots, which its modulefile sets.
+	SnapshotsVariable = "TREECACHE_SNAPSHOTS"
 	// DefaultSize holds a stack of 6 GB that does not compress.
 	DefaultSize = 8 << 30
 	// SegmentName makes a segment's name from its number, which is higher for newer ones.
 	SegmentName = "%08d.snap"
-	// OrderLife is how long a program's order and misses are followed. A launch that follows
-	// them fetches them all, and so cannot tell which the program has ceased to need.
-	OrderLife = 7 * 24 * time.Hour
+	// TraceLife is how long a program's trace is followed. A launch that follows it
+	// fetches all of it, and so cannot tell what the program has ceased to need.
+	TraceLife = 7 * 24 * time.Hour
 	// LabelName is the file in a memory that says what software it is of.
 	LabelName = "software"
 	// QuotaName is the file beside the memories that has their size since they met a quota.
@@ -54,6 +56,7 @@ func Dir() (string, error) {
 
 // Plan returns the memory of a job: that of its software, and of any directory which it
 // names and which is a conda environment or a venv. A size of 0 stands for the default.
+// After a failure it has only its Dirs.
 func Plan(spec *job.Spec, command []string, size int64) (m job.Memory, _ error) {
 	for _, dir := range slices.Concat(spec.Software, spec.Paths, spec.Preloads, spec.InPlace) {
 		has := func(name string) bool { return unix.Access(dir+"/"+name, unix.F_OK) == nil }
@@ -72,14 +75,16 @@ func Plan(spec *job.Spec, command []string, size int64) (m job.Memory, _ error) 
 	if len(m.Dirs) == 0 {
 		label = fmt.Sprintf("the order of use of %q", spec.SavedDirs)
 	}
-	return Within(Patience(spec), func() (_ job.Memory, err error) {
-		if m.Dir, err = prepare(label); err != nil {
+	own, err := Within(Patience(spec), func() (own job.Memory, err error) {
+		if own.Dir, err = prepare(label); err != nil {
 			return job.Memory{}, err
 		}
-		stem := fmt.Sprintf("%s/%x", m.Dir, xxh3.HashString(fmt.Sprint(program(command, spec.Imports), spec.Snapshots)))
-		m.Order, m.Misses, m.Size = stem+".order", stem+".misses", cmp.Or(size, defaultSize(filepath.Dir(m.Dir)))
-		return m, nil
+		own.Trace = fmt.Sprintf("%s/%x.trace", own.Dir, xxh3.HashString(fmt.Sprint(program(command, spec.Imports), spec.Snapshots)))
+		own.Size = cmp.Or(size, defaultSize(filepath.Dir(own.Dir)))
+		return own, nil
 	})
+	own.Dirs = m.Dirs
+	return own, err
 }
 
 // prepare makes the memory with a label if there is none, and returns its real path.

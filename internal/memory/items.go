@@ -17,29 +17,17 @@ import (
 // asks the cache only for attributes, and decodes the content itself. It gives the
 // answers that the cache would, so a node that cannot open the memory agrees with the rest.
 type Items struct {
-	view.Pipeline
-	spec *job.Spec
+	cache view.Items
+	spec  *job.Spec
 	// open returns once there has been an attempt to set opened, which is empty until then.
-	open    func()
-	opened  atomic.Pointer[Memory]
-	ordered atomic.Pointer[ordered]
-}
-
-// ordered is the chunks of a memory's files that the program's order leads through.
-type ordered struct {
-	chunks []item.Key
-	// place has each one's index in chunks, and reached marks those that have been read.
-	place   map[item.Key]int
-	reached []atomic.Bool
-	// window is how many are kept on their way.
-	window int
+	open   func()
+	opened atomic.Pointer[Memory]
 }
 
 // NewItems puts spec's memory in front of cache, and begins to open it.
-func NewItems(ctx context.Context, cache view.Pipeline, spec *job.Spec) *Items {
-	m := &Items{Pipeline: cache, spec: spec}
+func NewItems(ctx context.Context, cache view.Items, spec *job.Spec) *Items {
+	m := &Items{cache: cache, spec: spec}
 	m.opened.Store(new(Memory))
-	m.ordered.Store(new(ordered))
 	var opening sync.Mutex
 	m.open = func() {
 		opening.Lock()
@@ -48,7 +36,7 @@ func NewItems(ctx context.Context, cache view.Pipeline, spec *job.Spec) *Items {
 			return
 		}
 		if live, err := view.Live(ctx, cache); err == nil {
-			memory, _, _ := Open(ctx, live, spec.Memory.Dir) // the root tells of any trouble
+			memory, _ := Open(ctx, live, spec.Memory) // the root tells of any trouble
 			m.opened.Store(&memory)
 		}
 	}
@@ -56,29 +44,12 @@ func NewItems(ctx context.Context, cache view.Pipeline, spec *job.Spec) *Items {
 	return m
 }
 
-// Follow is called at the job's start. From then on, so many bytes of the memory are fetched ahead
-// of those who read in that order. It waits only so long for the memory, which is used once it has opened.
-func (m *Items) Follow(order []item.Key, ahead int64) {
+// AwaitOpen is called at the job's start. It waits only so long for the memory, which is used once it has opened.
+func (m *Items) AwaitOpen() {
 	_, _ = Within(Patience(m.spec), func() (any, error) {
 		m.open() // again, since the job may have had no root at first
-		go m.follow(order, ahead)
 		return nil, nil
 	})
-}
-
-func (m *Items) follow(order []item.Key, ahead int64) {
-	o := &ordered{place: map[item.Key]int{}, window: int(ahead / item.ChunkSize)}
-	for _, key := range order {
-		if s, ok := locate(m.opened.Load().Find(key.Path), key); ok {
-			for _, chunk := range s.chunks() {
-				if _, seen := o.place[chunk]; !seen {
-					o.place[chunk], o.chunks = len(o.chunks), append(o.chunks, chunk)
-				}
-			}
-		}
-	}
-	o.reached = make([]atomic.Bool, len(o.chunks))
-	m.ordered.Store(o)
 }
 
 // memory returns the memory, or none for a path that it cannot have.
@@ -96,7 +67,7 @@ func (m *Items) proved(path string) []Record {
 
 // Whole returns an item of the cache. A file's attributes prove its records on the way.
 func (m *Items) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
-	answer, err := m.Pipeline.Whole(ctx, key)
+	answer, err := m.cache.Whole(ctx, key)
 	if key.Kind == item.KindStat && err == nil {
 		e, _ := answer.Entry() // no record matches a refusal
 		m.memory(key.Path).Prove(key.Path, e)
@@ -104,10 +75,17 @@ func (m *Items) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
 	return answer, err
 }
 
+// Prove waits until a remembered file has been checked, which takes no fetch. It does nothing for any other path.
+func (m *Items) Prove(ctx context.Context, path string) {
+	if m.memory(path).HasFile(path) {
+		_, _ = m.Whole(ctx, item.StatOf(path)) // whoever needs the file will meet any failure
+	}
+}
+
 // Entry returns the attributes that live storage has for path.
 func (m *Items) Entry(ctx context.Context, path string) (item.Entry, error) {
 	if !m.memory(path).HasFile(path) {
-		return m.Pipeline.Entry(ctx, path)
+		return m.cache.Entry(ctx, path)
 	}
 	answer, err := m.Whole(ctx, item.StatOf(path))
 	e, refusal := answer.Entry()
@@ -116,7 +94,7 @@ func (m *Items) Entry(ctx context.Context, path string) (item.Entry, error) {
 	}
 	current := m.proved(path)
 	if len(current) == 0 {
-		return m.Pipeline.Entry(ctx, path)
+		return m.cache.Entry(ctx, path)
 	}
 	_, e.Inline = locate(current, item.EntryOf(path))
 	return e, nil
@@ -126,7 +104,6 @@ func (m *Items) Entry(ctx context.Context, path string) (item.Entry, error) {
 func (m *Items) ReadAt(ctx context.Context, key item.Key, p []byte, off int) error {
 	current := m.proved(key.Path)
 	if s, ok := locate(current, key); ok {
-		m.readAhead(s)
 		// A caller who has no time left may have asked only for what is at hand.
 		if err := m.read(ctx, s, p, off); err == nil || ctx.Err() != nil {
 			return err
@@ -134,7 +111,7 @@ func (m *Items) ReadAt(ctx context.Context, key item.Key, p []byte, off int) err
 	}
 	if len(current) > 0 && current[0].Entry.Size <= item.ChunkSize {
 		// Only the cache's own entry says which item has a small file's content.
-		e, err := m.Pipeline.Entry(ctx, key.Path)
+		e, err := m.cache.Entry(ctx, key.Path)
 		if err != nil {
 			return err
 		}
@@ -143,7 +120,7 @@ func (m *Items) ReadAt(ctx context.Context, key item.Key, p []byte, off int) err
 			key.Kind = item.KindEntry
 		}
 	}
-	return m.Pipeline.ReadAt(ctx, key, p, off)
+	return m.cache.ReadAt(ctx, key, p, off)
 }
 
 // read fills p from an offset of s or, if p is empty, waits for all of s.
@@ -152,23 +129,11 @@ func (m *Items) read(ctx context.Context, s span, p []byte, off int) error {
 		return s.ReadStream(ctx, p, s.start+int64(off))
 	}
 	for _, chunk := range s.chunks() {
-		if err := m.Pipeline.ReadAt(ctx, chunk, nil, 0); err != nil {
+		if err := m.cache.ReadAt(ctx, chunk, nil, 0); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// readAhead asks for the chunks that follow s in the order, when s is the first to reach its own.
-func (m *Items) readAhead(s span) {
-	o := m.ordered.Load()
-	for _, chunk := range s.chunks() {
-		if i, ordered := o.place[chunk]; ordered && o.reached[i].CompareAndSwap(false, true) {
-			for _, next := range o.chunks[i:min(i+o.window, len(o.chunks))] {
-				m.Pipeline.Prefetch(next)
-			}
-		}
-	}
 }
 
 // Prefetch starts to get what it will take to read key.
@@ -180,7 +145,7 @@ func (m *Items) Prefetch(key item.Key) {
 		keys = m.memory(key.Path).Sources(key)
 	}
 	for _, k := range keys {
-		m.Pipeline.Prefetch(k)
+		m.cache.Prefetch(k)
 	}
 }
 

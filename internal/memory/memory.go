@@ -2,8 +2,9 @@
 //
 // A memory is a directory on shared storage. Its segments are saved snapshots of "/"
 // in which all that launches did not use is marked as denied. Beside them lies each
-// program's order of use. A job reads these files through its cache like any others,
+// program's trace. A job reads these files through its cache like any others,
 // so they cross the network compressed, and the limit on fetches covers them.
+// A centre's saved snapshots of the software are further segments, which no launch writes.
 //
 // Nothing in a memory is trusted to be current. Attributes always come from live
 // storage, and a record's content is used only if they show the same inode with the
@@ -29,6 +30,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/snapshot/format"
+	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -42,6 +44,8 @@ type Memory []*Segment
 type Segment struct {
 	*snapshot.Snapshot
 	File string
+	// Whole says that it is a centre's, and so has all of its tree, whatever was used.
+	Whole bool
 	// proved marks the records that live storage has matched, and used adds up their content.
 	proved []atomic.Bool
 	used   atomic.Int64
@@ -49,36 +53,44 @@ type Segment struct {
 	dirs sync.Map
 }
 
-// Open opens the segments in dir, and returns all names there too. Its error is about the segments that it leaves out.
-func Open(ctx context.Context, live view.Node, dir string) (Memory, item.Listing, error) {
-	node, err := view.Resolve(ctx, live, dir)
-	if err != nil {
-		return nil, nil, nil //nolint:nilerr // planning has said so, or the root says that storage is stalled
+// Names returns the names in m's directory. If that fails, planning or the root says why.
+func Names(ctx context.Context, live view.Node, m job.Memory) (names item.Listing) {
+	if dir, err := view.Resolve(ctx, live, m.Dir); m.Dir != "" && err == nil {
+		names, _ = dir.List(ctx)
 	}
-	names, _ := node.List(ctx)
-	m := make(Memory, len(names))
-	var opens errgroup.Group
-	for i, n := range names {
-		if file := path.Join(dir, n.Name); path.Ext(file) == path.Ext(SegmentName) {
-			opens.Go(func() (err error) {
-				m[len(m)-1-i], err = openSegment(ctx, live, file)
-				return err
-			})
-		}
-	}
-	err = opens.Wait()
-	return slices.DeleteFunc(m, func(s *Segment) bool { return s == nil }), names, err
+	return names
 }
 
-func openSegment(ctx context.Context, live view.Node, file string) (*Segment, error) {
-	if _, err := ownFile(ctx, live, file); err != nil {
+// Open opens the segments of m. Its error is about those that it leaves out.
+func Open(ctx context.Context, live view.Node, m job.Memory) (Memory, error) {
+	var files []string
+	for _, n := range slices.Backward(Names(ctx, live, m)) {
+		if path.Ext(n.Name) == path.Ext(SegmentName) {
+			files = append(files, path.Join(m.Dir, n.Name))
+		}
+	}
+	files = append(files, m.Snapshots...)
+	segments := make(Memory, len(files))
+	var opens errgroup.Group
+	for i, file := range files {
+		opens.Go(func() (err error) {
+			segments[i], err = openSegment(ctx, live, file, slices.Contains(m.Snapshots, file))
+			return err
+		})
+	}
+	err := opens.Wait()
+	return slices.DeleteFunc(segments, func(s *Segment) bool { return s == nil }), err
+}
+
+func openSegment(ctx context.Context, live view.Node, file string, whole bool) (*Segment, error) {
+	if _, err := ownFile(ctx, live, file); err != nil && !whole {
 		return nil, err
 	}
 	s, err := snapshot.Open(ctx, live, file)
 	if err != nil {
 		return nil, err
 	}
-	return &Segment{Snapshot: s, File: file, proved: make([]atomic.Bool, s.Manifest().Records())}, nil
+	return &Segment{Snapshot: s, File: file, Whole: whole, proved: make([]atomic.Bool, s.Manifest().Records())}, nil
 }
 
 // ownFile finds a regular file, unless anyone but the user could have written it.
@@ -93,23 +105,48 @@ func ownFile(ctx context.Context, live view.Node, file string) (view.Node, error
 	return node, nil
 }
 
-// ReadFile returns a program's order or misses, through a job's view of live storage.
+// ReadFile returns a program's trace, through a job's view of live storage.
 func ReadFile(ctx context.Context, live view.Node, file string) ([]byte, error) {
 	node, err := ownFile(ctx, live, file)
 	if err != nil {
 		return nil, err
 	}
 	const longest = 256 << 20
-	if e := node.Entry(); e.Size > longest || time.Since(time.Unix(e.Mtime.Sec, 0)) > OrderLife {
+	if e := node.Entry(); e.Size > longest || time.Since(time.Unix(e.Mtime.Sec, 0)) > TraceLife {
 		return nil, fmt.Errorf("%q is too old or too large", file)
 	}
 	content := make([]byte, node.Entry().Size)
 	return content, node.ReadAt(ctx, content, 0)
 }
 
-// Used returns the share of s's content that belongs to the records proved so far.
-func (s *Segment) Used() float64 {
-	return float64(s.used.Load()+1) / float64(s.Manifest().StreamLength()+1)
+// SavedOrder returns the order of use of the software in dirs that a centre's snapshots were saved with.
+func (m Memory) SavedOrder(dirs []string) (order []item.Key) {
+	seen := map[string]bool{}
+	for _, s := range m {
+		for _, chunk := range s.Order() {
+			number, _ := s.find(chunk.Path)
+			if !job.WithinAny(chunk.Path, dirs) {
+				continue
+			}
+			if !seen[chunk.Path] {
+				seen[chunk.Path], order = true, append(order, item.EntryOf(chunk.Path))
+			}
+			if s.Manifest().Record(number).Entry.Size > item.ChunkSize {
+				order = append(order, chunk)
+			}
+		}
+	}
+	return order
+}
+
+// Used returns the files of the segments whose content belongs mostly to the records proved so far.
+func (m Memory) Used() (files []string) {
+	for _, s := range m {
+		if 2*s.used.Load() >= s.Manifest().StreamLength() {
+			files = append(files, s.File)
+		}
+	}
+	return files
 }
 
 // A Record is what one segment has of a path.
@@ -124,7 +161,7 @@ type Record struct {
 func (m Memory) Find(name string) (found []Record) {
 	for _, s := range m {
 		if number, ok := s.find(name); ok {
-			if rec := s.Manifest().Record(number); rec.Denied&format.DenyStat == 0 {
+			if rec := s.Manifest().Record(number); rec.Denied&format.DenyStat == 0 && s.hadSettled(rec.Entry) {
 				found = append(found, Record{rec, s, number})
 			}
 		}
@@ -132,17 +169,23 @@ func (m Memory) Find(name string) (found []Record) {
 	return found
 }
 
+// hadSettled reports whether e was at rest when it was saved. A launch remembers nothing else, but a save leaves nothing out.
+func (s *Segment) hadSettled(e item.Entry) bool {
+	return !s.Whole || e.Ctime.Sec < s.Summary().Instant.Add(-storage.Settling).Unix()
+}
+
 func (s *Segment) find(name string) (number int, ok bool) {
+	if name == s.Dir() || name == "/" {
+		return 0, name == s.Dir()
+	}
 	slash := strings.LastIndexByte(name, '/')
-	dir, known := s.dirs.Load(name[:slash])
-	if known {
-		number = dir.(int)
-	} else if slash > 0 {
-		number, ok = s.find(name[:slash])
-		if !ok {
-			return 0, false
-		}
-		s.dirs.Store(name[:slash], number)
+	dir := name[:max(slash, 1)]
+	if known, walked := s.dirs.Load(dir); walked {
+		number = known.(int)
+	} else if number, ok = s.find(dir); ok {
+		s.dirs.Store(dir, number)
+	} else {
+		return 0, false
 	}
 	return s.Manifest().Child(number, name[slash+1:])
 }
@@ -173,8 +216,11 @@ func (r Record) Listing() (names item.Listing, ok bool) {
 	return names, r.Denied == 0
 }
 
-// Chunks returns the indexes of the chunks that r holds. The others are its holes.
+// Chunks returns the indexes of the chunks that launches are known to have used: those that r holds, if a launch wrote it.
 func (r Record) Chunks() (held []uint32) {
+	if r.segment.Whole {
+		return nil
+	}
 	var off int64
 	for _, x := range r.Extents {
 		for ; off < x.End; off += item.ChunkSize {
@@ -199,8 +245,10 @@ func locate(records []Record, key item.Key) (span, bool) {
 		if key.Kind == item.KindEntry && r.Entry.Size <= item.ChunkSize {
 			length = r.Entry.Size
 		}
-		if start := r.Locate(off); start != format.Hole && length > 0 {
-			return span{r.segment, start, min(length, r.Entry.Size-off)}, true
+		for run := range format.Runs(r.Extents, off, length) {
+			if run.Start != format.Hole && run.Length == min(length, r.Entry.Size-off) {
+				return span{r.segment, run.Start, run.Length}, true
+			}
 		}
 	}
 	return span{}, false

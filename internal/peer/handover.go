@@ -35,7 +35,7 @@ func (n *node) handOver(heir topology.Node, why string) {
 // checkMount reports whether the storage at point answers a member's checkup.
 func (n *node) checkMount(point string) bool {
 	select {
-	case outcome := <-n.mounts.DoChan(point, func() (any, error) { return nil, n.root().CheckMount(point) }):
+	case outcome := <-n.shared.DoChan(point, func() (any, error) { return nil, n.root().CheckMount(point) }):
 		return outcome.Err == nil
 	case <-time.After(checkupLimit):
 		return false

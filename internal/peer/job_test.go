@@ -216,8 +216,8 @@ func (j *testJob) bytesFetched() (total int) {
 }
 
 // keeps reports whether n has the first chunk in the given class or a higher one.
-func (j *testJob) keeps(n topology.Node, class store.Class) bool {
-	return j.nodes[n].store.Class(j.chunk(0).ID()) >= class
+func (j *testJob) keeps(n topology.Node) bool {
+	return j.nodes[n].store.Class(j.id(j.chunk(0))) == store.Last
 }
 
 // leaf returns the last node of the stripe but node 0, and its parent.
@@ -225,3 +225,5 @@ func (j *testJob) leaf() (leaf, parent *testNode) {
 	leaf = j.nodes[len(j.nodes)-1]
 	return leaf, j.nodes[leaf.topology.Parent(leaf.self, 0)]
 }
+
+func (j *testJob) id(key item.Key) item.ID { return j.spec.Key.Salt().ID(key) }

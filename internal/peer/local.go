@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,12 +37,15 @@ func (n *node) acceptLocal(control net.Listener) {
 			l := link.New(n.ctx, conn)
 			n.do(func() { n.accepted[asker] = l })
 			_ = l.Serve(func(l *link.Link, m link.Message) error { return n.handleLocal(asker, l, m) })
-			n.do(func() { n.dismiss(asker, l) })
+			n.do(func() {
+				n.dismiss(asker, l)
+				n.core.Calls.Lose(asker)
+			})
 		}()
 	}
 }
 
-func (n *node) handleLocal(asker topology.Node, l *link.Link, m link.Message) error {
+func (n *node) handleLocal(asker topology.Node, l *link.Link, m link.Message) (err error) {
 	switch m.Op {
 	case protocol.OpWant:
 		w, err := protocol.ReadWant(m.Body)
@@ -49,34 +53,34 @@ func (n *node) handleLocal(asker topology.Node, l *link.Link, m link.Message) er
 			return err
 		}
 		if !w.Repeat { // what the front could not read may be damaged, and is then forgotten
-			n.store.Check(w.Key.ID())
+			n.store.Check(n.salt.ID(w.Key))
 		}
 		n.do(func() { n.core.Want(asker, w) })
+	case protocol.OpReply:
+		n.do(func() { err = n.core.Calls.Replied(asker, m.Body) })
 	case protocol.OpFront:
-		n.front.Store(l)
+		n.do(func() { n.front = asker })
 	case protocol.OpStatus:
-		l.Answer(m, n.jobStatus)
+		return call.Answer(l, m, n.jobStatus)
+	case protocol.OpSummary:
+		return call.Answer(l, m, n.jobSummary)
 	case protocol.OpOrder:
-		l.Answer(m, n.order)
+		return call.Answer(l, m, n.order)
 	case protocol.OpFinish:
-		l.Answer(m, func(ctx context.Context) ([]byte, error) {
-			if n.hasRoot.Load() {
-				n.root().Finish()
-			}
-			if front := n.front.Load(); front != nil {
-				return front.Call(ctx, protocol.OpFinish, nil)
-			}
+		return call.Answer(l, m, func(ctx context.Context) ([]byte, error) {
+			n.finishMemory(ctx)
+			n.callFront(ctx, protocol.OpFinish)
 			return nil, nil
 		})
 	case protocol.OpPing:
-		l.Answer(m, func(context.Context) ([]byte, error) {
+		return call.Answer(l, m, func(context.Context) ([]byte, error) {
 			n.do(func() {}) // shows that the node is not deadlocked
 			return nil, nil
 		})
 	default:
 		return errors.ErrUnsupported
 	}
-	return nil
+	return err
 }
 
 // jobStatus gathers every node's status, as JSON.
@@ -104,13 +108,25 @@ func (n *node) jobStatus(ctx context.Context) ([]byte, error) {
 	return json.Marshal(status.Job{Nodes: nodes})
 }
 
-// statusLine returns this node's status as a line of JSON.
-func (n *node) statusLine() []byte {
+// jobSummary gathers the job's totals, as JSON.
+func (n *node) jobSummary(ctx context.Context) ([]byte, error) {
+	text, err := await(ctx, n, n.core.Summary)
+	var s status.Summary
+	if err := cmp.Or(err, json.Unmarshal(text, &s)); err != nil {
+		return nil, err
+	}
+	for i, down := range s.Down {
+		s.Down[i].Host = n.spec.Nodes[down.Node].Host
+	}
+	return json.Marshal(s)
+}
+
+func (n *node) status() status.Node {
 	view, _ := n.ledger.View()
 	used, _ := n.store.Used()
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail for this process
-	s := status.Node{Node: int(n.self), Up: true, Root: n.ledger.Leading(), PID: os.Getpid(), Cache: status.Cache{
+	s := status.Node{Node: int(n.self), Host: n.spec.Nodes[n.self].Host, Up: true, Root: n.ledger.Leading(), PID: os.Getpid(), Cache: status.Cache{
 		Term: view.Term, Capacity: n.store.Capacity(), Used: used, ReceivedBytes: n.received.Load(), SentBytes: n.sent.Load(),
 		CPUSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), PeakMemory: usage.Maxrss << 10,
 	}}
@@ -125,15 +141,32 @@ func (n *node) statusLine() []byte {
 	if n.hasRoot.Load() {
 		s.Storage = n.root().Status()
 	}
-	if front := n.front.Load(); front != nil {
-		ctx, cancel := context.WithTimeout(n.ctx, health.Doubt.Duration())
-		defer cancel()
-		if text, err := front.Call(ctx, protocol.OpReport, nil); err == nil {
-			_ = json.Unmarshal(text, &s.Front) // a front that cannot report shows as idle
-		}
-	}
-	text, _ := json.Marshal(s) // plain data
+	_ = json.Unmarshal(n.askFront(protocol.OpReport), &s.Front) // a front that cannot report shows as idle
+	return s
+}
+
+func jsonLine(v any) []byte {
+	text, _ := json.Marshal(v) // plain data
 	return append(text, '\n')
+}
+
+// askFront returns the front's reply to a call, or nil if it gives none soon.
+func (n *node) askFront(op link.Op) []byte {
+	ctx, cancel := context.WithTimeout(n.ctx, health.Doubt.Duration())
+	defer cancel()
+	return n.callFront(ctx, op)
+}
+
+// callFront returns the front's reply, or nil if there is no front or ctx ends first.
+func (n *node) callFront(ctx context.Context, op link.Op) []byte {
+	reply, _ := await(ctx, n, func(done func([]byte)) {
+		if n.accepted[n.front] == nil {
+			done(nil)
+		} else {
+			n.core.Calls.Call(n.front, op, nil, func(_ call.Outcome, body []byte) { done(body) })
+		}
+	})
+	return reply
 }
 
 var errNoRoot = errors.New("the job has no root just now")

@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxAccepted is how many accepted links stay open when they are not in use.
-	maxAccepted = 512
+	maxAccepted = 320
 	// maxUnsent is how many messages may wait for a dial before posts are dropped.
 	maxUnsent = 64
 )
@@ -106,7 +106,7 @@ func (n network) Deliver(to topology.Node, op link.Op, id item.ID, need protocol
 	case n.delivering <- struct{}{}:
 	default:
 	}
-	l.SendBy(dueFor(need), id, op, protocol.EncodeID(id), func() []byte {
+	l.SendBy(dueFor(need), id, n.store.Size(id), op, protocol.EncodeID(id), func() []byte {
 		sealed := n.store.Unchecked(id)
 		if sealed == nil {
 			n.do(func() { n.core.Router.Peek(to, protocol.Peek{ID: id, Need: need}) })
@@ -128,6 +128,20 @@ func (n *node) resend(p *mesh.Peer, id item.ID) {
 	}
 	n.sent.Add(int64(len(body)))
 	p.Send(protocol.OpHave, body)
+}
+
+func (n network) BacklogTo(to topology.Node) int {
+	if l := n.accepted[to]; l != nil {
+		return l.Backlog()
+	}
+	return 0
+}
+
+func (n network) Backlog() (bytes int) {
+	for _, l := range n.accepted {
+		bytes += l.Backlog()
+	}
+	return bytes
 }
 
 func (n network) Hurry(to topology.Node, id item.ID, need protocol.Need) {
@@ -156,6 +170,14 @@ func (n *node) post(to topology.Node, op link.Op, body []byte) {
 			network{n}.Ask(to, op, body)
 		}
 	})
+}
+
+func (n *node) sendForLedger(to topology.Node, msg []byte) {
+	if ledger.IsReply(msg) {
+		n.do(func() { network{n}.Answer(to, protocol.OpLedger, msg) })
+	} else {
+		n.post(to, protocol.OpLedger, msg)
+	}
 }
 
 func (n *node) serveAccepted(p *mesh.Peer) {

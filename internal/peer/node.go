@@ -26,7 +26,6 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/core"
 	"kestrel.example/treecache/internal/peer/health"
-	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/route"
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/transport/link"
@@ -47,10 +46,9 @@ type node struct {
 	// root is made when this node first may need one.
 	root    func() rootRole
 	hasRoot atomic.Bool
-	mounts  singleflight.Group // keeps a hung mount from taking a thread for each checkup
+	shared  singleflight.Group // merges the checkups of a mount, so that a hung one takes no thread for each, and calls to finish the memory
 	// fetchBegan wakes the watch on storage, and delivering that on the link.
 	fetchBegan, delivering chan struct{}
-	front                  atomic.Pointer[link.Link]
 	complain, trimming     rate.Sometimes
 
 	// These carry the questions and the answers by which links are compared.
@@ -67,6 +65,8 @@ type node struct {
 	// so the two ends never have to agree on which to keep. Local processes count as accepted.
 	dialled  map[topology.Node]*outlet
 	accepted map[topology.Node]*link.Link
+	// front is the asker that last said that it is the front.
+	front topology.Node
 	// interrupts has a way to interrupt each of the root's fetches.
 	interrupts map[item.ID]context.CancelFunc
 }
@@ -86,8 +86,8 @@ func Run(ctx context.Context, local job.Local, cache *os.File, control, peers ne
 func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err error) {
 	spec, hosts := local.Spec, local.Spec.Hosts()
 	n := &node{
-		ctx: ctx, spec: spec, self: topology.Node(local.Node), salt: store.SaltOf(spec),
-		topology: topology.New(hosts, spec.FanOut, spec.Stripes),
+		ctx: ctx, spec: spec, front: topology.None, self: topology.Node(local.Node), salt: spec.Key.Salt(),
+		topology: topology.New(hosts, spec.FanOut, spec.Stripes, spec.Key.Salt()),
 		complain: rate.Sometimes{Interval: time.Minute}, trimming: rate.Sometimes{Interval: health.Doubt.Duration()},
 		dialled: map[topology.Node]*outlet{}, accepted: map[topology.Node]*link.Link{}, interrupts: map[item.ID]context.CancelFunc{},
 		fetchBegan: make(chan struct{}, 1), delivering: make(chan struct{}, 1),
@@ -111,7 +111,7 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 	}
 	n.ledger = ledger.Open(ledger.Config{
 		Self: n.self, Hosts: hosts, MaxFetches: spec.MaxFetches, Region: memory, Claim: spec.Claim, Log: slog.Default(),
-		Send: func(to topology.Node, msg []byte) { n.post(to, protocol.OpLedger, msg) },
+		Send: n.sendForLedger,
 	})
 	n.core = core.New(core.Config{
 		Self: n.self, Topology: n.topology, Nonce: rand.Uint64() >> 32,
@@ -199,7 +199,7 @@ func (n *node) followLeader() <-chan struct{} {
 	return changed
 }
 
-// coreCache is the store as the core sees it: what waits for the disk calls back.
+// coreCache is the store as the core sees it: what copies bytes, or waits for the disk, calls back.
 type coreCache struct {
 	*store.Store
 	node *node
@@ -212,13 +212,13 @@ func (c coreCache) Load(id item.ID, done func(ok bool)) {
 	}()
 }
 
-func (c coreCache) Settle(done func()) {
-	if !c.Behind() {
-		done()
-		return
-	}
+func (c coreCache) Lists(id item.ID) bool { return c.Has(id) }
+
+func (c coreCache) Release(id item.ID) { c.SetClass(id, store.Transit) }
+
+func (c coreCache) Keep(id item.ID, done func(ok bool)) {
 	go func() {
-		c.Store.Settle(c.node.ctx)
-		c.node.do(done)
+		ok := c.Store.Keep(c.node.ctx, id)
+		c.node.do(func() { done(ok) })
 	}()
 }

@@ -80,7 +80,7 @@ func TestALateChildGoesToTheKeepersAndNotThroughItsParent(t *testing.T) {
 	}
 	late := 0
 	for i := range chunks {
-		if id := j.chunk(i).ID(); parent.store.Evicted(id) && !slices.Contains(j.root().topology.Keepers(id)[:2], leaf.self) {
+		if id := j.id(j.chunk(i)); parent.store.Evicted(id) && !slices.Contains(j.root().topology.Keepers(id)[:2], leaf.self) {
 			late++
 			require.NoError(t, j.read(leaf, i))
 			require.True(t, parent.store.Evicted(id), "the parent fetched chunk %d again", i)
@@ -93,7 +93,7 @@ func TestALateChildGoesToTheKeepersAndNotThroughItsParent(t *testing.T) {
 func TestALateChildComesBackToItsParentForWhatNoKeeperHas(t *testing.T) {
 	j := startJob(t, 12, 2)
 	leaf, parent := j.leaf()
-	id := j.chunk(0).ID()
+	id := j.id(j.chunk(0))
 	body := item.Answer{Body: j.content[:item.ChunkSize]}
 	parent.store.Put(id, parent.salt.Seal(nil, id, body))
 	j.fill(parent)
@@ -107,10 +107,10 @@ func TestAParentsDamagedCopyIsDroppedAndTheItemComesFromElsewhere(t *testing.T) 
 	leaf, parent := j.leaf()
 	require.NoError(t, j.read(parent, 0))
 	j.eventually("two keepers", func() bool {
-		keepers := parent.topology.Keepers(j.chunk(0).ID())
-		return j.keeps(keepers[0], store.Spare) && j.keeps(keepers[1], store.Spare)
+		keepers := parent.topology.Keepers(j.id(j.chunk(0)))
+		return j.keeps(keepers[0]) && j.keeps(keepers[1])
 	})
-	parent.store.Unchecked(j.chunk(0).ID())[item.ChunkSize/2]++
+	parent.store.Unchecked(j.id(j.chunk(0)))[item.ChunkSize/2]++
 	require.NoError(t, j.read(leaf, 0))
 	require.Equal(t, len(j.content), j.bytesFetched())
 }
@@ -118,7 +118,7 @@ func TestAParentsDamagedCopyIsDroppedAndTheItemComesFromElsewhere(t *testing.T) 
 func TestAnItemThatWasTornWhileItWasSentIsSentAgain(t *testing.T) {
 	j := startJob(t, 12, 1)
 	leaf, parent := j.leaf()
-	id := item.ChunkOf("/only/in/the/parent", 0).ID()
+	id := j.id(item.ChunkOf("/only/in/the/parent", 0))
 	sealed := parent.salt.Seal(nil, id, item.Answer{Body: j.content})
 	parent.store.Put(id, sealed)
 	sealed[item.ChunkSize/2]++
@@ -131,7 +131,7 @@ func (j *testJob) fill(n *testNode) {
 	count := uint32(0)
 	put := func(size int, class store.Class) store.Class {
 		count++
-		id := item.ChunkOf("/filler", count).ID()
+		id := j.id(item.ChunkOf("/filler", count))
 		n.store.Put(id, n.salt.Seal(nil, id, item.Answer{Body: make([]byte, size)}))
 		n.store.SetClass(id, class)
 		return n.store.Class(id)
@@ -173,9 +173,9 @@ func TestAFullCacheCanStillPassALargeFileThroughOnce(t *testing.T) {
 func TestKeepersMendTheCopiesOfOneThatIsLostOrReplaced(t *testing.T) {
 	j := startJob(t, 8, 2)
 	require.NoError(t, j.read(j.root(), 0))
-	keepers := j.root().topology.Keepers(j.chunk(0).ID())
+	keepers := j.root().topology.Keepers(j.id(j.chunk(0)))
 	kept := func(last, spare topology.Node) func() bool {
-		return func() bool { return j.keeps(last, store.Last) && j.keeps(spare, store.Spare) }
+		return func() bool { return j.keeps(last) && j.keeps(spare) }
 	}
 	j.eventually("two copies", kept(keepers[0], keepers[1]))
 
@@ -191,7 +191,7 @@ func TestKeepersMendTheCopiesOfOneThatIsLostOrReplaced(t *testing.T) {
 func TestAParentThatIsCutOffFromAboveIsLeft(t *testing.T) {
 	j := planJob(t, 12, 2)
 	// The leaf's parent can be dialled, but can dial nobody.
-	parent := j.nodes[topology.New(j.spec.Hosts(), j.spec.FanOut, 1).Parent(11, 0)]
+	parent := j.nodes[topology.New(j.spec.Hosts(), j.spec.FanOut, 1, item.Salt{}).Parent(11, 0)]
 	l, nowhere := listen(t)
 	go refuse(l)
 	cutOff := *j.spec
@@ -210,14 +210,23 @@ func TestAReadOutlivesARestartOfItsCacheProcess(t *testing.T) {
 	j := startJob(t, 8, 2)
 	leaf, _ := j.leaf()
 	top := j.root()
-	sealing := top.root().Cache.(rootCache).sealing
-	for range cap(sealing) { // so that the root can finish no fetch
-		sealing <- struct{}{}
+	require.NoError(t, j.read(leaf, 1))
+	j.eventually("its copies", func() bool { return top.root().Unkept() == 0 })
+	var releases []func()
+	for full := false; !full; { // so that the root can finish no fetch
+		id := j.id(item.ChunkOf("/held", uint32(len(releases))))
+		release, err := top.store.PutHeld(id, top.salt.Seal(nil, id, item.Answer{Body: make([]byte, item.ChunkSize)}), nil)
+		if full = err != nil; !full {
+			releases = append(releases, release)
+		}
 	}
-	outcome := j.readLater(leaf, 0)
-	j.eventually("a fetch", func() bool { return j.bytesFetched() > 0 })
+	before, outcome := j.bytesFetched(), j.readLater(leaf, 0)
+	j.eventually("a fetch", func() bool { return j.bytesFetched() > before })
+	require.Empty(t, outcome)
 	leaf.kill()
-	<-sealing
+	for _, release := range releases {
+		release()
+	}
 	j.spawn(leaf)
 	require.NoError(t, <-outcome)
 }
@@ -226,8 +235,8 @@ func TestANewRootFetchesNothingThatIsKept(t *testing.T) {
 	j := startJob(t, 8, 2)
 	old := j.root()
 	require.NoError(t, j.read(old, 0))
-	keepers := old.topology.Keepers(j.chunk(0).ID())
-	j.eventually("two copies", func() bool { return j.keeps(keepers[0], store.Last) && j.keeps(keepers[1], store.Spare) })
+	keepers := old.topology.Keepers(j.id(j.chunk(0)))
+	j.eventually("two copies", func() bool { return j.keeps(keepers[0]) && j.keeps(keepers[1]) })
 	j.lose(old.self)
 	for _, n := range j.nodes {
 		if n != old {
@@ -268,6 +277,19 @@ func TestAJobWithNoRootSaysSo(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, state.Nodes[1].Up)
 	require.False(t, slices.ContainsFunc(state.Nodes, func(n status.Node) bool { return n.Root }))
+}
+
+func TestASummaryThatIsMergedOnItsWayUpIsThatOfEveryNodesStatus(t *testing.T) {
+	j := startJob(t, 20, 2)
+	require.NoError(t, j.read(j.nodes[5], 0))
+	j.lose(1, 17) // the first is at the top of the tree
+	state, err := client.Status(t.Context(), j.nodes[5].local.Dir)
+	require.NoError(t, err)
+	got, err := client.Summary(t.Context(), j.nodes[5].local.Dir)
+	require.NoError(t, err)
+	want := status.Summarize(state)
+	require.Equal(t, []any{20, 18, want.Down, want.Root, want.Caches.Capacity, want.Storage.Bytes},
+		[]any{got.Nodes, got.Up, got.Down, got.Root, got.Caches.Capacity, got.Storage.Bytes})
 }
 
 // outsiders returns the nodes that are not members of the ledger.
@@ -316,28 +338,29 @@ func TestAFewNodesThatAreCutOffWithTheRootDoNotSpendLastFetches(t *testing.T) {
 
 func TestAnItemOnItsLastFetchIsKeptByAllItsKeepers(t *testing.T) {
 	j := startJob(t, 8, 2)
-	top, id := j.root(), j.chunk(0).ID()
+	top, id := j.root(), j.id(j.chunk(0))
 	for seen := range j.spec.MaxFetches - 1 { // as if two roots had died with their grants
 		require.NoError(t, top.ledger.Grant(t.Context(), id, seen))
 	}
 	require.NoError(t, j.read(top, 0))
 	keepers := top.topology.Keepers(id)
 	for _, keeper := range keepers {
-		j.eventually("a last copy on each keeper", func() bool { return j.keeps(keeper, store.Last) })
+		j.eventually("a last copy on each keeper", func() bool { return j.keeps(keeper) })
 	}
 
 	wiped := j.nodes[keepers[4]]
 	wiped.kill()
 	j.boot(wiped)
-	j.eventually("a copy on the empty disk", func() bool { return j.keeps(wiped.self, store.Last) })
+	j.eventually("a copy on the empty disk", func() bool { return j.keeps(wiped.self) })
 }
 
 func TestAChunkIsMadeOfPiecesWhenOneOfThoseHasUsedUpItsFetches(t *testing.T) {
 	j := startJob(t, 4, 2)
-	top, piece := j.root(), item.PieceOf(j.file, 3)
+	top, piece := j.root(), item.RangeOf(j.file, 3<<15, 1<<15)
 	for seen := range j.spec.MaxFetches - 1 { // as if it had been evicted twice
-		require.NoError(t, top.ledger.Grant(t.Context(), piece.ID(), seen))
+		require.NoError(t, top.ledger.Grant(t.Context(), j.id(piece), seen))
 	}
+	top.do(func() { top.core.Keeper.Crowded = true }) // or the root would fetch the chunk
 	require.NoError(t, top.front.ReadAt(t.Context(), piece, make([]byte, 1), 0))
 	leaf, _ := j.leaf()
 	require.NoError(t, j.read(leaf, 0))
@@ -359,7 +382,7 @@ func TestALargeFileIsReadThoughRootsDiedWithAllGrantsOfItsEntry(t *testing.T) {
 	j := planJob(t, 3, 2, ".other").start()
 	top, other := j.root(), j.file+".other"
 	for seen := range j.spec.MaxFetches {
-		require.NoError(t, top.ledger.Grant(t.Context(), item.EntryOf(other).ID(), seen))
+		require.NoError(t, top.ledger.Grant(t.Context(), j.id(item.EntryOf(other)), seen))
 	}
 	entry, err := top.front.Entry(t.Context(), other)
 	require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strconv"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
@@ -28,7 +29,7 @@ type host struct{ *node }
 
 func (h host) Fetch(key item.Key, urgency item.Urgency) {
 	ctx, interrupt := context.WithCancel(h.ctx)
-	id := key.ID()
+	id := h.salt.ID(key)
 	h.interrupts[id] = interrupt
 	select {
 	case h.fetchBegan <- struct{}{}:
@@ -64,9 +65,17 @@ func (h host) Serve(op link.Op, request []byte, reply call.Reply) {
 		outcome, body := call.Done, []byte(nil)
 		switch op {
 		case protocol.OpSurvey:
-			body = h.statusLine()
+			body = jsonLine(h.status())
+		case protocol.OpSummary:
+			own := h.status()
+			own.Root = own.Root && string(request) == strconv.Itoa(own.Node)
+			body = jsonLine(own.Summary())
+		case protocol.OpLatest:
+			body = h.askFront(op)
 		case protocol.OpOrder:
 			body = h.root().Order()
+		case protocol.OpRemember:
+			outcome = h.serveRemember(request)
 		case protocol.OpCheckup:
 			outcome = call.If(h.checkMount(string(request)))
 		}
@@ -78,27 +87,28 @@ func (h host) Stranded(why protocol.Stranded) {
 	h.complain.Do(func() { go slog.Error("reads of uncached files are waiting, and will fail", "why", why) })
 }
 
-// A rootRole is a root together with the storage that it reads.
+// A rootRole is a root together with the storage that it reads, and the scribe that this node would be.
 type rootRole struct {
 	*root.Root
 	*remember.Reader
+	scribe *remember.Scribe
 }
 
 func (n *node) newRoot() rootRole {
 	var r rootRole
 	r.Reader = remember.NewReader(storage.NewReader(storage.Config{
 		Instant: n.spec.Instant, Pinned: n.spec.Pinned, Skew: n.spec.Skew, Deadline: n.spec.Deadline,
-		Removals: root.Removals{Ledger: n.ledger}, OpsPerSecond: n.spec.StorageOps, ManyMachines: n.spec.ManyMachines(),
+		Removals: root.Removals{Ledger: n.ledger, Salt: n.salt}, OpsPerSecond: n.spec.StorageOps, ManyMachines: n.spec.ManyMachines(),
 		Timed: func(took time.Duration) { r.TimedStat(took) },
 	}), n.spec)
 	context.AfterFunc(n.ctx, func() { _ = r.Close() })
-	const sealedAtOnce = 4
-	cache := rootCache{n, make(chan struct{}, sealedAtOnce)}
-	r.Cached = cache.Read
+	cache := rootCache{n}
+	r.Send = n.tellScribe
 	r.Root = root.New(n.ctx, root.Config{
 		Spec: n.spec, Cache: cache, Peers: cache, Ledger: n.ledger, Storage: r.Reader, Memory: r.Reader, Scheduler: root.Goroutines{},
 		CacheSize: n.store.Capacity(), MaxUnkept: keep.MaxUnkept(n.store.Memory(), len(n.spec.Nodes)),
 	})
+	r.scribe = remember.NewScribe(n.ctx, n.spec, r.Items(item.Idle))
 	return r
 }
 
@@ -114,12 +124,7 @@ func (r rootRole) Status() status.Storage {
 }
 
 // rootCache is the node as its root's Cache and Peers.
-type rootCache struct {
-	*node
-	// sealing has a token for each chunk that is being added. Chunks that share a proof
-	// end together, and each is sealed in a second buffer.
-	sealing chan struct{}
-}
+type rootCache struct{ *node }
 
 func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency) error {
 	err, ended := await(ctx, c.node, func(done func(error)) { c.core.Router.Await(key, protocol.NeedOf(urgency), done) })
@@ -132,26 +137,26 @@ func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency
 	return err
 }
 
-func (c rootCache) Has(key item.Key) bool { return c.store.Load(c.ctx, key.ID()) == nil }
+func (c rootCache) Has(key item.Key) bool { return c.store.Load(c.ctx, c.salt.ID(key)) == nil }
 
 func (c rootCache) Read(key item.Key) (_ item.Answer, ok bool) {
 	buf := buffer.Get()
 	defer buf.Release()
-	if !c.store.InMemory(key.ID()) && !c.Has(key) {
+	if !c.store.InMemory(c.salt.ID(key)) && !c.Has(key) {
 		return item.Answer{}, false
 	}
-	sealed, err := c.store.Append(buf[:0], key.ID())
-	answer, _ := c.salt.Open(key.ID(), slices.Clone(sealed)) // Append has checked it
+	sealed, err := c.store.Append(buf[:0], c.salt.ID(key))
+	answer, _ := c.salt.Open(c.salt.ID(key), slices.Clone(sealed)) // Append has checked it
 	return answer, err == nil
 }
 
 func (c rootCache) Keep(ctx context.Context, key item.Key, b root.Budget) bool {
-	id := key.ID()
+	id := c.salt.ID(key)
 	isKept := func(done func(bool)) { c.core.IsKept(id, done) }
 	kept, _ := await(ctx, c.node, isKept)
 	if !kept && (c.Has(key) || c.Recover(ctx, key, b)) {
 		kept, _ = await(ctx, c.node, func(done func(bool)) {
-			c.core.Keeper.Entrust(key, c.store.Size(id), worthOf(b), func() { isKept(done) })
+			c.core.Keeper.Entrust(key, c.store.Size(id), core.TermsOf(b), func() { isKept(done) })
 		})
 	}
 	return kept
@@ -162,44 +167,43 @@ func (c rootCache) Crowded() (crowded bool) {
 	return crowded
 }
 
+func (c rootCache) LatestReads(ctx context.Context) map[int][]item.ID {
+	latest, _ := await(ctx, c.node, c.core.LatestReads)
+	return latest
+}
+
 func (c rootCache) Recover(ctx context.Context, key item.Key, b root.Budget) bool {
-	found, _ := await(ctx, c.node, func(done func(bool)) { c.core.Recover(key, worthOf(b), done) })
+	found, _ := await(ctx, c.node, func(done func(bool)) { c.core.Recover(key, core.TermsOf(b), done) })
 	return found
 }
 
 func (c rootCache) Search(ctx context.Context, key item.Key, b root.Budget) (found bool, silent int, canKeep bool) {
-	f, _ := await(ctx, c.node, func(done func(core.Finding)) { c.core.Search(key, worthOf(b), done) })
+	f, _ := await(ctx, c.node, func(done func(core.Finding)) { c.core.Search(key, core.TermsOf(b), done) })
 	return f.Found, f.Silent, f.CanKeep
 }
 
 func (c rootCache) Add(key item.Key, answer item.Answer, b root.Budget, kept func()) error {
-	if key.Kind == item.KindChunk && b.Spent <= 1 { // one that was fetched again may be on its last chance
-		c.sealing <- struct{}{}
-		defer func() { <-c.sealing }()
+	id := c.salt.ID(key)
+	header := c.salt.SealHeader(nil, id, answer)
+	if b.Left <= 0 {
+		c.scatter(id, slices.Concat(header, answer.Body))
 	}
-	buf := buffer.Get()
-	defer buf.Release()
-	id, worth := key.ID(), worthOf(b)
-	sealed := c.salt.Seal(buf[:0], id, answer)
-	if worth == protocol.Irreplaceable {
-		c.scatter(id, sealed)
-	}
-	release, err := c.hold(id, sealed)
+	release, err := c.hold(id, header, answer.Body)
 	if err != nil {
 		return err
 	}
 	c.do(func() {
 		c.core.Router.Arrived(id, c.self)
-		c.core.Keeper.Entrust(key, len(sealed), worth, func() { release(); kept() })
+		c.core.Keeper.Entrust(key, len(header)+len(answer.Body), core.TermsOf(b), func() { release(); kept() })
 	})
 	return nil
 }
 
 // hold caches an item and shields it, once that costs no other held item. Small items
 // share segments, so one slow stripe can leave a hold in every segment.
-func (c rootCache) hold(id item.ID, sealed item.Sealed) (release func(), err error) {
+func (c rootCache) hold(id item.ID, header, body []byte) (release func(), err error) {
 	for ; ; time.Sleep(time.Millisecond) {
-		if release, err = c.store.PutHeld(id, sealed); !errors.Is(err, store.ErrClogged) || c.ctx.Err() != nil {
+		if release, err = c.store.PutHeld(id, header, body); !errors.Is(err, store.ErrClogged) || c.ctx.Err() != nil {
 			return release, err
 		}
 	}
@@ -224,12 +228,4 @@ func (c rootCache) scatter(id item.ID, sealed item.Sealed) {
 func (n *node) otherMembers() []topology.Node {
 	view, _ := n.ledger.View()
 	return slices.DeleteFunc(slices.Clone(view.Members), func(m topology.Node) bool { return m == n.self })
-}
-
-// worthOf returns how much an item's keepers should make of it.
-func worthOf(b root.Budget) protocol.Worth {
-	if b.Early {
-		return max(keep.WorthOf(b.Spent, b.Left), protocol.InUse)
-	}
-	return keep.WorthOf(b.Spent, b.Left)
 }

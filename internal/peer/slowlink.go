@@ -17,6 +17,7 @@ import (
 // back by itself: as a parent, as a keeper and as the root. A full link proves nothing, since
 // all may be as slow. So two peers that wait for this node fill their own uplinks for a moment,
 // and if both carry much more, this node does the same and compares. One peer might just be fast.
+// Only the root steps back for its uplink alone. Any other node has relays for that.
 //
 // Each of these messages goes over a link that its sender dialled, where no chunk is ahead of it.
 
@@ -35,9 +36,20 @@ type peerRate struct {
 	rate float64
 }
 
+// A linkSpeed is about the most bytes a second that this node has lately sent, and received.
+type linkSpeed struct{ up, down float64 }
+
+// merit returns the rate by which this node is compared.
+func (n *node) merit(s linkSpeed) float64 {
+	if n.ledger.Leading() {
+		return s.up
+	}
+	return max(s.up, s.down)
+}
+
 // watchLink has this node's link compared whenever peers wait for it, until the node stops.
 func (n *node) watchLink() {
-	var capacity float64
+	var speed linkSpeed
 	for n.ctx.Err() == nil {
 		select {
 		case <-n.delivering:
@@ -45,10 +57,9 @@ func (n *node) watchLink() {
 			continue
 		case <-n.ctx.Done():
 		}
-		var theirs float64
-		if capacity, theirs = n.awaitOutdone(capacity); theirs > 0 {
+		if theirs := n.awaitOutdone(&speed); theirs > 0 {
 			own := n.fillLink(theirs)
-			if capacity = own.Sent; len(own.Waiting) > 0 && muchFaster*capacity < theirs {
+			if speed.up = own.Sent; len(own.Waiting) > 0 && muchFaster*n.merit(speed) < theirs {
 				n.stepBack()
 				time.Sleep(health.Doubt.Duration()) // for that to take effect
 			}
@@ -57,24 +68,25 @@ func (n *node) watchLink() {
 }
 
 // awaitOutdone asks for speed tests until two peers have passed, and returns the lesser of their
-// rates, or 0 once nobody waits for this node. It updates an estimate of what this node can send.
-func (n *node) awaitOutdone(capacity float64) (_, theirs float64) {
+// rates, or 0 once nobody waits for this node. It updates speed.
+func (n *node) awaitOutdone(speed *linkSpeed) (theirs float64) {
 	for first := (peerRate{node: topology.None}); ; {
 		t := n.mesh.Measure(3, health.Beat, 0)
+		speed.down = max(0.95*speed.down, t.Received)
 		// One that waits may have a full link of its own. The more wait, the less the past counts.
-		if capacity = max(capacity*math.Pow(0.95, float64(len(t.Waiting))), t.Sent, leastRate); len(t.Waiting) == 0 {
-			return capacity, 0
+		if speed.up = max(speed.up*math.Pow(0.95, float64(len(t.Waiting))), t.Sent, leastRate); len(t.Waiting) == 0 {
+			return 0
 		}
 		for len(n.faster) > 0 {
 			next := <-n.faster
 			if first.node != topology.None && first.node != next.node {
-				return capacity, min(first.rate, next.rate)
+				return min(first.rate, next.rate)
 			}
 			first = next
 		}
 		peers := slices.DeleteFunc(append(t.Waiting, t.Others...), func(node topology.Node) bool { return node == first.node })
 		for _, node := range peers[:min(len(peers), askedAtOnce)] {
-			n.post(node, protocol.OpSpeedTest, protocol.EncodeRate(capacity))
+			n.post(node, protocol.OpSpeedTest, protocol.EncodeRate(n.merit(*speed)))
 		}
 	}
 }

@@ -4,28 +4,48 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/plan/agenda"
 	"kestrel.example/treecache/internal/plan/loader"
+	"kestrel.example/treecache/internal/view"
 )
 
 // smallLibrary is the size up to which the loader touches every chunk.
 const smallLibrary = 4 << 20
 
+// resolve returns what is at a path, or nil. It follows symlinks.
+func (p *Plan) resolve(at string) view.Node {
+	if d, ok := p.dirs.Load(at); ok {
+		return d.(*directory)
+	}
+	if d, ok := p.dirs.Load(path.Dir(at)); ok {
+		parent, base := d.(*directory), path.Base(at)
+		if row, _ := parent.names(p.ahead).Find(base); row.Type == syscall.DT_DIR {
+			parent.list(base)
+		}
+		if node, err := parent.child(p.ahead, base); err != nil || !node.Entry().IsSymlink() {
+			return node
+		}
+	}
+	node, _ := view.Resolve(p.ahead, p.top, at)
+	return node
+}
+
 // importTree is the plan's tree as an imports.Tree.
-type importTree struct{ *plan }
+type importTree struct{ *Plan }
 
 func (t importTree) List(dir string) item.Listing {
-	if d, ok := t.find(dir).(*directory); ok {
+	if d, ok := t.resolve(dir).(*directory); ok {
 		return d.names(t.ahead)
 	}
 	return nil
 }
 
 func (t importTree) Load(at agenda.Place, name string) []byte {
-	f, ok := t.find(name).(*file)
+	f, ok := t.resolve(name).(*file)
 	if !ok {
 		return nil
 	}
@@ -40,18 +60,18 @@ func (t importTree) Load(at agenda.Place, name string) []byte {
 	if f.ReadAt(t.ahead, content, 0) != nil {
 		return nil
 	}
-	t.Warm(f.path(), 0, int64(len(content)))
+	t.agenda.Add(at, func() { t.fill(t.ahead, []load{{file: f, ranges: whole(f)}}) })
 	return content
 }
 
 func (t importTree) Stat(name string) {
-	if f, ok := t.find(name).(*file); ok && t.foresee(f) {
-		t.Warm(f.path(), 0, 0)
+	if f, ok := t.resolve(name).(*file); ok {
+		t.foresee(f)
 	}
 }
 
 // began is told the first bytes that ranks read of f.
-func (p *plan) began(f *file, start []byte) {
+func (p *Plan) began(f *file, start []byte) {
 	if loader.Loads(start) {
 		at := p.agenda.Now()
 		p.agenda.Add(at, func() { p.load(at, f) })
@@ -60,7 +80,7 @@ func (p *plan) began(f *file, start []byte) {
 
 // load fetches what the dynamic loader will touch of a program or library, and
 // then of the libraries that it needs.
-func (p *plan) load(at agenda.Place, f *file) {
+func (p *Plan) load(at agenda.Place, f *file) {
 	if size := f.Entry().Size; size <= smallLibrary {
 		f.Prefetch(0, size) // or its start and its tables would come one after the other
 	}
@@ -71,15 +91,13 @@ func (p *plan) load(at agenda.Place, f *file) {
 			p.agenda.Add(at.Then(i), func() { p.seek(at.Then(i), dirs, name) })
 		}
 	}
-	for _, r := range loading.Touched {
-		p.warm(at.Then(len(loading.Needed)), f, r.Offset, r.Length)
-	}
+	p.agenda.Add(at.Then(len(loading.Needed)), func() { p.fill(p.ahead, []load{{file: f, ranges: loading.Touched}}) })
 }
 
 // seek loads the library of that name in the first of dirs that has one.
-func (p *plan) seek(at agenda.Place, dirs []string, name string) {
+func (p *Plan) seek(at agenda.Place, dirs []string, name string) {
 	for _, dir := range dirs {
-		if f, ok := p.find(path.Join(dir, name)).(*file); ok {
+		if f, ok := p.resolve(path.Join(dir, name)).(*file); ok {
 			if p.foresee(f) {
 				p.load(at, f)
 			}
@@ -90,7 +108,7 @@ func (p *plan) seek(at agenda.Place, dirs []string, name string) {
 
 // searchPath returns where the loader will look through the cache, for a file in
 // origin. That itself comes last, since LD_LIBRARY_PATH often has it.
-func (p *plan) searchPath(origin string, searched []string) (dirs []string) {
+func (p *Plan) searchPath(origin string, searched []string) (dirs []string) {
 	expand := strings.NewReplacer("${ORIGIN}", origin, "$ORIGIN", origin)
 	for _, dir := range searched {
 		expanded := expand.Replace(dir)
@@ -104,7 +122,7 @@ func (p *plan) searchPath(origin string, searched []string) (dirs []string) {
 
 // A readerAt reads a file for a step. It stops short at the end without an error.
 type readerAt struct {
-	plan *plan
+	plan *Plan
 	file *file
 }
 

@@ -3,431 +3,318 @@ package plan
 import (
 	"context"
 	"path"
-	"slices"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/plan/agenda"
-	"kestrel.example/treecache/internal/plan/imports"
+	"kestrel.example/treecache/internal/plan/trace"
 )
 
-// The rule for directories: where ranks have been using all the names of a kind,
-// fetch the next names of that kind. The kinds are files, large files' content, and
-// subdirectories. A wrong guess takes storage's time and the caches' room, so the
-// rule acts only on what nearly always holds, and stops when too much lies unused.
-// The use of a warmed file cannot be seen, so some files of each directory stay cold.
+// The rule for a directory: once ranks have used a few of its names in order, or have a habit of
+// using directories whole, fetch the names that follow. A wrong guess takes storage's time and the
+// caches' room, so the rule leads by no more than its evidence, and by no more than the budget.
 
 const (
-	// lead is how many names may be fetched ahead of a directory's use.
-	lead = 128
-	// warmLead is how many files are warmed for each cold one that ranks read.
-	warmLead = 32
-	// convincing is how many files in a row, or whole directories, make a pattern.
+	// convincing is how many names in a row, or whole directories, make a pattern.
 	convincing = 3
-	// lasting is how many whole directories it takes to sweep or to warm, since among
-	// thousands of nodes some will meet a few by chance.
-	lasting = 8
-	// manyDirs is more than it takes to reach a program's first files, and dirLead how
-	// many may be listed ahead for each that ranks enter.
-	manyDirs, dirLead = 16, 8
-	// A file of longFile bytes is worth following into the next, by up to handOver.
+	// One guess in coldEvery is kept out of the page cache, to show whether ranks still read what they look up.
+	coldEvery = 64
+	// Input in files of longFile bytes is streamed. It is followed into the next file, by up to handOver.
 	longFile, handOver = 8 << 20, 32 << 20
 	// Storage lists about bytesPerOperation of a directory at a time. largestListed is two million names or so.
 	bytesPerOperation, largestListed = 4 << 10, 64 << 20
 )
 
-// A pattern is the access pattern of a node's ranks: how they have used directories.
-type pattern struct {
-	// files and dirs count those that were used, and listed the directories prefetched.
-	files, dirs, listed int
-	// begun and finished count the directories of several files with one, and with
-	// all, of them used. They leave out Python packages, many of which are used whole
-	// by an import that takes a small part of the tree.
-	begun, finished int
-	// large and largeRead count the large files that were looked up, and read whole.
-	large, largeRead int
-	// unused is the bytes that were prefetched and have not been used.
-	unused int64
-	// unfetched are the starts of large files that wait for room.
-	unfetched []largeStart
-	// unswept are the whole directories that the root has not been told of.
-	unswept []string
-	// unlisted are the directories that may be listed next.
-	unlisted []string
+// habits are how ranks have used the directories of one tree.
+type habits struct {
+	// top is where the tree begins, or nil for all that lies around software.
+	top *directory
+	// used counts the files that were used, and offered all files of their directories.
+	used, offered int
+	// latest is the directory of the latest use, and whole counts those of several files that are all used.
+	latest *directory
+	whole  int
+	// reads is above 0 while ranks read the files that they look up: the small ones, and the large.
+	reads [2]int
+	// guesses counts the files that were guessed, and unused the bytes of those that wait to be used.
+	guesses int
+	unused  int64
+	sweep
+	roaming
 }
 
-// wholesale reports whether ranks use every file of the directories that they visit.
-func (h *pattern) wholesale() bool { return h.finished >= convincing && 4*h.finished >= 3*(h.begun-1) }
+// wholesale reports whether ranks use nearly every file of the directories that they visit.
+func (h *habits) wholesale() bool {
+	return h.whole >= convincing && 8*h.used >= 7*(h.offered-h.latest.files+h.latest.used)
+}
 
-// settled reports whether they have done so for too long for it to be chance.
-func (h *pattern) settled() bool { return h.wholesale() && h.finished >= lasting }
-
-// readsLarge reports whether they read large files, and do not just look at them.
-func (h *pattern) readsLarge() bool { return h.largeRead > 1 && 2*h.largeRead >= h.large }
-
-// roaming reports whether they enter many more directories than they use files, as
-// find does, or a search along a long path.
-func (h *pattern) roaming() bool { return h.dirs >= manyDirs+h.files }
+func (h *habits) readsOf(f *file) *int {
+	if f.Entry().Size > item.ChunkSize {
+		return &h.reads[1]
+	}
+	return &h.reads[0]
+}
 
 // A mark is what has become of a name.
 type mark uint8
 
 const (
+	// used is a name that ranks have asked for, and found one that they were given cold.
 	used mark = 1 << iota
-	prefetched
+	found
+	guessed
+	// swept is a guess that may be long in coming.
+	swept
+	// loaded is a file whose content is on its way, and foreseen one that ranks are all but sure to use.
+	loaded
 	foreseen
-	// presumed is a warmed file, whose lookup by the warmer stands for its use.
-	presumed
 )
 
 // usage is what has become of one directory's names.
 type usage struct {
 	marks       []mark // by place in the listing
 	files, used int
-	python      bool
+	// size is that of the latest file that ranks found.
+	size int64
 	// last is the place of the latest use, and streak how many in a row followed the listing.
 	last, streak int
-	// ahead counts the names that were prefetched and are not yet used, and next is where prefetching goes on.
-	ahead, next int
-	// unused holds the bytes that were prefetched of each file.
-	unused   map[string]int64
-	explored bool
-	// unlistedUses counts the files that were used while the names were not known.
+	// ahead counts the names that are guessed and not yet used.
+	ahead int
+	// unused holds the bytes that were guessed of each file.
+	unused map[string]int64
+	// explored and swept say that roaming and the sweep have come to it.
+	explored, swept bool
+	// unlistedUses counts the names that were used while the listing was not known.
 	unlistedUses int64
-	// ofKind counts the latest subdirectories that ranks entered, which had the extension kind.
-	kind   string
-	ofKind int
 }
 
 func mayBeFile(n item.Name) bool { return n.Type == syscall.DT_REG || n.Type == syscall.DT_UNKNOWN }
 
+// alike reports whether ranks that go through the one kind of name would also use the other.
+// Directories are told apart by their endings, as in *.dist-info.
+func alike(a, b item.Name) bool {
+	return mayBeFile(a) && mayBeFile(b) || a.Type == syscall.DT_DIR && b.Type == a.Type && path.Ext(a.Name) == path.Ext(b.Name)
+}
+
 // markOf returns a name's mark, or a blank one if it is not in names. The caller holds plan.mu.
-func (d *directory) markOf(names item.Listing, name string) *mark {
-	place, ok := names.Index(name)
-	if !ok {
-		return new(mark)
-	}
-	if d.marks == nil {
-		_, compiled := names.Find(imports.CacheDir)
-		d.marks, d.python = make([]mark, len(names)), compiled || path.Base(d.path) == imports.CacheDir
+func (d *directory) markOf(names item.Listing, base string) *mark {
+	if d.marks == nil && names != nil {
+		d.marks, d.last = make([]mark, len(names)), -1
 		for _, n := range names {
 			if mayBeFile(n) {
 				d.files++
 			}
 		}
 	}
-	return &d.marks[place]
+	if place, ok := names.Index(base); ok {
+		return &d.marks[place]
+	}
+	return new(mark)
 }
 
-// used notes a lookup of f among names, and reports whether it was surely a
-// rank's. The caller holds p.mu.
-func (p *plan) used(f *file, names item.Listing) bool {
-	d, h := f.dir, &p.pattern
-	m := d.markOf(names, f.name)
-	h.files++
-	if *m&(used|foreseen) != 0 || names == nil {
-		return *m&(foreseen|presumed) == 0
-	}
-	*m |= used
-	if *m&prefetched != 0 {
-		d.ahead--
-	}
-	if f.Entry().Size > item.ChunkSize && *m&presumed == 0 {
-		h.large++
-	} else {
-		p.redeem(f)
-	}
-	if *m&presumed == 0 { // the warmer's lookups come in no set order
-		d.advance(names, f.name)
-	}
-	d.used++
-	p.tally(d)
-	switch {
-	case h.wholesale() && p.mayGuess(f):
-		p.prefetch(d, names, lead)
-	case d.streak >= convincing && !d.python && p.mayGuess(f):
-		// Libraries that are needed together have like names, so a short streak may be chance.
-		p.prefetch(d, names, min(d.streak, lead))
-	}
-	return *m&presumed == 0
-}
+// foresee marks a file as one that ranks are all but sure to use, and reports whether that is new.
+func (p *Plan) foresee(f *file) bool { return p.mark(p.ahead, f, foreseen|loaded)&foreseen == 0 }
 
-// mayGuess reports whether f's neighbours may be prefetched. If they outgrow the caches, a wrong guess
-// is evicted before it is read, and has spent a fetch. So ranks must then have gone by name for long, or
-// for half of their way: even in a shuffled order, a few files follow each other. The caller holds p.mu.
-func (p *plan) mayGuess(f *file) bool {
-	d := f.dir
-	return f.Entry().Size*int64(d.files) <= p.Keepable || d.streak > 1 && d.streak >= min(d.used/2, lasting)
-}
-
-// approached notes the start of a lookup. If it is ranks' first of a file in d, and they use directories
-// whole, the other files need not wait for its answer. In input they do, since its size shows whether they would fit.
-func (p *plan) approached(ctx context.Context, d *directory, name string) {
-	if !d.liveSoftware || d.approached.Load() || !byRank(ctx) {
-		return
-	}
-	names := d.names(ctx)
-	if row, ok := names.Find(name); !ok || !mayBeFile(row) || d.approached.Swap(true) {
-		return
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	d.markOf(names, name)
-	withThis := p.pattern
-	withThis.begun++
-	if withThis.wholesale() {
-		p.prefetch(d, names, lead)
-	}
-}
-
-// advance notes that ranks have come to a name. Their streak goes on if they have skipped no file.
-func (d *directory) advance(names item.Listing, name string) {
-	place, _ := names.Index(name)
-	inOrder := d.used > 0 && place > d.last
-	for i := d.last + 1; inOrder && i < place; i++ {
-		inOrder = !mayBeFile(names[i]) || d.marks[i]&presumed != 0
-	}
-	d.last = place
-	if inOrder {
-		d.streak++
-	} else {
-		d.streak, d.next = 0, place
-	}
-}
-
-// usedUnlisted notes the use of a file in a directory too large to be listed for a lookup. Without the
-// names nothing in it can be prefetched, so they are fetched once lookups have cost as much. The caller holds p.mu.
-func (p *plan) usedUnlisted(d *directory) {
-	d.unlistedUses++
-	if size := d.Entry().Size; size <= largestListed && d.unlistedUses == max(size/bytesPerOperation, lead) {
-		p.agenda.Add(p.agenda.Now(), func() {
-			_, err := d.List(item.WithUrgency(p.ahead, item.Demand)) // the root lists no huge directory on a guess
-			d.listed.Store(err == nil)
-		})
-	}
-}
-
-// tally counts d's latest use towards the pattern, and tells the root of whole directories.
-func (p *plan) tally(d *directory) {
-	h, telling := &p.pattern, d.files > 1 && !d.python
-	if telling && d.used == 1 {
-		h.begun++
-	}
-	if d.used < d.files {
-		return
-	}
-	if telling {
-		h.finished++
-	}
-	h.unswept = append(h.unswept[max(len(h.unswept)-lead, 0):], d.path)
-	if h.settled() {
-		for _, dir := range h.unswept {
-			p.Ask(item.SweepOf(dir, h.readsLarge()))
-		}
-		h.unswept = nil
-	}
-}
-
-// prefetch fetches more of d's files, until so many are ahead of its use. The caller holds p.mu.
-func (p *plan) prefetch(d *directory, names item.Listing, most int) {
-	at := p.agenda.Now()
-	for i := 0; i < min(len(names), 4*lead) && d.ahead < most && d.ahead+d.used < d.files && p.pattern.unused < p.Budget; i++ {
-		d.next = (d.next + 1) % len(names)
-		if d.marks[d.next] == 0 && mayBeFile(names[d.next]) {
-			name, length := names[d.next].Name, int64(0)
-			if p.pattern.readsLarge() {
-				length = p.Budget
-			}
-			d.marks[d.next], d.ahead = prefetched, d.ahead+1
-			p.agenda.Add(at.Then(i), func() { p.prefetchFile(d, name, length) })
-		}
-	}
-}
-
-// prefetchFile fetches a file's entry and, if it is large, up to length bytes of it.
-func (p *plan) prefetchFile(d *directory, name string, length int64) {
-	node, err := d.Lookup(p.ahead, name)
-	f, ok := node.(*file)
-	if err != nil || !ok {
-		return
-	}
-	names := d.names(p.ahead)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	switch size := f.Entry().Size; {
-	case *d.markOf(names, name)&used != 0:
-	case size <= item.ChunkSize:
-		f.Prefetch(0, min(size, length))
-		p.owe(f, size)
-	case length > 0:
-		h := &p.pattern
-		h.unfetched = append(h.unfetched[max(len(h.unfetched)-lead, 0):], largeStart{f, min(size, length), d.markOf(names, name)})
-		p.fetchLarge()
-	}
-}
-
-// warmAfter warms the files that follow f, which ranks have had to read through FUSE.
-// Ranks that run in step all sleep through each such read, and waking them costs more
-// than the read. One file stays cold, so only ranks can make the directory whole.
-func (p *plan) warmAfter(ctx context.Context, f *file) {
-	d, names := f.dir, f.dir.names(ctx)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !p.pattern.settled() && d.streak < lead || d.python || d.marks == nil || !p.mayGuess(f) {
-		return
-	}
-	place, _ := names.Index(f.name)
-	var cold []int
-	for i := 1; i < min(len(names), lead) && len(cold) <= warmLead; i++ {
-		if next := (place + i) % len(names); d.marks[next]&^prefetched == 0 && mayBeFile(names[next]) {
-			cold = append(cold, next)
-		}
-	}
-	at, room := p.agenda.Now(), p.Budget
-	// admit reports whether a file of some size is to be warmed, and if so marks it.
-	admit := func(m *mark, size int64) bool {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if *m&^prefetched != 0 || size > room || size > item.ChunkSize && !p.pattern.readsLarge() {
-			return false
-		}
-		*m, room = *m|presumed, room-size
-		return true
-	}
-	for i, next := range cold[:max(len(cold)-1, 0)] {
-		p.agenda.Add(at.Then(i), func() {
-			node, _ := d.Lookup(p.ahead, names[next].Name)
-			if g, ok := node.(*file); ok && admit(&d.marks[next], g.Entry().Size) {
-				p.warm(at.Then(i), g, 0, g.Entry().Size)
-			}
-		})
-	}
-}
-
-// A largeStart is the start of a large file, which waits for room.
-type largeStart struct {
-	file   *file
-	length int64
-	mark   *mark
-}
-
-// fetchLarge prefetches the starts of large files, in half of the budget. The caller holds p.mu.
-func (p *plan) fetchLarge() {
-	for h := &p.pattern; len(h.unfetched) > 0 && h.unused < p.Budget/2; h.unfetched = h.unfetched[1:] {
-		if g := h.unfetched[0]; *g.mark&used == 0 {
-			length := min(g.length, p.Budget/2)
-			g.file.Prefetch(0, length)
-			p.owe(g.file, length)
-		}
-	}
-}
-
-// owe notes how many bytes of f are prefetched and unused. The caller holds p.mu.
-func (p *plan) owe(f *file, bytes int64) {
-	d := f.dir
-	if d.unused == nil {
-		d.unused = map[string]int64{}
-	}
-	p.pattern.unused += bytes - d.unused[f.name]
-	d.unused[f.name] = bytes
-}
-
-// redeem notes that what was prefetched of f has been of use. The caller holds p.mu.
-func (p *plan) redeem(f *file) {
-	if bytes, ok := f.dir.unused[f.name]; ok {
-		p.pattern.unused -= bytes
-		delete(f.dir.unused, f.name)
-		p.fetchLarge()
-	}
-}
-
-// readLarge notes that ranks read so many more bytes of a large file. The trees would
-// run dry at its end, so reading ahead goes on into the next file like it. Which
-// that is nobody knows, but a wrong guess costs nothing if it is read in the end.
-func (p *plan) readLarge(ctx context.Context, f *file, length int64) {
-	size, read := f.Entry().Size, f.read.Add(length)
-	reaches := func(bytes int64) bool { return read-length < bytes && bytes <= read }
-	window := min(size/2, handOver, p.Budget/2)
-	ending := size >= longFile && reaches(size-window)
-	if !reaches(1) && !reaches(size) && !ending {
-		return
-	}
+// mark adds to a file's mark, and returns what that was.
+func (p *Plan) mark(ctx context.Context, f *file, more mark) (was mark) {
 	names := f.dir.names(ctx)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.redeem(f); reaches(size) {
-		p.pattern.largeRead++
+	m := f.dir.markOf(names, f.name)
+	was, *m = *m, *m|more
+	return was
+}
+
+// used notes that a rank is looking up one of d's names.
+func (p *Plan) used(d *directory, names item.Listing, place int) {
+	row, base, h := names[place], names[place].Name, d.habits
+	if row.Type == syscall.DT_DIR {
+		d.list(base)
 	}
-	d := f.dir
-	ending = ending && p.mayGuess(f)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	m := d.markOf(names, base)
+	if *m&used != 0 {
+		return
+	}
+	if *m |= used; *m&guessed != 0 {
+		d.ahead--
+	}
+	if *m == used && !h.wholesale() { // or else something has seen it coming
+		p.imports.Used(path.Join(d.path, base))
+	}
+	d.advance(names, place)
+	if mayBeFile(row) {
+		h.unused -= d.unused[base]
+		delete(d.unused, base)
+		if *m&swept != 0 {
+			h.unusedFiles--
+		}
+		if d.used == 0 {
+			h.offered += d.files
+		}
+		d.used, h.used, h.latest = d.used+1, h.used+1, d
+		if d.used == d.files {
+			p.usedWhole(d)
+		}
+		p.sweepOn(h)
+	}
+	if d.software || !mayBeFile(row) { // in input, a file's size must first show whether its neighbours would fit
+		p.guess(d, names)
+	}
+}
+
+// advance notes that ranks have come to a place. Their streak goes on if they have skipped nothing like it.
+func (d *directory) advance(names item.Listing, place int) {
+	inOrder := d.last >= 0 && place > d.last
+	for i := d.last + 1; inOrder && i < place; i++ {
+		inOrder = !alike(names[i], names[place]) || d.marks[i]&used != 0
+	}
+	if d.last, d.streak = place, d.streak+1; !inOrder {
+		d.streak = 0
+	}
+}
+
+// found notes that a rank has been given f.
+func (p *Plan) found(ctx context.Context, f *file) {
+	d, names := f.dir, f.dir.names(ctx)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if m, reads := d.markOf(names, f.name), d.habits.readsOf(f); f.filled == nil && *m&found == 0 {
+		*m, *reads = *m|found, max(*reads-1, -2)
+	}
+	if d.size = f.Entry().Size; d.marks != nil && names != nil {
+		p.guess(d, names)
+	}
+}
+
+// reading notes that ranks read so many more bytes of f. The trees would run dry at the end of
+// a long file, so reading ahead goes on into the next. Which that is nobody knows, but a wrong
+// guess costs nothing if it is read in the end.
+func (p *Plan) reading(ctx context.Context, f *file, length int64) {
+	d, size, read := f.dir, f.Entry().Size, f.read.Add(length)
+	reaches := func(bytes int64) bool { return read-length < bytes && bytes <= read }
+	window := min(size/2, handOver, p.Budget/2)
+	ending := size >= longFile && reaches(size-window)
+	if !ending && !reaches(size) {
+		return
+	}
+	names := d.names(ctx)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if reads := d.habits.readsOf(f); reaches(size) {
+		*reads = min(*reads+3, 8)
+	}
+	if !ending || d.marks == nil || !p.mayGuess(d) {
+		return
+	}
 	place, _ := names.Index(f.name)
-	for i := 1; ending && d.marks != nil && i < min(len(names), lead); i++ {
+	for i := 1; i < min(len(names), stepNames); i++ {
 		next := (place + i) % len(names)
-		if name := names[next].Name; d.marks[next]&^prefetched == 0 && d.unused[name] == 0 && mayBeFile(names[next]) && path.Ext(name) == path.Ext(f.name) {
-			p.agenda.Add(p.agenda.Now(), func() { p.prefetchFile(d, name, window) })
+		if n := names[next]; d.marks[next]&(used|loaded) == 0 && mayBeFile(n) && path.Ext(n.Name) == path.Ext(f.name) {
+			d.marks[next] |= loaded
+			p.agenda.Add(p.agenda.Now(), func() {
+				if node, err := d.child(p.ahead, n.Name); err == nil && node.Entry().IsFile() {
+					node.Prefetch(0, window)
+				}
+			})
 			return
 		}
 	}
 }
 
-// entered notes ranks' first lookup in d, or listing of it. While they roam, its neighbours
-// are listed. So are those of its kind, once ranks go through them, as through *.dist-info.
-func (p *plan) entered(ctx context.Context, d *directory) {
-	if d.parent == nil || !byRank(ctx) || d.entered.Load() || d.entered.Swap(true) {
+// mayGuess reports whether d's files may be guessed. If they outgrow the caches, a wrong guess is evicted
+// before it is read, and has spent a fetch. So ranks must then have gone by name for long, or for half
+// of their way: even in a shuffled order, a few files follow each other. The caller holds p.mu.
+func (p *Plan) mayGuess(d *directory) bool {
+	return d.size*int64(d.files) <= p.Keepable || d.streak > 1 && d.streak >= min(d.used/2, lasting)
+}
+
+// guess takes a step with the names that follow the latest use in d, if few are ahead. The caller holds p.mu.
+func (p *Plan) guess(d *directory, names item.Listing) {
+	lead, last := 0, names[max(d.last, 0)]
+	if mayBeFile(last) && d.habits.wholesale() {
+		lead = stepNames
+	} else if d.streak >= convincing {
+		lead = min(2*d.streak, stepNames)
+	}
+	if !d.software {
+		lead = min(lead, int(p.Budget/max(d.size, 1))+1)
+	}
+	if d.last < 0 || 2*d.ahead >= lead || !p.mayGuess(d) {
 		return
 	}
-	parent, kind := d.parent, path.Ext(d.path)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.pattern.dirs++
-	if p.pattern.roaming() && !p.onEveryWay(parent.path) {
-		p.agenda.Add(agenda.Later.Then(2), func() { p.explore(parent) })
-	}
-	if kind == "" {
-		return
-	}
-	if kind != parent.kind {
-		parent.kind, parent.ofKind = kind, 0
-	}
-	parent.ofKind++
-	if parent.ofKind == convincing {
-		p.agenda.Add(p.agenda.Now(), func() { p.listKind(parent, kind) })
-	}
-}
-
-func (p *plan) listKind(d *directory, kind string) {
-	at, names := p.agenda.Now(), slices.Clone(d.subdirectories(p.ahead))
-	names = slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != kind })
-	for i, name := range names[:min(len(names), dirLead*lead)] {
-		p.agenda.Add(at.Then(i), func() { _, _ = d.Lookup(p.ahead, name) }) // which asks for its listing
-	}
-}
-
-// onEveryWay reports whether dir lies above where the job works, and so leads to much else.
-func (p *plan) onEveryWay(dir string) bool {
-	above := func(pin string) bool { return job.Within(path.Dir(pin), dir) }
-	return !slices.Contains(p.Spec.Paths, dir) && slices.ContainsFunc(p.Spec.Pins, above)
-}
-
-// explore lists d, and as many of the directories below it as roaming has earned.
-func (p *plan) explore(d *directory) {
-	names := d.names(p.ahead)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	h := &p.pattern
-	for _, n := range names {
-		if n.Type == syscall.DT_DIR && !d.explored {
-			h.unlisted = append(h.unlisted, path.Join(d.path, n.Name))
+	var step []name
+	for i := 1; i < min(len(names), 8*stepNames) && d.ahead < lead; i++ {
+		if next := (d.last + i) % len(names); d.marks[next]&^swept == 0 && alike(names[next], last) {
+			if !mayBeFile(last) {
+				d.list(names[next].Name)
+			}
+			d.marks[next] |= guessed
+			step, d.ahead = append(step, name{d, names[next].Name}), d.ahead+1
 		}
 	}
-	for d.explored = true; len(h.unlisted) > 0 && h.roaming() && h.listed < dirLead*h.dirs; h.listed++ {
-		next := h.unlisted[0]
-		h.unlisted = h.unlisted[1:]
-		p.agenda.Add(agenda.Later.Then(2).Then(h.listed), func() {
-			if sub, ok := p.find(next).(*directory); ok {
-				p.explore(sub)
+	if len(step) > 0 {
+		p.agenda.Add(p.agenda.Now(), func() { p.takeGuess(p.ahead, step) })
+	}
+}
+
+// takeGuess finds names, and loads the files if ranks read such files and there is room.
+func (p *Plan) takeGuess(ctx context.Context, names []name) {
+	var loads []load
+	for _, node := range find(ctx, names) {
+		if f, ok := node.(*file); ok {
+			if l, ok := p.admit(ctx, f); ok {
+				loads = append(loads, l)
 			}
+		}
+	}
+	p.fill(ctx, loads)
+	for _, l := range loads {
+		p.mark(ctx, l.file, loaded)
+	}
+}
+
+// admit counts a guessed file against the budget, and returns what to load of it.
+func (p *Plan) admit(ctx context.Context, f *file) (l load, ok bool) {
+	d, h, names, size := f.dir, f.dir.habits, f.dir.names(ctx), f.Entry().Size
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	m := d.markOf(names, f.name)
+	ok = *h.readsOf(f) > 0 && h.unused+size <= p.room(h) && (d.software || size < longFile)
+	if *m&(used|loaded) != 0 || !ok && !f.Entry().Inline {
+		return l, false
+	}
+	if d.unused == nil {
+		d.unused = map[string]int64{}
+	}
+	h.unused += size - d.unused[f.name]
+	d.unused[f.name] = size
+	if ok && item.UrgencyOf(ctx) == item.Ahead { // a sweep's load may yet be overtaken
+		*m |= loaded
+	}
+	h.guesses++
+	return load{file: f, ranges: []trace.Range{{Length: size}}, cold: h.guesses%coldEvery == 0 && size <= 2*item.ChunkSize}, ok
+}
+
+// room returns how many bytes of a tree may be guessed and not yet used. Every node runs the same
+// software, and keeps it in its page cache. But input may be dealt out among them.
+func (p *Plan) room(h *habits) int64 {
+	if h.top != nil && h.top.software {
+		return max(p.Budget, min(p.PageCache, p.Keepable/4))
+	}
+	return p.Budget
+}
+
+// usedUnlisted notes the use of a name in a directory too large to be listed for a lookup. Without the
+// names nothing in it can be guessed, so they are fetched once lookups have cost as much.
+func (p *Plan) usedUnlisted(d *directory) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	d.unlistedUses++
+	if size := d.Entry().Size; size <= largestListed && d.unlistedUses == max(size/bytesPerOperation, stepNames) {
+		p.agenda.Add(p.agenda.Now(), func() {
+			_, err := d.List(item.WithUrgency(p.ahead, item.Demand)) // the root lists no huge directory on a guess
+			d.listed.Store(err == nil)
 		})
 	}
 }

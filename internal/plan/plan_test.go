@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/plan/loader/loadertest"
+	"kestrel.example/treecache/internal/plan/trace"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -27,22 +29,31 @@ type world struct {
 	t       *testing.T
 	entries map[string]item.Entry
 	content map[string]string
-	top     view.Node
+	// paths holds each path by its inode number.
+	paths    []string
+	top      view.Node
+	plan     *Plan
+	recorder *trace.Recorder
 	// readAhead is the budget of streams.
 	readAhead int64
+	// slow, if set, is closed when attributes that are fetched ahead may come.
+	slow chan struct{}
 	// demanded, if set, is called while a rank waits for an entry.
 	demanded func(path string)
 
-	mu     sync.Mutex // guards the fields below
-	ahead  map[item.Key]bool
-	warmed map[string]bool
+	mu    sync.Mutex // guards the fields below
+	ahead map[item.Key]bool
+	// named holds what the kernel knows by name, and stored how much it has of each file.
+	named   map[string]bool
+	stored  map[string]int64
+	hurried []string
 }
 
 func inWorld(t *testing.T, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		test(&world{
 			t: t, entries: map[string]item.Entry{"/": {Mode: syscall.S_IFDIR}}, content: map[string]string{},
-			ahead: map[item.Key]bool{}, warmed: map[string]bool{},
+			ahead: map[item.Key]bool{}, named: map[string]bool{}, stored: map[string]int64{},
 		})
 	})
 }
@@ -51,6 +62,7 @@ func (w *world) put(p string, e item.Entry) {
 	if _, ok := w.entries[path.Dir(p)]; !ok {
 		w.put(path.Dir(p), item.Entry{Mode: syscall.S_IFDIR})
 	}
+	e.Ino, w.paths = uint64(len(w.paths)), append(w.paths, p)
 	w.entries[p] = e
 }
 
@@ -74,13 +86,54 @@ func (w *world) start(spec job.Spec, earlier ...item.Key) {
 		live, err = view.LiveAhead(w.t.Context(), w, view.Room{Ahead: w.readAhead, Job: 1 << 40})
 	}
 	require.NoError(w.t, err)
-	w.top = Follow(w.t.Context(), live, Config{Spec: &spec, Earlier: earlier, Misses: new(Misses), Budget: budget, Keepable: 1 << 30, Ask: w.Prefetch, Warm: func(p string, _, _ int64) {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.warmed[p] = true
-	}})
+	p := New(w.t.Context(), live, Config{Spec: &spec, Recorder: w.recorder, Budget: budget, PageCache: 1 << 30, Keepable: 1 << 30, Cores: 1, Ask: w.Prefetch, Hurry: w.hurry})
+	w.top, w.plan = p.Top(), p
+	p.Start(w)
+	p.Replay(trace.OfOrder(earlier))
 	synctest.Wait()
 }
+
+func (w *world) hurry(p string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.hurried = append(w.hurried, p)
+}
+
+// LookUp is the warmer's.
+func (w *world) LookUp(paths []string) bool {
+	for _, p := range paths {
+		_, _ = view.Resolve(context.WithValue(w.t.Context(), view.WarmerKey{}, true), w.top, p)
+		w.mu.Lock()
+		w.named[p] = true
+		w.mu.Unlock()
+	}
+	return true
+}
+
+// A blank notes how much of a file is stored.
+type blank struct {
+	*world
+	path string
+	size int64
+}
+
+func (w *world) Fill(files []item.Entry, store func([]view.Blank)) {
+	var blanks []view.Blank
+	for _, e := range files {
+		blanks = append(blanks, blank{w, w.paths[e.Ino], e.Size})
+	}
+	store(blanks)
+}
+
+func (b blank) Wanted() bool { return b.size > 0 }
+
+func (b blank) Store(content []byte, _ int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.stored[b.path] += int64(len(content))
+}
+
+func (w *world) isStored(p string) bool { return w.stored[p] >= w.entries[p].Size }
 
 // read has a rank read files whole, with time for the plan after each read, and
 // returns how many of them it had to wait for.
@@ -89,8 +142,11 @@ func (w *world) read(paths ...string) (waits int) {
 		if !w.ahead[item.EntryOf(p)] {
 			waits++
 		}
+		if w.named[p] {
+			continue
+		}
 		node := w.stat(p)
-		for off, size := int64(0), node.Entry().Size; off < size; off += item.ChunkSize {
+		for off, size := w.stored[p], node.Entry().Size; off < size; off += item.ChunkSize {
 			require.NoError(w.t, node.ReadAt(w.t.Context(), make([]byte, min(size-off, item.ChunkSize)), off))
 			synctest.Wait()
 		}
@@ -104,10 +160,10 @@ func (w *world) stat(p string) view.Node {
 	return node
 }
 
-// fetched counts the items of a kind that were fetched ahead, at or below a path.
+// fetched counts the items of a kind that were fetched ahead, at or below a path. Of entries it counts those of files.
 func (w *world) fetched(kind item.Kind, below string) (n int) {
 	for key := range w.ahead {
-		if key.Kind == kind && job.Within(key.Path, below) {
+		if key.Kind == kind && job.Within(key.Path, below) && (kind != item.KindEntry || !w.entries[key.Path].IsDir()) {
 			n++
 		}
 	}
@@ -128,6 +184,9 @@ func (w *world) note(ctx context.Context, key item.Key) {
 
 func (w *world) Entry(ctx context.Context, p string) (item.Entry, error) {
 	w.note(ctx, item.EntryOf(p))
+	if w.slow != nil && item.UrgencyOf(ctx) != item.Demand && w.entries[p].IsFile() {
+		<-w.slow
+	}
 	if item.UrgencyOf(ctx) == item.Demand && w.demanded != nil {
 		w.demanded(p)
 	}
@@ -168,18 +227,15 @@ func TestOnceDirectoriesAreUsedWholeOnlyTheFirstFileOfEachIsWaitedFor(t *testing
 		w.start(job.Spec{})
 		w.read(slices.Concat(dirs[:10]...)...)
 		assert.Equal(t, 10, w.read(slices.Concat(dirs[10:]...)...))
-		assert.Equal(t, 20, w.fetched(item.KindSweep, "/"))
-		for _, dir := range dirs[10:] {
-			cold := slices.DeleteFunc(dir, func(p string) bool { return w.warmed[p] })
-			assert.Len(t, cold, 2, "the first file, and one that shows whether ranks go on")
-		}
+		cold := slices.DeleteFunc(slices.Concat(dirs[10:]...), w.isStored)
+		assert.InDelta(t, 10+90/coldEvery, len(cold), 1, "the first files, and those that show whether ranks go on reading")
 	})
 }
 
 func TestTheRestOfASoftwareDirectoryIsAskedForWhileRanksWaitForItsFirstFile(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var earlier []string
-		for i := range lasting {
+		for i := range convincing {
 			earlier = append(earlier, w.files(fmt.Sprint("/sw/d", i), 10, 100)...)
 		}
 		software, input := w.files("/sw/next", 10, 100), w.files("/input", 10, 100)
@@ -193,12 +249,12 @@ func TestTheRestOfASoftwareDirectoryIsAskedForWhileRanksWaitForItsFirstFile(t *t
 			meanwhile[p] = w.fetched(item.KindEntry, path.Dir(p))
 		}
 		w.read(software[3], input[3])
-		assert.Equal(t, 10, meanwhile[software[3]])
+		assert.Equal(t, 9, meanwhile[software[3]])
 		assert.Zero(t, meanwhile[input[3]])
 	})
 }
 
-func TestAskingEarlyTakesNoLessEvidence(t *testing.T) {
+func TestGuessingEndsSoonAfterRanksCeaseToUseDirectoriesWhole(t *testing.T) {
 	fetched := func(spec job.Spec) (n int) {
 		inWorld(t, func(w *world) {
 			var paths []string
@@ -218,8 +274,8 @@ func TestAskingEarlyTakesNoLessEvidence(t *testing.T) {
 		})
 		return n
 	}
-	assert.Equal(t, 2*9, fetched(job.Spec{}))
-	assert.Equal(t, 2*9, fetched(job.Spec{Software: []string{"/sw"}}))
+	assert.Equal(t, 9, fetched(job.Spec{}))
+	assert.Equal(t, 9, fetched(job.Spec{Software: []string{"/sw"}}))
 }
 
 func TestWarmingEndsWhenRanksCeaseToUseDirectoriesWhole(t *testing.T) {
@@ -231,14 +287,10 @@ func TestWarmingEndsWhenRanksCeaseToUseDirectoriesWhole(t *testing.T) {
 		w.start(job.Spec{})
 		w.read(slices.Concat(dirs[:10]...)...)
 		for _, dir := range dirs[10:] {
-			clear(w.warmed)
+			clear(w.stored)
 			w.read(dir[0])
-			for p := range maps.Clone(w.warmed) {
-				w.read(p) // as the warmer does
-			}
 		}
-		assert.Empty(t, w.warmed)
-		assert.Equal(t, 10, w.fetched(item.KindSweep, "/"))
+		assert.Empty(t, w.stored)
 	})
 }
 
@@ -252,7 +304,7 @@ func TestNothingIsWarmedForRanksThatOnlyLookAtFiles(t *testing.T) {
 		for _, p := range paths {
 			w.stat(p)
 		}
-		assert.Empty(t, w.warmed)
+		assert.Empty(t, w.stored)
 	})
 }
 
@@ -265,7 +317,9 @@ func TestNothingIsPrefetchedForRanksThatTakeAFewFilesOfEachDirectory(t *testing.
 		}
 		w.start(job.Spec{})
 		w.read(some...)
-		assert.Zero(t, w.fetched(item.KindEntry, "/")+w.fetched(item.KindSweep, "/"))
+		for key := range w.ahead {
+			assert.True(t, w.entries[key.Path].IsDir(), key)
+		}
 		assert.Equal(t, 40, w.fetched(item.KindListing, "/"), "each is asked for with its attributes")
 	})
 }
@@ -353,7 +407,7 @@ func TestAScriptsImportsAreFetchedAndWarmed(t *testing.T) {
 		w.start(job.Spec{})
 		w.read("/std/__pycache__/os.cpython-312.pyc", "/job/train.py")
 		assert.Zero(t, w.read("/job/model.py", "/job/layers.py"))
-		assert.True(t, w.warmed["/job/layers.py"])
+		assert.True(t, w.isStored("/job/layers.py"))
 		assert.False(t, w.ahead[item.EntryOf("/job/unused.py")])
 	})
 }
@@ -367,7 +421,7 @@ func TestLibrariesAreFoundAsTheLoaderWould(t *testing.T) {
 		w.file("/elsewhere/libc.so.6", "not read through the cache")
 		w.start(job.Spec{InPlace: []string{"/spack"}})
 		w.read("/env/bin/tool")
-		assert.True(t, w.warmed["/env/lib/liba.so.1.2"] && w.warmed["/spack/b/libb.so"])
+		assert.True(t, w.isStored("/env/lib/liba.so.1.2") && w.isStored("/spack/b/libb.so"))
 		assert.Zero(t, w.fetched(item.KindEntry, "/elsewhere"))
 	})
 }
@@ -392,7 +446,7 @@ func TestAnEarlierLaunchIsFollowedAsFarAsThisNodesRanksRepeatIt(t *testing.T) {
 			if whole {
 				assert.Zero(t, waits)
 				assert.Equal(t, files*chunksEach, w.fetched(item.KindChunk, "/large"))
-				assert.True(t, w.warmed[large[files-1]] && w.warmed[small[0]])
+				assert.True(t, w.isStored(large[files-1]) && w.isStored(small[0]))
 			} else {
 				assert.Less(t, w.fetched(item.KindChunk, "/large"), files*chunksEach/3)
 			}
@@ -400,14 +454,13 @@ func TestAnEarlierLaunchIsFollowedAsFarAsThisNodesRanksRepeatIt(t *testing.T) {
 	}
 }
 
-func (*world) Unread() int64 { return 0 }
-
 func TestWarmingAnEarlierLaunchsChunksBringsNoOthers(t *testing.T) {
 	inWorld(t, func(w *world) {
 		file := w.files("/lib", 1, 100<<20)[0]
 		w.readAhead = budget
 		w.start(job.Spec{}, item.ChunkOf(file, 0), item.ChunkOf(file, 1))
-		require.NoError(t, w.stat(file).ReadAt(t.Context(), make([]byte, 2<<20), 0))
+		w.stat(file)
+		assert.EqualValues(t, 2<<20, w.stored[file])
 		assert.Equal(t, 2, w.fetched(item.KindChunk, file))
 	})
 }
@@ -419,7 +472,7 @@ func TestDirectoriesOfOneKindAreListedOnceRanksGoThroughThem(t *testing.T) {
 			w.files(fmt.Sprint("/site/p", i), 1, 100)
 		}
 		w.start(job.Spec{})
-		for i := range convincing {
+		for i := range convincing + 1 {
 			w.stat(fmt.Sprint("/site/p", i, ".dist-info/absent"))
 		}
 		assert.Equal(t, 1+10, w.fetched(item.KindListing, "/site"))
@@ -446,6 +499,150 @@ func TestAHugeDirectoryIsPrefetchedAndWarmedOnceLookupsHaveCostAsMuchAsItsListin
 		assert.Equal(t, 300, w.read(files[:300]...))
 		w.read(files[300:1000]...)
 		assert.Zero(t, w.read(files[1000:]...))
-		assert.Less(t, len(slices.DeleteFunc(files[1000:], func(p string) bool { return w.warmed[p] })), 50)
+		assert.Less(t, len(slices.DeleteFunc(files[1000:], func(p string) bool { return w.isStored(p) })), 50)
+	})
+}
+
+// tree makes so many directories of ten files below /sw, and returns the files of each.
+func (w *world) tree(dirs int) (files [][]string) {
+	for i := range dirs {
+		files = append(files, backwards(w.files(fmt.Sprintf("/sw/p%d/d%03d", i%7, i), 10, 100)))
+	}
+	return files
+}
+
+func TestSoftwareThatIsUsedWholeIsSweptInProportionToItsUse(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dirs := w.tree(300)
+		w.files("/other", 10, 100)
+		w.start(job.Spec{Software: []string{"/sw"}})
+		w.read(slices.Concat(dirs[:lasting-1]...)...)
+		assert.Less(t, len(w.stored), 10*lasting)
+		w.read(slices.Concat(dirs[lasting-1 : 20]...)...)
+		assert.InDelta(t, (1+liveLead)*200, len(w.stored), 2*stepNames)
+		w.read(slices.Concat(dirs[20:100]...)...)
+		assert.Zero(t, w.read(slices.Concat(dirs[100:]...)...))
+		assert.Zero(t, w.fetched(item.KindEntry, "/other"))
+	})
+}
+
+func TestASavedSnapshotIsSweptFurtherAhead(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dirs := w.tree(250)
+		w.start(job.Spec{SavedDirs: []string{"/sw"}})
+		w.read(slices.Concat(dirs[:lasting+1]...)...)
+		assert.Zero(t, w.read(slices.Concat(dirs[lasting+1:]...)...))
+		assert.Greater(t, len(w.stored), 2400)
+	})
+}
+
+func TestWhatRanksDidIsInTheKernelsCachesInTheNextLaunch(t *testing.T) {
+	const files = 20 * stepNames
+	spec := job.Spec{Software: []string{"/sw"}, Memory: job.Memory{Dirs: []string{"/sw"}}}
+	launch := func(earlier *trace.Trace, each int) (recorder *trace.Recorder, requests, named int) {
+		inWorld(t, func(w *world) {
+			paths := backwards(w.files("/sw/lib", files, 100))
+			w.recorder = new(trace.Recorder)
+			w.start(spec)
+			w.plan.Replay(earlier)
+			synctest.Wait()
+			for _, p := range paths[:each] {
+				for _, asked := range []string{p + ".so", p} {
+					if !w.named[asked] {
+						requests++
+						w.stat(asked)
+					}
+				}
+				w.read(p)
+				assert.True(t, len(earlier.Uses) == 0 || w.isStored(p), p)
+			}
+			recorder, named = w.recorder, len(w.named)
+		})
+		return recorder, requests, named
+	}
+	first, requests, _ := launch(new(trace.Trace), files)
+	assert.Equal(t, 2*files, requests)
+	require.True(t, first.IsNew())
+	recorded := trace.Decode(first.Trace().Encode())
+
+	second, requests, _ := launch(recorded, files)
+	assert.InDelta(t, files/stepNames, requests, 1, "only the gates")
+	assert.False(t, second.IsNew())
+	assert.Len(t, second.Trace().Uses, len(recorded.Uses))
+
+	_, _, named := launch(recorded, 1)
+	assert.LessOrEqual(t, named, 2*(firstSteps+stepsEarned)*stepNames, "ranks that stop earn no more")
+}
+
+func TestARankAtAGateHurriesThatStepAndNoOther(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var order []item.Key
+		paths := w.files("/sw", 3*stepNames, 100)
+		for _, p := range paths {
+			order = append(order, item.EntryOf(p))
+		}
+		w.slow = make(chan struct{})
+		defer close(w.slow)
+		w.start(job.Spec{}, order...)
+		assert.Empty(t, w.hurried)
+		w.stat(paths[stepNames])
+		assert.ElementsMatch(t, paths[stepNames:2*stepNames], w.hurried)
+	})
+}
+
+// A stalled kernel has a warmer that never answers.
+type stalled struct{ *world }
+
+func (s stalled) LookUp([]string) bool {
+	<-s.t.Context().Done()
+	return false
+}
+
+func TestAStalledWarmerHoldsRanksOnlyBriefly(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var order []item.Key
+		paths := w.files("/sw", 40*stepNames, 100)
+		for _, p := range paths {
+			order = append(order, item.EntryOf(p))
+		}
+		w.start(job.Spec{})
+		w.plan.Start(stalled{w})
+		w.plan.Replay(trace.OfOrder(order))
+		synctest.Wait()
+		began := time.Now()
+		w.read(paths...)
+		assert.Equal(t, firstSteps*longestHold, time.Since(began))
+	})
+}
+
+func TestRanksThatListTheDirectoriesOfATraceAreNotTakenToRoam(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var order []item.Key
+		for _, dir := range w.tree(200)[:50] {
+			order = append(order, item.EntryOf(path.Dir(dir[0])), item.EntryOf(dir[0]))
+		}
+		w.start(job.Spec{Software: []string{"/sw"}}, order...)
+		listed := w.fetched(item.KindListing, "/sw")
+		for i := 0; i < len(order); i += 2 {
+			dir, err := view.Resolve(item.WithUrgency(t.Context(), item.Ahead), w.top, order[i].Path)
+			require.NoError(t, err)
+			_, err = view.ReadDir(t.Context(), dir, 0)
+			require.NoError(t, err)
+		}
+		synctest.Wait()
+		assert.Equal(t, listed, w.fetched(item.KindListing, "/sw"))
+	})
+}
+
+func TestAScriptThatIsLookedAtBeforePythonStartsIsFollowedToo(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.file("/std/__pycache__/os.cpython-312.pyc", "x")
+		w.file("/job/train.py", "import model")
+		w.file("/job/model.py", "pass")
+		w.start(job.Spec{})
+		w.stat("/job/train.py")
+		assert.False(t, w.isStored("/job/model.py"))
+		w.read("/std/__pycache__/os.cpython-312.pyc")
+		assert.True(t, w.isStored("/job/model.py"))
 	})
 }

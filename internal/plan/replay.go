@@ -1,107 +1,201 @@
 package plan
 
 import (
+	"context"
 	"path"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/plan/agenda"
+	"kestrel.example/treecache/internal/plan/trace"
 )
 
-// An earlier launch's order is that of all its nodes together, and this node's ranks
-// may want little of it. So a node follows it only as far as they pay: it starts
-// with some credit, and earns more whenever they use a probe. A probe is a file that
-// is left out of the warming, since a hit in the page cache shows nowhere.
+// An earlier launch's trace is cut into steps. A step fills its files' pages, and then has the kernel
+// look up its names, misses too, so that ranks pass through it without a request. Only its first name,
+// the gate, is left for them to ask. That shows that they follow the trace, which earns more steps,
+// and lets them be held until the step is ready.
 
 const (
-	// mostCredit is the most that a node is ahead at first, in bytes.
-	mostCredit = 256 << 20
-	// Ranks read a probe through FUSE, one request after another. So there are only
-	// about so many within a node's credit.
-	probesAhead = 32
-	// smallItem is what an entry or a listing is taken to weigh.
-	smallItem = 16 << 10
+	// A step ends after stepNames, or so many bytes or misses.
+	stepBytes, stepMisses = 16 << 20, 2048
+	// firstSteps are taken before ranks have shown any use for them, and as many at a time.
+	firstSteps = 8
+	// Each gate earns stepsEarned of the stepsAhead that follow it.
+	stepsEarned, stepsAhead = 2, 32
+	// longestHold bounds the wait at a gate.
+	longestHold = time.Second
 )
 
-// earlier is how far a node has followed the order.
-type earlier struct {
-	keys   []item.Key
-	next   int
-	credit int64
-	// probes holds what each that is yet to be used will earn.
-	probes map[string]int64
+// A replay is a node's way through a trace.
+type replay struct {
+	*trace.Trace
+	plan   *Plan
+	agenda *agenda.Agenda
+	steps  []*step
+	// gates gives the number of the step that each gate begins, by directory and name.
+	gates map[[2]string]int
 }
 
-func weigh(key item.Key) int64 {
-	_, length := key.Range()
-	return max(length, smallItem)
+type step struct {
+	uses                                      []trace.Use
+	earned, started, found, hurried, repeated atomic.Bool
+	ready                                     chan struct{}
 }
 
-func (p *plan) replay(keys []item.Key) {
-	// Neither a directory nor a large file will do as a probe.
-	unfit := map[string]bool{}
-	for _, key := range keys {
-		if key.Kind != item.KindEntry {
-			unfit[key.Path] = true
+// Replay follows an earlier launch's trace, as far as this node's ranks do.
+func (p *Plan) Replay(t *trace.Trace) {
+	r := &replay{Trace: t, plan: p, agenda: agenda.New(firstSteps), gates: map[[2]string]int{}}
+	isDir := map[string]bool{}
+	for _, dir := range t.Dirs {
+		for ; dir != "/" && !isDir[dir]; dir = path.Dir(dir) {
+			isDir[dir] = true
 		}
 	}
-	e := earlier{keys: keys, credit: min(4*p.Budget, mostCredit), probes: map[string]int64{}}
-	var weight int64
-	for _, key := range keys {
-		weight += weigh(key)
-		if weight >= e.credit/probesAhead && key.Kind == item.KindEntry && !unfit[key.Path] {
-			// The quarter more makes up for probes that this launch has no use for.
-			e.probes[key.Path], weight = weight+weight/4, 0
-		}
+	var bytes int64
+	first, misses := 0, 0
+	cut := func(end int) {
+		r.steps = append(r.steps, &step{uses: t.Uses[first:end], ready: make(chan struct{})})
+		first, bytes, misses = end, 0, 0
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.earlier = e
-	p.spend()
+	for i, u := range t.Uses {
+		// The kernel learns of directories on the way to other names.
+		full := i-first >= stepNames || bytes >= min(stepBytes, p.Budget/4) || misses >= stepMisses
+		if (full || len(r.gates) == 0) && u.Base != "" && !isDir[t.Path(u.Name)] {
+			if full {
+				cut(i)
+			}
+			r.gates[[2]string{t.Dirs[u.Dir], u.Base}] = len(r.steps)
+		}
+		for _, read := range u.Read {
+			bytes += read.Length
+		}
+		misses += u.MissCount()
+	}
+	cut(len(t.Uses))
+	p.replay.Store(r)
+	r.earn(0, firstSteps)
 }
 
-// earn notes that ranks have used the file at a path. The caller holds p.mu.
-func (p *plan) earn(at string) {
-	if worth, ok := p.earlier.probes[at]; ok {
-		p.earlier.probes[at] = 0
-		p.earlier.credit += worth
-		p.spend()
+// earn puts so many more steps on the agenda, from one on.
+func (r *replay) earn(from, count int) {
+	for i := from; i < min(from+stepsAhead, len(r.steps)) && count > 0; i++ {
+		if s := r.steps[i]; !s.earned.Swap(true) {
+			r.agenda.Add(agenda.Later.Then(i), func() { r.take(s) })
+			count--
+		}
 	}
 }
 
-// spend puts as much of the order on the agenda as there is credit for. The caller holds p.mu.
-func (p *plan) spend() {
-	for e := &p.earlier; e.credit > 0 && e.next < len(e.keys); e.next++ {
-		key, at := e.keys[e.next], agenda.Later.Then(0).Then(e.next)
-		_, probe := e.probes[key.Path]
-		if !slices.Contains(p.Spec.Snapshots, key.Path) { // whose use earns nothing
-			e.credit -= weigh(key)
+// pass is told of each name that a rank is about to find, and holds it at a gate.
+func (r *replay) pass(ctx context.Context, d *directory, base string) {
+	if r == nil {
+		return
+	}
+	i, isGate := r.gates[[2]string{d.path, base}]
+	if !isGate {
+		return
+	}
+	s := r.steps[i]
+	if !s.repeated.Swap(true) {
+		r.earn(i+1, stepsEarned)
+		if s.earned.Load() && d.traced {
+			r.plan.Recorder.Repeat(r.Trace, s.uses)
 		}
-		p.agenda.Add(at, func() { p.repeat(at, key, probe) })
+	}
+	if s.started.Load() {
+		if !s.found.Load() && !d.saved && !s.hurried.Swap(true) {
+			r.hurry(s)
+		}
+		awaitUntil(ctx, s.ready, time.Now().Add(longestHold))
 	}
 }
 
-// repeat fetches one item of the order.
-func (p *plan) repeat(at agenda.Place, key item.Key, probe bool) {
-	switch node := p.find(key.Path).(type) {
-	case *directory:
-		if key.Kind == item.KindListing {
-			node.names(p.ahead)
-		}
-	case *file:
-		off, length := key.Range()
-		switch entry := node.Entry(); {
-		case probe:
-		case slices.Contains(p.Spec.Snapshots, key.Path): // only the front reads it
-			_ = node.Await(p.ahead, off, length)
-		case length > 0:
-			p.foresee(node)
-			p.warm(at, node, off, length)
-		case !p.foresee(node):
-		case entry.Size > item.ChunkSize || !entry.Inline && path.Ext(key.Path) == ".py":
-			p.Warm(node.path(), 0, 0)
-		default:
-			p.warm(at, node, 0, entry.Size)
+// hurry lets the root know that a rank waits for a step's names. It would otherwise give later steps as much of storage's time.
+func (r *replay) hurry(s *step) {
+	for _, u := range s.uses {
+		if at := r.Path(u.Name); u.Base != "" && !r.plan.Spec.Saved(at) {
+			if _, isThere := r.plan.dirs.Load(r.Dirs[u.Dir]); isThere {
+				go r.plan.Hurry(at)
+			}
 		}
 	}
+}
+
+func (r *replay) take(s *step) {
+	s.started.Store(true)
+	defer close(s.ready)
+	p, dirs := r.plan, r.directories(s)
+
+	var missing sync.WaitGroup
+	defer missing.Wait()
+	missing.Go(func() {
+		var paths []string
+		for _, u := range s.uses {
+			for n := range r.Misses(u) {
+				if d := dirs[n.Dir]; d != nil && !d.Entry().ByName {
+					paths = append(paths, r.Path(n))
+				}
+			}
+		}
+		p.kernel.LookUp(paths)
+	})
+
+	uses := slices.DeleteFunc(slices.Clone(s.uses), func(u trace.Use) bool { return u.Base == "" || dirs[u.Dir] == nil })
+	names := make([]name, len(uses))
+	for i, u := range uses {
+		names[i] = name{dirs[u.Dir], u.Base}
+	}
+	var loads []load
+	var paths []string
+	nodes := find(p.ahead, names)
+	s.found.Store(true)
+	for i, node := range nodes {
+		u := uses[i]
+		if f, ok := node.(*file); ok {
+			p.foresee(f)
+			if e := f.Entry(); u.Unsure && e.Size <= item.ChunkSize && (e.Inline || path.Ext(f.name) != ".py") {
+				u.Read = whole(f)
+			}
+			if len(u.Read) > 0 {
+				loads = append(loads, load{file: f, ranges: u.Read, cold: slices.Contains(p.Spec.Snapshots, f.path())})
+			}
+		}
+		if d, ok := node.(*directory); ok {
+			d.entered.Store(true) // ranks' use of its files will not be seen, so they would seem to roam
+		}
+		if _, isGate := r.gates[[2]string{r.Dirs[u.Dir], u.Base}]; node != nil && !isGate {
+			paths = append(paths, r.Path(u.Name))
+		}
+	}
+	p.fill(p.ahead, loads)
+	p.kernel.LookUp(paths)
+}
+
+// directories finds and lists those that s has names in. One that is gone is nil.
+func (r *replay) directories(s *step) map[int]*directory {
+	p, dirs := r.plan, map[int]*directory{}
+	for _, u := range s.uses {
+		dirs[u.Dir] = nil
+		for n := range r.Misses(u) {
+			dirs[n.Dir] = nil
+		}
+	}
+	// To ask for all at once spares a round trip for each directory on the way.
+	for number := range dirs {
+		for at := r.Dirs[number]; at != "/"; at = path.Dir(at) {
+			if _, known := p.dirs.Load(at); known {
+				break
+			}
+			p.list(at)
+		}
+	}
+	for number := range dirs {
+		if dirs[number] = p.directoryAt(r.Dirs[number]); dirs[number] != nil {
+			dirs[number].names(p.ahead)
+		}
+	}
+	return dirs
 }

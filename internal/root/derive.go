@@ -8,17 +8,19 @@ import (
 )
 
 // fromOtherItem caches f's item if it can be made from another that the job has, and so
-// spares storage: a piece from its chunk, a chunk from its pieces, attributes from the
+// spares storage: a piece from what is around it, a range from its halves, attributes from the
 // entry, or the first chunk of an inline file, which an old order may name.
 func (r *Root) fromOtherItem(ctx context.Context, f *fetch) (found bool, err error) {
 	var answer item.Answer
 	switch key := f.key; {
+	case isRange(key) && f.urgency == item.Demand && r.below(key) > 0 && r.left(key) <= 0:
+		if answer, found, err = r.cutPiece(ctx, f); !found && err == nil {
+			answer, err = r.assemble(ctx, f)
+			found = true
+		}
 	case key.Kind == item.KindPiece:
 		answer, found, err = r.cutPiece(ctx, f)
-	case key.Kind == item.KindChunk && f.urgency == item.Demand && r.overlapping(key) > 0 && r.left(key) <= 0:
-		answer, err = r.assemble(ctx, f)
-		found = true
-	case key.Kind == item.KindStat && r.Ledger.Fetches(item.EntryOf(key.Path).ID()) > 0:
+	case key.Kind == item.KindStat && r.Ledger.Fetches(r.id(item.EntryOf(key.Path))) > 0:
 		answer, found = r.findCopy(ctx, item.EntryOf(key.Path)) // storage's file may have changed since
 		if entry, refusal := answer.Entry(); found && refusal == nil {
 			entry.Inline = false
@@ -35,51 +37,56 @@ func (r *Root) fromOtherItem(ctx context.Context, f *fetch) (found bool, err err
 	return true, r.cache(f.key, answer)
 }
 
-// chunkAround returns the chunk that holds a piece, or key itself if that is no piece.
+// chunkAround returns the chunk that holds a range.
 func chunkAround(key item.Key) item.Key {
-	if key.Kind == item.KindPiece {
-		return item.ChunkOf(key.Path, key.Index/item.Pieces)
-	}
-	return key
+	offset, _ := key.Range()
+	return item.RangeOf(key.Path, offset, item.ChunkSize)
 }
 
-// cutPiece takes a piece from its chunk, if the job has that or has room for it. The chunk
-// costs storage no more than the piece, and then none of it need be fetched twice.
+// cutPiece takes a piece from an item around it that the job has, or from its chunk if the job has
+// room for that. The chunk costs storage no more than the piece, and then none of it need be fetched twice.
 func (r *Root) cutPiece(ctx context.Context, f *fetch) (answer item.Answer, found bool, err error) {
-	chunk := chunkAround(f.key)
-	switch _, waitsForPiece := r.assembling.Load(chunk); {
-	case waitsForPiece:
-	case r.Ledger.Fetches(chunk.ID()) > 0: // or is being fetched
-		answer, found = r.findCopy(ctx, chunk)
-		err = ctx.Err()
-	case r.fetchedBytes.Load() < r.keepable() && r.overlapping(chunk) == 0 && !r.Peers.Crowded():
-		answer, err = r.items(f.urgency).Whole(ctx, chunk)
-		found = true
-	default:
-		answer, found = r.Cache.Read(chunk)
+	for _, around := range f.key.Around() {
+		switch _, waitsForPiece := r.assembling.Load(around); {
+		case waitsForPiece:
+		case r.Ledger.Fetches(r.id(around)) > 0: // or is being fetched
+			answer, found = r.findCopy(ctx, around)
+			err = ctx.Err()
+		case around.Kind == item.KindChunk && r.fetchedBytes.Load() < r.keepable() && r.below(around) == 0 && !r.Peers.Crowded():
+			answer, err = r.items(f.urgency).Whole(ctx, around)
+			found = true
+		default:
+			answer, found = r.Cache.Read(around)
+		}
+		if found || err != nil {
+			start, _ := around.Range()
+			offset, length := f.key.Range()
+			answer.Body = answer.Body[min(int(offset-start), len(answer.Body)):min(int(offset+length-start), len(answer.Body))]
+			break
+		}
 	}
-	from := min(int(f.key.Index%item.Pieces)*item.PieceSize, len(answer.Body))
-	answer.Body = answer.Body[from:min(from+item.PieceSize, len(answer.Body))]
 	return answer, found, err
 }
 
-// assemble makes a chunk from its pieces. One that has used up its fetches is being kept,
-// and bars a fetch of the whole, while the others may still be fetched.
-func (r *Root) assemble(ctx context.Context, f *fetch) (chunk item.Answer, _ error) {
+// assemble makes a range from its halves. A piece that has used up its fetches is being kept,
+// and bars a fetch of the whole, while the rest may still be fetched.
+func (r *Root) assemble(ctx context.Context, f *fetch) (whole item.Answer, _ error) {
 	r.assembling.Store(f.key, true)
 	defer r.assembling.Delete(f.key)
 	entry, err := r.items(f.urgency).Entry(ctx, f.key.Path)
 	if err != nil {
-		return chunk, err
+		return whole, err
 	}
-	for i := f.key.Index * item.Pieces; i < (f.key.Index+1)*item.Pieces && int64(i)*item.PieceSize < entry.Size; i++ {
-		piece, err := r.items(f.urgency).Whole(ctx, item.PieceOf(f.key.Path, i))
-		if err != nil || piece.Errno != 0 {
-			return piece, err
+	for _, key := range f.key.Halves() {
+		if offset, _ := key.Range(); offset < entry.Size {
+			half, err := r.items(f.urgency).Whole(ctx, key)
+			if err != nil || half.Errno != 0 {
+				return half, err
+			}
+			whole.Body = append(whole.Body, half.Body...)
 		}
-		chunk.Body = append(chunk.Body, piece.Body...)
 	}
-	return chunk, nil
+	return whole, nil
 }
 
 // findCopy returns an item that has been granted, if the job still has it. An idle request

@@ -54,7 +54,7 @@ const (
 
 var (
 	small, large = item.EntryOf("/d/small"), item.EntryOf("/d/large")
-	chunk, piece = item.ChunkOf("/d/large", 1), item.PieceOf("/d/large", item.Pieces)
+	chunk, piece = item.ChunkOf("/d/large", 1), item.RangeOf("/d/large", item.ChunkSize, 32<<10)
 	zeros        = make([]byte, item.ChunkSize)
 )
 
@@ -96,11 +96,14 @@ func (f *fake) demand(key item.Key) error { return f.Await(f.Context(), key, ite
 
 // lose has the job lose an item that it has fetched so many times.
 func (f *fake) lose(key item.Key, fetches int) {
-	f.locked(func() { delete(f.cached, key); f.counts[key.ID()] = fetches })
+	f.locked(func() { delete(f.cached, key); f.counts[f.root.id(key)] = fetches })
+	if key.Kind == item.KindPiece {
+		require.NoError(f, f.Put(f.root.id(piecesOf(key)), nil))
+	}
 }
 
 func (f *fake) Await(ctx context.Context, key item.Key, u item.Urgency) error {
-	_, err, _ := f.flights.Do(fmt.Sprint(key.ID()), func() (any, error) {
+	_, err, _ := f.flights.Do(fmt.Sprint(f.root.id(key)), func() (any, error) {
 		if f.Has(key) {
 			return nil, nil
 		}
@@ -138,6 +141,8 @@ func occupy(free *time.Time, work time.Duration) time.Duration {
 func (f *fake) Recover(context.Context, item.Key, Budget) bool      { f.did("ask keepers"); return false }
 func (f *fake) Keep(_ context.Context, key item.Key, _ Budget) bool { return f.Has(key) }
 func (f *fake) Crowded() bool                                       { return f.crowded }
+
+func (f *fake) LatestReads(context.Context) map[int][]item.ID { return nil }
 
 func (f *fake) Search(context.Context, item.Key, Budget) (found bool, silent int, canKeep bool) {
 	f.did("ask all")
@@ -251,4 +256,4 @@ func (f *fake) ListingInRuns(ctx context.Context, dir string, e item.Entry, _ st
 
 func (f *fake) Probe(context.Context, string, item.Entry) error { return f.call("probe") }
 func (f *fake) Sampled(string) bool                             { return false }
-func (f *fake) Order(int64) []item.Key                          { return nil }
+func (f *fake) ProvesInTurn(string) bool                        { return true }

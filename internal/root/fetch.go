@@ -39,6 +39,11 @@ type fetch struct {
 	page uint32
 }
 
+// isStat reports whether f takes only attributes of storage: a file's alone, or those of a listed directory.
+func (f *fetch) isStat() bool {
+	return f.key.Kind == item.KindStat || f.row != nil && f.row.Type == syscall.DT_DIR
+}
+
 // Fetch brings an item into the cache. If ctx ends while it waits its turn it
 // returns at once, but a fetch that has been granted is always seen through.
 func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) error {
@@ -52,10 +57,7 @@ func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) er
 
 // fetch tries each place that can have an item, and storage last.
 func (r *Root) fetch(ctx context.Context, f *fetch) error {
-	if f.key.Kind == item.KindSweep {
-		return r.sweep.below(ctx, f.key)
-	}
-	if value, ok := r.Ledger.Get(f.key.ID()); ok {
+	if value, ok := r.Ledger.Get(r.id(f.key)); ok {
 		return r.cachePublished(f.key, value)
 	}
 	switch {
@@ -66,14 +68,14 @@ func (r *Root) fetch(ctx context.Context, f *fetch) error {
 	case r.Cache.Has(f.key):
 		return nil
 	}
-	f.seen = r.Ledger.Fetches(f.key.ID())
+	f.seen = r.Ledger.Fetches(r.id(f.key))
 	if found, err := r.fromPeers(f); found || err != nil {
 		return err
 	}
 	if found, err := r.fromOtherItem(ctx, f); found || err != nil {
 		return err
 	}
-	if refusal, ok := r.Ledger.Get(refusalOf(f.key.Path)); ok && isRange(f.key) {
+	if refusal, ok := r.Ledger.Get(r.id(refusalOf(f.key.Path))); ok && isRange(f.key) {
 		return r.cachePublished(f.key, refusal)
 	}
 	return r.fromStorage(ctx, f)
@@ -104,7 +106,15 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	} else if err != nil {
 		return err
 	}
+	if err := r.awaitReaders(ctx, f); err != nil {
+		return err
+	}
 
+	leaveLane, err := r.enterLane(ctx, f)
+	defer leaveLane()
+	if err != nil {
+		return err
+	}
 	leave, err := r.queue.enter(ctx, r.priority(f), f.key, func() { r.reserve(f) })
 	if err != nil {
 		return err
@@ -113,6 +123,7 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	buf := buffer.Get()
 	defer buf.Release()
 	answer, err := r.readGranted(f, buf[:])
+	leaveLane()
 	if errors.Is(err, ledger.ErrSpent) {
 		return r.errSpent(f.key)
 	} else if err != nil {
@@ -132,7 +143,7 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 // priority returns f's urgency, but puts input that is fetched ahead of running ranks last.
 // It also notes when they come to the input themselves.
 func (r *Root) priority(f *fetch) item.Urgency {
-	if r.preloading.Load() {
+	if w := r.loading.Load(); w != nil && w.required && !r.started() {
 		return item.Idle // which goes no faster than keepers confirm, or the root would be left with the copies
 	}
 	input := r.input.Load()
@@ -218,7 +229,11 @@ func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() err
 // count notes a fetch that storage has answered.
 func (r *Root) count(f *fetch, answer item.Answer) {
 	r.fetches.Add(1)
+	if f.urgency != item.Demand {
+		r.prefetched.Add(1)
+	}
 	r.fetchedBytes.Add(int64(len(answer.Body)))
+	r.stamp(f.key, len(answer.Body))
 	if f.seen > 0 {
 		r.noteRefetch()
 	} else if f.urgency != item.Idle || !r.input.Load().holds(f.key) {

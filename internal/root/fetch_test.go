@@ -92,7 +92,7 @@ func TestNoGrantIsHeldWhileStorageIsAwaited(t *testing.T) {
 		require.NoError(f, g.await())
 		require.NoError(f, g.renew())
 		f.hasDone("grant", "refund", "probe", "grant")
-		require.Equal(f, 1, f.Fetches(chunk.ID()))
+		require.Equal(f, 1, f.Fetches(f.root.id(chunk)))
 	})
 }
 
@@ -103,7 +103,20 @@ func TestAChunkAndItsPieceCannotBothTakeTheLastFetch(t *testing.T) {
 		both.Go(func() { _ = f.root.requestGrant(&fetch{key: chunk, seen: 2}) })
 		both.Go(func() { _ = f.root.requestGrant(&fetch{key: piece}) })
 		both.Wait()
-		require.Equal(f, 3, f.Fetches(chunk.ID())+f.Fetches(piece.ID()))
+		require.Equal(f, 3, f.Fetches(f.root.id(chunk))+f.Fetches(f.root.id(piece)))
+	})
+}
+
+func TestAPageIsFetchedThreeTimesInAllWhateverPiecesItIsIn(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.crowded = true
+		around := func(length int64) item.Key { return item.RangeOf(piece.Path, item.ChunkSize, length) }
+		for _, length := range []int64{8 << 10, 4 << 10, 64 << 10} {
+			require.NoError(f, f.demand(around(length)))
+			f.lose(around(length), 1)
+		}
+		require.ErrorContains(f, f.demand(around(16<<10)), "3 times")
+		require.NoError(f, f.demand(item.RangeOf(piece.Path, item.ChunkSize+4<<10, 4<<10)))
 	})
 }
 
@@ -112,7 +125,7 @@ func TestAnAnswerThatAnEarlierRootPublishedBeatsAMiss(t *testing.T) {
 		key, earlier := item.EntryOf("/d/sub/absent"), (&item.Refusal{Errno: syscall.ESTALE}).Answer()
 		time.AfterFunc(roundTrip*3/2, func() { // storage has said ENOENT, and the ledger has yet to commit that
 			assert.False(f, f.Has(key))
-			assert.NoError(f, f.Put(key.ID(), encodePublished(earlier)))
+			assert.NoError(f, f.Put(f.root.id(key), encodePublished(earlier)))
 		})
 		require.NoError(f, f.demand(key))
 		got, _ := f.Read(key)
@@ -152,7 +165,7 @@ func TestAGrantIsReservedOnlyIfItsLossWouldLeaveTwoFetches(t *testing.T) {
 		f.root.reserve(&fetch{key: item.EntryOf("/d/sub"), row: &item.Name{Type: syscall.DT_DIR}})
 		f.lose(piece, 1)
 		f.root.reserve(&fetch{key: chunk})
-		f.root.reserve(&fetch{key: piece, seen: 1})
+		f.root.reserve(&fetch{key: item.RangeOf(piece.Path, 0, item.MinPiece)})
 		f.root.Spec.MaxFetches = 2
 		f.root.reserve(&fetch{key: small})
 		f.hasDone()

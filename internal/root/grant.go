@@ -45,18 +45,17 @@ func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
 	case refused != nil:
 		return item.Answer{}, refused
 	case errors.Is(err, storage.ErrNothingRead):
-		r.Ledger.Refund(f.key.ID())
+		r.Ledger.Refund(r.id(f.key))
 	}
 	return answer, err
 }
 
 // reserve has the ledger commit f's grant while f waits its turn. If this root is then lost, that
-// counts as a fetch. So it is done only where a fetch would be left, even if a chunk and
-// one of its pieces were both lost in that way.
+// counts as a fetch. So it is done only where a fetch would be left, and not
+// for pieces, of which several that overlap could be lost in that way.
 func (r *Root) reserve(f *fetch) {
-	needsGrant := f.key.Kind != item.KindStat && (f.row == nil || f.row.Type != syscall.DT_DIR)
-	if needsGrant && f.seen == 0 && r.left(f.key) > 2 {
-		_ = r.Ledger.Reserve(f.key.ID()) // or else f waits for its grant
+	if !f.isStat() && f.key.Kind != item.KindPiece && f.seen == 0 && r.left(f.key) > 2 {
+		_ = r.Ledger.Reserve(r.id(f.key)) // or else f waits for its grant
 	}
 }
 
@@ -87,7 +86,7 @@ func (g *grant) renew() error {
 	if g.decided == nil || f.basePath == "" || g.await() != nil {
 		return nil
 	}
-	r.Ledger.Refund(f.key.ID())
+	r.Ledger.Refund(r.id(f.key))
 	g.decided = r.spawn(func() error {
 		if err := r.Storage.Probe(r.ctx, f.basePath, f.base); err != nil {
 			return err
@@ -109,13 +108,18 @@ func (r *Root) requestGrant(f *fetch) error {
 	if (r.overlapping(f.key) > 0 || r.Storage.Sampled(f.key.Path)) && r.left(f.key) <= 0 {
 		return ledger.ErrSpent
 	}
-	return r.Ledger.Grant(r.ctx, f.key.ID(), f.seen)
+	if f.key.Kind == item.KindPiece && !r.hasPieces(f.key) { // the grant commits the note too
+		if err := r.Ledger.Put(r.id(piecesOf(f.key)), nil); err != nil {
+			return err
+		}
+	}
+	return r.Ledger.Grant(r.ctx, r.id(f.key), f.seen)
 }
 
 // left returns how many more times all bytes of key may be fetched. The ledger counts
 // items, but the same bytes may have been read as a chunk, as a piece, and by the planner.
 func (r *Root) left(key item.Key) int {
-	left := r.Spec.MaxFetches - r.Ledger.Fetches(key.ID()) - r.overlapping(key)
+	left := r.Spec.MaxFetches - r.Ledger.Fetches(r.id(key)) - r.overlapping(key)
 	if r.Storage.Sampled(key.Path) && r.Spec.MaxFetches > 1 {
 		left--
 	}
@@ -123,23 +127,45 @@ func (r *Root) left(key item.Key) int {
 }
 
 // overlapping returns the most times that any byte of key has been fetched as another item.
-func (r *Root) overlapping(key item.Key) (overlapping int) {
-	switch key.Kind {
-	case item.KindPiece:
-		overlapping = r.Ledger.Fetches(chunkAround(key).ID())
-	case item.KindChunk:
-		for i := range uint32(item.Pieces) {
-			overlapping = max(overlapping, r.Ledger.Fetches(item.PieceOf(key.Path, key.Index*item.Pieces+i).ID()))
-		}
-	default:
+func (r *Root) overlapping(key item.Key) (fetches int) {
+	for _, around := range key.Around() {
+		fetches += r.Ledger.Fetches(r.id(around))
 	}
-	return overlapping
+	return fetches + r.below(key)
+}
+
+// piecesOf is the note that a piece of a range's chunk has been granted. It spares other chunks the count of theirs.
+func piecesOf(key item.Key) item.Key {
+	n := note("pieces " + key.Path)
+	n.Index = chunkAround(key).Index
+	return n
+}
+
+func (r *Root) hasPieces(key item.Key) bool {
+	_, ok := r.Ledger.Get(r.id(piecesOf(key)))
+	return ok
+}
+
+// below returns the most times that any byte of key has been fetched in smaller pieces.
+func (r *Root) below(key item.Key) int {
+	if !isRange(key) || !r.hasPieces(key) {
+		return 0
+	}
+	var most func(item.Key) int
+	most = func(key item.Key) (fetches int) {
+		for _, half := range key.Halves() {
+			fetches = max(fetches, r.Ledger.Fetches(r.id(half))+most(half))
+		}
+		return fetches
+	}
+	return most(key)
 }
 
 func (r *Root) budget(key item.Key) Budget {
-	spent := r.Ledger.Fetches(key.ID())
+	spent := r.Ledger.Fetches(r.id(key))
 	if spent == 0 { // it was made from another item, whose copies are the ones to keep
 		return Budget{Left: r.Spec.MaxFetches}
 	}
-	return Budget{spent, r.left(key), r.input.Load().isHeadStart(key)}
+	input := r.input.Load()
+	return Budget{Spent: spent, Left: r.left(key), Early: input.isHeadStart(key), Walked: input.fetches(key) || r.loading.Load().fetches(key)}
 }

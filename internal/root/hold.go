@@ -29,7 +29,7 @@ const (
 )
 
 // largeJob tells later roots whether the job is one that must be held.
-var largeJob = note("input").ID()
+var largeJob = note("input")
 
 // A rate is what the root has been seen to get done in some time.
 type rate struct {
@@ -85,16 +85,13 @@ func (r *Root) holdForInput() error {
 	if all.few(guess, 0) && !r.isLarge() {
 		return nil
 	}
-	if err := r.Ledger.Put(largeJob, []byte{1}); err != nil {
+	if err := r.Ledger.Put(r.id(largeJob), []byte{1}); err != nil {
 		return err
 	}
 	var release, few bool
 	_, keptBefore := r.queue.keeping()
 	w, began := r.walkInput(), r.Scheduler.Now()
-	if !w.progress().finished() {
-		r.loading.Store(w)
-	}
-	err := r.watch(w, func(p progress) bool {
+	err := w.holdRanks(func(p progress) bool {
 		unkept, kept := r.queue.keeping()
 		release, few = all.judge(p, unkept, rate{p.ops, kept - keptBefore, r.Scheduler.Now().Sub(began)})
 		return release || p.found > r.keepable()
@@ -103,11 +100,11 @@ func (r *Root) holdForInput() error {
 		return err
 	}
 	r.loading.Store(nil)
-	return r.Ledger.Put(largeJob, []byte{0})
+	return r.Ledger.Put(r.id(largeJob), []byte{0})
 }
 
 // isLarge reports whether a root has found that the job must be held.
 func (r *Root) isLarge() bool {
-	value, _ := r.Ledger.Get(largeJob)
+	value, _ := r.Ledger.Get(r.id(largeJob))
 	return slices.Equal(value, []byte{1})
 }

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"path"
 	"slices"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/dustin/go-humanize"
@@ -28,60 +27,41 @@ const (
 	mostNames = 100_000
 )
 
-// An inputWalk fetches the named input ahead of the ranks.
-type inputWalk struct {
-	walk
-	tops []string
-	// least is a size that the input is known to have, before the walk can tell.
-	least int64
-	// reached says that ranks have asked for some of it.
-	reached atomic.Bool
-}
-
 // walkInput starts a walk of the input.
 func (r *Root) walkInput() *walk {
-	w := &inputWalk{tops: r.inputs()}
-	w.root, w.urgency, w.may, w.got = r, item.Idle, w.goesOn, func(item.Key, int64, bool) {}
-	w.skipHuge = !r.isLarge()
-	w.least = r.sampleSize(w.tops)
+	w := &walk{root: r, tops: r.inputs(), skipHuge: !r.isLarge()}
+	least := r.sampleSize(w.tops) // before the walk can tell
+	w.goesOn = func(p progress) bool {
+		switch {
+		case r.isLarge():
+			return p.found <= r.keepable()
+		case w.reached.Load(), len(r.Spec.Software)+len(r.Spec.Snapshots) == 0, p.names > mostNames:
+			return false
+		}
+		// All that the job will have fetched, if ranks read the rest of the input and no more.
+		total := r.fetchedBytes.Load() + max(least, p.bytes()) - p.done
+		return total <= r.keepable() || total <= headStartLife*r.keepable() && p.done+int64(p.workers)*item.ChunkSize < r.keepable()/headStartShare
+	}
 	r.input.Store(w)
-	w.add(w.tops...)
-	return &w.walk
+	return w.start()
 }
 
 // resumeInput has the walk of the input go on, or takes it up after another root.
 func (r *Root) resumeInput() {
 	if w := r.input.Load(); w != nil {
-		w.add()
+		w.resume()
 	} else {
 		r.walkInput()
 	}
 }
 
-func (w *inputWalk) goesOn(p progress) (goOn, content bool) {
-	r := w.root
-	// All that the job will have fetched, if ranks read the rest of the input and no more.
-	total := r.fetchedBytes.Load() + max(w.least, p.bytes()) - p.done
-	switch {
-	case r.isLarge():
-		return p.found <= r.keepable(), true
-	case w.reached.Load(), len(r.Spec.Software)+len(r.Spec.Snapshots) == 0, p.names > mostNames:
-		return false, false
-	}
-	underWay := int64(w.workers) * item.ChunkSize
-	return total <= r.keepable() || total <= headStartLife*r.keepable() && p.done+underWay < r.keepable()/headStartShare, true
-}
-
-// holds reports whether key is in the input. w may be nil.
-func (w *inputWalk) holds(key item.Key) bool { return w != nil && job.WithinAny(key.Path, w.tops) }
-
 // isHeadStart reports whether an item that has just been fetched is part of the head start.
-func (w *inputWalk) isHeadStart(key item.Key) bool {
+func (w *walk) isHeadStart(key item.Key) bool {
 	if !w.holds(key) {
 		return false
 	}
-	_, byWalk := w.underWay.Load(key) // it may have been asked for before ranks came
-	return (byWalk || !w.reached.Load()) && w.progress().done < w.root.keepable()/headStartShare
+	// It may have been asked for before ranks came.
+	return (w.fetches(key) || !w.reached.Load()) && w.progress().done < w.root.keepable()/headStartShare
 }
 
 // inputs returns the real paths of what the user named, but for software, of which

@@ -18,6 +18,9 @@ type items struct {
 
 func (r *Root) items(urgency item.Urgency) items { return items{r, urgency} }
 
+// Items returns the job's items, asked for with one urgency. It works on any node.
+func (r *Root) Items(urgency item.Urgency) view.Items { return r.items(urgency) }
+
 func (s items) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
 	for { // it may be evicted again before it is read
 		if err := s.root.Cache.Await(ctx, key, s.urgency); err != nil {

@@ -29,13 +29,13 @@ func (r *Root) fetchPage(ctx context.Context, f *fetch) error {
 		return err
 	}
 	defer unlock()
-	if value, ok := r.Ledger.Get(page.ID()); ok {
+	if value, ok := r.Ledger.Get(r.id(page)); ok {
 		return r.cachePublished(page, value)
 	}
 	if pages := r.published(page.Path); len(pages) > 0 && pages[len(pages)-1].Last {
 		return fmt.Errorf("the snapshot has no such item as %v", page)
 	}
-	f.seen = r.Ledger.Fetches(f.key.ID())
+	f.seen = r.Ledger.Fetches(r.id(f.key))
 	return r.fromStorage(ctx, f)
 }
 
@@ -43,7 +43,7 @@ func (r *Root) fetchPage(ctx context.Context, f *fetch) error {
 func (r *Root) published(dir string) (pages []item.Page) {
 	for {
 		key := item.ListingOf(dir, uint32(len(pages)))
-		value, ok := r.Ledger.Get(key.ID())
+		value, ok := r.Ledger.Get(r.id(key))
 		if !ok {
 			return pages
 		}
@@ -54,10 +54,10 @@ func (r *Root) published(dir string) (pages []item.Page) {
 }
 
 // bookmarkOf is the note of how far the published pages of dir reach.
-func bookmarkOf(dir string) item.ID { return note("bookmark " + dir).ID() }
+func bookmarkOf(dir string) item.Key { return note("bookmark " + dir) }
 
 func (r *Root) bookmark(dir string) storage.Bookmark {
-	value, _ := r.Ledger.Get(bookmarkOf(dir))
+	value, _ := r.Ledger.Get(r.id(bookmarkOf(dir)))
 	v := wire.NewReader(value) // which gives zeros if there is none
 	return storage.Bookmark{Offset: v.Int(), Name: v.Text()}
 }
@@ -97,7 +97,7 @@ func (r *Root) readListing(ctx context.Context, f *fetch) (item.Answer, error) {
 				failed = publish(run.Pages(false))
 			}
 			if failed == nil {
-				failed = r.Ledger.Put(bookmarkOf(f.key.Path), wire.Writer(nil).Int(reached.Offset).Text(reached.Name))
+				failed = r.Ledger.Put(r.id(bookmarkOf(f.key.Path)), wire.Writer(nil).Int(reached.Offset).Text(reached.Name))
 			}
 			return failed
 		}
@@ -119,7 +119,7 @@ func (r *Root) readListing(ctx context.Context, f *fetch) (item.Answer, error) {
 // another root has published a different one meanwhile.
 func (r *Root) publishPage(key item.Key, page item.Answer) error {
 	value := encodePublished(page)
-	first, err := r.Ledger.Publish(r.ctx, key.ID(), value)
+	first, err := r.Ledger.Publish(r.ctx, r.id(key), value)
 	if err != nil {
 		return err
 	}

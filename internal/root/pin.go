@@ -35,27 +35,32 @@ func (r *Root) fetchPins() {
 	})
 }
 
-// listEarly lists, with spare operations, the directories that the job's output
-// is likely to change, and those in which Python will write __pycache__ as soon as
-// anyone runs it.
-func (r *Root) listEarly() {
-	for _, name := range slices.Concat(r.Spec.Hints, r.Spec.Software, r.Spec.InPlace) {
+// listHints lists, with spare operations, the directories that the job's output is likely to change.
+func (r *Root) listHints() {
+	r.forEachDir(r.Spec.Hints, func(_, dir string) { r.listFirst(dir) })
+}
+
+// listPackages lists those in which Python will write __pycache__ as soon as anyone runs it.
+func (r *Root) listPackages() {
+	r.forEachDir(slices.Concat(r.Spec.Hints, r.Spec.Software, r.Spec.InPlace), func(name, dir string) {
+		if f := r.folder(dir); f.source || slices.Contains(r.Spec.Software, name) {
+			r.listUncompiled(f, false)
+		}
+		for _, library := range r.folder(dir + "/lib").dirs {
+			if strings.HasPrefix(path.Base(library), "python") {
+				r.listUncompiled(r.folder(library+"/site-packages"), false)
+				r.listUncompiled(r.folder(library), false)
+			}
+		}
+	})
+}
+
+// forEachDir starts a task for each of names that leads to live storage, and gives it the real path too.
+func (r *Root) forEachDir(names []string, do func(name, dir string)) {
+	for _, name := range names {
 		r.Scheduler.After(0, func() {
-			dir, err := r.items(item.Ahead).realPath(r.ctx, name)
-			if err != nil || r.Spec.Saved(dir) {
-				return
-			}
-			if slices.Contains(r.Spec.Hints, name) {
-				r.Scheduler.After(0, func() { r.listFirst(dir) })
-			}
-			if f := r.folder(dir); f.source || slices.Contains(r.Spec.Software, name) {
-				r.listUncompiled(f, false)
-			}
-			for _, library := range r.folder(dir + "/lib").dirs {
-				if strings.HasPrefix(path.Base(library), "python") {
-					r.listUncompiled(r.folder(library+"/site-packages"), false)
-					r.listUncompiled(r.folder(library), false)
-				}
+			if dir, err := r.items(item.Ahead).realPath(r.ctx, name); err == nil && !r.Spec.Saved(dir) {
+				do(name, dir)
 			}
 		})
 	}
@@ -97,7 +102,7 @@ func (r *Root) listUncompiled(f folder, eager bool) {
 	}
 }
 
-// A folder is what listEarly needs to know of a directory.
+// A folder is what listing early needs to know of a directory.
 type folder struct {
 	dirs             []string // the paths of its subdirectories
 	source, compiled bool     // it has .py files; it has a __pycache__

@@ -32,9 +32,9 @@ func belongsInLedger(key item.Key, answer item.Answer, again bool) bool {
 // publish logs an answer and caches it. One that says that names are missing is committed
 // before any rank sees it, and an earlier root's wins: promise 4 allows no second opinion.
 func (r *Root) publish(key item.Key, answer item.Answer) (err error) {
-	id, value := key.ID(), encodePublished(answer)
+	id, value := r.id(key), encodePublished(answer)
 	if isRange(key) {
-		id = refusalOf(key.Path)
+		id = r.id(refusalOf(key.Path))
 	}
 	if answer.Errno != 0 || key.Kind == item.KindListing {
 		value, err = r.Ledger.Publish(r.ctx, id, value)
@@ -60,22 +60,25 @@ func note(topic string) item.Key { return item.Key{Kind: item.KindStart, Path: t
 
 // refusalOf is the note that storage has refused a range of a file. It stands for all
 // ranges that the job has no copy of, since a file that has changed stays changed.
-func refusalOf(file string) item.ID { return note("refusal " + file).ID() }
+func refusalOf(file string) item.Key { return note("refusal " + file) }
 
 // Removals are storage.Removals in the ledger, so that no later root looks a removed path up again.
-type Removals struct{ Ledger Ledger }
+type Removals struct {
+	Ledger Ledger
+	Salt   item.Salt
+}
 
-func removalOf(path string) item.ID { return note("removed " + path).ID() }
+func removalOf(path string) item.Key { return note("removed " + path) }
 
 // Removed reports whether any root has found path removed.
 func (r Removals) Removed(path string) bool {
-	_, ok := r.Ledger.Get(removalOf(path))
+	_, ok := r.Ledger.Get(r.Salt.ID(removalOf(path)))
 	return ok
 }
 
 // NoteRemoved logs that path is removed. It fails only on a root that has been replaced,
 // whose answers no longer count.
-func (r Removals) NoteRemoved(path string) { _ = r.Ledger.Put(removalOf(path), nil) }
+func (r Removals) NoteRemoved(path string) { _ = r.Ledger.Put(r.Salt.ID(removalOf(path)), nil) }
 
 func encodePublished(a item.Answer) []byte {
 	return wire.Writer(nil).Uint(uint64(a.Errno)).Bytes(a.Meta).Bytes(a.Body)

@@ -1,14 +1,11 @@
 package root
 
 import (
-	"container/list"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/root/ledger"
 )
 
 // A resource is what a fetch mainly takes from storage. Fetches of one do not wait for
@@ -28,86 +25,29 @@ func resourceOf(key item.Key) resource {
 	return operations
 }
 
-const (
-	// calmFetches is how many fetches without a demand earn those ahead one more at a time.
-	calmFetches = 32
-	// batch is how many reads of one file are admitted in a row, so that one stat proves them all.
-	batch = 16
-	// leastWeight is what a tiny item counts for while unkept, which bounds how many there are.
-	leastWeight = 16 << 10
-	// mostLead leaves some of the ledger's reservations to other lines.
-	mostLead = ledger.MaxReserved * 3 / 4
-)
+// calmFetches is how many fetches without a demand earn those ahead one more at a time.
+const calmFetches = 32
 
 // filler is below every urgency. It gets only the time in which storage would be idle.
 const filler = item.Urgencies
 
-// A line is the fetches of one urgency and resource that wait.
-type line struct {
-	list.List // of *waiter
-	// last holds the latest waiter for a part of each file.
-	last map[string]*list.Element
-	// admitted counts those that have had their turn. lead is how many at the front prepare for it.
-	admitted int
-	lead     float64
-}
-
-type waiter struct {
-	file     string // "" unless it reads a part of one
-	nth      int    // within its batch, from 0
-	admitted bool
-	wake     func()
-	prepare  func() // nil once it has been started
-	line     *line
-	place    *list.Element
-}
-
-// join puts w behind the batch of its file, if one has room, or else at the end.
-func (l *line) join(w *waiter) {
-	w.line = l
-	if w.file == "" {
-		w.place = l.PushBack(w)
-		return
-	}
-	if ahead := l.last[w.file]; ahead != nil && ahead.Value.(*waiter).nth+1 < batch {
-		w.nth = ahead.Value.(*waiter).nth + 1
-		w.place = l.InsertAfter(w, ahead)
-	} else {
-		w.place = l.PushBack(w)
-	}
-	if l.last == nil {
-		l.last = map[string]*list.Element{}
-	}
-	l.last[w.file] = w.place
-}
-
-func (w *waiter) quit() {
-	w.line.Remove(w.place)
-	if w.line.last[w.file] == w.place {
-		delete(w.line.last, w.file)
-	}
-}
-
-// A queue admits fetches to storage: the most urgent first, and of those the oldest.
-// It admits none while the root is too far ahead of the keepers.
+// A queue admits fetches to storage, the most urgent first (line.go). Each needs room at
+// storage (pace.go, depth.go) and on the way to the keepers (backlog.go).
 type queue struct {
 	scheduler Scheduler
-	// calls is the most fetches at once, and maxUnkept the most weight that no keeper has yet.
-	calls     int
-	maxUnkept int64
+	// calls is the most fetches at once.
+	calls int
 
 	mu sync.Mutex // guards the fields below
-	// These limit the fetches that no rank waits for: entries and listings at storage, chunks
-	// at storage, and idle chunks on their way to keepers.
-	pace          pace
-	reads, copies window
+	// These limit the fetches at storage that no rank waits for: entries and listings, and chunks.
+	pace    pace
+	reads   depth
+	backlog backlog
 	// stats counts those that were timed, and statTime sums the time of each
 	// over the number of fetches that shared it.
 	stats    int
 	statTime time.Duration
 	running  [resources]int
-	// unkept and kept are the bytes that keepers have yet to confirm, and have confirmed.
-	unkept, unkeptWeight, kept int64
 	// sinceDemand counts the fetches admitted since the last that a rank waited for,
 	// and sinceWork those since the last that was no filler.
 	sinceDemand, sinceWork int
@@ -115,43 +55,36 @@ type queue struct {
 }
 
 func newQueue(s Scheduler, calls int, maxUnkept int64) *queue {
-	const fewestCopies = 8
 	return &queue{
-		scheduler: s, calls: calls, maxUnkept: maxUnkept,
-		pace: newPace(calls - calls/8), reads: newWindow(calls*3/8, calls, readTarget),
-		copies: newWindow(fewestCopies, int(maxUnkept/item.ChunkSize), copyTarget),
+		scheduler: s, calls: calls,
+		pace: newPace(calls - calls/8), reads: newDepth(min(calls*3/8, fewestReads), mostReads), backlog: backlog{most: maxUnkept},
 	}
 }
 
-// hasRoom reports whether another fetch may start. What is not needed at once leaves
-// an eighth of all room to what is.
 func (q *queue) hasRoom(u item.Urgency, res resource) bool {
-	running, unkept := q.running[operations]+q.running[bandwidth], q.unkeptWeight
-	if res == bandwidth && u != item.Demand { // however small the cache, a batch must run together
-		unkept += int64(max(q.running[bandwidth]-batch, 0)) * item.ChunkSize
+	reading := 0
+	if res == bandwidth { // however small the cache, a batch must run together
+		reading = max(q.running[bandwidth]-batch, 0)
 	}
+	return q.storageHasRoom(u, res) && q.backlog.hasRoom(u, reading)
+}
+
+// storageHasRoom leaves an eighth of the calls to what ranks wait for.
+func (q *queue) storageHasRoom(u item.Urgency, res resource) bool {
+	running, margin := q.running[operations]+q.running[bandwidth], q.calls/8
 	switch {
 	case u == item.Demand:
-		return running < q.calls && unkept < q.maxUnkept
-	case u >= item.Idle && q.unkept >= int64(q.copies.limit())*item.ChunkSize:
+		return running < q.calls
+	case running >= q.calls-margin, u == filler && running >= q.pace.limit()+q.sinceWork/calmFetches:
 		return false
-	case u == filler && running >= q.pace.limit()+q.sinceWork/calmFetches:
-		return false
-	}
-	return running < q.calls-q.calls/8 && unkept < q.maxUnkept-q.maxUnkept/8 && q.running[res] < q.limit(res)
-}
-
-func (q *queue) limit(res resource) int {
-	margin := q.calls / 8
-	switch {
 	case res == bandwidth:
-		return q.reads.limit()
+		return q.running[res] < q.reads.limit()
 	case q.waiting[item.Idle][res].Len() > 0:
 		// While ranks take most of a tree, or are held, it matters more that storage never idles.
-		return q.pace.limit() + margin
+		return q.running[res] < q.pace.limit()+margin+q.sinceDemand/calmFetches
 	}
 	// Once ranks have stopped waiting, a margin against jitter costs nothing.
-	return q.pace.limit() + min(q.sinceDemand/calmFetches, margin)
+	return q.running[res] < q.pace.limit()+min(q.sinceDemand/calmFetches, margin)
 }
 
 // timedStat notes how long storage took over a stat.
@@ -179,17 +112,13 @@ func (q *queue) timedChunk(took time.Duration) {
 
 // unkeptItem counts an item that is on its way to a keeper, until kept is called.
 func (q *queue) unkeptItem(size int) (kept func()) {
-	bytes, weight, began := int64(size), int64(max(size, leastWeight)), q.scheduler.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.unkept, q.unkeptWeight = q.unkept+bytes, q.unkeptWeight+weight
+	q.backlog.add(size)
 	return func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		q.unkept, q.unkeptWeight, q.kept = q.unkept-bytes, q.unkeptWeight-weight, q.kept+bytes
-		if size >= item.ChunkSize {
-			q.copies.note(q.scheduler.Now().Sub(began))
-		}
+		q.backlog.confirm(size, q.scheduler.Now())
 		q.admit()
 	}
 }
@@ -198,7 +127,7 @@ func (q *queue) unkeptItem(size int) (kept func()) {
 func (q *queue) keeping() (unkept, kept int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.unkept, q.kept
+	return q.backlog.unkept, q.backlog.kept
 }
 
 // enter waits for a turn to fetch key, which lasts until leave is first called. If it has to
@@ -254,51 +183,11 @@ func (q *queue) admit() {
 	}
 }
 
-// bringAlong lets the reads that wait ahead in w's file go next, to share its stat. Ranks that each stream
-// a file on busy storage all wait all the time, so their demands would otherwise be proved one by one.
-// Other demands are put off for that only while they are few and storage is quick.
-func (q *queue) bringAlong(w *waiter) {
-	ahead, demands := &q.waiting[item.Ahead][bandwidth], &q.waiting[item.Demand][bandwidth]
-	if ahead.last[w.file] == nil || w.nth > 0 || demands.Len() >= q.calls || q.reads.limit() < q.calls/2 {
-		return
-	}
-	var along []*waiter
-	for place := ahead.Front(); place != nil && len(along) < batch-1; place = place.Next() {
-		if other := place.Value.(*waiter); other.file == w.file {
-			along = append(along, other)
-		}
-	}
-	for i, other := range slices.Backward(along) {
-		other.quit()
-		other.line, other.place, other.nth = demands, demands.PushFront(other), i+1
-	}
-}
-
-// prepareFront starts the preparations at the front of l. By Little's law, as many must be under
-// way as get their turn while one runs. The lead is twice the most that has lately been seen.
-func (q *queue) prepareFront(l *line) {
-	const decay = 0.99
-	for place, n := l.Front(), 0; place != nil && n <= int(l.lead); place, n = place.Next(), n+1 {
-		w := place.Value.(*waiter)
-		prepare, before := w.prepare, l.admitted
-		if prepare == nil {
-			continue
-		}
-		w.prepare = nil
-		q.scheduler.After(0, func() {
-			prepare()
-			q.mu.Lock()
-			defer q.mu.Unlock()
-			l.lead = min(max(2*float64(l.admitted-before), l.lead*decay), mostLead)
-		})
-	}
-}
-
 // appetite returns how many idle fetches keep the queue from running dry.
 func (q *queue) appetite() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return 2*q.calls + int(max(q.waiting[item.Idle][operations].lead, q.waiting[item.Idle][bandwidth].lead))
+	return q.calls + int(max(q.waiting[item.Idle][operations].lead, q.waiting[item.Idle][bandwidth].lead))
 }
 
 func (q *queue) length() (n int) {

@@ -29,7 +29,7 @@ type record struct {
 	items, chunks int
 }
 
-func recordPage(n uint32) item.ID { return note(fmt.Sprint("record ", n)).ID() }
+func recordPage(n uint32) item.Key { return note(fmt.Sprint("record ", n)) }
 
 func (r *record) add(key item.Key) {
 	r.mu.Lock()
@@ -62,10 +62,10 @@ func (r *record) write() {
 		return
 	}
 	for page := item.PackOrder(keys); ; r.next++ {
-		if _, taken := r.root.Ledger.Get(recordPage(r.next)); taken {
+		if _, taken := r.root.Ledger.Get(r.root.id(recordPage(r.next))); taken {
 			continue
 		}
-		if first, err := r.root.Ledger.Publish(r.root.ctx, recordPage(r.next), page); err != nil || bytes.Equal(first, page) {
+		if first, err := r.root.Ledger.Publish(r.root.ctx, r.root.id(recordPage(r.next)), page); err != nil || bytes.Equal(first, page) {
 			return
 		}
 	}
@@ -74,7 +74,7 @@ func (r *record) write() {
 func (r *record) keys() (keys []item.Key) {
 	r.write()
 	for n := uint32(0); ; n++ {
-		page, ok := r.root.Ledger.Get(recordPage(n))
+		page, ok := r.root.Ledger.Get(r.root.id(recordPage(n)))
 		if !ok {
 			return keys
 		}

@@ -4,6 +4,8 @@
 // [Root.Fetch] is the whole path of an item that no cache on its way had:
 //
 //	fetch.go    try the ledger, the job's caches, another item that holds it, and then storage
+//	readers.go  leave no slow node behind what the caches keep
+//	lanes.go    let other directories go first
 //	queue.go    wait for a turn at storage
 //	grant.go    read only under the ledger's grant, which is promise 2
 //	publish.go  log what no later root may answer differently, and cache the answer
@@ -29,6 +31,7 @@ import (
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"
+	"kestrel.example/treecache/internal/window"
 )
 
 // Cache is the cache of the node that a Root runs in.
@@ -55,6 +58,8 @@ type Peers interface {
 	Keep(context.Context, item.Key, Budget) bool
 	// Crowded reports whether last copies have had to give way for lack of room.
 	Crowded() bool
+	// LatestReads returns, for each node that answers, the items that its ranks have just asked for, the latest last.
+	LatestReads(context.Context) map[int][]item.ID
 }
 
 // A Budget is how often an item has been fetched, and how often it still may be.
@@ -63,6 +68,8 @@ type Budget struct {
 	Spent, Left int
 	// Early says that ranks will come to the item only after much else has been fetched.
 	Early bool
+	// Walked says that a walk has fetched it, so that no node is likely to ask for it at once.
+	Walked bool
 }
 
 // Ledger is the job's replicated log, as package ledger describes it.
@@ -88,16 +95,15 @@ type Storage interface {
 	ListingInRuns(_ context.Context, path string, dir item.Entry, _ storage.Runs) (item.Listing, error)
 	Probe(_ context.Context, path string, known item.Entry) error
 	Sampled(path string) bool
+	ProvesInTurn(dir string) bool
 }
 
 // Memory is what earlier launches have left for this one, as package remember describes it.
 type Memory interface {
 	Open(context.Context, view.Items)
-	Order(room int64) []item.Key
-	Follow(order []item.Key) []item.Key
-	Reached([]item.Key)
+	Order() []item.Key
+	Follow(order []item.Key, room int64) (_ []item.Key, traced bool)
 	Uses(item.Key) []item.Key
-	Remembers(file string) bool
 }
 
 // Config is what a Root works with.
@@ -119,38 +125,41 @@ type Config struct {
 type Root struct {
 	Config
 	// ctx lasts as long as the process. Work that must not be cut short runs under it.
-	ctx    context.Context
-	queue  *queue
-	dirs   *lru.Cache[string, *directory]
-	locks  locks
-	record record
-	sweep  sweep
+	ctx     context.Context
+	salt    item.Salt
+	queue   *queue
+	dirs    *lru.Cache[string, *directory]
+	lanes   lanes
+	locks   locks
+	record  record
+	readers *slidingWindow
 	// assembling holds the keys of the chunks that are being made from their pieces.
 	assembling sync.Map
 
-	fetches, refetches, fetchedBytes atomic.Int64
+	fetches, refetches, prefetched, fetchedBytes atomic.Int64
 	// warned is done once the user has been told that the job does not fit.
 	warned sync.Once
 	// hold is the latest attempt to get ready for ranks.
 	hold atomic.Pointer[event]
 	// failure is the last that the hold's work has met.
 	failure atomic.Pointer[error]
-	// loading is the walk that ranks are held for, or were, if there is one.
-	loading atomic.Pointer[walk]
-	input   atomic.Pointer[inputWalk]
-	// preloading is set during a preload, and replaying while an earlier launch's order is being followed.
-	preloading, replaying atomic.Bool
+	// loading is the walk that ranks are held for, or were, and input that of the named input. Either may be nil.
+	loading, input atomic.Pointer[walk]
+	// replaying is set while an earlier launch's order is being followed.
+	replaying atomic.Bool
 }
 
 // New returns a Root that works while the ledger leads, until ctx ends.
 func New(ctx context.Context, c Config) *Root {
 	const knownDirs = 8192
-	r := &Root{Config: c, ctx: ctx, queue: newQueue(c.Scheduler, c.Spec.StorageCalls, c.MaxUnkept)}
+	r := &Root{Config: c, ctx: ctx, salt: c.Spec.Key.Salt(), queue: newQueue(c.Scheduler, c.Spec.StorageCalls, c.MaxUnkept)}
+	r.lanes.dirs = map[string]*window.Window[*fetch, func()]{}
 	r.dirs, _ = lru.New[string, *directory](knownDirs) // fails only for a size below 1
-	r.record.root = r
-	r.sweep.init(r)
+	r.record.root, r.readers = r, newSlidingWindow(r.keepable())
 	return r
 }
+
+func (r *Root) id(key item.Key) item.ID { return r.salt.ID(key) }
 
 // TimedStat is told how long each stat of shared storage took. That shows whether
 // calls queue there.
@@ -158,12 +167,11 @@ func (r *Root) TimedStat(took time.Duration) { r.queue.timedStat(took) }
 
 // Status returns the root's counters, but for those that its Storage keeps.
 func (r *Root) Status() status.Storage {
-	s := status.Storage{Fetches: r.fetches.Load(), Refetches: r.refetches.Load(), Queued: r.queue.length()}
+	s := status.Storage{Fetches: r.fetches.Load(), Refetches: r.refetches.Load(), Prefetched: r.prefetched.Load(), Queued: r.queue.length()}
 	if w := r.loading.Load(); w != nil {
 		p := w.progress()
 		s.PreloadFound, s.PreloadDone = p.bytes(), p.done
 	}
-	s.Prefetched, s.Unused = r.sweep.account()
 	return s
 }
 

@@ -58,7 +58,7 @@ func (r *Root) isOvershoot(f *fetch) bool {
 		return false
 	}
 	for back := range min(f.key.Index, widestWindow) {
-		if r.Ledger.Fetches(item.ChunkOf(f.key.Path, f.key.Index-back-1).ID()) > f.seen {
+		if r.Ledger.Fetches(r.id(item.ChunkOf(f.key.Path, f.key.Index-back-1))) > f.seen {
 			return false
 		}
 	}

@@ -23,7 +23,7 @@ const (
 
 // started reports whether the hold has ended, under any root.
 func (r *Root) started() bool {
-	_, ok := r.Ledger.Get(item.Start.ID())
+	_, ok := r.Ledger.Get(r.id(item.Start))
 	return ok
 }
 

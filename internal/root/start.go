@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path"
 	"slices"
 
 	"kestrel.example/treecache/internal/item"
@@ -52,17 +53,20 @@ func (r *Root) holdRanks() error {
 // Lead is called when this node becomes the root. It takes up, in the background,
 // the fetching ahead that the job's start called for and an earlier root left undone.
 func (r *Root) Lead() {
-	value, started := r.Ledger.Get(item.Start.ID())
+	value, started := r.Ledger.Get(r.id(item.Start))
 	start, err := decodePublished(value)
 	if !started || err != nil || start.Errno != 0 || r.replaying.Swap(true) {
 		return
 	}
-	r.listEarly()
+	r.listHints()
 	r.Scheduler.After(0, r.resumeInput)
 	r.Scheduler.After(0, func() {
 		defer r.replaying.Store(false)
 		r.Memory.Open(r.ctx, r.items(item.Demand))
-		keys := r.Memory.Follow(item.UnpackOrder(start.Body))
+		keys, traced := r.Memory.Follow(item.UnpackOrder(start.Body), r.keepable())
+		if !traced { // or else the directories that the program uses are about to be listed
+			r.listPackages()
+		}
 		if r.hold.Load() == nil { // the ledger does not show which stats an earlier root has made
 			keys = slices.DeleteFunc(keys, func(k item.Key) bool { return k.Kind == item.KindStat })
 		}
@@ -73,7 +77,7 @@ func (r *Root) Lead() {
 // earlier returns what an earlier launch fetched, in order.
 func (r *Root) earlier() []item.Key {
 	if r.Spec.Order == "" {
-		return r.Memory.Order(r.keepable())
+		return r.Memory.Order()
 	}
 	keys, err := r.readOrder(r.Spec.Order)
 	if err != nil {
@@ -102,24 +106,45 @@ func (r *Root) readOrder(file string) ([]item.Key, error) {
 	return item.ParseOrder(text)
 }
 
-// replay fetches those of keys that no root has, in order. Chunks do not wait their
-// turn among the small items: they cost few operations, and a rank that loads
-// libraries waits for one after another.
+// replayedAtOnce is how many runs of one resource are fetched at a time. Among those there is no order.
+const replayedAtOnce = 32
+
+// replay fetches those of keys that no root has, in order, in the time that nodes leave storage idle.
+// Chunks do not wait their turn among the small items: they cost few operations, and take long.
 func (r *Root) replay(keys []item.Key) {
-	_ = r.forEach(int(resources), int(resources), func(i int) error { // fails only when the next root takes over
-		some := slices.DeleteFunc(slices.Clone(keys), func(k item.Key) bool { return resourceOf(k) != resource(i) })
-		return r.forEachKey(some, func(key item.Key) error {
-			if !r.Spec.Saved(key.Path) && r.Ledger.Fetches(key.ID()) == 0 {
-				_ = r.Cache.Await(r.ctx, key, item.Ahead) // the tree may have changed since
-			}
-			return nil
+	runs := runsOf(keys)
+	_ = r.forEach(len(runs), len(runs), func(res int) error { // fails only when the next root takes over
+		return r.forEach(len(runs[res]), replayedAtOnce, func(n int) error {
+			return r.forEachKey(runs[res][n], laneWidth, func(key item.Key) error {
+				if r.Ledger.Fetches(r.id(key)) == 0 {
+					_ = r.Cache.Await(r.ctx, key, item.Idle) // the tree may have changed since
+				}
+				return nil
+			})
 		})
 	})
 }
 
+// runsOf divides an order by resource. The stats of each directory make one run, so that a large
+// directory is begun early and holds up no other. Any other key is a run by itself.
+func runsOf(keys []item.Key) (runs [resources][][]item.Key) {
+	runOf := map[string]int{}
+	for _, key := range keys {
+		res, dir := resourceOf(key), path.Dir(key.Path)
+		n, begun := runOf[dir]
+		if !begun || key.Kind != item.KindStat {
+			n, runs[res] = len(runs[res]), append(runs[res], nil)
+		}
+		if runs[res][n] = append(runs[res][n], key); key.Kind == item.KindStat {
+			runOf[dir] = n
+		}
+	}
+	return runs
+}
+
 // forEachKey calls do for each of keys, several at a time, while this node is the root.
-func (r *Root) forEachKey(keys []item.Key, do func(item.Key) error) error {
-	return r.forEach(len(keys), r.Spec.StorageCalls, func(i int) error {
+func (r *Root) forEachKey(keys []item.Key, atOnce int, do func(item.Key) error) error {
+	return r.forEach(len(keys), atOnce, func(i int) error {
 		if !r.Ledger.Leading() {
 			return ledger.ErrNotLeader
 		}

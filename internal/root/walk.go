@@ -5,42 +5,51 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/root/ledger"
 )
 
-// What an item costs storage, in operations.
-const entryOps, chunkOps = 3, 1
+const (
+	// What an item costs storage, in operations.
+	entryOps, chunkOps = 3, 1
+	// watchEvery is how often a root that holds ranks looks whether it still must.
+	watchEvery = 20 * time.Millisecond
+)
 
-// A walk brings all that is below some paths into the job's caches. It lists every
-// directory first, and so soon knows how much is left. It follows no symlink, and
+// A walk brings all that is below some paths into the job's caches. A preload, the hold and the
+// head start are all this one walk, and differ in when it stops and when ranks may start.
+//
+// It lists every directory first, and so soon knows how much is left. It follows no symlink, and
 // skips what is refused, or not worth another fetch. While ranks are held, what has failed
 // counts as left, and is tried again after all the rest.
 type walk struct {
-	root    *Root
-	urgency item.Urgency
-	// skipFetched passes over files that are remembered or were fetched before, without looking for them.
-	skipFetched bool
+	root *Root
+	// tops have no symlinks.
+	tops []string
+	// required says that ranks may start only when all of it is kept, so it may take any fetch.
+	required bool
 	// skipHuge passes over directories that are too large to be listed for a lookup.
 	skipHuge bool
-	// may is asked before each item, and pauses the walk until the next add. It also
-	// says whether large files' content is wanted.
-	may func(progress) (goOn, content bool)
-	// got is told of each item that is in the job's caches, and whether the walk
-	// was the first to fetch it.
-	got func(key item.Key, size int64, fresh bool)
+	// goesOn is asked before each item, and pauses the walk until it is resumed.
+	goesOn func(progress) bool
+	// reached says that ranks have asked for some of it.
+	reached atomic.Bool
 	// underWay holds the keys of the entries and chunks that it is fetching.
 	underWay sync.Map
 
-	mu      sync.Mutex // guards the fields below
-	dirs    []string
-	files   []unvisited
-	large   []unfetched
-	failed  []step
-	seen    map[string]bool
-	workers int
-	state   progress
+	mu     sync.Mutex // guards the fields below
+	dirs   []string
+	files  []unvisited
+	large  []unfetched
+	failed []step
+	state  progress
+	// brought holds the keys of a required walk's items.
+	brought []item.Key
 }
 
 // unvisited is the rest of a directory's names, and unfetched the rest of a file.
@@ -68,6 +77,8 @@ type progress struct {
 	files, found, done int64
 	// names counts those listed, and ops is about how many operations the walk has had from storage.
 	names, ops int64
+	// workers counts the fetches that are under way.
+	workers int
 }
 
 func (p progress) finished() bool { return p.dirsLeft+p.filesLeft+p.chunksLeft == 0 }
@@ -89,22 +100,53 @@ func (p progress) opsLeft() (_ int64, known bool) {
 	return p.filesLeft*entryOps + (p.chunksLeft+p.unsized()/item.ChunkSize)*chunkOps, p.dirsLeft == 0 && (p.sampled() || p.filesLeft == 0)
 }
 
-// add extends the walk to paths that have no symlinks, and has it go on if it has paused.
-func (w *walk) add(paths ...string) {
+// start begins w, which goes on by itself.
+func (w *walk) start() *walk {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, p := range paths {
-		w.addDir(p)
+	for _, top := range job.Outermost(w.tops) {
+		w.addDir(top)
 	}
+	w.advance()
+	return w
+}
+
+func (w *walk) resume() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.advance()
 }
 
-func (w *walk) addDir(p string) {
-	if w.seen == nil {
-		w.seen = map[string]bool{}
+// holdRanks returns when w has finished, or has come far enough.
+func (w *walk) holdRanks(enough func(progress) bool) error {
+	r := w.root
+	if !w.progress().finished() {
+		r.loading.Store(w)
 	}
-	if !w.seen[p] && !w.root.Spec.Saved(p) {
-		w.seen[p], w.dirs = true, append(w.dirs, p)
+	for r.Ledger.Leading() {
+		if p := w.progress(); p.finished() || enough(p) {
+			return nil
+		}
+		if err := r.sleep(watchEvery); err != nil {
+			return err
+		}
+	}
+	return ledger.ErrNotLeader
+}
+
+// holds reports whether key is below w's paths. w may be nil.
+func (w *walk) holds(key item.Key) bool { return w != nil && job.WithinAny(key.Path, w.tops) }
+
+func (w *walk) urgency() item.Urgency {
+	if w.required {
+		return item.Demand
+	}
+	return item.Idle
+}
+
+func (w *walk) addDir(p string) {
+	if !w.root.Spec.Saved(p) {
+		w.dirs = append(w.dirs, p)
 		w.state.dirsLeft++
 	}
 }
@@ -117,16 +159,12 @@ func (w *walk) progress() progress {
 
 // advance starts as many fetches as there is room and reason for. The caller holds w.mu.
 func (w *walk) advance() {
-	for w.workers < w.root.queue.appetite() && w.root.Ledger.Leading() {
-		goOn, content := w.may(w.state)
-		if !goOn {
-			return
-		}
-		s := w.next(content)
+	for w.state.workers < w.root.queue.appetite() && w.root.Ledger.Leading() && w.goesOn(w.state) {
+		s := w.next()
 		if s.do == nil {
 			return
 		}
-		w.workers++
+		w.state.workers++
 		w.root.Scheduler.After(0, func() {
 			again := w.root.pauseToRetry(s.do(w.root.ctx))
 			w.mu.Lock()
@@ -136,7 +174,7 @@ func (w *walk) advance() {
 			} else {
 				*s.left--
 			}
-			w.workers--
+			w.state.workers--
 			w.advance()
 		})
 	}
@@ -144,13 +182,13 @@ func (w *walk) advance() {
 
 // next takes a step off the lists. A file's chunks go together, since then they share
 // the stat that proves them.
-func (w *walk) next(content bool) (s step) {
+func (w *walk) next() (s step) {
 	switch {
 	case len(w.dirs) > 0:
 		p := w.dirs[0]
 		w.dirs = w.dirs[1:]
-		return step{func(ctx context.Context) error { return w.visit(ctx, p, true) }, &w.state.dirsLeft}
-	case len(w.large) > 0 && content:
+		return step{func(ctx context.Context) error { return w.visit(ctx, p) }, &w.state.dirsLeft}
+	case len(w.large) > 0:
 		rest := &w.large[0]
 		key, size := item.ChunkOf(rest.file, uint32(rest.off/item.ChunkSize)), min(rest.size-rest.off, item.ChunkSize)
 		rest.off += size
@@ -165,7 +203,7 @@ func (w *walk) next(content bool) (s step) {
 		if len(rest.names) == 0 {
 			w.files = w.files[1:]
 		}
-		return step{func(ctx context.Context) error { return w.visit(ctx, p, false) }, &w.state.filesLeft}
+		return step{func(ctx context.Context) error { return w.visit(ctx, p) }, &w.state.filesLeft}
 	case len(w.failed) > 0:
 		s, w.failed = w.failed[0], w.failed[1:]
 	}
@@ -173,15 +211,12 @@ func (w *walk) next(content bool) (s step) {
 }
 
 // visit fetches the entry at p, and puts what it leads to on the lists.
-func (w *walk) visit(ctx context.Context, p string, isDir bool) error {
-	if w.urgency == item.Idle && slices.Contains(w.root.Spec.Snapshots, p) {
+func (w *walk) visit(ctx context.Context, p string) error {
+	if !w.required && slices.Contains(w.root.Spec.Snapshots, p) {
 		return nil // fronts know which parts they need, and the launcher has read the first
 	}
-	from, key := w.root.items(w.urgency), item.EntryOf(p)
-	fresh := w.root.Ledger.Fetches(key.ID()) == 0
-	if w.skipFetched && !isDir && (!fresh || w.root.Memory.Remembers(p)) {
-		return nil
-	}
+	from, key := w.root.items(w.urgency()), item.EntryOf(p)
+	fresh := w.root.Ledger.Fetches(w.root.id(key)) == 0
 	w.underWay.Store(key, nil)
 	defer w.underWay.Delete(key)
 	entry, err := from.Entry(ctx, p)
@@ -224,7 +259,7 @@ func (w *walk) visit(ctx context.Context, p string, isDir bool) error {
 func (w *walk) fetchChunk(ctx context.Context, key item.Key, size int64) error {
 	w.underWay.Store(key, nil)
 	defer w.underWay.Delete(key)
-	fresh, err := w.root.ensure(ctx, key, w.urgency)
+	fresh, err := w.root.ensure(ctx, key, w.urgency())
 	if err == nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -238,14 +273,24 @@ func (w *walk) count(key item.Key, size, ops int64, fresh bool) {
 	if fresh {
 		w.state.ops += ops
 	}
-	w.got(key, size, fresh)
+	if w.required {
+		w.brought = append(w.brought, key)
+	}
 }
 
 // ensure returns once key is in the job's caches, and reports whether it had to be
 // brought there. That an item was once fetched proves nothing: its keepers may be gone.
 func (r *Root) ensure(ctx context.Context, key item.Key, urgency item.Urgency) (brought bool, _ error) {
-	if r.Ledger.Fetches(key.ID()) > 0 && r.Peers.Keep(ctx, key, r.budget(key)) {
+	if r.Ledger.Fetches(r.id(key)) > 0 && r.Peers.Keep(ctx, key, r.budget(key)) {
 		return false, nil
 	}
 	return true, r.Cache.Await(ctx, key, urgency)
+}
+
+// fetches reports whether w has key under way. w may be nil.
+func (w *walk) fetches(key item.Key) (ok bool) {
+	if w != nil {
+		_, ok = w.underWay.Load(key)
+	}
+	return ok
 }

@@ -4,19 +4,31 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"kestrel.example/treecache/internal/job"
 )
 
 // A Report is the account of a job that has ended.
 type Report struct {
 	// Phases follow one another, from the start of the cache.
 	Phases []Phase `json:"phases"`
-	// Served says that ranks read through the cache, and were not seen to read much around it.
+	// Served says that ranks read through the cache, that they were not seen to read much
+	// around it, and that nothing is Left.
 	Served bool `json:"served"`
+	Launch
 	// Advice has a line for each change that would help.
 	Advice string `json:"advice,omitempty"`
 	// Changed holds files of the user's that have changed since the cache served them.
 	Changed []string `json:"changed,omitempty"`
 	Summary
+}
+
+// A Launch is what was settled about a job's software at its start.
+type Launch struct {
+	// Left is the software, outside the working directory, that was left on storage.
+	Left []string `json:"left,omitempty"`
+	// Named are the directories of --software.
+	Named []string `json:"-"`
 }
 
 // A Phase is a stretch of a job's time.
@@ -26,26 +38,25 @@ type Phase struct {
 }
 
 // NewReport judges a job that has ended.
-func NewReport(j Job, phases []Phase) Report {
-	s := Summarize(j)
-	served := (s.used() || s.Ranks.UnpackedBytes > 0) && len(s.Ranks.Bypassed) == 0
-	return Report{Phases: phases, Served: served, Advice: strings.Join(s.advice(), "\n"), Summary: s}
+func NewReport(s Summary, phases []Phase, launch Launch) Report {
+	served := (s.used() || s.Ranks.UnpackedBytes > 0) && len(s.Ranks.Bypassed)+len(launch.Left) == 0
+	return Report{Phases: phases, Served: served, Launch: launch, Advice: strings.Join(s.advice(launch), "\n"), Summary: s}
 }
 
 // used reports whether a rank is known to have used the mount. Bytes and lookups
 // would not tell, since nodes read ahead of their ranks.
 func (s Summary) used() bool { return s.Ranks.Opened+s.Ranks.Reads+s.Ranks.Listings > 0 }
 
-func (s Summary) advice() (lines []string) {
+func (s Summary) advice(launch Launch) (lines []string) {
 	r := s.Ranks
 	switch {
-	case len(r.Bypassed) > 0 && r.Bypassed[0].HasCode:
+	case len(r.Bypassed) > 0 && r.Bypassed[0].HasCode && !job.WithinAny(r.Bypassed[0].Dir, launch.Named):
 		lines = append(lines, fmt.Sprintf("add --software %q", r.Bypassed[0].Dir))
 	case len(r.Bypassed) > 0:
 		dir := r.Bypassed[0].Dir
 		lines = append(lines, fmt.Sprintf("if ranks only read %q, add --in-place with it; or else read it as %q", dir, "{treecache}"+dir))
 	case !s.used() && r.UnpackedBytes == 0:
-		lines = append(lines, "activate the environment before this command, or name it with --software; read input below {treecache}")
+		lines = append(lines, "with no flag, only a program in a conda environment or venv is cached; name other software with --software, and read input below {treecache}")
 	}
 	if slices.ContainsFunc(r.Written, func(p string) bool { return !strings.Contains(p, "__pycache__") }) {
 		lines = append(lines, "the cache is read-only: have ranks write elsewhere (HF_DATASETS_CACHE, TORCH_EXTENSIONS_DIR, JULIA_DEPOT_PATH), or cover only what they read")
@@ -56,15 +67,15 @@ func (s Summary) advice() (lines []string) {
 	return lines
 }
 
-// verdict says whether the cache served the job, and what that saved.
+// verdict says what the cache served. It cannot know all that ranks read around it, and so never claims the whole job.
 func (r Report) verdict() string {
-	claim := "served this job"
+	claim := "was used"
 	switch {
 	case !r.used() && r.Ranks.UnpackedBytes == 0 && r.Up < r.Nodes:
 		return "no rank read through the cache on the nodes that answered"
 	case !r.used() && r.Ranks.UnpackedBytes == 0:
 		return "the cache did NOT serve this job: ranks read no file through it"
-	case !r.Served:
+	case len(r.Ranks.Bypassed) > 0:
 		claim = "served only PART of this job"
 	}
 	return fmt.Sprintf("the cache %s: ranks got %s and %s (read-ahead included), for %s and %s to storage", claim,
@@ -75,12 +86,15 @@ func (r Report) verdict() string {
 func (r Report) String() string {
 	var out table
 	fmt.Fprintln(&out, r.verdict())
-	job := []string{count(r.Nodes, "node")}
+	parts := []string{count(r.Nodes, "node")}
 	for _, p := range r.Phases {
-		job = append(job, fmt.Sprintf("%s %.2f s", p.Name, p.Seconds))
+		parts = append(parts, fmt.Sprintf("%s %.2f s", p.Name, p.Seconds))
 	}
-	out.row("job", strings.Join(job, ", "))
+	out.row("job", strings.Join(parts, ", "))
 	out.row("unpacked", unlessZero(r.Ranks.UnpackedBytes, size(r.Ranks.UnpackedBytes)+" of saved snapshots, on all nodes together"))
+	if len(r.Left) > 0 {
+		out.row("left", fmt.Sprintf("not cached, and not counted above: %q", first(r.Left, shownProblems)))
+	}
 	for _, tree := range r.Ranks.Bypassed {
 		out.row("bypassed", fmt.Sprintf("ranks read %q straight from storage: samples of one node caught %s of %s", tree.Dir, count(tree.Files, "file"), size(tree.Bytes)))
 	}

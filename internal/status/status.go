@@ -97,9 +97,8 @@ type Storage struct {
 	Queued    int   `json:"queued"`
 	// Remembered counts the fetches that an earlier launch's memory answered, once proved.
 	Remembered int64 `json:"remembered"`
-	// Prefetched counts items fetched on a guess, and Unused those that no node has asked for.
+	// Prefetched counts items fetched before any rank waited for them.
 	Prefetched int64 `json:"prefetched"`
-	Unused     int64 `json:"prefetched_unused"`
 	// PreloadFound and PreloadDone are the preload's progress, in bytes.
 	PreloadFound int64 `json:"preload_found_bytes" sum:"highest"`
 	PreloadDone  int64 `json:"preload_done_bytes" sum:"highest"`

@@ -53,38 +53,56 @@ const (
 
 // Summarize boils j down.
 func Summarize(j Job) Summary {
-	s := Summary{Nodes: len(j.Nodes), Down: []Place{}, Slowest: []Wait{}, Problems: []Problem{}}
+	parts := make([]Summary, len(j.Nodes))
+	for i, n := range j.Nodes {
+		parts[i] = n.Summary()
+	}
+	return Merge(parts)
+}
+
+// Summary is that of a job of n alone.
+func (n Node) Summary() Summary {
+	place := Place{n.Node, n.Host}
+	if !n.Up {
+		return Summary{Nodes: 1, Down: []Place{place}}
+	}
+	s := Summary{Nodes: 1, Up: 1, Ranks: n.Front, Caches: n.Cache, Storage: n.Storage}
+	if n.Root {
+		s.Root = &place
+	}
+	if n.Front.WaitSeconds > 0 {
+		s.Slowest = []Wait{{place, n.Front.WaitSeconds}}
+	}
+	for _, f := range n.Front.Failures {
+		s.Problems = append(s.Problems, Problem{f, 1})
+	}
+	return s
+}
+
+// Merge joins the summaries of parts of a job, so that each node of a tree can pass one up for all below it.
+func Merge(parts []Summary) Summary {
+	s := Summary{Down: []Place{}, Slowest: []Wait{}, Problems: []Problem{}}
 	failures := make(map[Failure]int)
-	var rootTerm uint64
-	for _, n := range j.Nodes {
-		place := Place{n.Node, n.Host}
-		if !n.Up {
-			s.Down = append(s.Down, place)
-			continue
-		}
-		s.Up++
-		if n.Root && n.Cache.Term >= rootTerm {
-			s.Root, rootTerm = &place, n.Cache.Term
-		}
-		if n.Front.WaitSeconds > 0 {
-			s.Slowest = append(s.Slowest, Wait{place, n.Front.WaitSeconds})
-		}
-		for _, f := range n.Front.Failures {
-			failures[f]++
+	for _, p := range parts {
+		s.Nodes, s.Up, s.Root = s.Nodes+p.Nodes, s.Up+p.Up, cmp.Or(s.Root, p.Root)
+		s.Down, s.Slowest = append(s.Down, p.Down...), append(s.Slowest, p.Slowest...)
+		for _, problem := range p.Problems {
+			failures[problem.Failure] += problem.Nodes
 		}
 		if len(s.Ranks.Written) == 0 { // other nodes' ranks try much the same
-			s.Ranks.Written = n.Front.Written
+			s.Ranks.Written = p.Ranks.Written
 		}
-		s.Ranks.Bypassed = append(s.Ranks.Bypassed, n.Front.Bypassed...)
-		s.Caches.Term = max(s.Caches.Term, n.Cache.Term)
-		add(&s.Ranks, n.Front)
-		add(&s.Caches, n.Cache)
-		add(&s.Storage, n.Storage)
+		s.Ranks.Bypassed = append(s.Ranks.Bypassed, p.Ranks.Bypassed...)
+		s.Caches.Term = max(s.Caches.Term, p.Caches.Term)
+		add(&s.Ranks, p.Ranks)
+		add(&s.Caches, p.Caches)
+		add(&s.Storage, p.Storage)
 	}
 	for f, nodes := range maps.All(failures) {
 		s.Problems = append(s.Problems, Problem{f, nodes})
 	}
-	slices.SortStableFunc(s.Slowest, func(a, b Wait) int { return cmp.Compare(b.Seconds, a.Seconds) })
+	slices.SortFunc(s.Down, func(a, b Place) int { return a.Node - b.Node })
+	slices.SortFunc(s.Slowest, func(a, b Wait) int { return cmp.Or(cmp.Compare(b.Seconds, a.Seconds), a.Node-b.Node) })
 	slices.SortFunc(s.Problems, func(a, b Problem) int {
 		return cmp.Or(b.Nodes-a.Nodes, cmp.Compare(a.Path, b.Path), cmp.Compare(a.Reason, b.Reason))
 	})

@@ -19,14 +19,14 @@ func troubledJob(nodes int) (j Job) {
 			}},
 		})
 	}
-	j.Nodes[2].Root, j.Nodes[2].Storage = true, Storage{Calls: 1234, Bytes: 5 << 20, Prefetched: 10, Unused: 3}
+	j.Nodes[2].Root, j.Nodes[2].Storage = true, Storage{Calls: 1234, Bytes: 5 << 20, Prefetched: 10}
 	return j
 }
 
 func TestStatusSaysWhatIsWrongAndWhere(t *testing.T) {
 	assert.Equal(t, `2 of 3 nodes up, the root is node 2 (n2)
   ranks    20 lookups (8 missing), 0 B read
-  storage  1,234 calls, 5.0 MiB read, 3 of 10 prefetched items unused
+  storage  1,234 calls, 5.0 MiB read, 10 prefetched items
   caches   0 B of 2.0 MiB used, 0 B sent between nodes
   slowest  node 2 (n2) waited 2.0 s
   down     node 1 (n1)

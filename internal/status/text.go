@@ -73,7 +73,7 @@ func (s Summary) loadRows(out *table) {
 		unlessZero(st.Refetches, count(st.Refetches, "item")+" fetched again"),
 		unlessZero(st.Queued, count(st.Queued, "item")+" queued"),
 		unlessZero(st.Remembered, count(st.Remembered, "remembered item")),
-		unlessZero(st.Prefetched, fmt.Sprintf("%s of %s unused", humanize.Comma(st.Unused), count(st.Prefetched, "prefetched item"))))
+		unlessZero(st.Prefetched, count(st.Prefetched, "prefetched item")))
 }
 
 func (s Summary) faultRows(out *table) {

@@ -84,6 +84,12 @@ var kernelForcesLookups = sync.OnceValue(func() bool {
 	return major > 5 || major == 5 && minor >= 11
 })
 
+// ProvesInTurn reports whether the attributes of names in dir are proved one at a time, as forceLookup's are.
+func (r *Reader) ProvesInTurn(dir string) bool {
+	table, err := r.mounts.current()
+	return err == nil && table.covering(dir).forcible
+}
+
 // forceLookup makes a FUSE client ask its server about name, and so renew both what
 // the name leads to and that inode's attributes, in one request. It does that only
 // for a name that is about to be created. Nothing can be created here: a hard link

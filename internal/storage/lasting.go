@@ -32,6 +32,16 @@ func (r *Reader) Lasting(name string, e item.Entry) bool {
 	return !settling && r.serves(m) && r.old(m, e.Ctime) && !slices.Contains(copiedStamps, m.fsType)
 }
 
+// StampsLast reports whether all at and below the real path dir has change times that nobody can put back.
+func (mounts Mounts) StampsLast(dir string) bool {
+	for _, m := range mounts.table {
+		if (m == mounts.table.covering(dir) || strings.HasPrefix(m.point, dir+"/")) && slices.Contains(copiedStamps, m.fsType) {
+			return false
+		}
+	}
+	return true
+}
+
 // Same reports whether a and b are one inode, with no change stamped in between.
 func Same(a, b item.Entry) bool {
 	return a.Volume == b.Volume && a.Ino == b.Ino && a.Ctime == b.Ctime && a.Mtime == b.Mtime &&

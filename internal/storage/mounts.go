@@ -55,7 +55,7 @@ type mount struct {
 	readOnly bool
 	client
 	// identity is the same for two mounts only if they show the same files.
-	identity uint64
+	identity string
 	// lost says that storage was mounted here earlier in the job, and is not now.
 	lost bool
 	// agreements counts the names whose inode number in a listing was stat's too.
@@ -181,7 +181,7 @@ func newMount(info *mountinfo.Info, was *mount) *mount {
 	if m.class == local {
 		source = fmt.Sprint(thisBoot(), device)
 	}
-	m.identity = xxh3.HashString(fmt.Sprintf("%q", []string{m.point, m.fsType, source, info.Root}))
+	m.identity = fmt.Sprintf("%q", []string{m.point, m.fsType, source, info.Root})
 	return m
 }
 

@@ -14,7 +14,7 @@ import (
 // is not fetched a second time.
 type pin struct {
 	// mount is the identity of its mount. A root that has another there ignores the pin.
-	mount  uint64
+	mount  string
 	entry  item.Entry // zero for a miss
 	listed bool
 	names  item.Listing
@@ -54,7 +54,7 @@ func (p pinned) encode() []byte {
 		w = w.Text(point).Int(int64(lag))
 	}
 	for name, pin := range p.pins {
-		w = w.Text(name).Uint(pin.mount).Bytes(pin.entry.Append(nil)).Bytes(pin.content).Bool(pin.listed).Uint(uint64(len(pin.names)))
+		w = w.Text(name).Text(pin.mount).Bytes(pin.entry.Append(nil)).Bytes(pin.content).Bool(pin.listed).Uint(uint64(len(pin.names)))
 		for _, n := range pin.names {
 			w = w.Text(n.Name).Uint(n.Ino).Uint(uint64(n.Type))
 		}
@@ -71,7 +71,7 @@ func decodePinned(encoded []byte) pinned {
 		p.lags[r.Text()] = time.Duration(r.Int())
 	}
 	for r.More() {
-		name, found := r.Text(), pin{mount: r.Uint()}
+		name, found := r.Text(), pin{mount: r.Text()}
 		found.entry, _ = item.Answer{Meta: r.Bytes()}.Entry()
 		found.content, found.listed = r.Bytes(), r.Bool()
 		for range r.Count() {

@@ -29,9 +29,6 @@ func changedFile(name string, st stat, relinked bool) error {
 		reason = fmt.Sprintf("%q most likely gained or lost a hard link after the job started, as when conda or uv "+
 			"installs the same package elsewhere, and storage stamps that as it does a write; start the job again", name)
 	}
-	if st.IsFile() && st.Mode&0o111 != 0 {
-		reason += item.ExecutableNote
-	}
 	return refuse(unix.ESTALE, "%s", reason)
 }
 

@@ -6,18 +6,19 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/gob"
+	"errors"
 	"fmt"
-	"io"
 	"log"
 	"log/slog"
 	"net"
 	"os"
 	"runtime"
 	"strconv"
-	"strings"
 	"sync"
 	"syscall"
+	"time"
 
+	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
@@ -32,24 +33,40 @@ const (
 	NamespaceCommand = "namespace-process"
 )
 
+// processNames are what users are told.
+var processNames = map[string]string{
+	CacheCommand: "cache process", FrontCommand: "mount process", LifelineCommand: "watchdog process", NamespaceCommand: "namespace process",
+}
+
 // A child reads its childConfig from standard input, and inherits these descriptors.
-// On statusFD it writes readyLine, or the reason that it ends.
 const (
 	statusFD = 3 + iota
+	alarmFD
 	cacheFD
 	extraFD
 	diskFD
 	ledgerFD
 	listenerFD
+)
 
-	readyLine = "ready\n"
+// News is what a child writes on statusFD, as a line with a quoted detail.
+type news string
+
+const (
+	isReady news = "ready"
+	// hasRank gives a rank's process ID, and hasHarmed an error that one is about to get.
+	hasRank, hasHarmed news = "rank", "harmed"
+	// isEnding gives the reason.
+	isEnding news = "ending"
 )
 
 // A childConfig precedes the encoded Spec, and together they make up a job.Local.
 type childConfig struct {
 	Node, CacheSize, Front int64
-	Incarnation            uint64
-	IgnoreTerm             bool
+	// Share is about the most of the job's memory that one of the node's processes counts as its own, in thousandths.
+	Share       int64
+	Incarnation uint64
+	IgnoreTerm  bool
 	// Passed says which of the descriptors from cacheFD are there.
 	Passed [listenerFD + 1 - cacheFD]bool
 }
@@ -70,16 +87,19 @@ type child struct {
 	command, name string
 	// ready delivers true if the child says so, and is closed when it has ended.
 	ready chan bool
-	// exitReason delivers the rest of what it wrote on statusFD, when it has ended.
-	exitReason chan string
+	// heard is closed once all its news is in, and exitReason is set.
+	heard      chan struct{}
+	exitReason string
+	// overdue is closed if it has let a call's deadline pass. Only the front has it.
+	overdue chan struct{}
 	// input is its standard input, which stays open for a namespace process until the job ends.
 	input *os.File
 }
 
 // spawn starts command with files as its descriptors from cacheFD.
 func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*child, error) {
-	c := &child{node: n, command: command, name: strings.ReplaceAll(command, "-", " "), ready: make(chan bool, 1), exitReason: make(chan string, 1)}
-	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, Front: n.front.Load(), Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm}
+	c := &child{node: n, command: command, name: processNames[command], ready: make(chan bool, 1), heard: make(chan struct{})}
+	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, Front: n.front.Load(), Share: n.host.share, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm}
 	for i, f := range files {
 		o.Passed[i] = f != nil
 	}
@@ -121,9 +141,9 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 			Args:   []string{"treecache", command, string(n.Dir)},
 			Env:    n.host.environ,
 			Dir:    "/", // and not on shared storage
-			Files:  append([]*os.File{configIn, os.Stderr, os.Stderr, statusOut}, files...),
+			Files:  append([]*os.File{configIn, os.Stderr, os.Stderr, statusOut, n.alarm}, files...),
 			Attr:   attr,
-			Spared: true,
+			Spared: true, TimerSlack: n.host.timerSlack,
 		})
 		return err
 	})
@@ -144,18 +164,29 @@ func (c *child) whenReady(f func()) *sync.WaitGroup {
 	return called
 }
 
-// listen reads what the child writes on statusFD, and feeds c.ready and c.exitReason.
+// listen acts on the child's news.
 func (c *child) listen(status *os.File) {
 	defer status.Close()
 	defer close(c.ready)
-	r := bufio.NewReaderSize(status, 64)
-	first, _ := r.ReadString('\n')
-	if first == readyLine {
-		first = ""
-		c.ready <- true
+	defer close(c.heard)
+	for r := bufio.NewReaderSize(status, 64); ; {
+		var what news
+		var detail string
+		if _, err := fmt.Fscanf(r, "%s %q\n", &what, &detail); err != nil {
+			return
+		}
+		switch what {
+		case isReady:
+			c.ready <- true
+		case hasRank:
+			pid, _ := strconv.Atoi(detail)
+			c.node.follow(pid)
+		case hasHarmed:
+			c.node.failJob(errors.New(detail))
+		case isEnding:
+			c.exitReason = detail
+		}
 	}
-	rest, _ := io.ReadAll(r)
-	c.exitReason <- first + string(rest)
 }
 
 // childEnviron returns the environment of the children of a machine with so many nodes.
@@ -165,6 +196,15 @@ func childEnviron(nodes int) []string {
 		environ = append(environ, "GOMAXPROCS="+strconv.Itoa(coreShare(runtime.GOMAXPROCS(0), nodes)))
 	}
 	return environ
+}
+
+// timerSlack returns that of the children of a machine with so many nodes. Go's monitor thread wakes every
+// 20 µs in a process that has just been busy. Where nodes share cores, that takes a quarter of a launch.
+func timerSlack(nodes int) time.Duration {
+	if nodes > runtime.GOMAXPROCS(0) {
+		return time.Millisecond
+	}
+	return 0
 }
 
 // coreShare returns how many cores each child may use. If it had more than its node's
@@ -184,11 +224,10 @@ type Inheritance struct {
 	// the lifeline process each get an end of the socket between them. The namespace process
 	// gets "/" in the supervisor's mount namespace.
 	Extra *os.File
-	// Ready tells the supervisor that ranks may start.
-	Ready func()
 
-	status, listener *os.File
-	front            proc.ID
+	status, alarm, listener *os.File
+	share                   int64
+	front                   proc.ID
 }
 
 // Inherit calls run with this process's inheritance. When run returns, it tells
@@ -200,11 +239,10 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 		err = gob.NewDecoder(os.Stdin).Decode(&spec)
 	}
 	if err != nil {
-		return fmt.Errorf("read the supervisor's orders: %w", err)
+		return fmt.Errorf("this command is only for treecache itself to run: %w", err)
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("treecache"), 0) // or top shows "exe"
 	proc.IgnoreRanksSignals(o.IgnoreTerm)
-	status := o.file(statusFD, "supervisor")
 	startLog(o.Node)
 	in := Inheritance{
 		Local: job.Local{
@@ -213,20 +251,42 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 		},
 		Cache:    o.file(cacheFD, "arena"),
 		Extra:    o.file(extraFD, "extra"),
-		Ready:    func() { _, _ = status.WriteString(readyLine) },
 		listener: o.file(listenerFD, "listener"),
 		front:    proc.ID(o.Front),
-		status:   status,
+		status:   o.file(statusFD, "supervisor"),
+		alarm:    o.file(alarmFD, "alarm"),
+		share:    o.Share,
 	}
 	in.explain(run(in))
 	os.Exit(1)
 	return nil
 }
 
+func (in Inheritance) tell(what news, detail string) {
+	_, _ = fmt.Fprintf(in.status, "%s %q\n", what, detail) // the supervisor may have died
+}
+
+// Ready tells the supervisor that ranks may start.
+func (in Inheritance) Ready() { in.tell(isReady, "") }
+
+// Supervision is for the front.
+func (in Inheritance) Supervision() mount.Supervision {
+	return mount.Supervision{Lifeline: in.Extra, Alarm: mount.NewAlarm(in.alarm), Ranks: &mount.Ranks{
+		Software: mount.SoftwareOf(in.Local.Spec),
+		Failed:   func(why error) { in.tell(hasHarmed, why.Error()) },
+		Enrolled: func(pid int, takesPlainErrors bool) {
+			putFirstForOOMKiller(pid, in.share)
+			if !takesPlainErrors {
+				in.tell(hasRank, strconv.Itoa(pid))
+			}
+		},
+	}}
+}
+
 // explain tells the supervisor why this process is ending, if it has not already.
 func (in Inheritance) explain(why error) {
 	if why != nil {
-		_, _ = in.status.WriteString(why.Error()) // the supervisor may have died
+		in.tell(isEnding, why.Error())
 	}
 	_ = in.status.Close()
 }

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"time"
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/mountns"
@@ -40,6 +41,10 @@ type Config struct {
 	JobFile string
 	// Notify tells the user of a fault.
 	Notify func(format string, args ...any)
+	// Failed, if set, is told at once of each step's first error that must fail the job. See Host.Failure.
+	Failed func(error)
+	// Occupied, if set, is told when the machine gets its first rank, and when its last has ended.
+	Occupied func(bool)
 }
 
 // A Slot is one of the machine's nodes.
@@ -56,9 +61,12 @@ type Host struct {
 	// CacheSize is each node's.
 	CacheSize int64
 
-	cacheMemory int64    // how much of each node's cache is in RAM
+	cacheMemory int64 // how much of each node's cache is in RAM
+	share       int64 // see childConfig
+	verdict     verdict
 	spec        []byte   // encoded once for all children
 	environ     []string // the children's environment
+	timerSlack  time.Duration
 	ignoreTerm  bool
 	restartable bool // see Config.JobFile
 	state       string
@@ -89,12 +97,14 @@ func Start(c Config) (*Host, error) {
 		CacheSize:   c.CacheSize,
 		spec:        encodeForChildren(c.Spec),
 		environ:     childEnviron(len(c.Slots)),
+		timerSlack:  timerSlack(len(c.Slots)),
 		ignoreTerm:  c.IgnoreTerm,
 		restartable: c.JobFile != "",
 		state:       state,
 		notify:      c.Notify,
 		throttle:    make(chan struct{}, runtime.GOMAXPROCS(0)),
 		stop:        stop,
+		verdict:     verdict{onFailure: c.Failed, onOccupied: c.Occupied, ranks: map[*os.File]*Node{}},
 	}
 	// The supervisor needs at most one core for each node. With more, Go's idle threads
 	// wake each other and disturb the ranks.
@@ -121,8 +131,8 @@ func fitToMachine(c Config) (*job.Spec, error) {
 		return nil, fmt.Errorf("--in-place cannot be used: %w; see `treecache doctor`", err)
 	}
 	if c.Slots[0].Node == 0 {
-		c.Notify("%q cannot be served in place: %v. Paths in the ranks' command and environment now go through $%s, "+
-			"but ranks that find an absolute path elsewhere read live storage", c.Spec.InPlace, err, job.PrefixVariable)
+		c.Notify("%q cannot be served in place: %v. The ranks' program and search paths reach it through $%s instead, "+
+			"unless that program is a shell script or binaries name the tree. All else is read from storage", c.Spec.InPlace, err, job.PrefixVariable)
 	}
 	spec := *c.Spec
 	spec.InPlace = nil
@@ -150,6 +160,9 @@ func (h *Host) claim(state string, c Config) (err error) {
 	if h.CacheSize, h.cacheMemory, err = chooseCacheSize(state, len(c.Slots), c.CacheSize, int64(c.Spec.CacheMemory)); err != nil {
 		return err
 	}
+	const heap = 512 << 20
+	memory, _ := job.RAM(os.DirFS("/"))
+	h.share = 1 + 1000*(h.cacheMemory+heap)/max(memory, 1)
 	for _, n := range h.Nodes {
 		n.CacheSize = h.CacheSize
 		if err := n.openLedger(c); err != nil {
@@ -161,9 +174,15 @@ func (h *Host) claim(state string, c Config) (err error) {
 
 // Close ends the nodes, and removes their mounts and files.
 func (h *Host) Close() error {
-	if h.restartable && job.InUse(h.state) {
-		for _, n := range h.Nodes {
-			killRanks(n.Local, true, func() {}) // the front still answers
+	killing := h.restartable && job.InUse(h.state)
+	for _, n := range h.Nodes {
+		underRanks := n.hasRunningRanks()
+		if killing {
+			killed, found := killRanks(n.Local, true, func() {}) // the front still answers
+			underRanks = underRanks || killed > 0 || found
+		}
+		if underRanks {
+			n.failJob(fmt.Errorf("the cache on %q was ended under its ranks", n.Dir.Mount()))
 		}
 	}
 	h.stop()

@@ -37,6 +37,12 @@ func (n *Node) spawnFront(ctx context.Context) (front, lifeline *child, err erro
 		return nil, nil, err
 	}
 	n.front.Store(int64(front.ID))
+	front.overdue = make(chan struct{})
+	go func() {
+		if awaitOverdue(front.ID, n.alarm, overdueLooks) {
+			close(front.overdue)
+		}
+	}()
 	if lifeline, err = n.spawn(ctx, LifelineCommand, nil, holding); err != nil {
 		front.kill()
 	}
@@ -48,8 +54,14 @@ func (n *Node) spawnFront(ctx context.Context) (front, lifeline *child, err erro
 func RunLifeline(in Inheritance) error {
 	defer delayNextClaim(in.Local.Dir).Close()
 	l := lifeline{Inheritance: in}
+	go func() {
+		if awaitOverdue(l.front, l.alarm, overdueLooks+3) { // the supervisor goes first
+			_ = unix.Kill(int(l.front), unix.SIGKILL)
+		}
+	}()
 	why := l.hold()
-	if killRanks(in.Local, l.namespace != nil, l.letGo) > 0 {
+	_ = l.alarm.Close()
+	if killed, _ := killRanks(in.Local, l.namespace != nil, l.letGo); killed > 0 {
 		slog.Error(fmt.Sprintf("%v; its ranks were stopped, since they would have gone on without the cache", why))
 	}
 	return why
@@ -69,7 +81,7 @@ func (l *lifeline) hold() error {
 		if sent, _ := unix.Poll(socket, int(proc.Beat.Milliseconds())); sent > 0 {
 			fd, err := mount.ReceiveDescriptor(int(socket[0].Fd))
 			if err != nil {
-				return errors.New("its front process died")
+				return errors.New("its mount process died")
 			}
 			l.connections = append(l.connections, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
 		} else if sent == 0 {
@@ -83,7 +95,7 @@ func (l *lifeline) hold() error {
 		}
 	}
 	_ = unix.Kill(int(l.front), unix.SIGKILL) // it may just have ended
-	return errors.New("its front process hung and was killed")
+	return errors.New("its mount process hung and was killed")
 }
 
 // frontIsStuck reports whether the front is stopped or leaves requests unread, though it waits

@@ -31,7 +31,7 @@ func (l Load) Check() error {
 		perNode += few
 	}
 	threads := launcherAndSupervisor + min(cores, l.Nodes) + l.StorageCalls + l.Nodes*perNode + l.Ranks
-	const filesPerNode, filesPerRank, spareFiles = 8, 2, 64
+	const filesPerNode, filesPerRank, spareFiles = 9, 3, 64
 	files := l.Nodes*filesPerNode + l.Ranks*filesPerRank + spareFiles
 
 	var all, ids int

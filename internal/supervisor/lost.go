@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -10,51 +11,55 @@ import (
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/mountns"
-	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
-// Looks at processes count as blocked once they have lasted for so many ticks. A process
-// that is stopped or starved misses its ticks, so it does not take its own pause for that.
+// Looks at processes count as blocked once they have lasted for so many ticks, which is what an overdue
+// call can spare. A process that is stopped or starved misses its ticks, so it does not take its own pause for that.
 const (
 	lookTick     = 20 * time.Millisecond
-	blockedTicks = 250
+	blockedTicks = 50
 )
 
 // loseMount deals with the end of what showed n's ranks the cache. See killRanks for unblock.
 func (n *Node) loseMount(why error, unblock func()) {
 	n.loseOnce.Do(func() {
 		_ = n.home.announce(n.Node, false) // so that no more ranks start
-		killRanks(n.Local, true, unblock)
-		if !hasSoftware(n.Spec) {
-			n.notify("%v; reads on this node now fail, any rank that seeks code there was stopped, and it goes on serving the others", why)
-			return
+		killed, found := killRanks(n.Local, true, unblock)
+		if killed > 0 || found || len(n.ranks()) > 0 {
+			n.failJob(fmt.Errorf("the mount on %q died under its ranks: %w", n.Dir.Mount(), why))
 		}
-		n.lost = fmt.Errorf("node %d lost its mount", n.Node)
-		n.host.notify("node %d: %v; its ranks were stopped, since they would have gone on without the cache", n.Node, why)
+		n.notify("%v; its ranks were stopped if they had software there, and its reads now fail. It goes on serving the other nodes", why)
 	})
 }
 
-func hasSoftware(spec *job.Spec) bool {
-	return len(spec.InPlace)+len(spec.Software)+len(spec.SavedDirs) > 0
-}
+// rankVariables are set by treecache, or by a launcher whose ranks it has not wrapped.
+var rankVariables = []string{job.NodeVariable, "SLURM_STEP_ID", "PMI_RANK", "PMIX_RANK", "PALS_RANKID"}
 
-// killRanks kills those of a node's ranks, and of their descendants, that seek code in the cache.
-// They would carry on with whatever lies under the mount, or comes next on their search paths. It
-// returns how many it has killed. They are known by their environment, or by their mount
-// namespace if the caller holds that.
+// killRanks kills those of a node's ranks, and of their descendants, that have software in the cache.
+// They would carry on with whatever lies under the mount, or comes next on their search paths. They
+// are known by their environment, or by their mount namespace if the caller holds that. It returns
+// how many it has killed, and whether it has found any rank whose errors count.
 //
 // To read a process's environment takes a lock, which a call that waits on the mount may hold.
 // If looks block like that, it calls unblock once all others are done. That must make such calls fail.
-func killRanks(node job.Local, holdsNamespace bool, unblock func()) int {
-	prefix := node.Dir.Mount()
-	return killAll(func(pid int) bool {
+func killRanks(node job.Local, holdsNamespace bool, unblock func()) (killed int, found bool) {
+	prefix, software := node.Dir.Mount(), mount.SoftwareOf(node.Spec)
+	var anyFound atomic.Bool
+	killed = killAll(func(pid int) bool {
 		if holdsNamespace && mountns.Holds(node.Dir, fmt.Sprint("/proc/", pid)) {
 			return true
 		}
-		environ := job.EnvironOf(pid)
-		isRank := job.Getenv(environ, job.PrefixVariable) == prefix && job.Getenv(environ, rank.NodeVariable) == fmt.Sprint(node.Node)
-		return isRank && (hasSoftware(node.Spec) || mount.SeeksCodeUnder(prefix, environ))
+		if !job.Uses(pid, prefix) {
+			return false
+		}
+		start := mount.StartOf(pid)
+		has := func(variable string) bool { return job.Getenv(start.Environ, variable) != "" }
+		if !start.TakesPlainErrors() && slices.ContainsFunc(rankVariables, has) {
+			anyFound.Store(true)
+		}
+		return has(job.NodeVariable) && software.NeededBy(start, prefix)
 	}, unblock)
+	return killed, anyFound.Load()
 }
 
 // killAll kills the processes that match, and any that they start meanwhile.
@@ -81,7 +86,7 @@ func killAll(match func(pid int) bool, unblock func()) int {
 		for _, done := range slow {
 			if !closesWithin(done, blockedTicks) {
 				unblock()
-				closesWithin(done, blockedTicks) // or else it is a stranger, which waits for something else
+				closesWithin(done, 5*blockedTicks) // or else it is a stranger, which waits for something else
 			}
 		}
 	}

@@ -30,11 +30,13 @@ type Node struct {
 	ledgerPath string
 	// These are set by run, and closed after it has returned.
 	cache, control, namespace *os.File
+	// alarm is the timer of the front's mount.Alarm.
+	alarm *os.File
 
-	front atomic.Int64 // its process ID, once it has one
+	front    atomic.Int64 // its process ID, once it has one
+	hadRanks atomic.Bool
 
 	finishOnce, loseOnce sync.Once
-	lost                 error // set by loseOnce
 
 	settle  sync.Once
 	settled chan struct{} // closed once the node is ready or has failed to start
@@ -77,6 +79,11 @@ func (n *Node) run(ctx context.Context) {
 		if n.control, err = listenForControl(n.Dir); err != nil {
 			return err
 		}
+		timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+		if err != nil {
+			return err
+		}
+		n.alarm = os.NewFile(uintptr(timer), "alarm")
 		n.cache, err = store.NewArena(n.CacheSize, n.host.cacheMemory)
 		return err
 	})
@@ -137,7 +144,7 @@ func (n *Node) runFront(ctx context.Context) {
 			return
 		}
 		lifeline.Signal(unix.SIGKILL)
-		mount.Untether(n.Dir.Entrance(), finishWait)
+		mount.Untether(n.Dir, finishWait)
 		stop()
 	})
 	// The probe goes by a handle, since the mount's path lies on a disk that may stall.
@@ -153,7 +160,8 @@ func (n *Node) runFront(ctx context.Context) {
 		_ = unix.Fstatfs(int(top.Load().Fd()), new(unix.Statfs_t))
 		return nil
 	})
-	defer lifeline.kill() // calls on a dead front's mount wait until then
+	defer lifeline.kill()                         // calls on a dead front's mount wait until then
+	closesWithin(c.heard, int(exitWait/lookTick)) // it may have told of a rank, or of an error
 	if wasStarting := n.announce(err); !wasStarting && watching.Err() == nil {
 		n.loseMount(err, lifeline.kill)
 	}
@@ -180,8 +188,12 @@ func (n *Node) open(ctx context.Context) {
 	switch wasStarting := n.announce(err); {
 	case wasStarting || errors.Is(err, context.Canceled):
 	case strings.HasPrefix(err.Error(), mountns.OutageText):
-		n.loseOnce.Do(func() { n.lost = fmt.Errorf("node %d: %w", n.Node, err) })
+		n.failJob(err)
 	default:
+		// A bind is found to be lost only afterwards, when the rank that it misled may have ended.
+		if _, killed := errors.AsType[killedError](err); !killed && n.hadRanks.Load() {
+			n.failJob(err)
+		}
 		n.loseMount(err, func() {}) // the front still answers
 	}
 }
@@ -212,9 +224,13 @@ func (n *Node) release(inUse bool) error {
 	freeing.Go(func() { _ = n.Disk.Close() }) // it may be nil
 	_ = n.namespace.Close()                   // likewise
 	_ = n.control.Close()
+	_ = n.alarm.Close()
 	n.closeLedger(inUse)
 	_ = n.listener.Close() // it may be nil
-	return errors.Join(n.lost, n.home.release(inUse))
+	for _, rank := range n.ranks() {
+		n.host.verdict.forget(rank)
+	}
+	return n.home.release(inUse)
 }
 
 // longestDelay is the most time between restarts.

@@ -94,6 +94,11 @@ func Status(ctx context.Context, state string) (status.Job, error) {
 	return ask(ctx, state, client.Status)
 }
 
+// Summary gathers the totals of the job that has nodes under state.
+func Summary(ctx context.Context, state string) (status.Summary, error) {
+	return ask(ctx, state, client.Summary)
+}
+
 // Order returns the recorded order of the job that has nodes under state.
 func Order(ctx context.Context, state string) ([]byte, error) {
 	return ask(ctx, state, client.Order)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"syscall"
 	"time"
 
@@ -22,6 +23,11 @@ const (
 	// a read's deadline.
 	probeBeats = 3
 	hungBeats  = 6
+
+	// A call that has already waited long cannot wait for that. Once it is overdue, the
+	// front has overdueLooks of overdueLook to answer it.
+	overdueLooks = 6
+	overdueLook  = 250 * time.Millisecond
 
 	// A silent child may only be starved of a core. fairChance is how much processor
 	// time it can use without answering a probe before it counts as hung all the same.
@@ -59,6 +65,8 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 		case <-ctx.Done():
 			defer c.kill()
 			return cmp.Or(c.finish(), ctx.Err())
+		case <-c.overdue:
+			return c.killAsHung()
 		case <-c.Stops():
 			resume = time.After(resumeAfter)
 		case <-resume:
@@ -74,6 +82,9 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 			if probe == nil {
 				continue
 			}
+			if c.command == CacheCommand && c.Dying() { // a thread that waits for a stalled disk keeps it from ending
+				return killedError{fmt.Errorf("its %s was killed while it waited for a disk", c.name)}
+			}
 			if silence > probeBeats && c.Runnable() && c.CPUTime()-cpuTime < fairChance {
 				silence = probeBeats // it is waiting for a core, as a replacement would too
 			}
@@ -82,8 +93,7 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 			}
 			silence++
 			if silence >= hungBeats {
-				c.kill()
-				return killedError{fmt.Errorf("its %s hung and was killed", c.name)}
+				return c.killAsHung()
 			}
 			if silence >= probeBeats && answer == nil {
 				answer = make(chan error, 1)
@@ -107,13 +117,34 @@ func (c *child) finish() error {
 	}
 	_ = c.input.Close()
 	select {
-	case reason := <-c.exitReason:
-		if reason != "" {
-			return errors.New(reason)
+	case <-c.heard:
+		if c.exitReason != "" {
+			return errors.New(c.exitReason)
 		}
 	case <-ctx.Done():
 	}
 	return nil
+}
+
+func (c *child) killAsHung() error {
+	c.kill()
+	return killedError{fmt.Errorf("its %s hung and was killed", c.name)}
+}
+
+// awaitOverdue waits until a front has been late with a call for so many looks, though it waits for
+// neither a core nor a disk. It reports false if the alarm is closed first. See mount.Alarm.
+func awaitOverdue(front proc.ID, alarm *os.File, looks int) bool {
+	for late := 0; late < looks; {
+		if !proc.AwaitReadable(alarm) {
+			return false
+		}
+		_ = syscall.Kill(int(front), syscall.SIGCONT) // that may be all that it needs
+		time.Sleep(overdueLook)
+		if late++; proc.Pending(alarm) || front.Runnable() || front.Blocked() {
+			late = 0
+		}
+	}
+	return true
 }
 
 func (c *child) kill() {
@@ -130,8 +161,8 @@ func (c *child) ending() error {
 	if exit.Killed() {
 		return killedError{fmt.Errorf("its %s %v", c.name, exit)}
 	}
-	if reason := <-c.exitReason; reason != "" {
-		return errors.New(reason)
+	if <-c.heard; c.exitReason != "" {
+		return errors.New(c.exitReason)
 	}
 	return fmt.Errorf("its %s %v", c.name, exit)
 }

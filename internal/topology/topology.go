@@ -27,6 +27,8 @@ type Stripe int
 
 // A Topology is a job's trees and its ring of keepers.
 type Topology struct {
+	// Salt gives items the IDs that place them.
+	item.Salt
 	machines [][]Node // each machine's nodes
 	places   []place  // by node
 	ring     []Node   // neighbours are on different machines where possible
@@ -40,8 +42,8 @@ type place struct{ machine, slot, ring int32 }
 
 // New returns the topology of the nodes that run on hosts, with at most the
 // given fan-out and number of stripes.
-func New(hosts []string, fanOut, stripes int) *Topology {
-	t := &Topology{places: make([]place, len(hosts))}
+func New(hosts []string, fanOut, stripes int, salt item.Salt) *Topology {
+	t := &Topology{Salt: salt, places: make([]place, len(hosts))}
 	numbers := map[string]int32{}
 	for n, host := range hosts {
 		m, known := numbers[host]
@@ -73,6 +75,9 @@ func New(hosts []string, fanOut, stripes int) *Topology {
 // Nodes returns how many nodes the job has.
 func (t *Topology) Nodes() int { return len(t.places) }
 
+// SameMachine reports whether two nodes share an uplink.
+func (t *Topology) SameMachine(a, b Node) bool { return t.places[a].machine == t.places[b].machine }
+
 // FanOut returns the most children that a machine has in a stripe, or a node in a machine.
 func (t *Topology) FanOut() int { return t.innerFanOut }
 
@@ -83,7 +88,7 @@ func (t *Topology) Width() int { return t.fanOut }
 func (t *Topology) Stripes() int { return t.stripes }
 
 // StripeOf returns the tree that carries an item. A file's chunks take turns.
-func (t *Topology) StripeOf(k item.Key) Stripe { return Stripe(k.ID().Place() % uint32(t.stripes)) }
+func (t *Topology) StripeOf(k item.Key) Stripe { return Stripe(t.ID(k).Place() % uint32(t.stripes)) }
 
 func (t *Topology) across(s Stripe) heap { return newHeap(len(t.machines), t.fanOut, s, t.stripes) }
 

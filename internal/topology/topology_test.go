@@ -23,7 +23,7 @@ func hosts(machines, each int) []string {
 func TestEveryStripeIsOneTreeOverAllNodes(t *testing.T) {
 	for _, shape := range [][2]int{{1, 1}, {1, 2}, {2, 1}, {3, 1}, {1, 16}, {9, 1}, {10, 3}, {2, 40}, {65, 1}, {14, 5}, {63, 11}, {240, 40}} {
 		for _, fanOut := range []int{1, 2, 8} {
-			top := New(hosts(shape[0], shape[1]), fanOut, 8)
+			top := New(hosts(shape[0], shape[1]), fanOut, 8, item.Salt{})
 			for s := range Stripe(top.Stripes()) {
 				reached := []Node{top.Head(s)}
 				require.Equal(t, None, top.Parent(top.Head(s), s))
@@ -46,7 +46,7 @@ func TestANodeForwardsNoMoreThanItReceives(t *testing.T) {
 		sizes = append(sizes, machines)
 	}
 	for _, machines := range sizes {
-		top := New(hosts(machines, 1), 8, 8)
+		top := New(hosts(machines, 1), 8, 8, item.Salt{})
 		require.GreaterOrEqual(t, top.Stripes(), min(machines-1, 4))
 		for n := range Node(machines) {
 			children := 0
@@ -62,7 +62,7 @@ func TestANodeForwardsNoMoreThanItReceives(t *testing.T) {
 
 func TestAnItemEntersEachMachineOnce(t *testing.T) {
 	names := hosts(24, 40)
-	top := New(names, 8, 8)
+	top := New(names, 8, 8, item.Salt{})
 	for s := range Stripe(top.Stripes()) {
 		crossings := 0
 		for n := range Node(top.Nodes()) {
@@ -76,9 +76,9 @@ func TestAnItemEntersEachMachineOnce(t *testing.T) {
 
 func TestKeepersAreOnDifferentMachines(t *testing.T) {
 	names := hosts(24, 40)
-	top := New(names, 8, 8)
+	top := New(names, 8, 8, item.Salt{})
 	for i := range uint32(500) {
-		keepers := top.Keepers(item.ChunkOf("/f", i).ID())
+		keepers := top.Keepers(top.ID(item.ChunkOf("/f", i)))
 		require.NotEqual(t, names[keepers[0]], names[keepers[1]])
 	}
 }
@@ -118,7 +118,7 @@ func recoverFrom(t *testing.T, top *Topology, s Stripe, down func(asker, n Node)
 }
 
 func TestOnlyALostNodesChildrenMoveAndTheySpreadOut(t *testing.T) {
-	top := New(hosts(9600, 1), 8, 8)
+	top := New(hosts(9600, 1), 8, 8, item.Salt{})
 	for _, lost := range top.Path(9599, 3) {
 		r := recoverFrom(t, top, 3, func(_, n Node) bool { return n == lost })
 		orphans := len(top.Children(lost, 3))
@@ -133,7 +133,7 @@ func TestOnlyALostNodesChildrenMoveAndTheySpreadOut(t *testing.T) {
 
 func TestMassFailuresAt9600NodesLeaveNoCycleNoRushAndNoOverload(t *testing.T) {
 	for _, each := range []int{1, 10, 40} {
-		top := New(hosts(9600/each, each), 8, 8)
+		top := New(hosts(9600/each, each), 8, 8, item.Salt{})
 		for seed := range uint64(12) {
 			random := rand.New(rand.NewPCG(seed, uint64(each)))
 			s := Stripe(random.IntN(top.Stripes()))
@@ -171,9 +171,9 @@ func TestEachHalfOfTheHostListHasAKeeperOfEveryItem(t *testing.T) {
 		for n := range names {
 			names[n] = strconv.Itoa(n)
 		}
-		top := New(names, 8, 8)
+		top := New(names, 8, 8, item.Salt{})
 		for i := range uint32(200) {
-			keepers := top.Keepers(item.ChunkOf("/f", i).ID())
+			keepers := top.Keepers(top.ID(item.ChunkOf("/f", i)))
 			require.Less(t, int(slices.Min(keepers)), nodes/2)
 			require.GreaterOrEqual(t, int(slices.Max(keepers)), nodes/2)
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(keepers))), len(keepers))

@@ -3,61 +3,25 @@ package view
 import (
 	"strings"
 	"sync"
-	"time"
 
 	"kestrel.example/treecache/internal/item"
 )
 
 const (
-	// quickWindow just fills storage and the trees. Beyond it a window only rides
-	// out late chunks, which is worth less, so it grows at half the reader's pace.
-	quickWindow, maxWindow = 24 << 20, 96 << 20
-	// A stream's window is so many times what it has read, which bounds what is
-	// wasted on it. A reader that starts at the start mostly goes on to the end.
-	growth, growthFromStart = 2, 8
-	// The loader reads the tables at a library's start, and little of the rest.
-	libraryGrowth = 1
-	// A job that keeps this many times a node's cache has enough readers to keep storage busy.
-	manyNodes = 4
-	// While much lies unread, a window is so many times less than what its stream has read.
-	throttle = 16
-	// slack is how far out of order the kernel's own reads ahead may come.
-	slack = 512 << 10
-	// pagerSlack is the same for a long stream, whose pages the front reads ahead too.
-	pagerSlack = 24 << 20
-	// proven is more than any run of reads comes to by chance.
-	proven = 3 << 20
+	maxWindow = 96 << 20
+	// A stream's window is so many times what it has read, which bounds what is wasted on it.
+	// A reader that starts at the start mostly goes on to the end, but the loader reads little of a library.
+	growth, growthFromStart, libraryGrowth = 2, 8, 1
 	// minRun is the least that tells a stream from a look at a file's header.
 	minRun = 64 << 10
-	// A file is fetched whole after a seek for every chunksPerSeek of its chunks,
-	// and at least minSeeks.
-	chunksPerSeek, minSeeks = 8, 8
-
+	// slack is how far out of order the kernel's own reads ahead may come.
+	slack = 4 * KernelRead
+	// gapWeight is how much a skipped byte counts against a stream. Shuffled reads that fall together skip many.
+	gapWeight = 4
+	// A job that keeps this many times a node's cache has enough readers to keep storage busy.
+	manyNodes  = 4
 	maxStreams = 256
-	// A stream has no share in the budget once it has not read for streamIdle, or while
-	// others have read idleRounds times the budget. Nothing else tells that a shard has ended.
-	streamIdle, idleRounds = 2 * time.Second, 2
 )
-
-// A stream is a run of reads that follow each other in one file.
-type stream struct {
-	file       *liveNode
-	start, end int64 // of what was read
-	bytes      int64 // read between them
-	fetched    int64 // the end of what was fetched ahead
-	// latest is when it last read, and latestTotal the streams' total then.
-	latest      time.Time
-	latestTotal int64
-}
-
-// gaps returns how much of a young stream has been skipped. Shuffled reads that fall
-// together by chance leave many.
-func (s *stream) gaps() int64 {
-	if s.bytes > proven {
-		return 0
-	}
-	return max(s.end-s.start-s.bytes, 0)
-}
 
 // Room is the sizes that bound a node's reading ahead.
 type Room struct {
@@ -65,27 +29,50 @@ type Room struct {
 	Ahead int64
 	// Node is the size of its cache, and Job how much the job's caches can keep.
 	Node, Job int64
+	Paging    Paging
 }
+
+// A stream is a run of reads that follow each other in one file. Its window runs from end to fetched.
+type stream struct {
+	file *liveNode
+	// The reads go from start to end, and have skipped gaps bytes. They are evidence from proof on.
+	start, proof, end, gaps int64
+	// fetched is the end of what was fetched ahead, paged of what was put in the page
+	// cache, and passed of what has joined the trail.
+	fetched, paged, passed int64
+	// began and latest are the clock at its first read and its last.
+	began, latest int64
+}
+
+// evidence returns how many bytes speak for more reads in order.
+func (s *stream) evidence() int64 {
+	if s.file.sparse() {
+		return max(s.end-s.proof-s.gaps, 0)
+	}
+	return max(s.end-s.proof-gapWeight*s.gaps, 0)
+}
+
+// unread returns how much was fetched ahead that its reader may never come to.
+func (s *stream) unread() int64 { return max(s.fetched-max(s.end, s.paged), 0) }
 
 // streams decides what to fetch for a node's readers of large files. It does no I/O.
 // Reads carry no file handle, so a stream is known by where it left off.
 type streams struct {
 	room Room
-	// unread returns how many bytes were fetched ahead and have not been read.
-	unread func() int64
 
-	mu    sync.Mutex // guards the fields below, and each file's seeks
-	all   []stream
-	total int64 // the bytes that all have read
-	// sought holds the chunks in which a read neither continued a stream nor began one, until they would
-	// fill the node's cache, and scattered is the size of their files.
-	sought    map[fileChunk]bool
-	scattered int64
+	mu  sync.Mutex // guards the fields below, and each file's seeks
+	all []stream
+	// clock counts the bytes that all have read, and wasted what forgotten ones left unread.
+	clock, wasted int64
+	seeks         seeks
+	pager         pager
 }
 
-type fileChunk struct {
-	file  *liveNode
-	index uint32
+func newStreams(room Room) *streams {
+	return &streams{
+		room: room, seeks: seeks{chunks: map[fileChunk]bool{}},
+		pager: pager{Paging: room.Paging, lead: min(room.Ahead/2, maxLead), maxTrail: firstTrail, dropped: map[fileChunk]int{}},
+	}
 }
 
 // An outlook is what follows from a read.
@@ -105,109 +92,100 @@ func Streamed(file Node) Node {
 	return &liveNode{tree: n.tree, parent: n.parent, name: n.name, entry: n.entry, statOnly: n.statOnly, streamed: true}
 }
 
+// sparse reports whether n's reader skips about even when it goes in order.
+func (n *liveNode) sparse() bool { return n.streamed || isLibrary(n.name) }
+
 // note records a rank's read.
-func (ss *streams) note(file *liveNode, off, length int64, now time.Time) (next outlook) {
-	// What nobody reads still takes room on its keepers.
-	throttled := ss.unread() > ss.room.Ahead+ss.room.Ahead/2
+func (ss *streams) note(file *liveNode, off, length int64) (next outlook) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	s := ss.find(file, off)
-	// One read in the middle of a file is no stream: a page fault looks the same.
-	evidence, factor := s.bytes, int64(growth)
-	ss.total += length
-	s.end, s.bytes, s.latest, s.latestTotal = max(s.end, off+length), s.bytes+length, now, ss.total
-	switch {
-	case s.start == 0:
-		evidence, factor = s.bytes, growthFromStart
-	case evidence == 0:
-		file.seeks++
-		if file.seeks == 1 {
-			ss.scattered += file.entry.Size
-		}
-		if !ss.full() {
-			ss.sought[fileChunk{file, chunkAt(off)}] = true
-		}
-		if !throttled && !ss.crowded() {
-			next.from, next.to = ss.afterSeek(file)
-		}
-	case evidence < item.ChunkSize && s.bytes >= item.ChunkSize && !ss.full(): // that seek was to the start of a shard
-		delete(ss.sought, fileChunk{file, chunkAt(s.start)})
+	s, isNew := ss.find(file, off, length)
+	before, reached := s.evidence(), max(s.end, s.paged)
+	if off < s.end {
+		s.gaps = max(s.gaps-length, 0)
 	}
-	next.byPieces = s.start > 0 && evidence < item.ChunkSize+item.Pieces*s.gaps() && ss.crowded()
-	if next.byPieces || evidence < minRun {
+	advance := max(off+length-s.end, length)
+	s.gaps, s.end = s.gaps+max(off-reached, 0), max(s.end, off+length)
+	ss.clock += advance
+	s.latest = ss.clock
+
+	switch young := s.evidence() < item.ChunkSize; {
+	case s.start == 0 && s.gaps == 0:
+	case young:
+		if isNew || off != reached {
+			next.from, next.to = ss.seeks.note(ss.room, file, off)
+		}
+		next.byPieces = ss.seeks.crowded && !file.streamed && file.entry.Size <= item.MaxPieced
+	case before < item.ChunkSize: // that seek was to the start of a shard
+		ss.seeks.forget(file, s.start)
+	}
+	if next.byPieces || s.evidence() < minRun {
 		return next
 	}
-	if isLibrary(file.name) {
-		factor = libraryGrowth
-	}
-	rivals := ss.rivals(s, now)
-	share := max(ss.room.Ahead/rivals, item.ChunkSize)
-	if s.start > 0 && ss.room.Job > manyNodes*ss.room.Node {
-		// What lies past a shard's end may be another node's, and rivals keep the link busy anyway.
-		share = min(share, evidence*growth/rivals)
-	}
-	window := min(evidence*factor, quickWindow+evidence/2, maxWindow, share)
-	if throttled {
-		window = min(window, s.bytes/throttle/item.ChunkSize*item.ChunkSize)
-	}
-	if from, to := max(s.fetched, chunkEnd(s.end)), min(chunkEnd(s.end+window), file.entry.Size); from < to {
+	if from, to := max(s.fetched, chunkEnd(s.end)), min(chunkEnd(s.end+ss.window(s)), file.entry.Size); from < to {
 		next.from, next.to, s.fetched = from, to, to
 	}
+	ss.pager.follow(s)
 	return next
 }
 
-// crowded reports whether scattered reads are about to evict each other's chunks. Each
-// would then be fetched again for its other parts, until it had no fetch left.
-func (ss *streams) crowded() bool { return ss.scattered > ss.room.Job && ss.full() }
-
-func (ss *streams) full() bool { return int64(len(ss.sought))*item.ChunkSize > ss.room.Node/2 }
-
-// afterSeek returns the range to fetch after a read that continues no stream.
-// Once a reader has been all over a file that fits the budget, each seek brings in
-// more of it, since a chunk costs far less in a pipeline than alone.
-func (ss *streams) afterSeek(file *liveNode) (from, to int64) {
-	size := file.entry.Size
-	if size > ss.room.Ahead || file.streamed || isLibrary(file.name) {
-		return 0, 0
+// window returns how far to fetch ahead of s.
+func (ss *streams) window(s *stream) int64 {
+	// Nothing tells that a stream has ended. It has no share in the budget if it has not
+	// read since s began, or while others have read twice the budget.
+	rivals, wasted, ended, lengths := int64(1), ss.wasted, int64(0), int64(0)
+	for i := range ss.all {
+		switch other := &ss.all[i]; {
+		case other == s:
+		case other.latest > max(s.began, ss.clock-2*ss.room.Ahead):
+			rivals += min(other.unread(), 1)
+		case other.evidence() >= minRun && max(other.end, other.paged) < other.file.entry.Size:
+			wasted, ended, lengths = wasted+other.unread(), ended+1, lengths+other.evidence()
+		}
 	}
-	const stride = chunksPerSeek * item.ChunkSize
-	from = (int64(file.seeks) - max(size/stride, minSeeks) - 1) * stride
-	if from < 0 || from >= size {
-		return 0, 0
+	read := s.evidence()
+	window := read * growth
+	switch {
+	case isLibrary(s.file.name):
+		window = read * libraryGrowth
+	case s.start == 0:
+		window = read * growthFromStart
+	case ss.room.Job > manyNodes*ss.room.Node:
+		window /= rivals // what lies past a shard's end may be another node's, and rivals keep the link busy anyway
 	}
-	return from, min(from+stride, size)
+	if wasted > ss.room.Ahead && ended > 0 {
+		// What nobody reads still takes room on its keepers. So s is taken to
+		// end where earlier streams did, until it has gone twice as far.
+		usual := lengths / ended
+		window = min(window, max(usual-read, read/8/item.ChunkSize*item.ChunkSize, read-2*usual))
+	}
+	return min(window, maxWindow, max(ss.room.Ahead/rivals, item.ChunkSize))
 }
 
 // find returns the stream that a read at off continues, or else a new one.
-func (ss *streams) find(file *liveNode, off int64) *stream {
+func (ss *streams) find(file *liveNode, off, length int64) (_ *stream, isNew bool) {
 	oldest := 0
 	for i := range ss.all {
 		s := &ss.all[i]
-		near := min(max(slack, s.bytes/2), pagerSlack)
-		if s.file == file && max(s.start, s.end-near) <= off && off <= s.end+near-s.gaps() {
-			return s
+		if s.file == file {
+			if near := min(max(slack, s.evidence()/2), maxLead); max(s.start, s.end-near) <= off && off <= max(s.end+near, s.paged+slack) {
+				return s, false
+			}
 		}
-		if s.latest.Before(ss.all[oldest].latest) {
+		if s.latest < ss.all[oldest].latest {
 			oldest = i
 		}
 	}
 	if len(ss.all) < maxStreams {
 		oldest, ss.all = len(ss.all), append(ss.all, stream{})
 	}
-	ss.all[oldest] = stream{file: file, start: off, end: off}
-	return &ss.all[oldest]
-}
-
-// rivals counts s and the other streams that are using the budget.
-func (ss *streams) rivals(s *stream, now time.Time) int64 {
-	n := int64(1)
-	for i := range ss.all {
-		other := &ss.all[i]
-		if other != s && other.fetched > other.end && ss.total-other.latestTotal < idleRounds*ss.room.Ahead && now.Sub(other.latest) < streamIdle {
-			n++
-		}
+	s := &ss.all[oldest]
+	ss.wasted += s.unread()
+	*s = stream{file: file, start: off, end: off, began: ss.clock}
+	if off > 0 { // one read in the middle of a file is no stream: a page fault looks the same
+		s.proof = off + length
 	}
-	return n
+	return s, true
 }
 
 func isLibrary(name string) bool {

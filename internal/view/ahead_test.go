@@ -3,7 +3,6 @@ package view
 import (
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -11,66 +10,79 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-const kernelRead = 128 << 10
+const mib, gib = 1 << 20, 1 << 30
 
-func newStreams(ahead int64) *streams {
-	return &streams{room: Room{Ahead: ahead, Node: 1 << 40, Job: 1 << 40}, unread: func() int64 { return 0 }, sought: map[fileChunk]bool{}}
-}
+func roomy(ahead int64) *streams { return newStreams(Room{Ahead: ahead, Node: 1 << 40, Job: 1 << 40}) }
 
-func hugeFile() *liveNode { return &liveNode{entry: item.Entry{Size: 1 << 30}} }
-
-// ahead notes a read, and returns the range to fetch.
-func ahead(ss *streams, file *liveNode, off, length int64, now time.Time) (from, to int64) {
-	next := ss.note(file, off, length, now)
-	return next.from, next.to
-}
+func hugeFile() *liveNode { return &liveNode{entry: item.Entry{Size: gib}} }
 
 // readInOrder reads from off up to end, and returns the end of what was fetched ahead.
-func readInOrder(t *testing.T, ss *streams, file *liveNode, off, end int64, now time.Time) (fetched int64) {
-	for ; off < end; off += kernelRead {
-		if from, to := ahead(ss, file, off, kernelRead, now); from < to {
-			require.GreaterOrEqual(t, from, fetched, "a chunk was asked for twice")
-			fetched = to
+func readInOrder(t *testing.T, ss *streams, file *liveNode, off, end int64) (fetched int64) {
+	for ; off < end; off += KernelRead {
+		if next := ss.note(file, off, KernelRead); next.from < next.to {
+			require.GreaterOrEqual(t, next.from, fetched, "a chunk was asked for twice")
+			fetched = next.to
 		}
 	}
 	return fetched
 }
 
 func TestTheWindowGrowsWithTheStreamUpToItsLimit(t *testing.T) {
-	ss, file, now := newStreams(1<<30), hugeFile(), time.Now()
-	assert.EqualValues(t, 2<<20, readInOrder(t, ss, file, 0, kernelRead, now))
-	assert.EqualValues(t, 30<<20+quickWindow, readInOrder(t, ss, file, kernelRead, 20<<20, now))
-	assert.EqualValues(t, 200<<20+maxWindow, readInOrder(t, ss, file, 20<<20, 200<<20, now))
-	assert.Equal(t, file.entry.Size, readInOrder(t, ss, file, 200<<20, file.entry.Size, now))
+	ss, file := roomy(gib), hugeFile()
+	assert.EqualValues(t, 2*mib, readInOrder(t, ss, file, 0, KernelRead))
+	assert.EqualValues(t, (1+growthFromStart)*4*mib, readInOrder(t, ss, file, KernelRead, 4*mib))
+	assert.EqualValues(t, 200*mib+maxWindow, readInOrder(t, ss, file, 4*mib, 200*mib))
+	assert.Equal(t, file.entry.Size, readInOrder(t, ss, file, 200*mib, file.entry.Size))
 }
 
-func TestAThrottledStreamFetchesAheadOnlyOnceItIsLong(t *testing.T) {
-	ss, file := newStreams(1<<30), hugeFile()
-	ss.unread = func() int64 { return 2 << 30 }
-	var fetched int64
-	for off := int64(0); off < 64<<20; off += kernelRead {
-		fetched = max(fetched, ss.note(file, off, kernelRead, time.Now()).to)
-		require.True(t, fetched == 0 || off+kernelRead >= throttle<<20, off)
+func TestReadsThatComeOutOfOrderOrTwiceAreOneStream(t *testing.T) {
+	ss, file := roomy(gib), hugeFile()
+	for off := int64(0); off < 100*mib; off += 3 * KernelRead {
+		for _, i := range []int64{0, 2, 1, 1, 2} {
+			ss.note(file, off+i*KernelRead, KernelRead)
+		}
 	}
-	assert.EqualValues(t, 64<<20+64<<20/throttle, fetched)
+	require.Len(t, ss.all, 1)
+	assert.Greater(t, ss.all[0].fetched, int64(100*mib+maxWindow))
+}
+
+func TestTheStartsOfManyFilesWasteLittleAndSlowNoLaterStream(t *testing.T) {
+	const budget = 64 * mib
+	for _, start := range []int64{mib, 20 * mib} {
+		ss, wasted := roomy(budget), int64(0)
+		for range 300 {
+			wasted += max(readInOrder(t, ss, hugeFile(), 0, start)-start, 0)
+		}
+		assert.Less(t, wasted, 2*budget+300*start/8)
+		assert.Equal(t, 3*start+2*budget, readInOrder(t, ss, hugeFile(), 0, 3*start+budget))
+	}
+}
+
+func TestShardsAreFetchedAheadToWhereEarlierOnesEnded(t *testing.T) {
+	const shard = 7 * mib
+	ss := roomy(16 * mib)
+	for range 3 {
+		readInOrder(t, ss, hugeFile(), 100*mib, 100*mib+shard)
+	}
+	assert.EqualValues(t, 100*mib+shard, readInOrder(t, ss, hugeFile(), 100*mib, 100*mib+shard/2))
 }
 
 func TestLessIsFetchedAheadInALibrary(t *testing.T) {
-	for name, want := range map[string]int64{"libm.so.6": 4 << 20, "_ssl.so": 4 << 20, "table.sorted": 18 << 20} {
+	for name, want := range map[string]int64{"libm.so.6": 4 * mib, "_ssl.so": 4 * mib, "table.sorted": 18 * mib} {
 		file := hugeFile()
 		file.name = name
-		assert.Equal(t, want, readInOrder(t, newStreams(1<<30), file, 0, 2<<20, time.Now()), name)
+		assert.Equal(t, want, readInOrder(t, roomy(gib), file, 0, 2*mib), name)
 	}
 }
 
 func TestSeeksAllOverAFileFetchItOnce(t *testing.T) {
-	ss, file := newStreams(1<<30), &liveNode{entry: item.Entry{Size: 80<<20 + 1}}
+	ss, file := roomy(gib), &liveNode{entry: item.Entry{Size: 80*mib + 1}}
 	var fetched []int64
 	for i := range int64(30) {
-		if from, to := ahead(ss, file, (1+2*i)<<20, 4096, time.Now()); from < to {
+		if next := ss.note(file, (1+2*i)*mib, 4096); next.from < next.to {
 			require.GreaterOrEqual(t, i, int64(10))
-			require.EqualValues(t, len(fetched)*8<<20, from)
-			fetched = append(fetched, to)
+			require.EqualValues(t, len(fetched)*8*mib, next.from)
+			fetched = append(fetched, next.to)
 		}
 	}
 	require.Len(t, fetched, 11)
@@ -78,75 +90,99 @@ func TestSeeksAllOverAFileFetchItOnce(t *testing.T) {
 }
 
 func TestScatteredReadsFetchNothingAheadInAFileThatWouldNotFit(t *testing.T) {
-	ss, file, random := newStreams(1<<29), hugeFile(), rand.New(rand.NewPCG(1, 1))
+	ss, file, random := roomy(gib/2), hugeFile(), rand.New(rand.NewPCG(1, 1))
 	for range 5000 {
-		from, to := ahead(ss, file, random.Int64N(file.entry.Size)&^4095, 4096, time.Now())
-		require.Equal(t, from, to)
+		next := ss.note(file, random.Int64N(file.entry.Size)&^4095, 4096)
+		require.Equal(t, next.from, next.to)
 	}
-	for _, lone := range [][2]int64{{0, 16 << 10}, {500 << 20, kernelRead}} { // a header, and a page fault
-		from, to := ahead(ss, hugeFile(), lone[0], lone[1], time.Now())
-		assert.Equal(t, from, to)
+	for _, lone := range [][2]int64{{0, 16 << 10}, {500 * mib, KernelRead}} { // a header, and a page fault
+		next := ss.note(hugeFile(), lone[0], lone[1])
+		assert.Equal(t, next.from, next.to)
 	}
 }
 
-func TestStreamsShareTheBudgetUntilTheyGoIdle(t *testing.T) {
-	const budget, readers, end = 32 << 20, 8, 64 << 20
-	ss, now := newStreams(budget), time.Now()
+func TestStreamsShareTheBudgetUntilTheyEnd(t *testing.T) {
+	const budget, readers, end = 32 * mib, 8, 64 * mib
+	ss := roomy(budget)
 	files, fetched := make([]*liveNode, readers), make([]int64, readers)
-	for off := int64(0); off < end; off += kernelRead {
+	for off := int64(0); off < end; off += KernelRead {
 		for i := range files {
 			if off == 0 {
 				files[i] = hugeFile()
 			}
-			fetched[i] = max(fetched[i], readInOrder(t, ss, files[i], off, off+kernelRead, now))
+			fetched[i] = max(fetched[i], readInOrder(t, ss, files[i], off, off+KernelRead))
 		}
 	}
 	for _, f := range fetched {
 		assert.EqualValues(t, end+budget/readers, f)
 	}
-	assert.EqualValues(t, end+1<<20+budget, readInOrder(t, ss, files[0], end, end+1<<20, now.Add(streamIdle)))
+	assert.EqualValues(t, end+4*budget, readInOrder(t, ss, files[0], end, end+3*budget))
 }
 
 func TestInALargeJobLittleIsFetchedPastTheEndsOfShards(t *testing.T) {
-	const ranks, shard = 4, 8 << 20
-	ss, file, now := newStreams(1<<30), hugeFile(), time.Now()
+	const ranks, shard = 4, 8 * mib
+	ss, file := roomy(gib), hugeFile()
 	ss.room.Job = 100 * ss.room.Node
 	var fetched int64
-	for off := int64(0); off < shard; off += kernelRead {
+	for off := int64(0); off < shard; off += KernelRead {
 		for rank := range int64(ranks) {
 			at := (1+rank)*10*shard + off
-			fetched = max(fetched, readInOrder(t, ss, file, at, at+kernelRead, now))
+			fetched = max(fetched, readInOrder(t, ss, file, at, at+KernelRead))
 		}
 	}
 	assert.EqualValues(t, ranks*10*shard+shard+growth*shard/ranks, fetched)
 }
 
-func TestShardsThatHaveEndedTakeNoShareAndAreNoScatteredReads(t *testing.T) {
-	const budget, shard = 16 << 20, 40 << 20
-	ss, now := newStreams(budget), time.Now()
-	ss.room.Node, ss.room.Job = 16<<20, 16<<20
+func TestShardsAreNoScatteredReads(t *testing.T) {
+	const budget, shard = 16 * mib, 40 * mib
+	ss := newStreams(Room{Ahead: budget, Node: 16 * mib, Job: 16 * mib})
 	for range 20 {
 		file := hugeFile()
-		require.False(t, ss.note(file, shard, kernelRead, now).byPieces)
-		require.EqualValues(t, 2*shard+budget, readInOrder(t, ss, file, shard+kernelRead, 2*shard, now))
+		require.False(t, ss.note(file, shard, KernelRead).byPieces)
+		require.GreaterOrEqual(t, readInOrder(t, ss, file, shard+KernelRead, 2*shard), int64(2*shard))
 	}
 }
 
 func TestReadingAFileFromItsStartPrefetchesItsNextChunks(t *testing.T) {
 	f := newFake().file("/f", make([]byte, 2*item.ChunkSize+1))
-	require.NoError(t, f.open(t, "/f").ReadAt(t.Context(), make([]byte, 2*kernelRead), 0))
+	require.NoError(t, f.open(t, "/f").ReadAt(t.Context(), make([]byte, 2*KernelRead), 0))
 	assert.Equal(t, []item.Key{item.ChunkOf("/f", 1), item.ChunkOf("/f", 2)}, f.prefetched)
 }
 
-func TestScatteredReadsGoByPiecesOnceTheirChunksWouldNotFit(t *testing.T) {
-	for room, want := range map[int64]bool{512 << 20: true, 2 << 30: false} {
-		ss, file := newStreams(8<<20), hugeFile()
-		ss.room.Node, ss.room.Job = 64<<20, room
-		for i := int64(1); i < 100; i++ {
-			require.Equal(t, want && i > 32, ss.note(file, i<<22, kernelRead, time.Now()).byPieces, i)
+// byPieces reads each record of some new files once, and returns the share of the reads that went by pieces.
+func byPieces(ss *streams, files, size, record int) float64 {
+	nodes, count := make([]liveNode, files), 0
+	order := rand.New(rand.NewPCG(1, 1)).Perm(files * size / record)
+	for _, i := range order {
+		file := &nodes[i%files]
+		if file.entry.Size = int64(size); ss.note(file, int64(i/files*record), int64(record)).byPieces {
+			count++
 		}
-		// A reader that goes on is a stream again.
-		assert.Equal(t, int64(920<<20+8<<20), readInOrder(t, ss, file, 900<<20, 920<<20, time.Now().Add(streamIdle)))
-		assert.False(t, ss.note(file, 920<<20, kernelRead, time.Now()).byPieces)
+	}
+	return float64(count) / float64(len(order))
+}
+
+func TestShuffledRecordsGoByPiecesOnceTheirChunksWouldNotFit(t *testing.T) {
+	for _, record := range []int{4 << 10, 32 << 10, KernelRead} {
+		room := Room{Ahead: 4 * mib, Node: 32 * mib, Job: 64 * mib}
+		assert.Zero(t, byPieces(newStreams(room), 1, 60*mib, record), "they fit")
+		ss := newStreams(room)
+		assert.Greater(t, byPieces(ss, 1, 96*mib, record), 0.95, record)
+		assert.Greater(t, byPieces(newStreams(room), 12, 8*mib, record), 0.93, record)
+		many := newStreams(Room{Ahead: 4 * mib, Node: 32 * mib, Job: 200 * mib})
+		for i := range int64(20) {
+			require.Equal(t, i >= 16, many.note(&liveNode{entry: item.Entry{Size: 2 * mib}}, mib, int64(record)).byPieces)
+		}
+
+		file := hugeFile() // a reader that goes on is a stream again
+		assert.Greater(t, readInOrder(t, ss, file, 900*mib, 920*mib), int64(920*mib))
+		assert.False(t, ss.note(file, 920*mib, KernelRead).byPieces)
+	}
+}
+
+func TestRecordsThatAreShuffledFileByFileGoByChunks(t *testing.T) {
+	ss := newStreams(Room{Ahead: 4 * mib, Node: 64 * mib, Job: 64 * mib})
+	for range 20 {
+		require.Zero(t, byPieces(ss, 1, 8*mib, 32<<10))
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"syscall"
 
-	"github.com/zeebo/xxh3"
-
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 )
@@ -17,7 +15,7 @@ func WithExclusions(ctx context.Context, root Node, spec *job.Spec) (_ Node, err
 	for _, dir := range job.Outermost(spec.Excluded) {
 		// In place, the link would lead to itself.
 		if job.WithinAny(dir, spec.Software) && !job.WithinAny(dir, spec.InPlace) {
-			link := item.Entry{Volume: xxh3.HashString("excluded " + dir), Ino: 1, Mode: syscall.S_IFLNK | 0o777, Nlink: 1, Size: int64(len(dir)), Target: dir}
+			link := item.Entry{Volume: madeInode("excluded " + dir), Ino: 1, Mode: syscall.S_IFLNK | 0o777, Nlink: 1, Size: int64(len(dir)), Target: dir}
 			if root, err = Graft(ctx, root, dir, made{Node: root, entry: link}); err != nil {
 				return nil, err
 			}

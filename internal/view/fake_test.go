@@ -82,8 +82,11 @@ func (f *fakeItems) Whole(_ context.Context, key item.Key) (item.Answer, error) 
 }
 
 func (f *fakeItems) ReadAt(_ context.Context, key item.Key, p []byte, off int) error {
-	body := f.contents[key.Path][int(key.Index)*item.ChunkSize:]
-	body = body[:min(len(body), item.ChunkSize):min(len(body), item.ChunkSize)]
+	start, length := key.Range()
+	body := f.contents[key.Path][start:]
+	if length > 0 {
+		body = slices.Clip(body[:min(len(body), int(length))])
+	}
 	copy(p, body[off:off+len(p)])
 	return f.ask(key)
 }
@@ -93,9 +96,6 @@ func (f *fakeItems) Prefetch(key item.Key) {
 	defer f.mu.Unlock()
 	f.prefetched = append(f.prefetched, key)
 }
-
-// Unread takes it that all that was prefetched has been read.
-func (*fakeItems) Unread() int64 { return 0 }
 
 // open returns the live view's node at p, and forgets what that asked for.
 func (f *fakeItems) open(t *testing.T, p string) Node {

@@ -1,9 +1,9 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,16 +15,9 @@ func Live(ctx context.Context, items Items) (Node, error) {
 	return (&liveTree{items: items}).open(ctx)
 }
 
-// Pipeline is Items that can tell how much it has fetched in vain.
-type Pipeline interface {
-	Items
-	// Unread returns how many bytes were prefetched and have not been read.
-	Unread() int64
-}
-
 // LiveAhead is Live for ranks. It keeps chunks on their way to those who read a file in order.
-func LiveAhead(ctx context.Context, items Pipeline, room Room) (Node, error) {
-	t := &liveTree{items: items, streams: &streams{room: room, unread: items.Unread, sought: map[fileChunk]bool{}}}
+func LiveAhead(ctx context.Context, items Items, room Room) (Node, error) {
+	t := &liveTree{items: items, streams: newStreams(room)}
 	t.unread.limit = min(room.Node, room.Job) / 4
 	return t.open(ctx)
 }
@@ -130,26 +123,25 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 		}
 		return items.ReadAt(ctx, item.EntryOf(path), p, int(off))
 	}
-	unit := item.ChunkOf(path, 0)
-	if n.entry.Chunks() > 1 && n.tree.streams != nil && item.UrgencyOf(ctx) == item.Demand {
-		next := n.tree.streams.note(n, off, int64(len(p)), time.Now())
-		if n.Prefetch(next.from, next.to-next.from); next.byPieces {
-			unit = item.PieceOf(path, 0)
-		}
-	}
-	_, size := unit.Range()
-	unit.Index = uint32(off / size)
-	skip := int(off % size)
-	if skip+len(p) <= int(size) {
-		return items.ReadAt(ctx, unit, p, skip)
+	var next outlook
+	byWarmer, _ := ctx.Value(WarmerKey{}).(bool)
+	if n.entry.Chunks() > 1 && n.tree.streams != nil && !byWarmer && item.UrgencyOf(ctx) == item.Demand {
+		next = n.tree.streams.note(n, off, int64(len(p)))
+		n.Prefetch(next.from, next.to-next.from)
 	}
 	var reads errgroup.Group
-	for ; len(p) > 0; unit.Index++ {
-		key, part, from := unit, p[:min(len(p), int(size)-skip)], skip
-		reads.Go(func() error { return items.ReadAt(ctx, key, part, from) })
-		p, skip = p[len(part):], 0
+	for end := off + int64(len(p)); ; {
+		key := item.ChunkOf(path, chunkAt(off))
+		if next.byPieces {
+			key = item.FirstPiece(path, off, end)
+		}
+		start, length := key.Range()
+		part, skip := p[:min(end, start+length)-off], int(off-start)
+		if p, off = p[len(part):], off+int64(len(part)); off == end {
+			return cmp.Or(items.ReadAt(ctx, key, part, skip), reads.Wait())
+		}
+		reads.Go(func() error { return items.ReadAt(ctx, key, part, skip) })
 	}
-	return reads.Wait()
 }
 
 func (n *liveNode) Await(ctx context.Context, off, length int64) error {

@@ -2,14 +2,14 @@ package view
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"path"
 	"regexp"
 	"slices"
 	"strings"
 	"syscall"
-
-	"github.com/zeebo/xxh3"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -25,11 +25,17 @@ import (
 //   - for each venv, another whose base has the prefix, and whose other names are symlinks to the venv's
 //   - for what lies around a venv, symlinks to it, since programs find their project from sys.prefix
 //
-// It goes before the real directory on PATH.
+// A rank's program is run from there, and where PATH is relocated it goes before the real directory.
 func WithScripts(root Node, prefix string, relocation job.Relocation) Node {
 	top := withUnlisted{root, map[string]Node{job.RankDir: madeDir{root, relocation.RankFiles()}}}
-	if len(relocation.Trees) > 0 {
-		top.dirs[job.ScriptsDir] = &mirror{root, "/", &mirrored{prefix, relocation}}
+	m := &mirrored{prefix: prefix, dirs: relocation.Dirs()}
+	for _, e := range relocation.Environments {
+		if e.HasBase {
+			m.venvs = append(m.venvs, e.Path)
+		}
+	}
+	if len(m.dirs) > 0 {
+		top.dirs[job.ScriptsDir] = &mirror{root, "/", m}
 	}
 	return top
 }
@@ -60,7 +66,7 @@ func (d madeDir) Lookup(_ context.Context, name string) (Node, error) {
 	if !ok {
 		return nil, item.ErrMissing
 	}
-	return made{d.Node, item.Entry{Mode: syscall.S_IFREG | 0o555, Nlink: 1, Size: int64(len(text)), Ino: xxh3.HashString(name)}, text}, nil
+	return made{d.Node, item.Entry{Mode: syscall.S_IFREG | 0o555, Nlink: 1, Size: int64(len(text)), Ino: madeInode(name)}, text}, nil
 }
 
 // A mirror is a directory in ScriptsDir.
@@ -73,14 +79,15 @@ type mirror struct {
 // mirrored is what all mirrors share.
 type mirrored struct {
 	prefix string
-	job.Relocation
+	// dirs are the relocated trees, and venvs those of them whose base is one too.
+	dirs, venvs []string
 }
 
 func (m *mirrored) isVenvBin(dir string) bool {
-	return path.Base(dir) == "bin" && slices.Contains(m.Venvs, path.Dir(dir))
+	return path.Base(dir) == "bin" && slices.Contains(m.venvs, path.Dir(dir))
 }
 
-func (m *mirror) inVenv() bool { return slices.Contains(m.Venvs, m.path) || m.isVenvBin(m.path) }
+func (m *mirror) inVenv() bool { return slices.Contains(m.venvs, m.path) || m.isVenvBin(m.path) }
 
 // Entry differs from the real directory's, or uv would take that for a repeat on PATH, and skip it.
 func (m *mirror) Entry() item.Entry {
@@ -121,19 +128,14 @@ sys.path[0] = os.path.dirname(sys.argv[0])
 runpy.run_path(sys.argv[0], run_name='__main__')
 `
 
-var (
-	// interpreterLine matches a script's interpreter and its option. Where the path might
-	// be too long for the kernel, pip and conda have the shell start it.
-	interpreterLine = regexp.MustCompile(`^#!(?:/bin/sh\n'''exec')? *["']?(/[^\s"'\\]+)["']?( -\w+)? *(?:"\$0" "\$@".*)?\n`)
-	// homeLine matches where pyvenv.cfg names the directory of the base's Python.
-	homeLine = regexp.MustCompile(`(?m)^[ \t]*home[ \t]*=[ \t]*`)
-)
+// homeLine matches where pyvenv.cfg names the directory of the base's Python.
+var homeLine = regexp.MustCompile(`(?m)^[ \t]*home[ \t]*=[ \t]*`)
 
 func (m *mirror) Lookup(ctx context.Context, name string) (Node, error) {
 	file := path.Join(m.path, name)
-	tree, inTree := job.TreeOf(file, m.Trees)
+	inTree := job.WithinAny(file, m.dirs)
 	child, err := m.Node.Lookup(ctx, name)
-	onTheWay := slices.ContainsFunc(m.Trees, func(t job.Tree) bool { return job.Within(t.Path, file) }) || err == nil && isInnerLink(child.Entry())
+	onTheWay := job.Holds(file, m.dirs...) || err == nil && isInnerLink(child.Entry())
 	if !inTree && !onTheWay {
 		return m.link(file, false), nil
 	}
@@ -141,7 +143,7 @@ func (m *mirror) Lookup(ctx context.Context, name string) (Node, error) {
 		return nil, err
 	}
 	e := child.Entry()
-	isConfig := name == "pyvenv.cfg" && slices.Contains(m.Venvs, m.path)
+	isConfig := name == "pyvenv.cfg" && slices.Contains(m.venvs, m.path)
 	if e.IsFile() && e.Size > 0 && (e.Mode&0o111 != 0 || isConfig) {
 		head := make([]byte, min(e.Size, 4096))
 		if err := child.ReadAt(ctx, head, 0); err != nil {
@@ -156,11 +158,11 @@ func (m *mirror) Lookup(ctx context.Context, name string) (Node, error) {
 			return made{child, e, text}, nil
 		}
 	}
-	leaves := e.IsSymlink() && inTree && !m.leadsToTree(e.Target)
+	leaves := e.IsSymlink() && inTree && !job.WithinAny(job.Absolute(m.path, e.Target), m.dirs)
 	switch {
 	case e.IsDir() && (!m.inVenv() || m.isVenvBin(file)):
 		return &mirror{child, file, m.mirrored}, nil
-	case m.inVenv(), tree.Kind == job.Project && path.Base(m.path) != "bin" && (leaves || e.Mode&0o111 == 0):
+	case m.inVenv(), inTree && path.Base(m.path) != "bin" && (leaves || e.Mode&0o111 == 0):
 		return m.link(file, true), nil
 	case leaves || !isInnerLink(e): // a search of PATH goes on to the real directory
 		return nil, item.ErrMissing
@@ -173,36 +175,23 @@ func (m *mirror) Lookup(ctx context.Context, name string) (Node, error) {
 // isInnerLink reports whether e is a symlink that stays under the prefix.
 func isInnerLink(e item.Entry) bool { return e.IsSymlink() && (e.Shared || !path.IsAbs(e.Target)) }
 
-// leadsToTree reports whether the target of a symlink in m lies in a relocated tree.
-func (m *mirror) leadsToTree(target string) bool {
-	if !path.IsAbs(target) {
-		target = path.Join(m.path, target)
-	}
-	_, ok := job.TreeOf(target, m.Trees)
-	return ok
-}
-
 // link returns a symlink to file, under the prefix if cached, and otherwise on storage.
 func (m *mirror) link(file string, cached bool) Node {
 	return made{Node: m.Node, entry: item.Entry{
-		Ino: xxh3.HashString(file), Mode: syscall.S_IFLNK | 0o777, Nlink: 1, Size: int64(len(file)), Target: file, Shared: cached,
+		Ino: madeInode(file), Mode: syscall.S_IFLNK | 0o777, Nlink: 1, Size: int64(len(file)), Target: file, Shared: cached,
 	}}
 }
 
 // starter returns the text that starts the file which begins with head, or "" if it needs none.
 func (m *mirrored) starter(file, head string) string {
-	line := interpreterLine.FindStringSubmatch(head)
-	if line == nil || strings.ContainsAny(m.prefix+file, `'\`) {
-		return ""
-	}
-	interpreter, option := line[1], line[2]
-	if _, relocated := job.TreeOf(interpreter, m.Trees); !relocated {
+	interpreter, option := job.InterpreterOf(head)
+	if !job.WithinAny(interpreter, m.dirs) || strings.ContainsAny(m.prefix+file, `'\`) {
 		return ""
 	}
 	if m.isVenvBin(path.Dir(interpreter)) {
 		interpreter = job.ScriptsDir + interpreter
 	}
-	return fmt.Sprintf(starterText, m.prefix, "'"+m.prefix+interpreter+"'"+option, file)
+	return fmt.Sprintf(starterText, m.prefix, "'"+m.prefix+interpreter+"' "+option, file)
 }
 
 // A made node is one that storage does not have.
@@ -219,4 +208,10 @@ func (made) Await(_ context.Context, _, _ int64) error { return nil }
 func (m made) ReadAt(_ context.Context, p []byte, off int64) error {
 	copy(p, m.text[off:])
 	return nil
+}
+
+// madeInode numbers a made node by its name. Nodes with one number would pass for hard links.
+func madeInode(name string) uint64 {
+	digest := sha256.Sum256([]byte(name))
+	return binary.LittleEndian.Uint64(digest[:])
 }

@@ -100,27 +100,42 @@ func signalAll(pids []int, signal syscall.Signal) {
 
 // output runs a program to its end, and returns what it printed.
 func output(ctx context.Context, env []string, argv ...string) ([]byte, error) {
+	return observedOutput(ctx, env, func(int) {}, argv)
+}
+
+// observedOutput is output for a caller that wants to know the process.
+func observedOutput(ctx context.Context, env []string, started func(pid int), argv []string) ([]byte, error) {
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
-	var stderr bytes.Buffer
-	cmd.Env, cmd.Stderr = append(os.Environ(), env...), &stderr
+	var stdout, stderr bytes.Buffer
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), &stdout, &stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = stopPatience
-	out, err := cmd.Output()
+	err := cmd.Start()
+	if err == nil {
+		started(cmd.Process.Pid)
+		err = cmd.Wait()
+	}
 	if err != nil {
 		said := strings.TrimSpace(stderr.String())
 		return nil, fmt.Errorf("%s: %w: %s", nameOf(cmd), err, said[max(0, len(said)-400):])
 	}
-	return out, nil
+	return stdout.Bytes(), nil
 }
 
-// nameOf returns the first two words of a command, or of the one that it starts through env.
+// nameOf returns the first two words of a command, or of the one that it starts through env or taskset.
 func nameOf(cmd *exec.Cmd) string {
 	words := cmd.Args
-	for words[0] == "env" || strings.Contains(words[0], "=") {
-		words = words[1:]
+	for {
+		switch {
+		case words[0] == "taskset":
+			words = words[3:]
+		case words[0] == "env" || strings.Contains(words[0], "="):
+			words = words[1:]
+		default:
+			return filepath.Base(words[0]) + " " + words[1]
+		}
 	}
-	return filepath.Base(words[0]) + " " + words[1]
 }
 
 // A cleanup is a list of things to undo.

@@ -29,6 +29,8 @@ type collector struct {
 	board *board.Board
 	// present are the machines that have not gone missing, in the order of Hosts.
 	present []string
+	// floors are the latest that were measured, by their launch.
+	floors map[Launch]floor
 }
 
 // A session is the collector's part in one launch.
@@ -47,7 +49,7 @@ func (c *collector) run(ctx context.Context, report func(Report)) error {
 		s := &session{collector: c, Launch: launch, topics: topics(i)}
 		var err error
 		if launch.Method == Floor {
-			err = s.floor(ctx)
+			err = s.measureFloor(ctx)
 		} else {
 			err = s.hold(ctx)
 		}
@@ -58,6 +60,9 @@ func (c *collector) run(ctx context.Context, report func(Report)) error {
 			s.reports = []Report{s.newReport(0)}
 		}
 		for _, r := range s.reports {
+			if f, ok := c.floors[launch.asFloor()]; ok && r.Run == 1 {
+				r.Limit = f.limit(c.Config, launch.Method)
+			}
 			r.judge(c.Config, err)
 			report(r)
 		}
@@ -80,21 +85,27 @@ func (s *session) hold(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, s.undo()) }()
 	var start starting
 	port, flags, err := s.prepare(ctx, &start)
-	s.board.Post(s.topics.open(), opening{StoragePort: port, Failed: text(err)})
 	if err != nil {
+		s.board.Post(s.topics.open(), opening{Failed: text(err)})
 		return err
 	}
+	s.board.Post(s.topics.open(), opening{StoragePort: port, Stock: s.shelf.stock})
 	err = s.begin(ctx, &start, flags)
 	start.Failed = text(err)
 	s.board.Post(s.topics.run(0), start)
-	var final status.Job
+	var (
+		final   status.Job
+		storage []StorageSample
+	)
 	if err == nil {
+		stop := watchStorage(ctx, s.shelf.counts, start.At)
 		final, err = s.follow(ctx, start)
+		storage = stop()
 	}
 	s.board.Post(s.topics.close(), nil)
 	left := gather[leaving](ctx, s.collector, s.topics.close(), time.Now().Add(s.Patience))
 	if len(s.reports) > 0 {
-		s.reports[len(s.reports)-1].addUse(left, final)
+		s.reports[len(s.reports)-1].addUse(left, final, storage)
 	}
 	return errors.Join(err, firstFailure(left, func(l leaving) string { return l.Failed }))
 }
@@ -117,7 +128,7 @@ func (s *session) prepare(ctx context.Context, start *starting) (port string, fl
 	}
 	// Planning looks at storage, which a collector that runs no nodes must mount for itself.
 	if s.Method.cached() && !slices.Contains(s.Hosts, s.Collector) {
-		mounted, err := s.mountStorage(ctx, s.shelf.server, s.storage(), s.Collector)
+		mounted, err := s.mountStorage(ctx, s.shelf.server, s.storage(), s.Collector, nil)
 		if err != nil {
 			return "", nil, err
 		}
@@ -136,7 +147,7 @@ func (s *session) stock(ctx context.Context, task storageTask, start *starting) 
 	}
 	switch {
 	case s.Method == Staged:
-		start.Archive, err = s.shelf.archive(ctx)
+		start.Archive, start.ArchiveSize, err = s.shelf.archive(ctx)
 	case s.Method == Squashed || s.Method == SquashedRing:
 		start.Archive, start.ArchiveSize, err = s.shelf.image(ctx)
 	case s.Method.cached():
@@ -147,7 +158,7 @@ func (s *session) stock(ctx context.Context, task storageTask, start *starting) 
 
 // serve starts a stand-in for the shelf, and returns its port.
 func (s *session) serve(ctx context.Context, task storageTask, started *cleanup) (port string, err error) {
-	server, address, err := startRole(ctx, "storage", task)
+	server, address, err := startAnnounced(ctx, roleCommand("storage", task))
 	if err != nil {
 		return "", err
 	}
@@ -175,7 +186,7 @@ func (s *session) begin(ctx context.Context, start *starting, flags []string) (e
 	}
 	start.Hosts, start.Witness = s.present, healthy[0]
 	for _, host := range s.present {
-		start.Stagers = append(start.Stagers, joined[host].Stagers)
+		start.Stagers = append(start.Stagers, joined[host].Stagers...)
 	}
 	sleep(ctx, time.Until(time.Unix(s.StartAt, 0))-s.StartDelay)
 	if s.Method.cached() {
@@ -185,8 +196,10 @@ func (s *session) begin(ctx context.Context, start *starting, flags []string) (e
 		return err
 	}
 	start.At = time.Now()
-	if s.Method.cached() {
+	if s.oneJob(s.Method) {
 		start.Job, err = s.plan(ctx, flags)
+	} else if s.Array {
+		start.TaskFlags, start.Memory = flags, s.shelf.memory
 	}
 	if s.StartDelay > 0 {
 		start.At = time.Now().Add(s.StartDelay)
@@ -211,7 +224,7 @@ func (s *session) plan(ctx context.Context, flags []string) ([]byte, error) {
 
 // follow collects each run, and returns treecache's status at the end.
 func (s *session) follow(ctx context.Context, start starting) (final status.Job, failed error) {
-	if s.Fault.Action != "" {
+	if s.Fault.Action != "" && s.Method.cached() {
 		relaying, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go s.relayVictim(relaying, start)
@@ -233,7 +246,7 @@ func (s *session) follow(ctx context.Context, start starting) (final status.Job,
 		}
 		s.board.Post(s.topics.run(run+1), start)
 	}
-	if s.Method.cached() && start.Witness != "" {
+	if s.oneJob(s.Method) && start.Witness != "" {
 		deadline := time.Now().Add(statusPatience + deliveryPatience)
 		final = board.Gather[status.Job](ctx, s.board, s.topics.status(), []string{start.Witness}, deadline)[start.Witness]
 	}

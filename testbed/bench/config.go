@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/testbed/workload"
 )
 
@@ -32,28 +33,31 @@ const (
 	Saved Method = "snapshot"
 	// SavedOrdered is Saved with the snapshot laid out in a recorded order.
 	SavedOrdered Method = "snapshot-order"
+	// SavedRemembered is Saved with what an earlier launch of the snapshot left on storage.
+	SavedRemembered Method = "snapshot-remembered"
 	// Direct gives each node its own mount of storage.
 	Direct Method = "direct"
 	// Staged broadcasts an archive and unpacks it on each node.
 	Staged Method = "stage"
 	// Squashed mounts a squashfs image from each node's own mount of storage.
 	Squashed Method = "squashfs"
-	// SquashedRing passes that image round a ring into each node's memory, and mounts it there.
+	// SquashedRing broadcasts that image into each node's memory, and mounts it there.
 	SquashedRing Method = "squashfs-ring"
-	// Ring passes the files themselves round a ring into each node's memory.
+	// Ring broadcasts the files themselves into each node's memory.
 	Ring Method = "ring"
 	// Warm reads a local copy that is already in the page cache.
 	Warm Method = "warm"
-	// Floor runs nothing. It is the least time that live storage and the links allow.
+	// Floor measures the links and a warm run. It is the least time that they and live storage allow.
 	Floor Method = "floor"
 )
 
-var methods = []Method{Live, Remembered, Ordered, Saved, SavedOrdered, Direct, Staged, Squashed, SquashedRing, Ring, Warm, Floor}
+var methods = []Method{Live, Remembered, Ordered, Saved, SavedOrdered, SavedRemembered, Direct, Staged, Squashed, SquashedRing, Ring, Warm, Floor}
 
-func (m Method) cached() bool  { return m == Live || m == Remembered || m.ordered() || m.saved() }
-func (m Method) relayed() bool { return m == Staged || m == SquashedRing || m == Ring }
-func (m Method) ordered() bool { return m == Ordered || m == SavedOrdered }
-func (m Method) saved() bool   { return m == Saved || m == SavedOrdered }
+func (m Method) cached() bool     { return m == Live || m == Remembered || m.ordered() || m.saved() }
+func (m Method) relayed() bool    { return m == Staged || m == SquashedRing || m == Ring }
+func (m Method) ordered() bool    { return m == Ordered || m == SavedOrdered }
+func (m Method) saved() bool      { return m == Saved || m == SavedOrdered || m == SavedRemembered }
+func (m Method) remembered() bool { return m == Remembered || m == SavedRemembered }
 
 // A Launch is one cold start.
 type Launch struct {
@@ -86,18 +90,26 @@ type Config struct {
 	// snapshot save commands.
 	Treecache                       string
 	PlanFlags, NodeFlags, SaveFlags []string
+	// Build, unless empty, is the name under which what Treecache prepares is kept, so that
+	// another build may use it.
+	Build string
 	// Chdir starts ranks in the project's directory under the prefix, as srun --chdir can.
 	Chdir bool
+	// Cores, unless 0, is how many of each machine's cores the job has. Bind gives each rank one of them.
+	Cores int
+	Bind  bool
+	// Array makes each node a job of its own, as the tasks of a job array are.
+	Array bool
 	// Python is the environment for the import workload.
 	Python string
 	// Dir holds mounts, caches and what is prepared. It is absolute, with no symlinks.
 	Dir string
-	// MemoryDir is on tmpfs, and holds what a ring broadcasts.
+	// MemoryDir is on tmpfs, and holds what rivals broadcast.
 	MemoryDir string
 
 	// StorageOps is the stand-in's operations a second.
 	StorageOps int
-	// Compute has the stand-in's clients compute seeded bytes, so that its link is no limit.
+	// Compute has the stand-in's clients compute or copy bytes, so that its link is no limit.
 	Compute bool
 	// LinkBits is a link's bits a second, or 0 if unknown. Only Floor uses it.
 	LinkBits int64
@@ -125,11 +137,18 @@ func (c *Config) check() error {
 			return errors.New("method ring copies plain files only: use squashfs-ring or stage for import")
 		case l.Work.IsWholeLaunch() && !l.Method.cached() && l.Method != Direct && l.Method != Floor:
 			return fmt.Errorf("method %q brings one tree, and workload %q reads two", l.Method, l.Work.Name)
-		case l.Method == Remembered && !l.Work.IsSoftware():
+		case l.Method.remembered() && !l.Work.IsSoftware():
 			return fmt.Errorf("only software is remembered, and workload %q reads input", l.Work.Name)
-		case c.Fault.Action != "" && !l.Method.cached():
+		case l.Work.Tree.View && l.Method == Ring:
+			return errors.New("method ring copies plain files only: use squashfs-ring or stage for view")
+		case c.Array && (l.Ranks > 1 || c.Fault.Action != "" || c.Chdir):
+			return errors.New("a task of --array has one rank, and takes neither --fault nor --chdir")
+		case c.Fault.Action != "" && !l.Method.cached() && l.Method != Floor:
 			return fmt.Errorf("method %q has no cache node for --fault to hit", l.Method)
 		}
+	}
+	if c.Cores < 0 {
+		return fmt.Errorf("a job cannot have %d cores", c.Cores)
 	}
 	for _, host := range c.Struck {
 		if !slices.Contains(c.Hosts, host) {
@@ -140,6 +159,14 @@ func (c *Config) check() error {
 		return errors.New("a benchmark needs a host, and --runs, --storage-ops and --limit above 0")
 	}
 	return c.Fault.check()
+}
+
+// oneJob reports whether a method's nodes make up one treecache job.
+func (c *Config) oneJob(m Method) bool { return m.cached() && !c.Array }
+
+// task returns the wrapper that makes a rank a job of one node, with a directory of memories.
+func (c *Config) task(memoryDir string, flags []string) []string {
+	return slices.Concat([]string{"env", memory.Variable + "=" + memoryDir, c.Treecache, "local", "--nodes", "1", "--no-find"}, flags, c.NodeFlags, []string{"--"})
 }
 
 // healthy returns hosts without those that are in Struck.

@@ -79,7 +79,7 @@ func (s *Strike) String() string {
 // when ctx ends. The collector notices a fault that never took place.
 func (m *machine) inflict(ctx context.Context, start starting, abandon context.CancelCauseFunc) {
 	if start.Witness == m.name {
-		m.nominate(ctx)
+		m.nominate(ctx, start.At.Add(m.Fault.At))
 	}
 	var victim status.Node
 	if m.guest.Await(ctx, m.topics.victim(), &victim) != nil || victim.Host != m.name {
@@ -114,9 +114,11 @@ func (m *machine) inflict(ctx context.Context, start starting, abandon context.C
 }
 
 // nominate asks for the job's status until it shows a victim, and tells the collector.
-func (m *machine) nominate(ctx context.Context) {
+// Nodes are not ready while ranks are held, so it does not wait for that beyond the fault's time.
+func (m *machine) nominate(ctx context.Context, due time.Time) {
 	select {
 	case <-m.nodes[0].ready:
+	case <-time.After(time.Until(due) - time.Second):
 	case <-ctx.Done():
 	}
 	for again := true; again; again = sleep(ctx, 250*time.Millisecond) {

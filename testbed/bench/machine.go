@@ -33,14 +33,38 @@ type machine struct {
 	index     int
 	nodes     []*node
 	listeners []*os.File
+	// copies are the local copies of directories on storage, by name.
+	copies map[string]string
+	// cores are the numbers of the job's cores.
+	cores []string
 	// supervisor is the treecache node command, if the method has one.
 	supervisor *child
-	strike     atomic.Pointer[Strike]
+	// device is the network device that watcher samples.
+	device  string
+	watcher *usage.Watcher
+	strike  atomic.Pointer[Strike]
 }
 
 func (m *machine) state() string           { return filepath.Join(m.Dir, m.name, "nodes") }
 func (m *machine) slotDir(slot int) string { return filepath.Join(m.state(), strconv.Itoa(slot)) }
 func (m *machine) number(slot int) int     { return m.index*m.Nodes + slot }
+
+// run does the machine's part in its launch, which for a floor is to be measured.
+func (m *machine) run(ctx context.Context) error {
+	if m.Method != Floor {
+		return m.take(ctx)
+	}
+	if len(m.Hosts) > 1 {
+		if err := m.measureLinks(ctx); err != nil {
+			return err
+		}
+	}
+	var ok bool
+	if m.Launch, ok = m.warmRun(); !ok {
+		return nil
+	}
+	return m.take(ctx)
+}
 
 // take takes part in the launch. A failure of the launch goes to the collector; it
 // is returned only if the collector cannot be told.
@@ -49,27 +73,28 @@ func (m *machine) take(ctx context.Context) error {
 	if err := m.guest.Await(ctx, m.topics.open(), &open); err != nil || open.Failed != "" {
 		return err
 	}
-	use, lost := m.attend(ctx, net.JoinHostPort(m.Collector, open.StoragePort))
+	left, lost := m.attend(ctx, open)
 	failed := m.undo()
 	if lost != nil {
 		return errors.Join(lost, failed)
 	}
-	return m.guest.Leave(ctx, m.topics.close(), leaving{Use: use, Failed: text(failed)})
+	left.Failed = text(failed)
+	return m.guest.Leave(ctx, m.topics.close(), left)
 }
 
 // attend joins the launch and stays until the collector closes it.
-func (m *machine) attend(ctx context.Context, storage string) (map[int]usage.Use, error) {
-	joined, err := m.prepare(ctx, storage)
+func (m *machine) attend(ctx context.Context, open opening) (left leaving, _ error) {
+	joined, err := m.prepare(ctx, net.JoinHostPort(m.Collector, open.StoragePort), open.Stock)
 	joined.Failed = text(err)
 	if err := m.guest.Leave(ctx, m.topics.open(), joined); err != nil {
-		return nil, err
+		return left, err
 	}
 	var start starting
 	if err := m.guest.Await(ctx, m.topics.run(0), &start); err != nil {
-		return nil, err
+		return left, err
 	}
 	if m.index = slices.Index(start.Hosts, m.name); m.index < 0 || start.Failed != "" {
-		return nil, nil
+		return left, nil
 	}
 	sleep(ctx, time.Until(start.At))
 
@@ -77,9 +102,10 @@ func (m *machine) attend(ctx context.Context, storage string) (map[int]usage.Use
 	defer cancel()
 	began := time.Since(start.At)
 	if err := m.supply(ctx, start); err != nil {
-		return nil, err
+		return left, err
 	}
-	measure := sync.OnceValue(m.watch())
+	m.watcher = m.watch(start.At)
+	measure := sync.OnceValues(m.watcher.Stop)
 	defer measure()
 	working, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
@@ -87,7 +113,7 @@ func (m *machine) attend(ctx context.Context, storage string) (map[int]usage.Use
 	defer faults.Wait()
 	faulting, spare := context.WithCancel(ctx)
 	defer spare()
-	if m.Fault.Action != "" {
+	if m.Fault.Action != "" && m.Method.cached() {
 		first := start
 		faults.Go(func() { m.inflict(faulting, first, abandon) })
 	}
@@ -97,24 +123,24 @@ func (m *machine) attend(ctx context.Context, storage string) (map[int]usage.Use
 		done := finishing{Began: began, Nodes: m.runRanks(working, start.At)}
 		done.Strike = m.strike.Load()
 		if err := m.guest.Leave(ctx, m.topics.run(run), done); err != nil {
-			return nil, err
+			return left, err
 		}
 		start = starting{}
 		if err := m.guest.Await(ctx, m.topics.run(run+1), &start); err != nil {
-			return nil, err
+			return left, err
 		}
 	}
-	use := measure()
-	if m.Method.cached() && start.Witness == m.name {
+	left.Use, left.Timeline = measure()
+	if m.oneJob(m.Method) && start.Witness == m.name {
 		job, err := m.askStatus(ctx)
 		if err != nil {
 			fmt.Fprintln(os.Stderr, "tcbench:", err)
 		}
 		if err := m.guest.Leave(ctx, m.topics.status(), job); err != nil {
-			return nil, err
+			return left, err
 		}
 	}
-	return use, m.guest.Await(ctx, m.topics.close(), nil)
+	return left, m.guest.Await(ctx, m.topics.close(), nil)
 }
 
 // runRanks runs each node's ranks as soon as it is ready.
@@ -146,7 +172,7 @@ func (m *machine) runNode(ctx context.Context, slot int, start time.Time) NodeRu
 	results := make(chan workload.Result, m.Ranks)
 	for i := range m.Ranks {
 		task := rankTask{Work: m.Work, Number: run.Node*m.Ranks + i, Top: n.top, Cached: m.Method.cached(), Project: n.project}
-		go func() { results <- task.launch(ctx, n.wrapper) }()
+		go func() { results <- task.launch(ctx, m.asRank(slot*m.Ranks+i, n.wrapper), m.watcher.AddRank) }()
 	}
 	for range m.Ranks {
 		// A rank that is stuck in a mount cannot be killed, so it is not waited for.

@@ -13,6 +13,11 @@ import (
 // each with what it carries.
 type topics int
 
+// sink and trial come first in a floor. Machines leave the address of their sink. Then the
+// collector posts each trial, and machines answer with what they received, by sender.
+func (t topics) sink() string       { return fmt.Sprint(int(t), "-sink") }
+func (t topics) trial(n int) string { return fmt.Sprint(int(t), "-trial", n) }
+
 // open is an opening from the collector. Machines answer with a joining.
 func (t topics) open() string { return fmt.Sprint(int(t), "-open") }
 
@@ -32,6 +37,8 @@ func (t topics) close() string { return fmt.Sprint(int(t), "-close") }
 type opening struct {
 	// StoragePort is the stand-in's port on the collector.
 	StoragePort string
+	// Stock is what was prepared there for the launch.
+	Stock []stock
 	// Failed says why the launch cannot take place.
 	Failed string
 }
@@ -49,12 +56,15 @@ type starting struct {
 	// Witness is a healthy machine, which asks treecache for the job's status.
 	Witness string
 	// Job is the job file, Archive the path on storage of the archive or image, and Stagers
-	// each host's staging nodes. Only the first run has them.
+	// all staging nodes. Only the first run has them.
 	Job         []byte
 	Archive     string
 	ArchiveSize int64
-	Stagers     [][]string
-	Failed      string
+	Stagers     []string
+	// TaskFlags and Memory are what the tasks of an array are planned with.
+	TaskFlags []string
+	Memory    string
+	Failed    string
 }
 
 type finishing struct {
@@ -67,8 +77,9 @@ type finishing struct {
 
 type leaving struct {
 	// Use is by slot, with the supervisor at supervisorSlot.
-	Use    map[int]usage.Use
-	Failed string
+	Use      map[int]usage.Use
+	Timeline usage.Timeline
+	Failed   string
 }
 
 const supervisorSlot = -1

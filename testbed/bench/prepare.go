@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/testbed/bench/stage"
 	"kestrel.example/treecache/testbed/standin"
 	"kestrel.example/treecache/testbed/workload"
@@ -81,6 +81,7 @@ type shelf struct {
 	server string
 	counts *standin.Remote
 	made   []Preparation
+	stock  []stock
 	// memory is the launch's directory of remembered launches.
 	memory string
 }
@@ -115,7 +116,7 @@ func (c *Config) openShelf(ctx context.Context, w workload.Spec) (*shelf, storag
 func (s *shelf) file(ctx context.Context, what string, recipe any, write func(path string) error) (string, error) {
 	name := filepath.Join(digest(what, recipe), "file")
 	p, err := once(filepath.Dir(filepath.Join(s.dir, name)), what, func(p *Preparation) (err error) {
-		mounted, err := s.mountStorage(ctx, s.server, s.storage(), s.Collector)
+		mounted, err := s.mountStorage(ctx, s.server, s.storage(), s.Collector, nil)
 		if err != nil {
 			return err
 		}
@@ -128,6 +129,11 @@ func (s *shelf) file(ctx context.Context, what string, recipe any, write func(pa
 		return err
 	})
 	s.made = append(s.made, p)
+	if err != nil {
+		return "", err
+	}
+	made, err := s.stockOf(filepath.Dir(name), p)
+	s.stock = append(s.stock, made)
 	return filepath.Join(s.storage(), name), err
 }
 
@@ -138,12 +144,9 @@ func (s *shelf) rank() rankTask {
 	return rankTask{Work: s.work, Top: s.top(), Cached: true, Project: s.project()}
 }
 
-func (s *shelf) archive(ctx context.Context) (string, error) {
-	tree, err := s.localCopy(s.Collector, s.work)
-	if err != nil {
-		return "", err
-	}
-	return s.file(ctx, "pack an archive", nil, func(path string) error {
+// archive returns the path and size of an archive of the tree.
+func (s *shelf) archive(ctx context.Context) (string, int64, error) {
+	return s.packed(ctx, "pack an archive", func(tree, path string) error {
 		f, err := os.Create(path)
 		if err != nil {
 			return err
@@ -154,22 +157,24 @@ func (s *shelf) archive(ctx context.Context) (string, error) {
 
 // image returns the path and size of a squashfs image of the tree.
 func (s *shelf) image(ctx context.Context) (string, int64, error) {
-	tree, err := s.localCopy(s.Collector, s.work)
-	if err != nil {
-		return "", 0, err
-	}
-	image, err := s.file(ctx, "make a squashfs image", nil, func(path string) error {
+	return s.packed(ctx, "make a squashfs image", func(tree, path string) error {
 		_, err := output(ctx, nil, "mksquashfs", tree, path, "-comp", "zstd", "-Xcompression-level", "3", "-quiet", "-no-progress")
 		return err
+	})
+}
+
+func (s *shelf) packed(ctx context.Context, what string, pack func(tree, path string) error) (string, int64, error) {
+	file, err := s.file(ctx, what, nil, func(path string) error {
+		tree, err := s.localCopy(s.Collector, s.work)
+		if err != nil {
+			return err
+		}
+		return pack(tree, path)
 	})
 	if err != nil {
 		return "", 0, err
 	}
-	info, err := os.Stat(filepath.Join(s.dir, image[len(s.storage()):]))
-	if err != nil {
-		return "", 0, err
-	}
-	return image, info.Size(), nil
+	return file, s.stock[len(s.stock)-1].Files[0].Size, nil
 }
 
 // planFlags prepares what a cached method needs, and returns the flags that name it.
@@ -178,7 +183,7 @@ func (s *shelf) planFlags(ctx context.Context, method Method) ([]string, error) 
 	if err != nil {
 		return nil, err
 	}
-	build := fmt.Sprint(s.Treecache, program.Size(), program.ModTime().UnixNano())
+	build := cmp.Or(s.Build, fmt.Sprint(s.Treecache, program.Size(), program.ModTime().UnixNano()))
 	// Software is named even beside its snapshot, since "treecache run" would find it.
 	tree, rest := []string{"--path", s.top()}, []string{"--software", s.project()}
 	if s.work.IsSoftware() {
@@ -187,24 +192,17 @@ func (s *shelf) planFlags(ctx context.Context, method Method) ([]string, error) 
 	if s.work.IsWholeLaunch() {
 		rest = append(rest, "--path", filepath.Join(s.storage(), string(s.work.Input.Kind)))
 	}
-	// A rehearsal serves for jobs of any size.
-	work := s.work
-	work.Ranks = 0
-	// rehearse runs a launch of one rank.
+	// A rehearsal is a launch of one rank, and serves for jobs of any size.
+	rank := s.rank()
+	rank.Work.Ranks, rank.Work.Late, rank.Work.Reorder = 0, 0, false
+	rank.StackOnly = method.remembered()
 	rehearse := func(memoryDir string, flags ...string) error {
-		local := slices.Concat([]string{"env", memory.Variable + "=" + memoryDir, s.Treecache, "local", "--nodes", "1", "--no-find"}, tree, rest, flags, s.NodeFlags, []string{"--"})
-		rank := s.rank()
-		rank.StackOnly = method == Remembered
-		_, err := rank.alone(ctx, local)
-		return err
+		return rank.alone(ctx, s.task(memoryDir, slices.Concat(tree, rest, flags)))
 	}
-	if s.memory = s.blankMemory(); method == Remembered {
-		s.memory, err = s.file(ctx, "run a first launch", []any{build, work}, func(path string) error { return rehearse(path) })
-		return append(tree, rest...), err
-	}
+	s.memory = s.blankMemory()
 	var flags []string
 	if method.ordered() {
-		order, err := s.file(ctx, "record an order", []any{build, work}, func(path string) error {
+		order, err := s.file(ctx, "record an order", []any{build, rank.Work}, func(path string) error {
 			return rehearse(s.memory, "--no-remember", "--record", path)
 		})
 		if err != nil {
@@ -223,5 +221,9 @@ func (s *shelf) planFlags(ctx context.Context, method Method) ([]string, error) 
 			return append(flags, rest...), err
 		}
 	}
-	return slices.Concat(flags, tree, rest), nil
+	if method.remembered() {
+		same := slices.Concat(flags, s.PlanFlags)
+		s.memory, err = s.file(ctx, "run a first launch", []any{build, rank.Work, same}, func(path string) error { return rehearse(path, same...) })
+	}
+	return slices.Concat(flags, tree, rest), err
 }

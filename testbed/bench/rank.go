@@ -48,8 +48,8 @@ func (t rankTask) behind(wrapper []string) []string {
 }
 
 // launch runs the rank as a process, behind a wrapper command if there is one.
-func (t rankTask) launch(ctx context.Context, wrapper []string) workload.Result {
-	out, err := output(ctx, nil, t.behind(wrapper)...)
+func (t rankTask) launch(ctx context.Context, wrapper []string, started func(pid int)) workload.Result {
+	out, err := observedOutput(ctx, nil, started, t.behind(wrapper))
 	var result workload.Result
 	if err == nil {
 		err = json.Unmarshal(out, &result)
@@ -61,10 +61,10 @@ func (t rankTask) launch(ctx context.Context, wrapper []string) workload.Result 
 }
 
 // alone runs the rank outside any timed launch, where every problem is an error.
-func (t rankTask) alone(ctx context.Context, wrapper []string) (workload.Result, error) {
-	result := t.launch(ctx, wrapper)
+func (t rankTask) alone(ctx context.Context, wrapper []string) error {
+	result := t.launch(ctx, wrapper, func(int) {})
 	if result.Wrong+result.Errors > 0 {
-		return result, fmt.Errorf("an untimed rank failed: %s%s", result.FirstWrong, result.FirstError)
+		return fmt.Errorf("an untimed rank failed: %s%s", result.FirstWrong, result.FirstError)
 	}
-	return result, nil
+	return nil
 }

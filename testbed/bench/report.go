@@ -32,6 +32,9 @@ type Report struct {
 	// Tail is the time that the slowest 1% of ranks took at least.
 	Tail   time.Duration `json:"slowest_percent_ns"`
 	Median time.Duration `json:"median_rank_ns"`
+	// Limit is set if a floor came before, and Capacity on the floor itself.
+	Limit    Limit     `json:"limit,omitzero"`
+	Capacity *Capacity `json:"capacity,omitempty"`
 	// Began is when the last machine began, and Ready when the last node was ready.
 	Began time.Duration `json:"last_began_ns"`
 	Ready time.Duration `json:"last_ready_ns"`
@@ -52,6 +55,10 @@ type Report struct {
 	Most       usage.Use `json:"most_on_a_node,omitzero"`
 	Supervisor usage.Use `json:"most_in_a_supervisor,omitzero"`
 	Root       *NodeRun  `json:"root,omitempty"`
+	// Input is the cost of a launch that reads input, and Hold that of what was fetched while ranks were held.
+	Input    Cost      `json:"input_cost,omitzero"`
+	Hold     Cost      `json:"hold_cost,omitzero"`
+	Timeline *Timeline `json:"timeline,omitempty"`
 
 	// Problems is empty if the run passed.
 	Problems []string  `json:"problems,omitempty"`
@@ -89,13 +96,13 @@ func (r *Report) addRun(c *Config, done map[string]finishing) {
 		r.Ready = max(r.Ready, n.Ready)
 		times = append(times, n.Ranks...)
 	}
-	if slices.Sort(times); len(times) > 0 {
-		r.Slowest, r.Tail, r.Median = times[len(times)-1], times[len(times)*99/100], times[len(times)/2]
-	}
+	r.Slowest, r.Tail, r.Median = quantile(times, 1), quantile(times, 0.99), quantile(times, 0.5)
 }
 
-func (r *Report) addUse(left map[string]leaving, job status.Job) {
-	for _, l := range left {
+func (r *Report) addUse(left map[string]leaving, job status.Job, storage []StorageSample) {
+	r.Timeline = &Timeline{Storage: storage, Machines: map[string]usage.Timeline{}}
+	for host, l := range left {
+		r.Timeline.Machines[host] = l.Timeline
 		r.Supervisor = r.Supervisor.Max(l.Use[supervisorSlot])
 	}
 	statuses := map[int]status.Node{}
@@ -110,6 +117,31 @@ func (r *Report) addUse(left map[string]leaving, job status.Job) {
 			r.Root = n
 		}
 	}
+	if input := r.Work.InputBytes(); input > 0 && r.Run == 1 {
+		r.Input = r.Timeline.cost(forever, r.firstHost(), input)
+		if served := r.Timeline.served(r.released()); r.Method.cached() && served > input/4 {
+			r.Hold = r.Timeline.cost(r.released(), r.firstHost(), served)
+		}
+	}
+}
+
+// firstHost is the machine where the root begins.
+func (r *Report) firstHost() string {
+	if len(r.ByNode) == 0 {
+		return ""
+	}
+	return r.ByNode[0].Host
+}
+
+// released returns when the first healthy node was ready.
+func (r *Report) released() time.Duration {
+	first := r.Ready
+	for _, n := range r.ByNode {
+		if !n.Struck {
+			first = min(first, n.Ready)
+		}
+	}
+	return first
 }
 
 // judge lists the run's problems, which begin with the launch's own failure, if any.
@@ -126,8 +158,8 @@ func (r *Report) judge(c *Config, failure error) {
 	problem(r.Healthy.Errors > 0, "%d errors on healthy nodes (%s), such as %s", r.Healthy.Errors, few(r.failing()), r.Healthy.FirstError)
 	lost := len(c.healthy(r.Lost))
 	problem(lost > c.MayLose, "%d machines were lost, and --may-lose is %d", lost, c.MayLose)
-	problem(c.Fault.Action != "" && r.Strike == nil && failure == nil, "the fault did not take place before the victim's ranks were done")
-	if r.Method.cached() {
+	problem(c.Fault.Action != "" && r.Method != Floor && r.Strike == nil && failure == nil, "the fault did not take place before the victim's ranks were done")
+	if c.oneJob(r.Method) {
 		fetches := max(r.Storage.MostFetches, r.Storage.MostMisses)
 		problem(fetches > mostFetches, "%q was fetched %d times", r.Storage.MostFetched, fetches)
 		problem(all.SlowestCall > longestCall, "a call took %v", all.SlowestCall)

@@ -4,42 +4,38 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
-	"slices"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
 
 	"kestrel.example/treecache/internal/front/mount"
-	"kestrel.example/treecache/testbed/bench/ring"
 	"kestrel.example/treecache/testbed/bench/stage"
+	"kestrel.example/treecache/testbed/bench/swarm"
 	"kestrel.example/treecache/testbed/seeded"
 )
 
 // startRivals starts the processes of a method that copies or mounts a packed tree.
 func (m *machine) startRivals(ctx context.Context, start starting) error {
+	archive := swarm.File{Path: filepath.Base(start.Archive), Size: start.ArchiveSize}
 	for slot, n := range m.nodes {
+		n.top = m.slotDir(slot)
 		var err error
 		switch m.Method {
 		case Staged:
-			link := stage.Chain(start.Archive, start.Stagers, m.index)[slot]
-			link.Dir, n.top = m.slotDir(slot), m.slotDir(slot)
-			err = m.startSupplier(ctx, slot, "stager", link)
+			err = m.startSupplier(ctx, slot, "stager", stageTask{m.member(start, slot, filepath.Dir(start.Archive)), archive, n.top})
 		case Squashed:
-			n.top = m.slotDir(slot)
 			image := filepath.Join(m.ownStorage(slot), start.Archive[len(m.storage()):])
 			err = m.startSupplier(ctx, slot, "squashfs", squashTask{Image: image, Dir: n.top})
 		case SquashedRing:
-			n.top = m.slotDir(slot)
-			member := m.ringMember(start, slot, filepath.Dir(start.Archive))
-			image := ring.File{Path: filepath.Base(start.Archive), Size: start.ArchiveSize}
-			err = m.startSupplier(ctx, slot, "squashfs", squashTask{Ring: &member, File: image, Image: filepath.Join(member.To, image.Path), Dir: n.top})
+			member := m.member(start, slot, filepath.Dir(start.Archive))
+			err = m.startSupplier(ctx, slot, "squashfs", squashTask{Member: &member, File: archive, Image: filepath.Join(member.To, archive.Path), Dir: n.top})
 		case Ring:
-			member := m.ringMember(start, slot, filepath.Join(m.storage(), treeName(m.Work)))
+			member := m.member(start, slot, filepath.Join(m.storage(), treeName(m.Work)))
 			n.top = member.To
 			err = m.startSupplier(ctx, slot, "ring", ringTask{member, m.Work.Tree})
 		}
@@ -52,10 +48,10 @@ func (m *machine) startRivals(ctx context.Context, start starting) error {
 
 // startSupplier starts a node's own process, whose first line says that it is ready.
 func (m *machine) startSupplier(ctx context.Context, slot int, role string, task any) error {
-	argv := roleCommand(role, task)
+	argv := m.inJob(roleCommand(role, task)...)
 	cmd := exec.Command(argv[0], argv[1:]...)
 	// Each gets its share of the cores, since more workers only take more fresh memory.
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/m.Nodes)))
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(2, len(m.cores)/m.Nodes)))
 	if m.Method.relayed() {
 		cmd.ExtraFiles = m.listeners[slot : slot+1]
 	}
@@ -73,41 +69,57 @@ func (m *machine) startSupplier(ctx context.Context, slot int, role string, task
 	return nil
 }
 
-// ringMember returns a node's place in a ring of all nodes, whose copy is in memory.
-func (m *machine) ringMember(start starting, slot int, from string) ring.Member {
-	all, place := slices.Concat(start.Stagers...), m.number(slot)
+// member returns a node's place in a swarm of all nodes, whose copy is in memory.
+func (m *machine) member(start starting, slot int, from string) swarm.Member {
 	to := filepath.Join(m.MemoryDir, "tcbench-"+digest(m.slotDir(slot)))
 	m.later(func() error { return os.RemoveAll(to) })
-	return ring.Member{Place: place, Members: len(all), Next: all[(place+1)%len(all)], From: from, To: to}
+	return swarm.Member{Members: start.Stagers, Place: m.number(slot), From: from, To: to}
 }
 
-// inheritedListener returns the listener that is a role's first extra descriptor.
-func inheritedListener() (net.Listener, error) { return net.FileListener(os.NewFile(3, "listener")) }
+// join joins a swarm, with the listener that is a role's first extra descriptor.
+func join(member swarm.Member, files ...swarm.File) (*swarm.Copy, error) {
+	l, err := net.FileListener(os.NewFile(3, "listener"))
+	if err != nil {
+		return nil, err
+	}
+	return member.Join(l, files...)
+}
 
-// runStager is one staging node.
-func runStager(link stage.Link) error {
-	l, err := inheritedListener()
+func broadcast(member swarm.Member, files ...swarm.File) error {
+	c, err := join(member, files...)
 	if err != nil {
 		return err
 	}
-	if err := link.Run(l); err != nil {
+	return c.Wait()
+}
+
+// A stageTask unpacks an archive at Dir, as it arrives.
+type stageTask struct {
+	swarm.Member
+	Archive swarm.File
+	Dir     string
+}
+
+func (t stageTask) run() error {
+	c, err := join(t.Member, t.Archive)
+	if err != nil {
+		return err
+	}
+	r, w := io.Pipe()
+	go func() {
+		_, err := c.WriteTo(w)
+		w.CloseWithError(err)
+	}()
+	if err := stage.Unpack(t.Dir, r); err != nil {
 		return err
 	}
 	announce("unpacked")
 	return nil
 }
 
-func broadcast(member ring.Member, files ...ring.File) error {
-	l, err := inheritedListener()
-	if err != nil {
-		return err
-	}
-	return member.Broadcast(l, files)
-}
-
-// A ringTask is one node's part in copying a whole tree round a ring.
+// A ringTask is one node's part in broadcasting a whole tree.
 type ringTask struct {
-	ring.Member
+	swarm.Member
 	Tree seeded.Spec
 }
 
@@ -116,9 +128,9 @@ func (t ringTask) run() error {
 	if err != nil {
 		return err
 	}
-	var files []ring.File
+	var files []swarm.File
 	for _, f := range tree.All() {
-		files = append(files, ring.File{Path: f.Path, Size: f.Size})
+		files = append(files, swarm.File{Path: f.Path, Size: f.Size})
 	}
 	if err := broadcast(t.Member, files...); err != nil {
 		return err
@@ -127,16 +139,16 @@ func (t ringTask) run() error {
 	return nil
 }
 
-// A squashTask mounts a squashfs image at Dir. With a Ring, File is copied first.
+// A squashTask mounts a squashfs image at Dir. With a Member, File is copied first.
 type squashTask struct {
-	Ring       *ring.Member
-	File       ring.File
+	Member     *swarm.Member
+	File       swarm.File
 	Image, Dir string
 }
 
 func (t squashTask) run() (err error) {
-	if t.Ring != nil {
-		err = broadcast(*t.Ring, t.File)
+	if t.Member != nil {
+		err = broadcast(*t.Member, t.File)
 	}
 	if err = errors.Join(err, os.MkdirAll(t.Dir, 0o755)); err != nil {
 		return err

@@ -12,12 +12,13 @@ import (
 // The benchmark starts copies of its own program for these roles. Each takes one
 // argument, which is its task as JSON.
 var roles = map[string]func(task string) error{
-	"rank":     role(rankTask.run),
-	"stager":   role(runStager),
-	"ring":     role(ringTask.run),
-	"squashfs": role(squashTask.run),
-	"storage":  role(storageTask.run),
-	"mount":    role(mountTask.run),
+	"rank":      role(rankTask.run),
+	"stager":    role(stageTask.run),
+	"ring":      role(ringTask.run),
+	"squashfs":  role(squashTask.run),
+	"storage":   role(storageTask.run),
+	"neighbour": role(keepBusy),
+	"mount":     role(mountTask.run),
 }
 
 const rolePrefix = "as-"

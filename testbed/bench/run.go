@@ -59,17 +59,16 @@ func Run(ctx context.Context, c *Config, name string, report func(Report)) error
 		port = l.Addr().(*net.TCPAddr).Port
 		b := board.Serve(l, agenda)
 		defer b.Close()
-		group.Go(func() error { return (&collector{Config: c, board: b, present: c.Hosts}).run(ctx, report) })
+		group.Go(func() error {
+			return (&collector{Config: c, board: b, present: c.Hosts, floors: map[Launch]floor{}}).run(ctx, report)
+		})
 	}
 	if isMachine {
 		guest := board.Guest{Name: name, Address: net.JoinHostPort(c.Collector, strconv.Itoa(port)), Agenda: agenda, Patience: c.Patience}
 		group.Go(func() error {
 			for i, launch := range c.Launches {
-				if launch.Method == Floor {
-					continue
-				}
 				m := &machine{Config: c, Launch: launch, name: name, guest: guest, topics: topics(i)}
-				if err := m.take(ctx); err != nil {
+				if err := m.run(ctx); err != nil {
 					return err
 				}
 			}

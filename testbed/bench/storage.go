@@ -54,14 +54,13 @@ func (t mountTask) run() error {
 }
 
 // mountStorage mounts the stand-in afresh, with nothing in the client's cache.
-func (c *Config) mountStorage(ctx context.Context, server, dir, host string) (*child, error) {
-	mounted, _, err := startRole(ctx, "mount", mountTask{server, dir, standin.MountOptions{Name: host, Compute: c.Compute}})
+func (c *Config) mountStorage(ctx context.Context, server, dir, host string, copies map[string]string) (*child, error) {
+	mounted, _, err := startAnnounced(ctx, roleCommand("mount", mountTask{server, dir, standin.MountOptions{Name: host, Compute: c.Compute, Copies: copies}}))
 	return mounted, err
 }
 
-// startRole starts a role, and returns once it has announced itself.
-func startRole(ctx context.Context, name string, task any) (c *child, announced string, err error) {
-	argv := roleCommand(name, task)
+// startAnnounced starts a role, and returns once it has announced itself.
+func startAnnounced(ctx context.Context, argv []string) (c *child, announced string, err error) {
 	if c, err = startChild(exec.Command(argv[0], argv[1:]...), 1); err != nil {
 		return nil, "", err
 	}

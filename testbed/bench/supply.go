@@ -1,8 +1,8 @@
 package bench
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
@@ -30,12 +31,18 @@ type node struct {
 }
 
 // prepare does what a method may do before the clock starts.
-func (m *machine) prepare(ctx context.Context, storage string) (joined joining, err error) {
+func (m *machine) prepare(ctx context.Context, storage string, stock []stock) (joined joining, err error) {
 	if err := os.MkdirAll(m.state(), 0o700); err != nil {
 		return joined, err
 	}
 	m.later(func() error { return os.RemoveAll(m.state()) })
+	if m.device, err = usage.DeviceTo(m.Collector); err != nil {
+		return joined, err
+	}
 	m.later(func() error { return os.RemoveAll(m.blankMemory()) })
+	if err := m.copyStock(ctx, storage, stock); err != nil {
+		return joined, err
+	}
 	if _, err := m.mount(ctx, storage, m.storage()); err != nil {
 		return joined, err
 	}
@@ -48,6 +55,8 @@ func (m *machine) prepare(ctx context.Context, storage string) (joined joining, 
 		n := &node{project: project, ready: make(chan struct{})}
 		if m.Method == Direct {
 			n.project = filepath.Join(m.ownStorage(slot), workload.ProjectDir)
+		} else if m.Method.cached() {
+			n.top, n.project = filepath.Join(m.storage(), treeName(m.Work)), m.project()
 		}
 		m.nodes = append(m.nodes, n)
 		switch {
@@ -64,16 +73,18 @@ func (m *machine) prepare(ctx context.Context, storage string) (joined joining, 
 		}
 	}
 	if m.Method == Warm {
-		err = m.warm(ctx)
+		if err := m.warm(ctx); err != nil {
+			return joined, err
+		}
 	}
-	return joined, err
+	return joined, m.shareCores(ctx)
 }
 
 // ownStorage is where a node that has no cache mounts the stand-in for itself.
 func (m *machine) ownStorage(slot int) string { return m.slotDir(slot) + "-storage" }
 
 func (m *machine) mount(ctx context.Context, storage, dir string) (pid int, err error) {
-	c, err := m.mountStorage(ctx, storage, dir, m.name)
+	c, err := m.mountStorage(ctx, storage, dir, m.name, m.copies)
 	if err != nil {
 		return 0, err
 	}
@@ -109,15 +120,18 @@ func (m *machine) warm(ctx context.Context) error {
 	if all.Name != workload.Import {
 		all = workload.Spec{Name: workload.Stack, Tree: all.Tree, Epochs: 1}
 	}
-	_, err = rankTask{Work: all, Top: top, Project: m.nodes[0].project}.alone(ctx, nil)
-	return err
+	return rankTask{Work: all, Top: top, Project: m.nodes[0].project}.alone(ctx, nil)
 }
 
 // supply starts what brings files to the nodes, and closes each one's ready in time.
 func (m *machine) supply(ctx context.Context, start starting) error {
 	switch {
-	case m.Method.cached():
+	case m.oneJob(m.Method):
 		return m.startCache(ctx, start.Job)
+	case m.Method.cached():
+		for _, n := range m.nodes {
+			n.wrapper = m.task(start.Memory, slices.Concat(start.TaskFlags, m.PlanFlags))
+		}
 	case m.Method != Direct && m.Method != Warm:
 		return m.startRivals(ctx, start)
 	}
@@ -128,15 +142,20 @@ func (m *machine) supply(ctx context.Context, start starting) error {
 }
 
 func (m *machine) startCache(ctx context.Context, jobFile []byte) (err error) {
-	cmd := exec.Command(m.Treecache, slices.Concat([]string{"node", "--job", "-", "--dir", m.state(), "--host", m.name}, m.NodeFlags)...)
-	cmd.Stdin = bytes.NewReader(jobFile)
+	// Nodes that note their start beside the job file vote at once, as those of `treecache run` do. With
+	// the file on a pipe they could not show that they are new, and would wait for the slowest machine.
+	file := filepath.Join(m.state(), "job")
+	if err := errors.Join(os.WriteFile(file, jobFile, 0o600), os.Mkdir(job.StartsOf(file), 0o700)); err != nil {
+		return err
+	}
+	argv := append(m.inJob(m.Treecache, "node", "--job", file, "--dir", m.state(), "--host", m.name), m.NodeFlags...)
+	cmd := exec.Command(argv[0], argv[1:]...)
 	if m.supervisor, err = startChild(cmd, m.Nodes); err != nil {
 		return err
 	}
 	waiting := map[int]*node{}
 	for slot, n := range m.nodes {
 		waiting[m.number(slot)] = n
-		n.top, n.project = filepath.Join(m.storage(), treeName(m.Work)), m.project()
 		if m.Chdir {
 			n.project = job.Dir(m.slotDir(slot)).Mount() + n.project
 		}
@@ -166,7 +185,7 @@ func (m *machine) startCache(ctx context.Context, jobFile []byte) (err error) {
 }
 
 // watch begins to measure the processes that supply the nodes, by slot.
-func (m *machine) watch() (stop func() map[int]usage.Use) {
+func (m *machine) watch(start time.Time) *usage.Watcher {
 	slots, dirs := map[int]int{}, map[string]int{}
 	var tops []int
 	for slot, n := range m.nodes {
@@ -178,7 +197,7 @@ func (m *machine) watch() (stop func() map[int]usage.Use) {
 	if m.supervisor != nil {
 		slots[m.supervisor.pid()], tops = supervisorSlot, append(tops, m.supervisor.pid())
 	}
-	return usage.Watch(tops, func(pid int) (int, bool) {
+	return usage.Watch(start, m.device, tops, func(pid int) (int, bool) {
 		if slot, ok := slots[pid]; ok {
 			return slot, true
 		}

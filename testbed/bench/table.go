@@ -9,15 +9,17 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"kestrel.example/treecache/testbed/bench/usage"
 )
 
-const rowFormat = "%-12v %-14v %6v %5v | %8v %7v %7v %6v %6v | %7v %5v %4v | %5v %5v %6v | %5v %5v %6v\n"
+const rowFormat = "%-12v %-19v %6v %5v | %8v %7v %7v %6v %6v | %7v %5v %4v | %5v %5v %6v | %5v %5v %6v | %5v %v\n"
 
 // WriteHeading writes the top of the table.
 func WriteHeading(w io.Writer) {
-	fmt.Fprintf(w, "%-40s | %-38s | %-18s | %-18s | %s\n", "", "seconds", "storage", "most on a node", "root")
+	fmt.Fprintf(w, "%-45s | %-38s | %-18s | %-18s | %-18s | %s\n", "", "seconds", "storage", "most on a node", "root", "against the floor")
 	fmt.Fprintf(w, rowFormat, "workload", "method", "nodes", "ranks", "slowest", "1%", "median", "ready", "call",
-		"ops", "fetch", "miss", "anon", "file", "cpu", "conns", "anon", "cpu")
+		"ops", "fetch", "miss", "anon", "file", "cpu", "conns", "anon", "cpu", "ratio", "limit")
 }
 
 // WriteRow writes the report as a row of the table, and then its notes.
@@ -30,11 +32,15 @@ func (r Report) WriteRow(w io.Writer) {
 	if r.Root != nil {
 		root = *r.Root
 	}
+	ratio, limit := "-", "-"
+	if r.Limit.Time > 0 {
+		ratio, limit = cell("%.2f", float64(r.Slowest)/float64(r.Limit.Time)), r.Limit.Name+":"+seconds(r.Limit.Time)
+	}
 	fmt.Fprintf(w, rowFormat, r.Work.Name, method, r.Nodes, r.RanksPerNode,
 		seconds(r.Slowest), seconds(r.Tail), seconds(r.Median), seconds(r.Ready), seconds(r.Healthy.SlowestCall),
 		r.Storage.Total, r.Storage.MostFetches, r.Storage.MostMisses,
 		mebibytes(r.Most.Anonymous), mebibytes(r.Most.FileBacked), cell("%.1f", r.Most.CPUSeconds),
-		cell("%.0f", float64(root.Status.Cache.Connections)), mebibytes(root.Anonymous), cell("%.1f", root.CPUSeconds))
+		cell("%.0f", float64(root.Status.Cache.Connections)), mebibytes(root.Anonymous), cell("%.1f", root.CPUSeconds), ratio, limit)
 	for _, note := range r.notes() {
 		fmt.Fprintln(w, "    "+note)
 	}
@@ -49,13 +55,19 @@ func (r Report) notes() (notes []string) {
 	for _, p := range r.Prepared {
 		note(r.Run == 1, "beforehand: %s, %s s and %d operations", p.What, seconds(p.Took), p.Ops)
 	}
+	if c := r.Capacity; c != nil {
+		note(c.Links != nil, "%v", c.Links)
+		note(c.Warm > 0, "a warm run took %s s", seconds(c.Warm))
+	}
+	note(r.Input.Network > 0, "input: %v", r.Input)
+	note(r.Hold.Network > 0, "input fetched in the hold of %s s: %v", seconds(r.released()), r.Hold)
 	note(r.Began > 250*time.Millisecond, "the last machine began at %s s", seconds(r.Began))
 	note(!r.Healthy.Loaded.IsZero(), "the last rank had its stack at %s s", seconds(r.Healthy.Loaded.Sub(r.Started)))
 	note(r.Method.cached() && r.Storage.Others > 0, "%d operations came from other machines than the root's", r.Storage.Others)
 	if r.Root != nil {
 		s := r.Root.Status.Storage
-		note(s.Prefetched > 0, "the root fetched %d items ahead, %d of them unused; storage gave %s",
-			s.Prefetched, s.Unused, humanize.Bytes(uint64(r.Storage.Bytes)))
+		note(s.Prefetched > 0, "the root fetched %d items ahead; storage gave %s",
+			s.Prefetched, humanize.Bytes(uint64(r.Storage.Bytes)))
 	}
 	note(r.Strike != nil, "fault: %v", r.Strike)
 	note(len(r.Lost) > 0 || slices.ContainsFunc(r.ByNode, func(n NodeRun) bool { return n.Struck }),
@@ -67,6 +79,29 @@ func (r Report) notes() (notes []string) {
 		note(true, "FAILED: %s", p)
 	}
 	return notes
+}
+
+// WriteMachines writes a line for each machine of the launch.
+func (r Report) WriteMachines(w io.Writer) {
+	if r.Capacity != nil && r.Capacity.Links != nil {
+		links := r.Capacity.Links
+		for i, host := range links.Hosts {
+			fmt.Fprintf(w, "    %s: uplink %d MB/s, downlink %d\n", host, links.Up[i]/humanize.MByte, links.Down[i]/humanize.MByte)
+		}
+	}
+	if r.Timeline == nil {
+		return
+	}
+	done := map[string]time.Duration{}
+	for _, n := range r.ByNode {
+		done[n.Host] = max(done[n.Host], quantile(n.Ranks, 1))
+	}
+	for _, n := range r.ByNode {
+		if s := r.Timeline.Machines[n.Host].Until(done[n.Host] + usage.Interval); n.Slot == 0 {
+			fmt.Fprintf(w, "    %s: done at %s s, %.0f%% busy, %.1f CPU seconds without ranks, sent %d MB, received %d MB\n",
+				n.Host, seconds(done[n.Host]), 100*s.BusyShare(usage.Sample{}), s.Watched.Seconds(), s.Sent/humanize.MByte, s.Received/humanize.MByte)
+		}
+	}
 }
 
 func seconds(d time.Duration) string { return cell("%.2f", d.Seconds()) }

@@ -62,6 +62,7 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 	"kill-root-cache": {0, breakingRoot(record.KillCache)},
 	"halves":          {0, (*play).halves},
 	"reboot-members":  {0, (*play).rebootMembers},
+	"reboot-one":      {0, (*play).rebootOne},
 	"moving-cut":      {0, (*play).moveCut},
 	"forget-most":     {0, (*play).forgetMajority},
 	"lose-caches":     {0, (*play).loseCaches},

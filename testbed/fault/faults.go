@@ -134,6 +134,15 @@ func (p *play) rebootMembers() error {
 	return err
 }
 
+// rebootOne crashes the last machine, which is no standby of the root, and reboots it with an empty disk.
+func (p *play) rebootOne() error {
+	p.comesBackWith, p.hold = emptyDisk, time.Second
+	until := time.Now().Add(7 * time.Second)
+	err := p.crash(record.Crash, p.machinesOf(p.Nodes-1))
+	time.Sleep(min(time.Until(until), p.left()))
+	return err
+}
+
 // restartMajority crashes just over half of the machines, which soon come back.
 func (p *play) restartMajority() error {
 	p.hold = min(p.hold, 4*time.Second)

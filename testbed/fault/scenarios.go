@@ -40,6 +40,7 @@ func Scenarios() map[string]Job {
 		"all-members":     held("all-members", rig.Ext4),
 		"majority":        held("majority", rig.Tmpfs),
 		"reboot-members":  rebootedMembers(),
+		"reboot-one":      rebootedOne(),
 		"tiny-caches":     tinyCaches(),
 		"forget-most":     held("forget-most", rig.Tmpfs),
 		"moving-cut":      movingCut(),
@@ -112,6 +113,13 @@ func rebootedMembers() Job {
 	j := held("", rig.Tmpfs)
 	j.Nodes, j.World.Seconds, j.Only = 10, 65, []string{"reboot-members"}
 	j.CacheSize, j.World.Bytes, j.Rank.Rest = 24*mib, 96*mib, 10*time.Millisecond
+	return j
+}
+
+// rebootedOne loses all that one node holds, again and again, while the files fit only once.
+func rebootedOne() Job {
+	j := nearlyFull(probe.Epochs, 8, 32*mib)
+	j.World.Seconds, j.World.Bytes, j.Only = 45, 8*32*mib*59/100, []string{"reboot-one"}
 	return j
 }
 

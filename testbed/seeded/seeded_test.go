@@ -50,6 +50,18 @@ func TestStackSizesAreSkewed(t *testing.T) {
 	assert.Greater(t, sizes[len(sizes)-1], int64(100e6))
 }
 
+func TestStackKeepsCompiledFilesWherePythonDoes(t *testing.T) {
+	tree, compiled := preset(t, Stack, "full"), 0
+	for _, f := range tree.All() {
+		inCache := path.Base(path.Dir(f.Path)) == "__pycache__"
+		require.Equal(t, inCache, path.Ext(f.Path) == ".pyc", f.Path)
+		if inCache {
+			compiled++
+		}
+	}
+	assert.InEpsilon(t, tree.Files/4, compiled, 0.2)
+}
+
 func TestCheckCatchesAnyMisplacedByte(t *testing.T) {
 	for _, compressible := range []bool{true, false} {
 		c := Content{ID: 7, Size: 3*runSize + 5, Compressible: compressible}

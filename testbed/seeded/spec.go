@@ -24,7 +24,12 @@ type Spec struct {
 	Files int
 	// Bytes is the sum of the files' sizes.
 	Bytes int64
+	// View adds ViewDir at the top. It has the tree's directories again, and a symlink to each file.
+	View bool `json:",omitempty"`
 }
+
+// ViewDir is the directory of a tree's symlinks.
+const ViewDir = "view"
 
 var presets = map[Kind]map[string]Spec{
 	Stack: {"small": {Files: 2_000, Bytes: 100e6}, "full": {Files: 40_000, Bytes: 6e9}},

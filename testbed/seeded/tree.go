@@ -18,18 +18,24 @@ type shape struct {
 	// file sizes and of files in a directory.
 	sizeSpread, dirSpread float64
 	suffixes              []string
+	// compiled says that every fourth directory is the __pycache__ of the one before it.
+	compiled bool
 }
 
 var shapes = map[Kind]shape{
-	Stack: {16, 2.4, 1.2, []string{".py", ".py", ".pyc", ".pyc", ".h", ".so", ".json", ".txt"}},
-	Input: {1000, 0.05, 0, []string{".bin"}},
-	Wide:  {100, 0.5, 0.5, []string{".txt"}},
+	Stack: {16, 2.4, 1.2, []string{".py", ".py", ".h", ".h", ".so", ".so", ".json", ".txt"}, true},
+	Input: {1000, 0.05, 0, []string{".bin"}, false},
+	Wide:  {100, 0.5, 0.5, []string{".txt"}, false},
 }
 
 var words = strings.Fields(`core util linalg sparse io nn optim stats signal compat testing backend
 	cuda include lib ops data parser random special tools fft graph kernel`)
 
-const deepest = 7
+const (
+	deepest        = 7
+	compiledDir    = "__pycache__"
+	compiledSuffix = ".cpython-312.pyc"
+)
 
 // A Tree is the names and sizes of a Spec. It takes 8 bytes a file, and is safe
 // for concurrent use. Its paths are relative to its top, which is ".".
@@ -57,8 +63,12 @@ func New(spec Spec) (*Tree, error) {
 	rng := rand.New(rand.NewPCG(spec.Seed, uint64(spec.Files)))
 	t := &Tree{Spec: spec, shape: shape, Dirs: []string{"."}}
 	for d := 1; d < spec.Files/shape.filesPerDir; d++ {
+		if t.isCompiled(d) {
+			t.Dirs = append(t.Dirs, path.Join(t.Dirs[d-1], compiledDir))
+			continue
+		}
 		parent := t.Dirs[rng.IntN(d)]
-		for strings.Count(parent, "/") >= deepest-1 {
+		for strings.Count(parent, "/") >= deepest-1 || path.Base(parent) == compiledDir {
 			parent = t.Dirs[rng.IntN(d)]
 		}
 		t.Dirs = append(t.Dirs, path.Join(parent, words[rng.IntN(len(words))]+strconv.Itoa(d)))
@@ -92,7 +102,11 @@ func divide(total int64, n int, sigma float64, rng *rand.Rand) []int64 {
 func (t *Tree) File(i int) File {
 	id := t.id(i)
 	dir := sort.Search(len(t.Dirs), func(d int) bool { return t.firstFile[d+1] > int64(i) })
-	name := words[id%uint64(len(words))] + "_" + strconv.Itoa(i) + t.shape.suffixes[id>>32%uint64(len(t.shape.suffixes))]
+	suffix := t.shape.suffixes[id>>32%uint64(len(t.shape.suffixes))]
+	if t.isCompiled(dir) {
+		suffix = compiledSuffix
+	}
+	name := words[id%uint64(len(words))] + "_" + strconv.Itoa(i) + suffix
 	return File{
 		Path:    t.join(dir, name),
 		Content: Content{ID: id, Size: t.firstByte[i+1] - t.firstByte[i], Compressible: t.Kind != Input},
@@ -117,6 +131,8 @@ func (t *Tree) Missing(i, k int) string {
 	return t.join(int(dir), "absent_"+strconv.Itoa(i)+"_"+strconv.Itoa(k)+".so")
 }
 
+func (t *Tree) isCompiled(dir int) bool { return t.shape.compiled && dir%4 == 2 }
+
 func (t *Tree) id(i int) uint64 { return mix(mix(t.Seed+uint64(t.Kind[0])<<56) + uint64(i)) }
 
 func (t *Tree) join(dir int, name string) string {
@@ -131,3 +147,6 @@ type File struct {
 	Path string
 	Content
 }
+
+// Target returns the target of the file's symlink, which has the same path below ViewDir.
+func (f File) Target() string { return strings.Repeat("../", 1+strings.Count(f.Path, "/")) + f.Path }

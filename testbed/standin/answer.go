@@ -50,6 +50,9 @@ func (s *source) answer(req request, name string, buf []byte) (a answer, err err
 		}
 	case verbRead, verbReadRecipe:
 		err = a.read(f, req, buf)
+	case verbReadCopy:
+		err = a.read(f, req, buf)
+		a.body = nil
 	default:
 		err = syscall.ENOSYS
 	}

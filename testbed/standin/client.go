@@ -3,6 +3,9 @@ package standin
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"io"
+	"os"
 	"sync"
 	"syscall"
 
@@ -17,9 +20,11 @@ type client struct {
 	fuse.RawFileSystem
 	remote   *Remote
 	readVerb verb
+	copies   map[string]string
 
 	mu       sync.Mutex // guards all below
 	inodes   map[uint64]inode
+	copied   map[uint64]string   // the local copies of inodes
 	listings map[uint64]*listing // by FUSE file handle
 	opened   uint64              // the last FUSE file handle
 }
@@ -39,12 +44,12 @@ type listing struct {
 	cookie int64
 }
 
-func newClient(r *Remote, compute bool) *client {
+func newClient(r *Remote, o MountOptions) *client {
 	c := &client{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), remote: r, readVerb: verbRead,
-		inodes: map[uint64]inode{}, listings: map[uint64]*listing{},
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), remote: r, readVerb: verbRead, copies: o.Copies,
+		inodes: map[uint64]inode{}, copied: map[uint64]string{}, listings: map[uint64]*listing{},
 	}
-	if compute {
+	if o.Compute {
 		c.readVerb = verbReadRecipe
 	}
 	return c
@@ -97,8 +102,20 @@ func (c *client) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name string
 		out.NodeId, out.Attr = uint64(rep.Handle), rep.Attr
 		out.SetAttrTimeout(CacheTime)
 		c.remember(out.NodeId, rep.Attr)
+		c.findCopy(h.NodeId, name, out.NodeId)
 	}
 	return st
+}
+
+// findCopy notes the local copy, if any, of the node that a directory has under a name.
+func (c *client) findCopy(dir uint64, name string, node uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if local, ok := c.copied[dir]; ok {
+		c.copied[node] = local + "/" + name
+	} else if local, ok := c.copies[name]; ok && handle(dir) == topHandle {
+		c.copied[node] = local
+	}
 }
 
 func (c *client) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -137,15 +154,38 @@ func (c *client) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fus
 
 func (c *client) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	off := int64(in.Offset)
-	rep, data, st := c.call(interrupt, &in.InHeader, request{Verb: c.readVerb, Offset: off, Size: in.Size}, "", buf)
+	req := request{Verb: c.readVerb, Offset: off, Size: in.Size}
+	c.mu.Lock()
+	local, copied := c.copied[in.NodeId]
+	c.mu.Unlock()
+	if copied {
+		req.Verb = verbReadCopy
+	}
+	rep, data, st := c.call(interrupt, &in.InHeader, req, "", buf)
 	if !st.Ok() {
 		return nil, st // beside any result, go-fuse would drop the error
+	}
+	if copied {
+		return readCopy(local, buf[:in.Size], off)
 	}
 	if n := int64(rep.RecipeBytes); n > 0 {
 		data = buf[:n]
 		_, _ = seeded.Content{ID: rep.RecipeID, Size: off + n, Compressible: rep.RecipeCompressible}.ReadAt(data, off)
 	}
 	return fuse.ReadResultData(data), st
+}
+
+func readCopy(path string, buf []byte, off int64) (fuse.ReadResult, fuse.Status) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, fuse.EIO
+	}
+	defer f.Close()
+	n, err := f.ReadAt(buf, off)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fuse.EIO
+	}
+	return fuse.ReadResultData(buf[:n]), fuse.OK
 }
 
 func (c *client) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

@@ -15,13 +15,15 @@ import (
 var SeededTime = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // A computedTree indexes a seeded tree. Its entries are numbered with the
-// directories first, then the files. It never changes once built.
+// directories first, then the files, and then both again for its view. It never changes once built.
 type computedTree struct {
 	name     string
 	base     handle
 	seeded   *seeded.Tree
 	byPath   map[string]int32
-	children [][]int32 // by directory
+	children map[int32][]int32 // by directory
+	// dirs and size count the directories and all entries, without the view.
+	dirs, size int32
 }
 
 func newComputedTree(name string, base handle, spec seeded.Spec) (*computedTree, error) {
@@ -29,8 +31,12 @@ func newComputedTree(name string, base handle, spec seeded.Spec) (*computedTree,
 	if err != nil {
 		return nil, err
 	}
-	t := &computedTree{name, base, tree, map[string]int32{}, make([][]int32, len(tree.Dirs))}
-	for i := range int32(len(tree.Dirs) + tree.Files) {
+	t := &computedTree{name, base, tree, map[string]int32{}, map[int32][]int32{}, int32(len(tree.Dirs)), int32(len(tree.Dirs) + tree.Files)}
+	entries := t.size
+	if spec.View {
+		entries *= 2
+	}
+	for i := range entries {
 		p := computedFile{t, i}.path()
 		t.byPath[p] = i
 		if i > 0 {
@@ -53,22 +59,28 @@ type computedFile struct {
 	number int32
 }
 
-func (f computedFile) isDir() bool { return int(f.number) < len(f.tree.children) }
+func (f computedFile) isDir() bool  { return f.number%f.tree.size < f.tree.dirs }
+func (f computedFile) inView() bool { return f.number >= f.tree.size }
+func (f computedFile) isLink() bool { return f.inView() && !f.isDir() }
 
 func (f computedFile) regular() seeded.File {
-	return f.tree.seeded.File(int(f.number) - len(f.tree.children))
+	return f.tree.seeded.File(int(f.number%f.tree.size - f.tree.dirs))
 }
 
 func (f computedFile) handle() handle { return f.tree.base + handle(f.number) }
 
 func (f computedFile) path() string {
-	switch {
-	case f.number == 0:
-		return f.tree.name
-	case f.isDir():
-		return f.tree.name + "/" + f.tree.seeded.Dirs[f.number]
+	top := f.tree.name
+	if f.inView() {
+		top += "/" + seeded.ViewDir
 	}
-	return f.tree.name + "/" + f.regular().Path
+	switch number := f.number % f.tree.size; {
+	case number == 0:
+		return top
+	case f.isDir():
+		return top + "/" + f.tree.seeded.Dirs[number]
+	}
+	return top + "/" + f.regular().Path
 }
 
 var owner = fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}
@@ -76,7 +88,9 @@ var owner = fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}
 func (f computedFile) stat() (fuse.Attr, error) {
 	// A link count of 1 says that a directory's subdirectories are not counted.
 	a := fuse.Attr{Ino: uint64(f.handle()), Mode: syscall.S_IFDIR | 0o755, Size: 4096, Nlink: 1, Owner: owner}
-	if !f.isDir() {
+	if f.isLink() {
+		a.Mode, a.Size = syscall.S_IFLNK|0o777, uint64(len(f.regular().Target()))
+	} else if !f.isDir() {
 		a.Mode, a.Size = syscall.S_IFREG|0o644, uint64(f.regular().Size)
 	}
 	a.Blocks = (a.Size + 511) / 512
@@ -92,7 +106,12 @@ func (f computedFile) lookup(name string) (file, error) {
 	return computedFile{f.tree, number}, nil
 }
 
-func (computedFile) readlink() (string, error) { return "", syscall.EINVAL }
+func (f computedFile) readlink() (string, error) {
+	if !f.isLink() {
+		return "", syscall.EINVAL
+	}
+	return f.regular().Target(), nil
+}
 
 func (f computedFile) page(cookie int64, limit int) (names []dirent, next int64, err error) {
 	if !f.isDir() {

@@ -105,6 +105,12 @@ func (t *tally) refuse() {
 	t.refused++
 }
 
+func (t *tally) sum() Ops {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.ops
+}
+
 // counts returns the counts so far, and starts afresh if reset is set.
 func (t *tally) counts(reset bool) Counts {
 	t.mu.Lock()

@@ -17,6 +17,9 @@ type MountOptions struct {
 	// Compute makes the client compute seeded content itself, once the server has
 	// charged for and counted the read, so that the server's link is not the limit.
 	Compute bool
+	// Copies does the same for real files. It maps a name at the top to a local directory
+	// with the same content.
+	Copies map[string]string
 }
 
 // A Mounted is a client's mount.
@@ -36,7 +39,7 @@ func Mount(addr, dir string, o MountOptions) (*Mounted, error) {
 	if err != nil {
 		return nil, err
 	}
-	server, err := fuse.NewServer(newClient(remote, o.Compute), dir, &fuse.MountOptions{
+	server, err := fuse.NewServer(newClient(remote, o), dir, &fuse.MountOptions{
 		FsName: addr, Name: "standin", Options: []string{"ro"},
 		DirectMount: true, DirectMountFlags: unix.MS_RDONLY | unix.MS_NOSUID | unix.MS_NODEV,
 		AllowOther: os.Geteuid() == 0, MaxWrite: MaxRead, MaxBackground: 256,

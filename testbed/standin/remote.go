@@ -43,6 +43,15 @@ func (r *Remote) Counts(ctx context.Context, reset bool) (c Counts, err error) {
 	return c, json.Unmarshal(body, &c)
 }
 
+// Ops returns the sums of Counts, and is cheap enough to ask while a launch is timed.
+func (r *Remote) Ops(ctx context.Context) (ops Ops, err error) {
+	_, body, err := r.call(ctx, request{Verb: verbOps}, "", nil)
+	if err != nil {
+		return ops, err
+	}
+	return ops, json.Unmarshal(body, &ops)
+}
+
 // SetMode changes how the server treats operations.
 func (r *Remote) SetMode(ctx context.Context, m Mode) error {
 	if m != Up && m != Stall && m != Fail && m != Away {

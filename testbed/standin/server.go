@@ -159,6 +159,10 @@ func (s *Server) converse(c *conn) {
 			if body, err = json.Marshal(s.tally.counts(req.Verb == verbTakeCounts)); err == nil {
 				err = c.send(reply{}, body)
 			}
+		case verbOps:
+			if body, err = json.Marshal(s.tally.sum()); err == nil {
+				err = c.send(reply{}, body)
+			}
 		case verbSetMode:
 			s.SetMode(Mode(body))
 			err = c.send(reply{}, nil)

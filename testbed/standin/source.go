@@ -82,7 +82,7 @@ func (s *source) open(h handle) (file, error) {
 	return nil, syscall.ESTALE
 }
 
-var emptyTop = computedFile{tree: &computedTree{name: ".", base: topHandle, children: [][]int32{nil}}}
+var emptyTop = computedFile{tree: &computedTree{name: ".", base: topHandle, dirs: 1, size: 1}}
 
 // top is a directory with the source's trees added to it.
 type top struct {

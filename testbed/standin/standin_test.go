@@ -69,6 +69,18 @@ func aligned(t testing.TB) []byte {
 	return buf
 }
 
+func TestAClientWithACopyIsChargedButTakesItsOwnBytes(t *testing.T) {
+	s, _, _ := realTree(t, map[string]string{"stock/dir/file": "served", "other/file": "served"})
+	_, local, _ := realTree(t, map[string]string{"dir/file": "copied"})
+	mnt := mount(t, s, MountOptions{Copies: map[string]string{"stock": local}})
+	for name, want := range map[string]string{"stock/dir/file": "copied", "other/file": "served"} {
+		got, err := os.ReadFile(filepath.Join(mnt, name))
+		require.NoError(t, err)
+		assert.Equal(t, want, string(got))
+		assert.Equal(t, 1, s.Counts().Files[name])
+	}
+}
+
 func TestSeededTreeIsServedWholeBesideARealDirectory(t *testing.T) {
 	disk := t.TempDir()
 	require.NoError(t, os.Symlink("stack", filepath.Join(disk, "link")))

@@ -40,11 +40,14 @@ const (
 	verbRead
 	// verbReadRecipe is verbRead from a client that can compute seeded content.
 	verbReadRecipe
+	// verbReadCopy is verbRead from a client that has a copy of the file, and needs no bytes.
+	verbReadCopy
 
 	// Control, which is free and works in every Mode.
 	verbHello
 	verbCounts
 	verbTakeCounts
+	verbOps
 	verbSetMode
 )
 

@@ -12,59 +12,77 @@ const (
 	namesPerPage = 128
 )
 
-// A Demand is the least that a job must take from live storage.
+// softwareShrinks is the factor by which compression shrinks a seeded tree that is not input.
+const softwareShrinks = 3
+
+// A Demand is the least that a job must take from storage and its links.
 type Demand struct {
 	// Ops counts a lookup for each name used, a listing of each directory used, a
 	// read for each MiB, and the stat that proves each file unchanged.
 	Ops int64
-	// Bytes is the least input that every node must receive. Software is left out,
-	// since it could cross a link in fewer bytes than it has.
-	Bytes int64
+	// Packed counts the reads that bring the same from a snapshot or an archive, and
+	// Remembered adds a proof of each name. Input is not remembered.
+	Packed, Remembered int64
+	// Bytes is what the job reads, counted once, and Sent the same with software compressed.
+	Bytes, Sent int64
+	// Received is the part of Sent that the first machine needs.
+	Received int64
 }
 
-// Demand works out what a job of so many ranks needs. It is not for Import.
-func (s Spec) Demand(ranks int) (all Demand, err error) {
+// Demand works out what so many machines need, with so many ranks each. It is not for Import.
+func (s Spec) Demand(machines, ranks int) (all Demand, err error) {
 	for _, step := range s.Steps() {
-		d, err := step.demand(ranks)
+		d, err := step.demand(machines, ranks)
 		if err != nil {
 			return Demand{}, err
 		}
-		all.Ops += d.Ops
-		if step.Tree.Kind == seeded.Input {
-			all.Bytes += d.Bytes
-		}
+		all = Demand{all.Ops + d.Ops, all.Packed + d.Packed, all.Remembered + d.Remembered, all.Bytes + d.Bytes, all.Sent + d.Sent, all.Received + d.Received}
 	}
 	return all, nil
 }
 
-func (s Spec) demand(ranks int) (Demand, error) {
+func (s Spec) demand(machines, ranks int) (d Demand, err error) {
 	tree, err := seeded.New(s.Tree)
 	if err != nil {
-		return Demand{}, err
+		return d, err
 	}
-	reads, bytes := s.reads(tree, ranks)
-	d := Demand{Bytes: bytes}
+	var reads map[int]int64
+	reads, d.Bytes = s.reads(tree, machines*ranks)
+	if _, d.Received = s.reads(tree, ranks); s.Name == Parts || s.Name == Samples {
+		d.Received /= int64(machines)
+	}
+	var files, listings int64
 	names, used := map[string]int64{}, map[string]bool{}
 	for i, f := range tree.All() {
 		dir := path.Dir(f.Path)
 		names[dir]++
-		if s.Name == Walk {
-			d.Ops++
-		} else if n, ok := reads[i]; ok {
-			d.Ops += 2 + n
-		} else {
+		if n, ok := reads[i]; ok {
+			d.Ops += 1 + n
+		} else if s.Name != Walk {
 			continue
 		}
-		used[dir] = true
+		files, used[dir] = files+1, true
 	}
 	for dir := range used {
-		d.Ops += 1 + (names[dir]+namesPerPage-1)/namesPerPage
+		listings += (names[dir] + namesPerPage - 1) / namesPerPage
 	}
+	lookups := files + int64(len(used))
+	if s.Name == View { // each name is there twice, and each link must be read
+		lookups, listings, d.Ops = 2*lookups, 2*listings, d.Ops+files
+	}
+	d.Ops += lookups + listings
+	if s.Tree.Kind == seeded.Input {
+		d.Sent, d.Packed, d.Remembered = d.Bytes, d.Bytes/bytesPerRead, d.Ops
+		return d, nil
+	}
+	d.Sent, d.Received = d.Bytes/softwareShrinks, d.Received/softwareShrinks
+	d.Packed = d.Sent / bytesPerRead
+	d.Remembered = d.Packed + lookups
 	return d, nil
 }
 
-// reads returns how many reads from storage each file that is read needs, and the
-// bytes that the first rank reads.
+// reads returns how many reads from storage each file needs that the first so many
+// ranks read, and the bytes in all.
 func (s Spec) reads(tree *seeded.Tree, ranks int) (reads map[int]int64, bytes int64) {
 	reads = map[int]int64{}
 	switch s.Name {
@@ -76,25 +94,20 @@ func (s Spec) reads(tree *seeded.Tree, ranks int) (reads map[int]int64, bytes in
 				if at := [2]int64{int64(file), off / bytesPerRead}; !seen[at] {
 					seen[at] = true
 					reads[file]++
+					bytes += readSize
 				}
 			}
 		}
-		bytes = randomReads * readSize
 	default:
 		for i, f := range tree.All() {
-			if s.wants(0, i) {
-				bytes += f.Size
-			}
 			for rank := range ranks {
 				if s.wants(rank, i) {
 					reads[i] = (f.Size + bytesPerRead - 1) / bytesPerRead
+					bytes += f.Size
 					break
 				}
 			}
 		}
-	}
-	if s.Name == Parts || s.Name == Samples {
-		bytes /= int64(ranks)
 	}
 	return reads, bytes
 }

@@ -9,6 +9,8 @@ const (
 	// readSize is the size of Random's reads, and randomReads their number in an epoch.
 	readSize    = 4 << 10
 	randomReads = 2000
+	// packageFiles is how many files in a row belong together.
+	packageFiles = 16
 )
 
 // picks yields the numbers of the files that a rank takes in an epoch.
@@ -25,6 +27,8 @@ func (s Spec) picks(rank, epoch int) iter.Seq[int] {
 		var order []int
 		if s.Shuffle {
 			order = s.random(rank, epoch).Perm(s.Tree.Files)
+		} else if s.Reorder {
+			order = s.reordered()
 		}
 		for i := range s.Tree.Files {
 			if order != nil {
@@ -37,20 +41,30 @@ func (s Spec) picks(rank, epoch int) iter.Seq[int] {
 	}
 }
 
+// reordered returns the numbers of all files, with their packages shuffled.
+func (s Spec) reordered() (order []int) {
+	for _, pack := range s.random(0, 0).Perm((s.Tree.Files + packageFiles - 1) / packageFiles) {
+		for i := pack * packageFiles; i < min((pack+1)*packageFiles, s.Tree.Files); i++ {
+			order = append(order, i)
+		}
+	}
+	return order
+}
+
 // part returns the range of a file that is a rank's in Parts.
 func (s Spec) part(rank int, size int64) (start, end int64) {
 	return size * int64(rank) / int64(s.Ranks), size * int64(rank+1) / int64(s.Ranks)
 }
 
-// wants says whether a rank takes a file. In Mixed, files come in packages of 16:
-// one in fifty is read by every rank, one in five by a quarter of the ranks, and
+// wants says whether a rank takes a file. In Mixed, one package in
+// fifty is read by every rank, one in five by a quarter of the ranks, and
 // each of the rest by one rank in fifty.
 func (s Spec) wants(rank, file int) bool {
 	switch s.Name {
 	case Mmap:
 		return file == 0
 	case Mixed:
-		pack := file / 16
+		pack := file / packageFiles
 		oneIn := uint64(50)
 		switch {
 		case pack%50 == 0:

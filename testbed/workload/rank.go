@@ -46,6 +46,9 @@ func (s Spec) run(number int, top string) Result {
 	if number%4 == 3 {
 		time.Sleep(s.Late)
 	}
+	if s.Name == View {
+		top = filepath.Join(top, seeded.ViewDir)
+	}
 	r := &rank{caller: caller{top: top}, Spec: s, number: number, tree: tree, buffer: make([]byte, bufferSize)}
 	for epoch := range s.Epochs {
 		r.epoch(epoch)
@@ -69,7 +72,7 @@ func (r *rank) epoch(epoch int) {
 		}
 	default:
 		for i := range r.picks(r.number, epoch) {
-			if r.Name == Stack || r.Name == Mixed {
+			if r.Name == Stack || r.Name == Mixed || r.Name == View {
 				r.search(i)
 			}
 			r.use(i, r.stream)

@@ -31,6 +31,8 @@ const (
 	Samples Name = "samples"
 	// Mixed is Stack on a different subset for each rank.
 	Mixed Name = "mixed"
+	// View is Stack through a tree of symlinks, as in a Spack view.
+	View Name = "view"
 	// Walk lists every directory and stats every entry, like ls -lR.
 	Walk Name = "walk"
 	// Random reads 4 KiB at random places.
@@ -40,7 +42,7 @@ const (
 )
 
 var usualTree = map[Name]seeded.Kind{
-	Launch: seeded.Stack, LaunchParts: seeded.Stack, Stack: seeded.Stack, Mixed: seeded.Stack, Walk: seeded.Stack,
+	Launch: seeded.Stack, LaunchParts: seeded.Stack, Stack: seeded.Stack, Mixed: seeded.Stack, View: seeded.Stack, Walk: seeded.Stack,
 	Input: seeded.Input, Parts: seeded.Input, Samples: seeded.Input, Random: seeded.Input, Mmap: seeded.Input,
 }
 
@@ -59,12 +61,14 @@ type Options struct {
 	// InputFiles and InputBytes do the same for the second tree of a whole launch.
 	InputFiles int
 	InputBytes int64
-	// Misses is how many missing paths Stack and Mixed try before each file.
+	// Misses is how many missing paths Stack, Mixed and View try before each file.
 	Misses int
 	// Epochs is how many times a rank does its work.
 	Epochs int
 	// Shuffle has each rank take files in its own order, which is new in each epoch.
 	Shuffle bool
+	// Reorder has all ranks take packages of files in one shuffled order.
+	Reorder bool
 	// Late is how long every fourth rank waits before it begins.
 	Late time.Duration
 }
@@ -79,6 +83,7 @@ type Spec struct {
 	Misses  int
 	Epochs  int
 	Shuffle bool
+	Reorder bool `json:",omitempty"`
 	Late    time.Duration
 	// Ranks is how many the job has. Only Parts and Samples need it.
 	Ranks int
@@ -89,6 +94,14 @@ func (s Spec) IsSoftware() bool { return s.Name == Import || s.Tree.Kind == seed
 
 // IsWholeLaunch reports whether ranks load software and then read input.
 func (s Spec) IsWholeLaunch() bool { return afterStack[s.Name] != "" }
+
+// InputBytes returns the size of the input, or 0 if ranks read none.
+func (s Spec) InputBytes() int64 {
+	if s.Tree.Kind == seeded.Input {
+		return s.Tree.Bytes
+	}
+	return s.Input.Bytes
+}
 
 // Steps returns what ranks do in turn, each on one tree.
 func (s Spec) Steps() []Spec {
@@ -108,7 +121,7 @@ func New(name Name, o Options) (Spec, error) {
 	}
 	kind, ok := usualTree[name]
 	if !ok {
-		return Spec{}, fmt.Errorf("unknown workload %q: use launch, launch-parts, import, stack, input, parts, samples, mixed, walk, random or mmap", name)
+		return Spec{}, fmt.Errorf("unknown workload %q: use launch, launch-parts, import, stack, input, parts, samples, mixed, view, walk, random or mmap", name)
 	}
 	if o.Epochs < 1 || o.Misses < 0 || min(o.Files, o.InputFiles) < 0 || min(o.Bytes, o.InputBytes) < 0 {
 		return Spec{}, fmt.Errorf("a workload cannot have %d epochs, %d misses, %d files and %d bytes", o.Epochs, o.Misses, o.Files, o.Bytes)
@@ -118,7 +131,8 @@ func New(name Name, o Options) (Spec, error) {
 		return Spec{}, err
 	}
 	tree.Files, tree.Bytes = cmp.Or(o.Files, tree.Files), cmp.Or(o.Bytes, tree.Bytes)
-	s := Spec{Name: name, Tree: tree, Misses: o.Misses, Epochs: o.Epochs, Shuffle: o.Shuffle, Late: o.Late, Ranks: 1}
+	tree.View = name == View
+	s := Spec{Name: name, Tree: tree, Misses: o.Misses, Epochs: o.Epochs, Shuffle: o.Shuffle, Reorder: o.Reorder, Late: o.Late, Ranks: 1}
 	if s.IsWholeLaunch() {
 		s.Input, err = seeded.Preset(seeded.Input, o.Size, o.Seed)
 		s.Input.Files, s.Input.Bytes = cmp.Or(o.InputFiles, s.Input.Files), cmp.Or(o.InputBytes, s.Input.Bytes)

@@ -57,6 +57,16 @@ func TestEachShuffledEpochChecksEveryByte(t *testing.T) {
 	assert.NotEqual(t, slices.Collect(spec.picks(5, 0)), slices.Collect(spec.picks(6, 0)))
 }
 
+func TestReorderedRanksShareANewOrderOfEveryFile(t *testing.T) {
+	spec, err := New(Stack, Options{Size: "small", Files: 1001, Epochs: 1, Reorder: true})
+	require.NoError(t, err)
+	order := slices.Collect(spec.picks(0, 0))
+	assert.Equal(t, order, slices.Collect(spec.picks(1, 0)))
+	assert.False(t, slices.IsSorted(order))
+	spec.Reorder = false
+	assert.ElementsMatch(t, order, slices.Collect(spec.picks(0, 0)))
+}
+
 func TestShardsTogetherHoldEveryByteOnceAnEpoch(t *testing.T) {
 	for _, name := range []Name{Parts, Samples} {
 		spec, _, top := onDisk(t, name)
@@ -134,8 +144,13 @@ func TestMixedRanksShareAFewFilesAndDifferInTheRest(t *testing.T) {
 func TestDemandCountsALookupReadsAndAProofForEachFile(t *testing.T) {
 	spec, err := New(Input, Options{Size: "small", Files: 1, Bytes: 5<<20 + 1, Epochs: 1})
 	require.NoError(t, err)
-	demand, err := spec.Demand(100)
+	demand, err := spec.Demand(25, 4)
 	require.NoError(t, err)
-	const directory, file = 1 + 1, 1 + 6 + 1
-	assert.Equal(t, Demand{Ops: directory + file, Bytes: 5<<20 + 1}, demand)
+	const directory, file, size = 1 + 1, 1 + 6 + 1, 5<<20 + 1
+	assert.Equal(t, Demand{Ops: directory + file, Packed: 5, Remembered: directory + file, Bytes: size, Sent: size, Received: size}, demand)
+
+	spec.Name = Parts
+	demand, err = spec.Demand(25, 4)
+	require.NoError(t, err)
+	assert.EqualValues(t, size/25, demand.Received)
 }

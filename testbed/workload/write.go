@@ -22,6 +22,11 @@ func (s Spec) WriteTree(top string) error {
 			return err
 		}
 	}
+	if s.Tree.View {
+		if err := writeView(tree, top); err != nil {
+			return err
+		}
+	}
 	var group errgroup.Group
 	group.SetLimit(8)
 	for _, f := range tree.All() {
@@ -35,4 +40,14 @@ func (s Spec) WriteTree(top string) error {
 		})
 	}
 	return group.Wait()
+}
+
+func writeView(tree *seeded.Tree, top string) (err error) {
+	for _, dir := range tree.Dirs {
+		err = errors.Join(err, os.MkdirAll(filepath.Join(top, seeded.ViewDir, dir), 0o755))
+	}
+	for _, f := range tree.All() {
+		err = errors.Join(err, os.Symlink(f.Target(), filepath.Join(top, seeded.ViewDir, f.Path)))
+	}
+	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/transport/link"
@@ -23,17 +24,19 @@ import (
 // is restarted, the Client asks the new one again. It is safe for concurrent use.
 type Client struct {
 	cache    *store.Reader
+	salt     item.Salt
 	patience time.Duration
 	report   func(*status.Front)
 	finish   func()
+	recent   *recentReads
+	// asked wakes closeIfReplaced.
+	asked chan struct{}
 
 	hits, misses, waited, reconnects atomic.Int64
 
 	mu    sync.Mutex // guards the fields below, and each wait's
 	link  *link.Link // nil while the cache process is away
 	waits map[item.ID]*wait
-	// unread holds the chunks that were prefetched and have not been read.
-	unread map[item.ID]struct{}
 	// stranded is the last word that the job has no root, heard at strandedAt.
 	stranded   protocol.Stranded
 	strandedAt time.Time
@@ -46,7 +49,9 @@ func New(local job.Local, cache *os.File, report func(*status.Front), finish fun
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{cache: reader, patience: local.Spec.Patience(), report: report, finish: finish, waits: map[item.ID]*wait{}, unread: map[item.ID]struct{}{}}
+	c := &Client{cache: reader, salt: local.Spec.Key.Salt(), patience: local.Spec.Patience(), report: report, finish: finish, waits: map[item.ID]*wait{}}
+	c.recent = newRecentReads(reader.Memory())
+	c.asked = make(chan struct{}, 1)
 	go c.stayConnected(local.Dir)
 	return c, nil
 }
@@ -59,6 +64,7 @@ func (c *Client) stayConnected(dir job.Dir) {
 	for pause := firstPause; ; pause = min(pause*3/2, longestPause) {
 		if l, err := connect(context.Background(), dir); err == nil {
 			c.replay(l)
+			go c.closeIfReplaced(l, dir)
 			_ = l.Serve(c.handle) // whatever ended it, the remedy is to connect again
 			c.reconnects.Add(1)
 			pause = firstPause
@@ -85,13 +91,14 @@ func (c *Client) handle(l *link.Link, m link.Message) error {
 		c.stranded, c.strandedAt = stranded, time.Now()
 		return err
 	case protocol.OpFinish:
-		l.Answer(m, func(context.Context) ([]byte, error) {
+		return call.Answer(l, m, func(context.Context) ([]byte, error) {
 			c.finish()
 			return nil, nil
 		})
-		return nil
+	case protocol.OpLatest:
+		return call.Answer(l, m, func(context.Context) ([]byte, error) { return protocol.EncodeIDs(c.recent.list(time.Now())), nil })
 	case protocol.OpReport:
-		l.Answer(m, func(context.Context) ([]byte, error) {
+		return call.Answer(l, m, func(context.Context) ([]byte, error) {
 			front := status.Front{
 				Hits: c.hits.Load(), Waits: c.misses.Load(), Reconnects: c.reconnects.Load(),
 				WaitSeconds: time.Duration(c.waited.Load()).Seconds(),
@@ -99,16 +106,18 @@ func (c *Client) handle(l *link.Link, m link.Message) error {
 			c.report(&front)
 			return json.Marshal(front)
 		})
-		return nil
 	}
 	return errors.ErrUnsupported
 }
 
 // read calls try until the item is in the cache when it looks.
 func (c *Client) read(ctx context.Context, key item.Key, try func(item.ID) error) error {
-	id := key.ID()
+	id := c.salt.ID(key)
 	began := time.Now()
 	byRank := item.UrgencyOf(ctx) == item.Demand
+	if byRank {
+		c.recent.add(id, began)
+	}
 	if err := try(id); !errors.Is(err, store.ErrAbsent) {
 		if byRank {
 			c.hits.Add(1)
@@ -157,10 +166,5 @@ func (c *Client) Whole(ctx context.Context, key item.Key) (answer item.Answer, e
 
 // ReadAt fills all of p with the bytes of an item's body from off.
 func (c *Client) ReadAt(ctx context.Context, key item.Key, p []byte, off int) error {
-	return c.read(ctx, key, func(id item.ID) error {
-		if key.Kind == item.KindChunk {
-			c.noteRead(id)
-		}
-		return c.cache.ReadAt(id, p, off)
-	})
+	return c.read(ctx, key, func(id item.ID) error { return c.cache.ReadAt(id, p, off) })
 }

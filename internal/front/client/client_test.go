@@ -24,7 +24,6 @@ const patience = 25 * time.Second
 type fixture struct {
 	*Client
 	t       *testing.T
-	salt    item.Salt
 	store   *store.Store
 	process *link.Link
 	wants   chan protocol.Want
@@ -39,8 +38,8 @@ func withClient(t *testing.T, test func(*testing.T, *fixture)) {
 		s, err := store.Open(local, file)
 		require.NoError(t, err)
 		f := &fixture{
-			Client: &Client{cache: s.Reader, patience: patience, waits: map[item.ID]*wait{}, unread: map[item.ID]struct{}{}},
-			t:      t, salt: store.SaltOf(local.Spec), store: s, wants: make(chan protocol.Want, 2*maxWaits),
+			Client: &Client{cache: s.Reader, recent: newRecentReads(0), salt: local.Spec.Key.Salt(), patience: patience, waits: map[item.ID]*wait{}},
+			t:      t, store: s, wants: make(chan protocol.Want, 2*maxWaits),
 		}
 		f.connect()
 		test(t, f)
@@ -73,8 +72,8 @@ func (f *fixture) asked() (wants []protocol.Want) {
 }
 
 func (f *fixture) deliver() {
-	f.store.Put(key.ID(), f.salt.Seal(nil, key.ID(), item.Answer{Body: []byte("x")}))
-	f.process.Send(protocol.OpReady, protocol.EncodeID(key.ID()))
+	f.store.Put(f.salt.ID(key), f.salt.Seal(nil, f.salt.ID(key), item.Answer{Body: []byte("x")}))
+	f.process.Send(protocol.OpReady, protocol.EncodeID(f.salt.ID(key)))
 }
 
 // rank starts a read, and returns once it has ended or waits.
@@ -102,7 +101,7 @@ func TestARankIsNotFailedWithTheGuessThatItHasJoined(t *testing.T) {
 		f.Prefetch(key)
 		outcome := f.rank()
 		require.Len(t, f.asked(), 2)
-		f.process.Send(protocol.OpFail, (&protocol.Fail{ID: key.ID(), Scope: protocol.Unwanted}).Encode())
+		f.process.Send(protocol.OpFail, (&protocol.Fail{ID: f.salt.ID(key), Scope: protocol.Unwanted}).Encode())
 		require.Equal(t, []protocol.Want{{Key: key, Need: protocol.Demand | protocol.Ahead}}, f.asked())
 		f.deliver()
 		require.NoError(t, <-outcome)
@@ -130,7 +129,7 @@ func TestTheDeadlineRunsFromTheFirstWaiterAndThenReadsFailAtOnce(t *testing.T) {
 func TestAFailureIsRememberedOnlyForAMoment(t *testing.T) {
 	withClient(t, func(t *testing.T, f *fixture) {
 		first := f.rank()
-		f.process.Send(protocol.OpFail, (&protocol.Fail{ID: key.ID(), Reason: "storage is away"}).Encode())
+		f.process.Send(protocol.OpFail, (&protocol.Fail{ID: f.salt.ID(key), Reason: "storage is away"}).Encode())
 		require.EqualError(t, <-first, "storage is away")
 		require.EqualError(t, <-f.rank(), "storage is away")
 		require.Len(t, f.asked(), 1)
@@ -158,7 +157,7 @@ func TestARestartedCacheProcessIsAskedAgain(t *testing.T) {
 func TestAnItemThatIsEvictedBeforeItIsReadIsAskedForAgain(t *testing.T) {
 	withClient(t, func(t *testing.T, f *fixture) {
 		waiting := f.rank()
-		f.process.Send(protocol.OpReady, protocol.EncodeID(key.ID()))
+		f.process.Send(protocol.OpReady, protocol.EncodeID(f.salt.ID(key)))
 		require.Equal(t, []protocol.Want{demand, demand}, f.asked())
 		f.deliver()
 		require.NoError(t, <-waiting)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/transport/link"
@@ -22,15 +23,14 @@ func connect(ctx context.Context, dir job.Dir) (*link.Link, error) {
 	return link.New(ctx, conn), nil
 }
 
-// call makes one call on the cache process in dir.
-func call(ctx context.Context, dir job.Dir, op link.Op) ([]byte, error) {
+// callNode makes one call on the cache process in dir.
+func callNode(ctx context.Context, dir job.Dir, op link.Op) ([]byte, error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	l, err := connect(ctx, dir)
 	if err != nil {
 		return nil, err
 	}
-	go func() { _ = l.Serve(func(*link.Link, link.Message) error { return errors.ErrUnsupported }) }()
 	if op != protocol.OpPing { // it may take long, but not because the process has stopped
 		go func() {
 			for ; l.Err() == nil; time.Sleep(health.Doubt.Duration()) {
@@ -40,36 +40,43 @@ func call(ctx context.Context, dir job.Dir, op link.Op) ([]byte, error) {
 			}
 		}()
 	}
-	return l.Call(ctx, op, nil)
+	return call.Once(l, op)
 }
 
 // Ping checks that the cache process in dir is working.
 func Ping(ctx context.Context, dir job.Dir) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*health.Patience.Duration(), errors.New("the cache process does not answer"))
 	defer cancel()
-	_, err := call(ctx, dir, protocol.OpPing)
+	_, err := callNode(ctx, dir, protocol.OpPing)
 	return err
 }
 
 // Finish returns once the cache process in dir has written out what it has for the job's memory.
 func Finish(ctx context.Context, dir job.Dir) error {
-	_, err := call(ctx, dir, protocol.OpFinish)
+	_, err := callNode(ctx, dir, protocol.OpFinish)
 	return err
 }
 
-// Status gathers the state of the whole job through the node in dir.
+// Status gathers the state of every node through the one in dir.
 func Status(ctx context.Context, dir job.Dir) (status.Job, error) {
-	var state status.Job
-	text, err := call(ctx, dir, protocol.OpStatus)
-	if err != nil {
-		return state, err
+	return callForJSON[status.Job](ctx, dir, protocol.OpStatus)
+}
+
+// Summary gathers the job's totals through the node in dir. Its cost to a node does not grow with the job.
+func Summary(ctx context.Context, dir job.Dir) (status.Summary, error) {
+	return callForJSON[status.Summary](ctx, dir, protocol.OpSummary)
+}
+
+func callForJSON[T any](ctx context.Context, dir job.Dir, op link.Op) (answer T, err error) {
+	text, err := callNode(ctx, dir, op)
+	if err == nil {
+		err = json.Unmarshal(text, &answer)
 	}
-	err = json.Unmarshal(text, &state)
-	return state, err
+	return answer, err
 }
 
 // Order returns the items that ranks have used, in order of first use, as the
 // text of an order file.
 func Order(ctx context.Context, dir job.Dir) ([]byte, error) {
-	return call(ctx, dir, protocol.OpOrder)
+	return callNode(ctx, dir, protocol.OpOrder)
 }

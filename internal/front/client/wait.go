@@ -34,11 +34,15 @@ type wait struct {
 // ask returns the wait for key, and tells the cache process what is new about it.
 // The caller holds c.mu.
 func (c *Client) ask(key item.Key, need protocol.Need) *wait {
-	id := key.ID()
+	id := c.salt.ID(key)
 	w, repeat := c.waits[id]
 	if !repeat {
 		w = &wait{key: key, done: make(chan struct{})}
 		c.waits[id] = w
+		select {
+		case c.asked <- struct{}{}:
+		default:
+		}
 	}
 	if w.need&need == 0 {
 		w.need |= need
@@ -130,7 +134,7 @@ func (c *Client) whyLate() string {
 
 // Prefetch starts to bring an item into the cache, unless it is there or on its way.
 func (c *Client) Prefetch(key item.Key) {
-	id := key.ID()
+	id := c.salt.ID(key)
 	if c.cache.InMemory(id) {
 		return
 	}
@@ -140,22 +144,6 @@ func (c *Client) Prefetch(key item.Key) {
 		return
 	}
 	c.ask(key, protocol.Ahead)
-	if key.Kind == item.KindChunk && !c.cache.Evicted(id) && !c.cache.Lists(id) { // or else the job has it anyway
-		c.unread[id] = struct{}{}
-	}
-}
-
-func (c *Client) noteRead(chunk item.ID) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.unread, chunk)
-}
-
-// Unread returns about how many bytes were prefetched and have not been read.
-func (c *Client) Unread() int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return int64(len(c.unread)) * item.ChunkSize
 }
 
 // AwaitStart returns when ranks may start, with what an earlier launch fetched. It

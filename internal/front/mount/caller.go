@@ -3,9 +3,9 @@ package mount
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -37,13 +37,14 @@ func promptly(read func() string) string {
 	}
 }
 
-// file returns one of c's files in /proc, or "" if that is hidden.
-func (c caller) file(name string) string {
-	return promptly(func() string {
-		text, _ := os.ReadFile(c.path(name))
-		return string(text)
-	})
+// read returns one of c's files in /proc, or "" if that is hidden.
+func (c caller) read(name string) string {
+	text, _ := os.ReadFile(c.path(name))
+	return string(text)
 }
+
+// file is read, within procPatience.
+func (c caller) file(name string) string { return promptly(func() string { return c.read(name) }) }
 
 // program returns the path of c's executable. It reports false if c is one of treecache's
 // own threads, or cannot be identified as the one that made a request at the given time.
@@ -53,24 +54,96 @@ func (c caller) program(asked time.Time) (path string, foreign bool) {
 	path, err := os.Readlink(c.path("exe"))
 	// A /proc of another PID namespace would describe a stranger. And a thread may end
 	// while its read-ahead is under way, and leave its ID to a younger one.
-	return path, err == nil && path != own && self == strconv.Itoa(os.Getpid()) && c.age() >= time.Since(asked)
+	age := c.age()
+	return path, err == nil && path != own && self == strconv.Itoa(os.Getpid()) && (age == 0 || age >= time.Since(asked))
+}
+
+// The fields of a thread's stat file, counted after its name. See proc_pid_stat(5).
+const stateField, parentField, groupField, userTimeField, startField, signalsField = 0, 1, 2, 11, 19, 28
+
+type stat []string
+
+// stat is empty if c has ended or is hidden.
+func (c caller) stat() stat {
+	text := c.file(fmt.Sprintf("task/%d/stat", c)) // the other one adds up the times of all of its process's threads
+	return strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
+}
+
+func (s stat) number(field int) (n int) {
+	if field < len(s) {
+		n, _ = strconv.Atoi(s[field])
+	}
+	return n
 }
 
 // age returns no less than the time since c started, or 0 if that is not known.
 func (c caller) age() time.Duration {
-	const startField, tick = 19, 10 * time.Millisecond // counted after the name; see proc_pid_stat(5)
-	stat := c.file("stat")
-	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
+	const tick = 10 * time.Millisecond
 	var now unix.Timespec
-	if len(fields) <= startField || unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) != nil {
+	s := c.stat()
+	if len(s) == 0 || unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) != nil {
 		return 0
 	}
-	started, _ := strconv.ParseInt(fields[startField], 10, 64)
-	return time.Duration(now.Nano()) - time.Duration(started-1)*tick
+	return time.Duration(now.Nano()) - time.Duration(s.number(startField)-1)*tick
+}
+
+// lineage returns the IDs of c's process, of its ancestors and of their groups' leaders. It
+// reports false if it could not follow them to the top.
+func (c caller) lineage() (pids []int, whole bool) {
+	var pid int
+	_, rest, _ := strings.Cut(c.file("status"), "\nTgid:")
+	_, _ = fmt.Sscan(rest, &pid)
+	for pid > 0 {
+		s := caller(pid).stat()
+		pids = append(pids, pid, s.number(groupField))
+		if pid = s.number(parentField); len(s) == 0 {
+			return pids, false
+		}
+	}
+	return pids, len(pids) > 0
+}
+
+// isKilled reports whether c will end without looking at its answer.
+func (c caller) isKilled() bool { return c.stat().number(signalsField)&(1<<(unix.SIGKILL-1)) != 0 }
+
+// mayAwaitReply reports whether c may be waiting for the reply to a read. A thread that reads
+// ahead waits for the page instead, or goes on with its work.
+func (c caller) mayAwaitReply() bool {
+	if c != 0 && errors.Is(unix.Kill(int(c), 0), unix.ESRCH) || c.isKilled() {
+		return false
+	}
+	ran := c.stat().number(userTimeField)
+	// A request can get here before its thread has gone to sleep.
+	for start := time.Now(); time.Since(start) < procPatience; time.Sleep(time.Millisecond) {
+		s := c.stat()
+		if s.number(userTimeField) > ran+1 {
+			return false
+		}
+		if len(s) == 0 || s[stateField] != "R" {
+			// The kernel's function is request_wait_answer, or one that has that inlined. It is "0" if hidden.
+			sleepsIn := c.file("wchan")
+			return len(sleepsIn) <= 1 || strings.Contains(sleepsIn, "request")
+		}
+	}
+	return true
 }
 
 // environ returns the variables that c's process was started with.
-func (c caller) environ() []string { return strings.Split(c.file("environ"), "\x00") }
+func (c caller) environ() []string { return words(c.file("environ")) }
+
+func (c caller) start() Start { return c.startFrom(c.file) }
+
+// StartOf returns how a process was started. It waits for as long as /proc does.
+func StartOf(pid int) Start { return caller(pid).startFrom(caller(pid).read) }
+
+func (c caller) startFrom(file func(name string) string) Start {
+	dir, _ := os.Readlink(c.path("cwd"))
+	return Start{Command: words(file("cmdline")), Environ: words(file("environ")), Dir: dir}
+}
+
+func words(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == 0 })
+}
 
 // A systemCall is what a caller waits in.
 type systemCall struct {
@@ -100,11 +173,11 @@ func parseCall(text string) systemCall {
 	return s
 }
 
-// pathCall returns c's call with the whole path that it names, or "" if that is hidden. A
+// askedPath returns the whole path that c's call names, or "" if that is hidden. A
 // request holds only the one name that the kernel has come to.
-func (c caller) pathCall() (call systemCall, path string) {
-	call = c.call()
-	return call, promptly(func() string {
+func (c caller) askedPath() string {
+	call := c.call()
+	return promptly(func() string {
 		memory, err := os.Open(c.path("mem"))
 		if err != nil {
 			return ""
@@ -113,12 +186,6 @@ func (c caller) pathCall() (call systemCall, path string) {
 		// The path comes first, or after a descriptor, which is no address.
 		return cmp.Or(stringAt(memory, int64(call.args[0])), stringAt(memory, int64(call.args[1])))
 	})
-}
-
-// askedPath is the path of pathCall.
-func (c caller) askedPath() string {
-	_, path := c.pathCall()
-	return path
 }
 
 // stringAt reads a C string. It touches no page beyond its end, which could be a page of this mount.
@@ -138,65 +205,19 @@ func stringAt(memory *os.File, address int64) string {
 	return ""
 }
 
-// maxHeap is how much of a caller's memory is searched. It is many times a shell's.
-const maxHeap = 16 << 20
-
-// searchesAlongList reports whether c has the directory of the path that it asked for in a list such
-// as PATH, with another after it. /proc shows only the variables that a process began with, and a
-// shell need never export its own. So this looks for the list itself, in the process's heap.
-func (c caller) searchesAlongList(asked string) bool {
-	dir := strings.TrimRight(asked[:max(strings.LastIndexByte(asked, '/'), 0)], "/")
-	if dir == "" {
-		return false
-	}
-	regions := c.file("maps")
-	return dir == promptly(func() string {
-		memory, err := os.Open(c.path("mem"))
-		if err != nil {
-			return ""
-		}
-		defer memory.Close()
-		const step = 256 << 10
-		window, left := make([]byte, step+len(dir)+8), maxHeap // each overlaps the next
-		for line := range strings.Lines(regions) {
-			var at, end int64
-			_, err := fmt.Sscanf(line, "%x-%x rw-p 00000000 00:00 0", &at, &end) // anonymous, and so no page of this mount
-			for ; err == nil && at < end && left > 0; at += step {
-				var n int
-				n, err = memory.ReadAt(window[:min(int64(len(window)), end-at)], at)
-				if left -= n; listsBeforeAnother(window[:n], dir) {
-					return dir
-				}
-			}
-		}
-		return ""
-	})
-}
-
-// nextEntry matches what follows a directory in a search path, and not in a message.
-var nextEntry = regexp.MustCompile(`^/?:[\w./~-]{4}`)
-
-func listsBeforeAnother(memory []byte, dir string) bool {
-	for {
-		before, after, found := bytes.Cut(memory, []byte(dir))
-		if !found {
-			return false
-		}
-		// A short relative name could be the end of any other, or turn up by chance.
-		starts := dir[0] == '/' || len(before) > 0 && strings.IndexByte("\x00=:", before[len(before)-1]) >= 0
-		if starts && nextEntry.Match(after[:min(len(after), 8)]) {
-			return true
-		}
-		memory = after
-	}
-}
-
 // readStart returns the offset in its file at which c's read or page fault began, given
 // that it has come to off. It reports false if that is hidden.
 func (c caller) readStart(off uint64) (start uint64, known bool) {
-	switch call := c.call(); call.number {
-	case pageFault:
+	call := c.call()
+	if call.number == pageFault {
 		return off, true
+	}
+	return c.startOf(call)
+}
+
+// startOf returns the offset at which c's call began, and reports whether that is a read.
+func (c caller) startOf(call systemCall) (start uint64, isRead bool) {
+	switch call.number {
 	case unix.SYS_PREAD64, unix.SYS_PREADV:
 		return call.args[3], true
 	case unix.SYS_READ, unix.SYS_READV: // the position moves only when the call ends
@@ -214,3 +235,11 @@ func (s systemCall) creates() bool {
 
 // The last of makingCalls is mkdir itself, which newer architectures do not have.
 var makingCalls = []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, cmp.Or(map[string]int{"amd64": 83}[runtime.GOARCH], unix.SYS_MKDIRAT)}
+
+// walksTwice reports whether c's call names two paths, as link and rename do.
+func (c caller) walksTwice() bool {
+	return slices.Contains(twoPathCalls, parseCall(c.file("syscall")).number)
+}
+
+// The numbers are those of the older forms, which not every architecture has.
+var twoPathCalls = append(map[string][]int{"amd64": {82, 86, 264}, "arm64": {38}}[runtime.GOARCH], unix.SYS_LINKAT, unix.SYS_RENAMEAT2)

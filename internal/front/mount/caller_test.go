@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"crypto/sha256"
 	"os/exec"
+	"runtime"
 	"testing"
 	"time"
 
@@ -26,4 +28,25 @@ func TestOnlyAnotherProgramThatIsOlderThanItsRequestMayBeKilled(t *testing.T) {
 	require.NoError(t, input.Close())
 	require.NoError(t, rank.Wait())
 	assert.False(t, foreign(rank.Process.Pid, time.Now()), "it has ended")
+}
+
+// Or else a rank whose other threads compute would seem not to be waiting for its read.
+func TestAThreadsTimeIsItsOwn(t *testing.T) {
+	thread := make(chan caller)
+	go func() {
+		runtime.LockOSThread()
+		thread <- caller(unix.Gettid())
+		<-t.Context().Done()
+	}()
+	sleeper := <-thread
+	before := sleeper.stat().number(userTimeField)
+	used := func() time.Duration {
+		var usage unix.Rusage
+		require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano())
+	}
+	for began := used(); used()-began < 100*time.Millisecond; {
+		_ = sha256.Sum256(make([]byte, 1<<20))
+	}
+	assert.InDelta(t, before, sleeper.stat().number(userTimeField), 1)
 }

@@ -2,44 +2,45 @@ package mount
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// Ranks that run one program form a convoy: those behind find everything cached, and catch up with
-// the first. From then on all of them sleep through each of its misses, and waking them costs several
-// times as much as the miss. So now and then a miss is made a gate, which the kernel may not keep. The
-// next rank to come there asks again, and the rest queue behind it in the kernel. Its answer is held
-// until the first rank is at the next gate, and so they all follow it through cached names.
+// Ranks that search with no trace to follow form a convoy: those behind find everything cached, and catch
+// up with the first. From then on all of them sleep through each of its misses, and waking them costs several
+// times as much as the miss. So after every so many misses the next file is a gate, whose name the kernel may
+// not keep. The other ranks ask for it again, and are held until the first is at the next gate. So they follow
+// it through cached names. A miss would not do as a gate, since an overlay keeps it regardless.
 
 const (
 	// gateEvery is how many misses there are to a gate.
-	gateEvery = 128
+	gateEvery = 512
 	// longestHold bounds the wait at a gate. Misses that come more slowly than that need none.
-	longestHold = 100 * time.Millisecond
+	longestHold = 250 * time.Millisecond
 )
 
-// gates spaces a convoy out. The zero value is ready.
-type gates struct {
-	mu     sync.Mutex // guards the fields below
-	misses int
-	// latest is the miss at the last gate, and passed is closed when there is a next.
+// A convoy is spaced out by gates. The zero value is ready.
+type convoy struct {
+	misses atomic.Int64
+
+	mu sync.Mutex // guards the fields below
+	// latest is the lookup of the last gate, and passed is closed when there is a next.
 	latest question
 	passed chan struct{}
 }
 
-// pass notes a rank's miss, and reports whether the kernel may keep it. It calls beforeWait if it holds the rank.
-func (g *gates) pass(q question, beforeWait func()) (keep bool) {
-	g.mu.Lock()
-	latest, passed := g.latest, g.passed
+// pass notes that a rank has found a file, and reports whether the kernel may keep its name.
+// It calls beforeWait if it holds the rank.
+func (c *convoy) pass(q question, beforeWait func()) (keep bool) {
+	c.mu.Lock()
+	latest, passed := c.latest, c.passed
 	atGate := q.inode == latest.inode && q.name == latest.name
-	if !atGate {
-		g.misses++
-	}
-	isGate := g.misses == gateEvery
+	isGate := !atGate && c.misses.Load() >= gateEvery
 	if isGate {
-		g.misses, g.latest, g.passed = 0, q, make(chan struct{})
+		c.misses.Store(0)
+		c.latest, c.passed = q, make(chan struct{})
 	}
-	g.mu.Unlock()
+	c.mu.Unlock()
 
 	switch {
 	case isGate && passed != nil:

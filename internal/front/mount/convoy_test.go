@@ -12,22 +12,22 @@ import (
 func TestAFollowerIsHeldAtAGateUntilTheLeaderIsAtTheNextOrStops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const leader, follower, perMiss = 1, 2, 100 * time.Microsecond
-		var g gates
-		miss := func(c caller, n int) (keep bool) {
-			return g.pass(question{caller: c, name: fmt.Sprint(n), arrived: time.Now()}, func() {})
+		var c convoy
+		find := func(by caller, n int) (keep bool) {
+			return c.pass(question{caller: by, name: fmt.Sprint(n), arrived: time.Now()}, func() {})
 		}
 		lead := func(from, to int, pause time.Duration) (unkept []int) {
 			for n := from + 1; n <= to; n++ {
 				time.Sleep(pause)
-				if !miss(leader, n) {
+				if c.misses.Add(1); !find(leader, n) {
 					unkept = append(unkept, n)
 				}
 			}
 			return unkept
 		}
-		held := func(c caller, n int) time.Duration {
+		held := func(by caller, n int) time.Duration {
 			start := time.Now()
-			assert.True(t, miss(c, n))
+			assert.True(t, find(by, n))
 			return time.Since(start)
 		}
 

@@ -3,7 +3,7 @@ package mount
 import (
 	"context"
 	"iter"
-	"slices"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +45,9 @@ type question struct {
 	off, end uint64
 	// byExec says that execve is reading the program.
 	byWarmer, byExec bool
-	arrived          time.Time
+	// direct says that a read goes around the page cache.
+	direct  bool
+	arrived time.Time
 }
 
 func (q question) isRead() bool { return q.end > q.off }
@@ -58,7 +60,8 @@ type outcome struct {
 	// blocking says that other lookups in its directory may have queued behind it. A mkdir locks
 	// the directory, even on a read-only mount, and can itself be waiting for a lookup that fails.
 	blocking bool
-	// callPath is the whole path that the caller asked for. It is noted only for a symlink that follows a long wait.
+	// callPath is the whole path that the caller asked for. It is noted only for a symlink that follows a long wait,
+	// and for a slow lookup of a call that names a second path.
 	callPath string
 }
 
@@ -80,59 +83,119 @@ type history struct {
 	patience time.Duration
 	// pathOf returns the path that a caller's system call names, or "" if that is hidden.
 	pathOf func(caller) string
-	// longWaitEnded is when a wait that used up much of its call's time last ended.
-	longWaitEnded atomic.Pointer[time.Time]
+	// walksTwice, if set, reports whether that call names a second path.
+	walksTwice func(caller) bool
+	// troubleEnded is when a request that was slow or failed last ended, and longWaitEnded one that
+	// used up much of its call's time.
+	troubleEnded, longWaitEnded atomic.Pointer[time.Time]
 
-	mu       sync.RWMutex // guards outcomes
-	outcomes []outcome    // in order of their end
+	mu sync.RWMutex // guards the rest
+	// outcomes are the slow and the failed, in order of their end.
+	outcomes []outcome
+	// links are each thread's last few symlinks that were neither, in the same order.
+	links map[caller][]outcome
+	// blocked is when a blocking outcome last ended in each directory.
+	blocked map[*inode]time.Time
+	// swept is when those two last lost what had expired.
+	swept time.Time
 }
 
-// latestFirst returns the outcomes so far. They never change, so the caller needs no lock.
-func (h *history) latestFirst() iter.Seq2[int, outcome] {
+// latestFirst returns the outcomes so far that can be part of one of c's calls. They never change, so
+// the caller needs no lock.
+func (h *history) latestFirst(c caller) iter.Seq[outcome] {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	return slices.Backward(h.outcomes)
+	outcomes, links := h.outcomes, h.links[c]
+	return func(yield func(outcome) bool) {
+		for len(outcomes)+len(links) > 0 {
+			next := &outcomes
+			if len(outcomes) == 0 || len(links) > 0 && !links[len(links)-1].ended.Before(outcomes[len(outcomes)-1].ended) {
+				next = &links
+			}
+			if !yield((*next)[len(*next)-1]) {
+				return
+			}
+			*next = (*next)[:len(*next)-1]
+		}
+	}
 }
 
 // callPatience is how long a call's requests may wait together. The rest of the job's
 // deadline is slack for a machine with far more ranks than cores.
 func (h *history) callPatience() time.Duration { return h.patience * 26 / 25 }
 
+// tick is how often a request that waits looks at the calls that depend on it.
+func (h *history) tick() time.Duration { return h.patience / 25 }
+
+// longWait is the least wait that leaves a call too little time for a hung front to be found by its silence.
+func (h *history) longWait() time.Duration { return h.patience / 5 }
+
 // span is the job's deadline, and so how long an outcome matters.
 func (h *history) span() time.Duration { return h.patience * 6 / 5 }
 
+// follows reports whether q arrived soon enough after a time to be part of the same call.
+func (q question) follows(ended *time.Time) bool {
+	return ended != nil && q.arrived.Sub(*ended) <= gapAfterFailure
+}
+
 // add notes that q has just been answered. If it is a lookup, it has found that entry.
 func (h *history) add(q question, err error, found item.Entry) {
-	o := outcome{question: q, ended: time.Now(), failed: err != nil && !item.IsRefusal(err), symlink: found.IsSymlink()}
+	failed := err != nil && !item.IsRefusal(err)
+	leadsOn := (found.IsDir() || found.IsSymlink()) && q.follows(h.troubleEnded.Load())
+	if !failed && !leadsOn && time.Since(q.arrived) < slow {
+		return // as nearly all do
+	}
+	o := outcome{question: q, ended: time.Now(), failed: failed, symlink: found.IsSymlink()}
 	o.blocking = q.name != "" && o.isSlow() && (o.failed || q.caller.call().creates())
-	if (found.IsDir() || found.IsSymlink()) && h.wasBlocked(q) { // its call goes on, with little time left
+	if leadsOn && h.wasBlocked(q) { // its call goes on, with little time left
 		o.arrived = h.callBegan(q, 0)
 	}
-	if !o.failed && !o.symlink && !o.isSlow() {
-		return
-	}
-	if o.ended.Sub(o.arrived) >= h.patience/5 {
+	if o.ended.Sub(o.arrived) >= h.longWait() {
 		h.longWaitEnded.Store(&o.ended)
 	}
-	if ended := h.longWaitEnded.Load(); o.symlink && ended != nil && o.ended.Sub(*ended) <= gapAfterFailure {
+	if o.symlink && q.follows(h.longWaitEnded.Load()) || q.name != "" && o.isSlow() && h.namesTwoPaths(q.caller) {
 		o.callPath = h.pathOf(q.caller)
 	}
+	if o.failed || o.isSlow() || o.symlink {
+		h.keep(o)
+	}
+}
+
+func (h *history) namesTwoPaths(c caller) bool { return h.walksTwice != nil && h.walksTwice(c) }
+
+func (h *history) keep(o outcome) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for len(h.outcomes) >= maxHistory || len(h.outcomes) > 0 && o.ended.Sub(h.outcomes[0].ended) > h.span() {
+	expired := func(ended time.Time) bool { return o.ended.Sub(ended) > h.span() }
+	if h.links == nil {
+		h.links, h.blocked = map[caller][]outcome{}, map[*inode]time.Time{}
+	}
+	if expired(h.swept) {
+		h.swept = o.ended
+		maps.DeleteFunc(h.links, func(_ caller, links []outcome) bool { return expired(links[len(links)-1].ended) })
+		maps.DeleteFunc(h.blocked, func(_ *inode, ended time.Time) bool { return expired(ended) })
+	}
+	if !o.failed && !o.isSlow() {
+		earlier := h.links[o.caller]
+		h.links[o.caller] = append(earlier[max(len(earlier)+1-maxLinks, 0):], o)
+		return
+	}
+	for len(h.outcomes) >= maxHistory || len(h.outcomes) > 0 && expired(h.outcomes[0].ended) {
 		h.outcomes = h.outcomes[1:]
 	}
 	h.outcomes = append(h.outcomes, o)
+	h.troubleEnded.Store(&o.ended)
+	if o.blocking {
+		h.blocked[o.inode] = o.ended
+	}
 }
 
 // wasBlocked reports whether q may have queued behind a lookup that has just ended.
 func (h *history) wasBlocked(q question) bool {
-	for _, o := range h.latestFirst() {
-		if recent := q.arrived.Sub(o.ended) <= gapAfterFailure; !recent || o.blocking && o.inode == q.inode {
-			return recent
-		}
-	}
-	return false
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	ended, ok := h.blocked[q.inode]
+	return ok && q.follows(&ended)
 }
 
 // callBegan returns the earliest that q's call can have begun to wait. If the call is a
@@ -146,7 +209,8 @@ func (h *history) callBegan(q question, from uint64) time.Time {
 	mayHaveFollowed := func(link outcome) bool {
 		return link.caller == q.caller && (link.callPath == "" || callPath() == "" || link.callPath == callPath())
 	}
-	for _, o := range h.latestFirst() {
+	twice := sync.OnceValue(func() bool { return h.namesTwoPaths(q.caller) })
+	for o := range h.latestFirst(q.caller) {
 		if began.Sub(o.ended) > gapAfterFailure {
 			break
 		}
@@ -161,6 +225,8 @@ func (h *history) callBegan(q question, from uint64) time.Time {
 		case o.symlink && links < maxLinks && mayHaveFollowed(o):
 			reached, links = o.inode, links+1
 		case o.leadsTo(reached):
+		case o.caller == q.caller && o.callPath != "" && twice() && o.callPath == callPath():
+			reached = o.inode
 		case o.blocking && o.inode == reached:
 		default:
 			continue
@@ -181,15 +247,19 @@ type wait struct {
 	once   sync.Once
 	timed  context.Context
 	cancel context.CancelFunc
+	// long starts endWithCall.
+	long *time.Timer
 }
 
 func (w *wait) start() context.Context {
 	w.once.Do(func() {
 		w.fs.beforeWait()
 		w.timed, w.cancel = context.WithDeadline(context.Background(), w.arrived.Add(w.fs.history.patience))
-		if end := w.callDeadline(w.off - min(w.off, longestRead)); end.Sub(w.arrived) < w.fs.history.patience {
-			go w.endWithCall(end)
+		first := w.fs.history.tick()
+		if w.callDeadline(w.farthestStart()).Before(w.arrived.Add(w.fs.history.patience)) {
+			first = 0
 		}
+		w.long = time.AfterFunc(first, w.endWithCall)
 	})
 	return w.timed
 }
@@ -199,24 +269,45 @@ func (w *wait) callDeadline(from uint64) time.Time {
 	return w.fs.history.callBegan(w.question, from).Add(w.fs.history.callPatience())
 }
 
-// endWithCall cuts the wait short when its call is out of time, which is no sooner than earliest.
-func (w *wait) endWithCall(earliest time.Time) {
-	sleepUntil := func(t time.Time) bool {
+// farthestStart is the least offset at which a call that waits for this read can have begun.
+func (w *wait) farthestStart() uint64 { return w.off - min(w.off, longestRead) }
+
+// callStart returns the least offset at which one has. The reads before that were earlier calls.
+func (w *wait) callStart() uint64 {
+	start, known := w.caller.readStart(w.off)
+	if !known {
+		start = w.off - min(w.off, usualRead)
+	}
+	return max(min(start, w.fs.waiters.earliest(w.question, w.fs.Dir, w.fs.history.tick()/2)), w.farthestStart())
+}
+
+// endWithCall cuts the wait short when a call that depends on it is out of time. It looks again and
+// again, since another thread can come to wait for a read's pages after a long wait for earlier ones.
+func (w *wait) endWithCall() {
+	defer w.cancel()
+	h, own := &w.fs.history, w.arrived.Add(w.fs.history.patience)
+	for {
+		end := w.callDeadline(w.farthestStart())
+		if time.Until(end) <= 0 && w.isRead() {
+			end = w.callDeadline(w.callStart())
+		}
+		if time.Until(end) <= 0 {
+			return
+		}
+		disarm := func() {}
+		if end.Before(own) { // should the front hang meanwhile
+			disarm = w.fs.Alarm.set(end)
+		} else if !w.byWarmer && time.Since(w.arrived) >= h.longWait() {
+			disarm = w.fs.Alarm.set(own)
+		}
 		select {
-		case <-time.After(time.Until(t)):
-			return true
+		case <-time.After(min(time.Until(end), h.tick())):
+			disarm()
 		case <-w.timed.Done():
-			return false
+			disarm()
+			return
 		}
 	}
-	if sleepUntil(earliest) && w.isRead() { // the reads before this one may have been earlier calls
-		start, known := w.caller.readStart(w.off)
-		if !known {
-			start = w.off - min(w.off, usualRead)
-		}
-		sleepUntil(w.callDeadline(min(max(start, w.off-min(w.off, longestRead)), w.off)))
-	}
-	w.cancel()
 }
 
 func (w *wait) Deadline() (time.Time, bool) { return w.start().Deadline() }
@@ -235,5 +326,8 @@ func (w *wait) finish(err error, found item.Entry) {
 	w.fs.history.add(w.question, err, found)
 	if w.cancel != nil {
 		w.cancel()
+	}
+	if w.long != nil {
+		w.long.Stop()
 	}
 }

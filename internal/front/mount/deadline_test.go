@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -171,5 +172,28 @@ func TestAWalkThatQueuedBehindAFailureKeepsItsDeadlineFurtherDown(t *testing.T) 
 		b, _ := tm.lookup(a, "b", 0)
 		tm.lookup(b, "c", forGood)
 		assert.Equal(t, callPatience, time.Since(start))
+	})
+}
+
+// One slow request makes the symlinks after it worth a record.
+func BenchmarkSymlinksAfterASlowRequest(b *testing.B) {
+	for b.Loop() {
+		h := history{patience: patience}
+		h.add(question{arrived: time.Now().Add(-time.Second)}, nil, item.Entry{})
+		for range 20_000 {
+			h.add(question{name: "link", arrived: time.Now()}, nil, item.Entry{Mode: syscall.S_IFLNK})
+		}
+	}
+}
+
+func TestRequestsThatDoNotWaitLeaveNoHistory(t *testing.T) {
+	withTimer(t, nil, func(t *testing.T, tm *timer) {
+		tm.lookup(fuse.FUSE_ROOT_ID, "link", 0)
+		assert.Empty(t, tm.fs.history.links)
+		tm.lookup(fuse.FUSE_ROOT_ID, "a", time.Second)
+		for range 100 {
+			tm.lookup(fuse.FUSE_ROOT_ID, "link", 0)
+		}
+		assert.Len(t, slices.Collect(tm.fs.history.latestFirst(0)), 1+maxLinks)
 	})
 }

@@ -1,10 +1,13 @@
 package mount
 
 import (
+	"crypto/rand"
 	"errors"
 	"math"
 	"path"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -14,7 +17,6 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/plan/imports"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -31,8 +33,14 @@ type fileSystem struct {
 	Options
 	inodes  *inodes
 	history history
-	guard   searchGuard
-	gates   gates
+	guard   *guard
+	waiters waiters
+	convoy  convoy
+	// secret begins the names of blanks, in the top directory. Each ends with a number
+	// from secrets, by which blanks holds its *blank until it is looked up.
+	secret  string
+	secrets atomic.Uint64
+	blanks  sync.Map
 	// beforeWait is called when a request is about to wait.
 	beforeWait func()
 	// writeChecks limits the misses that are checked for being writes, which takes as long as a miss.
@@ -41,9 +49,9 @@ type fileSystem struct {
 
 func newFileSystem(root view.Node, o Options, beforeWait func()) *fileSystem {
 	return &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, inodes: newInodes(root), history: history{patience: o.Patience, pathOf: caller.askedPath},
-		guard:      searchGuard{Options: o, imports: importWatch{stats: map[caller]*failedStat{}}, logging: rate.Sometimes{First: 20, Interval: 10 * time.Second}},
-		beforeWait: beforeWait, writeChecks: rate.NewLimiter(200, 2000),
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, inodes: newInodes(root), history: history{patience: o.Patience, pathOf: caller.askedPath, walksTwice: caller.walksTwice},
+		guard:      newGuard(o),
+		beforeWait: beforeWait, writeChecks: rate.NewLimiter(20, 200), secret: rand.Text(), waiters: waiters{find: findWaiters},
 	}
 }
 
@@ -55,6 +63,9 @@ func (fs *fileSystem) begin(in *fuse.InHeader) *wait {
 func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if len(name) > unix.NAME_MAX {
 		return fuse.Status(syscall.ENAMETOOLONG)
+	}
+	if number, isBlank := strings.CutPrefix(name, fs.secret); isBlank {
+		return fs.lookUpBlank(number, out)
 	}
 	w := fs.begin(in)
 	w.name = name
@@ -75,14 +86,11 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	switch {
 	case err == nil:
 		child, byAll := fs.linkFor(in.Pid, dir, child)
-		if !byAll {
+		if !byAll || byRank && found.IsFile() && !fs.convoy.pass(w.question, fs.beforeWait) {
 			out.EntryValid = 0
 		}
 		out.NodeId = fs.inodes.hold(dir, name, child)
 		out.Attr, out.AttrValid = fs.attr(child.Entry()), forever
-		if fs.guard.imports.watches(fs.inodes.get(out.NodeId)) {
-			out.AttrValid = 0
-		}
 	case errno(err) != syscall.ENOENT:
 		return fs.fail(w.question, err)
 	case byRank: // node ID 0 is a miss that the kernel keeps
@@ -90,9 +98,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		if !strings.Contains(name, ".so") && fs.writeChecks.AllowN(w.arrived, 1) && parseCall(w.caller.file("syscall")).creates() {
 			fs.Counters.refuseWrite(path.Join(dir.path(), name))
 		}
-		if !fs.gates.pass(w.question, fs.beforeWait) {
-			out.EntryValid = 0
-		}
+		fs.convoy.misses.Add(1)
 	}
 	return fuse.OK
 }
@@ -106,10 +112,6 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		return fs.fail(w.question, err)
 	}
 	out.Attr, out.AttrValid = fs.attr(node.Entry()), forever
-	if fs.guard.imports.watches(w.inode) {
-		fs.guard.imports.visit(w.caller, w.inode)
-		out.AttrValid = 0
-	}
 	return fuse.OK
 }
 
@@ -133,38 +135,6 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fu
 		return nil, fs.fail(q, &item.Refusal{Errno: syscall.ENAMETOOLONG, Reason: "the link's target is too long with the prefix"})
 	}
 	return []byte(target), fuse.OK
-}
-
-// openedToRun is the kernel's mark on a file that execve has opened.
-const openedToRun = 0x20
-
-// read fills the start of buf, and returns how much of it.
-func (fs *fileSystem) read(in *fuse.ReadIn, arrived time.Time, buf []byte) (int, fuse.Status) {
-	w := fs.begin(&in.InHeader)
-	w.arrived = arrived
-	w.off, w.end, w.byExec = in.Offset, in.Offset+uint64(in.Size), in.Flags&openedToRun != 0 && in.Offset == 0
-	counted := !isRankFile(w.inode)
-	if counted && !w.byWarmer {
-		fs.Counters.reads.Add(1)
-	}
-	file, err := w.inode.find(w)
-	if err == nil {
-		size := uint64(file.Entry().Size)
-		buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]
-		if len(buf) > 0 {
-			err = fs.ReadAt(w, file, in.NodeId, w.inode.path, !w.byWarmer, buf, int64(in.Offset))
-		}
-	}
-	if w.finish(err, item.Entry{}); err != nil {
-		return 0, fs.fail(w.question, err)
-	}
-	if in.Offset == 0 {
-		fs.guard.served(w.inode, buf)
-	}
-	if counted {
-		fs.Counters.readBytes.Add(int64(len(buf)))
-	}
-	return len(buf), fuse.OK
 }
 
 // isRankFile reports whether n is in job.RankDir, which every rank reads whether or not it uses the cache.
@@ -228,14 +198,12 @@ func (*fileSystem) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.St
 
 func (*fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
 
-// fail returns the status for a question that has failed with err. It reports only
-// errors that can matter to a rank.
+// fail returns the status for a question that has failed with err. Every failure must
+// pass through here before its reply is sent, so that the guard can act first.
 func (fs *fileSystem) fail(q question, err error) fuse.Status {
-	file := path.Join(q.inode.path(), q.name)
-	if !q.byWarmer && (errno(err) != syscall.EACCES || !imports.IsZippedLibrary(file)) {
+	if !q.byWarmer {
 		fs.beforeWait() // looking at the caller takes a while
-		fs.Counters.fail(file, err)
-		fs.guard.failed(q, file, err)
+		fs.guard.failed(q, err)
 	}
 	return fuse.Status(errno(err))
 }

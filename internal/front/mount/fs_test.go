@@ -40,7 +40,9 @@ const helperThread = 77
 func isHelper(thread uint32) bool { return thread == helperThread }
 
 func fileSystemOf(root view.Node) *fileSystem {
-	return newFileSystem(root, Options{Dir: "/prefix", Patience: patience, InPlace: []string{"/env"}, Counters: &Counters{}, IsWarmer: isHelper, ReadAt: plainRead}, func() {})
+	fs := newFileSystem(root, Options{Dir: "/prefix", Patience: patience, InPlace: []string{"/env"}, Counters: &Counters{}, IsWarmer: isHelper}, func() {})
+	fs.waiters.find = func() []waiter { return nil }
+	return fs
 }
 
 func lookup(fs *fileSystem, name string) (out fuse.EntryOut, code fuse.Status) {
@@ -176,7 +178,3 @@ func TestLinksIntoSharedStorageStayInside(t *testing.T) {
 func (*stub) List(context.Context) (item.Listing, error) { return nil, nil }
 
 const patience = 25 * time.Second
-
-func plainRead(ctx context.Context, file view.Node, _ uint64, _ func() string, _ bool, p []byte, off int64) error {
-	return file.ReadAt(ctx, p, off)
-}

@@ -17,12 +17,22 @@ var ErrMountPoint = errors.New("fusermount allows no mount on this kind of file 
 // fusermount returns a command for the setuid helper of libfuse 3, or else 2. PATH
 // comes last, since a user's mostly begins on shared storage.
 func fusermount(args ...string) *exec.Cmd {
-	for _, name := range []string{"/usr/bin/fusermount3", "/usr/bin/fusermount", "fusermount3", "fusermount"} {
-		if path, err := exec.LookPath(name); err == nil {
+	return firstRunnable([]string{"/usr/bin/fusermount3", "/usr/bin/fusermount", "fusermount3", "fusermount"}, args)
+}
+
+// firstRunnable returns a command for the first of programs that the user may run, or else one that fails and says why.
+func firstRunnable(programs, args []string) *exec.Cmd {
+	why := errors.New("fusermount3 is not installed: ask staff for the package fuse3")
+	for _, program := range programs {
+		path, err := exec.LookPath(program)
+		if err == nil {
 			return exec.Command(path, args...)
 		}
+		if errors.Is(err, os.ErrPermission) && !errors.Is(why, os.ErrPermission) {
+			why = fmt.Errorf("%s is installed, but you may not run it (%w): ask staff for leave, which often comes with the group fuse", program, os.ErrPermission)
+		}
 	}
-	return exec.Command("fusermount3", args...) // its error names what to install
+	return &exec.Cmd{Path: programs[0], Args: programs[:1], Err: why}
 }
 
 // run runs cmd, and puts what it said into its error.

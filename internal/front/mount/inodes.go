@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/zeebo/xxh3"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
@@ -22,12 +21,11 @@ const maxKept = 1 << 16
 type inode struct {
 	// node is always set for a directory or symlink. For others, see find.
 	node view.Node
-	// version is a hash of the node's entry.
-	version uint64
-	// parent and name are where the node was first found. The root has no parent.
-	parent  *inode
-	name    string
-	lookups uint64 // guarded by inodes.mu
+	// parent and name are where the node was first found. The root has no parent, and a blank neither.
+	parent   *inode
+	name     string
+	identity identity
+	lookups  uint64 // guarded by inodes.mu
 }
 
 // find returns n's node, which it looks up again if that was not kept.
@@ -45,17 +43,31 @@ func (n *inode) path() string {
 	return path.Join(n.parent.path(), n.name)
 }
 
-// inodes maps the kernel's node IDs to inodes. An ID is a hash of what makes a
-// node distinct, so one map serves to find both known IDs and known nodes.
+// An identity is what makes an inode distinct. Hard links share one, and so their pages and locks. Two
+// versions of a file never do, nor two paths to one directory, which the kernel cannot represent.
+type identity struct {
+	// parent and name are set for a directory.
+	parent *inode
+	name   string
+	// number and version are set for all else. The version is a keyed hash of the attributes.
+	number, version uint64
+}
+
+// inodes maps the kernel's node IDs to inodes. No ID is used twice.
 type inodes struct {
 	seed maphash.Seed
 
-	mu   sync.RWMutex // guards byID
-	byID map[uint64]*inode
+	mu     sync.RWMutex // guards the fields below
+	byID   map[uint64]*inode
+	ids    map[identity]uint64
+	lastID uint64
 }
 
 func newInodes(root view.Node) *inodes {
-	return &inodes{seed: maphash.MakeSeed(), byID: map[uint64]*inode{fuse.FUSE_ROOT_ID: {node: root, name: "/"}}}
+	return &inodes{
+		seed: maphash.MakeSeed(), ids: map[identity]uint64{}, lastID: fuse.FUSE_ROOT_ID,
+		byID: map[uint64]*inode{fuse.FUSE_ROOT_ID: {node: root, name: "/"}},
+	}
 }
 
 func (t *inodes) get(id uint64) *inode {
@@ -64,33 +76,65 @@ func (t *inodes) get(id uint64) *inode {
 	return t.byID[id]
 }
 
+func (t *inodes) identify(parent *inode, name string, e item.Entry) identity {
+	if e.IsDir() {
+		return identity{parent: parent, name: name}
+	}
+	e.Inline, e.Blocks = false, 0 // which depend on how and when the file was asked for
+	return identity{number: view.Inode(e.Volume, e.Ino), version: maphash.Comparable(t.seed, e)}
+}
+
 // hold counts one more lookup of parent's child, and returns its ID.
-//
-// Hard links share an ID, and so their pages and locks. Two versions of a file
-// never do, nor two paths to one directory, which the kernel cannot represent.
 func (t *inodes) hold(parent *inode, name string, child view.Node) uint64 {
 	entry := child.Entry()
-	id, version := view.Inode(entry.Volume, entry.Ino), maphash.Comparable(t.seed, entry)
-	if entry.IsDir() {
-		id = xxh3.HashStringSeed(name, id)
-	}
-
+	who := t.identify(parent, name, entry)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for ; ; id = xxh3.HashStringSeed("next", id) {
-		known := t.byID[id]
-		switch {
-		case id <= fuse.FUSE_ROOT_ID || id == ^uint64(0): // reserved
-		case known == nil:
-			if len(t.byID) >= maxKept && !entry.IsDir() && entry.Size <= item.ChunkSize && !entry.IsSymlink() {
-				child = nil
-			}
-			t.byID[id] = &inode{node: child, version: version, parent: parent, name: name, lookups: 1}
-			return id
-		case known.parent == parent && known.name == name && !entry.IsSymlink(), !entry.IsDir() && known.version == version:
-			known.lookups++
-			return id
+	id, known := t.ids[who]
+	if !known {
+		t.lastID++
+		id, t.ids[who], t.byID[t.lastID] = t.lastID, t.lastID, &inode{identity: who}
+	}
+	n := t.byID[id]
+	if n.parent == nil { // no request has named it yet
+		if len(t.byID) > maxKept && !entry.IsDir() && entry.Size <= item.ChunkSize && !entry.IsSymlink() {
+			child = nil
 		}
+		n.node, n.parent, n.name = child, parent, name
+	}
+	n.lookups++
+	return id
+}
+
+// has reports whether a lookup would find an inode.
+func (t *inodes) has(who identity) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.ids[who] != 0
+}
+
+// holdBlank counts one more lookup of an inode that no other lookup finds. With ID 0 it makes one.
+// It returns 0 if the kernel has forgotten the inode.
+func (t *inodes) holdBlank(id uint64, who identity) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if id == 0 {
+		t.lastID++
+		id, t.byID[t.lastID] = t.lastID, &inode{identity: who}
+	}
+	if t.byID[id] == nil {
+		return 0
+	}
+	t.byID[id].lookups++
+	return id
+}
+
+// publish lets lookups find a blank, unless they have made another inode for its file.
+func (t *inodes) publish(id uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if n := t.byID[id]; n != nil && t.ids[n.identity] == 0 {
+		t.ids[n.identity] = id
 	}
 }
 
@@ -102,8 +146,9 @@ func (t *inodes) forget(id, lookups uint64) {
 	if n == nil || id == fuse.FUSE_ROOT_ID {
 		return
 	}
-	n.lookups -= min(n.lookups, lookups)
-	if n.lookups == 0 {
-		delete(t.byID, id)
+	if n.lookups -= min(n.lookups, lookups); n.lookups == 0 {
+		if delete(t.byID, id); t.ids[n.identity] == id {
+			delete(t.ids, n.identity)
+		}
 	}
 }

@@ -5,7 +5,6 @@
 package mount
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -31,36 +30,44 @@ type Options struct {
 	Size int64
 	// InPlace are paths that ranks see through the cache without the prefix.
 	InPlace []string
-	// Software are the trees that hold code, and Input those that ranks read as data.
-	Software, Input []string
 	// Patience is how long a request may take, however many items it needs.
 	Patience time.Duration
-	// ReadAt reads a range of a file for a request, and may act on the kernel's page cache.
-	ReadAt func(ctx context.Context, file view.Node, inode uint64, path func() string, byRank bool, p []byte, off int64) error
+	// SpareCores says that a core may be kept awake for a rank that searches.
+	SpareCores bool
 	// Counters counts the mount's requests.
 	Counters *Counters
 	// IsWarmer reports whether a thread only reads ahead of ranks, so that the
 	// errors which it gets are not theirs.
 	IsWarmer func(thread uint32) bool
-	// Lifeline is a socket on which a copy of each FUSE connection is sent, or nil.
-	Lifeline *os.File
+	// LookUp has the warmer look paths up, and reports whether it has got through them.
+	LookUp func(paths []string) (done bool)
+	Supervision
 }
 
+// A Mount is a view that is being shown.
+type Mount struct{ server *server }
+
+// Gone is closed when the mount has been unmounted or aborted.
+func (m *Mount) Gone() <-chan struct{} { return m.server.gone }
+
+// LookUp has the kernel learn what is at paths below the mount point.
+func (m *Mount) LookUp(paths []string) (done bool) { return m.server.fs.LookUp(paths) }
+
 // Serve mounts root and answers requests until the process ends or the mount is
-// gone, when it closes the channel that it returns. Only the user can enter the
-// mount.
+// gone. Only the user can enter the mount.
 //
 // The process must not touch the mount. If it were killed while it waited for
 // itself, it could never exit, and every rank would hang with it.
-func Serve(root view.Node, o Options) (gone <-chan struct{}, err error) {
+func Serve(root view.Node, o Options) (*Mount, error) {
 	fd, err := connect(o.Dir)
 	if err != nil {
 		return nil, err
 	}
-	if gone, err = serve(fd, root, o); err != nil {
+	m, err := serve(fd, root, o)
+	if err != nil {
 		return nil, errors.Join(err, Detach(o.Dir))
 	}
-	return gone, nil
+	return m, nil
 }
 
 // connect mounts a FUSE file system on dir, and returns its connection.
@@ -86,7 +93,7 @@ func connect(dir string) (int, error) {
 }
 
 // serve answers the requests on a connection, which it takes over.
-func serve(fd int, root view.Node, o Options) (gone <-chan struct{}, err error) {
+func serve(fd int, root view.Node, o Options) (*Mount, error) {
 	s := newServer(fd, root, o)
 	if err := s.greet(); err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
@@ -98,7 +105,7 @@ func serve(fd int, root view.Node, o Options) (gone <-chan struct{}, err error) 
 	// The descriptor's number must not be reused while a late reply may still be written to it.
 	runtime.AddCleanup(s, func(fd int) { _ = unix.Close(fd) }, fd)
 	s.delegate(s.read)
-	return s.gone, nil
+	return &Mount{s}, nil
 }
 
 // Try mounts an empty view on dir as Serve does, and removes it again.

@@ -18,8 +18,8 @@ const (
 	maxRead = 1 << 20
 	// headroom is for what goes with a request's or a reply's payload.
 	headroom = 4 << 10
-	// longRead takes longer to answer than a thread takes to wake.
-	longRead = 64 << 10
+	// longRead takes longer to answer than a thread takes to wake. It is more than the largest page.
+	longRead = 96 << 10
 
 	// Opcodes, from linux/fuse.h.
 	opLookup, opRead, opReadDir, opInterrupt, opIoctl = 1, 15, 28, 36, 39
@@ -65,14 +65,6 @@ func (s *server) answer(r request, arrived time.Time) {
 	}
 }
 
-// answerRead goes around go-fuse, which could not pass the time on. It builds the reply in buf.
-func (s *server) answerRead(r request, arrived time.Time, buf []byte) {
-	const header = int(unsafe.Sizeof(fuse.OutHeader{}))
-	n, status := s.fs.read((*fuse.ReadIn)(unsafe.Pointer(&r[0])), arrived, buf[header:])
-	*(*fuse.OutHeader)(unsafe.Pointer(&buf[0])) = fuse.OutHeader{Length: uint32(header + n), Status: -int32(status), Unique: r.header().Unique}
-	s.reply(buf[:header+n])
-}
-
 // A lookupReply is the whole message that answers a lookup.
 type lookupReply struct {
 	fuse.OutHeader
@@ -89,25 +81,11 @@ func (s *server) answerLookup(r request) {
 	var out lookupReply
 	name, _, _ := bytes.Cut(r[unsafe.Sizeof(fuse.InHeader{}):], []byte{0})
 	if status := s.fs.Lookup(nil, r.header(), string(name), &out.entry); !status.Ok() {
-		if dir := r.header().NodeId; s.fs.guard.imports.watches(s.fs.inodes.get(dir)) {
-			s.expireAttr(dir)
-		}
 		s.refuse(r, unix.Errno(status))
 		return
 	}
 	out.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(out)), Unique: r.header().Unique}
 	s.reply(out.bytes())
-}
-
-// expireAttr makes the kernel forget an inode's attributes, and keep its pages.
-func (s *server) expireAttr(id uint64) {
-	var out struct {
-		fuse.OutHeader
-		fuse.NotifyInvalInodeOut
-	}
-	out.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(out)), Status: -fuse.NOTIFY_INVAL_INODE}
-	out.Ino, out.Off = id, -1
-	s.reply(unsafe.Slice((*byte)(unsafe.Pointer(&out)), unsafe.Sizeof(out)))
 }
 
 // refuse answers r with an error.

@@ -32,9 +32,8 @@ type server struct {
 	fd       int
 	fs       *fileSystem
 	protocol *fuse.ProtocolServer
-	// inbox and poller belong to the reader.
-	inbox  []byte
-	poller poller
+	// inbox belongs to the reader.
+	inbox []byte
 	// answering is the ID of the request that the reader is busy with, or 0.
 	answering atomic.Uint64
 	// tasks wakes one of the resting workers.
@@ -103,8 +102,10 @@ func (s *server) work(task func()) {
 
 // read is the reader until it is relieved, or the mount ends.
 func (s *server) read() {
+	escort := escort{mayPoll: s.fs.SpareCores}
+	defer escort.leave()
 	for {
-		s.poller.linger(s.fd, s.fs.Counters.lookups.Load())
+		escort.linger(func() bool { return queued(s.fd) })
 		n, err := unix.Read(s.fd, s.inbox)
 		if errors.Is(err, unix.EINTR) || errors.Is(err, unix.ENOENT) {
 			continue
@@ -114,7 +115,11 @@ func (s *server) read() {
 			return
 		}
 		r, arrived := request(s.inbox[:n]), time.Now()
-		switch h := *r.header(); {
+		h := *r.header()
+		if h.Opcode != opLookup && caller(h.Pid) != escort.searcher {
+			escort.leave()
+		}
+		switch {
 		case h.Opcode == opIoctl:
 			// Python asks whether each file that it opens is a terminal. The kernel keeps
 			// no answer, so this is the one request that every rank repeats.
@@ -133,7 +138,10 @@ func (s *server) read() {
 			if r.payload() >= longRead {
 				s.relieve()
 			}
-			s.answer(r, arrived)
+			misses := s.fs.Counters.misses.Load()
+			if s.answer(r, arrived); h.Opcode == opLookup {
+				escort.note(caller(h.Pid), s.fs.IsWarmer(h.Pid), s.fs.Counters.misses.Load() > misses)
+			}
 			if !s.answering.CompareAndSwap(h.Unique, 0) {
 				return
 			}

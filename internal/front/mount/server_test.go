@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"os/exec"
 	"testing"
 	"unsafe"
 
@@ -59,7 +60,7 @@ func newKernel(t *testing.T) *kernel {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0) // stays open with the reader
 	require.NoError(t, err)
 	k := &kernel{T: t, fd: pair[1], waiting: make(chan bool), arrive: make(chan bool)}
-	s := newServer(pair[0], &farStub{stub{entry: item.Entry{Size: 1}}, k}, Options{Patience: patience, Counters: &Counters{}, IsWarmer: isHelper, ReadAt: plainRead})
+	s := newServer(pair[0], &farStub{stub{entry: item.Entry{Size: 1}}, k}, Options{Patience: patience, Counters: &Counters{}, IsWarmer: isHelper})
 	s.delegate(s.read)
 	return k
 }
@@ -113,24 +114,57 @@ func TestTheNameThatGoFuseReservesIsMissingLikeAnyOther(t *testing.T) {
 	k.expect(2, false)
 }
 
-func TestPollingGoesOnOnlyWhileItFindsRequestsAndTakesTimeFromNobody(t *testing.T) {
-	var p poller
-	var lookups int64
-	polls := func(of int, found, preempted bool) (n int) {
-		for range of {
-			if lookups++; p.wants(lookups) {
-				p.note(found, preempted)
+func TestTheReaderStaysAwakeOnlyWhileOneThreadSearches(t *testing.T) {
+	e := escort{mayPoll: true}
+	const nobody = 1 << 30
+	polls := func(lookups int, by func(i int) caller, found bool) (n int) {
+		for i := range lookups {
+			e.note(by(i), false, true)
+			polled := false
+			if e.linger(func() bool { polled = true; return found }); polled {
 				n++
 			}
 		}
 		return n
 	}
-	assert.Equal(t, 10, polls(10*tryEvery, false, false), "ranks look names up now and then")
-	assert.Equal(t, 1+100, polls(tryEvery+100, true, false), "a rank searches")
-	assert.False(t, p.wants(lookups), "a request that is no rank's lookup")
-	assert.Equal(t, mostCredit, polls(tryEvery, false, false), "the search has ended")
-	polls(100, true, false)
-	assert.Equal(t, 1+10, polls(1+10*tryEvery, true, true), "others want the core")
+	one := func(int) caller { return nobody }
+	assert.Zero(t, polls(100, func(i int) caller { return caller(nobody + i%2) }, true))
+	assert.Equal(t, 100, polls(searchLength-1+100, one, true))
+	polls(longestSearch, one, false)
+	assert.Equal(t, 10, polls(10*searchLength, one, false), "its misses are far apart")
+	for range 100 {
+		e.note(nobody, false, true)
+		e.note(nobody, false, false)
+	}
+	assert.Less(t, e.misses, searchLength, "it finds as many as it misses")
+	e.mayPoll = false
+	assert.Zero(t, polls(100, one, true))
+}
+
+func TestTheReaderSitsBesideABoundSearcherAndMovesNobodyElse(t *testing.T) {
+	affinity := func(thread int) (cores unix.CPUSet) {
+		require.NoError(t, unix.SchedGetaffinity(thread, &cores))
+		return cores
+	}
+	var bound unix.CPUSet
+	for core := 0; bound.Count() == 0; core++ {
+		if ownCores.IsSet(core) {
+			bound.Set(core)
+		}
+	}
+	rank := exec.CommandContext(t.Context(), "sleep", "60")
+	require.NoError(t, rank.Start())
+	require.NoError(t, unix.SchedSetaffinity(rank.Process.Pid, &bound))
+
+	var e escort
+	for range searchLength {
+		e.note(caller(rank.Process.Pid), false, true)
+	}
+	assert.Equal(t, bound, affinity(0))
+	reader := unix.Gettid()
+	e.note(caller(reader), false, true)
+	assert.Equal(t, ownCores, affinity(reader))
+	assert.Equal(t, bound, affinity(rank.Process.Pid))
 }
 
 func TestAKernelIsJudgedByWhatItOffers(t *testing.T) {

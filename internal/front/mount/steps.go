@@ -1,7 +1,7 @@
 package mount
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -22,8 +22,8 @@ func stepSocket(dir *os.File) *net.UnixAddr {
 	return &net.UnixAddr{Net: "unixgram", Name: fmt.Sprintf("/proc/self/fd/%d/steps.socket", dir.Fd())}
 }
 
-// ServeSteps serves root, in the background, on each mount that Join makes, and holds
-// each Tether. Only the user may be able to enter socketDir.
+// ServeSteps serves root, in the background, on each mount that Join makes, and answers
+// each Enrol. Only the user may be able to enter socketDir.
 func ServeSteps(socketDir string, root view.Node, o Options) error {
 	dir, err := os.Open(socketDir)
 	if err != nil {
@@ -39,18 +39,15 @@ func ServeSteps(socketDir string, root view.Node, o Options) error {
 		return err
 	}
 	// Each mount has its own page cache, and the pager can act only on the first's.
-	o.ReadAt = func(ctx context.Context, file view.Node, _ uint64, _ func() string, _ bool, p []byte, off int64) error {
-		return file.ReadAt(ctx, p, off)
-	}
 	go func() {
-		var ranks tethers
 		_ = raw.Read(func(socket uintptr) (done bool) { // it is called whenever messages have come
 			for {
 				fd, err := ReceiveDescriptor(int(socket))
-				if err != nil {
+				if errors.Is(err, unix.EAGAIN) {
 					return false
 				}
-				if ranks.take(fd) {
+				// A descriptor for which there is no room is closed, and so its sender finds out.
+				if err != nil || o.Ranks.take(fd) {
 					continue
 				}
 				if _, err := serve(fd, root, o); err != nil {
@@ -100,7 +97,7 @@ func sendToFront(socketDir string, open func() (int, error)) error {
 	}
 	defer unix.Close(front)
 	if err := unix.Connect(front, &unix.SockaddrUnix{Name: stepSocket(dir).Name}); err != nil {
-		return fmt.Errorf("reach the node's front process: %w", err)
+		return fmt.Errorf("reach the process that serves it: %w", err)
 	}
 	fd, err := open()
 	if err != nil {

@@ -25,12 +25,12 @@ type history struct {
 }
 
 func (h *history) load(ctx context.Context, m job.Memory, live view.Node) {
-	if m.Misses == "" {
+	if m.Trace == "" {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second) // a stalled home must not hold up the start
 	defer cancel()
-	h.file = m.Misses + ".used"
+	h.file = m.Trace + ".used"
 	text, _ := memory.ReadFile(ctx, live, h.file)
 	_ = json.Unmarshal(text, &h.last)
 }

@@ -58,7 +58,7 @@ func Show(dir job.Dir) (shown []string, err error) {
 	if errors.Is(err, unix.ENOENT) {
 		return nil, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("ask the front to unpack: %w", err)
+		return nil, fmt.Errorf("ask for the snapshots to be unpacked: %w", err)
 	}
 	defer conn.Close()
 	const flags = unix.MS_NOSUID | unix.MS_NODEV
@@ -68,7 +68,7 @@ func Show(dir job.Dir) (shown []string, err error) {
 	}
 	var a answer
 	if err := cmp.Or(gob.NewEncoder(conn).Encode(fmt.Sprint("/proc/", os.Getpid(), "/root", tmpfs)), gob.NewDecoder(conn).Decode(&a)); err != nil {
-		return nil, fmt.Errorf("wait for the front to unpack: %w", err)
+		return nil, fmt.Errorf("wait for the snapshots to be unpacked: %w", err)
 	} else if a.Err != "" {
 		return nil, errors.New(a.Err)
 	}

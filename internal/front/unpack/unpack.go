@@ -52,8 +52,7 @@ func (u *Unpacker) Report(s *status.Front) { s.UnpackedBytes = u.memory.Load() }
 func (u *Unpacker) Finish() { u.history.save() }
 
 // Start chooses the snapshots to unpack, and does so in the background once Show asks for them.
-// Earlier is what the last launch fetched. Start returns what to bring into the page cache in its place: nothing
-// of a tree that will be unpacked, and all of one that ranks should use most of but that must stay on FUSE.
+// Earlier is what the last launch fetched. Start returns that, less the trees that will be unpacked.
 func (u *Unpacker) Start(ctx context.Context, local job.Local, live view.Node, snapshots []*snapshot.Snapshot, earlier []item.Key, room view.Room) ([]item.Key, error) {
 	if len(snapshots) == 0 {
 		return earlier, nil
@@ -78,9 +77,6 @@ func (u *Unpacker) Start(ctx context.Context, local job.Local, live view.Node, s
 			return nil, refusal(s, err)
 		default:
 			slog.Info("a snapshot is not unpacked", "dir", s.Dir(), "because", err)
-			if c.pays(s) && s.Summary().StoredBytes <= room.Job {
-				earlier = append(earlier, newWriter(s, u.ahead).order()...)
-			}
 		}
 	}
 	if len(u.chosen) == 0 {

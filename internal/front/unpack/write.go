@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/snapshot/format"
 )
@@ -87,22 +86,6 @@ func (w *writer) addPieces(record int) {
 	}
 }
 
-// order returns the items of all files, as the snapshot has them laid out.
-func (w *writer) order() (keys []item.Key) {
-	for _, s := range w.steps {
-		for _, p := range s.pieces {
-			file, large := path.Join(w.snapshot.Dir(), w.paths[p.record]), w.Record(p.record).Entry.Size > item.ChunkSize
-			if p.off == 0 {
-				keys = append(keys, item.EntryOf(file))
-			}
-			for chunk := (p.off + item.ChunkSize - 1) / item.ChunkSize; large && chunk*item.ChunkSize < p.off+p.length; chunk++ {
-				keys = append(keys, item.ChunkOf(file, uint32(chunk)))
-			}
-		}
-	}
-	return keys
-}
-
 // write makes the directory dir, with the whole tree in it.
 func (w *writer) write(ctx context.Context, dir string) (err error) {
 	if err := os.Mkdir(dir, 0o700); err != nil {
@@ -112,18 +95,11 @@ func (w *writer) write(ctx context.Context, dir string) (err error) {
 		return err
 	}
 	defer unix.Close(w.top)
-	// Records are in breadth-first order, so the children of a level are the next level.
-	for first, end := 0, 1; first < end && err == nil; {
-		next, _ := w.Children(first)
-		_, nextEnd := w.Children(end - 1)
-		first, end = next, nextEnd
-		err = w.eachRecord(ctx, first, end, w.makeDir)
-	}
+	err = w.makeNames(ctx, dir+".links")
 	if err == nil {
 		err = inParallel(ctx, slices.Collect(slices.Chunk(w.steps, stepsTogether)), w.writeSteps)
 	}
-	// A link needs its target, and each new name changes its directory's time.
-	for _, pass := range []func(int, *format.Record) error{w.complete, w.link, w.setAttributes} {
+	for _, pass := range []func(int, *format.Record) error{w.complete, w.setAttributes} {
 		if err == nil {
 			err = w.eachRecord(ctx, 0, w.Records(), pass)
 		}
@@ -158,13 +134,6 @@ func (w *writer) eachRecord(ctx context.Context, first, end int, do func(int, *f
 	})
 }
 
-func (w *writer) makeDir(i int, rec *format.Record) error {
-	if !rec.Entry.IsDir() {
-		return nil
-	}
-	return unix.Mkdirat(w.top, w.paths[i], 0o700)
-}
-
 var buffers = sync.Pool{New: func() any { return new([stepSize + format.MaxFrame]byte) }}
 
 func (w *writer) writeSteps(ctx context.Context, steps []step) error {
@@ -186,9 +155,9 @@ func (w *writer) writeSteps(ctx context.Context, steps []step) error {
 	return nil
 }
 
-// withFile calls use with a record's file, which it makes if need be.
+// withFile calls use with a record's file.
 func (w *writer) withFile(record int, use func(fd int) error) error {
-	fd, err := unix.Openat(w.top, w.paths[record], unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
+	fd, err := unix.Openat(w.top, w.paths[record], unix.O_WRONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
@@ -206,25 +175,12 @@ func (w *writer) writeAt(record int, data []byte, off int64) error {
 	})
 }
 
-// complete makes what no piece has: symlinks, special and empty files, and the holes at files' ends.
+// complete makes the hole at a file's end, which no piece has.
 func (w *writer) complete(i int, rec *format.Record) error {
-	switch e, n := rec.Entry, len(rec.Extents); {
-	case e.IsDir() || w.FirstName(i) != i || n > 0 && rec.Extents[n-1].Start != format.Hole:
+	if n := len(rec.Extents); w.FirstName(i) != i || n == 0 || rec.Extents[n-1].Start != format.Hole {
 		return nil
-	case e.IsSymlink():
-		return unix.Symlinkat(e.Target, w.top, w.paths[i])
-	case e.Mode&unix.S_IFMT == unix.S_IFIFO || e.Mode&unix.S_IFMT == unix.S_IFSOCK:
-		return unix.Mknodat(w.top, w.paths[i], e.Mode, 0)
-	default:
-		return w.withFile(i, func(fd int) error { return unix.Ftruncate(fd, e.Size) })
 	}
-}
-
-func (w *writer) link(i int, _ *format.Record) error {
-	if first := w.FirstName(i); first != i {
-		return unix.Linkat(w.top, w.paths[first], w.top, w.paths[i], 0)
-	}
-	return nil
+	return w.withFile(i, func(fd int) error { return unix.Ftruncate(fd, rec.Entry.Size) })
 }
 
 func (w *writer) setAttributes(i int, rec *format.Record) error {

@@ -1,23 +1,22 @@
-// Package warm reads files into the kernel's caches just before ranks do.
-//
-// A rank that loads software sleeps through a FUSE request for each file and each
-// page fault. So a helper process makes those requests first, on other cores, for
-// what the plan gives it. It has to be a process of its own, since the front must
-// not touch its own mount.
+// Package warm makes calls on the mount just before ranks do, so that they find the answers in the
+// kernel's caches. That takes a helper process, since the front must not touch its own mount.
 package warm
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
-// Command is the subcommand that must call Run with its argument, its standard input and descriptor 3.
+// Command is the subcommand that must call Run with its argument.
 const Command = "warm-files"
 
 const (
@@ -30,30 +29,31 @@ const (
 // A Helper is the front's end of the helper process, which ends with the front.
 type Helper struct {
 	orders int // a pipe
-	// misses is a second pipe, whose writer waits, so that it neither drops orders nor holds them up.
-	misses *os.File
-	start  func()
+	// start returns once the process is ready, or has failed.
+	start func()
 	// mounted is closed once there is a mount to read.
 	mounted chan struct{}
-	pid     atomic.Int64
+	// lanes holds a socket to each of the process's threads that is free to look names up.
+	lanes chan *os.File
+	// threads are those that make calls on the mount.
+	threads atomic.Pointer[[]uint32]
 }
 
 // NewHelper returns the helper for a mount on prefix. Its process starts once it has
-// been given an order and Mounted has been called.
+// been given work and Mounted has been called.
 func NewHelper(prefix string) (*Helper, error) {
 	var pipe [2]int
 	if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("pipe", err)
 	}
-	missesIn, misses, err := os.Pipe()
-	if err != nil {
-		return nil, err
-	}
-	h := &Helper{orders: pipe[1], misses: misses, mounted: make(chan struct{})}
+	h := &Helper{orders: pipe[1], mounted: make(chan struct{}), lanes: make(chan *os.File, lanes)}
+	h.threads.Store(new([]uint32))
 	h.start = sync.OnceFunc(func() {
+		started := make(chan struct{})
 		go func() {
-			slog.Debug("files are no longer warmed", "because", h.run(prefix, os.NewFile(uintptr(pipe[0]), "orders"), missesIn))
+			slog.Debug("files are no longer warmed", "because", h.run(prefix, os.NewFile(uintptr(pipe[0]), "orders"), started))
 		}()
+		<-started
 	})
 	_, _ = unix.FcntlInt(uintptr(h.orders), unix.F_SETPIPE_SZ, backlog) // past a user's quota, more orders are dropped
 	return h, unix.SetNonblock(h.orders, true)
@@ -62,44 +62,75 @@ func NewHelper(prefix string) (*Helper, error) {
 // Mounted says that the mount is there.
 func (h *Helper) Mounted() { close(h.mounted) }
 
-func (h *Helper) run(prefix string, orders, misses *os.File) error {
+func (h *Helper) run(prefix string, orders *os.File, started chan struct{}) error {
 	defer orders.Close()
-	defer misses.Close()
+	announce := sync.OnceFunc(func() { close(started) })
+	defer announce()
 	<-h.mounted
 	process := exec.Command("/proc/self/exe", Command, "--", prefix)
-	process.Stdin, process.ExtraFiles = orders, []*os.File{misses}
+	process.Stdin = orders
+	for range lanes {
+		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			h.lanes <- nil // on which every write fails
+			continue
+		}
+		_ = unix.SetNonblock(pair[0], true)
+		h.lanes <- os.NewFile(uintptr(pair[0]), "lane")
+		process.ExtraFiles = append(process.ExtraFiles, os.NewFile(uintptr(pair[1]), "lane"))
+	}
+	said, _ := process.StdoutPipe()
 	process.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL} // even if it is stopped
 	runtime.LockOSThread()                                           // the signal comes when this thread ends
 	defer runtime.UnlockOSThread()
-	if err := process.Start(); err != nil {
+	err := process.Start()
+	for _, lane := range process.ExtraFiles {
+		_ = lane.Close()
+	}
+	if err != nil {
 		return err
 	}
-	h.pid.Store(int64(process.Process.Pid))
+	threads := make([]uint32, lanes+readers)
+	if binary.Read(said, binary.NativeEndian, threads) == nil {
+		h.threads.Store(&threads)
+		defer h.threads.Store(new([]uint32))
+	}
+	announce()
 	return process.Wait()
 }
 
-// Warm has the file at a path on storage looked up, and up to a chunk of it read.
-func (h *Helper) Warm(path string, off, length int64) { h.give(order{read, path, off, length}) }
-
-// Miss has paths on storage looked up that are expected to be missing. It waits for the helper to take them.
-func (h *Helper) Miss(paths []string) {
-	h.start()
-	var orders []byte
-	for _, path := range paths {
-		orders = append(orders, order{verb: miss, path: path}.encode()...)
+// LookUp has paths on storage looked up, many at a time. It reports whether the helper has got through them.
+func (h *Helper) LookUp(paths []string) (done bool) {
+	var batches errgroup.Group
+	for len(paths) > 0 {
+		h.start()
+		var batch []byte
+		for ; len(paths) > 0 && len(batch) < longestBatch-unix.PathMax-2; paths = paths[1:] {
+			if len(paths[0]) < unix.PathMax {
+				batch = append(append(append(batch, '.'), paths[0]...), 0)
+			}
+		}
+		lane := <-h.lanes
+		batches.Go(func() error {
+			defer func() { h.lanes <- lane }()
+			_, err := lane.Write(append(batch, 0))
+			if err == nil {
+				_, err = lane.Read(make([]byte, 1))
+			}
+			return err
+		})
 	}
-	_, _ = h.misses.Write(orders) // ranks can do without
+	return batches.Wait() == nil
 }
 
 // give drops an order rather than wait.
 func (h *Helper) give(o order) {
-	h.start()
-	if message := o.encode(); len(message) <= wholeWrite {
+	if len(*h.threads.Load()) == 0 {
+		go h.start()
+	} else if message := o.encode(); len(message) <= wholeWrite {
 		_, _ = unix.Write(h.orders, message) // ranks can do without
 	}
 }
 
 // Has reports whether a thread is the helper's.
-func (h *Helper) Has(thread uint32) bool {
-	return unix.Tgkill(int(h.pid.Load()), int(thread), 0) == nil // signal 0 only looks
-}
+func (h *Helper) Has(thread uint32) bool { return slices.Contains(*h.threads.Load(), thread) }

@@ -2,38 +2,38 @@ package warm
 
 import (
 	"bufio"
-	"io"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"os"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
 )
 
 const (
 	// readers is how many orders are carried out at a time.
 	readers = 4
-	// missers is how many misses are made at a time. That keeps a request in the front's
+	// lanes is how many names are looked up at a time. That keeps a request in the front's
 	// queue, so its thread need not be woken for each.
-	missers = 8
-	// sinkPart is the buffer that a read fills many times over, so that it is large
-	// and yet stays in the core's cache.
-	sinkPart = 32 << 10
+	lanes = 8
+	// longestBatch is the most bytes of paths that a lane takes at once.
+	longestBatch = 16 << 10
 )
 
 // A verb says what to do with the pages of a range.
 type verb byte
 
 const (
-	read      verb = 'r' // at most a chunk
 	readAhead verb = 'a' // without waiting for them
 	drop      verb = 'd' // unless they are mapped
-	miss      verb = 'm' // of a path that has none
 )
 
 // An order is about a range of a file on storage.
@@ -58,29 +58,35 @@ func decode(text string) (o order) {
 	return o
 }
 
-// Run carries out what a Helper is given, on the mount at prefix, until the orders
-// end. Whatever it cannot read, it leaves for ranks to find out about.
-func Run(prefix string, orders, misses io.Reader) error {
+// Run carries out what a Helper is given, on the mount at prefix, until the front
+// ends. Whatever it cannot read, it leaves for ranks to find out about.
+func Run(prefix string) error {
 	top, err := unix.Open(prefix, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(top)
-	runtime.GOMAXPROCS(readers + missers + 1) // or the runtime takes the processor from each thread that waits
+	runtime.GOMAXPROCS(readers + lanes + 1) // or the runtime takes the processor from each thread that waits
 	var workers sync.WaitGroup
-	work(&workers, readers, top, orders)
-	work(&workers, missers, top, misses)
-	workers.Wait()
-	return nil
-}
-
-// work starts so many workers on a stream of orders.
-func work(workers *sync.WaitGroup, count, top int, orders io.Reader) {
-	var mu sync.Mutex // guards in
-	in := bufio.NewReaderSize(orders, 64<<10)
-	for range count {
+	work := func(do func()) {
 		workers.Go(func() {
-			sink := slices.Repeat([][]byte{make([]byte, sinkPart)}, item.ChunkSize/sinkPart)
+			runtime.LockOSThread()
+			_ = binary.Write(os.Stdout, binary.NativeEndian, uint32(unix.Gettid())) // or the front sends nothing
+			do()
+		})
+	}
+	const firstLane = 3
+	core := oneCore()
+	for i := range lanes {
+		work(func() {
+			_ = unix.SchedSetaffinity(0, &core) // it only saves time
+			lookUp(top, firstLane+i)
+		})
+	}
+	var mu sync.Mutex // guards in
+	in := bufio.NewReaderSize(os.Stdin, 64<<10)
+	for range readers {
+		work(func() {
 			for {
 				mu.Lock()
 				text, err := in.ReadString(0)
@@ -88,34 +94,68 @@ func work(workers *sync.WaitGroup, count, top int, orders io.Reader) {
 				if err != nil {
 					return
 				}
-				decode(text).carryOut(top, sink)
+				decode(text).carryOut(top)
 			}
 		})
+	}
+	workers.Wait()
+	return nil
+}
+
+// oneCore picks the core that the lanes share with the front's reader, so that no lookup wakes another.
+// The nodes of one machine mostly pick different ones.
+func oneCore() (one unix.CPUSet) {
+	var own unix.CPUSet
+	if unix.SchedGetaffinity(0, &own) != nil {
+		return one
+	}
+	for core, skip := 0, rand.N(own.Count()); one.Count() == 0; core++ {
+		if own.IsSet(core) {
+			if skip--; skip < 0 {
+				one.Set(core)
+			}
+		}
+	}
+	return one
+}
+
+// lookUp takes batches of paths from a lane, and says when it is through with each. It
+// calls readlink, which follows no symlink, needs no attributes, and can read no file.
+func lookUp(top, lane int) {
+	batch := make([]byte, longestBatch)
+	for {
+		n, err := unix.Read(lane, batch)
+		if errors.Is(err, unix.EINTR) {
+			continue
+		} else if n <= 0 {
+			return
+		}
+		var target byte
+		for rest := batch[:n]; rest[0] != 0; rest = rest[bytes.IndexByte(rest, 0)+1:] {
+			// Unless it is raw, the runtime watches over each call, for a tenth of its cost.
+			_, _, _ = unix.RawSyscall6(unix.SYS_READLINKAT, uintptr(top), uintptr(unsafe.Pointer(&rest[0])), uintptr(unsafe.Pointer(&target)), 1, 0, 0)
+		}
+		_, _ = unix.Write(lane, batch[:1])
 	}
 }
 
 // carryOut follows no symlink, which could lead every node to storage itself: an
 // order's directories are none. It uses bare descriptors, since an os.File would
 // ask FUSE whether it can be polled.
-func (o order) carryOut(top int, sink [][]byte) {
-	if o.verb == miss {
-		_ = unix.Fstatat(top, "."+o.path, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW)
-		return
-	}
+func (o order) carryOut(top int) {
 	fd, err := unix.Openat(top, "."+o.path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return
 	}
 	defer unix.Close(fd)
-	switch {
-	case o.verb == readAhead:
-		for off, end := o.off, o.off+o.length; off < end; off += view.KernelRead { // the kernel ignores any more
-			_ = unix.Fadvise(fd, off, min(view.KernelRead, end-off), unix.FADV_WILLNEED)
+	switch o.verb {
+	case readAhead:
+		const most = 2 * view.KernelRead // the kernel ignores any more, and the second half too unless the file is sequential
+		_ = unix.Fadvise(fd, 0, 0, unix.FADV_SEQUENTIAL)
+		for off, end := o.off, o.off+o.length; off < end; off += most {
+			_ = unix.Fadvise(fd, off, min(most, end-off), unix.FADV_WILLNEED)
 		}
-	case o.verb == drop:
+	case drop:
 		_ = unix.Fadvise(fd, o.off, o.length, unix.FADV_DONTNEED)
-	case o.length > 0:
-		_ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) // or the kernel would read on into the next chunk
-		_, _ = unix.Preadv(fd, sink[:(min(o.length, item.ChunkSize)+sinkPart-1)/sinkPart], o.off)
 	}
 }

@@ -1,9 +1,7 @@
 package warm
 
 import (
-	"bytes"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,28 +9,28 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// isRead carries out an order for each of paths below prefix, and reports whether that reads file.
-func isRead(t *testing.T, prefix, file string, paths ...string) bool {
-	require.NoError(t, os.MkdirAll(filepath.Dir(file), 0o755))
+// isOpened carries out an order for each of paths below prefix, and reports whether that opens file.
+func isOpened(t *testing.T, prefix, file string, paths ...string) bool {
 	require.NoError(t, os.WriteFile(file, []byte("x"), 0o644))
 	events, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	require.NoError(t, err)
 	defer unix.Close(events)
-	_, err = unix.InotifyAddWatch(events, file, unix.IN_ACCESS)
+	_, err = unix.InotifyAddWatch(events, file, unix.IN_OPEN)
 	require.NoError(t, err)
+	top, err := os.Open(prefix)
+	require.NoError(t, err)
+	defer top.Close()
 
-	var orders bytes.Buffer
 	for _, p := range paths {
-		orders.Write(order{read, p, 0, 1}.encode())
+		decode(string(order{readAhead, p, 0, 1}.encode())).carryOut(int(top.Fd()))
 	}
-	require.NoError(t, Run(prefix, &orders, new(bytes.Buffer)))
 	n, _ := unix.Read(events, make([]byte, 4096))
 	return n > 0
 }
 
 func TestTheHelperReadsAFileWhateverItsName(t *testing.T) {
 	prefix, name := t.TempDir(), "/a \"b\"\n\xff"
-	assert.True(t, isRead(t, prefix, prefix+name, "/no/such/file", name))
+	assert.True(t, isOpened(t, prefix, prefix+name, "/no/such/file", name))
 }
 
 func TestTheHelperNeverLeavesTheMount(t *testing.T) {
@@ -40,5 +38,5 @@ func TestTheHelperNeverLeavesTheMount(t *testing.T) {
 	require.NoError(t, os.Mkdir(outside+"/mnt", 0o755))
 	require.NoError(t, os.Symlink(outside+"/file", outside+"/mnt/absolute"))
 	require.NoError(t, os.Symlink("../file", outside+"/mnt/relative"))
-	assert.False(t, isRead(t, outside+"/mnt", outside+"/file", "/absolute", "/relative"))
+	assert.False(t, isOpened(t, outside+"/mnt", outside+"/file", "/absolute", "/relative"))
 }

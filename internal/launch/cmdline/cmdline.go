@@ -55,6 +55,15 @@ func Split(command []string) (launcher, ranks []string) {
 	return nil, command
 }
 
+// Detaches reports whether command is an srun that returns before its ranks end.
+func Detaches(command []string) bool {
+	launcher, _ := Split(command)
+	isSrun := func(word string) bool { return filepath.Base(word) == "srun" }
+	isAsync := func(word string) bool { return strings.HasPrefix(word, "--as") } // options may be cut short, and no other begins so
+	at := slices.IndexFunc(launcher, isSrun)
+	return at >= 0 && slices.ContainsFunc(launcher[at:], isAsync)
+}
+
 // WorkDir returns the directory in which a launcher's options start the ranks, or "".
 func WorkDir(launcher []string) (dir string) {
 	for i, word := range launcher {

@@ -25,11 +25,19 @@ func TestTheWrapperGoesBeforeEachProgram(t *testing.T) {
 		"mpiexec -ppn 12 --cpu-bind depth -genv A b=c --env D=e WRAP a",
 		"mpiexec -n 8 -d 8 --pmi=pmix WRAP a",
 		"mpiexec --pmi pmix -d WRAP a",
+		"srun --oom-kill-step WRAP a", "srun --send-libs WRAP a", "srun --stepmgr WRAP a",
+		"srun --wait-for-children WRAP a", "srun --external-launcher WRAP a", "srun --async WRAP a",
 		"srun --tasks-per-node 4 --new-flag --new-count 3 WRAP a",
 	} {
 		got, err := wrap(strings.ReplaceAll(want, "WRAP", ""))
 		require.NoError(t, err)
 		assert.Equal(t, want, got)
+	}
+}
+
+func TestOnlySrunsOwnAsyncDetaches(t *testing.T) {
+	for line, want := range map[string]bool{"srun -n2 --async a": true, "time srun --asy -n2 a": true, "srun a --async": false, "a --async": false} {
+		assert.Equal(t, want, Detaches(strings.Fields(line)), line)
 	}
 }
 

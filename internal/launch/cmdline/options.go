@@ -23,9 +23,10 @@ func unknownValues(next string) (int, bool) {
 
 // From srun(1). An optional value is always joined to its option.
 var (
-	srunBare = strings.Fields(`compress contiguous disable-status exact exclusive hold immediate
-		kill-on-bad-exit label nice no-allocate no-kill overcommit overlap oversubscribe preserve-env
-		propagate pty quiet quit-on-interrupt resv-ports spread-job unbuffered use-min-nodes verbose whole x11`)
+	srunBare = strings.Fields(`async compress contiguous disable-status exact exclusive external-launcher hold immediate
+		kill-on-bad-exit label nice no-allocate no-kill oom-kill-step overcommit overlap oversubscribe preserve-env
+		propagate pty quiet quit-on-interrupt resv-ports send-libs
+		spread-job stepmgr unbuffered use-min-nodes verbose wait-for-children whole x11`)
 	srunValued = strings.Fields(`accel-bind account acctg-freq begin chdir comment constraint core-spec
 		cores-per-socket cpu-bind cpu_bind cpu-freq cpus-per-gpu cpus-per-task dependency distribution epilog
 		error exclude export extra-node-info gpu-bind gpu-freq gpus gpus-per-node gpus-per-socket gpus-per-task

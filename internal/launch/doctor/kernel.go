@@ -28,6 +28,8 @@ func checkFUSE(tmpDir string) Finding {
 		return t.fail(err, chooseTmpDir)
 	case errors.Is(err, mount.ErrOldKernel):
 		return t.fail(err, "ask staff for a newer kernel")
+	case errors.Is(err, os.ErrPermission):
+		return t.fail(err, "ask staff to let your jobs make FUSE mounts")
 	case err != nil:
 		return t.fail(fmt.Sprintf("a trial mount failed: %q", err), "ask staff to install fuse3, with fusermount3 setuid root and allowed in jobs")
 	}

@@ -1,5 +1,5 @@
 // Package hostlist reads lists of machines: host files as people type them,
-// Open MPI and MPICH host files, PBS node files and Slurm's compressed lists.
+// Open MPI and MPICH host files, those of PBS and Grid Engine, and Slurm's compressed lists.
 package hostlist
 
 import (
@@ -34,6 +34,8 @@ var (
 	numeric  = regexp.MustCompile(`^[\d.]+$`)
 	// span is two numbered names joined by a dash.
 	span = regexp.MustCompile(`^(\D.*?)(\d+)-(\D.*?)(\d+)$`)
+	// shortSpan is a numbered name, a dash and a number.
+	shortSpan = regexp.MustCompile(`^(\D+)(\d+)-(\d+)$`)
 )
 
 // ReadFile parses the file at path.
@@ -51,6 +53,9 @@ func ReadFile(path string) ([]Host, error) {
 		return nil, fmt.Errorf("host file %q is over %d MiB", path, maxFileSize>>20)
 	}
 	hosts, err := Parse(string(text))
+	if err == nil {
+		err = checkShortSpans(string(text), resolves)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("host file %q: %w", path, err)
 	}
@@ -82,6 +87,39 @@ func Parse(text string) ([]Host, error) {
 		return nil, errors.New("no hosts are listed")
 	}
 	return hosts.list, nil
+}
+
+// checkShortSpans refuses a word such as "n01-04", which may be a range. But many centres name a node by
+// its rack and slot. The list means such names if they cannot all be separate, rising ranges, or if the first is known.
+func checkShortSpans(text string, known func(name string) bool) (err error) {
+	type stretch struct{ first, last int }
+	var words []string
+	stretches := map[string][]stretch{}
+	for _, l := range splitLines(text) {
+		for _, w := range l.words {
+			name, _, _ := splitPort(w) // every word has been read before
+			m := shortSpan.FindStringSubmatch(name)
+			if m == nil || slices.Contains(words, name) {
+				continue
+			}
+			first, _ := strconv.Atoi(m[2]) // one that is too large is no range's
+			last, _ := strconv.Atoi(m[3])
+			if last <= first || slices.ContainsFunc(stretches[m[1]], func(s stretch) bool { return s.first <= last && first <= s.last }) {
+				return nil
+			}
+			words, stretches[m[1]] = append(words, name), append(stretches[m[1]], stretch{first, last})
+			err = cmp.Or(err, fmt.Errorf("line %d: %q may be a range or one name: write %s[%s-%s] for the range, or %[3]s[%[4]s]-%[5]s for the name", l.number, w, m[1], m[2], m[3]))
+		}
+	}
+	if err != nil && known(words[0]) {
+		return nil
+	}
+	return err
+}
+
+func resolves(name string) bool {
+	_, err := net.LookupHost(name)
+	return err == nil
 }
 
 // Same reports whether a and b name one machine: they are equal but for case,

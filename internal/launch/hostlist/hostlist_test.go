@@ -21,25 +21,27 @@ func TestListsAreReadAsPeopleAndSchedulersWriteThem(t *testing.T) {
 		text string
 		want []Host
 	}{
-		"comments and blanks": {"# rack 1\n\n  a  # spare\n\tb\n", named("a", "b")},
-		"saved on Windows":    {"\uFEFFa\r\nb\r\n", named("a", "b")},
-		"one line":            {`a, b;c "d"` + "\u00a0e,", named("a", "b", "c", "d", "e")},
-		"Open MPI":            {"a slots=4 max_slots=8\nb slots = 2", named("a", "b")},
-		"MPICH":               {"a:4\nb:128", named("a", "b")},
-		"PBS":                 {"a.hpc.example\na.hpc.example\nA\nb\nb.hpc.example.", named("a.hpc.example", "b")},
-		"two domains":         {"a.x\na.y", named("a.x", "a.y")},
-		"ports":               {"a:9000\na.x:9001\na:9000", []Host{{"a", 9000}, {"a", 9001}}},
-		"addresses":           {"10.0.0.1\n10.0.0.2:9000\nfd00::1\n[fd00::2]:9000\n[::1]", []Host{{"10.0.0.1", 0}, {"10.0.0.2", 9000}, {"fd00::1", 0}, {"fd00::2", 9000}, {"::1", 0}}},
-		"Slurm":               {"n[08-10,15],login", named("n08", "n09", "n10", "n15", "login")},
-		"Slurm, unpadded":     {"n[9-10]-ib", named("n9-ib", "n10-ib")},
-		"Slurm, two ranges":   {"r[1-2]n[1,3]", named("r1n1", "r1n3", "r2n1", "r2n3")},
-		"a heading":           {"HOSTNAMES\nn1\nn2", named("n1", "n2")},
-		"a title":             {"Nodes for my job:\n\nn1 n2", named("n1", "n2")},
-		"a title and heading": {"Rack report\n\nhost\nn1\nn2", named("n1", "n2")},
-		"a shell's range":     {"n{08..10}", named("n08", "n09", "n10")},
-		"a head node first":   {"login\nn1", named("login", "n1")},
-		"a dash in a name":    {"r1-n16 n[01]-n16", named("r1-n16", "n01-n16")},
-		"range with a port":   {"n[1-2]:9000", []Host{{"n1", 9000}, {"n2", 9000}}},
+		"comments and blanks":  {"# rack 1\n\n  a  # spare\n\tb\n", named("a", "b")},
+		"saved on Windows":     {"\uFEFFa\r\nb\r\n", named("a", "b")},
+		"one line":             {`a, b;c "d"` + "\u00a0e,", named("a", "b", "c", "d", "e")},
+		"Open MPI":             {"a slots=4 max_slots=8\nb slots = 2", named("a", "b")},
+		"MPICH":                {"a:4\nb:128", named("a", "b")},
+		"PBS":                  {"a.hpc.example\na.hpc.example\nA\nb\nb.hpc.example.", named("a.hpc.example", "b")},
+		"Grid Engine":          {"n1 4 all.q@n1 UNDEFINED\nn1 2 long.q@n1 <NULL>\nn2.x 16 all.q@n2.x 0,0:0,1", named("n1", "n2.x")},
+		"Slurm, rack and slot": {"c3-12", named("c3-12")},
+		"two domains":          {"a.x\na.y", named("a.x", "a.y")},
+		"ports":                {"a:9000\na.x:9001\na:9000", []Host{{"a", 9000}, {"a", 9001}}},
+		"addresses":            {"10.0.0.1\n10.0.0.2:9000\nfd00::1\n[fd00::2]:9000\n[::1]", []Host{{"10.0.0.1", 0}, {"10.0.0.2", 9000}, {"fd00::1", 0}, {"fd00::2", 9000}, {"::1", 0}}},
+		"Slurm":                {"n[08-10,15],login", named("n08", "n09", "n10", "n15", "login")},
+		"Slurm, unpadded":      {"n[9-10]-ib", named("n9-ib", "n10-ib")},
+		"Slurm, two ranges":    {"r[1-2]n[1,3]", named("r1n1", "r1n3", "r2n1", "r2n3")},
+		"a heading":            {"HOSTNAMES\nn1\nn2", named("n1", "n2")},
+		"a title":              {"Nodes for my job:\n\nn1 n2", named("n1", "n2")},
+		"a title and heading":  {"Rack report\n\nhost\nn1\nn2", named("n1", "n2")},
+		"a shell's range":      {"n{08..10}", named("n08", "n09", "n10")},
+		"a head node first":    {"login\nn1", named("login", "n1")},
+		"a dash in a name":     {"r1-n16 n[01]-n16", named("r1-n16", "n01-n16")},
+		"range with a port":    {"n[1-2]:9000", []Host{{"n1", 9000}, {"n2", 9000}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			got, err := Parse(c.text)
@@ -71,6 +73,15 @@ func TestMistakesAreNamedWithTheirLine(t *testing.T) {
 	} {
 		_, err := Parse(text)
 		assert.ErrorContains(t, err, want, "%q", text)
+	}
+}
+
+func TestADashBetweenNumbersIsNeverSilentlyOneHost(t *testing.T) {
+	known := func(name string) bool { return name == "c3-12" }
+	assert.ErrorContains(t, checkShortSpans("login\nn01-04", known), `line 2: "n01-04" may be a range or one name: write n[01-04] for the range`)
+	assert.Error(t, checkShortSpans("n1-4:9000, n7-9, n1-4", known))
+	for _, names := range []string{"c3-12", "c3-13\nc3-14", "c12-3", "n[01]-04", "ip-10-0-1-20"} {
+		assert.NoError(t, checkShortSpans(names, known), names)
 	}
 }
 

@@ -12,6 +12,8 @@ var (
 	// A word runs to the next separator that is outside brackets.
 	word    = regexp.MustCompile(`(?:\[[^\]]*\]|[^\s\p{Z},;"'])+`)
 	setting = regexp.MustCompile(`(?i)\b(?:slots|max[-_]slots|cpu|count|np)\s*=\s*\d+`)
+	// gridEngine is what follows the name in a line of $PE_HOSTFILE: slots, queue and processors.
+	gridEngine = regexp.MustCompile(`^(\s*\S+)\s+\d+\s+[^\s@]+@\S+.*`)
 	// braces is a shell's way to write a range.
 	braces = regexp.MustCompile(`\{(\d+)\.\.(\d+)\}`)
 	// caption is what people and programs call a column of hosts.
@@ -28,6 +30,7 @@ type line struct {
 func splitLines(text string) (lines []line) {
 	for i, text := range lineBreak.Split(strings.TrimPrefix(text, "\uFEFF"), -1) {
 		text, _, _ = strings.Cut(text, "#")
+		text = gridEngine.ReplaceAllString(text, "$1")
 		text = braces.ReplaceAllString(text, "[$1-$2]")
 		if len(lines) > 0 && lines[len(lines)-1].text == text { // PBS repeats a host for each core
 			continue

@@ -18,7 +18,6 @@ import (
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
 const (
@@ -52,8 +51,19 @@ func MakeStable(parent string) *Claim {
 	return c
 }
 
+// CheckStable returns an error if the StableName in parent is another user's. A path that an
+// earlier job saved would then lead to files of that user's choosing.
+func CheckStable(parent string) error {
+	var stat unix.Stat_t
+	if dir := StableName(parent); unix.Lstat(dir, &stat) == nil && int(stat.Uid) != os.Getuid() {
+		return fmt.Errorf("%q, where your jobs have their prefix, belongs to another user (%d), so a path that one has saved would lead to "+
+			"that user's files; have it removed, or choose another --tmp-dir", dir, stat.Uid)
+	}
+	return nil
+}
+
 // isRank tells a rank from a shell that has merely kept the variables of `treecache start`.
-func isRank(pid int) bool { return job.Getenv(job.EnvironOf(pid), rank.NodeVariable) != "" }
+func isRank(pid int) bool { return job.Getenv(job.EnvironOf(pid), job.NodeVariable) != "" }
 
 // A Claim is a lock on a directory, which ends when its owner does.
 type Claim struct{ dir *os.File }

@@ -24,10 +24,10 @@ func (f Found) Changed(fetched []item.Key) (changed []string) {
 		if key.Kind != item.KindEntry || !job.WithinAny(key.Path, f.Named) || strings.Contains(key.Path, "/__pycache__") {
 			continue
 		}
-		if tree, _ := job.TreeOf(key.Path, f.spec.Trees); tree.Kind == job.Named || tree.Kind == job.Project {
-			own = append(own, key.Path)
-		} else {
+		if strings.Contains(key.Path, "/lib/") {
 			installed = append(installed, key.Path)
+		} else {
+			own = append(own, key.Path)
 		}
 	}
 	files := slices.Concat(own, installed)

@@ -1,22 +1,21 @@
 // Package software finds a job's software on shared storage, and decides how ranks
 // reach each tree of it: by the prefix, in place, or on storage itself.
 //
-// Unless the user names it, a tree is served only if it is installed, and only by the
-// prefix. Their own source, configuration and output stay live.
+// With no flag, only the conda environment or venv that holds the ranks' program is cached.
+// All is decided from the command and the layout, never from what a script may go on to do.
 package software
 
 import (
 	"cmp"
-	"os/exec"
+	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/storage"
 )
@@ -25,6 +24,8 @@ import (
 type Search struct {
 	// Command is the ranks' own, without their launcher, or nil if it is not known.
 	Command, Environ []string
+	// Steps says that other ranks may be launched later, with commands of their own.
+	Steps bool
 	// WorkDir is where the ranks start, if not in the working directory.
 	WorkDir string
 	// WorkDirCached says that they start there under the prefix.
@@ -32,7 +33,10 @@ type Search struct {
 	// OnlyNamed limits the search to the trees that the user has named, and what they lead to.
 	OnlyNamed bool
 	// Shared reports whether a real path is on storage that the job can serve.
-	Shared func(path string) bool
+	Shared       func(path string) bool
+	IsMountPoint func(dir string) bool
+	// HasNamespaces reports whether trees can be served in place.
+	HasNamespaces func() bool
 	// Files is what the search reads through, so that the job need not read it again.
 	Files *storage.Planner
 }
@@ -46,136 +50,113 @@ type Found struct {
 	spec *job.Spec
 	// Named are the trees that the user has named, with and without symlinks resolved.
 	Named []string
-	// Relocated are the trees that ranks will reach by the prefix.
-	Relocated []string
-	// InPlace are the trees that will be served at their own paths, and Left those that
-	// ranks will read from storage, since --software does not name them.
-	InPlace, Left []Note
+	// Relocated are the trees that ranks will reach by the prefix, InPlace those that will
+	// be served at their own paths, and Left those that ranks will read from storage.
+	Relocated, InPlace, Left []Note
+	// LeftOutside are the directories of Left, but for the user's own code in the working directory.
+	LeftOutside []string
+	// Cover are the directories for --software that would cache what is Left.
+	Cover []string
 	// ImportsWorkDir says that ranks load code from the working directory by a relative name.
 	ImportsWorkDir bool
+	// Installed tells later steps whether the job's environments have changed.
+	Installed Installed
 }
 
-// launches matches a script that starts the ranks, and so is not one itself.
-var launches = regexp.MustCompile(`(?m)^[^#\n]*\b(srun|mpirun|mpiexec)\s`)
-
-// A finder is the state of one call of Find. Its examine methods each look at one kind of
-// directory, and add trees to the Spec, or notes to Found.
+// A finder is the state of one call of Find.
 type finder struct {
 	Found
 	program job.Program
-	// dependencies are the directories that installed software was built on, whoever owns them.
-	dependencies []string
-	// searched are the directories in search paths, and written those that must stay writable.
-	searched, written []string
-	// ranksUnknown says that later steps, or a script, will launch the ranks.
-	ranksUnknown bool
-	// inPlaceAllowed says that the user has opted in to a namespace for the tree being examined.
-	inPlaceAllowed bool
-	// bases holds the directory of each venv's base Python.
-	bases map[string]string
-	// fixed holds the trees that work only at their own paths, with the reason.
-	fixed       []Note
-	seen        map[string]bool
-	moduleFiles func() string
+	// written are the directories that must stay writable, and wanted those that Cover must hold.
+	written, wanted []string
+	seen            map[string]bool
+	// binaries counts those that have been read.
+	binaries int
 }
 
-// Find adds to spec, which has the trees that the user named, all else that its ranks
-// will load. It reads a few directories and small files of each tree.
+// writtenVariables name directories that programs write in, often beside what they read.
+var writtenVariables = strings.Fields(`PWD HOME TMPDIR SCRATCH XDG_CACHE_HOME XDG_DATA_HOME XDG_STATE_HOME JULIA_DEPOT_PATH
+	JULIA_PROJECT HF_HOME HF_DATASETS_CACHE HF_HUB_CACHE TORCH_HOME TORCH_EXTENSIONS_DIR TRITON_CACHE_DIR NUMBA_CACHE_DIR
+	PYTHONPYCACHEPREFIX MPLCONFIGDIR CONDA_PKGS_DIRS`)
+
+// Find completes the software of spec, which has the trees that the user named.
+// It reads a few directories and small files of each tree.
 func Find(spec *job.Spec, s Search) Found {
-	f := &finder{Found: Found{Search: s, spec: spec}, bases: map[string]string{}, seen: map[string]bool{}}
+	f := &finder{Found: Found{Search: s, spec: spec}, seen: map[string]bool{}}
 	workDir, _ := filepath.Abs(s.WorkDir) // the job's plan has found the working directory
 	f.WorkDir = realPath(workDir)
-	f.moduleFiles = sync.OnceValue(func() (text string) {
-		for _, file := range f.paths("_LMFILES_") {
-			text += f.head(file)
-		}
-		return text
-	})
-	f.program = job.Inspect(s.Command, s.Environ, f.lookPath, func(file string) string { return f.head(f.absolute(file)) })
-	f.ranksUnknown = len(s.Command) == 0 || launches.MatchString(f.program.Text)
-	if f.ranksUnknown { // what the script does is then no guide to them
-		f.program.Shell, f.program.EditsPath = false, false
-	}
+	f.program = job.Inspect(s.Command, s.Environ, f.WorkDir, f)
 	home := job.Getenv(s.Environ, "HOME")
-	f.written = append(f.paths(job.WrittenVariables...), f.WorkDir, home+"/.cache", home+"/.julia", home+"/.local/share")
-	f.searched = f.paths("PATH", "LD_LIBRARY_PATH", "PYTHONPATH")
+	f.written = slices.Concat(f.paths(writtenVariables...), []string{f.WorkDir, home + "/.cache", home + "/.julia", home + "/.local/share"})
 
-	// First come the trees that the user named, then those that the environment and the command lead to.
-	named := spec.Trees
-	spec.Trees = nil
-	for _, t := range named {
-		f.Named = append(f.Named, t.Path, t.Real)
-		if job.Within(f.WorkDir, t.Real) {
-			t.Kind = job.Project
-		}
-		f.add(t.Path, t.Kind)
-	}
-	for _, t := range named {
-		if !job.Within(f.WorkDir, t.Real) {
-			f.examineEach([]string{t.Path}, f.examineInstallation)
+	f.classifyNamed()
+	f.placeNamed()
+	f.findEnvironments()
+	f.noteWhatIsLeft()
+
+	spec.Pins = slices.Concat(spec.Pins, f.Named, spec.Relocation().Dirs())
+	for _, e := range spec.Environments {
+		for _, dir := range e.Dirs {
+			spec.Software = append(spec.Software, realPath(dir))
 		}
 	}
-	f.examineEach(f.paths("CONDA_PREFIX", "VIRTUAL_ENV", "PYTHONHOME"), f.examineInstallation)
-	f.examineEach(f.paths("PATH", "LD_LIBRARY_PATH"), f.examinePrograms)
-	for _, word := range s.Command {
-		if bin := filepath.Dir(f.absolute(word)); strings.Contains(word, "bin/") && filepath.Base(bin) == "bin" {
-			f.examineEach([]string{bin}, f.examinePrograms)
-		}
+	spec.Software = job.Outermost(spec.Software)
+	if f.Installed.Known = slices.Concat(f.Installed.Known, spec.InPlace, spec.Excluded); f.OnlyNamed {
+		f.Installed.Known = []string{"/"}
 	}
-	f.addUserPackages(cmp.Or(job.Getenv(s.Environ, "PYTHONUSERBASE"), home+"/.local"))
-	f.examineEach(f.paths("PYTHONPATH"), f.examineSources)
-	f.configureOpenMPI()
-	f.chooseAccess(named)
+	spec.MPIDaemons = slices.ContainsFunc(f.paths("PATH"), func(dir string) bool {
+		return f.isInPlace(dir) && slices.ContainsFunc(f.Files.List(dir), func(n item.Name) bool { return n.Name == "orted" || n.Name == "prted" })
+	})
 	return f.Found
 }
 
-func (f *finder) lookPath(word string) string {
-	if strings.Contains(word, "/") {
-		word = f.absolute(word)
+// CanRun is for job.Inspect.
+func (f *finder) CanRun(file string) bool {
+	if !(plainFiles{}).CanRun(file) {
+		return false
 	}
-	path, _ := exec.LookPath(word)
-	if filepath.IsAbs(path) {
-		f.spec.Pins = append(f.spec.Pins, path) // or the root would read its symlinks again
+	f.spec.Pins = append(f.spec.Pins, file) // or the root would read its symlinks again
+	return true
+}
+
+// Head returns the start of a small regular file, or "". To read part of a large one would cost the job a fetch.
+func (f *finder) Head(file string) string {
+	const small = 64 << 10
+	if info, err := os.Stat(file); err != nil || info.Size() > small {
+		return ""
 	}
-	return path
+	content, err := f.Files.Open(file)
+	if err != nil {
+		return ""
+	}
+	defer content.Close()
+	return job.Head(content)
 }
 
 // paths returns the entries of some search paths. `env NAME=value` in the command sets those too.
 func (f *finder) paths(variables ...string) (paths []string) {
 	for _, name := range variables {
-		for _, p := range filepath.SplitList(job.Getenv(slices.Concat(f.Environ, f.Command), name)) {
-			if name != "OLDPWD" && (filepath.IsAbs(p) || name == "PYTHONPATH") {
-				paths = append(paths, f.absolute(p))
+		for _, p := range filepath.SplitList(job.Getenv(slices.Concat(f.Environ, f.Command[:f.program.At]), name)) {
+			if filepath.IsAbs(p) || name == "PYTHONPATH" && p != "" {
+				paths = append(paths, job.Absolute(f.WorkDir, p))
 			}
 		}
 	}
 	return paths
 }
 
-func (f *finder) absolute(p string) string {
-	if filepath.IsAbs(p) {
-		return filepath.Clean(p)
+// code returns the ranks' program, its interpreter and its script.
+func (f *finder) code() []string {
+	files := []string{f.program.File, f.program.Interpreter}
+	if f.program.Script > 0 {
+		files = append(files, job.Absolute(f.WorkDir, f.Command[f.program.Script]))
 	}
-	return filepath.Join(f.WorkDir, p)
+	return slices.DeleteFunc(files, func(file string) bool { return file == "" })
 }
 
 func realPath(p string) string {
 	resolved, _ := filepath.EvalSymlinks(p)
 	return cmp.Or(resolved, p)
-}
-
-// examineEach looks at each of dirs that the search covers.
-func (f *finder) examineEach(dirs []string, examine func(dir string)) {
-	for _, dir := range dirs {
-		if f.OnlyNamed && !job.WithinAny(dir, f.Named) {
-			continue
-		}
-		// A tree may go in place if ranks enter a namespace anyway, or if --software names it. `--software .`
-		// does not count, or an environment inside the project would bring a namespace that nobody asked for.
-		f.inPlaceAllowed = len(f.spec.RequiredInPlace)+len(f.spec.SavedDirs) > 0 ||
-			slices.ContainsFunc(f.Named, func(n string) bool { return job.Within(dir, n) && !job.Within(f.WorkDir, realPath(n)) })
-		examine(dir)
-	}
 }
 
 // serves reports whether dir is a directory that the job may serve.
@@ -184,40 +165,15 @@ func (f *finder) serves(dir string) bool {
 	return err == nil && !job.WithinAny(resolved, f.spec.Excluded) && (f.Shared(resolved) || job.WithinAny(resolved, f.Named))
 }
 
-// firstVisit reports whether dir is served, and has not yet been visited in that role.
-func (f *finder) firstVisit(role, dir string) bool {
-	first := !f.seen[role+dir]
-	f.seen[role+dir] = true
-	return first && f.serves(dir)
+func (f *finder) isInPlace(path string) bool {
+	return len(f.spec.InPlace) > 0 && job.WithinAny(realPath(path), f.spec.InPlace)
 }
 
-// add records a tree, under the name that it was found by and under its real one.
-func (f *finder) add(dir string, kind job.Kind, settings ...string) {
-	resolved := realPath(dir)
-	if kind == job.Module && !f.program.Modules && job.WithinAny(resolved, f.Named) {
-		kind = job.Named // there is no module to unload
-	}
-	for _, path := range slices.Compact([]string{dir, resolved}) {
-		tree := job.Tree{Path: path, Real: resolved, Kind: kind, Settings: settings}
-		if i := slices.IndexFunc(f.spec.Trees, func(t job.Tree) bool { return t.Path == path }); i < 0 {
-			f.spec.Trees = append(f.spec.Trees, tree)
-		} else if f.spec.Trees[i].Kind == job.Named {
-			f.spec.Trees[i] = tree
-		}
-	}
-}
-
-// addCode adds dir or, if the job writes there or it is not all software, its subdirectories of code.
-func (f *finder) addCode(dir string, whole bool, kind job.Kind, settings ...string) {
-	if whole && !job.Holds(dir, f.written...) && !job.Holds(realPath(dir), f.written...) {
-		f.add(dir, kind, settings...)
-		return
-	}
-	for _, sub := range f.subdirectories(dir) {
-		if isCodeDir(sub) {
-			f.addCode(sub, true, kind, settings...)
-		}
-	}
+// firstVisit reports whether path has not yet been visited in that role.
+func (f *finder) firstVisit(role, path string) bool {
+	first := !f.seen[role+path]
+	f.seen[role+path] = true
+	return first
 }
 
 func (f *finder) subdirectories(dir string) (dirs []string) {
@@ -233,3 +189,9 @@ func (f *finder) subdirectories(dir string) (dirs []string) {
 func has(dir string, names ...string) bool {
 	return slices.ContainsFunc(names, func(name string) bool { return unix.Access(dir+"/"+name, unix.F_OK) == nil })
 }
+
+func namedOneOf(names string) func(string) bool {
+	return func(p string) bool { return slices.Contains(strings.Fields(names), filepath.Base(p)) }
+}
+
+var isCodeDir = namedOneOf("bin sbin lib lib64 libexec")

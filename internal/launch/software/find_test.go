@@ -5,124 +5,188 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/plan/loader/loadertest"
 	"kestrel.example/treecache/internal/storage"
 )
 
-func TestFind(t *testing.T) {
-	const (
-		conda   = "conda/conda-meta/history conda/bin/python "
-		site    = "conda/lib/python3.12/site-packages/"
-		active  = "CONDA_PREFIX=@/conda "
-		app     = "app/bin/x app/lib/y app/share/z app.lua='@/app/bin' "
-		loaded  = "PATH=@/app/bin LOADEDMODULES=app _LMFILES_=@/app.lua "
-		venv    = conda + "v/pyvenv.cfg=home=@/conda/bin "
-		project = "work/t.py work/pkg/__init__.py work/figures/x "
-	)
-	// In each field @ is the top of shared storage. A file is NAME or NAME=CONTENT.
-	for name, c := range map[string]struct {
-		files, environ, command   string
-		named, insisted, excluded string
-		relocated, inPlace, left  string
-	}{
-		"conda": {
-			files: conda + "base/conda-meta/h base/condabin/conda", environ: active + "PATH=@/conda/bin:@/base/condabin:/usr/bin:@/gone",
-			relocated: "conda base/condabin",
+// A layout is a job on storage. In each field @ is the top of that storage, and @/sw is a mount point.
+type layout struct {
+	// A file is NAME, NAME=TEXT, NAME->TARGET, or NAME=elf:RPATH.
+	files, environ, command   string
+	named, insisted, excluded string
+	steps, noNamespaces       bool
+	// The rest is what Find must make of it.
+	relocated, inPlace, left, cover string
+}
+
+const (
+	conda   = "conda/conda-meta/history conda/bin/python "
+	site    = "conda/lib/python3.12/site-packages/"
+	active  = "PATH=@/conda/bin:/usr/bin "
+	app     = "app/bin/x app/lib/y app/share/z "
+	loaded  = "PATH=@/app/bin:/usr/bin "
+	venv    = conda + "v/bin/python v/pyvenv.cfg=home=@/conda/bin "
+	project = "work/t.py work/pkg/__init__.py work/figures/x "
+	wrapper = "work/go=#!/bin/bash\n "
+)
+
+func TestWithNoFlagOnlyTheProgramsEnvironmentIsCached(t *testing.T) {
+	check(t, map[string]layout{
+		"conda":                     {files: conda + "base/condabin/conda", environ: "PATH=@/conda/bin:@/base/condabin:@/gone", command: "python", relocated: "conda"},
+		"by its path":               {files: conda, command: "@/conda/bin/python", relocated: "conda"},
+		"by a #! line":              {files: conda + "work/t=#!/usr/bin/env\tpython\n", environ: active, command: "./t", relocated: "conda", left: "work", cover: "work"},
+		"excluded":                  {files: conda, environ: active, command: "python", excluded: "@/conda"},
+		"not the program's":         {files: conda, environ: active, command: "true", left: "conda/bin", cover: "conda"},
+		"behind a wrapper":          {files: conda + wrapper, environ: active, command: "./go python", left: "work conda/bin", cover: "work conda"},
+		"for later steps":           {files: conda + wrapper, environ: active, command: "./go", steps: true, relocated: "conda", left: "work", cover: "work"},
+		"whatever a script says":    {files: conda + "work/t.py=import\tvenv", environ: active, command: "python t.py --mode eval", relocated: "conda", left: "work", cover: "work"},
+		"an installer":              {files: conda, environ: active, command: "python -m venv new"},
+		"a venv on a local Python":  {files: "v/bin/python v/pyvenv.cfg=home=/usr/bin", command: "@/v/bin/python", relocated: "v"},
+		"a venv on a shared base":   {files: venv, command: "@/v/bin/python", relocated: "v conda"},
+		"a venv on a module":        {files: "py/bin/python py/lib/l v/bin/python v/pyvenv.cfg=home=@/py/bin", command: "@/v/bin/python", relocated: "v py/bin py/lib"},
+		"a venv that is the work":   {files: "work/bin/python work/lib/l work/pyvenv.cfg=home=/usr/bin", command: "bin/python", relocated: "work/bin work/lib"},
+		"R":                         {files: conda + "conda/lib/R/x", environ: active, command: "python", relocated: "conda", left: "conda/lib", cover: "conda"},
+		"Rscript":                   {files: conda + "conda/lib/R/x conda/bin/Rscript", environ: active, command: "Rscript", left: "conda", cover: "conda"},
+		"Julia":                     {files: conda + "conda/lib/julia/x", environ: active, command: "python", left: "conda", cover: "conda"},
+		"a module":                  {files: app, environ: loaded, command: "x", left: "app/bin", cover: "app"},
+		"a module beside a thesis":  {files: app + "app/thesis/z", environ: loaded, command: "x", left: "app/bin", cover: "app/bin"},
+		"modules on a mount":        {files: "sw/a/bin/x sw/b/lib/y", environ: "PATH=@/sw/a/bin LD_LIBRARY_PATH=@/sw/b/lib", command: "x", left: "sw/a/bin sw/b/lib", cover: "sw"},
+		"on a mount with output":    {files: "sw/a/bin/x", environ: "PATH=@/sw/a/bin", command: "x --out=@/sw/out", left: "sw/a/bin", cover: "sw/a"},
+		"many modules":              {files: "m/o/a/bin/x m/o/b/bin/x m/o/c/bin/x m/o/d/bin/x", environ: "PATH=@/m/o/a/bin:@/m/o/b/bin:@/m/o/c/bin:@/m/o/d/bin", command: "x", left: "m/o/a/bin m/o/b/bin m/o/c/bin m/o/d/bin", cover: "m/o"},
+		"an RPATH":                  {files: "work/x=elf:@/dep/lib dep/lib/y", command: "./x", left: "work dep/lib", cover: "work dep"},
+		"source on PYTHONPATH":      {files: conda + "src/p/__init__.py", environ: active, command: "env PYTHONPATH=@/src python", relocated: "conda", left: "src", cover: "src"},
+		"pip --user":                {files: conda + "home/.local/lib/python3.12/site-packages/m.py", environ: active + "HOME=@/home", command: "python", relocated: "conda", left: "home/.local/lib", cover: "home/.local/lib"},
+		"an editable install":       {files: conda + project + site + "a.pth=@/work", environ: active, command: "python", relocated: "conda", left: "work", cover: "work"},
+		"an editable with a finder": {files: conda + site + "__editable___p_finder.py=MAPPING={'p':'@/repo/p'} repo/p/__init__.py", environ: active, command: "python", relocated: "conda", left: "repo/p", cover: "repo/p"},
+		"a relative .pth":           {files: conda + project + site + "a.pth=../../../../work", environ: active, command: "python", left: "conda", cover: "work conda"},
+		"a symlink to source":       {files: conda + project + site + "pkg->@/work/pkg", environ: active, command: "python", left: "conda", cover: "work conda"},
+	})
+}
+
+func TestANamedTreeGoesInPlaceWhereThePrefixIsNotEnough(t *testing.T) {
+	check(t, map[string]layout{
+		"a module":                {files: app, environ: loaded, command: "x", named: "@/app", relocated: "app"},
+		"in a shell":              {files: app, environ: loaded, command: "bash -c x", named: "@/app", inPlace: "app"},
+		"behind a wrapper":        {files: app + wrapper, environ: loaded, command: "timeout -s KILL 9 ./go x", named: "@/app @/work", relocated: "work", inPlace: "app"},
+		"for unknown steps":       {files: app, environ: loaded, steps: true, named: "@/app", inPlace: "app"},
+		"a mount point":           {files: "sw/a/bin/x", environ: "PATH=@/sw/a/bin", command: "x", named: "@/sw", inPlace: "sw"},
+		"an environment on it":    {files: "sw/e/conda-meta/h sw/e/bin/python", command: "@/sw/e/bin/python", named: "@/sw", inPlace: "sw"},
+		"nothing leads there":     {files: app, command: "true", named: "@/app", inPlace: "app"},
+		"an RPATH":                {files: app + "app/bin/x=elf:@/app/lib", environ: loaded, command: "x", named: "@/app", inPlace: "app"},
+		"an RPATH in any layout":  {files: "app/py/p/q/ext.so=elf:@/app/deps/x app/deps/x/y", environ: "PYTHONPATH=@/app/py", command: "/bin/true", named: "@/app", inPlace: "app"},
+		"an RPATH of the user's":  {files: app + "work/x=elf:@/app/lib", environ: loaded, command: "./x", named: "@/app @/work", relocated: "work", inPlace: "app"},
+		"RPATHs to other trees":   {files: app + "app/bin/x=elf:@/b/lib b/lib/libdep.so=elf:@/c/x c/x/y", environ: loaded, command: "x", named: "@/app", relocated: "app", inPlace: "b/lib c/x"},
+		"a Spack view":            {files: "view/bin/x->@/opt/a/bin/x opt/a/bin/x", environ: "PATH=@/view/bin", command: "x", named: "@/view", inPlace: "view opt/a/bin"},
+		"R":                       {files: conda + "conda/lib/R/x", environ: active, command: "python", named: "@/conda", inPlace: "conda"},
+		"with a part excluded":    {files: app, environ: loaded, command: "bash", named: "@/app", excluded: "@/app/share", inPlace: "app/bin app/lib"},
+		"an environment":          {files: venv, environ: "PATH=@/v/bin", command: "python", named: "@/v", relocated: "v conda"},
+		"a venv takes its base":   {files: venv, environ: "PATH=@/v/bin:/usr/bin", command: "bash", named: "@/v", inPlace: "v conda"},
+		"as with --in-place":      {files: venv, environ: "PATH=@/v/bin", command: "python", insisted: "@/v", inPlace: "v conda"},
+		"input takes no software": {files: venv + "data/x", environ: "PATH=@/v/bin", command: "python", insisted: "@/data", relocated: "v conda", inPlace: "data"},
+		"pip --user":              {files: "home/.local/lib/python3.12/site-packages/m.py", environ: "HOME=@/home", command: "/bin/true", named: "@/home/.local", relocated: "home/.local"},
+		"a project":               {files: conda + project, environ: active, command: "python t.py --out=@/work/figures", named: "@/work", relocated: "work conda"},
+		"an editable project":     {files: conda + project + site + "a.pth=@/work", environ: active, command: "python", named: "@/work", relocated: "work conda", inPlace: "work/pkg"},
+		"on PYTHONPATH too":       {files: conda + project + site + "a.pth=@/work", environ: active + "PYTHONPATH=@/work", command: "python", named: "@/work", relocated: "work conda"},
+		"a venv in a project, behind a wrapper": {
+			files: wrapper + "work/v/bin/python work/v/pyvenv.cfg=", environ: "PATH=@/work/v/bin", command: "./go python", named: "@/work", relocated: "work", left: "work/v/bin", cover: "work/v",
 		},
-		"an environment that only the command names": {files: conda, command: "@/conda/bin/python", relocated: "conda"},
-		"variables set by env":                       {files: "site-packages/m.py", command: "env PYTHONPATH=@/site-packages x", relocated: "site-packages"},
-		"an excluded environment":                    {files: conda, environ: active, excluded: "@/conda"},
-		"R":                                          {files: conda + "conda/lib/R/x", environ: active, relocated: "conda", left: "conda"},
-		"R, named":                                   {files: conda + "conda/lib/R/x", environ: "PATH=@/conda/bin", named: "@/conda", relocated: "conda", inPlace: "conda"},
-		"Julia's depot stays writable": {
-			files: conda + "conda/share/julia/x conda/lib/julia/x", environ: active + "JULIA_DEPOT_PATH=@/conda/share/julia:", left: "conda/bin conda/lib",
-		},
-		"a venv on the machine's own Python": {files: "v/pyvenv.cfg=home=/usr/bin", environ: "VIRTUAL_ENV=@/v", relocated: "v"},
-		"a venv on a shared base":            {files: venv, environ: "VIRTUAL_ENV=@/v", relocated: "v conda"},
-		"a venv on the user's own build":     {files: "py/bin/python py/lib/l v/pyvenv.cfg=home=@/py/bin", environ: "VIRTUAL_ENV=@/v", relocated: "v py"},
-		"a venv in place takes its base":     {files: venv, environ: "VIRTUAL_ENV=@/v", insisted: "@/v", relocated: "conda", inPlace: "v conda"},
-		"input in place takes no software":   {files: venv + "data/x", environ: "VIRTUAL_ENV=@/v", insisted: "@/data", relocated: "v conda", inPlace: "data"},
-		"pip --user": {
-			files: "home/.local/bin/x home/.local/share/z home/.local/lib/python3.12/site-packages/m.py", environ: "HOME=@/home PATH=@/home/.local/bin",
-			relocated: "home/.local/lib/python3.12 home/.local/bin",
-		},
-		"pip --user, named":       {files: "home/.local/lib/python3.12/site-packages/m.py", environ: "HOME=@/home", named: "@/home/.local", relocated: "home/.local"},
-		"a venv's base, named":    {files: venv, environ: "VIRTUAL_ENV=@/v", named: "@/conda", relocated: "v conda"},
-		"source on PYTHONPATH":    {files: "src/p/__init__.py", environ: "PYTHONPATH=@/src", left: "src"},
-		"the user's own programs": {files: "me/bin/x me/lib/y", environ: "PATH=@/me/bin", left: "me/bin"},
-		"an editable install":     {files: conda + project + site + "a.pth=@/work", environ: active, relocated: "conda", left: "work"},
-		"an editable install with a finder": {
-			files: conda + site + "__editable___p_finder.py=MAPPING={'p':'@/repo/p'} repo/p/__init__.py", environ: active, relocated: "conda", left: "repo/p",
-		},
-		"the script": {files: project, command: "python t.py", left: "work"},
-		"a project":  {files: project, command: "python t.py --out=@/work/figures", named: "@/work", relocated: "work"},
-		"a project that is an editable install": {
-			files: conda + project + site + "a.pth=@/work", environ: active, named: "@/work", relocated: "work conda", inPlace: "work/pkg",
-		},
-		"an editable install that is on PYTHONPATH too": {
-			files: conda + project + site + "a.pth=@/work", environ: active + "PYTHONPATH=@/work", named: "@/work", relocated: "work conda",
-		},
-		"a module":                         {files: app, environ: loaded, command: "x", relocated: "app"},
-		"a module in a shell":              {files: app, environ: loaded, command: "bash -c x", left: "app"},
-		"a script that launches the ranks": {files: app + "work/go.sh=srun\tx", environ: loaded, command: "./go.sh", relocated: "app", left: "work"},
-		"a named module in a shell":        {files: app, environ: loaded, command: "bash -c x", named: "@/app", inPlace: "app"},
-		"a shell script with no suffix":    {files: app + "work/go=#!/bin/bash\n", environ: loaded, command: "timeout -s KILL 9 ./go", left: "app work"},
-		"a module beside other things":     {files: app + "app/thesis/z", environ: loaded, relocated: "app/bin app/lib"},
-		"a wrapper script":                 {files: app + "app/bin/x=#!/bin/sh\n@/app/lib/y", environ: loaded, relocated: "app", left: "app"},
-		"a job script that names the environment": {
-			files: conda + "work/go.sh=@/conda/bin/python", environ: active, command: "sh go.sh", named: "@/work", relocated: "work conda", left: "conda",
-		},
-		"a command that makes a venv": {files: conda, environ: active, command: "python -m venv new", left: "conda"},
-		"a script that builds an extension": {
-			files: conda + "work/t.py=import\ttorch.utils.cpp_extension", environ: active, command: "python t.py", named: "@/conda", inPlace: "conda", left: "work",
-		},
-		"a module of the user's that makes a venv": {
-			files: conda + "work/t.py=import\tpkg work/pkg/__init__.py=import\th work/h.py=import\tcpp_extension", environ: active, command: "python t.py", left: "conda work",
-		},
-		"a module that the script does not import": {
-			files: conda + "work/t.py=import\tos work/h.py=import\tcpp_extension", environ: active, command: "python t.py", relocated: "conda", left: "work",
-		},
-		"a wrapper that leaves PATH alone": {files: conda + "work/go=LD_LIBRARY_PATH=x\tpython\t./t.py", environ: active, command: "bash -e go", relocated: "conda", left: "work"},
-		"a wrapper that reads other code":  {files: conda + "work/go=true\n.\tsetup", environ: active, command: "bash -eo pipefail go", left: "conda work"},
-		"a relative .pth":                  {files: conda + project + site + "a.pth=../../../../work", environ: active, left: "conda"},
-		"a relative .pth to named source":  {files: conda + project + site + "a.pth=../../../../work", environ: active, named: "@/work", relocated: "work conda"},
-		"a tree that nothing leads to":     {files: "app/x", named: "@/app", relocated: "app", inPlace: "app"},
-	} {
+	})
+}
+
+func TestWithoutNamespacesAMountPointGoesByThePrefixUnlessItsBinariesNameIt(t *testing.T) {
+	for files, want := range map[string]bool{"sw/a/bin/x sw/a/lib/y": true, "sw/a/bin/x sw/a/lib/y.so=elf:@/sw/a/lib": false} {
+		c := layout{files: files, environ: "PATH=@/sw/a/bin LD_LIBRARY_PATH=@/sw/a/lib", command: "x", named: "@/sw", noNamespaces: true}
+		top := c.install(t)
+		spec, _ := c.find(t, top)
+		spec.InPlace = nil
+		assert.Equal(t, want, spec.Relocation().Relocates(top+"/sw/a/lib", job.Program{File: "x"}), files)
+	}
+}
+
+func TestAStepLearnsOfPackagesThatWereInstalledSinceTheStart(t *testing.T) {
+	c := layout{files: venv + site + "old.py", environ: "PATH=@/v/bin", steps: true}
+	top := c.install(t)
+	time.Sleep(20 * time.Millisecond) // for the clock that stamps files
+	_, found := c.find(t, top)
+	assert.Empty(t, found.Installed.Changed())
+	for env, want := range map[string]string{"/v": "", "/conda": top + "/conda"} {
+		assert.Equal(t, want, found.Installed.Unknown(Search{Command: []string{top + env + "/bin/python"}, Shared: found.Shared}))
+	}
+	require.NoError(t, os.Mkdir(top+"/"+site+"new-1.dist-info", 0o755))
+	assert.Equal(t, []string{top + "/v"}, found.Installed.Changed())
+}
+
+// check also requires that the flags which a launch suggests leave nothing on storage.
+func check(t *testing.T, layouts map[string]layout) {
+	for name, c := range layouts {
 		t.Run(name, func(t *testing.T) {
-			top, err := filepath.EvalSymlinks(t.TempDir())
-			require.NoError(t, err)
-			words := func(text string) []string {
-				return strings.FieldsFunc(strings.ReplaceAll(text, "@", top), func(r rune) bool { return r == ' ' })
-			}
-			for _, file := range words(c.files) {
-				name, content, _ := strings.Cut(file, "=")
-				require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(top, name)), 0o755))
-				require.NoError(t, os.WriteFile(filepath.Join(top, name), []byte(content), 0o755))
-			}
-			files := storage.NewPlanner(storage.Config{})
-			defer files.Close()
-			spec, err := job.Plan(job.Spec{
-				Software: words(c.named), InPlace: words(c.insisted), Excluded: words(c.excluded),
-				Nodes: make([]job.Address, 1), FanOut: 1, Stripes: 1, MaxFetches: 1, StorageCalls: 1, Deadline: job.DefaultDeadline,
-			}, nil, nil, nil)
-			require.NoError(t, err)
-			found := Find(spec, Search{
-				Files: files, Command: words(c.command), Environ: words(c.environ), WorkDir: top + "/work",
-				Shared: func(p string) bool { return job.Within(p, top) },
-			})
-			var left []string
-			for _, n := range found.Left {
-				left = append(left, n.Dir)
-			}
-			assert.ElementsMatch(t, words(c.relocated), below(top, found.Relocated), "by the prefix")
-			assert.ElementsMatch(t, words(c.inPlace), below(top, spec.InPlace), "in place")
-			assert.ElementsMatch(t, words(c.left), below(top, job.Outermost(left)), "left on storage")
+			top := c.install(t)
+			spec, found := c.find(t, top)
+			assert.ElementsMatch(t, strings.Fields(c.relocated), below(top, dirsOf(found.Relocated)), "by the prefix")
+			assert.ElementsMatch(t, strings.Fields(c.inPlace), below(top, spec.InPlace), "in place")
+			assert.ElementsMatch(t, strings.Fields(c.left), below(top, dirsOf(found.Left)), "left on storage")
+			assert.ElementsMatch(t, strings.Fields(c.cover), below(top, found.Cover), "suggested")
+			c.named += " " + strings.Join(found.Cover, " ")
+			_, found = c.find(t, top)
+			assert.Empty(t, found.Left, "left with those flags")
 		})
 	}
+}
+
+func (c layout) install(t *testing.T) (top string) {
+	top, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir(top+"/work", 0o755))
+	for _, file := range words(top, c.files) {
+		name, content, hasContent := strings.Cut(file, "=")
+		name, target, isLink := strings.Cut(name, "->")
+		name = filepath.Join(top, name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(name), 0o755))
+		if rpath, ok := strings.CutPrefix(content, "elf:"); ok {
+			content = string(loadertest.Library(rpath, []string{"libdep.so"}))
+		} else if !hasContent {
+			content = "\x00"
+		}
+		if isLink {
+			require.NoError(t, os.Symlink(target, name))
+		} else {
+			require.NoError(t, os.WriteFile(name, []byte(content), 0o755))
+		}
+	}
+	return top
+}
+
+func (c layout) find(t *testing.T, top string) (*job.Spec, Found) {
+	files := storage.NewPlanner(storage.Config{})
+	defer files.Close()
+	spec, err := job.Plan(job.Spec{
+		Software: words(top, c.named), InPlace: words(top, c.insisted), Excluded: words(top, c.excluded),
+		Nodes: make([]job.Address, 1), FanOut: 1, Stripes: 1, MaxFetches: 1, StorageCalls: 1, Deadline: job.DefaultDeadline,
+	}, nil, nil, nil)
+	require.NoError(t, err)
+	return spec, Find(spec, Search{
+		Files: files, Command: words(top, c.command), Environ: words(top, c.environ), WorkDir: top + "/work", Steps: c.steps,
+		Shared:        func(p string) bool { return job.Within(p, top) },
+		IsMountPoint:  func(p string) bool { return p == top+"/sw" },
+		HasNamespaces: func() bool { return !c.noNamespaces },
+	})
+}
+
+func words(top, text string) []string {
+	return strings.FieldsFunc(strings.ReplaceAll(text, "@", top), func(r rune) bool { return r == ' ' })
+}
+
+func dirsOf(notes []Note) (dirs []string) {
+	for _, n := range notes {
+		dirs = append(dirs, n.Dir)
+	}
+	return job.Outermost(dirs)
 }
 
 func below(top string, paths []string) (relative []string) {

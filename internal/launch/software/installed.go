@@ -4,177 +4,88 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
 )
 
-// This file tells installed software from the user's own files.
-
-func namedOneOf(names string) func(string) bool {
-	return func(p string) bool { return slices.Contains(strings.Fields(names), filepath.Base(p)) }
+// Installed is what the launch tells later steps about the job's environments.
+type Installed struct {
+	// Known are the real paths that the launch has dealt with, or "/" if it was told to look for none.
+	Known []string
+	// Watched are the environments that go by the prefix.
+	Watched []installation
 }
 
-var (
-	isCodeDir      = namedOneOf("bin sbin lib lib64 libexec")
-	isInstalledDir = namedOneOf("bin sbin lib lib64 libexec include share etc man doc docs examples cmake .spack easybuild")
-	isSiteDir      = namedOneOf("site-packages dist-packages")
-)
-
-// onlyInstalled reports whether dir has only the subdirectories of an installation. A
-// group's directory may have programs too, but beside its members' output.
-func (f *finder) onlyInstalled(dir string) bool {
-	return !slices.ContainsFunc(f.subdirectories(dir), func(sub string) bool { return !isInstalledDir(sub) })
+// An installation records the directories that installers change.
+type installation struct {
+	// Names are the environment's, with and without symlinks resolved.
+	Names  []string
+	Stamps map[string]stamp
 }
 
-// isUsersOwn reports whether the user owns or can change dir, and nothing says that it is installed.
-func (f *finder) isUsersOwn(dir string) bool {
-	info, err := os.Stat(dir)
-	mine := err == nil && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() || unix.Access(dir, unix.W_OK) == nil
-	return mine && !job.Holds(dir, f.dependencies...) && !f.inModuleFile(dir)
+// A stamp differs once a directory has been replaced, or its names have changed. That of a missing one is zero.
+type stamp struct {
+	Inode uint64
+	Ctime unix.StatxTimestamp
 }
 
-func (f *finder) inModuleFile(dir string) bool {
-	return slices.ContainsFunc([]string{`"`, `'`, "\n", " ", "/bin", "/lib"}, func(end string) bool { return strings.Contains(f.moduleFiles(), dir+end) })
+// stampOf asks storage itself, whatever this client has cached.
+func stampOf(dir string) stamp {
+	var st unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_FORCE_SYNC, unix.STATX_INO|unix.STATX_CTIME, &st)
+	return stamp{st.Ino, st.Ctime}
 }
 
-// examinePrograms looks at a directory of programs or libraries, and the installation that it is part of.
-func (f *finder) examinePrograms(dir string) {
-	if !f.firstVisit("programs", dir) {
+// watch records an environment whose packages are installed in tops.
+func (f *finder) watch(env string, tops []string) {
+	if !f.Steps {
 		return
 	}
-	top := filepath.Dir(dir)
-	if isCodeDir(dir) && f.serves(top) {
-		f.examineInstallation(top)
-	}
-	switch tree, covered := job.TreeOf(dir, f.spec.Trees); {
-	case covered && tree.Kind != job.Named && tree.Kind != job.Project:
-	case has(top, "conda-meta"): // its condabin
-		f.addCode(dir, true, f.environmentKind(top))
-	case !f.isUsersOwn(dir):
-		f.addCode(dir, isCodeDir(dir) || isCodeDir(top) || f.inModuleFile(dir) || f.onlyInstalled(dir), job.Module)
-		f.sampleFiles(dir, dir)
-	case !covered:
-		f.leaveOnStorage(dir, "your own programs")
-	}
-}
-
-// examineInstallation looks at an environment, or what `make install` leaves.
-func (f *finder) examineInstallation(top string) {
-	if !f.firstVisit("installation", top) {
-		return
-	}
-	venv, conda := has(top, "pyvenv.cfg"), has(top, "conda-meta")
-	kind := job.Module
-	if venv || conda {
-		kind = f.environmentKind(top)
-	}
-	if has(top, "lib/julia") {
-		f.fixed = append(f.fixed, Note{top, "Julia compiles for one path"})
-	}
-	switch {
-	case venv:
-		f.addCode(top, true, kind)
-		f.addVenvBase(top)
-	case conda && has(top, "ssl/openssl.cnf"): // which every Python that imports ssl reads
-		f.addCode(top, true, kind, "OPENSSL_CONF="+top+"/ssl/openssl.cnf")
-	case conda:
-		f.addCode(top, true, kind)
-	case has(top, ".spack", "easybuild") || !f.isUsersOwn(top):
-		f.addCode(top, len(f.subdirectories(top)) > 1 && f.onlyInstalled(top), kind)
-	}
-	if !venv && !conda {
-		for _, code := range []string{"bin", "lib", "lib64"} {
-			f.sampleFiles(top, filepath.Join(top, code))
+	stamps := map[string]stamp{}
+	for _, top := range tops {
+		dirs := []string{top + "/conda-meta", top + "/bin", top + "/lib"}
+		for _, lib := range f.pythonLibraries(top) {
+			dirs = append(dirs, filepath.Join(lib, "site-packages"))
+		}
+		for _, dir := range dirs {
+			stamps[dir] = stampOf(dir)
 		}
 	}
-	if has(top, "lib/R", ".spack") {
-		f.followAbsolute(top, top, "its own path is built into its programs")
-	}
-	f.examineEditables(top)
+	f.Installed.Watched = append(f.Installed.Watched, installation{slices.Compact([]string{env, realPath(env)}), stamps})
 }
 
-// environmentKind allows for an environment that came with a module.
-func (f *finder) environmentKind(top string) job.Kind {
-	if f.program.Modules && !f.isUsersOwn(top) {
-		return job.Module
-	}
-	return job.Environment
-}
-
-// examineSources looks at a directory on Python's path.
-func (f *finder) examineSources(dir string) {
-	if _, covered := job.TreeOf(dir, f.spec.Trees); covered || !f.firstVisit("sources", dir) {
-		return
-	}
-	if isSiteDir(dir) || f.inModuleFile(dir) {
-		f.addCode(dir, true, job.Module)
-	} else {
-		f.leaveOnStorage(dir, "source on PYTHONPATH")
-	}
-}
-
-// addUserPackages adds what `pip install --user` has put in base. Every Python looks there,
-// so the ranks' Pythons look through the cache even if there is nothing to find.
-func (f *finder) addUserPackages(base string) {
-	if f.OnlyNamed && !job.WithinAny(base, f.Named) || !f.serves(filepath.Dir(base)) || job.WithinAny(base, f.spec.Relocation().Except) {
-		return
-	}
-	libraries := f.pythonLibraries(base)
-	f.searched = append(f.searched, libraries...)
-	if len(libraries) > 0 && !f.serves(base) {
-		return
-	}
-	for _, dir := range libraries {
-		f.addCode(dir, true, job.Environment)
-	}
-	if len(libraries) > 0 && f.serves(base+"/bin") {
-		f.addCode(base+"/bin", true, job.Environment)
-		f.Left = slices.DeleteFunc(f.Left, func(n Note) bool { return n.Dir == base+"/bin" })
-	}
-	if len(libraries) > 0 {
-		f.examineEditables(base)
-	}
-	for i, t := range f.spec.Trees {
-		if t.Kind == job.Environment {
-			f.spec.Trees[i].Settings = append(slices.Clip(t.Settings), "PYTHONUSERBASE="+base)
+// Changed returns the environments in which packages have since been installed or removed, by all of their names.
+func (all Installed) Changed() (environments []string) {
+	for _, i := range all.Watched {
+		for dir, was := range i.Stamps {
+			if stampOf(dir) != was {
+				environments = append(environments, i.Names...)
+				break
+			}
 		}
 	}
+	return environments
 }
 
-// pythonLibraries returns the directories such as lib/python3.12 in top.
-func (f *finder) pythonLibraries(top string) []string {
-	return slices.DeleteFunc(f.subdirectories(top+"/lib"), func(dir string) bool { return !strings.HasPrefix(filepath.Base(dir), "python3") })
+// Unknown returns the environment on shared storage that holds a step's program, if the launch did not know of it.
+func (all Installed) Unknown(step Search) string {
+	workDir, _ := filepath.Abs(step.WorkDir) // or else no program is found by a relative name
+	p := job.Inspect(step.Command, step.Environ, workDir, plainFiles{})
+	top := realPath(filepath.Dir(filepath.Dir(p.Runs())))
+	if p.File == "" || p.Shell || p.Installer || job.WithinAny(top, all.Known) || !step.Shared(top) || !isEnvironment(top) {
+		return ""
+	}
+	return top
 }
 
-// configureOpenMPI has Open MPI load its plugins by the prefix. The variables for that would
-// also lead any other Open MPI to them, so the job must have only the one.
-func (f *finder) configureOpenMPI() {
-	var tops []string
-	for _, dir := range f.paths("PATH", "LD_LIBRARY_PATH") {
-		if top := filepath.Dir(dir); isCodeDir(dir) && f.seen["installation"+top] && has(top, "lib/openmpi") {
-			tops = append(tops, top)
-		}
-	}
-	tops = slices.Compact(tops)
-	if len(tops) != 1 {
-		return
-	}
-	top := tops[0]
-	settings := []string{"OPAL_PREFIX=" + top}
-	for part, setting := range map[string]string{
-		"share/pmix": "PMIX_PREFIX=" + top, "share/prte": "PRTE_PREFIX=" + top, "lib/ucx": "UCX_MODULE_DIR=" + top + "/lib/ucx",
-	} {
-		if has(top, part) {
-			settings = append(settings, setting)
-		}
-	}
-	for i, t := range f.spec.Trees {
-		if job.Within(top+"/lib", t.Path) && job.Within(t.Path, top) {
-			f.spec.Trees[i].MPISettings = settings
-		}
-	}
+// plainFiles looks at storage for job.Inspect. It reads no file, which would cost the job a fetch.
+type plainFiles struct{}
+
+func (plainFiles) CanRun(file string) bool {
+	info, err := os.Stat(file)
+	return err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0
 }
+
+func (plainFiles) Head(string) string { return "" }

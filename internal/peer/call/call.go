@@ -1,6 +1,6 @@
-// Package call matches the requests that a node makes of its peers with their
-// replies. A call has no deadline: it lasts for as long as the peer shows signs of
-// life. Like the machines that use it, it has no clock, goroutine or I/O.
+// Package call matches requests with their replies, between nodes and between the
+// processes of one. A call has no deadline: it lasts for as long as the other end shows signs
+// of life. Like the machines that use it, a Table has no clock, goroutine or I/O.
 package call
 
 import (
@@ -47,8 +47,8 @@ type call struct {
 	op    link.Op
 	body  []byte
 	reply Reply
-	// repeated says that the call has outlived one link already.
-	repeated bool
+	// lastTry says that the call ends with its link.
+	lastTry bool
 }
 
 // NewTable returns a Table whose calls are numbered from first. That must differ
@@ -57,9 +57,10 @@ func NewTable(net protocol.Network, h *health.Monitor, first uint64) *Table {
 	return &Table{net: net, health: h, serial: first}
 }
 
-// Call sends a request, which must be safe to repeat.
+// Call sends a request, which must be safe to repeat. A process of this node is not
+// judged, and lives for as long as its link.
 func (t *Table) Call(to topology.Node, op link.Op, body []byte, reply Reply) {
-	t.send(&call{to: to, op: op, body: body, reply: reply})
+	t.send(&call{to: to, op: op, body: body, reply: reply, lastTry: protocol.IsLocal(to)})
 }
 
 func (t *Table) send(c *call) {
@@ -69,31 +70,42 @@ func (t *Table) send(c *call) {
 	}
 	t.serial++
 	t.pending.Push(t.serial, c)
+	if protocol.IsLocal(c.to) {
+		t.net.Answer(c.to, c.op, request(t.serial, c.body))
+		return
+	}
 	t.health.Expect(c.to)
-	t.net.Ask(c.to, c.op, append(wire.Writer(nil).Uint(t.serial), c.body...))
+	t.net.Ask(c.to, c.op, request(t.serial, c.body))
+}
+
+func request(serial uint64, body []byte) []byte {
+	return append(wire.Writer(nil).Uint(serial), body...)
 }
 
 // Accept splits a peer's call into its request and the way to reply to it.
 func (t *Table) Accept(from topology.Node, message []byte) (request []byte, _ Reply, _ error) {
+	return accept(message, func(body []byte) { t.net.Answer(from, protocol.OpReply, body) })
+}
+
+func accept(message []byte, send func([]byte)) (request []byte, _ Reply, _ error) {
 	r := wire.NewReader(message)
 	serial := r.Uint()
-	return r.Rest(), func(o Outcome, body []byte) {
-		t.net.Answer(from, protocol.OpReply, wire.Writer(nil).Uint(serial).Uint(uint64(o)).Bytes(body))
-	}, r.Close()
+	return r.Rest(), func(o Outcome, body []byte) { send(wire.Writer(nil).Uint(serial).Uint(uint64(o)).Bytes(body)) }, r.Close()
+}
+
+func readReply(message []byte) (serial uint64, _ Outcome, body []byte, _ error) {
+	r := wire.NewReader(message)
+	return r.Uint(), Outcome(r.Below(int(outcomes))), r.Bytes(), r.Close()
 }
 
 // Replied takes an OpReply.
 func (t *Table) Replied(from topology.Node, message []byte) error {
-	r := wire.NewReader(message)
-	serial, outcome, body := r.Uint(), Outcome(r.Below(int(outcomes))), r.Bytes()
-	if err := r.Close(); err != nil {
-		return err
-	}
-	if c := t.pending.Get(serial); c != nil && c.to == from {
+	serial, outcome, body, err := readReply(message)
+	if c := t.pending.Get(serial); err == nil && c != nil && c.to == from {
 		t.pending.Delete(serial)
 		c.reply(outcome, append([]byte(nil), body...))
 	}
-	return nil
+	return err
 }
 
 // Lose ends the calls that went to node over a link that is gone. A link can close
@@ -104,10 +116,10 @@ func (t *Table) Lose(node topology.Node) {
 			continue
 		}
 		t.pending.Delete(serial)
-		if c.repeated {
+		if c.lastTry {
 			c.reply(Lost, nil)
 		} else {
-			c.repeated = true
+			c.lastTry = true
 			t.send(c)
 		}
 	}
@@ -116,7 +128,9 @@ func (t *Table) Lose(node topology.Node) {
 // Tick keeps the peers that owe replies under watch.
 func (t *Table) Tick() {
 	for _, c := range t.pending.All() {
-		t.health.Expect(c.to)
+		if !protocol.IsLocal(c.to) {
+			t.health.Expect(c.to)
+		}
 	}
 }
 

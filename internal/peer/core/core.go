@@ -13,6 +13,7 @@ import (
 	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/keep"
+	"kestrel.example/treecache/internal/peer/ordered"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/route"
 	"kestrel.example/treecache/internal/peer/transport/link"
@@ -34,7 +35,7 @@ type Cache interface {
 // Host is the rest of a node's process. No method waits, or calls back before it returns.
 type Host interface {
 	route.Storage
-	// Serve answers an OpCheckup, an OpOrder or an OpSurvey with this node's status.
+	// Serve answers an OpCheckup, an OpOrder, an OpRemember or an OpSurvey with this node's status.
 	Serve(op link.Op, request []byte, reply call.Reply)
 	// Stranded is told, now and then, while there is nobody to ask for items.
 	Stranded(protocol.Stranded)
@@ -59,6 +60,9 @@ type Node struct {
 	Router *route.Router
 	Keeper *keep.Keeper
 	lead   route.Lead
+	// sought are the items that wait for the next census, and counting says that one is under way.
+	sought   ordered.Map[item.ID, []func(census, []topology.Node)]
+	counting bool
 	// A patrol makes the slow checks. alert counts those that are left before the node naps.
 	sincePatrol health.Beats
 	alert       int
@@ -85,8 +89,8 @@ func (n *Node) judged(node topology.Node, lost bool) {
 	n.Router.Judged(node, lost)
 	if lost {
 		n.Calls.Lose(node)
-		n.Keeper.Lose(node)
 	}
+	n.Keeper.Judged(node, lost)
 }
 
 // Follow takes news of the root.
@@ -127,10 +131,7 @@ func (n *Node) Tick(slept health.Beats) {
 }
 
 // Want takes a request of this node's front.
-func (n *Node) Want(asker topology.Node, w protocol.Want) {
-	n.Router.Want(asker, w)
-	n.Keeper.Progress()
-}
+func (n *Node) Want(asker topology.Node, w protocol.Want) { n.Router.Want(asker, w) }
 
 // on acts on a decoded message, or returns why it could not be decoded.
 func on[M any](m M, err error) func(act func(M)) error {
@@ -150,12 +151,14 @@ func (n *Node) Receive(from topology.Node, op link.Op, body []byte) error {
 		return on(protocol.ReadWant(body))(func(w protocol.Want) { n.Router.Want(from, w) })
 	case protocol.OpPeek:
 		return on(protocol.ReadPeek(body))(func(p protocol.Peek) {
-			if n.Router.Peek(from, p); p.Need != protocol.Keeping {
+			if n.Router.Peek(from, p); p.Need != protocol.Keeping && !p.Relay && !p.Repeat {
 				n.Keeper.Peeked(from, p.ID)
 			}
 		})
 	case protocol.OpFail:
 		return on(protocol.ReadFail(body))(func(f *protocol.Fail) { n.Router.Failed(from, f) })
+	case protocol.OpRelay:
+		return on(protocol.ReadRelay(body, n.Topology.Nodes()))(func(m protocol.Relay) { n.Router.Relayed(from, m) })
 	case protocol.OpStranded:
 		return on(protocol.ReadStranded(body, n.Topology.Nodes(), n.Topology.Stripes()))(n.Router.PassStranded)
 	case protocol.OpReply:
@@ -174,7 +177,7 @@ func (n *Node) Receive(from topology.Node, op link.Op, body []byte) error {
 		return on(protocol.ReadID(request))(func(id item.ID) { reply(call.If(n.Keeper.Holds(id)), nil) })
 	case protocol.OpSurvey:
 		n.survey(n.Self, slices.Clone(request), func(answers []byte) { reply(call.Done, answers) })
-	case protocol.OpCheckup, protocol.OpOrder:
+	case protocol.OpCheckup, protocol.OpOrder, protocol.OpRemember:
 		n.Host.Serve(op, slices.Clone(request), reply)
 	default:
 		return errors.ErrUnsupported

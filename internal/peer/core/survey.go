@@ -1,12 +1,16 @@
 package core
 
 import (
-	"slices"
+	"bytes"
+	"encoding/json"
+	"strconv"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
 	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/transport/link"
+	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -14,7 +18,47 @@ import (
 const surveyStripe = 0
 
 // Statuses gathers what each node's Host says of it, in no order.
-func (n *Node) Statuses(done func(joined []byte)) { n.survey(n.Topology.Head(surveyStripe), nil, done) }
+func (n *Node) Statuses(done func(joined []byte)) { n.surveyAll(protocol.OpSurvey, nil, done) }
+
+// Summary gathers a status.Summary of the job as JSON, whose size is the same at every hop. It names no lost node's
+// host. Only the node that this one takes for the root can be it.
+func (n *Node) Summary(done func(encoded []byte)) {
+	n.surveyAll(protocol.OpSummary, []byte(strconv.Itoa(int(n.lead.Root))), done)
+}
+
+// mergeSummaries makes one summary of several that lie end to end.
+func mergeSummaries(answers []byte) []byte {
+	var parts []status.Summary
+	for d := json.NewDecoder(bytes.NewReader(answers)); ; {
+		var s status.Summary
+		if d.Decode(&s) != nil {
+			return encode(status.Merge(parts))
+		}
+		parts = append(parts, s)
+	}
+}
+
+func encode(s status.Summary) []byte {
+	text, _ := json.Marshal(s) // plain data
+	return text
+}
+
+// LatestReads gathers the items that each node's ranks have just read.
+func (n *Node) LatestReads(done func(map[int][]item.ID)) {
+	n.surveyAll(protocol.OpLatest, nil, func(answers []byte) {
+		latest := map[int][]item.ID{}
+		for r := wire.NewReader(answers); r.More(); {
+			node := r.Below(n.Topology.Nodes())
+			latest[node] = protocol.ReadIDs(r.Bytes())
+		}
+		done(latest)
+	})
+}
+
+// surveyAll puts a question to every node. Its first byte says what kind it is.
+func (n *Node) surveyAll(kind link.Op, about []byte, done func(answers []byte)) {
+	n.survey(n.Topology.Head(surveyStripe), append([]byte{byte(kind)}, about...), done)
+}
 
 // survey puts a question to top and every node below it, and joins their answers. A lost
 // node's children are asked in its place.
@@ -33,105 +77,39 @@ func (n *Node) survey(top topology.Node, question []byte, done func(answers []by
 }
 
 func (n *Node) gather(top topology.Node, question []byte, done func(answers []byte)) {
-	children := n.Topology.Children(top, surveyStripe)
+	if len(question) == 0 {
+		done(nil)
+		return
+	}
+	kind, about, children := link.Op(question[0]), question[1:], n.Topology.Children(top, surveyStripe)
 	var answers []byte
 	left := len(children) + 1
 	add := func(more []byte) {
 		answers = append(answers, more...)
-		if left--; left == 0 {
-			done(answers)
+		if left--; left > 0 {
+			return
 		}
+		switch kind {
+		case protocol.OpHolds:
+			answers = n.sum(answers).encode()
+		case protocol.OpSummary:
+			answers = mergeSummaries(answers)
+		}
+		done(answers)
 	}
 	for _, child := range children {
 		n.survey(child, question, add)
 	}
-	switch id, err := protocol.ReadID(question); {
+	switch {
+	case top != n.Self && kind == protocol.OpSummary:
+		add(encode(status.Node{Node: int(top)}.Summary()))
 	case top != n.Self:
 		add(nil)
-	case err == nil:
-		add(wire.Writer(nil).Uint(uint64(n.Self)).Bool(n.Cache.Lists(id)).Bool(n.Keeper.HasReserves()))
+	case kind == protocol.OpHolds:
+		add(n.count(protocol.ReadIDs(about)).encode())
+	case kind == protocol.OpLatest:
+		n.Host.Serve(kind, nil, func(_ call.Outcome, ids []byte) { add(wire.Writer(nil).Uint(uint64(n.Self)).Bytes(ids)) })
 	default:
-		n.Host.Serve(protocol.OpSurvey, nil, func(_ call.Outcome, status []byte) { add(status) })
+		n.Host.Serve(kind, about, func(_ call.Outcome, own []byte) { add(own) })
 	}
-}
-
-// Recover brings the root an item that has been fetched before, from its keepers or else
-// from the ledger's members. An earlier root may hold what it had no time to have kept.
-func (n *Node) Recover(key item.Key, worth protocol.Worth, done func(found bool)) {
-	n.recover(key, worth, func(look func([]topology.Node)) { look(n.lead.Members) }, done)
-}
-
-// recover asks an item's keepers for it, and then the nodes that others names.
-func (n *Node) recover(key item.Key, worth protocol.Worth, others func(look func([]topology.Node)), done func(found bool)) {
-	id := key.ID()
-	n.Router.Find(id, n.Topology.Keepers(id), protocol.Demand, func(found bool) {
-		if found {
-			done(true)
-			return
-		}
-		others(func(nodes []topology.Node) {
-			n.Router.Find(id, nodes, protocol.Demand, func(found bool) {
-				if found {
-					n.Keeper.Entrust(key, n.Cache.Size(id), worth, func() {})
-				}
-				done(found)
-			})
-		})
-	})
-}
-
-// A Finding is the result of a search of the whole job.
-type Finding struct {
-	Found bool
-	// Silent counts the nodes that may have the item, and could not give it.
-	Silent int
-	// CanKeep says that the nodes within reach could hold on to the item if it were fetched
-	// for the last time. In a partition they may run out of room, and then the job could
-	// never have it again.
-	CanKeep bool
-}
-
-// Search is Recover from any node.
-func (n *Node) Search(key item.Key, worth protocol.Worth, done func(Finding)) {
-	const enough = 6
-	var finding Finding
-	n.recover(key, worth, func(look func([]topology.Node)) {
-		n.survey(n.Topology.Head(surveyStripe), protocol.EncodeID(key.ID()), func(answers []byte) {
-			var holders []topology.Node
-			nodes, answered, roomy := n.Topology.Nodes(), 0, 0
-			for r := wire.NewReader(answers); r.More(); answered++ {
-				if node := topology.Node(r.Below(nodes)); r.Bool() && len(holders) < enough {
-					holders = append(holders, node)
-				}
-				if r.Bool() {
-					roomy++
-				}
-			}
-			finding.Silent = nodes - answered + len(holders) // if one does not give it, its disk is stalled
-			finding.CanKeep = 2*roomy > answered
-			look(holders)
-		})
-	}, func(found bool) {
-		finding.Found = found
-		done(finding)
-	})
-}
-
-// IsKept reports whether this node, one of an item's keepers or a member of the ledger keeps it.
-func (n *Node) IsKept(id item.ID, done func(bool)) {
-	nodes := slices.Concat([]topology.Node{n.Self}, n.Topology.Keepers(id), n.lead.Members)
-	var next call.Reply
-	next = func(o call.Outcome, _ []byte) {
-		if o == call.Done || len(nodes) == 0 {
-			done(o == call.Done)
-			return
-		}
-		node := nodes[0]
-		if nodes = nodes[1:]; node == n.Self {
-			next(call.If(n.Keeper.Holds(id)), nil)
-		} else {
-			n.Calls.Call(node, protocol.OpHolds, protocol.EncodeID(id), next)
-		}
-	}
-	next(call.Refused, nil)
 }

@@ -31,7 +31,7 @@ const (
 	// maxLeeway is how many times as long a peer may be silent, if its link is congested.
 	maxLeeway = 8
 	// maxLinks is how many dialled links stay open when they are not in use.
-	maxLinks = 384
+	maxLinks = 320
 )
 
 // Links are the connections that a node dials. No method may wait, or call back.
@@ -50,7 +50,7 @@ type Links interface {
 // A Monitor holds the verdicts on a node's peers.
 type Monitor struct {
 	links Links
-	// changed is told of each new verdict, and whether what was asked of the peer is lost.
+	// changed is told of each new verdict or reboot, and whether what was asked of the peer is lost.
 	changed func(node topology.Node, lost bool)
 	now     Beats
 	peers   map[topology.Node]*peer
@@ -72,7 +72,10 @@ type peer struct {
 	node    topology.Node
 	link    linkState
 	verdict Verdict // by its signs of life alone
-	life    uint64
+	// life is the incarnation of its supervisor that was last met, and gone says that it has been down since.
+	life             uint64
+	gone             bool
+	reboots, changes int
 	// expected says that it owes a sign of life, as it has for silent beats.
 	expected                                                      bool
 	silent                                                        Beats
@@ -144,8 +147,24 @@ func (m *Monitor) Doubts(node topology.Node) bool {
 // Congested reports whether round trips to a peer were long when it was last waited for.
 func (m *Monitor) Congested(node topology.Node) bool { return m.peer(node).roundTrip > 0 }
 
-// Life returns the incarnation of a peer's supervisor, or 0 if it is down or unknown.
-func (m *Monitor) Life(node topology.Node) uint64 { return m.peer(node).life }
+// Changes counts the times that a peer has gone down, come back, or been found to have rebooted.
+func (m *Monitor) Changes(node topology.Node) int { return m.peer(node).changes }
+
+// Reboots counts the times that a peer has been found to have a new supervisor, and so an empty cache.
+func (m *Monitor) Reboots(node topology.Node) int { return m.peer(node).reboots }
+
+// meet notes which incarnation of a peer is up, and reports whether that is news.
+func (p *peer) meet(life uint64) (news bool) {
+	rebooted := p.life != 0 && p.life != life
+	if rebooted {
+		p.reboots++
+	}
+	if news = rebooted || p.gone; news {
+		p.changes++
+	}
+	p.life, p.gone = life, false
+	return news
+}
 
 // Expect opens a link to node if need be, and starts to judge it. Whoever waits for
 // the peer calls it before sending, and again at every tick.
@@ -212,10 +231,13 @@ func (m *Monitor) dial(p *peer) {
 
 func (m *Monitor) judge(p *peer, v Verdict, lost bool) {
 	if v == Down {
-		if p.life != 0 {
-			m.GivenUp++
+		if !p.gone {
+			p.changes++
+			if p.life != 0 {
+				m.GivenUp++
+			}
 		}
-		p.life, p.expected, p.silent = 0, false, 0
+		p.gone, p.expected, p.silent = true, false, 0
 	}
 	if v != p.verdict || lost {
 		p.verdict = v
@@ -226,11 +248,14 @@ func (m *Monitor) judge(p *peer, v Verdict, lost bool) {
 // Opened reports that a dial has reached the given incarnation of node.
 func (m *Monitor) Opened(node topology.Node, life uint64) {
 	p := m.peer(node)
-	p.link, p.life, p.expected, p.silent, p.backoff = open, life, false, 0, 0
+	p.link, p.expected, p.silent, p.backoff = open, false, 0, 0
 	for oldest := m.linked.Oldest(); m.linked.Len() >= maxLinks && !m.awaited(oldest); oldest = m.linked.Oldest() {
 		m.hangUp(oldest)
 	}
 	m.linked.Push(node, p)
+	if p.meet(life) && p.verdict == Up {
+		m.changed(node, false)
+	}
 	m.judge(p, Up, false)
 }
 
@@ -238,8 +263,8 @@ func (m *Monitor) Opened(node topology.Node, life uint64) {
 func (m *Monitor) Greeted(node topology.Node, life uint64) {
 	if p := m.peer(node); p.verdict == Down {
 		m.dial(p)
-	} else {
-		p.life = life
+	} else if p.meet(life) {
+		m.changed(node, false)
 	}
 }
 

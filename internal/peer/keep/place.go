@@ -1,175 +1,187 @@
 package keep
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/health"
-	"kestrel.example/treecache/internal/peer/ordered"
 	"kestrel.example/treecache/internal/peer/protocol"
-	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/topology"
 )
 
-// A placement offers an item to its keepers in order, until it has its copies. A node is
-// offered a lesser copy only after one before it has confirmed the last copy. So it may
-// step down, and placements that run at once never leave the item with none.
-type placement struct {
-	offer   protocol.Offer // of the last copy
-	keepers []topology.Node
-	// fresh says that the item has just been fetched, and is not being mended.
-	fresh        bool
-	next, copies int
-	done         func(kept bool)
+// A node is offered a later copy only after those before it have taken theirs. So it may
+// step down, and placements that run at once never leave an item with none.
+
+// trustedReboots is how often a node may reboot, before it gets only what no other has room for.
+const trustedReboots = 1
+
+// A refusal is a keeper's lack of room for copies of one rank.
+type refusal struct {
+	node topology.Node
+	rank rank
 }
 
-// complete reports whether there are enough copies. An irreplaceable item has one on
-// every keeper that has room to spare.
-func (p *placement) complete() bool { return p.copies > 1 && p.offer.Worth != protocol.Irreplaceable }
+// A pass is one round of offers. It may force room, and may leave out the nodes that keep rebooting.
+type pass struct{ force, trustedOnly bool }
 
-func (p *placement) nextOffer() protocol.Offer {
-	o := p.offer
-	if p.copies > 0 {
-		o.Worth, o.Force = protocol.Spare, false
-		if p.offer.Worth == protocol.Irreplaceable {
-			o.Worth = protocol.Extra
-		}
+// passes returns the rounds that a copy gets. Later copies go only to later keepers, so a first copy
+// on a node that keeps rebooting has no second. If it is vital, another item's had better give way.
+func passes(o protocol.Offer) []pass {
+	switch rank := rankOf(o); {
+	case rank == soleVital:
+		return []pass{{trustedOnly: true}, {trustedOnly: true, force: true}, {}, {force: true}}
+	case rank >= sole:
+		return []pass{{}, {force: true}}
+	default:
+		return []pass{{}}
 	}
-	return o
 }
 
-func (k *Keeper) place(p *placement) {
-	for p.next < len(p.keepers) && !p.complete() {
-		node, o := p.keepers[p.next], p.nextOffer()
-		p.next++
-		if node != k.Self && k.Health.Verdict(node) != health.Up {
-			k.watch(node)
-		} else if !p.fresh || o.Force || !k.full[node] {
-			k.offer(p, node, o)
+// place offers one copy to the keepers that are left, pass after pass, until one takes it.
+func (k *Keeper) place(o protocol.Offer, left []pass, done func(protocol.Placed)) {
+	o.Force = left[0].force
+	k.offer(o, left[0].trustedOnly, func(p protocol.Placed) {
+		if len(p.Holders) == 0 && len(left) > 1 {
+			k.place(o, left[1:], done)
 			return
 		}
-	}
-	if p.copies == 0 && !p.offer.Force && (p.fresh || p.offer.Worth == protocol.Irreplaceable) {
-		p.next, p.offer.Force = 0, true
-		k.place(p)
+		p.Forced = p.Forced || o.Force
+		done(p)
+	})
+}
+
+func (k *Keeper) offer(o protocol.Offer, trustedOnly bool, done func(protocol.Placed)) {
+	var node topology.Node
+	switch o.Insist = len(o.Rest) == 0; {
+	case !o.Insist:
+		node, o.Rest = o.Rest[0], o.Rest[1:]
+	case len(o.Reluctant) > 0 && !trustedOnly:
+		node, o.Reluctant = o.Reluctant[0], o.Reluctant[1:]
+	default:
+		done(protocol.Placed{})
 		return
 	}
-	if slices.Contains(p.keepers[p.next:], k.Self) { // it only stood in
-		k.room.giveUp(p.offer.ID)
-	}
-	p.done(p.copies > 0)
-}
-
-func (k *Keeper) offer(p *placement, node topology.Node, o protocol.Offer) {
-	reply := func(outcome call.Outcome, _ []byte) {
-		if outcome == call.Refused && node != k.Self && o.Worth != protocol.Extra {
-			k.full[node] = true
-		} else {
-			k.watch(node)
+	reply := func(outcome call.Outcome, body []byte) {
+		p := protocol.ReadPlaced(body, k.Topology.Nodes())
+		switch {
+		case outcome == call.Done:
+			done(p)
+			return
+		case p.Reluctant:
+			o.Reluctant = append(slices.Clip(o.Reluctant), node)
+		case outcome == call.Refused && node != k.Self:
+			k.full[refusal{node, rankOf(o)}] = o.Size
 		}
-		if outcome == call.Done {
-			// The root's link is the busiest, so a copy from there comes through the tree.
-			if p.copies++; p.offer.Holder == topology.None && (node != k.Self || !k.Leading) {
-				p.offer.Holder = node
-			}
-		}
-		k.place(p)
+		k.offer(o, trustedOnly, done)
 	}
-	if node == k.Self {
-		k.Offered(o, reply)
-	} else {
-		k.Calls.Call(node, protocol.OpOffer, o.Encode(), reply)
-	}
-}
-
-// mendAtOnce is how many items are placed again at a time.
-const mendAtOnce = 16
-
-// mending is a pass over all that is kept here.
-type mending struct {
-	// partners are the nodes that have or should have copies of the same items, each
-	// with its life when last looked at.
-	partners ordered.Map[topology.Node, *uint64]
-	due      bool
-	todo     []item.ID
-	running  int
-	looping  bool
-}
-
-func (k *Keeper) watch(nodes ...topology.Node) {
-	for _, node := range nodes {
-		if node != k.Self && node != topology.None && k.mending.partners.Get(node) == nil {
-			k.mending.partners.Push(node, new(k.Health.Life(node)))
-		}
-	}
-}
-
-// unseen stands for the life of a partner that has yet to be reached, and is taken to be well.
-const unseen = math.MaxUint64
-
-// watchFromNow is watch for a node whose first sign of life is no news.
-func (k *Keeper) watchFromNow(node topology.Node) {
-	known := k.mending.partners.Get(node) != nil
 	k.watch(node)
-	if life := k.mending.partners.Get(node); !known && life != nil && *life == 0 {
-		*life = unseen
-		k.Health.Probe(node)
+	switch least, full := k.full[refusal{node, rankOf(o)}]; {
+	case node == k.Self:
+		k.Offered(o, reply)
+	case k.Health.Verdict(node) != health.Up, full && o.Size >= least && o.Fresh && !o.Force:
+		k.offer(o, trustedOnly, done)
+	default:
+		o.Reboots = k.Health.Reboots(node)
+		k.Calls.Call(node, protocol.OpOffer, o.Encode(), reply)
+		o.Reboots = 0
 	}
 }
 
-// Lose notes that the link to a node has ended. If it is a partner, the next patrol should know why.
-func (k *Keeper) Lose(node topology.Node) {
-	if k.mending.partners.Get(node) != nil {
-		k.Health.Expect(node)
+// Offered takes a copy of an item if there is room for it, and places the copies that follow.
+func (k *Keeper) Offered(o protocol.Offer, reply call.Reply) {
+	if o.Reboots > trustedReboots && !k.distrusted {
+		k.distrusted, k.mending.due = true, true // it may have taken copies already
+	}
+	o.Reboots = 0
+	switch {
+	case k.distrusted && !o.Insist:
+		reply(call.Refused, protocol.Placed{Reluctant: true}.Encode())
+	case !k.Cache.Lists(o.ID) && (o.Fresh && k.congested() || k.Health.Now() < k.declineUntil):
+		reply(call.Lost, nil)
+	case !k.room.reserve(o):
+		reply(call.Refused, nil)
+	default:
+		k.take(o, reply)
 	}
 }
 
-// Patrol looks at the nodes that share items with this one, and mends if any has changed.
-func (k *Keeper) Patrol() {
-	clear(k.full)
-	m := &k.mending
-	for node, life := range m.partners.All() {
-		if now := k.Health.Life(node); *life == unseen && k.Health.Verdict(node) == health.Up {
-			*life = cmp.Or(now, unseen)
-		} else if *life != now {
-			m.due = true
-		}
-		k.Health.Probe(node)
-	}
-	if m.due && len(m.todo)+m.running == 0 {
-		*m = mending{todo: k.Cache.Kept()}
-		k.mendMore()
-	}
+// congested reports whether fresh copies had better go to the next keeper. The root stops while too
+// much is unkept, so no keeper may hold up much more than its share of that. Each item waits at two.
+func (k *Keeper) congested() bool {
+	share := MaxUnkept(k.Cache.Memory(), k.Topology.Nodes()) / int64(k.Topology.Nodes())
+	return k.backlog > max(3*share, 2*item.MaxSealed)
 }
 
-func (k *Keeper) mendMore() {
-	m := &k.mending
-	if m.looping { // a placement has ended with no wait
-		return
+// Decline has this node take no copy that must cross its link, for a while.
+func (k *Keeper) Decline(period health.Beats) { k.declineUntil = k.Health.Now() + period }
+
+// take fills the room that was reserved for o.
+func (k *Keeper) take(o protocol.Offer, reply call.Reply) {
+	var weight int64
+	if o.Fresh {
+		weight = Weight(o.Size)
 	}
-	for m.looping = true; len(m.todo) > 0 && m.running < mendAtOnce; m.todo = m.todo[1:] {
-		id, worth := m.todo[0], protocol.Once
-		switch c := k.room.copies[id]; {
-		case k.Cache.Class(id) == store.Transit:
-			continue
-		case c == nil:
-		case c.worth == protocol.Extra:
-			worth = protocol.Irreplaceable
-		default:
-			worth = c.worth
+	k.backlog += weight
+	end := func(outcome call.Outcome, p protocol.Placed) {
+		k.backlog -= weight
+		reply(outcome, p.Encode())
+	}
+	if o.Copy > 0 {
+		k.watch(o.Holder)
+	}
+	k.bring(o, func() {
+		if !k.Cache.Lists(o.ID) {
+			k.room.giveUp(o.ID)
+			end(call.Lost, protocol.Placed{})
+			return
 		}
-		keepers := k.Topology.Keepers(id)
-		if !slices.Contains(keepers, k.Self) {
-			keepers = append(keepers, k.Self)
-		}
-		m.running++
-		k.place(&placement{
-			offer: protocol.Offer{ID: id, Size: k.Cache.Size(id), Worth: worth, Holder: k.Self}, keepers: keepers,
-			done: func(bool) { m.running--; k.mendMore() },
+		k.room.secure(o, func(ok bool) {
+			if ok {
+				k.passOn(o, func(p protocol.Placed) { end(call.Done, p) })
+			} else {
+				end(call.Refused, protocol.Placed{})
+			}
 		})
-	}
-	m.looping = false
+	})
 }
+
+// bring calls done when o's item has come, or never will.
+func (k *Keeper) bring(o protocol.Offer, done func()) {
+	switch arrived := func(error) { done() }; {
+	case k.Cache.Lists(o.ID), o.Holder == k.Self:
+		done()
+	case o.Holder == topology.None:
+		k.Source.Await(o.Key, protocol.Keeping, arrived)
+	case !o.Fresh || !k.Source.Join(o.ID, protocol.Keeping, arrived): // or it would cross the network twice
+		k.Source.Find(o.ID, []topology.Node{o.Holder}, protocol.Keeping, func(bool) { done() })
+	}
+}
+
+// passOn places the copies after the one that this node has taken.
+func (k *Keeper) passOn(o protocol.Offer, done func(protocol.Placed)) {
+	for _, before := range k.Topology.Keepers(o.ID) { // one that comes back may take this node's place
+		if before == k.Self {
+			break
+		}
+		k.watch(before)
+	}
+	next := o
+	next.Copy, next.Force = o.Copy+1, false
+	if o.Holder != topology.None || !k.Leading { // the root's link is the busiest, so what it sends down a tree is drawn from there
+		next.Holder = k.Self
+	}
+	end := func(p protocol.Placed) {
+		k.noteShort(o.ID, len(p.Holders) == 0 && next.Copy < k.needed(o.Stake))
+		p.Holders = slices.Insert(p.Holders, 0, k.Self)
+		done(p)
+	}
+	if rankOf(next) == surplus && o.Stake != protocol.Irreplaceable {
+		end(protocol.Placed{})
+	} else {
+		k.place(next, passes(next), end)
+	}
+}
+
+// needed returns how many copies an item should have.
+func (k *Keeper) needed(stake protocol.Stake) int { return min(len(ranks[stake]), k.Topology.Nodes()) }

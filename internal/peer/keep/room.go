@@ -5,32 +5,34 @@ import (
 	"kestrel.example/treecache/internal/peer/ordered"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/topology"
 )
 
-// room decides which copies the cache may not evict. It is a segmented LRU: a queue for
-// each worth, and the oldest copy of the lowest worth gives way first. Spares are not
-// counted, since the cache evicts those by itself.
-type room struct {
-	cache  Cache
-	copies map[item.ID]*kept
-	queues [protocol.Worths]ordered.Map[item.ID, *kept]
-	bytes  [protocol.Worths]int64
-	// clock counts the bytes of all copies that have come, and spent how far second chances have used it up.
-	clock, spent int64
+// A rank says how much a copy matters. Lower ones give way first.
+type rank uint8
+
+// The ranks. A sole copy is an item's first, which may be its only one. A vital one is of an irreplaceable item.
+const (
+	surplus rank = iota // an irreplaceable item has one on every further keeper that has free room
+	spare
+	spareScarce
+	extraVital
+	sole      // nobody has come back for the item
+	soleInUse // it has been read or fetched again
+	spareVital
+	soleVital
+	rankCount
+)
+
+// ranks has the rank of each copy that an item should have.
+var ranks = [protocol.Stakes][]rank{
+	protocol.Replaceable:   {sole, spare},
+	protocol.Scarce:        {sole, spareScarce},
+	protocol.Irreplaceable: {soleVital, spareVital, extraVital, extraVital},
 }
 
-type kept struct {
-	id   item.ID
-	size int
-	// came and filed are the clock when it came, and when it joined its queue.
-	came, filed int64
-	// peekers has a bit for each node that has come for it. In a large job nodes share bits.
-	peekers uint64
-	worth   protocol.Worth
-}
-
-// hasFetchesLeft reports whether storage would give the copy's item again.
-func (c *kept) hasFetchesLeft() bool { return c.worth == protocol.Once || c.worth == protocol.InUse }
+// stakeMarks keep an item's stake for the next process.
+var stakeMarks = [protocol.Stakes]store.Marks{protocol.Irreplaceable: store.Irreplaceable, protocol.Scarce: store.Scarce}
 
 const (
 	// tiny is the size up to which a copy counts as in use from the start, and does not
@@ -41,46 +43,97 @@ const (
 	inUseFor = 2
 )
 
-// put makes a copy the newest of its worth.
-func (r *room) put(id item.ID, size int, worth protocol.Worth) {
-	if worth == protocol.Once && size <= tiny {
-		worth = protocol.InUse
+func rankOf(o protocol.Offer) rank {
+	switch list := ranks[o.Stake]; {
+	case o.Copy >= len(list):
+		return surplus
+	case list[o.Copy] == sole && (o.InUse || o.Size <= tiny):
+		return soleInUse
+	default:
+		return list[o.Copy]
 	}
-	r.file(id, size, worth)
+}
+
+// outranks returns the rank below which copies give way to o. Only force costs another item its sole copy.
+func outranks(o protocol.Offer) rank {
+	if o.Force {
+		return max(rankOf(o), spareVital)
+	}
+	if !o.Fresh && !o.Shaky { // the item has a sound holder, so this is no more than its second copy
+		o.Copy = max(o.Copy, 1)
+	}
+	return min(rankOf(o), sole)
+}
+
+// room decides which copies the cache may not evict. It is a segmented LRU: a queue for
+// each rank, and the oldest copy of the lowest rank gives way first.
+type room struct {
+	cache  Cache
+	copies map[item.ID]*kept
+	queues [rankCount]ordered.Map[item.ID, *kept]
+	bytes  [rankCount]int64
+	// misplaced is told of a copy whose item should be placed again.
+	misplaced func(*kept)
+	// clock counts the bytes of all sole copies that have come, and spent how far second chances have used it up.
+	clock, spent int64
+}
+
+type kept struct {
+	id   item.ID
+	size int
+	// filed is the clock when it joined its queue.
+	filed int64
+	// peekers has a bit for each node that has come for it. In a large job nodes share bits.
+	peekers uint64
+	// after has the copy before this one, or is topology.None if that is not known.
+	after topology.Node
+	stake protocol.Stake
+	rank  rank
+	// secured says that it has come, and that the cache keeps it.
+	secured bool
+}
+
+// adopt counts a copy that an earlier process kept.
+func (r *room) adopt(id item.ID) {
+	o := protocol.Offer{ID: id, Size: r.cache.Size(id)}
+	for r.cache.Marks(id)&stakeMarks[o.Stake] == 0 && o.Stake < protocol.Replaceable {
+		o.Stake++
+	}
+	r.put(&kept{id: id, size: o.Size, stake: o.Stake, secured: true}, rankOf(o))
+}
+
+// put makes a copy the newest of its rank.
+func (r *room) put(c *kept, rank rank) {
+	r.file(c, rank)
 	// Yesterday's favourites must leave new items time to be read again.
-	for c := r.queues[protocol.InUse].Oldest(); c != nil; c = r.queues[protocol.InUse].Oldest() {
-		crowded, stale := 2*r.bytes[protocol.InUse] > r.cache.Keepable(), r.clock-c.filed > inUseFor*r.cache.Keepable()
+	for c := r.queues[soleInUse].Oldest(); c != nil; c = r.queues[soleInUse].Oldest() {
+		crowded, stale := 2*r.bytes[soleInUse] > r.cache.Keepable(), r.clock-c.filed > inUseFor*r.cache.Keepable()
 		switch {
 		case crowded || stale && c.size > tiny:
-			r.file(c.id, c.size, protocol.Once)
+			r.file(c, sole)
 		case stale:
-			r.file(c.id, c.size, protocol.InUse)
+			r.file(c, soleInUse)
 		default:
 			return
 		}
 	}
 }
 
-func (r *room) file(id item.ID, size int, worth protocol.Worth) {
-	c := r.remove(id)
-	if worth == protocol.Spare {
-		return
+func (r *room) file(c *kept, rank rank) {
+	if r.remove(c.id) == nil && rank >= sole {
+		r.clock += int64(c.size)
 	}
-	if c == nil {
-		r.clock += int64(size)
-		c = &kept{id: id, size: size, came: r.clock}
-	}
-	c.worth, c.filed, r.copies[id] = worth, r.clock, c
-	r.queues[worth].Push(id, c)
-	r.bytes[worth] += r.cache.Footprint(c.size)
+	c.rank, c.filed, r.copies[c.id] = rank, r.clock, c
+	r.queues[rank].Push(c.id, c)
+	r.bytes[rank] += r.cache.Footprint(c.size)
 }
 
 func (r *room) remove(id item.ID) *kept {
 	c := r.copies[id]
 	if c != nil {
 		delete(r.copies, id)
-		r.queues[c.worth].Delete(id)
-		r.bytes[c.worth] -= r.cache.Footprint(c.size)
+		r.queues[c.rank].Delete(id)
+		r.bytes[c.rank] -= r.cache.Footprint(c.size)
 	}
 	return c
 }
@@ -88,48 +141,56 @@ func (r *room) remove(id item.ID) *kept {
 // giveUp leaves a copy to be evicted like any that passes through.
 func (r *room) giveUp(id item.ID) {
 	r.remove(id)
-	r.cache.SetClass(id, store.Transit)
+	r.cache.Release(id)
 }
 
 // reuse notes that a copy's item is being read again.
 func (r *room) reuse(c *kept) {
-	if c.hasFetchesLeft() {
-		r.put(c.id, c.size, protocol.InUse)
+	if c.rank == sole || c.rank == soleInUse {
+		r.put(c, soleInUse)
 	}
 }
 
-// fits reports whether size more bytes would fit if all copies worth less than least gave way.
-func (r *room) fits(size int, least protocol.Worth) bool {
+// promote has the copies that followed a node's count as sole ones, until they have been placed again.
+func (r *room) promote(after topology.Node) {
+	for _, rank := range []rank{spare, spareScarce, spareVital} {
+		for _, c := range r.queues[rank].All() {
+			if c.after == after || c.after == topology.None {
+				r.put(c, ranks[c.stake][0])
+			}
+		}
+	}
+}
+
+// fits reports whether size more bytes would fit if all copies below a rank gave way.
+func (r *room) fits(size int, below rank) bool {
 	need := r.cache.Footprint(size)
-	for _, bytes := range r.bytes[least:] {
+	for _, bytes := range r.bytes[below:] {
 		need += bytes
 	}
 	return need <= r.cache.Keepable()
 }
 
-// hasRoom reports whether an offer can be taken at no cost in last copies.
-func (r *room) hasRoom(o protocol.Offer) bool {
-	return r.copies[o.ID] != nil || r.fits(o.Size, min(o.Worth, protocol.Once))
-}
-
 // reserve makes room for an offered copy, which may have yet to come, and reports whether it could.
 func (r *room) reserve(o protocol.Offer) bool {
 	if c := r.copies[o.ID]; c != nil {
-		switch {
-		case o.Worth >= protocol.Once && c.worth == protocol.Extra:
-			r.put(o.ID, o.Size, protocol.Irreplaceable)
-		case o.Worth > c.worth, o.Worth == protocol.Extra, o.Worth == protocol.Spare && c.hasFetchesLeft():
-			r.put(o.ID, o.Size, o.Worth)
+		if c.stake < o.Stake { // those before it do not know how little is left, and might give theirs up
+			r.misplaced(c)
+			return true
+		}
+		c.after, c.stake, o.InUse = o.Holder, o.Stake, o.InUse || c.rank == soleInUse
+		if rank := rankOf(o); rank != c.rank {
+			r.put(c, rank)
 		}
 		return true
 	}
-	if !r.hasRoom(o) && (!o.Force || !r.fits(o.Size, protocol.Irreplaceable)) {
+	if !r.fits(o.Size, outranks(o)) {
 		return false
 	}
-	for !r.fits(o.Size, protocol.Spare) {
-		r.giveWay(r.victim())
+	for !r.fits(o.Size, surplus) {
+		r.giveWay(r.victim(rankCount))
 	}
-	r.put(o.ID, o.Size, o.Worth)
+	r.put(&kept{id: o.ID, size: o.Size, after: o.Holder, stake: o.Stake}, rankOf(o))
 	return true
 }
 
@@ -138,41 +199,53 @@ func (r *room) reserve(o protocol.Offer) bool {
 // second chance spends twice its size of the clock, so such copies take at most about a third of the room.
 func (r *room) giveWay(c *kept) (freed int) {
 	spent := max(r.spent, r.clock-r.cache.Keepable()) + 2*int64(c.size)
-	if c.worth != protocol.Once || spent > r.clock || !r.cache.Unfinished(c.id) {
-		r.giveUp(c.id)
-		return c.size
+	if c.rank == sole && spent <= r.clock && r.cache.Unfinished(c.id) {
+		r.spent = spent
+		r.file(c, sole)
+		return 0
 	}
-	r.spent = spent
-	r.file(c.id, c.size, protocol.Once)
-	return 0
+	if r.giveUp(c.id); c.rank > surplus && c.rank < sole {
+		r.misplaced(c) // another node may have room
+	}
+	return c.size
 }
 
-// victim returns the copy that gives way next, or nil.
-func (r *room) victim() *kept {
-	for worth := range protocol.Irreplaceable {
-		if oldest := r.queues[worth].Oldest(); oldest != nil {
+// victim returns the copy below a rank that gives way next, or nil.
+func (r *room) victim(below rank) *kept {
+	for rank := range below {
+		if oldest := r.queues[rank].Oldest(); oldest != nil {
 			return oldest
 		}
 	}
 	return nil
 }
 
-// confirm ends a reservation, and reports whether the copy has come and is now kept.
-func (r *room) confirm(o protocol.Offer) bool {
-	worth, class := protocol.Spare, store.Spare
-	if c := r.copies[o.ID]; c != nil {
-		if worth, class = c.worth, store.Last; !c.hasFetchesLeft() {
-			r.cache.Mark(o.ID, store.Irreplaceable)
-		}
+// secure ends the reservation of a copy that has come, and tells done whether it is now kept.
+func (r *room) secure(o protocol.Offer, done func(ok bool)) {
+	c := r.copies[o.ID]
+	if c == nil { // it has given way meanwhile
+		done(false)
+		return
 	}
-	// The cache frees room a chunk's worth at a time, so small items may have left it none yet.
-	for freed := 0; !r.cache.SetClass(o.ID, class); {
-		victim := r.victim()
-		if !o.Force || freed > item.ChunkSize || victim == nil || victim.id == o.ID || r.cache.Size(o.ID) == 0 {
-			r.remove(o.ID)
-			return false
+	r.cache.Mark(o.ID, stakeMarks[c.stake])
+	end := func(ok bool) {
+		if c := r.copies[o.ID]; ok && c != nil {
+			c.secured = true
+		} else {
+			r.giveUp(o.ID)
 		}
-		freed += r.giveWay(victim)
+		done(r.copies[o.ID] != nil)
 	}
-	return worth >= min(o.Worth, protocol.Once) // or it has given way meanwhile
+	r.cache.Keep(o.ID, func(ok bool) {
+		// The cache frees room a chunk's worth at a time, so small items may have left it none yet.
+		freed := 0
+		for v := r.victim(outranks(o)); !ok && freed <= item.ChunkSize && v != nil && v != c; v = r.victim(outranks(o)) {
+			freed += r.giveWay(v)
+		}
+		if freed > 0 {
+			r.cache.Keep(o.ID, end)
+		} else {
+			end(ok)
+		}
+	})
 }

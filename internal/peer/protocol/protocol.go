@@ -7,6 +7,7 @@ package protocol
 
 import (
 	"fmt"
+	"math"
 	"math/bits"
 	"time"
 
@@ -18,12 +19,13 @@ import (
 
 // The messages. Those marked "call" are replied to.
 const (
-	OpWant      = link.FirstOp + iota // Want: answered in time by OpHave, OpReady or OpFail
+	OpWant      = link.FirstOp + iota // Want: answered in time by OpHave, OpReady, OpRelay or OpFail
 	OpPeek                            // Peek: answered by OpHave or OpFail
 	OpHave                            // an ID and the sealed item
 	OpPopular                         // an OpHave for an item that many nodes read
 	OpDamaged                         // ID: an OpHave did not match its digests; answered as an OpPeek is
 	OpFail                            // Fail
+	OpRelay                           // Relay
 	OpStranded                        // Stranded
 	OpSpeedTest                       // a rate: the sender, for which the receiver waits, sends only so much
 	OpFaster                          // a rate: the answer of a node that can send much more
@@ -33,20 +35,23 @@ const (
 
 	// Calls between nodes. See package call.
 	OpReply
-	OpKeep    // Keep: succeeds once the item has a last copy; replies with a byte if all keepers were full
-	OpOffer   // Offer: succeeds once the copy is taken
-	OpHolds   // ID: succeeds if the item is kept
-	OpSurvey  // an ID or nothing: replies with the answers of a whole subtree
-	OpCheckup // a mount point: succeeds if the storage there answers
+	OpKeep     // Keep: ends as the Offer that it carries does
+	OpOffer    // Offer: succeeds once that copy and those after it are taken; replies with Placed
+	OpHolds    // ID: succeeds if the item is kept
+	OpSurvey   // an ID, an Op for each node, or nothing: replies with the answers of a whole subtree
+	OpCheckup  // a mount point: succeeds if the storage there answers
+	OpRemember // a batch for the scribe, or nothing, which has the root send its last
 
 	// Between the processes of one node.
-	OpReady  // ID: the item is in the cache's memory
-	OpFront  // says that the sender is the node's front
-	OpReport // call: the front replies with status.Front as JSON
-	OpStatus // call: replies with status.Job as JSON
-	OpOrder  // call, also between nodes: replies with the root's order file
-	OpPing   // call
-	OpFinish // call: replies once the job's memory is written
+	OpReady   // ID: the item is in the cache's memory
+	OpFront   // says that the sender is the node's front
+	OpReport  // call: the front replies with status.Front as JSON
+	OpLatest  // call: the front replies with the IDs that its ranks have just read
+	OpStatus  // call: replies with status.Job as JSON
+	OpSummary // call: replies with status.Summary as JSON
+	OpOrder   // call, also between nodes: replies with the root's order file
+	OpPing    // call
+	OpFinish  // call: replies once the job's memory is written
 )
 
 // A Network carries a node's messages. A node asks over the links that it dialled,
@@ -60,6 +65,9 @@ type Network interface {
 	Deliver(to topology.Node, op link.Op, id item.ID, need Need)
 	// Hurry gives a delivery that is still queued the turn that suits need.
 	Hurry(to topology.Node, id item.ID, need Need)
+	// Backlog returns how many bytes of deliveries have yet to leave, and BacklogTo how many of those are for one node.
+	Backlog() int
+	BacklogTo(topology.Node) int
 }
 
 // IsLocal reports whether an asker is a process of this node. Those are numbered
@@ -96,17 +104,21 @@ type Want struct {
 	Repeat bool
 	// Searched says that the item's keepers have been asked in vain.
 	Searched bool
+	// Direct says that the asker is not to be sent to a relay.
+	Direct bool
+	// Load is how many bytes the asker would have to send before it could relay the item.
+	Load int
 }
 
 // Encode returns the message's body.
 func (m Want) Encode() []byte {
-	return m.Key.Append(nil).Uint(uint64(m.Need)).Bool(m.Repeat).Bool(m.Searched)
+	return m.Key.Append(nil).Uint(uint64(m.Need)).Bool(m.Repeat).Bool(m.Searched).Bool(m.Direct).Uint(uint64(m.Load))
 }
 
 // ReadWant decodes a body.
 func ReadWant(body []byte) (Want, error) {
 	r := wire.NewReader(body)
-	return Want{item.ReadKey(r), Need(r.Below(needs)), r.Bool(), r.Bool()}, r.Close()
+	return Want{item.ReadKey(r), Need(r.Below(needs)), r.Bool(), r.Bool(), r.Bool(), r.Below(math.MaxInt)}, r.Close()
 }
 
 // Peek asks for an item only if it is cached.
@@ -115,17 +127,37 @@ type Peek struct {
 	Need Need
 	// Proxy has a node that lacks the item ask its keepers, and pass it on.
 	Proxy bool
+	// Relay has a node wait for an item that is on its way there from Parent.
+	Relay  bool
+	Parent topology.Node
+	// Repeat marks a Peek that only hurries an earlier one, and is not answered.
+	Repeat bool
 }
 
 // Encode returns the message's body.
 func (m Peek) Encode() []byte {
-	return wire.Writer(nil).Bytes(m.ID[:]).Uint(uint64(m.Need)).Bool(m.Proxy)
+	return wire.Writer(nil).Bytes(m.ID[:]).Uint(uint64(m.Need)).Bool(m.Proxy).Bool(m.Relay).Uint(uint64(m.Parent)).Bool(m.Repeat)
 }
 
 // ReadPeek decodes a body.
 func ReadPeek(body []byte) (Peek, error) {
 	r := wire.NewReader(body)
-	return Peek{item.ReadID(r), Need(r.Below(needs)), r.Bool()}, r.Close()
+	return Peek{item.ReadID(r), Need(r.Below(needs)), r.Bool(), r.Bool(), topology.Node(r.Below(math.MaxInt32)), r.Bool()}, r.Close()
+}
+
+// Relay answers a Want with a node to which the item has been sent, and whose uplink has more room.
+type Relay struct {
+	ID   item.ID
+	Node topology.Node
+}
+
+// Encode returns the message's body.
+func (m Relay) Encode() []byte { return wire.Writer(nil).Bytes(m.ID[:]).Uint(uint64(m.Node)) }
+
+// ReadRelay decodes a body.
+func ReadRelay(body []byte, nodes int) (Relay, error) {
+	r := wire.NewReader(body)
+	return Relay{item.ReadID(r), topology.Node(r.Below(nodes))}, r.Close()
 }
 
 // ReadHave decodes a body, which is EncodeID's and then the item. That shares its
@@ -193,72 +225,6 @@ func ReadStranded(body []byte, nodes, stripes int) (Stranded, error) {
 	return Stranded{topology.Node(r.Below(nodes)), topology.Stripe(r.Below(stripes))}, r.Close()
 }
 
-// A Worth says how much a keeper's copy matters. Lower ones give way first.
-type Worth uint8
-
-// The worths. From Once upward, the copy is the last copy: the one that the job counts on.
-const (
-	Spare         Worth = iota // another keeper has the last copy
-	Extra                      // the same, for an item that is irreplaceable
-	Once                       // nobody has come back for the item, and it has fetches left
-	InUse                      // it has been read or fetched again
-	Irreplaceable              // storage will not give it again
-	Worths
-)
-
-// Keep travels down an item's tree, and asks Keeper to see that the item is kept.
-type Keep struct {
-	Key    item.Key
-	Size   int
-	Worth  Worth
-	Keeper topology.Node
-}
-
-// Encode returns the message's body.
-func (m Keep) Encode() []byte {
-	return m.Key.Append(nil).Uint(uint64(m.Size)).Uint(uint64(m.Worth)).Uint(uint64(m.Keeper))
-}
-
-// ReadKeep decodes a body.
-func ReadKeep(body []byte, nodes int) (Keep, error) {
-	r := wire.NewReader(body)
-	return Keep{item.ReadKey(r), r.Below(item.MaxSealed + 1), Worth(r.Below(int(Worths))), topology.Node(r.Below(nodes))}, r.Close()
-}
-
-// Offer asks a node to keep a copy of an item.
-type Offer struct {
-	ID    item.ID
-	Size  int
-	Worth Worth
-	// Force says that no keeper has free room, so that another last copy should give way.
-	Force bool
-	// Holder has the item. If it is topology.None, the item comes through the tree, by Key.
-	Holder topology.Node
-	Key    item.Key
-}
-
-// Encode returns the message's body.
-func (m Offer) Encode() []byte {
-	w := wire.Writer(nil).Bytes(m.ID[:]).Uint(uint64(m.Size)).Uint(uint64(m.Worth)).Bool(m.Force).Uint(uint64(m.Holder + 1))
-	if m.Holder == topology.None {
-		w = m.Key.Append(w)
-	}
-	return w
-}
-
-// ReadOffer decodes a body.
-func ReadOffer(body []byte, nodes int) (Offer, error) {
-	r := wire.NewReader(body)
-	m := Offer{
-		ID: item.ReadID(r), Size: r.Below(item.MaxSealed + 1), Worth: Worth(r.Below(int(Worths))),
-		Force: r.Bool(), Holder: topology.Node(r.Below(nodes+1) - 1),
-	}
-	if m.Holder == topology.None {
-		m.Key = item.ReadKey(r)
-	}
-	return m, r.Close()
-}
-
 // EncodeRate returns the body of a message that is just a number of bytes a second.
 func EncodeRate(rate float64) []byte { return wire.Writer(nil).Uint(uint64(rate)) }
 
@@ -275,4 +241,20 @@ func EncodeID(id item.ID) []byte { return wire.Writer(nil).Bytes(id[:]) }
 func ReadID(body []byte) (item.ID, error) {
 	r := wire.NewReader(body)
 	return item.ReadID(r), r.Close()
+}
+
+// EncodeIDs encodes a list of IDs.
+func EncodeIDs(ids []item.ID) (w wire.Writer) {
+	for _, id := range ids {
+		w = w.Bytes(id[:])
+	}
+	return w
+}
+
+// ReadIDs decodes a list of IDs, which damage cuts short.
+func ReadIDs(body []byte) (ids []item.ID) {
+	for r := wire.NewReader(body); r.More(); {
+		ids = append(ids, item.ReadID(r))
+	}
+	return ids
 }

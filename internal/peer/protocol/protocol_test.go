@@ -15,12 +15,12 @@ import (
 func FuzzMessages(f *testing.F) {
 	const stripes, nodes = 8, 100
 	key := item.ChunkOf("/a/b", 7)
-	f.Add(Want{key, Demand | Keeping, true, true}.Encode())
-	f.Add(append(EncodeID(key.ID()), item.Salt(1).Seal(nil, key.ID(), item.Answer{Body: []byte("body")})...))
-	f.Add((&Fail{key.ID(), "why", Absent}).Encode())
-	f.Add(Peek{key.ID(), Keeping, true}.Encode())
-	f.Add(Keep{key, item.MaxSealed, Irreplaceable, 99}.Encode())
-	f.Add(Offer{key.ID(), 3, Once, true, topology.None, key}.Encode())
+	f.Add(Want{key, Demand | Keeping, true, true, true, 9}.Encode())
+	f.Add(append(EncodeID(salt.ID(key)), salt.Seal(nil, salt.ID(key), item.Answer{Body: []byte("body")})...))
+	f.Add((&Fail{salt.ID(key), "why", Absent}).Encode())
+	f.Add(Peek{salt.ID(key), Keeping, true, true, 5, true}.Encode())
+	f.Add(Keep{Size: item.MaxSealed, Rest: []topology.Node{99}, Holder: topology.None, Key: key}.Encode())
+	f.Add(Offer{ID: salt.ID(key), Worth: Worth{Scarce, true}, Copy: 1, Reluctant: []topology.Node{3, 4}, Reboots: 2, Holder: 7}.Encode())
 	f.Add(Want{Key: item.EntryOf("/a/../b")}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if m, err := ReadWant(body); err == nil {
@@ -30,14 +30,14 @@ func FuzzMessages(f *testing.F) {
 			require.Equal(t, m, again)
 		}
 		if id, sealed, err := ReadHave(body); err == nil {
-			_, err := item.Salt(2).Open(id, sealed)
+			_, err := item.Salt{2}.Open(id, sealed)
 			require.ErrorIs(t, err, item.ErrDamaged)
 		}
 		if m, err := ReadStranded(body, nodes, stripes); err == nil {
 			require.Less(t, int(m.Stripe), stripes)
 		}
 		if m, err := ReadKeep(body, nodes); err == nil {
-			require.Less(t, int(m.Keeper), nodes)
+			require.Less(t, int(m.Rest[0]), nodes)
 		}
 		if m, err := ReadFail(body); err == nil {
 			require.LessOrEqual(t, len(m.Encode()), len(body))
@@ -51,3 +51,5 @@ func FuzzMessages(f *testing.F) {
 		}
 	})
 }
+
+var salt = item.Salt{1}

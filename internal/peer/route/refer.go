@@ -19,7 +19,7 @@ const (
 	// trickle is how many bytes a node serves in a beat before it refers at all. It saves
 	// a detour for a program that loads small files one after another.
 	trickle = item.ChunkSize / 2
-	// keeperWindow is how many bytes of a lane a node may always ask of keepers at a time. When
+	// keeperWindow is how many bytes a node may always ask of keepers at a time. When
 	// many more send to a slow link at once, it loses packets, and some connections stall for
 	// seconds. A fast link may have what it has lately carried in a tenth of a second or two.
 	keeperWindow = 4 * item.ChunkSize
@@ -43,13 +43,15 @@ func (r *Router) maxReferrals() int {
 	return max(min(r.Topology.Nodes()/nodesPerReferral, r.Topology.Width()-2), 2)
 }
 
-// noteRequest counts a request. An item is popular once there are more than a few. The mark
-// travels down with the item, so no node below refers it.
+// noteRequest counts a request. An item is popular once there are more than a few, or if
+// much else has just turned out so. The mark travels down with the item, so no node below refers it.
 func (r *Router) noteRequest(a asker, id item.ID) {
 	size := r.Cache.Size(id)
 	r.recent.request(id, size, protocol.IsLocal(a.node))
 	if r.recent.requests(id) == r.maxReferrals()+1 {
 		r.recent.now.popular += size
+	}
+	if r.recent.requests(id) > r.maxReferrals() || r.recent.inStep() {
 		r.Cache.Mark(id, store.Popular)
 	}
 }
@@ -58,7 +60,7 @@ func (r *Router) noteRequest(a asker, id item.ID) {
 func (r *Router) referral(a asker, key item.Key, id item.ID) (_ protocol.Scope, ok bool) {
 	size := r.Cache.Size(id)
 	high := r.lead.Leading || r.stripes[r.Topology.StripeOf(key)].refers
-	few := high && r.Cache.Marks(id)&store.Popular == 0 && !r.recent.inStep() && r.recent.requests(id) <= r.maxReferrals()
+	few := high && r.Cache.Marks(id)&store.Popular == 0
 	scope := protocol.AskProxy
 	if few {
 		scope = protocol.AskKeepers
@@ -79,7 +81,7 @@ func (r *Router) referral(a asker, key item.Key, id item.ID) (_ protocol.Scope, 
 func (r *Router) askKeepers(f *flight, fewWant bool) {
 	r.release(f)
 	f.stage, f.parent, f.searched, f.fewWant = referred, topology.None, true, fewWant
-	r.keepers.push(f)
+	r.keepers.Push(f.id, f, f.priority(), weight(f.key))
 	r.pumpKeepers()
 }
 
@@ -87,12 +89,12 @@ func (r *Router) askKeepers(f *flight, fewWant bool) {
 // proxy, except for a chunk that few nodes want: that is worth a link of its own, up to a point.
 func (r *Router) pumpKeepers() {
 	limit := max(keeperWindow, r.recent.arrived()/10)
-	for f := r.keepers.next(limit, weight); f != nil; f = r.keepers.next(limit, weight) {
+	for f, ok := r.keepers.Start(limit); ok; f, ok = r.keepers.Start(limit) {
 		keepers, proxy := r.Topology.Keepers(f.id), r.Topology.Proxy(r.Self, f.id)
 		if proxy != topology.None && f.fewWant && f.key.Kind == item.KindChunk && (r.direct[keepers[0]] || len(r.direct) < maxDirect) {
 			r.direct[keepers[0]], proxy = true, topology.None
 		}
 		f.stage = looking
-		r.find(f.id, weight(f.key), proxy, keepers, f.need|protocol.Ahead, r.after(f))
+		r.find(protocol.Peek{ID: f.id, Need: f.need | protocol.Ahead}, weight(f.key), proxy, keepers, r.after(f))
 	}
 }

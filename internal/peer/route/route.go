@@ -32,6 +32,8 @@ type Cache interface {
 	Marks(item.ID) store.Marks
 	// Pass notes that an item has come only for other nodes.
 	Pass(item.ID)
+	// Owe says whether a child has yet to ask for a chunk.
+	Owe(id item.ID, owed bool)
 	// Load brings an item from disk into memory. A disk that stalls just fails.
 	Load(id item.ID, done func(ok bool))
 }
@@ -72,21 +74,24 @@ type Lead struct {
 type Router struct {
 	Config
 	lead     Lead
-	stripes  []stripe
+	stripes  []*stripe
 	flights  ordered.Map[item.ID, *flight]
 	searches ordered.Map[item.ID, *search]
 	// fetching holds the items that Storage has yet to answer for. A flight may end,
 	// or go elsewhere, long before a hung call to storage does.
 	fetching   map[item.ID]bool
 	recent     recent
-	prefetches window
+	prefetches line
 	// keepers holds the flights that have left their trees.
-	keepers lanes
+	keepers line
 	hedges  budget
 	// receivedAt is when an item last came from a peer.
 	receivedAt health.Beats
 	// direct holds the keepers that this node has asked with no proxy, though it had one.
-	direct map[topology.Node]bool
+	direct   map[topology.Node]bool
+	handouts handouts
+	// loads holds the Load of each child's last request for a chunk, and what it has been sent to relay since.
+	loads map[topology.Node]int
 	// Found counts the items that searches have brought.
 	Found int64
 }
@@ -94,16 +99,17 @@ type Router struct {
 // A flight is the one effort to get an item. It goes on until the item arrives or
 // fails, whoever loses interest.
 type flight struct {
-	key     item.Key
-	id      item.ID
-	stripe  *stripe
-	need    protocol.Need
-	askers  []asker
-	waiters []func(error)
+	key       item.Key
+	id        item.ID
+	stripe    *stripe
+	need      protocol.Need
+	askers    []asker
+	borrowers []borrower
+	waiters   []func(error)
 
 	stage stage
-	// loaded and searched say that the disk, and the keepers, have been tried.
-	loaded, searched bool
+	// These say that the disk, the keepers, and a relay have been tried.
+	loaded, searched, relayed bool
 	// fewWant says that few nodes are thought to want the item.
 	fewWant bool
 	// parent has been asked, and hedge too if it was late.
@@ -125,9 +131,9 @@ const (
 )
 
 type asker struct {
-	node     topology.Node
-	need     protocol.Need
-	searched bool
+	node             topology.Node
+	need             protocol.Need
+	searched, direct bool
 }
 
 // maySearch reports whether a can be told to look among the item's keepers itself.
@@ -137,13 +143,10 @@ func (a asker) maySearch() bool {
 
 // New returns a Router that knows of no root, and dials its parents.
 func New(c Config) *Router {
-	r := &Router{Config: c, lead: Lead{Root: topology.None}, fetching: map[item.ID]bool{}, direct: map[topology.Node]bool{}}
-	r.stripes = make([]stripe, c.Topology.Stripes())
-	for i := range r.stripes {
-		number := topology.Stripe(i)
-		s := &r.stripes[i]
-		s.refers = mayRefer(c.Topology, c.Self, number)
-		if s.number, s.parents = number, c.Topology.Parents(c.Self, number); len(s.parents) > 0 {
+	r := &Router{Config: c, lead: Lead{Root: topology.None}, fetching: map[item.ID]bool{}, direct: map[topology.Node]bool{}, loads: map[topology.Node]int{}}
+	for number := range topology.Stripe(c.Topology.Stripes()) {
+		s := &stripe{number: number, parents: c.Topology.Parents(c.Self, number), children: c.Topology.Children(c.Self, number), refers: mayRefer(c.Topology, c.Self, number)}
+		if r.stripes = append(r.stripes, s); len(s.parents) > 0 {
 			c.Health.Expect(s.parents[0])
 		}
 	}
@@ -152,7 +155,9 @@ func New(c Config) *Router {
 
 // advance sends a flight to the first source that it has yet to try.
 func (r *Router) advance(f *flight) {
-	r.prefetches.waiting.Delete(f.id)
+	if !r.prefetches.Started(f.id) {
+		r.prefetches.Leave(f.id)
+	}
 	switch {
 	case !f.loaded && r.Cache.Lists(f.id):
 		f.stage, f.loaded = looking, true
@@ -165,14 +170,12 @@ func (r *Router) advance(f *flight) {
 			r.fetching[f.id] = true
 			r.Storage.Fetch(f.key, f.need.Urgency())
 		}
-	case r.prefetches.open[f.id] == 0 && f.isPrefetch():
+	case !r.prefetches.Started(f.id) && f.isPrefetch():
 		f.stage = deferred
-		r.prefetches.waiting.Push(f.id, f)
+		r.prefetches.Push(f.id, f, f.priority(), weight(f.key))
 		r.pumpPrefetches()
 	case !f.searched && (f.loaded || r.Cache.Evicted(f.id) || r.searches.Get(f.id) != nil):
 		r.askKeepers(f, false) // any number of nodes may have evicted it
-	case f.need&(protocol.Demand|protocol.Ahead|protocol.Keeping) == 0:
-		r.fail(f, &protocol.Fail{Reason: "this node is no longer the root", Scope: protocol.Unwanted})
 	default:
 		r.enqueue(f)
 	}
@@ -194,7 +197,10 @@ func (r *Router) after(f *flight) func(found bool) {
 
 // Want answers a request, now or when its flight ends.
 func (r *Router) Want(from topology.Node, w protocol.Want) {
-	id, a, at := w.Key.ID(), asker{from, w.Need, w.Searched}, -1
+	id, a, at := r.Topology.ID(w.Key), asker{from, w.Need, w.Searched, w.Direct}, -1
+	if w.Key.Kind == item.KindChunk {
+		r.loads[from] = w.Load
+	}
 	f := r.flights.Get(id)
 	if f != nil {
 		at = slices.IndexFunc(f.askers, func(b asker) bool { return b.node == from })
@@ -220,7 +226,7 @@ func (r *Router) serve(a asker, key item.Key, id item.ID) {
 	case ok:
 		r.refuse(a.node, id, referral)
 	case r.Cache.InMemory(id):
-		r.answer(a, id)
+		r.offer(a, key, id)
 	default:
 		r.launch(&flight{key: key, id: id, need: a.need, askers: []asker{a}, searched: a.searched})
 	}
@@ -232,7 +238,7 @@ func (r *Router) refuse(to topology.Node, id item.ID, scope protocol.Scope) {
 
 // Await is Want for a caller in this process.
 func (r *Router) Await(key item.Key, need protocol.Need, done func(error)) {
-	id := key.ID()
+	id := r.Topology.ID(key)
 	switch {
 	case r.Join(id, need, done):
 	case r.Cache.InMemory(id):
@@ -253,7 +259,7 @@ func (r *Router) Join(id item.ID, need protocol.Need, done func(error)) bool {
 }
 
 func (r *Router) launch(f *flight) {
-	f.stripe, f.parent, f.hedge = &r.stripes[r.Topology.StripeOf(f.key)], topology.None, topology.None
+	f.stripe, f.parent, f.hedge = r.stripes[r.Topology.StripeOf(f.key)], topology.None, topology.None
 	r.flights.Push(f.id, f)
 	r.advance(f)
 }
@@ -264,12 +270,12 @@ func (r *Router) hurry(f *flight, need protocol.Need) {
 	unbounded := need&^f.need&protocol.Keeping != 0
 	f.need |= need
 	switch {
-	case f.stage == deferred && !f.isPrefetch():
+	case f.stage == deferred && (sooner || !f.isPrefetch()):
 		r.advance(f)
 	case f.stage == referred && (sooner || unbounded):
 		r.askKeepers(f, f.fewWant)
 	case f.stage == looking && r.searches.Get(f.id) != nil:
-		r.searches.Get(f.id).peek.Need |= need
+		r.hurrySearch(r.searches.Get(f.id), need)
 	case f.stage == atStorage && sooner:
 		r.Storage.Interrupt(f.id)
 	case (f.stage == queued || f.stage == asked) && (sooner || unbounded):
@@ -305,15 +311,24 @@ func (r *Router) Arrived(id item.ID, from topology.Node) {
 			r.noteRequest(a, id)
 		}
 		r.end(f)
+		if f.key.Kind == item.KindChunk && r.Cache.Marks(id)&store.Popular != 0 {
+			r.noteDebt(r.handouts.of(id), f.stripe)
+		}
+		r.idlestFirst(f.askers)
 		for _, a := range f.askers {
-			r.answer(a, id)
+			r.offer(a, f.key, id)
+		}
+		for _, b := range f.borrowers {
+			r.answer(b.asker, id)
 		}
 		for _, done := range f.waiters {
 			done(nil)
 		}
 	}
 	if s := r.searches.Get(id); s != nil {
-		r.Found++
+		if !s.peek.Relay {
+			r.Found++
+		}
 		r.conclude(s, true)
 	}
 }
@@ -331,7 +346,7 @@ func (r *Router) answer(a asker, id item.ID) {
 
 func (r *Router) end(f *flight) {
 	r.flights.Delete(f.id)
-	r.prefetches.leave(f.id)
+	r.prefetches.Leave(f.id)
 	r.release(f)
 	if f.stage == atStorage {
 		r.Storage.Interrupt(f.id)
@@ -341,8 +356,8 @@ func (r *Router) end(f *flight) {
 
 // release takes a flight out of its source's queue, or frees its place in the window.
 func (r *Router) release(f *flight) {
-	f.stripe.leave(f.id)
-	r.keepers.leave(f.id)
+	f.stripe.line.Leave(f.id)
+	r.keepers.Leave(f.id)
 	r.pump(f.stripe)
 	r.pumpKeepers()
 }
@@ -356,6 +371,8 @@ func (r *Router) fail(f *flight, cause *protocol.Fail) {
 		return
 	}
 	r.end(f)
+	f.parent = topology.None
+	r.dismissBorrowers(f)
 	fail := &protocol.Fail{ID: f.id, Reason: cause.Reason, Scope: cause.Scope}
 	for _, a := range f.askers {
 		r.Network.Answer(a.node, protocol.OpFail, fail.Encode())
@@ -404,6 +421,7 @@ func (r *Router) Fetched(id item.ID, interrupted bool, fail *protocol.Fail) {
 
 // Forget drops the requests of an asker whose link has ended.
 func (r *Router) Forget(node topology.Node) {
+	delete(r.loads, node)
 	for _, f := range r.flights.All() {
 		f.askers = slices.DeleteFunc(f.askers, func(a asker) bool { return a.node == node })
 	}
@@ -461,7 +479,7 @@ func (r *Router) Tick() {
 	r.recent.tick()
 	r.hedges.earn(hedgePerBeat)
 	for _, f := range r.flights.All() {
-		switch f.stage {
+		switch r.dismissBorrowers(f); f.stage {
 		case unsent:
 			r.advance(f)
 		case asked:
@@ -475,15 +493,15 @@ func (r *Router) Tick() {
 	for _, s := range r.searches.All() {
 		r.tickSearch(s)
 	}
-	for i := range r.stripes {
-		r.tickStripe(&r.stripes[i])
+	for _, s := range r.stripes {
+		r.tickStripe(s)
 	}
 }
 
 // Busy reports whether the Router needs ticks.
 func (r *Router) Busy() bool {
 	return r.flights.Len()+r.searches.Len() > 0 || !r.recent.isEmpty() ||
-		slices.ContainsFunc(r.stripes, func(s stripe) bool { return s.overtaken != nil })
+		slices.ContainsFunc(r.stripes, func(s *stripe) bool { return s.overtaken != nil })
 }
 
 // Demanded returns some of the items that ranks wait for this node to fetch.

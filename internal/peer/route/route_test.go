@@ -14,11 +14,13 @@ import (
 	"kestrel.example/treecache/internal/topology"
 )
 
-// surroundings are an empty cache, and a network that notes whom it is to ask.
+// surroundings are an empty cache, and a network that notes whom it is to ask and answer.
 type surroundings struct {
 	Cache
 	protocol.Network
-	asked []topology.Node
+	asked, answered []topology.Node
+	peek            protocol.Peek
+	last            protocol.Want
 }
 
 func (*surroundings) InMemory(item.ID) bool                { return false }
@@ -30,21 +32,34 @@ func (*surroundings) HangUp(topology.Node)                 {}
 func (*surroundings) Heard(topology.Node) bool             { return true }
 func (*surroundings) RoundTrip(topology.Node) health.Beats { return 0 }
 func (*surroundings) Pass(item.ID)                         {}
+func (*surroundings) Marks(item.ID) store.Marks            { return 0 }
+func (*surroundings) Owe(item.ID, bool)                    {}
 func (*surroundings) Size(item.ID) int                     { return 0 }
+func (*surroundings) Backlog() int                         { return 0 }
 func (*surroundings) Ping(topology.Node)                   {}
 
-func (s *surroundings) Ask(to topology.Node, _ link.Op, _ []byte) { s.asked = append(s.asked, to) }
+func (s *surroundings) Ask(to topology.Node, _ link.Op, body []byte) {
+	s.asked = append(s.asked, to)
+	s.last, _ = protocol.ReadWant(body)
+	s.peek, _ = protocol.ReadPeek(body)
+}
+
+func (s *surroundings) Answer(to topology.Node, _ link.Op, _ []byte) {
+	s.answered = append(s.answered, to)
+}
 
 func TestARefusalThatCrossesARanksRequestDoesNotFailTheRank(t *testing.T) {
 	s, key := &surroundings{}, item.ChunkOf("/file", 0)
 	r := New(Config{
-		Self: 3, Topology: topology.New([]string{"a", "b", "c", "d"}, 2, 1), Network: s, Cache: s,
+		Self: 3, Topology: topology.New([]string{"a", "b", "c", "d"}, 2, 1, item.Salt{}), Network: s, Cache: s,
 		Health: health.New(s, func(topology.Node, bool) {}),
 	})
 	r.Follow(Lead{Root: 0})
 	var answers []error
 	done := func(err error) { answers = append(answers, err) }
-	refuse := func() { r.Failed(s.asked[len(s.asked)-1], &protocol.Fail{ID: key.ID(), Scope: protocol.Unwanted}) }
+	refuse := func() {
+		r.Failed(s.asked[len(s.asked)-1], &protocol.Fail{ID: r.Topology.ID(key), Scope: protocol.Unwanted})
+	}
 
 	r.Await(key, protocol.Keeping, done)
 	refuse()
@@ -58,6 +73,38 @@ func TestARefusalThatCrossesARanksRequestDoesNotFailTheRank(t *testing.T) {
 	refuse()
 	assert.Empty(t, answers)
 	assert.Len(t, s.asked, before+1, "it asks again")
-	r.Arrived(key.ID(), s.asked[before-1])
+	r.Arrived(r.Topology.ID(key), s.asked[before-1])
 	assert.Equal(t, []error{nil, nil}, answers)
+}
+
+// A parent drops a repeat of a request that it does not know.
+func TestARequestThatWasQueuedAgainIsNoRepeat(t *testing.T) {
+	s, key := &surroundings{}, item.ChunkOf("/file", 0)
+	job := topology.New([]string{"a", "b", "c", "d"}, 2, 1, item.Salt{})
+	r := New(Config{Self: job.Head(0), Topology: job, Network: s, Cache: s, Health: health.New(s, func(topology.Node, bool) {})})
+	r.Follow(Lead{Root: 0})
+	r.Await(key, protocol.Demand, func(error) {})
+
+	r.Follow(Lead{Root: topology.None})
+	r.Judged(0, true) // its process is replaced
+	r.Follow(Lead{Root: 0})
+	require.Equal(t, []topology.Node{0, 0}, s.asked)
+	assert.False(t, s.last.Repeat)
+}
+
+func TestAFrontsIdleRequestsYieldToItsOthers(t *testing.T) {
+	s := &surroundings{}
+	r := New(Config{Self: 3, Topology: topology.New([]string{"a", "b", "c", "d"}, 2, 1, item.Salt{}), Network: s, Cache: s, Health: health.New(s, func(topology.Node, bool) {})})
+	r.Follow(Lead{Root: 0})
+	const front = topology.None - 1
+	for i := range uint32(4) {
+		r.Want(front, protocol.Want{Key: item.ChunkOf("/file", i), Need: protocol.Idle})
+	}
+	require.Len(t, s.asked, initialWindow/item.ChunkSize)
+	assert.Equal(t, protocol.Idle, s.last.Need)
+
+	r.Want(front, protocol.Want{Key: item.ChunkOf("/file", 3), Need: protocol.Ahead, Repeat: true})
+	assert.Equal(t, protocol.Want{Key: item.ChunkOf("/file", 3), Need: protocol.Idle | protocol.Ahead}, s.last)
+	r.Want(front, protocol.Want{Key: item.ChunkOf("/file", 0), Need: protocol.Ahead, Repeat: true})
+	assert.Equal(t, protocol.Want{Key: item.ChunkOf("/file", 0), Need: protocol.Idle | protocol.Ahead, Repeat: true}, s.last)
 }

@@ -34,26 +34,39 @@ type search struct {
 
 // Find brings an item into memory from the first of nodes that has it.
 func (r *Router) Find(id item.ID, nodes []topology.Node, need protocol.Need, done func(found bool)) {
-	r.find(id, smallItem, topology.None, nodes, need, done)
+	r.find(protocol.Peek{ID: id, Need: need}, smallItem, topology.None, nodes, done)
 }
 
-func (r *Router) find(id item.ID, weight int, proxy topology.Node, nodes []topology.Node, need protocol.Need, done func(found bool)) {
-	s := r.searches.Get(id)
+func (r *Router) find(peek protocol.Peek, weight int, proxy topology.Node, nodes []topology.Node, done func(found bool)) {
+	s := r.searches.Get(peek.ID)
 	if s == nil {
-		s = &search{peek: protocol.Peek{ID: id}, weight: weight, proxy: proxy, doubtAt: r.Health.Now() + health.Doubt}
-		r.searches.Push(id, s)
+		s = &search{peek: peek, weight: weight, proxy: proxy, doubtAt: r.Health.Now() + health.Doubt}
+		r.searches.Push(peek.ID, s)
 		nodes = append([]topology.Node{proxy}, nodes...)
 	} else {
 		s.proxy = topology.None // it does not speak for the nodes that are added
+		s.peek.Relay = s.peek.Relay && peek.Relay
 	}
 	for _, node := range nodes {
 		if node != r.Self && node != topology.None && !slices.Contains(s.todo, node) && !slices.Contains(s.pending, node) {
 			s.todo = append(s.todo, node)
 		}
 	}
-	s.peek.Need |= need
+	r.hurrySearch(s, peek.Need)
 	s.done = append(s.done, done)
 	r.proceed(s)
+}
+
+// hurrySearch adds reasons to a search. A keeper's copy, say, waits seconds for its turn on a full link.
+func (r *Router) hurrySearch(s *search, need protocol.Need) {
+	sooner := need.Urgency() < s.peek.Need.Urgency()
+	if s.peek.Need |= need; sooner {
+		for _, node := range s.pending {
+			if r.Health.Post(node) { // it may be down, and this search yet to be told
+				r.Network.Ask(node, protocol.OpPeek, protocol.Peek{ID: s.peek.ID, Need: s.peek.Need, Repeat: true}.Encode())
+			}
+		}
+	}
 }
 
 // proceed asks nodes until enough that are up owe an answer, or ends the search.
@@ -141,7 +154,7 @@ func (r *Router) tickSearch(s *search) {
 		return
 	}
 	r.hedges.spend(s.weight)
-	if s.hedged {
+	if s.hedged || s.peek.Relay { // giving up on a relay costs no fetch
 		r.conclude(s, false)
 		return
 	}
@@ -152,6 +165,10 @@ func (r *Router) tickSearch(s *search) {
 // Peek answers a peer's search. It also serves for a delivery whose item left memory
 // while it waited its turn.
 func (r *Router) Peek(from topology.Node, p protocol.Peek) {
+	if p.Repeat {
+		r.Network.Hurry(from, p.ID, p.Need)
+		return
+	}
 	answer := func(found bool) {
 		if found {
 			r.answer(asker{node: from, need: p.Need}, p.ID)
@@ -166,7 +183,10 @@ func (r *Router) Peek(from topology.Node, p protocol.Peek) {
 			r.Find(p.ID, r.Topology.Keepers(p.ID), p.Need, answer)
 		}
 	}
-	if inMemory := r.Cache.InMemory(p.ID); inMemory || !r.Cache.Lists(p.ID) {
+	if f := r.flights.Get(p.ID); f != nil && p.Relay && f.parent == p.Parent {
+		f.borrowers = append(f.borrowers, borrower{asker{node: from, need: p.Need}, p.Parent})
+		r.hurry(f, p.Need)
+	} else if inMemory := r.Cache.InMemory(p.ID); inMemory || !r.Cache.Lists(p.ID) {
 		looked(inMemory)
 	} else {
 		r.Cache.Load(p.ID, looked)

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// stripeWindow is how many items of one lane a node asks of a stripe at a time. It
+	// stripeWindow is how many items a node asks of a stripe at a time. It
 	// bounds every queue above, whatever the size of the subtree.
 	stripeWindow = 256
 	// lateStart is how long a node that has just started gives each parent before it
@@ -26,11 +26,11 @@ const (
 
 // A stripe is this node's place in one tree.
 type stripe struct {
-	number  topology.Stripe
-	parents []topology.Node
+	number            topology.Stripe
+	parents, children []topology.Node
 	// refers says that this node is high enough in the tree to refer requests. See mayRefer.
 	refers bool
-	lanes
+	line   line
 	// orphaned and stranded count the beats for which flights have found no parent
 	// up, and nobody to ask.
 	orphaned, stranded health.Beats
@@ -59,33 +59,33 @@ func (r *Router) enqueue(f *flight) {
 		}
 	}
 	r.release(f)
-	f.stage = queued
-	s.push(f)
+	f.stage, f.parent = queued, topology.None // nothing now notes that the parent has answered, or lost its link
+	s.line.Push(f.id, f, f.priority(), 1)
 	r.pump(s)
 }
 
-// pump asks for the items for which a stripe's windows have room.
+// pump asks for the items for which a stripe's window has room.
 func (r *Router) pump(s *stripe) {
-	if waiting, _ := s.count(); waiting == 0 {
+	if s.line.Waiting() == 0 {
 		return
 	}
-	parent, one := r.upstream(s), func(item.Key) int { return 1 }
+	parent := r.upstream(s)
 	if parent == topology.None {
 		return
 	}
-	for f := s.next(stripeWindow, one); f != nil; f = s.next(stripeWindow, one) {
+	for f, ok := s.line.Start(stripeWindow); ok; f, ok = s.line.Start(stripeWindow) {
 		r.ask(f, parent)
 	}
 }
 
 func (r *Router) pumpAll() {
-	for i := range r.stripes {
-		r.pump(&r.stripes[i])
+	for _, s := range r.stripes {
+		r.pump(s)
 	}
 }
 
 func (r *Router) ask(f *flight, parent topology.Node) {
-	want := protocol.Want{Key: f.key, Need: f.need, Repeat: parent == f.parent, Searched: f.searched && f.need != protocol.Keeping}
+	want := protocol.Want{Key: f.key, Need: f.need, Repeat: parent == f.parent, Searched: f.searched && f.need != protocol.Keeping, Direct: f.relayed, Load: r.load(f.key)}
 	f.stage, f.parent, f.doubtAt = asked, parent, r.Health.Now()+health.Doubt
 	r.Health.Expect(parent)
 	r.Network.Ask(parent, protocol.OpWant, want.Encode())
@@ -156,7 +156,7 @@ func (r *Router) sendHedge(f *flight) {
 		f.hedge = other
 		r.hedges.spend(weight(f.key))
 		r.Health.Expect(f.hedge)
-		r.Network.Ask(f.hedge, protocol.OpWant, protocol.Want{Key: f.key, Need: protocol.Demand, Searched: true}.Encode())
+		r.Network.Ask(f.hedge, protocol.OpWant, protocol.Want{Key: f.key, Need: protocol.Demand, Searched: true, Direct: true}.Encode())
 	}
 }
 
@@ -172,8 +172,8 @@ func (r *Router) noteRace(f *flight, from topology.Node) {
 
 // excuse is told of every answer, in case it comes from a parent that was overtaken.
 func (r *Router) excuse(id item.ID, from topology.Node) {
-	for i := range r.stripes {
-		if s := &r.stripes[i]; s.overtaken != nil && s.overtaken.id == id && s.overtaken.parent == from {
+	for _, s := range r.stripes {
+		if s.overtaken != nil && s.overtaken.id == id && s.overtaken.parent == from {
 			s.overtaken = nil
 		}
 	}
@@ -184,7 +184,7 @@ func (r *Router) tickStripe(s *stripe) {
 		s.overtaken = nil
 		r.Health.Shun(lost.parent)
 	}
-	if waiting, open := s.count(); waiting+open == 0 {
+	if s.line.Len() == 0 {
 		s.stranded = 0
 		return
 	}
@@ -225,7 +225,7 @@ func (r *Router) seekNews(s *stripe) {
 // PassStranded tells all who wait for a stripe's items why, so that a rank's error can
 // name the cause. Nothing fails for it: a root may yet appear in time.
 func (r *Router) PassStranded(m protocol.Stranded) {
-	s := &r.stripes[m.Stripe]
+	s := r.stripes[m.Stripe]
 	if r.Health.Now() < s.reportAt {
 		return
 	}

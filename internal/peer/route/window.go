@@ -1,95 +1,23 @@
 package route
 
 import (
-	"math"
+	"slices"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/peer/ordered"
 	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/window"
 )
 
-// A window lets flights start in order, while those under way are below a limit.
-type window struct {
-	waiting ordered.Map[item.ID, *flight]
-	// open holds what each flight under way counts for, and used is the sum.
-	open map[item.ID]int
-	used int
-}
+// A line holds the flights that wait for one kind of room, or have it.
+type line = window.Window[item.ID, *flight]
 
-// next takes the flight whose turn it is, or returns nil.
-func (w *window) next(limit int, cost func(item.Key) int) *flight {
-	f := w.waiting.Oldest()
-	if f == nil || w.used >= limit {
-		return nil
+// priority returns f's place in a line. A guess gets only the room that demands leave. The root
+// fetches no more until keepers have their copies, so those must not queue behind items that it has yet to fetch.
+func (f *flight) priority() window.Priority {
+	if f.need&protocol.Keeping != 0 {
+		return window.Exempt
 	}
-	if w.open == nil {
-		w.open = map[item.ID]int{}
-	}
-	w.waiting.Delete(f.id)
-	w.open[f.id] = cost(f.key)
-	w.used += w.open[f.id]
-	return f
-}
-
-// leave takes a flight out, whether it waits, is under way, or is not there.
-func (w *window) leave(id item.ID) {
-	w.waiting.Delete(id)
-	w.used -= w.open[id]
-	delete(w.open, id)
-}
-
-// A lane is a kind of request. Each has the room that those before it leave, so that a
-// guess never shares a full link with what ranks wait for.
-type lane uint8
-
-const (
-	demandLane lane = iota
-	aheadLane
-	// keepingLane has no limit. The root fetches no more until keepers have their
-	// copies, so those must not queue behind items that it has yet to fetch.
-	keepingLane
-	laneCount
-)
-
-// lanes are the windows for one source of items.
-type lanes [laneCount]window
-
-func (ls *lanes) push(f *flight) {
-	l := aheadLane
-	switch {
-	case f.need&protocol.Keeping != 0:
-		l = keepingLane
-	case f.need&protocol.Demand != 0:
-		l = demandLane
-	}
-	ls[l].waiting.Push(f.id, f)
-}
-
-func (ls *lanes) next(limit int, cost func(item.Key) int) *flight {
-	for l := range laneCount {
-		if l == keepingLane {
-			limit = math.MaxInt
-		}
-		if f := ls[l].next(limit, cost); f != nil {
-			return f
-		}
-		limit -= ls[l].used
-	}
-	return nil
-}
-
-func (ls *lanes) leave(id item.ID) {
-	for l := range ls {
-		ls[l].leave(id)
-	}
-}
-
-// count returns how many flights wait, and how many are under way.
-func (ls *lanes) count() (waiting, open int) {
-	for l := range ls {
-		waiting, open = waiting+ls[l].waiting.Len(), open+len(ls[l].open)
-	}
-	return waiting, open
+	return window.Exempt + 1 + window.Priority(f.need.Urgency())
 }
 
 // smallItem stands for the size of an item that is not part of a large file. The true one
@@ -97,6 +25,37 @@ func (ls *lanes) count() (waiting, open int) {
 const smallItem = 16 << 10
 
 func weight(key item.Key) int {
+	if key.Kind == item.KindStat {
+		return smallItem / 8
+	}
 	_, length := key.Range()
 	return max(int(length), smallItem)
+}
+
+// What this node's own front asks for early passes a congestion window. An item that is being
+// sent cannot be overtaken, so on a slow link a deep read-ahead would keep ranks waiting for
+// many seconds. The window is what has arrived for the front in the last second or two, which
+// doubles it with each round trip until the link is full. What other nodes ask for is never
+// held back, or two nodes could wait for each other's windows.
+
+// initialWindow is how many bytes of prefetches may always be on their way.
+const initialWindow = 2 * item.ChunkSize
+
+// isForFront reports whether this node's front has asked for f's item.
+func (f *flight) isForFront() bool {
+	return slices.ContainsFunc(f.askers, func(a asker) bool { return protocol.IsLocal(a.node) })
+}
+
+// isPrefetch reports whether only this node's front wants f's item, and not yet.
+func (f *flight) isPrefetch() bool {
+	isPeer := func(a asker) bool { return !protocol.IsLocal(a.node) }
+	return f.need&(protocol.Demand|protocol.Keeping) == 0 && len(f.waiters) == 0 && !slices.ContainsFunc(f.askers, isPeer)
+}
+
+// pumpPrefetches starts the prefetches for which the window has room.
+func (r *Router) pumpPrefetches() {
+	limit := initialWindow + r.recent.now.forFront + r.recent.before.forFront
+	for f, ok := r.prefetches.Start(limit); ok; f, ok = r.prefetches.Start(limit) {
+		r.advance(f)
+	}
 }

@@ -8,8 +8,7 @@ import (
 	"kestrel.example/treecache/internal/peer/store"
 )
 
-// A cache models the store: it evicts the oldest copy in transit, or a spare once those
-// are down to a quarter of it.
+// A cache models the store: it evicts the oldest copy in transit.
 type cache struct {
 	node    *node
 	copies  map[item.ID]*cached // nil for an item that was evicted
@@ -22,9 +21,10 @@ type cached struct {
 	id    item.ID
 	class store.Class
 	holds int
+	// reprieves is how often it may yet escape eviction, as a chunk that is owed.
+	reprieves int
 	// stuck says that it is on a disk that has stalled.
-	stuck    bool
-	streamed bool
+	stuck bool
 }
 
 func newCache(n *node) *cache {
@@ -50,13 +50,10 @@ func (c *cache) put(id item.ID) *cached {
 		return e
 	}
 	size := c.node.setup.cache
-	for c.bytes[store.Transit]+c.bytes[store.Spare]+c.kept()+int64(c.node.sizes[id]) > size {
-		class := store.Transit
-		if c.bytes[store.Transit] < size/4 && c.bytes[store.Spare] > 0 {
-			class = store.Spare
-		}
-		e := c.classes[class].Oldest()
-		if c.unfile(e); e.holds > 0 {
+	for c.bytes[store.Transit]+c.kept()+int64(c.node.sizes[id]) > size {
+		e := c.classes[store.Transit].Oldest()
+		if c.unfile(e); e.holds > 0 || e.reprieves > 0 {
+			e.reprieves = max(e.reprieves-1, 0)
 			c.file(e, store.Transit)
 		} else {
 			c.copies[e.id] = nil
@@ -78,13 +75,20 @@ func (c *cache) stall(stalled bool) {
 
 func (c *cache) Lists(id item.ID) bool    { return c.copies[id] != nil }
 func (c *cache) InMemory(id item.ID) bool { return c.Lists(id) && !c.copies[id].stuck }
-func (c *cache) Streamed(id item.ID) bool { return c.Lists(id) && c.copies[id].streamed }
 func (c *cache) Unfinished(item.ID) bool  { return false }
 func (c *cache) Pass(item.ID)             {}
 func (c *cache) Memory() int64            { return c.node.setup.cache }
 func (c *cache) Keepable() int64          { return c.node.setup.cache / 4 * 3 }
 func (c *cache) Footprint(size int) int64 { return int64(size) }
-func (c *cache) Settle(done func())       { done() }
+func (c *cache) Release(id item.ID)       { c.setClass(id, store.Transit) }
+
+func (c *cache) Owe(id item.ID, owed bool) {
+	if e := c.copies[id]; e != nil && owed {
+		e.reprieves = 3
+	} else if e != nil {
+		e.reprieves = 0
+	}
+}
 
 func (c *cache) Evicted(id item.ID) bool {
 	e, known := c.copies[id]
@@ -117,7 +121,11 @@ func (c *cache) Mark(id item.ID, marks store.Marks) {
 	}
 }
 
-func (c *cache) SetClass(id item.ID, class store.Class) bool {
+func (c *cache) Keep(id item.ID, done func(bool)) {
+	c.node.later(0, func() { done(c.setClass(id, store.Last)) })
+}
+
+func (c *cache) setClass(id item.ID, class store.Class) bool {
 	e := c.copies[id]
 	if e == nil || class >= store.Last && e.class < store.Last && c.kept()+int64(c.Size(id)) > c.Keepable() {
 		return false
@@ -128,10 +136,8 @@ func (c *cache) SetClass(id item.ID, class store.Class) bool {
 }
 
 func (c *cache) Kept() (ids []item.ID) {
-	for class := store.Spare; class <= store.Last; class++ {
-		for id := range c.classes[class].All() {
-			ids = append(ids, id)
-		}
+	for id := range c.classes[store.Last].All() {
+		ids = append(ids, id)
 	}
 	return ids
 }

@@ -108,7 +108,7 @@ func TestASlowKeeperIsPassedOverForTheSpare(t *testing.T) {
 	reader.read(input, readPattern{})
 	w.finish()
 	for _, key := range input {
-		if keepers := w.topology.Keepers(key.ID()); reader.cache.Evicted(key.ID()) {
+		if keepers := w.topology.Keepers(salt.ID(key)); reader.cache.Evicted(salt.ID(key)) {
 			w.all[keepers[0]].linkRate = kB
 			reader.read([]item.Key{key}, readPattern{})
 			break

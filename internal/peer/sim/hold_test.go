@@ -53,7 +53,7 @@ func TestALostRootWastesFewGrantsAndTheHoldSkipsNoChunk(t *testing.T) {
 	w.wait(10 * time.Second)
 	wasted := 0
 	for i := range uint32(reached + 500) {
-		id := item.ChunkOf("/input/file", i).ID()
+		id := salt.ID(item.ChunkOf("/input/file", i))
 		require.Positive(t, w.fetches[id], i)
 		require.LessOrEqual(t, w.leader.ledger.Fetches(id), 2)
 		wasted += w.leader.ledger.Fetches(id) - w.fetches[id]

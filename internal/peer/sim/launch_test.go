@@ -126,7 +126,7 @@ func TestAHeadStartIsNeverEvictedBeforeItIsRead(t *testing.T) {
 		w := start(t, setup{nodes: 8, cache: 256 * MiB, fileOps: 3})
 		launch{ranks: 1, files: 1000, chunks: chunks, backwards: true}.start(w)
 		w.wait(time.Second)
-		require.Equal(t, headStart, w.fetches[item.ChunkOf("/input/file", 0).ID()] > 0, chunks)
+		require.Equal(t, headStart, w.fetches[salt.ID(item.ChunkOf("/input/file", 0))] > 0, chunks)
 		w.finish()
 		require.Empty(t, w.errors)
 		require.Zero(t, w.refetches(), chunks)

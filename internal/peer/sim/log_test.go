@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"errors"
-
-	"kestrel.example/treecache/internal/root/ledger"
-)
+import "kestrel.example/treecache/internal/root/ledger"
 
 // A sharedLog is one memory for the ledgers of all followers, since the logs of 9,600 nodes
 // would take 20 GB. Under one leader, each log is a prefix of the same bytes. Only the header,
@@ -22,16 +18,10 @@ func (l *sharedLog) join(empty ledger.Region) *share {
 	if l.memory == nil {
 		l.memory = make([]byte, 64*MiB)
 	}
-	header, _ := empty.Grow(0)
-	return &share{l, header}
+	return &share{l, empty.Grow(0)}
 }
 
-func (s *share) Grow(size int) ([]byte, error) {
-	if size > len(s.memory) {
-		return nil, errors.New("the shared log is full")
-	}
-	return s.memory, nil
-}
+func (s *share) Grow(int) []byte { return s.memory }
 
 // borrowLog puts the node's header in place, if it shares its log.
 func (n *node) borrowLog() (giveBack func()) {

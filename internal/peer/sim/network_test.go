@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -57,6 +58,8 @@ type connection struct {
 	queue []delivery
 	// unacknowledged counts the bytes that have been sent and have yet to arrive.
 	unacknowledged int
+	// free is when they can have, at the rate of one stream.
+	free time.Duration
 }
 
 func (n *network) init() {
@@ -253,6 +256,27 @@ func (n *node) Hurry(to topology.Node, id item.ID, need protocol.Need) {
 	}
 }
 
+func (n *node) BacklogTo(to topology.Node) int {
+	if c := n.accepted[to]; c != nil {
+		return c.backlogged()
+	}
+	return 0
+}
+
+func (n *node) Backlog() (bytes int) {
+	for _, c := range n.turns {
+		bytes += c.backlogged()
+	}
+	return bytes
+}
+
+func (c *connection) backlogged() (bytes int) {
+	for _, d := range c.queue {
+		bytes += c.ends[1].sizes[d.id]
+	}
+	return bytes
+}
+
 func (n *node) startSending() {
 	if n.process != nil && !n.sending {
 		n.sending = true
@@ -289,10 +313,13 @@ func (n *node) transmit(c *connection, d delivery) {
 	to, size, theirs := c.ends[0], n.sizes[d.id], c.processes[0]
 	takes := func(rate int) time.Duration { return time.Duration(size) * time.Second / time.Duration(rate) }
 	c.unacknowledged += size
-	n.later(takes(n.linkRate), func() {
+	uplink := cmp.Or(n.uplinkRate, n.linkRate)
+	c.free = max(c.free, n.now) + takes(cmp.Or(n.streamRate, uplink))
+	free := c.free
+	n.later(takes(uplink), func() {
 		// The bytes have been coming all along, so an idle downlink as fast as the uplink adds nothing.
-		theirs.downlinkFree = max(max(theirs.downlinkFree, n.now-takes(n.linkRate))+takes(to.linkRate), n.now)
-		n.after(theirs.downlinkFree-n.now, func() {
+		theirs.downlinkFree = max(max(theirs.downlinkFree, n.now-takes(uplink))+takes(to.linkRate), n.now)
+		n.after(max(theirs.downlinkFree, free)-n.now, func() {
 			c.send(0, size, func() {
 				c.unacknowledged -= size
 				n.startSending()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"syscall"
@@ -49,7 +50,7 @@ func (w *world) files(dir string, count, size int) (keys []item.Key) {
 			key, file.Size = item.ChunkOf("/"+dir, uint32(i)), int64(count+1)*item.ChunkSize // never so small as to be inline
 		}
 		w.create(key.Path, file)
-		keys, w.sizes[key.ID()] = append(keys, key), size
+		keys, w.sizes[salt.ID(key)] = append(keys, key), size
 	}
 	return keys
 }
@@ -90,7 +91,7 @@ func (r *rank) next() {
 		return
 	}
 	for r.asked = max(r.asked, r.at+1); r.asked < min(r.at+1+r.ahead, len(r.keys)); r.asked++ {
-		if key := r.keys[r.asked]; !r.cache.InMemory(key.ID()) {
+		if key := r.keys[r.asked]; !r.cache.InMemory(salt.ID(key)) {
 			r.want(key, protocol.Ahead)
 		}
 	}
@@ -104,14 +105,26 @@ func (r *rank) next() {
 	}
 }
 
+// latestReads returns the last few items that its ranks have asked for, as a front does.
+func (n *node) latestReads() (ids []item.ID) {
+	latest := slices.MaxFunc(append([]*rank{{}}, n.ranks...), func(a, b *rank) int { return cmp.Compare(a.since, b.since) })
+	for _, r := range n.ranks {
+		if (r == latest || r.at < len(r.keys)) && n.now-r.since < 6*time.Second {
+			for _, key := range r.keys[max(r.at-8, 0):min(r.at+1, len(r.keys))] {
+				ids = append(ids, salt.ID(key))
+			}
+		}
+	}
+	return ids
+}
+
 func (r *rank) try() bool {
 	key := r.keys[r.at]
-	if !r.cache.InMemory(key.ID()) {
+	if !r.cache.InMemory(salt.ID(key)) {
 		r.want(key, protocol.Demand)
 		return false
 	}
-	r.cache.copies[key.ID()].streamed = true
-	r.readBytes += int64(r.sizes[key.ID()])
+	r.readBytes += int64(r.sizes[salt.ID(key)])
 	r.end("")
 	return true
 }
@@ -132,10 +145,10 @@ func (r *rank) end(failure string) {
 
 func (r *rank) want(key item.Key, need protocol.Need) {
 	w := protocol.Want{Key: key, Need: need}
-	if earlier := r.wants.Get(key.ID()); earlier != nil {
+	if earlier := r.wants.Get(salt.ID(key)); earlier != nil {
 		w.Need, w.Repeat = earlier.Need|need, true
 	}
-	r.wants.Push(key.ID(), &w)
+	r.wants.Push(salt.ID(key), &w)
 	r.later(0, func() { r.core.Want(r.asker, w) })
 }
 
@@ -161,7 +174,7 @@ func (r *rank) hear(op link.Op, body []byte) {
 	require.NoError(r, err)
 	r.wants.Delete(fail.ID)
 	switch {
-	case !r.waiting || r.keys[r.at].ID() != fail.ID:
+	case !r.waiting || salt.ID(r.keys[r.at]) != fail.ID:
 	case op == protocol.OpFail && fail.Scope != protocol.Unwanted:
 		r.end(fail.Reason)
 	default:

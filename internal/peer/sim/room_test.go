@@ -14,18 +14,14 @@ import (
 	"kestrel.example/treecache/internal/root/ledger"
 )
 
-// copies returns how many nodes keep an item as a last copy, and how many as a spare.
-func (w *world) copies(key item.Key) (last, spare int) {
+// copies returns how many nodes keep an item.
+func (w *world) copies(key item.Key) (count int) {
 	for _, n := range w.all {
-		switch class := n.cache.Class(key.ID()); {
-		case n.process == nil:
-		case class >= store.Last:
-			last++
-		case class == store.Spare:
-			spare++
+		if n.process != nil && n.cache.Class(salt.ID(key)) == store.Last {
+			count++
 		}
 	}
-	return last, spare
+	return count
 }
 
 func TestWhatFitsIsFetchedOnce(t *testing.T) {
@@ -116,6 +112,53 @@ func TestFastReadersDoNotLeaveSlowOnesBehindTheCaches(t *testing.T) {
 	require.Less(t, took, chunks*slowest*11/10)
 }
 
+func TestNodesReadAnInputThatOutgrowsTheCachesOnceEachAtItsOwnPace(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{item.ChunkSize, 600 * kB} {
+		w := start(t, setup{nodes: 8, cache: 64 * MiB})
+		input := w.files("input", 8*64*MiB*3/2/size, size)
+		for i, n := range w.all {
+			n.read(input, readPattern{ahead: 4, work: time.Millisecond << i})
+		}
+		took := w.finish()
+		t.Logf("%v, %d refetches, slowest read %v", took, w.refetches(), w.slowest)
+		require.Empty(t, w.errors)
+		require.Less(t, w.refetches(), len(input)/50)
+		require.Less(t, took, time.Duration(len(input))*(time.Millisecond<<7)*11/10)
+	}
+}
+
+func TestACrawlingReaderCostsOthersNoErrorAndOneThatHasStoppedNoTime(t *testing.T) {
+	t.Parallel()
+	const chunks = 400
+	for name, c := range map[string]struct {
+		reads      int
+		work, most time.Duration
+	}{"crawling": {40, 5 * time.Second, 200 * time.Second}, "stopped": {20, 0, 8 * time.Second}} {
+		w := start(t, setup{nodes: 4, cache: 64 * MiB})
+		input, began := w.files("input", chunks, item.ChunkSize), w.now
+		w.all[3].read(input[:c.reads], readPattern{work: c.work})
+		w.all[1].read(input, readPattern{ahead: 4}).then = func() { require.Less(t, w.now-began, c.most, name) }
+		w.finish()
+		require.Empty(t, w.errors, name)
+		require.Less(t, w.slowest, deadline/9, name)
+	}
+}
+
+func TestShuffledEpochsThatOutgrowTheCachesAreNotSlowed(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 8, cache: 64 * MiB})
+	set := w.files("set", 8*64, item.ChunkSize)
+	for range 2 {
+		order := w.epochs(set, 1)
+		for i, n := range w.all {
+			n.read(order[i*64:][:64], readPattern{work: 10 * time.Millisecond})
+		}
+		require.Less(t, w.finish(), 1500*time.Millisecond)
+	}
+	require.Empty(t, w.errors)
+}
+
 func TestAHealedJobIsWhole(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*seeds) {
@@ -138,12 +181,14 @@ func TestAHealedJobIsWhole(t *testing.T) {
 		w.wait(10 * time.Second)
 		extra := 0
 		for _, key := range input {
-			irreplaceable := func(n *node) bool { return n.cache.Lists(key.ID()) && n.cache.Marks(key.ID())&store.Irreplaceable != 0 }
-			if last, _ := w.copies(key); !slices.ContainsFunc(w.all, irreplaceable) { // whose extra copies are meant
-				extra += max(last-1, 0)
+			irreplaceable := func(n *node) bool {
+				return n.cache.Lists(salt.ID(key)) && n.cache.Marks(salt.ID(key))&store.Irreplaceable != 0
+			}
+			if !slices.ContainsFunc(w.all, irreplaceable) { // whose extra copies are meant
+				extra += max(w.copies(key)-2, 0)
 			}
 		}
-		t.Logf("seed %d: %d refetches, %d extra last copies", seed, w.refetches(), extra)
+		t.Logf("seed %d: %d refetches, %d extra copies", seed, w.refetches(), extra)
 		require.LessOrEqual(t, extra, len(input)/20, "seed %d", seed)
 		w.readAll(input, readPattern{})
 		w.finish()
@@ -173,8 +218,7 @@ func TestKeepersMendCopies(t *testing.T) {
 	whole := func(what string) {
 		w.wait(8 * time.Second)
 		for _, key := range keys {
-			last, spare := w.copies(key)
-			require.Equal(t, [2]int{1, 1}, [2]int{last, spare}, "%v %s", key, what)
+			require.Equal(t, 2, w.copies(key), "%v %s", key, what)
 		}
 	}
 	whole("at first")
@@ -197,17 +241,16 @@ func TestAnItemOnItsLastFetchIsKeptByAllItsKeepers(t *testing.T) {
 	keys := w.files("f", 1, kB)
 	for seen := range maxFetches - 1 { // as if two roots had died with their grants
 		w.leader.inLedger(func(l *ledger.Core) {
-			l.Grant(w.now, keys[0].ID(), seen, func(err error) { require.NoError(t, err) })
+			l.Grant(w.now, salt.ID(keys[0]), seen, func(err error) { require.NoError(t, err) })
 		})
 		w.wait(time.Second)
 	}
 	w.all[3].read(keys, readPattern{})
 	w.finish()
-	keepers := w.topology.Keepers(keys[0].ID())
+	keepers := w.topology.Keepers(salt.ID(keys[0]))
 	for _, wiped := range keepers {
 		w.wait(6 * time.Second)
-		last, _ := w.copies(keys[0])
-		require.Equal(t, len(keepers), last)
+		require.Equal(t, len(keepers), w.copies(keys[0]))
 		w.all[wiped].kill()
 		w.all[wiped].boot()
 	}

@@ -64,7 +64,7 @@ func (n *node) root() *root.Root {
 
 func (n *node) Fetch(key item.Key, urgency item.Urgency) {
 	ctx, cancel := context.WithCancel(context.Background())
-	id, r := key.ID(), n.root()
+	id, r := salt.ID(key), n.root()
 	t := n.newTask(0, func() {
 		defer cancel()
 		var fail *protocol.Fail
@@ -89,8 +89,12 @@ func (n *node) Interrupt(id item.ID) {
 	}
 }
 
-func (n *node) Serve(_ link.Op, _ []byte, reply call.Reply) {
-	n.later(0, func() { reply(call.Done, []byte{1}) })
+func (n *node) Serve(op link.Op, _ []byte, reply call.Reply) {
+	body := []byte{1}
+	if op == protocol.OpLatest {
+		body = protocol.EncodeIDs(n.latestReads())
+	}
+	n.later(0, func() { reply(call.Done, body) })
 }
 
 func (n *node) Stranded(protocol.Stranded) { n.stranded++ }
@@ -112,12 +116,12 @@ func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency
 	return errors.Join(ended, err)
 }
 
-func (c rootCache) Has(key item.Key) bool                 { return c.cache.InMemory(key.ID()) }
-func (c rootCache) Read(key item.Key) (item.Answer, bool) { return c.answers[key.ID()], c.Has(key) }
+func (c rootCache) Has(key item.Key) bool                 { return c.cache.InMemory(salt.ID(key)) }
+func (c rootCache) Read(key item.Key) (item.Answer, bool) { return c.answers[salt.ID(key)], c.Has(key) }
 func (c rootCache) Crowded() bool                         { return c.core.Keeper.Crowded }
 
 func (c rootCache) Add(key item.Key, answer item.Answer, b root.Budget, kept func()) error {
-	id := key.ID()
+	id := salt.ID(key)
 	c.answers[id] = answer
 	if c.sizes[id] == 0 {
 		c.sizes[id] = 1 + len(answer.Meta) + len(answer.Body)
@@ -129,7 +133,7 @@ func (c rootCache) Add(key item.Key, answer item.Answer, b root.Budget, kept fun
 	e.holds++
 	c.shielded += int64(c.sizes[id])
 	c.core.Router.Arrived(id, c.self)
-	c.core.Keeper.Entrust(key, c.sizes[id], worthOf(b), func() {
+	c.core.Keeper.Entrust(key, c.sizes[id], core.TermsOf(b), func() {
 		e.holds--
 		c.shielded -= int64(c.sizes[id])
 		kept()
@@ -137,22 +141,27 @@ func (c rootCache) Add(key item.Key, answer item.Answer, b root.Budget, kept fun
 	return nil
 }
 
+func (c rootCache) LatestReads(ctx context.Context) map[int][]item.ID {
+	latest, _ := await(ctx, c.node, c.core.LatestReads)
+	return latest
+}
+
 func (c rootCache) Recover(ctx context.Context, key item.Key, b root.Budget) bool {
-	found, _ := await(ctx, c.node, func(done func(bool)) { c.core.Recover(key, worthOf(b), done) })
+	found, _ := await(ctx, c.node, func(done func(bool)) { c.core.Recover(key, core.TermsOf(b), done) })
 	return found
 }
 
 func (c rootCache) Search(ctx context.Context, key item.Key, b root.Budget) (found bool, silent int, canKeep bool) {
-	f, _ := await(ctx, c.node, func(done func(core.Finding)) { c.core.Search(key, worthOf(b), done) })
+	f, _ := await(ctx, c.node, func(done func(core.Finding)) { c.core.Search(key, core.TermsOf(b), done) })
 	return f.Found, f.Silent, f.CanKeep
 }
 
 func (c rootCache) Keep(ctx context.Context, key item.Key, b root.Budget) bool {
-	isKept := func(done func(bool)) { c.core.IsKept(key.ID(), done) }
+	isKept := func(done func(bool)) { c.core.IsKept(salt.ID(key), done) }
 	kept, _ := await(ctx, c.node, isKept)
 	if !kept && (c.Has(key) || c.Recover(ctx, key, b)) {
 		kept, _ = await(ctx, c.node, func(done func(bool)) {
-			c.core.Keeper.Entrust(key, c.sizes[key.ID()], worthOf(b), func() { isKept(done) })
+			c.core.Keeper.Entrust(key, c.sizes[salt.ID(key)], core.TermsOf(b), func() { isKept(done) })
 		})
 	}
 	return kept
@@ -192,12 +201,4 @@ func (l rootLedger) Publish(ctx context.Context, id item.ID, value []byte) ([]by
 		return first, nil
 	}
 	return nil, ledger.ErrNotLeader
-}
-
-// worthOf returns how much an item's keepers should make of it.
-func worthOf(b root.Budget) protocol.Worth {
-	if b.Early {
-		return max(keep.WorthOf(b.Spent, b.Left), protocol.InUse)
-	}
-	return keep.WorthOf(b.Spent, b.Left)
 }

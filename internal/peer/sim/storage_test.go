@@ -78,8 +78,8 @@ func (c storageClient) calls(count int, stat bool) {
 }
 
 func (c storageClient) count(key item.Key) {
-	c.fetches[key.ID()]++
-	require.LessOrEqual(c, c.fetches[key.ID()], maxFetches)
+	c.fetches[salt.ID(key)]++
+	require.LessOrEqual(c, c.fetches[salt.ID(key)], maxFetches)
 }
 
 func (c storageClient) Entry(_ context.Context, req storage.EntryRequest, _ []byte) (item.Answer, error) {
@@ -119,4 +119,5 @@ func (c storageClient) ListingInRuns(ctx context.Context, dir string, e item.Ent
 
 func (c storageClient) Probe(context.Context, string, item.Entry) error { c.calls(1, true); return nil }
 func (c storageClient) Sampled(string) bool                             { return false }
+func (c storageClient) ProvesInTurn(string) bool                        { return false }
 func (c storageClient) Order(int64) []item.Key                          { return nil }

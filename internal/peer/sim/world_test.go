@@ -102,7 +102,7 @@ func plan(t *testing.T, s setup) *world {
 	}
 	w := &world{
 		T: t, setup: s, random: rand.New(rand.NewPCG(s.seed, 1)), sizes: map[item.ID]int{},
-		topology: topology.New(hosts, s.fanOut, 8), hosts: hosts,
+		topology: topology.New(hosts, s.fanOut, 8, salt), hosts: hosts,
 		fileServer: newFileServer(), answers: map[item.ID]item.Answer{}, tasks: map[*task]bool{},
 		spec: job.Spec{StorageCalls: job.DefaultStorageCalls, MaxFetches: maxFetches, Ranks: s.nodes},
 	}
@@ -151,6 +151,8 @@ type node struct {
 	memory   ledger.Region
 	life     uint64
 	linkRate int
+	// uplinkRate, unless it is 0, replaces linkRate for what it sends, and streamRate limits each connection.
+	uplinkRate, streamRate int
 	// side is the part of a cut network that it is in. A deaf node can be dialled, but can dial nobody.
 	side           int
 	deaf           bool
@@ -196,8 +198,9 @@ func (n *node) spawn() {
 	n.ledger = ledger.NewCore(ledger.Config{
 		Self: n.self, Hosts: n.hosts, MaxFetches: maxFetches, Region: n.memory, Incarnation: uint32(n.life), Log: slog.New(slog.DiscardHandler),
 		Send: func(to topology.Node, msg []byte) {
-			if n.core.Health.Post(to) {
-				n.ledgerMessages++
+			if n.ledgerMessages++; ledger.IsReply(msg) {
+				n.Answer(to, protocol.OpLedger, msg)
+			} else if n.core.Health.Post(to) {
 				n.Ask(to, protocol.OpLedger, msg)
 			}
 		},
@@ -282,3 +285,6 @@ func (w *world) heal() {
 
 // busiest returns the node that has most below it.
 func (w *world) busiest() *node { return w.all[w.topology.Head(0)] }
+
+// salt is that of every simulated job, whose key is zero.
+var salt = job.Key{}.Salt()

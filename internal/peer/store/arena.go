@@ -52,6 +52,8 @@ type segment struct {
 	read atomic.Uint32
 	// streamed says that it holds a chunk which a rank here has read.
 	streamed atomic.Bool
+	// owedIn is the epoch, while it holds a chunk that a child has yet to ask for.
+	owedIn atomic.Uint32
 	// passing says that it holds a chunk which no rank here has asked for.
 	passing atomic.Bool
 }
@@ -85,9 +87,6 @@ func NewFile(dir job.Dir) *os.File {
 	}
 	return f
 }
-
-// SaltOf returns the salt of a job's digests.
-func SaltOf(spec *job.Spec) item.Salt { return item.Salt(spec.Key.Number("digest salt")) }
 
 // NewArena returns the empty arena of a cache of size bytes, of which at most
 // memory are in memory. Its pages are taken only as they are used.

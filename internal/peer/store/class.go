@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
 )
@@ -9,12 +11,10 @@ import (
 type Class uint8
 
 // The classes. Transit copies may always have a quarter of the memory, so that
-// items can flow however much is kept. Last copies may have all the rest, and spares
-// take what those leave.
+// items can flow however much is kept. Last copies may have all the rest.
 const (
 	Transit Class = iota // for this node's ranks and children
-	Spare                // a keeper's copy of what another keeper also holds
-	Last                 // the copy that the job counts on; never evicted
+	Last                 // a keeper's copy, which the job counts on; never evicted
 	classes
 )
 
@@ -25,20 +25,43 @@ type Marks uint32
 // The marks.
 const (
 	Irreplaceable Marks = 1 << iota // storage will not give the item again
+	Scarce                          // it will once more
 	Popular                         // many nodes read it
 )
 
-// SetClass raises or lowers a copy, and reports whether it could. To Last it can
-// while those take less than Keepable, give or take the gaps between small ones.
+// Keep makes a copy Last, and reports whether it could. It waits while the disk is far behind.
+func (s *Store) Keep(ctx context.Context, id item.ID) bool {
+	kept := s.SetClass(id, Last)
+	s.Settle(ctx)
+	return kept || s.SetClass(id, Last) // the room may be on disk, and of no use until an older copy has moved there
+}
+
+// Has is Lists for a caller that must not overlook an item in the instant in which it is moved.
+func (s *Store) Has(id item.ID) bool {
+	if row, _ := s.index.find(id); row == nil || s.isLive(row) {
+		return row != nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.Lists(id)
+}
+
+// SetClass raises or lowers a copy, and reports whether it could. To Last it can while those take
+// less than Keepable, give or take the gaps between small ones. That may move many items.
 func (s *Store) SetClass(id item.ID, class Class) bool {
 	const mostCompactions = 9 // enough to free a whole segment
+	if class < Last {
+		return s.trySetClass(id, class)
+	}
+	s.raising.Lock()
+	defer s.raising.Unlock()
 	for range mostCompactions {
-		if class < Last || !s.fragmented() || !s.compact() {
+		if !s.fragmented() || !s.compact() {
 			break
 		}
 	}
 	for tries := 0; !s.trySetClass(id, class); tries++ {
-		if class < Last || tries == mostCompactions || !s.Lists(id) || !s.compact() {
+		if tries == mostCompactions || !s.Lists(id) || !s.compact() {
 			return false
 		}
 	}
@@ -53,7 +76,7 @@ func (s *Store) trySetClass(id item.ID, class Class) bool {
 		if sealed, err := s.Append(buf[:0], id); err == nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.put(id, sealed, class)
+			s.put(id, span{head: sealed}, class)
 			return s.Class(id) == class
 		}
 	}
@@ -64,7 +87,7 @@ func (s *Store) trySetClass(id item.ID, class Class) bool {
 
 func (s *Store) setClass(id item.ID, class Class) bool {
 	row, level := s.index.find(id)
-	if !s.isLive(row) || level == finalLevel && class > Spare {
+	if !s.isLive(row) || level == finalLevel && class == Last {
 		return false
 	}
 	for _, a := range s.homes(row) {

@@ -37,31 +37,48 @@ func (s *Store) compact() bool {
 	if emptiest == nil || emptiest.keptBytes > mostlyFull {
 		return false
 	}
-	// All are copied out first, since the segment may be the very next to be evicted.
-	buf := buffer.Get()
-	defer buf.Release()
-	survivors := map[item.ID]item.Sealed{}
-	rest := buf[:0]
+	if open := s.open[Last]; open != nil && open.class() < Last {
+		s.open[Last] = nil // so that the survivors take one more frame at most
+	}
+	// A survivor is never without a last copy. So they may borrow a frame, if they are about to free one.
+	memory := &s.tiers[inMemory]
+	borrows := !emptiest.at(onDisk) && memory.taken(Last) <= len(memory.owners)-memory.floor()
+	if !borrows && !s.hasRoom(Last, int(emptiest.keptBytes)) {
+		return false
+	}
+	survives := func(id item.ID) bool {
+		row, _ := s.live(id)
+		return s.Class(id) == Last && slices.Contains(s.homes(row), emptiest)
+	}
+	if at := slices.IndexFunc(emptiest.kept, func(id item.ID) bool { return survives(id) && !s.InMemory(id) }); at >= 0 {
+		id := emptiest.kept[at]
+		go func() { _ = s.Load(context.Background(), id) }() // for the next try
+		return false
+	}
 	for _, id := range emptiest.kept {
-		if row, _ := s.live(id); survivors[id] != nil || s.Class(id) != Last || !slices.Contains(s.homes(row), emptiest) {
-			continue
+		if survives(id) && s.InMemory(id) {
+			s.move(id)
 		}
-		if !s.InMemory(id) {
-			go func() { _ = s.Load(context.Background(), id) }() // for the next try
-			return false
-		}
-		if sealed, ok := s.tryAppend(rest, id); ok {
-			survivors[id], rest = sealed, sealed[len(sealed):]
-		} else {
-			s.setClass(id, Transit)
-		}
-	}
-	for id := range survivors {
-		s.setClass(id, Transit)
-	}
-	for id, sealed := range survivors {
-		s.put(id, sealed, Last)
-		s.setClass(id, Last) // where it lies, if that freed a block but no frame
 	}
 	return true
+}
+
+// move appends a last copy to the open segment. It lets go of s.mu for a while.
+func (s *Store) move(id item.ID) {
+	buf := buffer.Get()
+	defer buf.Release()
+	sealed, sound := s.tryAppend(buf[:0], id)
+	if !sound {
+		s.setClass(id, Transit)
+		return
+	}
+	homes := s.segmentsFor(Last, len(sealed))
+	start := homes[0].filled.Load()
+	s.fill(homes, Last, span{head: sealed})
+	if row, _ := s.live(id); s.Class(id) == Last { // or else it has been given up meanwhile
+		s.countItem(row, -1)
+		row.set(id, homes[0], start, uint32(len(sealed)), Last, s.Marks(id))
+		s.countItem(row, 1)
+		s.startSaving()
+	}
 }

@@ -3,11 +3,13 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,9 +25,11 @@ const (
 	// Patience is how long anybody waits for the disk.
 	Patience = 2 * time.Second
 	// maxReads and maxWrites bound the threads that a stalled disk can hold.
-	maxReads, maxWrites = 16, 2
-	// writeBehind is how many blocks later a block's pages are dropped.
-	writeBehind = 256
+	maxReads, maxWrites = 16, 6
+	// extent is how many blocks are allocated at a time. File systems write side by side only to what is allocated.
+	extent = 64
+	// respite is how long the page cache takes all writes once a stream has had to wait for the disk.
+	respite = 5 * time.Second
 )
 
 // ErrStalled reports that the disk is overdue. The copy on it may yet come back.
@@ -38,13 +42,17 @@ type blockFile interface {
 }
 
 type disk struct {
-	file  blockFile // nil if the node has none
-	loads singleflight.Group
-	reads chan struct{} // holds a token for each
-	// spent takes the blocks whose pages the kernel need not keep. It is nil if there is no file.
-	spent    chan uint32
-	writers  int // guarded by the Store's lock
-	complain rate.Sometimes
+	// file goes through the page cache, and direct past it if the file system allows. They are nil if the node has no disk.
+	file, direct blockFile
+	allocate     func(off, length int64)
+	loads        singleflight.Group
+	reads        chan struct{} // holds a token for each
+	// The Store's lock guards these three. allocated is the highest block that has been.
+	// outrun is when a stream last waited for the disk.
+	writers   int
+	allocated uint32
+	outrun    time.Time
+	complain  rate.Sometimes
 	// lateReads and lateWrites count the calls that have outlasted Patience. A write
 	// that failed is late until it is time to try again.
 	lateReads, lateWrites atomic.Int32
@@ -52,26 +60,36 @@ type disk struct {
 
 func (d *disk) init(file *os.File) {
 	d.reads, d.complain.Interval = make(chan struct{}, maxReads), time.Minute
-	if file != nil {
-		d.file, d.spent = file, make(chan uint32, writeBehind)
-		go d.dropPages(file)
+	d.allocate = func(_, _ int64) {}
+	if file == nil {
+		return
+	}
+	d.file = &oneWriter{File: file}
+	d.direct = d.file
+	if direct, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", file.Fd()), os.O_RDWR|unix.O_DIRECT, 0); err == nil {
+		d.direct = direct
+		d.allocate = func(off, length int64) { _ = unix.Fallocate(int(direct.Fd()), 0, off, length) } // it only saves time
 	}
 }
 
-// dropPages frees the page cache behind a stream, so that it reuses a little memory. To touch
-// gigabytes afresh costs a virtual machine more than to receive them. A disk that cannot keep
-// up holds only this goroutine, and the page cache then takes the rest.
-func (d *disk) dropPages(file *os.File) {
-	var flushing [writeBehind]uint32
-	for i := 0; ; i = (i + 1) % writeBehind {
-		earlier := flushing[i]
-		flushing[i] = <-d.spent
-		for _, block := range []uint32{flushing[i], earlier} { // the advice starts writing dirty pages, and drops clean ones
-			if block != 0 {
-				_ = unix.Fadvise(int(file.Fd()), int64(block-1)*segmentSize, segmentSize, unix.FADV_DONTNEED)
-			}
-		}
+// A oneWriter has writers to the page cache sleep for their turn. On the file's lock they would spin.
+type oneWriter struct {
+	*os.File
+	mu sync.Mutex
+}
+
+func (f *oneWriter) WriteAt(p []byte, off int64) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.File.WriteAt(p, off)
+}
+
+// way returns the file through which a's block is read or written.
+func (d *disk) way(a *account) blockFile {
+	if a.direct {
+		return d.direct
 	}
+	return d.file
 }
 
 // do makes a call on a block, and counts it in late while it is overdue.
@@ -145,9 +163,10 @@ func (s *Store) load(a *account) error {
 	}
 	buf := buffer.Get()
 	defer buf.Release()
-	bytes := buf[:a.filled.Load()]
+	bytes, file := buf[:a.pages()], s.disk.way(a)
+	a.direct = false // if it is wanted yet again, the page cache may as well have it
 	s.mu.Unlock()
-	err := s.disk.do(s.disk.file.ReadAt, bytes, block, &s.disk.lateReads)
+	err := s.disk.do(file.ReadAt, bytes, block, &s.disk.lateReads)
 	s.mu.Lock()
 	if err != nil {
 		if wanted() {
@@ -182,18 +201,18 @@ func (s *Store) nextToSave() (next *account) {
 	if s.disk.file == nil || s.places[onDisk] == 0 || len(memory.free) > len(memory.owners)/2 {
 		return nil
 	}
-	crowded := memory.taken(Spare)+memory.taken(Last) > len(memory.owners)/4
+	saveKept := memory.taken(Last) > len(memory.owners)/4
 	for _, a := range memory.owners {
 		if a == nil || a.at(onDisk) || a.saving || a.displaced || a.copying > 0 || slices.Contains(s.open[:], a) {
 			continue
 		}
 		class := a.class()
-		if class > Transit && !crowded {
+		if class == Last && !saveKept {
 			continue
 		}
 		// Most chunks are read once, soon after they arrive. To write those would only slow the stream.
 		// Those that the root only passes on have their keepers.
-		if class == Transit && !a.again && (a.streamed.Load() || a.passing.Load() || int(a.age(now)) < memory.taken(Transit)/2) {
+		if class == Transit && !a.again && (a.finished() || a.passing.Load() || int(a.age(now)) < memory.taken(Transit)/2) {
 			continue
 		}
 		if s.tiers[onDisk].admits(class) && (next == nil || class > next.class() || class == next.class() && a.age(now) > next.age(now)) {
@@ -223,24 +242,37 @@ func (s *Store) keepSaving() {
 	s.disk.writers--
 }
 
+// goesDirect reports whether a is to be written past the page cache, which costs several times the CPU. That pays for
+// what is likely to be read back, as small items and begun chunks are, and for a stream that outruns the disk. The two
+// kinds of write wait for each other on the file's lock, so they take long turns.
+func (s *Store) goesDirect(a *account) bool {
+	if s.crowded() {
+		s.disk.outrun = time.Now()
+	}
+	return time.Since(s.disk.outrun) > respite && a.isChunk() && !a.again && !a.begun()
+}
+
 // save gives a segment a block. It does not hold the frame meanwhile: if that is
 // taken, the segment has been evicted, and the write is void.
 func (s *Store) save(a *account, block uint32) error {
-	t := &s.tiers[onDisk]
-	bytes := s.frame(a.places[inMemory].Load())[:(a.filled.Load()+page-1)/page*page] // part of a page would first be read from the disk
-	a.saving = true
+	t, direct, allocate := &s.tiers[onDisk], s.goesDirect(a), uint32(0)
+	if direct && block > s.disk.allocated {
+		allocate = min(extent, uint32(len(t.owners))-block+1)
+		s.disk.allocated = block + allocate - 1
+	}
+	a.saving, a.direct = true, direct
+	bytes, file := s.frame(a.places[inMemory].Load())[:a.pages()], s.disk.way(a)
 	s.mu.Unlock()
-	err := s.disk.do(s.disk.file.WriteAt, bytes, block, &s.disk.lateWrites)
+	err := s.disk.do(func(p []byte, off int64) (int, error) {
+		if allocate > 0 {
+			s.disk.allocate(off, int64(allocate)*segmentSize)
+		}
+		return file.WriteAt(p, off)
+	}, bytes, block, &s.disk.lateWrites)
 	s.mu.Lock()
 	if a.saving = false; err == nil && s.accounts[a.number] == a {
 		s.assign(a, t, block)
 		s.freed.Broadcast()
-		if a.streamed.Load() && !a.again { // read once, and likely never again
-			select {
-			case s.disk.spent <- block:
-			default:
-			}
-		}
 	} else {
 		t.free = append(t.free, block)
 	}
@@ -259,7 +291,11 @@ func (s *Store) Settle(ctx context.Context) {
 func (s *Store) Behind() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.crowded() && s.disk.writers > 0 && s.disk.lateWrites.Load() == 0 && s.tiers[onDisk].admits(Last)
+}
+
+// crowded reports whether too much of memory is last copies that have no block. The caller holds s.mu.
+func (s *Store) crowded() bool {
 	memory := &s.tiers[inMemory]
-	crowded := memory.taken(Last) > len(memory.owners)/2 || !memory.admits(Last)
-	return crowded && s.disk.writers > 0 && s.disk.lateWrites.Load() == 0 && s.tiers[onDisk].admits(Last)
+	return memory.taken(Last) > len(memory.owners)/2 || !memory.admits(Last)
 }

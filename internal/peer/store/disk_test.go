@@ -9,10 +9,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/status"
 )
 
@@ -26,6 +28,7 @@ type fakeDisk struct {
 	broken        atomic.Bool
 	writes, stuck atomic.Int32
 	maxWrites     int32 // if not 0, any more fail
+	latency       time.Duration
 }
 
 func (d *fakeDisk) call(move func() int) (int, error) {
@@ -33,6 +36,7 @@ func (d *fakeDisk) call(move func() int) (int, error) {
 		d.stuck.Add(1)
 		<-*over
 	}
+	time.Sleep(d.latency)
 	if d.broken.Load() {
 		return 0, syscall.EIO
 	}
@@ -278,11 +282,27 @@ func TestADiskWithLessRoomThanMemoryWritesEachSegmentOnce(t *testing.T) {
 		d := &fakeDisk{bytes: make([]byte, MinSize), maxWrites: 100}
 		f := newFixture(t, testSize+MinSize, testSize, d)
 		for n := range 100 {
-			f.put([]Class{Transit, Spare}[n%2], n, n+1)
+			f.put(Transit, n, n+1)
 			synctest.Wait()
 		}
 		require.InDelta(t, 75, d.writes.Load(), 25)
 		time.Sleep(2 * Patience)
+	})
+}
+
+func TestAChunkThatIsOwedToAChildOutlastsTheStream(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, _ *fakeDisk) {
+		const chunks, stripes = 70, 7
+		for n := range chunks {
+			f.put(Transit, n, n+1)
+			f.Owe(idOf(n), n%stripes == 0)
+			f.count(n, n+1)
+			synctest.Wait()
+		}
+		for n := 0; n < chunks; n += stripes {
+			require.True(t, f.Lists(idOf(n)), n)
+		}
+		require.False(t, f.Lists(idOf(1)))
 	})
 }
 
@@ -364,4 +384,60 @@ func TestSmallSurvivorsOnDiskAreMovedTogetherBeforeACopyIsRefused(t *testing.T) 
 		}
 		require.Equal(t, segments*perSegment, f.load(5000, 5000+segments*perSegment))
 	})
+}
+
+func TestOnlyChunksThatAreUnlikelyToBeReadBackGoPastThePageCache(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, buffered *fakeDisk) {
+		direct := &fakeDisk{bytes: buffered.bytes, maxWrites: buffered.maxWrites}
+		f.disk.direct = direct
+		keep := func(from, to, read int) {
+			for n := from; n < to; n++ {
+				f.put(Transit, n, n+1)
+				require.NoError(t, f.ReadAt(idOf(n), make([]byte, read), 0))
+				require.True(t, f.Keep(t.Context(), idOf(n)))
+				synctest.Wait()
+			}
+		}
+		keep(0, 30, item.ChunkSize)
+		require.Zero(t, buffered.writes.Load())
+		keep(30, 50, page)
+		require.Greater(t, buffered.writes.Load(), int32(10))
+		require.Equal(t, 50, f.load(0, 50))
+	})
+}
+
+func TestThePageCacheTakesABurstThatASlowDiskCannot(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, buffered *fakeDisk) {
+		direct := &fakeDisk{bytes: buffered.bytes, latency: 5 * time.Millisecond}
+		f.disk.direct = direct
+		require.Equal(t, 40, f.keep(0, 40))
+		require.Greater(t, buffered.writes.Load(), int32(maxWrites))
+		spilled := buffered.writes.Load()
+		time.Sleep(2 * respite)
+		for n := 40; n < 50; n++ { // at a pace that the disk can take
+			require.Equal(t, 1, f.keep(n, n+1))
+			time.Sleep(2 * direct.latency)
+		}
+		require.Equal(t, spilled, buffered.writes.Load())
+		require.Equal(t, 50, f.load(0, 50))
+	})
+}
+
+func TestARealFileTakesChunksAndGivesThemBack(t *testing.T) {
+	f := newFixture(t, diskCacheSize, testSize, nil)
+	file := NewFile(job.Dir(t.TempDir()))
+	defer file.Close()
+	f.disk.init(file)
+	for n := range 50 {
+		f.put(Transit, n, n+1)
+		require.True(t, f.Keep(t.Context(), idOf(n)))
+	}
+	require.Equal(t, 50, f.load(0, 50))
+}
+
+func TestAdviceStartsAtAPageOfAnySize(t *testing.T) {
+	frame := inMemoryOnly(t).frame(2)
+	pages := wholePages(frame, 64<<10)
+	require.Zero(t, uintptr(unsafe.Pointer(&pages[0]))%(64<<10))
+	require.Less(t, len(frame)-len(pages), 64<<10)
 }

@@ -24,7 +24,7 @@ type Reader struct {
 // NewReader maps what NewArena returned.
 func NewReader(local job.Local, memory *os.File) (*Reader, error) {
 	a, err := mapArena(memory, local.CacheSize)
-	return &Reader{a, SaltOf(local.Spec)}, err
+	return &Reader{a, local.Spec.Key.Salt()}, err
 }
 
 // Lists reports whether the index lists id, in memory or on disk.
@@ -38,12 +38,6 @@ func (r *Reader) InMemory(id item.ID) bool {
 	s, _ := r.index.find(id)
 	first, last := r.home(s)
 	return first != nil && first.places[inMemory].Load() != 0 && last.places[inMemory].Load() != 0
-}
-
-// Streamed reports whether id is a chunk that a rank of this node has read to its end.
-func (r *Reader) Streamed(id item.ID) bool {
-	_, seg := r.live(id)
-	return seg != nil && seg.streamed.Load()
 }
 
 // Expect notes that a chunk has come for this node's ranks.

@@ -40,10 +40,10 @@ func (f *fixture) reopen() {
 	var err error
 	f.Store, err = Open(f.local, f.memory)
 	require.NoError(f.t, err)
-	f.disk.file = f.file
+	f.disk.file, f.disk.direct = f.file, f.file
 }
 
-func idOf(n int) item.ID { return item.ChunkOf("/file", uint32(n)).ID() }
+func idOf(n int) item.ID { return item.Salt{}.ID(item.ChunkOf("/file", uint32(n))) }
 
 func bodyOf(n int) []byte {
 	return bytes.Repeat([]byte{byte(n), byte(n >> 8), 1, 2, 3}, item.ChunkSize/5+1)[:item.ChunkSize]
@@ -105,9 +105,9 @@ func TestTheCacheStaysWithinItsLimitAndRemembersWhatItEvicted(t *testing.T) {
 	require.False(t, f.Evicted(idOf(100)))
 }
 
-func TestSparesGiveWayBeforeLastCopiesAndTransitAlwaysHasRoom(t *testing.T) {
+func TestLastCopiesStayAndTransitAlwaysHasRoom(t *testing.T) {
 	f := inMemoryOnly(t)
-	f.put(Spare, 100, 120)
+	f.put(Transit, 100, 120)
 	f.put(Last, 0, 20)
 	f.put(Transit, 200, 300)
 	require.Equal(t, 20, f.count(0, 20))
@@ -152,7 +152,7 @@ func TestASmallItemInUseOutlastsAStream(t *testing.T) {
 
 func TestAHeldItemOutlastsEviction(t *testing.T) {
 	f := inMemoryOnly(t)
-	release, err := f.PutHeld(idOf(0), f.sealed(0, item.ChunkSize))
+	release, err := f.PutHeld(idOf(0), f.sealed(0, item.ChunkSize), nil)
 	require.NoError(t, err)
 	f.put(Transit, 1, 100)
 	require.Equal(t, 1, f.count(0, 1))
@@ -165,7 +165,7 @@ func TestHoldsAreRefusedBeforeOneIsEvicted(t *testing.T) {
 	f := inMemoryOnly(t)
 	var releases []func()
 	for n := 0; ; n++ {
-		release, err := f.PutHeld(idOf(n), f.sealed(n, item.ChunkSize))
+		release, err := f.PutHeld(idOf(n), f.sealed(n, item.ChunkSize), nil)
 		if err != nil {
 			require.ErrorIs(t, err, ErrClogged)
 			break
@@ -175,14 +175,14 @@ func TestHoldsAreRefusedBeforeOneIsEvicted(t *testing.T) {
 		require.Equal(t, n+1, f.count(0, n+1))
 	}
 	releases[0]()
-	_, err := f.PutHeld(idOf(999), f.sealed(999, item.ChunkSize))
+	_, err := f.PutHeld(idOf(999), f.sealed(999, item.ChunkSize), nil)
 	require.NoError(t, err)
 }
 
 func TestItemsFlowHoweverMuchIsHeldAndThenKept(t *testing.T) {
 	f := inMemoryOnly(t)
 	for n := range 100 {
-		_, _ = f.PutHeld(idOf(n), f.sealed(n, item.ChunkSize))
+		_, _ = f.PutHeld(idOf(n), f.sealed(n, item.ChunkSize), nil)
 	}
 	f.put(Last, 100, 200)
 	f.put(Transit, 200, 201)

@@ -27,7 +27,24 @@ type account struct {
 	displaced bool
 	// again says that an item in it had been evicted before.
 	again bool
+	// direct says that its block is not in the page cache.
+	direct bool
 }
+
+// pages returns its size in whole pages, as the disk takes them.
+func (a *account) pages() uint32 { return (a.filled.Load() + page - 1) / page * page }
+
+// isChunk reports whether it is filled by one item.
+func (a *account) isChunk() bool {
+	items := 0
+	for _, count := range a.items {
+		items += count
+	}
+	return items == 1 && a.filled.Load() >= item.ChunkSize
+}
+
+// begun reports whether ranks have read some of its chunk, but not to its end.
+func (a *account) begun() bool { return a.read.Load() > 1 && !a.streamed.Load() }
 
 func (a *account) at(l medium) bool { return a.places[l].Load() != 0 }
 
@@ -55,6 +72,7 @@ type tier struct {
 	free   []uint32   // a stack
 	// members holds the owners of each worth, in no order.
 	members [classes][]*account
+	held    int // owners that must keep their places
 	hand    int // where the next search for a victim starts
 }
 
@@ -76,31 +94,14 @@ func (t *tier) admits(class Class) bool {
 	if t.medium == onDisk {
 		return t.taken(Last) < len(t.owners)
 	}
-	return class == Transit || t.taken(Last) < len(t.owners)-t.floor()
+	return class == Transit || t.taken(Last) < len(t.owners)-max(t.floor(), t.held+1)
 }
 
-// victim picks the segment that is to give up its place, or nil.
-func (t *tier) victim(now uint32) *account {
-	order := []Class{Spare, Transit}
-	if t.taken(Transit) > t.floor() {
-		slices.Reverse(order)
-	}
-	// What has only just come is likely to have a reader on the way, whatever its class.
-	for _, minAge := range []int32{int32(t.floor() / 2), math.MinInt32} {
-		for _, c := range order {
-			if a := t.oldest(c, now); a != nil && a.age(now) >= minAge {
-				return a
-			}
-		}
-	}
-	return nil
-}
-
-// oldest returns the segment of class that has been unused longest, or nil. In a
-// large class it looks at only the next stretch.
-func (t *tier) oldest(class Class, now uint32) (oldest *account) {
+// victim returns the segment in transit that has been unused longest, or nil. Among
+// many it looks at only the next stretch.
+func (t *tier) victim(now uint32) (oldest *account) {
 	const stretch = 1024
-	members, stalest := t.members[class], int64(math.MinInt64)
+	members, stalest := t.members[Transit], int64(math.MinInt64)
 	for seen := 0; seen < len(members) && (seen < stretch || oldest == nil); seen++ {
 		if t.hand++; t.hand >= len(members) {
 			t.hand = 0
@@ -115,10 +116,22 @@ func (t *tier) oldest(class Class, now uint32) (oldest *account) {
 // age may be negative, since readers stamp segments at any time.
 func (a *account) age(now uint32) int32 { return int32(now - a.stamp.Load()) }
 
+// finished reports whether it holds a chunk that all its likely readers have had.
+func (a *account) finished() bool { return a.streamed.Load() && a.owedIn.Load() != a.epoch.Load() }
+
+// Owe says whether a child has yet to ask for a chunk, which until then counts as unread.
+func (s *Store) Owe(id item.ID, owed bool) {
+	if row, seg := s.live(id); row != nil && owed {
+		seg.owedIn.Store(row.epoch.Load())
+	} else if row != nil {
+		seg.owedIn.Store(0)
+	}
+}
+
 // staleness is the age by which segments are evicted. Chunks arrive out of order, so one
 // that awaits its reader must outlast younger ones that have been read.
 func (a *account) staleness(now uint32) int64 {
-	if a.streamed.Load() {
+	if a.finished() {
 		return 4 * int64(a.age(now))
 	}
 	return int64(a.age(now))

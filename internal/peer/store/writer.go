@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -17,6 +18,8 @@ import (
 type Store struct {
 	*Reader
 	disk disk
+	// raising lets one call at a time make room for a last copy. It is taken before mu.
+	raising sync.Mutex
 
 	// mu guards the fields below, and all that is written in the tables but marks and
 	// stamps. Bytes are copied without it, and readers never take it.
@@ -26,7 +29,6 @@ type Store struct {
 	unused   []uint32 // a stack of the numbers that no segment has
 	tiers    [media]tier
 	open     [classes]*account // the segments that small items are appended to
-	held     int               // segments
 	touched  uint32            // the highest frame that has been written
 }
 
@@ -106,20 +108,21 @@ func (s *Store) forget(row *slot) {
 func (s *Store) Put(id item.ID, sealed item.Sealed) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.put(id, sealed, Transit)
+	s.put(id, span{head: sealed}, Transit)
 }
 
 // ErrClogged reports that nothing more can be held until something is released.
 var ErrClogged = errors.New("the cache is full of held items")
 
 // PutHeld is Put for a copy that must stay in memory until release is called.
-// One item holds its whole segment.
-func (s *Store) PutHeld(id item.ID, sealed item.Sealed) (release func(), err error) {
+// One item holds its whole segment. It is given in two parts.
+func (s *Store) PutHeld(id item.ID, header, body []byte) (release func(), err error) {
+	sealed := span{header, body}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// However much is kept, one frame must stay free to evict, or a Put could wait for ever.
-	shares := !s.InMemory(id) && s.fits(Transit, len(sealed)) && s.open[Transit].holds > 0
-	if s.held+1 >= s.tiers[inMemory].floor() && !shares {
+	shares := !s.InMemory(id) && s.fits(Transit, sealed.len()) && s.open[Transit].holds > 0
+	if t := &s.tiers[inMemory]; t.held+1 >= max(t.floor(), (len(t.owners)-t.taken(Last))/2) && !shares {
 		return nil, ErrClogged
 	}
 	a := s.put(id, sealed, Transit)
@@ -132,25 +135,25 @@ func (s *Store) PutHeld(id item.ID, sealed item.Sealed) (release func(), err err
 }
 
 func (s *Store) hold(a *account, step int) {
-	s.held -= min(a.holds, 1)
+	s.tiers[inMemory].held -= min(a.holds, 1)
 	a.holds += step
-	s.held += min(a.holds, 1)
+	s.tiers[inMemory].held += min(a.holds, 1)
 	s.freed.Broadcast()
 }
 
 // put stores an item in class or, if that is full, as Transit. It never lowers a copy
 // in memory. It returns the segment in memory that holds the item.
 // It lets go of s.mu for a while.
-func (s *Store) put(id item.ID, sealed item.Sealed, class Class) *account {
+func (s *Store) put(id item.ID, sealed span, class Class) *account {
 	if row, _ := s.live(id); s.InMemory(id) {
-		if Class(row.class.Load()) >= class || !s.hasRoom(class, len(sealed)) {
+		if Class(row.class.Load()) >= class || !s.hasRoom(class, sealed.len()) {
 			return s.accounts[row.segment.Load()]
 		}
 	}
-	if class = max(class, s.Class(id)); !s.hasRoom(class, len(sealed)) {
+	if class = max(class, s.Class(id)); !s.hasRoom(class, sealed.len()) {
 		class = Transit
 	}
-	homes := s.segmentsFor(class, len(sealed))
+	homes := s.segmentsFor(class, sealed.len())
 	a, start := homes[0], homes[0].filled.Load()
 	s.fill(homes, class, sealed)
 
@@ -165,10 +168,10 @@ func (s *Store) put(id item.ID, sealed item.Sealed, class Class) *account {
 		a.again = true
 	}
 	if level == finalLevel {
-		class = min(class, Spare)
+		class = Transit
 	}
 	s.countItem(row, -1)
-	row.set(id, a, start, uint32(len(sealed)), class, marks)
+	row.set(id, a, start, uint32(sealed.len()), class, marks)
 	s.countItem(row, 1)
 	if start == 0 || len(homes) > 1 {
 		s.startSaving()
@@ -177,10 +180,10 @@ func (s *Store) put(id item.ID, sealed item.Sealed, class Class) *account {
 }
 
 // fill appends bytes to the segments that segmentsFor returned. It copies them without s.mu.
-func (s *Store) fill(homes []*account, class Class, bytes []byte) {
+func (s *Store) fill(homes []*account, class Class, bytes span) {
 	var parts [2][]byte
 	var fresh []byte
-	rest := uint32(len(bytes))
+	rest := uint32(bytes.len())
 	for i, a := range homes {
 		place, start := a.places[inMemory].Load(), a.filled.Load()
 		size := min(rest, segmentSize-start)
@@ -193,13 +196,18 @@ func (s *Store) fill(homes []*account, class Class, bytes []byte) {
 	}
 	s.mu.Unlock()
 	if fresh != nil {
-		_ = unix.Madvise(fresh, unix.MADV_POPULATE_WRITE) // only saves a fault for each page
+		_ = unix.Madvise(wholePages(fresh, os.Getpagesize()), unix.MADV_POPULATE_WRITE) // only saves a fault for each page
 	}
-	copy(parts[1], bytes[copy(parts[0], bytes):])
+	bytes.copyTo(parts[1], bytes.copyTo(parts[0], 0))
 	s.mu.Lock()
 	for _, a := range homes {
 		s.markCopying(a, class, -1)
 	}
+}
+
+// wholePages returns the part of mem from its first boundary between pages of a size, which may be above a frame's alignment.
+func wholePages(mem []byte, size int) []byte {
+	return mem[-uintptr(unsafe.Pointer(&mem[0]))%uintptr(size):]
 }
 
 // markCopying counts a write to a in or out. Meanwhile a keeps its frame, and others see the room taken.
@@ -223,7 +231,7 @@ func (s *Store) fits(class Class, size int) bool {
 }
 
 func (s *Store) hasRoom(class Class, size int) bool {
-	return s.tiers[inMemory].admits(class) || class > Spare && s.fits(class, size) && s.open[class].class() >= class
+	return s.tiers[inMemory].admits(class) || class == Last && s.fits(class, size) && s.open[class].class() >= class
 }
 
 // segmentsFor returns one or two segments in memory that have size bytes left for class.

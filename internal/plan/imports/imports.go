@@ -43,6 +43,9 @@ type Follower struct {
 	homeless []step
 }
 
+// mostScripts bounds the sources that are kept in mind until Python is seen to run.
+const mostScripts = 16
+
 type step struct {
 	at agenda.Place
 	do func()
@@ -65,6 +68,9 @@ func (f *Follower) Used(file string) {
 		f.tag = m.tag
 	}
 	at, tag := f.agenda.Now(), f.tag
+	if isSource && tag == "" && len(f.homeless) < mostScripts { // a script is looked at before Python starts
+		f.homeless = append(f.homeless, step{at, func() { f.Used(file) }})
+	}
 	f.mu.Unlock()
 	switch {
 	case isCompiled:

@@ -12,14 +12,36 @@ import (
 // mostStatements and mostNames bound the result of one text.
 const mostStatements, mostNames = 256, 256
 
-// statement matches an import that begins a line or follows a semicolon. Its
-// groups are the dots and the module after any "from", and the names.
-var statement = regexp.MustCompile(`(?m)(?:^|; *)(?:from +(\.*)([\w.]*) +)?import +(\([^)]*|[^\n;#]+)`)
+// statement matches an import at the start of a text. Its groups are the dots and the module after any "from", and the names.
+var statement = regexp.MustCompile(`^(?:from +(\.*)([\w.]*) +)?import +(\([^)]*|[^\n;#]+)`)
+
+// statements returns the groups of the first imports that begin a line or follow a semicolon.
+// It looks for their word, since to search all of a text with the expression takes a hundred times as long.
+func statements(text string) (all [][]string) {
+	for at := 0; len(all) < mostStatements; {
+		before, _, found := strings.Cut(text[at:], "import ")
+		if !found {
+			break
+		}
+		start := at + strings.LastIndexAny(before, "\n;") + 1
+		rest := text[start:]
+		if start > 0 && text[start-1] == ';' {
+			rest = strings.TrimLeft(rest, " ")
+		}
+		beginsHere := start > at || at == 0
+		if groups := statement.FindStringSubmatch(rest); groups != nil && beginsHere {
+			all, at = append(all, groups), len(text)-len(rest)+len(groups[0])
+		} else {
+			at += len(before) + len("import ")
+		}
+	}
+	return all
+}
 
 // inSource returns the imports in Python source that are not indented, and so
 // always run. Text in a long string can pass for one.
 func inSource(text string) (found []pyc.Import) {
-	for _, groups := range statement.FindAllStringSubmatch(text, mostStatements) {
+	for _, groups := range statements(text) {
 		dots, from, names := groups[1], groups[2], importedNames(groups[3])
 		if dots+from != "" {
 			found = append(found, pyc.Import{Level: len(dots), Module: from, From: names})

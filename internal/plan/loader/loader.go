@@ -11,6 +11,8 @@ import (
 	"encoding/binary"
 	"io"
 	"strings"
+
+	"kestrel.example/treecache/internal/plan/trace"
 )
 
 // denseSegment is the most code or constants that a start touches nearly all of.
@@ -21,20 +23,17 @@ const (
 	magic = elf.ELFMAG + "\x02\x01"
 	// maxRows bounds the program headers and the dynamic entries that are read.
 	maxRows = 512
-	// longestText bounds a name or a search path.
-	longestText = 1024
+	// A name or a search path is read in steps, up to longestText. Spack's search paths take several.
+	textStep, longestText = 1 << 10, 64 << 10
 	// longestTouched bounds what one segment can ask for.
 	longestTouched = 32 << 20
 	farthest       = 1 << 62
 )
 
-// A Range is a part of a file.
-type Range struct{ Offset, Length int64 }
-
 // A Plan is what loading one file takes.
 type Plan struct {
 	// Touched are the parts that will be read nearly whole.
-	Touched []Range
+	Touched []trace.Range
 	// Needed names the libraries that are loaded with the file.
 	Needed []string
 	// Searched is the file's RUNPATH or RPATH, as written.
@@ -64,7 +63,7 @@ func PlanFor(file io.ReaderAt) (plan Plan) {
 		// The first segment has the symbols and relocations, which change the writable ones.
 		flags := elf.ProgFlag(s.Flags)
 		if i == 0 && flags&elf.PF_X == 0 || flags&elf.PF_W != 0 || s.Filesz <= denseSegment {
-			plan.Touched = append(plan.Touched, Range{int64(min(s.Off, farthest)), int64(min(s.Filesz, longestTouched))})
+			plan.Touched = append(plan.Touched, trace.Range{Offset: int64(min(s.Off, farthest)), Length: int64(min(s.Filesz, longestTouched))})
 		}
 	}
 	if texts, ok := stringTable(loaded, dynamic); ok {
@@ -104,8 +103,11 @@ func table[Row any](file io.ReaderAt, offset, count uint64) []Row {
 }
 
 func text(file io.ReaderAt, offset uint64) string {
-	s, _, _ := bytes.Cut(read(file, offset, longestText), []byte{0})
-	return string(s)
+	for size := textStep; ; size *= 4 {
+		if s, _, _ := bytes.Cut(read(file, offset, size), []byte{0}); len(s) < size || size >= longestText {
+			return string(s)
+		}
+	}
 }
 
 // read returns as many of the size bytes at offset as there are.

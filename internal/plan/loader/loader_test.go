@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/plan/loader/loadertest"
+	"kestrel.example/treecache/internal/plan/trace"
 )
 
 func segment(flags elf.ProgFlag, off, size uint64) elf.Prog64 {
@@ -21,7 +22,7 @@ func TestLargeCodeAndConstantsAreNotTouchedWhole(t *testing.T) {
 	file := loadertest.Library("$ORIGIN/../lib:/opt/lib", []string{"liba.so", "libb.so.1"},
 		segment(elf.PF_R|elf.PF_X, 1*mib, 100*mib), segment(elf.PF_R, 101*mib, 2*mib), segment(elf.PF_R|elf.PF_W, 103*mib, 9*mib))
 	assert.Equal(t, Plan{
-		Touched:  []Range{{0, int64(len(file))}, {101 * mib, 2 * mib}, {103 * mib, 9 * mib}},
+		Touched:  []trace.Range{{Length: int64(len(file))}, {Offset: 101 * mib, Length: 2 * mib}, {Offset: 103 * mib, Length: 9 * mib}},
 		Needed:   []string{"liba.so", "libb.so.1"},
 		Searched: []string{"$ORIGIN/../lib", "/opt/lib"},
 	}, PlanFor(bytes.NewReader(file)))

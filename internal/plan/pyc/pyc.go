@@ -1,5 +1,5 @@
 // Package pyc reads what a compiled Python module imports, without running it.
-// It knows the files of CPython 3.9 to 3.14, and is safe on any bytes.
+// It knows the files of CPython 3.9 to 3.15, and is safe on any bytes.
 package pyc
 
 import "encoding/binary"
@@ -22,7 +22,7 @@ type Import struct {
 }
 
 // Imports returns in order the imports that loading a .pyc file will run, or nil
-// if it is not one of a known version. It leaves out those in a function, a
+// if it is not one of a known version. It leaves out lazy ones, and those in a function, a
 // class, a branch of an if, or the handler of an exception.
 func Imports(file []byte) []Import {
 	if len(file) <= headerSize || string(file[2:4]) != "\r\n" || file[headerSize]&0x7f != 'c' {
@@ -58,13 +58,15 @@ func (v *version) scan(code []byte, constants, names []object) (imports []Import
 			level, from = from, at(constants, arg)
 		case loadSmallInt:
 			level, from = from, object{number: arg}
+		case loadCommon:
+			level, from = from, object{}
 		case importName:
 			total += 1 + len(from.items)
 			if total > maxNames {
 				return imports
 			}
-			if next > sure {
-				imports = append(imports, Import{max(level.number, 0), at(names, arg).name(), from.names()})
+			if lazy := v.importFlags > 0 && arg&1 != 0; next > sure && !lazy {
+				imports = append(imports, Import{max(level.number, 0), at(names, arg>>v.importFlags).name(), from.names()})
 			}
 		case branch:
 			if v.absolute {

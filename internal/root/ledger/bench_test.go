@@ -106,7 +106,7 @@ func BenchmarkCalls(b *testing.B) {
 func BenchmarkIndex(b *testing.B) {
 	l := openLog(NewHeap(Voter))
 	for n := range 1_000_000 {
-		require.NoError(b, l.write(l.end(), countEntry(counterOf(idOf(n)), 1)))
+		l.write(l.end(), countEntry(counterOf(idOf(n)), 1))
 	}
 	for b.Loop() {
 		newIndex(l).update(l, l.end())

@@ -26,6 +26,9 @@ const (
 	stagger = heartbeatEvery / 5
 	// patience is how long a relay waits for a child before it goes round it.
 	patience = heartbeatEvery * 4 / 5
+	// lateStart replaces that in the job's first pre-vote, for a child that has yet to answer. It is
+	// most likely still starting, and so are many of those by whom a relay would go round it.
+	lateStart = 5 * patience
 	// retryAfter is the shortest wait before a message is sent again.
 	retryAfter = heartbeatEvery / 20
 	// linger is how long a relay holds an incomplete tally, in the hope of more replies.
@@ -75,8 +78,6 @@ type Core struct {
 	// reports are owed to the next leader, and may be sent again at reportAt.
 	reports  []mark
 	reportAt time.Duration
-	// full says that the last write to the Region failed.
-	full bool
 
 	// now leaves out the time for which this node overslept its deadlines.
 	now, overslept, deadline time.Duration
@@ -171,9 +172,7 @@ func (c *Core) onRound(from topology.Node, m *message) {
 	c.follow(r.term)
 	if r.kind == appendLog {
 		if c.log.has(m.prev) { // Raft's consistency check
-			if err := c.write(m.prev.end, m.data); err != nil {
-				return // its silence sends the round another way
-			}
+			c.log.write(m.prev.end, m.data)
 		}
 		c.findAdmission(r)
 		c.sendReports(r.term.leader())
@@ -184,20 +183,9 @@ func (c *Core) onRound(from topology.Node, m *message) {
 	c.owe(from, m)
 }
 
-// write changes the log. It fails if the Region has no room.
-func (c *Core) write(at int, entries []byte) error {
-	err := c.log.write(at, entries)
-	if err != nil && !c.full {
-		c.cfg.Log.Warn("this node has no room for the ledger, and leaves it to the others", "err", err)
-	}
-	if len(entries) > 0 {
-		c.full = err != nil
-	}
-	return err
-}
-
 // step does all that follows from an event, and sets the next deadline.
 func (c *Core) step() {
+	c.log.reserve(0) // a Region that has had to move may now move back
 	if !c.began() && c.now >= c.electAt {
 		c.campaign()
 	}

@@ -79,9 +79,6 @@ func spaced(position int, step time.Duration) time.Duration {
 // cannot win deposes nobody.
 func (c *Core) campaign() {
 	c.stepDown()
-	if !c.hasRoom() {
-		return
-	}
 	known := max(c.log.term(), c.view.term(), c.newest)
 	if former := known.leader(); known != 0 && former != c.cfg.Self {
 		k := c.child(former) // count it as silent already, so that the round goes past it
@@ -92,10 +89,6 @@ func (c *Core) campaign() {
 		voter:   c.log.voter(), eligible: c.reluctance == 0, deposes: c.deposes,
 	})
 }
-
-// hasRoom reports whether this node could begin a term. One that cannot must not
-// keep winning elections.
-func (c *Core) hasRoom() bool { return !c.full || c.log.reserve(c.log.end()+maxPart) == nil }
 
 // stepDown ends this node's part in the current round.
 func (c *Core) stepDown() {
@@ -117,7 +110,7 @@ func (c *Core) onPreVote(from topology.Node, m *message) {
 		c.answer(from, m, tally{veto: true})
 	case r.term <= c.log.term() || r.term < c.view.term():
 		c.answer(from, m, tally{newer: max(c.log.term(), c.view.term())})
-	case c.log.voter() && (!r.voter || c.log.last().after(r.last)) && c.hasRoom():
+	case c.log.voter() && (!r.voter || c.log.last().after(r.last)):
 		// This node is the better candidate, and so should be one.
 		c.answer(from, m, tally{})
 		if !c.began() && !c.backing() {
@@ -210,9 +203,6 @@ func (c *Core) callVote() {
 // win begins a term with an entry of its own. Committing that commits all before it.
 func (c *Core) win() {
 	c.log.store(wordUsed, c.log.end())
-	if err := c.write(c.log.end(), termEntry(entryTerm, c.round.term, c.token())); err != nil {
-		c.stepDown()
-		return
-	}
+	c.log.write(c.log.end(), termEntry(entryTerm, c.round.term, c.token()))
 	c.lead()
 }

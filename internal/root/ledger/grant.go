@@ -16,6 +16,7 @@ var (
 	ErrConflict  = errors.New("the fetch count has changed")
 	ErrNotLeader = errors.New("this node is not the root")
 	ErrTooLarge  = errors.New("the value is too large for the ledger")
+	ErrFull      = errors.New("the ledger has reached its limit of 4 GiB")
 	ErrForgotten = errors.New("half or more of this job's nodes have been restarted, and have forgotten what it has fetched from storage: plan a new job")
 )
 

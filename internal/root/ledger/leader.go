@@ -98,7 +98,7 @@ func (c *Core) stepLeader(sum tally) bool {
 		c.newest, c.deposes = max(c.newest, sum.newer), 0
 		c.campaign()
 		return true
-	case c.full || !l.done && sum.voters < quorum && c.stalled(sum):
+	case !l.done && sum.voters < quorum && c.stalled(sum):
 		c.resign(c.view.Members[min(1, len(c.view.Members)-1)])
 		return true
 	case !l.done && sum.holders >= quorum && c.index.end == c.log.end():
@@ -153,14 +153,15 @@ func (c *Core) sendHeartbeats() {
 	}
 }
 
-// append adds entries to the leader's log. A leader that has no room for them resigns.
+// append adds entries to the leader's log.
 func (c *Core) append(entries []byte) error {
 	if err := c.refusal(); err != nil {
 		return err
 	}
-	if err := c.write(c.log.end(), entries); err != nil {
-		return ErrNotLeader
+	if c.log.end()+len(entries) > maxRegion {
+		return ErrFull
 	}
+	c.log.write(c.log.end(), entries)
 	c.index.update(c.log, c.log.end())
 	return nil
 }

@@ -28,22 +28,14 @@ type log struct {
 
 func openLog(source Region) *log {
 	l := &log{source: source}
-	_ = l.reserve(0) // every Region starts with a header
-	if err := l.reserve(l.end()); err != nil {
-		clear(l.memory[:headerSize]) // which makes the node a recovering one
-	}
+	l.reserve(0) // every Region starts with a header
+	l.reserve(l.end())
 	l.findTerms(0)
 	return l
 }
 
 // reserve makes room for a log of the given size.
-func (l *log) reserve(size int) error {
-	memory, err := l.source.Grow(headerSize + size)
-	if err == nil {
-		l.memory = memory
-	}
-	return err
-}
+func (l *log) reserve(size int) { l.memory = l.source.Grow(headerSize + size) }
 
 func (l *log) load(w word) int { return int(binary.LittleEndian.Uint64(l.memory[w:])) }
 
@@ -138,16 +130,14 @@ func (l *log) value(from int) []byte {
 
 // write puts entries at an offset. What the log has there stays for as long as it
 // is the same, and the rest goes. So a late copy of an old message cuts nothing off.
-func (l *log) write(at int, entries []byte) error {
+func (l *log) write(at int, entries []byte) {
 	for e := firstEntry(entries); e != nil && bytes.HasPrefix(l.bytes()[at:], e); e = firstEntry(entries) {
 		at, entries = at+len(e), entries[len(e):]
 	}
 	if len(entries) == 0 {
-		return nil
+		return
 	}
-	if err := l.reserve(at + len(entries)); err != nil {
-		return err
-	}
+	l.reserve(at + len(entries))
 	if at < l.end() {
 		l.store(wordEnd, at)
 		l.truncations++
@@ -156,7 +146,6 @@ func (l *log) write(at int, entries []byte) error {
 	copy(l.memory[headerSize+at:], entries)
 	l.store(wordEnd, at+len(entries))
 	l.findTerms(at)
-	return nil
 }
 
 func (l *log) findTerms(from int) {

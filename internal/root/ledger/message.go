@@ -46,6 +46,10 @@ type message struct {
 	history []mark
 }
 
+// IsReply reports whether a message answers one that its receiver has sent. It can go back over the same
+// link, which halves the connections of a candidate that has to go round many nodes that are late.
+func IsReply(msg []byte) bool { return kind(wire.NewReader(msg).Uint()) == reply }
+
 // fields fixes the order of m's plain fields on the wire.
 func (m *message) fields() ([]*int, []*term, []*bool) {
 	r, t := &m.round, &m.tally

@@ -29,7 +29,7 @@ func (c *Core) token() string {
 
 // askToRejoin has a node that is no voter send its token to the leader, now and then.
 func (c *Core) askToRejoin() {
-	if !c.log.voter() && !c.full && !c.backing() && c.due(c.rejoinAt) {
+	if !c.log.voter() && !c.backing() && c.due(c.rejoinAt) {
 		c.rejoinAt = c.now + heartbeatEvery
 		c.wakeAt(c.rejoinAt)
 		c.onRejoin(&message{kind: rejoin, data: []byte(c.token())})

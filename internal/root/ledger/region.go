@@ -4,16 +4,20 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
 
 // A Region is the RAM that holds what a node must not forget when its process is replaced: a few
 // words, and then its log.
 type Region interface {
-	// Grow returns all of the memory, which is then at least size bytes long.
-	Grow(size int) ([]byte, error)
+	// Grow returns all of the memory, which is then at least size bytes long. It may have moved.
+	Grow(size int) []byte
 }
 
 // A word is the offset of a number in a Region. Each is stored by one instruction,
@@ -55,9 +59,9 @@ func NewHeap(s Standing) Region { return &heap{emptyRegion(s)} }
 
 type heap struct{ bytes []byte }
 
-func (h *heap) Grow(size int) ([]byte, error) {
+func (h *heap) Grow(size int) []byte {
 	h.bytes = append(h.bytes, make([]byte, max(0, size-len(h.bytes)))...)
-	return h.bytes, nil
+	return h.bytes
 }
 
 // maxRegion is address space only. A grant takes 11 bytes of it.
@@ -82,29 +86,76 @@ func Map(f *os.File) (Region, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map the ledger's memory: %w", err)
 	}
-	return &mapping{f, bytes[:headerSize]}, nil
-}
-
-type mapping struct {
-	file  *os.File
-	bytes []byte // as far as pages are allocated; touching others could raise SIGBUS
-}
-
-func (m *mapping) Grow(size int) ([]byte, error) {
-	const step = 64 << 10
-	if have := len(m.bytes); size > have {
-		size += step - size%step
-		if size > maxRegion {
-			return nil, errors.New("it has reached its limit of 4 GiB")
+	m := &mapping{shared: bytes[:headerSize], retry: rate.Sometimes{Interval: time.Second}}
+	m.allocate = func(from, to int) (err error) {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			err = unix.Fallocate(int(f.Fd()), 0, int64(from), int64(to-from))
 		}
-		var err error = unix.EINTR
-		for errors.Is(err, unix.EINTR) {
-			err = unix.Fallocate(int(m.file.Fd()), 0, int64(have), int64(size-have))
-		}
-		if err != nil {
-			return nil, err
-		}
-		m.bytes = m.bytes[:size]
+		return err
 	}
-	return m.bytes, nil
+	return m, nil
+}
+
+// A mapping is a Region in a file. Others may fill that file system, and a root that could not log
+// what it had read would have spent a fetch on nothing. So the memory then moves into this process
+// until there is room again. Meanwhile the file is that of a node that has rebooted.
+type mapping struct {
+	shared   []byte // as far as pages are allocated; touching others could raise SIGBUS
+	allocate func(from, to int) error
+	private  *heap // nil while the file is in use
+	retry    rate.Sometimes
+}
+
+func (m *mapping) Grow(size int) []byte {
+	if m.private != nil {
+		m.retry.Do(m.moveBack)
+	}
+	if m.private == nil {
+		err := m.extend(size)
+		if err == nil {
+			return m.shared
+		}
+		slog.Warn("/dev/shm has no room for the ledger, so this node holds it in its cache process meanwhile", "err", err)
+		m.moveOut()
+	}
+	return m.private.Grow(size)
+}
+
+func (m *mapping) extend(size int) error {
+	const step = 64 << 10
+	if size <= len(m.shared) {
+		return nil
+	}
+	if size += step - size%step; size > maxRegion {
+		return unix.EFBIG
+	}
+	err := m.allocate(len(m.shared), size)
+	if err == nil {
+		m.shared = m.shared[:size]
+	}
+	return err
+}
+
+// vouching is the order in which a file's words are set. They are cleared in the opposite one, so
+// that a process that is killed on the way leaves neither a voter nor a log without the rest.
+var vouching = []word{wordTerm, wordSeq, wordUsed, wordEnd, wordStanding}
+
+func (m *mapping) moveOut() {
+	file := log{memory: m.shared[:cap(m.shared)]}
+	m.private = &heap{slices.Clone(file.memory[:headerSize+file.end()])}
+	for _, w := range slices.Backward(vouching) {
+		file.store(w, 0)
+	}
+}
+
+func (m *mapping) moveBack() {
+	if m.extend(len(m.private.bytes)) != nil {
+		return
+	}
+	from, file := log{memory: m.private.bytes}, log{memory: m.shared}
+	copy(file.memory[headerSize:], from.bytes())
+	for _, w := range vouching {
+		file.store(w, from.load(w))
+	}
+	m.private = nil
 }

@@ -193,7 +193,7 @@ func (c *Core) cover(p, until int, detour bool) (sum tally) {
 		}
 		k := c.child(node)
 		c.ask(k, until, detour)
-		if !c.silentFor(k, patience) {
+		if !c.silentFor(k, c.patienceWith(k)) {
 			c.unanswered += bit(k.id != 0)
 			if k.round == c.round.roundID && k.until == until {
 				return k.tally
@@ -205,6 +205,13 @@ func (c *Core) cover(p, until int, detour bool) (sum tally) {
 	first, end := c.tree.children(p)
 	middle := (p + until + 2) / 2
 	return sum.plus(c.cover(first, end, true)).plus(c.cover(p+1, min(middle, until), true)).plus(c.cover(middle, until, true))
+}
+
+func (c *Core) patienceWith(k *child) time.Duration {
+	if !k.replied && c.round.term.number() == 1 && c.round.kind == preVote {
+		return lateStart
+	}
+	return patience
 }
 
 func (c *Core) child(node topology.Node) *child {

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -575,35 +574,4 @@ func TestTheSameSeedSendsTheSameMessages(t *testing.T) {
 		return sent
 	}
 	require.True(t, reflect.DeepEqual(run(), run()))
-}
-
-// fullRegion is a Region that has no room to grow.
-type fullRegion struct{ bytes []byte }
-
-func (m fullRegion) Grow(size int) ([]byte, error) {
-	if size > len(m.bytes) {
-		return nil, syscall.ENOSPC
-	}
-	return m.bytes, nil
-}
-
-func TestAJobOutlivesAMinorityWhoseMemoryIsFull(t *testing.T) {
-	for _, room := range []int{0, 200} {
-		for _, full := range [][]int{{0}, {0, 2}, {0, 2, 4}, {2, 4}, {1, 3, 5}} {
-			s := planSim(t, 7, 1)
-			for _, node := range full {
-				s.nodes[node].memory = fullRegion{append(emptyRegion(Voter), make([]byte, room)...)}
-			}
-			s.start(s.all()...)
-			took := s.timed(func() {
-				for n := 0; n < 50; {
-					if s.fetch(s.awaitLeader(10*time.Second), n) == nil {
-						n++
-					}
-					require.Less(t, s.now, time.Minute)
-				}
-			})
-			require.Less(t, took, 8*time.Second, "room %d on %v", room, full)
-		}
-	}
 }

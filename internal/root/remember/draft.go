@@ -61,7 +61,7 @@ func (n *node) child(name string) *node {
 	return n.children[name]
 }
 
-func (d *draft) add(f *fetched) error {
+func (d *draft) add(f *task) error {
 	size := d.pack.Size()
 	if need := size + int64(len(f.content)); need > d.room {
 		d.room = d.store.makeRoom(need+min(roomStep, d.store.Size/16), d.flushed)

@@ -3,6 +3,7 @@ package remember
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -23,7 +24,9 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/memory"
+	"kestrel.example/treecache/internal/plan/trace"
 	"kestrel.example/treecache/internal/snapshot"
+	"kestrel.example/treecache/internal/snapshot/save"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"
 	"kestrel.example/treecache/testbed/standin"
@@ -35,6 +38,7 @@ type site struct {
 	disk, top string
 	server    *standin.Server
 	memory    job.Memory
+	nodes     int
 	// want is what a launch should see: content, a target, or "" for a directory.
 	want map[string]string
 }
@@ -64,7 +68,7 @@ func siteOfAge(t *testing.T, age time.Duration) *site {
 
 func (s *site) rememberIn(dir string, number int) {
 	s.memory.Dir = fmt.Sprintf("%s/memory-%032x", dir, number)
-	s.memory.Order = s.memory.Dir + "/program.order"
+	s.memory.Trace = s.memory.Dir + "/program.trace"
 	_ = os.Mkdir(s.memory.Dir, 0o700) // some tests name one that cannot be
 }
 
@@ -90,9 +94,21 @@ func (s *site) write(name, content string) {
 type launch struct {
 	*Reader
 	cached sync.Map
-	// evicted hides the cache's items from the writer.
-	evicted atomic.Bool
-	top     view.Node
+	// evicted hides the cache's content from the scribe, and cutOff the scribe from the root.
+	evicted, cutOff atomic.Bool
+	top             view.Node
+}
+
+func (l *launch) Finish() { l.Reader.Finish(context.Background()) }
+
+// idle is the cache as the scribe sees it.
+type idle struct{ *launch }
+
+func (l idle) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
+	if l.evicted.Load() && key.Kind != item.KindListing {
+		return item.Answer{}, errors.New("not worth another fetch")
+	}
+	return l.launch.Whole(ctx, key)
 }
 
 func (l *launch) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
@@ -135,23 +151,25 @@ func (l *launch) ReadAt(ctx context.Context, key item.Key, p []byte, off int) er
 }
 
 func (*launch) Prefetch(item.Key) {}
-func (*launch) Unread() int64     { return 0 }
 
 func (s *site) start() *launch {
 	var config storage.Config
 	config.Instant, config.Pinned = storage.Take([]string{s.top, s.memory.Dir}, config)
 	live := storage.NewReader(config)
 	s.Cleanup(func() { _ = live.Close() })
-	spec := &job.Spec{Instant: config.Instant, Memory: s.memory, Deadline: 10 * time.Minute}
+	spec := &job.Spec{Instant: config.Instant, Memory: s.memory, Nodes: make([]job.Address, s.nodes), Deadline: 10 * time.Minute}
 	l := &launch{Reader: NewReader(live, spec)}
-	l.Cached = func(key item.Key) (item.Answer, bool) {
-		answer, err := l.Whole(s.Context(), key)
-		return answer, err == nil && !l.evicted.Load()
+	scribe := NewScribe(s.Context(), spec, idle{l})
+	l.Send = func(ctx context.Context, batch []byte) error {
+		if l.cutOff.Load() {
+			return errors.New("cut off")
+		}
+		return scribe.Take(ctx, batch)
 	}
 	l.Open(s.Context(), l)
 	items := memory.NewItems(s.Context(), l, spec)
-	l.Follow(l.Order(1 << 30))
-	items.Follow(l.Order(1<<30), 1<<30)
+	l.Follow(nil, 1<<30)
+	items.AwaitOpen()
 	root, err := view.Live(s.Context(), items)
 	require.NoError(s, err)
 	l.top, err = view.Resolve(s.Context(), root, s.top)
@@ -211,20 +229,31 @@ func (s *site) assertRemembered() {
 	assert.Less(s, ops, int64(len(s.want)+12), "one for each name, and a few for the pins")
 }
 
-func TestAWriterThatIsFarBehindTakesContentFromTheCache(t *testing.T) {
+func TestWhatHasLeftTheCachesIsRememberedByALaterLaunch(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	launchBehind := func(evicted bool) (bytes int64) {
+	launch := func(evicted bool) (bytes int64) {
 		_, bytes = s.cost(func() {
 			l := s.start()
 			l.evicted.Store(evicted)
-			l.earlier.Load().writer.held.Add(mostWaitingBytes + 1)
 			s.readAll(l).Finish()
 		})
 		return bytes
 	}
-	all := launchBehind(true)
-	assert.Equal(t, all, launchBehind(false), "what had left the cache is not remembered")
+	all := launch(true)
+	assert.Equal(t, all, launch(false))
+	s.assertRemembered()
+}
+
+func TestAScribeThatWasCutOffMissesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	l := s.start()
+	l.cutOff.Store(true)
+	s.readAll(l).Finish()
+	assert.Empty(t, s.segments())
+	l.cutOff.Store(false)
+	l.Finish()
 	s.assertRemembered()
 }
 
@@ -249,17 +278,14 @@ func TestSecondLaunchCostsOneOperationAName(t *testing.T) {
 	assert.NoError(t, segment.Verify(t.Context()))
 
 	l, large := s.start(), s.top+"/env/d0/large"
-	assert.Equal(t, []item.Key{item.EntryOf(s.top + "/env"), item.ListingOf(s.top+"/env", 0), item.EntryOf(s.top + "/env/d0")}, l.Order(1 << 30)[:3])
-	assert.Contains(t, l.Order(1<<30), item.ChunkOf(large, 4))
-	assert.NotContains(t, l.Order(4*item.ChunkSize), item.ChunkOf(large, 4))
-	items, piece := memory.NewItems(t.Context(), l, l.spec), make([]byte, item.PieceSize-1)
-	items.Follow(nil, 0)
+	items, piece := memory.NewItems(t.Context(), l, l.spec), make([]byte, item.MinPiece-1)
+	items.AwaitOpen()
 	_, bytes := s.cost(func() {
 		_, err = items.Entry(t.Context(), large)
-		require.NoError(t, cmp.Or(err, items.ReadAt(t.Context(), item.PieceOf(large, item.Pieces+1), piece, 1)))
+		require.NoError(t, cmp.Or(err, items.ReadAt(t.Context(), item.RangeOf(large, item.ChunkSize+item.MinPiece, item.MinPiece), piece, 1)))
 	})
 	assert.Zero(t, bytes)
-	assert.True(t, string(piece) == s.want["env/d0/large"][item.ChunkSize+item.PieceSize+1:][:len(piece)])
+	assert.True(t, string(piece) == s.want["env/d0/large"][item.ChunkSize+item.MinPiece+1:][:len(piece)])
 }
 
 func TestChangesBetweenLaunchesAreServedNewAndThenRemembered(t *testing.T) {
@@ -283,6 +309,40 @@ func TestChangesBetweenLaunchesAreServedNewAndThenRemembered(t *testing.T) {
 	_, bytes := s.launch()
 	assert.EqualValues(t, len(s.want["env/d1/f5"]+s.want["env/d0/large"]+"added"+s.want["env/d3/f11"]), bytes)
 	s.assertRemembered()
+}
+
+// saveForAll has the site's software saved as a centre would, with an order.
+func (s *site) saveForAll(order ...item.Key) {
+	out := s.TempDir() + "/env.snap"
+	require.NoError(s, save.Save(s.Context(), s.top+"/env", out, "", order, save.Storage{Calls: 8}, new(save.Progress)))
+	version, err := filepath.EvalSymlinks(out)
+	require.NoError(s, err)
+	s.memory.Snapshots = []string{version}
+}
+
+func TestACentresSnapshotIsCheckedFileByFile(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	small, large := s.top+"/env/d1/f9", s.top+"/env/d0/large"
+	order := []item.Key{item.EntryOf(small), item.EntryOf(large), item.ChunkOf(large, 2)}
+	s.saveForAll(order...)
+	assert.Equal(t, order, s.start().Order())
+	s.assertRemembered()
+	assert.Empty(t, s.segments())
+
+	s.write("env/d1/f5", "xy"+s.want["env/d1/f5"][2:])
+	s.write("env/d2/added", "added")
+	s.memory.Dir = "" // as for a user who has nowhere to write
+	_, bytes := s.launch()
+	assert.EqualValues(t, len(s.want["env/d1/f5"]+"added"), bytes)
+}
+
+func TestACentresSnapshotDoesNotServeWhatHadJustChanged(t *testing.T) {
+	t.Parallel()
+	s := siteOfAge(t, 0)
+	s.saveForAll()
+	_, bytes := s.launch()
+	assert.Greater(t, bytes, int64(5*item.ChunkSize))
 }
 
 func TestAFileThatHadJustChangedIsNotRemembered(t *testing.T) {
@@ -312,8 +372,6 @@ func TestOnlyWhatWasUsedIsHeldAndTheRestComesFromStorage(t *testing.T) {
 		require.NoError(t, large.ReadAt(t.Context(), make([]byte, 1), index*item.ChunkSize))
 	}
 	l.Finish()
-	order := s.start().Order(1 << 30)
-	assert.Equal(t, []item.Key{item.ChunkOf(s.top+"/env/d0/large", 3), item.ChunkOf(s.top+"/env/d0/large", 1)}, order[len(order)-2:])
 
 	all := -len("f0")
 	for _, content := range s.want {
@@ -322,22 +380,42 @@ func TestOnlyWhatWasUsedIsHeldAndTheRestComesFromStorage(t *testing.T) {
 	_, bytes := s.launch()
 	assert.EqualValues(t, all-2*item.ChunkSize, bytes)
 	s.assertRemembered()
-	assert.NotContains(t, s.start().Order(1<<30), item.ChunkOf(s.top+"/env/d0/large", 0), "reading ahead would lengthen it in each launch")
 }
 
-func TestWhatWasFetchedOnAGuessIsOrderedWhereRanksReachedIt(t *testing.T) {
+func TestTheRootFollowsATraceWithTheItemsThatNodesWillAskFor(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	early := []item.Key{item.EntryOf(s.top + "/env/d0/f0"), item.ChunkOf(s.top+"/env/d0/large", 1)}
-	l := s.readAll(s.start())
-	l.Reached(append(early, item.EntryOf(s.top+"/input")))
-	l.Finish()
-	order := s.start().Order(1 << 30)
-	rest := len(order) - len(early)
-	assert.Equal(t, early, order[rest:])
-	assert.NotContains(t, order[:rest], early[0])
-	assert.Contains(t, order[:rest], item.EntryOf(s.top+"/env/d3/f39"))
-	s.assertRemembered()
+	s.launch()
+	s.write("env/d2/new", "new")
+	var used trace.Recorder
+	used.Found(s.top+"/env/d1", "f5")
+	used.Missed(s.top+"/env/d3", "absent")
+	used.Missed(s.top+"/env/d3", "missing")
+	used.Read(used.Found(s.top+"/env/d2", "new"), trace.Range{Length: 3})
+	used.Read(used.Found(s.top+"/env/d0", "large"), trace.Range{Offset: 2*item.ChunkSize + 5, Length: 1})
+	require.NoError(t, memory.WriteFile(s.memory.Trace, used.Trace().Encode()))
+
+	l := s.start()
+	want := []item.Key{item.StatOf(s.top + "/env/d1/f5"), item.ListingOf(s.top+"/env/d3", 0), item.EntryOf(s.top + "/env/d2/new"), item.StatOf(s.top + "/env/d0/large")}
+	keys, traced := l.Follow(nil, 1<<30)
+	assert.True(t, traced)
+	require.Len(t, keys, len(want)+2)
+	assert.Equal(t, want, keys[:len(want)])
+	assert.Equal(t, item.ChunkOf(s.segments()[0], keys[len(want)].Index+1), keys[len(want)+1])
+	keys, _ = l.Follow(nil, 0)
+	assert.Len(t, keys, len(want)+1, "it stops once the caches are full")
+}
+
+func TestOnlyAJobOfSeveralNodesFollowsWhatAllOfThemUsed(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.nodes = 2
+	s.launch()
+	keys, _ := s.start().Follow(nil, 1<<30)
+	assert.Contains(t, keys, item.StatOf(s.top+"/env/d3/f39"))
+	s.nodes = 1
+	keys, _ = s.start().Follow(nil, 1<<30)
+	assert.Empty(t, keys)
 }
 
 func TestAReadAheadOfRanksBringsAllOfItsChunk(t *testing.T) {
@@ -348,7 +426,7 @@ func TestAReadAheadOfRanksBringsAllOfItsChunk(t *testing.T) {
 	large, err := view.Resolve(t.Context(), l.top, "env/d0/large")
 	require.NoError(t, err)
 	require.NoError(t, large.Await(item.WithUrgency(t.Context(), item.Ahead), 2*item.ChunkSize, 1))
-	sources := l.Follow([]item.Key{item.ChunkOf(s.top+"/env/d0/large", 2)})
+	sources, _ := l.Follow([]item.Key{item.ChunkOf(s.top+"/env/d0/large", 2)}, 1<<30)
 	require.Len(t, sources, 2)
 	for _, key := range sources {
 		_, cached := l.cached.Load(key)
@@ -359,12 +437,18 @@ func TestAReadAheadOfRanksBringsAllOfItsChunk(t *testing.T) {
 func TestAnotherProgramSharesTheContentAndGetsItsOwnOrder(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
+	s.nodes = 2
+	order := func() []item.Key {
+		keys, _ := s.start().Follow(nil, 1<<30)
+		return keys
+	}
 	s.launch()
-	first := s.start().Order(1 << 30)
-	s.memory.Order += "2"
-	assert.Empty(t, s.start().Order(1<<30))
+	first := order()
+	require.NotEmpty(t, first)
+	s.memory.Trace += "2"
+	assert.Empty(t, order())
 	s.assertRemembered()
-	assert.ElementsMatch(t, first, s.start().Order(1<<30))
+	assert.ElementsMatch(t, first, order())
 }
 
 func TestOnlySoftwareIsRemembered(t *testing.T) {
@@ -458,7 +542,7 @@ func TestJobThatIsKilledLaterHasBeenRemembered(t *testing.T) {
 	left := s.memory.Dir + "/00000001.snap.draft" // by an earlier job that was killed
 	require.NoError(t, cmp.Or(os.WriteFile(left, nil, 0o600), os.Chtimes(left, time.Time{}, time.Now().Add(-draftLife-time.Second))))
 	s.readAll(s.start())
-	require.Eventually(t, func() bool { return unix.Access(s.memory.Order, unix.F_OK) == nil }, time.Minute, 50*time.Millisecond)
+	require.Eventually(t, func() bool { return len(s.segments()) > 0 }, time.Minute, 50*time.Millisecond)
 	s.launch() // on a busy machine, its fetching may have come to rest more than once
 	s.assertRemembered()
 }
@@ -495,7 +579,7 @@ func TestOldestMemoryMakesRoom(t *testing.T) {
 		s.rememberIn(dir, i)
 		dirs = append(dirs, s.memory.Dir)
 		if s.launch(); i == 1 {
-			require.NoError(t, os.Chtimes(dirs[0]+"/program.order", time.Now(), time.Now())) // planning a launch touches it
+			require.NoError(t, os.Chtimes(dirs[0]+"/00000001.snap", time.Now(), time.Now())) // planning a launch touches it
 		}
 	}
 	all, err := memory.List(dir)

@@ -55,7 +55,7 @@ func newStore(m job.Memory, names item.Listing) *store {
 			info, err := os.Lstat(file)
 			if _, ok := segmentNumber(n.Name); ok && err == nil {
 				s.segments[file] = info.Size()
-			} else if err == nil && time.Since(info.ModTime()) > memory.OrderLife && n.Name != memory.LabelName {
+			} else if err == nil && time.Since(info.ModTime()) > memory.TraceLife && n.Name != memory.LabelName {
 				_ = os.Remove(file)
 			}
 		}
@@ -131,7 +131,7 @@ func (s *store) sizes() (own, all int64) {
 // bytes, of which it has written some. It returns how far it may grow.
 func (s *store) makeRoom(want, written int64) int64 {
 	own, all := s.sizes()
-	room := s.Size - s.Size/128 - all // the rest is for manifests and orders
+	room := s.Size - s.Size/128 - all // the rest is for manifests and traces
 	for ; room < want && len(s.others) > 0; s.others = s.others[1:] {
 		if os.RemoveAll(s.others[0].Path) == nil {
 			room += s.others[0].Size
@@ -146,10 +146,9 @@ func (s *store) makeRoom(want, written int64) int64 {
 }
 
 // dropUnused makes room for the next launch, by removing the segments that this one has had little use for.
-func (s *store) dropUnused(earlier memory.Memory) {
+func (s *store) dropUnused(used []string) {
 	for file := range s.segments {
-		used := slices.ContainsFunc(earlier, func(e *memory.Segment) bool { return e.File == file && e.Used() > 0.5 })
-		if number, _ := segmentNumber(path.Base(file)); number < s.first && !used {
+		if number, _ := segmentNumber(path.Base(file)); number < s.first && !slices.Contains(used, file) {
 			s.remove(file)
 		}
 	}

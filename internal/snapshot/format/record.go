@@ -34,14 +34,6 @@ func (rec *Record) Holds(e item.Entry) bool {
 		was.Mtime == e.Mtime && was.Size == e.Size && was.Mode == e.Mode
 }
 
-// Locate returns the place in the stream of a byte of the file, or Hole if rec has none.
-func (rec *Record) Locate(off int64) int64 {
-	for run := range Runs(rec.Extents, off, 1) {
-		return run.Start
-	}
-	return Hole
-}
-
 // A Run is a range of the stream, or a hole.
 type Run struct{ Start, Length int64 }
 

@@ -34,6 +34,15 @@ func (p ID) Exiting() bool {
 	return errors.Is(err, os.ErrNotExist)
 }
 
+// Dying reports whether the process has been killed or begun to end, and only waits for a disk.
+func (p ID) Dying() bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p))
+	var pending uint64
+	_, rest, _ := bytes.Cut(status, []byte("\nSigPnd:"))
+	_, _ = fmt.Sscanf(string(rest), "%x", &pending)
+	return (pending&(1<<(unix.SIGKILL-1)) != 0 || p.Exiting()) && p.Blocked()
+}
+
 func (p ID) hasThread(state string) bool {
 	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p))
 	return slices.ContainsFunc(files, func(file string) bool {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -49,6 +50,8 @@ type Command struct {
 	Attr  syscall.SysProcAttr
 	// Spared keeps the child and its descendants from SignalDescendants.
 	Spared bool
+	// TimerSlack, if set, is how late the child's timers may go off.
+	TimerSlack time.Duration
 }
 
 // Start starts c.
@@ -60,6 +63,13 @@ func Start(c Command) (*Process, error) {
 	}
 	c.Attr.Pdeathsig = cmp.Or(c.Attr.Pdeathsig, syscall.SIGKILL)
 
+	if c.TimerSlack > 0 { // a child has that of the thread that starts it
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		before, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0) // neither call can fail
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(c.TimerSlack), 0, 0, 0)
+		defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(before), 0, 0, 0) }()
+	}
 	reaping.RLock()
 	defer reaping.RUnlock()
 	pid, err := syscall.ForkExec(c.Path, c.Args, &syscall.ProcAttr{Dir: c.Dir, Env: c.Env, Files: fds, Sys: &c.Attr})

@@ -28,6 +28,12 @@ func TestExitsAreReportedAsAShellWould(t *testing.T) {
 	assert.Equal(t, "was killed by SIGKILL", killed.String())
 }
 
+func TestOnlyTheChildThatAsksHasMoreTimerSlack(t *testing.T) {
+	const isLate = `read slack </proc/$$/timerslack_ns; [ $slack = 1000000 ]`
+	assert.Zero(t, shell(t, isLate, Command{TimerSlack: time.Millisecond}).Wait().Code())
+	assert.NotZero(t, shell(t, isLate, Command{}).Wait().Code())
+}
+
 func TestStopsAreNoticed(t *testing.T) {
 	p := shell(t, "kill -STOP $$; exit 3", Command{})
 	<-p.Stops()

@@ -20,13 +20,10 @@ import (
 	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
-// NodeVariable gives a rank its node's number.
-const NodeVariable = "TREECACHE_NODE"
-
 // Prepare returns the command line and environment that run command as a rank
 // of a node. Each of settings is a further NAME=value.
 func Prepare(dir job.Dir, node int, command []string, settings ...string) (args, environ []string, err error) {
-	settings = append(settings, job.PrefixVariable+"="+dir.Mount(), NodeVariable+"="+strconv.Itoa(node))
+	settings = append(settings, job.PrefixVariable+"="+dir.Mount(), job.NodeVariable+"="+strconv.Itoa(node))
 	environ = slices.DeleteFunc(os.Environ(), func(old string) bool {
 		name, _, _ := strings.Cut(old, "=")
 		return slices.ContainsFunc(settings, func(s string) bool { return strings.HasPrefix(s, name+"=") })
@@ -116,10 +113,9 @@ func Become(args, environ []string) (err error) {
 		if args, environ, err = relocate(dir, args, environ); err != nil {
 			return err
 		}
-		if mount.SeeksCodeUnder(dir.Mount(), environ) {
-			if err := mount.Tether(dir.Entrance()); err != nil {
-				return err
-			}
+		workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
+		if err := mount.Enrol(dir, mount.Start{Command: args, Environ: environ, Dir: workDir}); err != nil {
+			return err
 		}
 	}
 	return Exec(args, environ)

@@ -2,7 +2,6 @@ package rank
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/gob"
 	"errors"
 	"io/fs"
@@ -15,9 +14,12 @@ import (
 	"kestrel.example/treecache/internal/job"
 )
 
-// A relocator puts the prefix before the paths in a rank's command and environment that
-// lead into the job's trees. It reads through the prefix wherever it can, since each
-// operation on storage is one for every node.
+// OnStorageVariable lists the environments that have changed since the cache started, and so must not gain the prefix.
+const OnStorageVariable = "TREECACHE_ON_STORAGE"
+
+// A relocator puts the prefix before a rank's program, if that lies in one of the job's environments,
+// and before its program, script and search paths where --software names them. It reads through the
+// prefix wherever it can, since each operation on storage is one for every node.
 type relocator struct {
 	job.Relocation
 	prefix, workDir string
@@ -33,36 +35,42 @@ func relocate(dir job.Dir, command, environ []string) (_, _ []string, _ error) {
 		return command, environ, nil
 	}
 	m := &relocator{prefix: dir.Mount()}
+	m.workDir, _ = syscall.Getwd() // unlike os.Getwd, it asks storage nothing
 	if err := errors.Join(err, gob.NewDecoder(bytes.NewReader(relocation)).Decode(&m.Relocation)); err != nil {
 		return nil, nil, err
 	}
-	m.workDir, _ = syscall.Getwd() // unlike os.Getwd, it asks storage nothing
-	// Until the program is known, every tree is looked at through the cache.
-	searchPath := m.list(job.Getenv(environ, "PATH"), true)
-	find := func(word string) string { return m.find(word, searchPath) }
-	m.program = job.Inspect(command, environ, find, m.head)
-	var programFile string
-	if len(m.program.Code) > 0 {
-		programFile = find(command[m.program.Code[0]])
+	m.Except = append(m.Except, filepath.SplitList(job.Getenv(environ, OnStorageVariable))...)
+	if len(m.Dirs()) > 0 {
+		searchPath := "PATH=" + strings.Join(m.plainDirs(job.Getenv(environ, "PATH")), ":")
+		m.program = job.Inspect(command, []string{searchPath}, m.workDir, m)
+		m.program.File = strings.TrimPrefix(m.program.File, m.prefix)
 	}
-	return m.command(command), m.environ(m.withSettings(environ, programFile)), m.err
+	command, environ = m.command(command), m.environ(environ)
+	return command, environ, m.err
 }
 
-// find returns the file that a program's name leads to, or "".
-func (m *relocator) find(name, searchPath string) string {
-	candidates := []string{m.code(name)}
-	if !strings.Contains(name, "/") {
-		candidates = nil
-		for dir := range strings.SplitSeq(searchPath+":.", ":") {
-			candidates = append(candidates, filepath.Join(dir, name))
-		}
+// CanRun is for job.Inspect.
+func (m *relocator) CanRun(file string) bool {
+	mode := m.mode(m.cached(file))
+	return mode.IsRegular() && mode&0o111 != 0
+}
+
+// Head is for job.Inspect.
+func (m *relocator) Head(file string) string {
+	f, err := os.Open(m.cached(file))
+	if err != nil {
+		return ""
 	}
-	for _, file := range candidates {
-		if mode := m.mode(file); mode.IsRegular() && mode&0o111 != 0 {
-			return file
-		}
+	defer f.Close()
+	return job.Head(f)
+}
+
+// cached returns the cheapest way to look at a file.
+func (m *relocator) cached(file string) string {
+	if job.WithinAny(file, m.Dirs()) && !job.WithinAny(file, m.Except) {
+		return m.prefix + file
 	}
-	return ""
+	return file
 }
 
 // mode returns a file's mode, or that of a directory if there is no such file.
@@ -71,170 +79,158 @@ func (m *relocator) mode(file string) fs.FileMode {
 	if err == nil {
 		return info.Mode()
 	}
-	cached := job.WithinAny(filepath.Clean(m.absolute(file)), slices.Concat(m.InPlace, []string{m.prefix}))
+	cached := job.WithinAny(file, m.InPlace) || job.Within(file, m.prefix)
 	if cached && slices.ContainsFunc([]error{syscall.EIO, syscall.ESTALE, syscall.ENOTCONN}, func(e error) bool { return errors.Is(err, e) }) {
 		m.err = err
 	}
 	return fs.ModeDir
 }
 
-func (m *relocator) head(file string) string {
-	file = m.code(file)
-	if !m.mode(file).IsRegular() {
-		return ""
+func (m *relocator) command(words []string) []string {
+	p := m.program
+	if p.File == "" {
+		return words
 	}
-	f, err := os.Open(file)
-	if err != nil {
-		return ""
+	words = slices.Clone(words)
+	for i, word := range words {
+		if i < p.At { // as in `env PYTHONPATH=src python`
+			words[i] = m.setting(word)
+		} else if i > p.At {
+			words[i] = m.saved(word)
+		}
 	}
-	defer f.Close()
-	return job.Head(f)
+	if p.Script > 0 {
+		words[p.Script] = m.code(words[p.Script])
+	}
+	e, inEnvironment := m.EnvironmentOf(p)
+	if inEnvironment = inEnvironment && m.staysIn(e, p.Runs()); !inEnvironment && !m.Relocates(p.Runs(), p) {
+		if strings.Contains(words[p.At], "/") || m.Relocates(p.File, p) {
+			words[p.At] = m.code(m.asExecuted(words[p.At]))
+		}
+		return words
+	}
+	program := []string{m.prefix + p.Runs()}
+	if e.HasBase {
+		program[0] = m.prefix + job.ScriptsDir + p.Runs()
+	}
+	if p.Interpreter != "" { // the kernel would take it from storage
+		script := m.code(m.asExecuted(words[p.At]))
+		if job.WithinAny(p.File, e.Dirs) && m.staysIn(e, p.File) {
+			script = m.prefix + p.File
+		}
+		program = slices.Concat(program, strings.Fields(p.Option), []string{script})
+	}
+	return slices.Replace(words, p.At, p.At+1, program...)
 }
 
-// path relocates an absolute path. A project holds output too, so a path into one is
-// relocated only if it leads to code.
-func (m *relocator) path(p string, isCode bool) string {
-	clean := filepath.Clean(p)
-	tree, ok := job.TreeOf(clean, m.Trees)
-	if !ok || !m.program.CanRelocate(tree.Kind) || tree.Kind == job.Project && !isCode || job.WithinAny(clean, m.Except) {
-		return p
-	}
-	return m.prefix + p
+// staysIn reports false for a symlink in e that leads elsewhere in the cache, as to the user's own build.
+func (m *relocator) staysIn(e job.Environment, file string) bool {
+	resolved, _ := filepath.EvalSymlinks(m.prefix + file) // if that fails, so will the rank
+	prefix, _ := filepath.EvalSymlinks(m.prefix)
+	resolved, cached := strings.CutPrefix(resolved, prefix)
+	return !cached || job.WithinAny(resolved, e.Dirs)
 }
 
-func (m *relocator) absolute(p string) string {
-	if filepath.IsAbs(p) {
-		return p
+// asExecuted returns the program's name as a search of PATH would give it to the kernel.
+func (m *relocator) asExecuted(name string) string {
+	if strings.Contains(name, "/") {
+		return name
 	}
-	return m.workDir + "/" + strings.TrimPrefix(p, "./")
+	return m.program.File
 }
 
 // code relocates the name of a program or script, unless that was made after the job's snapshot.
 func (m *relocator) code(name string) string {
-	if relocated := m.path(m.absolute(name), true); relocated != m.absolute(name) && m.mode(relocated).IsRegular() {
-		return relocated
+	if file := job.Absolute(m.workDir, name); m.Relocates(file, m.program) && m.mode(m.prefix+file).IsRegular() {
+		return m.prefix + file
 	}
 	return name
 }
 
-func (m *relocator) list(paths string, isCode bool) string {
-	relocated := strings.Split(paths, ":")
-	for i, p := range relocated {
-		relocated[i] = m.path(p, isCode)
+// saved relocates a path, which may follow an equals sign, if it leads into one of m.Saved.
+func (m *relocator) saved(word string) string {
+	at := 0
+	if !filepath.IsAbs(word) {
+		at = strings.Index(word, "=") + 1
 	}
-	return strings.Join(relocated, ":")
+	if path := filepath.Clean(word[at:]); job.WithinAny(path, m.Saved) && m.Relocates(path, m.program) && word[:at] != "PWD=" {
+		return word[:at] + m.prefix + word[at:]
+	}
+	return word
 }
 
-// word relocates an argument or a variable's setting: a list of paths, which may follow an equals sign.
-func (m *relocator) word(w string) string {
-	name, value, ok := strings.Cut(w, "=")
-	switch {
-	case !ok || filepath.IsAbs(w):
-		return m.list(w, false)
-	case slices.Contains(job.WrittenVariables, name):
-		return w
-	case !slices.Contains(job.SearchVariables, name):
-		return name + "=" + m.word(value)
+// setting relocates NAME=value, if it sets a search path.
+func (m *relocator) setting(setting string) string {
+	name, value, ok := strings.Cut(setting, "=")
+	if !ok || !slices.Contains(job.SearchPaths, name) {
+		return m.saved(setting)
 	}
 	var dirs []string
-	for dir := range strings.SplitSeq(value, ":") {
-		// An outer rank, such as a script that calls srun, may have relocated what this one cannot.
-		if plain := strings.TrimPrefix(dir, m.prefix); strings.HasPrefix(plain, job.ScriptsDir+"/") {
-			continue
-		} else if tree, ok := job.TreeOf(filepath.Clean(plain), m.Trees); ok && tree.Kind != job.Fixed {
-			dir = plain
+	for _, dir := range m.plainDirs(value) {
+		// Python alone makes a relative entry absolute.
+		full := job.Absolute(m.workDir, dir)
+		if (filepath.IsAbs(dir) || name == "PYTHONPATH" && dir != "") && m.Relocates(full, m.program) {
+			if dir = m.prefix + full; name == "PATH" {
+				dirs = append(dirs, m.prefix+job.ScriptsDir+full)
+			}
 		}
-		relocated := m.path(dir, true)
-		if name == "PYTHONPATH" && dir != "" && m.path(m.absolute(dir), true) != m.absolute(dir) {
-			relocated = filepath.Clean(m.prefix + m.absolute(dir)) // as Python itself makes it absolute
-		}
-		if name == "PATH" && relocated != dir {
-			dirs = append(dirs, m.prefix+job.ScriptsDir+dir)
-		}
-		dirs = append(dirs, relocated)
+		dirs = append(dirs, dir)
 	}
 	return name + "=" + strings.Join(dirs, ":")
 }
 
-func (m *relocator) command(words []string) (relocated []string) {
-	for _, w := range words {
-		relocated = append(relocated, m.word(w))
-	}
-	for n, i := range m.program.Code {
-		if n > 0 {
-			relocated[i] = m.code(relocated[i])
-		} else if strings.Contains(words[i], "/") {
-			relocated[i] = m.starter(m.code(relocated[i]))
+// plainDirs splits a search path. An outer rank, such as a script that calls srun, may have
+// relocated what this one cannot, so that is undone.
+func (m *relocator) plainDirs(searchPath string) (dirs []string) {
+	for dir := range strings.SplitSeq(searchPath, ":") {
+		plain := strings.TrimPrefix(dir, m.prefix)
+		if _, ours := job.TreeOf(filepath.Clean(plain), m.Trees); ours {
+			dir = plain
+		}
+		if !strings.HasPrefix(plain, job.ScriptsDir+"/") {
+			dirs = append(dirs, dir)
 		}
 	}
-	return relocated
+	return dirs
 }
 
-// starter returns what the mount offers in place of a program under the prefix, or else program itself.
-func (m *relocator) starter(program string) string {
-	scripts := m.prefix + job.ScriptsDir
-	file, relocated := strings.CutPrefix(program, m.prefix)
-	if tree, ok := job.TreeOf(filepath.Clean(file), m.Trees); relocated && ok && m.mode(scripts+file).IsRegular() {
-		// A project's symlinks are there only for what finds them from sys.prefix.
-		if resolved, _ := filepath.EvalSymlinks(scripts + file); tree.Kind != job.Project || strings.Contains(resolved, job.ScriptsDir) {
-			return scripts + file
-		}
+func (m *relocator) environ(environ []string) []string {
+	e, _ := m.EnvironmentOf(m.program)
+	added := job.Fill(e.Settings, m.prefix)
+	if len(m.InPlace) > 0 || m.Frozen && !m.program.Installer {
+		added = append(added, job.NoUserInstall)
 	}
-	return program
-}
-
-func (m *relocator) environ(settings []string) (relocated []string) {
-	for _, setting := range settings {
-		name, _, _ := strings.Cut(setting, "=")
-		setting = m.word(setting)
-		if name == "PATH" {
-			setting = "PATH=" + m.withShims(setting[len("PATH="):])
-		}
-		// The last setting of a name stands.
-		relocated = append(slices.DeleteFunc(relocated, func(s string) bool { return strings.HasPrefix(s, name+"=") }), setting)
+	if base := job.Getenv(environ, "HOME") + "/.local"; m.Relocates(base+"/lib", m.program) { // PYTHONUSERBASE's default
+		added = append(added, "PYTHONUSERBASE="+m.prefix+base)
 	}
-	return relocated
-}
-
-// withShims adds job.RankDir to a PATH. An environment that was left at its head stays there,
-// where a script that takes it off expects it.
-func (m *relocator) withShims(searchPath string) string {
-	dirs, at := strings.Split(searchPath, ":"), 0
-	if tree, _ := job.TreeOf(dirs[0], m.Trees); tree.Kind == job.Environment {
-		at = 1
-	}
-	return strings.Join(slices.Insert(dirs, at, m.prefix+job.RankDir), ":")
-}
-
-// withSettings adds the variables that lead the relocated trees' software to the prefix, where the
-// user has not set them to something else. programFile is what the rank runs.
-func (m *relocator) withSettings(environ []string, programFile string) []string {
-	add := func(name, value string) {
-		if job.Getenv(environ, name) == "" {
-			environ = append(environ, job.AddedVariable+"="+job.Getenv(environ, job.AddedVariable)+" "+name)
-		}
-		environ = append(environ, name+"="+value)
-	}
-	// pip would take a read-only environment as a reason to install in ~/.local.
-	if m.ReadOnly {
-		add("PIP_USER", cmp.Or(job.Getenv(environ, "PIP_USER"), "0"))
-	}
-	programTree, _ := job.TreeOf(strings.TrimPrefix(programFile, m.prefix), m.Trees)
-	// Any other process may start another MPI, which the settings would mislead.
-	inMPIJob := job.Getenv(environ, "PMIX_RANK")+job.Getenv(environ, "PMI_RANK") != "" || slices.Contains([]string{"orted", "prted"}, filepath.Base(programFile))
-	for _, t := range m.Trees {
-		// Any other program may have been built with the machine's own MPI.
-		usesMPI := inMPIJob && (job.Holds(t.Path, filepath.SplitList(job.Getenv(environ, "LD_LIBRARY_PATH"))...) ||
-			programTree.Real == t.Real || slices.Contains(m.Venvs, programTree.Real))
-		for i, setting := range slices.Concat(t.Settings, t.MPISettings) {
-			name, path, _ := strings.Cut(setting, "=")
-			switch value := job.Getenv(environ, name); {
-			case !m.program.CanRelocate(t.Kind): // but an outer rank may have
-				environ = slices.DeleteFunc(environ, func(s string) bool { return s == name+"="+m.prefix+path })
-			case (value == "" || value == path) && (usesMPI || i < len(t.Settings)):
-				add(name, m.prefix+path)
+	environ = slices.Clone(environ)
+	if m.Frozen || len(m.InPlace) > 0 {
+		for i, setting := range environ {
+			if environ[i] = m.setting(setting); strings.HasPrefix(setting, "PATH=") {
+				environ[i] = m.withShims(environ[i], environ)
 			}
 		}
 	}
+	for _, setting := range added {
+		if name, _, _ := strings.Cut(setting, "="); !slices.ContainsFunc(environ, named(name)) {
+			list := job.AddedVariable + "=" + job.Getenv(environ, job.AddedVariable) + " " + name
+			environ = append(slices.DeleteFunc(environ, named(job.AddedVariable)), setting, list)
+		}
+	}
 	return environ
+}
+
+// named matches the settings of a variable.
+func named(name string) func(setting string) bool {
+	return func(setting string) bool { return strings.HasPrefix(setting, name+"=") }
+}
+
+// withShims adds job.RankDir to the setting of PATH. An environment that was left at
+// its head stays there, where a script that takes it off expects it.
+func (m *relocator) withShims(setting string, environ []string) string {
+	dirs, at := strings.Split(strings.TrimPrefix(setting, "PATH="), ":"), 0
+	if top := filepath.Dir(dirs[0]); top == job.Getenv(environ, "VIRTUAL_ENV") || top == job.Getenv(environ, "CONDA_PREFIX") {
+		at = 1
+	}
+	return "PATH=" + strings.Join(slices.Insert(dirs, at, m.prefix+job.RankDir), ":")
 }

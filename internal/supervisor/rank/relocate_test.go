@@ -1,6 +1,7 @@
 package rank
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,39 +15,75 @@ import (
 )
 
 func TestWhichPathsGainThePrefix(t *testing.T) {
-	dir, work := job.Dir(t.TempDir()), t.TempDir()
-	t.Chdir(work)
-	for _, file := range []string{"/env/bin/python", work + "/train.py", work + "/solve"} {
-		require.NoError(t, os.MkdirAll(filepath.Dir(dir.Mount()+file), 0o755))
-		require.NoError(t, os.WriteFile(dir.Mount()+file, []byte{0}, 0o755))
-	}
-	files := job.Relocation{ReadOnly: true, Except: []string{"/env/out"}, Trees: []job.Tree{
-		{Path: "/env", Real: "/env", Kind: job.Environment, Settings: []string{"CONF=/env/c"}, MPISettings: []string{"OPAL_PREFIX=/env"}},
-		{Path: "/tool", Real: "/tool", Kind: job.Module},
-		{Path: work, Real: work, Kind: job.Project},
-	}}.RankFiles()
-	require.NoError(t, os.Mkdir(dir.Mount()+job.RankDir, 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(dir.Mount(), job.RankDir, job.RelocationFile), []byte(files[job.RelocationFile]), 0o600))
-	// % is the prefix, and @ the working directory.
-	short := strings.NewReplacer(dir.Mount()+job.RankDir+":", "", dir.Mount()+job.RankDir, "R", dir.Mount(), "%", work, "@", job.ScriptsDir, "/S", "PIP_USER=0 ", "")
-	long := strings.NewReplacer("%", dir.Mount(), "@", work, "/S", job.ScriptsDir)
-	for _, c := range []struct{ environ, command, want string }{
-		{"PMIX_RANK=0 PATH=/env/bin::/usr/bin L=/x:/env/lib HF_HOME=/env/hf", "python --cfg=/env/c /envy /env/../out /env/out/x a=b",
-			"PMIX_RANK=0 PATH=%/S/env/bin:%/env/bin::/usr/bin L=/x:%/env/lib HF_HOME=/env/hf CONF=%/env/c OPAL_PREFIX=%/env python --cfg=%/env/c /envy /env/../out /env/out/x a=b"},
-		{"CONF=/mine PYTHONPATH=src:@/lib OUT_PATH=@/out", "nice /env/bin/python -u train.py @/results train.py",
-			"CONF=/mine PYTHONPATH=%@/src:%@/lib OUT_PATH=@/out nice %/env/bin/python -u %@/train.py @/results train.py"},
-		{"CONF=/mine", "./solve train.py", "CONF=/mine %@/solve train.py"},
-		{"CONF=/mine", "python3 made-later.py", "CONF=/mine python3 made-later.py"},
-		{"CONF=/mine PATH=/tool/bin", "solver", "CONF=/mine PATH=%/S/tool/bin:%/tool/bin solver"},
-		{"CONF=/mine PATH=/tool/bin:/env/bin", "bash -c solver", "CONF=/mine PATH=/tool/bin:%/S/env/bin:%/env/bin bash -c solver"},
-		{"CONF=/mine PATH=%/S/tool/bin:%/tool/bin:%/S/env/bin:%/env/bin", "bash", "CONF=/mine PATH=/tool/bin:%/S/env/bin:%/env/bin bash"},
-		{"PATH=/env/bin", "python -m venv new", "PATH=/env/bin:R python -m venv new"},
-		{"CONF=/mine PMIX_RANK=0", "/env/bin/python -c pass train.py", "CONF=/mine PMIX_RANK=0 OPAL_PREFIX=%/env %/env/bin/python -c pass train.py"},
-		{"CONF=/mine", "python3 -X dev solve train.py", "CONF=/mine python3 -X dev %@/solve train.py"},
+	dir := job.Dir(t.TempDir())
+	top, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	const binary = "\x00"
+	for file, text := range map[string]string{
+		"/env/bin/python": binary, "/env/bin/pip": "#!@/env/bin/python\n", "/env/bin/R": "#!/bin/sh\n",
+		"/env/bin/torchrun": "#!/bin/sh\n'''exec' @/env/bin/python \"$0\" \"$@\"\n", "/venv/bin/python": binary, "/tool/bin/solver": binary,
+		"/work/train.py": "#!/usr/bin/env python\n", "/work/solve": binary, "/work/wrapper": "#!/bin/bash -e\n", "/work/direct": "#!@/venv/bin/python -u\n",
 	} {
+		for _, file := range []string{top + file, dir.Mount() + top + file} {
+			require.NoError(t, os.MkdirAll(filepath.Dir(file), 0o755))
+			require.NoError(t, os.WriteFile(file, []byte(strings.Replace(text, "@/", top+"/", 1)), 0o755))
+		}
+	}
+	for link, target := range map[string]string{"/env/bin/built": "../../work/solve", "/env/bin/own": "../../work/train.py"} {
+		require.NoError(t, os.Symlink(target, dir.Mount()+top+link))
+	}
+	t.Chdir(top + "/work")
+	require.NoError(t, os.Mkdir(dir.Mount()+job.RankDir, 0o700))
+	environments := []job.Environment{
+		{Path: top + "/env", Dirs: []string{top + "/env"}, Settings: []string{"CONF={treecache}/c"}},
+		{Path: top + "/venv", Dirs: []string{top + "/venv", top + "/env"}, HasBase: true},
+	}
+	noFlag := job.Relocation{Environments: environments}
+	named := job.Relocation{Environments: environments, Frozen: true, Except: []string{top + "/tool/out"}, Trees: []job.Tree{
+		{Path: top + "/tool", Kind: job.Named}, {Path: top + "/work", Kind: job.Project},
+	}}
+	// % is the prefix, @ the top of storage, and /S and R the directories that the mount adds.
+	short := strings.NewReplacer(dir.Mount()+job.RankDir, "R", dir.Mount(), "%", top, "@", job.ScriptsDir, "/S", " PIP_USER=0", "")
+	long := strings.NewReplacer("%", dir.Mount(), "@", top, "/S", job.ScriptsDir)
+	const conda, modules = "PATH=@/env/bin:/usr/bin", "PATH=@/tool/bin:/usr/bin"
+	for _, c := range []struct {
+		relocation             job.Relocation
+		environ, command, want string
+	}{
+		{noFlag, conda + " PYTHONPATH=@/env/x ROOT=@/env", "python train.py @/env/c", conda + " PYTHONPATH=@/env/x ROOT=@/env CONF=%/c %@/env/bin/python train.py @/env/c"},
+		{noFlag, conda + " CONF=", "timeout -s KILL 9 env -u X Y=1 python", conda + " CONF= timeout -s KILL 9 env -u X Y=1 %@/env/bin/python"},
+		{noFlag, conda, "env PATH=@/venv/bin python", conda + " env PATH=@/venv/bin %/S@/venv/bin/python"},
+		{noFlag, conda, "../venv/bin/python", conda + " %/S@/venv/bin/python"},
+		{noFlag, conda, "%@/venv/bin/python", conda + " %/S@/venv/bin/python"},
+		{noFlag, conda + " CONF=", "torchrun train.py", conda + " CONF= %@/env/bin/python %@/env/bin/torchrun train.py"},
+		{noFlag, conda + " CONF=", "./train.py a", conda + " CONF= %@/env/bin/python ./train.py a"},
+		{noFlag, conda, "./direct a", conda + " %/S@/venv/bin/python -u ./direct a"},
+		{noFlag, conda + " CONF=", "own", conda + " CONF= %@/env/bin/python @/env/bin/own"},
+		{noFlag, conda + " CONF=", "built", ""},
+		{noFlag, conda, "env -i python", ""},
+		{noFlag, conda, "env -C /tmp ../env/bin/python", ""},
+		{noFlag, conda, "./wrapper python", ""},
+		{noFlag, conda, "R", ""},
+		{noFlag, conda, "pip install x", ""},
+		{noFlag, conda, "python -Im pip install x", ""},
+		{noFlag, conda, "python -mvenv new", ""},
+		{noFlag, conda + " " + OnStorageVariable + "=@/env", "python", ""},
+		{noFlag, modules, "solver", ""},
+
+		{named, modules + " LD_LIBRARY_PATH=/x::@/tool/lib:@/tool/out ROOT=@/tool", "solver @/tool/c",
+			"PATH=R:%/S@/tool/bin:%@/tool/bin:/usr/bin LD_LIBRARY_PATH=/x::%@/tool/lib:@/tool/out ROOT=@/tool %@/tool/bin/solver @/tool/c"},
+		{named, modules + " PYTHONPATH=src", "./wrapper", "PATH=R:@/tool/bin:/usr/bin PYTHONPATH=%@/work/src %@/work/wrapper"},
+		{named, "PATH=%/S@/tool/bin:%@/tool/bin:/usr/bin", "sh -c solver", "PATH=R:@/tool/bin:/usr/bin sh -c solver"},
+		{named, "CONF=", "../env/bin/python -X dev train.py @/work/out train.py", "CONF= %@/env/bin/python -X dev %@/work/train.py @/work/out train.py"},
+		{named, "CONF=", "../env/bin/python -c pass train.py", "CONF= %@/env/bin/python -c pass train.py"},
+		{named, "CONF=", "../env/bin/python made-later.py", "CONF= %@/env/bin/python made-later.py"},
+		{named, "CONF=", "./solve train.py", "CONF= %@/work/solve train.py"},
+		{named, "HOME=@/tool", "./solve", "HOME=@/tool PYTHONUSERBASE=%@/tool/.local %@/work/solve"},
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir.Mount(), job.RankDir, job.RelocationFile), []byte(c.relocation.RankFiles()[job.RelocationFile]), 0o600))
 		command, environ, err := relocate(dir, strings.Fields(long.Replace(c.command)), strings.Fields(long.Replace(c.environ)))
 		require.NoError(t, err)
 		environ = slices.DeleteFunc(environ, func(s string) bool { return strings.HasPrefix(s, job.AddedVariable) })
-		assert.Equal(t, c.want, short.Replace(strings.Join(append(environ, command...), " ")))
+		assert.Equal(t, cmp.Or(c.want, c.environ+" "+c.command), short.Replace(strings.Join(append(environ, command...), " ")))
 	}
 }

@@ -32,7 +32,11 @@ type Network struct {
 }
 
 // New makes n machines whose links are capped at bitRate each way, unless that is 0.
-func New(n int, bitRate int64) (*Network, error) {
+// In each four machines the uplinks go down in even steps, to bitRate/uneven.
+func New(n int, bitRate int64, uneven float64) (*Network, error) {
+	if !(uneven == 1 || uneven > 1 && bitRate > 0) {
+		return nil, fmt.Errorf("cannot make uplinks differ by a factor of %v: that takes a link's rate, and a factor of 1 or more", uneven)
+	}
 	if n < 1 || n > MaxMachines {
 		return nil, fmt.Errorf("cannot make %d machines: the most is %d", n, MaxMachines)
 	}
@@ -43,7 +47,8 @@ func New(n int, bitRate int64) (*Network, error) {
 	err := w.add(w.Hub, "switch", "ip -n "+w.Hub.Namespace+" link add switch type bridge")
 	for i := 1; i <= n && err == nil; i++ {
 		w.Machines = append(w.Machines, machine(i))
-		err = w.plug(machine(i), fmt.Sprint("port", i), bitRate)
+		share := 1 - float64((i-1)%4)/3*(1-1/uneven)
+		err = w.plug(machine(i), fmt.Sprint("port", i), int64(share*float64(bitRate)), bitRate)
 	}
 	if err != nil {
 		return nil, errors.Join(err, w.Close())
@@ -51,20 +56,21 @@ func New(n int, bitRate int64) (*Network, error) {
 	return w, nil
 }
 
-func (w *Network) plug(m Machine, port string, bitRate int64) error {
+func (w *Network) plug(m Machine, port string, up, down int64) error {
 	hub := w.Hub.Namespace
 	steps := []string{
 		fmt.Sprintf("ip -n %s link add %s type veth peer name eth0 netns %s", hub, port, m.Namespace),
 		fmt.Sprintf("ip -n %s link set %s master switch up", hub, port),
 	}
-	if bitRate > 0 {
-		// The burst is a millisecond's worth, but at least two offloaded packets.
-		limit := fmt.Sprintf("root tbf rate %dbit burst %d latency 50ms", bitRate, max(bitRate/8000, 128<<10))
-		steps = append(steps,
-			fmt.Sprintf("tc -n %s qdisc add dev %s %s", hub, port, limit),
-			fmt.Sprintf("tc -n %s qdisc add dev eth0 %s", m.Namespace, limit))
+	if down > 0 {
+		steps = append(steps, capStep(hub, port, down), capStep(m.Namespace, "eth0", up))
 	}
 	return w.add(m, "eth0", steps...)
+}
+
+// capStep caps what a device sends. The burst is a millisecond's worth, but at least two offloaded packets.
+func capStep(namespace, device string, bitRate int64) string {
+	return fmt.Sprintf("tc -n %s qdisc add dev %s root tbf rate %dbit burst %d latency 50ms", namespace, device, bitRate, max(bitRate/8000, 128<<10))
 }
 
 // add makes m's namespace, runs the steps that make its device, and brings that up.

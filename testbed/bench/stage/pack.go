@@ -1,5 +1,5 @@
 // Package stage is the rival that copies everything first: an archive is read once
-// from storage, passed down a chain of nodes, and unpacked on each as it arrives.
+// from storage, broadcast, and unpacked on each node as it arrives.
 //
 // An archive is a series of parts, each a tar compressed with zstd and preceded by
 // its length, so that all cores can unpack at once. The first part holds the

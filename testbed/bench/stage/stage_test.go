@@ -4,16 +4,13 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 )
 
 var modified = time.Date(2021, time.March, 4, 5, 6, 7, 8, time.UTC)
@@ -33,40 +30,20 @@ func packed(t *testing.T) (archive, large []byte) {
 	return out.Bytes(), large
 }
 
-func TestEveryNodeOfAChainGetsTheTree(t *testing.T) {
+func TestAnArchiveKeepsContentModesTimesAndLinks(t *testing.T) {
 	archive, large := packed(t)
 	dir := t.TempDir()
-	file := filepath.Join(dir, "archive")
-	require.NoError(t, os.WriteFile(file, archive, 0o644))
+	require.NoError(t, Unpack(dir, bytes.NewReader(archive)))
 
-	const machines, slots = 3, 2
-	addresses := make([][]string, machines)
-	var listeners []net.Listener
-	for i := range machines * slots {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer l.Close()
-		listeners, addresses[i/slots] = append(listeners, l), append(addresses[i/slots], l.Addr().String())
-	}
-	var group errgroup.Group
-	for i, l := range listeners {
-		link := Chain(file, addresses, i/slots)[i%slots]
-		link.Dir = filepath.Join(dir, strconv.Itoa(i))
-		group.Go(func() error { return link.Run(l) })
-	}
-	require.NoError(t, group.Wait())
-
-	for i := range listeners {
-		link := filepath.Join(dir, strconv.Itoa(i), "link")
-		got, err := os.ReadFile(link)
-		require.NoError(t, err)
-		assert.True(t, bytes.Equal(large, got))
-		info, err := os.Stat(link)
-		require.NoError(t, err)
-		assert.True(t, modified.Equal(info.ModTime()))
-		assert.NotZero(t, info.Mode()&0o100)
-		assert.FileExists(t, filepath.Join(dir, strconv.Itoa(i), "empty"))
-	}
+	link := filepath.Join(dir, "link")
+	got, err := os.ReadFile(link)
+	require.NoError(t, err)
+	assert.True(t, bytes.Equal(large, got))
+	info, err := os.Stat(link)
+	require.NoError(t, err)
+	assert.True(t, modified.Equal(info.ModTime()))
+	assert.NotZero(t, info.Mode()&0o100)
+	assert.FileExists(t, filepath.Join(dir, "empty"))
 }
 
 func TestAnArchiveCutShortIsAnError(t *testing.T) {

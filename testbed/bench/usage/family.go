@@ -7,13 +7,20 @@ import (
 )
 
 // Family returns the processes in tops and all their descendants.
-func Family(tops ...int) []int { return new(family).below(tops) }
+func Family(tops ...int) []int {
+	var f family
+	f.scan()
+	return f.below(tops...)
+}
 
 // A family remembers each process's parent, since most processes on a busy machine
 // are ranks, and are not worth reading again.
-type family struct{ parents map[int]int }
+type family struct {
+	parents  map[int]int
+	children map[int][]int
+}
 
-func (f *family) below(tops []int) []int {
+func (f *family) scan() {
 	entries, _ := os.ReadDir("/proc")
 	parents, children := make(map[int]int, len(entries)), map[int][]int{}
 	for _, entry := range entries {
@@ -31,10 +38,13 @@ func (f *family) below(tops []int) []int {
 		}
 		parents[pid], children[parent] = parent, append(children[parent], pid)
 	}
-	f.parents = parents
+	f.parents, f.children = parents, children
+}
+
+func (f *family) below(tops ...int) []int {
 	found := slices.Clone(tops)
 	for i := 0; i < len(found); i++ {
-		found = append(found, children[found[i]]...)
+		found = append(found, f.children[found[i]]...)
 	}
 	return found
 }

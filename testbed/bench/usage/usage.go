@@ -1,4 +1,4 @@
-// Package usage measures the memory and CPU time of processes from outside.
+// Package usage measures the memory and CPU time of processes from outside, and a machine's work over time.
 package usage
 
 import (
@@ -6,11 +6,13 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
 const (
-	interval = 250 * time.Millisecond
+	// Interval is the time between samples.
+	Interval = 250 * time.Millisecond
 	// tick is the unit of CPU time in /proc.
 	tick = 10 * time.Millisecond
 )
@@ -29,49 +31,93 @@ func (u Use) Max(v Use) Use {
 	return Use{max(u.Anonymous, v.Anonymous), max(u.FileBacked, v.FileBacked), max(u.CPUSeconds, v.CPUSeconds)}
 }
 
-// Watch samples the processes in tops and their descendants until stop is called,
-// which returns the use of each group. A process belongs to the group that groupOf
-// first gives for it.
-func Watch(tops []int, groupOf func(pid int) (group int, ok bool)) (stop func() map[int]Use) {
-	w := watcher{tops: tops, groupOf: groupOf, groups: map[int]int{}, cpu: map[int]time.Duration{}, peaks: map[int]Use{}}
-	quit, done := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(done)
-		for {
-			select {
-			case <-time.After(interval):
-				w.sample()
-			case <-quit:
-				return
-			}
-		}
-	}()
-	return func() map[int]Use {
-		close(quit)
-		<-done
-		w.sample()
-		for pid, cpu := range w.cpu {
-			use := w.peaks[w.groups[pid]]
-			use.CPUSeconds += cpu.Seconds()
-			w.peaks[w.groups[pid]] = use
-		}
-		return w.peaks
-	}
-}
+// A Watcher samples a machine, and some processes on it.
+type Watcher struct {
+	start      time.Time
+	device     string
+	tops       []int
+	groupOf    func(pid int) (int, bool)
+	quit, done chan struct{}
 
-type watcher struct {
-	tops    []int
-	groupOf func(pid int) (int, bool)
-	family  family
+	family family
 	// groups and cpu are by process, and outlast it. peaks is by group.
 	groups map[int]int
 	cpu    map[int]time.Duration
 	peaks  map[int]Use
+	// before is the machine's counts when the watch began.
+	before   Sample
+	timeline Timeline
+
+	mu sync.Mutex // guards ranks
+	// ranks has what each rank has read, by its process.
+	ranks map[int]int64
 }
 
-func (w *watcher) sample() {
+// Watch samples a network device, and the processes in tops and their descendants. A
+// process belongs to the group that groupOf first gives for it. Times count from start.
+func Watch(start time.Time, device string, tops []int, groupOf func(pid int) (group int, ok bool)) *Watcher {
+	w := &Watcher{
+		start: start, device: device, tops: tops, groupOf: groupOf, quit: make(chan struct{}), done: make(chan struct{}), before: sinceBoot(device),
+		groups: map[int]int{}, cpu: map[int]time.Duration{}, peaks: map[int]Use{}, ranks: map[int]int64{},
+	}
+	go func() {
+		defer close(w.done)
+		for {
+			// Samples come just before each multiple of Interval, so that machines' line up.
+			select {
+			case <-time.After(Interval - (time.Since(start)+Interval/5)%Interval):
+				w.sample()
+			case <-w.quit:
+				return
+			}
+		}
+	}()
+	return w
+}
+
+// AddRank has the timeline count what a process reads.
+func (w *Watcher) AddRank(pid int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ranks[pid] = 0
+}
+
+// Stop ends the watch, and returns the use of each group and the machine's timeline.
+func (w *Watcher) Stop() (map[int]Use, Timeline) {
+	close(w.quit)
+	<-w.done
+	w.sample()
+	for pid, cpu := range w.cpu {
+		use := w.peaks[w.groups[pid]]
+		use.CPUSeconds += cpu.Seconds()
+		w.peaks[w.groups[pid]] = use
+	}
+	return w.peaks, w.timeline
+}
+
+func (w *Watcher) sample() {
+	now := sinceBoot(w.device)
+	s := Sample{
+		At: time.Since(w.start), Busy: now.Busy - w.before.Busy, Idle: now.Idle - w.before.Idle,
+		Sent: now.Sent - w.before.Sent, Received: now.Received - w.before.Received,
+	}
+	w.family.scan()
+	w.sampleGroups()
+	for _, cpu := range w.cpu {
+		s.Watched += cpu
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for pid, read := range w.ranks {
+		w.ranks[pid] = max(read, bytesRead(w.family.below(pid)))
+		s.Read += w.ranks[pid]
+	}
+	w.timeline = append(w.timeline, s)
+}
+
+func (w *Watcher) sampleGroups() {
 	now := map[int]Use{}
-	for _, pid := range w.family.below(w.tops) {
+	for _, pid := range w.family.below(w.tops...) {
 		group, ok := w.groups[pid]
 		if !ok {
 			if group, ok = w.groupOf(pid); !ok {

@@ -25,7 +25,7 @@ type flags struct {
 	workloads, methods    []string
 	nodes, ranks          []int
 	repeat                int
-	asRoot                bool
+	asRoot, byMachine     bool
 	bytes, inputBytes     string
 	link, cacheSize, json string
 }
@@ -33,8 +33,8 @@ type flags struct {
 func (f *flags) register(c *cobra.Command) {
 	s := c.Flags()
 	s.SortFlags = false
-	s.StringSliceVar(&f.workloads, "workload", []string{"stack"}, "launch, launch-parts, import, stack, input, parts, samples, mixed, walk, random or mmap (a list)")
-	s.StringSliceVar(&f.methods, "method", []string{"live"}, "live, remembered, order, snapshot, snapshot-order, direct, stage, squashfs, squashfs-ring, ring, warm or floor (a list)")
+	s.StringSliceVar(&f.workloads, "workload", []string{"stack"}, "launch, launch-parts, import, stack, input, parts, samples, mixed, view, walk, random or mmap (a list)")
+	s.StringSliceVar(&f.methods, "method", []string{"live"}, "live, remembered, order, snapshot, snapshot-order, snapshot-remembered, direct, stage, squashfs, squashfs-ring, ring, warm or floor (a list)")
 	s.IntSliceVar(&f.nodes, "nodes", []int{1}, "nodes on each machine (a list)")
 	s.IntSliceVar(&f.ranks, "ranks", []int{1}, "ranks on each node (a list)")
 	s.IntVar(&f.repeat, "repeat", 1, "times to go through all launches")
@@ -50,10 +50,15 @@ func (f *flags) register(c *cobra.Command) {
 	s.IntVar(&f.options.Misses, "misses", 10, "missing paths before each file, in stack and mixed")
 	s.IntVar(&f.options.Epochs, "epochs", 1, "times that each rank does its work")
 	s.BoolVar(&f.options.Shuffle, "shuffle", false, "each rank takes files in its own order, new in each epoch")
+	s.BoolVar(&f.options.Reorder, "reorder", false, "all ranks take files in one order, but not in that of the launch before")
 	s.DurationVar(&f.options.Late, "late", 0, "every fourth rank begins this much later")
+	s.BoolVar(&f.Bind, "bind", false, "bind each rank to one core, as Slurm does")
+	s.IntVar(&f.Cores, "cores", 0, "the job has only so many of each machine's cores, and another job keeps the rest busy")
+	s.BoolVar(&f.Array, "array", false, "each node is a job of its own, as in a job array")
 	s.StringVar(&f.Python, "python", "", "`directory` of the environment that import loads")
 
 	s.StringVar(&f.Treecache, "treecache", "", "the `program` to time (default the one beside tcbench)")
+	s.StringVar(&f.Build, "build", "", "builds given one `name` share the snapshots, orders and memories in --dir (default each makes its own)")
 	s.BoolVar(&f.Chdir, "chdir", false, "ranks start in their directory under the prefix, and not on storage")
 	s.StringVar(&f.cacheSize, "cache-size", "", "each node's cache `size` (default treecache's own)")
 	s.StringArrayVar(&f.PlanFlags, "plan-flag", nil, "an argument for treecache plan, such as --plan-flag=--stripes=4 (repeatable)")
@@ -66,15 +71,16 @@ func (f *flags) register(c *cobra.Command) {
 	s.BoolVar(&f.Fault.WholeMachine, "whole-machine", false, "the fault hits all treecache processes on the victim's machine")
 
 	s.IntVar(&f.StorageOps, "storage-ops", standin.DefaultOps, "operations a second that the stand-in serves")
-	s.BoolVar(&f.Compute, "compute", false, "the stand-in's clients compute seeded bytes, so that its link is no limit")
+	s.BoolVar(&f.Compute, "compute", false, "the stand-in's clients compute seeded bytes and have copies of real files, so that its link is no limit")
 	s.StringVar(&f.link, "link", "", "a link's `rate`, such as 1Gbit: netns caps links at it, and floor counts it")
 	s.DurationVar(&f.Limit, "limit", 5*time.Minute, "longest that a run may take")
 	s.DurationVar(&f.Patience, "patience", 2*time.Minute, "longest wait for another machine")
 	s.DurationVar(&f.StartDelay, "start-delay", 0, "start the clock this long after planning, not before it")
 	s.IntVar(&f.MayLose, "may-lose", 0, "machines that may go missing in a launch that passes")
 	s.StringVar(&f.Dir, "dir", "", "`directory` for caches and mounts, which keeps snapshots and archives for next time (default a temporary one)")
-	s.StringVar(&f.MemoryDir, "memory-dir", "/dev/shm", "`directory` on tmpfs for what a ring broadcasts")
+	s.StringVar(&f.MemoryDir, "memory-dir", "/dev/shm", "`directory` on tmpfs for what rivals broadcast")
 	s.BoolVar(&f.asRoot, "as-root", false, "stay root; otherwise root runs the benchmark as an ordinary user")
+	s.BoolVar(&f.byMachine, "by-machine", false, "print each machine's time, CPU and traffic below its row")
 	s.StringVar(&f.json, "json", "", "write the results to this `file` too, one JSON object a line")
 }
 
@@ -125,7 +131,11 @@ func (f *flags) findTreecache() (err error) {
 }
 
 // listLaunches lists every combination, with the methods of one case side by side.
+// A floor comes first, since it gives the others their limits.
 func (f *flags) listLaunches() error {
+	if i := slices.Index(f.methods, string(bench.Floor)); i > 0 {
+		f.methods = slices.Concat(f.methods[i:i+1], f.methods[:i], f.methods[i+1:])
+	}
 	for _, name := range f.workloads {
 		work, err := workload.New(workload.Name(strings.TrimSpace(name)), f.options)
 		if err != nil {

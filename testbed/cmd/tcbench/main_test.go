@@ -3,11 +3,13 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"encoding/xml"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -22,7 +24,7 @@ func TestEveryMethodGivesRightAnswers(t *testing.T) {
 	require.NoError(t, err, "%s", out)
 	results := filepath.Join(dir, "results")
 	out, err = exec.Command(filepath.Join(dir, "tcbench"), append(strings.Fields(`local --files 64 --bytes 4MiB --nodes 3 --ranks 2
-		--method live,remembered,order,snapshot,snapshot-order,direct,stage,squashfs,squashfs-ring,ring,warm --cache-size 128MiB --limit 1m --json`), results)...).CombinedOutput()
+		--method live,remembered,order,snapshot,snapshot-order,snapshot-remembered,floor,direct,stage,squashfs,squashfs-ring,ring,warm --cache-size 128MiB --limit 1m --json`), results)...).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 
 	text, err := os.ReadFile(results)
@@ -32,9 +34,10 @@ func TestEveryMethodGivesRightAnswers(t *testing.T) {
 		var r bench.Report
 		require.NoError(t, json.Unmarshal(line, &r))
 		assert.EqualValues(t, 3*2*4<<20, r.Healthy.Bytes, r.Method)
+		assert.Positive(t, r.Limit.Time, r.Method)
 		reports[r.Method] = r
 	}
-	require.Len(t, reports, 11)
+	require.Len(t, reports, 13)
 	assert.Equal(t, 1, reports[bench.Live].Storage.MostFetches)
 	assert.Equal(t, 1, reports[bench.Staged].Storage.MostFetches)
 	assert.Equal(t, 1, reports[bench.Ring].Storage.MostFetches)
@@ -47,4 +50,10 @@ func TestEveryMethodGivesRightAnswers(t *testing.T) {
 	for _, n := range reports[bench.Live].ByNode {
 		assert.Positive(t, n.Anonymous, "node %d", n.Node)
 	}
+
+	picture, err := exec.Command(filepath.Join(dir, "tcbench"), "draw", results, "--row", "2").Output()
+	require.NoError(t, err)
+	assert.NoError(t, xml.Unmarshal(picture, new(struct{})))
+	assert.Contains(t, string(picture), "stack, live: 3 nodes of 2 ranks")
+	assert.Positive(t, reports[bench.Live].Timeline.Machines["127.0.0.1"].Until(time.Hour).Watched)
 }

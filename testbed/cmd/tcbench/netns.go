@@ -20,6 +20,7 @@ func netnsCommand() *cobra.Command {
 	var (
 		f        flags
 		machines int
+		uneven   float64
 	)
 	c := &cobra.Command{
 		Use:     "netns",
@@ -35,15 +36,16 @@ func netnsCommand() *cobra.Command {
 				return err
 			}
 			defer remove()
-			network, err := netns.New(machines, f.LinkBits)
+			network, err := netns.New(machines, f.LinkBits, uneven)
 			if err != nil {
 				return err
 			}
 			defer func() { err = errors.Join(err, network.Close()) }()
-			return runMachines(c.Context(), network, append(withoutFlag(os.Args[2:], "--machines"), "--dir", f.Dir))
+			return runMachines(c.Context(), network, append(withoutFlag(withoutFlag(os.Args[2:], "--machines"), "--uneven"), "--dir", f.Dir))
 		},
 	}
 	c.Flags().IntVar(&machines, "machines", 4, "machines that run nodes; storage has one more, whose link is not capped")
+	c.Flags().Float64Var(&uneven, "uneven", 1, "uplinks go down in four steps from --link to that over this `factor`")
 	f.register(c)
 	return c
 }

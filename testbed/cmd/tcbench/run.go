@@ -113,6 +113,9 @@ func (f *flags) run(ctx context.Context, host string) error {
 			failed++
 		}
 		r.WriteRow(os.Stdout)
+		if f.byMachine {
+			r.WriteMachines(os.Stdout)
+		}
 		unwritten = errors.Join(unwritten, records.Encode(r))
 	})
 	if err == nil && failed > 0 {

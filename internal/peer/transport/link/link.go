@@ -1,4 +1,4 @@
-// Package link carries messages and calls, both ways, over one connection.
+// Package link carries messages, both ways, over one connection.
 package link
 
 import (
@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"sync/atomic"
 
 	"kestrel.example/treecache/internal/item/buffer"
@@ -20,16 +19,13 @@ type Op uint8
 const (
 	opPing Op = iota
 	opPong
-	opReply
-	opFailure
 	// FirstOp is the lowest Op that a Handler sees.
 	FirstOp
 )
 
-// A frame is a 4-byte body length, an Op, a 4-byte call number (0 unless the
-// frame is a call or a reply to one) and the body.
+// A frame is a 4-byte body length, an Op and the body.
 const (
-	frameHeader = 9
+	frameHeader = 5
 	maxBody     = 64 << 20
 )
 
@@ -38,7 +34,6 @@ type Message struct {
 	Op Op
 	// Body is valid until the handler returns.
 	Body []byte
-	call uint32
 }
 
 // A Handler is called for each message in turn. Nothing more is read while it
@@ -55,20 +50,7 @@ type Link struct {
 	out    outbox
 	// heard is set by every read. While handling is set, the reader could not hear.
 	heard, handling atomic.Bool
-
-	lastCall atomic.Uint32
-	calls    sync.Map // call number -> chan reply
 }
-
-type reply struct {
-	body []byte
-	err  error
-}
-
-// A RemoteError is the failure that the other end replied with.
-type RemoteError string
-
-func (e RemoteError) Error() string { return string(e) }
 
 // New returns a link over conn. It lasts until ctx ends, or Close or a failure.
 // Nothing is received before Serve is called.
@@ -81,6 +63,9 @@ func New(ctx context.Context, conn io.ReadWriteCloser) *Link {
 
 // Close ends the link for the given reason.
 func (l *Link) Close(reason error) { l.cancel(reason) }
+
+// Context ends with the link.
+func (l *Link) Context() context.Context { return l.ctx }
 
 // Done is closed when the link has ended.
 func (l *Link) Done() <-chan struct{} { return l.ctx.Done() }
@@ -104,7 +89,7 @@ func (l *Link) receive(small []byte, handle Handler) error {
 		return err
 	}
 	size := int(binary.LittleEndian.Uint32(small))
-	m := Message{Op: Op(small[4]), call: binary.LittleEndian.Uint32(small[5:])}
+	m := Message{Op: Op(small[4])}
 	switch {
 	case size <= len(small):
 		m.Body = small[:size]
@@ -125,14 +110,6 @@ func (l *Link) receive(small []byte, handle Handler) error {
 	case opPing:
 		l.Send(opPong, nil)
 	case opPong:
-	case opReply, opFailure:
-		if waiter, ok := l.calls.LoadAndDelete(m.call); ok {
-			r := reply{body: append([]byte(nil), m.Body...)}
-			if m.Op == opFailure {
-				r = reply{err: RemoteError(m.Body)}
-			}
-			waiter.(chan reply) <- r
-		}
 	default:
 		l.handling.Store(true)
 		defer l.handling.Store(false)
@@ -168,32 +145,3 @@ func (l *Link) Pad(bytes int) { l.Send(opPong, zeros[:min(bytes, len(zeros))]) }
 
 // Heard reports whether any byte has come since the last call, or may have.
 func (l *Link) Heard() bool { return l.heard.Swap(false) || l.handling.Load() }
-
-// Call sends a request and waits for its reply.
-func (l *Link) Call(ctx context.Context, op Op, body []byte) ([]byte, error) {
-	call, waiter := l.lastCall.Add(1), make(chan reply, 1)
-	l.calls.Store(call, waiter)
-	defer l.calls.Delete(call)
-	l.enqueue(&l.out.messages, frame{op: op, call: call, body: body})
-	select {
-	case r := <-waiter:
-		return r.body, r.err
-	case <-l.Done():
-		return nil, l.Err()
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-}
-
-// Answer runs work on a goroutine of its own, and replies to the call m with
-// the result. The work's context ends with the link.
-func (l *Link) Answer(m Message, work func(context.Context) ([]byte, error)) {
-	go func() {
-		body, err := work(l.ctx)
-		f := frame{op: opReply, call: m.call, body: body}
-		if err != nil {
-			f.op, f.body = opFailure, []byte(err.Error())
-		}
-		l.enqueue(&l.out.messages, f)
-	}()
-}

@@ -2,8 +2,6 @@ package link
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"io"
 	"net"
 	"testing"
@@ -30,28 +28,6 @@ func serve(t *testing.T, conn net.Conn, handle Handler) *Link {
 	return l
 }
 
-func TestACallMayTakeAsLongAsThePeerStaysAlive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, far := pair(t, ignore)
-		serve(t, far, func(l *Link, m Message) error {
-			body := bytes.ToUpper(m.Body)
-			l.Answer(m, func(context.Context) ([]byte, error) {
-				time.Sleep(time.Minute)
-				if len(body) == 0 {
-					return nil, errors.New("nothing asked")
-				}
-				return body, nil
-			})
-			return nil
-		})
-		reply, err := l.Call(t.Context(), FirstOp, []byte("slow"))
-		require.NoError(t, err)
-		require.Equal(t, "SLOW", string(reply))
-		_, err = l.Call(t.Context(), FirstOp, nil)
-		require.Equal(t, RemoteError("nothing asked"), err)
-	})
-}
-
 func TestOnlyALivePeerIsHeardAfterAPing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		silent, _ := pair(t, ignore)
@@ -70,10 +46,10 @@ func TestMessagesPassABacklogOfItems(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, far := pair(t, ignore)
 		large := func() []byte { return make([]byte, 1<<20) }
-		l.SendBy(time.Time{}, item.ID{}, FirstOp, nil, large)
+		l.SendBy(time.Time{}, item.ID{}, 1, FirstOp, nil, large)
 		synctest.Wait() // the writer is stuck in that one
-		l.SendBy(time.Time{}, item.ID{}, FirstOp+2, nil, large)
-		l.SendBy(time.Time{}, item.ID{}, FirstOp+9, nil, func() []byte { return nil })
+		l.SendBy(time.Time{}, item.ID{}, 1, FirstOp+2, nil, large)
+		l.SendBy(time.Time{}, item.ID{}, 1, FirstOp+9, nil, func() []byte { return nil })
 		l.Send(FirstOp+1, nil)
 
 		var got []Op
@@ -91,7 +67,7 @@ func TestALinkThatWaitsHasCopiedOnlyTheStartOfAnItem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, far := pair(t, ignore)
 		large := make([]byte, item.ChunkSize)
-		l.SendBy(time.Time{}, item.ID{}, FirstOp, nil, func() []byte { return large })
+		l.SendBy(time.Time{}, item.ID{}, 1, FirstOp, nil, func() []byte { return large })
 		synctest.Wait() // the writer is stuck in it
 		copy(large, bytes.Repeat([]byte{1}, len(large)))
 
@@ -109,7 +85,7 @@ func TestItemsGoInTheOrderInWhichTheyAreDue(t *testing.T) {
 		synctest.Wait() // the writer is stuck in that one
 		in := func(seconds time.Duration) time.Time { return time.Now().Add(seconds * time.Second) }
 		for name, due := range map[byte]time.Time{'a': in(4), 'b': in(2), 'c': in(3), 'd': in(5)} {
-			l.SendBy(due, item.ID{name}, FirstOp, nil, func() []byte { return []byte{name} })
+			l.SendBy(due, item.ID{name}, 1, FirstOp, nil, func() []byte { return []byte{name} })
 		}
 		l.Hurry(in(1), item.ID{'d'})
 		l.Hurry(in(9), item.ID{'b'})

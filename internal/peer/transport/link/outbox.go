@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
@@ -23,18 +24,20 @@ type Loader func() []byte
 
 type frame struct {
 	op   Op
-	call uint32
 	body []byte
 
 	// These are set by SendBy.
 	load Loader
 	item item.ID
+	size int
 	due  time.Time
 }
 
 // outbox holds frames until the link's writer takes them. The writer runs only
 // while there are some.
 type outbox struct {
+	backlog atomic.Int64
+
 	mu sync.Mutex // guards the fields below
 	// Messages stay in order, and go before any item.
 	messages, items []frame
@@ -48,9 +51,13 @@ func (l *Link) Send(op Op, body []byte) { l.enqueue(&l.out.messages, frame{op: o
 // comes, so that a slow peer's backlog takes next to no memory. It never waits. Items are
 // seldom ready in the order in which they were asked for, and a reader is held up by the
 // oldest that it lacks. So the one that is due first goes first.
-func (l *Link) SendBy(due time.Time, id item.ID, op Op, head []byte, load Loader) {
-	l.enqueue(&l.out.items, frame{op: op, body: head, load: load, item: id, due: due})
+func (l *Link) SendBy(due time.Time, id item.ID, size int, op Op, head []byte, load Loader) {
+	l.out.backlog.Add(int64(size))
+	l.enqueue(&l.out.items, frame{op: op, body: head, load: load, item: id, size: size, due: due})
 }
+
+// Backlog sums the sizes of the items that have yet to be written.
+func (l *Link) Backlog() int { return int(l.out.backlog.Load()) }
 
 // Hurry brings forward an item that SendBy queued, if it still waits and is due later.
 func (l *Link) Hurry(due time.Time, id item.ID) {
@@ -118,6 +125,7 @@ func (l *Link) write() {
 		switch f, ok := l.out.next(batch.Buffered() == 0); {
 		case ok:
 			err = f.writeTo(batch)
+			l.out.backlog.Add(-int64(f.size))
 		case batch.Buffered() > 0:
 			err = batch.Flush()
 		default:
@@ -138,7 +146,7 @@ func (f frame) writeTo(w *bufio.Writer) error {
 		}
 	}
 	header := binary.LittleEndian.AppendUint32(w.AvailableBuffer(), uint32(len(f.body)+len(loaded)))
-	_, _ = w.Write(binary.LittleEndian.AppendUint32(append(header, byte(f.op)), f.call)) // an error sticks
+	_, _ = w.Write(append(header, byte(f.op))) // an error sticks
 	_, _ = w.Write(f.body)
 	_, err := w.Write(loaded)
 	return err

@@ -18,6 +18,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/transport/link"
+	"kestrel.example/treecache/internal/peer/transport/lobby"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -57,24 +58,15 @@ func New(ctx context.Context, local job.Local) (*Mesh, error) {
 
 // Accept calls serve, on a goroutine of its own, for each peer that connects to l, until l is closed.
 func (m *Mesh) Accept(l net.Listener, serve func(*Peer)) {
-	for {
-		conn, err := l.Accept()
-		if errors.Is(err, net.ErrClosed) {
+	lobby.Serve(l, func(conn net.Conn, proved func()) {
+		p, err := m.greet(conn, false)
+		if err != nil {
+			m.report(conn.RemoteAddr().String(), err)
 			return
 		}
-		if err != nil { // such as too many open files
-			m.complain.Do(func() { slog.Warn("cannot accept a peer", "err", err) })
-			time.Sleep(20 * time.Millisecond)
-			continue
-		}
-		go func() {
-			if p, err := m.greet(conn, tls.Server); err != nil {
-				m.report(conn.RemoteAddr().String(), err)
-			} else {
-				serve(p)
-			}
-		}()
-	}
+		proved()
+		serve(p)
+	})
 }
 
 // Dial returns a new link to node.
@@ -90,7 +82,7 @@ func (m *Mesh) Dial(node topology.Node) (_ *Peer, err error) {
 	if err != nil {
 		return nil, err
 	}
-	peer, err := m.greet(conn, tls.Client)
+	peer, err := m.greet(conn, true)
 	if err == nil && peer.Node != node {
 		err = fmt.Errorf("%w: node %d answers at the address of node %d", link.ErrProtocol, peer.Node, node)
 		peer.Close(err)

@@ -1,9 +1,14 @@
 package mesh
 
 import (
+	"bufio"
+	"bytes"
 	"crypto/tls"
+	"io"
 	"net"
+	"slices"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +18,7 @@ import (
 )
 
 // twoNodes returns a job of two nodes, and node 1's listener.
-func twoNodes(t *testing.T) (job.Spec, net.Listener) {
+func twoNodes(t testing.TB) (job.Spec, net.Listener) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = l.Close() })
@@ -21,7 +26,7 @@ func twoNodes(t *testing.T) (job.Spec, net.Listener) {
 	return job.Spec{Key: job.NewKey(), Nodes: []job.Address{{}, address}}, l
 }
 
-func start(t *testing.T, spec job.Spec, node int) *Mesh {
+func start(t testing.TB, spec job.Spec, node int) *Mesh {
 	m, err := New(t.Context(), job.Local{Spec: &spec, Node: node, Incarnation: uint64(100 + node)})
 	require.NoError(t, err)
 	return m
@@ -64,4 +69,61 @@ func TestPaddingShowsThatALinkHasRoomAndSparesAnIgnoredPeer(t *testing.T) {
 	require.Eventually(t, func() bool { return m.Measure(10, time.Millisecond, 0).Sent == 0 }, time.Minute, time.Millisecond)
 	m.Ignore(1, time.Hour)
 	require.Zero(t, m.Measure(10, time.Millisecond, 1e9))
+}
+
+// wired returns the ends of a connection, and what the first has sent since its handshake, which the test passes on.
+func wired(t *testing.T) (from, to *secured, wire *bytes.Buffer) {
+	spec, _ := twoNodes(t)
+	m := start(t, spec, 0)
+	near, far := net.Pipe()
+	accepted := make(chan *secured)
+	go func() {
+		s, _ := m.handshake(far, false)
+		accepted <- s
+	}()
+	from, err := m.handshake(near, true)
+	require.NoError(t, err)
+	to, wire = <-accepted, &bytes.Buffer{}
+	from.Conn, to.socket = recorder{near, wire}, bufio.NewReader(iotest.HalfReader(wire))
+	return from, to, wire
+}
+
+type recorder struct {
+	net.Conn
+	wire *bytes.Buffer
+}
+
+func (r recorder) Write(p []byte) (int, error) { return r.wire.Write(p) }
+
+func TestRecordsOfAnySizeAreHiddenAndComeWhole(t *testing.T) {
+	from, to, wire := wired(t)
+	for _, size := range []int{1, 5000, maxContent, 3*maxContent + 7} {
+		sent := bytes.Repeat([]byte("private"), size)[:size]
+		_, err := from.Write(sent)
+		require.NoError(t, err)
+		require.False(t, bytes.Contains(wire.Bytes(), []byte("private")))
+		got := make([]byte, size)
+		for part := range slices.Chunk(got, maxContent+100) {
+			_, err = io.ReadFull(to, part)
+			require.NoError(t, err)
+		}
+		require.Equal(t, sent, got)
+	}
+}
+
+func TestARecordPassesOnlyUnchangedOnceAndOneWay(t *testing.T) {
+	for name, spoil := range map[string]func(from, to *secured, wire *bytes.Buffer){
+		"changed":   func(_, _ *secured, wire *bytes.Buffer) { wire.Bytes()[lengthSize] ^= 1 },
+		"too long":  func(_, _ *secured, wire *bytes.Buffer) { wire.Bytes()[lengthSize-1] = 1 },
+		"repeated":  func(_, _ *secured, wire *bytes.Buffer) { wire.Write(slices.Clone(wire.Bytes())) },
+		"reflected": func(from, to *secured, _ *bytes.Buffer) { to.in = from.in },
+	} {
+		from, to, wire := wired(t)
+		_, err := from.Write([]byte("once"))
+		require.NoError(t, err)
+		spoil(from, to, wire)
+		got, err := io.ReadAll(to)
+		require.ErrorIs(t, err, link.ErrProtocol, name)
+		require.Contains(t, []string{"", "once"}, string(got), name)
+	}
 }

@@ -16,10 +16,10 @@ const (
 	// works while storage fills its downlink, where acknowledgements then queue.
 	// BBR sizes its window for the idle round trip, and would use half the link.
 	congestionControl = "reno"
-	// sendBuffer, which the kernel doubles, gives a node's links equal shares of its
-	// uplink, so that no stripe falls behind. It also leaves a backlog in the link's
-	// own queues, where what is urgent can pass it.
-	sendBuffer = 400 << 10
+	// maxUnsent leaves a backlog in the link's own queues, where what is urgent can pass it and
+	// relays can be found for it. Unlike a send buffer's size, it needs no leave from wmem_max,
+	// and does not limit what is in flight on a long path.
+	maxUnsent = 256 << 10
 )
 
 // info returns what the kernel knows of the connection, which is nothing once it is closed.
@@ -55,7 +55,7 @@ func (u *uplink) Ignore(node topology.Node, period time.Duration) {
 func (u *uplink) track(p *Peer) {
 	_ = p.socket.Control(func(fd uintptr) {
 		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, sendBuffer)
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
 	})
 	u.mu.Lock()
 	defer u.mu.Unlock()

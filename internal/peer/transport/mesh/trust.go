@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"math/big"
 	"net"
-	"sync"
 	"syscall"
 	"time"
 
@@ -50,13 +49,12 @@ func tlsConfig(key job.Key) (*tls.Config, error) {
 			}
 			return nil
 		},
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
+		SessionTicketsDisabled: true,
 	}, nil
 }
 
 // protocolVersion changes whenever nodes of two releases could misread each other.
-const protocolVersion = 6
+const protocolVersion = 7
 
 // hello is what each end says first.
 type hello struct {
@@ -65,63 +63,42 @@ type hello struct {
 	Incarnation uint64
 }
 
-// secured is a TLS connection that makes one system call for many records.
-type secured struct {
-	*tls.Conn
-	raw *socket
+// handshake has both ends prove the job's key.
+func (m *Mesh) handshake(conn net.Conn, dialled bool) (_ *secured, err error) {
+	side, ours, theirs := tls.Server, "answers", "requests"
+	if dialled {
+		side, ours, theirs = tls.Client, theirs, ours
+	}
+	s := &secured{Conn: conn, socket: bufio.NewReader(conn)}
+	session := side(unhurried{conn, s.socket}, m.tls)
+	if err := session.Handshake(); err != nil {
+		return nil, err
+	}
+	if s.out, err = newDirection(session.ConnectionState(), ours); err == nil {
+		s.in, err = newDirection(session.ConnectionState(), theirs)
+	}
+	return s, err
 }
 
-var batches = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
-
-// Write must not be called before the handshake is over, nor twice at once.
-func (s secured) Write(p []byte) (int, error) {
-	batch := batches.Get().(*bufio.Writer)
-	defer batches.Put(batch)
-	batch.Reset(s.raw.Conn)
-	_ = s.raw.use(batch) // there is none to flush
-	n, err := s.Conn.Write(p)
-	return n, errors.Join(err, s.raw.use(nil))
-}
-
-// Close skips TLS's goodbye, which could wait on a dead peer.
-func (s secured) Close() error { return s.raw.Close() }
-
-// A socket is a connection whose writes may go through a batch.
-type socket struct {
+// unhurried gives TLS a byte at a time, so that it reads nothing that follows its handshake.
+type unhurried struct {
 	net.Conn
-	mu    sync.Mutex // TLS also writes when it reads, as for an alert
-	batch *bufio.Writer
+	socket *bufio.Reader
 }
 
-// use flushes the batch, if there is one, and replaces it.
-func (s *socket) use(batch *bufio.Writer) (err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.batch != nil {
-		err = s.batch.Flush()
-	}
-	s.batch = batch
-	return err
-}
+func (u unhurried) Read(p []byte) (int, error) { return u.socket.Read(p[:1]) }
 
-func (s *socket) Write(p []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.batch != nil {
-		return s.batch.Write(p)
-	}
-	return s.Conn.Write(p)
-}
-
-// greet runs the handshake, as tls.Client or tls.Server, and swaps hellos. It
+// greet runs the handshake, and swaps hellos. It
 // closes conn if it fails.
-func (m *Mesh) greet(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (_ *Peer, err error) {
+func (m *Mesh) greet(conn net.Conn, dialled bool) (_ *Peer, err error) {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeLimit)
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
 
-	raw := &socket{Conn: conn}
-	secure := side(raw, m.tls)
+	secure, err := m.handshake(conn, dialled)
+	if err != nil {
+		return nil, err
+	}
 	theirs := hello{}
 	if err := binary.Write(secure, binary.LittleEndian, m.hello); err != nil {
 		return nil, err
@@ -133,7 +110,7 @@ func (m *Mesh) greet(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) 
 		return nil, fmt.Errorf("%w: it runs another release or has another host list", link.ErrProtocol)
 	}
 	keep()
-	p := &Peer{Link: link.New(m.ctx, secured{secure, raw}), Node: theirs.Node, Incarnation: theirs.Incarnation}
+	p := &Peer{Link: link.New(m.ctx, secure), Node: theirs.Node, Incarnation: theirs.Incarnation}
 	p.socket, _ = conn.(syscall.Conn).SyscallConn()                      // fails only for a nil connection
 	if m.addresses[theirs.Node].Host != m.addresses[m.hello.Node].Host { // inside a machine, only the cores can be slow
 		m.track(p)

@@ -1,5 +1,6 @@
 # Compiled by each supported CPython:
 #   python -c 'import py_compile as c, sys; c.compile("sample.py", "%d.%d.pyc" % sys.version_info[:2], "sample.py")'
+# From 3.15 on, "lazy import later" is added as a last line.
 """A module with every kind of constant, and imports in every kind of place."""
 import plain, dotted.name as alias
 from typing import TYPE_CHECKING

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// widenDurations has every duration flag of c and its subcommands be a durationFlag.
+func widenDurations(c *cobra.Command) {
+	c.Flags().VisitAll(func(flag *pflag.Flag) {
+		if flag.Value.Type() == "duration" {
+			flag.Value = durationFlag{flag.Value}
+		}
+	})
+	for _, sub := range c.Commands() {
+		widenDurations(sub)
+	}
+}
+
+// A durationFlag takes Go's durations, and also bare seconds, days as in 7d, and Slurm's MM:SS and [D-]HH:MM:SS.
+type durationFlag struct{ pflag.Value }
+
+var (
+	bareSeconds = regexp.MustCompile(`^[\d.]+$`)
+	wholeDays   = regexp.MustCompile(`^(\d{1,6})d$`)
+	clockTime   = regexp.MustCompile(`^(?:(?:(\d{1,6})-)?(\d+):)?(\d+):(\d+)$`)
+)
+
+func (d durationFlag) Set(text string) error {
+	inHours := func(days string) string {
+		n, _ := strconv.Atoi(days) // or there are none
+		return strconv.Itoa(24*n) + "h"
+	}
+	text = strings.ToLower(strings.Join(strings.Fields(text), ""))
+	if t := clockTime.FindStringSubmatch(text); t != nil {
+		text = inHours(t[1]) + "0" + t[2] + "h" + t[3] + "m" + t[4] + "s"
+	} else if days := wholeDays.FindStringSubmatch(text); days != nil {
+		text = inHours(days[1])
+	} else if bareSeconds.MatchString(text) {
+		text += "s"
+	}
+	return d.Value.Set(text)
+}

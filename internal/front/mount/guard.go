@@ -1,0 +1,118 @@
+package mount
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/plan/imports"
+)
+
+// A guard keeps an error from passing unnoticed. Programs swallow errors, so one that a rank
+// gets fails the job. And Python, the dynamic loader and shells take any failed stat or open for
+// "not there", and run the next match on their search path. No errno stops them. So a rank that
+// cannot get code is killed before it has the error.
+type guard struct {
+	Options
+	// logging keeps the many ranks of a failing node from flooding the job's output.
+	logging rate.Sometimes
+}
+
+func newGuard(o Options) *guard {
+	o.Ranks = cmp.Or(o.Ranks, &Ranks{Failed: func(error) {}})
+	return &guard{Options: o, logging: rate.Sometimes{First: 20, Interval: 10 * time.Second}}
+}
+
+// failed is told that q is about to get err.
+func (g *guard) failed(q question, err error) {
+	file := strings.TrimPrefix(path.Join(q.inode.path(), q.name), job.ScriptsDir)
+	if errno(err) == syscall.EACCES && imports.IsZippedLibrary(file) || !q.isAwaited() {
+		return
+	}
+	g.Counters.fail(file, err)
+	if code := errno(err); code != syscall.EIO && code != syscall.ESTALE {
+		return // storage would have said the same
+	}
+	start := q.caller.start()
+	own, enrolled := start.enrolment(g.Dir), false
+	if len(start.Command) == 0 {
+		own, enrolled = g.Ranks.enrolmentOf(q.caller)
+	}
+	if own.TakesPlainErrors {
+		return
+	}
+	// A lookup can fail at a directory on the way to what is sought, or beyond a symlink.
+	sought := ""
+	if q.name != "" {
+		sought = strings.TrimPrefix(strings.TrimPrefix(q.caller.askedPath(), g.Dir), job.ScriptsDir)
+	}
+	if strings.Contains(file+"/"+sought+"/", "/"+imports.CacheDir+"/") {
+		return // Python then reads the source
+	}
+	who := rank
+	if !enrolled {
+		who = g.Ranks.identify(q.caller, start, g.Dir)
+	}
+	if who != outsider {
+		g.Ranks.fail(fmt.Errorf("a rank could not read %q: %w", file, err))
+	}
+	if who == rank && q.seeksCode(g.Ranks.Software.with(own.Named), file, sought) {
+		g.kill(q, file, err)
+	}
+}
+
+// isAwaited reports whether a program may get q's answer. It does not if the kernel is
+// reading ahead, which then asks again for each page that is needed, one at a time.
+func (q question) isAwaited() bool {
+	if q.isRead() && !q.direct {
+		return q.end-q.off <= uint64(os.Getpagesize()) && q.caller.mayAwaitReply()
+	}
+	return !q.caller.isKilled()
+}
+
+// markers are what a test runner seeks in each directory that it passes, only to learn what that is.
+var markers = []string{"__init__.py", "pyvenv.cfg"}
+
+// seeksCode reports whether q, about file, is for code. If it is a lookup, the call names sought, or hides it.
+func (q question) seeksCode(software Software, file, sought string) bool {
+	if q.isRead() { // of a file that was found, so only a loader would try another
+		return (q.byExec || codeName.MatchString(file) || path.Ext(file) == ".zip") && !software.isInput(file)
+	}
+	if !path.IsAbs(sought) {
+		sought = path.Join(file, afterName(sought, q.name))
+	}
+	sought = path.Clean(sought)
+	isCode := func(p string) bool {
+		return software.isCode(p) && (!slices.Contains(markers, path.Base(p)) || job.WithinAny(p, software.trees))
+	}
+	return isCode(file) && !software.isInput(sought) || isCode(sought) && !software.isInput(file) ||
+		q.name != "" && job.Holds(sought, software.trees...) // it is on the way to the software
+}
+
+// afterName returns what follows name in a relative path.
+func afterName(relative, name string) string {
+	_, rest, _ := strings.Cut("/"+relative, "/"+name+"/")
+	return rest
+}
+
+func (g *guard) kill(q question, file string, err error) {
+	program, foreign := q.caller.program(q.arrived)
+	if !foreign {
+		return
+	}
+	g.logging.Do(func() {
+		slog.Error(fmt.Sprintf("killed process %d (%q), which could have taken the failure of %q for missing code: %v", q.caller, program, file, err))
+	})
+	// The caller still waits for the answer. No signal but this one is sure to act before it goes on.
+	_ = unix.Kill(int(q.caller), unix.SIGKILL)
+}

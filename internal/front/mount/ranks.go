@@ -1,0 +1,235 @@
+package mount
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+// Supervision joins a front to the processes that act when it cannot. Any part may be nil.
+type Supervision struct {
+	Ranks *Ranks
+	// Lifeline is a socket on which a copy of each FUSE connection is sent.
+	Lifeline *os.File
+	Alarm    *Alarm
+}
+
+// Ranks are the processes that have called Enrol with a node's front.
+type Ranks struct {
+	Software Software
+	// Enrolled is called before a rank starts, and Failed before one gets an error that must fail the job.
+	Enrolled func(pid int, takesPlainErrors bool)
+	Failed   func(error)
+
+	mu       sync.Mutex // guards the rest
+	enrolled []enrolled
+	// pruned is how many were left when those that had ended were last dropped.
+	pruned int
+	// failed says that Failed has been called since the last rank came.
+	failed bool
+}
+
+type enrolled struct {
+	pid   int
+	since time.Time
+	enrolment
+	tether tether
+}
+
+// An enrolment is what a process tells the front. The answer is why it may not start, or "".
+type enrolment struct {
+	// Named are the directories that it names by the prefix. See Start.named.
+	Named            []string
+	TakesPlainErrors bool
+	// Leaving is set by the supervisor alone. See Untether.
+	Leaving bool
+}
+
+func (s Start) enrolment(prefix string) enrolment {
+	return enrolment{Named: s.named(prefix), TakesPlainErrors: s.TakesPlainErrors()}
+}
+
+// Enrol makes this process a rank of the node in dir, before it becomes what start says. If it
+// has software there, it is tethered to the front. That lasts through exec, and leaves no descriptor open.
+func Enrol(dir job.Dir, start Start) error {
+	if err := askFront(dir, start.enrolment(dir.Mount())); err != nil {
+		return fmt.Errorf("this rank was not started, as the mount on %q cannot take it on: %w", dir.Mount(), err)
+	}
+	return nil
+}
+
+// Untether lets ranks outlive the front, and waits for that no longer than patience. It is for the
+// front's parent, at the job's end, when ranks may still be writing their output.
+func Untether(dir job.Dir, patience time.Duration) {
+	done := make(chan error, 1)
+	go func() { done <- askFront(dir, enrolment{Leaving: true}) }()
+	select {
+	case <-done:
+	case <-time.After(patience):
+	}
+}
+
+func askFront(dir job.Dir, e enrolment) error {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	ours := os.NewFile(uintptr(pair[0]), "enrolment")
+	defer ours.Close()
+	err = sendToFront(dir.Entrance(), func() (int, error) { return unix.FcntlInt(uintptr(pair[1]), unix.F_DUPFD_CLOEXEC, 0) })
+	if err = errors.Join(err, unix.Close(pair[1])); err != nil {
+		return err
+	}
+	var refusal string
+	if gob.NewEncoder(ours).Encode(e) != nil || gob.NewDecoder(ours).Decode(&refusal) != nil {
+		refusal = "it has ended, or has too many open files (ulimit -n)"
+	}
+	if refusal != "" {
+		return errors.New(refusal)
+	}
+	return nil
+}
+
+// take answers the enrolment on fd, which it takes over. It reports false if fd is no socket.
+func (r *Ranks) take(fd int) bool {
+	sender, err := unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err != nil {
+		return false
+	}
+	_ = unix.SetNonblock(fd, true) // never fails
+	socket := os.NewFile(uintptr(fd), "enrolment")
+	go func() { // a sender that is stopped must not hold up the others
+		defer socket.Close()
+		var e enrolment
+		if gob.NewDecoder(socket).Decode(&e) != nil {
+			return
+		}
+		refusal := ""
+		if e.Leaving {
+			r.untether()
+		} else if err := r.enrol(int(sender.Pid), e); err != nil {
+			refusal = err.Error()
+		}
+		_ = gob.NewEncoder(socket).Encode(refusal) // it may have been killed
+	}()
+	return true
+}
+
+// spareFiles is how many descriptors the front keeps for other uses than tethers.
+const spareFiles = 128
+
+func (r *Ranks) enrol(pid int, e enrolment) (err error) {
+	if pid == 0 {
+		return nil // it is in another PID namespace, where nothing here can follow it
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // never fails
+	most := int(min(files.Cur, 1<<30)-spareFiles) / 2
+	if len(r.enrolled) >= min(2*r.pruned, most) {
+		r.enrolled = slices.DeleteFunc(r.enrolled, enrolled.dropIfEnded)
+		r.pruned = len(r.enrolled)
+	}
+	if len(r.enrolled) >= most {
+		return fmt.Errorf("it has %d ranks, and more would need more open files, but ulimit -Hn is %d", len(r.enrolled), files.Cur)
+	}
+	added := enrolled{pid: pid, since: time.Now(), enrolment: e}
+	if !e.TakesPlainErrors && len(r.Software.with(e.Named).trees) > 0 {
+		if added.tether, err = newTether(pid); err != nil {
+			return err
+		}
+	}
+	r.enrolled = append(r.enrolled, added)
+	r.failed = false
+	r.Enrolled(pid, e.TakesPlainErrors)
+	return nil
+}
+
+// dropIfEnded releases e if its rank and that rank's group have ended, and reports whether it did.
+func (e enrolled) dropIfEnded() bool {
+	ended := errors.Is(unix.Kill(e.pid, 0), unix.ESRCH) && errors.Is(unix.Kill(-e.pid, 0), unix.ESRCH)
+	if ended {
+		e.tether.release()
+	}
+	return ended
+}
+
+func (r *Ranks) untether() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range r.enrolled {
+		r.enrolled[i].tether.release()
+		r.enrolled[i].tether = nil
+	}
+}
+
+// fail passes on the first error of each step.
+func (r *Ranks) fail(err error) {
+	r.mu.Lock() // no other rank may have its error before the first is on record
+	defer r.mu.Unlock()
+	if !r.failed {
+		r.failed = true
+		r.Failed(err)
+	}
+}
+
+// enrolmentOf returns what c's own process said when it enrolled, if it did. That needs no
+// descriptor, and so stands in for /proc when the front has run out of them.
+func (r *Ranks) enrolmentOf(c caller) (e enrolment, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, rank := range slices.Backward(r.enrolled) {
+		if unix.Tgkill(rank.pid, int(c), 0) == nil { // signal 0 only looks
+			return rank.enrolment, true
+		}
+	}
+	return e, false
+}
+
+// A standing is what a process is to the job.
+type standing int
+
+const (
+	// An outsider, such as the user's own shell, only gets its errors.
+	outsider standing = iota
+	// A possibleRank was not started by treecache, or is hidden. Its errors fail the job, but it is not killed.
+	possibleRank
+	// A rank has been enrolled, or descends from one that has.
+	rank
+)
+
+// identify returns the standing of c, which was started so, on the mount at prefix.
+func (r *Ranks) identify(c caller, start Start, prefix string) standing {
+	hasPrefix := job.Getenv(start.Environ, job.PrefixVariable) == prefix
+	if hasPrefix && job.Getenv(start.Environ, job.NodeVariable) != "" {
+		return rank
+	}
+	if unix.Access(c.path("environ"), unix.R_OK) != nil { // so it may take plain errors
+		return possibleRank
+	}
+	r.mu.Lock()
+	running := slices.Clone(r.enrolled)
+	r.mu.Unlock()
+	running = slices.DeleteFunc(running, func(e enrolled) bool { return caller(e.pid).age() < time.Since(e.since) })
+	lineage, whole := c.lineage()
+	// The supervisor adopts what the ranks that it has started leave behind.
+	if slices.Contains(lineage, os.Getppid()) || slices.ContainsFunc(running, func(e enrolled) bool { return slices.Contains(lineage, e.pid) }) {
+		return rank
+	}
+	program, _ := os.Readlink(c.path("exe"))
+	inherited := slices.ContainsFunc(lineage, func(pid int) bool { return job.Getenv(caller(pid).environ(), job.PrefixVariable) == prefix })
+	if inherited || !whole || len(running) == 0 || strings.HasPrefix(program, prefix+"/") {
+		return possibleRank
+	}
+	return outsider
+}

@@ -1,0 +1,48 @@
+package mount
+
+import (
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// answerRead goes around go-fuse, which could not pass the time on. It builds the reply in buf.
+func (s *server) answerRead(r request, arrived time.Time, buf []byte) {
+	const header = int(unsafe.Sizeof(fuse.OutHeader{}))
+	n, status := s.fs.read((*fuse.ReadIn)(unsafe.Pointer(&r[0])), arrived, buf[header:])
+	*(*fuse.OutHeader)(unsafe.Pointer(&buf[0])) = fuse.OutHeader{Length: uint32(header + n), Status: -int32(status), Unique: r.header().Unique}
+	s.reply(buf[:header+n])
+}
+
+// openedToRun is the kernel's mark on a file that execve has opened.
+const openedToRun = 0x20
+
+// read fills the start of buf, and returns how much of it.
+func (fs *fileSystem) read(in *fuse.ReadIn, arrived time.Time, buf []byte) (int, fuse.Status) {
+	w := fs.begin(&in.InHeader)
+	w.arrived = arrived
+	w.off, w.end, w.byExec = in.Offset, in.Offset+uint64(in.Size), in.Flags&openedToRun != 0 && in.Offset == 0
+	w.direct = in.ReadFlags&fuse.READ_LOCKOWNER != 0
+	counted := !isRankFile(w.inode)
+	if counted && !w.byWarmer {
+		fs.Counters.reads.Add(1)
+	}
+	file, err := w.inode.find(w)
+	if err == nil {
+		size := uint64(file.Entry().Size)
+		buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]
+		if len(buf) > 0 {
+			err = file.ReadAt(w, buf, int64(in.Offset))
+		}
+	}
+	if w.finish(err, item.Entry{}); err != nil {
+		return 0, fs.fail(w.question, err)
+	}
+	if counted {
+		fs.Counters.readBytes.Add(int64(len(buf)))
+	}
+	return len(buf), fuse.OK
+}

@@ -1,0 +1,94 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A thread that finds a page already being read waits for it in the kernel, and makes no request. Its call
+// may be older than that of the request's own thread, and must end in time too. Only /proc shows it.
+
+// A waiter is a thread that sleeps in a read of a range of a file.
+type waiter struct {
+	file string
+	// ino is the file's inode number, or 0 before Linux 5.14.
+	ino        uint64
+	start, end uint64
+}
+
+// reads reports whether w's file is n, in the mount at prefix or in place. Hard links share n, which knows only one of their paths.
+func (w waiter) reads(n *inode, prefix string) bool {
+	if w.ino != 0 && strings.HasPrefix(w.file, prefix+"/") {
+		return w.ino == n.identity.number
+	}
+	return w.file == n.path() || w.file == prefix+n.path()
+}
+
+// waiters is the latest look at all threads. Requests run out of time together, and share it.
+type waiters struct {
+	// find is findWaiters, but in tests on a simulated clock.
+	find func() []waiter
+
+	mu     sync.Mutex // guards the fields below
+	looked time.Time
+	found  []waiter
+}
+
+// earliest returns where the longest call began that may be waiting for q's pages, or else where q does.
+// It goes by a look that is younger than fresh.
+func (ws *waiters) earliest(q question, prefix string, fresh time.Duration) uint64 {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if time.Since(ws.looked) > fresh {
+		ws.found, ws.looked = ws.find(), time.Now()
+	}
+	start := q.off
+	for _, w := range ws.found {
+		if w.reads(q.inode, prefix) && w.start < start && q.off < w.end && q.off-w.start <= longestRead {
+			start = w.start
+		}
+	}
+	return start
+}
+
+func findWaiters() (found []waiter) {
+	var looks sync.WaitGroup
+	var mu sync.Mutex // guards found
+	threads, _ := filepath.Glob("/proc/[0-9]*/task/*")
+	for _, dir := range threads {
+		id, _ := strconv.Atoi(filepath.Base(dir))
+		c := caller(id)
+		if !strings.Contains(c.read("status"), "\nState:\tD") { // which, unlike the rest, never waits for a lock
+			continue
+		}
+		looks.Go(func() {
+			call := parseCall(c.file("syscall"))
+			if start, isRead := c.startOf(call); isRead {
+				file, _ := os.Readlink(c.path(fmt.Sprint("fd/", call.args[0])))
+				w := waiter{file: file, start: start, end: start + call.readLength()}
+				_, ino, _ := strings.Cut(c.file(fmt.Sprint("fdinfo/", call.args[0])), "\nino:")
+				_, _ = fmt.Sscan(ino, &w.ino)
+				mu.Lock()
+				defer mu.Unlock()
+				found = append(found, w)
+			}
+		})
+	}
+	looks.Wait()
+	return found
+}
+
+// readLength returns how much a read asks for, or what one usually does if its buffers are scattered.
+func (s systemCall) readLength() uint64 {
+	if s.number == unix.SYS_READ || s.number == unix.SYS_PREAD64 {
+		return s.args[2]
+	}
+	return usualRead
+}

@@ -1,0 +1,119 @@
+package mount
+
+import (
+	"context"
+	"os/exec"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/view"
+)
+
+// A twoPages is a file whose first page comes when it is let, and whose second never does.
+type twoPages struct {
+	stub
+	asked chan int64
+	let   chan struct{}
+	// gaveUp is when the first request for the second page ended.
+	gaveUp atomic.Pointer[time.Time]
+}
+
+func (f *twoPages) ReadAt(ctx context.Context, _ []byte, off int64) error {
+	overdue := ctx.Done()
+	f.asked <- off
+	if off == 0 {
+		<-f.let
+		return nil
+	}
+	<-overdue
+	now := time.Now()
+	f.gaveUp.CompareAndSwap(nil, &now)
+	return ctx.Err()
+}
+
+type oneFile struct {
+	emptyDir
+	file view.Node
+}
+
+func (d oneFile) Lookup(context.Context, string) (view.Node, error) { return d.file, nil }
+
+func TestACallThatOnlyWaitsForOthersRequestsEndsInTime(t *testing.T) {
+	for _, name := range []string{"file", "hard-link"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			waitForOthersRequests(t, name)
+		})
+	}
+}
+
+func waitForOthersRequests(t *testing.T, ridersName string) {
+	const patience = 10 * time.Second
+	dir := t.TempDir()
+	file := &twoPages{stub: stub{entry: item.Entry{Mode: syscall.S_IFREG | 0o444, Ino: 7, Size: 2 * view.PageSize}}, asked: make(chan int64, 100), let: make(chan struct{})}
+	_, err := Serve(oneFile{file: file}, Options{Dir: dir, Patience: patience, Counters: new(Counters), IsWarmer: isHelper})
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, Detach(dir)) }()
+	read := func(name, page, pages string) *exec.Cmd {
+		const script = `import mmap, os, sys
+fd = os.open(sys.argv[1], os.O_RDONLY)
+os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)
+os.pread(fd, int(sys.argv[3]) * mmap.PAGESIZE, int(sys.argv[2]) * mmap.PAGESIZE)`
+		reader := exec.Command("env", PlainErrorsVariable+"=1", "python3", "-c", script, dir+"/"+name, page, pages)
+		require.NoError(t, reader.Start())
+		return reader
+	}
+
+	first := read("file", "0", "1")
+	<-file.asked
+	began := time.Now()
+	both := read(ridersName, "0", "2")
+	time.Sleep(patience / 2)
+	second := read("file", "1", "1")
+	require.Equal(t, view.PageSize, <-file.asked)
+	own := time.Now().Add(patience)
+	close(file.let)
+	for _, reader := range []*exec.Cmd{first, both, second} {
+		_ = reader.Wait()
+	}
+	assert.Greater(t, file.gaveUp.Load().Sub(began), patience)
+	assert.Less(t, file.gaveUp.Load().Sub(began), own.Sub(began)-patience/10, "the request must end with the older call")
+}
+
+func TestOnlyAReadOfTheSameFileThatReachesARequestsPagesWaitsForIt(t *testing.T) {
+	q := question{inode: &inode{parent: &inode{name: "/d"}, name: "f", identity: identity{number: 7}}, off: 3 << 20, end: 4 << 20}
+	for w, want := range map[waiter]uint64{
+		{"/prefix/d/f", 0, 1 << 20, 4 << 20}: 1 << 20,
+		{"/prefix/d/g", 7, 1 << 20, 4 << 20}: 1 << 20,
+		{"/prefix/d/g", 8, 1 << 20, 4 << 20}: q.off,
+		{"/d/f", 7, 1 << 20, 4 << 20}:        1 << 20,
+		{"/prefix/d/f", 7, 1 << 20, 2 << 20}: q.off,
+		{"/other/d/f", 7, 1 << 20, 4 << 20}:  q.off,
+	} {
+		ws := waiters{find: func() []waiter { return []waiter{w} }}
+		assert.Equal(t, want, ws.earliest(q, "/prefix", 0), w)
+	}
+}
+
+func TestBothPathsOfALinkShareADeadline(t *testing.T) {
+	top, now := &inode{name: "/"}, time.Now()
+	for twice, want := range map[bool]time.Time{true: now.Add(-20 * time.Second), false: now} {
+		h := history{patience: patience, walksTwice: func(caller) bool { return twice }, pathOf: func(caller) string { return "/d/from" }}
+		h.add(question{caller: 1, inode: &inode{parent: top, name: "d"}, name: "from", arrived: now.Add(-20 * time.Second)}, nil, item.Entry{})
+		assert.Equal(t, want, h.callBegan(question{caller: 1, inode: &inode{parent: top, name: "e"}, name: "to", arrived: now}, 0))
+	}
+}
+
+func TestALinkIsNotChargedWithTheWaitOfAnEarlierOne(t *testing.T) {
+	dir, now, asked := &inode{name: "/"}, time.Now(), "/first"
+	h := history{patience: patience, walksTwice: func(caller) bool { return true }, pathOf: func(caller) string { return asked }}
+	h.add(question{caller: 1, inode: dir, name: "first", arrived: now.Add(-20 * time.Second)}, nil, item.Entry{})
+	asked = "/second"
+	assert.Equal(t, now, h.callBegan(question{caller: 1, inode: dir, name: "second", arrived: now}, 0))
+}

@@ -1,0 +1,64 @@
+package front
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/plan/imports"
+	"kestrel.example/treecache/internal/snapshot"
+	"kestrel.example/treecache/internal/view"
+)
+
+// graft returns live with the saved snapshots in files grafted onto it.
+func graft(ctx context.Context, live view.Node, files []string) (root view.Node, snapshots []*snapshot.Snapshot, err error) {
+	snapshots = make([]*snapshot.Snapshot, len(files))
+	var opens errgroup.Group
+	for i, file := range files {
+		opens.Go(func() (err error) {
+			snapshots[i], err = snapshot.Open(ctx, live, file)
+			return err
+		})
+	}
+	if err := opens.Wait(); err != nil {
+		return nil, nil, err
+	}
+	// An outer tree goes first, or it would hide the trees inside it.
+	slices.SortStableFunc(snapshots, func(a, b *snapshot.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
+	root = live
+	for _, s := range snapshots {
+		if root, err = view.Graft(ctx, root, s.Dir(), s.Root()); err != nil {
+			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
+		}
+	}
+	return root, snapshots, nil
+}
+
+// prepare warns of snapshots that do not fit the job's caches, and asks for the overlays that pay.
+func prepare(local job.Local, snapshots []*snapshot.Snapshot, room view.Room) {
+	for _, s := range snapshots {
+		if info := s.Summary(); info.StoredBytes > room.Job && local.Node == 0 {
+			slog.Warn(fmt.Sprintf("snapshot %q takes %s, but this job's caches can keep about %s. If ranks read most of it, raise --cache-size or use more nodes",
+				info.File, humanize.IBytes(uint64(info.StoredBytes)), humanize.IBytes(uint64(room.Job))))
+		}
+	}
+	for _, dir := range job.Outermost(local.Spec.SavedDirs) {
+		if manyRanks(local.Spec) && slices.ContainsFunc(snapshots, func(s *snapshot.Snapshot) bool {
+			return job.Within(s.Dir(), dir) && s.Manifest().HasName(imports.CacheDir)
+		}) {
+			_ = mount.WantOverlay(local.Dir, dir) // it only saves time
+		}
+	}
+}
+
+// manyRanks reports whether a node has so many that an overlay saves them more than it costs.
+func manyRanks(spec *job.Spec) bool {
+	const few = 8
+	return spec.Ranks == 0 || spec.Ranks > few*len(spec.Nodes)
+}

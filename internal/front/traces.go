@@ -1,0 +1,54 @@
+package front
+
+import (
+	"context"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/memory"
+	"kestrel.example/treecache/internal/plan/trace"
+	"kestrel.example/treecache/internal/view"
+)
+
+// traces are the trace that the program's last launch left in the user's memory, and the one that this launch makes.
+type traces struct {
+	spec *job.Spec
+	// recorder is nil on all nodes but the first.
+	recorder *trace.Recorder
+	loaded   chan *trace.Trace
+}
+
+func newTraces(local job.Local) *traces {
+	t := &traces{spec: local.Spec, loaded: make(chan *trace.Trace, 1)}
+	if local.Node == 0 && t.spec.Memory.Trace != "" {
+		t.recorder = new(trace.Recorder)
+	}
+	return t
+}
+
+// load begins to read the last launch's trace, unless the user has given an order.
+func (t *traces) load(ctx context.Context, live view.Node) {
+	go func() {
+		defer close(t.loaded)
+		if file := t.spec.Memory.Trace; file != "" && t.spec.Order == "" {
+			if packed, err := memory.ReadFile(ctx, live, file); err == nil {
+				t.loaded <- trace.Decode(packed)
+			}
+		}
+	}()
+}
+
+// earlier returns that trace or, if there is none, the one that order stands for.
+func (t *traces) earlier(order []item.Key) *trace.Trace {
+	if loaded := <-t.loaded; loaded != nil {
+		return loaded
+	}
+	return trace.OfOrder(order)
+}
+
+// save is called when the job ends.
+func (t *traces) save() {
+	if t.recorder.IsNew() {
+		_ = memory.WriteFile(t.spec.Memory.Trace, t.recorder.Trace().Encode()) // the root says so if the memory cannot be written
+	}
+}

@@ -1,0 +1,117 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"kestrel.example/treecache/internal/launch/relay"
+)
+
+const (
+	// mostSeeds is how many hosts the launcher itself sends the program and the description. Any one will do.
+	mostSeeds = 3
+	// seedRounds is how often it tries more, while none has started.
+	seedRounds = 4
+	// seedWait is how long it waits for the other seeds, once one has started.
+	seedWait = 500 * time.Millisecond
+)
+
+// heardVariable holds a line of the agent's input that its shell has read.
+const heardVariable = "TREECACHE_HEARD"
+
+// The parts of the shell command that starts an agent. It takes the pass from its input, makes the launch's
+// private directory, and gets the program. It fails if that directory exists, so nobody else can have prepared it.
+var (
+	// A login's settings would send each command here to look on shared storage.
+	prologue = `cd /; unset LD_LIBRARY_PATH ` + relay.SourcesVariable + ` ` + heardVariable + `; umask 077; PATH=/usr/bin:/bin:$PATH no_room="--tmp-dir cannot hold treecache:"; ` +
+		`dir=$1 program=$2 size=$3 sha256=$4 settings=$5 host=${6:-$SLURMD_NODENAME} place=${7:-$SLURM_NODEID} seeds=$8; shift 8; ` +
+		`fail() { echo "` + message{failed, "$host", "$1"}.String() + `"; exit 1; }; ` +
+		`echo "` + message{reachable, "$host", ""}.String() + `"; read -r ` + relay.PassVariable + ` || exit 0; export ` + relay.PassVariable + `; ` +
+		`why=$(mkdir "$dir" 2>&1) || fail "--tmp-dir must be a directory of each host's own: $why"; trap 'rm -r "$dir"' EXIT; mkdir "$dir/bin"; `
+	receive = `why=$(head -c "$size" 2>&1 >"$program") || fail "$no_room ${why##*: }"; [ "$(wc -c <"$program")" = "$size" ] || exit 1; `
+	// While it waits for other hosts, it must notice that the launch has ended.
+	pause    = `pause() { sleep "$1"; read -rt 0 || return; read -r line && [ "$line" = "${line#` + stopWord + `}" ] || exit 0; export ` + heardVariable + `=$line; }; `
+	epilogue = ` chmod 700 "$program"; [ -x "$program" ] || fail "--tmp-dir must let programs run"; exec "$program" ` + AgentCommand + ` "$dir" "$settings" "$host"`
+)
+
+// bootstrap returns the command that starts an agent at a place in tree, or a seed if that is empty.
+// An empty host and place are left to Slurm.
+func (f *Fleet) bootstrap(host, place string, tree relay.Tree) []string {
+	shell := []string{"/bin/sh", "-c", prologue + receive + epilogue}
+	if tree.Seeds > 0 {
+		shell = []string{"/bin/bash", "--norc", "-pc", prologue + pause + relay.FetchScript + epilogue}
+	}
+	return slices.Concat(shell, []string{
+		"treecache", f.Dir, f.program(), strconv.Itoa(len(f.executable)), f.sha256, f.settings, host, place, strconv.Itoa(tree.Seeds),
+	}, tree.Sources)
+}
+
+// deploy starts an agent on each host: first on the seeds, and then on the rest, which fetch from those.
+func (f *Fleet) deploy(ctx context.Context) {
+	seeds, rest := f.startSeeds(ctx)
+	if len(seeds) > 0 && len(rest) > 0 {
+		f.allocation.executor.deploy(ctx, f, seeds, rest)
+	}
+}
+
+// startSeeds returns the relays of the seeds that have started, and the hosts that it has not tried.
+func (f *Fleet) startSeeds(ctx context.Context) (relays, rest []string) {
+	rest = slices.Clone(f.hosts)
+	var (
+		seeds        []string
+		rounds       int
+		began, first time.Time // the last round, and the first success
+	)
+	for ; !f.isStopping(); time.Sleep(pollEvery) {
+		started, pending := f.tracker.sift(seeds, listening)
+		if len(started) > 0 && first.IsZero() {
+			first = time.Now()
+		}
+		switch {
+		case len(started) > 0 && (pending == 0 || time.Since(first) > seedWait):
+			for _, host := range started {
+				o := f.tracker.reservationOf(host)
+				relays = append(relays, f.relayAddress(o.Host, o.RelayPort))
+			}
+			f.tracker.skip(seeds)
+			return relays, rest
+		case len(started) > 0 || pending > 0 && time.Since(began) < stragglerWait:
+		case rounds < seedRounds && len(rest) > 0:
+			// Neighbours fail together, so seeds lie far apart. Each is to have a child, which tries its networks.
+			for i := min(mostSeeds, max(1, len(rest)/2)); i > 0; i-- {
+				at := (i - 1) * len(rest) / mostSeeds
+				host := rest[at]
+				seeds, rest = append(seeds, host), slices.Delete(rest, at, at+1)
+				f.startAgent(ctx, host, "0", relay.Tree{})
+			}
+			rounds, began = rounds+1, time.Now()
+		case pending == 0:
+			f.markFailed(rest, fmt.Sprintf("not tried, since the first %d failed", len(seeds)))
+			return nil, nil
+		}
+	}
+	return nil, nil
+}
+
+// startAgent starts one host's agent by a command of its own.
+func (f *Fleet) startAgent(ctx context.Context, host, place string, tree relay.Tree) {
+	c := f.allocation.executor.command(ctx, host, f.bootstrap(host, place, tree))
+	f.spawned.Go(func() { f.runAgents(c, []string{host}, tree.Seeds == 0, nil) })
+}
+
+// tree returns the tree that leads from the relays of seeds to hosts, which are expected at the usual port.
+func (f *Fleet) tree(seeds, hosts []string) relay.Tree {
+	relays := make([]string, len(hosts))
+	for i, host := range hosts {
+		relays[i] = f.relayAddress(host, f.relayPort)
+	}
+	return relay.NewTree(seeds, relays)
+}
+
+func (f *Fleet) relayAddress(host string, port int) string {
+	return net.JoinHostPort(f.allocation.address(host), strconv.Itoa(port))
+}

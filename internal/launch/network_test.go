@@ -1,0 +1,32 @@
+package launch
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/launch/relay"
+)
+
+func TestOneHostInAHundredMayLackTheFastestNetwork(t *testing.T) {
+	choose := func(hosts, broken int) (string, string) {
+		var names []string
+		reservations := map[string]reservation{}
+		for i := range hosts {
+			names = append(names, fmt.Sprint("n", i))
+			seed := i == hosts-1
+			reservations[names[i]] = reservation{Seed: seed, Faster: []relay.Network{
+				{Name: "bridge0", Mbit: 400_000}, {Name: "hsn0", Mbit: 200_000, Reached: !seed && i >= broken}, {Name: "eth1", Mbit: 25_000, Reached: !seed},
+			}}
+		}
+		return chooseNetwork(names, func(host string) reservation { return reservations[host] })
+	}
+	name, notice := choose(200, 2)
+	assert.Equal(t, "hsn0", name)
+	assert.Contains(t, notice, "it does not work on n0, n1")
+	name, _ = choose(200, 3)
+	assert.Equal(t, "eth1", name)
+	name, notice = choose(1, 0)
+	assert.Empty(t, name+notice)
+}

@@ -1,0 +1,135 @@
+package software
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+// This file works out what ranks get by the prefix, what is left on storage, and the flags that would cover that.
+
+// leave notes that ranks will read dir from storage.
+func (f *finder) leave(dir, why string) {
+	if !f.isInPlace(dir) && f.serves(dir) {
+		f.Left, f.wanted = append(f.Left, Note{dir, why}), append(f.wanted, dir)
+	}
+}
+
+func (f *finder) noteWhatIsLeft() {
+	m, p := f.spec.Relocation(), f.program
+	own, inEnvironment := m.EnvironmentOf(p)
+	var environments []string
+	for _, e := range m.Environments {
+		switch {
+		case inEnvironment && e.Real == own.Real:
+			f.noteRelocated("the environment of the ranks' program", e.Dirs...)
+		case f.Steps:
+			f.noteRelocated("for each step whose program is in it, except shell scripts and installers", e.Dirs...)
+		default:
+			continue
+		}
+		environments = append(environments, e.Dirs...)
+	}
+	for _, t := range m.Trees {
+		if m.Relocates(t.Path, p) {
+			f.noteRelocated("for the ranks' program, script and search paths", t.Real)
+		}
+	}
+
+	for _, file := range f.code() {
+		if dir := filepath.Dir(file); !m.Relocates(file, p) && !job.WithinAny(file, own.Dirs) && !p.Installer && (!f.WorkDirCached || !job.Within(dir, f.WorkDir)) {
+			f.leave(dir, fmt.Sprintf("it holds %q", filepath.Base(file)))
+		}
+	}
+	for _, variable := range job.SearchPaths {
+		for _, dir := range f.paths(variable) {
+			// A rank finds its program there through the cache, and condabin holds only conda itself.
+			found := variable == "PATH" && (job.WithinAny(dir, environments) || filepath.Base(dir) == "condabin") || variable == "PYTHONUSERBASE"
+			if !found && !m.Relocates(dir, p) && !p.Installer && (!f.OnlyNamed || job.WithinAny(dir, f.Named)) {
+				f.leave(dir, "on a search path")
+			}
+		}
+	}
+	// Python looks for the module of -m in the working directory, which stays real.
+	if top, _, _ := strings.Cut(p.Module, "."); top != "" && !f.WorkDirCached && f.serves(f.WorkDir) {
+		f.ImportsWorkDir = has(f.WorkDir, top+".py", top+"/__init__.py")
+	}
+	f.Left = slices.DeleteFunc(f.Left, func(n Note) bool { return f.isInPlace(n.Dir) })
+	for _, n := range f.Left {
+		if !job.Within(realPath(n.Dir), f.WorkDir) || isEnvironment(filepath.Dir(n.Dir)) {
+			f.LeftOutside = job.Outermost(append(f.LeftOutside, n.Dir))
+		}
+	}
+	f.Cover = f.cover(slices.DeleteFunc(f.wanted, f.isInPlace))
+}
+
+func (f *finder) noteRelocated(why string, dirs ...string) {
+	for _, dir := range dirs {
+		f.Relocated = append(f.Relocated, Note{realPath(dir), why})
+	}
+}
+
+// cover returns a few directories that hold all of dirs, and nothing that the job is known to write.
+func (f *finder) cover(dirs []string) (cover []string) {
+	const mostApart = 3
+	written := f.written
+	for i, word := range f.Command { // any other path may be output
+		path := word[strings.Index(word, "=")+1:]
+		if i > max(f.program.At, f.program.Script) && filepath.IsAbs(path) && !job.WithinAny(path, slices.Concat(dirs, f.spec.Paths, f.spec.Preloads)) {
+			written = append(written, filepath.Clean(path))
+		}
+	}
+	// Directories are grouped by the highest one above them that the job only reads.
+	var ceilings []string
+	groups := map[string][]string{}
+	for _, dir := range dirs {
+		if dir = f.installationOf(dir); job.Within(realPath(dir), f.WorkDir) && f.serves(f.WorkDir) && f.WorkDir != "/" && !job.WithinAny(f.WorkDir, f.Named) && !isEnvironment(dir) {
+			cover = append(cover, f.WorkDir)
+			continue
+		}
+		ceiling := realPath(dir)
+		for up := filepath.Dir(ceiling); !f.IsMountPoint(ceiling) && f.Shared(up) && !job.Holds(up, written...); up = filepath.Dir(up) {
+			ceiling = up
+		}
+		ceilings, groups[ceiling] = append(ceilings, ceiling), append(groups[ceiling], dir)
+	}
+	for _, ceiling := range ceilings {
+		switch group := job.Outermost(groups[ceiling]); {
+		case f.IsMountPoint(ceiling):
+			cover = append(cover, ceiling)
+		case len(group) <= mostApart:
+			cover = append(cover, group...)
+		default:
+			common := realPath(group[0])
+			for slices.ContainsFunc(group, func(dir string) bool { return !job.Within(realPath(dir), common) }) {
+				common = filepath.Dir(common)
+			}
+			cover = append(cover, common)
+		}
+	}
+	// What lies in the working directory is treated differently when it is named for itself.
+	outside := job.Outermost(slices.DeleteFunc(slices.Clone(cover), func(dir string) bool { return job.Within(f.WorkDir, realPath(dir)) }))
+	cover = slices.Concat(job.Outermost(slices.DeleteFunc(cover, func(dir string) bool { return !job.Within(f.WorkDir, realPath(dir)) })), outside)
+	return slices.DeleteFunc(cover, func(dir string) bool { return slices.Contains(f.Named, dir) })
+}
+
+var isInstalledDir = namedOneOf("bin sbin lib lib64 libexec include share etc man doc docs examples cmake .spack easybuild")
+
+// installationOf returns the installation that a directory of code belongs to, or else that directory.
+// A group's directory may have programs too, but beside its members' output.
+func (f *finder) installationOf(dir string) string {
+	for part := dir; part != "/"; part = filepath.Dir(part) {
+		if top := filepath.Dir(part); isCodeDir(part) && f.serves(top) && !job.Holds(top, f.written...) &&
+			(isEnvironment(top) || !slices.ContainsFunc(f.subdirectories(top), func(sub string) bool { return !isInstalledDir(sub) })) {
+			return top
+		}
+	}
+	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
+		return filepath.Dir(dir)
+	}
+	return dir
+}

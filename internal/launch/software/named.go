@@ -1,0 +1,137 @@
+package software
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+// This file decides which of the trees that --software names go in place.
+
+// classifyNamed gives each named tree its kind, under the name that the user gave and under its real one.
+func (f *finder) classifyNamed() {
+	named := f.spec.Trees
+	f.spec.Trees = nil
+	for _, t := range named {
+		f.Named = append(f.Named, t.Path, t.Real)
+		if job.Within(f.WorkDir, t.Real) {
+			t.Kind = job.Project
+		} else if t.Kind == job.Named && f.IsMountPoint(t.Real) {
+			t.Kind = job.MountPoint
+		}
+		f.addTree(t.Path, t.Kind)
+	}
+}
+
+// addTree records a named directory, or a part of one, in place of any earlier record of it.
+func (f *finder) addTree(dir string, kind job.Kind) {
+	resolved := realPath(dir)
+	for i, t := range f.spec.Trees {
+		if t.Real == resolved {
+			f.spec.Trees[i].Kind = kind
+		}
+	}
+	for _, path := range []string{dir, resolved} {
+		if !slices.ContainsFunc(f.spec.Trees, func(t job.Tree) bool { return t.Path == path }) {
+			f.spec.Trees = append(f.spec.Trees, job.Tree{Path: path, Real: resolved, Kind: kind})
+		}
+	}
+}
+
+// placeNamed puts in place each named tree for which the prefix is not enough, and what its binaries need.
+func (f *finder) placeNamed() {
+	trees := slices.DeleteFunc(slices.Clone(f.spec.Trees), func(t job.Tree) bool { return t.Path != t.Real || t.Kind == job.Project })
+	for _, t := range trees {
+		if why := f.whyInPlace(t); why != "" {
+			f.place(t.Real, why)
+		}
+	}
+	const mostWrapperWords = 8 // a wrapper's program is one of its first arguments
+	for i, word := range f.Command {
+		if after := i - f.program.At; after == 0 || f.program.Shell && after > 0 && after <= mostWrapperWords && !strings.ContainsAny(word, " =") && !strings.HasPrefix(word, "-") {
+			f.followBinary(job.Inspect([]string{word}, []string{"PATH=" + strings.Join(f.paths("PATH"), ":")}, f.WorkDir, f).File)
+		}
+	}
+	for _, t := range trees {
+		if t.Kind != job.MountPoint || !f.HasNamespaces() {
+			f.examineNamed(t)
+		}
+	}
+}
+
+// whyInPlace returns what the command shows to need a tree at its own path, or "".
+func (f *finder) whyInPlace(t job.Tree) string {
+	leadsThere := func(path string) bool {
+		return job.Within(path, t.Real) || job.Within(realPath(filepath.Dir(path)), t.Real) || job.Within(realPath(path), t.Real)
+	}
+	switch {
+	case t.Kind == job.MountPoint:
+		return "a mount point"
+	case f.program.Shell:
+		return "the ranks' program is a shell script"
+	case len(f.Command) == 0:
+		return "a step's program may be a shell script"
+	case !slices.ContainsFunc(slices.Concat(f.code(), f.paths(job.SearchPaths...), []string{f.userBase() + "/lib"}), leadsThere):
+		return "neither the ranks' program nor a search path leads there"
+	}
+	return ""
+}
+
+// examineNamed looks for a tree's own path in its installations and binaries.
+func (f *finder) examineNamed(t job.Tree) {
+	dirs := slices.DeleteFunc(f.paths(job.SearchPaths...), func(dir string) bool { return !job.Within(realPath(dir), t.Real) })
+	for _, sub := range f.subdirectories(t.Real) {
+		if isCodeDir(sub) {
+			dirs = append(dirs, sub)
+		}
+	}
+	for _, dir := range dirs {
+		top := filepath.Dir(dir)
+		if isCodeDir(dir) && f.firstVisit("layout", top) && hasOwnPath(top) {
+			f.needsOwnPath(dir, "its own path is built into R, Julia or Open MPI")
+		}
+		if !isEnvironment(top) { // whose binaries find each other from their own places
+			f.sampleBinaries(dir)
+		}
+	}
+	if t.Kind != job.MountPoint && !f.isInPlace(t.Real) && !f.checkBinaries(t.Real) {
+		f.needsOwnPath(t.Real, "it is too large to check for binaries that name it")
+	}
+}
+
+// hasOwnPath reports whether an installation has programs that load their parts by a path which is compiled in.
+func hasOwnPath(top string) bool { return has(top, "lib/R", "lib/julia", "lib/openmpi") }
+
+// needsOwnPath deals with a named directory that ranks will reach by its own path, whatever gains the prefix.
+// The whole of its tree goes in place and never gains the prefix, or a library could be loaded twice.
+func (f *finder) needsOwnPath(dir, why string) {
+	dir = realPath(dir)
+	if tree, ok := job.TreeOf(dir, f.spec.Trees); ok && !job.Within(f.WorkDir, tree.Real) {
+		dir = tree.Real
+	}
+	if !job.Within(f.WorkDir, dir) {
+		f.addTree(dir, job.Fixed)
+	}
+	f.place(dir, why)
+}
+
+// place serves a real directory in place. Output must stay on storage's own mount,
+// so one that holds the working directory, or an excluded one, gives only parts.
+func (f *finder) place(dir, why string) {
+	working := job.Within(f.WorkDir, dir)
+	switch {
+	case job.WithinAny(dir, slices.Concat(f.spec.InPlace, f.spec.Excluded)):
+	case working || job.Holds(dir, f.spec.Excluded...):
+		for _, sub := range f.subdirectories(dir) {
+			if !working || isCodeDir(sub) || has(sub, "__init__.py") {
+				f.place(sub, why)
+			}
+		}
+	default:
+		f.spec.InPlace = job.Outermost(append(f.spec.InPlace, dir))
+		f.spec.Software = append(f.spec.Software, dir)
+		f.InPlace = append(slices.DeleteFunc(f.InPlace, func(n Note) bool { return job.Within(n.Dir, dir) }), Note{dir, why})
+	}
+}

@@ -1,0 +1,87 @@
+package core
+
+import (
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/call"
+	"kestrel.example/treecache/internal/peer/keep"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/root"
+	"kestrel.example/treecache/internal/topology"
+)
+
+// TermsOf returns how an item with such a budget is to be kept.
+func TermsOf(b root.Budget) keep.Terms {
+	return keep.Terms{Worth: protocol.WorthOf(b.Left, b.Spent > 1 || b.Early), Direct: b.Walked}
+}
+
+// Recover brings the root an item that has been fetched before, from its keepers or else
+// from the ledger's members. An earlier root may hold what it had no time to have kept.
+func (n *Node) Recover(key item.Key, terms keep.Terms, done func(found bool)) {
+	n.recover(key, terms, func(look func([]topology.Node)) { look(n.lead.Members) }, done)
+}
+
+// recover asks an item's keepers for it, and then the nodes that others names.
+func (n *Node) recover(key item.Key, terms keep.Terms, others func(look func([]topology.Node)), done func(found bool)) {
+	id := n.Topology.ID(key)
+	n.Router.Find(id, n.Topology.Keepers(id), protocol.Demand, func(found bool) {
+		if found {
+			done(true)
+			return
+		}
+		others(func(nodes []topology.Node) {
+			n.Router.Find(id, nodes, protocol.Demand, func(found bool) {
+				if found {
+					n.Keeper.Entrust(key, n.Cache.Size(id), terms, func() {})
+				}
+				done(found)
+			})
+		})
+	})
+}
+
+// A Finding is the result of a search of the whole job.
+type Finding struct {
+	Found bool
+	// Silent counts the nodes that may have the item, and could not give it.
+	Silent int
+	// CanKeep says that the nodes within reach could hold on to the item if it were fetched
+	// for the last time. In a partition they may run out of room, and then the job could
+	// never have it again.
+	CanKeep bool
+}
+
+// Search is Recover from any node.
+func (n *Node) Search(key item.Key, terms keep.Terms, done func(Finding)) {
+	var finding Finding
+	n.recover(key, terms, func(look func([]topology.Node)) {
+		n.seek(n.Topology.ID(key), func(c census, holders []topology.Node) {
+			finding.Silent = n.Topology.Nodes() - c.answered + len(holders) // if one does not give it, its disk is stalled
+			finding.CanKeep = 2*c.roomy > c.answered
+			look(holders)
+		})
+	}, func(found bool) {
+		finding.Found = found
+		done(finding)
+	})
+}
+
+// IsKept reports whether this node, one of an item's keepers or a member of the ledger keeps it.
+func (n *Node) IsKept(id item.ID, done func(bool)) {
+	nodes := slices.Concat([]topology.Node{n.Self}, n.Topology.Keepers(id), n.lead.Members)
+	var next call.Reply
+	next = func(o call.Outcome, _ []byte) {
+		if o == call.Done || len(nodes) == 0 {
+			done(o == call.Done)
+			return
+		}
+		node := nodes[0]
+		if nodes = nodes[1:]; node == n.Self {
+			next(call.If(n.Keeper.Holds(id)), nil)
+		} else {
+			n.Calls.Call(node, protocol.OpHolds, protocol.EncodeID(id), next)
+		}
+	}
+	next(call.Refused, nil)
+}

@@ -1,0 +1,150 @@
+package keep
+
+import (
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/call"
+	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/topology"
+)
+
+// entrustFor is how long the root waits for a keeper before it keeps an item itself.
+const entrustFor = 10 * health.Doubt
+
+// Terms say how a new item is to be kept.
+type Terms struct {
+	protocol.Worth
+	// Direct says that no node will ask for the item soon, so that it need not follow its tree.
+	Direct bool
+}
+
+type trust struct {
+	offer protocol.Offer
+	ends  health.Beats
+	done  func()
+}
+
+// Entrust has an item that the root has just fetched kept, and then calls done. Until
+// then the root must shield its own copy.
+func (k *Keeper) Entrust(key item.Key, size int, terms Terms, done func()) {
+	id := k.Topology.ID(key)
+	t := &trust{ends: k.Health.Now() + entrustFor, done: done}
+	t.offer = protocol.Offer{ID: id, Key: key, Size: size, Worth: terms.Worth, Fresh: true, Rest: k.Topology.Keepers(id), Holder: topology.None}
+	if terms.Direct {
+		t.offer.Holder = k.Self
+	}
+	k.entrusted.Push(t, t)
+	k.entrust(t, 0)
+}
+
+func (k *Keeper) entrust(t *trust, lost int) {
+	if len(t.offer.Rest) == 0 {
+		k.settle(t, false)
+		return
+	}
+	if lost == 2 { // many may be lost, and their silences should overlap
+		for _, keeper := range t.offer.Rest {
+			if keeper != k.Self {
+				k.Health.Expect(keeper)
+			}
+		}
+	}
+	m := protocol.Keep(t.offer)
+	k.forward(m, k.path(m), func(o call.Outcome, body []byte) {
+		k.Crowded = k.Crowded || protocol.ReadPlaced(body, k.Topology.Nodes()).Forced
+		if o == call.Lost && k.entrusted.Get(t) != nil {
+			t.offer.Rest = t.offer.Rest[1:]
+			k.entrust(t, lost+1)
+		} else {
+			k.settle(t, o == call.Done)
+		}
+	})
+}
+
+// settle ends a trust. The root keeps what no keeper has taken: it is a member of the
+// ledger, and later roots look among those too.
+func (k *Keeper) settle(t *trust, kept bool) {
+	if k.entrusted.Get(t) == nil {
+		return
+	}
+	k.entrusted.Delete(t)
+	if kept {
+		t.done()
+		return
+	}
+	o := t.offer
+	o.Fresh, o.Force, o.Insist, o.Rest, o.Holder = false, true, true, nil, k.Self
+	k.Offered(o, func(call.Outcome, []byte) { t.done() })
+}
+
+// path returns the nodes by which m goes from the root to its keeper, so that the root needs no link
+// to each. An item that others will read follows its tree, where it is usually on its way already.
+func (k *Keeper) path(m protocol.Keep) []topology.Node {
+	keeper := m.Rest[0]
+	if m.Holder == topology.None {
+		return k.Topology.Path(keeper, k.Topology.StripeOf(m.Key))
+	}
+	if proxy := k.Topology.Proxy(m.Holder, m.ID); proxy != topology.None && proxy != keeper {
+		return []topology.Node{proxy, keeper}
+	}
+	return []topology.Node{keeper}
+}
+
+// Keep takes a request that is on its way to a keeper.
+func (k *Keeper) Keep(m protocol.Keep, reply call.Reply) {
+	path := k.path(m)
+	path = path[slices.Index(path, k.Self)+1:]
+	switch {
+	case len(path) > 0 && m.Holder != topology.None:
+		k.Source.Find(m.ID, []topology.Node{m.Holder}, protocol.Keeping, func(found bool) {
+			if found {
+				m.Holder = k.Self
+			}
+			k.forward(m, path, reply)
+		})
+		return
+	case len(path) > 1: // so the item follows m down, and need not wait for a request to climb back
+		k.Source.Await(m.Key, protocol.Keeping, func(error) {})
+	}
+	k.forward(m, path, reply)
+}
+
+// forward passes m along path, and steps over nodes that are unwell.
+func (k *Keeper) forward(m protocol.Keep, path []topology.Node, reply call.Reply) {
+	if m.Rest[0] == k.Self {
+		o := protocol.Offer(m)
+		k.place(o, passes(o), func(p protocol.Placed) { reply(call.If(len(p.Holders) > 0), p.Encode()) })
+		return
+	}
+	at := slices.IndexFunc(path, func(node topology.Node) bool { return node != k.Self && k.Health.Verdict(node) == health.Up })
+	if at < 0 {
+		reply(call.Lost, nil)
+		return
+	}
+	k.Calls.Call(path[at], protocol.OpKeep, m.Encode(), func(o call.Outcome, body []byte) {
+		if o == call.Lost && k.Health.Verdict(path[at]) != health.Up { // and not a node beyond it
+			k.forward(m, path[at+1:], reply)
+		} else {
+			reply(o, body)
+		}
+	})
+}
+
+// MaxUnkept returns how much a root with so much memory may hold that no keeper has yet, by
+// Weight. Its own ranks need no link, and would otherwise run so far ahead that keepers'
+// copies fell due before other ranks came to them, and went first.
+// Less than that paces a stream, since a chunk takes a third of a second to be kept while links are
+// full. A large job's keepers are more hops away, so it takes more.
+func MaxUnkept(memory int64, nodes int) int64 {
+	const largeJob, forRanks = 100, 256 << 20
+	most := min(max(memory/8, (memory-forRanks)*5/8), 128<<20)
+	if nodes > largeJob {
+		most += most / 2
+	}
+	return max(most, item.MaxSealed)
+}
+
+// Weight is an item's size, or enough to bound how many tiny ones wait for keepers.
+func Weight(size int) int64 { return int64(max(size, 16<<10)) }

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// peakLinks follows the most connections that any node has.
+func (w *world) peakLinks() *int {
+	most := new(int)
+	var look func()
+	look = func() {
+		for _, n := range w.all {
+			if n.process != nil {
+				*most = max(*most, len(n.dialled)+len(n.accepted))
+			}
+		}
+		w.after(250*time.Millisecond, look)
+	}
+	look()
+	return most
+}
+
+// Nodes start over ten seconds, so the first candidate for the root has to go round many that are late.
+func TestNoNodeHasMoreThanAFewHundredConnections(t *testing.T) {
+	t.Parallel()
+	const spread = 10 * time.Second
+	nodes, limit := 1000, 150
+	if *whole {
+		nodes, limit = 9600, 400
+	}
+	w := plan(t, setup{nodes: nodes, cache: 16 * GiB})
+	stack, most := append([]item.Key{item.Start}, w.files("stack", 20, 20*kB)...), w.peakLinks()
+	for _, n := range w.all {
+		w.after(spread*time.Duration(min(n.self, 1))*time.Duration(w.random.IntN(1000))/1000, func() {
+			n.boot()
+			n.read(stack, readPattern{work: 500 * time.Millisecond})
+		})
+	}
+	w.wait(spread + time.Second)
+	t.Logf("%d connections at the start", *most)
+	w.leader.kill()
+	w.wait(8 * time.Second)
+	t.Logf("%d after the root was lost", *most)
+	require.Empty(t, w.errors)
+	require.Less(t, *most, limit)
+}

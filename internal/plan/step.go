@@ -1,0 +1,177 @@
+package plan
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/buffer"
+	"kestrel.example/treecache/internal/plan/trace"
+	"kestrel.example/treecache/internal/view"
+)
+
+// stepNames is the most names that a step finds, all at once.
+const stepNames = 128
+
+// A name is one that a step is to find.
+type name struct {
+	dir  *directory
+	base string
+}
+
+// find looks names up, and lists those that are directories. It gives nil for what it cannot find.
+func find(ctx context.Context, names []name) []view.Node {
+	nodes := make([]view.Node, len(names))
+	var lookups sync.WaitGroup
+	for i, n := range names {
+		look := func() {
+			nodes[i], _ = n.dir.child(ctx, n.base)
+			if d, ok := nodes[i].(*directory); ok {
+				d.names(ctx)
+			}
+		}
+		if n.dir.saved || len(names) == 1 { // there is no wait to overlap
+			look()
+		} else {
+			lookups.Go(look)
+		}
+	}
+	lookups.Wait()
+	return nodes
+}
+
+// A load is ranges of a file, to be brought to the node.
+type load struct {
+	file   *file
+	ranges []trace.Range
+	// cold keeps them out of the page cache.
+	cold bool
+}
+
+// whole is the ranges of all of f.
+func whole(f *file) []trace.Range { return []trace.Range{{Length: f.Entry().Size}} }
+
+// A pipe bounds the bytes that steps of one urgency have asked for and not yet stored.
+type pipe struct {
+	// turn makes steps end one after another, and not all late together.
+	turn sync.Mutex
+	room *semaphore.Weighted
+}
+
+func (p *pipe) init(bytes int64) { p.room = semaphore.NewWeighted(max(bytes, 2*item.ChunkSize)) }
+
+// A piece is a range that lies within one chunk of a file.
+type piece struct {
+	file  *file
+	blank view.Blank
+	trace.Range
+}
+
+// A filling is a file on its way into the page cache.
+type filling struct {
+	*file
+	// done is closed once it is there. Until worthWaiting, that should be sooner than a rank could read it.
+	done         <-chan struct{}
+	worthWaiting time.Time
+}
+
+// await reports whether f is done, if need be after a short wait.
+func (f filling) await(ctx context.Context) bool { return awaitUntil(ctx, f.done, f.worthWaiting) }
+
+// awaitUntil reports whether done is closed by some time.
+func awaitUntil(ctx context.Context, done <-chan struct{}, limit time.Time) bool {
+	select {
+	case <-done:
+		return true
+	default:
+	}
+	if wait := time.Until(limit); wait > 0 {
+		select {
+		case <-done:
+			return true
+		case <-ctx.Done():
+		case <-time.After(wait):
+		}
+	}
+	return false
+}
+
+// fill fetches loads, and stores them in the page cache unless ranks get there first.
+func (p *Plan) fill(ctx context.Context, loads []load) {
+	const usualFill = 250 * time.Millisecond
+	done, limit := make(chan struct{}), time.Time{}
+	defer close(done)
+	if item.UrgencyOf(ctx) == item.Ahead {
+		limit = time.Now().Add(usualFill)
+	}
+	var entries []item.Entry
+	for _, l := range loads {
+		if l.cold {
+			entries = append(entries, item.Entry{}) // an empty file's blank is never wanted
+			continue
+		}
+		f := &file{Node: l.file.Node, dir: l.file.dir, name: l.file.name, filled: l.ranges}
+		f.dir.filled.Store(f.name, filling{f, done, limit})
+		entries = append(entries, f.Entry())
+	}
+	p.kernel.Fill(entries, func(blanks []view.Blank) { p.pump(ctx, loads, blanks) })
+}
+
+// pump sends loads through a pipe into their blanks, a chunk's worth at a time.
+func (p *Plan) pump(ctx context.Context, loads []load, blanks []view.Blank) {
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	pipe := &p.pipes[item.UrgencyOf(ctx)]
+	pipe.turn.Lock()
+	defer pipe.turn.Unlock()
+	var batch []piece
+	var bytes int64
+	send := func() {
+		if pieces, size := batch, bytes; size > 0 && pipe.room.Acquire(ctx, size) == nil {
+			batches.Go(func() {
+				defer pipe.room.Release(size)
+				p.store(ctx, pieces)
+			})
+		}
+		batch, bytes = nil, 0
+	}
+	for i, l := range loads {
+		for _, r := range l.ranges {
+			for off, end := r.Offset&^(view.PageSize-1), min(view.RoundToPage(r.Offset+r.Length), l.file.Entry().Size); off < end; {
+				length := min(item.ChunkSize-off%item.ChunkSize, end-off)
+				if bytes+length > item.ChunkSize {
+					send()
+				}
+				batch, bytes = append(batch, piece{l.file, blanks[i], trace.Range{Offset: off, Length: length}}), bytes+length
+				off += length
+			}
+		}
+	}
+	send()
+}
+
+// store waits for pieces, and only then takes a core to decode them.
+func (p *Plan) store(ctx context.Context, pieces []piece) {
+	if item.UrgencyOf(ctx) == item.Ahead {
+		for _, c := range pieces[1:] {
+			c.file.Prefetch(c.Offset, c.Length)
+		}
+	}
+	for i, c := range pieces {
+		if c.file.Await(ctx, c.Offset, c.Length) != nil {
+			pieces[i].blank = nil // ranks will hear of any failure that lasts
+		}
+	}
+	p.cores <- struct{}{}
+	defer func() { <-p.cores }()
+	buf := buffer.Get()
+	defer buf.Release()
+	for _, c := range pieces {
+		if c.blank != nil && c.blank.Wanted() && c.file.ReadAt(ctx, buf[:c.Length], c.Offset) == nil {
+			c.blank.Store(buf[:c.Length], c.Offset)
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package trace
+
+import (
+	"cmp"
+	"hash/maphash"
+	"slices"
+	"sync"
+)
+
+const (
+	// maxNames bounds a recorder's memory.
+	maxNames = 1 << 20
+	// longestSearch is the most bytes of misses in one use, so that a search which finds nothing can be cut too.
+	longestSearch = 8 << 10
+)
+
+// A Place is the number of a use in a Recorder's trace.
+type Place int
+
+// Unrecorded is the place of a name that is left out.
+const Unrecorded Place = -1
+
+// A Recorder makes a trace. It is safe for concurrent use, and its zero value is ready.
+// A nil Recorder records nothing.
+type Recorder struct {
+	mu     sync.Mutex // guards the fields below
+	trace  Trace
+	dirs   map[string]int
+	places map[Name]Place
+	// names counts what is recorded, and repeated the part of that which came by Repeat.
+	names, repeated int
+}
+
+func (r *Recorder) name(dir, base string) Name {
+	if r.dirs == nil {
+		r.dirs, r.places = map[string]int{}, map[Name]Place{}
+	}
+	number, known := r.dirs[dir]
+	if !known {
+		number = len(r.trace.Dirs)
+		r.dirs[dir], r.trace.Dirs = number, append(r.trace.Dirs, dir)
+	}
+	return Name{number, base}
+}
+
+// Found notes that a name was found, and returns the place of its first use.
+func (r *Recorder) Found(dir, base string) Place {
+	if r == nil {
+		return Unrecorded
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.names >= maxNames {
+		return Unrecorded
+	}
+	n := r.name(dir, base)
+	place, known := r.places[n]
+	if !known {
+		place = Place(len(r.trace.Uses))
+		r.places[n], r.trace.Uses = place, append(r.trace.Uses, Use{Name: n})
+		r.names++
+	}
+	return place
+}
+
+// Read notes that ranges of the file at a place were read.
+func (r *Recorder) Read(file Place, ranges ...Range) {
+	if r == nil || file == Unrecorded {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	u := &r.trace.Uses[file]
+	if u.Read = append(u.Read, ranges...); len(u.Read) == cap(u.Read) {
+		u.Read = merge(u.Read)
+	}
+}
+
+// Missed notes that a name was not found.
+func (r *Recorder) Missed(dir, base string) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.names >= maxNames {
+		return
+	}
+	n, uses := r.name(dir, base), &r.trace.Uses
+	if len(*uses) == 0 || len((*uses)[len(*uses)-1].missed) > longestSearch {
+		*uses = append(*uses, Use{})
+	}
+	last := &(*uses)[len(*uses)-1]
+	last.missed = n.append(last.missed)
+	r.names++
+}
+
+// Repeat notes uses of an earlier trace which ranks have made again unseen, from the kernel's caches.
+func (r *Recorder) Repeat(t *Trace, uses []Use) {
+	if r == nil {
+		return
+	}
+	count := 0
+	for _, u := range uses {
+		if u.Base != "" {
+			file := r.Found(t.Dirs[u.Dir], u.Base)
+			r.Read(file, u.Read...)
+			r.mu.Lock()
+			if count++; file != Unrecorded {
+				r.trace.Uses[file].Unsure = u.Unsure
+			}
+			r.mu.Unlock()
+		}
+		for n := range t.Misses(u) {
+			r.Missed(t.Dirs[n.Dir], n.Base)
+			count++
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.repeated += count
+}
+
+// IsNew reports whether enough was not repeated for the trace to be worth saving.
+func (r *Recorder) IsNew() bool {
+	if r == nil {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.names-r.repeated > r.names/16
+}
+
+// Trace returns what has been recorded, with each miss only once.
+func (r *Recorder) Trace() *Trace {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := &Trace{Dirs: slices.Clone(r.trace.Dirs)}
+	seed, seen := maphash.MakeSeed(), make(map[uint64]bool, r.names)
+	for _, u := range r.trace.Uses {
+		once := Use{Name: u.Name, Read: merge(slices.Clone(u.Read)), Unsure: u.Unsure}
+		for n := range t.Misses(u) {
+			if hash := maphash.Comparable(seed, n); !seen[hash] {
+				seen[hash], once.missed = true, n.append(once.missed)
+			}
+		}
+		t.Uses = append(t.Uses, once)
+	}
+	return t
+}
+
+// merge sorts ranges in place, and joins those that touch.
+func merge(ranges []Range) []Range {
+	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Offset, b.Offset) })
+	merged := ranges[:0]
+	for _, r := range ranges {
+		if last := len(merged) - 1; last >= 0 && r.Offset <= merged[last].Offset+merged[last].Length {
+			merged[last].Length = max(merged[last].Length, r.Offset+r.Length-merged[last].Offset)
+		} else {
+			merged = append(merged, r)
+		}
+	}
+	return merged
+}

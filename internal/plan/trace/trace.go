@@ -1,0 +1,137 @@
+// Package trace is the record of what a node's ranks asked of their software, in order.
+//
+// A trace is only a hint for the next launch, whose answers all come from its own
+// snapshot. So damage just cuts a trace short.
+package trace
+
+import (
+	"iter"
+	"path"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/wire"
+)
+
+// maxBytes bounds a trace before compression, to about a million names.
+const maxBytes = 32 << 20
+
+// A Range is a part of a file.
+type Range struct{ Offset, Length int64 }
+
+// A Trace is a sequence of uses.
+type Trace struct {
+	// Dirs are the paths of directories, with no symlinks. Names refer to them by number.
+	Dirs []string
+	Uses []Use
+}
+
+// A Name is a name in one of a trace's directories.
+type Name struct {
+	Dir  int
+	Base string
+}
+
+// A Use is a name that was found, and the misses that followed it.
+type Use struct {
+	// Name has no Base if the use stands only for its misses.
+	Name
+	// Read is what was read of a file.
+	Read []Range
+	// Unsure says that nothing shows whether the file was read.
+	Unsure bool
+	// missed is packed, since a search misses ten names for each that it finds.
+	missed wire.Writer
+}
+
+// Misses yields the names that were not found after u.
+func (t *Trace) Misses(u Use) iter.Seq[Name] {
+	return func(yield func(Name) bool) {
+		for r := wire.NewReader(u.missed); r.More(); {
+			if n := t.readName(r); n.Base == "" || !yield(n) {
+				return
+			}
+		}
+	}
+}
+
+// MissCount returns about how many names were not found after u.
+func (u Use) MissCount() int {
+	const usualName = 20 // bytes
+	return len(u.missed) / usualName
+}
+
+// Path returns the whole path of n.
+func (t *Trace) Path(n Name) string { return strings.TrimSuffix(t.Dirs[n.Dir], "/") + "/" + n.Base }
+
+func (n Name) append(w wire.Writer) wire.Writer { return w.Uint(uint64(n.Dir)).Text(n.Base) }
+
+func (t *Trace) readName(r *wire.Reader) Name {
+	n := Name{r.Below(len(t.Dirs)), r.Text()}
+	if strings.ContainsAny(n.Base, "/\x00") || n.Base == "." || n.Base == ".." {
+		r.Fail()
+		return Name{}
+	}
+	return n
+}
+
+// Encode returns t as Decode reads it.
+func (t *Trace) Encode() []byte {
+	w := wire.Writer(nil).Uint(uint64(len(t.Dirs)))
+	for _, dir := range t.Dirs {
+		w = w.Text(dir)
+	}
+	for _, u := range t.Uses {
+		if len(w) > maxBytes {
+			break
+		}
+		w = u.append(w).Bytes(u.missed).Bool(u.Unsure).Uint(uint64(len(u.Read)))
+		for _, r := range u.Read {
+			w = w.Uint(uint64(r.Offset)).Uint(uint64(r.Length))
+		}
+	}
+	packer, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1)) // fails only for a bad option
+	return packer.EncodeAll(w, nil)
+}
+
+// Decode returns as much of a trace as is sound.
+func Decode(packed []byte) *Trace {
+	const longestFile = 1 << 52
+	unpacker, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*maxBytes), zstd.WithDecoderConcurrency(1))
+	plain, _ := unpacker.DecodeAll(packed, nil)
+	r, t := wire.NewReader(plain), new(Trace)
+	for range r.Count() {
+		dir := r.Text()
+		if !path.IsAbs(dir) || path.Clean(dir) != dir {
+			return t
+		}
+		t.Dirs = append(t.Dirs, dir)
+	}
+	for len(t.Dirs) > 0 && r.More() {
+		u := Use{Name: t.readName(r), missed: r.Bytes(), Unsure: r.Bool()}
+		for range r.Count() {
+			u.Read = append(u.Read, Range{int64(r.Below(longestFile)), int64(r.Below(longestFile))})
+		}
+		t.Uses = append(t.Uses, u)
+	}
+	return t
+}
+
+// OfOrder returns the trace that an order of fetches stands for. That has no misses.
+func OfOrder(keys []item.Key) *Trace {
+	var r Recorder
+	for _, key := range keys {
+		if key.Path == "/" {
+			continue
+		}
+		file := r.Found(path.Dir(key.Path), path.Base(key.Path))
+		if off, length := key.Range(); length > 0 {
+			r.Read(file, Range{off, length})
+		} else if key.Kind == item.KindEntry && file != Unrecorded {
+			r.trace.Uses[file].Unsure = true
+		}
+	}
+	return r.Trace()
+}

@@ -1,0 +1,262 @@
+package remember
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/memory"
+	"kestrel.example/treecache/internal/snapshot/format"
+	"kestrel.example/treecache/internal/view"
+)
+
+const (
+	// A segment ends when nothing has come for a rest, so that a job which is killed later has
+	// been remembered. Each rest is twice the last, and none lasts longer than a segment may.
+	firstRest, segmentLife = 2 * time.Second, 30 * time.Second
+	// finishFor is how long a job that has ended goes on with what waits.
+	finishFor = time.Second
+	// gatheredAhead is how many items are on their way from the job's caches at a time.
+	gatheredAhead = 16
+	// farBehind is the bytes that may wait before more than one core compresses them.
+	farBehind = 64 << 20
+)
+
+var (
+	errFull = errors.New("there is no more room")
+	errBusy = errors.New("another job is adding to it")
+)
+
+// A Scribe adds to a memory in the background. The root tells it what is new, and it takes the content
+// from the job's caches. So it can run on another machine: to compress costs more than all the root's own work.
+type Scribe struct {
+	spec  *job.Spec
+	cache view.Items
+	// start starts the goroutines that gather and write.
+	start   func()
+	started atomic.Bool
+	waiting chan *task
+	// giveUp ends all waiting for content, for good, when a flush has lasted too long.
+	giveUp context.CancelFunc
+	used   atomic.Pointer[[]string]
+	// backlog is the bytes of content that wait.
+	backlog     atomic.Int64
+	compressing sync.Mutex
+
+	// The rest belongs to the goroutine that writes.
+	draft *draft
+	store *store
+	// stopped says why no more content is written.
+	stopped error
+}
+
+// A task is an item to write or, if flushed is set, a call to commit.
+type task struct {
+	fetched
+	// gathered is closed once content and names are set, or entry has been cleared for lack of them.
+	gathered chan struct{}
+	content  []byte
+	names    item.Listing
+	flushed  chan struct{}
+}
+
+// NewScribe returns the scribe of spec's memory, which works until ctx ends. Cache must never fetch an item a second time for it.
+func NewScribe(ctx context.Context, spec *job.Spec, cache view.Items) *Scribe {
+	s := &Scribe{spec: spec, cache: cache}
+	patient, giveUp := context.WithCancel(ctx)
+	s.giveUp = giveUp
+	s.start = sync.OnceFunc(func() {
+		s.waiting = make(chan *task, mostWaiting)
+		s.started.Store(true)
+		gathering := make(chan *task, gatheredAhead)
+		go s.gather(ctx, patient, gathering)
+		go s.run(ctx, gathering)
+	})
+	return s
+}
+
+// Take takes a batch from a Reader's Send. It waits only if that is from Finish.
+func (s *Scribe) Take(ctx context.Context, encoded []byte) error {
+	b, err := decodeBatch(encoded)
+	if err != nil {
+		return err
+	}
+	s.used.Store(&b.used)
+	s.start()
+	for _, f := range b.items {
+		select {
+		case s.waiting <- &task{fetched: f, gathered: make(chan struct{})}:
+			s.backlog.Add(int64(f.length))
+		default:
+		}
+	}
+	if b.flush {
+		s.Flush(ctx)
+	}
+	return nil
+}
+
+// Flush writes what is yet to be written, or as much as it can in about a second.
+// Without it that happens soon after fetching comes to rest.
+func (s *Scribe) Flush(ctx context.Context) {
+	if !s.started.Load() {
+		return
+	}
+	defer time.AfterFunc(finishFor, s.giveUp).Stop()
+	flushed := make(chan struct{})
+	select {
+	case s.waiting <- &task{flushed: flushed}:
+	case <-ctx.Done():
+	}
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+	}
+}
+
+// gather passes tasks on in order, and begins to get what each needs.
+func (s *Scribe) gather(ctx, patient context.Context, gathering chan<- *task) {
+	for {
+		select {
+		case t := <-s.waiting:
+			if t.flushed == nil {
+				go s.fill(patient, t)
+			}
+			gathering <- t
+		case <-ctx.Done():
+			close(gathering)
+			return
+		}
+	}
+}
+
+// fill gets t's content or names. A later launch remembers what has gone.
+func (s *Scribe) fill(ctx context.Context, t *task) {
+	defer close(t.gathered)
+	ctx, cancel := context.WithTimeout(ctx, s.spec.Patience())
+	defer cancel()
+	get := func(key item.Key) (item.Answer, error) { return s.cache.Whole(ctx, key) }
+	err := ctx.Err()
+	switch {
+	case err != nil:
+	case t.key.Kind == item.KindListing:
+		t.names, err = item.ReadListing(t.key.Path, get)
+	case t.length > 0:
+		var answer item.Answer
+		answer, err = get(t.key)
+		t.content = answer.Body
+	}
+	if err != nil || len(t.content) != t.length {
+		t.entry = item.Entry{}
+	}
+}
+
+// open reads what the memory had at the job's start.
+func (s *Scribe) open(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, s.spec.Patience())
+	defer cancel()
+	live, err := view.Live(ctx, s.cache)
+	if err != nil {
+		return err
+	}
+	s.store = newStore(s.spec.Memory, memory.Names(ctx, live, s.spec.Memory))
+	return ctx.Err()
+}
+
+func (s *Scribe) run(ctx context.Context, tasks <-chan *task) {
+	opened := s.open(ctx) == nil
+	rest, due := firstRest, time.NewTimer(0)
+	due.Stop()
+	for {
+		select {
+		case t, more := <-tasks:
+			switch {
+			case !more:
+				return
+			case t.flushed != nil:
+				if s.commit(); errors.Is(s.stopped, errFull) {
+					s.store.dropUnused(*s.used.Load())
+				}
+				close(t.flushed)
+			case opened:
+				s.write(t)
+				due.Reset(rest)
+				if s.draft != nil && time.Since(s.draft.began) > segmentLife {
+					s.commit()
+				}
+			}
+		case <-due.C:
+			s.commit()
+			rest = min(2*rest, segmentLife)
+		}
+	}
+}
+
+func (s *Scribe) write(t *task) {
+	<-t.gathered
+	s.backlog.Add(-int64(t.length))
+	if t.entry.Mode == 0 || s.stopped != nil {
+		return
+	}
+	var err error
+	if s.draft == nil {
+		s.draft, err = newDraft(s.store, s.compress)
+	}
+	if err == nil {
+		err = s.draft.add(t)
+	}
+	s.stop(err)
+}
+
+// compress uses one core, and leaves the others to ranks. It takes more only when much
+// is waiting, which the job may not outlast.
+func (s *Scribe) compress(raw []byte) ([]byte, format.Block) {
+	if s.backlog.Load() < farBehind {
+		s.compressing.Lock()
+		defer s.compressing.Unlock()
+	}
+	return format.CompressFast(raw)
+}
+
+// commit makes all that has been written part of the memory.
+func (s *Scribe) commit() {
+	if s.draft != nil {
+		s.stop(s.draft.publish())
+		s.draft = nil
+	}
+}
+
+// stop ends the writing of content if err is not nil, and tells the user once. What has
+// been written stays only if the memory has merely reached its size.
+func (s *Scribe) stop(err error) {
+	if err == nil {
+		return
+	}
+	var discarded int64
+	if s.draft != nil && (!errors.Is(err, errFull) || s.draft.top.children == nil) {
+		discarded = s.draft.pack.Size()
+		s.draft.discard()
+		s.draft = nil
+	}
+	advice := fmt.Sprintf("set %s to a directory on shared storage that you can write", memory.Variable)
+	switch {
+	case errors.Is(err, errFull):
+		advice = fmt.Sprintf("memories take at most %s (%s), and half of the free space", humanize.IBytes(uint64(s.store.Size)), memory.SizeVariable)
+	case errors.Is(err, syscall.EDQUOT):
+		s.store.giveBack(discarded)
+		advice = fmt.Sprintf("it has been removed, and memories will take half as much unless you set %s", memory.SizeVariable)
+	}
+	if s.stopped == nil && !errors.Is(err, errBusy) {
+		slog.Warn(fmt.Sprintf("the next launch will read more from storage, since the memory %q cannot be added to: %v; %s", s.store.Dir, err, advice))
+	}
+	s.stopped = err
+}

@@ -1,0 +1,104 @@
+package supervisor
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/supervisor/proc"
+)
+
+// A job that the cache gave an error must not exit 0. The front tells the supervisor of such an
+// error before the rank has it, so the record outlasts any of the node's processes. A mount that dies
+// under ranks is an error too, so the front also tells the supervisor of each rank.
+
+// A verdict is what a machine's nodes have done to their ranks.
+type verdict struct {
+	// See Config.
+	onFailure  func(error)
+	onOccupied func(bool)
+
+	mu    sync.Mutex // guards the rest
+	first error
+	// ranks holds a pidfd for each running rank, and for each that its front may have taken with it.
+	ranks map[*os.File]*Node
+}
+
+// Failure returns the first error that must fail the job. It is final once Close has returned.
+func (h *Host) Failure() error {
+	h.verdict.mu.Lock()
+	defer h.verdict.mu.Unlock()
+	return h.verdict.first
+}
+
+func (n *Node) failJob(why error) {
+	v := &n.host.verdict
+	why = fmt.Errorf("the job has failed, and its results may be wrong: on node %d, %w", n.Node, why)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.first == nil {
+		v.first = why
+	}
+	if v.onFailure != nil {
+		v.onFailure(why)
+	}
+}
+
+// follow counts a process among n's ranks until it ends.
+func (n *Node) follow(pid int) {
+	n.hadRanks.Store(true)
+	fd, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return // it has ended already, or Linux is older than 5.3 and shows ranks only by their environment
+	}
+	_ = unix.SetNonblock(fd, true) // never fails
+	rank, v := os.NewFile(uintptr(fd), "rank"), &n.host.verdict
+	v.change(func() { v.ranks[rank] = n })
+	go func() {
+		if proc.AwaitReadable(rank) && !proc.ID(n.front.Load()).Exiting() {
+			v.forget(rank)
+		}
+	}()
+}
+
+func (v *verdict) forget(rank *os.File) {
+	v.change(func() { delete(v.ranks, rank) })
+	_ = rank.Close()
+}
+
+func (v *verdict) change(f func()) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	was := len(v.ranks) > 0
+	f()
+	if is := len(v.ranks) > 0; is != was && v.onOccupied != nil {
+		v.onOccupied(is)
+	}
+}
+
+// ranks returns the pidfds of the ranks that n had when its front was last alive.
+func (n *Node) ranks() []*os.File {
+	v := &n.host.verdict
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(v.ranks)), func(rank *os.File) bool { return v.ranks[rank] != n })
+}
+
+// hasRunningRanks is exact, where ranks may lag.
+func (n *Node) hasRunningRanks() bool { return slices.ContainsFunc(n.ranks(), proc.Pending) }
+
+// putFirstForOOMKiller has Linux, when memory runs out, kill a rank before one of the node's own
+// processes. Those each count the whole cache as theirs, yet to kill one frees none of it, and can end the
+// cache on every node. A user may only raise a score, which is in thousandths of the job's memory.
+func putFirstForOOMKiller(pid int, thousandths int64) {
+	var own, its int64
+	file := fmt.Sprintf("/proc/%d/oom_score_adj", pid)
+	scan("/proc/self/oom_score_adj", "%d", &own)
+	scan(file, "%d", &its)
+	_ = os.WriteFile(file, []byte(strconv.FormatInt(min(max(own+thousandths, its), 1000), 10)), 0) // a rank runs without
+}
