@@ -1,0 +1,125 @@
+package owned
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Private returns an error unless dir is the user's own, nobody else can write to it, and it is
+// Guarded. Whatever is found by a path in it is then the user's, for as long as it exists.
+func Private(dir string) error {
+	path, info, err := walk(dir)
+	switch {
+	case err != nil:
+		return err
+	case othersWrite(path, info):
+		return foreign(fmt.Sprintf("other users can write to %q", path))
+	}
+	root, err := Open(path)
+	if err != nil {
+		return err
+	}
+	return root.Close()
+}
+
+// Guarded returns an error if anybody but the user and root could make dir lead elsewhere, or
+// replace what the user makes in it. They may be able to add names of their own, as in /tmp.
+func Guarded(dir string) error {
+	_, _, err := walk(dir)
+	return err
+}
+
+// walk follows dir from the top, and returns where it leads. What has
+// passed cannot be swapped afterwards, so there is no race.
+func walk(dir string) (at string, here fs.FileInfo, err error) {
+	if !filepath.IsAbs(dir) {
+		wd, err := syscall.Getwd()
+		if err != nil {
+			return "", nil, err
+		}
+		dir = wd + "/" + dir
+	}
+	at = "/"
+	for rest, links := strings.Split(dir, "/"), 0; len(rest) > 0; {
+		next := filepath.Join(at, rest[0])
+		rest = rest[1:]
+		info, err := os.Lstat(next)
+		if err != nil {
+			return "", nil, err
+		}
+		if info.Mode().Type() != fs.ModeSymlink {
+			if err := checkDirectory(next, info); err != nil {
+				return "", nil, err
+			}
+			at, here = next, info
+			continue
+		}
+		if uid := owner(info); uid != os.Geteuid() && uid != 0 && (!isRoot(uid) || othersWrite(at, here)) {
+			return "", nil, anothers(next, info)
+		}
+		if links++; links > maxLinks {
+			return "", nil, &fs.PathError{Op: "open", Path: dir, Err: syscall.ELOOP}
+		}
+		target, err := os.Readlink(next)
+		if err != nil {
+			return "", nil, err
+		}
+		if filepath.IsAbs(target) {
+			at = "/"
+		}
+		rest = append(strings.Split(target, "/"), rest...)
+	}
+	return at, here, nil
+}
+
+func checkDirectory(path string, info fs.FileInfo) error {
+	if uid := owner(info); uid != os.Geteuid() && !isRoot(uid) {
+		root, err := Open(path) // storage may know the user by that number
+		if err != nil {
+			return err
+		}
+		root.Close()
+	}
+	switch {
+	case !info.IsDir():
+		return &fs.PathError{Op: "open", Path: path, Err: syscall.ENOTDIR}
+	case info.Mode()&fs.ModeSticky == 0 && othersWrite(path, info):
+		return foreign(fmt.Sprintf("other users can replace what is in %q, as they can write to it and it is not sticky", path))
+	}
+	return nil
+}
+
+// isRoot reports whether root's files may show with uid. In a user namespace
+// that does not map root, they show as nobody's, as /proc does.
+func isRoot(uid int) bool {
+	proc, err := os.Stat("/proc")
+	return uid == 0 || err == nil && owner(proc) == uid
+}
+
+// othersWrite reports whether anybody but its owner can add names to a directory.
+func othersWrite(path string, info fs.FileInfo) bool {
+	if info.Mode()&0o022 != 0o020 {
+		return info.Mode()&0o002 != 0
+	}
+	_, noACL := unix.Getxattr(path, "system.posix_acl_access", nil) // with one, the group's bits stand for all whom it names
+	return noACL == nil || !isOwnGroup(owner(info), int(info.Sys().(*syscall.Stat_t).Gid))
+}
+
+// isOwnGroup reports whether gid is a user's private group, which is what systems with a umask of 002
+// give each user. It has the user's name or, where names come from a directory service, number.
+func isOwnGroup(uid, gid int) bool {
+	u, noUser := user.LookupId(strconv.Itoa(uid))
+	g, noGroup := user.LookupGroupId(strconv.Itoa(gid))
+	if noUser == nil && noGroup == nil {
+		return u.Username == g.Name || uid == gid && isRoot(uid)
+	}
+	return noGroup != nil && uid == gid && gid == os.Getegid()
+}
