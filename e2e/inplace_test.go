@@ -334,7 +334,7 @@ func TestAnOutsideReaderOfALinkInASnapshotDoesNotDisturbRanks(t *testing.T) {
 	_, storage := writableStorage(t)
 	shell(t, storage, "mkdir env; echo saved >env/f; ln -s $PWD/env/f env/link")
 	treecache(t, "snapshot", "save", storage+"/env", "--out", storage+"/s").ok(t)
-	c := startCluster(t, 1, "--snapshot", storage+"/s", "--unpack", "no")
+	c := startCluster(t, 1, "--snapshot", storage+"/s")
 	outside := startProgram(t, "python3", "-c", `import os, select, sys
 while not select.select([0], [], [], 0)[0]:
     assert os.readlink(sys.argv[1] + sys.argv[2] + "/link") == sys.argv[1] + sys.argv[2] + "/f"`, c.prefix(0), storage+"/env")

@@ -27,17 +27,16 @@ const (
 type way string
 
 const (
-	plain       way = "plain" // no cache
-	noFlag      way = "no-flag"
-	bySoftware  way = "software"
-	byInPlace   way = "in-place"
-	bySnapshot  way = "snapshot"
-	byUnpacking way = "unpacked"
+	plain      way = "plain" // no cache
+	noFlag     way = "no-flag"
+	bySoftware way = "software"
+	byInPlace  way = "in-place"
+	bySnapshot way = "snapshot"
 )
 
 // inNamespace reports whether docs/flags.md says that ranks enter a user namespace.
 func inNamespace(l layout, w way) bool {
-	return w == byInPlace || w == bySnapshot || w == byUnpacking || w == bySoftware && (l == modules || l == editable)
+	return w == byInPlace || w == bySnapshot || w == bySoftware && (l == modules || l == editable)
 }
 
 // An ordinaryJob is a batch script in testdata/parity/jobs.
@@ -98,7 +97,7 @@ func TestOrdinaryJobsAreTheSameWithAndWithoutTheCache(t *testing.T) {
 		t.Run(string(l), func(t *testing.T) {
 			t.Parallel()
 			jobs := slices.DeleteFunc(slices.Clone(ordinaryJobs), func(j ordinaryJob) bool { return j.layouts != nil && !slices.Contains(j.layouts, l) })
-			compareWays(t, coherent, l, []way{plain, noFlag, bySoftware, byInPlace, bySnapshot, byUnpacking}, jobs...)
+			compareWays(t, coherent, l, []way{plain, noFlag, bySoftware, byInPlace, bySnapshot}, jobs...)
 		})
 	}
 }

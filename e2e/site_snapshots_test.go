@@ -44,7 +44,7 @@ print(sum(__import__(f"m{i}").n for i in range(1, 301)), "/mnt/" in sys.modules[
 	read, _ = launch("45042 True False\n", named)
 	assert.Equal(t, 3, read, "after sed -i, an edit in place and a rollback")
 
-	launch("45042 False False\n", "TREECACHE_UNPACK=yes")
+	launch("45042 False False\n")
 	_, stderr := launch("45042 True False\n", named, "TREECACHE_SNAPSHOTS=/absent::"+top+"/old")
 	assert.Contains(t, stderr, `ignoring "/absent"`)
 	assert.Contains(t, stderr, `ignoring "`+top+`/old"`)

@@ -78,7 +78,7 @@ func readText(t *testing.T, dir, name string) string {
 func TestRealSoftwareGivesTheSameResultsAsOnPlainDisk(t *testing.T) {
 	t.Parallel()
 	s := installSite(t)
-	sources := map[string][]string{"live": nil, "saved": append(s.save(t), "--unpack", "no")} // so that all of it goes through FUSE
+	sources := map[string][]string{"live": nil, "saved": s.save(t)}
 	ways := map[string]struct{ flags, before []string }{
 		"prefix":   {[]string{"--path", s.env, "--path", s.dir}, []string{"env", "BY_PREFIX=1"}},
 		"in place": {[]string{"--in-place", s.env, "--in-place", s.dir}, nil},

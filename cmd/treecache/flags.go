@@ -67,17 +67,14 @@ func (f *jobFlags) registerWhat(flags *pflag.FlagSet) {
 	// wait for storage later, as in a timed run. See journal/busy-jobs.md.
 	flags.StringArrayVar(&f.Preloads, "preload", nil, "hold ranks until this `path` is in the job's caches (repeatable)")
 
-	// Gain: 40,000 files load in 6.4 to 7.6 s, where a first launch takes 75 s. Off because
+	// Gain: 40,000 files load in 62 to 85 s, where a first launch takes 96 to 134. Off because
 	// someone must save the tree, ranks see it as it was then, and it takes a user namespace.
-	// Turn it on for a large stack that seldom changes. See journal/unpacking-first.md and
+	// Turn it on for a large stack that seldom changes. See docs/figures.md and
 	// journal/one-plan.md.
 	flags.StringArrayVar(&f.Snapshots, "snapshot", nil, "serve a tree, at its own path, from this saved snapshot `file` (repeatable)")
 
-	// Gain: a tree that ranks read whole loads in 3.1 to 3.7 s unpacked, and 23 to 24 s through FUSE.
-	// "yes" is off because the tree takes the job's memory, and ranks wait for all of it: 2.5 times
-	// the bytes that importing PyTorch reads. Choose it when ranks use most of a tree that is too
-	// large for "auto", and "no" when they need all of the memory. See journal/unpacking-first.md.
-	flags.Var(&f.Unpack, "unpack", "whether nodes unpack saved snapshots to memory before ranks start; auto takes at most 1/16 of the job's memory")
+	flags.String("unpack", "", "")
+	_ = flags.MarkDeprecated("unpack", "and does nothing: the cache's mount serves every saved snapshot")
 
 	// Gain: the root fetches ahead what no guess would foresee. For Python that is little (6.9 to
 	// 7.2 s, against 6.8 to 7.3), since its imports are followed anyway. Off because it needs a run

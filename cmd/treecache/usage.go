@@ -65,7 +65,7 @@ func expandHome(flag *pflag.Flag) {
 
 // siteFlags are those whose defaults a centre can set once, in its modulefile:
 // --tmp-dir by TREECACHE_TMP_DIR, and so on.
-var siteFlags = []string{"interface", "tmp-dir", "storage-ops", "cache-size", "clock-skew", "remote-shell", "unpack"}
+var siteFlags = []string{"interface", "tmp-dir", "storage-ops", "cache-size", "clock-skew", "remote-shell"}
 
 func applySiteDefaults(c *cobra.Command) error {
 	for _, name := range siteFlags {

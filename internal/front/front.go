@@ -13,7 +13,6 @@ import (
 	"kestrel.example/treecache/internal/front/bypass"
 	"kestrel.example/treecache/internal/front/client"
 	"kestrel.example/treecache/internal/front/mount"
-	"kestrel.example/treecache/internal/front/unpack"
 	"kestrel.example/treecache/internal/front/warm"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -34,16 +33,11 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision mount
 	defer runtime.KeepAlive(make([]byte, 32<<20))
 	var counters mount.Counters
 	around := bypass.Sampler{Prefix: local.Dir.Mount(), Storage: storage.SharedDevices}
-	var unpacker unpack.Unpacker
 	traces := newTraces(local)
 	items, err := client.New(local, cache, func(s *status.Front) {
 		counters.Report(s)
-		unpacker.Report(s)
 		s.Bypassed = around.Trees()
-	}, sync.OnceFunc(func() {
-		unpacker.Finish()
-		traces.save()
-	}))
+	}, sync.OnceFunc(traces.save))
 	if err != nil {
 		return err
 	}
@@ -70,9 +64,6 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision mount
 		return err
 	}
 	prepare(local, snapshots, room)
-	if order, err = unpacker.Start(ctx, local, live, snapshots, order, room); err != nil {
-		return err
-	}
 	memoryLimit, _ := job.RAM(os.DirFS("/"))
 	cores := runtime.GOMAXPROCS(0)
 	ahead := plan.New(ctx, root, plan.Config{

@@ -45,8 +45,6 @@ type Spec struct {
 	Snapshots []string
 	// SavedDirs are the directories that those were saved from.
 	SavedDirs []string
-	// Unpack says whether nodes unpack snapshots to memory.
-	Unpack Unpack
 	// Software are the real paths of the software that the launch found or was told, and caches.
 	Software []string
 	// InPlace are absolute paths that ranks see through the cache without a prefix.

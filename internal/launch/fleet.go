@@ -157,7 +157,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()
 		f.notify("this launch's prefix is temporary, since %s: save no path that starts with %q for a later one", temporary, f.Prefix)
 	}
-	if len(spec.Preloads) > 0 || spec.Unpack == job.UnpackYes {
+	if len(spec.Preloads) > 0 {
 		timeout.Stop() // these take as long as their data does
 	}
 	if err := f.await(ctx, ready); err != nil {

@@ -110,7 +110,6 @@ func (n *node) ReadAt(ctx context.Context, p []byte, off int64) error {
 			n.snapshot.decodeAhead(first, n.snapshot.manifest.FrameAt(start+n.record.Extents[0].End-1)-first)
 		}
 	}
-	n.snapshot.served.Add(int64(len(p)))
 	err := n.snapshot.ReadExtents(ctx, n.record.Extents, p, off)
 	if err != nil && !errors.Is(err, format.ErrDamaged) && n.readLive(ctx, p, off) {
 		return nil

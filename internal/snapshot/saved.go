@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync/atomic"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
@@ -36,8 +35,6 @@ type Snapshot struct {
 	manifest *format.Manifest
 	// live is the job's view of storage, or nil outside a job.
 	live view.Node
-	// served counts the bytes of files that have been read.
-	served atomic.Int64
 }
 
 // Open opens the snapshot at the absolute path file in the live view whose top
@@ -122,12 +119,6 @@ func (s *Snapshot) table(ctx context.Context, b format.Block, offset int64) ([]b
 
 // Dir returns the absolute path of the directory that was saved.
 func (s *Snapshot) Dir() string { return s.header.Dir }
-
-// Source returns the snapshot's file.
-func (s *Snapshot) Source() Source { return s.source }
-
-// Served returns how many bytes have been read of the files below Root.
-func (s *Snapshot) Served() int64 { return s.served.Load() }
 
 // Root returns the saved directory as ranks see it.
 func (s *Snapshot) Root() view.Node { return s.node(0, nil) }

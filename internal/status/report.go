@@ -39,7 +39,7 @@ type Phase struct {
 
 // NewReport judges a job that has ended.
 func NewReport(s Summary, phases []Phase, launch Launch) Report {
-	served := (s.used() || s.Ranks.UnpackedBytes > 0) && len(s.Ranks.Bypassed)+len(launch.Left) == 0
+	served := s.used() && len(s.Ranks.Bypassed)+len(launch.Left) == 0
 	return Report{Phases: phases, Served: served, Launch: launch, Advice: strings.Join(s.advice(launch), "\n"), Summary: s}
 }
 
@@ -55,7 +55,7 @@ func (s Summary) advice(launch Launch) (lines []string) {
 	case len(r.Bypassed) > 0:
 		dir := r.Bypassed[0].Dir
 		lines = append(lines, fmt.Sprintf("if ranks only read %q, add --in-place with it; or else read it as %q", dir, "{treecache}"+dir))
-	case !s.used() && r.UnpackedBytes == 0:
+	case !s.used():
 		lines = append(lines, "with no flag, only a program in a conda environment or venv is cached; name other software with --software, and read input below {treecache}")
 	}
 	if slices.ContainsFunc(r.Written, func(p string) bool { return !strings.Contains(p, "__pycache__") }) {
@@ -71,15 +71,15 @@ func (s Summary) advice(launch Launch) (lines []string) {
 func (r Report) verdict() string {
 	claim := "was used"
 	switch {
-	case !r.used() && r.Ranks.UnpackedBytes == 0 && r.Up < r.Nodes:
+	case !r.used() && r.Up < r.Nodes:
 		return "no rank read through the cache on the nodes that answered"
-	case !r.used() && r.Ranks.UnpackedBytes == 0:
+	case !r.used():
 		return "the cache did NOT serve this job: ranks read no file through it"
 	case len(r.Ranks.Bypassed) > 0:
 		claim = "served only PART of this job"
 	}
 	return fmt.Sprintf("the cache %s: ranks got %s and %s (read-ahead included), for %s and %s to storage", claim,
-		size(r.Ranks.ReadBytes+r.Ranks.UnpackedBytes), count(r.Ranks.Lookups, "lookup"), size(r.Storage.Bytes), count(r.Storage.Calls, "call"))
+		size(r.Ranks.ReadBytes), count(r.Ranks.Lookups, "lookup"), size(r.Storage.Bytes), count(r.Storage.Calls, "call"))
 }
 
 // String gives the report to a person, in a few lines at any size.
@@ -91,7 +91,6 @@ func (r Report) String() string {
 		parts = append(parts, fmt.Sprintf("%s %.2f s", p.Name, p.Seconds))
 	}
 	out.row("job", strings.Join(parts, ", "))
-	out.row("unpacked", unlessZero(r.Ranks.UnpackedBytes, size(r.Ranks.UnpackedBytes)+" of saved snapshots, on all nodes together"))
 	if len(r.Left) > 0 {
 		out.row("left", fmt.Sprintf("not cached, and not counted above: %q", first(r.Left, shownProblems)))
 	}

@@ -50,9 +50,6 @@ type Front struct {
 	ReadBytes int64 `json:"read_bytes"`
 	// Opened is 1 once a rank has opened a file, even one that had been read ahead for it.
 	Opened int64 `json:"opened"`
-	// UnpackedBytes is the size of the saved snapshots that ranks now read from the
-	// node's own file system, where nothing counts their calls.
-	UnpackedBytes int64 `json:"unpacked_bytes"`
 	// Hits and Waits count items that were, and were not, in the cache when needed.
 	Hits        int64   `json:"hits"`
 	Waits       int64   `json:"waits"`

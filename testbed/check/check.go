@@ -222,15 +222,15 @@ func (j *judge) differs(c record.Call, truth *world.Entry) string {
 }
 
 // inodeDiffers holds each file to one inode number of its own, under all its names and on all
-// nodes. A file that a node has unpacked has whatever number its disk gave it.
+// nodes.
 func (j *judge) inodeDiffers(c record.Call, truth *world.Entry) string {
-	if !c.Unpacked && j.inodes[truth] == 0 && j.files[c.Ino] == nil {
+	if j.inodes[truth] == 0 && j.files[c.Ino] == nil {
 		j.inodes[truth], j.files[c.Ino] = c.Ino, truth
 	}
 	switch links := max(1, len(truth.Paths)); {
 	case c.Nlink != uint64(links):
 		return fmt.Sprintf("it has %d links where storage has %d", c.Nlink, links)
-	case !c.Unpacked && j.files[c.Ino] != truth:
+	case j.files[c.Ino] != truth:
 		return fmt.Sprintf("inode number %d is another file's, or not the one that this file has had", c.Ino)
 	}
 	return ""

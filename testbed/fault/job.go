@@ -12,14 +12,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/testbed/check"
 	"kestrel.example/treecache/testbed/fault/probe"
 	"kestrel.example/treecache/testbed/fault/record"
@@ -42,8 +40,8 @@ const (
 	savedFile = "saved/stack.snapshot"
 	// absence is how long after the launch absent machines start.
 	absence = 5 * time.Second
-	// unpacking is time enough for nodes to unpack a snapshot.
-	unpacking = 3 * time.Second
+	// opening is time enough for nodes to open a snapshot, and for ranks to start on it.
+	opening = 3 * time.Second
 	// calm is the end of a job, in which no fault starts, so that recovery shows.
 	calm = 8 * time.Second
 	// rankLimit is how long after the world's seconds ranks may still be at work.
@@ -58,7 +56,7 @@ const MinMachines = 3
 type Job struct {
 	rig.Config
 	World world.Spec
-	// Saved serves the stack from a saved snapshot. In place, nodes must also unpack it.
+	// Saved serves the stack from a saved snapshot.
 	Saved bool
 	// Remembered has the job follow an earlier launch of the same software, some of which has changed since.
 	Remembered bool
@@ -146,7 +144,6 @@ func (j Job) prepare(ctx context.Context) (r *run, err error) {
 		flags = []string{"--snapshot", filepath.Join(rig.Storage, savedFile)}
 		if j.InPlace {
 			r.Rank.Misses = 4000
-			flags = append(flags, "--unpack", "yes")
 		}
 	}
 	if j.Preloaded {
@@ -290,7 +287,7 @@ func (r *run) injectAll(ctx context.Context) error {
 	}
 	r.firstTerm = r.shape.Load().term
 	if r.Saved && r.InPlace && r.Long != "" {
-		time.Sleep(unpacking)
+		time.Sleep(opening)
 	}
 	if r.Absent > 0 {
 		p := &play{run: r, ctx: ctx, rng: rand.New(rand.NewPCG(r.World.Seed, 0)), hold: absence}
@@ -360,9 +357,6 @@ func (r *run) finish(ctx context.Context) error {
 	}
 	if stayed := r.shape.Load().term == r.firstTerm; r.Root != "" && stayed != (r.Root == Stays) {
 		err = errors.Join(err, fmt.Errorf("the root did not %s", r.Root))
-	}
-	if r.Saved && r.InPlace && !slices.ContainsFunc(s.Nodes, func(n status.Node) bool { return n.Front.UnpackedBytes > 0 }) {
-		err = errors.Join(err, errors.New("no node unpacked the snapshot"))
 	}
 	text, _ := json.MarshalIndent(s, "", " ") // never fails
 	return errors.Join(err, os.WriteFile(filepath.Join(r.Out, "status.json"), text, 0o644))

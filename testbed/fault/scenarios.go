@@ -26,35 +26,35 @@ func Scenarios() map[string]Job {
 		"healed-cuts":  halfFull(healedCuts()),
 		"healed-split": halfFull(held("split", rig.Tmpfs)),
 
-		"bad-root-disk":   held("bad-root-disk", rig.Ext4),
-		"mount-hang":      held("mount-hang", rig.Tmpfs),
-		"mount-fail":      held("mount-fail", rig.Tmpfs),
-		"lossy-root":      givesWay(held("lossy-root", rig.Tmpfs)),
-		"slow-root":       givesWay(held("slow-root", rig.Tmpfs)),
-		"stall-overlay":   held("stall-root", rig.Overlay),
-		"stall-queue":     held("jam-root", rig.Ext4),
-		"stall-members":   held("stall-members", rig.Ext4),
-		"stall-interior":  held("stall-interior", rig.Ext4),
-		"lose-minority":   held("minority", rig.Tmpfs),
-		"cut-minority":    held("cut-minority", rig.Tmpfs),
-		"all-members":     held("all-members", rig.Ext4),
-		"majority":        held("majority", rig.Tmpfs),
-		"reboot-members":  rebootedMembers(),
-		"reboot-one":      rebootedOne(),
-		"tiny-caches":     tinyCaches(),
-		"forget-most":     held("forget-most", rig.Tmpfs),
-		"moving-cut":      movingCut(),
-		"struck-shards":   struckShards(),
-		"wipe":            held("wipe", rig.Tmpfs),
-		"stop-node":       held("stop-node", rig.Tmpfs),
-		"storage-fail":    crowded(held("storage-fail", rig.Tmpfs)),
-		"storage-stall":   crowded(held("storage-stall", rig.Tmpfs)),
-		"unpacked-stall":  unpacked(held("stall-interior", rig.Ext4)),
-		"unpacked-thrice": unpacked(lostCaches()),
-		"unpacked-faults": unpacked(mixed(rig.Overlay)),
-		"crawling-root":   givesWay(crowded(held("slow-root", rig.Tmpfs))),
-		"preload":         preloaded(),
-		"remembered":      remembered(),
+		"bad-root-disk":  held("bad-root-disk", rig.Ext4),
+		"mount-hang":     held("mount-hang", rig.Tmpfs),
+		"mount-fail":     held("mount-fail", rig.Tmpfs),
+		"lossy-root":     givesWay(held("lossy-root", rig.Tmpfs)),
+		"slow-root":      givesWay(held("slow-root", rig.Tmpfs)),
+		"stall-overlay":  held("stall-root", rig.Overlay),
+		"stall-queue":    held("jam-root", rig.Ext4),
+		"stall-members":  held("stall-members", rig.Ext4),
+		"stall-interior": held("stall-interior", rig.Ext4),
+		"lose-minority":  held("minority", rig.Tmpfs),
+		"cut-minority":   held("cut-minority", rig.Tmpfs),
+		"all-members":    held("all-members", rig.Ext4),
+		"majority":       held("majority", rig.Tmpfs),
+		"reboot-members": rebootedMembers(),
+		"reboot-one":     rebootedOne(),
+		"tiny-caches":    tinyCaches(),
+		"forget-most":    held("forget-most", rig.Tmpfs),
+		"moving-cut":     movingCut(),
+		"struck-shards":  struckShards(),
+		"wipe":           held("wipe", rig.Tmpfs),
+		"stop-node":      held("stop-node", rig.Tmpfs),
+		"storage-fail":   crowded(held("storage-fail", rig.Tmpfs)),
+		"storage-stall":  crowded(held("storage-stall", rig.Tmpfs)),
+		"saved-stall":    savedInPlace(held("stall-interior", rig.Ext4)),
+		"saved-thrice":   savedInPlace(lostCaches()),
+		"saved-faults":   savedInPlace(mixed(rig.Overlay)),
+		"crawling-root":  givesWay(crowded(held("slow-root", rig.Tmpfs))),
+		"preload":        preloaded(),
+		"remembered":     remembered(),
 	}
 }
 
@@ -189,7 +189,7 @@ func remembered() Job {
 	return j
 }
 
-func unpacked(j Job) Job {
+func savedInPlace(j Job) Job {
 	j.Saved, j.InPlace = true, true
 	return j
 }

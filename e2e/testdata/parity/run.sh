@@ -15,8 +15,7 @@ for run; do
 	no-flag) FLAGS=-q ;;
 	software) FLAGS="-q --software $TREE" ;;
 	in-place) FLAGS="-q --in-place $TREE" ;;
-	snapshot) FLAGS="-q --snapshot /shared/fs/tree.snap --unpack no" ;;
-	unpacked) FLAGS="-q --snapshot /shared/fs/tree.snap --unpack yes" ;;
+	snapshot) FLAGS="-q --snapshot /shared/fs/tree.snap" ;;
 	esac
 	echo "$SECONDS s: $run" >&2
 	{

@@ -25,8 +25,6 @@ type Manifest struct {
 	raw     []byte
 	offsets []uint32 // of each record in raw
 	first   []uint32 // record i's children are first[i] up to first[i+1]
-	// firstNames leads from a file's later names to its first.
-	firstNames map[uint32]uint32
 }
 
 type frameStart struct {
@@ -84,14 +82,10 @@ func ParseManifest(b []byte, frameBytes int64) (*Manifest, error) {
 	return m, nil
 }
 
-// index checks that the records form a tree, and finds each one's children
-// and hard links.
+// index checks that the records form a tree, and finds each one's children.
 func (m *Manifest) index() error {
 	m.first = make([]uint32, m.Records()+1)
 	m.first[0] = 1
-	m.firstNames = map[uint32]uint32{}
-	type inode struct{ volume, ino uint64 }
-	linked := map[inode]uint32{}
 	var rec Record
 	parent, depth, levelEnd := 0, 0, 1
 	for i := range m.Records() {
@@ -109,14 +103,6 @@ func (m *Manifest) index() error {
 		m.first[i+1] = uint32(next + rec.Children)
 		if rec.Entry.IsFile() {
 			m.Files, m.Bytes = m.Files+1, min(m.Bytes+rec.Entry.Size, 1<<62)
-		}
-		if e := &rec.Entry; e.Nlink > 1 && !e.IsDir() {
-			id := inode{e.Volume, e.Ino}
-			if first, ok := linked[id]; ok {
-				m.firstNames[uint32(i)] = first
-			} else {
-				linked[id] = uint32(i)
-			}
 		}
 		if i == 0 {
 			if rec.Name != "" || !rec.Entry.IsDir() || rec.Denied != 0 {
@@ -177,15 +163,6 @@ func (m *Manifest) Child(i int, name string) (int, bool) {
 	first, end := m.Children(i)
 	child := first + sort.Search(end-first, func(k int) bool { return string(m.name(first+k)) >= name })
 	return child, child < end && string(m.name(child)) == name
-}
-
-// FirstName returns the first record of the file that record i names. That is
-// i itself, unless it is a hard link to an earlier one.
-func (m *Manifest) FirstName(i int) int {
-	if first, ok := m.firstNames[uint32(i)]; ok {
-		return int(first)
-	}
-	return i
 }
 
 // Frames returns how many frames there are.

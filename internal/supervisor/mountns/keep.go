@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/mount"
-	"kestrel.example/treecache/internal/front/unpack"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -33,15 +31,8 @@ func Keep(local job.Local, outside, ending *os.File, ready func(), lost func(why
 	if err != nil {
 		return err
 	}
-	unpacked, err := unpack.Show(local.Dir)
-	if err != nil {
-		return err
-	}
 	for _, dir := range job.Outermost(local.Spec.SavedDirs) {
-		// An overlay only saves time. It would hide a tree that is unpacked at or below it.
-		if !slices.ContainsFunc(unpacked, func(tree string) bool { return job.Within(tree, dir) }) {
-			_ = mount.Overlay(local.Dir, dir)
-		}
+		_ = mount.Overlay(local.Dir, dir) // it only saves time
 	}
 	for _, dir := range local.Spec.InPlace {
 		if err := patiently(local.Spec, func() error { return guard.bind(local.Dir.Mount()+dir, dir) }); err != nil {

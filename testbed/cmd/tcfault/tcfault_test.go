@@ -118,10 +118,10 @@ func TestNoCallPassesTheDeadlineWhileRootsAreStruckAndTinyCachesRefetch(t *testi
 	assert.Regexp(t, `most fetches [23]`, out)
 }
 
-func TestANodeThatMustUnpackTakesTheLastFetch(t *testing.T) {
+func TestANodeThatOpensASnapshotTakesTheLastFetch(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	out, err := tcfault("scenarios", "unpacked-thrice")
+	out, err := tcfault("scenarios", "saved-thrice")
 	require.NoError(t, err, out)
 	assert.Contains(t, out, "most fetches 3")
 }

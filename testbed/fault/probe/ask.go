@@ -58,13 +58,6 @@ func newAsker(top string) (*asker, error) {
 	return &asker{top: top, buf: buf}, err
 }
 
-// device returns the top's, without asking its file system.
-func (a *asker) device() uint64 {
-	var top unix.Statx_t
-	_ = unix.Statx(unix.AT_FDCWD, a.top, unix.AT_STATX_DONT_SYNC, 0, &top) // the caller has just passed through it
-	return unix.Mkdev(top.Dev_major, top.Dev_minor)
-}
-
 func (a *asker) close() { _ = unix.Munmap(a.buf) }
 
 // ask returns question with its answer filled in.
@@ -82,7 +75,6 @@ func (a *asker) ask(question record.Call) record.Call {
 		if err = a.timed(func() error { return unix.Stat(path, &st) }); err == nil {
 			a.call.Size, a.call.Mode, a.call.ModTime = st.Size, st.Mode, st.Mtim.Nano()
 			a.call.Ino, a.call.Nlink = st.Ino, uint64(st.Nlink) //nolint:unconvert // it has 32 bits on arm64
-			a.call.Unpacked = st.Dev != a.device()
 		}
 	case record.Readlink:
 		err = a.readlink(path)

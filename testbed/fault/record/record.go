@@ -67,8 +67,6 @@ type Call struct {
 	ModTime int64  `json:"mtime_ns,omitempty"`
 	Ino     uint64 `json:"ino,omitempty"`
 	Nlink   uint64 `json:"nlink,omitempty"`
-	// Unpacked says that a stat found the file on another device than the top of storage.
-	Unpacked bool `json:"unpacked,omitempty"`
 }
 
 // SumOf returns the digest by which data is recorded.
