@@ -55,7 +55,11 @@ func execute() error {
 		moveToMemory()
 	}
 	runtime.UnlockOSThread()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	ending := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		ending = append(ending, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), ending...)
 	defer stop()
 	c, err := rootCommand.ExecuteContextC(ctx)
 	if _, silent := errors.AsType[exitStatus](err); err == nil || silent {
