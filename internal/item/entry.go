@@ -24,6 +24,9 @@ type Entry struct {
 	UID, GID     uint32
 	Rdev         uint32
 	Mtime, Ctime Timestamp
+	// Granted is 0, unless storage lets the job's user do more than Mode says, as an ACL
+	// can. It then holds all of their rights: R_OK and X_OK.
+	Granted uint8
 
 	// Target is a symlink's target.
 	Target string
@@ -59,7 +62,7 @@ func (e Entry) Append(w wire.Writer) wire.Writer {
 	return w.Uint(e.Volume).Uint(e.Ino).Int(e.Size).Int(e.Blocks).
 		Uint(uint64(e.Mode)).Uint(uint64(e.Nlink)).Uint(uint64(e.UID)).Uint(uint64(e.GID)).Uint(uint64(e.Rdev)).
 		Int(e.Mtime.Sec).Uint(uint64(e.Mtime.Nsec)).Int(e.Ctime.Sec).Uint(uint64(e.Ctime.Nsec)).
-		Text(e.Target).Bool(e.Shared).Bool(e.Inline).Bool(e.ByName)
+		Uint(uint64(e.Granted)).Text(e.Target).Bool(e.Shared).Bool(e.Inline).Bool(e.ByName)
 }
 
 // Entry decodes the answer to a KindEntry key, or returns its refusal.
@@ -73,7 +76,7 @@ func (a Answer) Entry() (Entry, error) {
 		Volume: r.Uint(), Ino: r.Uint(), Size: r.Int(), Blocks: r.Int(),
 		Mode: u32(), Nlink: u32(), UID: u32(), GID: u32(), Rdev: u32(),
 		Mtime: Timestamp{r.Int(), u32()}, Ctime: Timestamp{r.Int(), u32()},
-		Target: r.Text(), Shared: r.Bool(), Inline: r.Bool(), ByName: r.Bool(),
+		Granted: uint8(r.Below(8)), Target: r.Text(), Shared: r.Bool(), Inline: r.Bool(), ByName: r.Bool(),
 	}
 	return e, r.Close()
 }

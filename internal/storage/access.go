@@ -1,6 +1,10 @@
 package storage
 
 import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 
@@ -31,19 +35,39 @@ func (u user) shift(e item.Entry) uint32 {
 	return 0
 }
 
-// may reports whether e's mode gives u a right: R_OK or X_OK.
+// may reports whether e's mode, or what is granted beyond it, gives u a right: R_OK or X_OK.
 func (u user) may(e item.Entry, right uint32) bool {
-	return u.uid == 0 || e.Mode>>u.shift(e)&right != 0
+	return u.uid == 0 || (e.Mode>>u.shift(e)|uint32(e.Granted))&right != 0
 }
 
-// hiddenRights returns the mode bits for what storage lets the user do with h
-// although its mode says no, as an ACL can. The nodes' kernels go by the mode
-// alone. Storage is asked only about rights that the mode denies.
-func (c *call) hiddenRights(h *handle, e item.Entry) (uint32, error) {
-	var bits uint32
+// mayByACL is may for a file that has a POSIX ACL.
+func (u user) mayByACL(e item.Entry, acl item.ACL, right uint32) bool {
+	var inGroup, byGroup bool
+	withinMask := e.Mode>>3&right != 0
+	for _, rule := range acl {
+		gives := uint32(rule.Rights)&right != 0
+		switch {
+		case rule.Tag == item.ACLOwner && int(e.UID) == u.uid, rule.Tag == item.ACLOthers && !inGroup:
+			return gives
+		case rule.Tag == item.ACLUser && int(rule.ID) == u.uid:
+			return gives && withinMask
+		case rule.Tag == item.ACLOwningGroup && slices.Contains(u.groups, int(e.GID)),
+			rule.Tag == item.ACLGroup && slices.Contains(u.groups, int(rule.ID)):
+			inGroup, byGroup = true, byGroup || gives
+		}
+	}
+	return byGroup && withinMask
+}
+
+// granted returns the Granted of h, whose entry is e. Storage is asked only about rights that the mode denies.
+func (c *call) granted(h *handle, e item.Entry) (uint8, error) {
+	var byMode, beyond uint32
 	for _, right := range []uint32{unix.R_OK, unix.X_OK} {
-		matters := e.IsDir() || e.IsFile() && (right == unix.R_OK || e.Mode&0o111 != 0)
-		if !matters || c.user.may(e, right) {
+		if c.user.may(e, right) {
+			byMode |= right
+			continue
+		}
+		if !e.IsDir() && (!e.IsFile() || right == unix.X_OK && e.Mode&0o111 == 0) {
 			continue
 		}
 		if err := c.spend(); err != nil {
@@ -51,10 +75,69 @@ func (c *call) hiddenRights(h *handle, e item.Entry) (uint32, error) {
 		}
 		switch err := unix.Access(h.procPath(), right); {
 		case err == nil:
-			bits |= right << c.user.shift(e)
+			beyond |= right
 		case !isDenial(err):
 			return 0, c.failed("check access to", h, err)
+		default:
+			if err := c.denial(h.path, h, e, right); !item.IsRefusal(err) {
+				return 0, err
+			}
 		}
 	}
-	return bits, nil
+	if beyond == 0 {
+		return 0, nil
+	}
+	return uint8(byMode | beyond), nil
+}
+
+// denial returns the error for name, given that storage has denied a right to h, whose entry is e.
+// That is a refusal only if h's permissions say so too. A server also denies while it cannot
+// look up the user's groups, or a ticket is being renewed, and such a failure passes.
+func (c *call) denial(name string, h *handle, e item.Entry, right uint32) error {
+	u := c.user
+	if u.uid == 0 {
+		u = user{uid: -1} // a server may take root for nobody
+	}
+	allowed := u.may(e, right)
+	if h.mount.class == local || !allowed && e.Mode>>3&right == 0 { // the group's bits bound a POSIX ACL
+		return denied(name)
+	}
+	attribute := item.ACLAttribute
+	if h.mount.fsType == "nfs4" {
+		attribute = "system.nfs4_acl"
+	}
+	if err := c.spend(); err != nil {
+		return err
+	}
+	const longestValue = 64 << 10
+	value := make([]byte, longestValue)
+	switch n, err := unix.Getxattr(h.procPath(), attribute, value); {
+	case err == nil && attribute == item.ACLAttribute:
+		allowed = u.mayByACL(e, item.DecodeACL(value[:n]), right)
+	case err == nil:
+		allowed = allowed && !deniesByName(value[:n], right)
+	case !isDenial(err) && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.EOPNOTSUPP):
+		return c.failed("read the ACL of", h, err)
+	}
+	if !allowed {
+		return denied(name)
+	}
+	return fmt.Errorf("storage denies the job's user access to %q, though its permissions allow it; "+
+		"the server may not know the user's groups or credentials", h.path)
+}
+
+// deniesByName reports whether an NFS 4 ACL (RFC 7530, section 6.2.1) denies a right to any user
+// or group by name. The mode shows the other rules, and only the server knows whom a name means.
+func deniesByName(acl []byte, right uint32) bool {
+	const countSize, ruleSize, deny, inheritOnly, readData, execute = 4, 16, 1, 8, 0x1, 0x20
+	wanted := map[uint32]uint32{unix.R_OK: readData, unix.X_OK: execute}[right]
+	for acl = acl[min(len(acl), countSize):]; len(acl) >= ruleSize; {
+		word := func(i int) uint32 { return binary.BigEndian.Uint32(acl[4*i:]) }
+		who := acl[ruleSize:min(len(acl), ruleSize+int(word(3)))]
+		if word(0) == deny && word(1)&inheritOnly == 0 && word(2)&wanted != 0 && !bytes.HasSuffix(who, []byte("@")) {
+			return true
+		}
+		acl = acl[min(len(acl), ruleSize+(len(who)+3)&^3):]
+	}
+	return false
 }

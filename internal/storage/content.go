@@ -61,7 +61,7 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 	case st.Ctime != file.Ctime || st.Size != file.Size:
 		return changedFile(path, st, st.Nlink != file.Nlink && st.Mtime == file.Mtime)
 	case isDenial(readErr):
-		return denied(path)
+		return c.denial(path, h, file, unix.R_OK)
 	case readErr != nil:
 		return readErr
 	}

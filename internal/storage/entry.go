@@ -176,11 +176,9 @@ func (q *entryCall) prove(h *handle) (item.Entry, error) {
 	}
 
 	e := h.seen.Entry
-	rights, err := q.hiddenRights(h, e)
-	if err != nil {
+	if e.Granted, err = q.granted(h, e); err != nil {
 		return e, err
 	}
-	e.Mode |= rights
 	switch {
 	case e.IsDir():
 		e.ByName = e.Size > hugeDirectory || !q.user.may(e, unix.R_OK)
@@ -264,7 +262,7 @@ func (q *entryCall) readContent(h *handle) (bool, error) {
 	h.current = false
 	err := q.fill(h, &q.content, int(h.seen.Size))
 	if isDenial(err) {
-		return false, nil
+		return false, nil // it has attributes all the same, and a read of its chunk judges the denial
 	}
 	return true, err
 }

@@ -107,7 +107,7 @@ func (l *lister) attempt() error {
 		return err
 	}
 	if isDenial(readErr) {
-		return denied(l.path)
+		return l.denial(l.path, h, st.Entry, unix.R_OK)
 	}
 	return readErr
 }

@@ -97,7 +97,7 @@ func (q *entryCall) proveMiss(errno unix.Errno) error {
 	case errno == unix.ENAMETOOLONG:
 		return refuse(errno, "the last name in %q is too long for storage", q.Path)
 	case isDenial(errno) && unchanged:
-		return denied(q.Path)
+		return q.denial(q.Path, q.dir, q.Parent, unix.X_OK)
 	case isDenial(errno):
 		return changedAround(q.Path)
 	case errno != unix.ENOENT:

@@ -38,6 +38,7 @@ type quirks struct {
 	statFailures                  atomic.Int64
 	laterPageFailures, firstPages atomic.Int64
 	requests, bytesRead           atomic.Int64
+	denials                       atomic.Int64 // how many more opens, and lookups of "denied", fail with EACCES
 }
 
 func onQuirks(t testing.TB, q *quirks) site {
@@ -90,6 +91,9 @@ func (q *quirks) distort(a *fuse.Attr) {
 }
 
 func (f quirkyFS) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if name == "denied" && f.denials.Add(-1) >= 0 {
+		return fuse.EACCES
+	}
 	defer f.distort(&out.Attr)
 	status := f.RawFileSystem.Lookup(cancel, in, name, out)
 	if f.lazySize != nil && out.IsRegular() {
@@ -114,6 +118,9 @@ func (f quirkyFS) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.
 }
 
 func (f quirkyFS) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if f.denials.Add(-1) >= 0 {
+		return fuse.EACCES
+	}
 	if f.noDirectIO && in.Flags&syscall.O_DIRECT != 0 {
 		return fuse.EINVAL
 	}
@@ -124,6 +131,13 @@ func (f quirkyFS) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOu
 	}
 	defer func() { out.OpenFlags, out.BackingID = flags, 0 }()
 	return f.RawFileSystem.Open(cancel, in, out)
+}
+
+func (f quirkyFS) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if f.denials.Add(-1) >= 0 {
+		return fuse.EACCES
+	}
+	return f.RawFileSystem.OpenDir(cancel, in, out)
 }
 
 func (f quirkyFS) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {

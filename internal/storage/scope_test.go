@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"encoding/binary"
 	"fmt"
 	"os"
 	"path"
@@ -200,27 +199,4 @@ func TestUnreadableFilesAndDirectoriesAnswerAsOnStorage(t *testing.T) {
 	_, err := j.names("searchable")
 	assertRefusal(t, unix.EACCES, err)
 	j.refuses("closed/a", unix.EACCES)
-}
-
-func TestRightsGivenByAnACLShowInTheMode(t *testing.T) {
-	s := onTmpfs(t)
-	s.write("d/a", "a")
-	// Each row is a tag, its rights and an id: owner, one user, group, mask, others.
-	type row struct {
-		Tag, Rights uint16
-		ID          uint32
-	}
-	for name, rights := range map[string]uint16{"d": 5, "d/a": 4} {
-		acl, err := binary.Append([]byte{2, 0, 0, 0}, binary.LittleEndian,
-			[]row{{1, rights | 2, 0}, {2, rights, nobody}, {4, 0, 0}, {16, rights, 0}, {32, 0, 0}})
-		require.NoError(t, err)
-		require.NoError(t, os.Chown(s.at(name), 0, 12345))
-		require.NoError(t, unix.Setxattr(s.at(name), "system.posix_acl_access", acl, 0))
-	}
-	becomeNobody(s)
-	j := s.start()
-	assert.EqualValues(t, 0o755, j.stat("d").Mode&0o777)
-	assert.False(t, j.stat("d").ByName)
-	assert.EqualValues(t, 0o644, j.stat("d/a").Mode&0o777)
-	j.gives("d/a", "a")
 }

@@ -116,7 +116,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 }
 
 func (fs *fileSystem) attr(e item.Entry) fuse.Attr {
-	if e.IsSymlink() {
+	if e = owned(e); e.IsSymlink() {
 		e.Size = int64(len(fs.target(e)))
 	}
 	return fuse.Attr{

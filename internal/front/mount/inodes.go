@@ -26,6 +26,7 @@ type inode struct {
 	name     string
 	identity identity
 	lookups  uint64 // guarded by inodes.mu
+	acl      []byte
 }
 
 // find returns n's node, which it looks up again if that was not kept.
@@ -76,6 +77,12 @@ func (t *inodes) get(id uint64) *inode {
 	return t.byID[id]
 }
 
+func (t *inodes) aclOf(id uint64) []byte {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.byID[id].acl
+}
+
 func (t *inodes) identify(parent *inode, name string, e item.Entry) identity {
 	if e.IsDir() {
 		return identity{parent: parent, name: name}
@@ -100,7 +107,7 @@ func (t *inodes) hold(parent *inode, name string, child view.Node) uint64 {
 		if len(t.byID) > maxKept && !entry.IsDir() && entry.Size <= item.ChunkSize && !entry.IsSymlink() {
 			child = nil
 		}
-		n.node, n.parent, n.name = child, parent, name
+		n.node, n.parent, n.name, n.acl = child, parent, name, aclOf(entry)
 	}
 	n.lookups++
 	return id

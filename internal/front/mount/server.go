@@ -51,6 +51,7 @@ func newServer(fd int, root view.Node, o Options) *server {
 		MaxWrite:                 maxRead,
 		MaxBackground:            maxBackground,
 		DisableReadDirPlus:       true,
+		EnableAcl:                true,
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,
 		// A file system that can stack on others cannot lie under as many.

@@ -67,6 +67,9 @@ const (
 	denials
 )
 
+// grants is how many values Entry.Granted has. It is stored above a record's denials.
+const grants = 8
+
 // An Extent is a run of a file's bytes.
 type Extent struct {
 	// End is the offset in the file at which the run ends, and the next begins.
@@ -80,7 +83,7 @@ const Hole = -1
 
 func (rec *Record) append(w wire.Writer) wire.Writer {
 	e := &rec.Entry
-	w = w.Text(rec.Name).Uint(uint64(rec.Denied)).Uint(uint64(e.Mode)).
+	w = w.Text(rec.Name).Uint(uint64(rec.Denied) + uint64(e.Granted)*uint64(denials)).Uint(uint64(e.Mode)).
 		Uint(e.Volume).Uint(e.Ino).Uint(uint64(e.Size)).Uint(uint64(e.Blocks)).
 		Uint(uint64(e.Nlink)).Uint(uint64(e.UID)).Uint(uint64(e.GID)).Uint(uint64(e.Rdev)).
 		Int(e.Mtime.Sec).Uint(uint64(e.Mtime.Nsec)).Int(e.Ctime.Sec).Uint(uint64(e.Ctime.Nsec))
@@ -105,10 +108,11 @@ func (rec *Record) parse(b []byte) bool {
 	r := wire.NewReader(b)
 	u32 := func() uint32 { return uint32(r.Below(1 << 32)) }
 	stamp := func() item.Timestamp { return item.Timestamp{Sec: r.Int(), Nsec: uint32(r.Below(1e9))} }
+	name, access := r.Text(), Denial(r.Below(grants*int(denials)))
 	*rec = Record{
-		Name: r.Text(), Denied: Denial(r.Below(int(denials))), Extents: rec.Extents[:0],
+		Name: name, Denied: access % denials, Extents: rec.Extents[:0],
 		Entry: item.Entry{
-			Mode: u32(), Volume: r.Uint(), Ino: r.Uint(), Size: readSize(r), Blocks: readSize(r),
+			Granted: uint8(access / denials), Mode: u32(), Volume: r.Uint(), Ino: r.Uint(), Size: readSize(r), Blocks: readSize(r),
 			Nlink: u32(), UID: u32(), GID: u32(), Rdev: u32(), Mtime: stamp(), Ctime: stamp(),
 		},
 	}

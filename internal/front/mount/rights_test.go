@@ -1,0 +1,18 @@
+package mount
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+func TestRightsThatNoACLCanShowOpenAFileToNobodyElse(t *testing.T) {
+	e := item.Entry{Mode: unix.S_IFREG | 0o600, UID: user + 1, Granted: unix.R_OK}
+	shown := fileSystemOf(emptyDir{}).attr(e)
+	assert.Equal(t, e.Mode, shown.Mode)
+	assert.Equal(t, user, shown.Uid)
+	assert.Nil(t, aclOf(e))
+}

@@ -1,0 +1,15 @@
+# An NFS server that lost the user's group for seconds denied them for the whole job
+
+Case: `leads-passing-denial-on-nfs`. Section: 3. Status: fixed.
+
+**Found by** an independent tester (a model) of earlier testers' leads.
+
+**How it showed.** With `rpc.mountd --manage-gids` and the group gone for a few seconds, a job and a snapshot kept the `EACCES` for good.
+
+**Cause.** The root took the first `EACCES` or `EPERM` for a lasting answer, and put it in the ledger.
+
+**Fix.** A denial is an answer only if it comes from a local disk, or the mode, a POSIX ACL or an NFS 4 rule that denies by name explains it. Any other is retried for 10
+s, and is then an `EIO` that nothing keeps. A denial that lasts but that no permission shows, as with over 16 groups on NFS, is therefore an `EIO` that names it. A true
+denial may cost one more operation, to read the ACL.
+
+**Test.** `TestDenialThatTheModeContradictsPasses`, seen to fail without the fix. `TestDenialByAnACLOnSharedStorageIsAnAnswer` guards the other side.
