@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/dustin/go-humanize"
 
 	"kestrel.example/treecache/internal/job"
@@ -104,7 +105,7 @@ func openSnapshot(file string, files *storage.Planner) (version, dir string, err
 	notify("%v", info)
 	if changed, when := info.ChangedSince(snapshot.InstallDirs(info.Dir, files.List)); changed != "" {
 		notify("%q changed %s, so packages were probably installed or removed after that save. Ranks will NOT see them; to save again: "+
-			"treecache snapshot save %q --out %q", changed, humanize.Time(when), info.Dir, file)
+			"treecache snapshot save %s --out %s", changed, humanize.Time(when), shellescape.Quote(info.Dir), shellescape.Quote(file))
 	}
 	return version, info.Dir, nil
 }

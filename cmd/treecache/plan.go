@@ -9,7 +9,6 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/storage"
-	"kestrel.example/treecache/internal/supervisor"
 )
 
 func init() {
@@ -59,7 +58,9 @@ This is for launchers of your own. "treecache run" does it for you.`,
 			if err := job.Save(out, spec); err != nil {
 				return err
 			}
-			supervisor.ResetStarts(out)
+			if err := job.ResetStarts(out); err != nil {
+				return err
+			}
 			// Whatever is changed once this command has ended must come after the instant.
 			return storage.AwaitClock(c.Context(), spec.Instant.Add(spec.Skew))
 		},

@@ -9,10 +9,14 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/owned"
 )
 
 // A job file is the magic, the Spec as compressed gob, and a CRC of both.
@@ -72,10 +76,9 @@ func Load(path string) (s *Spec, err error) {
 			return nil, fmt.Errorf("read job file: %w", err)
 		}
 		defer f.Close()
-		err = checkPrivate(f)
 	}
 	var data []byte
-	if err == nil {
+	if err = checkPrivate(f); err == nil {
 		data, err = io.ReadAll(io.LimitReader(f, maxFileBytes))
 	}
 	if err == nil {
@@ -95,7 +98,15 @@ func checkPrivate(f *os.File) error {
 	if err != nil {
 		return err
 	}
-	if info.Mode().IsRegular() && info.Mode()&0o077 != 0 {
+	var holder unix.Statfs_t
+	isFIFO := info.Mode().Type() == fs.ModeNamedPipe && (unix.Fstatfs(int(f.Fd()), &holder) != nil || holder.Type != unix.PIPEFS_MAGIC)
+	if !info.Mode().IsRegular() && !isFIFO { // a pipe or socket, which has no name by which another user could reach it
+		return nil
+	}
+	if err := owned.File(f); err != nil {
+		return fmt.Errorf("%w; plan a new job, and keep its file where only you can write", err)
+	}
+	if info.Mode()&0o022 != 0 || info.Mode()&0o077 != 0 && !isFIFO {
 		return fmt.Errorf("it holds the job's key, but is open to other users (mode %04o); plan a new job, and keep its file at mode 0600", info.Mode().Perm())
 	}
 	return nil

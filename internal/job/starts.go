@@ -4,11 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
+	"regexp"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/owned"
 )
 
 // With `plan` and `node`, a node can be started twice from one job file, as after a reboot. It has
@@ -23,6 +24,41 @@ func (s *Spec) NoteName(about any) string {
 	return fmt.Sprintf("%016x-%v.started", s.Key.Number("name"), about)
 }
 
+// noteName matches what NoteName returns.
+var noteName = regexp.MustCompile(`^[0-9a-f]{16}-\w+\.started$`)
+
+// ResetStarts makes the directory in which a new job's nodes note their starts. If there can be none, they
+// are only unsure of themselves. It fails if something else has that name.
+func ResetStarts(jobFile string) error {
+	dir, err := owned.Make(StartsOf(jobFile))
+	if errors.Is(err, owned.ErrForeign) || errors.Is(err, unix.ENOTDIR) {
+		return fmt.Errorf("the job's nodes have nowhere to note their starts: %w; have it removed, or choose another --out", err)
+	} else if err != nil {
+		return nil
+	}
+	defer dir.Close()
+	notes, _ := fs.ReadDir(dir.FS(), ".") // what is left is in no job's way
+	for _, note := range notes {
+		if note.Type() == fs.ModeSymlink && noteName.MatchString(note.Name()) {
+			_ = dir.Remove(note.Name())
+		}
+	}
+	return nil
+}
+
+// Note leaves a note in a directory of the user's own. If there is one of that name, it returns its text and fs.ErrExist.
+func Note(dir, name, text string) (first string, err error) {
+	notes, err := owned.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	defer notes.Close()
+	if err = notes.Symlink(text, name); errors.Is(err, fs.ErrExist) {
+		first, _ = notes.Readlink(name)
+	}
+	return first, err
+}
+
 // PredatesBoot reports whether this machine may have been booted since the job was planned.
 func (s *Spec) PredatesBoot() bool {
 	var machine unix.Sysinfo_t
@@ -35,10 +71,8 @@ func (s *Spec) Claim(id string) bool {
 	if s.File == "" { // no node of it can be started twice
 		return true
 	}
-	note := filepath.Join(StartsOf(s.File), s.NoteName("job"))
-	err := os.Symlink(id, note)
+	first, err := Note(StartsOf(s.File), s.NoteName("job"), id)
 	if errors.Is(err, fs.ErrExist) {
-		first, _ := os.Readlink(note)
 		return first == id
 	}
 	// If no note can be written, only a machine that has been up since the plan can be sure.

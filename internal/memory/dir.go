@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -20,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/owned"
 )
 
 const (
@@ -38,12 +38,14 @@ const (
 	TraceLife = 7 * 24 * time.Hour
 	// LabelName is the file in a memory that says what software it is of.
 	LabelName = "software"
-	// QuotaName is the file beside the memories that has their size since they met a quota.
-	QuotaName = "size-within-quota"
 )
 
-// ownName matches memories, also those of earlier releases. The user may keep other files beside them.
-var ownName = regexp.MustCompile(`^(memory-[0-9a-f]{32}|[0-9a-f]{32}\.(data|index))$`)
+// The user may keep other files beside memories, and a colleague can give a memory's name to any directory beside it.
+var (
+	ownName = regexp.MustCompile(`^memory-[0-9a-f]{32}$`)
+	// partName matches the files that launches write in a memory, also those of earlier releases.
+	partName = regexp.MustCompile(`^(` + LabelName + `|new-\d+|\d{8}\.snap(\.draft)?|[0-9a-f]{10,16}\.(trace|order|misses)(\.roster|\.used)?)$`)
+)
 
 // Dir returns the directory of the user's memories.
 func Dir() (string, error) {
@@ -93,22 +95,85 @@ func prepare(label string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	dir = fmt.Sprintf("%s/memory-%x", dir, xxh3.HashString128(label).Bytes())
+	// Colleagues may share the directory, but not a memory.
+	dir = fmt.Sprintf("%s/memory-%x", dir, xxh3.HashString128Seed(label, uint64(os.Geteuid())).Bytes())
+	own, err := Make(dir)
+	if err != nil {
+		return "", err
+	}
+	defer own.Close()
 	// Its time puts it last in line to be removed. One that cannot be written can still be read.
-	if err := os.Chtimes(dir+"/"+LabelName, time.Now(), time.Now()); err != nil && unix.Access(dir+"/"+LabelName, unix.F_OK) != nil {
-		if err := cmp.Or(os.MkdirAll(dir, 0o700), WriteFile(dir+"/"+LabelName, []byte(label))); err != nil {
+	if err := own.Chtimes(LabelName, time.Now(), time.Now()); err != nil && unix.Access(dir+"/"+LabelName, unix.F_OK) != nil {
+		if err := WriteFile(dir+"/"+LabelName, []byte(label)); err != nil {
 			return "", err
 		}
 	}
 	return filepath.EvalSymlinks(dir)
 }
 
-func defaultSize(dir string) int64 {
-	text, _ := os.ReadFile(filepath.Join(dir, QuotaName)) // mostly there is none
-	if size, err := strconv.ParseInt(string(text), 10, 64); err == nil {
-		return size
+// Make opens the memory in dir, which it makes if need be.
+func Make(dir string) (*os.Root, error) {
+	if own, err := owned.Open(dir); !errors.Is(err, fs.ErrNotExist) {
+		return own, err
 	}
-	return DefaultSize
+	if err := os.MkdirAll(filepath.Dir(dir), 0o700); err != nil {
+		return nil, err
+	}
+	return owned.Make(dir)
+}
+
+// RemoveParts removes those of names that a launch has written in the memory in dir, and that pass the test if there is one.
+func RemoveParts(dir string, names []string, test func(fs.FileInfo) bool) error {
+	own, err := owned.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer own.Close()
+	var failure error
+	for _, name := range names {
+		if !partName.MatchString(name) {
+			continue
+		}
+		if info, err := own.Lstat(name); err == nil && info.Mode().IsRegular() && (test == nil || test(info)) {
+			if err := own.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+				failure = cmp.Or(failure, err)
+			}
+		}
+	}
+	return failure
+}
+
+// Remove removes the memory in dir. The directory stays if it holds anything else, or a job has just added to it.
+func Remove(dir string) error {
+	entries, err := os.ReadDir(dir)
+	var names []string
+	for _, e := range entries {
+		names = append(names, e.Name())
+	}
+	if err == nil {
+		err = RemoveParts(dir, names, nil)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	_ = unix.Rmdir(dir)
+	return nil
+}
+
+// QuotaFile returns the file beside the user's memories in dir that has their size since they met a quota.
+func QuotaFile(dir string) string { return fmt.Sprint(dir, "/size-within-quota-", os.Geteuid()) }
+
+func defaultSize(dir string) int64 {
+	file, err := os.Open(QuotaFile(dir))
+	if err != nil { // mostly there is none
+		return DefaultSize
+	}
+	defer file.Close()
+	var size int64
+	if _, err := fmt.Fscan(file, &size); err != nil || owned.File(file) != nil {
+		return DefaultSize
+	}
+	return size
 }
 
 // program names what a command loads: by its script and imports if it has any, or
@@ -140,7 +205,7 @@ func (i Info) Label() string {
 // measured leaves out any file that another job has just removed.
 func (i Info) measured() Info {
 	_ = filepath.Walk(i.Path, func(_ string, file fs.FileInfo, err error) error {
-		if err == nil && !file.IsDir() {
+		if err == nil && !file.IsDir() && partName.MatchString(file.Name()) {
 			i.Size += file.Size()
 			if file.ModTime().After(i.Used) {
 				i.Used = file.ModTime()
@@ -151,14 +216,19 @@ func (i Info) measured() Info {
 	return i
 }
 
-// List returns the memories in dir, the one that has been unused for longest first.
+// List returns the user's memories in dir, the one that has been unused for longest first.
 func List(dir string, except ...string) (all []Info, _ error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	for _, entry := range entries {
-		if m := (Info{Path: filepath.Join(dir, entry.Name())}); ownName.MatchString(entry.Name()) && !slices.Contains(except, m.Path) {
+		m := Info{Path: filepath.Join(dir, entry.Name())}
+		if !ownName.MatchString(entry.Name()) || slices.Contains(except, m.Path) {
+			continue
+		}
+		if own, err := owned.Open(m.Path); err == nil {
+			own.Close()
 			all = append(all, m.measured())
 		}
 	}
@@ -169,8 +239,11 @@ func List(dir string, except ...string) (all []Info, _ error) {
 // Clear removes the memories in dir. Jobs that are using them carry on.
 func Clear(dir string) error {
 	all, err := List(dir)
-	for _, m := range append(all, Info{Path: filepath.Join(dir, QuotaName)}) {
-		err = cmp.Or(err, os.RemoveAll(m.Path))
+	for _, m := range all {
+		err = cmp.Or(err, Remove(m.Path))
+	}
+	if left := unix.Unlink(QuotaFile(dir)); !errors.Is(left, fs.ErrNotExist) {
+		err = cmp.Or(err, left)
 	}
 	return err
 }

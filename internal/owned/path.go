@@ -1,6 +1,8 @@
 package owned
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -35,6 +37,25 @@ func Private(dir string) error {
 func Guarded(dir string) error {
 	_, _, err := walk(dir)
 	return err
+}
+
+// MakeGuarded makes dir and its parents if need be, unless it would not be Guarded.
+func MakeGuarded(dir string) error {
+	if err := Guarded(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return cmp.Or(os.MkdirAll(dir, 0o700), Guarded(dir))
+}
+
+// MakePrivate makes dir in a directory that is Guarded, unless it is there and Private.
+func MakePrivate(dir string) error {
+	if err := Guarded(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return Private(dir)
 }
 
 // walk follows dir from the top, and returns where it leads. What has

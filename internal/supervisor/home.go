@@ -8,12 +8,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -45,7 +45,10 @@ func claim(dir job.Dir) (*home, error) {
 }
 
 func (h *home) take() (err error) {
-	if err := makeOwn(string(h.Dir)); err != nil {
+	if _, err := os.Readlink(string(h.Dir)); err == nil {
+		return errors.New("it is not a directory")
+	}
+	if err := owned.MakePrivate(string(h.Dir)); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(string(h.Dir))
@@ -91,28 +94,6 @@ func (h *home) clear() (err error) {
 		}
 	}
 	return errors.Join(err, os.RemoveAll(h.Entrance()))
-}
-
-// makeOwn makes a private directory, unless the user has one there.
-func makeOwn(dir string) error {
-	if err := unix.Mkdir(dir, 0o700); !errors.Is(err, unix.EEXIST) {
-		return err
-	}
-	return checkOwn(dir)
-}
-
-func checkOwn(dir string) error {
-	info, err := os.Lstat(dir)
-	if err != nil {
-		return err
-	}
-	if !info.IsDir() {
-		return errors.New("it is not a directory")
-	}
-	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() {
-		return fmt.Errorf("it belongs to another user (%d)", owner)
-	}
-	return nil
 }
 
 // announce tells `treecache exec` how the node's start went.

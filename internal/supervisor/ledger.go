@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/root/ledger"
 )
 
@@ -43,10 +44,12 @@ func (n *Node) markStart(jobFile, name string) ledger.Standing {
 	if jobFile == "-" {
 		jobFile, _ = os.Readlink("/proc/self/fd/0") // a pipe's name leads nowhere
 	}
-	mark := func(dir string) error { return os.Symlink("started", filepath.Join(dir, name)) }
 	local := userDir("/var/tmp")
-	_, notHere := os.Lstat(filepath.Join(local, name))
-	switch err := mark(job.StartsOf(jobFile)); {
+	notHere := owned.Private(local)
+	if notHere == nil {
+		_, notHere = os.Lstat(filepath.Join(local, name))
+	}
+	switch _, err := job.Note(job.StartsOf(jobFile), name, "started"); {
 	case notHere == nil, errors.Is(err, fs.ErrExist):
 		return ledger.Recovering
 	case err == nil && !n.Spec.PredatesBoot():
@@ -54,18 +57,11 @@ func (n *Node) markStart(jobFile, name string) ledger.Standing {
 	case err == nil:
 		return ledger.Unsure // even plan's directory could be on an old disk
 	}
-	if makeOwn(local) == nil {
+	if owned.MakePrivate(local) == nil {
 		removeOld(local, "*.started", 90*24*time.Hour)
-		_ = mark(local) // it can show that the node has run, though never that it has not
+		_, _ = job.Note(local, name, "started") // it can show that the node has run, though never that it has not
 	}
 	return ledger.Unsure
-}
-
-// ResetStarts makes the directory in which a new job's nodes note their starts. If it
-// cannot, they are only unsure of themselves.
-func ResetStarts(jobFile string) {
-	_ = makeOwn(job.StartsOf(jobFile))
-	removeOld(job.StartsOf(jobFile), "*-*.*", -job.MaxSkew)
 }
 
 func userDir(parent string) string {
@@ -78,7 +74,7 @@ func userDir(parent string) string {
 func openInShm(name string) (f *os.File, path string) {
 	const room = 256 << 20
 	dir := userDir("/dev/shm")
-	if makeOwn(dir) != nil {
+	if owned.MakePrivate(dir) != nil {
 		return nil, ""
 	}
 	path = filepath.Join(dir, "ledger-"+name)

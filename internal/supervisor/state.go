@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
-	"syscall"
 	"time"
 
 	"kestrel.example/treecache/internal/front/client"
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/status"
 )
 
@@ -23,18 +24,10 @@ func SlotDir(state string, i int) job.Dir { return job.Dir(filepath.Join(state, 
 func makeState(state string) (string, error) {
 	state, err := filepath.Abs(state)
 	if err == nil {
-		err = os.MkdirAll(state, 0o700)
-	}
-	var info os.FileInfo
-	if err == nil {
-		info, err = os.Stat(state)
+		err = owned.MakeGuarded(state)
 	}
 	if err != nil {
 		return "", fmt.Errorf("--dir: %w", err)
-	}
-	// Its owner could swap a node's directory for one of their own.
-	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() && owner != 0 {
-		return "", fmt.Errorf("--dir: %q belongs to another user (%d)", state, owner)
 	}
 	return state, nil
 }
@@ -57,11 +50,11 @@ const startGrace = 3 * time.Second
 // process sees its mount. It returns the node's directory and number.
 func Join(ctx context.Context, state string, slot int) (dir job.Dir, node int, err error) {
 	dir = SlotDir(state, slot)
-	if target, err := os.Readlink(string(dir)); err == nil { // an agent's node may live under a stable name
-		dir = job.Dir(target)
-	}
 	if node, err = Await(ctx, dir); err != nil {
 		return "", 0, err
+	}
+	if target, err := os.Readlink(string(dir)); err == nil { // an agent's node may live under a stable name
+		dir = job.Dir(target)
 	}
 	if err := mount.Join(dir.Entrance(), dir.Mount()); err != nil {
 		return "", 0, fmt.Errorf("this rank was not started, as it cannot see the cache on %q: %w", dir.Mount(), err)
@@ -69,10 +62,29 @@ func Join(ctx context.Context, state string, slot int) (dir job.Dir, node int, e
 	return dir, node, nil
 }
 
+// running reports whether a node is running in dir. It fails if that could be another user's.
+func running(dir job.Dir) (bool, error) {
+	err := owned.Private(string(dir))
+	if errors.Is(err, owned.ErrForeign) {
+		return false, fmt.Errorf("--dir: %w", err)
+	}
+	return err == nil && supervised(dir), nil
+}
+
+// Running reports whether a node of the user's is running under state.
+func Running(state string) bool {
+	return slices.ContainsFunc(slots(state), func(dir job.Dir) bool {
+		runs, _ := running(dir)
+		return runs
+	})
+}
+
 // Await waits until the node in dir is ready for ranks, and returns its number.
 func Await(ctx context.Context, dir job.Dir) (int, error) {
 	for began := time.Now(); ; {
-		if !supervised(dir) {
+		if runs, err := running(dir); err != nil {
+			return 0, err
+		} else if !runs {
 			if time.Since(began) > startGrace {
 				return 0, fmt.Errorf("no node is running in %q", dir)
 			}
@@ -113,10 +125,13 @@ func ask[T any](ctx context.Context, state string, question func(context.Context
 	if state, err = filepath.Abs(state); err != nil {
 		return answer, err
 	}
+	if err := owned.Guarded(state); errors.Is(err, owned.ErrForeign) {
+		return answer, fmt.Errorf("--dir: %w", err)
+	}
 	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
 		err = nil
 		for _, dir := range slots(state) {
-			if supervised(dir) && ctx.Err() == nil {
+			if runs, _ := running(dir); runs && ctx.Err() == nil {
 				if answer, err = question(ctx, dir); err == nil {
 					return answer, nil
 				}

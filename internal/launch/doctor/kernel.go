@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
@@ -18,6 +19,9 @@ func checkFUSE(tmpDir string) Finding {
 		return t.fail(err, "ask staff to load the fuse module and give /dev/fuse mode 0666; a container needs that device passed in")
 	}
 	device.Close()
+	if err := owned.Guarded(tmpDir); errors.Is(err, owned.ErrForeign) {
+		return t.fail(err, chooseTmpDir)
+	}
 	dir, err := os.MkdirTemp(tmpDir, "treecache-doctor-")
 	if err != nil {
 		return t.fail(fmt.Errorf("no place for a trial mount: %w", err), chooseTmpDir)

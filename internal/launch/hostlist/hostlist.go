@@ -138,8 +138,8 @@ func short(name string) string {
 }
 
 func isAddress(name string) bool {
-	_, err := netip.ParseAddr(name)
-	return err == nil
+	address, err := netip.ParseAddr(name)
+	return err == nil && (address.Zone() == "" || hostName.MatchString(address.Zone())) // a zone could be any text
 }
 
 // A set holds distinct hosts in order.

@@ -3,6 +3,7 @@
 package scratch
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -18,10 +19,13 @@ import (
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 const (
-	// ownerFile holds the owner's process ID. It is written once the lock is held.
+	// ownerFile holds the owner's process ID, and on a second line its machine. It is written once the lock is held.
 	ownerFile = "owner"
 	// unclaimedLife is how long a new directory may wait for its owner.
 	unclaimedLife = time.Hour
@@ -70,6 +74,9 @@ type Claim struct{ dir *os.File }
 
 // Make makes dir, and takes it.
 func Make(dir string) (*Claim, error) {
+	if err := owned.Guarded(filepath.Dir(dir)); err != nil {
+		return nil, err
+	}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -78,11 +85,14 @@ func Make(dir string) (*Claim, error) {
 
 // Take claims dir, which must exist, and sweeps the directories beside it.
 func Take(dir string) (*Claim, error) {
+	if err := owned.Private(dir); err != nil {
+		return nil, err
+	}
 	c, err := lock(dir, unix.LOCK_EX) // a sweep holds the lock only for a moment
 	if err != nil {
 		return nil, err
 	}
-	if err := os.WriteFile(filepath.Join(dir, ownerFile), []byte(strconv.Itoa(os.Getpid())), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, ownerFile), fmt.Appendf(nil, "%d\n%s", os.Getpid(), thisMachine()), 0o600); err != nil {
 		return nil, errors.Join(err, c.Remove())
 	}
 	sweep(filepath.Dir(dir))
@@ -95,9 +105,7 @@ func lock(dir string, how int) (*Claim, error) {
 		return nil, err
 	}
 	var stat unix.Stat_t
-	if err = unix.Fstat(int(f.Fd()), &stat); err == nil && int(stat.Uid) != os.Getuid() {
-		err = unix.EPERM
-	}
+	err = cmp.Or(unix.Fstat(int(f.Fd()), &stat), owned.File(f))
 	if err == nil {
 		err = unix.Flock(int(f.Fd()), how)
 	}
@@ -146,14 +154,50 @@ func sweep(parent string) {
 		if err != nil {
 			continue
 		}
-		_, unclaimed := os.Stat(filepath.Join(dir, ownerFile))
-		info, err := e.Info()
-		if abandoned := unclaimed == nil || err == nil && time.Since(info.ModTime()) > unclaimedLife; abandoned && !job.InUse(dir) {
+		if abandoned(dir) && !job.InUse(dir) && !supervisor.Running(dir) {
 			_ = c.Remove()
 		} else {
 			c.dir.Close()
 		}
 	}
+}
+
+// abandoned reports whether a directory that nobody here has locked was a launch's, and is no longer.
+func abandoned(dir string) bool {
+	if _, machine, err := readOwner(dir); err == nil {
+		// On shared storage, another machine's lock does not show here.
+		return machine == thisMachine() || isLocal(dir)
+	}
+	info, err := os.Lstat(dir)
+	if err != nil || time.Since(info.ModTime()) < unclaimedLife {
+		return false
+	}
+	// A user may have made a directory by the stable name, but not by a random one.
+	entries, err := os.ReadDir(dir)
+	return err == nil && (len(entries) == 0 || dir != StableName(filepath.Dir(dir)))
+}
+
+func isLocal(dir string) bool {
+	resolved, err := filepath.EvalSymlinks(dir)
+	mounts, noMounts := storage.ReadMounts()
+	return err == nil && noMounts == nil && mounts.Local(resolved)
+}
+
+// thisMachine tells this machine, since it last started, from every other.
+func thisMachine() string {
+	name, _ := os.Hostname()
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return name + " " + string(boot)
+}
+
+func readOwner(dir string) (pid int, machine string, err error) {
+	text, err := os.ReadFile(filepath.Join(dir, ownerFile))
+	if err != nil {
+		return 0, "", err
+	}
+	number, machine, _ := strings.Cut(string(text), "\n")
+	pid, err = strconv.Atoi(number)
+	return pid, machine, err
 }
 
 // Owner returns the ID of the live process that has claimed dir.
@@ -166,9 +210,6 @@ func Owner(dir string) (pid int, err error) {
 	if !errors.Is(err, unix.EWOULDBLOCK) {
 		return 0, err
 	}
-	text, err := os.ReadFile(filepath.Join(dir, ownerFile))
-	if err != nil {
-		return 0, err
-	}
-	return strconv.Atoi(string(text))
+	pid, _, err = readOwner(dir)
+	return pid, err
 }

@@ -50,15 +50,18 @@ func newStore(m job.Memory, names item.Listing) *store {
 	s.first = s.next
 	s.survey = sync.OnceFunc(func() {
 		s.others, _ = memory.List(path.Dir(m.Dir), m.Dir) // writing will meet any failure
+		var others []string
 		for _, n := range names {
 			file := path.Join(m.Dir, n.Name)
-			info, err := os.Lstat(file)
-			if _, ok := segmentNumber(n.Name); ok && err == nil {
-				s.segments[file] = info.Size()
-			} else if err == nil && time.Since(info.ModTime()) > memory.TraceLife && n.Name != memory.LabelName {
-				_ = os.Remove(file)
+			if _, ok := segmentNumber(n.Name); ok {
+				if info, err := os.Lstat(file); err == nil {
+					s.segments[file] = info.Size()
+				}
+			} else if n.Name != memory.LabelName {
+				others = append(others, n.Name)
 			}
 		}
+		_ = memory.RemoveParts(m.Dir, others, func(part fs.FileInfo) bool { return time.Since(part.ModTime()) > memory.TraceLife })
 	})
 	return s
 }
@@ -75,8 +78,13 @@ func (s *store) nextSegment() string {
 // create makes the draft of the next segment, unless another job has since this one began. Of many
 // jobs that fetch the same at once, one thus writes it. That takes no lock, which storage may lack.
 func (s *store) create() (*os.File, error) {
-	// The user may have cleared it. Where it is read-only, each root would look up the same missing draft.
-	if err := cmp.Or(os.MkdirAll(s.Dir, 0o700), unix.Access(s.Dir, unix.W_OK)); err != nil {
+	own, err := memory.Make(s.Dir) // the user may have cleared it
+	if err != nil {
+		return nil, err
+	}
+	defer own.Close()
+	// Where it is read-only, each root would look up the same missing draft.
+	if err := unix.Access(s.Dir, unix.W_OK); err != nil {
 		return nil, err
 	}
 	name := s.nextSegment() + ".draft"
@@ -111,7 +119,7 @@ func (s *store) add(draft string) error {
 }
 
 func (s *store) remove(segment string) {
-	_ = os.Remove(segment)
+	_ = memory.RemoveParts(s.Dir, []string{path.Base(segment)}, nil)
 	delete(s.segments, segment)
 }
 
@@ -133,7 +141,7 @@ func (s *store) makeRoom(want, written int64) int64 {
 	own, all := s.sizes()
 	room := s.Size - s.Size/128 - all // the rest is for manifests and traces
 	for ; room < want && len(s.others) > 0; s.others = s.others[1:] {
-		if os.RemoveAll(s.others[0].Path) == nil {
+		if memory.Remove(s.others[0].Path) == nil {
 			room += s.others[0].Size
 		}
 	}
@@ -158,6 +166,6 @@ func (s *store) dropUnused(used []string) {
 // so many bytes. So that later launches stay clear of it, the default size becomes half of what memories took.
 func (s *store) giveBack(draft int64) {
 	_, all := s.sizes()
-	_ = os.RemoveAll(s.Dir)
-	_ = memory.WriteFile(path.Join(path.Dir(s.Dir), memory.QuotaName), fmt.Append(nil, (all+draft)/2))
+	_ = memory.Remove(s.Dir)
+	_ = memory.WriteFile(memory.QuotaFile(path.Dir(s.Dir)), fmt.Append(nil, (all+draft)/2))
 }
