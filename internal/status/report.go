@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"al.essio.dev/pkg/shellescape"
+
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -51,10 +53,10 @@ func (s Summary) advice(launch Launch) (lines []string) {
 	r := s.Ranks
 	switch {
 	case len(r.Bypassed) > 0 && r.Bypassed[0].HasCode && !job.WithinAny(r.Bypassed[0].Dir, launch.Named):
-		lines = append(lines, fmt.Sprintf("add --software %q", r.Bypassed[0].Dir))
+		lines = append(lines, "add --software "+shellescape.Quote(r.Bypassed[0].Dir))
 	case len(r.Bypassed) > 0:
 		dir := r.Bypassed[0].Dir
-		lines = append(lines, fmt.Sprintf("if ranks only read %q, add --in-place with it; or else read it as %q", dir, "{treecache}"+dir))
+		lines = append(lines, fmt.Sprintf("if ranks only read %q, add --in-place with it; or else read it as %s", dir, shellescape.Quote("{treecache}"+dir)))
 	case !s.used():
 		lines = append(lines, "with no flag, only a program in a conda environment or venv is cached; name other software with --software, and read input below {treecache}")
 	}
