@@ -279,17 +279,37 @@ func TestAJobWithNoRootSaysSo(t *testing.T) {
 	require.False(t, slices.ContainsFunc(state.Nodes, func(n status.Node) bool { return n.Root }))
 }
 
+// The two surveys are taken in turn, so they can agree only while the job stays as it is.
 func TestASummaryThatIsMergedOnItsWayUpIsThatOfEveryNodesStatus(t *testing.T) {
-	j := startJob(t, 20, 2)
-	require.NoError(t, j.read(j.nodes[5], 0))
-	j.lose(1, 17) // the first is at the top of the tree
-	state, err := client.Status(t.Context(), j.nodes[5].local.Dir)
-	require.NoError(t, err)
-	got, err := client.Summary(t.Context(), j.nodes[5].local.Dir)
-	require.NoError(t, err)
-	want := status.Summarize(state)
-	require.Equal(t, []any{20, 18, want.Down, want.Root, want.Caches.Capacity, want.Storage.Bytes},
-		[]any{got.Nodes, got.Up, got.Down, got.Root, got.Caches.Capacity, got.Storage.Bytes})
+	for name, losesRoot := range map[string]bool{"the root stays": false, "the root is replaced": true} {
+		t.Run(name, func(t *testing.T) {
+			j := startJob(t, 20, 2)
+			asked := j.nodes[5]
+			require.NoError(t, j.read(asked, 0))
+			lost := []topology.Node{1, 17} // the first is at the top of the tree
+			if root := j.root().self; losesRoot && !slices.Contains(lost, root) && root != asked.self {
+				lost = append(lost, root)
+			}
+			j.lose(lost...)
+			require.NoError(t, j.read(asked, 1)) // which takes a root, and ends any election
+			var root topology.Node
+			j.eventually("word of the root", func() bool {
+				view, _ := asked.ledger.View()
+				root = view.Leader
+				return root != topology.None && !slices.Contains(lost, root) && j.nodes[root].ledger.Leading()
+			})
+			asked.followLeader()
+
+			state, err := client.Status(t.Context(), asked.local.Dir)
+			require.NoError(t, err)
+			got, err := client.Summary(t.Context(), asked.local.Dir)
+			require.NoError(t, err)
+			want := status.Summarize(state)
+			require.Equal(t, &status.Place{Node: int(root), Host: "127.0.0.1"}, want.Root)
+			require.Equal(t, []any{20, 20 - len(lost), want.Down, want.Root, want.Caches.Capacity, want.Storage.Bytes},
+				[]any{got.Nodes, got.Up, got.Down, got.Root, got.Caches.Capacity, got.Storage.Bytes})
+		})
+	}
 }
 
 // outsiders returns the nodes that are not members of the ledger.
