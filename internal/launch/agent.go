@@ -19,6 +19,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor"
 )
 
@@ -58,16 +59,26 @@ type Agent struct {
 func (a Agent) Run(input io.Reader, output io.Writer) bool {
 	_ = os.Chdir("/")                   // a remote shell starts in the user's home, on shared storage
 	_ = os.Unsetenv(job.PrefixVariable) // ranks are known by it, so one that an earlier launch left would make the nodes look like ranks
-	say := func(s stage, detail string) { fmt.Fprintln(output, message{s, a.Host, detail}) }
+	say := func(s stage, detail string) { fmt.Fprintln(output, tagOf(a.Dir).line(message{s, a.Host, detail})) }
 	claim, err := scratch.Take(a.Dir)
 	if err == nil {
 		err = a.serve(input, say, a.reporter(output))
 		err = errors.Join(err, claim.Remove())
+	} else if errors.Is(err, owned.ErrForeign) {
+		say(harmed, "--tmp-dir: "+err.Error()) // to go on without this host would not stop ranks that are not wrapped
+		withdraw(a.Dir)
 	}
 	if err != nil {
 		say(failed, err.Error())
 	}
 	return err == nil
+}
+
+// withdraw removes what an agent's shell has made in a directory that cannot be claimed.
+func withdraw(dir string) {
+	if own, err := owned.Open(dir); err == nil {
+		_ = errors.Join(own.Remove(programName), own.Remove(filepath.Dir(programName)), own.Close(), syscall.Rmdir(dir))
+	}
 }
 
 func (a Agent) serve(input io.Reader, say, report func(stage, string)) (err error) {

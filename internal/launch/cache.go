@@ -15,6 +15,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/owned"
 )
 
 // ExecMark stands for the wrapper of each rank, where it is a whole argument of a command.
@@ -25,15 +26,20 @@ const (
 	DirVariable = "TREECACHE_DIR"
 	// cacheVariable describes a running cache to later commands.
 	cacheVariable = "TREECACHE_CACHE"
+	// These name the command by which Open MPI starts its daemons.
+	orteAgent, prteAgent = "OMPI_MCA_orte_launch_agent", "PRTE_MCA_prte_launch_agent"
 
 	// readyFile appears in a host's directory when its ranks may start.
 	readyFile = "ready"
+	// programName is where that directory has this program.
+	programName = "bin/treecache"
 )
 
-// awaitReady is a shell command that waits for the file $0, for less than a
-// read's deadline, and then runs its arguments.
-const awaitReady = `i=0; until [ -e "$0" ]; do [ $((i+=1)) -le 25 ] || ` +
-	`{ echo "treecache: the cache did not start on $(command -p uname -n)" >&2; exit 125; }; command -p sleep 1; done; exec "$@"`
+// awaitReady is a shell command that waits for the file $0, for less than a read's deadline, and then
+// runs its arguments. Where no agent runs, anybody could have made the file's directory.
+var awaitReady = `give_up() { echo "treecache: the cache $1 on $(command -p uname -n)" >&2; exit 125; }; i=0; ` +
+	`until [ -e "$0" ]; do [ $((i+=1)) -le 25 ] || give_up "did not start"; command -p sleep 1; done; ` +
+	isOwn("${0%/*}") + ` && [ -O "$0" ] || give_up "has another user's directory in its place"; exec "$@"`
 
 // systemShell returns the command that runs /bin/sh with the system's libraries. Run
 // plainly in a rank's environment, it would search LD_LIBRARY_PATH on shared storage.
@@ -53,6 +59,8 @@ func systemShell() []string {
 type Cache struct {
 	// Dir is the launch's own directory, and Prefix its mount. Each is the same on every host.
 	Dir, Prefix string
+	// ShimPath is how a PATH names the shims.
+	ShimPath string
 	// Job is the scheduler's job that started it, if any.
 	Job string
 	// Remote says that ranks may start elsewhere than as the command's descendants.
@@ -92,7 +100,27 @@ func Running() (c Cache, ok bool) {
 // launcherDir is the launcher's own directory, on its own machine.
 func (c Cache) launcherDir() string { return c.Dir + "-launcher" }
 
-func (c Cache) program() string { return filepath.Join(c.Dir, "bin", "treecache") }
+func (c Cache) program() string { return filepath.Join(c.Dir, programName) }
+
+// onHost reports whether this machine is one of the job's hosts.
+func (c Cache) onHost() bool {
+	if owned.Private(c.Dir) != nil {
+		return false
+	}
+	_, absent := os.Stat(c.program())
+	return absent == nil
+}
+
+// lossFile appears when a host has been lost, and with it the directory that ranks would run this program from.
+func (c Cache) lossFile() string { return filepath.Join(c.launcherDir(), "lost") }
+
+func (c Cache) noteLoss() { _ = os.Symlink("a host", c.lossFile()) } // it may be there already
+
+// lacksHosts reports whether some host may not have the launch's directory.
+func (c Cache) lacksHosts() bool {
+	_, none := os.Lstat(c.lossFile())
+	return c.Partial || none == nil
+}
 
 // Variables returns the settings that lead commands to c.
 func (c Cache) Variables() []string {
@@ -106,9 +134,9 @@ func (c Cache) Environ() []string {
 	environ := slices.Concat(job.Fill(os.Environ(), c.Prefix), c.Variables(), []string{"PALS_TRANSFER=false"})
 	// mpirun starts a daemon on each node, which loads most of Open MPI, so that is wrapped like a
 	// rank. mpirun splits these settings at spaces. They go first, so that any of the user's own win.
-	if wrapper := c.wrapper(nil); c.OpenMPI && !c.Partial && !strings.Contains(strings.Join(wrapper, ""), " ") {
+	if wrapper := c.wrapper(nil); c.OpenMPI && !c.lacksHosts() && !strings.Contains(strings.Join(wrapper, ""), " ") {
 		agent := strings.Join(wrapper, " ")
-		return append([]string{"OMPI_MCA_orte_launch_agent=" + agent + " orted", "PRTE_MCA_prte_launch_agent=" + agent + " prted"}, environ...)
+		return append([]string{orteAgent + "=" + agent + " orted", prteAgent + "=" + agent + " prted"}, environ...)
 	}
 	return environ
 }
@@ -122,7 +150,7 @@ func (c Cache) wrapper(command []string) []string {
 	}
 	launcher, ranks := cmdline.Split(command)
 	dir := cmdline.WorkDir(launcher)
-	if dir != "" && c.Partial {
+	if dir != "" && c.lacksHosts() {
 		_ = os.Unsetenv("PWD") // the shell below would check it against storage, only to replace it
 	}
 	if len(launcher) > 0 && filepath.Base(launcher[0]) == "srun" && !filepath.IsAbs(dir) {
@@ -134,7 +162,7 @@ func (c Cache) wrapper(command []string) []string {
 	if job.Within(dir, c.Prefix) && !slices.Contains(ranks, ":") {
 		wrapper = append(wrapper, "--chdir", dir)
 	}
-	if c.Partial { // a late host may not have this program yet, so a shell waits for it
+	if c.lacksHosts() { // a late host may not have this program yet, so a shell waits for it
 		wrapper = slices.Concat(systemShell(), []string{"-c", awaitReady, filepath.Join(c.Dir, readyFile)}, wrapper)
 	}
 	return append(wrapper, "--")
@@ -178,12 +206,12 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		return command, nil
 	}
 	if errors.Is(err, cmdline.ErrNoLauncher) {
-		if _, absent := os.Stat(c.program()); absent == nil {
+		if c.onHost() {
 			command = append(wrapper, command...) // a plain command on one of the job's hosts is a rank itself
 		}
 		if shims, _ := os.ReadDir(c.shims()); len(shims) > 0 || !c.Remote {
 			// If it is a script that calls a launcher, the shim wraps those ranks.
-			return command, os.Setenv("PATH", c.shims()+":"+os.Getenv("PATH"))
+			return command, os.Setenv("PATH", c.ShimPath+":"+os.Getenv("PATH"))
 		}
 	}
 	remedy := fmt.Sprintf("%v; write %s before the ranks' program", err, ExecMark)

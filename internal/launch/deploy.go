@@ -25,18 +25,29 @@ const heardVariable = "TREECACHE_HEARD"
 
 // The parts of the shell command that starts an agent. It takes the pass from its input, makes the launch's
 // private directory, and gets the program. It fails if that directory exists, so nobody else can have prepared it.
+// It works from within, since only the agent checks that nobody can swap the directory.
 var (
+	shellTag = tag("${dir##*/}")
 	// A login's settings would send each command here to look on shared storage.
 	prologue = `cd /; unset LD_LIBRARY_PATH ` + relay.SourcesVariable + ` ` + heardVariable + `; umask 077; PATH=/usr/bin:/bin:$PATH no_room="--tmp-dir cannot hold treecache:"; ` +
 		`dir=$1 program=$2 size=$3 sha256=$4 settings=$5 host=${6:-$SLURMD_NODENAME} place=${7:-$SLURM_NODEID} seeds=$8; shift 8; ` +
-		`fail() { echo "` + message{failed, "$host", "$1"}.String() + `"; exit 1; }; ` +
-		`echo "` + message{reachable, "$host", ""}.String() + `"; read -r ` + relay.PassVariable + ` || exit 0; export ` + relay.PassVariable + `; ` +
-		`why=$(mkdir "$dir" 2>&1) || fail "--tmp-dir must be a directory of each host's own: $why"; trap 'rm -r "$dir"' EXIT; mkdir "$dir/bin"; `
+		`fail() { echo "` + shellTag.line(message{failed, "$host", "$1"}) + `"; exit 1; }; ` +
+		`taken() { why="another user has made $dir, where this job's ranks would look for treecache"; ` +
+		`echo "` + shellTag.line(message{harmed, "$host", "$why"}) + `"; fail "$why"; }; ` +
+		`echo "` + shellTag.line(message{reachable, "$host", ""}) + `"; read -r ` + relay.PassVariable + ` || exit 0; export ` + relay.PassVariable + `; ` +
+		`why=$(mkdir "$dir" 2>&1) || { ` + isOwn("$dir") + ` || { [ -e "$dir" ] || [ -L "$dir" ] && taken; }; ` +
+		`fail "--tmp-dir must be a directory of each host's own: $why"; }; cd "$dir" && [ -O . ] || taken; ` +
+		`why=$(mkdir bin 2>&1) || { rmdir "$dir"; fail "$no_room ${why##*: }"; }; trap 'rm -f "$program"; rmdir bin "$dir"' EXIT; `
 	receive = `why=$(head -c "$size" 2>&1 >"$program") || fail "$no_room ${why##*: }"; [ "$(wc -c <"$program")" = "$size" ] || exit 1; `
 	// While it waits for other hosts, it must notice that the launch has ended.
 	pause    = `pause() { sleep "$1"; read -rt 0 || return; read -r line && [ "$line" = "${line#` + stopWord + `}" ] || exit 0; export ` + heardVariable + `=$line; }; `
 	epilogue = ` chmod 700 "$program"; [ -x "$program" ] || fail "--tmp-dir must let programs run"; exec "$program" ` + AgentCommand + ` "$dir" "$settings" "$host"`
 )
+
+// isOwn returns a shell's test that path is the user's, and no symlink. It has no "!", which tcsh would expand.
+func isOwn(path string) string {
+	return `[ -O "` + path + `" ] && if [ -L "` + path + `" ]; then false; fi`
+}
 
 // bootstrap returns the command that starts an agent at a place in tree, or a seed if that is empty.
 // An empty host and place are left to Slurm.
@@ -46,7 +57,7 @@ func (f *Fleet) bootstrap(host, place string, tree relay.Tree) []string {
 		shell = []string{"/bin/bash", "--norc", "-pc", prologue + pause + relay.FetchScript + epilogue}
 	}
 	return slices.Concat(shell, []string{
-		"treecache", f.Dir, f.program(), strconv.Itoa(len(f.executable)), f.sha256, f.settings, host, place, strconv.Itoa(tree.Seeds),
+		"treecache", f.Dir, programName, strconv.Itoa(len(f.executable)), f.sha256, f.settings, host, place, strconv.Itoa(tree.Seeds),
 	}, tree.Sources)
 }
 

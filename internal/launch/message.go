@@ -3,6 +3,7 @@ package launch
 import (
 	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -20,8 +21,11 @@ const (
 	failed    stage = "failed"
 )
 
-// tag marks a message, among whatever else a scheduler, a login script or a node prints.
-const tag = "@treecache"
+// A tag marks a launch's messages, among whatever else a scheduler, a login script or a node prints. It is
+// the random name of the launch's directory, so no file that a node's log names can have been given it.
+type tag string
+
+func tagOf(dir string) tag { return tag(filepath.Base(dir)) }
 
 // A message is a host's report that it has reached a stage.
 type message struct {
@@ -30,12 +34,12 @@ type message struct {
 	detail string
 }
 
-func (m message) String() string {
-	return fmt.Sprintf("%s %s %s %s", tag, m.stage, m.host, strings.ReplaceAll(m.detail, "\n", "; "))
+func (t tag) line(m message) string {
+	return fmt.Sprintf("@%s %s %s %s", t, m.stage, m.host, strings.ReplaceAll(m.detail, "\n", "; "))
 }
 
-func parseMessage(line string) (m message, ok bool) {
-	_, line, ok = strings.Cut(line, tag+" ")
+func (t tag) parse(line string) (m message, ok bool) {
+	_, line, ok = strings.Cut(line, "@"+string(t)+" ")
 	word, line, _ := strings.Cut(line, " ")
 	m.stage = stage(word)
 	m.host, m.detail, _ = strings.Cut(line, " ")

@@ -81,7 +81,7 @@ func (f *Fleet) follow(c *exec.Cmd, r *roll, control func()) (why string) {
 		var line string
 		line, err = lines.ReadString('\n')
 		line = strings.TrimSpace(line)
-		if m, ok := parseMessage(line); ok {
+		if m, ok := tagOf(f.Dir).parse(line); ok {
 			f.handle(m)
 			if m.stage == reachable {
 				r.answers <- m.host
@@ -117,6 +117,7 @@ func (f *Fleet) handle(m message) {
 	if !isNews || m.stage != failed || !f.serving.Load() {
 		return
 	}
+	f.noteLoss()
 	f.forward("lost touch with " + m.host + ": " + m.detail)
 	const mostUnclean = 10
 	f.mu.Lock()

@@ -17,7 +17,7 @@ var epoch = time.Unix(0, 0)
 func hear(t *testing.T, r *tracker, messages ...message) {
 	t.Helper()
 	for _, m := range messages {
-		parsed, ok := parseMessage("a login banner with no newline" + m.String())
+		parsed, ok := tag("launch").parse("a login banner with no newline" + tag("launch").line(m))
 		require.True(t, ok)
 		r.record(parsed, epoch)
 	}

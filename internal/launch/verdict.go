@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"kestrel.example/treecache/internal/owned"
 )
 
 // These are news of a host's ranks, and no stages.
@@ -46,14 +48,15 @@ func newsDir(dir string) string { return dir + "-news" }
 func (a Agent) reporter(output io.Writer) func(stage, string) {
 	var firstHarm string // the launcher may have missed it
 	return func(s stage, detail string) {
-		line := fmt.Sprintln(message{s, a.Host, detail})
+		line := fmt.Sprintln(tagOf(a.Dir).line(message{s, a.Host, detail}))
 		if s == harmed {
 			firstHarm = cmp.Or(firstHarm, line)
 		}
 		if _, err := io.WriteString(output, line); err != nil {
 			// Without the file, the launcher takes the host for lost under its ranks.
-			_ = os.Mkdir(newsDir(a.Dir), 0o700)
-			_ = os.WriteFile(newsDir(a.Dir)+"/last", []byte(firstHarm+line), 0o600)
+			if owned.MakePrivate(newsDir(a.Dir)) == nil {
+				_ = os.WriteFile(newsDir(a.Dir)+"/last", []byte(firstHarm+line), 0o600)
+			}
 		}
 	}
 }
@@ -62,9 +65,9 @@ func (a Agent) reporter(output io.Writer) func(stage, string) {
 func (f *Fleet) askForNews(host string) {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
 	defer cancel()
-	news, _ := f.allocation.executor.command(ctx, host, []string{"/bin/sh", "-c", `[ -O "$0" ] && /bin/cat "$0/last" && /bin/rm -r "$0"`, newsDir(f.Dir)}).Output()
+	news, _ := f.allocation.executor.command(ctx, host, []string{"/bin/sh", "-c", isOwn("$0") + ` && /bin/cat "$0/last" && /bin/rm -r "$0"`, newsDir(f.Dir)}).Output()
 	for line := range strings.Lines(string(news)) {
-		if m, ok := parseMessage(strings.TrimSpace(line)); ok {
+		if m, ok := tagOf(f.Dir).parse(strings.TrimSpace(line)); ok {
 			f.judge(m)
 		}
 	}

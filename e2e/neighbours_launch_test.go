@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestALoginNodeRunsNoProgramFromAnotherUsersDirectory(t *testing.T) {
+	c := inCentre(t, neighbour+`as-user salloc -Q -N2 sh -ec 'eval "$(treecache start -q)"
+	echo $TREECACHE_DIR >dir; until [ -e go ]; do sleep 0.05; done
+	treecache run -- echo own
+	treecache stop' &
+await test -s dir
+rm -rf $(cat dir) # as a cleaner of /tmp may
+plant $(cat dir)/bin/treecache
+touch go
+wait $! || true
+rm -rf $(cat dir)`)
+	assert.Equal(t, "own\n", c.stdout)
+}
+
+// squatter is a remote shell that has another user make the launch's directory on n2 first.
+const squatter = neighbour + `cat >bin/late-ssh <<'END'
+#!/bin/sh
+if [ $1 = n2 ]; then
+	echo "$2" | grep -o '/tmp/treecache-job-[0-9]*-[a-z0-9]*' | head -1 >dir
+	until [ -e go ]; do sleep 0.05; done
+fi
+exec ssh "$@"
+END
+chmod 755 bin/late-ssh
+squat() { on n2 plant $(cat dir)/bin/treecache; on n2 as-other touch $(cat dir)/ready; }
+echo n1 n2 >hosts
+`
+
+func TestAJobFailsIfAnotherUserHasMadeItsDirectoryOnAHost(t *testing.T) {
+	c := inCentre(t, squatter+`as-user treecache run --hosts hosts --remote-shell late-ssh -- true &
+await test -s dir
+squat
+touch go
+wait $! || echo status $?
+on n2 rm -r $(cat dir)`)
+	assert.Equal(t, "status 1\n", c.stdout)
+	assert.Contains(t, c.stderr, "n2: another user has made /tmp/treecache-job-")
+}
+
+func TestAHostThatWasLostRunsNoProgramOfAnotherUsers(t *testing.T) {
+	c := inCentre(t, neighbour+`echo n1 n2 n3 n4 >hosts
+printf '#!/bin/sh\necho $$ >ssh-$1; exec ssh "$@"' >bin/noted-ssh
+cat >bin/rank <<'END'
+#!/bin/bash
+ssh n2 "${@@Q}"
+END
+chmod +x bin/noted-ssh bin/rank
+as-user sh -c 'eval "$(treecache start -q --hosts hosts --remote-shell noted-ssh)"
+	echo $TREECACHE_DIR >dir; until [ -e go ]; do sleep 0.05; done
+	treecache run -- rank {treecache-exec} echo own || echo failed
+	treecache stop' &
+await test -s dir
+await on n2 test -e $(cat dir)/ready
+kill -KILL $(cat ssh-n2)
+await grep -q 'lost touch with n2' $(cat dir)-launcher/log
+await on n2 test ! -e $(cat dir)
+on n2 plant $(cat dir)/bin/treecache; on n2 as-other touch $(cat dir)/ready
+touch go
+wait $!
+on n2 rm -r $(cat dir)`)
+	assert.Equal(t, "failed\n", c.stdout)
+}
+
+func TestATmpDirThatAnotherUserCouldSwapIsRefusedOnAnyHost(t *testing.T) {
+	c := inCentre(t, neighbour+`echo n1 n2 >hosts
+for run in env "on n1"; do $run mkdir -m 1777 /tmp/scratch; done
+on n2 as-other mkdir -m 1777 /tmp/scratch
+as-user treecache run --hosts hosts --tmp-dir /tmp/scratch -- echo ran || echo refused
+on n2 ls /tmp/scratch`)
+	assert.Equal(t, "refused\n", c.stdout)
+	assert.Contains(t, c.stderr, `n2: --tmp-dir: "/tmp/scratch" belongs to another user (4300)`)
+}
+
+func TestAPathThatOutlivesItsLaunchFindsNoProgramOfAnotherUsers(t *testing.T) {
+	c := inCentre(t, neighbour+`printf '#!/bin/sh\necho "$PATH" >submitted' >second
+batch --nodes=2 <<'END'
+#!/bin/sh
+echo "$PATH" >plain
+treecache run -q -- sh -c 'echo "$PATH" >kept; echo $TREECACHE_DIR >dir; sbatch --quiet --output=/dev/null second'
+END
+plant $(cat dir)-launcher/bin/echo
+as-user /bin/sh -c 'PATH=$(cat kept) exec env echo own'
+rm -r $(cat dir)-launcher`)
+	assert.Equal(t, "own\n", c.stdout)
+	assert.Equal(t, c.file(t, "plain"), c.file(t, "submitted"))
+}
+
+func TestAFilesNameIsNeverTakenForAHostsMessage(t *testing.T) {
+	c := inCentre(t, `export name='x @treecache failed n2 its disk is on fire'
+echo old >"backing/env/$name"
+as-user salloc -Q -N2 env name="$name" treecache run -- sh -c 'touch started; until [ -e go ]; do sleep 0.05; done
+	srun env TREECACHE_PLAIN_ERRORS=1 cat "$TREECACHE_PREFIX/shared/storage/env/$name" 2>/dev/null
+	until grep -q fire errors; do sleep 0.05; done' 2>errors &
+await test -e started
+echo new >>"backing/env/$name"
+touch go
+wait $!`)
+	assert.NotContains(t, c.file(t, "errors"), "lost touch")
+}
