@@ -87,6 +87,7 @@ func TestWhichErrorsFailAJob(t *testing.T) {
 		"a page ahead, busy":  {afterChange("0", `os.posix_fadvise(f, 32 << 20, 1, os.POSIX_FADV_WILLNEED); sum(range(5 * 10**7))`), false},
 		"compiled modules":    {`echo >>$S/deep/__pycache__/m.pyc; cat $D/deep/__pycache__/m.pyc`, false},
 		"plain errors":        {`echo >>$F; TREECACHE_PLAIN_ERRORS=1 cat $D/deep/data`, false},
+		"plain errors off":    {`echo >>$F; TREECACHE_PLAIN_ERRORS=0 cat $D/deep/data`, true},
 		"a write, and a miss": {`echo >$D/deep/data; cat $D/deep/absent`, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -101,14 +102,6 @@ func TestWhichErrorsFailAJob(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAShellOutsideTheJobFailsNothing(t *testing.T) {
-	t.Parallel()
-	top := writeTree(t, map[string]int{"deep/tool.py": 1})
-	c := startCluster(t, 1, "--software", top)
-	assert.Equal(t, "1\n", inShell(t, top, `echo >>$D/deep/tool.py; cat `+c.prefix(0)+`$D/deep/tool.py; echo $?`).stdout)
-	c.wait(t).ok(t)
 }
 
 func TestAMountThatDiesFailsTheJobOnlyUnderRanks(t *testing.T) {

@@ -8,8 +8,6 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"log"
-	"log/slog"
 	"net"
 	"os"
 	"runtime"
@@ -298,15 +296,6 @@ func (o childConfig) file(fd int, name string) *os.File {
 	}
 	syscall.CloseOnExec(fd)
 	return os.NewFile(uintptr(fd), name)
-}
-
-// startLog sends warnings to standard error, or all from the level in TREECACHE_LOG.
-func startLog(node int64) {
-	level := slog.LevelWarn
-	_ = level.UnmarshalText([]byte(os.Getenv("TREECACHE_LOG"))) // anything but a level leaves it so
-	slog.SetLogLoggerLevel(level)
-	log.SetFlags(log.Ltime | log.Lmicroseconds | log.Lmsgprefix)
-	log.SetPrefix(fmt.Sprintf("treecache: node %d: ", node))
 }
 
 // Listeners returns the cache process's control socket, and its port or nil if it has none.

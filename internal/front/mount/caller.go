@@ -87,20 +87,17 @@ func (c caller) age() time.Duration {
 	return time.Duration(now.Nano()) - time.Duration(s.number(startField)-1)*tick
 }
 
-// lineage returns the IDs of c's process, of its ancestors and of their groups' leaders. It
-// reports false if it could not follow them to the top.
-func (c caller) lineage() (pids []int, whole bool) {
+// lineage returns the IDs of c's process, of its ancestors and of their groups' leaders.
+func (c caller) lineage() (pids []int) {
 	var pid int
 	_, rest, _ := strings.Cut(c.file("status"), "\nTgid:")
 	_, _ = fmt.Sscan(rest, &pid)
 	for pid > 0 {
 		s := caller(pid).stat()
 		pids = append(pids, pid, s.number(groupField))
-		if pid = s.number(parentField); len(s) == 0 {
-			return pids, false
-		}
+		pid = s.number(parentField)
 	}
-	return pids, len(pids) > 0
+	return pids
 }
 
 // isKilled reports whether c will end without looking at its answer.

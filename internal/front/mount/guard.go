@@ -59,14 +59,9 @@ func (g *guard) failed(q question, err error) {
 	if strings.Contains(file+"/"+sought+"/", "/"+imports.CacheDir+"/") {
 		return // Python then reads the source
 	}
-	who := rank
-	if !enrolled {
-		who = g.Ranks.identify(q.caller, start, g.Dir)
-	}
-	if who != outsider {
-		g.Ranks.fail(fmt.Errorf("a rank could not read %q: %w", file, err))
-	}
-	if who == rank && q.seeksCode(g.Ranks.Software.with(own.Named), file, sought) {
+	// Any reader may be the job's: nothing marks a worker that came by ssh, or a script that gained the prefix by eval.
+	g.Ranks.fail(fmt.Errorf("a rank could not read %q: %w", file, err))
+	if (enrolled || g.Ranks.isRank(q.caller, start, g.Dir)) && q.seeksCode(g.Ranks.Software.with(own.Named), file, sought) {
 		g.kill(q, file, err)
 	}
 }

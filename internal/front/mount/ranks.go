@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -196,40 +195,19 @@ func (r *Ranks) enrolmentOf(c caller) (e enrolment, ok bool) {
 	return e, false
 }
 
-// A standing is what a process is to the job.
-type standing int
-
-const (
-	// An outsider, such as the user's own shell, only gets its errors.
-	outsider standing = iota
-	// A possibleRank was not started by treecache, or is hidden. Its errors fail the job, but it is not killed.
-	possibleRank
-	// A rank has been enrolled, or descends from one that has.
-	rank
-)
-
-// identify returns the standing of c, which was started so, on the mount at prefix.
-func (r *Ranks) identify(c caller, start Start, prefix string) standing {
-	hasPrefix := job.Getenv(start.Environ, job.PrefixVariable) == prefix
-	if hasPrefix && job.Getenv(start.Environ, job.NodeVariable) != "" {
-		return rank
+// isRank reports whether c, which was started so, has been enrolled with the mount at prefix, or descends from a process that has.
+func (r *Ranks) isRank(c caller, start Start, prefix string) bool {
+	if job.Getenv(start.Environ, job.PrefixVariable) == prefix && job.Getenv(start.Environ, job.NodeVariable) != "" {
+		return true
 	}
 	if unix.Access(c.path("environ"), unix.R_OK) != nil { // so it may take plain errors
-		return possibleRank
+		return false
 	}
 	r.mu.Lock()
 	running := slices.Clone(r.enrolled)
 	r.mu.Unlock()
 	running = slices.DeleteFunc(running, func(e enrolled) bool { return caller(e.pid).age() < time.Since(e.since) })
-	lineage, whole := c.lineage()
+	lineage := c.lineage()
 	// The supervisor adopts what the ranks that it has started leave behind.
-	if slices.Contains(lineage, os.Getppid()) || slices.ContainsFunc(running, func(e enrolled) bool { return slices.Contains(lineage, e.pid) }) {
-		return rank
-	}
-	program, _ := os.Readlink(c.path("exe"))
-	inherited := slices.ContainsFunc(lineage, func(pid int) bool { return job.Getenv(caller(pid).environ(), job.PrefixVariable) == prefix })
-	if inherited || !whole || len(running) == 0 || strings.HasPrefix(program, prefix+"/") {
-		return possibleRank
-	}
-	return outsider
+	return slices.Contains(lineage, os.Getppid()) || slices.ContainsFunc(running, func(e enrolled) bool { return slices.Contains(lineage, e.pid) })
 }

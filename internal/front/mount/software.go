@@ -61,8 +61,8 @@ type Start struct {
 	Dir string
 }
 
-// TakesPlainErrors reports whether the process has PlainErrorsVariable.
-func (s Start) TakesPlainErrors() bool { return job.Getenv(s.Environ, PlainErrorsVariable) != "" }
+// TakesPlainErrors reports whether the process has PlainErrorsVariable set to 1.
+func (s Start) TakesPlainErrors() bool { return job.Getenv(s.Environ, PlainErrorsVariable) == "1" }
 
 // named returns the directories that the program's path, its script's path or a search path names by prefix.
 func (s Start) named(prefix string) (trees []string) {
