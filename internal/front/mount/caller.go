@@ -126,8 +126,6 @@ func (c caller) mayAwaitReply() bool {
 }
 
 // environ returns the variables that c's process was started with.
-func (c caller) environ() []string { return words(c.file("environ")) }
-
 func (c caller) start() Start { return c.startFrom(c.file) }
 
 // StartOf returns how a process was started. It waits for as long as /proc does.
