@@ -125,7 +125,6 @@ func (c caller) mayAwaitReply() bool {
 	return true
 }
 
-// environ returns the variables that c's process was started with.
 func (c caller) start() Start { return c.startFrom(c.file) }
 
 // StartOf returns how a process was started. It waits for as long as /proc does.
