@@ -33,7 +33,7 @@ func (f *launchFlags) register(c *cobra.Command) {
 	flags.StringVar(&f.remoteShell, "remote-shell", "ssh -T -o BatchMode=yes", "the `command` that reaches the hosts of PBS or --hosts")
 	flags.StringVar(&f.options.Interface, "interface", "", "the network interface to use, by `name` or pattern, as in ib0 or 'hsn*' (default the fastest on which the nodes reach each other)")
 	flags.IntVar(&f.options.Port, "port", 0, "the first port that each node tries (default a random one from 10000 to 15999)")
-	flags.DurationVar(&f.options.Timeout, "start-timeout", 2*time.Minute, "give up if most hosts are not ready in this time, not counting --preload")
+	flags.DurationVar(&f.options.Timeout, "start-timeout", 2*time.Minute, "give up if most hosts are not ready in this time, not counting the time that ranks are held for data")
 }
 
 func tmpDirFlag(c *cobra.Command, dir *string) {

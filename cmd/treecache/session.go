@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -44,7 +43,7 @@ func (s *session) register(c *cobra.Command) {
 func (s *session) begin() error {
 	s.began = time.Now()
 	for flag, file := range map[string]string{"--record": s.record, "--report": s.report} {
-		if file == "" {
+		if _, open := inheritedOutput(file); open || file == "" {
 			continue
 		}
 		err := unix.Access(file, unix.W_OK)
@@ -95,7 +94,7 @@ func (s *session) finish(ctx context.Context, running runningJob, ranksEnded tim
 	if s.record != "" {
 		order, err := running.Order(ctx)
 		if err == nil {
-			err = os.WriteFile(s.record, order, 0o600) // it names the user's files
+			err = writeOutput(s.record, order)
 		}
 		if err != nil {
 			recordErr = fmt.Errorf("--record: %w", err)
@@ -117,7 +116,7 @@ func (s *session) finish(ctx context.Context, running runningJob, ranksEnded tim
 	r.Changed = s.changed(ctx, running)
 	if s.report != "" {
 		data, _ := json.MarshalIndent(r, "", "  ") // it holds nothing that JSON cannot
-		if err = os.WriteFile(s.report, append(data, '\n'), 0o600); err != nil {
+		if err = writeOutput(s.report, append(data, '\n')); err != nil {
 			err = fmt.Errorf("--report: %w", err)
 		}
 	}

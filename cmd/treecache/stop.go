@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +18,7 @@ func init() {
 			if !ok {
 				return errors.New(`no cache is running for this shell; one is begun with: eval "$(treecache start)"`)
 			}
-			return cache.StopDaemon(os.Stderr)
+			return cache.StopDaemon()
 		},
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"kestrel.example/treecache/internal/status"
@@ -44,12 +45,16 @@ func (f *Fleet) Order(ctx context.Context) ([]byte, error) {
 	return f.ask(ctx, OrderCommand, f.Dir)
 }
 
-// ask runs the program on a host that is ready, for a launcher that has no node
+// ask runs the program on one of the hosts, for a launcher that has no node
 // beside it, as on a login node.
 func (f *Fleet) ask(ctx context.Context, arguments ...string) ([]byte, error) {
 	err := errors.New("no host is running the cache")
 	hosts, _ := f.tracker.partition(ready)
-	for _, name := range hosts[:min(len(hosts), askHosts)] {
+	if len(hosts) == 0 { // ranks are still held
+		hosts, _ = f.tracker.partition(listening)
+	}
+	for _, i := range rand.Perm(len(hosts))[:min(len(hosts), askHosts)] { // so that a later try may miss a silent one
+		name := hosts[i]
 		ctx, cancel := context.WithTimeout(ctx, askTime)
 		c := f.allocation.executor.command(ctx, name, append([]string{f.program()}, arguments...))
 		var stderr bytes.Buffer

@@ -20,6 +20,9 @@ import (
 // log is where the daemon keeps its messages, and its end report, for StopDaemon.
 func (c Cache) log() string { return filepath.Join(c.launcherDir(), "log") }
 
+// output is where it keeps its standard output, such as a --report of /dev/stdout.
+func (c Cache) output() string { return filepath.Join(c.launcherDir(), "output") }
+
 // outcome is where the daemon leaves its last word: succeeded, or why it has not.
 func (c Cache) outcome() string { return filepath.Join(c.launcherDir(), "outcome") }
 
@@ -55,18 +58,20 @@ func StartDaemon(ctx context.Context, arguments []string) (string, error) {
 // The daemon must pass its result to end, for StopDaemon.
 func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(error) error, err error) {
 	log, logErr := os.OpenFile(f.log(), os.O_WRONLY|os.O_CREATE, 0o600)
+	output, outputErr := os.OpenFile(f.output(), os.O_WRONLY|os.O_CREATE, 0o600)
 	outcome, err := os.OpenFile(f.outcome(), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err := errors.Join(logErr, err); err != nil {
+	if err := errors.Join(logErr, outputErr, err); err != nil {
 		return nil, err
 	}
 	defer log.Close()
+	defer output.Close()
 	_, _ = outcome.WriteString("the cache was killed") // which also keeps room on a disk that fills up
 	_ = unix.Flock(int(log.Fd()), unix.LOCK_EX)        // until this process ends, for StopDaemon to wait on
 	if _, err := fmt.Print(exports); err != nil {
 		return nil, err
 	}
-	for _, stream := range []int{unix.Stdout, unix.Stderr} {
-		if err := unix.Dup3(int(log.Fd()), stream, 0); err != nil {
+	for stream, file := range map[int]*os.File{unix.Stdout: output, unix.Stderr: log} {
+		if err := unix.Dup3(int(file.Fd()), stream, 0); err != nil {
 			return nil, err
 		}
 	}
@@ -84,8 +89,8 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 	}, nil
 }
 
-// StopDaemon ends the daemon that runs c, and copies its messages to w. It fails as `treecache run` would.
-func (c Cache) StopDaemon(w io.Writer) error {
+// StopDaemon ends the daemon that runs c, and passes on what that has printed. It fails as `treecache run` would.
+func (c Cache) StopDaemon() error {
 	log, err := os.Open(c.log())
 	if errors.Is(err, os.ErrNotExist) {
 		return errors.New("this cache belongs to a `treecache run`, which ends it when its command ends")
@@ -93,10 +98,12 @@ func (c Cache) StopDaemon(w io.Writer) error {
 		return err
 	}
 	defer log.Close()
+	output, outputErr := os.Open(c.output())
 	outcome, err := os.Open(c.outcome())
-	if err != nil {
+	if err := errors.Join(outputErr, err); err != nil {
 		return err
 	}
+	defer output.Close()
 	defer outcome.Close()
 	pid, err := scratch.Owner(c.launcherDir())
 	if err == nil {
@@ -106,9 +113,10 @@ func (c Cache) StopDaemon(w io.Writer) error {
 		return err
 	}
 	_ = unix.Flock(int(log.Fd()), unix.LOCK_SH)
-	_, err = io.Copy(w, log)
+	_, outputErr = io.Copy(os.Stdout, output)
+	_, err = io.Copy(os.Stderr, log)
 	if word, _ := io.ReadAll(outcome); string(word) != succeeded {
 		return errors.New(string(word))
 	}
-	return err
+	return errors.Join(outputErr, err)
 }

@@ -38,7 +38,7 @@ type Options struct {
 	// Parent is a directory that each host has to itself, under the same name.
 	Parent string
 	AgentSettings
-	// Timeout bounds the start, but for the time that a preload takes.
+	// Timeout bounds the start, but for the time that the root holds ranks.
 	Timeout time.Duration
 	// Notify tells the user something.
 	Notify func(format string, args ...any)
@@ -157,9 +157,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()
 		f.notify("this launch's prefix is temporary, since %s: save no path that starts with %q for a later one", temporary, f.Prefix)
 	}
-	if len(spec.Preloads) > 0 {
-		timeout.Stop() // these take as long as their data does
-	}
+	go f.excuseHold(ctx, timeout, o.Timeout)
 	if err := f.await(ctx, ready); err != nil {
 		return err
 	}
@@ -174,6 +172,22 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		f.notify("going on without %d of %d hosts%s: %s", len(behind), len(f.hosts), hope, f.tracker.explain(ready))
 	}
 	return nil
+}
+
+// excuseHold sets the start's timer back to limit each time that it finds the root holding ranks, until ctx ends.
+// A hold takes as long as its data does, and the root itself ends one that has stalled.
+func (f *Fleet) excuseHold(ctx context.Context, timer *time.Timer, limit time.Duration) {
+	const looks = 8 // so that a change of root can spoil several
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(limit / looks):
+		}
+		if s, err := f.Summary(ctx); err == nil && s.Storage.Holding > 0 {
+			timer.Reset(limit)
+		}
+	}
 }
 
 // whyTemporary returns what keeps a launch from even trying for the user's stable prefix, or "".

@@ -172,6 +172,9 @@ func (r *Root) Status() status.Storage {
 		p := w.progress()
 		s.PreloadFound, s.PreloadDone = p.bytes(), p.done
 	}
+	if hold := r.hold.Load(); hold != nil && !hold.hasHappened() && r.Ledger.Leading() {
+		s.Holding = 1
+	}
 	return s
 }
 

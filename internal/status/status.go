@@ -99,4 +99,6 @@ type Storage struct {
 	// PreloadFound and PreloadDone are the preload's progress, in bytes.
 	PreloadFound int64 `json:"preload_found_bytes" sum:"highest"`
 	PreloadDone  int64 `json:"preload_done_bytes" sum:"highest"`
+	// Holding is 1 while the root holds ranks at the job's start.
+	Holding int64 `json:"holding" sum:"highest"`
 }

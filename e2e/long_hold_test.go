@@ -1,0 +1,24 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/testbed/standin"
+)
+
+func TestAHoldDoesNotCountAgainstTheStartTimeout(t *testing.T) {
+	t.Parallel()
+	const chunks, ops, timeout = 200, 40, 15 * time.Second
+	server, top := slowStorage(t, ops, chunks/4<<20, numbered("input/f%d", 4)...)
+	p := startProgram(t, "env", "SLURM_NTASKS=2000", treecachePath, "run", "-q", "--tmp-dir", t.TempDir(), "--cache-size", "512MiB",
+		"--path", top+"/input", "--deadline", "12s", "--start-timeout", timeout.String(), "--", "echo", "ran")
+	awaitReads(t, server, 1)
+	server.SetMode(standin.Fail)
+	time.Sleep(timeout) // the hold then cannot have ended in time
+	assert.Empty(t, p.stdout.String())
+	server.SetMode(standin.Up)
+	assert.Equal(t, "ran\n", p.wait(t).ok(t))
+}
