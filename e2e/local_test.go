@@ -101,7 +101,7 @@ func TestSignalEndsRanksBeforeTheirMountsAndLeavesNothing(t *testing.T) {
 			p.awaitOutput(t, "up\n", 2)
 			require.NoError(t, p.cmd.Process.Signal(sig))
 			r := p.wait(t)
-			assert.Equal(t, 128+int(sig), r.code)
+			assert.Equal(t, "signal: "+sig.String(), p.cmd.ProcessState.String(), "or a script would go on after Ctrl-C")
 			assert.Equal(t, "up\nup\nbye\nbye\n", r.stdout)
 			assertNothingIsLeft(t, state)
 		})

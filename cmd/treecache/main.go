@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/supervisor/rank"
 	"kestrel.example/treecache/internal/supervisor/resident"
 )
@@ -27,8 +28,11 @@ var rootCommand = &cobra.Command{
 	SilenceErrors: true,
 }
 
-// An exitStatus ends the program with that status and no message.
+// An exitStatus ends the program with that status and no message, or by a signal if it is negative.
 type exitStatus int
+
+// killedBy is the ending of a command that s has killed. A shell goes on with its script after Ctrl-C if it gets any other.
+func killedBy(s syscall.Signal) exitStatus { return -exitStatus(s) }
 
 func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
 
@@ -53,13 +57,13 @@ func execute() error {
 		return rootCommand.Execute()
 	case "local", "node":
 		moveToMemory()
+	case "run":
+		if err := freeSIGURG(); err != nil {
+			return err
+		}
 	}
 	runtime.UnlockOSThread()
-	ending := []os.Signal{os.Interrupt, syscall.SIGTERM}
-	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
-		ending = append(ending, syscall.SIGHUP)
-	}
-	ctx, stop := signal.NotifyContext(context.Background(), ending...)
+	ctx, stop := signal.NotifyContext(context.Background(), endingSignals()...)
 	defer stop()
 	c, err := rootCommand.ExecuteContextC(ctx)
 	if _, silent := errors.AsType[exitStatus](err); err == nil || silent {
@@ -90,6 +94,9 @@ func moveToMemory() {
 // exit ends the program. A command that could not be run gives the status that it would in a shell.
 func exit(err error) {
 	if status, silent := errors.AsType[exitStatus](err); err == nil || silent {
+		if status < 0 {
+			proc.DieOf(syscall.Signal(-status))
+		}
 		os.Exit(int(status))
 	}
 	notify("%v", err)

@@ -15,6 +15,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
@@ -41,10 +42,19 @@ After "treecache start", this uses the cache that is running, and takes no flags
   treecache run --path /projects/data -- mpiexec -n 512 ./solve {treecache}/projects/data`,
 		Args: needsCommand,
 		RunE: func(c *cobra.Command, command []string) error {
+			interrupted := noteSignals()
+			proc.IgnoreAsAtFirst()
+			proc.IgnoreRealTime()
+			var err error
 			if cache, ok := launch.Running(); ok {
-				return runStep(c, cache, command)
+				err = runStep(c, cache, command)
+			} else {
+				err = flags.run(c.Context(), command)
 			}
-			return flags.run(c.Context(), command)
+			if errors.Is(err, errInterrupted) {
+				return interrupted()
+			}
+			return err
 		},
 	}
 	c.Flags().SetInterspersed(false)
@@ -53,19 +63,21 @@ After "treecache start", this uses the cache that is running, and takes no flags
 	rootCommand.AddCommand(c)
 }
 
+// errInterrupted says that a signal came before the command had started.
+var errInterrupted = errors.New("interrupted")
+
 func (f *launchFlags) run(ctx context.Context, command []string) error {
-	interrupted := noteSignals()
 	if _, err := rank.Find(command[0]); err != nil && !strings.Contains(command[0], "{treecache") {
 		return err
 	}
 	fleet, err := f.startForSteps(ctx, command)
 	if err != nil {
 		if ctx.Err() != nil {
-			return interrupted()
+			return errInterrupted
 		}
 		return err
 	}
-	failure := runOn(fleet.Cache, command)
+	failure := runOn(ctx, fleet.Cache, command)
 	// A command that catches a signal, saves its work and ends still gets its report.
 	err = f.stop(context.WithoutCancel(ctx), fleet)
 	if failure == nil {
@@ -91,7 +103,7 @@ func runStep(c *cobra.Command, cache launch.Cache, command []string) (err error)
 		return err
 	}
 	failure := cache.WatchFailures()
-	if err := runOn(cache, command); err != nil {
+	if err := runOn(c.Context(), cache, command); err != nil {
 		return err
 	}
 	return failure()
@@ -131,17 +143,21 @@ func forStep(cache launch.Cache, command []string) (launch.Cache, error) {
 	return cache, nil
 }
 
-func runOn(cache launch.Cache, command []string) error {
+func runOn(ctx context.Context, cache launch.Cache, command []string) error {
 	argv, err := cache.Command(command, notify)
 	if err != nil {
 		return err
 	}
-	code, err := launch.Foreground(argv, cache.Environ())
-	if err != nil {
+	status, err := launch.Foreground(ctx, argv, cache.Environ(), command)
+	switch {
+	case errors.Is(err, context.Canceled):
+		return errInterrupted
+	case err != nil:
 		return rank.Failed(argv[0], err)
-	}
-	if code != 0 {
-		return exitStatus(code)
+	case status.Signaled():
+		return killedBy(status.Signal())
+	case status.ExitStatus() != 0:
+		return exitStatus(status.ExitStatus())
 	}
 	return nil
 }

@@ -1,28 +1,62 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"kestrel.example/treecache/internal/supervisor/proc"
-	"kestrel.example/treecache/internal/supervisor/rank"
 )
+
+// endingSignals returns those that ask this program to end.
+func endingSignals() []os.Signal {
+	if signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		return []os.Signal{syscall.SIGINT, syscall.SIGTERM}
+	}
+	return []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP}
+}
 
 // noteSignals keeps a closed output, or a signal that is meant for ranks, from ending
 // the program before it has cleaned up. Once the command's context has ended, the function that it returns
-// gives the exit status for the signal that ended it.
+// gives the ending for the signal that ended it.
 func noteSignals() func() exitStatus {
 	signal.Notify(make(chan os.Signal, 1), append(proc.Crashing, syscall.SIGPIPE)...)
 	caught := make(chan os.Signal, 1)
-	signal.Notify(caught, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
-	rank.RespectNohup()
+	signal.Notify(caught, endingSignals()...)
 	return func() exitStatus {
 		select {
 		case s := <-caught:
-			return exitStatus(128 + s.(syscall.Signal))
+			return killedBy(s.(syscall.Signal))
 		default: // it came before we listened
 			return 1
 		}
 	}
+}
+
+// usersDebugVariable holds "GODEBUG" and, if the user has set that, "=" and its value.
+const usersDebugVariable = "TREECACHE_USERS_GODEBUG"
+
+// freeSIGURG starts this program afresh, with a runtime that does not send itself that signal. Those would be
+// passed on to the user's command. Call it on the first thread, before catching signals.
+func freeSIGURG() error {
+	if setting, afresh := os.LookupEnv(usersDebugVariable); afresh {
+		_ = os.Unsetenv(usersDebugVariable)
+		name, value, isSet := strings.Cut(setting, "=")
+		if !isSet {
+			return os.Unsetenv(name)
+		}
+		return os.Setenv(name, value)
+	}
+	setting := "GODEBUG"
+	if value, isSet := os.LookupEnv(setting); isSet {
+		setting += "=" + value
+	}
+	_, _ = os.Setenv(usersDebugVariable, setting), os.Setenv("GODEBUG", "asyncpreemptoff=1") // both are valid
+	self, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(self, os.Args, os.Environ())
+	}
+	return fmt.Errorf("start this program again: %w", err)
 }

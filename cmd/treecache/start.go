@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // daemonFlag makes `start` the background process that keeps the cache going.
@@ -49,6 +50,7 @@ served as it is now, so steps must not read each other's output through the cach
 
 func (f *launchFlags) runDaemon(ctx context.Context) error {
 	noteSignals()
+	proc.IgnoreRealTime()
 	if _, ok := launch.Running(); ok {
 		return errors.New("this job's cache is running already; `treecache stop` ends it")
 	}

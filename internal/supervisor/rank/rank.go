@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -91,17 +90,6 @@ func Find(name string) (string, error) {
 	return path, nil
 }
 
-// ignored holds the signals that this program was started to ignore, as by
-// nohup, noted before it set handlers of its own.
-var ignored = slices.DeleteFunc([]os.Signal{syscall.SIGHUP, syscall.SIGINT}, func(s os.Signal) bool { return !signal.Ignored(s) })
-
-// RespectNohup goes back to ignoring hang-ups, if this program was started so.
-func RespectNohup() {
-	if slices.Contains(ignored, os.Signal(syscall.SIGHUP)) {
-		signal.Ignore(syscall.SIGHUP)
-	}
-}
-
 // ExecCommand is the subcommand that must call Become with its arguments.
 const ExecCommand = "exec-rank"
 
@@ -135,9 +123,6 @@ func Exec(args, environ []string) error {
 		if path == "" || filepath.IsAbs(args[0]) {
 			return err
 		}
-	}
-	for _, s := range ignored {
-		signal.Ignore(s)
 	}
 	err = syscall.Exec(path, args, environ)
 	if errors.Is(err, syscall.ENOEXEC) && !strings.ContainsRune(firstLine(path), 0) {

@@ -1,0 +1,14 @@
+# Some signals are not as they would be with no cache
+Case: none. Section: 7. Status: open.
+
+**Found by** the developer (a model), while fixing the launcher's signals.
+
+**How it showed.** After `trap '' USR1`, the command of `run` or `exec` has the default action for it. Only HUP, INT, TSTP, TTIN, TTOU and RTMIN stay ignored. And RTMIN, PIPE, XFSZ, PROF and the signals of job control do not reach the command if they are sent to `run`'s process alone.
+
+**Cause.** Go's runtime replaces the other actions before any of the program's code runs, and has no call that gives the old ones. It cannot catch RTMIN or PROF. `run`'s own writes raise PIPE and XFSZ.
+
+**Fix.** None. It would take a starter in C, and so cgo or a second program.
+
+**Test.** None yet.
+
+**Tried and wrong.** The runtime keeps the old actions in a table, but the linker refuses a reference to it. The parent's ignored signals are not the child's, since shells change them in between.
