@@ -84,11 +84,14 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 	return fleet, nil
 }
 
-// stop reports on the job and ends its cache.
-func (f *launchFlags) stop(ctx context.Context, fleet *launch.Fleet) error {
-	report, err := f.finish(ctx, fleet, time.Now())
+// stop reports on the job and ends its cache. If a signal has cancelled the job, that outlasts the ranks, which may be saving their work.
+func (f *launchFlags) stop(ctx context.Context, fleet *launch.Fleet, cancelled bool) error {
+	report, err := f.finish(context.WithoutCancel(ctx), fleet, time.Now())
 	if report != "" {
 		notify("%s", report)
+	}
+	if cancelled {
+		return errors.Join(err, fleet.Leave())
 	}
 	return errors.Join(err, fleet.Stop())
 }

@@ -79,7 +79,8 @@ func (f *launchFlags) run(ctx context.Context, command []string) error {
 	}
 	failure := runOn(ctx, fleet.Cache, command)
 	// A command that catches a signal, saves its work and ends still gets its report.
-	err = f.stop(context.WithoutCancel(ctx), fleet)
+	status, _ := errors.AsType[exitStatus](failure)
+	err = f.stop(ctx, fleet, ctx.Err() != nil || status < 0)
 	if failure == nil {
 		return err
 	}

@@ -68,5 +68,5 @@ func (f *launchFlags) runDaemon(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, fleet.Stop())
 	}
-	return end(f.stop(context.WithoutCancel(ctx), fleet))
+	return end(f.stop(ctx, fleet, !fleet.StopAsked()))
 }

@@ -63,7 +63,9 @@ func (a Agent) Run(input io.Reader, output io.Writer) bool {
 	claim, err := scratch.Take(a.Dir)
 	if err == nil {
 		err = a.serve(input, say, a.reporter(output))
-		err = errors.Join(err, claim.Remove())
+		if !errors.Is(err, errRanksRemain) {
+			err = errors.Join(err, claim.Remove())
+		}
 	} else if errors.Is(err, owned.ErrForeign) {
 		say(harmed, "--tmp-dir: "+err.Error()) // to go on without this host would not stop ranks that are not wrapped
 		withdraw(a.Dir)
@@ -73,6 +75,9 @@ func (a Agent) Run(input io.Reader, output io.Writer) bool {
 	}
 	return err == nil
 }
+
+// errRanksRemain keeps the host's directories for a later launch to sweep. Without them, ranks would take their files for missing.
+var errRanksRemain = errors.New("ranks are still running, so their prefix stays and gives errors")
 
 // withdraw removes what an agent's shell has made in a directory that cannot be claimed.
 func withdraw(dir string) {
@@ -102,7 +107,11 @@ func (a Agent) serve(input io.Reader, say, report func(stage, string)) (err erro
 	if a.Stable {
 		stable = scratch.MakeStable(filepath.Dir(a.Dir))
 	}
-	defer func() { err = errors.Join(err, stable.Remove()) }()
+	defer func() {
+		if !errors.Is(err, errRanksRemain) {
+			err = errors.Join(err, stable.Remove())
+		}
+	}()
 	ctx, parcels := readInput(input)
 	o := reservation{Address: address, RelayPort: relayListener.Addr().(*net.TCPAddr).Port, Stable: stable != nil, Seed: len(sources) == 0}
 	if _, isName := netip.ParseAddr(address.Host); isName != nil { // or else the user has chosen the network
@@ -144,11 +153,12 @@ func (a Agent) serve(input io.Reader, say, report func(stage, string)) (err erro
 		_ = stable.Remove() // another launch may have use for it
 		stable = nil
 	}
-	return a.supervise(ctx, c, parcels, func() { say(ready, "") })
+	linger := func(ctx context.Context, hasRanks func() bool) { r.Linger(ctx, desc.Relays, hasRanks) }
+	return a.supervise(ctx, c, parcels, linger, func() { say(ready, "") })
 }
 
-// supervise runs the host's nodes until the launcher says to stop.
-func (a Agent) supervise(ctx context.Context, c supervisor.Config, input <-chan relay.Parcel, ready func()) error {
+// supervise runs the host's nodes until the launcher says to stop, or its input has ended and linger has returned.
+func (a Agent) supervise(ctx context.Context, c supervisor.Config, input <-chan relay.Parcel, linger func(context.Context, func() bool), ready func()) error {
 	h, err := supervisor.Start(c)
 	if err != nil {
 		return err
@@ -158,9 +168,10 @@ func (a Agent) supervise(ctx context.Context, c supervisor.Config, input <-chan 
 	go func() {
 		defer cancel()
 		<-input // there is no second parcel, so this is its end
-		// Unless it said to stop, the launcher has died, or only the connection to it. Ranks may still be running, so serve until they end.
-		for ctx.Err() == nil && job.InUse(h.Nodes[0].Dir.Mount()) {
-			time.Sleep(time.Second)
+		// Unless it said to stop, the launcher has left or died, or the connection to it has.
+		// It would not ask a host that it knew as vacant whether later ranks had errors.
+		if h.HasRanks() || h.RefuseRanks() {
+			linger(ctx, func() bool { return h.HasRanks() || job.InUse(h.Nodes[0].Dir.Mount()) })
 		}
 	}()
 	starting, started := context.WithCancel(ctx)
@@ -179,6 +190,9 @@ func (a Agent) supervise(ctx context.Context, c supervisor.Config, input <-chan 
 		<-ctx.Done()
 	} else if ctx.Err() != nil {
 		err = nil
+	}
+	if h.HasRanks() {
+		err = errors.Join(err, errRanksRemain)
 	}
 	return errors.Join(err, h.Close())
 }

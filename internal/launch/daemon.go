@@ -20,7 +20,8 @@ import (
 // log is where the daemon keeps its messages, and its end report, for StopDaemon.
 func (c Cache) log() string { return filepath.Join(c.launcherDir(), "log") }
 
-// output is where it keeps its standard output, such as a --report of /dev/stdout.
+// output is where it keeps its standard output, such as a --report of /dev/stdout. StopDaemon takes
+// the name away before it signals, which it can do on a full disk too.
 func (c Cache) output() string { return filepath.Join(c.launcherDir(), "output") }
 
 // outcome is where the daemon leaves its last word: succeeded, or why it has not.
@@ -89,6 +90,12 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 	}, nil
 }
 
+// StopAsked tells the signal of StopDaemon from a scheduler's.
+func (c Cache) StopAsked() bool {
+	_, gone := os.Stat(c.output())
+	return gone != nil
+}
+
 // StopDaemon ends the daemon that runs c, and passes on what that has printed. It fails as `treecache run` would.
 func (c Cache) StopDaemon() error {
 	log, err := os.Open(c.log())
@@ -106,6 +113,9 @@ func (c Cache) StopDaemon() error {
 	defer output.Close()
 	defer outcome.Close()
 	pid, err := scratch.Owner(c.launcherDir())
+	if err == nil {
+		err = os.Remove(c.output())
+	}
 	if err == nil {
 		err = syscall.Kill(pid, syscall.SIGTERM)
 	}

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -121,6 +122,15 @@ func (f *Fleet) tree(seeds, hosts []string) relay.Tree {
 		relays[i] = f.relayAddress(host, f.relayPort)
 	}
 	return relay.NewTree(seeds, relays)
+}
+
+// relays returns where each host has its relay, or is expected to.
+func (f *Fleet) relays() (addresses []string) {
+	for _, host := range f.hosts {
+		o := f.tracker.reservationOf(host)
+		addresses = append(addresses, f.relayAddress(cmp.Or(o.Host, host), cmp.Or(o.RelayPort, f.relayPort)))
+	}
+	return addresses
 }
 
 func (f *Fleet) relayAddress(host string, port int) string {

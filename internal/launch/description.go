@@ -20,9 +20,11 @@ type description struct {
 	Hosts []string
 	// Stable says that nodes are to live under the stable prefix.
 	Stable bool
+	// Relays gives the address of each host's.
+	Relays []string
 }
 
-// stopWord is the last line of an agent's input.
+// stopWord is the last line of an agent's input, unless the job is to go on until its ranks have ended.
 const stopWord = "stop"
 
 // describe lets feed announce the job.
@@ -48,7 +50,9 @@ func (f *Fleet) feed(input io.Writer, seed bool) {
 	case <-f.stopping:
 	}
 	<-f.stopping
-	_, _ = fmt.Fprintln(input, stopWord)
+	if !f.leaving.Load() {
+		_, _ = fmt.Fprintln(input, stopWord)
+	}
 }
 
 // readInput follows an agent's input. The channel gives the parcel, if one comes, and is closed at

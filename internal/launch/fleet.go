@@ -64,6 +64,7 @@ type Fleet struct {
 	described chan struct{}
 
 	serving  atomic.Bool        // Start has returned
+	leaving  atomic.Bool        // see Leave
 	stopping chan struct{}      // closed when agents are to end
 	kill     context.CancelFunc // ends the commands that run them
 	ended    chan struct{}      // closed when those have all ended
@@ -151,7 +152,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	}
 	var hosts []string
 	spec.Nodes, hosts = f.tracker.nodes(f.allocation, o.Port, network)
-	f.describe(description{spec, hosts, temporary == ""})
+	f.describe(description{spec, hosts, temporary == "", f.relays()})
 	f.Prefix = supervisor.SlotDir(scratch.StableName(o.Parent), 0).Mount()
 	if temporary != "" {
 		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()
@@ -207,7 +208,7 @@ func whyTemporary(a Allocation, parent string) string {
 func (f *Fleet) await(ctx context.Context, goal stage) error {
 	for notice := time.Now().Add(noticeEvery); ; {
 		done, err := f.tracker.canProceed(goal, time.Now())
-		if f.verdict.hasFailed() {
+		if f.verdict.harm() != nil {
 			return errors.New("no rank was started") // Stop says why
 		}
 		if err == nil && ctx.Err() != nil { // the tracker's own error names the hosts already
@@ -235,4 +236,18 @@ func (f *Fleet) Stop() error {
 	timeout.Stop()
 	f.kill()
 	return errors.Join(append(f.unclean, f.failure(), f.claim.Remove())...)
+}
+
+// Leave is Stop for a job that has been told to end, whose ranks may be saving their work. The agents serve until
+// the last rank has ended. It waits about as long for that as Stop would, and they then go on without this process.
+func (f *Fleet) Leave() error {
+	f.leaving.Store(true)
+	close(f.stopping)
+	select {
+	case <-f.ended:
+		return errors.Join(append(f.unclean, f.failure(), f.claim.Remove())...)
+	case <-time.After(stopTime + relay.LingerTime(len(f.hosts))):
+		f.notify("the cache goes on until its ranks have ended")
+		return errors.Join(f.verdict.harm(), f.claim.Remove())
+	}
 }

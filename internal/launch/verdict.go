@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 
+	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/owned"
 )
 
@@ -31,10 +32,10 @@ type verdict struct {
 	occupied map[string]bool
 }
 
-func (v *verdict) hasFailed() bool {
+func (v *verdict) harm() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.first != nil
+	return v.first
 }
 
 // failures is the file with a line for each error that has been heard of, for the steps on a running cache.
@@ -47,12 +48,15 @@ func newsDir(dir string) string { return dir + "-news" }
 // reporter returns the function by which a gives news of its ranks. It is for one caller at a time.
 func (a Agent) reporter(output io.Writer) func(stage, string) {
 	var firstHarm string // the launcher may have missed it
+	// The way to a launcher that is this process's parent ends only with the launcher, and then nobody will ask.
+	launcher, _ := scratch.Owner(Cache{Dir: a.Dir}.launcherDir()) // mostly it is on another machine
+	mayBeAsked := launcher != os.Getppid()
 	return func(s stage, detail string) {
 		line := fmt.Sprintln(tagOf(a.Dir).line(message{s, a.Host, detail}))
 		if s == harmed {
 			firstHarm = cmp.Or(firstHarm, line)
 		}
-		if _, err := io.WriteString(output, line); err != nil {
+		if _, err := io.WriteString(output, line); err != nil && mayBeAsked {
 			// Without the file, the launcher takes the host for lost under its ranks.
 			if owned.MakePrivate(newsDir(a.Dir)) == nil {
 				_ = os.WriteFile(newsDir(a.Dir)+"/last", []byte(firstHarm+line), 0o600)

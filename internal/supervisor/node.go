@@ -227,6 +227,7 @@ func (n *Node) release(inUse bool) error {
 	_ = n.alarm.Close()
 	n.closeLedger(inUse)
 	_ = n.listener.Close() // it may be nil
+	inUse = inUse || n.hasRunningRanks()
 	for _, rank := range n.ranks() {
 		n.host.verdict.forget(rank)
 	}

@@ -23,7 +23,8 @@ import (
 const (
 	askAbout   = "about" // an about, as JSON
 	askProgram = "program"
-	askJob     = "job" // it is answered once the host has the description
+	askJob     = "job"   // it is answered once the host has the description
+	askRanks   = "ranks" // the age of a sighting, if the host is lingering
 )
 
 const (
@@ -44,6 +45,8 @@ type Relay struct {
 
 	sealed []byte // set before hasJob is closed
 	hasJob chan struct{}
+
+	ranks sighting
 }
 
 // about is what a relay says of its host.
@@ -80,6 +83,10 @@ func (r *Relay) answer(conn net.Conn, what string) {
 		if program, err := os.Open(r.program); err == nil {
 			defer program.Close()
 			_, _ = io.Copy(conn, program)
+		}
+	case askRanks:
+		if age, ok := r.ranks.age(); ok {
+			_, _ = io.WriteString(conn, age.String())
 		}
 	case askJob:
 		select {
