@@ -31,7 +31,6 @@ func startLeader(t *testing.T, envOptions []string, command ...string) *process 
 
 func TestTheCommandGetsEachSignalOnce(t *testing.T) {
 	t.Parallel()
-	toRun := func(pid int, s syscall.Signal) error { return syscall.Kill(pid, s) }
 	toGroup := func(pid int, s syscall.Signal) error { return syscall.Kill(-pid, s) }
 	usual := []syscall.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGUSR1, unix.SIGALRM, unix.SIGTERM, unix.SIGURG, unix.SIGXCPU, 35}
 	for name, c := range map[string]struct {
@@ -39,7 +38,7 @@ func TestTheCommandGetsEachSignalOnce(t *testing.T) {
 		signals []syscall.Signal
 		args    []string
 	}{
-		"sent to run alone":           {toRun, usual, nil},
+		"sent to run alone":           {syscall.Kill, usual, nil},
 		"sent to the group":           {toGroup, append([]syscall.Signal{34, unix.SIGTERM}, usual...), nil},
 		"the command left that group": {toGroup, []syscall.Signal{unix.SIGINT, unix.SIGTERM}, []string{"leave"}},
 	} {
