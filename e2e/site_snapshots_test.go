@@ -99,5 +99,5 @@ func TestSavingForOthersRefusesWhatTheyCouldNotRead(t *testing.T) {
 	save("--public").ok(t)
 	info, err := os.Stat(dir + "/s")
 	require.NoError(t, err)
-	assert.EqualValues(t, 0o644, info.Mode())
+	assert.EqualValues(t, 0o444, info.Mode())
 }

@@ -148,6 +148,7 @@ func TestDamagedSnapshotGivesErrorsAndNoWrongBytes(t *testing.T) {
 	t.Parallel()
 	p := newPackedTree(t)
 	p.save(t)
+	require.NoError(t, os.Chmod(p.file, 0o600))
 	f, err := os.OpenFile(p.file, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer f.Close()
@@ -181,21 +182,17 @@ func TestFailedSaveHarmsNothing(t *testing.T) {
 	p := newPackedTree(t)
 	p.save(t)
 	before := treecache(t, "snapshot", "info", "--json", p.file).ok(t)
-	drafts := func() []string {
-		names, _ := filepath.Glob(p.file + ".versions/*.partial")
-		return names
-	}
 
 	full := startProgram(t, "sh", "-c", `ulimit -f 2000; exec "$@"`, "sh", treecachePath, "snapshot", "save", p.dir, "--out", p.file).wait(t)
 	assert.NotZero(t, full.code)
 	assert.Contains(t, full.stderr, "file too large")
-	assert.Empty(t, drafts())
+	assert.Empty(t, p.drafts())
 
 	killed := startProgram(t, treecachePath, "snapshot", "save", p.dir, "--out", p.file, "--storage-ops", "2")
-	require.Eventually(t, func() bool { return len(drafts()) > 0 }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return len(p.drafts()) > 0 }, patience, time.Millisecond)
 	require.NoError(t, killed.cmd.Process.Kill())
 	killed.wait(t)
-	assert.Contains(t, treecache(t, "snapshot", "verify", drafts()[0]).stderr, "not a treecache snapshot")
+	assert.Contains(t, treecache(t, "snapshot", "verify", p.drafts()[0]).stderr, "not a treecache snapshot")
 
 	assert.Equal(t, before, treecache(t, "snapshot", "info", "--json", p.file).ok(t))
 	treecache(t, "snapshot", "verify", p.file).ok(t)
@@ -256,11 +253,11 @@ func TestSavingAgainKeepsTheReaders(t *testing.T) {
 		return fmt.Sprintf("%o %d", st.Mode&0o777, st.Gid)
 	}
 	p.save(t)
-	assert.Equal(t, fmt.Sprint("600 ", os.Getgid()), readers(p.file))
+	assert.Equal(t, fmt.Sprint("400 ", os.Getgid()), readers(p.file))
 	for _, flags := range [][]string{{"--group", team.Name}, nil} {
 		p.save(t, flags...)
-		assert.Equal(t, fmt.Sprint("640 ", gid), readers(p.file))
-		assert.Equal(t, fmt.Sprint("750 ", gid), readers(p.file+".versions"))
+		assert.Equal(t, fmt.Sprint("440 ", gid), readers(p.file))
+		assert.Equal(t, fmt.Sprint("755 ", os.Getgid()), readers(p.file+".versions"))
 	}
 	assert.Contains(t, treecache(t, "snapshot", "save", p.dir, "--out", p.file, "--group", "no-such").stderr, `there is no group "no-such"`)
 }

@@ -16,6 +16,7 @@ import (
 	"kestrel.example/treecache/internal/launch/software"
 	"kestrel.example/treecache/internal/plan/imports"
 	"kestrel.example/treecache/internal/snapshot"
+	"kestrel.example/treecache/internal/snapshot/versions"
 	"kestrel.example/treecache/internal/storage"
 )
 
@@ -86,10 +87,7 @@ func warnOfUnmarkedInput(spec *job.Spec, command []string) {
 // describeSnapshot returns the version that a saved snapshot's name leads to. The job gets
 // the version's own path, so it serves just what was described, and reads no symlink again.
 func describeSnapshot(file string) (version string, info snapshot.Info, err error) {
-	if version, err = filepath.Abs(file); err == nil {
-		version, err = filepath.EvalSymlinks(version)
-	}
-	if err == nil {
+	if version, err = versions.Resolve(file); err == nil {
 		info, err = snapshot.Describe(version)
 	}
 	info.File = file

@@ -98,7 +98,7 @@ comparison failed.`,
 				return err
 			}
 			defer f.Close()
-			differences, err := save.Diff(c.Context(), f, storage.Storage)
+			differences, unsaved, err := save.Diff(c.Context(), f, storage.Storage)
 			if err != nil {
 				return err
 			}
@@ -109,10 +109,15 @@ comparison failed.`,
 				}
 				fmt.Fprintln(c.OutOrStdout(), line)
 			}
-			if len(differences) > 0 {
+			reportUnsaved(unsaved)
+			switch {
+			case len(differences) > 0:
 				return exitStatus(1)
+			case len(unsaved) > 0:
+				notify("the rest of %q matches storage", args[0])
+			default:
+				notify("%q matches storage", args[0])
 			}
-			notify("%q matches storage", args[0])
 			return nil
 		},
 	}

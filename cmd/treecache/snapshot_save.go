@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/snapshot/save"
 	"kestrel.example/treecache/internal/snapshot/versions"
 )
@@ -51,12 +51,13 @@ on. To put a snapshot elsewhere, cp FILE: each version is complete in itself.`,
 			var progress save.Progress
 			start := time.Now()
 			stop := showSaveProgress(&progress)
-			err = save.Save(c.Context(), args[0], out, group, order, storage.Storage, &progress)
+			saved, err := save.Save(c.Context(), args[0], out, group, order, storage.Storage, &progress)
 			stop()
 			if err != nil {
 				return fmt.Errorf("snapshot not saved: %w", err)
 			}
-			return reportSave(c, out, &progress, time.Since(start))
+			reportSave(c, out, saved, &progress, time.Since(start))
+			return nil
 		},
 	}
 	c.Flags().StringVar(&out, "out", "", "the snapshot's `file`, on shared storage and outside DIR")
@@ -92,13 +93,24 @@ func (f *storageFlags) check() error {
 	return nil
 }
 
+// longestOrder is room for over a million paths.
+const longestOrder = 200e6
+
 func readSaveOrder(file string) ([]item.Key, error) {
 	if file == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(file)
+	f, err := os.Open(file)
 	if err != nil {
 		return nil, fmt.Errorf("--order: %w", err)
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(f, longestOrder+1))
+	if err != nil {
+		return nil, fmt.Errorf("--order: %w", err)
+	}
+	if len(text) > longestOrder {
+		return nil, fmt.Errorf("--order %q is longer than %s", file, bytesInWords(longestOrder))
 	}
 	order, err := item.ParseOrder(text)
 	if err != nil {
@@ -125,24 +137,24 @@ func showSaveProgress(p *save.Progress) (stop func()) {
 	return func() { stopped <- struct{}{} }
 }
 
-func reportSave(c *cobra.Command, out string, p *save.Progress, took time.Duration) error {
-	i, err := snapshot.Summarize(out)
-	if err != nil {
-		return err
-	}
+// reportSave cannot fail, since the snapshot is saved.
+func reportSave(c *cobra.Command, out string, saved save.Result, p *save.Progress, took time.Duration) {
 	fmt.Fprintf(c.OutOrStdout(), "saved %q as %q in %v: %d files, %s stored in %s (%s read, %s unchanged)\n",
-		i.Dir, out, took.Round(100*time.Millisecond), i.Files, bytesInWords(i.Bytes), bytesInWords(i.StoredBytes),
+		saved.Dir, out, took.Round(100*time.Millisecond), saved.Files, bytesInWords(saved.Bytes), bytesInWords(saved.StoredBytes),
 		bytesInWords(p.Read.Load()), bytesInWords(p.Reused.Load()))
-	if n := p.Denied.Load(); n > 0 {
-		notify("entries that you may not read: %d; a job will be denied them too", n)
+	if saved.Remark != nil {
+		notify("%v", saved.Remark)
 	}
-	obsolete, err := versions.ListObsolete(out)
-	var size int64
-	for _, s := range obsolete {
-		size += s.Size
-	}
-	if size > 0 {
+	reportUnsaved(saved.Unsaved)
+	if size, _ := versions.ObsoleteBytes(out); size > 0 {
 		notify("%s of earlier versions is kept in %q for running jobs; snapshot prune removes them", bytesInWords(size), versions.Dir(out))
 	}
-	return err
+}
+
+func reportUnsaved(paths []string) {
+	const shown = 5
+	if len(paths) > 0 {
+		notify("entries that the saver may not read: %d, such as %q. The snapshot lacks what is in them, so a job that may read that gets it "+
+			"from storage, or an error if it has changed since the save", len(paths), paths[:min(len(paths), shown)])
+	}
 }

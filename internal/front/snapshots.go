@@ -13,6 +13,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/plan/imports"
 	"kestrel.example/treecache/internal/snapshot"
+	"kestrel.example/treecache/internal/snapshot/format"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -49,13 +50,20 @@ func prepare(local job.Local, snapshots []*snapshot.Snapshot, room view.Room) {
 		}
 	}
 	for _, dir := range job.Outermost(local.Spec.SavedDirs) {
-		if manyRanks(local.Spec) && slices.ContainsFunc(snapshots, func(s *snapshot.Snapshot) bool {
-			return job.Within(s.Dir(), dir) && s.Manifest().HasName(imports.CacheDir)
-		}) {
+		has := func(what func(*format.Manifest) bool) bool {
+			return slices.ContainsFunc(snapshots, func(s *snapshot.Snapshot) bool { return job.Within(s.Dir(), dir) && what(s.Manifest()) })
+		}
+		if manyRanks(local.Spec) && has(python) && !has(unfitForOverlay) {
 			_ = mount.WantOverlay(local.Dir, dir) // it only saves time
 		}
 	}
 }
+
+func python(m *format.Manifest) bool { return m.HasName(imports.CacheDir) }
+
+// unfitForOverlay reports whether an overlay could change an answer. It takes a device for
+// a removed file, and would keep a passing failure of what comes from live storage.
+func unfitForOverlay(m *format.Manifest) bool { return m.Devices+m.Denied > 0 }
 
 // manyRanks reports whether a node has so many that an overlay saves them more than it costs.
 func manyRanks(spec *job.Spec) bool {

@@ -21,17 +21,11 @@ type File struct {
 
 // OpenFile opens a snapshot, and checks its header, length, manifest and label.
 func OpenFile(file string) (*File, error) {
-	f, size, err := openRegular(file)
+	f, err := open(file)
 	if err != nil {
 		return nil, err
 	}
-	ctx, src := context.Background(), plainSource{f}
-	s, err := load(ctx, file, src, size)
-	if err == nil {
-		if label, bad := readLabel(ctx, src, size); bad != nil || label != s.header {
-			err = named(file, cmp.Or(bad, errLabelDiffers))
-		}
-	}
+	s, err := Read(f)
 	if err != nil {
 		f.Close()
 		return nil, err
@@ -39,21 +33,41 @@ func OpenFile(file string) (*File, error) {
 	return &File{s, f}, nil
 }
 
-func openRegular(file string) (*os.File, int64, error) {
+// Read is OpenFile for a file that the caller keeps open.
+func Read(f *os.File) (*Snapshot, error) {
+	size, err := sizeOf(f)
+	if err != nil {
+		return nil, err
+	}
+	ctx, src := context.Background(), plainSource{f}
+	s, err := load(ctx, f.Name(), src, size)
+	if err != nil {
+		return nil, err
+	}
+	if label, bad := readLabel(ctx, src, size); bad != nil || label != s.header {
+		return nil, named(f.Name(), cmp.Or(bad, errLabelDiffers))
+	}
+	return s, nil
+}
+
+func open(file string) (*os.File, error) {
 	// Without O_NONBLOCK, a FIFO given by mistake would hang.
 	f, err := os.OpenFile(file, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
-		return nil, 0, named(file, whyUnopened(file, errors.Unwrap(err)))
+		return nil, named(file, whyUnopened(file, errors.Unwrap(err)))
 	}
+	return f, nil
+}
+
+func sizeOf(f *os.File) (int64, error) {
 	info, err := f.Stat()
 	if err == nil && !info.Mode().IsRegular() {
 		err = errNotFile
 	}
 	if err != nil {
-		f.Close()
-		return nil, 0, named(file, err)
+		return 0, named(f.Name(), err)
 	}
-	return f, info.Size(), nil
+	return info.Size(), nil
 }
 
 func whyUnopened(file string, err error) error {

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -31,17 +32,26 @@ func infoOf(file string, h format.Header) Info {
 // Describe checks a snapshot's label and length, straight from storage. It reads
 // no byte that a job will. A job calls it once, not on each node.
 func Describe(file string) (Info, error) {
-	f, size, err := openRegular(file)
+	f, err := open(file)
 	if err != nil {
 		return Info{}, err
 	}
 	defer f.Close()
+	return Label(f)
+}
+
+// Label is Describe for an open file.
+func Label(f *os.File) (Info, error) {
+	size, err := sizeOf(f)
+	if err != nil {
+		return Info{}, err
+	}
 	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) // advice: no reading ahead
 	h, err := readLabel(context.Background(), plainSource{f}, size)
 	if err != nil {
-		return Info{}, named(file, err)
+		return Info{}, named(f.Name(), err)
 	}
-	return infoOf(file, h), nil
+	return infoOf(f.Name(), h), nil
 }
 
 // Age returns how long ago the snapshot was saved, in words.

@@ -35,16 +35,16 @@ func (n *node) path() string {
 	return path.Join(n.parent.path(), n.record.Name)
 }
 
-func (n *node) denied() error {
-	return &item.Refusal{Errno: syscall.EACCES, Reason: fmt.Sprintf("%q was closed to the user who saved the snapshot", n.path())}
+func (n *node) Entry() item.Entry {
+	e := n.snapshot.shown(n.record.Entry)
+	e.ByName = e.IsDir() && n.record.Denied != 0
+	return e
 }
 
-func (n *node) Entry() item.Entry {
-	e := n.record.Entry
-	e.ByName = e.IsDir() && n.record.Denied != 0
-	// Since the save, storage may have given this inode number to another file. A volume of the
-	// snapshot's own keeps the two from passing for hard links.
-	e.Volume ^= uint64(n.snapshot.header.Instant.UnixNano())
+// shown returns e as ranks see it. Since the save, storage may have given its inode number to
+// another file. A volume of the snapshot's own keeps the two from passing for hard links.
+func (s *Snapshot) shown(e item.Entry) item.Entry {
+	e.Volume ^= uint64(s.header.Instant.UnixNano())
 	return e
 }
 
@@ -53,33 +53,39 @@ func (n *node) Lookup(ctx context.Context, name string) (view.Node, error) {
 	switch {
 	case !n.record.Entry.IsDir():
 		return nil, &item.Refusal{Errno: syscall.ENOTDIR}
-	case n.record.Denied == format.DenyRead && s.live != nil:
-		// The saver could search this directory but not list it, so its names come from live storage.
-		dir, err := view.Resolve(ctx, s.live, n.path())
+	case n.record.Denied != 0:
+		dir, err := n.live(ctx)
 		if err != nil {
 			return nil, err
 		}
 		return dir.Lookup(ctx, name)
-	case n.record.Denied != 0:
-		return nil, n.denied()
 	}
 	number, ok := s.manifest.Child(n.number, name)
 	if !ok {
 		return nil, item.ErrMissing
 	}
 	child := s.node(number, n)
-	if child.record.Denied&format.DenyStat != 0 {
-		return nil, child.denied()
+	if child.record.Denied == 0 {
+		return child, nil
 	}
-	return child, nil
+	// Only storage knows what an ACL gives this user. Where it has no answer, saved attributes still do for a stat.
+	live, err := child.live(ctx)
+	if item.IsRefusal(err) && child.record.Denied&format.DenyStat == 0 {
+		return child, nil
+	}
+	return live, err
 }
 
-func (n *node) List(context.Context) (item.Listing, error) {
+func (n *node) List(ctx context.Context) (item.Listing, error) {
 	switch {
 	case !n.record.Entry.IsDir():
 		return nil, &item.Refusal{Errno: syscall.ENOTDIR}
-	case n.record.Denied&format.DenyRead != 0:
-		return nil, n.denied()
+	case n.record.Denied != 0:
+		dir, err := n.live(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return dir.List(ctx)
 	}
 	n.listOnce.Do(func() {
 		first, end := n.snapshot.manifest.Children(n.number)
@@ -99,7 +105,11 @@ func (n *node) List(context.Context) (item.Listing, error) {
 func (n *node) ReadAt(ctx context.Context, p []byte, off int64) error {
 	switch e := n.record.Entry; {
 	case n.record.Denied != 0:
-		return n.denied()
+		file, err := n.live(ctx)
+		if err != nil {
+			return err
+		}
+		return file.ReadAt(ctx, p, off)
 	case !e.IsFile() || off < 0 || off > e.Size-int64(len(p)):
 		return fmt.Errorf("%q has no %d bytes at offset %d", n.path(), len(p), off)
 	}

@@ -2,21 +2,27 @@ package view
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"syscall"
+
+	"github.com/zeebo/xxh3"
 
 	"kestrel.example/treecache/internal/item"
 )
 
 // Graft returns a view that is root with the directory tree at an absolute,
-// clean path. The path's parent must exist in root; the path itself need not.
+// clean path. Directories on the way that root lacks are added, with nothing else in them.
 func Graft(ctx context.Context, root Node, at string, tree Node) (Node, error) {
 	if at == "/" {
 		return tree, nil
 	}
 	dir, name := path.Split(at)
 	steps, err := walk(ctx, root, dir)
+	if errors.Is(err, syscall.ENOENT) {
+		return Graft(ctx, root, path.Dir(at), &grafted{Node: bare{path: dir}, name: name, child: tree})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -25,6 +31,18 @@ func Graft(ctx context.Context, root Node, at string, tree Node) (Node, error) {
 	}
 	return tree, nil
 }
+
+// A bare directory is empty, and stands for one that a tree was saved below and that has gone.
+type bare struct {
+	Node
+	path string
+}
+
+func (b bare) Entry() item.Entry {
+	return item.Entry{Volume: xxh3.HashString("gone " + b.path), Ino: 1, Mode: syscall.S_IFDIR | 0o555, Nlink: 1}
+}
+func (bare) Lookup(context.Context, string) (Node, error) { return nil, item.ErrMissing }
+func (bare) List(context.Context) (item.Listing, error)   { return nil, nil }
 
 // A grafted is a directory with one child replaced or added.
 type grafted struct {

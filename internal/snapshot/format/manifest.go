@@ -2,6 +2,7 @@ package format
 
 import (
 	"sort"
+	"syscall"
 
 	"kestrel.example/treecache/internal/item/wire"
 )
@@ -20,6 +21,8 @@ const (
 type Manifest struct {
 	// Files counts the names of regular files, and Bytes adds up their sizes.
 	Files, Bytes int64
+	// Denied counts the records that were closed to the saver, and Devices those of character devices.
+	Denied, Devices int
 
 	frames  []frameStart // one more than there are frames
 	raw     []byte
@@ -103,6 +106,12 @@ func (m *Manifest) index() error {
 		m.first[i+1] = uint32(next + rec.Children)
 		if rec.Entry.IsFile() {
 			m.Files, m.Bytes = m.Files+1, min(m.Bytes+rec.Entry.Size, 1<<62)
+		}
+		if rec.Denied != 0 {
+			m.Denied++
+		}
+		if rec.Entry.Mode&syscall.S_IFMT == syscall.S_IFCHR {
+			m.Devices++
 		}
 		if i == 0 {
 			if rec.Name != "" || !rec.Entry.IsDir() || rec.Denied != 0 {

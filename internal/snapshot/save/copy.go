@@ -48,7 +48,7 @@ func (c *copier) copy(ctx context.Context, leaves []*node) error {
 		switch n := p.file; {
 		case err != nil:
 		case p.denial != nil || n.Denied != 0:
-			n.Extents, err = nil, c.deny(n, format.DenyRead, p.denial)
+			n.Extents, err = nil, n.deny(format.DenyRead, p.denial)
 		case p.hole > 0:
 			n.Extents = pack.Extend(n.Extents, format.Hole, p.hole)
 		default:

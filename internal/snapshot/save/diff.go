@@ -27,14 +27,14 @@ type Difference struct {
 }
 
 // Diff compares a snapshot with its directory as it is now. It reads content only
-// where attributes cannot tell.
-func Diff(ctx context.Context, snapshot *snapshot.File, storage Storage) ([]Difference, error) {
+// where attributes cannot tell. It also returns the paths whose content the snapshot lacks.
+func Diff(ctx context.Context, snapshot *snapshot.File, storage Storage) (_ []Difference, unsaved []string, _ error) {
 	if _, err := os.Lstat(snapshot.Dir()); errors.Is(err, fs.ErrNotExist) {
-		return []Difference{{Path: snapshot.Dir(), How: "removed"}}, nil
+		return []Difference{{Path: snapshot.Dir(), How: "removed"}}, nil, nil
 	}
 	dir, err := resolve(snapshot.Dir())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -42,27 +42,28 @@ func Diff(ctx context.Context, snapshot *snapshot.File, storage Storage) ([]Diff
 	defer d.Close()
 	top, err := d.scan(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	d.pair(top)
 	for diff, err := range each(ctx, d.paired, func(n *node) (Difference, error) { return d.compare(ctx, n) }) {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if diff.What != nil {
 			d.found = append(d.found, diff)
 		}
 	}
 	slices.SortFunc(d.found, func(a, b Difference) int { return strings.Compare(a.Path, b.Path) })
-	return d.found, nil
+	return d.found, d.unsaved, nil
 }
 
 type differ struct {
 	*source
 	snapshot *snapshot.Snapshot
 	// paired holds the nodes that the snapshot has too.
-	paired []*node
-	found  []Difference
+	paired  []*node
+	found   []Difference
+	unsaved []string
 }
 
 // pair matches the names from n down with the snapshot's, and notes those that
@@ -70,7 +71,11 @@ type differ struct {
 func (d *differ) pair(n *node) {
 	d.paired = append(d.paired, n)
 	m := d.snapshot.Manifest()
-	if was := m.Record(n.previous); !n.Entry.IsDir() || !was.Entry.IsDir() || n.Denied|was.Denied != 0 {
+	was := m.Record(n.previous)
+	if was.Denied != 0 {
+		d.unsaved = append(d.unsaved, n.path())
+	}
+	if !n.Entry.IsDir() || !was.Entry.IsDir() || n.Denied|was.Denied != 0 {
 		return
 	}
 	kept := map[int]bool{}
@@ -125,7 +130,7 @@ func (d *differ) compare(ctx context.Context, n *node) (Difference, error) {
 // changes names the attributes that differ. A directory's size and time only
 // repeat that its names have changed.
 func changes(was, is format.Record) (what []string) {
-	a, b := was.Entry, is.Entry
+	a, b, unsaved := was.Entry, is.Entry, was.Denied != 0
 	if b.IsFile() {
 		was.Denied &^= format.DenyRead // only reading it would tell
 	}
@@ -145,5 +150,6 @@ func changes(was, is format.Record) (what []string) {
 	note("target", a.Target != b.Target)
 	note("mode", a.Mode != b.Mode)
 	note("owner", a.UID != b.UID || a.GID != b.GID)
+	note("change time", what == nil && unsaved && a.Ctime != b.Ctime) // nothing else can tell
 	return what
 }

@@ -3,6 +3,8 @@ package save
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/snapshot"
@@ -12,20 +14,22 @@ import (
 
 // A previous is the snapshot that a save replaces. A nil one has nothing.
 type previous struct {
-	*snapshot.File
+	*snapshot.Snapshot
 	// chunks is indexed by offset in the stream.
 	chunks map[int64]format.Chunk
 }
 
-// openPrevious returns nil unless file is a snapshot that can be read.
-func openPrevious(ctx context.Context, file string) *previous {
-	f, err := snapshot.OpenFile(file)
+// openPrevious returns nil unless file, which may be nil, is a snapshot that can be read.
+func openPrevious(ctx context.Context, file *os.File) *previous {
+	if file == nil {
+		return nil
+	}
+	f, err := snapshot.Read(file)
 	if err != nil {
 		return nil
 	}
 	chunks, err := f.Chunks(ctx)
 	if err != nil {
-		f.Close()
 		return nil
 	}
 	old := &previous{f, make(map[int64]format.Chunk, len(chunks))}
@@ -35,12 +39,6 @@ func openPrevious(ctx context.Context, file string) *previous {
 		start += int64(c.Length)
 	}
 	return old
-}
-
-func (old *previous) close() {
-	if old != nil {
-		old.Close()
-	}
 }
 
 func (old *previous) order() []item.Key {
@@ -61,6 +59,26 @@ func (old *previous) match(dir *node) {
 			old.match(n)
 		}
 	}
+}
+
+// checkDenials returns an error if any of nodes is denied, though the previous snapshot holds it
+// and its permissions are the same. It is then the user who has lost a right, as when a login
+// is not given all of their groups, and the new snapshot would be the worse one.
+func (old *previous) checkDenials(nodes []*node) error {
+	for _, n := range nodes {
+		if n.Denied == 0 || n.previous == 0 || old.Manifest().Record(n.previous).Denied != 0 {
+			continue
+		}
+		decides := n
+		if n.Denied&format.DenyStat != 0 {
+			decides = n.parent
+		}
+		if was := old.Manifest().Record(decides.previous); was.Holds(decides.Entry) {
+			return fmt.Errorf("you may not read %q, though the last save could and it has not changed: "+
+				"check your groups with id, or save under another name to leave it out", n.path())
+		}
+	}
+	return nil
 }
 
 // extents returns where the previous snapshot holds n, if n has not changed since.

@@ -13,11 +13,13 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/snapshot/format"
 	"kestrel.example/treecache/internal/snapshot/pack"
 	"kestrel.example/treecache/internal/snapshot/versions"
@@ -39,35 +41,56 @@ type Progress struct {
 	Found, Done atomic.Int64
 	// Read and Reused count content from the tree, and from the previous snapshot.
 	Read, Reused atomic.Int64
-	// Denied counts the entries that are saved as closed to the user.
-	Denied atomic.Int64
+}
+
+// A Result describes a snapshot that was saved.
+type Result struct {
+	snapshot.Summary
+	// Unsaved are the paths that were closed to the user, and of which it holds only the names.
+	Unsaved []string
+	// Remark is nil, or matches versions.ErrSuperseded or versions.ErrUnsynced.
+	Remark error
 }
 
 // Save packs dir into a new version of the snapshot out. It reads only what
 // differs from the version that out leads to now. The chunks that order names
 // are laid out together; with no order, those of the previous version's are. Likewise
 // group may read it, or with none, whoever could read the previous version.
-func Save(ctx context.Context, dir, out, group string, order []item.Key, storage Storage, progress *Progress) error {
+// If it fails, out is as it was.
+func Save(ctx context.Context, dir, out, group string, order []item.Key, storage Storage, progress *Progress) (Result, error) {
 	dir, out, err := locate(dir, out)
 	if err != nil {
-		return err
+		return Result{}, err
 	}
-	draft, err := versions.NewDraft(out)
+	draft, err := versions.NewDraft(out, group)
 	if err != nil {
-		return err
+		return Result{}, err
 	}
 	defer draft.Discard()
-	if err := draft.Share(group); err != nil {
-		return err
-	}
-	readers, err := audienceOf(draft.File)
+	nodes, err := fill(ctx, draft, dir, order, storage, progress)
 	if err != nil {
-		return err
+		return Result{}, err
+	}
+	written, err := snapshot.Read(draft.File)
+	if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+		return Result{}, err
+	}
+	err = draft.Publish()
+	if err != nil && !errors.Is(err, versions.ErrSuperseded) && !errors.Is(err, versions.ErrUnsynced) {
+		return Result{}, err
+	}
+	return Result{written.Summary(), unsaved(nodes), err}, nil
+}
+
+// fill writes and checks all of a draft, and returns the tree that it holds.
+func fill(ctx context.Context, draft *versions.Draft, dir string, order []item.Key, storage Storage, progress *Progress) ([]*node, error) {
+	place, err := draft.Dir()
+	if err := cmp.Or(err, checkOutside(place, dir)); err != nil {
+		return nil, err
 	}
 	writer := pack.NewWriter(draft.File, format.Compress)
 	defer writer.Close()
-	old := openPrevious(ctx, out)
-	defer old.close()
+	readers, old := audience(draft.Readers), openPrevious(ctx, draft.Previous)
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -75,31 +98,27 @@ func Save(ctx context.Context, dir, out, group string, order []item.Key, storage
 	defer src.Close()
 	top, err := src.scan(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := cmp.Or(readers.checkAncestors(dir, out), readers.checkTree(top)); err != nil {
-		return err
+	nodes := top.all()
+	dirs := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.Entry.IsDir() })
+	if err := cmp.Or(readers.checkAncestors(dir, place), readers.checkNodes(ctx, src, dirs)); err != nil {
+		return nil, err
 	}
 	old.match(top)
 	leaves, hot := layOut(top, order)
 	if order == nil {
 		leaves, _ = layOut(top, old.order())
 	} else if hot == 0 {
-		return fmt.Errorf("the order names no file in %q: record a launch that reads it live, without --snapshot", dir)
+		return nil, fmt.Errorf("the order names no file in %q: record a launch that reads it live, without --snapshot", dir)
 	}
 	if err := (&copier{source: src, old: old, writer: writer}).copy(ctx, leaves); err != nil {
-		return err
+		return nil, err
 	}
-	if err := readers.checkTree(top); err != nil { // now that the files' modes are known too
-		return err
+	if err := cmp.Or(old.checkDenials(nodes), readers.checkNodes(ctx, src, leaves)); err != nil {
+		return nil, err
 	}
-	if err := writer.Finish(dir, src.instant, top.records()); err != nil {
-		return err
-	}
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return draft.Publish()
+	return nodes, writer.Finish(dir, src.instant, recordsOf(nodes))
 }
 
 // locate returns the absolute paths of dir and out, with no symlinked
@@ -117,10 +136,14 @@ func locate(dir, out string) (string, string, error) {
 		return "", "", err
 	}
 	out = filepath.Join(parent, name)
-	if job.Within(out, dir) || job.Within(versions.Dir(out), dir) {
-		return "", "", fmt.Errorf("%q is inside %q, which must not change while it is saved: save it somewhere else", out, dir)
+	return dir, out, cmp.Or(checkOutside(out, dir), checkOutside(versions.Dir(out), dir))
+}
+
+func checkOutside(out, dir string) error {
+	if job.Within(out, dir) {
+		return fmt.Errorf("%q is inside %q, which must not change while it is saved: save it somewhere else", out, dir)
 	}
-	return dir, out, nil
+	return nil
 }
 
 // resolve follows links before it applies "..", as the kernel does.

@@ -66,7 +66,8 @@ func (s site) rewriteUnseen(name string) {
 
 func (s site) save(order ...item.Key) (*snapshot.File, *Progress) {
 	var p Progress
-	require.NoError(s, Save(s.Context(), s.dir, s.out, "", order, unlimited, &p))
+	_, err := Save(s.Context(), s.dir, s.out, "", order, unlimited, &p)
+	require.NoError(s, err)
 	f, err := snapshot.OpenFile(s.out)
 	require.NoError(s, err)
 	s.Cleanup(func() { f.Close() })
@@ -190,6 +191,7 @@ func TestSavingAgainReadsOnlyWhatChanged(t *testing.T) {
 func TestSavingAgainRepairsDamage(t *testing.T) {
 	s := newSite(t, map[string][]byte{"big": noise(1, 3*item.ChunkSize)})
 	s.save()
+	require.NoError(t, os.Chmod(s.out, 0o600))
 	f, err := os.OpenFile(s.out, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	_, err = f.WriteAt([]byte("damage"), format.FramesOffset+100)
@@ -211,7 +213,7 @@ func TestOrderLaysChunksOutAndOutlastsASave(t *testing.T) {
 
 	f, _ = s.save()
 	assert.Equal(t, want, f.Order())
-	err := Save(t.Context(), s.dir, s.out, "", []item.Key{item.EntryOf("/elsewhere")}, unlimited, new(Progress))
+	_, err := Save(t.Context(), s.dir, s.out, "", []item.Key{item.EntryOf("/elsewhere")}, unlimited, new(Progress))
 	assert.ErrorContains(t, err, "names no file")
 }
 
@@ -223,7 +225,10 @@ func TestTreeThatChangesIsNotSaved(t *testing.T) {
 	s := newSite(t, files)
 	var p Progress
 	failed := make(chan error)
-	go func() { failed <- Save(t.Context(), s.dir, s.out, "", nil, Storage{Ops: 500, Calls: 8}, &p) }()
+	go func() {
+		_, err := Save(t.Context(), s.dir, s.out, "", nil, Storage{Ops: 500, Calls: 8}, &p)
+		failed <- err
+	}()
 	// The last file keeps changing from before the save until it has ended.
 	for {
 		s.rewriteUnseen("299")
@@ -245,7 +250,8 @@ func TestCancelledSaveLeavesTheEarlierSnapshot(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, Save(ctx, s.dir, s.out, "", nil, unlimited, new(Progress)), context.Canceled)
+	_, err = Save(ctx, s.dir, s.out, "", nil, unlimited, new(Progress))
+	require.ErrorIs(t, err, context.Canceled)
 	after, err := filepath.EvalSymlinks(s.out)
 	require.NoError(t, err)
 	assert.Equal(t, before, after)
@@ -257,7 +263,7 @@ func TestCancelledSaveLeavesTheEarlierSnapshot(t *testing.T) {
 func TestSnapshotIsPrivate(t *testing.T) {
 	s := newSite(t, map[string][]byte{"f": {1}})
 	s.save()
-	for name, want := range map[string]fs.FileMode{s.out: 0o600, versions.Dir(s.out): 0o700} {
+	for name, want := range map[string]fs.FileMode{s.out: 0o400, versions.Dir(s.out): 0o700} {
 		info, err := os.Stat(name)
 		require.NoError(t, err)
 		assert.Equal(t, want, info.Mode().Perm())
@@ -285,7 +291,8 @@ func TestHarmfulOrImpossibleRequestsAreRefused(t *testing.T) {
 		{top + "/absent", s.out, "no such file"},
 		{top + "/thesis", s.out, "not a directory"},
 	} {
-		assert.ErrorContains(t, Save(t.Context(), c.dir, c.out, "", nil, unlimited, new(Progress)), c.reason, c)
+		_, err := Save(t.Context(), c.dir, c.out, "", nil, unlimited, new(Progress))
+		assert.ErrorContains(t, err, c.reason, c)
 	}
 	thesis, err := os.ReadFile(top + "/thesis")
 	require.NoError(t, err)
@@ -300,7 +307,7 @@ func TestDiffNamesEachChange(t *testing.T) {
 	s := newSite(t, files)
 	require.NoError(t, os.Chtimes(s.at("grown"), time.Time{}, time.Unix(1, 0)))
 	f, _ := s.save()
-	differences, err := Diff(t.Context(), f, unlimited)
+	differences, _, err := Diff(t.Context(), f, unlimited)
 	require.NoError(t, err)
 	assert.Empty(t, differences)
 
@@ -312,7 +319,7 @@ func TestDiffNamesEachChange(t *testing.T) {
 	require.NoError(t, os.Remove(s.at("retyped")))
 	s.write("retyped/inner", nil)
 	s.write("fresh/deep", nil)
-	differences, err = Diff(t.Context(), f, unlimited)
+	differences, _, err = Diff(t.Context(), f, unlimited)
 	require.NoError(t, err)
 	assert.Equal(t, []Difference{
 		{s.at("closed"), "changed", []string{"mode"}},

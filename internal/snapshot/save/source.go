@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -20,6 +23,7 @@ type source struct {
 	*storage.Reader
 	dir      string
 	instant  time.Time
+	limits   Storage
 	progress *Progress
 	// buffers has one for each call that may be under way, and so also limits them.
 	buffers chan []byte
@@ -30,7 +34,7 @@ func newSource(dir string, s Storage, progress *Progress) *source {
 	config.Instant, config.Pinned = storage.Take([]string{dir}, config)
 	src := &source{
 		Reader: storage.NewReader(config),
-		dir:    dir, instant: config.Instant, progress: progress, buffers: make(chan []byte, s.Calls),
+		dir:    dir, instant: config.Instant, limits: s, progress: progress, buffers: make(chan []byte, s.Calls),
 	}
 	for range s.Calls {
 		src.buffers <- storage.NewBuffer()
@@ -47,21 +51,22 @@ func (s *source) ask(name string, call func(buf []byte) (item.Answer, error)) (i
 		err = a.Err()
 	}
 	if errors.Is(err, syscall.ESTALE) {
-		return a, fmt.Errorf("%q changed while the tree was being read, or is stamped with a time yet to come: "+
-			"try again when nothing is writing to %q", name, s.dir)
+		return a, s.changed(name)
 	}
 	a.Body = bytes.Clone(a.Body)
 	s.progress.Read.Add(int64(len(a.Body)))
 	return a, err
 }
 
+func (s *source) changed(name string) error {
+	return fmt.Errorf("%q changed while the tree was being read, or is stamped with a time yet to come: "+
+		"try again when nothing is writing to %q", name, s.dir)
+}
+
 // deny swallows err if it is EACCES, and records on n what the user may not do. It returns any other error.
-func (s *source) deny(n *node, what format.Denial, err error) error {
+func (n *node) deny(what format.Denial, err error) error {
 	if !errors.Is(err, syscall.EACCES) {
 		return err
-	}
-	if n.Denied == 0 {
-		s.progress.Denied.Add(1)
 	}
 	n.Denied |= what
 	return nil
@@ -76,20 +81,38 @@ func (s *source) entry(ctx context.Context, req storage.EntryRequest) (item.Entr
 	return e, a.Body, err
 }
 
+// trueEntry is entry, but returns no placeholder. A directory that is mounted only once it is
+// used is entered. One that is still a placeholder then is not storage, and counts as denied.
+func (s *source) trueEntry(ctx context.Context, req storage.EntryRequest) (item.Entry, []byte, error) {
+	e, content, err := s.entry(ctx, req)
+	if err != nil || !storage.IsPlaceholder(req.Path, e) {
+		return e, content, err
+	}
+	entered, err := os.OpenFile(req.Path, unix.O_PATH|unix.O_DIRECTORY|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return e, nil, fmt.Errorf("cannot mount a directory: %s", err.Error()) // as text, since that is no denial
+	}
+	defer entered.Close()
+	if e, content, err = s.entry(ctx, req); err == nil && storage.IsPlaceholder(req.Path, e) {
+		err = fmt.Errorf("%q is not on storage that can be saved: %w", req.Path, syscall.EACCES)
+	}
+	return e, content, err
+}
+
 // stat fills in n's entry. With inline, it also returns the content of a
 // readable file of at most one chunk.
 func (s *source) stat(ctx context.Context, n *node, inline bool) ([]byte, error) {
 	if n.hasEntry {
 		return nil, nil
 	}
-	e, content, err := s.entry(ctx, storage.EntryRequest{Path: n.path(), Parent: n.parent.Entry, Listed: &n.listed, Inline: inline})
+	e, content, err := s.trueEntry(ctx, storage.EntryRequest{Path: n.path(), Parent: n.parent.Entry, Listed: &n.listed, Inline: inline})
 	if err != nil {
 		e = item.Entry{Ino: n.listed.Ino, Mode: uint32(n.listed.Type) << 12}
 	}
 	e.Inline = false
 	e.Shared = e.Shared || path.IsAbs(e.Target) && job.Within(path.Clean(e.Target), s.dir)
 	n.Entry, n.hasEntry = e, true
-	return content, s.deny(n, format.DenyStat, err)
+	return content, n.deny(format.DenyStat, err)
 }
 
 func (s *source) chunk(ctx context.Context, n *node, index uint32) ([]byte, error) {
@@ -115,7 +138,11 @@ func (s *source) pin(ctx context.Context, name string) (e item.Entry, err error)
 			req.Listed = &row
 		}
 	}
-	e, _, err = s.entry(ctx, req)
+	if name == s.dir {
+		e, _, err = s.trueEntry(ctx, req)
+	} else {
+		e, _, err = s.entry(ctx, req)
+	}
 	return e, err
 }
 
@@ -167,5 +194,5 @@ func (s *source) list(ctx context.Context, n *node) error {
 	for _, name := range names {
 		n.children = append(n.children, &node{Record: format.Record{Name: name.Name}, parent: n, listed: name})
 	}
-	return s.deny(n, format.DenyRead, err)
+	return n.deny(format.DenyRead, err)
 }

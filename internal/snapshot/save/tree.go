@@ -49,18 +49,32 @@ func (n *node) find(name string) *node {
 	return n
 }
 
-// records returns the tree from n in the manifest's order.
-func (n *node) records() []format.Record {
+// all returns the tree from n in the manifest's order.
+func (n *node) all() []*node {
 	nodes := []*node{n}
 	for i := 0; i < len(nodes); i++ {
 		nodes = append(nodes, nodes[i].children...)
 	}
+	return nodes
+}
+
+func recordsOf(nodes []*node) []format.Record {
 	records := make([]format.Record, len(nodes))
 	for i, n := range nodes {
 		records[i] = n.Record
 		records[i].Children = len(n.children)
 	}
 	return records
+}
+
+// unsaved returns the paths of those of nodes whose content a snapshot lacks.
+func unsaved(nodes []*node) (paths []string) {
+	for _, n := range nodes {
+		if n.Denied != 0 {
+			paths = append(paths, n.path())
+		}
+	}
+	return paths
 }
 
 // layOut returns all nodes but directories in the order in which to store them,

@@ -2,14 +2,21 @@ package versions
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/snapshot/format"
 )
 
-// abandonedAfter is how long a draft must go unwritten to be taken for the
+// abandonedAfter is how long a draft must go untouched to be taken for the
 // remains of a killed save.
 const abandonedAfter = time.Hour
 
@@ -17,51 +24,138 @@ const abandonedAfter = time.Hour
 type Obsolete struct {
 	Path string
 	Size int64
-	// Since is when it was replaced, or abandoned.
+	// Since is when it was abandoned, or the latest that it can have been replaced.
 	Since time.Time
 }
 
-// ListObsolete lists the replaced versions of file, and its abandoned drafts. A
-// version is not obsolete while any symlink beside file leads to it.
-func ListObsolete(file string) ([]Obsolete, error) {
-	entries, err := os.ReadDir(Dir(file))
+// Prune removes the abandoned drafts of file, and the versions that were replaced at least grace ago.
+// It returns them, and the replaced versions that it kept. A version stays while any symlink
+// beside file leads to it.
+func Prune(file string, grace time.Duration) (removed, kept []Obsolete, err error) {
+	err = withObsolete(file, func(s store, old Obsolete) error {
+		name := filepath.Base(old.Path)
+		if kindOf(name) == whole && time.Since(old.Since) < grace {
+			kept = append(kept, old)
+			return nil
+		}
+		switch err := s.Remove(name); {
+		case err == nil:
+			removed = append(removed, old)
+		case !errors.Is(err, fs.ErrNotExist): // another prune may have been quicker
+			return err
+		}
+		if kindOf(name) == whole {
+			_ = s.Remove(replaced.beside(name))
+		}
+		return nil
+	})
+	return removed, kept, err
+}
+
+// ObsoleteBytes returns how much Prune could remove, given time.
+func ObsoleteBytes(file string) (total int64, err error) {
+	err = withObsolete(file, func(_ store, old Obsolete) error {
+		total += old.Size
+		return nil
+	})
+	return total, err
+}
+
+func withObsolete(file string, do func(store, Obsolete) error) error {
+	dir, err := owned.Open(Dir(file))
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = os.Lstat(file)
-		return nil, err
+		return err
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	named, err := linkedFrom(filepath.Dir(file))
-	if err != nil {
-		return nil, err
+	defer dir.Close()
+	s := store{dir, file}
+	obsolete, err := s.obsolete()
+	for i := 0; i < len(obsolete) && err == nil; i++ {
+		err = do(s, obsolete[i])
 	}
+	return err
+}
 
-	var obsolete []Obsolete
-	var successor time.Time
-	for i := len(entries) - 1; i >= 0; i-- { // newest first
-		name := entries[i].Name()
-		info, err := entries[i].Info()
-		if err != nil {
-			continue // a save or another prune just took it
-		}
-		old := Obsolete{Path: filepath.Join(Dir(file), name), Size: info.Size()}
-		stamp, _, _ := strings.Cut(name, "-")
-		published, err := time.Parse(stampLayout, stamp)
+func (s store) obsolete() (obsolete []Obsolete, _ error) {
+	entries, err := s.list()
+	if err != nil {
+		return nil, err
+	}
+	// A save's link is first in the store and then beside it, so it is looked for in that order.
+	var idle []fs.FileInfo
+	newest := true // which stays in any case, since this machine may remember an older link
+	for _, e := range slices.Backward(entries) {
+		info, name := s.made(e.Name()), e.Name()
 		switch {
-		case strings.HasSuffix(name, partial) && time.Since(info.ModTime()) > abandonedAfter:
-			old.Since = info.ModTime()
-			obsolete = append(obsolete, old)
-		case strings.HasSuffix(name, whole) && err == nil:
-			// The newest is never obsolete: a save may be about to link to it.
-			if !successor.IsZero() && !named[name] {
-				old.Since = successor
-				obsolete = append(obsolete, old)
+		case info == nil:
+		case kindOf(name) == partial && time.Since(info.ModTime()) > abandonedAfter:
+			obsolete = append(obsolete, Obsolete{filepath.Join(Dir(s.file), name), info.Size(), info.ModTime()})
+		case kindOf(name) == whole:
+			if _, err := s.Lstat(pending.beside(name)); errors.Is(err, fs.ErrNotExist) && !newest {
+				idle = append(idle, info)
 			}
-			successor = published
+			newest = false
+		}
+	}
+	current, err := present(s.file)
+	if err != nil {
+		return nil, err
+	}
+	named, err := linkedFrom(filepath.Dir(s.file))
+	if err != nil {
+		return nil, err
+	}
+	byHand := s.movedByHand(current)
+	lastMove, err := os.Lstat(s.file)
+	if errors.Is(err, fs.ErrNotExist) {
+		lastMove, err = os.Stat(filepath.Dir(s.file))
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, info := range idle {
+		if name := info.Name(); name != current && !named[name] {
+			evidence, err := s.Lstat(replaced.beside(name))
+			if err != nil || byHand {
+				evidence = lastMove
+			}
+			obsolete = append(obsolete, Obsolete{filepath.Join(Dir(s.file), name), info.Size(), changeTime(evidence)})
 		}
 	}
 	return obsolete, nil
+}
+
+// made describes name if it is a version or a draft that a save of the user's has made and let go
+// of, and else returns nil.
+func (s store) made(name string) fs.FileInfo {
+	if k := kindOf(name); k != whole && k != partial {
+		return nil
+	}
+	info, err := s.Lstat(name)
+	if err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	f, err := s.open(name)
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	if kindOf(name) == partial && errors.Is(unix.Flock(int(f.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK) {
+		return nil
+	}
+	// A draft has zeros for a label until it is complete.
+	label, err := io.ReadAll(io.LimitReader(f, format.HeaderSize))
+	if _, bad := format.ParseHeader(label, info.Size()); err != nil || errors.Is(bad, format.ErrForeign) && slices.ContainsFunc(label, func(b byte) bool { return b != 0 }) {
+		return nil
+	}
+	return info
+}
+
+func changeTime(info fs.FileInfo) time.Time {
+	return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
 }
 
 // linkedFrom returns the base names that the symlinks in dir lead to.
@@ -73,30 +167,10 @@ func linkedFrom(dir string) (map[string]bool, error) {
 			continue
 		}
 		target, err := os.Readlink(filepath.Join(dir, e.Name()))
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 		names[filepath.Base(target)] = true
 	}
 	return names, err
-}
-
-// Prune removes the files that have been obsolete for longer than grace. It
-// returns them, and those that it kept.
-func Prune(file string, grace time.Duration) (removed, kept []Obsolete, err error) {
-	obsolete, err := ListObsolete(file)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, s := range obsolete {
-		if time.Since(s.Since) < grace && strings.HasSuffix(s.Path, whole) {
-			kept = append(kept, s)
-			continue
-		}
-		if err := os.Remove(s.Path); err != nil {
-			return removed, kept, err
-		}
-		removed = append(removed, s)
-	}
-	return removed, kept, nil
 }

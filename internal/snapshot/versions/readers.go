@@ -1,34 +1,44 @@
 package versions
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
 
-	"golang.org/x/sys/unix"
+	"kestrel.example/treecache/internal/snapshot/acl"
 )
-
-const aclAttribute = "system.posix_acl_access"
 
 // Everyone stands for all users, and can be no group's name.
 const Everyone = ":everyone"
 
-// Share says who besides the user may read the draft: Everyone, a group, given by name or
-// number, or with "", whoever may read the present version.
-func (d *Draft) Share(group string) error {
-	dir, err := os.Stat(Dir(d.file))
+// Readers are who besides the user may read a version. The zero value is nobody.
+type Readers struct {
+	// Mode has the read bit of the group, or those of the group and of others.
+	Mode fs.FileMode
+	// GID is the group, if that is all.
+	GID uint32
+}
+
+// The modes of Readers.
+const (
+	ForGroup    fs.FileMode = 0o040
+	ForEveryone fs.FileMode = 0o044
+)
+
+func chooseReaders(group string, previous *os.File) (Readers, error) {
 	switch {
-	case err != nil:
-		return err
-	case group == "":
-		return d.keepReaders()
 	case group == Everyone:
-		return cmp.Or(d.Chmod(0o644), os.Chmod(Dir(d.file), dir.Mode()|0o055))
+		return Readers{Mode: ForEveryone}, nil
+	case group == "" && previous == nil:
+		return Readers{}, nil
+	case group == "":
+		return readersOf(previous)
 	}
 	// Package user would read only /etc/group, and a centre's groups are in LDAP.
 	if out, err := exec.Command("getent", "group", "--", group).Output(); err == nil {
@@ -36,27 +46,87 @@ func (d *Draft) Share(group string) error {
 	}
 	gid, err := strconv.ParseUint(group, 10, 31)
 	if err != nil {
-		return fmt.Errorf("there is no group %q", group)
+		return Readers{}, fmt.Errorf("there is no group %q", group)
 	}
-	if err := d.Chown(-1, int(gid)); err != nil {
-		return fmt.Errorf("give the snapshot to group %d, of which you must be a member: %w", gid, errors.Unwrap(err))
-	}
-	return cmp.Or(d.Chmod(0o640), os.Chown(Dir(d.file), -1, int(gid)), os.Chmod(Dir(d.file), dir.Mode()|0o050))
+	return Readers{ForGroup, uint32(gid)}, nil
 }
 
-func (d *Draft) keepReaders() error {
-	var last syscall.Stat_t
-	if syscall.Stat(d.file, &last) != nil || last.Size == 0 {
-		return nil // this is the first version
+func readersOf(version *os.File) (Readers, error) {
+	info, err := version.Stat()
+	if err != nil || info.Mode()&ForGroup == 0 {
+		return Readers{}, err
 	}
-	if last.Mode&0o070 != 0 {
-		if err := d.Chown(-1, int(last.Gid)); err != nil {
-			return fmt.Errorf("keep the snapshot open to group %d: %w; name one of your groups with --group", last.Gid, errors.Unwrap(err))
+	if info.Mode()&ForEveryone == ForEveryone {
+		return Readers{Mode: ForEveryone}, nil
+	}
+	if named, err := acl.HasNames(version); err != nil {
+		return Readers{}, err
+	} else if named {
+		return Readers{}, errors.New("the present version is shared by an ACL, whose readers cannot be checked: give --group or --public")
+	}
+	return Readers{ForGroup, info.Sys().(*syscall.Stat_t).Gid}, nil
+}
+
+// prepareAccess makes sure that the empty draft is private, and that share will work.
+func (d *Draft) prepareAccess() error {
+	if err := acl.DropNames(d.File); err != nil { // which a directory hands down
+		return err
+	}
+	if info, err := d.Stat(); err != nil {
+		return err
+	} else if info.Mode()&0o077 != 0 {
+		return fmt.Errorf("storage gives a private file in %q the mode %04o: save somewhere else", Dir(d.store.file), info.Mode().Perm())
+	}
+	if d.Readers.Mode == ForGroup {
+		if err := d.Chown(-1, int(d.Readers.GID)); err != nil {
+			return fmt.Errorf("give the snapshot to group %d: %w; name one of your groups with --group", d.Readers.GID, errors.Unwrap(err))
 		}
 	}
-	acl := make([]byte, 1<<16)
-	if n, err := unix.Getxattr(d.file, aclAttribute, acl); err == nil {
-		return unix.Setxattr(d.Name(), aclAttribute, acl[:n], 0) // it holds the mode too
+	mode, err := d.dirMode()
+	if err != nil {
+		return err
 	}
-	return d.Chmod(os.FileMode(last.Mode&0o066 | 0o600))
+	entries, err := d.store.list()
+	for _, e := range entries {
+		switch name := e.Name(); {
+		case oldDraft.MatchString(name) && e.Type().IsRegular():
+			_ = d.store.Chmod(name, 0o600)
+		case mode != 0 && kindOf(name) == foreign && !stillOpen.MatchString(name):
+			return fmt.Errorf("sharing the snapshot would open %q, which also holds %q: move that away, or choose another name", Dir(d.store.file), name)
+		}
+	}
+	return err
+}
+
+var (
+	// oldDraft matches the drafts of the releases that shared them before checking them.
+	oldDraft = regexp.MustCompile(`^\d+\.partial$`)
+	// stillOpen matches what NFS and FUSE call a removed file until it is closed.
+	stillOpen = regexp.MustCompile(`^\.(nfs|fuse_hidden)[0-9a-f]+$`)
+)
+
+// dirMode returns the mode that the store needs for the draft's readers, or 0 if it has that.
+// It lets everyone in, so that each version's own mode decides, and earlier ones keep their readers.
+func (d *Draft) dirMode() (fs.FileMode, error) {
+	const enter = 0o055
+	info, err := d.store.Stat(".")
+	if err != nil || d.Readers.Mode == 0 || info.Mode()&enter == enter {
+		return 0, err
+	}
+	return info.Mode() | enter, nil
+}
+
+// share opens the draft to its readers. It also closes it to writes, since cp would follow the link.
+func (d *Draft) share() error {
+	mode, err := d.dirMode()
+	if mode != 0 {
+		err = d.store.Chmod(".", mode)
+	}
+	if err != nil {
+		return err
+	}
+	if err := d.Chmod(0o400 | d.Readers.Mode); err != nil {
+		return err
+	}
+	return d.Sync()
 }

@@ -1,53 +1,108 @@
 // Package versions keeps the files behind a snapshot's name.
 //
-// The name FILE is a symlink to the newest file in FILE.versions. Replacing a
+// The name FILE is a symlink to the present version in FILE.versions. Replacing a
 // file, or even linking to it, moves its change time, after which a job may not
 // read it. Replacing a symlink leaves the file that running jobs read untouched.
+//
+// FILE.versions must be the user's own, and is used through a descriptor, since
+// others can often write beside it. It holds:
+//
+//	RANDOM.partial    a draft, which only the user can read
+//	NAME.snap         a version, which nobody can write
+//	NAME.link         a symlink that a save is about to rename to FILE
+//	NAME.replaced     a note, written when FILE last left that version, or later
 package versions
 
 import (
-	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
+	"regexp"
+	"strings"
+	"syscall"
 
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/snapshot/format"
 )
 
+const stampLayout = "20060102T150405.000000Z"
+
+// A kind is the ending of a name in FILE.versions.
+type kind string
+
 const (
-	stampLayout = "20060102T150405.000000Z"
-	whole       = ".snap"
-	partial     = ".partial"
+	foreign  kind = ""
+	partial  kind = ".partial"
+	whole    kind = ".snap"
+	pending  kind = ".link"
+	replaced kind = ".replaced"
 )
+
+var ourNames = regexp.MustCompile(`^(\d+-)?(\d+|[A-Z2-7]{26})\.partial$|^\d{8}T\d{6}\.\d{6}Z-[A-Z2-7]{6}\.(snap|link|replaced)$`)
+
+func kindOf(name string) kind {
+	if !ourNames.MatchString(name) {
+		return foreign
+	}
+	return kind(filepath.Ext(name))
+}
+
+// beside returns the name of that kind which goes with name.
+func (k kind) beside(name string) string {
+	return strings.TrimSuffix(name, filepath.Ext(name)) + string(k)
+}
 
 // Dir returns the directory that holds the versions of file.
 func Dir(file string) string { return file + ".versions" }
 
-// A Draft is a version that is being written.
-type Draft struct {
-	*os.File
+// A store is the open directory of a snapshot's versions.
+type store struct {
+	*os.Root
 	file string
 }
 
-// NewDraft creates the next version of file, empty and private to the user. It
-// refuses a file that could not be replaced without harm.
-func NewDraft(file string) (*Draft, error) {
-	if err := replaceable(file); err != nil {
-		return nil, err
+// list returns the names in s, which puts versions oldest first.
+func (s store) list() ([]fs.DirEntry, error) { return fs.ReadDir(s.FS(), ".") }
+
+// present returns the name of the version that file leads to, or "" if it leads to none of its own.
+func present(file string) (string, error) {
+	for _, name := range []string{filepath.Dir(file), file} { // another machine may just have moved the link
+		_ = unix.Statx(unix.AT_FDCWD, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
 	}
-	if err := os.Mkdir(Dir(file), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, err
+	switch target, err := os.Readlink(file); {
+	case err == nil && filepath.Base(filepath.Dir(target)) == filepath.Base(Dir(file)):
+		return filepath.Base(target), nil
+	case err == nil, errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EINVAL):
+		return "", nil
+	default:
+		return "", err
 	}
-	f, err := os.CreateTemp(Dir(file), "*"+partial)
+}
+
+// open opens a file in s for reading, if it is the user's own.
+func (s store) open(name string) (*os.File, error) {
+	f, err := s.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, err
 	}
-	return &Draft{f, file}, nil
+	if err := owned.File(f); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("%q: %w", f.Name(), err)
+	}
+	return f, nil
+}
+
+// movedByHand reports whether anything but a save has last set the snapshot's name, which leads to
+// version. A save makes its link before it names its version, and that stamps the version.
+func (s store) movedByHand(version string) bool {
+	link, linkErr := os.Lstat(s.file)
+	target, err := s.Lstat(version)
+	return linkErr != nil || err != nil || link.ModTime().After(changeTime(target))
 }
 
 func replaceable(file string) error {
@@ -71,43 +126,4 @@ func replaceable(file string) error {
 			"remove it or choose another name", file)
 	}
 	return nil
-}
-
-// Publish makes the draft, which must be complete and synced, the version that
-// the snapshot's name leads to. Each step is on disk before the next is taken.
-func (d *Draft) Publish() error {
-	if err := cmp.Or(d.Close(), replaceable(d.file)); err != nil {
-		return err
-	}
-	dir := Dir(d.file)
-	name := time.Now().UTC().Format(stampLayout) + "-" + rand.Text()[:6] + whole
-	if err := os.Rename(d.Name(), filepath.Join(dir, name)); err != nil {
-		return err
-	}
-	if err := cmp.Or(syncDir(dir), syncDir(filepath.Dir(dir))); err != nil {
-		return err
-	}
-	if err := os.Symlink(filepath.Join(filepath.Base(dir), name), d.Name()); err != nil {
-		return err
-	}
-	if err := os.Rename(d.Name(), d.file); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(d.file))
-}
-
-// Discard removes what is left of the draft. After Publish, nothing is.
-func (d *Draft) Discard() {
-	d.Close()
-	os.Remove(d.Name())
-	os.Remove(Dir(d.file)) // only if it is empty
-}
-
-func syncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return f.Sync()
 }

@@ -1,0 +1,99 @@
+// Package acl finds what POSIX and NFS 4 access control lists do to a file's mode, so
+// that a snapshot is shared with nobody whom storage would refuse.
+package acl
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// A list is a file's ACL, of either kind or of none.
+type list struct {
+	posix item.ACL
+	nfs4  []rule
+}
+
+func read(name string, get func(attribute string, value []byte) (int, error)) (l list, _ error) {
+	for _, attribute := range []string{item.ACLAttribute, nfs4Attribute} {
+		value := make([]byte, 512)
+		n, err := get(attribute, value)
+		if errors.Is(err, unix.ERANGE) {
+			value = make([]byte, 64<<10) // the longest that there is
+			n, err = get(attribute, value)
+		}
+		switch {
+		case errors.Is(err, unix.ENODATA), errors.Is(err, unix.EOPNOTSUPP):
+			continue
+		case err != nil:
+		case attribute == nfs4Attribute:
+			l.nfs4, err = decodeNFS4(value[:n])
+		default:
+			l.posix = item.DecodeACL(value[:n])
+		}
+		if err != nil {
+			err = &fs.PathError{Op: "read the ACL of", Path: name, Err: err}
+		}
+		return l, err
+	}
+	return l, nil
+}
+
+func readOpen(f *os.File) (list, error) {
+	return read(f.Name(), func(attribute string, value []byte) (int, error) {
+		return unix.Fgetxattr(int(f.Fd()), attribute, value)
+	})
+}
+
+// Narrow returns mode, which is that of the file at name, less the rights of its group and of
+// others that its ACL keeps from any of them.
+func Narrow(name string, mode uint32) (uint32, error) {
+	l, err := read(name, func(attribute string, value []byte) (int, error) { return unix.Lgetxattr(name, attribute, value) })
+	return l.narrow(mode), err
+}
+
+func (l list) narrow(mode uint32) uint32 {
+	members, others := uint32(7), uint32(7)
+	for _, r := range l.posix {
+		switch r.Tag {
+		case item.ACLUser, item.ACLGroup: // who may be in the file's group, or not
+			members, others = members&uint32(r.Rights), others&uint32(r.Rights)
+		case item.ACLOwningGroup:
+			members &= uint32(r.Rights)
+		}
+	}
+	if len(l.nfs4) > 0 {
+		members, others = surelyAllowed(l.nfs4, group, everyone), surelyAllowed(l.nfs4, everyone)
+	}
+	return mode & (^uint32(0o77) | members<<3 | others)
+}
+
+// HasNames reports whether f's ACL names any user or group.
+func HasNames(f *os.File) (bool, error) {
+	l, err := readOpen(f)
+	return l.hasNames(), err
+}
+
+func (l list) hasNames() bool { return len(l.posix) > 0 || slices.ContainsFunc(l.nfs4, rule.named) }
+
+// DropNames takes all users and groups out of the ACL of f, which must have the mode 0600 and keeps it.
+func DropNames(f *os.File) error {
+	l, err := readOpen(f)
+	switch {
+	case err != nil || !l.hasNames():
+		return err
+	case len(l.posix) > 0:
+		err = unix.Fremovexattr(int(f.Fd()), item.ACLAttribute)
+	default:
+		err = unix.Fsetxattr(int(f.Fd()), nfs4Attribute, encodeNFS4(slices.DeleteFunc(l.nfs4, rule.named)), 0)
+	}
+	if err != nil {
+		return &fs.PathError{Op: "remove the ACL of", Path: f.Name(), Err: err}
+	}
+	return f.Chmod(0o600)
+}

@@ -1,0 +1,116 @@
+package versions
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/owned"
+)
+
+// A Draft is a version that is being written.
+type Draft struct {
+	*os.File
+	// Readers may read it once it is published. Until then only the user can.
+	Readers Readers
+	// Previous is the version that was present at the start, or nil if the user had none.
+	Previous *os.File
+
+	store   store
+	madeDir bool
+	// name is the draft's in the store, and "" once it is no longer the draft's to remove.
+	name string
+	// follows is the name of the version that was present at the start.
+	follows string
+	// release ends the signs that the draft is in use.
+	release func()
+}
+
+// NewDraft creates the next version of file, for a group that is given by name or number, for
+// Everyone, or with "", for whoever may read the present version. It refuses a file that could
+// not be replaced without harm.
+func NewDraft(file, group string) (*Draft, error) {
+	if err := replaceable(file); err != nil {
+		return nil, err
+	}
+	_, absent := os.Lstat(Dir(file))
+	dir, err := owned.Make(Dir(file))
+	if errors.Is(err, owned.ErrForeign) {
+		err = fmt.Errorf("%w: choose another name", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	d := &Draft{store: store{dir, file}, madeDir: absent != nil, release: func() {}}
+	if err := d.create(group); err != nil {
+		d.Discard()
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *Draft) create(group string) (err error) {
+	if d.follows, err = present(d.store.file); err != nil {
+		return err
+	}
+	if d.follows != "" {
+		d.Previous, err = d.store.open(d.follows)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, owned.ErrForeign) {
+			return err
+		}
+	}
+	if d.Readers, err = chooseReaders(group, d.Previous); err != nil {
+		return err
+	}
+	name := rand.Text() + string(partial)
+	if d.File, err = d.store.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return err
+	}
+	d.name = name
+	d.hold()
+	return d.prepareAccess()
+}
+
+// hold shows prune that the draft is in use. A lock alone would not, since storage may have none,
+// or only within each machine. Nor would fresh times alone, since a save may be suspended.
+func (d *Draft) hold() {
+	_ = unix.Flock(int(d.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	ctx, stop := context.WithCancel(context.Background())
+	var touching sync.WaitGroup
+	touching.Go(func() {
+		for tick := time.Tick(abandonedAfter / 60); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case now := <-tick:
+				_ = d.store.Chtimes(d.name, now, now)
+			}
+		}
+	})
+	d.release = func() { stop(); touching.Wait() }
+}
+
+// Dir returns the directory that the draft is in, which a link of the user's may have put elsewhere.
+func (d *Draft) Dir() (string, error) { return filepath.EvalSymlinks(d.store.Name()) }
+
+// Discard removes the draft, unless it has been published, and closes its files.
+func (d *Draft) Discard() {
+	d.release()
+	d.Close()
+	d.Previous.Close()
+	if d.name != "" {
+		_ = d.store.Remove(d.name)
+	}
+	d.store.Close()
+	if d.madeDir {
+		_ = unix.Rmdir(Dir(d.store.file)) // only if it is empty
+	}
+}
