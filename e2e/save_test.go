@@ -172,6 +172,7 @@ func TestASnapshotOutlivesTheDirectoriesAboveItsTree(t *testing.T) {
 }
 
 func TestSharedSavesOnRealNFS(t *testing.T) {
+	//nolint:misspell // it is a command
 	r := inGuest(t, "2", `
 save() { on n1 as-user treecache snapshot save "$@" 2>&1 | grep -Eo '^saved|mode 0...|whose ACL|not saved: [^eg].*' || true; }
 # acl FILE access|default RIGHTS: the file's mode is 0755, and user 4343 has those rights.
