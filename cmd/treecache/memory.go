@@ -88,7 +88,8 @@ func centreSnapshots(spec *job.Spec, mounts storage.Mounts) (versions []string) 
 		switch {
 		case err != nil:
 			notify("%s: ignoring %q: %v", memory.SnapshotsVariable, file, err)
-		case slices.Contains(versions, version), !job.WithinAny(info.Dir, spec.Memory.Dirs) && !job.Holds(info.Dir, spec.Memory.Dirs...):
+		case slices.Contains(versions, version), slices.Contains(spec.Snapshots, version): // the job cannot do without its own
+		case !job.WithinAny(info.Dir, spec.Memory.Dirs) && !job.Holds(info.Dir, spec.Memory.Dirs...):
 		case !mounts.StampsLast(info.Dir):
 			notify("%s: ignoring %q: the change times in %q do not show whether a file has changed", memory.SnapshotsVariable, file, info.Dir)
 		default:

@@ -91,6 +91,8 @@ type Memory struct {
 	// Dir is the real path of the memory, and Dirs are those of the software.
 	Dir  string
 	Dirs []string
+	// Input are the real paths within Dirs that are not remembered, since they are the job's input.
+	Input []string
 	// Snapshots are a centre's saved snapshots of any of that software, which serve as a part of the memory.
 	Snapshots []string
 	// Trace is the file in Dir that has this program's trace. It need not exist.

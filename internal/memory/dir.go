@@ -38,13 +38,15 @@ const (
 	TraceLife = 7 * 24 * time.Hour
 	// LabelName is the file in a memory that says what software it is of.
 	LabelName = "software"
+	// TemporaryName begins the name of a file that is in a memory only for a moment.
+	TemporaryName = "new-"
 )
 
 // The user may keep other files beside memories, and a colleague can give a memory's name to any directory beside it.
 var (
 	ownName = regexp.MustCompile(`^memory-[0-9a-f]{32}$`)
 	// partName matches the files that launches write in a memory, also those of earlier releases.
-	partName = regexp.MustCompile(`^(` + LabelName + `|new-\d+|\d{8}\.snap(\.draft)?|[0-9a-f]{10,16}\.(trace|order|misses)(\.roster|\.used)?)$`)
+	partName = regexp.MustCompile(`^(` + LabelName + `|` + TemporaryName + `\d+|\d{8}\.snap(\.draft)?|[0-9a-f]{10,16}\.(trace|order|misses)(\.roster|\.used)?)$`)
 )
 
 // Dir returns the directory of the user's memories.
@@ -58,21 +60,24 @@ func Dir() (string, error) {
 
 // Plan returns the memory of a job: that of its software, and of any directory which it
 // names and which is a conda environment or a venv. A size of 0 stands for the default.
-// After a failure it has only its Dirs.
+// After a failure it has only its Dirs and Input.
 func Plan(spec *job.Spec, command []string, size int64) (m job.Memory, _ error) {
 	for _, dir := range slices.Concat(spec.Software, spec.Paths, spec.Preloads, spec.InPlace) {
 		has := func(name string) bool { return unix.Access(dir+"/"+name, unix.F_OK) == nil }
-		if !slices.Contains(spec.Software, dir) && !has("conda-meta") && !has("pyvenv.cfg") {
-			continue
-		}
-		if resolved, err := filepath.EvalSymlinks(dir); err == nil && !spec.Saved(resolved) {
+		resolved, err := filepath.EvalSymlinks(dir)
+		switch {
+		case err != nil || spec.Saved(resolved):
+		case has("conda-meta") || has("pyvenv.cfg") || slices.Contains(spec.Software, dir) && !slices.Contains(spec.Paths, dir):
 			m.Dirs = append(m.Dirs, resolved)
+		case slices.Contains(spec.Paths, dir) || slices.Contains(spec.Preloads, dir):
+			m.Input = append(m.Input, resolved)
 		}
 	}
 	if len(m.Dirs)+len(spec.Snapshots) == 0 {
 		return m, nil
 	}
 	m.Dirs = slices.Sorted(slices.Values(job.Outermost(m.Dirs)))
+	m.Input = slices.DeleteFunc(m.Input, func(input string) bool { return slices.Contains(m.Dirs, input) || !job.WithinAny(input, m.Dirs) })
 	label := fmt.Sprintf("%q", m.Dirs)
 	if len(m.Dirs) == 0 {
 		label = fmt.Sprintf("the order of use of %q", spec.SavedDirs)
@@ -85,7 +90,7 @@ func Plan(spec *job.Spec, command []string, size int64) (m job.Memory, _ error) 
 		own.Size = cmp.Or(size, defaultSize(filepath.Dir(own.Dir)))
 		return own, nil
 	})
-	own.Dirs = m.Dirs
+	own.Dirs, own.Input = m.Dirs, m.Input
 	return own, err
 }
 
@@ -186,7 +191,7 @@ func program(command, imports []string) string {
 }
 
 // WriteFile replaces a small file of a memory in one step, so it needs no lock.
-func WriteFile(file string, content []byte) error { return job.ReplaceFile(file, "new-", content) }
+func WriteFile(file string, content []byte) error { return job.ReplaceFile(file, TemporaryName, content) }
 
 // An Info describes a memory.
 type Info struct {

@@ -16,7 +16,7 @@ import (
 	"kestrel.example/treecache/internal/snapshot/pack"
 )
 
-// roomStep is how much room is made at a time.
+// roomStep is the most room that is made at a time.
 const roomStep = 64 << 20
 
 // A draft is a segment that is being written. Its content goes out in the order in which it
@@ -64,7 +64,7 @@ func (n *node) child(name string) *node {
 func (d *draft) add(f *task) error {
 	size := d.pack.Size()
 	if need := size + int64(len(f.content)); need > d.room {
-		d.room = d.store.makeRoom(need+min(roomStep, d.store.Size/16), d.flushed)
+		d.room = d.store.makeRoom(need+min(roomStep, d.store.Size/16, need), d.flushed)
 		if need > d.room {
 			return errFull
 		}

@@ -121,7 +121,10 @@ func (r *Reader) Uses(key item.Key) []item.Key {
 // Served returns how many entries and listings the memory has saved storage from reading.
 func (r *Reader) Served() int64 { return r.served.Load() }
 
-func (r *Reader) inSoftware(name string) bool { return job.WithinAny(name, r.spec.Memory.Dirs) }
+func (r *Reader) inSoftware(name string) bool {
+	return job.WithinAny(name, r.spec.Memory.Dirs) && !job.WithinAny(name, r.spec.Memory.Input)
+}
+
 func (r *Reader) inMemory(name string) bool {
 	m := &r.spec.Memory
 	return m.Dir != "" && job.Within(name, m.Dir) || slices.Contains(m.Snapshots, name)

@@ -49,10 +49,18 @@ func (r *roster) unpack(packed []byte) []item.Key {
 
 // save replaces the file if that lacks much.
 func (r *roster) save() {
+	if keys := r.takeUnsaved(); keys != nil { // every fetch of software takes the lock, and the write may stall
+		_ = memory.WriteFile(r.file, item.PackOrder(keys)) // the scribe says so if the memory cannot be written
+	}
+}
+
+// takeUnsaved returns all keys, and counts them as saved, if the file lacks much.
+func (r *roster) takeUnsaved() []item.Key {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.keys) > r.saved+r.saved/16 {
-		r.saved = len(r.keys)
-		_ = memory.WriteFile(r.file, item.PackOrder(r.keys)) // the scribe says so if the memory cannot be written
+	if len(r.keys) <= r.saved+r.saved/16 {
+		return nil
 	}
+	r.saved = len(r.keys)
+	return r.keys
 }

@@ -115,6 +115,8 @@ func (s *store) add(draft string) error {
 			s.remove(file)
 		}
 	}
+	s.others, _ = memory.List(path.Dir(s.Dir), s.Dir) // other jobs may have been writing too
+	s.evict(0)
 	return nil
 }
 
@@ -135,22 +137,42 @@ func (s *store) sizes() (own, all int64) {
 	return own, own + all
 }
 
-// makeRoom removes other memories, the least recently used first, until a draft may grow to want
-// bytes, of which it has written some. It returns how far it may grow.
-func (s *store) makeRoom(want, written int64) int64 {
-	own, all := s.sizes()
+// evict removes other memories, the least recently used first, until want more bytes fit. It returns how many do.
+func (s *store) evict(want int64) int64 {
+	_, all := s.sizes()
 	room := s.Size - s.Size/128 - all // the rest is for manifests and traces
 	for ; room < want && len(s.others) > 0; s.others = s.others[1:] {
 		if memory.Remove(s.others[0].Path) == nil {
 			room += s.others[0].Size
 		}
 	}
-	// The job's own output comes first, so a memory leaves as much free as it takes.
+	return room
+}
+
+// makeRoom returns how far a draft may grow towards want bytes, of which it has written some.
+// The job's own output comes first, so a memory leaves as much free as it takes.
+func (s *store) makeRoom(want, written int64) int64 {
+	room := min(want, s.evict(want))
+	own, _ := s.sizes()
 	var disk unix.Statfs_t
 	if unix.Statfs(s.Dir, &disk) == nil && disk.Blocks > 0 {
 		room = min(room, (int64(disk.Bavail)*disk.Bsize+written-own)/2)
 	}
-	return min(room, want)
+	if room > written && !s.withinQuota(own+2*room-written) {
+		return written
+	}
+	return room
+}
+
+// withinQuota reports whether the user may write so many more bytes. Statfs shows no quota, so it has storage set
+// them aside for an instant. Storage that cannot, such as NFS 3, shows its quota only to a write: see giveBack.
+func (s *store) withinQuota(bytes int64) bool {
+	probe, err := os.CreateTemp(s.Dir, memory.TemporaryName)
+	if err == nil {
+		defer probe.Close()
+		err = cmp.Or(os.Remove(probe.Name()), unix.Fallocate(int(probe.Fd()), 0, 0, bytes))
+	}
+	return !errors.Is(err, unix.EDQUOT) && !errors.Is(err, unix.ENOSPC)
 }
 
 // dropUnused makes room for the next launch, by removing the segments that this one has had little use for.

@@ -1,0 +1,131 @@
+package remember
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/memory"
+)
+
+// mountHome serves a directory through the node that wrap makes.
+func mountHome(t *testing.T, wrap func(*fs.LoopbackNode) fs.InodeEmbedder) string {
+	home := t.TempDir()
+	disk, err := fs.NewLoopbackRoot(t.TempDir())
+	require.NoError(t, err)
+	server, err := fs.Mount(home, wrap(disk.(*fs.LoopbackNode)), nil)
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, server.Unmount()) })
+	return home
+}
+
+func sizeOfAll(t *testing.T, dir string) (size int64) {
+	all, err := memory.List(dir)
+	require.NoError(t, err)
+	for _, m := range all {
+		size += m.Size
+	}
+	return size
+}
+
+func TestInputThatLiesInTheSoftwareIsNotRemembered(t *testing.T) {
+	s := newSite(t)
+	s.write("env/data/patients", "private")
+	s.write("env/more/patients", "secret")
+	require.NoError(t, os.Symlink("env/more", s.disk+"/latest"))
+	s.want["latest"] = "env/more"
+	t.Setenv(memory.Variable, t.TempDir())
+	var err error
+	s.memory, err = memory.Plan(&job.Spec{Software: s.memory.Dirs, Paths: []string{s.top + "/env/data"}, Preloads: []string{s.top + "/latest", s.top + "/env"}}, nil, 0)
+	require.NoError(t, err)
+	s.launch()
+	_, bytes := s.launch()
+	assert.EqualValues(t, len("private")+len("secret"), bytes)
+}
+
+// An allocatingNode is a quotaNode that can also be asked for room, which it grants if it has that much.
+type allocatingNode struct{ quotaNode }
+
+func (n allocatingNode) WrapChild(_ context.Context, child fs.InodeEmbedder) fs.InodeEmbedder {
+	return &allocatingNode{quotaNode{child.(*fs.LoopbackNode), n.left}}
+}
+
+func (n allocatingNode) Allocate(_ context.Context, _ fs.FileHandle, _, size uint64, _ uint32) syscall.Errno {
+	if int64(size) > n.left.Load() {
+		return syscall.EDQUOT
+	}
+	return 0
+}
+
+func TestAMemoryLeavesHalfOfAQuotaThatStatfsDoesNotShow(t *testing.T) {
+	t.Parallel()
+	const quota = 10 << 20 // the software takes 7
+	s, left := newSite(t), new(atomic.Int64)
+	left.Store(quota)
+	s.rememberIn(mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &allocatingNode{quotaNode{n, left}} }), 0)
+	s.launch()
+	s.launch()
+	assert.GreaterOrEqual(t, left.Load(), int64(quota/2))
+	assert.NotEmpty(t, s.segments(), "what fits is still remembered")
+}
+
+func TestMemoriesThatAreWrittenAtOnceEndWithinTheirSize(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	const size, each = 20 << 20, 15 << 20
+	var stores []*store
+	for i := range 3 {
+		s := &site{T: t}
+		s.rememberIn(dir, i)
+		s.memory.Size = size
+		stores = append(stores, newStore(s.memory, nil))
+	}
+	for _, s := range stores {
+		require.EqualValues(t, each, s.makeRoom(each, 0), "none has seen the others write")
+	}
+	for _, s := range stores {
+		draft, err := s.create()
+		require.NoError(t, err)
+		require.NoError(t, draft.Truncate(each))
+		require.NoError(t, draft.Close())
+		require.NoError(t, s.add(draft.Name()))
+	}
+	assert.EqualValues(t, each, sizeOfAll(t, dir))
+}
+
+// A stallingNode holds up the making of a file.
+type stallingNode struct {
+	*fs.LoopbackNode
+	stalled, over chan struct{}
+}
+
+func (n stallingNode) Create(context.Context, string, uint32, uint32, *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
+	close(n.stalled)
+	<-n.over
+	return nil, nil, 0, syscall.EIO
+}
+
+func TestNoFetchWaitsForARosterThatIsBeingSaved(t *testing.T) {
+	t.Parallel()
+	stalled, over := make(chan struct{}), make(chan struct{})
+	home := mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &stallingNode{n, stalled, over} })
+	r := &roster{file: filepath.Join(home, "roster")}
+	r.add("/first")
+	var saving sync.WaitGroup
+	saving.Go(r.save)
+	defer saving.Wait()
+	defer close(over)
+	<-stalled
+	require.True(t, r.mu.TryLock(), "the lock that every fetch of software takes")
+	r.mu.Unlock()
+}
