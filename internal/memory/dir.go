@@ -191,7 +191,9 @@ func program(command, imports []string) string {
 }
 
 // WriteFile replaces a small file of a memory in one step, so it needs no lock.
-func WriteFile(file string, content []byte) error { return job.ReplaceFile(file, TemporaryName, content) }
+func WriteFile(file string, content []byte) error {
+	return job.ReplaceFile(file, TemporaryName, content)
+}
 
 // An Info describes a memory.
 type Info struct {
