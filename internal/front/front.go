@@ -77,6 +77,12 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision mount
 		Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Patience: local.Spec.Patience(),
 		Supervision: supervision, SpareCores: cores > 2, Counters: &counters, IsWarmer: helper.Has, LookUp: helper.LookUp,
 	}
+	mounts, err := storage.ReadMounts()
+	if err != nil {
+		return err
+	}
+	manyMachines := spec.ManyMachines()
+	options.LeavesStorage = func(dir, to string) bool { return mounts.LeavesStorage(dir, to, manyMachines) }
 	if root, err = view.WithExclusions(ctx, root, spec); err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ const AddedVariable = "TREECACHE_ADDED"
 // runs the real program.
 const submitShim = `#!/bin/bash
 treecache_prefix=${0%/*/*} PATH=$PATH:
-PATH=${PATH//"${0%/*}:"} PATH=${PATH//"$treecache_prefix` + ScriptsDir + `"} PATH=${PATH%:}
+PATH=${PATH//"${0%/*}:"} PATH=${PATH%:}
 for name in $(compgen -e); do export "$name=${!name//"$treecache_prefix"}"; done
 unset $` + AddedVariable + ` ` + AddedVariable + `
 for name in OMPI_MCA_orte_launch_agent PRTE_MCA_prte_launch_agent; do [[ ${!name} != *"treecache exec"* ]] || unset $name; done

@@ -6,8 +6,8 @@ import (
 	"strings"
 )
 
-// ScriptsDir is a directory that the mount adds below the prefix. It holds small starters for the scripts
-// and venvs of relocated trees, whose #! lines and pyvenv.cfg would otherwise lead back to storage.
+// ScriptsDir is a directory that the mount adds below the prefix. A venv's interpreter is run
+// from there, since its own pyvenv.cfg would lead back to storage.
 const ScriptsDir = "/.treecache-scripts"
 
 // NoUserInstall keeps pip from taking a read-only environment as a reason to install in ~/.local.

@@ -4,11 +4,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"path"
 	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
@@ -17,15 +15,13 @@ import (
 
 // WithScripts returns root with job.RankDir and job.ScriptsDir in it, which are not listed.
 //
-// A script such as a conda environment's torchrun names its interpreter by an absolute
-// path, and a venv its base. Those lead out of the prefix, and ranks must see the files'
-// exact bytes. So ScriptsDir has the same directories as root, with files of our own:
+// A venv names its base by an absolute path, which leads out of the prefix, and ranks must see that
+// file's exact bytes. So ScriptsDir has the directories that lead to each such venv, and in them:
 //
-//   - a starter for each script whose interpreter lies in a relocated tree
-//   - for each venv, another whose base has the prefix, and whose other names are symlinks to the venv's
+//   - another venv whose base has the prefix, and whose other names are symlinks to the venv's
 //   - for what lies around a venv, symlinks to it, since programs find their project from sys.prefix
 //
-// A rank's program is run from there, and where PATH is relocated it goes before the real directory.
+// A rank's interpreter is run from there. It is never on PATH, where only real files may be found.
 func WithScripts(root Node, prefix string, relocation job.Relocation) Node {
 	top := withUnlisted{root, map[string]Node{job.RankDir: madeDir{root, relocation.RankFiles()}}}
 	m := &mirrored{prefix: prefix, dirs: relocation.Dirs()}
@@ -34,7 +30,7 @@ func WithScripts(root Node, prefix string, relocation job.Relocation) Node {
 			m.venvs = append(m.venvs, e.Path)
 		}
 	}
-	if len(m.dirs) > 0 {
+	if len(m.venvs) > 0 {
 		top.dirs[job.ScriptsDir] = &mirror{root, "/", m}
 	}
 	return top
@@ -105,29 +101,6 @@ func (m *mirror) List(ctx context.Context) (item.Listing, error) {
 	return names, err
 }
 
-// starterText is both a shell script and a Python one, for `python $(which torchrun)`.
-// `conda deactivate` takes only the real directory off PATH, and the starter then steps aside.
-// Dash would drop exported functions, such as module. With -p, bash passes them on and skips BASH_ENV.
-const starterText = `#!/bin/bash -p
-''':'
-treecache_dir=${0%%/*} treecache_path=:$PATH:
-case $treecache_path in
-*:'%[1]s'"${treecache_dir#*` + job.ScriptsDir + `}":*) ;;
-*:"$treecache_dir":*)
-	PATH=${treecache_path%%%%:"$treecache_dir":*}:${treecache_path#*:"$treecache_dir":}
-	PATH=${PATH#:}; PATH=${PATH%%:}
-	exec "${0##*/}" "$@"
-esac
-case $0 in
-*` + job.ScriptsDir + `/*) exec %[2]s '%[1]s'"${0#*` + job.ScriptsDir + `}" "$@" # by the name of any symlink
-esac
-exec %[2]s '%[1]s%[3]s' "$@" #'''
-import os, runpy, sys
-sys.argv[0] = '%[1]s%[3]s'
-sys.path[0] = os.path.dirname(sys.argv[0])
-runpy.run_path(sys.argv[0], run_name='__main__')
-`
-
 // homeLine matches where pyvenv.cfg names the directory of the base's Python.
 var homeLine = regexp.MustCompile(`(?m)^[ \t]*home[ \t]*=[ \t]*`)
 
@@ -135,41 +108,29 @@ func (m *mirror) Lookup(ctx context.Context, name string) (Node, error) {
 	file := path.Join(m.path, name)
 	inTree := job.WithinAny(file, m.dirs)
 	child, err := m.Node.Lookup(ctx, name)
-	onTheWay := job.Holds(file, m.dirs...) || err == nil && isInnerLink(child.Entry())
-	if !inTree && !onTheWay {
-		return m.link(file, false), nil
-	}
-	if err != nil {
+	if err != nil && (inTree || job.Holds(file, m.venvs...)) {
 		return nil, err
+	} else if err != nil {
+		return m.link(file, false), nil // storage may have it by now, or be about to
 	}
-	e := child.Entry()
-	isConfig := name == "pyvenv.cfg" && slices.Contains(m.venvs, m.path)
-	if e.IsFile() && e.Size > 0 && (e.Mode&0o111 != 0 || isConfig) {
-		head := make([]byte, min(e.Size, 4096))
-		if err := child.ReadAt(ctx, head, 0); err != nil {
+	switch e := child.Entry(); {
+	case e.IsDir() && (job.Holds(file, m.venvs...) || m.isVenvBin(file)):
+		return &mirror{child, file, m.mirrored}, nil
+	case e.IsFile() && name == "pyvenv.cfg" && slices.Contains(m.venvs, m.path):
+		config := make([]byte, min(e.Size, item.ChunkSize))
+		if err := child.ReadAt(ctx, config, 0); err != nil {
 			return nil, err
 		}
-		text := m.starter(file, string(head))
-		if isConfig {
-			text = homeLine.ReplaceAllLiteralString(string(head), "home = "+m.prefix)
+		text := homeLine.ReplaceAllLiteralString(string(config), "home = "+m.prefix)
+		e.Size, e.Ino = int64(len(text)), ^e.Ino
+		return made{child, e, text}, nil
+	case isInnerLink(e) && !m.inVenv(): // which may be on the way to one
+		if e.Shared {
+			e.Target = job.ScriptsDir + e.Target
 		}
-		if text != "" {
-			e.Size, e.Ino = int64(len(text)), ^e.Ino
-			return made{child, e, text}, nil
-		}
+		return made{Node: child, entry: e}, nil
 	}
-	leaves := e.IsSymlink() && inTree && !job.WithinAny(job.Absolute(m.path, e.Target), m.dirs)
-	switch {
-	case e.IsDir() && (!m.inVenv() || m.isVenvBin(file)):
-		return &mirror{child, file, m.mirrored}, nil
-	case m.inVenv(), inTree && path.Base(m.path) != "bin" && (leaves || e.Mode&0o111 == 0):
-		return m.link(file, true), nil
-	case leaves || !isInnerLink(e): // a search of PATH goes on to the real directory
-		return nil, item.ErrMissing
-	case e.Shared:
-		e.Target = job.ScriptsDir + e.Target
-	}
-	return made{Node: child, entry: e}, nil
+	return m.link(file, inTree || m.inVenv()), nil
 }
 
 // isInnerLink reports whether e is a symlink that stays under the prefix.
@@ -180,18 +141,6 @@ func (m *mirror) link(file string, cached bool) Node {
 	return made{Node: m.Node, entry: item.Entry{
 		Ino: madeInode(file), Mode: syscall.S_IFLNK | 0o777, Nlink: 1, Size: int64(len(file)), Target: file, Shared: cached,
 	}}
-}
-
-// starter returns the text that starts the file which begins with head, or "" if it needs none.
-func (m *mirrored) starter(file, head string) string {
-	interpreter, option := job.InterpreterOf(head)
-	if !job.WithinAny(interpreter, m.dirs) || strings.ContainsAny(m.prefix+file, `'\`) {
-		return ""
-	}
-	if m.isVenvBin(path.Dir(interpreter)) {
-		interpreter = job.ScriptsDir + interpreter
-	}
-	return fmt.Sprintf(starterText, m.prefix, "'"+m.prefix+interpreter+"' "+option, file)
 }
 
 // A made node is one that storage does not have.

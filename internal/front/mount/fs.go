@@ -201,6 +201,9 @@ func (*fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fu
 // fail returns the status for a question that has failed with err. Every failure must
 // pass through here before its reply is sent, so that the guard can act first.
 func (fs *fileSystem) fail(q question, err error) fuse.Status {
+	if q.byExec && errno(err) == syscall.EACCES { // storage would have run it, and a search of PATH would go on to another
+		err = &item.Refusal{Errno: syscall.EIO, Reason: "it can be run but not read, so the cache cannot hold it; leave its directory on storage"}
+	}
 	if !q.byWarmer {
 		fs.beforeWait() // looking at the caller takes a while
 		fs.guard.failed(q, err)

@@ -164,7 +164,8 @@ func TestLinksIntoSharedStorageStayInside(t *testing.T) {
 		{Target: "/soft/lib", Shared: true}: "/prefix/soft/lib",
 		{Target: "/env/lib", Shared: true}:  "/prefix/env/lib",
 		{Target: "/usr/lib"}:                "/usr/lib",
-		{Target: "../lib"}:                  "../lib",
+		{Target: "lib"}:                     "lib",
+		{Target: "../lib"}:                  "/prefix/lib", // from the top, it would leave the mount
 	} {
 		link.Mode = syscall.S_IFLNK
 		fs := fileSystemOf(&stub{children: map[string]*stub{"l": {entry: link}}})

@@ -30,6 +30,8 @@ type Options struct {
 	Size int64
 	// InPlace are paths that ranks see through the cache without the prefix.
 	InPlace []string
+	// LeavesStorage reports whether the way from a directory to a path ends among this machine's own files. It may be nil.
+	LeavesStorage func(dir, to string) bool
 	// Patience is how long a request may take, however many items it needs.
 	Patience time.Duration
 	// SpareCores says that a core may be kept awake for a rank that searches.

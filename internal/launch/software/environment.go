@@ -52,7 +52,7 @@ func (f *finder) addEnvironment(bin string) {
 		return
 	}
 	e := job.Environment{Path: top, Real: realPath(top), Dirs: f.codeDirs(top, true)}
-	f.Installed.Known = append(f.Installed.Known, e.Real)
+	f.Installed.Seen = append(f.Installed.Seen, e.Real)
 	tree, named := job.TreeOf(e.Real, f.spec.Trees)
 	if f.OnlyNamed && !named {
 		return

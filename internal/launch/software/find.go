@@ -101,7 +101,7 @@ func Find(spec *job.Spec, s Search) Found {
 		}
 	}
 	spec.Software = job.Outermost(spec.Software)
-	if f.Installed.Known = slices.Concat(f.Installed.Known, spec.InPlace, spec.Excluded); f.OnlyNamed {
+	if f.Installed.Known = slices.Concat(spec.InPlace, spec.Excluded); f.OnlyNamed {
 		f.Installed.Known = []string{"/"}
 	}
 	spec.MPIDaemons = slices.ContainsFunc(f.paths("PATH"), func(dir string) bool {

@@ -12,8 +12,10 @@ import (
 
 // Installed is what the launch tells later steps about the job's environments.
 type Installed struct {
-	// Known are the real paths that the launch has dealt with, or "/" if it was told to look for none.
+	// Known are the real paths of the trees that the launch has dealt with, or "/" if it was told to look for none.
 	Known []string
+	// Seen are the real paths of the environments that it has found. One inside those is another.
+	Seen []string
 	// Watched are the environments that go by the prefix.
 	Watched []installation
 }
@@ -74,7 +76,7 @@ func (all Installed) Unknown(step Search) string {
 	workDir, _ := filepath.Abs(step.WorkDir) // or else no program is found by a relative name
 	p := job.Inspect(step.Command, step.Environ, workDir, plainFiles{})
 	top := realPath(filepath.Dir(filepath.Dir(p.Runs())))
-	if p.File == "" || p.Shell || p.Installer || job.WithinAny(top, all.Known) || !step.Shared(top) || !isEnvironment(top) {
+	if p.File == "" || p.Shell || p.Installer || job.WithinAny(top, all.Known) || slices.Contains(all.Seen, top) || !step.Shared(top) || !isEnvironment(top) {
 		return ""
 	}
 	return top

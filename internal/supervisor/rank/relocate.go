@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -39,7 +41,8 @@ func relocate(dir job.Dir, command, environ []string) (_, _ []string, _ error) {
 	if err := errors.Join(err, gob.NewDecoder(bytes.NewReader(relocation)).Decode(&m.Relocation)); err != nil {
 		return nil, nil, err
 	}
-	m.Except = append(m.Except, filepath.SplitList(job.Getenv(environ, OnStorageVariable))...)
+	changed := filepath.SplitList(job.Getenv(environ, OnStorageVariable))
+	m.Except, command = append(m.Except, changed...), m.withoutPrefix(command, changed)
 	if len(m.Dirs()) > 0 {
 		searchPath := "PATH=" + strings.Join(m.plainDirs(job.Getenv(environ, "PATH")), ":")
 		m.program = job.Inspect(command, []string{searchPath}, m.workDir, m)
@@ -47,6 +50,18 @@ func relocate(dir job.Dir, command, environ []string) (_, _ []string, _ error) {
 	}
 	command, environ = m.command(command), m.environ(environ)
 	return command, environ, m.err
+}
+
+// withoutPrefix takes the prefix off the words that lead into dirs. An outer rank may have passed on its own sys.executable.
+func (m *relocator) withoutPrefix(words, dirs []string) []string {
+	words = slices.Clone(words)
+	for i, word := range words {
+		plain, prefixed := strings.CutPrefix(word, m.prefix)
+		if plain = strings.TrimPrefix(plain, job.ScriptsDir); prefixed && job.WithinAny(filepath.Clean(plain), dirs) {
+			words[i] = plain
+		}
+	}
+	return words
 }
 
 // CanRun is for job.Inspect.
@@ -65,12 +80,20 @@ func (m *relocator) Head(file string) string {
 	return job.Head(f)
 }
 
-// cached returns the cheapest way to look at a file.
+// cached returns the cheapest way to look at a program. Of an environment, only its own programs are
+// known to be unchanged: a later one may have been made inside it, as conda does in its base.
 func (m *relocator) cached(file string) string {
-	if job.WithinAny(file, m.Dirs()) && !job.WithinAny(file, m.Except) {
+	_, named := job.TreeOf(file, m.Trees)
+	_, installed := m.EnvironmentOf(job.Program{File: file})
+	if (named || installed) && !job.WithinAny(file, m.Except) && !m.denies(file) {
 		return m.prefix + file
 	}
 	return file
+}
+
+// denies reports whether the cache cannot give a program that storage may still run, such as one that can only be executed.
+func (m *relocator) denies(file string) bool {
+	return errors.Is(unix.Access(m.prefix+file, unix.R_OK), unix.EACCES)
 }
 
 // mode returns a file's mode, or that of a directory if there is no such file.
@@ -103,7 +126,7 @@ func (m *relocator) command(words []string) []string {
 		words[p.Script] = m.code(words[p.Script])
 	}
 	e, inEnvironment := m.EnvironmentOf(p)
-	if inEnvironment = inEnvironment && m.staysIn(e, p.Runs()); !inEnvironment && !m.Relocates(p.Runs(), p) {
+	if inEnvironment = inEnvironment && m.staysIn(e, p.Runs()); !inEnvironment && !m.Relocates(p.Runs(), p) || m.denies(p.Runs()) {
 		if strings.Contains(words[p.At], "/") || m.Relocates(p.File, p) {
 			words[p.At] = m.code(m.asExecuted(words[p.At]))
 		}
@@ -141,7 +164,7 @@ func (m *relocator) asExecuted(name string) string {
 
 // code relocates the name of a program or script, unless that was made after the job's snapshot.
 func (m *relocator) code(name string) string {
-	if file := job.Absolute(m.workDir, name); m.Relocates(file, m.program) && m.mode(m.prefix+file).IsRegular() {
+	if file := job.Absolute(m.workDir, name); m.Relocates(file, m.program) && m.mode(m.prefix+file).IsRegular() && !m.denies(file) {
 		return m.prefix + file
 	}
 	return name
@@ -170,9 +193,7 @@ func (m *relocator) setting(setting string) string {
 		// Python alone makes a relative entry absolute.
 		full := job.Absolute(m.workDir, dir)
 		if (filepath.IsAbs(dir) || name == "PYTHONPATH" && dir != "") && m.Relocates(full, m.program) {
-			if dir = m.prefix + full; name == "PATH" {
-				dirs = append(dirs, m.prefix+job.ScriptsDir+full)
-			}
+			dir = m.prefix + full
 		}
 		dirs = append(dirs, dir)
 	}
@@ -187,9 +208,7 @@ func (m *relocator) plainDirs(searchPath string) (dirs []string) {
 		if _, ours := job.TreeOf(filepath.Clean(plain), m.Trees); ours {
 			dir = plain
 		}
-		if !strings.HasPrefix(plain, job.ScriptsDir+"/") {
-			dirs = append(dirs, dir)
-		}
+		dirs = append(dirs, dir)
 	}
 	return dirs
 }

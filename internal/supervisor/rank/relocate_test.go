@@ -71,9 +71,9 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 		{noFlag, modules, "solver", ""},
 
 		{named, modules + " LD_LIBRARY_PATH=/x::@/tool/lib:@/tool/out ROOT=@/tool", "solver @/tool/c",
-			"PATH=R:%/S@/tool/bin:%@/tool/bin:/usr/bin LD_LIBRARY_PATH=/x::%@/tool/lib:@/tool/out ROOT=@/tool %@/tool/bin/solver @/tool/c"},
+			"PATH=R:%@/tool/bin:/usr/bin LD_LIBRARY_PATH=/x::%@/tool/lib:@/tool/out ROOT=@/tool %@/tool/bin/solver @/tool/c"},
 		{named, modules + " PYTHONPATH=src", "./wrapper", "PATH=R:@/tool/bin:/usr/bin PYTHONPATH=%@/work/src %@/work/wrapper"},
-		{named, "PATH=%/S@/tool/bin:%@/tool/bin:/usr/bin", "sh -c solver", "PATH=R:@/tool/bin:/usr/bin sh -c solver"},
+		{named, "PATH=%@/tool/bin:/usr/bin", "sh -c solver", "PATH=R:@/tool/bin:/usr/bin sh -c solver"},
 		{named, "CONF=", "../env/bin/python -X dev train.py @/work/out train.py", "CONF= %@/env/bin/python -X dev %@/work/train.py @/work/out train.py"},
 		{named, "CONF=", "../env/bin/python -c pass train.py", "CONF= %@/env/bin/python -c pass train.py"},
 		{named, "CONF=", "../env/bin/python made-later.py", "CONF= %@/env/bin/python made-later.py"},

@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// copiedVenv makes top/venv, whose base top/base is a copy of the system's Python that shares its library.
+const copiedVenv = `mkdir -p base/bin base/lib base/conda-meta venv/bin
+	cp -L ` + systemPython + ` base/bin/python3; ln -s $(` + systemPython + ` -c 'import os; print(os.path.dirname(os.__file__))') base/lib
+	ln -s $PWD/base/bin/python3 venv/bin; echo "home = $PWD/base/bin" >venv/pyvenv.cfg
+`
+
+func TestASearchOfPathFindsTheRealFile(t *testing.T) {
+	t.Parallel()
+	top := t.TempDir()
+	shell(t, top, copiedVenv+`cp /bin/bash base/bin; mkdir base/share; echo table >base/share/data
+		printf '#!%s\nout = open(__import__("sys").argv[1], "w")\ndef keep(): pass\nout.write("written")\n' $PWD/venv/bin/python3 >venv/bin/tool
+		printf '#!%s\nGRID=fine\n' $PWD/base/bin/bash >base/bin/settings.sh
+		chmod +x venv/bin/tool base/bin/settings.sh`)
+	const script = `cmp $(which tool) $0/venv/bin/tool && cmp $(dirname $1)/tool $0/venv/bin/tool && echo same
+		python3 $(which tool) $2/out; cat $2/out; echo
+		cat $(dirname $(readlink -f $(which settings.sh)))/../share/data
+		. settings.sh; echo $GRID`
+	r := startProgram(t, "env", "PATH="+top+"/venv/bin:"+top+"/base/bin:/usr/bin:/bin", treecachePath, "local", "--nodes", "1", "--software", top, "--",
+		"python3", "-c", `import os, sys; os.execvp("sh", ["sh", "-c", *sys.argv[1:3], sys.executable, sys.argv[3]])`, script, top, t.TempDir()).wait(t)
+	assert.Equal(t, "same\nwritten\ntable\nfine\n", r.ok(t))
+}
+
+func TestAProgramThatCanOnlyBeExecutedIsNeverPassedOver(t *testing.T) {
+	if os.Geteuid() == 0 {
+		t.Skip("root can read every file")
+	}
+	t.Parallel()
+	top := t.TempDir()
+	shell(t, top, `mkdir -p new/bin old/bin; install -m 111 /bin/echo new/bin/solver; cp /bin/true old/bin/solver; cp /usr/bin/xargs old/bin`)
+	run := func(flag string, command ...string) result {
+		return startProgram(t, "env", append([]string{"PATH=" + top + "/new/bin:" + top + "/old/bin:/usr/bin:/bin",
+			treecachePath, "local", "--nodes", "1", flag, top, "--"}, command...)...).wait(t)
+	}
+	assert.Equal(t, "new\n", run("--software", "env", "solver", "new").ok(t))
+	for _, flag := range []string{"--software", "--in-place"} {
+		r := run(flag, "xargs", "-a", "/dev/null", "solver")
+		assert.NotZero(t, r.code, flag)
+		assert.Contains(t, r.stderr, "can be run but not read", flag)
+	}
+}
+
+func TestASymlinkThatClimbsPastTheTopLeadsWhereItDoesOnStorage(t *testing.T) {
+	t.Parallel()
+	top := t.TempDir()
+	require.NoError(t, os.WriteFile(top+"/table", []byte("content\n"), 0o644))
+	up := strings.Repeat("../", strings.Count(top, "/"))
+	for name, target := range map[string]string{"relative": up + ".." + top + "/table", "absolute": "/.." + top + "/table", "null": up + "dev/null"} {
+		require.NoError(t, os.Symlink(target, top+"/"+name))
+	}
+	r := runLocal(t, 1, `cd $TREECACHE_PREFIX`+top+`; cat relative absolute null; (echo >relative) 2>/dev/null || echo refused`, "--path", top)
+	assert.Equal(t, "content\ncontent\nrefused\n", r.ok(t))
+}
+
+func TestARelativeSymlinkLeadsToEachNodesOwnFiles(t *testing.T) {
+	c := inCentre(t, `ln -s ../../../tmp/own backing/env/own; ln -s ../../../usr/bin/hostname backing/env/program; ln -s ../../storage/env/data backing/env/back
+for n in n1 n2; do on $n sh -c 'hostname >/tmp/own'; done
+as-user salloc -Q -N2 treecache run -- srun sh -c 'cd {treecache}/shared/storage/env; echo $(cat own) $(./program) $(readlink back)'`)
+	assert.Equal(t, []string{"n1 n1 ../../storage/env/data", "n2 n2 ../../storage/env/data"}, c.lines())
+}
