@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/testbed/account"
 	"kestrel.example/treecache/testbed/standin"
 )
@@ -76,7 +78,9 @@ func (h *hosts) each(t *testing.T, script, want string) {
 func (h *hosts) assertOnlyTheRootAsked(t *testing.T) {
 	t.Helper()
 	counts := h.storage.Counts()
-	for _, n := range h.nodes[0].status(t).Nodes {
+	var j status.Job
+	require.NoError(t, json.Unmarshal([]byte(asUser(t, treecachePath, "status", "--dir", h.nodes[0].state, "--json").wait(t).ok(t)), &j))
+	for _, n := range j.Nodes {
 		if ops := counts.Clients[fmt.Sprint(n.Node)]; n.Root {
 			assert.Positive(t, ops.Reads)
 		} else {
