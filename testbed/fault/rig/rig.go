@@ -83,7 +83,7 @@ var rigs int
 // Any user can write there.
 func TempDir() (string, error) {
 	dir, err := os.MkdirTemp(scratch, "")
-	return dir, errors.Join(err, os.Chmod(dir, 0o777))
+	return dir, errors.Join(err, os.Chmod(dir, 0o777|os.ModeSticky))
 }
 
 // SharedDir makes a writable directory that treecache takes for shared storage. Machines that are made later have it.
