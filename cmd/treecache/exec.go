@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/rank"
 )
@@ -16,7 +17,7 @@ import (
 func init() {
 	var (
 		state, workDir string
-		slot           int
+		slot, shell    int
 		onStorage      []string
 	)
 	c := &cobra.Command{
@@ -28,6 +29,11 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 		Example: `  srun treecache exec --dir /tmp/myjob -- python train.py`,
 		Args:    needsCommand,
 		RunE: func(c *cobra.Command, command []string) error {
+			if shell > 0 {
+				if err := launch.TakeEnviron(shell); err != nil {
+					return err
+				}
+			}
 			state, err := filepath.Abs(state)
 			if err != nil {
 				return err
@@ -58,5 +64,7 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 	// A step gives this as a flag, since a launcher need not pass variables on.
 	c.Flags().StringArrayVar(&onStorage, "on-storage", nil, "an environment that has changed since the cache started")
 	_ = c.Flags().MarkHidden("on-storage")
+	c.Flags().IntVar(&shell, launch.EnvironFlag, 0, "a child that has the command's environment")
+	_ = c.Flags().MarkHidden(launch.EnvironFlag)
 	rootCommand.AddCommand(c)
 }

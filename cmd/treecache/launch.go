@@ -59,7 +59,7 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 	if err := errors.Join(f.begin(), f.check()); err != nil {
 		return nil, err
 	}
-	if cmdline.Detaches(command) {
+	if line, _ := cmdline.Parse(command); line.Detaches {
 		return nil, errors.New("srun --async returns at once, so the cache would end before its ranks: leave it out, or run a script that ends with swait")
 	}
 	allocation, err := launch.Find(ctx, f.hosts, strings.Fields(f.remoteShell))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -117,7 +116,7 @@ func (f *launchFlags) startForSteps(ctx context.Context, command []string) (*lau
 	if err != nil {
 		return nil, err
 	}
-	if err := fleet.SaveInstalled(f.found.Installed); err != nil {
+	if err := fleet.PrepareSteps(f.found.Installed); err != nil {
 		return nil, errors.Join(fmt.Errorf("--tmp-dir: %w", err), fleet.Stop())
 	}
 	return fleet, nil
@@ -165,9 +164,8 @@ func runOn(ctx context.Context, cache launch.Cache, command []string) error {
 
 // runShim becomes the real launcher, with the ranks of its line wrapped.
 func runShim() (err error) {
-	argv := append([]string{filepath.Base(os.Args[0])}, os.Args[1:]...)
-	cache, ours := launch.LeaveShims()
-	if ours {
+	argv, cache, wraps := launch.LeaveShims()
+	if wraps {
 		if cache, err = forStep(cache, argv); err == nil {
 			argv, err = cache.Command(argv, notify)
 		}

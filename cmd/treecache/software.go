@@ -27,11 +27,12 @@ const softwareVariable = "TREECACHE_SOFTWARE"
 
 // searchFor says where to look for the software of the ranks that command starts.
 func searchFor(command []string, mounts storage.Mounts) software.Search {
-	launcher, ranks := cmdline.Split(command)
+	line, _ := cmdline.Parse(command) // any other is the ranks' own
+	launcher, ranks := line.Split()
 	if at := slices.Index(command, launch.ExecMark); at >= 0 {
 		launcher, ranks = command[:at], command[at+1:]
 	}
-	workDir, cached := strings.CutPrefix(cmdline.WorkDir(launcher), job.PrefixMark)
+	workDir, cached := strings.CutPrefix(line.WorkDir, job.PrefixMark)
 	return software.Search{
 		Command: job.Fill(ranks, ""), WorkDir: workDir, WorkDirCached: cached,
 		Environ: job.Fill(slices.Concat(os.Environ(), launcher), ""), // which may begin with `env NAME=value`

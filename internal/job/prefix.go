@@ -1,12 +1,18 @@
 package job
 
-import "strings"
+import (
+	"cmp"
+	"os"
+	"strings"
+)
 
 const (
 	// PrefixVariable names the environment variable that gives a rank its prefix.
 	PrefixVariable = "TREECACHE_PREFIX"
 	// NodeVariable gives a rank its node's number.
 	NodeVariable = "TREECACHE_NODE"
+	// GivenInVariable names the scheduler's job in which the prefix was given. A job that is submitted from there inherits both.
+	GivenInVariable = "TREECACHE_GIVEN_IN"
 	// PrefixMark stands for the prefix in a user's command and environment, where
 	// the shell would expand PrefixVariable before it is set.
 	PrefixMark = "{treecache}"
@@ -19,4 +25,20 @@ func Fill(words []string, prefix string) []string {
 		filled[i] = strings.ReplaceAll(word, PrefixMark, prefix)
 	}
 	return filled
+}
+
+// SchedulersJob returns the ID of the scheduler's job that has an environment, or "".
+func SchedulersJob(environ []string) string {
+	return cmp.Or(Getenv(environ, "SLURM_JOB_ID"), Getenv(environ, "PBS_JOBID"))
+}
+
+// PrefixSettings returns the settings by which this process gives a command its prefix.
+func PrefixSettings(prefix string) []string {
+	return []string{PrefixVariable + "=" + prefix, GivenInVariable + "=" + cmp.Or(SchedulersJob(os.Environ()), "none")}
+}
+
+// Inherited reports whether an environment has its prefix only because its job was submitted from one that had it.
+func Inherited(environ []string) bool {
+	then, now := Getenv(environ, GivenInVariable), SchedulersJob(environ)
+	return then != "" && now != "" && then != now
 }

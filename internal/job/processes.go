@@ -41,8 +41,9 @@ func Users(dir string) []int {
 
 // Uses reports whether a process began with its prefix at or below dir.
 func Uses(pid int, dir string) bool {
-	prefix := Getenv(EnvironOf(pid), PrefixVariable)
-	return prefix != "" && Within(prefix, dir) && Shares(pid, prefix)
+	environ := EnvironOf(pid)
+	prefix := Getenv(environ, PrefixVariable)
+	return prefix != "" && !Inherited(environ) && Within(prefix, dir) && Shares(pid, prefix)
 }
 
 // Shares reports whether prefix may mean the same to a process as to this one. It does not if each is

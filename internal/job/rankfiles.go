@@ -27,9 +27,9 @@ const AddedVariable = "TREECACHE_ADDED"
 const submitShim = `#!/bin/bash
 treecache_prefix=${0%/*/*} PATH=$PATH:
 PATH=${PATH//"${0%/*}:"} PATH=${PATH%:}
-for name in $(compgen -e); do export "$name=${!name//"$treecache_prefix"}"; done
+for treecache_name in $(compgen -e); do export "$treecache_name=${!treecache_name//"$treecache_prefix"}"; done
 unset $` + AddedVariable + ` ` + AddedVariable + `
-for name in OMPI_MCA_orte_launch_agent PRTE_MCA_prte_launch_agent; do [[ ${!name} != *"treecache exec"* ]] || unset $name; done
+for treecache_name in OMPI_MCA_orte_launch_agent PRTE_MCA_prte_launch_agent; do [[ ${!treecache_name} != *"treecache exec"* ]] || unset $treecache_name; done
 set -- "${@//"$treecache_prefix` + ScriptsDir + `"}"
 exec "${0##*/}" "${@//"$treecache_prefix"}"
 `

@@ -1,8 +1,6 @@
 package launch
 
 import (
-	"cmp"
-	"debug/elf"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,26 +33,6 @@ const (
 	programName = "bin/treecache"
 )
 
-// awaitReady is a shell command that waits for the file $0, for less than a read's deadline, and then
-// runs its arguments. Where no agent runs, anybody could have made the file's directory.
-var awaitReady = `give_up() { echo "treecache: the cache $1 on $(command -p uname -n)" >&2; exit 125; }; i=0; ` +
-	`until [ -e "$0" ]; do [ $((i+=1)) -le 25 ] || give_up "did not start"; command -p sleep 1; done; ` +
-	isOwn("${0%/*}") + ` && [ -O "$0" ] || give_up "has another user's directory in its place"; exec "$@"`
-
-// systemShell returns the command that runs /bin/sh with the system's libraries. Run
-// plainly in a rank's environment, it would search LD_LIBRARY_PATH on shared storage.
-func systemShell() []string {
-	const sh = "/bin/sh"
-	if program, err := elf.Open(sh); err == nil {
-		defer program.Close()
-		if section := program.Section(".interp"); section != nil {
-			loader, _ := section.Data()
-			return []string{strings.TrimRight(string(loader), "\x00"), "--library-path", "/nonexistent", sh}
-		}
-	}
-	return []string{sh}
-}
-
 // A Cache is what a command must know of a running cache to use it.
 type Cache struct {
 	// Dir is the launch's own directory, and Prefix its mount. Each is the same on every host.
@@ -78,7 +56,7 @@ type Cache struct {
 	OnStorage []string `json:"-"`
 }
 
-func schedulersJob() string { return cmp.Or(os.Getenv("SLURM_JOB_ID"), os.Getenv("PBS_JOBID")) }
+func schedulersJob() string { return job.SchedulersJob(os.Environ()) }
 
 // cacheInEnviron returns the cache that the environment describes. A job inherits the environment
 // of the one that submitted it, whose cache has an older snapshot and may end at any time.
@@ -125,7 +103,7 @@ func (c Cache) lacksHosts() bool {
 // Variables returns the settings that lead commands to c.
 func (c Cache) Variables() []string {
 	description, _ := json.Marshal(c) // never fails
-	return []string{job.PrefixVariable + "=" + c.Prefix, DirVariable + "=" + c.Dir, cacheVariable + "=" + string(description)}
+	return append(job.PrefixSettings(c.Prefix), DirVariable+"="+c.Dir, cacheVariable+"="+string(description))
 }
 
 // Environ returns the environment for a command.
@@ -134,38 +112,41 @@ func (c Cache) Environ() []string {
 	environ := slices.Concat(job.Fill(os.Environ(), c.Prefix), c.Variables(), []string{"PALS_TRANSFER=false"})
 	// mpirun starts a daemon on each node, which loads most of Open MPI, so that is wrapped like a
 	// rank. mpirun splits these settings at spaces. They go first, so that any of the user's own win.
-	if wrapper := c.wrapper(nil); c.OpenMPI && !c.lacksHosts() && !strings.Contains(strings.Join(wrapper, ""), " ") {
+	if wrapper := c.wrapper(""); c.OpenMPI && !c.lacksHosts() && !strings.Contains(strings.Join(wrapper, ""), " ") {
 		agent := strings.Join(wrapper, " ")
 		return append([]string{orteAgent + "=" + agent + " orted", prteAgent + "=" + agent + " prted"}, environ...)
 	}
 	return environ
 }
 
-// wrapper returns the words that go before each of the programs that command launches. They run
-// `treecache exec`, which waits for the host's node, and then becomes the program.
-func (c Cache) wrapper(command []string) []string {
-	wrapper := []string{c.program(), "exec", "--dir", c.Dir}
+// wrapper returns the words that go before each program that is launched. They run `treecache exec`,
+// which waits for the host's node, enters workDir unless that is "", and then becomes the program.
+func (c Cache) wrapper(workDir string) []string {
+	options := []string{"--dir", c.Dir}
 	for _, env := range c.OnStorage {
-		wrapper = append(wrapper, "--on-storage", env)
+		options = append(options, "--on-storage", env)
 	}
-	launcher, ranks := cmdline.Split(command)
-	dir := cmdline.WorkDir(launcher)
-	if dir != "" && c.lacksHosts() {
-		_ = os.Unsetenv("PWD") // the shell below would check it against storage, only to replace it
+	if workDir != "" {
+		options = append(options, "--chdir", workDir)
 	}
-	if len(launcher) > 0 && filepath.Base(launcher[0]) == "srun" && !filepath.IsAbs(dir) {
+	if c.lacksHosts() {
+		return slices.Concat(c.lateExec(), options, []string{"--"})
+	}
+	return slices.Concat([]string{c.program(), "exec"}, options, []string{"--"})
+}
+
+// cachedWorkDir returns the directory of a line's ranks if that lies under the prefix, where Slurm may not see it yet,
+// and would fall back to /tmp. It leaves out a line with several programs, since each may have a directory of its own.
+func (c Cache) cachedWorkDir(line cmdline.Line) string {
+	dir := line.WorkDir
+	if line.Srun && !filepath.IsAbs(dir) {
 		cwd, _ := syscall.Getwd()
 		dir = filepath.Join(cwd, dir)
 	}
-	// If a rank's directory lies under the prefix, Slurm may not see it yet, and would fall back to /tmp. So exec
-	// enters it. That is not done for a line with several programs, since each may have a directory of its own.
-	if job.Within(dir, c.Prefix) && !slices.Contains(ranks, ":") {
-		wrapper = append(wrapper, "--chdir", dir)
+	if !job.Within(dir, c.Prefix) || len(line.Programs) > 1 {
+		return ""
 	}
-	if c.lacksHosts() { // a late host may not have this program yet, so a shell waits for it
-		wrapper = slices.Concat(systemShell(), []string{"-c", awaitReady, filepath.Join(c.Dir, readyFile)}, wrapper)
-	}
-	return append(wrapper, "--")
+	return dir
 }
 
 // Command returns what to run for the user's command, so that each rank waits for
@@ -173,8 +154,16 @@ func (c Cache) wrapper(command []string) []string {
 // other command than a launcher's, it puts the shims on this process's PATH.
 func (c Cache) Command(command []string, warn func(format string, args ...any)) (argv []string, err error) {
 	command = job.Fill(command, c.Prefix)
-	wrapper := c.wrapper(command)
+	line, err := cmdline.Parse(command)
+	workDir := c.cachedWorkDir(line)
+	wrapper := c.wrapper(workDir)
+	if line.WorkDir != "" && c.lacksHosts() && err == nil {
+		holdBackPWD()
+	}
 	if slices.Contains(command, ExecMark) {
+		if errors.Is(err, cmdline.ErrOwnPath) {
+			return nil, err
+		}
 		for _, word := range command {
 			if word == ExecMark {
 				argv = append(argv, wrapper...)
@@ -185,22 +174,14 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		return argv, nil
 	}
 
-	if at := slices.Index(wrapper, "--chdir"); at >= 0 {
-		// The wrapper enters the directory, so the launcher is given "/" instead. Slurm would try
-		// the real one as root, whom the mount keeps out, and complain on every node.
-		launcher, _ := cmdline.Split(command)
-		for i, word := range launcher {
-			if option, ok := strings.CutSuffix(word, wrapper[at+1]); ok && (option == "" || option[0] == '-') {
-				command[i] = option + "/"
-			}
-		}
-	}
-	if launcher, _ := cmdline.Split(command); !c.Remote && len(launcher) > 0 && filepath.Base(launcher[0]) == "srun" {
+	if line.Srun && !c.Remote && err == nil {
 		warn("this shell is in no Slurm job, so only this machine has the cache, and ranks that srun starts elsewhere will fail; use sbatch or salloc")
 	}
-	argv, err = wrap(command, wrapper)
 	if err == nil {
-		return argv, nil
+		if workDir != "" { // Slurm would try it as root, whom the mount keeps out, and complain on every node
+			line = line.In("/")
+		}
+		return line.Wrap(wrapper), nil
 	}
 	if errors.Is(err, cmdline.ErrNoProgram) { // as in `srun --version`
 		return command, nil
@@ -215,6 +196,9 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		}
 	}
 	remedy := fmt.Sprintf("%v; write %s before the ranks' program", err, ExecMark)
+	if errors.Is(err, cmdline.ErrOwnPath) {
+		remedy = err.Error()
+	}
 	switch {
 	case c.InPlace && !errors.Is(err, cmdline.ErrNoLauncher):
 		return nil, errors.New("--in-place cannot reach the ranks: " + remedy)

@@ -41,12 +41,12 @@ func TestAShellReadsQuotedWordsAsTheyWere(t *testing.T) {
 	assert.Equal(t, "[it's][$HOME `x`][][a\nb]", string(out))
 }
 
-func TestALauncherIsFoundOnlyAfterAnExecWrapper(t *testing.T) {
-	for line, want := range map[string]string{
-		"timeout 60 env X=1 /usr/bin/srun -n2 a": "timeout 60 env X=1 /usr/bin/srun -n2 W a",
-		"echo srun a":                            "",
-	} {
-		argv, _ := wrap(strings.Fields(line), []string{"W"})
-		assert.Equal(t, want, strings.Join(argv, " "))
-	}
+func TestTheLaunchersOwnSearchIsNeverLeftToTheWrapper(t *testing.T) {
+	c, command := Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true}, strings.Fields("mpirun --path /new solver")
+	argv, err := c.Command(command, t.Errorf)
+	require.NoError(t, err)
+	assert.Equal(t, command, argv)
+
+	_, err = c.Command(strings.Fields("mpirun --path /new {treecache-exec} solver"), t.Errorf)
+	assert.ErrorContains(t, err, "whole path")
 }

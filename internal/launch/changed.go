@@ -3,6 +3,7 @@ package launch
 import (
 	"context"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,9 +16,9 @@ import (
 // These are in the launcher's own directory, which is new for each launch.
 const changedSocket, installedFile = "changed.socket", "installed"
 
-// SaveInstalled keeps what Installed returns to later steps.
-func (c Cache) SaveInstalled(installed software.Installed) error {
-	return os.WriteFile(filepath.Join(c.launcherDir(), installedFile), job.Encode(installed), 0o600)
+// PrepareSteps keeps what later steps must know, such as what Installed returns.
+func (c Cache) PrepareSteps(installed software.Installed) error {
+	return errors.Join(c.describeToShims(), os.WriteFile(filepath.Join(c.launcherDir(), installedFile), job.Encode(installed), 0o600))
 }
 
 // Installed returns the job's environments as they were when c started.

@@ -1,7 +1,8 @@
 package launch
 
 import (
-	"errors"
+	"cmp"
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,7 +11,7 @@ import (
 	"strings"
 
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/launch/cmdline"
+	"kestrel.example/treecache/internal/owned"
 )
 
 // launchers are the programs for which a script finds a shim on its PATH. A shim is
@@ -23,21 +24,6 @@ var submitters = []string{"sbatch", "salloc", "qsub"}
 
 // shimDir matches the shims of any launch.
 var shimDir = regexp.MustCompile(`/treecache-job-\d+-\w+-launcher/bin$`)
-
-// wrap puts wrapper before the ranks' program in a launcher's line, which may itself follow
-// a command such as env or timeout.
-func wrap(command, wrapper []string) ([]string, error) {
-	for i := range command {
-		wrapped, err := cmdline.Wrap(command[i:], wrapper)
-		if !errors.Is(err, cmdline.ErrNoLauncher) {
-			return slices.Concat(command[:i], wrapped), err
-		}
-		if !slices.Contains(job.ExecWrappers, filepath.Base(command[0])) {
-			break
-		}
-	}
-	return nil, cmdline.ErrNoLauncher
-}
 
 func (c Cache) shims() string { return filepath.Join(c.launcherDir(), "bin") }
 
@@ -64,20 +50,74 @@ func IsShim() bool {
 	return slices.Contains(slices.Concat(launchers, submitters), filepath.Base(os.Args[0]))
 }
 
-// LeaveShims takes all shims off PATH, where a launcher's name then leads to the real one. It returns the
-// cache whose shims they were, or false if they were inherited from another job or this is a submitter.
-func LeaveShims() (c Cache, ours bool) {
-	c, ours = cacheInEnviron()
-	dirs := filepath.SplitList(os.Getenv("PATH"))
-	ours = ours && slices.ContainsFunc(dirs, func(dir string) bool { return filepath.Clean(dir) == c.shims() })
-	_ = os.Setenv("PATH", strings.Join(slices.DeleteFunc(dirs, shimDir.MatchString), ":")) // it was a valid value
-	if !slices.Contains(submitters, filepath.Base(os.Args[0])) {
-		return c, ours
+// A shimNote lies beside the shims, since a script need not pass them the variables that describe the cache.
+type shimNote struct {
+	Cache Cache
+	// Real gives the program that each stood for at the start.
+	Real map[string]string
+}
+
+func shimNoteIn(launcherDir string) string { return filepath.Join(launcherDir, "shims.json") }
+
+// describeToShims writes the shimNote. Call it before the shims are on PATH.
+func (c Cache) describeToShims() error {
+	note := shimNote{c, map[string]string{}}
+	for _, name := range slices.Concat(launchers, submitters) {
+		note.Real[name], _ = exec.LookPath(name) // or else it has no shim
 	}
-	for _, name := range []string{orteAgent, prteAgent} {
-		if strings.Contains(os.Getenv(name), programName+" exec ") {
+	text, _ := json.Marshal(note) // never fails
+	return os.WriteFile(shimNoteIn(c.launcherDir()), text, 0o600)
+}
+
+// LeaveShims takes all shims off PATH, and returns the real command that this shim stands for. With that it returns the
+// cache whose ranks it launches, or false if the shim was inherited from another job or is a submitter.
+func LeaveShims() (command []string, c Cache, wraps bool) {
+	name := filepath.Base(os.Args[0])
+	self, _ := exec.LookPath(os.Args[0]) // with none, there is no note
+	var note shimNote
+	if dir := filepath.Dir(filepath.Clean(self)); shimDir.MatchString(dir) && owned.Private(filepath.Dir(dir)) == nil {
+		text, _ := os.ReadFile(shimNoteIn(filepath.Dir(dir)))
+		wraps = json.Unmarshal(text, &note) == nil
+	}
+	c, command = note.Cache, append([]string{name}, os.Args[1:]...)
+	if os.Args[0] != name { // its caller has found it earlier, on a PATH that it may not have passed on
+		command[0] = cmp.Or(note.Real[name], name)
+	}
+	dropFromPath(shimDir.MatchString)
+	if slices.Contains(submitters, name) {
+		return leaveJob(cmp.Or(c.Prefix, os.Getenv(job.PrefixVariable)), command), c, false
+	}
+	now := schedulersJob()
+	return command, c, wraps && (c.Job == "" || now == "" || now == c.Job)
+}
+
+func dropFromPath(drop func(dir string) bool) {
+	if dirs, ok := os.LookupEnv("PATH"); ok {
+		_ = os.Setenv("PATH", strings.Join(slices.DeleteFunc(filepath.SplitList(dirs), drop), ":")) // it was a valid value
+	}
+}
+
+// leaveJob takes all that leads to this job's cache out of the environment, and returns command without it.
+func leaveJob(prefix string, command []string) []string {
+	dropFromPath(func(dir string) bool { return dir == prefix+job.RankDir })
+	ours := append(strings.Fields(os.Getenv(job.AddedVariable)),
+		job.AddedVariable, job.PrefixVariable, job.GivenInVariable, job.NodeVariable, DirVariable, cacheVariable)
+	plain := func(word string) string {
+		if prefix == "" {
+			return word
+		}
+		return strings.NewReplacer(prefix+job.ScriptsDir, "", prefix, "").Replace(word)
+	}
+	for _, setting := range os.Environ() {
+		name, value, _ := strings.Cut(setting, "=")
+		if slices.Contains(ours, name) || (name == orteAgent || name == prteAgent) && strings.Contains(value, programName+" exec ") {
 			_ = os.Unsetenv(name)
+		} else {
+			_ = os.Setenv(name, plain(value)) // it fails only for one with no name
 		}
 	}
-	return c, false
+	for i, word := range command {
+		command[i] = plain(word)
+	}
+	return command
 }

@@ -5,9 +5,12 @@ package cmdline
 import (
 	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"kestrel.example/treecache/internal/job"
 )
 
 // ErrNoLauncher means that a command is neither srun nor mpiexec.
@@ -16,82 +19,116 @@ var ErrNoLauncher = errors.New("the command is not srun, mpiexec or mpirun")
 // ErrNoProgram means that a launcher's line starts nothing.
 var ErrNoProgram = errors.New("no program follows the options")
 
-// Wrap returns command with wrapper put before each program that it launches.
-// It never guesses: an unknown option before a word that may be the program is an error.
-func Wrap(command, wrapper []string) ([]string, error) {
-	name, _, _ := strings.Cut(filepath.Base(command[0]), ".") // as in mpiexec.hydra
-	values, ok := launchers[name]
+// ErrOwnPath means that a launcher looks for the program where a wrapper would not.
+var ErrOwnPath = errors.New("--path would not reach the ranks' wrapper; give the program's whole path in its place")
+
+// A Line is a command, and what its launcher's options say.
+type Line struct {
+	words []string
+	// Srun says that the launcher is Slurm's, and Detaches that it returns before its ranks end.
+	Srun, Detaches bool
+	// Programs holds the index of each word that names a program to launch.
+	Programs []int
+	// WorkDir is where the first program starts, or "". It is the end of the word at workDirAt.
+	WorkDir   string
+	workDirAt int
+}
+
+// Parse reads a launcher's line, which may follow a command such as env or timeout. It never guesses: an unknown
+// option before a word that may be the program is an error. The Line then has no Programs, and the options before that one.
+func Parse(command []string) (Line, error) {
+	l := Line{words: command}
+	at := firstProgram(command)
+	if at < 0 {
+		return l, ErrNoLauncher
+	}
+	name := filepath.Base(command[at])
+	read, ok := launchers[name]
 	if !ok {
-		return nil, ErrNoLauncher
+		return l, ErrNoLauncher
 	}
-	wrapped := []string{command[0]}
-	for rest := command[1:]; ; {
-		at, err := program(rest, values)
-		if err != nil {
-			return nil, err
-		}
-		// A colon starts another program, with options of its own.
-		end := len(rest)
-		if colon := slices.Index(rest[at:], ":"); colon > 0 {
-			end = at + colon + 1
-		}
-		wrapped = slices.Concat(wrapped, rest[:at], wrapper, rest[at:end])
-		rest = rest[end:]
-		if len(rest) == 0 {
-			return wrapped, nil
-		}
-	}
-}
-
-// Split cuts command before the first program that it launches, or else at its start.
-func Split(command []string) (launcher, ranks []string) {
-	for i := range command {
-		const mark = "\x00" // which no argument can hold
-		if wrapped, err := Wrap(command[i:], []string{mark}); err == nil {
-			at := i + slices.Index(wrapped, mark)
-			return command[:at], command[at:]
-		}
-	}
-	return nil, command
-}
-
-// Detaches reports whether command is an srun that returns before its ranks end.
-func Detaches(command []string) bool {
-	launcher, _ := Split(command)
-	isSrun := func(word string) bool { return filepath.Base(word) == "srun" }
-	isAsync := func(word string) bool { return strings.HasPrefix(word, "--as") } // options may be cut short, and no other begins so
-	at := slices.IndexFunc(launcher, isSrun)
-	return at >= 0 && slices.ContainsFunc(launcher[at:], isAsync)
-}
-
-// WorkDir returns the directory in which a launcher's options start the ranks, or "".
-func WorkDir(launcher []string) (dir string) {
-	for i, word := range launcher {
-		option, value, joined := strings.Cut(word, "=")
-		if slices.Contains(strings.Fields("D chdir wd wdir"), strings.TrimLeft(option, "-")) && option[0] == '-' {
-			dir = value
-			if !joined && i+1 < len(launcher) {
-				dir = launcher[i+1]
+	l.Srun = name == "srun"
+	var programs []int
+	for at++; at < len(command); at++ {
+		if !strings.HasPrefix(command[at], "-") {
+			programs = append(programs, at)
+			colon := slices.Index(command[at:], ":") // which starts another program, with options of its own
+			if colon <= 0 || at+colon == len(command)-1 {
+				l.Programs = programs
+				return l, nil
+			}
+			at += colon
+		} else if command[at] != "--" {
+			o, ok := read(command[at], command[min(at+1, len(command)-1)])
+			if o.name == "path" && !l.Srun {
+				return l, ErrOwnPath
+			} else if !ok {
+				return l, fmt.Errorf("the program cannot be found or wrapped after the option %q", command[at])
+			}
+			if at += o.values; at < len(command) && len(programs) == 0 {
+				l.note(o, at)
 			}
 		}
 	}
-	return dir
+	return l, ErrNoProgram
 }
 
-// program returns the index of the first word that is no option or option's value.
-func program(words []string, values grammar) (int, error) {
-	for i := 0; i < len(words); i++ {
-		if !strings.HasPrefix(words[i], "-") {
-			return i, nil
+// note records what o, whose last word is at that index, means for the launch.
+func (l *Line) note(o option, at int) {
+	switch o.name {
+	case "async":
+		l.Detaches = l.Srun
+	case "chdir", "wd", "wdir":
+		if l.WorkDir, l.workDirAt = o.joined, at; o.values > 0 {
+			l.WorkDir = l.words[at]
 		}
-		if words[i] == "--" {
-			continue
-		}
-		n, ok := values(words[i], words[min(i+1, len(words)-1)])
-		if !ok {
-			return 0, fmt.Errorf("the program cannot be found or wrapped after the option %q", words[i])
-		}
-		i += n
 	}
-	return 0, ErrNoProgram
+}
+
+// firstProgram returns the index of the program that command runs, past those such as env that only run the rest of it, or -1.
+func firstProgram(command []string) int {
+	for at, word := range command {
+		_, isLauncher := launchers[filepath.Base(word)]
+		switch {
+		case slices.Contains(job.ExecWrappers, filepath.Base(word)):
+		case at == 0:
+			return at
+		case strings.HasPrefix(word, "-"), strings.Contains(word, "="):
+		case isLauncher:
+			return at
+		case strings.HasPrefix(command[at-1], "-"), strings.IndexAny(word, "0123456789") == 0: // an option's value, or a time or mask
+			if _, err := exec.LookPath(word); err == nil || errors.Is(err, exec.ErrDot) {
+				return at
+			}
+		default:
+			return at
+		}
+	}
+	return -1
+}
+
+// Split cuts the command before the first program that it launches, or else at its start.
+func (l Line) Split() (launcher, ranks []string) {
+	if len(l.Programs) == 0 {
+		return nil, l.words
+	}
+	return l.words[:l.Programs[0]], l.words[l.Programs[0]:]
+}
+
+// Wrap returns the command with wrapper before each program that it launches.
+func (l Line) Wrap(wrapper []string) []string {
+	words := slices.Clone(l.words)
+	for _, at := range slices.Backward(l.Programs) {
+		words = slices.Insert(words, at, wrapper...)
+	}
+	return words
+}
+
+// In returns the line with dir in place of its WorkDir, if it has one.
+func (l Line) In(dir string) Line {
+	if l.WorkDir != "" {
+		l.words = slices.Clone(l.words)
+		l.words[l.workDirAt], l.WorkDir = strings.TrimSuffix(l.words[l.workDirAt], l.WorkDir)+dir, dir
+	}
+	return l
 }

@@ -9,8 +9,8 @@ import (
 )
 
 func wrap(line string) (string, error) {
-	wrapped, err := Wrap(strings.Fields(line), []string{"WRAP"})
-	return strings.Join(wrapped, " "), err
+	l, err := Parse(strings.Fields(line))
+	return strings.Join(l.Wrap([]string{"WRAP"}), " "), err
 }
 
 func TestTheWrapperGoesBeforeEachProgram(t *testing.T) {
@@ -27,6 +27,9 @@ func TestTheWrapperGoesBeforeEachProgram(t *testing.T) {
 		"mpiexec --pmi pmix -d WRAP a",
 		"srun --oom-kill-step WRAP a", "srun --send-libs WRAP a", "srun --stepmgr WRAP a",
 		"srun --wait-for-children WRAP a", "srun --external-launcher WRAP a", "srun --async WRAP a",
+		"timeout 60 env X=1 /usr/bin/srun -n2 WRAP a",
+		"timeout -s TERM -k 5s 1h nice -n 5 env -u NAME time -o logs/time mpiexec.hydra -n 2 WRAP a",
+		"srun --unbuf --part test WRAP a",
 		"srun --tasks-per-node 4 --new-flag --new-count 3 WRAP a",
 	} {
 		got, err := wrap(strings.ReplaceAll(want, "WRAP", ""))
@@ -37,7 +40,8 @@ func TestTheWrapperGoesBeforeEachProgram(t *testing.T) {
 
 func TestOnlySrunsOwnAsyncDetaches(t *testing.T) {
 	for line, want := range map[string]bool{"srun -n2 --async a": true, "time srun --asy -n2 a": true, "srun a --async": false, "a --async": false} {
-		assert.Equal(t, want, Detaches(strings.Fields(line)), line)
+		l, _ := Parse(strings.Fields(line))
+		assert.Equal(t, want, l.Detaches, line)
 	}
 }
 
@@ -51,9 +55,33 @@ func TestNothingIsGuessed(t *testing.T) {
 		"srun -n 4":                      "no program",
 		"mpiexec --new-option a b":       `"--new-option"`,
 		"mpiexec --app=file":             "--app",
+		"mpirun -n 1 --path dir a":       "--path",
+		"srun --multi -n2 file":          "--multi",
 		"./job.sh":                       "not srun",
 	} {
 		_, err := wrap(line)
 		assert.ErrorContains(t, err, want, line)
+	}
+}
+
+func TestAWordThatIsOnlyNamedLikeALauncherIsNone(t *testing.T) {
+	for _, line := range []string{
+		"./mpirun.sh 4 case", "./srun.sh", "echo srun a", "timeout 60 echo logs/mpirun.out backup", "timeout 60 echo srun a",
+		"nice echo MPIEXEC=/usr/bin/mpirun check", "env MPIEXEC=/usr/bin/mpirun ./tool check", "env -i echo srun a", "env -C dir ./tool srun a",
+	} {
+		_, err := wrap(line)
+		assert.ErrorIs(t, err, ErrNoLauncher, line)
+	}
+}
+
+func TestOnlyTheWorkingDirectoryIsChanged(t *testing.T) {
+	for _, want := range []string{
+		"srun -D NEW a", "srun -DNEW a", "srun -lDNEW a", "srun -uD NEW a", "srun --chdir NEW a", "srun --chd=NEW a",
+		"srun -D /old --chdir=NEW --export=ALL,DATA=/old -o /old a -D /old", "srun -DNEW -J -D -N1 a", "env -u D mpiexec -wdir NEW -x A=/old a",
+	} {
+		l, err := Parse(strings.Fields(strings.ReplaceAll(want, "NEW", "/old")))
+		require.NoError(t, err)
+		assert.Equal(t, "/old", l.WorkDir, want)
+		assert.Equal(t, want, strings.Join(l.In("NEW").Wrap(nil), " "))
 	}
 }

@@ -6,13 +6,25 @@ import (
 	"strings"
 )
 
-// A grammar gives the number of words, from next, that are an option's values.
-// It gives false if that cannot be told, or if a wrapper would change what runs.
-type grammar func(option, next string) (int, bool)
+// An option is one of a launcher's.
+type option struct {
+	// name is its long name, with no dashes, if that is known.
+	name string
+	// values is the number of words after it that are its values, and joined a value within its own word.
+	values int
+	joined string
+}
 
-var launchers = map[string]grammar{"srun": srunValues, "mpiexec": mpiexecValues, "mpirun": mpiexecValues}
+// A grammar reads the option in word. It gives false if its values cannot be told, or if a wrapper would change what runs.
+type grammar func(word, next string) (option, bool)
 
-// unknownValues is the grammar of an option that no table lists. No program is
+// launchers are known by their exact names: a user's mpirun.sh has arguments of its own.
+var launchers = map[string]grammar{
+	"srun": srunOption, "mpiexec": mpiexecOption, "mpirun": mpiexecOption, "mpiexec.hydra": mpiexecOption,
+	"mpiexec.mpich": mpiexecOption, "mpirun.mpich": mpiexecOption, "mpiexec.openmpi": mpiexecOption, "mpirun.openmpi": mpiexecOption,
+}
+
+// unknownValues counts those of an option that no table lists. No program is
 // named like an option or a number, so before those nothing is in doubt.
 func unknownValues(next string) (int, bool) {
 	if _, err := strconv.Atoi(next); err == nil {
@@ -25,14 +37,14 @@ func unknownValues(next string) (int, bool) {
 var (
 	srunBare = strings.Fields(`async compress contiguous disable-status exact exclusive external-launcher hold immediate
 		kill-on-bad-exit label nice no-allocate no-kill oom-kill-step overcommit overlap oversubscribe preserve-env
-		propagate pty quiet quit-on-interrupt resv-ports send-libs
+		propagate pty quiet quit-on-interrupt reboot resv-ports send-libs
 		spread-job stepmgr unbuffered use-min-nodes verbose wait-for-children whole x11`)
-	srunValued = strings.Fields(`accel-bind account acctg-freq begin chdir comment constraint core-spec
-		cores-per-socket cpu-bind cpu_bind cpu-freq cpus-per-gpu cpus-per-task dependency distribution epilog
+	srunValued = strings.Fields(`accel-bind account acctg-freq bb bbf begin chdir cluster-constraint clusters comment constraint core-spec
+		cores-per-socket cpu-bind cpu_bind cpu-freq cpus-per-gpu cpus-per-task deadline delay-boot dependency distribution epilog
 		error exclude export extra-node-info gpu-bind gpu-freq gpus gpus-per-node gpus-per-socket gpus-per-task
-		gres gres-flags het-group hint input job-name jobid licenses mem mem-bind mem-per-cpu mem-per-gpu
+		gres gres-flags het-group hint input job-name jobid licenses mail-type mail-user mcs-label mem mem-bind mem-per-cpu mem-per-gpu
 		mincpus mpi msg-timeout network nodefile nodelist nodes ntasks ntasks-per-core ntasks-per-gpu
-		ntasks-per-node ntasks-per-socket open-mode output partition profile prolog qos relative reservation
+		ntasks-per-node ntasks-per-socket open-mode output partition power prefer priority profile prolog qos relative reservation
 		signal slurmd-debug sockets-per-node switches task-epilog task-prolog tasks-per-node thread-spec threads
 		threads-per-core time time-min tmp tres-bind tres-per-task wait wckey`)
 	// These copy the program, read it from a file, or run it where the wrapper is out of sight.
@@ -45,27 +57,42 @@ const (
 	srunValuedLetters   = "ABCDFGJLMNSTWbcdeimnopqrtwx"
 )
 
-func srunValues(option, next string) (int, bool) {
-	if long, ok := strings.CutPrefix(option, "--"); ok {
-		name, _, joined := strings.Cut(long, "=")
+// srunName returns the option that a name stands for. It may be cut short, so long as no other begins like it.
+func srunName(name string) string {
+	all := slices.Concat(srunBare, srunValued, srunOpaque)
+	matches := slices.DeleteFunc(all, func(whole string) bool { return !strings.HasPrefix(whole, name) })
+	if len(matches) != 1 {
+		return name
+	}
+	return matches[0]
+}
+
+func srunOption(word, next string) (o option, ok bool) {
+	if long, isLong := strings.CutPrefix(word, "--"); isLong {
+		name, value, joined := strings.Cut(long, "=")
+		o, ok = option{name: srunName(name), joined: value}, true
 		switch {
-		case slices.ContainsFunc(srunOpaque, func(o string) bool { return strings.HasPrefix(name, o) }):
-			return 0, false
-		case joined || slices.Contains(srunBare, name):
-			return 0, true
-		case slices.Contains(srunValued, name):
-			return 1, true
+		case slices.ContainsFunc(srunOpaque, func(opaque string) bool { return strings.HasPrefix(o.name, opaque) }):
+			ok = false
+		case joined || slices.Contains(srunBare, o.name):
+		case slices.Contains(srunValued, o.name):
+			o.values = 1
+		default:
+			o.values, ok = unknownValues(next)
 		}
-		return unknownValues(next)
+		return o, ok
 	}
-	rest := strings.TrimLeft(option[1:], srunBareLetters)
-	switch {
-	case rest == "" || strings.Contains(srunOptionalLetters, rest[:1]):
-		return 0, true
-	case len(rest) > 1:
-		return 0, strings.Contains(srunValuedLetters, rest[:1])
+	rest := strings.TrimLeft(word[1:], srunBareLetters)
+	if rest == "" || strings.Contains(srunOptionalLetters, rest[:1]) {
+		return o, true
 	}
-	return 1, strings.Contains(srunValuedLetters, rest)
+	if o.joined = rest[1:]; o.joined == "" {
+		o.values = 1
+	}
+	if rest[0] == 'D' {
+		o.name = "chdir"
+	}
+	return o, strings.Contains(srunValuedLetters, rest[:1])
 }
 
 // The options of Open MPI, Hydra (MPICH, Intel MPI) and PALS, by their number of
@@ -77,27 +104,28 @@ var mpiexecOptions = [][]string{
 		quiet report-bindings single-node-vni tag-output timestamp-output transfer use-hwthread-cpus v verbose`),
 	strings.Fields(`H N bind-to bootstrap c cpu-bind cpu-list cpu-set cpus-per-proc cpus-per-rank depth display
 		envlist f genvlist host hostfile hosts iface launcher machinefile map-by mem-bind n np npernode
-		npersocket output output-filename path perhost pmi ppn prefix rank-by rankfile rf rlimits stdin timeout tune wd wdir x`),
+		npersocket output output-filename perhost pmi ppn prefix rank-by rankfile rf rlimits stdin timeout tune wd wdir x`),
 	strings.Fields(`env genv gmca mca pmixmca prtemca`),
 }
 
 // These read the programs from a file, or copy them.
 var mpiexecOpaque = []string{"app", "configfile", "preload-binary", "s"}
 
-func mpiexecValues(option, next string) (int, bool) {
-	name, _, joined := strings.Cut(strings.TrimLeft(option, "-"), "=")
-	n := slices.IndexFunc(mpiexecOptions, func(names []string) bool { return slices.Contains(names, name) })
-	switch {
+func mpiexecOption(word, next string) (o option, ok bool) {
+	name, value, joined := strings.Cut(strings.TrimLeft(word, "-"), "=")
+	o, ok = option{name: name, joined: value}, true
+	switch n := slices.IndexFunc(mpiexecOptions, func(names []string) bool { return slices.Contains(names, name) }); {
 	case slices.Contains(mpiexecOpaque, name):
-		return 0, false
+		ok = false
 	case joined:
-		return 0, true
 	case n < 0:
-		return unknownValues(next)
+		o.values, ok = unknownValues(next)
 	case name == "d":
-		n, _ = unknownValues(next)
+		o.values, _ = unknownValues(next)
 	case n == 2 && strings.Contains(next, "="): // NAME=VALUE, in place of NAME VALUE
-		return 1, true
+		o.values = 1
+	default:
+		o.values = n
 	}
-	return n, true
+	return o, ok
 }

@@ -22,7 +22,7 @@ import (
 // Prepare returns the command line and environment that run command as a rank
 // of a node. Each of settings is a further NAME=value.
 func Prepare(dir job.Dir, node int, command []string, settings ...string) (args, environ []string, err error) {
-	settings = append(settings, job.PrefixVariable+"="+dir.Mount(), job.NodeVariable+"="+strconv.Itoa(node))
+	settings = slices.Concat(settings, job.PrefixSettings(dir.Mount()), []string{job.NodeVariable + "=" + strconv.Itoa(node)})
 	environ = slices.DeleteFunc(os.Environ(), func(old string) bool {
 		name, _, _ := strings.Cut(old, "=")
 		return slices.ContainsFunc(settings, func(s string) bool { return strings.HasPrefix(s, name+"=") })

@@ -1,0 +1,57 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAShimNeedsNoVariableAndLeavesTheUsersPath(t *testing.T) {
+	c := inCentre(t, `mkdir -p job-launcher/bin; cp backing/env/show job-launcher/bin/solver
+cat >steps <<'END'
+#!/bin/sh -e
+env -i PATH="$PATH" SLURM_JOB_ID=$SLURM_JOB_ID srun -N1 -w n2 solver
+env -i SLURM_JOB_ID=$SLURM_JOB_ID "$(command -v srun)" -N1 -w n3 /shared/job-launcher/bin/solver
+env -i PATH="$PATH" mpirun --host n4 -n 1 /shared/job-launcher/bin/solver
+END
+chmod +x steps
+as-user PATH=/shared/job-launcher/bin:$PATH salloc -Q -N4 treecache run --in-place /shared/storage/env -- ./steps`)
+	assert.Equal(t, everyNode[1:], c.lines())
+	assert.Equal(t, 1, c.counts(t).Files["env/data"], "every rank was wrapped")
+}
+
+func TestAJobThatTheCommandSubmitsRunsAsTheFirstDid(t *testing.T) {
+	for name, submit := range map[string]string{
+		"by a script":          "treecache run -q --",
+		"by a rank":            "treecache run -q -- srun -N1 -w n1",
+		"by a rank with shims": "treecache run -q --software /shared/storage/env -- srun -N1 -w n1",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, `cat >next <<'END'
+#!/bin/sh -e
+#SBATCH --nodes=4 --exclusive --output=later
+unset SLURM_STEP_NUM_TASKS SLURM_STEP_ID
+treecache run -q -- printenv name TREECACHE_PREFIX
+END
+batch --nodes=4 --exclusive <<'END'
+#!/bin/sh -e
+name=run7 `+submit+` python3 -c 'import os; os.system("printenv name TREECACHE_PREFIX; sbatch -Q next")'
+END
+cat later`)
+			assert.Equal(t, "run7\n/tmp/treecache-4242/0/mnt\nrun7\n/tmp/treecache-4242/0/mnt\n", c.stdout)
+		})
+	}
+}
+
+func TestAJobThatAScriptSubmitsIsGivenNothingOfTheCache(t *testing.T) {
+	c := inCentre(t, `printf '#!/bin/sh\necho $1 $DATA; env | grep -i treecache' >next
+as-user DATA={treecache}/data treecache run -q -- sh -c 'sbatch -Q --output=later next {treecache}/input'
+await idle; cat later`)
+	assert.Equal(t, "/input /data\n", c.stdout)
+}
+
+func TestSrunsDirectoryIsTheOnlyWordThatIsRewritten(t *testing.T) {
+	c := inCentre(t, `in={treecache}/shared/storage/env
+as-user salloc -Q -N2 treecache run -q -- srun -N1 -D$in --export=ALL,DATA=$in sh -c 'cat data $DATA/data'`)
+	assert.Equal(t, "cached\ncached\n", c.stdout)
+}

@@ -1,0 +1,3 @@
+#!/bin/bash
+# It is only named like a launcher.
+exec "$@"
