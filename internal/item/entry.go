@@ -1,6 +1,7 @@
 package item
 
 import (
+	"math"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item/wire"
@@ -49,12 +50,15 @@ func (e Entry) IsFile() bool { return e.Mode&syscall.S_IFMT == syscall.S_IFREG }
 // IsSymlink reports whether e is a symbolic link.
 func (e Entry) IsSymlink() bool { return e.Mode&syscall.S_IFMT == syscall.S_IFLNK }
 
+// MaxOffset is where the last chunk that has an index ends: just short of 4 PiB.
+const MaxOffset = math.MaxUint32 * ChunkSize
+
 // Chunks returns how many KindChunk items hold e's content.
 func (e Entry) Chunks() uint32 {
 	if !e.IsFile() || e.Inline {
 		return 0
 	}
-	return uint32((e.Size + ChunkSize - 1) / ChunkSize)
+	return uint32((min(e.Size, MaxOffset) + ChunkSize - 1) / ChunkSize)
 }
 
 // Append encodes e onto w.

@@ -31,6 +31,15 @@ func (l Listing) Find(name string) (Name, bool) {
 	return l[i], true
 }
 
+// unlisted are the directories that ZFS, CephFS, Lustre, GPFS and filers have but do not list.
+var unlisted = strings.Fields(".ckpt .lustre .snap .snapshot .snapshots .zfs ~snapshot")
+
+// RulesOut reports whether l shows that its directory has no such name.
+func (l Listing) RulesOut(name string) bool {
+	_, listed := l.Index(name)
+	return !listed && !slices.Contains(unlisted, name)
+}
+
 // A Page is one KindListing item. Its names are in byte order. So are a listing's
 // pages, unless storage was so slow that the first were needed before the last were read.
 type Page struct {

@@ -52,7 +52,7 @@ type Kernel interface {
 	// LookUp has the kernel learn what is at paths, whose directories are no symlinks.
 	LookUp(paths []string) (done bool)
 	// Fill calls store with a blank for each of files, and then lets ranks find those.
-	Fill(files []item.Entry, store func([]view.Blank))
+	Fill(files []view.File, store func([]view.Blank))
 }
 
 // A Plan is safe for concurrent use.

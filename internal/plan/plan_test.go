@@ -117,10 +117,10 @@ type blank struct {
 	size int64
 }
 
-func (w *world) Fill(files []item.Entry, store func([]view.Blank)) {
+func (w *world) Fill(files []view.File, store func([]view.Blank)) {
 	var blanks []view.Blank
 	for _, e := range files {
-		blanks = append(blanks, blank{w, w.paths[e.Ino], e.Size})
+		blanks = append(blanks, blank{w, e.Path, e.Size})
 	}
 	store(blanks)
 }

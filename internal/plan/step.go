@@ -107,17 +107,17 @@ func (p *Plan) fill(ctx context.Context, loads []load) {
 	if item.UrgencyOf(ctx) == item.Ahead {
 		limit = time.Now().Add(usualFill)
 	}
-	var entries []item.Entry
+	var files []view.File
 	for _, l := range loads {
 		if l.cold {
-			entries = append(entries, item.Entry{}) // an empty file's blank is never wanted
+			files = append(files, view.File{}) // an empty file's blank is never wanted
 			continue
 		}
 		f := &file{Node: l.file.Node, dir: l.file.dir, name: l.file.name, filled: l.ranges}
 		f.dir.filled.Store(f.name, filling{f, done, limit})
-		entries = append(entries, f.Entry())
+		files = append(files, view.File{Path: f.path(), Entry: f.Entry()})
 	}
-	p.kernel.Fill(entries, func(blanks []view.Blank) { p.pump(ctx, loads, blanks) })
+	p.kernel.Fill(files, func(blanks []view.Blank) { p.pump(ctx, loads, blanks) })
 }
 
 // pump sends loads through a pipe into their blanks, a chunk's worth at a time.

@@ -49,7 +49,8 @@ func (f *fetch) isStat() bool {
 func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) error {
 	for {
 		err := r.fetch(ctx, &fetch{key: key, urgency: urgency})
-		if !errors.Is(err, ledger.ErrConflict) { // or else another has just fetched it, so look again
+		// Look again if another has just fetched it, or if this fetch was spent on an outage.
+		if !errors.Is(err, ledger.ErrConflict) && !errors.Is(err, storage.ErrUnproved) {
 			return err
 		}
 	}
@@ -131,6 +132,9 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	}
 
 	r.count(f, answer)
+	if answer, err = r.sameAsFirst(f, answer); err != nil {
+		return err
+	}
 	key := f.key
 	key.Index += f.page
 	if !belongsInLedger(key, answer, f.seen > 0) {
@@ -196,11 +200,12 @@ func (r *Root) prepareEntry(ctx context.Context, f *fetch) error {
 		return &item.Refusal{Errno: syscall.ENOTDIR}
 	}
 	if parent.listed {
-		row, ok := parent.names.Find(path.Base(f.key.Path))
-		if !ok {
+		if parent.names.RulesOut(path.Base(f.key.Path)) {
 			return item.ErrMissing
 		}
-		f.row = &row
+		if row, ok := parent.names.Find(path.Base(f.key.Path)); ok {
+			f.row = &row
+		}
 	}
 	// Reading a small file along with its attributes saves ranks a round trip. But of
 	// a compiled source Python wants only the attributes, unless it is the job's script.

@@ -40,6 +40,10 @@ var fstab = "/etc/fstab"
 // clientOf returns the client of m, which has the given file system options.
 func clientOf(m *mount, options string) client {
 	switch {
+	case slices.Contains([]string{"fuse.rclone", "fuse.s3fs", "fuse.sshfs"}, m.fsType):
+		return client{flaw: "has no change times of its own, and answers from a cache"}
+	case m.fsType == "9p" && slices.ContainsFunc(strings.Split(options, ","), cachesAttributes):
+		return client{flaw: "never asks again about a file (cache=loose or fscache)"}
 	case m.fuse() && kernelForcesLookups():
 		return client{forcible: true}
 	case m.fuse():
@@ -63,6 +67,12 @@ func clientOf(m *mount, options string) client {
 		}
 	}
 	return client{}
+}
+
+// cachesAttributes reports whether a 9p option does. Newer kernels show the mode as bits.
+func cachesAttributes(option string) bool {
+	mode, _ := strings.CutPrefix(option, "cache=")
+	return slices.Contains([]string{"loose", "fscache", "f", "8f", "0xf", "0x8f"}, mode)
 }
 
 func fstabOptions(point string) string {

@@ -17,10 +17,12 @@ var pageSize = os.Getpagesize()
 
 // NewBuffer returns a buffer for Entry and Chunk, which can be used again once
 // the answer's Body is no longer needed.
-func NewBuffer() []byte {
-	buf := make([]byte, item.ChunkSize+pageSize)
+func NewBuffer() []byte { return aligned(item.ChunkSize) }
+
+func aligned(size int) []byte {
+	buf := make([]byte, size+pageSize)
 	skip := int(-uintptr(unsafe.Pointer(&buf[0])) % uintptr(pageSize))
-	return buf[skip : skip+item.ChunkSize : skip+item.ChunkSize]
+	return buf[skip : skip+size : skip+size]
 }
 
 // Chunk reads a chunk of file, the snapshot's entry for path, into buf.
@@ -51,10 +53,8 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 		return err
 	}
 	defer h.release()
-	// The stat serves other calls too, so it outlives this one's context.
-	prover := &call{Reader: c.Reader, ctx: context.WithoutCancel(c.ctx)}
 	var readErr error
-	st, err := h.proof.prove(func() { readErr = c.fill(h, got, size) }, func() (stat, error) { return prover.settled(h) })
+	st, err := h.proof.prove(func() { readErr = c.fill(h, got, size) }, func() (stat, error) { return c.forAll().settled(h) })
 	switch {
 	case err != nil:
 		return err
@@ -67,6 +67,9 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 	}
 	return got.check(size)
 }
+
+// forAll returns a call for a stat that serves other calls too, and so outlives this one's context.
+func (c *call) forAll() *call { return &call{Reader: c.Reader, ctx: context.WithoutCancel(c.ctx)} }
 
 // An extent is the part of a range that storage has delivered so far. It lasts
 // from one attempt to the next, so that no byte is fetched twice.
@@ -82,6 +85,9 @@ type extent struct {
 
 // fill reads h until got holds size bytes, or the file ends.
 func (c *call) fill(h *handle, got *extent, size int) error {
+	if err := c.stillHolds(); err != nil {
+		return err
+	}
 	end := (size + pageSize - 1) / pageSize * pageSize
 	if end > len(got.buf) {
 		return hopeless{errors.New("the buffer is too small")}
@@ -94,7 +100,11 @@ func (c *call) fill(h *handle, got *extent, size int) error {
 		if err := c.spend(); err != nil {
 			return err
 		}
-		from := got.n - got.n%pageSize
+		// A FUSE server may stop anywhere, and go on from there. Others stop only at the end.
+		from := got.n
+		if !h.mount.fuse() {
+			from -= from % pageSize
+		}
 		n, err := unix.Pread(fd, got.buf[from:end], got.offset+int64(from))
 		if err != nil {
 			return c.failed("read", h, err)
@@ -102,9 +112,28 @@ func (c *call) fill(h *handle, got *extent, size int) error {
 		c.bytes.Add(int64(n))
 		c.delivered = c.delivered || n > 0
 		got.n = from + n
-		got.ended = n == 0 || n%pageSize != 0
+		got.ended = n == 0 || n%pageSize != 0 && !h.mount.fuse()
 	}
 	return nil
+}
+
+// hasContent reports whether h, whose size is 0, gives bytes. A FUSE server shows that
+// size for a file whose length it does not know.
+func (c *call) hasContent(h *handle) (bool, error) {
+	fd, err := h.data()
+	if isDenial(err) {
+		return false, nil
+	} else if err != nil {
+		return false, c.failed("open", h, err)
+	}
+	if err := c.spend(); err != nil {
+		return false, err
+	}
+	n, err := unix.Pread(fd, aligned(pageSize), 0)
+	if err != nil && !isDenial(err) {
+		return false, c.failed("read", h, err)
+	}
+	return n > 0, nil
 }
 
 // check fails unless got holds exactly size bytes. A read that went by an

@@ -38,7 +38,7 @@ func TestEachItemCostsItsLeast(t *testing.T) {
 
 	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/small") }))
 	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/link") }))
-	assert.EqualValues(t, 2, j.cost(func() { j.stat("a/b/c/empty") }))
+	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/empty") }))
 	assert.EqualValues(t, 2, j.cost(func() { j.stat("a/b/c/large") }))
 	assert.EqualValues(t, 3, j.cost(func() { j.list("a/b/c/d") }))
 	time.Sleep(standin.CacheTime + 100*time.Millisecond)

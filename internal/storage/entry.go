@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -59,11 +60,13 @@ type entryCall struct {
 	retrying bool
 
 	// What storage has delivered to earlier attempts.
-	miss    error
-	forced  stat   // the last forced stat
-	ino     uint64 // whose content or target follows
-	content extent
-	target  string
+	miss error
+	// absences counts the forced lookups that have not found a listed name.
+	absences int
+	forced   stat   // the last forced stat
+	ino      uint64 // whose content or target follows
+	content  extent
+	target   string
 }
 
 func (q *entryCall) attempt() (e item.Entry, err error) {
@@ -117,7 +120,7 @@ func (q *entryCall) attempt() (e item.Entry, err error) {
 // lets the client forget what it knew before the snapshot's instant.
 func (q *entryCall) find() (*handle, error) {
 	if q.miss != nil {
-		return nil, q.miss
+		return nil, cmp.Or(q.stillHolds(), q.miss)
 	}
 	if q.Listed == nil && q.dir != nil {
 		if wait := q.unsettled(q.dir); wait > 0 {
@@ -139,6 +142,8 @@ func (q *entryCall) find() (*handle, error) {
 	}
 	if q.Listed == nil && errors.Is(err, noEntry{unix.ENOENT}) {
 		q.miss, q.delivered = err, true
+	} else if how == revalidate && errors.Is(err, noEntry{unix.ENOENT}) {
+		q.absences++
 	}
 	return h, err
 }
@@ -174,12 +179,19 @@ func (q *entryCall) prove(h *handle) (item.Entry, error) {
 	if err := q.admit(h, vouched); err != nil {
 		return item.Entry{}, err
 	}
+	if !vouched && h.mount.goesByPaths() {
+		if err := q.dirInPlace(); err != nil {
+			return item.Entry{}, err
+		}
+	}
 
 	e := h.seen.Entry
 	if e.Granted, err = q.granted(h, e); err != nil {
 		return e, err
 	}
 	switch {
+	case e.IsDir() && !q.old(h.mount, e.Ctime) && !(q.user.may(e, unix.R_OK) && q.user.may(e, unix.X_OK)):
+		return e, changed(q.Path) // it may have been open at the instant, and ranks would pass over it in silence
 	case e.IsDir():
 		e.ByName = e.Size > hugeDirectory || !q.user.may(e, unix.R_OK)
 	case e.IsSymlink():
@@ -228,7 +240,30 @@ func (q *entryCall) read(h *handle) (inline bool, err error) {
 	if err := q.readLink(h); err != nil {
 		return false, err
 	}
-	return inline, q.refresh(h)
+	if err := q.refresh(h); err != nil {
+		return false, err
+	}
+	if err := q.awaitTruncation(h); err != nil {
+		return false, err
+	}
+	return inline, q.checkEmpty(h)
+}
+
+// checkEmpty refuses a file whose size is 0, and which has not changed, but gives bytes.
+func (q *entryCall) checkEmpty(h *handle) error {
+	if st := h.seen; !h.mount.fuse() || !st.IsFile() || st.Size > 0 || !q.old(h.mount, st.Ctime) {
+		return nil
+	}
+	if some, err := q.hasContent(h); !some {
+		return err
+	}
+	switch st, err := q.fresh(h); {
+	case err != nil:
+		return err
+	case !Same(st.Entry, h.seen.Entry):
+		return changed(q.Path)
+	}
+	return refuse(unix.EIO, "storage gives %q a size of 0, though it has content; use this path without the cache", q.Path)
 }
 
 var errResizing = errors.New("its size is changing")
@@ -269,8 +304,11 @@ func (q *entryCall) readContent(h *handle) (bool, error) {
 
 // readLink reads the target of h, if it is a symlink.
 func (q *entryCall) readLink(h *handle) error {
-	if !h.seen.IsSymlink() || q.target != "" {
+	if !h.seen.IsSymlink() {
 		return nil
+	}
+	if err := q.stillHolds(); err != nil || q.target != "" {
+		return err
 	}
 	if err := q.permitted(); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sys/unix"
@@ -28,6 +29,9 @@ type handle struct {
 	forcing  sync.Mutex // is held during a forced lookup in a directory
 	proof    groupStat
 
+	// used is when a file's handle was last taken from the cache, whose lock guards it.
+	used time.Time
+
 	mu     sync.Mutex // guards dataFD
 	dataFD int        // open for reading, or -1
 }
@@ -36,6 +40,10 @@ type handle struct {
 func (h *handle) is(e item.Entry) bool {
 	if isWaypoint(h.path, e) {
 		return h.seen.IsDir()
+	}
+	// squashfuse numbers a file anew once the kernel has forgotten it, but its image never changes.
+	if h.mount.fsType == "fuse.squashfuse" && h.seen.Mtime == e.Mtime && h.seen.Size == e.Size {
+		e.Ino = h.seen.Ino
 	}
 	return h.seen.Volume == e.Volume && h.seen.Ino == e.Ino && (h.seen.Mode^e.Mode)&unix.S_IFMT == 0
 }
@@ -87,6 +95,52 @@ type handleCache struct {
 	// Files are kept apart so that a flood of them pushes no directory out.
 	dirs, files *simplelru.LRU[string, *handle]
 	closed      bool
+	// sweeping says that closeIdle is due.
+	sweeping bool
+}
+
+// idleLife is how long a file that nobody reads is kept open. Where NFS or FUSE is asked to remove an
+// open file it only hides it, and its directory then cannot be removed.
+const idleLife = 500 * time.Millisecond
+
+// touch notes that h, which is kept, is in use. The caller holds c.mu.
+func (c *handleCache) touch(h *handle) {
+	if h.seen.IsDir() {
+		return
+	}
+	if h.used = time.Now(); !c.sweeping {
+		c.sweeping = true
+		time.AfterFunc(idleLife, c.closeIdle)
+	}
+}
+
+// closeIdle closes the files that are idle. It keeps their handles, which spare a lookup,
+// except on NFS, where even that holds a file.
+func (c *handleCache) closeIdle() {
+	var idle []int
+	c.mu.Lock()
+	c.sweeping = false
+	for _, h := range c.files.Values() {
+		switch {
+		case h.refs.Load() > 1 || time.Since(h.used) < idleLife:
+			c.sweeping = true
+		case h.mount.listsAttributes:
+			h.refs.Add(1)
+			c.files.Remove(h.path)
+			idle = append(idle, h.fd, h.dataFD)
+		default: // no call has it, or can get it meanwhile
+			idle, h.dataFD = append(idle, h.dataFD), -1
+		}
+	}
+	if c.sweeping {
+		time.AfterFunc(idleLife, c.closeIdle)
+	}
+	c.mu.Unlock()
+	for _, fd := range idle { // with no lock, since storage may hang
+		if fd >= 0 {
+			_ = unix.Close(fd)
+		}
+	}
 }
 
 func newHandleCache() *handleCache {
@@ -113,6 +167,7 @@ func (c *handleCache) get(path string, dir bool) *handle {
 	h, ok := c.lruOf(dir).Get(path)
 	if ok {
 		h.refs.Add(1)
+		c.touch(h)
 	}
 	return h
 }
@@ -131,6 +186,7 @@ func (c *handleCache) keep(h *handle) *handle {
 		lru.Add(h.path, h)
 	}
 	h.refs.Add(1)
+	c.touch(h)
 	return h
 }
 

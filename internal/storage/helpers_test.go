@@ -204,7 +204,10 @@ func (j *job) row(name string, dir item.Entry) (*item.Name, error) {
 	if row, ok := names.Find(path.Base(name)); ok {
 		return &row, nil
 	}
-	return nil, item.ErrMissing
+	if names.RulesOut(path.Base(name)) {
+		return nil, item.ErrMissing
+	}
+	return nil, nil
 }
 
 func (j *job) names(dir string) (item.Listing, error) {

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"path/filepath"
 	"strings"
 	"time"
@@ -16,8 +17,8 @@ const (
 	// fineTick is a whole number of ticks of any storage that stamps fractions
 	// of a second, and jiffy the most that a kernel's stamps lag its clock.
 	fineTick, jiffy = time.Millisecond, 10 * time.Millisecond
-	// probeLimit is how long a Planner waits for storage to show its clock.
-	probeLimit = 2 * time.Second
+	// unreadLag stands for the lag of a clock that did not answer. No time zone is that far off.
+	unreadLag = 24 * time.Hour
 	// clockProbe starts the name of a directory that is made only to be stamped.
 	clockProbe = ".treecache-clock-"
 )
@@ -26,93 +27,153 @@ const (
 type clocks struct {
 	// tick is a second if Lustre is mounted, or any storage stamps whole seconds.
 	tick time.Duration
-	// lags holds, by mount point, how far at most a clock is behind this machine's.
-	// It leaves out those that agree with it, and those that could not be read.
-	lags map[string]time.Duration
+	// lags holds, by mount point, how far at most a clock is behind this machine's, and doubt by how much
+	// any of those may be too long. It leaves out clocks that agree with it, and those of read-only storage.
+	lags  map[string]time.Duration
+	doubt time.Duration
+	// flaws holds, by mount point, why storage's stamps prove nothing.
+	flaws map[string]string
 }
 
 // instant returns the first time that is later than the stamp of every change
 // already finished, given clocks that differ by at most skew beyond their lags.
 func (c clocks) instant(skew time.Duration) time.Time {
-	if len(c.lags) > 0 { // a lag is known only to within a tick
-		skew += c.tick
-	}
-	return time.Now().Add(skew).Truncate(c.tick).Add(c.tick)
+	return time.Now().Add(skew + c.doubt).Truncate(c.tick).Add(c.tick)
 }
 
-// readClocks looks at each file system that holds one of paths.
-func readClocks(paths []string, skew time.Duration) clocks {
-	read := make(chan clocks, 1)
-	go func() { read <- probeClocks(paths, skew) }()
-	select {
-	case c := <-read:
-		return c
-	case <-time.After(probeLimit):
-		return clocks{tick: time.Second}
-	}
+// hasOwnClock reports whether m can be made to show a clock. Lustre and GPFS have none: each
+// machine stamps what it writes.
+func (m *mount) hasOwnClock() bool {
+	return m.class == shared && !m.readOnly && !m.automounter() && m.fsType != "lustre" && m.fsType != "gpfs"
 }
 
-func probeClocks(paths []string, skew time.Duration) clocks {
-	c := clocks{tick: fineTick, lags: map[string]time.Duration{}}
-	table, err := readMounts(nil)
-	if err != nil || table.has("lustre") {
+// readClocks looks at each file system that holds one of the real paths. Those that
+// hold one of stuck have failed to answer already.
+func readClocks(table mountTable, paths, stuck []string, skew time.Duration) clocks {
+	c := clocks{tick: fineTick, lags: map[string]time.Duration{}, flaws: map[string]string{}}
+	if table.has("lustre") {
 		c.tick = time.Second
 	}
-	if err != nil {
-		return c
+	pathsOn, unread := map[*mount][]string{}, map[*mount]bool{}
+	for _, name := range stuck {
+		unread[table.covering(name)] = true
 	}
-	ticked, timed := map[*mount]bool{}, map[*mount]bool{}
 	for _, name := range paths {
-		name = table.followLocalLinks(name)
-		if table.covering(name).automounter() {
-			_ = unix.Access(name+"/.", unix.F_OK) // only to have it mounted
-			if now, err := readMounts(table); err == nil {
-				table = now
+		if m := table.covering(name); !m.lost && (m.class == shared || m.class == local && !m.readOnly) {
+			pathsOn[m], unread[m] = append(pathsOn[m], name), true
+		}
+	}
+	readings := make(chan reading, len(pathsOn))
+	for m, names := range pathsOn {
+		go func() { readings <- readClock(m, names, skew) }()
+	}
+	limit, cancel := context.WithTimeout(context.Background(), pinLimit)
+	defer cancel()
+	for range pathsOn {
+		select {
+		case r := <-readings:
+			delete(unread, r.mount)
+			c.tick, c.doubt = max(c.tick, r.tick), max(c.doubt, r.doubt)
+			if r.lag != 0 {
+				c.lags[r.mount.point] = r.lag
 			}
-		}
-		m := table.covering(name)
-		if m.class != shared && (m.class != local || m.readOnly) {
-			continue
-		}
-		if !ticked[m] && stampsWholeSeconds(name, m) {
-			c.tick = time.Second
-		}
-		ticked[m] = true
-		// Lustre and GPFS have no clock of their own: each machine stamps what it writes.
-		if m.class == shared && !m.readOnly && !timed[m] && m.fsType != "lustre" && m.fsType != "gpfs" {
-			var lag time.Duration
-			if lag, timed[m] = measureLag(name, m, skew); lag != 0 {
-				c.lags[m.point] = lag
+			if r.flaw != "" {
+				c.flaws[r.mount.point] = r.flaw
 			}
+		case <-limit.Done():
+		}
+	}
+	for m := range unread {
+		if c.tick = time.Second; m.hasOwnClock() {
+			c.lags[m.point] = unreadLag
 		}
 	}
 	return c
 }
 
-// measureLag has m stamp a new directory, and returns 0 if the stamp is within skew
-// of this machine's clock. That changes a directory, so it takes the first on the
-// way to name that the user can write, which other jobs below it have pinned too.
-func measureLag(name string, m *mount, skew time.Duration) (_ time.Duration, ok bool) {
-	dir := m.point
-	for step := range strings.SplitSeq(strings.TrimPrefix(name, m.point), "/") {
-		dir = filepath.Join(dir, step)
-		probe, began := filepath.Join(dir, clockProbe+rand.Text()), time.Now()
-		if unix.Mkdir(probe, 0o700) != nil {
-			continue
-		}
-		var st unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, probe, unix.AT_STATX_FORCE_SYNC, unix.STATX_CTIME, &st)
-		stamp, tick := time.Unix(st.Ctime.Sec, int64(st.Ctime.Nsec)), jiffy
-		lag := time.Since(stamp)
-		if _ = unix.Rmdir(probe); stamp.Nanosecond() == 0 {
-			tick += time.Second
-		}
-		if err != nil || lag >= -skew && began.Sub(stamp) <= skew+tick {
-			lag = 0
-		}
-		return lag, err == nil
+// A reading is one mount's part of clocks.
+type reading struct {
+	mount            *mount
+	tick, lag, doubt time.Duration
+	flaw             string
+}
+
+// readClock has m stamp a new directory. That changes a directory, so it takes the first on the
+// way to one of paths that the user can write, which other jobs below it have pinned too.
+func readClock(m *mount, paths []string, skew time.Duration) reading {
+	r := reading{mount: m, tick: fineTick}
+	if stampsWholeSeconds(paths[0], m) {
+		r.tick = time.Second
 	}
-	return 0, false
+	if !m.hasOwnClock() {
+		return r
+	}
+	tried := map[string]bool{}
+	for _, name := range paths {
+		dir := m.point
+		for step := range strings.SplitSeq(strings.TrimPrefix(name, m.point), "/") {
+			if dir = filepath.Join(dir, step); !tried[dir] && r.probe(dir, skew) {
+				return r
+			}
+			tried[dir] = true
+		}
+	}
+	return r
+}
+
+// probe reports whether it could make a directory in dir, and fills r in from its stamp.
+func (r *reading) probe(dir string, skew time.Duration) bool {
+	probe, began := filepath.Join(dir, clockProbe+rand.Text()), time.Now()
+	if unix.Mkdir(probe, 0o700) != nil {
+		return false
+	}
+	made := time.Now()
+	defer removeProbe(probe)
+	var st unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, probe, unix.AT_STATX_FORCE_SYNC, unix.STATX_CTIME, &st) != nil {
+		r.lag = unreadLag
+		return true
+	}
+	stamp := time.Unix(st.Ctime.Sec, int64(st.Ctime.Nsec))
+	if lag := made.Sub(stamp); lag > skew+jiffy || began.Sub(stamp) < -skew {
+		if r.lag, r.doubt = lag, made.Sub(began)+jiffy; stamp.Nanosecond() == 0 {
+			r.doubt += time.Second
+		}
+	}
+	if r.mount.fuse() && keepsOwnStamps(probe+"/file") {
+		r.flaw = "does not show other machines' writes in its change times (FUSE's write-back cache)"
+	}
+	return true
+}
+
+// removeProbe tries for a while, since a FUSE server hears late that a file is closed, and keeps it till then.
+func removeProbe(dir string) {
+	for pause := firstBackoff; errors.Is(unix.Rmdir(dir), unix.ENOTEMPTY) && pause < time.Second; pause *= 2 {
+		time.Sleep(pause)
+	}
+}
+
+// keepsOwnStamps writes a new file on a FUSE mount, and reports whether the kernel keeps its times,
+// and so ignores the server's. It then stamps a write by itself, or never hears of the server's stamp.
+func keepsOwnStamps(name string) bool {
+	fd, err := unix.Open(name, unix.O_CREAT|unix.O_EXCL|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return false
+	}
+	defer unix.Unlink(name) //nolint:errcheck // nothing more could be done
+	defer unix.Close(fd)
+	const longAgo = 1_000_000_000
+	isLongAgo := func(sync int) bool {
+		var st unix.Statx_t
+		return unix.Statx(fd, "", unix.AT_EMPTY_PATH|sync, unix.STATX_MTIME, &st) == nil && st.Mtime.Sec == longAgo
+	}
+	if unix.Futimes(fd, []unix.Timeval{{Sec: longAgo}, {Sec: longAgo}}) != nil || !isLongAgo(unix.AT_STATX_FORCE_SYNC) {
+		return false
+	}
+	if _, err := unix.Write(fd, []byte{0}); err != nil {
+		return false
+	}
+	return !isLongAgo(unix.AT_STATX_DONT_SYNC) || unix.Fsync(fd) == nil && isLongAgo(unix.AT_STATX_FORCE_SYNC)
 }
 
 // isClockProbe reports whether n is what another launch has made for a moment.
@@ -140,13 +201,16 @@ func (r *Reader) stamped(m *mount, t item.Timestamp) time.Time {
 }
 
 // old reports whether a change that m stamped t is surely part of the snapshot.
+func (r *Reader) old(m *mount, t item.Timestamp) bool { return r.pinning || r.beforeInstant(m, t) }
+
+// beforeInstant is old even for a Planner's Reader.
 // Unless m has shown fractions, a stamp without one may have been cut down from any
 // time in its second.
-func (r *Reader) old(m *mount, t item.Timestamp) bool {
+func (r *Reader) beforeInstant(m *mount, t item.Timestamp) bool {
 	if t.Nsec == 0 && !m.fractions.Load() {
 		t.Nsec = 1e9 - 1
 	}
-	return r.pinning || r.stamped(m, t).Before(r.config.Instant)
+	return r.stamped(m, t).Before(r.config.Instant)
 }
 
 // AwaitClock returns once the kernel's coarse clock has reached t. That is the

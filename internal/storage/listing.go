@@ -98,7 +98,7 @@ func (l *lister) attempt() error {
 	readErr := l.read(h)
 	st, err := l.fresh(h)
 	switch {
-	case err != nil && (l.complete || !l.delivered):
+	case err != nil && (l.complete || !l.delivered || isGone(err)):
 		return err
 	case err != nil:
 		return readErr
@@ -117,7 +117,7 @@ func (l *lister) unchanged(h *handle, st stat) error {
 	switch {
 	case l.removed(h.mount, st):
 		return changed(l.path)
-	case (!l.old(h.mount, st.Ctime) || l.pinned.outdated(h, st)) && !h.mount.automounter():
+	case !l.asAtInstant(h, st, l.dir) && !h.mount.automounter():
 		return changedNames(l.path)
 	}
 	return nil
@@ -128,7 +128,9 @@ func (l *lister) flush(h *handle) error {
 	if l.Emit == nil || l.complete || time.Since(l.emitted) < l.Every {
 		return nil
 	}
-	if st, err := l.fresh(h); err == nil {
+	if st, err := l.fresh(h); isGone(err) {
+		return err
+	} else if err == nil {
 		if err := l.unchanged(h, st); err != nil {
 			return err
 		}
@@ -158,8 +160,8 @@ func (l *lister) resume(fd int, buf []byte) error {
 
 // read lists h, unless an earlier attempt has.
 func (l *lister) read(h *handle) error {
-	if l.complete {
-		return nil
+	if err := l.stillHolds(); err != nil || l.complete {
+		return err
 	}
 	if err := l.spend(); err != nil {
 		return err
@@ -169,6 +171,10 @@ func (l *lister) read(h *handle) error {
 		return l.failed("open", h, err)
 	}
 	defer unix.Close(fd)
+	if h.mount.class == shared {
+		// A client keeps names for as long as the directory's times are the same, and two changes can share a stamp.
+		_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED)
+	}
 	buf := direntBuffers.Get().(*[32 << 10]byte)
 	defer direntBuffers.Put(buf)
 

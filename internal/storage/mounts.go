@@ -56,8 +56,13 @@ type mount struct {
 	client
 	// identity is the same for two mounts only if they show the same files.
 	identity string
-	// lost says that storage was mounted here earlier in the job, and is not now.
-	lost bool
+	// origin is its source, and the directory of that which it shows.
+	origin string
+	// automatic says that it may come and go while paths show the same files: an automounter or
+	// storage's own client has made it, or it shows just what it covers.
+	automatic bool
+	// lost says that the job's storage is not mounted here, and late that another is in its way.
+	lost, late bool
 	// agreements counts the names whose inode number in a listing was stat's too.
 	agreements atomic.Int64
 	// fractions says that a change time with a fraction of a second has been seen.
@@ -66,6 +71,12 @@ type mount struct {
 
 func (m *mount) automounter() bool { return m.fsType == "autofs" }
 func (m *mount) fuse() bool        { return m.fsType == "fuse" || strings.HasPrefix(m.fsType, "fuse.") }
+
+// goesByPaths reports whether m's server may know a file only by its path, so that a
+// descriptor of a directory leads into whatever has taken its place.
+func (m *mount) goesByPaths() bool {
+	return m.fuse() || slices.Contains([]string{"9p", "cifs", "smb3"}, m.fsType)
+}
 
 // listsTrueInodes reports whether readdir's inode numbers are known to be
 // stat's. Some FUSE file systems make them all up, and overlayfs a few.
@@ -132,6 +143,9 @@ func newMountTable(infos []*mountinfo.Info, previous mountTable) mountTable {
 				continue
 			}
 			m := newMount(info, previous[info.Mountpoint])
+			if m != previous[m.point] {
+				m.automatic = m.isAutomaticOn(table.covering(m.point))
+			}
 			table[m.point] = m
 			if m.class != own {
 				show(info.ID)
@@ -148,11 +162,22 @@ func newMountTable(infos []*mountinfo.Info, previous mountTable) mountTable {
 		covered := still != nil && still.Mountpoint == point && still.FSType == was.fsType
 		replaced := now != nil && (now.fsType == was.fsType || now.automounter() || now.class == own)
 		if !covered && !replaced {
-			table[point] = &mount{point: point, fsType: was.fsType, class: was.class, lost: true}
+			table[point] = &mount{point: point, fsType: was.fsType, class: was.class, automatic: was.automatic, lost: true}
 		}
 	}
 	return table
 }
+
+// submounting are the file systems whose clients mount a server's volumes as they come to them.
+var submounting = strings.Fields("afs auristorfs cifs nfs nfs4 smb3 virtiofs zfs")
+
+func (m *mount) isAutomaticOn(below *mount) bool {
+	return m.automounter() || below.automounter() || m.point != below.point && m.fsType == below.fsType &&
+		(slices.Contains(submounting, m.fsType) || m.device == below.device && m.origin == below.originOf(m.point))
+}
+
+// originOf returns the origin that a mount of name, which is on m, would have.
+func (m *mount) originOf(name string) string { return path.Join(m.origin, name[len(m.point):]) }
 
 // hiddenBy reports whether one of points lies above point.
 func hiddenBy(points map[string]bool, point string) bool {
@@ -177,6 +202,7 @@ func newMount(info *mountinfo.Info, was *mount) *mount {
 	if m.client = clientOf(m, info.VFSOptions); m.flaw != "" {
 		m.class = unprovable
 	}
+	m.origin = path.Join(info.Source, info.Root)
 	source := info.Source
 	if m.class == local {
 		source = fmt.Sprint(thisBoot(), device)

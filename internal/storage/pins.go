@@ -28,6 +28,7 @@ func (p pin) missing() bool { return p.entry.Mode == 0 }
 type pinned struct {
 	pins map[string]pin
 	lags map[string]time.Duration // see clocks
+	description
 }
 
 func (p pinned) find(name string, m *mount) (pin, bool) {
@@ -53,6 +54,7 @@ func (p pinned) encode() []byte {
 	for point, lag := range p.lags {
 		w = w.Text(point).Int(int64(lag))
 	}
+	w = p.description.append(w)
 	for name, pin := range p.pins {
 		w = w.Text(name).Text(pin.mount).Bytes(pin.entry.Append(nil)).Bytes(pin.content).Bool(pin.listed).Uint(uint64(len(pin.names)))
 		for _, n := range pin.names {
@@ -64,12 +66,13 @@ func (p pinned) encode() []byte {
 
 // decodePinned trusts its input, which has come in a job file with a checksum.
 func decodePinned(encoded []byte) pinned {
-	p := pinned{map[string]pin{}, map[string]time.Duration{}}
+	p := pinned{pins: map[string]pin{}, lags: map[string]time.Duration{}}
 	plain, _ := zstd.DecodeTo(nil, encoded)
 	r := wire.NewReader(plain)
 	for range r.Count() {
 		p.lags[r.Text()] = time.Duration(r.Int())
 	}
+	p.description = readDescription(r)
 	for r.More() {
 		name, found := r.Text(), pin{mount: r.Text()}
 		found.entry, _ = item.Answer{Meta: r.Bytes()}.Entry()

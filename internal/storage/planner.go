@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,6 +30,7 @@ const (
 // paths are absolute, and may have symlinks. What it cannot read, it leaves out.
 type Planner struct {
 	reader *Reader
+	clocks clocks // set by Take
 	// These hold a function for each path, so that each is read once.
 	entries, listings, files sync.Map
 
@@ -40,9 +42,13 @@ type Planner struct {
 // NewPlanner returns a Planner of a snapshot that will be read as config says.
 func NewPlanner(config Config) *Planner {
 	config.Instant = time.Now()
+	return &Planner{reader: newPinningReader(config), found: map[string]pin{}}
+}
+
+func newPinningReader(config Config) *Reader {
 	r := NewReader(config)
 	r.pinning, r.patience = true, fuseNameLife+time.Second
-	return &Planner{reader: r, found: map[string]pin{}}
+	return r
 }
 
 // Close releases p's descriptors.
@@ -55,18 +61,56 @@ func Take(paths []string, config Config) (instant time.Time, encoded []byte) {
 	return p.Take(paths)
 }
 
-// Take starts the snapshot, and returns the Instant and Pinned of its Config. It pins
-// the way to each of paths, and the names in those that are directories.
+// Take starts the snapshot, and returns the Instant and Pinned of its Config once that
+// has passed. It pins the way to each of paths, and the names in those that are directories.
 func (p *Planner) Take(paths []string) (instant time.Time, encoded []byte) {
-	skew := p.reader.config.Skew
-	clocks := readClocks(paths, skew)
-	instant = clocks.instant(skew)
+	config := p.reader.config
+	resolved, stuck := p.resolveAll(paths)
+	table, err := p.reader.mounts.current()
+	if err != nil {
+		return clocks{tick: time.Second}.instant(config.Skew), nil // nothing can be read here
+	}
+	p.clocks = readClocks(table, resolved, stuck, config.Skew)
+	forEachInTime(len(resolved), func(i int) { p.listing(resolved[i], hugeDirectory) })
+
+	all := pinned{lags: p.clocks.lags, description: describe(table, p.clocks.flaws)}
+	config.Instant, config.Pinned = p.clocks.instant(config.Skew), all.encode()
+	_ = AwaitClock(context.Background(), config.Instant.Add(config.Skew)) // that clock is always there
+	p.mu.Lock()
+	found := maps.Clone(p.found)
+	p.mu.Unlock()
+	all.pins = review(found, p.reader.config.Instant, config)
+	return config.Instant, all.encode()
+}
+
+// resolveAll returns the real paths of those of paths that resolve in time, and the steps at which the others are stuck.
+func (p *Planner) resolveAll(paths []string) (resolved, stuck []string) {
+	ends, steps := make([]atomic.Pointer[string], len(paths)), make([]atomic.Pointer[string], len(paths))
+	forEachInTime(len(paths), func(i int) {
+		end := resolve(paths[i], func(step string) string {
+			steps[i].Store(&step)
+			return p.entry(step).Target
+		})
+		ends[i].Store(&end)
+	})
+	for i := range paths {
+		if end := ends[i].Load(); end != nil {
+			resolved = append(resolved, *end)
+		} else if step := steps[i].Load(); step != nil {
+			stuck = append(stuck, *step)
+		}
+	}
+	return resolved, stuck
+}
+
+// forEachInTime calls do for 0 to n-1, all at once, and waits for those calls up to pinLimit.
+func forEachInTime(n int, do func(i int)) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		var all sync.WaitGroup
-		for _, name := range paths {
-			all.Go(func() { p.listing(p.resolve(name), hugeDirectory) })
+		for i := range n {
+			all.Go(func() { do(i) })
 		}
 		all.Wait()
 	}()
@@ -74,9 +118,23 @@ func (p *Planner) Take(paths []string) (instant time.Time, encoded []byte) {
 	case <-done:
 	case <-time.After(pinLimit):
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return instant, pinned{maps.Clone(p.found), clocks.lags}.encode()
+}
+
+// Mounts returns this machine's mounts, with the flaws that Take has found in them.
+func (p *Planner) Mounts() (Mounts, error) {
+	table, err := readMounts(nil)
+	return Mounts{description{flaws: p.clocks.flaws}.apply(table, table)}, err
+}
+
+// UnreadClocks returns the mount points of storage that did not show Take its clock in time.
+// Whatever has changed there in the last day counts as changed after the instant.
+func (p *Planner) UnreadClocks() (points []string) {
+	for point, lag := range p.clocks.lags {
+		if lag == unreadLag {
+			points = append(points, point)
+		}
+	}
+	return points
 }
 
 // List returns the names in dir, with types that are sure to tell directories.
@@ -156,15 +214,25 @@ func (p *Planner) request(name string) (req EntryRequest, ok bool) {
 	}
 	req.Parent = p.entry(path.Dir(name))
 	if names, listed := p.listing(path.Dir(name), largeAncestor); listed {
-		row, ok := names.Find(path.Base(name))
-		req.Listed = &row
-		return req, ok
+		if row, ok := names.Find(path.Base(name)); ok {
+			req.Listed = &row
+		}
+		return req, !names.RulesOut(path.Base(name))
 	}
 	return req, req.Parent.IsDir()
 }
 
 func (p *Planner) ask(req EntryRequest, buf []byte) (item.Answer, item.Entry, error) {
-	answer, err := p.reader.Entry(context.Background(), req, buf)
+	answer, e, err := p.reader.ask(req, buf)
+	// What is read of it next can be confirmed only if any later change gets another stamp.
+	if time.Since(time.Unix(e.Ctime.Sec, int64(e.Ctime.Nsec))) < p.reader.config.Skew+jiffy {
+		time.Sleep(jiffy)
+	}
+	return answer, e, err
+}
+
+func (r *Reader) ask(req EntryRequest, buf []byte) (item.Answer, item.Entry, error) {
+	answer, err := r.Entry(context.Background(), req, buf)
 	if err != nil {
 		return answer, item.Entry{}, err
 	}

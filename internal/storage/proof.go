@@ -1,6 +1,13 @@
 package storage
 
 import (
+	"cmp"
+	"errors"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
@@ -13,10 +20,12 @@ func (q *entryCall) checkListing(h *handle) (vouched bool, err error) {
 	if q.dir == nil || h.mount != q.dir.mount {
 		return true, nil // a mount point cannot be renamed or replaced
 	}
-	if q.Listed == nil || h.seen.device != q.dir.seen.device {
+	// mergerfs numbers a directory by its path.
+	if q.Listed == nil || h.seen.device != q.dir.seen.device || h.seen.IsDir() && h.mount.fsType == "fuse.mergerfs" {
 		return false, nil
 	}
-	if q.Listed.Ino == h.seen.Ino {
+	// A freed number is soon given to a new inode.
+	if t := q.Listed.Type; q.Listed.Ino == h.seen.Ino && (t == unix.DT_UNKNOWN || uint32(t) == h.seen.Mode>>12) {
 		h.mount.agreements.Add(1)
 		return true, nil
 	}
@@ -43,11 +52,16 @@ func (q *entryCall) admit(h *handle, vouched bool) error {
 	switch {
 	case q.removed(m, st):
 		return changed(q.Path)
+	case st.IsDir() && m.class == local && !vouched && st.device != q.dir.seen.device:
+		// The top of a Btrfs snapshot has the times of its source, so only its parent shows when it came.
+		if q.altered(m, st) {
+			return changed(q.Path)
+		}
 	case q.old(m, st.Ctime):
 		return nil
 	case st.IsFile():
 		return changedFile(q.Path, st, st.Nlink > 1 && q.old(m, st.Mtime))
-	case !st.IsDir(), !q.old(m, st.born):
+	case !st.IsDir(), !q.old(m, st.born), q.altered(m, st):
 		return changed(q.Path)
 	case vouched:
 		return nil
@@ -56,6 +70,22 @@ func (q *entryCall) admit(h *handle, vouched bool) error {
 	unchanged, err := q.dirUnchanged()
 	if err == nil && !unchanged {
 		return changedAround(q.Path)
+	}
+	return err
+}
+
+// altered reports whether a directory has changed in more than its names, which stamp both of
+// its times: it has been renamed, or been given another mode, owner or time.
+func (r *Reader) altered(m *mount, dir stat) bool {
+	return !r.old(m, dir.Ctime) && (r.old(m, dir.Mtime) || dir.Ctime.Sec > dir.Mtime.Sec+1)
+}
+
+// dirInPlace fails unless the directory's descriptor, which a name has just been found by,
+// still leads to the snapshot's directory. One stat serves all lookups that end meanwhile.
+func (q *entryCall) dirInPlace() error {
+	st, err := q.dir.proof.prove(func() {}, func() (stat, error) { return q.forAll().fresh(q.dir) })
+	if err == nil && q.altered(q.dir.mount, st) && !isWaypoint(q.dir.path, q.Parent) {
+		return changed(q.dir.path)
 	}
 	return err
 }
@@ -78,7 +108,13 @@ func (q *entryCall) provePin(h *handle, dir item.Entry) (item.Entry, error) {
 // dirUnchanged reports whether the directory is provably as the snapshot has it.
 func (q *entryCall) dirUnchanged() (bool, error) {
 	st, err := q.fresh(q.dir)
-	return err == nil && q.old(q.dir.mount, st.Ctime) && !q.pinned.outdated(q.dir, st), err
+	return err == nil && q.asAtInstant(q.dir, st, q.Parent), err
+}
+
+// asAtInstant reports whether dir, now as st says, has the names that it had when its entry was e.
+// An old stamp is not enough where a directory that takes another's place takes its number too.
+func (r *Reader) asAtInstant(dir *handle, st stat, e item.Entry) bool {
+	return r.pinning || r.old(dir.mount, st.Ctime) && (st.Ctime == e.Ctime || isWaypoint(dir.path, e)) && !r.pinned.outdated(dir, st)
 }
 
 // proveMiss returns the refusal for a lookup that failed with errno, if the
@@ -89,6 +125,7 @@ func (q *entryCall) proveMiss(errno unix.Errno) error {
 	}
 	unchanged, err := q.dirUnchanged()
 	if err != nil {
+		q.absences = 0
 		return err
 	}
 	// Only served storage has a history: an automounter's changes with each mount.
@@ -102,6 +139,10 @@ func (q *entryCall) proveMiss(errno unix.Errno) error {
 		return changedAround(q.Path)
 	case errno != unix.ENOENT:
 		return noEntry{errno}
+	case q.dir.mount.automounter() && !isProbed(path.Base(q.Path)):
+		return hopeless{errors.New("the automounter has no such name, or has failed to mount it")}
+	case q.Listed != nil && unchanged && q.dir.mount.forcible:
+		return q.listedButMissing()
 	case q.Listed != nil && (unchanged || q.unsettled(q.dir) > 0):
 		return errStaleName
 	case q.Listed != nil:
@@ -111,4 +152,30 @@ func (q *entryCall) proveMiss(errno unix.Errno) error {
 		return missing(q.Path)
 	}
 	return changedAround(q.Path)
+}
+
+// listedButMissing is the error for a name that storage lists in an unchanged directory, and cannot
+// find. A lookup that was not forced may have been answered by the client, and any one in an outage.
+func (q *entryCall) listedButMissing() error {
+	switch {
+	case q.absences == 0:
+		return errStaleName
+	case q.pinning:
+		return hopeless{errStaleName} // the root will judge it
+	case q.absences == 1:
+		q.giveUp = time.Time{}
+		return cmp.Or(sleep(q.ctx, q.patience), errStaleName)
+	}
+	return refuse(unix.EIO, "storage lists %q, but says that it does not exist; its directory may be damaged", q.Path)
+}
+
+// An automounter says ENOENT for a mount that has failed too, so its word proves no miss. But programs
+// seek a few names in every directory above their own, and those are no names of mounts.
+var (
+	probedNames   = append(strings.Fields("HEAD Modules __pycache__ conda-meta include node_modules objects share"), systemDirs...)
+	probedEndings = strings.Fields(".cfg .ini .json .py .so .toml .txt .yaml .yml .zip")
+)
+
+func isProbed(name string) bool {
+	return name[0] == '.' || slices.Contains(probedNames, name) || slices.Contains(probedEndings, path.Ext(name))
 }

@@ -3,8 +3,10 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -22,23 +24,49 @@ import (
 
 // quirks are the habits of a FUSE file system that mirrors a directory.
 type quirks struct {
-	name          string // the mount's type is "fuse." and this
-	wholeSeconds  bool
-	roundFiles    bool  // only files are stamped with whole seconds
-	lag           int64 // seconds by which its clock is behind
-	madeUpInodes  bool  // in listings
-	noDirectIO    bool
-	directorySize uint64
-	lazySize      *uint64 // what lookups say of every file, as Lustre's may
-	readDirPlus   bool    // listings bring attributes
-	mountOptions  []string
-	cacheLife     time.Duration // of names and attributes
+	name           string // the mount's type is "fuse." and this
+	wholeSeconds   bool
+	roundFiles     bool  // only files are stamped with whole seconds
+	lag            int64 // seconds by which its clock is behind
+	madeUpInodes   bool  // in listings
+	noDirectIO     bool
+	directorySize  uint64
+	lazySize       *uint64 // what lookups say of every file, as Lustre's may
+	readDirPlus    bool    // listings bring attributes
+	mountOptions   []string
+	cacheLife      time.Duration // of names and attributes
+	cachesListings bool
+	writeBack      bool
+	longestRead    uint32
+	slowMkdir      time.Duration
+
+	mu    sync.Mutex // guards hooks, and is held while one runs
+	hooks hooks
 
 	statFailuresAfterRead         atomic.Int64
 	statFailures                  atomic.Int64
 	laterPageFailures, firstPages atomic.Int64
 	requests, bytesRead           atomic.Int64
 	denials                       atomic.Int64 // how many more opens, and lookups of "denied", fail with EACCES
+}
+
+// hooks let a test change what storage says as it goes.
+type hooks struct {
+	attributes func(*fuse.Attr)
+	// hides makes the lookup of a name fail, or with "" a listing empty.
+	hides func(name string) bool
+}
+
+func (q *quirks) hook(h hooks) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.hooks = h
+}
+
+func (q *quirks) hides(name string) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.hooks.hides != nil && q.hooks.hides(name)
 }
 
 func onQuirks(t testing.TB, q *quirks) site {
@@ -54,6 +82,9 @@ func (q *quirks) mount(t testing.TB, disk, top string) {
 	if q.readDirPlus {
 		options.ExtraCapabilities = fuse.CAP_READDIRPLUS_AUTO // which fails cached lookups
 	}
+	if q.writeBack {
+		options.ExtraCapabilities = fuse.CAP_WRITEBACK_CACHE
+	}
 	if q.name != "" {
 		options.Name = q.name
 	}
@@ -64,7 +95,7 @@ func (q *quirks) mount(t testing.TB, disk, top string) {
 	go server.Serve()
 	require.NoError(t, server.WaitMount())
 	t.Cleanup(func() {
-		if unix.Unmount(top, unix.MNT_DETACH) != nil {
+		if err := unix.Unmount(top, unix.MNT_DETACH); err != nil && !errors.Is(err, unix.EINVAL) { // the test may have unmounted it
 			assert.NoError(t, server.Unmount())
 		}
 	})
@@ -88,9 +119,17 @@ func (q *quirks) distort(a *fuse.Attr) {
 	if q.madeUpInodes {
 		a.Ino += 1 << 40
 	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.hooks.attributes != nil {
+		q.hooks.attributes(a)
+	}
 }
 
 func (f quirkyFS) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if f.hides(name) {
+		return fuse.ENOENT
+	}
 	if name == "denied" && f.denials.Add(-1) >= 0 {
 		return fuse.EACCES
 	}
@@ -125,11 +164,7 @@ func (f quirkyFS) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOu
 		return fuse.EINVAL
 	}
 	in.Flags &^= syscall.O_DIRECT
-	flags := uint32(fuse.FOPEN_KEEP_CACHE)
-	if f.lazySize != nil {
-		flags = fuse.FOPEN_DIRECT_IO // so that reads, like Lustre's, go by the true size
-	}
-	defer func() { out.OpenFlags, out.BackingID = flags, 0 }()
+	defer func() { out.OpenFlags, out.BackingID = f.openFlags(), 0 }()
 	return f.RawFileSystem.Open(cancel, in, out)
 }
 
@@ -137,10 +172,34 @@ func (f quirkyFS) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Ope
 	if f.denials.Add(-1) >= 0 {
 		return fuse.EACCES
 	}
-	return f.RawFileSystem.OpenDir(cancel, in, out)
+	status := f.RawFileSystem.OpenDir(cancel, in, out)
+	if f.cachesListings {
+		out.OpenFlags |= fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
+	}
+	return status
+}
+
+func (f quirkyFS) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	time.Sleep(f.slowMkdir)
+	return f.RawFileSystem.Mkdir(cancel, in, name, out)
+}
+
+func (f quirkyFS) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	defer func() { out.OpenFlags, out.BackingID = f.openFlags(), 0 }()
+	return f.RawFileSystem.Create(cancel, in, name, out)
+}
+
+func (q *quirks) openFlags() uint32 {
+	if q.lazySize != nil || q.longestRead > 0 {
+		return fuse.FOPEN_DIRECT_IO // so that reads, like Lustre's, go by the true size
+	}
+	return fuse.FOPEN_KEEP_CACHE
 }
 
 func (f quirkyFS) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	if f.hides("") {
+		return fuse.OK
+	}
 	if in.Offset == 0 {
 		f.firstPages.Add(1)
 	} else if f.laterPageFailures.Add(-1) >= 0 {
@@ -150,6 +209,10 @@ func (f quirkyFS) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.Dir
 }
 
 func (f quirkyFS) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	if f.longestRead > 0 {
+		in.Size = min(in.Size, f.longestRead)
+		buf = buf[:in.Size]
+	}
 	result, status := f.RawFileSystem.Read(cancel, in, buf)
 	if !status.Ok() {
 		return nil, status
@@ -243,7 +306,9 @@ func TestMountsWhoseOptionsHideChangesAreRefused(t *testing.T) {
 
 func TestFineStampsKeepTheInstantClose(t *testing.T) {
 	earliest := time.Now().Add(time.Minute)
-	instant, _ := Take([]string{t.TempDir(), "/usr/bin", "/proc"}, Config{Skew: time.Minute})
+	table, err := readMounts(nil)
+	require.NoError(t, err)
+	instant := readClocks(table, []string{t.TempDir(), "/usr/bin", "/proc"}, nil, time.Minute).instant(time.Minute)
 	assert.WithinRange(t, instant, earliest, time.Now().Add(time.Minute+fineTick))
 }
 

@@ -25,6 +25,10 @@ const (
 // content or names, so it need not count as a fetch.
 var ErrNothingRead = errors.New("nothing was read")
 
+// ErrUnproved is wrapped by a passing failure for which storage delivered something, and then
+// showed that it had lost track of the path. Another fetch may succeed at once.
+var ErrUnproved = errors.New("what it gave could not be proved")
+
 // A Config describes the snapshot that a Reader serves.
 type Config struct {
 	// Instant is the snapshot's time, and Pinned what was read of storage just then.
@@ -64,18 +68,17 @@ type Reader struct {
 	calls, bytes atomic.Int64
 }
 
-// NewReader returns a Reader, without touching storage. Make it when the job
-// starts: it notes what is mounted, so as never to mistake the bare mount point
-// of storage that has since gone for an empty directory.
+// NewReader returns a Reader, without touching storage.
 func NewReader(config Config) *Reader {
+	pinned := decodePinned(config.Pinned)
 	r := &Reader{
 		config:   config,
 		patience: max(defaultPatience, config.Deadline-2*defaultPatience),
 		user:     currentUser(),
 		budget:   rate.NewLimiter(rate.Inf, 0),
-		mounts:   watchMounts(),
+		mounts:   watchMounts(pinned.description),
 		handles:  newHandleCache(),
-		pinned:   decodePinned(config.Pinned),
+		pinned:   pinned,
 	}
 	if config.Removals == nil {
 		r.config.Removals = new(ownRemovals)
@@ -102,8 +105,10 @@ type call struct {
 	ctx context.Context
 	// delivered says that storage has given content, names or a miss.
 	delivered bool
-	backoff   time.Duration
-	giveUp    time.Time // zero until the first failure
+	// void says that storage has since lost the inode, so those may have been another's.
+	void    bool
+	backoff time.Duration
+	giveUp  time.Time // zero until the first failure
 }
 
 type beforeRetry struct{}
@@ -142,6 +147,9 @@ func (c *call) run(what item.Key, attempt func() error) error {
 		return nil
 	}
 	// Storage's own errno stays text, so that nobody takes it for an answer.
+	if errors.Is(err, ErrUnproved) {
+		return fmt.Errorf("cannot read %v from storage: %w", what, ErrUnproved)
+	}
 	err = fmt.Errorf("cannot read %v from storage: %s", what, err.Error())
 	if cause := c.ctx.Err(); cause != nil {
 		err = fmt.Errorf("%w (%w)", err, cause)
@@ -155,6 +163,7 @@ func (c *call) run(what item.Key, attempt func() error) error {
 func (c *call) retry(attempt func() error) error {
 	for {
 		err := attempt()
+		c.void = c.void || c.delivered && isGone(err)
 		if err == nil || item.IsRefusal(err) || errors.As(err, new(hopeless)) || !c.backOff() {
 			return err
 		}
@@ -164,6 +173,15 @@ func (c *call) retry(attempt func() error) error {
 			}
 		}
 	}
+}
+
+// stillHolds is called before an attempt uses or adds to what earlier ones were given. If that
+// is void the call ends, since to ask again would be a second fetch under one grant.
+func (c *call) stillHolds() error {
+	if c.void {
+		return hopeless{ErrUnproved}
+	}
+	return nil
 }
 
 // backOff waits after a failure, and reports whether to try again.

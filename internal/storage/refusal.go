@@ -52,8 +52,8 @@ func notServed(name string, m *mount) error {
 	what := "a pseudo file system"
 	switch m.class {
 	case unprovable:
-		return refuse(unix.EACCES, "%q is on %s storage at %q that %s, so the cache could serve outdated files; "+
-			"use this path without the cache, or through a mount without that option", name, m.fsType, m.point, m.flaw)
+		return refuse(unix.EIO, "%q is on %s storage at %q that %s, so the cache could serve outdated files; "+
+			"use this path without the cache, or through another mount", name, m.fsType, m.point, m.flaw)
 	case own:
 		what = "a mount of the cache itself"
 	case local:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -91,6 +92,11 @@ func (c *call) lookupFailed(dir *handle, name string, err error) error {
 	case m != nil:
 		return &opError{"enter the mount at", name, err}
 	}
+	for point, m := range table {
+		if m.lost && m.class == shared && !m.automatic && strings.HasPrefix(point, name+"/") && !c.serves(dir.mount) {
+			return unmounted(m) // this machine lacks even the way to it
+		}
+	}
 	errno, _ := err.(unix.Errno) //nolint:errorlint // straight from the system call
 	if isDenial(errno) || errno == unix.ENOENT || errno == unix.ENOTDIR || errno == unix.ENAMETOOLONG {
 		return noEntry{errno}
@@ -99,7 +105,10 @@ func (c *call) lookupFailed(dir *handle, name string, err error) error {
 }
 
 func unmounted(m *mount) error {
-	return fmt.Errorf("the %s storage at %q is no longer mounted", m.fsType, m.point)
+	if m.late {
+		return fmt.Errorf("the %s file system at %q was not mounted when and where the job was planned", m.fsType, m.point)
+	}
+	return fmt.Errorf("the job's %s storage at %q is not mounted", m.fsType, m.point)
 }
 
 // identify finds the mount and the attributes of h, which was just opened in dir.
@@ -122,7 +131,7 @@ func (c *call) identify(h, dir *handle) error {
 	if h.seen, err = statx(h.fd, h.mount, sync); err != nil {
 		return c.failed("stat", h, err)
 	}
-	if expected != nil && expected.lost && !h.automounted() {
+	if expected != nil && expected.lost && !h.automounted() && (expected.late || !h.seen.IsSymlink()) {
 		return unmounted(expected)
 	}
 	if h.seen.mountID != 0 && h.mount.id != 0 && h.seen.mountID != h.mount.id {

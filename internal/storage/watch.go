@@ -10,15 +10,17 @@ import (
 
 // A mountWatch keeps a mountTable current.
 type mountWatch struct {
-	mu     sync.Mutex // guards all below
-	fd     int        // signals each change of the kernel's table
-	table  mountTable
-	stale  bool
-	broken error
+	mu sync.Mutex // guards all below
+	fd int        // signals each change of the kernel's table
+	// The kernel's table at the start and now, and the latter as the job's description has it.
+	first, kernel, table mountTable
+	described            description
+	stale                bool
+	broken               error
 }
 
-func watchMounts() *mountWatch {
-	w := &mountWatch{stale: true}
+func watchMounts(d description) *mountWatch {
+	w := &mountWatch{described: d, stale: true}
 	// Not os.Open, whose poller would swallow the signals.
 	fd, err := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if w.fd = fd; err != nil {
@@ -35,11 +37,14 @@ func (w *mountWatch) current() (mountTable, error) {
 		return nil, hopeless{w.broken}
 	}
 	if n, _ := unix.Poll([]unix.PollFd{{Fd: int32(w.fd), Events: unix.POLLPRI}}, 0); n != 0 || w.stale {
-		table, err := readMounts(w.table)
+		table, err := readMounts(w.kernel)
 		if w.stale = err != nil; w.stale {
 			return nil, err
 		}
-		w.table = table
+		if w.first == nil {
+			w.first = table
+		}
+		w.kernel, w.table = table, w.described.apply(w.first, table)
 	}
 	return w.table, nil
 }

@@ -62,6 +62,43 @@ func (c *call) awaitWriters(h *handle) error {
 	return nil
 }
 
+// awaitTruncation waits while h may be in the midst of a truncation, and leaves its attributes current.
+// A disk shows the new size first, then frees the file's pages and blocks, and only then stamps the
+// change. Few clients can wait for that. So a file that has far more blocks than its size needs
+// must keep them for as long as it could take to free its pages.
+func (c *call) awaitTruncation(h *handle) error {
+	const (
+		// Replicas and parity take up to so many times a file's size. An empty file may have
+		// blocks for its attributes, and a small one a large block.
+		overhead, emptySlack, slack = 4, 64 << 10, 4 << 20
+		shortestRest, freedPerMilli = 100 * time.Millisecond, 500 << 10
+	)
+	st := h.seen
+	excess := st.Blocks*512 - overhead*min(st.Size, st.Blocks*512)
+	if !st.IsFile() || excess <= emptySlack || st.Size > 0 && excess <= slack {
+		return nil
+	}
+	rest := shortestRest + time.Duration(excess/freedPerMilli)*time.Millisecond
+	began := time.Now()
+	for still, pause := began, firstBackoff; c.old(h.mount, h.seen.Ctime) && time.Since(still) < rest; pause = min(2*pause, longestBackoff) {
+		if time.Since(began) > defaultPatience {
+			return hopeless{fmt.Errorf("its size is %d bytes but it takes %d, so it may be being overwritten", st.Size, st.Blocks*512)}
+		}
+		if err := sleep(c.ctx, pause); err != nil {
+			return err
+		}
+		now, err := c.fresh(h)
+		if err != nil {
+			return err
+		}
+		if now.Blocks != h.seen.Blocks {
+			still = time.Now()
+		}
+		h.seen = now
+	}
+	return nil
+}
+
 // mapper finds a process with a shared, writable mapping of h. It goes by the
 // mount's device, which for a Btrfs subvolume is not the one that stat shows.
 func mapper(h *handle) (pid string, ok bool) {

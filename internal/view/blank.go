@@ -1,6 +1,16 @@
 package view
 
-import "os"
+import (
+	"os"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// A File is an entry and its path in a view.
+type File struct {
+	Path string
+	item.Entry
+}
 
 // A Blank is a file in the kernel's page cache that no rank can reach yet.
 type Blank interface {

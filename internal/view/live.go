@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -99,7 +100,7 @@ func (n *liveNode) ruleOut(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if _, ok := listing.Find(name); !ok {
+	if listing.RulesOut(name) {
 		return item.ErrMissing
 	}
 	return nil
@@ -115,6 +116,9 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 		return nil
 	}
 	items, path := n.tree.items, n.path()
+	if off+int64(len(p)) > item.MaxOffset {
+		return fmt.Errorf("only the first %d bytes of %q can be read through the cache", int64(item.MaxOffset), path)
+	}
 	if inline, err := n.isInline(ctx); err != nil {
 		return err
 	} else if inline {
@@ -145,7 +149,7 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 }
 
 func (n *liveNode) Await(ctx context.Context, off, length int64) error {
-	end := min(off+length, n.entry.Size)
+	end := min(off+length, n.entry.Size, item.MaxOffset)
 	if off >= end {
 		return nil
 	}
@@ -160,7 +164,7 @@ func (n *liveNode) Await(ctx context.Context, off, length int64) error {
 }
 
 func (n *liveNode) Prefetch(off, length int64) {
-	end := min(off+length, n.entry.Size)
+	end := min(off+length, n.entry.Size, item.MaxOffset)
 	if n.entry.Chunks() == 0 || n.statOnly && n.entry.Size <= item.ChunkSize || off >= end {
 		return
 	}

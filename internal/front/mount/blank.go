@@ -49,13 +49,13 @@ func (b *blank) Store(content []byte, off int64) {
 }
 
 // Fill calls store with a blank for each of files, and then lets ranks find those. No store may outlast that call.
-func (m *Mount) Fill(files []item.Entry, store func([]view.Blank)) {
+func (m *Mount) Fill(files []view.File, store func([]view.Blank)) {
 	fs := m.server.fs
 	var all []view.Blank
 	var blanks []*blank
-	for _, entry := range files {
-		b := &blank{server: m.server, entry: entry, identity: fs.inodes.identify(nil, "", entry)}
-		if all = append(all, b); entry.Size > 0 && !fs.inodes.has(b.identity) {
+	for _, f := range files {
+		b := &blank{server: m.server, entry: f.Entry, identity: fs.inodes.identify(f)}
+		if all = append(all, b); f.Size > 0 && !fs.inodes.has(b.identity) {
 			blanks = append(blanks, b)
 		}
 	}

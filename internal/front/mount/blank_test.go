@@ -17,7 +17,7 @@ func TestARealNameLeadsToABlankOnlyOnceItIsStoredAndHasItsTrueSize(t *testing.T)
 		"a rank is first": {rankComesFirst: true},
 		"the warmer dies": {warmerDies: true},
 	} {
-		file := item.Entry{Mode: syscall.S_IFREG, Ino: 5, Size: 100}
+		file := item.Entry{Mode: syscall.S_IFREG, Ino: 5, Size: 100, Nlink: 2, Ctime: item.Timestamp{Nsec: 1}}
 		fs := fileSystemOf(&stub{children: map[string]*stub{"file": {entry: file}, "link": {entry: file}}})
 		var secret []fuse.EntryOut
 		fs.LookUp = func(paths []string) bool {
@@ -29,7 +29,7 @@ func TestARealNameLeadsToABlankOnlyOnceItIsStoredAndHasItsTrueSize(t *testing.T)
 			}
 			return !c.warmerDies || len(secret) < 2
 		}
-		(&Mount{&server{fs: fs}}).Fill([]item.Entry{file}, func(blanks []view.Blank) {
+		(&Mount{&server{fs: fs}}).Fill([]view.File{{Path: "/file", Entry: file}}, func(blanks []view.Blank) {
 			assert.EqualValues(t, view.PageSize, secret[0].Size, name)
 			if c.rankComesFirst {
 				lookup(fs, "link")

@@ -83,18 +83,24 @@ func (t *inodes) aclOf(id uint64) []byte {
 	return t.byID[id].acl
 }
 
-func (t *inodes) identify(parent *inode, name string, e item.Entry) identity {
-	if e.IsDir() {
-		return identity{parent: parent, name: name}
+// identify returns the identity of anything but a directory. One export can hold several volumes, which
+// repeat each other's inode numbers, and images are built with fixed times. So two names are taken
+// for hard links only if they have links, and the same change time to the nanosecond.
+func (t *inodes) identify(f view.File) identity {
+	f.Inline, f.Blocks = false, 0 // which depend on how and when the file was asked for
+	if f.Nlink > 1 && f.Ctime.Nsec != 0 {
+		f.Path = ""
 	}
-	e.Inline, e.Blocks = false, 0 // which depend on how and when the file was asked for
-	return identity{number: view.Inode(e.Volume, e.Ino), version: maphash.Comparable(t.seed, e)}
+	return identity{number: view.Inode(f.Volume, f.Ino), version: maphash.Comparable(t.seed, f)}
 }
 
 // hold counts one more lookup of parent's child, and returns its ID.
 func (t *inodes) hold(parent *inode, name string, child view.Node) uint64 {
 	entry := child.Entry()
-	who := t.identify(parent, name, entry)
+	who := identity{parent: parent, name: name}
+	if !entry.IsDir() {
+		who = t.identify(view.File{Path: path.Join(parent.path(), name), Entry: entry})
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	id, known := t.ids[who]

@@ -1,0 +1,14 @@
+# A launch changes a directory on storage, and so gives another job `ESTALE`
+
+Case: `review-launch-changes-directory`. Section: 9. Status: open.
+
+**Found by** an independent tester (a model) of the code, by reading it.
+
+**How it showed.** Job B's launch made and removed its clock's probe in a data set's top, which job A then could not list.
+
+**Cause.** Storage's clock can be read only by having it stamp something, and that changes a directory.
+
+**Fix.** None. Doing without the probe where treecache has no directory of its own would turn this loud error into new bytes with no error, on any server whose clock
+lags. NFS has no `O_TMPFILE`, and a lasting directory for probes would be left in users' data.
+
+**Test.** None.

@@ -1,0 +1,13 @@
+# A read at 4 PiB of a sparse file gave the bytes at offset 0
+
+Case: `stress-petabyte-wrap`. Section: 4. Status: fixed.
+
+**Found by** an independent tester (a model) of extreme sizes and limits.
+
+**How it showed.** `pread` at 2^52 returned the file's first bytes.
+
+**Cause.** A chunk's index was cut to 32 bits.
+
+**Fix.** A read beyond the last chunk that has an index gives `EIO`. Pieces were bounded already.
+
+**Test.** `TestAnOffsetThatNoChunkCanNameIsAnError`, seen to fail without the fix.

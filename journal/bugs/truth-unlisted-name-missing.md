@@ -1,0 +1,14 @@
+# A directory that storage hides from listings, such as `.snapshot`, did not exist
+
+Case: `truth-unlisted-name-missing`. Section: 3. Status: fixed.
+
+**Found by** an independent tester (a model) of whether answers are true.
+
+**How it showed.** `--path` accepted `.snapshot/daily.0`, and the rank got `ENOENT`.
+
+**Cause.** A listing was taken for the whole truth about its directory.
+
+**Fix.** The names that file systems hide (`.snapshot`, `.snapshots`, `.snap`, `.zfs`, `.lustre`, `.ckpt`, `~snapshot`) are asked for by name. Other hidden names, and
+names in another case on storage that ignores case, are still missing.
+
+**Test.** `TestDirectoryThatListingsHideIsServed` and `TestADirectoryThatListingsHideIsAskedForByName`, seen to fail without the fix.
