@@ -65,6 +65,14 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 		}
 	}
 	spec.Instant, spec.Pinned = planner.Take(spec.Pins)
+	if flawed, ok := planner.FlawedMounts(); ok {
+		if err := checkServed(spec, flawed); err != nil {
+			return nil, err
+		}
+	}
+	for _, point := range planner.UnreadClocks() {
+		notify("the storage at %q is too slow to show its clock, so whatever has changed there in the last day will give ESTALE", point)
+	}
 	f.announce(spec, mounts, notify)
 	return spec, nil
 }

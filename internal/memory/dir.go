@@ -94,6 +94,9 @@ func Plan(spec *job.Spec, command []string, size int64) (m job.Memory, _ error) 
 	return own, err
 }
 
+// version is part of each memory's name. It changes when what earlier builds have remembered may be wrong.
+const version = "2"
+
 // prepare makes the memory with a label if there is none, and returns its real path.
 func prepare(label string) (string, error) {
 	dir, err := Dir()
@@ -101,7 +104,7 @@ func prepare(label string) (string, error) {
 		return "", err
 	}
 	// Colleagues may share the directory, but not a memory.
-	dir = fmt.Sprintf("%s/memory-%x", dir, xxh3.HashString128Seed(label, uint64(os.Geteuid())).Bytes())
+	dir = fmt.Sprintf("%s/memory-%x", dir, xxh3.HashString128Seed(version+label, uint64(os.Geteuid())).Bytes())
 	own, err := Make(dir)
 	if err != nil {
 		return "", err

@@ -120,10 +120,10 @@ func forEachInTime(n int, do func(i int)) {
 	}
 }
 
-// Mounts returns this machine's mounts, with the flaws that Take has found in them.
-func (p *Planner) Mounts() (Mounts, error) {
-	table, err := readMounts(nil)
-	return Mounts{description{flaws: p.clocks.flaws}.apply(table, table)}, err
+// FlawedMounts returns this machine's mounts with the flaws that Take has found in them, if it has found any.
+func (p *Planner) FlawedMounts() (_ Mounts, ok bool) {
+	table, err := p.reader.mounts.current()
+	return Mounts{description{flaws: p.clocks.flaws}.apply(table, table)}, err == nil && len(p.clocks.flaws) > 0
 }
 
 // UnreadClocks returns the mount points of storage that did not show Take its clock in time.

@@ -298,9 +298,9 @@ func TestStorageWithTheWriteBackCacheIsRefused(t *testing.T) {
 		p := NewPlanner(Config{})
 		j := &job{site: s}
 		instant, pinned := p.Take([]string{s.top})
-		mounts, err := p.Mounts()
+		mounts, probed := p.FlawedMounts()
 		p.Close()
-		require.NoError(t, err)
+		assert.Equal(t, q.writeBack, probed)
 		assert.ErrorContains(t, mounts.CheckServed(s.top, false), "could serve outdated files")
 		j.useReader(Config{Instant: instant, Pinned: pinned})
 		j.refuses("a", unix.EIO)

@@ -110,7 +110,7 @@ func TestReadingAheadForNobodyServesNobody(t *testing.T) {
 }
 
 func TestOnlyHardLinksShareAKernelInode(t *testing.T) {
-	file, dir := item.Entry{Mode: syscall.S_IFREG, Ino: 5}, item.Entry{Mode: syscall.S_IFDIR, Ino: 6}
+	file, dir := item.Entry{Mode: syscall.S_IFREG, Ino: 5, Nlink: 2, Ctime: item.Timestamp{Nsec: 1}}, item.Entry{Mode: syscall.S_IFDIR, Ino: 6}
 	newer, elsewhere := file, file
 	newer.Ctime.Nsec++
 	elsewhere.Volume++

@@ -56,7 +56,8 @@ func TestACallThatOnlyWaitsForOthersRequestsEndsInTime(t *testing.T) {
 func waitForOthersRequests(t *testing.T, ridersName string) {
 	const patience = 10 * time.Second
 	dir := t.TempDir()
-	file := &twoPages{stub: stub{entry: item.Entry{Mode: syscall.S_IFREG | 0o444, Ino: 7, Size: 2 * view.PageSize}}, asked: make(chan int64, 100), let: make(chan struct{})}
+	entry := item.Entry{Mode: syscall.S_IFREG | 0o444, Ino: 7, Size: 2 * view.PageSize, Nlink: 2, Ctime: item.Timestamp{Nsec: 1}}
+	file := &twoPages{stub: stub{entry: entry}, asked: make(chan int64, 100), let: make(chan struct{})}
 	_, err := Serve(oneFile{file: file}, Options{Dir: dir, Patience: patience, Counters: new(Counters), IsWarmer: isHelper})
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, Detach(dir)) }()
