@@ -69,6 +69,11 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 		if err := checkServed(spec, flawed); err != nil {
 			return nil, err
 		}
+		for _, dir := range spec.Relocation().Dirs() {
+			if err := flawed.CheckServed(dir, false); err != nil {
+				return nil, fmt.Errorf("%w; --no-find leaves the program there", err)
+			}
+		}
 	}
 	for _, point := range planner.UnreadClocks() {
 		notify("the storage at %q is too slow to show its clock, so whatever has changed there in the last day will give ESTALE", point)

@@ -95,7 +95,7 @@ func (t mountTable) shows(m *mount) bool {
 	return false
 }
 
-func (d description) append(w wire.Writer) wire.Writer {
+func (d description) appendMounts(w wire.Writer) wire.Writer {
 	w = w.Uint(uint64(len(d.storage)))
 	for _, m := range d.storage {
 		w = w.Text(m.point).Text(m.fsType).Text(m.origin)

@@ -190,7 +190,7 @@ func (q *entryCall) prove(h *handle) (item.Entry, error) {
 		return e, err
 	}
 	switch {
-	case e.IsDir() && !q.old(h.mount, e.Ctime) && !(q.user.may(e, unix.R_OK) && q.user.may(e, unix.X_OK)):
+	case e.IsDir() && !q.old(h.mount, e.Ctime) && (!q.user.may(e, unix.R_OK) || !q.user.may(e, unix.X_OK)):
 		return e, changed(q.Path) // it may have been open at the instant, and ranks would pass over it in silence
 	case e.IsDir():
 		e.ByName = e.Size > hugeDirectory || !q.user.may(e, unix.R_OK)

@@ -54,7 +54,7 @@ func (p pinned) encode() []byte {
 	for point, lag := range p.lags {
 		w = w.Text(point).Int(int64(lag))
 	}
-	w = p.description.append(w)
+	w = p.appendMounts(w)
 	for name, pin := range p.pins {
 		w = w.Text(name).Text(pin.mount).Bytes(pin.entry.Append(nil)).Bytes(pin.content).Bool(pin.listed).Uint(uint64(len(pin.names)))
 		for _, n := range pin.names {

@@ -13,4 +13,6 @@ changed is still the way to its old files, and shows the times, size and link co
 is followed by a new name cannot be told from that. The kernel needs a directory's attributes to pass through it, so the only other answer is to refuse every file below
 any directory that has gained a name.
 
+The testers' history checker still finds such a directory's times in some runs with changes, and would take `ESTALE` for it as wrong too. That part is open.
+
 **Test.** `TestDirectoryThatIsClosedOrAlteredAfterTheStartIsStale`, seen to fail without the fix.
