@@ -105,3 +105,38 @@ touch go
 wait $!`)
 	assert.NotContains(t, c.file(t, "errors"), "lost touch")
 }
+
+func TestNobodyElseCanMakeThePrefixOnALoginNode(t *testing.T) {
+	c := inCentre(t, neighbour+`for n in n1 n2; do
+	as-user salloc -Q -w $n --exclusive treecache run -q -- sh -c 'echo $TREECACHE_PREFIX >prefix-$0; echo $TREECACHE_DIR >dir-$0
+		until [ -e end-$0 ]; do sleep 0.05; done' $n &
+	jobs+=($!)
+	await test -s dir-$n
+done
+cmp prefix-n1 prefix-n2
+touch end-n1; wait ${jobs[0]}
+for name in prefix-n2 dir-n2; do as-other mkdir -p $(cat $name)/theirs 2>/dev/null || echo refused; done
+touch end-n2; wait ${jobs[1]}`)
+	assert.Equal(t, "refused\nrefused\n", c.stdout)
+}
+
+func TestAnAgentWritesNoNewsThroughAnotherUsersLink(t *testing.T) {
+	c := inCentre(t, neighbour+`echo n1 n2 >hosts
+printf '#!/bin/sh\necho $$ >ssh-$1; exec ssh "$@"' >bin/noted-ssh
+chmod +x bin/noted-ssh
+as-user sh -c 'echo precious >thesis'
+echo 'echo $TREECACHE_PREFIX >prefix; until [ -e go ]; do sleep 0.05; done' >rank
+as-user treecache run --hosts hosts --remote-shell noted-ssh -- ssh n2 {treecache-exec} sh /shared/rank 2>errors &
+await test -s prefix
+news=$(ls -d /tmp/treecache-job-*-launcher | sed s/launcher$/news/)
+on n2 as-other sh -ec 'mkdir -m 777 $0; ln -s /shared/thesis $0/last' $news
+kill -KILL $(cat ssh-n2)
+await grep -q 'lost touch with n2' errors
+touch go
+wait $! || true
+await on n2 test ! -e ${news%-news}
+on n2 rm -r $news
+await clean
+cat thesis`)
+	assert.Equal(t, "precious\n", c.stdout)
+}

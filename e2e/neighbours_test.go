@@ -84,3 +84,17 @@ func TestTheCommandThatALaunchAdvisesCanBePasted(t *testing.T) {
 	startProgram(t, "env", "-C", top, "sh", "-c", treecachePath+advice).wait(t).ok(t)
 	assert.NoFileExists(t, top+"/ran")
 }
+
+func TestAReportIsNotWrittenThroughAnotherUsersLink(t *testing.T) {
+	c := inCentre(t, neighbour+`mkdir -m 777 project; cd project
+as-user sh -c 'echo precious >thesis'
+as-other ln -s thesis report
+as-user treecache local --nodes 1 --report report -- true || echo refused
+as-user treecache local --nodes 1 --record order -- sh -c 'touch began; until [ -L order ]; do sleep 0.05; done' &
+await test -e began
+as-other ln -s thesis order
+wait $! || echo failed
+as-user treecache local --nodes 1 --report /dev/null -- cat thesis
+cd ..`)
+	assert.Equal(t, "refused\nfailed\nprecious\n", c.stdout)
+}

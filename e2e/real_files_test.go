@@ -68,3 +68,40 @@ for n in n1 n2; do on $n sh -c 'hostname >/tmp/own'; done
 as-user salloc -Q -N2 treecache run -- srun sh -c 'cd {treecache}/shared/storage/env; echo $(cat own) $(./program) $(readlink back)'`)
 	assert.Equal(t, []string{"n1 n1 ../../storage/env/data", "n2 n2 ../../storage/env/data"}, c.lines())
 }
+
+func TestASymlinkToWhatHoldsTheMountsStaysUnderThePrefix(t *testing.T) {
+	c := inCentre(t, `ln -s /shared backing/env/projects; ln -s / backing/env/top
+as-user salloc -Q -N2 treecache run -- srun -N1 sh -c 'for way in projects top/shared; do
+	realpath {treecache}/shared/storage/env/$way/storage/env/data | sed "s,^{treecache},cached ,"; done'`)
+	assert.Equal(t, strings.Repeat("cached /shared/storage/env/data\n", 2), c.stdout)
+}
+
+func TestOnOneMachineASymlinkToAnotherDiskStaysUnderThePrefix(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	r := startProgram(t, "unshare", "--mount", "sh", "-ec", `cd $1; mkdir a b; mount -t tmpfs a a; mount -t tmpfs b b; echo old >b/input; ln -s $1/b a/link
+		$0 local --nodes 1 --path a -- sh -c "echo new >{treecache}$1/a/link/input" || cat b/input`, treecachePath, t.TempDir()).wait(t)
+	assert.Equal(t, "old\n", r.ok(t))
+}
+
+func TestSourceThatIsLinkedIntoAPackageStaysOnStorage(t *testing.T) {
+	t.Parallel()
+	top := t.TempDir()
+	shell(t, top, copiedVenv+`packages=venv/lib/$(ls base/lib)/site-packages; mkdir -p $packages/lab src/solver src/mesh
+		touch src/solver/__init__.py src/mesh/__init__.py; ln -s $PWD/src/solver $packages/lab; ln -sr src/mesh $packages/lab`)
+	r := startProgram(t, treecachePath, "local", "--nodes", "1", "--software", top+"/venv", "--software", top+"/base", "--", top+"/venv/bin/python3", "-Bc",
+		`import os, lab.solver, lab.mesh
+for module in lab.solver, lab.mesh: print(module.__file__.startswith(os.environ["TREECACHE_PREFIX"]), os.access(module.__file__, os.W_OK))`).wait(t)
+	assert.Equal(t, "True True\nTrue True\n", r.ok(t))
+}
+
+func TestDotsAfterASymlinkInASearchPathLeadWhereTheKernelTakesThem(t *testing.T) {
+	t.Parallel()
+	top := t.TempDir()
+	shell(t, top, `mkdir -p bin new/bin new/run; ln -s new/run current; cp /bin/false bin/solver; cp /usr/bin/printenv new/bin/solver`)
+	for flag, libraries := range map[string]string{"--path": "/current/../lib", "--software": "/new/lib"} {
+		r := startProgram(t, "env", "PATH="+top+"/current/../bin:/usr/bin:/bin", "LD_LIBRARY_PATH="+top+"/current/../lib",
+			treecachePath, "local", "--nodes", "1", flag, top, "--", "solver", "LD_LIBRARY_PATH").wait(t)
+		assert.True(t, strings.HasSuffix(r.ok(t), top+libraries+"\n"), r.stdout)
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/owned"
 )
 
 // writeOutput gives a file that the user has named the content data. If this program was started with
@@ -13,7 +15,7 @@ import (
 func writeOutput(file string, data []byte) error {
 	fd, ok := inheritedOutput(file)
 	if !ok {
-		return os.WriteFile(file, data, 0o600) // it names the user's files
+		return owned.WriteFile(file, data) // it names the user's files
 	}
 	fd, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {

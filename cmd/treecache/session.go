@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/memory"
+	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"
@@ -54,7 +56,7 @@ func (s *session) begin() error {
 		} else if _, other := snapshot.Describe(file); other == nil {
 			err = errors.New("it is a saved snapshot; to use that, name it with --snapshot")
 		}
-		if err != nil {
+		if err := cmp.Or(err, owned.CheckOutput(file)); err != nil {
 			return fmt.Errorf("%s: cannot write %q: %w", flag, file, err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 
 	"kestrel.example/treecache/internal/front/bypass"
@@ -76,6 +77,10 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision mount
 	options := mount.Options{
 		Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Patience: local.Spec.Patience(),
 		Supervision: supervision, SpareCores: cores > 2, Counters: &counters, IsWarmer: helper.Has, LookUp: helper.LookUp,
+	}
+	options.Named = slices.Concat(spec.Software, spec.Paths, spec.Preloads, spec.InPlace, spec.SavedDirs)
+	for _, e := range spec.Environments {
+		options.Environments = append(options.Environments, e.Dirs...)
 	}
 	mounts, err := storage.ReadMounts()
 	if err != nil {

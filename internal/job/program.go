@@ -56,6 +56,8 @@ type Files interface {
 	CanRun(file string) bool
 	// Head returns the start of a file, or "".
 	Head(file string) string
+	// Readlink is as os.Readlink.
+	Readlink(file string) (string, error)
 }
 
 // Inspect describes a command that starts in workDir.
@@ -106,7 +108,11 @@ func (s programSearch) find(name string) string {
 		dirs = filepath.SplitList(s.path)
 	}
 	for _, dir := range dirs {
-		if file := Absolute(Absolute(s.workDir, dir), name); s.CanRun(file) {
+		file := name
+		if !filepath.IsAbs(name) {
+			file = cmp.Or(dir, ".") + "/" + name
+		}
+		if file = Locate(s.workDir, file, s.Readlink); file != "" && s.CanRun(file) {
 			return file
 		}
 	}

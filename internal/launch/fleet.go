@@ -57,6 +57,7 @@ type Fleet struct {
 	relayPort  int    // the first that a relay tries
 	notify     func(format string, args ...any)
 	claim      *scratch.Claim
+	reserved   []*scratch.Claim // see reserve
 	tracker    *tracker
 	verdict    verdict
 
@@ -145,6 +146,11 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		if temporary == "" && !f.tracker.reservationOf(host).Stable {
 			temporary = fmt.Sprintf("%q is taken on %s", scratch.StableName(o.Parent), host)
 		}
+	}
+	if hasStable, err := f.reserve(o.Parent, temporary == ""); err != nil {
+		return err
+	} else if temporary == "" && !hasStable {
+		temporary = fmt.Sprintf("%q is taken on this machine", scratch.StableName(o.Parent))
 	}
 	network, notice := chooseNetwork(present, f.tracker.reservationOf)
 	if notice != "" {
@@ -235,7 +241,7 @@ func (f *Fleet) Stop() error {
 	<-f.ended
 	timeout.Stop()
 	f.kill()
-	return errors.Join(append(f.unclean, f.failure(), f.claim.Remove())...)
+	return errors.Join(append(f.unclean, f.failure(), f.release())...)
 }
 
 // Leave is Stop for a job that has been told to end, whose ranks may be saving their work. The agents serve until
@@ -245,9 +251,9 @@ func (f *Fleet) Leave() error {
 	close(f.stopping)
 	select {
 	case <-f.ended:
-		return errors.Join(append(f.unclean, f.failure(), f.claim.Remove())...)
+		return errors.Join(append(f.unclean, f.failure(), f.release())...)
 	case <-time.After(stopTime + relay.LingerTime(len(f.hosts))):
 		f.notify("the cache goes on until its ranks have ended")
-		return errors.Join(f.verdict.harm(), f.claim.Remove())
+		return errors.Join(f.verdict.harm(), f.release())
 	}
 }

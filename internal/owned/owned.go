@@ -6,6 +6,7 @@
 package owned
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -41,33 +42,39 @@ func Make(dir string) (*os.Root, error) {
 	return Open(dir)
 }
 
-// Open opens a directory of the user's own. Its name may be a symlink only if that is the user's too.
+// Open opens a directory of the user's own. Its name may be a symlink only if that is the user's or root's.
 // What is above it may be anybody's, as in a project's directory, so only the result goes on
 // leading to it, and its path need not. A colleague can also give its name to another of the user's
 // directories, so remove nothing from it but what is known to be treecache's.
 func Open(dir string) (*os.Root, error) {
+	dir, named, err := follow(dir)
+	if err != nil {
+		return nil, err
+	}
+	return openNamed(dir, named)
+}
+
+// follow returns where the last name in path leads, by symlinks of the user's or root's alone.
+func follow(path string) (string, fs.FileInfo, error) {
 	for range maxLinks {
-		dir = strings.TrimRight(dir, "/") // or the kernel would follow a link
-		named, err := os.Lstat(dir)
+		path = cmp.Or(strings.TrimRight(path, "/"), path) // or the kernel would follow a link
+		named, err := os.Lstat(path)
+		if err != nil || named.Mode().Type() != fs.ModeSymlink {
+			return path, named, err
+		}
+		if owner(named) != os.Geteuid() && owner(named) != 0 {
+			return "", nil, anothers(path, named)
+		}
+		target, err := os.Readlink(path)
 		if err != nil {
-			return nil, err
+			return "", nil, err
 		}
-		if named.Mode().Type() != fs.ModeSymlink {
-			return openNamed(dir, named)
-		}
-		if owner(named) != os.Geteuid() {
-			return nil, anothers(dir, named)
-		}
-		target, err := os.Readlink(dir)
-		if err != nil {
-			return nil, err
-		}
-		if parent, _ := filepath.Split(dir); !filepath.IsAbs(target) {
+		if parent, _ := filepath.Split(path); !filepath.IsAbs(target) {
 			target = parent + target
 		}
-		dir = target
+		path = target
 	}
-	return nil, &fs.PathError{Op: "open", Path: dir, Err: syscall.ELOOP}
+	return "", nil, &fs.PathError{Op: "open", Path: path, Err: syscall.ELOOP}
 }
 
 func openNamed(dir string, named fs.FileInfo) (*os.Root, error) {
@@ -109,20 +116,28 @@ func isUsers(dir *os.Root, file fs.FileInfo) bool {
 	return err == nil && owner(made) == owner(file)
 }
 
+// isUsersIn is isUsers for a directory that is not open.
+func isUsersIn(dir string, file fs.FileInfo) bool {
+	if owner(file) == os.Geteuid() {
+		return true
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return false
+	}
+	defer root.Close()
+	return isUsers(root, file)
+}
+
 // File returns an error unless an open file is the user's own.
 func File(f *os.File) error {
 	info, err := f.Stat()
-	if err != nil || owner(info) == os.Geteuid() {
+	if err != nil {
 		return err
 	}
 	path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", f.Fd()))
-	if filepath.IsAbs(path) { // a pipe's is not
-		if dir, err := os.OpenRoot(filepath.Dir(path)); err == nil {
-			defer dir.Close()
-			if isUsers(dir, info) {
-				return nil
-			}
-		}
+	if !isUsersIn(filepath.Dir(path), info) {
+		return foreign(fmt.Sprintf("it belongs to another user (%d)", owner(info)))
 	}
-	return foreign(fmt.Sprintf("it belongs to another user (%d)", owner(info)))
+	return nil
 }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"context"
+	"maps"
 	"path"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/plan/agenda"
 	"kestrel.example/treecache/internal/plan/trace"
 )
@@ -183,6 +185,8 @@ func (r *replay) directories(s *step) map[int]*directory {
 			dirs[n.Dir] = nil
 		}
 	}
+	// The mount shows what is excluded as a symlink, through which a lookup would reach storage from every node.
+	maps.DeleteFunc(dirs, func(number int, _ *directory) bool { return job.WithinAny(r.Dirs[number], p.Spec.Excluded) })
 	// To ask for all at once spares a round trip for each directory on the way.
 	for number := range dirs {
 		for at := r.Dirs[number]; at != "/"; at = path.Dir(at) {

@@ -53,10 +53,23 @@ func (r *Reader) leadsToStorage(table mountTable, m *mount, target string) bool 
 		return false
 	}
 	target = path.Clean(target)
-	if end := table.followLocalLinks(target); table.covering(end).class == shared {
+	end := table.followLocalLinks(target)
+	if table.covering(end).class == shared || table.hasSharedBelow(end) {
 		return !table.system(end)
 	}
-	return r.serves(m) && table.covering(target) == m && !table.system(target)
+	// A job on one machine is served all of its disks.
+	return m.class == local && r.serves(m) && table.covering(target).class == local && !table.system(target) && !strings.HasPrefix(target, "/dev/")
+}
+
+// hasSharedBelow reports whether dir is on the way to a mount of shared storage.
+func (t mountTable) hasSharedBelow(dir string) bool {
+	prefix := strings.TrimSuffix(dir, "/") + "/"
+	for point, m := range t {
+		if m.class == shared && strings.HasPrefix(point, prefix) {
+			return true
+		}
+	}
+	return false
 }
 
 // system reports whether name is in a system directory, and not on some other

@@ -75,8 +75,10 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		child, err = dir.node.Lookup(w, name)
 	}
 	var found item.Entry
+	toSource := false
 	if err == nil {
 		found = child.Entry()
+		toSource = found.IsSymlink() && (found.Shared || !path.IsAbs(found.Target)) && fs.leadsToSource(w, path.Join(dir.path(), name))
 	}
 	w.finish(err, found)
 	if byRank {
@@ -85,6 +87,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	out.EntryValid = forever
 	switch {
 	case err == nil:
+		if toSource {
+			child = onStorage(dir.path(), child)
+		}
 		child, byAll := fs.linkFor(in.Pid, dir, child)
 		if !byAll || byRank && found.IsFile() && !fs.convoy.pass(w.question, fs.beforeWait) {
 			out.EntryValid = 0

@@ -1,10 +1,14 @@
 package mount
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path"
 	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -63,6 +67,34 @@ func (o Options) byPrefix(dir string, link view.Node) (_ view.Node, differs bool
 		return retargeted{link, to, !leaves}, true
 	}
 	return link, false
+}
+
+// leadsToSource reports whether a symlink among an environment's packages leads to code that the user can change, and has not
+// asked to have cached. Under the prefix that would be frozen, with all that it finds from __file__.
+func (fs *fileSystem) leadsToSource(ctx context.Context, link string) bool {
+	if !strings.Contains(link, "/site-packages/") || !job.WithinAny(link, fs.Environments) || job.WithinAny(link, fs.InPlace) {
+		return false
+	}
+	root := fs.inodes.get(fuse.FUSE_ROOT_ID).node
+	end, err := view.RealPath(ctx, root, link)
+	if err == nil && job.WithinAny(end, fs.Named) {
+		return false
+	}
+	code, err := view.Resolve(ctx, root, link)
+	if err != nil {
+		return true // storage may have it, or get it later
+	}
+	e := code.Entry()
+	return e.UID == user || e.Mode&0o022 != 0 || e.Granted&unix.W_OK != 0
+}
+
+// onStorage returns a symlink in dir that leads to storage itself.
+func onStorage(dir string, link view.Node) view.Node {
+	target := link.Entry().Target
+	if !path.IsAbs(target) {
+		target, _ = climb(dir, target)
+	}
+	return retargeted{link, target, false}
 }
 
 // linkFor returns what a thread sees of a child of dir, and whether all see the same.

@@ -32,6 +32,8 @@ type Options struct {
 	InPlace []string
 	// LeavesStorage reports whether the way from a directory to a path ends among this machine's own files. It may be nil.
 	LeavesStorage func(dir, to string) bool
+	// Environments are the directories of the job's environments, and Named all that the job has or was told to cache.
+	Environments, Named []string
 	// Patience is how long a request may take, however many items it needs.
 	Patience time.Duration
 	// SpareCores says that a core may be kept awake for a rank that searches.

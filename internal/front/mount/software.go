@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 
 	"kestrel.example/treecache/internal/job"
 )
@@ -94,5 +95,6 @@ type byName struct{}
 
 var programName = regexp.MustCompile(`/[a-zA-Z_.][^/]*$`)
 
-func (byName) CanRun(file string) bool { return programName.MatchString(file) }
-func (byName) Head(string) string      { return "" }
+func (byName) CanRun(file string) bool         { return programName.MatchString(file) }
+func (byName) Head(string) string              { return "" }
+func (byName) Readlink(string) (string, error) { return "", syscall.EINVAL }

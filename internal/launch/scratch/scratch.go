@@ -27,6 +27,8 @@ import (
 const (
 	// ownerFile holds the owner's process ID, and on a second line its machine. It is written once the lock is held.
 	ownerFile = "owner"
+	// sharedMark is in a directory that launches share.
+	sharedMark = "shared"
 	// unclaimedLife is how long a new directory may wait for its owner.
 	unclaimedLife = time.Hour
 )
@@ -52,6 +54,27 @@ func MakeStable(parent string) *Claim {
 		return nil
 	}
 	c, _ := Make(dir)
+	return c
+}
+
+// ShareStable holds the StableName in parent on a machine that has no node, together with any of the user's
+// other launches from there, so that nobody else can make it. It returns nil if anything else is there.
+func ShareStable(parent string) *Claim {
+	dir := StableName(parent)
+	c := MakeStable(parent)
+	if c == nil {
+		c, _ = lock(dir, unix.LOCK_SH|unix.LOCK_NB)
+	} else if os.Symlink("by launchers", filepath.Join(dir, sharedMark)) != nil || unix.Flock(int(c.dir.Fd()), unix.LOCK_SH) != nil {
+		_ = c.Remove()
+		return nil
+	}
+	if c == nil {
+		return nil
+	}
+	if _, err := os.Lstat(filepath.Join(dir, sharedMark)); err != nil {
+		c.dir.Close()
+		return nil
+	}
 	return c
 }
 
@@ -120,11 +143,15 @@ func lock(dir string, how int) (*Claim, error) {
 }
 
 // Remove unmounts what is below the directory, deletes it, and ends the claim, if there is one.
+// A directory that is shared is left to the last launch that has it.
 func (c *Claim) Remove() error {
 	if c == nil {
 		return nil
 	}
 	defer c.dir.Close()
+	if unix.Flock(int(c.dir.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+		return nil
+	}
 	dir, err := filepath.EvalSymlinks(c.dir.Name())
 	if err != nil {
 		return err

@@ -119,6 +119,9 @@ func (f *finder) CanRun(file string) bool {
 	return true
 }
 
+// Readlink is for job.Inspect.
+func (*finder) Readlink(file string) (string, error) { return os.Readlink(file) }
+
 // Head returns the start of a small regular file, or "". To read part of a large one would cost the job a fetch.
 func (f *finder) Head(file string) string {
 	const small = 64 << 10

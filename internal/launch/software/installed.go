@@ -91,3 +91,5 @@ func (plainFiles) CanRun(file string) bool {
 }
 
 func (plainFiles) Head(string) string { return "" }
+
+func (plainFiles) Readlink(file string) (string, error) { return os.Readlink(file) }

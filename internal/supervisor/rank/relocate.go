@@ -80,6 +80,16 @@ func (m *relocator) Head(file string) string {
 	return job.Head(f)
 }
 
+// Readlink is for job.Inspect and job.Locate.
+func (m *relocator) Readlink(file string) (string, error) {
+	if _, named := job.TreeOf(file, m.Trees); named && !job.WithinAny(file, m.Except) {
+		if target, err := os.Readlink(m.prefix + file); !errors.Is(err, fs.ErrNotExist) {
+			return strings.TrimPrefix(target, m.prefix), err
+		}
+	}
+	return os.Readlink(file)
+}
+
 // cached returns the cheapest way to look at a program. Of an environment, only its own programs are
 // known to be unchanged: a later one may have been made inside it, as conda does in its base.
 func (m *relocator) cached(file string) string {
@@ -164,7 +174,7 @@ func (m *relocator) asExecuted(name string) string {
 
 // code relocates the name of a program or script, unless that was made after the job's snapshot.
 func (m *relocator) code(name string) string {
-	if file := job.Absolute(m.workDir, name); m.Relocates(file, m.program) && m.mode(m.prefix+file).IsRegular() && !m.denies(file) {
+	if file := job.Locate(m.workDir, name, m.Readlink); m.Relocates(file, m.program) && m.mode(m.prefix+file).IsRegular() && !m.denies(file) {
 		return m.prefix + file
 	}
 	return name
@@ -191,7 +201,7 @@ func (m *relocator) setting(setting string) string {
 	var dirs []string
 	for _, dir := range m.plainDirs(value) {
 		// Python alone makes a relative entry absolute.
-		full := job.Absolute(m.workDir, dir)
+		full := job.Locate(m.workDir, dir, m.Readlink)
 		if (filepath.IsAbs(dir) || name == "PYTHONPATH" && dir != "") && m.Relocates(full, m.program) {
 			dir = m.prefix + full
 		}
