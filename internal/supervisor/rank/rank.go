@@ -3,6 +3,7 @@ package rank
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -73,7 +74,7 @@ func firstLine(path string) string {
 
 // interpreterOf returns the program that a script's #! line names, or "".
 func interpreterOf(command string) string {
-	path, _ := exec.LookPath(command)
+	path, _ := Find(command)
 	rest, isScript := strings.CutPrefix(firstLine(path), "#!")
 	if words := strings.FieldsFunc(rest, func(r rune) bool { return strings.ContainsRune(" \t\n", r) }); isScript && len(words) > 0 {
 		return words[0]
@@ -83,8 +84,17 @@ func interpreterOf(command string) string {
 
 // Find looks for a program as a shell does.
 func Find(name string) (string, error) {
+	if !strings.Contains(name, "/") {
+		// LookPath would shorten each ".." in PATH by the text, which after a symlink leads elsewhere.
+		for _, dir := range filepath.SplitList(os.Getenv("PATH")) {
+			if path, err := exec.LookPath(cmp.Or(dir, ".") + "/" + name); err == nil {
+				return path, nil
+			}
+		}
+		return "", &StartError{name, exec.ErrNotFound}
+	}
 	path, err := exec.LookPath(name)
-	if err != nil && !errors.Is(err, exec.ErrDot) {
+	if err != nil {
 		return "", &StartError{name, errors.Unwrap(err)}
 	}
 	return path, nil
