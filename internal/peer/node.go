@@ -134,9 +134,12 @@ func (n *node) run(control, peers net.Listener) error {
 		go n.watchLink()
 		go n.answerSpeedTests()
 	}
-	for {
+	for lossy := n.store.Lossy(); ; {
 		select {
 		case <-n.followLeader():
+		case <-lossy:
+			lossy = nil
+			n.do(n.core.Keeper.Distrust)
 		case <-n.ctx.Done():
 			return nil
 		}

@@ -74,7 +74,7 @@ type Keeper struct {
 	backlog int64
 	// declineUntil is when this node takes new copies again, after it has found its link slow.
 	declineUntil health.Beats
-	// distrusted says that a peer has seen this node reboot too often.
+	// distrusted says that a peer has seen this node reboot too often, or that its cache has lost a copy.
 	distrusted bool
 	// entrusted holds what the root has fetched and no keeper has confirmed.
 	entrusted ordered.Map[*trust, *trust]
@@ -104,6 +104,13 @@ func (k *Keeper) Peeked(from topology.Node, id item.ID) {
 	}
 }
 
+// Distrust has this node keep only what no other has room for, and hand on what it has taken already.
+func (k *Keeper) Distrust() {
+	if !k.distrusted {
+		k.distrusted, k.mending.due = true, true
+	}
+}
+
 // Holds reports whether this node keeps an item. A copy in transit can go at any time.
 func (k *Keeper) Holds(id item.ID) bool {
 	c := k.room.copies[id]
@@ -124,5 +131,5 @@ func (k *Keeper) Tick() {
 // Busy reports whether the Keeper needs ticks.
 func (k *Keeper) Busy() bool {
 	m := &k.mending
-	return k.entrusted.Len() > 0 || m.due || m.todo.Len() > 0 || k.Health.Now() < max(m.againAt, k.declineUntil)
+	return k.entrusted.Len() > 0 || m.due || m.todo.Len() > 0 || m.declined.Len() > 0 || k.Health.Now() < max(m.againAt, k.declineUntil)
 }

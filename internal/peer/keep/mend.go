@@ -33,6 +33,10 @@ type mending struct {
 	// short holds the items for whose next copy this node found no taker.
 	short   [protocol.Stakes]ordered.Map[item.ID, *kept]
 	retries int
+	// declined holds the items that a keeper has passed over only for now, as one with a slow
+	// link does. Nothing says when that ends, so those still short at declinedUntil are mended then.
+	declined      ordered.Map[item.ID, *kept]
+	declinedUntil health.Beats
 }
 
 func (k *Keeper) watch(node topology.Node) {
@@ -77,6 +81,9 @@ func (k *Keeper) noteShort(id item.ID, short bool) {
 		return
 	}
 	m := &k.mending
+	if !short {
+		m.declined.Delete(id)
+	}
 	queue := &m.short[c.stake]
 	switch was := queue.Get(id) != nil; {
 	case short:
@@ -88,6 +95,16 @@ func (k *Keeper) noteShort(id item.ID, short bool) {
 		m.retries = retryPatrols
 		k.retry(c.stake)
 		k.retry(c.stake)
+	}
+}
+
+// noteDeclined is told of an item that a keeper which is up has not taken, though it may have room.
+func (k *Keeper) noteDeclined(id item.ID) {
+	if m, c := &k.mending, k.room.copies[id]; c != nil {
+		if m.declined.Len() == 0 {
+			m.declinedUntil = k.Health.Now() + health.ShunFor + health.Doubt
+		}
+		m.declined.Push(id, c)
 	}
 }
 
@@ -114,6 +131,13 @@ func (k *Keeper) tickMending() {
 		m.due, m.partners = false, ordered.Map[topology.Node, *int]{}
 		for rank := range slices.Backward(k.room.queues[:]) {
 			for _, c := range k.room.queues[rank].All() {
+				k.mend(c)
+			}
+		}
+	}
+	if m := &k.mending; k.Health.Now() >= m.declinedUntil {
+		for id, c := range m.declined.All() {
+			if m.declined.Delete(id); k.room.copies[id] == c && m.short[c.stake].Get(id) != nil {
 				k.mend(c)
 			}
 		}

@@ -72,6 +72,8 @@ func (k *Keeper) offer(o protocol.Offer, trustedOnly bool, done func(protocol.Pl
 			o.Reluctant = append(slices.Clip(o.Reluctant), node)
 		case outcome == call.Refused && node != k.Self:
 			k.full[refusal{node, rankOf(o)}] = o.Size
+		case outcome == call.Lost && !k.Health.Doubts(node):
+			k.noteDeclined(o.ID)
 		}
 		k.offer(o, trustedOnly, done)
 	}
@@ -80,6 +82,9 @@ func (k *Keeper) offer(o protocol.Offer, trustedOnly bool, done func(protocol.Pl
 	case node == k.Self:
 		k.Offered(o, reply)
 	case k.Health.Verdict(node) != health.Up, full && o.Size >= least && o.Fresh && !o.Force:
+		if k.Health.Verdict(node) == health.Slow {
+			k.noteDeclined(o.ID)
+		}
 		k.offer(o, trustedOnly, done)
 	default:
 		o.Reboots = k.Health.Reboots(node)
@@ -90,8 +95,8 @@ func (k *Keeper) offer(o protocol.Offer, trustedOnly bool, done func(protocol.Pl
 
 // Offered takes a copy of an item if there is room for it, and places the copies that follow.
 func (k *Keeper) Offered(o protocol.Offer, reply call.Reply) {
-	if o.Reboots > trustedReboots && !k.distrusted {
-		k.distrusted, k.mending.due = true, true // it may have taken copies already
+	if o.Reboots > trustedReboots {
+		k.Distrust()
 	}
 	o.Reboots = 0
 	switch {

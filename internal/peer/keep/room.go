@@ -204,7 +204,7 @@ func (r *room) giveWay(c *kept) (freed int) {
 		r.file(c, sole)
 		return 0
 	}
-	if r.giveUp(c.id); c.rank > surplus && c.rank < sole {
+	if r.giveUp(c.id); c.rank > surplus && c.rank < sole || c.rank == spareVital {
 		r.misplaced(c) // another node may have room
 	}
 	return c.size

@@ -27,6 +27,7 @@ const (
 // A setup describes a job. Zero fields have defaults.
 type setup struct {
 	nodes, fanOut int
+	allowed       int // fetches of each item
 	cache         int64
 	// linkRate is the bytes that a node can send in a second, and storageRate the operations.
 	linkRate, storageRate int
@@ -95,6 +96,7 @@ func plan(t *testing.T, s setup) *world {
 	or(&s.linkRate, 2500e6)
 	or(&s.storageRate, 2000)
 	or(&s.fileOps, 1)
+	or(&s.allowed, maxFetches)
 	s.cache, s.latency = cmp.Or(s.cache, GiB), cmp.Or(s.latency, 100*time.Microsecond)
 	hosts := make([]string, s.nodes)
 	for i := range hosts {
@@ -104,7 +106,7 @@ func plan(t *testing.T, s setup) *world {
 		T: t, setup: s, random: rand.New(rand.NewPCG(s.seed, 1)), sizes: map[item.ID]int{},
 		topology: topology.New(hosts, s.fanOut, 8, salt), hosts: hosts,
 		fileServer: newFileServer(), answers: map[item.ID]item.Answer{}, tasks: map[*task]bool{},
-		spec: job.Spec{StorageCalls: job.DefaultStorageCalls, MaxFetches: maxFetches, Ranks: s.nodes},
+		spec: job.Spec{StorageCalls: job.DefaultStorageCalls, MaxFetches: s.allowed, Ranks: s.nodes},
 	}
 	t.Cleanup(func() {
 		for task := range w.tasks {
@@ -196,7 +198,7 @@ func (n *node) spawn() {
 	n.core = core.New(core.Config{Self: n.self, Topology: n.topology, Nonce: n.random.Uint64() >> 1, Network: n, Cache: n.cache, Host: n})
 	defer n.borrowLog()()
 	n.ledger = ledger.NewCore(ledger.Config{
-		Self: n.self, Hosts: n.hosts, MaxFetches: maxFetches, Region: n.memory, Incarnation: uint32(n.life), Log: slog.New(slog.DiscardHandler),
+		Self: n.self, Hosts: n.hosts, MaxFetches: n.allowed, Region: n.memory, Incarnation: uint32(n.life), Log: slog.New(slog.DiscardHandler),
 		Send: func(to topology.Node, msg []byte) {
 			if n.ledgerMessages++; ledger.IsReply(msg) {
 				n.Answer(to, protocol.OpLedger, msg)

@@ -170,6 +170,9 @@ func (s *Store) load(a *account) error {
 	s.mu.Lock()
 	if err != nil {
 		if wanted() {
+			if a.class() == Last {
+				s.noteLoss()
+			}
 			s.vacate(a, &s.tiers[onDisk])
 		}
 		return nil

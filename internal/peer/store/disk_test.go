@@ -174,6 +174,7 @@ func TestADiskThatFailsOrLiesGivesMissesAndIsUsedAgain(t *testing.T) {
 		synctest.Wait()
 		require.ErrorIs(t, f.Load(t.Context(), idOf(0)), ErrAbsent)
 		require.True(t, f.Evicted(idOf(0)))
+		<-f.Lossy()
 		d.broken.Store(false)
 		time.Sleep(2 * Patience)
 		clear(d.bytes[len(d.bytes)/8:])

@@ -20,6 +20,9 @@ type Store struct {
 	disk disk
 	// raising lets one call at a time make room for a last copy. It is taken before mu.
 	raising sync.Mutex
+	// lossy is closed by the first call of noteLoss.
+	lossy    chan struct{}
+	noteLoss func()
 
 	// mu guards the fields below, and all that is written in the tables but marks and
 	// stamps. Bytes are copied without it, and readers never take it.
@@ -39,7 +42,8 @@ func Open(local job.Local, memory *os.File) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{Reader: r, accounts: make([]*account, len(r.segments))}
+	s := &Store{Reader: r, accounts: make([]*account, len(r.segments)), lossy: make(chan struct{})}
+	s.noteLoss = sync.OnceFunc(func() { close(s.lossy) })
 	s.freed.L = &s.mu
 	s.disk.init(local.Disk)
 	for l := range media {
@@ -72,6 +76,9 @@ func Open(local job.Local, memory *os.File) (*Store, error) {
 	}
 	return s, nil
 }
+
+// Lossy is closed once a last copy has been found damaged or unreadable. Others may be too, unread.
+func (s *Store) Lossy() <-chan struct{} { return s.lossy }
 
 // homes returns the one or two segments that hold row's item, or none if it is not live.
 func (s *Store) homes(row *slot) []*account {
@@ -299,6 +306,9 @@ func (s *Store) Append(dst []byte, id item.ID) ([]byte, error) {
 		return out, nil
 	}
 	if row, _ := s.live(id); s.InMemory(id) {
+		if s.Class(id) == Last {
+			s.noteLoss()
+		}
 		s.forget(row)
 	}
 	return nil, ErrAbsent
