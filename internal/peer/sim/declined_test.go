@@ -18,7 +18,7 @@ func TestCopiesThatSlowNodesDeclinedAreMadeOnceTheyAreWellAgain(t *testing.T) {
 		input := w.files("input", 8*64/4, item.ChunkSize)
 		for i := 1; i < len(w.all); i += 2 {
 			n := w.all[i]
-			n.in(n.process, func() { n.process.core.Keeper.Decline(health.ShunFor) })
+			n.in(n.process, func() { n.core.Keeper.Decline(health.ShunFor) })
 		}
 		w.readAgain(input)
 		w.wait(3 * health.ShunFor.Duration())
