@@ -13,4 +13,4 @@ On FUSE storage that remembers a missing name, the very first two saves from dif
 
 **Test.** `TestASlowSaveDoesNotUndoALaterOne`, `TestOfSavesThatEndTogetherTheLatestStays`, `TestASaveThatWasKilledAtItsLastStepHoldsNobodyUp`, seen to fail without the fix.
 
-**Tried and wrong.** Nothing that was built. `flock` was rejected since it may be local to a machine, and a lock directory since a killed save leaves it behind.
+**Tried and wrong.** At first every save took its turn at once. Four saves on two NFS clients then lost about 20 turns to each other, so a save now waits up to 10 s for one that it sees publishing. `flock` was rejected since it may be local to a machine, and a lock directory since a killed save leaves it behind.

@@ -32,36 +32,48 @@ type Obsolete struct {
 // It returns them, and the replaced versions that it kept. A version stays while any symlink
 // beside file leads to it.
 func Prune(file string, grace time.Duration) (removed, kept []Obsolete, err error) {
-	err = withObsolete(file, func(s store, old Obsolete) error {
-		name := filepath.Base(old.Path)
-		if kindOf(name) == whole && time.Since(old.Since) < grace {
-			kept = append(kept, old)
-			return nil
-		}
-		switch err := s.Remove(name); {
-		case err == nil:
-			removed = append(removed, old)
-		case !errors.Is(err, fs.ErrNotExist): // another prune may have been quicker
-			return err
-		}
-		if kindOf(name) == whole {
-			_ = s.Remove(replaced.beside(name))
+	err = withObsolete(file, func(s store, obsolete []Obsolete) error {
+		defer s.removeStrayNotes()
+		for _, old := range obsolete {
+			if name := filepath.Base(old.Path); kindOf(name) == whole && time.Since(old.Since) < grace {
+				kept = append(kept, old)
+			} else if err := s.Remove(name); err == nil {
+				removed = append(removed, old)
+			} else if !errors.Is(err, fs.ErrNotExist) { // another prune may have been quicker
+				return err
+			}
 		}
 		return nil
 	})
 	return removed, kept, err
 }
 
+func (s store) removeStrayNotes() {
+	entries, _ := s.list() // they do no harm
+	for _, e := range entries {
+		if kindOf(e.Name()) == replaced && s.lacks(whole.beside(e.Name())) {
+			_ = s.Remove(e.Name())
+		}
+	}
+}
+
+func (s store) lacks(name string) bool {
+	_, err := s.Lstat(name)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // ObsoleteBytes returns how much Prune could remove, given time.
 func ObsoleteBytes(file string) (total int64, err error) {
-	err = withObsolete(file, func(_ store, old Obsolete) error {
-		total += old.Size
+	err = withObsolete(file, func(_ store, obsolete []Obsolete) error {
+		for _, old := range obsolete {
+			total += old.Size
+		}
 		return nil
 	})
 	return total, err
 }
 
-func withObsolete(file string, do func(store, Obsolete) error) error {
+func withObsolete(file string, do func(store, []Obsolete) error) error {
 	dir, err := owned.Open(Dir(file))
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = os.Lstat(file)
@@ -73,10 +85,10 @@ func withObsolete(file string, do func(store, Obsolete) error) error {
 	defer dir.Close()
 	s := store{dir, file}
 	obsolete, err := s.obsolete()
-	for i := 0; i < len(obsolete) && err == nil; i++ {
-		err = do(s, obsolete[i])
+	if err != nil {
+		return err
 	}
-	return err
+	return do(s, obsolete)
 }
 
 func (s store) obsolete() (obsolete []Obsolete, _ error) {
@@ -94,7 +106,7 @@ func (s store) obsolete() (obsolete []Obsolete, _ error) {
 		case kindOf(name) == partial && time.Since(info.ModTime()) > abandonedAfter:
 			obsolete = append(obsolete, Obsolete{filepath.Join(Dir(s.file), name), info.Size(), info.ModTime()})
 		case kindOf(name) == whole:
-			if _, err := s.Lstat(pending.beside(name)); errors.Is(err, fs.ErrNotExist) && !newest {
+			if !newest && s.lacks(pending.beside(name)) {
 				idle = append(idle, info)
 			}
 			newest = false

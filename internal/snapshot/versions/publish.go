@@ -9,6 +9,7 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +28,9 @@ var (
 
 	errLostTurn = errors.New("other saves keep taking its turn")
 )
+
+// A save leaves another its turn for longestTurn, and waits for one of its own for longestWait.
+const longestTurn, longestWait = 10 * time.Second, 5 * time.Minute
 
 // Publish makes the draft, which must be complete and synced, the version that the snapshot's
 // name leads to, unless that is of a later instant. Each step is on disk before the next is taken.
@@ -54,12 +58,15 @@ func (d *Draft) Publish() error {
 	}
 	defer parent.Close()
 
-	const mostTurns = 20
-	for turn := range time.Duration(mostTurns) {
-		if err = d.takeTurn(label, dir, parent); !errors.Is(err, errLostTurn) {
+	giveUp := time.Now().Add(longestWait)
+	for pause := 20 * time.Millisecond; ; pause = min(2*pause, longestTurn/4) {
+		if err = d.checkTurn(label); err == nil {
+			err = d.takeTurn(label, dir, parent)
+		}
+		if !errors.Is(err, errLostTurn) || time.Now().After(giveUp) {
 			break
 		}
-		time.Sleep(mathrand.N((turn + 1) * (turn + 1) * 20 * time.Millisecond))
+		time.Sleep(mathrand.N(pause))
 	}
 	if err != nil {
 		return err
@@ -68,6 +75,23 @@ func (d *Draft) Publish() error {
 		return fmt.Errorf("%w: %w", ErrUnsynced, err)
 	}
 	return nil
+}
+
+// checkTurn returns errLostTurn while another save is publishing, and any reason not to publish that
+// shows already. Nothing depends on it, but many saves would otherwise keep undoing each other's turns.
+func (d *Draft) checkTurn(label snapshot.Info) error {
+	current, err := present(d.store.file)
+	if err := cmp.Or(err, d.checkLater(current, label)); err != nil {
+		return err
+	}
+	entries, err := d.store.list()
+	for _, e := range entries {
+		stamp, _, _ := strings.Cut(e.Name(), "-")
+		if began, _ := time.Parse(stampLayout, stamp); kindOf(e.Name()) == pending && time.Since(began).Abs() < longestTurn {
+			return errLostTurn
+		}
+	}
+	return err
 }
 
 // takeTurn tries once to publish. Its link is its lock: a save makes its own, removes all

@@ -125,6 +125,11 @@ func TestOfSavesThatEndTogetherTheLatestStays(t *testing.T) {
 		}
 		all.Wait()
 		assert.EqualValues(t, 7, secondOf(t, file))
+		_, _, err := Prune(file, 0)
+		require.NoError(t, err)
+		left, err := os.ReadDir(Dir(file))
+		require.NoError(t, err)
+		assert.Len(t, left, 1)
 	}
 }
 
