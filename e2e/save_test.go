@@ -169,6 +169,13 @@ func TestASnapshotOutlivesTheDirectoriesAboveItsTree(t *testing.T) {
 	treecache(t, "snapshot", "save", env, "--out", top+"/env.snap").ok(t)
 	shell(t, top, "rm -r scratch")
 	assert.Equal(t, "env\nhello\n", runLocal(t, 1, "cd $TREECACHE_PREFIX"+top+"; ls scratch/me; scratch/me/env/bin/tool hello", "--snapshot", top+"/env.snap").ok(t))
+
+	require.NoError(t, os.MkdirAll(env, 0o755))
+	run := func(program string) result {
+		return treecache(t, "run", "--cache-size", "64MiB", "--snapshot", top+"/env.snap", "--", env+"/bin/"+program, "hello")
+	}
+	assert.Equal(t, "hello\n", run("tool").ok(t))
+	assert.Equal(t, 127, run("absent").code)
 }
 
 func TestSharedSavesOnRealNFS(t *testing.T) {

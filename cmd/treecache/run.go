@@ -66,7 +66,8 @@ After "treecache start", this uses the cache that is running, and takes no flags
 var errInterrupted = errors.New("interrupted")
 
 func (f *launchFlags) run(ctx context.Context, command []string) error {
-	if _, err := rank.Find(command[0]); err != nil && !strings.Contains(command[0], "{treecache") {
+	inCache := strings.Contains(command[0], "{treecache") || len(f.Snapshots) > 0 && strings.Contains(command[0], "/")
+	if _, err := rank.Find(command[0]); err != nil && !inCache {
 		return err
 	}
 	fleet, err := f.startForSteps(ctx, command)

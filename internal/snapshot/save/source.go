@@ -152,6 +152,14 @@ func (s *source) scan(ctx context.Context) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The top's names are pinned, and those of a pin that changes around the instant are not exact.
+	var now unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, s.dir, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, &now); err != nil {
+		return nil, &os.PathError{Op: "stat", Path: s.dir, Err: err}
+	}
+	if entry.Ctime != (item.Timestamp{Sec: now.Ctime.Sec, Nsec: now.Ctime.Nsec}) {
+		return nil, s.changed(s.dir)
+	}
 	top := &node{Record: format.Record{Entry: entry}, listed: item.Name{Name: s.dir}, hasEntry: true}
 	for level := []*node{top}; len(level) > 0; {
 		var next []*node
