@@ -42,7 +42,7 @@ await test -e compared
 			}
 			ways, err := filepath.Glob(c.shared + "/seen/*.plain")
 			require.NoError(t, err)
-			require.Len(t, ways, 10)
+			require.Len(t, ways, 12)
 			for _, way := range ways {
 				seen := func(how string) string {
 					text, err := os.ReadFile(strings.TrimSuffix(way, "plain") + how)

@@ -28,8 +28,8 @@ func TestAKilledLauncherTakesItsCacheWithIt(t *testing.T) {
 as-user treecache run --hosts hosts -- sh -c 'touch started; exec sleep 600' &
 await test -e started
 leftovers >running
-kill -KILL $(cat /tmp/treecache-job-*/owner)
-alone() { [ "$(leftovers | grep -cv launcher)" = 0 ] && ! pgrep -f 'sleep 600$'; }
+kill -KILL $(head -n1 /tmp/treecache-job-*-launcher/owner)
+alone() { [ "$(leftovers)" = "$(ls -d /tmp/treecache-*)" ] && ! pgrep -f 'sleep 600$'; }
 await alone >/dev/null
 as-user treecache run -q -- true`)
 	assert.Contains(t, c.file(t, "running"), "fuse.treecache")

@@ -19,6 +19,7 @@ func init() {
 		state, workDir string
 		slot, shell    int
 		onStorage      []string
+		asSrun         bool
 	)
 	c := &cobra.Command{
 		Use:   "exec --dir STATE [--slot I] -- COMMAND...",
@@ -50,6 +51,11 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 			if len(onStorage) > 0 {
 				settings = []string{rank.OnStorageVariable + "=" + strings.Join(onStorage, ":")}
 			}
+			if asSrun {
+				var setting string
+				command, setting = rank.AsSrun(command)
+				settings = append(settings, setting)
+			}
 			args, environ, err := rank.Prepare(dir, node, command, settings...)
 			if err != nil {
 				return err
@@ -66,5 +72,7 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 	_ = c.Flags().MarkHidden("on-storage")
 	c.Flags().IntVar(&shell, launch.EnvironFlag, 0, "a child that has the command's environment")
 	_ = c.Flags().MarkHidden(launch.EnvironFlag)
+	c.Flags().BoolVar(&asSrun, "as-srun", false, "name the program as srun would have")
+	_ = c.Flags().MarkHidden("as-srun")
 	rootCommand.AddCommand(c)
 }

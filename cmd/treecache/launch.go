@@ -51,7 +51,7 @@ func (f *launchFlags) check() error {
 	case strings.TrimSpace(f.remoteShell) == "":
 		return errors.New("--remote-shell is empty")
 	}
-	return supervisor.Load{}.Check() // the launcher runs no node
+	return errors.Join(supervisor.CheckCacheSize(int64(f.cacheSize), int64(f.cacheMemory)), supervisor.Load{}.Check()) // the launcher runs no node
 }
 
 // start plans a job for command, which may be nil, and starts its cache.

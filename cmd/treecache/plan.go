@@ -9,6 +9,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 func init() {
@@ -40,6 +41,9 @@ This is for launchers of your own. "treecache run" does it for you.`,
 			}
 			if ranks < 0 {
 				return fmt.Errorf("--ranks must be 1 or more, not %d", ranks)
+			}
+			if err := supervisor.CheckCacheSize(0, int64(flags.cacheMemory)); err != nil {
+				return err
 			}
 			flags.Ranks = ranks * len(hosts) * perHost
 			spec, err := flags.plan(nodesOn(hosts, perHost), command)

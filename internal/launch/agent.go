@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/owned"
@@ -39,8 +40,17 @@ type AgentSettings struct {
 	Interface string
 	// CacheSize is each node's, or 0 to suit the machine.
 	CacheSize int64
-	// Stable has the agent try to reserve the user's stable prefix. Start sets it.
+
+	// Start sets the rest.
+
+	// Stable has the agent try to reserve the user's stable prefix.
 	Stable bool
+	// RelayPort is the first port that its relay tries.
+	RelayPort int
+	// Variables are those of the launcher's that nodes go by. No remote shell or step passes them on.
+	Variables map[string]string `json:",omitempty"`
+	// Seeds gives a seed the relays of the others, with which it tries its networks.
+	Seeds []string `json:",omitempty"`
 }
 
 // An Agent runs one host's nodes for a launcher.
@@ -59,6 +69,9 @@ type Agent struct {
 func (a Agent) Run(input io.Reader, output io.Writer) bool {
 	_ = os.Chdir("/")                   // a remote shell starts in the user's home, on shared storage
 	_ = os.Unsetenv(job.PrefixVariable) // ranks are known by it, so one that an earlier launch left would make the nodes look like ranks
+	for name, value := range a.Variables {
+		_ = os.Setenv(name, value) // it was valid for the launcher
+	}
 	say := func(s stage, detail string) { fmt.Fprintln(output, tagOf(a.Dir).line(message{s, a.Host, detail})) }
 	claim, err := scratch.Take(a.Dir)
 	if err == nil {
@@ -113,9 +126,9 @@ func (a Agent) serve(input io.Reader, say, report func(stage, string)) (err erro
 		}
 	}()
 	ctx, parcels := readInput(input)
-	o := reservation{Address: address, RelayPort: relayListener.Addr().(*net.TCPAddr).Port, Stable: stable != nil, Seed: len(sources) == 0}
+	o := reservation{Address: address, RelayPort: relayListener.Addr().(*net.TCPAddr).Port, Stable: stable != nil}
 	if _, isName := netip.ParseAddr(address.Host); isName != nil { // or else the user has chosen the network
-		o.Faster = r.Faster(ctx)
+		o.Faster, o.Partner = r.Faster(ctx, a.Seeds)
 	}
 	say(listening, o.String())
 
@@ -214,14 +227,32 @@ func (a AgentSettings) Listen(host string) (address job.Address, listener *os.Fi
 	}
 }
 
-// relayPort is the last of the job's ports, out of the way of nodes', which go up from the first.
-func (a AgentSettings) relayPort() int { return min(a.Port+portTries-1, math.MaxUint16) }
+// complete fills in what the user has not chosen, for a job on hosts.
+func (a *AgentSettings) complete(hosts []hostlist.Host) {
+	a.Variables = map[string]string{}
+	for _, name := range []string{"TREECACHE_LOG", "SLURM_JOB_ID", "PBS_JOBID"} {
+		if value := os.Getenv(name); value != "" {
+			a.Variables[name] = value
+		}
+	}
+	// The last of the job's ports is out of the way of nodes', which go up from the first, unless the host file names it.
+	named := map[int]bool{}
+	for _, h := range hosts {
+		named[h.Port] = true
+	}
+	step := 1
+	for a.RelayPort = min(a.Port+portTries-1, math.MaxUint16); named[a.RelayPort]; a.RelayPort += step {
+		if a.RelayPort == math.MaxUint16 {
+			step = -1
+		}
+	}
+}
 
 // listenForRelay listens on every interface, since other hosts may know this one only by its name.
 func (a AgentSettings) listenForRelay() (net.Listener, error) {
-	for port := a.relayPort(); ; port-- {
+	for port := a.RelayPort; ; port-- {
 		l, err := net.Listen("tcp", fmt.Sprint(":", port))
-		if !errors.Is(err, syscall.EADDRINUSE) || port == a.relayPort()-portTries+1 {
+		if !errors.Is(err, syscall.EADDRINUSE) || port == a.RelayPort-portTries+1 {
 			return l, err
 		}
 	}

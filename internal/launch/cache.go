@@ -112,7 +112,7 @@ func (c Cache) Environ() []string {
 	environ := slices.Concat(job.Fill(os.Environ(), c.Prefix), c.Variables(), []string{"PALS_TRANSFER=false"})
 	// mpirun starts a daemon on each node, which loads most of Open MPI, so that is wrapped like a
 	// rank. mpirun splits these settings at spaces. They go first, so that any of the user's own win.
-	if wrapper := c.wrapper(""); c.OpenMPI && !c.lacksHosts() && !strings.Contains(strings.Join(wrapper, ""), " ") {
+	if wrapper := c.wrapper(); c.OpenMPI && !c.lacksHosts() && !strings.Contains(strings.Join(wrapper, ""), " ") {
 		agent := strings.Join(wrapper, " ")
 		return append([]string{orteAgent + "=" + agent + " orted", prteAgent + "=" + agent + " prted"}, environ...)
 	}
@@ -120,14 +120,11 @@ func (c Cache) Environ() []string {
 }
 
 // wrapper returns the words that go before each program that is launched. They run `treecache exec`,
-// which waits for the host's node, enters workDir unless that is "", and then becomes the program.
-func (c Cache) wrapper(workDir string) []string {
-	options := []string{"--dir", c.Dir}
+// which waits for the host's node, and then becomes the program.
+func (c Cache) wrapper(options ...string) []string {
+	options = append([]string{"--dir", c.Dir}, options...)
 	for _, env := range c.OnStorage {
 		options = append(options, "--on-storage", env)
-	}
-	if workDir != "" {
-		options = append(options, "--chdir", workDir)
 	}
 	if c.lacksHosts() {
 		return slices.Concat(c.lateExec(), options, []string{"--"})
@@ -156,7 +153,14 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	command = job.Fill(command, c.Prefix)
 	line, err := cmdline.Parse(command)
 	workDir := c.cachedWorkDir(line)
-	wrapper := c.wrapper(workDir)
+	var options []string
+	if workDir != "" {
+		options = append(options, "--chdir", workDir)
+	}
+	if mark := slices.Index(command, ExecMark); line.Srun && (mark < 0 || slices.Contains(line.Programs, mark)) {
+		options = append(options, "--as-srun")
+	}
+	wrapper := c.wrapper(options...)
 	if line.WorkDir != "" && c.lacksHosts() && err == nil {
 		holdBackPWD()
 	}

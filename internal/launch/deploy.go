@@ -3,6 +3,7 @@ package launch
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net"
 	"slices"
@@ -50,15 +51,20 @@ func isOwn(path string) string {
 	return `[ -O "` + path + `" ] && if [ -L "` + path + `" ]; then false; fi`
 }
 
-// bootstrap returns the command that starts an agent at a place in tree, or a seed if that is empty.
+// bootstrap returns the command that starts an agent at a place in tree. One with no Seeds starts a seed, and its Sources are the other seeds.
 // An empty host and place are left to Slurm.
 func (f *Fleet) bootstrap(host, place string, tree relay.Tree) []string {
 	shell := []string{"/bin/sh", "-c", prologue + receive + epilogue}
 	if tree.Seeds > 0 {
 		shell = []string{"/bin/bash", "--norc", "-pc", prologue + pause + relay.FetchScript + epilogue}
 	}
+	settings := f.settings
+	if tree.Seeds == 0 {
+		settings.Seeds, tree.Sources = tree.Sources, nil
+	}
+	encoded, _ := json.Marshal(settings) // never fails
 	return slices.Concat(shell, []string{
-		"treecache", f.Dir, programName, strconv.Itoa(len(f.executable)), f.sha256, f.settings, host, place, strconv.Itoa(tree.Seeds),
+		"treecache", f.Dir, programName, strconv.Itoa(len(f.executable)), f.sha256, string(encoded), host, place, strconv.Itoa(tree.Seeds),
 	}, tree.Sources)
 }
 
@@ -70,7 +76,7 @@ func (f *Fleet) deploy(ctx context.Context) {
 	}
 }
 
-// startSeeds returns the relays of the seeds that have started, and the hosts that it has not tried.
+// startSeeds returns the relays of the seeds that have started and then of those that still may, and the hosts that it has not tried.
 func (f *Fleet) startSeeds(ctx context.Context) (relays, rest []string) {
 	rest = slices.Clone(f.hosts)
 	var (
@@ -85,20 +91,25 @@ func (f *Fleet) startSeeds(ctx context.Context) (relays, rest []string) {
 		}
 		switch {
 		case len(started) > 0 && (pending == 0 || time.Since(first) > seedWait):
-			for _, host := range started {
-				o := f.tracker.reservationOf(host)
-				relays = append(relays, f.relayAddress(o.Host, o.RelayPort))
+			for _, host := range seeds {
+				if _, may := f.tracker.sift([]string{host}, listening); may > 0 && !slices.Contains(started, host) {
+					started = append(started, host)
+				}
 			}
+			relays = f.relaysOf(started)
 			f.tracker.skip(seeds)
 			return relays, rest
 		case len(started) > 0 || pending > 0 && time.Since(began) < stragglerWait:
 		case rounds < seedRounds && len(rest) > 0:
-			// Neighbours fail together, so seeds lie far apart. Each is to have a child, which tries its networks.
-			for i := min(mostSeeds, max(1, len(rest)/2)); i > 0; i-- {
+			// Neighbours fail together, so seeds lie far apart. In a small job, losing them all is losing the majority.
+			old := len(seeds)
+			for i := min(mostSeeds, (len(rest)+1)/2); i > 0; i-- {
 				at := (i - 1) * len(rest) / mostSeeds
 				host := rest[at]
 				seeds, rest = append(seeds, host), slices.Delete(rest, at, at+1)
-				f.startAgent(ctx, host, "0", relay.Tree{})
+			}
+			for i := old; i < len(seeds); i++ {
+				f.startAgent(ctx, seeds[i], "0", relay.Tree{Sources: f.relaysOf(slices.Concat(seeds[:i], seeds[i+1:]))})
 			}
 			rounds, began = rounds+1, time.Now()
 		case pending == 0:
@@ -115,24 +126,17 @@ func (f *Fleet) startAgent(ctx context.Context, host, place string, tree relay.T
 	f.spawned.Go(func() { f.runAgents(c, []string{host}, tree.Seeds == 0, nil) })
 }
 
-// tree returns the tree that leads from the relays of seeds to hosts, which are expected at the usual port.
+// tree returns the tree that leads from the relays of seeds to hosts.
 func (f *Fleet) tree(seeds, hosts []string) relay.Tree {
-	relays := make([]string, len(hosts))
-	for i, host := range hosts {
-		relays[i] = f.relayAddress(host, f.relayPort)
-	}
-	return relay.NewTree(seeds, relays)
+	return relay.NewTree(seeds, f.relaysOf(hosts))
 }
 
-// relays returns where each host has its relay, or is expected to.
-func (f *Fleet) relays() (addresses []string) {
-	for _, host := range f.hosts {
+// relaysOf returns where each of hosts has its relay, or is expected to.
+func (f *Fleet) relaysOf(hosts []string) (addresses []string) {
+	for _, host := range hosts {
 		o := f.tracker.reservationOf(host)
-		addresses = append(addresses, f.relayAddress(cmp.Or(o.Host, host), cmp.Or(o.RelayPort, f.relayPort)))
+		address := f.allocation.address(cmp.Or(o.Host, host))
+		addresses = append(addresses, net.JoinHostPort(address, strconv.Itoa(cmp.Or(o.RelayPort, f.settings.RelayPort))))
 	}
 	return addresses
-}
-
-func (f *Fleet) relayAddress(host string, port int) string {
-	return net.JoinHostPort(f.allocation.address(host), strconv.Itoa(port))
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -52,9 +51,8 @@ type Fleet struct {
 	hosts      []string
 	executable []byte // the program that hosts get
 	sha256     string // of that
-	settings   string // the AgentSettings
+	settings   AgentSettings
 	pass       string // which relays ask for
-	relayPort  int    // the first that a relay tries
 	notify     func(format string, args ...any)
 	claim      *scratch.Claim
 	reserved   []*scratch.Claim // see reserve
@@ -84,7 +82,7 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	f := &Fleet{
 		Cache:      Cache{Dir: dir, Job: schedulersJob(), Remote: a.Remote(), InPlace: len(spec.RequiredInPlace) > 0, Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		allocation: a, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
-		pass: rand.Text(), relayPort: o.relayPort(),
+		pass:      rand.Text(),
 		described: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
 	f.OpenMPI = spec.MPIDaemons
@@ -122,8 +120,8 @@ func readProgram(path string) ([]byte, error) {
 func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	temporary := whyTemporary(f.allocation, o.Parent)
 	o.Stable = temporary == ""
-	settings, _ := json.Marshal(o.AgentSettings) // never fails
-	f.settings = string(settings)
+	f.settings = o.AgentSettings
+	f.settings.complete(f.allocation.Hosts)
 	life, kill := context.WithCancel(context.WithoutCancel(ctx))
 	f.kill = kill
 	ctx, abort := context.WithCancelCause(ctx)
@@ -158,7 +156,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	}
 	var hosts []string
 	spec.Nodes, hosts = f.tracker.nodes(f.allocation, o.Port, network)
-	f.describe(description{spec, hosts, temporary == "", f.relays()})
+	f.describe(description{spec, hosts, temporary == "", f.relaysOf(f.hosts)})
 	f.Prefix = supervisor.SlotDir(scratch.StableName(o.Parent), 0).Mount()
 	if temporary != "" {
 		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()

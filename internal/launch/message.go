@@ -52,9 +52,9 @@ type reservation struct {
 	RelayPort int
 	// Stable says that the host holds the directory of the user's stable prefix.
 	Stable bool
-	// Seed says that the host has had nobody to try its Faster networks with.
-	Seed   bool
-	Faster []relay.Network
+	// Partner is the host with which it has tried its Faster networks, if any.
+	Partner string
+	Faster  []relay.Network
 }
 
 func (o reservation) String() string {

@@ -13,10 +13,13 @@ import (
 // Among thousands of hosts some link is always broken, and such a host is of no use to the job anyway.
 // So one in a hundred may fail.
 func chooseNetwork(hosts []string, reservationOf func(host string) reservation) (name, notice string) {
-	mbit := map[string]int{}
+	type link struct{ host, network string }
+	mbit, works := map[string]int{}, map[link]bool{}
 	for _, host := range hosts {
-		for _, n := range reservationOf(host).Faster {
+		o := reservationOf(host)
+		for _, n := range o.Faster {
 			if n.Reached {
+				works[link{host, n.Name}], works[link{o.Partner, n.Name}] = true, true
 				mbit[n.Name] = max(mbit[n.Name], n.Mbit)
 			}
 		}
@@ -24,9 +27,8 @@ func chooseNetwork(hosts []string, reservationOf func(host string) reservation) 
 	fastestFirst := func(a, b string) int { return cmp.Or(cmp.Compare(mbit[b], mbit[a]), cmp.Compare(a, b)) }
 	for _, name := range slices.SortedFunc(maps.Keys(mbit), fastestFirst) {
 		without := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool {
-			o := reservationOf(host)
-			n, has := o.network(name)
-			return has && (n.Reached || o.Seed)
+			_, has := reservationOf(host).network(name)
+			return has && works[link{host, name}]
 		})
 		taken := fmt.Sprintf("nodes talk over %s (%g Gbit/s), which is faster than where their names lead", name, float64(mbit[name])/1000)
 		switch {

@@ -16,7 +16,7 @@ func TestOneHostInAHundredMayLackTheFastestNetwork(t *testing.T) {
 		for i := range hosts {
 			names = append(names, fmt.Sprint("n", i))
 			seed := i == hosts-1
-			reservations[names[i]] = reservation{Seed: seed, Faster: []relay.Network{
+			reservations[names[i]] = reservation{Partner: fmt.Sprint("n", hosts-1), Faster: []relay.Network{
 				{Name: "bridge0", Mbit: 400_000}, {Name: "hsn0", Mbit: 200_000, Reached: !seed && i >= broken}, {Name: "eth1", Mbit: 25_000, Reached: !seed},
 			}}
 		}
@@ -29,4 +29,14 @@ func TestOneHostInAHundredMayLackTheFastestNetwork(t *testing.T) {
 	assert.Equal(t, "eth1", name)
 	name, notice = choose(1, 0)
 	assert.Empty(t, name+notice)
+}
+
+func TestANetworkIsNotTakenOnTrustForASeedThatNobodyHasTried(t *testing.T) {
+	fast := func(reached bool) []relay.Network {
+		return []relay.Network{{Name: "hsn0", Mbit: 200_000, Reached: reached}}
+	}
+	reservations := map[string]reservation{"seed": {Faster: fast(false)}, "slow seed": {Faster: fast(false)}, "child": {Partner: "seed", Faster: fast(true)}}
+	name, notice := chooseNetwork([]string{"seed", "slow seed", "child"}, func(host string) reservation { return reservations[host] })
+	assert.Empty(t, name)
+	assert.Contains(t, notice, "on slow seed")
 }

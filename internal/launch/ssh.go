@@ -2,7 +2,6 @@ package launch
 
 import (
 	"context"
-	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
@@ -32,9 +31,6 @@ func (s remoteShell) command(ctx context.Context, host string, argv []string) *e
 }
 
 func isLocal(host string) bool {
-	if address, err := netip.ParseAddr(host); err == nil {
-		return address.IsLoopback()
-	}
 	name, _ := os.Hostname()
-	return host == "localhost" || hostlist.Same(host, name)
+	return hostlist.IsLoopback(host) || hostlist.Same(host, name)
 }

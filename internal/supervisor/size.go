@@ -52,12 +52,20 @@ func (r Room) CacheSize(nodes int) (size, memory int64) {
 	return share(r.Memory / 8), share(r.Memory / 8)
 }
 
-// chooseCacheSize fills in what the user has left at 0.
-func chooseCacheSize(state string, nodes int, size, memory int64) (int64, int64, error) {
+// CheckCacheSize refuses what no node would start with. Either may be 0, for the default.
+func CheckCacheSize(size, memory int64) error {
 	for flag, asked := range map[string]int64{"--cache-size": size, "--cache-memory": memory} {
 		if asked != 0 && asked < store.MinSize {
-			return 0, 0, fmt.Errorf("%s must be at least %s, not %s", flag, humanize.IBytes(store.MinSize), humanize.IBytes(uint64(asked)))
+			return fmt.Errorf("%s must be at least %s, not %s", flag, humanize.IBytes(store.MinSize), humanize.IBytes(uint64(asked)))
 		}
+	}
+	return nil
+}
+
+// chooseCacheSize fills in what the user has left at 0.
+func chooseCacheSize(state string, nodes int, size, memory int64) (int64, int64, error) {
+	if err := CheckCacheSize(size, memory); err != nil {
+		return 0, 0, err
 	}
 	room, err := RoomIn(state)
 	usualSize, usualMemory := room.CacheSize(nodes)

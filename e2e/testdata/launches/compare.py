@@ -15,6 +15,8 @@ ways = {
     "srun": ([*srun, rank], True),
     "srun-elsewhere": ([*srun, "-D/var", "--export=ALL,DATA=/var", rank], True),
     "srun-with-no-variables": ([*srun, "--export=NONE", rank], True),
+    "srun-by-a-relative-name": ([*srun, "./launches/rank.py"], False),
+    "srun-by-a-bare-name": ([*srun, "python3", "-S", rank], False),
     "behind-env": (["env", "A=/bin/srun", "nice", *srun, rank], True),
     "script": (["launches/mpirun.sh", *srun, rank], True),
     "driver": (["python3", "-c", driver, *srun, rank], True),

@@ -7,7 +7,7 @@ import sys
 
 with open("/shared/rank", "w") as out, open("/proc/self/status") as status, open("/proc/self/environ") as environ:
     out.writelines(line for line in status if line.startswith(("SigIgn", "SigBlk", "Umask")))
-    print("arguments", sys.argv[1:], "in", os.getcwd(), file=out)
+    print("arguments", sys.argv[1:], "of", sys.orig_argv[:3], "in", os.getcwd(), file=out)
     print("descriptors", sorted(os.listdir("/proc/self/fd")), file=out)
     out.writelines(sorted(f"variable {setting!r}\n" for setting in environ.read().split("\0")))
     with contextlib.suppress(ChildProcessError):

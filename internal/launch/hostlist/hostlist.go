@@ -59,7 +59,29 @@ func ReadFile(path string) ([]Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("host file %q: %w", path, err)
 	}
-	return hosts, nil
+	own, err := os.Hostname()
+	return withoutLoopback(hosts, own), err
+}
+
+// IsLoopback reports whether name means "this machine" wherever it is used.
+func IsLoopback(name string) bool {
+	address, _ := netip.ParseAddr(name) // or else it is a name
+	return address.IsLoopback() || Same(name, "localhost")
+}
+
+// withoutLoopback calls this machine by its own name if hosts has others, which would take "localhost" for themselves.
+func withoutLoopback(hosts []Host, own string) []Host {
+	if !slices.ContainsFunc(hosts, func(h Host) bool { return !IsLoopback(h.Name) }) {
+		return hosts
+	}
+	var renamed set
+	for _, h := range hosts {
+		if IsLoopback(h.Name) {
+			h.Name = own
+		}
+		renamed.add(h)
+	}
+	return renamed.list
 }
 
 // Parse returns the hosts in text, in order of first mention. A host that is

@@ -45,21 +45,25 @@ func Networks() (networks []Network) {
 	return networks
 }
 
-// Faster returns the few fastest of this host's networks that beat the one by which it finds its source,
-// and tries each. A seed has no source, so it leaves the comparing and trying to its children.
-func (r *Relay) Faster(ctx context.Context) []Network {
+// Faster returns the few fastest of this host's networks that beat the one by which it finds a partner, and tries each
+// with that host. The partner is its source or, for a seed, one of the other seeds. A seed that is the first
+// to start has none, and leaves the comparing and trying to the hosts that come later.
+func (r *Relay) Faster(ctx context.Context, seeds []string) (faster []Network, partner string) {
 	const most = 6 // srun keeps a line whole only up to 1 KiB
-	faster := slices.Clone(r.about.Networks[:min(len(r.about.Networks), most)])
-	if len(r.sources) == 0 {
-		return faster
+	faster = slices.Clone(r.about.Networks[:min(len(r.about.Networks), most)])
+	if len(faster) == 0 || faster[0].Mbit == 0 {
+		return nil, ""
 	}
-	source, local := r.askAbout(ctx, r.sources[0])
+	address, source, local := r.firstToAnswer(ctx, slices.Concat(r.sources[:min(len(r.sources), 1)], seeds))
+	if address == "" {
+		return faster, ""
+	}
 	usual := slices.IndexFunc(r.about.Networks, func(n Network) bool { return n.Address == local })
 	if usual < 0 || r.about.Networks[usual].Mbit == 0 {
-		return nil
+		return nil, ""
 	}
 	faster = slices.DeleteFunc(faster, func(n Network) bool { return n.Mbit <= r.about.Networks[usual].Mbit })
-	_, port, _ := net.SplitHostPort(r.sources[0])
+	_, port, _ := net.SplitHostPort(address)
 	var trying sync.WaitGroup
 	for i, ours := range faster {
 		if same := slices.IndexFunc(source.Networks, func(n Network) bool { return n.Name == ours.Name }); same >= 0 {
@@ -70,7 +74,29 @@ func (r *Relay) Faster(ctx context.Context) []Network {
 		}
 	}
 	trying.Wait()
-	return faster
+	return faster, source.Host
+}
+
+// firstToAnswer asks all the relays at addresses about their hosts. It returns zeros if none answers.
+func (r *Relay) firstToAnswer(ctx context.Context, addresses []string) (address string, _ about, local netip.Addr) {
+	type answer struct {
+		address string
+		about   about
+		local   netip.Addr
+	}
+	answers := make(chan answer, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			a, local := r.askAbout(ctx, address)
+			answers <- answer{address, a, local}
+		}()
+	}
+	for range addresses {
+		if a := <-answers; a.about.Host != "" {
+			return a.address, a.about, a.local
+		}
+	}
+	return "", about{}, local
 }
 
 // askAbout returns zeros if there is no answer.

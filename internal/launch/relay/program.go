@@ -46,16 +46,16 @@ func (t Tree) For(place int) (Tree, int) {
 // SourcesVariable, or calls fail with a reason. It waits by calling pause with a time.
 //
 // A host asks its parent for a second, as that may be fetching too. Then it asks any that come before its
-// parent, so a host that is dead, full or has another port costs its children that second and no more.
+// parent, or the seeds in turn, so a host that is dead, full or has another port costs its children that second and no more.
 // The script is one line with no "!", which even a login shell such as tcsh passes on whole.
 var FetchScript = strings.Join(strings.Fields(fmt.Sprintf(`
 	all=("$@"); parent=$((place / %[1]d < seeds ? place %% seeds : place / %[1]d));
-	any() { source=${all[RANDOM %% (parent < seeds ? seeds : parent + 1) %% ${#all[@]}]}; };
+	any() { source=${all[(parent < seeds ? (parent + (turn += 1)) %% seeds : RANDOM %% (parent + 1)) %% ${#all[@]}]}; };
 	ask() {
 		name=${source%%:*};
 		timeout "$2" bash --norc -pc 'exec <>"/dev/tcp/$0/$1" && echo "$%[2]s $2" >&0 && exec cat' "${name//[][]}" "${source##*:}" "$1" 2>/dev/null;
 	};
-	source=${all[parent]} waited=0 SECONDS=0;
+	source=${all[parent]} waited=0 turn=0 SECONDS=0;
 	while :; do
 		ask %[3]s %[6]v >/dev/null; status=$?;
 		if [ $status = 0 ]; then

@@ -119,9 +119,23 @@ func Become(args, environ []string) (err error) {
 	return Exec(args, environ)
 }
 
+// asSrunSetting tells Exec, through any namespace, to give the program the path at which it was found as its name.
+const asSrunSetting = "TREECACHE_AS_SRUN=1"
+
+// AsSrun returns the command and the setting for Prepare that name a program as srun does. A script may rely on that to find its neighbours.
+func AsSrun(command []string) (_ []string, setting string) {
+	if strings.HasPrefix(command[0], ".") {
+		workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
+		command = append([]string{workDir + "/" + command[0]}, command[1:]...)
+	}
+	return command, asSrunSetting
+}
+
 // Exec replaces this program with a command, and returns only if that fails. Like
 // srun and mpiexec, it looks in the working directory for a program that is not on PATH.
 func Exec(args, environ []string) error {
+	asSrun := slices.Contains(environ, asSrunSetting)
+	environ = slices.DeleteFunc(environ, func(setting string) bool { return setting == asSrunSetting })
 	for _, setting := range environ {
 		if name, value, _ := strings.Cut(setting, "="); name == "PATH" {
 			_ = os.Setenv(name, value) // for the search
@@ -129,15 +143,23 @@ func Exec(args, environ []string) error {
 	}
 	path, err := Find(args[0])
 	if err != nil {
-		path, _ = Find("./" + args[0])
-		if path == "" || filepath.IsAbs(args[0]) {
+		if here, _ := Find("./" + args[0]); here == "" || filepath.IsAbs(args[0]) {
 			return err
 		}
+		path = args[0]
+	}
+	if asSrun {
+		args = append([]string{path}, args[1:]...)
 	}
 	err = syscall.Exec(path, args, environ)
 	if errors.Is(err, syscall.ENOEXEC) && !strings.ContainsRune(firstLine(path), 0) {
 		// Text with no #! line is a shell script, as it is to execvp.
 		err = syscall.Exec("/bin/sh", slices.Concat([]string{"sh", "--", path}, args[1:]), environ)
+	}
+	if errors.Is(err, syscall.E2BIG) && len(environ) > 0 {
+		longest := slices.MaxFunc(environ, func(a, b string) int { return len(a) - len(b) })
+		name, _, _ := strings.Cut(longest, "=")
+		err = fmt.Errorf("%w: %s has %d bytes; if the prefix has lengthened it, name its software with --in-place", err, name, len(longest))
 	}
 	return Failed(args[0], err)
 }
