@@ -56,9 +56,6 @@ func runNodes(ctx context.Context, file, name, state string, cacheSize int64) er
 	slots := make([]supervisor.Slot, len(nodes))
 	for i, node := range nodes {
 		slots[i].Node = node
-		if slots[i].Listener, _, err = supervisor.Listen(spec.Nodes[node]); err != nil {
-			notify("node %d: %v; it will serve its own ranks, but no other node", node, err)
-		}
 	}
 	h, err := supervisor.Start(supervisor.Config{Spec: spec, State: state, Slots: slots, CacheSize: cacheSize, JobFile: file, Notify: notify})
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/protocol"
@@ -55,7 +56,12 @@ func (n *node) handleLocal(asker topology.Node, l *link.Link, m link.Message) (e
 		if !w.Repeat { // what the front could not read may be damaged, and is then forgotten
 			n.store.Check(n.salt.ID(w.Key))
 		}
-		n.do(func() { n.core.Want(asker, w) })
+		want := func() { n.do(func() { n.core.Want(asker, w) }) }
+		if w.Key == item.Start && !n.ledger.Voting() {
+			go n.onceVoting(want)
+		} else {
+			want()
+		}
 	case protocol.OpReply:
 		n.do(func() { err = n.core.Calls.Replied(asker, m.Body) })
 	case protocol.OpFront:
@@ -81,6 +87,16 @@ func (n *node) handleLocal(asker topology.Node, l *link.Link, m link.Message) (e
 		return errors.ErrUnsupported
 	}
 	return err
+}
+
+// onceVoting holds back a rebooted node's start until it has its vote again. Otherwise a launcher that restarts
+// the next node as soon as this one is ready could leave too few. A node that nobody can dial is never admitted.
+func (n *node) onceVoting(start func()) {
+	const patience = 3 * health.Doubt
+	for beats := health.Beats(0); beats < patience && !n.ledger.Voting(); beats++ {
+		time.Sleep(health.Beat)
+	}
+	start()
 }
 
 // jobStatus gathers every node's status, as JSON.

@@ -26,6 +26,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/core"
 	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/route"
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/transport/link"
@@ -65,6 +66,8 @@ type node struct {
 	// so the two ends never have to agree on which to keep. Local processes count as accepted.
 	dialled  map[topology.Node]*outlet
 	accepted map[topology.Node]*link.Link
+	// announced is the last term that the accepted links were told of.
+	announced uint64
 	// front is the asker that last said that it is the front.
 	front topology.Node
 	// interrupts has a way to interrupt each of the root's fetches.
@@ -198,7 +201,17 @@ func (n *node) followLeader() <-chan struct{} {
 		n.root().Lead()
 	}
 	lead := route.Lead{Root: view.Leader, Leading: n.ledger.Leading(), Members: view.Members}
-	n.do(func() { n.core.Follow(lead) })
+	n.do(func() {
+		n.core.Follow(lead)
+		if view.Term > n.announced { // no round of the ledger reaches a peer that cannot be dialled
+			n.announced = view.Term
+			for from, l := range n.accepted {
+				if !protocol.IsLocal(from) {
+					l.Send(protocol.OpView, view.Append(nil))
+				}
+			}
+		}
+	})
 	return changed
 }
 

@@ -50,7 +50,7 @@ type Config struct {
 // A Slot is one of the machine's nodes.
 type Slot struct {
 	Node int
-	// Listener is from Listen. Without one, the node only dials out.
+	// Listener is from Listen. Without one, the node binds its own.
 	Listener *os.File
 }
 

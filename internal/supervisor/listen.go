@@ -1,10 +1,13 @@
 package supervisor
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"os"
 	"strconv"
+	"syscall"
+	"time"
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/protocol"
@@ -26,6 +29,20 @@ func Listen(a job.Address) (*os.File, int, error) {
 	defer l.Close()
 	f, err := l.(*net.TCPListener).File()
 	return f, l.Addr().(*net.TCPAddr).Port, err
+}
+
+// listen binds n's port, if it can. The cache process of a supervisor that has just
+// been killed holds that until its arena is unmapped.
+func (n *Node) listen() {
+	var err error
+	for until := time.Now().Add(startGrace); ; time.Sleep(5 * time.Millisecond) {
+		if n.listener, _, err = Listen(n.Spec.Nodes[n.Node]); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(until) {
+			break
+		}
+	}
+	if err != nil {
+		n.notify("%v; it will serve its own ranks, but no other node", err)
+	}
 }
 
 // listenForControl opens a node's control socket. The supervisor holds that too, so that

@@ -91,6 +91,9 @@ func (n *Node) run(ctx context.Context) {
 		n.announce(err)
 		return
 	}
+	if n.listener == nil {
+		n.listen()
+	}
 	var both sync.WaitGroup
 	both.Go(func() { n.keepCache(ctx) })
 	n.runFront(ctx)

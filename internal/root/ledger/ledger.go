@@ -75,6 +75,13 @@ func (l *Ledger) View() (View, <-chan struct{}) {
 // Leading is [Core.Leading].
 func (l *Ledger) Leading() bool { return l.shown.Load().leading }
 
+// Voting reports whether this node counts towards a quorum, as one that has been rebooted does not until it is admitted.
+func (l *Ledger) Voting() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.core.log.voter()
+}
+
 // Hear is [Core.Hear].
 func (l *Ledger) Hear(v View) {
 	if v.Newer(l.shown.Load().view) {
