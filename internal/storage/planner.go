@@ -32,11 +32,13 @@ type Planner struct {
 	reader *Reader
 	clocks clocks // set by Take
 	// These hold a function for each path, so that each is read once.
-	entries, listings, files sync.Map
+	entries, listings, files, sought sync.Map
 
 	mu      sync.Mutex // guards the fields below
 	found   map[string]pin
 	content int64
+	// unlisted are paths that exist, though their directories' listings lack them.
+	unlisted []string
 }
 
 // NewPlanner returns a Planner of a snapshot that will be read as config says.
@@ -77,9 +79,15 @@ func (p *Planner) Take(paths []string) (instant time.Time, encoded []byte) {
 	config.Instant, config.Pinned = p.clocks.instant(config.Skew), all.encode()
 	_ = AwaitClock(context.Background(), config.Instant.Add(config.Skew)) // that clock is always there
 	p.mu.Lock()
-	found := maps.Clone(p.found)
+	found, unlisted := maps.Clone(p.found), p.unlisted
 	p.mu.Unlock()
 	all.pins = review(found, p.reader.config.Instant, config)
+	for _, name := range unlisted {
+		if dir := all.pins[path.Dir(name)]; dir.listed && dir.names.RulesOut(path.Base(name)) { // so it was not merely new
+			dir.entry.ByName = true
+			all.pins[path.Dir(name)] = dir
+		}
+	}
 	return config.Instant, all.encode()
 }
 
@@ -89,6 +97,7 @@ func (p *Planner) resolveAll(paths []string) (resolved, stuck []string) {
 	forEachInTime(len(paths), func(i int) {
 		end := resolve(paths[i], func(step string) string {
 			steps[i].Store(&step)
+			p.seekUnlisted(step)
 			return p.entry(step).Target
 		})
 		ends[i].Store(&end)
@@ -101,6 +110,24 @@ func (p *Planner) resolveAll(paths []string) (resolved, stuck []string) {
 		}
 	}
 	return resolved, stuck
+}
+
+// seekUnlisted looks for name, which the job is likely to use, if its directory's listing rules it out.
+// Storage may hide it, or ignore case.
+func (p *Planner) seekUnlisted(name string) {
+	if names, listed := p.listing(path.Dir(name), largeAncestor); name == "/" || !listed || !names.RulesOut(path.Base(name)) {
+		return
+	}
+	once(&p.sought, name, func() error {
+		const flags = unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT | unix.AT_STATX_FORCE_SYNC
+		err := unix.Statx(unix.AT_FDCWD, name, flags, unix.STATX_CTIME, new(unix.Statx_t))
+		if err == nil {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.unlisted = append(p.unlisted, name)
+		}
+		return err
+	})
 }
 
 // forEachInTime calls do for 0 to n-1, all at once, and waits for those calls up to pinLimit.
@@ -217,7 +244,9 @@ func (p *Planner) request(name string) (req EntryRequest, ok bool) {
 		if row, ok := names.Find(path.Base(name)); ok {
 			req.Listed = &row
 		}
-		return req, !names.RulesOut(path.Base(name))
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return req, !names.RulesOut(path.Base(name)) || slices.Contains(p.unlisted, name)
 	}
 	return req, req.Parent.IsDir()
 }

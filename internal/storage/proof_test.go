@@ -391,3 +391,15 @@ func TestFileOfAnImageIsKnownUnderANewNumber(t *testing.T) {
 	j.changeRoot()
 	j.gives("d/large", large)
 }
+
+func TestAnyNameThatTheLaunchFindsIsServedThoughListingsHideIt(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	q.hook(hooks{hides: func(name string) bool { return name == "" }})
+	s := onQuirks(t, q)
+	s.write("@backup/a", "a")
+	j := s.start("@backup/a", "absent")
+	assert.Empty(t, j.list("."))
+	j.gives("@backup/a", "a")
+	j.refuses("absent", unix.ENOENT)
+}

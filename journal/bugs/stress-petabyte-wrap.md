@@ -10,4 +10,6 @@ Case: `stress-petabyte-wrap`. Section: 4. Status: fixed.
 
 **Fix.** A read beyond the last chunk that has an index gives `EIO`. Pieces were bounded already.
 
+The case takes a job that fails for a broken set-up, and its temporary directory is now refused. It passes with that directory sticky and `TREECACHE_PLAIN_ERRORS=1`.
+
 **Test.** `TestAnOffsetThatNoChunkCanNameIsAnError`, seen to fail without the fix.
