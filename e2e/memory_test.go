@@ -77,8 +77,9 @@ func TestALaterLaunchProvesOnlyWhatItsProgramUses(t *testing.T) {
 		assert.Equal(t, "used", remembering(t, memory, "local", "--nodes", "1", "--software", venv, "--", "sh", "-c", script).wait(t).ok(t))
 		return server.Counts().Ops.Total - before
 	}
-	first := launch() // which lists every package, in case it is compiled
-	assert.Less(t, launch(), int64(packages/4), "after %d", first)
+	first := launch()    // which lists every package, in case it is compiled
+	const secondLook = 7 // what the launcher spends on its pins after the instant
+	assert.Less(t, launch()-secondLook, int64(packages/4), "after %d", first)
 }
 
 func TestALaunchSaysWhenItCannotBeRemembered(t *testing.T) {

@@ -118,7 +118,7 @@ func (p *Planner) seekUnlisted(name string) {
 	if names, listed := p.listing(path.Dir(name), largeAncestor); name == "/" || !listed || !names.RulesOut(path.Base(name)) {
 		return
 	}
-	once(&p.sought, name, func() error {
+	_ = once(&p.sought, name, func() error {
 		const flags = unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT | unix.AT_STATX_FORCE_SYNC
 		err := unix.Statx(unix.AT_FDCWD, name, flags, unix.STATX_CTIME, new(unix.Statx_t))
 		if err == nil {

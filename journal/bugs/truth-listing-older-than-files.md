@@ -16,5 +16,7 @@ is not of the instant gives `ESTALE` when it is used. So such a listing may show
 **Test.** `TestNamesThatComeBetweenTheirPinAndTheInstantAreServed`, seen to fail without the fix. `TestPinThatChangesOnBothSidesOfTheInstantRulesOutNoNameOfEither` covers
 a busy directory.
 
+The launch in `TestALaterLaunchProvesOnlyWhatItsProgramUses` went from 37 operations to 44, so that test allows those 7.
+
 **Tried and wrong.** Giving `ESTALE` for every miss in a directory that never rests was dropped on paper: Python seeks `pyvenv.cfg` and `lib` in each ancestor, and `/tmp`
 or `/scratch` never rests.
