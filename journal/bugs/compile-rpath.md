@@ -1,0 +1,12 @@
+# A rank linked with the prefix
+Case: `compile-rpath`. Section: 8. Status: fixed.
+
+**Found by** an independent tester (a model) of 4be865c.
+
+**How it showed.** A program that a rank built could not find its library after the job.
+
+**Cause.** With no flag, every path into installed software was rewritten to go by the prefix, and scripts were searched for words to tell when that was unsafe.
+
+**Fix.** With no flag only the program gains the prefix, and no variable is rewritten. Modules now need `--software`. See [only-the-program](../only-the-program.md).
+
+**Test.** `TestOrdinaryJobsAreTheSameWithAndWithoutTheCache`, job `link`. The case fails at 4be865c, and passes from 4bc25d9, which brought the fix.
