@@ -98,3 +98,13 @@ as-user treecache local --nodes 1 --report /dev/null -- cat thesis
 cd ..`)
 	assert.Equal(t, "refused\nfailed\nprecious\n", c.stdout)
 }
+
+func TestAGroupWithTheUsersNameAndOtherMembersIsNotPrivate(t *testing.T) {
+	c := inCentre(t, `gid=$(as-user id -g)
+install -d -o scientist -g $gid -m 775 /tmp/lab
+for members in "" colleague; do
+	echo "scientist:x:$gid:$members" >group
+	unshare --mount sh -c 'mount --bind group /etc/group; as-user treecache run -q --tmp-dir /tmp/lab -- echo ran' || echo refused
+done`)
+	assert.Equal(t, "ran\nrefused\n", c.stdout)
+}

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/user"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -132,15 +130,4 @@ func othersWrite(path string, info fs.FileInfo) bool {
 	}
 	_, noACL := unix.Getxattr(path, "system.posix_acl_access", nil) // with one, the group's bits stand for all whom it names
 	return noACL == nil || !isOwnGroup(owner(info), int(info.Sys().(*syscall.Stat_t).Gid))
-}
-
-// isOwnGroup reports whether gid is a user's private group, which is what systems with a umask of 002
-// give each user. It has the user's name or, where names come from a directory service, number.
-func isOwnGroup(uid, gid int) bool {
-	u, noUser := user.LookupId(strconv.Itoa(uid))
-	g, noGroup := user.LookupGroupId(strconv.Itoa(gid))
-	if noUser == nil && noGroup == nil {
-		return u.Username == g.Name || uid == gid && isRoot(uid)
-	}
-	return noGroup != nil && uid == gid && gid == os.Getegid()
 }
