@@ -7,6 +7,6 @@ Case: `neighbours-save-trusts-strangers-versions`. Section: 1. Status: fixed.
 
 **Cause.** A save took whatever existed under that name, and a launch followed the link wherever it led.
 
-**Fix.** A save and `prune` refuse a directory that is not the user's, and work through its descriptor. A launch refuses a link in a sticky directory that leads through what a third user owns, which also covers earlier saves and a directory made again after a purge. Elsewhere whoever can make that directory can replace the link too, so nothing is checked. The cost is that two users can no longer take turns at saving under one name.
+**Fix.** A save and `prune` refuse a directory that is not the user's, and work through its descriptor. A launch refuses a link that leads through what a third user owns, which also covers earlier saves and a directory made again after a purge. Where others can replace the link itself, nothing is checked. The cost is that two users can no longer take turns at saving under one name.
 
-**Test.** `TestAnotherUsersDirectoryOrLinkIsRefused`, `TestALinkInAStickyDirectoryMustLeadToItsMakersVersion`, seen to fail without the fix.
+**Test.** `TestAnotherUsersDirectoryOrLinkIsRefused`, `TestALinkMustLeadToItsMakersVersion`, seen to fail without the fix.

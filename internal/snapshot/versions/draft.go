@@ -30,6 +30,8 @@ type Draft struct {
 	name string
 	// follows is the name of the version that was present at the start.
 	follows string
+	// inherits says that Readers are that version's.
+	inherits bool
 	// release ends the signs that the draft is in use.
 	release func()
 }
@@ -58,6 +60,10 @@ func NewDraft(file, group string) (*Draft, error) {
 }
 
 func (d *Draft) create(group string) (err error) {
+	if err := d.store.claim(); err != nil {
+		return err
+	}
+	d.inherits = group == ""
 	if d.follows, err = present(d.store.file); err != nil {
 		return err
 	}

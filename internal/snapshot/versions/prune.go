@@ -33,10 +33,12 @@ type Obsolete struct {
 // beside file leads to it.
 func Prune(file string, grace time.Duration) (removed, kept []Obsolete, err error) {
 	err = withObsolete(file, func(s store, obsolete []Obsolete) error {
-		defer s.removeStrayNotes()
+		defer s.mendNotes()
 		for _, old := range obsolete {
 			if name := filepath.Base(old.Path); kindOf(name) == whole && time.Since(old.Since) < grace {
-				kept = append(kept, old)
+				if kept = append(kept, old); s.lacks(replaced.beside(name)) {
+					_ = s.note(name, false) // or a busy directory would put its date off for ever
+				}
 			} else if err := s.Remove(name); err == nil {
 				removed = append(removed, old)
 			} else if !errors.Is(err, fs.ErrNotExist) { // another prune may have been quicker
@@ -48,11 +50,24 @@ func Prune(file string, grace time.Duration) (removed, kept []Obsolete, err erro
 	return removed, kept, err
 }
 
-func (s store) removeStrayNotes() {
-	entries, _ := s.list() // they do no harm
+// note records that a version is out of use from now on. With inUse, it withdraws any such record.
+func (s store) note(version string, inUse bool) error {
+	if !inUse {
+		return s.WriteFile(replaced.beside(version), []byte("snapshot prune goes by this file's time\n"), 0o600)
+	}
+	if err := s.Remove(replaced.beside(version)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// mendNotes removes the notes of versions that have gone, or are in use again.
+func (s store) mendNotes() {
+	entries, _ := s.list() // the next prune or save will try again
+	named, _ := s.namedByOthers()
 	for _, e := range entries {
-		if kindOf(e.Name()) == replaced && s.lacks(whole.beside(e.Name())) {
-			_ = s.Remove(e.Name())
+		if version := whole.beside(e.Name()); kindOf(e.Name()) == replaced && (named[version] || s.lacks(version)) {
+			_ = s.note(version, true)
 		}
 	}
 }
@@ -84,6 +99,9 @@ func withObsolete(file string, do func(store, []Obsolete) error) error {
 	}
 	defer dir.Close()
 	s := store{dir, file}
+	if err := s.checkUnshared(); err != nil {
+		return err
+	}
 	obsolete, err := s.obsolete()
 	if err != nil {
 		return err
@@ -116,25 +134,29 @@ func (s store) obsolete() (obsolete []Obsolete, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	named, err := linkedFrom(filepath.Dir(s.file))
+	named, err := s.namedByOthers()
 	if err != nil {
 		return nil, err
 	}
-	byHand := s.movedByHand(current)
-	lastMove, err := os.Lstat(s.file)
-	if errors.Is(err, fs.ErrNotExist) {
-		lastMove, err = os.Stat(filepath.Dir(s.file))
-	}
+	// No link has moved or gone since its directory last changed.
+	parent, err := os.Stat(filepath.Dir(s.file))
 	if err != nil {
 		return nil, err
+	}
+	var byHand time.Time
+	if link, err := os.Lstat(s.file); err != nil {
+		byHand = changeTime(parent)
+	} else if s.movedByHand(current) {
+		byHand = changeTime(link)
 	}
 	for _, info := range idle {
 		if name := info.Name(); name != current && !named[name] {
 			evidence, err := s.Lstat(replaced.beside(name))
-			if err != nil || byHand {
-				evidence = lastMove
+			if err != nil {
+				evidence = parent
 			}
-			obsolete = append(obsolete, Obsolete{filepath.Join(Dir(s.file), name), info.Size(), changeTime(evidence)})
+			since := slices.MaxFunc([]time.Time{changeTime(evidence), byHand}, time.Time.Compare)
+			obsolete = append(obsolete, Obsolete{filepath.Join(Dir(s.file), name), info.Size(), since})
 		}
 	}
 	return obsolete, nil
@@ -170,12 +192,13 @@ func changeTime(info fs.FileInfo) time.Time {
 	return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
 }
 
-// linkedFrom returns the base names that the symlinks in dir lead to.
-func linkedFrom(dir string) (map[string]bool, error) {
+// namedByOthers returns the base names that the symlinks beside the snapshot's own lead to.
+func (s store) namedByOthers() (map[string]bool, error) {
+	dir := filepath.Dir(s.file)
 	entries, err := os.ReadDir(dir)
 	names := map[string]bool{}
 	for _, e := range entries {
-		if e.Type() != fs.ModeSymlink {
+		if e.Type() != fs.ModeSymlink || e.Name() == filepath.Base(s.file) {
 			continue
 		}
 		target, err := os.Readlink(filepath.Join(dir, e.Name()))

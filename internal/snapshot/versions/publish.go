@@ -58,10 +58,14 @@ func (d *Draft) Publish() error {
 	}
 	defer parent.Close()
 
+	named, err := d.store.namedByOthers()
+	if err != nil {
+		return err
+	}
 	giveUp := time.Now().Add(longestWait)
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, longestTurn/4) {
 		if err = d.checkTurn(label); err == nil {
-			err = d.takeTurn(label, dir, parent)
+			err = d.takeTurn(label, named, dir, parent)
 		}
 		if !errors.Is(err, errLostTurn) || time.Now().After(giveUp) {
 			break
@@ -98,7 +102,7 @@ func (d *Draft) checkTurn(label snapshot.Info) error {
 // others, and only then looks at the present version. So if the link is still there to be renamed,
 // no other save has published since that look. That asks storage for no locks, which may be
 // local to a machine, and a save that is killed or suspended holds nobody up.
-func (d *Draft) takeTurn(label snapshot.Info, dir, parent *os.File) error {
+func (d *Draft) takeTurn(label snapshot.Info, named map[string]bool, dir, parent *os.File) error {
 	s := d.store
 	// Each turn has a new name, so a version whose link has gone is never published later.
 	version := time.Now().UTC().Format(stampLayout) + "-" + rand.Text()[:6] + string(whole)
@@ -111,7 +115,7 @@ func (d *Draft) takeTurn(label snapshot.Info, dir, parent *os.File) error {
 		return err
 	}
 	d.name = version
-	if err := d.makeWay(label); err != nil {
+	if err := d.makeWay(label, named); err != nil {
 		return err
 	}
 	if err := cmp.Or(dir.Sync(), parent.Sync()); err != nil {
@@ -136,8 +140,8 @@ func (d *Draft) takeTurn(label snapshot.Info, dir, parent *os.File) error {
 }
 
 // makeWay takes the turn from all other saves, checks that the draft may replace the present
-// version, and notes for prune that it is doing so.
-func (d *Draft) makeWay(label snapshot.Info) error {
+// version, and notes for prune that it is doing so. The versions in named stay in use.
+func (d *Draft) makeWay(label snapshot.Info, named map[string]bool) error {
 	s := d.store
 	entries, err := s.list()
 	if err != nil {
@@ -162,22 +166,19 @@ func (d *Draft) makeWay(label snapshot.Info) error {
 		return err
 	}
 	byHand := s.movedByHand(current) // and so any version may have been in use until then
-	note := func(version string) error {
-		return s.WriteFile(replaced.beside(version), []byte("snapshot prune goes by this file's time\n"), 0o600)
-	}
 	if kindOf(current) == whole {
-		err = note(current)
+		err = s.note(current, named[current])
 	}
 	for _, e := range entries {
-		if name := e.Name(); err == nil && kindOf(name) == whole && name != d.name && name != current && (byHand || !noted[name]) {
-			err = note(name)
+		if name := e.Name(); err == nil && kindOf(name) == whole && name != d.name && name != current && (byHand || named[name] || !noted[name]) {
+			err = s.note(name, named[name])
 		}
 	}
 	return err
 }
 
-// checkLater returns an error if the version called current shows a later instant than label.
-// The one that was present at the start is earlier, whatever its saver's clock said.
+// checkLater returns an error if the version called current shows a later instant than label, or has
+// other readers than the draft has inherited. The one that was present at the start is earlier, whatever its clock said.
 func (d *Draft) checkLater(current string, label snapshot.Info) error {
 	if current == "" || current == d.follows {
 		return nil
@@ -193,11 +194,15 @@ func (d *Draft) checkLater(current string, label snapshot.Info) error {
 			return nil
 		}
 	}
-	if err != nil || !other.Instant.After(label.Instant) {
+	if err != nil {
 		return err
 	}
-	if readers, err := readersOf(f); err == nil && readers == d.Readers && other.Dir == label.Dir {
+	readers, err := readersOf(f)
+	switch same, later := err == nil && readers == d.Readers, other.Instant.After(label.Instant); {
+	case later && same && other.Dir == label.Dir:
 		return ErrSuperseded
+	case later || !same && d.inherits:
+		return fmt.Errorf("another save has put %q there meanwhile, with its own --group or --public: save again", other.Dir)
 	}
-	return fmt.Errorf("a save that began later has put %q there meanwhile, with its own --group or --public", other.Dir)
+	return nil
 }

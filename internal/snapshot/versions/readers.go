@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -51,20 +52,29 @@ func chooseReaders(group string, previous *os.File) (Readers, error) {
 	return Readers{ForGroup, uint32(gid)}, nil
 }
 
+func groupOf(info fs.FileInfo) uint32 { return info.Sys().(*syscall.Stat_t).Gid }
+
+func readersByMode(version fs.FileInfo) Readers {
+	switch {
+	case version.Mode()&ForEveryone&^ForGroup != 0:
+		return Readers{Mode: ForEveryone}
+	case version.Mode()&ForGroup != 0:
+		return Readers{ForGroup, groupOf(version)}
+	}
+	return Readers{}
+}
+
 func readersOf(version *os.File) (Readers, error) {
 	info, err := version.Stat()
 	if err != nil || info.Mode()&ForGroup == 0 {
 		return Readers{}, err
 	}
-	if info.Mode()&ForEveryone == ForEveryone {
-		return Readers{Mode: ForEveryone}, nil
+	readers := readersByMode(info)
+	named, err := acl.HasNames(version)
+	if named && readers.Mode == ForGroup {
+		err = errors.New("the present version is shared by an ACL, whose readers cannot be checked: give --group or --public")
 	}
-	if named, err := acl.HasNames(version); err != nil {
-		return Readers{}, err
-	} else if named {
-		return Readers{}, errors.New("the present version is shared by an ACL, whose readers cannot be checked: give --group or --public")
-	}
-	return Readers{ForGroup, info.Sys().(*syscall.Stat_t).Gid}, nil
+	return readers, err
 }
 
 // prepareAccess makes sure that the empty draft is private, and that share will work.
@@ -82,19 +92,13 @@ func (d *Draft) prepareAccess() error {
 			return fmt.Errorf("give the snapshot to group %d: %w; name one of your groups with --group", d.Readers.GID, errors.Unwrap(err))
 		}
 	}
-	mode, err := d.dirMode()
-	if err != nil {
-		return err
-	}
-	entries, err := d.store.list()
+	entries, _ := d.store.list() // dirMode says if that fails
 	for _, e := range entries {
-		switch name := e.Name(); {
-		case oldDraft.MatchString(name) && e.Type().IsRegular():
-			_ = d.store.Chmod(name, 0o600)
-		case mode != 0 && kindOf(name) == foreign && !stillOpen.MatchString(name):
-			return fmt.Errorf("sharing the snapshot would open %q, which also holds %q: move that away, or choose another name", Dir(d.store.file), name)
+		if oldDraft.MatchString(e.Name()) && e.Type().IsRegular() {
+			_ = d.store.Chmod(e.Name(), 0o600)
 		}
 	}
+	_, err := d.dirMode()
 	return err
 }
 
@@ -105,15 +109,33 @@ var (
 	stillOpen = regexp.MustCompile(`^\.(nfs|fuse_hidden)[0-9a-f]+$`)
 )
 
-// dirMode returns the mode that the store needs for the draft's readers, or 0 if it has that.
+// dirMode returns the mode that the store needs for readers whom the user has just named, or 0 if it has that.
 // It lets everyone in, so that each version's own mode decides, and earlier ones keep their readers.
+// It fails if that would open anything but the draft to anybody.
 func (d *Draft) dirMode() (fs.FileMode, error) {
-	const enter = 0o055
-	info, err := d.store.Stat(".")
-	if err != nil || d.Readers.Mode == 0 || info.Mode()&enter == enter {
+	entries, listErr := d.store.list() // first, since another save may be opening the store
+	dir, err := d.store.Stat(".")
+	if err := cmp.Or(listErr, err); err != nil || d.inherits || admits(dir, d.Readers) {
 		return 0, err
 	}
-	return info.Mode() | enter, nil
+	for _, e := range entries {
+		name := e.Name()
+		shielded := kindOf(name) == foreign && !stillOpen.MatchString(name) && (name != claimName || e.Type() != fs.ModeSymlink)
+		if info, err := d.store.Lstat(name); err == nil && kindOf(name) == whole {
+			shielded = !admits(dir, readersByMode(info))
+		}
+		if shielded {
+			return 0, fmt.Errorf("sharing the snapshot would open %q, which also holds %q: move that away, or open the directory yourself with chmod go+rx",
+				Dir(d.store.file), name)
+		}
+	}
+	return dir.Mode() | 0o055, nil
+}
+
+// admits reports whether all of readers can enter dir.
+func admits(dir fs.FileInfo, readers Readers) bool {
+	members, others := dir.Mode()&0o010 != 0, dir.Mode()&0o001 != 0
+	return readers.Mode == 0 || members && (others || readers == Readers{ForGroup, groupOf(dir)})
 }
 
 // share opens the draft to its readers. It also closes it to writes, since cp would follow the link.

@@ -5,49 +5,68 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
-// Resolve returns the path, absolute and free of symlinks, of the version that file leads to.
-//
-// In a sticky directory nobody else can replace the link, but anybody can have made the
-// directory that it leads into, or make it again after a purge. That is refused.
+// Resolve returns the path, absolute and free of symlinks, of the version that file leads to. It
+// refuses what another user could have put in the way of that name, as after a purge of scratch.
 func Resolve(file string) (string, error) {
 	name, err := filepath.Abs(file)
 	if err != nil {
 		return "", err
 	}
 	version, err := filepath.EvalSymlinks(name)
-	for links := 0; err == nil && links < 40; links++ {
+	if err != nil {
+		return "", err
+	}
+	const mostLinks = 40
+	for range mostLinks {
+		parent, base := filepath.Split(name)
 		target, notLink := os.Readlink(name)
+		var way []string
+		if filepath.Dir(target) == Dir(base) {
+			way = []string{Dir(name), filepath.Dir(version), version}
+		}
+		if err := checkMakers(parent, name, way); err != nil {
+			return "", fmt.Errorf("snapshot %q: %w", file, err)
+		}
 		if notLink != nil {
 			break
-		}
-		parent, base := filepath.Split(name)
-		if filepath.Dir(target) == Dir(base) {
-			err = checkMaker(name, parent, Dir(name), filepath.Dir(version), version)
 		}
 		if name = target; !filepath.IsAbs(target) {
 			name = parent + target
 		}
 	}
-	return version, err
+	return version, nil
 }
 
-// checkMaker returns an error if link is in a sticky parent, and any of the way that it leads is a third user's.
-func checkMaker(link, parent string, way ...string) error {
-	if info, err := os.Stat(parent); err != nil || info.Mode()&fs.ModeSticky == 0 {
+// checkMakers returns an error if name, which is in parent, or any of the way from it to its version,
+// is another user's than those who are trusted with that name.
+func checkMakers(parent, name string, way []string) error {
+	dir, err := os.Stat(parent)
+	if err != nil || othersCanReplaceIn(dir) { // who can write there is trusted with the name itself
 		return err
 	}
-	var maker, st syscall.Stat_t
-	err := syscall.Lstat(link, &maker)
-	for i := 0; i < len(way) && err == nil; i++ {
-		if err = syscall.Lstat(way[i], &st); err == nil && st.Uid != maker.Uid && st.Uid != 0 && int(st.Uid) != os.Geteuid() {
-			err = fmt.Errorf("%q belongs to another user (%d), who could have replaced it: save it again under another name", way[i], st.Uid)
+	trusted := []uint32{0, uint32(os.Geteuid()), owner(dir)}
+	for _, step := range append([]string{name}, way...) {
+		info, err := os.Lstat(step)
+		if err != nil {
+			return err
+		}
+		if step == name && dir.Mode()&0o002 == 0 { // not just anybody can have made it
+			trusted = append(trusted, owner(info))
+		}
+		if !slices.Contains(trusted, owner(info)) {
+			return fmt.Errorf("%q belongs to another user (%d), who could have put it there in place of the one that you mean; "+
+				"save or copy the snapshot to a directory of your own", step, owner(info))
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("snapshot %q: %w", link, err)
-	}
 	return nil
+}
+
+func owner(info fs.FileInfo) uint32 { return info.Sys().(*syscall.Stat_t).Uid }
+
+func othersCanReplaceIn(dir fs.FileInfo) bool {
+	return dir.Mode()&0o022 != 0 && dir.Mode()&fs.ModeSticky == 0
 }

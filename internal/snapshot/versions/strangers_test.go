@@ -52,17 +52,23 @@ func TestASaveTakesNothingFromAnotherUsersSnapshot(t *testing.T) {
 	assert.Zero(t, d.Readers)
 }
 
-func TestALinkInAStickyDirectoryMustLeadToItsMakersVersion(t *testing.T) {
-	top := t.TempDir()
-	file, alias := top+"/env.snap", t.TempDir()+"/alias"
-	version := publish(t, file)
-	require.NoError(t, errors.Join(os.Chmod(top, 0o777|os.ModeSticky), os.Symlink(file, alias)))
-	for _, name := range []string{version, Dir(file)} {
-		giveAway(t, name)
+func TestALinkMustLeadToItsMakersVersion(t *testing.T) {
+	for _, mode := range []os.FileMode{0o700, 0o770 | os.ModeSticky} {
+		top := t.TempDir()
+		file, alias := top+"/env.snap", t.TempDir()+"/alias"
+		version := publish(t, file)
+		require.NoError(t, errors.Join(os.Chmod(top, mode), os.Symlink(file, alias)))
+		for _, name := range []string{version, Dir(file)} {
+			giveAway(t, name)
+			_, err := Resolve(alias)
+			assert.ErrorContains(t, err, "belongs to another user")
+		}
+		giveAway(t, file)
 		_, err := Resolve(alias)
-		assert.ErrorContains(t, err, "belongs to another user")
+		assert.NoError(t, err, "it is now all a colleague's snapshot")
+
+		require.NoError(t, os.Chmod(top, 0o777|os.ModeSticky))
+		_, err = Resolve(alias)
+		assert.ErrorContains(t, err, "belongs to another user", "anybody could have made that name")
 	}
-	giveAway(t, file)
-	_, err := Resolve(alias)
-	assert.NoError(t, err, "it is now all that user's snapshot")
 }

@@ -11,6 +11,7 @@
 //	NAME.snap         a version, which nobody can write
 //	NAME.link         a symlink that a save is about to rename to FILE
 //	NAME.replaced     a note, written when FILE last left that version, or later
+//	snapshot          a symlink back to FILE, if FILE.versions is only a link
 package versions
 
 import (
@@ -69,13 +70,13 @@ type store struct {
 // list returns the names in s, which puts versions oldest first.
 func (s store) list() ([]fs.DirEntry, error) { return fs.ReadDir(s.FS(), ".") }
 
-// present returns the name of the version that file leads to, or "" if it leads to none of its own.
+// present returns the name of the version that file leads to, or "" if it leads to none.
 func present(file string) (string, error) {
 	for _, name := range []string{filepath.Dir(file), file} { // another machine may just have moved the link
 		_ = unix.Statx(unix.AT_FDCWD, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
 	}
 	switch target, err := os.Readlink(file); {
-	case err == nil && filepath.Base(filepath.Dir(target)) == filepath.Base(Dir(file)):
+	case err == nil && kindOf(filepath.Base(target)) == whole: // whose names are unique, so the way there does not matter
 		return filepath.Base(target), nil
 	case err == nil, errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EINVAL):
 		return "", nil

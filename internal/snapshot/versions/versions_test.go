@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -255,4 +256,68 @@ func TestTheUsersOwnLinkMayPutVersionsElsewhere(t *testing.T) {
 	_, err := NewDraft(file, Everyone)
 	assert.ErrorContains(t, err, `also holds "token"`)
 	assert.EqualValues(t, 0o700, permissions(t, disk))
+}
+
+func TestVersionsAreNotKeptWhereOthersCouldReplaceThem(t *testing.T) {
+	top, disk := t.TempDir(), t.TempDir()
+	require.NoError(t, errors.Join(os.Chmod(top, 0o700), os.Chmod(disk, 0o775), os.Symlink(disk, Dir(top+"/env.snap"))))
+	_, err := NewDraft(top+"/env.snap", "")
+	assert.ErrorContains(t, err, "chmod go-w")
+}
+
+func TestTwoSnapshotsCannotShareADirectory(t *testing.T) {
+	first, second, third, disk := t.TempDir()+"/env.snap", t.TempDir()+"/env.snap", t.TempDir()+"/env.snap", Dir(t.TempDir()+"/env.snap")
+	require.NoError(t, errors.Join(os.Mkdir(disk, 0o700), os.Symlink(disk, Dir(first)), os.Symlink(disk, Dir(second))))
+	publish(t, first)
+	_, err := NewDraft(second, "")
+	assert.ErrorContains(t, err, "also holds the versions of")
+	_, _, err = Prune(second, 0)
+	assert.ErrorContains(t, err, "also holds the versions of")
+
+	require.NoError(t, errors.Join(os.Remove(Dir(first)), os.Rename(first, second)))
+	assert.NoError(t, draft(t, second, Everyone, 2).Publish(), "the snapshot has moved")
+
+	publish(t, third)
+	require.NoError(t, os.Symlink(Dir(third), Dir(first)))
+	_, err = NewDraft(first, "")
+	assert.ErrorContains(t, err, "also holds the versions of")
+}
+
+func TestASaveDoesNotReopenVersionsThatTheUserHasClosed(t *testing.T) {
+	file := t.TempDir() + "/env.snap"
+	require.NoError(t, errors.Join(draft(t, file, Everyone, 1).Publish(), os.Chmod(Dir(file), 0o700)))
+	_, err := NewDraft(file, strconv.Itoa(os.Getgid()))
+	assert.ErrorContains(t, err, "sharing the snapshot would open")
+	publish(t, file)
+	assert.EqualValues(t, 0o700, permissions(t, Dir(file)))
+}
+
+func TestASaveWithNoFlagDoesNotUndoSharingThatEndedMeanwhile(t *testing.T) {
+	file := t.TempDir() + "/env.snap"
+	sharing, nightly := draft(t, file, Everyone, 1), draft(t, file, "", 2)
+	require.NoError(t, sharing.Publish())
+	assert.ErrorContains(t, nightly.Publish(), "save again")
+	assert.EqualValues(t, 0o444, permissions(t, file))
+}
+
+func TestAVersionIsInUseUntilItsLastLinkGoes(t *testing.T) {
+	for _, seenBy := range []string{"save", "prune"} {
+		file := t.TempDir() + "/env.snap"
+		first := publish(t, file)
+		if seenBy == "prune" {
+			publish(t, file)
+			require.NoError(t, os.Symlink(first, file+".stable"))
+			replacedBefore(t, file, time.Now())
+		} else {
+			require.NoError(t, os.Symlink(first, file+".stable"))
+			publish(t, file)
+		}
+		then := nextStamp(t)
+		require.NoError(t, os.Remove(file+".stable"))
+		assert.Empty(t, replacedBefore(t, file, then), seenBy)
+
+		then = nextStamp(t)
+		require.NoError(t, os.WriteFile(file+".log", nil, 0o600))
+		assert.Equal(t, []string{first}, replacedBefore(t, file, then), "other files do not put its date off")
+	}
 }
