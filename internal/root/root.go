@@ -137,6 +137,8 @@ type Root struct {
 	assembling sync.Map
 
 	fetches, refetches, prefetched, fetchedBytes atomic.Int64
+	// silentSince is when the unbroken run of searches began that have found nodes silent.
+	silentSince atomic.Pointer[time.Time]
 	// warned is done once the user has been told that the job does not fit.
 	warned sync.Once
 	// hold is the latest attempt to get ready for ranks.

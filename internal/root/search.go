@@ -25,8 +25,11 @@ func (r *Root) fromPeers(f *fetch) (found bool, err error) {
 	until := r.Scheduler.Now().Add(r.Spec.Patience() * 4 / 5)
 	for {
 		found, silent, canKeep := r.Peers.Search(r.ctx, f.key, budget)
-		if found || silent == 0 || budget.Left > 0 && canKeep {
-			return found, nil
+		if found {
+			return true, nil
+		}
+		if lasts := r.silenceLasts(silent); silent == 0 || budget.Left > 0 && (canKeep || lasts) {
+			return false, nil
 		}
 		if r.Scheduler.Now().After(until) {
 			return false, fmt.Errorf("%v has been fetched from storage %d times, and no node within reach has it: %d of %d nodes are lost or cut off",
@@ -36,6 +39,19 @@ func (r *Root) fromPeers(f *fetch) (found bool, err error) {
 			return false, err
 		}
 	}
+}
+
+// silenceLasts is told how many nodes a search has found silent. It reports whether that has gone on for so
+// long that ranks had better have an item's last fetch than wait. A large job nearly always has a node down.
+func (r *Root) silenceLasts(silent int) bool {
+	now := r.Scheduler.Now()
+	if silent == 0 {
+		r.silentSince.Store(nil)
+		return false
+	}
+	r.silentSince.CompareAndSwap(nil, &now)
+	since := r.silentSince.Load()
+	return since != nil && now.Sub(*since) > r.Spec.Patience()*2/5
 }
 
 // noteRefetch counts a fetch that was not an item's first. If lack of room is the cause, it

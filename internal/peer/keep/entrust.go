@@ -40,16 +40,15 @@ func (k *Keeper) Entrust(key item.Key, size int, terms Terms, done func()) {
 }
 
 func (k *Keeper) entrust(t *trust, lost int) {
+	for len(t.offer.Rest) > 0 && k.Health.Doubts(t.offer.Rest[0]) && k.Health.Verdict(t.offer.Rest[0]) != health.Up {
+		t.offer.Rest = t.offer.Rest[1:]
+	}
 	if len(t.offer.Rest) == 0 {
 		k.settle(t, false)
 		return
 	}
-	if lost == 2 { // many may be lost, and their silences should overlap
-		for _, keeper := range t.offer.Rest {
-			if keeper != k.Self {
-				k.Health.Expect(keeper)
-			}
-		}
+	if lost == 1 {
+		k.expectAll(t.offer.Rest)
 	}
 	m := protocol.Keep(t.offer)
 	k.forward(m, k.path(m), func(o call.Outcome, body []byte) {
@@ -61,6 +60,15 @@ func (k *Keeper) entrust(t *trust, lost int) {
 			k.settle(t, o == call.Done)
 		}
 	})
+}
+
+// expectAll is for the keepers after one that is lost. They are its neighbours, so they may be lost too, and their silences should overlap.
+func (k *Keeper) expectAll(keepers []topology.Node) {
+	for _, keeper := range keepers {
+		if keeper != k.Self {
+			k.Health.Expect(keeper)
+		}
+	}
 }
 
 // settle ends a trust. The root keeps what no keeper has taken: it is a member of the
