@@ -95,16 +95,19 @@ func TestASnapshotsSymlinkIsReadOnceWhenAnotherMachinePlans(t *testing.T) {
 func TestJobCarriesOnWhileItsSnapshotIsSavedAgain(t *testing.T) {
 	t.Parallel()
 	p := newPackedTree(t)
-	p.save(t)
+	// A file that had only just changed at the last save would be read again.
+	dir := mountStandin(t, serveStandin(t, standin.Config{Dir: p.top, Age: time.Hour}), "root") + "/sw"
+	save := func() string { return treecache(t, "snapshot", "save", dir, "--out", p.file).ok(t) }
+	save()
 	old := map[string][]byte{"big": p.content["big"], "small7": p.content["small7"]}
 	running := startCluster(t, 2, "--snapshot", p.file)
 
 	p.write(t, "big", 254, 3<<20)
 	p.write(t, "small7", 253, 10)
-	assert.Contains(t, p.save(t), "3.1 MB read")
+	assert.Contains(t, save(), "3.1 MB read")
 	assert.Contains(t, treecache(t, "snapshot", "prune", p.file).ok(t), "kept")
-	requireFiles(t, running.prefix(1)+p.dir, old)
-	requireFiles(t, startCluster(t, 1, "--snapshot", p.file).prefix(0)+p.dir, p.content)
+	requireFiles(t, running.prefix(1)+dir, old)
+	requireFiles(t, startCluster(t, 1, "--snapshot", p.file).prefix(0)+dir, p.content)
 }
 
 func TestUnchangedFilesOutliveTheirSnapshot(t *testing.T) {

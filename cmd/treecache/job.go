@@ -9,11 +9,11 @@ import (
 	"strings"
 
 	"al.essio.dev/pkg/shellescape"
-	"github.com/dustin/go-humanize"
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/plan/imports"
 	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/snapshot/versions"
@@ -39,7 +39,14 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 		}
 	}
 	plain := job.Fill(command, "") // with storage's own paths
-	spec, err := job.Plan(f.Spec, plain, job.Fill(os.Environ(), ""), func(file string) (string, string, error) { return openSnapshot(file, planner) })
+	var saved []snapshot.Info
+	spec, err := job.Plan(f.Spec, plain, job.Fill(os.Environ(), ""), func(file string) (string, string, error) {
+		version, info, err := describeSnapshot(file)
+		if saved = append(saved, info); err == nil {
+			notify("%v", info)
+		}
+		return version, info.Dir, err
+	})
 	if err == nil {
 		err = checkServed(spec, mounts)
 	}
@@ -55,6 +62,9 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	search := searchFor(command, mounts)
 	search.Steps, search.OnlyNamed, search.Files = search.Steps && f.steps, f.noFind, planner
 	f.found = software.Find(spec, search)
+	for _, info := range saved {
+		warnOfInstalls(spec, info, planner)
+	}
 	if f.dryRun {
 		return nil, f.describe(spec, mounts)
 	}
@@ -107,18 +117,16 @@ func describeSnapshot(file string) (version string, info snapshot.Info, err erro
 	return version, info, err
 }
 
-// openSnapshot tells the user what a snapshot that they have named is.
-func openSnapshot(file string, files *storage.Planner) (version, dir string, err error) {
-	version, info, err := describeSnapshot(file)
-	if err != nil {
-		return "", "", err
+// warnOfInstalls tells the user if packages have been installed, since the save, in the parts of a saved tree that the job uses.
+func warnOfInstalls(spec *job.Spec, saved snapshot.Info, files *storage.Planner) {
+	used := slices.Clone(spec.Pins)
+	changed, _ := memory.Within(spec.Patience(), func() (string, error) { // any of those may be on storage that hangs
+		return saved.Installed(used, filepath.SplitList(os.Getenv("PYTHONPATH")), files.List), nil
+	})
+	if changed != "" {
+		notify("%q changed after the save, so packages were probably installed or removed. Ranks will NOT see them; to save again: "+
+			"treecache snapshot save %s --out %s", changed, shellescape.Quote(saved.Dir), shellescape.Quote(saved.File))
 	}
-	notify("%v", info)
-	if changed, when := info.ChangedSince(snapshot.InstallDirs(info.Dir, files.List)); changed != "" {
-		notify("%q changed %s, so packages were probably installed or removed after that save. Ranks will NOT see them; to save again: "+
-			"treecache snapshot save %s --out %s", changed, humanize.Time(when), shellescape.Quote(info.Dir), shellescape.Quote(file))
-	}
-	return version, info.Dir, nil
 }
 
 // checkServed refuses a job that names a path which neither storage nor a saved

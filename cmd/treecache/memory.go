@@ -90,6 +90,8 @@ func centreSnapshots(spec *job.Spec, mounts storage.Mounts) (versions []string) 
 			notify("%s: ignoring %q: %v", memory.SnapshotsVariable, file, err)
 		case slices.Contains(versions, version), slices.Contains(spec.Snapshots, version): // the job cannot do without its own
 		case !job.WithinAny(info.Dir, spec.Memory.Dirs) && !job.Holds(info.Dir, spec.Memory.Dirs...):
+		case !info.CanVouch():
+			notify("%s: ignoring %q: an earlier release saved it, and may have kept outdated files; save it again", memory.SnapshotsVariable, file)
 		case !mounts.StampsLast(info.Dir):
 			notify("%s: ignoring %q: the change times in %q do not show whether a file has changed", memory.SnapshotsVariable, file, info.Dir)
 		default:

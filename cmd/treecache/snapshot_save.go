@@ -30,7 +30,7 @@ func snapshotSaveCommand() *cobra.Command {
 		Long: `Pack a directory into a snapshot, for --snapshot FILE on a launch.
 
 FILE becomes a symlink to the newest version in FILE.versions. Saving again
-reads only the files that changed, and jobs that use an earlier version carry
+reads only what may have changed, and jobs that use an earlier version carry
 on. To put a snapshot elsewhere, cp FILE: each version is complete in itself.`,
 		Example: "  treecache snapshot save /projects/me/env --out /projects/me/env.snap",
 		Args:    takes(1),

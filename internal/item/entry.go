@@ -3,6 +3,7 @@ package item
 import (
 	"math"
 	"syscall"
+	"time"
 
 	"kestrel.example/treecache/internal/item/wire"
 )
@@ -11,6 +12,14 @@ import (
 type Timestamp struct {
 	Sec  int64
 	Nsec uint32
+}
+
+// TimestampOf returns t as a Timestamp.
+func TimestampOf(t time.Time) Timestamp { return Timestamp{t.Unix(), uint32(t.Nanosecond())} }
+
+// Before reports whether t is earlier than u.
+func (t Timestamp) Before(u Timestamp) bool {
+	return t.Sec < u.Sec || t.Sec == u.Sec && t.Nsec < u.Nsec
 }
 
 // An Entry is what lstat and readlink say of a path.
@@ -28,6 +37,8 @@ type Entry struct {
 	// Granted is 0, unless storage lets the job's user do more than Mode says, as an ACL
 	// can. It then holds all of their rights: R_OK and X_OK.
 	Granted uint8
+	// Copied says that Ctime may be a copy, as in an image, which other content could have too.
+	Copied bool
 
 	// Target is a symlink's target.
 	Target string
@@ -66,7 +77,7 @@ func (e Entry) Append(w wire.Writer) wire.Writer {
 	return w.Uint(e.Volume).Uint(e.Ino).Int(e.Size).Int(e.Blocks).
 		Uint(uint64(e.Mode)).Uint(uint64(e.Nlink)).Uint(uint64(e.UID)).Uint(uint64(e.GID)).Uint(uint64(e.Rdev)).
 		Int(e.Mtime.Sec).Uint(uint64(e.Mtime.Nsec)).Int(e.Ctime.Sec).Uint(uint64(e.Ctime.Nsec)).
-		Uint(uint64(e.Granted)).Text(e.Target).Bool(e.Shared).Bool(e.Inline).Bool(e.ByName)
+		Uint(uint64(e.Granted)).Bool(e.Copied).Text(e.Target).Bool(e.Shared).Bool(e.Inline).Bool(e.ByName)
 }
 
 // Entry decodes the answer to a KindEntry key, or returns its refusal.
@@ -80,7 +91,7 @@ func (a Answer) Entry() (Entry, error) {
 		Volume: r.Uint(), Ino: r.Uint(), Size: r.Int(), Blocks: r.Int(),
 		Mode: u32(), Nlink: u32(), UID: u32(), GID: u32(), Rdev: u32(),
 		Mtime: Timestamp{r.Int(), u32()}, Ctime: Timestamp{r.Int(), u32()},
-		Granted: uint8(r.Below(8)), Target: r.Text(), Shared: r.Bool(), Inline: r.Bool(), ByName: r.Bool(),
+		Granted: uint8(r.Below(8)), Copied: r.Bool(), Target: r.Text(), Shared: r.Bool(), Inline: r.Bool(), ByName: r.Bool(),
 	}
 	return e, r.Close()
 }

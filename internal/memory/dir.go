@@ -95,7 +95,7 @@ func Plan(spec *job.Spec, command []string, size int64) (m job.Memory, _ error) 
 }
 
 // version is part of each memory's name. It changes when what earlier builds have remembered may be wrong.
-const version = "2"
+const version = "3"
 
 // prepare makes the memory with a label if there is none, and returns its real path.
 func prepare(label string) (string, error) {

@@ -6,9 +6,9 @@
 // so they cross the network compressed, and the limit on fetches covers them.
 // A centre's saved snapshots of the software are further segments, which no launch writes.
 //
-// Nothing in a memory is trusted to be current. Attributes always come from live
-// storage, and a record's content is used only if they show the same inode with the
-// same change time. So a memory that is old, damaged or gone costs only time.
+// Nothing in a memory is trusted to be current. Attributes and listings always come from
+// live storage, and a record's content is used only if the attributes show that it is
+// unchanged. So a memory that is old, damaged or gone costs only time.
 //
 // Package remember, in the root, writes memories.
 package memory
@@ -30,7 +30,6 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/snapshot/format"
-	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -161,17 +160,12 @@ type Record struct {
 func (m Memory) Find(name string) (found []Record) {
 	for _, s := range m {
 		if number, ok := s.find(name); ok {
-			if rec := s.Manifest().Record(number); rec.Denied&format.DenyStat == 0 && s.hadSettled(rec.Entry) {
+			if rec := s.Manifest().Record(number); rec.Denied&format.DenyStat == 0 && s.Settled(rec.Entry) {
 				found = append(found, Record{rec, s, number})
 			}
 		}
 	}
 	return found
-}
-
-// hadSettled reports whether e was at rest when it was saved. A launch remembers nothing else, but a save leaves nothing out.
-func (s *Segment) hadSettled(e item.Entry) bool {
-	return !s.Whole || e.Ctime.Sec < s.Summary().Instant.Add(-storage.Settling).Unix()
 }
 
 func (s *Segment) find(name string) (number int, ok bool) {
@@ -197,23 +191,13 @@ func isFile(r Record) bool { return r.Entry.IsFile() }
 
 // Prove returns the records of a path that are current, given its entry on live storage.
 func (m Memory) Prove(name string, live item.Entry) []Record {
-	current := slices.DeleteFunc(m.Find(name), func(r Record) bool { return !r.Holds(live) })
+	current := slices.DeleteFunc(m.Find(name), func(r Record) bool { return !r.segment.Holds(r.Record, live) })
 	for _, r := range current {
 		if !r.segment.proved[r.number].Swap(true) {
 			r.segment.used.Add(min(int64(len(r.Chunks()))*item.ChunkSize, r.Entry.Size))
 		}
 	}
 	return current
-}
-
-// Listing returns a directory's names, if r has them.
-func (r Record) Listing() (names item.Listing, ok bool) {
-	m := r.segment.Manifest()
-	for child, end := m.Children(r.number); child < end; child++ {
-		rec := m.Record(child)
-		names = append(names, item.Name{Name: rec.Name, Ino: rec.Entry.Ino, Type: uint8(rec.Entry.Mode >> 12)})
-	}
-	return names, r.Denied == 0
 }
 
 // Chunks returns the indexes of the chunks that launches are known to have used: those that r holds, if a launch wrote it.

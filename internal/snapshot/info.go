@@ -4,14 +4,11 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/snapshot/format"
 )
 
@@ -23,10 +20,12 @@ type Info struct {
 	// StoredBytes is the snapshot's size, and HotBytes the part that a recorded launch read.
 	StoredBytes int64 `json:"stored_bytes"`
 	HotBytes    int64 `json:"hot_bytes"`
+
+	marks format.Marks
 }
 
 func infoOf(file string, h format.Header) Info {
-	return Info{File: file, Dir: h.Dir, Instant: h.Instant, StoredBytes: h.Size(), HotBytes: h.HotBytes}
+	return Info{File: file, Dir: h.Dir, Instant: h.Instant, StoredBytes: h.Size(), HotBytes: h.HotBytes, marks: h.Marks}
 }
 
 // Describe checks a snapshot's label and length, straight from storage. It reads
@@ -66,32 +65,6 @@ func (i Info) Age() string {
 func (i Info) String() string {
 	return fmt.Sprintf("serving %q from snapshot %q, saved %s (%s)",
 		i.Dir, i.File, i.Age(), i.Instant.Format("2006-01-02 15:04:05 MST"))
-}
-
-// InstallDirs returns top, and the directories in it that installers may put packages in.
-func InstallDirs(top string, list func(dir string) item.Listing) []string {
-	names := []string{"conda-meta", ".spack-db", "lib/R/library", "bin", "lib", "lib64", "."}
-	var dirs []string
-	for _, n := range list(top + "/lib") {
-		if strings.HasPrefix(n.Name, "python3") {
-			dirs = append(dirs, filepath.Join(top, "lib", n.Name, "site-packages"))
-		}
-	}
-	for _, name := range names {
-		dirs = append(dirs, filepath.Join(top, name))
-	}
-	return dirs
-}
-
-// ChangedSince returns the first of dirs that has changed on storage since the save, or "".
-func (i Info) ChangedSince(dirs []string) (dir string, when time.Time) {
-	for _, dir := range dirs {
-		var st unix.Stat_t
-		if unix.Lstat(dir, &st) == nil && time.Unix(st.Ctim.Unix()).After(i.Instant) {
-			return dir, time.Unix(st.Ctim.Unix())
-		}
-	}
-	return "", when
 }
 
 // A Summary adds to Info what the manifest says.

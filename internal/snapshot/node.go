@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/snapshot/format"
+	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -135,7 +136,7 @@ func (n *node) readLive(ctx context.Context, p []byte, off int64) bool {
 		return false
 	}
 	file, err := view.Resolve(ctx, n.snapshot.live, n.path())
-	return err == nil && n.record.Holds(file.Entry()) && file.ReadAt(ctx, p, off) == nil
+	return err == nil && storage.Unchanged(n.record.Entry, file.Entry()) && file.ReadAt(ctx, p, off) == nil
 }
 
 // ReadExtents fills p from an offset of the file that has the given extents.

@@ -1,12 +1,12 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path"
 	"syscall"
-	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/snapshot/format"
@@ -37,6 +37,8 @@ func (n *node) live(ctx context.Context) (view.Node, error) {
 		return nil, changedSinceSave(name)
 	case err != nil:
 		return nil, err
+	case live.Entry().Copied:
+		return nil, mayHaveChanged(name)
 	case known != n:
 		return unsaved{live, s, known.path()}.Lookup(ctx, n.record.Name)
 	}
@@ -48,6 +50,11 @@ func changedSinceSave(name string) error {
 		"%q has changed since the snapshot was saved, and is not in it, as its saver could not read there; save it again", name)}
 }
 
+func mayHaveChanged(name string) error {
+	return &item.Refusal{Errno: syscall.ESTALE, Reason: fmt.Sprintf("%q is not in the snapshot, as its saver could not read there, "+
+		"and its times cannot show that it is as it was then; save the tree yourself, or do without --snapshot", name)}
+}
+
 func (u unsaved) Entry() item.Entry { return u.snapshot.shown(u.Node.Entry()) }
 
 // Lookup may pass on a miss, since the directory has not changed.
@@ -56,9 +63,12 @@ func (u unsaved) Lookup(ctx context.Context, name string) (view.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	child, changed := unsaved{live, u.snapshot, path.Join(u.path, name)}, live.Entry().Ctime
-	if !time.Unix(changed.Sec, int64(changed.Nsec)).Before(u.snapshot.header.Instant) {
+	child, h := unsaved{live, u.snapshot, path.Join(u.path, name)}, &u.snapshot.header
+	switch e := live.Entry(); {
+	case !e.Ctime.Before(cmp.Or(h.Clock, item.TimestampOf(h.Instant))):
 		return nil, changedSinceSave(child.path)
+	case e.Copied:
+		return nil, mayHaveChanged(child.path)
 	}
 	return child, nil
 }

@@ -19,7 +19,7 @@ import (
 type client struct {
 	// forcible says that forceLookup works.
 	forcible bool
-	// listsAttributes says that it is NFS. See Expect.
+	// listsAttributes says that it is NFS. See ListingFor.
 	listsAttributes bool
 	// nameLife is how long it may remember what a name led to, whatever is done.
 	nameLife time.Duration

@@ -23,8 +23,8 @@ type EntryRequest struct {
 	Parent item.Entry
 	// Listed is Path's row in Parent's listing, if there is one.
 	Listed *item.Name
-	// Known is what Path was in an earlier snapshot, or zero. If it is still the
-	// Same, no content or target is read, and the answer is not inline.
+	// Known is what Path was in an earlier snapshot, or zero. If it is
+	// Unchanged, no content or target is read, and the answer is not inline.
 	Known item.Entry
 	// Inline also reads a regular file of at most item.ChunkSize bytes.
 	Inline bool
@@ -216,11 +216,11 @@ func (q *entryCall) read(h *handle) (inline bool, err error) {
 	if !h.current && q.forced.Mode != 0 && h.is(q.forced.Entry) {
 		h.seen = q.forced
 	}
-	if Same(q.Known, h.seen.Entry) {
+	if Unchanged(q.Known, h.seen.Entry) {
 		if err := q.refresh(h); err != nil {
 			return false, err
 		}
-		if Same(q.Known, h.seen.Entry) {
+		if Unchanged(q.Known, h.seen.Entry) {
 			q.target = q.Known.Target
 			return false, nil
 		}

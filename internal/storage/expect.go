@@ -15,27 +15,25 @@ import (
 // snapshot's instant. Whatever it has of that name later, storage gave since.
 
 const (
-	// A listing is worth its calls if so many names are wanted, and one in sparsest.
-	fewestWanted, sparsest = 4, 32
+	// A listing's attributes are worth asking for if so many names are wanted.
+	fewestWanted = 4
 	// hitsForAttributes is how many stats make Linux ask for the next page's attributes too.
 	hitsForAttributes = 9
 )
 
-// Expect says that the entries of wanted will be asked for, and that their content is
-// known. They are among so many names in dir, the snapshot's entry for path. It may
-// list the directory to make their proofs cheaper, so it stands for that fetch.
-func (r *Reader) Expect(ctx context.Context, path string, dir item.Entry, wanted []string, names int) {
-	if table, err := r.mounts.current(); err != nil || !table.covering(path).listsAttributes {
+// ListingFor is Listing where the entries of wanted will be asked for, and their content
+// is known. It may make their proofs cheaper.
+func (r *Reader) ListingFor(ctx context.Context, path string, dir item.Entry, wanted []string) (item.Listing, error) {
+	return r.list(ctx, &lister{path: path, dir: dir, wanted: wanted})
+}
+
+// expect has the listing of h bring the attributes of the wanted names, if that will prove them.
+func (l *lister) expect(h *handle) {
+	if len(l.wanted) == 0 || !h.mount.listsAttributes {
 		return
 	}
-	l := &lister{call: call{Reader: r, ctx: ctx}}
-	h, err := l.open(path, dir)
-	if err != nil {
-		return // as with all failures here, each entry is then proved alone
-	}
-	defer h.release()
 	uncached := map[string]bool{}
-	for _, name := range wanted {
+	for _, name := range l.wanted {
 		// NFS answers this from its cache only to say that it has no such name. One that
 		// it has costs a call, and shows that it probably has the others too.
 		if !errors.Is(forceLookup(h.fd, name), unix.ENOENT) {
@@ -44,13 +42,12 @@ func (r *Reader) Expect(ctx context.Context, path string, dir item.Entry, wanted
 		uncached[name] = true
 	}
 	h.uncached.Store(&uncached)
-	if len(uncached) >= max(fewestWanted, names/sparsest) {
-		l.giveUp, l.turnPage = r.config.Instant, func() {
+	if l.wanted = nil; len(uncached) >= fewestWanted {
+		l.turnPage = func(h *handle) {
 			for range hitsForAttributes {
 				_ = unix.Fstatat(h.fd, l.names[0].Name, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT)
 			}
 		}
-		_ = l.read(h)
 	}
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -12,24 +13,32 @@ import (
 
 // copiedStamps are the file systems whose change times are only copies of others,
 // which whoever makes an image or writes a file can put back.
-var copiedStamps = strings.Fields(`cramfs erofs iso9660 squashfs fuse.squashfuse fuse.squashfuse_ll
-	fuse.sshfs fuse.rclone fuse.s3fs`)
+var copiedStamps = strings.Fields("cramfs erofs exfat iso9660 squashfs vfat fuse.erofsfuse fuse.squashfuse fuse.squashfuse_ll")
+
+// mayHaveCopied reports whether the change time of e, which is on m, may be a copy. An export or an
+// overlay hides the type of what it shows. But an image has no birth times, and gives a modification
+// time, mostly in whole seconds, for both. Lustre stamps whole seconds by itself.
+func (m *mount) mayHaveCopied(e item.Entry, hasBirth bool) bool {
+	return slices.Contains(copiedStamps, m.fsType) ||
+		m.fsType == "overlay" && !hasBirth && e.Ctime == e.Mtime ||
+		m.fsType != "lustre" && e.Ctime.Nsec == 0 && e.Ctime.Sec <= e.Mtime.Sec
+}
 
 // Settling is how long after a change a file is taken to be at rest. Only the first store to a
 // mapped page is stamped, until the writer's kernel has written it back, which takes up to 35 s.
 const Settling = 40 * time.Second
 
 // Lasting reports whether what r has read of name, whose entry is e, holds in any
-// later snapshot in which its entry is the Same. A pin does not: it was read before
+// later snapshot in which its entry is Unchanged. A pin does not: it was read before
 // the instant, so a change in the same tick would not show. Nor does a file that is settling.
 func (r *Reader) Lasting(name string, e item.Entry) bool {
 	table, err := r.mounts.current()
-	if _, pinned := r.pinned.pins[name]; err != nil || pinned || e.ByName {
+	if _, pinned := r.pinned.pins[name]; err != nil || pinned || e.Copied {
 		return false
 	}
 	m := table.covering(name)
 	settling := e.IsFile() && time.Since(r.stamped(m, e.Ctime)) < Settling
-	return !settling && r.serves(m) && r.old(m, e.Ctime) && !slices.Contains(copiedStamps, m.fsType)
+	return !settling && r.serves(m) && r.old(m, e.Ctime)
 }
 
 // StampsLast reports whether all at and below the real path dir has change times that nobody can put back.
@@ -40,6 +49,35 @@ func (mounts Mounts) StampsLast(dir string) bool {
 		}
 	}
 	return true
+}
+
+// Unchanged reports whether stamps show that an inode, now as it is, holds what it did when its entry was was.
+// That is so only if it had settled then. It says nothing of a directory's names: in a union of
+// directories, which an export can hide, those of one layer change with no stamp on the other.
+func Unchanged(was, now item.Entry) bool {
+	return !now.Copied && Same(was, now) && was.Mode == now.Mode
+}
+
+// ChangeTime asks storage itself when name last changed, by its clock, whatever this client has cached.
+func ChangeTime(name string) (_ item.Timestamp, isDir bool, _ error) {
+	var st unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, name, unix.AT_STATX_FORCE_SYNC|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_CTIME|unix.STATX_TYPE, &st)
+	return item.Timestamp{Sec: st.Ctime.Sec, Nsec: st.Ctime.Nsec}, st.Mode&unix.S_IFMT == unix.S_IFDIR, err
+}
+
+// IsNew reports whether what storage has stamped t at the real path name happened after the instant.
+func (r *Reader) IsNew(name string, t item.Timestamp) bool {
+	table, err := r.mounts.current()
+	return err == nil && !r.beforeInstant(table.covering(name), t)
+}
+
+// Clock returns the instant by the slowest of the clocks that were read for it.
+func (r *Reader) Clock() item.Timestamp {
+	var lag time.Duration
+	if len(r.pinned.lags) > 0 {
+		lag = slices.Max(slices.Collect(maps.Values(r.pinned.lags)))
+	}
+	return item.TimestampOf(r.config.Instant.Add(-lag))
 }
 
 // Same reports whether a and b are one inode, with no change stamped in between.

@@ -43,11 +43,15 @@ type Bookmark struct {
 // ListingInRuns is Listing for a directory that may take long. It returns the names
 // that it has not emitted.
 func (r *Reader) ListingInRuns(ctx context.Context, path string, dir item.Entry, runs Runs) (item.Listing, error) {
-	if p := r.pinned.pins[path]; p.listed && p.entry == dir {
+	return r.list(ctx, &lister{path: path, dir: dir, Runs: runs})
+}
+
+func (r *Reader) list(ctx context.Context, l *lister) (item.Listing, error) {
+	if p := r.pinned.pins[l.path]; p.listed && p.entry == l.dir {
 		return p.names, nil
 	}
-	l := &lister{call: call{Reader: r, ctx: ctx}, path: path, dir: dir, Runs: runs, emitted: time.Now()}
-	if err := l.run(item.ListingOf(path, 0), l.attempt); err != nil {
+	l.call, l.emitted = call{Reader: r, ctx: ctx}, time.Now()
+	if err := l.run(item.ListingOf(l.path, 0), l.attempt); err != nil {
 		return nil, err
 	}
 	return l.gathered(), nil
@@ -68,7 +72,9 @@ type lister struct {
 	names    item.Dirents
 	complete bool
 	// turnPage, if set, is called after each page of names.
-	turnPage func()
+	turnPage func(*handle)
+	// wanted is ListingFor's, until it has been seen to.
+	wanted []string
 }
 
 func (l *lister) attempt() error {
@@ -95,6 +101,7 @@ func (l *lister) attempt() error {
 	if !l.old(h.mount, l.dir.Ctime) {
 		return changedNames(l.path)
 	}
+	l.expect(h)
 	readErr := l.read(h)
 	st, err := l.fresh(h)
 	switch {
@@ -204,7 +211,7 @@ func (l *lister) read(h *handle) error {
 			}
 		}
 		if l.turnPage != nil && len(l.names) > 0 {
-			l.turnPage()
+			l.turnPage(h)
 		}
 		if err := l.flush(h); err != nil {
 			return err

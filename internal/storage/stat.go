@@ -35,6 +35,7 @@ func statx(fd int, m *mount, sync int) (stat, error) {
 		device:  device,
 		trigger: x.Attributes&unix.STATX_ATTR_AUTOMOUNT != 0,
 	}
+	st.Copied = m.mayHaveCopied(st.Entry, x.Mask&unix.STATX_BTIME != 0)
 	if x.Ctime.Nsec != 0 {
 		m.fractions.Store(true)
 	}

@@ -11,7 +11,8 @@ import (
 	"kestrel.example/treecache/testbed/seeded"
 )
 
-// SeededTime is the modification and change time of everything in a seeded tree.
+// SeededTime is the modification time of everything in a seeded tree. Its change time is a second later,
+// as in a tree that was installed, and is no image.
 var SeededTime = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // A computedTree indexes a seeded tree. Its entries are numbered with the
@@ -94,7 +95,7 @@ func (f computedFile) stat() (fuse.Attr, error) {
 		a.Mode, a.Size = syscall.S_IFREG|0o644, uint64(f.regular().Size)
 	}
 	a.Blocks = (a.Size + 511) / 512
-	a.SetTimes(&SeededTime, &SeededTime, &SeededTime)
+	a.SetTimes(&SeededTime, &SeededTime, new(SeededTime.Add(time.Second)))
 	return a, nil
 }
 

@@ -23,8 +23,9 @@ const pinFlags = unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC
 
 // A disk serves a real directory.
 type disk struct {
-	top int // descriptor
-	age time.Duration
+	top     int // descriptor
+	age     time.Duration
+	restamp func(*fuse.Attr)
 
 	mu    sync.Mutex  // guards all below, and each diskFile's place
 	files []*diskFile // by handle, less topHandle
@@ -52,12 +53,12 @@ type place struct {
 	path   string
 }
 
-func openDisk(dir string, age time.Duration) (*disk, error) {
+func openDisk(dir string, age time.Duration, restamp func(*fuse.Attr)) (*disk, error) {
 	fd, err := unix.Open(dir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("cannot serve %q: %w", dir, err)
 	}
-	d := &disk{top: fd, age: age, known: map[identity]*diskFile{}}
+	d := &disk{top: fd, age: age, restamp: restamp, known: map[identity]*diskFile{}}
 	d.files = []*diskFile{{disk: d, number: topHandle, place: place{path: "."}}}
 	d.pins, err = simplelru.NewLRU(maxPins, func(_ *diskFile, fd int) { unix.Close(fd) })
 	return d, err
@@ -150,7 +151,21 @@ func (f *diskFile) path() string {
 func (f *diskFile) stat() (a fuse.Attr, err error) {
 	err = f.use(func(_ int, st *syscall.Stat_t) error { a.FromStat(st); return nil })
 	a.Ctime -= uint64(f.disk.age / time.Second)
+	if f.disk.restamp != nil {
+		f.disk.restamp(&a)
+	}
 	return a, err
+}
+
+// Image gives everything one time, as an image does that is built reproducibly.
+func Image(a *fuse.Attr) { a.SetTimes(&SeededTime, &SeededTime, &SeededTime) }
+
+// Union stamps no change of a directory, as a union does where it is made in a lower layer.
+func Union(a *fuse.Attr) {
+	if top := SeededTime.Add(time.Millisecond); a.IsDir() {
+		a.SetTimes(&top, &top, &top)
+		a.Size, a.Nlink = 4096, 1
+	}
 }
 
 func (f *diskFile) lookup(name string) (file, error) {

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"kestrel.example/treecache/testbed/seeded"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // Config says what a server serves.
@@ -24,6 +26,8 @@ type Config struct {
 	Dir string
 	// Age makes the changes in Dir look so much older, as if its software had been installed long ago.
 	Age time.Duration
+	// Restamp, if set, then changes the attributes of all in Dir. See Image and Union.
+	Restamp func(*fuse.Attr)
 	// Trees appear at the top too.
 	Trees []Tree
 	// Below, if not "", is the path from the mount point to the top. Real projects lie deep.

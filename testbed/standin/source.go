@@ -54,7 +54,7 @@ func newSource(c Config) (*source, error) {
 	}
 	var err error
 	if c.Dir != "" {
-		s.disk, err = openDisk(c.Dir, c.Age)
+		s.disk, err = openDisk(c.Dir, c.Age, c.Restamp)
 	}
 	return s, err
 }

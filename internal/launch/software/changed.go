@@ -5,12 +5,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/storage"
 )
 
 // mostChecked bounds the files that one call of Changed asks storage about.
@@ -31,11 +31,11 @@ func (f Found) Changed(fetched []item.Key) (changed []string) {
 		}
 	}
 	files := slices.Concat(own, installed)
-	// changedSince reports whether a path has changed after the snapshot, whatever this client has cached.
+	live := storage.NewReader(storage.Config{Instant: f.spec.Instant, Pinned: f.spec.Pinned})
+	defer live.Close()
 	changedSince := func(path string) (newer, isDir bool, err error) {
-		var st unix.Statx_t
-		err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_CTIME|unix.STATX_TYPE, &st)
-		return err == nil && !time.Unix(st.Ctime.Sec, int64(st.Ctime.Nsec)).Before(f.spec.Instant), st.Mode&unix.S_IFMT == unix.S_IFDIR, err
+		stamp, isDir, err := storage.ChangeTime(path)
+		return err == nil && live.IsNew(path, stamp), isDir, err
 	}
 	for _, file := range files[:min(len(files), mostChecked)] {
 		newer, isDir, err := changedSince(file)

@@ -3,6 +3,7 @@ package remember
 import (
 	"cmp"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -33,11 +34,8 @@ type draft struct {
 
 // A node is a name in a draft's tree.
 type node struct {
-	// entry is zero unless the name has been looked up.
+	// entry is zero for a directory.
 	entry item.Entry
-	// row is the name's row in its directory's listing, and listed says that all children have one.
-	row    item.Name
-	listed bool
 	// chunks holds the place in the stream of each chunk, by index.
 	chunks   map[uint32]int64
 	children map[string]*node
@@ -79,10 +77,6 @@ func (d *draft) add(f *task) error {
 		n = n.child(name)
 	}
 	n.entry, n.entry.Inline = f.entry, false
-	n.listed = n.listed || f.key.Kind == item.KindListing
-	for _, row := range f.names {
-		n.child(row.Name).row = row
-	}
 	if len(f.content) == 0 {
 		return nil
 	}
@@ -97,22 +91,12 @@ func (d *draft) add(f *task) error {
 	return nil
 }
 
-// record describes n. All that n lacks is denied: the attributes of a name that was only
-// listed, the names of a directory that was not, and a file that is not whole.
+// record describes n. All that n lacks is denied: the names of a directory, and a file that is not whole.
 func (n *node) record(name string) format.Record {
 	rec := format.Record{Name: name, Entry: n.entry, Children: len(n.children)}
 	switch e := n.entry; {
-	case e.Mode == 0 && rec.Children == 0:
-		rec.Entry, rec.Denied = item.Entry{Ino: n.row.Ino, Mode: uint32(n.row.Type) << 12}, format.DenyStat
 	case e.Mode == 0:
-		rec.Entry, rec.Denied = item.Entry{Ino: n.row.Ino, Mode: syscall.S_IFDIR}, format.DenyRead
-	case e.IsDir():
-		for _, child := range n.children {
-			// A listing is read back from its names' records, but a mount point's row has another inode.
-			if !n.listed || child.entry.Mode != 0 && child.entry.Ino != child.row.Ino {
-				rec.Denied = format.DenyRead
-			}
-		}
+		rec.Entry, rec.Denied = item.Entry{Mode: syscall.S_IFDIR}, format.DenyRead
 	case e.IsFile():
 		for index := range e.Chunks() {
 			start, held := n.chunks[index]
@@ -135,6 +119,7 @@ func (d *draft) publish() error {
 			nodes, records = append(nodes, child), append(records, child.record(name))
 		}
 	}
+	d.pack.Marks.Clock.Sec = math.MaxInt64 // a launch remembers only what has settled
 	if err := cmp.Or(d.pack.Finish("/", d.began, records), d.file.Close()); err != nil {
 		return err
 	}

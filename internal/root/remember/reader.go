@@ -118,7 +118,7 @@ func (r *Reader) Uses(key item.Key) []item.Key {
 	return keys
 }
 
-// Served returns how many entries and listings the memory has saved storage from reading.
+// Served returns how many entries the memory has saved storage from reading.
 func (r *Reader) Served() int64 { return r.served.Load() }
 
 func (r *Reader) inSoftware(name string) bool {
@@ -152,9 +152,10 @@ func (r *Reader) Entry(ctx context.Context, req storage.EntryRequest, buf []byte
 		r.roster.add(req.Path)
 	}
 	switch {
+	case entry.IsDir():
 	case len(e.Prove(req.Path, entry)) > 0 && len(answer.Body) == 0:
 		r.served.Add(1)
-	case !entry.IsDir(): // a directory is remembered with its listing
+	default:
 		r.add(fetched{item.EntryOf(req.Path), entry, len(answer.Body)})
 	}
 	return answer, nil
@@ -172,23 +173,12 @@ func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf [
 	return answer, err
 }
 
-// Listing is storage.Reader's.
+// Listing is storage.Reader's. Names are never remembered, since no stamp is sure to show that they have changed.
 func (r *Reader) Listing(ctx context.Context, dir string, entry item.Entry) (item.Listing, error) {
-	if !r.inSoftware(dir) {
+	if !r.inSoftware(dir) || len(r.earlier.Load().Find(dir)) == 0 {
 		return r.Reader.Listing(ctx, dir, entry)
 	}
-	for _, rec := range r.earlier.Load().Prove(dir, entry) {
-		if names, ok := rec.Listing(); ok {
-			r.served.Add(1)
-			r.Expect(ctx, dir, entry, (*r.wanted.Load())[dir], len(names))
-			return names, nil
-		}
-	}
-	names, err := r.Reader.Listing(ctx, dir, entry)
-	if err == nil {
-		r.add(fetched{key: item.ListingOf(dir, 0), entry: entry})
-	}
-	return names, err
+	return r.ListingFor(ctx, dir, entry, (*r.wanted.Load())[dir])
 }
 
 // Probe is storage.Reader's. If the memory's storage has stalled, the read that follows says so.

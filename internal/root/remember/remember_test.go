@@ -39,16 +39,21 @@ type site struct {
 	server    *standin.Server
 	memory    job.Memory
 	nodes     int
+	// timed leaves the scribe its own times. Otherwise it writes one segment, whole, however busy the machine is.
+	timed bool
 	// want is what a launch should see: content, a target, or "" for a directory.
 	want map[string]string
 }
 
 func newSite(t *testing.T) *site { return siteOfAge(t, time.Hour) }
 
-func siteOfAge(t *testing.T, age time.Duration) *site {
+func siteOfAge(t *testing.T, age time.Duration) *site { return siteOn(t, standin.Config{Age: age}) }
+
+func siteOn(t *testing.T, config standin.Config) *site {
 	s := &site{T: t, disk: t.TempDir(), top: t.TempDir(), want: map[string]string{}}
 	var err error
-	s.server, err = standin.Serve(standin.Config{Dir: s.disk, Age: age})
+	config.Dir = s.disk
+	s.server, err = standin.Serve(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, s.server.Close()) })
 	mounted, err := standin.Mount(s.server.Addr(), s.top, standin.MountOptions{})
@@ -160,6 +165,9 @@ func (s *site) start() *launch {
 	spec := &job.Spec{Instant: config.Instant, Memory: s.memory, Nodes: make([]job.Address, s.nodes), Deadline: 10 * time.Minute}
 	l := &launch{Reader: NewReader(live, spec)}
 	scribe := NewScribe(s.Context(), spec, idle{l})
+	if !s.timed {
+		scribe.firstRest, scribe.segmentLife, scribe.finishFor = time.Hour, time.Hour, time.Hour
+	}
 	l.Send = func(ctx context.Context, batch []byte) error {
 		if l.cutOff.Load() {
 			return errors.New("cut off")
@@ -226,7 +234,7 @@ func (s *site) assertRemembered() {
 	s.Helper()
 	ops, bytes := s.launch()
 	assert.Zero(s, bytes)
-	assert.Less(s, ops, int64(len(s.want)+12), "one for each name, and a few for the pins")
+	assert.Less(s, ops, int64(len(s.want)+3*5+12), "one for each name, three for each listing, and a few for the pins")
 }
 
 func TestWhatHasLeftTheCachesIsRememberedByALaterLaunch(t *testing.T) {
@@ -540,6 +548,7 @@ func TestManyLaunchesAtOnceWriteOneCopyWithoutLocks(t *testing.T) {
 func TestJobThatIsKilledLaterHasBeenRemembered(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
+	s.timed = true
 	left := s.memory.Dir + "/00000001.snap.draft" // by an earlier job that was killed
 	require.NoError(t, cmp.Or(os.WriteFile(left, nil, 0o600), os.Chtimes(left, time.Time{}, time.Now().Add(-draftLife-time.Second))))
 	s.readAll(s.start())

@@ -41,6 +41,8 @@ var (
 type Scribe struct {
 	spec  *job.Spec
 	cache view.Items
+	// These are the constants of those names, but in tests.
+	firstRest, segmentLife, finishFor time.Duration
 	// start starts the goroutines that gather and write.
 	start   func()
 	started atomic.Bool
@@ -62,16 +64,15 @@ type Scribe struct {
 // A task is an item to write or, if flushed is set, a call to commit.
 type task struct {
 	fetched
-	// gathered is closed once content and names are set, or entry has been cleared for lack of them.
+	// gathered is closed once content is set, or entry has been cleared for lack of it.
 	gathered chan struct{}
 	content  []byte
-	names    item.Listing
 	flushed  chan struct{}
 }
 
 // NewScribe returns the scribe of spec's memory, which works until ctx ends. Cache must never fetch an item a second time for it.
 func NewScribe(ctx context.Context, spec *job.Spec, cache view.Items) *Scribe {
-	s := &Scribe{spec: spec, cache: cache}
+	s := &Scribe{spec: spec, cache: cache, firstRest: firstRest, segmentLife: segmentLife, finishFor: finishFor}
 	patient, giveUp := context.WithCancel(ctx)
 	s.giveUp = giveUp
 	s.start = sync.OnceFunc(func() {
@@ -111,7 +112,7 @@ func (s *Scribe) Flush(ctx context.Context) {
 	if !s.started.Load() {
 		return
 	}
-	defer time.AfterFunc(finishFor, s.giveUp).Stop()
+	defer time.AfterFunc(s.finishFor, s.giveUp).Stop()
 	flushed := make(chan struct{})
 	select {
 	case s.waiting <- &task{flushed: flushed}:
@@ -139,20 +140,15 @@ func (s *Scribe) gather(ctx, patient context.Context, gathering chan<- *task) {
 	}
 }
 
-// fill gets t's content or names. A later launch remembers what has gone.
+// fill gets t's content. A later launch remembers what has gone.
 func (s *Scribe) fill(ctx context.Context, t *task) {
 	defer close(t.gathered)
 	ctx, cancel := context.WithTimeout(ctx, s.spec.Patience())
 	defer cancel()
-	get := func(key item.Key) (item.Answer, error) { return s.cache.Whole(ctx, key) }
 	err := ctx.Err()
-	switch {
-	case err != nil:
-	case t.key.Kind == item.KindListing:
-		t.names, err = item.ReadListing(t.key.Path, get)
-	case t.length > 0:
+	if err == nil && t.length > 0 {
 		var answer item.Answer
-		answer, err = get(t.key)
+		answer, err = s.cache.Whole(ctx, t.key)
 		t.content = answer.Body
 	}
 	if err != nil || len(t.content) != t.length {
@@ -174,7 +170,7 @@ func (s *Scribe) open(ctx context.Context) error {
 
 func (s *Scribe) run(ctx context.Context, tasks <-chan *task) {
 	opened := s.open(ctx) == nil
-	rest, due := firstRest, time.NewTimer(0)
+	rest, due := s.firstRest, time.NewTimer(0)
 	due.Stop()
 	for {
 		select {
@@ -190,13 +186,13 @@ func (s *Scribe) run(ctx context.Context, tasks <-chan *task) {
 			case opened:
 				s.write(t)
 				due.Reset(rest)
-				if s.draft != nil && time.Since(s.draft.began) > segmentLife {
+				if s.draft != nil && time.Since(s.draft.began) > s.segmentLife {
 					s.commit()
 				}
 			}
 		case <-due.C:
 			s.commit()
-			rest = min(2*rest, segmentLife)
+			rest = min(2*rest, s.segmentLife)
 		}
 	}
 }

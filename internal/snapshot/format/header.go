@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
 )
 
@@ -57,7 +58,19 @@ type Header struct {
 	// HotStart and HotBytes are the range of the file that a recorded launch read.
 	HotStart, HotBytes int64
 	Manifest, Chunks   Block
+	Marks
 }
+
+// Marks are what a later look at storage is held against. Earlier releases wrote none, and pass over them.
+type Marks struct {
+	// Clock is the Instant by storage's own clock, and Newest the latest change time in the tree.
+	Clock, Newest item.Timestamp
+	// Packages has a fingerprint of the names in some directories. It is at most MaxPackages bytes long.
+	Packages string
+}
+
+// MaxPackages fits a header whatever else that holds.
+const MaxPackages = 3200
 
 // ManifestOffset returns where the manifest starts in the file.
 func (h Header) ManifestOffset() int64 { return FramesOffset + h.FrameBytes }
@@ -75,7 +88,8 @@ func (h Header) Encode() []byte {
 	fields = h.Chunks.append(h.Manifest.append(fields))
 
 	b := make([]byte, HeaderSize)
-	copy(b, wire.Writer(binary.LittleEndian.AppendUint32([]byte(magic), Version)).Bytes(fields))
+	copy(b, wire.Writer(binary.LittleEndian.AppendUint32([]byte(magic), Version)).Bytes(fields).
+		Int(h.Clock.Sec).Uint(uint64(h.Clock.Nsec)).Int(h.Newest.Sec).Uint(uint64(h.Newest.Nsec)).Text(h.Packages))
 	sum := sumOf(b[:HeaderSize-sumSize])
 	copy(b[HeaderSize-sumSize:], sum[:])
 	return b
@@ -101,11 +115,13 @@ func ParseHeader(b []byte, size int64) (Header, error) {
 		return Header{}, damaged("the header fails its checksum")
 	}
 
-	r := wire.NewReader(wire.NewReader(body[len(magic)+4:]).Bytes())
+	rest := wire.NewReader(body[len(magic)+4:])
+	r := wire.NewReader(rest.Bytes())
 	h := Header{
 		Dir: r.Text(), Instant: time.Unix(r.Int(), int64(r.Below(1e9))),
 		FrameBytes: readSize(r), HotStart: readSize(r), HotBytes: readSize(r),
 		Manifest: readBlock(r, maxTable), Chunks: readBlock(r, maxTable),
+		Marks: Marks{Clock: readStamp(rest), Newest: readStamp(rest), Packages: rest.Text()},
 	}
 	switch {
 	case r.Close() != nil || version == 0 || h.HotStart+h.HotBytes > h.ManifestOffset():
@@ -126,5 +142,9 @@ func possiblePath(p string) bool {
 
 // maxSize bounds every size and offset, so that sums of a few cannot overflow.
 const maxSize = 1 << 52
+
+func readStamp(r *wire.Reader) item.Timestamp {
+	return item.Timestamp{Sec: r.Int(), Nsec: uint32(r.Below(1e9))}
+}
 
 func readSize(r *wire.Reader) int64 { return int64(r.Below(maxSize)) }

@@ -18,20 +18,12 @@ type Record struct {
 	// Name is "" for the saved directory itself.
 	Name   string
 	Denied Denial
-	// Entry never has Inline or ByName set.
+	// Entry never has Inline or ByName set, and Copied is not stored.
 	Entry item.Entry
 	// Children counts a directory's names.
 	Children int
 	// Extents hold a readable file's content, in order.
 	Extents []Extent
-}
-
-// Holds reports whether the file e is sure to be the one that rec saved. Its
-// change time was proved to lie before that save, so any later change has moved it.
-func (rec *Record) Holds(e item.Entry) bool {
-	was := &rec.Entry
-	return was.Volume == e.Volume && was.Ino == e.Ino && was.Ctime == e.Ctime &&
-		was.Mtime == e.Mtime && was.Size == e.Size && was.Mode == e.Mode
 }
 
 // A Run is a range of the stream, or a hole.
@@ -107,13 +99,12 @@ func (rec *Record) append(w wire.Writer) wire.Writer {
 func (rec *Record) parse(b []byte) bool {
 	r := wire.NewReader(b)
 	u32 := func() uint32 { return uint32(r.Below(1 << 32)) }
-	stamp := func() item.Timestamp { return item.Timestamp{Sec: r.Int(), Nsec: uint32(r.Below(1e9))} }
 	name, access := r.Text(), Denial(r.Below(grants*int(denials)))
 	*rec = Record{
 		Name: name, Denied: access % denials, Extents: rec.Extents[:0],
 		Entry: item.Entry{
 			Granted: uint8(access / denials), Mode: u32(), Volume: r.Uint(), Ino: r.Uint(), Size: readSize(r), Blocks: readSize(r),
-			Nlink: u32(), UID: u32(), GID: u32(), Rdev: u32(), Mtime: stamp(), Ctime: stamp(),
+			Nlink: u32(), UID: u32(), GID: u32(), Rdev: u32(), Mtime: readStamp(r), Ctime: readStamp(r),
 		},
 	}
 	switch e := &rec.Entry; {

@@ -55,6 +55,9 @@ type Frame struct {
 
 // A Writer writes one snapshot. It is not safe for concurrent use.
 type Writer struct {
+	// Marks go into the header, and may be set until Finish.
+	Marks format.Marks
+
 	out        *os.File
 	compressor func([]byte) ([]byte, format.Block)
 	lanes      [lanes]lane
@@ -204,7 +207,7 @@ func (w *Writer) Finish(dir string, instant time.Time, records []format.Record) 
 	if err := w.joinLanes(); err != nil {
 		return err
 	}
-	h := format.Header{Dir: dir, Instant: instant}
+	h := format.Header{Dir: dir, Instant: instant, Marks: w.Marks}
 	var (
 		starts [lanes + 1]int64
 		frames []format.Block

@@ -84,7 +84,8 @@ func (c *copier) reads(ctx context.Context, leaves []*node) iter.Seq[task[part]]
 			case read[n.Entry] != nil:
 				c.links[n] = read[n.Entry]
 			default:
-				if n.Entry.Nlink > 1 {
+				// An export can repeat a number, but hardly along with a stamp of its own that has a fraction.
+				if e := n.Entry; e.Nlink > 1 && e.Ctime.Nsec != 0 && !e.Copied {
 					read[n.Entry] = n
 				}
 				if !c.readsOf(ctx, n, yield) {

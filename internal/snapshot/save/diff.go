@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -38,7 +39,10 @@ func Diff(ctx context.Context, snapshot *snapshot.File, storage Storage) (_ []Di
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d := differ{source: newSource(dir, storage, new(Progress)), snapshot: snapshot.Snapshot}
+	// Storage's clock is read by changing a directory on the way to these, which must not be the tree's.
+	file, _ := filepath.Abs(snapshot.Summary().File) // it has just been opened
+	pins := []string{filepath.Dir(dir), filepath.Dir(file)}
+	d := differ{source: newSource(dir, pins, storage, new(Progress)), snapshot: snapshot.Snapshot}
 	defer d.Close()
 	top, err := d.scan(ctx)
 	if err != nil {
@@ -101,7 +105,7 @@ func (d *differ) compare(ctx context.Context, n *node) (Difference, error) {
 	}
 	was := d.snapshot.Manifest().Record(n.previous)
 	diff.What = changes(was, n.Record)
-	if diff.What != nil || !n.Entry.IsFile() || was.Denied != 0 || was.Holds(n.Entry) {
+	if diff.What != nil || !n.Entry.IsFile() || was.Denied != 0 || d.snapshot.Holds(was, n.Entry) {
 		return diff, nil
 	}
 

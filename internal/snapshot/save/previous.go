@@ -10,6 +10,7 @@ import (
 	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/snapshot/format"
 	"kestrel.example/treecache/internal/snapshot/pack"
+	"kestrel.example/treecache/internal/storage"
 )
 
 // A previous is the snapshot that a save replaces. A nil one has nothing.
@@ -73,7 +74,7 @@ func (old *previous) checkDenials(nodes []*node) error {
 		if n.Denied&format.DenyStat != 0 {
 			decides = n.parent
 		}
-		if was := old.Manifest().Record(decides.previous); was.Holds(decides.Entry) {
+		if was := old.Manifest().Record(decides.previous).Entry; storage.Same(was, decides.Entry) && was.Mode == decides.Entry.Mode {
 			return fmt.Errorf("you may not read %q, though the last save could and it has not changed: "+
 				"check your groups with id, or save under another name to leave it out", n.path())
 		}
@@ -87,7 +88,7 @@ func (old *previous) extents(n *node) ([]format.Extent, bool) {
 		return nil, false
 	}
 	rec := old.Manifest().Record(n.previous)
-	if rec.Denied != 0 || !rec.Holds(n.Entry) {
+	if rec.Denied != 0 || !old.Holds(rec, n.Entry) {
 		return nil, false
 	}
 	for _, x := range rec.Extents {

@@ -94,7 +94,7 @@ func fill(ctx context.Context, draft *versions.Draft, dir string, order []item.K
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	src := newSource(dir, storage, progress)
+	src := newSource(dir, []string{dir}, storage, progress)
 	defer src.Close()
 	top, err := src.scan(ctx)
 	if err != nil {
@@ -118,6 +118,7 @@ func fill(ctx context.Context, draft *versions.Draft, dir string, order []item.K
 	if err := cmp.Or(old.checkDenials(nodes), readers.checkNodes(ctx, src, leaves)); err != nil {
 		return nil, err
 	}
+	writer.Marks = marksOf(nodes, src.Clock())
 	return nodes, writer.Finish(dir, src.instant, recordsOf(nodes))
 }
 

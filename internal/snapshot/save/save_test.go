@@ -128,6 +128,7 @@ func TestSnapshotEqualsItsTree(t *testing.T) {
 
 	first, _ := s.save()
 	s.requireSame(first)
+	s.settle()
 	again, p := s.save()
 	s.requireSame(again)
 	assert.Zero(t, p.Read.Load())
@@ -178,6 +179,7 @@ func TestHolesAreNeitherReadNorStored(t *testing.T) {
 func TestSavingAgainReadsOnlyWhatChanged(t *testing.T) {
 	s := newSite(t, map[string][]byte{"big": noise(1, 3*item.ChunkSize), "kept": noise(2, 99), "d/sly": noise(3, 1000), "gone": {1}})
 	first, _ := s.save()
+	s.settle()
 	s.rewriteUnseen("d/sly")
 	s.write("new", noise(4, 50))
 	require.NoError(t, os.Remove(s.at("gone")))
@@ -191,6 +193,7 @@ func TestSavingAgainReadsOnlyWhatChanged(t *testing.T) {
 func TestSavingAgainRepairsDamage(t *testing.T) {
 	s := newSite(t, map[string][]byte{"big": noise(1, 3*item.ChunkSize)})
 	s.save()
+	s.settle()
 	require.NoError(t, os.Chmod(s.out, 0o600))
 	f, err := os.OpenFile(s.out, os.O_WRONLY, 0)
 	require.NoError(t, err)

@@ -29,9 +29,9 @@ type source struct {
 	buffers chan []byte
 }
 
-func newSource(dir string, s Storage, progress *Progress) *source {
+func newSource(dir string, pins []string, s Storage, progress *Progress) *source {
 	config := storage.Config{Skew: s.Skew, OpsPerSecond: s.Ops}
-	config.Instant, config.Pinned = storage.Take([]string{dir}, config)
+	config.Instant, config.Pinned = storage.Take(pins, config)
 	src := &source{
 		Reader: storage.NewReader(config),
 		dir:    dir, instant: config.Instant, limits: s, progress: progress, buffers: make(chan []byte, s.Calls),

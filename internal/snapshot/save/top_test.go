@@ -37,7 +37,7 @@ func TestASaveHoldsAllOrNothingOfAnInstallInItsTop(t *testing.T) {
 
 func TestASaveDoesNotTrustThePinOfATopThatIsChanging(t *testing.T) {
 	s := newSite(t, map[string][]byte{"f": {1}})
-	src := newSource(s.dir, unlimited, new(Progress))
+	src := newSource(s.dir, []string{s.dir}, unlimited, new(Progress))
 	defer src.Close()
 	s.write("new", nil)
 	_, err := src.scan(t.Context())

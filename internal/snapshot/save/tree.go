@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/snapshot/format"
 	"kestrel.example/treecache/internal/snapshot/pack"
 )
@@ -65,6 +66,27 @@ func recordsOf(nodes []*node) []format.Record {
 		records[i].Children = len(n.children)
 	}
 	return records
+}
+
+// marksOf returns the marks of a tree that was saved when storage's clock said clock.
+func marksOf(nodes []*node, clock item.Timestamp) format.Marks {
+	marks := format.Marks{Clock: clock}
+	for _, n := range nodes {
+		if marks.Newest.Before(n.Entry.Ctime) {
+			marks.Newest = n.Entry.Ctime
+		}
+		if !n.Entry.IsDir() || n.Denied != 0 || n.parent != nil && !snapshot.HoldsPackages(n.path()) {
+			continue
+		}
+		var names item.Listing
+		for _, child := range n.children {
+			names = append(names, child.listed)
+		}
+		if more := marks.Packages + snapshot.Fingerprint(n.path(), names); len(more) <= format.MaxPackages {
+			marks.Packages = more
+		}
+	}
+	return marks
 }
 
 // unsaved returns the paths of those of nodes whose content a snapshot lacks.
