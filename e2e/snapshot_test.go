@@ -42,8 +42,8 @@ func (p *packedTree) write(t *testing.T, name string, seed byte, size int) {
 	require.NoError(t, os.WriteFile(filepath.Join(p.dir, name), p.content[name], 0o644))
 }
 
-func (p *packedTree) save(t *testing.T, flags ...string) string {
-	return treecache(t, append([]string{"snapshot", "save", p.dir, "--out", p.file}, flags...)...).ok(t)
+func (p *packedTree) save(t *testing.T, flags ...string) {
+	treecache(t, append([]string{"snapshot", "save", p.dir, "--out", p.file}, flags...)...).ok(t)
 }
 
 func requireFiles(t *testing.T, dir string, content map[string][]byte) {

@@ -32,8 +32,8 @@ func (s site) remark(change func(*format.Marks)) {
 // settle makes it as if the site had been saved a minute after its last change.
 func (s site) settle() { s.remark(func(m *format.Marks) { m.Clock.Sec += 60 }) }
 
-// served returns the site as the stand-in serves it, and the stand-in.
-func (s site) served(config standin.Config) (site, *standin.Server) {
+// served returns the site as the stand-in serves it.
+func (s site) served(config standin.Config) site {
 	config.Dir = s.dir
 	server, err := standin.Serve(config)
 	require.NoError(s, err)
@@ -42,7 +42,7 @@ func (s site) served(config standin.Config) (site, *standin.Server) {
 	mounted, err := standin.Mount(server.Addr(), s.dir, standin.MountOptions{})
 	require.NoError(s, err)
 	s.Cleanup(func() { assert.NoError(s, mounted.Close()) })
-	return s, server
+	return s
 }
 
 func (s site) changedIn(f *snapshot.File) (paths []string) {
@@ -64,7 +64,7 @@ func (s site) saved(f *snapshot.File, name string) string {
 
 func TestFilesOfAnImageAreReadToCompareThemAndToSaveThemAgain(t *testing.T) {
 	disk := newSite(t, map[string][]byte{"conf": []byte("10.0"), "kept": {1}})
-	s, _ := disk.served(standin.Config{Restamp: standin.Image})
+	s := disk.served(standin.Config{Restamp: standin.Image})
 	first, _ := s.save()
 	assert.Empty(t, s.changedIn(first))
 	disk.write("conf", []byte("12.5"))
@@ -75,7 +75,7 @@ func TestFilesOfAnImageAreReadToCompareThemAndToSaveThemAgain(t *testing.T) {
 
 func TestFilesOfTwoImagesWithOneNumberAreNotSavedAsHardLinks(t *testing.T) {
 	a, b := noise(1, 2*item.ChunkSize), noise(2, 2*item.ChunkSize)
-	s, _ := newSite(t, map[string][]byte{"a": a, "b": b}).served(standin.Config{Restamp: func(a *fuse.Attr) {
+	s := newSite(t, map[string][]byte{"a": a, "b": b}).served(standin.Config{Restamp: func(a *fuse.Attr) {
 		if standin.Image(a); a.IsRegular() {
 			a.Ino, a.Nlink, a.Blocks = 7, 2, a.Size/512
 		}
@@ -92,7 +92,7 @@ func TestAFileThatHadNotSettledAtTheLastSaveIsReadAgain(t *testing.T) {
 	mapped, err := unix.Mmap(int(f.Fd()), 0, 5, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, unix.Munmap(mapped)) }()
-	s, _ := disk.served(standin.Config{})
+	s := disk.served(standin.Config{})
 	copy(mapped, "draft")
 	first, _ := s.save()
 	copy(mapped, "FINAL") // which is not stamped, unless the page has been written back meanwhile
@@ -102,7 +102,7 @@ func TestAFileThatHadNotSettledAtTheLastSaveIsReadAgain(t *testing.T) {
 }
 
 func TestNothingIsTakenOverFromASnapshotOfAnEarlierRelease(t *testing.T) {
-	s, _ := newSite(t, map[string][]byte{"f": noise(1, 100)}).served(standin.Config{Age: time.Hour})
+	s := newSite(t, map[string][]byte{"f": noise(1, 100)}).served(standin.Config{Age: time.Hour})
 	s.save()
 	_, p := s.save()
 	assert.Zero(t, p.Read.Load())
