@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"unsafe"
 
@@ -33,6 +34,9 @@ func Become() error {
 		return err
 	}
 	defer memory.Close()
+	if name, err := filepath.Abs(os.Args[0]); err == nil && strings.Contains(os.Args[0], "/") {
+		os.Args[0] = name // which is then all that shows where the program came from
+	}
 	environ := append([]string{copyVariable + "=1"}, os.Environ()...)
 	return os.NewSyscallError("exec", syscall.Exec(fmt.Sprint("/proc/self/fd/", memory.Fd()), os.Args, environ))
 }
