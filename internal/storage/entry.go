@@ -129,6 +129,11 @@ func (q *entryCall) find() (*handle, error) {
 			}
 		}
 	}
+	if q.Listed != nil && q.dir != nil {
+		if err := q.resumeAbsence(); err != nil {
+			return nil, err
+		}
+	}
 	// A forced lookup holds up all others in its directory, so it is left out
 	// where the listing checks the name and a stat will follow the read anyway.
 	var how lookupFlags

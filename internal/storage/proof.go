@@ -154,6 +154,15 @@ func (q *entryCall) proveMiss(errno unix.Errno) error {
 	return changedAround(q.Path)
 }
 
+// resumeAbsence counts the planner's lookup, if that did not find a name which is listed.
+func (q *entryCall) resumeAbsence() error {
+	if p, ok := q.pinned.find(q.Path, q.dir.mount); !ok || !p.missing() || !q.dir.mount.forcible || q.retrying {
+		return nil
+	}
+	q.absences, q.retrying = 1, true
+	return sleep(q.ctx, time.Until(q.config.Instant.Add(q.patience)))
+}
+
 // listedButMissing is the error for a name that storage lists in an unchanged directory, and cannot
 // find. A lookup that was not forced may have been answered by the client, and any one in an outage.
 func (q *entryCall) listedButMissing() error {
@@ -161,7 +170,7 @@ func (q *entryCall) listedButMissing() error {
 	case q.absences == 0:
 		return errStaleName
 	case q.pinning:
-		return hopeless{errStaleName} // the root will judge it
+		return missing(q.Path) // which is pinned, and the root will judge it
 	case q.absences == 1:
 		q.giveUp = time.Time{}
 		return cmp.Or(sleep(q.ctx, q.patience), errStaleName)

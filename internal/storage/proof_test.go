@@ -403,3 +403,24 @@ func TestAnyNameThatTheLaunchFindsIsServedThoughListingsHideIt(t *testing.T) {
 	j.gives("@backup/a", "a")
 	j.refuses("absent", unix.ENOENT)
 }
+
+func TestThePlannersLookupOfAListedButMissingNameIsTheFirstOfTwo(t *testing.T) {
+	t.Parallel()
+	if !kernelForcesLookups() {
+		t.Skip("needs Linux 5.11")
+	}
+	q, lookups := &quirks{mountOptions: []string{"ro"}}, make(chan string, 1000)
+	s := onQuirks(t, q)
+	s.write("d/orphan/a", "")
+	q.hook(hooks{hides: func(name string) bool {
+		if name == "orphan" {
+			lookups <- name
+		}
+		return name == "orphan"
+	}})
+	j := s.start("d/orphan")
+	j.list("d")
+	j.patience = time.Second
+	j.refuses("d/orphan", unix.EIO)
+	assert.Len(t, lookups, 2)
+}

@@ -1,6 +1,6 @@
 # A name that was listed but missing was asked for about 45 times
 
-Case: `reports-listed-but-missing`. Section: 9. Status: open.
+Case: `reports-listed-but-missing`. Section: 9. Status: fixed.
 
 **Found by** an independent tester (a model) of faults that other projects' users have reported.
 
@@ -8,7 +8,9 @@ Case: `reports-listed-but-missing`. Section: 9. Status: open.
 
 **Cause.** A listed name that could not be found was always put down to the client's cache, and retried.
 
-**Fix.** On FUSE the root makes at most three lookups, the last after 10 s, and then records `EIO` for the job. It is not `ENOENT`, since a fault could have given that.
-The planner gives up at once. The case still fails: it counts the launcher's two lookups with the root's two, and allows three.
+**Fix.** On FUSE, two forced lookups 10 s apart settle it, and `EIO` is recorded for the job. The planner's lookup counts as the first. It is not `ENOENT`, since a fault
+could have given that. Where a lookup cannot be forced, as on NFS, it is retried as before.
 
-**Test.** `TestNameThatIsListedButMissingIsAskedForThreeTimes`, seen to fail without the fix.
+**Test.** `TestNameThatIsListedButMissingIsAskedForThreeTimes` and `TestThePlannersLookupOfAListedButMissingNameIsTheFirstOfTwo`, seen to fail without the fix.
+
+**Tried and wrong.** With the planner and the root each counting their own lookups, the case saw 7, and then 4.
