@@ -20,18 +20,24 @@ var (
 
 func TestEachWayToLaunchIsTheSameWithAndWithoutTheCache(t *testing.T) {
 	const (
-		job = `as-user salloc -Q -N4 --no-kill sh -ec 'launches/compare.py plain; touch compared; until [ -e go ]; do sleep 0.05; done
-	eval "$(treecache start -q)"; touch started; launches/compare.py cached treecache run --; treecache stop' &
+		compare = "touch started; launches/compare.py cached treecache run --"
+		started = `eval "$(treecache start -q)"; ` + compare
+		end     = "\nwait $!"
+	)
+	job := func(cached string) string {
+		return `as-user salloc -Q -N4 --no-kill sh -ec 'launches/compare.py plain; touch compared; until [ -e go ]; do sleep 0.05; done
+	` + cached + `' &
 await test -e compared
 `
-		end = "\nwait $!"
-	)
+	}
 	launches, err := filepath.Abs("testdata/launches")
 	require.NoError(t, err)
 	for name, script := range map[string]string{
-		"all hosts are up": job + "touch go" + end,
-		"a host is late":   job + "kill -STOP $(cat /run/cluster/n2.slurmd.pid); touch go; await test -e started; kill -CONT $(cat /run/cluster/n2.slurmd.pid)" + end,
-		"a host is down":   job + "on n4 mount -o remount,size=1m /tmp; touch go" + end,
+		"all hosts are up": job(started+"; treecache stop") + "touch go" + end,
+		// start would wait for it. The shims are left, as they are not there after start.
+		"a host is late": job(`treecache run -q -- sh -ec "PATH=\${PATH#*:}; `+compare+`"`) +
+			"kill -STOP $(cat /run/cluster/n2.slurmd.pid); touch go; await test -e started; kill -CONT $(cat /run/cluster/n2.slurmd.pid)" + end,
+		"a host is down": job(started+"; ! treecache stop") + "on n4 mount -o remount,size=1m /tmp; touch go" + end,
 	} {
 		t.Run(name, func(t *testing.T) {
 			needRoot(t)

@@ -47,19 +47,18 @@ on n2 rm -r $(cat dir)`)
 
 func TestAHostThatWasLostRunsNoProgramOfAnotherUsers(t *testing.T) {
 	c := inCentre(t, neighbour+`echo n1 n2 n3 n4 >hosts
-printf '#!/bin/sh\necho $$ >ssh-$1; exec ssh "$@"' >bin/noted-ssh
 cat >bin/rank <<'END'
 #!/bin/bash
 ssh n2 "${@@Q}"
 END
-chmod +x bin/noted-ssh bin/rank
-as-user sh -c 'eval "$(treecache start -q --hosts hosts --remote-shell noted-ssh)"
+chmod +x bin/rank
+as-user sh -c 'eval "$(treecache start -q --hosts hosts)"
 	echo $TREECACHE_DIR >dir; until [ -e go ]; do sleep 0.05; done
 	treecache run -- rank {treecache-exec} echo own || echo failed
-	treecache stop' &
+	! treecache stop' &
 await test -s dir
 await on n2 test -e $(cat dir)/ready
-kill -KILL $(cat ssh-n2)
+on n2 as-user treecache rejoin $(cat dir) stop >/dev/null # its agent ends, and cleans up
 await grep -q 'lost touch with n2' $(cat dir)-launcher/log
 await on n2 test ! -e $(cat dir)
 on n2 plant $(cat dir)/bin/treecache; on n2 as-other touch $(cat dir)/ready

@@ -49,6 +49,8 @@ func serveAsChild() {
 		err = warm.Run(os.Args[len(os.Args)-1])
 	case launch.AgentCommand:
 		err = runAgent(dir, rest)
+	case launch.RejoinCommand:
+		err = launch.Rejoin(dir, os.Args[len(os.Args)-1], os.Stdout)
 	case launch.SummaryCommand:
 		err = printJSON(supervisor.Summary(context.Background(), dir))
 	case launch.OrderCommand:

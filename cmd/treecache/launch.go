@@ -73,6 +73,7 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 	}
 	o := f.options
 	o.Port, o.CacheSize, o.Notify = cmp.Or(o.Port, spec.Key.DefaultPort()), int64(f.cacheSize), notify
+	o.Reach, o.Installed = launch.ReachOf(command), f.found.Installed
 	fleet, err := launch.Start(ctx, allocation, spec, o)
 	if err != nil {
 		return nil, err
@@ -84,14 +85,14 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 	return fleet, nil
 }
 
-// stop reports on the job and ends its cache. If a signal has cancelled the job, that outlasts the ranks, which may be saving their work.
-func (f *launchFlags) stop(ctx context.Context, fleet *launch.Fleet, cancelled bool) error {
+// stop reports on the job and ends its cache by end. If a signal has cancelled the job, that outlasts the ranks, which may be saving their work.
+func (f *launchFlags) stop(ctx context.Context, fleet *launch.Fleet, end func() error, cancelled bool) error {
 	report, err := f.finish(context.WithoutCancel(ctx), fleet, time.Now())
 	if report != "" {
 		notify("%s", report)
 	}
 	if cancelled {
-		return errors.Join(err, fleet.Leave())
+		end = fleet.Leave
 	}
-	return errors.Join(err, fleet.Stop())
+	return errors.Join(err, end())
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,7 +81,7 @@ func (f *launchFlags) run(ctx context.Context, command []string) error {
 	failure := runOn(ctx, fleet.Cache, command)
 	// A command that catches a signal, saves its work and ends still gets its report.
 	status, _ := errors.AsType[exitStatus](failure)
-	err = f.stop(ctx, fleet, ctx.Err() != nil || status < 0)
+	err = f.stop(ctx, fleet, fleet.Finish, ctx.Err() != nil || status < 0)
 	if failure == nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func runStep(c *cobra.Command, cache launch.Cache, command []string) (err error)
 			err = fmt.Errorf("--%s: this job's cache is running already; give the flag where it is started, or stop it first", f.Name)
 		}
 	})
-	if err == nil {
+	if err = cmp.Or(cache.Check(), err); err == nil {
 		cache, err = forStep(cache, command)
 	}
 	if err != nil {
@@ -133,7 +134,9 @@ func forStep(cache launch.Cache, command []string) (launch.Cache, error) {
 		notify("packages were installed in %s, or removed, after the cache started, so this step reads it from storage; "+
 			"start the cache again to cache it", firstFew(cache.OnStorage))
 	}
-	if mounts, err := storage.ReadMounts(); err == nil {
+	// A program that is named by the prefix is cached, and to look for it on a login node would fail the job.
+	byPrefix := slices.ContainsFunc(command, func(word string) bool { return strings.Contains(word, cache.Prefix) })
+	if mounts, err := storage.ReadMounts(); err == nil && !byPrefix {
 		if env := installed.Unknown(searchFor(command, mounts)); env != "" {
 			notify("left on storage: %q (the environment of this step's program); to cache it, activate it before the cache starts", env)
 		}

@@ -51,7 +51,7 @@ served as it is now, so steps must not read each other's output through the cach
 func (f *launchFlags) runDaemon(ctx context.Context) error {
 	noteSignals()
 	proc.IgnoreRealTime()
-	if _, ok := launch.Running(); ok {
+	if cache, ok := launch.Running(); ok && cache.Check() == nil {
 		return errors.New("this job's cache is running already; `treecache stop` ends it")
 	}
 	fleet, err := f.startForSteps(ctx, nil)
@@ -68,5 +68,5 @@ func (f *launchFlags) runDaemon(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, fleet.Stop())
 	}
-	return end(f.stop(ctx, fleet, !fleet.StopAsked()))
+	return end(f.stop(ctx, fleet, fleet.Stop, !fleet.StopAsked()))
 }

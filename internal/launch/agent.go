@@ -72,19 +72,22 @@ func (a Agent) Run(input io.Reader, output io.Writer) bool {
 	for name, value := range a.Variables {
 		_ = os.Setenv(name, value) // it was valid for the launcher
 	}
-	say := func(s stage, detail string) { fmt.Fprintln(output, tagOf(a.Dir).line(message{s, a.Host, detail})) }
+	launcher := newContact(a.Dir, a.Host, output)
 	claim, err := scratch.Take(a.Dir)
 	if err == nil {
-		err = a.serve(input, say, a.reporter(output))
+		if err = launcher.open(input); err == nil {
+			err = a.serve(launcher)
+		}
+		launcher.close()
 		if !errors.Is(err, errRanksRemain) {
 			err = errors.Join(err, claim.Remove())
 		}
 	} else if errors.Is(err, owned.ErrForeign) {
-		say(harmed, "--tmp-dir: "+err.Error()) // to go on without this host would not stop ranks that are not wrapped
+		launcher.say(harmed, "--tmp-dir: "+err.Error()) // to go on without this host would not stop ranks that are not wrapped
 		withdraw(a.Dir)
 	}
 	if err != nil {
-		say(failed, err.Error())
+		launcher.say(failed, err.Error())
 	}
 	return err == nil
 }
@@ -99,9 +102,9 @@ func withdraw(dir string) {
 	}
 }
 
-func (a Agent) serve(input io.Reader, say, report func(stage, string)) (err error) {
+func (a Agent) serve(launcher *contact) (err error) {
 	if err := scratch.CheckStable(filepath.Dir(a.Dir)); err != nil {
-		report(harmed, err.Error()) // to go on without this host would not stop ranks that are not wrapped
+		launcher.say(harmed, err.Error()) // to go on without this host would not stop ranks that are not wrapped
 		return err
 	}
 	address, listener, err := a.Listen(a.Host)
@@ -125,15 +128,17 @@ func (a Agent) serve(input io.Reader, say, report func(stage, string)) (err erro
 			err = errors.Join(err, stable.Remove())
 		}
 	}()
-	ctx, parcels := readInput(input)
+	ctx := launcher.stopped
 	o := reservation{Address: address, RelayPort: relayListener.Addr().(*net.TCPAddr).Port, Stable: stable != nil}
 	if _, isName := netip.ParseAddr(address.Host); isName != nil { // or else the user has chosen the network
 		o.Faster, o.Partner = r.Faster(ctx, a.Seeds)
 	}
-	say(listening, o.String())
+	launcher.say(listening, o.String())
 
-	parcel, described := <-parcels
-	if !described {
+	var parcel relay.Parcel
+	select {
+	case parcel = <-launcher.parcels:
+	case <-launcher.alone.Done():
 		return nil // the launch has been cancelled
 	}
 	encoded, err := r.Open(ctx, parcel)
@@ -146,9 +151,10 @@ func (a Agent) serve(input io.Reader, say, report func(stage, string)) (err erro
 	if err != nil {
 		return err
 	}
+	_ = os.WriteFile(filepath.Join(a.Dir, installedFile), job.Encode(desc.Installed), 0o600) // a step that needs it says so
 	c := supervisor.Config{Spec: desc.Spec, State: a.Dir, CacheSize: a.CacheSize, IgnoreTerm: true, Notify: a.Notify}
-	c.Failed = func(why error) { report(harmed, why.Error()) }
-	c.Occupied = func(is bool) { report(map[bool]stage{true: occupied, false: vacant}[is], "") }
+	c.Failed = func(why error) { launcher.report(harmed, why.Error()) }
+	c.Occupied = func(is bool) { launcher.report(map[bool]stage{true: occupied, false: vacant}[is], "") }
 	if c.Slots, err = a.slots(c.Spec.Nodes, desc.Hosts, address, listener); err != nil {
 		return err
 	}
@@ -166,26 +172,24 @@ func (a Agent) serve(input io.Reader, say, report func(stage, string)) (err erro
 		_ = stable.Remove() // another launch may have use for it
 		stable = nil
 	}
-	linger := func(ctx context.Context, hasRanks func() bool) { r.Linger(ctx, desc.Relays, hasRanks) }
-	return a.supervise(ctx, c, parcels, linger, func() { say(ready, "") })
+	return a.supervise(c, launcher, func(ctx context.Context, hasRanks func() bool) {
+		r.Linger(ctx, desc.Relays, hasRanks, launcher.dismissed.Load)
+	})
 }
 
-// supervise runs the host's nodes until the launcher says to stop, or its input has ended and linger has returned.
-func (a Agent) supervise(ctx context.Context, c supervisor.Config, input <-chan relay.Parcel, linger func(context.Context, func() bool), ready func()) error {
+// supervise runs the host's nodes until the launcher says to stop, or it has gone and linger has returned.
+func (a Agent) supervise(c supervisor.Config, launcher *contact, linger func(context.Context, func() bool)) error {
 	h, err := supervisor.Start(c)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	launcher.nodes.Store(h)
+	ctx, cancel := context.WithCancel(launcher.stopped)
 	defer cancel()
 	go func() {
 		defer cancel()
-		<-input // there is no second parcel, so this is its end
-		// Unless it said to stop, the launcher has left or died, or the connection to it has.
-		// It would not ask a host that it knew as vacant whether later ranks had errors.
-		if h.HasRanks() || h.RefuseRanks() {
-			linger(ctx, func() bool { return h.HasRanks() || job.InUse(h.Nodes[0].Dir.Mount()) })
-		}
+		<-launcher.alone.Done()
+		linger(ctx, func() bool { return h.HasRanks() || job.InUse(h.Nodes[0].Dir.Mount()) })
 	}()
 	starting, started := context.WithCancel(ctx)
 	if c.Slots[0].Node == 0 {
@@ -199,7 +203,7 @@ func (a Agent) supervise(ctx context.Context, c supervisor.Config, input <-chan 
 		err = errors.Join(os.Remove(h.Nodes[0].Dir.Cache()), os.WriteFile(filepath.Join(a.Dir, readyFile), nil, 0o600))
 	}
 	if err == nil {
-		ready()
+		launcher.say(ready, "")
 		<-ctx.Done()
 	} else if ctx.Err() != nil {
 		err = nil

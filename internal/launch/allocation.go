@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // An Allocation is the machines that a job has, and the way to reach them.
@@ -59,11 +62,21 @@ func Find(ctx context.Context, hostFile string, shellCommand []string) (a Alloca
 // times. The shell of `srun --pty` is no rank, though its step may have more tasks.
 func isOneOfManyRanks() bool {
 	sizes := []string{"SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "PALS_LOCAL_SIZE"}
+	if script, ok := proc.JobScript(); ok && slices.Equal(rankSettings(job.EnvironOf(int(script))), rankSettings(os.Environ())) {
+		return false // the job has them from a rank that submitted it
+	}
 	return os.Getenv("SLURM_PTY_PORT") == "" && slices.ContainsFunc(sizes, func(name string) bool {
 		ranks, _ := strconv.Atoi(os.Getenv(name)) // unset is none
 		return ranks > 1
 	})
 }
+
+// rankSettings returns those by which launchers tell a rank about its launch.
+func rankSettings(environ []string) []string {
+	return slices.Sorted(slices.Values(slices.DeleteFunc(environ, func(s string) bool { return !rankSetting.MatchString(s) })))
+}
+
+var rankSetting = regexp.MustCompile(`^(SLURM_STEP_|OMPI_COMM_WORLD_|PMI_(SIZE|RANK|FD|PORT)=|PMIX_NAMESPACE=|PALS_(APID|LOCAL_SIZE)=)`)
 
 // Remote reports whether ranks may start elsewhere than as descendants of this process.
 func (a Allocation) Remote() bool {

@@ -54,29 +54,42 @@ type Cache struct {
 	Partial bool
 	// OnStorage are the environments that a step must not run from under the prefix. See Installed.
 	OnStorage []string `json:"-"`
+
+	// away says that this process is on one of the job's hosts, and not on the launcher's machine.
+	away bool
 }
 
 func schedulersJob() string { return job.SchedulersJob(os.Environ()) }
 
-// cacheInEnviron returns the cache that the environment describes. A job inherits the environment
-// of the one that submitted it, whose cache has an older snapshot and may end at any time.
-func cacheInEnviron() (c Cache, ok bool) {
-	err := json.Unmarshal([]byte(os.Getenv(cacheVariable)), &c)
-	return c, err == nil && (c.Job == "" || c.Job == schedulersJob())
-}
-
-// Running returns this job's cache, if its launcher is alive on this machine.
+// Running returns this job's cache, unless it has none or has stopped it. A job inherits the
+// environment of whatever submitted it, whose cache has an older snapshot and may end at any time.
 func Running() (c Cache, ok bool) {
-	c, ok = cacheInEnviron()
-	if !ok {
+	if json.Unmarshal([]byte(os.Getenv(cacheVariable)), &c) != nil || c.Job != schedulersJob() {
 		return c, false
 	}
-	_, err := scratch.Owner(c.launcherDir())
-	return c, err == nil
+	if owned.Private(c.launcherDir()) == nil {
+		return c, true
+	}
+	c.away = true
+	_, noAgent := scratch.Owner(c.Dir)
+	return c, c.onHost() && noAgent == nil
 }
 
-// launcherDir is the launcher's own directory, on its own machine.
-func (c Cache) launcherDir() string { return c.Dir + "-launcher" }
+// Check returns an error if c's launcher has been killed.
+func (c Cache) Check() error {
+	if _, err := scratch.Owner(c.launcherDir()); err != nil {
+		return errors.New("this job's cache was killed, and a new one would have another snapshot; `treecache stop` clears it away")
+	}
+	return nil
+}
+
+// launcherDir is the launcher's own directory, on its own machine. Away from there, the agent's has what a step cannot do without.
+func (c Cache) launcherDir() string {
+	if c.away {
+		return c.Dir
+	}
+	return c.Dir + "-launcher"
+}
 
 func (c Cache) program() string { return filepath.Join(c.Dir, programName) }
 
@@ -97,7 +110,7 @@ func (c Cache) noteLoss() { _ = os.Symlink("a host", c.lossFile()) } // it may b
 // lacksHosts reports whether some host may not have the launch's directory.
 func (c Cache) lacksHosts() bool {
 	_, none := os.Lstat(c.lossFile())
-	return c.Partial || none == nil
+	return c.Partial || c.away || none == nil
 }
 
 // Variables returns the settings that lead commands to c.
@@ -193,6 +206,9 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	if errors.Is(err, cmdline.ErrNoLauncher) {
 		if c.onHost() {
 			command = append(wrapper, command...) // a plain command on one of the job's hosts is a rank itself
+		}
+		if c.away { // it has no shims here
+			return command, nil
 		}
 		if shims, _ := os.ReadDir(c.shims()); len(shims) > 0 || !c.Remote {
 			// If it is a script that calls a launcher, the shim wraps those ranks.

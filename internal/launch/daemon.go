@@ -8,10 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // `treecache start` must return while its launcher lives on. So it runs itself again as a
@@ -27,7 +29,7 @@ func (c Cache) output() string { return filepath.Join(c.launcherDir(), "output")
 // outcome is where the daemon leaves its last word: succeeded, or why it has not.
 func (c Cache) outcome() string { return filepath.Join(c.launcherDir(), "outcome") }
 
-const succeeded = "succeeded"
+const succeeded, killed = "succeeded", "the cache was killed"
 
 // StartDaemon runs this program with arguments in the background, passes on its
 // messages until it calls BecomeDaemon, and returns the exports that it gave there.
@@ -55,9 +57,10 @@ func StartDaemon(ctx context.Context, arguments []string) (string, error) {
 }
 
 // BecomeDaemon gives exports to the process that called StartDaemon, sends its own further output
-// to the log, which lets that process end, and returns when ctx ends or no agent is left.
+// to the log, which lets that process end, and returns when ctx ends or the job is over.
 // The daemon must pass its result to end, for StopDaemon.
 func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(error) error, err error) {
+	over := f.whenOver() // while the process that called StartDaemon still leads to the job's script
 	log, logErr := os.OpenFile(f.log(), os.O_WRONLY|os.O_CREATE, 0o600)
 	output, outputErr := os.OpenFile(f.output(), os.O_WRONLY|os.O_CREATE, 0o600)
 	outcome, err := os.OpenFile(f.outcome(), os.O_WRONLY|os.O_CREATE, 0o600)
@@ -66,8 +69,8 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 	}
 	defer log.Close()
 	defer output.Close()
-	_, _ = outcome.WriteString("the cache was killed") // which also keeps room on a disk that fills up
-	_ = unix.Flock(int(log.Fd()), unix.LOCK_EX)        // until this process ends, for StopDaemon to wait on
+	_, _ = outcome.WriteString(killed)          // which also keeps room on a disk that fills up
+	_ = unix.Flock(int(log.Fd()), unix.LOCK_EX) // until this process ends, for StopDaemon to wait on
 	if _, err := fmt.Print(exports); err != nil {
 		return nil, err
 	}
@@ -78,7 +81,7 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 	}
 	select {
 	case <-ctx.Done():
-	case <-f.ended:
+	case <-over:
 	}
 	return func(result error) error {
 		word := succeeded
@@ -90,6 +93,23 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 	}, nil
 }
 
+// whenOver returns a channel that is closed when the scheduler's job has ended, which need not kill
+// this process. Outside a job, it is closed when no agent is left.
+func (f *Fleet) whenOver() <-chan struct{} {
+	script, inJob := proc.JobScript()
+	if !inJob {
+		return f.ended
+	}
+	over := make(chan struct{})
+	go func() {
+		defer close(over)
+		for !script.Exiting() {
+			time.Sleep(time.Second)
+		}
+	}()
+	return over
+}
+
 // StopAsked tells the signal of StopDaemon from a scheduler's.
 func (c Cache) StopAsked() bool {
 	_, gone := os.Stat(c.output())
@@ -98,6 +118,12 @@ func (c Cache) StopAsked() bool {
 
 // StopDaemon ends the daemon that runs c, and passes on what that has printed. It fails as `treecache run` would.
 func (c Cache) StopDaemon() error {
+	if c.away {
+		return errors.New("this job's cache was started on another machine, and only there can it be stopped")
+	}
+	if c.Check() != nil {
+		return errors.Join(errors.New(killed), os.RemoveAll(c.launcherDir()))
+	}
 	log, err := os.Open(c.log())
 	if errors.Is(err, os.ErrNotExist) {
 		return errors.New("this cache belongs to a `treecache run`, which ends it when its command ends")

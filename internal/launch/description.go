@@ -1,16 +1,13 @@
 package launch
 
 import (
-	"bufio"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
-	"strings"
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/relay"
+	"kestrel.example/treecache/internal/launch/software"
 )
 
 // A description tells the agents what to run. It is the same for all of them.
@@ -22,10 +19,9 @@ type description struct {
 	Stable bool
 	// Relays gives the address of each host's.
 	Relays []string
+	// Installed is for steps that are launched from the host. See Cache.Installed.
+	Installed software.Installed
 }
-
-// stopWord is the last line of an agent's input, unless the job is to go on until its ranks have ended.
-const stopWord = "stop"
 
 // describe lets feed announce the job.
 func (f *Fleet) describe(d description) {
@@ -49,29 +45,11 @@ func (f *Fleet) feed(input io.Writer, seed bool) {
 		_ = json.NewEncoder(input).Encode(parcel)
 	case <-f.stopping:
 	}
-	<-f.stopping
-	if !f.leaving.Load() {
-		_, _ = fmt.Fprintln(input, stopWord)
+	select {
+	case <-f.polling:
+		_, _ = fmt.Fprintln(input, pollWord)
+	case <-f.stopping:
 	}
-}
-
-// readInput follows an agent's input. The channel gives the parcel, if one comes, and is closed at
-// the input's end. The context ends when the launcher says to stop.
-func readInput(input io.Reader) (context.Context, <-chan relay.Parcel) {
-	ctx, stop := context.WithCancel(context.Background())
-	parcels := make(chan relay.Parcel, 1)
-	go func() {
-		defer close(parcels)
-		r := bufio.NewReader(io.MultiReader(strings.NewReader(os.Getenv(heardVariable)+"\n"), input))
-		for line, err := r.ReadString('\n'); err == nil; line, err = r.ReadString('\n') {
-			if strings.TrimSpace(line) == stopWord {
-				stop()
-				return
-			}
-			if p := new(relay.Parcel); json.Unmarshal([]byte(line), p) == nil {
-				parcels <- *p
-			}
-		}
-	}()
-	return ctx, parcels
+	<-f.stopping
+	_, _ = fmt.Fprintln(input, f.lastWord)
 }

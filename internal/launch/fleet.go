@@ -19,6 +19,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/launch/software"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/resident"
 )
@@ -39,6 +40,9 @@ type Options struct {
 	AgentSettings
 	// Timeout bounds the start, but for the time that the root holds ranks.
 	Timeout time.Duration
+	Reach   Reach
+	// Installed is what later steps are told. See Cache.Installed.
+	Installed software.Installed
 	// Notify tells the user something.
 	Notify func(format string, args ...any)
 }
@@ -57,13 +61,19 @@ type Fleet struct {
 	claim      *scratch.Claim
 	reserved   []*scratch.Claim // see reserve
 	tracker    *tracker
-	verdict    verdict
+	verdict    *verdict
+	reach      Reach
+	// late are the hosts that were not ready when ranks that nothing holds back could start.
+	late []string
+	// wasTried reports whether a command has tried the prefix on this machine, if that is none of the hosts.
+	wasTried func() bool
 
 	parcel    relay.Parcel // set before described is closed
 	described chan struct{}
 
 	serving  atomic.Bool        // Start has returned
-	leaving  atomic.Bool        // see Leave
+	polling  chan struct{}      // closed when agents are to answer a poll
+	lastWord word               // set before stopping is closed
 	stopping chan struct{}      // closed when agents are to end
 	kill     context.CancelFunc // ends the commands that run them
 	ended    chan struct{}      // closed when those have all ended
@@ -82,8 +92,8 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	f := &Fleet{
 		Cache:      Cache{Dir: dir, Job: schedulersJob(), Remote: a.Remote(), InPlace: len(spec.RequiredInPlace) > 0, Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		allocation: a, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
-		pass:      rand.Text(),
-		described: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
+		pass: rand.Text(), verdict: newVerdict(), reach: o.Reach, wasTried: func() bool { return false },
+		described: make(chan struct{}), polling: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
 	f.OpenMPI = spec.MPIDaemons
 	self, err := os.Executable()
@@ -156,17 +166,23 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	}
 	var hosts []string
 	spec.Nodes, hosts = f.tracker.nodes(f.allocation, o.Port, network)
-	f.describe(description{spec, hosts, temporary == "", f.relaysOf(f.hosts)})
+	f.describe(description{spec, hosts, temporary == "", f.relaysOf(f.hosts), o.Installed})
 	f.Prefix = supervisor.SlotDir(scratch.StableName(o.Parent), 0).Mount()
 	if temporary != "" {
 		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()
 		f.notify("this launch's prefix is temporary, since %s: save no path that starts with %q for a later one", temporary, f.Prefix)
+	}
+	if err := f.barPrefix(); err != nil {
+		return err
 	}
 	go f.excuseHold(ctx, timeout, o.Timeout)
 	if err := f.await(ctx, ready); err != nil {
 		return err
 	}
 
+	if f.reach == AnyStep {
+		f.awaitStragglers(ctx)
+	}
 	f.serving.Store(true)
 	if _, behind := f.tracker.partition(ready); len(behind) > 0 {
 		f.Partial = true
@@ -229,29 +245,5 @@ func (f *Fleet) await(ctx context.Context, goal stage) error {
 			return context.Canceled
 		case <-time.After(pollEvery):
 		}
-	}
-}
-
-// Stop ends the agents, which clean up after themselves. It fails if the cache gave a rank an error.
-func (f *Fleet) Stop() error {
-	close(f.stopping)
-	timeout := time.AfterFunc(stopTime, f.kill)
-	<-f.ended
-	timeout.Stop()
-	f.kill()
-	return errors.Join(append(f.unclean, f.failure(), f.release())...)
-}
-
-// Leave is Stop for a job that has been told to end, whose ranks may be saving their work. The agents serve until
-// the last rank has ended. It waits about as long for that as Stop would, and they then go on without this process.
-func (f *Fleet) Leave() error {
-	f.leaving.Store(true)
-	close(f.stopping)
-	select {
-	case <-f.ended:
-		return errors.Join(append(f.unclean, f.failure(), f.release())...)
-	case <-time.After(stopTime + relay.LingerTime(len(f.hosts))):
-		f.notify("the cache goes on until its ranks have ended")
-		return errors.Join(f.verdict.harm(), f.release())
 	}
 }

@@ -4,10 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 // reserve takes the names that the launch has on its hosts, if this machine is none of them, as a login node
@@ -31,6 +35,36 @@ func (f *Fleet) reserve(parent string, wantStable bool) (hasStable bool, err err
 	stable := scratch.ShareStable(parent)
 	f.reserved = append(f.reserved, stable)
 	return stable != nil, nil
+}
+
+// barPrefix has the prefix give errors on a machine where it is reserved, and sets wasTried.
+//
+// Programs swallow those errors, but Linux sets the access time of a symlink that is followed, if that is no later than
+// its change time. Other launches may share the links, so this one changes only the latter.
+func (f *Fleet) barPrefix() error {
+	if len(f.reserved) == 0 {
+		return nil
+	}
+	if err := os.MkdirAll(f.Prefix, 0o700); err != nil {
+		return fmt.Errorf("--tmp-dir: %w", err)
+	}
+	supervisor.Obstruct(f.Prefix)
+	accessed := func() (times []unix.Timespec) {
+		links, _ := os.ReadDir(f.Prefix) // a change shows as well
+		for _, link := range links {
+			var stat unix.Stat_t
+			_ = unix.Lstat(filepath.Join(f.Prefix, link.Name()), &stat)
+			times = append(times, stat.Atim)
+		}
+		return times
+	}
+	links, err := os.ReadDir(f.Prefix)
+	for _, link := range links {
+		err = errors.Join(err, os.Lchown(filepath.Join(f.Prefix, link.Name()), -1, -1))
+	}
+	before := accessed()
+	f.wasTried = func() bool { return !slices.Equal(before, accessed()) }
+	return err
 }
 
 // release removes the launch's directories on this machine, but for an agent's.

@@ -2,19 +2,14 @@ package launch
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-
-	"kestrel.example/treecache/internal/launch/scratch"
-	"kestrel.example/treecache/internal/owned"
 )
 
 // These are news of a host's ranks, and no stages.
@@ -23,14 +18,20 @@ const (
 	harmed stage = "harmed"
 	// A host that is lost while occupied has taken a mount away from under ranks.
 	occupied, vacant stage = "occupied", "vacant"
+	// polled answers pollWord. Its detail, if any, says why the prefix there no longer led to the cache.
+	polled stage = "polled"
 )
 
 // A verdict gathers what must fail a job, whatever its command returns.
 type verdict struct {
-	mu       sync.Mutex // guards the rest
-	first    error
-	occupied map[string]bool
+	mu    sync.Mutex // guards the rest
+	first error
+	// gap tells of a machine that was up while its prefix did not lead to the cache. Nobody hears of the errors there.
+	gap              string
+	occupied, polled map[string]bool
 }
+
+func newVerdict() *verdict { return &verdict{occupied: map[string]bool{}, polled: map[string]bool{}} }
 
 func (v *verdict) harm() error {
 	v.mu.Lock()
@@ -38,48 +39,42 @@ func (v *verdict) harm() error {
 	return v.first
 }
 
+func (v *verdict) noteGap(host, what string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.gap = cmp.Or(v.gap, host+" "+what)
+}
+
+// unheard returns those of hosts that have not answered a poll.
+func (v *verdict) unheard(hosts ...string) []string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return v.polled[host] })
+}
+
+// busy returns the hosts that last said that they had ranks, apart by whether they have answered a poll.
+func (v *verdict) busy() (heard, unheard []string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, host := range slices.Sorted(maps.Keys(v.occupied)) {
+		if v.polled[host] {
+			heard = append(heard, host)
+		} else {
+			unheard = append(unheard, host)
+		}
+	}
+	return heard, unheard
+}
+
 // failures is the file with a line for each error that has been heard of, for the steps on a running cache.
 func (c Cache) failures() string { return filepath.Join(c.launcherDir(), "failures") }
 
-// An agent that has lost only its way to the launcher goes on serving its ranks. It then keeps
-// its news of them in a directory that outlasts it, until the launcher asks or a later launch sweeps it away.
-func newsDir(dir string) string { return dir + "-news" }
-
-// reporter returns the function by which a gives news of its ranks. It is for one caller at a time.
-func (a Agent) reporter(output io.Writer) func(stage, string) {
-	var firstHarm string // the launcher may have missed it
-	// The way to a launcher that is this process's parent ends only with the launcher, and then nobody will ask.
-	launcher, _ := scratch.Owner(Cache{Dir: a.Dir}.launcherDir()) // mostly it is on another machine
-	mayBeAsked := launcher != os.Getppid()
-	return func(s stage, detail string) {
-		line := fmt.Sprintln(tagOf(a.Dir).line(message{s, a.Host, detail}))
-		if s == harmed {
-			firstHarm = cmp.Or(firstHarm, line)
-		}
-		if _, err := io.WriteString(output, line); err != nil && mayBeAsked {
-			// Without the file, the launcher takes the host for lost under its ranks.
-			if owned.MakePrivate(newsDir(a.Dir)) == nil {
-				_ = os.WriteFile(newsDir(a.Dir)+"/last", []byte(firstHarm+line), 0o600)
-			}
-		}
-	}
-}
-
-// askForNews fetches what a host has kept in its newsDir, if anything.
-func (f *Fleet) askForNews(host string) {
-	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
-	defer cancel()
-	news, _ := f.allocation.executor.command(ctx, host, []string{"/bin/sh", "-c", isOwn("$0") + ` && /bin/cat "$0/last" && /bin/rm -r "$0"`, newsDir(f.Dir)}).Output()
-	for line := range strings.Lines(string(news)) {
-		if m, ok := tagOf(f.Dir).parse(strings.TrimSpace(line)); ok {
-			f.judge(m)
-		}
-	}
-}
-
 // judge notes m if it is news of ranks, and reports whether it is.
 func (f *Fleet) judge(m message) bool {
-	v := &f.verdict
+	v := f.verdict
+	if m.stage == polled && m.detail != "" {
+		v.noteGap(m.host, m.detail)
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	switch m.stage {
@@ -90,34 +85,35 @@ func (f *Fleet) judge(m message) bool {
 			_ = file.Close()
 		}
 	case occupied:
-		if v.occupied == nil {
-			v.occupied = map[string]bool{}
-		}
 		v.occupied[m.host] = true
 	case vacant:
 		delete(v.occupied, m.host)
+	case polled:
+		v.polled[m.host] = true
 	default:
 		return false
 	}
 	return true
 }
 
-// failure returns why the job has failed, if it has. It is for when all agents have ended.
+// failure returns why the job has failed, if it has. It is for when the hosts have had their last word.
 func (f *Fleet) failure() error {
-	const mostAsked = 64
-	v := &f.verdict
-	if len(v.occupied) <= mostAsked {
-		var asking sync.WaitGroup
-		for _, host := range slices.Collect(maps.Keys(v.occupied)) {
-			asking.Go(func() { f.askForNews(host) })
-		}
-		asking.Wait()
+	const failed = "the job has failed, and its results may be wrong: "
+	running, lost := f.verdict.busy()
+	if f.lastWord == stopWord {
+		lost = append(lost, running...)
 	}
-	if v.first != nil || len(v.occupied) == 0 {
-		return v.first
+	f.verdict.mu.Lock()
+	defer f.verdict.mu.Unlock()
+	switch {
+	case f.verdict.first != nil:
+		return f.verdict.first
+	case len(lost) > 0:
+		return fmt.Errorf(failed+"%s was lost while ranks were using %q there", lost[0], f.Prefix)
+	case f.verdict.gap != "" && f.reach != OnlyRanks:
+		return fmt.Errorf(failed+"%s, so a command that used %q there may have taken its files for missing", f.verdict.gap, f.Prefix)
 	}
-	return fmt.Errorf("the job has failed, and its results may be wrong: %s was lost while ranks were using %q there",
-		slices.Min(slices.Collect(maps.Keys(v.occupied))), f.Prefix)
+	return nil
 }
 
 // WatchFailures returns a function that gives the first error that ranks have had since this call.

@@ -66,7 +66,7 @@ func (h *home) take() (err error) {
 	}
 	err = unix.FcntlFlock(h.lock.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
 	if errors.Is(err, unix.EAGAIN) {
-		return errors.New("another job is running there; give each job its own --dir")
+		return errTaken
 	}
 	if err != nil {
 		return fmt.Errorf("lock it: %w", err)
@@ -88,7 +88,7 @@ func delayNextClaim(dir job.Dir) *os.File {
 
 // clear removes what a node keeps in the directory, but for its lock and mount point.
 func (h *home) clear() (err error) {
-	for _, p := range []string{h.path(outcomeName), h.Cache(), h.path("control")} {
+	for _, p := range []string{h.path(outcomeName), h.path(tenantName), h.path(rivalName), h.Cache(), h.path("control")} {
 		if bad := os.Remove(p); !errors.Is(bad, fs.ErrNotExist) {
 			err = errors.Join(err, bad)
 		}

@@ -147,8 +147,12 @@ func (h *Host) claim(state string, c Config) (err error) {
 		}
 	}
 	incarnation := rand.Uint64() | 1
+	take := claim
+	if h.restartable { // its ranks find it by a directory that the user has chosen
+		take = tenantOf(c.Spec).claim
+	}
 	for i, slot := range c.Slots {
-		home, err := claim(SlotDir(state, i))
+		home, err := take(SlotDir(state, i))
 		if err != nil {
 			return err
 		}

@@ -78,12 +78,14 @@ type lifeline struct {
 func (l *lifeline) hold() error {
 	socket := []unix.PollFd{{Fd: int32(l.Extra.Fd()), Events: unix.POLLIN}}
 	for stuck, cpuTime := 0, time.Duration(0); stuck < stuckBeats; {
-		if sent, _ := unix.Poll(socket, int(proc.Beat.Milliseconds())); sent > 0 {
-			fd, err := mount.ReceiveDescriptor(int(socket[0].Fd))
-			if err != nil {
+		sent, _ := unix.Poll(socket, int(proc.Beat.Milliseconds()))
+		l.review()
+		if sent > 0 {
+			if fd, err := mount.ReceiveDescriptor(int(socket[0].Fd)); err == nil {
+				l.connections = append(l.connections, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+			} else if socket[0].Revents&unix.POLLHUP != 0 {
 				return errors.New("its mount process died")
 			}
-			l.connections = append(l.connections, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
 		} else if sent == 0 {
 			if l.namespace == nil && len(l.Local.Spec.InPlace) > 0 {
 				l.namespace, _ = mountns.Open(l.Local.Dir) // or else at the next beat
@@ -98,11 +100,15 @@ func (l *lifeline) hold() error {
 	return errors.New("its mount process hung and was killed")
 }
 
-// frontIsStuck reports whether the front is stopped or leaves requests unread, though it waits
-// for neither a core nor a disk. It closes each connection whose mount has gone, as a step's does.
-func (l *lifeline) frontIsStuck() bool {
+// review learns the state of each connection, and closes those whose mounts have gone, as a step's does.
+func (l *lifeline) review() {
 	_, _ = unix.Poll(l.connections, 0) // never fails
 	l.connections = slices.DeleteFunc(l.connections, func(c unix.PollFd) bool { return c.Revents&unix.POLLERR != 0 && unix.Close(int(c.Fd)) == nil })
+}
+
+// frontIsStuck reports whether the front is stopped or left requests unread at the last
+// review, though it waits for neither a core nor a disk.
+func (l *lifeline) frontIsStuck() bool {
 	unread := slices.ContainsFunc(l.connections, func(c unix.PollFd) bool { return c.Revents != 0 })
 	return (unread || l.front.Stopped()) && !l.front.Runnable() && !l.front.Blocked()
 }

@@ -11,6 +11,7 @@ import (
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/mountns"
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // Looks at processes count as blocked once they have lasted for so many ticks, which is what an overdue
@@ -23,12 +24,21 @@ const (
 // loseMount deals with the end of what showed n's ranks the cache. See killRanks for unblock.
 func (n *Node) loseMount(why error, unblock func()) {
 	n.loseOnce.Do(func() {
+		n.unmounted.Store(true)
 		_ = n.home.announce(n.Node, false) // so that no more ranks start
 		killed, found := killRanks(n.Local, true, unblock)
 		if killed > 0 || found || len(n.ranks()) > 0 {
 			n.failJob(fmt.Errorf("the mount on %q died under its ranks: %w", n.Dir.Mount(), why))
 		}
 		n.notify("%v; its ranks were stopped if they had software there, and its reads now fail. It goes on serving the other nodes", why)
+	})
+}
+
+// HasLostMount reports whether one of the nodes has, even if that has yet to be dealt with.
+func (h *Host) HasLostMount() bool {
+	return slices.ContainsFunc(h.Nodes, func(n *Node) bool {
+		front := proc.ID(n.front.Load())
+		return n.unmounted.Load() || front != 0 && front.Exiting()
 	})
 }
 

@@ -33,8 +33,8 @@ type Node struct {
 	// alarm is the timer of the front's mount.Alarm.
 	alarm *os.File
 
-	front    atomic.Int64 // its process ID, once it has one
-	hadRanks atomic.Bool
+	front               atomic.Int64 // its process ID, once it has one
+	hadRanks, unmounted atomic.Bool
 
 	finishOnce, loseOnce sync.Once
 
@@ -74,7 +74,7 @@ func (n *Node) notify(format string, args ...any) {
 // run keeps the node going until ctx ends.
 func (n *Node) run(ctx context.Context) {
 	err := n.host.throttled(func() (err error) {
-		obstruct(n.Dir.Mount())
+		Obstruct(n.Dir.Mount())
 		n.Disk = store.NewFile(n.Dir)
 		if n.control, err = listenForControl(n.Dir); err != nil {
 			return err

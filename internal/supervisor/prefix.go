@@ -10,15 +10,15 @@ import (
 // name that points to itself, and every path that could exist gives ELOOP. Taking away the
 // directory's permissions would not do: root ignores them, and fusermount must enter it.
 
-// obstruct fills a bare mount point. One with a dead mount on it was filled before.
-func obstruct(point string) {
+// Obstruct fills a bare mount point. One with a dead mount on it was filled before.
+func Obstruct(point string) {
 	top, _ := os.ReadDir("/")
 	for _, e := range top {
 		_ = os.Symlink(e.Name(), filepath.Join(point, e.Name())) // a node is of use even without them
 	}
 }
 
-// removeMountPoint removes a bare mount point, and nothing in it but what obstruct has put there.
+// removeMountPoint removes a bare mount point, and nothing in it but what Obstruct has put there.
 func removeMountPoint(point string) error {
 	entries, _ := os.ReadDir(point) // its removal reports any trouble
 	for _, e := range entries {

@@ -95,19 +95,6 @@ func (n *Node) hasRunningRanks() bool { return slices.ContainsFunc(n.ranks(), pr
 // HasRanks reports whether a rank is running, whatever it has done to its environment.
 func (h *Host) HasRanks() bool { return slices.ContainsFunc(h.Nodes, (*Node).hasRunningRanks) }
 
-// RefuseRanks lets no more ranks start. It reports false if a node is still starting, and so cannot be kept from taking them.
-func (h *Host) RefuseRanks() bool {
-	for _, n := range h.Nodes {
-		select {
-		case <-n.settled:
-			_ = n.home.announce(n.Node, false) // with no outcome they do not start either
-		default:
-			return false
-		}
-	}
-	return true
-}
-
 // putFirstForOOMKiller has Linux, when memory runs out, kill a rank before one of the node's own
 // processes. Those each count the whole cache as theirs, yet to kill one frees none of it, and can end the
 // cache on every node. A user may only raise a score, which is in thousandths of the job's memory.

@@ -53,6 +53,9 @@ func Join(ctx context.Context, state string, slot int) (dir job.Dir, node int, e
 	if node, err = Await(ctx, dir); err != nil {
 		return "", 0, err
 	}
+	if err := checkTenant(dir); err != nil {
+		return "", 0, fmt.Errorf("this rank was not started: %w", err)
+	}
 	if target, err := os.Readlink(string(dir)); err == nil { // an agent's node may live under a stable name
 		dir = job.Dir(target)
 	}

@@ -125,6 +125,12 @@ func (c caller) mayAwaitReply() bool {
 	return true
 }
 
+// showsEnviron reports false if c has written its title over its environment, as Perl's $0 and Python's setproctitle do.
+func (c caller) showsEnviron() bool {
+	text := c.file("environ")
+	return text == "" || !slices.ContainsFunc(strings.Split(strings.TrimSuffix(text, "\x00"), "\x00"), func(s string) bool { return !strings.Contains(s, "=") })
+}
+
 func (c caller) start() Start { return c.startFrom(c.file) }
 
 // StartOf returns how a process was started. It waits for as long as /proc does.

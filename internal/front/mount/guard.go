@@ -47,6 +47,9 @@ func (g *guard) failed(q question, err error) {
 	own, enrolled := start.enrolment(g.Dir), false
 	if len(start.Command) == 0 {
 		own, enrolled = g.Ranks.enrolmentOf(q.caller)
+	} else if !q.caller.showsEnviron() {
+		inherited := g.Ranks.inheritedBy(q.caller, g.Dir)
+		own = enrolment{Named: slices.Concat(own.Named, inherited.Named), TakesPlainErrors: inherited.TakesPlainErrors}
 	}
 	if own.TakesPlainErrors {
 		return

@@ -104,7 +104,7 @@ func serve(fd int, root view.Node, o Options) (*Mount, error) {
 	}
 	if o.Lifeline != nil {
 		_ = unix.Sendmsg(int(o.Lifeline.Fd()), []byte{0}, unix.UnixRights(fd), nil, unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT) // the mount works without
-		_ = sendDescriptor(anchor()[0], fd)
+		moor(fd)
 	}
 	// The descriptor's number must not be reused while a late reply may still be written to it.
 	runtime.AddCleanup(s, func(fd int) { _ = unix.Close(fd) }, fd)

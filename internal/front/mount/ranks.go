@@ -195,6 +195,20 @@ func (r *Ranks) enrolmentOf(c caller) (e enrolment, ok bool) {
 	return e, false
 }
 
+// inheritedBy stands in for an environment that c does not show. It returns what
+// the nearest of c and its ancestors has enrolled with, or still shows.
+func (r *Ranks) inheritedBy(c caller, prefix string) enrolment {
+	for ; c != 0; c = caller(c.stat().number(parentField)) {
+		if c.showsEnviron() {
+			return c.start().enrolment(prefix)
+		}
+		if e, enrolled := r.enrolmentOf(c); enrolled {
+			return e
+		}
+	}
+	return enrolment{}
+}
+
 // isRank reports whether c, which was started so, has been enrolled with the mount at prefix, or descends from a process that has.
 func (r *Ranks) isRank(c caller, start Start, prefix string) bool {
 	if job.Getenv(start.Environ, job.PrefixVariable) == prefix && job.Getenv(start.Environ, job.NodeVariable) != "" {

@@ -24,6 +24,26 @@ var anchor = sync.OnceValue(func() [2]int {
 	return pair
 })
 
+// mooring guards the anchor's queue.
+var mooring sync.Mutex
+
+// moor adds a connection to the anchor, and drops those whose mounts have gone, since the queue has room for only a few hundred.
+func moor(connection int) {
+	mooring.Lock()
+	defer mooring.Unlock()
+	queued, _ := unix.IoctlGetInt(anchor()[1], unix.SIOCINQ) // each has one byte
+	_ = sendDescriptor(anchor()[0], connection)              // ranks are still killed, if a moment later
+	for range queued {
+		if fd, err := ReceiveDescriptor(anchor()[1]); err == nil {
+			state := []unix.PollFd{{Fd: int32(fd)}}
+			if _, _ = unix.Poll(state, 0); state[0].Revents&unix.POLLERR == 0 {
+				_ = sendDescriptor(anchor()[0], fd)
+			}
+			_ = unix.Close(fd)
+		}
+	}
+}
+
 // newTether has the kernel kill a process when this one ends. If it leads a group,
 // as a rank of srun or mpirun does, that is killed too.
 func newTether(pid int) (t tether, err error) {

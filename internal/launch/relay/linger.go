@@ -20,6 +20,9 @@ const (
 	spareRounds = 8
 )
 
+// attended is the answer of a host that still has its launcher.
+const attended = "attended"
+
 // A sighting is when a lingering host last knew a rank to be running, on any host.
 type sighting struct {
 	mu   sync.Mutex // guards when
@@ -50,7 +53,8 @@ func LingerTime(hosts int) time.Duration {
 }
 
 // Linger returns when no host that is lingering has ranks, or ctx has ended. The job's relays are at those addresses.
-func (r *Relay) Linger(ctx context.Context, relays []string, hasRanks func() bool) {
+// Until the launcher has dismissed this host, more ranks may come for as long as any other is attended.
+func (r *Relay) Linger(ctx context.Context, relays []string, hasRanks, dismissed func() bool) {
 	relays = slices.Clone(relays)
 	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
 	r.ranks.note(time.Now())
@@ -59,7 +63,7 @@ func (r *Relay) Linger(ctx context.Context, relays []string, hasRanks func() boo
 		for range askedInRound {
 			address := relays[next%len(relays)]
 			next++
-			asking.Go(func() { r.askAboutRanks(ctx, address) })
+			asking.Go(func() { r.askAboutRanks(ctx, address, dismissed()) })
 		}
 		asking.Wait()
 		if age, _ := r.ranks.age(); hasRanks() {
@@ -70,11 +74,13 @@ func (r *Relay) Linger(ctx context.Context, relays []string, hasRanks func() boo
 	}
 }
 
-func (r *Relay) askAboutRanks(ctx context.Context, address string) {
+func (r *Relay) askAboutRanks(ctx context.Context, address string, dismissed bool) {
 	const longest = 32
 	asked := time.Now() // counted from here, news can only grow older on its way
 	answer, _, _ := r.ask(ctx, address, askRanks, longest)
 	if age, err := time.ParseDuration(string(answer)); err == nil {
 		r.ranks.note(asked.Add(-age))
+	} else if string(answer) == attended && !dismissed {
+		r.ranks.note(asked)
 	}
 }

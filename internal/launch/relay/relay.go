@@ -24,7 +24,7 @@ const (
 	askAbout   = "about" // an about, as JSON
 	askProgram = "program"
 	askJob     = "job"   // it is answered once the host has the description
-	askRanks   = "ranks" // the age of a sighting, if the host is lingering
+	askRanks   = "ranks" // the age of a sighting if the host is lingering, or else attended
 )
 
 const (
@@ -87,6 +87,8 @@ func (r *Relay) answer(conn net.Conn, what string) {
 	case askRanks:
 		if age, ok := r.ranks.age(); ok {
 			_, _ = io.WriteString(conn, age.String())
+		} else {
+			_, _ = io.WriteString(conn, attended)
 		}
 	case askJob:
 		select {

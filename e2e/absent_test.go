@@ -1,0 +1,129 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// notedSSH leaves the process ID of each host's first ssh in ssh-HOST. While cut-HOST exists, what that one's host says is lost.
+const notedSSH = `echo n1 n2 n3 n4 >hosts
+cat >bin/noted-ssh <<'END'
+#!/bin/bash
+[ -e ssh-$1 ] && exec ssh "$@"
+echo $$ >ssh-$1
+exec ssh "$@" > >(while read -r line; do [ -e cut-$1 ] || echo "$line"; done) 2>&1
+END
+chmod +x bin/noted-ssh
+`
+
+// pausing has a script wait, at "pause", for the test's "resume".
+const pausing = `printf '#!/bin/sh\ntouch paused; until rm go 2>/dev/null; do sleep 0.05; done' >bin/pause; chmod +x bin/pause
+paused() { await rm paused 2>/dev/null; }
+resume() { touch go; }
+`
+
+func TestAnErrorIsHeardThoughItsHostFellSilentWithNoRank(t *testing.T) {
+	// A host that left once it had no launcher would do so in about 3 s.
+	const drop = `kill -KILL $(cat ssh-n3); await grep -q 'lost touch with n3' errors; sleep 5`
+	const change, read = "; echo changed >backing/env/data", "sh rank {treecache}"
+	for name, c := range map[string]struct{ fault, rank, want string }{
+		"silent, and an error":  {"touch cut-n3" + change, "ssh n3 {treecache-exec} " + read, "1\n"},
+		"silent, and none":      {"touch cut-n3", "ssh n3 {treecache-exec} " + read, "cached\n0\n"},
+		"dropped, and an error": {drop + change, "ssh n3 " + read, "1\n"},
+		"dropped, and none":     {drop, "ssh n3 " + read, "cached\n0\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			centre := inCentre(t, notedSSH+pausing+`echo 'cat $1/shared/storage/env/data' >rank # on the line, it would be fetched at the start
+(as-user treecache run --hosts hosts --remote-shell noted-ssh -- sh -c 'pause; "$@"; true' - `+c.rank+` 2>errors && echo 0 || echo $?) &
+paused
+`+c.fault+`
+resume; wait $!; await clean`)
+			assert.Equal(t, c.want, centre.stdout, centre.file(t, "errors"))
+			if c.want == "1\n" {
+				assert.Regexp(t, `n3: the job has failed.*"/shared/storage/env/data"`, centre.file(t, "errors"))
+			}
+		})
+	}
+}
+
+func TestACacheThatDiedWithNoRankFailsTheJobIfOthersCouldHaveComeForIt(t *testing.T) {
+	const front, agent = `$(pgrep --ns $(cat /run/cluster/n3.pid) --nslist net -f '^treecache front-process')`, `$(on n3 sh -c 'head -n1 /tmp/treecache-job-*/owner')`
+	const started, line = `eval "$(treecache start -q)"; pause; treecache stop`, `treecache run -q -- srun -N1 -w n2 pause`
+	for name, c := range map[string]struct{ victim, job, status, says string }{
+		"the mount, after start":  {front, started, "1\n", "n3 had lost its mount"},
+		"the agent, after start":  {agent, started, "1\n", "n3 was up without its cache"},
+		"the mount, by a script":  {front, `treecache run -q -- pause`, "1\n", "n3 had lost its mount"},
+		"the mount, by srun only": {front, line, "0\n", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			centre := inCentre(t, pausing+`batch --nodes=4 --wrap '`+c.job+`; echo $?' &
+paused; victim=`+c.victim+`; kill -KILL $victim
+gone() { [ ! -e /proc/$victim/exe ]; }; await gone
+resume; wait $!
+swept() { on n3 as-user treecache run -q -- true; clean; }; await swept`)
+			assert.Equal(t, c.status, centre.stdout)
+			assert.Contains(t, centre.stderr, c.says)
+		})
+	}
+}
+
+func TestAStepThatAScriptLeavesRunningKeepsItsCacheAndFailsNothing(t *testing.T) {
+	c := inCentre(t, pausing+`echo 'touch started; pause; cat $TREECACHE_PREFIX/shared/storage/env/data >reading; mv reading read' >monitor
+echo 'srun --overlap -N1 -w n3 sh monitor & until [ -e started ]; do sleep 0.05; done' >steps
+batch --nodes=4 --wrap 'treecache run -q -- sh steps; echo $?; touch go; until [ -e read ]; do sleep 0.05; done; cat read
+	while pgrep -x treecache >/dev/null; do sleep 0.05; done'`)
+	assert.Equal(t, "0\ncached\n", c.stdout)
+}
+
+func TestStartWaitsForALateHost(t *testing.T) {
+	c := inCentre(t, pausing+`as-user salloc -Q -N4 sh -ec 'pause; eval "$(treecache start -q)"
+	srun sh -c "echo \$(hostname) \$(cat $TREECACHE_PREFIX/shared/storage/env/data)" & touch launched; wait $!
+	treecache stop' &
+job=$!; paused
+late=$(cat /run/cluster/n3.slurmd.pid); kill -STOP $late; resume
+await on n1 sh -c 'test -e /tmp/treecache-job-*/ready'
+timeout 4 sh -c 'until [ -e launched ]; do sleep 0.05; done' && echo too early
+kill -CONT $late; wait $job`)
+	assert.Equal(t, everyNode, c.lines())
+}
+
+func TestAHostWithNoCacheFailsAJobWhoseStepsAreNotWrapped(t *testing.T) {
+	c := inCentre(t, `on n3 mount -o remount,size=1m /tmp
+batch --nodes=4 --wrap 'eval "$(treecache start -q)"; srun -N1 -w n3 test -e $TREECACHE_PREFIX/shared/storage/env/data; treecache stop; echo $?'`)
+	assert.Equal(t, "1\n", c.stdout)
+	assert.Contains(t, c.stderr, "n3 was up without its cache")
+}
+
+func TestAScriptThatTriesThePrefixOnALoginNodeFails(t *testing.T) {
+	c := inCentre(t, `echo 'srun -N1 $1/show >/dev/null || exit 2; srun -N1 cat $1/data; for f in $2/*; do :; done' >steps
+launch() { as-user salloc -Q -N2 --exclusive treecache run -q -- sh steps {treecache}/shared/storage/env $1 >>read && echo 0 || echo $?; }
+launch /shared/storage/env
+launch {treecache}/shared/storage/env`)
+	assert.Equal(t, "0\n1\n", c.stdout)
+	assert.Equal(t, "cached\ncached\n", c.file(t, "read"))
+	assert.Contains(t, c.stderr, "this machine is none of the job's hosts")
+}
+
+func TestEveryStepOfAJobAndNoOtherUsesItsCache(t *testing.T) {
+	c := inCentre(t, `chmod 666 backing/env/data
+echo 'treecache run -q -- cat {treecache}/shared/storage/env/data' >task
+batch --nodes=2 --wrap 'eval "$(treecache start -q)"; sh task; echo changed >backing/env/data; srun -N1 -w n2 sh task; treecache stop'
+on n1 as-user sh -c 'eval "$(treecache start -q)"; sh task; echo again >backing/env/data; sleep 1.5
+	sbatch -Q -w n1 -o submitted -e /dev/null --wrap "sh task"; while squeue -h | grep -q .; do sleep 0.05; done; treecache stop'
+cat submitted`)
+	assert.Equal(t, "cached\ncached\nchanged\nagain\n", c.stdout)
+}
+
+func TestAStepDoesNotReplaceACacheThatWasKilled(t *testing.T) {
+	t.Parallel()
+	r := startProgram(t, "sh", "-c", `eval "$($0 start -q --tmp-dir $1)"; kill -KILL $(head -n1 $TREECACHE_DIR-launcher/owner)
+flock $TREECACHE_DIR-launcher true; while [ -e $TREECACHE_DIR ]; do sleep 0.05; done
+export TREECACHE_TMP_DIR=$1; for command in "run -q -- true" stop "run -q -- true"; do $0 $command; echo $?; done`, treecachePath, t.TempDir()).wait(t)
+	assert.Equal(t, "1\n1\n0\n", r.stdout, r.stderr)
+	assert.Contains(t, r.stderr, "this job's cache was killed")
+}
+
+func TestACacheEndsWithAJobThatNeverStopsIt(t *testing.T) {
+	inCentre(t, `batch --nodes=1 --wrap 'eval "$(treecache start -q)"; treecache run -- true'; await clean`)
+}

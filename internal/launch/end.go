@@ -1,0 +1,136 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrel.example/treecache/internal/launch/relay"
+)
+
+// A connection can fall silent with no error, so no news is not good news. Before its last word the
+// launcher polls every agent, and it reaches afresh each host that does not answer.
+
+const (
+	// mostRejoined is how many hosts it reaches like that.
+	mostRejoined = 256
+	// leftoverWait is how long ranks get to end after the command that launched them, which may just have killed them.
+	leftoverWait = 2 * time.Second
+)
+
+// Stop ends the agents, which clean up after themselves. It fails if the cache gave a rank an error, or any is still running.
+func (f *Fleet) Stop() error { return f.stop(f.poll()) }
+
+func (f *Fleet) stop(silent []string) error {
+	err := f.dismiss(silent, stopWord)
+	timeout := time.AfterFunc(stopTime, f.kill)
+	<-f.ended
+	timeout.Stop()
+	f.kill()
+	return f.conclude(err)
+}
+
+// Leave is Stop for a job that has been told to end, whose ranks may be saving their work. The agents serve until
+// the last rank has ended. It waits about as long for that as Stop would, and they then go on without this process.
+func (f *Fleet) Leave() error { return f.leave(f.poll(), stopTime+relay.LingerTime(len(f.hosts))) }
+
+func (f *Fleet) leave(silent []string, patience time.Duration) error {
+	err := f.dismiss(silent, leaveWord)
+	select {
+	case <-f.ended:
+	case <-time.After(patience):
+		f.notify("the cache goes on until its ranks have ended")
+	}
+	return f.conclude(err)
+}
+
+// Finish is Stop for a job whose command has ended by itself. Ranks that the command has
+// left running, as a monitor's are, keep their cache until they end, and are not waited for.
+func (f *Fleet) Finish() error {
+	silent := f.poll()
+	for began := time.Now(); ; time.Sleep(pollEvery) {
+		if running, _ := f.verdict.busy(); len(running) == 0 || f.verdict.harm() != nil {
+			return f.stop(silent)
+		} else if time.Since(began) > leftoverWait {
+			return f.leave(silent, exitGrace) // in which the word is sent
+		}
+	}
+}
+
+// poll returns the hosts that do not answer, of those where the job could have been harmed.
+func (f *Fleet) poll() (silent []string) {
+	if !f.serving.Load() {
+		return nil
+	}
+	awaited, _ := f.tracker.partition(listening)
+	close(f.polling)
+	for until := time.Now().Add(stopTime); len(awaited) > 0 && time.Now().Before(until); time.Sleep(pollEvery) {
+		before := len(awaited)
+		if awaited, _ = f.tracker.sift(f.verdict.unheard(awaited...), listening); len(awaited) < before {
+			until = time.Now().Add(stragglerWait)
+		}
+	}
+	return slices.DeleteFunc(f.verdict.unheard(f.hosts...), func(host string) bool {
+		_, pending := f.tracker.sift([]string{host}, listening)
+		hadAgent := f.tracker.reservationOf(host).RelayPort != 0
+		return !hadAgent && (f.reach == OnlyRanks || f.reach == AnyChild && pending > 0)
+	})
+}
+
+// dismiss gives every agent its last word: first those of the silent hosts, which serve only while the others do.
+func (f *Fleet) dismiss(silent []string, last word) (err error) {
+	if len(silent) > mostRejoined {
+		err = fmt.Errorf("the job has failed, and its results may be wrong: there is no word from %s", firstFew(silent))
+		silent = nil
+	}
+	var asking sync.WaitGroup
+	for _, host := range silent {
+		asking.Go(func() { f.rejoin(host, last) })
+	}
+	asking.Wait()
+	for _, host := range f.late {
+		if len(f.verdict.unheard(host)) == 0 {
+			f.verdict.noteGap(host, "joined the cache late")
+		}
+	}
+	if f.wasTried() {
+		f.verdict.noteGap("this machine", "is none of the job's hosts, and has no cache")
+	}
+	f.lastWord = last
+	close(f.stopping)
+	return err
+}
+
+// rejoinScript is given an agent's directory, its newsDir, its last word, and a line that shows that the host is up.
+var rejoinScript = `cd /; unset LD_LIBRARY_PATH; echo "$3"; ` +
+	isOwn("$0") + ` && "$0/` + programName + `" ` + RejoinCommand + ` "$0" "$2"; ` +
+	isOwn("$1") + ` && /bin/cat "$1/` + newsFile + `" && /bin/rm -r "$1"`
+
+// rejoin gets the news of a silent host. One that cannot be reached is down, and its ranks' launcher has seen them fail.
+func (f *Fleet) rejoin(host string, last word) {
+	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
+	defer cancel()
+	tag, isUp := tagOf(f.Dir), false
+	argv := []string{"/bin/sh", "-c", rejoinScript, f.Dir, newsDir(f.Dir), string(last), tag.line(message{reachable, host, ""})}
+	news, _ := f.allocation.executor.command(ctx, host, argv).Output() // what it says is all that counts
+	for line := range strings.Lines(string(news)) {
+		if m, ok := tag.parse(strings.TrimSpace(line)); ok {
+			isUp = true
+			f.judge(m)
+		}
+	}
+	if isUp && len(f.verdict.unheard(host)) > 0 {
+		f.verdict.noteGap(host, "was up without its cache")
+	}
+}
+
+// conclude returns all that has gone wrong, and removes the launch's directories here.
+func (f *Fleet) conclude(err error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return errors.Join(err, errors.Join(f.unclean...), f.failure(), f.release())
+}
