@@ -23,6 +23,12 @@ func TestAHugeDirectoryIsListedThoughThatOutlastsTheDeadline(t *testing.T) {
 		want[i] = fmt.Sprintf("%060d", i)
 		require.NoError(t, os.Link(top+"/a", filepath.Join(dir, want[i])))
 	}
+	direct, err := os.Open(dir)
+	require.NoError(t, err)
+	defer direct.Close()
+	want, err = direct.Readdirnames(0) // in the order that every launch must give, whenever its calls end
+	require.NoError(t, err)
+	require.Len(t, want, 40_000)
 	// To read back to the last of these would take the next root longer than a call may.
 	for name, loseRootAfter := range map[string]int{"no fault": 0, "root lost early": 100, "root lost late": 30_000} {
 		t.Run(name, func(t *testing.T) {
@@ -42,7 +48,6 @@ func TestAHugeDirectoryIsListedThoughThatOutlastsTheDeadline(t *testing.T) {
 				got = append(got, more...)
 			}
 			require.ErrorIs(t, err, io.EOF)
-			slices.Sort(got)
 			require.True(t, slices.Equal(want, got), "%d names", len(got))
 		})
 	}

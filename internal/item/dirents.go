@@ -24,8 +24,21 @@ func (d Dirents) Append(records []byte) Dirents {
 	return d
 }
 
+func byName(a, b Name) int { return strings.Compare(a.Name, b.Name) }
+
+// Distinct returns the first of each name in d, both in the order of d and as a Listing.
+func (d Dirents) Distinct() (Dirents, Listing) {
+	sorted := slices.Clone(d).Listing()
+	met := make([]bool, len(sorted))
+	return slices.DeleteFunc(slices.Clone(d), func(n Name) (again bool) {
+		i, _ := sorted.Index(n.Name)
+		again, met[i] = met[i], true
+		return again
+	}), sorted
+}
+
 // Listing puts d in byte order, with each name once.
 func (d Dirents) Listing() Listing {
-	slices.SortFunc(d, func(a, b Name) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(d, byName)
 	return slices.CompactFunc(Listing(d), func(a, b Name) bool { return a.Name == b.Name })
 }

@@ -40,21 +40,34 @@ func (l Listing) RulesOut(name string) bool {
 	return !listed && !slices.Contains(unlisted, name)
 }
 
-// A Page is one KindListing item. Its names are in byte order. So are a listing's
-// pages, unless storage was so slow that the first were needed before the last were read.
+// A Page is one KindListing item. A listing's pages hold its names in byte order, but a huge directory's hold
+// them in storage's own. Its first names may be needed before the last are read, and no order may depend on timing.
 type Page struct {
 	Names Listing
+	// Given has the same names in the page's own order, unless that is byte order.
+	Given Dirents
 	Last  bool
 }
 
+// InOrder returns p's names as ranks are to list them.
+func (p Page) InOrder() []Name {
+	if p.Given != nil {
+		return p.Given
+	}
+	return p.Names
+}
+
 // Pages encodes l as answers to KindListing keys, at least one. With last, they end their listing.
-func (l Listing) Pages(last bool) []Answer {
+func (l Listing) Pages(last bool) []Answer { return Dirents(l).Pages(last) }
+
+// Pages is Listing's, and keeps the order of d, which must have no name twice.
+func (d Dirents) Pages(last bool) []Answer {
 	const longestName = 4096 + 32
 	var (
 		pages []Answer
 		body  wire.Writer
 	)
-	for _, n := range l {
+	for _, n := range d {
 		if len(body) > ChunkSize-longestName {
 			pages, body = append(pages, Answer{Meta: wire.Writer(nil).Bool(false), Body: body}), nil
 		}
@@ -80,7 +93,12 @@ func ReadPage(key Key, get func(Key) (Answer, error)) (Page, error) {
 	if meta.Close() != nil || body.Close() != nil {
 		return Page{}, wire.ErrMalformed
 	}
-	return Page{slices.Clone(names), last}, nil // it may be kept for long, so it gets no spare room
+	page := Page{Names: slices.Clone(names), Last: last} // it may be kept for long, so it gets no spare room
+	if !slices.IsSortedFunc(names, byName) {
+		page.Given = Dirents(slices.Clone(names))
+		slices.SortFunc(page.Names, byName)
+	}
+	return page, nil
 }
 
 // ReadListing assembles dir's listing from the pages that get returns, or

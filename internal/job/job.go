@@ -91,7 +91,7 @@ type Memory struct {
 	// Dir is the real path of the memory, and Dirs are those of the software.
 	Dir  string
 	Dirs []string
-	// Input are the real paths within Dirs that are not remembered, since they are the job's input.
+	// Input are the real paths of the job's input, which is not remembered even if it lies in Dirs.
 	Input []string
 	// Snapshots are a centre's saved snapshots of any of that software, which serve as a part of the memory.
 	Snapshots []string
@@ -100,6 +100,9 @@ type Memory struct {
 	// Size is the most bytes in all of the user's memories together.
 	Size int64
 }
+
+// Keeps reports whether a real path is of the software that m is for, and is not input.
+func (m *Memory) Keeps(path string) bool { return WithinAny(path, m.Dirs) && !WithinAny(path, m.Input) }
 
 // Defaults for a Spec's settings.
 const (

@@ -20,6 +20,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/snapshot/acl"
 )
 
 const (
@@ -77,7 +78,7 @@ func Plan(spec *job.Spec, command []string, size int64) (m job.Memory, _ error) 
 		return m, nil
 	}
 	m.Dirs = slices.Sorted(slices.Values(job.Outermost(m.Dirs)))
-	m.Input = slices.DeleteFunc(m.Input, func(input string) bool { return slices.Contains(m.Dirs, input) || !job.WithinAny(input, m.Dirs) })
+	m.Input = slices.DeleteFunc(m.Input, func(input string) bool { return job.Holds(input, m.Dirs...) })
 	label := fmt.Sprintf("%q", m.Dirs)
 	if len(m.Dirs) == 0 {
 		label = fmt.Sprintf("the order of use of %q", spec.SavedDirs)
@@ -119,15 +120,31 @@ func prepare(label string) (string, error) {
 	return filepath.EvalSymlinks(dir)
 }
 
-// Make opens the memory in dir, which it makes if need be.
+// Make opens the memory in dir, which it makes if need be. It fails unless that is closed to other users.
 func Make(dir string) (*os.Root, error) {
-	if own, err := owned.Open(dir); !errors.Is(err, fs.ErrNotExist) {
-		return own, err
+	own, err := owned.Open(dir)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
+		if err = os.MkdirAll(filepath.Dir(dir), 0o700); err == nil {
+			own, err = owned.Make(dir)
+		}
 	}
-	if err := os.MkdirAll(filepath.Dir(dir), 0o700); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return owned.Make(dir)
+	top, err := own.Open(".")
+	if err == nil {
+		defer top.Close()
+		if isNew { // any other may be a directory of the user's that a colleague has renamed
+			_ = errors.Join(acl.DropNames(top), top.Chmod(0o700)) // the check tells whether that was needed
+		}
+		err = acl.CheckPrivate(top)
+	}
+	if err != nil {
+		own.Close()
+		return nil, err
+	}
+	return own, nil
 }
 
 // RemoveParts removes those of names that a launch has written in the memory in dir, and that pass the test if there is one.
@@ -172,13 +189,16 @@ func Remove(dir string) error {
 func QuotaFile(dir string) string { return fmt.Sprint(dir, "/size-within-quota-", os.Geteuid()) }
 
 func defaultSize(dir string) int64 {
-	file, err := os.Open(QuotaFile(dir))
-	if err != nil { // mostly there is none
+	file, err := os.OpenFile(QuotaFile(dir), os.O_RDONLY|unix.O_NONBLOCK, 0) // a colleague may have left a FIFO there
+	if err != nil {                                                          // mostly there is none
 		return DefaultSize
 	}
 	defer file.Close()
 	var size int64
-	if _, err := fmt.Fscan(file, &size); err != nil || owned.File(file) != nil {
+	if owned.File(file) != nil {
+		return DefaultSize
+	}
+	if _, err := fmt.Fscan(file, &size); err != nil {
 		return DefaultSize
 	}
 	return size

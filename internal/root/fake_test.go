@@ -250,8 +250,9 @@ func (f *fake) Listing(_ context.Context, dir string, _ item.Entry) (item.Listin
 	return slices.Clone(map[string]item.Listing{"/": names[:1], "/d": names[1:]}[dir]), nil
 }
 
-func (f *fake) ListingInRuns(ctx context.Context, dir string, e item.Entry, _ storage.Runs) (item.Listing, error) {
-	return f.Listing(ctx, dir, e)
+func (f *fake) ListingInRuns(ctx context.Context, dir string, e item.Entry, _ storage.Runs) (item.Dirents, error) {
+	names, err := f.Listing(ctx, dir, e)
+	return item.Dirents(names), err
 }
 
 func (f *fake) Probe(context.Context, string, item.Entry) error { return f.call("probe") }

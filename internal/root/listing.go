@@ -16,7 +16,7 @@ import (
 
 // A listing is one fetch, counted as its first page's, that yields many pages. A
 // huge directory can take storage longer than a rank's deadline. Its names are then
-// published in runs as they come, and a root that finds a listing unfinished goes
+// published in runs as they come, in storage's order, and a root that finds a listing unfinished goes
 // on from the last run's bookmark, or else reads it again, and publishes the names that are left.
 
 // fetchPage caches a page of a listing that the ledger did not have.
@@ -67,13 +67,13 @@ func (r *Root) readListing(ctx context.Context, f *fetch) (item.Answer, error) {
 	from, earlier := r.bookmark(f.key.Path), r.published(f.key.Path)
 	f.page = uint32(len(earlier))
 	// unseen leaves out names that are published, since storage may also repeat one.
-	unseen := func(names item.Listing) item.Listing {
-		if len(earlier) == 0 {
-			return names
-		}
-		return slices.DeleteFunc(slices.Clone(names), func(n item.Name) bool {
+	unseen := func(names item.Dirents) item.Dirents {
+		names, sorted := names.Distinct()
+		names = slices.DeleteFunc(names, func(n item.Name) bool {
 			return slices.ContainsFunc(earlier, func(p item.Page) bool { _, ok := p.Names.Index(n.Name); return ok })
 		})
+		earlier = append(earlier, item.Page{Names: sorted})
+		return names
 	}
 	publish := func(pages []item.Answer) error {
 		for _, page := range pages {
@@ -86,14 +86,12 @@ func (r *Root) readListing(ctx context.Context, f *fetch) (item.Answer, error) {
 	}
 
 	var (
-		names       item.Listing
+		names       item.Dirents
 		err, failed error
 	)
-	if f.base.ByName {
-		emit := func(run item.Listing, reached storage.Bookmark) error {
-			run = unseen(run)
-			if len(run) > 0 {
-				earlier = append(earlier, item.Page{Names: run})
+	if storage.IsHuge(f.base) {
+		emit := func(run item.Dirents, reached storage.Bookmark) error {
+			if run = unseen(run); len(run) > 0 {
 				failed = publish(run.Pages(false))
 			}
 			if failed == nil {
@@ -103,7 +101,9 @@ func (r *Root) readListing(ctx context.Context, f *fetch) (item.Answer, error) {
 		}
 		names, err = r.Storage.ListingInRuns(ctx, f.key.Path, f.base, storage.Runs{Emit: emit, Every: r.Spec.Patience() / 3, From: from})
 	} else {
-		names, err = r.Storage.Listing(ctx, f.key.Path, f.base)
+		var sorted item.Listing
+		sorted, err = r.Storage.Listing(ctx, f.key.Path, f.base)
+		names = item.Dirents(sorted)
 	}
 	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
 		return refusal.Answer(), nil

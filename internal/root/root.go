@@ -92,7 +92,7 @@ type Storage interface {
 	Entry(_ context.Context, _ storage.EntryRequest, buf []byte) (item.Answer, error)
 	Range(_ context.Context, _ item.Key, file item.Entry, buf []byte) (item.Answer, error)
 	Listing(_ context.Context, path string, dir item.Entry) (item.Listing, error)
-	ListingInRuns(_ context.Context, path string, dir item.Entry, _ storage.Runs) (item.Listing, error)
+	ListingInRuns(_ context.Context, path string, dir item.Entry, _ storage.Runs) (item.Dirents, error)
 	Probe(_ context.Context, path string, known item.Entry) error
 	Sampled(path string) bool
 	ProvesInTurn(dir string) bool

@@ -24,7 +24,8 @@ const (
 // ListingFor is Listing where the entries of wanted will be asked for, and their content
 // is known. It may make their proofs cheaper.
 func (r *Reader) ListingFor(ctx context.Context, path string, dir item.Entry, wanted []string) (item.Listing, error) {
-	return r.list(ctx, &lister{path: path, dir: dir, wanted: wanted})
+	names, err := r.list(ctx, &lister{path: path, dir: dir, wanted: wanted})
+	return names.Listing(), err
 }
 
 // expect has the listing of h bring the attributes of the wanted names, if that will prove them.

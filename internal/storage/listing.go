@@ -20,14 +20,14 @@ var direntBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
 // Listing returns the names in dir, the snapshot's entry for path.
 // A refusal is an *item.Refusal.
 func (r *Reader) Listing(ctx context.Context, path string, dir item.Entry) (item.Listing, error) {
-	return r.ListingInRuns(ctx, path, dir, Runs{})
+	return r.ListingFor(ctx, path, dir, nil)
 }
 
 // Runs asks for a listing in parts.
 type Runs struct {
 	// Emit is given the names that have been gathered and proved, Every so often, and
 	// a bookmark before which there are no others.
-	Emit  func(item.Listing, Bookmark) error
+	Emit  func(item.Dirents, Bookmark) error
 	Every time.Duration
 	// From, if set, lets the listing leave out the names before it.
 	From Bookmark
@@ -41,14 +41,14 @@ type Bookmark struct {
 }
 
 // ListingInRuns is Listing for a directory that may take long. It returns the names
-// that it has not emitted.
-func (r *Reader) ListingInRuns(ctx context.Context, path string, dir item.Entry, runs Runs) (item.Listing, error) {
+// that it has not emitted. All come in storage's own order.
+func (r *Reader) ListingInRuns(ctx context.Context, path string, dir item.Entry, runs Runs) (item.Dirents, error) {
 	return r.list(ctx, &lister{path: path, dir: dir, Runs: runs})
 }
 
-func (r *Reader) list(ctx context.Context, l *lister) (item.Listing, error) {
+func (r *Reader) list(ctx context.Context, l *lister) (item.Dirents, error) {
 	if p := r.pinned.pins[l.path]; p.listed && p.entry == l.dir {
-		return p.names, nil
+		return item.Dirents(slices.Clone(p.names)), nil
 	}
 	l.call, l.emitted = call{Reader: r, ctx: ctx}, time.Now()
 	if err := l.run(item.ListingOf(l.path, 0), l.attempt); err != nil {
@@ -57,7 +57,10 @@ func (r *Reader) list(ctx context.Context, l *lister) (item.Listing, error) {
 	return l.gathered(), nil
 }
 
-func (l *lister) gathered() item.Listing { return slices.DeleteFunc(l.names.Listing(), isClockProbe) }
+func (l *lister) gathered() item.Dirents { return slices.DeleteFunc(l.names, isClockProbe) }
+
+// IsHuge reports whether a directory may take storage too long to list in one piece.
+func IsHuge(dir item.Entry) bool { return dir.Size > hugeDirectory }
 
 // A lister is one call of Listing.
 type lister struct {

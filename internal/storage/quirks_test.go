@@ -407,15 +407,15 @@ func TestAListingGoesOnOnlyFromABookmarkThatHolds(t *testing.T) {
 	}
 	j := s.start()
 	var (
-		emitted  item.Listing
+		emitted  item.Dirents
 		bookmark Bookmark
 	)
-	list := func(runs Runs) item.Listing {
+	list := func(runs Runs) item.Dirents {
 		rest, err := j.ListingInRuns(t.Context(), j.abs("d"), j.stat("d"), runs)
 		require.NoError(t, err)
 		return rest
 	}
-	list(Runs{Emit: func(run item.Listing, reached Bookmark) error {
+	list(Runs{Emit: func(run item.Dirents, reached Bookmark) error {
 		if len(emitted) < files/2 {
 			emitted, bookmark = append(emitted, run...), reached
 		}
@@ -423,7 +423,7 @@ func TestAListingGoesOnOnlyFromABookmarkThatHolds(t *testing.T) {
 	}})
 	rest := list(Runs{From: bookmark})
 	assert.Less(t, len(rest), files*3/4)
-	assert.Len(t, item.Dirents(append(emitted, rest...)).Listing(), files)
+	assert.Len(t, append(emitted, rest...).Listing(), files)
 	for _, foreign := range []Bookmark{{bookmark.Offset, "another"}, {-1, bookmark.Name}, {1 << 62, "another"}} {
 		assert.Len(t, list(Runs{From: foreign}), files)
 	}

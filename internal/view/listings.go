@@ -49,7 +49,7 @@ func newListings(items Items, limit int) *listings {
 }
 
 // weigh counts a page's names, and its bookkeeping as a few more.
-func weigh(page item.Page) int { return len(page.Names) + 4 }
+func weigh(page item.Page) int { return len(page.Names) + len(page.Given) + 4 }
 
 // get returns p. Of those who want it at once, one decodes it. If that fails, the
 // next tries within its own deadline.
@@ -115,7 +115,8 @@ func (l *listings) finish(key load, page item.Page, ok bool) {
 }
 
 // ReadDir returns some of a directory's names from a place in it on, and none only
-// at its end. Unlike List, it need not wait for the whole of a huge directory.
+// at its end. They are in the order of its pages, and so not always in byte order.
+// Unlike List, it need not wait for the whole of a huge directory.
 func ReadDir(ctx context.Context, dir Node, from int) (item.Listing, error) {
 	if paged, ok := dir.(interface {
 		ReadDir(context.Context, int) (item.Listing, error)
@@ -141,7 +142,7 @@ func (n *liveNode) ReadDir(ctx context.Context, from int) (item.Listing, error) 
 	for ; ; p.page++ {
 		page, err := n.tree.listings.get(ctx, p)
 		if end := start + len(page.Names); err != nil || page.Last || from < end {
-			return page.Names[min(from, end)-start:], err
+			return page.InOrder()[min(from, end)-start:], err
 		}
 		start += len(page.Names)
 		starts = append(starts[:p.page:p.page], start)

@@ -11,4 +11,9 @@ Case: `review-launch-changes-directory`. Section: 9. Status: open.
 **Fix.** None. Doing without the probe where treecache has no directory of its own would turn this loud error into new bytes with no error, on any server whose clock
 lags. NFS has no `O_TMPFILE`, and a lasting directory for probes would be left in users' data.
 
+`snapshot diff` no longer probes in its tree, and a launch's probe no longer passes for an install.
+
+**Tried and wrong.** Two more ways were thought through, and not built. Putting the directory's modification time back leaves its change time moved, which is what the proof goes by.
+Probing beside the user's memory helps only if that is on the same storage, where the working directory, which is tried first, mostly is too.
+
 **Test.** None.

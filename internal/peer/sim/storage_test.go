@@ -113,8 +113,9 @@ func (c storageClient) Listing(_ context.Context, dir string, _ item.Entry) (ite
 	return slices.SortedFunc(slices.Values(c.names[dir]), func(a, b item.Name) int { return strings.Compare(a.Name, b.Name) }), nil
 }
 
-func (c storageClient) ListingInRuns(ctx context.Context, dir string, e item.Entry, _ storage.Runs) (item.Listing, error) {
-	return c.Listing(ctx, dir, e)
+func (c storageClient) ListingInRuns(ctx context.Context, dir string, e item.Entry, _ storage.Runs) (item.Dirents, error) {
+	names, err := c.Listing(ctx, dir, e)
+	return item.Dirents(names), err
 }
 
 func (c storageClient) Probe(context.Context, string, item.Entry) error { c.calls(1, true); return nil }

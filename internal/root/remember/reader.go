@@ -39,6 +39,7 @@ type Reader struct {
 	wanted atomic.Pointer[map[string][]string]
 	served atomic.Int64
 	roster roster
+	linked linkedInput
 }
 
 // earlier is what earlier launches left, and the way to add to it.
@@ -122,7 +123,7 @@ func (r *Reader) Uses(key item.Key) []item.Key {
 func (r *Reader) Served() int64 { return r.served.Load() }
 
 func (r *Reader) inSoftware(name string) bool {
-	return job.WithinAny(name, r.spec.Memory.Dirs) && !job.WithinAny(name, r.spec.Memory.Input)
+	return r.spec.Memory.Keeps(name) && !r.linked.holds(name)
 }
 
 func (r *Reader) inMemory(name string) bool {
@@ -136,7 +137,11 @@ func (r *Reader) Entry(ctx context.Context, req storage.EntryRequest, buf []byte
 		return r.unlessStalled(buf, func(buf []byte) (item.Answer, error) { return r.Reader.Entry(ctx, req, buf) })
 	}
 	if !r.inSoftware(req.Path) {
-		return r.Reader.Entry(ctx, req, buf)
+		answer, err := r.Reader.Entry(ctx, req, buf)
+		if entry, _ := answer.Entry(); entry.IsSymlink() {
+			r.noteLink(req.Path, entry.Target)
+		}
+		return answer, err
 	}
 	e := r.earlier.Load()
 	// Whoever asks for a remembered file's content has failed to get it from the memory.

@@ -4,8 +4,10 @@ package acl
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -80,6 +82,22 @@ func HasNames(f *os.File) (bool, error) {
 }
 
 func (l list) hasNames() bool { return len(l.posix) > 0 || slices.ContainsFunc(l.nfs4, rule.named) }
+
+// CheckPrivate returns an error if storage lets anyone but the owner use f.
+func CheckPrivate(f *os.File) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Mode()&0o077 != 0 {
+		return fmt.Errorf("storage gives the private %q the mode %04o", filepath.Clean(f.Name()), info.Mode().Perm())
+	}
+	l, err := readOpen(f) // the mode bounds a POSIX ACL, but need not one of NFS 4
+	if slices.ContainsFunc(l.nfs4, rule.named) {
+		return fmt.Errorf("the ACL of the private %q names other users", filepath.Clean(f.Name()))
+	}
+	return err
+}
 
 // DropNames takes all users and groups out of the ACL of f, which must have the mode 0600 and keeps it.
 func DropNames(f *os.File) error {

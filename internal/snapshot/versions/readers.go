@@ -82,10 +82,8 @@ func (d *Draft) prepareAccess() error {
 	if err := acl.DropNames(d.File); err != nil { // which a directory hands down
 		return err
 	}
-	if info, err := d.Stat(); err != nil {
-		return err
-	} else if info.Mode()&0o077 != 0 {
-		return fmt.Errorf("storage gives a private file in %q the mode %04o: save somewhere else", Dir(d.store.file), info.Mode().Perm())
+	if err := acl.CheckPrivate(d.File); err != nil {
+		return fmt.Errorf("%w: save somewhere else", err)
 	}
 	if d.Readers.Mode == ForGroup {
 		if err := d.Chown(-1, int(d.Readers.GID)); err != nil {
