@@ -195,8 +195,11 @@ func (q *entryCall) prove(h *handle) (item.Entry, error) {
 		return e, err
 	}
 	switch {
-	case e.IsDir() && !q.old(h.mount, e.Ctime) && (!q.user.may(e, unix.R_OK) || !q.user.may(e, unix.X_OK)):
-		return e, changed(q.Path) // it may have been open at the instant, and ranks would pass over it in silence
+	// A changed directory may have been open at the instant, and ranks would pass over a closed one in silence.
+	case e.IsDir() && !q.old(h.mount, e.Ctime) && !q.user.may(e, unix.X_OK):
+		return e, changed(q.Path)
+	case e.IsDir() && !q.old(h.mount, e.Ctime) && !q.user.may(e, unix.R_OK):
+		e.ByName, e.Granted = true, unix.R_OK|unix.X_OK // so a listing is asked for, and refused as changed
 	case e.IsDir():
 		e.ByName = e.Size > hugeDirectory || !q.user.may(e, unix.R_OK)
 	case e.IsSymlink():

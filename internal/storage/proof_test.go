@@ -107,9 +107,12 @@ func TestDirectoryThatIsClosedOrAlteredAfterTheStartIsStale(t *testing.T) {
 	s.chmod("d/opened", 0o777)
 	s.write("d/closed/notes", "", "d/unlisted/notes", "", "d/output/notes", "")
 	becomeNobody(s)
-	for _, dir := range []string{"d/closed", "d/unlisted", "d/opened"} {
-		j.refuses(dir, unix.ESTALE)
-	}
+	j.refuses("d/closed", unix.ESTALE)
+	j.refuses("d/opened", unix.ESTALE)
+	j.gives("d/unlisted/a", "")
+	assert.EqualValues(t, unix.R_OK|unix.X_OK, j.stat("d/unlisted").Granted, "so that the kernel asks for its listing")
+	_, err := j.names("d/unlisted")
+	assertRefusal(t, unix.ESTALE, err)
 	j.gives("d/output/a", "a")
 }
 

@@ -8,11 +8,13 @@ Case: `truth-directory-mode-after-start`. Section: 3. Status: fixed.
 
 **Cause.** A changed directory was admitted as the way to its old children, with its present attributes.
 
-**Fix.** A changed directory gives `ESTALE` if the user cannot now read and search it, or if its two times show that more than its names has changed. One whose names have
-changed is still the way to its old files, and shows the times, size and link count of its first use, since storage keeps no older ones. A `chmod` that leaves it open and
-is followed by a new name cannot be told from that. The kernel needs a directory's attributes to pass through it, so the only other answer is to refuse every file below
-any directory that has gained a name.
-
-The testers' history checker still finds such a directory's times in some runs with changes, and would take `ESTALE` for it as wrong too. That part is open.
+**Fix.** A changed directory gives `ESTALE` if the user cannot now search it, or if its two times show that more than its names has changed. If they can search but not
+read it, its listing gives `ESTALE` and not `EACCES`. One part is open. A directory whose names have changed is still the way to its old files, and shows the times, size
+and link count of its first use, since storage keeps no older ones. A `chmod` that leaves it open and is followed by a new name cannot be told from that. The kernel needs
+a directory's attributes to pass through it, so the only other answer is to refuse every file below any directory that has gained a name. The testers' history checker
+finds those times, and takes that refusal for wrong too.
 
 **Test.** `TestDirectoryThatIsClosedOrAlteredAfterTheStartIsStale`, seen to fail without the fix.
+
+**Tried and wrong.** Refusing every changed directory that the user cannot read also refused the old files in one of mode 0711 that had only gained a name. The history
+checker found that.
