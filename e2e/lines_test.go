@@ -22,7 +22,8 @@ END`)
 }
 
 func TestACacheForEachRankIsRefusedWithTheRightLine(t *testing.T) {
-	c := inCentre(t, `as-user salloc -Q -N2 srun treecache run -- true || echo refused`)
+	// When a task fails, srun ends the step, and can drop output that is still on its way.
+	c := inCentre(t, `as-user salloc -Q -N2 srun sh -c 'exec treecache run -- true 2>said-$SLURM_PROCID' || echo refused; cat said-* >&2`)
 	assert.Equal(t, []string{"refused"}, c.lines())
 	assert.Contains(t, c.stderr, "treecache run -- srun PROGRAM")
 }
