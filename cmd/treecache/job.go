@@ -74,6 +74,7 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 			return nil, err
 		}
 	}
+	planner.Exist(slices.Concat(spec.Paths, spec.Preloads, spec.Software, spec.InPlace, spec.Snapshots)...)
 	spec.Instant, spec.Pinned = planner.Take(spec.Pins)
 	if flawed, ok := planner.FlawedMounts(); ok {
 		if err := checkServed(spec, flawed); err != nil {

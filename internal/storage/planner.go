@@ -29,10 +29,11 @@ const (
 // A Planner reads storage while a job is being planned, and pins what it reads. Its
 // paths are absolute, and may have symlinks. What it cannot read, it leaves out.
 type Planner struct {
-	reader *Reader
-	clocks clocks // set by Take
+	reader   *Reader
+	clocks   clocks // set by Take
+	existing []string
 	// These hold a function for each path, so that each is read once.
-	entries, listings, files, sought sync.Map
+	entries, listings, files sync.Map
 
 	mu      sync.Mutex // guards the fields below
 	found   map[string]pin
@@ -97,7 +98,9 @@ func (p *Planner) resolveAll(paths []string) (resolved, stuck []string) {
 	forEachInTime(len(paths), func(i int) {
 		end := resolve(paths[i], func(step string) string {
 			steps[i].Store(&step)
-			p.seekUnlisted(step)
+			if slices.Contains(p.existing, paths[i]) {
+				p.noteIfUnlisted(step)
+			}
 			return p.entry(step).Target
 		})
 		ends[i].Store(&end)
@@ -112,22 +115,18 @@ func (p *Planner) resolveAll(paths []string) (resolved, stuck []string) {
 	return resolved, stuck
 }
 
-// seekUnlisted looks for name, which the job is likely to use, if its directory's listing rules it out.
+// Exist tells p of paths that have been found to exist. It looks up no other name that a listing
+// rules out, since the client would remember the miss of a file that the job is about to make.
+func (p *Planner) Exist(paths ...string) { p.existing = append(p.existing, paths...) }
+
+// noteIfUnlisted notes name, which exists, if its directory's listing rules it out.
 // Storage may hide it, or ignore case.
-func (p *Planner) seekUnlisted(name string) {
-	if names, listed := p.listing(path.Dir(name), largeAncestor); name == "/" || !listed || !names.RulesOut(path.Base(name)) {
-		return
+func (p *Planner) noteIfUnlisted(name string) {
+	if names, listed := p.listing(path.Dir(name), largeAncestor); name != "/" && listed && names.RulesOut(path.Base(name)) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.unlisted = append(p.unlisted, name)
 	}
-	_ = once(&p.sought, name, func() error {
-		const flags = unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT | unix.AT_STATX_FORCE_SYNC
-		err := unix.Statx(unix.AT_FDCWD, name, flags, unix.STATX_CTIME, new(unix.Statx_t))
-		if err == nil {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			p.unlisted = append(p.unlisted, name)
-		}
-		return err
-	})
 }
 
 // forEachInTime calls do for 0 to n-1, all at once, and waits for those calls up to pinLimit.

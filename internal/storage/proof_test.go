@@ -398,10 +398,14 @@ func TestFileOfAnImageIsKnownUnderANewNumber(t *testing.T) {
 func TestAnyNameThatTheLaunchFindsIsServedThoughListingsHideIt(t *testing.T) {
 	t.Parallel()
 	q := &quirks{}
-	q.hook(hooks{hides: func(name string) bool { return name == "" }})
+	q.hook(hooks{hides: func(name string) bool { return !assert.NotEqual(t, "output", name) || name == "" }})
 	s := onQuirks(t, q)
 	s.write("@backup/a", "a")
-	j := s.start("@backup/a", "absent")
+	p, j := NewPlanner(Config{}), &job{site: s}
+	defer p.Close()
+	p.Exist(j.abs("@backup/a"))
+	instant, pinned := p.Take([]string{j.abs("@backup/a"), j.abs("output")})
+	j.useReader(Config{Instant: instant, Pinned: pinned})
 	assert.Empty(t, j.list("."))
 	j.gives("@backup/a", "a")
 	j.refuses("absent", unix.ENOENT)

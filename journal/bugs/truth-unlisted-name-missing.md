@@ -8,9 +8,11 @@ Case: `truth-unlisted-name-missing`. Section: 3. Status: fixed.
 
 **Cause.** A listing was taken for the whole truth about its directory.
 
-**Fix.** The names that file systems hide (`.snapshot`, `.snapshots`, `.snap`, `.zfs`, `.lustre`, `.ckpt`, `~snapshot`) are asked for by name. The launcher also looks up
-each step of a pinned path that a listing rules out, and if it is there, that directory goes by name. That costs it one lookup for each such path. Any other hidden name,
-or a name in another case on storage that ignores case, is still missing.
+**Fix.** The names that file systems hide (`.snapshot`, `.snapshots`, `.snap`, `.zfs`, `.lustre`, `.ckpt`, `~snapshot`) are asked for by name. So are those of a directory
+whose listing lacks a step of a path that a flag names. Any other hidden name, or a name in another case on storage that ignores case, is still missing.
 
 **Test.** `TestDirectoryThatListingsHideIsServed`, `TestAnyNameThatTheLaunchFindsIsServedThoughListingsHideIt` and `TestADirectoryThatListingsHideIsAskedForByName`, seen
 to fail without the fix.
+
+**Tried and wrong.** Looking up every path of the command that a listing rules out left a miss in the client's cache for files that the job was about to make.
+`TestAJobThatEndsJustAfterItsBindHasMovedFails` showed that.
