@@ -8,7 +8,7 @@ Case: `operator-memory-hides-new-file-in-union`. Section: 4. Status: fixed.
 
 **Cause.** A merged directory shows the times of one layer, and an export hides that it is merged.
 
-**Fix.** Listings are no longer remembered, nor taken from a centre's snapshot. That costs a later launch three operations for each directory: 65 in all for the test's 46 names, of which 5 are directories.
+**Fix.** Listings are no longer remembered, nor taken from a centre's snapshot. That costs a later launch three operations for each directory: 65 in all for the test's 46 names in 5 directories.
 On NFS the listing that was made for its attributes now also gives the names.
 
 **Test.** `TestNamesThatComeAndGoWithNoStampAreSeen`, seen to fail without the fix. The bound on a later launch's operations in that package's tests rose by those three for each directory.
