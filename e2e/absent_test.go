@@ -76,16 +76,19 @@ batch --nodes=4 --wrap 'treecache run -q -- sh steps; echo $?; touch go; until [
 	assert.Equal(t, "0\ncached\n", c.stdout)
 }
 
-func TestStartWaitsForALateHost(t *testing.T) {
-	c := inCentre(t, pausing+`as-user salloc -Q -N4 sh -ec 'pause; eval "$(treecache start -q)"
-	srun sh -c "echo \$(hostname) \$(cat $TREECACHE_PREFIX/shared/storage/env/data)" & touch launched; wait $!
-	treecache stop' &
+func TestStepsThatAreNotWrappedFindALateHostReady(t *testing.T) {
+	for name, job := range map[string]string{"start": `eval "$(treecache start -q)"; sh step; treecache stop`, "script": "treecache run -q -- sh step"} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, pausing+`echo 'touch launched; /usr/bin/srun sh -c "echo \$(hostname) \$(cat $TREECACHE_PREFIX/shared/storage/env/data)"' >step
+as-user salloc -Q -N4 sh -ec 'pause; `+job+`' &
 job=$!; paused
 late=$(cat /run/cluster/n3.slurmd.pid); kill -STOP $late; resume
 await on n1 sh -c 'test -e /tmp/treecache-job-*/ready'
-timeout 4 sh -c 'until [ -e launched ]; do sleep 0.05; done' && echo too early
+timeout 3 sh -c 'until [ -e launched ]; do sleep 0.05; done' && echo too early
 kill -CONT $late; wait $job`)
-	assert.Equal(t, everyNode, c.lines())
+			assert.Equal(t, everyNode, c.lines())
+		})
+	}
 }
 
 func TestAHostWithNoCacheFailsAJobWhoseStepsAreNotWrapped(t *testing.T) {

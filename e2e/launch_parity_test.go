@@ -34,8 +34,8 @@ await test -e compared
 	require.NoError(t, err)
 	for name, script := range map[string]string{
 		"all hosts are up": job(started+"; treecache stop") + "touch go" + end,
-		// start would wait for it. The shims are left, as they are not there after start.
-		"a host is late": job(`treecache run -q -- sh -ec "PATH=\${PATH#*:}; `+compare+`"`) +
+		// start would wait for it, and so would a command with no mark.
+		"a host is late": job(`treecache run -q -- sh -ec "`+compare+`" {treecache-exec}`) +
 			"kill -STOP $(cat /run/cluster/n2.slurmd.pid); touch go; await test -e started; kill -CONT $(cat /run/cluster/n2.slurmd.pid)" + end,
 		"a host is down": job(started+"; ! treecache stop") + "on n4 mount -o remount,size=1m /tmp; touch go" + end,
 	} {

@@ -75,9 +75,8 @@ func (f *Fleet) poll() (silent []string) {
 		}
 	}
 	return slices.DeleteFunc(f.verdict.unheard(f.hosts...), func(host string) bool {
-		_, pending := f.tracker.sift([]string{host}, listening)
 		hadAgent := f.tracker.reservationOf(host).RelayPort != 0
-		return !hadAgent && (f.reach == OnlyRanks || f.reach == AnyChild && pending > 0)
+		return !hadAgent && f.allWrapped
 	})
 }
 

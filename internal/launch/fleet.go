@@ -40,7 +40,8 @@ type Options struct {
 	AgentSettings
 	// Timeout bounds the start, but for the time that the root holds ranks.
 	Timeout time.Duration
-	Reach   Reach
+	// AllWrapped is from WrapsAll.
+	AllWrapped bool
 	// Installed is what later steps are told. See Cache.Installed.
 	Installed software.Installed
 	// Notify tells the user something.
@@ -62,7 +63,7 @@ type Fleet struct {
 	reserved   []*scratch.Claim // see reserve
 	tracker    *tracker
 	verdict    *verdict
-	reach      Reach
+	allWrapped bool // see Options
 	// late are the hosts that were not ready when ranks that nothing holds back could start.
 	late []string
 	// wasTried reports whether a command has tried the prefix on this machine, if that is none of the hosts.
@@ -92,7 +93,7 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	f := &Fleet{
 		Cache:      Cache{Dir: dir, Job: schedulersJob(), Remote: a.Remote(), InPlace: len(spec.RequiredInPlace) > 0, Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		allocation: a, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
-		pass: rand.Text(), verdict: newVerdict(), reach: o.Reach, wasTried: func() bool { return false },
+		pass: rand.Text(), verdict: newVerdict(), allWrapped: o.AllWrapped, wasTried: func() bool { return false },
 		described: make(chan struct{}), polling: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
 	f.OpenMPI = spec.MPIDaemons
@@ -180,7 +181,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		return err
 	}
 
-	if f.reach == AnyStep {
+	if !f.allWrapped {
 		f.awaitStragglers(ctx)
 	}
 	f.serving.Store(true)

@@ -9,29 +9,12 @@ import (
 	"kestrel.example/treecache/internal/launch/cmdline"
 )
 
-// A Reach says which of a job's processes can name its prefix. A rank that is wrapped starts only where the
-// cache is, and is known while it runs. Any other takes a cache that is absent for missing files, and nobody hears of that.
-type Reach int
-
-const (
-	// OnlyRanks is for a launcher's line, whose ranks are all wrapped.
-	OnlyRanks Reach = iota
-	// AnyChild is for any other command. It has the shims, but can launch past them.
-	AnyChild
-	// AnyStep is for `treecache start`, after which a bare srun is not wrapped.
-	AnyStep
-)
-
-// ReachOf returns the Reach of a cache that is started for command, which is nil if there is none.
-func ReachOf(command []string) Reach {
+// WrapsAll reports whether only wrapped ranks get the prefix of a cache that is started for command, which is nil
+// if there is none. Those start only where the cache is, and are known while they run. But a script can launch past
+// its shims, and such a process takes a cache that is absent for missing files, which nobody hears of.
+func WrapsAll(command []string) bool {
 	_, err := cmdline.Parse(command)
-	switch {
-	case command == nil:
-		return AnyStep
-	case err == nil || errors.Is(err, cmdline.ErrNoProgram) || slices.Contains(command, ExecMark):
-		return OnlyRanks
-	}
-	return AnyChild
+	return err == nil || errors.Is(err, cmdline.ErrNoProgram) || slices.Contains(command, ExecMark)
 }
 
 // lateWait is about as long as a wrapped rank would wait for a late host.

@@ -110,7 +110,7 @@ func (f *Fleet) failure() error {
 		return f.verdict.first
 	case len(lost) > 0:
 		return fmt.Errorf(failed+"%s was lost while ranks were using %q there", lost[0], f.Prefix)
-	case f.verdict.gap != "" && f.reach != OnlyRanks:
+	case f.verdict.gap != "" && !f.allWrapped:
 		return fmt.Errorf(failed+"%s, so a command that used %q there may have taken its files for missing", f.verdict.gap, f.Prefix)
 	}
 	return nil
