@@ -200,3 +200,14 @@ for nfs in nfs3 nfs4; do
 done`)
 	assert.Equal(t, "submount: mode 0700\nnfs3: whose ACL, saved, saved, closed\nremoved\nnfs4: whose ACL, saved, saved, closed\nremoved\n", r.stdout)
 }
+
+// Saves that read storage's clock in the tree's top would each take the others for a change.
+func TestASaveBesideItsTreeLeavesNoTraceInIt(t *testing.T) {
+	t.Parallel()
+	disk := t.TempDir()
+	before := shell(t, disk, "mkdir tree out; touch tree/f; chmod 555 .; stat -c %z tree")
+	t.Cleanup(func() { _ = os.Chmod(disk, 0o755) })
+	top := exported(t, disk)
+	treecache(t, "snapshot", "save", top+"/tree", "--out", top+"/out/tree.snap").ok(t)
+	assert.Equal(t, before, shell(t, disk, "stat -c %z tree"))
+}

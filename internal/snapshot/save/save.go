@@ -94,9 +94,9 @@ func fill(ctx context.Context, draft *versions.Draft, dir string, order []item.K
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	src := newSource(dir, []string{dir}, storage, progress)
+	pins := []string{filepath.Dir(place), dir} // in this order, so that storage's clock is read outside the tree if it can be
+	src, top, err := scanAtRest(ctx, func() *source { return newSource(dir, pins, storage, progress) })
 	defer src.Close()
-	top, err := src.scan(ctx)
 	if err != nil {
 		return nil, err
 	}

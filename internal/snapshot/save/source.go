@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path"
 	"syscall"
@@ -146,6 +147,27 @@ func (s *source) pin(ctx context.Context, name string) (e item.Entry, err error)
 	return e, err
 }
 
+// A restless error says that the tree's top changed before anything had been read.
+type restless struct{ error }
+
+// scanAtRest returns a source from start and its tree, and starts again while the top is restless.
+// Other saves and launches change it for a moment, if that is where they read storage's clock.
+func scanAtRest(ctx context.Context, start func() *source) (*source, *node, error) {
+	const mostStarts = 10
+	for starts := time.Duration(1); ; starts++ {
+		src := start()
+		top, err := src.scan(ctx)
+		if starts == mostStarts || !errors.As(err, new(restless)) {
+			return src, top, err
+		}
+		src.Close()
+		select {
+		case <-time.After(rand.N(starts * 300 * time.Millisecond)):
+		case <-ctx.Done(): // which the next scan reports
+		}
+	}
+}
+
 // scan lists the tree. Only its directories are sure to have their entries.
 func (s *source) scan(ctx context.Context) (*node, error) {
 	entry, err := s.pin(ctx, s.dir)
@@ -158,7 +180,7 @@ func (s *source) scan(ctx context.Context) (*node, error) {
 		return nil, &os.PathError{Op: "stat", Path: s.dir, Err: err}
 	}
 	if entry.Ctime != (item.Timestamp{Sec: now.Ctime.Sec, Nsec: now.Ctime.Nsec}) {
-		return nil, s.changed(s.dir)
+		return nil, restless{s.changed(s.dir)}
 	}
 	top := &node{Record: format.Record{Entry: entry}, listed: item.Name{Name: s.dir}, hasEntry: true}
 	for level := []*node{top}; len(level) > 0; {

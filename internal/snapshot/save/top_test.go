@@ -43,3 +43,18 @@ func TestASaveDoesNotTrustThePinOfATopThatIsChanging(t *testing.T) {
 	_, err := src.scan(t.Context())
 	assert.ErrorContains(t, err, "changed while")
 }
+
+func TestASaveStartsAgainIfItsTopChangedForAMoment(t *testing.T) {
+	s := newSite(t, nil)
+	starts := 0
+	src, top, err := scanAtRest(t.Context(), func() *source {
+		src := newSource(s.dir, []string{s.dir}, unlimited, new(Progress))
+		if starts++; starts == 1 {
+			s.write("new", nil)
+		}
+		return src
+	})
+	defer src.Close()
+	require.NoError(t, err)
+	assert.Len(t, top.children, 1)
+}
