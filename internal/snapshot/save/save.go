@@ -96,10 +96,10 @@ func fill(ctx context.Context, draft *versions.Draft, dir string, order []item.K
 	defer cancel()
 	pins := []string{filepath.Dir(place), dir} // in this order, so that storage's clock is read outside the tree if it can be
 	src, top, err := scanAtRest(ctx, func() *source { return newSource(dir, pins, storage, progress) })
-	defer src.Close()
 	if err != nil {
 		return nil, err
 	}
+	defer src.Close()
 	nodes := top.all()
 	dirs := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.Entry.IsDir() })
 	if err := cmp.Or(readers.checkAncestors(dir, place), readers.checkNodes(ctx, src, dirs)); err != nil {

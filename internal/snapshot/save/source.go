@@ -157,10 +157,13 @@ func scanAtRest(ctx context.Context, start func() *source) (*source, *node, erro
 	for starts := time.Duration(1); ; starts++ {
 		src := start()
 		top, err := src.scan(ctx)
-		if starts == mostStarts || !errors.As(err, new(restless)) {
-			return src, top, err
+		if err == nil {
+			return src, top, nil
 		}
 		src.Close()
+		if starts == mostStarts || !errors.As(err, new(restless)) {
+			return nil, nil, err
+		}
 		select {
 		case <-time.After(rand.N(starts * 300 * time.Millisecond)):
 		case <-ctx.Done(): // which the next scan reports

@@ -54,7 +54,7 @@ func TestASaveStartsAgainIfItsTopChangedForAMoment(t *testing.T) {
 		}
 		return src
 	})
-	defer src.Close()
 	require.NoError(t, err)
+	defer src.Close()
 	assert.Len(t, top.children, 1)
 }
