@@ -55,7 +55,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision mount
 	room := view.Room{Ahead: items.Memory() / aheadShare, Node: local.CacheSize, Job: status.Keepable(local.CacheSize, len(local.Spec.Nodes))}
 	room.Paging = helper.Paging(local.Spec, room.Job)
 	remembered.AwaitOpen()
-	live, err := view.LiveAhead(ctx, remembered, room)
+	live, err := view.LiveAhead(ctx, view.Fenced(remembered, storage.Undescribed(local.Spec.Pinned)), room)
 	if err != nil {
 		return fmt.Errorf("read the root directory: %w", err)
 	}

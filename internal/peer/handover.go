@@ -101,8 +101,11 @@ func (n *node) awaitMount(point string) {
 	}
 	n.ledger.SetEligible(false)
 	defer n.ledger.SetEligible(true)
-	for {
+	for anyHasIt := !n.root().Lacks(point); ; {
 		heir := n.findHeir(point)
+		if anyHasIt = anyHasIt || heir != topology.None; !anyHasIt {
+			return // it may be the planner's alone, and would never come
+		}
 		if answersWithin(checkupLimit) { // when an outage ends, a member may hear from storage a moment sooner
 			return
 		}

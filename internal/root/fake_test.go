@@ -258,3 +258,4 @@ func (f *fake) ListingInRuns(ctx context.Context, dir string, e item.Entry, _ st
 func (f *fake) Probe(context.Context, string, item.Entry) error { return f.call("probe") }
 func (f *fake) Sampled(string) bool                             { return false }
 func (f *fake) ProvesInTurn(string) bool                        { return true }
+func (f *fake) Lacks(name string) bool                          { return name == "/login" }

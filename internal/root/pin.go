@@ -29,7 +29,9 @@ const (
 func (r *Root) fetchPins() {
 	_ = r.within(r.ctx, pinLimit, func() error {
 		return r.forEach(len(r.Spec.Pins), len(r.Spec.Pins), func(i int) error {
-			_, _ = r.items(item.Demand).realPath(r.ctx, r.Spec.Pins[i])
+			if !r.Storage.Lacks(r.Spec.Pins[i]) {
+				_, _ = r.items(item.Demand).realPath(r.ctx, r.Spec.Pins[i])
+			}
 			return nil // as with all failures here, whoever needs the item will hear of it
 		})
 	})

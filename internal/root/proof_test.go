@@ -69,3 +69,11 @@ func TestADirectoryThatListingsHideIsAskedForByName(t *testing.T) {
 		}
 	})
 }
+
+func TestAPinOnStorageThatTheRootHasNeverHadHoldsNothingUp(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		f.root.Spec.Pins = []string{"/login"}
+		f.root.fetchPins()
+		assert.False(f, f.Has(item.EntryOf("/")))
+	})
+}

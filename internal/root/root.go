@@ -96,6 +96,7 @@ type Storage interface {
 	Probe(_ context.Context, path string, known item.Entry) error
 	Sampled(path string) bool
 	ProvesInTurn(dir string) bool
+	Lacks(path string) bool
 }
 
 // Memory is what earlier launches have left for this one, as package remember describes it.

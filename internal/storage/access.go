@@ -1,12 +1,12 @@
 package storage
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -67,7 +67,7 @@ func (c *call) granted(h *handle, e item.Entry) (uint8, error) {
 			byMode |= right
 			continue
 		}
-		if !e.IsDir() && (!e.IsFile() || right == unix.X_OK && e.Mode&0o111 == 0) {
+		if !e.IsDir() && (!e.IsFile() || right == unix.X_OK && (e.Mode&0o111 == 0 || h.mount.noExec)) {
 			continue
 		}
 		if err := c.spend(); err != nil {
@@ -115,7 +115,7 @@ func (c *call) denial(name string, h *handle, e item.Entry, right uint32) error 
 	case err == nil && attribute == item.ACLAttribute:
 		allowed = u.mayByACL(e, item.DecodeACL(value[:n]), right)
 	case err == nil:
-		allowed = allowed && !deniesByName(value[:n], right)
+		allowed = u.mayByNFS4ACL(e, value[:n], right)
 	case !isDenial(err) && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.EOPNOTSUPP):
 		return c.failed("read the ACL of", h, err)
 	}
@@ -126,18 +126,31 @@ func (c *call) denial(name string, h *handle, e item.Entry, right uint32) error 
 		"the server may not know the user's groups or credentials", h.path)
 }
 
-// deniesByName reports whether an NFS 4 ACL (RFC 7530, section 6.2.1) denies a right to any user
-// or group by name. The mode shows the other rules, and only the server knows whom a name means.
-func deniesByName(acl []byte, right uint32) bool {
-	const countSize, ruleSize, deny, inheritOnly, readData, execute = 4, 16, 1, 8, 0x1, 0x20
+// mayByNFS4ACL reports whether an NFS 4 ACL (RFC 7530, section 6.2.1) is sure to give u a right. Only the
+// server knows whom a name means, so a rule for one may deny u, but is not taken to allow.
+func (u user) mayByNFS4ACL(e item.Entry, acl []byte, right uint32) bool {
+	const countSize, ruleSize, allow, deny, inheritOnly, ofGroup, readData, execute = 4, 16, 0, 1, 0x8, 0x40, 0x1, 0x20
 	wanted := map[uint32]uint32{unix.R_OK: readData, unix.X_OK: execute}[right]
 	for acl = acl[min(len(acl), countSize):]; len(acl) >= ruleSize; {
 		word := func(i int) uint32 { return binary.BigEndian.Uint32(acl[4*i:]) }
-		who := acl[ruleSize:min(len(acl), ruleSize+int(word(3)))]
-		if word(0) == deny && word(1)&inheritOnly == 0 && word(2)&wanted != 0 && !bytes.HasSuffix(who, []byte("@")) {
-			return true
-		}
+		kind, flags, rights, who := word(0), word(1), word(2), string(acl[ruleSize:min(len(acl), ruleSize+int(word(3)))])
 		acl = acl[min(len(acl), ruleSize+(len(who)+3)&^3):]
+		var applies bool
+		switch id, err := strconv.Atoi(who); {
+		case who == "OWNER@":
+			applies = int(e.UID) == u.uid
+		case who == "GROUP@":
+			applies = slices.Contains(u.groups, int(e.GID))
+		case err != nil:
+			applies = who == "EVERYONE@" || kind == deny
+		case flags&ofGroup != 0:
+			applies = slices.Contains(u.groups, id)
+		default:
+			applies = id == u.uid
+		}
+		if applies && kind <= deny && flags&inheritOnly == 0 && rights&wanted != 0 {
+			return kind == allow
+		}
 	}
 	return false
 }

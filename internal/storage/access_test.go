@@ -69,16 +69,41 @@ func TestDenialByAnACLOnSharedStorageIsAnAnswer(t *testing.T) {
 	j.refuses("a", unix.EACCES)
 }
 
-func TestOnlyAnNFS4RuleThatDeniesByNameExplainsADenial(t *testing.T) {
-	rule := func(kind, rights uint32, who string) []byte {
-		b, err := binary.Append(nil, binary.BigEndian, []uint32{kind, 0, rights, uint32(len(who))})
-		require.NoError(t, err)
-		return append(append(b, who...), make([]byte, -len(who)&3)...)
+func TestAnNFS4ACLExplainsADenialUnlessItSurelyAllows(t *testing.T) {
+	type rule struct {
+		kind, flags, rights uint32
+		who                 string
 	}
-	acl := append(append([]byte{0, 0, 0, 3}, rule(0, 0x21, "owner@lab")...), rule(1, 0x21, "EVERYONE@")...)
-	assert.False(t, deniesByName(acl, unix.R_OK))
-	acl = append(acl, rule(1, 0x1, "4242")...)
-	assert.True(t, deniesByName(acl, unix.R_OK))
-	assert.False(t, deniesByName(acl, unix.X_OK))
-	assert.False(t, deniesByName(acl[:len(acl)-9], unix.R_OK))
+	u, e := user{uid: 7, groups: []int{20, 30}}, item.Entry{UID: 1, GID: 20}
+	for i, c := range []struct {
+		rules []rule
+		want  bool
+	}{
+		{[]rule{{0, 0, 0x21, "OWNER@"}, {0, 0, 0x21, "GROUP@"}, {1, 0, 0x21, "EVERYONE@"}}, true},
+		{[]rule{{0, 0, 0x21, "OWNER@"}, {0, 0, 0x21, "8"}, {0, 0, 0x80, "GROUP@"}, {0, 0, 0x80, "EVERYONE@"}}, false},
+		{[]rule{{1, 0, 0x1, "ann@lab"}, {0, 0, 0x21, "EVERYONE@"}}, false},
+		{[]rule{{1, 8, 0x1, "7"}, {1, 0, 0x20, "7"}, {1, 0, 0x1, "30"}, {0, 0x40, 0x1, "30"}}, true},
+		{[]rule{{0, 0, 0x1, "ann@lab"}}, false},
+	} {
+		acl := []byte{0, 0, 0, byte(len(c.rules))}
+		for _, r := range c.rules {
+			var err error
+			acl, err = binary.Append(acl, binary.BigEndian, []uint32{r.kind, r.flags, r.rights, uint32(len(r.who))})
+			require.NoError(t, err)
+			acl = append(append(acl, r.who...), make([]byte, -len(r.who)&3)...)
+		}
+		assert.Equal(t, c.want, u.mayByNFS4ACL(e, acl, unix.R_OK), i)
+	}
+}
+
+func TestAProgramThatAnACLSharesIsReadOnANoexecMount(t *testing.T) {
+	s := onTmpfs(t)
+	require.NoError(t, unix.Mount("", s.top, "", unix.MS_REMOUNT|unix.MS_NOEXEC, ""))
+	s.write("tool", "text")
+	s.giveNobody("tool", 5, 0)
+	becomeNobody(s)
+	j := s.plan(Config{})
+	j.mounts.table[j.top].class = shared
+	j.impatient()
+	j.gives("tool", "text")
 }

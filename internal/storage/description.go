@@ -26,6 +26,25 @@ func describe(table mountTable, flaws map[string]string) description {
 	return d
 }
 
+// Undescribed returns the points at which this machine has a mount within the job's storage, and the
+// planner had none. encoded is the Pinned of the job's Config.
+func Undescribed(encoded []byte) (points []string) {
+	table, _ := readMounts(nil) // then none is known
+	for point, m := range decodePinned(encoded).apply(table, table) {
+		if m.late {
+			points = append(points, point)
+		}
+	}
+	return points
+}
+
+// Lacks reports whether name is on storage of the job's that this machine has never had. So may
+// every node, if only the planner has it. It does not touch storage.
+func (r *Reader) Lacks(name string) bool {
+	table, err := r.mounts.current()
+	return err == nil && table.covering(table.followLocalLinks(name)).absent
+}
+
 // apply returns this machine's table as the job has it. first is that table as it was earlier in the job.
 // Where it differs from the job's, this machine can prove nothing, but another may.
 func (d description) apply(first, now mountTable) mountTable {
@@ -48,7 +67,7 @@ func (d description) apply(first, now mountTable) mountTable {
 	}
 	for point, m := range d.storage {
 		if !now.shows(m) {
-			table[point] = &mount{point: point, fsType: m.fsType, class: shared, lost: true}
+			table[point] = &mount{point: point, fsType: m.fsType, class: shared, lost: true, absent: now[point] == nil || !now[point].lost}
 		}
 	}
 	return table

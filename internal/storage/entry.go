@@ -128,6 +128,9 @@ func (q *entryCall) find() (*handle, error) {
 				return nil, err
 			}
 		}
+		if err := q.prepayProof(q.dir); err != nil {
+			return nil, err
+		}
 	}
 	if q.Listed != nil && q.dir != nil {
 		if err := q.resumeAbsence(); err != nil {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -173,7 +174,7 @@ func (l *lister) read(h *handle) error {
 	if err := l.stillHolds(); err != nil || l.complete {
 		return err
 	}
-	if err := l.spend(); err != nil {
+	if err := cmp.Or(l.prepayProof(h), l.spend()); err != nil {
 		return err
 	}
 	fd, err := unix.Open(h.procPath(), unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)

@@ -53,6 +53,7 @@ type mount struct {
 	class    class
 	device   uint64
 	readOnly bool
+	noExec   bool
 	client
 	// identity is the same for two mounts only if they show the same files.
 	identity string
@@ -63,6 +64,8 @@ type mount struct {
 	automatic bool
 	// lost says that the job's storage is not mounted here, and late that another is in its way.
 	lost, late bool
+	// absent says that it is lost, and has never been here.
+	absent bool
 	// agreements counts the names whose inode number in a listing was stat's too.
 	agreements atomic.Int64
 	// fractions says that a change time with a fraction of a second has been seen.
@@ -71,6 +74,9 @@ type mount struct {
 
 func (m *mount) automounter() bool { return m.fsType == "autofs" }
 func (m *mount) fuse() bool        { return m.fsType == "fuse" || strings.HasPrefix(m.fsType, "fuse.") }
+
+// numbersByPath reports whether a directory that takes another's place on m takes its inode number too.
+func (m *mount) numbersByPath() bool { return m.fsType == "fuse.mergerfs" }
 
 // goesByPaths reports whether m's server may know a file only by its path, so that a
 // descriptor of a directory leads into whatever has taken its place.
@@ -197,7 +203,7 @@ func newMount(info *mountinfo.Info, was *mount) *mount {
 	}
 	m := &mount{
 		id: info.ID, point: info.Mountpoint, fsType: info.FSType, class: classify(info.FSType),
-		device: device, readOnly: strings.HasPrefix(info.VFSOptions, "ro"),
+		device: device, readOnly: strings.HasPrefix(info.VFSOptions, "ro"), noExec: strings.Contains(info.Options, "noexec"),
 	}
 	if m.client = clientOf(m, info.VFSOptions); m.flaw != "" {
 		m.class = unprovable

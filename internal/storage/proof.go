@@ -20,8 +20,7 @@ func (q *entryCall) checkListing(h *handle) (vouched bool, err error) {
 	if q.dir == nil || h.mount != q.dir.mount {
 		return true, nil // a mount point cannot be renamed or replaced
 	}
-	// mergerfs numbers a directory by its path.
-	if q.Listed == nil || h.seen.device != q.dir.seen.device || h.seen.IsDir() && h.mount.fsType == "fuse.mergerfs" {
+	if q.Listed == nil || h.seen.device != q.dir.seen.device || h.seen.IsDir() && h.mount.numbersByPath() {
 		return false, nil
 	}
 	// A freed number is soon given to a new inode.
@@ -84,10 +83,13 @@ func (r *Reader) altered(m *mount, dir stat) bool {
 // still leads to the snapshot's directory. One stat serves all lookups that end meanwhile.
 func (q *entryCall) dirInPlace() error {
 	st, err := q.dir.proof.prove(func() {}, func() (stat, error) { return q.forAll().fresh(q.dir) })
-	if err == nil && q.altered(q.dir.mount, st) && !isWaypoint(q.dir.path, q.Parent) {
+	if err != nil || q.asAtInstant(q.dir, st, q.Parent) || isWaypoint(q.dir.path, q.Parent) {
+		return err
+	}
+	if m := q.dir.mount; q.old(m, st.Ctime) && st.Ctime != q.Parent.Ctime || q.altered(m, st) || m.numbersByPath() {
 		return changed(q.dir.path)
 	}
-	return err
+	return nil // it has only gained or lost names
 }
 
 // provePin returns the directory that was pinned, if h is still that one.
@@ -139,7 +141,7 @@ func (q *entryCall) proveMiss(errno unix.Errno) error {
 		return changedAround(q.Path)
 	case errno != unix.ENOENT:
 		return noEntry{errno}
-	case q.dir.mount.automounter() && !isProbed(path.Base(q.Path)):
+	case q.dir.mount.automounter() && (!isProbed(path.Base(q.Path)) || q.pinned.pins[q.Path].entry.IsDir()):
 		return hopeless{errors.New("the automounter has no such name, or has failed to mount it")}
 	case q.Listed != nil && unchanged && q.dir.mount.forcible:
 		return q.listedButMissing()
@@ -181,7 +183,7 @@ func (q *entryCall) listedButMissing() error {
 // An automounter says ENOENT for a mount that has failed too, so its word proves no miss. But programs
 // seek a few names in every directory above their own, and those are no names of mounts.
 var (
-	probedNames   = append(strings.Fields("HEAD Modules __pycache__ conda-meta include node_modules objects share"), systemDirs...)
+	probedNames   = strings.Fields("HEAD __pycache__ conda-meta lib lib64 node_modules")
 	probedEndings = strings.Fields(".cfg .ini .json .py .so .toml .txt .yaml .yml .zip")
 )
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
 
 func TestFileThatIsBeingTruncatedIsNotServedShort(t *testing.T) {
@@ -216,6 +218,7 @@ func TestAutomountersWordProvesNoMissOfWhatCouldBeAMount(t *testing.T) {
 	defer auto.release()
 	auto.mount.fsType = "autofs"
 	assertPassing(t, j.alone("project"))
+	assertPassing(t, j.alone("share"))
 	for _, probe := range []string{"pyvenv.cfg", "lib", ".git"} {
 		assertRefusal(t, unix.ENOENT, j.alone(probe))
 	}
@@ -335,6 +338,7 @@ func TestRootThatNeverHadAMountGivesNoAnswerAboutIt(t *testing.T) {
 			assertPassing(t, readErr)
 			assert.Equal(t, []string{s.top}, j.MountPoints([]string{j.abs("d/a")}))
 			assert.Error(t, j.CheckMount(s.top))
+			assert.True(t, j.Lacks(j.abs("d/a")))
 
 			new(quirks).mount(t, s.disk, s.top)
 			j.patience = defaultPatience
@@ -355,6 +359,7 @@ func TestMountThatIsMadeDuringTheJobIsNotServed(t *testing.T) {
 		_, err := j.read("d/set/a")
 		assertPassing(t, err)
 		if s.server != nil { // the job's description says what shared storage holds
+			assert.Contains(t, Undescribed(j.config.Pinned), s.top+"/d/set")
 			j.changeRoot()
 			j.impatient()
 			_, err = j.read("d/set/a")
@@ -430,4 +435,83 @@ func TestThePlannersLookupOfAListedButMissingNameIsTheFirstOfTwo(t *testing.T) {
 	j.patience = time.Second
 	j.refuses("d/orphan", unix.EIO)
 	assert.Len(t, lookups, 2)
+}
+
+func TestSmallFileThatIsBeingTruncatedGetsMoreThanTwoLooks(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	s := onQuirks(t, q)
+	s.write("d/script", "")
+	j := s.start()
+	j.list("d")
+	looks := 0
+	q.hook(hooks{attributes: func(a *fuse.Attr) {
+		if looks++; looks <= 2 {
+			a.Blocks = 8
+		} else {
+			a.Ctime += 60
+		}
+	}})
+	j.refuses("d/script", unix.ESTALE)
+}
+
+func TestFileWithGigabytesSetAsideIsServed(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	q.hook(hooks{attributes: func(a *fuse.Attr) { a.Blocks = 6 << 30 / 512 }})
+	s := onQuirks(t, q)
+	s.write("log", "text")
+	s.start().gives("log", "text")
+}
+
+func TestNoWaitForTheBudgetLiesBetweenAMissAndItsProof(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	s := onQuirks(t, q)
+	s.write("d/a", "")
+	j := s.start()
+	j.stat("d")
+	j.budget = rate.NewLimiter(rate.Every(time.Hour), 2)
+	q.hook(hooks{hides: func(string) bool { j.budget.Allow(); return false }}) // another call takes what is left
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)               // so any wait fails at once
+	defer cancel()
+	a, err := j.Entry(ctx, EntryRequest{Path: j.abs("d/absent"), Parent: j.stat("d")}, nil)
+	require.NoError(t, err)
+	assert.Equal(t, unix.ENOENT, a.Errno)
+}
+
+func TestSwapOnStorageThatNumbersDirectoriesByPathGivesNoNewFile(t *testing.T) {
+	t.Parallel()
+	for name, swap := range map[string]func(site){
+		"above": func(s site) { s.rename("set", "old"); s.rename("next", "set") },
+		"with a name": func(s site) {
+			s.rename("set/train", "old")
+			s.rename("next/train", "set/train")
+			s.write("set/train/READY", "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			q := &quirks{name: "mergerfs", directorySize: hugeDirectory + 1}
+			s := onQuirks(t, q)
+			s.write("set/train/a", "v1", "set/train/b", "v1", "next/train/a", "v2", "next/train/b", "v2")
+			var other unix.Stat_t
+			require.NoError(t, unix.Stat(s.at("next/train"), &other))
+			j := s.start()
+			j.gives("set/train/a", "v1")
+			train := j.stat("set/train")
+			q.hook(hooks{attributes: func(a *fuse.Attr) {
+				if a.Ino == other.Ino {
+					a.Ino, a.Ctimensec = train.Ino, train.Ctime.Nsec^1
+					if name != "above" {
+						a.Ctime, a.Mtime = a.Ctime+60, a.Ctime+60
+					} else {
+						a.Ctime -= 60
+					}
+				}
+			}})
+			swap(s)
+			j.refuses("set/train/b", unix.ESTALE)
+		})
+	}
 }

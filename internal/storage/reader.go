@@ -106,7 +106,9 @@ type call struct {
 	// delivered says that storage has given content, names or a miss.
 	delivered bool
 	// void says that storage has since lost the inode, so those may have been another's.
-	void    bool
+	void bool
+	// prepaid counts the operations that the budget has allowed already.
+	prepaid int
 	backoff time.Duration
 	giveUp  time.Time // zero until the first failure
 }
@@ -195,9 +197,29 @@ func (c *call) backOff() bool {
 
 // spend waits until the budget allows one more storage operation.
 func (c *call) spend() error {
-	if err := c.budget.Wait(c.ctx); err != nil {
-		return hopeless{err}
+	if err := c.prepay(1); err != nil {
+		return err
 	}
+	c.prepaid--
 	c.calls.Add(1)
 	return nil
+}
+
+// prepay waits until the budget allows so many operations with no wait between them.
+func (c *call) prepay(operations int) error {
+	for ; c.prepaid < operations; c.prepaid++ {
+		if err := c.budget.Wait(c.ctx); err != nil {
+			return hopeless{err}
+		}
+	}
+	return nil
+}
+
+// prepayProof is called before storage is asked what dir lacks. Where a descriptor may lead
+// elsewhere for a while, that whole while must not fit between the answer and its stat.
+func (c *call) prepayProof(dir *handle) error {
+	if !dir.mount.goesByPaths() {
+		return nil
+	}
+	return c.prepay(2)
 }

@@ -68,25 +68,29 @@ func (c *call) awaitWriters(h *handle) error {
 // must keep them for as long as it could take to free its pages.
 func (c *call) awaitTruncation(h *handle) error {
 	const (
-		// Replicas and parity take up to so many times a file's size. An empty file may have
-		// blocks for its attributes, and a small one a large block.
-		overhead, emptySlack, slack = 4, 64 << 10, 4 << 20
-		shortestRest, freedPerMilli = 100 * time.Millisecond, 500 << 10
+		// Replicas and parity take up to so many times a file's size. An empty file may count
+		// its inode, and a small one have a large block.
+		overhead, emptySlack, slack              = 4, 2 << 10, 4 << 20
+		shortestRest, longestRest, freedPerMilli = 100 * time.Millisecond, 8 * time.Second, 500 << 10
 	)
 	st := h.seen
 	excess := st.Blocks*512 - overhead*min(st.Size, st.Blocks*512)
 	if !st.IsFile() || excess <= emptySlack || st.Size > 0 && excess <= slack {
 		return nil
 	}
-	rest := shortestRest + time.Duration(excess/freedPerMilli)*time.Millisecond
+	if err := c.awaitWriters(h); err != nil { // which is enough where storage passes it on
+		return err
+	}
+	rest := min(shortestRest+time.Duration(excess/freedPerMilli)*time.Millisecond, longestRest)
 	began := time.Now()
-	for still, pause := began, firstBackoff; c.old(h.mount, h.seen.Ctime) && time.Since(still) < rest; pause = min(2*pause, longestBackoff) {
-		if time.Since(began) > defaultPatience {
+	for still, looked, pause := began, began, firstBackoff; c.old(h.mount, h.seen.Ctime) && looked.Sub(still) < rest; pause = min(2*pause, longestBackoff) {
+		if still.Sub(began) > longestRest {
 			return hopeless{fmt.Errorf("its size is %d bytes but it takes %d, so it may be being overwritten", st.Size, st.Blocks*512)}
 		}
 		if err := sleep(c.ctx, pause); err != nil {
 			return err
 		}
+		looked = time.Now()
 		now, err := c.fresh(h)
 		if err != nil {
 			return err

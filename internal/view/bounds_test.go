@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
 )
@@ -21,4 +22,15 @@ func TestADirectoryThatListingsHideIsAskedForByName(t *testing.T) {
 	_, err := f.open(t, "/d").Lookup(t.Context(), ".snapshot")
 	assert.ErrorIs(t, err, syscall.ENOENT)
 	assert.Contains(t, f.asked, item.EntryOf("/d/.snapshot"))
+}
+
+func TestStorageThatThePlannerLackedIsAnErrorAndNotEmpty(t *testing.T) {
+	f := newFake().file("/proj/other", nil).put("/proj/data", item.Entry{Mode: syscall.S_IFDIR})
+	top, err := Live(t.Context(), Fenced(f, []string{"/proj/data"}))
+	require.NoError(t, err)
+	_, err = Resolve(t.Context(), top, "/proj/other")
+	require.NoError(t, err)
+	_, err = Resolve(t.Context(), top, "/proj/data/part")
+	assert.ErrorContains(t, err, "was not mounted")
+	assert.False(t, item.IsRefusal(err))
 }

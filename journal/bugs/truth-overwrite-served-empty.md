@@ -12,4 +12,6 @@ Case: `truth-overwrite-served-empty`. Section: 3. Status: fixed.
 and 2 ms for each MB of the excess. A stamp that moves meanwhile gives `ESTALE`. A file with room set aside waits that long once, and gives `EIO` if the excess is over
 about 5 GB. A truncation that leaves over a quarter of a file, or frees less than that slack, is still seen only by the second stat and by its chunks' proofs.
 
+`proof2-small-overwrite-served-empty` and `proof2-preallocated-file-unreadable` have since changed those bounds.
+
 **Test.** `TestFileThatIsBeingTruncatedIsNotServedShort`, seen to fail without the fix. `TestFileWithRoomSetAsideIsServed` guards the other side.

@@ -1,0 +1,13 @@
+# A directory that is opened by `chmod` after the start, and then gains a name, is served with its new mode
+
+Case: `proof2-chmod-and-new-name-admitted`. Section: 3. Status: open.
+
+**Found by** an independent tester (a model) of the first fixes of the root's proof.
+
+**How it showed.** A rank imported a package that was closed at the instant, with exit 0.
+
+**Cause.** A new name stamps both times, and so hides the `chmod`.
+
+**Fix.** None: storage keeps no older mode, and the only other answer is to refuse every file below any directory that has gained a name.
+
+**Test.** None.
