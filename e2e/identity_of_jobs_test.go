@@ -61,7 +61,8 @@ func TestAJobThatARankHasSubmittedIsNoRank(t *testing.T) {
 	c := inCentre(t, `cat >next <<'END'
 #!/bin/sh
 treecache run -q -- srun -N1 -n1 cat {treecache}/shared/storage/env/data
-srun -n2 treecache run -q -- true 2>refusals || echo refused
+# Slurm can drop the output of a step that it ends.
+srun -n2 sh -c 'treecache run -q -- true 2>>refusals' || echo refused
 END
 batch --nodes=2 --wrap 'srun sh -c "[ \$SLURM_PROCID = 1 ] || PMI_SIZE=2 sbatch -Q -N2 -o chained -e /dev/null next"'
 cat chained`)
