@@ -76,7 +76,9 @@ func (s *Store) trySetClass(id item.ID, class Class) bool {
 		if sealed, err := s.Append(buf[:0], id); err == nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.put(id, span{head: sealed}, class)
+			if s.canAppendLast(size) {
+				s.put(id, span{head: sealed}, class)
+			}
 			return s.Class(id) == class
 		}
 	}

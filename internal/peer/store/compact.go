@@ -56,11 +56,20 @@ func (s *Store) compact() bool {
 		return false
 	}
 	for _, id := range emptiest.kept {
-		if survives(id) && s.InMemory(id) {
-			s.move(id)
+		if !survives(id) || !s.InMemory(id) {
+			continue
 		}
+		if !s.canAppendLast(s.Size(id)) {
+			return false
+		}
+		s.move(id)
 	}
 	return true
+}
+
+// canAppendLast reports whether a last copy can be written with no wait for a frame.
+func (s *Store) canAppendLast(size int) bool {
+	return s.fits(Last, size) && s.open[Last].class() == Last || s.tiers[inMemory].canSpare()
 }
 
 // move appends a last copy to the open segment. It lets go of s.mu for a while.

@@ -97,6 +97,20 @@ func (t *tier) admits(class Class) bool {
 	return class == Transit || t.taken(Last) < len(t.owners)-max(t.floor(), t.held+1)
 }
 
+// canSpare reports whether a place can be taken at once and for long, with another left for items to flow through.
+func (t *tier) canSpare() bool {
+	spare := len(t.free)
+	for _, a := range t.members[Transit] {
+		if spare > 1 {
+			break
+		}
+		if a.holds == 0 {
+			spare++
+		}
+	}
+	return spare > 1
+}
+
 // victim returns the segment in transit that has been unused longest, or nil. Among
 // many it looks at only the next stretch.
 func (t *tier) victim(now uint32) (oldest *account) {

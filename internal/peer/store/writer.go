@@ -19,6 +19,7 @@ type Store struct {
 	*Reader
 	disk disk
 	// raising lets one call at a time make room for a last copy. It is taken before mu.
+	// Its holder must not wait for a frame: a hold may end only once its item is a last copy.
 	raising sync.Mutex
 	// lossy is closed by the first call of noteLoss.
 	lossy    chan struct{}
@@ -128,8 +129,8 @@ func (s *Store) PutHeld(id item.ID, header, body []byte) (release func(), err er
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// However much is kept, one frame must stay free to evict, or a Put could wait for ever.
-	shares := !s.InMemory(id) && s.fits(Transit, sealed.len()) && s.open[Transit].holds > 0
-	if t := &s.tiers[inMemory]; t.held+1 >= max(t.floor(), (len(t.owners)-t.taken(Last))/2) && !shares {
+	shares := !s.InMemory(id) && s.fits(Transit, sealed.len()) && s.open[Transit].holds > s.open[Transit].copying
+	if t := &s.tiers[inMemory]; (t.held+1 >= max(t.floor(), (len(t.owners)-t.taken(Last))/2) || !t.canSpare()) && !shares {
 		return nil, ErrClogged
 	}
 	a := s.put(id, sealed, Transit)
