@@ -27,7 +27,7 @@ type Config struct {
 	// Age makes the changes in Dir look so much older, as if its software had been installed long ago.
 	Age time.Duration
 	// Restamp, if set, then changes the attributes of all in Dir. See Image and Union.
-	Restamp func(*fuse.Attr)
+	Restamp func(*fuse.Attr) `json:"-"`
 	// Trees appear at the top too.
 	Trees []Tree
 	// Below, if not "", is the path from the mount point to the top. Real projects lie deep.
