@@ -124,11 +124,15 @@ type directory struct {
 	usage
 }
 
+func (p *Plan) isSoftware(dir string) bool {
+	return p.Spec.Saved(dir) || job.WithinAny(dir, p.Spec.Software) || job.WithinAny(dir, p.Spec.InPlace)
+}
+
 func (p *Plan) newDirectory(parent *directory, at string, node view.Node) *directory {
 	spec := p.Spec
 	d := &directory{Node: node, plan: p, parent: parent, path: at, habits: parent.habits, saved: spec.Saved(at)}
-	d.software = d.saved || job.WithinAny(at, spec.Software) || job.WithinAny(at, spec.InPlace)
-	d.traced = d.saved || job.WithinAny(at, spec.Memory.Dirs)
+	d.software = p.isSoftware(at)
+	d.traced = d.saved || spec.Memory.Keeps(at)
 	if d.software != parent.software || d.saved != parent.saved {
 		d.habits = &habits{top: d}
 	}

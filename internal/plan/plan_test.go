@@ -438,7 +438,7 @@ func TestAnEarlierLaunchIsFollowedAsFarAsThisNodesRanksRepeatIt(t *testing.T) {
 					order = append(order, item.ChunkOf(large[i], index))
 				}
 			}
-			w.start(job.Spec{}, order...)
+			w.start(job.Spec{Software: []string{"/sw"}}, order...)
 			waits := 0
 			for i := 0; i < files; i += step {
 				waits += w.read(small[i])
@@ -583,7 +583,7 @@ func TestARankAtAGateHurriesThatStepAndNoOther(t *testing.T) {
 		}
 		w.slow = make(chan struct{})
 		defer close(w.slow)
-		w.start(job.Spec{}, order...)
+		w.start(job.Spec{Software: []string{"/sw"}}, order...)
 		assert.Empty(t, w.hurried)
 		w.stat(paths[stepNames])
 		assert.ElementsMatch(t, paths[stepNames:2*stepNames], w.hurried)

@@ -74,6 +74,9 @@ func (p *Plan) Replay(t *trace.Trace) {
 		for _, read := range u.Read {
 			bytes += read.Length
 		}
+		if u.Unsure && !p.isSoftware(t.Dirs[u.Dir]) { // an order has no sizes, and input's files are seldom tiny
+			bytes += item.ChunkSize
+		}
 		misses += u.MissCount()
 	}
 	cut(len(t.Uses))

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/root/ledger"
 	"kestrel.example/treecache/internal/view"
 )
@@ -83,8 +84,15 @@ func (r *Root) earlier() []item.Key {
 	if err != nil {
 		slog.Warn("the launch goes on without its recorded order", "file", r.Spec.Order, "err", err)
 	}
-	return keys
+	return slices.DeleteFunc(keys, r.isContentOfInput)
 }
+
+// isContentOfInput reports whether an order must leave key to the input's own walk, which knows what the caches can keep.
+func (r *Root) isContentOfInput(key item.Key) bool {
+	return hasContent(key) && job.WithinAny(key.Path, r.Spec.Paths) && !r.Spec.Memory.Keeps(key.Path) && !r.Spec.Saved(key.Path)
+}
+
+func hasContent(key item.Key) bool { return key.Kind == item.KindEntry || isRange(key) }
 
 func (r *Root) readOrder(file string) ([]item.Key, error) {
 	top, err := view.Live(r.ctx, r.items(item.Demand))
@@ -112,11 +120,13 @@ const replayedAtOnce = 32
 // replay fetches those of keys that no root has, in order, in the time that nodes leave storage idle.
 // Chunks do not wait their turn among the small items: they cost few operations, and take long.
 func (r *Root) replay(keys []item.Key) {
-	runs := runsOf(keys)
+	runs, before := runsOf(keys), r.fetchedBytes.Load()
 	_ = r.forEach(len(runs), len(runs), func(res int) error { // fails only when the next root takes over
 		return r.forEach(len(runs[res]), replayedAtOnce, func(n int) error {
 			return r.forEachKey(runs[res][n], laneWidth, func(key item.Key) error {
-				if r.Ledger.Fetches(r.id(key)) == 0 {
+				// An order does not show how much entries bring. What the caches cannot keep would cost a fetch for nothing.
+				fits := !hasContent(key) || r.fetchedBytes.Load()-before < r.keepable()
+				if fits && r.Ledger.Fetches(r.id(key)) == 0 {
 					_ = r.Cache.Await(r.ctx, key, item.Idle) // the tree may have changed since
 				}
 				return nil
