@@ -438,7 +438,7 @@ func TestAnEarlierLaunchIsFollowedAsFarAsThisNodesRanksRepeatIt(t *testing.T) {
 					order = append(order, item.ChunkOf(large[i], index))
 				}
 			}
-			w.start(job.Spec{Software: []string{"/sw"}}, order...)
+			w.start(job.Spec{}, order...)
 			waits := 0
 			for i := 0; i < files; i += step {
 				waits += w.read(small[i])

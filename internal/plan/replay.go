@@ -56,15 +56,15 @@ func (p *Plan) Replay(t *trace.Trace) {
 			isDir[dir] = true
 		}
 	}
-	var bytes int64
+	var bytes, unsure int64
 	first, misses := 0, 0
 	cut := func(end int) {
 		r.steps = append(r.steps, &step{uses: t.Uses[first:end], ready: make(chan struct{})})
-		first, bytes, misses = end, 0, 0
+		first, bytes, unsure, misses = end, 0, 0, 0
 	}
 	for i, u := range t.Uses {
 		// The kernel learns of directories on the way to other names.
-		full := i-first >= stepNames || bytes >= min(stepBytes, p.Budget/4) || misses >= stepMisses
+		full := i-first >= stepNames || max(bytes, unsure) >= min(stepBytes, p.Budget/4) || misses >= stepMisses
 		if (full || len(r.gates) == 0) && u.Base != "" && !isDir[t.Path(u.Name)] {
 			if full {
 				cut(i)
@@ -75,7 +75,7 @@ func (p *Plan) Replay(t *trace.Trace) {
 			bytes += read.Length
 		}
 		if u.Unsure && !p.isSoftware(t.Dirs[u.Dir]) { // an order has no sizes, and input's files are seldom tiny
-			bytes += item.ChunkSize
+			unsure += item.ChunkSize
 		}
 		misses += u.MissCount()
 	}
