@@ -60,7 +60,7 @@ func (s *stream) unread() int64 { return max(s.fetched-max(s.end, s.paged), 0) }
 type streams struct {
 	room Room
 
-	mu  sync.Mutex // guards the fields below, and each file's seeks
+	mu  sync.Mutex // guards the fields below
 	all []stream
 	// clock counts the bytes that all have read, and wasted what forgotten ones left unread.
 	clock, wasted int64
@@ -70,7 +70,7 @@ type streams struct {
 
 func newStreams(room Room) *streams {
 	return &streams{
-		room: room, seeks: seeks{chunks: map[fileChunk]bool{}},
+		room: room, seeks: seeks{byFile: map[fileID]int64{}, chunks: map[soughtChunk]bool{}},
 		pager: pager{Paging: room.Paging, lead: min(room.Ahead/2, maxLead), maxTrail: firstTrail, dropped: map[fileChunk]int{}},
 	}
 }

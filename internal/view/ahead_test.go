@@ -151,11 +151,15 @@ func TestReadingAFileFromItsStartPrefetchesItsNextChunks(t *testing.T) {
 
 // byPieces reads each record of some new files once, and returns the share of the reads that went by pieces.
 func byPieces(ss *streams, files, size, record int) float64 {
-	nodes, count := make([]liveNode, files), 0
+	nodes, count := make([]*liveNode, files), 0
 	order := rand.New(rand.NewPCG(1, 1)).Perm(files * size / record)
 	for _, i := range order {
-		file := &nodes[i%files]
-		if file.entry.Size = int64(size); ss.note(file, int64(i/files*record), int64(record)).byPieces {
+		file := nodes[i%files]
+		if file == nil {
+			file = newFile(int64(size))
+			nodes[i%files] = file
+		}
+		if ss.note(file, int64(i/files*record), int64(record)).byPieces {
 			count++
 		}
 	}
@@ -171,7 +175,7 @@ func TestShuffledRecordsGoByPiecesOnceTheirChunksWouldNotFit(t *testing.T) {
 		assert.Greater(t, byPieces(newStreams(room), 12, 8*mib, record), 0.93, record)
 		many := newStreams(Room{Ahead: 4 * mib, Node: 32 * mib, Job: 200 * mib})
 		for i := range int64(20) {
-			require.Equal(t, i >= 16, many.note(&liveNode{entry: item.Entry{Size: 2 * mib}}, mib, int64(record)).byPieces)
+			require.Equal(t, i >= 16, many.note(newFile(2*mib), mib, int64(record)).byPieces)
 		}
 
 		file := hugeFile() // a reader that goes on is a stream again

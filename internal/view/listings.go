@@ -10,9 +10,9 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// maxNames bounds the decoded listings, at about 60 bytes a name. It is enough
+// MaxNames bounds the decoded listings, at about 60 bytes a name. It is enough
 // for a training set of a million files that is opened in shuffled order.
-const maxNames = 1 << 21
+const MaxNames = 1 << 21
 
 // A part is one page of a directory's listing, or all of it.
 type part struct {

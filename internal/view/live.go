@@ -37,7 +37,7 @@ func (t *liveTree) open(ctx context.Context) (Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.listings = newListings(t.items, maxNames)
+	t.listings = newListings(t.items, MaxNames)
 	return &liveNode{tree: t, entry: entry}, nil
 }
 
@@ -52,8 +52,6 @@ type liveNode struct {
 	unlisted atomic.Bool
 	// streamed marks a file that Streamed returned, and statOnly one whose entry is from a KindStat item.
 	streamed, statOnly bool
-	// seeks counts a file's scattered reads.
-	seeks uint32
 	// pageStarts has the place of each page but the first, as far as ReadDir has come.
 	pageStarts atomic.Pointer[[]int]
 }
