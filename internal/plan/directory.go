@@ -6,7 +6,9 @@ import (
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/plan/agenda"
 	"kestrel.example/treecache/internal/plan/trace"
+	"kestrel.example/treecache/internal/view"
 )
 
 // The rule for a directory: once ranks have used a few of its names in order, or have a habit of
@@ -22,6 +24,9 @@ const (
 	longFile, handOver = 8 << 20, 32 << 20
 	// Storage lists about bytesPerOperation of a directory at a time. largestListed is two million names or so.
 	bytesPerOperation, largestListed = 4 << 10, 64 << 20
+	// Guesses go by no more than mostHugeNames of huge directories' names in all. More would not stay
+	// decoded side by side, and each lookup would decode a whole listing again.
+	mostHugeNames = view.MaxNames / 4 * 3
 )
 
 // habits are how ranks have used the directories of one tree.
@@ -38,6 +43,8 @@ type habits struct {
 	// guesses counts the files that were guessed, and unused the bytes of those that wait to be used.
 	guesses int
 	unused  int64
+	// hugeNames counts the names of huge directories that guesses go by. The top's habits count for all trees.
+	hugeNames int
 	sweep
 	roaming
 }
@@ -83,6 +90,8 @@ type usage struct {
 	unused map[string]int64
 	// explored and swept say that roaming and the sweep have come to it.
 	explored, swept bool
+	// fruitful says that ranks have used a file in it, or below it.
+	fruitful bool
 	// unlistedUses counts the names that were used while the listing was not known.
 	unlistedUses int64
 }
@@ -126,6 +135,7 @@ func (p *Plan) mark(ctx context.Context, f *file, more mark) (was mark) {
 
 // used notes that a rank is looking up one of d's names.
 func (p *Plan) used(d *directory, names item.Listing, place int) {
+	defer agenda.Contain()
 	row, base, h := names[place], names[place].Name, d.habits
 	if row.Type == syscall.DT_DIR {
 		d.list(base)
@@ -151,6 +161,7 @@ func (p *Plan) used(d *directory, names item.Listing, place int) {
 		}
 		if d.used == 0 {
 			h.offered += d.files
+			d.ledToFile()
 		}
 		d.used, h.used, h.latest = d.used+1, h.used+1, d
 		if d.used == d.files {
@@ -176,6 +187,7 @@ func (d *directory) advance(names item.Listing, place int) {
 
 // found notes that a rank has been given f.
 func (p *Plan) found(ctx context.Context, f *file) {
+	defer agenda.Contain()
 	d, names := f.dir, f.dir.names(ctx)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -191,6 +203,7 @@ func (p *Plan) found(ctx context.Context, f *file) {
 // a long file, so reading ahead goes on into the next. Which that is nobody knows, but a wrong
 // guess costs nothing if it is read in the end.
 func (p *Plan) reading(ctx context.Context, f *file, length int64) {
+	defer agenda.Contain()
 	d, size, read := f.dir, f.Entry().Size, f.read.Add(length)
 	reaches := func(bytes int64) bool { return read-length < bytes && bytes <= read }
 	window := min(size/2, handOver, p.Budget/2)
@@ -313,8 +326,13 @@ func (p *Plan) usedUnlisted(d *directory) {
 	d.unlistedUses++
 	if size := d.Entry().Size; size <= largestListed && d.unlistedUses == max(size/bytesPerOperation, stepNames) {
 		p.agenda.Add(p.agenda.Now(), func() {
-			_, err := d.List(item.WithUrgency(p.ahead, item.Demand)) // the root lists no huge directory on a guess
-			d.listed.Store(err == nil)
+			names, err := d.List(item.WithUrgency(p.ahead, item.Demand)) // the root lists no huge directory on a guess
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if all := p.top.habits; err == nil && all.hugeNames+len(names) <= mostHugeNames {
+				all.hugeNames += len(names)
+				d.listed.Store(true)
+			}
 		})
 	}
 }

@@ -16,14 +16,32 @@ import (
 // many may be listed ahead for each that ranks enter.
 const manyDirs, dirLead = 16, 8
 
+// mostListedAhead bounds that lead, since every node keeps what is listed until the job ends.
+const mostListedAhead = 8192
+
 // roaming is how far one tree has been listed.
 type roaming struct {
 	// entered counts the directories that ranks have entered, and listed those that were guessed.
 	entered, listed int
-	unlisted        []name
+	// fruitful counts those that ranks have entered on their way to a file, which is no roaming.
+	fruitful int
+	unlisted []name
 }
 
-func (h *habits) roams() bool { return h.entered >= manyDirs+h.used }
+func (h *habits) roams() bool { return h.entered-h.fruitful >= manyDirs+h.used }
+
+// mayList reports whether roaming has earned another listing.
+func (h *habits) mayList() bool {
+	return h.roams() && h.listed < min(dirLead*h.entered, h.entered+mostListedAhead)
+}
+
+// ledToFile notes that ranks have used a file in d. The caller holds plan.mu.
+func (d *directory) ledToFile() {
+	for h := d.habits; d.parent != nil && d.habits == h && !d.fruitful; d = d.parent {
+		d.fruitful = true
+		h.fruitful++
+	}
+}
 
 // entered notes ranks' first lookup in d, or listing of it.
 func (p *Plan) entered(d *directory) {
@@ -54,7 +72,7 @@ func (p *Plan) explore(d *directory) {
 			h.unlisted = append(h.unlisted, name{d, names[i].Name})
 		}
 	}
-	for d.explored = true; len(h.unlisted) > 0 && h.roams() && h.listed < dirLead*h.entered; h.listed++ {
+	for d.explored = true; len(h.unlisted) > 0 && h.mayList(); h.listed++ {
 		next := h.unlisted[0]
 		h.unlisted = h.unlisted[1:]
 		next.dir.list(next.base)

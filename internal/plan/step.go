@@ -9,6 +9,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
+	"kestrel.example/treecache/internal/plan/agenda"
 	"kestrel.example/treecache/internal/plan/trace"
 	"kestrel.example/treecache/internal/view"
 )
@@ -28,6 +29,7 @@ func find(ctx context.Context, names []name) []view.Node {
 	var lookups sync.WaitGroup
 	for i, n := range names {
 		look := func() {
+			defer agenda.Contain()
 			nodes[i], _ = n.dir.child(ctx, n.base)
 			if d, ok := nodes[i].(*directory); ok {
 				d.names(ctx)
@@ -132,6 +134,7 @@ func (p *Plan) pump(ctx context.Context, loads []load, blanks []view.Blank) {
 	send := func() {
 		if pieces, size := batch, bytes; size > 0 && pipe.room.Acquire(ctx, size) == nil {
 			batches.Go(func() {
+				defer agenda.Contain()
 				defer pipe.room.Release(size)
 				p.store(ctx, pieces)
 			})

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"kestrel.example/treecache/internal/plan/agenda"
 )
 
 // The rule for a tree is that for a directory, one level up: while ranks use directories whole, the rest of
@@ -25,6 +27,8 @@ type sweep struct {
 	tops []*directory
 	// unusedFiles counts those that are swept and not yet used, and steps those under way.
 	unusedFiles, steps int
+	// walked is what its directories have cost, counted in files. They may hold none that could be swept.
+	walked int
 	// exhausted says that the walk has come to its end.
 	exhausted bool
 
@@ -57,15 +61,26 @@ func (p *Plan) usedWhole(d *directory) {
 	}
 }
 
+// earned returns how many files the sweep may lead by, and how much it may have walked. The caller holds plan.mu.
+func (h *habits) earned() int {
+	if h.top != nil && h.top.saved {
+		return savedLead * h.used
+	}
+	return liveLead * h.used
+}
+
+func (p *Plan) mayWalk(h *habits) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return h.walked < h.earned()
+}
+
 // sweepOn goes on as far as ranks have earned. The caller holds p.mu.
 func (p *Plan) sweepOn(h *habits) {
-	lead := liveLead
-	if h.top != nil && h.top.saved {
-		lead = savedLead
-	}
-	for h.steps < sweepers && !h.exhausted && h.settled() && h.unusedFiles+stepNames <= lead*h.used && h.unused < p.room(h)/4*3 {
+	for h.steps < sweepers && !h.exhausted && h.settled() && h.unusedFiles+stepNames <= h.earned() && h.walked < h.earned() && h.unused < p.room(h)/4*3 {
 		h.steps, h.unusedFiles = h.steps+1, h.unusedFiles+stepNames
 		go func() {
+			defer agenda.Contain()
 			step := p.nextSwept(h)
 			p.takeGuess(p.idle, step)
 			p.mu.Lock()
@@ -80,7 +95,7 @@ func (p *Plan) sweepOn(h *habits) {
 func (p *Plan) nextSwept(h *habits) (step []name) {
 	h.walking.Lock()
 	defer h.walking.Unlock()
-	for len(step) < stepNames {
+	for len(step) < stepNames && p.mayWalk(h) {
 		if len(h.pending) == 0 {
 			top := p.nextTop(h)
 			if top == nil {
@@ -122,7 +137,11 @@ func (p *Plan) claim(d *directory) (isNew bool) {
 // descend puts d's files next, and then its directories, the first of which it asks for at once.
 func (p *Plan) descend(d *directory) {
 	var files, dirs []row
-	for _, n := range d.names(p.ahead) {
+	names := d.names(p.ahead)
+	p.mu.Lock()
+	d.habits.walked += 1 + len(names)/stepNames
+	p.mu.Unlock()
+	for _, n := range names {
 		if mayBeFile(n) {
 			files = append(files, row{name{d, n.Name}, false})
 		} else if n.Type == syscall.DT_DIR {

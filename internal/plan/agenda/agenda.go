@@ -4,6 +4,8 @@ package agenda
 import (
 	"container/heap"
 	"encoding/binary"
+	"log/slog"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 )
@@ -67,7 +69,7 @@ func (a *Agenda) work() {
 	for len(a.steps) > 0 {
 		next := heap.Pop(&a.steps).(step)
 		a.mu.Unlock()
-		next.do()
+		next.run()
 		a.mu.Lock()
 	}
 	a.running--
@@ -77,6 +79,23 @@ type step struct {
 	at Place
 	do func()
 }
+
+func (s step) run() {
+	defer Contain()
+	s.do()
+}
+
+// Contain is deferred by a guess, so that a panic ends only that. The process serves the node's mount.
+func Contain() {
+	if cause := recover(); cause != nil {
+		reported.Do(func() {
+			slog.Error("a guess at what ranks will read was given up", "panic", cause, "stack", string(debug.Stack()))
+		})
+	}
+}
+
+// reported keeps a mistake that every lookup meets from filling the log.
+var reported sync.Once
 
 // steps is a heap with the earliest on top.
 type steps []step
