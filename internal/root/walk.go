@@ -24,7 +24,7 @@ const (
 // A walk brings all that is below some paths into the job's caches. A preload, the hold and the
 // head start are all this one walk, and differ in when it stops and when ranks may start.
 //
-// It lists every directory first, and so soon knows how much is left. It follows no symlink, and
+// It lists every directory first, and so soon knows how much is left. It follows symlinks only to files, and
 // skips what is refused, or not worth another fetch. While ranks are held, what has failed
 // counts as left, and is tried again after all the rest.
 type walk struct {
@@ -41,6 +41,8 @@ type walk struct {
 	reached atomic.Bool
 	// underWay holds the keys of the entries and chunks that it is fetching.
 	underWay sync.Map
+	// outside maps each file that it takes from beyond tops to the path that led there first.
+	outside sync.Map
 
 	mu     sync.Mutex // guards the fields below
 	dirs   []string
@@ -134,8 +136,23 @@ func (w *walk) holdRanks(enough func(progress) bool) error {
 	return ledger.ErrNotLeader
 }
 
-// holds reports whether key is below w's paths. w may be nil.
-func (w *walk) holds(key item.Key) bool { return w != nil && job.WithinAny(key.Path, w.tops) }
+// holds reports whether key is below w's paths, or is of a file that those have led to. w may be nil.
+func (w *walk) holds(key item.Key) bool {
+	if w == nil {
+		return false
+	}
+	_, led := w.outside.Load(key.Path)
+	return led || job.WithinAny(key.Path, w.tops)
+}
+
+// takes reports whether file is to be walked on account of from. That is so for one path at most.
+func (w *walk) takes(file, from string) bool {
+	if job.WithinAny(file, w.tops) && !w.root.Spec.Saved(file) {
+		return false
+	}
+	first, _ := w.outside.LoadOrStore(file, from)
+	return first == from
+}
 
 func (w *walk) urgency() item.Urgency {
 	if w.required {
@@ -145,10 +162,17 @@ func (w *walk) urgency() item.Urgency {
 }
 
 func (w *walk) addDir(p string) {
-	if !w.root.Spec.Saved(p) {
+	spec, before := w.root.Spec, len(w.dirs)
+	if !spec.Saved(p) {
 		w.dirs = append(w.dirs, p)
-		w.state.dirsLeft++
+	} else if w.required { // ranks will read it from the snapshot's file
+		for i, dir := range spec.SavedDirs {
+			if (job.Within(p, dir) || job.Within(dir, p)) && w.takes(spec.Snapshots[i], p) {
+				w.dirs = append(w.dirs, spec.Snapshots[i])
+			}
+		}
 	}
+	w.state.dirsLeft += int64(len(w.dirs) - before)
 }
 
 func (w *walk) progress() progress {
@@ -220,6 +244,9 @@ func (w *walk) visit(ctx context.Context, p string) error {
 	w.underWay.Store(key, nil)
 	defer w.underWay.Delete(key)
 	entry, err := from.Entry(ctx, p)
+	if err == nil && entry.IsSymlink() && (entry.Shared || !path.IsAbs(entry.Target)) {
+		return w.follow(ctx, p)
+	}
 	var names item.Listing
 	if err == nil && entry.IsDir() && (!entry.ByName || !w.skipHuge) {
 		names, err = from.Listing(ctx, p)
@@ -254,6 +281,23 @@ func (w *walk) visit(ctx context.Context, p string) error {
 	}
 	w.count(key, entry.Size, entryOps, fresh)
 	return nil
+}
+
+// follow visits the file that a symlink leads to. A link to a directory may lead to all of storage.
+func (w *walk) follow(ctx context.Context, link string) error {
+	w.mu.Lock()
+	w.state.ops += entryOps
+	w.mu.Unlock()
+	spec, from := w.root.Spec, w.root.items(w.urgency())
+	target, err := from.realPath(ctx, link)
+	if err != nil || spec.Saved(target) || job.WithinAny(target, spec.Excluded) {
+		return err
+	}
+	entry, err := from.Entry(ctx, target)
+	if err != nil || !entry.IsFile() || !w.takes(target, link) {
+		return err
+	}
+	return w.visit(ctx, target)
 }
 
 func (w *walk) fetchChunk(ctx context.Context, key item.Key, size int64) error {
