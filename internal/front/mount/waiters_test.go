@@ -61,26 +61,37 @@ func waitForOthersRequests(t *testing.T, ridersName string) {
 	_, err := Serve(oneFile{file: file}, Options{Dir: dir, Patience: patience, Counters: new(Counters), IsWarmer: isHelper})
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, Detach(dir)) }()
-	read := func(name, page, pages string) *exec.Cmd {
+	// Python can take seconds to start on a busy machine, so all readers are ready before the first reads.
+	var readers []*exec.Cmd
+	prepare := func(name, page, pages string) (read func()) {
 		const script = `import mmap, os, sys
 fd = os.open(sys.argv[1], os.O_RDONLY)
 os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)
+print(flush=True); sys.stdin.read()
 os.pread(fd, int(sys.argv[3]) * mmap.PAGESIZE, int(sys.argv[2]) * mmap.PAGESIZE)`
 		reader := exec.Command("env", PlainErrorsVariable+"=1", "python3", "-c", script, dir+"/"+name, page, pages)
+		in, err := reader.StdinPipe()
+		require.NoError(t, err)
+		out, err := reader.StdoutPipe()
+		require.NoError(t, err)
 		require.NoError(t, reader.Start())
-		return reader
+		_, err = out.Read(make([]byte, 1))
+		require.NoError(t, err)
+		readers = append(readers, reader)
+		return func() { require.NoError(t, in.Close()) }
 	}
+	first, both, second := prepare("file", "0", "1"), prepare(ridersName, "0", "2"), prepare("file", "1", "1")
 
-	first := read("file", "0", "1")
+	first()
 	<-file.asked
 	began := time.Now()
-	both := read(ridersName, "0", "2")
+	both()
 	time.Sleep(patience / 2)
-	second := read("file", "1", "1")
+	second()
 	require.Equal(t, view.PageSize, <-file.asked)
 	own := time.Now().Add(patience)
 	close(file.let)
-	for _, reader := range []*exec.Cmd{first, both, second} {
+	for _, reader := range readers {
 		_ = reader.Wait()
 	}
 	assert.Greater(t, file.gaveUp.Load().Sub(began), patience)
