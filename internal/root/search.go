@@ -91,6 +91,7 @@ func (r *Root) errSpent(key item.Key) error {
 }
 
 func (r *Root) tooSmall() string {
-	return fmt.Sprintf("what the job reads does not fit its caches, which hold %s in all; raise --cache-size or --max-fetches, or read the input without the cache",
+	return fmt.Sprintf("what the job reads does not fit its caches, which hold %s in all; raise --cache-size or --max-fetches "+
+		"(or --cache-memory, for very many small files), or read the input without the cache",
 		humanize.IBytes(uint64(r.allCaches())))
 }

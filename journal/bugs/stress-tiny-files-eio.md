@@ -1,0 +1,10 @@
+# Very many tiny files outgrow the cache's index, and give EIO in a later epoch
+Case: `stress-tiny-files-eio`. Section: 9. Status: open.
+
+**Found by** an independent tester (a model) of scale and limits.
+
+**How it showed.** 300,000 files of 100 bytes, in a cache of 16 GiB with 64 MiB in memory, gave `EIO` in the fourth epoch. The error said to raise `--cache-size`, which does not help.
+
+**Cause.** The index has an eighth of the cache's memory, and at most 2^21 rows. Keepers count only bytes, so live items are overwritten when rows run out.
+
+**Fix.** None. The error now also names `--cache-memory`, which does add rows. A fix needs an index that grows or spills to disk, since a larger share only moves the limit. That was not tried.
