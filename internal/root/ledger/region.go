@@ -67,22 +67,34 @@ func (h *heap) Grow(size int) []byte {
 // maxRegion is address space only. A grant takes 11 bytes of it.
 const maxRegion = 4 << 30
 
+// regionSize is as much of maxRegion as ulimit -f allows, and leaves most of ulimit -v to the rest of the process.
+func regionSize() int64 {
+	var files, addresses unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_FSIZE, &files) // neither fails
+	_ = unix.Getrlimit(unix.RLIMIT_AS, &addresses)
+	return int64(min(maxRegion, files.Cur, addresses.Cur/16))
+}
+
 // Prepare makes f, a file in memory, ready for Map. It keeps what an earlier run
 // of the same node has left there.
 func Prepare(f *os.File, s Standing) error {
 	info, err := f.Stat()
-	if err != nil || info.Size() == maxRegion {
+	if err != nil || info.Size() > int64(headerSize) {
 		return err
 	}
 	if _, err := f.WriteAt(emptyRegion(s), 0); err != nil {
 		return err
 	}
-	return f.Truncate(maxRegion)
+	return f.Truncate(regionSize())
 }
 
 // Map returns a prepared file as a Region.
 func Map(f *os.File) (Region, error) {
-	bytes, err := unix.Mmap(int(f.Fd()), 0, maxRegion, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	bytes, err := unix.Mmap(int(f.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("map the ledger's memory: %w", err)
 	}
@@ -126,7 +138,7 @@ func (m *mapping) extend(size int) error {
 	if size <= len(m.shared) {
 		return nil
 	}
-	if size += step - size%step; size > maxRegion {
+	if size += step - size%step; size > cap(m.shared) {
 		return unix.EFBIG
 	}
 	err := m.allocate(len(m.shared), size)
