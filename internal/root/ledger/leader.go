@@ -34,6 +34,7 @@ type leader struct {
 	// It sends heartbeats until busyUntil, and then one last, after which it is idle.
 	heartbeatAt, busyUntil time.Duration
 	idle                   bool
+	transfer               transfer
 }
 
 // A waiter is a call that waits for the log to be committed up to end.
@@ -55,17 +56,8 @@ func (c *Core) replicate() {
 	l.done, l.announce = false, false
 	c.begin(round{
 		roundID:   roundID{kind: appendLog, term: c.log.term()},
-		committed: l.committed, members: c.view.Members, version: c.view.version, thrifty: c.now >= l.thriftyAt,
+		committed: l.committed, members: c.view.Members, version: c.view.version, thrifty: c.now >= l.thriftyAt && !l.transfer.wanted,
 	})
-}
-
-// Transfer has the leader resign in favour of a standby.
-func (c *Core) Transfer(now time.Duration, to topology.Node) {
-	c.setClock(now)
-	if c.serving() && slices.Index(c.view.Members, to) > 0 {
-		c.resign(to)
-	}
-	c.step()
 }
 
 // resign steps down, and has heir campaign without waiting for a timeout.
@@ -128,9 +120,12 @@ func (c *Core) stepLeader(sum tally) bool {
 		}
 		return c.insist(l.roundTime)
 	}
+	if c.polling() {
+		return c.stepTransfer(sum)
+	}
 	c.reviewMembers()
 	// What nobody waits for, such as a Put or a refund, goes with the next heartbeat.
-	wanted := len(l.waiters) > 0 || l.announce || c.round.committed < l.admitEnd
+	wanted := len(l.waiters) > 0 || l.announce || l.transfer.wanted || c.round.committed < l.admitEnd
 	if wanted && c.due(l.batchUntil) || beat && behind || c.due(c.progress.beganAt+idleRoundEvery) {
 		c.replicate()
 		return true

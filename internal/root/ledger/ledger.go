@@ -97,6 +97,13 @@ func (l *Ledger) Suspect(node topology.Node) {
 	l.do(func(now time.Duration) { l.core.Suspect(now, node) })
 }
 
+// Heirs is [Core.Heirs].
+func (l *Ledger) Heirs() []topology.Node {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.core.Heirs()
+}
+
 // Transfer is [Core.Transfer].
 func (l *Ledger) Transfer(to topology.Node) {
 	l.do(func(now time.Duration) { l.core.Transfer(now, to) })

@@ -27,6 +27,8 @@ type faults struct {
 	// A reboot loses a node's Region, and a restart only its process. A hold sets a copy of
 	// a request aside, for any later time.
 	reboots, restarts, holds int
+	// transfers are asked of any leader, in favour of any node.
+	transfers int
 }
 
 // bounds describes the runs that one search covers.
@@ -58,6 +60,7 @@ var searches = map[string]bounds{
 	"held":        {size: 3, cold: true, faults: faults{elections: 2, grants: 1, reboots: 1, holds: 1}, candidates: []int{0, 2}},
 	"roll-call":   {size: 3, unsure: true, cold: true, faults: faults{elections: 2, grants: 1, reboots: 1}, candidates: []int{0, 2}},
 	"reserves":    {size: 3, refunds: true, faults: faults{elections: 1, grants: 2, reserves: 2}},
+	"transfer":    {size: 3, refunds: true, faults: faults{elections: 1, grants: 2, transfers: 1}},
 
 	"lost-reserves":      {deep: true, size: 3, refunds: true, faults: faults{elections: 2, grants: 1, reserves: 2}},
 	"restarted-reserves": {deep: true, size: 3, refunds: true, faults: faults{elections: 1, grants: 2, reserves: 2, restarts: 1}},
@@ -178,6 +181,7 @@ const (
 	reserves     verb = "reserves"
 	reboots      verb = "reboots"
 	restarts     verb = "restarts"
+	transfers    verb = "transfers to"
 	bypasses     verb = "bypasses"
 	asks         verb = "asks"
 	losesReply   verb = "asks, and gets no reply from"
@@ -206,6 +210,7 @@ func (s *state) actions() (all []action) {
 			add(s.used.grants < s.grants && (!s.grantsFirst || s.used.elections == 0) && p.serving() && p.Fetches(idOf(n)) == 0, action{grants, i, n})
 		}
 		for _, k := range p.asked {
+			add(s.used.transfers < s.transfers && p.serving(), action{transfers, i, int(k.node)})
 			add(s.fanOut > 0 && k.id != 0, action{bypasses, i, int(k.node)})
 		}
 	}
@@ -249,6 +254,9 @@ func (s *state) after(a action) *state {
 	case restarts:
 		s.used.restarts++
 		s.start(i, s.nodes[i].clone().cfg.Region)
+	case transfers:
+		s.used.transfers++
+		s.on(i, func(p *process) { p.Transfer(p.now, topology.Node(a.object)) })
 	case bypasses:
 		s.on(i, func(p *process) { p.children[topology.Node(a.object)].askedAt -= patience })
 	case holds:

@@ -219,7 +219,7 @@ var hashSeed = maphash.MakeSeed()
 // fingerprint is the same for states that differ only in times, serial numbers and standbys.
 func (s *state) fingerprint() uint64 {
 	w := &digest{s, make(wire.Writer, 0, 512)}
-	w.ints(s.used.elections, s.used.grants, s.used.reserves, s.used.reboots, s.used.restarts, s.used.holds, s.fetched[0], s.fetched[1])
+	w.ints(s.used.elections, s.used.grants, s.used.reserves, s.used.reboots, s.used.restarts, s.used.holds, s.used.transfers, s.fetched[0], s.fetched[1])
 	w.Writer = w.Bytes(s.committed)
 	for _, p := range s.nodes {
 		w.process(p)
@@ -248,7 +248,7 @@ func (w *digest) process(p *process) {
 		w.ints(int(report.term), report.end)
 	}
 	if p.leader != nil {
-		w.ints(p.leader.committed, bit(p.leader.done))
+		w.ints(p.leader.committed, bit(p.leader.done), bit(p.leader.transfer.wanted), int(p.leader.transfer.heir), bit(p.polling()))
 		w.ints(p.granting...)
 		for _, r := range p.leader.reserved {
 			w.ints(r.end)
@@ -265,10 +265,10 @@ func (w *digest) process(p *process) {
 	}
 	for _, k := range p.asked {
 		w.ints(int(k.node), bit(k.id != 0 && p.now-k.askedAt >= patience && w.fanOut > 0))
-		if t := k.tally; k.round != p.round.roundID || p.leader != nil && p.leader.done {
+		if t := k.tally; k.round != p.round.roundID || p.leader != nil && p.leader.done && !p.polling() {
 			w.ints(0, 0, 0)
 		} else if p.round.kind == appendLog {
-			w.ints(t.holders, int(t.newer), 0)
+			w.ints(t.holders, int(t.newer), t.voters*bit(p.leader != nil && p.polling()))
 		} else {
 			w.ints(t.voters, int(t.newer), t.heard)
 			w.Writer = w.Text(t.roll).Bool(t.veto).Bool(t.idle)
