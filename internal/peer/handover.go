@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 )
 
 // A root whose mount of storage has failed still answers its peers, so no election would
-// replace it. It therefore hands over by itself, but first finds a member that does better,
+// replace it. It therefore hands over by itself, but first finds a voter that does better,
 // so that an outage of storage itself moves nothing.
 
 const (
@@ -23,8 +24,10 @@ const (
 	stuckAfter = time.Duration(health.Doubt) * health.Beat / 2
 	// busyFactor allows for a check that queues behind the root's own reads.
 	busyFactor = 5
-	// checkupLimit is how long a member's mount has to answer.
+	// checkupLimit is how long another node's mount has to answer.
 	checkupLimit = stuckAfter / 2
+	// checkupsAtOnce is how many voters besides the standbys are tried at a time.
+	checkupsAtOnce = 4
 )
 
 func (n *node) handOver(heir topology.Node, why string) {
@@ -32,7 +35,7 @@ func (n *node) handOver(heir topology.Node, why string) {
 	n.ledger.Transfer(heir)
 }
 
-// checkMount reports whether the storage at point answers a member's checkup.
+// checkMount reports whether the storage at point answers the root's checkup.
 func (n *node) checkMount(point string) bool {
 	select {
 	case outcome := <-n.shared.DoChan(point, func() (any, error) { return nil, n.root().CheckMount(point) }):
@@ -115,19 +118,30 @@ func (n *node) awaitMount(point string) {
 	}
 }
 
-// findHeir returns the first member whose mount at point answers, if this node is the root.
+// findHeir returns a voter whose mount at point answers, if this node is the root. Standbys go first.
 func (n *node) findHeir(point string) topology.Node {
 	if !n.ledger.Leading() {
 		return topology.None
 	}
+	voters, standbys := n.ledger.Heirs(), n.otherMembers()
+	others := slices.DeleteFunc(slices.Clone(voters), func(v topology.Node) bool { return slices.Contains(standbys, v) })
+	standbys = slices.DeleteFunc(standbys, func(s topology.Node) bool { return !slices.Contains(voters, s) })
+	if heir := n.firstToPass(standbys, point); heir != topology.None || len(others) == 0 {
+		return heir
+	}
+	rand.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+	return n.firstToPass(others[:min(len(others), checkupsAtOnce)], point)
+}
+
+// firstToPass returns the first of nodes whose mount at point answers.
+func (n *node) firstToPass(nodes []topology.Node, point string) topology.Node {
 	ctx, cancel := context.WithTimeout(n.ctx, checkupLimit)
 	defer cancel()
-	members := n.otherMembers()
-	passed := make(chan topology.Node, len(members))
-	for _, member := range members {
+	passed := make(chan topology.Node, len(nodes))
+	for _, node := range nodes {
 		go func() {
-			if _, outcome := n.call(ctx, member, protocol.OpCheckup, []byte(point)); outcome == call.Done {
-				passed <- member
+			if _, outcome := n.call(ctx, node, protocol.OpCheckup, []byte(point)); outcome == call.Done {
+				passed <- node
 			}
 		}()
 	}
