@@ -186,8 +186,22 @@ func inTurn(g *singleflight.Group, key string, f func()) {
 	}
 }
 
+// held is handleCache.get, but passes over a handle whose mount has been replaced. That mount may hang for good.
+func (c *call) held(name string, dir bool) *handle {
+	h := c.handles.get(name, dir)
+	if h == nil {
+		return nil
+	}
+	table, _ := c.mounts.current() // a lookup reports the error
+	if m := table[h.mount.point]; m != nil && m != h.mount && !m.lost {
+		h.release()
+		return nil
+	}
+	return h
+}
+
 func (c *call) kept(name string, want item.Entry) *handle {
-	h := c.handles.get(name, want.IsDir())
+	h := c.held(name, want.IsDir())
 	if h != nil && !h.is(want) {
 		h.release()
 		return nil
@@ -225,7 +239,7 @@ func (c *call) walk(name string, want item.Entry) (trail []*handle, err error) {
 	steps := []string{name}
 	for dir := name; dir != "/"; {
 		dir = path.Dir(dir)
-		if at = c.handles.get(dir, true); at != nil {
+		if at = c.held(dir, true); at != nil {
 			trail = append(trail, at)
 			break
 		}
