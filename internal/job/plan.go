@@ -122,7 +122,7 @@ func (s *Spec) makeAbsolute(cwd string) error {
 	return errors.Join(problems...)
 }
 
-// existing returns p as a clean absolute path, if there is such a file.
+// existing returns p as a clean absolute path, if there is such a file. If that is a symlink, it stays one.
 func existing(cwd, p string) (string, error) {
 	if p == "" {
 		return "", errors.New("the path is empty")
@@ -132,14 +132,10 @@ func existing(cwd, p string) (string, error) {
 		p = cwd + "/" + p
 	}
 	_, err := os.Stat(p)
-	if err == nil && slices.Contains(strings.Split(p, "/"), "..") {
-		// After a symlink, ".." does not lead where the text says.
-		p, err = filepath.EvalSymlinks(p)
-	}
 	if bad, ok := errors.AsType[*os.PathError](err); ok {
 		return "", fmt.Errorf("%q: %w", bad.Path, bad.Err)
 	}
-	return filepath.Clean(p), err
+	return Absolute("/", p), err // cwd may have symlinks
 }
 
 // resolve finds the real paths of the trees that the user named, since the cache is
