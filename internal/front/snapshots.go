@@ -23,7 +23,7 @@ func graft(ctx context.Context, live view.Node, files []string) (root view.Node,
 	var opens errgroup.Group
 	for i, file := range files {
 		opens.Go(func() (err error) {
-			snapshots[i], err = snapshot.Open(ctx, live, file)
+			snapshots[i], err = snapshot.OpenTree(ctx, live, file)
 			return err
 		})
 	}

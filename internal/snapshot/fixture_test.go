@@ -104,7 +104,7 @@ func (d liveTop) Lookup(_ context.Context, name string) (view.Node, error) {
 
 func openBytes(ctx context.Context, data []byte) (*Snapshot, *liveFile, error) {
 	live := &liveFile{data: data, reads: map[int64]int{}}
-	s, err := Open(ctx, liveTop{file: live}, "/snap")
+	s, err := OpenTree(ctx, liveTop{file: live}, "/snap")
 	return s, live, err
 }
 

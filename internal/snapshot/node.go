@@ -10,7 +10,6 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/snapshot/format"
-	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -126,17 +125,6 @@ func (n *node) ReadAt(ctx context.Context, p []byte, off int64) error {
 		return nil
 	}
 	return err
-}
-
-// readLive reads the file itself, if storage still has it as it was saved, and
-// reports whether that worked. Files share the snapshot's ranges, so in a job
-// with small caches a range can use up its fetches before all of them are read.
-func (n *node) readLive(ctx context.Context, p []byte, off int64) bool {
-	if n.snapshot.live == nil || ctx.Err() != nil {
-		return false
-	}
-	file, err := view.Resolve(ctx, n.snapshot.live, n.path())
-	return err == nil && storage.Unchanged(n.record.Entry, file.Entry()) && file.ReadAt(ctx, p, off) == nil
 }
 
 // ReadExtents fills p from an offset of the file that has the given extents.

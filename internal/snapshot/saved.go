@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item"
@@ -35,6 +36,8 @@ type Snapshot struct {
 	manifest *format.Manifest
 	// live is the job's view of storage, or nil outside a job.
 	live view.Node
+	// chunks is what ChunksByStart has read, or nil.
+	chunks atomic.Pointer[map[int64]format.Chunk]
 }
 
 // Open opens the snapshot at the absolute path file in the live view whose top
@@ -57,6 +60,16 @@ func Open(ctx context.Context, root view.Node, file string) (*Snapshot, error) {
 		node.Prefetch(h.HotStart, min(h.HotBytes, maxHot))
 	}
 	return s, nil
+}
+
+// OpenTree is Open for a snapshot whose Root will be served. It reads the chunk table at once,
+// since by the time that files must come from storage, the table may have no fetch left either.
+func OpenTree(ctx context.Context, root view.Node, file string) (*Snapshot, error) {
+	s, err := Open(ctx, root, file)
+	if err == nil {
+		_, _ = s.ChunksByStart(ctx) // most jobs never need it, and one that does tries again
+	}
+	return s, err
 }
 
 var (

@@ -17,7 +17,7 @@ import (
 // Manifest returns the snapshot's frames and tree.
 func (s *Snapshot) Manifest() *format.Manifest { return s.manifest }
 
-// Chunks reads the table of the stream's chunks, which a launch does not need.
+// Chunks reads the table of the stream's chunks.
 func (s *Snapshot) Chunks(ctx context.Context) ([]format.Chunk, error) {
 	raw, err := s.table(ctx, s.header.Chunks, s.header.ChunksOffset())
 	if err != nil {
@@ -28,6 +28,25 @@ func (s *Snapshot) Chunks(ctx context.Context) ([]format.Chunk, error) {
 		return nil, named(s.file, err)
 	}
 	return chunks, nil
+}
+
+// ChunksByStart returns the chunks by their offsets in the stream. It keeps them for later calls.
+func (s *Snapshot) ChunksByStart(ctx context.Context) (map[int64]format.Chunk, error) {
+	if known := s.chunks.Load(); known != nil {
+		return *known, nil
+	}
+	chunks, err := s.Chunks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	byStart := make(map[int64]format.Chunk, len(chunks))
+	var start int64
+	for _, c := range chunks {
+		byStart[start] = c
+		start += int64(c.Length)
+	}
+	s.chunks.Store(&byStart)
+	return byStart, nil
 }
 
 // Stored returns frame i still compressed, but checked.

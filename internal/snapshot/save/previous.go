@@ -29,17 +29,11 @@ func openPrevious(ctx context.Context, file *os.File) *previous {
 	if err != nil {
 		return nil
 	}
-	chunks, err := f.Chunks(ctx)
+	chunks, err := f.ChunksByStart(ctx)
 	if err != nil {
 		return nil
 	}
-	old := &previous{f, make(map[int64]format.Chunk, len(chunks))}
-	var start int64
-	for _, c := range chunks {
-		old.chunks[start] = c
-		start += int64(c.Length)
-	}
-	return old
+	return &previous{f, chunks}
 }
 
 func (old *previous) order() []item.Key {
