@@ -63,7 +63,7 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	search.Steps, search.OnlyNamed, search.Files = search.Steps && f.steps, f.noFind, planner
 	f.found = software.Find(spec, search)
 	for _, info := range saved {
-		warnOfInstalls(spec, info, planner)
+		warnOfInstalls(spec, f.found.Interpreter, info, planner)
 	}
 	if f.dryRun {
 		return nil, f.describe(spec, mounts)
@@ -119,10 +119,14 @@ func describeSnapshot(file string) (version string, info snapshot.Info, err erro
 }
 
 // warnOfInstalls tells the user if packages have been installed, since the save, in the parts of a saved tree that the job uses.
-func warnOfInstalls(spec *job.Spec, saved snapshot.Info, files *storage.Planner) {
-	used := slices.Clone(spec.Pins)
+func warnOfInstalls(spec *job.Spec, interpreter string, saved snapshot.Info, files *storage.Planner) {
+	used := slices.Concat([]string{interpreter}, spec.Pins)
+	var searched []string
+	for _, name := range strings.Fields("PYTHONPATH R_LIBS R_LIBS_USER R_LIBS_SITE PERL5LIB") {
+		searched = append(searched, filepath.SplitList(os.Getenv(name))...)
+	}
 	changed, _ := memory.Within(spec.Patience(), func() (string, error) { // any of those may be on storage that hangs
-		return saved.Installed(used, filepath.SplitList(os.Getenv("PYTHONPATH")), files.List), nil
+		return saved.Installed(used, searched, files.List), nil
 	})
 	if changed != "" {
 		notify("%q changed after the save, so packages were probably installed or removed. Ranks will NOT see them; to save again: "+

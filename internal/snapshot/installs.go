@@ -41,6 +41,7 @@ func Fingerprint(dir string, names item.Listing) string {
 
 // Installed returns a directory in which packages seem to have come or gone since the save, or "". It looks at
 // the tree's top, at the installations in it that hold any of used, and at those of searched that are in it.
+// A script may use any other, so it also looks at the directories of packages that are nearest the top.
 func (i Info) Installed(used, searched []string, list func(dir string) item.Listing) string {
 	var dirs []string
 	for _, top := range i.installations(used) {
@@ -51,6 +52,11 @@ func (i Info) Installed(used, searched []string, list func(dir string) item.List
 		}
 		for _, name := range []string{"conda-meta", ".spack-db", "lib/R/library", "bin", "lib", "lib64"} {
 			dirs = append(dirs, filepath.Join(top, name))
+		}
+	}
+	for _, below := range strings.Split(i.marks.Shallowest, "\x00") {
+		if dir := filepath.Join(i.Dir, below); dir != i.Dir && job.Within(dir, i.Dir) && !slices.Contains(dirs, dir) {
+			dirs = append(dirs, dir)
 		}
 	}
 	for _, dir := range slices.Concat(dirs, i.within(searched), []string{i.Dir}) {

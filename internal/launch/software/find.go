@@ -59,6 +59,8 @@ type Found struct {
 	Cover []string
 	// ImportsWorkDir says that ranks load code from the working directory by a relative name.
 	ImportsWorkDir bool
+	// Interpreter is what the program's #! line leads to, or "".
+	Interpreter string
 	// Installed tells later steps whether the job's environments have changed.
 	Installed Installed
 }
@@ -86,6 +88,7 @@ func Find(spec *job.Spec, s Search) Found {
 	workDir, _ := filepath.Abs(s.WorkDir) // the job's plan has found the working directory
 	f.WorkDir = realPath(workDir)
 	f.program = job.Inspect(s.Command, s.Environ, f.WorkDir, f)
+	f.Interpreter = f.program.Interpreter
 	home := job.Getenv(s.Environ, "HOME")
 	f.written = slices.Concat(f.paths(writtenVariables...), []string{f.WorkDir, home + "/.cache", home + "/.julia", home + "/.local/share"})
 

@@ -67,10 +67,15 @@ type Marks struct {
 	Clock, Newest item.Timestamp
 	// Packages has a fingerprint of the names in some directories. It is at most MaxPackages bytes long.
 	Packages string
+	// Shallowest has the paths of the first few of those, from Dir, each with a NUL after it. It is at most MaxShallowest bytes long.
+	Shallowest string
 }
 
-// MaxPackages fits a header whatever else that holds.
-const MaxPackages = 3200
+// MaxPackages and MaxShallowest fit a header whatever else that holds.
+const (
+	MaxPackages   = 3200
+	MaxShallowest = 600
+)
 
 // ManifestOffset returns where the manifest starts in the file.
 func (h Header) ManifestOffset() int64 { return FramesOffset + h.FrameBytes }
@@ -89,7 +94,7 @@ func (h Header) Encode() []byte {
 
 	b := make([]byte, HeaderSize)
 	copy(b, wire.Writer(binary.LittleEndian.AppendUint32([]byte(magic), Version)).Bytes(fields).
-		Int(h.Clock.Sec).Uint(uint64(h.Clock.Nsec)).Int(h.Newest.Sec).Uint(uint64(h.Newest.Nsec)).Text(h.Packages))
+		Int(h.Clock.Sec).Uint(uint64(h.Clock.Nsec)).Int(h.Newest.Sec).Uint(uint64(h.Newest.Nsec)).Text(h.Packages).Text(h.Shallowest))
 	sum := sumOf(b[:HeaderSize-sumSize])
 	copy(b[HeaderSize-sumSize:], sum[:])
 	return b
@@ -121,7 +126,7 @@ func ParseHeader(b []byte, size int64) (Header, error) {
 		Dir: r.Text(), Instant: time.Unix(r.Int(), int64(r.Below(1e9))),
 		FrameBytes: readSize(r), HotStart: readSize(r), HotBytes: readSize(r),
 		Manifest: readBlock(r, maxTable), Chunks: readBlock(r, maxTable),
-		Marks: Marks{Clock: readStamp(rest), Newest: readStamp(rest), Packages: rest.Text()},
+		Marks: Marks{Clock: readStamp(rest), Newest: readStamp(rest), Packages: rest.Text(), Shallowest: rest.Text()},
 	}
 	switch {
 	case r.Close() != nil || version == 0 || h.HotStart+h.HotBytes > h.ManifestOffset():

@@ -2,6 +2,7 @@ package save
 
 import (
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -68,6 +69,9 @@ func recordsOf(nodes []*node) []format.Record {
 	return records
 }
 
+// mostShallowest bounds the directories of packages that every launch lists.
+const mostShallowest = 8
+
 // marksOf returns the marks of a tree that was saved when storage's clock said clock.
 func marksOf(nodes []*node, clock item.Timestamp) format.Marks {
 	marks := format.Marks{Clock: clock}
@@ -84,6 +88,10 @@ func marksOf(nodes []*node, clock item.Timestamp) format.Marks {
 		}
 		if more := marks.Packages + snapshot.Fingerprint(n.path(), names); len(more) <= format.MaxPackages {
 			marks.Packages = more
+		}
+		if below, _ := filepath.Rel(nodes[0].path(), n.path()); n.parent != nil && strings.Count(marks.Shallowest, "\x00") < mostShallowest &&
+			len(marks.Shallowest)+len(below) < format.MaxShallowest {
+			marks.Shallowest += below + "\x00"
 		}
 	}
 	return marks
