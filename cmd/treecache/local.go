@@ -12,6 +12,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/supervisor/rank"
@@ -78,7 +79,7 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 		return err
 	}
 	if l.state == "" {
-		l.state = scratch.NewName(os.TempDir())
+		l.state = scratch.NewName(guardedTempDir())
 		claim, err := scratch.Make(l.state)
 		if err != nil {
 			return fmt.Errorf("make a directory for the caches (set --dir or TMPDIR): %w", err)
@@ -178,4 +179,15 @@ func (l *localJob) await(ctx context.Context, rank int, p *proc.Process) {
 			l.failed = append(l.failed, failedRank{rank, exit})
 		}
 	}
+}
+
+// guardedTempDir returns TMPDIR, unless other users could replace what is made in it.
+func guardedTempDir() string {
+	const usual = "/tmp"
+	dir := os.TempDir()
+	if err := owned.Guarded(dir); err != nil && dir != usual && !errors.Is(err, os.ErrNotExist) {
+		notify("the caches are in %s, and not in TMPDIR: %v", usual, err)
+		return usual
+	}
+	return dir
 }

@@ -123,7 +123,10 @@ func (r *replay) hurry(s *step) {
 	for _, u := range s.uses {
 		if at := r.Path(u.Name); u.Base != "" && !r.plan.Spec.Saved(at) {
 			if _, isThere := r.plan.dirs.Load(r.Dirs[u.Dir]); isThere {
-				go r.plan.Hurry(at)
+				go func() {
+					defer agenda.Contain()
+					r.plan.Hurry(at)
+				}()
 			}
 		}
 	}
@@ -137,6 +140,7 @@ func (r *replay) take(s *step) {
 	var missing sync.WaitGroup
 	defer missing.Wait()
 	missing.Go(func() {
+		defer agenda.Contain()
 		var paths []string
 		for _, u := range s.uses {
 			for n := range r.Misses(u) {

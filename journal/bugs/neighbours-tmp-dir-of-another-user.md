@@ -12,3 +12,6 @@ Case: `neighbours-tmp-dir-of-another-user`. Section: 1. Status: fixed.
 **Test.** `TestATmpDirThatAnotherUserCouldSwapIsRefusedOnAnyHost` and `TestNoDirectoryIsMadeWhereOthersCouldSwapIt`, seen to fail without the fix.
 
 **Tried and wrong.** The fault tests' own directory was mode 0777 and not sticky, so at first none of their jobs started.
+
+**What the fix broke.** `local` refused a `TMPDIR` of mode 0777, which containers often have, and ten cases could no longer run. It now says so and takes `/tmp`.
+`TestLocalPassesOverATMPDIRInWhichOthersCouldReplaceItsDirectory` was seen to fail without that. A directory that a flag names is still refused.
