@@ -13,7 +13,7 @@ func TestLocalPassesOverATMPDIRInWhichOthersCouldReplaceItsDirectory(t *testing.
 	t.Parallel()
 	open := t.TempDir()
 	require.NoError(t, os.Chmod(open, 0o777))
-	r := startProgram(t, "env", "TMPDIR="+open, treecachePath, "local", "-q", "--nodes", "1", "--", "sh", "-c", "echo $TREECACHE_PREFIX").wait(t)
+	r := startProgram(t, "env", "TMPDIR="+open, treecachePath, "local", "--nodes", "1", "--", "sh", "-c", "echo $TREECACHE_PREFIX").wait(t)
 	assert.Regexp(t, "^/tmp/treecache-job-", r.ok(t))
 	assert.Contains(t, r.stderr, "is not sticky")
 }

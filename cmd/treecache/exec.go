@@ -11,6 +11,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
@@ -43,6 +44,9 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 			if err == nil && workDir != "" {
 				workDir = strings.ReplaceAll(workDir, job.PrefixMark, dir.Mount())
 				err = errors.Join(os.Chdir(workDir), os.Setenv("PWD", workDir))
+			}
+			if err == nil && mountns.MustEnter(dir) {
+				err = launch.KeepShims()
 			}
 			if err != nil {
 				return err

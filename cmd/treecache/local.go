@@ -79,7 +79,7 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 		return err
 	}
 	if l.state == "" {
-		l.state = scratch.NewName(guardedTempDir())
+		l.state = scratch.NewName(l.tempDir())
 		claim, err := scratch.Make(l.state)
 		if err != nil {
 			return fmt.Errorf("make a directory for the caches (set --dir or TMPDIR): %w", err)
@@ -181,12 +181,14 @@ func (l *localJob) await(ctx context.Context, rank int, p *proc.Process) {
 	}
 }
 
-// guardedTempDir returns TMPDIR, unless other users could replace what is made in it.
-func guardedTempDir() string {
+// tempDir returns TMPDIR, unless other users could replace what is made in it.
+func (l *localJob) tempDir() string {
 	const usual = "/tmp"
 	dir := os.TempDir()
 	if err := owned.Guarded(dir); err != nil && dir != usual && !errors.Is(err, os.ErrNotExist) {
-		notify("the caches are in %s, and not in TMPDIR: %v", usual, err)
+		if !l.quiet {
+			notify("the caches are in %s, and not in TMPDIR: %v", usual, err)
+		}
 		return usual
 	}
 	return dir

@@ -29,13 +29,10 @@ func (c Cache) shims() string { return filepath.Join(c.launcherDir(), "bin") }
 
 // makeShims makes one for each launcher and submitter that this machine has.
 func (c *Cache) makeShims(program string) error {
-	// A PATH can outlive the shims, in a process that is left behind or a job that was submitted past them. So it
-	// leads there through a directory that only the user can enter, and that is gone once this process has ended.
-	self, err := os.Readlink("/proc/self")
-	if err != nil {
+	var err error
+	if c.ShimPath, err = throughSelf(c.shims()); err != nil {
 		return err
 	}
-	c.ShimPath = "/proc/" + self + "/fd/../../.." + c.shims()
 	err = os.Mkdir(c.shims(), 0o700)
 	for _, name := range slices.Concat(launchers, submitters) {
 		if _, absent := exec.LookPath(name); absent == nil && err == nil {
@@ -43,6 +40,27 @@ func (c *Cache) makeShims(program string) error {
 		}
 	}
 	return err
+}
+
+// throughSelf returns a name for the shims in dir. A PATH can outlive them, in a process that is left behind or a job that was submitted
+// past them. So it leads there through a directory that only the user can enter, and that is gone once this process has ended.
+func throughSelf(dir string) (string, error) {
+	self, err := os.Readlink("/proc/self")
+	return "/proc/" + self + "/fd/../../.." + dir, err
+}
+
+// KeepShims is for a process that is about to enter a user namespace. From there, /proc with hidepid does not
+// show the launcher through which PATH leads to the shims. So it has PATH lead there through this process too.
+func KeepShims() error {
+	first, _, _ := strings.Cut(os.Getenv("PATH"), ":")
+	if !shimDir.MatchString(first) {
+		return nil
+	}
+	if _, err := os.Stat(first); err != nil {
+		return nil // they are those of a launch that has ended
+	}
+	own, err := throughSelf(filepath.Clean(first))
+	return cmp.Or(err, os.Setenv("PATH", own+":"+os.Getenv("PATH")))
 }
 
 // IsShim reports whether this process is a shim.

@@ -25,7 +25,7 @@ const heldBack = "TREECACHE_HELD_"
 // one. So nsenter joins, and then Enter becomes the command. It is one process
 // throughout, and keeps its descriptors and CPU binding.
 func Wrap(dir job.Dir, command, environ []string) (wrapped, env []string, err error) {
-	if _, err := os.Lstat(link(dir, "mnt")); errors.Is(err, fs.ErrNotExist) || Holds(dir, "/proc/self") {
+	if !MustEnter(dir) {
 		return command, environ, nil
 	}
 	cwd, err := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
@@ -43,6 +43,12 @@ func Wrap(dir job.Dir, command, environ []string) (wrapped, env []string, err er
 		env = append(env, setting)
 	}
 	return append(append(wrapped, "--", link(dir, "exe"), EnterCommand, cwd), command...), env, nil
+}
+
+// MustEnter reports whether the node in dir has a namespace that this process is not in.
+func MustEnter(dir job.Dir) bool {
+	_, err := os.Lstat(link(dir, "mnt"))
+	return !errors.Is(err, fs.ErrNotExist) && !Holds(dir, "/proc/self")
 }
 
 // Holds reports whether the process that procDir describes is a rank in the namespace of the

@@ -1,0 +1,17 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// From its user namespace the script may not trace the launcher, so hidepid hides that from it.
+func TestAScriptInPlaceFindsItsShimsThoughProcHidesOtherProcesses(t *testing.T) {
+	c := inCentre(t, `mount -o remount,hidepid=2 /proc
+batch --nodes=2 <<'END'
+#!/bin/sh
+treecache run -q --in-place /shared/storage/env -- sh -c 'srun sh -c "echo node \$TREECACHE_NODE"'
+END`)
+	assert.Equal(t, []string{"node 0", "node 1"}, c.lines())
+}
