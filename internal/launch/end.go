@@ -23,7 +23,21 @@ const (
 )
 
 // Stop ends the agents, which clean up after themselves. It fails if the cache gave a rank an error, or any is still running.
-func (f *Fleet) Stop() error { return f.stop(f.poll()) }
+func (f *Fleet) Stop() error {
+	silent := f.poll()
+	f.awaitLeftovers()
+	return f.stop(silent)
+}
+
+// awaitLeftovers gives running ranks a moment to end. It reports whether any goes on in a job that has not failed.
+func (f *Fleet) awaitLeftovers() (goOn bool) {
+	for began := time.Now(); time.Since(began) <= leftoverWait; time.Sleep(pollEvery) {
+		if running, _ := f.verdict.busy(); len(running) == 0 || f.verdict.harm() != nil {
+			return false
+		}
+	}
+	return true
+}
 
 func (f *Fleet) stop(silent []string) error {
 	err := f.dismiss(silent, stopWord)
@@ -52,13 +66,10 @@ func (f *Fleet) leave(silent []string, patience time.Duration) error {
 // left running, as a monitor's are, keep their cache until they end, and are not waited for.
 func (f *Fleet) Finish() error {
 	silent := f.poll()
-	for began := time.Now(); ; time.Sleep(pollEvery) {
-		if running, _ := f.verdict.busy(); len(running) == 0 || f.verdict.harm() != nil {
-			return f.stop(silent)
-		} else if time.Since(began) > leftoverWait {
-			return f.leave(silent, exitGrace) // in which the word is sent
-		}
+	if f.awaitLeftovers() {
+		return f.leave(silent, exitGrace) // in which the word is sent
 	}
+	return f.stop(silent)
 }
 
 // poll returns the hosts that do not answer, of those where the job could have been harmed.
