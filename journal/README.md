@@ -3,6 +3,8 @@
 Each entry records one decision or check: the problem, the options with their numbers, and what failed. Entries describe the code
 as it was when they were written, and [the manual](../README.md#manual) describes it now. Commit edae2e4 is the last of the first design, 3764adb of the second, and 4be865c of the third.
 
+[The list of bugs](bugs/README.md) has a file for each that was worked on, and [the promises](promises.md) are those that testers checked 4be865c against.
+
 ## What exists today
 
 Each gain was measured as its entry says, most of them in single runs. The tables after this one list all entries, and their last column names what is gone.
@@ -11,7 +13,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 |---|---|---|---|
 | **What is cached** | | | |
 | the program, or its `#!` interpreter, runs from under the prefix | the real `import` costs a node that is not the root 3 operations; the root does 12,512 | `TestTheREADMEsLinesReadARealEnvironmentOnlyOnce`, `TestWhichPathsGainThePrefix` | [only-the-program](only-the-program.md) |
-| small venvs and starters in `.treecache-scripts` | a venv's base: all of its modules in place of none; `torchrun --help` 0 operations a node in place of 8,800 (earlier figure) | `TestAVenvAndItsBaseAreFoundAndNeedNoNamespace` | [installed-only](installed-only.md), [finding-software](finding-software.md) |
+| small venvs in `.treecache-scripts` | a venv's base: all of its modules in place of none | `TestAVenvAndItsBaseAreFoundAndNeedNoNamespace` | [installed-only](installed-only.md), [finding-software](finding-software.md) |
 | installers, Julia, R and an environment that leads to the user's source stay on storage | right results; speed not measured | `TestWithNoFlagOnlyTheProgramsEnvironmentIsCached`, `TestJobsThatLookAroundTheirEnvironmentAreTheSameWithAndWithoutTheCache` | [only-the-program](only-the-program.md), [ordinary-jobs](ordinary-jobs.md) |
 | `PIP_USER=0` | pip fails, where it would install in `~/.local` | `TestPipInstallByACachedPythonFailsAndLeavesHomeAlone` | [only-the-program](only-the-program.md) |
 | `--software` by the prefix: program, script, search paths | a project costs a node no more than `srun true`, and 0 with `--chdir` | `TestAProjectCostsANodeNoMoreThanSrunTrue` | [installed-only](installed-only.md) |
@@ -28,7 +30,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | sampling what ranks read around the cache | the report's `bypassed` row; not measured | `TestTheReportNoticesManySmallFilesReadAroundTheCache` | [report](report.md) |
 | **Errors** | | | |
 | the front tells the supervisor of an error before the rank has it | a swallowed error gives status 1, not 0 | `TestEveryCommandFailsIfARankSwallowedAnError` | [errors-fail-the-job](errors-fail-the-job.md) |
-| telling read-ahead and outsiders from ranks | no job fails for an error that no rank saw | `TestWhichErrorsFailAJob`, `TestAShellOutsideTheJobFailsNothing` | [errors-fail-the-job](errors-fail-the-job.md) |
+| telling read-ahead from what a program waits for | no job fails for an error that nobody saw | `TestWhichErrorsFailAJob` | [errors-fail-the-job](errors-fail-the-job.md) |
 | ranks enrol, and hosts say when they are occupied | a lost mount or host fails a job only under ranks; costs a rank 1.5 ms of CPU | `TestAMountThatDiesFailsTheJobOnlyUnderRanks`, `TestOneHostOfManyFailsAJobOnlyIfItsRanksWereHarmed` | [errors-fail-the-job](errors-fail-the-job.md) |
 | a cut-off agent keeps its news | a lost ssh connection fails no job and hides no error | `TestRanksKeepTheirCacheWhenOnlyTheWayToTheLauncherIsLost`, `TestAnErrorFailsTheJobThoughTheWayToTheLauncherIsLost` | [errors-fail-the-job](errors-fail-the-job.md) |
 | killing a rank that cannot get code | the next match on a search path never runs | `TestCodeThatChangedIsNotPassedOver`, `TestWhoIsKilledForAFailureInSoftware` | [errors-fail-the-job](errors-fail-the-job.md), [failed-searches](failed-searches.md) |
@@ -71,7 +73,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | reserved grants | 1,979 chunks a second for 1,200 on 256 simulated nodes | `TestFetchesPrepareInTimeButNotFarAhead`, `TestTheHoldFetchesAsFastAsStorageAndTheRootsLinkAllow` | [reserved-grants](reserved-grants.md) |
 | one walk: preload, hold and head start | no read passes its deadline in a large job; the head start takes a simulated launch from 11.98 s to 10.04 | `TestRanksAreHeldUntilTheSlowerOfStorageAndLinksCanBringTheRestInTime`, `TestTheHoldOutlastsAFailureOfStorageWheneverItBegins` | [input-while-loading](input-while-loading.md), [hold-through-failures](hold-through-failures.md) |
 | one copy from storage's buffer into the arena | not measured alone; storage to arena is 0.5 CPU s a GB | none: every read checks the result | [keeping-storage-busy](keeping-storage-busy.md) |
-| NFS: a listing brings the attributes (`Expect`) | 104 calls for 1,550 on a cold client | `TestSnapshotRuleAndMemoryOnRealNFS` | [remembered-launches](remembered-launches.md) |
+| NFS: a listing brings the attributes (`ListingFor`) | 104 calls for 1,550 on a cold client | `TestSnapshotRuleAndMemoryOnRealNFS` | [remembered-launches](remembered-launches.md) |
 | kept descriptors of directories | 2.98 operations a file for 4.34 | `TestEachItemCostsItsLeast` | [storage-operations](storage-operations.md) |
 | **Links and routing** | | | |
 | stripes in which no machine sends more than it receives | 21.6 to 19.9 s on 24 namespaces; one stripe runs at half the speed | `TestANodeForwardsNoMoreThanItReceives`, `TestASharedInputEntersEachNodeOnceAtLinkSpeed` | [even-trees](even-trees.md) |
@@ -138,7 +140,6 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | gates that space a convoy out | 23 to 12 s on the yardstick | `TestAFollowerIsHeldAtAGateUntilTheLeaderIsAtTheNextOrStops` | [misses](misses.md), [unknown-misses](unknown-misses.md) |
 | the reader escorts a searcher | bound ranks: 10.2 to 6.5 s; others: 17.5 to 10.8 | `TestTheReaderSitsBesideABoundSearcherAndMovesNobodyElse`, `TestTheReaderStaysAwakeOnlyWhileOneThreadSearches` | [unknown-misses](unknown-misses.md) |
 | an overlay for over 8 Python ranks | 3 s for 100 ranks, on an earlier build | `TestRanksInPlaceAskTheFrontNothingTwice` | [unpacking](unpacking.md), [unknown-misses](unknown-misses.md) |
-| unpacking, in one order | a snapshot's first launch on a large node: 3.7 to 0.8 s | `TestAnUnpackedSnapshotBehavesAsOnPlainDisk`, `TestADirectoryIsListedInOneOrderWhetherOrNotItIsUnpacked` | [unpacking-first](unpacking-first.md), [generality](generality.md) |
 | a rank at a gate hurries its step | a second launch on a large node: 6.8 to 6.1 s | `TestARankAtAGateHurriesThatStepAndNoOther` | [trace-in-steps](trace-in-steps.md) |
 
 ## Storage and its proofs
@@ -222,8 +223,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [wide-trees](wide-trees.md) | Why were 400,000 files slow? | |
 | [memory](memory.md) | Where does a node's memory go? | its figures predate the arena |
 | [dense-launches](dense-launches.md) | Why did a dense launch with many ranks get slower on FUSE? | warming by reads |
-| [unpacking](unpacking.md) | How is a dense launch taken off FUSE, when, and where to? | unpacking under running ranks; giving memory back |
-| [unpacking-first](unpacking-first.md) | Why is unpacking settled before ranks start, and what does that cost? | |
+| [unpacking](unpacking.md) | How is a dense launch taken off FUSE, when, and where to? | all of unpacking |
+| [unpacking-first](unpacking-first.md) | Why is unpacking settled before ranks start, and what does that cost? | all of unpacking |
 | [site-snapshots](site-snapshots.md) | When may a centre's snapshot serve a user who gave no flag? | the test of install directories |
 | [snapshot-files](snapshot-files.md) | How can a snapshot be copied, and replaced under running jobs? | |
 | [snapshot-frames](snapshot-frames.md) | Which codec, frame size and layout suit a snapshot? | |

@@ -1,5 +1,5 @@
 # A memory took the user's quota, and the job could not write its results
-Case: `operator-memory-spends-quota`. Section: 2. Status: fixed, where storage has `fallocate`.
+Case: `operator-memory-spends-quota`. Section: 2. Status: fixed.
 
 **Found by** an independent tester (a model) of the operator's tools.
 
@@ -12,6 +12,4 @@ Steps double up to 64 MiB, so a small quota still gets a small memory. It costs 
 
 **Test.** `TestAMemoryLeavesHalfOfAQuotaThatStatfsDoesNotShow`, seen to fail without the fix.
 
-**Not mended.** Storage without `fallocate`, such as NFS 3, shows a quota only to a write. There a memory is given back only once it has met the quota itself.
-A probe that wrote real bytes would hold the quota for as long as gigabytes take to write, which is the very harm. `quotactl` does not reach NFS, Lustre's projects or Btrfs.
-Asking an NFS server's `rquotad` is untried.
+**Not mended.** [Storage without `fallocate`](quota-without-fallocate.md).

@@ -1,5 +1,5 @@
 # Some signals are not as they would be with no cache
-Case: none. Section: 7. Status: open.
+Case: `signals-that-go-keeps`. Section: 7. Status: open.
 
 **Found by** the developer (a model), while fixing the launcher's signals.
 
@@ -9,6 +9,6 @@ Case: none. Section: 7. Status: open.
 
 **Fix.** None. It would take a starter in C, and so cgo or a second program.
 
-**Test.** None yet.
+**Test.** Its case, which is expected to fail.
 
 **Tried and wrong.** The runtime keeps the old actions in a table, but the linker refuses a reference to it. The parent's ignored signals are not the child's, since shells change them in between.

@@ -1,0 +1,335 @@
+# Bugs
+
+Each bug that has been worked on has a file here, named after its case: the script that first showed it. An open bug's script is in `testbed/known/testdata`, where it is expected to fail.
+An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 fixed were written afterwards, from their cases and that change.
+
+## 1. Another user's program runs, or private data leaks
+
+| | case | bug |
+|---|---|---|
+| fixed | [`neighbours-login-node-runs-strangers-program`](neighbours-login-node-runs-strangers-program.md) | On a login node, `run` ran another user's program |
+| fixed | [`neighbours-shared-node-runs-strangers-program`](neighbours-shared-node-runs-strangers-program.md) | Ranks ran another user's program from a directory that their host had refused |
+| fixed | [`neighbours-later-job-keeps-shim-path`](neighbours-later-job-keeps-shim-path.md) | A later job kept a removed directory first on its PATH |
+| fixed | [`neighbours-save-trusts-strangers-versions`](neighbours-save-trusts-strangers-versions.md) | A private snapshot was saved into another user's directory, who swapped it |
+| fixed | [`neighbours-tmp-dir-of-another-user`](neighbours-tmp-dir-of-another-user.md) | `--tmp-dir` could be a directory in which another user swaps the launch's program |
+| fixed | [`neighbours-job-file-of-another-user`](neighbours-job-file-of-another-user.md) | `node` ran another user's job file, and read private files for that user |
+| fixed | [`neighbours-exec-joins-strangers-node`](neighbours-exec-joins-strangers-node.md) | `exec` and `status` joined another user's node |
+| fixed | [`neighbours-save-opens-through-link`](neighbours-save-opens-through-link.md) | A shared save opened the user's private directory through a colleague's link |
+| fixed | [`neighbours-unpack-chmods-outside-tree`](neighbours-unpack-chmods-outside-tree.md) | Unpacking a colleague's snapshot changed the mode of the user's own files |
+| fixed | [`operator-public-draft-leaks-private-files`](operator-public-draft-leaks-private-files.md) | A shared save copied private files into a draft that everyone could read |
+| fixed | [`operator-public-save-opens-private-file`](operator-public-save-opens-private-file.md) | A shared save published a file that an ACL opened only to the saver |
+| fixed | [`operator-public-save-opens-private-submount`](operator-public-save-opens-private-submount.md) | A shared save published a private NFS submount, with a made-up mode |
+| fixed | [`truth-acl-widens-mode`](truth-acl-widens-mode.md) | Input that is shared by an ACL showed as world-readable, and so copies of it were |
+| fixed | [`operator-input-is-remembered`](operator-input-is-remembered.md) | Input was copied into the user's home when it lay in the `--software` project |
+| fixed | [`neighbours-advice-runs-name`](neighbours-advice-runs-name.md) | A command that a launch advised ran what was in a directory's name |
+| fixed | [`neighbours-name-taken-for-message`](neighbours-name-taken-for-message.md) | A file's name in a log line was taken for a host's message |
+| fixed | [`clients2-news-overwrites-through-link`](clients2-news-overwrites-through-link.md) | An agent overwrote the user's file through another user's link |
+| fixed | [`host-zone-takes-any-text`](host-zone-takes-any-text.md) | A host file accepted an IPv6 zone with shell characters |
+| fixed | [`root-exec-on-another-users-dir`](root-exec-on-another-users-dir.md) | Root's `exec --dir` entered another user's node |
+| fixed | [`safety2-colleague-swaps-linked-versions`](safety2-colleague-swaps-linked-versions.md) | A job ran the version that a colleague had put in a linked `FILE.versions` |
+| fixed | [`safety2-group-save-reopens-public-versions`](safety2-group-save-reopens-public-versions.md) | `save --group` opened a closed `FILE.versions`, with the public versions in it |
+| fixed | [`safety2-group-with-users-name`](safety2-group-with-users-name.md) | A group with the user's name passed for private, though it had other members |
+| fixed | [`safety2-input-behind-link-remembered`](safety2-input-behind-link-remembered.md) | Input was remembered if `--path` reached it by symlinks |
+| fixed | [`safety2-memory-open-on-modeless-storage`](safety2-memory-open-on-modeless-storage.md) | A memory copied private software to storage that opens new files to everyone |
+| fixed | [`safety2-strangers-snapshot-in-sticky-dir`](safety2-strangers-snapshot-in-sticky-dir.md) | After a purge, a stranger's snapshot of the same name was run |
+| fixed | [`save-ignores-denying-acl`](save-ignores-denying-acl.md) | A shared save ignored an ACL that denies |
+| fixed | [`stable-prefix-made-after-job`](stable-prefix-made-after-job.md) | Another user could make the stable prefix after a job |
+| fixed | [`stable-prefix-on-login-node`](stable-prefix-on-login-node.md) | On a login node, another user could make the job's prefix |
+| fixed | [`unauthenticated-connection-takes-memory`](unauthenticated-connection-takes-memory.md) | A connection could send 64 MiB before it was authenticated |
+
+## 2. Saved work is lost
+
+| | case | bug |
+|---|---|---|
+| open | [`quota-without-fallocate`](quota-without-fallocate.md) | On storage without `fallocate`, a memory can still take the quota that a job's output needs |
+| fixed | [`truth-link-leaves-prefix`](truth-link-leaves-prefix.md) | A symlink to the directory that holds the mounts led out of the prefix |
+| fixed | [`operator-slow-save-undoes-later-save`](operator-slow-save-undoes-later-save.md) | A slow save undid a later one that was already confirmed |
+| fixed | [`leads-save-keeps-passing-denial`](leads-save-keeps-passing-denial.md) | A second of "Permission denied" replaced a good snapshot with one that lacked the packages |
+| fixed | [`leads-restore-overwrites-version`](leads-restore-overwrites-version.md) | `cp backup FILE` destroyed the current version |
+| fixed | [`clients-cancel-unmounts-under-ranks`](clients-cancel-unmounts-under-ranks.md) | At `scancel` the cache was unmounted under ranks that were saving their work |
+| fixed | [`neighbours-plan-deletes-through-link`](neighbours-plan-deletes-through-link.md) | `plan` deleted the user's files through a link at JOBFILE.started |
+| fixed | [`neighbours-memory-deletes-through-link`](neighbours-memory-deletes-through-link.md) | A launch deleted the user's files through a link under a memory's name |
+| fixed | [`operator-prune-removes-version-just-replaced`](operator-prune-removes-version-just-replaced.md) | `prune` removed a version that was current a moment ago |
+| fixed | [`neighbours-shared-tmpdir-sweeps-running-job`](neighbours-shared-tmpdir-sweeps-running-job.md) | With TMPDIR on shared storage, a launch removed another machine's running job |
+| fixed | [`neighbours-sweep-takes-own-directory`](neighbours-sweep-takes-own-directory.md) | A launch removed a /tmp/treecache-UID that the user had made |
+| fixed | [`operator-clear-removes-users-files`](operator-clear-removes-users-files.md) | `memory --clear` deleted the user's files that were named by an MD5 |
+| fixed | [`clients-report-erases-job-output`](clients-report-erases-job-output.md) | `--report /dev/stdout` erased all that a batch job had printed |
+| fixed | [`operator-memory-spends-quota`](operator-memory-spends-quota.md) | A memory took the user's quota, and the job could not write its results |
+| fixed | [`operator-failed-save-locks-out-group`](operator-failed-save-locks-out-group.md) | A failed `save --group` took the good snapshot from its group |
+| fixed | [`leads-prune-takes-live-draft`](leads-prune-takes-live-draft.md) | `prune` deleted the draft of a save that was still listing |
+| fixed | [`leads-stop-hides-lost-report`](leads-stop-hides-lost-report.md) | `stop` exited 0 when `--report` or `--record` could not be written |
+| fixed | [`report-written-through-link`](report-written-through-link.md) | `--report` and `--record` wrote through another user's link |
+| fixed | [`safety2-overlapping-save-drops-readers`](safety2-overlapping-save-drops-readers.md) | A save with no flag took a snapshot from the group that had just been given it |
+| fixed | [`safety2-prune-after-second-link-moves`](safety2-prune-after-second-link-moves.md) | `prune` removed a version that a second link had just left |
+| fixed | [`safety2-prune-takes-other-snapshot`](safety2-prune-takes-other-snapshot.md) | Pruning one snapshot deleted the only version of another |
+
+## 3. The root's proof lets wrong answers through
+
+| | case | bug |
+|---|---|---|
+| open | [`proof2-chmod-and-new-name-admitted`](proof2-chmod-and-new-name-admitted.md) | A directory that is opened by `chmod` after the start, and then gains a name, is served with its new mode |
+| open | [`proof2-rsync-beside-input-fails-job`](proof2-rsync-beside-input-fails-job.md) | `rsync -a` of one new file into a directory makes its old files `ESTALE` |
+| open | [`proof2-small-overwrite-served-empty`](proof2-small-overwrite-served-empty.md) | A file of up to 64 KB that was being overwritten was still served as empty |
+| fixed | [`truth-overwrite-served-empty`](truth-overwrite-served-empty.md) | A file that was being overwritten was served as empty |
+| fixed | [`truth-root-lacks-mount`](truth-root-lacks-mount.md) | If the first host lacked a mount, healthy hosts were told that its files did not exist |
+| fixed | [`recovery-root-without-mount`](recovery-root-without-mount-first.md) | One node that starts without its storage mount ruins the whole job once it is the root, and Python runs other code |
+| fixed | [`leads-job-keeps-passing-denial`](leads-job-keeps-passing-denial.md) | One second of "Permission denied" from storage lasted for the whole job |
+| fixed | [`leads-passing-denial-on-nfs`](leads-passing-denial-on-nfs.md) | An NFS server that lost the user's group for seconds denied them for the whole job |
+| fixed | [`truth-nfs3-listing-from-client-cache`](truth-nfs3-listing-from-client-cache.md) | On NFS 3 a stale listing in the client's cache made files "not found" |
+| fixed | [`truth-outage-becomes-missing`](truth-outage-becomes-missing.md) | A 2 s outage left a false "not found", or an empty listing, for the rest of the job |
+| fixed | [`truth-listing-older-than-files`](truth-listing-older-than-files.md) | Listings made at the launch were older than the job's instant |
+| fixed | [`leads-save-omits-new-top-file`](leads-save-omits-new-top-file.md) | A save left out a file that was added to the tree's top as it began |
+| fixed | [`truth-directory-mode-after-start`](truth-directory-mode-after-start.md) | A directory showed its mode from after the instant, and Python imported another package |
+| fixed | [`truth-swapped-directory-mixes`](truth-swapped-directory-mixes.md) | A large directory that was swapped by rename gave a mixture of both versions |
+| fixed | [`truth-clock-unread-behind-link`](truth-clock-unread-behind-link.md) | Storage's clock was not read behind a symlink, or on slow storage |
+| fixed | [`leads-failed-automount-lasts`](leads-failed-automount-lasts.md) | One failed automount made a project "not found" for the rest of the job |
+| fixed | [`leads-mount-made-mid-job`](leads-mount-made-mid-job.md) | A volume that was mounted over input during the job was served |
+| fixed | [`truth-writeback-fuse-mixes`](truth-writeback-fuse-mixes.md) | On FUSE storage with the write-back cache, a rewritten file was read as a mixture |
+| fixed | [`truth-unlisted-name-missing`](truth-unlisted-name-missing.md) | A directory that storage hides from listings, such as `.snapshot`, did not exist |
+| fixed | [`truth-new-directory-admitted`](truth-new-directory-admitted.md) | A new directory was served in place of the file that had its name |
+| fixed | [`truth-btrfs-snapshot-after-start`](truth-btrfs-snapshot-after-start.md) | A Btrfs snapshot that was made after the start passed for old |
+| fixed | [`reports-size-zero-with-content`](reports-size-zero-with-content.md) | A file whose size storage does not know was served empty |
+| fixed | [`proof2-acl-on-noexec-unreadable`](proof2-acl-on-noexec-unreadable.md) | A program that an ACL shared could not be read on a `noexec` mount |
+| fixed | [`proof2-brief-outage-becomes-missing`](proof2-brief-outage-becomes-missing.md) | A 50 ms remount behind the server still left a lasting "not found" |
+| fixed | [`proof2-failed-automount-named-share`](proof2-failed-automount-named-share.md) | A failed automount named `share` was still "not found" |
+| fixed | [`proof2-login-mount-disables-handover`](proof2-login-mount-disables-handover.md) | A mount that only the planner had delayed the launch, and stopped the root from ever handing over |
+| fixed | [`proof2-nfs4-acl-denial-fails-job`](proof2-nfs4-acl-denial-fails-job.md) | On NFS 4, a private directory with an ACL gave `EIO` in place of `EACCES` |
+| fixed | [`proof2-planner-lacks-mount`](proof2-planner-lacks-mount.md) | If the host that lacked a mount also planned the job, healthy hosts were told that its files did not exist |
+| fixed | [`proof2-preallocated-file-unreadable`](proof2-preallocated-file-unreadable.md) | A file with over 5 GB set aside could never be read |
+| fixed | [`proof2-union-swap-mixes`](proof2-union-swap-mixes.md) | On mergerfs, swapping the parent of a large directory still mixed two versions |
+| fixed | [`recovery-root-without-mount-first`](recovery-root-without-mount-first.md) | A first node without its storage mount ruined the whole job |
+
+## 4. Two things are taken for one
+
+| | case | bug |
+|---|---|---|
+| fixed | [`operator-unpack-gives-other-files-bytes`](operator-unpack-gives-other-files-bytes.md) | An unpacked snapshot gave one file's bytes for another |
+| fixed | [`reports-same-inode-number`](reports-same-inode-number.md) | Two files with one inode number and equal attributes gave the same bytes |
+| fixed | [`operator-memory-stale-on-exported-image`](operator-memory-stale-on-exported-image.md) | A memory served old bytes from a rebuilt image that was exported or under an overlay |
+| fixed | [`operator-memory-hides-new-file-in-union`](operator-memory-hides-new-file-in-union.md) | On a union file system a remembered listing hid new files from every later launch |
+| fixed | [`operator-resave-stale-on-image`](operator-resave-stale-on-image.md) | On an image, saving again kept old bytes, and `diff` said that all matched |
+| fixed | [`history-unpacked-order`](history-unpacked-order.md) | Nodes that unpacked a snapshot each listed a directory in their own order |
+| fixed | [`operator-site-snapshot-denies-licensed-user`](operator-site-snapshot-denies-licensed-user.md) | A snapshot denied users what only its saver could not read |
+| fixed | [`leads-snapshot-serves-unlistable-live`](leads-snapshot-serves-unlistable-live.md) | A snapshot served live files from a directory that its saver could not list |
+| fixed | [`operator-no-warning-for-nested-env`](operator-no-warning-for-nested-env.md) | `--snapshot` gave no warning of an install in an environment below the saved directory |
+| fixed | [`operator-install-hidden-by-attribute-cache`](operator-install-hidden-by-attribute-cache.md) | The client's attribute cache hid an install from the warning of `--snapshot` |
+| fixed | [`leads-lagging-clock-hides-install`](leads-lagging-clock-hides-install.md) | Where storage's clock lagged, an install soon after a save went unnoticed |
+| fixed | [`reports-unpack-grants-execute`](reports-unpack-grants-execute.md) | Unpacking let the user run what only its owner could |
+| fixed | [`stress-petabyte-wrap`](stress-petabyte-wrap.md) | A read at 4 PiB of a sparse file gave the bytes at offset 0 |
+| fixed | [`operator2-resave-launders-unsettled`](operator2-resave-launders-unsettled.md) | Saving again made a half-written file pass for settled |
+
+## 5. The prefix shows files that storage does not have
+
+| | case | bug |
+|---|---|---|
+| fixed | [`reports-starter-loses-output`](reports-starter-loses-output.md) | `python $(which tool)` lost the tool's output |
+| fixed | [`reports-sourced-script`](reports-sourced-script.md) | Sourcing an environment's script ended the caller |
+| fixed | [`reports-beside-a-script`](reports-beside-a-script.md) | What lay beside `which tool` was "not found" |
+| fixed | [`reports-starter-not-python`](reports-starter-not-python.md) | An environment's Perl, R and Ruby scripts broke when handed to their interpreter |
+| fixed | [`reports-execute-only`](reports-execute-only.md) | A program that can only be executed was passed over for another |
+| fixed | [`reports-relative-link-to-node`](reports-relative-link-to-node.md) | A relative symlink to the node's own disk failed, and a venv was skipped |
+| fixed | [`reports-link-above-root`](reports-link-above-root.md) | A symlink that climbs past `/` was a false "not found" |
+| fixed | [`clients2-driver-step-runs-old-package`](clients2-driver-step-runs-old-package.md) | After `pip install`, a step that `sys.executable` launched ran the old package |
+| fixed | [`clients2-nested-link-freezes-source`](clients2-nested-link-freezes-source.md) | With no flag, the user's source was frozen if its symlink lay deeper in site-packages |
+| fixed | [`clients2-new-env-runs-base-python`](clients2-new-env-runs-base-python.md) | A step in a new environment under conda's `envs` ran the base's Python |
+
+## 6. The cache is absent, or is another job's
+
+| | case | bug |
+|---|---|---|
+| fixed | [`clients-salloc-script-finds-no-input`](clients-salloc-script-finds-no-input.md) | Under salloc, a script found no input under the prefix, and exited 0 |
+| fixed | [`clients-late-host-bare-srun-finds-nothing`](clients-late-host-bare-srun-finds-nothing.md) | After `start`, a bare srun's rank on a late host found no input |
+| fixed | [`clients-dropped-ssh-unmounts-under-ranks`](clients-dropped-ssh-unmounts-under-ranks.md) | When the launcher's ssh dropped, the cache was unmounted under a rank that had set its title |
+| fixed | [`leads-down-node-reads-as-missing`](leads-down-node-reads-as-missing.md) | When a node's front died, a job with only input took its files for missing, and exited 0 |
+| fixed | [`leads-steps-end-lifeline`](leads-steps-end-lifeline.md) | After 1,000 steps with mounts of their own, the lifeline ended |
+| fixed | [`clients-exec-joins-earlier-job`](clients-exec-joins-earlier-job.md) | A job's ranks were served by an earlier job's nodes |
+| fixed | [`clients-job-shares-submitters-cache`](clients-job-shares-submitters-cache.md) | A submitted job used its submitter's cache |
+| fixed | [`clients-step-on-other-node-starts-new-cache`](clients-step-on-other-node-starts-new-cache.md) | A `run` on another of the job's nodes started a second cache |
+| fixed | [`clients-start-outlives-job`](clients-start-outlives-job.md) | A one-node job that failed before `stop` left its cache running |
+| fixed | [`review-chained-job-refused`](review-chained-job-refused.md) | A job that a rank had submitted could not start the cache |
+| fixed | [`steps2-hidepid-loses-shims`](steps2-hidepid-loses-shims.md) | With `hidepid`, a script in place lost its shims, and its ranks read live storage |
+
+## 7. The launcher changes the command
+
+| | case | bug |
+|---|---|---|
+| open | [`signals-that-go-keeps`](signals-that-go-keeps.md) | Some signals are not as they would be with no cache |
+| fixed | [`clients-late-host-drops-functions`](clients-late-host-drops-functions.md) | One late host changed every rank's environment |
+| fixed | [`clients-ctrl-c-script-goes-on`](clients-ctrl-c-script-goes-on.md) | After Ctrl-C a script went on to its next line |
+| fixed | [`clients-signal-delivered-twice`](clients-signal-delivered-twice.md) | The command got each of the scheduler's signals twice |
+| fixed | [`review-script-taken-for-launcher`](review-script-taken-for-launcher.md) | A word that was only named like a launcher had the wrapper put among the program's arguments |
+| fixed | [`clients-chdir-rewrites-other-option`](clients-chdir-rewrites-other-option.md) | `srun --chdir {treecache}$PWD` turned the same path in other options into "/" |
+| fixed | [`review-joined-chdir-runs-in-tmp`](review-joined-chdir-runs-in-tmp.md) | `srun -D{treecache}DIR` started the ranks in /tmp |
+| fixed | [`review-mpirun-path-ignored`](review-mpirun-path-ignored.md) | `mpirun --path DIR` ran another program under the cache |
+| fixed | [`review-shim-drops-users-path`](review-shim-drops-users-path.md) | The shim took the user's own `*-launcher/bin` off PATH |
+| fixed | [`clients-resubmitted-job-differs`](clients-resubmitted-job-differs.md) | A job that the command submitted had a changed variable, or lost the stable prefix |
+| fixed | [`review-nohup-run-dies`](review-nohup-run-dies.md) | Under nohup, a hang-up killed the command of `run` |
+| fixed | [`clients-late-host-breaks-exec-mark`](clients-late-host-breaks-exec-mark.md) | With one host down, `{treecache-exec}` failed on healthy hosts behind `ssh` |
+| fixed | [`clients-shim-needs-environment`](clients-shim-needs-environment.md) | `srun` in a script became treecache itself if the script passed on only part of its environment |
+| fixed | [`stress-long-path-e2big`](stress-long-path-e2big.md) | With a PATH of about 47 KB in the job's software, no rank started |
+| fixed | [`clients2-dotdot-runs-other-program`](clients2-dotdot-runs-other-program.md) | `SYMLINK/..` in a search path made ranks run another program |
+| fixed | [`clients2-script-gets-relative-name`](clients2-script-gets-relative-name.md) | `srun ./run.sh` gave the script a relative `$0` |
+| fixed | [`run-drops-signals`](run-drops-signals.md) | `run` dropped ALRM, URG and XCPU, and died of RTMIN |
+| fixed | [`srun-options-unknown`](srun-options-unknown.md) | The parser did not know some of `srun`'s options |
+
+## 8. Guessing, and errors that programs swallow
+
+| | case | bug |
+|---|---|---|
+| fixed | [`two-names`](two-names.md) | Two paths were one item |
+| fixed | [`site_snapshot_stale`](site_snapshot_stale.md) | A centre's snapshot ran stale code after an edit or a rollback |
+| fixed | [`skipped-input`](skipped-input.md) | A program swallowed `ESTALE`, and the job exited 0 |
+| fixed | [`list-order`](list-order.md) | A directory that was slow to list came in another order in a later launch |
+| fixed | [`own-module-output-frozen`](own-module-output-frozen.md) | A user's own source and output were frozen |
+| fixed | [`task-farm-module-purge-wrong-package`](task-farm-module-purge-wrong-package.md) | `module purge` left the module's package first |
+| fixed | [`reinstall-between-steps-runs-old-code`](reinstall-between-steps-runs-old-code.md) | A step ran what `pip` had replaced |
+| fixed | [`make-bakes-prefix-into-rpath`](make-bakes-prefix-into-rpath.md) | A step linked with the prefix |
+| fixed | [`compile-rpath`](compile-rpath.md) | A rank linked with the prefix |
+| fixed | [`abs-needed`](abs-needed.md) | One library was loaded twice, and freed twice |
+| fixed | [`dead_front_local`](dead_front_local.md) | When the front died, another module ran |
+| fixed | [`dead_front_script_dir`](dead_front_script_dir.md) | When the front died, a module beside the script was passed over |
+| fixed | [`no_descriptor_no_kill`](no_descriptor_no_kill.md) | A front with no descriptor left killed nobody, and another module ran |
+| fixed | [`few_descriptors`](few_descriptors.md) | Later steps' ranks were killed in silence |
+| fixed | [`innocent_killed`](innocent_killed.md) | Readers of data, and the user's own shell, were killed |
+| fixed | [`neighbour_job_killed`](neighbour_job_killed.md) | One job's end killed another's rank |
+| fixed | [`pytest-neighbour`](pytest-neighbour.md) | pytest was killed for looking beside the environment |
+| fixed | [`script-srun-console-script-uncached`](script-srun-console-script-uncached.md) | The launch said that a step was cached, and it was not |
+| fixed | [`mode-eval-uncaches-environment`](mode-eval-uncaches-environment.md) | A word in the command left the environment on storage |
+| fixed | [`gpu-wrapper-modules`](gpu-wrapper-modules.md) | The advice named 31 flags |
+| fixed | [`flat-rpath`](flat-rpath.md) | The advice named a flag that was given |
+| fixed | [`clients2-dead-mount-stop-exits-0`](clients2-dead-mount-stop-exits-0.md) | After `start`, a dead mount gave the script errors, and `stop` exited 0 |
+| fixed | [`clients2-dropped-ssh-loses-error`](clients2-dropped-ssh-loses-error.md) | After a dropped ssh, the error of a rank that was not wrapped was never fetched |
+| fixed | [`clients2-monitor-step-fails-good-job`](clients2-monitor-step-fails-good-job.md) | A monitor step that was left running failed a good job |
+| fixed | [`clients2-plain-errors-0-is-on`](clients2-plain-errors-0-is-on.md) | `TREECACHE_PLAIN_ERRORS=0` turned plain errors on |
+| fixed | [`clients2-ssh-worker-error-ignored`](clients2-ssh-worker-error-ignored.md) | The error of a worker that the job started by ssh did not fail the job |
+| fixed | [`clients2-title-loses-plain-errors`](clients2-title-loses-plain-errors.md) | A process that set its title lost `TREECACHE_PLAIN_ERRORS` |
+| fixed | [`core2-job-script-error-exits-0`](core2-job-script-error-exits-0.md) | After `start`, the job script's own errors did not fail the job while a step ran |
+| fixed | [`core2-mount-dead-between-steps`](core2-mount-dead-between-steps.md) | A mount that died between steps failed nothing |
+| fixed | [`core2-silent-host-error-exits-0`](core2-silent-host-error-exits-0.md) | An error was lost if its host's connection had fallen silent |
+| fixed | [`steps2-killed-monitor-fails-stop`](steps2-killed-monitor-fails-stop.md) | `stop` failed a good job for a monitor step that the script had just killed |
+
+## 9. With no fault, a job fails or floods storage
+
+| | case | bug |
+|---|---|---|
+| open | `stress-crowded-workdir` | A job that writes output in a crowded working directory is killed, and the remedy that it is told does nothing |
+| open | `review-recursive-directory-size` | Where a directory's size is that of its whole tree, output in the working directory kills the ranks |
+| open | `stress-flat-size-dir-eio` | Where directories report a small `st_size`, opening one file lists the whole directory first, and gives EIO if that is long |
+| open | [`stress-tiny-files-eio`](stress-tiny-files-eio.md) | Very many tiny files outgrow the cache's index, and give EIO in a later epoch |
+| open | [`stress-thread-limit-crash`](stress-thread-limit-crash.md) | When ranks come near `ulimit -u`, the cache process crashes again and again |
+| open | [`review-launch-changes-directory`](review-launch-changes-directory.md) | A launch changes a directory on storage, and so gives another job `ESTALE` |
+| fixed | [`recovery-long-hold`](recovery-long-hold.md) | `run` gave up on a hold for input that was making progress |
+| fixed | [`history-full-cache-spins`](history-full-cache-spins.md) | A full cache of small files spun in compaction until its process was killed |
+| fixed | [`stress-sweep-crawls-tree`](stress-sweep-crawls-tree.md) | Reading a directory's only file made the cache crawl the whole tree below it |
+| fixed | [`stress-sample-dirs-oom`](stress-sample-dirs-oom.md) | With one directory for each sample, the cache listed the whole data set and was killed for memory |
+| fixed | [`stress-two-huge-dirs`](stress-two-huge-dirs.md) | Reading from two huge directories in turn fell to 3 opens a second |
+| fixed | [`review-other-case-kills-front`](review-other-case-kills-front.md) | A panic in a guess ended the front, and the node's mount with it |
+| fixed | [`history-hold-skips-links`](history-hold-skips-links.md) | Input that is a directory of symlinks was neither held for nor preloaded |
+| fixed | [`history-preload-skips-snapshot`](history-preload-skips-snapshot.md) | `--preload` of a tree that a saved snapshot serves loaded nothing |
+| fixed | [`drifting_ranks`](drifting_ranks.md) | One pass over an input of 1.5 times the caches gave the slowest node `EIO` |
+| fixed | [`scattered_oversized`](scattered_oversized.md) | Reading each 32 KiB record of a large input once gave `EIO` |
+| fixed | [`history-forgotten-inodes-refetch`](history-forgotten-inodes-refetch.md) | Once the kernel had dropped a file's inode, random reads of input that fits spent its fetches |
+| fixed | [`stress-ulimit-v-f`](stress-ulimit-v-f.md) | No job started under `ulimit -v` below about 7 GB, or `ulimit -f` below 4 GiB |
+| fixed | [`operator-diff-disables-site-snapshot`](operator-diff-disables-site-snapshot.md) | `snapshot diff` changed the tree that it checked |
+| fixed | [`review-open-files-block-removal`](review-open-files-block-removal.md) | The root kept storage's files open, so a job could not remove input that it had finished with |
+| fixed | [`reports-listed-but-missing`](reports-listed-but-missing.md) | A name that was listed but missing was asked for about 45 times |
+| fixed | [`reports-short-reads-from-storage`](reports-short-reads-from-storage.md) | Short reads from healthy storage gave `EIO` |
+| fixed | [`leads-renumbered-inodes`](leads-renumbered-inodes.md) | On FUSE storage that renumbers forgotten inodes, unchanged files gave `EIO` |
+| fixed | [`operator2-replay-spends-fetches`](operator2-replay-spends-fetches.md) | A job that worked in its first launch got `EIO` in its second |
+| fixed | [`operator2-second-launch-wedges`](operator2-second-launch-wedges.md) | A root whose cache was full of small files could deadlock, and ranks got `EIO` with no fault |
+
+## 10. A fault elsewhere gives a hang, a fourth fetch or an error
+
+| | case | bug |
+|---|---|---|
+| open | `recovery-lost-replies` | Storage serves one file 11 to 21 times when its replies to the root are lost |
+| open | `scale-suspend-kills-ranks` | A job that is suspended for over 25 s with a call in flight has its ranks killed the moment that it is resumed |
+| open | [`recovery-slow-storage-path`](recovery-slow-storage-path.md) | A root whose own path to storage crawls keeps the lead |
+| open | [`leads-root-fails-some-files`](leads-root-fails-some-files.md) | A root whose client fails one file keeps the lead |
+| open | `leads-hung-storage-blocks-other` | One hung file system gives EIO for files on another, which is well |
+| open | `leads-bad-directory-refuses-job` | One directory that gives EIO in `--path` input refuses a large job that never reads it |
+| open | `recovery-slow-root-link` | A slow link on the root gives healthy nodes `EIO`: in a job of 3 the root seldom steps back |
+| open | [`recovery-slow-keeper`](recovery-slow-keeper.md) | One keeper with a slow link gives other nodes `EIO` in the second epoch |
+| open | [`recovery-one-dead-link`](recovery-one-dead-link.md) | One dead link between the head of a stripe and the root gives that node `EIO` |
+| fixed | [`review-log-on-stalled-storage`](review-log-on-stalled-storage.md) | A read hung for as long as storage stalled, if the job's standard error was a file there |
+| fixed | [`review-log-blocks-handover`](review-log-blocks-handover.md) | A root whose mount hung never handed over, if its log was on that mount |
+| fixed | [`scale-silent-rack-stalls-root`](scale-silent-rack-stalls-root.md) | When a rack went silent, the root stopped fetching for seconds at a time |
+| fixed | [`scale-one-dead-node-third-pass`](scale-one-dead-node-third-pass.md) | One dead node made the third pass over a large input fail on every other node |
+| fixed | [`late_hung_front`](late_hung_front.md) | A read that had waited 20 s when its front hung ended at 36 s |
+| fixed | [`one_flaky_node`](one_flaky_node.md) | One node of eight rebooted four times, and files gave `EIO` for good |
+| fixed | [`campaign`](campaign.md) | Files gave `EIO` for good while roots were struck |
+| fixed | [`full_shm`](full_shm.md) | A second with `/dev/shm` full spent a listing's three fetches |
+| fixed | [`killed_cache_stalled_disk`](killed_cache_stalled_disk.md) | The front stayed on the link of a cache process that a stalled disk kept from ending |
+| fixed | [`one-bad-node`](one-bad-node.md) | One full `/tmp` of eight stopped the start under Slurm |
+| fixed | [`recovery-root-without-mount`](recovery-root-without-mount-first.md) | One node that starts without its storage mount ruins the whole job once it is the root, and Python runs other code |
+| fixed | [`recovery-remounted-root`](recovery-remounted-root.md) | After the root's hung mount was replaced, every node got `EIO` |
+| fixed | [`recovery-standbys-without-storage`](recovery-standbys-without-storage.md) | The root handed over only to its two standbys, so three failed mounts stopped a job of any size |
+| fixed | [`recovery-half-down-handover`](recovery-half-down-handover.md) | With half of the nodes down, a short hang of the root's mount left the job with no root for good |
+| fixed | [`recovery-no-port-stale-root`](recovery-no-port-stale-root.md) | A node that could not be dialled never heard of a new root |
+| fixed | [`recovery-quick-restart`](recovery-quick-restart.md) | A node that was restarted at once lost its port to its own dying cache process |
+| fixed | [`recovery-ready-before-admitted`](recovery-ready-before-admitted.md) | A rebooted node said `ready` before it could vote, so a rolling restart ended the job |
+| fixed | [`clients2-one-seed-stops-start`](clients2-one-seed-stops-start.md) | One bad host of three stopped the start, if it was the first |
+| fixed | [`clients2-untried-network-is-chosen`](clients2-untried-network-is-chosen.md) | The launch chose a fast network that a slow seed had never tried |
+| fixed | [`core2-dead-disk-still-counted`](core2-dead-disk-still-counted.md) | Copies that a node had lost with its disk were never made again |
+| fixed | [`core2-short-copies-never-mended`](core2-short-copies-never-mended.md) | Items that missed their second copy while links were uneven never got it |
+| fixed | [`operator2-own-snapshot-taken-for-memory`](operator2-own-snapshot-taken-for-memory.md) | A job's own snapshot was refused for good after a short stall, if it was also a centre's |
+| fixed | [`operator2-stalled-memory-blocks-root`](operator2-stalled-memory-blocks-root.md) | A stalled home stopped the root from fetching any software, once one node had ended |
+| fixed | [`operator2-trace-walks-excluded`](operator2-trace-walks-excluded.md) | Following a trace, every node asked storage about a directory that had since been excluded |
+
+## 11. Smaller broken promises
+
+| | case | bug |
+|---|---|---|
+| fixed | [`operator-snapshot-of-purged-tree`](operator-snapshot-of-purged-tree.md) | A snapshot could not be used once its tree's parent was gone too |
+| fixed | [`operator-memories-outgrow-their-size`](operator-memories-outgrow-their-size.md) | Jobs that started together took memories past `TREECACHE_MEMORY_SIZE` |
+| fixed | [`leads-clear-fails-under-jobs`](leads-clear-fails-under-jobs.md) | `memory --clear` failed while jobs ran |
+| fixed | [`operator-nohup-save-dies`](operator-nohup-save-dies.md) | A save under `nohup` was given up at logout |
+| fixed | [`clients-localhost-in-host-file`](clients-localhost-in-host-file.md) | A host file with "localhost" and other machines waited out the timeout |
+| fixed | [`review-log-level-not-passed`](review-log-level-not-passed.md) | `TREECACHE_LOG` did nothing in a job of several hosts |
+| fixed | [`reports-overlay-hides-device`](reports-overlay-hides-device.md) | A whiteout device in a snapshot was listed but not found |
+| fixed | [`clients2-relay-takes-nodes-port`](clients2-relay-takes-nodes-port.md) | The relay took a port that the host file gave a node |
+| fixed | [`host-lines-and-bare-seconds`](host-lines-and-bare-seconds.md) | Grid Engine's host lines and `--deadline 60` were refused, and `n01-04` was silently one host |
+| fixed | [`killed-run-leaves-news`](killed-run-leaves-news.md) | A killed `run` left a directory of news that nobody would ask for |
+| fixed | [`plan-takes-tiny-cache`](plan-takes-tiny-cache.md) | `plan --cache-memory 1MiB` wrote a job that nodes refuse |
+| fixed | [`save-reads-endless-order`](save-reads-endless-order.md) | `snapshot save --order /dev/zero` read without bound |
+
+## 12. Limits that the documents admit
+
+| | case | bug |
+|---|---|---|
+| open | `inplace_outage_other_code` | Half a second of errors above a tree in place runs other code, and the job can exit 0 |
+| open | `inplace_swap_race` | A tree in place is swapped, and ranks read its new bytes before they are killed |
+| open | [`mixed_versions`](mixed_versions.md) | Stores to pages that were dirty before the launch give a mixture |
+| open | [`worker_outlives_node`](worker_outlives_node.md) | A rank's worker runs other code once all of its node's processes are killed |
+| open | `short_read` | A read that fails part-way is short, with no error |
+| open | `frozen_node` | Ranks hang while all of their node's cache processes are frozen. Untried: a watchdog that lives in the ranks' own step, and FUSE's request timeout in new kernels |
+| open | `saved-path` | A script that a job installs names the prefix, and cannot start later |
+| open | `two-copies` | A library that is opened by both of its paths is loaded twice |
+| open | `userns` | In a user namespace `chgrp` fails. Copies silently lose their group |
+| open | `uncached-python-beside-job-kills-ranks` | A `__pycache__` made outside the job kills it |
+| open | `new-conda-env-kills-running-job` | So does `conda create`, by adding hard links |
+| open | `lmdb-reader` | Another reader's lock file fails a reader of LMDB |
+| open | `epochs-over-large-input-fail` | A fourth pass over input that outgrows the caches fails. Promise 2 demands that |
+| open | `mpiio` | MPI-IO cannot make its side files beside input. Promise 5 demands that |
+
+## 13. Suspected, or known only from the journal
+
+| | case | bug |
+|---|---|---|
+| fixed | [`changed-warning-ignores-clock`](changed-warning-ignores-clock.md) | The warning that a cached file had changed ignored storage's clock |
+| fixed | [`memory-test-spans-a-rest`](memory-test-spans-a-rest.md) | A test of damaged memories failed now and then on a busy machine |
+| fixed | [`memory2-dotdot-skips-snapshot-owner`](memory2-dotdot-skips-snapshot-owner.md) | A snapshot named with `..` skipped the check of who had made it |
+| fixed | [`memory2-no-warning-by-shebang`](memory2-no-warning-by-shebang.md) | `--snapshot` gave no warning of an install in an environment that a script leads to |
+| fixed | [`memory2-snapshot-fallback-lost`](memory2-snapshot-fallback-lost.md) | A snapshot that outgrew the caches gave `EIO` for unchanged files on an image or whole-second storage |
+| fixed | [`save-inherits-from-stranger`](save-inherits-from-stranger.md) | A save took its readers from whatever snapshot its name led to |
+| fixed | [`save-keeps-overwritten-file-empty`](save-keeps-overwritten-file-empty.md) | A file that was being overwritten was saved as empty |
+| fixed | [`summary-test-spans-an-election`](summary-test-spans-an-election.md) | A test compared two surveys of a job across an election |
+
+## 14. Found since 4be865c, and still open
+
+| | case | bug |
+|---|---|---|
+| open | `steps2-local-disk-denial-exits-0` | The cache denies a path on a node's own disk, the ranks find no input, and the job exits 0 |
+| open | `launch2-term-then-step-loses-error` | After a job-wide SIGTERM, steps go on using the cache of `start`, and their errors no longer fail them |
+| open | `launch2-killed-run-leaves-command` | SIGKILL to `run` reaches the command as SIGTERM, so one that catches that runs on |
+| open | `launch2-ctrl-c-in-cleanup-is-lost` | Ctrl-C while `run` cleans up is lost, and the script goes on |
