@@ -98,7 +98,7 @@ func LeaveShims() (command []string, c Cache, wraps bool) {
 		wraps = json.Unmarshal(text, &note) == nil
 	}
 	c, command = note.Cache, append([]string{name}, os.Args[1:]...)
-	if os.Args[0] != name { // its caller has found it earlier, on a PATH that it may not have passed on
+	if !slices.ContainsFunc(filepath.SplitList(os.Getenv("PATH")), shimDir.MatchString) { // its caller has found it on a PATH that it has not passed on
 		command[0] = cmp.Or(note.Real[name], name)
 	}
 	dropFromPath(shimDir.MatchString)
@@ -106,6 +106,10 @@ func LeaveShims() (command []string, c Cache, wraps bool) {
 		return leaveJob(cmp.Or(c.Prefix, os.Getenv(job.PrefixVariable)), command), c, false
 	}
 	now := schedulersJob()
+	namesJob := func(word string) bool { return strings.HasPrefix(word, "--jobid") }
+	if name == "srun" && c.Job != "" && now == "" && !slices.ContainsFunc(command, namesJob) { // it makes a new job
+		return leaveJob(c.Prefix, command), c, false
+	}
 	return command, c, wraps && (c.Job == "" || now == "" || now == c.Job)
 }
 

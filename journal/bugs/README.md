@@ -122,6 +122,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
+| open | [`launch2-link-chain-false-answer`](launch2-link-chain-false-answer.md) | A chain of symlinks that storage resolves gives `EACCES` or `ENOENT` by the prefix |
+| open | [`shim-hides-real-launcher`](shim-hides-real-launcher.md) | In a script, a search of `PATH` for a launcher finds the shim, and not the real file |
 | fixed | [`reports-starter-loses-output`](reports-starter-loses-output.md) | `python $(which tool)` lost the tool's output |
 | fixed | [`reports-sourced-script`](reports-sourced-script.md) | Sourcing an environment's script ended the caller |
 | fixed | [`reports-beside-a-script`](reports-beside-a-script.md) | What lay beside `which tool` was "not found" |
@@ -137,6 +139,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
+| open | [`steps2-salloc-search-path-fails`](steps2-salloc-search-path-fails.md) | Under `salloc`, `{treecache}` in a search path stops or fails a good job |
 | fixed | [`clients-salloc-script-finds-no-input`](clients-salloc-script-finds-no-input.md) | Under salloc, a script found no input under the prefix, and exited 0 |
 | fixed | [`clients-late-host-bare-srun-finds-nothing`](clients-late-host-bare-srun-finds-nothing.md) | After `start`, a bare srun's rank on a late host found no input |
 | fixed | [`clients-dropped-ssh-unmounts-under-ranks`](clients-dropped-ssh-unmounts-under-ranks.md) | When the launcher's ssh dropped, the cache was unmounted under a rank that had set its title |
@@ -169,6 +172,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`stress-long-path-e2big`](stress-long-path-e2big.md) | With a PATH of about 47 KB in the job's software, no rank started |
 | fixed | [`clients2-dotdot-runs-other-program`](clients2-dotdot-runs-other-program.md) | `SYMLINK/..` in a search path made ranks run another program |
 | fixed | [`clients2-script-gets-relative-name`](clients2-script-gets-relative-name.md) | `srun ./run.sh` gave the script a relative `$0` |
+| fixed | [`launch2-new-job-by-srun-is-wrapped`](launch2-new-job-by-srun-is-wrapped.md) | An `srun` that made a new job had its ranks wrapped, and they could not start |
+| fixed | [`launch2-shim-runs-unloaded-launcher`](launch2-shim-runs-unloaded-launcher.md) | `$(command -v mpirun)` ran the MPI that the script had unloaded |
 | fixed | [`run-drops-signals`](run-drops-signals.md) | `run` dropped ALRM, URG and XCPU, and died of RTMIN |
 | fixed | [`srun-options-unknown`](srun-options-unknown.md) | The parser did not know some of `srun`'s options |
 
@@ -333,3 +338,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | `launch2-term-then-step-loses-error` | After a job-wide SIGTERM, steps go on using the cache of `start`, and their errors no longer fail them |
 | open | `launch2-killed-run-leaves-command` | SIGKILL to `run` reaches the command as SIGTERM, so one that catches that runs on |
 | open | `launch2-ctrl-c-in-cleanup-is-lost` | Ctrl-C while `run` cleans up is lost, and the script goes on |
+| open | `steps2-driver-rank-absent-cache` | A driver rank's own srun, on a host with no cache, is told that the input does not exist, and the job exits 0 |
+| open | `launch2-srun-from-prefix-runs-in-tmp` | A step whose working directory is under the prefix runs in /tmp, finds no input and exits 0, unless its program is wrapped directly |
+| open | `launch2-mpirun-script-gets-relative-name` | `mpirun run.sh` gives the script an absolute `$0`, and under the cache a relative one |
+| open | `steps2-link-climbs-after-link` | A symlink that passes through another and then climbs past / is still a false "not found" |
+| open | `launch2-preload-stops-job` | With an LD_PRELOAD that needs LD_LIBRARY_PATH, a one-node job cannot start, and one host down stops every rank |

@@ -1,5 +1,5 @@
 # `TREECACHE_PLAIN_ERRORS=0` turned plain errors on
-Case: `clients2-plain-errors-0-is-on`. Section: 8. Status: fixed.
+Case: `clients2-plain-errors-0-is-on`, and `core2-plain-errors-0`. Section: 8. Status: fixed.
 
 **Found by** an independent tester (a model) of clients and launchers.
 
