@@ -256,6 +256,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | `recovery-slow-root-link` | A slow link on the root gives healthy nodes `EIO`: in a job of 3 the root seldom steps back |
 | open | [`recovery-slow-keeper`](recovery-slow-keeper.md) | One keeper with a slow link gives other nodes `EIO` in the second epoch |
 | open | [`recovery-one-dead-link`](recovery-one-dead-link.md) | One dead link between the head of a stripe and the root gives that node `EIO` |
+| open | [`core2-short-copies-never-mended`](core2-short-copies-never-mended.md) | Items that missed their second copy while links were uneven never got it |
 | fixed | [`review-log-on-stalled-storage`](review-log-on-stalled-storage.md) | A read hung for as long as storage stalled, if the job's standard error was a file there |
 | fixed | [`review-log-blocks-handover`](review-log-blocks-handover.md) | A root whose mount hung never handed over, if its log was on that mount |
 | fixed | [`scale-silent-rack-stalls-root`](scale-silent-rack-stalls-root.md) | When a rack went silent, the root stopped fetching for seconds at a time |
@@ -276,7 +277,6 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients2-one-seed-stops-start`](clients2-one-seed-stops-start.md) | One bad host of three stopped the start, if it was the first |
 | fixed | [`clients2-untried-network-is-chosen`](clients2-untried-network-is-chosen.md) | The launch chose a fast network that a slow seed had never tried |
 | fixed | [`core2-dead-disk-still-counted`](core2-dead-disk-still-counted.md) | Copies that a node had lost with its disk were never made again |
-| fixed | [`core2-short-copies-never-mended`](core2-short-copies-never-mended.md) | Items that missed their second copy while links were uneven never got it |
 | fixed | [`operator2-own-snapshot-taken-for-memory`](operator2-own-snapshot-taken-for-memory.md) | A job's own snapshot was refused for good after a short stall, if it was also a centre's |
 | fixed | [`operator2-stalled-memory-blocks-root`](operator2-stalled-memory-blocks-root.md) | A stalled home stopped the root from fetching any software, once one node had ended |
 | fixed | [`operator2-trace-walks-excluded`](operator2-trace-walks-excluded.md) | Following a trace, every node asked storage about a directory that had since been excluded |

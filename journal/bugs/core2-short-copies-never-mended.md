@@ -1,5 +1,5 @@
 # Items that missed their second copy while links were uneven never got it
-Case: `core2-short-copies-never-mended`. Section: 10. Status: fixed.
+Case: `core2-short-copies-never-mended`. Section: 10. Status: open.
 
 **Found by** an independent tester (a model) of the core.
 
@@ -13,3 +13,6 @@ was forced out by another's first, nobody was told.
 **Test.** `TestCopiesThatSlowNodesDeclinedAreMadeOnceTheyAreWellAgain`, seen to fail without either half.
 
 **Tried and wrong.** With the first half alone the default setting passed, and `--max-fetches 1` still lost 4 files of 32.
+
+**Still open.** The case then passed four times, and failed once at 3ed7996: 4 of 32 files were fetched again, with no error. A lead, untried: only a node that already holds a copy notes a decline.
+An item whose earlier keepers all declined, before it had a holder, is short and is never noted.
