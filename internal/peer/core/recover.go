@@ -24,14 +24,17 @@ func (n *Node) Recover(key item.Key, terms keep.Terms, done func(found bool)) {
 
 // recover asks an item's keepers for it, and then the nodes that others names.
 func (n *Node) recover(key item.Key, terms keep.Terms, others func(look func([]topology.Node)), done func(found bool)) {
-	id := n.Topology.ID(key)
-	n.Router.Find(id, n.Topology.Keepers(id), protocol.Demand, func(found bool) {
+	id, find := n.Topology.ID(key), n.Router.Find
+	if terms.Stake == protocol.Irreplaceable {
+		find = n.Router.FindLast
+	}
+	find(id, n.Topology.Keepers(id), protocol.Demand, func(found bool) {
 		if found {
 			done(true)
 			return
 		}
 		others(func(nodes []topology.Node) {
-			n.Router.Find(id, nodes, protocol.Demand, func(found bool) {
+			find(id, nodes, protocol.Demand, func(found bool) {
 				if found {
 					n.Keeper.Entrust(key, n.Cache.Size(id), terms, func() {})
 				}

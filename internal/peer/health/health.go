@@ -144,6 +144,9 @@ func (m *Monitor) Doubts(node topology.Node) bool {
 	return m.peers[node] != nil && m.peers[node].verdict != Up
 }
 
+// Shuns reports whether a peer is known to be of little use, though it may be up.
+func (m *Monitor) Shuns(node topology.Node) bool { return m.now < m.peer(node).shunnedUntil }
+
 // Congested reports whether round trips to a peer were long when it was last waited for.
 func (m *Monitor) Congested(node topology.Node) bool { return m.peer(node).roundTrip > 0 }
 

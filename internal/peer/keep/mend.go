@@ -89,6 +89,7 @@ func (k *Keeper) noteShort(id item.ID, short bool) {
 	case short:
 		if queue.Push(id, c); !was {
 			m.retries = retryPatrols
+			k.noteDeclined(id) // as the keepers before this one may have, when no holder could note it
 		}
 	case was: // so there may be room for others
 		queue.Delete(id)

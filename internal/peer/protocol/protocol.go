@@ -108,17 +108,19 @@ type Want struct {
 	Direct bool
 	// Load is how many bytes the asker would have to send before it could relay the item.
 	Load int
+	// Detour says that the asker cannot reach the root, and has the receiver ask it directly.
+	Detour bool
 }
 
 // Encode returns the message's body.
 func (m Want) Encode() []byte {
-	return m.Key.Append(nil).Uint(uint64(m.Need)).Bool(m.Repeat).Bool(m.Searched).Bool(m.Direct).Uint(uint64(m.Load))
+	return m.Key.Append(nil).Uint(uint64(m.Need)).Bool(m.Repeat).Bool(m.Searched).Bool(m.Direct).Uint(uint64(m.Load)).Bool(m.Detour)
 }
 
 // ReadWant decodes a body.
 func ReadWant(body []byte) (Want, error) {
 	r := wire.NewReader(body)
-	return Want{item.ReadKey(r), Need(r.Below(needs)), r.Bool(), r.Bool(), r.Bool(), r.Below(math.MaxInt)}, r.Close()
+	return Want{item.ReadKey(r), Need(r.Below(needs)), r.Bool(), r.Bool(), r.Bool(), r.Below(math.MaxInt), r.Bool()}, r.Close()
 }
 
 // Peek asks for an item only if it is cached.

@@ -112,6 +112,8 @@ type flight struct {
 	loaded, searched, relayed bool
 	// fewWant says that few nodes are thought to want the item.
 	fewWant bool
+	// forDetour says that an asker cannot reach the root.
+	forDetour bool
 	// parent has been asked, and hedge too if it was late.
 	parent, hedge topology.Node
 	// doubtAt is when another source is worth trying.
@@ -216,6 +218,9 @@ func (r *Router) Want(from topology.Node, w protocol.Want) {
 		r.hurry(f, w.Need)
 	default:
 		r.serve(a, w.Key, id)
+	}
+	if w.Detour {
+		r.takeDetour(id)
 	}
 }
 
@@ -482,11 +487,14 @@ func (r *Router) Tick() {
 		switch r.dismissBorrowers(f); f.stage {
 		case unsent:
 			r.advance(f)
+		case queued:
+			r.straighten(f)
 		case asked:
 			r.Health.Expect(f.parent)
 			if f.need&protocol.Demand != 0 && now >= f.doubtAt {
 				r.sendHedge(f)
 			}
+			r.straighten(f)
 		default:
 		}
 	}

@@ -27,9 +27,11 @@ type search struct {
 	unwell int
 	// hedged says that two nodes are asked at a time, in case one has a crawling link.
 	hedged bool
+	// patient says that the item can be had by no other means.
+	patient bool
 	// doubtAt is when it is worth hedging, or if that has been done, abandoning.
-	doubtAt health.Beats
-	done    []func(found bool)
+	began, doubtAt health.Beats
+	done           []func(found bool)
 }
 
 // Find brings an item into memory from the first of nodes that has it.
@@ -37,10 +39,18 @@ func (r *Router) Find(id item.ID, nodes []topology.Node, need protocol.Need, don
 	r.find(protocol.Peek{ID: id, Need: need}, smallItem, topology.None, nodes, done)
 }
 
+// FindLast is Find for an item that cannot be fetched again, and so is worth waiting for on a slow link.
+func (r *Router) FindLast(id item.ID, nodes []topology.Node, need protocol.Need, done func(found bool)) {
+	r.Find(id, nodes, need, done)
+	if s := r.searches.Get(id); s != nil {
+		s.patient = true
+	}
+}
+
 func (r *Router) find(peek protocol.Peek, weight int, proxy topology.Node, nodes []topology.Node, done func(found bool)) {
 	s := r.searches.Get(peek.ID)
 	if s == nil {
-		s = &search{peek: peek, weight: weight, proxy: proxy, doubtAt: r.Health.Now() + health.Doubt}
+		s = &search{peek: peek, weight: weight, proxy: proxy, began: r.Health.Now(), doubtAt: r.Health.Now() + health.Doubt}
 		r.searches.Push(peek.ID, s)
 		nodes = append([]topology.Node{proxy}, nodes...)
 	} else {
@@ -142,9 +152,21 @@ func (r *Router) rethink(s *search, node topology.Node, lost bool) {
 	}
 }
 
+// isInVain reports whether a rank has waited for nodes that are all known to be slow. That is
+// no overload, so it takes nothing from the budget to seek the item by other means.
+func (r *Router) isInVain(s *search) bool {
+	mayBeQuick := func(node topology.Node) bool { return !r.Health.Shuns(node) }
+	return s.peek.Need&protocol.Demand != 0 && !s.patient && r.Health.Now() >= s.began+health.Doubt &&
+		len(s.todo) == 0 && !slices.ContainsFunc(s.pending, mayBeQuick)
+}
+
 func (r *Router) tickSearch(s *search) {
 	for _, node := range s.pending {
 		r.Health.Expect(node)
+	}
+	if r.isInVain(s) {
+		r.conclude(s, false)
+		return
 	}
 	second := r.Self // if there is none, the item is sought by other means
 	if len(s.todo) > 0 {

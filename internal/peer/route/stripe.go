@@ -52,7 +52,12 @@ type race struct {
 // enqueue has a flight ask the best parent, when there is one and the window allows.
 func (r *Router) enqueue(f *flight) {
 	s := f.stripe
-	if f.stage == asked {
+	if r.skipsTree(f) {
+		r.release(f)
+		r.ask(f, r.lead.Root)
+		return
+	}
+	if f.stage == asked && s.line.Started(f.id) {
 		if parent := r.upstream(s); parent != topology.None {
 			r.ask(f, parent)
 			return
@@ -85,7 +90,10 @@ func (r *Router) pumpAll() {
 }
 
 func (r *Router) ask(f *flight, parent topology.Node) {
-	want := protocol.Want{Key: f.key, Need: f.need, Repeat: parent == f.parent, Searched: f.searched && f.need != protocol.Keeping, Direct: f.relayed, Load: r.load(f.key)}
+	want := protocol.Want{Key: f.key, Need: f.need, Repeat: parent == f.parent, Searched: f.searched && f.need != protocol.Keeping, Direct: f.relayed || f.forDetour, Load: r.load(f.key)}
+	if r.isDetour(f.stripe, parent) {
+		want.Detour, want.Direct = true, true
+	}
 	f.stage, f.parent, f.doubtAt = asked, parent, r.Health.Now()+health.Doubt
 	r.Health.Expect(parent)
 	r.Network.Ask(parent, protocol.OpWant, want.Encode())
@@ -137,6 +145,9 @@ func (r *Router) sources(s *stripe) []topology.Node {
 	}
 	nearTop := len(s.parents) <= r.Topology.FanOut()
 	if root := r.lead.Root; root != topology.None && root != r.Self && (nearTop || s.orphaned > desperateAfter) {
+		if nearTop {
+			return slices.Concat(s.parents, []topology.Node{root}, r.detours())
+		}
 		return append(slices.Clip(s.parents), root)
 	}
 	return s.parents
@@ -156,7 +167,7 @@ func (r *Router) sendHedge(f *flight) {
 		f.hedge = other
 		r.hedges.spend(weight(f.key))
 		r.Health.Expect(f.hedge)
-		r.Network.Ask(f.hedge, protocol.OpWant, protocol.Want{Key: f.key, Need: protocol.Demand, Searched: true, Direct: true}.Encode())
+		r.Network.Ask(f.hedge, protocol.OpWant, protocol.Want{Key: f.key, Need: protocol.Demand, Searched: true, Direct: true, Detour: r.isDetour(s, other)}.Encode())
 	}
 }
 
@@ -190,6 +201,9 @@ func (r *Router) tickStripe(s *stripe) {
 	}
 	s.orphaned++ // until a parent is found up
 	parent := r.upstream(s)
+	if r.isDetour(s, parent) && r.Health.Now() > s.deliveredAt+health.Doubt {
+		parent = topology.None // it seems to have no root either
+	}
 	if r.pump(s); parent != topology.None && r.Health.Verdict(parent) == health.Up {
 		s.stranded = 0
 		return

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/topology"
 )
 
 // Meanwhile the others fill up, and nothing tells them when it is over.
@@ -28,5 +30,26 @@ func TestCopiesThatSlowNodesDeclinedAreMadeOnceTheyAreWellAgain(t *testing.T) {
 		w.reboot(time.Second, w.all[4])
 		w.readAgain(input)
 		require.Zero(t, w.refetches(), "seed %d", seed)
+	}
+}
+
+// The last keeper is not there to see the others decline.
+func TestItemsThatOnlyTheirLastKeeperTookGetTheirSecondCopies(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 32, cache: 64 * MiB})
+	taker := w.all[31]
+	input := slices.DeleteFunc(w.files("input", 1024, item.ChunkSize), func(key item.Key) bool {
+		keepers := w.topology.Keepers(salt.ID(key))
+		passed := append(w.topology.Path(taker.self, w.topology.StripeOf(key)), w.leader.self) // who would take what they have already
+		return slices.IndexFunc(keepers, func(k topology.Node) bool { return slices.Contains(passed, k) }) != len(keepers)-1 || keepers[len(keepers)-1] != taker.self
+	})
+	require.Greater(t, len(input), 8)
+	for _, n := range w.all[:31] {
+		n.in(n.process, func() { n.core.Keeper.Decline(health.ShunFor) })
+	}
+	w.readAgain(input)
+	w.wait(3 * health.ShunFor.Duration())
+	for _, key := range input {
+		require.GreaterOrEqual(t, w.copies(key), 2)
 	}
 }

@@ -67,10 +67,14 @@ func (n *network) init() {
 	n.dialled, n.accepted = map[topology.Node]*connection{}, map[topology.Node]*connection{}
 }
 
+func (n *node) reaches(other *node) bool {
+	return n.side == other.side && n.parted != other && other.parted != n
+}
+
 // send has a packet come to one end, in order, when no cut is in the way.
 func (c *connection) send(to, size int, arrive func()) {
 	n := c.ends[to]
-	if n.side != c.ends[1-to].side {
+	if !n.reaches(c.ends[1-to]) {
 		n.held = append(n.held, func() { c.send(to, size, arrive) })
 		return
 	}
@@ -155,7 +159,7 @@ func (n *node) Dial(to topology.Node) {
 			c.close(1)
 		}
 	}
-	if other.side == n.side && (other.process == nil || n.deaf) {
+	if n.reaches(other) && (other.process == nil || n.deaf) {
 		n.later(2*n.latency, func() {
 			if fail(); n.view.Leader == to {
 				n.inLedger(func(l *ledger.Core) { l.Lost(n.now, to) })
@@ -163,7 +167,7 @@ func (n *node) Dial(to topology.Node) {
 		})
 		return
 	}
-	if n.later(dialLimit, fail); other.side != n.side {
+	if n.later(dialLimit, fail); !n.reaches(other) {
 		return
 	}
 	n.after(4*n.latency, func() {

@@ -156,11 +156,13 @@ type node struct {
 	// uplinkRate, unless it is 0, replaces linkRate for what it sends, and streamRate limits each connection.
 	uplinkRate, streamRate int
 	// side is the part of a cut network that it is in. A deaf node can be dialled, but can dial nobody.
-	side           int
-	deaf           bool
-	paused         bool
-	deferred       []func()
-	ranks          []*rank
+	side     int
+	deaf     bool
+	paused   bool
+	deferred []func()
+	ranks    []*rank
+	// parted, unless it is nil, is the one node to which its link is dead.
+	parted         *node
 	wakeUps, taken int64
 }
 
@@ -276,7 +278,7 @@ func (w *world) cut(nodes ...*node) {
 
 func (w *world) heal() {
 	for _, n := range w.all {
-		n.side = 0
+		n.side, n.parted = 0, nil
 	}
 	held := w.held
 	w.held = nil

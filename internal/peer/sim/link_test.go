@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/health"
+)
+
+func TestAHeadThatAloneCannotReachTheRootMakesADetour(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{3, 5, 64} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			w := start(t, setup{nodes: nodes})
+			root := w.leader
+			w.busiest().parted = root
+			w.readAll(w.files("stack", 300, 20*kB), readPattern{work: time.Millisecond})
+			w.finish()
+			require.Empty(t, w.errors)
+			require.Less(t, w.slowest, 5*time.Second)
+			require.Same(t, root, w.leader)
+			require.Zero(t, w.refetches())
+		})
+	}
+}
+
+// The head then waits for a member, who waits for the head.
+func TestADetourEndsWhenTheRootIsLostAndAnotherLeads(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 5})
+	root := w.leader
+	w.busiest().parted = root
+	w.readAll(w.files("stack", 300, 20*kB), readPattern{work: 20 * time.Millisecond}, root)
+	w.after(4*time.Second, root.pause)
+	w.finish()
+	require.Empty(t, w.errors)
+	require.Less(t, w.slowest, 5*time.Second)
+}
+
+func TestRanksDoNotWaitForTheOnlyCopyOnALinkThatIsKnownToCrawl(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 6, cache: 64 * MiB})
+	input, slow := w.files("input", 6*64*55/100, item.ChunkSize), w.all[5]
+	w.readAgain(input)
+	slow.linkRate = 100 * kB
+	var stepBack func()
+	stepBack = func() {
+		slow.in(slow.process, func() { slow.core.Keeper.Decline(health.ShunFor) })
+		for _, n := range w.all[:5] {
+			n.in(n.process, func() { n.core.Health.Shun(slow.self) })
+		}
+		w.after(health.ShunFor.Duration(), stepBack)
+	}
+	stepBack()
+	const ranks = 40
+	for i := range ranks {
+		w.all[i%5].read(input[i*len(input)/ranks:(i+1)*len(input)/ranks], readPattern{})
+	}
+	w.finish()
+	t.Logf("slowest call %v, %d refetches", w.slowest, w.refetches())
+	require.Empty(t, w.errors)
+	require.Less(t, w.slowest, 10*time.Second)
+}
