@@ -45,20 +45,26 @@ func (n *node) checkMount(point string) bool {
 	}
 }
 
+// awaitFetch reports true once this node has a fetch under way, of which began is told, or false once it stops.
+func (n *node) awaitFetch(began <-chan struct{}) bool {
+	for busy := false; n.ctx.Err() == nil; {
+		if n.do(func() { busy = len(n.interrupts) > 0 }); busy {
+			return true
+		}
+		select {
+		case <-began:
+		case <-n.ctx.Done():
+		}
+	}
+	return false
+}
+
 // watchStorage checks the mounts that the root's fetches are stuck on, until the node stops.
 func (n *node) watchStorage() {
 	const sample = 64
-	for n.ctx.Err() == nil {
+	for n.awaitFetch(n.fetchBegan) {
 		var before, after []item.Key
-		idle := true
-		n.do(func() { before, idle = n.core.Router.Demanded(sample), len(n.interrupts) == 0 })
-		if idle {
-			select {
-			case <-n.fetchBegan:
-			case <-n.ctx.Done():
-			}
-			continue
-		}
+		n.do(func() { before = n.core.Router.Demanded(sample) })
 		time.Sleep(stuckAfter)
 		n.do(func() { after = n.core.Router.Demanded(sample) })
 		var paths []string
@@ -119,11 +125,12 @@ func (n *node) awaitMount(point string) {
 }
 
 // findHeir returns a voter whose mount at point answers, if this node is the root. Standbys go first.
-func (n *node) findHeir(point string) topology.Node {
+func (n *node) findHeir(point string, except ...topology.Node) topology.Node {
 	if !n.ledger.Leading() {
 		return topology.None
 	}
 	voters, standbys := n.ledger.Heirs(), n.otherMembers()
+	voters = slices.DeleteFunc(voters, func(v topology.Node) bool { return slices.Contains(except, v) })
 	others := slices.DeleteFunc(slices.Clone(voters), func(v topology.Node) bool { return slices.Contains(standbys, v) })
 	standbys = slices.DeleteFunc(standbys, func(s topology.Node) bool { return !slices.Contains(voters, s) })
 	if heir := n.firstToPass(standbys, point); heir != topology.None || len(others) == 0 {

@@ -48,9 +48,9 @@ type node struct {
 	root    func() rootRole
 	hasRoot atomic.Bool
 	shared  singleflight.Group // merges the checkups of a mount, so that a hung one takes no thread for each, and calls to finish the memory
-	// fetchBegan wakes the watch on storage, and delivering that on the link.
-	fetchBegan, delivering chan struct{}
-	complain, trimming     rate.Sometimes
+	// These wake the watches on mounts, on reads and on the link.
+	fetchBegan, readBegan, delivering chan struct{}
+	complain, trimming                rate.Sometimes
 
 	// These carry the questions and the answers by which links are compared.
 	speedTests, faster chan peerRate
@@ -68,6 +68,7 @@ type node struct {
 	accepted map[topology.Node]*link.Link
 	// announced is the last term that the accepted links were told of.
 	announced uint64
+	reign     reign
 	// front is the asker that last said that it is the front.
 	front topology.Node
 	// interrupts has a way to interrupt each of the root's fetches.
@@ -89,11 +90,11 @@ func Run(ctx context.Context, local job.Local, cache *os.File, control, peers ne
 func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err error) {
 	spec, hosts := local.Spec, local.Spec.Hosts()
 	n := &node{
-		ctx: ctx, spec: spec, front: topology.None, self: topology.Node(local.Node), salt: spec.Key.Salt(),
+		ctx: ctx, spec: spec, front: topology.None, reign: reign{root: topology.None}, self: topology.Node(local.Node), salt: spec.Key.Salt(),
 		topology: topology.New(hosts, spec.FanOut, spec.Stripes, spec.Key.Salt()),
 		complain: rate.Sometimes{Interval: time.Minute}, trimming: rate.Sometimes{Interval: health.Doubt.Duration()},
 		dialled: map[topology.Node]*outlet{}, accepted: map[topology.Node]*link.Link{}, interrupts: map[item.ID]context.CancelFunc{},
-		fetchBegan: make(chan struct{}, 1), delivering: make(chan struct{}, 1),
+		fetchBegan: make(chan struct{}, 1), readBegan: make(chan struct{}, 1), delivering: make(chan struct{}, 1),
 		speedTests: make(chan peerRate, 1), faster: make(chan peerRate, askedAtOnce),
 	}
 	n.mu.Lock() // the ledger and the core both start to send at once
@@ -134,6 +135,7 @@ func (n *node) run(control, peers net.Listener) error {
 	}
 	if n.spec.ManyMachines() {
 		go n.watchStorage()
+		go n.watchReads()
 		go n.watchLink()
 		go n.answerSpeedTests()
 	}
@@ -203,6 +205,7 @@ func (n *node) followLeader() <-chan struct{} {
 	lead := route.Lead{Root: view.Leader, Leading: n.ledger.Leading(), Members: view.Members}
 	n.do(func() {
 		n.core.Follow(lead)
+		n.reign.follow(view.Leader)
 		if view.Term > n.announced { // no round of the ledger reaches a peer that cannot be dialled
 			n.announced = view.Term
 			for from, l := range n.accepted {

@@ -31,9 +31,11 @@ func (h host) Fetch(key item.Key, urgency item.Urgency) {
 	ctx, interrupt := context.WithCancel(h.ctx)
 	id := h.salt.ID(key)
 	h.interrupts[id] = interrupt
-	select {
-	case h.fetchBegan <- struct{}{}:
-	default:
+	for _, watch := range [...]chan<- struct{}{h.fetchBegan, h.readBegan} {
+		select {
+		case watch <- struct{}{}:
+		default:
+		}
 	}
 	go func() {
 		defer interrupt()

@@ -112,8 +112,8 @@ func (n *node) answerSpeedTests() {
 		} else if time.Since(failedAt) < pause {
 			continue
 		}
-		own := n.fillLink(4 * muchFaster * asker.rate) // ample, since the asker may do better in its own test
-		downlinkIsFull := own.Received > 0.8*own.Sent  // which would be why the asker's bytes wait
+		own := n.fillLink(4 * muchFaster * asker.rate)            // ample, since the asker may do better in its own test
+		downlinkIsFull := own.Received-own.Padding > 0.8*own.Sent // which would be why the asker's bytes wait
 		if own.Sent > muchFaster*asker.rate && !downlinkIsFull {
 			n.post(asker.node, protocol.OpFaster, protocol.EncodeRate(own.Sent))
 		} else {

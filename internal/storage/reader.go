@@ -60,6 +60,7 @@ type Reader struct {
 	mounts   *mountWatch
 	handles  *handleCache
 	pinned   pinned
+	underway underway
 	// Calls take turns at walking to one path, and at each step of any walk.
 	opening, stepping singleflight.Group
 	// pinning marks a Planner's Reader, for which all that is there now is old.
@@ -108,9 +109,10 @@ type call struct {
 	// void says that storage has since lost the inode, so those may have been another's.
 	void bool
 	// prepaid counts the operations that the budget has allowed already.
-	prepaid int
-	backoff time.Duration
-	giveUp  time.Time // zero until the first failure
+	prepaid  int
+	backoff  time.Duration
+	giveUp   time.Time // zero until the first failure
+	progress progress
 }
 
 type beforeRetry struct{}
@@ -140,6 +142,7 @@ func (c *call) run(what item.Key, attempt func() error) error {
 		err = AwaitClock(c.ctx, c.config.Instant.Add(c.config.Skew))
 	}
 	if err == nil {
+		defer c.underway.enter(&c.progress, what)()
 		err = c.retry(attempt)
 	}
 	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
@@ -202,6 +205,9 @@ func (c *call) spend() error {
 	}
 	c.prepaid--
 	c.calls.Add(1)
+	if c.giveUp.IsZero() {
+		c.progress.steps.Add(1)
+	}
 	return nil
 }
 

@@ -50,6 +50,7 @@ type Link struct {
 	out    outbox
 	// heard is set by every read. While handling is set, the reader could not hear.
 	heard, handling atomic.Bool
+	padding         atomic.Int64
 }
 
 // New returns a link over conn. It lasts until ctx ends, or Close or a failure.
@@ -110,6 +111,7 @@ func (l *Link) receive(small []byte, handle Handler) error {
 	case opPing:
 		l.Send(opPong, nil)
 	case opPong:
+		l.padding.Add(int64(size))
 	default:
 		l.handling.Store(true)
 		defer l.handling.Store(false)
@@ -142,6 +144,9 @@ var zeros [1 << 20]byte
 
 // Pad sends up to a MiB that the other end ignores.
 func (l *Link) Pad(bytes int) { l.Send(opPong, zeros[:min(bytes, len(zeros))]) }
+
+// Padding returns how many such bytes have come.
+func (l *Link) Padding() int64 { return l.padding.Load() }
 
 // Heard reports whether any byte has come since the last call, or may have.
 func (l *Link) Heard() bool { return l.heard.Swap(false) || l.handling.Load() }

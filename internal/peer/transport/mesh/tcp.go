@@ -66,6 +66,8 @@ func (u *uplink) track(p *Peer) {
 type Traffic struct {
 	// Sent and Received are in bytes a second.
 	Sent, Received float64
+	// Padding is the part of Received that was only a peer's test of its own link.
+	Padding float64
 	// Waiting are the nodes for which bytes waited for most of that time, because of the
 	// network. One that is only slow to read is among the Others. Both are in random order,
 	// and have a node once for each of its connections.
@@ -83,6 +85,8 @@ const (
 type sampler struct {
 	*Peer
 	first, last unix.TCPInfo
+	// padded is how much padding had come at first.
+	padded int64
 	// waited counts the steps through which it was backlogged.
 	waited int
 }
@@ -95,7 +99,7 @@ func (u *uplink) Measure(steps int, step time.Duration, padding float64) (t Traf
 	for _, i := range rand.Perm(len(u.peers)) {
 		if p := u.peers[i]; time.Now().After(u.ignoredUntil[p.Node]) {
 			info := p.info()
-			all = append(all, &sampler{Peer: p, first: info, last: info})
+			all = append(all, &sampler{Peer: p, first: info, last: info, padded: p.Padding()})
 		}
 	}
 	u.mu.Unlock()
@@ -113,6 +117,7 @@ func (u *uplink) Measure(steps int, step time.Duration, padding float64) (t Traf
 	for _, s := range all {
 		t.Sent += float64(s.last.Bytes_acked-s.first.Bytes_acked) / took
 		t.Received += float64(s.last.Bytes_received-s.first.Bytes_received) / took
+		t.Padding += float64(s.Padding()-s.padded) / took
 		if 2*s.waited > steps {
 			t.Waiting = append(t.Waiting, s.Node)
 		} else {

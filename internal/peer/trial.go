@@ -1,0 +1,80 @@
+package peer
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/topology"
+)
+
+// A reign is what a node knows of the latest root.
+type reign struct {
+	root, predecessor topology.Node
+	began             time.Time
+}
+
+func (r *reign) follow(root topology.Node) {
+	if root != topology.None && root != r.root {
+		*r = reign{root, r.root, time.Now()}
+	}
+}
+
+// watchReads has the root give way if ranks wait for a read that is stuck, on a mount that
+// answers, until the node stops. It counts samples, so time for which it was paused is not held against it.
+func (n *node) watchReads() {
+	enough := max(int(n.spec.Patience()/8/stuckAfter), 3)
+	var samples map[item.Key]int
+	for n.awaitFetch(n.readBegan) {
+		time.Sleep(stuckAfter)
+		before := samples
+		samples = map[item.Key]int{}
+		for point, keys := range n.stuckReads() {
+			if !n.checkMount(point) {
+				continue // that is for watchStorage
+			}
+			for _, key := range keys {
+				samples[key] = before[key] + 1
+			}
+			if n.tryAnother(point, slices.DeleteFunc(keys, func(key item.Key) bool { return samples[key] < enough })) {
+				break
+			}
+		}
+	}
+}
+
+// stuckReads returns the items that are stuck at storage while ranks wait for them, by their mounts.
+func (n *node) stuckReads() map[string][]item.Key {
+	stuck, reads := n.root().Stuck(), map[string][]item.Key{}
+	if len(stuck) == 0 {
+		return nil
+	}
+	var demanded []item.Key
+	n.do(func() { demanded = n.core.Router.Demanded(math.MaxInt) })
+	for _, key := range stuck {
+		if slices.ContainsFunc(demanded, func(d item.Key) bool { return d == item.Start || d.Path == key.Path }) {
+			for _, point := range n.root().MountPoints([]string{key.Path}) {
+				reads[point] = append(reads[point], key)
+			}
+		}
+	}
+	return reads
+}
+
+// tryAnother reports whether it has handed over for one of keys, which are on the mount at point.
+func (n *node) tryAnother(point string, keys []item.Key) bool {
+	var now reign
+	n.do(func() { now = n.reign })
+	at := slices.IndexFunc(keys, func(key item.Key) bool { return n.root().MayTryAnother(key, time.Since(now.began)) })
+	if at < 0 {
+		return false
+	}
+	heir := n.findHeir(point, now.predecessor)
+	if heir == topology.None || n.root().NoteTrial() != nil {
+		return false
+	}
+	n.handOver(heir, fmt.Sprintf("it is stuck on %v, which another node may be able to read", keys[at]))
+	return true
+}

@@ -1,0 +1,52 @@
+package storage
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// progress is how far a call has come.
+type progress struct {
+	// steps counts the operations that it began before its first failure.
+	steps atomic.Int64
+	// seen is what steps was when Stuck last looked, or -1.
+	seen int64
+}
+
+// underway holds the calls that have yet to end.
+type underway struct {
+	mu    sync.Mutex
+	calls map[*progress]item.Key
+}
+
+func (u *underway) enter(p *progress, what item.Key) (leave func()) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.calls == nil {
+		u.calls = map[*progress]item.Key{}
+	}
+	u.calls[p], p.seen = what, -1
+	return func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		delete(u.calls, p)
+	}
+}
+
+// Stuck returns the items whose calls have only failed, or waited for one operation, since it was
+// last called. There are none while the job's own limit on operations is what calls wait for.
+func (r *Reader) Stuck() (keys []item.Key) {
+	limited := r.config.OpsPerSecond > 0 && r.budget.Tokens() < -float64(r.config.OpsPerSecond)/4
+	r.underway.mu.Lock()
+	defer r.underway.mu.Unlock()
+	for p, key := range r.underway.calls {
+		steps := p.steps.Load()
+		if steps == p.seen && !limited {
+			keys = append(keys, key)
+		}
+		p.seen = steps
+	}
+	return keys
+}
