@@ -26,7 +26,7 @@ as-user salloc -Q -N4 --no-kill treecache run --in-place /shared/storage/env -- 
 
 func TestALinkThatDropsDuringTheStartCostsOnlyItsNode(t *testing.T) {
 	// The cache must outlast the time in which Slurm gives up on a step that n4 never answered.
-	c := inCentre(t, `printf '#!/bin/sh\ncase "$*" in *--ntasks=2*) touch begun; until [ -e dropped ]; do sleep 0.05; done; esac; exec /usr/bin/srun "$@"' >bin/srun
+	c := inCentre(t, `printf '#!/bin/sh\ncase "$*" in */hosts-*|*--nodelist=n4*) touch begun; until [ -e dropped ]; do sleep 0.05; done; esac; exec /usr/bin/srun "$@"' >bin/srun
 chmod +x bin/srun
 as-user salloc -Q -N4 --no-kill sh -ec 'eval "$(treecache start --in-place /shared/storage/env)"
 	until ! pgrep -f "^/usr/bin/srun.*ntasks=[2]" >/dev/null; do sleep 0.05; done

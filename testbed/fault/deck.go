@@ -72,6 +72,9 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 	"stall-interior":  {0, func(p *play) error { return p.stall(p.machinesOf(p.shape.Load().interior), false) }},
 	"lossy-root":      {0, breakingRoot(record.LoseLarge)},
 	"slow-root":       {0, breakingRoot(record.SlowLink)},
+	"reads-hang":      {0, breakingRoot(record.ReadsHang)},
+	"reads-fail":      {0, breakingRoot(record.ReadsFail)},
+	"dead-link":       {0, (*play).partRootAndHead},
 }}
 
 // The light deck leaves every node healthy.

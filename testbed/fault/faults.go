@@ -62,6 +62,10 @@ func inject(kind record.Kind, m *rig.Machine) (rig.Undo, error) {
 		return m.BreakMount(standin.Stall), nil
 	case record.MountFail:
 		return m.BreakMount(standin.Fail), nil
+	case record.ReadsHang:
+		return m.BreakMount(standin.StallReads), nil
+	case record.ReadsFail:
+		return m.BreakMount(standin.FailReads), nil
 	case record.Cut:
 		return rig.Drop(m.Inbound(), m.Outbound())
 	case record.CutIn:
@@ -102,6 +106,13 @@ func (p *play) hit(kind record.Kind, m *rig.Machine) error {
 		return nil
 	}
 	return p.end(e, err)
+}
+
+// partRootAndHead kills the one link between the root and the node that has most below it.
+func (p *play) partRootAndHead() error {
+	root, head := p.insistOn(p.shape.Load().root), p.insistOn(p.shape.Load().interior)
+	e := p.event(record.DeadLink, root, head)
+	return p.end(e, p.undoLater(rig.Drop(root.Towards(head), head.Towards(root))))
 }
 
 // stall stalls the disks of machines, if they are of a kind that can.

@@ -53,6 +53,9 @@ const (
 	Fail Mode = "fail"
 	// Away drops their connections, which clients report as ENOTCONN.
 	Away Mode = "away"
+	// StallReads and FailReads do so only to reads of content, as when a client has lost an object server.
+	StallReads Mode = "stall-reads"
+	FailReads  Mode = "fail-reads"
 )
 
 // A Server is a running stand-in.
@@ -181,7 +184,7 @@ func (s *Server) converse(c *conn) {
 
 // operate charges for one operation, counts it, and answers it.
 func (s *Server) operate(c *conn, client string, req request, name string) error {
-	switch s.awaitMode(client) {
+	switch s.awaitMode(client, req) {
 	case Fail:
 		s.tally.refuse()
 		return c.send(reply{Errno: uint32(syscall.EIO)}, nil)
@@ -203,8 +206,20 @@ func (s *Server) operate(c *conn, client string, req request, name string) error
 	return c.send(a.reply, a.body)
 }
 
-// awaitMode returns a client's mode once it is not Stall.
-func (s *Server) awaitMode(client string) Mode {
+// towards returns what m means for one request.
+func (m Mode) towards(req request) Mode {
+	forReads, ok := map[Mode]Mode{StallReads: Stall, FailReads: Fail}[m]
+	switch {
+	case !ok:
+		return m
+	case req.Verb == verbRead:
+		return forReads
+	}
+	return Up
+}
+
+// awaitMode returns the mode for a client's request once it is not Stall.
+func (s *Server) awaitMode(client string, req request) Mode {
 	for {
 		s.mu.Lock()
 		mode, changed := s.mode, s.changed
@@ -212,7 +227,7 @@ func (s *Server) awaitMode(client string) Mode {
 			mode = cmp.Or(s.broken[client], Up)
 		}
 		s.mu.Unlock()
-		if mode != Stall {
+		if mode = mode.towards(req); mode != Stall {
 			return mode
 		}
 		select {

@@ -102,6 +102,14 @@ func TestARootGivesWayOnlyIfItsLinkIsWorseThanOthers(t *testing.T) {
 	assert.Contains(t, out, "faults: [lose-large:1 slow-link:1]")
 }
 
+func TestNoNodeSuffersForTheRootsOwnReadsOrForOneDeadLink(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	out, err := tcfault("scenarios", "--parallel", "3", "reads-hang", "reads-fail", "dead-link")
+	require.NoError(t, err, out)
+	assert.Contains(t, out, "faults: [dead-link:1 reads-fail:1 reads-hang:1]")
+}
+
 // Their readers need 20 of the 25 s that they may wait, so each runs alone.
 func TestScatteredReadersGetNoError(t *testing.T) {
 	needRoot(t)

@@ -31,6 +31,9 @@ const (
 	StallDisk Kind = "stall-disk"
 	MountHang Kind = "mount-hang"
 	MountFail Kind = "mount-fail"
+	// ReadsHang and ReadsFail strike one machine's reads of content, on a mount that answers all else.
+	ReadsHang Kind = "reads-hang"
+	ReadsFail Kind = "reads-fail"
 	// HarmMemory damages, replaces or removes what earlier launches have remembered.
 	HarmMemory Kind = "harm-memory"
 
@@ -41,6 +44,8 @@ const (
 	Partition Kind = "partition"
 	SlowLink  Kind = "slow-link"
 	LoseLarge Kind = "lose-large"
+	// DeadLink parts two machines, each of which reaches all others.
+	DeadLink Kind = "dead-link"
 
 	StorageStall Kind = "storage-stall"
 	StorageFail  Kind = "storage-fail"
@@ -70,8 +75,8 @@ const (
 var harms = map[Kind]Harm{
 	KillCache: Harmless, StopCache: Harmless, StopFront: Harmless, FillDisk: Harmless, SlowLink: Harmless,
 	MountHang: Harmless, MountFail: Harmless, StopNode: Harmless, StopNamespace: Harmless, StallDisk: Harmless, BadDisk: Harmless,
-	HarmMemory: Harmless,
-	KillFront:  Unhealthy, KillNamespace: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy,
+	HarmMemory: Harmless, ReadsHang: Harmless, ReadsFail: Harmless, DeadLink: Harmless,
+	KillFront: Unhealthy, KillNamespace: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy,
 	Cut: Unhealthy, CutIn: Unhealthy, CutOut: Unhealthy, Firewall: Unhealthy, Partition: Unhealthy, LoseLarge: Unhealthy,
 	StorageStall: Outage, StorageFail: Outage, StorageAway: Outage, Wipe: Outage,
 	Rewrite: Change, Delete: Change, Create: Change, Swap: Change,

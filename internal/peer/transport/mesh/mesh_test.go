@@ -59,13 +59,18 @@ func TestAnotherKeyIsRefusedAtEitherEnd(t *testing.T) {
 
 func TestPaddingShowsThatALinkHasRoomAndSparesAnIgnoredPeer(t *testing.T) {
 	spec, l := twoNodes(t)
-	go start(t, spec, 1).Accept(l, func(p *Peer) {
+	receiver := start(t, spec, 1)
+	go receiver.Accept(l, func(p *Peer) {
 		_ = p.Serve(func(_ *link.Link, m link.Message) error { t.Errorf("padding came as op %d", m.Op); return nil })
 	})
 	m := start(t, spec, 0)
 	_, err := m.Dial(1)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return m.Measure(10, time.Millisecond, 1e9).Sent > 1e6 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		go m.Measure(10, time.Millisecond, 1e8)
+		return receiver.Measure(20, time.Millisecond, 0).Padding > 0
+	}, time.Minute, time.Millisecond, "which is no sign that the receiver's downlink is full")
 	require.Eventually(t, func() bool { return m.Measure(10, time.Millisecond, 0).Sent == 0 }, time.Minute, time.Millisecond)
 	m.Ignore(1, time.Hour)
 	require.Zero(t, m.Measure(10, time.Millisecond, 1e9))
