@@ -1,5 +1,5 @@
 # A root whose client fails one file keeps the lead
-Case: `leads-root-fails-some-files`. Section: 10. Status: open.
+Case: `leads-root-fails-some-files`. Section: 10. Status: fixed.
 
 **Found by** an independent tester (a model) who followed up earlier leads.
 
@@ -7,4 +7,8 @@ Case: `leads-root-fails-some-files`. Section: 10. Status: open.
 
 **Cause.** The checkup looks only at the mount point.
 
-**Fix.** None was tried, for lack of time. Other voters could try the very path that keeps failing.
+**Fix.** That of [`recovery-slow-storage-path`](recovery-slow-storage-path.md): a root whose call keeps failing gives way as a trial.
+
+**Test.** The `reads-fail` scenario, in `TestNoNodeSuffersForTheRootsOwnReadsOrForOneDeadLink`, seen to fail.
+
+**Tried and wrong.** To have other voters open the very path was dropped on paper. It misses a client that fails only reads, and for a missing path it is a fetch.

@@ -1,5 +1,5 @@
 # One keeper with a slow link gives other nodes `EIO` in the second epoch
-Case: `recovery-slow-keeper`. Section: 10. Status: open.
+Case: `recovery-slow-keeper`. Section: 10. Status: fixed.
 
 **Found by** an independent tester (a model) of recovery from faults.
 
@@ -7,4 +7,9 @@ Case: `recovery-slow-keeper`. Section: 10. Status: open.
 
 **Cause.** A search waits for a slow holder until the hedge budget lets it go, whatever the deadline of the rank.
 
-**Fix.** None was tried, for lack of time. A search that nears its deadline could use a fetch that is left.
+**Fix.** A search that a rank has waited 2 s for ends, at no charge to that budget, once all who owe it an answer have stepped back. The item is then fetched again: 53 of the case's 132 files were.
+The root still waits for an item that has no fetch left.
+
+**Test.** `TestRanksDoNotWaitForTheOnlyCopyOnALinkThatIsKnownToCrawl`, seen to fail.
+
+**Tried and wrong.** The tester proposed 8 s. But a rank's node waits, and then the root waits twice, for keepers and for members, which would make 24 s.

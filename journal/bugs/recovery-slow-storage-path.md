@@ -1,5 +1,5 @@
 # A root whose own path to storage crawls keeps the lead
-Case: `recovery-slow-storage-path`. Section: 10. Status: open.
+Case: `recovery-slow-storage-path`. Section: 10. Status: fixed.
 
 **Found by** an independent tester (a model) of recovery from faults.
 
@@ -7,4 +7,10 @@ Case: `recovery-slow-storage-path`. Section: 10. Status: open.
 
 **Cause.** The checkup is one small stat, which gets through.
 
-**Fix.** None was tried, for lack of time. Another voter could time a fetch under the root's grant.
+**Fix.** Nobody can show that another node would do better without a fetch, so the root gives way as a trial (`peer/trial.go`): when ranks wait for a call that has only failed, or sat in one operation,
+for three samples a second apart, on a mount that answers. The ledger counts trials, and with the default deadline a root must have led for 6 s before the second, then 31 s, 2 minutes and 9 minutes.
+If storage itself is that slow, each trial costs the reads that were under way a second fetch.
+
+**Test.** The `reads-hang` scenario, in `TestNoNodeSuffersForTheRootsOwnReadsOrForOneDeadLink`, seen to fail.
+
+**Tried and wrong.** To have a standby time a fetch under the root's grant was dropped on paper: the ledger has no grant that outlives its leader's process, or that another node can use.

@@ -22,25 +22,31 @@ type refusal struct {
 	rank rank
 }
 
-// A pass is one round of offers. It may force room, and may leave out the nodes that keep rebooting.
-type pass struct{ force, trustedOnly bool }
+// A pass is one round of offers. It may wait for a busy keeper or force room, and may leave out the nodes that keep rebooting.
+type pass struct{ patient, force, trustedOnly bool }
 
 // passes returns the rounds that a copy gets. Later copies go only to later keepers, so a first copy
 // on a node that keeps rebooting has no second. If it is vital, another item's had better give way.
+// Nothing gives way while a keeper that is only busy has room.
 func passes(o protocol.Offer) []pass {
-	switch rank := rankOf(o); {
-	case rank == soleVital:
-		return []pass{{trustedOnly: true}, {trustedOnly: true, force: true}, {}, {force: true}}
-	case rank >= sole:
-		return []pass{{}, {force: true}}
-	default:
+	rank := rankOf(o)
+	if rank < sole {
 		return []pass{{}}
 	}
+	trustedOnly := rank == soleVital
+	all := []pass{{trustedOnly: trustedOnly}}
+	if o.Fresh {
+		all = append(all, pass{trustedOnly: trustedOnly, patient: true})
+	}
+	if all = append(all, pass{trustedOnly: trustedOnly, force: true}); trustedOnly {
+		all = append(all, pass{}, pass{force: true})
+	}
+	return all
 }
 
 // place offers one copy to the keepers that are left, pass after pass, until one takes it.
 func (k *Keeper) place(o protocol.Offer, left []pass, done func(protocol.Placed)) {
-	o.Force = left[0].force
+	o.Patient, o.Force = left[0].patient, left[0].force
 	k.offer(o, left[0].trustedOnly, func(p protocol.Placed) {
 		if len(p.Holders) == 0 && len(left) > 1 {
 			k.place(o, left[1:], done)
@@ -102,7 +108,7 @@ func (k *Keeper) Offered(o protocol.Offer, reply call.Reply) {
 	switch {
 	case k.distrusted && !o.Insist:
 		reply(call.Refused, protocol.Placed{Reluctant: true}.Encode())
-	case !k.Cache.Lists(o.ID) && (o.Fresh && k.congested() || k.Health.Now() < k.declineUntil):
+	case !k.Cache.Lists(o.ID) && (o.Fresh && !o.Patient && k.congested() || k.Health.Now() < k.declineUntil):
 		reply(call.Lost, nil)
 	case !k.room.reserve(o):
 		reply(call.Refused, nil)

@@ -38,6 +38,8 @@ type Offer struct {
 	Copy int
 	// Fresh says that the root waits for the copies.
 	Fresh bool
+	// Patient says that no keeper has taken the copy at once, so that one with a backlog should.
+	Patient bool
 	// Force says that no keeper has free room, so that another item's only copy should give way.
 	Force bool
 	// Rest are the keepers that have yet to be asked. Reluctant come after them, and have said that they keep rebooting.
@@ -54,7 +56,7 @@ type Offer struct {
 
 // Encode returns the message's body.
 func (m Offer) Encode() []byte {
-	w := wire.Writer(nil).Bytes(m.ID[:]).Uint(uint64(m.Size)).Uint(uint64(m.Stake)).Bool(m.InUse).Uint(uint64(m.Copy)).Bool(m.Fresh).Bool(m.Force)
+	w := wire.Writer(nil).Bytes(m.ID[:]).Uint(uint64(m.Size)).Uint(uint64(m.Stake)).Bool(m.InUse).Uint(uint64(m.Copy)).Bool(m.Fresh).Bool(m.Patient).Bool(m.Force)
 	w = appendNodes(appendNodes(w, m.Rest), m.Reluctant).Uint(uint64(m.Reboots)).Bool(m.Insist).Bool(m.Shaky).Uint(uint64(m.Holder + 1))
 	if m.Holder == topology.None {
 		w = m.Key.Append(w)
@@ -68,7 +70,7 @@ func ReadOffer(body []byte, nodes int) (Offer, error) {
 	r := wire.NewReader(body)
 	m := Offer{
 		ID: item.ReadID(r), Size: r.Below(item.MaxSealed + 1), Worth: Worth{Stake(r.Below(int(Stakes))), r.Bool()},
-		Copy: r.Below(nodes), Fresh: r.Bool(), Force: r.Bool(), Rest: readNodes(r, nodes), Reluctant: readNodes(r, nodes),
+		Copy: r.Below(nodes), Fresh: r.Bool(), Patient: r.Bool(), Force: r.Bool(), Rest: readNodes(r, nodes), Reluctant: readNodes(r, nodes),
 		Reboots: r.Below(mostReboots), Insist: r.Bool(), Shaky: r.Bool(), Holder: topology.Node(r.Below(nodes+1) - 1),
 	}
 	if m.Holder == topology.None {

@@ -53,3 +53,23 @@ func TestItemsThatOnlyTheirLastKeeperTookGetTheirSecondCopies(t *testing.T) {
 		require.GreaterOrEqual(t, w.copies(key), 2)
 	}
 }
+
+// The root needs no link for its own copies, so it alone is never too busy for one.
+func TestNoFirstCopyGivesWayWhileKeepersThatAreBusyHaveRoom(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 8, cache: 128 * MiB})
+	input := w.files("input", 192, item.ChunkSize)
+	for i, n := range w.all[1:] {
+		if n.linkRate = 10 * MiB; i > 1 {
+			n.in(n.process, func() { n.core.Keeper.Decline(health.ShunFor) })
+		}
+	}
+	const ranks = 32
+	for i := range ranks {
+		w.leader.read(input[i*len(input)/ranks:(i+1)*len(input)/ranks], readPattern{})
+	}
+	w.finish()
+	w.wait(3 * health.ShunFor.Duration())
+	require.Zero(t, w.unkept(input))
+	require.False(t, w.leader.core.Keeper.Crowded)
+}
