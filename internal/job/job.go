@@ -97,8 +97,9 @@ type Memory struct {
 	Snapshots []string
 	// Trace is the file in Dir that has this program's trace. It need not exist.
 	Trace string
-	// Size is the most bytes in all of the user's memories together.
-	Size int64
+	// Size is the most bytes in all of the user's memories together, and Sized says that the user chose it.
+	Size  int64
+	Sized bool
 }
 
 // Keeps reports whether a real path is of the software that m is for, and is not input.

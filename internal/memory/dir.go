@@ -88,7 +88,7 @@ func Plan(spec *job.Spec, command []string, size int64) (m job.Memory, _ error) 
 			return job.Memory{}, err
 		}
 		own.Trace = fmt.Sprintf("%s/%x.trace", own.Dir, xxh3.HashString(fmt.Sprint(program(command, spec.Imports), spec.Snapshots)))
-		own.Size = cmp.Or(size, defaultSize(filepath.Dir(own.Dir)))
+		own.Size, own.Sized = cmp.Or(size, defaultSize(filepath.Dir(own.Dir))), size > 0
 		return own, nil
 	})
 	own.Dirs, own.Input = m.Dirs, m.Input

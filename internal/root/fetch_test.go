@@ -90,9 +90,30 @@ func TestNoGrantIsHeldWhileStorageIsAwaited(t *testing.T) {
 	withRoot(t, []item.Key{large}, func(f *fake) {
 		g := &grant{root: f.root, fetch: &fetch{key: chunk, basePath: chunk.Path}}
 		require.NoError(f, g.await())
-		require.NoError(f, g.renew())
+		require.NoError(f, g.renew(false))
 		f.hasDone("grant", "refund", "probe", "grant")
 		require.Equal(f, 1, f.Fetches(f.root.id(chunk)))
+	})
+}
+
+func TestARequestThatStorageMayHaveServedKeepsItsGrant(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.fault = errors.Join(storage.ErrNothingRead, storage.ErrUnanswered)
+		require.ErrorIs(f, f.demand(piece), f.fault)
+		f.hasDone("grant", "read")
+
+		g, began := &grant{root: f.root, fetch: &fetch{key: item.ChunkOf(chunk.Path, 2), basePath: chunk.Path}}, time.Now()
+		require.NoError(f, g.await())
+		require.NoError(f, g.renew(true))
+		require.NoError(f, g.renew(true))
+		require.Greater(f, time.Since(began), 10*time.Second, "which an outage may last")
+		require.ErrorIs(f, g.renew(true), errNoFetchLeft)
+		f.hasDone("grant", "probe", "grant", "probe", "grant")
+
+		guess := &grant{root: f.root, fetch: &fetch{key: item.ChunkOf(chunk.Path, 3), basePath: chunk.Path, urgency: item.Ahead}}
+		require.NoError(f, guess.await())
+		require.NoError(f, guess.renew(true))
+		require.ErrorIs(f, guess.renew(true), ErrUnwanted)
 	})
 }
 

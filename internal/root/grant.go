@@ -3,6 +3,7 @@ package root
 import (
 	"errors"
 	"syscall"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/root/ledger"
@@ -12,12 +13,15 @@ import (
 // Promise 2 rests on one rule: content, names, a link's target or a miss is read only
 // after the ledger has granted that very fetch. A grant counts even if its root dies
 // before using it. So none is held while storage is down, or roots that came and went
-// during one outage could spend them all on nothing.
+// during one outage could spend them all on nothing. A request that fails counts too,
+// since its reply may only have been lost.
+
+var errNoFetchLeft = errors.New("it has no fetch left")
 
 // readGranted reads f's answer under that rule.
 func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
-	// Showing that storage is up costs an operation, so a first fetch takes the risk.
-	if f.basePath != "" && f.seen > 0 {
+	// Showing that storage is up costs an operation, so a first fetch takes the risk, unless it is the only one.
+	if f.basePath != "" && (f.seen > 0 || r.Spec.MaxFetches == 1 && !f.isStat()) {
 		if err := r.Storage.Probe(r.ctx, f.basePath, f.base); err != nil {
 			return item.Answer{}, err
 		}
@@ -44,7 +48,7 @@ func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
 		// It came without asking, so it holds only attributes, as a large file's entry does.
 	case refused != nil:
 		return item.Answer{}, refused
-	case errors.Is(err, storage.ErrNothingRead):
+	case errors.Is(err, storage.ErrNothingRead) && !errors.Is(err, storage.ErrUnanswered):
 		r.Ledger.Refund(r.id(f.key))
 	}
 	return answer, err
@@ -79,21 +83,43 @@ func (g *grant) await() error {
 	return g.root.await(g.root.ctx, g.decided)
 }
 
-// renew is called when storage has failed without delivering anything, and is about to be
-// tried again. It gives the grant back, waits for storage to answer, and takes a new one.
-func (g *grant) renew() error {
+// renew is called when storage has failed, and is about to be tried again. It gives the grant back
+// unless storage may have served it, waits for storage to answer, and takes a new one.
+func (g *grant) renew(mayHaveServed bool) error {
 	r, f := g.root, g.fetch
 	if g.decided == nil || f.basePath == "" || g.await() != nil {
 		return nil
 	}
-	r.Ledger.Refund(r.id(f.key))
+	if !mayHaveServed {
+		r.Ledger.Refund(r.id(f.key))
+	} else if r.left(f.key) <= 0 {
+		return errNoFetchLeft
+	}
 	g.decided = r.spawn(func() error {
+		if mayHaveServed {
+			if err := r.awaitNextFetch(f); err != nil {
+				return err
+			}
+		}
 		if err := r.Storage.Probe(r.ctx, f.basePath, f.base); err != nil {
 			return err
 		}
 		return r.requestGrant(f)
 	})
 	return g.await()
+}
+
+// awaitNextFetch is for a fetch that has been spent on a failure. Those that are left are spread
+// out, so that they outlast a short outage, and another root has time to try. A guess leaves the last.
+func (r *Root) awaitNextFetch(f *fetch) error {
+	f.seen++
+	if err := r.sleep(r.Spec.Patience() / 5 * time.Duration(min(f.seen, 2))); err != nil {
+		return err
+	}
+	if f.urgency != item.Demand && r.left(f.key) <= 1 {
+		return ErrUnwanted
+	}
+	return nil
 }
 
 // requestGrant asks the ledger for the fetch that follows those that f has seen.

@@ -83,7 +83,7 @@ func (r *Root) isOvershoot(f *fetch) bool {
 
 // errSpent says why an item that no node has may not be fetched again.
 func (r *Root) errSpent(key item.Key) error {
-	why := "the nodes that had it were lost; raise --max-fetches"
+	why := "storage failed to deliver it, or the nodes that had it were lost; raise --max-fetches"
 	if r.Peers.Crowded() {
 		why = r.tooSmall()
 	}

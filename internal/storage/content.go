@@ -107,6 +107,7 @@ func (c *call) fill(h *handle, got *extent, size int) error {
 		}
 		n, err := unix.Pread(fd, got.buf[from:end], got.offset+int64(from))
 		if err != nil {
+			c.noteFailedFetch(err)
 			return c.failed("read", h, err)
 		}
 		c.bytes.Add(int64(n))

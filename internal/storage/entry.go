@@ -152,6 +152,8 @@ func (q *entryCall) find() (*handle, error) {
 		q.miss, q.delivered = err, true
 	} else if how == revalidate && errors.Is(err, noEntry{unix.ENOENT}) {
 		q.absences++
+	} else if errno, ok := errors.AsType[unix.Errno](err); ok && q.Listed == nil {
+		q.noteFailedFetch(errno)
 	}
 	return h, err
 }
@@ -330,6 +332,7 @@ func (q *entryCall) readLink(h *handle) error {
 	var buf [unix.PathMax]byte
 	n, err := unix.Readlinkat(h.fd, "", buf[:])
 	if err != nil {
+		q.noteFailedFetch(err)
 		return q.failed("read the link", h, err)
 	}
 	q.target, q.delivered = string(buf[:n]), true

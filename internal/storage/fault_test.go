@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -160,6 +161,24 @@ func TestListingResumesAtThePageThatFailed(t *testing.T) {
 	_, err = j.Listing(t.Context(), j.abs("d"), j.stat("d"))
 	assertPassing(t, err)
 	assert.NotErrorIs(t, err, ErrNothingRead)
+}
+
+func TestARequestWhoseReplyMayHaveBeenLostIsMadeAgainOnlyWithLeave(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	j := faultyJob(onQuirks(t, q))
+	file, asked := j.stat("d/large"), 0
+	q.lostReads.Store(1 << 30)
+	ctx := BeforeRetry(t.Context(), func(mayHaveServed bool) error {
+		assert.True(t, mayHaveServed)
+		if asked++; asked == 3 {
+			return errors.New("no more")
+		}
+		return nil
+	})
+	_, err := j.Chunk(ctx, j.abs("d/large"), file, 0, NewBuffer())
+	assert.ErrorIs(t, err, ErrUnanswered)
+	assert.EqualValues(t, 3, 1<<30-q.lostReads.Load())
 }
 
 func TestBadRequestsFailAtOnce(t *testing.T) {

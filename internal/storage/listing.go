@@ -195,11 +195,14 @@ func (l *lister) read(h *handle) error {
 	for unpaid := -namesPerOp; !l.complete; {
 		offset, _ := unix.Seek(fd, 0, io.SeekCurrent) // a wrong one leads to another name
 		n, err := unix.Getdents(fd, buf[:])
+		if err != nil {
+			l.noteFailedFetch(err)
+		}
 		switch {
 		case err == nil:
 		case !l.delivered:
 			return l.failed("list", h, err)
-		case !isGone(err) && l.backOff():
+		case !isGone(err) && l.backOff() && l.leaveToRetry() == nil:
 			continue // a position holds only for this descriptor
 		default:
 			return hopeless{l.failed("list", h, err)} // starting over would be a second fetch

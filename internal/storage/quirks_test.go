@@ -44,7 +44,7 @@ type quirks struct {
 	hooks hooks
 
 	statFailuresAfterRead         atomic.Int64
-	statFailures                  atomic.Int64
+	statFailures, lostReads       atomic.Int64
 	laterPageFailures, firstPages atomic.Int64
 	requests, bytesRead           atomic.Int64
 	denials                       atomic.Int64 // how many more opens, and lookups of "denied", fail with EACCES
@@ -220,6 +220,10 @@ func (f quirkyFS) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fus
 	data, status := result.Bytes(buf)
 	f.bytesRead.Add(int64(len(data)))
 	f.statFailures.Store(f.statFailuresAfterRead.Load())
+	if f.lostReads.Load() > 0 {
+		f.lostReads.Add(-1)
+		return nil, fuse.EIO
+	}
 	return fuse.ReadResultData(data), status
 }
 

@@ -22,8 +22,11 @@ const (
 )
 
 // ErrNothingRead is wrapped by a passing failure for which storage delivered no
-// content or names, so it need not count as a fetch.
+// content or names. It need not count as a fetch, unless it wraps ErrUnanswered too.
 var ErrNothingRead = errors.New("nothing was read")
+
+// ErrUnanswered is wrapped by the failure of a request for content, names or a miss. Storage may have served it, and its reply been lost.
+var ErrUnanswered = errors.New("storage may have sent it")
 
 // ErrUnproved is wrapped by a passing failure for which storage delivered something, and then
 // showed that it had lost track of the path. Another fetch may succeed at once.
@@ -106,6 +109,8 @@ type call struct {
 	ctx context.Context
 	// delivered says that storage has given content, names or a miss.
 	delivered bool
+	// unanswered says that a request for those has failed, and has not been made again.
+	unanswered bool
 	// void says that storage has since lost the inode, so those may have been another's.
 	void bool
 	// prepaid counts the operations that the budget has allowed already.
@@ -117,9 +122,9 @@ type call struct {
 
 type beforeRetry struct{}
 
-// BeforeRetry has calls under the returned context run f before they try again, if
-// storage has delivered nothing so far. If f fails, so does the call.
-func BeforeRetry(ctx context.Context, f func() error) context.Context {
+// BeforeRetry has calls under the returned context run f before they try again, if storage has
+// delivered nothing so far, or may have served what is to be asked again. If f fails, so does the call.
+func BeforeRetry(ctx context.Context, f func(mayHaveServed bool) error) context.Context {
 	return context.WithValue(ctx, beforeRetry{}, f)
 }
 
@@ -162,6 +167,9 @@ func (c *call) run(what item.Key, attempt func() error) error {
 	if !c.delivered {
 		err = fmt.Errorf("%w; %w", err, ErrNothingRead)
 	}
+	if c.unanswered {
+		err = fmt.Errorf("%w, though %w", err, ErrUnanswered)
+	}
 	return err
 }
 
@@ -172,13 +180,25 @@ func (c *call) retry(attempt func() error) error {
 		if err == nil || item.IsRefusal(err) || errors.As(err, new(hopeless)) || !c.backOff() {
 			return err
 		}
-		if before, ok := c.ctx.Value(beforeRetry{}).(func() error); ok && !c.delivered {
-			if err := before(); err != nil {
-				return err
-			}
+		if refused := c.leaveToRetry(); refused != nil {
+			return fmt.Errorf("%w, and %w", err, refused)
 		}
 	}
 }
+
+// leaveToRetry runs the function of BeforeRetry, if that is due.
+func (c *call) leaveToRetry() error {
+	before, ok := c.ctx.Value(beforeRetry{}).(func(bool) error)
+	if !ok || c.delivered && !c.unanswered {
+		return nil
+	}
+	err := before(c.unanswered)
+	c.unanswered = c.unanswered && err != nil
+	return err
+}
+
+// noteFailedFetch is told how a request for content, names or a miss has failed. A denial, or word that the inode is gone, is a reply.
+func (c *call) noteFailedFetch(err error) { c.unanswered = !isDenial(err) && !isGone(err) }
 
 // stillHolds is called before an attempt uses or adds to what earlier ones were given. If that
 // is void the call ends, since to ask again would be a second fetch under one grant.

@@ -656,6 +656,7 @@ func TestMemoryNeedsNoLocksAndGivesItsRoomBackAtAQuota(t *testing.T) {
 	}
 	left.Store(10 << 20)
 	assert.EqualValues(t, memory.DefaultSize, plan(0))
+	plan(memory.DefaultSize) // this storage hides its quota
 	s.launch()
 	s.assertRemembered()
 

@@ -79,6 +79,28 @@ func TestAMemoryLeavesHalfOfAQuotaThatStatfsDoesNotShow(t *testing.T) {
 	assert.NotEmpty(t, s.segments(), "what fits is still remembered")
 }
 
+// A blindNode cannot be asked for room, as NFS 3 cannot.
+type blindNode struct{ *fs.LoopbackNode }
+
+func (blindNode) WrapChild(_ context.Context, child fs.InodeEmbedder) fs.InodeEmbedder {
+	return &blindNode{child.(*fs.LoopbackNode)}
+}
+
+func (blindNode) Allocate(context.Context, fs.FileHandle, uint64, uint64, uint32) syscall.Errno {
+	return syscall.EOPNOTSUPP
+}
+
+func TestWhereAQuotaCannotBeSeenAMemoryTakesOnlyASizeThatTheUserChose(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.rememberIn(mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &blindNode{n} }), 0)
+	s.launch()
+	assert.Empty(t, s.segments())
+	s.memory.Sized = true
+	s.launch()
+	assert.NotEmpty(t, s.segments())
+}
+
 func TestMemoriesThatAreWrittenAtOnceEndWithinTheirSize(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

@@ -245,6 +245,8 @@ func (s *Scribe) stop(err error) {
 	}
 	advice := fmt.Sprintf("set %s to a directory on shared storage that you can write", memory.Variable)
 	switch {
+	case errors.Is(err, errFull) && s.store.hidesQuota:
+		advice = fmt.Sprintf("this storage does not show how much quota your output has left, so set %s to what you can spare, such as 8GiB", memory.SizeVariable)
 	case errors.Is(err, errFull):
 		advice = fmt.Sprintf("memories take at most %s (%s), and half of the free space", humanize.IBytes(uint64(s.store.Size)), memory.SizeVariable)
 	case errors.Is(err, syscall.EDQUOT):

@@ -37,6 +37,8 @@ type store struct {
 	survey   func()
 	segments map[string]int64
 	others   []memory.Info
+	// hidesQuota says that there is no room only because storage would not say how much.
+	hidesQuota bool
 }
 
 // newStore returns the store of a memory that had names at the job's start.
@@ -164,15 +166,17 @@ func (s *store) makeRoom(want, written int64) int64 {
 	return room
 }
 
-// withinQuota reports whether the user may write so many more bytes. Statfs shows no quota, so it has storage set
-// them aside for an instant. Storage that cannot, such as NFS 3, shows its quota only to a write: see giveBack.
+// withinQuota reports whether the user may write so many more bytes. Statfs shows no quota, so it has storage set them
+// aside for an instant. Storage that cannot, such as NFS 3, shows its quota only to a write, which may be the job's own.
+// There only a size that the user has chosen is safe.
 func (s *store) withinQuota(bytes int64) bool {
 	probe, err := os.CreateTemp(s.Dir, memory.TemporaryName)
 	if err == nil {
 		defer probe.Close()
 		err = cmp.Or(os.Remove(probe.Name()), unix.Fallocate(int(probe.Fd()), 0, 0, bytes))
 	}
-	return !errors.Is(err, unix.EDQUOT) && !errors.Is(err, unix.ENOSPC)
+	s.hidesQuota = errors.Is(err, unix.EOPNOTSUPP) && !s.Sized
+	return !s.hidesQuota && !errors.Is(err, unix.EDQUOT) && !errors.Is(err, unix.ENOSPC)
 }
 
 // dropUnused makes room for the next launch, by removing the segments that this one has had little use for.
