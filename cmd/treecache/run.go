@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -81,7 +82,9 @@ func (f *launchFlags) run(ctx context.Context, command []string) error {
 	failure := runOn(ctx, fleet.Cache, command)
 	// A command that catches a signal, saves its work and ends still gets its report.
 	status, _ := errors.AsType[exitStatus](failure)
-	err = f.stop(ctx, fleet, fleet.Finish, ctx.Err() != nil || status < 0)
+	if launch.Interruptible(func() { err = f.stop(ctx, fleet, fleet.Finish, ctx.Err() != nil || status < 0) }) {
+		failure = killedBy(syscall.SIGINT) // or else the user's script would go on
+	}
 	if failure == nil {
 		return err
 	}
@@ -152,7 +155,7 @@ func runOn(ctx context.Context, cache launch.Cache, command []string) error {
 	if err != nil {
 		return err
 	}
-	status, err := launch.Foreground(ctx, argv, cache.Environ(), command)
+	status, err := launch.Foreground(ctx, argv, cache.Environ(command), command)
 	switch {
 	case errors.Is(err, context.Canceled):
 		return errInterrupted

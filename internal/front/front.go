@@ -75,7 +75,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision mount
 	root = ahead.Top()
 	spec := local.Spec
 	options := mount.Options{
-		Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Patience: local.Spec.Patience(),
+		Dir: local.Dir.Mount(), Size: local.CacheSize, InPlace: local.Spec.InPlace, Patience: local.Spec.Patience(), Clock: &items.Clock,
 		Supervision: supervision, SpareCores: cores > 2, Counters: &counters, IsWarmer: helper.Has, LookUp: helper.LookUp,
 	}
 	options.Named = slices.Concat(spec.Software, spec.Paths, spec.Preloads, spec.InPlace, spec.SavedDirs)
@@ -88,6 +88,7 @@ func Run(ctx context.Context, local job.Local, cache *os.File, supervision mount
 	}
 	manyMachines := spec.ManyMachines()
 	options.LeavesStorage = func(dir, to string) bool { return mounts.LeavesStorage(dir, to, manyMachines) }
+	options.Withholds = func(file string) bool { return mounts.Withholds(file, manyMachines) }
 	if root, err = view.WithExclusions(ctx, root, spec); err != nil {
 		return err
 	}

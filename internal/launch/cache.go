@@ -119,10 +119,18 @@ func (c Cache) Variables() []string {
 	return append(job.PrefixSettings(c.Prefix), DirVariable+"="+c.Dir, cacheVariable+"="+string(description))
 }
 
-// Environ returns the environment for a command.
-func (c Cache) Environ() []string {
+// Environ returns the environment for the user's command.
+func (c Cache) Environ(command []string) []string {
+	own := job.Fill(os.Environ(), c.Prefix)
+	if WrapsAll(command) && !c.onHost() { // the launcher's own searches would try the prefix here, so it is left to the ranks' wrapper
+		for i, setting := range os.Environ() {
+			if name, _, _ := strings.Cut(setting, "="); slices.Contains(job.SearchPaths, name) {
+				own[i] = setting
+			}
+		}
+	}
 	// HPE's mpiexec would copy the wrapper to every node, though each has its own.
-	environ := slices.Concat(job.Fill(os.Environ(), c.Prefix), c.Variables(), []string{"PALS_TRANSFER=false"})
+	environ := slices.Concat(own, c.Variables(), []string{"PALS_TRANSFER=false"})
 	// mpirun starts a daemon on each node, which loads most of Open MPI, so that is wrapped like a
 	// rank. mpirun splits these settings at spaces. They go first, so that any of the user's own win.
 	if wrapper := c.wrapper(); c.OpenMPI && !c.lacksHosts() && !strings.Contains(strings.Join(wrapper, ""), " ") {
@@ -159,25 +167,37 @@ func (c Cache) cachedWorkDir(line cmdline.Line) string {
 	return dir
 }
 
+// wrapsFirst reports whether the wrapper is the first thing that a line's tasks run, if they run any.
+// Mark is where the line has ExecMark, or -1, and parseErr what kept its program from being found.
+func wrapsFirst(line cmdline.Line, parseErr error, mark int) bool {
+	if mark < 0 {
+		return parseErr == nil || errors.Is(parseErr, cmdline.ErrNoProgram)
+	}
+	return parseErr != nil || slices.Contains(line.Programs, mark)
+}
+
 // Command returns what to run for the user's command, so that each rank waits for
 // its node and enters it. Where that cannot be arranged, it warns of what is lost. For any
 // other command than a launcher's, it puts the shims on this process's PATH.
 func (c Cache) Command(command []string, warn func(format string, args ...any)) (argv []string, err error) {
 	command = job.Fill(command, c.Prefix)
 	line, err := cmdline.Parse(command)
-	workDir := c.cachedWorkDir(line)
+	workDir, mark := c.cachedWorkDir(line), slices.Index(command, ExecMark)
+	if line.Srun && workDir != "" && !wrapsFirst(line, err, mark) {
+		return nil, fmt.Errorf("Slurm cannot enter %q, and would start this step in /tmp; start it in a real directory, or have srun run the program directly", workDir) //nolint:staticcheck // a name
+	}
 	var options []string
 	if workDir != "" {
 		options = append(options, "--chdir", workDir)
 	}
-	if mark := slices.Index(command, ExecMark); line.Srun && (mark < 0 || slices.Contains(line.Programs, mark)) {
+	if line.Srun && (mark < 0 || slices.Contains(line.Programs, mark)) {
 		options = append(options, "--as-srun")
 	}
 	wrapper := c.wrapper(options...)
 	if line.WorkDir != "" && c.lacksHosts() && err == nil {
 		holdBackPWD()
 	}
-	if slices.Contains(command, ExecMark) {
+	if mark >= 0 {
 		if errors.Is(err, cmdline.ErrOwnPath) {
 			return nil, err
 		}

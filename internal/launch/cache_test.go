@@ -16,7 +16,7 @@ func TestMarksAreFilledIn(t *testing.T) {
 	assert.Equal(t, "aprun -n 2 /d/bin/treecache exec --dir /d -- python --in=/d/0/mnt/x", strings.Join(argv, " "))
 
 	t.Setenv("PYTHONPATH", "{treecache}/a:{treecache}/b")
-	assert.Contains(t, c.Environ(), "PYTHONPATH=/d/0/mnt/a:/d/0/mnt/b")
+	assert.Contains(t, c.Environ(nil), "PYTHONPATH=/d/0/mnt/a:/d/0/mnt/b")
 }
 
 func TestRanksThatCannotBeWrappedNeverMissInPlaceSilently(t *testing.T) {

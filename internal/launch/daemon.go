@@ -29,6 +29,9 @@ func (c Cache) output() string { return filepath.Join(c.launcherDir(), "output")
 // outcome is where the daemon leaves its last word: succeeded, or why it has not.
 func (c Cache) outcome() string { return filepath.Join(c.launcherDir(), "outcome") }
 
+// stopPoll is how often a daemon that has had a signal looks whether StopDaemon has been called since.
+const stopPoll = 50 * time.Millisecond
+
 const succeeded, killed = "succeeded", "the cache was killed"
 
 // StartDaemon runs this program with arguments in the background, passes on its
@@ -57,10 +60,11 @@ func StartDaemon(ctx context.Context, arguments []string) (string, error) {
 }
 
 // BecomeDaemon gives exports to the process that called StartDaemon, sends its own further output
-// to the log, which lets that process end, and returns when ctx ends or the job is over.
+// to the log, which lets that process end, and returns when StopDaemon is called or the job is over.
+// Outside a job, it also returns when ctx ends.
 // The daemon must pass its result to end, for StopDaemon.
 func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(error) error, err error) {
-	over := f.whenOver() // while the process that called StartDaemon still leads to the job's script
+	over, inJob := f.whenOver() // while the process that called StartDaemon still leads to the job's script
 	log, logErr := os.OpenFile(f.log(), os.O_WRONLY|os.O_CREATE, 0o600)
 	output, outputErr := os.OpenFile(f.output(), os.O_WRONLY|os.O_CREATE, 0o600)
 	outcome, err := os.OpenFile(f.outcome(), os.O_WRONLY|os.O_CREATE, 0o600)
@@ -83,6 +87,14 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 	case <-ctx.Done():
 	case <-over:
 	}
+	// A scheduler's signal is for the script, which may catch it and launch a last step.
+	for waiting := inJob; waiting && !f.StopAsked(); {
+		select {
+		case <-over:
+			waiting = false
+		case <-time.After(stopPoll):
+		}
+	}
 	return func(result error) error {
 		word := succeeded
 		if result != nil {
@@ -95,10 +107,10 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 
 // whenOver returns a channel that is closed when the scheduler's job has ended, which need not kill
 // this process. Outside a job, it is closed when no agent is left.
-func (f *Fleet) whenOver() <-chan struct{} {
+func (f *Fleet) whenOver() (_ <-chan struct{}, inJob bool) {
 	script, inJob := proc.JobScript()
 	if !inJob {
-		return f.ended
+		return f.ended, false
 	}
 	over := make(chan struct{})
 	go func() {
@@ -107,7 +119,7 @@ func (f *Fleet) whenOver() <-chan struct{} {
 			time.Sleep(time.Second)
 		}
 	}()
-	return over
+	return over, true
 }
 
 // StopAsked tells the signal of StopDaemon from a scheduler's.

@@ -31,7 +31,7 @@ const heardVariable = "TREECACHE_HEARD"
 var (
 	shellTag = tag("${dir##*/}")
 	// A login's settings would send each command here to look on shared storage.
-	prologue = `cd /; unset LD_LIBRARY_PATH ` + relay.SourcesVariable + ` ` + heardVariable + `; umask 077; PATH=/usr/bin:/bin:$PATH no_room="--tmp-dir cannot hold treecache:"; ` +
+	prologue = `cd /; unset LD_LIBRARY_PATH LD_PRELOAD ` + relay.SourcesVariable + ` ` + heardVariable + `; umask 077; PATH=/usr/bin:/bin:$PATH no_room="--tmp-dir cannot hold treecache:"; ` +
 		`dir=$1 program=$2 size=$3 sha256=$4 settings=$5 host=${6:-$SLURMD_NODENAME} place=${7:-$SLURM_NODEID} seeds=$8; shift 8; ` +
 		`fail() { echo "` + shellTag.line(message{failed, "$host", "$1"}) + `"; exit 1; }; ` +
 		`taken() { why="another user has made $dir, where this job's ranks would look for treecache"; ` +

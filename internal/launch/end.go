@@ -116,7 +116,7 @@ func (f *Fleet) dismiss(silent []string, last word) (err error) {
 }
 
 // rejoinScript is given an agent's directory, its newsDir, its last word, and a line that shows that the host is up.
-var rejoinScript = `cd /; unset LD_LIBRARY_PATH; echo "$3"; ` +
+var rejoinScript = `cd /; unset LD_LIBRARY_PATH LD_PRELOAD; echo "$3"; ` +
 	isOwn("$0") + ` && "$0/` + programName + `" ` + RejoinCommand + ` "$0" "$2"; ` +
 	isOwn("$1") + ` && /bin/cat "$1/` + newsFile + `" && /bin/rm -r "$1"`
 

@@ -28,7 +28,7 @@ func Foreground(ctx context.Context, argv, environ, typed []string) (syscall.Wai
 	c := exec.Command(argv[0], argv[1:]...)
 	c.Env, c.Stdin, c.Stdout, c.Stderr = environ, os.Stdin, os.Stdout, os.Stderr
 	// To kill this process is to kill the command that it stands in for.
-	c.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	c.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 
 	f := forwarder{make(chan os.Signal, 64), newWitness(typed, false), newWitness(typed, true)}
 	defer f.inGroup.end()
@@ -53,6 +53,14 @@ func Foreground(ctx context.Context, argv, environ, typed []string) (syscall.Wai
 		return 0, err
 	}
 	return c.ProcessState.Sys().(syscall.WaitStatus), nil
+}
+
+// Interruptible calls clean, which a Ctrl-C must not cut short, and reports whether one came meanwhile.
+func Interruptible(clean func()) (interrupted bool) {
+	w := newWitness(nil, false)
+	defer w.end()
+	clean()
+	return w.seen().has(syscall.SIGINT) && !proc.IgnoredAtFirst(syscall.SIGINT)
 }
 
 // A forwarder passes on the signals that would have reached a command, and have not.

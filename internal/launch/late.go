@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -22,7 +23,7 @@ const EnvironFlag = "environ-of"
 // awaitReady is that shell's script. It waits for the file $0, for less than a read's deadline, and runs the program $2 with
 // the remaining arguments. A shell drops and rewrites variables, so it leaves a stopped copy of itself that shows what it was given.
 // It has no single quote, and a "!" only before a space, where tcsh leaves it alone.
-var awaitReady = `give_up() { echo "treecache: the cache $1 on $(command -p uname -n)" >&2; exit 125; }; unset LD_LIBRARY_PATH; i=0; ` +
+var awaitReady = `give_up() { echo "treecache: the cache $1 on $(command -p uname -n)" >&2; exit 125; }; unset LD_LIBRARY_PATH LD_PRELOAD; i=0; ` +
 	`until [ -e "$0" ]; do [ $((i+=1)) -le 25 ] || give_up "did not start"; command -p sleep 1; done; ` +
 	isOwn("${0%/*}") + ` && [ -O "$0" ] || give_up "has a directory of another user in its place"; ` +
 	`{ read -r self _ </proc/self/stat; while kill -STOP "$self"; do :; done; } & ` +
@@ -43,11 +44,23 @@ func systemShell() []string {
 	if program, err := elf.Open(sh); err == nil {
 		defer program.Close()
 		if section := program.Section(".interp"); section != nil {
-			loader, _ := section.Data()
-			return []string{strings.TrimRight(string(loader), "\x00"), "--library-path", "/nonexistent", sh}
+			name, _ := section.Data()
+			loader := strings.TrimRight(string(name), "\x00")
+			return []string{loader, "--library-path", shellLibraries(loader), sh}
 		}
 	}
 	return []string{sh}
+}
+
+// plainPath matches the paths that any shell on the way takes for one word.
+var plainPath = regexp.MustCompile(`^/[\w/.+@=-]*$`)
+
+// shellLibraries returns a search path on which the system's shell finds its own libraries at once. The user's
+// directories follow, for what a library in LD_PRELOAD needs.
+func shellLibraries(loader string) string {
+	system, _ := filepath.EvalSymlinks(loader) // this machine's shell runs by it
+	own := slices.DeleteFunc(filepath.SplitList(os.Getenv("LD_LIBRARY_PATH")), func(dir string) bool { return !plainPath.MatchString(dir) })
+	return strings.Join(append([]string{filepath.Dir(system)}, own...), ":")
 }
 
 // heldPWD stands for PWD on the way to ranks that work elsewhere, where each one's shell would look for it on storage.

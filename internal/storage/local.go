@@ -1,5 +1,7 @@
 package storage
 
+import "golang.org/x/sys/unix"
+
 // Local reports whether name, which has no symlinks, is on a file system that only this machine mounts.
 func (mounts Mounts) Local(name string) bool { return mounts.table.covering(name).class == local }
 
@@ -16,4 +18,11 @@ func (mounts Mounts) LeavesStorage(dir, to string, manyMachines bool) bool {
 		}
 	}
 	return table.covering(to).class == pseudo || table.system(to) && !table.system(dir)
+}
+
+// Withholds reports whether name, which has no symlinks, is one of this machine's own files that the job is
+// not served, though its user can read it. It costs shared storage nothing.
+func (mounts Mounts) Withholds(name string, manyMachines bool) bool {
+	class := mounts.table.covering(name).class
+	return class == own || (class == pseudo || class == local && manyMachines) && unix.Access(name, unix.R_OK) == nil
 }

@@ -19,7 +19,7 @@ func Graft(ctx context.Context, root Node, at string, tree Node) (Node, error) {
 		return tree, nil
 	}
 	dir, name := path.Split(at)
-	steps, err := walk(ctx, root, dir)
+	steps, _, err := walk(ctx, root, dir)
 	if errors.Is(err, syscall.ENOENT) {
 		return Graft(ctx, root, path.Dir(at), &grafted{Node: bare{path: dir}, name: name, child: tree})
 	}

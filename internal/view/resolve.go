@@ -15,7 +15,7 @@ const maxLinks = 40
 
 // Resolve returns the node at an absolute path, following symlinks.
 func Resolve(ctx context.Context, root Node, path string) (Node, error) {
-	steps, err := walk(ctx, root, path)
+	steps, _, err := walk(ctx, root, path)
 	if err != nil {
 		return nil, err
 	}
@@ -24,12 +24,18 @@ func Resolve(ctx context.Context, root Node, path string) (Node, error) {
 
 // RealPath returns the path, free of symlinks, of what an absolute path names.
 func RealPath(ctx context.Context, root Node, p string) (string, error) {
-	steps, err := walk(ctx, root, p)
-	resolved := "/"
+	resolved, _, err := Climb(ctx, root, p)
+	return resolved, err
+}
+
+// Climb is RealPath, and also reports whether the way there tries to go up from the top.
+func Climb(ctx context.Context, root Node, p string) (resolved string, pastTop bool, _ error) {
+	steps, pastTop, err := walk(ctx, root, p)
+	resolved = "/"
 	for _, s := range steps {
 		resolved = path.Join(resolved, s.name)
 	}
-	return resolved, err
+	return resolved, pastTop, err
 }
 
 // A step is one component of a path that has no symlinks.
@@ -39,8 +45,10 @@ type step struct {
 }
 
 // walk returns the steps from root, which is the first, to what p names.
-func walk(ctx context.Context, root Node, p string) ([]step, error) {
-	fail := func(err error) ([]step, error) { return nil, &fs.PathError{Op: "resolve", Path: p, Err: err} }
+func walk(ctx context.Context, root Node, p string) (_ []step, pastTop bool, _ error) {
+	fail := func(err error) ([]step, bool, error) {
+		return nil, false, &fs.PathError{Op: "resolve", Path: p, Err: err}
+	}
 	steps := []step{{node: root}}
 	rest, links := strings.Split(p, "/"), 0
 	for len(rest) > 0 {
@@ -52,7 +60,7 @@ func walk(ctx context.Context, root Node, p string) ([]step, error) {
 		case name == "" || name == ".":
 			continue
 		case name == "..":
-			steps = steps[:max(1, len(steps)-1)]
+			steps, pastTop = steps[:max(1, len(steps)-1)], pastTop || len(steps) == 1
 			continue
 		}
 		child, err := dir.Lookup(ctx, name)
@@ -73,5 +81,5 @@ func walk(ctx context.Context, root Node, p string) ([]step, error) {
 		}
 		rest = append(strings.Split(entry.Target, "/"), rest...)
 	}
-	return steps, nil
+	return steps, pastTop, nil
 }

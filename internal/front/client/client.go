@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/treecache/internal/front/awake"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/call"
@@ -23,6 +24,9 @@ import (
 // from the arena, and asks the cache process for the rest. If that process
 // is restarted, the Client asks the new one again. It is safe for concurrent use.
 type Client struct {
+	// Clock knows of the suspensions that its waits have lived through.
+	Clock awake.Clock
+
 	cache    *store.Reader
 	salt     item.Salt
 	patience time.Duration

@@ -107,13 +107,18 @@ func (c *Client) want(key item.Key, urgency item.Urgency) (*wait, time.Time) {
 // await waits until key has arrived, for a caller that has wanted it since began.
 func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error {
 	w, demanded := c.want(key, item.UrgencyOf(ctx))
-	overdue := time.NewTimer(c.patience - max(time.Since(demanded), time.Since(began)))
-	defer overdue.Stop()
-	select {
-	case <-w.done:
-		return w.err
-	case <-overdue.C:
-	case <-ctx.Done():
+	if demanded.Before(began) {
+		began = demanded
+	}
+	defer c.Clock.Watch()()
+	left := func() time.Duration { return time.Until(c.Clock.After(began, c.patience)) }
+	for over := false; !over; over = ctx.Err() != nil || left() <= 0 {
+		select {
+		case <-w.done:
+			return w.err
+		case <-time.After(left()):
+		case <-ctx.Done():
+		}
 	}
 	select {
 	case <-w.done: // a failure that is remembered names the true cause

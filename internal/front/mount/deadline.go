@@ -254,9 +254,9 @@ type wait struct {
 func (w *wait) start() context.Context {
 	w.once.Do(func() {
 		w.fs.beforeWait()
-		w.timed, w.cancel = context.WithDeadline(context.Background(), w.arrived.Add(w.fs.history.patience))
+		w.timed, w.cancel = context.WithCancel(context.Background())
 		first := w.fs.history.tick()
-		if w.callDeadline(w.farthestStart()).Before(w.arrived.Add(w.fs.history.patience)) {
+		if w.callDeadline(w.farthestStart()).Before(w.ownDeadline()) {
 			first = 0
 		}
 		w.long = time.AfterFunc(first, w.endWithCall)
@@ -264,9 +264,12 @@ func (w *wait) start() context.Context {
 	return w.timed
 }
 
+// ownDeadline returns when the request itself is out of time.
+func (w *wait) ownDeadline() time.Time { return w.fs.Clock.After(w.arrived, w.fs.history.patience) }
+
 // callDeadline returns when the request's call is out of time. If it is a read, it began at the offset from.
 func (w *wait) callDeadline(from uint64) time.Time {
-	return w.fs.history.callBegan(w.question, from).Add(w.fs.history.callPatience())
+	return w.fs.Clock.After(w.fs.history.callBegan(w.question, from), w.fs.history.callPatience())
 }
 
 // farthestStart is the least offset at which a call that waits for this read can have begun.
@@ -281,17 +284,17 @@ func (w *wait) callStart() uint64 {
 	return max(min(start, w.fs.waiters.earliest(w.question, w.fs.Dir, w.fs.history.tick()/2)), w.farthestStart())
 }
 
-// endWithCall cuts the wait short when a call that depends on it is out of time. It looks again and
+// endWithCall ends the wait when it, or a call that depends on it, is out of time. It looks again and
 // again, since another thread can come to wait for a read's pages after a long wait for earlier ones.
 func (w *wait) endWithCall() {
 	defer w.cancel()
-	h, own := &w.fs.history, w.arrived.Add(w.fs.history.patience)
-	for {
-		end := w.callDeadline(w.farthestStart())
+	for h := &w.fs.history; ; {
+		own, end := w.ownDeadline(), w.callDeadline(w.farthestStart())
 		if time.Until(end) <= 0 && w.isRead() {
 			end = w.callDeadline(w.callStart())
 		}
-		if time.Until(end) <= 0 {
+		left := min(time.Until(end), time.Until(own))
+		if left <= 0 {
 			return
 		}
 		disarm := func() {}
@@ -301,7 +304,7 @@ func (w *wait) endWithCall() {
 			disarm = w.fs.Alarm.set(own)
 		}
 		select {
-		case <-time.After(min(time.Until(end), h.tick())):
+		case <-time.After(min(left, h.tick())):
 			disarm()
 		case <-w.timed.Done():
 			disarm()
@@ -310,7 +313,7 @@ func (w *wait) endWithCall() {
 	}
 }
 
-func (w *wait) Deadline() (time.Time, bool) { return w.start().Deadline() }
+func (w *wait) Deadline() (time.Time, bool) { return w.ownDeadline(), true }
 func (w *wait) Done() <-chan struct{}       { return w.start().Done() }
 func (w *wait) Err() error                  { return w.start().Err() }
 

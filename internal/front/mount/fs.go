@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"kestrel.example/treecache/internal/front/awake"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/view"
@@ -48,6 +50,7 @@ type fileSystem struct {
 }
 
 func newFileSystem(root view.Node, o Options, beforeWait func()) *fileSystem {
+	o.Clock = cmp.Or(o.Clock, new(awake.Clock))
 	return &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: o, inodes: newInodes(root), history: history{patience: o.Patience, pathOf: caller.askedPath, walksTwice: caller.walksTwice},
 		guard:      newGuard(o),
@@ -75,10 +78,15 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		child, err = dir.node.Lookup(w, name)
 	}
 	var found item.Entry
-	toSource := false
+	plain := child
 	if err == nil {
 		found = child.Entry()
-		toSource = found.IsSymlink() && (found.Shared || !path.IsAbs(found.Target)) && fs.leadsToSource(w, path.Join(dir.path(), name))
+	}
+	if found.IsSymlink() && (found.Shared || !path.IsAbs(found.Target)) {
+		if fs.leadsToSource(w, path.Join(dir.path(), name)) {
+			child = onStorage(dir.path(), child)
+		}
+		plain, err = fs.withoutLateClimb(w, dir.path(), child)
 	}
 	w.finish(err, found)
 	if byRank {
@@ -87,10 +95,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 	out.EntryValid = forever
 	switch {
 	case err == nil:
-		if toSource {
-			child = onStorage(dir.path(), child)
-		}
-		child, byAll := fs.linkFor(in.Pid, dir, child)
+		child, byAll := fs.linkFor(in.Pid, dir, child, plain)
 		if !byAll || byRank && found.IsFile() && !fs.convoy.pass(w.question, fs.beforeWait) {
 			out.EntryValid = 0
 		}
@@ -211,6 +216,9 @@ func (fs *fileSystem) fail(q question, err error) fuse.Status {
 	}
 	if !q.byWarmer {
 		fs.beforeWait() // looking at the caller takes a while
+		if errno(err) == syscall.EACCES && fs.Withholds != nil && fs.Withholds(q.file()) {
+			err = &item.Refusal{Errno: syscall.EIO, Reason: err.Error()} // or else it would pass for storage's answer
+		}
 		fs.guard.failed(q, err)
 	}
 	return fuse.Status(errno(err))

@@ -35,7 +35,7 @@ func newGuard(o Options) *guard {
 
 // failed is told that q is about to get err.
 func (g *guard) failed(q question, err error) {
-	file := strings.TrimPrefix(path.Join(q.inode.path(), q.name), job.ScriptsDir)
+	file := q.file()
 	if errno(err) == syscall.EACCES && imports.IsZippedLibrary(file) || !q.isAwaited() {
 		return
 	}
@@ -67,6 +67,11 @@ func (g *guard) failed(q question, err error) {
 	if (enrolled || g.Ranks.isRank(q.caller, start, g.Dir)) && q.seeksCode(g.Ranks.Software.with(own.Named), file, sought) {
 		g.kill(q, file, err)
 	}
+}
+
+// file returns the path on storage that q is about.
+func (q question) file() string {
+	return strings.TrimPrefix(path.Join(q.inode.path(), q.name), job.ScriptsDir)
 }
 
 // isAwaited reports whether a program may get q's answer. It does not if the kernel is

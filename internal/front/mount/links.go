@@ -69,6 +69,31 @@ func (o Options) byPrefix(dir string, link view.Node) (_ view.Node, differs bool
 	return link, false
 }
 
+// withoutLateClimb returns a symlink in dir whose target climbs past the top only at its beginning, if at all. Where
+// a step up follows a name, which may be another link's, nothing but the walk itself can tell how high it goes.
+func (fs *fileSystem) withoutLateClimb(ctx context.Context, dir string, link view.Node) (view.Node, error) {
+	e := link.Entry()
+	dir = path.Join("/", strings.TrimPrefix(dir, job.ScriptsDir))
+	from := dir
+	if path.IsAbs(e.Target) {
+		from = "/"
+	}
+	to, _ := climb(from, e.Target)
+	last := strings.LastIndex(to+"/", "/../")
+	if last < 0 || path.IsAbs(e.Target) && !e.Shared {
+		return link, nil
+	}
+	end := last + len("/..")
+	reached, pastTop, err := view.Climb(ctx, fs.inodes.get(fuse.FUSE_ROOT_ID).node, to[:end])
+	switch {
+	case err != nil && !item.IsRefusal(err):
+		return nil, err
+	case !pastTop: // and the kernel meets any refusal by itself
+		return link, nil
+	}
+	return retargeted{link, strings.Repeat("../", strings.Count(dir, "/")) + ".." + strings.TrimSuffix(reached, "/") + to[end:], false}, nil
+}
+
 // leadsToSource reports whether a symlink among an environment's packages leads to code that the user can change, and has not
 // asked to have cached. Under the prefix that would be frozen, with all that it finds from __file__.
 func (fs *fileSystem) leadsToSource(ctx context.Context, link string) bool {
@@ -100,11 +125,12 @@ func onStorage(dir string, link view.Node) view.Node {
 // linkFor returns what a thread sees of a child of dir, and whether all see the same.
 // In place a link must lead where it does on storage, which may be to output. But a
 // process that is not in the ranks' namespace has only the prefix to stay in.
-func (o Options) linkFor(thread uint32, dir *inode, child view.Node) (seen view.Node, byAll bool) {
+// Plain is the child as withoutLateClimb gives it.
+func (o Options) linkFor(thread uint32, dir *inode, child, plain view.Node) (seen view.Node, byAll bool) {
 	if !child.Entry().IsSymlink() {
 		return child, true
 	}
-	prefixed, differs := o.byPrefix(dir.path(), child)
+	prefixed, differs := o.byPrefix(dir.path(), plain)
 	if !differs || !job.WithinAny(dir.path(), o.InPlace) {
 		return prefixed, true
 	}

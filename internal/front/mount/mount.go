@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/front/awake"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -32,10 +33,14 @@ type Options struct {
 	InPlace []string
 	// LeavesStorage reports whether the way from a directory to a path ends among this machine's own files. It may be nil.
 	LeavesStorage func(dir, to string) bool
+	// Withholds reports whether a path that the cache denies can be read on this machine without it. It may be nil.
+	Withholds func(file string) bool
 	// Environments are the directories of the job's environments, and Named all that the job has or was told to cache.
 	Environments, Named []string
 	// Patience is how long a request may take, however many items it needs.
 	Patience time.Duration
+	// Clock leaves suspensions out of that. It may be nil.
+	Clock *awake.Clock
 	// SpareCores says that a core may be kept awake for a rank that searches.
 	SpareCores bool
 	// Counters counts the mount's requests.

@@ -551,9 +551,12 @@ func TestJobThatIsKilledLaterHasBeenRemembered(t *testing.T) {
 	s.timed = true
 	left := s.memory.Dir + "/00000001.snap.draft" // by an earlier job that was killed
 	require.NoError(t, cmp.Or(os.WriteFile(left, nil, 0o600), os.Chtimes(left, time.Time{}, time.Now().Add(-draftLife-time.Second))))
-	s.readAll(s.start())
+	l := s.readAll(s.start())
 	require.Eventually(t, func() bool { return len(s.segments()) > 0 }, time.Minute, 50*time.Millisecond)
-	s.launch() // on a busy machine, its fetching may have come to rest more than once
+	// On a busy machine its fetching may have come to rest more than once, and the draft of a job that lives on would keep others from writing.
+	l.Finish()
+	s.timed = false
+	s.launch()
 	s.assertRemembered()
 }
 

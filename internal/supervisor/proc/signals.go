@@ -67,6 +67,9 @@ var (
 	firstRealTime = setAction(realTime, nil)
 )
 
+// IgnoredAtFirst reports whether this program was started to ignore SIGHUP or SIGINT.
+func IgnoredAtFirst(s os.Signal) bool { return slices.Contains(firstIgnored, s) }
+
 // IgnoreAsAtFirst goes back to ignoring the signals that this program was started to ignore, as by nohup or a script's &.
 func IgnoreAsAtFirst() {
 	for _, s := range firstIgnored {

@@ -146,7 +146,8 @@ func Exec(args, environ []string) error {
 		if here, _ := Find("./" + args[0]); here == "" || filepath.IsAbs(args[0]) {
 			return err
 		}
-		path = args[0]
+		workDir, _ := syscall.Getwd()  // unlike os.Getwd, it asks storage nothing
+		path = workDir + "/" + args[0] // a script may rely on that to find its neighbours
 	}
 	if asSrun {
 		args = append([]string{path}, args[1:]...)

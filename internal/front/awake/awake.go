@@ -1,0 +1,72 @@
+// Package awake keeps the time for which a job is suspended from counting against its reads.
+//
+// A process cannot see that it is suspended, only that it has missed time. A front that is stopped
+// by itself is resumed or killed by its watchers, so after a longer gap its callers have stood still too.
+package awake
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// beat is how often the time is looked at while anything waits.
+	beat = time.Second
+	// suspension is the shortest gap that counts.
+	suspension = 20 * time.Second
+	// remembered is how many of those are kept.
+	remembered = 64
+)
+
+// A Clock knows when its process was suspended, if something was waiting then. The zero value is ready.
+type Clock struct {
+	mu      sync.Mutex // guards the rest
+	waiting int
+	beating bool
+	seen    time.Time
+	gaps    []gap
+}
+
+type gap struct{ from, to time.Time }
+
+// look notes a gap that has just ended. The caller holds c.mu.
+func (c *Clock) look(now time.Time) {
+	if c.waiting > 0 && now.Sub(c.seen) >= suspension {
+		c.gaps = append(c.gaps[max(len(c.gaps)+1-remembered, 0):], gap{c.seen, now})
+	}
+	c.seen = now
+}
+
+func (c *Clock) count(waiters int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.look(time.Now())
+	c.waiting += waiters
+	if waiters == 0 {
+		c.beating = false
+	}
+	if c.waiting > 0 && !c.beating {
+		c.beating = true
+		time.AfterFunc(beat, func() { c.count(0) })
+	}
+}
+
+// Watch has c look out for suspensions until done is called.
+func (c *Clock) Watch() (done func()) {
+	c.count(1)
+	return func() { c.count(-1) }
+}
+
+// After returns when d will have passed since from, but for the suspensions so far.
+func (c *Clock) After(from time.Time, d time.Duration) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.look(time.Now())
+	end := from.Add(d)
+	for _, g := range c.gaps {
+		if g.to.After(from) && g.from.Before(end) {
+			end = end.Add(min(g.to.Sub(g.from), g.to.Sub(from)))
+		}
+	}
+	return end
+}

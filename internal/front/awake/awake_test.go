@@ -1,0 +1,38 @@
+package awake
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestOnlyALongGapThatAWaitLivesThroughMovesItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c Clock
+		const patience = 25 * time.Second
+		miss := func(d time.Duration) (from time.Time) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.seen = time.Now().Add(-d)
+			return c.seen
+		}
+		began := miss(time.Hour)
+		assert.Equal(t, began.Add(patience), c.After(began, patience), "nothing was waiting")
+
+		done := c.Watch()
+		began = time.Now()
+		time.Sleep(time.Minute)
+		assert.Equal(t, began.Add(patience), c.After(began, patience), "it was awake")
+		began = miss(suspension - beat)
+		assert.Equal(t, began.Add(patience), c.After(began, patience), "it may have been stopped alone")
+
+		began = miss(time.Hour)
+		assert.Equal(t, time.Now().Add(patience), c.After(began, patience))
+		assert.Equal(t, began.Add(-time.Second), c.After(began.Add(-patience-time.Second), patience), "it had ended before")
+		assert.Equal(t, time.Now().Add(patience), c.After(time.Now(), patience), "it began after")
+		done()
+		time.Sleep(2 * beat)
+	})
+}
