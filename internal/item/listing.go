@@ -3,6 +3,7 @@ package item
 import (
 	"slices"
 	"strings"
+	"syscall"
 
 	"kestrel.example/treecache/internal/item/wire"
 )
@@ -48,6 +49,12 @@ type Page struct {
 	Given Dirents
 	Last  bool
 }
+
+// MarksHuge reports whether p, which is a first page, says that names are better looked up one by one than waited for.
+func (p Page) MarksHuge() bool { return len(p.Names) == 0 && !p.Last }
+
+// ErrHuge is the error of ReadModestListing for a listing whose first page marks it as huge.
+var ErrHuge = &Refusal{Errno: syscall.E2BIG}
 
 // InOrder returns p's names as ranks are to list them.
 func (p Page) InOrder() []Name {
@@ -104,11 +111,22 @@ func ReadPage(key Key, get func(Key) (Answer, error)) (Page, error) {
 // ReadListing assembles dir's listing from the pages that get returns, or
 // returns the first refusal or error.
 func ReadListing(dir string, get func(Key) (Answer, error)) (Listing, error) {
+	return readListing(dir, get, false)
+}
+
+// ReadModestListing is ReadListing for a caller that can do without the names of a huge directory.
+func ReadModestListing(dir string, get func(Key) (Answer, error)) (Listing, error) {
+	return readListing(dir, get, true)
+}
+
+func readListing(dir string, get func(Key) (Answer, error), onlyIfModest bool) (Listing, error) {
 	var parts []Listing
 	for page := (Page{}); !page.Last; parts = append(parts, page.Names) {
 		var err error
 		if page, err = ReadPage(ListingOf(dir, uint32(len(parts))), get); err != nil {
 			return nil, err
+		} else if onlyIfModest && page.MarksHuge() {
+			return nil, ErrHuge
 		}
 	}
 	if len(parts) == 1 {

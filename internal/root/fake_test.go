@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type fake struct {
 	perOp, perChunk       time.Duration
 	storageFree, linkFree time.Time
 	keptChunks            int
+	// hang is how much longer each read of the large file takes.
+	hang time.Duration
 }
 
 type answer = item.Answer
@@ -235,6 +238,7 @@ func (f *fake) Range(_ context.Context, key item.Key, _ item.Entry, _ []byte) (a
 	if err := f.call("read"); err != nil {
 		return answer{}, err
 	}
+	time.Sleep(f.hang)
 	if refusal, ok := errors.AsType[*item.Refusal](f.fault); ok {
 		return refusal.Answer(), nil
 	}
@@ -243,8 +247,8 @@ func (f *fake) Range(_ context.Context, key item.Key, _ item.Entry, _ []byte) (a
 }
 
 func (f *fake) Listing(_ context.Context, dir string, _ item.Entry) (item.Listing, error) {
-	if err := f.call("list"); err != nil {
-		return nil, err
+	if err := f.call("list"); err != nil || dir == "/d/sub" && f.fault != nil {
+		return nil, cmp.Or(err, f.fault)
 	}
 	names := item.Listing{{Name: "d", Type: syscall.DT_DIR}, {Name: "large", Type: syscall.DT_REG}, {Name: "small", Type: syscall.DT_REG}, {Name: "sub", Type: syscall.DT_DIR}}
 	return slices.Clone(map[string]item.Listing{"/": names[:1], "/d": names[1:]}[dir]), nil
@@ -256,6 +260,9 @@ func (f *fake) ListingInRuns(ctx context.Context, dir string, e item.Entry, _ st
 }
 
 func (f *fake) Probe(context.Context, string, item.Entry) error { return f.call("probe") }
-func (f *fake) Sampled(string) bool                             { return false }
-func (f *fake) ProvesInTurn(string) bool                        { return true }
-func (f *fake) Lacks(name string) bool                          { return name == "/login" }
+func (f *fake) MountOf(name string) string {
+	return map[bool]string{true: "/other"}[name == "/d/small"]
+}
+func (f *fake) Sampled(string) bool      { return false }
+func (f *fake) ProvesInTurn(string) bool { return true }
+func (f *fake) Lacks(name string) bool   { return name == "/login" }

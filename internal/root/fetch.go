@@ -98,7 +98,7 @@ func (r *Root) unwanted(f *fetch) bool {
 
 // fromStorage waits its turn, reads f's item under a grant, and caches it.
 func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
-	if r.unwanted(f) {
+	if r.unwanted(f) || r.isBroken(f) {
 		return ErrUnwanted
 	}
 	err := r.prepare(ctx, f)
@@ -116,7 +116,7 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	if err != nil {
 		return err
 	}
-	leave, err := r.queue.enter(ctx, r.priority(f), f.key, func() { r.reserve(f) })
+	leave, err := r.awaitTurn(ctx, f)
 	if err != nil {
 		return err
 	}
@@ -128,6 +128,7 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	if errors.Is(err, ledger.ErrSpent) {
 		return r.errSpent(f.key)
 	} else if err != nil {
+		r.noteFailure(f, err)
 		return err
 	}
 

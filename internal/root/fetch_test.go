@@ -192,3 +192,18 @@ func TestAGrantIsReservedOnlyIfItsLossWouldLeaveTwoFetches(t *testing.T) {
 		f.hasDone()
 	})
 }
+
+func TestAFileSystemThatHangsDoesNotShutOutAnother(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.hang = time.Hour
+		var hung sync.WaitGroup
+		defer hung.Wait()
+		for i := range 2 * f.root.Spec.StorageCalls {
+			hung.Go(func() { assert.NoError(f, f.demand(item.ChunkOf(large.Path, uint32(i)))) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		began := time.Now()
+		require.NoError(f, f.demand(small))
+		require.Less(f, time.Since(began), 2*time.Second)
+	})
+}

@@ -109,3 +109,11 @@ func TestOneSmallFileDoesNotStandForAFileOfUnknownSize(t *testing.T) {
 	release, _ = all.judge(progress{filesLeft: 1, files: 100, found: 10_000, done: 10_000}, 0, r)
 	require.True(t, release)
 }
+
+func TestRanksAreNotHeldForADirectoryThatAloneCannotBeListed(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		f.holdFor(&f.root.Spec.Paths)
+		f.root.Spec.Paths, f.fault = []string{"/d/sub"}, errOutage
+		f.requireRelease(largeChunks)
+	})
+}

@@ -93,7 +93,7 @@ func (s items) directory(ctx context.Context, dir string) (*directory, error) {
 	}
 	d := &directory{entry: entry}
 	if entry.IsDir() && !entry.ByName {
-		d.names, err = s.Listing(ctx, dir)
+		d.names, err = item.ReadModestListing(dir, func(key item.Key) (item.Answer, error) { return s.Whole(ctx, key) })
 		if err != nil && !item.IsRefusal(err) {
 			return nil, err
 		}

@@ -26,9 +26,14 @@ func (r *Root) enterLane(ctx context.Context, f *fetch) (leave func(), _ error) 
 	if !f.isStat() || f.urgency == item.Demand || !r.Storage.ProvesInTurn(f.basePath) {
 		return func() {}, nil
 	}
-	leave = func() { r.lanes.change(f.basePath, func(lane *window.Window[*fetch, func()]) { lane.Leave(f) }) }
+	return r.joinLane(ctx, f.basePath, f)
+}
+
+// joinLane waits for room in the lane of that name. Leave must be called even if it fails.
+func (r *Root) joinLane(ctx context.Context, name string, f *fetch) (leave func(), _ error) {
+	leave = func() { r.lanes.change(name, func(lane *window.Window[*fetch, func()]) { lane.Leave(f) }) }
 	return leave, r.Scheduler.Wait(ctx, func(wake func()) {
-		r.lanes.change(f.basePath, func(lane *window.Window[*fetch, func()]) { lane.Push(f, wake, window.Priority(f.urgency), 1) })
+		r.lanes.change(name, func(lane *window.Window[*fetch, func()]) { lane.Push(f, wake, window.Priority(f.urgency), 1) })
 	})
 }
 

@@ -85,25 +85,21 @@ func (r *Root) readListing(ctx context.Context, f *fetch) (item.Answer, error) {
 		return nil
 	}
 
-	var (
-		names       item.Dirents
-		err, failed error
-	)
-	if storage.IsHuge(f.base) {
-		emit := func(run item.Dirents, reached storage.Bookmark) error {
-			if run = unseen(run); len(run) > 0 {
-				failed = publish(run.Pages(false))
-			}
-			if failed == nil {
-				failed = r.Ledger.Put(r.id(bookmarkOf(f.key.Path)), wire.Writer(nil).Int(reached.Offset).Text(reached.Name))
-			}
-			return failed
+	// A directory that shows only now how huge it is gets an empty first page, so that lookups do not wait for the rest.
+	huge := storage.IsHuge(f.base) || len(earlier) > 0 && earlier[0].MarksHuge()
+	var failed error
+	emit := func(run item.Dirents, reached storage.Bookmark) error {
+		if run = unseen(run); len(run) > 0 || !huge {
+			huge, failed = true, publish(run.Pages(false))
 		}
-		names, err = r.Storage.ListingInRuns(ctx, f.key.Path, f.base, storage.Runs{Emit: emit, Every: r.Spec.Patience() / 3, From: from})
-	} else {
-		var sorted item.Listing
-		sorted, err = r.Storage.Listing(ctx, f.key.Path, f.base)
-		names = item.Dirents(sorted)
+		if failed == nil {
+			failed = r.Ledger.Put(r.id(bookmarkOf(f.key.Path)), wire.Writer(nil).Int(reached.Offset).Text(reached.Name))
+		}
+		return failed
+	}
+	names, err := r.Storage.ListingInRuns(ctx, f.key.Path, f.base, storage.Runs{Emit: emit, Every: r.Spec.Patience() / 3, From: from, OnlyIfMany: !huge})
+	if !huge {
+		names = item.Dirents(names.Listing())
 	}
 	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
 		return refusal.Answer(), nil

@@ -91,12 +91,12 @@ type Ledger interface {
 type Storage interface {
 	Entry(_ context.Context, _ storage.EntryRequest, buf []byte) (item.Answer, error)
 	Range(_ context.Context, _ item.Key, file item.Entry, buf []byte) (item.Answer, error)
-	Listing(_ context.Context, path string, dir item.Entry) (item.Listing, error)
 	ListingInRuns(_ context.Context, path string, dir item.Entry, _ storage.Runs) (item.Dirents, error)
 	Probe(_ context.Context, path string, known item.Entry) error
 	Sampled(path string) bool
 	ProvesInTurn(dir string) bool
 	Lacks(path string) bool
+	MountOf(path string) string
 }
 
 // Memory is what earlier launches have left for this one, as package remember describes it.
@@ -131,6 +131,7 @@ type Root struct {
 	queue   *queue
 	dirs    *lru.Cache[string, *directory]
 	lanes   lanes
+	loads   mountLoads
 	locks   locks
 	record  record
 	readers *slidingWindow
@@ -144,6 +145,8 @@ type Root struct {
 	warned sync.Once
 	// hold is the latest attempt to get ready for ranks.
 	hold atomic.Pointer[event]
+	// strikes counts, by key, the failures of held work that were no outage.
+	strikes sync.Map
 	// failure is the last that the hold's work has met.
 	failure atomic.Pointer[error]
 	// loading is the walk that ranks are held for, or were, and input that of the named input. Either may be nil.

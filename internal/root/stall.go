@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/storage"
 )
 
 // A failure of storage is no reason to release ranks: they would overload it when it came
@@ -34,6 +36,25 @@ func (r *Root) pauseToRetry(err error) bool {
 	}
 	r.failure.Store(&err)
 	return r.sleep(retryEvery) == nil
+}
+
+// mostStrikes allows for an outage that ends between a failure and the look that follows it.
+const mostStrikes = 2
+
+// noteFailure counts it against an item that is fetched on a guess for held ranks, if storage answers for its directory.
+func (r *Root) noteFailure(f *fetch, err error) {
+	if f.urgency == item.Idle && f.basePath != "" && errors.Is(err, storage.ErrNothingRead) && !r.started() && r.Storage.Probe(r.ctx, f.basePath, f.base) == nil {
+		strikes, _ := r.strikes.LoadOrStore(f.key, new(atomic.Int64))
+		if strikes.(*atomic.Int64).Add(1) == mostStrikes {
+			slog.Warn("ranks are not held for what storage cannot give", "why", err)
+		}
+	}
+}
+
+// isBroken reports whether f is such a guess, and has failed often enough. Ranks may never want its item.
+func (r *Root) isBroken(f *fetch) bool {
+	strikes, struck := r.strikes.Load(f.key)
+	return struck && f.urgency == item.Idle && strikes.(*atomic.Int64).Load() >= mostStrikes
 }
 
 // resolve returns the real path of one that the job names, and its directory if it is one.

@@ -22,6 +22,15 @@ func (r *Reader) MountPoints(paths []string) (points []string) {
 	return points
 }
 
+// MountOf returns where the file system that holds a path with no symlinks is mounted. It does not touch storage.
+func (r *Reader) MountOf(path string) string {
+	table, err := r.mounts.current()
+	if err != nil {
+		return "/"
+	}
+	return table.covering(path).point
+}
+
 // CheckMount returns nil once shared storage at point has answered this machine.
 // It costs one operation, fetches nothing, and hangs if the mount does.
 func (r *Reader) CheckMount(point string) error {

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -15,6 +16,11 @@ import (
 
 // namesPerOp is how many names count as one storage operation.
 const namesPerOp = 128
+
+// ManyNames is how many make a directory huge whatever its st_size, which some storage does not keep.
+const ManyNames = 1 << 17
+
+var errManyNames = errors.New("it has too many names")
 
 var direntBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
 
@@ -32,6 +38,10 @@ type Runs struct {
 	Every time.Duration
 	// From, if set, lets the listing leave out the names before it.
 	From Bookmark
+	// OnlyIfMany puts runs off until there are ManyNames. Emit is then first given none.
+	OnlyIfMany bool
+	// Wanted is as for ListingFor.
+	Wanted []string
 }
 
 // A Bookmark is a place in a directory. An offset need not mean the same to another
@@ -44,7 +54,7 @@ type Bookmark struct {
 // ListingInRuns is Listing for a directory that may take long. It returns the names
 // that it has not emitted. All come in storage's own order.
 func (r *Reader) ListingInRuns(ctx context.Context, path string, dir item.Entry, runs Runs) (item.Dirents, error) {
-	return r.list(ctx, &lister{path: path, dir: dir, Runs: runs})
+	return r.list(ctx, &lister{path: path, dir: dir, Runs: runs, wanted: runs.Wanted})
 }
 
 func (r *Reader) list(ctx context.Context, l *lister) (item.Dirents, error) {
@@ -136,7 +146,13 @@ func (l *lister) unchanged(h *handle, st stat) error {
 
 // flush emits the names so far, if it is time to and they can be proved just now.
 func (l *lister) flush(h *handle) error {
-	if l.Emit == nil || l.complete || time.Since(l.emitted) < l.Every {
+	if l.OnlyIfMany && len(l.names) >= ManyNames {
+		l.OnlyIfMany = false
+		if err := l.Emit(nil, Bookmark{}); err != nil {
+			return hopeless{err}
+		}
+	}
+	if l.Emit == nil || l.OnlyIfMany || l.complete || time.Since(l.emitted) < l.Every {
 		return nil
 	}
 	if st, err := l.fresh(h); isGone(err) {

@@ -14,10 +14,11 @@ import (
 // is not fetched a second time.
 type pin struct {
 	// mount is the identity of its mount. A root that has another there ignores the pin.
-	mount  string
-	entry  item.Entry // zero for a miss
-	listed bool
-	names  item.Listing
+	mount string
+	entry item.Entry // zero for a miss
+	// sampled says that a directory has been listed in part, which has spent one of its fetches.
+	listed, sampled bool
+	names           item.Listing
 	// content is a file's, if its entry is Inline. Of any other, the planner has read a part.
 	content []byte
 }
@@ -43,10 +44,10 @@ func (p pinned) outdated(dir *handle, st stat) bool {
 	return ok && was.listed && was.entry.Ctime != st.Ctime
 }
 
-// Sampled reports whether the planner has spent a fetch on some of a file's bytes.
+// Sampled reports whether the planner has spent a fetch on some of a file's bytes, or of a directory's names.
 func (r *Reader) Sampled(path string) bool {
-	e := r.pinned.pins[path].entry
-	return e.IsFile() && !e.Inline
+	p := r.pinned.pins[path]
+	return p.sampled || p.entry.IsFile() && !p.entry.Inline
 }
 
 func (p pinned) encode() []byte {
@@ -56,7 +57,7 @@ func (p pinned) encode() []byte {
 	}
 	w = p.appendMounts(w)
 	for name, pin := range p.pins {
-		w = w.Text(name).Text(pin.mount).Bytes(pin.entry.Append(nil)).Bytes(pin.content).Bool(pin.listed).Uint(uint64(len(pin.names)))
+		w = w.Text(name).Text(pin.mount).Bytes(pin.entry.Append(nil)).Bytes(pin.content).Bool(pin.listed).Bool(pin.sampled).Uint(uint64(len(pin.names)))
 		for _, n := range pin.names {
 			w = w.Text(n.Name).Uint(n.Ino).Uint(uint64(n.Type))
 		}
@@ -76,7 +77,7 @@ func decodePinned(encoded []byte) pinned {
 	for r.More() {
 		name, found := r.Text(), pin{mount: r.Text()}
 		found.entry, _ = item.Answer{Meta: r.Bytes()}.Entry()
-		found.content, found.listed = r.Bytes(), r.Bool()
+		found.content, found.listed, found.sampled = r.Bytes(), r.Bool(), r.Bool()
 		for range r.Count() {
 			found.names = append(found.names, item.Name{Name: r.Text(), Ino: r.Uint(), Type: uint8(r.Uint())})
 		}

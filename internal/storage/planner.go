@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"path"
 	"slices"
@@ -24,6 +25,9 @@ const (
 	// Every node is sent the pins. So a directory that only leads to one is listed up to
 	// an st_size of largeAncestor, and files are pinned up to smallFile each and mostContent in all.
 	largeAncestor, smallFile, mostContent = 64 << 10, 64 << 10, 256 << 10
+	// One that is named is listed at anySize, which may be that of its whole tree, until it shows ManyNames.
+	// mostNames bounds the names of all huge ones together.
+	anySize, mostNames = math.MaxInt64, 4 * ManyNames
 )
 
 // A Planner reads storage while a job is being planned, and pins what it reads. Its
@@ -38,6 +42,7 @@ type Planner struct {
 	mu      sync.Mutex // guards the fields below
 	found   map[string]pin
 	content int64
+	names   int
 	// unlisted are paths that exist, though their directories' listings lack them.
 	unlisted []string
 }
@@ -74,7 +79,7 @@ func (p *Planner) Take(paths []string) (instant time.Time, encoded []byte) {
 		return clocks{tick: time.Second}.instant(config.Skew), nil // nothing can be read here
 	}
 	p.clocks = readClocks(table, resolved, stuck, config.Skew)
-	forEachInTime(len(resolved), func(i int) { p.listing(resolved[i], hugeDirectory) })
+	forEachInTime(len(resolved), func(i int) { p.listing(resolved[i], anySize) })
 
 	all := pinned{lags: p.clocks.lags, description: describe(table, p.clocks.flaws)}
 	config.Instant, config.Pinned = p.clocks.instant(config.Skew), all.encode()
@@ -83,6 +88,12 @@ func (p *Planner) Take(paths []string) (instant time.Time, encoded []byte) {
 	found, unlisted := maps.Clone(p.found), p.unlisted
 	p.mu.Unlock()
 	all.pins = review(found, p.reader.config.Instant, config)
+	for name, dir := range all.pins {
+		if dir.listed && dir.entry.ByName { // only for its size
+			dir.entry.ByName = false
+			all.pins[name] = dir
+		}
+	}
 	for _, name := range unlisted {
 		if dir := all.pins[path.Dir(name)]; dir.listed && dir.names.RulesOut(path.Base(name)) { // so it was not merely new
 			dir.entry.ByName = true
@@ -166,7 +177,7 @@ func (p *Planner) UnreadClocks() (points []string) {
 // List returns the names in dir, with types that are sure to tell directories.
 func (p *Planner) List(dir string) item.Listing {
 	dir = p.resolve(dir)
-	names, _ := p.listing(dir, hugeDirectory)
+	names, _ := p.listing(dir, anySize)
 	names = slices.Clone(names)
 	for i, n := range names {
 		if n.Type == unix.DT_UNKNOWN && p.entry(path.Join(dir, n.Name)).IsDir() {
@@ -287,16 +298,29 @@ func (p *Planner) entry(name string) item.Entry {
 // listing pins the names in dir, if it is a directory of at most that st_size.
 func (p *Planner) listing(dir string, largest int64) (_ item.Listing, ok bool) {
 	e := p.entry(dir)
-	if !e.IsDir() || e.ByName || e.Size > largest {
+	if !e.IsDir() || e.ByName && !IsHuge(e) || e.Size > largest {
 		return nil, false
 	}
 	found := once(&p.listings, dir, func() pin {
-		names, err := p.reader.Listing(context.Background(), dir, e)
-		found := pin{entry: e, listed: err == nil, names: names}
+		found := pin{entry: e}
+		giveUp := func(item.Dirents, Bookmark) error { found.sampled = true; return errManyNames }
+		if names, err := p.reader.ListingInRuns(context.Background(), dir, e, Runs{Emit: giveUp, OnlyIfMany: true}); err == nil {
+			if found.listed = !IsHuge(e) || p.hasRoomFor(len(names)); found.listed {
+				found.names = names.Listing()
+			}
+			found.sampled = !found.listed
+		}
 		p.note(dir, found)
 		return found
 	})
 	return found.names, found.listed
+}
+
+func (p *Planner) hasRoomFor(names int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.names += names
+	return p.names <= mostNames
 }
 
 func (p *Planner) note(name string, found pin) {

@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 
@@ -20,7 +21,8 @@ type part struct {
 	page int
 }
 
-const allPages = -1
+// With modestPages, a listing that is marked as huge gives item.ErrHuge.
+const modestPages, allPages = -2, -1
 
 // listings keeps the most recently used parts decoded, one copy of each. The
 // latest one stays whatever its size, since reading a directory takes many calls.
@@ -83,9 +85,9 @@ func (l *listings) get(ctx context.Context, p part) (item.Page, error) {
 func (l *listings) typeOf(dir *liveNode, name string) uint8 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for p := (part{dir, allPages}); ; p.page++ {
+	for p := (part{dir, modestPages}); ; p.page++ {
 		page, decoded := l.recent.Peek(p)
-		if row, found := page.Names.Find(name); found || !decoded && p.page != allPages {
+		if row, found := page.Names.Find(name); found || !decoded && p.page > allPages {
 			return row.Type
 		}
 	}
@@ -93,10 +95,14 @@ func (l *listings) typeOf(dir *liveNode, name string) uint8 {
 
 func (l *listings) read(ctx context.Context, p part) (item.Page, error) {
 	get := func(key item.Key) (item.Answer, error) { return l.items.Whole(ctx, key) }
-	if p.page != allPages {
+	if p.page > allPages {
 		return item.ReadPage(item.ListingOf(p.dir.path(), uint32(p.page)), get)
 	}
-	names, err := item.ReadListing(p.dir.path(), get)
+	read := item.ReadListing
+	if p.page == modestPages {
+		read = item.ReadModestListing
+	}
+	names, err := read(p.dir.path(), get)
 	return item.Page{Names: names, Last: true}, err
 }
 
@@ -129,15 +135,16 @@ func ReadDir(ctx context.Context, dir Node, from int) (item.Listing, error) {
 
 // ReadDir goes through a huge directory page by page.
 func (n *liveNode) ReadDir(ctx context.Context, from int) (item.Listing, error) {
-	p, start := part{n, allPages}, 0
+	if names, err := n.modestList(ctx); !errors.Is(err, item.ErrHuge) {
+		return names[min(from, len(names)):], err
+	}
+	p, start := part{n, 0}, 0
 	var starts []int
-	if n.entry.ByName {
-		if known := n.pageStarts.Load(); known != nil {
-			starts = *known
-		}
-		for p.page = 0; p.page < len(starts) && starts[p.page] <= from; p.page++ {
-			start = starts[p.page]
-		}
+	if known := n.pageStarts.Load(); known != nil {
+		starts = *known
+	}
+	for ; p.page < len(starts) && starts[p.page] <= from; p.page++ {
+		start = starts[p.page]
 	}
 	for ; ; p.page++ {
 		page, err := n.tree.listings.get(ctx, p)

@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -87,10 +88,10 @@ func (n *liveNode) Lookup(ctx context.Context, name string) (Node, error) {
 // ruleOut returns item.ErrMissing if the directory's listing shows that name is
 // not there, and nil if the name has to be asked for.
 func (n *liveNode) ruleOut(ctx context.Context, name string) error {
-	if n.entry.ByName || n.unlisted.Load() {
+	if n.unlisted.Load() {
 		return nil
 	}
-	listing, err := n.List(ctx)
+	listing, err := n.modestList(ctx)
 	if item.IsRefusal(err) {
 		n.unlisted.Store(true)
 		return nil
@@ -104,7 +105,19 @@ func (n *liveNode) ruleOut(ctx context.Context, name string) error {
 	return nil
 }
 
+// modestList is List, but gives item.ErrHuge for a directory that goes by name.
+func (n *liveNode) modestList(ctx context.Context) (item.Listing, error) {
+	if n.entry.ByName {
+		return nil, item.ErrHuge
+	}
+	all, err := n.tree.listings.get(ctx, part{n, modestPages})
+	return all.Names, err
+}
+
 func (n *liveNode) List(ctx context.Context) (item.Listing, error) {
+	if names, err := n.modestList(ctx); !errors.Is(err, item.ErrHuge) {
+		return names, err
+	}
 	all, err := n.tree.listings.get(ctx, part{n, allPages})
 	return all.Names, err
 }

@@ -178,12 +178,12 @@ func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf [
 	return answer, err
 }
 
-// Listing is storage.Reader's. Names are never remembered, since no stamp is sure to show that they have changed.
-func (r *Reader) Listing(ctx context.Context, dir string, entry item.Entry) (item.Listing, error) {
-	if !r.inSoftware(dir) || len(r.earlier.Load().Find(dir)) == 0 {
-		return r.Reader.Listing(ctx, dir, entry)
+// ListingInRuns is storage.Reader's. Names are never remembered, since no stamp is sure to show that they have changed.
+func (r *Reader) ListingInRuns(ctx context.Context, dir string, entry item.Entry, runs storage.Runs) (item.Dirents, error) {
+	if runs.OnlyIfMany && r.inSoftware(dir) && len(r.earlier.Load().Find(dir)) > 0 {
+		runs.Wanted = (*r.wanted.Load())[dir]
 	}
-	return r.ListingFor(ctx, dir, entry, (*r.wanted.Load())[dir])
+	return r.Reader.ListingInRuns(ctx, dir, entry, runs)
 }
 
 // Probe is storage.Reader's. If the memory's storage has stalled, the read that follows says so.

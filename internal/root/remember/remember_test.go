@@ -137,7 +137,8 @@ func (l *launch) fetch(ctx context.Context, key item.Key) (item.Answer, error) {
 	if key.Kind == item.KindChunk && err == nil {
 		return l.Range(ctx, key, e, storage.NewBuffer())
 	}
-	names, err := l.Listing(ctx, key.Path, e)
+	listed, err := l.ListingInRuns(ctx, key.Path, e, storage.Runs{OnlyIfMany: true})
+	names := listed.Listing()
 	return names.Pages(true)[key.Index], err
 }
 
