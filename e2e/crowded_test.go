@@ -33,3 +33,8 @@ func TestADirectoryWhoseSizeHidesHowHugeItIsGoesByName(t *testing.T) {
 	assert.Equal(t, fmt.Sprintln(names), withNames(t, "ramfs", names, `cd ..; ls -U d >direct
 		$0 local -q --nodes 1 -- sh -ec 'cd $0; test -e d/0000007; test ! -e d/absent; ls -U d' {treecache}$PWD >cached; cmp direct cached; wc -l <cached`))
 }
+
+func TestANameThatIsListedOnlyInAnotherCaseIsMissingThoughItsDirectoryHasChanged(t *testing.T) {
+	assert.Equal(t, "missing\n", withNames(t, "tmpfs", 1, `touch Makefile; sleep 1
+		$0 local -q --nodes 1 -- sh -ec 'touch output; test -e $0/makefile || echo missing' {treecache}$PWD`))
+}

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -66,4 +68,34 @@ func TestACallThatHasWaitedLongEndsInTimeThoughTheFrontHangs(t *testing.T) {
 			t.Log(time.Since(began))
 		})
 	}
+}
+
+// The cgroup freezer is how Slurm suspends a job.
+func TestAJobThatIsSuspendedForLongerThanItsDeadlineGoesOn(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	server := serveStandin(t, standin.Config{Dir: filesNamed(t, "a")})
+	top := mountStandin(t, server, "job")
+	defer server.SetMode(standin.Up)
+	group := strings.TrimSpace(startProgram(t, "sh", "-ec",
+		`mktemp -d "$(findmnt -nft cgroup2 -o TARGET)$(sed -n 's/^0:://p' /proc/self/cgroup)/suspended-XXXXXX"`).wait(t).ok(t))
+	freeze := func(state string) error { return os.WriteFile(group+"/cgroup.freeze", []byte(state), 0) }
+	defer func() {
+		assert.NoError(t, os.WriteFile(group+"/cgroup.kill", []byte("1"), 0))
+		assert.Eventually(t, func() bool { return os.Remove(group) == nil }, patience, 10*time.Millisecond)
+	}()
+	gate := filepath.Join(t.TempDir(), "go")
+	job := startProgram(t, "sh", "-c", `echo 0 >$0/cgroup.procs; exec "$@"`, group, treecachePath, "local", "-q", "--nodes", "2", "--", "sh", "-c",
+		`echo up; until test -e $0; do sleep 0.05; done; echo reading; cat $1`, gate, "{treecache}"+top+"/a")
+	job.awaitOutput(t, "up\n", 2)
+	server.SetMode(standin.Stall)
+	require.NoError(t, os.WriteFile(gate, nil, 0o600))
+	job.awaitOutput(t, "reading\n", 2)
+	time.Sleep(time.Second)
+	require.NoError(t, freeze("1"))
+	time.Sleep(30 * time.Second)
+	require.NoError(t, freeze("0"))
+	time.Sleep(time.Second)
+	server.SetMode(standin.Up)
+	assert.Equal(t, 2, strings.Count(strings.ReplaceAll(job.wait(t).ok(t), "reading", ""), "a"))
 }

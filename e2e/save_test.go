@@ -211,3 +211,18 @@ func TestASaveBesideItsTreeLeavesNoTraceInIt(t *testing.T) {
 	treecache(t, "snapshot", "save", top+"/tree", "--out", top+"/out/tree.snap").ok(t)
 	assert.Equal(t, before, shell(t, disk, "stat -c %z tree"))
 }
+
+func TestATreeThatAPurgeHasEmptiedDoesNotReplaceItsSnapshot(t *testing.T) {
+	t.Parallel()
+	p := newPackedTree(t)
+	shell(t, p.dir, "mkdir sub; ln -s big link")
+	p.save(t)
+	before, err := filepath.EvalSymlinks(p.file)
+	require.NoError(t, err)
+	shell(t, p.dir, "find . -type f -delete")
+	r := treecache(t, "snapshot", "save", p.dir, "--out", p.file)
+	assert.Equal(t, 1, r.code)
+	assert.Contains(t, r.stderr, "has no files")
+	after, _ := filepath.EvalSymlinks(p.file)
+	assert.Equal(t, before, after)
+}

@@ -206,10 +206,10 @@ func (d *directory) ReadDir(ctx context.Context, from int) (item.Listing, error)
 
 // names returns d's listing, or nil if it has none that is worth going by.
 func (d *directory) names(ctx context.Context) item.Listing {
-	if d.Entry().ByName && !d.listed.Load() {
-		return nil
+	names, err := view.ModestList(ctx, d.Node) // whoever demands it will hear of any failure
+	if errors.Is(err, item.ErrHuge) && d.listed.Load() {
+		names, _ = d.List(ctx)
 	}
-	names, _ := d.List(ctx) // whoever demands it will hear of any failure
 	return names
 }
 

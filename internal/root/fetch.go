@@ -33,6 +33,8 @@ type fetch struct {
 	base     item.Entry
 	// row is an entry's row in its directory's listing, if there is one.
 	row *item.Name
+	// unlisted says that its directory is listed without it.
+	unlisted bool
 	// inline says that an entry is to bring a small file's content.
 	inline bool
 	// page is the number of the page that a listing has come to.
@@ -204,7 +206,8 @@ func (r *Root) prepareEntry(ctx context.Context, f *fetch) error {
 		if parent.names.RulesOut(path.Base(f.key.Path)) {
 			return item.ErrMissing
 		}
-		if row, ok := parent.names.Find(path.Base(f.key.Path)); ok {
+		row, ok := parent.names.Find(path.Base(f.key.Path))
+		if f.unlisted = !ok; ok {
 			f.row = &row
 		}
 	}
@@ -229,7 +232,7 @@ func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() err
 	case f.key.Kind == item.KindListing:
 		return r.readListing(ctx, f)
 	}
-	return r.Storage.Entry(ctx, storage.EntryRequest{Path: f.key.Path, Parent: f.base, Listed: f.row, Inline: f.inline, Permit: permit}, buf)
+	return r.Storage.Entry(ctx, storage.EntryRequest{Path: f.key.Path, Parent: f.base, Listed: f.row, Unlisted: f.unlisted, Inline: f.inline, Permit: permit}, buf)
 }
 
 // count notes a fetch that storage has answered.

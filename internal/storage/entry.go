@@ -23,6 +23,8 @@ type EntryRequest struct {
 	Parent item.Entry
 	// Listed is Path's row in Parent's listing, if there is one.
 	Listed *item.Name
+	// Unlisted says that Parent's listing has no such row. Storage may still find the name, as if it ignores case.
+	Unlisted bool
 	// Known is what Path was in an earlier snapshot, or zero. If it is
 	// Unchanged, no content or target is read, and the answer is not inline.
 	Known item.Entry
@@ -36,12 +38,22 @@ type EntryRequest struct {
 // Entry answers req. An inline file's content is read into buf.
 func (r *Reader) Entry(ctx context.Context, req EntryRequest, buf []byte) (item.Answer, error) {
 	q := &entryCall{call: call{Reader: r, ctx: ctx}, EntryRequest: req, content: extent{buf: buf}}
+	ruledOut := false
+	if dir, name := r.pinned.pins[path.Dir(req.Path)], path.Base(req.Path); dir.listed && IsHuge(dir.entry) && dir.entry == req.Parent {
+		row, listed := dir.names.Find(name) // the caller does not look at the listing of a huge directory
+		if q.Unlisted, ruledOut = !listed, dir.names.RulesOut(name); listed {
+			q.Listed = &row
+		}
+	}
 	var e item.Entry
 	err := q.run(item.EntryOf(req.Path), func() (err error) {
 		e, err = q.attempt()
 		q.retrying = true
 		return err
 	})
+	if ruledOut && errors.Is(err, unix.ESTALE) { // it has been made since
+		err = missing(req.Path)
+	}
 	a := item.Answer{Meta: e.Append(nil)}
 	if e.Inline {
 		a.Body = buf[:e.Size]

@@ -88,12 +88,6 @@ func (p *Planner) Take(paths []string) (instant time.Time, encoded []byte) {
 	found, unlisted := maps.Clone(p.found), p.unlisted
 	p.mu.Unlock()
 	all.pins = review(found, p.reader.config.Instant, config)
-	for name, dir := range all.pins {
-		if dir.listed && dir.entry.ByName { // only for its size
-			dir.entry.ByName = false
-			all.pins[name] = dir
-		}
-	}
 	for _, name := range unlisted {
 		if dir := all.pins[path.Dir(name)]; dir.listed && dir.names.RulesOut(path.Base(name)) { // so it was not merely new
 			dir.entry.ByName = true

@@ -120,6 +120,16 @@ func (l *listings) finish(key load, page item.Page, ok bool) {
 	}
 }
 
+// ModestList is List, but gives item.ErrHuge in place of a wait for a huge directory's names.
+func ModestList(ctx context.Context, dir Node) (item.Listing, error) {
+	if live, ok := dir.(*liveNode); ok {
+		return live.modestList(ctx)
+	} else if dir.Entry().ByName {
+		return nil, item.ErrHuge
+	}
+	return dir.List(ctx)
+}
+
 // ReadDir returns some of a directory's names from a place in it on, and none only
 // at its end. They are in the order of its pages, and so not always in byte order.
 // Unlike List, it need not wait for the whole of a huge directory.

@@ -16,11 +16,17 @@ import (
 func TestOneListingAnswersEveryMiss(t *testing.T) {
 	f := newFake().file("/d/a", nil)
 	dir := f.open(t, "/d")
-	for _, name := range []string{"A", "a.py", "b"} {
+	for _, name := range []string{"B", "a.py", "b"} {
 		_, err := dir.Lookup(t.Context(), name)
 		assert.ErrorIs(t, err, syscall.ENOENT)
 	}
 	assert.Equal(t, []item.Key{item.ListingOf("/d", 0)}, f.asked)
+}
+
+func TestANameThatIsListedInAnotherCaseIsAskedFor(t *testing.T) {
+	f := newFake().file("/d/a", nil)
+	_, _ = f.open(t, "/d").Lookup(t.Context(), "A")
+	assert.Equal(t, []item.Key{item.ListingOf("/d", 0), item.EntryOf("/d/A")}, f.asked, "storage may ignore case")
 }
 
 func TestNamesAreAskedForAloneWithoutAUsableListing(t *testing.T) {

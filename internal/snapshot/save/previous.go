@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/snapshot"
@@ -54,6 +55,16 @@ func (old *previous) match(dir *node) {
 			old.match(n)
 		}
 	}
+}
+
+// checkEmptied returns an error if dir, whose nodes are given, has no file though the previous snapshot has.
+// A purge of scratch storage leaves that, and the snapshot may then be the only copy.
+func (old *previous) checkEmptied(dir string, nodes []*node) error {
+	if old == nil || old.Summary().Files == 0 || slices.ContainsFunc(nodes, func(n *node) bool { return n.Entry.IsFile() }) {
+		return nil
+	}
+	return fmt.Errorf("%q has no files, and the snapshot that it would replace has %d: if they were purged, keep using that; "+
+		"otherwise save under another name", dir, old.Summary().Files)
 }
 
 // checkDenials returns an error if any of nodes is denied, though the previous snapshot holds it

@@ -1,0 +1,15 @@
+# A step whose working directory is under the prefix runs in /tmp, finds no input and exits 0
+
+Case: `launch2-srun-from-prefix-runs-in-tmp`. Section: 6. Status: open.
+
+**Found by** an independent tester (a model) of the launcher's fixes.
+
+**How it showed.** Three ways: a bare `srun` after `start`, `--multi-prog`, and a script before `{treecache-exec}`.
+
+**Cause.** Slurm enters the directory with root's saved ID, which a user's FUSE mount keeps out, and falls back to `/tmp`. Only a wrapper that runs first can enter it for the rank.
+
+**Fix.** `run` refuses the second and third. The bare `srun` stays open: no code of ours runs for it, and the kernel refuses Slurm without telling the mount. Slurm does print an error for each task.
+
+**Test.** `TestAStepThatSlurmWouldStartInTmpIsRefused`, seen to fail.
+
+**Tried and wrong.** `start` could export `SLURM_TASK_PROLOG`. But every job submitted from that shell would inherit it and fail, and a user's own prolog would replace it.
