@@ -86,10 +86,10 @@ func TestAJobThatIsSuspendedForLongerThanItsDeadlineGoesOn(t *testing.T) {
 	}()
 	gate := filepath.Join(t.TempDir(), "go")
 	job := startProgram(t, "sh", "-c", `echo 0 >$0/cgroup.procs; exec "$@"`, group, treecachePath, "local", "-q", "--nodes", "2", "--", "sh", "-c",
-		`echo up; until test -e $0; do sleep 0.05; done; echo reading; cat $1`, gate, "{treecache}"+top+"/a")
+		`echo up; until test -s $0; do sleep 0.05; done; echo reading; cat $TREECACHE_PREFIX$(cat $0)/a`, gate)
 	job.awaitOutput(t, "up\n", 2)
 	server.SetMode(standin.Stall)
-	require.NoError(t, os.WriteFile(gate, nil, 0o600))
+	require.NoError(t, os.WriteFile(gate, []byte(top), 0o600)) // the command does not name it, or it would have been fetched
 	job.awaitOutput(t, "reading\n", 2)
 	time.Sleep(time.Second)
 	require.NoError(t, freeze("1"))
