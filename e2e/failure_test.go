@@ -137,3 +137,16 @@ func TestALookAtWhatADirectoryBesideTheSoftwareIsGetsThePlainError(t *testing.T)
 	assert.Equal(t, "1\n137\n", r.stdout)
 	assert.Equal(t, 2, strings.Count(r.stderr, "Stale file handle"))
 }
+
+func TestACallThatPopulatesAMappingEndsThoughItsFileHasChanged(t *testing.T) {
+	t.Parallel()
+	top := t.TempDir()
+	shell(t, top, "head -c 64M /dev/zero >big")
+	r := treecache(t, "local", "--nodes", "1", "--", systemPython, "-c", `import mmap, os, signal, sys
+cached = os.open(sys.argv[1] + sys.argv[2], os.O_RDONLY)
+os.pwrite(os.open(sys.argv[2], os.O_WRONLY), b"x", 0)
+signal.alarm(60)
+mmap.mmap(cached, 0, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE, prot=mmap.PROT_READ)`, "{treecache}", top+"/big")
+	assert.NotZero(t, r.code)
+	assert.Contains(t, r.stderr, "would have tried for ever to map")
+}

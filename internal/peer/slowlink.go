@@ -140,6 +140,11 @@ func (n *node) stepBack() {
 	if members := n.otherMembers(); n.ledger.Leading() && len(members) > 0 {
 		n.handOver(members[0], "its link is slow")
 	}
+	n.askToBeAvoided()
+}
+
+// askToBeAvoided has this node stop being a parent or a keeper for a while.
+func (n *node) askToBeAvoided() {
 	var peers []topology.Node
 	n.do(func() {
 		n.core.Keeper.Decline(health.ShunFor)

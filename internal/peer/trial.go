@@ -76,5 +76,6 @@ func (n *node) tryAnother(point string, keys []item.Key) bool {
 		return false
 	}
 	n.handOver(heir, fmt.Sprintf("it is stuck on %v, which another node may be able to read", keys[at]))
+	n.askToBeAvoided() // the reads that it has begun go on, and may be filling its link
 	return true
 }

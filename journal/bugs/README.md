@@ -41,7 +41,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| open | [`quota-without-fallocate`](quota-without-fallocate.md) | On storage without `fallocate`, a memory can still take the quota that a job's output needs |
+| fixed | [`quota-without-fallocate`](quota-without-fallocate.md) | On storage without `fallocate`, a memory can still take the quota that a job's output needs |
 | fixed | [`truth-link-leaves-prefix`](truth-link-leaves-prefix.md) | A symlink to the directory that holds the mounts led out of the prefix |
 | fixed | [`operator-slow-save-undoes-later-save`](operator-slow-save-undoes-later-save.md) | A slow save undid a later one that was already confirmed |
 | fixed | [`leads-save-keeps-passing-denial`](leads-save-keeps-passing-denial.md) | A second of "Permission denied" replaced a good snapshot with one that lacked the packages |
@@ -62,6 +62,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`safety2-overlapping-save-drops-readers`](safety2-overlapping-save-drops-readers.md) | A save with no flag took a snapshot from the group that had just been given it |
 | fixed | [`safety2-prune-after-second-link-moves`](safety2-prune-after-second-link-moves.md) | `prune` removed a version that a second link had just left |
 | fixed | [`safety2-prune-takes-other-snapshot`](safety2-prune-takes-other-snapshot.md) | Pruning one snapshot deleted the only version of another |
+| fixed | [`purge-replaces-snapshot`](purge-replaces-snapshot.md) | A save of a tree that a purge has emptied replaces the good snapshot |
 
 ## 3. The root's proof lets wrong answers through
 
@@ -98,6 +99,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`proof2-preallocated-file-unreadable`](proof2-preallocated-file-unreadable.md) | A file with over 5 GB set aside could never be read |
 | fixed | [`proof2-union-swap-mixes`](proof2-union-swap-mixes.md) | On mergerfs, swapping the parent of a large directory still mixed two versions |
 | fixed | [`recovery-root-without-mount-first`](recovery-root-without-mount-first.md) | A first node without its storage mount ruined the whole job |
+| fixed | [`other-case-is-missing`](other-case-is-missing.md) | On storage that ignores case, a name in another case is "not found" |
 
 ## 4. Two things are taken for one
 
@@ -122,7 +124,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| open | [`launch2-link-chain-false-answer`](launch2-link-chain-false-answer.md) | A chain of symlinks that storage resolves gives `EACCES` or `ENOENT` by the prefix |
+| fixed | [`launch2-link-chain-false-answer`](launch2-link-chain-false-answer.md) | A chain of symlinks that storage resolves gives `EACCES` or `ENOENT` by the prefix |
 | open | [`shim-hides-real-launcher`](shim-hides-real-launcher.md) | In a script, a search of `PATH` for a launcher finds the shim, and not the real file |
 | fixed | [`reports-starter-loses-output`](reports-starter-loses-output.md) | `python $(which tool)` lost the tool's output |
 | fixed | [`reports-sourced-script`](reports-sourced-script.md) | Sourcing an environment's script ended the caller |
@@ -134,12 +136,15 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients2-driver-step-runs-old-package`](clients2-driver-step-runs-old-package.md) | After `pip install`, a step that `sys.executable` launched ran the old package |
 | fixed | [`clients2-nested-link-freezes-source`](clients2-nested-link-freezes-source.md) | With no flag, the user's source was frozen if its symlink lay deeper in site-packages |
 | fixed | [`clients2-new-env-runs-base-python`](clients2-new-env-runs-base-python.md) | A step in a new environment under conda's `envs` ran the base's Python |
+| fixed | [`steps2-link-climbs-after-link`](steps2-link-climbs-after-link.md) | A symlink that passes through another and then climbs past / is a false "not found" |
+| open | [`excluded-directory-is-skipped`](excluded-directory-is-skipped.md) | By the prefix, a directory that `--exclude` names is a symlink, which `find` and `os.walk` do not enter |
+| open | [`path-climbs-out-of-prefix`](path-climbs-out-of-prefix.md) | A path with more `..` than its directory is deep climbs out of the prefix, and is "not found" |
 
 ## 6. The cache is absent, or is another job's
 
 | | case | bug |
 |---|---|---|
-| open | [`steps2-salloc-search-path-fails`](steps2-salloc-search-path-fails.md) | Under `salloc`, `{treecache}` in a search path stops or fails a good job |
+| fixed | [`steps2-salloc-search-path-fails`](steps2-salloc-search-path-fails.md) | Under `salloc`, `{treecache}` in a search path stops or fails a good job |
 | fixed | [`clients-salloc-script-finds-no-input`](clients-salloc-script-finds-no-input.md) | Under salloc, a script found no input under the prefix, and exited 0 |
 | fixed | [`clients-late-host-bare-srun-finds-nothing`](clients-late-host-bare-srun-finds-nothing.md) | After `start`, a bare srun's rank on a late host found no input |
 | fixed | [`clients-dropped-ssh-unmounts-under-ranks`](clients-dropped-ssh-unmounts-under-ranks.md) | When the launcher's ssh dropped, the cache was unmounted under a rank that had set its title |
@@ -151,6 +156,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients-start-outlives-job`](clients-start-outlives-job.md) | A one-node job that failed before `stop` left its cache running |
 | fixed | [`review-chained-job-refused`](review-chained-job-refused.md) | A job that a rank had submitted could not start the cache |
 | fixed | [`steps2-hidepid-loses-shims`](steps2-hidepid-loses-shims.md) | With `hidepid`, a script in place lost its shims, and its ranks read live storage |
+| open | [`launch2-srun-from-prefix-runs-in-tmp`](launch2-srun-from-prefix-runs-in-tmp.md) | A step whose working directory is under the prefix runs in /tmp, finds no input and exits 0 |
+| open | [`steps2-driver-rank-absent-cache`](steps2-driver-rank-absent-cache.md) | A driver rank's own srun, on a host with no cache, is told that the input does not exist, and the job exits 0 |
 
 ## 7. The launcher changes the command
 
@@ -176,6 +183,10 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`launch2-shim-runs-unloaded-launcher`](launch2-shim-runs-unloaded-launcher.md) | `$(command -v mpirun)` ran the MPI that the script had unloaded |
 | fixed | [`run-drops-signals`](run-drops-signals.md) | `run` dropped ALRM, URG and XCPU, and died of RTMIN |
 | fixed | [`srun-options-unknown`](srun-options-unknown.md) | The parser did not know some of `srun`'s options |
+| fixed | [`launch2-ctrl-c-in-cleanup-is-lost`](launch2-ctrl-c-in-cleanup-is-lost.md) | Ctrl-C while `run` cleans up is lost, and the script goes on |
+| fixed | [`launch2-killed-run-leaves-command`](launch2-killed-run-leaves-command.md) | SIGKILL to `run` reaches the command as SIGTERM, so one that catches that runs on |
+| fixed | [`launch2-mpirun-script-gets-relative-name`](launch2-mpirun-script-gets-relative-name.md) | `mpirun run.sh` gives the script an absolute `$0`, and under the cache a relative one |
+| fixed | [`launch2-preload-stops-job`](launch2-preload-stops-job.md) | With an LD_PRELOAD that needs LD_LIBRARY_PATH, a one-node job cannot start, and one host down stops every rank |
 
 ## 8. Guessing, and errors that programs swallow
 
@@ -212,14 +223,16 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`core2-mount-dead-between-steps`](core2-mount-dead-between-steps.md) | A mount that died between steps failed nothing |
 | fixed | [`core2-silent-host-error-exits-0`](core2-silent-host-error-exits-0.md) | An error was lost if its host's connection had fallen silent |
 | fixed | [`steps2-killed-monitor-fails-stop`](steps2-killed-monitor-fails-stop.md) | `stop` failed a good job for a monitor step that the script had just killed |
+| fixed | [`launch2-term-then-step-loses-error`](launch2-term-then-step-loses-error.md) | After a job-wide SIGTERM, steps go on using the cache of `start`, and their errors no longer fail them |
+| fixed | [`steps2-local-disk-denial-exits-0`](steps2-local-disk-denial-exits-0.md) | The cache denies a path on a node's own disk, the ranks find no input, and the job exits 0 |
 
 ## 9. With no fault, a job fails or floods storage
 
 | | case | bug |
 |---|---|---|
-| open | `stress-crowded-workdir` | A job that writes output in a crowded working directory is killed, and the remedy that it is told does nothing |
-| open | `review-recursive-directory-size` | Where a directory's size is that of its whole tree, output in the working directory kills the ranks |
-| open | `stress-flat-size-dir-eio` | Where directories report a small `st_size`, opening one file lists the whole directory first, and gives EIO if that is long |
+| fixed | [`stress-crowded-workdir`](stress-crowded-workdir.md) | A job that writes output in a crowded working directory is killed, and the remedy that it is told does nothing |
+| fixed | [`review-recursive-directory-size`](review-recursive-directory-size.md) | Where a directory's size is that of its whole tree, output in the working directory kills the ranks |
+| fixed | [`stress-flat-size-dir-eio`](stress-flat-size-dir-eio.md) | Where directories report a small `st_size`, opening one file lists the whole directory first, and gives EIO if that is long |
 | open | [`stress-tiny-files-eio`](stress-tiny-files-eio.md) | Very many tiny files outgrow the cache's index, and give EIO in a later epoch |
 | open | [`stress-thread-limit-crash`](stress-thread-limit-crash.md) | When ranks come near `ulimit -u`, the cache process crashes again and again |
 | open | [`review-launch-changes-directory`](review-launch-changes-directory.md) | A launch changes a directory on storage, and so gives another job `ESTALE` |
@@ -247,16 +260,16 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| open | `recovery-lost-replies` | Storage serves one file 11 to 21 times when its replies to the root are lost |
-| open | `scale-suspend-kills-ranks` | A job that is suspended for over 25 s with a call in flight has its ranks killed the moment that it is resumed |
-| open | [`recovery-slow-storage-path`](recovery-slow-storage-path.md) | A root whose own path to storage crawls keeps the lead |
-| open | [`leads-root-fails-some-files`](leads-root-fails-some-files.md) | A root whose client fails one file keeps the lead |
-| open | `leads-hung-storage-blocks-other` | One hung file system gives EIO for files on another, which is well |
-| open | `leads-bad-directory-refuses-job` | One directory that gives EIO in `--path` input refuses a large job that never reads it |
-| open | `recovery-slow-root-link` | A slow link on the root gives healthy nodes `EIO`: in a job of 3 the root seldom steps back |
-| open | [`recovery-slow-keeper`](recovery-slow-keeper.md) | One keeper with a slow link gives other nodes `EIO` in the second epoch |
-| open | [`recovery-one-dead-link`](recovery-one-dead-link.md) | One dead link between the head of a stripe and the root gives that node `EIO` |
-| open | [`core2-short-copies-never-mended`](core2-short-copies-never-mended.md) | Items that missed their second copy while links were uneven never got it |
+| fixed | [`recovery-lost-replies`](recovery-lost-replies.md) | Storage serves one file 11 to 21 times when its replies to the root are lost |
+| fixed | [`scale-suspend-kills-ranks`](scale-suspend-kills-ranks.md) | A job that is suspended for over 25 s with a call in flight has its ranks killed the moment that it is resumed |
+| fixed | [`recovery-slow-storage-path`](recovery-slow-storage-path.md) | A root whose own path to storage crawls keeps the lead |
+| fixed | [`leads-root-fails-some-files`](leads-root-fails-some-files.md) | A root whose client fails one file keeps the lead |
+| fixed | [`leads-hung-storage-blocks-other`](leads-hung-storage-blocks-other.md) | One hung file system gives EIO for files on another, which is well |
+| fixed | [`leads-bad-directory-refuses-job`](leads-bad-directory-refuses-job.md) | One directory that gives EIO in `--path` input refuses a large job that never reads it |
+| open | [`recovery-slow-root-link`](recovery-slow-root-link.md) | A slow link on the root gives healthy nodes `EIO`: in a job of 3 the root seldom steps back |
+| fixed | [`recovery-slow-keeper`](recovery-slow-keeper.md) | One keeper with a slow link gives other nodes `EIO` in the second epoch |
+| fixed | [`recovery-one-dead-link`](recovery-one-dead-link.md) | One dead link between the head of a stripe and the root gives that node `EIO` |
+| fixed | [`core2-short-copies-never-mended`](core2-short-copies-never-mended.md) | Items that missed their second copy while links were uneven never got it |
 | fixed | [`review-log-on-stalled-storage`](review-log-on-stalled-storage.md) | A read hung for as long as storage stalled, if the job's standard error was a file there |
 | fixed | [`review-log-blocks-handover`](review-log-blocks-handover.md) | A root whose mount hung never handed over, if its log was on that mount |
 | fixed | [`scale-silent-rack-stalls-root`](scale-silent-rack-stalls-root.md) | When a rack went silent, the root stopped fetching for seconds at a time |
@@ -280,6 +293,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`operator2-own-snapshot-taken-for-memory`](operator2-own-snapshot-taken-for-memory.md) | A job's own snapshot was refused for good after a short stall, if it was also a centre's |
 | fixed | [`operator2-stalled-memory-blocks-root`](operator2-stalled-memory-blocks-root.md) | A stalled home stopped the root from fetching any software, once one node had ended |
 | fixed | [`operator2-trace-walks-excluded`](operator2-trace-walks-excluded.md) | Following a trace, every node asked storage about a directory that had since been excluded |
+| fixed | [`populate-hangs`](populate-hangs.md) | `mmap` with `MAP_POPULATE` never returns if its file cannot be read |
 
 ## 11. Smaller broken promises
 
@@ -306,16 +320,16 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | `inplace_swap_race` | A tree in place is swapped, and ranks read its new bytes before they are killed |
 | open | [`mixed_versions`](mixed_versions.md) | Stores to pages that were dirty before the launch give a mixture |
 | open | [`worker_outlives_node`](worker_outlives_node.md) | A rank's worker runs other code once all of its node's processes are killed |
-| open | `short_read` | A read that fails part-way is short, with no error |
-| open | `frozen_node` | Ranks hang while all of their node's cache processes are frozen. Untried: a watchdog that lives in the ranks' own step, and FUSE's request timeout in new kernels |
+| open | [`short_read`](short_read.md) | A read that fails part-way is short, with no error |
+| open | [`frozen_node`](frozen_node.md) | Ranks hang while all of their node's cache processes are frozen |
 | open | `saved-path` | A script that a job installs names the prefix, and cannot start later |
 | open | `two-copies` | A library that is opened by both of its paths is loaded twice |
 | open | `userns` | In a user namespace `chgrp` fails. Copies silently lose their group |
 | open | `uncached-python-beside-job-kills-ranks` | A `__pycache__` made outside the job kills it |
 | open | `new-conda-env-kills-running-job` | So does `conda create`, by adding hard links |
 | open | `lmdb-reader` | Another reader's lock file fails a reader of LMDB |
-| open | `epochs-over-large-input-fail` | A fourth pass over input that outgrows the caches fails. Promise 2 demands that |
-| open | `mpiio` | MPI-IO cannot make its side files beside input. Promise 5 demands that |
+| open | [`epochs-over-large-input-fail`](epochs-over-large-input-fail.md) | A fourth pass over input that outgrows the caches fails |
+| open | [`mpiio`](mpiio.md) | MPI-IO cannot make its side files beside input |
 
 ## 13. Suspected, or known only from the journal
 
@@ -329,17 +343,3 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`save-inherits-from-stranger`](save-inherits-from-stranger.md) | A save took its readers from whatever snapshot its name led to |
 | fixed | [`save-keeps-overwritten-file-empty`](save-keeps-overwritten-file-empty.md) | A file that was being overwritten was saved as empty |
 | fixed | [`summary-test-spans-an-election`](summary-test-spans-an-election.md) | A test compared two surveys of a job across an election |
-
-## 14. Found since 4be865c, and still open
-
-| | case | bug |
-|---|---|---|
-| open | `steps2-local-disk-denial-exits-0` | The cache denies a path on a node's own disk, the ranks find no input, and the job exits 0 |
-| open | `launch2-term-then-step-loses-error` | After a job-wide SIGTERM, steps go on using the cache of `start`, and their errors no longer fail them |
-| open | `launch2-killed-run-leaves-command` | SIGKILL to `run` reaches the command as SIGTERM, so one that catches that runs on |
-| open | `launch2-ctrl-c-in-cleanup-is-lost` | Ctrl-C while `run` cleans up is lost, and the script goes on |
-| open | `steps2-driver-rank-absent-cache` | A driver rank's own srun, on a host with no cache, is told that the input does not exist, and the job exits 0 |
-| open | `launch2-srun-from-prefix-runs-in-tmp` | A step whose working directory is under the prefix runs in /tmp, finds no input and exits 0, unless its program is wrapped directly |
-| open | `launch2-mpirun-script-gets-relative-name` | `mpirun run.sh` gives the script an absolute `$0`, and under the cache a relative one |
-| open | `steps2-link-climbs-after-link` | A symlink that passes through another and then climbs past / is still a false "not found" |
-| open | `launch2-preload-stops-job` | With an LD_PRELOAD that needs LD_LIBRARY_PATH, a one-node job cannot start, and one host down stops every rank |

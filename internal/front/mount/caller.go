@@ -243,3 +243,8 @@ func (c caller) walksTwice() bool {
 
 // The numbers are those of the older forms, which not every architecture has.
 var twoPathCalls = append(map[string][]int{"amd64": {82, 86, 264}, "arm64": {38}}[runtime.GOARCH], unix.SYS_LINKAT, unix.SYS_RENAMEAT2)
+
+// populates reports whether a call brings in the pages of a mapping. Linux has it try a page that fails again and again.
+func (s systemCall) populates() bool {
+	return slices.Contains([]int{unix.SYS_MMAP, unix.SYS_MLOCK, unix.SYS_MLOCK2, unix.SYS_MLOCKALL, unix.SYS_MADVISE}, s.number)
+}

@@ -51,6 +51,9 @@ func (g *guard) failed(q question, err error) {
 		inherited := g.Ranks.inheritedBy(q.caller, g.Dir)
 		own = enrolment{Named: slices.Concat(own.Named, inherited.Named), TakesPlainErrors: inherited.TakesPlainErrors}
 	}
+	if q.isRead() && q.caller.call().populates() { // before it has its answer, and after the job has failed
+		defer g.kill(q, fmt.Sprintf("would have tried for ever to map %q", file), err)
+	}
 	if own.TakesPlainErrors {
 		return
 	}
@@ -65,7 +68,7 @@ func (g *guard) failed(q question, err error) {
 	// Any reader may be the job's: nothing marks a worker that came by ssh, or a script that gained the prefix by eval.
 	g.Ranks.fail(fmt.Errorf("a rank could not read %q: %w", file, err))
 	if (enrolled || g.Ranks.isRank(q.caller, start, g.Dir)) && q.seeksCode(g.Ranks.Software.with(own.Named), file, sought) {
-		g.kill(q, file, err)
+		g.kill(q, fmt.Sprintf("could have taken the failure of %q for missing code", file), err)
 	}
 }
 
@@ -108,13 +111,13 @@ func afterName(relative, name string) string {
 	return rest
 }
 
-func (g *guard) kill(q question, file string, err error) {
+func (g *guard) kill(q question, risk string, err error) {
 	program, foreign := q.caller.program(q.arrived)
 	if !foreign {
 		return
 	}
 	g.logging.Do(func() {
-		slog.Error(fmt.Sprintf("killed process %d (%q), which could have taken the failure of %q for missing code: %v", q.caller, program, file, err))
+		slog.Error(fmt.Sprintf("killed process %d (%q), which %s: %v", q.caller, program, risk, err))
 	})
 	// The caller still waits for the answer. No signal but this one is sure to act before it goes on.
 	_ = unix.Kill(int(q.caller), unix.SIGKILL)

@@ -102,7 +102,7 @@ func fill(ctx context.Context, draft *versions.Draft, dir string, order []item.K
 	defer src.Close()
 	nodes := top.all()
 	dirs := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.Entry.IsDir() })
-	if err := cmp.Or(old.checkEmptied(dir, nodes), readers.checkAncestors(dir, place), readers.checkNodes(ctx, src, dirs)); err != nil {
+	if err := cmp.Or(readers.checkAncestors(dir, place), readers.checkNodes(ctx, src, dirs)); err != nil {
 		return nil, err
 	}
 	old.match(top)
@@ -115,7 +115,7 @@ func fill(ctx context.Context, draft *versions.Draft, dir string, order []item.K
 	if err := (&copier{source: src, old: old, writer: writer}).copy(ctx, leaves); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(old.checkDenials(nodes), readers.checkNodes(ctx, src, leaves)); err != nil {
+	if err := cmp.Or(old.checkDenials(nodes), old.checkEmptied(dir, nodes), readers.checkNodes(ctx, src, leaves)); err != nil {
 		return nil, err
 	}
 	writer.Marks = marksOf(nodes, src.Clock())

@@ -1,0 +1,11 @@
+# A fourth pass over input that outgrows the caches fails
+
+Case: `epochs-over-large-input-fail`. Section: 12. Status: open.
+
+**Found by** an independent tester (a model) of the limits that the documents admit.
+
+**How it showed.** The fourth pass gave `EIO`.
+
+**Cause.** What no cache can hold must be fetched for each pass, and promise 2 allows three fetches.
+
+**Fix.** None is possible. The error names `--max-fetches`.

@@ -1,0 +1,13 @@
+# A path with more `..` than its directory is deep climbs out of the prefix, and is "not found"
+
+Case: `path-climbs-out-of-prefix`. Section: 5. Status: open.
+
+**Found by** an independent tester (a model) of the clients.
+
+**How it showed.** `{treecache}/../../data/f` gave `ENOENT`, where `/../../data/f` is `/data/f`.
+
+**Cause.** The kernel takes `..` at a mount's top by itself, and never tells the file system.
+
+**Fix.** None is possible for a path that a program makes, short of a `chroot`. [Symlinks](steps2-link-climbs-after-link.md) are mended.
+
+**Test.** The script, expected to fail.
