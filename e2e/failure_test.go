@@ -150,3 +150,16 @@ mmap.mmap(cached, 0, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE, prot=mmap.PROT_
 	assert.NotZero(t, r.code)
 	assert.Contains(t, r.stderr, "would have tried for ever to map")
 }
+
+// LMDB does without its lock file where that is read-only.
+func TestToOpenAChangedFileForWritingIsRefusedAsAnyWriteIs(t *testing.T) {
+	t.Parallel()
+	top := t.TempDir()
+	shell(t, top, "mkdir data; echo old >data/lock")
+	r := startProgram(t, "env", "TOP="+top, treecachePath, "local", "--nodes", "1", "--", systemPython, "-c", `import errno, os
+lock = os.environ["TOP"] + os.sep + "data" + os.sep + "lock"
+os.write(os.open(lock, os.O_RDWR), b"new")
+try: os.open(os.environ["TREECACHE_PREFIX"] + lock, os.O_RDWR | os.O_CREAT)
+except OSError as e: print(errno.errorcode[e.errno])`).wait(t)
+	assert.Equal(t, "EROFS\n", r.ok(t))
+}

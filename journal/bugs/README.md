@@ -316,18 +316,18 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| open | `inplace_outage_other_code` | Half a second of errors above a tree in place runs other code, and the job can exit 0 |
-| open | `inplace_swap_race` | A tree in place is swapped, and ranks read its new bytes before they are killed |
+| open | [`inplace_outage_other_code`](inplace_outage_other_code.md) | Half a second of errors above a tree in place runs other code, and the job can exit 0 |
+| open | [`inplace_swap_race`](inplace_swap_race.md) | A tree in place is swapped, and ranks read its new bytes before they are killed |
 | open | [`mixed_versions`](mixed_versions.md) | Stores to pages that were dirty before the launch give a mixture |
 | open | [`worker_outlives_node`](worker_outlives_node.md) | A rank's worker runs other code once all of its node's processes are killed |
 | open | [`short_read`](short_read.md) | A read that fails part-way is short, with no error |
 | open | [`frozen_node`](frozen_node.md) | Ranks hang while all of their node's cache processes are frozen |
-| open | `saved-path` | A script that a job installs names the prefix, and cannot start later |
-| open | `two-copies` | A library that is opened by both of its paths is loaded twice |
-| open | `userns` | In a user namespace `chgrp` fails. Copies silently lose their group |
-| open | `uncached-python-beside-job-kills-ranks` | A `__pycache__` made outside the job kills it |
-| open | `new-conda-env-kills-running-job` | So does `conda create`, by adding hard links |
-| open | `lmdb-reader` | Another reader's lock file fails a reader of LMDB |
+| open | [`saved-path`](saved-path.md) | A script that a job installs names the prefix, and cannot start later |
+| open | [`two-copies`](two-copies.md) | A library that is opened by both of its paths is loaded twice |
+| open | [`userns`](userns.md) | In a user namespace `chgrp` fails. Copies silently lose their group |
+| open | [`uncached-python-beside-job-kills-ranks`](uncached-python-beside-job-kills-ranks.md) | A `__pycache__` made outside the job kills it |
+| open | [`new-conda-env-kills-running-job`](new-conda-env-kills-running-job.md) | `conda create` kills a running job, by adding hard links |
+| fixed | [`lmdb-reader`](lmdb-reader.md) | Another reader's lock file fails a reader of LMDB |
 | open | [`epochs-over-large-input-fail`](epochs-over-large-input-fail.md) | A fourth pass over input that outgrows the caches fails |
 | open | [`mpiio`](mpiio.md) | MPI-IO cannot make its side files beside input |
 

@@ -248,3 +248,8 @@ var twoPathCalls = append(map[string][]int{"amd64": {82, 86, 264}, "arm64": {38}
 func (s systemCall) populates() bool {
 	return slices.Contains([]int{unix.SYS_MMAP, unix.SYS_MLOCK, unix.SYS_MLOCK2, unix.SYS_MLOCKALL, unix.SYS_MADVISE}, s.number)
 }
+
+// opensToWrite reports whether a call opens a file for writing.
+func (s systemCall) opensToWrite() bool {
+	return s.number == unix.SYS_OPENAT && s.args[2]&unix.O_PATH == 0 && s.args[2]&unix.O_ACCMODE != unix.O_RDONLY
+}

@@ -1,0 +1,11 @@
+# `conda create` kills a running job, by adding hard links
+
+Case: `new-conda-env-kills-running-job`. Section: 12. Status: open.
+
+**Found by** an independent tester (a model) of the limits that the documents admit.
+
+**How it showed.** Files that the new environment shares gave `ESTALE`.
+
+**Cause.** A new link moves the change time, as a write does whose modification time is then put back.
+
+**Fix.** None. Storage keeps no older count of links, so to admit such files would admit `cp -p` over any file that has two.

@@ -1,0 +1,11 @@
+# A library that is opened by both of its paths is loaded twice
+
+Case: `two-copies`. Section: 12. Status: open.
+
+**Found by** an independent tester (a model) of the limits that the documents admit.
+
+**How it showed.** `dlopen` of the compiled-in path gave a second copy, with its own state.
+
+**Cause.** The loader tells libraries apart by device and inode, and a FUSE mount cannot choose its device.
+
+**Fix.** None by the prefix. In place there is only one path.

@@ -1,0 +1,11 @@
+# A `__pycache__` made outside the job kills it
+
+Case: `uncached-python-beside-job-kills-ranks`. Section: 12. Status: open.
+
+**Found by** an independent tester (a model) of the limits that the documents admit.
+
+**How it showed.** A rank's import in a directory that had just gained the name gave `ESTALE`.
+
+**Cause.** A directory that changes before its first listing cannot show what it held at the instant.
+
+**Fix.** None beyond listing uncompiled packages early, which the root does. To assume that only `__pycache__` came would miss a module that was removed at the same time, and run another in silence.
