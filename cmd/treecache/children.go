@@ -39,6 +39,11 @@ func serveAsChild() {
 		err = supervisor.Inherit(job.Dir(dir), supervisor.RunLifeline)
 	case supervisor.NamespaceCommand:
 		err = supervisor.Inherit(job.Dir(dir), supervisor.RunNamespace)
+	case supervisor.WatcherStartCommand:
+		err = supervisor.StartWatcher(job.Dir(dir))
+	case supervisor.WatcherCommand:
+		runtime.UnlockOSThread()
+		err = supervisor.RunWatcher(job.Dir(dir))
 	case mountns.EnterCommand:
 		err = enter(dir, rest)
 	case rank.ExecCommand:

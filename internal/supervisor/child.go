@@ -54,6 +54,7 @@ const (
 	isReady news = "ready"
 	// hasRank gives a rank's process ID, and hasHarmed an error that one is about to get.
 	hasRank, hasHarmed news = "rank", "harmed"
+	hasWatcher         news = "watcher"
 	// isEnding gives the reason.
 	isEnding news = "ending"
 )
@@ -179,6 +180,8 @@ func (c *child) listen(status *os.File) {
 		case hasRank:
 			pid, _ := strconv.Atoi(detail)
 			c.node.follow(pid)
+		case hasWatcher:
+			c.node.hadWatchers.Store(true)
 		case hasHarmed:
 			c.node.failJob(errors.New(detail))
 		case isEnding:
@@ -269,7 +272,7 @@ func (in Inheritance) Ready() { in.tell(isReady, "") }
 
 // Supervision is for the front.
 func (in Inheritance) Supervision() mount.Supervision {
-	return mount.Supervision{Lifeline: in.Extra, Alarm: mount.NewAlarm(in.alarm), Ranks: &mount.Ranks{
+	return mount.Supervision{Lifeline: in.Extra, Alarm: mount.NewAlarm(in.alarm), Watched: func() { in.tell(hasWatcher, "") }, Ranks: &mount.Ranks{
 		Software: mount.SoftwareOf(in.Local.Spec),
 		Failed:   func(why error) { in.tell(hasHarmed, why.Error()) },
 		Enrolled: func(pid int, takesPlainErrors bool) {

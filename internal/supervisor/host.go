@@ -19,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
@@ -182,7 +183,7 @@ func (h *Host) Close() error {
 	for _, n := range h.Nodes {
 		underRanks := n.hasRunningRanks()
 		if killing {
-			killed, found := killRanks(n.Local, true, func() {}) // the front still answers
+			killed, found := killRanks(n.Dir, mount.SoftwareOf(n.Spec), true, func() {}) // the front still answers
 			underRanks = underRanks || killed > 0 || found
 		}
 		if underRanks {

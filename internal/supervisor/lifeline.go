@@ -61,7 +61,12 @@ func RunLifeline(in Inheritance) error {
 	}()
 	why := l.hold()
 	_ = l.alarm.Close()
-	if killed, _ := killRanks(in.Local, l.namespace != nil, l.letGo); killed > 0 {
+	letGo := func() {
+		l.letGo()
+		killOwn(in.Local.Dir, WatcherCommand) // which may be frozen
+	}
+	defer letGo()
+	if killed, _ := killRanks(in.Local.Dir, mount.SoftwareOf(in.Local.Spec), l.namespace != nil, letGo); killed > 0 {
 		slog.Error(fmt.Sprintf("%v; its ranks were stopped, since they would have gone on without the cache", why))
 	}
 	return why
@@ -69,7 +74,7 @@ func RunLifeline(in Inheritance) error {
 
 type lifeline struct {
 	Inheritance
-	connections []unix.PollFd
+	connections
 	// namespace keeps the number of the ranks' mount namespace from passing to a stranger's.
 	namespace *os.File
 }
@@ -82,7 +87,7 @@ func (l *lifeline) hold() error {
 		l.review()
 		if sent > 0 {
 			if fd, err := mount.ReceiveDescriptor(int(socket[0].Fd)); err == nil {
-				l.connections = append(l.connections, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+				l.add(fd)
 			} else if socket[0].Revents&unix.POLLHUP != 0 {
 				return errors.New("its mount process died")
 			}
@@ -100,23 +105,9 @@ func (l *lifeline) hold() error {
 	return errors.New("its mount process hung and was killed")
 }
 
-// review learns the state of each connection, and closes those whose mounts have gone, as a step's does.
-func (l *lifeline) review() {
-	_, _ = unix.Poll(l.connections, 0) // never fails
-	l.connections = slices.DeleteFunc(l.connections, func(c unix.PollFd) bool { return c.Revents&unix.POLLERR != 0 && unix.Close(int(c.Fd)) == nil })
-}
-
 // frontIsStuck reports whether the front is stopped or left requests unread at the last
 // review, though it waits for neither a core nor a disk.
 func (l *lifeline) frontIsStuck() bool {
 	unread := slices.ContainsFunc(l.connections, func(c unix.PollFd) bool { return c.Revents != 0 })
 	return (unread || l.front.Stopped()) && !l.front.Runnable() && !l.front.Blocked()
-}
-
-// letGo makes calls on the mounts fail.
-func (l *lifeline) letGo() {
-	for _, c := range l.connections {
-		_ = unix.Close(int(c.Fd))
-	}
-	l.connections = nil
 }

@@ -26,7 +26,7 @@ func (n *Node) loseMount(why error, unblock func()) {
 	n.loseOnce.Do(func() {
 		n.unmounted.Store(true)
 		_ = n.home.announce(n.Node, false) // so that no more ranks start
-		killed, found := killRanks(n.Local, true, unblock)
+		killed, found := killRanks(n.Dir, mount.SoftwareOf(n.Spec), true, unblock)
 		if killed > 0 || found || len(n.ranks()) > 0 {
 			n.failJob(fmt.Errorf("the mount on %q died under its ranks: %w", n.Dir.Mount(), why))
 		}
@@ -52,11 +52,11 @@ var rankVariables = []string{job.NodeVariable, "SLURM_STEP_ID", "PMI_RANK", "PMI
 //
 // To read a process's environment takes a lock, which a call that waits on the mount may hold.
 // If looks block like that, it calls unblock once all others are done. That must make such calls fail.
-func killRanks(node job.Local, holdsNamespace bool, unblock func()) (killed int, found bool) {
-	prefix, software := node.Dir.Mount(), mount.SoftwareOf(node.Spec)
+func killRanks(dir job.Dir, software mount.Software, holdsNamespace bool, unblock func()) (killed int, found bool) {
+	prefix := dir.Mount()
 	var anyFound atomic.Bool
 	killed = killAll(func(pid int) bool {
-		if holdsNamespace && mountns.Holds(node.Dir, fmt.Sprint("/proc/", pid)) {
+		if holdsNamespace && mountns.Holds(dir, fmt.Sprint("/proc/", pid)) {
 			return true
 		}
 		if !job.Uses(pid, prefix) {

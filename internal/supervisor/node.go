@@ -33,8 +33,8 @@ type Node struct {
 	// alarm is the timer of the front's mount.Alarm.
 	alarm *os.File
 
-	front               atomic.Int64 // its process ID, once it has one
-	hadRanks, unmounted atomic.Bool
+	front                            atomic.Int64 // its process ID, once it has one
+	hadRanks, hadWatchers, unmounted atomic.Bool
 
 	finishOnce, loseOnce sync.Once
 
@@ -147,6 +147,7 @@ func (n *Node) runFront(ctx context.Context) {
 			return
 		}
 		lifeline.Signal(unix.SIGKILL)
+		n.killWatchers()
 		mount.Untether(n.Dir, finishWait)
 		stop()
 	})
@@ -163,10 +164,20 @@ func (n *Node) runFront(ctx context.Context) {
 		_ = unix.Fstatfs(int(top.Load().Fd()), new(unix.Statfs_t))
 		return nil
 	})
-	defer lifeline.kill()                         // calls on a dead front's mount wait until then
+	letGo := func() {
+		n.killWatchers()
+		lifeline.kill()
+	}
+	defer letGo()                                 // calls on a dead front's mount wait until then
 	closesWithin(c.heard, int(exitWait/lookTick)) // it may have told of a rank, or of an error
 	if wasStarting := n.announce(err); !wasStarting && watching.Err() == nil {
-		n.loseMount(err, lifeline.kill)
+		n.loseMount(err, letGo)
+	}
+}
+
+func (n *Node) killWatchers() {
+	if n.hadWatchers.Load() {
+		killOwn(n.Dir, WatcherCommand)
 	}
 }
 
@@ -205,7 +216,7 @@ func (n *Node) open(ctx context.Context) {
 func RunNamespace(in Inheritance) error {
 	return mountns.Keep(in.Local, in.Extra, os.Stdin, in.Ready, func(why error) {
 		in.explain(why) // first, since the job may end with its ranks
-		killRanks(in.Local, true, func() {})
+		killRanks(in.Local.Dir, mount.SoftwareOf(in.Local.Spec), true, func() {})
 	})
 }
 

@@ -1,6 +1,6 @@
 # Ranks hang while all of their node's cache processes are frozen
 
-Case: `frozen_node`. Section: 12. Status: open.
+Case: `frozen_node all`. Section: 12. Status: fixed.
 
 **Found by** an independent tester (a model) of the limits that the documents admit.
 
@@ -8,4 +8,10 @@ Case: `frozen_node`. Section: 12. Status: open.
 
 **Cause.** Every process that could end the call is frozen.
 
-**Fix.** None was built. It needs the watcher in the ranks' own step that [`worker_outlives_node`](worker_outlives_node.md) describes, or FUSE's request timeout, which Linux has had only since 6.15.
+**Fix.** [The watcher in the ranks' own step](worker_outlives_node.md) kills a front that has not run for 22 s though it was given something to read, or is 2.5 s late with a call.
+It then kills the lifeline, which holds the connections too. It counts only ticks for which it was awake and a rank could run, so a job that is suspended as a whole goes on.
+The cost: a cache that is frozen for 22 s under running ranks loses its mount, even if none of them was reading. The older freezer is [another case](frozen_node_v1.md).
+
+**Test.** `TestAReaderGetsAnErrorInTimeThoughItsWholeNodeHangs`, seen to fail.
+
+**Tried and wrong.** Only on paper: FUSE's request timeout needs Linux 6.15, and would count a suspension.

@@ -1,5 +1,6 @@
 # A rank's worker runs other code once all of its node's processes are killed
-Case: `worker_outlives_node all`. Section: 12. Status: open.
+
+Case: `worker_outlives_node all`. Section: 12. Status: fixed.
 
 **Found by** an independent tester (a model) of an earlier round.
 
@@ -7,9 +8,11 @@ Case: `worker_outlives_node all`. Section: 12. Status: open.
 
 **Cause.** [The kernel's tether](../dead-fronts.md) reaches a rank and the group that it leads. Other children are killed by the lifeline or the supervisor, and here both are dead.
 
-**Fix.** None was built. Two were designed:
+**Fix.** `exec` starts a watcher in the ranks' own step (`supervisor/watcher.go`). It holds the front's connections, so calls on a dead mount wait until it has killed such workers.
+A stopped watcher would keep those calls waiting, so the supervisor and the lifeline kill it when they let go. It costs a process for each parent of ranks, at most 16 a node,
+and two more program starts for a step's first rank. It needs pidfds and the front's PID namespace, and it ends with its last rank.
 
-| way | why it was left |
-|---|---|
-| the front tethers each process at its first call | This worker makes none before the kill. |
-| a second lifeline in the ranks' own step, which holds the front's connections while it kills | It should work. But if it is stopped, calls on a dead mount hang, so both other watchdogs would have to watch it. It also puts a process in the user's step, which a launcher may wait for. |
+**Test.** `TestAWorkerInASessionOfItsOwnRunsNoOtherProgramWhenItsWholeNodeIsKilled`, seen to fail. `TestAStoppedWatcherKeepsNoCallWaiting` and
+`TestRanksShareAWatcherThatIsNoChildOfTheirsAndEndsWithTheLast` hold what the watcher must not break.
+
+**Tried and wrong.** Only on paper: the front could tether each process at its first call, but this worker makes none before the kill. A watcher for each rank would cost hundreds of threads a node.

@@ -20,6 +20,8 @@ type Supervision struct {
 	// Lifeline is a socket on which a copy of each FUSE connection is sent.
 	Lifeline *os.File
 	Alarm    *Alarm
+	// Watched is called before a watcher starts. See Watch.
+	Watched func()
 }
 
 // Ranks are the processes that have called Enrol with a node's front.
@@ -51,6 +53,8 @@ type enrolment struct {
 	TakesPlainErrors bool
 	// Leaving is set by the supervisor alone. See Untether.
 	Leaving bool
+	// Watching is set by Watch alone, and has another answer.
+	Watching bool
 }
 
 func (s Start) enrolment(prefix string) enrolment {
@@ -77,17 +81,26 @@ func Untether(dir job.Dir, patience time.Duration) {
 	}
 }
 
-func askFront(dir job.Dir, e enrolment) error {
+// callFront returns a socket whose other end the front has been sent.
+func callFront(dir job.Dir) (*os.File, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	ours := os.NewFile(uintptr(pair[0]), "enrolment")
+	err = sendToFront(dir.Entrance(), func() (int, error) { return unix.FcntlInt(uintptr(pair[1]), unix.F_DUPFD_CLOEXEC, 0) })
+	if err = errors.Join(err, unix.Close(pair[1])); err != nil {
+		return nil, errors.Join(err, ours.Close())
+	}
+	return ours, nil
+}
+
+func askFront(dir job.Dir, e enrolment) error {
+	ours, err := callFront(dir)
 	if err != nil {
 		return err
 	}
-	ours := os.NewFile(uintptr(pair[0]), "enrolment")
 	defer ours.Close()
-	err = sendToFront(dir.Entrance(), func() (int, error) { return unix.FcntlInt(uintptr(pair[1]), unix.F_DUPFD_CLOEXEC, 0) })
-	if err = errors.Join(err, unix.Close(pair[1])); err != nil {
-		return err
-	}
 	var refusal string
 	if gob.NewEncoder(ours).Encode(e) != nil || gob.NewDecoder(ours).Decode(&refusal) != nil {
 		refusal = "it has ended, or has too many open files (ulimit -n)"
@@ -99,7 +112,7 @@ func askFront(dir job.Dir, e enrolment) error {
 }
 
 // take answers the enrolment on fd, which it takes over. It reports false if fd is no socket.
-func (r *Ranks) take(fd int) bool {
+func (r *Ranks) take(fd int, serveWatcher func(socket *os.File, asker int)) bool {
 	sender, err := unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
 	if err != nil {
 		return false
@@ -110,6 +123,10 @@ func (r *Ranks) take(fd int) bool {
 		defer socket.Close()
 		var e enrolment
 		if gob.NewDecoder(socket).Decode(&e) != nil {
+			return
+		}
+		if e.Watching {
+			serveWatcher(socket, int(sender.Pid))
 			return
 		}
 		refusal := ""

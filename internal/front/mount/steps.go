@@ -47,7 +47,7 @@ func ServeSteps(socketDir string, root view.Node, o Options) error {
 					return false
 				}
 				// A descriptor for which there is no room is closed, and so its sender finds out.
-				if err != nil || o.Ranks.take(fd) {
+				if err != nil || o.Ranks.take(fd, o.serveWatcher) {
 					continue
 				}
 				if _, err := serve(fd, root, o); err != nil {

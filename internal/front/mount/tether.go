@@ -27,17 +27,27 @@ var anchor = sync.OnceValue(func() [2]int {
 // mooring guards the anchor's queue.
 var mooring sync.Mutex
 
-// moor adds a connection to the anchor, and drops those whose mounts have gone, since the queue has room for only a few hundred.
+// moor adds a connection to the anchor, and sends it to the watchers.
 func moor(connection int) {
 	mooring.Lock()
 	defer mooring.Unlock()
+	eachMoored(func(int) {})
+	_ = sendDescriptor(anchor()[0], connection) // ranks are still killed, if a moment later
+	for _, socket := range watchers {
+		offer(socket, connection)
+	}
+}
+
+// eachMoored calls f with each connection, and drops those whose mounts have gone, since the
+// queue has room for only a few hundred. The caller holds mooring.
+func eachMoored(f func(connection int)) {
 	queued, _ := unix.IoctlGetInt(anchor()[1], unix.SIOCINQ) // each has one byte
-	_ = sendDescriptor(anchor()[0], connection)              // ranks are still killed, if a moment later
 	for range queued {
 		if fd, err := ReceiveDescriptor(anchor()[1]); err == nil {
 			state := []unix.PollFd{{Fd: int32(fd)}}
 			if _, _ = unix.Poll(state, 0); state[0].Revents&unix.POLLERR == 0 {
 				_ = sendDescriptor(anchor()[0], fd)
+				f(fd)
 			}
 			_ = unix.Close(fd)
 		}

@@ -27,6 +27,17 @@ func (p ID) Stopped() bool {
 	return bytes.Contains(status, []byte("\nState:\tT")) || bytes.Contains(status, []byte("\nState:\tt"))
 }
 
+// Frozen reports whether the process's own group has been told to freeze, in the second version of cgroups.
+func (p ID) Frozen() bool {
+	groups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", p))
+	_, rest, _ := bytes.Cut(append([]byte("\n"), groups...), []byte("\n0::"))
+	group, _, _ := bytes.Cut(rest, []byte("\n"))
+	return slices.ContainsFunc([]string{"/sys/fs/cgroup", "/sys/fs/cgroup/unified"}, func(top string) bool {
+		state, _ := os.ReadFile(filepath.Join(top, string(group), "cgroup.freeze"))
+		return string(state) == "1\n"
+	})
+}
+
 // Exiting reports whether the process has ended or begun to. It gives up its program
 // before it closes its files.
 func (p ID) Exiting() bool {

@@ -1,0 +1,99 @@
+package mount
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+// maxWatchers bounds what a node spends on ranks that each have a parent of their own. One watcher is enough for all.
+const maxWatchers = 16
+
+// watchers are the sockets on which each new connection is sent. mooring guards them.
+var watchers []*os.File
+
+// A Brief is what a watcher must know of its front.
+type Brief struct {
+	// Front is the front's process ID, and Asker that of whoever asked, as the front sees them.
+	Front, Asker int
+	// Dir is the node's own name for its directory, by which its processes know their watchers.
+	Dir      job.Dir
+	Software Software
+}
+
+// Watch returns a socket to the front of the node in dir, which closes when that ends. After a first
+// byte, the front sends its alarm there, and then every FUSE connection. It reads any further bytes.
+func Watch(dir job.Dir) (socket *os.File, b Brief, err error) {
+	if socket, err = callFront(dir); err != nil {
+		return nil, b, err
+	}
+	if err = gob.NewEncoder(socket).Encode(enrolment{Watching: true}); err == nil {
+		err = gob.NewDecoder(socket).Decode(&b)
+	}
+	if err == nil && b.Asker != os.Getpid() {
+		err = errors.New("the mount process is in another PID namespace")
+	}
+	if err != nil {
+		return nil, b, errors.Join(err, socket.Close())
+	}
+	return socket, b, nil
+}
+
+// serveWatcher is the front's side of Watch.
+func (o Options) serveWatcher(socket *os.File, asker int) {
+	mooring.Lock()
+	full := len(watchers) >= maxWatchers
+	mooring.Unlock()
+	if full {
+		return
+	}
+	o.Watched()
+	if gob.NewEncoder(socket).Encode(Brief{os.Getpid(), asker, job.Dir(filepath.Dir(o.Dir)), o.Ranks.Software}) != nil {
+		return
+	}
+	if _, err := socket.Read(make([]byte, 1)); err != nil {
+		return
+	}
+	mooring.Lock()
+	offer(socket, int(o.Alarm.timer.Fd()))
+	eachMoored(func(connection int) { offer(socket, connection) })
+	watchers = append(watchers, socket)
+	mooring.Unlock()
+
+	_, _ = io.Copy(io.Discard, socket) // until the watcher ends
+	mooring.Lock()
+	defer mooring.Unlock()
+	watchers = slices.DeleteFunc(watchers, func(w *os.File) bool { return w == socket })
+}
+
+// offer sends fd to a watcher if that can be done at once. The mount works without.
+func offer(socket *os.File, fd int) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(to uintptr) {
+			_ = unix.Sendmsg(int(to), []byte{0}, unix.UnixRights(fd), nil, unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT)
+		})
+	}
+}
+
+// GobEncode lets s be sent to a watcher.
+func (s Software) GobEncode() ([]byte, error) {
+	var encoded bytes.Buffer
+	err := gob.NewEncoder(&encoded).Encode([2][]string{s.trees, s.input})
+	return encoded.Bytes(), err
+}
+
+// GobDecode undoes GobEncode.
+func (s *Software) GobDecode(encoded []byte) error {
+	var lists [2][]string
+	err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&lists)
+	s.trees, s.input = lists[0], lists[1]
+	return err
+}
