@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -57,12 +58,17 @@ func TestAFailedStartFailsTheScript(t *testing.T) {
 }
 
 func TestACommandEndsWithARunThatIsKilled(t *testing.T) {
-	tmp := t.TempDir()
+	tmp, pidFile := t.TempDir(), t.TempDir()+"/pid"
 	p := startProgram(t, treecachePath, "run", "--tmp-dir", tmp, "--",
-		"sh", "-c", `trap 'echo told; exit' TERM; echo waiting; for i in $(seq 600); do sleep 0.05; done`)
+		"sh", "-c", `trap '' TERM; echo $$ >$0; echo waiting; exec sleep 600`, pidFile)
 	p.awaitOutput(t, "waiting\n", 1)
+	pid, err := os.ReadFile(pidFile)
+	require.NoError(t, err)
 	require.NoError(t, p.cmd.Process.Kill())
-	p.awaitOutput(t, "told\n", 1)
+	require.Eventually(t, func() bool {
+		_, ended := os.Readlink("/proc/" + strings.TrimSpace(string(pid)) + "/exe")
+		return ended != nil
+	}, patience, 10*time.Millisecond, "though it ignores SIGTERM")
 	require.Eventually(t, func() bool {
 		left, _ := os.ReadDir(tmp)
 		return len(left) == 1 // the launcher's own

@@ -53,17 +53,6 @@ END`)
 	assert.Equal(t, "cached\nstopped\n", c.stdout)
 }
 
-func TestToKillRunIsToKillItsCommand(t *testing.T) {
-	c := inCentre(t, `as-user treecache run -- sh -c 'trap "" TERM; echo $$ >pid; exec sleep 600' &
-await test -s pid
-kill -KILL $(head -n1 /tmp/treecache-job-*-launcher/owner)
-timeout 60 sh -c 'while grep -qs "State:.[^Z]" /proc/$0/status; do sleep 0.05; done' $(cat pid)
-alone() { [ "$(leftovers)" = "$(ls -d /tmp/treecache-*)" ]; }
-await alone >/dev/null
-as-user treecache run -q -- true`)
-	assert.Empty(t, c.stdout)
-}
-
 func TestCtrlCWhileRunCleansUpEndsItAsInterrupted(t *testing.T) {
 	t.Parallel()
 	report := filepath.Join(t.TempDir(), "report") // a pipe, which holds the clean-up until it is read

@@ -10,6 +10,6 @@ Case: `launch2-killed-run-leaves-command`. Section: 7. Status: fixed.
 
 **Fix.** It is SIGKILL, which is what the command would have had with no cache.
 
-**Test.** `TestToKillRunIsToKillItsCommand`, seen to fail.
+**Test.** `TestACommandEndsWithARunThatIsKilled`. It used to ask for that very SIGTERM, and its command now ignores it.
 
 **Tried and wrong.** Nothing else was tried.

@@ -12,4 +12,4 @@ Case: `populate-hangs`. Section: 10. Status: fixed.
 
 **Test.** `TestACallThatPopulatesAMappingEndsThoughItsFileHasChanged`. The hang was seen by hand, with the same steps.
 
-**Tried and wrong.** Nothing else was tried.
+**Tried and wrong.** `madvise` was on the list at first, and CI showed ranks of `tcfault` killed in it. `MADV_POPULATE_READ` does report the error.

@@ -12,4 +12,4 @@ Case: `purge-replaces-snapshot`. Section: 2. Status: fixed.
 
 **Test.** `TestATreeThatAPurgeHasEmptiedDoesNotReplaceItsSnapshot`, seen to fail.
 
-**Tried and wrong.** To ask whether the tree has any names is not enough, since a purge leaves directories and symlinks. The check first came before files had their attributes, and so refused every second save.
+**Tried and wrong.** To ask whether the tree has any names is not enough, since a purge leaves directories and symlinks. The check first came before files had their attributes, and so refused every second save. A tester then saw, by reading, that it let a save through if the old snapshot could not be read just then.

@@ -57,14 +57,17 @@ func (old *previous) match(dir *node) {
 	}
 }
 
-// checkEmptied returns an error if dir, whose nodes are given, has no file though the previous snapshot has.
-// A purge of scratch storage leaves that, and the snapshot may then be the only copy.
-func (old *previous) checkEmptied(dir string, nodes []*node) error {
-	if old == nil || old.Summary().Files == 0 || slices.ContainsFunc(nodes, func(n *node) bool { return n.Entry.IsFile() }) {
+// checkEmptied returns an error if dir, whose nodes are given, has no file though the snapshot that is to be replaced
+// may have. A purge of scratch storage leaves that, and the snapshot may then be the only copy. Replaced may be nil.
+func checkEmptied(dir string, nodes []*node, replaced *os.File) error {
+	if replaced == nil || slices.ContainsFunc(nodes, func(n *node) bool { return n.Entry.IsFile() }) {
 		return nil
 	}
-	return fmt.Errorf("%q has no files, and the snapshot that it would replace has %d: if they were purged, keep using that; "+
-		"otherwise save under another name", dir, old.Summary().Files)
+	if old, err := snapshot.Read(replaced); err == nil && old.Summary().Files == 0 {
+		return nil
+	}
+	return fmt.Errorf("%q has no files, unlike the snapshot that it would replace: if they were purged, keep using that; "+
+		"otherwise save under another name", dir)
 }
 
 // checkDenials returns an error if any of nodes is denied, though the previous snapshot holds it

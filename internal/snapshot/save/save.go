@@ -115,7 +115,7 @@ func fill(ctx context.Context, draft *versions.Draft, dir string, order []item.K
 	if err := (&copier{source: src, old: old, writer: writer}).copy(ctx, leaves); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(old.checkDenials(nodes), old.checkEmptied(dir, nodes), readers.checkNodes(ctx, src, leaves)); err != nil {
+	if err := cmp.Or(old.checkDenials(nodes), checkEmptied(dir, nodes, draft.Previous), readers.checkNodes(ctx, src, leaves)); err != nil {
 		return nil, err
 	}
 	writer.Marks = marksOf(nodes, src.Clock())

@@ -63,7 +63,8 @@ func (m *Machine) userCommand(ctx context.Context, argv ...string) *exec.Cmd {
 		argv = m.rig.user.Argv(argv...)
 	}
 	cmd := m.command(ctx, argv...)
-	cmd.Env = []string{"PATH=/usr/bin:/usr/sbin", "XDG_CACHE_HOME=" + scratch + "/cache", "TREECACHE_MEMORY=" + m.rig.Memory}
+	cmd.Env = []string{"PATH=/usr/bin:/usr/sbin", "XDG_CACHE_HOME=" + scratch + "/cache", "TREECACHE_MEMORY=" + m.rig.Memory,
+		"TREECACHE_MEMORY_SIZE=8GiB"} // which is the default, but bindfs shows no quota
 	return cmd
 }
 
