@@ -56,12 +56,17 @@ type loss struct {
 	held, killed []string
 	// leads says that the rank leads a process group, as under srun and mpirun.
 	leads bool
+	// watched spares the ranks' watcher, which would stand in for any of the others.
+	watched bool
 }
 
 func (l loss) strike(t *testing.T, c *cluster) {
 	pids := map[string]int{"supervisor": processesMentioning(c.state + " --cache-size")[0], "front": c.child(t, 0, "front")}
 	for _, pid := range processesMentioning("lifeline-process " + c.state) {
 		pids["lifeline"] = pid
+	}
+	if !l.watched {
+		c.killWatchers(t)
 	}
 	for _, role := range l.held {
 		require.Contains(t, pids, role)
@@ -131,6 +136,7 @@ for i in itertools.count():
 			rank.awaitOutput(t, "ready", 1)
 			ranks = append(ranks, rank)
 		}
+		c.killWatchers(t)
 		own := []int{c.child(t, 0, "front"), c.child(t, 0, "lifeline"), processesMentioning(c.state + " --cache-size")[0]}
 		shell(t, dir, fmt.Sprintf(`core=$(taskset -pc $$ | grep -o '[0-9]*$'); for p in %d %d %d %d %d %d %d; do taskset -apc $core $p; done; taskset -c $core kill -9 %[1]d %[2]d %[3]d ||
 			[ ! -e /proc/%[2]d ] # the supervisor may end the lifeline first`,

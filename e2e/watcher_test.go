@@ -16,6 +16,12 @@ var wholeNode = []string{"supervisor", "lifeline", "front"}
 
 func (c *cluster) watchers() []int { return processesMentioning("watcher-process " + c.state + "/") }
 
+func (c *cluster) killWatchers(t *testing.T) {
+	for _, pid := range c.watchers() {
+		kill(t, pid)
+	}
+}
+
 func TestAWorkerInASessionOfItsOwnRunsNoOtherProgramWhenItsWholeNodeIsKilled(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
@@ -26,7 +32,7 @@ func TestAWorkerInASessionOfItsOwnRunsNoOtherProgramWhenItsWholeNodeIsKilled(t *
 		rank := c.startRank(t, "bash", "-c", fmt.Sprintf(
 			`exec 3> >(exec setsid sh -c 'echo ready; read _; PATH=%s%s/wanted/bin:%[2]s/other/bin; tool'); read _`, c.prefix(0), dir))
 		rank.awaitOutput(t, "ready", 1)
-		loss{killed: []string{"lifeline", "supervisor"}}.strike(t, c)
+		loss{watched: true, killed: []string{"lifeline", "supervisor"}}.strike(t, c)
 		assert.Equal(t, result{stdout: "ready\n", code: -1}, rank.wait(t), flag)
 	}
 }
@@ -44,14 +50,14 @@ func TestAReaderGetsAnErrorInTimeThoughItsWholeNodeHangs(t *testing.T) {
 			server.SetMode(standin.Stall)
 			defer server.SetMode(standin.Up)
 			if waited == 0 {
-				loss{held: wholeNode}.strike(t, c)
+				loss{watched: true, held: wholeNode}.strike(t, c)
 			}
 			began := time.Now()
 			_, err := fmt.Fprintln(reader.stdin, c.prefix(0)+top+"/a")
 			require.NoError(t, err)
 			if waited > 0 {
 				time.Sleep(waited)
-				loss{held: wholeNode}.strike(t, c)
+				loss{watched: true, held: wholeNode}.strike(t, c)
 			}
 			assert.Regexp(t, "not connected|connection abort", reader.wait(t).stderr)
 			assert.Less(t, time.Since(began), 30*time.Second)
@@ -69,7 +75,7 @@ func TestAStoppedWatcherKeepsNoCallWaiting(t *testing.T) {
 		reader.awaitOutput(t, "ready", 1)
 		require.Len(t, c.watchers(), 1)
 		require.NoError(t, syscall.Kill(c.watchers()[0], syscall.SIGSTOP))
-		loss{killed: killed}.strike(t, c)
+		loss{watched: true, killed: killed}.strike(t, c)
 		assert.Regexp(t, "not connected|connection abort", reader.wait(t).stderr, killed)
 	}
 }
