@@ -350,13 +350,13 @@ for _ in range(3000):
 }
 
 // searchInPlace starts a job whose ranks, once given a line, seek a program in a tree below storage's mount point.
-func searchInPlace(t *testing.T, nodes int, script string) (job *process, server *standin.Server) {
+func searchInPlace(t *testing.T, nodes int, script string, flags ...string) (job *process, server *standin.Server) {
 	dir := t.TempDir()
 	shell(t, dir, `mkdir -p deep/env/bin other; printf '#!/bin/sh\necho wanted\n' >deep/env/bin/tool
 		sed s/wanted/other/ deep/env/bin/tool >other/tool; chmod +x deep/env/bin/tool other/tool`)
 	server = serveStandin(t, standin.Config{Dir: dir})
 	env := mountStandin(t, server, "node") + "/deep/env"
-	job = startLocal(t, t.TempDir(), nodes, fmt.Sprintf("PATH=%s/bin:%s/other; tool; read _; hash -r; ", env, dir)+script, "--in-place", env)
+	job = startLocal(t, t.TempDir(), nodes, fmt.Sprintf("PATH=%s/bin:%s/other; tool; read _; hash -r; ", env, dir)+script, append(flags, "--in-place", env)...)
 	job.awaitOutput(t, "wanted", nodes)
 	return job, server
 }
@@ -412,11 +412,25 @@ func TestAJobFailsIfStorageHasFailedAboveItsTreeInPlace(t *testing.T) {
 
 func TestWatchingStorageAboveATreeCostsALargerJobNoMore(t *testing.T) {
 	t.Parallel()
-	job, server := searchInPlace(t, 8, "exit 0")
-	time.Sleep(2 * time.Second) // until the root has fetched all that it foresees
-	before, began := server.Counts().Clients["node"].Total, time.Now()
-	time.Sleep(8 * time.Second)
-	assert.LessOrEqual(t, float64(server.Counts().Clients["node"].Total-before), time.Since(began).Seconds()+2)
+	for limit, perSecond := range map[string]float64{"0": 10, "100": 1} {
+		t.Run("--storage-ops "+limit, func(t *testing.T) {
+			t.Parallel()
+			job, server := searchInPlace(t, 8, "exit 0", "--storage-ops", limit)
+			time.Sleep(2 * time.Second) // until the root has fetched all that it foresees
+			before, began := server.Counts().Clients["node"].Total, time.Now()
+			time.Sleep(8 * time.Second)
+			assert.LessOrEqual(t, float64(server.Counts().Clients["node"].Total-before), (time.Since(began).Seconds()+2)*perSecond)
+			job.wait(t).ok(t)
+		})
+	}
+}
+
+func TestStorageAboveATreeIsWatchedOftenEnoughToSeeABriefOutage(t *testing.T) {
+	t.Parallel()
+	job, server := searchInPlace(t, 1, "exit 0")
+	asked := func() int64 { return server.Counts().Clients["node"].Total }
+	before := asked()
+	assert.Eventually(t, func() bool { return asked()-before >= 80 }, 40*time.Second, 100*time.Millisecond, "not even twice a second")
 	job.wait(t).ok(t)
 }
 

@@ -19,8 +19,15 @@ import (
 // its search goes on to the next match. Only that rank sees it, and it may never have walked there.
 // So ranks are left running, and the job fails at its end if storage is seen to fail.
 
-// turn is how often the job asks storage. Its nodes take turns, so that a large job costs no more.
-const turn = time.Second
+// turnOf returns how often a job asks storage, which is the shortest outage that it is sure to see. Its nodes
+// take turns, so that a large job costs no more. Beyond one a second, it takes at most 1% of --storage-ops.
+func turnOf(spec *job.Spec) time.Duration {
+	const shortest, longest, share = 100 * time.Millisecond, time.Second, 100
+	if spec.StorageOps == 0 {
+		return shortest
+	}
+	return min(max(share*time.Second/time.Duration(spec.StorageOps), shortest), longest)
+}
 
 // OutageText begins the text of such a failure.
 const OutageText = "storage failed"
@@ -45,6 +52,7 @@ func watchForOutages(local job.Local) *outageWatch {
 		}
 	}
 	go func() {
+		turn := turnOf(local.Spec)
 		round, phase := turn*time.Duration(len(local.Spec.Nodes)), turn*time.Duration(local.Node)
 		for len(w.above) > 0 && w.failure.Load() == nil {
 			time.Sleep(round - (time.Duration(time.Now().UnixNano())-phase)%round)
@@ -75,7 +83,7 @@ func (w *outageWatch) end(askAgain bool) error {
 		go func() { w.ask(); close(asked) }()
 		select {
 		case <-asked:
-		case <-time.After(turn): // a stall misleads no search
+		case <-time.After(time.Second): // a stall misleads no search
 		}
 	}
 	if failure := w.failure.Load(); failure != nil {
