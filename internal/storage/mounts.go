@@ -70,6 +70,8 @@ type mount struct {
 	agreements atomic.Int64
 	// fractions says that a change time with a fraction of a second has been seen.
 	fractions atomic.Bool
+	// emptyBlocks holds the counts of blocks that empty files have been seen to keep.
+	emptyBlocks sync.Map
 }
 
 func (m *mount) automounter() bool { return m.fsType == "autofs" }

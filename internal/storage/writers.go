@@ -72,6 +72,8 @@ func (c *call) awaitTruncation(h *handle) error {
 		// its inode, and a small one have a large block.
 		overhead, emptySlack, slack              = 4, 2 << 10, 4 << 20
 		shortestRest, longestRest, freedPerMilli = 100 * time.Millisecond, 8 * time.Second, 500 << 10
+		// A writer on a crowded machine may wait this long for its turn.
+		stall = 2 * time.Second
 	)
 	st := h.seen
 	excess := st.Blocks*512 - overhead*min(st.Size, st.Blocks*512)
@@ -82,6 +84,10 @@ func (c *call) awaitTruncation(h *handle) error {
 		return err
 	}
 	rest := min(shortestRest+time.Duration(excess/freedPerMilli)*time.Millisecond, longestRest)
+	// Some storage gives every empty file blocks, so only the first with so many waits out a stall.
+	if _, usual := h.mount.emptyBlocks.Load(st.Blocks); st.Size == 0 && h.mount.class == shared && !usual {
+		rest = max(rest, stall)
+	}
 	began := time.Now()
 	for still, looked, pause := began, began, firstBackoff; c.old(h.mount, h.seen.Ctime) && looked.Sub(still) < rest; pause = min(2*pause, longestBackoff) {
 		if still.Sub(began) > longestRest {
@@ -99,6 +105,9 @@ func (c *call) awaitTruncation(h *handle) error {
 			still = time.Now()
 		}
 		h.seen = now
+	}
+	if h.seen.Size == 0 && c.old(h.mount, h.seen.Ctime) {
+		h.mount.emptyBlocks.Store(h.seen.Blocks, nil)
 	}
 	return nil
 }
