@@ -8,7 +8,12 @@ Case: `inplace_outage_other_code`. Section: 12. Status: open.
 
 **Cause.** The directories above the bind are storage's, and a walk that fails there never reaches the cache.
 
-**Fix.** None was built. The same job with no cache does the same.
+**Fix.** In part: it is now noticed. The job looks every 0.1 s, and not every second, so in the case the nodes exit 1 (three runs of three). The ranks still run the other code, as
+they do with no cache, and an outage of under 0.1 s, or of one client between its turns, still goes unseen. It costs a job 10 operations a second in place of one, whatever its size, and
+more jobs fail for a brief outage in which no rank searched. With `--storage-ops` under 1,000 the turn is longer, up to the old second. No rank is killed.
+
+**Test.** `TestStorageAboveATreeIsWatchedOftenEnoughToSeeABriefOutage`, seen to fail without the fix. `TestWatchingStorageAboveATreeCostsALargerJobNoMore` keeps its old bound
+under `--storage-ops 100`, and has one ten times as high with no limit.
 
 **Tried and wrong.** Two ways were thought through. Each node could refresh those directories before its kernel forgets them, but at 9,600 nodes that is more than storage serves, even while ranks are idle.
 To cover them with directories of our own would hide whatever is made beside the tree during the job, against rule 1.
