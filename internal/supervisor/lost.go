@@ -79,11 +79,18 @@ func killAll(match func(pid int) bool, unblock func()) int {
 	for before := int64(-1); count.Load() > before; {
 		before = count.Load()
 		var slow []<-chan struct{}
-		for _, pid := range job.OtherProcesses() {
-			done := make(chan struct{})
+		pids, looks := job.OtherProcesses(), map[int]chan struct{}{}
+		for _, pid := range pids {
+			looks[pid] = make(chan struct{})
+		}
+		for _, pid := range pids {
+			done := looks[pid]
 			go func() {
 				defer close(done)
 				if _, again := killed.Load(pid); !again && match(pid) {
+					if parent, ok := looks[proc.ID(pid).Parent()]; ok { // which would go on when its child died
+						closesWithin(parent, blockedTicks/2)
+					}
 					_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
 					killed.Store(pid, true)
 					count.Add(1)

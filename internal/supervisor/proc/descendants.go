@@ -24,7 +24,7 @@ func SignalDescendants(sig syscall.Signal) int {
 	}
 	childrenOf := make(map[int][]int)
 	for _, pid := range pids {
-		parent := statusField(pid, "PPid")
+		parent := ID(pid).Parent()
 		childrenOf[parent] = append(childrenOf[parent], pid)
 	}
 	found := childrenOf[os.Getpid()]
@@ -34,6 +34,9 @@ func SignalDescendants(sig syscall.Signal) int {
 	}
 	return len(found)
 }
+
+// Parent returns the ID of the process's parent, or -1 if it has ended.
+func (p ID) Parent() int { return statusField(int(p), "PPid") }
 
 func spared(pid int) bool {
 	p, ok := children.Load(pid)
