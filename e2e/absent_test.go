@@ -98,6 +98,14 @@ batch --nodes=4 --wrap 'eval "$(treecache start -q)"; srun -N1 -w n3 test -e $TR
 	assert.Contains(t, c.stderr, "n3 was up without its cache")
 }
 
+func TestAHostWithNoCacheFailsAJobWhoseRankLaunchesWorkers(t *testing.T) {
+	c := inCentre(t, `on n3 mount -o remount,size=1m /tmp
+echo 'srun --overlap -N1 -n1 -w n3 test -e $TREECACHE_PREFIX/shared/storage/env/data; true' >driver
+batch --nodes=4 --wrap 'for rank in true "sh driver"; do treecache run -q -- srun --overlap -N1 -n1 -w n1 $rank; echo $?; done'`)
+	assert.Equal(t, "0\n1\n", c.stdout, c.stderr)
+	assert.Contains(t, c.stderr, "n3 was up without its cache")
+}
+
 func TestAScriptThatTriesThePrefixOnALoginNodeFails(t *testing.T) {
 	c := inCentre(t, `echo 'srun -N1 $1/show >/dev/null || exit 2; srun -N1 cat $1/data; for f in $2/*; do :; done' >steps
 launch() { as-user salloc -Q -N2 --exclusive treecache run -q -- sh steps {treecache}/shared/storage/env $1 >>read && echo 0 || echo $?; }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"kestrel.example/treecache/internal/status"
@@ -22,6 +23,12 @@ const (
 const (
 	askHosts = 2
 	askTime  = 25 * time.Second
+)
+
+// tellStep is a script that runs its arguments, once it has written stepMark and its step's number as an error line.
+const (
+	stepMark = "@treecache-step "
+	tellStep = `echo "` + stepMark + `$` + stepVariable + `" >&2; exec "$0" "$@"`
 )
 
 // Summary gathers the job's totals.
@@ -56,15 +63,18 @@ func (f *Fleet) ask(ctx context.Context, arguments ...string) ([]byte, error) {
 	for _, i := range rand.Perm(len(hosts))[:min(len(hosts), askHosts)] { // so that a later try may miss a silent one
 		name := hosts[i]
 		ctx, cancel := context.WithTimeout(ctx, askTime)
-		c := f.allocation.executor.command(ctx, name, append([]string{f.program()}, arguments...))
+		c := f.allocation.executor.command(ctx, name, append([]string{"/bin/sh", "-c", tellStep, f.program()}, arguments...))
 		var stderr bytes.Buffer
 		c.Stderr = &stderr
 		out, failure := c.Output()
 		cancel()
+		before, rest, _ := strings.Cut(stderr.String(), stepMark)
+		number, after, _ := strings.Cut(rest, "\n")
+		f.steps.note(number)
 		if failure == nil {
 			return out, nil
 		}
-		err = fmt.Errorf("%s: %w: %s", name, failure, bytes.TrimSpace(stderr.Bytes()))
+		err = fmt.Errorf("%s: %w: %s", name, failure, strings.TrimSpace(before+after))
 	}
 	return nil, err
 }

@@ -36,7 +36,7 @@ var (
 		`fail() { echo "` + shellTag.line(message{failed, "$host", "$1"}) + `"; exit 1; }; ` +
 		`taken() { why="another user has made $dir, where this job's ranks would look for treecache"; ` +
 		`echo "` + shellTag.line(message{harmed, "$host", "$why"}) + `"; fail "$why"; }; ` +
-		`echo "` + shellTag.line(message{reachable, "$host", ""}) + `"; read -r ` + relay.PassVariable + ` || exit 0; export ` + relay.PassVariable + `; ` +
+		`echo "` + shellTag.line(message{reachable, "$host", "$" + stepVariable}) + `"; read -r ` + relay.PassVariable + ` || exit 0; export ` + relay.PassVariable + `; ` +
 		`why=$(mkdir "$dir" 2>&1) || { ` + isOwn("$dir") + ` || { [ -e "$dir" ] || [ -L "$dir" ] && taken; }; ` +
 		`fail "--tmp-dir must be a directory of each host's own: $why"; }; cd "$dir" && [ -O . ] || taken; ` +
 		`why=$(mkdir bin 2>&1) || { rmdir "$dir"; fail "$no_room ${why##*: }"; }; trap 'rm -f "$program"; rmdir bin "$dir"' EXIT; `

@@ -85,7 +85,11 @@ func (f *Fleet) poll() (silent []string) {
 			until = time.Now().Add(stragglerWait)
 		}
 	}
-	return slices.DeleteFunc(f.verdict.unheard(f.hosts...), func(host string) bool {
+	silent = f.verdict.unheard(f.hosts...)
+	if f.allWrapped && (len(silent) > 0 || f.verdict.hasGap()) {
+		f.allWrapped = !f.mayHaveNested(f.verdict.heard())
+	}
+	return slices.DeleteFunc(silent, func(host string) bool {
 		hadAgent := f.tracker.reservationOf(host).RelayPort != 0
 		return !hadAgent && f.allWrapped
 	})

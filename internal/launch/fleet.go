@@ -63,7 +63,8 @@ type Fleet struct {
 	reserved   []*scratch.Claim // see reserve
 	tracker    *tracker
 	verdict    *verdict
-	allWrapped bool // see Options
+	steps      *ownSteps
+	allWrapped bool // see Options; poll clears it if ranks may have launched others
 	// late are the hosts that were not ready when ranks that nothing holds back could start.
 	late []string
 	// wasTried reports whether a command has tried the prefix on this machine, if that is none of the hosts.
@@ -93,7 +94,8 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	f := &Fleet{
 		Cache:      Cache{Dir: dir, Job: schedulersJob(), Remote: a.Remote(), InPlace: len(spec.RequiredInPlace) > 0, Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		allocation: a, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
-		pass: rand.Text(), verdict: newVerdict(), allWrapped: o.AllWrapped, wasTried: func() bool { return false },
+		pass: rand.Text(), verdict: newVerdict(), steps: &ownSteps{numbers: map[int]bool{}},
+		allWrapped: o.AllWrapped, wasTried: func() bool { return false },
 		described: make(chan struct{}), polling: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
 	f.OpenMPI = spec.MPIDaemons

@@ -15,7 +15,7 @@ import (
 type stage string
 
 const (
-	reachable stage = "reachable" // a shell runs there
+	reachable stage = "reachable" // a shell runs there, in the Slurm step that the detail numbers, if any
 	listening stage = "listening" // its agent has opened its ports, and waits for the job's description
 	ready     stage = "ready"     // ranks may start
 	failed    stage = "failed"

@@ -59,7 +59,7 @@ func slurmAllocation(ctx context.Context, id string) (Allocation, error) {
 	if a.Hosts, err = hostlist.Parse(list); err != nil {
 		return a, err
 	}
-	step := os.Getenv("SLURM_STEP_ID")   // in a batch script it is unset, or negative
+	step := os.Getenv(stepVariable)      // in a batch script it is unset, or negative
 	srunPath, _ := exec.LookPath("srun") // the first step says if there is none
 	a.executor = slurm{cmp.Or(srunPath, "srun"), list == os.Getenv("SLURMD_NODENAME") && (step == "" || step[0] == '-')}
 	nodes, _ := query(ctx, "sinfo", "--all", "--Node", "--nodes="+list, "--format=%N %o %c") // a centre may hide them

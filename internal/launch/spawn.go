@@ -84,6 +84,7 @@ func (f *Fleet) follow(c *exec.Cmd, r *roll, control func()) (why string) {
 		if m, ok := tagOf(f.Dir).parse(line); ok {
 			f.handle(m)
 			if m.stage == reachable {
+				f.steps.note(m.detail)
 				r.answers <- m.host
 			}
 		} else if r.abandoned.Load() {

@@ -45,6 +45,19 @@ func (v *verdict) noteGap(host, what string) {
 	v.gap = cmp.Or(v.gap, host+" "+what)
 }
 
+func (v *verdict) hasGap() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.gap != ""
+}
+
+// heard returns the hosts that have answered a poll.
+func (v *verdict) heard() []string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Collect(maps.Keys(v.polled))
+}
+
 // unheard returns those of hosts that have not answered a poll.
 func (v *verdict) unheard(hosts ...string) []string {
 	v.mu.Lock()

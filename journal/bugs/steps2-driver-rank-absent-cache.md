@@ -1,14 +1,18 @@
 # A driver rank's own srun, on a host with no cache, is told that the input does not exist, and the job exits 0
 
-Case: `steps2-driver-rank-absent-cache`. Section: 6. Status: open.
+Case: `steps2-driver-rank-absent-cache`. Section: 6. Status: fixed.
 
 **Found by** an independent tester (a model) of the launcher's fixes.
 
 **How it showed.** One wrapped rank started a worker on every node. That on a host with a full `/tmp` found no files.
 
-**Cause.** With a launcher's line, the launch takes it that only wrapped ranks can name the prefix, and so a host with no cache fails nothing by itself.
+**Cause.** With a launcher's line, the launch took it that only wrapped ranks can name the prefix, and so a host with no cache failed nothing by itself.
 
-**Fix.** None was built.
+**Fix.** Slurm numbers a job's steps in order, and the launch's own steps now tell their numbers. If a host is silent or without its cache at the end, one more step reads the next number.
+With more than one step unaccounted for, or no answer, the job is judged as a script's is. That costs a job with a fault one step, and up to 10 s for each of that step and the silent hosts.
+A good job that leaves out a host with no cache now fails if other steps began beside it, or one of the launch's own never answered. [Other workers](driver-rank-ssh-absent-cache.md) still go unnoticed.
 
-**Tried and wrong.** Three ways were thought through. To fail every job that has such a host would fail good ones that leave it out. Slurm's count of steps would show a nested launch, but also our own retries, which come in just these jobs.
-`SLURM_TASK_PROLOG` in the ranks' environment would stop the worker, but would pass into jobs that ranks submit, and does not reach `ssh`.
+**Test.** `TestAHostWithNoCacheFailsAJobWhoseRankLaunchesWorkers`, seen to fail.
+
+**Tried and wrong.** To fail every job that has such a host would fail good ones that leave it out.
+`SLURM_TASK_PROLOG` in the ranks' environment would stop the worker, but would pass into jobs that ranks submit.

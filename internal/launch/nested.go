@@ -1,0 +1,53 @@
+package launch
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// A wrapped rank can launch workers of its own, which nothing wraps. Slurm numbers
+// a job's steps in order, so they show as numbers that the launch cannot account for.
+
+// stepVariable gives a task the number of its step.
+const stepVariable = "SLURM_STEP_ID"
+
+// ownSteps holds the steps that a launch has started for itself. One that has never answered is taken for the user's.
+type ownSteps struct {
+	mu      sync.Mutex // guards the rest
+	numbers map[int]bool
+}
+
+// note records a step that has told its number.
+func (s *ownSteps) note(number string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n, err := strconv.Atoi(number); err == nil {
+		s.numbers[n] = true
+	}
+}
+
+// othersBefore returns how many other steps have begun between the first of s and the one numbered next.
+func (s *ownSteps) othersBefore(next int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	earlier := slices.DeleteFunc(slices.Collect(maps.Keys(s.numbers)), func(n int) bool { return n >= next })
+	return next - slices.Min(append(earlier, next)) - len(earlier)
+}
+
+// mayHaveNested reports whether Slurm may have run more steps than the command's one. It asks one of the hosts that are up.
+func (f *Fleet) mayHaveNested(up []string) bool {
+	if s, ok := f.allocation.executor.(slurm); !ok || s.alone || len(up) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
+	defer cancel()
+	argv := []string{"/bin/sh", "-c", "echo $" + stepVariable}
+	out, _ := f.allocation.executor.command(ctx, up[rand.N(len(up))], argv).Output() // what it says is all that counts
+	next, err := strconv.Atoi(strings.TrimSpace(string(out)))
+	return err != nil || f.steps.othersBefore(next) > 1
+}
