@@ -13,3 +13,4 @@ Case: `launch2-srun-from-prefix-runs-in-tmp`. Section: 6. Status: open.
 **Test.** `TestAStepThatSlurmWouldStartInTmpIsRefused`, seen to fail.
 
 **Tried and wrong.** `start` could export `SLURM_TASK_PROLOG`. But every job submitted from that shell would inherit it and fail, and a user's own prolog would replace it.
+It could put the shims on `PATH`, but that rewrites a variable of the user's shell, and brings [their own wrong answer](shim-hides-real-launcher.md) to every script that uses `start`. Neither was built.

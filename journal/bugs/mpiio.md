@@ -8,4 +8,4 @@ Case: `mpiio`. Section: 12. Status: open.
 
 **Cause.** Open MPI and ROMIO keep that pointer in a file that they make beside the input.
 
-**Fix.** None is possible: promise 5 refuses that write.
+**Fix.** None is possible. A read that works as it does on storage needs that write, which promise 5 and rule 2 refuse. To keep the file in the mount would give each node a pointer of its own, and so wrong data.

@@ -7,4 +7,9 @@ Case: `shim-hides-real-launcher`. Section: 5. Status: open.
 
 **Cause.** The shims are invented files, as the starters were.
 
-**Fix.** None yet. Without shims a script's ranks would not be wrapped.
+**Fix.** None while a script's launchers are wrapped. `command -v` and the shell's own search give the same file, so either that file is ours, or the ranks are not wrapped.
+Only a mount namespace could put our file at the launcher's path, and rule 4 bars one with no flag.
+
+**Tried and wrong.** These were reasoned through, and not built. Without shims, a script's ranks would read live storage under `--in-place`, and start on hosts with no cache.
+An exported shell function makes `command -v` print a bare name, whose directory is as wrong, and misses every caller but bash.
+Links to the launcher's neighbours beside the shims would be more invented files, would be wrong after a `module swap`, and would still end with the job.
