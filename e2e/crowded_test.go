@@ -35,6 +35,6 @@ func TestADirectoryWhoseSizeHidesHowHugeItIsGoesByName(t *testing.T) {
 }
 
 func TestANameThatIsListedOnlyInAnotherCaseIsMissingThoughItsDirectoryHasChanged(t *testing.T) {
-	assert.Equal(t, "missing\n", withNames(t, "tmpfs", 1, `touch Makefile; sleep 1
-		$0 local -q --nodes 1 -- sh -ec 'touch output; test -e $0/makefile || echo missing' {treecache}$PWD`))
+	assert.Equal(t, "missing\nmissing\n", withNames(t, "tmpfs", 1, `touch Makefile; sleep 1
+		$0 local -q --nodes 1 -- sh -ec 'touch output; test -e $0/makefile || echo missing; touch MAKEFILE; test -e $0/MAKEFILE || echo missing' {treecache}$PWD`))
 }

@@ -25,6 +25,11 @@ func TestASearchPathWithThePrefixIsNotTriedOnALoginNode(t *testing.T) {
 	assert.Equal(t, everyNode[:2], c.lines())
 }
 
+func TestAProgramThatComesBeforeTheWrapperHasThePrefixInItsSearchPath(t *testing.T) {
+	c := inCentre(t, `as-user salloc -Q -N1 sh -c 'PERL5LIB={treecache}/x treecache run -q -- srun sh -c "echo \$PERL5LIB" {treecache-exec} true'`)
+	assert.Regexp(t, `^/.*/mnt/x\n$`, c.stdout)
+}
+
 func TestAScriptThatIsFoundInTheWorkingDirectoryGetsItsWholePath(t *testing.T) {
 	c := inCentre(t, `printf '#!/bin/sh\necho $0\n' >own.sh; chmod 755 own.sh
 as-user salloc -Q -N1 sh -ec 'mpirun -n 1 own.sh; treecache run -q -- mpirun -n 1 own.sh'`)

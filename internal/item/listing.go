@@ -38,23 +38,32 @@ var unlisted = strings.Fields(".ckpt .lustre .snap .snapshot .snapshots .zfs ~sn
 
 // RulesOut reports whether l shows that its directory has no such name.
 func (l Listing) RulesOut(name string) bool {
-	return !l.hasInAnyCase(name, 0) && !slices.Contains(unlisted, name)
+	return l.InAnyCase(name) == "" && !slices.Contains(unlisted, name)
 }
 
-// hasInAnyCase reports whether l, whose names all share their first bytes, has one that differs from name
-// after those only in the case of ASCII letters. Storage that ignores case would find it.
-func (l Listing) hasInAnyCase(name string, from int) bool {
+// InAnyCase returns one of l's names that differs from name at most in the case of ASCII letters, or "".
+// Storage that ignores case would find it.
+func (l Listing) InAnyCase(name string) string { return l.inAnyCase(name, 0) }
+
+// inAnyCase is for names that all share the bytes before from.
+func (l Listing) inAnyCase(name string, from int) string {
 	if len(l) <= 1 || from == len(name) {
-		return len(l) > 0 && strings.EqualFold(l[0].Name, name)
+		if len(l) > 0 && strings.EqualFold(l[0].Name, name) {
+			return l[0].Name
+		}
+		return ""
 	}
-	goesOnWith := func(b byte) bool {
+	goingOnWith := func(b byte) string {
 		first := sort.Search(len(l), func(i int) bool { return len(l[i].Name) > from && l[i].Name[from] >= b })
 		count := sort.Search(len(l)-first, func(i int) bool { return l[first+i].Name[from] > b })
-		return l[first:first+count].hasInAnyCase(name, from+1)
+		return l[first:first+count].inAnyCase(name, from+1)
 	}
 	const caseBit = 'a' - 'A'
 	b := name[from]
-	return goesOnWith(b) || 'a' <= b|caseBit && b|caseBit <= 'z' && goesOnWith(b^caseBit)
+	if found := goingOnWith(b); found != "" || b|caseBit < 'a' || b|caseBit > 'z' {
+		return found
+	}
+	return goingOnWith(b ^ caseBit)
 }
 
 // A Page is one KindListing item. A listing's pages hold its names in byte order, but a huge directory's hold

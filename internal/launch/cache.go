@@ -122,7 +122,7 @@ func (c Cache) Variables() []string {
 // Environ returns the environment for the user's command.
 func (c Cache) Environ(command []string) []string {
 	own := job.Fill(os.Environ(), c.Prefix)
-	if WrapsAll(command) && !c.onHost() { // the launcher's own searches would try the prefix here, so it is left to the ranks' wrapper
+	if line, err := cmdline.Parse(command); err == nil && wrapsFirst(line, nil, slices.Index(command, ExecMark)) && !c.onHost() { // the launcher's own searches would try the prefix here, so it is left to the ranks' wrapper
 		for i, setting := range os.Environ() {
 			if name, _, _ := strings.Cut(setting, "="); slices.Contains(job.SearchPaths, name) {
 				own[i] = setting

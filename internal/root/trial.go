@@ -27,7 +27,8 @@ func (r *Root) trials() (count int) {
 // MayTryAnother reports whether a root that has led for so long, and is stuck on key, should give way.
 func (r *Root) MayTryAnother(key item.Key, led time.Duration) bool {
 	waits := time.Duration(1)<<(2*min(r.trials(), trialsThatLengthen)) - 1
-	return r.left(key) > 0 && led >= waits*r.Spec.Patience()/12
+	hasFetchToSpare := r.left(key) > 1 || r.left(key) == 1 && led >= r.Spec.Patience()*3/5 // the last must outlast an outage
+	return hasFetchToSpare && led >= waits*r.Spec.Patience()/12
 }
 
 // NoteTrial tells later roots that this one is about to give way.

@@ -23,8 +23,8 @@ type EntryRequest struct {
 	Parent item.Entry
 	// Listed is Path's row in Parent's listing, if there is one.
 	Listed *item.Name
-	// Unlisted says that Parent's listing has no such row. Storage may still find the name, as if it ignores case.
-	Unlisted bool
+	// Twin, if that listing has no such row, is a name in it that differs only in case. Storage may take the two for one.
+	Twin string
 	// Known is what Path was in an earlier snapshot, or zero. If it is
 	// Unchanged, no content or target is read, and the answer is not inline.
 	Known item.Entry
@@ -41,8 +41,10 @@ func (r *Reader) Entry(ctx context.Context, req EntryRequest, buf []byte) (item.
 	ruledOut := false
 	if dir, name := r.pinned.pins[path.Dir(req.Path)], path.Base(req.Path); dir.listed && IsHuge(dir.entry) && dir.entry == req.Parent {
 		row, listed := dir.names.Find(name) // the caller does not look at the listing of a huge directory
-		if q.Unlisted, ruledOut = !listed, dir.names.RulesOut(name); listed {
+		if ruledOut = dir.names.RulesOut(name); listed {
 			q.Listed = &row
+		} else {
+			q.Twin = dir.names.InAnyCase(name)
 		}
 	}
 	var e item.Entry
@@ -125,7 +127,25 @@ func (q *entryCall) attempt() (e item.Entry, err error) {
 	case !q.serves(h.mount):
 		return q.passThrough(h)
 	}
-	return q.prove(h)
+	if e, err = q.prove(h); q.Twin != "" && item.IsRefusal(err) && errors.Is(err, unix.ESTALE) {
+		return e, cmp.Or(q.tellFromTwin(h), err)
+	}
+	return e, err
+}
+
+// tellFromTwin returns the refusal of a missing name if h is not its twin, and so has been made since the listing.
+func (q *entryCall) tellFromTwin(h *handle) error {
+	twin, err := q.lookup(q.dir, path.Join(path.Dir(q.Path), q.Twin), revalidate)
+	if _, gone := errors.AsType[noEntry](err); gone {
+		return missing(q.Path)
+	} else if err != nil {
+		return err
+	}
+	defer twin.release()
+	if twin.seen.Ino != h.seen.Ino && twin.seen.Ctime != h.seen.Ctime { // a server may number each spelling anew
+		return missing(q.Path)
+	}
+	return nil
 }
 
 // find looks the name up. With no listing to check the result against, it first

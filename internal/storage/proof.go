@@ -150,7 +150,7 @@ func (q *entryCall) proveMiss(errno unix.Errno) error {
 	case q.Listed != nil:
 		q.config.Removals.NoteRemoved(q.Path)
 		return changed(q.Path)
-	case unchanged, q.Unlisted:
+	case unchanged, q.Twin != "":
 		return missing(q.Path)
 	}
 	return changedAround(q.Path)
