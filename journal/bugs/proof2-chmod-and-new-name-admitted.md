@@ -11,3 +11,7 @@ Case: `proof2-chmod-and-new-name-admitted`. Section: 3. Status: open.
 **Fix.** None: storage keeps no older mode, and the only other answer is to refuse every file below any directory that has gained a name.
 
 **Test.** None.
+
+**Tried and wrong.** Only a record from before the change can tell the two apart. So the root was made to list, with spare operations, up to 1,024 directories below each path in the
+command. That passed this case and `proof2-rsync-beside-input-fails-job`, but both failed again with 2,000 other directories in place of 100. It only moves the bound, and has every launch
+crawl directories that it will not read, so it was not kept. With `--preload` of the tree, both larger cases pass. Each was run once.
