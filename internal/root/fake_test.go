@@ -39,6 +39,8 @@ type fake struct {
 	// fault is what reads of content fail with, and outage what all calls do.
 	fault, outage error
 	crowded       bool
+	// planned is how many fetches of each item the planner has spent.
+	planned int
 	// Storage takes perOp over each call, and the link to keepers perChunk over each chunk.
 	perOp, perChunk       time.Duration
 	storageFree, linkFree time.Time
@@ -263,6 +265,6 @@ func (f *fake) Probe(context.Context, string, item.Entry) error { return f.call(
 func (f *fake) MountOf(name string) string {
 	return map[bool]string{true: "/other"}[name == "/d/small"]
 }
-func (f *fake) Sampled(string) bool      { return false }
+func (f *fake) Spent(item.Key) int       { return f.planned }
 func (f *fake) ProvesInTurn(string) bool { return true }
 func (f *fake) Lacks(name string) bool   { return name == "/login" }

@@ -207,3 +207,12 @@ func TestAFileSystemThatHangsDoesNotShutOutAnother(t *testing.T) {
 		require.Less(f, time.Since(began), 2*time.Second)
 	})
 }
+
+func TestEveryFetchOfThePlannerCounts(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.planned = 2
+		require.NoError(f, f.demand(chunk))
+		f.lose(chunk, 1)
+		require.ErrorContains(f, f.demand(chunk), "3 times")
+	})
+}

@@ -131,7 +131,7 @@ func (r *Root) requestGrant(f *fetch) error {
 		}
 		defer unlock()
 	}
-	if (r.overlapping(f.key) > 0 || r.Storage.Sampled(f.key.Path)) && r.left(f.key) <= 0 {
+	if (r.overlapping(f.key) > 0 || r.Storage.Spent(f.key) > 0) && r.left(f.key) <= 0 {
 		return ledger.ErrSpent
 	}
 	if f.key.Kind == item.KindPiece && !r.hasPieces(f.key) { // the grant commits the note too
@@ -146,8 +146,8 @@ func (r *Root) requestGrant(f *fetch) error {
 // items, but the same bytes may have been read as a chunk, as a piece, and by the planner.
 func (r *Root) left(key item.Key) int {
 	left := r.Spec.MaxFetches - r.Ledger.Fetches(r.id(key)) - r.overlapping(key)
-	if r.Storage.Sampled(key.Path) && r.Spec.MaxFetches > 1 {
-		left--
+	if r.Spec.MaxFetches > 1 {
+		left -= r.Storage.Spent(key)
 	}
 	return left
 }

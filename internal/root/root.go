@@ -93,7 +93,7 @@ type Storage interface {
 	Range(_ context.Context, _ item.Key, file item.Entry, buf []byte) (item.Answer, error)
 	ListingInRuns(_ context.Context, path string, dir item.Entry, _ storage.Runs) (item.Dirents, error)
 	Probe(_ context.Context, path string, known item.Entry) error
-	Sampled(path string) bool
+	Spent(item.Key) int
 	ProvesInTurn(dir string) bool
 	Lacks(path string) bool
 	MountOf(path string) string

@@ -14,21 +14,30 @@ import (
 // is not fetched a second time.
 type pin struct {
 	// mount is the identity of its mount. A root that has another there ignores the pin.
-	mount string
-	entry item.Entry // zero for a miss
-	// sampled says that a directory has been listed in part, which has spent one of its fetches.
-	listed, sampled bool
-	names           item.Listing
+	mount  string
+	entry  item.Entry // zero for a miss
+	listed bool
+	names  item.Listing
 	// content is a file's, if its entry is Inline. Of any other, the planner has read a part.
 	content []byte
 }
 
 func (p pin) missing() bool { return p.entry.Mode == 0 }
 
+// answers reports whether p spares storage any fetch of its path's listing, or of its other items.
+func (p pin) answers(kind item.Kind) bool {
+	if kind == item.KindListing {
+		return p.listed
+	}
+	return p.missing() || p.entry.IsSymlink() || p.entry.Inline
+}
+
 // pinned is all that a Planner learns of storage.
 type pinned struct {
 	pins map[string]pin
 	lags map[string]time.Duration // see clocks
+	// spent counts the fetches of entries and listings that no pin answers.
+	spent map[item.Key]int
 	description
 }
 
@@ -44,10 +53,16 @@ func (p pinned) outdated(dir *handle, st stat) bool {
 	return ok && was.listed && was.entry.Ctime != st.Ctime
 }
 
-// Sampled reports whether the planner has spent a fetch on some of a file's bytes, or of a directory's names.
-func (r *Reader) Sampled(path string) bool {
-	p := r.pinned.pins[path]
-	return p.sampled || p.entry.IsFile() && !p.entry.Inline
+// Spent returns how many fetches of key the planner has spent, or may have. It does not tell the parts of a file or a listing apart.
+func (r *Reader) Spent(key item.Key) int {
+	return r.pinned.spent[wholeOf(key.Path, key.Kind == item.KindListing)]
+}
+
+func wholeOf(path string, listing bool) item.Key {
+	if listing {
+		return item.ListingOf(path, 0)
+	}
+	return item.EntryOf(path)
 }
 
 func (p pinned) encode() []byte {
@@ -55,9 +70,12 @@ func (p pinned) encode() []byte {
 	for point, lag := range p.lags {
 		w = w.Text(point).Int(int64(lag))
 	}
-	w = p.appendMounts(w)
+	w = p.appendMounts(w).Uint(uint64(len(p.spent)))
+	for key, fetches := range p.spent {
+		w = w.Text(key.Path).Bool(key.Kind == item.KindListing).Uint(uint64(fetches))
+	}
 	for name, pin := range p.pins {
-		w = w.Text(name).Text(pin.mount).Bytes(pin.entry.Append(nil)).Bytes(pin.content).Bool(pin.listed).Bool(pin.sampled).Uint(uint64(len(pin.names)))
+		w = w.Text(name).Text(pin.mount).Bytes(pin.entry.Append(nil)).Bytes(pin.content).Bool(pin.listed).Uint(uint64(len(pin.names)))
 		for _, n := range pin.names {
 			w = w.Text(n.Name).Uint(n.Ino).Uint(uint64(n.Type))
 		}
@@ -67,17 +85,21 @@ func (p pinned) encode() []byte {
 
 // decodePinned trusts its input, which has come in a job file with a checksum.
 func decodePinned(encoded []byte) pinned {
-	p := pinned{pins: map[string]pin{}, lags: map[string]time.Duration{}}
+	p := pinned{pins: map[string]pin{}, lags: map[string]time.Duration{}, spent: map[item.Key]int{}}
 	plain, _ := zstd.DecodeTo(nil, encoded)
 	r := wire.NewReader(plain)
 	for range r.Count() {
 		p.lags[r.Text()] = time.Duration(r.Int())
 	}
 	p.description = readDescription(r)
+	for range r.Count() {
+		key := wholeOf(r.Text(), r.Bool())
+		p.spent[key] = int(r.Uint())
+	}
 	for r.More() {
 		name, found := r.Text(), pin{mount: r.Text()}
 		found.entry, _ = item.Answer{Meta: r.Bytes()}.Entry()
-		found.content, found.listed, found.sampled = r.Bytes(), r.Bool(), r.Bool()
+		found.content, found.listed = r.Bytes(), r.Bool()
 		for range r.Count() {
 			found.names = append(found.names, item.Name{Name: r.Text(), Ino: r.Uint(), Type: uint8(r.Uint())})
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math"
@@ -37,7 +38,7 @@ type Planner struct {
 	clocks   clocks // set by Take
 	existing []string
 	// These hold a function for each path, so that each is read once.
-	entries, listings, files sync.Map
+	entries, listings, files, opened sync.Map
 
 	mu      sync.Mutex // guards the fields below
 	found   map[string]pin
@@ -50,12 +51,13 @@ type Planner struct {
 // NewPlanner returns a Planner of a snapshot that will be read as config says.
 func NewPlanner(config Config) *Planner {
 	config.Instant = time.Now()
-	return &Planner{reader: newPinningReader(config), found: map[string]pin{}}
+	return &Planner{reader: newPinningReader(config, newTally(), plannerFetches), found: map[string]pin{}}
 }
 
-func newPinningReader(config Config) *Reader {
+func newPinningReader(config Config, t *tally, mostFetches int) *Reader {
 	r := NewReader(config)
 	r.pinning, r.patience = true, fuseNameLife+time.Second
+	r.tally, r.mostFetches = t, mostFetches
 	return r
 }
 
@@ -87,7 +89,8 @@ func (p *Planner) Take(paths []string) (instant time.Time, encoded []byte) {
 	p.mu.Lock()
 	found, unlisted := maps.Clone(p.found), p.unlisted
 	p.mu.Unlock()
-	all.pins = review(found, p.reader.config.Instant, config)
+	all.pins = review(found, p.reader.config.Instant, config, p.reader.tally)
+	all.spent = p.reader.tally.close(all.pins)
 	for _, name := range unlisted {
 		if dir := all.pins[path.Dir(name)]; dir.listed && dir.names.RulesOut(path.Base(name)) { // so it was not merely new
 			dir.entry.ByName = true
@@ -202,6 +205,10 @@ func (p *Planner) Open(file string) (File, error) {
 	if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() {
 		return nil, errors.Join(err, os.ErrInvalid)
 	}
+	charge := func() error { return p.reader.tally.take(item.EntryOf(resolved), plannerFetches) }
+	if err := once(&p.opened, resolved, charge); err != nil {
+		return nil, fmt.Errorf("cannot open %q: %w", file, err)
+	}
 	return os.Open(file)
 }
 
@@ -297,12 +304,11 @@ func (p *Planner) listing(dir string, largest int64) (_ item.Listing, ok bool) {
 	}
 	found := once(&p.listings, dir, func() pin {
 		found := pin{entry: e}
-		giveUp := func(item.Dirents, Bookmark) error { found.sampled = true; return errManyNames }
+		giveUp := func(item.Dirents, Bookmark) error { return errManyNames }
 		if names, err := p.reader.ListingInRuns(context.Background(), dir, e, Runs{Emit: giveUp, OnlyIfMany: true}); err == nil {
 			if found.listed = !IsHuge(e) || p.hasRoomFor(len(names)); found.listed {
 				found.names = names.Listing()
 			}
-			found.sampled = !found.listed
 		}
 		p.note(dir, found)
 		return found

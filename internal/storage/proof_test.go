@@ -266,7 +266,7 @@ func TestPinThatChangesOnBothSidesOfTheInstantRulesOutNoNameOfEither(t *testing.
 	s.remove("d/removed")
 
 	j := &job{site: s}
-	config.Pinned = pinned{pins: review(p.found, p.reader.config.Instant, config)}.encode()
+	config.Pinned = pinned{pins: review(p.found, p.reader.config.Instant, config, newTally())}.encode()
 	j.useReader(config)
 	j.gives("d/before", "b")
 	j.gives("d/kept", "")

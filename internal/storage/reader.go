@@ -68,6 +68,9 @@ type Reader struct {
 	opening, stepping singleflight.Group
 	// pinning marks a Planner's Reader, for which all that is there now is old.
 	pinning bool
+	// Such a one counts its fetches in tally, and begins no call for an item that has had mostFetches.
+	tally       *tally
+	mostFetches int
 
 	calls, bytes atomic.Int64
 }
@@ -106,7 +109,8 @@ func (r *Reader) Close() error {
 // A call is one use of a Reader's exported methods.
 type call struct {
 	*Reader
-	ctx context.Context
+	ctx  context.Context
+	what item.Key
 	// delivered says that storage has given content, names or a miss.
 	delivered bool
 	// unanswered says that a request for those has failed, and has not been made again.
@@ -142,13 +146,16 @@ func (c *call) run(what item.Key, attempt func() error) error {
 		return fmt.Errorf("%q is not an absolute, clean path; %w", what.Path, ErrNothingRead)
 	}
 	makeRoomToBlock()
+	c.what = what
 	var err error
+	retry := c.tallied
 	if !c.pinning {
+		retry = c.retry
 		err = AwaitClock(c.ctx, c.config.Instant.Add(c.config.Skew))
 	}
 	if err == nil {
 		defer c.underway.enter(&c.progress, what)()
-		err = c.retry(attempt)
+		err = retry(attempt)
 	}
 	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
 		return refusal
@@ -189,6 +196,9 @@ func (c *call) retry(attempt func() error) error {
 // leaveToRetry runs the function of BeforeRetry, if that is due.
 func (c *call) leaveToRetry() error {
 	before, ok := c.ctx.Value(beforeRetry{}).(func(bool) error)
+	if c.pinning {
+		before, ok = c.tallyRetry, true
+	}
 	if !ok || c.delivered && !c.unanswered {
 		return nil
 	}

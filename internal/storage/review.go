@@ -34,11 +34,11 @@ type look struct {
 }
 
 // review returns the pins that hold at config's instant, which has passed.
-func review(found map[string]pin, began time.Time, config Config) map[string]pin {
-	r := &reviewer{Reader: newPinningReader(config), found: found, began: began, kept: map[string]pin{}}
+func review(found map[string]pin, began time.Time, config Config, t *tally) map[string]pin {
+	r := &reviewer{Reader: newPinningReader(config, t, reviewFetches), found: found, began: began, kept: map[string]pin{}}
 	defer r.Close()
 	for name, was := range found {
-		if was.entry.IsFile() { // whatever else holds, one of its fetches is spent
+		if was.entry.IsFile() { // its content is kept only once it has been looked at again
 			was.entry.Inline, was.content = false, nil
 			r.kept[name] = was
 		}

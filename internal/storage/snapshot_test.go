@@ -368,6 +368,6 @@ func TestWhatThePlannerHasReadIsNotFetchedAgain(t *testing.T) {
 	assert.Equal(t, "code", code)
 	assert.Equal(t, "lib", j.stat("env/lib64").Target)
 	assert.Equal(t, 1, s.server.Counts().MostFetches)
-	assert.False(t, j.Sampled(j.abs("env/lib/a.pth")))
-	assert.True(t, j.Sampled(j.abs("env/lib/large")))
+	assert.Zero(t, j.Spent(item.EntryOf(j.abs("env/lib/a.pth"))))
+	assert.Equal(t, 1, j.Spent(item.ChunkOf(j.abs("env/lib/large"), 1)))
 }

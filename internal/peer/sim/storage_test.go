@@ -119,7 +119,7 @@ func (c storageClient) ListingInRuns(ctx context.Context, dir string, e item.Ent
 }
 
 func (c storageClient) Probe(context.Context, string, item.Entry) error { c.calls(1, true); return nil }
-func (c storageClient) Sampled(string) bool                             { return false }
+func (c storageClient) Spent(item.Key) int                              { return 0 }
 func (c storageClient) Lacks(string) bool                               { return false }
 func (c storageClient) MountOf(string) string                           { return "/" }
 func (c storageClient) ProvesInTurn(string) bool                        { return false }
