@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -37,4 +38,9 @@ func TestADirectoryWhoseSizeHidesHowHugeItIsGoesByName(t *testing.T) {
 func TestANameThatIsListedOnlyInAnotherCaseIsMissingThoughItsDirectoryHasChanged(t *testing.T) {
 	assert.Equal(t, "missing\nmissing\n", withNames(t, "tmpfs", 1, `touch Makefile; sleep 1
 		$0 local -q --nodes 1 -- sh -ec 'touch output; test -e $0/makefile || echo missing; touch MAKEFILE; test -e $0/MAKEFILE || echo missing' {treecache}$PWD`))
+}
+
+func TestTheNamesOfHugeDirectoriesDoNotSwellTheJob(t *testing.T) {
+	size := withNames(t, "tmpfs", 125000, `echo 127.0.0.1 >../hosts; $0 plan --hosts ../hosts --path . --out ../job >&2; wc -c <../job`)
+	assert.Less(t, len(strings.TrimSpace(size)), len("100000"), size)
 }

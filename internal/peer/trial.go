@@ -67,15 +67,14 @@ func (n *node) stuckReads() map[string][]item.Key {
 func (n *node) tryAnother(point string, keys []item.Key) bool {
 	var now reign
 	n.do(func() { now = n.reign })
-	at := slices.IndexFunc(keys, func(key item.Key) bool { return n.root().MayTryAnother(key, time.Since(now.began)) })
-	if at < 0 {
+	if len(keys) == 0 || !n.root().MayTryAnother(n.root().Underway(), time.Since(now.began)) {
 		return false
 	}
 	heir := n.findHeir(point, now.predecessor)
 	if heir == topology.None || n.root().NoteTrial() != nil {
 		return false
 	}
-	n.handOver(heir, fmt.Sprintf("it is stuck on %v, which another node may be able to read", keys[at]))
+	n.handOver(heir, fmt.Sprintf("it is stuck on %v, which another node may be able to read", keys[0]))
 	n.askToBeAvoided() // the reads that it has begun go on, and may be filling its link
 	return true
 }

@@ -106,7 +106,7 @@ func TestARequestThatStorageMayHaveServedKeepsItsGrant(t *testing.T) {
 		require.NoError(f, g.await())
 		require.NoError(f, g.renew(true))
 		require.NoError(f, g.renew(true))
-		require.Greater(f, time.Since(began), 10*time.Second, "which an outage may last")
+		require.Greater(f, time.Since(began), 19*time.Second, "which an outage may last")
 		require.ErrorIs(f, g.renew(true), errNoFetchLeft)
 		f.hasDone("grant", "probe", "grant", "probe", "grant")
 

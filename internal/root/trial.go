@@ -1,6 +1,7 @@
 package root
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -24,11 +25,14 @@ func (r *Root) trials() (count int) {
 	}
 }
 
-// MayTryAnother reports whether a root that has led for so long, and is stuck on key, should give way.
-func (r *Root) MayTryAnother(key item.Key, led time.Duration) bool {
-	waits := time.Duration(1)<<(2*min(r.trials(), trialsThatLengthen)) - 1
-	hasFetchToSpare := r.left(key) > 1 || r.left(key) == 1 && led >= r.Spec.Patience()*3/5 // the last must outlast an outage
-	return hasFetchToSpare && led >= waits*r.Spec.Patience()/12
+// MayTryAnother reports whether a stuck root that has led for so long should give way. Each of the
+// items that it has under way may cost another fetch for that, and a last one must outlast an outage.
+func (r *Root) MayTryAnother(underway []item.Key, led time.Duration) bool {
+	waits, spare := time.Duration(1)<<(2*min(r.trials(), trialsThatLengthen))-1, 2
+	if led >= r.Spec.Patience()*3/5 {
+		spare = 1
+	}
+	return led >= waits*r.Spec.Patience()/12 && !slices.ContainsFunc(underway, func(key item.Key) bool { return r.left(key) < spare })
 }
 
 // NoteTrial tells later roots that this one is about to give way.

@@ -27,8 +27,8 @@ const (
 	// an st_size of largeAncestor, and files are pinned up to smallFile each and mostContent in all.
 	largeAncestor, smallFile, mostContent = 64 << 10, 64 << 10, 256 << 10
 	// One that is named is listed at anySize, which may be that of its whole tree, until it shows ManyNames.
-	// mostNames bounds the names of all huge ones together.
-	anySize, mostNames = math.MaxInt64, 4 * ManyNames
+	// The names of all huge ones together may take mostNameBytes, since each process of every node holds them.
+	anySize, mostNameBytes = math.MaxInt64, 2 << 20
 )
 
 // A Planner reads storage while a job is being planned, and pins what it reads. Its
@@ -40,10 +40,10 @@ type Planner struct {
 	// These hold a function for each path, so that each is read once.
 	entries, listings, files, opened sync.Map
 
-	mu      sync.Mutex // guards the fields below
-	found   map[string]pin
-	content int64
-	names   int
+	mu        sync.Mutex // guards the fields below
+	found     map[string]pin
+	content   int64
+	nameBytes int
 	// unlisted are paths that exist, though their directories' listings lack them.
 	unlisted []string
 }
@@ -306,7 +306,7 @@ func (p *Planner) listing(dir string, largest int64) (_ item.Listing, ok bool) {
 		found := pin{entry: e}
 		giveUp := func(item.Dirents, Bookmark) error { return errManyNames }
 		if names, err := p.reader.ListingInRuns(context.Background(), dir, e, Runs{Emit: giveUp, OnlyIfMany: true}); err == nil {
-			if found.listed = !IsHuge(e) || p.hasRoomFor(len(names)); found.listed {
+			if found.listed = !IsHuge(e) || p.hasRoomFor(names); found.listed {
 				found.names = names.Listing()
 			}
 		}
@@ -316,11 +316,19 @@ func (p *Planner) listing(dir string, largest int64) (_ item.Listing, ok bool) {
 	return found.names, found.listed
 }
 
-func (p *Planner) hasRoomFor(names int) bool {
+func (p *Planner) hasRoomFor(names item.Dirents) bool {
+	const row = 10 // for its inode and type
+	bytes := 0
+	for _, n := range names {
+		bytes += len(n.Name) + row
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.names += names
-	return p.names <= mostNames
+	if p.nameBytes+bytes > mostNameBytes {
+		return false
+	}
+	p.nameBytes += bytes
+	return true
 }
 
 func (p *Planner) note(name string, found pin) {

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -33,6 +35,13 @@ func (u *underway) enter(p *progress, what item.Key) (leave func()) {
 		defer u.mu.Unlock()
 		delete(u.calls, p)
 	}
+}
+
+// Underway returns the items whose calls have yet to end.
+func (r *Reader) Underway() []item.Key {
+	r.underway.mu.Lock()
+	defer r.underway.mu.Unlock()
+	return slices.Collect(maps.Values(r.underway.calls))
 }
 
 // Stuck returns the items whose calls have only failed, or waited for one operation, since it was

@@ -8,8 +8,8 @@ Case: `recovery-lost-replies`. Section: 10. Status: fixed.
 
 **Cause.** A read that failed was taken for one that storage never served, so its grant was given back at each retry.
 
-**Fix.** A failed read, `readlink`, page of names, or lookup of an unlisted name keeps its grant. The next try takes a new one after 5 s, and the last after 10 s more, each once storage has answered a `stat`. A guess leaves the last fetch.
-It costs what was in flight at an outage one fetch and up to 5 s, and a file whose reads fail for 15 s while its `stat` works is lost to the job. With `--max-fetches 1`, each fetch now takes a `stat` first.
+**Fix.** A failed read, `readlink`, page of names, or lookup of an unlisted name keeps its grant. The next try takes a new one after 5 s, and the last after 15 s more, each once storage has answered a `stat`. A guess leaves the last fetch.
+It costs what was in flight at an outage one fetch and up to 5 s, and a file whose reads fail for 20 s while its `stat` works is [lost to the job](recovery3-read-outage-kills-file.md). With `--max-fetches 1`, each fetch now takes a `stat` first.
 
 **Test.** `TestARequestWhoseReplyMayHaveBeenLostIsMadeAgainOnlyWithLeave` and `TestARequestThatStorageMayHaveServedKeepsItsGrant`.
 

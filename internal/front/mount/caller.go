@@ -246,7 +246,7 @@ var twoPathCalls = append(map[string][]int{"amd64": {82, 86, 264}, "arm64": {38}
 
 // populates reports whether a call brings in the pages of a mapping. Linux has it try a page that fails again and again.
 func (s systemCall) populates() bool {
-	return slices.Contains([]int{unix.SYS_MMAP, unix.SYS_MLOCK, unix.SYS_MLOCK2, unix.SYS_MLOCKALL}, s.number)
+	return slices.Contains([]int{unix.SYS_MMAP, unix.SYS_MREMAP, unix.SYS_MLOCK, unix.SYS_MLOCK2, unix.SYS_MLOCKALL}, s.number)
 }
 
 // opensToWrite reports whether a call opens a file for writing.

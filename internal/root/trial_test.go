@@ -1,0 +1,29 @@
+package root
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+func TestNoTrialIsMadeThatCouldCostAnItemItsLastFetch(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		first, second, last := item.ChunkOf(large.Path, 1), item.ChunkOf(large.Path, 2), item.ChunkOf(large.Path, 3)
+		for i, key := range []item.Key{first, second, last} {
+			f.lose(key, i+1)
+		}
+		assert.True(f, f.root.MayTryAnother([]item.Key{first}, 0))
+		assert.False(f, f.root.MayTryAnother([]item.Key{first, second}, 5*time.Second))
+		assert.True(f, f.root.MayTryAnother([]item.Key{first, second}, time.Minute))
+		assert.False(f, f.root.MayTryAnother([]item.Key{first, last}, time.Hour))
+
+		require.NoError(f, f.root.NoteTrial())
+		require.NoError(f, f.root.NoteTrial())
+		assert.False(f, f.root.MayTryAnother([]item.Key{first}, 30*time.Second))
+		assert.True(f, f.root.MayTryAnother([]item.Key{first}, 32*time.Second))
+	})
+}
