@@ -21,7 +21,7 @@ func TestAFileOfTheNodesOwnThatTheCacheWithholdsFailsTheJob(t *testing.T) {
 	c := inCentre(t, `cat >job <<'END'
 srun touch /tmp/staged
 treecache run -q -- srun sh -c 'test -f {treecache}/tmp/staged; true' || echo status $?
-treecache run -q -- srun sh -c 'test -f {treecache}/usr/lib/absent || echo missing here too' >out && uniq out
+treecache run -q -- srun sh -c 'test -f {treecache}/usr/lib/absent || echo missing here too; ! (echo >{treecache}/tmp/staged) 2>/dev/null' >out && uniq out
 END
 as-user salloc -Q -N2 sh job`)
 	assert.Equal(t, "status 1\nmissing here too\n", c.stdout)

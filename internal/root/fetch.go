@@ -150,7 +150,7 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 // priority returns f's urgency, but puts input that is fetched ahead of running ranks last.
 // It also notes when they come to the input themselves.
 func (r *Root) priority(f *fetch) item.Urgency {
-	if w := r.loading.Load(); w != nil && w.required && !r.started() {
+	if r.isPreloading() {
 		return item.Idle // which goes no faster than keepers confirm, or the root would be left with the copies
 	}
 	input := r.input.Load()

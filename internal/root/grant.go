@@ -113,7 +113,11 @@ func (g *grant) renew(mayHaveServed bool) error {
 // out, so that they outlast a short outage, and another root has time to try. A guess leaves the last.
 func (r *Root) awaitNextFetch(f *fetch) error {
 	f.seen++
-	if err := r.sleep(r.Spec.Patience() / 5 * time.Duration(min(2*f.seen-1, 3))); err != nil {
+	wait := r.Spec.Patience() / 5 * time.Duration(min(2*f.seen-1, 3))
+	if r.isPreloading() && r.left(f.key) <= 1 { // no rank's deadline runs
+		wait = r.Spec.Patience() * stallLimit / 4
+	}
+	if err := r.sleep(wait); err != nil {
 		return err
 	}
 	if f.urgency != item.Demand && r.left(f.key) <= 1 {

@@ -29,6 +29,12 @@ func (r *Root) started() bool {
 	return ok
 }
 
+// isPreloading reports whether ranks are held until all of a walk is kept.
+func (r *Root) isPreloading() bool {
+	w := r.loading.Load()
+	return w != nil && w.required && !r.started()
+}
+
 // pauseToRetry reports, after a pause, whether work that has ended with err must be tried again.
 func (r *Root) pauseToRetry(err error) bool {
 	if err == nil || item.IsRefusal(err) || errors.Is(err, ErrUnwanted) || r.started() {

@@ -29,7 +29,7 @@ func (r *Root) trials() (count int) {
 // items that it has under way may cost another fetch for that, and a last one must outlast an outage.
 func (r *Root) MayTryAnother(underway []item.Key, led time.Duration) bool {
 	waits, spare := time.Duration(1)<<(2*min(r.trials(), trialsThatLengthen))-1, 2
-	if led >= r.Spec.Patience()*3/5 {
+	if led >= r.Spec.Patience()*3/5 && !r.isPreloading() {
 		spare = 1
 	}
 	return led >= waits*r.Spec.Patience()/12 && !slices.ContainsFunc(underway, func(key item.Key) bool { return r.left(key) < spare })

@@ -216,10 +216,11 @@ func (fs *fileSystem) fail(q question, err error) fuse.Status {
 	}
 	if !q.byWarmer {
 		fs.beforeWait() // looking at the caller takes a while
-		if errno(err) == syscall.ESTALE && q.name != "" && q.caller.call().opensToWrite() {
+		withheld := errno(err) == syscall.EACCES && fs.Withholds != nil && fs.Withholds(q.file())
+		if (withheld || errno(err) == syscall.ESTALE) && q.name != "" && q.caller.call().opensToWrite() {
 			return fuse.EROFS // which is the answer whatever the file was at the instant
 		}
-		if errno(err) == syscall.EACCES && fs.Withholds != nil && fs.Withholds(q.file()) {
+		if withheld {
 			err = &item.Refusal{Errno: syscall.EIO, Reason: err.Error()} // or else it would pass for storage's answer
 		}
 		fs.guard.failed(q, err)

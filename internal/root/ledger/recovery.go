@@ -50,7 +50,11 @@ func (c *Core) onRejoin(m *message) {
 	if position := c.tree.position(c.cfg.Self); len(c.parents) > 0 && c.round.kind == appendLog {
 		to = c.parents[len(c.parents)-1].node
 	} else if position >= c.tree.fanOut {
-		to = c.tree.node(c.tree.parent(position))
+		relay := c.tree.parent(position)
+		if beat := int(c.now / heartbeatEvery); beat%2 == 1 { // that one may be lost, and an idle leader makes no round that would show it
+			relay = (relay + beat/2) % c.tree.fanOut
+		}
+		to = c.tree.node(relay)
 	}
 	if m.id++; m.id < maxHops && to != topology.None && to != c.cfg.Self {
 		c.send(to, *m)
