@@ -425,9 +425,20 @@ func TestWatchingStorageAboveATreeCostsALargerJobNoMore(t *testing.T) {
 	}
 }
 
-func TestStorageAboveATreeIsWatchedOftenEnoughToSeeABriefOutage(t *testing.T) {
+// An array has thousands of them.
+func TestAJobOfOneNodeAsksAboutItsTreeOnlyOnceASecond(t *testing.T) {
 	t.Parallel()
 	job, server := searchInPlace(t, 1, "exit 0")
+	time.Sleep(2 * time.Second) // until the root has fetched all that it foresees
+	before, began := server.Counts().Clients["node"].Total, time.Now()
+	time.Sleep(8 * time.Second)
+	assert.LessOrEqual(t, float64(server.Counts().Clients["node"].Total-before), time.Since(began).Seconds()+2)
+	job.wait(t).ok(t)
+}
+
+func TestStorageAboveATreeIsWatchedOftenEnoughToSeeABriefOutage(t *testing.T) {
+	t.Parallel()
+	job, server := searchInPlace(t, 8, "exit 0")
 	asked := func() int64 { return server.Counts().Clients["node"].Total }
 	before := asked()
 	assert.Eventually(t, func() bool { return asked()-before >= 80 }, 40*time.Second, 100*time.Millisecond, "not even twice a second")

@@ -210,8 +210,9 @@ func TestAFileSystemThatHangsDoesNotShutOutAnother(t *testing.T) {
 
 func TestEveryFetchOfThePlannerCounts(t *testing.T) {
 	withRoot(t, []item.Key{large}, func(f *fake) {
-		f.planned = 2
+		f.planned, f.root.Spec.Instant = 2, time.Now()
 		require.NoError(f, f.demand(chunk))
+		require.Greater(f, time.Since(f.root.Spec.Instant), 10*time.Second, "the last must outlast the outage that took those")
 		f.lose(chunk, 1)
 		require.ErrorContains(f, f.demand(chunk), "3 times")
 	})

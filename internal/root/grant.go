@@ -20,6 +20,11 @@ var errNoFetchLeft = errors.New("it has no fetch left")
 
 // readGranted reads f's answer under that rule.
 func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
+	if f.seen == 0 && r.Storage.Spent(f.key) > 1 && r.left(f.key) == 1 { // the planner's have failed, just before the instant
+		if err := r.sleep(min(r.Spec.Instant.Add(r.lastFetchWait()).Sub(r.Scheduler.Now()), r.lastFetchWait())); err != nil {
+			return item.Answer{}, err
+		}
+	}
 	// Showing that storage is up costs an operation, so a first fetch takes the risk, unless it is the only one.
 	if f.basePath != "" && (f.seen > 0 || r.Spec.MaxFetches == 1 && !f.isStat()) {
 		if err := r.Storage.Probe(r.ctx, f.basePath, f.base); err != nil {
@@ -113,9 +118,9 @@ func (g *grant) renew(mayHaveServed bool) error {
 // out, so that they outlast a short outage, and another root has time to try. A guess leaves the last.
 func (r *Root) awaitNextFetch(f *fetch) error {
 	f.seen++
-	wait := r.Spec.Patience() / 5 * time.Duration(min(2*f.seen-1, 3))
-	if r.isPreloading() && r.left(f.key) <= 1 { // no rank's deadline runs
-		wait = r.Spec.Patience() * stallLimit / 4
+	wait := r.Spec.Patience() / 5
+	if f.seen > 1 || r.left(f.key) <= 1 {
+		wait = r.lastFetchWait()
 	}
 	if err := r.sleep(wait); err != nil {
 		return err
@@ -124,6 +129,14 @@ func (r *Root) awaitNextFetch(f *fetch) error {
 		return ErrUnwanted
 	}
 	return nil
+}
+
+// lastFetchWait returns how long after a failure an item's last fetch is taken.
+func (r *Root) lastFetchWait() time.Duration {
+	if r.isPreloading() { // no rank's deadline runs
+		return 2 * r.Spec.Patience()
+	}
+	return r.Spec.Patience() * 3 / 5
 }
 
 // requestGrant asks the ledger for the fetch that follows those that f has seen.

@@ -49,7 +49,8 @@ const mostStrikes = 2
 
 // noteFailure counts it against an item that is fetched on a guess for held ranks, if storage answers for its directory.
 func (r *Root) noteFailure(f *fetch, err error) {
-	if f.urgency == item.Idle && f.basePath != "" && errors.Is(err, storage.ErrNothingRead) && !r.started() && r.Storage.Probe(r.ctx, f.basePath, f.base) == nil {
+	isGuess := f.urgency == item.Idle && errors.Is(err, storage.ErrNothingRead) && !r.started()
+	if isGuess && f.basePath != "" && r.Storage.MountOf(f.basePath) == r.Storage.MountOf(f.key.Path) && r.Storage.Probe(r.ctx, f.basePath, f.base) == nil {
 		strikes, _ := r.strikes.LoadOrStore(f.key, new(atomic.Int64))
 		if strikes.(*atomic.Int64).Add(1) == mostStrikes {
 			slog.Warn("ranks are not held for what storage cannot give", "why", err)

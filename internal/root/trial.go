@@ -26,13 +26,10 @@ func (r *Root) trials() (count int) {
 }
 
 // MayTryAnother reports whether a stuck root that has led for so long should give way. Each of the
-// items that it has under way may cost another fetch for that, and a last one must outlast an outage.
+// items that it has under way may cost another fetch for that at once, which must not be its last.
 func (r *Root) MayTryAnother(underway []item.Key, led time.Duration) bool {
-	waits, spare := time.Duration(1)<<(2*min(r.trials(), trialsThatLengthen))-1, 2
-	if led >= r.Spec.Patience()*3/5 && !r.isPreloading() {
-		spare = 1
-	}
-	return led >= waits*r.Spec.Patience()/12 && !slices.ContainsFunc(underway, func(key item.Key) bool { return r.left(key) < spare })
+	waits := time.Duration(1)<<(2*min(r.trials(), trialsThatLengthen)) - 1
+	return led >= waits*r.Spec.Patience()/12 && !slices.ContainsFunc(underway, func(key item.Key) bool { return r.left(key) < 2 })
 }
 
 // NoteTrial tells later roots that this one is about to give way.

@@ -17,8 +17,7 @@ func TestNoTrialIsMadeThatCouldCostAnItemItsLastFetch(t *testing.T) {
 			f.lose(key, i+1)
 		}
 		assert.True(f, f.root.MayTryAnother([]item.Key{first}, 0))
-		assert.False(f, f.root.MayTryAnother([]item.Key{first, second}, 5*time.Second))
-		assert.True(f, f.root.MayTryAnother([]item.Key{first, second}, time.Minute))
+		assert.False(f, f.root.MayTryAnother([]item.Key{first, second}, time.Hour))
 		assert.False(f, f.root.MayTryAnother([]item.Key{first, last}, time.Hour))
 
 		require.NoError(f, f.root.NoteTrial())

@@ -184,7 +184,7 @@ func (q *entryCall) find() (*handle, error) {
 		q.miss, q.delivered = err, true
 	} else if how == revalidate && errors.Is(err, noEntry{unix.ENOENT}) {
 		q.absences++
-	} else if errno, ok := errors.AsType[unix.Errno](err); ok && q.Listed == nil {
+	} else if errno, ok := errors.AsType[unix.Errno](err); ok && q.Listed == nil && q.table[q.Path] == nil { // a mount point is never a miss
 		q.noteFailedFetch(errno)
 	}
 	return h, err

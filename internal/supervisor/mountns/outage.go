@@ -20,9 +20,11 @@ import (
 // So ranks are left running, and the job fails at its end if storage is seen to fail.
 
 // turnOf returns how often a job asks storage, which is the shortest outage that it is sure to see. Its nodes
-// take turns, so that a large job costs no more. Beyond one a second, it takes at most 1% of --storage-ops.
+// take turns, so that a large job costs no more. No node asks more than once a second, since an array has many
+// small jobs, and beyond one a second a job takes at most 1% of --storage-ops.
 func turnOf(spec *job.Spec) time.Duration {
-	const shortest, longest, share = 100 * time.Millisecond, time.Second, 100
+	const longest, share, mostOften = time.Second, 100, 10
+	shortest := longest / time.Duration(min(len(spec.Nodes), mostOften))
 	if spec.StorageOps == 0 {
 		return shortest
 	}
