@@ -5,7 +5,6 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -93,23 +92,4 @@ func limit(resource int) int {
 func scan(file, format string, values ...any) {
 	text, _ := os.ReadFile(file)
 	_, _ = fmt.Sscanf(string(text), format, values...)
-}
-
-// namespaceThreads is more than the namespace process has calls that block at once.
-const namespaceThreads = 8
-
-// makeThreads is for a process that shares its ranks' limit, and so could be refused a thread later. Go keeps those that it has.
-func makeThreads(count int) {
-	runtime.GOMAXPROCS(1)
-	var all, ended sync.WaitGroup
-	all.Add(count)
-	for range count {
-		ended.Go(func() {
-			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
-			all.Done()
-			all.Wait()
-		})
-	}
-	ended.Wait()
 }

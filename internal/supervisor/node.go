@@ -214,7 +214,6 @@ func (n *Node) open(ctx context.Context) {
 
 // RunNamespace is the namespace process. If it loses a bind, it kills the ranks without waiting for the supervisor.
 func RunNamespace(in Inheritance) error {
-	makeThreads(namespaceThreads)
 	return mountns.Keep(in.Local, in.Extra, os.Stdin, in.Ready, func(why error) {
 		in.explain(why) // first, since the job may end with its ranks
 		killRanks(in.Local.Dir, mount.SoftwareOf(in.Local.Spec), true, func() {})
