@@ -44,3 +44,14 @@ func TestTheNamesOfHugeDirectoriesDoNotSwellTheJob(t *testing.T) {
 	size := withNames(t, "tmpfs", 125000, `echo 127.0.0.1 >../hosts; $0 plan --hosts ../hosts --path . --out ../job >&2; wc -c <../job`)
 	assert.Less(t, len(strings.TrimSpace(size)), len("100000"), size)
 }
+
+// Storage that ignores case would look just the same.
+func TestANameWhoseTwinHasGoneIsNotTakenForMissing(t *testing.T) {
+	assert.Equal(t, "failed\n", withNames(t, "tmpfs", 1, `touch Makefile; sleep 1
+		$0 local -q --nodes 1 -- sh -c 'rm Makefile; test -e $0/makefile; true' {treecache}$PWD || echo failed`))
+}
+
+func TestAHiddenNameIsMissingThoughItsListedDirectoryHasChanged(t *testing.T) {
+	assert.Equal(t, "missing\n", withNames(t, "tmpfs", 1, `mkdir sub; sleep 1
+		$0 local -q --nodes 1 -- sh -ec 'ls $0/sub; touch sub/output; test -e $0/sub/.ckpt || echo missing' {treecache}$PWD`))
+}

@@ -28,18 +28,3 @@ func TestARootThatIsLostWhileStorageFailsSpendsNoFetch(t *testing.T) {
 	require.NoError(t, <-outcome)
 	require.Equal(t, 1, server.Counts().MostFetches)
 }
-
-func TestAFileSystemThatIsFirstUsedInALongOutageIsServedAfterIt(t *testing.T) {
-	t.Parallel()
-	server := serveStandin(t, standin.Config{Dir: filesNamed(t, "a", "b")})
-	top := mountStandin(t, server, "job")
-	c := startCluster(t, 1, "--deadline", "5s")
-	server.SetMode(standin.Fail)
-	defer server.SetMode(standin.Up)
-	for began := time.Now(); time.Since(began) < 15*time.Second; {
-		_, err := os.ReadFile(c.prefix(0) + top + "/a")
-		require.Error(t, err)
-	}
-	server.SetMode(standin.Up)
-	require.Eventually(t, func() bool { _, err := os.ReadFile(c.prefix(0) + top + "/b"); return err == nil }, patience, 100*time.Millisecond)
-}

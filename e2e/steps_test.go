@@ -30,6 +30,19 @@ func TestAProgramThatComesBeforeTheWrapperHasThePrefixInItsSearchPath(t *testing
 	assert.Regexp(t, `^/.*/mnt/x\n$`, c.stdout)
 }
 
+func TestASecondProgramThatIsNotWrappedHasThePrefixInItsSearchPath(t *testing.T) {
+	c := inCentre(t, `as-user salloc -Q -N2 sh -c 'PERL5LIB={treecache}/x treecache run -q -- mpirun -n 1 {treecache-exec} true : -n 1 printenv PERL5LIB'`)
+	assert.Regexp(t, `^/.*/mnt/x\n$`, c.stdout)
+}
+
+func TestALauncherIsSoughtOnAPathThatHasThePrefix(t *testing.T) {
+	t.Parallel()
+	top := t.TempDir()
+	shell(t, top, `printf '#!/bin/sh\necho own\n' >mpirun; chmod 755 mpirun; mkdir system; printf '#!/bin/sh\necho other\n' >system/mpirun; chmod 755 system/mpirun`)
+	r := startProgram(t, "env", "PATH={treecache}"+top+":"+top+"/system:/usr/bin:/bin", treecachePath, "run", "-q", "--tmp-dir", t.TempDir(), "--", "mpirun", "true").wait(t)
+	assert.Equal(t, "own\n", r.ok(t))
+}
+
 func TestAScriptThatIsFoundInTheWorkingDirectoryGetsItsWholePath(t *testing.T) {
 	c := inCentre(t, `printf '#!/bin/sh\necho $0\n' >own.sh; chmod 755 own.sh
 as-user salloc -Q -N1 sh -ec 'mpirun -n 1 own.sh; treecache run -q -- mpirun -n 1 own.sh'`)

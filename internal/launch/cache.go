@@ -173,7 +173,7 @@ func wrapsFirst(line cmdline.Line, parseErr error, mark int) bool {
 	if mark < 0 {
 		return parseErr == nil || errors.Is(parseErr, cmdline.ErrNoProgram)
 	}
-	return parseErr != nil || slices.Contains(line.Programs, mark)
+	return parseErr != nil || line.AllProgramsAre(ExecMark)
 }
 
 // Command returns what to run for the user's command, so that each rank waits for
@@ -181,6 +181,9 @@ func wrapsFirst(line cmdline.Line, parseErr error, mark int) bool {
 // other command than a launcher's, it puts the shims on this process's PATH.
 func (c Cache) Command(command []string, warn func(format string, args ...any)) (argv []string, err error) {
 	command = job.Fill(command, c.Prefix)
+	if dirs, ok := os.LookupEnv("PATH"); ok && c.onHost() { // for this process's own search for the launcher
+		_ = os.Setenv("PATH", job.Fill([]string{dirs}, c.Prefix)[0]) // it was a valid value
+	}
 	line, err := cmdline.Parse(command)
 	workDir, mark := c.cachedWorkDir(line), slices.Index(command, ExecMark)
 	if line.Srun && workDir != "" && !wrapsFirst(line, err, mark) {

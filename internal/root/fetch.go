@@ -33,8 +33,9 @@ type fetch struct {
 	base     item.Entry
 	// row is an entry's row in its directory's listing, if there is one.
 	row *item.Name
-	// twin is as in storage.EntryRequest.
-	twin string
+	// These are as in storage.EntryRequest.
+	unlisted bool
+	twin     string
 	// inline says that an entry is to bring a small file's content.
 	inline bool
 	// page is the number of the page that a listing has come to.
@@ -209,7 +210,7 @@ func (r *Root) prepareEntry(ctx context.Context, f *fetch) error {
 		if row, ok := parent.names.Find(path.Base(f.key.Path)); ok {
 			f.row = &row
 		} else {
-			f.twin = parent.names.InAnyCase(path.Base(f.key.Path))
+			f.unlisted, f.twin = true, parent.names.InAnyCase(path.Base(f.key.Path))
 		}
 	}
 	// Reading a small file along with its attributes saves ranks a round trip. But of
@@ -233,7 +234,7 @@ func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() err
 	case f.key.Kind == item.KindListing:
 		return r.readListing(ctx, f)
 	}
-	return r.Storage.Entry(ctx, storage.EntryRequest{Path: f.key.Path, Parent: f.base, Listed: f.row, Twin: f.twin, Inline: f.inline, Permit: permit}, buf)
+	return r.Storage.Entry(ctx, storage.EntryRequest{Path: f.key.Path, Parent: f.base, Listed: f.row, Unlisted: f.unlisted, Twin: f.twin, Inline: f.inline, Permit: permit}, buf)
 }
 
 // count notes a fetch that storage has answered.

@@ -23,8 +23,9 @@ type EntryRequest struct {
 	Parent item.Entry
 	// Listed is Path's row in Parent's listing, if there is one.
 	Listed *item.Name
-	// Twin, if that listing has no such row, is a name in it that differs only in case. Storage may take the two for one.
-	Twin string
+	// Unlisted says that there is a listing, with no such row. Twin may then be a name in it that differs only in case. Storage may take the two for one.
+	Unlisted bool
+	Twin     string
 	// Known is what Path was in an earlier snapshot, or zero. If it is
 	// Unchanged, no content or target is read, and the answer is not inline.
 	Known item.Entry
@@ -44,7 +45,7 @@ func (r *Reader) Entry(ctx context.Context, req EntryRequest, buf []byte) (item.
 		if ruledOut = dir.names.RulesOut(name); listed {
 			q.Listed = &row
 		} else {
-			q.Twin = dir.names.InAnyCase(name)
+			q.Unlisted, q.Twin = true, dir.names.InAnyCase(name)
 		}
 	}
 	var e item.Entry
@@ -128,24 +129,27 @@ func (q *entryCall) attempt() (e item.Entry, err error) {
 		return q.passThrough(h)
 	}
 	if e, err = q.prove(h); q.Twin != "" && item.IsRefusal(err) && errors.Is(err, unix.ESTALE) {
-		return e, cmp.Or(q.tellFromTwin(h), err)
+		return e, cmp.Or(q.tellFromTwin(h.seen), err)
 	}
 	return e, err
 }
 
-// tellFromTwin returns the refusal of a missing name if h is not its twin, and so has been made since the listing.
-func (q *entryCall) tellFromTwin(h *handle) error {
+// tellFromTwin returns the refusal of a missing name if the twin has stayed in its place, and is not what the name
+// has just led to, which is zero for nothing. Case then matters here, and the listing has ruled the name out.
+func (q *entryCall) tellFromTwin(found stat) error {
 	twin, err := q.lookup(q.dir, path.Join(path.Dir(q.Path), q.Twin), revalidate)
 	if _, gone := errors.AsType[noEntry](err); gone {
-		return missing(q.Path)
+		return nil
 	} else if err != nil {
 		return err
 	}
 	defer twin.release()
-	if twin.seen.Ino != h.seen.Ino && twin.seen.Ctime != h.seen.Ctime { // a server may number each spelling anew
+	st, err := q.fresh(twin)
+	stayed := q.old(twin.mount, st.Ctime) || st.IsDir() && !q.altered(twin.mount, st)
+	if err == nil && stayed && st.Ino != found.Ino && st.Ctime != found.Ctime { // a server may number each spelling anew
 		return missing(q.Path)
 	}
-	return nil
+	return err
 }
 
 // find looks the name up. With no listing to check the result against, it first

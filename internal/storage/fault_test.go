@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"testing"
 	"time"
 
@@ -207,4 +208,18 @@ func TestNothingIsReadBeforeTheInstant(t *testing.T) {
 	}
 	calls, _ := r.Counts()
 	assert.Zero(t, calls)
+}
+
+// Its parent is on the machine's own disk, so no probe would hold the next try back.
+func TestAMountPointThatFailsCostsNoFetch(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	s := onQuirks(t, q)
+	j := s.start()
+	parent := j.stat(path.Dir(s.top))
+	j.impatient()
+	q.statFailures.Store(1 << 30)
+	_, err := j.Entry(t.Context(), EntryRequest{Path: s.top, Parent: parent}, nil)
+	assert.ErrorIs(t, err, ErrNothingRead)
+	assert.NotErrorIs(t, err, ErrUnanswered)
 }

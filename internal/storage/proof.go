@@ -150,8 +150,10 @@ func (q *entryCall) proveMiss(errno unix.Errno) error {
 	case q.Listed != nil:
 		q.config.Removals.NoteRemoved(q.Path)
 		return changed(q.Path)
-	case unchanged, q.Twin != "":
+	case unchanged, q.Unlisted && q.Twin == "":
 		return missing(q.Path)
+	case q.Twin != "":
+		return cmp.Or(q.tellFromTwin(stat{}), changedAround(q.Path))
 	}
 	return changedAround(q.Path)
 }

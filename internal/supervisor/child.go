@@ -63,9 +63,7 @@ const (
 type childConfig struct {
 	Node, CacheSize, Front int64
 	// Share is about the most of the job's memory that one of the node's processes counts as its own, in thousandths.
-	Share int64
-	// ThreadLimit is from Load.ranksThreadLimit.
-	ThreadLimit uint64
+	Share       int64
 	Incarnation uint64
 	IgnoreTerm  bool
 	// Passed says which of the descriptors from cacheFD are there.
@@ -100,7 +98,7 @@ type child struct {
 // spawn starts command with files as its descriptors from cacheFD.
 func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*child, error) {
 	c := &child{node: n, command: command, name: processNames[command], ready: make(chan bool, 1), heard: make(chan struct{})}
-	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, Front: n.front.Load(), Share: n.host.share, ThreadLimit: n.host.threadLimit, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm}
+	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, Front: n.front.Load(), Share: n.host.share, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm}
 	for i, f := range files {
 		o.Passed[i] = f != nil
 	}
@@ -130,10 +128,9 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 		go c.listen(statusIn)
 
 		var attr syscall.SysProcAttr
-		var threadLimit uint64
 		switch command {
 		case NamespaceCommand:
-			attr, threadLimit = mountns.Attr(), n.host.threadLimit
+			attr = mountns.Attr()
 		case LifelineCommand: // it has work to do when the supervisor dies, even if it was stopped
 			attr.Pdeathsig = syscall.SIGCONT
 		}
@@ -145,7 +142,7 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 			Dir:    "/", // and not on shared storage
 			Files:  append([]*os.File{configIn, os.Stderr, os.Stderr, statusOut, n.alarm}, files...),
 			Attr:   attr,
-			Spared: true, TimerSlack: n.host.timerSlack, ThreadLimit: threadLimit,
+			Spared: true, TimerSlack: n.host.timerSlack,
 		})
 		return err
 	})
@@ -231,7 +228,6 @@ type Inheritance struct {
 
 	status, alarm, listener *os.File
 	share                   int64
-	threadLimit             uint64
 	front                   proc.ID
 }
 
@@ -254,14 +250,13 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 			Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Incarnation: o.Incarnation,
 			Disk: o.file(diskFD, dir.Cache()), Ledger: o.file(ledgerFD, "ledger"),
 		},
-		Cache:       o.file(cacheFD, "arena"),
-		Extra:       o.file(extraFD, "extra"),
-		listener:    o.file(listenerFD, "listener"),
-		front:       proc.ID(o.Front),
-		status:      o.file(statusFD, "supervisor"),
-		alarm:       o.file(alarmFD, "alarm"),
-		share:       o.Share,
-		threadLimit: o.ThreadLimit,
+		Cache:    o.file(cacheFD, "arena"),
+		Extra:    o.file(extraFD, "extra"),
+		listener: o.file(listenerFD, "listener"),
+		front:    proc.ID(o.Front),
+		status:   o.file(statusFD, "supervisor"),
+		alarm:    o.file(alarmFD, "alarm"),
+		share:    o.Share,
 	}
 	in.explain(run(in))
 	os.Exit(1)
@@ -282,7 +277,6 @@ func (in Inheritance) Supervision() mount.Supervision {
 		Failed:   func(why error) { in.tell(hasHarmed, why.Error()) },
 		Enrolled: func(pid int, takesPlainErrors bool) {
 			putFirstForOOMKiller(pid, in.share)
-			proc.ID(pid).LimitThreads(in.threadLimit)
 			if !takesPlainErrors {
 				in.tell(hasRank, strconv.Itoa(pid))
 			}

@@ -62,9 +62,8 @@ type Host struct {
 	// CacheSize is each node's.
 	CacheSize int64
 
-	cacheMemory int64  // how much of each node's cache is in RAM
-	share       int64  // see childConfig
-	threadLimit uint64 // likewise
+	cacheMemory int64 // how much of each node's cache is in RAM
+	share       int64 // see childConfig
 	verdict     verdict
 	spec        []byte   // encoded once for all children
 	environ     []string // the children's environment
@@ -100,7 +99,6 @@ func Start(c Config) (*Host, error) {
 		spec:        encodeForChildren(c.Spec),
 		environ:     childEnviron(len(c.Slots)),
 		timerSlack:  timerSlack(len(c.Slots)),
-		threadLimit: load.ranksThreadLimit(),
 		ignoreTerm:  c.IgnoreTerm,
 		restartable: c.JobFile != "",
 		state:       state,

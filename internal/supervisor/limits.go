@@ -21,12 +21,21 @@ type Load struct {
 // estimates them beforehand, because Go crashes when it is refused a thread, and because a
 // job that ran into the limit would leave no process IDs for the user's other programs.
 func (l Load) Check() error {
-	first, later := l.threads()
-	threads := first + later
+	// A Go process has a thread for each core that it uses, one for each call that
+	// blocks, and a few more. Any node may become the root, whose calls are to storage.
+	const few, launcherAndSupervisor = 6, 24
+	cores := runtime.GOMAXPROCS(0)
+	perNode := 2 * (coreShare(cores, max(l.Nodes, 1)) + few)
+	perNode += few // the lifeline process
+	if l.InPlace {
+		perNode += few
+	}
+	threads := launcherAndSupervisor + min(cores, l.Nodes) + l.StorageCalls + l.Nodes*perNode + l.Ranks
 	const filesPerNode, filesPerRank, spareFiles = 9, 3, 64
 	files := l.Nodes*filesPerNode + l.Ranks*filesPerRank + spareFiles
 
-	var ids int
+	var all, ids int
+	scan("/proc/loadavg", "%f %f %f %d/%d", new(float64), new(float64), new(float64), new(int), &all)
 	scan("/proc/sys/kernel/pid_max", "%d", &ids)
 	refuse := func(need int, what, limit string, most int) error {
 		return fmt.Errorf("a job of this size needs about %d %s on this machine, but %s is %d", need, what, limit, most)
@@ -38,48 +47,12 @@ func (l Load) Check() error {
 		return refuse(threads, "threads", "kernel.pid_max", ids)
 	}
 	// The limit is on all the user's threads, which are worth counting only if it is near.
-	if most := limit(unix.RLIMIT_NPROC); os.Getuid() != 0 && allThreads()+threads > most {
+	if most := limit(unix.RLIMIT_NPROC); os.Getuid() != 0 && all+threads > most {
 		if running := proc.UsersOtherThreads(); running+threads > most {
 			return fmt.Errorf("%w, and you have %d running", refuse(threads, "threads", "ulimit -u", most), running)
 		}
 	}
 	return nil
-}
-
-// threads estimates how many threads the load begins with, and how many more it makes as it needs them.
-func (l Load) threads() (first, later int) {
-	// A Go process has a thread for each core that it uses, one for each call that
-	// blocks, and a few more. Any node may become the root, whose calls are to storage.
-	const few, launcherAndSupervisor = 6, 24
-	cores := runtime.GOMAXPROCS(0)
-	processes := 3 // the front, the cache process and the lifeline
-	if l.InPlace {
-		processes++
-	}
-	return launcherAndSupervisor + min(cores, l.Nodes) + l.Nodes*processes*few + l.Ranks, l.StorageCalls + l.Nodes*2*coreShare(cores, max(l.Nodes, 1))
-}
-
-// ranksThreadLimit returns the `ulimit -u` that ranks get, or 0 to leave theirs. Linux holds the count of all
-// the user's threads against the limit of whichever process asks for one. So ranks with a lower limit are
-// refused first, which a program can survive, and leave the nodes what those have yet to make.
-func (l Load) ranksThreadLimit() uint64 {
-	most := limit(unix.RLIMIT_NPROC)
-	if os.Getuid() == 0 || most == math.MaxInt {
-		return 0
-	}
-	const warmer = 20 // the process that fills a node's page cache starts late
-	first, later := l.threads()
-	later += l.Nodes * warmer
-	free := most - first
-	if free-allThreads() < 2*later {
-		free -= proc.UsersOtherThreads()
-	}
-	return uint64(most - max(min(later, free/2), 0))
-}
-
-func allThreads() (all int) {
-	scan("/proc/loadavg", "%f %f %f %d/%d", new(float64), new(float64), new(float64), new(int), &all)
-	return all
 }
 
 func limit(resource int) int {

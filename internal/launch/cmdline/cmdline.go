@@ -115,6 +115,11 @@ func (l Line) Split() (launcher, ranks []string) {
 	return l.words[:l.Programs[0]], l.words[l.Programs[0]:]
 }
 
+// AllProgramsAre reports whether each program that the line launches is that word.
+func (l Line) AllProgramsAre(word string) bool {
+	return !slices.ContainsFunc(l.Programs, func(at int) bool { return l.words[at] != word })
+}
+
 // Wrap returns the command with wrapper before each program that it launches.
 func (l Line) Wrap(wrapper []string) []string {
 	words := slices.Clone(l.words)

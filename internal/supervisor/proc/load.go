@@ -69,13 +69,3 @@ func (p ID) CPUTime() time.Duration {
 	_ = unix.ClockGettime(int32(^p<<3|scheduledTime), &t)
 	return time.Duration(t.Nano())
 }
-
-// LimitThreads lowers the process's soft `ulimit -u` to most, unless that is 0. ID 0 is this process.
-func (p ID) LimitThreads(most uint64) (undo func()) {
-	var was unix.Rlimit
-	if most == 0 || unix.Prlimit(int(p), unix.RLIMIT_NPROC, nil, &was) != nil {
-		return func() {}
-	}
-	_ = unix.Prlimit(int(p), unix.RLIMIT_NPROC, &unix.Rlimit{Cur: min(was.Cur, most), Max: was.Max}, nil) // it may just have ended
-	return func() { _ = unix.Prlimit(int(p), unix.RLIMIT_NPROC, &was, nil) }
-}

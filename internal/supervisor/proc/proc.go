@@ -52,9 +52,6 @@ type Command struct {
 	Spared bool
 	// TimerSlack, if set, is how late the child's timers may go off.
 	TimerSlack time.Duration
-	// ThreadLimit, if set, is the child's `ulimit -u` from its birth. A user namespace that is made
-	// with it keeps that limit, and only that is held against the user's threads outside.
-	ThreadLimit uint64
 }
 
 // Start starts c.
@@ -73,14 +70,8 @@ func Start(c Command) (*Process, error) {
 		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(c.TimerSlack), 0, 0, 0)
 		defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(before), 0, 0, 0) }()
 	}
-	if c.ThreadLimit > 0 {
-		reaping.Lock() // no other child may inherit it
-		defer reaping.Unlock()
-		defer ID(0).LimitThreads(c.ThreadLimit)()
-	} else {
-		reaping.RLock()
-		defer reaping.RUnlock()
-	}
+	reaping.RLock()
+	defer reaping.RUnlock()
 	pid, err := syscall.ForkExec(c.Path, c.Args, &syscall.ProcAttr{Dir: c.Dir, Env: c.Env, Files: fds, Sys: &c.Attr})
 	runtime.KeepAlive(c.Files) // a file that is collected closes its descriptor
 	if err != nil {
