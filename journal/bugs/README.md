@@ -100,6 +100,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`proof2-union-swap-mixes`](proof2-union-swap-mixes.md) | On mergerfs, swapping the parent of a large directory still mixed two versions |
 | fixed | [`recovery-root-without-mount-first`](recovery-root-without-mount-first.md) | A first node without its storage mount ruined the whole job |
 | fixed | [`other-case-is-missing`](other-case-is-missing.md) | On storage that ignores case, a name in another case is "not found" |
+| fixed | [`launch3-hidden-name-fails-job`](launch3-hidden-name-fails-job.md) | A look for `.ckpt` in a listed directory that had gained a file gave `ESTALE` |
+| fixed | [`launch3-other-case-changed-is-missing`](launch3-other-case-changed-is-missing.md) | On storage that ignores case, a changed file was "not found" by its other spelling |
+| fixed | [`steps3-other-case-output-fails-job`](steps3-other-case-output-fails-job.md) | A new name that differs from a listed one only in case gave `ESTALE` |
 
 ## 4. Two things are taken for one
 
@@ -157,7 +160,11 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`review-chained-job-refused`](review-chained-job-refused.md) | A job that a rank had submitted could not start the cache |
 | fixed | [`steps2-hidepid-loses-shims`](steps2-hidepid-loses-shims.md) | With `hidepid`, a script in place lost its shims, and its ranks read live storage |
 | open | [`launch2-srun-from-prefix-runs-in-tmp`](launch2-srun-from-prefix-runs-in-tmp.md) | A step whose working directory is under the prefix runs in /tmp, finds no input and exits 0 |
-| open | [`steps2-driver-rank-absent-cache`](steps2-driver-rank-absent-cache.md) | A driver rank's own srun, on a host with no cache, is told that the input does not exist, and the job exits 0 |
+| fixed | [`steps2-driver-rank-absent-cache`](steps2-driver-rank-absent-cache.md) | A driver rank's own srun, on a host with no cache, is told that the input does not exist, and the job exits 0 |
+| open | [`driver-rank-ssh-absent-cache`](driver-rank-ssh-absent-cache.md) | A worker that a rank starts by ssh, on a host with no cache, is told that the input does not exist, and the job exits 0 |
+| open | [`launch3-marked-driver-absent-cache`](launch3-marked-driver-absent-cache.md) | A driver's own `srun` is not counted under a bare `{treecache-exec}`, or with `--hosts` |
+| open | [`launch3-rank-submits-prefix`](launch3-rank-submits-prefix.md) | A job that a rank submits inherits paths under the prefix, unless there is `--software` |
+| open | [`launch3-salloc-mark-stops-launcher`](launch3-salloc-mark-stops-launcher.md) | Under `salloc`, `{treecache}` in `PATH` stops a launcher behind `timeout` whose line has a program before the mark |
 
 ## 7. The launcher changes the command
 
@@ -187,6 +194,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`launch2-killed-run-leaves-command`](launch2-killed-run-leaves-command.md) | SIGKILL to `run` reaches the command as SIGTERM, so one that catches that runs on |
 | fixed | [`launch2-mpirun-script-gets-relative-name`](launch2-mpirun-script-gets-relative-name.md) | `mpirun run.sh` gives the script an absolute `$0`, and under the cache a relative one |
 | fixed | [`launch2-preload-stops-job`](launch2-preload-stops-job.md) | With an LD_PRELOAD that needs LD_LIBRARY_PATH, a one-node job cannot start, and one host down stops every rank |
+| fixed | [`launch3-prefix-path-runs-other-launcher`](launch3-prefix-path-runs-other-launcher.md) | With `{treecache}` in `PATH`, `run` started the system's `mpirun` and not the environment's |
+| fixed | [`launch3-second-program-runs-other-code`](launch3-second-program-runs-other-code.md) | Under `salloc`, a second program of `mpirun` had a literal `{treecache}` in its search paths |
+| fixed | [`steps3-program-before-mark-runs-other-code`](steps3-program-before-mark-runs-other-code.md) | Under `salloc`, a program before `{treecache-exec}` had a literal `{treecache}` in its search paths |
 
 ## 8. Guessing, and errors that programs swallow
 
@@ -255,6 +265,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`leads-renumbered-inodes`](leads-renumbered-inodes.md) | On FUSE storage that renumbers forgotten inodes, unchanged files gave `EIO` |
 | fixed | [`operator2-replay-spends-fetches`](operator2-replay-spends-fetches.md) | A job that worked in its first launch got `EIO` in its second |
 | fixed | [`operator2-second-launch-wedges`](operator2-second-launch-wedges.md) | A root whose cache was full of small files could deadlock, and ranks got `EIO` with no fault |
+| fixed | [`steps3-listed-input-outgrows-node-memory`](steps3-listed-input-outgrows-node-memory.md) | Large directories that a command names swelled the job, and every process of every node |
+| open | [`watch3-crowded-workdir-again`](watch3-crowded-workdir-again.md) | Output in a working directory of over some 60,000 names still kills ranks that import from it |
+| fixed | [`watch3-idle-array-floods-storage`](watch3-idle-array-floods-storage.md) | Each idle job with a tree in place asked storage ten times a second |
 
 ## 10. A fault elsewhere gives a hang, a fourth fetch or an error
 
@@ -294,6 +307,15 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`operator2-stalled-memory-blocks-root`](operator2-stalled-memory-blocks-root.md) | A stalled home stopped the root from fetching any software, once one node had ended |
 | fixed | [`operator2-trace-walks-excluded`](operator2-trace-walks-excluded.md) | Following a trace, every node asked storage about a directory that had since been excluded |
 | fixed | [`populate-hangs`](populate-hangs.md) | `mmap` with `MAP_POPULATE` never returns if its file cannot be read |
+| open | [`core3-clean-restart-beside-dead-node`](core3-clean-restart-beside-dead-node.md) | With one node of three lost, a clean restart of a second stops fetching for good |
+| fixed | [`core3-outage-loses-mount-point`](core3-outage-loses-mount-point.md) | An outage across the first use of a mount lost that whole file system to the job |
+| fixed | [`core3-ready-unadmitted-below-dead-relay`](core3-ready-unadmitted-below-dead-relay.md) | A rebooted node below a dead relay said `ready` with no vote |
+| fixed | [`launch-lost-replies`](launch-lost-replies.md) | The launch asks storage again without limit when its replies are lost |
+| fixed | [`recovery3-read-outage-jams-hold`](recovery3-read-outage-jams-hold.md) | Failing reads spent all the fetches of a preload |
+| open | [`recovery3-read-outage-kills-file`](recovery3-read-outage-kills-file.md) | A file whose reads fail for 20 s, while its `stat` works, is lost to the job |
+| fixed | [`recovery3-trial-spends-last-fetch`](recovery3-trial-spends-last-fetch.md) | A root's trial handover cost items their last fetch |
+| open | [`steps3-populate-still-hangs`](steps3-populate-still-hangs.md) | `MAP_POPULATE` still hangs on a failing file in a process that `/proc` hides |
+| fixed | [`watch3-short-outage-at-launch-kills-directory`](watch3-short-outage-at-launch-kills-directory.md) | Seven seconds of errors at the launch spent all the fetches of a directory |
 
 ## 11. Smaller broken promises
 
@@ -319,9 +341,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`inplace_outage_other_code`](inplace_outage_other_code.md) | Half a second of errors above a tree in place runs other code, and the job can exit 0 |
 | open | [`inplace_swap_race`](inplace_swap_race.md) | A tree in place is swapped, and ranks read its new bytes before they are killed |
 | open | [`mixed_versions`](mixed_versions.md) | Stores to pages that were dirty before the launch give a mixture |
-| open | [`worker_outlives_node`](worker_outlives_node.md) | A rank's worker runs other code once all of its node's processes are killed |
+| fixed | [`worker_outlives_node`](worker_outlives_node.md) | A rank's worker runs other code once all of its node's processes are killed |
 | open | [`short_read`](short_read.md) | A read that fails part-way is short, with no error |
-| open | [`frozen_node`](frozen_node.md) | Ranks hang while all of their node's cache processes are frozen |
+| fixed | [`frozen_node`](frozen_node.md) | Ranks hang while all of their node's cache processes are frozen |
 | open | [`saved-path`](saved-path.md) | A script that a job installs names the prefix, and cannot start later |
 | open | [`two-copies`](two-copies.md) | A library that is opened by both of its paths is loaded twice |
 | open | [`userns`](userns.md) | In a user namespace `chgrp` fails. Copies silently lose their group |
@@ -330,6 +352,10 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`lmdb-reader`](lmdb-reader.md) | Another reader's lock file fails a reader of LMDB |
 | open | [`epochs-over-large-input-fail`](epochs-over-large-input-fail.md) | A fourth pass over input that outgrows the caches fails |
 | open | [`mpiio`](mpiio.md) | MPI-IO cannot make its side files beside input |
+| open | [`frozen_node_v1`](frozen_node_v1.md) | Ranks hang while the freezer of cgroup v1 holds all of their node's cache processes |
+| fixed | [`parent-outlives-killed-child`](parent-outlives-killed-child.md) | When a node's ranks are killed, one can go on for a moment after its child |
+| open | [`watch3-seventeenth-rank-unwatched`](watch3-seventeenth-rank-unwatched.md) | A rank that comes while a node has 16 watchers has none once those have ended |
+| open | [`watch3-step-hangs-on-frozen-node`](watch3-step-hangs-on-frozen-node.md) | A step that starts on a frozen node waits for as long as the freeze |
 
 ## 13. Suspected, or known only from the journal
 
@@ -343,3 +369,4 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`save-inherits-from-stranger`](save-inherits-from-stranger.md) | A save took its readers from whatever snapshot its name led to |
 | fixed | [`save-keeps-overwritten-file-empty`](save-keeps-overwritten-file-empty.md) | A file that was being overwritten was saved as empty |
 | fixed | [`summary-test-spans-an-election`](summary-test-spans-an-election.md) | A test compared two surveys of a job across an election |
+| fixed | [`slurm-step-test-kills-its-ranks`](slurm-step-test-kills-its-ranks.md) | A test killed its ranks' step along with the cache's, and failed in one run of twelve |

@@ -9,7 +9,7 @@ Case: `recovery-slow-storage-path`. Section: 10. Status: fixed.
 
 **Fix.** Nobody can show that another node would do better without a fetch, so the root gives way as a trial (`peer/trial.go`): when ranks wait for a call that has only failed, or sat in one operation,
 for three samples a second apart, on a mount that answers. The ledger counts trials, and with the default deadline a root must have led for 6 s before the second, then 31 s, 2 minutes and 9 minutes.
-If storage itself is that slow, each trial costs the reads that were under way a second fetch.
+No trial is made that could [cost a last fetch](recovery3-trial-spends-last-fetch.md). If storage itself is that slow, each trial costs the reads that were under way a second fetch.
 
 **Test.** The `reads-hang` scenario, in `TestNoNodeSuffersForTheRootsOwnReadsOrForOneDeadLink`, seen to fail.
 

@@ -8,7 +8,7 @@ Case: `steps3-other-case-output-fails-job`. Section: 3. Status: fixed.
 
 **Cause.** [A fix](other-case-is-missing.md) has storage asked for such a name, and what it found was new.
 
-**Fix.** The root then looks up the listed name too. If that is another inode, or is gone, the new name is missing.
+**Fix.** The root then looks up the listed name too. If that is another inode, and [has stayed in its place](launch3-other-case-changed-is-missing.md), the new name is missing.
 
 **Test.** `TestANameThatIsListedOnlyInAnotherCaseIsMissingThoughItsDirectoryHasChanged`, seen to fail.
 

@@ -8,7 +8,7 @@ Case: `stress-crowded-workdir`. Section: 9. Status: fixed.
 
 **Cause.** The launch did not list a directory whose `st_size` was over 1 MiB.
 
-**Fix.** It lists each named directory whatever its size, and gives up at 131,072 names, which costs 1,024 operations and one of the listing's fetches. Names there are still looked up one by one, and the pinned listing settles those that the directory's change has left unproved. Such a directory now lists in byte order.
+**Fix.** It lists each named directory whatever its size, and gives up at 131,072 names, which costs 1,024 operations and one of the listing's fetches. Names there are still looked up one by one, and the pinned listing settles those that the directory's change has left unproved. It keeps [2 MiB of names](watch3-crowded-workdir-again.md). Such a directory now lists in byte order.
 
 **Test.** `TestOutputInACrowdedWorkingDirectoryDoesNoHarm`, seen to fail.
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# 'run -- srun -N1 -n1 driver.sh', whose one rank starts a worker on every node with srun. n3 is up, but has no cache, since its /tmp is full.
+# 'run -- srun -N1 -n1 driver.sh', whose one rank starts a worker on every node by ssh. n3 is up, but has no cache, since its /tmp is full.
 # FORM=killed: instead, n3's cache is killed before the workers start. FORM=script: no outer srun, where the job rightly fails. CONTROL=1: no fault.
 # Run as root from the checkout's top. Exits 1 if the bug shows, 0 if not, 2 if the set-up fails.
 set -u
@@ -21,7 +21,7 @@ JOB
 cat >driver.sh <<'JOB'
 #!/bin/bash
 touch /shared/begun; until [[ -e /shared/go ]]; do sleep 0.1; done
-srun --overlap -N3 -n3 -w n1,n2,n3 python3 count.py "$1"
+for n in n1 n2 n3; do ssh $n python3 $PWD/count.py "$1"; done
 JOB
 chmod 755 driver.sh; chown -R scientist: ..; sleep 1
 [[ $CONTROL || $FORM == killed ]] || on n3 sh -c 'mount -o remount,size=1m /tmp && { cat /dev/zero >/tmp/full; true; }' 2>/dev/null || exit 2
