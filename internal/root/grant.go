@@ -20,10 +20,8 @@ var errNoFetchLeft = errors.New("it has no fetch left")
 
 // readGranted reads f's answer under that rule.
 func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
-	if f.seen == 0 && r.Storage.Spent(f.key) > 1 && r.left(f.key) == 1 { // the planner's have failed, just before the instant
-		if err := r.sleep(min(r.Spec.Instant.Add(r.lastFetchWait()).Sub(r.Scheduler.Now()), r.lastFetchWait())); err != nil {
-			return item.Answer{}, err
-		}
+	if err := r.awaitLastFetch(f); err != nil {
+		return item.Answer{}, err
 	}
 	// Showing that storage is up costs an operation, so a first fetch takes the risk, unless it is the only one.
 	if f.basePath != "" && (f.seen > 0 || r.Spec.MaxFetches == 1 && !f.isStat()) {
@@ -127,6 +125,21 @@ func (r *Root) awaitNextFetch(f *fetch) error {
 	}
 	if f.urgency != item.Demand && r.left(f.key) <= 1 {
 		return ErrUnwanted
+	}
+	return nil
+}
+
+// awaitLastFetch puts off an item's last fetch after failures that others have met: the planner, or a root that has given way.
+func (r *Root) awaitLastFetch(f *fetch) error {
+	if f.isStat() || f.seen+r.Storage.Spent(f.key) == 0 || r.left(f.key) != 1 {
+		return nil
+	}
+	failed, now := r.lastTrial(), r.Scheduler.Now()
+	if f.seen == 0 && r.Storage.Spent(f.key) > 1 && failed.Before(r.Spec.Instant) {
+		failed = r.Spec.Instant
+	}
+	if wait := r.lastFetchWait(); failed.UnixNano() != 0 && now.Sub(failed) < wait {
+		return r.sleep(min(wait-now.Sub(failed), wait))
 	}
 	return nil
 }

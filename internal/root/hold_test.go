@@ -128,3 +128,16 @@ func TestAPreloadKeepsItsLastFetchThroughALongOutageOfReads(t *testing.T) {
 		require.Greater(f, time.Since(began), 50*time.Second)
 	})
 }
+
+func TestRanksAreNotHeldForADeadMountWithinTheirInput(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		dead := &fetch{key: small, basePath: "/d", urgency: item.Idle} // which is a mount of its own
+		for _, input := range []string{small.Path, "/d"} {
+			f.root.input.Store(&walk{root: f.root, tops: []string{input}})
+			for range mostStrikes {
+				f.root.noteFailure(dead, errOutage)
+			}
+			require.Equal(f, input == "/d", f.root.isBroken(dead))
+		}
+	})
+}

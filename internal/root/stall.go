@@ -50,7 +50,12 @@ const mostStrikes = 2
 // noteFailure counts it against an item that is fetched on a guess for held ranks, if storage answers for its directory.
 func (r *Root) noteFailure(f *fetch, err error) {
 	isGuess := f.urgency == item.Idle && errors.Is(err, storage.ErrNothingRead) && !r.started()
-	if isGuess && f.basePath != "" && r.Storage.MountOf(f.basePath) == r.Storage.MountOf(f.key.Path) && r.Storage.Probe(r.ctx, f.basePath, f.base) == nil {
+	if !isGuess || f.basePath == "" {
+		return
+	}
+	// The directory above the input's own mount shows nothing of that mount.
+	isWitness := r.Storage.MountOf(f.basePath) == r.Storage.MountOf(f.key.Path) || r.input.Load().holds(item.EntryOf(f.basePath))
+	if isWitness && r.Storage.Probe(r.ctx, f.basePath, f.base) == nil {
 		strikes, _ := r.strikes.LoadOrStore(f.key, new(atomic.Int64))
 		if strikes.(*atomic.Int64).Add(1) == mostStrikes {
 			slog.Warn("ranks are not held for what storage cannot give", "why", err)

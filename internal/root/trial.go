@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/wire"
 )
 
 // A root whose mount answers, but fails some files or crawls, cannot tell whether another would do
@@ -26,14 +27,24 @@ func (r *Root) trials() (count int) {
 }
 
 // MayTryAnother reports whether a stuck root that has led for so long should give way. Each of the
-// items that it has under way may cost another fetch for that at once, which must not be its last.
+// items that it has under way needs another fetch for that.
 func (r *Root) MayTryAnother(underway []item.Key, led time.Duration) bool {
 	waits := time.Duration(1)<<(2*min(r.trials(), trialsThatLengthen)) - 1
-	return led >= waits*r.Spec.Patience()/12 && !slices.ContainsFunc(underway, func(key item.Key) bool { return r.left(key) < 2 })
+	spare := 1
+	if r.Scheduler.Now().Sub(r.lastTrial()) < 4*r.lastFetchWait() { // or else last fetches would be put off again and again
+		spare = 2
+	}
+	return led >= waits*r.Spec.Patience()/12 && !slices.ContainsFunc(underway, func(key item.Key) bool { return r.left(key) < spare })
 }
 
 // NoteTrial tells later roots that this one is about to give way.
 func (r *Root) NoteTrial() error {
-	_, err := r.Ledger.Publish(r.ctx, r.id(trial(r.trials())), nil)
+	_, err := r.Ledger.Publish(r.ctx, r.id(trial(r.trials())), wire.Writer(nil).Int(r.Scheduler.Now().UnixNano()))
 	return err
+}
+
+// lastTrial returns when a root last gave way, which is long ago if none has.
+func (r *Root) lastTrial() time.Time {
+	value, _ := r.Ledger.Get(r.id(trial(r.trials() - 1)))
+	return time.Unix(0, wire.NewReader(value).Int()) // which gives 0 if there is none
 }

@@ -17,12 +17,20 @@ func TestNoTrialIsMadeThatCouldCostAnItemItsLastFetch(t *testing.T) {
 			f.lose(key, i+1)
 		}
 		assert.True(f, f.root.MayTryAnother([]item.Key{first}, 0))
-		assert.False(f, f.root.MayTryAnother([]item.Key{first, second}, time.Hour))
+		assert.True(f, f.root.MayTryAnother([]item.Key{first, second}, 0))
 		assert.False(f, f.root.MayTryAnother([]item.Key{first, last}, time.Hour))
 
 		require.NoError(f, f.root.NoteTrial())
 		require.NoError(f, f.root.NoteTrial())
 		assert.False(f, f.root.MayTryAnother([]item.Key{first}, 30*time.Second))
 		assert.True(f, f.root.MayTryAnother([]item.Key{first}, 32*time.Second))
+
+		assert.False(f, f.root.MayTryAnother([]item.Key{first, second}, time.Hour))
+
+		began := time.Now()
+		require.NoError(f, f.demand(first))
+		assert.Less(f, time.Since(began), time.Second)
+		require.NoError(f, f.demand(second))
+		assert.Greater(f, time.Since(began), 10*time.Second, "storage itself may be failing")
 	})
 }

@@ -8,7 +8,7 @@ Case: `recovery3-trial-spends-last-fetch`. Section: 10. Status: fixed.
 
 **Cause.** [A trial](recovery-slow-storage-path.md) asked only whether one stuck item had a fetch left. But the heir fetches all that was under way again, at once.
 
-**Fix.** No trial is made unless every item under way has two fetches left. So a second bad root in a row stays, and `--max-fetches 2` has no trials.
+**Fix.** No trial is made while an item is under way on its last fetch, and the heir [puts last fetches off](second3-one-item-blocks-handover.md).
 
 **Test.** `TestNoTrialIsMadeThatCouldCostAnItemItsLastFetch`. The cases were seen to fail before the fix.
 
