@@ -45,11 +45,13 @@ chown -R scientist backing
 cat >bin/only-root <<'END'
 #!/bin/sh -e
 standin counts --server 10.1.0.254:7000 --reset >/dev/null
+began=$(date +%s)
 treecache run --report report ${FLAGS-} -- "$@"
 standin counts --server 10.1.0.254:7000 | /usr/bin/python3 -I -c '
-import json, os, sys
-asked = {name: ops for name, ops in json.load(sys.stdin)["clients"].items() if ops["total"] > ops["lookups"] * bool(os.getenv("FLAGS")) and name != "n1"}
-assert len(asked) <= 1, asked'
+import json, os, sys, time
+turns = time.time() - int(sys.argv[1]) + 2 # at watching storage above a tree in place
+asked = {name: ops for name, ops in json.load(sys.stdin)["clients"].items() if ops["total"] > (ops["lookups"] + min(ops["stats"], turns)) * bool(os.getenv("FLAGS")) and name != "n1"}
+assert len(asked) <= 1, asked' $began
 END
 chmod +x bin/only-root
 `

@@ -373,3 +373,4 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`save-keeps-overwritten-file-empty`](save-keeps-overwritten-file-empty.md) | A file that was being overwritten was saved as empty |
 | fixed | [`summary-test-spans-an-election`](summary-test-spans-an-election.md) | A test compared two surveys of a job across an election |
 | fixed | [`slurm-step-test-kills-its-ranks`](slurm-step-test-kills-its-ranks.md) | A test killed its ranks' step along with the cache's, and failed in one run of twelve |
+| fixed | [`only-root-test-counts-the-watch`](only-root-test-counts-the-watch.md) | A test took the watch on storage above a tree in place for a node's own reads |
