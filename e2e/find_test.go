@@ -12,6 +12,7 @@ import (
 // environment, a venv on it with an editable install, and a module with an RPATH.
 // From then on `only-root` requires that n1, the batch host, and the root were the
 // only nodes to ask storage for anything, or with $FLAGS, for more than the way to a bind.
+// With $IN_PLACE, each may also take its turns at watching storage, which are a stat a second.
 const centreSoftware = `
 at=/shared/storage/projects/me in=backing/projects/me
 python=$(basename "$(realpath /usr/bin/python3)")
@@ -49,7 +50,7 @@ began=$(date +%s)
 treecache run --report report ${FLAGS-} -- "$@"
 standin counts --server 10.1.0.254:7000 | /usr/bin/python3 -I -c '
 import json, os, sys, time
-turns = time.time() - int(sys.argv[1]) + 2 # at watching storage above a tree in place
+turns = (time.time() - int(sys.argv[1]) + 2) * bool(os.getenv("IN_PLACE"))
 asked = {name: ops for name, ops in json.load(sys.stdin)["clients"].items() if ops["total"] > (ops["lookups"] + min(ops["stats"], turns)) * bool(os.getenv("FLAGS")) and name != "n1"}
 assert len(asked) <= 1, asked' $began
 END
@@ -137,7 +138,7 @@ treecache run -q -- srun -N1 sh -ec 'python -c "import greeting" >/dev/null; too
 treecache run -q -- srun -N1 tool
 treecache run -q -- srun -N1 python -c pass
 export FLAGS="--software $at/tool --software $at/venv" TREECACHE_SOFTWARE=$at/code
-only-root srun sh -c 'python -c "import greeting"; tool'
+IN_PLACE=1 only-root srun sh -c 'python -c "import greeting"; tool'
 treecache run -- sh -c 'ssh n3 echo ssh works >out2; cat out2'
 END`)
 	assert.Equal(t, slices.Concat(repeated([]string{"cached"}, 6), everyNode, []string{"ssh works"}), c.lines())

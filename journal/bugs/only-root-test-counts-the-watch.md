@@ -10,4 +10,4 @@ Case: `only-root-test-counts-the-watch`. Section: 13. Status: fixed.
 
 **Fix.** In place, it allows each node one `stat` a second, as documented. Reads, listings and links still count.
 
-**Tried and wrong.** Nothing else was tried.
+**Tried and wrong.** At first every step with a flag had that allowance, also those by the prefix, which watch nothing. An independent tester (a model) of the change found that too wide.
