@@ -4,6 +4,7 @@ Each entry records one decision or check: the problem, the options with their nu
 as it was when they were written, and [the manual](../README.md#manual) describes it now. Commit edae2e4 is the last of the first design, 3764adb of the second, and 4be865c of the third.
 
 [The list of bugs](bugs/README.md) has a file for each that was worked on, and [the promises](promises.md) are those that testers checked 4be865c against.
+[Admitted limits](admitted-limits.md) says what became of each place where they fell short of the brief.
 
 ## What exists today
 
