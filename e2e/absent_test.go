@@ -106,6 +106,50 @@ batch --nodes=4 --wrap 'for rank in true "sh driver"; do treecache run -q -- sru
 	assert.Contains(t, c.stderr, "n3 was up without its cache")
 }
 
+func TestAHostWithNoCacheFailsOnlyAJobThatMayHaveSentWorkersThere(t *testing.T) {
+	const rank = "-- srun --overlap -N1 -n1 -w n1"
+	const bySSH, bySrun = `for n in n2 n3; do ssh $n "cat $data"; done`, "srun --overlap -N1 -n1 -w n3 cat $data"
+	for name, c := range map[string]struct{ submit, line, workers string }{
+		"by ssh":                    {"batch -N4 --wrap", rank, bySSH},
+		"by ssh, from a login node": {"as-user salloc -Q -N4 sh -c", rank, bySSH},
+		"by ssh, with a tree":       {"batch -N4 --wrap", "--in-place /shared/storage/env --preload /shared/storage/env " + rank, bySSH},
+		"outside Slurm":             {"as-user sh -c", "--hosts hosts -- ssh n1 {treecache-exec}", bySSH},
+		"under a bare mark":         {"batch -N4 --wrap", "-- {treecache-exec}", bySrun},
+	} {
+		t.Run(name, func(t *testing.T) {
+			centre := inCentre(t, `on n3 mount -o remount,size=1m /tmp; echo n1 n2 n3 n4 >hosts
+echo 'data=$TREECACHE_PREFIX/shared/storage/env/data; cat $data; [ $1 = alone ] || `+c.workers+` >&2; true' >driver
+`+c.submit+` 'for how in alone with-workers; do treecache run -q `+c.line+` sh driver $how; echo $?; done'`)
+			assert.Equal(t, "cached\n0\ncached\n1\n", centre.stdout, centre.stderr)
+			assert.Contains(t, centre.stderr, "n3 was up without its cache")
+		})
+	}
+}
+
+func TestALateHostFailsAJobWhoseWorkerCameBeforeItsCache(t *testing.T) {
+	for name, c := range map[string]struct{ before, after, status string }{
+		"a worker before": {"n2 n3", "", "1\n"},
+		"a worker after":  {"n2", "n3", "0\n"},
+		"no workers":      {"", "", "0\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			centre := inCentre(t, `echo n1 n2 n3 n4 >hosts
+printf '#!/bin/sh\nuntil [ $1 != n3 ] || [ -e admitted ]; do sleep 0.05; done; exec ssh "$@"' >bin/slow-ssh; chmod +x bin/slow-ssh
+cat >driver <<'END'
+work() { for n; do ssh $n cat $TREECACHE_PREFIX/shared/storage/env/data >&2; done; }
+work `+c.before+`; touch admitted
+until ssh n3 test -e $TREECACHE_DIR/ready; do sleep 0.05; done
+work `+c.after+`
+END
+on n1 as-user treecache run -q --hosts hosts --remote-shell slow-ssh -- {treecache-exec} sh driver && echo 0 || echo $?`)
+			assert.Equal(t, c.status, centre.stdout, centre.stderr)
+			if c.status == "1\n" {
+				assert.Contains(t, centre.stderr, "n3 joined the cache late")
+			}
+		})
+	}
+}
+
 func TestAScriptThatTriesThePrefixOnALoginNodeFails(t *testing.T) {
 	c := inCentre(t, `echo 'srun -N1 $1/show >/dev/null || exit 2; srun -N1 cat $1/data; for f in $2/*; do :; done' >steps
 launch() { as-user salloc -Q -N2 --exclusive treecache run -q -- sh steps {treecache}/shared/storage/env $1 >>read && echo 0 || echo $?; }

@@ -58,6 +58,8 @@ func serveAsChild() {
 		err = launch.Rejoin(dir, os.Args[len(os.Args)-1], os.Stdout)
 	case launch.SummaryCommand:
 		err = printJSON(supervisor.Summary(context.Background(), dir))
+	case launch.StatusCommand:
+		err = printJSON(supervisor.Status(context.Background(), dir))
 	case launch.OrderCommand:
 		var order []byte
 		if order, err = supervisor.Order(context.Background(), dir); err == nil {

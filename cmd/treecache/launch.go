@@ -73,7 +73,7 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 	}
 	o := f.options
 	o.Port, o.CacheSize, o.Notify = cmp.Or(o.Port, spec.Key.DefaultPort()), int64(f.cacheSize), notify
-	o.AllWrapped, o.Installed = launch.WrapsAll(command), f.found.Installed
+	o.Command, o.Installed = command, f.found.Installed
 	fleet, err := launch.Start(ctx, allocation, spec, o)
 	if err != nil {
 		return nil, err

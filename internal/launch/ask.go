@@ -14,10 +14,11 @@ import (
 	"kestrel.example/treecache/internal/supervisor"
 )
 
-// These subcommands must print supervisor.Order of their argument, and supervisor.Summary as JSON.
+// These subcommands must print supervisor.Order of their argument, and supervisor.Summary and supervisor.Status as JSON.
 const (
 	OrderCommand   = "print-order"
 	SummaryCommand = "print-summary"
+	StatusCommand  = "print-status"
 )
 
 const (
@@ -33,11 +34,16 @@ const (
 
 // Summary gathers the job's totals.
 func (f *Fleet) Summary(ctx context.Context) (status.Summary, error) {
-	j, err := supervisor.Summary(ctx, f.Dir)
+	return gather(ctx, f, supervisor.Summary, SummaryCommand)
+}
+
+// gather puts a question to a node on this machine, or else has command put it on one of the hosts.
+func gather[T any](ctx context.Context, f *Fleet, question func(context.Context, string) (T, error), command string) (T, error) {
+	j, err := question(ctx, f.Dir)
 	if err == nil {
 		return j, nil
 	}
-	out, err := f.ask(ctx, SummaryCommand, f.Dir)
+	out, err := f.ask(ctx, command, f.Dir)
 	if err == nil {
 		err = json.Unmarshal(out, &j)
 	}

@@ -86,8 +86,8 @@ func (f *Fleet) poll() (silent []string) {
 		}
 	}
 	silent = f.verdict.unheard(f.hosts...)
-	if f.allWrapped && (len(silent) > 0 || f.verdict.hasGap()) {
-		f.allWrapped = !f.mayHaveNested(f.verdict.heard())
+	if f.allWrapped {
+		f.allWrapped = !f.workersMayHaveMissed(len(silent) > 0 || f.verdict.hasGap())
 	}
 	return slices.DeleteFunc(silent, func(host string) bool {
 		hadAgent := f.tracker.reservationOf(host).RelayPort != 0

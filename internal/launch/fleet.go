@@ -40,8 +40,8 @@ type Options struct {
 	AgentSettings
 	// Timeout bounds the start, but for the time that the root holds ranks.
 	Timeout time.Duration
-	// AllWrapped is from WrapsAll.
-	AllWrapped bool
+	// Command is what the cache is started for, or nil.
+	Command []string
 	// Installed is what later steps are told. See Cache.Installed.
 	Installed software.Installed
 	// Notify tells the user something.
@@ -64,8 +64,10 @@ type Fleet struct {
 	tracker    *tracker
 	verdict    *verdict
 	steps      *ownSteps
-	allWrapped bool // see Options; poll clears it if ranks may have launched others
-	// late are the hosts that were not ready when ranks that nothing holds back could start.
+	command    []string // see Options
+	nodeHosts  []string // each node's
+	allWrapped bool     // see wrapsAll; poll clears it if ranks may have launched others
+	// late are the hosts that were not ready when the command could start.
 	late []string
 	// wasTried reports whether a command has tried the prefix on this machine, if that is none of the hosts.
 	wasTried func() bool
@@ -95,7 +97,7 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 		Cache:      Cache{Dir: dir, Job: schedulersJob(), Remote: a.Remote(), InPlace: len(spec.RequiredInPlace) > 0, Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		allocation: a, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
 		pass: rand.Text(), verdict: newVerdict(), steps: &ownSteps{numbers: map[int]bool{}},
-		allWrapped: o.AllWrapped, wasTried: func() bool { return false },
+		command: o.Command, allWrapped: wrapsAll(o.Command), wasTried: func() bool { return false },
 		described: make(chan struct{}), polling: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
 	f.OpenMPI = spec.MPIDaemons
@@ -167,9 +169,8 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	if notice != "" {
 		f.notify("%s", notice)
 	}
-	var hosts []string
-	spec.Nodes, hosts = f.tracker.nodes(f.allocation, o.Port, network)
-	f.describe(description{spec, hosts, temporary == "", f.relaysOf(f.hosts), o.Installed})
+	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
+	f.describe(description{spec, f.nodeHosts, temporary == "", f.relaysOf(f.hosts), o.Installed})
 	f.Prefix = supervisor.SlotDir(scratch.StableName(o.Parent), 0).Mount()
 	if temporary != "" {
 		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()
@@ -187,13 +188,13 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		f.awaitStragglers(ctx)
 	}
 	f.serving.Store(true)
-	if _, behind := f.tracker.partition(ready); len(behind) > 0 {
+	if _, f.late = f.tracker.partition(ready); len(f.late) > 0 {
 		f.Partial = true
 		hope := ""
-		if _, pending := f.tracker.sift(behind, ready); pending > 0 {
+		if _, pending := f.tracker.sift(f.late, ready); pending > 0 {
 			hope = ", which may still join"
 		}
-		f.notify("going on without %d of %d hosts%s: %s", len(behind), len(f.hosts), hope, f.tracker.explain(ready))
+		f.notify("going on without %d of %d hosts%s: %s", len(f.late), len(f.hosts), hope, f.tracker.explain(ready))
 	}
 	return nil
 }

@@ -8,10 +8,38 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"kestrel.example/treecache/internal/supervisor"
 )
 
-// A wrapped rank can launch workers of its own, which nothing wraps. Slurm numbers
-// a job's steps in order, so they show as numbers that the launch cannot account for.
+// A wrapped rank can launch workers of its own, which nothing wraps. On a host with no cache they leave no trace. But elsewhere
+// they show as use of a mount that has had no rank, and under Slurm, which numbers a job's steps in order, as numbers that the launch cannot account for.
+
+// workersMayHaveMissed reports whether ranks may have launched workers on a host that had no cache for them. That is one
+// whose cache is absent at the end, if the caller has found any, or a late one. It drops from f.late those that have been used since.
+func (f *Fleet) workersMayHaveMissed(absent bool) bool {
+	if f.late = f.verdict.rankless(f.late); !absent && len(f.late) == 0 {
+		return false
+	}
+	used, err := f.usedHosts()
+	if f.late = slices.DeleteFunc(f.late, func(host string) bool { return slices.Contains(used, host) }); !absent && len(f.late) == 0 {
+		return false
+	}
+	return err != nil || len(f.verdict.rankless(used)) > 0 || absent && f.mayHaveNested(f.verdict.heard())
+}
+
+// usedHosts returns those on which any process has read through the cache.
+func (f *Fleet) usedHosts() (hosts []string, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
+	defer cancel()
+	state, err := gather(ctx, f, supervisor.Status, StatusCommand)
+	for _, n := range state.Nodes {
+		if n.Front.Used() {
+			hosts = append(hosts, f.nodeHosts[n.Node])
+		}
+	}
+	return hosts, err
+}
 
 // stepVariable gives a task the number of its step.
 const stepVariable = "SLURM_STEP_ID"
@@ -39,7 +67,7 @@ func (s *ownSteps) othersBefore(next int) int {
 	return next - slices.Min(append(earlier, next)) - len(earlier)
 }
 
-// mayHaveNested reports whether Slurm may have run more steps than the command's one. It asks one of the hosts that are up.
+// mayHaveNested reports whether Slurm may have run more steps than the command's own. It asks one of the hosts that are up.
 func (f *Fleet) mayHaveNested(up []string) bool {
 	if s, ok := f.allocation.executor.(slurm); !ok || s.alone || len(up) == 0 {
 		return false
@@ -49,5 +77,9 @@ func (f *Fleet) mayHaveNested(up []string) bool {
 	argv := []string{"/bin/sh", "-c", "echo $" + stepVariable}
 	out, _ := f.allocation.executor.command(ctx, up[rand.N(len(up))], argv).Output() // what it says is all that counts
 	next, err := strconv.Atoi(strings.TrimSpace(string(out)))
-	return err != nil || f.steps.othersBefore(next) > 1
+	own := 1
+	if f.command[0] == ExecMark { // it is a rank itself, with no launcher
+		own = 0
+	}
+	return err != nil || f.steps.othersBefore(next) > own
 }

@@ -9,10 +9,10 @@ import (
 	"kestrel.example/treecache/internal/launch/cmdline"
 )
 
-// WrapsAll reports whether only wrapped ranks get the prefix of a cache that is started for command, which is nil
+// wrapsAll reports whether only wrapped ranks get the prefix of a cache that is started for command, which is nil
 // if there is none. Those start only where the cache is, and are known while they run. But a script can launch past
 // its shims, and such a process takes a cache that is absent for missing files, which nobody hears of.
-func WrapsAll(command []string) bool {
+func wrapsAll(command []string) bool {
 	_, err := cmdline.Parse(command)
 	return err == nil || errors.Is(err, cmdline.ErrNoProgram) || slices.Contains(command, ExecMark)
 }
@@ -20,13 +20,12 @@ func WrapsAll(command []string) bool {
 // lateWait is about as long as a wrapped rank would wait for a late host.
 const lateWait = 25 * time.Second
 
-// awaitStragglers waits for the hosts that may still become ready, and notes those that have not.
+// awaitStragglers waits for the hosts that may still become ready.
 func (f *Fleet) awaitStragglers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, lateWait)
 	defer cancel()
 	for ; ; time.Sleep(pollEvery) {
-		_, f.late = f.tracker.partition(ready)
-		if _, pending := f.tracker.sift(f.late, ready); pending == 0 || ctx.Err() != nil {
+		if _, pending := f.tracker.sift(f.hosts, ready); pending == 0 || ctx.Err() != nil {
 			return
 		}
 	}

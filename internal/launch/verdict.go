@@ -29,9 +29,13 @@ type verdict struct {
 	// gap tells of a machine that was up while its prefix did not lead to the cache. Nobody hears of the errors there.
 	gap              string
 	occupied, polled map[string]bool
+	// hadRanks holds the hosts that have ever told of a rank.
+	hadRanks map[string]bool
 }
 
-func newVerdict() *verdict { return &verdict{occupied: map[string]bool{}, polled: map[string]bool{}} }
+func newVerdict() *verdict {
+	return &verdict{occupied: map[string]bool{}, polled: map[string]bool{}, hadRanks: map[string]bool{}}
+}
 
 func (v *verdict) harm() error {
 	v.mu.Lock()
@@ -63,6 +67,13 @@ func (v *verdict) unheard(hosts ...string) []string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return v.polled[host] })
+}
+
+// rankless returns those of hosts that have never told of a rank.
+func (v *verdict) rankless(hosts []string) []string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return v.hadRanks[host] })
 }
 
 // busy returns the hosts that last said that they had ranks, apart by whether they have answered a poll.
@@ -98,7 +109,7 @@ func (f *Fleet) judge(m message) bool {
 			_ = file.Close()
 		}
 	case occupied:
-		v.occupied[m.host] = true
+		v.occupied[m.host], v.hadRanks[m.host] = true, true
 	case vacant:
 		delete(v.occupied, m.host)
 	case polled:

@@ -47,7 +47,7 @@ func NewReport(s Summary, phases []Phase, launch Launch) Report {
 
 // used reports whether a rank is known to have used the mount. Bytes and lookups
 // would not tell, since nodes read ahead of their ranks.
-func (s Summary) used() bool { return s.Ranks.Opened+s.Ranks.Reads+s.Ranks.Listings > 0 }
+func (s Summary) used() bool { return s.Ranks.Used() }
 
 func (s Summary) advice(launch Launch) (lines []string) {
 	r := s.Ranks

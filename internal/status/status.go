@@ -69,6 +69,9 @@ type Front struct {
 	Bypassed []Tree `json:"bypassed,omitempty"`
 }
 
+// Used reports whether any process has opened a file or listed a directory.
+func (f Front) Used() bool { return f.Opened+f.Reads+f.Listings > 0 }
+
 // A Tree is a directory on storage, with the number and size of the files that were seen to be read below it.
 type Tree struct {
 	Dir   string `json:"dir"`
