@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -48,6 +49,16 @@ func TestAJobThatAScriptSubmitsIsGivenNothingOfTheCache(t *testing.T) {
 as-user DATA={treecache}/data treecache run -q -- sh -c 'sbatch -Q --output=later next {treecache}/input'
 await idle; cat later`)
 	assert.Equal(t, "/input /data\n", c.stdout)
+}
+
+func TestAJobThatARankSubmitsHasRealPathsInItsVariables(t *testing.T) {
+	c := inCentre(t, `printf '#!/bin/sh\necho $DATA $PATH >>later' >next
+echo 'echo /data $PATH >plain; export DATA={treecache}/data
+treecache run -q -- srun -N1 -w n2 sbatch -Q -o /dev/null next
+treecache run -q -- srun --overlap -N1 -w n1 treecache run -- srun --overlap -N1 -w n1 sh -c "sbatch -Q -o /dev/null next"
+env -u DATA treecache run -q -- srun -N1 sh -c "echo /data \$PATH" {treecache}/data >>later' >job
+batch -N2 --wrap 'sh -e job'`)
+	assert.Equal(t, strings.Repeat(c.file(t, "plain"), 3), c.file(t, "later"), c.stderr)
 }
 
 func TestSrunsDirectoryIsTheOnlyWordThatIsRewritten(t *testing.T) {

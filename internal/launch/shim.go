@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -22,15 +21,12 @@ var launchers = []string{"srun", "mpiexec", "mpirun"}
 // not look for programs in this one's directories. Anybody can make those again.
 var submitters = []string{"sbatch", "salloc", "qsub"}
 
-// shimDir matches the shims of any launch.
-var shimDir = regexp.MustCompile(`/treecache-job-\d+-\w+-launcher/bin$`)
-
 func (c Cache) shims() string { return filepath.Join(c.launcherDir(), "bin") }
 
 // makeShims makes one for each launcher and submitter that this machine has.
 func (c *Cache) makeShims(program string) error {
 	var err error
-	if c.ShimPath, err = throughSelf(c.shims()); err != nil {
+	if c.ShimPath, err = job.ThroughSelf(c.shims()); err != nil {
 		return err
 	}
 	err = os.Mkdir(c.shims(), 0o700)
@@ -42,24 +38,17 @@ func (c *Cache) makeShims(program string) error {
 	return err
 }
 
-// throughSelf returns a name for the shims in dir. A PATH can outlive them, in a process that is left behind or a job that was submitted
-// past them. So it leads there through a directory that only the user can enter, and that is gone once this process has ended.
-func throughSelf(dir string) (string, error) {
-	self, err := os.Readlink("/proc/self")
-	return "/proc/" + self + "/fd/../../.." + dir, err
-}
-
 // KeepShims is for a process that is about to enter a user namespace. From there, /proc with hidepid does not
 // show the launcher through which PATH leads to the shims. So it has PATH lead there through this process too.
 func KeepShims() error {
 	first, _, _ := strings.Cut(os.Getenv("PATH"), ":")
-	if !shimDir.MatchString(first) {
+	if !job.ShimDir.MatchString(first) {
 		return nil
 	}
 	if _, err := os.Stat(first); err != nil {
 		return nil // they are those of a launch that has ended
 	}
-	own, err := throughSelf(filepath.Clean(first))
+	own, err := job.ThroughSelf(filepath.Clean(first))
 	return cmp.Or(err, os.Setenv("PATH", own+":"+os.Getenv("PATH")))
 }
 
@@ -93,15 +82,15 @@ func LeaveShims() (command []string, c Cache, wraps bool) {
 	name := filepath.Base(os.Args[0])
 	self, _ := exec.LookPath(os.Args[0]) // with none, there is no note
 	var note shimNote
-	if dir := filepath.Dir(filepath.Clean(self)); shimDir.MatchString(dir) && owned.Private(filepath.Dir(dir)) == nil {
+	if dir := filepath.Dir(filepath.Clean(self)); job.ShimDir.MatchString(dir) && owned.Private(filepath.Dir(dir)) == nil {
 		text, _ := os.ReadFile(shimNoteIn(filepath.Dir(dir)))
 		wraps = json.Unmarshal(text, &note) == nil
 	}
 	c, command = note.Cache, append([]string{name}, os.Args[1:]...)
-	if !slices.ContainsFunc(filepath.SplitList(os.Getenv("PATH")), shimDir.MatchString) { // its caller has found it on a PATH that it has not passed on
+	if !slices.ContainsFunc(filepath.SplitList(os.Getenv("PATH")), job.ShimDir.MatchString) { // its caller has found it on a PATH that it has not passed on
 		command[0] = cmp.Or(note.Real[name], name)
 	}
-	dropFromPath(shimDir.MatchString)
+	dropFromPath(job.ShimDir.MatchString)
 	if slices.Contains(submitters, name) {
 		return leaveJob(cmp.Or(c.Prefix, os.Getenv(job.PrefixVariable)), command), c, false
 	}
@@ -121,7 +110,7 @@ func dropFromPath(drop func(dir string) bool) {
 
 // leaveJob takes all that leads to this job's cache out of the environment, and returns command without it.
 func leaveJob(prefix string, command []string) []string {
-	dropFromPath(func(dir string) bool { return dir == prefix+job.RankDir })
+	dropFromPath(func(dir string) bool { return filepath.Clean(dir) == prefix+job.RankDir })
 	ours := append(strings.Fields(os.Getenv(job.AddedVariable)),
 		job.AddedVariable, job.PrefixVariable, job.GivenInVariable, job.NodeVariable, DirVariable, cacheVariable)
 	plain := func(word string) string {

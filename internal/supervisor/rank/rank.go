@@ -111,6 +111,9 @@ func Become(args, environ []string) (err error) {
 		if args, environ, err = relocate(dir, args, environ); err != nil {
 			return err
 		}
+		if environ, err = guardSubmitters(dir.Mount(), environ); err != nil {
+			return err
+		}
 		workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
 		if err := mount.Enrol(dir, mount.Start{Command: args, Environ: environ, Dir: workDir}); err != nil {
 			return err

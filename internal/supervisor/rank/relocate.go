@@ -236,7 +236,7 @@ func (m *relocator) environ(environ []string) []string {
 	if m.Frozen || len(m.InPlace) > 0 {
 		for i, setting := range environ {
 			if environ[i] = m.setting(setting); strings.HasPrefix(setting, "PATH=") {
-				environ[i] = m.withShims(environ[i], environ)
+				environ[i] = withShims(environ[i], m.prefix+job.RankDir, environ)
 			}
 		}
 	}
@@ -252,14 +252,4 @@ func (m *relocator) environ(environ []string) []string {
 // named matches the settings of a variable.
 func named(name string) func(setting string) bool {
 	return func(setting string) bool { return strings.HasPrefix(setting, name+"=") }
-}
-
-// withShims adds job.RankDir to the setting of PATH. An environment that was left at
-// its head stays there, where a script that takes it off expects it.
-func (m *relocator) withShims(setting string, environ []string) string {
-	dirs, at := strings.Split(strings.TrimPrefix(setting, "PATH="), ":"), 0
-	if top := filepath.Dir(dirs[0]); top == job.Getenv(environ, "VIRTUAL_ENV") || top == job.Getenv(environ, "CONDA_PREFIX") {
-		at = 1
-	}
-	return "PATH=" + strings.Join(slices.Insert(dirs, at, m.prefix+job.RankDir), ":")
 }

@@ -1,0 +1,19 @@
+package job
+
+import (
+	"os"
+	"regexp"
+)
+
+// ShimDir matches the directory in which any launch has its shims for a script.
+var ShimDir = regexp.MustCompile(`/treecache-job-\d+-\w+-launcher/bin$`)
+
+// backToTop leads from a process's directory in /proc to the top, for its user alone.
+const backToTop = "/fd/../../.."
+
+// ThroughSelf returns a name for the shims in dir. A PATH can outlive them, in a process that is left behind or a job that was submitted
+// past them. So it leads there through a directory that only the user can enter, and that is gone once this process has ended.
+func ThroughSelf(dir string) (string, error) {
+	self, err := os.Readlink("/proc/self")
+	return "/proc/" + self + backToTop + dir, err
+}
