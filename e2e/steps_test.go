@@ -25,6 +25,18 @@ func TestASearchPathWithThePrefixIsNotTriedOnALoginNode(t *testing.T) {
 	assert.Equal(t, everyNode[:2], c.lines())
 }
 
+func TestALoginNodeSeeksTheLauncherOnStorageIfPathHasThePrefix(t *testing.T) {
+	c := inCentre(t, `printf '#!/bin/sh\necho own\n' >backing/env/mpiexec; printf '#!/bin/sh\nshow; exec "$@"\n' >select; chmod 755 backing/env/mpiexec select
+cat >job <<'END'
+launch() { PATH={treecache}/shared/storage/env:$PATH treecache run -q -- "$@"; }
+launch env A=1 timeout 600 srun ./select {treecache-exec} show
+launch timeout 600 ssh n1 {treecache-exec} echo by ssh
+launch mpiexec true
+END
+as-user salloc -Q -N1 -w n1 sh -e job`)
+	assert.Equal(t, "n1 cached\nn1 cached\nby ssh\nown\n", c.stdout)
+}
+
 func TestAProgramThatComesBeforeTheWrapperHasThePrefixInItsSearchPath(t *testing.T) {
 	c := inCentre(t, `as-user salloc -Q -N1 sh -c 'PERL5LIB={treecache}/x treecache run -q -- srun sh -c "echo \$PERL5LIB" {treecache-exec} true'`)
 	assert.Regexp(t, `^/.*/mnt/x\n$`, c.stdout)

@@ -54,6 +54,10 @@ func serveAsChild() {
 		err = warm.Run(os.Args[len(os.Args)-1])
 	case launch.AgentCommand:
 		err = runAgent(dir, rest)
+	case launch.LauncherCommand:
+		if err = errors.New("no command to run"); len(rest) > 0 {
+			err = launch.BecomeLauncher(dir, rest)
+		}
 	case launch.RejoinCommand:
 		err = launch.Rejoin(dir, os.Args[len(os.Args)-1], os.Stdout)
 	case launch.SummaryCommand:

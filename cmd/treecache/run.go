@@ -155,7 +155,11 @@ func runOn(ctx context.Context, cache launch.Cache, command []string) error {
 	if err != nil {
 		return err
 	}
-	status, err := launch.Foreground(ctx, argv, cache.Environ(command), command)
+	argv, environ, err := cache.SeekLauncher(command, argv, cache.Environ(command))
+	if err != nil {
+		return err
+	}
+	status, err := launch.Foreground(ctx, argv, environ, command)
 	switch {
 	case errors.Is(err, context.Canceled):
 		return errInterrupted

@@ -38,7 +38,7 @@ type Line struct {
 // option before a word that may be the program is an error. The Line then has no Programs, and the options before that one.
 func Parse(command []string) (Line, error) {
 	l := Line{words: command}
-	at := firstProgram(command)
+	at := FirstProgram(command)
 	if at < 0 {
 		return l, ErrNoLauncher
 	}
@@ -85,8 +85,8 @@ func (l *Line) note(o option, at int) {
 	}
 }
 
-// firstProgram returns the index of the program that command runs, past those such as env that only run the rest of it, or -1.
-func firstProgram(command []string) int {
+// FirstProgram returns the index of the program that command runs, past those such as env that only run the rest of it, or -1.
+func FirstProgram(command []string) int {
 	for at, word := range command {
 		_, isLauncher := launchers[filepath.Base(word)]
 		switch {

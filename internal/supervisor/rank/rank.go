@@ -155,7 +155,12 @@ func Exec(args, environ []string) error {
 	if asSrun {
 		args = append([]string{path}, args[1:]...)
 	}
-	err = syscall.Exec(path, args, environ)
+	return ExecFile(path, args, environ)
+}
+
+// ExecFile is Exec for a program that has been found.
+func ExecFile(path string, args, environ []string) error {
+	err := syscall.Exec(path, args, environ)
 	if errors.Is(err, syscall.ENOEXEC) && !strings.ContainsRune(firstLine(path), 0) {
 		// Text with no #! line is a shell script, as it is to execvp.
 		err = syscall.Exec("/bin/sh", slices.Concat([]string{"sh", "--", path}, args[1:]), environ)
