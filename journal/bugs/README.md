@@ -161,10 +161,12 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`steps2-hidepid-loses-shims`](steps2-hidepid-loses-shims.md) | With `hidepid`, a script in place lost its shims, and its ranks read live storage |
 | open | [`launch2-srun-from-prefix-runs-in-tmp`](launch2-srun-from-prefix-runs-in-tmp.md) | A step whose working directory is under the prefix runs in /tmp, finds no input and exits 0 |
 | fixed | [`steps2-driver-rank-absent-cache`](steps2-driver-rank-absent-cache.md) | A driver rank's own srun, on a host with no cache, is told that the input does not exist, and the job exits 0 |
-| open | [`driver-rank-ssh-absent-cache`](driver-rank-ssh-absent-cache.md) | A worker that a rank starts by ssh, on a host with no cache, is told that the input does not exist, and the job exits 0 |
-| open | [`launch3-marked-driver-absent-cache`](launch3-marked-driver-absent-cache.md) | A driver's own `srun` is not counted under a bare `{treecache-exec}`, or with `--hosts` |
-| open | [`launch3-rank-submits-prefix`](launch3-rank-submits-prefix.md) | A job that a rank submits inherits paths under the prefix, unless there is `--software` |
-| open | [`launch3-salloc-mark-stops-launcher`](launch3-salloc-mark-stops-launcher.md) | Under `salloc`, `{treecache}` in `PATH` stops a launcher behind `timeout` whose line has a program before the mark |
+| fixed | [`driver-rank-ssh-absent-cache`](driver-rank-ssh-absent-cache.md) | A worker that a rank starts by ssh, on a host with no cache, is told that the input does not exist, and the job exits 0 |
+| fixed | [`launch3-marked-driver-absent-cache`](launch3-marked-driver-absent-cache.md) | A driver's own `srun` is not counted under a bare `{treecache-exec}`, or with `--hosts` |
+| open | [`lone-worker-absent-cache`](lone-worker-absent-cache.md) | A rank's only worker, sent by ssh to a host with no cache, finds no input, and the job exits 0 |
+| fixed | [`launch3-rank-submits-prefix`](launch3-rank-submits-prefix.md) | A job that a rank submits inherits paths under the prefix, unless there is `--software` |
+| open | [`sbatch-by-path-passes-prefix`](sbatch-by-path-passes-prefix.md) | A job that is submitted past the shims, as by `/usr/bin/sbatch`, inherits paths under the prefix |
+| fixed | [`launch3-salloc-mark-stops-launcher`](launch3-salloc-mark-stops-launcher.md) | Under `salloc`, `{treecache}` in `PATH` stops a launcher behind `timeout` whose line has a program before the mark |
 
 ## 7. The launcher changes the command
 

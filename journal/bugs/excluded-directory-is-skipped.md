@@ -11,3 +11,6 @@ Case: `excluded-directory-is-skipped`. Section: 5. Status: open.
 **Fix.** None. As a directory it would be frozen and read-only, which `--exclude` exists to prevent, and to pass writes on would break rule 2. A bind mount needs a user namespace.
 
 **Test.** The script, expected to fail.
+
+**Tried and wrong.** A trial build listed the link as a directory, in the hope that walkers would enter it or fail aloud. `find`, `os.walk`, `tar` and `grep -r` all still left it out, with no error.
+To fail the job when its parent is listed would fail every Python import from there.

@@ -14,3 +14,7 @@ Case: `launch2-srun-from-prefix-runs-in-tmp`. Section: 6. Status: open.
 
 **Tried and wrong.** `start` could export `SLURM_TASK_PROLOG`. But every job submitted from that shell would inherit it and fail, and a user's own prolog would replace it.
 It could put the shims on `PATH`, but that rewrites a variable of the user's shell, and brings [their own wrong answer](shim-hides-real-launcher.md) to every script that uses `start`. Neither was built.
+
+**Tried on Slurm 22.05.** The other node's mount counted no request for the refused `chdir`, and `scontrol show step` gives no directory, so `stop` has nothing to ask.
+`SLURM_PROLOG` does run a program in `srun`'s directory. When that failed, `srun` said that it aborted the step, but the tasks ran in `/tmp`, and it exited 0.
+The program could leave word for `stop`. But a job that was submitted from that shell ran it too, and such a job can outlive it, when any user could put another at its path.

@@ -11,3 +11,6 @@ Case: `path-climbs-out-of-prefix`. Section: 5. Status: open.
 **Fix.** None is possible for a path that a program makes, short of a `chroot`. [Symlinks](steps2-link-climbs-after-link.md) are mended.
 
 **Test.** The script, expected to fail.
+
+**Tried and wrong.** Nor can it be detected: the node's counts of lookups and misses were the same before and after such a path had failed.
+To put the prefix some levels down in the mount was dropped unbuilt. It would catch only that many `..`, by invented directories, and would move the prefix that jobs have saved.

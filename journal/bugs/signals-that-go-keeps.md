@@ -12,3 +12,6 @@ Case: `signals-that-go-keeps`. Section: 7. Status: open.
 **Test.** Its case, which is expected to fail.
 
 **Tried and wrong.** The runtime keeps the old actions in a table, but the linker refuses a reference to it. The parent's ignored signals are not the child's, since shells change them in between.
+
+A trial with Go 1.26 and USR1 ignored: `signal.Ignored` says false, and `signal.Reset` does not bring the old action back.
+The parent's mask was right after `trap '' USR1; PROGRAM`. It was wrong after `exec`, behind `env --ignore-signal`, and in a subshell that had reset the signal, where the command would have ignored one that it should get.

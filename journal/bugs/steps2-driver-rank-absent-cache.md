@@ -10,7 +10,7 @@ Case: `steps2-driver-rank-absent-cache`. Section: 6. Status: fixed.
 
 **Fix.** Slurm numbers a job's steps in order, and the launch's own steps now tell their numbers. If a host is silent or without its cache at the end, one more step reads the next number.
 With more than one step unaccounted for, or no answer, the job is judged as a script's is. That costs a job with a fault one step, and up to 10 s for each of that step and the silent hosts.
-A good job that leaves out a host with no cache now fails if other steps began beside it, or one of the launch's own never answered. [Other workers](driver-rank-ssh-absent-cache.md) still go unnoticed.
+A good job that leaves out a host with no cache now fails if other steps began beside it, or one of the launch's own never answered. [Other workers](driver-rank-ssh-absent-cache.md) were left for later.
 
 **Test.** `TestAHostWithNoCacheFailsAJobWhoseRankLaunchesWorkers`, seen to fail.
 

@@ -9,3 +9,6 @@ Case: `two-copies`. Section: 12. Status: open.
 **Cause.** The loader tells libraries apart by device and inode, and a FUSE mount cannot choose its device.
 
 **Fix.** None by the prefix. In place there is only one path.
+
+**Tried and wrong.** By its two paths one library had devices 65024 and 113. The mount could give storage's inode number, but the kernel gives the device.
+An `LD_AUDIT` library could rewrite the name. That was not built: it takes C, and a variable in every rank, which rule 4 bars.

@@ -1,6 +1,6 @@
 #!/bin/bash
-# 'run -- srun -N1 -n1 driver.sh', whose one rank starts a worker on every node by ssh. n3 is up, but has no cache, since its /tmp is full.
-# FORM=killed: instead, n3's cache is killed before the workers start. FORM=script: no outer srun, where the job rightly fails. CONTROL=1: no fault.
+# 'run -- srun -N1 -n1 driver.sh', whose one rank starts one worker, on n3, by ssh. n3 is up, but has no cache, since its /tmp is full.
+# FORM=killed: instead, n3's cache is killed before the worker starts. FORM=script: no outer srun, where the job rightly fails. CONTROL=1: no fault.
 # Run as root from the checkout's top. Exits 1 if the bug shows, 0 if not, 2 if the set-up fails.
 set -u
 tc=${TREECACHE:-${BIN:?}/treecache}
@@ -21,7 +21,7 @@ JOB
 cat >driver.sh <<'JOB'
 #!/bin/bash
 touch /shared/begun; until [[ -e /shared/go ]]; do sleep 0.1; done
-for n in n1 n2 n3; do ssh $n python3 $PWD/count.py "$1"; done
+ssh n3 python3 $PWD/count.py "$1"
 JOB
 chmod 755 driver.sh; chown -R scientist: ..; sleep 1
 [[ $CONTROL || $FORM == killed ]] || on n3 sh -c 'mount -o remount,size=1m /tmp && { cat /dev/zero >/tmp/full; true; }' 2>/dev/null || exit 2
@@ -32,7 +32,7 @@ if [[ ! $CONTROL && $FORM == killed ]]; then # this cluster has its own process 
 	kill -KILL $(pgrep --ns "$(</run/cluster/n3.pid)" --nslist uts -u scientist) || exit 2; sleep 3
 fi
 touch /shared/go; wait $job; status=$?; cat /shared/out
-((status)) || [[ $(grep -c 'found 20' /shared/out) == 3 ]] && right "every worker found its input, or the job failed ($status)"
+((status)) || grep -q 'found 20' /shared/out && right "the worker found its input, or the job failed ($status)"
 grep -q 'found 0' /shared/out || exit 2
 wrong "a worker was told that its input does not exist, and the job exits 0"
 END

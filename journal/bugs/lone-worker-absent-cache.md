@@ -1,0 +1,17 @@
+# A rank's only worker, sent by ssh to a host with no cache, finds no input, and the job exits 0
+
+Case: `lone-worker-absent-cache`. Section: 6. Status: open.
+
+**Found by** the model that fixed [the form with several workers](driver-rank-ssh-absent-cache.md).
+
+**How it showed.** One rank ran one worker by `ssh`, on a host with a full `/tmp`.
+
+**Cause.** That fix needs a worker that opens a file or lists a directory on a healthy host that has had no rank. This job has none, and takes no step's number.
+Every process of ours sees just what it sees in a good job that leaves the host out.
+
+**Fix.** None beyond that one, which was the attempt.
+
+**Test.** The script, expected to fail.
+
+**Tried and wrong.** These were reasoned through, and not built. To fail both jobs would give an error for a fault elsewhere.
+To bar the prefix on that host, as on a login node, needs room in the `/tmp` that has just refused the cache, and a dead mount keeps no record of who tried it.

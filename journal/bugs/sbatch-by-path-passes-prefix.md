@@ -1,0 +1,16 @@
+# A job that is submitted past the shims, as by `/usr/bin/sbatch`, inherits paths under the prefix
+
+Case: `sbatch-by-path-passes-prefix`. Section: 6. Status: open.
+
+**Found by** an independent tester (a model) of the launcher's fixes, as a lead.
+
+**How it showed.** With `INPUT={treecache}/in`, a rank ran `/usr/bin/sbatch`. The later job took its input for missing, and both exited 0.
+
+**Cause.** No code of ours runs in that call, or in the later job. By the code the same holds for a bare `sbatch` after `start`, and for a rank that has the prefix only in its arguments and passes one on.
+
+**Fix.** None. It is [a saved path](saved-path.md), which Slurm saves.
+
+**Test.** The script, expected to fail.
+
+**Tried and wrong.** `SBATCH_EXPORT=ALL,INPUT=/in` does reach that `sbatch`, and on Slurm 22.05 the later job got the real path.
+But it also got it when the rank had set `INPUT` to something else, which is a new wrong answer, and it inherited `SBATCH_EXPORT` for its own submissions.
