@@ -139,3 +139,10 @@ await clean
 cat thesis`)
 	assert.Equal(t, "precious\n", c.stdout)
 }
+
+func TestADefaultACLOpensNoLaunchsDirectory(t *testing.T) {
+	c := inCentre(t, neighbour+`echo n1 n2 >hosts
+for run in env "on n1" "on n2"; do $run sh -ec 'mkdir -m 1777 /tmp/scratch; setfacl -d -m u:4300:rwx /tmp/scratch'; done
+as-user treecache run -q --hosts hosts --tmp-dir /tmp/scratch -- sh -c 'ssh n2 stat -c %a "/tmp/scratch/treecache-job-*/bin/.." "/tmp/scratch/treecache-job-*/bin"'`)
+	assert.Equal(t, "700\n700\n", c.stdout)
+}

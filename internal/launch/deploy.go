@@ -27,6 +27,7 @@ const heardVariable = "TREECACHE_HEARD"
 
 // The parts of the shell command that starts an agent. It takes the pass from its input, makes the launch's
 // private directory, and gets the program. It fails if that directory exists, so nobody else can have prepared it.
+// The umask alone would not close it, since a default ACL overrides that.
 // It works from within, since only the agent checks that nobody can swap the directory.
 var (
 	shellTag = tag("${dir##*/}")
@@ -37,9 +38,9 @@ var (
 		`taken() { why="another user has made $dir, where this job's ranks would look for treecache"; ` +
 		`echo "` + shellTag.line(message{harmed, "$host", "$why"}) + `"; fail "$why"; }; ` +
 		`echo "` + shellTag.line(message{reachable, "$host", "$" + stepVariable}) + `"; read -r ` + relay.PassVariable + ` || exit 0; export ` + relay.PassVariable + `; ` +
-		`why=$(mkdir "$dir" 2>&1) || { ` + isOwn("$dir") + ` || { [ -e "$dir" ] || [ -L "$dir" ] && taken; }; ` +
+		`why=$(mkdir -m 700 "$dir" 2>&1) || { ` + isOwn("$dir") + ` || { [ -e "$dir" ] || [ -L "$dir" ] && taken; }; ` +
 		`fail "--tmp-dir must be a directory of each host's own: $why"; }; cd "$dir" && [ -O . ] || taken; ` +
-		`why=$(mkdir bin 2>&1) || { rmdir "$dir"; fail "$no_room ${why##*: }"; }; trap 'rm -f "$program"; rmdir bin "$dir"' EXIT; `
+		`why=$(mkdir -m 700 bin 2>&1) || { rmdir "$dir"; fail "$no_room ${why##*: }"; }; trap 'rm -f "$program"; rmdir bin "$dir"' EXIT; `
 	receive = `why=$(head -c "$size" 2>&1 >"$program") || fail "$no_room ${why##*: }"; [ "$(wc -c <"$program")" = "$size" ] || exit 1; `
 	// While it waits for other hosts, it must notice that the launch has ended.
 	pause    = `pause() { sleep "$1"; read -rt 0 || return; read -r line && [ "$line" = "${line#` + string(stopWord) + `}" ] || exit 0; export ` + heardVariable + `=$line; }; `
