@@ -21,7 +21,8 @@ type Draft struct {
 	*os.File
 	// Readers may read it once it is published. Until then only the user can.
 	Readers Readers
-	// Previous is the version that was present at the start, or nil if the user had none.
+	// Previous is the version that was present at the start, or the newest if the name was a link to
+	// something else. It is nil if the user had none.
 	Previous *os.File
 
 	store   store
@@ -67,8 +68,14 @@ func (d *Draft) create(group string) (err error) {
 	if d.follows, err = present(d.store.file); err != nil {
 		return err
 	}
-	if d.follows != "" {
-		d.Previous, err = d.store.open(d.follows)
+	previous := d.follows
+	if _, notLink := os.Readlink(d.store.file); previous == "" && notLink == nil { // as to a backup
+		if previous, err = d.store.newest(); err != nil {
+			return err
+		}
+	}
+	if previous != "" {
+		d.Previous, err = d.store.open(previous)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, owned.ErrForeign) {
 			return err
 		}

@@ -1,7 +1,9 @@
 package versions
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -33,9 +35,15 @@ type Obsolete struct {
 // beside file leads to it.
 func Prune(file string, grace time.Duration) (removed, kept []Obsolete, err error) {
 	err = withObsolete(file, func(s store, obsolete []Obsolete) error {
+		reached, err := s.reached() // which a save does without, since a link may lead to storage that hangs
+		if err != nil {
+			return err
+		}
 		defer s.mendNotes()
 		for _, old := range obsolete {
-			if name := filepath.Base(old.Path); kindOf(name) == whole && time.Since(old.Since) < grace {
+			if name := filepath.Base(old.Path); reached[name] {
+				continue
+			} else if kindOf(name) == whole && time.Since(old.Since) < grace {
 				if kept = append(kept, old); s.lacks(replaced.beside(name)) {
 					_ = s.note(name, false) // or a busy directory would put its date off for ever
 				}
@@ -64,7 +72,7 @@ func (s store) note(version string, inUse bool) error {
 // mendNotes removes the notes of versions that have gone, or are in use again.
 func (s store) mendNotes() {
 	entries, _ := s.list() // the next prune or save will try again
-	named, _ := s.namedByOthers()
+	named, _ := s.reached()
 	for _, e := range entries {
 		if version := whole.beside(e.Name()); kindOf(e.Name()) == replaced && (named[version] || s.lacks(version)) {
 			_ = s.note(version, true)
@@ -192,20 +200,52 @@ func changeTime(info fs.FileInfo) time.Time {
 	return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
 }
 
-// namedByOthers returns the base names that the symlinks beside the snapshot's own lead to.
-func (s store) namedByOthers() (map[string]bool, error) {
+// links returns the paths of the symlinks in the snapshot's directory, its own included.
+func (s store) links() (links []string, _ error) {
 	dir := filepath.Dir(s.file)
 	entries, err := os.ReadDir(dir)
-	names := map[string]bool{}
 	for _, e := range entries {
-		if e.Type() != fs.ModeSymlink || e.Name() == filepath.Base(s.file) {
+		if e.Type() == fs.ModeSymlink {
+			links = append(links, filepath.Join(dir, e.Name()))
+		}
+	}
+	return links, err
+}
+
+// namedByOthers returns the base names that the symlinks beside the snapshot's own lead to.
+func (s store) namedByOthers() (map[string]bool, error) {
+	links, err := s.links()
+	names := map[string]bool{}
+	for _, link := range links {
+		if filepath.Base(link) == filepath.Base(s.file) {
 			continue
 		}
-		target, err := os.Readlink(filepath.Join(dir, e.Name()))
+		target, err := os.Readlink(link)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 		names[filepath.Base(target)] = true
 	}
 	return names, err
+}
+
+// reached is namedByOthers, with the base names at which any link there ends, as a launch would follow it.
+func (s store) reached() (map[string]bool, error) {
+	names, err := s.namedByOthers()
+	links, listErr := s.links()
+	if err := cmp.Or(err, listErr); err != nil {
+		return nil, err
+	}
+	deadEnds := []error{fs.ErrNotExist, fs.ErrPermission, syscall.ELOOP, syscall.ENOTDIR, syscall.ENAMETOOLONG}
+	for _, link := range links {
+		_, err := os.Stat(link) // which names a loop, as EvalSymlinks does not
+		if err == nil {
+			link, err = filepath.EvalSymlinks(link)
+			names[filepath.Base(link)] = true
+		}
+		if err != nil && !slices.ContainsFunc(deadEnds, func(end error) bool { return errors.Is(err, end) }) {
+			return nil, fmt.Errorf("cannot tell whether a symlink leads to a version: %w", err)
+		}
+	}
+	return names, nil
 }

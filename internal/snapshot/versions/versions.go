@@ -70,6 +70,17 @@ type store struct {
 // list returns the names in s, which puts versions oldest first.
 func (s store) list() ([]fs.DirEntry, error) { return fs.ReadDir(s.FS(), ".") }
 
+// newest returns the name of the last version that was saved, or "".
+func (s store) newest() (name string, _ error) {
+	entries, err := s.list()
+	for _, e := range entries {
+		if kindOf(e.Name()) == whole {
+			name = e.Name()
+		}
+	}
+	return name, err
+}
+
 // present returns the name of the version that file leads to, or "" if it leads to none.
 func present(file string) (string, error) {
 	for _, name := range []string{filepath.Dir(file), file} { // another machine may just have moved the link

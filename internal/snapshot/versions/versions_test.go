@@ -321,3 +321,31 @@ func TestAVersionIsInUseUntilItsLastLinkGoes(t *testing.T) {
 		assert.Equal(t, []string{first}, replacedBefore(t, file, then), "other files do not put its date off")
 	}
 }
+
+func TestPruneKeepsWhatALinkLeadsToByWayOfAnother(t *testing.T) {
+	top, releases := t.TempDir(), t.TempDir()
+	file := top + "/env.snap"
+	first, second, third := publish(t, file), publish(t, file), publish(t, file)
+	publish(t, file)
+	require.NoError(t, errors.Join(
+		os.Symlink(first, releases+"/v1"), os.Symlink(releases+"/v1", top+"/paper.snap"),
+		os.Symlink(second, releases+"/v2"), os.Remove(file), os.Symlink(releases+"/v2", file),
+		os.Symlink("loop", top+"/loop"), os.Symlink("nowhere", top+"/dangling"), os.Symlink("paper.snap/x", top+"/below"),
+	))
+	removed, _, err := Prune(file, 0)
+	require.NoError(t, err)
+	assert.Equal(t, []string{third}, paths(removed))
+}
+
+func TestASaveOverALinkToABackupFollowsTheLastSave(t *testing.T) {
+	top := t.TempDir()
+	file := top + "/env.snap"
+	publish(t, file)
+	require.NoError(t, draft(t, file, Everyone, 2).Publish())
+	saved, err := os.ReadFile(file)
+	require.NoError(t, errors.Join(err, os.WriteFile(top+"/backup", saved, 0o400), os.Remove(file), os.Symlink("backup", file)))
+	d := draft(t, file, "", 3)
+	assert.NotNil(t, d.Previous)
+	assert.Equal(t, ForEveryone, d.Readers.Mode)
+	assert.NoError(t, d.Publish())
+}
