@@ -290,3 +290,16 @@ func TestALaunchFetchesAtOnceWhatTheLastUsedOfASnapshot(t *testing.T) {
 	require.Eventually(t, func() bool { return fetched(second) >= 24<<20 }, patience, 10*time.Millisecond)
 	assert.Zero(t, second.status(t).Nodes[0].Front.ReadBytes)
 }
+
+func TestOwnersThatAUserNamespaceHidesAreNotSaved(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	top := openDir(t)
+	asUser(t, "sh", "-ec", "cd $0; mkdir env; touch env/own env/theirs", top).wait(t).ok(t)
+	save := []string{"unshare", "--map-current-user", treecachePath, "snapshot", "save", top + "/env", "--out", top + "/env.snap"}
+	asUser(t, save...).wait(t).ok(t)
+	require.NoError(t, os.Chown(top+"/env/theirs", -1, 4300))
+	r := asUser(t, save...).wait(t)
+	assert.Equal(t, 1, r.code)
+	assert.Contains(t, r.stderr, `this user namespace hides the owner or group of "`+top+`/env/theirs"`)
+}

@@ -2,6 +2,7 @@ package save
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -113,7 +114,7 @@ func (s *source) stat(ctx context.Context, n *node, inline bool) ([]byte, error)
 	e.Inline = false
 	e.Shared = e.Shared || path.IsAbs(e.Target) && job.Within(path.Clean(e.Target), s.dir)
 	n.Entry, n.hasEntry = e, true
-	return content, n.deny(format.DenyStat, err)
+	return content, cmp.Or(n.deny(format.DenyStat, err), checkOwners(n.path(), e))
 }
 
 func (s *source) chunk(ctx context.Context, n *node, index uint32) ([]byte, error) {
@@ -141,6 +142,7 @@ func (s *source) pin(ctx context.Context, name string) (e item.Entry, err error)
 	}
 	if name == s.dir {
 		e, _, err = s.trueEntry(ctx, req)
+		err = cmp.Or(err, checkOwners(name, e))
 	} else {
 		e, _, err = s.entry(ctx, req)
 	}
