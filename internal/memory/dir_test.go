@@ -1,10 +1,14 @@
 package memory
 
 import (
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/job"
 )
 
 func TestCommandsShareAnOrderOnlyIfTheyLoadTheSame(t *testing.T) {
@@ -13,4 +17,13 @@ func TestCommandsShareAnOrderOnlyIfTheyLoadTheSame(t *testing.T) {
 	assert.Equal(t, of("srun solve in7"), of("srun solve in12"))
 	assert.NotEqual(t, of("srun solve"), of("srun sleep"))
 	assert.NotEqual(t, of("srun sleep"), of(""))
+}
+
+func TestSoftwareThatIsAlsoNamedAsInputIsNotRemembered(t *testing.T) {
+	t.Setenv(Variable, t.TempDir())
+	project, link := t.TempDir(), t.TempDir()+"/project"
+	require.NoError(t, os.Symlink(project, link))
+	m, err := Plan(&job.Spec{Software: []string{project}, Paths: []string{link}}, nil, 0)
+	require.NoError(t, err)
+	assert.Empty(t, m.Dirs)
 }
