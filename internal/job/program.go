@@ -15,15 +15,9 @@ var ExecWrappers = strings.Fields("env timeout time nice ionice nohup setsid std
 const shells = `(ba|da|a|k|mk|z|c|tc|fi)?sh`
 
 var (
-	shell       = regexp.MustCompile(`(^|/)` + shells + `$`)
-	interpreter = regexp.MustCompile(`(^|/)(python|pypy|torchrun|deepspeed|accelerate|Rscript|julia|perl|` + shells + `)[\d.]*$`)
+	shell = regexp.MustCompile(`(^|/)` + shells + `$`)
 	// installer matches the programs, and the modules of `python -m`, that write to an environment or record its path.
 	installer = regexp.MustCompile(`(^|/)(pip|pipx|ensurepip|uv|uvx|conda|mamba|micromamba|poetry|pdm|pixi|venv|virtualenv|cmake|meson)[\d.]*$`)
-	// codeOption is followed by the code itself, and valueOption by a word that is no script.
-	codeOption  = regexp.MustCompile(`^-[a-z]*c[a-z]*$`)
-	valueOption = regexp.MustCompile(`^(-[a-z]*[oOWX]|--.*)$`)
-	// moduleOption is Python's -m, perhaps joined to other options or to its module.
-	moduleOption = regexp.MustCompile(`^-[bBdEiIOPqsSuv]*m(.*)$`)
 	// shellLine is the first line of a shell script.
 	shellLine = regexp.MustCompile(`^#!.*[/ ]` + shells + `\s`)
 	// interpreterLine matches a script's interpreter and its one argument. Where the path might
@@ -147,31 +141,6 @@ func InterpreterOf(head string) (path, argument string) {
 		return line[1] + line[2], line[3]
 	}
 	return "", ""
-}
-
-// operand returns the index of the script that command interprets, or 0, and any module that
-// it runs. Later words are the script's arguments, and may be its output.
-func operand(command []string) (script int, module string) {
-	if len(command) == 0 || !interpreter.MatchString(command[0]) {
-		return 0, ""
-	}
-	// Shells and Python take their first operand, whatever its name. Launchers have subcommands and many options.
-	python := strings.HasPrefix(filepath.Base(command[0]), "python")
-	first := python || shell.MatchString(command[0])
-	for i := 1; i < len(command); i++ {
-		word := command[i]
-		switch m := moduleOption.FindStringSubmatch(word); {
-		case first && python && m != nil: // which may be a launcher, as torch.distributed.run is
-			if first, module = false, m[1]; module == "" && i+1 < len(command) {
-				module = command[i+1]
-			}
-		case first && codeOption.MatchString(word):
-			return 0, ""
-		case isScript(word), first && !strings.HasPrefix(word, "-") && !valueOption.MatchString(command[i-1]):
-			return i, module
-		}
-	}
-	return 0, module
 }
 
 // Head returns the start of a file: enough for a #! line, a pyvenv.cfg or a .pth file.

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -21,5 +22,36 @@ func TestInterpreterLinesAreReadAsInstallersWriteThem(t *testing.T) {
 	} {
 		path, argument := InterpreterOf(head)
 		assert.Equal(t, want, [2]string{path, argument}, head)
+	}
+}
+
+func TestOnlyAnInterpretersScriptIsTakenForOne(t *testing.T) {
+	for line, want := range map[string]string{
+		"python -X dev -W error train out.py":                   "train",
+		"python -O train out.txt":                               "train",
+		"python -s train.py":                                    "train.py",
+		"python - out.txt":                                      "",
+		"python -m lab.train --config params.py":                "",
+		"python -m mpi4py train.py":                             "train.py",
+		"python -m torch.distributed.run --standalone train.py": "train.py",
+		"python -m torch.distributed.run -m lab.train a.py":     "",
+		"python -m coverage run train.py":                       "train.py",
+		"torchrun --nnodes 2 train.py a.py":                     "train.py",
+		"torchrun --nnodes 2 train a.py":                        "",
+		"torchrun --no-python ./solve a.py":                     "",
+		"accelerate launch --config_file a.yaml train.py":       "train.py",
+		"bash -eo pipefail run out.sh":                          "run",
+		"bash --norc run out.txt":                               "run",
+		"bash --rcfile rc.sh run":                               "run",
+		"bash -s out.txt":                                       "",
+		"perl -w fix.pl a.py":                                   "fix.pl",
+		"perl -pi -e s/a/b/ a.py":                               "",
+		"julia -t 4 run.jl":                                     "run.jl",
+	} {
+		command, got := strings.Fields(line), ""
+		if script, _ := operand(command); script > 0 {
+			got = command[script]
+		}
+		assert.Equal(t, want, got, line)
 	}
 }

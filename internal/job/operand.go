@@ -1,0 +1,77 @@
+package job
+
+import (
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+var (
+	interpreter = regexp.MustCompile(`(^|/)(python|pypy|torchrun|deepspeed|accelerate|Rscript|julia|perl|` + shells + `)[\d.]*$`)
+	// moduleOption is Python's -m, perhaps joined to other options or to its module.
+	moduleOption = regexp.MustCompile(`^-[bBdEiIOPqsSuv]*m(.*)$`)
+	// launcherModule matches the modules that run a script. Any other's arguments are its own.
+	launcherModule = regexp.MustCompile(`^(torch\.distributed|accelerate|deepspeed|mpi4py|coverage|cProfile|profile|pdb)(\.|$)`)
+
+	// After one of these options the code is no script, but a word, a module or the input.
+	pythonCode = regexp.MustCompile(`^-([a-z]*c[a-z]*)?$`)
+	shellCode  = regexp.MustCompile(`^-([a-z]*[cs][a-z]*)?$`)
+	otherCode  = regexp.MustCompile(`^-([a-z]*[eE]|m|-eval|-module|-no[-_]python)?$`)
+	// These are followed by a value.
+	pythonValue = regexp.MustCompile(`^-([a-zA-Z]*[WX]|-check-hash-based-pycs)$`)
+	shellValue  = regexp.MustCompile(`^([-+][a-z]*[oO]|--rcfile|--init-file)$`)
+)
+
+// operand returns the index of the script that command interprets, or 0, and any module that
+// it runs. Later words are the script's arguments, and may be its output. So in doubt there is no script.
+func operand(command []string) (script int, module string) {
+	if len(command) == 0 || !interpreter.MatchString(command[0]) {
+		return 0, ""
+	}
+	python := strings.HasPrefix(filepath.Base(command[0]), "python")
+	code, value := pythonCode, pythonValue
+	if shell.MatchString(command[0]) {
+		code, value = shellCode, shellValue
+	} else if !python {
+		return scriptByName(command, 1), ""
+	}
+	// Shells and Python take their first operand, whatever its name.
+	for i := 1; i < len(command); i++ {
+		word := command[i]
+		switch m := moduleOption.FindStringSubmatch(word); {
+		case python && m != nil:
+			if module = m[1]; module == "" && i+1 < len(command) {
+				i++
+				module = command[i]
+			}
+			if launcherModule.MatchString(module) {
+				script = scriptByName(command, i+1)
+			}
+			return script, module
+		case code.MatchString(word):
+			return 0, ""
+		case value.MatchString(word):
+			i++
+		case !strings.HasPrefix(word, "-") && !strings.HasPrefix(word, "+"):
+			return i, ""
+		}
+	}
+	return 0, ""
+}
+
+// scriptByName returns the index of the script of a program with too many options to know, or 0. They start at from.
+func scriptByName(command []string, from int) int {
+	for i := from; i < len(command); i++ {
+		switch word := command[i]; {
+		case otherCode.MatchString(word):
+			return 0
+		case strings.HasPrefix(word, "-"):
+		case isScript(word):
+			return i
+		case word == "launch", word == "run": // subcommands
+		case i == from, !strings.HasPrefix(command[i-1], "-"): // no option's value, so it is what runs
+			return 0
+		}
+	}
+	return 0
+}
