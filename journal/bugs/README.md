@@ -36,6 +36,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`stable-prefix-made-after-job`](stable-prefix-made-after-job.md) | Another user could make the stable prefix after a job |
 | fixed | [`stable-prefix-on-login-node`](stable-prefix-on-login-node.md) | On a login node, another user could make the job's prefix |
 | fixed | [`unauthenticated-connection-takes-memory`](unauthenticated-connection-takes-memory.md) | A connection could send 64 MiB before it was authenticated |
+| fixed | [`operator4-default-acl-runs-colleagues-program`](operator4-default-acl-runs-colleagues-program.md) | With a default ACL on `--tmp-dir`, another user's program ran as the job's user |
+| fixed | [`operator4-input-remembered-by-link`](operator4-input-remembered-by-link.md) | `--software . --path .` remembered the input, if a symlink led to the directory |
 
 ## 2. Saved work is lost
 
@@ -63,6 +65,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`safety2-prune-after-second-link-moves`](safety2-prune-after-second-link-moves.md) | `prune` removed a version that a second link had just left |
 | fixed | [`safety2-prune-takes-other-snapshot`](safety2-prune-takes-other-snapshot.md) | Pruning one snapshot deleted the only version of another |
 | fixed | [`purge-replaces-snapshot`](purge-replaces-snapshot.md) | A save of a tree that a purge has emptied replaces the good snapshot |
+| fixed | [`operator4-prune-deletes-linked-version`](operator4-prune-deletes-linked-version.md) | `prune` deleted a version that a link led to by way of another |
+| fixed | [`operator4-save-forgets-linked-backup`](operator4-save-forgets-linked-backup.md) | After FILE was linked to a backup, a save locked the group out, and took a purged tree |
 
 ## 3. The root's proof lets wrong answers through
 
@@ -122,6 +126,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`reports-unpack-grants-execute`](reports-unpack-grants-execute.md) | Unpacking let the user run what only its owner could |
 | fixed | [`stress-petabyte-wrap`](stress-petabyte-wrap.md) | A read at 4 PiB of a sparse file gave the bytes at offset 0 |
 | fixed | [`operator2-resave-launders-unsettled`](operator2-resave-launders-unsettled.md) | Saving again made a half-written file pass for settled |
+| fixed | [`operator4-save-in-job-records-nobody`](operator4-save-in-job-records-nobody.md) | A save in a job's user namespace recorded `nobody`, and later jobs ran other code |
 
 ## 5. The prefix shows files that storage does not have
 
@@ -199,6 +204,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`launch3-prefix-path-runs-other-launcher`](launch3-prefix-path-runs-other-launcher.md) | With `{treecache}` in `PATH`, `run` started the system's `mpirun` and not the environment's |
 | fixed | [`launch3-second-program-runs-other-code`](launch3-second-program-runs-other-code.md) | Under `salloc`, a second program of `mpirun` had a literal `{treecache}` in its search paths |
 | fixed | [`steps3-program-before-mark-runs-other-code`](steps3-program-before-mark-runs-other-code.md) | Under `salloc`, a program before `{treecache-exec}` had a literal `{treecache}` in its search paths |
+| fixed | [`clients4-argument-taken-for-script`](clients4-argument-taken-for-script.md) | With `--software`, a program's argument was taken for its script, and gained the prefix |
 
 ## 8. Guessing, and errors that programs swallow
 
@@ -270,6 +276,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`steps3-listed-input-outgrows-node-memory`](steps3-listed-input-outgrows-node-memory.md) | Large directories that a command names swelled the job, and every process of every node |
 | open | [`watch3-crowded-workdir-again`](watch3-crowded-workdir-again.md) | Output in a working directory of over some 60,000 names still kills ranks that import from it |
 | fixed | [`watch3-idle-array-floods-storage`](watch3-idle-array-floods-storage.md) | Each idle job with a tree in place asked storage ten times a second |
+| open | [`operator4-snapshot-of-moved-tree`](operator4-snapshot-of-moved-tree.md) | No job can use a snapshot once a symlink stands in the way to its tree |
 
 ## 10. A fault elsewhere gives a hang, a fourth fetch or an error
 
