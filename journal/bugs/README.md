@@ -67,6 +67,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`purge-replaces-snapshot`](purge-replaces-snapshot.md) | A save of a tree that a purge has emptied replaces the good snapshot |
 | fixed | [`operator4-prune-deletes-linked-version`](operator4-prune-deletes-linked-version.md) | `prune` deleted a version that a link led to by way of another |
 | fixed | [`operator4-save-forgets-linked-backup`](operator4-save-forgets-linked-backup.md) | After FILE was linked to a backup, a save locked the group out, and took a purged tree |
+| fixed | [`operator4-prune-after-link-moved-back`](operator4-prune-after-link-moved-back.md) | After `mv FILE.orig FILE`, `prune` removed a version that was current a moment ago |
 
 ## 3. The root's proof lets wrong answers through
 

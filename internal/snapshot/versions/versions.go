@@ -111,10 +111,11 @@ func (s store) open(name string) (*os.File, error) {
 
 // movedByHand reports whether anything but a save has last set the snapshot's name, which leads to
 // version. A save makes its link before it names its version, and that stamps the version.
+// A link that is moved or copied back keeps that time, but has changed later than any save's turn would explain.
 func (s store) movedByHand(version string) bool {
 	link, linkErr := os.Lstat(s.file)
 	target, err := s.Lstat(version)
-	return linkErr != nil || err != nil || link.ModTime().After(changeTime(target))
+	return linkErr != nil || err != nil || link.ModTime().After(changeTime(target)) || changeTime(link).Sub(changeTime(target)) > longestTurn
 }
 
 func replaceable(file string) error {

@@ -349,3 +349,15 @@ func TestASaveOverALinkToABackupFollowsTheLastSave(t *testing.T) {
 	assert.Equal(t, ForEveryone, d.Readers.Mode)
 	assert.NoError(t, d.Publish())
 }
+
+func TestALinkThatIsMovedBackStartsTheGraceAnew(t *testing.T) {
+	t.Parallel()
+	file := t.TempDir() + "/env.snap"
+	first := publish(t, file)
+	publish(t, file)
+	time.Sleep(longestTurn + time.Second) // a change time cannot be set
+	require.NoError(t, errors.Join(os.Rename(file, file+".orig"), os.Symlink(first, file)))
+	inUse := nextStamp(t)
+	require.NoError(t, os.Rename(file+".orig", file))
+	assert.Empty(t, replacedBefore(t, file, inUse))
+}
