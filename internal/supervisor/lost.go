@@ -55,7 +55,7 @@ var rankVariables = []string{job.NodeVariable, "SLURM_STEP_ID", "PMI_RANK", "PMI
 func killRanks(dir job.Dir, software mount.Software, holdsNamespace bool, unblock func()) (killed int, found bool) {
 	prefix := dir.Mount()
 	var anyFound atomic.Bool
-	killed = killAll(func(pid int) bool {
+	killed = killAll(job.OtherProcesses, func(pid int) bool {
 		if holdsNamespace && mountns.Holds(dir, fmt.Sprint("/proc/", pid)) {
 			return true
 		}
@@ -72,14 +72,15 @@ func killRanks(dir job.Dir, software mount.Software, holdsNamespace bool, unbloc
 	return killed, anyFound.Load()
 }
 
-// killAll kills the processes that match, and any that they start meanwhile.
-func killAll(match func(pid int) bool, unblock func()) int {
+// killAll kills the listed processes that match, and any that they start meanwhile.
+func killAll(list func() []int, match func(pid int) bool, unblock func()) int {
 	var killed sync.Map
 	var count atomic.Int64
 	for before := int64(-1); count.Load() > before; {
 		before = count.Load()
 		var slow []<-chan struct{}
-		pids, looks := job.OtherProcesses(), map[int]chan struct{}{}
+		pids, parents := parentsFirst(list())
+		looks := map[int]chan struct{}{}
 		for _, pid := range pids {
 			looks[pid] = make(chan struct{})
 		}
@@ -88,7 +89,7 @@ func killAll(match func(pid int) bool, unblock func()) int {
 			go func() {
 				defer close(done)
 				if _, again := killed.Load(pid); !again && match(pid) {
-					if parent, ok := looks[proc.ID(pid).Parent()]; ok { // which would go on when its child died
+					if parent, ok := looks[parents[pid]]; ok { // which would go on when its child died
 						closesWithin(parent, blockedTicks/2)
 					}
 					_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
@@ -108,6 +109,27 @@ func killAll(match func(pid int) bool, unblock func()) int {
 		}
 	}
 	return int(count.Load())
+}
+
+// parentsFirst puts each process after its parent, which its ID does not do once IDs have wrapped.
+func parentsFirst(pids []int) (ordered []int, parents map[int]int) {
+	parents = map[int]int{}
+	unplaced := map[int]bool{}
+	for _, pid := range pids {
+		parents[pid], unplaced[pid] = proc.ID(pid).Parent(), true
+	}
+	var place func(pid int)
+	place = func(pid int) {
+		if unplaced[pid] {
+			delete(unplaced, pid)
+			place(parents[pid])
+			ordered = append(ordered, pid)
+		}
+	}
+	for _, pid := range pids {
+		place(pid)
+	}
+	return ordered, parents
 }
 
 func closesWithin(done <-chan struct{}, ticks int) bool {

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/job"
 )
 
 func TestAParentIsKilledBeforeItsChildThoughTheLookAtItIsSlower(t *testing.T) {
@@ -23,7 +26,7 @@ func TestAParentIsKilledBeforeItsChildThoughTheLookAtItIsSlower(t *testing.T) {
 	require.NoError(t, err)
 
 	childSeen := make(chan struct{}, 1)
-	killAll(func(pid int) bool {
+	killAll(job.OtherProcesses, func(pid int) bool {
 		switch pid {
 		case child:
 			childSeen <- struct{}{}
@@ -35,6 +38,26 @@ func TestAParentIsKilledBeforeItsChildThoughTheLookAtItIsSlower(t *testing.T) {
 		}
 		return true
 	}, func() {})
+	rest, err := io.ReadAll(output)
+	require.NoError(t, err)
+	assert.Empty(t, string(rest))
+	assert.ErrorContains(t, parent.Wait(), "killed")
+}
+
+func TestAParentIsKilledBeforeItsManyChildrenThoughIDsHaveWrapped(t *testing.T) {
+	parent := exec.Command("bash", "-c", "for i in $(seq 60); do sleep 600 & echo $!; done; wait -n; echo went on")
+	pipe, err := parent.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, parent.Start())
+	output := bufio.NewReader(pipe)
+	children := make([]int, 60)
+	for i := range children {
+		_, err = fmt.Fscanln(output, &children[i])
+		require.NoError(t, err)
+	}
+
+	wrapped := func() []int { return slices.Concat(children, []int{parent.Process.Pid}) }
+	assert.Equal(t, 61, killAll(wrapped, func(int) bool { return true }, func() {}))
 	rest, err := io.ReadAll(output)
 	require.NoError(t, err)
 	assert.Empty(t, string(rest))
