@@ -37,6 +37,35 @@ func TestAWorkerInASessionOfItsOwnRunsNoOtherProgramWhenItsWholeNodeIsKilled(t *
 	}
 }
 
+func TestRanksThatComeToACrowdedNodeStillHaveAWatcherWhenTheOthersHaveEnded(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	shell(t, dir, `for v in wanted other; do mkdir -p $v/bin; printf '#!/bin/sh\necho %s\n' $v >$v/bin/tool; chmod +x $v/bin/tool; done`)
+	c := startLoneNode(t, "--software", dir+"/wanted")
+	withOwnParent := func(script string) *process {
+		task := startProgram(t, "sh", "-c", `"$@"; exit`, "sh", treecachePath, "exec", "--dir", c.state, "--", "bash", "-c", script)
+		task.awaitOutput(t, "ready", 1)
+		return task
+	}
+	var farm, late []*process
+	for range 16 {
+		farm = append(farm, withOwnParent("echo ready; cat"))
+	}
+	for range 3 {
+		late = append(late, withOwnParent(fmt.Sprintf(
+			`exec 3> >(exec setsid sh -c 'echo ready; read _; PATH=%s%s/wanted/bin:%[2]s/other/bin; tool'); read _`, c.prefix(0), dir)))
+	}
+	assert.LessOrEqual(t, len(c.watchers()), 17)
+	for _, task := range farm {
+		task.wait(t).ok(t)
+	}
+	require.Eventually(t, func() bool { return len(c.watchers()) <= 1 }, patience, 10*time.Millisecond)
+	loss{watched: true, killed: []string{"lifeline", "supervisor"}}.strike(t, c)
+	for _, task := range late {
+		assert.Equal(t, "ready\n", task.wait(t).stdout)
+	}
+}
+
 func TestAReaderGetsAnErrorInTimeThoughItsWholeNodeHangs(t *testing.T) {
 	t.Parallel()
 	for _, waited := range []time.Duration{0, 2 * time.Second, 20 * time.Second} {

@@ -5,8 +5,10 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,7 +25,7 @@ import (
 
 // A scheduler kills or freezes all of a node's processes together, since they are one step. So ranks
 // that join from outside bring a watcher, which does the lifeline's work from within their own step.
-// Ranks with the same parent share one. It is no child of theirs, holds none of their files, and ends with the last of them.
+// Ranks with the same parent share one, or on a crowded node those of the same step. It is no child of theirs, holds none of their files, and ends with the last of them.
 
 // The subcommands that start and are a watcher. Each takes the node's directory.
 const (
@@ -50,17 +52,35 @@ const (
 
 // BeWatched sees to it that a watcher of the node in dir lives as long as this process. A rank runs without one.
 func BeWatched(dir job.Dir) {
-	// An abstract name needs no disk, which may have stalled, and goes with its socket.
-	name := fmt.Sprintf("@treecache-watcher-%d-%x", os.Getppid(), sha256.Sum224([]byte(dir)))
-	for range 3 { // one that is just ending takes no more
-		if err := joinWatcher(dir, name); !errors.Is(err, unix.ECONNRESET) {
-			return
-		}
+	if !shareWatcher(dir, mount.Siblings, strconv.Itoa(os.Getppid())) {
+		shareWatcher(dir, mount.RestOfStep, ownStep())
 	}
 }
 
+// taskGroup ends the name of the cgroup that Slurm gives each of a step's ranks.
+var taskGroup = regexp.MustCompile(`(?m)/task_\d+$`)
+
+// ownStep names the processes that a scheduler would kill or freeze together with this one.
+// Another step's watcher would not do, since that is killed when its step ends.
+func ownStep() string {
+	groups, _ := os.ReadFile("/proc/self/cgroup") // with none, all are one step
+	return "step " + taskGroup.ReplaceAllString(string(groups), "")
+}
+
+// shareWatcher joins the watcher of the ranks that give the same key, and reports whether that has this process or will come to it.
+func shareWatcher(dir job.Dir, whom mount.Watched, key string) bool {
+	// An abstract name needs no disk, which may have stalled, and goes with its socket.
+	name := fmt.Sprintf("@treecache-watcher-%x", sha256.Sum224([]byte(key+"\x00"+string(dir))))
+	for range 3 { // one that is just ending takes no more
+		if err := joinWatcher(dir, whom, name); !errors.Is(err, unix.ECONNRESET) {
+			return err == nil || errors.Is(err, os.ErrDeadlineExceeded)
+		}
+	}
+	return false
+}
+
 // joinWatcher waits until the watcher at name has taken this process on, and starts one if none is there.
-func joinWatcher(dir job.Dir, name string) error {
+func joinWatcher(dir job.Dir, whom mount.Watched, name string) error {
 	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return err
@@ -69,7 +89,7 @@ func joinWatcher(dir job.Dir, name string) error {
 	defer answer.Close()
 	listener, err := connectOrListen(socket, name)
 	if listener != nil {
-		err = errors.Join(startWatcher(dir, listener), listener.Close())
+		err = errors.Join(startWatcher(dir, whom, listener), listener.Close())
 	}
 	if err != nil {
 		return err
@@ -77,9 +97,11 @@ func joinWatcher(dir job.Dir, name string) error {
 	if _, own := ownPeer(socket); !own {
 		return os.ErrPermission
 	}
-	_ = answer.SetReadDeadline(time.Now().Add(watcherWait)) // never fails
-	_, err = answer.Read(make([]byte, 1))                   // it answers by closing
-	return err
+	_ = answer.SetReadDeadline(time.Now().Add(watcherWait))              // never fails
+	if _, err := answer.Read(make([]byte, 1)); !errors.Is(err, io.EOF) { // it answers by closing
+		return err
+	}
+	return nil
 }
 
 // ownPeer returns the process at a socket's other end, and reports whether that is this user's.
@@ -110,8 +132,8 @@ func connectOrListen(socket int, name string) (*os.File, error) {
 	return nil, errors.Join(err, unix.Close(listener))
 }
 
-func startWatcher(dir job.Dir, listener *os.File) error {
-	front, brief, err := mount.Watch(dir)
+func startWatcher(dir job.Dir, whom mount.Watched, listener *os.File) error {
+	front, brief, err := mount.Watch(dir, whom)
 	if err != nil {
 		return err
 	}

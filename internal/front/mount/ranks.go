@@ -54,7 +54,7 @@ type enrolment struct {
 	// Leaving is set by the supervisor alone. See Untether.
 	Leaving bool
 	// Watching is set by Watch alone, and has another answer.
-	Watching bool
+	Watching Watched
 }
 
 func (s Start) enrolment(prefix string) enrolment {
@@ -112,7 +112,7 @@ func askFront(dir job.Dir, e enrolment) error {
 }
 
 // take answers the enrolment on fd, which it takes over. It reports false if fd is no socket.
-func (r *Ranks) take(fd int, serveWatcher func(socket *os.File, asker int)) bool {
+func (r *Ranks) take(fd int, serveWatcher func(socket *os.File, asker int, whom Watched)) bool {
 	sender, err := unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
 	if err != nil {
 		return false
@@ -125,8 +125,8 @@ func (r *Ranks) take(fd int, serveWatcher func(socket *os.File, asker int)) bool
 		if gob.NewDecoder(socket).Decode(&e) != nil {
 			return
 		}
-		if e.Watching {
-			serveWatcher(socket, int(sender.Pid))
+		if e.Watching != 0 {
+			serveWatcher(socket, int(sender.Pid), e.Watching)
 			return
 		}
 		refusal := ""

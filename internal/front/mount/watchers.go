@@ -14,7 +14,17 @@ import (
 	"kestrel.example/treecache/internal/job"
 )
 
-// maxWatchers bounds what a node spends on ranks that each have a parent of their own. One watcher is enough for all.
+// Watched says which ranks share a watcher.
+type Watched int
+
+const (
+	// Siblings have the same parent. They are turned away while the node has maxWatchers.
+	Siblings Watched = iota + 1
+	// RestOfStep are those of one step that have been turned away.
+	RestOfStep
+)
+
+// maxWatchers bounds what a node spends on ranks that each have a parent of their own.
 const maxWatchers = 16
 
 // watchers are the sockets on which each new connection is sent. mooring guards them.
@@ -31,11 +41,11 @@ type Brief struct {
 
 // Watch returns a socket to the front of the node in dir, which closes when that ends. After a first
 // byte, the front sends its alarm there, and then every FUSE connection. It reads any further bytes.
-func Watch(dir job.Dir) (socket *os.File, b Brief, err error) {
+func Watch(dir job.Dir, whom Watched) (socket *os.File, b Brief, err error) {
 	if socket, err = callFront(dir); err != nil {
 		return nil, b, err
 	}
-	if err = gob.NewEncoder(socket).Encode(enrolment{Watching: true}); err == nil {
+	if err = gob.NewEncoder(socket).Encode(enrolment{Watching: whom}); err == nil {
 		err = gob.NewDecoder(socket).Decode(&b)
 	}
 	if err == nil && b.Asker != os.Getpid() {
@@ -48,11 +58,11 @@ func Watch(dir job.Dir) (socket *os.File, b Brief, err error) {
 }
 
 // serveWatcher is the front's side of Watch.
-func (o Options) serveWatcher(socket *os.File, asker int) {
+func (o Options) serveWatcher(socket *os.File, asker int, whom Watched) {
 	mooring.Lock()
 	full := len(watchers) >= maxWatchers
 	mooring.Unlock()
-	if full {
+	if full && whom == Siblings {
 		return
 	}
 	o.Watched()
