@@ -51,7 +51,6 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 			if err != nil {
 				return err
 			}
-			supervisor.BeWatched(dir)
 			var settings []string
 			if len(onStorage) > 0 {
 				settings = []string{rank.OnStorageVariable + "=" + strings.Join(onStorage, ":")}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -37,6 +38,7 @@ func (n *Node) spawnFront(ctx context.Context) (front, lifeline *child, err erro
 		return nil, nil, err
 	}
 	n.front.Store(int64(front.ID))
+	_ = os.Symlink(strconv.Itoa(int(front.ID)), frontLink(n.Dir)) // or else a starved front can pass for a frozen one
 	front.overdue = make(chan struct{})
 	go func() {
 		if awaitOverdue(front.ID, n.alarm, overdueLooks) {

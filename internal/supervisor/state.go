@@ -47,7 +47,7 @@ func slots(state string) (dirs []job.Dir) {
 const startGrace = 3 * time.Second
 
 // Join waits until a node under state is ready for ranks, and makes sure that this
-// process sees its mount. It returns the node's directory and number.
+// process sees its mount and has a watcher. It returns the node's directory and number.
 func Join(ctx context.Context, state string, slot int) (dir job.Dir, node int, err error) {
 	dir = SlotDir(state, slot)
 	if node, err = Await(ctx, dir); err != nil {
@@ -59,8 +59,11 @@ func Join(ctx context.Context, state string, slot int) (dir job.Dir, node int, e
 	if target, err := os.Readlink(string(dir)); err == nil { // an agent's node may live under a stable name
 		dir = job.Dir(target)
 	}
-	if err := mount.Join(dir.Entrance(), dir.Mount()); err != nil {
+	if err := unlessFrozen(dir, func() error { return mount.Join(dir.Entrance(), dir.Mount()) }); err != nil {
 		return "", 0, fmt.Errorf("this rank was not started, as it cannot see the cache on %q: %w", dir.Mount(), err)
+	}
+	if err := beWatched(dir); err != nil {
+		return "", 0, fmt.Errorf("this rank was not started: %w", err)
 	}
 	return dir, node, nil
 }

@@ -50,11 +50,17 @@ const (
 	watcherWait = 5 * time.Second
 )
 
-// BeWatched sees to it that a watcher of the node in dir lives as long as this process. A rank runs without one.
-func BeWatched(dir job.Dir) {
-	if !shareWatcher(dir, mount.Siblings, strconv.Itoa(os.Getppid())) {
-		shareWatcher(dir, mount.RestOfStep, ownStep())
+// beWatched sees to it that a watcher of the node in dir lives as long as this process.
+// A rank runs without one, so it fails only if the front is frozen.
+func beWatched(dir job.Dir) error {
+	err := shareWatcher(dir, mount.Siblings, strconv.Itoa(os.Getppid()))
+	if err != nil && !errors.Is(err, errFrozen) {
+		err = shareWatcher(dir, mount.RestOfStep, ownStep())
 	}
+	if errors.Is(err, errFrozen) {
+		return err
+	}
+	return nil
 }
 
 // taskGroup ends the name of the cgroup that Slurm gives each of a step's ranks.
@@ -67,16 +73,16 @@ func ownStep() string {
 	return "step " + taskGroup.ReplaceAllString(string(groups), "")
 }
 
-// shareWatcher joins the watcher of the ranks that give the same key, and reports whether that has this process or will come to it.
-func shareWatcher(dir job.Dir, whom mount.Watched, key string) bool {
+// shareWatcher joins the watcher of the ranks that give the same key.
+func shareWatcher(dir job.Dir, whom mount.Watched, key string) (err error) {
 	// An abstract name needs no disk, which may have stalled, and goes with its socket.
 	name := fmt.Sprintf("@treecache-watcher-%x", sha256.Sum224([]byte(key+"\x00"+string(dir))))
 	for range 3 { // one that is just ending takes no more
-		if err := joinWatcher(dir, whom, name); !errors.Is(err, unix.ECONNRESET) {
-			return err == nil || errors.Is(err, os.ErrDeadlineExceeded)
+		if err = joinWatcher(dir, whom, name); !errors.Is(err, unix.ECONNRESET) {
+			break
 		}
 	}
-	return false
+	return err
 }
 
 // joinWatcher waits until the watcher at name has taken this process on, and starts one if none is there.
@@ -97,11 +103,12 @@ func joinWatcher(dir job.Dir, whom mount.Watched, name string) error {
 	if _, own := ownPeer(socket); !own {
 		return os.ErrPermission
 	}
-	_ = answer.SetReadDeadline(time.Now().Add(watcherWait))              // never fails
-	if _, err := answer.Read(make([]byte, 1)); !errors.Is(err, io.EOF) { // it answers by closing
-		return err
+	_ = answer.SetReadDeadline(time.Now().Add(watcherWait)) // never fails
+	_, err = answer.Read(make([]byte, 1))
+	if errors.Is(err, io.EOF) || errors.Is(err, os.ErrDeadlineExceeded) { // it answers by closing, or is slow and will come to it
+		return nil
 	}
-	return nil
+	return err
 }
 
 // ownPeer returns the process at a socket's other end, and reports whether that is this user's.
@@ -133,8 +140,12 @@ func connectOrListen(socket int, name string) (*os.File, error) {
 }
 
 func startWatcher(dir job.Dir, whom mount.Watched, listener *os.File) error {
-	front, brief, err := mount.Watch(dir, whom)
-	if err != nil {
+	var front *os.File
+	var brief mount.Brief
+	if err := unlessFrozen(dir, func() (err error) {
+		front, brief, err = mount.Watch(dir, whom)
+		return err
+	}); err != nil {
 		return err
 	}
 	defer front.Close()
@@ -172,8 +183,11 @@ func StartWatcher(dir job.Dir) error {
 }
 
 type watcher struct {
+	dir   job.Dir
 	front proc.ID
 	alarm *os.File
+	// abort is open once the front has been found frozen in a way that holds SIGKILL back. See mount.OpenAbort.
+	abort *os.File
 	connections
 	// ranks holds the process ID for each pidfd.
 	ranks map[int32]proc.ID
@@ -195,13 +209,13 @@ func RunWatcher(dir job.Dir) error {
 	defer delayNextClaim(dir).Close()
 	namespace, _ := mountns.Open(dir) // there may be none
 	defer namespace.Close()
-	w := watcher{front: proc.ID(brief.Front), ranks: map[int32]proc.ID{}, ticked: time.Now()}
+	w := watcher{dir: dir, front: proc.ID(brief.Front), ranks: map[int32]proc.ID{}, ticked: time.Now()}
 	if frontLives := w.watch(); frontLives {
 		return nil
 	}
 	_ = unix.Close(ranksSocketFD)
-	killRanks(dir, brief.Software, namespace != nil, func() { w.release(dir) })
-	w.release(dir)
+	killRanks(dir, brief.Software, namespace != nil, w.release)
+	w.release()
 	return nil
 }
 
@@ -288,10 +302,21 @@ func (w *watcher) tick() (hung bool) {
 	poke()
 	if w.ranksAreHeld() {
 		w.silent, w.late, w.excused = 0, 0, silentTicks
-	} else if w.front.Runnable() || w.front.Blocked() {
+	} else if w.front.Runnable() || w.front.Blocked() && !w.canAbortFrozenFront() {
 		w.silent, w.late = min(w.silent, pokeTicks), 0
 	}
 	return w.silent >= silentTicks || w.late >= lateTicks
+}
+
+// canAbortFrozenFront is for the freezer of cgroup v1, whose processes look as if they waited for a disk.
+func (w *watcher) canAbortFrozenFront() bool {
+	if !w.front.Frozen() {
+		return false
+	}
+	if w.abort == nil {
+		w.abort, _ = mount.OpenAbort(w.dir.Mount()) // with none, to kill the front would end no call
+	}
+	return w.abort != nil
 }
 
 func (w *watcher) ranksAreHeld() bool {
@@ -304,14 +329,15 @@ func (w *watcher) ranksAreHeld() bool {
 }
 
 // release makes calls on the mounts fail, though others that hold them may be frozen.
-func (w *watcher) release(dir job.Dir) {
+func (w *watcher) release() {
 	w.letGo()
 	_ = unix.Shutdown(frontSocketFD, unix.SHUT_RD) // never fails
 	for w.receive() {
 		w.letGo()
 	}
 	time.Sleep(5 * lookTick) // for those that are doing the same to finish
-	killOwn(dir, LifelineCommand, WatcherCommand)
+	killOwn(w.dir, LifelineCommand, WatcherCommand)
+	_, _ = w.abort.WriteString("1") // it is usually nil
 }
 
 // killOwn kills the other processes that run one of commands for the node in dir.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,15 +28,20 @@ func (p ID) Stopped() bool {
 	return bytes.Contains(status, []byte("\nState:\tT")) || bytes.Contains(status, []byte("\nState:\tt"))
 }
 
-// Frozen reports whether the process's own group has been told to freeze, in the second version of cgroups.
+// Frozen reports whether the process's own group has been told to freeze.
 func (p ID) Frozen() bool {
 	groups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", p))
-	_, rest, _ := bytes.Cut(append([]byte("\n"), groups...), []byte("\n0::"))
-	group, _, _ := bytes.Cut(rest, []byte("\n"))
-	return slices.ContainsFunc([]string{"/sys/fs/cgroup", "/sys/fs/cgroup/unified"}, func(top string) bool {
-		state, _ := os.ReadFile(filepath.Join(top, string(group), "cgroup.freeze"))
-		return string(state) == "1\n"
-	})
+	state := func(hierarchy, top, file string) string {
+		_, rest, found := strings.Cut("\n"+string(groups), hierarchy)
+		if !found {
+			return ""
+		}
+		group, _, _ := strings.Cut(rest, "\n")
+		text, _ := os.ReadFile(filepath.Join("/sys/fs/cgroup", top, group, file))
+		return string(text)
+	}
+	return state("\n0::", "", "cgroup.freeze") == "1\n" || state("\n0::", "unified", "cgroup.freeze") == "1\n" ||
+		slices.Contains([]string{"FREEZING\n", "FROZEN\n"}, state(":freezer:", "freezer", "freezer.state"))
 }
 
 // Exiting reports whether the process has ended or begun to. It gives up its program
