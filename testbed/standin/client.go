@@ -21,6 +21,8 @@ type client struct {
 	remote   *Remote
 	readVerb verb
 	copies   map[string]string
+	// failKilled is MountOptions.FailKilled.
+	failKilled bool
 
 	mu       sync.Mutex // guards all below
 	inodes   map[uint64]inode
@@ -46,7 +48,7 @@ type listing struct {
 
 func newClient(r *Remote, o MountOptions) *client {
 	c := &client{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), remote: r, readVerb: verbRead, copies: o.Copies,
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), remote: r, readVerb: verbRead, copies: o.Copies, failKilled: o.FailKilled,
 		inodes: map[uint64]inode{}, copied: map[uint64]string{}, listings: map[uint64]*listing{},
 	}
 	if o.Compute {
@@ -62,7 +64,7 @@ func (c *client) call(interrupt <-chan struct{}, h *fuse.InHeader, req request, 
 	go cancelIfKilled(ctx, interrupt, h.Pid, cancel)
 	req.Handle = handle(h.NodeId)
 	rep, body, err := c.remote.call(ctx, req, name, buf)
-	if ctx.Err() != nil { // any other error would have the kernel drop the name, and all that is mounted below it
+	if ctx.Err() != nil && !c.failKilled {
 		return rep, nil, fuse.EINTR
 	}
 	if err != nil {

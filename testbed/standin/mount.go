@@ -20,6 +20,9 @@ type MountOptions struct {
 	// Copies does the same for real files. It maps a name at the top to a local directory
 	// with the same content.
 	Copies map[string]string
+	// FailKilled answers a caller that has been killed with ENOTCONN, and not EINTR.
+	// The kernel then drops the name that it was looking up, and all that is mounted below it.
+	FailKilled bool
 }
 
 // A Mounted is a client's mount.

@@ -137,6 +137,7 @@ func mountCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&options.Name, "name", "", "name in the server's counts (default the host's)")
 	cmd.Flags().BoolVar(&options.Compute, "compute", false, "compute seeded content here, once the server has charged for it")
+	cmd.Flags().BoolVar(&options.FailKilled, "fail-killed", false, "answer a killed caller with ENOTCONN, and not EINTR")
 	return serverFlag(cmd, &addr)
 }
 
