@@ -324,7 +324,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`recovery3-read-outage-jams-hold`](recovery3-read-outage-jams-hold.md) | Failing reads spent all the fetches of a preload |
 | open | [`recovery3-read-outage-kills-file`](recovery3-read-outage-kills-file.md) | A file whose reads fail for 20 s, while its `stat` works, is lost to the job |
 | fixed | [`recovery3-trial-spends-last-fetch`](recovery3-trial-spends-last-fetch.md) | A root's trial handover cost items their last fetch |
-| open | [`steps3-populate-still-hangs`](steps3-populate-still-hangs.md) | `MAP_POPULATE` still hangs on a failing file in a process that `/proc` hides |
+| fixed | [`steps3-populate-still-hangs`](steps3-populate-still-hangs.md) | `MAP_POPULATE` still hangs on a failing file in a process that `/proc` hides |
 | fixed | [`watch3-short-outage-at-launch-kills-directory`](watch3-short-outage-at-launch-kills-directory.md) | Seven seconds of errors at the launch spent all the fetches of a directory |
 | fixed | [`second3-dead-submount-refuses-job`](second3-dead-submount-refuses-job.md) | A dead mount within `--path` input refused a large job that never reads it |
 | fixed | [`second3-one-item-blocks-handover`](second3-one-item-blocks-handover.md) | One item on its second fetch kept a root whose reads fail in the lead |
@@ -364,16 +364,18 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`lmdb-reader`](lmdb-reader.md) | Another reader's lock file fails a reader of LMDB |
 | open | [`epochs-over-large-input-fail`](epochs-over-large-input-fail.md) | A fourth pass over input that outgrows the caches fails |
 | open | [`mpiio`](mpiio.md) | MPI-IO cannot make its side files beside input |
-| open | [`frozen_node_v1`](frozen_node_v1.md) | Ranks hang while the freezer of cgroup v1 holds all of their node's cache processes |
+| open | [`frozen_node_v1`](frozen_node_v1.md) | Ranks hang while the freezer of cgroup v1 holds all of their node's cache processes, unless `fusectl` is mounted |
 | fixed | [`parent-outlives-killed-child`](parent-outlives-killed-child.md) | When a node's ranks are killed, one can go on for a moment after its child |
-| open | [`watch3-seventeenth-rank-unwatched`](watch3-seventeenth-rank-unwatched.md) | A rank that comes while a node has 16 watchers has none once those have ended |
-| open | [`watch3-step-hangs-on-frozen-node`](watch3-step-hangs-on-frozen-node.md) | A step that starts on a frozen node waits for as long as the freeze |
-| open | [`second3-wrapped-pids-child-killed-first`](second3-wrapped-pids-child-killed-first.md) | Once process IDs have wrapped, a script with dozens of children can run a line when its node's mount dies |
+| fixed | [`watch3-seventeenth-rank-unwatched`](watch3-seventeenth-rank-unwatched.md) | A rank that comes while a node has 16 watchers has none once those have ended |
+| fixed | [`watch3-step-hangs-on-frozen-node`](watch3-step-hangs-on-frozen-node.md) | A step that starts on a frozen node waits for as long as the freeze |
+| fixed | [`second3-wrapped-pids-child-killed-first`](second3-wrapped-pids-child-killed-first.md) | Once process IDs have wrapped, a script with dozens of children can run a line when its node's mount dies |
 
 ## 13. Suspected, or known only from the journal
 
 | | case | bug |
 |---|---|---|
+| open | [`killed-cache-loses-bind`](killed-cache-loses-bind.md) | A killed cache process costs its node's ranks their tree in place, on some FUSE storage |
+| open | [`shell-ranks-starve-root`](shell-ranks-starve-root.md) | Shell ranks that work on slow storage flood it, and reads through the cache fail |
 | fixed | [`changed-warning-ignores-clock`](changed-warning-ignores-clock.md) | The warning that a cached file had changed ignored storage's clock |
 | fixed | [`memory-test-spans-a-rest`](memory-test-spans-a-rest.md) | A test of damaged memories failed now and then on a busy machine |
 | fixed | [`memory2-dotdot-skips-snapshot-owner`](memory2-dotdot-skips-snapshot-owner.md) | A snapshot named with `..` skipped the check of who had made it |

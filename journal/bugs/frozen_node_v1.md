@@ -8,4 +8,10 @@ Case: `frozen_node_v1`. Section: 12. Status: open.
 
 **Cause.** That freezer holds even SIGKILL back, so the front keeps its connection open. Its threads also look as if they waited for a disk.
 
-**Fix.** None. Only an abort through `/sys/fs/fuse/connections`, where that is mounted, could end a call that the front has read. It was not tried.
+**Fix.** In part: where `/sys/fs/fuse/connections` is mounted, as systemd does. The watcher there knows a frozen front from one that waits for a disk, and aborts the connection after its kill.
+The read then fails in 22 s (`CONTROL=1`, five runs of five). Elsewhere nothing is killed, since that would end no call, and the read waits for the thaw. The script shows that.
+If each step has a mount of its own, only that of the first watcher to act is sure to be aborted.
+
+**Test.** `TestTheOlderFreezerEndsAReadOnlyIfItsRankRunsOn`, seen to fail.
+
+**Tried and wrong.** Only on paper: the watcher could read requests from its copy of the connection and fail them, but not those that the front has already read. `umount -f` needs root.

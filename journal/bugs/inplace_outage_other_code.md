@@ -17,3 +17,12 @@ under `--storage-ops 100`, and has one ten times as high with no limit.
 
 **Tried and wrong.** Two ways were thought through. Each node could refresh those directories before its kernel forgets them, but at 9,600 nodes that is more than storage serves, even while ranks are idle.
 To cover them with directories of our own would hide whatever is made beside the tree during the job, against rule 1.
+
+A third was built as a trial, outside the product. Ranks ran under a seccomp filter that hands each `open`, `stat`, `access` and `execve` to a listener. That walked to the tree first, and killed
+the caller if the walk failed or ended outside the cache. This case and [the swap](inplace_swap_race.md) then passed, five runs of five each. It was not kept, since it harms jobs that meet no fault:
+
+- with a timer's signal every 10 ms, 168 of 100,000 calls of `access` on a local disk failed with `EINTR`, against none;
+- a second listener below it is refused with `EBUSY`, which stops any program that has its own;
+- a `stat` took 17 µs in place of 3, and a rank that has finished with the tree would go on costing storage its walks.
+
+It would also only narrow the race: the kernel's memory of a name can run out between the listener's walk and the rank's.

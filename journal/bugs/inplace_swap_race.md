@@ -9,3 +9,7 @@ Case: `inplace_swap_race`. Section: 12. Status: open.
 **Cause.** The rank's own walk is what makes the kernel drop or move the bind, and that walk goes on into the new directory.
 
 **Fix.** None. No watcher can act before the walk that tells it. Only a bind on a mount point is safe, and the launch advises that.
+The job does fail: in five more runs ranks read new bytes in three, and every node exited 1 in all five.
+
+**Tried and wrong.** [A seccomp listener that walks first](inplace_outage_other_code.md) passed the case five times, also with no pause between reads, but gives ordinary calls `EINTR`.
+Only on paper: Landlock cannot deny a directory whose parent it allows, and to allow only the siblings would deny new output beside the tree.

@@ -1,0 +1,16 @@
+# A killed cache process costs its node's ranks their tree in place, on some FUSE storage
+
+Case: `killed-cache-loses-bind`. Section: 13. Status: open.
+
+**Found by** [an independent check](../third-independent-check.md) (a model). The stand-in was then changed, and not the product. `standin mount --fail-killed` brings the old answer back.
+
+**How it showed.** The root's cache process was killed while it waited for slow storage. The node lost its bind, and its rank was killed. No answer was wrong.
+On storage that says `EINTR`, the rank outlived 20 such kills.
+
+**Cause.** Storage answers the killed caller's lookup with `ENOTCONN`. The kernel then drops that name, and detaches all that is mounted below it, in every namespace.
+A process of any program that is killed in such a lookup would do the same.
+
+**Fix.** None. A bind on storage's mount point has no such name above it.
+
+**Tried and wrong.** Only on paper. The root must look those names up to prove its answers, and a helper that did so could be killed as well. A mount namespace of its own would share the same names.
+To bind again would hide a time in which ranks [read live storage](inplace_swap_race.md).
