@@ -2,44 +2,111 @@ package root
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/root/ledger"
 )
 
 // A store to a mapped page that is dirty already moves no stamp, so storage's proof cannot see it.
-// The job then at least keeps to the bytes that it had first.
+// The job then at least keeps to the bytes that it had first: the ledger has digests of each range's first fetch.
 
-// recent is how long before the instant a file must have changed for that to be feared. Pages are
-// written back within a minute, and the rest is for clocks that lag.
-const recent = time.Hour
+const (
+	// fresh is how long before the instant a file must have changed for that to be feared, since pages are written
+	// back within a minute. Each of its pages has a digest, so that a piece can be checked against its chunk.
+	fresh = 2 * time.Minute
+	// recent allows for clocks that lag. A range of such a file has only one digest, which takes far less room.
+	recent     = time.Hour
+	digestSize = 4
+)
 
-func digestOf(key item.Key) item.Key {
+func digestsOf(key item.Key) item.Key {
 	n := note(fmt.Sprint("digest ", key.Kind, " ", key.Path))
 	n.Index = key.Index
 	return n
 }
 
+// grain returns the most bytes of file that one digest covers, or 0 if it needs none.
+func (r *Root) grain(file item.Entry) int64 {
+	changedWithin := func(d time.Duration) bool { return file.Ctime.Sec >= max(r.Spec.Instant.Add(-d).Unix(), 1) }
+	switch {
+	case changedWithin(fresh):
+		return item.MinPiece
+	case changedWithin(recent):
+		return item.ChunkSize
+	}
+	return 0
+}
+
+// digests returns one for each grain of body.
+func digests(body []byte, grain int64) (sums []byte) {
+	for part := range slices.Chunk(body, int(grain)) {
+		sums = binary.LittleEndian.AppendUint32(sums, uint32(xxh3.Hash(part)))
+	}
+	return sums
+}
+
 // sameAsFirst returns f's answer, or a refusal if an earlier fetch brought other bytes.
 func (r *Root) sameAsFirst(f *fetch, answer item.Answer) (item.Answer, error) {
-	file := f.base
-	if !isRange(f.key) {
+	key, file := f.key, f.base
+	if !isRange(key) {
+		key = item.ChunkOf(key.Path, 0)
 		file, _ = answer.Entry() // a listing is no file
 	}
-	if !file.IsFile() || len(answer.Body) == 0 || file.Ctime.Sec < max(r.Spec.Instant.Add(-recent).Unix(), 1) {
+	grain := r.grain(file)
+	if !file.IsFile() || len(answer.Body) == 0 || grain == 0 {
 		return answer, nil
 	}
-	id, digest := r.id(digestOf(f.key)), xxh3.Hash128(answer.Body).Bytes()
-	switch first, ok := r.Ledger.Get(id); {
-	case !ok:
-		return answer, r.Ledger.Put(id, digest[:8])
-	case !bytes.Equal(first, digest[:8]):
+	// They are committed before any rank has the bytes, and of two fetches that overlap, the later then finds the other's.
+	sums := digests(answer.Body, grain)
+	first, err := r.Ledger.Publish(r.ctx, r.id(digestsOf(key)), sums)
+	if err != nil {
+		return answer, err
+	}
+	others := key.Around()
+	if r.hasPieces(key) {
+		others = append(others, piecesIn(key)...)
+	}
+	differs := func(other item.Key) bool {
+		theirs, _ := r.Ledger.Get(r.id(digestsOf(other)))
+		return contradict(theirs, other, answer.Body, key, grain)
+	}
+	switch {
+	case !bytes.Equal(first, sums) || slices.ContainsFunc(others, differs):
 		return (&item.Refusal{Errno: syscall.ESTALE, Reason: fmt.Sprintf("%q was changed after the job started, "+
-			"most likely through a mapping; start the job when its writer has finished", f.key.Path)}).Answer(), nil
+			"most likely through a mapping; start the job when its writer has finished", key.Path)}).Answer(), nil
+	case !r.Ledger.Leading(): // so the ledger may have shown none
+		return answer, ledger.ErrNotLeader
 	}
 	return answer, nil
+}
+
+// piecesIn returns every smaller piece of a range.
+func piecesIn(key item.Key) []item.Key {
+	pieces := key.Halves()
+	for i := 0; i < len(pieces); i++ {
+		pieces = append(pieces, pieces[i].Halves()...)
+	}
+	return pieces
+}
+
+// contradict reports whether those of other's digests that lie wholly within key differ from key's body.
+func contradict(sums []byte, other item.Key, body []byte, key item.Key, grain int64) bool {
+	at, covered := other.Range()
+	start, length := key.Range()
+	covered = min(covered, grain)
+	for sum := range slices.Chunk(sums, digestSize) {
+		from, size := at-start, int64(len(body))
+		if covered <= length && from >= 0 && from < size && !bytes.Equal(sum, digests(body[from:min(from+covered, size)], grain)) {
+			return true
+		}
+		at += covered
+	}
+	return false
 }
