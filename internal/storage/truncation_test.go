@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -58,4 +60,47 @@ func TestStorageThatGivesEmptyFilesBlocksIsWaitedForOnlyOnce(t *testing.T) {
 	looksAt("d/first")
 	// Any empty file gets two, and five more fit into the short rest. The long one has ten.
 	assert.LessOrEqual(t, looksAt("d/second"), int64(7))
+}
+
+// truncating is storage whose files are an hour old, and are stamped only once a seek has waited for their writer.
+type truncating struct {
+	fuse.RawFileSystem
+	writing, stamped atomic.Bool
+}
+
+func (f *truncating) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	f.stamped.Store(f.writing.Load())
+	return f.RawFileSystem.Lseek(cancel, in, out)
+}
+
+func (f *truncating) stamp(a *fuse.Attr) {
+	switch {
+	case !a.IsRegular():
+	case f.stamped.Load():
+		a.Ctime += 3600
+	default:
+		a.Ctime -= 3600
+	}
+}
+
+// A sparse file shows no blocks all through its truncation, and any other for a moment.
+func TestEmptyFileWithNoBlocksIsServedOnlyOnceItsWriterHasLetGo(t *testing.T) {
+	t.Parallel()
+	s := site{TB: t, disk: t.TempDir(), top: t.TempDir()}
+	root, err := fs.NewLoopbackRoot(s.disk)
+	require.NoError(t, err)
+	disk := &truncating{RawFileSystem: fs.NewNodeFS(root, &fs.Options{})}
+	q := &quirks{hooks: hooks{attributes: disk.stamp}}
+	server, err := fuse.NewServer(quirkyFS{disk, q, s.disk}, s.top, &fuse.MountOptions{DirectMount: true, DisableReadDirPlus: true})
+	require.NoError(t, err)
+	go server.Serve()
+	require.NoError(t, server.WaitMount())
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(s.top, unix.MNT_DETACH)) })
+
+	s.write("d/empty", "", "d/overwritten", "")
+	j := s.start()
+	j.list("d")
+	j.gives("d/empty", "")
+	disk.writing.Store(true)
+	j.refuses("d/overwritten", unix.ESTALE)
 }

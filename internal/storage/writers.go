@@ -19,9 +19,10 @@ import (
 // writerLife is how long after its last stamp such a writer may still be at work.
 const writerLife = time.Minute
 
-// mayBeInUse reports whether h is a file that is worth a look for writers.
+// mayBeInUse reports whether h is a file that is worth a look for writers. An empty one
+// always is: its attributes may be those of a truncation that has yet to be stamped.
 func (r *Reader) mayBeInUse(h *handle) bool {
-	return h.seen.IsFile() && (h.mount.class == local || r.recent(h))
+	return h.seen.IsFile() && (h.mount.class == local || h.seen.Size == 0 || r.recent(h))
 }
 
 func (r *Reader) recent(h *handle) bool {
