@@ -63,9 +63,9 @@ func (r *Root) sameAsFirst(f *fetch, answer item.Answer) (item.Answer, error) {
 	if !file.IsFile() || len(answer.Body) == 0 || grain == 0 {
 		return answer, nil
 	}
-	// They are committed before any rank has the bytes, and of two fetches that overlap, the later then finds the other's.
+	// They are recorded first, so that of two fetches that overlap, the later finds the other's.
 	sums := digests(answer.Body, grain)
-	first, err := r.Ledger.Publish(r.ctx, r.id(digestsOf(key)), sums)
+	first, err := r.firstDigests(f, r.id(digestsOf(key)), sums)
 	if err != nil {
 		return answer, err
 	}
@@ -85,6 +85,18 @@ func (r *Root) sameAsFirst(f *fetch, answer item.Answer) (item.Answer, error) {
 		return answer, ledger.ErrNotLeader
 	}
 	return answer, nil
+}
+
+// firstDigests returns what the ledger has under id, or else records sums. They are committed before any rank
+// has the bytes, unless those have no fetch left, and so must not be lost with the root's majority.
+func (r *Root) firstDigests(f *fetch, id item.ID, sums []byte) ([]byte, error) {
+	if first, ok := r.Ledger.Get(id); ok {
+		return first, nil
+	}
+	if r.left(f.key) <= 0 {
+		return sums, r.Ledger.Put(id, sums)
+	}
+	return r.Ledger.Publish(r.ctx, id, sums)
 }
 
 // piecesIn returns every smaller piece of a range.

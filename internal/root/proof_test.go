@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/root/ledger"
 	"kestrel.example/treecache/internal/storage"
 )
 
@@ -129,6 +130,25 @@ func TestNoByteDiffersFromItsFirstFetchHoweverItIsFetchedAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+// noMajority is a ledger that can commit no value.
+type noMajority struct{ *fake }
+
+func (noMajority) Publish(context.Context, item.ID, []byte) ([]byte, error) {
+	return nil, ledger.ErrNotLeader
+}
+
+func TestALastFetchIsNotLostForWantOfItsDigests(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		f.root.Spec.Instant = time.Now()
+		f.root.Storage = mapped{scripted{fake: f}, 0, zeros}
+		require.NoError(f, f.demand(large))
+		f.lose(chunk, 2)
+		f.root.Ledger = noMajority{f}
+		require.NoError(f, f.demand(chunk))
+		assert.True(f, f.Has(chunk))
+	})
 }
 
 func TestAPieceOfAnOlderChunkThatWasLostIsServed(t *testing.T) {
