@@ -76,6 +76,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`proof2-chmod-and-new-name-admitted`](proof2-chmod-and-new-name-admitted.md) | A directory that is opened by `chmod` after the start, and then gains a name, is served with its new mode |
 | open | [`proof2-rsync-beside-input-fails-job`](proof2-rsync-beside-input-fails-job.md) | `rsync -a` of one new file into a directory makes its old files `ESTALE` |
 | open | [`proof2-small-overwrite-served-empty`](proof2-small-overwrite-served-empty.md) | A file of up to 64 KB that was being overwritten was still served as empty |
+| open | [`link-in-other-case-is-stale`](link-in-other-case-is-stale.md) | A new hard link whose name differs from its file's only in case gives `ESTALE` |
 | fixed | [`truth-overwrite-served-empty`](truth-overwrite-served-empty.md) | A file that was being overwritten was served as empty |
 | fixed | [`truth-root-lacks-mount`](truth-root-lacks-mount.md) | If the first host lacked a mount, healthy hosts were told that its files did not exist |
 | fixed | [`recovery-root-without-mount`](recovery-root-without-mount-first.md) | One node that starts without its storage mount ruins the whole job once it is the root, and Python runs other code |
@@ -353,6 +354,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`inplace_outage_other_code`](inplace_outage_other_code.md) | Half a second of errors above a tree in place runs other code, and the job can exit 0 |
 | open | [`inplace_swap_race`](inplace_swap_race.md) | A tree in place is swapped, and ranks read its new bytes before they are killed |
 | open | [`mixed_versions`](mixed_versions.md) | Stores to pages that were dirty before the launch give a mixture |
+| fixed | [`second-fetch-differs`](second-fetch-differs.md) | Bytes that the job had read could differ when they were fetched again |
 | fixed | [`worker_outlives_node`](worker_outlives_node.md) | A rank's worker runs other code once all of its node's processes are killed |
 | open | [`short_read`](short_read.md) | A read that fails part-way is short, with no error |
 | fixed | [`frozen_node`](frozen_node.md) | Ranks hang while all of their node's cache processes are frozen |

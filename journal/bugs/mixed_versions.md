@@ -9,8 +9,10 @@ Case: `mixed_versions mmap`. Section: 12. Status: open.
 **Cause.** Such a store moves no stamp, and the writer is on another machine, so no stat can show it.
 
 **Fix.** In part. For a file that changed in the hour before the instant, the ledger holds a digest of each item's first fetch, and a later fetch that differs gives
-`ESTALE`. So all nodes see the same bytes of an item. That costs a ledger entry for each such fetch. Two different chunks, or a chunk and its piece, can still be of two
-versions.
+`ESTALE`. That had [three holes](second-fetch-differs.md). Two different chunks can still be of two versions, and a first fetch can have new bytes.
+
+No more can be had from storage. A store just before the instant and one just after it leave the same bytes and the same attributes, so whatever serves the first serves the second.
+Only a read before the instant could tell them apart, and the files that a job will read are not known then.
 
 **Test.** `TestASecondFetchNeverDiffersFromTheFirst`, seen to fail without the fix.
 

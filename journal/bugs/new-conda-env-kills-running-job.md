@@ -9,3 +9,6 @@ Case: `new-conda-env-kills-running-job`. Section: 12. Status: open.
 **Cause.** A new link moves the change time, as a write does whose modification time is then put back.
 
 **Fix.** None. Storage keeps no older count of links, so to admit such files would admit `cp -p` over any file that has two.
+
+That was checked. A file that had gained its second link, and one with two that `cp -p` had overwritten, showed the same mode, links, size, blocks and modification time, and a new change time.
+Only the bytes differed, so no proof from attributes can admit the first.

@@ -16,3 +16,5 @@ directory that the launch has pinned or the job has used already is not affected
 
 **Tried and wrong.** Listing more directories early [only moves the bound](proof2-chmod-and-new-name-admitted.md); `--preload` of the tree avoids the error. Admitting a directory that holds a
 name as new as its own stamp was not built: it would also admit one that the same `rsync -a` has opened, and so turn a loud error into a wrong answer.
+
+No sound proof exists. After the same `rsync -a` into a closed directory and into an open one, both showed the same mode, links, size, blocks and modification time, and a new change time.

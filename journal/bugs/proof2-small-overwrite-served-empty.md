@@ -15,6 +15,22 @@ with the same count 100 ms each.
 It stays open: with the longer rest, 7 of 8,227 files were served empty. The two that were looked into had lost their last block and were not yet stamped. Every attribute of such a file is
 that of an old empty one, so only a wait at each empty file, such as every `__init__.py`, could tell them apart.
 
-**Test.** `TestSmallFileThatIsBeingTruncatedGetsMoreThanTwoLooks` and `TestFileWhoseWriterStallsInItsTruncationIsNotServedEmpty`, each seen to fail without its fix.
+So the root now waits for the inode's lock, by `lseek`, at every empty file. That mends it wherever storage passes the call on, and costs an `open` and an `lseek` for each.
+A sparse file, which has no blocks all through its truncation, shows the bug every time. These files were over a minute old:
+
+| storage, over ext4 | served empty before | after |
+|---|---|---|
+| NFS 4.2 | 3 of 3 | 0 of 3 |
+| a FUSE mirror that passes `lseek` on | 61 of 62 | 0 of 48 |
+| NFS 3, which has no such call | 3 of 3 | 3 of 3 |
+
+It is open on NFS before 4.2, and on FUSE servers such as the case's bindfs.
+
+**Test.** `TestSmallFileThatIsBeingTruncatedGetsMoreThanTwoLooks`, `TestFileWhoseWriterStallsInItsTruncationIsNotServedEmpty` and
+`TestEmptyFileWithNoBlocksIsServedOnlyOnceItsWriterHasLetGo`, each seen to fail without its fix.
 
 **Tried and wrong.** A modifying call that takes the inode's lock does wait for the writer. But the product must send storage no call that could change it, and on a union it copied empty files up.
+
+An `fsync` of every empty file was built, in the hope that it would wait for the writer's transaction. Through bindfs 62 of 62 sparse files were still served empty, and 37 of 38 where
+ext4 had a journal. In a probe with no cache, a direct read and `fdatasync` did not wait either, in 95 truncations. To look again later and fail the job was not built: the root
+fetches ahead, so that would fail a job for writing to its own empty log.

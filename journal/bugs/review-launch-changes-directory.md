@@ -16,4 +16,7 @@ lags. NFS has no `O_TMPFILE`, and a lasting directory for probes would be left i
 **Tried and wrong.** Two more ways were thought through, and not built. Putting the directory's modification time back leaves its change time moved, which is what the proof goes by.
 Probing beside the user's memory helps only if that is on the same storage, where the working directory, which is tried first, mostly is too.
 
+Two ways that change no directory were tried by hand, on the case's storage. It refuses `O_TMPFILE`, as NFS does. And a listing moved a directory's access time once and never again, as
+`relatime` has it, so that shows the clock to one launch a day. Nor can job A admit the directory: a name that came and went leaves the same stamps as one that only went.
+
 **Test.** None.

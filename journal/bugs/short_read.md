@@ -8,4 +8,6 @@ Case: `short_read`. Section: 12. Status: open.
 
 **Cause.** Linux returns the bytes that it has copied from the page cache, and drops the error. `sendfile` does the same.
 
-**Fix.** None was built. Only direct I/O lets a file system fail the whole call, and that would give up the page cache that ranks share. To kill the reader would stop a rank sooner, but would also kill the many programs that read again and get the error.
+**Fix.** None is possible in a FUSE server, which is asked for a read's parts one by one and is not told where the call ends. The job does fail, and the next read gives the error.
+
+**Tried and wrong.** A build that opened every file for direct I/O gave up the page cache that ranks share, and was short all the same: 1,048,528 bytes of 64 MiB, with no error. To kill the reader would stop a rank sooner, but would also kill the many programs that read again and get the error.

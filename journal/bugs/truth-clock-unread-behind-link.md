@@ -12,3 +12,5 @@ Case: `truth-clock-unread-behind-link`. Section: 3. Status: fixed.
 bound, so a lag of under a second shows with whole-second stamps too. A clock that does not answer counts as a day behind, and the launch says so.
 
 **Test.** `TestClockIsReadBehindALinkAndOnSlowStorage`, seen to fail without the fix. `TestClockThatDoesNotAnswerIsNotTakenToAgree` covers the rest.
+
+Whole seconds were later tried on real processes, with clocks 0.3, 0.6 and 0.9 s behind. A rank rewrote a file as its first act, and all 36 launches gave an error for it.

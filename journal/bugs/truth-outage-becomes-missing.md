@@ -12,3 +12,5 @@ Case: `truth-outage-becomes-missing`. Section: 3. Status: fixed.
 under a new grant, once storage answers. That costs one of the three fetches.
 
 **Test.** `TestMissOrListingFromAnOutageDiesWithItsProof` and `TestAFetchThatDiedWithItsProofIsMadeAgainUnderANewGrant`, seen to fail without the fix.
+
+Such a listing cannot last into a later launch, since a memory [holds no names](operator-memory-hides-new-file-in-union.md).
