@@ -207,6 +207,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`launch3-second-program-runs-other-code`](launch3-second-program-runs-other-code.md) | Under `salloc`, a second program of `mpirun` had a literal `{treecache}` in its search paths |
 | fixed | [`steps3-program-before-mark-runs-other-code`](steps3-program-before-mark-runs-other-code.md) | Under `salloc`, a program before `{treecache-exec}` had a literal `{treecache}` in its search paths |
 | fixed | [`clients4-argument-taken-for-script`](clients4-argument-taken-for-script.md) | With `--software`, a program's argument was taken for its script, and gained the prefix |
+| open | [`clients4-script-loses-its-name`](clients4-script-loses-its-name.md) | A cached script runs under the name `python`, so `pkill NAME` misses it |
 
 ## 8. Guessing, and errors that programs swallow
 
@@ -245,6 +246,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`steps2-killed-monitor-fails-stop`](steps2-killed-monitor-fails-stop.md) | `stop` failed a good job for a monitor step that the script had just killed |
 | fixed | [`launch2-term-then-step-loses-error`](launch2-term-then-step-loses-error.md) | After a job-wide SIGTERM, steps go on using the cache of `start`, and their errors no longer fail them |
 | fixed | [`steps2-local-disk-denial-exits-0`](steps2-local-disk-denial-exits-0.md) | The cache denies a path on a node's own disk, the ranks find no input, and the job exits 0 |
+| fixed | [`clients4-own-bin-beside-venv-frozen`](clients4-own-bin-beside-venv-frozen.md) | With no flag, the user's own script was frozen if it lay in the `bin` of `python -m venv .` |
 
 ## 9. With no fault, a job fails or floods storage
 

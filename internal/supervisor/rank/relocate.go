@@ -148,7 +148,8 @@ func (m *relocator) command(words []string) []string {
 	}
 	if p.Interpreter != "" { // the kernel would take it from storage
 		script := m.code(m.asExecuted(words[p.At]))
-		if job.WithinAny(p.File, e.Dirs) && m.staysIn(e, p.File) {
+		// After `python -m venv .`, bin holds the user's own scripts too.
+		if isProject := e.Real != "" && job.Within(m.workDir, e.Real); !isProject && job.WithinAny(p.File, e.Dirs) && m.staysIn(e, p.File) {
 			script = m.prefix + p.File
 		}
 		program = slices.Concat(program, strings.Fields(p.Option), []string{script})

@@ -23,6 +23,7 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 		"/env/bin/python": binary, "/env/bin/pip": "#!@/env/bin/python\n", "/env/bin/R": "#!/bin/sh\n",
 		"/env/bin/torchrun": "#!/bin/sh\n'''exec' @/env/bin/python \"$0\" \"$@\"\n", "/venv/bin/python": binary, "/tool/bin/solver": binary,
 		"/work/train.py": "#!/usr/bin/env python\n", "/work/solve": binary, "/work/wrapper": "#!/bin/bash -e\n", "/work/direct": "#!@/venv/bin/python -u\n",
+		"/work/bin/python": binary, "/work/bin/mine": "#!/usr/bin/env python\n",
 	} {
 		for _, file := range []string{top + file, dir.Mount() + top + file} {
 			require.NoError(t, os.MkdirAll(filepath.Dir(file), 0o755))
@@ -39,6 +40,7 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 		{Path: top + "/venv", Dirs: []string{top + "/venv", top + "/env"}, HasBase: true},
 	}
 	noFlag := job.Relocation{Environments: environments}
+	project := job.Relocation{Environments: []job.Environment{{Path: top + "/work", Real: top + "/work", Dirs: []string{top + "/work/bin"}}}}
 	named := job.Relocation{Environments: environments, Frozen: true, Except: []string{top + "/tool/out"}, Trees: []job.Tree{
 		{Path: top + "/tool", Kind: job.Named}, {Path: top + "/work", Kind: job.Project},
 	}}
@@ -60,6 +62,7 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 		{noFlag, conda, "./direct a", conda + " %/S@/venv/bin/python -u ./direct a"},
 		{noFlag, conda + " CONF=", "own", conda + " CONF= %@/env/bin/python @/env/bin/own"},
 		{noFlag, conda + " CONF=", "built", ""},
+		{project, "PATH=@/work/bin", "bin/mine", "PATH=@/work/bin %@/work/bin/python bin/mine"},
 		{noFlag, conda, "env -i python", ""},
 		{noFlag, conda, "env -C /tmp ../env/bin/python", ""},
 		{noFlag, conda, "./wrapper python", ""},
