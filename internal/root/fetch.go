@@ -110,6 +110,9 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	} else if err != nil {
 		return err
 	}
+	if err := r.awaitLastFetch(ctx, f); err != nil {
+		return err
+	}
 	if err := r.awaitReaders(ctx, f); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"context"
 	"errors"
 	"syscall"
 	"time"
@@ -20,9 +21,6 @@ var errNoFetchLeft = errors.New("it has no fetch left")
 
 // readGranted reads f's answer under that rule.
 func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
-	if err := r.awaitLastFetch(f); err != nil {
-		return item.Answer{}, err
-	}
 	// Showing that storage is up costs an operation, so a first fetch takes the risk, unless it is the only one.
 	if f.basePath != "" && (f.seen > 0 || r.Spec.MaxFetches == 1 && !f.isStat()) {
 		if err := r.Storage.Probe(r.ctx, f.basePath, f.base); err != nil {
@@ -130,16 +128,18 @@ func (r *Root) awaitNextFetch(f *fetch) error {
 }
 
 // awaitLastFetch puts off an item's last fetch after failures that others have met: the planner, or a root that has given way.
-func (r *Root) awaitLastFetch(f *fetch) error {
+// It comes before f's turn at storage, which others can use meanwhile.
+func (r *Root) awaitLastFetch(ctx context.Context, f *fetch) error {
 	if f.isStat() || f.seen+r.Storage.Spent(f.key) == 0 || r.left(f.key) != 1 {
 		return nil
 	}
-	failed, now := r.lastTrial(), r.Scheduler.Now()
+	wait, now := r.lastFetchWait(), r.Scheduler.Now()
+	failed := r.firstTrialAfter(now.Add(-wait)) // a rank may have waited since then, so later ones add nothing
 	if f.seen == 0 && r.Storage.Spent(f.key) > 1 && failed.Before(r.Spec.Instant) {
 		failed = r.Spec.Instant
 	}
-	if wait := r.lastFetchWait(); failed.UnixNano() != 0 && now.Sub(failed) < wait {
-		return r.sleep(min(wait-now.Sub(failed), wait))
+	if now.Sub(failed) < wait {
+		return r.sleepWithin(ctx, min(wait-now.Sub(failed), wait))
 	}
 	return nil
 }

@@ -180,7 +180,7 @@ func (r *Root) awaitReaders(ctx context.Context, f *fetch) error {
 		if f.urgency != item.Demand {
 			return ErrUnwanted
 		}
-		if err := r.Scheduler.Wait(ctx, func(wake func()) { r.Scheduler.After(surveyPause/2, wake) }); err != nil {
+		if err := r.sleepWithin(ctx, surveyPause/2); err != nil {
 			return err
 		}
 	}

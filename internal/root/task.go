@@ -110,8 +110,10 @@ func (r *Root) within(ctx context.Context, limit time.Duration, task func() erro
 	return r.await(ctx, ended)
 }
 
-func (r *Root) sleep(d time.Duration) error {
-	return r.Scheduler.Wait(r.ctx, func(wake func()) { r.Scheduler.After(d, wake) })
+func (r *Root) sleep(d time.Duration) error { return r.sleepWithin(r.ctx, d) }
+
+func (r *Root) sleepWithin(ctx context.Context, d time.Duration) error {
+	return r.Scheduler.Wait(ctx, func(wake func()) { r.Scheduler.After(d, wake) })
 }
 
 // forEach calls do for 0 to n-1 in order, atOnce at a time, and stops at the first failure.

@@ -31,7 +31,7 @@ func (r *Root) trials() (count int) {
 func (r *Root) MayTryAnother(underway []item.Key, led time.Duration) bool {
 	waits := time.Duration(1)<<(2*min(r.trials(), trialsThatLengthen)) - 1
 	spare := 1
-	if r.Scheduler.Now().Sub(r.lastTrial()) < 4*r.lastFetchWait() { // or else last fetches would be put off again and again
+	if !r.firstTrialAfter(r.Scheduler.Now().Add(-4 * r.lastFetchWait())).IsZero() { // or else last fetches would be put off again and again
 		spare = 2
 	}
 	return led >= waits*r.Spec.Patience()/12 && !slices.ContainsFunc(underway, func(key item.Key) bool { return r.left(key) < spare })
@@ -43,8 +43,13 @@ func (r *Root) NoteTrial() error {
 	return err
 }
 
-// lastTrial returns when a root last gave way, which is long ago if none has.
-func (r *Root) lastTrial() time.Time {
-	value, _ := r.Ledger.Get(r.id(trial(r.trials() - 1)))
-	return time.Unix(0, wire.NewReader(value).Int()) // which gives 0 if there is none
+// firstTrialAfter returns when a root first gave way after t, or zero if none has.
+func (r *Root) firstTrialAfter(t time.Time) time.Time {
+	for number := range r.trials() {
+		value, _ := r.Ledger.Get(r.id(trial(number)))
+		if made := time.Unix(0, wire.NewReader(value).Int()); made.After(t) {
+			return made
+		}
+	}
+	return time.Time{}
 }

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -32,5 +33,34 @@ func TestNoTrialIsMadeThatCouldCostAnItemItsLastFetch(t *testing.T) {
 		assert.Less(f, time.Since(began), time.Second)
 		require.NoError(f, f.demand(second))
 		assert.Greater(f, time.Since(began), 10*time.Second, "storage itself may be failing")
+	})
+}
+
+func TestLastFetchesThatArePutOffHoldUpNoOther(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		require.NoError(f, f.root.NoteTrial())
+		var putOff sync.WaitGroup
+		defer putOff.Wait()
+		for i := range 2 * f.root.Spec.StorageCalls {
+			key := item.ChunkOf(large.Path, uint32(i))
+			f.lose(key, 2)
+			putOff.Go(func() { assert.NoError(f, f.demand(key)) })
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		require.NoError(f, f.demand(item.ChunkOf(large.Path, largeChunks-1)))
+		assert.Less(f, time.Since(began), time.Second)
+	})
+}
+
+func TestASecondTrialDoesNotPutALastFetchOffAgain(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.lose(chunk, 2)
+		began := time.Now()
+		require.NoError(f, f.root.NoteTrial())
+		time.Sleep(12 * time.Second)
+		require.NoError(f, f.root.NoteTrial())
+		require.NoError(f, f.demand(chunk))
+		assert.Equal(f, f.root.lastFetchWait(), time.Since(began).Round(time.Second))
 	})
 }
