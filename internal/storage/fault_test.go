@@ -164,6 +164,25 @@ func TestListingResumesAtThePageThatFailed(t *testing.T) {
 	assert.NotErrorIs(t, err, ErrNothingRead)
 }
 
+func TestAListingNeedsLeaveOnlyAsOftenAsOnePageIsRepeated(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	s := onQuirks(t, q)
+	for i := range 2000 {
+		s.write(fmt.Sprintf("d/%0200d", i), "")
+	}
+	j := s.start()
+	dir, asked := j.stat("d"), 0
+	q.laterPages.Store(0)
+	for _, request := range []int64{1, 3, 5, 6, 8} {
+		q.failingPages.Store(request, true)
+	}
+	names, err := j.Listing(BeforeRetry(t.Context(), func(bool) error { asked++; return nil }), j.abs("d"), dir)
+	require.NoError(t, err)
+	assert.Len(t, names, 2000)
+	assert.Equal(t, 2, asked)
+}
+
 func TestARequestWhoseReplyMayHaveBeenLostIsMadeAgainOnlyWithLeave(t *testing.T) {
 	t.Parallel()
 	q := &quirks{}

@@ -85,6 +85,8 @@ type lister struct {
 
 	names    item.Dirents
 	complete bool
+	// repeats is how often the page at hand has been asked for again, and mostRepeats the most that any has.
+	repeats, mostRepeats int
 	// turnPage, if set, is called after each page of names.
 	turnPage func(*handle)
 	// wanted is ListingFor's, until it has been seen to.
@@ -185,6 +187,26 @@ func (l *lister) resume(fd int, buf []byte) error {
 	return err
 }
 
+// leaveToRetryPage is leaveToRetry for a page after the first. A listing has been fetched as often
+// as its most repeated page, so the leave that one page has had holds for each of the others too.
+func (l *lister) leaveToRetryPage() error {
+	if !l.unanswered {
+		return nil
+	}
+	if l.repeats++; l.repeats > l.mostRepeats {
+		l.mostRepeats = l.repeats
+		return l.leaveToRetry()
+	}
+	l.unanswered = false
+	if l.repeats == 1 {
+		return sleep(l.ctx, l.patience/10)
+	}
+	return sleep(l.ctx, l.patience) // so that a short outage is over
+}
+
+// pageCame gives the next page that fails a patience of its own.
+func (l *lister) pageCame() { l.repeats, l.backoff, l.giveUp = 0, 0, time.Time{} }
+
 // read lists h, unless an earlier attempt has.
 func (l *lister) read(h *handle) error {
 	if err := l.stillHolds(); err != nil || l.complete {
@@ -216,9 +238,10 @@ func (l *lister) read(h *handle) error {
 		}
 		switch {
 		case err == nil:
+			l.pageCame()
 		case !l.delivered:
 			return l.failed("list", h, err)
-		case !isGone(err) && l.backOff() && l.leaveToRetry() == nil:
+		case !isGone(err) && l.backOff() && l.leaveToRetryPage() == nil:
 			continue // a position holds only for this descriptor
 		default:
 			return hopeless{l.failed("list", h, err)} // starting over would be a second fetch

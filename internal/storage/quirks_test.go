@@ -46,6 +46,8 @@ type quirks struct {
 	statFailuresAfterRead         atomic.Int64
 	statFailures, lostReads       atomic.Int64
 	laterPageFailures, firstPages atomic.Int64
+	failingPages                  sync.Map // of the numbers of requests for later pages
+	laterPages                    atomic.Int64
 	requests, bytesRead           atomic.Int64
 	denials                       atomic.Int64 // how many more opens, and lookups of "denied", fail with EACCES
 }
@@ -202,7 +204,7 @@ func (f quirkyFS) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.Dir
 	}
 	if in.Offset == 0 {
 		f.firstPages.Add(1)
-	} else if f.laterPageFailures.Add(-1) >= 0 {
+	} else if _, fails := f.failingPages.Load(f.laterPages.Add(1)); fails || f.laterPageFailures.Add(-1) >= 0 {
 		return fuse.Status(unix.ENOTCONN)
 	}
 	return f.RawFileSystem.ReadDir(cancel, in, out)
