@@ -29,7 +29,7 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	if err != nil {
 		return nil, err
 	}
-	planner := storage.NewPlanner(storage.Config{Skew: f.Skew, OpsPerSecond: f.StorageOps, ManyMachines: f.ManyMachines()})
+	planner := storage.NewPlanner(storage.Config{Skew: f.Skew, MaxFetches: f.MaxFetches, OpsPerSecond: f.StorageOps, ManyMachines: f.ManyMachines()})
 	defer planner.Close()
 	for _, dir := range filepath.SplitList(os.Getenv(softwareVariable)) {
 		if _, err := os.Stat(dir); err == nil {

@@ -51,7 +51,7 @@ type Planner struct {
 // NewPlanner returns a Planner of a snapshot that will be read as config says.
 func NewPlanner(config Config) *Planner {
 	config.Instant = time.Now()
-	return &Planner{reader: newPinningReader(config, newTally(), plannerFetches), found: map[string]pin{}}
+	return &Planner{reader: newPinningReader(config, newTally(), config.plannerFetches()), found: map[string]pin{}}
 }
 
 func newPinningReader(config Config, t *tally, mostFetches int) *Reader {
@@ -205,7 +205,7 @@ func (p *Planner) Open(file string) (File, error) {
 	if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() {
 		return nil, errors.Join(err, os.ErrInvalid)
 	}
-	charge := func() error { return p.reader.tally.take(item.EntryOf(resolved), plannerFetches) }
+	charge := func() error { return p.reader.tally.take(item.EntryOf(resolved), p.reader.mostFetches) }
 	if err := once(&p.opened, resolved, charge); err != nil {
 		return nil, fmt.Errorf("cannot open %q: %w", file, err)
 	}

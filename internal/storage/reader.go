@@ -42,6 +42,8 @@ type Config struct {
 	Skew time.Duration
 	// Deadline is the job's. One that is longer than usual is spent on retries.
 	Deadline time.Duration
+	// MaxFetches, if set, is the job's. Only a Planner needs it, since a root has the ledger.
+	MaxFetches int
 	// OpsPerSecond is the most storage operations a second, or 0 for no limit.
 	OpsPerSecond int
 	// ManyMachines says that another machine may become the root, so this

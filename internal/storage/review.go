@@ -35,7 +35,7 @@ type look struct {
 
 // review returns the pins that hold at config's instant, which has passed.
 func review(found map[string]pin, began time.Time, config Config, t *tally) map[string]pin {
-	r := &reviewer{Reader: newPinningReader(config, t, reviewFetches), found: found, began: began, kept: map[string]pin{}}
+	r := &reviewer{Reader: newPinningReader(config, t, config.plannerFetches()+1), found: found, began: began, kept: map[string]pin{}}
 	defer r.Close()
 	for name, was := range found {
 		if was.entry.IsFile() { // its content is kept only once it has been looked at again

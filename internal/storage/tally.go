@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"sync"
@@ -9,8 +10,14 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// A Planner leaves the last of an item's fetches to the root. Only its review may take that one, to keep a pin.
-const plannerFetches, reviewFetches = 2, 3
+// plannerFetches is how many fetches of an item a Planner may take. It leaves the last to the root, unless
+// that is the only one. Only its review may take one more, to keep a pin.
+func (c Config) plannerFetches() int {
+	if c.MaxFetches == 1 || c.MaxFetches == 2 {
+		return 1
+	}
+	return 2
+}
 
 var errLeftToRoot = errors.New("the launch has no fetch of it left")
 
@@ -67,15 +74,17 @@ func (c *call) tallied(attempt func() error) error {
 }
 
 // tallyRetry is a Planner's leave to try again. What storage may have served is
-// asked for once more, as late as patience allows, so that a short outage is over.
+// asked for once more, as late as patience allows, so that a short outage is over. If that is for the root to do, the wait is the same.
 func (c *call) tallyRetry(mayHaveServed bool) error {
 	if !mayHaveServed {
 		return nil
 	}
-	if err := c.tally.take(c.what, plannerFetches); err != nil {
-		return err
+	most := c.config.plannerFetches()
+	refused := c.tally.take(c.what, most)
+	if refused != nil && most > 1 {
+		return refused
 	}
 	wait := time.Until(c.giveUp)
 	c.giveUp = c.giveUp.Add(c.patience / 5) // for the other steps of that attempt
-	return sleep(c.ctx, wait)
+	return cmp.Or(sleep(c.ctx, wait), refused)
 }

@@ -82,3 +82,22 @@ func TestThePlannerRidesOutOneLostReply(t *testing.T) {
 	assert.Equal(t, "a", string(content))
 	assert.EqualValues(t, 2, q.bytesRead.Load())
 }
+
+func TestThePlannerLeavesTheLastOfTwoFetches(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	s := onQuirks(t, q)
+	s.write("d/small", "a")
+	p := NewPlanner(Config{MaxFetches: 2})
+	t.Cleanup(p.Close)
+	p.reader.patience = time.Second
+	q.lostReads.Store(endless)
+	_, err := p.Open(s.top + "/d/small")
+	require.ErrorIs(t, err, errLeftToRoot)
+	j := s.take(p, "d")
+	assert.EqualValues(t, 1, endless-q.lostReads.Load())
+	assert.Equal(t, 1, j.Spent(item.EntryOf(j.abs("d/small"))))
+
+	q.lostReads.Store(0)
+	j.gives("d/small", "a")
+}
