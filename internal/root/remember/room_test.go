@@ -101,6 +101,25 @@ func TestWhereAQuotaCannotBeSeenAMemoryTakesOnlyASizeThatTheUserChose(t *testing
 	assert.NotEmpty(t, s.segments())
 }
 
+func TestAMemoryThatMayKeepNothingEvictsNoOther(t *testing.T) {
+	t.Parallel()
+	home := mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &blindNode{n} })
+	const size, each = 20 << 20, 15 << 20
+	earlier, later := &site{T: t}, &site{T: t}
+	earlier.rememberIn(home, 0)
+	later.rememberIn(home, 1)
+	earlier.memory.Size, later.memory.Size = size, size
+	s := newStore(earlier.memory, nil)
+	draft, err := s.create()
+	require.NoError(t, err)
+	require.NoError(t, draft.Truncate(each))
+	require.NoError(t, draft.Close())
+	require.NoError(t, s.add(draft.Name()))
+
+	assert.Zero(t, newStore(later.memory, nil).makeRoom(each, 0))
+	assert.EqualValues(t, each, sizeOfAll(t, home))
+}
+
 func TestMemoriesThatAreWrittenAtOnceEndWithinTheirSize(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

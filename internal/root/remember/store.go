@@ -139,10 +139,15 @@ func (s *store) sizes() (own, all int64) {
 	return own, own + all
 }
 
+// spare returns how many more bytes fit the size that memories may take.
+func (s *store) spare() int64 {
+	_, all := s.sizes()
+	return s.Size - s.Size/128 - all // the rest is for manifests and traces
+}
+
 // evict removes other memories, the least recently used first, until want more bytes fit. It returns how many do.
 func (s *store) evict(want int64) int64 {
-	_, all := s.sizes()
-	room := s.Size - s.Size/128 - all // the rest is for manifests and traces
+	room := s.spare()
 	for ; room < want && len(s.others) > 0; s.others = s.others[1:] {
 		if memory.Remove(s.others[0].Path) == nil {
 			room += s.others[0].Size
@@ -154,6 +159,9 @@ func (s *store) evict(want int64) int64 {
 // makeRoom returns how far a draft may grow towards want bytes, of which it has written some.
 // The job's own output comes first, so a memory leaves as much free as it takes.
 func (s *store) makeRoom(want, written int64) int64 {
+	if s.spare() < want && !s.withinQuota(1) && s.hidesQuota { // to evict would gain nothing
+		return written
+	}
 	room := min(want, s.evict(want))
 	own, _ := s.sizes()
 	var disk unix.Statfs_t
