@@ -26,6 +26,8 @@ const (
 	busyFactor = 5
 	// checkupLimit is how long another node's mount has to answer.
 	checkupLimit = stuckAfter / 2
+	// replyLimit is how long any answer may take over the root's link, which its own reads may be filling.
+	replyLimit = 4 * stuckAfter
 	// checkupsAtOnce is how many voters besides the standbys are tried at a time.
 	checkupsAtOnce = 4
 )
@@ -33,14 +35,15 @@ const (
 func (n *node) handOver(heir topology.Node, why string) {
 	slog.Warn("handing the root to another node", "why", why)
 	n.ledger.Transfer(heir)
+	n.askToBeAvoided() // the reads that it has begun go on, and may be filling its link
 }
 
-// checkMount reports whether the storage at point answers the root's checkup.
-func (n *node) checkMount(point string) bool {
+// checkMount reports whether the storage at point answers the root's checkup within limit.
+func (n *node) checkMount(point string, limit time.Duration) bool {
 	select {
 	case outcome := <-n.shared.DoChan(point, func() (any, error) { return nil, n.root().CheckMount(point) }):
 		return outcome.Err == nil
-	case <-time.After(checkupLimit):
+	case <-time.After(limit):
 		return false
 	}
 }
@@ -142,20 +145,21 @@ func (n *node) findHeir(point string, except ...topology.Node) topology.Node {
 
 // firstToPass returns the first of nodes whose mount at point answers.
 func (n *node) firstToPass(nodes []topology.Node, point string) topology.Node {
-	ctx, cancel := context.WithTimeout(n.ctx, checkupLimit)
+	ctx, cancel := context.WithTimeout(n.ctx, replyLimit)
 	defer cancel()
 	passed := make(chan topology.Node, len(nodes))
 	for _, node := range nodes {
 		go func() {
-			if _, outcome := n.call(ctx, node, protocol.OpCheckup, []byte(point)); outcome == call.Done {
-				passed <- node
+			if _, outcome := n.call(ctx, node, protocol.OpCheckup, []byte(point)); outcome != call.Done {
+				node = topology.None
 			}
+			passed <- node
 		}()
 	}
-	select {
-	case heir := <-passed:
-		return heir
-	case <-ctx.Done():
-		return topology.None
+	for range nodes {
+		if heir := <-passed; heir != topology.None {
+			return heir
+		}
 	}
+	return topology.None
 }

@@ -9,11 +9,20 @@ import (
 	"kestrel.example/treecache/internal/topology"
 )
 
+// mount has n's checkups of point join one that passes.
+func (j *testJob) mount(n *testNode, point string) {
+	var checkups sync.WaitGroup
+	j.Cleanup(checkups.Wait)
+	checkups.Go(func() {
+		for j.Context().Err() == nil {
+			_, _, _ = n.shared.Do(point, func() (any, error) { return <-time.After(checkupLimit / 10), nil })
+		}
+	})
+}
+
 func TestAnHeirIsFoundWhenBothStandbysLackTheMount(t *testing.T) {
 	j := startJob(t, 5, 1)
 	point := t.TempDir() // no node has storage there
-	var mounts sync.WaitGroup
-	t.Cleanup(mounts.Wait)
 	var root *testNode
 	var standbys []topology.Node
 	j.eventually("two standbys", func() bool {
@@ -23,12 +32,36 @@ func TestAnHeirIsFoundWhenBothStandbysLackTheMount(t *testing.T) {
 	})
 	for _, n := range j.nodes {
 		if n != root && !slices.Contains(standbys, n.self) {
-			mounts.Go(func() { // its checkups join one that passes
-				for t.Context().Err() == nil {
-					_, _, _ = n.shared.Do(point, func() (any, error) { return <-time.After(checkupLimit / 10), nil })
-				}
-			})
+			j.mount(n, point)
 		}
 	}
 	j.eventually("an heir", func() bool { return j.root().findHeir(point) != topology.None })
+}
+
+func TestAnHeirIsFoundThoughItsWordIsSlowToCome(t *testing.T) {
+	j := startJob(t, 2, 1)
+	point := t.TempDir()
+	for _, n := range j.nodes {
+		j.mount(n, point)
+	}
+	j.eventually("an heir", func() bool {
+		root, deaf := j.root(), make(chan struct{})
+		var delay sync.WaitGroup
+		defer delay.Wait()
+		delay.Go(func() { j.nodes[1-root.self].do(func() { close(deaf); time.Sleep(checkupLimit * 3 / 2) }) })
+		<-deaf
+		return root.findHeir(point) != topology.None
+	})
+}
+
+func TestARootThatHandsOverIsAvoided(t *testing.T) {
+	j := startJob(t, 3, 1)
+	j.eventually("its heir to avoid it", func() (avoids bool) {
+		root := j.root()
+		heir := j.nodes[(root.self+1)%3]
+		root.handOver(heir.self, "its mount hangs")
+		time.Sleep(checkupLimit)
+		heir.do(func() { avoids = heir.core.Health.Shuns(root.self) })
+		return avoids
+	})
 }

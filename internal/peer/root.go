@@ -79,7 +79,7 @@ func (h host) Serve(op link.Op, request []byte, reply call.Reply) {
 		case protocol.OpRemember:
 			outcome = h.serveRemember(request)
 		case protocol.OpCheckup:
-			outcome = call.If(h.checkMount(string(request)))
+			outcome = call.If(h.checkMount(string(request), checkupLimit))
 		}
 		h.do(func() { reply(outcome, body) })
 	}()

@@ -139,8 +139,9 @@ func (n *node) stepBack() {
 	slog.Warn("this node's link is much slower than others, so they will avoid it")
 	if members := n.otherMembers(); n.ledger.Leading() && len(members) > 0 {
 		n.handOver(members[0], "its link is slow")
+	} else {
+		n.askToBeAvoided()
 	}
-	n.askToBeAvoided()
 }
 
 // askToBeAvoided has this node stop being a parent or a keeper for a while.

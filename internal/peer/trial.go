@@ -32,7 +32,7 @@ func (n *node) watchReads() {
 		before := samples
 		samples = map[item.Key]int{}
 		for point, keys := range n.stuckReads() {
-			if !n.checkMount(point) {
+			if !n.checkMount(point, replyLimit) {
 				continue // that is for watchStorage
 			}
 			for _, key := range keys {
@@ -67,14 +67,14 @@ func (n *node) stuckReads() map[string][]item.Key {
 func (n *node) tryAnother(point string, keys []item.Key) bool {
 	var now reign
 	n.do(func() { now = n.reign })
-	if len(keys) == 0 || !n.root().MayTryAnother(n.root().Underway(), time.Since(now.began)) {
+	may := func() bool { return n.root().MayTryAnother(n.root().Underway(), time.Since(now.began)) }
+	if len(keys) == 0 || !may() {
 		return false
 	}
 	heir := n.findHeir(point, now.predecessor)
-	if heir == topology.None || n.root().NoteTrial() != nil {
+	if heir == topology.None || !may() || n.root().NoteTrial() != nil { // a last fetch may have begun meanwhile
 		return false
 	}
 	n.handOver(heir, fmt.Sprintf("it is stuck on %v, which another node may be able to read", keys[0]))
-	n.askToBeAvoided() // the reads that it has begun go on, and may be filling its link
 	return true
 }
