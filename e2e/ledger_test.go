@@ -72,6 +72,26 @@ func TestNoSecondLedgerCountsFromZero(t *testing.T) {
 	assert.Empty(t, marks)
 }
 
+func TestANodeThatTheMajorityNeedsIsRestartedInGoodOrder(t *testing.T) {
+	t.Parallel()
+	storage := mountStandin(t, serveStandin(t, standin.Config{Dir: filesNamed(t, "a", "b")}), "all")
+	plan, file, _ := planOnLoopback(t, 3)
+	treecache(t, plan...).ok(t)
+	nodes := startNodes(t, file, 3)
+	for _, c := range nodes {
+		c.awaitOutput(t, "ready", 1)
+	}
+	stop := func(c *cluster) {
+		require.NoError(t, c.cmd.Process.Signal(syscall.SIGTERM))
+		c.wait(t).ok(t)
+	}
+	stop(nodes[2])
+	assert.Equal(t, "a", cat(t, nodes[1].prefix(0)+storage+"/a").ok(t))
+	stop(nodes[0])
+	startNodes(t, file, 1)[0].awaitOutput(t, "ready", 1)
+	assert.Equal(t, "b", cat(t, nodes[1].prefix(0)+storage+"/b").ok(t))
+}
+
 // A node that reads its job from a pipe has nowhere but its own machine to note its start, and may come back without that.
 func TestANodeThatCannotTellItHasRunDoesNotVote(t *testing.T) {
 	t.Parallel()

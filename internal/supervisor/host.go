@@ -179,6 +179,8 @@ func (h *Host) claim(state string, c Config) (err error) {
 
 // Close ends the nodes, and removes their mounts and files.
 func (h *Host) Close() error {
+	missed := make(chan bool, 1)
+	go func() { missed <- h.isMissed() }()
 	killing := h.restartable && job.InUse(h.state)
 	for _, n := range h.Nodes {
 		underRanks := n.hasRunningRanks()
@@ -203,6 +205,10 @@ func (h *Host) Close() error {
 		releases.Go(func() { problems[i] = h.throttled(func() error { return n.release(inUse) }) })
 	}
 	releases.Wait()
+	keep := inUse || <-missed
+	for _, n := range h.Nodes {
+		n.closeLedger(keep)
+	}
 	return errors.Join(problems...)
 }
 

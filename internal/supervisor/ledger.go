@@ -4,8 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -122,10 +126,49 @@ func removeOld(dir, pattern string, age time.Duration) {
 	}
 }
 
-// closeLedger frees the ledger, unless ranks are still running, for whom the node may come back.
-func (n *Node) closeLedger(inUse bool) {
-	if !inUse {
+// closeLedger frees the ledger, unless the node may come back and need it.
+func (n *Node) closeLedger(keep bool) {
+	if !keep {
 		_ = os.Remove(n.ledgerPath) // it may have none
 	}
 	_ = n.Ledger.Close()
+}
+
+// isMissed reports whether the job's other nodes stay up, and have a majority only with this machine's. They could
+// never admit those again without their ledgers. At a job's end the others go too, and it waits a while to see that.
+func (h *Host) isMissed() bool {
+	// A larger job is not at half of its nodes but on its way out, when all would be calling all.
+	const mostNodes = 64
+	if len(h.Nodes) == 0 || h.Nodes[0].ledgerPath == "" || len(h.Nodes[0].Spec.Nodes) > mostNodes {
+		return false
+	}
+	all := h.Nodes[0].Spec.Nodes
+	others := slices.Clone(all)
+	for _, n := range h.Nodes {
+		others = slices.DeleteFunc(others, func(a job.Address) bool { return a == all[n.Node] })
+	}
+	for until := time.Now().Add(startGrace); ; time.Sleep(startGrace / 30) {
+		if others = listening(others); len(others) == 0 || 2*len(others) > len(all) || 2*(len(others)+len(h.Nodes)) <= len(all) {
+			return false
+		}
+		if time.Now().After(until) {
+			return true
+		}
+	}
+}
+
+// listening returns those of nodes whose ports are open.
+func listening(nodes []job.Address) []job.Address {
+	open := make([]job.Address, len(nodes))
+	var calls sync.WaitGroup
+	for i, a := range nodes {
+		calls.Go(func() {
+			if conn, err := net.DialTimeout("tcp", net.JoinHostPort(a.Host, strconv.Itoa(a.Port)), time.Second); err == nil {
+				open[i] = a
+				_ = conn.Close()
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(open, func(a job.Address) bool { return a.Port == 0 })
 }

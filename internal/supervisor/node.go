@@ -239,7 +239,6 @@ func (n *Node) release(inUse bool) error {
 	_ = n.namespace.Close()                   // likewise
 	_ = n.control.Close()
 	_ = n.alarm.Close()
-	n.closeLedger(inUse)
 	_ = n.listener.Close() // it may be nil
 	inUse = inUse || n.hasRunningRanks()
 	for _, rank := range n.ranks() {
