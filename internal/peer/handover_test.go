@@ -1,10 +1,13 @@
 package peer
 
 import (
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/topology"
 )
@@ -61,6 +64,25 @@ func TestARootThatHandsOverIsAvoided(t *testing.T) {
 		heir := j.nodes[(root.self+1)%3]
 		root.handOver(heir.self, "its mount hangs")
 		time.Sleep(checkupLimit)
+		heir.do(func() { avoids = heir.core.Health.Shuns(root.self) })
+		return avoids
+	})
+}
+
+func TestAFormerRootWhoseReadsGoOnIsAvoided(t *testing.T) {
+	j := planJob(t, 3, 1)
+	j.spec.StorageOps = 20
+	root := j.start().root()
+	dir, err := root.front.Entry(t.Context(), filepath.Dir(j.file))
+	require.NoError(t, err)
+	var reads sync.WaitGroup
+	t.Cleanup(reads.Wait)
+	for range 120 * j.spec.StorageOps {
+		reads.Go(func() { _ = root.root().Probe(t.Context(), filepath.Dir(j.file), dir) })
+	}
+	heir := j.nodes[(root.self+1)%3]
+	j.eventually("another root to avoid it", func() (avoids bool) {
+		root.ledger.Transfer(heir.self)
 		heir.do(func() { avoids = heir.core.Health.Shuns(root.self) })
 		return avoids
 	})

@@ -205,7 +205,9 @@ func (n *node) followLeader() <-chan struct{} {
 	lead := route.Lead{Root: view.Leader, Leading: n.ledger.Leading(), Members: view.Members}
 	n.do(func() {
 		n.core.Follow(lead)
-		n.reign.follow(view.Leader)
+		if n.reign.follow(view.Leader) && n.reign.predecessor == n.self {
+			time.AfterFunc(replyLimit, n.avoidIfStillReading)
+		}
 		if view.Term > n.announced { // no round of the ledger reaches a peer that cannot be dialled
 			n.announced = view.Term
 			for from, l := range n.accepted {

@@ -16,9 +16,17 @@ type reign struct {
 	began             time.Time
 }
 
-func (r *reign) follow(root topology.Node) {
-	if root != topology.None && root != r.root {
+func (r *reign) follow(root topology.Node) (isNew bool) {
+	if isNew = root != topology.None && root != r.root; isNew {
 		*r = reign{root, r.root, time.Now()}
+	}
+	return isNew
+}
+
+// avoidIfStillReading is for a former root. Reads that fill its link can have it voted out before it hands over.
+func (n *node) avoidIfStillReading() {
+	if n.ctx.Err() == nil && !n.ledger.Leading() && len(n.root().Underway()) > 0 {
+		n.askToBeAvoided()
 	}
 }
 
