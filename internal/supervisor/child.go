@@ -245,6 +245,7 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 	_ = os.WriteFile("/proc/self/comm", []byte("treecache"), 0) // or top shows "exe"
 	proc.IgnoreRanksSignals(o.IgnoreTerm)
 	startLog(o.Node)
+	liftThreadLimit()
 	in := Inheritance{
 		Local: job.Local{
 			Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Incarnation: o.Incarnation,

@@ -55,6 +55,15 @@ func (l Load) Check() error {
 	return nil
 }
 
+// liftThreadLimit raises this process's soft limit on threads to its hard one, so that ranks which reach
+// the soft one leave it some. It is only for a process that starts no rank, which would inherit that.
+func liftThreadLimit() {
+	var l unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NPROC, &l) // neither call can fail
+	l.Cur = l.Max
+	_ = unix.Setrlimit(unix.RLIMIT_NPROC, &l)
+}
+
 func limit(resource int) int {
 	var l unix.Rlimit
 	_ = unix.Getrlimit(resource, &l) // never fails
