@@ -29,6 +29,11 @@ func TestOutputInACrowdedWorkingDirectoryDoesNoHarm(t *testing.T) {
 		$0 local -q --nodes 1 -- sh -ec 'touch output; ls $0 | wc -l; test -e $0/absent || echo missing' {treecache}$PWD`))
 }
 
+func TestOutputInAWorkingDirectoryWithMoreNamesThanTheLaunchKeepsDoesNoHarm(t *testing.T) {
+	assert.Equal(t, "125000\nmissing\n", withNames(t, "tmpfs", 125000,
+		`$0 local -q --nodes 1 --path . -- sh -ec 'touch output; ls $0 | wc -l; test -e $0/absent || echo missing' {treecache}$PWD`))
+}
+
 func TestADirectoryWhoseSizeHidesHowHugeItIsGoesByName(t *testing.T) {
 	const names = storage.ManyNames + 1000
 	assert.Equal(t, fmt.Sprintln(names), withNames(t, "ramfs", names, `cd ..; ls -U d >direct

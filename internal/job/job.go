@@ -32,7 +32,7 @@ type Spec struct {
 	// Stripes is the most trees to spread items over.
 	Stripes int
 
-	// Pins are absolute paths whose ancestors and names are read when the job is planned.
+	// Pins are absolute paths whose ancestors and names are read when the job is planned. The first is the working directory.
 	Pins []string
 	// Paths are the pins that the user said that ranks will read.
 	Paths []string

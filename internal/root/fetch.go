@@ -139,6 +139,9 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	}
 
 	r.count(f, answer)
+	if answer.Errno == syscall.ESTALE && r.isRuledOut(f) {
+		answer = item.ErrMissing.Answer()
+	}
 	if answer, err = r.sameAsFirst(f, answer); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 
 	"kestrel.example/treecache/internal/item"
@@ -51,6 +52,37 @@ func (r *Root) published(dir string) (pages []item.Page) {
 		page.Last = page.Last || err != nil
 		pages = append(pages, page)
 	}
+}
+
+// isRuledOut reports whether f is for a name that the published listing of its huge directory lacks. Lookups
+// do not wait for such a listing, but it settles those that a change of the directory has left unproved.
+func (r *Root) isRuledOut(f *fetch) bool {
+	if f.basePath == f.key.Path || !storage.IsHuge(f.base) {
+		return false
+	}
+	unlock, err := r.lock(r.ctx, note("names")) // so that only one is decoded at a time
+	if err != nil {
+		return false
+	}
+	defer unlock()
+	if r.huge.dir != f.basePath {
+		names, err := item.ReadListing(f.basePath, func(key item.Key) (item.Answer, error) {
+			if value, ok := r.Ledger.Get(r.id(key)); ok {
+				return decodePublished(value)
+			}
+			return item.Answer{}, ErrUnwanted
+		})
+		if err != nil {
+			return false
+		}
+		r.huge = hugeListing{f.basePath, names}
+	}
+	return r.huge.names.RulesOut(path.Base(f.key.Path))
+}
+
+type hugeListing struct {
+	dir   string
+	names item.Listing
 }
 
 // bookmarkOf is the note of how far the published pages of dir reach.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/plan/imports"
 )
 
@@ -30,11 +31,20 @@ func (r *Root) fetchPins() {
 	_ = r.within(r.ctx, pinLimit, func() error {
 		return r.forEach(len(r.Spec.Pins), len(r.Spec.Pins), func(i int) error {
 			if !r.Storage.Lacks(r.Spec.Pins[i]) {
-				_, _ = r.items(item.Demand).realPath(r.ctx, r.Spec.Pins[i])
+				if p, err := r.items(item.Demand).realPath(r.ctx, r.Spec.Pins[i]); err == nil && r.isCrowdedWorkdir(r.Spec.Pins[i], p) {
+					_, _ = r.items(item.Demand).Listing(r.ctx, p)
+				}
 			}
 			return nil // as with all failures here, whoever needs the item will hear of it
 		})
 	})
+}
+
+// isCrowdedWorkdir reports whether a pin is the working directory, ranks are served that, and the
+// planner has read its names and could not keep them. The ledger can, if they are read before ranks write there.
+func (r *Root) isCrowdedWorkdir(name, resolved string) bool {
+	return name == r.Spec.Pins[0] && r.Storage.Spent(item.ListingOf(resolved, 0)) == 1 &&
+		job.WithinAny(name, slices.Concat(r.Spec.Software, r.Spec.Paths))
 }
 
 // listHints lists, with spare operations, the directories that the job's output is likely to change.

@@ -135,6 +135,8 @@ type Root struct {
 	locks   locks
 	record  record
 	readers *slidingWindow
+	// huge is the last that isRuledOut has decoded, under its lock.
+	huge hugeListing
 	// assembling holds the keys of the chunks that are being made from their pieces.
 	assembling sync.Map
 
