@@ -45,6 +45,7 @@ func Scenarios() map[string]Job {
 		"reboot-members": rebootedMembers(),
 		"reboot-one":     rebootedOne(),
 		"tiny-caches":    tinyCaches(),
+		"tiny-threads":   threaded(tinyCaches()),
 		"forget-most":    held("forget-most", rig.Tmpfs),
 		"moving-cut":     movingCut(),
 		"struck-shards":  struckShards(),
@@ -135,6 +136,12 @@ func tinyCaches() Job {
 	j.Rank.Threads, j.Rank.Rest = 32, 10*time.Millisecond
 	// A page fault that waits can hold its process's mmap lock, and other threads would count that wait as theirs.
 	j.Rank.Parts = j.Rank.Threads
+	return j
+}
+
+// threaded has each node's readers be threads of one process, which share its mmap lock.
+func threaded(j Job) Job {
+	j.Rank.Parts = 0
 	return j
 }
 
