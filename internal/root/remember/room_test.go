@@ -79,6 +79,37 @@ func TestAMemoryLeavesHalfOfAQuotaThatStatfsDoesNotShow(t *testing.T) {
 	assert.NotEmpty(t, s.segments(), "what fits is still remembered")
 }
 
+// A smallDisk always has smallDiskFree bytes free, and notes the most that it is asked to set aside.
+type smallDisk struct {
+	*fs.LoopbackNode
+	asked *atomic.Uint64
+}
+
+const smallDiskFree = 40 << 20
+
+func (n smallDisk) WrapChild(_ context.Context, child fs.InodeEmbedder) fs.InodeEmbedder {
+	return &smallDisk{child.(*fs.LoopbackNode), n.asked}
+}
+
+func (smallDisk) Statfs(_ context.Context, out *fuse.StatfsOut) syscall.Errno {
+	*out = fuse.StatfsOut{Bsize: 4096, Blocks: smallDiskFree / 4096, Bavail: smallDiskFree / 4096}
+	return 0
+}
+
+func (n smallDisk) Allocate(_ context.Context, _ fs.FileHandle, _, size uint64, _ uint32) syscall.Errno {
+	n.asked.Store(max(n.asked.Load(), size))
+	return 0
+}
+
+func TestTheProbeForAQuotaLeavesHalfOfTheFreeSpace(t *testing.T) {
+	t.Parallel()
+	s, asked := &site{T: t}, new(atomic.Uint64)
+	s.rememberIn(mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &smallDisk{n, asked} }), 0)
+	s.memory.Size = memory.DefaultSize
+	assert.Positive(t, newStore(s.memory, nil).makeRoom(smallDiskFree, 0))
+	assert.EqualValues(t, smallDiskFree/2, asked.Load())
+}
+
 // A blindNode cannot be asked for room, as NFS 3 cannot.
 type blindNode struct{ *fs.LoopbackNode }
 

@@ -166,7 +166,8 @@ func (s *store) makeRoom(want, written int64) int64 {
 	own, _ := s.sizes()
 	var disk unix.Statfs_t
 	if unix.Statfs(s.Dir, &disk) == nil && disk.Blocks > 0 {
-		room = min(room, (int64(disk.Bavail)*disk.Bsize+written-own)/2)
+		// The probe below takes what it asks for, if only for an instant, so it may ask for half of what is free.
+		room = min(room, (int64(disk.Bavail)*disk.Bsize/2+written-own)/2)
 	}
 	if room > written && !s.withinQuota(own+2*room-written) {
 		return written
