@@ -9,7 +9,7 @@ Case: `launch-lost-replies`. Section: 10. Status: fixed.
 **Cause.** The planner reads before there is a ledger, and retried for 5 s. The root learned only whether it had spent one fetch or none.
 
 **Fix.** The planner counts each request that storage has or may have served (`storage/tally.go`), and the root subtracts those of what is not pinned. After a lost reply it asks once more, 5 s later, which leaves the root one fetch. Only the review of a pin may take a third.
-One lost reply now delays a launch by 5 s. The planner does not heed a `--max-fetches` below 3.
+One lost reply now delays a launch by 5 s. A lower `--max-fetches` [lowers those limits](planner-ignores-max-fetches.md).
 
 **Test.** `TestThePlannerCountsLostRepliesAndLeavesTheLastFetch`, `TestThePlannerCountsLostPagesOfNames` and `TestEveryFetchOfThePlannerCounts`, seen to fail. The case now lists twice.
 

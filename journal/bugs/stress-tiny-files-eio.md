@@ -7,6 +7,8 @@ Case: `stress-tiny-files-eio`. Section: 9. Status: open.
 
 **Cause.** The index has an eighth of the cache's memory, and at most 2^21 rows. Keepers count only bytes, so live items are overwritten when rows run out.
 
-**Fix.** None. The error now also names `--cache-memory`, which does add rows. A fix needs an index that grows or spills to disk, since a larger share only moves the limit. That was not tried.
+**Fix.** None. The error now also names `--cache-memory`, which does add rows. A fix needs an index that grows or spills to disk, which was not built.
+
+**Tried and wrong.** With half of the memory for the index, and so four times the rows, the case gave `EIO` in the third epoch. That leaves only half of the memory for items, and could at best move the limit.
 
 From reading the code, not measured: the rows also bound the keeper's heap, which has a record for each kept copy (`keep/room.go`) that is larger than its row. So an index that grows with `--cache-size` alone could exceed a job's memory limit, and those records would have to spill too. Above 640 MiB, `--cache-memory` adds no more rows.
