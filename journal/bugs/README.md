@@ -68,6 +68,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`operator4-prune-deletes-linked-version`](operator4-prune-deletes-linked-version.md) | `prune` deleted a version that a link led to by way of another |
 | fixed | [`operator4-save-forgets-linked-backup`](operator4-save-forgets-linked-backup.md) | After FILE was linked to a backup, a save locked the group out, and took a purged tree |
 | fixed | [`operator4-prune-after-link-moved-back`](operator4-prune-after-link-moved-back.md) | After `mv FILE.orig FILE`, `prune` removed a version that was current a moment ago |
+| fixed | [`operator4-memory-probe-fills-disk`](operator4-memory-probe-fills-disk.md) | A memory's probe took all free space for an instant, and the job's output got `ENOSPC` |
 
 ## 3. The root's proof lets wrong answers through
 
@@ -278,7 +279,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`operator2-replay-spends-fetches`](operator2-replay-spends-fetches.md) | A job that worked in its first launch got `EIO` in its second |
 | fixed | [`operator2-second-launch-wedges`](operator2-second-launch-wedges.md) | A root whose cache was full of small files could deadlock, and ranks got `EIO` with no fault |
 | fixed | [`steps3-listed-input-outgrows-node-memory`](steps3-listed-input-outgrows-node-memory.md) | Large directories that a command names swelled the job, and every process of every node |
-| open | [`watch3-crowded-workdir-again`](watch3-crowded-workdir-again.md) | Output in a working directory of over some 60,000 names still kills ranks that import from it |
+| fixed | [`watch3-crowded-workdir-again`](watch3-crowded-workdir-again.md) | Output in a working directory of over some 60,000 names still kills ranks that import from it |
 | fixed | [`watch3-idle-array-floods-storage`](watch3-idle-array-floods-storage.md) | Each idle job with a tree in place asked storage ten times a second |
 | open | [`operator4-snapshot-of-moved-tree`](operator4-snapshot-of-moved-tree.md) | No job can use a snapshot once a symlink stands in the way to its tree |
 
@@ -292,7 +293,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`leads-root-fails-some-files`](leads-root-fails-some-files.md) | A root whose client fails one file keeps the lead |
 | fixed | [`leads-hung-storage-blocks-other`](leads-hung-storage-blocks-other.md) | One hung file system gives EIO for files on another, which is well |
 | fixed | [`leads-bad-directory-refuses-job`](leads-bad-directory-refuses-job.md) | One directory that gives EIO in `--path` input refuses a large job that never reads it |
-| open | [`recovery-slow-root-link`](recovery-slow-root-link.md) | A slow link on the root gives healthy nodes `EIO`: in a job of 3 the root seldom steps back |
+| fixed | [`recovery-slow-root-link`](recovery-slow-root-link.md) | A slow link on the root gives healthy nodes `EIO`: in a job of 3 the root seldom steps back |
 | fixed | [`recovery-slow-keeper`](recovery-slow-keeper.md) | One keeper with a slow link gives other nodes `EIO` in the second epoch |
 | fixed | [`recovery-one-dead-link`](recovery-one-dead-link.md) | One dead link between the head of a stripe and the root gives that node `EIO` |
 | fixed | [`core2-short-copies-never-mended`](core2-short-copies-never-mended.md) | Items that missed their second copy while links were uneven never got it |
@@ -320,7 +321,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`operator2-stalled-memory-blocks-root`](operator2-stalled-memory-blocks-root.md) | A stalled home stopped the root from fetching any software, once one node had ended |
 | fixed | [`operator2-trace-walks-excluded`](operator2-trace-walks-excluded.md) | Following a trace, every node asked storage about a directory that had since been excluded |
 | fixed | [`populate-hangs`](populate-hangs.md) | `mmap` with `MAP_POPULATE` never returns if its file cannot be read |
-| open | [`core3-clean-restart-beside-dead-node`](core3-clean-restart-beside-dead-node.md) | With one node of three lost, a clean restart of a second stops fetching for good |
+| fixed | [`core3-clean-restart-beside-dead-node`](core3-clean-restart-beside-dead-node.md) | With one node of three lost, a clean restart of a second stops fetching for good |
 | fixed | [`core3-outage-loses-mount-point`](core3-outage-loses-mount-point.md) | An outage across the first use of a mount lost that whole file system to the job |
 | fixed | [`core3-ready-unadmitted-below-dead-relay`](core3-ready-unadmitted-below-dead-relay.md) | A rebooted node below a dead relay said `ready` with no vote |
 | fixed | [`launch-lost-replies`](launch-lost-replies.md) | The launch asks storage again without limit when its replies are lost |
@@ -331,6 +332,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`watch3-short-outage-at-launch-kills-directory`](watch3-short-outage-at-launch-kills-directory.md) | Seven seconds of errors at the launch spent all the fetches of a directory |
 | fixed | [`second3-dead-submount-refuses-job`](second3-dead-submount-refuses-job.md) | A dead mount within `--path` input refused a large job that never reads it |
 | fixed | [`second3-one-item-blocks-handover`](second3-one-item-blocks-handover.md) | One item on its second fetch kept a root whose reads fail in the lead |
+| fixed | [`last-fetch-holds-its-turn`](last-fetch-holds-its-turn.md) | Last fetches that were put off held up all other fetches, or waited past the deadline |
+| fixed | [`failed-pages-exhaust-listing`](failed-pages-exhaust-listing.md) | Three short failures during a long listing lost it for the rest of the job |
+| fixed | [`planner-ignores-max-fetches`](planner-ignores-max-fetches.md) | The launch took two fetches of an item, and its review a third, under `--max-fetches 2` |
 
 ## 11. Smaller broken promises
 
@@ -348,6 +352,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`killed-run-leaves-news`](killed-run-leaves-news.md) | A killed `run` left a directory of news that nobody would ask for |
 | fixed | [`plan-takes-tiny-cache`](plan-takes-tiny-cache.md) | `plan --cache-memory 1MiB` wrote a job that nodes refuse |
 | fixed | [`save-reads-endless-order`](save-reads-endless-order.md) | `snapshot save --order /dev/zero` read without bound |
+| fixed | [`memory-evicts-for-nothing`](memory-evicts-for-nothing.md) | A launch that could remember nothing evicted other memories first |
 
 ## 12. Limits that the documents admit
 
