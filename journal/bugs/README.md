@@ -335,6 +335,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`last-fetch-holds-its-turn`](last-fetch-holds-its-turn.md) | Last fetches that were put off held up all other fetches, or waited past the deadline |
 | fixed | [`failed-pages-exhaust-listing`](failed-pages-exhaust-listing.md) | Three short failures during a long listing lost it for the rest of the job |
 | fixed | [`planner-ignores-max-fetches`](planner-ignores-max-fetches.md) | The launch took two fetches of an item, and its review a third, under `--max-fetches 2` |
+| open | [`threads-share-mmap-lock`](threads-share-mmap-lock.md) | A read through `mmap` can pass 30 s in a program with many threads |
 
 ## 11. Smaller broken promises
 
