@@ -62,15 +62,27 @@ func TestStorageThatGivesEmptyFilesBlocksIsWaitedForOnlyOnce(t *testing.T) {
 	assert.LessOrEqual(t, looksAt("d/second"), int64(7))
 }
 
-// truncating is storage whose files are an hour old, and are stamped only once a seek has waited for their writer.
+// truncating is storage whose files are an hour old, and are stamped only once a call has waited for their writer.
 type truncating struct {
 	fuse.RawFileSystem
+	waitsIn          string
 	writing, stamped atomic.Bool
 }
 
 func (f *truncating) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	f.stamped.Store(f.writing.Load())
+	f.did("seek")
 	return f.RawFileSystem.Lseek(cancel, in, out)
+}
+
+func (f *truncating) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	f.did("read")
+	return f.RawFileSystem.Read(cancel, in, buf)
+}
+
+func (f *truncating) did(call string) {
+	if call == f.waitsIn {
+		f.stamped.Store(f.writing.Load())
+	}
 }
 
 func (f *truncating) stamp(a *fuse.Attr) {
@@ -86,11 +98,16 @@ func (f *truncating) stamp(a *fuse.Attr) {
 // A sparse file shows no blocks all through its truncation, and any other for a moment.
 func TestEmptyFileWithNoBlocksIsServedOnlyOnceItsWriterHasLetGo(t *testing.T) {
 	t.Parallel()
+	t.Run("ext4", func(t *testing.T) { waitsForTheWriter(t, "seek") })
+	t.Run("XFS by NFS", func(t *testing.T) { waitsForTheWriter(t, "read") })
+}
+
+func waitsForTheWriter(t *testing.T, waitsIn string) {
 	s := site{TB: t, disk: t.TempDir(), top: t.TempDir()}
 	root, err := fs.NewLoopbackRoot(s.disk)
 	require.NoError(t, err)
-	disk := &truncating{RawFileSystem: fs.NewNodeFS(root, &fs.Options{})}
-	q := &quirks{hooks: hooks{attributes: disk.stamp}}
+	disk := &truncating{RawFileSystem: fs.NewNodeFS(root, &fs.Options{}), waitsIn: waitsIn}
+	q := &quirks{longestRead: 4096, hooks: hooks{attributes: disk.stamp}}
 	server, err := fuse.NewServer(quirkyFS{disk, q, s.disk}, s.top, &fuse.MountOptions{DirectMount: true, DisableReadDirPlus: true})
 	require.NoError(t, err)
 	go server.Serve()
@@ -100,6 +117,9 @@ func TestEmptyFileWithNoBlocksIsServedOnlyOnceItsWriterHasLetGo(t *testing.T) {
 	s.write("d/empty", "", "d/overwritten", "")
 	j := s.start()
 	j.list("d")
+	table, err := j.mounts.current()
+	require.NoError(t, err)
+	table.covering(s.top).listsAttributes = waitsIn == "read"
 	j.gives("d/empty", "")
 	disk.writing.Store(true)
 	j.refuses("d/overwritten", unix.ESTALE)

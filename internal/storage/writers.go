@@ -39,6 +39,9 @@ func (c *call) awaitWriters(h *handle) error {
 		return nil // whoever reads it will find out
 	}
 	_, _ = unix.Seek(fd, 0, unix.SEEK_DATA) // takes the lock that writers hold
+	if h.seen.Size == 0 && h.mount.listsAttributes {
+		_, _ = unix.Pread(fd, aligned(pageSize), 0) // and this does where an NFS server's disk is XFS
+	}
 	if h.mount.class == local {
 		// A file's owner gets a read lease unless it is open for writing.
 		_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK)

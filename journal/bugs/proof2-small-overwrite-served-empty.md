@@ -15,16 +15,17 @@ with the same count 100 ms each.
 It stays open: with the longer rest, 7 of 8,227 files were served empty. The two that were looked into had lost their last block and were not yet stamped. Every attribute of such a file is
 that of an old empty one, so only a wait at each empty file, such as every `__init__.py`, could tell them apart.
 
-So the root now waits for the inode's lock, by `lseek`, at every empty file. That mends it wherever storage passes the call on, and costs an `open` and an `lseek` for each.
+So the root now waits for the inode's lock, at every empty file: by `lseek`, which takes it on ext4, and on NFS also by a read, which takes it on XFS. That costs an `open` and those calls for each.
 A sparse file, which has no blocks all through its truncation, shows the bug every time. These files were over a minute old:
 
-| storage, over ext4 | served empty before | after |
+| storage | served empty before | after |
 |---|---|---|
-| NFS 4.2 | 3 of 3 | 0 of 3 |
-| a FUSE mirror that passes `lseek` on | 61 of 62 | 0 of 48 |
-| NFS 3, which has no such call | 3 of 3 | 3 of 3 |
+| NFS 4.2 from ext4 | 3 of 3 | 0 of 3 |
+| NFS 3 and 4.2 from XFS ("before" had the `lseek` already) | 6 of 6 | 0 of 6 |
+| a FUSE mirror of ext4 that passes `lseek` on | 61 of 62 | 0 of 48 |
+| NFS 3, which has no `lseek`, from ext4 (tried before the read was added) | 3 of 3 | 3 of 3 |
 
-It is open on NFS before 4.2, and on FUSE servers such as the case's bindfs.
+It is open on the last, and on FUSE servers such as the case's bindfs. Other disks were not tried.
 
 **Test.** `TestSmallFileThatIsBeingTruncatedGetsMoreThanTwoLooks`, `TestFileWhoseWriterStallsInItsTruncationIsNotServedEmpty` and
 `TestEmptyFileWithNoBlocksIsServedOnlyOnceItsWriterHasLetGo`, each seen to fail without its fix.
