@@ -23,7 +23,7 @@ A sparse file, which has no blocks all through its truncation, shows the bug eve
 | NFS 4.2 from ext4 | 3 of 3 | 0 of 3 |
 | NFS 3 and 4.2 from XFS ("before" had the `lseek` already) | 6 of 6 | 0 of 6 |
 | a FUSE mirror of ext4 that passes `lseek` on | 61 of 62 | 0 of 48 |
-| NFS 3, which has no `lseek`, from ext4 (tried before the read was added) | 3 of 3 | 3 of 3 |
+| NFS 3, which has no `lseek`, from ext4 | 3 of 3 | 3 of 3 |
 
 It is open on the last, and on FUSE servers such as the case's bindfs. Other disks were not tried.
 
