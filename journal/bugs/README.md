@@ -175,6 +175,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`launch3-rank-submits-prefix`](launch3-rank-submits-prefix.md) | A job that a rank submits inherits paths under the prefix, unless there is `--software` |
 | open | [`sbatch-by-path-passes-prefix`](sbatch-by-path-passes-prefix.md) | A job that is submitted past the shims, as by `/usr/bin/sbatch`, inherits paths under the prefix |
 | fixed | [`launch3-salloc-mark-stops-launcher`](launch3-salloc-mark-stops-launcher.md) | Under `salloc`, `{treecache}` in `PATH` stops a launcher behind `timeout` whose line has a program before the mark |
+| open | [`clients4-ssh-run-starts-second-cache`](clients4-ssh-run-starts-second-cache.md) | After `start`, `ssh NODE treecache run` starts a second cache, which has a later snapshot |
+| fixed | [`clients4-tcsh-strips-mark`](clients4-tcsh-strips-mark.md) | In a csh script, `{treecache}/path` lost its braces, and ranks found no input |
 
 ## 7. The launcher changes the command
 
@@ -209,6 +211,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`steps3-program-before-mark-runs-other-code`](steps3-program-before-mark-runs-other-code.md) | Under `salloc`, a program before `{treecache-exec}` had a literal `{treecache}` in its search paths |
 | fixed | [`clients4-argument-taken-for-script`](clients4-argument-taken-for-script.md) | With `--software`, a program's argument was taken for its script, and gained the prefix |
 | open | [`clients4-script-loses-its-name`](clients4-script-loses-its-name.md) | A cached script runs under the name `python`, so `pkill NAME` misses it |
+| fixed | [`clients4-relative-pythonpath-runs-other-code`](clients4-relative-pythonpath-runs-other-code.md) | With `--software .`, a relative `PYTHONPATH` stayed in the first directory, and Python ran other code |
 
 ## 8. Guessing, and errors that programs swallow
 

@@ -139,10 +139,15 @@ func (f *finder) Head(file string) string {
 	return job.Head(content)
 }
 
-// paths returns the entries of some search paths. `env NAME=value` in the command sets those too.
+// entries splits a search path. `env NAME=value` in the command sets it too.
+func (f *finder) entries(variable string) []string {
+	return filepath.SplitList(job.Getenv(slices.Concat(f.Environ, f.Command[:f.program.At]), variable))
+}
+
+// paths returns the directories that some search paths lead to at the start.
 func (f *finder) paths(variables ...string) (paths []string) {
 	for _, name := range variables {
-		for _, p := range filepath.SplitList(job.Getenv(slices.Concat(f.Environ, f.Command[:f.program.At]), name)) {
+		for _, p := range f.entries(name) {
 			if filepath.IsAbs(p) || name == "PYTHONPATH" && p != "" {
 				paths = append(paths, job.Absolute(f.WorkDir, p))
 			}

@@ -109,6 +109,13 @@ func TestWithoutNamespacesAMountPointGoesByThePrefixUnlessItsBinariesNameIt(t *t
 	}
 }
 
+func TestARelativeEntryOfPYTHONPATHIsLeftOnStorage(t *testing.T) {
+	c := layout{files: conda + project, environ: active + "PYTHONPATH=pkg", command: "python", named: "@/work"}
+	top := c.install(t)
+	_, found := c.find(t, top)
+	assert.Equal(t, []string{"work/pkg"}, below(top, dirsOf(found.Left)))
+}
+
 func TestAStepLearnsOfPackagesThatWereInstalledSinceTheStart(t *testing.T) {
 	c := layout{files: venv + site + "old.py", environ: "PATH=@/v/bin", steps: true}
 	top := c.install(t)

@@ -54,6 +54,11 @@ func (f *finder) noteWhatIsLeft() {
 			}
 		}
 	}
+	for _, entry := range f.entries("PYTHONPATH") {
+		if dir := job.Absolute(f.WorkDir, entry); entry != "" && !filepath.IsAbs(entry) && !f.WorkDirCached && m.Relocates(dir, p) {
+			f.leave(dir, "PYTHONPATH names it by a relative path; write it in full")
+		}
+	}
 	// Python looks for the module of -m in the working directory, which stays real.
 	if top, _, _ := strings.Cut(p.Module, "."); top != "" && !f.WorkDirCached && f.serves(f.WorkDir) {
 		f.ImportsWorkDir = has(f.WorkDir, top+".py", top+"/__init__.py")

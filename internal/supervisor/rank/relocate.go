@@ -126,7 +126,7 @@ func (m *relocator) command(words []string) []string {
 	}
 	words = slices.Clone(words)
 	for i, word := range words {
-		if i < p.At { // as in `env PYTHONPATH=src python`
+		if i < p.At { // as in `env PYTHONPATH=/src python`
 			words[i] = m.setting(word)
 		} else if i > p.At {
 			words[i] = m.saved(word)
@@ -201,10 +201,10 @@ func (m *relocator) setting(setting string) string {
 	}
 	var dirs []string
 	for _, dir := range m.plainDirs(value) {
-		// Python alone makes a relative entry absolute.
-		full := job.Locate(m.workDir, dir, m.Readlink)
-		if (filepath.IsAbs(dir) || name == "PYTHONPATH" && dir != "") && m.Relocates(full, m.program) {
-			dir = m.prefix + full
+		if filepath.IsAbs(dir) { // a relative entry follows each process's own directory
+			if full := job.Locate(m.workDir, dir, m.Readlink); m.Relocates(full, m.program) {
+				dir = m.prefix + full
+			}
 		}
 		dirs = append(dirs, dir)
 	}

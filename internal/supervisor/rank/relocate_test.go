@@ -75,7 +75,7 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 
 		{named, modules + " LD_LIBRARY_PATH=/x::@/tool/lib:@/tool/out ROOT=@/tool", "solver @/tool/c",
 			"PATH=R:%@/tool/bin:/usr/bin LD_LIBRARY_PATH=/x::%@/tool/lib:@/tool/out ROOT=@/tool %@/tool/bin/solver @/tool/c"},
-		{named, modules + " PYTHONPATH=src", "./wrapper", "PATH=R:@/tool/bin:/usr/bin PYTHONPATH=%@/work/src %@/work/wrapper"},
+		{named, modules + " PYTHONPATH=@/work/src:src", "./wrapper", "PATH=R:@/tool/bin:/usr/bin PYTHONPATH=%@/work/src:src %@/work/wrapper"},
 		{named, "PATH=%@/tool/bin:/usr/bin", "sh -c solver", "PATH=R:@/tool/bin:/usr/bin sh -c solver"},
 		{named, "CONF=", "../env/bin/python -X dev train.py @/work/out train.py", "CONF= %@/env/bin/python -X dev %@/work/train.py @/work/out train.py"},
 		{named, "CONF=", "../env/bin/python -c pass train.py", "CONF= %@/env/bin/python -c pass train.py"},

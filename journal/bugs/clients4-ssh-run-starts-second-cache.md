@@ -1,0 +1,11 @@
+# After `start`, `ssh NODE treecache run` starts a second cache, which has a later snapshot
+
+Case: `clients4-ssh-run-starts-second-cache`. Section: 6. Status: open.
+
+**Found by** an independent tester (a model) of the clients and launchers.
+
+**How it showed.** One step read a file's old bytes, and the step that came by `ssh` its new ones. Both exited 0.
+
+**Cause.** A step finds its job's cache by a variable, and `ssh` passes on neither that nor the job's number.
+
+**Fix.** None was built. Such a step looks just like a job of its own by the same user. To join whatever cache is on the machine would bring back [`clients-exec-joins-earlier-job`](clients-exec-joins-earlier-job.md), and to refuse would stop two jobs from sharing one.
