@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -48,7 +49,7 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 		return version, info.Dir, err
 	})
 	if err == nil {
-		err = checkServed(spec, mounts)
+		err = cmp.Or(checkServed(spec, mounts), checkMarks(command))
 	}
 	if err != nil {
 		return nil, err
@@ -91,6 +92,19 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	}
 	f.announce(spec, mounts, notify)
 	return spec, nil
+}
+
+// checkMarks refuses a path whose mark has lost its braces, as it does in csh. Ranks would find nothing there.
+func checkMarks(command []string) error {
+	bare := strings.Trim(job.PrefixMark, "{}")
+	exists := func(path string) bool { _, err := os.Lstat(path); return err == nil }
+	for _, word := range command {
+		path, marked := strings.CutPrefix(word[strings.Index(word, "=")+1:], bare+"/")
+		if marked && strings.Contains(strings.Trim(path, "/"), "/") && !exists(bare) && exists("/"+path) {
+			return fmt.Errorf("%q leads nowhere; if your shell has dropped its braces, as csh does, write '%s'%s", word, job.PrefixMark, shellescape.Quote("/"+path))
+		}
+	}
+	return nil
 }
 
 // warnOfUnmarkedInput catches the commonest slip: input that --path names, but that
