@@ -15,11 +15,17 @@ const maxLinks = 40
 
 // Resolve returns the node at an absolute path, following symlinks.
 func Resolve(ctx context.Context, root Node, path string) (Node, error) {
-	steps, _, err := walk(ctx, root, path)
+	node, _, err := Approach(ctx, root, path)
 	if err != nil {
 		return nil, err
 	}
-	return steps[len(steps)-1].node, nil
+	return node, nil
+}
+
+// Approach is Resolve and RealPath, but with an error it returns the last node that it reached.
+func Approach(ctx context.Context, root Node, path string) (_ Node, at string, _ error) {
+	steps, _, err := walk(ctx, root, path)
+	return steps[len(steps)-1].node, pathOf(steps), err
 }
 
 // RealPath returns the path, free of symlinks, of what an absolute path names.
@@ -31,11 +37,18 @@ func RealPath(ctx context.Context, root Node, p string) (string, error) {
 // Climb is RealPath, and also reports whether the way there tries to go up from the top.
 func Climb(ctx context.Context, root Node, p string) (resolved string, pastTop bool, _ error) {
 	steps, pastTop, err := walk(ctx, root, p)
-	resolved = "/"
-	for _, s := range steps {
-		resolved = path.Join(resolved, s.name)
+	if err != nil {
+		return "/", false, err
 	}
-	return resolved, pastTop, err
+	return pathOf(steps), pastTop, nil
+}
+
+func pathOf(steps []step) string {
+	p := "/"
+	for _, s := range steps {
+		p = path.Join(p, s.name)
+	}
+	return p
 }
 
 // A step is one component of a path that has no symlinks.
@@ -44,12 +57,12 @@ type step struct {
 	node Node
 }
 
-// walk returns the steps from root, which is the first, to what p names.
+// walk returns the steps from root, which is the first, to what p names, or as far as it got.
 func walk(ctx context.Context, root Node, p string) (_ []step, pastTop bool, _ error) {
-	fail := func(err error) ([]step, bool, error) {
-		return nil, false, &fs.PathError{Op: "resolve", Path: p, Err: err}
-	}
 	steps := []step{{node: root}}
+	fail := func(err error) ([]step, bool, error) {
+		return steps, false, &fs.PathError{Op: "resolve", Path: p, Err: err}
+	}
 	rest, links := strings.Split(p, "/"), 0
 	for len(rest) > 0 {
 		name, dir := rest[0], steps[len(steps)-1].node

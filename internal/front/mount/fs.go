@@ -83,10 +83,13 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, 
 		found = child.Entry()
 	}
 	if found.IsSymlink() && (found.Shared || !path.IsAbs(found.Target)) {
-		if fs.leadsToSource(w, path.Join(dir.path(), name)) {
+		var source bool
+		if source, err = fs.leadsToSource(w, path.Join(dir.path(), name)); source {
 			child = onStorage(dir.path(), child)
 		}
-		plain, err = fs.withoutLateClimb(w, dir.path(), child)
+		if err == nil {
+			plain, err = fs.withoutLateClimb(w, dir.path(), child)
+		}
 	}
 	w.finish(err, found)
 	if byRank {

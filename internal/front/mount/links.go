@@ -96,21 +96,24 @@ func (fs *fileSystem) withoutLateClimb(ctx context.Context, dir string, link vie
 
 // leadsToSource reports whether a symlink among an environment's packages leads to code that the user can change, and has not
 // asked to have cached. Under the prefix that would be frozen, with all that it finds from __file__.
-func (fs *fileSystem) leadsToSource(ctx context.Context, link string) bool {
+func (fs *fileSystem) leadsToSource(ctx context.Context, link string) (bool, error) {
 	if !strings.Contains(link, "/site-packages/") || !job.WithinAny(link, fs.Environments) || job.WithinAny(link, fs.InPlace) {
-		return false
+		return false, nil
 	}
-	root := fs.inodes.get(fuse.FUSE_ROOT_ID).node
-	end, err := view.RealPath(ctx, root, link)
-	if err == nil && job.WithinAny(end, fs.Named) {
-		return false
+	reached, at, err := view.Approach(ctx, fs.inodes.get(fuse.FUSE_ROOT_ID).node, link)
+	e := reached.Entry()
+	source := !job.WithinAny(at, fs.Named) && (e.UID == user || e.Mode&0o022 != 0 || e.Granted&unix.W_OK != 0)
+	switch {
+	case err == nil:
+		return source, nil
+	case !item.IsRefusal(err):
+		return false, err
+	case errno(err) != unix.ESTALE:
+		return true, nil // storage may have it, or get it later
+	case source && e.Mode&unix.S_ISVTX == 0: // it has changed, in a directory where the user could have done that
+		return true, nil
 	}
-	code, err := view.Resolve(ctx, root, link)
-	if err != nil {
-		return true // storage may have it, or get it later
-	}
-	e := code.Entry()
-	return e.UID == user || e.Mode&0o022 != 0 || e.Granted&unix.W_OK != 0
+	return false, err
 }
 
 // onStorage returns a symlink in dir that leads to storage itself.

@@ -1,0 +1,64 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/view"
+)
+
+// A branch is a node of a made-up tree. A name that it lacks gives err.
+type branch struct {
+	view.Node
+	entry    item.Entry
+	children map[string]branch
+	err      error
+}
+
+func (b branch) Entry() item.Entry { return b.entry }
+
+func (b branch) Lookup(_ context.Context, name string) (view.Node, error) {
+	if child, ok := b.children[name]; ok {
+		return child, nil
+	}
+	return nil, b.err
+}
+
+func TestALinkWhoseTargetFailsLeadsToStorageOnlyIfThatMayBeSource(t *testing.T) {
+	stale, other := &item.Refusal{Errno: syscall.ESTALE}, user+1
+	for name, c := range map[string]struct {
+		err         error
+		owner, mode uint32
+		named       []string
+		want        syscall.Errno // or 0 for a link to storage
+	}{
+		"a centre's package has changed":    {stale, other, 0o755, nil, syscall.ESTALE},
+		"and lay in a sticky directory":     {stale, other, 0o1777, nil, syscall.ESTALE},
+		"the user's source has changed":     {stale, user, 0o755, nil, 0},
+		"and is to be cached":               {stale, user, 0o755, []string{"/store"}, syscall.ESTALE},
+		"a fault":                           {errors.New("no answer"), user, 0o755, nil, syscall.EIO},
+		"it is missing, and may come later": {item.ErrMissing, other, 0o755, nil, 0},
+	} {
+		dir := item.Entry{Mode: syscall.S_IFDIR | 0o755, UID: other}
+		link := branch{entry: item.Entry{Mode: syscall.S_IFLNK | 0o777, Target: "/store/code", Shared: true}}
+		fs := fileSystemOf(branch{entry: dir, children: map[string]branch{
+			"site-packages": {entry: dir, children: map[string]branch{"code": link}},
+			"store":         {entry: item.Entry{Mode: syscall.S_IFDIR | c.mode, UID: c.owner}, err: c.err},
+		}})
+		fs.Environments, fs.Named = []string{"/site-packages"}, c.named
+		packages, _ := lookup(fs, "site-packages")
+		var out fuse.EntryOut
+		require.Equal(t, fuse.Status(c.want), fs.Lookup(nil, &fuse.InHeader{NodeId: packages.NodeId}, "code", &out), name)
+		if c.want == 0 {
+			target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
+			assert.Equal(t, "/store/code", string(target), name)
+		}
+	}
+}
