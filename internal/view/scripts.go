@@ -108,7 +108,7 @@ func (m *mirror) Lookup(ctx context.Context, name string) (Node, error) {
 	file := path.Join(m.path, name)
 	inTree := job.WithinAny(file, m.dirs)
 	child, err := m.Node.Lookup(ctx, name)
-	if err != nil && (inTree || job.Holds(file, m.venvs...)) {
+	if err != nil && (inTree || job.Holds(file, m.venvs...) || !item.IsRefusal(err)) {
 		return nil, err
 	} else if err != nil {
 		return m.link(file, false), nil // storage may have it by now, or be about to

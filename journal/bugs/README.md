@@ -78,8 +78,10 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`proof2-rsync-beside-input-fails-job`](proof2-rsync-beside-input-fails-job.md) | `rsync -a` of one new file into a directory makes its old files `ESTALE` |
 | open | [`proof2-small-overwrite-served-empty`](proof2-small-overwrite-served-empty.md) | A file of up to 64 KB that was being overwritten was still served as empty |
 | open | [`link-in-other-case-is-stale`](link-in-other-case-is-stale.md) | A new hard link whose name differs from its file's only in case gives `ESTALE` |
+| open | [`core4-writer-scan-deadlocks-root`](core4-writer-scan-deadlocks-root.md) | The root's search for writers can wait for a rank that waits for the root |
 | fixed | [`truth-overwrite-served-empty`](truth-overwrite-served-empty.md) | A file that was being overwritten was served as empty |
 | fixed | [`core4-changed-link-target-served-live`](core4-changed-link-target-served-live.md) | A package that was linked into site-packages, and changed after the start, was read live |
+| fixed | [`core4-fault-sends-link-to-storage`](core4-fault-sends-link-to-storage.md) | A fault turned a symlink in site-packages into one to real storage |
 | fixed | [`truth-root-lacks-mount`](truth-root-lacks-mount.md) | If the first host lacked a mount, healthy hosts were told that its files did not exist |
 | fixed | [`recovery-root-without-mount`](recovery-root-without-mount-first.md) | One node that starts without its storage mount ruins the whole job once it is the root, and Python runs other code |
 | fixed | [`leads-job-keeps-passing-denial`](leads-job-keeps-passing-denial.md) | One second of "Permission denied" from storage lasted for the whole job |
