@@ -30,8 +30,10 @@ func (r *Root) trials() (count int) {
 // items that it has under way needs another fetch for that.
 func (r *Root) MayTryAnother(underway []item.Key, led time.Duration) bool {
 	waits := time.Duration(1)<<(2*min(r.trials(), trialsThatLengthen)) - 1
-	spare := 1
-	if !r.firstTrialAfter(r.Scheduler.Now().Add(-4 * r.lastFetchWait())).IsZero() { // or else last fetches would be put off again and again
+	madeWithin := func(d time.Duration) bool { return !r.firstTrialAfter(r.Scheduler.Now().Add(-d)).IsZero() }
+	// A second trial that closely follows the first puts nothing off any further, and the heir's client may be as bad.
+	spare, addsNoWait := 1, r.trials() == 1 && madeWithin(r.lastFetchWait()*4/5)
+	if madeWithin(4*r.lastFetchWait()) && !addsNoWait { // or else last fetches would be put off again and again
 		spare = 2
 	}
 	return led >= waits*r.Spec.Patience()/12 && !slices.ContainsFunc(underway, func(key item.Key) bool { return r.left(key) < spare })

@@ -64,3 +64,14 @@ func TestASecondTrialDoesNotPutALastFetchOffAgain(t *testing.T) {
 		assert.Equal(f, f.root.lastFetchWait(), time.Since(began).Round(time.Second))
 	})
 }
+
+func TestAnHeirThatIsStuckTooGivesWayWhileLastFetchesArePutOff(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.lose(chunk, 2)
+		require.NoError(f, f.root.NoteTrial())
+		time.Sleep(7 * time.Second)
+		assert.True(f, f.root.MayTryAnother([]item.Key{chunk}, 7*time.Second))
+		time.Sleep(7 * time.Second)
+		assert.False(f, f.root.MayTryAnother([]item.Key{chunk}, 14*time.Second), "its heir would begin the wait anew")
+	})
+}
