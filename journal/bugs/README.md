@@ -342,6 +342,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`failed-pages-exhaust-listing`](failed-pages-exhaust-listing.md) | Three short failures during a long listing lost it for the rest of the job |
 | fixed | [`planner-ignores-max-fetches`](planner-ignores-max-fetches.md) | The launch took two fetches of an item, and its review a third, under `--max-fetches 2` |
 | open | [`threads-share-mmap-lock`](threads-share-mmap-lock.md) | A read through `mmap` can pass 30 s in a program with many threads |
+| fixed | [`core4-second-bad-client-keeps-lead`](core4-second-bad-client-keeps-lead.md) | An heir whose reads hung too kept the lead for a minute |
+| open | [`core4-last-fetch-pins-hung-root`](core4-last-fetch-pins-hung-root.md) | One read on its last fetch keeps a root whose reads hang in the lead |
 
 ## 11. Smaller broken promises
 
