@@ -43,10 +43,13 @@ func (n *node) watchReads() {
 			if !n.checkMount(point, replyLimit) {
 				continue // that is for watchStorage
 			}
+			most := 0
 			for _, key := range keys {
 				samples[key] = before[key] + 1
+				most = max(most, samples[key])
 			}
-			if n.tryAnother(point, slices.DeleteFunc(keys, func(key item.Key) bool { return samples[key] < enough })) {
+			since := time.Now().Add(-time.Duration(most) * stuckAfter)
+			if n.tryAnother(point, since, slices.DeleteFunc(keys, func(key item.Key) bool { return samples[key] < enough })) {
 				break
 			}
 		}
@@ -71,8 +74,8 @@ func (n *node) stuckReads() map[string][]item.Key {
 	return reads
 }
 
-// tryAnother reports whether it has handed over for one of keys, which are on the mount at point.
-func (n *node) tryAnother(point string, keys []item.Key) bool {
+// tryAnother reports whether it has handed over for one of keys, which are on the mount at point. The oldest has been stuck since then.
+func (n *node) tryAnother(point string, since time.Time, keys []item.Key) bool {
 	var now reign
 	n.do(func() { now = n.reign })
 	may := func() bool { return n.root().MayTryAnother(n.root().Underway(), time.Since(now.began)) }
@@ -80,7 +83,7 @@ func (n *node) tryAnother(point string, keys []item.Key) bool {
 		return false
 	}
 	heir := n.findHeir(point, now.predecessor)
-	if heir == topology.None || !may() || n.root().NoteTrial() != nil { // a last fetch may have begun meanwhile
+	if heir == topology.None || !may() || n.root().NoteTrial(time.Since(since)) != nil { // a last fetch may have begun meanwhile
 		return false
 	}
 	n.handOver(heir, fmt.Sprintf("it is stuck on %v, which another node may be able to read", keys[0]))

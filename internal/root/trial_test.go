@@ -21,8 +21,8 @@ func TestNoTrialIsMadeThatCouldCostAnItemItsLastFetch(t *testing.T) {
 		assert.True(f, f.root.MayTryAnother([]item.Key{first, second}, 0))
 		assert.False(f, f.root.MayTryAnother([]item.Key{first, last}, time.Hour))
 
-		require.NoError(f, f.root.NoteTrial())
-		require.NoError(f, f.root.NoteTrial())
+		require.NoError(f, f.root.NoteTrial(0))
+		require.NoError(f, f.root.NoteTrial(0))
 		assert.False(f, f.root.MayTryAnother([]item.Key{first}, 30*time.Second))
 		assert.True(f, f.root.MayTryAnother([]item.Key{first}, 32*time.Second))
 
@@ -38,7 +38,7 @@ func TestNoTrialIsMadeThatCouldCostAnItemItsLastFetch(t *testing.T) {
 
 func TestLastFetchesThatArePutOffHoldUpNoOther(t *testing.T) {
 	withRoot(t, []item.Key{large}, func(f *fake) {
-		require.NoError(f, f.root.NoteTrial())
+		require.NoError(f, f.root.NoteTrial(0))
 		var putOff sync.WaitGroup
 		defer putOff.Wait()
 		for i := range 2 * f.root.Spec.StorageCalls {
@@ -57,9 +57,9 @@ func TestASecondTrialDoesNotPutALastFetchOffAgain(t *testing.T) {
 	withRoot(t, []item.Key{large}, func(f *fake) {
 		f.lose(chunk, 2)
 		began := time.Now()
-		require.NoError(f, f.root.NoteTrial())
+		require.NoError(f, f.root.NoteTrial(0))
 		time.Sleep(12 * time.Second)
-		require.NoError(f, f.root.NoteTrial())
+		require.NoError(f, f.root.NoteTrial(0))
 		require.NoError(f, f.demand(chunk))
 		assert.Equal(f, f.root.lastFetchWait(), time.Since(began).Round(time.Second))
 	})
@@ -68,10 +68,33 @@ func TestASecondTrialDoesNotPutALastFetchOffAgain(t *testing.T) {
 func TestAnHeirThatIsStuckTooGivesWayWhileLastFetchesArePutOff(t *testing.T) {
 	withRoot(t, []item.Key{large}, func(f *fake) {
 		f.lose(chunk, 2)
-		require.NoError(f, f.root.NoteTrial())
+		require.NoError(f, f.root.NoteTrial(0))
 		time.Sleep(7 * time.Second)
 		assert.True(f, f.root.MayTryAnother([]item.Key{chunk}, 7*time.Second))
 		time.Sleep(7 * time.Second)
 		assert.False(f, f.root.MayTryAnother([]item.Key{chunk}, 14*time.Second), "its heir would begin the wait anew")
+	})
+}
+
+func TestALateTrialPutsALastFetchOffOnlyForWhatIsLeftOfARanksPatience(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.lose(chunk, 2)
+		began := time.Now()
+		time.Sleep(12 * time.Second)
+		require.NoError(f, f.root.NoteTrial(time.Since(began)))
+		require.NoError(f, f.demand(chunk))
+		assert.Equal(f, 19*time.Second, time.Since(began).Round(time.Second))
+	})
+}
+
+func TestTrialsOfLongAgoHoldUpNoOther(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		for range trialsThatLengthen {
+			require.NoError(f, f.root.NoteTrial(0))
+		}
+		time.Sleep(59 * time.Minute)
+		assert.False(f, f.root.MayTryAnother([]item.Key{chunk}, time.Minute))
+		time.Sleep(2 * time.Minute)
+		assert.True(f, f.root.MayTryAnother([]item.Key{chunk}, 0))
 	})
 }
