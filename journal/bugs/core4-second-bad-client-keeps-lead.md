@@ -13,4 +13,4 @@ That has a cost when storage itself stalls its reads for over 10 s: what was und
 
 **Test.** `TestAnHeirThatIsStuckTooGivesWayWhileLastFetchesArePutOff`, seen to fail.
 
-**Tried and wrong.** Nothing else was tried.
+**Tried and wrong.** At first that held for listings too. A third root then began one on its last fetch, and [one more failed page](failed-pages-exhaust-listing.md) lost it. So two bad clients still keep the lead while a listing with one fetch left is under way.

@@ -8,9 +8,9 @@ Case: `last-fetch-holds-its-turn`. Section: 10. Status: fixed.
 
 **Cause.** [The wait after a trial](second3-one-item-blocks-handover.md) came within the fetch's turn at storage, and ran from the latest trial.
 
-**Fix.** It comes before the turn, and runs from the first trial of the last 15 s. The new file now comes at once, and the other after 15 s. A root is not told how long a rank has waited, so a call that lost over 10 s before a trial can still run out of time.
+**Fix.** It comes before the turn, and runs from the first trial of the last 15 s. The new file now comes at once, and the other after 15 s. A trial that comes late is [dated back](core4-trial-outlasts-deadline.md).
 
 **Test.** `TestLastFetchesThatArePutOffHoldUpNoOther` and `TestASecondTrialDoesNotPutALastFetchOffAgain`, seen to fail.
 
 **Tried and wrong.** The first test passed without the fix while its new file was on another mount, which has a lane of its own. A read that has failed still keeps its turn while it waits to try again: otherwise an outage would cost every queued item a fetch.
-With or without the fix, one of those 150 files sometimes gave `EIO` as having no fetch left. They take 135 MB, and the caches had 80 MiB.
+Up to three of those 150 files gave `EIO`, in 2 runs of 7 without the fix and 6 of 12 with it. Where the reason was read, they had no fetch left: they take 135 MB, and the caches had 80 MiB.
