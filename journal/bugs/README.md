@@ -344,6 +344,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`threads-share-mmap-lock`](threads-share-mmap-lock.md) | A read through `mmap` can pass 30 s in a program with many threads |
 | fixed | [`core4-second-bad-client-keeps-lead`](core4-second-bad-client-keeps-lead.md) | An heir whose reads hung too kept the lead for a minute |
 | open | [`core4-last-fetch-pins-hung-root`](core4-last-fetch-pins-hung-root.md) | One read on its last fetch keeps a root whose reads hang in the lead |
+| fixed | [`core4-trial-outlasts-deadline`](core4-trial-outlasts-deadline.md) | A late trial turned a stall of 14 s into `EIO` |
 
 ## 11. Smaller broken promises
 
@@ -404,3 +405,4 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`summary-test-spans-an-election`](summary-test-spans-an-election.md) | A test compared two surveys of a job across an election |
 | fixed | [`slurm-step-test-kills-its-ranks`](slurm-step-test-kills-its-ranks.md) | A test killed its ranks' step along with the cache's, and failed in one run of twelve |
 | fixed | [`only-root-test-counts-the-watch`](only-root-test-counts-the-watch.md) | A test took the watch on storage above a tree in place for a node's own reads |
+| fixed | [`trials-are-never-forgotten`](trials-are-never-forgotten.md) | After four trials, every new root of a job had to lead for 9 minutes before it could give way |
