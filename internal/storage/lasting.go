@@ -30,14 +30,15 @@ const Settling = 40 * time.Second
 
 // Lasting reports whether what r has read of name, whose entry is e, holds in any
 // later snapshot in which its entry is Unchanged. A pin does not: it was read before
-// the instant, so a change in the same tick would not show. Nor does a file that is settling.
+// the instant, so a change in the same tick would not show. Nor does a file that was settling
+// at the instant, which is the only time that is surely before it was read.
 func (r *Reader) Lasting(name string, e item.Entry) bool {
 	table, err := r.mounts.current()
 	if _, pinned := r.pinned.pins[name]; err != nil || pinned || e.Copied {
 		return false
 	}
 	m := table.covering(name)
-	settling := e.IsFile() && time.Since(r.stamped(m, e.Ctime)) < Settling
+	settling := e.IsFile() && r.config.Instant.Sub(r.stamped(m, e.Ctime)) < Settling
 	return !settling && r.serves(m) && r.old(m, e.Ctime)
 }
 

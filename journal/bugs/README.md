@@ -406,3 +406,4 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`slurm-step-test-kills-its-ranks`](slurm-step-test-kills-its-ranks.md) | A test killed its ranks' step along with the cache's, and failed in one run of twelve |
 | fixed | [`only-root-test-counts-the-watch`](only-root-test-counts-the-watch.md) | A test took the watch on storage above a tree in place for a node's own reads |
 | fixed | [`trials-are-never-forgotten`](trials-are-never-forgotten.md) | After four trials, every new root of a job had to lead for 9 minutes before it could give way |
+| fixed | [`settled-during-the-launch`](settled-during-the-launch.md) | A file was remembered if it had settled only by the time that it was read |
