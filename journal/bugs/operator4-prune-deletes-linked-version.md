@@ -8,7 +8,7 @@ Case: `operator4-prune-deletes-linked-version`. Section: 2. Status: fixed.
 
 **Cause.** It read each link once, where a launch follows the whole chain.
 
-**Fix.** It also keeps whatever any link in FILE's directory ends at, and fails if it cannot tell. A link that is moved in another directory still starts no new week.
+**Fix.** It also keeps whatever any link in FILE's directory ends at, and fails if it cannot tell.
 
 **Test.** `TestPruneKeepsWhatALinkLeadsToByWayOfAnother`, seen to fail without the fix.
 

@@ -45,7 +45,7 @@ func Prune(file string, grace time.Duration) (removed, kept []Obsolete, err erro
 				continue
 			} else if kindOf(name) == whole && time.Since(old.Since) < grace {
 				if kept = append(kept, old); s.lacks(replaced.beside(name)) {
-					_ = s.note(name, false) // or a busy directory would put its date off for ever
+					_ = s.note(name, false) // or its week would begin anew at each prune
 				}
 			} else if err := s.Remove(name); err == nil {
 				removed = append(removed, old)
@@ -146,7 +146,6 @@ func (s store) obsolete() (obsolete []Obsolete, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	// No link has moved or gone since its directory last changed.
 	parent, err := os.Stat(filepath.Dir(s.file))
 	if err != nil {
 		return nil, err
@@ -159,11 +158,10 @@ func (s store) obsolete() (obsolete []Obsolete, _ error) {
 	}
 	for _, info := range idle {
 		if name := info.Name(); name != current && !named[name] {
-			evidence, err := s.Lstat(replaced.beside(name))
-			if err != nil {
-				evidence = parent
+			since := time.Now() // with no note, a link anywhere on the way may have left it just now
+			if note, err := s.Lstat(replaced.beside(name)); err == nil {
+				since = slices.MaxFunc([]time.Time{changeTime(note), byHand}, time.Time.Compare)
 			}
-			since := slices.MaxFunc([]time.Time{changeTime(evidence), byHand}, time.Time.Compare)
 			obsolete = append(obsolete, Obsolete{filepath.Join(Dir(s.file), name), info.Size(), since})
 		}
 	}

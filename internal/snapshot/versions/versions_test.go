@@ -361,3 +361,14 @@ func TestALinkThatIsMovedBackStartsTheGraceAnew(t *testing.T) {
 	require.NoError(t, os.Rename(file+".orig", file))
 	assert.Empty(t, replacedBefore(t, file, inUse))
 }
+
+func TestAVersionThatAChainOfLinksHasJustLeftGetsItsGrace(t *testing.T) {
+	top, current := t.TempDir(), t.TempDir()+"/current"
+	file := top + "/env.snap"
+	first, second := publish(t, file), publish(t, file)
+	require.NoError(t, errors.Join(os.Symlink(first, current), os.Symlink(current, top+"/paper.snap")))
+	require.Empty(t, replacedBefore(t, file, time.Now()))
+	inUse := nextStamp(t)
+	require.NoError(t, errors.Join(os.Remove(current), os.Symlink(second, current)))
+	assert.Empty(t, replacedBefore(t, file, inUse))
+}
