@@ -11,11 +11,11 @@ var (
 	// moduleOption is Python's -m, perhaps joined to other options or to its module.
 	moduleOption = regexp.MustCompile(`^-[bBdEiIOPqsSuv]*m(.*)$`)
 	// launcherModule matches the modules that run a script. Any other's arguments are its own.
-	launcherModule = regexp.MustCompile(`^(torch\.distributed|accelerate|deepspeed|mpi4py|coverage|cProfile|profile|pdb)(\.|$)`)
+	launcherModule = regexp.MustCompile(`^(torch\.distributed|accelerate|deepspeed|mpi4py|coverage|cProfile|profile|trace|i?pdb|scorep|scoop|paddle\.distributed|horovod|memory_profiler|torch\.backends\.xeon)(\.|$)`)
 
 	// After one of these options the code is no script, but a word, a module or the input.
 	pythonCode = regexp.MustCompile(`^-([a-z]*c[a-z]*)?$`)
-	shellCode  = regexp.MustCompile(`^-([a-z]*[cs][a-z]*)?$`)
+	shellCode  = regexp.MustCompile(`^-[a-z]*[cs][a-z]*$`)
 	otherCode  = regexp.MustCompile(`^-([a-z]*[eE]|m|-eval|-module|-no[-_]python)?$`)
 	// These are followed by a value.
 	pythonValue = regexp.MustCompile(`^-([a-zA-Z]*[WX]|-check-hash-based-pycs)$`)

@@ -43,6 +43,8 @@ func TestOnlyAnInterpretersScriptIsTakenForOne(t *testing.T) {
 		"bash -eo pipefail run out.sh":                          "run",
 		"bash --norc run out.txt":                               "run",
 		"bash --rcfile rc.sh run":                               "run",
+		"bash - run.sh":                                         "run.sh",
+		"python -m trace --count train.py":                      "train.py",
 		"bash -s out.txt":                                       "",
 		"perl -w fix.pl a.py":                                   "fix.pl",
 		"perl -pi -e s/a/b/ a.py":                               "",
