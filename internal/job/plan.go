@@ -166,8 +166,6 @@ func (s *Spec) resolve() (err error) {
 	for _, dir := range s.SavedDirs {
 		if !WithinAny(dir, s.InPlace) {
 			s.Trees = append(s.Trees, Tree{Path: dir, Real: dir, Kind: Project})
-		} else if now, bad := filepath.EvalSymlinks(dir); bad == nil && now != dir {
-			err = fmt.Errorf("--snapshot: it was saved from %q, which now leads to %q: save that again, or put a directory in place of the symlink", dir, now)
 		}
 	}
 	for _, dir := range s.Excluded {

@@ -91,12 +91,3 @@ func TestPlanNamesTheCauseOfBadOptions(t *testing.T) {
 		assert.ErrorContains(t, err, want)
 	}
 }
-
-func TestPlanSaysThatASavedTreeIsNowBehindASymlink(t *testing.T) {
-	cwd := workIn(t, "new/env", "env.snap")
-	require.NoError(t, os.Symlink("new", "project"))
-	o := options(1)
-	o.Snapshots = []string{"env.snap"}
-	_, err := Plan(o, nil, nil, func(file string) (string, string, error) { return file, cwd + "/project/env", nil })
-	assert.ErrorContains(t, err, `which now leads to "`+cwd+`/new/env": save that again`)
-}

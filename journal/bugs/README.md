@@ -69,6 +69,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`operator4-save-forgets-linked-backup`](operator4-save-forgets-linked-backup.md) | After FILE was linked to a backup, a save locked the group out, and took a purged tree |
 | fixed | [`operator4-prune-after-link-moved-back`](operator4-prune-after-link-moved-back.md) | After `mv FILE.orig FILE`, `prune` removed a version that was current a moment ago |
 | fixed | [`operator4-memory-probe-fills-disk`](operator4-memory-probe-fills-disk.md) | A memory's probe took all free space for an instant, and the job's output got `ENOSPC` |
+| fixed | [`check4-prune-no-grace-behind-chain`](check4-prune-no-grace-behind-chain.md) | `prune` gave no grace to a version that a chain of links had just left |
 
 ## 3. The root's proof lets wrong answers through
 
@@ -215,6 +216,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients4-argument-taken-for-script`](clients4-argument-taken-for-script.md) | With `--software`, a program's argument was taken for its script, and gained the prefix |
 | open | [`clients4-script-loses-its-name`](clients4-script-loses-its-name.md) | A cached script runs under the name `python`, so `pkill NAME` misses it |
 | fixed | [`clients4-relative-pythonpath-runs-other-code`](clients4-relative-pythonpath-runs-other-code.md) | With `--software .`, a relative `PYTHONPATH` stayed in the first directory, and Python ran other code |
+| fixed | [`check4-module-launcher-script-live`](check4-module-launcher-script-live.md) | With `--software .`, the script of `python -m LAUNCHER` stays on storage unless that module is known |
 
 ## 8. Guessing, and errors that programs swallow
 
@@ -288,6 +290,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`watch3-crowded-workdir-again`](watch3-crowded-workdir-again.md) | Output in a working directory of over some 60,000 names still kills ranks that import from it |
 | fixed | [`watch3-idle-array-floods-storage`](watch3-idle-array-floods-storage.md) | Each idle job with a tree in place asked storage ten times a second |
 | open | [`operator4-snapshot-of-moved-tree`](operator4-snapshot-of-moved-tree.md) | No job can use a snapshot once a symlink stands in the way to its tree |
+| fixed | [`check4-moved-tree-refused-without-userns`](check4-moved-tree-refused-without-userns.md) | Where user namespaces are forbidden, a moved tree's snapshot was refused, though the prefix could serve it |
+| open | [`check4-prune-follows-unrelated-link`](check4-prune-follows-unrelated-link.md) | `prune` fails or hangs if any symlink beside FILE leads to broken storage |
 
 ## 10. A fault elsewhere gives a hang, a fourth fetch or an error
 

@@ -8,6 +8,6 @@ Case: `operator4-snapshot-of-moved-tree`. Section: 9. Status: open.
 
 **Cause.** The cache is bound at the path that was saved, and a bind needs a real directory there.
 
-**Fix.** In part: the launch now refuses at once, with the true cause and a remedy. To serve the snapshot where the link leads was rejected. With `env -> env-v2`, it would give the old tree's bytes to whoever reads `env-v2` by its own name.
+**Fix.** Only the message, which now names that cause too, and a remedy. A refusal in the plan was [undone](check4-moved-tree-refused-without-userns.md). To serve the snapshot where the link leads was rejected. With `env -> env-v2`, it would give the old tree's bytes to whoever reads `env-v2` by its own name.
 
-**Test.** `TestPlanSaysThatASavedTreeIsNowBehindASymlink`, seen to fail without that, and the case, which is expected to fail.
+**Test.** The case, which is expected to fail.

@@ -58,7 +58,7 @@ func (g *guard) bind(from, to string) (err error) {
 		return fmt.Errorf("find the cache on %q: %w", to, err)
 	}
 	if device(g.binds[to], "") != device(unix.AT_FDCWD, from) || g.check() != nil {
-		return fmt.Errorf("%q was renamed, removed or replaced by a symlink after the job was planned: %w", to, os.ErrNotExist)
+		return fmt.Errorf("%q was renamed, removed or replaced by a symlink after the job was planned, or after its snapshot was saved, which must then be saved again: %w", to, os.ErrNotExist)
 	}
 	return nil
 }
