@@ -76,6 +76,16 @@ batch --nodes=4 --wrap 'treecache run -q -- sh steps; echo $?; touch go; until [
 	assert.Equal(t, "0\ncached\n", c.stdout)
 }
 
+func TestAChildThatARankLeavesRunningKeepsItsCache(t *testing.T) {
+	c := inCentre(t, pausing+`echo '(pause; cat $TREECACHE_PREFIX/shared/storage/env/data >reading; mv reading read) </dev/null >/dev/null 2>&1 &' >rank
+echo n1 n2 >hosts
+for line in '--' '--hosts hosts -- ssh n2 {treecache-exec}'; do
+	on n1 as-user treecache run -q $line sh rank
+	paused; resume; await test -e read; cat read; rm read; await clean
+done`)
+	assert.Equal(t, "cached\ncached\n", c.stdout)
+}
+
 func TestStepsThatAreNotWrappedFindALateHostReady(t *testing.T) {
 	for name, job := range map[string]string{"start": `eval "$(treecache start -q)"; sh step; treecache stop`, "script": "treecache run -q -- sh step"} {
 		t.Run(name, func(t *testing.T) {

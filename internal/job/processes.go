@@ -34,6 +34,11 @@ func EnvironOf(pid int) []string {
 // below dir. The mount must then stay: if it vanished, that process would take its files for missing.
 func InUse(dir string) bool { return len(Users(dir)) > 0 }
 
+// UsedByRanks is InUse for ranks and their descendants, and not for a shell that has merely kept the variables of `treecache start`.
+func UsedByRanks(dir string) bool {
+	return slices.ContainsFunc(Users(dir), func(pid int) bool { return Getenv(EnvironOf(pid), NodeVariable) != "" })
+}
+
 // Users returns those processes, in rising order of ID.
 func Users(dir string) []int {
 	return slices.DeleteFunc(OtherProcesses(), func(pid int) bool { return !Uses(pid, dir) })

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -50,7 +49,7 @@ func StableName(parent string) string {
 // ranks of an earlier launch still look there and would find a different snapshot.
 func MakeStable(parent string) *Claim {
 	dir := StableName(parent)
-	if slices.ContainsFunc(job.Users(dir), isRank) {
+	if job.UsedByRanks(dir) {
 		return nil
 	}
 	c, _ := Make(dir)
@@ -88,9 +87,6 @@ func CheckStable(parent string) error {
 	}
 	return nil
 }
-
-// isRank tells a rank from a shell that has merely kept the variables of `treecache start`.
-func isRank(pid int) bool { return job.Getenv(job.EnvironOf(pid), job.NodeVariable) != "" }
 
 // A Claim is a lock on a directory, which ends when its owner does.
 type Claim struct{ dir *os.File }
