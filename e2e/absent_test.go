@@ -77,7 +77,7 @@ batch --nodes=4 --wrap 'treecache run -q -- sh steps; echo $?; touch go; until [
 }
 
 func TestAChildThatARankLeavesRunningKeepsItsCache(t *testing.T) {
-	c := inCentre(t, pausing+`echo '(pause; cat $TREECACHE_PREFIX/shared/storage/env/data >reading; mv reading read) </dev/null >/dev/null 2>&1 &' >rank
+	c := inCentre(t, pausing+`echo '(bin/pause; cat $TREECACHE_PREFIX/shared/storage/env/data >reading; mv reading read) </dev/null >/dev/null 2>&1 &' >rank
 echo n1 n2 >hosts
 for line in '--' '--hosts hosts -- ssh n2 {treecache-exec}'; do
 	on n1 as-user treecache run -q $line sh rank

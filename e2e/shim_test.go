@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/job"
 )
 
 func TestAShimNeedsNoVariableAndLeavesTheUsersPath(t *testing.T) {
@@ -59,6 +61,41 @@ treecache run -q -- srun --overlap -N1 -w n1 treecache run -- srun --overlap -N1
 env -u DATA treecache run -q -- srun -N1 sh -c "echo /data \$PATH" {treecache}/data >>later' >job
 batch -N2 --wrap 'sh -e job'`)
 	assert.Equal(t, strings.Repeat(c.file(t, "plain"), 3), c.file(t, "later"), c.stderr)
+}
+
+func TestAJobThatIsSubmittedFromUnderThePrefixStartsInTheRealDirectory(t *testing.T) {
+	c := inCentre(t, `printf '#!/bin/sh\necho $(pwd) $PY >>/shared/later' >next
+cat >submit <<'END'
+cd $TREECACHE_PREFIX/shared/storage/env
+PY=$TREECACHE_PREFIX`+job.ScriptsDir+`/venv/python sbatch -Q -o /dev/null /shared/next
+END
+batch -N1 <<'END'
+#!/bin/bash
+set -eu; export SHELLOPTS
+treecache run -q -- sh submit
+treecache run -q --software /shared/storage/env -- srun sh submit
+treecache run -q -- srun --chdir {treecache}/shared/storage sh /shared/submit
+END`, "work-on-storage")
+	assert.Equal(t, strings.Repeat("/shared/storage/env /venv/python\n", 3), c.file(t, "later"), c.stderr)
+}
+
+func TestSrunsOwnFilesAreInTheRealDirectoryOfAStepThatStartsUnderThePrefix(t *testing.T) {
+	c := inCentre(t, `as-user sh -c "mkdir work; echo cached >work/data"; sleep 1
+cat >job <<'END'
+eval "$(treecache start -q)"; there=$TREECACHE_PREFIX/shared/work
+treecache run -- srun --chdir $there --output long.%t cat data
+treecache run -- srun -D $there -oshort.%t {treecache-exec} cat data
+(cd $there; SLURM_STDOUTMODE=variable.%t treecache run -- srun cat data)
+treecache stop
+END
+batch -N1 --wrap 'sh -e job'; cat work/{long,short,variable}.0`)
+	assert.Equal(t, strings.Repeat("cached\n", 3), c.stdout, c.stderr)
+}
+
+func TestAScriptsLauncherIsWrappedByEachOfItsNames(t *testing.T) {
+	c := inCentre(t, `echo n1 n2 >hosts
+on n1 as-user treecache run -q --hosts hosts -- sh -c 'mpirun.openmpi -H n2 -n 1 printenv TREECACHE_NODE'`)
+	assert.Equal(t, "1\n", c.stdout)
 }
 
 func TestSrunsDirectoryIsTheOnlyWordThatIsRewritten(t *testing.T) {

@@ -174,15 +174,15 @@ func runOn(ctx context.Context, cache launch.Cache, command []string) error {
 }
 
 // runShim becomes the real launcher, with the ranks of its line wrapped.
-func runShim() (err error) {
-	argv, cache, wraps := launch.LeaveShims()
+func runShim() error {
+	argv, cache, wraps, err := launch.LeaveShims()
 	if wraps {
 		if cache, err = forStep(cache, argv); err == nil {
 			argv, err = cache.Command(argv, notify)
 		}
-		if err != nil {
-			return err
-		}
+	}
+	if err != nil {
+		return err
 	}
 	return rank.Exec(argv, os.Environ())
 }

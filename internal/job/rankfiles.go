@@ -22,14 +22,18 @@ var Submitters = map[string]string{"SLURM_JOB_ID": "sbatch", "PBS_JOBID": "qsub"
 const AddedVariable = "TREECACHE_ADDED"
 
 // submitShim stands in for a submitter on a rank's PATH. The prefix ends with this job, so the shim
-// removes it from the environment and the arguments, with all else that relocation added. It then
+// removes it from the environment, the arguments and the working directory, with all else that relocation added. It then
 // runs the real program.
 const submitShim = `#!/bin/bash
 treecache_prefix=${0%/*/*} PATH=$PATH:
 PATH=${PATH//"${0%/*}:"} PATH=${PATH%:} treecache_prefix=${treecache_prefix#/proc/*` + backToTop + `}
-for treecache_name in $(compgen -e); do export "$treecache_name=${!treecache_name//"$treecache_prefix"}"; done
-unset $` + AddedVariable + ` ` + AddedVariable + `
-for treecache_name in OMPI_MCA_orte_launch_agent PRTE_MCA_prte_launch_agent; do [[ ${!treecache_name} != *"treecache exec"* ]] || unset $treecache_name; done
+treecache_plain() { treecache_text=${1//"$treecache_prefix` + ScriptsDir + `"} treecache_text=${treecache_text//"$treecache_prefix"}; }
+if [[ $PWD == "$treecache_prefix"* ]]; then treecache_plain "$PWD/"; cd -- "$treecache_text" || exit; fi
+for treecache_name in $(compgen -e); do
+	if [[ ${!treecache_name-} == *"$treecache_prefix"* ]]; then treecache_plain "${!treecache_name}"; export "$treecache_name=$treecache_text"; fi
+done
+unset ${` + AddedVariable + `-} ` + AddedVariable + `
+for treecache_name in OMPI_MCA_orte_launch_agent PRTE_MCA_prte_launch_agent; do [[ ${!treecache_name-} != *"treecache exec"* ]] || unset $treecache_name; done
 set -- "${@//"$treecache_prefix` + ScriptsDir + `"}"
 exec "${0##*/}" "${@//"$treecache_prefix"}"
 `

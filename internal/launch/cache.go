@@ -167,6 +167,9 @@ func (c Cache) cachedWorkDir(line cmdline.Line) string {
 	return dir
 }
 
+// srunFiles are the variables that give srun the files of cmdline.Line.RelativeFiles.
+var srunFiles = strings.Fields("SLURM_STDINMODE SLURM_STDOUTMODE SLURM_STDERRMODE SRUN_INPUT SRUN_OUTPUT SRUN_ERROR SLURM_TASK_PROLOG SLURM_TASK_EPILOG")
+
 // wrapsFirst reports whether the wrapper is the first thing that a line's tasks run, if they run any.
 // Mark is where the line has ExecMark, or -1, and parseErr what kept its program from being found.
 func wrapsFirst(line cmdline.Line, parseErr error, mark int) bool {
@@ -200,6 +203,14 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	if line.WorkDir != "" && c.lacksHosts() && err == nil {
 		holdBackPWD()
 	}
+	if workDir != "" && err == nil { // Slurm would try it as root, whom the mount keeps out, and complain on every node
+		if line.RelativeFiles || line.Srun && slices.ContainsFunc(srunFiles, func(name string) bool { return cmdline.IsRelativeFile(os.Getenv(name)) }) {
+			command = line.In(filepath.Join("/", strings.TrimPrefix(workDir, c.Prefix)))
+		} else if line.WorkDir != "" && mark < 0 {
+			command = line.In("/")
+		}
+		line, err = cmdline.Parse(command)
+	}
 	if mark >= 0 {
 		if errors.Is(err, cmdline.ErrOwnPath) {
 			return nil, err
@@ -218,9 +229,6 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		warn("this shell is in no Slurm job, so only this machine has the cache, and ranks that srun starts elsewhere will fail; use sbatch or salloc")
 	}
 	if err == nil {
-		if workDir != "" { // Slurm would try it as root, whom the mount keeps out, and complain on every node
-			line = line.In("/")
-		}
 		return line.Wrap(wrapper), nil
 	}
 	if errors.Is(err, cmdline.ErrNoProgram) { // as in `srun --version`

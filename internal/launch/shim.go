@@ -10,12 +10,13 @@ import (
 	"strings"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/owned"
 )
 
 // launchers are the programs for which a script finds a shim on its PATH. A shim is
 // this program under that name, and wraps the ranks as `treecache run` would.
-var launchers = []string{"srun", "mpiexec", "mpirun"}
+var launchers = cmdline.Launchers()
 
 // submitters have shims too, since they hand the environment to a later job, which must
 // not look for programs in this one's directories. Anybody can make those again.
@@ -78,7 +79,7 @@ func (c Cache) describeToShims() error {
 
 // LeaveShims takes all shims off PATH, and returns the real command that this shim stands for. With that it returns the
 // cache whose ranks it launches, or false if the shim was inherited from another job or is a submitter.
-func LeaveShims() (command []string, c Cache, wraps bool) {
+func LeaveShims() (command []string, c Cache, wraps bool, err error) {
 	name := filepath.Base(os.Args[0])
 	self, _ := exec.LookPath(os.Args[0]) // with none, there is no note
 	var note shimNote
@@ -92,14 +93,14 @@ func LeaveShims() (command []string, c Cache, wraps bool) {
 	}
 	dropFromPath(job.ShimDir.MatchString)
 	if slices.Contains(submitters, name) {
-		return leaveJob(cmp.Or(c.Prefix, os.Getenv(job.PrefixVariable)), command), c, false
+		return command, c, false, leaveJob(cmp.Or(c.Prefix, os.Getenv(job.PrefixVariable)), command)
 	}
 	now := schedulersJob()
 	namesJob := func(word string) bool { return strings.HasPrefix(word, "--jobid") }
 	if name == "srun" && c.Job != "" && now == "" && !slices.ContainsFunc(command, namesJob) { // it makes a new job
-		return leaveJob(c.Prefix, command), c, false
+		return command, c, false, leaveJob(c.Prefix, command)
 	}
-	return command, c, wraps && (c.Job == "" || now == "" || now == c.Job)
+	return command, c, wraps && (c.Job == "" || now == "" || now == c.Job), nil
 }
 
 func dropFromPath(drop func(dir string) bool) {
@@ -108,8 +109,9 @@ func dropFromPath(drop func(dir string) bool) {
 	}
 }
 
-// leaveJob takes all that leads to this job's cache out of the environment, and returns command without it.
-func leaveJob(prefix string, command []string) []string {
+// leaveJob takes all that leads to this job's cache out of the environment, command and the working directory.
+func leaveJob(prefix string, command []string) error {
+	workDir, _ := os.Getwd() // with none, the submitter says so
 	dropFromPath(func(dir string) bool { return filepath.Clean(dir) == prefix+job.RankDir })
 	ours := append(strings.Fields(os.Getenv(job.AddedVariable)),
 		job.AddedVariable, job.PrefixVariable, job.GivenInVariable, job.NodeVariable, DirVariable, cacheVariable)
@@ -130,5 +132,8 @@ func leaveJob(prefix string, command []string) []string {
 	for i, word := range command {
 		command[i] = plain(word)
 	}
-	return command
+	if plain(workDir) != workDir {
+		return os.Chdir(plain(workDir) + "/")
+	}
+	return nil
 }

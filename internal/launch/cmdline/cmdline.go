@@ -32,6 +32,8 @@ type Line struct {
 	// WorkDir is where the first program starts, or "". It is the end of the word at workDirAt.
 	WorkDir   string
 	workDirAt int
+	// RelativeFiles says that srun is given files which its nodes may seek from there, before any wrapper runs.
+	RelativeFiles bool
 }
 
 // Parse reads a launcher's line, which may follow a command such as env or timeout. It never guesses: an unknown
@@ -75,14 +77,23 @@ func Parse(command []string) (Line, error) {
 
 // note records what o, whose last word is at that index, means for the launch.
 func (l *Line) note(o option, at int) {
+	value := o.joined
+	if o.values > 0 {
+		value = l.words[at]
+	}
 	switch o.name {
+	case "input", "output", "error", "task-prolog", "task-epilog":
+		l.RelativeFiles = l.RelativeFiles || l.Srun && IsRelativeFile(value)
 	case "async":
 		l.Detaches = l.Srun
 	case "chdir", "wd", "wdir":
-		if l.WorkDir, l.workDirAt = o.joined, at; o.values > 0 {
-			l.WorkDir = l.words[at]
-		}
+		l.WorkDir, l.workDirAt = value, at
 	}
+}
+
+// IsRelativeFile reports whether srun takes a value of --input or the like for a relative path.
+func IsRelativeFile(value string) bool {
+	return !filepath.IsAbs(value) && value != "all" && value != "none" && strings.Trim(value, "0123456789") != ""
 }
 
 // FirstProgram returns the index of the program that command runs, past those such as env that only run the rest of it, or -1.
@@ -129,11 +140,12 @@ func (l Line) Wrap(wrapper []string) []string {
 	return words
 }
 
-// In returns the line with dir in place of its WorkDir, if it has one.
-func (l Line) In(dir string) Line {
-	if l.WorkDir != "" {
-		l.words = slices.Clone(l.words)
-		l.words[l.workDirAt], l.WorkDir = strings.TrimSuffix(l.words[l.workDirAt], l.WorkDir)+dir, dir
+// In returns the command with dir in place of its WorkDir. If it has none, it must be srun's, and gains one.
+func (l Line) In(dir string) []string {
+	words := slices.Clone(l.words)
+	if l.WorkDir == "" {
+		return slices.Insert(words, FirstProgram(words)+1, "--chdir="+dir)
 	}
-	return l
+	words[l.workDirAt] = strings.TrimSuffix(words[l.workDirAt], l.WorkDir) + dir
+	return words
 }

@@ -82,6 +82,6 @@ func TestOnlyTheWorkingDirectoryIsChanged(t *testing.T) {
 		l, err := Parse(strings.Fields(strings.ReplaceAll(want, "NEW", "/old")))
 		require.NoError(t, err)
 		assert.Equal(t, "/old", l.WorkDir, want)
-		assert.Equal(t, want, strings.Join(l.In("NEW").Wrap(nil), " "))
+		assert.Equal(t, want, strings.Join(l.In("NEW"), " "))
 	}
 }

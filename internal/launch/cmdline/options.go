@@ -1,6 +1,7 @@
 package cmdline
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +24,9 @@ var launchers = map[string]grammar{
 	"srun": srunOption, "mpiexec": mpiexecOption, "mpirun": mpiexecOption, "mpiexec.hydra": mpiexecOption,
 	"mpiexec.mpich": mpiexecOption, "mpirun.mpich": mpiexecOption, "mpiexec.openmpi": mpiexecOption, "mpirun.openmpi": mpiexecOption,
 }
+
+// Launchers returns the names by which they are known.
+func Launchers() []string { return slices.Sorted(maps.Keys(launchers)) }
 
 // unknownValues counts those of an option that no table lists. No program is
 // named like an option or a number, so before those nothing is in doubt.
@@ -89,9 +93,7 @@ func srunOption(word, next string) (o option, ok bool) {
 	if o.joined = rest[1:]; o.joined == "" {
 		o.values = 1
 	}
-	if rest[0] == 'D' {
-		o.name = "chdir"
-	}
+	o.name = map[byte]string{'D': "chdir", 'i': "input", 'o': "output", 'e': "error"}[rest[0]]
 	return o, strings.Contains(srunValuedLetters, rest[:1])
 }
 

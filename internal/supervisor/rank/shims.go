@@ -23,10 +23,10 @@ func withShims(setting, shims string, environ []string) string {
 }
 
 // notUsers matches the settings in which treecache, a launcher or a shell may have put the prefix.
-var notUsers = regexp.MustCompile(`^(TREECACHE_|SLURM_|OMPI_|PRTE_|PMIX_|(_|PWD|OLDPWD)=)`)
+var notUsers = regexp.MustCompile(`^(TREECACHE_|SLURM_|OMPI_|PRTE_|PMIX_|(_|OLDPWD)=)`)
 
 // guardSubmitters puts the submitters' shims on the PATH of a rank that has none, if a job that
-// it submits would inherit the prefix in one of the user's variables.
+// it submits would inherit the prefix in one of the user's variables, PWD among them.
 func guardSubmitters(prefix string, environ []string) ([]string, error) {
 	shims, at := prefix+job.RankDir, slices.IndexFunc(environ, named("PATH"))
 	dirs := filepath.SplitList(job.Getenv(environ, "PATH"))
