@@ -98,6 +98,19 @@ on n1 as-user treecache run -q --hosts hosts -- sh -c 'mpirun.openmpi -H n2 -n 1
 	assert.Equal(t, "1\n", c.stdout)
 }
 
+func TestTheStepsThatARankLaunchesSeeATreeInPlace(t *testing.T) {
+	c := inCentre(t, `chmod 666 backing/env/data
+cat >driver <<'END'
+cat /shared/storage/env/data >/dev/null; echo changed >backing/env/data
+srun --overlap -N2 -n2 -w n1,n3 /shared/storage/env/show
+treecache run -- srun --overlap -N1 -n1 -w n2 srun --overlap -N1 -n1 -w n2 /shared/storage/env/show
+srun --overlap -N1 -n1 -w n4 sh -c 'srun --overlap -N1 -n1 -w n4 /shared/storage/env/show'
+END
+as-user salloc -Q -N4 treecache run -q --in-place /shared/storage/env -- srun --overlap -N1 -n1 -w n1 sh -e driver`)
+	assert.Equal(t, everyNode, c.lines(), c.stderr)
+	assert.Equal(t, 1, c.counts(t).Files["env/data"], "every worker was wrapped")
+}
+
 func TestSrunsDirectoryIsTheOnlyWordThatIsRewritten(t *testing.T) {
 	c := inCentre(t, `in={treecache}/shared/storage/env
 as-user salloc -Q -N2 treecache run -q -- srun -N1 -D$in --export=ALL,DATA=$in sh -c 'cat data $DATA/data'`)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor"
 )
 
@@ -26,7 +26,7 @@ func init() {
   treecache status --dir /tmp/myjob --json | jq '.nodes[] | select(.root)'`,
 		Args: takes(0),
 		RunE: func(c *cobra.Command, _ []string) error {
-			state = cmp.Or(state, os.Getenv(launch.DirVariable))
+			state = cmp.Or(state, os.Getenv(job.DirVariable))
 			if state == "" {
 				return errors.New("name the job with --dir; it can be left out under `treecache run`, and after `treecache start`")
 			}
@@ -44,7 +44,7 @@ func init() {
 			return err
 		},
 	}
-	c.Flags().StringVar(&state, "dir", "", "the `directory` on this machine that holds the job's caches and mounts (default $"+launch.DirVariable+")")
+	c.Flags().StringVar(&state, "dir", "", "the `directory` on this machine that holds the job's caches and mounts (default $"+job.DirVariable+")")
 	c.Flags().BoolVar(&asJSON, "json", false, "print every node's state as JSON")
 	c.Flags().BoolVar(&prometheus, "prometheus", false, "print the job's totals in Prometheus's text format")
 	c.MarkFlagsMutuallyExclusive("json", "prometheus")

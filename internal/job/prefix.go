@@ -11,6 +11,8 @@ const (
 	PrefixVariable = "TREECACHE_PREFIX"
 	// NodeVariable gives a rank its node's number.
 	NodeVariable = "TREECACHE_NODE"
+	// DirVariable gives the directory that a launch has on every host.
+	DirVariable = "TREECACHE_DIR"
 	// GivenInVariable names the scheduler's job in which the prefix was given. A job that is submitted from there inherits both.
 	GivenInVariable = "TREECACHE_GIVEN_IN"
 	// PrefixMark stands for the prefix in a user's command and environment, where

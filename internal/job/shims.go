@@ -5,8 +5,11 @@ import (
 	"regexp"
 )
 
-// ShimDir matches the directory in which any launch has its shims for a script.
-var ShimDir = regexp.MustCompile(`/treecache-job-\d+-\w+-launcher/bin$`)
+// HostShims is where a launch's directory on each host has the shims for ranks that launch workers, if those must be wrapped.
+const HostShims = "/shims"
+
+// ShimDir matches those of any launch, and the directory in which it has its shims for a script.
+var ShimDir = regexp.MustCompile(`/treecache-job-\d+-\w+(-launcher/bin|` + HostShims + `)$`)
 
 // backToTop leads from a process's directory in /proc to the top, for its user alone.
 const backToTop = "/fd/../../.."

@@ -20,8 +20,6 @@ import (
 const ExecMark = "{treecache-exec}"
 
 const (
-	// DirVariable gives the directory that the cache has on every host.
-	DirVariable = "TREECACHE_DIR"
 	// cacheVariable describes a running cache to later commands.
 	cacheVariable = "TREECACHE_CACHE"
 	// These name the command by which Open MPI starts its daemons.
@@ -116,7 +114,7 @@ func (c Cache) lacksHosts() bool {
 // Variables returns the settings that lead commands to c.
 func (c Cache) Variables() []string {
 	description, _ := json.Marshal(c) // never fails
-	return append(job.PrefixSettings(c.Prefix), DirVariable+"="+c.Dir, cacheVariable+"="+string(description))
+	return append(job.PrefixSettings(c.Prefix), job.DirVariable+"="+c.Dir, cacheVariable+"="+string(description))
 }
 
 // Environ returns the environment for the user's command.

@@ -17,6 +17,8 @@ type description struct {
 	Hosts []string
 	// Stable says that nodes are to live under the stable prefix.
 	Stable bool
+	// WrapWorkers says that the steps which ranks launch must be wrapped too, or they would read live storage for a tree in place.
+	WrapWorkers bool
 	// Relays gives the address of each host's.
 	Relays []string
 	// Installed is for steps that are launched from the host. See Cache.Installed.

@@ -170,7 +170,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		f.notify("%s", notice)
 	}
 	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
-	f.describe(description{spec, f.nodeHosts, temporary == "", f.relaysOf(f.hosts), o.Installed})
+	f.describe(description{spec, f.nodeHosts, temporary == "", f.allocation.scheduled() && len(spec.InPlace) > 0, f.relaysOf(f.hosts), o.Installed})
 	f.Prefix = supervisor.SlotDir(scratch.StableName(o.Parent), 0).Mount()
 	if temporary != "" {
 		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()

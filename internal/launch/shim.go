@@ -30,11 +30,21 @@ func (c *Cache) makeShims(program string) error {
 	if c.ShimPath, err = job.ThroughSelf(c.shims()); err != nil {
 		return err
 	}
-	err = os.Mkdir(c.shims(), 0o700)
-	for _, name := range slices.Concat(launchers, submitters) {
-		if _, absent := exec.LookPath(name); absent == nil && err == nil {
-			err = os.Symlink(program, filepath.Join(c.shims(), name))
-		}
+	return linkShims(c.shims(), program, slices.DeleteFunc(slices.Concat(launchers, submitters), func(name string) bool {
+		_, absent := exec.LookPath(name)
+		return absent != nil
+	}))
+}
+
+// makeHostShims makes those in job.HostShims. They leave out mpirun, by whose path programs find the rest of MPI.
+func (c Cache) makeHostShims() error {
+	return linkShims(c.Dir+job.HostShims, c.program(), []string{"srun", "sbatch"})
+}
+
+func linkShims(dir, program string, names []string) error {
+	err := os.Mkdir(dir, 0o700)
+	for _, name := range names {
+		err = cmp.Or(err, os.Symlink(program, filepath.Join(dir, name)))
 	}
 	return err
 }
@@ -84,8 +94,12 @@ func LeaveShims() (command []string, c Cache, wraps bool, err error) {
 	self, _ := exec.LookPath(os.Args[0]) // with none, there is no note
 	var note shimNote
 	if dir := filepath.Dir(filepath.Clean(self)); job.ShimDir.MatchString(dir) && owned.Private(filepath.Dir(dir)) == nil {
-		text, _ := os.ReadFile(shimNoteIn(filepath.Dir(dir)))
-		wraps = json.Unmarshal(text, &note) == nil
+		if strings.HasSuffix(dir, job.HostShims) {
+			note.Cache, wraps = Running()
+		} else {
+			text, _ := os.ReadFile(shimNoteIn(filepath.Dir(dir)))
+			wraps = json.Unmarshal(text, &note) == nil
+		}
 	}
 	c, command = note.Cache, append([]string{name}, os.Args[1:]...)
 	if !slices.ContainsFunc(filepath.SplitList(os.Getenv("PATH")), job.ShimDir.MatchString) { // its caller has found it on a PATH that it has not passed on
@@ -114,7 +128,7 @@ func leaveJob(prefix string, command []string) error {
 	workDir, _ := os.Getwd() // with none, the submitter says so
 	dropFromPath(func(dir string) bool { return filepath.Clean(dir) == prefix+job.RankDir })
 	ours := append(strings.Fields(os.Getenv(job.AddedVariable)),
-		job.AddedVariable, job.PrefixVariable, job.GivenInVariable, job.NodeVariable, DirVariable, cacheVariable)
+		job.AddedVariable, job.PrefixVariable, job.GivenInVariable, job.NodeVariable, job.DirVariable, cacheVariable)
 	plain := func(word string) string {
 		if prefix == "" {
 			return word

@@ -111,6 +111,9 @@ func Become(args, environ []string) (err error) {
 		if args, environ, err = relocate(dir, args, environ); err != nil {
 			return err
 		}
+		if environ, err = guardLaunchers(environ); err != nil {
+			return err
+		}
 		if environ, err = guardSubmitters(dir.Mount(), environ); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/owned"
 )
 
 // withShims adds a directory of shims to the setting of PATH. An environment that was left at
@@ -20,6 +21,19 @@ func withShims(setting, shims string, environ []string) string {
 		at = 1
 	}
 	return "PATH=" + strings.Join(slices.Insert(dirs, at, shims), ":")
+}
+
+// guardLaunchers puts job.HostShims on the PATH of a rank that has no launcher's shims, if its host has them.
+func guardLaunchers(environ []string) ([]string, error) {
+	dir, at := job.Getenv(environ, job.DirVariable), slices.IndexFunc(environ, named("PATH"))
+	if at < 0 || dir == "" || unix.Access(dir+job.HostShims, unix.F_OK) != nil || owned.Private(dir) != nil ||
+		slices.ContainsFunc(filepath.SplitList(job.Getenv(environ, "PATH")), job.ShimDir.MatchString) {
+		return environ, nil
+	}
+	shims, err := job.ThroughSelf(dir + job.HostShims)
+	environ = slices.Clone(environ)
+	environ[at] = withShims(environ[at], shims, environ)
+	return environ, err
 }
 
 // notUsers matches the settings in which treecache, a launcher or a shell may have put the prefix.
