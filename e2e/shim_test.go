@@ -111,6 +111,27 @@ as-user salloc -Q -N4 treecache run -q --in-place /shared/storage/env -- srun --
 	assert.Equal(t, 1, c.counts(t).Files["env/data"], "every worker was wrapped")
 }
 
+func TestTheWorkersThatOpenMPISpawnsSeeATreeInPlace(t *testing.T) {
+	c := inCentre(t, `echo n1 n2 >hosts
+mpicc -o spawn -xc - <<'END'
+#include <mpi.h>
+#include <stdlib.h>
+int main(int count, char **words) {
+	MPI_Comm other;
+	MPI_Init(&count, &words);
+	MPI_Comm_get_parent(&other);
+	if (other == MPI_COMM_NULL) MPI_Comm_spawn("/shared/spawn", MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF, &other, MPI_ERRCODES_IGNORE);
+	else system("hostname; findmnt -no FSTYPE -T /shared/storage/env; printenv OMPI_MCA_orte_fork_agent");
+	MPI_Barrier(other);
+	return MPI_Finalize();
+}
+END
+line='--in-place /shared/storage/env -- mpirun -H n1,n2 --mca btl self,tcp --mca btl_tcp_if_include eth0 -n 1 /shared/spawn'
+as-user salloc -Q -N2 -w n1,n2 treecache run -q $line
+on n1 as-user treecache run -q --hosts hosts $line`)
+	assert.Equal(t, strings.Repeat("n2\nfuse.treecache\n", 2), c.stdout, c.stderr)
+}
+
 func TestSrunsDirectoryIsTheOnlyWordThatIsRewritten(t *testing.T) {
 	c := inCentre(t, `in={treecache}/shared/storage/env
 as-user salloc -Q -N2 treecache run -q -- srun -N1 -D$in --export=ALL,DATA=$in sh -c 'cat data $DATA/data'`)

@@ -14,6 +14,7 @@ import (
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/supervisor/rank"
 )
 
 // ExecMark stands for the wrapper of each rank, where it is a whole argument of a command.
@@ -43,6 +44,8 @@ type Cache struct {
 	Remote bool
 	// InPlace says that the user has asked for ranks to enter their node's mount namespace.
 	InPlace bool
+	// Namespaced says that they enter it, whether or not the user has asked.
+	Namespaced bool
 	// Software says that ranks which are not wrapped miss the cache for their
 	// software or a saved snapshot.
 	Software bool
@@ -130,12 +133,17 @@ func (c Cache) Environ(command []string) []string {
 	// HPE's mpiexec would copy the wrapper to every node, though each has its own.
 	environ := slices.Concat(own, c.Variables(), []string{"PALS_TRANSFER=false"})
 	// mpirun starts a daemon on each node, which loads most of Open MPI, so that is wrapped like a
-	// rank. mpirun splits these settings at spaces. They go first, so that any of the user's own win.
-	if wrapper := c.wrapper(); c.OpenMPI && !c.lacksHosts() && !strings.Contains(strings.Join(wrapper, ""), " ") {
-		agent := strings.Join(wrapper, " ")
+	// rank. These settings go first, so that any of the user's own win.
+	if agent, ok := c.mpiAgent(); c.OpenMPI && ok {
 		return append([]string{orteAgent + "=" + agent + " orted", prteAgent + "=" + agent + " prted"}, environ...)
 	}
 	return environ
+}
+
+// mpiAgent returns the wrapper as a setting of Open MPI's, unless it cannot be one: mpirun splits those at spaces.
+func (c Cache) mpiAgent() (_ string, ok bool) {
+	wrapper := c.wrapper()
+	return strings.Join(wrapper, " "), !c.lacksHosts() && !strings.Contains(strings.Join(wrapper, ""), " ")
 }
 
 // wrapper returns the words that go before each program that is launched. They run `treecache exec`,
@@ -227,6 +235,9 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		warn("this shell is in no Slurm job, so only this machine has the cache, and ranks that srun starts elsewhere will fail; use sbatch or salloc")
 	}
 	if err == nil {
+		if agent, ok := c.mpiAgent(); ok && c.Namespaced && !line.Srun && os.Getenv(rank.SpawnAgentVariable) == "" {
+			_ = os.Setenv(rank.SpawnAgentVariable, agent) // it is a valid value
+		}
 		return line.Wrap(wrapper), nil
 	}
 	if errors.Is(err, cmdline.ErrNoProgram) { // as in `srun --version`

@@ -100,7 +100,7 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 		command: o.Command, allWrapped: wrapsAll(o.Command), wasTried: func() bool { return false },
 		described: make(chan struct{}), polling: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
-	f.OpenMPI = spec.MPIDaemons
+	f.OpenMPI, f.Namespaced = spec.MPIDaemons, len(spec.InPlace) > 0
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -170,7 +170,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		f.notify("%s", notice)
 	}
 	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
-	f.describe(description{spec, f.nodeHosts, temporary == "", f.allocation.scheduled() && len(spec.InPlace) > 0, f.relaysOf(f.hosts), o.Installed})
+	f.describe(description{spec, f.nodeHosts, temporary == "", f.allocation.scheduled() && f.Namespaced, f.relaysOf(f.hosts), o.Installed})
 	f.Prefix = supervisor.SlotDir(scratch.StableName(o.Parent), 0).Mount()
 	if temporary != "" {
 		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()

@@ -20,13 +20,17 @@ import (
 	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
+// SpawnAgentVariable has Open MPI put the ranks' wrapper before all that it starts, as for MPI_Comm_spawn. Ranks do not inherit that.
+const SpawnAgentVariable = "OMPI_MCA_orte_fork_agent"
+
 // Prepare returns the command line and environment that run command as a rank
 // of a node. Each of settings is a further NAME=value.
 func Prepare(dir job.Dir, node int, command []string, settings ...string) (args, environ []string, err error) {
 	settings = slices.Concat(settings, job.PrefixSettings(dir.Mount()), []string{job.NodeVariable + "=" + strconv.Itoa(node)})
 	environ = slices.DeleteFunc(os.Environ(), func(old string) bool {
-		name, _, _ := strings.Cut(old, "=")
-		return slices.ContainsFunc(settings, func(s string) bool { return strings.HasPrefix(s, name+"=") })
+		name, value, _ := strings.Cut(old, "=")
+		return name == SpawnAgentVariable && strings.Contains(value, "/treecache exec ") ||
+			slices.ContainsFunc(settings, func(s string) bool { return strings.HasPrefix(s, name+"=") })
 	})
 	return mountns.Wrap(dir, job.Fill(command, dir.Mount()), append(job.Fill(environ, dir.Mount()), settings...))
 }
