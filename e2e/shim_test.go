@@ -57,10 +57,11 @@ func TestAJobThatARankSubmitsHasRealPathsInItsVariables(t *testing.T) {
 	c := inCentre(t, `printf '#!/bin/sh\necho $DATA $PATH >>later' >next
 echo 'echo /data $PATH >plain; export DATA={treecache}/data
 treecache run -q -- srun -N1 -w n2 sbatch -Q -o /dev/null next
-treecache run -q -- srun --overlap -N1 -w n1 treecache run -- srun --overlap -N1 -w n1 sh -c "sbatch -Q -o /dev/null next"
+treecache run -q -- srun --overlap -N1 -w n1 treecache run -- srun --overlap -N1 -w n2 sh -c "sbatch -Q -o /dev/null next"
+treecache run -q -- srun -N1 sh -c "\$(realpath \$(command -v sbatch)) -Q -o /dev/null next"
 env -u DATA treecache run -q -- srun -N1 sh -c "echo /data \$PATH" {treecache}/data >>later' >job
 batch -N2 --wrap 'sh -e job'`)
-	assert.Equal(t, strings.Repeat(c.file(t, "plain"), 3), c.file(t, "later"), c.stderr)
+	assert.Equal(t, strings.Repeat(c.file(t, "plain"), 4), c.file(t, "later"), c.stderr)
 }
 
 func TestAJobThatIsSubmittedFromUnderThePrefixStartsInTheRealDirectory(t *testing.T) {
@@ -130,6 +131,14 @@ line='--in-place /shared/storage/env -- mpirun -H n1,n2 --mca btl self,tcp --mca
 as-user salloc -Q -N2 -w n1,n2 treecache run -q $line
 on n1 as-user treecache run -q --hosts hosts $line`)
 	assert.Equal(t, strings.Repeat("n2\nfuse.treecache\n", 2), c.stdout, c.stderr)
+}
+
+func TestARankWithTheShimsAndOnlyInputRunsProgramsAfterItsFrontHasDied(t *testing.T) {
+	c := inCentre(t, pausing+`batch -N2 --wrap 'DATA={treecache}/data treecache run -q -- srun -N1 -w n2 sh -c "pause; env echo saved"' &
+paused; front=$(pgrep --ns $(cat /run/cluster/n2.pid) --nslist net -f '^treecache front-process'); kill -KILL $front
+gone() { [ ! -e /proc/$front/exe ]; }; await gone
+resume; wait $!`)
+	assert.Equal(t, "saved\n", c.stdout, c.stderr)
 }
 
 func TestSrunsDirectoryIsTheOnlyWordThatIsRewritten(t *testing.T) {

@@ -7,16 +7,22 @@ import (
 )
 
 const (
-	// RankDir is the directory below the prefix that has what a rank needs at its start. A flag that names
-	// software puts it on PATH, as does a variable that holds the prefix. The mount serves it, so that a node whose disk is full can still start ranks.
+	// RankDir is the directory below the prefix that has what a rank needs at its start. A flag that
+	// names software puts it on PATH. The mount serves it, so that a node whose disk is full can still start ranks.
 	RankDir = "/.treecache-rank"
 	// RelocationFile is the file there that holds the job's Relocation, as a gob.
 	RelocationFile = ".relocation"
 )
 
-// Submitters are the programs that hand a rank's environment to a later job, by the
-// variable that shows their scheduler.
-var Submitters = map[string]string{"SLURM_JOB_ID": "sbatch", "PBS_JOBID": "qsub"}
+// Submitters returns the programs by which this process's scheduler, if it has one, hands a rank's environment to a later job.
+func Submitters() (names []string) {
+	for variable, name := range map[string]string{"SLURM_JOB_ID": "sbatch", "PBS_JOBID": "qsub"} {
+		if os.Getenv(variable) != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
 
 // AddedVariable lists the variables that a rank has only because of relocation.
 const AddedVariable = "TREECACHE_ADDED"
@@ -26,7 +32,7 @@ const AddedVariable = "TREECACHE_ADDED"
 // runs the real program.
 const submitShim = `#!/bin/bash
 treecache_prefix=${0%/*/*} PATH=$PATH:
-PATH=${PATH//"${0%/*}:"} PATH=${PATH%:} treecache_prefix=${treecache_prefix#/proc/*` + backToTop + `}
+PATH=${PATH//"${0%/*}:"} PATH=${PATH%:}
 treecache_plain() { treecache_text=${1//"$treecache_prefix` + ScriptsDir + `"} treecache_text=${treecache_text//"$treecache_prefix"}; }
 if [[ $PWD == "$treecache_prefix"* ]]; then treecache_plain "$PWD/"; cd -- "$treecache_text" || exit; fi
 for treecache_name in $(compgen -e); do
@@ -38,18 +44,16 @@ set -- "${@//"$treecache_prefix` + ScriptsDir + `"}"
 exec "${0##*/}" "${@//"$treecache_prefix"}"
 `
 
-// RankFiles returns the content of each file in RankDir. It has no RelocationFile if the job has no software.
+// RankFiles returns the content of each file in RankDir. It has none if the job has no software.
 func (m Relocation) RankFiles() map[string]string {
-	files := map[string]string{}
-	if m.Frozen || len(m.InPlace)+len(m.Environments) > 0 {
-		var encoded bytes.Buffer
-		_ = gob.NewEncoder(&encoded).Encode(m) // a buffer takes every write
-		files[RelocationFile] = encoded.String()
+	if !m.Frozen && len(m.InPlace)+len(m.Environments) == 0 {
+		return nil
 	}
-	for variable, name := range Submitters {
-		if os.Getenv(variable) != "" {
-			files[name] = submitShim
-		}
+	var encoded bytes.Buffer
+	_ = gob.NewEncoder(&encoded).Encode(m) // a buffer takes every write
+	files := map[string]string{RelocationFile: encoded.String()}
+	for _, name := range Submitters() {
+		files[name] = submitShim
 	}
 	return files
 }

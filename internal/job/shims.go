@@ -5,18 +5,15 @@ import (
 	"regexp"
 )
 
-// HostShims is where a launch's directory on each host has the shims for ranks that launch workers, if those must be wrapped.
+// HostShims is where a launch's directory on each host has the shims for ranks. It is not in the mount, where a search of PATH would fail with the front.
 const HostShims = "/shims"
 
 // ShimDir matches those of any launch, and the directory in which it has its shims for a script.
 var ShimDir = regexp.MustCompile(`/treecache-job-\d+-\w+(-launcher/bin|` + HostShims + `)$`)
 
-// backToTop leads from a process's directory in /proc to the top, for its user alone.
-const backToTop = "/fd/../../.."
-
 // ThroughSelf returns a name for the shims in dir. A PATH can outlive them, in a process that is left behind or a job that was submitted
 // past them. So it leads there through a directory that only the user can enter, and that is gone once this process has ended.
 func ThroughSelf(dir string) (string, error) {
 	self, err := os.Readlink("/proc/self")
-	return "/proc/" + self + backToTop + dir, err
+	return "/proc/" + self + "/fd/../../.." + dir, err
 }

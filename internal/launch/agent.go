@@ -152,10 +152,8 @@ func (a Agent) serve(launcher *contact) (err error) {
 		return err
 	}
 	_ = os.WriteFile(filepath.Join(a.Dir, installedFile), job.Encode(desc.Installed), 0o600) // a step that needs it says so
-	if desc.WrapWorkers {
-		if err := (Cache{Dir: a.Dir}).makeHostShims(); err != nil {
-			return err
-		}
+	if err := (Cache{Dir: a.Dir}).makeHostShims(desc.WrapWorkers); err != nil {
+		return err
 	}
 	c := supervisor.Config{Spec: desc.Spec, State: a.Dir, CacheSize: a.CacheSize, IgnoreTerm: true, Notify: a.Notify}
 	c.Failed = func(why error) { launcher.report(harmed, why.Error()) }

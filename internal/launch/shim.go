@@ -30,21 +30,28 @@ func (c *Cache) makeShims(program string) error {
 	if c.ShimPath, err = job.ThroughSelf(c.shims()); err != nil {
 		return err
 	}
-	return linkShims(c.shims(), program, slices.DeleteFunc(slices.Concat(launchers, submitters), func(name string) bool {
-		_, absent := exec.LookPath(name)
-		return absent != nil
-	}))
+	err = os.Mkdir(c.shims(), 0o700)
+	for _, name := range slices.Concat(launchers, submitters) {
+		if _, absent := exec.LookPath(name); absent == nil && err == nil {
+			err = os.Symlink(program, filepath.Join(c.shims(), name))
+		}
+	}
+	return err
 }
 
 // makeHostShims makes those in job.HostShims. They leave out mpirun, by whose path programs find the rest of MPI.
-func (c Cache) makeHostShims() error {
-	return linkShims(c.Dir+job.HostShims, c.program(), []string{"srun", "sbatch"})
-}
-
-func linkShims(dir, program string, names []string) error {
-	err := os.Mkdir(dir, 0o700)
+// They are hard links, so that one keeps its name when a rank resolves its path.
+func (c Cache) makeHostShims(wrapWorkers bool) error {
+	names := job.Submitters()
+	if wrapWorkers {
+		names = append(names, "srun")
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	err := os.Mkdir(c.Dir+job.HostShims, 0o700)
 	for _, name := range names {
-		err = cmp.Or(err, os.Symlink(program, filepath.Join(dir, name)))
+		err = cmp.Or(err, os.Link(c.program(), filepath.Join(c.Dir, job.HostShims, name)))
 	}
 	return err
 }
@@ -126,7 +133,7 @@ func dropFromPath(drop func(dir string) bool) {
 // leaveJob takes all that leads to this job's cache out of the environment, command and the working directory.
 func leaveJob(prefix string, command []string) error {
 	workDir, _ := os.Getwd() // with none, the submitter says so
-	dropFromPath(func(dir string) bool { return filepath.Clean(dir) == prefix+job.RankDir })
+	dropFromPath(func(dir string) bool { return dir == prefix+job.RankDir })
 	ours := append(strings.Fields(os.Getenv(job.AddedVariable)),
 		job.AddedVariable, job.PrefixVariable, job.GivenInVariable, job.NodeVariable, job.DirVariable, cacheVariable)
 	plain := func(word string) string {

@@ -115,10 +115,7 @@ func Become(args, environ []string) (err error) {
 		if args, environ, err = relocate(dir, args, environ); err != nil {
 			return err
 		}
-		if environ, err = guardLaunchers(environ); err != nil {
-			return err
-		}
-		if environ, err = guardSubmitters(dir.Mount(), environ); err != nil {
+		if environ, err = withHostShims(dir.Mount(), environ); err != nil {
 			return err
 		}
 		workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
