@@ -139,7 +139,7 @@ echo 'data=$TREECACHE_PREFIX/shared/storage/env/data; cat $data; [ $1 = alone ] 
 func TestALateHostFailsAJobWhoseWorkerCameBeforeItsCache(t *testing.T) {
 	for name, c := range map[string]struct{ before, after, status string }{
 		"a worker before": {"n2 n3", "", "1\n"},
-		"a worker after":  {"n2", "n3", "0\n"},
+		"and one after":   {"n2 n3", "n3", "1\n"},
 		"no workers":      {"", "", "0\n"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -16,15 +16,12 @@ import (
 // they show as use of a mount that has had no rank, and under Slurm, which numbers a job's steps in order, as numbers that the launch cannot account for.
 
 // workersMayHaveMissed reports whether ranks may have launched workers on a host that had no cache for them. That is one
-// whose cache is absent at the end, if the caller has found any, or a late one. It drops from f.late those that have been used since.
+// whose cache is absent at the end, if the caller has found any, or a late one. It drops from f.late those that have had ranks.
 func (f *Fleet) workersMayHaveMissed(absent bool) bool {
 	if f.late = f.verdict.rankless(f.late); !absent && len(f.late) == 0 {
 		return false
 	}
 	used, err := f.usedHosts()
-	if f.late = slices.DeleteFunc(f.late, func(host string) bool { return slices.Contains(used, host) }); !absent && len(f.late) == 0 {
-		return false
-	}
 	return err != nil || len(f.verdict.rankless(used)) > 0 || absent && f.mayHaveNested(f.verdict.heard())
 }
 

@@ -10,6 +10,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`neighbours-login-node-runs-strangers-program`](neighbours-login-node-runs-strangers-program.md) | On a login node, `run` ran another user's program |
 | fixed | [`neighbours-shared-node-runs-strangers-program`](neighbours-shared-node-runs-strangers-program.md) | Ranks ran another user's program from a directory that their host had refused |
 | fixed | [`neighbours-later-job-keeps-shim-path`](neighbours-later-job-keeps-shim-path.md) | A later job kept a removed directory first on its PATH |
+| fixed | [`operator4-leftover-runs-strangers-program`](operator4-leftover-runs-strangers-program.md) | A process that outlived `run --software` ran another user's programs from the removed prefix |
 | fixed | [`neighbours-save-trusts-strangers-versions`](neighbours-save-trusts-strangers-versions.md) | A private snapshot was saved into another user's directory, who swapped it |
 | fixed | [`neighbours-tmp-dir-of-another-user`](neighbours-tmp-dir-of-another-user.md) | `--tmp-dir` could be a directory in which another user swaps the launch's program |
 | fixed | [`neighbours-job-file-of-another-user`](neighbours-job-file-of-another-user.md) | `node` ran another user's job file, and read private files for that user |
@@ -176,11 +177,19 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`driver-rank-ssh-absent-cache`](driver-rank-ssh-absent-cache.md) | A worker that a rank starts by ssh, on a host with no cache, is told that the input does not exist, and the job exits 0 |
 | fixed | [`launch3-marked-driver-absent-cache`](launch3-marked-driver-absent-cache.md) | A driver's own `srun` is not counted under a bare `{treecache-exec}`, or with `--hosts` |
 | open | [`lone-worker-absent-cache`](lone-worker-absent-cache.md) | A rank's only worker, sent by ssh to a host with no cache, finds no input, and the job exits 0 |
+| open | [`check4-false-workers-fail-job`](check4-false-workers-fail-job.md) | A right job with no workers can be failed for an idle host that has no cache |
+| fixed | [`check4-status-timeout-fails-job`](check4-status-timeout-fails-job.md) | With one idle host cut off and another without its cache, a right job failed at random |
+| fixed | [`check4-late-host-used-later`](check4-late-host-used-later.md) | A late host was forgiven if a later worker used it, though an earlier one had found no input |
 | fixed | [`launch3-rank-submits-prefix`](launch3-rank-submits-prefix.md) | A job that a rank submits inherits paths under the prefix, unless there is `--software` |
 | open | [`sbatch-by-path-passes-prefix`](sbatch-by-path-passes-prefix.md) | A job that is submitted past the shims, as by `/usr/bin/sbatch`, inherits paths under the prefix |
 | fixed | [`launch3-salloc-mark-stops-launcher`](launch3-salloc-mark-stops-launcher.md) | Under `salloc`, `{treecache}` in `PATH` stops a launcher behind `timeout` whose line has a program before the mark |
 | open | [`clients4-ssh-run-starts-second-cache`](clients4-ssh-run-starts-second-cache.md) | After `start`, `ssh NODE treecache run` starts a second cache, which has a later snapshot |
 | fixed | [`clients4-tcsh-strips-mark`](clients4-tcsh-strips-mark.md) | In a csh script, `{treecache}/path` lost its braces, and ranks found no input |
+| fixed | [`clients4-submit-from-prefix-directory`](clients4-submit-from-prefix-directory.md) | A job that was submitted from a directory under the prefix started in `/tmp` |
+| fixed | [`clients4-child-loses-cache`](clients4-child-loses-cache.md) | `run` took the cache away under a child that a rank had left running |
+| fixed | [`clients4-suffixed-launcher-in-script`](clients4-suffixed-launcher-in-script.md) | A script's `mpirun.openmpi` was not wrapped |
+| open | [`clients4-script-path-passes-shim`](clients4-script-path-passes-shim.md) | A script that resets `PATH`, or puts Slurm's directory first, launches ranks that read live storage for a tree in place |
+| fixed | [`clients4-workers-miss-in-place`](clients4-workers-miss-in-place.md) | Workers that a rank launched read live storage for a tree in place |
 
 ## 7. The launcher changes the command
 
@@ -212,6 +221,10 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`launch2-preload-stops-job`](launch2-preload-stops-job.md) | With an LD_PRELOAD that needs LD_LIBRARY_PATH, a one-node job cannot start, and one host down stops every rank |
 | fixed | [`launch3-prefix-path-runs-other-launcher`](launch3-prefix-path-runs-other-launcher.md) | With `{treecache}` in `PATH`, `run` started the system's `mpirun` and not the environment's |
 | fixed | [`launch3-second-program-runs-other-code`](launch3-second-program-runs-other-code.md) | Under `salloc`, a second program of `mpirun` had a literal `{treecache}` in its search paths |
+| fixed | [`check4-shim-path-dead-mount`](check4-shim-path-dead-mount.md) | Once its front had died, a rank with only input could start no program by name |
+| fixed | [`check4-rank-shim-spoils-submit`](check4-rank-shim-spoils-submit.md) | A rank's `sbatch`, called by its resolved path, spoilt the later job's `PATH` |
+| fixed | [`clients4-chdir-moves-srun-files`](clients4-chdir-moves-srun-files.md) | With `--chdir` under the prefix, `srun` sought its relative `--input` and `--output` in `/` |
+| fixed | [`clients4-rank-sbatch-shim`](clients4-rank-sbatch-shim.md) | A rank's `sbatch` passed on a venv's invented path, and failed under an exported `SHELLOPTS` |
 | fixed | [`steps3-program-before-mark-runs-other-code`](steps3-program-before-mark-runs-other-code.md) | Under `salloc`, a program before `{treecache-exec}` had a literal `{treecache}` in its search paths |
 | fixed | [`clients4-argument-taken-for-script`](clients4-argument-taken-for-script.md) | With `--software`, a program's argument was taken for its script, and gained the prefix |
 | open | [`clients4-script-loses-its-name`](clients4-script-loses-its-name.md) | A cached script runs under the name `python`, so `pkill NAME` misses it |

@@ -1,0 +1,32 @@
+package launch
+
+import (
+	"context"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// namesItself is an executor whose hosts answer with their names.
+type namesItself struct{ remoteShell }
+
+func (namesItself) command(ctx context.Context, host string, _ []string) *exec.Cmd {
+	return exec.CommandContext(ctx, "echo", host)
+}
+
+func TestAfterThePollOnlyAHostThatAnsweredItIsAsked(t *testing.T) {
+	hosts := []string{"silent", "heard", "cut-off", "late"}
+	f := &Fleet{allocation: Allocation{executor: namesItself{}}, tracker: newTracker(hosts), verdict: newVerdict(), steps: &ownSteps{}}
+	for _, host := range hosts[:3] {
+		f.tracker.record(message{ready, host, ""}, time.Now())
+	}
+	f.judge(message{polled, "heard", ""})
+	f.judge(message{polled, "late", ""})
+	for range 20 {
+		answer, err := f.ask(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "heard\n", string(answer))
+	}
+}

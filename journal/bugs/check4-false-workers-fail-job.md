@@ -1,0 +1,15 @@
+# A right job with no workers can be failed for an idle host that has no cache
+
+Case: `check4-false-workers-fail-job`. Section: 6. Status: open.
+
+**Found by** an independent tester (a model) of the launcher's fixes.
+
+**How it showed.** `srun -i {treecache}/FILE` ran on a host with no rank. Or a command under a bare `{treecache-exec}` launched one wrapped step. Each job gave the right output, and exited 1.
+
+**Cause.** [The signs of workers](driver-rank-ssh-absent-cache.md) are a reader on a host with no rank, and a step that the line does not account for. These jobs show one each.
+
+**Fix.** None. It is that fix's cost, which was kept since the old bug gave a wrong answer with no error.
+
+**Test.** The script, expected to fail.
+
+**Tried and wrong.** To disregard the launcher's host, or to allow a bare mark one step, was dropped unbuilt. Each would let real workers go unnoticed again.

@@ -1,0 +1,15 @@
+# A process that outlived `run --software` ran another user's programs from the removed prefix
+
+Case: `operator4-leftover-runs-strangers-program`. Section: 1. Status: fixed.
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** Another user made the directory that was first on its `PATH`, and it ran their `date`.
+
+**Cause.** `run` removed the prefix while that process lived.
+
+**Fix.** [The cache now stays](clients4-child-loses-cache.md) until it has ended, with the limits that are given there.
+
+**Test.** `TestAChildThatARankLeavesRunningKeepsItsCache`, seen to fail.
+
+**Tried and wrong.** To keep the directory after `stop` and after a failed job too was dropped unbuilt: ranks that are still dying would often leave one behind.
