@@ -39,6 +39,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`unauthenticated-connection-takes-memory`](unauthenticated-connection-takes-memory.md) | A connection could send 64 MiB before it was authenticated |
 | fixed | [`operator4-default-acl-runs-colleagues-program`](operator4-default-acl-runs-colleagues-program.md) | With a default ACL on `--tmp-dir`, another user's program ran as the job's user |
 | fixed | [`operator4-input-remembered-by-link`](operator4-input-remembered-by-link.md) | `--software . --path .` remembered the input, if a symlink led to the directory |
+| fixed | [`leftover-after-stop`](leftover-after-stop.md) | After `stop` or a failed job, a rank's child could still run another user's programs from the removed prefix |
 
 ## 2. Saved work is lost
 

@@ -12,4 +12,4 @@ Case: `operator4-leftover-runs-strangers-program`. Section: 1. Status: fixed.
 
 **Test.** `TestAChildThatARankLeavesRunningKeepsItsCache`, seen to fail.
 
-**Tried and wrong.** To keep the directory after `stop` and after a failed job too was dropped unbuilt: ranks that are still dying would often leave one behind.
+**Tried and wrong.** To keep the directory after `stop` and after a failed job too was at first dropped, since ranks that are still dying would leave one behind. It was [then built](leftover-after-stop.md), with a short wait for those.

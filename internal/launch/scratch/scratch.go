@@ -139,7 +139,8 @@ func lock(dir string, how int) (*Claim, error) {
 }
 
 // Remove unmounts what is below the directory, deletes it, and ends the claim, if there is one.
-// A directory that is shared is left to the last launch that has it.
+// A directory that is shared is left to the last launch that has it. One that is on a living rank's
+// search paths is emptied and left to a later sweep, since another user could otherwise make it.
 func (c *Claim) Remove() error {
 	if c == nil {
 		return nil
@@ -161,7 +162,27 @@ func (c *Claim) Remove() error {
 			return err
 		}
 	}
-	return os.RemoveAll(dir)
+	if !outlived(c.dir.Name()) {
+		return os.RemoveAll(dir)
+	}
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if e.Name() != ownerFile {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, e.Name())))
+		}
+	}
+	return err
+}
+
+// outlived reports whether ranks or their children go on with their prefix in dir, once any that are dying have had a moment.
+func outlived(dir string) bool {
+	const moment, again = time.Second, 50 * time.Millisecond
+	for began := time.Now(); job.UsedByRanks(dir); time.Sleep(again) {
+		if time.Since(began) > moment {
+			return true
+		}
+	}
+	return false
 }
 
 // sweep removes this user's abandoned directories. What it cannot remove stands
