@@ -7,14 +7,14 @@ X1 to X23 and D1 to D10 are those of [the promises](promises.md). A name in brac
 
 | | limit | outcome |
 |---|---|---|
-| X1 | stores to dirty pages | Tried ([mixed_versions](bugs/mixed_versions.md)). A second fetch that differs is an error. A writer on another machine leaves nothing on storage to see. |
+| X1 | stores to dirty pages | Tried ([mixed_versions](bugs/mixed_versions.md)). A second fetch that differs is an error ([second-fetch-differs](bugs/second-fetch-differs.md)). A writer on another machine leaves nothing on storage to see. |
 | X2 | clocks, stamps, inode numbers, new mounts | New mounts and renumbered inodes are fixed ([leads-mount-made-mid-job](bugs/leads-mount-made-mid-job.md), [leads-renumbered-inodes](bugs/leads-renumbered-inodes.md)), and storage that is known to hide changes is refused. The rest cannot be: storage keeps no versions, so stamps are the only evidence, and to read all of it at the start is the load that the product exists to avoid. |
 | X3 | a snapshot is as saved | A centre's is now checked file by file ([site_snapshot_stale](bugs/site_snapshot_stale.md)). For `--snapshot`, "as saved" is what the user asks for: it is the job's snapshot. |
 | X4 | lying nodes; unpacking; attributes; locks | Unpacking is gone, and modes are true ([truth-acl-widens-mode](bugs/truth-acl-widens-mode.md)). A node has the job's key and the user's rights, so a digest keyed by it would stop nothing. Extended attributes and locks across nodes would be new features: no attempt. |
 | X13 | `EIO` taken for "not there" | Detected: any error that a rank gets fails the job ([errors-fail-the-job](errors-fail-the-job.md)). It cannot be prevented, since such a search looks just like a look at data ([failed-searches](failed-searches.md)). |
 | X14 | children outlive a dead node | Fixed by the watcher ([worker_outlives_node](bugs/worker_outlives_node.md)). |
 | X15 | a failed automount | Now `EIO` ([leads-failed-automount-lasts](bugs/leads-failed-automount-lasts.md)), but for the few names that programs seek in every directory. An automounter gives one answer for both, and `EIO` for those would fail every Python job below it. |
-| X18 | faults above a tree in place | Tried ([inplace_outage_other_code](bugs/inplace_outage_other_code.md), [inplace_swap_race](bugs/inplace_swap_race.md)). The [relay](relay.md) mended it, and was deleted for [carrying output](output-through-the-relay.md). |
+| X18 | faults above a tree in place | Tried ([inplace_outage_other_code](bugs/inplace_outage_other_code.md), [inplace_swap_race](bugs/inplace_swap_race.md)), lastly with a seccomp listener. The [relay](relay.md) mended it, and was deleted for [carrying output](output-through-the-relay.md). |
 | X20 | saved paths, `module unload` | Variables are no longer rewritten without a flag ([only-the-program](only-the-program.md)). For the rest see [saved-path](bugs/saved-path.md) and [two-copies](bugs/two-copies.md). |
 | X21 | groups in a user namespace | [userns](bugs/userns.md). |
 
@@ -57,5 +57,7 @@ Each was tried at 95a846d on real processes, on Linux 7.3, unless it says otherw
 | a node that cannot dial stalls the root | The dials of node 0, 1 or 4 of seven were dropped, under load, once each. | No error or second fetch in 202,000 calls. The slowest took 16.5 s, so the stall is still there. |
 | an append to the ledger spins | The fuzz test `FuzzReceive`, for 187,000 inputs | Nothing. `log.has` still accepts a mark within an entry, which only a holder of the job's key could send. |
 | `removeOld` deletes a sibling's ledger | Read only. | It can, if that node is down just then. The node then counts as rebooted, which costs its vote and no answer. |
+
+Three failures had once been answered by changing a test. Each is back, still shows, and is open: [threads-share-mmap-lock](bugs/threads-share-mmap-lock.md), [shell-ranks-starve-root](bugs/shell-ranks-starve-root.md) and [killed-cache-loses-bind](bugs/killed-cache-loses-bind.md).
 
 Not tried: the ledger's memory has no checksums; `watchStorage` waits on one mount at a time; after a change of root most nodes dial the old one.
