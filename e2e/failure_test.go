@@ -151,24 +151,21 @@ mmap.mmap(cached, 0, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE, prot=mmap.PROT_
 	assert.Contains(t, r.stderr, "would have tried for ever to map")
 }
 
-func TestACallThatPopulatesAMappingEndsThoughProcHidesIt(t *testing.T) {
+func TestAReaderThatProcHidesOutlivesAnyNumberOfErrors(t *testing.T) {
 	t.Parallel()
 	top := t.TempDir()
 	shell(t, top, "head -c 64M /dev/zero >big")
-	r := treecache(t, "local", "--nodes", "1", "--", systemPython, "-c", `import ctypes, mmap, os, signal, sys
+	r := treecache(t, "local", "--nodes", "1", "--", "env", "TREECACHE_PLAIN_ERRORS=1", systemPython, "-c", `import ctypes, os, sys
 cached = os.open(sys.argv[1] + sys.argv[2], os.O_RDONLY)
 os.pwrite(os.open(sys.argv[2], os.O_WRONLY), b"x", 0)
 PR_SET_DUMPABLE = 4
 ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)
-for _ in range(20):
+errors = 0
+for _ in range(1100):
     try: os.pread(cached, 1, 50 << 20)
-    except OSError: pass
-print("outlived its own retries", flush=True)
-signal.alarm(90)
-mmap.mmap(cached, 0, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE, prot=mmap.PROT_READ)`, "{treecache}", top+"/big")
-	assert.NotZero(t, r.code)
-	assert.Equal(t, "outlived its own retries\n", r.stdout)
-	assert.Contains(t, r.stderr, "would have tried for ever to map")
+    except OSError: errors += 1
+print(errors)`, "{treecache}", top+"/big")
+	assert.Equal(t, "1100\n", r.stdout, r.stderr)
 }
 
 // LMDB does without its lock file where that is read-only.

@@ -46,7 +46,7 @@ func (c caller) read(name string) string {
 // file is read, within procPatience.
 func (c caller) file(name string) string { return promptly(func() string { return c.read(name) }) }
 
-// program returns the path of c's executable, or "" if that is hidden. It reports false if c is one of treecache's
+// program returns the path of c's executable. It reports false if c is one of treecache's
 // own threads, or cannot be identified as the one that made a request at the given time.
 func (c caller) program(asked time.Time) (path string, foreign bool) {
 	self, _ := os.Readlink("/proc/self")
@@ -55,7 +55,7 @@ func (c caller) program(asked time.Time) (path string, foreign bool) {
 	// A /proc of another PID namespace would describe a stranger. And a thread may end
 	// while its read-ahead is under way, and leave its ID to a younger one.
 	age := c.age()
-	return path, (err == nil || errors.Is(err, os.ErrPermission)) && path != own && self == strconv.Itoa(os.Getpid()) && (age == 0 || age >= time.Since(asked))
+	return path, err == nil && path != own && self == strconv.Itoa(os.Getpid()) && (age == 0 || age >= time.Since(asked))
 }
 
 // The fields of a thread's stat file, counted after its name. See proc_pid_stat(5).

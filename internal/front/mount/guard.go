@@ -26,7 +26,6 @@ type guard struct {
 	Options
 	// logging keeps the many ranks of a failing node from flooding the job's output.
 	logging rate.Sometimes
-	repeats repeats
 }
 
 func newGuard(o Options) *guard {
@@ -52,10 +51,8 @@ func (g *guard) failed(q question, err error) {
 		inherited := g.Ranks.inheritedBy(q.caller, g.Dir)
 		own = enrolment{Named: slices.Concat(own.Named, inherited.Named), TakesPlainErrors: inherited.TakesPlainErrors}
 	}
-	if q.isRead() && g.isPopulating(q) { // before it has its answer, and after the job has failed
-		if program, foreign := q.caller.program(q.arrived); foreign {
-			defer g.kill(q, program, fmt.Sprintf("would have tried for ever to map %q", file), err)
-		}
+	if q.isRead() && q.caller.call().populates() { // before it has its answer, and after the job has failed
+		defer g.kill(q, fmt.Sprintf("would have tried for ever to map %q", file), err)
 	}
 	if own.TakesPlainErrors {
 		return
@@ -71,18 +68,8 @@ func (g *guard) failed(q question, err error) {
 	// Any reader may be the job's: nothing marks a worker that came by ssh, or a script that gained the prefix by eval.
 	g.Ranks.fail(fmt.Errorf("a rank could not read %q: %w", file, err))
 	if (enrolled || g.Ranks.isRank(q.caller, start, g.Dir)) && q.seeksCode(g.Ranks.Software.with(own.Named), file, sought) {
-		if program, foreign := q.caller.program(q.arrived); foreign && program != "" {
-			g.kill(q, program, fmt.Sprintf("could have taken the failure of %q for missing code", file), err)
-		}
+		g.kill(q, fmt.Sprintf("could have taken the failure of %q for missing code", file), err)
 	}
-}
-
-// isPopulating reports whether the read q, which has failed, is for a call that Linux would have try it for ever.
-func (g *guard) isPopulating(q question) bool {
-	if call := q.caller.call(); call.number != unknownCall {
-		return call.populates()
-	}
-	return !q.direct && g.repeats.endless(q.caller, attempt{q.inode, q.off, q.caller.ioCalls()})
 }
 
 // file returns the path on storage that q is about.
@@ -124,7 +111,11 @@ func afterName(relative, name string) string {
 	return rest
 }
 
-func (g *guard) kill(q question, program, risk string, err error) {
+func (g *guard) kill(q question, risk string, err error) {
+	program, foreign := q.caller.program(q.arrived)
+	if !foreign {
+		return
+	}
 	g.logging.Do(func() {
 		slog.Error(fmt.Sprintf("killed process %d (%q), which %s: %v", q.caller, program, risk, err))
 	})
