@@ -140,8 +140,14 @@ func (r *Ranks) take(fd int, serveWatcher func(socket *os.File, asker int, whom 
 	return true
 }
 
-// spareFiles is how many descriptors the front keeps for other uses than tethers.
-const spareFiles = 128
+// spareFiles is how many descriptors the front keeps for other uses than tethers and watchers.
+const spareFiles = 96
+
+func fileLimit() int {
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // never fails
+	return int(min(files.Cur, 1<<30))
+}
 
 func (r *Ranks) enrol(pid int, e enrolment) (err error) {
 	if pid == 0 {
@@ -149,15 +155,13 @@ func (r *Ranks) enrol(pid int, e enrolment) (err error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var files unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // never fails
-	most := int(min(files.Cur, 1<<30)-spareFiles) / 2
+	most := (fileLimit() - spareFiles - mostWatchers()) / 2
 	if len(r.enrolled) >= min(2*r.pruned, most) {
 		r.enrolled = slices.DeleteFunc(r.enrolled, enrolled.dropIfEnded)
 		r.pruned = len(r.enrolled)
 	}
 	if len(r.enrolled) >= most {
-		return fmt.Errorf("it has %d ranks, and more would need more open files, but ulimit -Hn is %d", len(r.enrolled), files.Cur)
+		return fmt.Errorf("it has %d ranks, and more would need more open files, but ulimit -Hn is %d", len(r.enrolled), fileLimit())
 	}
 	added := enrolled{pid: pid, since: time.Now(), enrolment: e}
 	if !e.TakesPlainErrors && len(r.Software.with(e.Named).trees) > 0 {

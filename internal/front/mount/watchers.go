@@ -18,14 +18,39 @@ import (
 type Watched int
 
 const (
-	// Siblings have the same parent. They are turned away while the node has maxWatchers.
+	// Siblings have the same parent. They are turned away while the node has manyWatchers.
 	Siblings Watched = iota + 1
-	// RestOfStep are those of one step that have been turned away.
+	// RestOfStep are those of one step that have been turned away. They are too, once the node has mostWatchers.
 	RestOfStep
 )
 
-// maxWatchers bounds what a node spends on ranks that each have a parent of their own.
-const maxWatchers = 16
+// manyWatchers bounds what a node spends on ranks that each have a parent of their own.
+const manyWatchers = 16
+
+// mostWatchers is how many of its open files the front sets aside for watchers, which take one each.
+func mostWatchers() int { return min(max(fileLimit()/32, 32), 256) }
+
+// admitted counts the watchers, with those that have yet to start. mooring guards it.
+var admitted int
+
+// admit reports whether there is room for a watcher of whom, and if so counts it.
+func admit(whom Watched) bool {
+	mooring.Lock()
+	defer mooring.Unlock()
+	if whom == Siblings && admitted >= manyWatchers || admitted >= mostWatchers() {
+		return false
+	}
+	admitted++
+	return true
+}
+
+// dismiss undoes admit for the watcher on socket.
+func dismiss(socket *os.File) {
+	mooring.Lock()
+	defer mooring.Unlock()
+	admitted--
+	watchers = slices.DeleteFunc(watchers, func(w *os.File) bool { return w == socket })
+}
 
 // watchers are the sockets on which each new connection is sent. mooring guards them.
 var watchers []*os.File
@@ -59,12 +84,10 @@ func Watch(dir job.Dir, whom Watched) (socket *os.File, b Brief, err error) {
 
 // serveWatcher is the front's side of Watch.
 func (o Options) serveWatcher(socket *os.File, asker int, whom Watched) {
-	mooring.Lock()
-	full := len(watchers) >= maxWatchers
-	mooring.Unlock()
-	if full && whom == Siblings {
+	if !admit(whom) {
 		return
 	}
+	defer dismiss(socket)
 	o.Watched()
 	if gob.NewEncoder(socket).Encode(Brief{os.Getpid(), asker, job.Dir(filepath.Dir(o.Dir)), o.Ranks.Software}) != nil {
 		return
@@ -79,9 +102,6 @@ func (o Options) serveWatcher(socket *os.File, asker int, whom Watched) {
 	mooring.Unlock()
 
 	_, _ = io.Copy(io.Discard, socket) // until the watcher ends
-	mooring.Lock()
-	defer mooring.Unlock()
-	watchers = slices.DeleteFunc(watchers, func(w *os.File) bool { return w == socket })
 }
 
 // offer sends fd to a watcher if that can be done at once. The mount works without.
