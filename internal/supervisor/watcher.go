@@ -105,8 +105,11 @@ func joinWatcher(dir job.Dir, whom mount.Watched, name string) error {
 	}
 	_ = answer.SetReadDeadline(time.Now().Add(watcherWait)) // never fails
 	_, err = answer.Read(make([]byte, 1))
-	if errors.Is(err, io.EOF) || errors.Is(err, os.ErrDeadlineExceeded) { // it answers by closing, or is slow and will come to it
+	if errors.Is(err, io.EOF) { // it answers by closing
 		return nil
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) { // it is slow and will come to it, unless a frozen front keeps it from starting
+		return unlessFrozen(dir, func() error { return mount.Join(dir.Entrance(), dir.Mount()) })
 	}
 	return err
 }
@@ -186,7 +189,7 @@ type watcher struct {
 	dir   job.Dir
 	front proc.ID
 	alarm *os.File
-	// abort is open once the front has been found frozen in a way that holds SIGKILL back. See mount.OpenAbort.
+	// abort is open if the last tick found a call waiting, and the front frozen in a way that holds SIGKILL back. See mount.OpenAbort.
 	abort *os.File
 	connections
 	// ranks holds the process ID for each pidfd.
@@ -284,6 +287,8 @@ func (w *watcher) accept() {
 // tick reports whether the front hangs, though it waits for neither a core nor a disk, and ranks can run.
 func (w *watcher) tick() (hung bool) {
 	w.review()
+	_ = w.abort.Close() // it is usually nil
+	w.abort = nil
 	// After a suspension the front may be resumed last, and has yet to move its deadlines.
 	if w.excused--; time.Since(w.ticked) > lateTicks*watcherTick {
 		w.silent, w.excused = 0, silentTicks
@@ -310,11 +315,8 @@ func (w *watcher) tick() (hung bool) {
 
 // canAbortFrozenFront is for the freezer of cgroup v1, whose processes look as if they waited for a disk.
 func (w *watcher) canAbortFrozenFront() bool {
-	if !w.front.Frozen() {
-		return false
-	}
-	if w.abort == nil {
-		w.abort, _ = mount.OpenAbort(w.dir.Mount()) // with none, to kill the front would end no call
+	if w.front.Frozen() {
+		w.abort = mount.OpenAbort(w.dir.Mount()) // with none, to kill the front would end no call
 	}
 	return w.abort != nil
 }
@@ -336,8 +338,13 @@ func (w *watcher) release() {
 		w.letGo()
 	}
 	time.Sleep(5 * lookTick) // for those that are doing the same to finish
-	killOwn(w.dir, LifelineCommand, WatcherCommand)
-	_, _ = w.abort.WriteString("1") // it is usually nil
+	if w.abort == nil {
+		killOwn(w.dir, LifelineCommand, WatcherCommand)
+		return
+	}
+	// The other watchers are spared, since each may have to abort a mount that only its step has.
+	killOwn(w.dir, LifelineCommand)
+	_, _ = w.abort.WriteString("1") // the mount may have gone
 }
 
 // killOwn kills the other processes that run one of commands for the node in dir.

@@ -7,12 +7,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// OpenAbort opens the file to which any write makes all calls on the mount at point fail, though its
-// front still holds the connection. Only a machine that mounts fusectl, as systemd does, has one.
-func OpenAbort(point string) (*os.File, error) {
+// OpenAbort opens the file to which any write makes all calls on the mount at point fail, though its front still holds
+// the connection. It returns nil if no call is waiting, or the machine does not mount fusectl, as systemd does.
+func OpenAbort(point string) *os.File {
 	var s unix.Statx_t
 	if !mounted(point) || unix.Statx(unix.AT_FDCWD, point, unix.AT_STATX_DONT_SYNC, 0, &s) != nil {
-		return nil, os.ErrNotExist
+		return nil
 	}
-	return os.OpenFile(fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", s.Dev_minor), os.O_WRONLY, 0)
+	controls := fmt.Sprintf("/sys/fs/fuse/connections/%d/", s.Dev_minor)
+	if waiting, err := os.ReadFile(controls + "waiting"); err != nil || string(waiting) == "0\n" {
+		return nil
+	}
+	abort, _ := os.OpenFile(controls+"abort", os.O_WRONLY, 0) // the mount may just have gone
+	return abort
 }
