@@ -352,7 +352,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`recovery3-read-outage-jams-hold`](recovery3-read-outage-jams-hold.md) | Failing reads spent all the fetches of a preload |
 | open | [`recovery3-read-outage-kills-file`](recovery3-read-outage-kills-file.md) | A file whose reads fail for 20 s, while its `stat` works, is lost to the job |
 | fixed | [`recovery3-trial-spends-last-fetch`](recovery3-trial-spends-last-fetch.md) | A root's trial handover cost items their last fetch |
-| fixed | [`steps3-populate-still-hangs`](steps3-populate-still-hangs.md) | `MAP_POPULATE` still hangs on a failing file in a process that `/proc` hides |
+| open | [`steps3-populate-still-hangs`](steps3-populate-still-hangs.md) | `MAP_POPULATE` still hangs on a failing file in a process that `/proc` hides |
 | fixed | [`watch3-short-outage-at-launch-kills-directory`](watch3-short-outage-at-launch-kills-directory.md) | Seven seconds of errors at the launch spent all the fetches of a directory |
 | fixed | [`second3-dead-submount-refuses-job`](second3-dead-submount-refuses-job.md) | A dead mount within `--path` input refused a large job that never reads it |
 | fixed | [`second3-one-item-blocks-handover`](second3-one-item-blocks-handover.md) | One item on its second fetch kept a root whose reads fail in the lead |
@@ -363,6 +363,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`core4-second-bad-client-keeps-lead`](core4-second-bad-client-keeps-lead.md) | An heir whose reads hung too kept the lead for a minute |
 | open | [`core4-last-fetch-pins-hung-root`](core4-last-fetch-pins-hung-root.md) | One read on its last fetch keeps a root whose reads hang in the lead |
 | fixed | [`core4-trial-outlasts-deadline`](core4-trial-outlasts-deadline.md) | A late trial turned a stall of 14 s into `EIO` |
+| fixed | [`watch4-hidden-reader-killed`](watch4-hidden-reader-killed.md) | A reader that `/proc` hides is killed for its 1,000th error |
+| open | [`watch4-populate-hidepid`](watch4-populate-hidepid.md) | With `hidepid=2`, a populating call that `/proc` hides never ends |
+| open | [`watch4-populate-many-ranks`](watch4-populate-many-ranks.md) | The populating calls of many ranks that `/proc` hides do not end in time |
 
 ## 11. Smaller broken promises
 
@@ -406,6 +409,11 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`watch3-seventeenth-rank-unwatched`](watch3-seventeenth-rank-unwatched.md) | A rank that comes while a node has 16 watchers has none once those have ended |
 | fixed | [`watch3-step-hangs-on-frozen-node`](watch3-step-hangs-on-frozen-node.md) | A step that starts on a frozen node waits for as long as the freeze |
 | fixed | [`second3-wrapped-pids-child-killed-first`](second3-wrapped-pids-child-killed-first.md) | Once process IDs have wrapped, a script with dozens of children can run a line when its node's mount dies |
+| open | [`step-beyond-most-watchers`](step-beyond-most-watchers.md) | A step that comes while a node has all the watchers that it allows has none once those have ended |
+| fixed | [`v1-freeze-costs-idle-mount`](v1-freeze-costs-idle-mount.md) | A pause by the freezer of cgroup v1 costs a node its mount, though no rank waits |
+| open | [`watch4-freeze-as-step-starts`](watch4-freeze-as-step-starts.md) | If a node freezes as a step starts, a rank can wait for the thaw |
+| fixed | [`watch4-v1-second-step-hangs`](watch4-v1-second-step-hangs.md) | Under the freezer of cgroup v1, with a mount for each step, only one step's read ends |
+| fixed | [`watch4-watchers-spend-descriptors`](watch4-watchers-spend-descriptors.md) | A task farm's watchers use up the front's open files, and ranks are refused |
 
 ## 13. Suspected, or known only from the journal
 

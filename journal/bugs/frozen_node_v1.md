@@ -8,9 +8,8 @@ Case: `frozen_node_v1`. Section: 12. Status: open.
 
 **Cause.** That freezer holds even SIGKILL back, so the front keeps its connection open. Its threads also look as if they waited for a disk.
 
-**Fix.** In part: where `/sys/fs/fuse/connections` is mounted, as systemd does. The watcher there knows a frozen front from one that waits for a disk, and aborts the connection after its kill.
+**Fix.** In part: where `/sys/fs/fuse/connections` is mounted, as systemd does. The watcher there knows a frozen front from one that waits for a disk, and if a call is waiting, aborts the connection after its kill.
 The read then fails in 22 s (`CONTROL=1`, five runs of five). Elsewhere nothing is killed, since that would end no call, and the read waits for the thaw. The script shows that.
-If each step has a mount of its own, only that of the first watcher to act is sure to be aborted.
 
 **Test.** `TestTheOlderFreezerEndsAReadOnlyIfItsRankRunsOn`, seen to fail.
 

@@ -1,6 +1,6 @@
 # `MAP_POPULATE` still hangs on a failing file in a process that `/proc` hides
 
-Case: `steps3-populate-still-hangs`. Section: 10. Status: fixed.
+Case: `steps3-populate-still-hangs`. Section: 10. Status: open.
 
 **Found by** an independent tester (a model) of the launcher's fixes, and one of the core.
 
@@ -8,7 +8,8 @@ Case: `steps3-populate-still-hangs`. Section: 10. Status: fixed.
 
 **Cause.** [The fix](populate-hangs.md) goes by the caller's system call.
 
-**Fix.** Where the call is hidden, a thread is killed once the same page has failed for it 1,000 times in a row. A program that retries by itself is told apart by its count of read and write
-calls in `/proc`, which Yama leaves readable. The cost: one that is not dumpable shows no count either, and is killed if it retries that often. Yama itself has still not been tried.
+**Tried and undone.** Where the call was hidden, a thread was killed once the same page had failed for it 1,000 times in a row, with no change in its count of read and write calls.
+That ended the call. But a process that is not dumpable shows no count, so [one that only read was killed too](watch4-hidden-reader-killed.md).
 
-**Test.** `TestACallThatPopulatesAMappingEndsThoughProcHidesIt`, seen to fail. `TestAThreadThatRetriesAReadItselfIsNotTakenForOneThatPopulates` holds what must not break.
+**Tried and wrong.** Only on paper: the kernel's retry is the same request as a program's. Reads from the page cache never reach the mount, so they cannot end a streak, and a tight loop shows neither a pause nor user time.
+To kill only where the count shows, as under Yama, would still take a program that handles `SIGBUS` for one that populates.

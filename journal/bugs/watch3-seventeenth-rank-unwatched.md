@@ -8,7 +8,7 @@ Case: `watch3-seventeenth-rank-unwatched`. Section: 12. Status: fixed.
 
 **Cause.** The front turns it away, and no watcher learns of it.
 
-**Fix.** A rank that is turned away shares a watcher with the others of its step that were, and the front refuses none of those. A step is known by its cgroup, less Slurm's `task_N`.
+**Fix.** A rank that is turned away shares a watcher with the others of its step that were, up to [a second bound](step-beyond-most-watchers.md). A step is known by its cgroup, less Slurm's `task_N`.
 It costs a crowded node one more process for each such step.
 
 **Test.** `TestRanksThatComeToACrowdedNodeStillHaveAWatcherWhenTheOthersHaveEnded`, seen to fail.
