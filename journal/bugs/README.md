@@ -231,6 +231,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`clients4-script-loses-its-name`](clients4-script-loses-its-name.md) | A cached script runs under the name `python`, so `pkill NAME` misses it |
 | fixed | [`clients4-relative-pythonpath-runs-other-code`](clients4-relative-pythonpath-runs-other-code.md) | With `--software .`, a relative `PYTHONPATH` stayed in the first directory, and Python ran other code |
 | fixed | [`check4-module-launcher-script-live`](check4-module-launcher-script-live.md) | With `--software .`, the script of `python -m LAUNCHER` stays on storage unless that module is known |
+| fixed | [`proof4-relative-pythonpath-skips-snapshot`](proof4-relative-pythonpath-skips-snapshot.md) | With a relative `PYTHONPATH`, a snapshot that only the prefix serves was mixed with live code |
 
 ## 8. Guessing, and errors that programs swallow
 
@@ -306,6 +307,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`operator4-snapshot-of-moved-tree`](operator4-snapshot-of-moved-tree.md) | No job can use a snapshot once a symlink stands in the way to its tree |
 | fixed | [`check4-moved-tree-refused-without-userns`](check4-moved-tree-refused-without-userns.md) | Where user namespaces are forbidden, a moved tree's snapshot was refused, though the prefix could serve it |
 | open | [`check4-prune-follows-unrelated-link`](check4-prune-follows-unrelated-link.md) | `prune` fails or hangs if any symlink beside FILE leads to broken storage |
+| open | [`proof4-link-to-scratch-fails-job`](proof4-link-to-scratch-fails-job.md) | A link from `site-packages` to the job's own output, directly in a sticky directory, fails the job |
 
 ## 10. A fault elsewhere gives a hang, a fourth fetch or an error
 
@@ -384,6 +386,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`plan-takes-tiny-cache`](plan-takes-tiny-cache.md) | `plan --cache-memory 1MiB` wrote a job that nodes refuse |
 | fixed | [`save-reads-endless-order`](save-reads-endless-order.md) | `snapshot save --order /dev/zero` read without bound |
 | fixed | [`memory-evicts-for-nothing`](memory-evicts-for-nothing.md) | A launch that could remember nothing evicted other memories first |
+| fixed | [`proof4-relative-pythonpath-advice`](proof4-relative-pythonpath-advice.md) | The launch suggested a flag for a relative `PYTHONPATH` that did not cache it |
 
 ## 12. Limits that the documents admit
 

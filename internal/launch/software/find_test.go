@@ -110,10 +110,13 @@ func TestWithoutNamespacesAMountPointGoesByThePrefixUnlessItsBinariesNameIt(t *t
 }
 
 func TestARelativeEntryOfPYTHONPATHIsLeftOnStorage(t *testing.T) {
-	c := layout{files: conda + project, environ: active + "PYTHONPATH=pkg", command: "python", named: "@/work"}
-	top := c.install(t)
-	_, found := c.find(t, top)
-	assert.Equal(t, []string{"work/pkg"}, below(top, dirsOf(found.Left)))
+	for _, named := range []string{"@/work", ""} {
+		c := layout{files: conda + project, environ: active + "PYTHONPATH=pkg", command: "python", named: named}
+		top := c.install(t)
+		_, found := c.find(t, top)
+		assert.Equal(t, []string{"work/pkg"}, below(top, dirsOf(found.Left)))
+		assert.Empty(t, found.Cover, "no flag would cache it")
+	}
 }
 
 func TestAStepLearnsOfPackagesThatWereInstalledSinceTheStart(t *testing.T) {

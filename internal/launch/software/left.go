@@ -49,14 +49,15 @@ func (f *finder) noteWhatIsLeft() {
 		for _, dir := range f.paths(variable) {
 			// A rank finds its program there through the cache, and condabin holds only conda itself.
 			found := variable == "PATH" && (job.WithinAny(dir, environments) || filepath.Base(dir) == "condabin") || variable == "PYTHONUSERBASE"
-			if !found && !m.Relocates(dir, p) && !p.Installer && (!f.OnlyNamed || job.WithinAny(dir, f.Named)) {
+			switch {
+			case found || p.Installer || f.OnlyNamed && !job.WithinAny(dir, f.Named):
+			case variable == "PYTHONPATH" && f.isRelative(dir) && !job.WithinAny(dir, m.Saved):
+				if f.serves(dir) { // no flag would help
+					f.Left = append(f.Left, Note{dir, "PYTHONPATH names it by a relative path; --software covers only a full one"})
+				}
+			case !m.Relocates(dir, p):
 				f.leave(dir, "on a search path")
 			}
-		}
-	}
-	for _, entry := range f.entries("PYTHONPATH") {
-		if dir := job.Absolute(f.WorkDir, entry); entry != "" && !filepath.IsAbs(entry) && !f.WorkDirCached && m.Relocates(dir, p) {
-			f.leave(dir, "PYTHONPATH names it by a relative path; write it in full")
 		}
 	}
 	// Python looks for the module of -m in the working directory, which stays real.
@@ -70,6 +71,13 @@ func (f *finder) noteWhatIsLeft() {
 		}
 	}
 	f.Cover = f.cover(slices.DeleteFunc(f.wanted, f.isInPlace))
+}
+
+// isRelative reports whether PYTHONPATH leads to dir on storage, by way of the working directory.
+func (f *finder) isRelative(dir string) bool {
+	return !f.WorkDirCached && slices.ContainsFunc(f.entries("PYTHONPATH"), func(entry string) bool {
+		return entry != "" && !filepath.IsAbs(entry) && job.Absolute(f.WorkDir, entry) == dir
+	})
 }
 
 func (f *finder) noteRelocated(why string, dirs ...string) {

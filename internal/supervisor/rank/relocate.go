@@ -201,8 +201,9 @@ func (m *relocator) setting(setting string) string {
 	}
 	var dirs []string
 	for _, dir := range m.plainDirs(value) {
-		if filepath.IsAbs(dir) { // a relative entry follows each process's own directory
-			if full := job.Locate(m.workDir, dir, m.Readlink); m.Relocates(full, m.program) {
+		// A relative entry follows each process's own directory, and so stays, unless only the prefix leads to what was saved there.
+		if absolute := filepath.IsAbs(dir); absolute || name == "PYTHONPATH" && dir != "" && len(m.Saved) > 0 {
+			if full := job.Locate(m.workDir, dir, m.Readlink); m.Relocates(full, m.program) && (absolute || job.WithinAny(full, m.Saved)) {
 				dir = m.prefix + full
 			}
 		}

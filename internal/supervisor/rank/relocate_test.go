@@ -41,6 +41,7 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 	}
 	noFlag := job.Relocation{Environments: environments}
 	project := job.Relocation{Environments: []job.Environment{{Path: top + "/work", Real: top + "/work", Dirs: []string{top + "/work/bin"}}}}
+	saved := job.Relocation{Frozen: true, Saved: []string{top + "/work"}, Trees: []job.Tree{{Path: top + "/work", Kind: job.Project}}}
 	named := job.Relocation{Environments: environments, Frozen: true, Except: []string{top + "/tool/out"}, Trees: []job.Tree{
 		{Path: top + "/tool", Kind: job.Named}, {Path: top + "/work", Kind: job.Project},
 	}}
@@ -80,6 +81,7 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 		{named, "CONF=", "../env/bin/python -X dev train.py @/work/out train.py", "CONF= %@/env/bin/python -X dev %@/work/train.py @/work/out train.py"},
 		{named, "CONF=", "../env/bin/python -c pass train.py", "CONF= %@/env/bin/python -c pass train.py"},
 		{named, "CONF=", "../env/bin/python made-later.py", "CONF= %@/env/bin/python made-later.py"},
+		{saved, "PYTHONPATH=src:../tool", "./solve", "PYTHONPATH=%@/work/src:../tool %@/work/solve"},
 		{named, "CONF=", "./solve train.py", "CONF= %@/work/solve train.py"},
 		{named, "HOME=@/tool", "./solve", "HOME=@/tool PYTHONUSERBASE=%@/tool/.local %@/work/solve"},
 	} {
