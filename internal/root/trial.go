@@ -35,12 +35,8 @@ func (r *Root) trials() (count int) {
 func (r *Root) MayTryAnother(underway []item.Key, led time.Duration) bool {
 	recent := len(r.trialsAfter(r.Scheduler.Now().Add(-trialMemory * r.Spec.Patience())))
 	waits := time.Duration(1)<<(2*min(recent, trialsThatLengthen)) - 1
-	madeWithin := func(d time.Duration) bool { return !r.firstTrialAfter(r.Scheduler.Now().Add(-d)).IsZero() }
-	// A second trial that closely follows the first puts nothing off any further, and the heir's client may be as bad.
-	// But a listing is many requests, and needs a fetch in hand for one that fails.
-	listing := slices.ContainsFunc(underway, func(key item.Key) bool { return key.Kind == item.KindListing })
-	spare, addsNoWait := 1, recent == 1 && !listing && madeWithin(r.lastFetchWait()*4/5)
-	if madeWithin(4*r.lastFetchWait()) && !addsNoWait { // or else last fetches would be put off again and again
+	spare := 1
+	if !r.firstTrialAfter(r.Scheduler.Now().Add(-4 * r.lastFetchWait())).IsZero() { // or else last fetches would be put off again and again
 		spare = 2
 	}
 	return led >= waits*r.Spec.Patience()/12 && !slices.ContainsFunc(underway, func(key item.Key) bool { return r.left(key) < spare })

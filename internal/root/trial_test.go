@@ -65,17 +65,12 @@ func TestASecondTrialDoesNotPutALastFetchOffAgain(t *testing.T) {
 	})
 }
 
-func TestAnHeirThatIsStuckTooGivesWayWhileLastFetchesArePutOff(t *testing.T) {
+func TestAnHeirKeepsASlowReadThatWouldOtherwiseNeedItsLastFetch(t *testing.T) {
 	withRoot(t, []item.Key{large}, func(f *fake) {
 		f.lose(chunk, 2)
 		require.NoError(f, f.root.NoteTrial(0))
 		time.Sleep(7 * time.Second)
-		assert.True(f, f.root.MayTryAnother([]item.Key{chunk}, 7*time.Second))
-		listing := item.ListingOf("/d/sub", 0)
-		f.lose(listing, 2)
-		assert.False(f, f.root.MayTryAnother([]item.Key{listing}, 7*time.Second))
-		time.Sleep(7 * time.Second)
-		assert.False(f, f.root.MayTryAnother([]item.Key{chunk}, 14*time.Second), "its heir would begin the wait anew")
+		assert.False(f, f.root.MayTryAnother([]item.Key{chunk}, 7*time.Second))
 	})
 }
 

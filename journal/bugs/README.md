@@ -362,12 +362,15 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`failed-pages-exhaust-listing`](failed-pages-exhaust-listing.md) | Three short failures during a long listing lost it for the rest of the job |
 | fixed | [`planner-ignores-max-fetches`](planner-ignores-max-fetches.md) | The launch took two fetches of an item, and its review a third, under `--max-fetches 2` |
 | open | [`threads-share-mmap-lock`](threads-share-mmap-lock.md) | A read through `mmap` can pass 30 s in a program with many threads |
-| fixed | [`core4-second-bad-client-keeps-lead`](core4-second-bad-client-keeps-lead.md) | An heir whose reads hung too kept the lead for a minute |
+| open | [`core4-second-bad-client-keeps-lead`](core4-second-bad-client-keeps-lead.md) | An heir whose reads hang too keeps the lead for a minute |
 | open | [`core4-last-fetch-pins-hung-root`](core4-last-fetch-pins-hung-root.md) | One read on its last fetch keeps a root whose reads hang in the lead |
 | fixed | [`core4-trial-outlasts-deadline`](core4-trial-outlasts-deadline.md) | A late trial turned a stall of 14 s into `EIO` |
 | fixed | [`watch4-hidden-reader-killed`](watch4-hidden-reader-killed.md) | A reader that `/proc` hides is killed for its 1,000th error |
 | open | [`watch4-populate-hidepid`](watch4-populate-hidepid.md) | With `hidepid=2`, a populating call that `/proc` hides never ends |
 | open | [`watch4-populate-many-ranks`](watch4-populate-many-ranks.md) | The populating calls of many ranks that `/proc` hides do not end in time |
+| open | [`trial4-second-trial-outlasts-call`](trial4-second-trial-outlasts-call.md) | After two trials, a read of 8 MiB can wait twice, and end short |
+| fixed | [`trial4-second-trial-stakes-last-fetch`](trial4-second-trial-stakes-last-fetch.md) | A stall of 12 s, and then 4 s of errors, lost a file for the rest of the job |
+| fixed | [`trial4-slow-read-never-ends`](trial4-slow-read-never-ends.md) | A file that storage took 7 to 20 s to read gave `EIO` |
 
 ## 11. Smaller broken promises
 

@@ -1,6 +1,6 @@
-# An heir whose reads hung too kept the lead for a minute
+# An heir whose reads hang too keeps the lead for a minute
 
-Case: `core4-second-bad-client-keeps-lead`. Section: 10. Status: fixed.
+Case: `core4-second-bad-client-keeps-lead`. Section: 10. Status: open.
 
 **Found by** an independent tester (a model) of the core.
 
@@ -8,9 +8,7 @@ Case: `core4-second-bad-client-keeps-lead`. Section: 10. Status: fixed.
 
 **Cause.** For a minute after a trial, another [needed two fetches left](second3-one-item-blocks-handover.md), and the item that caused the first has one.
 
-**Fix.** A job's second trial needs only one, if it comes within 12 s of the first. It [adds nothing to the wait](last-fetch-holds-its-turn.md) for last fetches, so the file comes after 19 s.
-That has a cost when storage itself stalls its reads for over 10 s: what was under way takes its third fetch, and waits until 19 s. After a stall of 14 s it had taken two, and came at once.
+**Fix.** None. One was built and undone.
 
-**Test.** `TestAnHeirThatIsStuckTooGivesWayWhileLastFetchesArePutOff`, seen to fail.
-
-**Tried and wrong.** At first that held for listings too. A third root then began one on its last fetch, and [one more failed page](failed-pages-exhaust-listing.md) lost it. So two bad clients still keep the lead while a listing with one fetch left is under way.
+**Tried and wrong.** A job's second trial needed only one fetch left, if it came within 12 s of the first. The case then passed, with data after 19 s. At first that held for listings too, and [one more failed page](failed-pages-exhaust-listing.md) then lost one.
+But an heir cannot tell its own bad client from slow storage, so [a slow file could never be read](trial4-slow-read-never-ends.md). That takes one fault, and this bug two.
