@@ -400,6 +400,23 @@ func TestAJobFailsIfStorageHasFailedAboveItsTreeInPlace(t *testing.T) {
 		assert.Equal(t, 1, r.code)
 		assert.Regexp(t, told, r.stderr)
 	})
+	t.Run("and a rank has left a child running", func(t *testing.T) {
+		t.Parallel()
+		dir := t.TempDir()
+		shell(t, dir, "mkdir -p deep/env")
+		server := serveStandin(t, standin.Config{Dir: dir})
+		// The child lasts as long as the launcher, whose process ID the rank is given.
+		const rank = `tail -f --pid "$0" /dev/null >/dev/null 2>&1 & echo started; read _; exit 0`
+		job := startProgram(t, "sh", "-c", `exec "$0" run --tmp-dir "$2" --in-place "$1" -- sh -c "$3" $$`,
+			treecachePath, mountStandin(t, server, "node")+"/deep/env", t.TempDir(), rank)
+		job.awaitOutput(t, "started", 1)
+		server.SetMode(standin.Fail)
+		defer server.SetMode(standin.Up)
+		assert.Eventually(t, func() bool { return strings.Contains(job.stderr.String(), "will end with an error") }, patience, 10*time.Millisecond)
+		r := job.wait(t)
+		assert.Equal(t, 1, r.code)
+		assert.Regexp(t, told, r.stderr)
+	})
 	t.Run("but not if it has only stalled", func(t *testing.T) {
 		t.Parallel()
 		job, server := searchInPlace(t, 1, "exit 0")

@@ -271,11 +271,14 @@ func (in Inheritance) tell(what news, detail string) {
 // Ready tells the supervisor that ranks may start.
 func (in Inheritance) Ready() { in.tell(isReady, "") }
 
+// harmed tells the supervisor why the job must fail.
+func (in Inheritance) harmed(why error) { in.tell(hasHarmed, why.Error()) }
+
 // Supervision is for the front.
 func (in Inheritance) Supervision() mount.Supervision {
 	return mount.Supervision{Lifeline: in.Extra, Alarm: mount.NewAlarm(in.alarm), Watched: func() { in.tell(hasWatcher, "") }, Ranks: &mount.Ranks{
 		Software: mount.SoftwareOf(in.Local.Spec),
-		Failed:   func(why error) { in.tell(hasHarmed, why.Error()) },
+		Failed:   in.harmed,
 		Enrolled: func(pid int, takesPlainErrors bool) {
 			putFirstForOOMKiller(pid, in.share)
 			if !takesPlainErrors {

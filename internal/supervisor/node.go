@@ -214,7 +214,7 @@ func (n *Node) open(ctx context.Context) {
 
 // RunNamespace is the namespace process. If it loses a bind, it kills the ranks without waiting for the supervisor.
 func RunNamespace(in Inheritance) error {
-	return mountns.Keep(in.Local, in.Extra, os.Stdin, in.Ready, func(why error) {
+	return mountns.Keep(in.Local, in.Extra, os.Stdin, in.Ready, in.harmed, func(why error) {
 		in.explain(why) // first, since the job may end with its ranks
 		killRanks(in.Local.Dir, mount.SoftwareOf(in.Local.Spec), true, func() {})
 	})

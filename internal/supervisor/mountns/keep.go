@@ -16,8 +16,9 @@ import (
 // Keep runs in the new namespace. It binds the cache over the job's in-place
 // directories, and calls ready. If ranks can no longer rely on that, it tells lost why, and returns that.
 // Otherwise it lasts until the pipe ending is closed, and returns any outage that may have misled them.
+// It also tells misled of that at once, since a job is judged before its nodes end if it leaves a process running.
 // Outside is "/" in the namespace that this one was copied from.
-func Keep(local job.Local, outside, ending *os.File, ready func(), lost func(why error)) error {
+func Keep(local job.Local, outside, ending *os.File, ready func(), misled, lost func(why error)) error {
 	// The machine's later mounts still come in, as automounts must; ours stay here.
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("make the namespace's mounts its own: %w", err)
@@ -39,7 +40,7 @@ func Keep(local job.Local, outside, ending *os.File, ready func(), lost func(why
 			return err
 		}
 	}
-	outages := watchForOutages(local)
+	outages := watchForOutages(local, misled)
 	keepSSHWorking()
 	ready()
 	if err := guard.wait(ending); err != nil {

@@ -39,11 +39,12 @@ type outageWatch struct {
 	// above has a directory for each file system. To walk to it again could itself detach a bind.
 	above   map[uint64]*os.File
 	failure atomic.Pointer[error] // the first
+	misled  func(why error)
 }
 
-// watchForOutages starts a watch. It asks storage nothing if each bind is on a mount point.
-func watchForOutages(local job.Local) *outageWatch {
-	w := &outageWatch{above: map[uint64]*os.File{}}
+// watchForOutages starts a watch, which tells misled of the first failure. It asks storage nothing if each bind is on a mount point.
+func watchForOutages(local job.Local, misled func(why error)) *outageWatch {
+	w := &outageWatch{above: map[uint64]*os.File{}, misled: misled}
 	mounts, _ := storage.ReadMounts() // the guard has just read them too
 	for _, point := range local.Spec.InPlace {
 		parent := filepath.Dir(point)
@@ -73,6 +74,7 @@ func (w *outageWatch) ask() {
 		err = fmt.Errorf(OutageText+" at %q (%w, at %s), above a tree in place. Ranks that searched there may have loaded other code",
 			dir.Name(), err, time.Now().Format(time.DateTime))
 		if w.failure.CompareAndSwap(nil, &err) {
+			w.misled(err)
 			slog.Warn("the job will end with an error: " + err.Error())
 		}
 	}
