@@ -309,6 +309,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`check4-moved-tree-refused-without-userns`](check4-moved-tree-refused-without-userns.md) | Where user namespaces are forbidden, a moved tree's snapshot was refused, though the prefix could serve it |
 | open | [`check4-prune-follows-unrelated-link`](check4-prune-follows-unrelated-link.md) | `prune` fails or hangs if any symlink beside FILE leads to broken storage |
 | open | [`proof4-link-to-scratch-fails-job`](proof4-link-to-scratch-fails-job.md) | A link from `site-packages` to the job's own output, directly in a sticky directory, fails the job |
+| open | [`trial4-burst-loses-last-fetch`](trial4-burst-loses-last-fetch.md) | A burst of readers in a third pass can lose a few files |
 
 ## 10. A fault elsewhere gives a hang, a fourth fetch or an error
 
