@@ -86,6 +86,17 @@ done`)
 	assert.Equal(t, "cached\ncached\n", c.stdout)
 }
 
+func TestARunThatALeftoverChildCallsStartsItsOwnCache(t *testing.T) {
+	c := inCentre(t, pausing+`echo 'bin/pause; treecache run -q -- sh rank >reading; mv reading read' >next
+echo 'cat $TREECACHE_PREFIX/shared/storage/env/data' >rank
+on n1 as-user treecache run -q -- sh -c 'sh rank; sh next </dev/null >/dev/null 2>&1 &'
+paused
+echo changed >backing/env/data; sleep 2 # for which storage's client remembers
+resume; await test -e read; cat read
+swept() { on n1 as-user treecache run -q -- true; clean; }; await swept`)
+	assert.Equal(t, "cached\nchanged\n", c.stdout)
+}
+
 func TestStepsThatAreNotWrappedFindALateHostReady(t *testing.T) {
 	for name, job := range map[string]string{"start": `eval "$(treecache start -q)"; sh step; treecache stop`, "script": "treecache run -q -- sh step"} {
 		t.Run(name, func(t *testing.T) {

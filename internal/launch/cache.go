@@ -65,6 +65,15 @@ func schedulersJob() string { return job.SchedulersJob(os.Environ()) }
 // Running returns this job's cache, unless it has none or has stopped it. A job inherits the
 // environment of whatever submitted it, whose cache has an older snapshot and may end at any time.
 func Running() (c Cache, ok bool) {
+	if c, ok = serving(); ok && c.away {
+		_, over := os.Lstat(filepath.Join(c.Dir, rejoinSocket))
+		ok = over == nil
+	}
+	return c, ok
+}
+
+// serving is Running, but also returns a cache that goes on only for what its command has left running.
+func serving() (c Cache, ok bool) {
 	if json.Unmarshal([]byte(os.Getenv(cacheVariable)), &c) != nil || c.Job != schedulersJob() {
 		return c, false
 	}

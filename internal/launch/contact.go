@@ -38,6 +38,7 @@ const RejoinCommand = "rejoin"
 
 const (
 	// In an agent's directory, rejoinSocket lets in a launcher that has lost its way there, and newsFile has all news, in case the agent is killed.
+	// The socket goes at leaveWord, which shows later commands that the launch is over.
 	rejoinSocket, newsFile = "rejoin.socket", "news"
 	// newsBacklog is how many lines may wait for a stalled disk.
 	newsBacklog = 64
@@ -113,9 +114,11 @@ func (c *contact) follow(input io.Reader) {
 			c.answerPoll()
 		case w == stopWord:
 			c.stop()
-			fallthrough
+			c.dismissed.Store(true)
+			return
 		case w == leaveWord:
 			c.dismissed.Store(true)
+			_ = os.Remove(filepath.Join(c.dir, rejoinSocket)) // it may have gone with the directory
 			return
 		case json.Unmarshal([]byte(line), &p) == nil:
 			c.parcels <- p
