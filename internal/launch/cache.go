@@ -245,6 +245,9 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	}
 	if err == nil {
 		if agent, ok := c.mpiAgent(); ok && c.Namespaced && !line.Srun && os.Getenv(rank.SpawnAgentVariable) == "" {
+			if !strings.Contains(c.program(), "=") { // which env would take for a setting
+				agent = "/usr/bin/env " + agent // mpirun exits 0 if a machine lacks the first word, as one with no cache lacks the wrapper
+			}
 			_ = os.Setenv(rank.SpawnAgentVariable, agent) // it is a valid value
 		}
 		return line.Wrap(wrapper), nil

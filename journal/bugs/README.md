@@ -234,6 +234,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients4-relative-pythonpath-runs-other-code`](clients4-relative-pythonpath-runs-other-code.md) | With `--software .`, a relative `PYTHONPATH` stayed in the first directory, and Python ran other code |
 | fixed | [`check4-module-launcher-script-live`](check4-module-launcher-script-live.md) | With `--software .`, the script of `python -m LAUNCHER` stays on storage unless that module is known |
 | fixed | [`proof4-relative-pythonpath-skips-snapshot`](proof4-relative-pythonpath-skips-snapshot.md) | With a relative `PYTHONPATH`, a snapshot that only the prefix serves was mixed with live code |
+| fixed | [`launch4-spawn-beyond-hosts-runs-nothing`](launch4-spawn-beyond-hosts-runs-nothing.md) | With a tree in place, `MPI_Comm_spawn` to a machine with no cache ran nothing, and `run` exited 0 |
 
 ## 8. Guessing, and errors that programs swallow
 
