@@ -76,20 +76,11 @@ batch --nodes=4 --wrap 'treecache run -q -- sh steps; echo $?; touch go; until [
 	assert.Equal(t, "0\ncached\n", c.stdout)
 }
 
-func TestAChildThatARankLeavesRunningKeepsItsCache(t *testing.T) {
-	c := inCentre(t, pausing+`echo '(bin/pause; cat $TREECACHE_PREFIX/shared/storage/env/data >reading; mv reading read) </dev/null >/dev/null 2>&1 &' >rank
-echo n1 n2 >hosts
-for line in '--' '--hosts hosts -- ssh n2 {treecache-exec}'; do
-	on n1 as-user treecache run -q $line sh rank
-	paused; resume; await test -e read; cat read; rm read; await clean
-done`)
-	assert.Equal(t, "cached\ncached\n", c.stdout)
-}
-
-func TestARunThatALeftoverChildCallsStartsItsOwnCache(t *testing.T) {
-	c := inCentre(t, pausing+`echo 'bin/pause; treecache run -q -- sh rank >reading; mv reading read' >next
+func TestARunThatALeftoverRankCallsStartsItsOwnCache(t *testing.T) {
+	c := inCentre(t, pausing+`echo 'touch started; bin/pause; treecache run -q -- sh rank >reading; mv reading read' >next
 echo 'cat $TREECACHE_PREFIX/shared/storage/env/data' >rank
-on n1 as-user treecache run -q -- sh -c 'sh rank; sh next </dev/null >/dev/null 2>&1 &'
+on n1 as-user treecache run -q -- sh -c 'sh rank; treecache exec --dir $TREECACHE_DIR -- sh next </dev/null >/dev/null 2>&1 &
+	until [ -e started ]; do sleep 0.05; done'
 paused
 echo changed >backing/env/data; sleep 2 # for which storage's client remembers
 resume; await test -e read; cat read

@@ -400,15 +400,16 @@ func TestAJobFailsIfStorageHasFailedAboveItsTreeInPlace(t *testing.T) {
 		assert.Equal(t, 1, r.code)
 		assert.Regexp(t, told, r.stderr)
 	})
-	t.Run("and a rank has left a child running", func(t *testing.T) {
+	t.Run("and a rank is left running", func(t *testing.T) {
 		t.Parallel()
 		dir := t.TempDir()
 		shell(t, dir, "mkdir -p deep/env")
 		server := serveStandin(t, standin.Config{Dir: dir})
-		// The child lasts as long as the launcher, whose process ID the rank is given.
-		const rank = `tail -f --pid "$0" /dev/null >/dev/null 2>&1 & echo started; read _; exit 0`
-		job := startProgram(t, "sh", "-c", `exec "$0" run --tmp-dir "$2" --in-place "$1" -- sh -c "$3" $$`,
-			treecachePath, mountStandin(t, server, "node")+"/deep/env", t.TempDir(), rank)
+		// The monitor lasts as long as the launcher, whose process ID the command is given.
+		const command = `"$0" exec --dir "$TREECACHE_DIR" -- sh -c 'echo started; exec tail -f -s 0.1 --pid $0 /dev/null >/dev/null 2>&1' "$1" & read _; exit 0`
+		tmp := t.TempDir()
+		job := startProgram(t, "sh", "-c", `exec "$0" run --tmp-dir "$2" --in-place "$1" -- sh -c "$3" "$0" $$`,
+			treecachePath, mountStandin(t, server, "node")+"/deep/env", tmp, command)
 		job.awaitOutput(t, "started", 1)
 		server.SetMode(standin.Fail)
 		defer server.SetMode(standin.Up)
@@ -416,6 +417,8 @@ func TestAJobFailsIfStorageHasFailedAboveItsTreeInPlace(t *testing.T) {
 		r := job.wait(t)
 		assert.Equal(t, 1, r.code)
 		assert.Regexp(t, told, r.stderr)
+		const sweep = `until "$0" run -q --tmp-dir "$1" -- true; [ -z "$(ls "$1")" ]; do sleep 0.1; done`
+		startProgram(t, "sh", "-c", sweep, treecachePath, tmp).wait(t).ok(t)
 	})
 	t.Run("but not if it has only stalled", func(t *testing.T) {
 		t.Parallel()

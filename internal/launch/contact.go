@@ -13,12 +13,10 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor"
 )
@@ -130,30 +128,8 @@ func (c *contact) answerPoll() {
 	trouble := ""
 	if h := c.nodes.Load(); h != nil && h.HasLostMount() {
 		trouble = "had lost its mount"
-	} else if h != nil {
-		c.tellOfDescendants(h.Nodes[0].Dir.Mount())
 	}
 	c.say(polled, trouble)
-}
-
-// tellOfDescendants says if any process has prefix from a rank, and goes on to say when none has.
-func (c *contact) tellOfDescendants(prefix string) {
-	const (
-		longest = 5 * time.Second // one whose page fault is waiting can hold up a look
-		again   = 100 * time.Millisecond
-	)
-	if used, err := memory.Within(longest, func() (bool, error) { return job.UsedByRanks(prefix), nil }); !used && err == nil {
-		return
-	}
-	c.say(inherited, "")
-	go func() {
-		for ; c.alone.Err() == nil; time.Sleep(again) {
-			if !job.UsedByRanks(prefix) {
-				c.say(deserted, "")
-				return
-			}
-		}
-	}()
 }
 
 // rejoin makes launcher the way for all messages, from the news so far. After stopWord it stays open until the agent has ended.

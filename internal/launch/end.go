@@ -25,19 +25,14 @@ const (
 // Stop ends the agents, which clean up after themselves. It fails if the cache gave a rank an error, or any is still running.
 func (f *Fleet) Stop() error {
 	silent := f.poll()
-	f.awaitLeftovers(f.hasRanks)
+	f.awaitLeftovers()
 	return f.stop(silent)
 }
 
-func (f *Fleet) hasRanks() bool {
-	running, _ := f.verdict.busy()
-	return len(running) > 0
-}
-
-// awaitLeftovers gives processes that remain a moment to end. It reports whether any goes on in a job that has not failed.
-func (f *Fleet) awaitLeftovers(remain func() bool) (goOn bool) {
+// awaitLeftovers gives running ranks a moment to end. It reports whether any goes on in a job that has not failed.
+func (f *Fleet) awaitLeftovers() (goOn bool) {
 	for began := time.Now(); time.Since(began) <= leftoverWait; time.Sleep(pollEvery) {
-		if !remain() || f.verdict.harm() != nil {
+		if running, _ := f.verdict.busy(); len(running) == 0 || f.verdict.harm() != nil {
 			return false
 		}
 	}
@@ -68,10 +63,10 @@ func (f *Fleet) leave(silent []string, patience time.Duration) error {
 }
 
 // Finish is Stop for a job whose command has ended by itself. Ranks that the command has
-// left running, as a monitor's are, and their descendants keep their cache until they end, and are not waited for.
+// left running, as a monitor's are, keep their cache until they end, and are not waited for.
 func (f *Fleet) Finish() error {
 	silent := f.poll()
-	if f.awaitLeftovers(func() bool { return f.hasRanks() || f.verdict.hasDescendants() }) {
+	if f.awaitLeftovers() {
 		return f.leave(silent, exitGrace) // in which the word is sent
 	}
 	return f.stop(silent)

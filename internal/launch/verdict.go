@@ -18,8 +18,6 @@ const (
 	harmed stage = "harmed"
 	// A host that is lost while occupied has taken a mount away from under ranks.
 	occupied, vacant stage = "occupied", "vacant"
-	// inherited comes before polled if descendants of ranks are running, and deserted follows once they have ended.
-	inherited, deserted stage = "inherited", "deserted"
 	// polled answers pollWord. Its detail, if any, says why the prefix there no longer led to the cache.
 	polled stage = "polled"
 )
@@ -33,12 +31,10 @@ type verdict struct {
 	occupied, polled map[string]bool
 	// hadRanks holds the hosts that have ever told of a rank.
 	hadRanks map[string]bool
-	// inherited holds those where descendants of ranks are running.
-	inherited map[string]bool
 }
 
 func newVerdict() *verdict {
-	return &verdict{occupied: map[string]bool{}, polled: map[string]bool{}, hadRanks: map[string]bool{}, inherited: map[string]bool{}}
+	return &verdict{occupied: map[string]bool{}, polled: map[string]bool{}, hadRanks: map[string]bool{}}
 }
 
 func (v *verdict) harm() error {
@@ -57,12 +53,6 @@ func (v *verdict) hasGap() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.gap != ""
-}
-
-func (v *verdict) hasDescendants() bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return len(v.inherited) > 0
 }
 
 // heard returns the hosts that have answered a poll.
@@ -122,10 +112,6 @@ func (f *Fleet) judge(m message) bool {
 		v.occupied[m.host], v.hadRanks[m.host] = true, true
 	case vacant:
 		delete(v.occupied, m.host)
-	case inherited:
-		v.inherited[m.host] = true
-	case deserted:
-		delete(v.inherited, m.host)
 	case polled:
 		v.polled[m.host] = true
 	default:

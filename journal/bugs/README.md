@@ -156,6 +156,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`steps2-link-climbs-after-link`](steps2-link-climbs-after-link.md) | A symlink that passes through another and then climbs past / is a false "not found" |
 | open | [`excluded-directory-is-skipped`](excluded-directory-is-skipped.md) | By the prefix, a directory that `--exclude` names is a symlink, which `find` and `os.walk` do not enter |
 | open | [`path-climbs-out-of-prefix`](path-climbs-out-of-prefix.md) | A path with more `..` than its directory is deep climbs out of the prefix, and is "not found" |
+| open | [`launch4-rank-finds-shim-for-srun`](launch4-rank-finds-shim-for-srun.md) | With a tree in place, the path that a rank finds for `srun` fails in a job that it submits |
 
 ## 6. The cache is absent, or is another job's
 
@@ -187,12 +188,13 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`clients4-ssh-run-starts-second-cache`](clients4-ssh-run-starts-second-cache.md) | After `start`, `ssh NODE treecache run` starts a second cache, which has a later snapshot |
 | fixed | [`clients4-tcsh-strips-mark`](clients4-tcsh-strips-mark.md) | In a csh script, `{treecache}/path` lost its braces, and ranks found no input |
 | fixed | [`clients4-submit-from-prefix-directory`](clients4-submit-from-prefix-directory.md) | A job that was submitted from a directory under the prefix started in `/tmp` |
-| fixed | [`clients4-child-loses-cache`](clients4-child-loses-cache.md) | `run` took the cache away under a child that a rank had left running |
+| open | [`clients4-child-loses-cache`](clients4-child-loses-cache.md) | `run` took the cache away under a child that a rank had left running |
 | fixed | [`clients4-suffixed-launcher-in-script`](clients4-suffixed-launcher-in-script.md) | A script's `mpirun.openmpi` was not wrapped |
 | open | [`clients4-script-path-passes-shim`](clients4-script-path-passes-shim.md) | A script that resets `PATH`, or puts Slurm's directory first, launches ranks that read live storage for a tree in place |
 | fixed | [`clients4-workers-miss-in-place`](clients4-workers-miss-in-place.md) | Workers that a rank launched read live storage for a tree in place |
 | fixed | [`launch4-child-hides-outage`](launch4-child-hides-outage.md) | A process that a job left running turned an outage above its tree in place into exit 0 |
 | fixed | [`launch4-next-stage-gets-old-snapshot`](launch4-next-stage-gets-old-snapshot.md) | A `run` that a leftover child called joined the cache of a run that had ended |
+| open | [`launch4-workers-still-miss-in-place`](launch4-workers-still-miss-in-place.md) | Four kinds of worker still read live storage for a tree in place |
 
 ## 7. The launcher changes the command
 
@@ -312,6 +314,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`check4-prune-follows-unrelated-link`](check4-prune-follows-unrelated-link.md) | `prune` fails or hangs if any symlink beside FILE leads to broken storage |
 | open | [`proof4-link-to-scratch-fails-job`](proof4-link-to-scratch-fails-job.md) | A link from `site-packages` to the job's own output, directly in a sticky directory, fails the job |
 | open | [`trial4-burst-loses-last-fetch`](trial4-burst-loses-last-fetch.md) | A burst of readers in a third pass can lose a few files |
+| fixed | [`launch4-lingering-caches-pile-up`](launch4-lingering-caches-pile-up.md) | Each `run` that leaves a `sleep` behind leaves a whole cache |
 
 ## 10. A fault elsewhere gives a hang, a fourth fetch or an error
 
@@ -394,6 +397,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`save-reads-endless-order`](save-reads-endless-order.md) | `snapshot save --order /dev/zero` read without bound |
 | fixed | [`memory-evicts-for-nothing`](memory-evicts-for-nothing.md) | A launch that could remember nothing evicted other memories first |
 | fixed | [`proof4-relative-pythonpath-advice`](proof4-relative-pythonpath-advice.md) | The launch suggested a flag for a relative `PYTHONPATH` that did not cache it |
+| fixed | [`launch4-child-holds-job`](launch4-child-holds-job.md) | A daemon that outlives its Slurm job holds the nodes for 30 s, and leaves dead mounts |
 
 ## 12. Limits that the documents admit
 

@@ -1,0 +1,11 @@
+# With a tree in place, the path that a rank finds for `srun` fails in a job that it submits
+
+Case: `launch4-rank-finds-shim-for-srun`. Section: 5. Status: open.
+
+**Found by** an independent tester (a model) of the launcher's fixes.
+
+**How it showed.** A rank wrote `$(command -v srun)` into a batch script, which failed with "not found". Nor was `squeue` beside it (`FORM=sibling`).
+
+**Cause.** It is a cost of [wrapping a rank's workers](clients4-workers-miss-in-place.md), which brings [a script's bug](shim-hides-real-launcher.md) to ranks.
+
+**Fix.** None, for the reasons given there; nothing was built. The shim stays, since this error is loud, and without it workers read and write live storage in a job that exits 0.
