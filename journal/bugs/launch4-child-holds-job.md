@@ -10,7 +10,8 @@ Case: `launch4-child-holds-job`. Section: 11. Status: fixed.
 
 **Fix.** That change was undone, so its own bug is open again.
 
-**Test.** None of its own, since the mechanism is gone. The case was run again.
+**Test.** None of its own, since the mechanism is gone. In the case the job now ends at once, with no mount left.
+Its script still exits 1, for the emptied directory that [stays on purpose](leftover-after-stop.md) while the daemon lives.
 
 **Tried and wrong.** This was reasoned through, and not built. If agents ended at `SIGTERM`, a child that saves its work on that signal would find its files missing.
 To go by whether a process catches the signal would miss `ssh-agent`, which does.

@@ -6,7 +6,7 @@ Case: none; it is `operator4-leftover-runs-strangers-program` with `start` and `
 
 **How it showed.** A step left a process running, and `stop` removed the directory that was first on its `PATH`. Another user made it, and their `date` ran.
 
-**Cause.** Only a `run` that ends well keeps the cache for such a process.
+**Cause.** Only a `run` that ends well then kept the cache for such a process.
 
 **Fix.** A launch's directory that a rank or its child still names is emptied, and not removed. The next launch sweeps it once they have ended. That costs a look through `/proc` for each directory, and a second if there is such a process.
 One that began with another environment, or has overwritten it, is still not seen.

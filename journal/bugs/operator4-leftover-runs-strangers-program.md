@@ -8,8 +8,8 @@ Case: `operator4-leftover-runs-strangers-program`. Section: 1. Status: fixed.
 
 **Cause.** `run` removed the prefix while that process lived.
 
-**Fix.** [The cache now stays](clients4-child-loses-cache.md) until it has ended, with the limits that are given there.
+**Fix.** [The directory stays](leftover-after-stop.md), emptied, until it has ended. At first the whole cache stayed, which [was undone](clients4-child-loses-cache.md).
 
-**Test.** `TestAChildThatARankLeavesRunningKeepsItsCache`, seen to fail.
+**Test.** `TestANameStaysTakenWhileARanksChildMayLookThere`, seen to fail.
 
 **Tried and wrong.** To keep the directory after `stop` and after a failed job too was at first dropped, since ranks that are still dying would leave one behind. It was [then built](leftover-after-stop.md), with a short wait for those.
