@@ -378,6 +378,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`trial4-second-trial-outlasts-call`](trial4-second-trial-outlasts-call.md) | After two trials, a read of 8 MiB can wait twice, and end short |
 | fixed | [`trial4-second-trial-stakes-last-fetch`](trial4-second-trial-stakes-last-fetch.md) | A stall of 12 s, and then 4 s of errors, lost a file for the rest of the job |
 | fixed | [`trial4-slow-read-never-ends`](trial4-slow-read-never-ends.md) | A file that storage took 7 to 20 s to read gave `EIO` |
+| open | [`starved-node-passes-deadline`](starved-node-passes-deadline.md) | On a node whose cores are starved, a read of overloaded storage can pass 30 s |
 
 ## 11. Smaller broken promises
 
