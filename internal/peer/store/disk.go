@@ -294,7 +294,11 @@ func (s *Store) Settle(ctx context.Context) {
 func (s *Store) Behind() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.crowded() && s.disk.writers > 0 && s.disk.lateWrites.Load() == 0 && s.tiers[onDisk].admits(Last)
+	behind := s.crowded() && s.disk.writers > 0 && s.disk.lateWrites.Load() == 0 && s.tiers[onDisk].admits(Last)
+	if behind { // a writer would miss that, since the end of its own write makes room
+		s.disk.outrun = time.Now()
+	}
+	return behind
 }
 
 // crowded reports whether too much of memory is last copies that have no block. The caller holds s.mu.
