@@ -198,12 +198,20 @@ func sweep(parent string) {
 		if err != nil {
 			continue
 		}
-		if abandoned(dir) && !job.InUse(dir) && !supervisor.Running(dir) {
+		if abandoned(dir) && !isNeeded(dir) && !supervisor.Running(dir) {
 			_ = c.Remove()
 		} else {
 			c.dir.Close()
 		}
 	}
+}
+
+// isNeeded reports whether a process still looks in dir. One that Remove has emptied only holds its name, for ranks.
+func isNeeded(dir string) bool {
+	if entries, _ := os.ReadDir(dir); len(entries) == 1 && entries[0].Name() == ownerFile && dir == StableName(filepath.Dir(dir)) {
+		return job.UsedByRanks(dir)
+	}
+	return job.InUse(dir)
 }
 
 // abandoned reports whether a directory that nobody here has locked was a launch's, and is no longer.

@@ -70,6 +70,11 @@ func TestANameStaysTakenWhileARanksChildMayLookThere(t *testing.T) {
 
 	require.NoError(t, child.Process.Kill())
 	_ = child.Wait()
+	shell := exec.CommandContext(t.Context(), "sleep", "600") // which has kept the variables of an earlier start
+	shell.Env = child.Env[:1]
+	require.NoError(t, shell.Start())
+	t.Cleanup(func() { _ = shell.Wait() })
+	require.Eventually(t, func() bool { return job.InUse(dir) }, time.Minute, time.Millisecond)
 	next, err := Make(NewName(parent))
 	require.NoError(t, err)
 	require.NoError(t, next.Remove())
