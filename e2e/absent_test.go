@@ -76,18 +76,6 @@ batch --nodes=4 --wrap 'treecache run -q -- sh steps; echo $?; touch go; until [
 	assert.Equal(t, "0\ncached\n", c.stdout)
 }
 
-func TestARunThatALeftoverRankCallsStartsItsOwnCache(t *testing.T) {
-	c := inCentre(t, pausing+`echo 'touch started; bin/pause; treecache run -q -- sh rank >reading; mv reading read' >next
-echo 'cat $TREECACHE_PREFIX/shared/storage/env/data' >rank
-on n1 as-user treecache run -q -- sh -c 'sh rank; treecache exec --dir $TREECACHE_DIR -- sh next </dev/null >/dev/null 2>&1 &
-	until [ -e started ]; do sleep 0.05; done'
-paused
-echo changed >backing/env/data; sleep 2 # for which storage's client remembers
-resume; await test -e read; cat read
-swept() { on n1 as-user treecache run -q -- true; clean; }; await swept`)
-	assert.Equal(t, "cached\nchanged\n", c.stdout)
-}
-
 func TestStepsThatAreNotWrappedFindALateHostReady(t *testing.T) {
 	for name, job := range map[string]string{"start": `eval "$(treecache start -q)"; sh step; treecache stop`, "script": "treecache run -q -- sh step"} {
 		t.Run(name, func(t *testing.T) {

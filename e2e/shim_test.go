@@ -129,9 +129,8 @@ int main(int count, char **words) {
 END
 line='--in-place /shared/storage/env -- mpirun -H n1,n2 --mca btl self,tcp --mca btl_tcp_if_include eth0 -n 1 /shared/spawn'
 as-user salloc -Q -N2 -w n1,n2 treecache run -q $line
-on n1 as-user treecache run -q --hosts hosts $line
-on n1 as-user treecache run -q $line >&2 || echo fails where there is no cache`)
-	assert.Equal(t, strings.Repeat("n2\nfuse.treecache\n", 2)+"fails where there is no cache\n", c.stdout, c.stderr)
+on n1 as-user treecache run -q --hosts hosts $line`)
+	assert.Equal(t, strings.Repeat("n2\nfuse.treecache\n", 2), c.stdout, c.stderr)
 }
 
 func TestARankWithTheShimsAndOnlyInputRunsProgramsAfterItsFrontHasDied(t *testing.T) {

@@ -65,15 +65,6 @@ func schedulersJob() string { return job.SchedulersJob(os.Environ()) }
 // Running returns this job's cache, unless it has none or has stopped it. A job inherits the
 // environment of whatever submitted it, whose cache has an older snapshot and may end at any time.
 func Running() (c Cache, ok bool) {
-	if c, ok = serving(); ok && c.away {
-		_, over := os.Lstat(filepath.Join(c.Dir, rejoinSocket))
-		ok = over == nil
-	}
-	return c, ok
-}
-
-// serving is Running, but also returns a cache that goes on only for what its command has left running.
-func serving() (c Cache, ok bool) {
 	if json.Unmarshal([]byte(os.Getenv(cacheVariable)), &c) != nil || c.Job != schedulersJob() {
 		return c, false
 	}
@@ -245,9 +236,6 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	}
 	if err == nil {
 		if agent, ok := c.mpiAgent(); ok && c.Namespaced && !line.Srun && os.Getenv(rank.SpawnAgentVariable) == "" {
-			if !strings.Contains(c.program(), "=") { // which env would take for a setting
-				agent = "/usr/bin/env " + agent // mpirun exits 0 if a machine lacks the first word, as one with no cache lacks the wrapper
-			}
 			_ = os.Setenv(rank.SpawnAgentVariable, agent) // it is a valid value
 		}
 		return line.Wrap(wrapper), nil

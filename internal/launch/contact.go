@@ -36,7 +36,6 @@ const RejoinCommand = "rejoin"
 
 const (
 	// In an agent's directory, rejoinSocket lets in a launcher that has lost its way there, and newsFile has all news, in case the agent is killed.
-	// The socket goes at leaveWord, which shows later commands that the launch is over.
 	rejoinSocket, newsFile = "rejoin.socket", "news"
 	// newsBacklog is how many lines may wait for a stalled disk.
 	newsBacklog = 64
@@ -112,11 +111,9 @@ func (c *contact) follow(input io.Reader) {
 			c.answerPoll()
 		case w == stopWord:
 			c.stop()
-			c.dismissed.Store(true)
-			return
+			fallthrough
 		case w == leaveWord:
 			c.dismissed.Store(true)
-			_ = os.Remove(filepath.Join(c.dir, rejoinSocket)) // it may have gone with the directory
 			return
 		case json.Unmarshal([]byte(line), &p) == nil:
 			c.parcels <- p

@@ -102,7 +102,7 @@ func LeaveShims() (command []string, c Cache, wraps bool, err error) {
 	var note shimNote
 	if dir := filepath.Dir(filepath.Clean(self)); job.ShimDir.MatchString(dir) && owned.Private(filepath.Dir(dir)) == nil {
 		if strings.HasSuffix(dir, job.HostShims) {
-			note.Cache, wraps = serving()
+			note.Cache, wraps = Running()
 		} else {
 			text, _ := os.ReadFile(shimNoteIn(filepath.Dir(dir)))
 			wraps = json.Unmarshal(text, &note) == nil

@@ -193,7 +193,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`clients4-script-path-passes-shim`](clients4-script-path-passes-shim.md) | A script that resets `PATH`, or puts Slurm's directory first, launches ranks that read live storage for a tree in place |
 | fixed | [`clients4-workers-miss-in-place`](clients4-workers-miss-in-place.md) | Workers that a rank launched read live storage for a tree in place |
 | fixed | [`launch4-child-hides-outage`](launch4-child-hides-outage.md) | A process that a job left running turned an outage above its tree in place into exit 0 |
-| fixed | [`launch4-next-stage-gets-old-snapshot`](launch4-next-stage-gets-old-snapshot.md) | A `run` that a leftover child called joined the cache of a run that had ended |
+| open | [`launch4-next-stage-gets-old-snapshot`](launch4-next-stage-gets-old-snapshot.md) | A `run` that a leftover rank calls joins the cache of a run that has ended |
 | open | [`launch4-workers-still-miss-in-place`](launch4-workers-still-miss-in-place.md) | Four kinds of worker still read live storage for a tree in place |
 
 ## 7. The launcher changes the command
@@ -236,7 +236,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients4-relative-pythonpath-runs-other-code`](clients4-relative-pythonpath-runs-other-code.md) | With `--software .`, a relative `PYTHONPATH` stayed in the first directory, and Python ran other code |
 | fixed | [`check4-module-launcher-script-live`](check4-module-launcher-script-live.md) | With `--software .`, the script of `python -m LAUNCHER` stays on storage unless that module is known |
 | fixed | [`proof4-relative-pythonpath-skips-snapshot`](proof4-relative-pythonpath-skips-snapshot.md) | With a relative `PYTHONPATH`, a snapshot that only the prefix serves was mixed with live code |
-| fixed | [`launch4-spawn-beyond-hosts-runs-nothing`](launch4-spawn-beyond-hosts-runs-nothing.md) | With a tree in place, `MPI_Comm_spawn` to a machine with no cache ran nothing, and `run` exited 0 |
+| open | [`launch4-spawn-beyond-hosts-runs-nothing`](launch4-spawn-beyond-hosts-runs-nothing.md) | With a tree in place, `MPI_Comm_spawn` to a machine with no cache runs nothing, and `run` exits 0 |
+| fixed | [`last4-cancelled-rank-loses-run`](last4-cancelled-rank-loses-run.md) | A cancelled or leftover rank's own `run` was refused |
+| fixed | [`last4-fork-agent-loads-live-code`](last4-fork-agent-loads-live-code.md) | `mpirun`'s ranks ran a preloaded library from live storage, and each searched storage |
 
 ## 8. Guessing, and errors that programs swallow
 
@@ -399,6 +401,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`memory-evicts-for-nothing`](memory-evicts-for-nothing.md) | A launch that could remember nothing evicted other memories first |
 | fixed | [`proof4-relative-pythonpath-advice`](proof4-relative-pythonpath-advice.md) | The launch suggested a flag for a relative `PYTHONPATH` that did not cache it |
 | fixed | [`launch4-child-holds-job`](launch4-child-holds-job.md) | A daemon that outlives its Slurm job holds the nodes for 30 s, and leaves dead mounts |
+| fixed | [`last4-prefix-stays-temporary`](last4-prefix-stays-temporary.md) | After a step had left a child, each later `start` in that shell got a temporary prefix |
 
 ## 12. Limits that the documents admit
 
@@ -448,3 +451,4 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`only-root-test-counts-the-watch`](only-root-test-counts-the-watch.md) | A test took the watch on storage above a tree in place for a node's own reads |
 | fixed | [`trials-are-never-forgotten`](trials-are-never-forgotten.md) | After four trials, every new root of a job had to lead for 9 minutes before it could give way |
 | fixed | [`settled-during-the-launch`](settled-during-the-launch.md) | A file was remembered if it had settled only by the time that it was read |
+| fixed | [`burst-missed-by-writers`](burst-missed-by-writers.md) | A stream that outran the disk was not always noticed, so a test failed now and then |

@@ -1,6 +1,6 @@
-# A `run` that a leftover child called joined the cache of a run that had ended
+# A `run` that a leftover rank calls joins the cache of a run that has ended
 
-Case: `launch4-next-stage-gets-old-snapshot`. Section: 6. Status: fixed.
+Case: `launch4-next-stage-gets-old-snapshot`. Section: 6. Status: open.
 
 **Found by** an independent tester (a model) of the launcher's fixes.
 
@@ -8,10 +8,9 @@ Case: `launch4-next-stage-gets-old-snapshot`. Section: 6. Status: fixed.
 
 **Cause.** A leftover rank keeps the agent alive, as for a while [a child did](clients4-child-loses-cache.md), and a live agent was taken for a running cache.
 
-**Fix.** An agent that is told to end after its ranks removes the socket by which its launcher could rejoin. `run`, `start` and `stop` take a host without it for one with no cache.
-A host's shim for `srun` still uses the old cache, so that a leftover rank's workers see what it sees. The new launch has a temporary prefix, and says so.
-A `run` that begins before the first has ended still joins it.
+The case has a child call it, and passes since children keep no cache. With a rank that `treecache exec` has wrapped, as in the script that is expected to fail, it still shows.
 
-**Test.** `TestARunThatALeftoverRankCallsStartsItsOwnCache`, seen to fail.
+**Fix.** None. One was built and undone.
 
-**Tried and wrong.** A new file as the mark was dropped unbuilt: it could be made while the agent is removing its directory.
+**Tried and wrong.** An agent that was told to end after its ranks removed its socket, and a `run` there then started a new cache. An independent tester (a model) found three jobs that this broke:
+a cancelled rank that was saving its work was refused, so was a rank of a step with several, and with a tree in place no new cache could be mounted (`last4-cancelled-rank-loses-run`, `last4-leftover-srun-rank-loses-run`, `last4-leftover-run-in-place`).

@@ -1,6 +1,6 @@
-# With a tree in place, `MPI_Comm_spawn` to a machine with no cache ran nothing, and `run` exited 0
+# With a tree in place, `MPI_Comm_spawn` to a machine with no cache runs nothing, and `run` exits 0
 
-Case: `launch4-spawn-beyond-hosts-runs-nothing`. Section: 7. Status: fixed.
+Case: `launch4-spawn-beyond-hosts-runs-nothing`. Section: 7. Status: open.
 
 **Found by** an independent tester (a model) of the launcher's fixes.
 
@@ -8,10 +8,7 @@ Case: `launch4-spawn-beyond-hosts-runs-nothing`. Section: 7. Status: fixed.
 
 **Cause.** [The fork agent](clients4-workers-miss-in-place.md) was the launch's copy of the program, which only the cache's hosts have.
 
-**Fix.** The agent begins with `/usr/bin/env`, so the worker fails there as a rank would, and the job with it. It costs each of `mpirun`'s processes one more `exec`.
-Such a job used to run, with its worker on live storage; it now needs `--hosts`. With `=` in `--tmp-dir`, `env` is left out, and the bug remains.
+**Fix.** None. Open MPI prints the error, and the bug that the fork agent mends was silent, so that stays. Such a job used to run, with its worker on live storage, and now needs `--hosts`.
 
-**Test.** The last launch of `TestTheWorkersThatOpenMPISpawnsSeeATreeInPlace`, seen to fail.
-
-**Tried and wrong.** `/usr/bin/nice -n 0` worked, and takes any path. But a system that has it elsewhere would run no rank, and exit 0.
-To set no agent without `--hosts` was dropped unbuilt: workers on the same machine would read live storage again.
+**Tried and wrong.** To begin the agent with `/usr/bin/env` made the job fail. But that is linked dynamically, and runs before every rank, outside the namespace. An independent tester (a model) showed that it ran a live
+`LD_PRELOAD` library in a snapshot's job, and searched storage once for each rank (`last4-fork-agent-loads-live-code`, `last4-fork-agent-searches-storage`). It was undone.
