@@ -143,6 +143,9 @@ func (h *Host) isMissed() bool {
 		return false
 	}
 	all := h.Nodes[0].Spec.Nodes
+	if 2*len(h.Nodes) >= len(all) { // their ledgers alone could bring an ended job back
+		return false
+	}
 	others := slices.Clone(all)
 	for _, n := range h.Nodes {
 		others = slices.DeleteFunc(others, func(a job.Address) bool { return a == all[n.Node] })

@@ -195,6 +195,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`launch4-child-hides-outage`](launch4-child-hides-outage.md) | A process that a job left running turned an outage above its tree in place into exit 0 |
 | open | [`launch4-next-stage-gets-old-snapshot`](launch4-next-stage-gets-old-snapshot.md) | A `run` that a leftover rank calls joins the cache of a run that has ended |
 | open | [`launch4-workers-still-miss-in-place`](launch4-workers-still-miss-in-place.md) | Four kinds of worker still read live storage for a tree in place |
+| fixed | [`final4-reused-job-file-serves-old-snapshot`](final4-reused-job-file-serves-old-snapshot.md) | In a job of two nodes, a reused job file served the ended job's snapshot |
 
 ## 7. The launcher changes the command
 
@@ -381,6 +382,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`trial4-second-trial-stakes-last-fetch`](trial4-second-trial-stakes-last-fetch.md) | A stall of 12 s, and then 4 s of errors, lost a file for the rest of the job |
 | fixed | [`trial4-slow-read-never-ends`](trial4-slow-read-never-ends.md) | A file that storage took 7 to 20 s to read gave `EIO` |
 | open | [`starved-node-passes-deadline`](starved-node-passes-deadline.md) | On a node whose cores are starved, a read of overloaded storage can pass 30 s |
+| open | [`final4-clean-restart-beside-frozen-node`](final4-clean-restart-beside-frozen-node.md) | With one node of three frozen, a clean restart of a second stops fetching |
 
 ## 11. Smaller broken promises
 
