@@ -275,6 +275,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [fair-benchmark](fair-benchmark.md) | What flattered the benchmark, and what is a launch's limit? |
 | [generality](generality.md) | Did the work for small machines slow anything else? |
 | [fourth-independent-check](fourth-independent-check.md) | The fourth independent check |
+| [fifth-independent-check](fifth-independent-check.md) | Do the promises hold after the fixes? |
 
 ## The second design
 
