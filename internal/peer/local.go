@@ -143,7 +143,7 @@ func (n *node) status() status.Node {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail for this process
 	s := status.Node{Node: int(n.self), Host: n.spec.Nodes[n.self].Host, Up: true, Root: n.ledger.Leading(), PID: os.Getpid(), Cache: status.Cache{
-		Term: view.Term, Capacity: n.store.Capacity(), Used: used, ReceivedBytes: n.received.Load(), SentBytes: n.sent.Load(),
+		Term: view.Term, Capacity: n.store.Capacity(), Used: used, Messages: n.messages.Load(), ReceivedBytes: n.received.Load(), SentBytes: n.sent.Load(),
 		CPUSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), PeakMemory: usage.Maxrss << 10,
 	}}
 	n.do(func() {

@@ -218,6 +218,7 @@ func (n *node) serve(p *mesh.Peer) {
 	view, _ := n.ledger.View()
 	p.Send(protocol.OpView, view.Append(nil))
 	n.mesh.Report(p.Node, p.Serve(func(_ *link.Link, m link.Message) (err error) {
+		n.messages.Add(1)
 		switch m.Op {
 		case protocol.OpHave, protocol.OpPopular:
 			return n.arrive(p, m)

@@ -55,7 +55,8 @@ type node struct {
 	// These carry the questions and the answers by which links are compared.
 	speedTests, faster chan peerRate
 
-	received, sent atomic.Int64
+	// These count the messages from peers, and the bytes of items.
+	messages, received, sent atomic.Int64
 
 	mu    sync.Mutex // guards the fields below
 	core  *core.Node

@@ -33,6 +33,7 @@ type Cache struct {
 	Connections   int     `json:"connections"`
 	Capacity      int64   `json:"capacity_bytes"`
 	Used          int64   `json:"used_bytes"`
+	Messages      int64   `json:"received_messages"`
 	ReceivedBytes int64   `json:"received_bytes"`
 	SentBytes     int64   `json:"sent_bytes"`
 	FromKeepers   int64   `json:"items_from_keepers"`
@@ -43,6 +44,8 @@ type Cache struct {
 
 // Front counts what a node's ranks asked for, past the kernel's own caches.
 type Front struct {
+	// Requests counts FUSE requests of every kind, with those that fill the kernel's caches ahead of the ranks.
+	Requests  int64 `json:"fuse_requests"`
 	Lookups   int64 `json:"lookups"`
 	Misses    int64 `json:"misses"`
 	Listings  int64 `json:"listings"`

@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/testbed/standin"
+)
+
+// costs are what a launch spends on each file that its ranks read. Counts show a slower launch on any machine, as times would not.
+type costs struct {
+	// These two are for each node.
+	fuseRequests, peerMessages float64
+	storageOperations          float64
+}
+
+func (c costs) assertAtMost(t *testing.T, launch string, budget costs) {
+	t.Helper()
+	t.Logf("%s: %+v", launch, c)
+	assert.LessOrEqual(t, c.fuseRequests, budget.fuseRequests, "FUSE requests in the %s", launch)
+	assert.LessOrEqual(t, c.peerMessages, budget.peerMessages, "peer messages in the %s", launch)
+	assert.LessOrEqual(t, c.storageOperations, budget.storageOperations, "storage's operations in the %s", launch)
+	assert.Positive(t, min(c.fuseRequests, c.peerMessages, c.storageOperations), "a counter is dead")
+}
+
+func TestWhatAFileCostsByThePrefix(t *testing.T) {
+	const nodes, files, size = 2, 2000, 100
+	for name, c := range map[string]struct {
+		owner int
+		// acl is the request by which Linux asks for the ACL of what the caller does not own.
+		acl float64
+	}{"the user's own": {os.Geteuid(), 0}, "another user's": {54321, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sizes := map[string]int{}
+			for i := range files {
+				sizes[fmt.Sprintf("sw/lib/%d/%d", i/100, i)] = size
+			}
+			server := serveStandin(t, standin.Config{Dir: writeTree(t, sizes), Age: time.Hour, Restamp: func(a *fuse.Attr) { a.Uid = uint32(c.owner) }})
+			tree, memory := mountStandin(t, server, "root")+"/sw", t.TempDir()
+			// The second pass stands for a node's other ranks, which should cost nothing.
+			read := python(fmt.Sprintf(`
+import os
+total = 0
+for i in 2 * list(range(%d)):
+    f = os.open('$TREECACHE_PREFIX%s/lib/%%d/%%d' %% (i // 100, i), os.O_RDONLY)
+    total += os.read(f, 4096).count(b'x')
+    os.close(f)
+print(total, flush=True)`, files, tree))
+			launch := func(flags ...string) (spent costs) {
+				before := server.Counts().Ops.Total
+				job := &cluster{state: t.TempDir()}
+				args := append([]string{"local", "--nodes", strconv.Itoa(nodes), "--dir", job.state, "--cache-size", "256MiB"}, flags...)
+				job.process = remembering(t, memory, append(args, "--", "sh", "-c", read+"; cat")...)
+				job.awaitOutput(t, "\n", nodes)
+				for _, n := range job.status(t).Nodes {
+					spent.fuseRequests += float64(n.Front.Requests) / nodes / files
+					spent.peerMessages += float64(n.Cache.Messages) / nodes / files
+				}
+				assert.Equal(t, strings.Repeat(fmt.Sprintln(2*files*size), nodes), job.wait(t).ok(t))
+				spent.storageOperations = float64(server.Counts().Ops.Total-before) / files
+				return spent
+			}
+
+			launch("--software", tree).assertAtMost(t, "first launch", costs{4 + c.acl, 4, 3.5})
+			launch("--software", tree).assertAtMost(t, "second launch", costs{4 + c.acl, 4, 1.5})
+			snapshot := filepath.Join(t.TempDir(), "sw.snap")
+			treecache(t, "snapshot", "save", tree, "--out", snapshot).ok(t)
+			launch("--snapshot", snapshot).assertAtMost(t, "launch from a snapshot", costs{4 + c.acl, 1, 0.2})
+		})
+	}
+}
