@@ -1,0 +1,133 @@
+// Package door is how a job's processes talk to its holder, the only process that a centre's
+// installation runs as root. It also has what both sides need: the messages, the trap and the watch.
+package door
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+const (
+	// Prefix is where a job sees its snapshot.
+	Prefix = "/treecache"
+	// Dir is a small file system that lasts as long as the job. Only root can write there.
+	Dir = "/run/treecache/job"
+	// Path is the holder's socket, which only the job's user can open.
+	Path = Dir + "/door"
+	// UserDir belongs to the job's user, for sockets and small files.
+	UserDir = Dir + "/user"
+	// SourcePrefix and the job's ID are the source, in the mount table, of all that a holder mounts.
+	SourcePrefix = "treecache-job-"
+)
+
+// A Job is what a holder knows of its job. All but Host is the same on every node.
+type Job struct {
+	ID       string
+	Restarts int
+	UID, GID uint32
+	// Hosts is the scheduler's list, such as "n[1-3]", and Host is its name for this node.
+	Hosts, Host string
+	Key         job.Key
+	// Notify is a command that puts one more argument in the job's output, and Cancel is one that ends the job.
+	// Both work for root and for the job's user.
+	Notify, Cancel []string
+}
+
+// A State is a holder's account of itself.
+type State struct {
+	Job
+	// Owner is what the front that has the prefix gave to Take. It is empty while the prefix is free.
+	Owner string
+}
+
+var (
+	// ErrNoHolder means that no job of this user has this node to itself, or that its holder has died.
+	ErrNoHolder = errors.New("no job of yours holds " + Prefix + " on this host")
+	// ErrTaken means that another front has the prefix.
+	ErrTaken = errors.New("another cache has " + Prefix)
+	// ErrBusy means that a process has a file, a mapping or its working directory under the prefix.
+	ErrBusy = errors.New("a process still uses " + Prefix)
+)
+
+// Ask returns the state of this node's holder.
+func Ask() (s State, err error) {
+	answer, err := call(Message{Kind: KindAsk}, 0)
+	if err != nil {
+		return s, err
+	}
+	err = json.Unmarshal([]byte(answer.Text), &s)
+	return s, err
+}
+
+// Take mounts a new FUSE connection on the prefix, and sends the calls that wait in the trap there.
+// The owner names the cache, and is not empty.
+//
+// The prefix stays taken until GiveBack, even if the caller dies. Calls then wait, and end the job.
+func Take(owner string) (*Front, error) {
+	answer, err := call(Message{Kind: KindTake, Text: owner}, frontFiles)
+	if err != nil {
+		return nil, err
+	}
+	return frontOf(answer.Files), nil
+}
+
+// GiveBack shows the trap again and removes the covers, or returns ErrBusy and changes nothing.
+// Files that are open through a cover do not count as busy. The front's connection ends when the last is closed.
+func GiveBack(owner string) error {
+	_, err := call(Message{Kind: KindGiveBack, Text: owner}, 0)
+	return err
+}
+
+// Cover shows cached, a directory under the prefix, in place of dir, until GiveBack. Both are opened with O_PATH.
+func Cover(owner string, cached, dir *os.File) error {
+	_, err := call(Message{Kind: KindCover, Text: owner, Files: []*os.File{cached, dir}}, 0)
+	return err
+}
+
+// Beneath returns the directory that the cover at path hides, opened with O_PATH. Lookups that
+// start there see storage, with all that is mounted below it, now or later.
+func Beneath(path string) (*os.File, error) {
+	answer, err := call(Message{Kind: KindBeneath, Text: path}, 1)
+	if err != nil {
+		return nil, err
+	}
+	return answer.Files[0], nil
+}
+
+// EndJob has the holder put "treecache: " and the reason in the job's output, and cancel the job. It does not wait for that.
+func EndJob(reason string) error {
+	_, err := call(Message{Kind: KindEnd, Text: reason}, 0)
+	return err
+}
+
+// call makes one request, whose answer has so many files.
+func call(request Message, files int) (Message, error) {
+	c, err := net.DialUnix(Network, nil, &net.UnixAddr{Name: Path})
+	if err != nil {
+		return Message{}, fmt.Errorf("%w (%w)", ErrNoHolder, err)
+	}
+	defer c.Close()
+	if err := errors.Join(c.SetDeadline(time.Now().Add(Patience)), Send(c, request)); err != nil {
+		return Message{}, fmt.Errorf("ask the job's holder: %w", err)
+	}
+	answer, err := Receive(c)
+	switch {
+	case err != nil:
+		return answer, fmt.Errorf("the job's holder does not answer: %w", err)
+	case answer.Kind == KindDone && len(answer.Files) == files:
+		return answer, nil
+	}
+	answer.Close()
+	for _, known := range []error{ErrTaken, ErrBusy} {
+		if answer.Text == known.Error() {
+			return Message{}, known
+		}
+	}
+	return Message{}, errors.New(answer.Text)
+}

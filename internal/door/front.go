@@ -1,0 +1,39 @@
+package door
+
+import (
+	"encoding/binary"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Front is a FUSE connection that is, or was, mounted on the prefix.
+type Front struct {
+	// FUSE is the connection, in blocking mode. The kernel's INIT is its first request.
+	FUSE *os.File
+	// Pulse is a small file that Beat changes, and Waiting is the kernel's count of unanswered calls.
+	Pulse, Waiting *os.File
+}
+
+const frontFiles = 3
+
+// Files are what a message carries of f.
+func (f *Front) Files() []*os.File { return []*os.File{f.FUSE, f.Pulse, f.Waiting} }
+
+func frontOf(files []*os.File) *Front { return &Front{files[0], files[1], files[2]} }
+
+// BeatInterval is how often a front calls Beat.
+const BeatInterval = time.Second
+
+// Beat says that the front answers calls. The job ends if calls wait for Patience with no beat.
+func (f *Front) Beat() {
+	_, _ = f.Pulse.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(time.Now().UnixNano())), 0) // its page is there already
+}
+
+// Gone reports whether the connection has been aborted, or has lost its last mount.
+func (f *Front) Gone() bool {
+	events := []unix.PollFd{{Fd: int32(f.FUSE.Fd())}}
+	n, _ := unix.Poll(events, 0)
+	return n > 0
+}

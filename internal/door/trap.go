@@ -1,0 +1,127 @@
+package door
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// A Trap is the file system on the prefix while no front has it. It lets `df` and `ls /` pass, and
+// holds any look inside. No errno would do instead, since programs take every one for a missing file.
+//
+// It reads only the header of a request, which the kernel writes.
+type Trap struct {
+	FUSE *os.File
+
+	mu   sync.Mutex
+	held map[uint64]uint32 // each request's thread
+	sent map[uint32]bool   // the threads that were sent to the front; nil while there is none
+}
+
+// The requests that a trap tells apart.
+const (
+	opLookup      = 1
+	opForget      = 2
+	opGetattr     = 3
+	opStatfs      = 17
+	opGetxattr    = 22
+	opListxattr   = 23
+	opInit        = 26
+	opInterrupt   = 36
+	opBatchForget = 42
+)
+
+// NewTrap returns the trap on a connection, which it does not read yet.
+func NewTrap(connection *os.File) *Trap { return &Trap{FUSE: connection, held: map[uint64]uint32{}} }
+
+// Serve reads requests until the connection ends, and calls caught when it holds one and held none before.
+func (t *Trap) Serve(caught func()) {
+	for request := make([]byte, 64<<10); ; {
+		_, err := t.FUSE.Read(request)
+		if errors.Is(err, unix.ENODEV) || errors.Is(err, os.ErrClosed) {
+			return
+		}
+		var in fuse.InHeader
+		_, _ = binary.Decode(request, binary.NativeEndian, &in) // there is room for one
+		if err == nil && !t.answer(in) && t.hold(in) {
+			caught()
+		}
+	}
+}
+
+// answer deals with a request if that reveals nothing of what is under the prefix.
+func (t *Trap) answer(in fuse.InHeader) bool {
+	atTop := in.NodeId == fuse.FUSE_ROOT_ID
+	dir := fuse.Attr{Ino: fuse.FUSE_ROOT_ID, Mode: unix.S_IFDIR | 0o555, Nlink: 2}
+	switch op := in.Opcode; {
+	case op == opInit:
+		t.reply(in.Unique, 0, fuse.InitOut{Major: 7, Minor: 27})
+	case op == opForget || op == opBatchForget || op == opInterrupt: // these take no reply
+	case !atTop:
+		return false
+	case op == opGetattr:
+		t.reply(in.Unique, 0, fuse.AttrOut{Attr: dir})
+	case op == opStatfs:
+		t.reply(in.Unique, 0, fuse.StatfsOut{})
+	case op == opGetxattr || op == opListxattr:
+		t.reply(in.Unique, unix.EOPNOTSUPP, struct{}{})
+	case op == opLookup:
+		// To hold this would lock the directory on which the front must be mounted. So the answer
+		// expires at once, and the caller is held when it asks for the attributes.
+		t.reply(in.Unique, 0, fuse.EntryOut{NodeId: in.Unique + fuse.FUSE_ROOT_ID, Attr: dir})
+	default:
+		return false
+	}
+	return true
+}
+
+func (t *Trap) hold(in fuse.InHeader) (first bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.held[in.Unique] = in.Pid
+	t.sendOn()
+	return len(t.held) == 1 && t.sent == nil
+}
+
+// sendOn answers ESTALE if there is a front, on which the kernel walks the path again. A thread
+// that comes back cannot see the front, so it stays.
+func (t *Trap) sendOn() {
+	for id, thread := range t.held {
+		if t.sent != nil && !t.sent[thread] {
+			t.sent[thread] = true
+			t.reply(id, unix.ESTALE, struct{}{})
+			delete(t.held, id)
+		}
+	}
+}
+
+// SetCovered says whether a front is mounted over the trap.
+func (t *Trap) SetCovered(covered bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.sent = nil; covered {
+		t.sent = map[uint32]bool{}
+		t.sendOn()
+	}
+}
+
+// Callers returns the threads that wait in the trap.
+func (t *Trap) Callers() []uint32 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Sorted(maps.Values(t.held))
+}
+
+func (t *Trap) reply(id uint64, errno unix.Errno, body any) {
+	header := fuse.OutHeader{Status: -int32(errno), Unique: id}
+	header.Length = uint32(binary.Size(header) + binary.Size(body))
+	data, _ := binary.Append(nil, binary.NativeEndian, header) // both have a fixed size
+	data, _ = binary.Append(data, binary.NativeEndian, body)
+	_, _ = t.FUSE.Write(data) // fails only if nobody waits any more
+}
