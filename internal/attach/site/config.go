@@ -1,0 +1,122 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// Where an installation lies on every machine.
+const (
+	// Prefix is what users put before a path.
+	Prefix = "/treecache"
+	// ConfigFile is written by the administrator. A machine without it has no installation.
+	ConfigFile = "/etc/treecache/site.conf"
+	// SecretFile is the same on all compute nodes, and only root can read it.
+	SecretFile = "/etc/treecache/secret"
+)
+
+// Config is the content of ConfigFile.
+type Config struct {
+	// Mounts are the directories of shared storage, each with all that is mounted below it.
+	// They are clean and absolute, and none lies in another.
+	Mounts []string
+	// WritableOn names the hosts on which the storage view can be written. A name may hold "*".
+	WritableOn []string
+}
+
+// Serves reports whether a clean, absolute path is one of the mounts or lies below one.
+func (c Config) Serves(name string) bool {
+	return slices.ContainsFunc(c.Mounts, func(mount string) bool { return within(name, mount) })
+}
+
+// Writable reports whether the storage view of host can be written. Its domain may be left out of the file.
+func (c Config) Writable(host string) bool {
+	return slices.ContainsFunc(c.WritableOn, func(pattern string) bool {
+		matched, _ := path.Match(pattern+".*", strings.ToLower(host)+".") // hostPattern admits no bad one
+		return matched
+	})
+}
+
+func within(name, dir string) bool { return strings.HasPrefix(name+"/", dir+"/") }
+
+// ReadConfig reads a file of "setting = value" lines. Its error is fs.ErrNotExist if there is none.
+func ReadConfig(file string) (Config, error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return Config{}, err
+	}
+	var c Config
+	for i, line := range lineEnd.Split(strings.TrimPrefix(string(text), "\ufeff"), -1) {
+		if err := c.readLine(line); err != nil {
+			return Config{}, fmt.Errorf("%s, line %d: %w", file, i+1, err)
+		}
+	}
+	if len(c.Mounts) == 0 {
+		return Config{}, fmt.Errorf(`%s lists no shared storage: add a line such as "mount = /projects"`, file)
+	}
+	return c, nil
+}
+
+var (
+	lineEnd     = regexp.MustCompile(`\r\n?|\n`)
+	comment     = regexp.MustCompile(`(^|[\s\pZ])#.*`)
+	hostPattern = regexp.MustCompile(`^[a-z0-9*][a-z0-9*._-]*$`)
+)
+
+// settings has, for each name in the file, the method that takes one of its values.
+var settings = map[string]func(*Config, string) error{
+	"mount":       (*Config).addMount,
+	"writable-on": (*Config).addWritable,
+}
+
+func (c *Config) readLine(line string) error {
+	if line = strings.TrimSpace(comment.ReplaceAllString(line, "")); line == "" {
+		return nil
+	}
+	name, rest, _ := strings.Cut(line, "=")
+	add := settings[strings.ToLower(strings.TrimSpace(name))]
+	values := strings.FieldsFunc(rest, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+	if add == nil || !strings.Contains(line, "=") {
+		return fmt.Errorf(`%.80q is neither "mount = DIRECTORY" nor "writable-on = HOST"`, line)
+	}
+	for _, value := range values {
+		if err := add(c, strings.Trim(value, `"'`)); err != nil {
+			return fmt.Errorf("%.80q %w", value, err)
+		}
+	}
+	return nil
+}
+
+// machineDirs belong to one machine, and the installation itself has mounts and sockets in some.
+var machineDirs = Config{Mounts: []string{Prefix, "/dev", "/etc", "/proc", "/run", "/sys"}}
+
+func (c *Config) addMount(dir string) error {
+	dir = path.Clean(dir)
+	switch {
+	case !path.IsAbs(dir) || strings.ContainsFunc(dir, func(r rune) bool { return !unicode.IsPrint(r) || strings.ContainsRune(`*?[{$#;\`, r) }):
+		return errors.New("is not a plain absolute path, with no space, pattern or variable")
+	case dir == "/" || machineDirs.Serves(dir):
+		return errors.New("is not shared storage")
+	}
+	for _, other := range c.Mounts {
+		if within(dir, other) || within(other, dir) {
+			return fmt.Errorf("overlaps %q: list only the upper one, which includes all that is mounted below it", other)
+		}
+	}
+	c.Mounts = append(c.Mounts, dir)
+	return nil
+}
+
+func (c *Config) addWritable(host string) error {
+	if host = strings.ToLower(host); !hostPattern.MatchString(host) {
+		return errors.New(`is not a host's name: list each one, or use "*" as in "login*"`)
+	}
+	c.WritableOn = append(c.WritableOn, host)
+	return nil
+}
