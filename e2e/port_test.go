@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -29,4 +30,24 @@ func TestANodeWaitsForAPortThatIsAboutToBeFree(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, conn.Close())
 	c.end(t).ok(t)
+}
+
+// A job that is described before a host has answered expects it at the usual port, which another job may have there.
+func TestALateHostWhosePortIsTakenServesItsRanks(t *testing.T) {
+	c := inCentre(t, `on n2 python3 -c '
+import signal, socket
+held = socket.create_server(("", 12000))
+open("held", "w")
+signal.pause()' &
+await test -e held
+as-user salloc -Q -N4 sh -c 'touch granted; until [ -e go ]; do sleep 0.05; done
+	treecache run --port 12000 --in-place /shared/storage/env -- srun sh -c "touch started; /shared/storage/env/show"' &
+await test -e granted
+kill -STOP $(cat /run/cluster/n2.slurmd.pid)
+touch go
+await test -e started
+kill -CONT $(cat /run/cluster/n2.slurmd.pid)
+wait $!`)
+	assert.Equal(t, everyNode, c.lines())
+	assert.Equal(t, 1, c.counts(t).Files["env/data"])
 }

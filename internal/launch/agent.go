@@ -265,8 +265,9 @@ func (a AgentSettings) listenForRelay() (net.Listener, error) {
 	}
 }
 
-// slots finds this host's nodes, and gives each a listener. A node uses the reserved one,
-// unless the host file gave it another port, or the job was described before this host had answered.
+// slots finds this host's nodes, and gives each the reserved listener, or one on the port that the host file names.
+// A job that was described before this host had answered expects it at the usual port, which may be another job's.
+// That port is left for the node to bind, since a node that cannot still serves its own ranks.
 func (a Agent) slots(nodes []job.Address, hosts []string, reserved job.Address, listener *os.File) (slots []supervisor.Slot, err error) {
 	var binds []job.Address
 	for node, address := range nodes {
@@ -274,14 +275,16 @@ func (a Agent) slots(nodes []job.Address, hosts []string, reserved job.Address, 
 			if address.Host != reserved.Host {
 				address.Host = a.Host // to listen on a name is to listen on every interface, so peers can come by any of them
 			}
-			slots, binds = append(slots, supervisor.Slot{Node: node, Listener: listener}), append(binds, address)
+			slots, binds = append(slots, supervisor.Slot{Node: node}), append(binds, address)
 		}
 	}
 	if !slices.Contains(binds, reserved) {
 		listener.Close()
 	}
 	for i, address := range binds {
-		if address != reserved && err == nil {
+		if address == reserved {
+			slots[i].Listener = listener
+		} else if address.Port != a.Port && err == nil {
 			slots[i].Listener, _, err = supervisor.Listen(address)
 		}
 	}
