@@ -134,6 +134,7 @@ func (n *node) run(control, peers net.Listener) error {
 		defer peers.Close()
 		go n.mesh.Accept(peers, n.serveAccepted)
 	}
+	slog.Info("the cache process has started", "pid", os.Getpid(), "port", n.spec.Nodes[n.self].Port, "bytes", n.store.Capacity())
 	if n.spec.ManyMachines() {
 		go n.watchStorage()
 		go n.watchReads()
@@ -206,6 +207,9 @@ func (n *node) followLeader() <-chan struct{} {
 	lead := route.Lead{Root: view.Leader, Leading: n.ledger.Leading(), Members: view.Members}
 	n.do(func() {
 		n.core.Follow(lead)
+		if view.Leader == n.self && n.reign.root != n.self {
+			go slog.Info("this node is now the root", "term", view.Term) // a log can stall, and the lock must not
+		}
 		if n.reign.follow(view.Leader) && n.reign.predecessor == n.self {
 			time.AfterFunc(replyLimit, n.avoidIfStillReading)
 		}
