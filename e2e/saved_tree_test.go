@@ -61,7 +61,7 @@ func TestSavedFilesKeepTheirOwnBytesAndOwnersWhateverUnpackSays(t *testing.T) {
 		{Name: "c", Entry: item.Entry{Ino: 4, Nlink: 2, Mode: unix.S_IFLNK | 0o777, Target: private, Size: int64(len(private))}},
 		file("d", "open\n", 4, 0o777),
 	}))
-	r := runLocal(t, 1, "cd "+top+"/tree; cat a b d; [ ! -O a ] || echo mine", "--snapshot", f.Name(), "--unpack", "yes")
+	r := runLocal(t, 1, "cd "+top+"/tree; cat a b d; [ ! -O a ] || echo mine", "--snapshot", f.Name())
 	assert.Equal(t, result{"one\nanother\nopen\n", r.stderr, 0}, r)
 	assert.EqualValues(t, 0o700, lstat(t, private).Mode&0o777)
 }

@@ -73,9 +73,6 @@ func (f *jobFlags) registerWhat(flags *pflag.FlagSet) {
 	// journal/one-plan.md.
 	flags.StringArrayVar(&f.Snapshots, "snapshot", nil, "serve a tree, at its own path, from this saved snapshot `file` (repeatable)")
 
-	flags.String("unpack", "", "")
-	_ = flags.MarkDeprecated("unpack", "and does nothing: the cache's mount serves every saved snapshot")
-
 	// Gain: the root fetches ahead what no guess would foresee. For Python that is little (6.9 to
 	// 7.2 s, against 6.8 to 7.3), since its imports are followed anyway. Off because it needs a run
 	// with --record, and a launch's memory holds an order for software already. Turn it on for

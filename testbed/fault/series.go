@@ -170,8 +170,8 @@ func (s *series) between(ctx context.Context, round int) (err error) {
 func (s *series) launch(ctx context.Context, jobs []*run) error {
 	flags := []string{"--software", filepath.Join(rig.Storage, software.Top)}
 	if s.Saved {
-		// The flag must make no difference, and a seed's later draws depend on this one.
-		flags = []string{"--snapshot", s.snapshot, "--unpack", []string{"yes", "no", "auto"}[s.rng.IntN(3)]}
+		flags = []string{"--snapshot", s.snapshot}
+		_ = s.rng.IntN(3) // the faults that a seed stands for depend on this draw
 	}
 	each := func(step func(r *run) error) error {
 		var all errgroup.Group
