@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug that has been worked on has a file here, named after its case: the script that first showed it. An open bug's script is in `testbed/known/testdata`, where it is expected to fail.
+Each bug that has been worked on has a file here, named after its case: the script that first showed it. An open bug's script is in `testbed/known/testdata`, and `go run ./testbed/known` runs it.
 An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 fixed were written afterwards, from their cases and that change.
 
 ## 1. Another user's program runs, or private data leaks
@@ -396,6 +396,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`review-log-level-not-passed`](review-log-level-not-passed.md) | `TREECACHE_LOG` did nothing in a job of several hosts |
 | fixed | [`reports-overlay-hides-device`](reports-overlay-hides-device.md) | A whiteout device in a snapshot was listed but not found |
 | fixed | [`clients2-relay-takes-nodes-port`](clients2-relay-takes-nodes-port.md) | The relay took a port that the host file gave a node |
+| fixed | [`late-host-loses-port`](late-host-loses-port.md) | A late host had no cache if another job held the usual port there |
 | fixed | [`host-lines-and-bare-seconds`](host-lines-and-bare-seconds.md) | Grid Engine's host lines and `--deadline 60` were refused, and `n01-04` was silently one host |
 | fixed | [`killed-run-leaves-news`](killed-run-leaves-news.md) | A killed `run` left a directory of news that nobody would ask for |
 | fixed | [`plan-takes-tiny-cache`](plan-takes-tiny-cache.md) | `plan --cache-memory 1MiB` wrote a job that nodes refuse |
