@@ -31,6 +31,10 @@ type Spec struct {
 	FanOut int
 	// Stripes is the most trees to spread items over.
 	Stripes int
+	// SitePrefix says that the job's nodes serve on the prefix of a centre's installation, and not each in its own directory.
+	SitePrefix bool
+	// Lasting says that they do so until the scheduler's job ends, with no launcher to hear of errors.
+	Lasting bool
 
 	// Pins are absolute paths whose ancestors and names are read when the job is planned. The first is the working directory.
 	Pins []string
