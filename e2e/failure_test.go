@@ -138,6 +138,16 @@ func TestALookAtWhatADirectoryBesideTheSoftwareIsGetsThePlainError(t *testing.T)
 	assert.Equal(t, 2, strings.Count(r.stderr, "Stale file handle"))
 }
 
+// Python takes a directory whose __init__.py it cannot stat for a namespace package.
+func TestAPackageWhoseInitHasChangedIsNotImportedEmpty(t *testing.T) {
+	t.Parallel()
+	top := writeTree(t, map[string]int{"src/pack/__init__.py": 1})
+	c := startCluster(t, 1)
+	shell(t, top, "echo >>src/pack/__init__.py")
+	r := c.inRank(t, c.prefix(0)+top+"/src", systemPython+` -c "import sys; sys.path.append('$D'); import pack; print(pack.__file__)"; echo $?`)
+	assert.Equal(t, "137\n", r.stdout, r.stderr)
+}
+
 func TestACallThatPopulatesAMappingEndsThoughItsFileHasChanged(t *testing.T) {
 	t.Parallel()
 	top := t.TempDir()

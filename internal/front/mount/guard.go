@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -16,6 +17,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/plan/imports"
+	"kestrel.example/treecache/internal/view"
 )
 
 // A guard keeps an error from passing unnoticed. Programs swallow errors, so one that a rank
@@ -87,7 +89,20 @@ func (q question) isAwaited() bool {
 }
 
 // markers are what a test runner seeks in each directory that it passes, only to learn what that is.
+// So outside the software, one counts as code only if it is known to be there.
 var markers = []string{"__init__.py", "pyvenv.cfg"}
+
+// isListed reports whether q's file is known to exist. It does not wait for a listing.
+func (q question) isListed() bool {
+	if q.name == "" { // it has been looked up
+		return true
+	}
+	ended, end := context.WithCancel(context.Background())
+	end()
+	names, _ := view.ModestList(ended, q.inode.node) // with no listing, nothing is known
+	_, listed := names.Find(q.name)
+	return listed
+}
 
 // seeksCode reports whether q, about file, is for code. If it is a lookup, the call names sought, or hides it.
 func (q question) seeksCode(software Software, file, sought string) bool {
@@ -99,7 +114,7 @@ func (q question) seeksCode(software Software, file, sought string) bool {
 	}
 	sought = path.Clean(sought)
 	isCode := func(p string) bool {
-		return software.isCode(p) && (!slices.Contains(markers, path.Base(p)) || job.WithinAny(p, software.trees))
+		return software.isCode(p) && (!slices.Contains(markers, path.Base(p)) || job.WithinAny(p, software.trees) || p == file && q.isListed())
 	}
 	return isCode(file) && !software.isInput(sought) || isCode(sought) && !software.isInput(file) ||
 		q.name != "" && job.Holds(sought, software.trees...) // it is on the way to the software
