@@ -112,8 +112,8 @@ as-user salloc -Q -N4 treecache run -q --in-place /shared/storage/env -- srun --
 	assert.Equal(t, 1, c.counts(t).Files["env/data"], "every worker was wrapped")
 }
 
-func TestTheWorkersThatOpenMPISpawnsSeeATreeInPlace(t *testing.T) {
-	c := inCentre(t, `echo n1 n2 >hosts
+// centreSpawner builds /shared/spawn, whose one worker says where it is and how it sees the environment.
+const centreSpawner = `
 mpicc -o spawn -xc - <<'END'
 #include <mpi.h>
 #include <stdlib.h>
@@ -127,10 +127,23 @@ int main(int count, char **words) {
 	return MPI_Finalize();
 }
 END
+`
+
+func TestTheWorkersThatOpenMPISpawnsSeeATreeInPlace(t *testing.T) {
+	c := inCentre(t, centreSpawner+`echo n1 n2 >hosts
 line='--in-place /shared/storage/env -- mpirun -H n1,n2 --mca btl self,tcp --mca btl_tcp_if_include eth0 -n 1 /shared/spawn'
 as-user salloc -Q -N2 -w n1,n2 treecache run -q $line
 on n1 as-user treecache run -q --hosts hosts $line`)
 	assert.Equal(t, strings.Repeat("n2\nfuse.treecache\n", 2), c.stdout, c.stderr)
+}
+
+func TestASpawnBeyondTheOneMachineWithATreeInPlaceFailsTheJob(t *testing.T) {
+	c := inCentre(t, centreSpawner+`
+run='on n1 as-user treecache run -q --in-place /shared/storage/env -- mpirun -H n1,n2 --mca btl self,tcp --mca btl_tcp_if_include eth0 -n 1'
+$run /shared/storage/env/show
+$run /shared/spawn >&2 || echo failed`)
+	assert.Equal(t, "n1 cached\nfailed\n", c.stdout, c.stderr)
+	assert.Contains(t, c.stderr, "no node is running")
 }
 
 func TestARankWithTheShimsAndOnlyInputRunsProgramsAfterItsFrontHasDied(t *testing.T) {

@@ -134,16 +134,10 @@ func (c Cache) Environ(command []string) []string {
 	environ := slices.Concat(own, c.Variables(), []string{"PALS_TRANSFER=false"})
 	// mpirun starts a daemon on each node, which loads most of Open MPI, so that is wrapped like a
 	// rank. These settings go first, so that any of the user's own win.
-	if agent, ok := c.mpiAgent(); c.OpenMPI && ok {
+	if agent, ok := c.mpiAgent(c.program()); c.OpenMPI && ok {
 		return append([]string{orteAgent + "=" + agent + " orted", prteAgent + "=" + agent + " prted"}, environ...)
 	}
 	return environ
-}
-
-// mpiAgent returns the wrapper as a setting of Open MPI's, unless it cannot be one: mpirun splits those at spaces.
-func (c Cache) mpiAgent() (_ string, ok bool) {
-	wrapper := c.wrapper()
-	return strings.Join(wrapper, " "), !c.lacksHosts() && !strings.Contains(strings.Join(wrapper, ""), " ")
 }
 
 // wrapper returns the words that go before each program that is launched. They run `treecache exec`,
@@ -235,7 +229,7 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		warn("this shell is in no Slurm job, so only this machine has the cache, and ranks that srun starts elsewhere will fail; use sbatch or salloc")
 	}
 	if err == nil {
-		if agent, ok := c.mpiAgent(); ok && c.Namespaced && !line.Srun && os.Getenv(rank.SpawnAgentVariable) == "" {
+		if agent, ok := c.spawnAgent(); ok && c.Namespaced && !line.Srun && os.Getenv(rank.SpawnAgentVariable) == "" {
 			_ = os.Setenv(rank.SpawnAgentVariable, agent) // it is a valid value
 		}
 		return line.Wrap(wrapper), nil

@@ -6,6 +6,6 @@ Case: `last4-fork-agent-loads-live-code`, and `last4-fork-agent-searches-storage
 
 **How it showed, and its cause.** See [the fix that caused it](launch4-spawn-beyond-hosts-runs-nothing.md).
 
-**Fix.** That is undone, and its bug is open again.
+**Fix.** That is undone.
 
 **Test.** None: the code is as it was.

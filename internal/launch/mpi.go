@@ -1,0 +1,25 @@
+package launch
+
+import (
+	"os"
+	"strings"
+)
+
+// mpiAgent returns the wrapper, with this program at that path, as a setting of Open MPI's.
+// It reports false if the wrapper cannot be one: mpirun splits those at spaces.
+func (c Cache) mpiAgent(program string) (_ string, ok bool) {
+	wrapper := append([]string{program}, c.wrapper()[1:]...)
+	return strings.Join(wrapper, " "), !c.lacksHosts() && !strings.Contains(strings.Join(wrapper, ""), " ")
+}
+
+// spawnAgent is mpiAgent for rank.SpawnAgentVariable.
+//
+// On a machine that lacks that agent's program, Open MPI starts no worker, and yet exits 0. Only the cache's hosts have the
+// launch's copy. So a cache on one machine names the installed program, which refuses such a worker, and so fails the job.
+// A larger one cannot, since each of its hosts would read the program from storage.
+func (c Cache) spawnAgent() (_ string, ok bool) {
+	if installed, err := os.Executable(); err == nil && !c.Remote && !strings.Contains(installed, " ") {
+		return c.mpiAgent(installed)
+	}
+	return c.mpiAgent(c.program())
+}

@@ -1,0 +1,22 @@
+# `MPI_Comm_spawn` beyond the machines of `--hosts` still runs nothing, and `run` exits 0
+
+Case: `spawn-beyond-named-hosts`. Section: 7. Status: open.
+
+**Found by** the developer (a model) who fixed [`launch4-spawn-beyond-hosts-runs-nothing`](launch4-spawn-beyond-hosts-runs-nothing.md).
+
+**How it showed.** With a tree in place, `--hosts` named two machines, and `mpirun -H` a third. Open MPI said "The specified fork agent was not found", and exited 0.
+The same must follow with no `--hosts`, if the other machine lacks treecache at the launcher's path.
+
+**Cause.** Open MPI 4 sets no exit status when it cannot find the fork agent. So that must be on every machine, load no library, and cost storage nothing for each host. No program is known to be all three.
+
+**Fix.** None.
+
+**Tried and wrong.** Only the first was built.
+
+| fork agent | why not |
+|---|---|
+| `/usr/bin/env` | It [loads live code](last4-fork-agent-loads-live-code.md). |
+| the installed program, for any job | Each of 9,600 hosts would read it from storage, and hosts need not have it. |
+| the dynamic loader, before the launch's copy | It runs a static program only from glibc 2.35, so right jobs would crash on older hosts. |
+| one that is set by a file on the cache's hosts alone | The worker would run, and read live storage with no error. |
+| the same, with `orted` wrapped too | An idle machine with no cache would stop a right job. |
