@@ -233,11 +233,13 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients4-rank-sbatch-shim`](clients4-rank-sbatch-shim.md) | A rank's `sbatch` passed on a venv's invented path, and failed under an exported `SHELLOPTS` |
 | fixed | [`steps3-program-before-mark-runs-other-code`](steps3-program-before-mark-runs-other-code.md) | Under `salloc`, a program before `{treecache-exec}` had a literal `{treecache}` in its search paths |
 | fixed | [`clients4-argument-taken-for-script`](clients4-argument-taken-for-script.md) | With `--software`, a program's argument was taken for its script, and gained the prefix |
-| open | [`clients4-script-loses-its-name`](clients4-script-loses-its-name.md) | A cached script runs under the name `python`, so `pkill NAME` misses it |
+| fixed | [`clients4-script-loses-its-name`](clients4-script-loses-its-name.md) | A cached script runs under the name `python`, so `pkill NAME` misses it |
+| open | [`script-behind-env-loses-its-name`](script-behind-env-loses-its-name.md) | Behind `env` or `timeout`, a cached script still runs under the name `python` |
 | fixed | [`clients4-relative-pythonpath-runs-other-code`](clients4-relative-pythonpath-runs-other-code.md) | With `--software .`, a relative `PYTHONPATH` stayed in the first directory, and Python ran other code |
 | fixed | [`check4-module-launcher-script-live`](check4-module-launcher-script-live.md) | With `--software .`, the script of `python -m LAUNCHER` stays on storage unless that module is known |
 | fixed | [`proof4-relative-pythonpath-skips-snapshot`](proof4-relative-pythonpath-skips-snapshot.md) | With a relative `PYTHONPATH`, a snapshot that only the prefix serves was mixed with live code |
-| open | [`launch4-spawn-beyond-hosts-runs-nothing`](launch4-spawn-beyond-hosts-runs-nothing.md) | With a tree in place, `MPI_Comm_spawn` to a machine with no cache runs nothing, and `run` exits 0 |
+| fixed | [`launch4-spawn-beyond-hosts-runs-nothing`](launch4-spawn-beyond-hosts-runs-nothing.md) | With a tree in place, `MPI_Comm_spawn` to a machine with no cache runs nothing, and `run` exits 0 |
+| open | [`spawn-beyond-named-hosts`](spawn-beyond-named-hosts.md) | `MPI_Comm_spawn` beyond the machines of `--hosts` still runs nothing, and `run` exits 0 |
 | fixed | [`last4-cancelled-rank-loses-run`](last4-cancelled-rank-loses-run.md) | A cancelled or leftover rank's own `run` was refused |
 | fixed | [`last4-fork-agent-loads-live-code`](last4-fork-agent-loads-live-code.md) | `mpirun`'s ranks ran a preloaded library from live storage, and each searched storage |
 
@@ -279,6 +281,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`launch2-term-then-step-loses-error`](launch2-term-then-step-loses-error.md) | After a job-wide SIGTERM, steps go on using the cache of `start`, and their errors no longer fail them |
 | fixed | [`steps2-local-disk-denial-exits-0`](steps2-local-disk-denial-exits-0.md) | The cache denies a path on a node's own disk, the ranks find no input, and the job exits 0 |
 | fixed | [`clients4-own-bin-beside-venv-frozen`](clients4-own-bin-beside-venv-frozen.md) | With no flag, the user's own script was frozen if it lay in the `bin` of `python -m venv .` |
+| fixed | [`package-imports-empty`](package-imports-empty.md) | A package whose `__init__.py` had changed was imported as an empty namespace package |
 
 ## 9. With no fault, a job fails or floods storage
 

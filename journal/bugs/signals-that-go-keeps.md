@@ -8,6 +8,7 @@ Case: `signals-that-go-keeps`. Section: 7. Status: open.
 **Cause.** Go's runtime replaces the other actions before any of the program's code runs, and has no call that gives the old ones. It cannot catch RTMIN or PROF. `run`'s own writes raise PIPE and XFSZ.
 
 **Fix.** None. It would take a starter in C, and so cgo or a second program.
+It is no silent failure: after `trap '' USR1`, that signal kills the command, and `run` dies of it too. `env --ignore-signal` before the program avoids it.
 
 **Test.** Its case, which is expected to fail.
 

@@ -29,7 +29,7 @@ func install(t *testing.T, file, text string) {
 func TestAnEnvironmentMadeInsideACachedOneIsNotPassedOver(t *testing.T) {
 	dir, base := cachedEnvironment(t)
 	install(t, base+"/envs/new/bin/python", "\x00")
-	command, _, err := relocate(dir, []string{"python"}, []string{"PATH=" + base + "/envs/new/bin:" + base + "/bin"})
+	command, _, _, err := relocate(dir, []string{"python"}, []string{"PATH=" + base + "/envs/new/bin:" + base + "/bin"})
 	require.NoError(t, err)
 	assert.Equal(t, []string{"python"}, command)
 }
@@ -38,7 +38,7 @@ func TestAProgramOfAChangedEnvironmentLosesThePrefix(t *testing.T) {
 	dir, env := cachedEnvironment(t)
 	input := dir.Mount() + "/data"
 	for _, prefix := range []string{dir.Mount(), dir.Mount() + job.ScriptsDir} {
-		command, _, err := relocate(dir, []string{prefix + env + "/bin/python", input}, []string{OnStorageVariable + "=" + env})
+		command, _, _, err := relocate(dir, []string{prefix + env + "/bin/python", input}, []string{OnStorageVariable + "=" + env})
 		require.NoError(t, err)
 		assert.Equal(t, []string{env + "/bin/python", input}, command)
 	}

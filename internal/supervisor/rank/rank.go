@@ -29,7 +29,7 @@ func Prepare(dir job.Dir, node int, command []string, settings ...string) (args,
 	settings = slices.Concat(settings, job.PrefixSettings(dir.Mount()), []string{job.NodeVariable + "=" + strconv.Itoa(node)})
 	environ = slices.DeleteFunc(os.Environ(), func(old string) bool {
 		name, value, _ := strings.Cut(old, "=")
-		return name == SpawnAgentVariable && strings.Contains(value, "/treecache exec ") ||
+		return name == SpawnAgentVariable && strings.Contains(value, " exec --dir ") ||
 			slices.ContainsFunc(settings, func(s string) bool { return strings.HasPrefix(s, name+"=") })
 	})
 	return mountns.Wrap(dir, job.Fill(command, dir.Mount()), append(job.Fill(environ, dir.Mount()), settings...))
@@ -109,25 +109,36 @@ const ExecCommand = "exec-rank"
 
 // Become replaces this program with what Prepare has returned, and returns only if that fails.
 // A rank's paths are relocated last, in any namespace, where files look as they will to it.
-func Become(args, environ []string) (err error) {
-	if !slices.Contains(args, mountns.EnterCommand) {
-		dir := job.Dir(filepath.Dir(job.Getenv(environ, job.PrefixVariable)))
-		if args, environ, err = relocate(dir, args, environ); err != nil {
-			return err
-		}
-		if environ, err = withHostShims(dir.Mount(), environ); err != nil {
-			return err
-		}
-		workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
-		if err := mount.Enrol(dir, mount.Start{Command: args, Environ: environ, Dir: workDir}); err != nil {
-			return err
-		}
+func Become(args, environ []string) error {
+	if slices.Contains(args, mountns.EnterCommand) {
+		return Exec(args, environ)
+	}
+	dir := job.Dir(filepath.Dir(job.Getenv(environ, job.PrefixVariable)))
+	args, environ, name, err := relocate(dir, args, environ)
+	if err != nil {
+		return err
+	}
+	if environ, err = withHostShims(dir.Mount(), environ); err != nil {
+		return err
+	}
+	workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
+	if err := mount.Enrol(dir, mount.Start{Command: args, Environ: environ, Dir: workDir}); err != nil {
+		return err
+	}
+	if name != "" {
+		_ = execAs(dir, name, args, environ) // a full disk may cost a rank its name, and Exec explains any other failure
 	}
 	return Exec(args, environ)
 }
 
 // asSrunSetting tells Exec, through any namespace, to give the program the path at which it was found as its name.
 const asSrunSetting = "TREECACHE_AS_SRUN=1"
+
+// cutAsSrun returns environ without that setting, and reports whether it was there.
+func cutAsSrun(environ []string) (rest []string, found bool) {
+	rest = slices.DeleteFunc(slices.Clone(environ), func(setting string) bool { return setting == asSrunSetting })
+	return rest, len(rest) < len(environ)
+}
 
 // AsSrun returns the command and the setting for Prepare that name a program as srun does. A script may rely on that to find its neighbours.
 func AsSrun(command []string) (_ []string, setting string) {
@@ -141,8 +152,7 @@ func AsSrun(command []string) (_ []string, setting string) {
 // Exec replaces this program with a command, and returns only if that fails. Like
 // srun and mpiexec, it looks in the working directory for a program that is not on PATH.
 func Exec(args, environ []string) error {
-	asSrun := slices.Contains(environ, asSrunSetting)
-	environ = slices.DeleteFunc(environ, func(setting string) bool { return setting == asSrunSetting })
+	environ, asSrun := cutAsSrun(environ)
 	for _, setting := range environ {
 		if name, value, _ := strings.Cut(setting, "="); name == "PATH" {
 			_ = os.Setenv(name, value) // for the search

@@ -26,20 +26,23 @@ type relocator struct {
 	job.Relocation
 	prefix, workDir string
 	program         job.Program
+	// name is the script's, if the command now begins with its interpreter, and Linux would have named the process after it.
+	name string
 	// err is a failure of the cache, which must not pass for a missing program.
 	err error
 }
 
-// relocate returns the command and environment of a rank of the node in dir.
-func relocate(dir job.Dir, command, environ []string) (_, _ []string, _ error) {
+// relocate returns the command and environment of a rank of the node in dir. If that command would give
+// the process another name than the user's command does, it also returns the right one.
+func relocate(dir job.Dir, command, environ []string) (_, _ []string, name string, _ error) {
 	relocation, err := os.ReadFile(filepath.Join(dir.Mount(), job.RankDir, job.RelocationFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return command, environ, nil
+		return command, environ, "", nil
 	}
 	m := &relocator{prefix: dir.Mount()}
 	m.workDir, _ = syscall.Getwd() // unlike os.Getwd, it asks storage nothing
 	if err := errors.Join(err, gob.NewDecoder(bytes.NewReader(relocation)).Decode(&m.Relocation)); err != nil {
-		return nil, nil, err
+		return nil, nil, "", err
 	}
 	changed := filepath.SplitList(job.Getenv(environ, OnStorageVariable))
 	m.Except, command = append(m.Except, changed...), m.withoutPrefix(command, changed)
@@ -49,7 +52,7 @@ func relocate(dir job.Dir, command, environ []string) (_, _ []string, _ error) {
 		m.program.File = strings.TrimPrefix(m.program.File, m.prefix)
 	}
 	command, environ = m.command(command), m.environ(environ)
-	return command, environ, m.err
+	return command, environ, m.name, m.err
 }
 
 // withoutPrefix takes the prefix off the words that lead into dirs. An outer rank may have passed on its own sys.executable.
@@ -153,6 +156,9 @@ func (m *relocator) command(words []string) []string {
 			script = m.prefix + p.File
 		}
 		program = slices.Concat(program, strings.Fields(p.Option), []string{script})
+		if p.Direct && p.At == 0 {
+			m.name = filepath.Base(words[0])
+		}
 	}
 	return slices.Replace(words, p.At, p.At+1, program...)
 }

@@ -86,7 +86,7 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 		{named, "HOME=@/tool", "./solve", "HOME=@/tool PYTHONUSERBASE=%@/tool/.local %@/work/solve"},
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(dir.Mount(), job.RankDir, job.RelocationFile), []byte(c.relocation.RankFiles()[job.RelocationFile]), 0o600))
-		command, environ, err := relocate(dir, strings.Fields(long.Replace(c.command)), strings.Fields(long.Replace(c.environ)))
+		command, environ, _, err := relocate(dir, strings.Fields(long.Replace(c.command)), strings.Fields(long.Replace(c.environ)))
 		require.NoError(t, err)
 		environ = slices.DeleteFunc(environ, func(s string) bool { return strings.HasPrefix(s, job.AddedVariable) })
 		assert.Equal(t, cmp.Or(c.want, c.environ+" "+c.command), short.Replace(strings.Join(append(environ, command...), " ")))

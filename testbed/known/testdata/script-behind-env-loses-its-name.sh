@@ -1,5 +1,5 @@
 #!/bin/bash
-# With no flag, a venv's script is the ranks' program. The job script asks it for a checkpoint by "pkill -USR1 -x train".
+# With no flag, a venv's script is the ranks' program, behind env. The job script asks it for a checkpoint by "pkill -USR1 -x train".
 # CONTROL=1: no cache.
 # Run as root from the checkout's top. Exits 1 if the bug shows, 0 if not, 2 if the set-up fails.
 tc=${TREECACHE:-${BIN:?}/treecache}
@@ -21,7 +21,7 @@ open("/shared/started", "w")
 time.sleep(3)
 P
 cache='treecache run -q --'; [[ $CONTROL ]] && cache=
-printf '#!/bin/bash\n%s srun ../venv/bin/train &\nuntil [ -e /shared/started ]; do sleep .1; done\npkill -USR1 -x train; wait $!\n' "$cache" >job
+printf '#!/bin/bash\n%s srun env ../venv/bin/train &\nuntil [ -e /shared/started ]; do sleep .1; done\npkill -USR1 -x train; wait $!\n' "$cache" >job
 chmod 755 ../venv/bin/train; chown -R scientist: ..; sleep 1
 as-user sbatch -Q --wait -N1 --exclusive -t 1 -o /shared/out job; rc=$?
 cat /shared/out; grep -q 'my name is' /shared/out || exit 2

@@ -1,0 +1,13 @@
+# Behind `env` or `timeout`, a cached script still runs under the name `python`
+
+Case: `script-behind-env-loses-its-name`. Section: 7. Status: open.
+
+**Found by** the developer (a model) who fixed [`clients4-script-loses-its-name`](clients4-script-loses-its-name.md).
+
+**How it showed.** `pkill -USR1 -x train` missed `srun env venv/bin/train`.
+
+**Cause.** `env` executes one word, and passes the same word as `argv[0]`. The name needs the symlink there, and Python needs its own path, or it loses its venv.
+
+**Fix.** None was built. Write `env X=1 srun train`, or name the environment with `--in-place`.
+
+**Tried and wrong.** This was reasoned through. A second pass through treecache, after `env`, could part the two. But Go's runtime would [undo `env --ignore-signal`](signals-that-go-keeps.md), and may not start under `prlimit`, so right jobs would fail.
