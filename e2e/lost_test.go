@@ -58,6 +58,8 @@ type loss struct {
 	leads bool
 	// watched spares the ranks' watcher, which would stand in for any of the others.
 	watched bool
+	// at is when it strikes, if not at once. The processes are found beforehand, which is slow on a busy machine.
+	at time.Time
 }
 
 func (l loss) strike(t *testing.T, c *cluster) {
@@ -65,8 +67,13 @@ func (l loss) strike(t *testing.T, c *cluster) {
 	for _, pid := range processesMentioning("lifeline-process " + c.state) {
 		pids["lifeline"] = pid
 	}
+	var watchers []int
 	if !l.watched {
-		c.killWatchers(t)
+		watchers = c.watchers()
+	}
+	time.Sleep(time.Until(l.at))
+	for _, pid := range watchers {
+		kill(t, pid)
 	}
 	for _, role := range l.held {
 		require.Contains(t, pids, role)

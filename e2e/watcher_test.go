@@ -85,8 +85,7 @@ func TestAReaderGetsAnErrorInTimeThoughItsWholeNodeHangs(t *testing.T) {
 			_, err := fmt.Fprintln(reader.stdin, c.prefix(0)+top+"/a")
 			require.NoError(t, err)
 			if waited > 0 {
-				time.Sleep(waited)
-				loss{watched: true, held: wholeNode}.strike(t, c)
+				loss{watched: true, held: wholeNode, at: began.Add(waited)}.strike(t, c)
 			}
 			assert.Regexp(t, "not connected|connection abort", reader.wait(t).stderr)
 			assert.Less(t, time.Since(began), 30*time.Second)
