@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/supervisor"
@@ -66,14 +67,10 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 	if err != nil {
 		return nil, err
 	}
-	f.Ranks, _ = strconv.Atoi(os.Getenv("SLURM_NTASKS")) // or else it is not known
-	spec, err := f.plan(nodesOn(allocation.Hosts, 1), command)
+	spec, o, err := f.planOn(allocation, command)
 	if err != nil {
 		return nil, err
 	}
-	o := f.options
-	o.Port, o.CacheSize, o.Notify = cmp.Or(o.Port, spec.Key.DefaultPort()), int64(f.cacheSize), notify
-	o.Command, o.Installed = command, f.found.Installed
 	fleet, err := launch.Start(ctx, allocation, spec, o)
 	if err != nil {
 		return nil, err
@@ -83,6 +80,19 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 		return nil, errors.Join(err, fleet.Stop())
 	}
 	return fleet, nil
+}
+
+// planOn returns all that launch.Start needs.
+func (f *launchFlags) planOn(allocation launch.Allocation, command []string) (*job.Spec, launch.Options, error) {
+	f.Ranks, _ = strconv.Atoi(os.Getenv("SLURM_NTASKS")) // or else it is not known
+	spec, err := f.plan(nodesOn(allocation.Hosts, 1), command)
+	if err != nil {
+		return nil, launch.Options{}, err
+	}
+	o := f.options
+	o.Port, o.CacheSize, o.Notify = cmp.Or(o.Port, spec.Key.DefaultPort()), int64(f.cacheSize), notify
+	o.Command, o.Installed = command, f.found.Installed
+	return spec, o, nil
 }
 
 // stop reports on the job and ends its cache by end. If a signal has cancelled the job, that outlasts the ranks, which may be saving their work.

@@ -46,7 +46,7 @@ func Plan(chosen Spec, command, environ []string, openSnapshot SnapshotOpener) (
 		return nil, err
 	}
 
-	pins := slices.Concat([]string{cwd}, s.Paths, s.Preloads, s.InPlace, s.Software)
+	pins := slices.Concat([]string{cwd}, s.Pins, s.Paths, s.Preloads, s.InPlace, s.Software)
 	if s.Order != "" {
 		pins = append(pins, s.Order)
 	}

@@ -44,7 +44,7 @@ func gather[T any](ctx context.Context, f *Fleet, question func(context.Context,
 	if err == nil {
 		return j, nil
 	}
-	out, err := f.ask(ctx, command, f.Dir)
+	out, err := f.ask(ctx, command)
 	if err == nil {
 		err = json.Unmarshal(out, &j)
 	}
@@ -56,12 +56,12 @@ func (f *Fleet) Order(ctx context.Context) ([]byte, error) {
 	if order, err := supervisor.Order(ctx, f.Dir); err == nil {
 		return order, nil
 	}
-	return f.ask(ctx, OrderCommand, f.Dir)
+	return f.ask(ctx, OrderCommand)
 }
 
-// ask runs the program on one of the hosts, for a launcher that has no node
+// ask runs a subcommand on one of the hosts, for a launcher that has no node
 // beside it, as on a login node.
-func (f *Fleet) ask(ctx context.Context, arguments ...string) ([]byte, error) {
+func (f *Fleet) ask(ctx context.Context, command string) ([]byte, error) {
 	err := errors.New("no host is running the cache")
 	hosts, _ := f.tracker.partition(ready)
 	if len(hosts) == 0 { // ranks are still held
@@ -73,18 +73,26 @@ func (f *Fleet) ask(ctx context.Context, arguments ...string) ([]byte, error) {
 	for _, i := range rand.Perm(len(hosts))[:min(len(hosts), askHosts)] { // so that a later try may miss a silent one
 		name := hosts[i]
 		ctx, cancel := context.WithTimeout(ctx, askTime)
-		c := f.allocation.executor.command(ctx, name, append([]string{"/bin/sh", "-c", tellStep, f.program()}, arguments...))
-		var stderr bytes.Buffer
-		c.Stderr = &stderr
-		out, failure := c.Output()
+		out, failure := f.transport.ask(ctx, f, name, command)
 		cancel()
-		before, rest, _ := strings.Cut(stderr.String(), stepMark)
-		number, after, _ := strings.Cut(rest, "\n")
-		f.steps.note(number)
 		if failure == nil {
 			return out, nil
 		}
-		err = fmt.Errorf("%s: %w: %s", name, failure, strings.TrimSpace(before+after))
+		err = fmt.Errorf("%s: %w", name, failure)
 	}
 	return nil, err
+}
+
+func (s shells) ask(ctx context.Context, f *Fleet, host, command string) ([]byte, error) {
+	c := s.command(ctx, host, []string{"/bin/sh", "-c", tellStep, f.program(), command, f.Dir})
+	var stderr bytes.Buffer
+	c.Stderr = &stderr
+	out, err := c.Output()
+	before, rest, _ := strings.Cut(stderr.String(), stepMark)
+	number, after, _ := strings.Cut(rest, "\n")
+	f.steps.note(number)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", err, strings.TrimSpace(before+after))
+	}
+	return out, nil
 }

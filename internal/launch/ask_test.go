@@ -18,14 +18,14 @@ func (namesItself) command(ctx context.Context, host string, _ []string) *exec.C
 
 func TestAfterThePollOnlyAHostThatAnsweredItIsAsked(t *testing.T) {
 	hosts := []string{"silent", "heard", "cut-off", "late"}
-	f := &Fleet{allocation: Allocation{executor: namesItself{}}, tracker: newTracker(hosts), verdict: newVerdict(), steps: &ownSteps{}}
+	f := &Fleet{transport: shells{namesItself{}}, tracker: newTracker(hosts), verdict: newVerdict(), steps: &ownSteps{}}
 	for _, host := range hosts[:3] {
 		f.tracker.record(message{ready, host, ""}, time.Now())
 	}
 	f.judge(message{polled, "heard", ""})
 	f.judge(message{polled, "late", ""})
 	for range 20 {
-		answer, err := f.ask(t.Context())
+		answer, err := f.ask(t.Context(), SummaryCommand)
 		require.NoError(t, err)
 		require.Equal(t, "heard\n", string(answer))
 	}

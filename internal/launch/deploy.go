@@ -73,7 +73,7 @@ func (f *Fleet) bootstrap(host, place string, tree relay.Tree) []string {
 func (f *Fleet) deploy(ctx context.Context) {
 	seeds, rest := f.startSeeds(ctx)
 	if len(seeds) > 0 && len(rest) > 0 {
-		f.allocation.executor.deploy(ctx, f, seeds, rest)
+		f.transport.deploy(ctx, f, seeds, rest)
 	}
 }
 
@@ -110,7 +110,7 @@ func (f *Fleet) startSeeds(ctx context.Context) (relays, rest []string) {
 				seeds, rest = append(seeds, host), slices.Delete(rest, at, at+1)
 			}
 			for i := old; i < len(seeds); i++ {
-				f.startAgent(ctx, seeds[i], "0", relay.Tree{Sources: f.relaysOf(slices.Concat(seeds[:i], seeds[i+1:]))})
+				f.transport.startAgent(ctx, f, seeds[i], 0, relay.Tree{Sources: f.relaysOf(slices.Concat(seeds[:i], seeds[i+1:]))})
 			}
 			rounds, began = rounds+1, time.Now()
 		case pending == 0:
@@ -122,8 +122,8 @@ func (f *Fleet) startSeeds(ctx context.Context) (relays, rest []string) {
 }
 
 // startAgent starts one host's agent by a command of its own.
-func (f *Fleet) startAgent(ctx context.Context, host, place string, tree relay.Tree) {
-	c := f.allocation.executor.command(ctx, host, f.bootstrap(host, place, tree))
+func (s shells) startAgent(ctx context.Context, f *Fleet, host string, place int, tree relay.Tree) {
+	c := s.command(ctx, host, f.bootstrap(host, strconv.Itoa(place), tree))
 	f.spawned.Go(func() { f.runAgents(c, []string{host}, tree.Seeds == 0, nil) })
 }
 

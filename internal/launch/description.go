@@ -26,9 +26,15 @@ type description struct {
 }
 
 // describe lets feed announce the job.
-func (f *Fleet) describe(d description) {
+func (f *Fleet) describe(d description) error {
 	f.parcel = relay.Seal(job.Encode(d))
+	if f.decide != nil {
+		if err := f.decide(); err != nil {
+			return err
+		}
+	}
 	close(f.described)
+	return nil
 }
 
 // feed writes all that one srun or ssh passes on to its agents. srun sends a copy to each host, so only a
@@ -38,6 +44,11 @@ func (f *Fleet) feed(input io.Writer, seed bool) {
 	if seed {
 		_, _ = input.Write(f.executable)
 	}
+	f.instruct(input, seed)
+}
+
+// instruct writes the input of agents that are running, each line when its time has come.
+func (f *Fleet) instruct(input io.Writer, seed bool) {
 	select {
 	case <-f.described:
 		parcel := f.parcel

@@ -124,13 +124,18 @@ var rejoinScript = `cd /; unset LD_LIBRARY_PATH LD_PRELOAD; echo "$3"; ` +
 	isOwn("$0") + ` && "$0/` + programName + `" ` + RejoinCommand + ` "$0" "$2"; ` +
 	isOwn("$1") + ` && /bin/cat "$1/` + newsFile + `" && /bin/rm -r "$1"`
 
+func (s shells) rejoin(ctx context.Context, f *Fleet, host string, last word) []byte {
+	argv := []string{"/bin/sh", "-c", rejoinScript, f.Dir, newsDir(f.Dir), string(last), tagOf(f.Dir).line(message{reachable, host, ""})}
+	lines, _ := s.command(ctx, host, argv).Output() // what it says is all that counts
+	return lines
+}
+
 // rejoin gets the news of a silent host. One that cannot be reached is down, and its ranks' launcher has seen them fail.
 func (f *Fleet) rejoin(host string, last word) {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
 	defer cancel()
 	tag, isUp := tagOf(f.Dir), false
-	argv := []string{"/bin/sh", "-c", rejoinScript, f.Dir, newsDir(f.Dir), string(last), tag.line(message{reachable, host, ""})}
-	news, _ := f.allocation.executor.command(ctx, host, argv).Output() // what it says is all that counts
+	news := f.transport.rejoin(ctx, f, host, last)
 	for line := range strings.Lines(string(news)) {
 		if m, ok := tag.parse(strings.TrimSpace(line)); ok {
 			isUp = true
@@ -144,6 +149,7 @@ func (f *Fleet) rejoin(host string, last word) {
 
 // conclude returns all that has gone wrong, and removes the launch's directories here.
 func (f *Fleet) conclude(err error) error {
+	f.prefixClaim.Release()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return errors.Join(err, errors.Join(f.unclean...), f.failure(), f.release())

@@ -17,6 +17,7 @@ import (
 	"unicode"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/listener"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/launch/software"
@@ -53,6 +54,7 @@ type Fleet struct {
 	Cache
 
 	allocation Allocation
+	transport  transport
 	hosts      []string
 	executable []byte // the program that hosts get
 	sha256     string // of that
@@ -71,6 +73,11 @@ type Fleet struct {
 	late []string
 	// wasTried reports whether a command has tried the prefix on this machine, if that is none of the hosts.
 	wasTried func() bool
+
+	// prefixClaim is set if the launch has asked for a centre's prefix, and got it.
+	prefixClaim *listener.Claim
+	// decide, if set, must accept the parcel before any agent sees it.
+	decide func() error
 
 	parcel    relay.Parcel // set before described is closed
 	described chan struct{}
@@ -92,10 +99,21 @@ type Fleet struct {
 // Start runs the job's nodes on a, and returns when most are ready and the rest
 // have had their chance. It fills in spec.Nodes. The nodes outlive ctx, until Stop.
 func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
+	f, err := newFleet(a, spec, o)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.start(ctx, spec, o); err != nil {
+		return nil, errors.Join(err, f.Stop())
+	}
+	return f, nil
+}
+
+func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 	dir := scratch.NewName(o.Parent)
 	f := &Fleet{
 		Cache:      Cache{Dir: dir, Job: schedulersJob(), Remote: a.Remote(), InPlace: len(spec.RequiredInPlace) > 0, Software: len(spec.Software)+len(spec.SavedDirs) > 0},
-		allocation: a, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
+		allocation: a, transport: shells{a.executor}, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
 		pass: rand.Text(), verdict: newVerdict(), steps: &ownSteps{numbers: map[int]bool{}},
 		command: o.Command, allWrapped: wrapsAll(o.Command), wasTried: func() bool { return false },
 		described: make(chan struct{}), polling: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
@@ -114,9 +132,6 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--tmp-dir: %w", err)
-	}
-	if err := f.start(ctx, spec, o); err != nil {
-		return nil, errors.Join(err, f.Stop())
 	}
 	return f, nil
 }
@@ -170,7 +185,9 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		f.notify("%s", notice)
 	}
 	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
-	f.describe(description{spec, f.nodeHosts, temporary == "", f.allocation.scheduled() && f.Namespaced, f.relaysOf(f.hosts), o.Installed})
+	if err := f.describe(description{spec, f.nodeHosts, temporary == "", f.allocation.scheduled() && f.Namespaced, f.relaysOf(f.hosts), o.Installed}); err != nil {
+		return err
+	}
 	f.Prefix = supervisor.SlotDir(scratch.StableName(o.Parent), 0).Mount()
 	if temporary != "" {
 		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()

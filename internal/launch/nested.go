@@ -68,6 +68,8 @@ func (s *ownSteps) othersBefore(next int) int {
 func (f *Fleet) mayHaveNested(up []string) bool {
 	if s, ok := f.allocation.executor.(slurm); !ok || s.alone || len(up) == 0 {
 		return false
+	} else if _, hasSteps := f.transport.(shells); !hasSteps {
+		return true // there is no step of its own to count from
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
 	defer cancel()

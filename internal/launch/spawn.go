@@ -76,7 +76,12 @@ func (f *Fleet) follow(c *exec.Cmd, r *roll, control func()) (why string) {
 	}
 	go control()
 	go func() { w.CloseWithError(c.Wait()) }()
-	var err error
+	why, err := f.hear(output, r)
+	return cmp.Or(why, filepath.Base(c.Path)+" ended: "+err.Error())
+}
+
+// hear handles the lines of output. It returns the last that was no message, and why there are no more.
+func (f *Fleet) hear(output io.Reader, r *roll) (why string, err error) {
 	for lines := bufio.NewReader(output); err == nil; {
 		var line string
 		line, err = lines.ReadString('\n')
@@ -96,7 +101,7 @@ func (f *Fleet) follow(c *exec.Cmd, r *roll, control func()) (why string) {
 			}
 		}
 	}
-	return cmp.Or(why, filepath.Base(c.Path)+" ended: "+err.Error())
+	return why, err
 }
 
 // markFailed notes that nothing more will come from hosts.

@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"strconv"
 
 	"al.essio.dev/pkg/shellescape"
 
@@ -19,7 +18,7 @@ func (remoteShell) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) 
 	tree := f.tree(seeds, hosts)
 	for i, host := range hosts {
 		branch, place := tree.For(i)
-		f.startAgent(ctx, host, strconv.Itoa(place), branch)
+		f.transport.startAgent(ctx, f, host, place, branch)
 	}
 }
 

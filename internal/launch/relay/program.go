@@ -41,6 +41,20 @@ func (t Tree) For(place int) (Tree, int) {
 	return Tree{t.Seeds, append(few, t.Sources[parent])}, len(few) * fanOut
 }
 
+// Reach returns how many places have their parents among the seeds and the first so many places.
+func (t Tree) Reach(places int) int { return (t.Seeds + places) * fanOut }
+
+// SourcesOf returns the relays that the host at place fetches from: its parent, a few that come before that, and the seeds.
+func (t Tree) SourcesOf(place int) []string {
+	few, _ := t.For(place)
+	sources := slices.Clone(few.Sources)
+	if len(sources) == t.Seeds {
+		return slices.Concat(sources[place%t.Seeds:], sources[:place%t.Seeds])
+	}
+	slices.Reverse(sources)
+	return sources
+}
+
 // FetchScript is the commands by which bash, on a host that has nothing of ours yet, saves the program as
 // $program. It needs $size, $sha256, $place, and a Tree as $seeds and its arguments. It sets
 // SourcesVariable, or calls fail with a reason. It waits by calling pause with a time.

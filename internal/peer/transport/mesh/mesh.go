@@ -47,7 +47,7 @@ type Mesh struct {
 
 // New returns a mesh whose links last until ctx ends.
 func New(ctx context.Context, local job.Local) (*Mesh, error) {
-	config, err := tlsConfig(local.Spec.Key)
+	config, err := TLSConfig(local.Spec.Key)
 	return &Mesh{
 		ctx: ctx, addresses: local.Spec.Nodes, tls: config,
 		hello:    hello{protocolVersion, topology.Node(local.Node), local.Incarnation},

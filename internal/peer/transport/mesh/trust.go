@@ -26,9 +26,9 @@ const handshakeLimit = 10 * time.Second
 // ErrStranger reports a peer that does not hold the job's key.
 var ErrStranger = errors.New("peer does not hold this job's key")
 
-// tlsConfig returns mutual TLS in which both ends must sign with the key pair
+// TLSConfig returns mutual TLS in which both ends must sign with the key pair
 // that the job's key gives. There is no authority, name or expiry to check.
-func tlsConfig(key job.Key) (*tls.Config, error) {
+func TLSConfig(key job.Key) (*tls.Config, error) {
 	seed := key.Derive("tls")
 	private := ed25519.NewKeyFromSeed(seed[:])
 	public := private.Public().(ed25519.PublicKey)

@@ -1,0 +1,22 @@
+package launch
+
+import (
+	"context"
+
+	"kestrel.example/treecache/internal/launch/relay"
+)
+
+// A transport is how a Fleet reaches its agents: by shells, or through a site's listeners.
+type transport interface {
+	// startAgent starts one at a place in tree. With no Seeds it starts a seed, and the Sources are the other seeds.
+	startAgent(ctx context.Context, f *Fleet, host string, place int, tree relay.Tree)
+	// deploy starts an agent on each of hosts, below the relays of seeds.
+	deploy(ctx context.Context, f *Fleet, seeds, hosts []string)
+	// ask returns what a subcommand, such as SummaryCommand, prints about the launch on a host.
+	ask(ctx context.Context, f *Fleet, host, command string) ([]byte, error)
+	// rejoin gives a silent host's agent its last word. It returns a line if the host is up, and then all of its news.
+	rejoin(ctx context.Context, f *Fleet, host string, last word) (lines []byte)
+}
+
+// shells is the transport that needs nothing of ours on the hosts.
+type shells struct{ executor }
