@@ -52,7 +52,7 @@ type centre struct {
 
 // inCentre runs script as root on the login node of a real Slurm cluster, where
 // /shared/storage/env/data holds "cached". The script must leave nothing behind.
-// The quirks are the words of that program's CENTRE.
+// The quirks are the words of that program's CENTRE, or its other variables as NAME=value.
 func inCentre(t *testing.T, script string, quirks ...string) centre {
 	t.Helper()
 	needRoot(t)
@@ -71,7 +71,15 @@ func inCentre(t *testing.T, script string, quirks ...string) centre {
 	startProgram(t, "install", "-Dt", c.shared+"/bin", treecachePath, standinPath).wait(t).ok(t)
 
 	script = centreSetUp + script + "\nstandin counts --server 10.1.0.254:7000 --paths >counts; leftovers >leftovers"
-	c.result = startProgram(t, "env", "CENTRE="+strings.Join(quirks, " "), "../testbed/slurm/cluster", "4", c.shared, "bash", "-c", script).wait(t)
+	settings := []string{"CENTRE="}
+	for _, quirk := range quirks {
+		if strings.Contains(quirk, "=") {
+			settings = append(settings, quirk)
+		} else {
+			settings[0] += " " + quirk
+		}
+	}
+	c.result = startProgram(t, "env", append(settings, "../testbed/slurm/cluster", "4", c.shared, "bash", "-c", script)...).wait(t)
 	require.Zero(t, c.code, "%s%s", c.stdout, c.stderr)
 	assert.Empty(t, c.file(t, "leftovers"))
 	t.Log(c.stderr)
