@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"kestrel.example/treecache/internal/job"
 )
 
 // Where an installation lies on every machine.
@@ -32,7 +34,7 @@ type Config struct {
 
 // Serves reports whether a clean, absolute path is one of the mounts or lies below one.
 func (c Config) Serves(name string) bool {
-	return slices.ContainsFunc(c.Mounts, func(mount string) bool { return within(name, mount) })
+	return job.WithinAny(name, c.Mounts)
 }
 
 // Writable reports whether the storage view of host can be written. Its domain may be left out of the file.
@@ -42,8 +44,6 @@ func (c Config) Writable(host string) bool {
 		return matched
 	})
 }
-
-func within(name, dir string) bool { return strings.HasPrefix(name+"/", dir+"/") }
 
 // ReadConfig reads a file of "setting = value" lines. Its error is fs.ErrNotExist if there is none.
 func ReadConfig(file string) (Config, error) {
@@ -105,7 +105,7 @@ func (c *Config) addMount(dir string) error {
 		return errors.New("is not shared storage")
 	}
 	for _, other := range c.Mounts {
-		if within(dir, other) || within(other, dir) {
+		if job.Within(dir, other) || job.Within(other, dir) {
 			return fmt.Errorf("overlaps %q: list only the upper one, which includes all that is mounted below it", other)
 		}
 	}

@@ -1,0 +1,232 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+// ViewSource is the source, in the mount table, of the storage view's top directory.
+const ViewSource = "treecache-view"
+
+// A view is what the prefix shows while no job holds it: storage itself, so that a saved path never dangles.
+//
+// Its top is a tmpfs with an entry for each of the machine's top-level directories. One that has listed
+// storage is bound there whole, so that the kernel checks the same parents as on the real path, and root
+// looks up no name on storage. Any other is a symlink to the real one.
+//
+// The binds are slaves: the kernel repeats in them each later mount and unmount, and nothing goes back.
+type view struct {
+	config   Config
+	writable bool
+	// top is the tmpfs, which this descriptor reaches also while a job's mounts hide it.
+	top, topID int
+}
+
+// MountView mounts the storage view, or brings one that is there up to date.
+func MountView(c Config) error {
+	v, err := openView(c)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(v.top)
+	return v.update()
+}
+
+// ServeView does the same after each change of the machine's mounts. It removes the view when ctx ends.
+func ServeView(ctx context.Context, c Config) error {
+	v, err := openView(c)
+	if err != nil {
+		return err
+	}
+	table, err := unix.Open("/proc/self/mountinfo", unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	ended, end, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { end.Close() })
+	// A new mount is writable until this thread has run, so it goes before all others.
+	runtime.LockOSThread()
+	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, -20)
+	for ctx.Err() == nil {
+		var retry *unix.Timespec
+		if err := v.update(); err != nil {
+			log.Print(err)
+			retry = new(unix.NsecToTimespec(int64(time.Second)))
+		}
+		// This fails only for a signal.
+		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}, {Fd: int32(ended.Fd())}}, retry, nil)
+	}
+	return v.unmount()
+}
+
+// mountsOnPrefix returns the view's top and, if a job holds the prefix, that job's mounts.
+func mountsOnPrefix() ([]*mountinfo.Info, error) {
+	return mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.Mountpoint != Prefix, false })
+}
+
+func openView(c Config) (*view, error) {
+	mounts, err := mountsOnPrefix()
+	if err != nil {
+		return nil, err
+	}
+	if len(mounts) == 0 {
+		if err := os.MkdirAll(Prefix, 0o755); err != nil {
+			return nil, err
+		}
+		if err := unix.Mount(ViewSource, Prefix, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=755,size=64k"); err != nil {
+			return nil, fmt.Errorf("mount %s, which takes root: %w", Prefix, err)
+		}
+		return openView(c)
+	}
+	if len(mounts) > 1 || mounts[0].Source != ViewSource {
+		return nil, fmt.Errorf("%s is taken by %q; the view can start once that has gone", Prefix, mounts[len(mounts)-1].Source)
+	}
+	host, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
+	top, err := unix.Open(Prefix, unix.O_PATH|unix.O_CLOEXEC, 0)
+	return &view{c, c.Writable(host), top, mounts[0].ID}, err
+}
+
+// update does what the kernel does not. It changes no mount needlessly, since each change wakes ServeView.
+func (v *view) update() error {
+	mounts, err := mountinfo.GetMounts(nil)
+	if err != nil {
+		return err
+	}
+	failed := v.forbidWrites(mounts)
+	entries, err := os.ReadDir("/")
+	if err != nil {
+		return err
+	}
+	// The top is read-only, so its entries are made through a writable copy that is attached nowhere.
+	top, err := cloneMount(v.top, "", unix.AT_EMPTY_PATH, unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY})
+	if err != nil {
+		return err
+	}
+	defer unix.Close(top)
+	// With no cache, a venv's twin is the venv. These calls fail once the links are there.
+	_ = unix.Symlinkat(".", top, job.ScriptsDir[1:])
+	for _, e := range entries {
+		if dir := "/" + e.Name(); !job.Holds(dir, v.config.Mounts...) {
+			_ = unix.Unlinkat(top, e.Name(), unix.AT_REMOVEDIR) // an earlier configuration may have listed it
+			_ = unix.Symlinkat(dir, top, e.Name())
+		} else if err := v.bind(e, top, mounts); err != nil {
+			failed = errors.Join(failed, fmt.Errorf("show %s under %s: %w", dir, Prefix, err))
+		}
+	}
+	return failed
+}
+
+// forbidWrites is needed again and again, because a mount that the kernel repeats has the flags of its original.
+func (v *view) forbidWrites(mounts []*mountinfo.Info) error {
+	if v.writable || !slices.ContainsFunc(mounts, WritableInView) {
+		return nil
+	}
+	if err := unix.MountSetattr(v.top, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
+		return fmt.Errorf("make %s read-only, which takes Linux 5.12 and no file open for writing there: %w", Prefix, err)
+	}
+	return nil
+}
+
+// WritableInView reports whether m lies under the prefix, and is not read-only.
+func WritableInView(m *mountinfo.Info) bool {
+	return job.Within(m.Mountpoint, Prefix) && strings.HasPrefix(m.Options, "rw")
+}
+
+// bind shows a top-level directory in the view, unless it is there already.
+func (v *view) bind(e fs.DirEntry, writableTop int, mounts []*mountinfo.Info) error {
+	name, dir := e.Name(), "/"+e.Name()
+	if !e.IsDir() {
+		return fmt.Errorf("it is no directory; if it is a symlink, list its target in %s", ConfigFile)
+	}
+	var bound *mountinfo.Info
+	var sources []string // the peer groups of the mounts that a bind of dir can be a slave of
+	for _, m := range mounts {
+		if m.Mountpoint == "/" || m.Mountpoint == dir {
+			sources = append(sources, peerGroup(m, "shared:"))
+		} else if m.Parent == v.topID && m.Mountpoint == Prefix+dir {
+			bound = m
+		}
+	}
+	switch {
+	case slices.Contains(sources, ""):
+		return errors.New(`its mounts do not propagate; run "mount --make-rshared /", as systemd does`)
+	case bound != nil && slices.Contains(sources, peerGroup(bound, "master:")):
+		return nil
+	case bound != nil:
+		// Its source is unmounted, and the bind would keep that file system alive. The next update binds what is there now.
+		return v.unbind(dir)
+	}
+	_ = unix.Unlinkat(writableTop, name, 0)    // an earlier configuration may have left a symlink
+	_ = unix.Mkdirat(writableTop, name, 0o700) // or the directory
+	attr := unix.MountAttr{Propagation: unix.MS_SLAVE}
+	if !v.writable {
+		attr.Attr_set = unix.MOUNT_ATTR_RDONLY
+	}
+	tree, err := cloneMount(unix.AT_FDCWD, dir, unix.AT_RECURSIVE|unix.AT_NO_AUTOMOUNT, attr)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(tree)
+	return unix.MoveMount(tree, "", v.top, name, unix.MOVE_MOUNT_F_EMPTY_PATH)
+}
+
+// peerGroup returns the number that follows tag in a mount's propagation, or "".
+func peerGroup(m *mountinfo.Info, tag string) string {
+	_, rest, _ := strings.Cut(m.Optional, tag)
+	group, _, _ := strings.Cut(rest, " ")
+	return group
+}
+
+// cloneMount returns a copy of a mount that is not yet attached. It keeps every flag that attr does not name.
+func cloneMount(at int, path string, flags uint, attr unix.MountAttr) (int, error) {
+	tree, err := unix.OpenTree(at, path, flags|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	if err != nil {
+		return 0, os.NewSyscallError("open_tree", err)
+	}
+	if err := unix.MountSetattr(tree, "", flags&unix.AT_RECURSIVE|unix.AT_EMPTY_PATH, &attr); err != nil {
+		unix.Close(tree)
+		return 0, os.NewSyscallError("mount_setattr, which came with Linux 5.12", err)
+	}
+	return tree, nil
+}
+
+// unbind removes the uppermost mount on a directory of the view. Open files keep it until they are closed.
+func (v *view) unbind(dir string) error {
+	return unix.Unmount(fmt.Sprint("/proc/self/fd/", v.top, dir), unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW)
+}
+
+// unmount removes the view. Beneath a job's mounts it leaves the top, since they would go with it.
+func (v *view) unmount() error {
+	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(Prefix))
+	if err != nil {
+		return err
+	}
+	for _, m := range mounts {
+		if dir := strings.TrimPrefix(m.Mountpoint, Prefix); strings.Count(dir, "/") == 1 {
+			err = errors.Join(err, v.unbind(dir))
+		}
+	}
+	if left, _ := mountsOnPrefix(); len(left) == 1 {
+		return errors.Join(err, unix.Unmount(Prefix, unix.MNT_DETACH))
+	}
+	return err
+}
