@@ -3,14 +3,11 @@
 package door
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"time"
-
-	"kestrel.example/treecache/internal/job"
 )
 
 const (
@@ -20,24 +17,13 @@ const (
 	Dir = "/run/treecache/job"
 	// Path is the holder's socket, which only the job's user can open.
 	Path = Dir + "/door"
+	// JobFile holds the Job as JSON. Only the job's user can read it.
+	JobFile = Dir + "/job.json"
 	// UserDir belongs to the job's user, for sockets and small files.
 	UserDir = Dir + "/user"
 	// SourcePrefix and the job's ID are the source, in the mount table, of all that a holder mounts.
 	SourcePrefix = "treecache-job-"
 )
-
-// A Job is what a holder knows of its job. All but Host is the same on every node.
-type Job struct {
-	ID       string
-	Restarts int
-	UID, GID uint32
-	// Hosts is the scheduler's list, such as "n[1-3]", and Host is its name for this node.
-	Hosts, Host string
-	Key         job.Key
-	// Notify is a command that puts one more argument in the job's output, and Cancel is one that ends the job.
-	// Both work for root and for the job's user.
-	Notify, Cancel []string
-}
 
 // A State is a holder's account of itself.
 type State struct {
@@ -56,13 +42,13 @@ var (
 )
 
 // Ask returns the state of this node's holder.
-func Ask() (s State, err error) {
-	answer, err := call(Message{Kind: KindAsk}, 0)
+func Ask() (State, error) {
+	j, err := readJob()
 	if err != nil {
-		return s, err
+		return State{}, err
 	}
-	err = json.Unmarshal([]byte(answer.Text), &s)
-	return s, err
+	answer, err := call(Message{Kind: KindAsk}, 0)
+	return State{j, answer.Text}, err
 }
 
 // Take mounts a new FUSE connection on the prefix, and sends the calls that wait in the trap there.
@@ -100,10 +86,23 @@ func Beneath(path string) (*os.File, error) {
 	return answer.Files[0], nil
 }
 
-// EndJob has the holder put "treecache: " and the reason in the job's output, and cancel the job. It does not wait for that.
-func EndJob(reason string) error {
-	_, err := call(Message{Kind: KindEnd, Text: reason}, 0)
+// Postpone gives the calls that wait in the trap all of Patience again. It is for a cache that is starting.
+func Postpone() error {
+	_, err := call(Message{Kind: KindPostpone}, 0)
 	return err
+}
+
+// EndJob puts "treecache: " and the reason in the job's output. It returns once the scheduler has
+// cancelled the job or, failing that, the job's processes on this host have been killed.
+func EndJob(reason string) error {
+	j, err := readJob()
+	if err != nil {
+		return err
+	}
+	if _, err := call(Message{Kind: KindEnd, Text: oneLine(reason)}, 0); err != nil {
+		j.End(reason)
+	}
+	return nil
 }
 
 // call makes one request, whose answer has so many files.
@@ -113,7 +112,11 @@ func call(request Message, files int) (Message, error) {
 		return Message{}, fmt.Errorf("%w (%w)", ErrNoHolder, err)
 	}
 	defer c.Close()
-	if err := errors.Join(c.SetDeadline(time.Now().Add(Patience)), Send(c, request)); err != nil {
+	limit := Patience
+	if request.Kind == KindEnd {
+		limit = longestStagger + cancelTimeout
+	}
+	if err := errors.Join(c.SetDeadline(time.Now().Add(limit)), Send(c, request)); err != nil {
 		return Message{}, fmt.Errorf("ask the job's holder: %w", err)
 	}
 	answer, err := Receive(c)

@@ -12,16 +12,18 @@ import (
 type Front struct {
 	// FUSE is the connection, in blocking mode. The kernel's INIT is its first request.
 	FUSE *os.File
-	// Pulse is a small file that Beat changes, and Waiting is the kernel's count of unanswered calls.
-	Pulse, Waiting *os.File
+	// Pulse is a small file that Beat changes.
+	Pulse *os.File
+	// Waiting and Abort are the connection's files in the kernel's fusectl.
+	Waiting, Abort *os.File
 }
 
-const frontFiles = 3
+const frontFiles = 4
 
 // Files are what a message carries of f.
-func (f *Front) Files() []*os.File { return []*os.File{f.FUSE, f.Pulse, f.Waiting} }
+func (f *Front) Files() []*os.File { return []*os.File{f.FUSE, f.Pulse, f.Waiting, f.Abort} }
 
-func frontOf(files []*os.File) *Front { return &Front{files[0], files[1], files[2]} }
+func frontOf(files []*os.File) *Front { return &Front{files[0], files[1], files[2], files[3]} }
 
 // BeatInterval is how often a front calls Beat.
 const BeatInterval = time.Second

@@ -1,12 +1,12 @@
 package door
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"net"
 	"os"
 	"strconv"
+	"sync"
+	"time"
 )
 
 // ListenerCommand follows "treecache site" in the command by which a holder starts its listener.
@@ -16,11 +16,14 @@ const ListenerCommand = "listener"
 type Listener struct {
 	Job
 	// Wanted gives the ID of a thread whose call waits for a front to take the prefix: at once, and
-	// again every Tick while any does. What is not received in time is dropped.
+	// again every Tick while any does. What is not received within a Tick is dropped.
 	Wanted <-chan int
+	// Ended is closed at the job's epilog.
+	Ended <-chan struct{}
 }
 
-// Inherit is called once, by the listener.
+// Inherit is called once, by the listener. From then on, it ends the job in the holder's place if that
+// is dead or frozen while a call waits.
 func Inherit() (*Listener, error) {
 	inherited := os.NewFile(3, "the holder's socket")
 	c, err := net.FileConn(inherited)
@@ -30,34 +33,58 @@ func Inherit() (*Listener, error) {
 	}
 	_ = inherited.Close() // there is a copy, which children do not inherit
 	first, err := Receive(holder)
-	if err != nil {
-		return nil, fmt.Errorf("hear from the job's holder: %w", err)
+	if first.Kind != KindTrap || len(first.Files) != frontFiles {
+		return nil, errors.Join(errors.New("the job's holder sent no trap"), err)
 	}
-	wanted := make(chan int, 1)
-	l := &Listener{Wanted: wanted}
-	if err := json.Unmarshal([]byte(first.Text), &l.Job); err != nil {
+	j, err := readJob()
+	if err != nil {
 		return nil, err
 	}
-	go l.follow(holder, &Watch{Trap: NewTrap(first.Files[0])}, wanted)
-	return l, nil
+	own, err := os.Stat(Path)
+	if err != nil {
+		return nil, err
+	}
+	wanted, ended, watch := make(chan int), make(chan struct{}), NewWatch(frontOf(first.Files))
+	go standBy(j, watch)
+	go func() {
+		defer close(ended)
+		if !follow(holder, watch, wanted) {
+			go watch.Trap.Serve(func(int) {})
+			for now := own; os.SameFile(now, own); now, _ = os.Stat(Path) { // until the epilog removes it
+				time.Sleep(Tick / 4)
+			}
+		}
+	}()
+	return &Listener{j, wanted, ended}, nil
 }
 
-func (l *Listener) follow(holder *net.UnixConn, watch *Watch, wanted chan int) {
+// standBy is a little more patient than the holder, so that it acts only if that does not.
+func standBy(j Job, watch *Watch) {
+	var once sync.Once
+	for range time.Tick(Tick) {
+		watch.Look(j, Patience+2*Tick, func(reason string) {
+			once.Do(func() { j.End(reason + ", and its holder does not answer") })
+		})
+	}
+}
+
+// follow takes the holder's messages, and reports whether they ended with the epilog and not by its death.
+func follow(holder *net.UnixConn, watch *Watch, wanted chan<- int) bool {
 	for {
 		m, err := Receive(holder)
-		if err != nil {
-			return
-		}
-		if m.Kind == KindFront {
+		switch {
+		case err != nil || m.Kind == KindOver:
+			return err == nil
+		case m.Kind == KindFront:
 			watch.Add(frontOf(m.Files))
-		}
-		watch.Look()
-		select {
-		case <-wanted:
-		default:
-		}
-		if thread, err := strconv.Atoi(m.Text); err == nil {
-			wanted <- thread
+		case m.Kind == KindWanted:
+			thread, _ := strconv.Atoi(m.Text) // the holder wrote it
+			go func() {
+				select {
+				case wanted <- thread:
+				case <-time.After(Tick):
+				}
+			}()
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,14 +23,16 @@ const (
 	KindGiveBack
 	KindCover
 	KindBeneath
+	KindPostpone
 	KindEnd
 
 	KindDone
 	KindRefused // the text says why
 
-	KindJob   // the job as JSON, and the trap's connection
-	KindFront // the files of a Front
-	KindTick  // the holder is alive, and the text is the ID of a thread that waits in the trap, if any does
+	KindTrap   // the files of the trap's Front; this comes first
+	KindFront  // the files of another Front
+	KindWanted // the ID of a thread that waits in the trap
+	KindOver   // the epilog has begun
 )
 
 // A Message is one packet: a byte, some text and some descriptors.
@@ -47,19 +49,32 @@ func (m Message) Close() {
 	}
 }
 
-// Send sends m, whose files stay open.
+// Send sends m, whose files stay open. It fails if the other side has no room, and never waits.
 func Send(c *net.UnixConn, m Message) error {
-	var fds []int
+	open := []syscall.Conn{c}
 	for _, f := range m.Files {
-		fds = append(fds, int(f.Fd()))
+		open = append(open, f)
 	}
-	_, _, err := c.WriteMsgUnix(append([]byte{byte(m.Kind)}, m.Text...), unix.UnixRights(fds...), nil)
-	runtime.KeepAlive(m.Files)
-	return err
+	return withDescriptors(open, nil, func(fds []int) error {
+		return unix.Sendmsg(fds[0], append([]byte{byte(m.Kind)}, m.Text...), unix.UnixRights(fds[1:]...), nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+	})
 }
 
-// longestMessage has room for a list of hosts as long as a variable can be.
-const longestMessage = 160 << 10
+// withDescriptors keeps all open during use. A number that was closed meanwhile could name another file of root's.
+func withDescriptors(open []syscall.Conn, fds []int, use func([]int) error) error {
+	if len(open) == 0 {
+		return use(fds)
+	}
+	raw, err := open[0].SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { err = withDescriptors(open[1:], append(fds, int(fd)), use) })
+	return errors.Join(closed, err)
+}
+
+// longestMessage has room for a path.
+const longestMessage = 1 + unix.PathMax
 
 // Receive waits for a message, whose files the caller must close.
 func Receive(c *net.UnixConn) (Message, error) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -17,11 +18,11 @@ import (
 //
 // It reads only the header of a request, which the kernel writes.
 type Trap struct {
-	FUSE *os.File
+	*Front
 
 	mu   sync.Mutex
-	held map[uint64]uint32 // each request's thread
-	sent map[uint32]bool   // the threads that were sent to the front; nil while there is none
+	held map[uint64]int // each request's thread
+	sent map[int]bool   // the threads that were sent to the front; nil while there is none
 }
 
 // The requests that a trap tells apart.
@@ -38,19 +39,23 @@ const (
 )
 
 // NewTrap returns the trap on a connection, which it does not read yet.
-func NewTrap(connection *os.File) *Trap { return &Trap{FUSE: connection, held: map[uint64]uint32{}} }
+func NewTrap(f *Front) *Trap { return &Trap{Front: f, held: map[uint64]int{}} }
 
-// Serve reads requests until the connection ends, and calls caught when it holds one and held none before.
-func (t *Trap) Serve(caught func()) {
+// Serve reads requests until the connection ends, and calls caught for each that it holds.
+func (t *Trap) Serve(caught func(thread int)) {
 	for request := make([]byte, 64<<10); ; {
 		_, err := t.FUSE.Read(request)
 		if errors.Is(err, unix.ENODEV) || errors.Is(err, os.ErrClosed) {
 			return
 		}
+		if err != nil {
+			time.Sleep(Tick / 100) // the listener shares the descriptor, and could make it non-blocking
+			continue
+		}
 		var in fuse.InHeader
 		_, _ = binary.Decode(request, binary.NativeEndian, &in) // there is room for one
-		if err == nil && !t.answer(in) && t.hold(in) {
-			caught()
+		if !t.answer(in) && t.hold(in) {
+			caught(int(in.Pid))
 		}
 	}
 }
@@ -81,12 +86,12 @@ func (t *Trap) answer(in fuse.InHeader) bool {
 	return true
 }
 
-func (t *Trap) hold(in fuse.InHeader) (first bool) {
+func (t *Trap) hold(in fuse.InHeader) (wantsFront bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.held[in.Unique] = in.Pid
+	t.held[in.Unique] = int(in.Pid)
 	t.sendOn()
-	return len(t.held) == 1 && t.sent == nil
+	return t.sent == nil
 }
 
 // sendOn answers ESTALE if there is a front, on which the kernel walks the path again. A thread
@@ -106,16 +111,35 @@ func (t *Trap) SetCovered(covered bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.sent = nil; covered {
-		t.sent = map[uint32]bool{}
+		t.sent = map[int]bool{}
 		t.sendOn()
 	}
 }
 
 // Callers returns the threads that wait in the trap.
-func (t *Trap) Callers() []uint32 {
+func (t *Trap) Callers() []int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.Sorted(maps.Values(t.held))
+}
+
+// Fail gives EIO to the threads that wait and are chosen.
+func (t *Trap) Fail(chosen func(thread int) bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, thread := range t.held {
+		if chosen(thread) {
+			t.reply(id, unix.EIO, struct{}{})
+			delete(t.held, id)
+		}
+	}
+}
+
+// isCovered reports whether those who wait have missed a front that is there.
+func (t *Trap) isCovered() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.sent != nil
 }
 
 func (t *Trap) reply(id uint64, errno unix.Errno, body any) {

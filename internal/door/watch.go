@@ -1,33 +1,29 @@
 package door
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
-	"strings"
 	"sync"
 	"time"
-	"unicode"
 )
 
 const (
 	// Patience is how long a call may wait with no live front. The rest of the deadline is for ending the job.
-	Patience = 22 * time.Second
+	Patience = 20 * time.Second
 	// Tick is the time between a watch's looks.
-	Tick = 500 * time.Millisecond
+	Tick = time.Second
+	// signalTime lets the scheduler's signal reach a caller before its error does.
+	signalTime = 2 * time.Second
 )
 
-// A Watch measures how long calls have waited with nobody to answer them. It counts its own looks
-// and reads no clock, so time in which it is suspended does not count.
+// A Watch ends the job if calls wait with nobody to answer them. The holder and the listener each have
+// one, so that either may die. It keeps every connection open, so that calls on a dead front wait and do not fail.
 type Watch struct {
 	Trap *Trap
 
-	mu      sync.Mutex
-	trapped time.Duration
-	fronts  []*watched
+	mu     sync.Mutex
+	fronts []*watched // the trap's is among them
 }
 
 type watched struct {
@@ -36,57 +32,72 @@ type watched struct {
 	waited time.Duration
 }
 
-// Add keeps a front's connection open until it is gone, so that calls wait, and do not fail, if the front dies.
+// NewWatch returns a watch over the trap on a connection.
+func NewWatch(trap *Front) *Watch {
+	return &Watch{Trap: NewTrap(trap), fronts: []*watched{{Front: trap}}}
+}
+
+// Add takes a front's files over, until it is gone.
 func (w *Watch) Add(f *Front) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.fronts = append(w.fronts, &watched{Front: f})
 }
 
-// Look is called once a Tick, and returns the longest wait.
-func (w *Watch) Look() time.Duration {
+// Each calls do for the trap and then for each front, while their files stay open.
+func (w *Watch) Each(do func(*Front)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.trapped += Tick; len(w.Trap.Callers()) == 0 {
-		w.trapped = 0
+	for _, f := range w.fronts {
+		do(f.Front)
 	}
-	longest := w.trapped
+}
+
+// Look is called once a Tick. It counts those calls and reads no clock, so time in which it is frozen does not count.
+func (w *Watch) Look(j Job, patience time.Duration, end func(reason string)) {
+	w.Trap.Fail(dying)
+	overdue := w.overdue(patience, sync.OnceValue(j.suspended))
+	if len(overdue) == 0 {
+		return
+	}
+	why := "its cache has died or is frozen"
+	if overdue[0] == w.Trap.Front {
+		if why = "no cache started there"; w.Trap.isCovered() {
+			why = "its caller had opened " + Prefix + ", or entered a private mount namespace, before the cache started"
+		}
+	}
+	end(fmt.Sprintf("the job is cancelled, since a call on %s waited %v on %s: %s", Prefix, patience, j.Host, why))
+	time.Sleep(signalTime)
+	for _, f := range overdue {
+		_, _ = f.Abort.WriteString("1") // it may be gone
+	}
+}
+
+func (w *Watch) overdue(patience time.Duration, suspended func() bool) (overdue []*Front) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.fronts = slices.DeleteFunc(w.fronts, func(f *watched) bool {
 		if f.Gone() {
 			Message{Files: f.Files()}.Close()
 			return true
 		}
 		f.waited += Tick
-		if pulse := head(f.Pulse); pulse != f.pulse || head(f.Waiting) == "0\n" {
+		if pulse := head(f.Pulse); pulse != f.pulse || head(f.Waiting) == "0\n" || suspended() {
 			f.pulse, f.waited = pulse, 0
 		}
-		longest = max(longest, f.waited)
+		if f.waited >= patience {
+			overdue = append(overdue, f.Front)
+		}
 		return false
 	})
-	return longest
+	return overdue
 }
 
+// head opens f again, since a file of fusectl can be read only once.
 func head(f *os.File) string {
-	var data [8]byte
-	n, _ := f.ReadAt(data[:], 0) // it may be shorter
-	return string(data[:n])
+	data, _ := os.ReadFile(ByDescriptor(f)) // which counts as a wait
+	return string(data)
 }
 
-// End puts the reason in the job's output, as one line, and asks the scheduler to cancel the job.
-func (j Job) End(reason string) error {
-	line := strings.Join(strings.FieldsFunc(fmt.Sprintf("treecache: %.800s", reason), unicode.IsControl), " ")
-	told := run(append(slices.Clone(j.Notify), line))
-	if err := run(j.Cancel); err != nil {
-		return errors.Join(told, err)
-	}
-	return nil
-}
-
-func run(command []string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
-	defer cancel()
-	if err := exec.CommandContext(ctx, command[0], command[1:]...).Run(); err != nil {
-		return fmt.Errorf("%s: %w", command[0], err)
-	}
-	return nil
-}
+// ByDescriptor returns a path that leads straight to an open file.
+func ByDescriptor(f *os.File) string { return fmt.Sprint("/proc/self/fd/", f.Fd()) }

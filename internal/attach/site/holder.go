@@ -1,0 +1,191 @@
+package site
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"log/syslog"
+	"net"
+	"os"
+	"os/signal"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/door"
+)
+
+// HoldCommand follows "treecache site" in the command that calls Hold.
+const HoldCommand = "holder"
+
+// A holder keeps the prefix for one job on one node.
+type holder struct {
+	orders
+	job        atomic.Pointer[door.Job] // with its place, once that is known
+	watch      *door.Watch
+	trapDevice uint64
+	listener   listener
+	ending     sync.Once
+
+	// mounting is held while mounts change, which may take as long as storage stalls. The watch never needs it.
+	mounting sync.Mutex
+	inJob    atomic.Pointer[namespace]
+	tenant   atomic.Pointer[tenant] // nil while the trap shows
+}
+
+// orders are what the prolog gives its holder.
+type orders struct {
+	Job    Job
+	Config Config
+	// Program is the path of this one.
+	Program string
+}
+
+// readyWord is all that a holder writes if it has started well.
+const readyWord = "ready"
+
+// Hold is the holder's process. It reads its orders, reports to the prolog, and returns at the epilog.
+func Hold() error {
+	unix.CloseOnExec(3)
+	report := os.NewFile(3, "the prolog's pipe")
+	epilog := make(chan os.Signal, 1)
+	signal.Notify(epilog, epilogSignal)
+	if system, err := syslog.New(syslog.LOG_DAEMON|syslog.LOG_NOTICE, "treecache"); err == nil {
+		log.SetOutput(system)
+		log.SetFlags(0)
+	}
+	h := new(holder)
+	if err := json.NewDecoder(os.Stdin).Decode(&h.orders); err != nil {
+		return err
+	}
+	record, err := claimRecord(h.Job.ID)
+	if err == nil {
+		defer record.Close()
+		err = h.start()
+	}
+	if err != nil {
+		fmt.Fprint(report, err)
+		return err
+	}
+	fmt.Fprint(report, readyWord)
+	_ = report.Close() // it is a pipe
+	go func() {
+		if err := h.enterJob(record); err != nil {
+			log.Printf("job %s: %v", h.Job.ID, err) // a call on the prefix will end it
+			return
+		}
+		h.listener.keep(*h.job.Load(), *h.inJob.Load(), h.watch)
+	}()
+	<-epilog
+	h.listener.stop()
+	h.uncover(h.tenant.Load())
+	return nil
+}
+
+func (h *holder) start() error {
+	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("-1000"), 0) // a container may forbid it
+	h.inJob.Store(new(namespace))
+	h.listener.program = h.Program
+	entrance, err := h.makeDoor()
+	if err != nil {
+		return err
+	}
+	// With no default_permissions the kernel asks before a chdir, so the trap can hold that too.
+	trap, tree, err := newFUSE(h.Job.Job)
+	if err != nil {
+		return err
+	}
+	h.watch, h.trapDevice = door.NewWatch(trap), deviceOf(tree)
+	go h.watch.Trap.Serve(h.caught)
+	if err := (namespace{}).attachAt(tree, door.Prefix); err != nil {
+		return err
+	}
+	go h.keepWatch()
+	go h.serve(entrance)
+	return h.enterNamespace()
+}
+
+// makeDoor fills door.Dir, and only then lets users enter it.
+func (h *holder) makeDoor() (*net.UnixListener, error) {
+	tree, err := newFileSystem("tmpfs", 0, "source="+h.Job.Source(), "mode=700", "size=64m", "nr_inodes=16k")
+	if err != nil {
+		return nil, err
+	}
+	if err := (namespace{}).attachAt(tree, door.Dir); err != nil {
+		return nil, err
+	}
+	entrance, err := net.ListenUnix(door.Network, &net.UnixAddr{Name: door.Path})
+	if err = cmp.Or(err, os.Mkdir(door.UserDir, 0o700)); err != nil {
+		return nil, err
+	}
+	h.listener.log, err = os.OpenFile(listenerLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	return entrance, errors.Join(err, h.giveToUser(listenerLog, 0o600), h.giveToUser(door.Path, 0o600), h.giveToUser(door.UserDir, 0o700),
+		h.publish(h.Job.Job), os.Chmod(door.Dir, 0o755))
+}
+
+func (h *holder) giveToUser(name string, mode os.FileMode) error {
+	return errors.Join(os.Chmod(name, mode), os.Chown(name, int(h.Job.UID), int(h.Job.GID)))
+}
+
+// publish writes door.JobFile, which root never reads back.
+func (h *holder) publish(j door.Job) error {
+	h.job.Store(&j)
+	const draft = door.JobFile + ".new"
+	text, err := json.Marshal(j)
+	return errors.Join(err, os.WriteFile(draft, text, 0o400), h.giveToUser(draft, 0o400), os.Rename(draft, door.JobFile))
+}
+
+// enterJob waits for the scheduler to make the job's place, which Slurm does after the prolog.
+func (h *holder) enterJob(record *os.File) error {
+	j := h.Job.Job
+	if h.Job.Slurm {
+		j.Place = awaitExternStep(j.ID)
+	}
+	_, err := fmt.Fprint(record, j.Keeper)
+	return errors.Join(err, h.publish(j), h.enterNamespace())
+}
+
+// enterNamespace shows the door and the prefix in the job's own mount namespace, if it has one by now.
+func (h *holder) enterNamespace() error {
+	h.mounting.Lock()
+	defer h.mounting.Unlock()
+	name := h.Job.Namespace
+	if h.Job.Slurm {
+		name = slurmNamespace(h.Job.ID)
+	}
+	if name == "" || h.inJob.Load().file != nil {
+		return nil
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	n := namespace{file}
+	h.inJob.Store(&n)
+	return errors.Join(n.mirror(door.Dir), n.mirror(door.Prefix))
+}
+
+// caught asks the listener for a cache. Its own processes get an error, since they would wait for themselves.
+func (h *holder) caught(thread int) {
+	if h.listener.owns(thread) {
+		h.watch.Trap.Fail(h.listener.owns)
+	} else {
+		h.listener.tell(door.Message{Kind: door.KindWanted, Text: strconv.Itoa(thread)})
+	}
+}
+
+func (h *holder) keepWatch() {
+	for range time.Tick(door.Tick) {
+		h.watch.Look(*h.job.Load(), door.Patience, h.end)
+		if callers := h.watch.Trap.Callers(); len(callers) > 0 && h.tenant.Load() == nil {
+			h.caught(callers[0])
+		}
+	}
+}
+
+func (h *holder) end(reason string) { h.ending.Do(func() { h.job.Load().End(reason) }) }

@@ -1,0 +1,150 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"log"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/door"
+)
+
+const listenerLog = door.UserDir + "/listener.log"
+
+// A listener is the holder's side of the process that runs as the job's user. Root reads nothing from it.
+type listener struct {
+	program string
+	log     *os.File
+	socket  atomic.Pointer[net.UnixConn]
+	pid     atomic.Int64 // 0 while none runs
+	stopped atomic.Bool
+}
+
+// keep runs one listener after another, for as long as the job lasts.
+func (l *listener) keep(j door.Job, inJob namespace, watch *door.Watch) {
+	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) // so that stop finds what a listener has left
+	go l.reap()
+	for pause := door.Tick; !l.stopped.Load() && (j.Keeper == 0 || alive(j.Keeper)); pause = min(pause+door.Tick, door.Patience/4) {
+		if err := l.run(j, inJob, watch); err != nil && !l.stopped.Load() && pause == door.Tick {
+			log.Printf("job %s: its listener: %v", j.ID, err)
+		}
+		time.Sleep(pause)
+	}
+}
+
+func alive(pid int) bool {
+	state := door.ProcessOf(pid).State
+	return state != "" && state != "Z"
+}
+
+func (l *listener) run(j door.Job, inJob namespace, watch *door.Watch) error {
+	socket, theirs, err := socketPair()
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	argv := j.AsUser(l.program, "site", door.ListenerCommand)
+	c := &exec.Cmd{Path: argv[0], Args: argv, Dir: "/", Stderr: l.log, ExtraFiles: []*os.File{theirs}, SysProcAttr: &syscall.SysProcAttr{Setsid: true}}
+	if err := errors.Join(inJob.do(c.Start), theirs.Close()); err != nil {
+		return err
+	}
+	l.pid.Store(int64(c.Process.Pid))
+	defer l.pid.Store(0)
+	// It starts nothing until it has been sent the trap.
+	if err = confine(c.Process.Pid, j.Cgroups); err == nil {
+		err = door.Send(socket, door.Message{Kind: door.KindTrap, Files: watch.Trap.Files()})
+	}
+	if err != nil {
+		return errors.Join(err, c.Process.Kill(), c.Wait())
+	}
+	l.socket.Store(socket)
+	watch.Each(func(f *door.Front) {
+		if f != watch.Trap.Front {
+			l.tell(door.Message{Kind: door.KindFront, Files: f.Files()})
+		}
+	})
+	return c.Wait()
+}
+
+func socketPair() (*net.UnixConn, *os.File, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	own, theirs := os.NewFile(uintptr(pair[0]), "holder"), os.NewFile(uintptr(pair[1]), "listener")
+	defer own.Close()
+	c, err := net.FileConn(own)
+	socket, _ := c.(*net.UnixConn)
+	return socket, theirs, err
+}
+
+// confine puts a process within the job's limits.
+func confine(pid int, cgroups []string) error {
+	err := os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("0"), 0)
+	for _, dir := range cgroups {
+		err = errors.Join(err, os.WriteFile(dir+"/cgroup.procs", []byte(strconv.Itoa(pid)), 0))
+	}
+	return err
+}
+
+func (l *listener) tell(m door.Message) {
+	if socket := l.socket.Load(); socket != nil {
+		_ = door.Send(socket, m) // it may be dead or frozen
+	}
+}
+
+// owns reports whether a thread is in the listener's session.
+func (l *listener) owns(thread int) bool {
+	session, err := unix.Getsid(thread)
+	return err == nil && session != 0 && int64(session) == l.pid.Load()
+}
+
+// adopted returns the holder's children that it did not start itself.
+func (l *listener) adopted() (children []door.Process) {
+	for _, p := range door.Processes() {
+		if session, _ := unix.Getsid(p.ID); p.Parent == os.Getpid() && session != os.Getpid() && int64(p.ID) != l.pid.Load() {
+			children = append(children, p)
+		}
+	}
+	return children
+}
+
+// reap collects the adopted children as they end.
+func (l *listener) reap() {
+	ended := make(chan os.Signal, 1)
+	signal.Notify(ended, unix.SIGCHLD)
+	for range ended {
+		for _, p := range l.adopted() {
+			_, _ = unix.Wait4(p.ID, nil, unix.WNOHANG, nil) // it may be running still
+		}
+		time.Sleep(epilogPoll)
+	}
+}
+
+// stop gives the listener time to tidy up, and then kills it and all that it has started.
+func (l *listener) stop() {
+	l.stopped.Store(true)
+	await(listenerGrace, func() bool {
+		l.tell(door.Message{Kind: door.KindOver})
+		return l.pid.Load() == 0
+	})
+	await(listenerGrace/2, func() bool {
+		left := l.adopted()
+		if pid := int(l.pid.Load()); pid != 0 {
+			left = append(left, door.Process{ID: pid})
+		}
+		for _, p := range left {
+			_ = unix.Kill(p.ID, unix.SIGKILL) // its own children are adopted next
+		}
+		return len(left) == 0
+	})
+}

@@ -1,0 +1,191 @@
+package site
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/job"
+)
+
+// These bound what a user can make root keep.
+const (
+	mostCallers = 32
+	mostFronts  = 64
+	mostCovers  = 256
+)
+
+// A tenant is the front that has the prefix. It never changes: a new cover makes a new one.
+type tenant struct {
+	owner  string
+	device uint64
+	covers []cover
+}
+
+// A cover is a mount of one of the front's directories, and the directory of storage that it hides.
+type cover struct {
+	path           string
+	mount, beneath *os.File
+}
+
+// serve answers one request on each connection.
+func (h *holder) serve(entrance *net.UnixListener) {
+	for callers := make(chan struct{}, mostCallers); ; {
+		c, err := entrance.AcceptUnix()
+		if err != nil {
+			time.Sleep(door.Tick) // the machine is out of files or memory
+			continue
+		}
+		callers <- struct{}{}
+		go func() {
+			defer func() { _ = c.Close(); <-callers }()
+			_ = c.SetReadDeadline(time.Now().Add(door.Patience)) // it is open
+			if request, err := door.Receive(c); err == nil {
+				answer := h.answer(request)
+				request.Close()          // first, or they would keep the mount busy
+				_ = door.Send(c, answer) // the caller may have died
+			}
+		}()
+	}
+}
+
+func (h *holder) answer(request door.Message) door.Message {
+	answer, t := door.Message{Kind: door.KindDone}, cmp.Or(h.tenant.Load(), new(tenant))
+	var err error
+	switch kind := request.Kind; {
+	case kind == door.KindAsk:
+		answer.Text = t.owner
+	case kind == door.KindTake && request.Text != "":
+		answer.Files, err = h.take(request.Text)
+	case kind == door.KindGiveBack:
+		err = h.asOwner(request.Text, h.giveBack)
+	case kind == door.KindCover && len(request.Files) == 2:
+		err = h.asOwner(request.Text, func(t *tenant) error { return h.cover(t, request.Files[0], request.Files[1]) })
+	case kind == door.KindBeneath:
+		answer.Files, err = t.beneath(request.Text)
+	case kind == door.KindPostpone:
+		h.watch.Trap.Beat()
+	case kind == door.KindEnd:
+		h.end(request.Text)
+	default:
+		err = errors.New("the job's holder knows no such request")
+	}
+	if err != nil {
+		return door.Message{Kind: door.KindRefused, Text: fmt.Sprintf("%.900s", err)}
+	}
+	return answer
+}
+
+func (h *holder) take(owner string) ([]*os.File, error) {
+	h.mounting.Lock()
+	defer h.mounting.Unlock()
+	fronts := 0
+	h.watch.Each(func(f *door.Front) {
+		if !f.Gone() {
+			fronts++
+		}
+	})
+	// Another job's trap is on top while this job is suspended for it.
+	if h.tenant.Load() != nil || fronts > mostFronts || deviceAt(door.Prefix) != h.trapDevice {
+		return nil, door.ErrTaken
+	}
+	front, tree, err := newFUSE(h.Job.Job, "default_permissions")
+	if err != nil {
+		return nil, err
+	}
+	t := &tenant{owner: owner, device: deviceOf(tree)}
+	h.watch.Add(front)
+	h.listener.tell(door.Message{Kind: door.KindFront, Files: front.Files()})
+	if err := (namespace{}).attachAt(tree, door.Prefix); err != nil {
+		return nil, err
+	}
+	h.tenant.Store(t)
+	return front.Files(), h.showFront()
+}
+
+func (h *holder) showFront() error {
+	err := h.inJob.Load().mirror(door.Prefix)
+	h.watch.Trap.SetCovered(err == nil)
+	return err
+}
+
+func (h *holder) asOwner(owner string, change func(*tenant) error) error {
+	h.mounting.Lock()
+	defer h.mounting.Unlock()
+	if t := h.tenant.Load(); t != nil && t.owner == owner {
+		return change(t)
+	}
+	return errors.New("this cache does not have " + door.Prefix)
+}
+
+// giveBack leaves it to the kernel to say whether the mount is in use.
+func (h *holder) giveBack(t *tenant) error {
+	h.watch.Trap.SetCovered(false)
+	for _, n := range []namespace{*h.inJob.Load(), {}} {
+		if n.shows(door.Prefix, t.device) && n.do(func() error { return unix.Unmount(door.Prefix, 0) }) != nil {
+			return cmp.Or(h.showFront(), door.ErrBusy)
+		}
+	}
+	h.uncover(t)
+	h.tenant.Store(nil)
+	return nil
+}
+
+func (h *holder) cover(t *tenant, cached, dir *os.File) error {
+	inJob := h.inJob.Load()
+	return inJob.do(func() error {
+		path, err := os.Readlink(door.ByDescriptor(dir))
+		switch {
+		case err != nil:
+			return err
+		case !h.Config.Serves(path):
+			return fmt.Errorf("%q is not under a mount that %s lists", path, ConfigFile)
+		case slices.ContainsFunc(h.Job.Needs, func(file string) bool { return job.Within(file, path) }):
+			return fmt.Errorf("the scheduler needs files under %q", path)
+		case deviceOf(cached) != t.device || deviceOf(dir) == t.device:
+			return errors.New("a cover shows a directory of the cache over one of storage")
+		case len(t.covers) == mostCovers:
+			return fmt.Errorf("at most %d directories can be served in place", mostCovers)
+		}
+		c := cover{path: path}
+		if c.mount, err = copyOf(door.ByDescriptor(cached)); err == nil {
+			c.beneath, err = fileOf(unix.FcntlInt(dir.Fd(), unix.F_DUPFD_CLOEXEC, 0))
+		}
+		if err == nil {
+			// It is listed first, so that whoever meets the cover can get beneath it. The kernel
+			// refuses a directory from another namespace, where its path could be anything.
+			h.tenant.Store(&tenant{t.owner, t.device, append(slices.Clip(t.covers), c)})
+			err = inJob.attach(c.mount, dir)
+		}
+		if err != nil {
+			h.tenant.Store(t)
+			c.close()
+		}
+		return err
+	})
+}
+
+func (c cover) close() { door.Message{Files: []*os.File{c.mount, c.beneath}}.Close() }
+
+// beneath returns only a descriptor that the user gave.
+func (t *tenant) beneath(path string) ([]*os.File, error) {
+	if i := slices.IndexFunc(t.covers, func(c cover) bool { return c.path == path }); i >= 0 {
+		return []*os.File{t.covers[i].beneath}, nil
+	}
+	return nil, fmt.Errorf("no cover is at %q", path)
+}
+
+func (h *holder) uncover(t *tenant) {
+	for _, c := range slices.Backward(cmp.Or(t, new(tenant)).covers) {
+		// This fails if the cover has gone with its directory.
+		_ = h.inJob.Load().do(func() error { return unix.Unmount(door.ByDescriptor(c.mount), unix.MNT_DETACH) })
+		c.close()
+	}
+}

@@ -1,0 +1,103 @@
+package site
+
+import (
+	"cmp"
+	_ "embed"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/moby/sys/mountinfo"
+
+	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/job"
+)
+
+//go:embed slurm-cancel.sh
+var slurmCancel string
+
+// SlurmJob returns the job for which slurmd runs this prolog, and whether it has all its nodes to itself.
+// Neither this nor the holder asks slurmctld anything, until a job must be cancelled.
+func SlurmJob() (j Job, whole bool, err error) {
+	if os.Getenv("SLURM_SCRIPT_CONTEXT") != "prolog_slurmd" {
+		return j, false, errors.New("this is not Slurm's Prolog, so describe the job with --job and the other flags")
+	}
+	file := os.Getenv("SLURM_CONF")
+	conf, err := readSlurmConf(file, os.Getenv("SLURM_CLUSTER_NAME"))
+	if err != nil {
+		return j, false, err
+	}
+	if !conf.externStep {
+		return j, false, fmt.Errorf("%s lacks PrologFlags=Contain", file)
+	}
+	j.Slurm, j.ID, j.Hosts, j.Host = true, os.Getenv("SLURM_JOB_ID"), os.Getenv("SLURM_NODELIST"), os.Getenv("SLURMD_NODENAME")
+	for name, to := range map[string]any{"SLURM_JOB_UID": &j.UID, "SLURM_JOB_GID": &j.GID, "SLURM_JOB_RESTART_COUNT": &j.Restarts} {
+		if _, err := fmt.Sscan(os.Getenv(name), to); err != nil {
+			return j, false, fmt.Errorf("%s is not a number: %w", name, err)
+		}
+	}
+	j.Cancel, j.Env = []string{"/bin/sh", "-c", slurmCancel, "treecache-cancel", j.ID, fmt.Sprint(j.Restarts)}, []string{"SLURM_CONF=" + file}
+	for _, needed := range append(filepath.SplitList(searchPath()), file) {
+		real, _ := filepath.EvalSymlinks(needed) // it may be missing
+		j.Needs = append(j.Needs, cmp.Or(real, needed))
+	}
+	return j, conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE")), nil
+}
+
+// slurmNamespace returns the file on which job_container/tmpfs or namespace/linux keeps a job's mount namespace, if any.
+func slurmNamespace(id string) string {
+	mounts, _ := mountinfo.GetMounts(mountinfo.FSTypeFilter("nsfs")) // without /proc nothing runs
+	for _, m := range mounts {
+		if strings.HasPrefix(m.Root, "mnt:") && strings.Contains(m.Mountpoint+"/", "/"+id+"/.ns/") {
+			return m.Mountpoint
+		}
+	}
+	return ""
+}
+
+// awaitExternStep returns the place that Slurm keeps for a job's processes which it did not start, such as those of ssh.
+func awaitExternStep(id string) door.Place {
+	for pause := epilogPoll; ; pause = min(pause+pause/4, door.Patience/4) {
+		time.Sleep(pause)
+		pids := job.OtherProcesses()
+		if i := slices.IndexFunc(pids, func(pid int) bool { return isExternStep(pid, id) }); i >= 0 {
+			own, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pids[i])) // the job may be over
+			return door.Place{Keeper: pids[i], Cgroups: externCgroups("/sys/fs/cgroup", string(own))}
+		}
+	}
+}
+
+// isExternStep reports whether a process is the step's slurmstepd on this host, and has set the step up. Its output is a pipe to slurmd until then.
+func isExternStep(pid int, id string) bool {
+	read := func(name string) string {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name)) // it may have ended
+		return string(text)
+	}
+	link := func(pid int, name string) string {
+		target, _ := os.Readlink(fmt.Sprintf("/proc/%d/%s", pid, name)) // likewise
+		return target
+	}
+	return strings.HasPrefix(read("comm"), "slurmstepd") && door.ProcessOf(pid).UID == 0 && strings.Contains(read("cmdline"), "["+id+".extern") &&
+		link(pid, "ns/uts") == link(os.Getpid(), "ns/uts") && !strings.HasPrefix(link(pid, "fd/1"), "pipe:")
+}
+
+// externCgroups returns the cgroups of the step's processes, given those of its slurmstepd as /proc lists them.
+func externCgroups(top, list string) (dirs []string) {
+	for line := range strings.Lines(list) {
+		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
+		ofJob, _, _ := strings.Cut(fields[2], "/step_extern")
+		dir := filepath.Join(top, fields[1], ofJob, "step_extern")
+		if fields[1] == "" { // version 2, where only a leaf has processes
+			dir += "/user/task_special"
+			_ = os.Mkdir(dir, 0o755) // Slurm may have made it, and removes it
+		}
+		if _, err := os.Stat(dir); err == nil {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
+}

@@ -1,0 +1,118 @@
+package site
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"kestrel.example/treecache/internal/launch/hostlist"
+)
+
+// A slurmConf is what slurm.conf says of nodes and partitions. Every node has the same file, so all
+// decide alike whether a job has its nodes to itself, and none need ask slurmctld.
+type slurmConf struct {
+	externStep bool
+	cpus       map[string]int    // those that jobs can have, by node
+	sharing    map[string]string // OverSubscribe, by partition
+	defaults   map[string]slurmLine
+}
+
+// A slurmLine has the values of one line, by their names in lower case.
+type slurmLine map[string]string
+
+var (
+	slurmComment   = regexp.MustCompile(`#.*`)
+	slurmContinued = regexp.MustCompile(`\\[ \t\r]*\n`)
+	slurmInclude   = regexp.MustCompile(`(?i)^\s*include\s+"?([^"\s]+)`)
+	slurmSetting   = regexp.MustCompile(`(\w+)\s*=\s*("[^"]*"|\S+)`)
+	impliesExtern  = regexp.MustCompile(`(?i)contain|x11|runinjob`)
+)
+
+func readSlurmConf(file, cluster string) (*slurmConf, error) {
+	c := &slurmConf{cpus: map[string]int{}, sharing: map[string]string{}, defaults: map[string]slurmLine{}}
+	return c, c.read(file, cluster)
+}
+
+func (c *slurmConf) read(file, cluster string) error {
+	text, err := os.ReadFile(file)
+	for line := range strings.Lines(slurmContinued.ReplaceAllString(slurmComment.ReplaceAllString(string(text), ""), "")) {
+		if m := slurmInclude.FindStringSubmatch(line); m != nil {
+			pattern := strings.ReplaceAll(m[1], "%c", cluster)
+			if !filepath.IsAbs(pattern) {
+				pattern = filepath.Join(filepath.Dir(file), pattern)
+			}
+			included, _ := filepath.Glob(pattern) // slurmd has accepted it
+			for _, name := range included {
+				err = cmp.Or(err, c.read(name, cluster))
+			}
+		} else if settings := slurmSetting.FindAllStringSubmatch(line, -1); settings != nil {
+			c.add(settings)
+		}
+	}
+	return err
+}
+
+func (c *slurmConf) add(settings [][]string) {
+	kind, line := strings.ToLower(settings[0][1]), slurmLine{}
+	maps.Copy(line, c.defaults[kind])
+	for _, s := range settings {
+		line[strings.ToLower(s[1])] = strings.Trim(s[2], `"`)
+	}
+	switch {
+	case strings.EqualFold(line[kind], "default"):
+		c.defaults[kind] = line
+	case kind == "partitionname":
+		c.sharing[line[kind]] = strings.ToUpper(cmp.Or(line["oversubscribe"], line["shared"]))
+	case kind == "nodename":
+		nodes, _ := hostlist.Parse(line[kind]) // a job on them then counts as sharing
+		cpus := line.cpus()
+		for _, node := range nodes {
+			c.cpus[node.Name] = cpus
+		}
+	case line["prologflags"] != "":
+		c.externStep = impliesExtern.MatchString(line["prologflags"])
+	}
+}
+
+// cpus leaves out those that are kept for the system.
+func (l slurmLine) cpus() int {
+	n := func(name string) int {
+		value, _ := strconv.Atoi(l[name]) // 0 if it is not set
+		return value
+	}
+	threads := cmp.Or(n("threadspercore"), 1)
+	sockets := cmp.Or(cmp.Or(n("boards"), 1)*n("socketsperboard"), n("sockets"), n("boards"), 1)
+	cores := sockets * cmp.Or(n("corespersocket"), 1)
+	cpus := cmp.Or(n("cpus"), n("procs"), cores*threads)
+	if cpus == cores {
+		threads = 1
+	}
+	kept, _ := hostlist.Parse("cpu[" + l["cpuspeclist"] + "]") // none if it is not set
+	return cpus - cmp.Or(len(kept), n("corespeccount")*threads)
+}
+
+// givesWholeNodes reports whether no other job can run beside one that has so many CPUs, such as "64(x2),32", on its hosts.
+func (c *slurmConf) givesWholeNodes(partition, hosts, cpus string) bool {
+	switch sharing := c.sharing[partition]; {
+	case sharing == "EXCLUSIVE":
+		return true
+	case sharing != "" && sharing != "NO" && !strings.HasSuffix(sharing, ":1"):
+		return false
+	}
+	nodes, err := hostlist.Parse(hosts)
+	for group := range strings.SplitSeq(cpus, ",") {
+		has, repeats := 0, 1
+		_, _ = fmt.Sscanf(group, "%d(x%d)", &has, &repeats) // the second is optional
+		for ; repeats > 0 && len(nodes) > 0; repeats, nodes = repeats-1, nodes[1:] {
+			if all, listed := c.cpus[nodes[0].Name]; !listed || has < all {
+				return false
+			}
+		}
+	}
+	return err == nil && len(nodes) == 0
+}

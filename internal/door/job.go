@@ -1,0 +1,152 @@
+package door
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log"
+	"math/bits"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+	"unicode"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+// A Job is what a holder knows of its job.
+type Job struct {
+	ID       string
+	Restarts int
+	UID, GID uint32
+	Key      job.Key
+	// Hosts is the scheduler's list, such as "n[1-3]". Nodes is its length, and Host is this node's name in it.
+	Hosts, Host string
+	Nodes       int
+	// Cancel is a command that puts one more argument in the job's output, and cancels the job.
+	// It works for root and for the job's user, with the variables in Env.
+	Cancel, Env []string
+	Place
+}
+
+// A Place is where the scheduler keeps a job on this node. Any part may be missing.
+type Place struct {
+	// Keeper is a process of the scheduler's that lasts as long as the job.
+	Keeper int
+	// Cgroups are directories that limit the job.
+	Cgroups []string
+}
+
+func readJob() (j Job, err error) {
+	text, err := os.ReadFile(JobFile)
+	if err != nil {
+		return j, fmt.Errorf("%w (%w)", ErrNoHolder, err)
+	}
+	err = json.Unmarshal(text, &j)
+	return j, err
+}
+
+// suspended reports whether the scheduler has frozen the job's cgroup, or stopped the keeper's own child.
+func (p Place) suspended() bool {
+	for _, dir := range p.Cgroups {
+		for file, frozen := range map[string]string{"/cgroup.freeze": "1", "/freezer.state": "FR"} { // FROZEN or FREEZING
+			if state, _ := os.ReadFile(dir + file); bytes.HasPrefix(state, []byte(frozen)) {
+				return true
+			}
+		}
+	}
+	return p.Keeper != 0 && slices.ContainsFunc(Processes(), func(child Process) bool {
+		return child.Parent == p.Keeper && child.UID == 0 && child.State == "T"
+	})
+}
+
+const (
+	cancelTimeout  = 4 * time.Second
+	staggerStep    = 100 * time.Millisecond
+	longestStagger = 16 * staggerStep
+)
+
+// End has the scheduler cancel the job. If that fails, it kills the job's processes on this host, and
+// goes on trying for as long as this process lives.
+func (j Job) End(reason string) {
+	line := "treecache: " + oneLine(reason)
+	// Every node may come here at once. Twice as many go in each step, and most find the job cancelled.
+	time.Sleep(time.Duration(bits.Len(rand.UintN(uint(max(j.Nodes, 1))))) * staggerStep)
+	if j.cancel(line) {
+		return
+	}
+	j.kill(line + " (the scheduler did not cancel the job, so its processes on this host are killed)")
+	go func() {
+		for wait := time.Second; !j.cancel(line); wait = min(2*wait, 5*time.Minute) {
+			time.Sleep(wait + rand.N(wait))
+		}
+	}()
+}
+
+func oneLine(text string) string {
+	return strings.Join(strings.FieldsFunc(fmt.Sprintf("%.900s", text), unicode.IsControl), " ")
+}
+
+func (j Job) cancel(line string) bool {
+	err := j.run(cancelTimeout, "", slices.Concat(j.Cancel, []string{line}))
+	log.Printf("job %s: %q; error in cancelling it: %v", j.ID, line, err)
+	return err == nil
+}
+
+func (j Job) run(limit time.Duration, input string, argv []string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	c := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	c.Env, c.Dir, c.Stdin, c.SysProcAttr = j.Env, "/", strings.NewReader(input), &syscall.SysProcAttr{Setpgid: true}
+	c.Cancel = func() error { return syscall.Kill(-c.Process.Pid, syscall.SIGKILL) }
+	return c.Run()
+}
+
+// AsUser returns a command that runs argv as the job's user, with their groups, their HOME and Env.
+// setpriv finds those by the machine's name service, which a static program cannot ask.
+func (j Job) AsUser(argv ...string) []string {
+	if os.Getuid() != 0 {
+		return argv
+	}
+	become := []string{"/usr/bin/setpriv", fmt.Sprint("--reuid=", j.UID), fmt.Sprint("--regid=", j.GID), "--init-groups", "--reset-env", "/usr/bin/env"}
+	return slices.Concat(become, j.Env, argv)
+}
+
+// kill ends the user's processes that see this job's prefix, after writing line where the first few send their errors.
+func (j Job) kill(line string) {
+	victims := j.processes()
+	tee, seen := []string{"/usr/bin/tee", "--append", "--output-error=warn"}, map[string]bool{"": true, os.DevNull: true}
+	for _, p := range victims {
+		errors := fmt.Sprintf("/proc/%d/fd/2", p.ID)
+		if name, _ := os.Readlink(errors); !seen[name] && len(seen) < 10 {
+			seen[name], tee = true, append(tee, errors)
+		}
+	}
+	_ = j.run(time.Second/2, line+"\n", j.AsUser(tee...)) // there is no other way to tell
+	for range 3 {                                         // any of them may have forked
+		for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} { // so that none sees another end
+			for _, p := range victims {
+				_ = syscall.Kill(p.ID, signal) // it may have ended
+			}
+		}
+		victims = j.processes()
+	}
+}
+
+func (j Job) processes() []Process {
+	return slices.DeleteFunc(Processes(), func(p Process) bool {
+		if p.UID != j.UID || p.UID == 0 { // root's job cannot be told from the machine's daemons
+			return true
+		}
+		mounts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", p.ID)) // it may have ended
+		return !bytes.Contains(mounts, []byte(" "+j.Source()+" "))
+	})
+}
+
+// Source is what the mount table gives as the source of all that the job's holder on this node has mounted.
+func (j Job) Source() string { return SourcePrefix + j.ID + "@" + j.Host }
