@@ -27,7 +27,7 @@ leftovers() {
 	for run in env "on n1" "on n2" "on n3" "on n4"; do
 		$run sh -c 'ls -d /tmp/treecache-* /tmp/job-*/treecache-* /dev/shm/treecache-* 2>/dev/null; grep fuse.treecache /proc/mounts' || true
 	done
-	pgrep --list-full --exact treecache || true
+	pgrep --list-full --exact treecache | grep -v ' site view$' || true # that one is the machine's
 }
 clean() { [ -z "$(leftovers)" ]; }
 
