@@ -190,6 +190,9 @@ func (a Agent) supervise(c supervisor.Config, launcher *contact, linger func(con
 	ctx, cancel := context.WithCancel(launcher.stopped)
 	defer cancel()
 	go func() {
+		if c.Spec.Lasting {
+			return // its listener stops it
+		}
 		defer cancel()
 		<-launcher.alone.Done()
 		linger(ctx, func() bool { return h.HasRanks() || job.InUse(h.Nodes[0].Dir.Mount()) })

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/cmdline"
+	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/supervisor/proc"
+)
+
+// inputVariable is a list of directories that stands for --path in a job's own cache. It gains and costs what that flag does.
+const inputVariable = "TREECACHE_PATH"
+
+func init() {
+	siteCommand.AddCommand(&cobra.Command{
+		Use: door.ListenerCommand, Hidden: true, Args: takes(0),
+		RunE: func(*cobra.Command, []string) error {
+			proc.IgnoreRanksSignals(true) // ranks that have been told to end may be saving their work
+			holder, err := door.Inherit()
+			if err != nil {
+				return err
+			}
+			return launch.Listen(holder)
+		},
+	}, &cobra.Command{
+		Use: launch.StarterCommand, Hidden: true, Args: takes(0),
+		RunE: func(c *cobra.Command, _ []string) error {
+			use, err := launch.ReadFirstUse(os.Stdin)
+			if err != nil {
+				return errors.New("only a job's listener runs a starter")
+			}
+			var flags launchFlags
+			flags.register(new(cobra.Command)) // for the defaults
+			return launch.StartOwn(c.Context(), func(a launch.Allocation) (*job.Spec, launch.Options, error) { return flags.planOwn(a, *use) })
+		},
+	})
+}
+
+// planOwn plans a job's own cache as `treecache run` would in the place of the process that has first used
+// the prefix. Nothing will be relocated, so its software is only what that process names under the prefix.
+func (f *launchFlags) planOwn(a launch.Allocation, use launch.FirstUse) (*job.Spec, launch.Options, error) {
+	command, environ, paths := use.OnStorage()
+	for _, setting := range environ {
+		name, value, _ := strings.Cut(setting, "=")
+		_ = os.Setenv(name, value) // a program may have written anything there
+	}
+	_ = os.Chdir(use.Dir) // it may be hidden, or gone
+	for _, dir := range filepath.SplitList(os.Getenv(inputVariable)) {
+		if dir == "" {
+			continue
+		}
+		dir = job.Absolute(filepath.Join("/", os.Getenv("SLURM_SUBMIT_DIR")), dir)
+		if _, err := os.Stat(dir); err != nil {
+			return nil, launch.Options{}, fmt.Errorf("%s: %w", inputVariable, err)
+		}
+		f.Paths = append(f.Paths, dir)
+	}
+	var bins []string
+	for _, path := range paths {
+		if top := software.EnvironmentOf(path); top != "" {
+			bins = append(bins, top+"/bin")
+		}
+		f.Pins = append(f.Pins, filepath.Clean(path))
+	}
+	_ = os.Setenv("PATH", strings.Join(append(bins, "/usr/bin", "/bin"), ":")) // it is valid
+	line, _ := cmdline.Parse(command)                                          // any other is the ranks' own
+	_, ranks := line.Split()
+	f.steps, f.noFind = true, len(bins) == 0
+	spec, o, err := f.planOn(a, ranks)
+	if err == nil {
+		spec.InPlace = nil // no tree may be swapped under the job's running processes
+	}
+	return spec, o, err
+}

@@ -1,0 +1,269 @@
+package launch
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/launch/listener"
+	"kestrel.example/treecache/internal/launch/relay"
+	"kestrel.example/treecache/internal/owned"
+)
+
+const (
+	// ownProgram stays the same when the centre upgrades its installation under a job.
+	ownProgram = "/proc/self/exe"
+
+	// A listener keeps these for the one that may replace it: its voter's file, a link to each
+	// running agent's directory, and a mark that an agent of the job's own cache has started.
+	votesFile, agentLinks, lastingMark = door.UserDir + "/votes", door.UserDir + "/agents", door.UserDir + "/lasting"
+)
+
+// A server is a listener's side of a site.
+type server struct {
+	site
+	job door.Job
+	// program returns the hash of this one.
+	program func() string
+	// voter is nil on most hosts.
+	voter *listener.Voter
+	own   ownStart
+
+	// onPrefix is locked while an agent runs that has the centre's prefix, and runOnPrefix says that it is not of the job's own cache.
+	onPrefix    sync.Mutex
+	runOnPrefix atomic.Bool
+	// due gives a token when this host should be in the job's own cache, and is not.
+	due chan struct{}
+}
+
+// Listen is a host's listener. It starts agents for the job's launchers, and for the
+// job's own cache once that is wanted. When the job has ended it stops them, and returns.
+func Listen(holder *door.Listener) (err error) {
+	s := &server{job: holder.Job, due: make(chan struct{}, 1), program: sync.OnceValue(func() string {
+		program, _ := readProgram(ownProgram) // then no launcher has the same
+		return fmt.Sprintf("%x", sha256.Sum256(program))
+	})}
+	s.own.known = make(chan struct{})
+	if s.site, err = newSite(s.job); err != nil {
+		return err
+	}
+	if slices.Contains(listener.Voters(s.hosts.names()), s.job.Host) {
+		if s.voter, err = listener.NewVoter(votesFile, s.prefixIsARuns, s.learn); err != nil {
+			return err
+		}
+	}
+	port, err := s.Listen()
+	if err := cmp.Or(err, os.MkdirAll(agentLinks, 0o700)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	go s.Serve(port, func(c *listener.Conn) { s.answer(ctx, c) })
+	go s.joinWhenDue(ctx, holder.Wanted)
+	<-holder.Ended
+	cancel()
+	return errors.Join(port.Close(), stopAgents())
+}
+
+// answer reports no error, since the caller sees the connection end.
+func (s *server) answer(ctx context.Context, c *listener.Conn) {
+	var r request
+	switch err := c.Receive(&r, askTime); {
+	case err != nil:
+	case r.Compare != "":
+		_ = c.Send(likeness{s.program(), owned.Private(Cache{Dir: r.Compare}.launcherDir()) == nil})
+	case r.Claim && s.voter != nil:
+		s.voter.Serve(c)
+	case r.Agent != nil:
+		s.serveAgent(*r.Agent, c)
+	case r.Question != nil && slices.Contains([]string{OrderCommand, SummaryCommand, StatusCommand}, r.Question.Text):
+		_ = c.Send(replyOf(outputOf(ownCommand(ctx, r.Question.Text, r.Question.Dir))))
+	case r.Rejoin != nil:
+		dir := r.Rejoin.Dir
+		_, _ = fmt.Fprintln(c, tagOf(dir).line(message{reachable, s.job.Host, ""}))
+		if owned.Private(dir) == nil {
+			_ = Rejoin(dir, r.Rejoin.Text, c)
+		}
+		if file := filepath.Join(newsDir(dir), newsFile); owned.Private(newsDir(dir)) == nil {
+			news, _ := os.ReadFile(file)
+			_, _ = c.Write(news)
+			_, _ = os.Remove(file), os.Remove(newsDir(dir))
+		}
+	case r.Describe != nil && s.voter != nil:
+		_ = c.Send(replyOf(s.describe(ctx, *r.Describe)))
+	case r.Join:
+		s.becomeDue()
+		_ = c.Send(true)
+	}
+}
+
+// ownCommand runs this program.
+func ownCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	c := exec.CommandContext(ctx, ownProgram, arguments...)
+	c.Args[0] = os.Args[0]
+	return c
+}
+
+// outputOf is c.Output, whose error is the last message that c gave.
+func outputOf(c *exec.Cmd) ([]byte, error) {
+	var stderr bytes.Buffer
+	c.Stderr = &stderr
+	out, err := c.Output()
+	_, _ = os.Stderr.Write(stderr.Bytes())
+	if messages := strings.Split("\n"+strings.TrimSpace(stderr.String()), "\ntreecache: "); err != nil && len(messages) > 1 {
+		err = errors.New(messages[len(messages)-1])
+	}
+	return out, err
+}
+
+// prefixIsTaken reports whether a front, dead or alive, has the prefix here.
+func prefixIsTaken() bool {
+	state, _ := door.Ask() // with no holder, any call on the prefix ends the job
+	return state.Owner != ""
+}
+
+// prefixIsARuns reports whether a `treecache run` or `start` has the prefix here.
+func (s *server) prefixIsARuns() bool {
+	_, notLasting := os.Stat(lastingMark)
+	return s.runOnPrefix.Load() || notLasting != nil && prefixIsTaken()
+}
+
+// serveAgent runs an agent for the launcher on c.
+func (s *server) serveAgent(r agentRequest, c *listener.Conn) {
+	var input io.Reader = c
+	if r.Lasting { // whose launcher must hold nothing up if it is paused
+		input = leased{c}
+		defer s.becomeDue()
+	}
+	if r.SitePrefix {
+		s.onPrefix.Lock()
+		defer s.onPrefix.Unlock()
+		s.runOnPrefix.Store(!r.Lasting)
+		defer s.runOnPrefix.Store(false)
+	}
+	if err := s.runAgent(r, input, c); err != nil {
+		_, _ = fmt.Fprintln(c, tagOf(r.Dir).line(message{failed, s.job.Host, err.Error()})) // only a host's first failure counts
+	}
+}
+
+// A leased connection ends when it falls silent.
+type leased struct{ net.Conn }
+
+func (l leased) Read(p []byte) (int, error) {
+	_ = l.SetReadDeadline(time.Now().Add(listener.Lease)) // or else it is closed
+	return l.Conn.Read(p)
+}
+
+// runAgent runs one until it ends. If it has the centre's prefix, the caller holds s.onPrefix.
+func (s *server) runAgent(r agentRequest, input io.Reader, output io.Writer) error {
+	tag := tagOf(r.Dir)
+	if r.Program != s.program() {
+		return errors.New("its treecache is another build than on the job's other hosts")
+	}
+	if r.SitePrefix && prefixIsTaken() {
+		return door.ErrTaken
+	}
+	if r.Lasting {
+		if err := os.WriteFile(lastingMark, nil, 0o600); err != nil {
+			return err
+		}
+	}
+	if err := install(r); errors.Is(err, owned.ErrForeign) {
+		_, _ = fmt.Fprintln(output, tag.line(message{harmed, s.job.Host, "--tmp-dir: " + err.Error()})) // ranks would look for treecache there
+		return err
+	} else if err != nil {
+		return fmt.Errorf("--tmp-dir cannot hold treecache: %w", err)
+	}
+	link := filepath.Join(agentLinks, string(tag))
+	_ = os.Symlink(r.Dir, link) // or else the holder kills the agent, and a later launch sweeps
+	defer os.Remove(link)
+
+	settings, _ := json.Marshal(r.Settings) // never fails
+	c := ownCommand(context.Background(), AgentCommand, r.Dir, string(settings), s.job.Host)
+	c.Env = append(os.Environ(), relay.PassVariable+"="+r.Pass, relay.SourcesVariable+"="+strings.Join(r.Sources, " "))
+	stdin, inErr := c.StdinPipe()
+	stdout, err := c.StdoutPipe()
+	if c.Stderr = c.Stdout; cmp.Or(inErr, err) == nil {
+		err = c.Start()
+	}
+	if err := cmp.Or(inErr, err); err != nil {
+		withdraw(r.Dir)
+		return err
+	}
+	go func() {
+		_, _ = io.Copy(stdin, input) // either way the agent has lost its launcher
+		_ = stdin.Close()
+	}()
+	running, ended := context.WithCancel(context.Background())
+	defer ended()
+	if r.SitePrefix && r.Holds {
+		go postpone(running)
+	}
+	var failure error
+	lines := bufio.NewReader(stdout)
+	for logged := 0; ; {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return cmp.Or(failure, c.Wait())
+		}
+		if m, _ := tag.parse(strings.TrimSpace(line)); m.stage == failed {
+			failure = errors.New(m.detail)
+		}
+		if _, gone := io.WriteString(output, line); (gone != nil || r.Lasting) && logged < maxLogLines {
+			_, _ = os.Stderr.WriteString(line)
+			logged++
+		}
+	}
+}
+
+// install makes an agent's private directory, and puts this program there. It fails if the directory exists, so nobody else can have prepared it.
+func install(r agentRequest) error {
+	if err := owned.Guarded(filepath.Dir(r.Dir)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(r.Dir, 0o700); err != nil {
+		return errors.Join(err, owned.Private(r.Dir))
+	}
+	file := Cache{Dir: r.Dir}.program()
+	program, err := readProgram(ownProgram)
+	if err = cmp.Or(err, os.Mkdir(filepath.Dir(file), 0o700), os.WriteFile(file, program, 0o700)); err != nil { //nolint:gosec // a program
+		withdraw(r.Dir)
+	}
+	return err
+}
+
+// postpone keeps the holder from ending the job while ranks are held, which is until a front takes the prefix or ctx ends.
+// The root itself ends a hold that has stalled, and an agent gives up if there is no root.
+func postpone(ctx context.Context) {
+	for ; ctx.Err() == nil && !prefixIsTaken(); time.Sleep(door.BeatInterval) {
+		_ = door.Postpone() // with no holder, no front can come
+	}
+}
+
+// stopAgents returns when all have cleaned up and ended.
+func stopAgents() error {
+	links, err := os.ReadDir(agentLinks)
+	var stopping sync.WaitGroup
+	for _, link := range links {
+		if dir, err := os.Readlink(filepath.Join(agentLinks, link.Name())); err == nil {
+			stopping.Go(func() { _ = Rejoin(dir, string(stopWord), io.Discard) }) // it may have ended by itself
+		}
+	}
+	stopping.Wait()
+	return err
+}

@@ -1,0 +1,103 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+
+	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/listener"
+	"kestrel.example/treecache/internal/launch/relay"
+)
+
+// At a centre, a job has a cache of its own from the first use of the prefix until it ends.
+//
+// The listener of the host that is used asks a voter, which runs a starter. That is a launcher like any other, but that it
+// has the voters decide on the description before any agent sees it, and leaves once the agents are ready. So if a starter
+// is lost, the next finds that description or knows that nobody has used it. A host that a starter has failed gets it from a voter.
+
+// StarterCommand follows "treecache site" in the command that must call ReadFirstUse and StartOwn.
+const StarterCommand = "starter"
+
+// An ownCache is what the voters decide on. With it any host can join.
+type ownCache struct {
+	Agent  agentRequest
+	Parcel relay.Parcel
+	// Late are the addresses of the hosts that had no agent then.
+	Late []string
+}
+
+// StartOwn starts the job's own cache, unless it has one or another launch has the prefix. It calls plan only if it does.
+func StartOwn(ctx context.Context, plan func(Allocation) (*job.Spec, Options, error)) error {
+	state, err := door.Ask()
+	if err != nil {
+		return err
+	}
+	s, err := newSite(state.Job)
+	if err != nil {
+		return err
+	}
+	a := s.hosts
+	a.addresses = nodeAddresses(ctx, state.Hosts)
+	claim, err := s.claim(ctx, a)
+	if errors.Is(err, listener.ErrTaken) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("cannot claim %s: %w", door.Prefix, err)
+	}
+	defer claim.Release()
+	if claim.Earlier != nil {
+		return claim.Decide(claim.Earlier)
+	}
+	spec, o, err := plan(a)
+	if err != nil {
+		return err
+	}
+	spec.SitePrefix, spec.Lasting = true, true
+	f, err := newFleet(a, spec, o)
+	if err != nil {
+		return err
+	}
+	s = s.forSpec(spec)
+	f.transport, f.allWrapped = s, true // a late host's callers wait by themselves
+	f.decide = func() error {
+		_, late := f.tracker.partition(listening)
+		for i, host := range late {
+			late[i] = a.address(host)
+		}
+		defer claim.Release() // a voter that has missed the decision needs a claim to learn of it
+		return claim.Decide(job.Encode(ownCache{s.agentRequest(f), f.parcel, late}))
+	}
+	// Whatever happens here, agents are given no last word: others may be serving ranks already.
+	return errors.Join(f.start(ctx, spec, o), f.release())
+}
+
+// nodeAddresses returns Slurm's own addresses of the hosts in a list. There are none if the scheduler is another, or is slow to say.
+func nodeAddresses(ctx context.Context, list string) map[string]string {
+	ctx, cancel := context.WithTimeout(ctx, 2*listener.AnswerTime)
+	defer cancel()
+	addresses := map[string]string{}
+	rows, _ := query(ctx, "sinfo", "--all", "--Node", "--nodes="+list, "--format=%N %o")
+	for _, row := range rows {
+		if len(row) == 2 {
+			addresses[row[0]] = row[1]
+		}
+	}
+	return addresses
+}
+
+// votersAddresses returns them in order. Any host may need these, so it spares the scheduler if the names resolve.
+func (s site) votersAddresses(ctx context.Context) []string {
+	voters := listener.Voters(s.hosts.names())
+	a := s.hosts
+	if _, err := net.DefaultResolver.LookupHost(ctx, voters[0]); err != nil {
+		a.addresses = nodeAddresses(ctx, strings.Join(voters, ","))
+	}
+	for i, host := range voters {
+		voters[i] = a.address(host)
+	}
+	return voters
+}

@@ -1,0 +1,207 @@
+package launch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/hostlist"
+	"kestrel.example/treecache/internal/launch/listener"
+	"kestrel.example/treecache/internal/launch/relay"
+)
+
+// A site reaches hosts through the listeners of a centre's installation, and so takes no step of the scheduler's.
+type site struct {
+	listener.Network
+	// hosts are all of the job's, in the scheduler's order.
+	hosts Allocation
+	// kind has what the agents' requests say of the job.Spec.
+	kind agentRequest
+}
+
+func newSite(j door.Job) (s site, err error) {
+	if s.hosts.Hosts, err = hostlist.Parse(j.Hosts); err == nil {
+		s.Network, err = listener.NewNetwork(j.Key)
+	}
+	return s, err
+}
+
+func (s site) forSpec(spec *job.Spec) site {
+	s.kind = agentRequest{SitePrefix: spec.SitePrefix, Lasting: spec.Lasting, Holds: len(spec.Paths)+len(spec.Preloads) > 0}
+	return s
+}
+
+// claim asks for the prefix. The voters' addresses are as a has them.
+func (s site) claim(ctx context.Context, a Allocation) (*listener.Claim, error) {
+	voters := listener.Voters(s.hosts.names())
+	for i, host := range voters {
+		voters[i] = a.address(host)
+	}
+	return s.Claim(ctx, voters, request{Claim: true})
+}
+
+// call puts one request to the listener at address.
+func (s site) call(ctx context.Context, address string, r request, answer any) error {
+	c, err := s.Dial(ctx, address)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return c.Call(r, answer)
+}
+
+// useSite has f go through the job's listeners, if it has any that can serve it, and gives spec the centre's prefix if that is wanted and free.
+func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) error {
+	state, err := door.Ask()
+	if err != nil || state.ID != f.Job {
+		return nil //nolint:nilerr // most launches have no holder
+	}
+	s, err := newSite(state.Job)
+	if err != nil {
+		return err
+	}
+	all := slices.Sorted(slices.Values(s.hosts.names()))
+	if slices.ContainsFunc(f.hosts, func(host string) bool { _, ours := slices.BinarySearch(all, host); return !ours }) {
+		return nil
+	}
+	like, err := s.compare(ctx, f.Dir)
+	if err == nil && like.Program != f.sha256 {
+		err = errors.New("this program is another build than the centre's")
+	}
+	if err != nil {
+		f.notify("this launch does without the centre's installation, and %s: %v", door.Prefix, err)
+		return nil
+	}
+	if wantPrefix && (f.allocation.scheduled() || len(f.hosts) == len(all)) { // a job may have lost hosts, but a host file chooses some
+		if f.prefixClaim, err = s.claim(ctx, f.allocation); err == nil && f.prefixClaim.Earlier != nil {
+			f.prefixClaim.Release()
+			f.prefixClaim, err = nil, listener.ErrTaken
+		}
+		if spec.SitePrefix = err == nil; err != nil {
+			f.notify("this launch's prefix is not %s, since %v", door.Prefix, err)
+		}
+	}
+	if spec.SitePrefix || like.SameTmp {
+		f.transport = s.forSpec(spec)
+	}
+	return nil
+}
+
+// compare asks this host's listener, which may just be starting.
+func (s site) compare(ctx context.Context, dir string) (like likeness, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, stopTime)
+	defer cancel()
+	c, err := s.Await(ctx, "localhost")
+	if err != nil {
+		return like, err
+	}
+	defer c.Close()
+	err = c.Call(request{Compare: dir}, &like)
+	return like, err
+}
+
+// dialsPerSecond keeps handshakes from timing out in a queue. Each costs about a millisecond of one core.
+const dialsPerSecond = 3000
+
+// deploy goes down the tree level by level, since an agent tries its networks with its parent.
+func (s site) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
+	tree, pace := f.tree(seeds, hosts), rate.NewLimiter(dialsPerSecond, dialsPerSecond/100)
+	for first := 0; first < len(hosts) && !f.isStopping(); {
+		level := hosts[first:min(tree.Reach(first), len(hosts))]
+		for i, host := range level {
+			_ = pace.Wait(ctx) // if that has ended, so does the dial
+			s.startAgent(ctx, f, host, first+i, tree)
+		}
+		first += len(level)
+		for began := time.Now(); time.Since(began) < seedWait; time.Sleep(pollEvery) {
+			if _, pending := f.tracker.sift(level, listening); pending == 0 {
+				break
+			}
+		}
+	}
+}
+
+func (s site) agentRequest(f *Fleet) agentRequest {
+	r := s.kind
+	r.Program, r.Dir, r.Pass, r.Settings = f.sha256, f.Dir, f.pass, f.settings
+	return r
+}
+
+func (s site) startAgent(ctx context.Context, f *Fleet, host string, place int, tree relay.Tree) {
+	r, seed := s.agentRequest(f), tree.Seeds == 0
+	if seed {
+		r.Settings.Seeds = tree.Sources
+	} else {
+		r.Sources = tree.SourcesOf(place)
+	}
+	f.spawned.Go(func() {
+		dialling, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			select {
+			case <-f.stopping:
+				cancel()
+			case <-dialling.Done():
+			}
+		}()
+		c, err := s.Await(dialling, f.allocation.address(host))
+		if err != nil {
+			return // the launch has ended
+		}
+		context.AfterFunc(ctx, func() { _ = c.Close() })
+		defer c.Close()
+		_ = c.Send(request{Agent: &r}) // or else reading fails too
+		go func() {
+			f.instruct(c, seed)
+			_ = c.CloseWrite()
+		}()
+		if r.Lasting {
+			go showLife(c)
+		}
+		why, _ := f.hear(c, newRoll(1))
+		f.markFailed([]string{host}, cmp.Or(why, "its agent or its listener has ended"))
+	})
+}
+
+// showLife writes empty lines, which agents ignore, for as long as it can.
+func showLife(to io.Writer) {
+	for err := error(nil); err == nil; _, err = io.WriteString(to, "\n") {
+		time.Sleep(listener.BeatInterval)
+	}
+}
+
+func (s site) ask(ctx context.Context, f *Fleet, host, command string) ([]byte, error) {
+	c, err := s.open(ctx, f, host, request{Question: &question{f.Dir, command}})
+	if err != nil {
+		return nil, err
+	}
+	var r reply
+	if err = c.Receive(&r, askTime); err == nil && r.Failure != "" {
+		err = errors.New(r.Failure)
+	}
+	return r.Answer, err
+}
+
+func (s site) rejoin(ctx context.Context, f *Fleet, host string, last word) (lines []byte) {
+	if c, err := s.open(ctx, f, host, request{Rejoin: &question{f.Dir, string(last)}}); err == nil {
+		lines, _ = io.ReadAll(c) // what it says is all that counts
+	}
+	return lines
+}
+
+// open sends r on a connection that lasts until ctx ends.
+func (s site) open(ctx context.Context, f *Fleet, host string, r request) (*listener.Conn, error) {
+	c, err := s.Dial(ctx, f.allocation.address(host))
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = c.Close() })
+	return c, c.Send(r)
+}
