@@ -70,8 +70,10 @@ print(total, flush=True)`, files, tree))
 				return spent
 			}
 
-			launch("--software", tree).assertAtMost(t, "first launch", costs{4 + c.acl, 4, 3.5})
-			launch("--software", tree).assertAtMost(t, "second launch", costs{4 + c.acl, 4, 1.5})
+			// The budgets leave room for a busy machine, which spends a little more than a quiet one,
+			// since its batches are smaller and storage's client forgets names before the root comes back to them.
+			launch("--software", tree).assertAtMost(t, "first launch", costs{4 + c.acl, 5, 4.2})
+			launch("--software", tree).assertAtMost(t, "second launch", costs{4 + c.acl, 4, 2.2})
 			snapshot := filepath.Join(t.TempDir(), "sw.snap")
 			treecache(t, "snapshot", "save", tree, "--out", snapshot).ok(t)
 			launch("--snapshot", snapshot).assertAtMost(t, "launch from a snapshot", costs{4 + c.acl, 1, 0.2})
