@@ -216,6 +216,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | entry | question | gone |
 |---|---|---|
 | [fuse-requests](fuse-requests.md) | What does a FUSE request cost? | polling by the machine's load |
+| [top-owner](top-owner.md) | Why did every path walk cost a request? | |
 | [call-deadline](call-deadline.md) | How does a whole system call keep the deadline, when the mount sees only its parts? | |
 | [failed-searches](failed-searches.md) | How is an error kept from passing for a missing module, with nothing made up? | the search of heaps; the tracking of imports |
 | [misses](misses.md) | What do hundreds of thousands of missing paths cost, and can they be looked up ahead? | credits and probes; gates on misses |
