@@ -7,6 +7,7 @@
 package bench
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/memory"
+	"kestrel.example/treecache/testbed/standin"
 	"kestrel.example/treecache/testbed/workload"
 )
 
@@ -107,8 +109,9 @@ type Config struct {
 	// MemoryDir is on tmpfs, and holds what rivals broadcast.
 	MemoryDir string
 
-	// StorageOps is the stand-in's operations a second.
-	StorageOps int
+	// These are the stand-in's Ops, Background, RequestSize and Latency.
+	StorageOps, StorageBackground, StorageRequestSize int
+	StorageLatency                                    time.Duration
 	// Compute has the stand-in's clients compute or copy bytes, so that its link is no limit.
 	Compute bool
 	// LinkBits is a link's bits a second, or 0 if unknown. Only Floor uses it.
@@ -155,10 +158,15 @@ func (c *Config) check() error {
 			return fmt.Errorf("--struck names %q, which is not in --hosts", host)
 		}
 	}
-	if len(c.Hosts) == 0 || c.Runs < 1 || c.StorageOps < 1 || c.Limit <= 0 {
-		return errors.New("a benchmark needs a host, and --runs, --storage-ops and --limit above 0")
+	if len(c.Hosts) == 0 || c.Runs < 1 || c.Limit <= 0 {
+		return errors.New("a benchmark needs a host, and --runs and --limit above 0")
 	}
-	return c.Fault.check()
+	return cmp.Or(c.costs().Check(), c.Fault.check())
+}
+
+// costs returns the stand-in's cost model.
+func (c *Config) costs() standin.Config {
+	return standin.Config{Ops: c.StorageOps, Background: c.StorageBackground, Latency: c.StorageLatency, RequestSize: c.StorageRequestSize}
 }
 
 // oneJob reports whether a method's nodes make up one treecache job.

@@ -94,7 +94,7 @@ func (f floor) limit(c *Config, method Method) Limit {
 			limits = append(limits, Limit{name, time.Duration(float64(amount) / float64(rate) * float64(time.Second))})
 		}
 	}
-	add("storage", ops, int64(c.StorageOps))
+	add("storage", ops, int64(c.StorageOps-c.StorageBackground))
 	add("link", d.Received, c.LinkBits/8)
 	if f.Links != nil {
 		add("uplinks", d.Received, f.Links.meanUp())

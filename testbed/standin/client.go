@@ -23,6 +23,7 @@ type client struct {
 	copies   map[string]string
 	// failKilled is MountOptions.FailKilled.
 	failKilled bool
+	large      largeReads
 
 	mu       sync.Mutex // guards all below
 	inodes   map[uint64]inode
@@ -148,7 +149,7 @@ func (c *client) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fus
 	if node.cached {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
-	if in.Flags&unix.O_DIRECT != 0 {
+	if in.Flags&unix.O_DIRECT != 0 && c.remote.requestSize <= MaxRead { // or the kernel would send a large read's parts in turn
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	return c.permit(&in.InHeader, unix.R_OK)
@@ -162,6 +163,11 @@ func (c *client) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buf []byte) (f
 	c.mu.Unlock()
 	if copied {
 		req.Verb = verbReadCopy
+	}
+	if c.remote.requestSize > MaxRead {
+		paid, done := c.large.join(in, c.remote.requestSize)
+		defer done()
+		req.Paid = paid
 	}
 	rep, data, st := c.call(interrupt, &in.InHeader, req, "", buf)
 	if !st.Ok() {

@@ -50,6 +50,8 @@ type fetch struct {
 	path string
 	// span is empty if the operation fetched nothing that promises count.
 	span span
+	// paid says that it adds only bytes to an earlier one.
+	paid bool
 }
 
 type subject struct {
@@ -67,6 +69,12 @@ type tally struct {
 }
 
 func (o *Ops) add(f fetch) {
+	if f.verb == verbRead {
+		o.Bytes += f.span.end - f.span.start
+	}
+	if f.paid {
+		return
+	}
 	o.Total++
 	switch f.verb {
 	case verbLookup:
@@ -79,7 +87,6 @@ func (o *Ops) add(f fetch) {
 		o.Pages++
 	case verbRead:
 		o.Reads++
-		o.Bytes += f.span.end - f.span.start
 	}
 }
 

@@ -42,10 +42,14 @@ func Mount(addr, dir string, o MountOptions) (*Mounted, error) {
 	if err != nil {
 		return nil, err
 	}
+	var capabilities uint64
+	if remote.requestSize > MaxRead {
+		capabilities = fuse.CAP_ASYNC_DIO
+	}
 	server, err := fuse.NewServer(newClient(remote, o), dir, &fuse.MountOptions{
 		FsName: addr, Name: "standin", Options: []string{"ro"},
 		DirectMount: true, DirectMountFlags: unix.MS_RDONLY | unix.MS_NOSUID | unix.MS_NODEV,
-		AllowOther: os.Geteuid() == 0, MaxWrite: MaxRead, MaxBackground: 256,
+		AllowOther: os.Geteuid() == 0, MaxWrite: int(min(remote.requestSize, MaxRead)), MaxBackground: 256, ExtraCapabilities: capabilities,
 		DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true, EnableSymlinkCaching: true,
 	})
 	if err != nil {

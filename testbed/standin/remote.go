@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -14,6 +15,8 @@ const dialTimeout = 5 * time.Second
 // A Remote is a connection to a server, for concurrent use. It redials as needed.
 type Remote struct {
 	addr, name string
+	// requestSize is the server's Config.RequestSize, or MaxRead.
+	requestSize uint32
 
 	mu   sync.Mutex // guards idle
 	idle []*conn
@@ -24,9 +27,11 @@ func Dial(addr, name string) (*Remote, error) {
 	r := &Remote{addr: addr, name: name}
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
-	if _, _, err := r.call(ctx, request{Verb: verbHello}, name, nil); err != nil {
+	hello, _, err := r.call(ctx, request{Verb: verbHello}, name, nil)
+	if err != nil {
 		return nil, fmt.Errorf("no stand-in answers at %q: %w", addr, err)
 	}
+	r.requestSize = cmp.Or(hello.Attr.Blksize, MaxRead)
 	return r, nil
 }
 

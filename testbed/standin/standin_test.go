@@ -234,6 +234,48 @@ func TestThrottleSpacesTurnsAndSavesUpOnlyABurst(t *testing.T) {
 	assert.Equal(t, later.Add(-burst), th.turn(later))
 }
 
+func TestABackgroundLoadLeavesOnlyTheRestOfTheTurns(t *testing.T) {
+	began := time.Now()
+	th, turns := throttle{interval: time.Second / DefaultOps, background: time.Second / 1800, other: began}, 0
+	for now := began; now.Sub(began) < 100*time.Second; turns++ {
+		if turn := th.turn(now); turn.After(now) {
+			now = turn
+		}
+	}
+	assert.InEpsilon(t, 100*(DefaultOps-1800), turns, 0.1)
+}
+
+func TestAReadCostsAnOperationAndTheLatencyForEachRequest(t *testing.T) {
+	t.Parallel()
+	const size, latency = 4 * MaxRead, 500 * time.Millisecond
+	spec := seeded.Spec{Kind: seeded.Input, Files: 1, Bytes: 2 * size}
+	tree, err := seeded.New(spec)
+	require.NoError(t, err)
+	for _, c := range []struct{ request, read, reads, want int }{{size, size, 1, 1}, {size, MaxRead, 2, 2}, {MaxRead / 2, MaxRead, 1, 2}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			s := serve(t, Config{Trees: []Tree{{Spec: spec}}, RequestSize: c.request, Latency: latency})
+			f := open(t, mount(t, s, MountOptions{})+"/input/"+tree.File(0).Path, unix.O_DIRECT)
+			st, err := forcedStat(f)
+			require.NoError(t, err)
+			assert.EqualValues(t, c.request, st.Blksize)
+
+			buf, err := unix.Mmap(-1, 0, c.read, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+			require.NoError(t, err)
+			defer func() { assert.NoError(t, unix.Munmap(buf)) }()
+			began := time.Now()
+			for i := range c.reads {
+				_, err = f.ReadAt(buf, int64(i*c.read))
+				require.NoError(t, err)
+				require.NoError(t, tree.File(0).Check(buf, int64(i*c.read)))
+			}
+			assert.EqualValues(t, c.want, s.Counts().Ops.Reads)
+			assert.EqualValues(t, c.reads*c.read, s.Counts().Ops.Bytes)
+			assert.GreaterOrEqual(t, time.Since(began), time.Duration(c.want)*latency)
+		})
+	}
+}
+
 func TestOnlyOverlappingRangesAreRefetches(t *testing.T) {
 	most, repeats := overlap([]span{{0, 10}, {10, 20}, {30, 40}})
 	assert.Equal(t, []int{1, 0}, []int{most, int(repeats)})

@@ -64,6 +64,8 @@ type request struct {
 	Offset int64
 	// Size is a read's length, or a page's number.
 	Size uint32
+	// Paid says that it is the rest of a large read, whose operation has been served.
+	Paid bool
 }
 
 type reply struct {

@@ -32,9 +32,10 @@ func main() {
 
 func serveCommand() *cobra.Command {
 	var (
-		config standin.Config
-		trees  []string
-		shared treeFlags
+		config  standin.Config
+		trees   []string
+		shared  treeFlags
+		request string
 	)
 	cmd := &cobra.Command{
 		Use:   "serve (--dir DIR | --tree KIND)...",
@@ -53,6 +54,11 @@ func serveCommand() *cobra.Command {
 				}
 				config.Trees = append(config.Trees, tree)
 			}
+			size, err := humanize.ParseBytes(request)
+			if err != nil {
+				return fmt.Errorf("--request-size %q is not a size such as 4MiB", request)
+			}
+			config.RequestSize = int(size)
 			server, err := standin.Serve(config)
 			if err != nil {
 				return err
@@ -65,6 +71,9 @@ func serveCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&config.Listen, "listen", "127.0.0.1:0", "TCP address; whoever reaches it can read all that is served")
 	f.IntVar(&config.Ops, "ops", standin.DefaultOps, "operations a second for all clients together, or 0 for no limit")
+	f.IntVar(&config.Background, "background", 0, "operations a second that other users take of --ops, at random moments")
+	f.DurationVar(&config.Latency, "latency", 0, "time added to each operation, as by distance")
+	f.StringVar(&request, "request-size", "0", "most bytes in one read, such as 4MiB, which files then give as their block size; 0 is 1MiB, and not given")
 	f.StringVar(&config.Dir, "dir", "", "real directory whose entries appear at the top")
 	f.StringArrayVar(&trees, "tree", nil, "stack, input or wide, then optionally ,name= ,size= ,seed= ,files= ,bytes=")
 	f.StringVar(&shared.size, "size", "small", "size of the trees: small or full")

@@ -28,6 +28,7 @@ type flags struct {
 	asRoot, byMachine     bool
 	bytes, inputBytes     string
 	link, cacheSize, json string
+	request               string
 }
 
 func (f *flags) register(c *cobra.Command) {
@@ -70,7 +71,10 @@ func (f *flags) register(c *cobra.Command) {
 	s.DurationVar(&f.Fault.At, "fault-at", 2*time.Second, "time into the launch of the fault")
 	s.BoolVar(&f.Fault.WholeMachine, "whole-machine", false, "the fault hits all treecache processes on the victim's machine")
 
-	s.IntVar(&f.StorageOps, "storage-ops", standin.DefaultOps, "operations a second that the stand-in serves")
+	s.IntVar(&f.StorageOps, "storage-ops", standin.DefaultOps, "operations a second that the stand-in serves, or 0 for no limit")
+	s.IntVar(&f.StorageBackground, "storage-background", 0, "how many of those other users take")
+	s.DurationVar(&f.StorageLatency, "storage-latency", 0, "time that the stand-in adds to each operation")
+	s.StringVar(&f.request, "storage-request-size", "0", "the stand-in's largest read, such as 4MiB; 0 is its usual 1MiB")
 	s.BoolVar(&f.Compute, "compute", false, "the stand-in's clients compute seeded bytes and have copies of real files, so that its link is no limit")
 	s.StringVar(&f.link, "link", "", "a link's `rate`, such as 1Gbit: netns caps links at it, and floor counts it")
 	s.DurationVar(&f.Limit, "limit", 5*time.Minute, "longest that a run may take")
@@ -95,6 +99,11 @@ func (f *flags) config() (*bench.Config, error) {
 		return nil, fmt.Errorf("--input-bytes %q is not a size such as 2GB", f.inputBytes)
 	}
 	f.options.Bytes, f.options.InputBytes = int64(bytes), int64(inputBytes)
+	request, err := humanize.ParseBytes(f.request)
+	if err != nil {
+		return nil, fmt.Errorf("--storage-request-size %q is not a size such as 4MiB", f.request)
+	}
+	f.StorageRequestSize = int(request)
 	if f.link != "" {
 		bits, err := humanize.ParseBytes(strings.TrimSuffix(f.link, "bit"))
 		if err != nil || !strings.HasSuffix(f.link, "bit") {
