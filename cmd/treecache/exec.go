@@ -42,7 +42,7 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 			}
 			dir, node, err := supervisor.Join(c.Context(), state, slot)
 			if err == nil && workDir != "" {
-				workDir = strings.ReplaceAll(workDir, job.PrefixMark, dir.Mount())
+				workDir = strings.ReplaceAll(workDir, job.PrefixMark, dir.Prefix())
 				err = errors.Join(os.Chdir(workDir), os.Setenv("PWD", workDir))
 			}
 			if err == nil && mountns.MustEnter(dir) {

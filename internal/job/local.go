@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 )
@@ -24,11 +25,31 @@ type Local struct {
 	Incarnation uint64
 }
 
+// Prefix is where the node serves.
+func (l Local) Prefix() string {
+	if l.Spec.SitePrefix {
+		return SitePrefix
+	}
+	return l.Dir.Mount()
+}
+
+// SitePrefix is the prefix of a centre's installation.
+const SitePrefix = "/treecache"
+
 // A Dir is a node's private directory.
 type Dir string
 
-// Mount is the node's mount point, which is its ranks' prefix.
+// Mount is the mount point of a node that makes its own mount.
 func (d Dir) Mount() string { return filepath.Join(string(d), "mnt") }
+
+// SiteLink is a symlink to SitePrefix, in the directory of a node that serves there.
+func (d Dir) SiteLink() string { return filepath.Join(d.Entrance(), "prefix") }
+
+// Prefix is Local.Prefix for a rank, which has no Spec.
+func (d Dir) Prefix() string {
+	site, _ := os.Readlink(d.SiteLink()) // most nodes have none
+	return cmp.Or(site, d.Mount())
+}
 
 // Entrance holds what ranks need to enter the node.
 func (d Dir) Entrance() string { return filepath.Join(string(d), "entrance") }

@@ -52,6 +52,9 @@ func (m Relocation) RankFiles() map[string]string {
 	var encoded bytes.Buffer
 	_ = gob.NewEncoder(&encoded).Encode(m) // a buffer takes every write
 	files := map[string]string{RelocationFile: encoded.String()}
+	if m.SitePrefix {
+		return files
+	}
 	for _, name := range Submitters() {
 		files[name] = submitShim
 	}

@@ -61,12 +61,15 @@ type Relocation struct {
 	InPlace []string
 	// Frozen says that a flag has made software read-only, relocated or not.
 	Frozen bool
+	// SitePrefix is the Spec's. Paths under that prefix work in later jobs too.
+	SitePrefix bool
 }
 
 // Relocation returns what goes by the prefix. A tree in place does not. An environment inside one still
 // does, unless that is a mount point, since the directories on the way to a bind are real storage.
 func (s *Spec) Relocation() Relocation {
 	m := Relocation{Except: slices.Concat(s.RequiredInPlace, s.Excluded), InPlace: slices.Clone(s.InPlace), Frozen: len(s.Trees)+len(s.SavedDirs) > 0}
+	m.SitePrefix = s.SitePrefix
 	for _, t := range s.Trees {
 		inPlace := WithinAny(t.Real, s.InPlace)
 		if inPlace {

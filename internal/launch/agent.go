@@ -152,7 +152,7 @@ func (a Agent) serve(launcher *contact) (err error) {
 		return err
 	}
 	_ = os.WriteFile(filepath.Join(a.Dir, installedFile), job.Encode(desc.Installed), 0o600) // a step that needs it says so
-	if err := (Cache{Dir: a.Dir}).makeHostShims(desc.WrapWorkers); err != nil {
+	if err := (Cache{Dir: a.Dir}).makeHostShims(desc); err != nil {
 		return err
 	}
 	c := supervisor.Config{Spec: desc.Spec, State: a.Dir, CacheSize: a.CacheSize, IgnoreTerm: true, Notify: a.Notify}
@@ -195,7 +195,10 @@ func (a Agent) supervise(c supervisor.Config, launcher *contact, linger func(con
 		}
 		defer cancel()
 		<-launcher.alone.Done()
-		linger(ctx, func() bool { return h.HasRanks() || job.InUse(h.Nodes[0].Dir.Mount()) })
+		linger(ctx, func() bool { return h.HasRanks() || h.IsUsed() || job.InUse(h.Nodes[0].Dir.Mount()) })
+		if c.Spec.SitePrefix {
+			detachTogether(ctx, h, linger)
+		}
 	}()
 	starting, started := context.WithCancel(ctx)
 	if c.Slots[0].Node == 0 {

@@ -46,6 +46,8 @@ type Cache struct {
 	InPlace bool
 	// Namespaced says that they enter it, whether or not the user has asked.
 	Namespaced bool
+	// Covered are the directories that every process of the job sees in place, at a centre's installation.
+	Covered []string `json:",omitempty"`
 	// Software says that ranks which are not wrapped miss the cache for their
 	// software or a saved snapshot.
 	Software bool
@@ -161,7 +163,7 @@ func (c Cache) cachedWorkDir(line cmdline.Line) string {
 		cwd, _ := syscall.Getwd()
 		dir = filepath.Join(cwd, dir)
 	}
-	if !job.Within(dir, c.Prefix) || len(line.Programs) > 1 {
+	if !job.Within(dir, c.Prefix) && !job.WithinAny(dir, c.Covered) || len(line.Programs) > 1 {
 		return ""
 	}
 	return dir
@@ -244,7 +246,7 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		if c.away { // it has no shims here
 			return command, nil
 		}
-		if shims, _ := os.ReadDir(c.shims()); len(shims) > 0 || !c.Remote {
+		if shims, _ := os.ReadDir(c.shims()); (len(shims) > 0 || !c.Remote) && !c.onSite() {
 			// If it is a script that calls a launcher, the shim wraps those ranks.
 			return command, os.Setenv("PATH", c.ShimPath+":"+os.Getenv("PATH"))
 		}
@@ -258,7 +260,7 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		return nil, errors.New("--in-place cannot reach the ranks: " + remedy)
 	case c.InPlace || c.Software:
 		warn("the ranks that this command launches will read live storage, but for paths with the prefix: %s", remedy)
-	case c.Partial:
+	case c.Partial && !c.onSite():
 		warn("ranks on hosts that are not ready will find no files under the prefix: %s", remedy)
 	}
 	return command, nil

@@ -27,6 +27,8 @@ type word string
 const (
 	// pollWord asks for a polled message, which shows that all earlier news has arrived.
 	pollWord word = "poll"
+	// detachWord has the agent give back the centre's prefix, and then send a detached message.
+	detachWord word = "detach"
 	// stopWord ends the agent, and leaveWord has it end after the job's last rank. Its shell goes by their first word.
 	stopWord, leaveWord word = "stop", "stop after ranks"
 )
@@ -109,6 +111,8 @@ func (c *contact) follow(input io.Reader) {
 		switch w := word(strings.TrimSpace(line)); {
 		case w == pollWord:
 			c.answerPoll()
+		case w == detachWord:
+			go c.detach()
 		case w == stopWord:
 			c.stop()
 			fallthrough
@@ -123,8 +127,10 @@ func (c *contact) follow(input io.Reader) {
 
 func (c *contact) answerPoll() {
 	trouble := ""
-	if h := c.nodes.Load(); h != nil && h.HasLostMount() {
-		trouble = "had lost its mount"
+	if h := c.nodes.Load(); h != nil {
+		if h.FollowUsers(); h.HasLostMount() {
+			trouble = "had lost its mount"
+		}
 	}
 	c.say(polled, trouble)
 }

@@ -58,11 +58,15 @@ func (f *Fleet) instruct(input io.Writer, seed bool) {
 		_ = json.NewEncoder(input).Encode(parcel)
 	case <-f.stopping:
 	}
-	select {
-	case <-f.polling:
-		_, _ = fmt.Fprintln(input, pollWord)
-	case <-f.stopping:
+	sendWhen := func(due <-chan struct{}, w word) {
+		select {
+		case <-due:
+			_, _ = fmt.Fprintln(input, w)
+		case <-f.stopping:
+		}
 	}
+	sendWhen(f.polling, pollWord)
+	sendWhen(f.detaching, detachWord)
 	<-f.stopping
 	_, _ = fmt.Fprintln(input, f.lastWord)
 }

@@ -24,6 +24,9 @@ const (
 
 // Stop ends the agents, which clean up after themselves. It fails if the cache gave a rank an error, or any is still running.
 func (f *Fleet) Stop() error {
+	if f.onSite() {
+		return f.giveBack()
+	}
 	silent := f.poll()
 	f.awaitLeftovers()
 	return f.stop(silent)
@@ -65,6 +68,9 @@ func (f *Fleet) leave(silent []string, patience time.Duration) error {
 // Finish is Stop for a job whose command has ended by itself. Ranks that the command has
 // left running, as a monitor's are, keep their cache until they end, and are not waited for.
 func (f *Fleet) Finish() error {
+	if f.onSite() {
+		return f.giveBack()
+	}
 	silent := f.poll()
 	if f.awaitLeftovers() {
 		return f.leave(silent, exitGrace) // in which the word is sent

@@ -21,7 +21,6 @@ import (
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/launch/software"
-	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/resident"
 )
 
@@ -82,13 +81,14 @@ type Fleet struct {
 	parcel    relay.Parcel // set before described is closed
 	described chan struct{}
 
-	serving  atomic.Bool        // Start has returned
-	polling  chan struct{}      // closed when agents are to answer a poll
-	lastWord word               // set before stopping is closed
-	stopping chan struct{}      // closed when agents are to end
-	kill     context.CancelFunc // ends the commands that run them
-	ended    chan struct{}      // closed when those have all ended
-	spawned  sync.WaitGroup
+	serving   atomic.Bool        // Start has returned
+	polling   chan struct{}      // closed when agents are to answer a poll
+	detaching chan struct{}      // closed when agents are to give back the centre's prefix
+	lastWord  word               // set before stopping is closed
+	stopping  chan struct{}      // closed when agents are to end
+	kill      context.CancelFunc // ends the commands that run them
+	ended     chan struct{}      // closed when those have all ended
+	spawned   sync.WaitGroup
 
 	mu     sync.Mutex // guards the rest
 	logged int        // lines that have been forwarded from hosts
@@ -103,6 +103,9 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	if err != nil {
 		return nil, err
 	}
+	if err := f.useSite(ctx, spec, len(a.Hosts) == len(f.hosts)); err != nil { // a host has only one such prefix
+		return nil, errors.Join(err, f.release())
+	}
 	if err := f.start(ctx, spec, o); err != nil {
 		return nil, errors.Join(err, f.Stop())
 	}
@@ -116,7 +119,8 @@ func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 		allocation: a, transport: shells{a.executor}, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
 		pass: rand.Text(), verdict: newVerdict(), steps: &ownSteps{numbers: map[int]bool{}},
 		command: o.Command, allWrapped: wrapsAll(o.Command), wasTried: func() bool { return false },
-		described: make(chan struct{}), polling: make(chan struct{}), stopping: make(chan struct{}), ended: make(chan struct{}),
+		described: make(chan struct{}), polling: make(chan struct{}), detaching: make(chan struct{}),
+		stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
 	f.OpenMPI, f.Namespaced = spec.MPIDaemons, len(spec.InPlace) > 0
 	self, err := os.Executable()
@@ -149,7 +153,7 @@ func readProgram(path string) ([]byte, error) {
 // start deploys the agents, waits until most are listening, sends them the job, and waits until most are ready.
 func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	temporary := whyTemporary(f.allocation, o.Parent)
-	o.Stable = temporary == ""
+	o.Stable = temporary == "" && !spec.SitePrefix
 	f.settings = o.AgentSettings
 	f.settings.complete(f.allocation.Hosts)
 	life, kill := context.WithCancel(context.WithoutCancel(ctx))
@@ -167,33 +171,20 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		return err
 	}
 
-	// The job gets the stable prefix if every host that has answered holds it. Silent hosts do not
-	// count, or one dead node would break the saved paths of a job that resumes from a checkpoint.
 	present, _ := f.tracker.partition(listening)
-	for _, host := range present {
-		if temporary == "" && !f.tracker.reservationOf(host).Stable {
-			temporary = fmt.Sprintf("%q is taken on %s", scratch.StableName(o.Parent), host)
-		}
-	}
-	if hasStable, err := f.reserve(o.Parent, temporary == ""); err != nil {
-		return err
-	} else if temporary == "" && !hasStable {
-		temporary = fmt.Sprintf("%q is taken on this machine", scratch.StableName(o.Parent))
-	}
 	network, notice := chooseNetwork(present, f.tracker.reservationOf)
 	if notice != "" {
 		f.notify("%s", notice)
 	}
-	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
-	if err := f.describe(description{spec, f.nodeHosts, temporary == "", f.allocation.scheduled() && f.Namespaced, f.relaysOf(f.hosts), o.Installed}); err != nil {
+	var stable bool
+	var err error
+	if spec.SitePrefix {
+		f.takeSitePrefix(spec)
+	} else if stable, err = f.takeOwnPrefix(o.Parent, temporary, present); err != nil {
 		return err
 	}
-	f.Prefix = supervisor.SlotDir(scratch.StableName(o.Parent), 0).Mount()
-	if temporary != "" {
-		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()
-		f.notify("this launch's prefix is temporary, since %s: save no path that starts with %q for a later one", temporary, f.Prefix)
-	}
-	if err := f.barPrefix(); err != nil {
+	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
+	if err := f.describe(description{spec, f.nodeHosts, stable, f.allocation.scheduled() && f.Namespaced, f.relaysOf(f.hosts), o.Installed}); err != nil {
 		return err
 	}
 	go f.excuseHold(ctx, timeout, o.Timeout)

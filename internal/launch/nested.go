@@ -21,6 +21,9 @@ func (f *Fleet) workersMayHaveMissed(absent bool) bool {
 	if f.late = f.verdict.rankless(f.late); !absent && len(f.late) == 0 {
 		return false
 	}
+	if f.onSite() { // where only a tree in place can leave a gap, and no step of the launch's own shows where the user's began
+		return true
+	}
 	used, err := f.usedHosts()
 	return err != nil || len(f.verdict.rankless(used)) > 0 || absent && f.mayHaveNested(f.verdict.heard())
 }

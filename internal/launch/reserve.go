@@ -14,6 +14,29 @@ import (
 	"kestrel.example/treecache/internal/supervisor"
 )
 
+// takeOwnPrefix gives a launch a prefix in parent, and reports whether that is the stable one. See whyTemporary for temporary.
+//
+// The job gets the stable prefix if every host that is present holds it. Silent hosts do not
+// count, or one dead node would break the saved paths of a job that resumes from a checkpoint.
+func (f *Fleet) takeOwnPrefix(parent, temporary string, present []string) (stable bool, _ error) {
+	for _, host := range present {
+		if temporary == "" && !f.tracker.reservationOf(host).Stable {
+			temporary = fmt.Sprintf("%q is taken on %s", scratch.StableName(parent), host)
+		}
+	}
+	if hasStable, err := f.reserve(parent, temporary == ""); err != nil {
+		return false, err
+	} else if temporary == "" && !hasStable {
+		temporary = fmt.Sprintf("%q is taken on this machine", scratch.StableName(parent))
+	}
+	f.Prefix = supervisor.SlotDir(scratch.StableName(parent), 0).Mount()
+	if temporary != "" {
+		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()
+		f.notify("this launch's prefix is temporary, since %s: save no path that starts with %q for a later one", temporary, f.Prefix)
+	}
+	return temporary == "", f.barPrefix()
+}
+
 // reserve takes the names that the launch has on its hosts, if this machine is none of them, as a login node
 // is not. The command is given those names here too, and another user could otherwise make them. It is for
 // when most hosts are listening, and reports false if the stable name is wanted and cannot be had.

@@ -41,12 +41,12 @@ func (c *Cache) makeShims(program string) error {
 
 // makeHostShims makes those in job.HostShims. They leave out mpirun, by whose path programs find the rest of MPI.
 // They are hard links, so that one keeps its name when a rank resolves its path.
-func (c Cache) makeHostShims(wrapWorkers bool) error {
+func (c Cache) makeHostShims(d *description) error {
 	names := job.Submitters()
-	if wrapWorkers {
+	if d.WrapWorkers {
 		names = append(names, "srun")
 	}
-	if len(names) == 0 {
+	if len(names) == 0 || d.Spec.SitePrefix {
 		return nil
 	}
 	err := os.Mkdir(c.Dir+job.HostShims, 0o700)

@@ -20,6 +20,8 @@ const (
 	occupied, vacant stage = "occupied", "vacant"
 	// polled answers pollWord. Its detail, if any, says why the prefix there no longer led to the cache.
 	polled stage = "polled"
+	// detached answers detachWord.
+	detached stage = "detached"
 )
 
 // A verdict gathers what must fail a job, whatever its command returns.
@@ -31,6 +33,10 @@ type verdict struct {
 	occupied, polled map[string]bool
 	// hadRanks holds the hosts that have ever told of a rank.
 	hadRanks map[string]bool
+	// detached counts the hosts that have said so.
+	detached int
+	// callsWait says that a machine with no cache keeps all calls on it waiting, so that it has no gap.
+	callsWait bool
 }
 
 func newVerdict() *verdict {
@@ -46,7 +52,9 @@ func (v *verdict) harm() error {
 func (v *verdict) noteGap(host, what string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.gap = cmp.Or(v.gap, host+" "+what)
+	if !v.callsWait {
+		v.gap = cmp.Or(v.gap, host+" "+what)
+	}
 }
 
 func (v *verdict) hasGap() bool {
@@ -114,6 +122,8 @@ func (f *Fleet) judge(m message) bool {
 		delete(v.occupied, m.host)
 	case polled:
 		v.polled[m.host] = true
+	case detached:
+		v.detached++
 	default:
 		return false
 	}

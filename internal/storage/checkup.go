@@ -34,7 +34,13 @@ func (r *Reader) MountOf(path string) string {
 // CheckMount returns nil once shared storage at point has answered this machine.
 // It costs one operation, fetches nothing, and hangs if the mount does.
 func (r *Reader) CheckMount(point string) error {
-	if err := unix.Statx(unix.AT_FDCWD, point, unix.AT_STATX_FORCE_SYNC, unix.STATX_CTIME, new(unix.Statx_t)); err != nil {
+	_, _ = r.mounts.current() // to learn of a cover; any error is reported below
+	fd, err := r.mounts.openBeneath(unix.AT_FDCWD, point, point, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC)
+	if err == nil {
+		err = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_CTIME, new(unix.Statx_t))
+		_ = unix.Close(fd)
+	}
+	if err != nil {
 		return &opError{"stat", point, err}
 	}
 	table, err := r.mounts.current()

@@ -29,7 +29,7 @@ func describe(table mountTable, flaws map[string]string) description {
 // Undescribed returns the points at which this machine has a mount within the job's storage, and the
 // planner had none. encoded is the Pinned of the job's Config.
 func Undescribed(encoded []byte) (points []string) {
-	table, _ := readMounts(nil) // then none is known
+	table, _ := readMounts() // then none is known
 	for point, m := range decodePinned(encoded).apply(table, table) {
 		if m.late {
 			points = append(points, point)

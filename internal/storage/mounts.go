@@ -115,13 +115,13 @@ func (m *mount) volume(device uint64) uint64 {
 // "/", and never changes.
 type mountTable map[string]*mount
 
-// readMounts reads the kernel's table, and carries over what previous knew.
-func readMounts(previous mountTable) (mountTable, error) {
-	infos, err := mountinfo.GetMounts(nil)
+// readMounts reads the kernel's table.
+func readMounts() (mountTable, error) {
+	infos, _, err := listMounts()
 	if err != nil {
-		return nil, fmt.Errorf("reading the mount table: %w", err)
+		return nil, err
 	}
-	return newMountTable(infos, previous), nil
+	return newMountTable(infos, nil), nil
 }
 
 func newMountTable(infos []*mountinfo.Info, previous mountTable) mountTable {

@@ -312,7 +312,7 @@ func TestMountsWhoseOptionsHideChangesAreRefused(t *testing.T) {
 
 func TestFineStampsKeepTheInstantClose(t *testing.T) {
 	earliest := time.Now().Add(time.Minute)
-	table, err := readMounts(nil)
+	table, err := readMounts()
 	require.NoError(t, err)
 	instant := readClocks(table, []string{t.TempDir(), "/usr/bin", "/proc"}, nil, time.Minute).instant(time.Minute)
 	assert.WithinRange(t, instant, earliest, time.Now().Add(time.Minute+fineTick))

@@ -23,7 +23,7 @@ func (mounts Mounts) CheckServed(name string, manyMachines bool) error {
 
 // SharedDevices returns the mount point of each file system of shared storage.
 func SharedDevices() map[uint64]string {
-	table, _ := readMounts(nil) // then none is known
+	table, _ := readMounts() // then none is known
 	points := map[uint64]string{}
 	for _, m := range table {
 		if m.class == shared && !m.automounter() {
@@ -38,7 +38,7 @@ type Mounts struct{ table mountTable }
 
 // ReadMounts reads the table, which asks no file system.
 func ReadMounts() (Mounts, error) {
-	table, err := readMounts(nil)
+	table, err := readMounts()
 	return Mounts{table}, err
 }
 

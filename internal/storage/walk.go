@@ -56,7 +56,7 @@ func (c *call) lookup(dir *handle, name string, how lookupFlags) (*handle, error
 		}
 	}
 	uncached := dir != nil && dir.wasUncached(path.Base(name))
-	fd, err := unix.Openat(at, path.Base(name), flags, 0)
+	fd, err := c.mounts.openBeneath(at, path.Base(name), name, flags)
 	if err != nil {
 		return nil, c.lookupFailed(dir, name, err)
 	}

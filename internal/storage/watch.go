@@ -14,6 +14,7 @@ type mountWatch struct {
 	fd int        // signals each change of the kernel's table
 	// The kernel's table at the start and now, and the latter as the job's description has it.
 	first, kernel, table mountTable
+	covers               []string // see listMounts
 	described            description
 	stale                bool
 	broken               error
@@ -37,14 +38,15 @@ func (w *mountWatch) current() (mountTable, error) {
 		return nil, hopeless{w.broken}
 	}
 	if n, _ := unix.Poll([]unix.PollFd{{Fd: int32(w.fd), Events: unix.POLLPRI}}, 0); n != 0 || w.stale {
-		table, err := readMounts(w.kernel)
+		infos, covers, err := listMounts()
 		if w.stale = err != nil; w.stale {
 			return nil, err
 		}
+		table := newMountTable(infos, w.kernel)
 		if w.first == nil {
 			w.first = table
 		}
-		w.kernel, w.table = table, w.described.apply(w.first, table)
+		w.kernel, w.table, w.covers = table, w.described.apply(w.first, table), covers
 	}
 	return w.table, nil
 }

@@ -18,7 +18,6 @@ import (
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -130,7 +129,7 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 		var attr syscall.SysProcAttr
 		switch command {
 		case NamespaceCommand:
-			attr = mountns.Attr()
+			attr = attachmentOf(n.Spec).bindsAttr()
 		case LifelineCommand: // it has work to do when the supervisor dies, even if it was stopped
 			attr.Pdeathsig = syscall.SIGCONT
 		}
@@ -276,7 +275,7 @@ func (in Inheritance) harmed(why error) { in.tell(hasHarmed, why.Error()) }
 
 // Supervision is for the front.
 func (in Inheritance) Supervision() mount.Supervision {
-	return mount.Supervision{Lifeline: in.Extra, Alarm: mount.NewAlarm(in.alarm), Watched: func() { in.tell(hasWatcher, "") }, Ranks: &mount.Ranks{
+	s := mount.Supervision{Alarm: mount.NewAlarm(in.alarm), Ranks: &mount.Ranks{
 		Software: mount.SoftwareOf(in.Local.Spec),
 		Failed:   in.harmed,
 		Enrolled: func(pid int, takesPlainErrors bool) {
@@ -286,6 +285,8 @@ func (in Inheritance) Supervision() mount.Supervision {
 			}
 		},
 	}}
+	attachmentOf(in.Local.Spec).equip(in, &s)
+	return s
 }
 
 // explain tells the supervisor why this process is ending, if it has not already.

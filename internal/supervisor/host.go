@@ -4,8 +4,8 @@
 // which serves peers, and the front, which serves the mount. The supervisor
 // holds what must outlive them (the directory's lock, the cache file and the
 // sockets), replaces a cache process that dies or hangs, and ends a front that
-// hangs, which turns its ranks' waits into errors. A lifeline process stands by
-// for the front's death (RunLifeline), and some jobs add a namespace process (Node.open).
+// hangs. Some jobs add a namespace process (Node.open). How ranks reach the
+// mount, and what stands by for the front's death, is up to the node's attachment.
 package supervisor
 
 import (
@@ -21,8 +21,6 @@ import (
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/supervisor/mountns"
-	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // Config says what a machine runs.
@@ -75,8 +73,10 @@ type Host struct {
 	// throttle is a semaphore that bounds how many children start, or nodes are released, at one time.
 	throttle chan struct{}
 
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	// detach ends attached, and so the nodes' mounts. stop ends all else too.
+	attached     context.Context
+	stop, detach context.CancelFunc
+	running      sync.WaitGroup
 }
 
 // Start claims the nodes' directories and starts the nodes, without waiting for
@@ -94,6 +94,7 @@ func Start(c Config) (*Host, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
+	attached, detach := context.WithCancel(ctx)
 	h := &Host{
 		CacheSize:   c.CacheSize,
 		spec:        encodeForChildren(c.Spec),
@@ -105,6 +106,8 @@ func Start(c Config) (*Host, error) {
 		notify:      c.Notify,
 		throttle:    make(chan struct{}, runtime.GOMAXPROCS(0)),
 		stop:        stop,
+		attached:    attached,
+		detach:      detach,
 		verdict:     verdict{onFailure: c.Failed, onOccupied: c.Occupied, ranks: map[*os.File]*Node{}},
 	}
 	// The supervisor needs at most one core for each node. With more, Go's idle threads
@@ -124,7 +127,7 @@ func fitToMachine(c Config) (*job.Spec, error) {
 	if len(c.Spec.InPlace) == 0 {
 		return c.Spec, nil
 	}
-	err := proc.Undisturbed(mountns.Check)
+	err := attachmentOf(c.Spec).checkBinds()
 	if err == nil {
 		return c.Spec, nil
 	}
@@ -159,7 +162,7 @@ func (h *Host) claim(state string, c Config) (err error) {
 		}
 		h.Nodes = append(h.Nodes, &Node{
 			Local: job.Local{Spec: c.Spec, Node: slot.Node, Dir: home.Dir, Incarnation: incarnation},
-			host:  h, home: home, listener: slot.Listener, settled: make(chan struct{}),
+			host:  h, home: home, listener: slot.Listener, settled: make(chan struct{}), detached: make(chan struct{}),
 		})
 	}
 	if h.CacheSize, h.cacheMemory, err = chooseCacheSize(state, len(c.Slots), c.CacheSize, int64(c.Spec.CacheMemory)); err != nil {
@@ -189,7 +192,7 @@ func (h *Host) Close() error {
 			underRanks = underRanks || killed > 0 || found
 		}
 		if underRanks {
-			n.failJob(fmt.Errorf("the cache on %q was ended under its ranks", n.Dir.Mount()))
+			n.failJob(fmt.Errorf("the cache on %q was ended under its ranks", n.Prefix()))
 		}
 	}
 	h.stop()

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,8 +24,8 @@ import (
 // stuckBeats is for how many beats the lifeline leaves a stuck front to the supervisor.
 const stuckBeats = hungBeats + 1
 
-// spawnFront starts the front and its lifeline process.
-func (n *Node) spawnFront(ctx context.Context) (front, lifeline *child, err error) {
+// spawnWithLifeline starts the front and its lifeline process.
+func (n *Node) spawnWithLifeline(ctx context.Context) (front, lifeline *child, err error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, nil, err
@@ -34,17 +33,9 @@ func (n *Node) spawnFront(ctx context.Context) (front, lifeline *child, err erro
 	sending, holding := os.NewFile(uintptr(pair[0]), "lifeline"), os.NewFile(uintptr(pair[1]), "lifeline")
 	defer sending.Close()
 	defer holding.Close()
-	if front, err = n.spawn(ctx, FrontCommand, n.cache, sending, n.Disk); err != nil {
+	if front, err = n.spawnFront(ctx, sending); err != nil {
 		return nil, nil, err
 	}
-	n.front.Store(int64(front.ID))
-	_ = os.Symlink(strconv.Itoa(int(front.ID)), frontLink(n.Dir)) // or else a starved front can pass for a frozen one
-	front.overdue = make(chan struct{})
-	go func() {
-		if awaitOverdue(front.ID, n.alarm, overdueLooks) {
-			close(front.overdue)
-		}
-	}()
 	if lifeline, err = n.spawn(ctx, LifelineCommand, nil, holding); err != nil {
 		front.kill()
 	}

@@ -28,7 +28,7 @@ func (n *Node) loseMount(why error, unblock func()) {
 		_ = n.home.announce(n.Node, false) // so that no more ranks start
 		killed, found := killRanks(n.Dir, mount.SoftwareOf(n.Spec), true, unblock)
 		if killed > 0 || found || len(n.ranks()) > 0 {
-			n.failJob(fmt.Errorf("the mount on %q died under its ranks: %w", n.Dir.Mount(), why))
+			n.failJob(fmt.Errorf("the mount on %q died under its ranks: %w", n.Prefix(), why))
 		}
 		n.notify("%v; its ranks were stopped if they had software there, and its reads now fail. It goes on serving the other nodes", why)
 	})
@@ -53,7 +53,7 @@ var rankVariables = []string{job.NodeVariable, "SLURM_STEP_ID", "PMI_RANK", "PMI
 // To read a process's environment takes a lock, which a call that waits on the mount may hold.
 // If looks block like that, it calls unblock once all others are done. That must make such calls fail.
 func killRanks(dir job.Dir, software mount.Software, holdsNamespace bool, unblock func()) (killed int, found bool) {
-	prefix := dir.Mount()
+	prefix := dir.Prefix()
 	var anyFound atomic.Bool
 	killed = killAll(job.OtherProcesses, func(pid int) bool {
 		if holdsNamespace && mountns.Holds(dir, fmt.Sprint("/proc/", pid)) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,7 +37,13 @@ type Node struct {
 	front                            atomic.Int64 // its process ID, once it has one
 	hadRanks, hadWatchers, unmounted atomic.Bool
 
+	// lastUser is the process that was last found to use the mount.
+	lastUser atomic.Int64
+
 	finishOnce, loseOnce sync.Once
+
+	// detached is closed once the front has ended.
+	detached chan struct{}
 
 	settle  sync.Once
 	settled chan struct{} // closed once the node is ready or has failed to start
@@ -50,6 +57,16 @@ func (n *Node) Ready(ctx context.Context) error {
 		return n.err
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// isReady reports whether the node has started well.
+func (n *Node) isReady() bool {
+	select {
+	case <-n.settled:
+		return n.err == nil
+	default:
+		return false
 	}
 }
 
@@ -73,6 +90,9 @@ func (n *Node) notify(format string, args ...any) {
 
 // run keeps the node going until ctx ends.
 func (n *Node) run(ctx context.Context) {
+	var cache sync.WaitGroup
+	defer cache.Wait()
+	defer close(n.detached)
 	err := n.host.throttled(func() (err error) {
 		Obstruct(n.Dir.Mount())
 		n.Disk = store.NewFile(n.Dir)
@@ -94,10 +114,8 @@ func (n *Node) run(ctx context.Context) {
 	if n.listener == nil {
 		n.listen()
 	}
-	var both sync.WaitGroup
-	both.Go(func() { n.keepCache(ctx) })
-	n.runFront(ctx)
-	both.Wait()
+	cache.Go(func() { n.keepCache(ctx) })
+	attachmentOf(n.Spec).runFront(n.host.attached, n)
 }
 
 // keepCache runs the cache process, and replaces it whenever it ends.
@@ -130,59 +148,24 @@ func (n *Node) keepCache(ctx context.Context) {
 	}
 }
 
-// runFront runs the front. It is never replaced, since ranks hold inode numbers
-// that only it knows, and its dead mount stays: ranks must get errors there,
-// and not take an empty directory for missing files.
-func (n *Node) runFront(ctx context.Context) {
-	c, lifeline, err := n.spawnFront(ctx)
+// spawnFront starts the front, with a socket to its lifeline process if it has one.
+func (n *Node) spawnFront(ctx context.Context, lifeline *os.File) (*child, error) {
+	front, err := n.spawn(ctx, FrontCommand, n.cache, lifeline, n.Disk)
 	if err != nil {
-		n.announce(err)
-		return
+		return nil, err
 	}
-	// At the job's end the front must take no rank with it.
-	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer stop()
-	context.AfterFunc(ctx, func() {
-		if c.Exiting() { // its death has killed the ranks and so ended the job, and must still be reported
-			return
+	n.front.Store(int64(front.ID))
+	_ = os.Symlink(strconv.Itoa(int(front.ID)), frontLink(n.Dir)) // or else a starved front can pass for a frozen one
+	front.overdue = make(chan struct{})
+	go func() {
+		if awaitOverdue(front.ID, n.alarm, overdueLooks) {
+			close(front.overdue)
 		}
-		lifeline.Signal(unix.SIGKILL)
-		n.killWatchers()
-		mount.Untether(n.Dir, finishWait)
-		stop()
-	})
-	// The probe goes by a handle, since the mount's path lies on a disk that may stall.
-	var top atomic.Pointer[os.File]
-	defer func() { _ = top.Load().Close() }()
-	defer c.whenReady(func() {
-		fd, _ := unix.Open(n.Dir.Mount(), unix.O_PATH|unix.O_CLOEXEC, 0)
-		top.Store(os.NewFile(uintptr(fd), "mount"))
-		n.open(ctx)
-	}).Wait()
-	err = c.watch(watching, func(context.Context) error {
-		// The kernel keeps no answer to statfs, and even an error shows life.
-		_ = unix.Fstatfs(int(top.Load().Fd()), new(unix.Statfs_t))
-		return nil
-	})
-	letGo := func() {
-		n.killWatchers()
-		lifeline.kill()
-	}
-	defer letGo()                                 // calls on a dead front's mount wait until then
-	closesWithin(c.heard, int(exitWait/lookTick)) // it may have told of a rank, or of an error
-	if wasStarting := n.announce(err); !wasStarting && watching.Err() == nil {
-		n.loseMount(err, letGo)
-	}
+	}()
+	return front, nil
 }
 
-func (n *Node) killWatchers() {
-	if n.hadWatchers.Load() {
-		killOwn(n.Dir, WatcherCommand)
-	}
-}
-
-// open lets ranks in: by the prefix and, if anything is served in place, by a mount
-// namespace that it keeps until ctx ends.
+// open lets ranks in: by the prefix and, if anything is served in place, by binds that it keeps until ctx ends.
 func (n *Node) open(ctx context.Context) {
 	if len(n.Spec.InPlace) == 0 {
 		n.announce(nil)
@@ -193,11 +176,7 @@ func (n *Node) open(ctx context.Context) {
 		n.announce(err)
 		return
 	}
-	defer c.whenReady(func() {
-		var err error
-		n.namespace, err = mountns.Publish(n.Dir, int(c.ID))
-		n.announce(err)
-	}).Wait()
+	defer c.whenReady(func() { n.announce(attachmentOf(n.Spec).publishBinds(n, c)) }).Wait()
 	err = c.watch(ctx, nil)
 	switch wasStarting := n.announce(err); {
 	case wasStarting || errors.Is(err, context.Canceled):
@@ -214,7 +193,7 @@ func (n *Node) open(ctx context.Context) {
 
 // RunNamespace is the namespace process. If it loses a bind, it kills the ranks without waiting for the supervisor.
 func RunNamespace(in Inheritance) error {
-	return mountns.Keep(in.Local, in.Extra, os.Stdin, in.Ready, in.harmed, func(why error) {
+	return attachmentOf(in.Local.Spec).keepBinds(in, func(why error) {
 		in.explain(why) // first, since the job may end with its ranks
 		killRanks(in.Local.Dir, mount.SoftwareOf(in.Local.Spec), true, func() {})
 	})

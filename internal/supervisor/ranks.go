@@ -36,9 +36,13 @@ func (h *Host) Failure() error {
 	return h.verdict.first
 }
 
+func jobFailure(node int, why error) error {
+	return fmt.Errorf("the job has failed, and its results may be wrong: on node %d, %w", node, why)
+}
+
 func (n *Node) failJob(why error) {
 	v := &n.host.verdict
-	why = fmt.Errorf("the job has failed, and its results may be wrong: on node %d, %w", n.Node, why)
+	why = jobFailure(n.Node, why)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.first == nil {

@@ -59,6 +59,9 @@ func Join(ctx context.Context, state string, slot int) (dir job.Dir, node int, e
 	if target, err := os.Readlink(string(dir)); err == nil { // an agent's node may live under a stable name
 		dir = job.Dir(target)
 	}
+	if dir.Prefix() == job.SitePrefix { // the job's holder sees to the rest
+		return dir, node, nil
+	}
 	if err := unlessFrozen(dir, func() error { return mount.Join(dir.Entrance(), dir.Mount()) }); err != nil {
 		return "", 0, fmt.Errorf("this rank was not started, as it cannot see the cache on %q: %w", dir.Mount(), err)
 	}

@@ -32,6 +32,8 @@ func WithScripts(root Node, prefix string, relocation job.Relocation) Node {
 	}
 	if len(m.venvs) > 0 {
 		top.dirs[job.ScriptsDir] = &mirror{root, "/", m}
+	} else if relocation.SitePrefix { // an earlier job may have saved the path of its interpreter
+		top.dirs[job.ScriptsDir] = (&mirror{root, "/", m}).link("/", true)
 	}
 	return top
 }

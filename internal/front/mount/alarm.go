@@ -50,3 +50,6 @@ func (a *Alarm) count(at time.Duration, change int) {
 	}
 	_ = unix.TimerfdSettime(int(a.timer.Fd()), 0, &setting, nil) // never fails
 }
+
+// ringing reports whether a call is overdue.
+func (a *Alarm) ringing() bool { return a != nil && queued(int(a.timer.Fd())) }

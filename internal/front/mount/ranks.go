@@ -12,10 +12,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/view"
 )
 
 // Supervision joins a front to the processes that act when it cannot. Any part may be nil.
 type Supervision struct {
+	// Serve is how the front gets its mount: by Serve, or by Take.
+	Serve func(view.Node, Options) (*Mount, error)
 	Ranks *Ranks
 	// Lifeline is a socket on which a copy of each FUSE connection is sent.
 	Lifeline *os.File
@@ -27,6 +30,8 @@ type Supervision struct {
 // Ranks are the processes that have called Enrol with a node's front.
 type Ranks struct {
 	Software Software
+	// Everyone says that any other process which uses the mount counts as a rank too.
+	Everyone bool
 	// Enrolled is called before a rank starts, and Failed before one gets an error that must fail the job.
 	Enrolled func(pid int, takesPlainErrors bool)
 	Failed   func(error)
@@ -64,8 +69,8 @@ func (s Start) enrolment(prefix string) enrolment {
 // Enrol makes this process a rank of the node in dir, before it becomes what start says. If it
 // has software there, it is tethered to the front. That lasts through exec, and leaves no descriptor open.
 func Enrol(dir job.Dir, start Start) error {
-	if err := askFront(dir, start.enrolment(dir.Mount())); err != nil {
-		return fmt.Errorf("this rank was not started, as the mount on %q cannot take it on: %w", dir.Mount(), err)
+	if err := askFront(dir, start.enrolment(dir.Prefix())); err != nil {
+		return fmt.Errorf("this rank was not started, as the mount on %q cannot take it on: %w", dir.Prefix(), err)
 	}
 	return nil
 }
@@ -237,6 +242,9 @@ func (r *Ranks) isRank(c caller, start Start, prefix string) bool {
 	}
 	if unix.Access(c.path("environ"), unix.R_OK) != nil { // so it may take plain errors
 		return false
+	}
+	if r.Everyone {
+		return true
 	}
 	r.mu.Lock()
 	running := slices.Clone(r.enrolled)

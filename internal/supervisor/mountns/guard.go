@@ -8,6 +8,8 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // recheckMillis bounds how long a guard can miss a change that raises no event. When the
@@ -50,24 +52,17 @@ func newGuard(points []string) (*guard, error) {
 }
 
 // bind mounts from on to, and guards that.
-func (g *guard) bind(from, to string) (err error) {
+func (g *guard) bind(bind binder, from, to string) (err error) {
 	if err := bind(from, to); err != nil {
-		return err
+		return fmt.Errorf("put the cache over %q: %w", to, err)
 	}
 	if g.binds[to], err = unix.Open(to, unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
 		return fmt.Errorf("find the cache on %q: %w", to, err)
 	}
-	if device(g.binds[to], "") != device(unix.AT_FDCWD, from) || g.check() != nil {
+	if proc.Device(g.binds[to], "") != proc.Device(unix.AT_FDCWD, from) || g.check() != nil {
 		return fmt.Errorf("%q was renamed, removed or replaced by a symlink after the job was planned, or after its snapshot was saved, which must then be saved again: %w", to, os.ErrNotExist)
 	}
 	return nil
-}
-
-// device returns the file system that holds a file, without asking its server.
-func device(dir int, name string) uint64 {
-	var s unix.Statx_t
-	_ = unix.Statx(dir, name, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &s) // then it is 0
-	return unix.Mkdev(s.Dev_major, s.Dev_minor)
 }
 
 // check returns an error if a bind has left its path. It asks storage nothing.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 )
@@ -28,20 +29,28 @@ func Keep(local job.Local, outside, ending *os.File, ready func(), misled, lost 
 			return err
 		}
 	}
+	for _, dir := range job.Outermost(local.Spec.SavedDirs) {
+		_ = mount.Overlay(local.Dir, dir) // it only saves time
+	}
+	return keep(local, bind, ending, func() { keepSSHWorking(); ready() }, misled, lost)
+}
+
+// KeepCovers is Keep with no namespace: the job's holder makes each bind, for all of the job's processes.
+func KeepCovers(local job.Local, ending *os.File, ready func(), misled, lost func(why error)) error {
+	return keep(local, func(from, to string) error { return cover(local.Dir, from, to) }, ending, ready, misled, lost)
+}
+
+func keep(local job.Local, bind binder, ending *os.File, ready func(), misled, lost func(why error)) error {
 	guard, err := newGuard(local.Spec.InPlace)
 	if err != nil {
 		return err
 	}
-	for _, dir := range job.Outermost(local.Spec.SavedDirs) {
-		_ = mount.Overlay(local.Dir, dir) // it only saves time
-	}
 	for _, dir := range local.Spec.InPlace {
-		if err := patiently(local.Spec, func() error { return guard.bind(local.Dir.Mount()+dir, dir) }); err != nil {
+		if err := patiently(local.Spec, func() error { return guard.bind(bind, local.Prefix()+dir, dir) }); err != nil {
 			return err
 		}
 	}
 	outages := watchForOutages(local, misled)
-	keepSSHWorking()
 	ready()
 	if err := guard.wait(ending); err != nil {
 		lost(err)
@@ -74,9 +83,22 @@ func hold(outside *os.File, dir string) error {
 	return nil
 }
 
-func bind(from, to string) error {
-	if err := unix.Mount(from, to, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
-		return fmt.Errorf("put the cache over %q: %w", to, err)
+// A binder shows the directory from in place of to.
+type binder func(from, to string) error
+
+func bind(from, to string) error { return unix.Mount(from, to, "", unix.MS_BIND|unix.MS_REC, "") }
+
+// cover opens both directories as the user, since the holder walks no path of theirs.
+func cover(node job.Dir, from, to string) error {
+	cached, err := os.OpenFile(from, unix.O_PATH|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
 	}
-	return nil
+	defer cached.Close()
+	dir, err := os.OpenFile(to, unix.O_PATH|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return door.Cover(string(node), cached, dir)
 }

@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // While storage gives errors above a bind, a rank's walk fails before it reaches the cache, and
@@ -50,7 +51,7 @@ func watchForOutages(local job.Local, misled func(why error)) *outageWatch {
 		parent := filepath.Dir(point)
 		if _, shared := mounts.Shared(parent); shared {
 			if dir, err := os.OpenFile(parent, unix.O_PATH, 0); err == nil {
-				w.above[device(int(dir.Fd()), "")] = dir
+				w.above[proc.Device(int(dir.Fd()), "")] = dir
 			}
 		}
 	}

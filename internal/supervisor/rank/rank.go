@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 
+	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/mountns"
@@ -26,13 +27,14 @@ const SpawnAgentVariable = "OMPI_MCA_orte_fork_agent"
 // Prepare returns the command line and environment that run command as a rank
 // of a node. Each of settings is a further NAME=value.
 func Prepare(dir job.Dir, node int, command []string, settings ...string) (args, environ []string, err error) {
-	settings = slices.Concat(settings, job.PrefixSettings(dir.Mount()), []string{job.NodeVariable + "=" + strconv.Itoa(node)})
+	prefix := dir.Prefix()
+	settings = slices.Concat(settings, job.PrefixSettings(prefix), []string{job.NodeVariable + "=" + strconv.Itoa(node)})
 	environ = slices.DeleteFunc(os.Environ(), func(old string) bool {
 		name, value, _ := strings.Cut(old, "=")
 		return name == SpawnAgentVariable && strings.Contains(value, " exec --dir ") ||
 			slices.ContainsFunc(settings, func(s string) bool { return strings.HasPrefix(s, name+"=") })
 	})
-	return mountns.Wrap(dir, job.Fill(command, dir.Mount()), append(job.Fill(environ, dir.Mount()), settings...))
+	return mountns.Wrap(dir, job.Fill(command, prefix), append(job.Fill(environ, prefix), settings...))
 }
 
 // A StartError is a command that could not be run.
@@ -113,12 +115,16 @@ func Become(args, environ []string) error {
 	if slices.Contains(args, mountns.EnterCommand) {
 		return Exec(args, environ)
 	}
-	dir := job.Dir(filepath.Dir(job.Getenv(environ, job.PrefixVariable)))
+	prefix := job.Getenv(environ, job.PrefixVariable)
+	dir, err := nodeAt(prefix)
+	if err != nil {
+		return err
+	}
 	args, environ, name, err := relocate(dir, args, environ)
 	if err != nil {
 		return err
 	}
-	if environ, err = withHostShims(dir.Mount(), environ); err != nil {
+	if environ, err = withHostShims(prefix, environ); err != nil {
 		return err
 	}
 	workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
@@ -129,6 +135,15 @@ func Become(args, environ []string) error {
 		_ = execAs(dir, name, args, environ) // a full disk may cost a rank its name, and Exec explains any other failure
 	}
 	return Exec(args, environ)
+}
+
+// nodeAt returns the directory of the node that serves on prefix.
+func nodeAt(prefix string) (job.Dir, error) {
+	if prefix != job.SitePrefix {
+		return job.Dir(filepath.Dir(prefix)), nil
+	}
+	holder, err := door.Ask()
+	return job.Dir(holder.Owner), err
 }
 
 // asSrunSetting tells Exec, through any namespace, to give the program the path at which it was found as its name.

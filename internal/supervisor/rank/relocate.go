@@ -35,14 +35,17 @@ type relocator struct {
 // relocate returns the command and environment of a rank of the node in dir. If that command would give
 // the process another name than the user's command does, it also returns the right one.
 func relocate(dir job.Dir, command, environ []string) (_, _ []string, name string, _ error) {
-	relocation, err := os.ReadFile(filepath.Join(dir.Mount(), job.RankDir, job.RelocationFile))
+	m := &relocator{prefix: dir.Prefix()}
+	relocation, err := os.ReadFile(filepath.Join(m.prefix, job.RankDir, job.RelocationFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return command, environ, "", nil
 	}
-	m := &relocator{prefix: dir.Mount()}
 	m.workDir, _ = syscall.Getwd() // unlike os.Getwd, it asks storage nothing
 	if err := errors.Join(err, gob.NewDecoder(bytes.NewReader(relocation)).Decode(&m.Relocation)); err != nil {
 		return nil, nil, "", err
+	}
+	if m.SitePrefix && job.WithinAny(m.workDir, m.InPlace) { // it may have been entered before it was covered
+		m.err = os.Chdir(m.workDir)
 	}
 	changed := filepath.SplitList(job.Getenv(environ, OnStorageVariable))
 	m.Except, command = append(m.Except, changed...), m.withoutPrefix(command, changed)
@@ -243,7 +246,7 @@ func (m *relocator) environ(environ []string) []string {
 	environ = slices.Clone(environ)
 	if m.Frozen || len(m.InPlace) > 0 {
 		for i, setting := range environ {
-			if environ[i] = m.setting(setting); strings.HasPrefix(setting, "PATH=") {
+			if environ[i] = m.setting(setting); strings.HasPrefix(setting, "PATH=") && !m.SitePrefix {
 				environ[i] = withShims(environ[i], m.prefix+job.RankDir, environ)
 			}
 		}

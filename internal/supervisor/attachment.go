@@ -1,0 +1,36 @@
+package supervisor
+
+import (
+	"context"
+	"syscall"
+
+	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/job"
+)
+
+// An attachment is a way of showing a node's cache to ranks, and of keeping them from wrong answers when that fails.
+// It holds no state, since each of the node's processes calls its own part.
+type attachment interface {
+	// runFront runs the front until it dies, or ctx has ended and it has left the ranks.
+	// A front is never replaced, since ranks hold inode numbers that only it knows.
+	runFront(ctx context.Context, n *Node)
+	// equip completes, in the front, what that has from the supervisor.
+	equip(in Inheritance, s *mount.Supervision)
+	// isUsed reports whether a process other than an enrolled rank depends on the node's mount.
+	isUsed(n *Node) bool
+
+	// checkBinds returns why this machine cannot serve a directory in place, if it cannot.
+	checkBinds() error
+	// bindsAttr returns the attributes of the namespace process, and keepBinds is what that runs. See mountns.Keep.
+	bindsAttr() syscall.SysProcAttr
+	keepBinds(in Inheritance, lost func(why error)) error
+	// publishBinds leads ranks to the binds that keeper has made.
+	publishBinds(n *Node, keeper *child) error
+}
+
+func attachmentOf(spec *job.Spec) attachment {
+	if spec.SitePrefix {
+		return siteMount{}
+	}
+	return ownMount{}
+}
