@@ -28,6 +28,9 @@ func Wrap(dir job.Dir, command, environ []string) (wrapped, env []string, err er
 	if !MustEnter(dir) {
 		return command, environ, nil
 	}
+	if err := checkStepMounts(dir); err != nil {
+		return nil, nil, fmt.Errorf("this rank was not started: %w", err)
+	}
 	cwd, err := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
 	if err != nil {
 		return nil, nil, fmt.Errorf("find the working directory: %w", err)

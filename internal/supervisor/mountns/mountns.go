@@ -65,6 +65,8 @@ func Publish(dir job.Dir, pid int) (*os.File, error) {
 		return nil, err
 	}
 	name, err := os.Readlink(own + "ns/mnt")
+	origin, originErr := os.Readlink("/proc/self/ns/mnt") // the namespace that it was copied from
+	err = errors.Join(err, originErr, os.Symlink(origin, link(dir, "origin")))
 	if os.Geteuid() != 0 {
 		err = errors.Join(err, os.Symlink(own+"ns/user", link(dir, "user")))
 	}
