@@ -21,6 +21,10 @@ type slurm struct {
 	srunPath string
 	// alone says that this process is the batch script of a job of one node. It has all that the job has, and needs no step.
 	alone bool
+	// release is Slurm's, such as 24.11.5.
+	release string
+	// groups gives each host's --het-group, if the job is heterogeneous.
+	groups map[string]string
 }
 
 // stepOptions make a step that takes nothing from the user's steps, survives the
@@ -46,22 +50,45 @@ var jobSettings = strings.Fields(`SLURM_JOB_ID SLURM_JOBID SLURM_CONF SLURM_CLUS
 // that the job has lost, and a step that asks for one of those is refused.
 func slurmAllocation(ctx context.Context, id string) (Allocation, error) {
 	a := Allocation{addresses: map[string]string{}}
-	jobs, err := query(ctx, "squeue", "--jobs="+id, "--format=%A %N %C %h")
+	jobs, err := query(ctx, "squeue", "--jobs="+id, "--format=%A %N %C %h %i")
 	if err != nil {
 		return a, fmt.Errorf("ask Slurm for the nodes of job %s: %w", id, err)
 	}
-	// The ID of a job array's last task also selects the array's other tasks.
-	i := slices.IndexFunc(jobs, func(row []string) bool { return len(row) == 4 && row[0] == id })
-	if i < 0 {
+	srunPath, _ := exec.LookPath("srun") // the first step says if there is none
+	s := slurm{srunPath: cmp.Or(srunPath, "srun"), release: slurmRelease(ctx), groups: map[string]string{}}
+	var (
+		lists    []string
+		jobCPUs  int
+		mayShare bool
+	)
+	for _, row := range jobs {
+		if len(row) != 5 {
+			continue
+		}
+		// A heterogeneous job has a row for each group, named ID+GROUP. The ID of a job array's last task also selects the array's other tasks.
+		group, isGroup := strings.CutPrefix(row[4], id+"+")
+		if !isGroup && row[0] != id {
+			continue
+		}
+		cpus, _ := strconv.Atoi(row[2])
+		lists, jobCPUs, mayShare = append(lists, row[1]), jobCPUs+cpus, mayShare || !s.exclusive(row[3])
+		if isGroup {
+			hosts, _ := hostlist.Parse(row[1]) // the whole list is checked below
+			for _, h := range hosts {
+				s.groups[h.Name] = group
+			}
+		}
+	}
+	if len(lists) == 0 {
 		return a, fmt.Errorf("job %s, which SLURM_JOB_ID names, has no nodes", id)
 	}
-	list, jobCPUs, mayShare := jobs[i][1], jobs[i][2], !exclusive(ctx, jobs[i][3])
+	list := strings.Join(lists, ",")
 	if a.Hosts, err = hostlist.Parse(list); err != nil {
 		return a, err
 	}
-	step := os.Getenv(stepVariable)      // in a batch script it is unset, or negative
-	srunPath, _ := exec.LookPath("srun") // the first step says if there is none
-	a.executor = slurm{cmp.Or(srunPath, "srun"), list == os.Getenv("SLURMD_NODENAME") && (step == "" || step[0] == '-')}
+	step := os.Getenv(stepVariable) // in a batch script it is unset, or negative
+	s.alone = list == os.Getenv("SLURMD_NODENAME") && (step == "" || step[0] == '-')
+	a.executor = s
 	nodes, _ := query(ctx, "sinfo", "--all", "--Node", "--nodes="+list, "--format=%N %o %c") // a centre may hide them
 	allCPUs := 0
 	for _, row := range nodes {
@@ -70,21 +97,26 @@ func slurmAllocation(ctx context.Context, id string) (Allocation, error) {
 			a.addresses[row[0]], allCPUs = row[1], allCPUs+cpus
 		}
 	}
-	a.shared = mayShare && jobCPUs != strconv.Itoa(allCPUs)
+	a.shared = mayShare && jobCPUs != allCPUs
 	return a, nil
 }
 
 // exclusive reports whether Slurm says that the job has whole nodes. From 26.05 a variable does. Until
 // then squeue's %h was NO for just such jobs, where now it is NO for most.
-func exclusive(ctx context.Context, overSubscribe string) bool {
+func (s slurm) exclusive(overSubscribe string) bool {
 	if kind, said := os.LookupEnv("SLURM_JOB_EXCLUSIVE"); said {
 		return kind == "NODE" || kind == "TOPO"
 	}
-	if overSubscribe != "NO" {
-		return false
-	}
+	return overSubscribe == "NO" && s.release != "" && s.release < "26.05"
+}
+
+// slurmRelease returns that of Slurm's commands, or "".
+func slurmRelease(ctx context.Context) string {
 	rows, _ := query(ctx, "squeue", "--version") // such as "slurm-wlm 22.05.8"
-	return len(rows) == 1 && len(rows[0]) == 2 && rows[0][1] < "26.05"
+	if len(rows) != 1 || len(rows[0]) != 2 {
+		return ""
+	}
+	return rows[0][1]
 }
 
 // query returns the words of each line that one of Slurm's commands prints.
@@ -101,10 +133,21 @@ func query(ctx context.Context, command string, arguments ...string) (rows [][]s
 	return rows, err
 }
 
-// deploy starts one step on hosts. Slurm aborts a step, some seconds in, if one of its hosts has not answered.
+// deploy starts a step on hosts, or in a heterogeneous job one for each of their groups.
+func (s slurm) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
+	byGroup := map[string][]string{}
+	for _, host := range hosts {
+		byGroup[s.groups[host]] = append(byGroup[s.groups[host]], host)
+	}
+	for _, group := range byGroup {
+		s.startStep(ctx, f, seeds, group)
+	}
+}
+
+// startStep starts one step on hosts. Slurm aborts a step, some seconds in, if one of its hosts has not answered.
 // So the step's tasks begin with a roll call, and go on only if all answer. If not, those that have
 // answered get a new step, and so do those that answer later.
-func (s slurm) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
+func (s slurm) startStep(ctx context.Context, f *Fleet, seeds, hosts []string) {
 	list, err := os.CreateTemp(f.launcherDir(), "hosts-") // their names may be too long for an argument
 	if err == nil {
 		_, err = fmt.Fprintln(list, strings.Join(hosts, "\n"))
@@ -115,11 +158,11 @@ func (s slurm) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
 		return
 	}
 	// Slurm passes a step's arguments down a tree of its own, so they can hold ours.
-	step := s.srun(ctx, list.Name(), len(hosts), f.bootstrap("", "", f.tree(seeds, hosts)))
+	step := s.srun(ctx, list.Name(), hosts, f.bootstrap("", "", f.tree(seeds, hosts)))
 	f.runAgents(step, hosts, false, func(answered, silent []string) {
 		f.tracker.skip(silent)
 		if !f.isStopping() {
-			f.spawned.Go(func() { s.deploy(ctx, f, seeds, answered) })
+			f.spawned.Go(func() { s.startStep(ctx, f, seeds, answered) })
 		}
 	})
 }
@@ -128,12 +171,16 @@ func (s slurm) command(ctx context.Context, host string, argv []string) *exec.Cm
 	if s.alone {
 		return background(ctx, argv)
 	}
-	return s.srun(ctx, host, 1, argv)
+	return s.srun(ctx, host, []string{host}, argv)
 }
 
-func (s slurm) srun(ctx context.Context, nodelist string, count int, arguments []string) *exec.Cmd {
-	size := []string{"--nodelist=" + nodelist, fmt.Sprint("--nodes=", count), fmt.Sprint("--ntasks=", count)}
-	c := background(ctx, slices.Concat([]string{s.srunPath}, stepOptions, size, arguments))
+// srun returns the command for a step on hosts, which are of one group. Nodelist names them, or a file that does.
+func (s slurm) srun(ctx context.Context, nodelist string, hosts, arguments []string) *exec.Cmd {
+	nodes := []string{"--nodelist=" + nodelist, fmt.Sprint("--nodes=", len(hosts)), fmt.Sprint("--ntasks=", len(hosts))}
+	if group, ok := s.groups[hosts[0]]; ok {
+		nodes = append(nodes, "--het-group="+group)
+	}
+	c := background(ctx, slices.Concat([]string{s.srunPath}, stepOptions, nodes, arguments))
 	c.Env = slurmEnviron()
 	return c
 }

@@ -13,7 +13,7 @@ func TestEachReleaseOfSlurmShowsWhetherNodesAreShared(t *testing.T) {
 	bin := t.TempDir()
 	t.Setenv("PATH", bin)
 	for name, script := range map[string]string{
-		"squeue": `if [ "$1" = --version ]; then echo slurm $RELEASE; else echo 7 n[1-2] $ROW; fi`,
+		"squeue": `if [ "$1" = --version ]; then echo slurm $RELEASE; else echo 7 n[1-2] $ROW 7; fi`,
 		"sinfo":  "echo n1 n1 8; echo n2 n2 8",
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(bin, name), []byte("#!/bin/sh\n"+script), 0o700))
