@@ -41,3 +41,23 @@ END`, "CENTRE_PREPARE="+stackPlugin)
 	assert.Equal(t, []string{"n1 cached", "n2 cached", "refused", "stack", "stack"}, c.lines())
 	assert.Contains(t, c.stderr, `it would lose its step's mount on "/run/stack"`)
 }
+
+// From Slurm 26.11, an srun that gets SIGPIPE kills its step.
+func TestTheCachesStepsCanWriteAfterRunHasEnded(t *testing.T) {
+	c := inCentre(t, `cat >steps <<'END'
+srun sh -c 'touch begun-$(hostname); until [ -e go ]; do sleep 0.05; done; cat $TREECACHE_PREFIX/shared/storage/env/data' &
+until [ -e begun-n1 -a -e begun-n2 ]; do sleep 0.05; done
+END
+batch --nodes=2 --wrap 'treecache run -q -- sh steps; touch ended; until [ -e over ]; do sleep 0.05; done' &
+await test -e ended
+for srun in $(pgrep -f '^/usr/bin/srun --job-name=treecache'); do
+	for stream in 1 2; do head -c 1M /dev/zero >/proc/$srun/fd/$stream; done
+	touch written
+done
+touch go
+await sh -c '! pgrep -x "srun|tee" >/dev/null'
+touch over
+wait $!
+ls written`)
+	assert.Equal(t, []string{"cached", "cached", "written"}, c.lines())
+}

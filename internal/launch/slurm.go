@@ -27,6 +27,12 @@ type slurm struct {
 	groups map[string]string
 }
 
+// steps returns the Slurm in whose steps a cache on a runs, if it does.
+func (a Allocation) steps() (_ slurm, ok bool) {
+	s, ok := a.executor.(slurm)
+	return s, ok && !s.alone
+}
+
 // stepOptions make a step that takes nothing from the user's steps, survives the
 // loss of a host, and looks nothing up on shared storage. A Slingshot node may have
 // only three virtual networks (VNIs), and TCP needs none.

@@ -70,13 +70,20 @@ func terminate(c *exec.Cmd) {
 // the last line that was no message, as the likeliest reason for the end, or else c's exit status.
 func (f *Fleet) follow(c *exec.Cmd, r *roll, control func()) (why string) {
 	output, w := io.Pipe()
-	c.Stdout, c.Stderr = w, w
-	if err := c.Start(); err != nil {
+	var err error
+	wait := c.Wait
+	if _, isSrun := f.allocation.steps(); isSrun {
+		wait, err = startThroughTee(c, w)
+	} else {
+		c.Stdout, c.Stderr = w, w
+		err = c.Start()
+	}
+	if err != nil {
 		return err.Error()
 	}
 	go control()
-	go func() { w.CloseWithError(c.Wait()) }()
-	why, err := f.hear(output, r)
+	go func() { w.CloseWithError(wait()) }()
+	why, err = f.hear(output, r)
 	return cmp.Or(why, filepath.Base(c.Path)+" ended: "+err.Error())
 }
 
