@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"kestrel.example/treecache/internal/launch/hostlist"
+	"kestrel.example/treecache/internal/launch/relay"
 )
 
 // slurm reaches hosts through steps of the job that this process is in.
@@ -150,6 +151,16 @@ func (s slurm) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
 	}
 }
 
+// takePlace is a shell's script that runs its arguments. Slurm numbers a step's nodes in its own order, which may follow the network's
+// topology. Any place in the tree will do for a leaf, but each host that others fetch from takes its own, by its name in the list $0.
+const takePlace = `i=0; for host in $0; do [ "$host" = "$SLURMD_NODENAME" ] && SLURM_NODEID=$i; i=$((i + 1)); done; exec "$@"`
+
+// stepCommand returns what each task of a step on hosts runs.
+func stepCommand(tree relay.Tree, hosts, bootstrap []string) []string {
+	parents := hosts[:len(tree.Sources)-tree.Seeds]
+	return append([]string{"/bin/sh", "-c", takePlace, strings.Join(parents, " ")}, bootstrap...)
+}
+
 // startStep starts one step on hosts. Slurm aborts a step, some seconds in, if one of its hosts has not answered.
 // So the step's tasks begin with a roll call, and go on only if all answer. If not, those that have
 // answered get a new step, and so do those that answer later.
@@ -164,7 +175,8 @@ func (s slurm) startStep(ctx context.Context, f *Fleet, seeds, hosts []string) {
 		return
 	}
 	// Slurm passes a step's arguments down a tree of its own, so they can hold ours.
-	step := s.srun(ctx, list.Name(), hosts, f.bootstrap("", "", f.tree(seeds, hosts)))
+	tree := f.tree(seeds, hosts)
+	step := s.srun(ctx, list.Name(), hosts, stepCommand(tree, hosts, f.bootstrap("", "", tree)))
 	f.runAgents(step, hosts, false, func(answered, silent []string) {
 		f.tracker.skip(silent)
 		if !f.isStopping() {
