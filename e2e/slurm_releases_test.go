@@ -1,10 +1,49 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 )
+
+// threadedNodes gives n1 to n3 two cores of two threads, and n4 four such cores.
+const threadedNodes = `CENTRE_PREPARE=sed -i '/^NodeName=/d; s/CR_CPU_/CR_Core_/' /etc/slurm/slurm.conf
+printf 'NodeName=%s Sockets=1 CoresPerSocket=%d ThreadsPerCore=2 RealMemory=8192\n' 'n[1-3]' 2 n4 4 >>/etc/slurm/slurm.conf`
+
+// placement defines `compare OPTIONS...`, which adds where srun puts its ranks to the files plain and cached.
+const placement = `cat >bin/place <<'END'
+#!/bin/sh
+echo $SLURM_PROCID/$SLURM_NTASKS@$SLURMD_NODENAME${SLURM_NTASKS_PER_NODE+:$SLURM_NTASKS_PER_NODE}
+END
+cat >bin/compare <<'END'
+#!/bin/sh
+echo "$*:" $(srun "$@" place | sort) >>plain
+echo "$*:" $(treecache run -q -- srun "$@" place | sort) >>cached
+END
+chmod +x bin/place bin/compare
+`
+
+func TestAStepWithNoCountOfTasksGetsTheRanksOfThePlainLine(t *testing.T) {
+	c := inCentre(t, placement+`batch -N2 -c2 --wrap 'compare; compare -c1; compare -n2 -c1; compare --ntasks-per-node=1'
+batch -w n1,n2 -c2 --exclusive --wrap 'compare -N1; compare -m cyclic; compare --threads-per-core=1'
+batch -w n3,n4 -c2 --exclusive --wrap compare`, threadedNodes)
+	assert.Contains(t, c.file(t, "plain"), "-c1: 0/4@n1 1/4@n1 2/4@n2 3/4@n2\n")
+	assert.NotContains(t, c.file(t, "plain"), ":\n", "a line started no ranks")
+	assert.Equal(t, c.file(t, "plain"), c.file(t, "cached"))
+}
+
+func TestStepsWithNoCountOfTasksStillTakeTurns(t *testing.T) {
+	c := inCentre(t, `cat >steps <<'END'
+srun -c2 sh -c 'touch begun; until [ -e go ]; do sleep 0.05; done' &
+until [ -e begun ]; do sleep 0.05; done
+srun -c2 --immediate=1 true || echo busy
+touch go; wait
+srun -c2 hostname
+END
+batch -N2 -c2 --wrap 'treecache run -q -- sh steps'`)
+	assert.Equal(t, []string{"busy", "n1", "n2"}, c.lines())
+}
 
 // stackPlugin has Slurm mount $STACK on /run/stack in each step that sets it, as uenv does.
 const stackPlugin = `gcc -shared -fPIC -I"${CENTRE_SLURM:-/usr}/include" -o /run/cluster/stack.so -xc - <<'END'
@@ -60,4 +99,18 @@ touch over
 wait $!
 ls written`)
 	assert.Equal(t, []string{"cached", "cached", "written"}, c.lines())
+}
+
+func TestEveryPartOfAHeterogeneousJobHasTheCache(t *testing.T) {
+	// Only the backfill scheduler starts such jobs.
+	c := inCentre(t, placement+`batch -N1 : -N3 -c2 <<'END'
+#!/bin/sh -e
+treecache run --in-place /shared/storage/env -- srun : /shared/storage/env/show
+compare --het-group=1
+compare --het-group=0,1
+END`, "CENTRE_PREPARE=sed -i '/^SchedulerParameters=/s/$/,bf_interval=1/' /etc/slurm/slurm.conf")
+	assert.Equal(t, everyNode, c.lines())
+	assert.Equal(t, 1, c.counts(t).Files["env/data"])
+	assert.Equal(t, 2, strings.Count(c.file(t, "plain"), "@n4"))
+	assert.Equal(t, c.file(t, "plain"), c.file(t, "cached"))
 }

@@ -18,6 +18,7 @@ import (
 func init() {
 	var (
 		state, workDir string
+		unset          string
 		slot, shell    int
 		onStorage      []string
 		asSrun         bool
@@ -36,6 +37,7 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 					return err
 				}
 			}
+			_ = os.Unsetenv(unset) // it never fails
 			state, err := filepath.Abs(state)
 			if err != nil {
 				return err
@@ -78,5 +80,7 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 	_ = c.Flags().MarkHidden(launch.EnvironFlag)
 	c.Flags().BoolVar(&asSrun, "as-srun", false, "name the program as srun would have")
 	_ = c.Flags().MarkHidden("as-srun")
+	c.Flags().StringVar(&unset, "unset", "", "a variable that the launcher has set only for the cache's sake")
+	_ = c.Flags().MarkHidden("unset")
 	rootCommand.AddCommand(c)
 }

@@ -58,6 +58,9 @@ func (f *launchFlags) runDaemon(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if fleet.StallsBareSrun() {
+		notify("this job has CPUs per task and no count of tasks, so Slurm would hold a bare srun until the cache stops; write `treecache run -- srun`, or give srun --ntasks")
+	}
 	var exports strings.Builder
 	for _, setting := range fleet.Variables() {
 		name, value, _ := strings.Cut(setting, "=")

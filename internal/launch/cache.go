@@ -55,6 +55,8 @@ type Cache struct {
 	OpenMPI bool
 	// Partial says that some hosts were not ready at the start.
 	Partial bool
+	// CountsTasks says that the cache's steps keep Slurm from counting another step's tasks. See countTasks.
+	CountsTasks bool
 	// OnStorage are the environments that a step must not run from under the prefix. See Installed.
 	OnStorage []string `json:"-"`
 
@@ -189,6 +191,12 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	if dirs, ok := os.LookupEnv("PATH"); ok && c.onHost() { // for this process's own search for the launcher
 		_ = os.Setenv("PATH", job.Fill([]string{dirs}, c.Prefix)[0]) // it was a valid value
 	}
+	perNode := false
+	if c.CountsTasks {
+		if command, perNode, err = countTasks(command); err != nil {
+			return nil, err
+		}
+	}
 	line, err := cmdline.Parse(command)
 	workDir, mark := c.cachedWorkDir(line), slices.Index(command, ExecMark)
 	if line.Srun && workDir != "" && !wrapsFirst(line, err, mark) {
@@ -200,6 +208,9 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	}
 	if line.Srun && (mark < 0 || slices.Contains(line.Programs, mark)) {
 		options = append(options, "--as-srun")
+	}
+	if perNode { // or a rank's own steps would inherit the count
+		options = append(options, "--unset", perNodeVariable)
 	}
 	wrapper := c.wrapper(options...)
 	if line.WorkDir != "" && c.lacksHosts() && err == nil {

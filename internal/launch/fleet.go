@@ -123,6 +123,7 @@ func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 		stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
 	f.OpenMPI, f.Namespaced = spec.MPIDaemons, len(spec.InPlace) > 0
+	f.CountsTasks = a.countsTasks()
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err

@@ -34,6 +34,12 @@ func (a Allocation) steps() (_ slurm, ok bool) {
 	return s, ok && !s.alone
 }
 
+// countsTasks returns Cache.CountsTasks for a cache on a.
+func (a Allocation) countsTasks() bool {
+	s, ok := a.steps()
+	return ok && s.release >= countsOnIdleNodes
+}
+
 // stepOptions make a step that takes nothing from the user's steps, survives the
 // loss of a host, and looks nothing up on shared storage. A Slingshot node may have
 // only three virtual networks (VNIs), and TCP needs none.

@@ -52,6 +52,9 @@ func Parse(command []string) (Line, error) {
 	l.Srun = name == "srun"
 	var programs []int
 	for at++; at < len(command); at++ {
+		if l.Srun && command[at] == ":" { // this component runs the next one's program
+			continue
+		}
 		if !strings.HasPrefix(command[at], "-") {
 			programs = append(programs, at)
 			colon := slices.Index(command[at:], ":") // which starts another program, with options of its own

@@ -20,6 +20,7 @@ func TestTheWrapperGoesBeforeEachProgram(t *testing.T) {
 		"srun -ul -K1 -k -vn 4 --exclusive --cpu-bind cores --new-option=1 WRAP ./a.out",
 		"srun -n1 -- WRAP a",
 		"srun -n1 WRAP a x : -n 2 WRAP b y",
+		"srun -n1 : -n 2 WRAP b y", "srun : WRAP a",
 		"mpiexec -n 4 --mca btl self,tcp -x A=b --map-by=node --oversubscribe WRAP python x",
 		"mpirun.openmpi -np 1 WRAP a : -np 2 WRAP b",
 		"mpiexec -ppn 12 --cpu-bind depth -genv A b=c --env D=e WRAP a",

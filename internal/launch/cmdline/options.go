@@ -39,18 +39,18 @@ func unknownValues(next string) (int, bool) {
 
 // From srun(1). An optional value is always joined to its option.
 var (
-	srunBare = strings.Fields(`async compress contiguous disable-status exact exclusive external-launcher hold immediate
-		kill-on-bad-exit label nice no-allocate no-kill oom-kill-step overcommit overlap oversubscribe preserve-env
+	srunBare = strings.Fields(`async bcast compress consolidate-segments contiguous disable-status exact exclusive external-launcher hold immediate
+		kill-on-bad-exit label multi-prog nice no-allocate no-kill oom-kill-step overcommit overlap oversubscribe parsable preserve-env
 		propagate pty quiet quit-on-interrupt reboot resv-ports send-libs
-		spread-job stepmgr unbuffered use-min-nodes verbose wait-for-children whole x11`)
-	srunValued = strings.Fields(`accel-bind account acctg-freq bb bbf begin chdir cluster-constraint clusters comment constraint core-spec
-		cores-per-socket cpu-bind cpu_bind cpu-freq cpus-per-gpu cpus-per-task deadline delay-boot dependency distribution epilog
+		spread-job spread-segments stepmgr unbuffered use-min-nodes verbose wait-for-children whole x11`)
+	srunValued = strings.Fields(`accel-bind account acctg-freq bb bbf bcast-exclude begin chdir cluster-constraint clusters comment constraint
+		container container-id core-spec cores-per-socket cpu-bind cpu_bind cpu-freq cpus-per-gpu cpus-per-task deadline delay-boot dependency distribution epilog
 		error exclude export extra-node-info gpu-bind gpu-freq gpus gpus-per-node gpus-per-socket gpus-per-task
-		gres gres-flags het-group hint input job-name jobid licenses mail-type mail-user mcs-label mem mem-bind mem-per-cpu mem-per-gpu
-		mincpus mpi msg-timeout network nodefile nodelist nodes ntasks ntasks-per-core ntasks-per-gpu
-		ntasks-per-node ntasks-per-socket open-mode output partition power prefer priority profile prolog qos relative reservation
-		signal slurmd-debug sockets-per-node switches task-epilog task-prolog tasks-per-node thread-spec threads
-		threads-per-core time time-min tmp tres-bind tres-per-task wait wckey`)
+		gres gres-flags het-group hint ignore-signals input job-name jobid kv layout licenses mail-type mail-user max-pids mcs-label
+		mem mem-bind mem-per-cpu mem-per-gpu mem-update mincpus mpi msg-timeout network nodefile nodelist nodes ntasks ntasks-per-core ntasks-per-gpu
+		ntasks-per-node ntasks-per-socket open-mode output partition power prefer priority profile prolog qos relative relay-io reservation
+		resources runtime segment signal slurmd-debug sockets-per-node step-dependency switches task-epilog task-prolog tasks-per-node thread-spec threads
+		threads-per-core time time-min tmp treewidth tres-bind tres-per-task wait wckey`)
 	// These copy the program, read it from a file, or run it where the wrapper is out of sight.
 	srunOpaque = []string{"bcast", "multi-prog", "container", "environment", "uenv"}
 )
@@ -63,7 +63,7 @@ const (
 
 // srunName returns the option that a name stands for. It may be cut short, so long as no other begins like it.
 func srunName(name string) string {
-	all := slices.Concat(srunBare, srunValued, srunOpaque)
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(srunBare, srunValued, srunOpaque))))
 	matches := slices.DeleteFunc(all, func(whole string) bool { return !strings.HasPrefix(whole, name) })
 	if len(matches) != 1 {
 		return name
@@ -71,13 +71,22 @@ func srunName(name string) string {
 	return matches[0]
 }
 
-func srunOption(word, next string) (o option, ok bool) {
+// srunLetters names the short options that matter here.
+var srunLetters = map[byte]string{
+	'B': "extra-node-info", 'D': "chdir", 'c': "cpus-per-task", 'e': "error", 'i': "input", 'm': "distribution", 'n': "ntasks", 'o': "output",
+}
+
+func srunOption(word, next string) (option, bool) {
+	o, ok := readSrunOption(word, next)
+	return o, ok && !slices.ContainsFunc(srunOpaque, func(opaque string) bool { return strings.HasPrefix(o.name, opaque) })
+}
+
+// readSrunOption gives false only if the option's values cannot be told.
+func readSrunOption(word, next string) (o option, ok bool) {
 	if long, isLong := strings.CutPrefix(word, "--"); isLong {
 		name, value, joined := strings.Cut(long, "=")
 		o, ok = option{name: srunName(name), joined: value}, true
 		switch {
-		case slices.ContainsFunc(srunOpaque, func(opaque string) bool { return strings.HasPrefix(o.name, opaque) }):
-			ok = false
 		case joined || slices.Contains(srunBare, o.name):
 		case slices.Contains(srunValued, o.name):
 			o.values = 1
@@ -93,7 +102,7 @@ func srunOption(word, next string) (o option, ok bool) {
 	if o.joined = rest[1:]; o.joined == "" {
 		o.values = 1
 	}
-	o.name = map[byte]string{'D': "chdir", 'i': "input", 'o': "output", 'e': "error"}[rest[0]]
+	o.name = srunLetters[rest[0]]
 	return o, strings.Contains(srunValuedLetters, rest[:1])
 }
 
