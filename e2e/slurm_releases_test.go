@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -113,4 +114,21 @@ END`, "CENTRE_PREPARE=sed -i '/^SchedulerParameters=/s/$/,bf_interval=1/' /etc/s
 	assert.Equal(t, 1, c.counts(t).Files["env/data"])
 	assert.Equal(t, 2, strings.Count(c.file(t, "plain"), "@n4"))
 	assert.Equal(t, c.file(t, "plain"), c.file(t, "cached"))
+}
+
+func TestOneNodeThatRunsOutOfMemoryWouldNotEndTheCachesStep(t *testing.T) {
+	// This centre has no control groups. But it is srun that reads the setting, and Slurm tells each task what it chose.
+	c := inCentre(t, `srun --help | grep -q oom-kill-step || { echo too old; touch counts leftovers; exit; }
+{ cat /etc/slurm/slurm.conf; echo TaskPlugin=task/cgroup; echo TaskPluginParam=OOMKillStep; } >oom.conf
+cat >rank <<'END'
+echo rank $SLURM_OOM_KILL_STEP
+for agent in $(pgrep -f "^[^ ]*treecache agent .* $SLURMD_NODENAME$"); do
+	echo cache $(sed -zn s/^SLURM_OOM_KILL_STEP=//p /proc/$agent/environ)
+done
+END
+batch --nodes=4 --wrap 'unset SLURM_OOM_KILL_STEP; SLURM_CONF=/shared/oom.conf treecache run -q -- srun sh rank'`)
+	if c.stdout == "too old\n" {
+		t.Skip("needs Slurm 24.11")
+	}
+	assert.Equal(t, slices.Concat(repeated([]string{"cache 0"}, 4), repeated([]string{"rank 1"}, 4)), c.lines())
 }

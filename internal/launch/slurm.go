@@ -205,7 +205,8 @@ func (s slurm) srun(ctx context.Context, nodelist string, hosts, arguments []str
 		nodes = append(nodes, "--het-group="+group)
 	}
 	c := background(ctx, slices.Concat([]string{s.srunPath}, stepOptions, nodes, arguments))
-	c.Env = slurmEnviron()
+	// With OOMKillStep, a process that runs out of memory on one node would end the step on all. Releases before 24.11 refuse the option, but ignore its variable.
+	c.Env = append(slurmEnviron(), "SLURM_OOM_KILL_STEP=0")
 	return c
 }
 
@@ -213,6 +214,6 @@ func (s slurm) srun(ctx context.Context, nodelist string, hosts, arguments []str
 func slurmEnviron() []string {
 	return slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		begins := func(prefix string) bool { return strings.HasPrefix(setting, prefix) }
-		return slices.ContainsFunc([]string{"SLURM_", "SRUN_", "SQUEUE_", "SINFO_"}, begins) && !slices.ContainsFunc(jobSettings, begins)
+		return slices.ContainsFunc([]string{"SLURM_", "SRUN_", "SQUEUE_", "SINFO_", "SLURMD_DEBUG"}, begins) && !slices.ContainsFunc(jobSettings, begins)
 	})
 }
