@@ -115,23 +115,28 @@ func (f *Fleet) hear(output io.Reader, r *roll) (why string, err error) {
 func (f *Fleet) markFailed(hosts []string, why string) {
 	for _, host := range hosts {
 		if !f.isStopping() {
-			f.handle(message{failed, host, why})
+			f.track(message{failed, host, why})
 		}
 	}
 }
 
-// handle acts on a host's message. Failures during the start are reported by Fleet.await,
-// and later ones here.
-func (f *Fleet) handle(m message) {
-	if f.judge(m) {
-		return
-	}
+// track notes a host's stage, and reports whether the job has just lost that host. Failures during the
+// start are shown by Fleet.await, and later ones here.
+func (f *Fleet) track(m message) (lost bool) {
 	isNews := f.tracker.record(m, time.Now())
 	if !isNews || m.stage != failed || !f.serving.Load() {
-		return
+		return false
 	}
 	f.noteLoss()
 	f.forward("lost touch with " + m.host + ": " + m.detail)
+	return true
+}
+
+// handle acts on a host's message.
+func (f *Fleet) handle(m message) {
+	if f.judge(m) || !f.track(m) {
+		return
+	}
 	const mostUnclean = 10
 	f.mu.Lock()
 	defer f.mu.Unlock()
