@@ -41,13 +41,13 @@ for name in "scipy.stats", "pandas", "sklearn.ensemble":
 numbers = numpy.loadtxt(sys.argv[2] + "/numbers") if sys.argv[1:] else numpy.arange(1, 1001)
 sys.stdout.write(f"{int(torch.tensor(numbers).sum())}\n")
 END
-batch --nodes=2 --mem=4096 <<END
+batch --nodes=3 --mem=4096 <<END
 #!/bin/sh -e
 export CONDA_PREFIX=`+env+` PATH=`+env+`/bin:\$PATH OMP_NUM_THREADS=1 TREECACHE_CACHE_SIZE=1GiB; cd $work
 count first treecache run -- srun python train.py
 count large treecache run --software . --path /shared/storage/projects/data -- srun python train.py --data {treecache}/shared/storage/projects/data
 END`, "work-on-storage")
-	assert.Equal(t, repeated([]string{"500500"}, 4), c.lines())
+	assert.Equal(t, repeated([]string{"500500"}, 6), c.lines())
 	assert.Greater(t, c.saved(t, "first").Clients["n1"].Reads, int64(1000), "the root")
 	assert.Equal(t, 1, c.saved(t, "large").MostFetches)
 	assert.Less(t, c.mostOfTheRest(t, "first"), int64(10), "only OpenSSL's settings, whose path is built in")
