@@ -86,6 +86,14 @@ func inCentre(t *testing.T, script string, quirks ...string) centre {
 	return c
 }
 
+// onBothSlurms runs test on the tests' usual Slurm, and on the machine's own, which is older. Release is a quirk for inCentre.
+func onBothSlurms(t *testing.T, test func(t *testing.T, release string)) {
+	t.Parallel()
+	for name, dir := range map[string]string{"current": os.Getenv("CENTRE_SLURM"), "old": ""} {
+		t.Run(name, func(t *testing.T) { test(t, "CENTRE_SLURM="+dir) })
+	}
+}
+
 func (c centre) file(t *testing.T, name string) string {
 	t.Helper()
 	text, err := os.ReadFile(filepath.Join(c.shared, name))

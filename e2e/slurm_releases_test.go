@@ -26,12 +26,14 @@ chmod +x bin/place bin/compare
 `
 
 func TestAStepWithNoCountOfTasksGetsTheRanksOfThePlainLine(t *testing.T) {
-	c := inCentre(t, placement+`batch -N2 -c2 --wrap 'compare; compare -c1; compare -n2 -c1; compare --ntasks-per-node=1'
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, placement+`batch -N2 -c2 --wrap 'compare; compare -c1; compare -n2 -c1; compare --ntasks-per-node=1'
 batch -w n1,n2 -c2 --exclusive --wrap 'compare -N1; compare -m cyclic; compare --threads-per-core=1'
-batch -w n3,n4 -c2 --exclusive --wrap compare`, threadedNodes)
-	assert.Contains(t, c.file(t, "plain"), "-c1: 0/4@n1 1/4@n1 2/4@n2 3/4@n2\n")
-	assert.NotContains(t, c.file(t, "plain"), ":\n", "a line started no ranks")
-	assert.Equal(t, c.file(t, "plain"), c.file(t, "cached"))
+batch -w n3,n4 -c2 --exclusive --wrap compare`, threadedNodes, release)
+		assert.Contains(t, c.file(t, "plain"), "-c1: 0/4@n1 1/4@n1 2/4@n2 3/4@n2\n")
+		assert.NotContains(t, c.file(t, "plain"), ":\n", "a line started no ranks")
+		assert.Equal(t, c.file(t, "plain"), c.file(t, "cached"))
+	})
 }
 
 func TestStepsWithNoCountOfTasksStillTakeTurns(t *testing.T) {
@@ -103,17 +105,19 @@ ls written`)
 }
 
 func TestEveryPartOfAHeterogeneousJobHasTheCache(t *testing.T) {
-	// Only the backfill scheduler starts such jobs.
-	c := inCentre(t, placement+`batch -N1 : -N3 -c2 <<'END'
+	onBothSlurms(t, func(t *testing.T, release string) {
+		// Only the backfill scheduler starts such jobs.
+		c := inCentre(t, placement+`batch -N1 : -N3 -c2 <<'END'
 #!/bin/sh -e
 treecache run --in-place /shared/storage/env -- srun : /shared/storage/env/show
 compare --het-group=1
 compare --het-group=0,1
-END`, "CENTRE_PREPARE=sed -i '/^SchedulerParameters=/s/$/,bf_interval=1/' /etc/slurm/slurm.conf")
-	assert.Equal(t, everyNode, c.lines())
-	assert.Equal(t, 1, c.counts(t).Files["env/data"])
-	assert.Equal(t, 2, strings.Count(c.file(t, "plain"), "@n4"))
-	assert.Equal(t, c.file(t, "plain"), c.file(t, "cached"))
+END`, "CENTRE_PREPARE=sed -i '/^SchedulerParameters=/s/$/,bf_interval=1/' /etc/slurm/slurm.conf", release)
+		assert.Equal(t, everyNode, c.lines())
+		assert.Equal(t, 1, c.counts(t).Files["env/data"])
+		assert.Equal(t, 2, strings.Count(c.file(t, "plain"), "@n4"))
+		assert.Equal(t, c.file(t, "plain"), c.file(t, "cached"))
+	})
 }
 
 func TestOneNodeThatRunsOutOfMemoryWouldNotEndTheCachesStep(t *testing.T) {

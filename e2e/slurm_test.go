@@ -10,14 +10,16 @@ import (
 var everyNode = []string{"n1 cached", "n2 cached", "n3 cached", "n4 cached"}
 
 func TestOneLineMakesABatchJobReadStorageOnce(t *testing.T) {
-	c := inCentre(t, `batch --nodes=4 --ntasks-per-node=2 --mem=4096 <<'END'
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, `batch --nodes=4 --ntasks-per-node=2 --mem=4096 <<'END'
 #!/bin/sh
 treecache run --in-place /shared/storage/env -- srun /shared/storage/env/show
 treecache run -q -- srun -N1 -n1 sh -c 'exit 7'; echo status $?
-END`)
-	assert.Equal(t, append(slices.Sorted(slices.Values(slices.Repeat(everyNode, 2))), "status 7"), c.lines())
-	assert.Contains(t, c.stderr, "4 nodes, start")
-	assert.Equal(t, map[string]int{"env/data": 1, "env/show": 1}, c.counts(t).Files)
+END`, release)
+		assert.Equal(t, append(slices.Sorted(slices.Values(slices.Repeat(everyNode, 2))), "status 7"), c.lines())
+		assert.Contains(t, c.stderr, "4 nodes, start")
+		assert.Equal(t, map[string]int{"env/data": 1, "env/show": 1}, c.counts(t).Files)
+	})
 }
 
 func TestALoginNodeRunsJobsOverTheChosenInterface(t *testing.T) {
@@ -39,7 +41,8 @@ func TestSrunOutsideAJobIsToldWhyItFails(t *testing.T) {
 }
 
 func TestStepsShareTheCacheBetweenStartAndStop(t *testing.T) {
-	c := inCentre(t, `batch --nodes=4 <<'END'
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, `batch --nodes=4 <<'END'
 #!/bin/sh -e
 eval "$(treecache start --in-place /shared/storage/env)"
 treecache run -- srun /shared/storage/env/show
@@ -47,10 +50,11 @@ srun -N1 -w n3 cat "$TREECACHE_PREFIX/shared/storage/env/data"
 treecache run --preload /shared -- true || echo refused
 treecache stop
 treecache stop || echo stopped
-END`)
-	assert.Equal(t, slices.Concat([]string{"cached"}, everyNode, []string{"refused", "stopped"}), c.lines())
-	assert.Contains(t, c.stderr, "4 nodes, start")
-	assert.Equal(t, 1, c.counts(t).Files["env/data"])
+END`, release)
+		assert.Equal(t, slices.Concat([]string{"cached"}, everyNode, []string{"refused", "stopped"}), c.lines())
+		assert.Contains(t, c.stderr, "4 nodes, start")
+		assert.Equal(t, 1, c.counts(t).Files["env/data"])
+	})
 }
 
 func TestTwoJobsShareNodesAndEvenAskForOnePort(t *testing.T) {
@@ -89,7 +93,8 @@ wait $!`)
 }
 
 func TestTheCacheOutlivesANodeThatSlurmTakesAway(t *testing.T) {
-	c := inCentre(t, `as-user salloc -Q -N4 --no-kill sh -ec 'eval "$(treecache start --in-place /shared/storage/env)"
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, `as-user salloc -Q -N4 --no-kill sh -ec 'eval "$(treecache start --in-place /shared/storage/env)"
 	touch started; until [ -e go ]; do sleep 0.05; done
 	treecache run -- srun -N3 /shared/storage/env/show
 	treecache stop
@@ -99,9 +104,10 @@ scontrol update nodename=n1 state=down reason=test
 touch go
 wait $!
 scontrol update nodename=n1 state=resume
-on n1 as-user treecache run -q -- true`)
-	assert.Equal(t, everyNode[1:], c.lines())
-	assert.Contains(t, c.stderr, "3 nodes, start")
+on n1 as-user treecache run -q -- true`, release)
+		assert.Equal(t, everyNode[1:], c.lines())
+		assert.Contains(t, c.stderr, "3 nodes, start")
+	})
 }
 
 func TestRanksKeepTheCacheWhileTheyHandleScancel(t *testing.T) {
