@@ -33,9 +33,10 @@ func searchFor(command []string, mounts storage.Mounts) software.Search {
 		launcher, ranks = command[:at], command[at+1:]
 	}
 	workDir, cached := strings.CutPrefix(line.WorkDir, job.PrefixMark)
+	self, _ := os.Executable() // the launch says if there is none
 	return software.Search{
-		Command: job.Fill(ranks, ""), WorkDir: workDir, WorkDirCached: cached,
-		Environ: job.Fill(slices.Concat(os.Environ(), launcher), ""), // which may begin with `env NAME=value`
+		Command: ranks, Self: self, WorkDir: workDir, WorkDirCached: cached,
+		Environ: slices.Concat(os.Environ(), launcher), // which may begin with `env NAME=value`
 		Steps:   len(launcher) == 0,
 		IsMountPoint: func(dir string) bool {
 			mounted, _ := mountinfo.Mounted(dir) // what cannot be looked at is none
@@ -79,6 +80,9 @@ func (f *jobFlags) announce(spec *job.Spec, mounts storage.Mounts, say func(form
 	}
 	if len(f.found.Cover) > 0 {
 		say("each node reads that for itself. To cache it too, read-only:\n  treecache %s", shellescape.QuoteCommand(f.coveringLine()))
+	}
+	if job.WithinAny(f.found.WorkDir, slices.Concat(f.found.Named, f.found.Cover)) {
+		say("with --software, what your code finds from its own path, as by __file__, is read-only; add --exclude DIR for output that goes there")
 	}
 }
 

@@ -29,8 +29,10 @@ type Report struct {
 type Launch struct {
 	// Left is the software, outside the working directory, that was left on storage.
 	Left []string `json:"left,omitempty"`
-	// Named are the directories of --software.
-	Named []string `json:"-"`
+	// Cached is the software that the job serves. Ranks that go around it have used its own path, as a shell script does.
+	Cached []string `json:"-"`
+	// WorkDir is where ranks start, and may write.
+	WorkDir string `json:"-"`
 }
 
 // A Phase is a stretch of a job's time.
@@ -52,8 +54,10 @@ func (s Summary) used() bool { return s.Ranks.Used() }
 func (s Summary) advice(launch Launch) (lines []string) {
 	r := s.Ranks
 	switch {
-	case len(r.Bypassed) > 0 && r.Bypassed[0].HasCode && !job.WithinAny(r.Bypassed[0].Dir, launch.Named):
+	case len(r.Bypassed) > 0 && r.Bypassed[0].HasCode && !job.WithinAny(r.Bypassed[0].Dir, launch.Cached) && !job.Holds(r.Bypassed[0].Dir, launch.Cached...):
 		lines = append(lines, "add --software "+shellescape.Quote(r.Bypassed[0].Dir))
+	case len(r.Bypassed) > 0 && r.Bypassed[0].HasCode && !job.Within(launch.WorkDir, r.Bypassed[0].Dir):
+		lines = append(lines, "add --in-place "+shellescape.Quote(r.Bypassed[0].Dir))
 	case len(r.Bypassed) > 0:
 		dir := r.Bypassed[0].Dir
 		lines = append(lines, fmt.Sprintf("if ranks only read %q, add --in-place with it; or else read it as %s", dir, shellescape.Quote("{treecache}"+dir)))

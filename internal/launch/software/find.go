@@ -22,8 +22,10 @@ import (
 
 // A Search says where to look.
 type Search struct {
-	// Command is the ranks' own, without their launcher, or nil if it is not known.
+	// Command is the ranks' own, without their launcher, or nil if it is not known. It and Environ may hold job.PrefixMark.
 	Command, Environ []string
+	// Self is the real path of treecache's own program.
+	Self string
 	// Steps says that other ranks may be launched later, with commands of their own.
 	Steps bool
 	// WorkDir is where the ranks start, if not in the working directory.
@@ -65,9 +67,14 @@ type Found struct {
 	Installed Installed
 }
 
+// Cached returns the trees for which --software would add nothing.
+func (f Found) Cached() []string { return slices.Concat(f.Named, f.spec.Software) }
+
 // A finder is the state of one call of Find.
 type finder struct {
 	Found
+	// typed is the Search with its marks.
+	typed   Search
 	program job.Program
 	// written are the directories that must stay writable, and wanted those that Cover must hold.
 	written, wanted []string
@@ -83,8 +90,9 @@ var writtenVariables = strings.Fields(`PWD HOME TMPDIR SCRATCH XDG_CACHE_HOME XD
 
 // Find completes the software of spec, which has the trees that the user named.
 // It reads a few directories and small files of each tree.
-func Find(spec *job.Spec, s Search) Found {
-	f := &finder{Found: Found{Search: s, spec: spec}, seen: map[string]bool{}}
+func Find(spec *job.Spec, typed Search) Found {
+	s := typed.withoutMarks()
+	f := &finder{Found: Found{Search: s, spec: spec}, typed: typed, seen: map[string]bool{}}
 	workDir, _ := filepath.Abs(s.WorkDir) // the job's plan has found the working directory
 	f.WorkDir = realPath(workDir)
 	f.program = job.Inspect(s.Command, s.Environ, f.WorkDir, f)
@@ -139,15 +147,15 @@ func (f *finder) Head(file string) string {
 	return job.Head(content)
 }
 
-// entries splits a search path. `env NAME=value` in the command sets it too.
-func (f *finder) entries(variable string) []string {
-	return filepath.SplitList(job.Getenv(slices.Concat(f.Environ, f.Command[:f.program.At]), variable))
+// entriesFor splits one of p's search paths. `env NAME=value` in the command sets it too.
+func (s Search) entriesFor(p job.Program, variable string) []string {
+	return filepath.SplitList(job.Getenv(slices.Concat(s.Environ, s.Command[:p.At]), variable))
 }
 
 // paths returns the directories that some search paths lead to at the start.
 func (f *finder) paths(variables ...string) (paths []string) {
 	for _, name := range variables {
-		for _, p := range f.entries(name) {
+		for _, p := range f.entriesFor(f.program, name) {
 			if filepath.IsAbs(p) || name == "PYTHONPATH" && p != "" {
 				paths = append(paths, job.Absolute(f.WorkDir, p))
 			}

@@ -73,6 +73,7 @@ func (all Installed) Changed() (environments []string) {
 
 // Unknown returns the environment on shared storage that holds a step's program, if the launch did not know of it.
 func (all Installed) Unknown(step Search) string {
+	step = step.withoutMarks()
 	workDir, _ := filepath.Abs(step.WorkDir) // or else no program is found by a relative name
 	p := job.Inspect(step.Command, step.Environ, workDir, plainFiles{})
 	top := realPath(filepath.Dir(filepath.Dir(p.Runs())))

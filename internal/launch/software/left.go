@@ -41,8 +41,9 @@ func (f *finder) noteWhatIsLeft() {
 	}
 
 	for _, file := range f.code() {
-		if dir := filepath.Dir(file); !m.Relocates(file, p) && !job.WithinAny(file, own.Dirs) && !p.Installer && (!f.WorkDirCached || !job.Within(dir, f.WorkDir)) {
-			f.leave(dir, fmt.Sprintf("it holds %q", filepath.Base(file)))
+		cached := m.Relocates(file, p) || job.WithinAny(file, own.Dirs) || f.isMarkedCode(file) || f.WorkDirCached && job.Within(file, f.WorkDir)
+		if !cached && !p.Installer {
+			f.leave(filepath.Dir(file), fmt.Sprintf("it holds %q", filepath.Base(file)))
 		}
 	}
 	for _, variable := range job.SearchPaths {
@@ -51,6 +52,7 @@ func (f *finder) noteWhatIsLeft() {
 			found := variable == "PATH" && (job.WithinAny(dir, environments) || filepath.Base(dir) == "condabin") || variable == "PYTHONUSERBASE"
 			switch {
 			case found || p.Installer || f.OnlyNamed && !job.WithinAny(dir, f.Named):
+			case f.isMarkedEntry(variable, dir) || f.holdsOnlySelf(dir):
 			case variable == "PYTHONPATH" && f.isRelative(dir) && !job.WithinAny(dir, m.Saved):
 				if f.serves(dir) { // no flag would help
 					f.Left = append(f.Left, Note{dir, "PYTHONPATH names it by a relative path; --software covers only a full one"})
@@ -73,9 +75,14 @@ func (f *finder) noteWhatIsLeft() {
 	f.Cover = f.cover(slices.DeleteFunc(f.wanted, f.isInPlace))
 }
 
+// holdsOnlySelf reports whether dir has nothing but treecache, which each node gets a copy of.
+func (f *finder) holdsOnlySelf(dir string) bool {
+	return realPath(dir) == filepath.Dir(f.Self) && f.serves(dir) && len(f.Files.List(dir)) == 1
+}
+
 // isRelative reports whether PYTHONPATH leads to dir on storage, by way of the working directory.
 func (f *finder) isRelative(dir string) bool {
-	return !f.WorkDirCached && slices.ContainsFunc(f.entries("PYTHONPATH"), func(entry string) bool {
+	return !f.WorkDirCached && slices.ContainsFunc(f.entriesFor(f.program, "PYTHONPATH"), func(entry string) bool {
 		return entry != "" && !filepath.IsAbs(entry) && job.Absolute(f.WorkDir, entry) == dir
 	})
 }

@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestWhatALaunchSaysIsTrueAndItsAdviceWorks(t *testing.T) {
+	c := inCentre(t, centreSoftware+deepProject+`
+install -D bin/treecache $in/home/go/bin/treecache
+install -do scientist disk/study/results scratch
+echo 'import os; print("written", file=open(os.path.dirname(__file__) + "/results/x", "a"))' >disk/study/save.py
+bindfs disk scratch
+
+# A driver starts its workers through a shell, as Parsl does. The worker ends once it has the cache, or the node has seen that it has not.
+echo 'import subprocess; subprocess.run(["srun", "bash", "-c", "python /shared/worker.py"], check=True)' >driver.py
+cat >worker.py <<'END'
+import os, subprocess, sys, time
+cached = os.stat(sys.executable).st_dev != os.stat("/shared/storage").st_dev
+while not cached and b"me/conda" not in subprocess.check_output(["treecache", "status", "--json"]):
+    time.sleep(0.2)
+print("worker has", "the cache" if cached else "storage")
+END
+
+batch --nodes=1 <<END
+#!/bin/sh -e
+$login; $conda
+PATH=\$HOME/go/bin:\$PATH treecache run --report /shared/own-bin -- srun python -c 'import json' 2>/shared/nothing-left
+PYTHONPATH={treecache}$at/code treecache run --report /shared/marked -- srun python {treecache}$work/pkg/m0.py 2>>/shared/nothing-left
+
+cd /shared/scratch/study
+treecache run -- srun python save.py 2>/shared/first
+eval "\$(sed -n '/^  treecache run/s/ -- / --exclude results&/p' /shared/first)" 2>/shared/second
+cat results/x
+
+treecache run -- python /shared/driver.py 2>/shared/driver
+treecache run -q \$(sed -n 's/^ *advice  *add //p' /shared/driver) -- python /shared/driver.py
+END`, "work-on-storage")
+	assert.Contains(t, c.file(t, "own-bin"), `"served": true`)
+	assert.Contains(t, c.file(t, "marked"), `"served": true`)
+	assert.NotContains(t, c.file(t, "nothing-left"), "left on storage")
+	assert.Contains(t, c.file(t, "second"), `cached: "/shared/scratch/study"`)
+	assert.Contains(t, c.file(t, "first"), "add --exclude DIR for output")
+	assert.Equal(t, "written\nwritten\nworker has storage\nworker has the cache\n", c.stdout)
+}
