@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/image/format"
+	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/snapshot/format"
-	"kestrel.example/treecache/internal/snapshot/pack"
 	"kestrel.example/treecache/testbed/standin"
 )
 

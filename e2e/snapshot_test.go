@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/snapshot/format"
+	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/testbed/standin"
 )
 

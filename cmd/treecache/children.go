@@ -8,7 +8,7 @@ import (
 	"runtime"
 
 	"kestrel.example/treecache/internal/front"
-	"kestrel.example/treecache/internal/front/warm"
+	"kestrel.example/treecache/internal/fs/warm"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/peer"

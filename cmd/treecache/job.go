@@ -11,13 +11,13 @@ import (
 
 	"al.essio.dev/pkg/shellescape"
 
+	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/versions"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/software"
 	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/plan/imports"
-	"kestrel.example/treecache/internal/snapshot"
-	"kestrel.example/treecache/internal/snapshot/versions"
 	"kestrel.example/treecache/internal/storage"
 )
 
@@ -40,7 +40,7 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 		}
 	}
 	plain := job.Fill(command, "") // with storage's own paths
-	var saved []snapshot.Info
+	var saved []image.Info
 	spec, err := job.Plan(f.Spec, plain, job.Fill(os.Environ(), ""), func(file string) (string, string, error) {
 		version, info, err := describeSnapshot(file)
 		if saved = append(saved, info); err == nil {
@@ -124,16 +124,16 @@ func warnOfUnmarkedInput(spec *job.Spec, command []string) {
 
 // describeSnapshot returns the version that a saved snapshot's name leads to. The job gets
 // the version's own path, so it serves just what was described, and reads no symlink again.
-func describeSnapshot(file string) (version string, info snapshot.Info, err error) {
+func describeSnapshot(file string) (version string, info image.Info, err error) {
 	if version, err = versions.Resolve(file); err == nil {
-		info, err = snapshot.Describe(version)
+		info, err = image.Describe(version)
 	}
 	info.File = file
 	return version, info, err
 }
 
 // warnOfInstalls tells the user if packages have been installed, since the save, in the parts of a saved tree that the job uses.
-func warnOfInstalls(spec *job.Spec, interpreter string, saved snapshot.Info, files *storage.Planner) {
+func warnOfInstalls(spec *job.Spec, interpreter string, saved image.Info, files *storage.Planner) {
 	used := slices.Concat([]string{interpreter}, spec.Pins)
 	var searched []string
 	for _, name := range strings.Fields("PYTHONPATH R_LIBS R_LIBS_USER R_LIBS_SITE PERL5LIB") {

@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/image"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/owned"
-	"kestrel.example/treecache/internal/snapshot"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"
 )
@@ -53,7 +53,7 @@ func (s *session) begin() error {
 			err = unix.Access(filepath.Dir(file), unix.W_OK)
 		} else if unix.Access(file+"/", unix.F_OK) == nil {
 			err = unix.EISDIR
-		} else if _, other := snapshot.Describe(file); other == nil {
+		} else if _, other := image.Describe(file); other == nil {
 			err = errors.New("it is a saved snapshot; to use that, name it with --snapshot")
 		}
 		if err := cmp.Or(err, owned.CheckOutput(file)); err != nil {

@@ -9,9 +9,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"kestrel.example/treecache/internal/snapshot"
-	"kestrel.example/treecache/internal/snapshot/save"
-	"kestrel.example/treecache/internal/snapshot/versions"
+	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/save"
+	"kestrel.example/treecache/internal/image/versions"
 )
 
 func init() {
@@ -32,7 +32,7 @@ func snapshotInfoCommand() *cobra.Command {
 		Short: "Say what a snapshot holds and how old it is",
 		Args:  takes(1),
 		RunE: func(c *cobra.Command, args []string) error {
-			i, err := snapshot.Summarize(args[0])
+			i, err := image.Summarize(args[0])
 			if err != nil {
 				return err
 			}
@@ -64,7 +64,7 @@ func snapshotVerifyCommand() *cobra.Command {
 		Short: "Read all of a snapshot and check it for damage",
 		Args:  takes(1),
 		RunE: func(c *cobra.Command, args []string) error {
-			f, err := snapshot.OpenFile(args[0])
+			f, err := image.OpenFile(args[0])
 			if err != nil {
 				return err
 			}
@@ -93,7 +93,7 @@ comparison failed.`,
 			if err := storage.check(); err != nil {
 				return err
 			}
-			f, err := snapshot.OpenFile(args[0])
+			f, err := image.OpenFile(args[0])
 			if err != nil {
 				return err
 			}

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/treecache/internal/image/save"
+	"kestrel.example/treecache/internal/image/versions"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/snapshot/save"
-	"kestrel.example/treecache/internal/snapshot/versions"
 )
 
 // saveProgressEvery is slow enough for a batch job's log.

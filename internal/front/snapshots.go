@@ -10,20 +10,20 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/plan/imports"
-	"kestrel.example/treecache/internal/snapshot"
-	"kestrel.example/treecache/internal/snapshot/format"
 	"kestrel.example/treecache/internal/view"
 )
 
 // graft returns live with the saved snapshots in files grafted onto it.
-func graft(ctx context.Context, live view.Node, files []string) (root view.Node, snapshots []*snapshot.Snapshot, err error) {
-	snapshots = make([]*snapshot.Snapshot, len(files))
+func graft(ctx context.Context, live view.Node, files []string) (root view.Node, snapshots []*image.Snapshot, err error) {
+	snapshots = make([]*image.Snapshot, len(files))
 	var opens errgroup.Group
 	for i, file := range files {
 		opens.Go(func() (err error) {
-			snapshots[i], err = snapshot.OpenTree(ctx, live, file)
+			snapshots[i], err = image.OpenTree(ctx, live, file)
 			return err
 		})
 	}
@@ -31,7 +31,7 @@ func graft(ctx context.Context, live view.Node, files []string) (root view.Node,
 		return nil, nil, err
 	}
 	// An outer tree goes first, or it would hide the trees inside it.
-	slices.SortStableFunc(snapshots, func(a, b *snapshot.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
+	slices.SortStableFunc(snapshots, func(a, b *image.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
 	root = live
 	for _, s := range snapshots {
 		if root, err = view.Graft(ctx, root, s.Dir(), s.Root()); err != nil {
@@ -42,7 +42,7 @@ func graft(ctx context.Context, live view.Node, files []string) (root view.Node,
 }
 
 // prepare warns of snapshots that do not fit the job's caches, and asks for the overlays that pay.
-func prepare(local job.Local, snapshots []*snapshot.Snapshot, room view.Room) {
+func prepare(local job.Local, snapshots []*image.Snapshot, room view.Room) {
 	for _, s := range snapshots {
 		if info := s.Summary(); info.StoredBytes > room.Job && local.Node == 0 {
 			slog.Warn(fmt.Sprintf("snapshot %q takes %s, but this job's caches can keep about %s. If ranks read most of it, raise --cache-size or use more nodes",
@@ -51,7 +51,7 @@ func prepare(local job.Local, snapshots []*snapshot.Snapshot, room view.Room) {
 	}
 	for _, dir := range job.Outermost(local.Spec.SavedDirs) {
 		has := func(what func(*format.Manifest) bool) bool {
-			return slices.ContainsFunc(snapshots, func(s *snapshot.Snapshot) bool { return job.Within(s.Dir(), dir) && what(s.Manifest()) })
+			return slices.ContainsFunc(snapshots, func(s *image.Snapshot) bool { return job.Within(s.Dir(), dir) && what(s.Manifest()) })
 		}
 		if manyRanks(local.Spec) && has(python) && !has(unfitForOverlay) {
 			_ = mount.WantOverlay(local.Dir, dir) // it only saves time

@@ -18,9 +18,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/image/acl"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/owned"
-	"kestrel.example/treecache/internal/snapshot/acl"
 )
 
 const (

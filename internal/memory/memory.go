@@ -26,10 +26,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/snapshot"
-	"kestrel.example/treecache/internal/snapshot/format"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -41,7 +41,7 @@ type Memory []*Segment
 
 // A Segment is one file of a memory. It is safe for concurrent use.
 type Segment struct {
-	*snapshot.Snapshot
+	*image.Snapshot
 	File string
 	// Whole says that it is a centre's, and so has all of its tree, whatever was used.
 	Whole bool
@@ -85,7 +85,7 @@ func openSegment(ctx context.Context, live view.Node, file string, whole bool) (
 	if _, err := ownFile(ctx, live, file); err != nil && !whole {
 		return nil, err
 	}
-	s, err := snapshot.Open(ctx, live, file)
+	s, err := image.Open(ctx, live, file)
 	if err != nil {
 		return nil, err
 	}

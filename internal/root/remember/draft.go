@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/image/format"
+	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/snapshot/format"
-	"kestrel.example/treecache/internal/snapshot/pack"
 )
 
 // roomStep is the most room that is made at a time.

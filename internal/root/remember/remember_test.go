@@ -21,12 +21,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/save"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/plan/trace"
-	"kestrel.example/treecache/internal/snapshot"
-	"kestrel.example/treecache/internal/snapshot/save"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"
 	"kestrel.example/treecache/testbed/standin"
@@ -281,7 +281,7 @@ func TestSecondLaunchCostsOneOperationAName(t *testing.T) {
 	info, err := os.Stat(s.segments()[0])
 	require.NoError(t, err)
 	assert.EqualValues(t, 0o600, info.Mode())
-	segment, err := snapshot.OpenFile(s.segments()[0])
+	segment, err := image.OpenFile(s.segments()[0])
 	require.NoError(t, err)
 	defer segment.Close()
 	assert.NoError(t, segment.Verify(t.Context()))
@@ -536,7 +536,7 @@ func TestManyLaunchesAtOnceWriteOneCopyWithoutLocks(t *testing.T) {
 	s.assertRemembered()
 	var held, distinct int64
 	for _, file := range s.segments() {
-		summary, err := snapshot.Summarize(file)
+		summary, err := image.Summarize(file)
 		require.NoError(t, err)
 		held += summary.DistinctBytes
 	}

@@ -12,10 +12,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/memory"
-	"kestrel.example/treecache/internal/snapshot/format"
 	"kestrel.example/treecache/internal/view"
 )
 

@@ -1,0 +1,112 @@
+package image
+
+import (
+	"cmp"
+	"encoding/binary"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/storage"
+)
+
+const (
+	// A fingerprint is a sum of a directory's path, and one of its names, each so long.
+	sumLength = 4
+	// A launch looks at so many installations in a tree, and at so many names in a directory.
+	mostInstallations, mostNames = 32, 2000
+	// compiled comes and goes with no install.
+	compiled = "__pycache__"
+)
+
+// HoldsPackages reports whether installers give each package a name in dir.
+func HoldsPackages(dir string) bool {
+	return slices.Contains([]string{"conda-meta", "site-packages"}, filepath.Base(dir)) || strings.HasSuffix(dir, "/R/library")
+}
+
+// Fingerprint returns what a snapshot's header keeps of the names in dir.
+func Fingerprint(dir string, names item.Listing) string {
+	var sum uint64
+	for _, n := range names {
+		if n.Name != compiled {
+			sum += xxh3.HashString(n.Name)
+		}
+	}
+	return string(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(xxh3.HashString(dir))), uint32(sum)))
+}
+
+// Installed returns a directory in which packages seem to have come or gone since the save, or "". It looks at
+// the tree's top, at the installations in it that hold any of used, and at those of searched that are in it.
+// A script may use any other, so it also looks at the directories of packages that are nearest the top.
+func (i Info) Installed(used, searched []string, list func(dir string) item.Listing) string {
+	var dirs []string
+	for _, top := range i.installations(used) {
+		for _, n := range list(top + "/lib") {
+			if strings.HasPrefix(n.Name, "python3") {
+				dirs = append(dirs, filepath.Join(top, "lib", n.Name, "site-packages"))
+			}
+		}
+		for _, name := range []string{"conda-meta", ".spack-db", "lib/R/library", "bin", "lib", "lib64"} {
+			dirs = append(dirs, filepath.Join(top, name))
+		}
+	}
+	for _, below := range strings.Split(i.marks.Shallowest, "\x00") {
+		if dir := filepath.Join(i.Dir, below); dir != i.Dir && job.Within(dir, i.Dir) && !slices.Contains(dirs, dir) {
+			dirs = append(dirs, dir)
+		}
+	}
+	for _, dir := range slices.Concat(dirs, i.within(searched), []string{i.Dir}) {
+		if i.changed(dir, list) {
+			return dir
+		}
+	}
+	return ""
+}
+
+// within returns the real paths of those of paths that are in the tree.
+func (i Info) within(paths []string) (found []string) {
+	for _, p := range paths {
+		if resolved, err := filepath.EvalSymlinks(p); err == nil && job.Within(resolved, i.Dir) {
+			found = append(found, resolved)
+		}
+	}
+	return found
+}
+
+func (i Info) installations(used []string) []string {
+	tops, paths := []string{i.Dir}, slices.Clone(used)
+	for _, p := range used { // a venv's interpreter is a link that leads out of it
+		paths = append(paths, filepath.Dir(p))
+	}
+	for _, p := range i.within(paths) {
+		for ; p != i.Dir; p = filepath.Dir(p) {
+			if slices.Contains([]string{"bin", "lib", "lib64"}, filepath.Base(p)) && !slices.Contains(tops, filepath.Dir(p)) {
+				tops = append(tops, filepath.Dir(p))
+			}
+		}
+	}
+	return tops[:min(len(tops), mostInstallations)]
+}
+
+// changed goes by names where it can. An image or a union changes those with no new stamp, and
+// a launch's look at storage's clock stamps a directory but leaves them as they were.
+func (i Info) changed(dir string, list func(dir string) item.Listing) bool {
+	isNew := func(name string) bool {
+		stamp, _, err := storage.ChangeTime(name)
+		return err == nil && cmp.Or(i.marks.Newest, item.TimestampOf(i.Instant)).Before(stamp)
+	}
+	for all := i.marks.Packages; len(all) >= 2*sumLength; all = all[2*sumLength:] {
+		if all[:sumLength] != Fingerprint(dir, nil)[:sumLength] {
+			continue
+		}
+		if names := list(dir); len(names) > 0 { // or else it may be too large, or closed
+			return all[:2*sumLength] != Fingerprint(dir, names) || isNew(dir) && (len(names) > mostNames ||
+				slices.ContainsFunc(names, func(n item.Name) bool { return n.Name != compiled && isNew(filepath.Join(dir, n.Name)) }))
+		}
+	}
+	return isNew(dir)
+}

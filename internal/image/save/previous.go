@@ -1,0 +1,131 @@
+package save
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/format"
+	"kestrel.example/treecache/internal/image/pack"
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/storage"
+)
+
+// A previous is the snapshot that a save replaces. A nil one has nothing.
+type previous struct {
+	*image.Snapshot
+	// chunks is indexed by offset in the stream.
+	chunks map[int64]format.Chunk
+}
+
+// openPrevious returns nil unless file, which may be nil, is a snapshot that can be read.
+func openPrevious(ctx context.Context, file *os.File) *previous {
+	if file == nil {
+		return nil
+	}
+	f, err := image.Read(file)
+	if err != nil {
+		return nil
+	}
+	chunks, err := f.ChunksByStart(ctx)
+	if err != nil {
+		return nil
+	}
+	return &previous{f, chunks}
+}
+
+func (old *previous) order() []item.Key {
+	if old == nil {
+		return nil
+	}
+	return old.Order()
+}
+
+// match finds the previous records of the nodes below dir.
+func (old *previous) match(dir *node) {
+	if old == nil {
+		return
+	}
+	for _, n := range dir.children {
+		if number, ok := old.Manifest().Child(dir.previous, n.Name); ok {
+			n.previous = number
+			old.match(n)
+		}
+	}
+}
+
+// checkEmptied returns an error if dir, whose nodes are given, has no file though the snapshot that is to be replaced
+// may have. A purge of scratch storage leaves that, and the snapshot may then be the only copy. Replaced may be nil.
+func checkEmptied(dir string, nodes []*node, replaced *os.File) error {
+	if replaced == nil || slices.ContainsFunc(nodes, func(n *node) bool { return n.Entry.IsFile() }) {
+		return nil
+	}
+	if old, err := image.Read(replaced); err == nil && old.Summary().Files == 0 {
+		return nil
+	}
+	return fmt.Errorf("%q has no files, unlike the snapshot that it would replace: if they were purged, keep using that; "+
+		"otherwise save under another name", dir)
+}
+
+// checkDenials returns an error if any of nodes is denied, though the previous snapshot holds it
+// and its permissions are the same. It is then the user who has lost a right, as when a login
+// is not given all of their groups, and the new snapshot would be the worse one.
+func (old *previous) checkDenials(nodes []*node) error {
+	for _, n := range nodes {
+		if n.Denied == 0 || n.previous == 0 || old.Manifest().Record(n.previous).Denied != 0 {
+			continue
+		}
+		decides := n
+		if n.Denied&format.DenyStat != 0 {
+			decides = n.parent
+		}
+		if was := old.Manifest().Record(decides.previous).Entry; storage.Same(was, decides.Entry) && was.Mode == decides.Entry.Mode {
+			return fmt.Errorf("you may not read %q, though the last save could and it has not changed: "+
+				"check your groups with id, or save under another name to leave it out", n.path())
+		}
+	}
+	return nil
+}
+
+// extents returns where the previous snapshot holds n, if n has not changed since.
+func (old *previous) extents(n *node) ([]format.Extent, bool) {
+	if n.previous == 0 {
+		return nil, false
+	}
+	rec := old.Manifest().Record(n.previous)
+	if rec.Denied != 0 || !old.Holds(rec, n.Entry) {
+		return nil, false
+	}
+	for _, x := range rec.Extents {
+		if x.End%item.ChunkSize != 0 && x.End != rec.Entry.Size {
+			return nil, false
+		}
+	}
+	return rec.Extents, true
+}
+
+// chunk returns the chunk at an offset of the stream. One that has its own
+// frames is not decoded, and so need not be compressed again.
+func (old *previous) chunk(ctx context.Context, start int64, length int) (pack.Chunk, error) {
+	c, m := pack.Chunk{Chunk: old.chunks[start]}, old.Manifest()
+	if c.Length != length {
+		return c, errors.New("no chunk is there")
+	}
+	end := start + int64(length)
+	first, last := m.FrameAt(start), m.FrameAt(end-1)
+	if f := m.Frame(last); length <= pack.Shared || m.Frame(first).Start != start || f.Start+int64(f.Raw) != end {
+		c.Data = make([]byte, length)
+		return c, old.ReadStream(ctx, c.Data, start)
+	}
+	for i := first; i <= last; i++ {
+		stored, err := old.Stored(ctx, i)
+		if err != nil {
+			return c, err
+		}
+		c.Frames = append(c.Frames, pack.Frame{Block: m.Frame(i).Block, Bytes: stored})
+	}
+	return c, nil
+}

@@ -1,0 +1,168 @@
+// Package save makes a saved snapshot of a directory, and compares one with
+// live storage.
+//
+// A save lists the whole tree first, which fixes the order of its files. It
+// then reads them in that order, many at once, and packs each as it arrives.
+// Package storage proves everything unchanged since one instant.
+package save
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/format"
+	"kestrel.example/treecache/internal/image/pack"
+	"kestrel.example/treecache/internal/image/versions"
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+)
+
+// Storage says how shared storage may be read. Its fields are those of job.Spec.
+type Storage struct {
+	Skew  time.Duration
+	Ops   int
+	Calls int
+}
+
+// MaxCalls is the most calls to storage that can be under way.
+const MaxCalls = window
+
+// Progress counts a save's work. It may be read while the save runs.
+type Progress struct {
+	// Found and Done count the names that are not directories.
+	Found, Done atomic.Int64
+	// Read and Reused count content from the tree, and from the previous snapshot.
+	Read, Reused atomic.Int64
+}
+
+// A Result describes a snapshot that was saved.
+type Result struct {
+	image.Summary
+	// Unsaved are the paths that were closed to the user, and of which it holds only the names.
+	Unsaved []string
+	// Remark is nil, or matches versions.ErrSuperseded or versions.ErrUnsynced.
+	Remark error
+}
+
+// Save packs dir into a new version of the snapshot out. It reads only what
+// differs from the version that out leads to now. The chunks that order names
+// are laid out together; with no order, those of the previous version's are. Likewise
+// group may read it, or with none, whoever could read the previous version.
+// If it fails, out is as it was.
+func Save(ctx context.Context, dir, out, group string, order []item.Key, storage Storage, progress *Progress) (Result, error) {
+	dir, out, err := locate(dir, out)
+	if err != nil {
+		return Result{}, err
+	}
+	draft, err := versions.NewDraft(out, group)
+	if err != nil {
+		return Result{}, err
+	}
+	defer draft.Discard()
+	nodes, err := fill(ctx, draft, dir, order, storage, progress)
+	if err != nil {
+		return Result{}, err
+	}
+	written, err := image.Read(draft.File)
+	if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+		return Result{}, err
+	}
+	err = draft.Publish()
+	if err != nil && !errors.Is(err, versions.ErrSuperseded) && !errors.Is(err, versions.ErrUnsynced) {
+		return Result{}, err
+	}
+	return Result{written.Summary(), unsaved(nodes), err}, nil
+}
+
+// fill writes and checks all of a draft, and returns the tree that it holds.
+func fill(ctx context.Context, draft *versions.Draft, dir string, order []item.Key, storage Storage, progress *Progress) ([]*node, error) {
+	place, err := draft.Dir()
+	if err := cmp.Or(err, checkOutside(place, dir)); err != nil {
+		return nil, err
+	}
+	writer := pack.NewWriter(draft.File, format.Compress)
+	defer writer.Close()
+	readers, old := audience(draft.Readers), openPrevious(ctx, draft.Previous)
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pins := []string{filepath.Dir(place), dir} // in this order, so that storage's clock is read outside the tree if it can be
+	src, top, err := scanAtRest(ctx, func() *source { return newSource(dir, pins, storage, progress) })
+	if err != nil {
+		return nil, err
+	}
+	defer src.Close()
+	nodes := top.all()
+	dirs := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.Entry.IsDir() })
+	if err := cmp.Or(readers.checkAncestors(dir, place), readers.checkNodes(ctx, src, dirs)); err != nil {
+		return nil, err
+	}
+	old.match(top)
+	leaves, hot := layOut(top, order)
+	if order == nil {
+		leaves, _ = layOut(top, old.order())
+	} else if hot == 0 {
+		return nil, fmt.Errorf("the order names no file in %q: record a launch that reads it live, without --snapshot", dir)
+	}
+	if err := (&copier{source: src, old: old, writer: writer}).copy(ctx, leaves); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(old.checkDenials(nodes), checkEmptied(dir, nodes, draft.Previous), readers.checkNodes(ctx, src, leaves)); err != nil {
+		return nil, err
+	}
+	writer.Marks = marksOf(nodes, src.Clock())
+	return nodes, writer.Finish(dir, src.instant, recordsOf(nodes))
+}
+
+// locate returns the absolute paths of dir and out, with no symlinked
+// directories in them.
+func locate(dir, out string) (string, string, error) {
+	dir, err := resolve(dir)
+	if err != nil {
+		return "", "", err
+	}
+	parent, name := filepath.Split(out)
+	if name == "" || name == "." || name == ".." {
+		return "", "", fmt.Errorf("%q names a directory, not a file to save to", out)
+	}
+	if parent, err = resolve(parent); err != nil {
+		return "", "", err
+	}
+	out = filepath.Join(parent, name)
+	return dir, out, cmp.Or(checkOutside(out, dir), checkOutside(versions.Dir(out), dir))
+}
+
+func checkOutside(out, dir string) error {
+	if job.Within(out, dir) {
+		return fmt.Errorf("%q is inside %q, which must not change while it is saved: save it somewhere else", out, dir)
+	}
+	return nil
+}
+
+// resolve follows links before it applies "..", as the kernel does.
+func resolve(dir string) (string, error) {
+	name := dir
+	if !filepath.IsAbs(dir) {
+		cwd, err := filepath.Abs(".")
+		if err != nil {
+			return "", err
+		}
+		name = cwd + "/" + dir
+	}
+	resolved, err := filepath.EvalSymlinks(name + "/")
+	if e, ok := errors.AsType[*fs.PathError](err); ok {
+		err = e.Err
+	}
+	if err != nil {
+		return "", fmt.Errorf("directory %q: %w", dir, err)
+	}
+	return resolved, nil
+}

@@ -1,0 +1,102 @@
+package image
+
+import (
+	"context"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"kestrel.example/treecache/internal/image/format"
+	"kestrel.example/treecache/internal/view"
+)
+
+// maxDecodeAhead is the most frames decoded ahead of a reader who goes through
+// the stream in order. The live view fetches ahead of those reads in its turn.
+const maxDecodeAhead = 8
+
+type frameKey struct {
+	snapshot *Snapshot
+	number   int
+}
+
+// These serve all the snapshots of a process. Making one fails only for a size of 0.
+var (
+	// decoded keeps the frames that were last read in part, in at most 16 MiB. Small
+	// files share a frame, and the kernel's reads do not end where frames do.
+	decoded, _ = lru.New[frameKey, func() ([]byte, error)](128)
+	// runLengths detects sequential reading. For each frame that was read lately, it holds how
+	// many consecutive frames were read up to and including it.
+	runLengths, _ = lru.New[frameKey, int](128)
+	// decodingAhead holds a token for each frame that is being decoded before anyone has asked.
+	decodingAhead = make(chan struct{}, 32)
+)
+
+// storedBuffers hold frames between the source and the decoder.
+var storedBuffers = sync.Pool{New: func() any { return new([format.MaxFrame + format.Slack]byte) }}
+
+// ReadStream fills p from an offset of the stream. The range must lie within it.
+func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error {
+	// A long read is one of several that are under way, so other cores have work already.
+	long := len(p) > view.KernelRead
+	for i := s.manifest.FrameAt(offset); len(p) > 0; i++ {
+		if runLength, _ := runLengths.Peek(frameKey{s, i - 1}); !long {
+			if known, _ := runLengths.ContainsOrAdd(frameKey{s, i}, runLength+1); !known {
+				s.decodeAhead(i, runLength-1) // the window grows with the run, so less is wasted than was used
+			}
+		}
+		f := s.manifest.Frame(i)
+		n, err := s.readFrame(ctx, i, p, int(offset-f.Start))
+		if err != nil {
+			return s.failure(f, err)
+		}
+		p, offset = p[n:], offset+int64(n)
+	}
+	return nil
+}
+
+// decodeAhead has other cores start on so many frames after frame i.
+func (s *Snapshot) decodeAhead(i, frames int) {
+	for next := i + 1; next <= min(i+frames, i+maxDecodeAhead, s.manifest.Frames()-1); next++ {
+		if decoded.Contains(frameKey{s, next}) {
+			continue
+		}
+		select {
+		case decodingAhead <- struct{}{}:
+			go func() {
+				_, _ = s.readFrame(context.Background(), next, nil, 0) // its reader will meet any failure
+				<-decodingAhead
+			}()
+		default:
+		}
+	}
+}
+
+// readFrame copies from an offset of frame i to p, as much as both allow.
+func (s *Snapshot) readFrame(ctx context.Context, i int, p []byte, offset int) (int, error) {
+	f, key := s.manifest.Frame(i), frameKey{s, i}
+	decode, known := decoded.Get(key)
+	if !known {
+		stored := storedBuffers.Get().(*[format.MaxFrame + format.Slack]byte)
+		defer storedBuffers.Put(stored)
+		if err := s.source.ReadAt(ctx, stored[:f.Stored], f.Offset); err != nil {
+			return 0, err
+		}
+		if offset == 0 && len(p) >= f.Raw { // the kernel will not ask for it again
+			return f.Raw, f.Decode(p, stored[:f.Stored])
+		}
+		// Concurrent readers of a frame each fetch it, and share only the decoding. If they shared
+		// the fetch, one could fail because another's deadline had passed.
+		decode = sync.OnceValues(func() ([]byte, error) {
+			raw := make([]byte, f.Raw+format.Slack)
+			return raw[:f.Raw], f.Decode(raw, stored[:f.Stored])
+		})
+		if first, raced, _ := decoded.PeekOrAdd(key, decode); raced {
+			decode = first
+		}
+	}
+	raw, err := decode()
+	if err != nil {
+		return 0, err
+	}
+	return copy(p, raw[offset:]), nil
+}

@@ -1,0 +1,142 @@
+// Package versions keeps the files behind a snapshot's name.
+//
+// The name FILE is a symlink to the present version in FILE.versions. Replacing a
+// file, or even linking to it, moves its change time, after which a job may not
+// read it. Replacing a symlink leaves the file that running jobs read untouched.
+//
+// FILE.versions must be the user's own, and is used through a descriptor, since
+// others can often write beside it. It holds:
+//
+//	RANDOM.partial    a draft, which only the user can read
+//	NAME.snap         a version, which nobody can write
+//	NAME.link         a symlink that a save is about to rename to FILE
+//	NAME.replaced     a note, written when FILE last left that version, or later
+//	snapshot          a symlink back to FILE, if FILE.versions is only a link
+package versions
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/format"
+	"kestrel.example/treecache/internal/owned"
+)
+
+const stampLayout = "20060102T150405.000000Z"
+
+// A kind is the ending of a name in FILE.versions.
+type kind string
+
+const (
+	foreign  kind = ""
+	partial  kind = ".partial"
+	whole    kind = ".snap"
+	pending  kind = ".link"
+	replaced kind = ".replaced"
+)
+
+var ourNames = regexp.MustCompile(`^(\d+-)?(\d+|[A-Z2-7]{26})\.partial$|^\d{8}T\d{6}\.\d{6}Z-[A-Z2-7]{6}\.(snap|link|replaced)$`)
+
+func kindOf(name string) kind {
+	if !ourNames.MatchString(name) {
+		return foreign
+	}
+	return kind(filepath.Ext(name))
+}
+
+// beside returns the name of that kind which goes with name.
+func (k kind) beside(name string) string {
+	return strings.TrimSuffix(name, filepath.Ext(name)) + string(k)
+}
+
+// Dir returns the directory that holds the versions of file.
+func Dir(file string) string { return file + ".versions" }
+
+// A store is the open directory of a snapshot's versions.
+type store struct {
+	*os.Root
+	file string
+}
+
+// list returns the names in s, which puts versions oldest first.
+func (s store) list() ([]fs.DirEntry, error) { return fs.ReadDir(s.FS(), ".") }
+
+// newest returns the name of the last version that was saved, or "".
+func (s store) newest() (name string, _ error) {
+	entries, err := s.list()
+	for _, e := range entries {
+		if kindOf(e.Name()) == whole {
+			name = e.Name()
+		}
+	}
+	return name, err
+}
+
+// present returns the name of the version that file leads to, or "" if it leads to none.
+func present(file string) (string, error) {
+	for _, name := range []string{filepath.Dir(file), file} { // another machine may just have moved the link
+		_ = unix.Statx(unix.AT_FDCWD, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+	}
+	switch target, err := os.Readlink(file); {
+	case err == nil && kindOf(filepath.Base(target)) == whole: // whose names are unique, so the way there does not matter
+		return filepath.Base(target), nil
+	case err == nil, errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EINVAL):
+		return "", nil
+	default:
+		return "", err
+	}
+}
+
+// open opens a file in s for reading, if it is the user's own.
+func (s store) open(name string) (*os.File, error) {
+	f, err := s.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := owned.File(f); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("%q: %w", f.Name(), err)
+	}
+	return f, nil
+}
+
+// movedByHand reports whether anything but a save has last set the snapshot's name, which leads to
+// version. A save makes its link before it names its version, and that stamps the version.
+// A link that is moved or copied back keeps that time, but has changed later than any save's turn would explain.
+func (s store) movedByHand(version string) bool {
+	link, linkErr := os.Lstat(s.file)
+	target, err := s.Lstat(version)
+	return linkErr != nil || err != nil || link.ModTime().After(changeTime(target)) || changeTime(link).Sub(changeTime(target)) > longestTurn
+}
+
+func replaceable(file string) error {
+	info, err := os.Lstat(file)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case info.Mode().IsRegular() && info.Size() == 0: // as mktemp leaves it
+		return nil
+	}
+	if target, _ := os.Readlink(file); filepath.Dir(target) == filepath.Base(Dir(file)) {
+		return nil
+	}
+	switch _, err := image.Describe(file); {
+	case errors.Is(err, format.ErrForeign), errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission):
+		return fmt.Errorf("%q exists and is not a snapshot: remove it or choose another name", file)
+	case info.Mode().IsRegular():
+		return fmt.Errorf("%q is a copy of a snapshot, and replacing it would fail the jobs that read it: "+
+			"remove it or choose another name", file)
+	}
+	return nil
+}
