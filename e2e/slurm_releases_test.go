@@ -136,3 +136,11 @@ batch --nodes=4 --wrap 'unset SLURM_OOM_KILL_STEP; SLURM_CONF=/shared/oom.conf t
 	}
 	assert.Equal(t, slices.Concat(repeated([]string{"cache 0"}, 4), repeated([]string{"rank 1"}, 4)), c.lines())
 }
+
+func TestTheCachesStepsLeaveEveryReservedPortToRanks(t *testing.T) {
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, `batch --nodes=2 --wrap 'treecache run -q -- srun --immediate=20 printenv SLURM_STEP_RESV_PORTS'`,
+			"CENTRE_CONF=MpiParams=ports=12000-12001", release)
+		assert.Equal(t, repeated([]string{"12000-12001"}, 2), c.lines())
+	})
+}

@@ -45,7 +45,7 @@ func (a Allocation) countsTasks() bool {
 // only three virtual networks (VNIs), and TCP needs none.
 var stepOptions = []string{
 	"--job-name=treecache", "--ntasks-per-node=1", "--quiet",
-	"--overlap", "--mem=0", "--gres=none", "--cpu-bind=none", "--mpi=none", "--network=no_vni",
+	"--overlap", "--mem=0", "--gres=none", "--cpu-bind=none", "--mpi=none", "--network=no_vni", "--resv-ports=0",
 	"--no-kill", "--kill-on-bad-exit=0", "--wait=0",
 	"--chdir=/", "--export=PATH=/usr/local/bin:/usr/bin:/bin",
 }
