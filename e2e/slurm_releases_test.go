@@ -144,3 +144,15 @@ func TestTheCachesStepsLeaveEveryReservedPortToRanks(t *testing.T) {
 		assert.Equal(t, repeated([]string{"12000-12001"}, 2), c.lines())
 	})
 }
+
+func TestACentresInstallationLeavesSlurmToCountTasks(t *testing.T) {
+	c := inCentre(t, `batch -N2 -c2 <<'END'
+#!/bin/sh -e
+eval "$(treecache start -q)"
+srun hostname
+treecache run -- srun --exclusive --threads-per-core=1 --cpu-bind=none hostname
+treecache stop
+END`, "treecache")
+	assert.Equal(t, []string{"n1", "n1", "n2", "n2"}, c.lines())
+	assert.NotContains(t, c.file(t, "errors"), "treecache:")
+}

@@ -123,7 +123,6 @@ func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 		stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
 	f.OpenMPI, f.Namespaced = spec.MPIDaemons, len(spec.InPlace) > 0
-	f.CountsTasks = a.countsTasks()
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -155,6 +154,7 @@ func readProgram(path string) ([]byte, error) {
 func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	temporary := whyTemporary(f.allocation, o.Parent)
 	o.Stable = temporary == "" && !spec.SitePrefix
+	f.CountsTasks = f.countsTasks()
 	f.settings = o.AgentSettings
 	f.settings.complete(f.allocation.Hosts)
 	life, kill := context.WithCancel(context.WithoutCancel(ctx))

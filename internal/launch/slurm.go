@@ -34,10 +34,11 @@ func (a Allocation) steps() (_ slurm, ok bool) {
 	return s, ok && !s.alone
 }
 
-// countsTasks returns Cache.CountsTasks for a cache on a.
-func (a Allocation) countsTasks() bool {
-	s, ok := a.steps()
-	return ok && s.release >= countsOnIdleNodes
+// countsTasks returns Cache.CountsTasks, once f's transport is chosen.
+func (f *Fleet) countsTasks() bool {
+	_, byShells := f.transport.(shells)
+	s, ok := f.allocation.steps()
+	return byShells && ok && s.release >= countsOnIdleNodes
 }
 
 // stepOptions make a step that takes nothing from the user's steps, survives the
