@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/treecache/internal/attach/checkup"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/doctor"
 )
@@ -15,6 +16,7 @@ func init() {
 		Use:   "doctor [flags]",
 		Short: "Check that this machine can run the cache, and name remedies",
 		Long: `Try FUSE, user namespaces, cache space, clocks and ports as the present user.
+Where a centre has installed treecache, check that installation too.
 Run it on a compute node, which often differs from a login node. The exit status
 is 1 if a check failed, and 0 if there were only warnings.`,
 		Example: `  srun --nodes 1 treecache doctor`,
@@ -23,7 +25,7 @@ is 1 if a check failed, and 0 if there were only warnings.`,
 			if o.Port == 0 {
 				o.Port = job.NewKey().DefaultPort()
 			}
-			for _, finding := range doctor.Examine(o) {
+			for _, finding := range append(doctor.Examine(o), checkup.Examine()...) {
 				fmt.Println(finding)
 				if finding.Verdict == doctor.Failure {
 					err = exitStatus(1)

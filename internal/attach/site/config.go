@@ -10,13 +10,12 @@ import (
 	"strings"
 	"unicode"
 
+	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
 )
 
 // Where an installation lies on every machine.
 const (
-	// Prefix is what users put before a path.
-	Prefix = "/treecache"
 	// ConfigFile is written by the administrator. A machine without it has no installation.
 	ConfigFile = "/etc/treecache/site.conf"
 	// SecretFile is the same on all compute nodes, and only root can read it.
@@ -94,7 +93,7 @@ func (c *Config) readLine(line string) error {
 }
 
 // machineDirs belong to one machine, and the installation itself has mounts and sockets in some.
-var machineDirs = Config{Mounts: []string{Prefix, "/dev", "/etc", "/proc", "/run", "/sys"}}
+var machineDirs = Config{Mounts: []string{door.Prefix, "/dev", "/etc", "/proc", "/run", "/sys"}}
 
 func (c *Config) addMount(dir string) error {
 	dir = path.Clean(dir)

@@ -15,6 +15,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -77,7 +78,7 @@ func ServeView(ctx context.Context, c Config) error {
 
 // mountsOnPrefix returns the view's top and, if a job holds the prefix, that job's mounts.
 func mountsOnPrefix() ([]*mountinfo.Info, error) {
-	return mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.Mountpoint != Prefix, false })
+	return mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.Mountpoint != door.Prefix, false })
 }
 
 func openView(c Config) (*view, error) {
@@ -86,22 +87,22 @@ func openView(c Config) (*view, error) {
 		return nil, err
 	}
 	if len(mounts) == 0 {
-		if err := os.MkdirAll(Prefix, 0o755); err != nil {
+		if err := os.MkdirAll(door.Prefix, 0o755); err != nil {
 			return nil, err
 		}
-		if err := unix.Mount(ViewSource, Prefix, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=755,size=64k"); err != nil {
-			return nil, fmt.Errorf("mount %s, which takes root: %w", Prefix, err)
+		if err := unix.Mount(ViewSource, door.Prefix, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=755,size=64k"); err != nil {
+			return nil, fmt.Errorf("mount %s, which takes root: %w", door.Prefix, err)
 		}
 		return openView(c)
 	}
 	if len(mounts) > 1 || mounts[0].Source != ViewSource {
-		return nil, fmt.Errorf("%s is taken by %q; the view can start once that has gone", Prefix, mounts[len(mounts)-1].Source)
+		return nil, fmt.Errorf("%s is taken by %q; the view can start once that has gone", door.Prefix, mounts[len(mounts)-1].Source)
 	}
 	host, err := os.Hostname()
 	if err != nil {
 		return nil, err
 	}
-	top, err := unix.Open(Prefix, unix.O_PATH|unix.O_CLOEXEC, 0)
+	top, err := unix.Open(door.Prefix, unix.O_PATH|unix.O_CLOEXEC, 0)
 	return &view{c, c.Writable(host), top, mounts[0].ID}, err
 }
 
@@ -129,7 +130,7 @@ func (v *view) update() error {
 			_ = unix.Unlinkat(top, e.Name(), unix.AT_REMOVEDIR) // an earlier configuration may have listed it
 			_ = unix.Symlinkat(dir, top, e.Name())
 		} else if err := v.bind(e, top, mounts); err != nil {
-			failed = errors.Join(failed, fmt.Errorf("show %s under %s: %w", dir, Prefix, err))
+			failed = errors.Join(failed, fmt.Errorf("show %s under %s: %w", dir, door.Prefix, err))
 		}
 	}
 	return failed
@@ -141,14 +142,14 @@ func (v *view) forbidWrites(mounts []*mountinfo.Info) error {
 		return nil
 	}
 	if err := unix.MountSetattr(v.top, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
-		return fmt.Errorf("make %s read-only, which takes Linux 5.12 and no file open for writing there: %w", Prefix, err)
+		return fmt.Errorf("make %s read-only, which takes Linux 5.12 and no file open for writing there: %w", door.Prefix, err)
 	}
 	return nil
 }
 
 // WritableInView reports whether m lies under the prefix, and is not read-only.
 func WritableInView(m *mountinfo.Info) bool {
-	return job.Within(m.Mountpoint, Prefix) && strings.HasPrefix(m.Options, "rw")
+	return job.Within(m.Mountpoint, door.Prefix) && strings.HasPrefix(m.Options, "rw")
 }
 
 // bind shows a top-level directory in the view, unless it is there already.
@@ -162,7 +163,7 @@ func (v *view) bind(e fs.DirEntry, writableTop int, mounts []*mountinfo.Info) er
 	for _, m := range mounts {
 		if m.Mountpoint == "/" || m.Mountpoint == dir {
 			sources = append(sources, peerGroup(m, "shared:"))
-		} else if m.Parent == v.topID && m.Mountpoint == Prefix+dir {
+		} else if m.Parent == v.topID && m.Mountpoint == door.Prefix+dir {
 			bound = m
 		}
 	}
@@ -216,17 +217,17 @@ func (v *view) unbind(dir string) error {
 
 // unmount removes the view. Beneath a job's mounts it leaves the top, since they would go with it.
 func (v *view) unmount() error {
-	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(Prefix))
+	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(door.Prefix))
 	if err != nil {
 		return err
 	}
 	for _, m := range mounts {
-		if dir := strings.TrimPrefix(m.Mountpoint, Prefix); strings.Count(dir, "/") == 1 {
+		if dir := strings.TrimPrefix(m.Mountpoint, door.Prefix); strings.Count(dir, "/") == 1 {
 			err = errors.Join(err, v.unbind(dir))
 		}
 	}
 	if left, _ := mountsOnPrefix(); len(left) == 1 {
-		return errors.Join(err, unix.Unmount(Prefix, unix.MNT_DETACH))
+		return errors.Join(err, unix.Unmount(door.Prefix, unix.MNT_DETACH))
 	}
 	return err
 }

@@ -12,21 +12,21 @@ import (
 const kernelTick = 10 * time.Millisecond
 
 func checkClock(storage string, skew time.Duration) Finding {
-	const t = topic("clocks")
+	const t = Topic("clocks")
 	before := time.Now()
 	stamp, err := stampIn(storage)
 	if err != nil {
-		return t.warn(fmt.Errorf("storage's clock was not measured: %w", err), "name a directory on shared storage that you can write in, with --storage")
+		return t.Warn(fmt.Errorf("storage's clock was not measured: %w", err), "name a directory on shared storage that you can write in, with --storage")
 	}
 	if gap := leastGap(before, stamp, time.Now()); gap > skew {
-		return t.fail(fmt.Sprintf("the clocks of this machine and of %q differ by at least %v", storage, gap.Round(time.Millisecond)),
+		return t.Fail(fmt.Sprintf("the clocks of this machine and of %q differ by at least %v", storage, gap.Round(time.Millisecond)),
 			fmt.Sprintf("ask staff to run NTP on nodes and storage servers; until then give jobs --clock-skew %v", (2*gap).Round(time.Millisecond)))
 	}
 	if state, err := unix.Adjtimex(new(unix.Timex)); err == nil && state == unix.TIME_ERROR {
-		return t.warn(fmt.Sprintf("this machine agrees with %q now, but its clock is not being synchronised", storage),
+		return t.Warn(fmt.Sprintf("this machine agrees with %q now, but its clock is not being synchronised", storage),
 			"ask staff to run NTP; a job on one machine does not need it")
 	}
-	return t.ok("this machine is synchronised, and shows no difference from %q", storage)
+	return t.OK("this machine is synchronised, and shows no difference from %q", storage)
 }
 
 // stampIn returns the time that dir's file system puts on a new file.

@@ -49,17 +49,20 @@ func Examine(o Options) []Finding {
 	return []Finding{checkFUSE(o.TmpDir), checkNamespaces(), checkSpace(o.TmpDir), checkClock(o.Storage, o.Skew), checkPorts(o.Port)}
 }
 
-// A topic makes findings.
-type topic string
+// A Topic makes findings.
+type Topic string
 
-func (t topic) ok(format string, args ...any) Finding {
+// OK says that all is well.
+func (t Topic) OK(format string, args ...any) Finding {
 	return Finding{string(t), OK, fmt.Sprintf(format, args...), ""}
 }
 
-func (t topic) warn(problem any, remedy string) Finding {
+// Warn names a problem that limits what can be done.
+func (t Topic) Warn(problem any, remedy string) Finding {
 	return Finding{string(t), Warning, fmt.Sprint(problem), remedy}
 }
 
-func (t topic) fail(problem any, remedy string) Finding {
+// Fail names a problem that must be mended.
+func (t Topic) Fail(problem any, remedy string) Finding {
 	return Finding{string(t), Failure, fmt.Sprint(problem), remedy}
 }

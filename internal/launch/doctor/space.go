@@ -19,7 +19,7 @@ var sharedTypes = map[int64]string{
 const programRoom = 32 << 20
 
 func checkSpace(dir string) Finding {
-	const t = topic("cache space")
+	const t = Topic("cache space")
 	var fs unix.Statfs_t
 	room, err := supervisor.RoomIn(dir)
 	if err == nil {
@@ -27,21 +27,21 @@ func checkSpace(dir string) Finding {
 	}
 	switch {
 	case err != nil:
-		return t.fail(err, chooseTmpDir)
+		return t.Fail(err, chooseTmpDir)
 	case unix.Access(dir, unix.W_OK|unix.X_OK) != nil:
-		return t.fail(fmt.Sprintf("you cannot write in %q", dir), chooseTmpDir)
+		return t.Fail(fmt.Sprintf("you cannot write in %q", dir), chooseTmpDir)
 	case sharedTypes[fs.Type] != "":
-		return t.fail(fmt.Sprintf("%q is on %s, and not on this machine", dir, sharedTypes[fs.Type]), chooseTmpDir)
+		return t.Fail(fmt.Sprintf("%q is on %s, and not on this machine", dir, sharedTypes[fs.Type]), chooseTmpDir)
 	case fs.Flags&unix.ST_NOEXEC != 0:
-		return t.fail(fmt.Sprintf("%q is mounted noexec, and each node runs its copy of treecache from there", dir), chooseTmpDir)
+		return t.Fail(fmt.Sprintf("%q is mounted noexec, and each node runs its copy of treecache from there", dir), chooseTmpDir)
 	case fs.Blocks > 0 && int64(fs.Bavail)*fs.Bsize < programRoom:
-		return t.fail(fmt.Sprintf("%q has only %s free", dir, humanize.IBytes(fs.Bavail*uint64(fs.Bsize))), "make room, or "+chooseTmpDir)
+		return t.Fail(fmt.Sprintf("%q has only %s free", dir, humanize.IBytes(fs.Bavail*uint64(fs.Bsize))), "make room, or "+chooseTmpDir)
 	}
 	size, memory := room.CacheSize(1)
 	disk := "has " + humanize.IBytes(uint64(room.Disk)) + " of free disk"
 	if fs.Type == unix.TMPFS_MAGIC {
 		disk = "is in memory"
 	}
-	return t.ok("%q %s; the default cache is %s, of which %s counts against the job's memory",
+	return t.OK("%q %s; the default cache is %s, of which %s counts against the job's memory",
 		dir, disk, humanize.IBytes(uint64(size)), humanize.IBytes(uint64(memory)))
 }

@@ -1,0 +1,163 @@
+// Package checkup is the part of `treecache doctor` that examines a centre's installation.
+// It needs no privilege, and looks at nothing under a job's prefix, which would start that job's cache.
+package checkup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/attach/site"
+	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/doctor"
+)
+
+// Where the packages put things.
+const (
+	program = "/usr/bin/treecache"
+	hooks   = "/usr/libexec/treecache"
+	samples = "/usr/share/treecache"
+)
+
+const restartView = "run `systemctl enable treecache-view` and `systemctl restart treecache-view`, and see `journalctl -u treecache-view`"
+
+// Examine runs every check. It has no findings on a machine with no installation.
+func Examine() []doctor.Finding {
+	const t = doctor.Topic("site.conf")
+	config, err := site.ReadConfig(site.ConfigFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return []doctor.Finding{t.Fail(err, "correct it, as in "+samples+"/site.conf, and give it mode 644")}
+	}
+	findings := []doctor.Finding{checkMounts(config), checkOwners(), checkSecret(), checkView(config)}
+	if _, err := exec.LookPath("scontrol"); err == nil {
+		findings = append(findings, checkSlurm())
+	}
+	if _, err := door.Ask(); err == nil || os.Getenv("SLURM_JOB_ID") != "" {
+		findings = append(findings, checkJob(err))
+	}
+	return findings
+}
+
+func checkMounts(config site.Config) doctor.Finding {
+	const t = doctor.Topic("shared storage")
+	for _, dir := range config.Mounts {
+		if target, err := filepath.EvalSymlinks(dir); err != nil {
+			return t.Warn(err, "mount it here, or take it out of "+site.ConfigFile)
+		} else if target != dir {
+			return t.Fail(fmt.Sprintf("%q leads through a symlink", dir), fmt.Sprintf("list %q in %s instead", target, site.ConfigFile))
+		}
+	}
+	return t.OK("%s", strings.Join(config.Mounts, " "))
+}
+
+// checkOwners looks for a way in which a user could have root run their program.
+func checkOwners() doctor.Finding {
+	const t = doctor.Topic("root's files")
+	files, _ := filepath.Glob(hooks + "/*") // the pattern is valid
+	for _, file := range append(files, hooks, program, site.ConfigFile) {
+		name, err := filepath.EvalSymlinks(file)
+		if err != nil {
+			return t.Fail(err, "install the .deb or .rpm on this machine")
+		}
+		for ; name != "/"; name = filepath.Dir(name) {
+			var s unix.Stat_t
+			if err := unix.Stat(name, &s); err != nil || s.Uid != 0 || s.Mode&0o022 != 0 {
+				return t.Fail(fmt.Sprintf("others than root can change %q", name), "give it to root by chown, and run chmod go-w on it")
+			}
+		}
+	}
+	return t.OK("only root can change the program, its hooks and its configuration")
+}
+
+func checkSecret() doctor.Finding {
+	const t = doctor.Topic("secret")
+	const remedy = "run " + hooks + "/make-secret on one machine, and copy the file to every compute node with its mode"
+	switch _, err := site.ReadSecret(site.SecretFile); {
+	case errors.Is(err, fs.ErrNotExist):
+		return t.Warn(site.SecretFile+" is missing, so this machine cannot serve jobs", remedy+"; a login node needs none")
+	case err != nil && !errors.Is(err, fs.ErrPermission):
+		return t.Fail(err, "remove it, "+remedy)
+	}
+	return t.OK("only root can read it")
+}
+
+func checkView(config site.Config) doctor.Finding {
+	const t = doctor.Topic("storage view")
+	host, _ := os.Hostname()                                              // then it is not named
+	mounts, _ := mountinfo.GetMounts(mountinfo.PrefixFilter(door.Prefix)) // then none is found
+	for _, dir := range config.Mounts {
+		_, err := os.Stat(dir)
+		if err == nil && !slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool {
+			return m.Mountpoint != door.Prefix && job.Within(door.Prefix+dir, m.Mountpoint)
+		}) {
+			return t.Fail(fmt.Sprintf("%q is not mounted under %s", dir, door.Prefix), restartView)
+		}
+	}
+	writable := slices.IndexFunc(mounts, site.WritableInView)
+	switch {
+	case viewIsStopped():
+		return t.Fail("its service is not running, so later mounts will be writable there", restartView)
+	case !config.Writable(host) && writable >= 0:
+		return t.Fail(fmt.Sprintf("%q is writable", mounts[writable].Mountpoint), restartView)
+	case config.Writable(host) && writable < 0:
+		return t.Warn("it is read-only, though writable-on names this host", restartView)
+	case writable >= 0:
+		return t.OK("outside jobs, %s is storage, and can be written", door.Prefix)
+	}
+	return t.OK("outside jobs, %s is storage, read-only", door.Prefix)
+}
+
+// viewIsStopped is false if /proc hides root's processes.
+func viewIsStopped() bool {
+	_, hidden := os.ReadFile("/proc/1/cmdline")
+	return hidden == nil && !slices.ContainsFunc(job.OtherProcesses(), func(pid int) bool {
+		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // it may have ended
+		return strings.HasSuffix(string(line), "\x00site\x00view\x00")
+	})
+}
+
+func checkSlurm() doctor.Finding {
+	const t = doctor.Topic("slurm.conf")
+	const remedy = "add the lines of " + samples + "/slurm.conf, and restart slurmctld and each slurmd"
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	shown, err := exec.CommandContext(ctx, "scontrol", "show", "config").Output()
+	if err != nil {
+		return t.Warn(fmt.Errorf("scontrol show config: %w", err), "try again when slurmctld answers")
+	}
+	has := func(setting, value string) bool {
+		return regexp.MustCompile(`(?m)^` + setting + `(\[\d+\])? *=.*` + value).Match(shown)
+	}
+	if !has("PrologFlags", "Contain") {
+		return t.Fail("PrologFlags lacks Contain", remedy)
+	}
+	for _, setting := range []string{"Prolog", "Epilog"} {
+		if hook := hooks + "/" + strings.ToLower(setting); !has(setting, hook) {
+			return t.Warn(setting+" is not "+hook, "see that the centre's own "+setting+" calls it, or "+remedy)
+		}
+	}
+	return t.OK("Slurm calls both hooks")
+}
+
+// checkJob takes the result of asking the job's holder.
+func checkJob(asked error) doctor.Finding {
+	const t = doctor.Topic("this job")
+	if asked != nil {
+		return t.Warn(door.Prefix+" is storage here, and not a cache", "submit it with --exclusive; if it has whole nodes already, staff should see that the prolog runs")
+	}
+	return t.OK("%s is its cache", door.Prefix)
+}
