@@ -243,6 +243,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [launching](launching.md) | How do the program and the key reach every node? | sending each node the job's description by itself; `--bcast`; the program sent to each host |
 | [start-at-scale](start-at-scale.md) | What does a start cost at 9,600 nodes? | the broadcast of the description |
 | [centres](centres.md) | What broke on centres that set Slurm up differently? | |
+| [slurm-releases](slurm-releases.md) | What broke on a current Slurm? | |
 | [wrapping-ranks](wrapping-ranks.md) | How do ranks enter the cache with a one-line change? | |
 | [finding-software](finding-software.md) | How is the software found, and when is the prefix enough? | taking the user's own source, and going in place, with no flag |
 | [installed-only](installed-only.md) | What may be frozen with no flag, and how does a venv do without a namespace? | all but its venvs and `--software .` |

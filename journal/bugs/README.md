@@ -321,6 +321,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`proof4-link-to-scratch-fails-job`](proof4-link-to-scratch-fails-job.md) | A link from `site-packages` to the job's own output, directly in a sticky directory, fails the job |
 | open | [`trial4-burst-loses-last-fetch`](trial4-burst-loses-last-fetch.md) | A burst of readers in a third pass can lose a few files |
 | fixed | [`launch4-lingering-caches-pile-up`](launch4-lingering-caches-pile-up.md) | Each `run` that leaves a `sleep` behind leaves a whole cache |
+| open | [`unseen-srun-waits-for-cache`](unseen-srun-waits-for-cache.md) | An `srun` that `run` does not see can wait for as long as the cache runs |
 
 ## 10. A fault elsewhere gives a hang, a fourth fetch or an error
 

@@ -1,0 +1,13 @@
+# An `srun` that `run` does not see can wait for as long as the cache runs
+
+Case: `unseen-srun-waits-for-cache`. Section: 9. Status: open.
+
+**Found by** trying other ways to call `srun`, after the README's line had been mended for Slurm 24.05.
+
+**How it showed.** In a job of `sbatch -N2 -c2` on 24.11, `/usr/bin/srun` in a script never started its ranks. Nor did a bare `srun` after `start`.
+
+**Cause.** Slurm counts such a step's tasks on idle nodes only, and takes the cache's steps for work. No code of ours runs in that call.
+
+**Fix.** None without privilege: [the options](../slurm-releases.md#a-step-with-no-count-of-tasks) each cost a right job. `start` warns of it. A centre's installation takes no step, and so cures it.
+
+**Test.** The script, expected to fail.
