@@ -14,9 +14,11 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -114,6 +116,8 @@ type directory struct {
 	habits *habits
 	// software says that it holds software, saved that a saved snapshot has it, and traced that traces do.
 	software, saved, traced bool
+	// environment stands for it as the parent of its children, once its names have shown that it holds software which the job has not named.
+	environment atomic.Pointer[directory]
 	// entered says that ranks have looked up any name in it.
 	entered atomic.Bool
 	// listed says that a huge directory's names have been fetched all the same.
@@ -129,15 +133,25 @@ func (p *Plan) isSoftware(dir string) bool {
 }
 
 func (p *Plan) newDirectory(parent *directory, at string, node view.Node) *directory {
-	spec := p.Spec
-	d := &directory{Node: node, plan: p, parent: parent, path: at, habits: parent.habits, saved: spec.Saved(at)}
-	d.software = p.isSoftware(at)
+	spec, around := p.Spec, cmp.Or(parent.environment.Load(), parent)
+	d := &directory{Node: node, plan: p, parent: parent, path: at, habits: around.habits, saved: spec.Saved(at)}
+	d.software = around.software || p.isSoftware(at)
 	d.traced = d.saved || spec.Memory.Keeps(at)
-	if d.software != parent.software || d.saved != parent.saved {
+	if d.software != around.software || d.saved != parent.saved {
 		d.habits = &habits{top: d}
 	}
 	known, _ := p.dirs.LoadOrStore(at, d)
 	return known.(*directory)
+}
+
+// noticeEnvironment is for a job's own cache, which is planned before most of the job's commands are known.
+func (d *directory) noticeEnvironment(names item.Listing) {
+	has := func(name string) bool { _, listed := names.Index(name); return listed }
+	if d.plan.Spec.Lasting && !d.software && d.environment.Load() == nil && slices.ContainsFunc(job.EnvironmentMarks, has) {
+		top := &directory{Node: d.Node, plan: d.plan, parent: d.parent, path: d.path, software: true}
+		top.habits = &habits{top: top}
+		d.environment.CompareAndSwap(nil, top)
+	}
 }
 
 func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) {
@@ -147,6 +161,7 @@ func (d *directory) Lookup(ctx context.Context, name string) (view.Node, error) 
 	p := d.plan
 	p.entered(d)
 	names := d.names(ctx)
+	d.noticeEnvironment(names)
 	if place, listed := names.Index(name); listed { // what follows from a lookup need not wait for its answer
 		p.replay.Load().pass(ctx, d, name)
 		p.used(d, names, place)

@@ -17,7 +17,7 @@ import (
 
 // This file finds conda environments and venvs.
 
-func isEnvironment(top string) bool { return has(top, "pyvenv.cfg", "conda-meta") }
+func isEnvironment(top string) bool { return has(top, job.EnvironmentMarks...) }
 
 // findEnvironments adds the environment of the ranks' program, and those that a later step or a named search path may lead to.
 func (f *finder) findEnvironments() {
