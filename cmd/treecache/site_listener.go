@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -40,7 +41,7 @@ func init() {
 			}
 			var flags launchFlags
 			flags.register(new(cobra.Command)) // for the defaults
-			return launch.StartOwn(c.Context(), func(a launch.Allocation) (*job.Spec, launch.Options, error) { return flags.planOwn(a, *use) })
+			return launch.StartOwn(c.Context(), *use, flags.planOwn)
 		},
 	})
 }
@@ -74,6 +75,9 @@ func (f *launchFlags) planOwn(a launch.Allocation, use launch.FirstUse) (*job.Sp
 	_ = os.Setenv("PATH", strings.Join(append(bins, "/usr/bin", "/bin"), ":")) // it is valid
 	line, _ := cmdline.Parse(command)                                          // any other is the ranks' own
 	_, ranks := line.Split()
+	if slices.ContainsFunc(ranks, func(word string) bool { return filepath.Base(word) == "slurm_script" }) {
+		ranks = append(ranks, os.Getenv("SLURM_JOB_NAME")) // every batch script has that one name, but each needs a trace of its own
+	}
 	f.steps, f.noFind = true, len(bins) == 0
 	spec, o, err := f.planOn(a, ranks)
 	if err == nil {

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +20,7 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/launch/fanout"
 	"kestrel.example/treecache/internal/launch/listener"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/owned"
@@ -42,8 +42,9 @@ type server struct {
 	// program returns the hash of this one.
 	program func() string
 	// voter is nil on most hosts.
-	voter *listener.Voter
-	own   ownStart
+	voter  *listener.Voter
+	own    ownStart
+	agents fanout.Server[agentRequest]
 
 	// onPrefix is locked while an agent runs that has the centre's prefix, and runOnPrefix says that it is not of the job's own cache.
 	onPrefix    sync.Mutex
@@ -63,6 +64,7 @@ func Listen(holder *door.Listener) (err error) {
 	if s.site, err = newSite(s.job); err != nil {
 		return err
 	}
+	s.agents.Dial, s.agents.Run = s.sendOrder, s.serveAgent
 	if slices.Contains(listener.Voters(s.hosts.names()), s.job.Host) {
 		if s.voter, err = listener.NewVoter(votesFile, s.prefixIsARuns, s.learn); err != nil {
 			return err
@@ -89,8 +91,8 @@ func (s *server) answer(ctx context.Context, c *listener.Conn) {
 		_ = c.Send(likeness{s.program(), owned.Private(Cache{Dir: r.Compare}.launcherDir()) == nil})
 	case r.Claim && s.voter != nil:
 		s.voter.Serve(c)
-	case r.Agent != nil:
-		s.serveAgent(*r.Agent, c)
+	case r.Agents != nil:
+		s.agents.Serve(*r.Agents, c)
 	case r.Question != nil && slices.Contains([]string{OrderCommand, SummaryCommand, StatusCommand}, r.Question.Text):
 		_ = c.Send(replyOf(outputOf(ownCommand(ctx, r.Question.Text, r.Question.Dir))))
 	case r.Rejoin != nil:
@@ -104,8 +106,10 @@ func (s *server) answer(ctx context.Context, c *listener.Conn) {
 			_, _ = c.Write(news)
 			_, _ = os.Remove(file), os.Remove(newsDir(dir))
 		}
-	case r.Describe != nil && s.voter != nil:
+	case r.Describe != nil:
 		_ = c.Send(replyOf(s.describe(ctx, *r.Describe)))
+	case r.Start != nil && s.voter != nil:
+		_ = c.Send(replyOf(s.start(ctx, *r.Start)))
 	case r.Join:
 		s.becomeDue()
 		_ = c.Send(true)
@@ -143,11 +147,10 @@ func (s *server) prefixIsARuns() bool {
 	return s.runOnPrefix.Load() || notLasting != nil && prefixIsTaken()
 }
 
-// serveAgent runs an agent for the launcher on c.
-func (s *server) serveAgent(r agentRequest, c *listener.Conn) {
-	var input io.Reader = c
-	if r.Lasting { // whose launcher must hold nothing up if it is paused
-		input = leased{c}
+// serveAgent runs an agent for a launcher.
+func (s *server) serveAgent(r agentRequest, sources []string, input io.Reader, output io.Writer) {
+	if r.Lasting {
+		s.own.use.CompareAndSwap(nil, r.Use)
 		defer s.becomeDue()
 	}
 	if r.SitePrefix {
@@ -156,21 +159,13 @@ func (s *server) serveAgent(r agentRequest, c *listener.Conn) {
 		s.runOnPrefix.Store(!r.Lasting)
 		defer s.runOnPrefix.Store(false)
 	}
-	if err := s.runAgent(r, input, c); err != nil {
-		_, _ = fmt.Fprintln(c, tagOf(r.Dir).line(message{failed, s.job.Host, err.Error()})) // only a host's first failure counts
+	if err := s.runAgent(r, sources, input, output); err != nil {
+		_, _ = fmt.Fprintln(output, tagOf(r.Dir).line(message{failed, s.job.Host, err.Error()})) // only a host's first failure counts
 	}
 }
 
-// A leased connection ends when it falls silent.
-type leased struct{ net.Conn }
-
-func (l leased) Read(p []byte) (int, error) {
-	_ = l.SetReadDeadline(time.Now().Add(listener.Lease)) // or else it is closed
-	return l.Conn.Read(p)
-}
-
 // runAgent runs one until it ends. If it has the centre's prefix, the caller holds s.onPrefix.
-func (s *server) runAgent(r agentRequest, input io.Reader, output io.Writer) error {
+func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, output io.Writer) error {
 	tag := tagOf(r.Dir)
 	if r.Program != s.program() {
 		return errors.New("its treecache is another build than on the job's other hosts")
@@ -195,7 +190,7 @@ func (s *server) runAgent(r agentRequest, input io.Reader, output io.Writer) err
 
 	settings, _ := json.Marshal(r.Settings) // never fails
 	c := ownCommand(context.Background(), AgentCommand, r.Dir, string(settings), s.job.Host)
-	c.Env = append(os.Environ(), relay.PassVariable+"="+r.Pass, relay.SourcesVariable+"="+strings.Join(r.Sources, " "))
+	c.Env = append(os.Environ(), relay.PassVariable+"="+r.Pass, relay.SourcesVariable+"="+strings.Join(sources, " "))
 	stdin, inErr := c.StdinPipe()
 	stdout, err := c.StdoutPipe()
 	if c.Stderr = c.Stdout; cmp.Or(inErr, err) == nil {
@@ -221,13 +216,17 @@ func (s *server) runAgent(r agentRequest, input io.Reader, output io.Writer) err
 		if err != nil {
 			return cmp.Or(failure, c.Wait())
 		}
-		if m, _ := tag.parse(strings.TrimSpace(line)); m.stage == failed {
+		m, isMessage := tag.parse(strings.TrimSpace(line))
+		if m.stage == failed {
 			failure = errors.New(m.detail)
 		}
-		if _, gone := io.WriteString(output, line); (gone != nil || r.Lasting) && logged < maxLogLines {
-			_, _ = os.Stderr.WriteString(line)
-			logged++
+		if !isMessage {
+			if logged++; logged > maxLogLines {
+				continue
+			}
+			_, _ = os.Stderr.WriteString(line) // there may be no launcher
 		}
+		_, _ = io.WriteString(output, line) // never fails
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"strings"
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
@@ -15,9 +13,9 @@ import (
 
 // At a centre, a job has a cache of its own from the first use of the prefix until it ends.
 //
-// The listener of the host that is used asks a voter, which runs a starter. That is a launcher like any other, but that it
+// The listener of the host that is used asks for it, and a voter runs a starter. That is a launcher like any other, but that it
 // has the voters decide on the description before any agent sees it, and leaves once the agents are ready. So if a starter
-// is lost, the next finds that description or knows that nobody has used it. A host that a starter has failed gets it from a voter.
+// is lost, the next finds that description or knows that nobody has used it. A host that a starter has failed asks for that.
 
 // StarterCommand follows "treecache site" in the command that must call ReadFirstUse and StartOwn.
 const StarterCommand = "starter"
@@ -31,7 +29,7 @@ type ownCache struct {
 }
 
 // StartOwn starts the job's own cache, unless it has one or another launch has the prefix. It calls plan only if it does.
-func StartOwn(ctx context.Context, plan func(Allocation) (*job.Spec, Options, error)) error {
+func StartOwn(ctx context.Context, use FirstUse, plan func(Allocation, FirstUse) (*job.Spec, Options, error)) error {
 	state, err := door.Ask()
 	if err != nil {
 		return err
@@ -52,7 +50,7 @@ func StartOwn(ctx context.Context, plan func(Allocation) (*job.Spec, Options, er
 	if claim.Earlier != nil {
 		return claim.Decide(claim.Earlier)
 	}
-	spec, o, err := plan(a)
+	spec, o, err := plan(a, use)
 	if err != nil {
 		return err
 	}
@@ -62,6 +60,7 @@ func StartOwn(ctx context.Context, plan func(Allocation) (*job.Spec, Options, er
 		return err
 	}
 	s = s.forSpec(spec)
+	s.kind.Use = &use
 	f.transport, f.allWrapped = s, true // a late host's callers wait by themselves
 	f.decide = func() error {
 		_, late := f.tracker.partition(listening)
@@ -87,17 +86,4 @@ func nodeAddresses(ctx context.Context, list string) map[string]string {
 		}
 	}
 	return addresses
-}
-
-// votersAddresses returns them in order. Any host may need these, so it spares the scheduler if the names resolve.
-func (s site) votersAddresses(ctx context.Context) []string {
-	voters := listener.Voters(s.hosts.names())
-	a := s.hosts
-	if _, err := net.DefaultResolver.LookupHost(ctx, voters[0]); err != nil {
-		a.addresses = nodeAddresses(ctx, strings.Join(voters, ","))
-	}
-	for i, host := range voters {
-		voters[i] = a.address(host)
-	}
-	return voters
 }

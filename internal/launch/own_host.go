@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"kestrel.example/treecache/internal/door"
@@ -15,13 +13,8 @@ import (
 	"kestrel.example/treecache/internal/launch/listener"
 )
 
-const (
-	// askSpacing is how much later than the one before it a host asks for the job's own cache. When
-	// ranks begin everywhere at once, the starter reaches most hosts before they have asked.
-	askSpacing = 500 * time.Microsecond
-	// mostFailures is how often a host fails to join before that ends the job, if a call waits there.
-	mostFailures = 3
-)
+// mostFailures is how often a host fails to join before that ends the job, if a call waits there.
+const mostFailures = 3
 
 func (s *server) becomeDue() {
 	select {
@@ -32,12 +25,7 @@ func (s *server) becomeDue() {
 
 // joinWhenDue brings this host into the job's own cache, once a call waits here or that cache has begun.
 func (s *server) joinWhenDue(ctx context.Context, wanted <-chan int) {
-	turn := time.Duration(slices.Index(s.hosts.names(), s.job.Host)) * askSpacing
-	var (
-		voters   []string // the first is the one to ask
-		failures int
-	)
-	for {
+	for failures := 0; ; {
 		thread, isDue := 0, false
 		select {
 		case thread = <-wanted:
@@ -49,14 +37,11 @@ func (s *server) joinWhenDue(ctx context.Context, wanted <-chan int) {
 		if !s.lacksAgent() {
 			continue
 		}
-		use := firstUseBy(thread)
-		if time.Sleep(turn); !s.lacksAgent() {
-			continue
+		use := s.own.use.Load()
+		if use == nil {
+			use = new(firstUseBy(thread))
 		}
-		if voters == nil {
-			voters = s.votersAddresses(ctx)
-		}
-		own, err := s.askVoters(ctx, voters, use)
+		own, err := s.describe(ctx, *use)
 		if own != nil {
 			err = s.join(own)
 		}
@@ -80,32 +65,16 @@ func (s *server) lacksAgent() bool {
 	return !prefixIsTaken()
 }
 
-// askVoters returns the answer of the first that gives one, which is nil if the cache is not yet decided. It moves the silent ones last.
-func (s *server) askVoters(ctx context.Context, voters []string, use FirstUse) (_ *ownCache, err error) {
-	for range voters {
-		var r reply
-		if err = s.call(ctx, voters[0], request{Describe: &use}, &r); err != nil || r.Failure != "" {
-			copy(voters, append(slices.Clone(voters[1:]), voters[0]))
-		}
-		switch {
-		case err != nil:
-		case r.Failure != "":
-			return nil, errors.New(r.Failure)
-		case r.Answer == nil:
-			return nil, nil //nolint:nilnil // not yet
-		default:
-			return job.Decode[ownCache](r.Answer)
-		}
+// join runs an agent of an ownCache, with no launcher, until it ends.
+func (s *server) join(decided []byte) error {
+	own, err := job.Decode[ownCache](decided)
+	if err != nil {
+		return err
 	}
-	return nil, nil //nolint:nilnil // their prologs may be late, and the holder bounds the wait
-}
-
-// join runs an agent of own, with no launcher, until it ends.
-func (s *server) join(own *ownCache) error {
 	if !s.onPrefix.TryLock() {
 		return nil // the starter has come first
 	}
 	defer s.onPrefix.Unlock()
 	parcel, _ := json.Marshal(own.Parcel) // never fails
-	return s.runAgent(own.Agent, bytes.NewReader(append(parcel, '\n')), io.Discard)
+	return s.runAgent(own.Agent, nil, bytes.NewReader(append(parcel, '\n')), io.Discard)
 }

@@ -1,20 +1,22 @@
 package launch
 
+import "kestrel.example/treecache/internal/launch/fanout"
+
 // A request opens each connection to a listener. It has one field set.
 type request struct {
 	// Compare asks for a likeness, about the launch with that directory.
 	Compare string
 	// Claim leaves the connection to the listener's voter.
 	Claim bool
-	// Agent starts one, whose standard streams are the rest of the connection.
-	Agent *agentRequest
+	// Agents starts one here, and on the hosts that are reached through this one.
+	Agents *agentOrder
 	// Question is answered by a reply.
 	Question *question
 	// Rejoin is answered by the agent's lines. Its Text is the last word.
 	Rejoin *question
-	// Describe asks a voter for the job's own cache, and has it start that if there is none. The
+	// Describe asks for the job's own cache, and Start has a voter start that if there is none. The
 	// reply has an ownCache, or is empty if the caller should ask again.
-	Describe *FirstUse
+	Describe, Start *FirstUse
 	// Join says that the job's own cache has begun without this host. It is answered by true.
 	Join bool
 }
@@ -31,11 +33,13 @@ type likeness struct {
 type agentRequest struct {
 	Program, Dir, Pass string
 	Settings           AgentSettings
-	// Sources are the relays from which it fetches the description.
-	Sources []string
 	// SitePrefix and Lasting are those of the job.Spec, and Holds says that the root may hold ranks for their input.
 	SitePrefix, Lasting, Holds bool
+	// Use is what a Lasting cache was planned from. If its starter is lost, the next plans from the same.
+	Use *FirstUse
 }
+
+type agentOrder = fanout.Order[agentRequest]
 
 // A question is for the agent in Dir.
 type question struct{ Dir, Text string }

@@ -1,17 +1,15 @@
 package launch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"slices"
-	"time"
-
-	"golang.org/x/time/rate"
+	"strings"
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/fanout"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/listener"
 	"kestrel.example/treecache/internal/launch/relay"
@@ -107,25 +105,20 @@ func (s site) compare(ctx context.Context, dir string) (like likeness, _ error) 
 	return like, err
 }
 
-// dialsPerSecond keeps handshakes from timing out in a queue. Each costs about a millisecond of one core.
-const dialsPerSecond = 3000
-
-// deploy goes down the tree level by level, since an agent tries its networks with its parent.
+// deploy reaches each host through its parent in tree, with which its agent tries its networks.
 func (s site) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
-	tree, pace := f.tree(seeds, hosts), rate.NewLimiter(dialsPerSecond, dialsPerSecond/100)
-	for first := 0; first < len(hosts) && !f.isStopping(); {
-		level := hosts[first:min(tree.Reach(first), len(hosts))]
-		for i, host := range level {
-			_ = pace.Wait(ctx) // if that has ended, so does the dial
-			s.startAgent(ctx, f, host, first+i, tree)
+	tree := f.tree(seeds, hosts)
+	var branches func(from, to int) []fanout.Branch
+	branches = func(from, to int) (level []fanout.Branch) {
+		for place := from; place < min(to, len(hosts)); place++ {
+			level = append(level, fanout.Branch{
+				Host: hosts[place], Address: f.allocation.address(hosts[place]), Args: tree.SourcesOf(place),
+				Children: branches(tree.Reach(place), tree.Reach(place+1)),
+			})
 		}
-		first += len(level)
-		for began := time.Now(); time.Since(began) < seedWait; time.Sleep(pollEvery) {
-			if _, pending := f.tracker.sift(level, listening); pending == 0 {
-				break
-			}
-		}
+		return level
 	}
+	s.startAgents(ctx, f, s.agentRequest(f), false, branches(0, tree.Reach(0))...)
 }
 
 func (s site) agentRequest(f *Fleet) agentRequest {
@@ -135,46 +128,45 @@ func (s site) agentRequest(f *Fleet) agentRequest {
 }
 
 func (s site) startAgent(ctx context.Context, f *Fleet, host string, place int, tree relay.Tree) {
-	r, seed := s.agentRequest(f), tree.Seeds == 0
+	r, b, seed := s.agentRequest(f), fanout.Branch{Host: host, Address: f.allocation.address(host)}, tree.Seeds == 0
 	if seed {
 		r.Settings.Seeds = tree.Sources
 	} else {
-		r.Sources = tree.SourcesOf(place)
+		b.Args = tree.SourcesOf(place)
 	}
+	s.startAgents(ctx, f, r, seed, b)
+}
+
+// startAgents starts one on each host of branches, whose Args are the relays from which it fetches the description.
+func (s site) startAgents(ctx context.Context, f *Fleet, r agentRequest, seed bool, branches ...fanout.Branch) {
+	input := fanout.NewLog()
+	go func() {
+		defer input.End()
+		f.instruct(input, seed)
+	}()
+	order := agentOrder{ID: r.Dir, Task: r, Leased: r.Lasting} // a starter must hold nothing up if it is paused
 	f.spawned.Go(func() {
-		dialling, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go func() {
-			select {
-			case <-f.stopping:
-				cancel()
-			case <-dialling.Done():
-			}
-		}()
-		c, err := s.Await(dialling, f.allocation.address(host))
-		if err != nil {
-			return // the launch has ended
-		}
-		context.AfterFunc(ctx, func() { _ = c.Close() })
-		defer c.Close()
-		_ = c.Send(request{Agent: &r}) // or else reading fails too
-		go func() {
-			f.instruct(c, seed)
-			_ = c.CloseWrite()
-		}()
-		if r.Lasting {
-			go showLife(c)
-		}
-		why, _ := f.hear(c, newRoll(1))
-		f.markFailed([]string{host}, cmp.Or(why, "its agent or its listener has ended"))
+		fanout.Run(ctx, s.sendOrder, order, branches, input, fanout.Output{
+			Line: func(_, line string) {
+				if m, ok := tagOf(f.Dir).parse(strings.TrimSpace(line)); ok {
+					f.handle(m)
+				} else {
+					f.forward(strings.TrimSpace(line))
+				}
+			},
+			End: func(host string) { f.markFailed([]string{host}, "its agent or its listener has ended") },
+		})
 	})
 }
 
-// showLife writes empty lines, which agents ignore, for as long as it can.
-func showLife(to io.Writer) {
-	for err := error(nil); err == nil; _, err = io.WriteString(to, "\n") {
-		time.Sleep(listener.BeatInterval)
+// sendOrder is a fanout.Dialer.
+func (s site) sendOrder(ctx context.Context, o agentOrder) (fanout.Conn, error) {
+	c, err := s.Await(ctx, o.Address)
+	if err != nil {
+		return nil, err
 	}
+	_ = c.Send(request{Agents: &o}) // or else receiving fails too
+	return c, nil
 }
 
 func (s site) ask(ctx context.Context, f *Fleet, host, command string) ([]byte, error) {

@@ -20,8 +20,10 @@ const (
 	// mostVoters bounds how many copies of a description one host sends.
 	mostVoters = 15
 
-	// Whoever holds a grant shows life every BeatInterval, and loses it after a silence of Lease.
-	BeatInterval, Lease = 500 * time.Millisecond, 4 * time.Second
+	// BeatInterval is how often whoever holds a grant shows life.
+	BeatInterval = 500 * time.Millisecond
+	// lease is the silence after which a grant is lost.
+	lease = 4 * time.Second
 )
 
 // Voters returns those of a job's hosts that vote, from the first. Neighbours fail together, so they lie far apart.
@@ -93,7 +95,7 @@ func NewVoter(file string, inUse func() bool, decided func([]byte)) (*Voter, err
 // Serve answers the claim on c until it ends.
 func (v *Voter) Serve(c *Conn) {
 	var b ballot
-	if c.Receive(&b, Lease) != nil {
+	if c.Receive(&b, lease) != nil {
 		return
 	}
 	if !v.granted.TryLock() {
@@ -117,7 +119,7 @@ func (v *Voter) follow(c *Conn, b ballot) (last any) {
 	}
 	for {
 		var s step
-		switch err := c.Receive(&s, Lease); {
+		switch err := c.Receive(&s, lease); {
 		case err != nil, s.Accept != nil && v.keep(votes{b, proposal{b, s.Accept}}) != nil:
 			return nil
 		case s.Release:
