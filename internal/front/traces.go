@@ -2,6 +2,7 @@ package front
 
 import (
 	"context"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -22,6 +23,9 @@ func newTraces(local job.Local) *traces {
 	t := &traces{spec: local.Spec, loaded: make(chan *trace.Trace, 1)}
 	if local.Node == 0 && t.spec.Memory.Trace != "" {
 		t.recorder = new(trace.Recorder)
+		if t.spec.Lasting {
+			go t.saveAtLulls()
+		}
 	}
 	return t
 }
@@ -44,6 +48,19 @@ func (t *traces) earlier(order []item.Key) *trace.Trace {
 		return loaded
 	}
 	return trace.OfOrder(order)
+}
+
+// saveAtLulls is for a job's own cache, which the scheduler may kill with no warning when the job ends.
+func (t *traces) saveAtLulls() {
+	const lull = 3 * time.Second
+	var saved, seen int
+	for range time.Tick(lull) {
+		before := seen
+		if seen = t.recorder.Len(); seen == before && seen > saved+saved/16 {
+			t.save()
+			saved = seen
+		}
+	}
 }
 
 // save is called when the job ends.

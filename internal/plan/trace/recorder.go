@@ -121,6 +121,13 @@ func (r *Recorder) Repeat(t *Trace, uses []Use) {
 	r.repeated += count
 }
 
+// Len returns how many names have been recorded.
+func (r *Recorder) Len() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.names
+}
+
 // IsNew reports whether enough was not repeated for the trace to be worth saving.
 func (r *Recorder) IsNew() bool {
 	if r == nil {
