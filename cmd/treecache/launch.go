@@ -38,7 +38,7 @@ func (f *launchFlags) register(c *cobra.Command) {
 }
 
 func tmpDirFlag(c *cobra.Command, dir *string) {
-	c.Flags().StringVar(dir, "tmp-dir", "/tmp", "a `directory` of each node's own, for its cache and mount")
+	c.Flags().StringVar(dir, "tmp-dir", launch.DefaultParent, "a `directory` of each node's own, for its cache and mount")
 }
 
 func (f *launchFlags) check() error {

@@ -33,6 +33,9 @@ func init() {
 			return launch.Listen(holder)
 		},
 	}, &cobra.Command{
+		Use: "tidy", Hidden: true, Args: takes(0),
+		RunE: func(*cobra.Command, []string) error { return launch.Tidy() },
+	}, &cobra.Command{
 		Use: launch.StarterCommand, Hidden: true, Args: takes(0),
 		RunE: func(c *cobra.Command, _ []string) error {
 			use, err := launch.ReadFirstUse(os.Stdin)

@@ -45,6 +45,8 @@ type AgentSettings struct {
 
 	// Stable has the agent try to reserve the user's stable prefix.
 	Stable bool
+	// Lasting says that the job's own cache is starting, whose processes look for nothing in the launch's directory.
+	Lasting bool
 	// RelayPort is the first port that its relay tries.
 	RelayPort int
 	// Variables are those of the launcher's that nodes go by. No remote shell or step passes them on.
@@ -103,7 +105,7 @@ func withdraw(dir string) {
 }
 
 func (a Agent) serve(launcher *contact) (err error) {
-	if err := scratch.CheckStable(filepath.Dir(a.Dir)); err != nil {
+	if err := scratch.CheckStable(filepath.Dir(a.Dir)); err != nil && !a.Lasting {
 		launcher.say(harmed, err.Error()) // to go on without this host would not stop ranks that are not wrapped
 		return err
 	}

@@ -23,10 +23,14 @@ import (
 	"kestrel.example/treecache/internal/launch/fanout"
 	"kestrel.example/treecache/internal/launch/listener"
 	"kestrel.example/treecache/internal/launch/relay"
+	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/owned"
 )
 
 const (
+	// DefaultParent is Options.Parent, unless the user chooses another.
+	DefaultParent = "/tmp"
+
 	// ownProgram stays the same when the centre upgrades its installation under a job.
 	ownProgram = "/proc/self/exe"
 
@@ -39,6 +43,8 @@ const (
 type server struct {
 	site
 	job door.Job
+	// over is closed when the job has ended.
+	over <-chan struct{}
 	// program returns the hash of this one.
 	program func() string
 	// voter is nil on most hosts.
@@ -56,7 +62,7 @@ type server struct {
 // Listen is a host's listener. It starts agents for the job's launchers, and for the
 // job's own cache once that is wanted. When the job has ended it stops them, and returns.
 func Listen(holder *door.Listener) (err error) {
-	s := &server{job: holder.Job, due: make(chan struct{}, 1), program: sync.OnceValue(func() string {
+	s := &server{job: holder.Job, over: holder.Ended, due: make(chan struct{}, 1), program: sync.OnceValue(func() string {
 		program, _ := readProgram(ownProgram) // then no launcher has the same
 		return fmt.Sprintf("%x", sha256.Sum256(program))
 	})}
@@ -79,7 +85,7 @@ func Listen(holder *door.Listener) (err error) {
 	go s.joinWhenDue(ctx, holder.Wanted)
 	<-holder.Ended
 	cancel()
-	return errors.Join(port.Close(), stopAgents())
+	return errors.Join(port.Close(), Tidy())
 }
 
 // answer reports no error, since the caller sees the connection end.
@@ -186,7 +192,11 @@ func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, out
 	}
 	link := filepath.Join(agentLinks, string(tag))
 	_ = os.Symlink(r.Dir, link) // or else the holder kills the agent, and a later launch sweeps
-	defer os.Remove(link)
+	defer func() {
+		if owned.Private(r.Dir) != nil { // one that was killed leaves its directory to Tidy
+			_ = os.Remove(link)
+		}
+	}()
 
 	settings, _ := json.Marshal(r.Settings) // never fails
 	c := ownCommand(context.Background(), AgentCommand, r.Dir, string(settings), s.job.Host)
@@ -211,16 +221,20 @@ func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, out
 	}
 	var failure error
 	lines := bufio.NewReader(stdout)
-	for logged := 0; ; {
+	for logged, serving := 0, false; ; {
 		line, err := lines.ReadString('\n')
 		if err != nil {
 			return cmp.Or(failure, c.Wait())
 		}
 		m, isMessage := tag.parse(strings.TrimSpace(line))
-		if m.stage == failed {
+		switch {
+		case m.stage == failed:
 			failure = errors.New(m.detail)
-		}
-		if !isMessage {
+		case m.stage == ready:
+			serving = true
+		case m.stage == harmed && r.Lasting && serving && !isClosed(s.over):
+			_ = door.EndJob(m.detail) // with no holder, the job is ending anyway
+		case !isMessage:
 			if logged++; logged > maxLogLines {
 				continue
 			}
@@ -236,7 +250,10 @@ func install(r agentRequest) error {
 		return err
 	}
 	if err := os.Mkdir(r.Dir, 0o700); err != nil {
-		return errors.Join(err, owned.Private(r.Dir))
+		if errors.Is(err, os.ErrExist) {
+			return cmp.Or(owned.Private(r.Dir), err)
+		}
+		return err
 	}
 	file := Cache{Dir: r.Dir}.program()
 	program, err := readProgram(ownProgram)
@@ -254,13 +271,17 @@ func postpone(ctx context.Context) {
 	}
 }
 
-// stopAgents returns when all have cleaned up and ended.
-func stopAgents() error {
+// Tidy stops the job's agents on this host, and clears away what its killed launches have left.
+func Tidy() error {
+	defer scratch.Sweep(DefaultParent)
 	links, err := os.ReadDir(agentLinks)
 	var stopping sync.WaitGroup
 	for _, link := range links {
 		if dir, err := os.Readlink(filepath.Join(agentLinks, link.Name())); err == nil {
-			stopping.Go(func() { _ = Rejoin(dir, string(stopWord), io.Discard) }) // it may have ended by itself
+			stopping.Go(func() {
+				_ = Rejoin(dir, string(stopWord), io.Discard) // it may have ended by itself
+				scratch.Sweep(filepath.Dir(dir))
+			})
 		}
 	}
 	stopping.Wait()

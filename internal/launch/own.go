@@ -54,7 +54,7 @@ func StartOwn(ctx context.Context, use FirstUse, plan func(Allocation, FirstUse)
 	if err != nil {
 		return err
 	}
-	spec.SitePrefix, spec.Lasting = true, true
+	spec.SitePrefix, spec.Lasting, o.Lasting = true, true, true
 	f, err := newFleet(a, spec, o)
 	if err != nil {
 		return err

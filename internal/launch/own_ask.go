@@ -63,7 +63,7 @@ func (s *server) start(ctx context.Context, use FirstUse) ([]byte, error) {
 // await returns what has been decided, which find may bring about. It returns nil rather than keep a caller waiting for too long.
 func (o *ownStart) await(calls *singleflight.Group, find func() error) ([]byte, error) {
 	var err error
-	if !o.isKnown() {
+	if !isClosed(o.known) {
 		select {
 		case <-o.known:
 		case found := <-calls.DoChan("", func() (any, error) { return nil, find() }):
@@ -71,15 +71,15 @@ func (o *ownStart) await(calls *singleflight.Group, find func() error) ([]byte, 
 		case <-time.After(listener.AnswerTime / 2):
 		}
 	}
-	if o.isKnown() {
+	if isClosed(o.known) {
 		return o.decided, nil
 	}
 	return nil, err
 }
 
-func (o *ownStart) isKnown() bool {
+func isClosed(c <-chan struct{}) bool {
 	select {
-	case <-o.known:
+	case <-c:
 		return true
 	default:
 		return false

@@ -72,6 +72,8 @@ func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) er
 	like, err := s.compare(ctx, f.Dir)
 	if err == nil && like.Program != f.sha256 {
 		err = errors.New("this program is another build than the centre's")
+	} else if err == nil && !like.SameTmp { // ranks would not find their wrapper
+		err = errors.New("each step has its own --tmp-dir")
 	}
 	if err != nil {
 		f.notify("this launch does without the centre's installation, and %s: %v", door.Prefix, err)
@@ -86,9 +88,7 @@ func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) er
 			f.notify("this launch's prefix is not %s, since %v", door.Prefix, err)
 		}
 	}
-	if spec.SitePrefix || like.SameTmp {
-		f.transport = s.forSpec(spec)
-	}
+	f.transport = s.forSpec(spec)
 	return nil
 }
 
@@ -148,10 +148,10 @@ func (s site) startAgents(ctx context.Context, f *Fleet, r agentRequest, seed bo
 	f.spawned.Go(func() {
 		fanout.Run(ctx, s.sendOrder, order, branches, input, fanout.Output{
 			Line: func(_, line string) {
-				if m, ok := tagOf(f.Dir).parse(strings.TrimSpace(line)); ok {
-					f.handle(m)
-				} else {
+				if m, ok := tagOf(f.Dir).parse(strings.TrimSpace(line)); !ok {
 					f.forward(strings.TrimSpace(line))
+				} else if !r.Lasting || m.stage != harmed { // that host's listener decides whether it ends the job
+					f.handle(m)
 				}
 			},
 			End: func(host string) { f.markFailed([]string{host}, "its agent or its listener has ended") },

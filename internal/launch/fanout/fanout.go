@@ -184,11 +184,11 @@ func (p parent[Task]) follow(ctx context.Context, b Branch, heard func()) (compl
 
 // senderOn returns a function that is safe for concurrent use. If it fails, so does receiving.
 func senderOn(c Conn) func(frame) {
-	var mu sync.Mutex
+	turn := make(chan struct{}, 1)
 	return func(f frame) {
-		mu.Lock()
-		defer mu.Unlock()
+		turn <- struct{}{}
 		_ = c.Send(f)
+		<-turn
 	}
 }
 

@@ -165,7 +165,9 @@ func TestTimeGrowsWithTheDepthAndNoHostHasMoreThanItsChildren(t *testing.T) {
 		go w.run(false)
 		time.Sleep(3 * dialTime)
 		synctest.Wait()
-		assert.Len(t, w.heard, len(w.hosts))
+		for _, h := range w.hosts {
+			require.EqualValues(t, 1, h.runs.Load())
+		}
 		time.Sleep(3 * timeout)
 		w.input.End()
 		<-w.over
@@ -213,9 +215,9 @@ func TestHostsBelowOneThatStaysPausedHearAll(t *testing.T) {
 		fmt.Fprintln(w.input, "stop")
 		w.input.End()
 		time.Sleep(2 * timeout)
-		synctest.Wait()
-		assert.Equal(t, "I am 99 stop.", w.heard["99"])
+		assert.EqualValues(t, 1, w.hosts[99].ends.Load())
 		<-w.over
+		assert.Equal(t, "I am 99 stop.", w.heard["99"])
 	})
 }
 

@@ -114,7 +114,7 @@ func Take(dir string) (*Claim, error) {
 	if err := os.WriteFile(filepath.Join(dir, ownerFile), fmt.Appendf(nil, "%d\n%s", os.Getpid(), thisMachine()), 0o600); err != nil {
 		return nil, errors.Join(err, c.Remove())
 	}
-	sweep(filepath.Dir(dir))
+	Sweep(filepath.Dir(dir))
 	return c, nil
 }
 
@@ -185,9 +185,9 @@ func outlived(dir string) bool {
 	return false
 }
 
-// sweep removes this user's abandoned directories. What it cannot remove stands
+// Sweep removes this user's abandoned directories. What it cannot remove stands
 // in no launch's way, so it reports nothing.
-func sweep(parent string) {
+func Sweep(parent string) {
 	entries, _ := os.ReadDir(parent)
 	for _, e := range entries {
 		dir := filepath.Join(parent, e.Name())

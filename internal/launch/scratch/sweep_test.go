@@ -16,12 +16,12 @@ func TestTheUsersOwnDirectoryByTheStableNameIsNotSwept(t *testing.T) {
 	require.NoError(t, os.Mkdir(StableName(parent), 0o700))
 	require.NoError(t, os.WriteFile(notes, nil, 0o600))
 	require.NoError(t, os.Chtimes(StableName(parent), old, old))
-	sweep(parent)
+	Sweep(parent)
 	require.FileExists(t, notes)
 
 	require.NoError(t, os.Remove(notes))
 	require.NoError(t, os.Chtimes(StableName(parent), old, old))
-	sweep(parent)
+	Sweep(parent)
 	assert.NoDirExists(t, StableName(parent))
 }
 
