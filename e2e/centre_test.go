@@ -72,6 +72,9 @@ func inCentre(t *testing.T, script string, quirks ...string) centre {
 
 	script = centreSetUp + script + "\nstandin counts --server 10.1.0.254:7000 --paths >counts; leftovers >leftovers"
 	settings := []string{"CENTRE="}
+	if strings.HasPrefix(t.Name(), withInstallation) {
+		settings[0] += "treecache"
+	}
 	for _, quirk := range quirks {
 		if strings.Contains(quirk, "=") {
 			settings = append(settings, quirk)

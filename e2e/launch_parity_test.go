@@ -20,9 +20,10 @@ var (
 
 func TestEachWayToLaunchIsTheSameWithAndWithoutTheCache(t *testing.T) {
 	const (
-		compare = "touch started; launches/compare.py cached treecache run --"
-		started = `eval "$(treecache start -q)"; ` + compare
-		end     = "\nwait $!"
+		compare   = "touch started; launches/compare.py cached treecache run --"
+		started   = `eval "$(treecache start -q)"; ` + compare
+		installed = "the centre has an installation"
+		end       = "\nwait $!"
 	)
 	job := func(cached string) string {
 		return `as-user salloc -Q -N4 --no-kill sh -ec 'launches/compare.py plain; touch compared; until [ -e go ]; do sleep 0.05; done
@@ -38,12 +39,13 @@ await test -e compared
 		"a host is late": job(`treecache run -q -- sh -ec "`+compare+`" {treecache-exec}`) +
 			"kill -STOP $(cat /run/cluster/n2.slurmd.pid); touch go; await test -e started; kill -CONT $(cat /run/cluster/n2.slurmd.pid)" + end,
 		"a host is down": job(started+"; ! treecache stop") + "on n4 mount -o remount,size=1m /tmp; touch go" + end,
+		installed:        `as-user sbatch -Q --wait -N4 -o out --wrap 'set -e; launches/compare.py plain; ` + started + `; test $TREECACHE_PREFIX = /treecache; treecache stop'; await idle`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			needRoot(t)
 			packed := shell(t, filepath.Dir(launches), "tar c launches | base64")
-			c := inCentre(t, "base64 -d <<END | tar x\n"+packed+"END\nas-user mkdir seen\n"+script)
-			if name != "all hosts are up" {
+			c := inCentre(t, "base64 -d <<END | tar x\n"+packed+"END\nas-user mkdir seen\n"+script, map[string]string{installed: "treecache"}[name])
+			if strings.HasPrefix(name, "a host") {
 				assert.Contains(t, c.stderr, "going on without 1 of 4 hosts")
 			}
 			ways, err := filepath.Glob(c.shared + "/seen/*.plain")

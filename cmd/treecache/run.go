@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"kestrel.example/treecache/internal/attach/site"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/storage"
@@ -47,7 +48,7 @@ After "treecache start", this uses the cache that is running, and takes no flags
 			proc.IgnoreAsAtFirst()
 			proc.IgnoreRealTime()
 			var err error
-			if cache, ok := launch.Running(); ok {
+			if cache, ok := launch.Running(); ok && !cache.IsOver() {
 				err = runStep(c, cache, command)
 			} else {
 				err = flags.run(c.Context(), command)
@@ -68,11 +69,13 @@ After "treecache start", this uses the cache that is running, and takes no flags
 var errInterrupted = errors.New("interrupted")
 
 func (f *launchFlags) run(ctx context.Context, command []string) error {
-	inCache := strings.Contains(command[0], "{treecache") || len(f.Snapshots) > 0 && strings.Contains(command[0], "/")
+	planned, restore := launch.SpareSitePrefix(command)
+	inCache := strings.Contains(planned[0], "{treecache") || len(f.Snapshots) > 0 && strings.Contains(command[0], "/")
 	if _, err := rank.Find(command[0]); err != nil && !inCache {
 		return err
 	}
-	fleet, err := f.startForSteps(ctx, command)
+	fleet, err := f.startForSteps(ctx, planned)
+	restore()
 	if err != nil {
 		if ctx.Err() != nil {
 			return errInterrupted
@@ -116,7 +119,8 @@ func runStep(c *cobra.Command, cache launch.Cache, command []string) (err error)
 
 // startForSteps is start, for a cache on which further commands may be launched.
 func (f *launchFlags) startForSteps(ctx context.Context, command []string) (*launch.Fleet, error) {
-	f.steps = true
+	centre, _ := site.ReadConfig(site.ConfigFile) // most machines have none
+	f.steps, f.options.Coverable = true, centre.Mounts
 	fleet, err := f.start(ctx, command)
 	if err != nil {
 		return nil, err

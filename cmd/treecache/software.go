@@ -42,7 +42,7 @@ func searchFor(command []string, mounts storage.Mounts) software.Search {
 			mounted, _ := mountinfo.Mounted(dir) // what cannot be looked at is none
 			return mounted
 		},
-		HasNamespaces: sync.OnceValue(func() bool { return mountns.Check() == nil }),
+		HasNamespaces: sync.OnceValue(func() bool { return launch.SitePrefixIsFree() || mountns.Check() == nil }),
 		Shared: func(path string) bool {
 			// Where "/" itself is shared, the system's own directories are left alone.
 			point, shared := mounts.Shared(path)
@@ -64,7 +64,9 @@ func (f *jobFlags) announce(spec *job.Spec, mounts storage.Mounts, say func(form
 	for _, r := range byReason(f.found.InPlace) {
 		say("cached in place, at its own path: %s (%s)", firstFew(r.dirs), r.why)
 	}
-	if len(f.found.InPlace) > 0 {
+	if len(f.found.InPlace) > 0 && launch.SitePrefixIsFree() {
+		say("that is read-only for the whole job, until this cache ends")
+	} else if len(f.found.InPlace) > 0 {
 		say("for that, ranks run in a user namespace, where copies of files can lose their group")
 	}
 	// A client asks again about each directory every 3 s.
@@ -123,7 +125,11 @@ func (f *jobFlags) describe(spec *job.Spec, mounts storage.Mounts) error {
 		say("input, below %s: %s", job.PrefixMark, firstFew(input))
 	}
 	if asked := slices.Concat(spec.RequiredInPlace, spec.SavedDirs); len(asked) > 0 {
-		say("cached in place, in a user namespace: %s", firstFew(asked))
+		how := "in a user namespace"
+		if launch.SitePrefixIsFree() {
+			how = "for the whole job"
+		}
+		say("cached in place, %s: %s", how, firstFew(asked))
 	}
 	if len(spec.Software)+len(spec.SavedDirs) == 0 {
 		say("no software would be cached")

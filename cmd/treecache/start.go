@@ -51,10 +51,12 @@ served as it is now, so steps must not read each other's output through the cach
 func (f *launchFlags) runDaemon(ctx context.Context) error {
 	noteSignals()
 	proc.IgnoreRealTime()
-	if cache, ok := launch.Running(); ok && cache.Check() == nil {
+	if cache, ok := launch.Running(); ok && !cache.IsOver() && cache.Check() == nil {
 		return errors.New("this job's cache is running already; `treecache stop` ends it")
 	}
+	_, restore := launch.SpareSitePrefix(nil)
 	fleet, err := f.startForSteps(ctx, nil)
+	restore()
 	if err != nil {
 		return err
 	}

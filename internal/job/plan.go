@@ -127,7 +127,7 @@ func existing(cwd, p string) (string, error) {
 	if p == "" {
 		return "", errors.New("the path is empty")
 	}
-	p = strings.TrimPrefix(p, PrefixMark) // as in --path {treecache}/data, which can mean only one thing
+	p = strings.TrimPrefix(Marked([]string{p})[0], PrefixMark) // as in --path {treecache}/data, which can mean only one thing
 	if !filepath.IsAbs(p) {
 		p = cwd + "/" + p
 	}

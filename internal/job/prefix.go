@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"os"
+	"regexp"
 	"strings"
 )
 
@@ -27,6 +28,18 @@ func Fill(words []string, prefix string) []string {
 		filled[i] = strings.ReplaceAll(word, PrefixMark, prefix)
 	}
 	return filled
+}
+
+// beginsSitePath matches SitePrefix where a path can begin in an argument or a variable.
+var beginsSitePath = regexp.MustCompile(`(^|[\s=:,;'"(<|&])` + SitePrefix + `/`)
+
+// Marked returns words with PrefixMark in place of each SitePrefix that begins a path.
+func Marked(words []string) []string {
+	var marked []string
+	for _, word := range words {
+		marked = append(marked, beginsSitePath.ReplaceAllString(word, "${1}"+PrefixMark+"/"))
+	}
+	return marked
 }
 
 // SchedulersJob returns the ID of the scheduler's job that has an environment, or "".

@@ -54,7 +54,11 @@ func Uses(pid int, dir string) bool {
 // Shares reports whether prefix may mean the same to a process as to this one. It does not if each is
 // in a job with a private /tmp. A step can have a mount of its own there, and a container only the mount.
 func Shares(pid int, prefix string) bool {
-	return slices.ContainsFunc([]string{filepath.Dir(prefix), prefix}, func(dir string) bool {
+	dirs := []string{filepath.Dir(prefix), prefix}
+	if prefix == SitePrefix { // which every job has in the same directory
+		dirs = dirs[1:]
+	}
+	return slices.ContainsFunc(dirs, func(dir string) bool {
 		const flags = unix.AT_STATX_DONT_SYNC // so that no mount is asked
 		var ours, theirs unix.Statx_t
 		_ = unix.Statx(unix.AT_FDCWD, dir, flags, unix.STATX_INO, &ours) // it may be missing for both

@@ -157,15 +157,16 @@ func (c Cache) wrapper(options ...string) []string {
 	return slices.Concat([]string{c.program(), "exec"}, options, []string{"--"})
 }
 
-// cachedWorkDir returns the directory of a line's ranks if that lies under the prefix, where Slurm may not see it yet,
+// cachedWorkDir returns the directory of a line's ranks if the way there leads through a cache, where Slurm may not see it yet,
 // and would fall back to /tmp. It leaves out a line with several programs, since each may have a directory of its own.
 func (c Cache) cachedWorkDir(line cmdline.Line) string {
-	dir := line.WorkDir
+	dir, closed := line.WorkDir, append([]string{c.Prefix, job.SitePrefix}, c.Covered...)
+	onTheWay := dir
 	if line.Srun && !filepath.IsAbs(dir) {
-		cwd, _ := syscall.Getwd()
-		dir = filepath.Join(cwd, dir)
+		onTheWay, _ = syscall.Getwd()
+		dir = filepath.Join(onTheWay, dir)
 	}
-	if !job.Within(dir, c.Prefix) && !job.WithinAny(dir, c.Covered) || len(line.Programs) > 1 {
+	if !job.WithinAny(dir, closed) && !job.WithinAny(onTheWay, closed) || len(line.Programs) > 1 {
 		return ""
 	}
 	return dir
@@ -219,7 +220,7 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	if workDir != "" && err == nil { // Slurm would try it as root, whom the mount keeps out, and complain on every node
 		if line.RelativeFiles || line.Srun && slices.ContainsFunc(srunFiles, func(name string) bool { return cmdline.IsRelativeFile(os.Getenv(name)) }) {
 			command = line.In(filepath.Join("/", strings.TrimPrefix(workDir, c.Prefix)))
-		} else if line.WorkDir != "" && mark < 0 {
+		} else if line.WorkDir != "" && mark < 0 || line.Srun && hasHolder() {
 			command = line.In("/")
 		}
 		line, err = cmdline.Parse(command)
@@ -254,10 +255,10 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		if c.onHost() {
 			command = append(wrapper, command...) // a plain command on one of the job's hosts is a rank itself
 		}
-		if c.away { // it has no shims here
+		if c.away || c.onSite() && !c.Software { // it has no shims here, or no rank needs a wrapper
 			return command, nil
 		}
-		if shims, _ := os.ReadDir(c.shims()); (len(shims) > 0 || !c.Remote) && !c.onSite() {
+		if shims, _ := os.ReadDir(c.shims()); len(shims) > 0 || !c.Remote {
 			// If it is a script that calls a launcher, the shim wraps those ranks.
 			return command, os.Setenv("PATH", c.ShimPath+":"+os.Getenv("PATH"))
 		}

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
@@ -31,6 +32,8 @@ const (
 	detachWord word = "detach"
 	// stopWord ends the agent, and leaveWord has it end after the job's last rank. Its shell goes by their first word.
 	stopWord, leaveWord word = "stop", "stop after ranks"
+	// finishWord is leaveWord for a launch at a centre that has ended by itself, and was not cancelled.
+	finishWord word = "stop after leftovers"
 )
 
 // RejoinCommand is the subcommand that must call Rejoin with its two arguments.
@@ -55,6 +58,8 @@ type contact struct {
 	stop, abandon  context.CancelFunc
 	// dismissed says that it has given a last word.
 	dismissed atomic.Bool
+	// finished says that this was finishWord.
+	finished atomic.Bool
 	// nodes are set once they have started.
 	nodes atomic.Pointer[supervisor.Host]
 	// isChild says that the launcher is this process's parent, the way to which ends only with the launcher.
@@ -113,6 +118,9 @@ func (c *contact) follow(input io.Reader) {
 			c.answerPoll()
 		case w == detachWord:
 			go c.detach()
+		case w == finishWord:
+			c.finish()
+			return
 		case w == stopWord:
 			c.stop()
 			fallthrough
@@ -180,6 +188,9 @@ func (c *contact) say(s stage, detail string) {
 
 // report gives news of ranks. A write that succeeds may still never arrive, so all of it is kept.
 func (c *contact) report(s stage, detail string) {
+	if s == harmed && c.finished.Load() && c.stopped.Err() == nil { // no command is left to fail
+		_ = door.EndJob(detail) // with no holder, the job is ending anyway
+	}
 	line := c.line(s, detail)
 	c.mu.Lock()
 	defer c.mu.Unlock()

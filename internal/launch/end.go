@@ -53,10 +53,12 @@ func (f *Fleet) stop(silent []string) error {
 
 // Leave is Stop for a job that has been told to end, whose ranks may be saving their work. The agents serve until
 // the last rank has ended. It waits about as long for that as Stop would, and they then go on without this process.
-func (f *Fleet) Leave() error { return f.leave(f.poll(), stopTime+relay.LingerTime(len(f.hosts))) }
+func (f *Fleet) Leave() error {
+	return f.leave(f.poll(), leaveWord, stopTime+relay.LingerTime(len(f.hosts)))
+}
 
-func (f *Fleet) leave(silent []string, patience time.Duration) error {
-	err := f.dismiss(silent, leaveWord)
+func (f *Fleet) leave(silent []string, last word, patience time.Duration) error {
+	err := f.dismiss(silent, last)
 	select {
 	case <-f.ended:
 	case <-time.After(patience):
@@ -73,7 +75,7 @@ func (f *Fleet) Finish() error {
 	}
 	silent := f.poll()
 	if f.awaitLeftovers() {
-		return f.leave(silent, exitGrace) // in which the word is sent
+		return f.leave(silent, leaveWord, exitGrace) // in which the word is sent
 	}
 	return f.stop(silent)
 }

@@ -62,22 +62,22 @@ func (u FirstUse) completed(id string) FirstUse {
 	return u
 }
 
-// underPrefix matches a path under the centre's prefix, after what may come before one in an argument or a variable.
-var underPrefix = regexp.MustCompile(`(^|[\s=:,;'"(<|&])` + door.Prefix + `(/[^\s:,;'"()<>|&]*)`)
+// underPrefix matches a path under the prefix, in an argument or a variable.
+var underPrefix = regexp.MustCompile(regexp.QuoteMeta(job.PrefixMark) + `(/[^\s:,;'"()<>|&]*)`)
 
 // OnStorage returns u's command and environment with storage's own paths, and the paths that had the prefix.
 func (u FirstUse) OnStorage() (command, environ, paths []string) {
 	const mostPaths = 64
-	strip := func(words []string) (stripped []string) {
+	strip := func(words []string) []string {
+		words = job.Marked(words)
 		for _, word := range words {
 			for _, match := range underPrefix.FindAllStringSubmatch(word, -1) {
-				if len(paths) < mostPaths && !slices.Contains(paths, match[2]) {
-					paths = append(paths, match[2])
+				if len(paths) < mostPaths && !slices.Contains(paths, match[1]) {
+					paths = append(paths, match[1])
 				}
 			}
-			stripped = append(stripped, underPrefix.ReplaceAllString(word, "$1$2"))
 		}
-		return stripped
+		return job.Fill(words, "")
 	}
 	if path, is := strings.CutPrefix(u.Path, door.Prefix+"/"); is {
 		paths = []string{"/" + path}

@@ -44,6 +44,8 @@ type Options struct {
 	Command []string
 	// Installed is what later steps are told. See Cache.Installed.
 	Installed software.Installed
+	// Coverable are the mounts below which a centre's installation serves trees in place.
+	Coverable []string
 	// Notify tells the user something.
 	Notify func(format string, args ...any)
 }
@@ -103,8 +105,11 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	if err != nil {
 		return nil, err
 	}
-	if err := f.useSite(ctx, spec, len(a.Hosts) == len(f.hosts)); err != nil { // a host has only one such prefix
+	if err := f.useSite(ctx, spec, f.suitsSitePrefix(spec, o)); err != nil {
 		return nil, errors.Join(err, f.release())
+	}
+	if f.Namespaced && !spec.SitePrefix && SitePrefixIsFree() { // which the plan has counted on
+		f.notify("this launch does without %s, so its ranks run in a user namespace, where copies of files can lose their group", job.SitePrefix)
 	}
 	if err := f.start(ctx, spec, o); err != nil {
 		return nil, errors.Join(err, f.Stop())

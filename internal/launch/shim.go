@@ -137,7 +137,7 @@ func leaveJob(prefix string, command []string) error {
 	ours := append(strings.Fields(os.Getenv(job.AddedVariable)),
 		job.AddedVariable, job.PrefixVariable, job.GivenInVariable, job.NodeVariable, job.DirVariable, cacheVariable)
 	plain := func(word string) string {
-		if prefix == "" {
+		if prefix == "" || prefix == job.SitePrefix { // which later jobs have too
 			return word
 		}
 		return strings.NewReplacer(prefix+job.ScriptsDir, "", prefix, "").Replace(word)

@@ -2,9 +2,14 @@ package launch
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor"
 )
@@ -15,6 +20,40 @@ import (
 
 // onSite reports whether c has the centre's prefix.
 func (c Cache) onSite() bool { return c.Prefix == job.SitePrefix }
+
+// hasHolder reports whether this job has the use of an installation, which refuses a step that Slurm would start in /tmp.
+func hasHolder() bool {
+	_, err := door.Ask()
+	return err == nil
+}
+
+// SitePrefixIsFree reports whether a launch from here can expect to get it.
+func SitePrefixIsFree() bool {
+	state, err := door.Ask()
+	return err == nil && state.ID == schedulersJob() && state.Owner == ""
+}
+
+// SpareSitePrefix has command and the environment name a free prefix by its mark, until restore is called.
+// To look there while a launch is planned would start the job's own cache, which would take the prefix first.
+func SpareSitePrefix(command []string) (marked []string, restore func()) {
+	if !SitePrefixIsFree() {
+		return command, func() {}
+	}
+	set := func(environ []string) {
+		for _, setting := range environ {
+			name, value, _ := strings.Cut(setting, "=")
+			_ = os.Setenv(name, value) // it fails only for one with no name
+		}
+	}
+	typed := slices.DeleteFunc(os.Environ(), func(setting string) bool { return !strings.Contains(setting, job.SitePrefix) })
+	set(job.Marked(typed))
+	return job.Marked(command), func() { set(typed) }
+}
+
+// suitsSitePrefix reports whether each host has one node, and the centre lets each tree in place be covered.
+func (f *Fleet) suitsSitePrefix(spec *job.Spec, o Options) bool {
+	return len(f.allocation.Hosts) == len(f.hosts) && !slices.ContainsFunc(spec.InPlace, func(dir string) bool { return !job.WithinAny(dir, o.Coverable) })
+}
 
 // takeSitePrefix makes f the launch of a spec that has it.
 func (f *Fleet) takeSitePrefix(spec *job.Spec) {
@@ -44,7 +83,7 @@ func (f *Fleet) giveBack() error {
 			return f.stop(silent)
 		}
 	}
-	return f.leave(silent, exitGrace)
+	return f.leave(silent, finishWord, exitGrace)
 }
 
 // within reports whether done becomes true in time.
@@ -55,6 +94,22 @@ func within(limit time.Duration, done func() bool) bool {
 		}
 	}
 	return true
+}
+
+// finishedFile appears in a host's directory when its cache only serves what the launch has left running.
+const finishedFile = "finished"
+
+func (c *contact) finish() {
+	_ = os.Symlink("the launch", filepath.Join(c.dir, finishedFile)) // that needs no room on the disk
+	c.finished.Store(true)
+	c.dismissed.Store(true)
+}
+
+// IsOver reports whether the launch of c has finished, so that a new `run` or `start` is outside it.
+// One of a step's several ranks is still inside, since each cannot start a cache of its own.
+func (c Cache) IsOver() bool {
+	_, goesOn := os.Lstat(filepath.Join(c.Dir, finishedFile))
+	return goesOn == nil && !isOneOfManyRanks()
 }
 
 func (c *contact) detach() {

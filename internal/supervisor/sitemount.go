@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -103,15 +104,37 @@ func (siteMount) equip(in Inheritance, s *mount.Supervision) {
 	}
 }
 
-// isUsed counts the descendants of ranks, and any process that has a file of the cache open.
+// isUsed counts each process that has a file of the cache open, or was started for it.
 func (siteMount) isUsed(n *Node) bool {
-	own := []int{os.Getpid(), int(n.front.Load())}
+	front := int(n.front.Load())
+	own, cacheAge := []int{os.Getpid(), front}, mount.AgeOf(front)
 	uses := func(pid int) bool {
 		n.lastUser.Store(int64(pid)) // so that one process is looked at for as long as it lasts
-		descends := job.Uses(pid, job.SitePrefix) && job.Getenv(job.EnvironOf(pid), job.NodeVariable) != ""
-		return descends || !slices.Contains(own, proc.ID(pid).Parent()) && proc.ID(pid).Holds(job.SitePrefix)
+		p := proc.ID(pid)
+		return !slices.Contains(own, p.Parent()) && (p.Holds(job.SitePrefix) || expectsSitePrefix(p) && mount.AgeOf(pid) <= cacheAge)
 	}
 	return uses(int(n.lastUser.Load())) || slices.ContainsFunc(job.OtherProcesses(), uses)
+}
+
+// expectsSitePrefix reports whether a process may come back to the prefix, though it has nothing open there now.
+// It is not enough to have the variables of `treecache start`, as every later command of that shell does.
+func expectsSitePrefix(p proc.ID) bool {
+	start := mount.StartOf(int(p))
+	if len(start.Environ) == 0 { // it is another user's, or has ended
+		return false
+	}
+	hasTitle := !strings.Contains(strings.Join(start.Environ, ""), "=") // which has overwritten all that could tell
+	if hasTitle || !slices.Equal(job.Marked(start.Command), start.Command) {
+		return job.Shares(int(p), job.SitePrefix)
+	}
+	if !job.Uses(int(p), job.SitePrefix) {
+		return false
+	}
+	parents := job.EnvironOf(p.Parent())
+	launched := func(variable string) bool {
+		return job.Getenv(start.Environ, variable) != job.Getenv(parents, variable)
+	}
+	return job.Getenv(start.Environ, job.NodeVariable) != "" || slices.ContainsFunc(rankVariables, launched)
 }
 
 func (siteMount) checkBinds() error { return nil }

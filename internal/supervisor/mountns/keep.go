@@ -12,6 +12,7 @@ import (
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // Keep runs in the new namespace. It binds the cache over the job's in-place
@@ -73,12 +74,15 @@ func patiently(spec *job.Spec, walk func() error) error {
 // would otherwise expire it, and our bind with it. It looks only at its own namespace,
 // so dir is opened from there.
 func hold(outside *os.File, dir string) error {
-	_, err := unix.Openat(int(outside.Fd()), "."+dir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	fd, err := unix.Openat(int(outside.Fd()), "."+dir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if errors.Is(err, unix.ENOENT) {
 		return fmt.Errorf("%q cannot be served in place on this machine: %w; an empty one will do", dir, err)
 	}
 	if err != nil {
 		return fmt.Errorf("%q cannot be served in place: %w", dir, err)
+	}
+	if state, _ := door.Ask(); state.Owner != "" && proc.Device(fd, "") == proc.Device(unix.AT_FDCWD, door.Prefix) {
+		return unix.Close(fd) // it is another launch's cover, whose cache this would keep from ending
 	}
 	return nil
 }
