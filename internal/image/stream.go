@@ -7,6 +7,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"kestrel.example/treecache/internal/image/format"
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -31,15 +32,19 @@ var (
 	decodingAhead = make(chan struct{}, 32)
 )
 
-// storedBuffers hold frames between the source and the decoder.
-var storedBuffers = sync.Pool{New: func() any { return new([format.MaxFrame + format.Slack]byte) }}
+// A scratch holds one frame, as it is stored and as it is decoded.
+type scratch struct {
+	stored, raw [format.MaxFrame + format.Slack]byte
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // ReadStream fills p from an offset of the stream. The range must lie within it.
 func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error {
-	// A long read is one of several that are under way, so other cores have work already.
-	long := len(p) > view.KernelRead
+	// A long read or a prefetch is one of several that are under way, so other cores have work already.
+	alone := len(p) <= view.KernelRead && item.UrgencyOf(ctx) == item.Demand
 	for i := s.manifest.FrameAt(offset); len(p) > 0; i++ {
-		if runLength, _ := runLengths.Peek(frameKey{s, i - 1}); !long {
+		if runLength, _ := runLengths.Peek(frameKey{s, i - 1}); alone {
 			if known, _ := runLengths.ContainsOrAdd(frameKey{s, i}, runLength+1); !known {
 				s.decodeAhead(i, runLength-1) // the window grows with the run, so less is wasted than was used
 			}
@@ -76,19 +81,24 @@ func (s *Snapshot) readFrame(ctx context.Context, i int, p []byte, offset int) (
 	f, key := s.manifest.Frame(i), frameKey{s, i}
 	decode, known := decoded.Get(key)
 	if !known {
-		stored := storedBuffers.Get().(*[format.MaxFrame + format.Slack]byte)
-		defer storedBuffers.Put(stored)
-		if err := s.source.ReadAt(ctx, stored[:f.Stored], f.Offset); err != nil {
+		buf := scratches.Get().(*scratch)
+		defer scratches.Put(buf)
+		stored := buf.stored[:f.Stored]
+		if err := s.source.ReadAt(ctx, stored, f.Offset); err != nil {
 			return 0, err
 		}
-		if offset == 0 && len(p) >= f.Raw { // the kernel will not ask for it again
-			return f.Raw, f.Decode(p, stored[:f.Stored])
+		switch { // the kernel will not ask again for a frame that it gets whole
+		case offset == 0 && len(p) >= f.Raw+format.Slack:
+			return f.Raw, f.Decode(p, stored)
+		case offset == 0 && len(p) >= f.Raw: // a copy costs far less than decoding with no slack
+			err := f.Decode(buf.raw[:], stored)
+			return copy(p, buf.raw[:f.Raw]), err
 		}
 		// Concurrent readers of a frame each fetch it, and share only the decoding. If they shared
 		// the fetch, one could fail because another's deadline had passed.
 		decode = sync.OnceValues(func() ([]byte, error) {
 			raw := make([]byte, f.Raw+format.Slack)
-			return raw[:f.Raw], f.Decode(raw, stored[:f.Stored])
+			return raw[:f.Raw], f.Decode(raw, stored)
 		})
 		if first, raced, _ := decoded.PeekOrAdd(key, decode); raced {
 			decode = first
