@@ -52,7 +52,7 @@ type Config struct {
 // A Kernel is the caches of the mount through which ranks see a plan's tree.
 type Kernel interface {
 	// LookUp has the kernel learn what is at paths, whose directories are no symlinks.
-	LookUp(paths []string) (done bool)
+	LookUp(paths view.Paths) (done bool)
 	// Fill calls store with a blank for each of files, and then lets ranks find those.
 	Fill(files []view.File, store func([]view.Blank))
 }

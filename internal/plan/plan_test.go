@@ -100,8 +100,9 @@ func (w *world) hurry(p string) {
 }
 
 // LookUp is the warmer's.
-func (w *world) LookUp(paths []string) bool {
-	for _, p := range paths {
+func (w *world) LookUp(paths view.Paths) bool {
+	for asked := range paths.All() {
+		p := string(asked)
 		_, _ = view.Resolve(context.WithValue(w.t.Context(), view.WarmerKey{}, true), w.top, p)
 		w.mu.Lock()
 		w.named[p] = true
@@ -593,7 +594,7 @@ func TestARankAtAGateHurriesThatStepAndNoOther(t *testing.T) {
 // A stalled kernel has a warmer that never answers.
 type stalled struct{ *world }
 
-func (s stalled) LookUp([]string) bool {
+func (s stalled) LookUp(view.Paths) bool {
 	<-s.t.Context().Done()
 	return false
 }

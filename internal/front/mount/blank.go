@@ -73,12 +73,12 @@ func (m *Mount) Fill(files []view.File, store func([]view.Blank)) {
 
 // lookUpSecretly gives each blank a new secret name, and reports whether the kernel is through with them all.
 func (m *Mount) lookUpSecretly(blanks []*blank) bool {
-	fs, paths := m.server.fs, make([]string, len(blanks))
-	for i, b := range blanks {
+	fs, paths := m.server.fs, view.Paths(nil)
+	for _, b := range blanks {
 		number := strconv.FormatUint(fs.secrets.Add(1), 36)
 		fs.blanks.Store(number, b)
 		defer fs.blanks.Delete(number)
-		paths[i] = "/" + fs.secret + number
+		paths = paths.Add("/", fs.secret+number)
 	}
 	return m.LookUp(paths)
 }

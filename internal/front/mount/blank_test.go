@@ -20,11 +20,11 @@ func TestARealNameLeadsToABlankOnlyOnceItIsStoredAndHasItsTrueSize(t *testing.T)
 		file := item.Entry{Mode: syscall.S_IFREG, Ino: 5, Size: 100, Nlink: 2, Ctime: item.Timestamp{Nsec: 1}}
 		fs := fileSystemOf(&stub{children: map[string]*stub{"file": {entry: file}, "link": {entry: file}}})
 		var secret []fuse.EntryOut
-		fs.LookUp = func(paths []string) bool {
-			for _, p := range paths {
-				out, _ := lookup(fs, p[1:])
+		fs.LookUp = func(paths view.Paths) bool {
+			for p := range paths.All() {
+				out, _ := lookup(fs, string(p[1:]))
 				secret = append(secret, out)
-				_, again := lookup(fs, p[1:])
+				_, again := lookup(fs, string(p[1:]))
 				assert.Equal(t, fuse.ENOENT, again, name)
 			}
 			return !c.warmerDies || len(secret) < 2

@@ -49,7 +49,7 @@ type Options struct {
 	// errors which it gets are not theirs.
 	IsWarmer func(thread uint32) bool
 	// LookUp has the warmer look paths up, and reports whether it has got through them.
-	LookUp func(paths []string) (done bool)
+	LookUp func(paths view.Paths) (done bool)
 	Supervision
 }
 
@@ -60,7 +60,7 @@ type Mount struct{ server *server }
 func (m *Mount) Gone() <-chan struct{} { return m.server.gone }
 
 // LookUp has the kernel learn what is at paths below the mount point.
-func (m *Mount) LookUp(paths []string) (done bool) { return m.server.fs.LookUp(paths) }
+func (m *Mount) LookUp(paths view.Paths) (done bool) { return m.server.fs.LookUp(paths) }
 
 // Serve mounts root and answers requests until the process ends or the mount is
 // gone. Only the user can enter the mount.

@@ -3,6 +3,7 @@
 package warm
 
 import (
+	"bytes"
 	"encoding/binary"
 	"log/slog"
 	"os"
@@ -14,6 +15,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/view"
 )
 
 // Command is the subcommand that must call Run with its argument.
@@ -100,20 +103,21 @@ func (h *Helper) run(prefix string, orders *os.File, started chan struct{}) erro
 }
 
 // LookUp has paths on storage looked up, many at a time. It reports whether the helper has got through them.
-func (h *Helper) LookUp(paths []string) (done bool) {
+func (h *Helper) LookUp(paths view.Paths) (done bool) {
 	var batches errgroup.Group
 	for len(paths) > 0 {
 		h.start()
-		var batch []byte
-		for ; len(paths) > 0 && len(batch) < longestBatch-unix.PathMax-2; paths = paths[1:] {
-			if len(paths[0]) < unix.PathMax {
-				batch = append(append(append(batch, '.'), paths[0]...), 0)
-			}
+		end := bytes.LastIndexByte(paths[:min(len(paths), longestBatch)], 0) + 1
+		if end == 0 { // no system call would take so long a path
+			_, paths, _ = bytes.Cut(paths, []byte{0})
+			continue
 		}
+		batch := paths[:end]
+		paths = paths[end:]
 		lane := <-h.lanes
 		batches.Go(func() error {
 			defer func() { h.lanes <- lane }()
-			_, err := lane.Write(append(batch, 0))
+			_, err := lane.Write(batch)
 			if err == nil {
 				_, err = lane.Read(make([]byte, 1))
 			}

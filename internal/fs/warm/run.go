@@ -2,16 +2,13 @@ package warm
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 	"os"
 	"runtime"
 	"strconv"
 	"strings"
 	"sync"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -76,11 +73,11 @@ func Run(prefix string) error {
 		})
 	}
 	const firstLane = 3
-	core := oneCore()
+	core, names := oneCore(), newNamer(top)
 	for i := range lanes {
 		work(func() {
 			_ = unix.SchedSetaffinity(0, &core) // it only saves time
-			lookUp(top, firstLane+i)
+			names.serve(firstLane + i)
 		})
 	}
 	var mu sync.Mutex // guards in
@@ -117,26 +114,6 @@ func oneCore() (one unix.CPUSet) {
 		}
 	}
 	return one
-}
-
-// lookUp takes batches of paths from a lane, and says when it is through with each. It
-// calls readlink, which follows no symlink, needs no attributes, and can read no file.
-func lookUp(top, lane int) {
-	batch := make([]byte, longestBatch)
-	for {
-		n, err := unix.Read(lane, batch)
-		if errors.Is(err, unix.EINTR) {
-			continue
-		} else if n <= 0 {
-			return
-		}
-		var target byte
-		for rest := batch[:n]; rest[0] != 0; rest = rest[bytes.IndexByte(rest, 0)+1:] {
-			// Unless it is raw, the runtime watches over each call, for a tenth of its cost.
-			_, _, _ = unix.RawSyscall6(unix.SYS_READLINKAT, uintptr(top), uintptr(unsafe.Pointer(&rest[0])), uintptr(unsafe.Pointer(&target)), 1, 0, 0)
-		}
-		_, _ = unix.Write(lane, batch[:1])
-	}
 }
 
 // carryOut follows no symlink, which could lead every node to storage itself: an

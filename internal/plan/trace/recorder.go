@@ -27,6 +27,8 @@ type Recorder struct {
 	trace  Trace
 	dirs   map[string]int
 	places map[Name]Place
+	// numbers holds one more than the number of each directory of the earlier trace that has been repeated.
+	numbers []int
 	// names counts what is recorded, and repeated the part of that which came by Repeat.
 	names, repeated int
 }
@@ -50,6 +52,10 @@ func (r *Recorder) Found(dir, base string) Place {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.found(dir, base)
+}
+
+func (r *Recorder) found(dir, base string) Place {
 	if r.names >= maxNames {
 		return Unrecorded
 	}
@@ -70,7 +76,10 @@ func (r *Recorder) Read(file Place, ranges ...Range) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	u := &r.trace.Uses[file]
+	r.trace.Uses[file].add(ranges)
+}
+
+func (u *Use) add(ranges []Range) {
 	if u.Read = append(u.Read, ranges...); len(u.Read) == cap(u.Read) {
 		u.Read = merge(u.Read)
 	}
@@ -83,10 +92,13 @@ func (r *Recorder) Missed(dir, base string) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.names >= maxNames {
-		return
+	if r.names < maxNames {
+		r.missed(r.name(dir, base))
 	}
-	n, uses := r.name(dir, base), &r.trace.Uses
+}
+
+func (r *Recorder) missed(n Name) {
+	uses := &r.trace.Uses
 	if len(*uses) == 0 || len((*uses)[len(*uses)-1].missed) > longestSearch {
 		*uses = append(*uses, Use{})
 	}
@@ -95,30 +107,33 @@ func (r *Recorder) Missed(dir, base string) {
 	r.names++
 }
 
-// Repeat notes uses of an earlier trace which ranks have made again unseen, from the kernel's caches.
+// Repeat notes uses of the one earlier trace which ranks have made again unseen, from the kernel's caches.
 func (r *Recorder) Repeat(t *Trace, uses []Use) {
 	if r == nil {
 		return
 	}
-	count := 0
-	for _, u := range uses {
-		if u.Base != "" {
-			file := r.Found(t.Dirs[u.Dir], u.Base)
-			r.Read(file, u.Read...)
-			r.mu.Lock()
-			if count++; file != Unrecorded {
-				r.trace.Uses[file].Unsure = u.Unsure
-			}
-			r.mu.Unlock()
-		}
-		for n := range t.Misses(u) {
-			r.Missed(t.Dirs[n.Dir], n.Base)
-			count++
-		}
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.repeated += count
+	if r.numbers == nil {
+		r.numbers = make([]int, len(t.Dirs))
+	}
+	for _, u := range uses {
+		if u.Base != "" {
+			r.repeated++
+			if file := r.found(t.Dirs[u.Dir], u.Base); file != Unrecorded {
+				r.trace.Uses[file].add(u.Read)
+				r.trace.Uses[file].Unsure = u.Unsure
+			}
+		}
+		for dir, base := range t.Misses(u) {
+			if r.repeated++; r.names < maxNames {
+				if r.numbers[dir] == 0 {
+					r.numbers[dir] = r.name(t.Dirs[dir], "").Dir + 1
+				}
+				r.missed(Name{r.numbers[dir] - 1, string(base)})
+			}
+		}
+	}
 }
 
 // Len returns how many names have been recorded.
@@ -146,9 +161,9 @@ func (r *Recorder) Trace() *Trace {
 	seed, seen := maphash.MakeSeed(), make(map[uint64]bool, r.names)
 	for _, u := range r.trace.Uses {
 		once := Use{Name: u.Name, Read: merge(slices.Clone(u.Read)), Unsure: u.Unsure}
-		for n := range t.Misses(u) {
-			if hash := maphash.Comparable(seed, n); !seen[hash] {
-				seen[hash], once.missed = true, n.append(once.missed)
+		for dir, base := range t.Misses(u) {
+			if hash := maphash.Bytes(seed, base) + uint64(dir); !seen[hash] {
+				seen[hash], once.missed = true, Name{dir, string(base)}.append(once.missed)
 			}
 		}
 		t.Uses = append(t.Uses, once)

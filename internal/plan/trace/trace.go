@@ -5,6 +5,7 @@
 package trace
 
 import (
+	"bytes"
 	"iter"
 	"path"
 	"strings"
@@ -46,11 +47,11 @@ type Use struct {
 	missed wire.Writer
 }
 
-// Misses yields the names that were not found after u.
-func (t *Trace) Misses(u Use) iter.Seq[Name] {
-	return func(yield func(Name) bool) {
+// Misses yields the directory and name of each miss that followed u. Callers must not change the names.
+func (t *Trace) Misses(u Use) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
 		for r := wire.NewReader(u.missed); r.More(); {
-			if n := t.readName(r); n.Base == "" || !yield(n) {
+			if dir, base := t.readName(r); len(base) == 0 || !yield(dir, base) {
 				return
 			}
 		}
@@ -68,13 +69,13 @@ func (t *Trace) Path(n Name) string { return strings.TrimSuffix(t.Dirs[n.Dir], "
 
 func (n Name) append(w wire.Writer) wire.Writer { return w.Uint(uint64(n.Dir)).Text(n.Base) }
 
-func (t *Trace) readName(r *wire.Reader) Name {
-	n := Name{r.Below(len(t.Dirs)), r.Text()}
-	if strings.ContainsAny(n.Base, "/\x00") || n.Base == "." || n.Base == ".." {
+func (t *Trace) readName(r *wire.Reader) (dir int, base []byte) {
+	dir, base = r.Below(len(t.Dirs)), r.Bytes()
+	if bytes.IndexByte(base, '/') >= 0 || bytes.IndexByte(base, 0) >= 0 || string(base) == "." || string(base) == ".." {
 		r.Fail()
-		return Name{}
+		return 0, nil
 	}
-	return n
+	return dir, base
 }
 
 // Encode returns t as Decode reads it.
@@ -110,7 +111,8 @@ func Decode(packed []byte) *Trace {
 		t.Dirs = append(t.Dirs, dir)
 	}
 	for len(t.Dirs) > 0 && r.More() {
-		u := Use{Name: t.readName(r), missed: r.Bytes(), Unsure: r.Bool()}
+		dir, base := t.readName(r)
+		u := Use{Name: Name{dir, string(base)}, missed: r.Bytes(), Unsure: r.Bool()}
 		for range r.Count() {
 			u.Read = append(u.Read, Range{int64(r.Below(longestFile)), int64(r.Below(longestFile))})
 		}

@@ -29,8 +29,8 @@ func TestATraceHasEachNameOnceAndAllThatWasReadAtItsFirstUse(t *testing.T) {
 		if u.Base != "" {
 			paths = append(paths, decoded.Path(u.Name))
 		}
-		for n := range decoded.Misses(u) {
-			paths = append(paths, "no "+decoded.Path(n))
+		for dir, base := range decoded.Misses(u) {
+			paths = append(paths, "no "+decoded.Path(Name{dir, string(base)}))
 		}
 	}
 	assert.Equal(t, []string{"no /sw/first", "/sw/lib/a \"b\"\n\xff.so", "no /top", "/sw/looked at"}, paths)
@@ -49,7 +49,11 @@ func FuzzADamagedTraceNamesNothingOutsideItsDirectories(f *testing.F) {
 	f.Fuzz(func(t *testing.T, plain []byte) {
 		decoded := Decode(packer.EncodeAll(plain, nil))
 		for _, u := range decoded.Uses {
-			for _, n := range append(slices.Collect(decoded.Misses(u)), u.Name) {
+			names := []Name{u.Name}
+			for dir, base := range decoded.Misses(u) {
+				names = append(names, Name{dir, string(base)})
+			}
+			for _, n := range names {
 				assert.NotContains(t, n.Base, "/")
 				assert.NotContains(t, decoded.Path(n)+"/", "/../")
 			}

@@ -47,9 +47,9 @@ func (e *earlier) keysOf(t *trace.Trace) (keys []item.Key) {
 		if u.Base != "" {
 			keys = append(keys, e.keysOfUse(t.Path(u.Name), u)...)
 		}
-		for n := range t.Misses(u) {
-			if !searched[n.Dir] {
-				searched[n.Dir], keys = true, append(keys, item.ListingOf(t.Dirs[n.Dir], 0))
+		for dir := range t.Misses(u) {
+			if !searched[dir] {
+				searched[dir], keys = true, append(keys, item.ListingOf(t.Dirs[dir], 0))
 			}
 		}
 	}
