@@ -120,6 +120,8 @@ type directory struct {
 	environment atomic.Pointer[directory]
 	// entered says that ranks have looked up any name in it.
 	entered atomic.Bool
+	// filter is set once its names are known.
+	filter atomic.Pointer[item.Filter]
 	// listed says that a huge directory's names have been fetched all the same.
 	listed atomic.Bool
 	// filled holds the filling of each name that a step puts in the page cache, until the kernel asks for it.
@@ -222,6 +224,9 @@ func (d *directory) ReadDir(ctx context.Context, from int) (item.Listing, error)
 // names returns d's listing, or nil if it has none that is worth going by.
 func (d *directory) names(ctx context.Context) item.Listing {
 	names, err := view.ModestList(ctx, d.Node) // whoever demands it will hear of any failure
+	if err == nil && d.filter.Load() == nil {
+		d.filter.Store(new(names.Filter()))
+	}
 	if errors.Is(err, item.ErrHuge) && d.listed.Load() {
 		names, _ = d.List(ctx)
 	}

@@ -29,6 +29,12 @@ type Node interface {
 	Prefetch(off, length int64)
 }
 
+// A Filtered directory can answer most misses with no wait and no garbage. A search makes ten for each file.
+type Filtered interface {
+	// Miss reports whether name is sure to be missing, and then stands for its Lookup. It does not keep name.
+	Miss(name []byte, byRank bool) bool
+}
+
 // Items is a node's cache, as the live view reads it. Each call returns within
 // the read deadline, and returns a refusal as an *item.Refusal error.
 type Items interface {

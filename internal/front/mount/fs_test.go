@@ -72,6 +72,27 @@ func TestOnlyARefusalReachesRanksAsItsErrno(t *testing.T) {
 	}
 }
 
+// A filtered stub's filter rules every name out.
+type filtered struct{ *stub }
+
+func (f filtered) Lookup(context.Context, string) (view.Node, error) { return f, nil }
+func (filtered) Miss([]byte, bool) bool                              { return true }
+
+func TestAFilterAnswersNeitherForTheTopDirectoryNorForANameThatIsTooLong(t *testing.T) {
+	fs := fileSystemOf(filtered{&stub{entry: item.Entry{Mode: syscall.S_IFDIR}}})
+	dir, _ := lookup(fs, "dir")
+	in := &fuse.InHeader{NodeId: dir.NodeId}
+	assert.False(t, fs.rulesOut(&fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, []byte(emptyName), true))
+	assert.False(t, fs.rulesOut(in, make([]byte, 256), true))
+	name := []byte("libm.so")
+	assert.True(t, fs.rulesOut(in, name, false))
+	assert.Zero(t, testing.AllocsPerRun(9, func() { fs.rulesOut(in, name, true) }))
+
+	var report status.Front
+	fs.Counters.Report(&report)
+	assert.Equal(t, status.Front{Lookups: 11, Misses: 10}, report)
+}
+
 func TestAnErrorInReadingAheadIsNoRanksError(t *testing.T) {
 	fs := fileSystemOf(&stub{fail: func(context.Context) error { return &item.Refusal{Errno: syscall.ESTALE} }})
 	in := fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: helperThread}}
