@@ -8,6 +8,7 @@ import (
 	"runtime"
 
 	"kestrel.example/treecache/internal/front"
+	"kestrel.example/treecache/internal/fs/escort"
 	"kestrel.example/treecache/internal/fs/warm"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
@@ -52,6 +53,10 @@ func serveAsChild() {
 		runtime.UnlockOSThread()
 		proc.IgnoreRanksSignals(true) // it ends with the front
 		err = warm.Run(os.Args[len(os.Args)-1])
+	case escort.Command:
+		runtime.UnlockOSThread()
+		proc.IgnoreRanksSignals(true) // it ends with the front
+		err = escort.Spin()
 	case launch.AgentCommand:
 		err = runAgent(dir, rest)
 	case launch.LauncherCommand:

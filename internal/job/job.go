@@ -35,6 +35,8 @@ type Spec struct {
 	SitePrefix bool
 	// Lasting says that they do so until the scheduler's job ends, with no launcher to hear of errors.
 	Lasting bool
+	// Guest says that the job runs wherever it was typed, which may be a login node, so the cores are not its own.
+	Guest bool
 
 	// Pins are absolute paths whose ancestors and names are read when the job is planned. The first is the working directory.
 	Pins []string

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/awake"
+	"kestrel.example/treecache/internal/fs/escort"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -41,8 +42,8 @@ type Options struct {
 	Patience time.Duration
 	// Clock leaves suspensions out of that. It may be nil.
 	Clock *awake.Clock
-	// SpareCores says that a core may be kept awake for a rank that searches.
-	SpareCores bool
+	// Escort says how the reader may keep up with a rank that searches.
+	Escort escort.Escort
 	// Counters counts the mount's requests.
 	Counters *Counters
 	// IsWarmer reports whether a thread only reads ahead of ranks, so that the

@@ -189,6 +189,18 @@ func (e enrolled) dropIfEnded() bool {
 	return ended
 }
 
+// Running returns how many ranks have not ended.
+func (r *Ranks) Running() (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, e := range r.enrolled {
+		if unix.Kill(e.pid, 0) == nil {
+			n++
+		}
+	}
+	return n
+}
+
 func (r *Ranks) untether() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

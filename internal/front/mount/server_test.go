@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"os/exec"
 	"testing"
 	"unsafe"
 
@@ -112,59 +111,6 @@ func TestTheNameThatGoFuseReservesIsMissingLikeAnyOther(t *testing.T) {
 	k := newKernel(t)
 	k.ask(2, ".go-fuse-epoll-hack")
 	k.expect(2, false)
-}
-
-func TestTheReaderStaysAwakeOnlyWhileOneThreadSearches(t *testing.T) {
-	e := escort{mayPoll: true}
-	const nobody = 1 << 30
-	polls := func(lookups int, by func(i int) caller, found bool) (n int) {
-		for i := range lookups {
-			e.note(by(i), false, true)
-			polled := false
-			if e.linger(func() bool { polled = true; return found }); polled {
-				n++
-			}
-		}
-		return n
-	}
-	one := func(int) caller { return nobody }
-	assert.Zero(t, polls(100, func(i int) caller { return caller(nobody + i%2) }, true))
-	assert.Equal(t, 100, polls(searchLength-1+100, one, true))
-	polls(longestSearch, one, false)
-	assert.Equal(t, 10, polls(10*searchLength, one, false), "its misses are far apart")
-	for range 100 {
-		e.note(nobody, false, true)
-		e.note(nobody, false, false)
-	}
-	assert.Less(t, e.misses, searchLength, "it finds as many as it misses")
-	e.mayPoll = false
-	assert.Zero(t, polls(100, one, true))
-}
-
-func TestTheReaderSitsBesideABoundSearcherAndMovesNobodyElse(t *testing.T) {
-	affinity := func(thread int) (cores unix.CPUSet) {
-		require.NoError(t, unix.SchedGetaffinity(thread, &cores))
-		return cores
-	}
-	var bound unix.CPUSet
-	for core := 0; bound.Count() == 0; core++ {
-		if ownCores.IsSet(core) {
-			bound.Set(core)
-		}
-	}
-	rank := exec.CommandContext(t.Context(), "sleep", "60")
-	require.NoError(t, rank.Start())
-	require.NoError(t, unix.SchedSetaffinity(rank.Process.Pid, &bound))
-
-	var e escort
-	for range searchLength {
-		e.note(caller(rank.Process.Pid), false, true)
-	}
-	assert.Equal(t, bound, affinity(0))
-	reader := unix.Gettid()
-	e.note(caller(reader), false, true)
-	assert.Equal(t, ownCores, affinity(reader))
-	assert.Equal(t, bound, affinity(rank.Process.Pid))
 }
 
 func TestAKernelIsJudgedByWhatItOffers(t *testing.T) {
