@@ -91,7 +91,7 @@ func (fs *fileSystem) lookUpBlank(number string, out *fuse.EntryOut) fuse.Status
 	}
 	b := found.(*blank)
 	first := b.id.Load() == 0
-	if out.NodeId = fs.inodes.holdBlank(b.id.Load(), b.identity); out.NodeId == 0 {
+	if out.NodeId = fs.inodes.holdBlank(b.id.Load(), b.identity, b.entry); out.NodeId == 0 {
 		return fuse.ENOENT
 	}
 	out.EntryValid, out.AttrValid, out.Attr = forever, forever, fs.attr(b.entry)

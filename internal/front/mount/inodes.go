@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"path"
 	"sync"
@@ -33,6 +34,9 @@ type inode struct {
 func (n *inode) find(ctx context.Context) (view.Node, error) {
 	if n.node != nil {
 		return n.node, nil
+	}
+	if n.parent == nil { // the kernel asks again for the attributes of a blank that the warmer may not read
+		return nil, errors.ErrUnsupported
 	}
 	return n.parent.node.Lookup(ctx, n.name)
 }
@@ -128,12 +132,12 @@ func (t *inodes) has(who identity) bool {
 
 // holdBlank counts one more lookup of an inode that no other lookup finds. With ID 0 it makes one.
 // It returns 0 if the kernel has forgotten the inode.
-func (t *inodes) holdBlank(id uint64, who identity) uint64 {
+func (t *inodes) holdBlank(id uint64, who identity, e item.Entry) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if id == 0 {
 		t.lastID++
-		id, t.byID[t.lastID] = t.lastID, &inode{identity: who}
+		id, t.byID[t.lastID] = t.lastID, &inode{identity: who, acl: aclOf(e)}
 	}
 	if t.byID[id] == nil {
 		return 0

@@ -54,7 +54,10 @@ func (n *namer) lookUp(path []byte) {
 		dir, base = n.top, 1
 	}
 	var target byte
-	_, _, _ = unix.RawSyscall6(unix.SYS_READLINKAT, uintptr(dir), uintptr(unsafe.Pointer(&path[base])), uintptr(unsafe.Pointer(&target)), 1, 0, 0)
+	_, _, errno := unix.RawSyscall6(unix.SYS_READLINKAT, uintptr(dir), uintptr(unsafe.Pointer(&path[base])), uintptr(unsafe.Pointer(&target)), 1, 0, 0)
+	if errno == unix.EINVAL { // it is there, and no symlink. The kernel asks for the ACL of another user's file at its first use.
+		_, _, _ = unix.RawSyscall(unix.SYS_FACCESSAT, uintptr(dir), uintptr(unsafe.Pointer(&path[base])), unix.R_OK)
+	}
 }
 
 // open returns a descriptor of a directory, if there is room for one.
