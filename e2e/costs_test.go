@@ -33,6 +33,14 @@ func (c costs) assertAtMost(t *testing.T, launch string, budget costs) {
 
 func TestWhatAFileCostsByThePrefix(t *testing.T) {
 	const nodes, files, size = 2, 2000, 100
+	// A file takes two lookups, and a third before Linux 6.12.
+	var major, minor int
+	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
+	_, _ = fmt.Sscanf(string(release), "%d.%d", &major, &minor)
+	requests := 3.0
+	if 100*major+minor < 612 {
+		requests++
+	}
 	for name, c := range map[string]struct {
 		owner int
 		// acl is the request by which Linux asks for the ACL of what the caller does not own.
@@ -72,11 +80,11 @@ print(total, flush=True)`, files, tree))
 
 			// The budgets leave room for a busy machine, which spends a little more than a quiet one,
 			// since its batches are smaller and storage's client forgets names before the root comes back to them.
-			launch("--software", tree).assertAtMost(t, "first launch", costs{4 + c.acl, 5, 4.2})
-			launch("--software", tree).assertAtMost(t, "second launch", costs{4 + c.acl, 4, 2.2})
+			launch("--software", tree).assertAtMost(t, "first launch", costs{requests + c.acl, 5, 4.2})
+			launch("--software", tree).assertAtMost(t, "second launch", costs{requests + c.acl, 4, 2.2})
 			snapshot := filepath.Join(t.TempDir(), "sw.snap")
 			treecache(t, "snapshot", "save", tree, "--out", snapshot).ok(t)
-			launch("--snapshot", snapshot).assertAtMost(t, "launch from a snapshot", costs{4 + c.acl, 1, 0.2})
+			launch("--snapshot", snapshot).assertAtMost(t, "launch from a snapshot", costs{requests + c.acl, 1, 0.2})
 		})
 	}
 }

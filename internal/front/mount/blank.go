@@ -19,19 +19,30 @@ import (
 // an inode that the warmer has made by a secret name, and that no real name leads to until they are over.
 // A rank that comes sooner gets an inode of its own.
 //
-// Many kernels leave old memory in a stored page beyond the file's end, where a mapping shows it. So a blank
-// is padded with zeros to whole pages, and a second secret name then gives it its true size.
+// Older kernels leave old memory in a stored page beyond the file's end, where a mapping shows it (CVE-2024-44947).
+// There a blank is padded with zeros to whole pages, and a second secret name then gives it its true size.
+
+// clearsTails is the first minor version of FUSE, that of Linux 6.12, whose kernels are all free of that fault.
+const clearsTails = 41
 
 type blank struct {
 	server   *server
 	entry    item.Entry
 	identity identity
-	// id is set by the first lookup, and trimmed by the second.
+	// id is set by the first lookup, and trimmed by the one that gives the true size.
 	id      atomic.Uint64
 	trimmed atomic.Bool
 }
 
 func (b *blank) Wanted() bool { return b.id.Load() != 0 && !b.server.fs.inodes.has(b.identity) }
+
+// padded returns the size that a blank or a store of a true size has.
+func (fs *fileSystem) padded(size int64) int64 {
+	if fs.minorVersion >= clearsTails {
+		return size
+	}
+	return view.RoundToPage(size)
+}
 
 var zeros = make([]byte, view.PageSize)
 
@@ -40,7 +51,7 @@ func (b *blank) Store(content []byte, off int64) {
 		fuse.OutHeader
 		fuse.NotifyStoreOut
 	}
-	size := view.RoundToPage(int64(len(content)))
+	size := b.server.fs.padded(int64(len(content)))
 	head.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(head)) + uint32(size), Status: -fuse.NOTIFY_STORE_CACHE}
 	head.Nodeid, head.Offset, head.Size = b.id.Load(), uint64(off), uint32(size)
 	message := [][]byte{unsafe.Slice((*byte)(unsafe.Pointer(&head)), unsafe.Sizeof(head)), content, zeros[:size-int64(len(content))]}
@@ -62,7 +73,8 @@ func (m *Mount) Fill(files []view.File, store func([]view.Blank)) {
 	made := m.lookUpSecretly(blanks)
 	store(all)
 	blanks = slices.DeleteFunc(blanks, func(b *blank) bool { return !b.Wanted() })
-	if made && m.lookUpSecretly(blanks) {
+	padded := slices.DeleteFunc(slices.Clone(blanks), func(b *blank) bool { return b.trimmed.Load() })
+	if made && m.lookUpSecretly(padded) {
 		for _, b := range blanks {
 			if b.trimmed.Load() {
 				fs.inodes.publish(b.id.Load())
@@ -96,9 +108,9 @@ func (fs *fileSystem) lookUpBlank(number string, out *fuse.EntryOut) fuse.Status
 	}
 	out.EntryValid, out.AttrValid, out.Attr = forever, forever, fs.attr(b.entry)
 	if first {
-		out.Size = uint64(view.RoundToPage(b.entry.Size))
+		out.Size = uint64(fs.padded(b.entry.Size))
 	}
 	b.id.Store(out.NodeId)
-	b.trimmed.Store(!first)
+	b.trimmed.Store(out.Size == uint64(b.entry.Size))
 	return fuse.OK
 }

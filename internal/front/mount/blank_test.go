@@ -44,3 +44,23 @@ func TestARealNameLeadsToABlankOnlyOnceItIsStoredAndHasItsTrueSize(t *testing.T)
 		}
 	}
 }
+
+func TestABlankTakesOneLookupWhereTheKernelClearsTheRestOfAPage(t *testing.T) {
+	file := item.Entry{Mode: syscall.S_IFREG | 0o640, UID: user + 1, Granted: 4, Ino: 5, Size: 100}
+	fs := fileSystemOf(&stub{children: map[string]*stub{"file": {entry: file}}})
+	fs.minorVersion = clearsTails
+	var secret []fuse.EntryOut
+	fs.LookUp = func(paths view.Paths) bool {
+		for p := range paths.All() {
+			out, _ := lookup(fs, string(p[1:]))
+			secret = append(secret, out)
+			assert.Equal(t, aclOf(file), fs.inodes.aclOf(out.NodeId), "the kernel keeps the ACL that the warmer was given")
+			in := fuse.GetAttrIn{InHeader: fuse.InHeader{NodeId: out.NodeId, Caller: fuse.Caller{Pid: helperThread}}}
+			assert.Equal(t, fuse.EIO, fs.GetAttr(nil, &in, new(fuse.AttrOut)))
+		}
+		return true
+	}
+	(&Mount{&server{fs: fs}}).Fill([]view.File{{Path: "/file", Entry: file}}, func([]view.Blank) {})
+	out, _ := lookup(fs, "file")
+	assert.Equal(t, []fuse.EntryOut{out}, secret)
+}
