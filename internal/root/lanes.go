@@ -18,7 +18,7 @@ const laneWidth = 2
 // lanes has a window for each directory with names that wait. Its keys are fetches, and its values wake them.
 type lanes struct {
 	mu   sync.Mutex // guards dirs
-	dirs map[string]*window.Window[*fetch, func()]
+	dirs map[string]*window.Queue[*fetch, func()]
 }
 
 // enterLane waits for room in the lane of f's directory, if it needs one, and keeps that until leave is called.
@@ -31,19 +31,19 @@ func (r *Root) enterLane(ctx context.Context, f *fetch) (leave func(), _ error) 
 
 // joinLane waits for room in the lane of that name. Leave must be called even if it fails.
 func (r *Root) joinLane(ctx context.Context, name string, f *fetch) (leave func(), _ error) {
-	leave = func() { r.lanes.change(name, func(lane *window.Window[*fetch, func()]) { lane.Leave(f) }) }
+	leave = func() { r.lanes.change(name, func(lane *window.Queue[*fetch, func()]) { lane.Leave(f) }) }
 	return leave, r.Scheduler.Wait(ctx, func(wake func()) {
-		r.lanes.change(name, func(lane *window.Window[*fetch, func()]) { lane.Push(f, wake, window.Priority(f.urgency), 1) })
+		r.lanes.change(name, func(lane *window.Queue[*fetch, func()]) { lane.Push(f, wake, window.Priority(f.urgency), 1) })
 	})
 }
 
 // change calls do with a directory's lane, and then wakes those whose turn has come.
-func (l *lanes) change(dir string, do func(*window.Window[*fetch, func()])) {
+func (l *lanes) change(dir string, do func(*window.Queue[*fetch, func()])) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	lane := l.dirs[dir]
 	if lane == nil {
-		lane = new(window.Window[*fetch, func()])
+		lane = new(window.Queue[*fetch, func()])
 		l.dirs[dir] = lane
 	}
 	do(lane)

@@ -161,7 +161,7 @@ type Root struct {
 func New(ctx context.Context, c Config) *Root {
 	const knownDirs = 8192
 	r := &Root{Config: c, ctx: ctx, salt: c.Spec.Key.Salt(), queue: newQueue(c.Scheduler, c.Spec.StorageCalls, c.MaxUnkept)}
-	r.lanes.dirs = map[string]*window.Window[*fetch, func()]{}
+	r.lanes.dirs = map[string]*window.Queue[*fetch, func()]{}
 	r.dirs, _ = lru.New[string, *directory](knownDirs) // fails only for a size below 1
 	r.record.root, r.readers = r, newSlidingWindow(r.keepable())
 	return r

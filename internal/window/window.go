@@ -1,79 +1,84 @@
-// Package window is flow control: work waits in order of priority, and starts while what
-// is under way costs less than a limit. It has no clock or lock, and chooses no limit.
+// Package window is flow control. A [Window] says how much work may be under way, from the delay
+// and the rate that it measures, and a [Queue] says whose turn is next. Neither has a clock or a lock.
 package window
 
-import "container/list"
+import (
+	"math"
+	"time"
+)
 
-// A Priority orders work, lowest value first. Each has the room that those before it
-// leave, and so is never held up by later ones.
-type Priority uint8
-
-// Exempt work starts at once, and takes no room.
-const Exempt Priority = 0
-
-// priorities is how many there are.
-const priorities = 6
-
-// A Window holds work by key. It is ready to use when zero, and must not be copied.
-type Window[K comparable, V any] struct {
-	all     map[K]*work[V]
-	waiting [priorities]list.List // of *work[V]
-	used    [priorities]int
-	open    int
+// Config sets a Window up. Amounts are in the caller's own unit, such as calls or bytes.
+type Config struct {
+	// Min is the size that the window starts at, and never goes below. Max is the most that it grows to.
+	Min, Max int64
+	// Horizon is how long work may queue behind the window's other work. The size tends to what ends
+	// in that time and in four round trips, which by Little's law keeps a path of any length full.
+	// A longer one rides out longer hiccups, but urgent work then has more ahead of it.
+	Horizon time.Duration
+	// Target, unless 0, makes the window yield to other users of the same server. It shrinks while even
+	// the quickest answers take this much longer than a round trip. A larger one takes a larger share.
+	Target time.Duration
+	// Tolerance is the share of a round trip that is added to Target. A queue that others have kept
+	// full from the start passes for distance, so this is also how much longer they may be made to wait.
+	Tolerance float64
 }
 
-type work[V any] struct {
-	value    V
-	priority Priority
-	cost     int
-	// place is nil once the work has started.
-	place *list.Element
+// roundTrips is how many of them a piece of work may take without having queued.
+const roundTrips = 4
+
+// A Window is a congestion window. It doubles with each round of work that fills it, until that work queues.
+type Window struct {
+	Config
+	size float64
+	used int64
+	// moved is when work last ended, or began with none under way.
+	moved time.Time
+	delay delay
 }
 
-// Push puts work at the end of its priority's line, in place of any with the same key.
-func (w *Window[K, V]) Push(key K, value V, p Priority, cost int) {
-	if w.Leave(key); w.all == nil {
-		w.all = map[K]*work[V]{}
+// New returns a window of the least size.
+func New(c Config) *Window {
+	c.Min = min(c.Min, c.Max)
+	return &Window{Config: c, size: float64(c.Min), delay: delay{calm: fullCalm}}
+}
+
+// Size returns how much may be under way.
+func (w *Window) Size() int64 { return int64(w.size) }
+
+// Used returns how much is.
+func (w *Window) Used() int64 { return w.used }
+
+// HasRoom reports whether work of any cost may begin. Urgent work may take nearly as much
+// again, so it waits for other work only in a window of one.
+func (w *Window) HasRoom(urgent bool) bool {
+	return w.used < w.Size() || urgent && w.used < min(2*w.Size()-1, w.Max)
+}
+
+// Begin counts work as under way, whether or not there is room.
+func (w *Window) Begin(cost int64, now time.Time) {
+	if w.used == 0 {
+		w.moved = now
 	}
-	next := &work[V]{value: value, priority: p, cost: cost}
-	w.all[key], next.place = next, w.waiting[p].PushBack(next)
+	w.used += cost
 }
 
-// Start begins the work whose turn it is, if there is any room. So work of any cost can start.
-func (w *Window[K, V]) Start(limit int) (value V, ok bool) {
-	for p := range Priority(priorities) {
-		if p != Exempt {
-			limit -= w.used[p]
-		}
-		if line := &w.waiting[p]; line.Len() > 0 && (limit > 0 || p == Exempt) {
-			next := line.Remove(line.Front()).(*work[V])
-			next.place = nil
-			w.used[p] += next.cost
-			w.open++
-			return next.value, true
-		}
+// End counts work as done.
+func (w *Window) End(cost int64, now time.Time) {
+	if 2*w.used >= w.Size() { // room that is not used proves nothing
+		horizon := w.Horizon + roundTrips*w.delay.roundTrip
+		faded := w.size * -math.Expm1(-now.Sub(w.moved).Seconds()/horizon.Seconds())
+		w.resize(w.size + w.gain()*(float64(cost)-faded))
 	}
-	return value, false
+	w.used, w.moved = w.used-cost, now
 }
 
-// Leave takes work out, whether it waits, is under way, or is not there.
-func (w *Window[K, V]) Leave(key K) {
-	switch old := w.all[key]; {
-	case old == nil:
-	case old.place != nil:
-		w.waiting[old.priority].Remove(old.place)
-	default:
-		w.used[old.priority] -= old.cost
-		w.open--
+// Unblock doubles a full window, up to limit, if no work has ended for timeout and for far longer than
+// answers have lately taken. Work that hangs is no load, and must not shut all other work out.
+func (w *Window) Unblock(timeout time.Duration, limit int64, now time.Time) {
+	if !w.HasRoom(false) && w.Size() < limit && now.Sub(w.moved) >= max(timeout, 2*roundTrips*w.delay.latest) {
+		w.resize(float64(min(2*w.used, limit)))
+		w.moved = now
 	}
-	delete(w.all, key)
 }
 
-// Started reports whether key's work is under way.
-func (w *Window[K, V]) Started(key K) bool { return w.all[key] != nil && w.all[key].place == nil }
-
-// Len counts all work.
-func (w *Window[K, V]) Len() int { return len(w.all) }
-
-// Waiting counts the work that has yet to start.
-func (w *Window[K, V]) Waiting() int { return len(w.all) - w.open }
+func (w *Window) resize(size float64) { w.size = min(max(size, float64(w.Min)), float64(w.Max)) }

@@ -9,7 +9,7 @@ import (
 )
 
 // A line holds the flights that wait for one kind of room, or have it.
-type line = window.Window[item.ID, *flight]
+type line = window.Queue[item.ID, *flight]
 
 // priority returns f's place in a line. A guess gets only the room that demands leave. The root
 // fetches no more until keepers have their copies, so those must not queue behind items that it has yet to fetch.

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func startAll(w *Window[string, string], limit int) (started []string) {
+func startAll(w *Queue[string, string], limit int) (started []string) {
 	for name, ok := w.Start(limit); ok; name, ok = w.Start(limit) {
 		started = append(started, name)
 	}
@@ -14,7 +14,7 @@ func startAll(w *Window[string, string], limit int) (started []string) {
 }
 
 func TestEachPriorityHasTheRoomThatEarlierOnesLeave(t *testing.T) {
-	var w Window[string, string]
+	var w Queue[string, string]
 	push := func(name string, p Priority, cost int) { w.Push(name, name, p, cost) }
 	push("guess", 2, 9)
 	push("second guess", 2, 1)
@@ -34,7 +34,7 @@ func TestEachPriorityHasTheRoomThatEarlierOnesLeave(t *testing.T) {
 }
 
 func TestPushingAgainMovesWork(t *testing.T) {
-	var w Window[string, string]
+	var w Queue[string, string]
 	w.Push("a", "a", 2, 1)
 	w.Push("b", "b", 2, 1)
 	w.Push("b", "b", 1, 1)
