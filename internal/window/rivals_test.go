@@ -3,6 +3,7 @@ package window
 import (
 	"fmt"
 	"math"
+"os"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ type vegas struct {
 	alone time.Duration
 }
 
-func (v *vegas) HasRoom(bool) bool      { return v.used < int(v.depth) }
+func (v *vegas) HasRoom(bool, time.Time) bool      { return v.used < int(v.depth) }
 func (v *vegas) Begin(int64, time.Time) { v.used++ }
 func (v *vegas) End(int64, time.Time)   { v.used-- }
 func (v *vegas) Observe(took time.Duration, _ time.Time) {
@@ -33,6 +34,7 @@ func (v *vegas) Observe(took time.Duration, _ time.Time) {
 
 // BenchmarkDesigns prints, for each design, the jobs' calls a second and a bystander's wait over that beside plain readers.
 func BenchmarkDesigns(*testing.B) {
+	fmt.Sscan(os.Getenv("P"), &standingAnswers, &fullCalm, &drainTrips)
 	designs := []func() controller{
 		func() controller { return New(Config{Min: 1, Max: 1, Horizon: ms}) },
 		func() controller { return &vegas{depth: 1} },

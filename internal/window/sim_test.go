@@ -77,7 +77,7 @@ func (s *site) addLoad(share float64) {
 
 // A controller is what a simulated job needs of a Window.
 type controller interface {
-	HasRoom(urgent bool) bool
+	HasRoom(urgent bool, now time.Time) bool
 	Begin(int64, time.Time)
 	End(int64, time.Time)
 	Observe(time.Duration, time.Time)
@@ -107,7 +107,7 @@ func (s *site) addJob(w controller, files int, done func()) {
 		})
 	}
 	fill = func() {
-		for ; files > 0 && w.HasRoom(false); files-- {
+		for ; files > 0 && w.HasRoom(false, s.time()); files-- {
 			w.Begin(1, s.time())
 			step(3)
 		}

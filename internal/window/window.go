@@ -50,8 +50,14 @@ func (w *Window) Used() int64 { return w.used }
 
 // HasRoom reports whether work of any cost may begin. Urgent work may take nearly as much
 // again, so it waits for other work only in a window of one.
-func (w *Window) HasRoom(urgent bool) bool {
-	return w.used < w.Size() || urgent && w.used < min(2*w.Size()-1, w.Max)
+func (w *Window) HasRoom(urgent bool, now time.Time) bool {
+	switch {
+	case urgent:
+		return w.used < min(2*w.Size()-1, w.Max)
+	case w.isDraining(now):
+		return w.used < w.Min
+	}
+	return w.used < w.Size()
 }
 
 // Begin counts work as under way, whether or not there is room.
@@ -64,7 +70,7 @@ func (w *Window) Begin(cost int64, now time.Time) {
 
 // End counts work as done.
 func (w *Window) End(cost int64, now time.Time) {
-	if 2*w.used >= w.Size() { // room that is not used proves nothing
+	if 2*w.used >= w.Size() && !w.isDraining(now) { // room that is not used proves nothing
 		horizon := w.Horizon + roundTrips*w.delay.roundTrip
 		faded := w.size * -math.Expm1(-now.Sub(w.moved).Seconds()/horizon.Seconds())
 		w.resize(w.size + w.gain()*(float64(cost)-faded))
@@ -75,7 +81,7 @@ func (w *Window) End(cost int64, now time.Time) {
 // Unblock doubles a full window, up to limit, if no work has ended for timeout and for far longer than
 // answers have lately taken. Work that hangs is no load, and must not shut all other work out.
 func (w *Window) Unblock(timeout time.Duration, limit int64, now time.Time) {
-	if !w.HasRoom(false) && w.Size() < limit && now.Sub(w.moved) >= max(timeout, 2*roundTrips*w.delay.latest) {
+	if w.used >= w.Size() && w.Size() < limit && now.Sub(w.moved) >= max(timeout, 2*roundTrips*w.delay.latest) {
 		w.resize(float64(min(2*w.used, limit)))
 		w.moved = now
 	}
