@@ -117,7 +117,7 @@ const (
 	DefaultDeadline     = 30 * time.Second
 	DefaultFanOut       = 8
 	DefaultStripes      = 8
-	DefaultStorageCalls = 64
+	DefaultStorageCalls = 256
 	DefaultMaxFetches   = 3
 )
 

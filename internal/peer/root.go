@@ -101,14 +101,14 @@ func (n *node) newRoot() rootRole {
 	r.Reader = remember.NewReader(storage.NewReader(storage.Config{
 		Instant: n.spec.Instant, Pinned: n.spec.Pinned, Skew: n.spec.Skew, Deadline: n.spec.Deadline,
 		Removals: root.Removals{Ledger: n.ledger, Salt: n.salt}, OpsPerSecond: n.spec.StorageOps, ManyMachines: n.spec.ManyMachines(),
-		Timed: func(took time.Duration) { r.TimedStat(took) },
+		Timed: func(point string, took time.Duration) { r.TimedStat(point, took) },
 	}), n.spec)
 	context.AfterFunc(n.ctx, func() { _ = r.Close() })
 	cache := rootCache{n}
 	r.Send = n.tellScribe
 	r.Root = root.New(n.ctx, root.Config{
 		Spec: n.spec, Cache: cache, Peers: cache, Ledger: n.ledger, Storage: r.Reader, Memory: r.Reader, Scheduler: root.Goroutines{},
-		CacheSize: n.store.Capacity(), MaxUnkept: keep.MaxUnkept(n.store.Memory(), len(n.spec.Nodes)),
+		CacheSize: n.store.Capacity(), ArenaSize: n.store.Memory(), MaxUnkept: keep.MaxUnkept(n.store.Memory(), len(n.spec.Nodes)),
 	})
 	r.scribe = remember.NewScribe(n.ctx, n.spec, r.Items(item.Idle))
 	return r

@@ -265,6 +265,7 @@ func (f *fake) Probe(context.Context, string, item.Entry) error { return f.call(
 func (f *fake) MountOf(name string) string {
 	return map[bool]string{true: "/other"}[name == "/d/small"]
 }
-func (f *fake) Spent(item.Key) int       { return f.planned }
-func (f *fake) ProvesInTurn(string) bool { return true }
-func (f *fake) Lacks(name string) bool   { return name == "/login" }
+func (f *fake) ChunksPerRequest(string) uint32 { return 1 }
+func (f *fake) Spent(item.Key) int             { return f.planned }
+func (f *fake) ProvesInTurn(string) bool       { return true }
+func (f *fake) Lacks(name string) bool         { return name == "/login" }

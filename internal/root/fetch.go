@@ -40,6 +40,8 @@ type fetch struct {
 	inline bool
 	// page is the number of the page that a listing has come to.
 	page uint32
+	// turn is set once it has joined the queue.
+	turn *turn
 }
 
 // isStat reports whether f takes only attributes of storage: a file's alone, or those of a listed directory.
@@ -122,11 +124,10 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	if err != nil {
 		return err
 	}
-	leave, err := r.awaitTurn(ctx, f)
-	if err != nil {
+	if err := r.awaitTurn(ctx, f); err != nil {
 		return err
 	}
-	defer leave()
+	defer f.turn.leave()
 	buf := buffer.Get()
 	defer buf.Release()
 	answer, err := r.readGranted(f, buf[:])
@@ -150,7 +151,7 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	if !belongsInLedger(key, answer, f.seen > 0) {
 		return r.cache(key, answer)
 	}
-	leave() // storage need not idle while the ledger commits
+	f.turn.leave() // storage need not idle while the ledger commits
 	return r.publish(key, answer)
 }
 
@@ -231,12 +232,7 @@ func (r *Root) prepareEntry(ctx context.Context, f *fetch) error {
 func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() error) (item.Answer, error) {
 	switch {
 	case isRange(f.key):
-		began := r.Scheduler.Now()
-		answer, err := r.Storage.Range(ctx, f.key, f.base, buf)
-		if err == nil && len(answer.Body) == item.ChunkSize {
-			r.queue.timedChunk(r.Scheduler.Now().Sub(began))
-		}
-		return answer, err
+		return r.Storage.Range(storage.WithTurn(ctx, f.turn), f.key, f.base, buf)
 	case f.key.Kind == item.KindListing:
 		return r.readListing(ctx, f)
 	}

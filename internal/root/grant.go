@@ -59,10 +59,13 @@ func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
 // counts as a fetch. So it is done only where a fetch would be left, and not
 // for pieces, of which several that overlap could be lost in that way.
 func (r *Root) reserve(f *fetch) {
-	if !f.isStat() && f.key.Kind != item.KindPiece && f.seen == 0 && r.left(f.key) > 2 {
+	if !f.isStat() && f.key.Kind != item.KindPiece && r.hasSpareFetch(f) {
 		_ = r.Ledger.Reserve(r.id(f.key)) // or else f waits for its grant
 	}
 }
+
+// hasSpareFetch reports whether f is a first fetch, and could be lost with two still left.
+func (r *Root) hasSpareFetch(f *fetch) bool { return f.seen == 0 && r.left(f.key) > 2 }
 
 // A grant is the ledger's leave for one fetch. Only the task of that fetch uses it.
 type grant struct {

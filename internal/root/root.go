@@ -6,7 +6,7 @@
 //	fetch.go    try the ledger, the job's caches, another item that holds it, and then storage
 //	readers.go  leave no slow node behind what the caches keep
 //	lanes.go    let other directories go first
-//	queue.go    wait for a turn at storage
+//	queue.go    wait for a turn at storage (turn.go)
 //	grant.go    read only under the ledger's grant, which is promise 2
 //	publish.go  log what no later root may answer differently, and cache the answer
 //
@@ -97,6 +97,7 @@ type Storage interface {
 	ProvesInTurn(dir string) bool
 	Lacks(path string) bool
 	MountOf(path string) string
+	ChunksPerRequest(path string) uint32
 }
 
 // Memory is what earlier launches have left for this one, as package remember describes it.
@@ -118,8 +119,9 @@ type Config struct {
 	Scheduler Scheduler
 	// CacheSize is the size of one node's cache.
 	CacheSize int64
-	// MaxUnkept is how many bytes the root may have fetched that no keeper has confirmed.
-	MaxUnkept int64
+	// MaxUnkept is how many bytes the root may have fetched that no keeper has confirmed. It may
+	// have more, up to half of ArenaSize, only while keepers confirm that much in a tenth of a second.
+	MaxUnkept, ArenaSize int64
 }
 
 // A Root is safe for concurrent use.
@@ -131,7 +133,6 @@ type Root struct {
 	queue   *queue
 	dirs    *lru.Cache[string, *directory]
 	lanes   lanes
-	loads   mountLoads
 	locks   locks
 	record  record
 	readers *slidingWindow
@@ -160,7 +161,7 @@ type Root struct {
 // New returns a Root that works while the ledger leads, until ctx ends.
 func New(ctx context.Context, c Config) *Root {
 	const knownDirs = 8192
-	r := &Root{Config: c, ctx: ctx, salt: c.Spec.Key.Salt(), queue: newQueue(c.Scheduler, c.Spec.StorageCalls, c.MaxUnkept)}
+	r := &Root{Config: c, ctx: ctx, salt: c.Spec.Key.Salt(), queue: newQueue(c)}
 	r.lanes.dirs = map[string]*window.Queue[*fetch, func()]{}
 	r.dirs, _ = lru.New[string, *directory](knownDirs) // fails only for a size below 1
 	r.record.root, r.readers = r, newSlidingWindow(r.keepable())
@@ -169,9 +170,9 @@ func New(ctx context.Context, c Config) *Root {
 
 func (r *Root) id(key item.Key) item.ID { return r.salt.ID(key) }
 
-// TimedStat is told how long each stat of shared storage took. That shows whether
-// calls queue there.
-func (r *Root) TimedStat(took time.Duration) { r.queue.timedStat(took) }
+// TimedStat is told how long each stat of the shared storage at a mount point took. That shows
+// whether calls queue there.
+func (r *Root) TimedStat(point string, took time.Duration) { r.queue.timedStat(point, took) }
 
 // Status returns the root's counters, but for those that its Storage keeps.
 func (r *Root) Status() status.Storage {

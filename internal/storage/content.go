@@ -25,6 +25,8 @@ func aligned(size int) []byte {
 	return buf[skip : skip+size : skip+size]
 }
 
+func wholePages(size int) int { return (size + pageSize - 1) / pageSize * pageSize }
+
 // Chunk reads a chunk of file, the snapshot's entry for path, into buf.
 func (r *Reader) Chunk(ctx context.Context, path string, file item.Entry, index uint32, buf []byte) (item.Answer, error) {
 	return r.Range(ctx, item.ChunkOf(path, index), file, buf)
@@ -48,13 +50,15 @@ func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf [
 }
 
 func (c *call) chunk(path string, file item.Entry, got *extent, size int) error {
+	turn := turnOf(c.ctx)
+	defer turn.Part().Withdraw()
 	h, err := c.open(path, file)
 	if err != nil {
 		return err
 	}
 	defer h.release()
 	var readErr error
-	st, err := h.proof.prove(func() { readErr = c.fill(h, got, size) }, func() (stat, error) { return c.forAll().settled(h) })
+	st, err := h.proof.prove(turn, func() { readErr = c.fillMerged(turn.Part(), h, got, size) }, func() (stat, error) { return c.forAll().settled(h) })
 	switch {
 	case err != nil:
 		return err
@@ -88,7 +92,7 @@ func (c *call) fill(h *handle, got *extent, size int) error {
 	if err := c.stillHolds(); err != nil {
 		return err
 	}
-	end := (size + pageSize - 1) / pageSize * pageSize
+	end := wholePages(size)
 	if end > len(got.buf) {
 		return hopeless{errors.New("the buffer is too small")}
 	}

@@ -142,7 +142,7 @@ func TestReadsThatEndDuringAStatShareOneThatFollowsThemAll(t *testing.T) {
 		for range reads {
 			all.Go(func() {
 				var ended int64
-				st, err := g.prove(func() { ended = clock.Add(1) }, look)
+				st, err := g.prove(alone{}, func() { ended = clock.Add(1) }, look)
 				assert.NoError(t, err)
 				assert.Greater(t, st.Size, ended)
 			})
@@ -174,7 +174,7 @@ func TestAStatWaitsForReadsThatAreUnderWayButNotForLong(t *testing.T) {
 				stats atomic.Int64
 			)
 			read := func(took time.Duration) {
-				_, _ = g.prove(func() { time.Sleep(took) }, func() (stat, error) {
+				_, _ = g.prove(alone{}, func() { time.Sleep(took) }, func() (stat, error) {
 					stats.Add(1)
 					time.Sleep(statTime)
 					return stat{}, nil

@@ -6,12 +6,13 @@ import (
 )
 
 const (
-	// fullGroup is how many reads are enough for a stat. It is less than the root has under way
-	// by default, so that the rest keep storage busy meanwhile.
+	// fullGroup is how many reads are enough for a stat.
 	fullGroup = 20
 	// A group waits for more reads at most as long as so many stats take, and never over longestWait.
 	statsWorthWaiting = 4
 	longestWait       = 20 * time.Millisecond
+	// One with no urgent read waits up to unhurriedWait, since on busy storage reads are let through one at a time.
+	unhurriedWait = 80 * time.Millisecond
 )
 
 // A groupStat lets one stat prove several reads of a file, as a log's group commit does. One
@@ -30,6 +31,7 @@ type group struct {
 	size    int
 	isReady bool
 	ready   chan struct{} // closed once no read is worth waiting for
+	urgent  chan struct{} // has a value once it has an urgent read
 	done    chan struct{} // closed once the fields below are set
 	st      stat
 	err     error
@@ -38,32 +40,33 @@ type group struct {
 
 // prove calls read. It returns the result of a call of look, its own or another caller's, that
 // began after read had returned.
-func (g *groupStat) prove(read func(), look func() (stat, error)) (stat, error) {
+func (g *groupStat) prove(turn Turn, read func(), look func() (stat, error)) (stat, error) {
 	g.mu.Lock()
 	g.reading++
 	g.mu.Unlock()
 	read()
+	turn.ReadEnded()
 
 	g.mu.Lock()
 	before, leads := g.latest, !g.open
 	if leads {
-		g.latest, g.open = &group{ready: make(chan struct{}), done: make(chan struct{})}, true
+		g.latest, g.open = &group{ready: make(chan struct{}), urgent: make(chan struct{}, 1), done: make(chan struct{})}, true
 	}
 	mine := g.latest
 	g.reading, mine.size = g.reading-1, mine.size+1
-	if !mine.isReady && (g.reading == 0 || mine.size >= fullGroup) {
+	if !mine.isReady && (g.reading == 0 && !turn.OthersFollow() || mine.size >= fullGroup) {
 		mine.isReady = true
 		close(mine.ready)
+	}
+	if turn.IsUrgent() && len(mine.urgent) == 0 {
+		mine.urgent <- struct{}{}
 	}
 	g.mu.Unlock()
 
 	if leads {
 		if before != nil {
 			<-before.done
-			select {
-			case <-mine.ready:
-			case <-time.After(min(statsWorthWaiting*before.took, longestWait)):
-			}
+			mine.gather(min(statsWorthWaiting*before.took, longestWait))
 		}
 		g.mu.Lock()
 		g.open = false
@@ -75,4 +78,19 @@ func (g *groupStat) prove(read func(), look func() (stat, error)) (stat, error) 
 	}
 	<-mine.done
 	return mine.st, mine.err
+}
+
+// gather waits for more reads. If one is urgent, it does so only until brief has passed.
+func (g *group) gather(brief time.Duration) {
+	began, timer := time.Now(), time.NewTimer(unhurriedWait)
+	for {
+		select {
+		case <-g.urgent:
+			timer.Reset(brief - time.Since(began))
+		case <-g.ready:
+			return
+		case <-timer.C:
+			return
+		}
+	}
 }

@@ -50,8 +50,8 @@ type Config struct {
 	// one's own file systems are refused.
 	ManyMachines bool
 	// Timed, if set, is told how long each fresh stat of shared storage took, with
-	// any wait for the budget.
-	Timed func(time.Duration)
+	// any wait for the budget, and on which mount.
+	Timed func(point string, took time.Duration)
 	// Removals, if set, is shared with the job's earlier and later Readers.
 	Removals Removals
 }

@@ -36,6 +36,9 @@ func statx(fd int, m *mount, sync int) (stat, error) {
 		trigger: x.Attributes&unix.STATX_ATTR_AUTOMOUNT != 0,
 	}
 	st.Copied = m.mayHaveCopied(st.Entry, x.Mask&unix.STATX_BTIME != 0)
+	if st.IsFile() && st.Size > item.ChunkSize {
+		m.blockSize.Store(x.Blksize)
+	}
 	if x.Ctime.Nsec != 0 {
 		m.fractions.Store(true)
 	}
@@ -51,7 +54,7 @@ func statx(fd int, m *mount, sync int) (stat, error) {
 // fresh stats h on the server, whatever the client has cached.
 func (c *call) fresh(h *handle) (stat, error) {
 	if c.config.Timed != nil && h.mount.class == shared {
-		defer func(began time.Time) { c.config.Timed(time.Since(began)) }(time.Now())
+		defer func(began time.Time) { c.config.Timed(h.mount.point, time.Since(began)) }(time.Now())
 	}
 	if err := c.spend(); err != nil {
 		return stat{}, err

@@ -77,7 +77,7 @@ func (c *call) force(dir *handle, name string) error {
 	dir.forcing.Lock()
 	defer dir.forcing.Unlock()
 	if c.config.Timed != nil {
-		defer func(began time.Time) { c.config.Timed(time.Since(began)) }(time.Now())
+		defer func(began time.Time) { c.config.Timed(dir.mount.point, time.Since(began)) }(time.Now())
 	}
 	return forceLookup(dir.fd, name)
 }

@@ -11,17 +11,16 @@ import "time"
 // a window now and then drains to its least size, and measures the round trip anew. All windows do so
 // at the same time of day. That empties the queue of them all, though they know nothing of each other.
 
-var (
-	// A queue stands once so many answers in a row, over so long a time, have been late.
-	standingAnswers int64 = 12
-	standingTime    = 100 * time.Millisecond
+const (
+	// A queue stands once so many answers in a row, over Interval at least, have been late.
+	standingAnswers = 8
 	// fullCalm is how much work must end in good time after that, before growth is at full speed again.
-	fullCalm int64 = 256
+	fullCalm = 256
 	// staleAfter is after how much work with no answer timed the latest one says nothing.
-	staleAfter int64 = 64
+	staleAfter = 64
 	// A drain begins every drainEvery, and lasts for drainTrips round trips: enough for the work under way to end, and one piece more.
 	drainEvery = 5 * time.Second
-	drainTrips time.Duration = 2 * roundTrips
+	drainTrips = 2 * roundTrips
 )
 
 // delay is what a window knows of the server's answers.
@@ -58,7 +57,7 @@ func (w *Window) Observe(took time.Duration, now time.Time) {
 		d.roundTrip, d.quickest = took, took
 	}
 	if took < d.roundTrip-w.slack() && w.Target != 0 { // so it has grown on a queue that it took for distance
-		w.resize(w.size / 2)
+		w.resize(w.size / 4)
 	}
 	d.roundTrip, d.quickest, d.latest, d.untimed = min(d.roundTrip, took), min(d.quickest, took), took, 0
 	if began := now.Truncate(drainEvery); !began.Equal(d.drained) && !w.isDraining(now) {
@@ -70,7 +69,7 @@ func (w *Window) Observe(took time.Duration, now time.Time) {
 		return
 	}
 	d.credit = 0
-	if d.late.add(took, now); d.late.count >= standingAnswers && now.Sub(d.late.began) >= standingTime {
+	if d.late.add(took, now); d.late.count >= standingAnswers && now.Sub(d.late.began) >= w.Interval {
 		// By Little's law, as large a share of the window stands in the queue as of an answer's time.
 		standing := float64(d.late.quickest-d.roundTrip-slack/2) / float64(d.late.total) * float64(d.late.count)
 		w.resize(w.size * max(1-standing, 0.5))

@@ -3,7 +3,6 @@ package window
 import (
 	"fmt"
 	"math"
-"os"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -16,9 +15,9 @@ type vegas struct {
 	alone time.Duration
 }
 
-func (v *vegas) HasRoom(bool, time.Time) bool      { return v.used < int(v.depth) }
-func (v *vegas) Begin(int64, time.Time) { v.used++ }
-func (v *vegas) End(int64, time.Time)   { v.used-- }
+func (v *vegas) HasRoom(bool, time.Time) bool { return v.used < int(v.depth) }
+func (v *vegas) Begin(int64, time.Time)       { v.used++ }
+func (v *vegas) End(int64, time.Time)         { v.used-- }
 func (v *vegas) Observe(took time.Duration, _ time.Time) {
 	if v.alone == 0 {
 		v.alone = took
@@ -34,18 +33,19 @@ func (v *vegas) Observe(took time.Duration, _ time.Time) {
 
 // BenchmarkDesigns prints, for each design, the jobs' calls a second and a bystander's wait over that beside plain readers.
 func BenchmarkDesigns(*testing.B) {
-	fmt.Sscan(os.Getenv("P"), &standingAnswers, &fullCalm, &drainTrips)
 	designs := []func() controller{
 		func() controller { return New(Config{Min: 1, Max: 1, Horizon: ms}) },
 		func() controller { return &vegas{depth: 1} },
 		func() controller { return New(Config{Min: 1, Max: 256, Horizon: 10 * ms}) },
 		func() controller {
-			return New(Config{Min: 1, Max: 256, Horizon: 100 * ms, Target: ms, Tolerance: 1.0 / 32})
+			return New(Config{Min: 1, Max: 256, Horizon: time.Second, Interval: 200 * ms, Target: ms, Tolerance: 1.0 / 32})
 		},
 		func() controller {
-			return New(Config{Min: 1, Max: 256, Horizon: 100 * ms, Target: 2 * ms, Tolerance: 1.0 / 32})
+			return New(Config{Min: 1, Max: 256, Horizon: time.Second, Interval: 200 * ms, Target: 2 * ms, Tolerance: 1.0 / 32})
 		},
-		func() controller { return New(Config{Min: 1, Max: 256, Horizon: 100 * ms, Target: ms, Tolerance: 0.2}) },
+		func() controller {
+			return New(Config{Min: 1, Max: 256, Horizon: time.Second, Interval: 200 * ms, Target: ms, Tolerance: 0.2})
+		},
 	}
 	const near, far, endless = ms / 5, 20 * ms, math.MaxInt
 	for _, c := range []struct {

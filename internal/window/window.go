@@ -18,6 +18,8 @@ type Config struct {
 	// Target, unless 0, makes the window yield to other users of the same server. It shrinks while even
 	// the quickest answers take this much longer than a round trip. A larger one takes a larger share.
 	Target time.Duration
+	// Interval is how long that must last. A longer one keeps the server busier where the caller's cores are busy too.
+	Interval time.Duration
 	// Tolerance is the share of a round trip that is added to Target. A queue that others have kept
 	// full from the start passes for distance, so this is also how much longer they may be made to wait.
 	Tolerance float64
@@ -49,7 +51,7 @@ func (w *Window) Size() int64 { return int64(w.size) }
 func (w *Window) Used() int64 { return w.used }
 
 // HasRoom reports whether work of any cost may begin. Urgent work may take nearly as much
-// again, so it waits for other work only in a window of one.
+// again, and has an eighth of Max to itself, so it waits for other work only in a tiny window.
 func (w *Window) HasRoom(urgent bool, now time.Time) bool {
 	switch {
 	case urgent:
@@ -57,7 +59,7 @@ func (w *Window) HasRoom(urgent bool, now time.Time) bool {
 	case w.isDraining(now):
 		return w.used < w.Min
 	}
-	return w.used < w.Size()
+	return w.used < min(w.Size(), w.Max-w.Max/8)
 }
 
 // Begin counts work as under way, whether or not there is room.

@@ -64,15 +64,15 @@ func (s *fileServer) refetches() (count int) {
 // storageClient is a node as its root's Storage.
 type storageClient struct{ *node }
 
-// calls makes so many calls, one after another. With stat, the root is told the last one's time.
-func (c storageClient) calls(count int, stat bool) {
+// calls makes so many calls, one after another. The root is told the last one's time.
+func (c storageClient) calls(count int) {
 	for i := range count {
 		c.operations++
 		c.storageFree = max(c.storageFree, c.now) + time.Second/time.Duration(c.storageRate)
 		took := c.storageFree - c.now + storageLatency
 		scheduler(c).sleep(took)
-		if stat && i == count-1 {
-			c.root().TimedStat(took)
+		if i == count-1 {
+			c.root().TimedStat("/", took)
 		}
 	}
 }
@@ -90,26 +90,26 @@ func (c storageClient) Entry(_ context.Context, req storage.EntryRequest, _ []by
 		return item.ErrMissing.Answer(), nil
 	}
 	if !e.Inline {
-		c.calls(c.fileOps-1, true)
+		c.calls(c.fileOps - 1)
 		return item.Answer{Meta: e.Append(nil)}, nil
 	}
 	if err := req.Permit(); err != nil {
 		return item.Answer{}, err
 	}
 	c.count(item.EntryOf(req.Path))
-	c.calls(c.fileOps, true)
+	c.calls(c.fileOps)
 	return item.Answer{Meta: e.Append(nil), Body: zeros[:e.Size]}, nil
 }
 
 func (c storageClient) Range(_ context.Context, key item.Key, file item.Entry, _ []byte) (item.Answer, error) {
 	c.count(key)
-	c.calls(1, false)
+	c.calls(1) // its stat is shared with many, and takes as long
 	offset, length := key.Range()
 	return item.Answer{Body: zeros[:min(length, file.Size-offset)]}, nil
 }
 
 func (c storageClient) Listing(_ context.Context, dir string, _ item.Entry) (item.Listing, error) {
-	c.calls(c.fileOps-1, true)
+	c.calls(c.fileOps - 1)
 	return slices.SortedFunc(slices.Values(c.names[dir]), func(a, b item.Name) int { return strings.Compare(a.Name, b.Name) }), nil
 }
 
@@ -118,9 +118,10 @@ func (c storageClient) ListingInRuns(ctx context.Context, dir string, e item.Ent
 	return item.Dirents(names), err
 }
 
-func (c storageClient) Probe(context.Context, string, item.Entry) error { c.calls(1, true); return nil }
+func (c storageClient) Probe(context.Context, string, item.Entry) error { c.calls(1); return nil }
 func (c storageClient) Spent(item.Key) int                              { return 0 }
 func (c storageClient) Lacks(string) bool                               { return false }
 func (c storageClient) MountOf(string) string                           { return "/" }
+func (c storageClient) ChunksPerRequest(string) uint32                  { return 1 }
 func (c storageClient) ProvesInTurn(string) bool                        { return false }
 func (c storageClient) Order(int64) []item.Key                          { return nil }
