@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/supervisor"
 )
 
 // jobFlags are the flags of every command that plans a job.
@@ -99,12 +100,7 @@ func (f *jobFlags) registerTuning(flags *pflag.FlagSet) {
 	// it on where a centre gives each job a budget. See journal/large-listings.md for a run under one.
 	flags.IntVar(&f.StorageOps, "storage-ops", 0, "most storage operations a second (default no limit)")
 
-	// Gain: storage gives at most this many fetches in the time that one takes, so 32 fill 2,000
-	// operations a second only if a read takes under 14 ms.
-	// The default is lower because each call takes a thread on the root, and joins storage's own
-	// queue, where a rank's fetch cannot pass a guess. Raise it for storage that is far away.
-	// See journal/reserved-grants.md.
-	flags.IntVar(&f.StorageCalls, "storage-calls", job.DefaultStorageCalls, "most fetches from storage at one time")
+	flags.IntVar(&f.StorageCalls, "storage-calls", supervisor.AffordableCalls(), "most calls to one file system at one time; the root makes fewer if they would queue there")
 
 	// Gain: input that outgrows the caches can be read more than 3 times, where it would give EIO.
 	// Off because the bound on storage's load is promise 2. Raise it to the number of epochs when

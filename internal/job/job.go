@@ -117,7 +117,7 @@ const (
 	DefaultDeadline     = 30 * time.Second
 	DefaultFanOut       = 8
 	DefaultStripes      = 8
-	DefaultStorageCalls = 256
+	DefaultStorageCalls = 64
 	DefaultMaxFetches   = 3
 )
 

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -53,6 +54,11 @@ func (l Load) Check() error {
 		}
 	}
 	return nil
+}
+
+// AffordableCalls returns enough calls at once for storage that is far away, or fewer under a tight limit on threads, since each takes one.
+func AffordableCalls() int {
+	return min(max(limit(unix.RLIMIT_NPROC)/16, job.DefaultStorageCalls), 256)
 }
 
 // liftThreadLimit raises this process's soft limit on threads to its hard one, so that ranks which reach

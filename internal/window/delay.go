@@ -14,7 +14,7 @@ import "time"
 const (
 	// A queue stands once so many answers in a row, over Interval at least, have been late.
 	standingAnswers = 8
-	// fullCalm is how much work must end in good time after that, before growth is at full speed again.
+	// fullCalm is how much work must end in good time after a lasting queue, before growth is at full speed again.
 	fullCalm = 256
 	// staleAfter is after how much work with no answer timed the latest one says nothing.
 	staleAfter = 64
@@ -32,7 +32,7 @@ type delay struct {
 	// late is the unbroken run of late ones, since the window last shrank.
 	late run
 	// credit is how much more work may grow the window on the strength of the latest answer. untimed
-	// counts the work since that answer, and calm all that has grown the window since a queue last stood.
+	// counts the work since that answer, and calm all that has grown the window. Each standing queue halves calm.
 	credit, untimed, calm int64
 }
 
@@ -73,7 +73,7 @@ func (w *Window) Observe(took time.Duration, now time.Time) {
 		// By Little's law, as large a share of the window stands in the queue as of an answer's time.
 		standing := float64(d.late.quickest-d.roundTrip-slack/2) / float64(d.late.total) * float64(d.late.count)
 		w.resize(w.size * max(1-standing, 0.5))
-		d.late, d.calm = run{}, 0
+		d.late, d.calm = run{}, d.calm/2
 	}
 }
 

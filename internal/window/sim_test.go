@@ -75,16 +75,9 @@ func (s *site) addLoad(share float64) {
 	s.repeat(func() time.Duration { s.call(); return s.about(time.Duration(float64(s.interval) / share)) })
 }
 
-// A controller is what a simulated job needs of a Window.
-type controller interface {
-	HasRoom(urgent bool, now time.Time) bool
-	Begin(int64, time.Time)
-	End(int64, time.Time)
-	Observe(time.Duration, time.Time)
-}
-
 // addJob fetches so many files, each by three calls of which the last is timed, and then calls done.
-func (s *site) addJob(w controller, files int, done func()) {
+func (s *site) addJob(files int, done func()) {
+	w := New(Config{Min: 1, Max: 256, Horizon: time.Second, Target: ms, Interval: 200 * ms, Tolerance: 1.0 / 32})
 	var fill func()
 	var step func(left int)
 	unfinished := files
