@@ -7,11 +7,11 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/transport/link"
 	"kestrel.example/treecache/internal/peer/transport/mesh"
-	"kestrel.example/treecache/internal/root/ledger"
 	"kestrel.example/treecache/internal/topology"
 )
 

@@ -24,6 +24,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/peer/core"
 	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/protocol"
@@ -31,7 +32,6 @@ import (
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/transport/link"
 	"kestrel.example/treecache/internal/peer/transport/mesh"
-	"kestrel.example/treecache/internal/root/ledger"
 	"kestrel.example/treecache/internal/topology"
 )
 

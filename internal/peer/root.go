@@ -10,15 +10,15 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
+	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/origin"
+	"kestrel.example/treecache/internal/origin/remember"
 	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/core"
 	"kestrel.example/treecache/internal/peer/keep"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/transport/link"
-	"kestrel.example/treecache/internal/root"
-	"kestrel.example/treecache/internal/root/ledger"
-	"kestrel.example/treecache/internal/root/remember"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/topology"
@@ -42,7 +42,7 @@ func (h host) Fetch(key item.Key, urgency item.Urgency) {
 		var fail *protocol.Fail
 		switch err := h.root().Fetch(ctx, key, urgency); {
 		case err == nil, errors.Is(err, context.Canceled), errors.Is(err, ledger.ErrNotLeader):
-		case errors.Is(err, root.ErrUnwanted):
+		case errors.Is(err, origin.ErrUnwanted):
 			fail = &protocol.Fail{Reason: err.Error(), Scope: protocol.Unwanted}
 		default:
 			fail = &protocol.Fail{Reason: err.Error()}
@@ -91,7 +91,7 @@ func (h host) Stranded(why protocol.Stranded) {
 
 // A rootRole is a root together with the storage that it reads, and the scribe that this node would be.
 type rootRole struct {
-	*root.Root
+	*origin.Root
 	*remember.Reader
 	scribe *remember.Scribe
 }
@@ -100,14 +100,14 @@ func (n *node) newRoot() rootRole {
 	var r rootRole
 	r.Reader = remember.NewReader(storage.NewReader(storage.Config{
 		Instant: n.spec.Instant, Pinned: n.spec.Pinned, Skew: n.spec.Skew, Deadline: n.spec.Deadline,
-		Removals: root.Removals{Ledger: n.ledger, Salt: n.salt}, OpsPerSecond: n.spec.StorageOps, ManyMachines: n.spec.ManyMachines(),
+		Removals: origin.Removals{Ledger: n.ledger, Salt: n.salt}, OpsPerSecond: n.spec.StorageOps, ManyMachines: n.spec.ManyMachines(),
 		Timed: func(point string, took time.Duration) { r.TimedStat(point, took) },
 	}), n.spec)
 	context.AfterFunc(n.ctx, func() { _ = r.Close() })
 	cache := rootCache{n}
 	r.Send = n.tellScribe
-	r.Root = root.New(n.ctx, root.Config{
-		Spec: n.spec, Cache: cache, Peers: cache, Ledger: n.ledger, Storage: r.Reader, Memory: r.Reader, Scheduler: root.Goroutines{},
+	r.Root = origin.New(n.ctx, origin.Config{
+		Spec: n.spec, Cache: cache, Peers: cache, Ledger: n.ledger, Storage: r.Reader, Memory: r.Reader, Scheduler: origin.Goroutines{},
 		CacheSize: n.store.Capacity(), ArenaSize: n.store.Memory(), MaxUnkept: keep.MaxUnkept(n.store.Memory(), len(n.spec.Nodes)),
 	})
 	r.scribe = remember.NewScribe(n.ctx, n.spec, r.Items(item.Idle))
@@ -131,7 +131,7 @@ type rootCache struct{ *node }
 func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency) error {
 	err, ended := await(ctx, c.node, func(done func(error)) { c.core.Router.Await(key, protocol.NeedOf(urgency), done) })
 	if fail, ok := errors.AsType[*protocol.Fail](err); ok && fail.Scope == protocol.Unwanted {
-		return root.ErrUnwanted
+		return origin.ErrUnwanted
 	}
 	if ended != nil {
 		return ended
@@ -152,7 +152,7 @@ func (c rootCache) Read(key item.Key) (_ item.Answer, ok bool) {
 	return answer, err == nil
 }
 
-func (c rootCache) Keep(ctx context.Context, key item.Key, b root.Budget) bool {
+func (c rootCache) Keep(ctx context.Context, key item.Key, b origin.Budget) bool {
 	id := c.salt.ID(key)
 	isKept := func(done func(bool)) { c.core.IsKept(id, done) }
 	kept, _ := await(ctx, c.node, isKept)
@@ -174,17 +174,17 @@ func (c rootCache) LatestReads(ctx context.Context) map[int][]item.ID {
 	return latest
 }
 
-func (c rootCache) Recover(ctx context.Context, key item.Key, b root.Budget) bool {
+func (c rootCache) Recover(ctx context.Context, key item.Key, b origin.Budget) bool {
 	found, _ := await(ctx, c.node, func(done func(bool)) { c.core.Recover(key, core.TermsOf(b), done) })
 	return found
 }
 
-func (c rootCache) Search(ctx context.Context, key item.Key, b root.Budget) (found bool, silent int, canKeep bool) {
+func (c rootCache) Search(ctx context.Context, key item.Key, b origin.Budget) (found bool, silent int, canKeep bool) {
 	f, _ := await(ctx, c.node, func(done func(core.Finding)) { c.core.Search(key, core.TermsOf(b), done) })
 	return f.Found, f.Silent, f.CanKeep
 }
 
-func (c rootCache) Add(key item.Key, answer item.Answer, b root.Budget, kept func()) error {
+func (c rootCache) Add(key item.Key, answer item.Answer, b origin.Budget, kept func()) error {
 	id := c.salt.ID(key)
 	header := c.salt.SealHeader(nil, id, answer)
 	if b.Left <= 0 {

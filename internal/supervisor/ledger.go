@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/owned"
-	"kestrel.example/treecache/internal/root/ledger"
 )
 
 // A node that has lost its ledger must not pass for a new one, or it would vote

@@ -4,15 +4,15 @@ import (
 	"slices"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/origin"
 	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/keep"
 	"kestrel.example/treecache/internal/peer/protocol"
-	"kestrel.example/treecache/internal/root"
 	"kestrel.example/treecache/internal/topology"
 )
 
 // TermsOf returns how an item with such a budget is to be kept.
-func TermsOf(b root.Budget) keep.Terms {
+func TermsOf(b origin.Budget) keep.Terms {
 	return keep.Terms{Worth: protocol.WorthOf(b.Left, b.Spent > 1 || b.Early), Direct: b.Walked}
 }
 

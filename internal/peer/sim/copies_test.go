@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/root/ledger"
+	"kestrel.example/treecache/internal/ledger"
 )
 
 // filled returns a job whose input takes so many percent of its caches.

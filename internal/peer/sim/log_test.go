@@ -1,6 +1,6 @@
 package sim
 
-import "kestrel.example/treecache/internal/root/ledger"
+import "kestrel.example/treecache/internal/ledger"
 
 // A sharedLog is one memory for the ledgers of all followers, since the logs of 9,600 nodes
 // would take 20 GB. Under one leader, each log is a prefix of the same bytes. Only the header,

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/transport/link"
-	"kestrel.example/treecache/internal/root/ledger"
 	"kestrel.example/treecache/internal/topology"
 )
 

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/store"
-	"kestrel.example/treecache/internal/root/ledger"
 )
 
 // copies returns how many nodes keep an item.

@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/origin"
+	"kestrel.example/treecache/internal/origin/remember"
 	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/core"
 	"kestrel.example/treecache/internal/peer/keep"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/route"
 	"kestrel.example/treecache/internal/peer/transport/link"
-	"kestrel.example/treecache/internal/root"
-	"kestrel.example/treecache/internal/root/ledger"
-	"kestrel.example/treecache/internal/root/remember"
 )
 
 // This file joins the real root to a simulated node, as peer/root.go joins it to a real one.
@@ -43,7 +43,7 @@ func (n *node) inLedger(event func(*ledger.Core)) {
 
 // A rootRole is the part of a process that works when it leads.
 type rootRole struct {
-	made *root.Root
+	made *origin.Root
 	// interrupts has a way to interrupt each of its fetches.
 	interrupts map[item.ID]func()
 	// shielded is the bytes that its cache may not evict.
@@ -51,10 +51,10 @@ type rootRole struct {
 	stranded int
 }
 
-func (n *node) root() *root.Root {
+func (n *node) root() *origin.Root {
 	if n.made == nil {
 		n.interrupts = map[item.ID]func(){}
-		n.made = root.New(context.Background(), root.Config{
+		n.made = origin.New(context.Background(), origin.Config{
 			Spec: &n.spec, Cache: rootCache{n}, Peers: rootCache{n}, Ledger: rootLedger{n}, Storage: storageClient{n}, Scheduler: scheduler{n},
 			Memory: remember.NewReader(nil, &n.spec), CacheSize: n.setup.cache, ArenaSize: min(n.setup.cache, 2*GiB), MaxUnkept: keep.MaxUnkept(n.setup.cache, n.nodes),
 		})
@@ -70,7 +70,7 @@ func (n *node) Fetch(key item.Key, urgency item.Urgency) {
 		var fail *protocol.Fail
 		switch err := r.Fetch(ctx, key, urgency); {
 		case err == nil, errors.Is(err, context.Canceled), errors.Is(err, ledger.ErrNotLeader):
-		case errors.Is(err, root.ErrUnwanted):
+		case errors.Is(err, origin.ErrUnwanted):
 			fail = &protocol.Fail{Reason: err.Error(), Scope: protocol.Unwanted}
 		default:
 			fail = &protocol.Fail{Reason: err.Error()}
@@ -111,7 +111,7 @@ type rootCache struct{ *node }
 func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency) error {
 	err, ended := await(ctx, c.node, func(done func(error)) { c.core.Router.Await(key, protocol.NeedOf(urgency), done) })
 	if fail, ok := errors.AsType[*protocol.Fail](err); ok && fail.Scope == protocol.Unwanted {
-		return root.ErrUnwanted
+		return origin.ErrUnwanted
 	}
 	return errors.Join(ended, err)
 }
@@ -120,7 +120,7 @@ func (c rootCache) Has(key item.Key) bool                 { return c.cache.InMem
 func (c rootCache) Read(key item.Key) (item.Answer, bool) { return c.answers[salt.ID(key)], c.Has(key) }
 func (c rootCache) Crowded() bool                         { return c.core.Keeper.Crowded }
 
-func (c rootCache) Add(key item.Key, answer item.Answer, b root.Budget, kept func()) error {
+func (c rootCache) Add(key item.Key, answer item.Answer, b origin.Budget, kept func()) error {
 	id := salt.ID(key)
 	c.answers[id] = answer
 	if c.sizes[id] == 0 {
@@ -146,17 +146,17 @@ func (c rootCache) LatestReads(ctx context.Context) map[int][]item.ID {
 	return latest
 }
 
-func (c rootCache) Recover(ctx context.Context, key item.Key, b root.Budget) bool {
+func (c rootCache) Recover(ctx context.Context, key item.Key, b origin.Budget) bool {
 	found, _ := await(ctx, c.node, func(done func(bool)) { c.core.Recover(key, core.TermsOf(b), done) })
 	return found
 }
 
-func (c rootCache) Search(ctx context.Context, key item.Key, b root.Budget) (found bool, silent int, canKeep bool) {
+func (c rootCache) Search(ctx context.Context, key item.Key, b origin.Budget) (found bool, silent int, canKeep bool) {
 	f, _ := await(ctx, c.node, func(done func(core.Finding)) { c.core.Search(key, core.TermsOf(b), done) })
 	return f.Found, f.Silent, f.CanKeep
 }
 
-func (c rootCache) Keep(ctx context.Context, key item.Key, b root.Budget) bool {
+func (c rootCache) Keep(ctx context.Context, key item.Key, b origin.Budget) bool {
 	isKept := func(done func(bool)) { c.core.IsKept(salt.ID(key), done) }
 	kept, _ := await(ctx, c.node, isKept)
 	if !kept && (c.Has(key) || c.Recover(ctx, key, b)) {

@@ -10,10 +10,10 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/peer/core"
 	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/protocol"
-	"kestrel.example/treecache/internal/root/ledger"
 	"kestrel.example/treecache/internal/topology"
 	"kestrel.example/treecache/testbed/events"
 )

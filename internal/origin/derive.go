@@ -1,0 +1,97 @@
+package origin
+
+import (
+	"context"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// fromOtherItem caches f's item if it can be made from another that the job has, and so
+// spares storage: a piece from what is around it, a range from its halves, attributes from the
+// entry, or the first chunk of an inline file, which an old order may name.
+func (r *Root) fromOtherItem(ctx context.Context, f *fetch) (found bool, err error) {
+	var answer item.Answer
+	switch key := f.key; {
+	case isRange(key) && f.urgency == item.Demand && r.below(key) > 0 && r.left(key) <= 0:
+		if answer, found, err = r.cutPiece(ctx, f); !found && err == nil {
+			answer, err = r.assemble(ctx, f)
+			found = true
+		}
+	case key.Kind == item.KindPiece:
+		answer, found, err = r.cutPiece(ctx, f)
+	case key.Kind == item.KindStat && r.Ledger.Fetches(r.id(item.EntryOf(key.Path))) > 0:
+		answer, found = r.findCopy(ctx, item.EntryOf(key.Path)) // storage's file may have changed since
+		if entry, refusal := answer.Entry(); found && refusal == nil {
+			entry.Inline = false
+			answer = item.Answer{Meta: entry.Append(nil)}
+		}
+	case key == item.ChunkOf(key.Path, 0):
+		answer, err = r.items(f.urgency).Whole(ctx, item.EntryOf(key.Path))
+		entry, _ := answer.Entry() // a refusal is not inline, and prepare passes it on
+		answer, found = item.Answer{Body: answer.Body}, entry.Inline
+	}
+	if !found || err != nil {
+		return false, err
+	}
+	return true, r.cache(f.key, answer)
+}
+
+// chunkAround returns the chunk that holds a range.
+func chunkAround(key item.Key) item.Key {
+	offset, _ := key.Range()
+	return item.RangeOf(key.Path, offset, item.ChunkSize)
+}
+
+// cutPiece takes a piece from an item around it that the job has, or from its chunk if the job has
+// room for that. The chunk costs storage no more than the piece, and then none of it need be fetched twice.
+func (r *Root) cutPiece(ctx context.Context, f *fetch) (answer item.Answer, found bool, err error) {
+	for _, around := range f.key.Around() {
+		switch _, waitsForPiece := r.assembling.Load(around); {
+		case waitsForPiece:
+		case r.Ledger.Fetches(r.id(around)) > 0: // or is being fetched
+			answer, found = r.findCopy(ctx, around)
+			err = ctx.Err()
+		case around.Kind == item.KindChunk && r.fetchedBytes.Load() < r.keepable() && r.below(around) == 0 && !r.Peers.Crowded():
+			answer, err = r.items(f.urgency).Whole(ctx, around)
+			found = true
+		default:
+			answer, found = r.Cache.Read(around)
+		}
+		if found || err != nil {
+			start, _ := around.Range()
+			offset, length := f.key.Range()
+			answer.Body = answer.Body[min(int(offset-start), len(answer.Body)):min(int(offset+length-start), len(answer.Body))]
+			break
+		}
+	}
+	return answer, found, err
+}
+
+// assemble makes a range from its halves. A piece that has used up its fetches is being kept,
+// and bars a fetch of the whole, while the rest may still be fetched.
+func (r *Root) assemble(ctx context.Context, f *fetch) (whole item.Answer, _ error) {
+	r.assembling.Store(f.key, true)
+	defer r.assembling.Delete(f.key)
+	entry, err := r.items(f.urgency).Entry(ctx, f.key.Path)
+	if err != nil {
+		return whole, err
+	}
+	for _, key := range f.key.Halves() {
+		if offset, _ := key.Range(); offset < entry.Size {
+			half, err := r.items(f.urgency).Whole(ctx, key)
+			if err != nil || half.Errno != 0 {
+				return half, err
+			}
+			whole.Body = append(whole.Body, half.Body...)
+		}
+	}
+	return whole, nil
+}
+
+// findCopy returns an item that has been granted, if the job still has it. An idle request
+// never fetches again, but may join one that waits behind all ranks, so its time is limited.
+func (r *Root) findCopy(ctx context.Context, key item.Key) (_ item.Answer, found bool) {
+	_ = r.within(ctx, time.Second, func() error { return r.Cache.Await(r.ctx, key, item.Idle) })
+	return r.Cache.Read(key)
+}

@@ -1,0 +1,110 @@
+package origin
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// If every reader of a large job asks for a different part of the input at once,
+// the last waits for all the others, and that can outlast a read's deadline. No
+// order of service helps. So such a job's named input is fetched from the start, and
+// ranks are held until what is left can come within the deadline. It has to come
+// from storage and then over the root's link, and either may be the slower.
+
+const (
+	// readersPerRank allows for threads and loader processes, and opsPerRead for
+	// reads that share no stat.
+	readersPerRank, opsPerRead = 8, 2
+	// resends is how often the root's link may carry each chunk once ranks run: late
+	// requests are hedged, and the root is a keeper too.
+	resends = 2
+	// slowChunk is what a chunk is taken to cost until that has been measured.
+	slowChunk = 5 * time.Millisecond
+	// measureFor is the least time in which rates are measured.
+	measureFor = 250 * time.Millisecond
+)
+
+// largeJob tells later roots whether the job is one that must be held.
+var largeJob = note("input")
+
+// A rate is what the root has been seen to get done in some time.
+type rate struct {
+	// ops are those that storage has served, and bytes those that keepers have confirmed.
+	// What the root has only cached says nothing of the links.
+	ops, bytes int64
+	in         time.Duration
+}
+
+// gives reports whether so many operations and bytes take no longer than limit.
+func (r rate) gives(ops, bytes int64, limit time.Duration) bool {
+	times := limit.Seconds() / r.in.Seconds()
+	return float64(ops) <= times*float64(r.ops) && float64(bytes) <= times*float64(r.bytes)
+}
+
+// readers is all that a job's ranks can have waiting at once.
+type readers struct {
+	count int64
+	// patience is the longest that the last of them should wait.
+	patience time.Duration
+}
+
+// few reports whether all of them may ask at once, each for so many bytes.
+func (rs readers) few(r rate, each int64) bool {
+	return r.gives(rs.count*opsPerRead, rs.count*each, rs.patience)
+}
+
+// judge says whether ranks may start, when the walk of their input has come to p and
+// keepers have yet to confirm unkept bytes. With few, they need no more of the walk.
+func (rs readers) judge(p progress, unkept int64, r rate) (release, few bool) {
+	if r.in < measureFor {
+		return false, false
+	}
+	each := int64(item.ChunkSize)
+	if p.sampled() {
+		each = min(p.found/p.files, each)
+	}
+	few = p.done > 0 && rs.few(r, each)
+	ops, known := p.opsLeft()
+	return few || known && r.gives(ops, resends*(p.bytes()-p.done+unkept), rs.patience), few
+}
+
+// holdForInput returns once ranks can no longer overload storage with named input.
+func (r *Root) holdForInput() error {
+	machines := len(slices.Compact(slices.Sorted(slices.Values(r.Spec.Hosts()))))
+	ranks := cmp.Or(r.Spec.Ranks, max(len(r.Spec.Nodes), machines*runtime.NumCPU()))
+	all := readers{int64(ranks) * readersPerRank, r.Spec.Patience() * 3 / 5}
+	guess := rate{ops: 1, in: max(r.queue.perOperation(), slowChunk/opsPerRead)}
+	if r.Spec.StorageOps > 0 {
+		guess.in = max(guess.in, time.Second/time.Duration(r.Spec.StorageOps))
+	}
+	// A root that takes over has timed too little to overrule the one before.
+	if all.few(guess, 0) && !r.isLarge() {
+		return nil
+	}
+	if err := r.Ledger.Put(r.id(largeJob), []byte{1}); err != nil {
+		return err
+	}
+	var release, few bool
+	_, keptBefore := r.queue.keeping()
+	w, began := r.walkInput(), r.Scheduler.Now()
+	err := w.holdRanks(func(p progress) bool {
+		unkept, kept := r.queue.keeping()
+		release, few = all.judge(p, unkept, rate{p.ops, kept - keptBefore, r.Scheduler.Now().Sub(began)})
+		return release || p.found > r.keepable()
+	})
+	if err != nil || !few {
+		return err
+	}
+	r.loading.Store(nil)
+	return r.Ledger.Put(r.id(largeJob), []byte{0})
+}
+
+// isLarge reports whether a root has found that the job must be held.
+func (r *Root) isLarge() bool {
+	value, _ := r.Ledger.Get(r.id(largeJob))
+	return slices.Equal(value, []byte{1})
+}

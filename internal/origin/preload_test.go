@@ -1,0 +1,20 @@
+package origin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+func TestAPreloadOfASavedTreeLoadsItsSnapshot(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		spec := f.root.Spec
+		spec.Snapshots, spec.SavedDirs, spec.Preloads = []string{large.Path}, []string{"/d/sub"}, []string{"/d/sub"}
+		f.requireRelease(largeChunks)
+		for i := range uint32(largeChunks) {
+			require.True(f, f.Has(item.ChunkOf(large.Path, i)))
+		}
+	})
+}

@@ -1,0 +1,281 @@
+package origin
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/window"
+)
+
+const (
+	// turnTimeout is how long a window may keep a rank waiting, or be full of calls that hang.
+	turnTimeout = 250 * time.Millisecond
+	// mostForced is how many calls at once may be let past a window on that account.
+	mostForced = 64
+	// leastWeight is what a tiny item counts for while unkept, which bounds how many there are.
+	leastWeight = 16 << 10
+)
+
+// filler is below every urgency. It gets only the time in which storage would be idle.
+const filler = item.Urgencies
+
+// A queue admits fetches to storage, the most urgent first. Each needs room in the windows of its
+// file system, and in those on the way to the keepers. See journal/one-window.md.
+type queue struct {
+	scheduler Scheduler
+	// calls and reads set up the windows of each fileSystem.
+	calls, reads window.Config
+
+	mu     sync.Mutex // guards the fields below, and all that they lead to
+	mounts []*fileSystem
+	// unkept has the weight of what the root has fetched and no keeper has confirmed. That would be lost
+	// with the root, and takes its memory, so storage is read no faster than keepers take it.
+	unkept *window.Window
+	// unhurried has the bytes of the same items. It holds back only what nobody waits for, and
+	// so keeps the queues of slow links short.
+	unhurried *window.Window
+	// kept is the bytes that keepers have confirmed.
+	kept int64
+	// stats counts those that were timed, and statTime sums the time of each
+	// over the number of fetches that shared it.
+	stats    int
+	statTime time.Duration
+}
+
+// A fileSystem is the part of the queue for one mount. Each has its own distance and load, and may hang by itself.
+type fileSystem struct {
+	point string
+	// calls has the fetches that are at storage, and goes by the times of stats. It is what yields to other users.
+	calls *window.Window
+	// spare has the same, and holds back only fillers. It allows next to no queue, which each of a rank's lookups would join.
+	spare *window.Window
+	// reads has the chunks and pieces until they are cached, and goes by their times. More than fill the
+	// path would end late and out of order, while ranks wait for the oldest.
+	reads   *window.Window
+	waiting [filler + 1][resources]line
+	// mergeable has the turns that wait for each request.
+	mergeable map[request][]*turn
+	// reading counts the ranges of each file that have been admitted, and have yet to be read.
+	reading map[string]int
+	// watched says that a timer is set.
+	watched bool
+}
+
+func newQueue(c Config) *queue {
+	const largeJob = 100
+	calls, held := int64(c.Spec.StorageCalls), max(c.MaxUnkept, c.ArenaSize/2)
+	tolerance := 1.0 / 32
+	if len(c.Spec.Nodes) >= largeJob { // it stands for many readers, and few such jobs start at once
+		tolerance = 1.0 / 6
+	}
+	return &queue{
+		scheduler: c.Scheduler,
+		calls:     window.Config{Min: 1, Max: calls, Horizon: time.Second, Target: time.Millisecond, Interval: 200 * time.Millisecond, Tolerance: tolerance},
+		reads:     window.Config{Min: 12, Max: 3 * calls, Horizon: 50 * time.Millisecond},
+		unkept:    window.New(window.Config{Min: c.MaxUnkept, Max: held, Horizon: 100 * time.Millisecond}),
+		unhurried: window.New(window.Config{Min: 8 << 20, Max: held, Horizon: time.Second}),
+	}
+}
+
+func (q *queue) mount(point string) *fileSystem {
+	if i := slices.IndexFunc(q.mounts, func(fs *fileSystem) bool { return fs.point == point }); i >= 0 {
+		return q.mounts[i]
+	}
+	spare := q.calls
+	spare.Target, spare.Interval = spare.Target/4, spare.Interval/10
+	fs := &fileSystem{
+		point: point, calls: window.New(q.calls), spare: window.New(spare), reads: window.New(q.reads),
+		mergeable: map[request][]*turn{}, reading: map[string]int{},
+	}
+	q.mounts = append(q.mounts, fs)
+	return fs
+}
+
+// change calls do under the lock, and then admits all for which there is room.
+func (q *queue) change(do func(now time.Time)) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := q.scheduler.Now()
+	do(now)
+	for u := range filler + 1 {
+		for _, fs := range q.mounts {
+			for t := q.next(fs, u, now); t != nil; t = q.next(fs, u, now) {
+				q.admit(t, now)
+			}
+			for res := range resources {
+				if line := &fs.waiting[u][res]; line.Len() > 0 {
+					q.prepareFront(line)
+					q.watch(fs)
+				}
+			}
+		}
+	}
+}
+
+// next returns the oldest turn of one urgency for which there is room, or nil. But a rank's
+// lookups go before all reads, since one system call may need many in a row.
+func (q *queue) next(fs *fileSystem, u item.Urgency, now time.Time) (oldest *turn) {
+	for res := range resources {
+		t := fs.waiting[u][res].first()
+		if t != nil && (oldest == nil || u != item.Demand && t.joined.Before(oldest.joined)) && fs.hasRoom(t, now) && q.keepersHaveRoom(t, now) {
+			oldest = t
+		}
+	}
+	return oldest
+}
+
+func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
+	if t.urgency == filler && !fs.spare.HasRoom(false, now) {
+		return false
+	}
+	urgent := t.urgency == item.Demand
+	overdue := urgent && now.Sub(t.joined) >= turnTimeout
+	fits := func(w *window.Window) bool {
+		return w.HasRoom(urgent, now) || overdue && w.Used() < min(mostForced, w.Max)
+	}
+	return fits(fs.calls) && (!isRange(t.key) || fits(fs.reads))
+}
+
+// keepersHaveRoom leaves an eighth of the room to what ranks wait for.
+func (q *queue) keepersHaveRoom(t *turn, now time.Time) bool {
+	if t.urgency == item.Demand {
+		return q.unkept.Used() < q.unkept.Size()
+	}
+	room := q.unkept.Size() / 8 * 7
+	// However small the cache, a batch must run together. Further reads must fit in memory, and are the
+	// fewer the fuller the window is, or they would overshoot it in bursts.
+	if reads := t.fs.reads.Used() - batch; isRange(t.key) && reads > 0 {
+		room = min(room-room*reads/t.fs.reads.Size(), q.unkept.Max/8*7-reads*item.ChunkSize)
+	}
+	return q.unkept.Used() < room && (t.urgency < item.Idle || q.unhurried.HasRoom(false, now))
+}
+
+// admit gives t its turn, and with it those that wait for the same request.
+func (q *queue) admit(t *turn, now time.Time) {
+	fs, together := t.fs, []*turn{t}
+	if others := fs.mergeable[t.request]; len(others) > 1 {
+		together = slices.Clone(others)
+		for i, part := range storage.Merge(len(together)) {
+			together[i].part = part
+		}
+	}
+	fs.calls.Begin(1, now)
+	fs.spare.Begin(1, now)
+	t.hasCall = true
+	for _, t := range together {
+		t.quit()
+		t.admitted = now
+		if isRange(t.key) {
+			fs.reads.Begin(1, now)
+			fs.reading[t.key.Path]++
+		}
+		t.stage = atStorage
+		t.wake()
+	}
+	if t.urgency == item.Demand && isRange(t.key) {
+		fs.bringAlong(t, now)
+	}
+}
+
+// watch has the queue looked at again soon, since a timeout may pass with nothing else happening.
+func (q *queue) watch(fs *fileSystem) {
+	if fs.watched {
+		return
+	}
+	fs.watched = true
+	q.scheduler.After(turnTimeout/2, func() {
+		q.change(func(now time.Time) {
+			fs.watched = false
+			fs.calls.Unblock(turnTimeout, mostForced/2, now)
+		})
+	})
+}
+
+// enter waits until t, which is for the mount at point, has been admitted. Unless that fails, it must leave.
+func (q *queue) enter(ctx context.Context, point string, t *turn) error {
+	err := q.scheduler.Wait(ctx, func(wake func()) {
+		q.change(func(now time.Time) {
+			t.queue, t.fs, t.wake, t.joined = q, q.mount(point), wake, now
+			t.join()
+		})
+	})
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if t.stage == waiting {
+		t.quit()
+		return err
+	}
+	return nil
+}
+
+// timedStat notes how long the mount at point took over a stat.
+func (q *queue) timedStat(point string, took time.Duration) {
+	// No server answers sooner than this. A client does, where it holds a lock on the attributes.
+	const quickestServer = 20 * time.Microsecond
+	q.change(func(now time.Time) {
+		fs := q.mount(point)
+		q.stats, q.statTime = q.stats+1, q.statTime+took/time.Duration(max(fs.calls.Used(), 1))
+		if took >= quickestServer {
+			fs.calls.Observe(took, now)
+			fs.spare.Observe(took, now)
+		}
+	})
+}
+
+// perOperation returns how much of storage's time a stat has taken, on average.
+func (q *queue) perOperation() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.statTime / time.Duration(max(q.stats, 1))
+}
+
+// unkeptItem counts an item that is on its way to a keeper, until kept is called.
+func (q *queue) unkeptItem(size int) (kept func()) {
+	bytes, weight := int64(size), int64(max(size, leastWeight))
+	q.change(func(now time.Time) {
+		q.unkept.Begin(weight, now)
+		q.unhurried.Begin(bytes, now)
+	})
+	return func() {
+		q.change(func(now time.Time) {
+			q.unkept.End(weight, now)
+			q.unhurried.End(bytes, now)
+			q.kept += bytes
+		})
+	}
+}
+
+// keeping returns the bytes that keepers have yet to confirm, and have confirmed so far.
+func (q *queue) keeping() (unkept, kept int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.unhurried.Used(), q.kept
+}
+
+// appetite returns how many idle fetches keep the queue from running dry.
+func (q *queue) appetite() int {
+	const spare = 4 * batch
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	fetches := spare
+	for _, fs := range q.mounts {
+		idle := &fs.waiting[item.Idle]
+		fetches += int(max(fs.calls.Used(), fs.reads.Used())) + int(max(idle[operations].lead, idle[bandwidth].lead))
+	}
+	return fetches
+}
+
+func (q *queue) length() (n int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, fs := range q.mounts {
+		for u := range fs.waiting {
+			n += fs.waiting[u][operations].Len() + fs.waiting[u][bandwidth].Len()
+		}
+	}
+	return n
+}

@@ -1,0 +1,256 @@
+package origin
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+)
+
+// roomy is a bound on what is unkept that no test reaches.
+const roomy = 1 << 30
+
+// queueOf returns a queue whose window of calls starts at size, and may grow to calls.
+func queueOf(size int64, calls int, maxUnkept int64) *queue {
+	q := newQueue(Config{Scheduler: Goroutines{}, Spec: &job.Spec{StorageCalls: calls}, MaxUnkept: maxUnkept})
+	q.calls.Min = size
+	return q
+}
+
+// take waits for a turn, and returns nil if ctx ends first.
+func take(ctx context.Context, q *queue, u item.Urgency, key item.Key) *turn {
+	t := &turn{key: key, urgency: u}
+	if q.enter(ctx, "/", t) != nil {
+		return nil
+	}
+	return t
+}
+
+func TestDemandGoesFirstAndThenTheOldest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueOf(1, 1, roomy)
+		first := take(t.Context(), q, item.Idle, item.EntryOf("/f"))
+
+		var served []int
+		quitter, quit := context.WithCancel(t.Context())
+		for i, u := range []item.Urgency{item.Idle, item.Ahead, item.Demand, item.Demand, item.Demand} {
+			ctx := t.Context()
+			if i == 3 {
+				ctx = quitter
+			}
+			go func() {
+				if turn := take(ctx, q, u, item.EntryOf("/f")); turn != nil {
+					served = append(served, i)
+					turn.leave()
+				}
+			}()
+			synctest.Wait()
+		}
+		quit()
+		synctest.Wait()
+		first.leave()
+		synctest.Wait()
+		require.Equal(t, []int{2, 4, 1, 0}, served)
+	})
+}
+
+// fill has 40 fetches enter q and stay, and returns how many were admitted.
+func fill(t *testing.T, q *queue, u item.Urgency, l resource) int {
+	const fetches = 40
+	before := q.length()
+	for range fetches {
+		go take(t.Context(), q, u, map[resource]item.Key{operations: item.EntryOf("/f"), bandwidth: item.ChunkOf("/f", 0)}[l])
+	}
+	synctest.Wait()
+	return fetches - (q.length() - before)
+}
+
+func TestFetchingAheadLeavesRoomForDemand(t *testing.T) {
+	for size, want := range map[int64][2]int{8: {8, 7}, 32: {28, 4}} {
+		synctest.Test(t, func(t *testing.T) {
+			q := queueOf(size, 32, roomy)
+			q.reads.Min = 32
+			require.Equal(t, want[0], fill(t, q, item.Ahead, bandwidth))
+			require.Zero(t, fill(t, q, item.Idle, operations))
+			require.Equal(t, want[1], fill(t, q, item.Demand, operations))
+		})
+	}
+}
+
+func TestSlowChunksDoNotKeepSmallItemsFromStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueOf(20, 32, roomy)
+		require.Equal(t, 12, fill(t, q, item.Idle, bandwidth))
+		require.Equal(t, 8, fill(t, q, item.Idle, operations))
+	})
+}
+
+func TestCallsThatHangHoldOthersUpOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueOf(1, job.DefaultStorageCalls, roomy)
+		take(t.Context(), q, item.Idle, small)
+		for _, u := range []item.Urgency{item.Idle, item.Demand, item.Demand, item.Idle} {
+			began := time.Now()
+			take(t.Context(), q, u, small)
+			require.Less(t, time.Since(began), 2*turnTimeout)
+		}
+		for _, u := range []item.Urgency{item.Idle, item.Demand, item.Demand} {
+			fill(t, q, u, operations)
+		}
+		time.Sleep(time.Minute)
+		require.Equal(t, 5+3*40-mostForced, q.length(), "an outage takes no more grants than that")
+	})
+}
+
+func TestReadsOfOneFileAreAdmittedTogetherAndNoneIsPassedOverForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueOf(1, 1, roomy)
+		first := take(t.Context(), q, item.Demand, item.EntryOf("/f"))
+		served := ""
+		for i := range uint32(2 * (batch + 2)) {
+			name := "ab"[i%2 : i%2+1]
+			go func() {
+				defer take(t.Context(), q, item.Demand, item.ChunkOf("/"+name, i)).leave()
+				served += name
+			}()
+			synctest.Wait()
+		}
+		first.leave()
+		synctest.Wait()
+		require.Equal(t, strings.Repeat("a", batch)+strings.Repeat("b", batch)+"aabb", served)
+	})
+}
+
+func TestADemandBringsItsFilesReadsAlongUnlessStorageIsSlow(t *testing.T) {
+	for waited, want := range map[time.Duration]string{0: "BbbAaa", turnTimeout: "BAaabb"} {
+		synctest.Test(t, func(t *testing.T) {
+			q := queueOf(1, 1, roomy)
+			first := take(t.Context(), q, item.Demand, item.EntryOf("/f"))
+			served := ""
+			for i, name := range strings.Split("ababBA", "") {
+				file, u := strings.ToLower(name), item.Demand
+				if file == name {
+					u = item.Ahead
+				}
+				go func() {
+					defer take(t.Context(), q, u, item.ChunkOf("/"+file, uint32(i))).leave()
+					served += name
+				}()
+				synctest.Wait()
+			}
+			time.Sleep(waited)
+			first.leave()
+			synctest.Wait()
+			require.Equal(t, want, served)
+		})
+	}
+}
+
+func TestChunksOfOneRequestAreAdmittedAsOneCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueOf(1, 1, roomy)
+		first := take(t.Context(), q, item.Demand, small)
+		admitted := make(chan *turn, 8)
+		for _, i := range []uint32{0, 4, 5, 1, 7} {
+			turn := &turn{key: item.ChunkOf("/f", i), urgency: item.Idle, request: request{"/f", i / 4}}
+			if i == 5 {
+				turn.urgency = item.Demand
+			}
+			go func() {
+				if q.enter(t.Context(), "/", turn) == nil {
+					admitted <- turn
+				}
+			}()
+			synctest.Wait()
+		}
+		first.leave()
+		synctest.Wait()
+		require.Len(t, admitted, 3)
+		for range 3 {
+			turn := <-admitted
+			require.GreaterOrEqual(t, turn.key.Index, uint32(4))
+			require.NotNil(t, turn.Part())
+		}
+	})
+}
+
+func TestNothingIsReadWhileTheRootIsTooFarAheadOfTheKeepers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueOf(32, 32, 16*item.ChunkSize)
+		q.unkeptItem(14 * item.ChunkSize)
+		require.Zero(t, fill(t, q, item.Ahead, bandwidth))
+		more := q.unkeptItem(2 * item.ChunkSize)
+		require.Zero(t, fill(t, q, item.Demand, operations))
+		before := q.length()
+		more()
+		require.Equal(t, 32, before-q.length())
+	})
+}
+
+func TestIdleChunksMayBeAsManyAsKeepersConfirmInASecond(t *testing.T) {
+	for perSecond, want := range map[int]int{4: 8, 70: 70, 1000: 112} {
+		synctest.Test(t, func(t *testing.T) {
+			q := queueOf(1, 1, 128<<20)
+			var unkept []func()
+			for range 10 * perSecond {
+				for q.keepersHaveRoom(&turn{urgency: item.Idle, fs: q.mount("/")}, time.Now()) {
+					unkept = append(unkept, q.unkeptItem(item.ChunkSize))
+				}
+				time.Sleep(time.Second / time.Duration(perSecond))
+				unkept[0]()
+				unkept = unkept[1:]
+			}
+			require.InDelta(t, want, len(unkept), 1)
+			require.True(t, q.keepersHaveRoom(&turn{urgency: item.Demand}, time.Now()))
+		})
+	}
+}
+
+func TestASmallCacheDoesNotKeepReadsFromSharingAStat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueOf(32, 32, item.MaxSealed)
+		q.reads.Min = 32
+		require.Equal(t, batch+1, fill(t, q, item.Ahead, bandwidth))
+		require.Equal(t, 32-batch-1, fill(t, q, item.Demand, bandwidth))
+	})
+}
+
+// One fetch at a time takes a millisecond, and its preparation takes 20.
+func TestFetchesPrepareInTimeButNotFarAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fetches = 1000
+		q := queueOf(1, 1, roomy)
+		var (
+			all                  sync.WaitGroup
+			late, begun, longest atomic.Int64
+		)
+		for range fetches {
+			all.Go(func() {
+				var ready atomic.Bool
+				turn := &turn{key: small, urgency: item.Demand, prepare: func() {
+					begun.Add(1)
+					time.Sleep(20 * time.Millisecond)
+					ready.Store(true)
+				}}
+				_ = q.enter(t.Context(), "/", turn)
+				defer turn.leave()
+				if !ready.Load() {
+					late.Add(1)
+				}
+				longest.Store(max(longest.Load(), begun.Add(-1)))
+				time.Sleep(time.Millisecond)
+			})
+		}
+		all.Wait()
+		require.Less(t, late.Load(), int64(50))
+		require.Less(t, longest.Load(), int64(50))
+	})
+}

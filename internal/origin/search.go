@@ -1,0 +1,97 @@
+package origin
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// fromPeers looks in the job for an item that has been fetched before. It cannot be
+// interrupted, since a search cut short would pass for a lost item. It fails if the
+// item should not be fetched again just now.
+func (r *Root) fromPeers(f *fetch) (found bool, err error) {
+	if f.seen == 0 {
+		return false, nil
+	}
+	budget := r.budget(f.key)
+	if budget.Left > 1 || r.unwanted(f) { // little is at stake, so only its keepers are asked
+		return r.Peers.Recover(r.ctx, f.key, budget), nil
+	}
+	// A paused or cut-off holder may well be back before a rank's time is up.
+	until := r.Scheduler.Now().Add(r.Spec.Patience() * 4 / 5)
+	for {
+		found, silent, canKeep := r.Peers.Search(r.ctx, f.key, budget)
+		if found {
+			return true, nil
+		}
+		if lasts := r.silenceLasts(silent); silent == 0 || budget.Left > 0 && (canKeep || lasts) {
+			return false, nil
+		}
+		if r.Scheduler.Now().After(until) {
+			return false, fmt.Errorf("%v has been fetched from storage %d times, and no node within reach has it: %d of %d nodes are lost or cut off",
+				f.key, f.seen, silent, len(r.Spec.Nodes))
+		}
+		if err := r.sleep(time.Second); err != nil {
+			return false, err
+		}
+	}
+}
+
+// silenceLasts is told how many nodes a search has found silent. It reports whether that has gone on for so
+// long that ranks had better have an item's last fetch than wait. A large job nearly always has a node down.
+func (r *Root) silenceLasts(silent int) bool {
+	now := r.Scheduler.Now()
+	if silent == 0 {
+		r.silentSince.Store(nil)
+		return false
+	}
+	r.silentSince.CompareAndSwap(nil, &now)
+	since := r.silentSince.Load()
+	return since != nil && now.Sub(*since) > r.Spec.Patience()*2/5
+}
+
+// noteRefetch counts a fetch that was not an item's first. If lack of room is the cause, it
+// tells the user once, long before any read can fail for it.
+func (r *Root) noteRefetch() {
+	r.refetches.Add(1)
+	if r.Peers.Crowded() {
+		r.warned.Do(func() {
+			slog.Warn("storage is being read again, and a read will fail once its file has used up its fetches", "why", r.tooSmall())
+		})
+	}
+}
+
+// isOvershoot reports whether f is for a chunk that was evicted for lack of room, and that no rank is likely to
+// want. Reading ahead runs past the end of a shard, into what another rank has long since read. A rank
+// that does read a file again has just had an earlier chunk fetched again.
+func (r *Root) isOvershoot(f *fetch) bool {
+	const widestWindow = 128 // chunks
+	if f.key.Kind != item.KindChunk || !r.Peers.Crowded() || !r.started() {
+		return false
+	}
+	for back := range min(f.key.Index, widestWindow) {
+		if r.Ledger.Fetches(r.id(item.ChunkOf(f.key.Path, f.key.Index-back-1))) > f.seen {
+			return false
+		}
+	}
+	return true
+}
+
+// errSpent says why an item that no node has may not be fetched again.
+func (r *Root) errSpent(key item.Key) error {
+	why := "storage failed to deliver it, or the nodes that had it were lost; raise --max-fetches"
+	if r.Peers.Crowded() {
+		why = r.tooSmall()
+	}
+	return fmt.Errorf("%v has been fetched from storage %d times, the most that this job may, and no node has it any more: %s", key, r.Spec.MaxFetches, why)
+}
+
+func (r *Root) tooSmall() string {
+	return fmt.Sprintf("what the job reads does not fit its caches, which hold %s in all; raise --cache-size or --max-fetches "+
+		"(or --cache-memory, for very many small files), or read the input without the cache",
+		humanize.IBytes(uint64(r.allCaches())))
+}

@@ -1,0 +1,163 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path"
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/view"
+)
+
+// start makes the item that lets ranks start, once they need be held no longer.
+// It carries the order of an earlier launch to every node, and to every later root.
+func (r *Root) start(ctx context.Context) error {
+	// The hold outlives a request that is interrupted, and is begun again only if it fails.
+	hold := r.hold.Load()
+	if hold == nil || hold.outcome() != nil {
+		hold = r.spawn(r.holdRanks)
+		r.hold.Store(hold)
+		r.Scheduler.After(0, func() { r.endIfStalled(hold) })
+	}
+	var answer item.Answer
+	err := r.await(ctx, hold)
+	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
+		answer = (&item.Refusal{Errno: refusal.Errno, Reason: err.Error()}).Answer()
+	} else if err != nil {
+		return err
+	} else {
+		answer.Body = item.PackOrder(r.earlier())
+	}
+	if err := r.publish(item.Start, answer); err != nil {
+		return err
+	}
+	r.Scheduler.After(0, r.warnOfLargeInput)
+	r.Lead()
+	return nil
+}
+
+// holdRanks returns when all is fetched that must be before ranks start.
+func (r *Root) holdRanks() error {
+	r.Memory.Open(r.ctx, r.items(item.Demand))
+	r.fetchPins()
+	if err := r.preload(); err != nil {
+		return err
+	}
+	return r.holdForInput()
+}
+
+// Lead is called when this node becomes the root. It takes up, in the background,
+// the fetching ahead that the job's start called for and an earlier root left undone.
+func (r *Root) Lead() {
+	value, started := r.Ledger.Get(r.id(item.Start))
+	start, err := decodePublished(value)
+	if !started || err != nil || start.Errno != 0 || r.replaying.Swap(true) {
+		return
+	}
+	r.listHints()
+	r.Scheduler.After(0, r.resumeInput)
+	r.Scheduler.After(0, func() {
+		defer r.replaying.Store(false)
+		r.Memory.Open(r.ctx, r.items(item.Demand))
+		keys, traced := r.Memory.Follow(item.UnpackOrder(start.Body), r.keepable())
+		if !traced { // or else the directories that the program uses are about to be listed
+			r.listPackages()
+		}
+		if r.hold.Load() == nil { // the ledger does not show which stats an earlier root has made
+			keys = slices.DeleteFunc(keys, func(k item.Key) bool { return k.Kind == item.KindStat })
+		}
+		r.replay(keys)
+	})
+}
+
+// earlier returns what an earlier launch fetched, in order.
+func (r *Root) earlier() []item.Key {
+	if r.Spec.Order == "" {
+		return r.Memory.Order()
+	}
+	keys, err := r.readOrder(r.Spec.Order)
+	if err != nil {
+		slog.Warn("the launch goes on without its recorded order", "file", r.Spec.Order, "err", err)
+	}
+	return slices.DeleteFunc(keys, r.isContentOfInput)
+}
+
+// isContentOfInput reports whether an order must leave key to the input's own walk, which knows what the caches can keep.
+func (r *Root) isContentOfInput(key item.Key) bool {
+	return hasContent(key) && job.WithinAny(key.Path, r.Spec.Paths) && !r.Spec.Memory.Keeps(key.Path) && !r.Spec.Saved(key.Path)
+}
+
+func hasContent(key item.Key) bool { return key.Kind == item.KindEntry || isRange(key) }
+
+func (r *Root) readOrder(file string) ([]item.Key, error) {
+	top, err := view.Live(r.ctx, r.items(item.Demand))
+	if err != nil {
+		return nil, err
+	}
+	node, err := view.Resolve(r.ctx, top, file)
+	if err != nil {
+		return nil, err
+	}
+	const longest = 64 << 20
+	if e := node.Entry(); !e.IsFile() || e.Size > longest {
+		return nil, fmt.Errorf("it is not a file of at most %d bytes", longest)
+	}
+	text := make([]byte, node.Entry().Size)
+	if err := node.ReadAt(r.ctx, text, 0); err != nil {
+		return nil, err
+	}
+	return item.ParseOrder(text)
+}
+
+// replayedAtOnce is how many runs of one resource are fetched at a time. Among those there is no order.
+const replayedAtOnce = 32
+
+// replay fetches those of keys that no root has, in order, in the time that nodes leave storage idle.
+// Chunks do not wait their turn among the small items: they cost few operations, and take long.
+func (r *Root) replay(keys []item.Key) {
+	runs, before := runsOf(keys), r.fetchedBytes.Load()
+	_ = r.forEach(len(runs), len(runs), func(res int) error { // fails only when the next root takes over
+		return r.forEach(len(runs[res]), replayedAtOnce, func(n int) error {
+			return r.forEachKey(runs[res][n], laneWidth, func(key item.Key) error {
+				// An order does not show how much entries bring. What the caches cannot keep would cost a fetch for nothing.
+				fits := !hasContent(key) || r.fetchedBytes.Load()-before < r.keepable()
+				if fits && r.Ledger.Fetches(r.id(key)) == 0 {
+					_ = r.Cache.Await(r.ctx, key, item.Idle) // the tree may have changed since
+				}
+				return nil
+			})
+		})
+	})
+}
+
+// runsOf divides an order by resource. The stats of each directory make one run, so that a large
+// directory is begun early and holds up no other. Any other key is a run by itself.
+func runsOf(keys []item.Key) (runs [resources][][]item.Key) {
+	runOf := map[string]int{}
+	for _, key := range keys {
+		res, dir := resourceOf(key), path.Dir(key.Path)
+		n, begun := runOf[dir]
+		if !begun || key.Kind != item.KindStat {
+			n, runs[res] = len(runs[res]), append(runs[res], nil)
+		}
+		if runs[res][n] = append(runs[res][n], key); key.Kind == item.KindStat {
+			runOf[dir] = n
+		}
+	}
+	return runs
+}
+
+// forEachKey calls do for each of keys, several at a time, while this node is the root.
+func (r *Root) forEachKey(keys []item.Key, atOnce int, do func(item.Key) error) error {
+	return r.forEach(len(keys), atOnce, func(i int) error {
+		if !r.Ledger.Leading() {
+			return ledger.ErrNotLeader
+		}
+		return do(keys[i])
+	})
+}

@@ -1,0 +1,229 @@
+package origin
+
+import (
+	"container/list"
+	"context"
+	"slices"
+	"time"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/storage"
+)
+
+// This file is a fetch's way through the queue. Those of one urgency go in order of arrival, but reads of one file together.
+
+const (
+	// batch is how many reads of one file are admitted in a row, so that one stat proves them all.
+	batch = 16
+	// mostLead leaves some of the ledger's reservations to other lines.
+	mostLead = ledger.MaxReserved * 3 / 4
+)
+
+// A resource is what a fetch mainly takes from storage. Each has its own lines, so that slow reads leave no operations unused.
+type resource uint8
+
+const (
+	operations resource = iota // an entry or a listing
+	bandwidth                  // a chunk or a piece
+	resources
+)
+
+func resourceOf(key item.Key) resource {
+	if isRange(key) {
+		return bandwidth
+	}
+	return operations
+}
+
+// A request is a range of a file, of several chunks, that storage prefers to give at once.
+type request struct {
+	file   string
+	number uint32
+}
+
+// A stage is how far a turn has come.
+type stage uint8
+
+const (
+	waiting stage = iota
+	atStorage
+	answered
+	left
+)
+
+// A turn is one fetch in the queue. It is a storage.Turn.
+type turn struct {
+	key     item.Key
+	urgency item.Urgency
+	// request is zero unless the fetch may be merged with others.
+	request request
+	// prepare is run as a task of its own if the fetch has to wait, about early enough to end before it is admitted.
+	prepare func()
+
+	queue *queue
+	fs    *fileSystem
+	wake  func()
+	// The queue's lock guards the rest.
+	stage            stage
+	joined, admitted time.Time
+	place            *list.Element
+	nth              int // within its batch, from 0
+	part             *storage.Part
+	// hasCall says that it counts in its file system's calls. Of a merged read, only one part does.
+	hasCall bool
+}
+
+// awaitTurn waits until f is admitted to storage.
+func (r *Root) awaitTurn(ctx context.Context, f *fetch) error {
+	f.turn = &turn{key: f.key, urgency: r.priority(f), prepare: func() { r.reserve(f) }}
+	// A request that fails costs each of its chunks a fetch.
+	if f.key.Kind == item.KindChunk {
+		if chunks := r.Storage.ChunksPerRequest(f.key.Path); chunks > 1 && r.hasSpareFetch(f) {
+			f.turn.request = request{f.key.Path, f.key.Index / chunks}
+		}
+	}
+	return r.queue.enter(ctx, r.Storage.MountOf(f.key.Path), f.turn)
+}
+
+func (t *turn) Part() *storage.Part { return t.part }
+
+func (t *turn) IsUrgent() bool { return t.urgency == item.Demand }
+
+func (t *turn) ReadEnded() { t.queue.change(t.endCall) }
+
+func (t *turn) OthersFollow() bool {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	return t.fs.reading[t.key.Path] > 0
+}
+
+func (t *turn) endCall(now time.Time) {
+	if t.stage != atStorage {
+		return
+	}
+	if t.stage = answered; t.hasCall {
+		t.fs.calls.End(1, now)
+		t.fs.spare.End(1, now)
+	}
+	if isRange(t.key) {
+		t.fs.reads.Observe(now.Sub(t.admitted), now)
+		if t.fs.reading[t.key.Path]--; t.fs.reading[t.key.Path] == 0 {
+			delete(t.fs.reading, t.key.Path)
+		}
+	}
+}
+
+// leave ends a turn that has been admitted. It may be called again.
+func (t *turn) leave() {
+	t.part.Withdraw()
+	t.queue.change(func(now time.Time) {
+		if t.endCall(now); t.stage == answered && isRange(t.key) {
+			t.fs.reads.End(1, now)
+		}
+		t.stage = left
+	})
+}
+
+// A line is the turns of one urgency and resource that wait.
+type line struct {
+	list.List // of *turn
+	// last holds the latest that is for a range of each file.
+	last map[string]*turn
+	// passed counts those that have left it. lead is how many at the front prepare for that.
+	passed int
+	lead   float64
+}
+
+func (l *line) first() *turn {
+	if l.Len() == 0 {
+		return nil
+	}
+	return l.Front().Value.(*turn)
+}
+
+func (t *turn) line() *line { return &t.fs.waiting[t.urgency][resourceOf(t.key)] }
+
+// join puts t behind the batch of its file, if one has room, or else at the end of its line.
+func (t *turn) join() {
+	l := t.line()
+	if ahead := l.last[t.key.Path]; ahead != nil && ahead.nth+1 < batch {
+		t.nth, t.joined, t.place = ahead.nth+1, ahead.joined, l.InsertAfter(t, ahead.place)
+	} else {
+		t.place = l.PushBack(t)
+	}
+	if l.last == nil {
+		l.last = map[string]*turn{}
+	}
+	if isRange(t.key) {
+		l.last[t.key.Path] = t
+	}
+	if t.request != (request{}) {
+		t.fs.mergeable[t.request] = append(t.fs.mergeable[t.request], t)
+	}
+}
+
+// quit ends t's wait.
+func (t *turn) quit() {
+	t.unlink()
+	if t.fs.mergeable[t.request] = slices.DeleteFunc(t.fs.mergeable[t.request], func(other *turn) bool { return other == t }); len(t.fs.mergeable[t.request]) == 0 {
+		delete(t.fs.mergeable, t.request)
+	}
+}
+
+func (t *turn) unlink() {
+	l := t.line()
+	l.Remove(t.place)
+	if l.passed++; l.last[t.key.Path] == t {
+		delete(l.last, t.key.Path)
+	}
+}
+
+// bringAlong lets the reads that wait ahead in t's file go next, to share its stat. Ranks that each stream
+// a file on busy storage all wait all the time, so their demands would otherwise be proved one by one.
+// Other demands are put off for that only while they do not wait long.
+func (fs *fileSystem) bringAlong(t *turn, now time.Time) {
+	ahead, demands := &fs.waiting[item.Ahead][bandwidth], &fs.waiting[item.Demand][bandwidth]
+	file := t.key.Path
+	if ahead.last[file] == nil || t.nth > 0 {
+		return
+	}
+	urgency := item.Ahead
+	if demands.Len() > 0 && demands.last[file] == nil && now.Sub(t.joined) <= turnTimeout/2 {
+		urgency = item.Demand
+	}
+	var along []*turn
+	for place := ahead.Front(); place != nil && len(along) < batch-1; place = place.Next() {
+		if other := place.Value.(*turn); other.key.Path == file {
+			along = append(along, other)
+		}
+	}
+	for i, other := range slices.Backward(along) {
+		other.unlink()
+		other.urgency, other.joined, other.nth = urgency, t.joined, i+1
+		other.place = other.line().PushFront(other)
+	}
+}
+
+// prepareFront starts the preparations at the front of l. By Little's law, as many must be under
+// way as get their turn while one runs. The lead is twice the most that has lately been seen.
+func (q *queue) prepareFront(l *line) {
+	// One that takes longer than longest has waited on full links. More lead would not help there, and would be lost with the root.
+	const decay, longest = 0.99, 50 * time.Millisecond
+	for place, n := l.Front(), 0; place != nil && n <= int(l.lead); place, n = place.Next(), n+1 {
+		t := place.Value.(*turn)
+		prepare, before := t.prepare, l.passed
+		if prepare == nil {
+			continue
+		}
+		t.prepare = nil
+		q.scheduler.After(0, func() {
+			began := q.scheduler.Now()
+			prepare()
+			took := q.scheduler.Now().Sub(began)
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			l.lead = min(max(2*float64(l.passed-before)*min(longest.Seconds()/took.Seconds(), 1), l.lead*decay), mostLead)
+		})
+	}
+}
