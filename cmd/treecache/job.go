@@ -90,7 +90,9 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	for _, point := range planner.UnreadClocks() {
 		notify("the storage at %q is too slow to show its clock, so whatever has changed there in the last day will give ESTALE", point)
 	}
-	f.announce(spec, mounts, notify)
+	if !spec.Lasting { // which relocates nothing
+		f.announce(spec, mounts, notify)
+	}
 	return spec, nil
 }
 

@@ -81,7 +81,7 @@ func (f *launchFlags) planOwn(a launch.Allocation, use launch.FirstUse) (*job.Sp
 	if slices.ContainsFunc(ranks, func(word string) bool { return filepath.Base(word) == "slurm_script" }) {
 		ranks = append(ranks, os.Getenv("SLURM_JOB_NAME")) // every batch script has that one name, but each needs a trace of its own
 	}
-	f.steps, f.noFind = true, len(bins) == 0
+	f.Lasting, f.steps, f.noFind = true, true, len(bins) == 0
 	spec, o, err := f.planOn(a, ranks)
 	if err == nil {
 		spec.InPlace = nil // no tree may be swapped under the job's running processes
