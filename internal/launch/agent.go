@@ -219,7 +219,7 @@ func (a Agent) supervise(c supervisor.Config, launcher *contact, linger func(con
 	} else if ctx.Err() != nil {
 		err = nil
 	}
-	if h.HasRanks() {
+	if h.HasRanks() && !a.Lasting {
 		err = errors.Join(err, errRanksRemain)
 	}
 	return errors.Join(err, h.Close())

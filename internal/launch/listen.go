@@ -157,6 +157,7 @@ func (s *server) prefixIsARuns() bool {
 func (s *server) serveAgent(r agentRequest, sources []string, input io.Reader, output io.Writer) {
 	if r.Lasting {
 		s.own.use.CompareAndSwap(nil, r.Use)
+		input = s.untilOutvoted(r.Dir, input)
 		defer s.becomeDue()
 	}
 	if r.SitePrefix {

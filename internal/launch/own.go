@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
@@ -20,6 +21,9 @@ import (
 // StarterCommand follows "treecache site" in the command that must call ReadFirstUse and StartOwn.
 const StarterCommand = "starter"
 
+// planTime is how long a starter keeps its claim while it plans. No more than three then plan while a call waits, as promise 2 demands.
+const planTime = door.Patience / job.DefaultMaxFetches
+
 // An ownCache is what the voters decide on. With it any host can join.
 type ownCache struct {
 	Agent  agentRequest
@@ -28,7 +32,7 @@ type ownCache struct {
 	Late []string
 }
 
-// StartOwn starts the job's own cache, unless it has one or another launch has the prefix. It calls plan only if it does.
+// StartOwn starts the job's own cache, unless it has one or another launch has the prefix.
 func StartOwn(ctx context.Context, use FirstUse, plan func(Allocation, FirstUse) (*job.Spec, Options, error)) error {
 	state, err := door.Ask()
 	if err != nil {
@@ -40,18 +44,19 @@ func StartOwn(ctx context.Context, use FirstUse, plan func(Allocation, FirstUse)
 	}
 	a := s.hosts
 	a.addresses = nodeAddresses(ctx, state.Hosts)
-	claim, err := s.claim(ctx, a)
-	if errors.Is(err, listener.ErrTaken) {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("cannot claim %s: %w", door.Prefix, err)
+	claim, err := s.claimOwn(ctx, a)
+	if claim == nil {
+		return err
 	}
-	defer claim.Release()
-	if claim.Earlier != nil {
-		return claim.Decide(claim.Earlier)
-	}
+	defer func() { claim.Release() }()
+	// This host's storage may have stalled, so another gets a chance.
+	yield := time.AfterFunc(planTime, claim.Release)
 	spec, o, err := plan(a, use)
-	if err != nil {
+	if err == nil && !yield.Stop() {
+		claim.Release()
+		claim, err = s.claimOwn(ctx, a)
+	}
+	if claim == nil || err != nil {
 		return err
 	}
 	spec.SitePrefix, spec.Lasting, o.Lasting = true, true, true
@@ -72,6 +77,21 @@ func StartOwn(ctx context.Context, use FirstUse, plan func(Allocation, FirstUse)
 	}
 	// Whatever happens here, agents are given no last word: others may be serving ranks already.
 	return errors.Join(f.start(ctx, spec, o), f.release())
+}
+
+// claimOwn returns no claim if another launch has the prefix, or an earlier starter's description has now been decided.
+func (s site) claimOwn(ctx context.Context, a Allocation) (*listener.Claim, error) {
+	claim, err := s.claim(ctx, a)
+	switch {
+	case errors.Is(err, listener.ErrTaken):
+		return nil, nil //nolint:nilnil // whoever waits asks again
+	case err != nil:
+		return nil, fmt.Errorf("cannot claim %s: %w", door.Prefix, err)
+	case claim.Earlier != nil:
+		defer claim.Release()
+		return nil, claim.Decide(claim.Earlier)
+	}
+	return claim, nil
 }
 
 // nodeAddresses returns Slurm's own addresses of the hosts in a list. There are none if the scheduler is another, or is slow to say.

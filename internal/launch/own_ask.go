@@ -20,14 +20,19 @@ import (
 // Ranks may begin on every host at once. So a host asks for the job's own cache by way of its parent in a
 // tree, which passes one question at a time on, and keeps the answer. Only the top of that tree asks the voters.
 
-// askFanIn is how many children a host has in that tree.
-const askFanIn = 16
+const (
+	// askFanIn is how many children a host has in that tree.
+	askFanIn = 16
+	// asksPerVoter is how often a host asks one before it tries the next, which may know better.
+	asksPerVoter = 3
+)
 
 // An ownStart is how far a host knows the job's own cache to have come.
 type ownStart struct {
 	asking, starting singleflight.Group
-	// uppers are those whom this host asks, in the order in which it will try them. Only the call in asking uses them.
+	// uppers are those whom this host asks, in the order in which it will try them. Only the call in asking uses them, and counts its asks.
 	uppers []upper
+	asks   int
 	// use is set once a starter has reached this host.
 	use atomic.Pointer[FirstUse]
 
@@ -86,7 +91,7 @@ func isClosed(c <-chan struct{}) bool {
 	}
 }
 
-// askUp goes by the first upper that answers. It moves the silent ones last, and a voter that cannot start the cache.
+// askUp goes by the first upper that answers. It moves the silent ones last, and a voter that fails or is slow.
 func (s *server) askUp(ctx context.Context, use FirstUse) error {
 	o := &s.own
 	if o.uppers == nil {
@@ -99,8 +104,8 @@ func (s *server) askUp(ctx context.Context, use FirstUse) error {
 		}
 		var r reply
 		err := s.call(ctx, first.address, question, &r)
-		if err != nil || first.isVoter && r.Failure != "" {
-			o.uppers = append(o.uppers[1:], first)
+		if o.asks++; err != nil || first.isVoter && (r.Failure != "" || o.asks >= asksPerVoter) {
+			o.uppers, o.asks = append(o.uppers[1:], first), 0
 		}
 		switch {
 		case err != nil:

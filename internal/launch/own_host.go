@@ -34,10 +34,10 @@ func (s *server) joinWhenDue(ctx context.Context, wanted <-chan int) {
 		case <-ctx.Done():
 			return
 		}
-		if !s.lacksAgent() {
+		use := s.own.use.Load()
+		if s.runOnPrefix.Load() || prefixIsTaken() {
 			continue
 		}
-		use := s.own.use.Load()
 		if use == nil {
 			use = new(firstUseBy(thread))
 		}
@@ -56,13 +56,20 @@ func (s *server) joinWhenDue(ctx context.Context, wanted <-chan int) {
 	}
 }
 
-// lacksAgent reports whether the prefix is free here, with no agent on its way there.
-func (s *server) lacksAgent() bool {
-	if !s.onPrefix.TryLock() {
-		return false
-	}
-	defer s.onPrefix.Unlock()
-	return !prefixIsTaken()
+// untilOutvoted returns the input of the agent in dir, which ends if this host learns that another starter's cache has been decided.
+func (s *server) untilOutvoted(dir string, input io.Reader) io.Reader {
+	r, w := io.Pipe()
+	go func() {
+		_, err := io.Copy(w, input)
+		w.CloseWithError(err)
+	}()
+	go func() {
+		<-s.own.known
+		if own, err := job.Decode[ownCache](s.own.decided); err == nil && own.Agent.Dir != dir {
+			_ = w.Close()
+		}
+	}()
+	return r
 }
 
 // join runs an agent of an ownCache, with no launcher, until it ends.
@@ -72,7 +79,7 @@ func (s *server) join(decided []byte) error {
 		return err
 	}
 	if !s.onPrefix.TryLock() {
-		return nil // the starter has come first
+		return nil // a starter has come first
 	}
 	defer s.onPrefix.Unlock()
 	parcel, _ := json.Marshal(own.Parcel) // never fails
