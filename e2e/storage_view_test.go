@@ -32,6 +32,14 @@ try "its real path" as-user sh -c 'echo written >late/file; cat /treecache/share
 umount late
 try unmounted cat /treecache/shared/late/file
 
+# A bind gets its flags after it is made, and the kernel repeats that step nowhere.
+on n4 mount --bind /tmp /shared/late
+on n4 mount -o remount,bind,ro,nosuid,nodev,noexec /shared/late
+bound() { on n4 findmnt --noheadings --output VFS-OPTIONS --mountpoint /treecache/shared/late --options +noexec; }
+await bound >/dev/null
+try "later flags" bound
+on n4 umount /shared/late
+
 mkdir -p /vault/closed/fs /whole
 chown scientist /vault/closed
 chmod 700 /vault/closed
@@ -79,6 +87,7 @@ writable host: written
 later mount: ro,nosuid,nodev,noexec,relatime
 its real path: written
 unmounted: No such file or directory
+later flags: ro,nosuid,nodev,noexec,relatime
 parent's owner: cached
 closed parent: Permission denied
 after a crash: Read-only file system

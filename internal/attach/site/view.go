@@ -26,7 +26,7 @@ const ViewSource = "treecache-view"
 //
 // Its top is a tmpfs with an entry for each of the machine's top-level directories. One that has listed
 // storage is bound there whole, so that the kernel checks the same parents as on the real path, and root
-// looks up no name on storage. Any other is a symlink to the real one.
+// need not enter storage. Any other is a symlink to the real one.
 //
 // The binds are slaves: the kernel repeats in them each later mount and unmount, and nothing goes back.
 type view struct {
@@ -112,7 +112,7 @@ func (v *view) update() error {
 	if err != nil {
 		return err
 	}
-	failed := v.forbidWrites(mounts)
+	failed := v.restrict(mounts)
 	entries, err := os.ReadDir("/")
 	if err != nil {
 		return err
@@ -134,22 +134,6 @@ func (v *view) update() error {
 		}
 	}
 	return failed
-}
-
-// forbidWrites is needed again and again, because a mount that the kernel repeats has the flags of its original.
-func (v *view) forbidWrites(mounts []*mountinfo.Info) error {
-	if v.writable || !slices.ContainsFunc(mounts, WritableInView) {
-		return nil
-	}
-	if err := unix.MountSetattr(v.top, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
-		return fmt.Errorf("make %s read-only, which takes Linux 5.12 and no file open for writing there: %w", door.Prefix, err)
-	}
-	return nil
-}
-
-// WritableInView reports whether m lies under the prefix, and is not read-only.
-func WritableInView(m *mountinfo.Info) bool {
-	return job.Within(m.Mountpoint, door.Prefix) && strings.HasPrefix(m.Options, "rw")
 }
 
 // bind shows a top-level directory in the view, unless it is there already.
@@ -178,10 +162,7 @@ func (v *view) bind(e fs.DirEntry, writableTop int, mounts []*mountinfo.Info) er
 	}
 	_ = unix.Unlinkat(writableTop, name, 0)    // an earlier configuration may have left a symlink
 	_ = unix.Mkdirat(writableTop, name, 0o700) // or the directory
-	attr := unix.MountAttr{Propagation: unix.MS_SLAVE}
-	if !v.writable {
-		attr.Attr_set = unix.MOUNT_ATTR_RDONLY
-	}
+	attr := unix.MountAttr{Propagation: unix.MS_SLAVE, Attr_set: v.flags()}
 	tree, err := cloneMount(unix.AT_FDCWD, dir, unix.AT_RECURSIVE|unix.AT_NO_AUTOMOUNT, attr)
 	if err != nil {
 		return err

@@ -1,0 +1,89 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/job"
+)
+
+// restrictions are the mount flags that forbid something, by their names in the mount table.
+var restrictions = map[string]uint64{
+	"ro": unix.MOUNT_ATTR_RDONLY, "nosuid": unix.MOUNT_ATTR_NOSUID, "nodev": unix.MOUNT_ATTR_NODEV,
+	"noexec": unix.MOUNT_ATTR_NOEXEC, "nosymfollow": unix.MOUNT_ATTR_NOSYMFOLLOW,
+}
+
+func restrictionsOf(m *mountinfo.Info) (flags uint64) {
+	for option := range strings.SplitSeq(m.Options, ",") {
+		flags |= restrictions[option]
+	}
+	return flags
+}
+
+// WritableInView reports whether m lies under the prefix, and is not read-only.
+func WritableInView(m *mountinfo.Info) bool {
+	return job.Within(m.Mountpoint, door.Prefix) && restrictionsOf(m)&unix.MOUNT_ATTR_RDONLY == 0
+}
+
+// flags are those that every mount in the view must have.
+func (v *view) flags() uint64 {
+	if v.writable {
+		return unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
+	}
+	return unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | unix.MOUNT_ATTR_RDONLY
+}
+
+// restrict gives each mount in the view those flags, and its original's. It is needed again and again,
+// because the kernel repeats a mount with the flags that it has at first, and repeats no remount.
+func (v *view) restrict(mounts []*mountinfo.Info) (failed error) {
+	type original struct{ path, group string }
+	originals := map[original]uint64{}
+	for _, m := range mounts {
+		originals[original{door.Prefix + m.Mountpoint, peerGroup(m, "shared:")}] = restrictionsOf(m)
+	}
+	var common uint64
+	own := map[*mountinfo.Info]uint64{}
+	for _, m := range mounts {
+		if lacks := ^restrictionsOf(m); job.Within(m.Mountpoint, door.Prefix) {
+			common |= lacks & v.flags()
+			own[m] = lacks & originals[original{m.Mountpoint, peerGroup(m, "master:")}] &^ v.flags()
+		}
+	}
+	for name, flag := range restrictions { // one by one, since a file that is open for writing prevents "ro"
+		if common&flag == 0 {
+			continue
+		}
+		if err := unix.MountSetattr(v.top, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: flag}); err != nil {
+			failed = fmt.Errorf("make %s %s, which takes Linux 5.12 and no file open for writing there: %w", door.Prefix, name, err)
+		}
+	}
+	for m, flags := range own {
+		if flags == 0 {
+			continue
+		}
+		if err := v.restrictOne(m, flags); err != nil {
+			failed = errors.Join(failed, fmt.Errorf("give %q the flags of its real path: %w", m.Mountpoint, err))
+		}
+	}
+	return failed
+}
+
+// restrictOne is the only place where the view looks up a path on storage. It follows no symlink.
+func (v *view) restrictOne(m *mountinfo.Info, flags uint64) error {
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
+	at, err := unix.Openat2(v.top, strings.TrimPrefix(m.Mountpoint, door.Prefix+"/"), &how)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(at)
+	var s unix.Statx_t
+	if err := unix.Statx(at, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &s); err != nil || s.Mnt_id != uint64(m.ID) {
+		return err // nil if another mount hides it
+	}
+	return unix.MountSetattr(at, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: flags})
+}
