@@ -183,3 +183,44 @@ JOB`, "treecache", "work-on-storage", release)
 		assert.Equal(t, 3, c.counts(t).Files["env/data"], "once for each cache")
 	})
 }
+
+func TestANewRootReadsBeneathACoverOverStoragesMountPoint(t *testing.T) {
+	for name, quirk := range map[string]string{"plain": "", "with a namespace for each job": "job-container"} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, `mkdir backing/far; echo unread >backing/far/f
+(await test -e begun; kill -KILL $(pgrep --ns "$(cat /run/cluster/n1.pid)" --nslist uts --full 'cache-[p]rocess'); touch killed) &
+batch -N4 <<'JOB'
+`+jobHelpers+`eval "$(treecache start -q --in-place /shared/storage)"
+srun storage/env/show
+touch begun; await test -e killed
+srun -N1 -n1 -w n3 cat storage/far/f
+treecache stop
+JOB
+wait $!`, "treecache", quirk)
+			assert.Equal(t, append(slices.Clone(everyNode), "unread"), c.lines())
+			assert.NotContains(t, c.stderr, "failed")
+			assert.Equal(t, 1, c.counts(t).Files["env/data"])
+		})
+	}
+}
+
+func TestASavedSnapshotCoversItsTreeAtACentre(t *testing.T) {
+	c := inCentre(t, mountWork+`as-user sh -ec 'mkdir work/sw; echo saved >work/sw/f
+	treecache snapshot save work/sw --out work/sw.snap >&2; echo changed >work/sw/f'
+batch -N2 <<'JOB'
+#!/bin/sh -e
+treecache run -q --snapshot work/sw.snap -- ssh n2 cat work/sw/f /treecache/shared/work/sw/f
+ssh n2 cat work/sw/f /treecache/shared/work/sw/f
+JOB`, "treecache")
+	assert.Equal(t, "saved\nsaved\nchanged\nchanged\n", c.stdout)
+}
+
+func TestAKilledRunGivesBackThePrefixAndItsCovers(t *testing.T) {
+	c := inCentre(t, mountWork+`batch -N2 <<'JOB'
+`+jobHelpers+`mkdir work/in
+treecache run -q --in-place work/in -- sh -c 'kill -KILL $PPID' || echo killed
+await srun touch work/in/new 2>/dev/null
+srun ls /treecache/shared/work/in
+JOB`, "treecache")
+	assert.Equal(t, "killed\nnew\nnew\n", c.stdout)
+}
