@@ -243,6 +243,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [launching](launching.md) | How do the program and the key reach every node? | sending each node the job's description by itself; `--bcast`; the program sent to each host |
 | [start-at-scale](start-at-scale.md) | What does a start cost at 9,600 nodes? | the broadcast of the description |
 | [own-cache](own-cache.md) | How does a job get exactly one cache, with no command and no step? | a connection to each host; turns to ask |
+| [centre-runs](centre-runs.md) | How does a `run` take a centre's prefix, and give it back? | having no shim at all |
 | [centres](centres.md) | What broke on centres that set Slurm up differently? | |
 | [slurm-releases](slurm-releases.md) | What broke on a current Slurm? | |
 | [wrapping-ranks](wrapping-ranks.md) | How do ranks enter the cache with a one-line change? | |
