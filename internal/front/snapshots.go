@@ -59,6 +59,13 @@ func prepare(local job.Local, snapshots []*image.Snapshot, room view.Room) {
 	}
 }
 
+func storedBytes(snapshots []*image.Snapshot) (sum int64) {
+	for _, s := range snapshots {
+		sum += s.Summary().StoredBytes
+	}
+	return sum
+}
+
 func python(m *format.Manifest) bool { return m.HasName(imports.CacheDir) }
 
 // unfitForOverlay reports whether an overlay could change an answer. It takes a device for

@@ -38,10 +38,12 @@ type Config struct {
 	Spec *job.Spec
 	// Recorder, unless nil, is told what ranks ask of the job's software.
 	Recorder *trace.Recorder
-	// Budget is the most bytes that may wait in the node's cache to be used, and PageCache the
-	// most in the kernel's. Keepable is how many the job's caches can keep.
-	Budget, PageCache, Keepable int64
-	// Cores is how many may fill the page cache at a time.
+	// Budget is the most bytes that may wait in the node's cache to be used. Memory is what
+	// the job may use on this machine, and Keepable how many bytes all its caches can keep.
+	Budget, Memory, Keepable int64
+	// SnapshotsFit says that the saved snapshots, as they are stored, take at most half of that.
+	SnapshotsFit bool
+	// Cores is how many may fill the page cache at a time, for each urgency.
 	Cores int
 	// Ask starts to get an item that belongs to no file. It does not wait.
 	Ask func(item.Key)
@@ -67,9 +69,7 @@ type Plan struct {
 	agenda      *agenda.Agenda
 	imports     *imports.Follower
 	pipes       [item.Urgencies]pipe
-	// cores holds a token for each that is filling the page cache.
-	cores  chan struct{}
-	replay atomic.Pointer[replay]
+	replay      atomic.Pointer[replay]
 	// dirs holds the *directory of each path that has been found to be one.
 	dirs sync.Map
 	// sought holds the names of libraries, each of which the loader too loads once.
@@ -82,10 +82,10 @@ type Plan struct {
 func New(ctx context.Context, tree view.Node, c Config) *Plan {
 	p := &Plan{
 		Config: c, ahead: item.WithUrgency(ctx, item.Ahead), idle: item.WithUrgency(ctx, item.Idle),
-		agenda: agenda.New(workers), cores: make(chan struct{}, c.Cores),
+		agenda: agenda.New(workers),
 	}
 	for i := range p.pipes {
-		p.pipes[i].init(c.Budget)
+		p.pipes[i].init(c.Budget, c.Cores)
 	}
 	p.top = &directory{Node: tree, plan: p, path: "/", habits: new(habits)}
 	p.imports = imports.NewFollower(importTree{p}, p.agenda)

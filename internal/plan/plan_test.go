@@ -86,7 +86,7 @@ func (w *world) start(spec job.Spec, earlier ...item.Key) {
 		live, err = view.LiveAhead(w.t.Context(), w, view.Room{Ahead: w.readAhead, Job: 1 << 40})
 	}
 	require.NoError(w.t, err)
-	p := New(w.t.Context(), live, Config{Spec: &spec, Recorder: w.recorder, Budget: budget, PageCache: 1 << 30, Keepable: 1 << 30, Cores: 1, Ask: w.Prefetch, Hurry: w.hurry})
+	p := New(w.t.Context(), live, Config{Spec: &spec, Recorder: w.recorder, Budget: budget, Memory: 3 << 30, Keepable: 1 << 30, Cores: 1, Ask: w.Prefetch, Hurry: w.hurry})
 	w.top, w.plan = p.Top(), p
 	p.Start(w)
 	p.Replay(trace.OfOrder(earlier))
@@ -535,6 +535,21 @@ func TestASavedSnapshotIsSweptFurtherAhead(t *testing.T) {
 		assert.Zero(t, w.read(slices.Concat(dirs[lasting+1:]...)...))
 		assert.Greater(t, len(w.stored), 2400)
 	})
+}
+
+func TestASnapshotThatFitsTheCachesIsSweptAsFarAsMemoryAllows(t *testing.T) {
+	for fits, room := range map[bool]int{false: 1 << 30 / 4, true: 3 << 30 / 2} {
+		inWorld(t, func(w *world) {
+			var dirs [][]string
+			for i := range 250 {
+				dirs = append(dirs, w.files(fmt.Sprintf("/sw/d%03d", i), 10, item.ChunkSize))
+			}
+			w.start(job.Spec{SavedDirs: []string{"/sw"}})
+			w.plan.SnapshotsFit = fits
+			w.read(slices.Concat(dirs[:lasting+1]...)...)
+			assert.InDelta(t, 10*lasting+room/4*3/item.ChunkSize+sweepers*stepNames/2, len(w.stored), sweepers*stepNames/2+30)
+		})
+	}
 }
 
 func TestWhatRanksDidIsInTheKernelsCachesInTheNextLaunch(t *testing.T) {

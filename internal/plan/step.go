@@ -14,37 +14,6 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
-// stepNames is the most names that a step finds, all at once.
-const stepNames = 128
-
-// A name is one that a step is to find.
-type name struct {
-	dir  *directory
-	base string
-}
-
-// find looks names up, and lists those that are directories. It gives nil for what it cannot find.
-func find(ctx context.Context, names []name) []view.Node {
-	nodes := make([]view.Node, len(names))
-	var lookups sync.WaitGroup
-	for i, n := range names {
-		look := func() {
-			defer agenda.Contain()
-			nodes[i], _ = n.dir.child(ctx, n.base)
-			if d, ok := nodes[i].(*directory); ok {
-				d.names(ctx)
-			}
-		}
-		if n.dir.saved || len(names) == 1 { // there is no wait to overlap
-			look()
-		} else {
-			lookups.Go(look)
-		}
-	}
-	lookups.Wait()
-	return nodes
-}
-
 // A load is ranges of a file, to be brought to the node.
 type load struct {
 	file   *file
@@ -61,9 +30,13 @@ type pipe struct {
 	// turn makes steps end one after another, and not all late together.
 	turn sync.Mutex
 	room *semaphore.Weighted
+	// cores holds a token for each that is filling the page cache.
+	cores chan struct{}
 }
 
-func (p *pipe) init(bytes int64) { p.room = semaphore.NewWeighted(max(bytes, 2*item.ChunkSize)) }
+func (p *pipe) init(bytes int64, cores int) {
+	p.room, p.cores = semaphore.NewWeighted(max(bytes, 2*item.ChunkSize)), make(chan struct{}, cores)
+}
 
 // A piece is a range that lies within one chunk of a file.
 type piece struct {
@@ -168,8 +141,9 @@ func (p *Plan) store(ctx context.Context, pieces []piece) {
 			pieces[i].blank = nil // ranks will hear of any failure that lasts
 		}
 	}
-	p.cores <- struct{}{}
-	defer func() { <-p.cores }()
+	cores := p.pipes[item.UrgencyOf(ctx)].cores
+	cores <- struct{}{}
+	defer func() { <-cores }()
 	buf := buffer.Get()
 	defer buf.Release()
 	for _, c := range pieces {
