@@ -159,6 +159,9 @@ func TestAnInodeIsDroppedWithItsLastLookup(t *testing.T) {
 	assert.NotNil(t, fs.inodes.get(out.NodeId))
 	fs.Forget(out.NodeId, 1)
 	assert.Nil(t, fs.inodes.get(out.NodeId))
+	again, _ := lookup(fs, "a")
+	assert.Equal(t, out.NodeId+nextUse, again.NodeId, "its slot is used again, but not its ID")
+	assert.Nil(t, fs.inodes.get(out.NodeId))
 }
 
 func TestSmallFilesOfAHugeTreeAreFoundAgainWhenNeeded(t *testing.T) {

@@ -1,10 +1,10 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"hash/maphash"
-	"path"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -20,6 +20,7 @@ const maxKept = 1 << 16
 
 // An inode is a node that the kernel holds.
 type inode struct {
+	id uint64
 	// node is always set for a directory or symlink. For others, see find.
 	node view.Node
 	// parent and name are where the node was first found. The root has no parent, and a blank neither.
@@ -42,10 +43,15 @@ func (n *inode) find(ctx context.Context) (view.Node, error) {
 }
 
 func (n *inode) path() string {
+	var buf [256]byte
+	return string(n.appendPath(buf[:0]))
+}
+
+func (n *inode) appendPath(b []byte) []byte {
 	if n.parent == nil {
-		return n.name
+		return append(b, n.name...)
 	}
-	return path.Join(n.parent.path(), n.name)
+	return append(append(bytes.TrimSuffix(n.parent.appendPath(b), []byte("/")), '/'), n.name...)
 }
 
 // An identity is what makes an inode distinct. Hard links share one, and so their pages and locks. Two
@@ -58,33 +64,25 @@ type identity struct {
 	number, version uint64
 }
 
-// inodes maps the kernel's node IDs to inodes. No ID is used twice.
+// inodes holds what the kernel knows by node IDs.
 type inodes struct {
 	seed maphash.Seed
 
-	mu     sync.RWMutex // guards the fields below
-	byID   map[uint64]*inode
-	ids    map[identity]uint64
-	lastID uint64
+	mu sync.RWMutex // guards the fields below, but for get
+	records
+	known map[identity]*inode
 }
 
 func newInodes(root view.Node) *inodes {
-	return &inodes{
-		seed: maphash.MakeSeed(), ids: map[identity]uint64{}, lastID: fuse.FUSE_ROOT_ID,
-		byID: map[uint64]*inode{fuse.FUSE_ROOT_ID: {node: root, name: "/"}},
-	}
-}
-
-func (t *inodes) get(id uint64) *inode {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.byID[id]
+	t := &inodes{seed: maphash.MakeSeed(), known: map[identity]*inode{}}
+	t.add(&inode{node: root, name: "/"})
+	return t
 }
 
 func (t *inodes) aclOf(id uint64) []byte {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.byID[id].acl
+	return t.get(id).acl
 }
 
 // identify returns the identity of anything but a directory. One export can hold several volumes, which
@@ -103,31 +101,30 @@ func (t *inodes) hold(parent *inode, name string, child view.Node) uint64 {
 	entry := child.Entry()
 	who := identity{parent: parent, name: name}
 	if !entry.IsDir() {
-		who = t.identify(view.File{Path: path.Join(parent.path(), name), Entry: entry})
+		who = t.identify(view.File{Path: (&inode{parent: parent, name: name}).path(), Entry: entry})
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	id, known := t.ids[who]
-	if !known {
-		t.lastID++
-		id, t.ids[who], t.byID[t.lastID] = t.lastID, t.lastID, &inode{identity: who}
+	n := t.known[who]
+	if n == nil {
+		n = t.add(&inode{identity: who})
+		t.known[who] = n
 	}
-	n := t.byID[id]
 	if n.parent == nil { // no request has named it yet
-		if len(t.byID) > maxKept && !entry.IsDir() && entry.Size <= item.ChunkSize && !entry.IsSymlink() {
+		if t.len() > maxKept && !entry.IsDir() && entry.Size <= item.ChunkSize && !entry.IsSymlink() {
 			child = nil
 		}
 		n.node, n.parent, n.name, n.acl = child, parent, name, aclOf(entry)
 	}
 	n.lookups++
-	return id
+	return n.id
 }
 
 // has reports whether a lookup would find an inode.
 func (t *inodes) has(who identity) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.ids[who] != 0
+	return t.known[who] != nil
 }
 
 // holdBlank counts one more lookup of an inode that no other lookup finds. With ID 0 it makes one.
@@ -136,13 +133,13 @@ func (t *inodes) holdBlank(id uint64, who identity, e item.Entry) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if id == 0 {
-		t.lastID++
-		id, t.byID[t.lastID] = t.lastID, &inode{identity: who, acl: aclOf(e)}
+		id = t.add(&inode{identity: who, acl: aclOf(e)}).id
 	}
-	if t.byID[id] == nil {
+	n := t.get(id)
+	if n == nil {
 		return 0
 	}
-	t.byID[id].lookups++
+	n.lookups++
 	return id
 }
 
@@ -150,8 +147,8 @@ func (t *inodes) holdBlank(id uint64, who identity, e item.Entry) uint64 {
 func (t *inodes) publish(id uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if n := t.byID[id]; n != nil && t.ids[n.identity] == 0 {
-		t.ids[n.identity] = id
+	if n := t.get(id); n != nil && t.known[n.identity] == nil {
+		t.known[n.identity] = n
 	}
 }
 
@@ -159,13 +156,13 @@ func (t *inodes) publish(id uint64) {
 func (t *inodes) forget(id, lookups uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	n := t.byID[id]
+	n := t.get(id)
 	if n == nil || id == fuse.FUSE_ROOT_ID {
 		return
 	}
 	if n.lookups -= min(n.lookups, lookups); n.lookups == 0 {
-		if delete(t.byID, id); t.ids[n.identity] == id {
-			delete(t.ids, n.identity)
+		if t.remove(n); t.known[n.identity] == n {
+			delete(t.known, n.identity)
 		}
 	}
 }
