@@ -35,7 +35,9 @@ func TestAFollowerIsHeldAtAGateUntilTheLeaderIsAtTheNextOrStops(t *testing.T) {
 		go lead(2*gateEvery, 3*gateEvery, perMiss)
 		assert.Equal(t, gateEvery*perMiss, held(follower, 2*gateEvery))
 		assert.Zero(t, held(leader, 3*gateEvery), "it would wait for itself")
-		assert.Equal(t, longestHold, held(follower, 3*gateEvery))
+		assert.Equal(t, lull, held(follower, 3*gateEvery))
+		go lead(0, int(longestHold/lull), lull-time.Millisecond)
+		assert.Equal(t, longestHold-lull, held(follower, 3*gateEvery), "the leader crawls")
 		assert.Empty(t, lead(3*gateEvery, 9*gateEvery, 10*perMiss), "these misses are too few to matter")
 	})
 }
