@@ -85,7 +85,7 @@ func New(ctx context.Context, tree view.Node, c Config) *Plan {
 		agenda: agenda.New(workers),
 	}
 	for i := range p.pipes {
-		p.pipes[i].init(c.Budget, c.Cores)
+		p.pipes[i] = newPipe(c.Budget, c.Cores)
 	}
 	p.top = &directory{Node: tree, plan: p, path: "/", habits: new(habits)}
 	p.imports = imports.NewFollower(importTree{p}, p.agenda)

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
 	"kestrel.example/treecache/internal/plan/agenda"
@@ -25,17 +23,14 @@ type load struct {
 // whole is the ranges of all of f.
 func whole(f *file) []trace.Range { return []trace.Range{{Length: f.Entry().Size}} }
 
-// A pipe bounds the bytes that steps of one urgency have asked for and not yet stored.
+// A pipe carries the batches of all steps of one urgency, those first that ranks will need first.
 type pipe struct {
-	// turn makes steps end one after another, and not all late together.
-	turn sync.Mutex
-	room *semaphore.Weighted
-	// cores holds a token for each that is filling the page cache.
-	cores chan struct{}
+	// fetching bounds the batches that are asked for and not yet stored, and storing those that have a core.
+	fetching, storing *agenda.Agenda
 }
 
-func (p *pipe) init(bytes int64, cores int) {
-	p.room, p.cores = semaphore.NewWeighted(max(bytes, 2*item.ChunkSize)), make(chan struct{}, cores)
+func newPipe(bytes int64, cores int) pipe {
+	return pipe{agenda.New(max(int(bytes/item.ChunkSize), 2)), agenda.New(cores)}
 }
 
 // A piece is a range that lies within one chunk of a file.
@@ -76,6 +71,11 @@ func awaitUntil(ctx context.Context, done <-chan struct{}, limit time.Time) bool
 
 // fill fetches loads, and stores them in the page cache unless ranks get there first.
 func (p *Plan) fill(ctx context.Context, loads []load) {
+	p.fillAt(ctx, p.pipes[item.UrgencyOf(ctx)].fetching.Next(), loads)
+}
+
+// fillAt is fill for loads whose place among others is known.
+func (p *Plan) fillAt(ctx context.Context, at agenda.Place, loads []load) {
 	const usualFill = 250 * time.Millisecond
 	done, limit := make(chan struct{}), time.Time{}
 	defer close(done)
@@ -92,26 +92,21 @@ func (p *Plan) fill(ctx context.Context, loads []load) {
 		f.dir.filled.Store(f.name, filling{f, done, limit})
 		files = append(files, view.File{Path: f.path(), Entry: f.Entry()})
 	}
-	p.kernel.Fill(files, func(blanks []view.Blank) { p.pump(ctx, loads, blanks) })
+	p.kernel.Fill(files, func(blanks []view.Blank) { p.pump(ctx, at, loads, blanks) })
 }
 
 // pump sends loads through a pipe into their blanks, a chunk's worth at a time.
-func (p *Plan) pump(ctx context.Context, loads []load, blanks []view.Blank) {
+func (p *Plan) pump(ctx context.Context, at agenda.Place, loads []load, blanks []view.Blank) {
 	var batches sync.WaitGroup
 	defer batches.Wait()
-	pipe := &p.pipes[item.UrgencyOf(ctx)]
-	pipe.turn.Lock()
-	defer pipe.turn.Unlock()
 	var batch []piece
 	var bytes int64
+	sent := 0
 	send := func() {
-		if pieces, size := batch, bytes; size > 0 && pipe.room.Acquire(ctx, size) == nil {
-			batches.Go(func() {
-				defer agenda.Contain()
-				defer pipe.room.Release(size)
-				p.store(ctx, pieces)
-			})
+		if pieces, at := batch, at.Then(sent); bytes > 0 {
+			p.pipes[item.UrgencyOf(ctx)].fetching.Go(&batches, at, func() { p.fetch(ctx, at, pieces) })
 		}
+		sent++
 		batch, bytes = nil, 0
 	}
 	for i, l := range loads {
@@ -129,8 +124,8 @@ func (p *Plan) pump(ctx context.Context, loads []load, blanks []view.Blank) {
 	send()
 }
 
-// store waits for pieces, and only then takes a core to decode them.
-func (p *Plan) store(ctx context.Context, pieces []piece) {
+// fetch waits for pieces, and only then takes a core to decode them.
+func (p *Plan) fetch(ctx context.Context, at agenda.Place, pieces []piece) {
 	if item.UrgencyOf(ctx) == item.Ahead {
 		for _, c := range pieces[1:] {
 			c.file.Prefetch(c.Offset, c.Length)
@@ -141,9 +136,12 @@ func (p *Plan) store(ctx context.Context, pieces []piece) {
 			pieces[i].blank = nil // ranks will hear of any failure that lasts
 		}
 	}
-	cores := p.pipes[item.UrgencyOf(ctx)].cores
-	cores <- struct{}{}
-	defer func() { <-cores }()
+	var stored sync.WaitGroup
+	p.pipes[item.UrgencyOf(ctx)].storing.Go(&stored, at, func() { store(ctx, pieces) })
+	stored.Wait()
+}
+
+func store(ctx context.Context, pieces []piece) {
 	buf := buffer.Get()
 	defer buf.Release()
 	for _, c := range pieces {

@@ -49,18 +49,32 @@ func New(workers int) *Agenda { return &Agenda{workers: workers} }
 // all that follows from earlier ones, since that is where ranks are.
 func (a *Agenda) Now() Place { return Place(binary.BigEndian.AppendUint32(nil, ^a.uses.Add(1))) }
 
+// Next returns a place after all that it has returned before, and before Later.
+func (a *Agenda) Next() Place { return Place(binary.BigEndian.AppendUint32(nil, a.uses.Add(1))) }
+
 // Add has do called in its turn, unless very many steps wait. It does not wait itself.
-func (a *Agenda) Add(at Place, do func()) {
+func (a *Agenda) Add(at Place, do func()) { a.add(at, do) }
+
+// Go is Add for a step for which the caller will wait.
+func (a *Agenda) Go(group *sync.WaitGroup, at Place, do func()) {
+	group.Add(1)
+	if !a.add(at, func() { defer group.Done(); do() }) {
+		group.Done()
+	}
+}
+
+func (a *Agenda) add(at Place, do func()) (added bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.steps) >= maxSteps {
-		return
+		return false
 	}
 	heap.Push(&a.steps, step{at, do})
 	if a.running < a.workers {
 		a.running++
 		go a.work()
 	}
+	return true
 }
 
 func (a *Agenda) work() {
