@@ -98,3 +98,23 @@ mounted first: cached
 mounted again: cached
 `, c.stdout)
 }
+
+func TestTheViewMissesNoMountThatComesWhileItBinds(t *testing.T) {
+	// Each unmount has the service bind the directory again, while a burst of mounts arrives there, as at boot.
+	c := inCentre(t, `
+for round in {1..10}; do
+	await mountpoint --quiet /treecache/burst
+	python3 -c '
+import ctypes, tempfile
+libc = ctypes.CDLL(None)
+libc.umount2(b"/treecache/burst", 2)
+for _ in range(60):
+    assert libc.mount(b"none", tempfile.mkdtemp(dir=b"/burst"), b"tmpfs", 0, None) == 0'
+	all_there() { [ "$(grep -c ' /treecache/burst/' /proc/mounts)" = 60 ]; }
+	await all_there
+	umount /burst/*
+	rmdir /burst/*
+done
+echo "$round rounds"`, "treecache", "CENTRE_SITE=mount = /burst", "CENTRE_PREPARE=mkdir /burst")
+	assert.Equal(t, "10 rounds\n", c.stdout)
+}

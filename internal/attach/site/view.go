@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log"
 	"os"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -162,8 +163,25 @@ func (v *view) bind(e fs.DirEntry, writableTop int, mounts []*mountinfo.Info) er
 	}
 	_ = unix.Unlinkat(writableTop, name, 0)    // an earlier configuration may have left a symlink
 	_ = unix.Mkdirat(writableTop, name, 0o700) // or the directory
-	attr := unix.MountAttr{Propagation: unix.MS_SLAVE, Attr_set: v.flags()}
-	tree, err := cloneMount(unix.AT_FDCWD, dir, unix.AT_RECURSIVE|unix.AT_NO_AUTOMOUNT, attr)
+	// The kernel repeats nothing in a copy that is not attached yet, so one that has missed a change is made again.
+	for {
+		before := mountsBelow(dir)
+		if err := v.attachCopy(name); err != nil || reflect.DeepEqual(before, mountsBelow(dir)) {
+			return err
+		}
+		if err := v.unbind(dir); err != nil {
+			return err
+		}
+	}
+}
+
+func mountsBelow(dir string) []*mountinfo.Info {
+	mounts, _ := mountinfo.GetMounts(mountinfo.PrefixFilter(dir)) // update has just read the same table
+	return mounts
+}
+
+func (v *view) attachCopy(name string) error {
+	tree, err := cloneMount(unix.AT_FDCWD, "/"+name, unix.AT_RECURSIVE|unix.AT_NO_AUTOMOUNT, unix.MountAttr{Propagation: unix.MS_SLAVE, Attr_set: v.flags()})
 	if err != nil {
 		return err
 	}
