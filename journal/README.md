@@ -274,6 +274,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [second-independent-check](second-independent-check.md) | What did the next such check find, and what is still not mended? |
 | [third-independent-check](third-independent-check.md) | Do the promises hold after the work on input, the ledger and dead fronts, and can the checks still see? |
 | [real-software](real-software.md) | What did real programs find on the mount? |
+| [trying-the-installation](trying-the-installation.md) | Do a centre's packages, its storage view and real clients work as the manual says? |
 | [recipes](recipes.md) | Do the manual's recipes work as written? |
 | [first-mistakes](first-mistakes.md) | What happens when a new user gets the line wrong? |
 | [baseline](baseline.md) | How fast was the first version that did the whole job? |
