@@ -77,7 +77,7 @@ type storageFlags struct{ save.Storage }
 
 func (f *storageFlags) register(c *cobra.Command) {
 	c.Flags().IntVar(&f.Ops, "storage-ops", 0, "most storage operations a second (default no limit)")
-	c.Flags().IntVar(&f.Calls, "storage-calls", job.DefaultStorageCalls, "most fetches from storage at one time")
+	c.Flags().IntVar(&f.Calls, "storage-calls", defaultSaveCalls, "most fetches from storage at one time")
 	c.Flags().DurationVar(&f.Skew, "clock-skew", job.DefaultSkew, "most that the clocks of this machine and storage differ")
 }
 
@@ -158,3 +158,6 @@ func reportUnsaved(paths []string) {
 			"from storage, or an error if it has changed since the save", len(paths), paths[:min(len(paths), shown)])
 	}
 }
+
+// defaultSaveCalls is less than a job may make, since a save has no window that yields.
+const defaultSaveCalls = 64

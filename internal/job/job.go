@@ -78,7 +78,7 @@ type Spec struct {
 
 	// StorageOps is the most storage operations a second, or 0 for no limit.
 	StorageOps int
-	// StorageCalls is the most fetches from storage at one time.
+	// StorageCalls is the most calls to one file system at one time.
 	StorageCalls int
 	// MaxFetches is how often storage may serve one item in the job.
 	MaxFetches int
@@ -117,7 +117,7 @@ const (
 	DefaultDeadline     = 30 * time.Second
 	DefaultFanOut       = 8
 	DefaultStripes      = 8
-	DefaultStorageCalls = 64
+	DefaultStorageCalls = 256
 	DefaultMaxFetches   = 3
 )
 

@@ -75,7 +75,7 @@ func newQueue(c Config) *queue {
 	return &queue{
 		scheduler: c.Scheduler,
 		calls:     window.Config{Min: 1, Max: calls, Horizon: time.Second, Target: time.Millisecond, Interval: 200 * time.Millisecond, Tolerance: tolerance},
-		reads:     window.Config{Min: 12, Max: 3 * calls, Horizon: 50 * time.Millisecond},
+		reads:     window.Config{Min: 12, Max: 3 * calls, Horizon: 100 * time.Millisecond},
 		unkept:    window.New(window.Config{Min: c.MaxUnkept, Max: held, Horizon: 100 * time.Millisecond}),
 		unhurried: window.New(window.Config{Min: 8 << 20, Max: held, Horizon: time.Second}),
 	}
@@ -86,7 +86,7 @@ func (q *queue) mount(point string) *fileSystem {
 		return q.mounts[i]
 	}
 	spare := q.calls
-	spare.Target, spare.Interval = spare.Target/4, spare.Interval/10
+	spare.Target, spare.Interval = spare.Target/4, 0
 	fs := &fileSystem{
 		point: point, calls: window.New(q.calls), spare: window.New(spare), reads: window.New(q.reads),
 		mergeable: map[request][]*turn{}, reading: map[string]int{},
@@ -121,7 +121,7 @@ func (q *queue) change(do func(now time.Time)) {
 func (q *queue) next(fs *fileSystem, u item.Urgency, now time.Time) (oldest *turn) {
 	for res := range resources {
 		t := fs.waiting[u][res].first()
-		if t != nil && (oldest == nil || u != item.Demand && t.joined.Before(oldest.joined)) && fs.hasRoom(t, now) && q.keepersHaveRoom(t, now) {
+		if t != nil && (oldest == nil || u != item.Demand && t.joined.Before(oldest.joined)) && fs.hasRoom(t, now) && q.keepersHaveRoom(t) {
 			oldest = t
 		}
 	}
@@ -141,17 +141,19 @@ func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
 }
 
 // keepersHaveRoom leaves an eighth of the room to what ranks wait for.
-func (q *queue) keepersHaveRoom(t *turn, now time.Time) bool {
+func (q *queue) keepersHaveRoom(t *turn) bool {
 	if t.urgency == item.Demand {
 		return q.unkept.Used() < q.unkept.Size()
 	}
-	room := q.unkept.Size() / 8 * 7
 	// However small the cache, a batch must run together. Further reads must fit in memory, and are the
-	// fewer the fuller the window is, or they would overshoot it in bursts.
-	if reads := t.fs.reads.Used() - batch; isRange(t.key) && reads > 0 {
-		room = min(room-room*reads/t.fs.reads.Size(), q.unkept.Max/8*7-reads*item.ChunkSize)
+	// fewer the fuller a window is, or they would overshoot it in bursts.
+	var reads int64
+	if isRange(t.key) {
+		reads = max(t.fs.reads.Used()-batch, 0)
 	}
-	return q.unkept.Used() < room && (t.urgency < item.Idle || q.unhurried.HasRoom(false, now))
+	room := func(w *window.Window) int64 { return w.Size() - w.Size()*reads/t.fs.reads.Size() }
+	return q.unkept.Used() < min(room(q.unkept)/8*7, q.unkept.Max/8*7-reads*item.ChunkSize) &&
+		(t.urgency < item.Idle || q.unhurried.Used() < room(q.unhurried))
 }
 
 // admit gives t its turn, and with it those that wait for the same request.
@@ -264,7 +266,7 @@ func (q *queue) appetite() int {
 	fetches := spare
 	for _, fs := range q.mounts {
 		idle := &fs.waiting[item.Idle]
-		fetches += int(max(fs.calls.Used(), fs.reads.Used())) + int(max(idle[operations].lead, idle[bandwidth].lead))
+		fetches += int(max(fs.calls.Size(), fs.reads.Size())) + int(max(idle[operations].lead, idle[bandwidth].lead))
 	}
 	return fetches
 }

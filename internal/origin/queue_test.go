@@ -201,7 +201,7 @@ func TestIdleChunksMayBeAsManyAsKeepersConfirmInASecond(t *testing.T) {
 			q := queueOf(1, 1, 128<<20)
 			var unkept []func()
 			for range 10 * perSecond {
-				for q.keepersHaveRoom(&turn{urgency: item.Idle, fs: q.mount("/")}, time.Now()) {
+				for q.keepersHaveRoom(&turn{urgency: item.Idle, fs: q.mount("/")}) {
 					unkept = append(unkept, q.unkeptItem(item.ChunkSize))
 				}
 				time.Sleep(time.Second / time.Duration(perSecond))
@@ -209,7 +209,7 @@ func TestIdleChunksMayBeAsManyAsKeepersConfirmInASecond(t *testing.T) {
 				unkept = unkept[1:]
 			}
 			require.InDelta(t, want, len(unkept), 1)
-			require.True(t, q.keepersHaveRoom(&turn{urgency: item.Demand}, time.Now()))
+			require.True(t, q.keepersHaveRoom(&turn{urgency: item.Demand}))
 		})
 	}
 }

@@ -208,9 +208,10 @@ func (fs *fileSystem) bringAlong(t *turn, now time.Time) {
 // prepareFront starts the preparations at the front of l. By Little's law, as many must be under
 // way as get their turn while one runs. The lead is twice the most that has lately been seen.
 func (q *queue) prepareFront(l *line) {
-	// One that takes longer than longest has waited on full links. More lead would not help there, and would be lost with the root.
-	const decay, longest = 0.99, 50 * time.Millisecond
-	for place, n := l.Front(), 0; place != nil && n <= int(l.lead); place, n = place.Next(), n+1 {
+	const decay = 0.99
+	// While keepers are behind, storage has time to spare, and more grants would only be lost with the root.
+	lead := int(l.lead * max(1-float64(q.unkept.Used())/float64(q.unkept.Size()), 0))
+	for place, n := l.Front(), 0; place != nil && n <= lead; place, n = place.Next(), n+1 {
 		t := place.Value.(*turn)
 		prepare, before := t.prepare, l.passed
 		if prepare == nil {
@@ -218,12 +219,10 @@ func (q *queue) prepareFront(l *line) {
 		}
 		t.prepare = nil
 		q.scheduler.After(0, func() {
-			began := q.scheduler.Now()
 			prepare()
-			took := q.scheduler.Now().Sub(began)
 			q.mu.Lock()
 			defer q.mu.Unlock()
-			l.lead = min(max(2*float64(l.passed-before)*min(longest.Seconds()/took.Seconds(), 1), l.lead*decay), mostLead)
+			l.lead = min(max(2*float64(l.passed-before), l.lead*decay), mostLead)
 		})
 	}
 }

@@ -58,6 +58,14 @@ type node struct {
 	// These count the messages from peers, and the bytes of items.
 	messages, received, sent atomic.Int64
 
+	// pending is the events that soon has yet to run.
+	pending struct {
+		sync.Mutex
+		events []func()
+		// running says that some goroutine is running them.
+		running bool
+	}
+
 	mu    sync.Mutex // guards the fields below
 	core  *core.Node
 	timer *time.Timer
@@ -168,6 +176,26 @@ func (n *node) do(event func()) {
 	}
 }
 
+// soon is do for the events that each chunk has. They keep their order, but while one caller is at work it runs the
+// others' too. Hundreds of goroutines would otherwise each wait for the lock, and then grow a stack and warm a cache under it.
+func (n *node) soon(event func()) {
+	p := &n.pending
+	p.Lock()
+	defer p.Unlock()
+	if p.events = append(p.events, event); p.running {
+		return
+	}
+	for p.running = true; len(p.events) > 0; p.Lock() {
+		events := p.events
+		p.events = nil
+		p.Unlock()
+		for _, event := range events {
+			n.do(event)
+		}
+	}
+	p.running = false
+}
+
 // tick ends a sleep. An idle ledger does not watch its leader, so it is told of any doubt.
 func (n *node) tick() {
 	view, _ := n.ledger.View()
@@ -186,7 +214,7 @@ func (n *node) tick() {
 // await runs an event that ends with a callback, and waits for that.
 func await[T any](ctx context.Context, n *node, start func(done func(T))) (result T, _ error) {
 	outcome := make(chan T, 1)
-	n.do(func() { start(func(result T) { outcome <- result }) })
+	n.soon(func() { start(func(result T) { outcome <- result }) })
 	select {
 	case result = <-outcome:
 		return result, nil
@@ -245,6 +273,6 @@ func (c coreCache) Release(id item.ID) { c.SetClass(id, store.Transit) }
 func (c coreCache) Keep(id item.ID, done func(ok bool)) {
 	go func() {
 		ok := c.Store.Keep(c.node.ctx, id)
-		c.node.do(func() { done(ok) })
+		c.node.soon(func() { done(ok) })
 	}()
 }

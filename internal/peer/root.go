@@ -47,7 +47,7 @@ func (h host) Fetch(key item.Key, urgency item.Urgency) {
 		default:
 			fail = &protocol.Fail{Reason: err.Error()}
 		}
-		h.do(func() {
+		h.soon(func() {
 			delete(h.interrupts, id)
 			h.core.Router.Fetched(id, ctx.Err() != nil, fail)
 		})
@@ -194,7 +194,7 @@ func (c rootCache) Add(key item.Key, answer item.Answer, b origin.Budget, kept f
 	if err != nil {
 		return err
 	}
-	c.do(func() {
+	c.soon(func() {
 		c.core.Router.Arrived(id, c.self)
 		c.core.Keeper.Entrust(key, len(header)+len(answer.Body), core.TermsOf(b), func() { release(); kept() })
 	})

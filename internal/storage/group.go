@@ -8,6 +8,8 @@ import (
 const (
 	// fullGroup is how many reads are enough for a stat.
 	fullGroup = 20
+	// overfullGroup is how many do not even wait for the stat before theirs, which on far storage would hold hundreds up.
+	overfullGroup = 64
 	// A group waits for more reads at most as long as so many stats take, and never over longestWait.
 	statsWorthWaiting = 4
 	longestWait       = 20 * time.Millisecond
@@ -16,7 +18,7 @@ const (
 )
 
 // A groupStat lets one stat prove several reads of a file, as a log's group commit does. One
-// stat runs at a time, and the reads that end before the next begins share that. A stat costs
+// stat runs at a time as a rule, and the reads that end before the next begins share that. A stat costs
 // storage as much as a read, so it also waits a moment for reads that are under way. A read
 // that is alone is proved at once. See journal/shared-proof.md.
 type groupStat struct {
@@ -28,14 +30,15 @@ type groupStat struct {
 }
 
 type group struct {
-	size    int
-	isReady bool
-	ready   chan struct{} // closed once no read is worth waiting for
-	urgent  chan struct{} // has a value once it has an urgent read
-	done    chan struct{} // closed once the fields below are set
-	st      stat
-	err     error
-	took    time.Duration
+	size     int
+	isReady  bool
+	ready    chan struct{} // closed once no read is worth waiting for
+	overfull chan struct{} // closed once it has overfullGroup reads
+	urgent   chan struct{} // has a value once it has an urgent read
+	done     chan struct{} // closed once the fields below are set
+	st       stat
+	err      error
+	took     time.Duration
 }
 
 // prove calls read. It returns the result of a call of look, its own or another caller's, that
@@ -50,13 +53,16 @@ func (g *groupStat) prove(turn Turn, read func(), look func() (stat, error)) (st
 	g.mu.Lock()
 	before, leads := g.latest, !g.open
 	if leads {
-		g.latest, g.open = &group{ready: make(chan struct{}), urgent: make(chan struct{}, 1), done: make(chan struct{})}, true
+		g.latest, g.open = &group{ready: make(chan struct{}), overfull: make(chan struct{}), urgent: make(chan struct{}, 1), done: make(chan struct{})}, true
 	}
 	mine := g.latest
 	g.reading, mine.size = g.reading-1, mine.size+1
 	if !mine.isReady && (g.reading == 0 && !turn.OthersFollow() || mine.size >= fullGroup) {
 		mine.isReady = true
 		close(mine.ready)
+	}
+	if mine.size == overfullGroup {
+		close(mine.overfull)
 	}
 	if turn.IsUrgent() && len(mine.urgent) == 0 {
 		mine.urgent <- struct{}{}
@@ -65,8 +71,11 @@ func (g *groupStat) prove(turn Turn, read func(), look func() (stat, error)) (st
 
 	if leads {
 		if before != nil {
-			<-before.done
-			mine.gather(min(statsWorthWaiting*before.took, longestWait))
+			select {
+			case <-before.done:
+				mine.gather(min(statsWorthWaiting*before.took, longestWait))
+			case <-mine.overfull:
+			}
 		}
 		g.mu.Lock()
 		g.open = false

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -84,4 +85,35 @@ func TestEachChunkOfAMergedReadIsProved(t *testing.T) {
 	for _, err := range errs {
 		assertRefusal(t, unix.ESTALE, err)
 	}
+}
+
+// oneByOne is the turn of a read that nobody waits for, and that is let through when the one before it has ended.
+type oneByOne struct {
+	alone
+	next func()
+}
+
+func (oneByOne) IsUrgent() bool     { return false }
+func (oneByOne) OthersFollow() bool { return true }
+func (t oneByOne) ReadEnded()       { t.next() }
+
+func TestReadsThatBusyStorageGivesOneByOneStillShareStats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			g     groupStat
+			all   sync.WaitGroup
+			read  func(left int)
+			stats int
+		)
+		call := func() { time.Sleep(5 * time.Millisecond) }
+		read = func(left int) {
+			if left > 0 {
+				turn := oneByOne{next: func() { all.Go(func() { read(left - 1) }) }}
+				_, _ = g.prove(turn, call, func() (stat, error) { stats++; call(); return stat{}, nil })
+			}
+		}
+		read(160)
+		all.Wait()
+		assert.LessOrEqual(t, stats, 12)
+	})
 }

@@ -58,7 +58,7 @@ func (l Load) Check() error {
 
 // AffordableCalls returns enough calls at once for storage that is far away, or fewer under a tight limit on threads, since each takes one.
 func AffordableCalls() int {
-	return min(max(limit(unix.RLIMIT_NPROC)/16, job.DefaultStorageCalls), 256)
+	return min(max(limit(unix.RLIMIT_NPROC)/16, job.DefaultStorageCalls/4), job.DefaultStorageCalls)
 }
 
 // liftThreadLimit raises this process's soft limit on threads to its hard one, so that ranks which reach

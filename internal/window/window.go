@@ -31,6 +31,7 @@ const roundTrips = 4
 // A Window is a congestion window. It doubles with each round of work that fills it, until that work queues.
 type Window struct {
 	Config
+	// size may be below Min, so that a burst of work does not pass for a higher rate.
 	size float64
 	used int64
 	// moved is when work last ended, or began with none under way.
@@ -45,7 +46,7 @@ func New(c Config) *Window {
 }
 
 // Size returns how much may be under way.
-func (w *Window) Size() int64 { return int64(w.size) }
+func (w *Window) Size() int64 { return max(int64(w.size), w.Min) }
 
 // Used returns how much is.
 func (w *Window) Used() int64 { return w.used }
@@ -89,4 +90,4 @@ func (w *Window) Unblock(timeout time.Duration, limit int64, now time.Time) {
 	}
 }
 
-func (w *Window) resize(size float64) { w.size = min(max(size, float64(w.Min)), float64(w.Max)) }
+func (w *Window) resize(size float64) { w.size = min(max(size, 1), float64(w.Max)) }

@@ -15,11 +15,16 @@ var heldNodes = flag.Int("held", 256, "the nodes of the jobs in hold_test.go")
 
 // hold returns a job that has been held for a while, and has far more input to fetch.
 func hold(t *testing.T, linkRate int, roundTrip time.Duration) *world {
-	w := start(t, setup{nodes: *heldNodes, linkRate: linkRate, cache: 16 * GiB, latency: roundTrip / 3, bloated: true})
+	return holdFor(t, setup{nodes: *heldNodes, linkRate: linkRate, latency: roundTrip / 3}, 3*time.Second)
+}
+
+func holdFor(t *testing.T, s setup, d time.Duration) *world {
+	s.cache, s.bloated = 16*GiB, true
+	w := start(t, s)
 	w.files("input/file", 100_000, item.ChunkSize)
 	w.spec.Ranks, w.spec.Paths = 100_000, []string{"/input"}
 	w.all[1].read([]item.Key{item.Start}, readPattern{})
-	w.wait(3 * time.Second)
+	w.wait(d)
 	return w
 }
 
@@ -31,9 +36,11 @@ func TestTheHoldFetchesAsFastAsStorageAndTheRootsLinkAllow(t *testing.T) {
 		for _, roundTrip := range []time.Duration{300 * time.Microsecond, 5 * time.Millisecond} {
 			t.Run(fmt.Sprint(linkRate/1e6, "MB,", roundTrip), func(t *testing.T) {
 				w := hold(t, linkRate, roundTrip)
-				fetched, messages := len(w.fetches), w.ledgerMessages
+				// What waits for keepers swings by a fifth of what the span brings, so it is left out.
+				kept := func() int { return len(w.fetches) - int(w.leader.root().Unkept()/MiB) }
+				before, messages := kept(), w.ledgerMessages
 				w.wait(span)
-				rate := float64(len(w.fetches)-fetched) / span.Seconds()
+				rate := float64(kept()-before) / span.Seconds()
 				share := rate / min(float64(w.storageRate), float64(linkRate)/MiB)
 				sent := float64(w.ledgerMessages-messages) / float64(w.nodes) / span.Seconds()
 				t.Logf("%.0f chunks a second, %.0f%% of the limit; the ledger has a node send %.0f messages a second", rate, 100*share, sent)
@@ -43,6 +50,17 @@ func TestTheHoldFetchesAsFastAsStorageAndTheRootsLinkAllow(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTheHoldFillsFarStorageThatHasNoLimit(t *testing.T) {
+	t.Parallel()
+	w := holdFor(t, setup{nodes: 32, linkRate: 12_500e6, storageRate: 1e6, storageLatency: 20 * time.Millisecond}, 1500*time.Millisecond)
+	fetched := len(w.fetches)
+	w.wait(time.Second / 2)
+	rate := float64(len(w.fetches)-fetched) * 2 * MiB / 1e9
+	t.Logf("%.1f GB/s", rate)
+	require.Zero(t, w.refetches())
+	require.Greater(t, rate, 10.0)
 }
 
 func TestALostRootWastesFewGrantsAndTheHoldSkipsNoChunk(t *testing.T) {

@@ -15,11 +15,7 @@ import (
 	"kestrel.example/treecache/internal/storage"
 )
 
-const (
-	maxFetches = job.DefaultMaxFetches
-	// storageLatency is the round trip of a call that does not queue.
-	storageLatency = time.Millisecond
-)
+const maxFetches = job.DefaultMaxFetches
 
 // zeros is the content of every file.
 var zeros = make([]byte, item.ChunkSize)
@@ -69,7 +65,7 @@ func (c storageClient) calls(count int) {
 	for i := range count {
 		c.operations++
 		c.storageFree = max(c.storageFree, c.now) + time.Second/time.Duration(c.storageRate)
-		took := c.storageFree - c.now + storageLatency
+		took := c.storageFree - c.now + c.storageLatency
 		scheduler(c).sleep(took)
 		if i == count-1 {
 			c.root().TimedStat("/", took)

@@ -35,6 +35,8 @@ type setup struct {
 	fileOps int
 	// latency is the least time that a packet takes one way. It may take twice that.
 	latency time.Duration
+	// storageLatency is the round trip of a call that does not queue.
+	storageLatency time.Duration
 	// bloated has short messages queue behind chunks, as in a first-come, first-served network.
 	bloated bool
 	// oneLog saves the memory of a large job that has no faults: see sharedLog.
@@ -98,6 +100,7 @@ func plan(t *testing.T, s setup) *world {
 	or(&s.fileOps, 1)
 	or(&s.allowed, maxFetches)
 	s.cache, s.latency = cmp.Or(s.cache, GiB), cmp.Or(s.latency, 100*time.Microsecond)
+	s.storageLatency = cmp.Or(s.storageLatency, time.Millisecond)
 	hosts := make([]string, s.nodes)
 	for i := range hosts {
 		hosts[i] = fmt.Sprint(i)
