@@ -76,7 +76,7 @@ func newQueue(c Config) *queue {
 		scheduler: c.Scheduler,
 		calls:     window.Config{Min: 1, Max: calls, Horizon: time.Second, Target: time.Millisecond, Interval: 200 * time.Millisecond, Tolerance: tolerance},
 		reads:     window.Config{Min: 12, Max: 3 * calls, Horizon: 100 * time.Millisecond},
-		unkept:    window.New(window.Config{Min: c.MaxUnkept, Max: held, Horizon: 100 * time.Millisecond}),
+		unkept:    window.New(window.Config{Min: c.MaxUnkept, Max: held, Horizon: 200 * time.Millisecond}),
 		unhurried: window.New(window.Config{Min: 8 << 20, Max: held, Horizon: time.Second}),
 	}
 }
@@ -214,14 +214,15 @@ func (q *queue) enter(ctx context.Context, point string, t *turn) error {
 	return nil
 }
 
-// timedStat notes how long the mount at point took over a stat.
-func (q *queue) timedStat(point string, took time.Duration) {
+// timedStat notes how long the mount at point took over a stat, of which this node's own uplink may have taken so much.
+func (q *queue) timedStat(point string, took, uplink time.Duration) {
 	// No server answers sooner than this. A client does, where it holds a lock on the attributes.
 	const quickestServer = 20 * time.Microsecond
 	q.change(func(now time.Time) {
 		fs := q.mount(point)
 		q.stats, q.statTime = q.stats+1, q.statTime+took/time.Duration(max(fs.calls.Used(), 1))
 		if took >= quickestServer {
+			fs.calls.Target = q.calls.Target + uplink // fewer calls would not shorten that queue, nor spare anyone
 			fs.calls.Observe(took, now)
 			fs.spare.Observe(took, now)
 		}

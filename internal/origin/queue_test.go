@@ -93,6 +93,33 @@ func TestSlowChunksDoNotKeepSmallItemsFromStorage(t *testing.T) {
 	})
 }
 
+func TestTheRootYieldsToAQueueAtStorageButNotToOneOnItsOwnUplink(t *testing.T) {
+	const late = 10 * time.Millisecond
+	for uplink, want := range map[time.Duration]int{0: 1, late: 28} {
+		synctest.Test(t, func(t *testing.T) {
+			q := queueOf(1, 32, roomy)
+			q.timedStat("/", time.Millisecond, 0)
+			ctx, stop := context.WithCancel(t.Context())
+			var readers sync.WaitGroup
+			defer readers.Wait()
+			defer stop()
+			for range 40 {
+				readers.Go(func() {
+					for ctx.Err() == nil {
+						if turn := take(ctx, q, item.Ahead, small); turn != nil {
+							time.Sleep(late)
+							q.timedStat("/", late, uplink)
+							turn.leave()
+						}
+					}
+				})
+			}
+			time.Sleep(time.Second + late/2)
+			require.Equal(t, want, 40-q.length())
+		})
+	}
+}
+
 func TestCallsThatHangHoldOthersUpOnlyBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := queueOf(1, job.DefaultStorageCalls, roomy)

@@ -171,8 +171,10 @@ func New(ctx context.Context, c Config) *Root {
 func (r *Root) id(key item.Key) item.ID { return r.salt.ID(key) }
 
 // TimedStat is told how long each stat of the shared storage at a mount point took. That shows
-// whether calls queue there.
-func (r *Root) TimedStat(point string, took time.Duration) { r.queue.timedStat(point, took) }
+// whether calls queue there, once the wait on this node's own uplink is allowed for.
+func (r *Root) TimedStat(point string, took, uplink time.Duration) {
+	r.queue.timedStat(point, took, uplink)
+}
 
 // Status returns the root's counters, but for those that its Storage keeps.
 func (r *Root) Status() status.Storage {

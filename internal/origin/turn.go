@@ -210,7 +210,8 @@ func (fs *fileSystem) bringAlong(t *turn, now time.Time) {
 func (q *queue) prepareFront(l *line) {
 	const decay = 0.99
 	// While keepers are behind, storage has time to spare, and more grants would only be lost with the root.
-	lead := int(l.lead * max(1-float64(q.unkept.Used())/float64(q.unkept.Size()), 0))
+	full := min(float64(q.unkept.Used())/float64(q.unkept.Size()), 1)
+	lead := int(l.lead * (1 - full*full))
 	for place, n := l.Front(), 0; place != nil && n <= lead; place, n = place.Next(), n+1 {
 		t := place.Value.(*turn)
 		prepare, before := t.prepare, l.passed

@@ -101,7 +101,7 @@ func (n *node) newRoot() rootRole {
 	r.Reader = remember.NewReader(storage.NewReader(storage.Config{
 		Instant: n.spec.Instant, Pinned: n.spec.Pinned, Skew: n.spec.Skew, Deadline: n.spec.Deadline,
 		Removals: origin.Removals{Ledger: n.ledger, Salt: n.salt}, OpsPerSecond: n.spec.StorageOps, ManyMachines: n.spec.ManyMachines(),
-		Timed: func(point string, took time.Duration) { r.TimedStat(point, took) },
+		Timed: func(point string, took time.Duration) { r.TimedStat(point, took, n.mesh.QueueDelay()) },
 	}), n.spec)
 	context.AfterFunc(n.ctx, func() { _ = r.Close() })
 	cache := rootCache{n}

@@ -56,7 +56,7 @@ func (n *node) root() *origin.Root {
 		n.interrupts = map[item.ID]func(){}
 		n.made = origin.New(context.Background(), origin.Config{
 			Spec: &n.spec, Cache: rootCache{n}, Peers: rootCache{n}, Ledger: rootLedger{n}, Storage: storageClient{n}, Scheduler: scheduler{n},
-			Memory: remember.NewReader(nil, &n.spec), CacheSize: n.setup.cache, ArenaSize: min(n.setup.cache, 2*GiB), MaxUnkept: keep.MaxUnkept(n.setup.cache, n.nodes),
+			Memory: remember.NewReader(nil, &n.spec), CacheSize: n.setup.cache, ArenaSize: min(n.setup.cache, GiB), MaxUnkept: keep.MaxUnkept(n.setup.cache, n.nodes),
 		})
 	}
 	return n.made

@@ -68,7 +68,7 @@ func (c storageClient) calls(count int) {
 		took := c.storageFree - c.now + c.storageLatency
 		scheduler(c).sleep(took)
 		if i == count-1 {
-			c.root().TimedStat("/", took)
+			c.root().TimedStat("/", took, 0)
 		}
 	}
 }

@@ -40,6 +40,33 @@ type uplink struct {
 	mu           sync.Mutex // guards the rest
 	peers        []*Peer
 	ignoredUntil map[topology.Node]time.Time
+	// delay is what QueueDelay last found. It did so at found, and last looked at looked.
+	delay         time.Duration
+	found, looked time.Time
+}
+
+// QueueDelay returns how long a packet waits to leave this machine while items fill its link. That
+// is the least by which a round trip has grown, among the connections that carry much.
+func (u *uplink) QueueDelay() time.Duration {
+	const every, lasts, much = 20 * time.Millisecond, 250 * time.Millisecond, 64 << 10
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	now := time.Now()
+	if now.Sub(u.looked) >= every {
+		var delays []time.Duration
+		for _, p := range u.peers {
+			if info := p.info(); info.Unacked*info.Snd_mss >= much && info.Rtt > info.Min_rtt {
+				delays = append(delays, time.Duration(info.Rtt-info.Min_rtt)*time.Microsecond)
+			}
+		}
+		if u.looked = now; len(delays) > 0 {
+			u.delay, u.found = slices.Min(delays), now
+		}
+	}
+	if now.Sub(u.found) > lasts {
+		return 0
+	}
+	return u.delay
 }
 
 // Ignore leaves a node whose link is known to be slow out of Measure for a while. That
