@@ -13,8 +13,8 @@ import (
 
 func init() {
 	siteCommand.AddCommand(prologCommand(), epilogCommand())
-	for name, run := range map[string]func() error{site.HoldCommand: site.Hold, site.MountCommand: site.Mount} {
-		siteCommand.AddCommand(&cobra.Command{Use: name, Hidden: true, PreRunE: needRoot, RunE: func(*cobra.Command, []string) error { return run() }})
+	for name, run := range map[string]func() error{site.HoldCommand: site.Hold, site.MountCommand: site.Mount, site.UncoverCommand: site.Uncover} {
+		siteCommand.AddCommand(&cobra.Command{Use: name, Hidden: true, RunE: func(*cobra.Command, []string) error { return run() }})
 	}
 }
 
@@ -42,7 +42,7 @@ node of a job that has all its nodes to itself, and for no other job.`,
 			if !c.Flags().Changed("job") {
 				j, whole, err := site.SlurmJob()
 				if !whole {
-					return err
+					return errors.Join(err, site.ClearFor(j.ID))
 				}
 				return site.Prolog(j)
 			}

@@ -33,7 +33,7 @@ func init() {
 			return launch.Listen(holder)
 		},
 	}, &cobra.Command{
-		Use: "tidy", Hidden: true, Args: takes(0),
+		Use: door.TidyCommand, Hidden: true, Args: takes(0),
 		RunE: func(*cobra.Command, []string) error { return launch.Tidy() },
 	}, &cobra.Command{
 		Use: launch.StarterCommand, Hidden: true, Args: takes(0),

@@ -43,7 +43,7 @@ var (
 
 // Ask returns the state of this node's holder.
 func Ask() (State, error) {
-	j, err := readJob()
+	j, err := ReadJob()
 	if err != nil {
 		return State{}, err
 	}
@@ -95,7 +95,7 @@ func Postpone() error {
 // EndJob puts "treecache: " and the reason in the job's output. It returns once the scheduler has
 // cancelled the job or, failing that, the job's processes on this host have been killed.
 func EndJob(reason string) error {
-	j, err := readJob()
+	j, err := ReadJob()
 	if err != nil {
 		return err
 	}

@@ -31,18 +31,23 @@ type Job struct {
 	// Cancel is a command that puts one more argument in the job's output, and cancels the job.
 	// It works for root and for the job's user, with the variables in Env.
 	Cancel, Env []string
+	// WorkDir is where the job was told to start, if the scheduler says. Root only passes it on.
+	WorkDir string
+	// Holder is the ID of that process, from which all of the cache's own descend.
+	Holder int
 	Place
 }
 
 // A Place is where the scheduler keeps a job on this node. Any part may be missing.
 type Place struct {
-	// Keeper is a process of the scheduler's that lasts as long as the job.
+	// Keeper is a process of the scheduler's that is stopped and ended with the job's own.
 	Keeper int
 	// Cgroups are directories that limit the job.
 	Cgroups []string
 }
 
-func readJob() (j Job, err error) {
+// ReadJob returns the job of this user that holds the prefix here, also if its holder has died.
+func ReadJob() (j Job, err error) {
 	text, err := os.ReadFile(JobFile)
 	if err != nil {
 		return j, fmt.Errorf("%w (%w)", ErrNoHolder, err)
@@ -51,7 +56,15 @@ func readJob() (j Job, err error) {
 	return j, err
 }
 
-// suspended reports whether the scheduler has frozen the job's cgroup, or stopped the keeper's own child.
+// IsCache reports whether a thread is of the cache's own processes, such as its prefetcher. Only a holder or a listener may ask.
+func (j Job) IsCache(thread int) bool {
+	for thread > 1 && thread != j.Holder && thread != os.Getpid() {
+		thread = ProcessOf(thread).Parent
+	}
+	return thread > 1
+}
+
+// suspended reports whether the scheduler has frozen the job's cgroup, or stopped the keeper.
 func (p Place) suspended() bool {
 	for _, dir := range p.Cgroups {
 		for file, frozen := range map[string]string{"/cgroup.freeze": "1", "/freezer.state": "FR"} { // FROZEN or FREEZING
@@ -60,9 +73,7 @@ func (p Place) suspended() bool {
 			}
 		}
 	}
-	return p.Keeper != 0 && slices.ContainsFunc(Processes(), func(child Process) bool {
-		return child.Parent == p.Keeper && child.UID == 0 && child.State == "T"
-	})
+	return ProcessOf(p.Keeper).State == "T"
 }
 
 const (
@@ -77,12 +88,12 @@ func (j Job) End(reason string) {
 	line := "treecache: " + oneLine(reason)
 	// Every node may come here at once. Twice as many go in each step, and most find the job cancelled.
 	time.Sleep(time.Duration(bits.Len(rand.UintN(uint(max(j.Nodes, 1))))) * staggerStep)
-	if j.cancel(line) {
+	if j.cancel(line, cancelTimeout) {
 		return
 	}
 	j.kill(line + " (the scheduler did not cancel the job, so its processes on this host are killed)")
 	go func() {
-		for wait := time.Second; !j.cancel(line); wait = min(2*wait, 5*time.Minute) {
+		for wait := time.Second; !j.cancel(line, cancelTimeout+wait); wait = min(2*wait, 5*time.Minute) {
 			time.Sleep(wait + rand.N(wait))
 		}
 	}()
@@ -92,13 +103,14 @@ func oneLine(text string) string {
 	return strings.Join(strings.FieldsFunc(fmt.Sprintf("%.900s", text), unicode.IsControl), " ")
 }
 
-func (j Job) cancel(line string) bool {
-	err := j.run(cancelTimeout, "", slices.Concat(j.Cancel, []string{line}))
+func (j Job) cancel(line string, limit time.Duration) bool {
+	err := j.Run(limit, "", slices.Concat(j.Cancel, []string{line}))
 	log.Printf("job %s: %q; error in cancelling it: %v", j.ID, line, err)
 	return err == nil
 }
 
-func (j Job) run(limit time.Duration, input string, argv []string) error {
+// Run runs a command with Env, and kills all that it has started at the limit.
+func (j Job) Run(limit time.Duration, input string, argv []string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	c := exec.CommandContext(ctx, argv[0], argv[1:]...)
@@ -127,14 +139,18 @@ func (j Job) kill(line string) {
 			seen[name], tee = true, append(tee, errors)
 		}
 	}
-	_ = j.run(time.Second/2, line+"\n", j.AsUser(tee...)) // there is no other way to tell
+	signalAll(victims, syscall.SIGSTOP)                   // so that none sees another end
+	_ = j.Run(cancelTimeout, line+"\n", j.AsUser(tee...)) // there is no other way to tell
 	for range 3 {                                         // any of them may have forked
-		for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} { // so that none sees another end
-			for _, p := range victims {
-				_ = syscall.Kill(p.ID, signal) // it may have ended
-			}
-		}
 		victims = j.processes()
+		signalAll(victims, syscall.SIGSTOP)
+		signalAll(victims, syscall.SIGKILL)
+	}
+}
+
+func signalAll(processes []Process, signal syscall.Signal) {
+	for _, p := range processes {
+		_ = syscall.Kill(p.ID, signal) // it may have ended
 	}
 }
 

@@ -5,12 +5,15 @@ import (
 	"net"
 	"os"
 	"strconv"
-	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// ListenerCommand follows "treecache site" in the command by which a holder starts its listener.
-const ListenerCommand = "listener"
+// These follow "treecache site" in the commands that a holder runs as the job's user. The second clears up after a listener that was killed.
+const (
+	ListenerCommand = "listener"
+	TidyCommand     = "tidy"
+)
 
 // A Listener is what a holder gives the process that it starts as the job's user.
 type Listener struct {
@@ -36,7 +39,7 @@ func Inherit() (*Listener, error) {
 	if first.Kind != KindTrap || len(first.Files) != frontFiles {
 		return nil, errors.Join(errors.New("the job's holder sent no trap"), err)
 	}
-	j, err := readJob()
+	j, err := ReadJob()
 	if err != nil {
 		return nil, err
 	}
@@ -45,10 +48,15 @@ func Inherit() (*Listener, error) {
 		return nil, err
 	}
 	wanted, ended, watch := make(chan int), make(chan struct{}), NewWatch(frontOf(first.Files))
-	go standBy(j, watch)
+	var heard atomic.Bool
+	go func() {
+		for range time.Tick(Tick) {
+			watch.Look(j, heard.Load())
+		}
+	}()
 	go func() {
 		defer close(ended)
-		if !follow(holder, watch, wanted) {
+		if !follow(holder, watch, wanted, &heard) {
 			go watch.Trap.Serve(func(int) {})
 			for now := own; os.SameFile(now, own); now, _ = os.Stat(Path) { // until the epilog removes it
 				time.Sleep(Tick / 4)
@@ -58,21 +66,13 @@ func Inherit() (*Listener, error) {
 	return &Listener{j, wanted, ended}, nil
 }
 
-// standBy is a little more patient than the holder, so that it acts only if that does not.
-func standBy(j Job, watch *Watch) {
-	var once sync.Once
-	for range time.Tick(Tick) {
-		watch.Look(j, Patience+2*Tick, func(reason string) {
-			once.Do(func() { j.End(reason + ", and its holder does not answer") })
-		})
-	}
-}
-
 // follow takes the holder's messages, and reports whether they ended with the epilog and not by its death.
-func follow(holder *net.UnixConn, watch *Watch, wanted chan<- int) bool {
+func follow(holder *net.UnixConn, watch *Watch, wanted chan<- int, heard *atomic.Bool) bool {
 	for {
+		_ = holder.SetReadDeadline(time.Now().Add(lateBeat)) // it is open
 		m, err := Receive(holder)
-		switch {
+		switch heard.Store(err == nil); {
+		case errors.Is(err, os.ErrDeadlineExceeded):
 		case err != nil || m.Kind == KindOver:
 			return err == nil
 		case m.Kind == KindFront:

@@ -32,6 +32,7 @@ const (
 	KindTrap   // the files of the trap's Front; this comes first
 	KindFront  // the files of another Front
 	KindWanted // the ID of a thread that waits in the trap
+	KindAlive  // once a Tick
 	KindOver   // the epilog has begun
 )
 

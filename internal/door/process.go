@@ -3,6 +3,8 @@ package door
 import (
 	"fmt"
 	"os"
+	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -15,7 +17,8 @@ type Process struct {
 	UID        uint32
 	// State is a letter, as ps shows it, or empty if there is no such process.
 	State   string
-	pending uint64
+	pending uint64 // signals
+	sleeps  int    // how often it has gone to sleep
 }
 
 // ProcessOf returns the process or thread with an ID.
@@ -29,6 +32,7 @@ func ProcessOf(id int) Process {
 	read("State", "%s", &p.State)
 	read("PPid", "%d", &p.Parent)
 	read("Uid", "%d", &p.UID)
+	read("voluntary_ctxt_switches", "%d", &p.sleeps)
 	read("SigPnd", "%x", &p.pending)
 	return p
 }
@@ -40,6 +44,27 @@ func Processes() (all []Process) {
 	}
 	return all
 }
+
+// blockedThreads returns those of a user that may be waiting for a file system.
+func blockedThreads(uid uint32) (blocked []Process) {
+	for _, p := range Processes() {
+		if p.UID != uid {
+			continue
+		}
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.ID)) // it may have ended
+		for _, entry := range threads {
+			id, _ := strconv.Atoi(entry.Name())                        // the kernel wrote it
+			where, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", id)) // then it is hidden
+			if t := ProcessOf(id); t.State == "D" || t.State == "S" && inFUSE.Match(where) {
+				blocked = append(blocked, t)
+			}
+		}
+	}
+	return blocked
+}
+
+// inFUSE matches the kernel's functions in which a FUSE call sleeps, and what /proc shows for one that is hidden.
+var inFUSE = regexp.MustCompile(`request_wait_answer|fuse|^0?$`)
 
 // dying reports whether a thread has had a fatal signal, on which it cannot act until its call is answered.
 func dying(thread int) bool { return ProcessOf(thread).pending&(1<<(syscall.SIGKILL-1)) != 0 }

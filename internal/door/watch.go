@@ -13,6 +13,8 @@ const (
 	Patience = 20 * time.Second
 	// Tick is the time between a watch's looks.
 	Tick = time.Second
+	// lateBeat is a silence that a busy front may have, for which it is not worth looking at every thread.
+	lateBeat = 2 * Tick
 	// signalTime lets the scheduler's signal reach a caller before its error does.
 	signalTime = 2 * time.Second
 )
@@ -22,6 +24,10 @@ const (
 type Watch struct {
 	Trap *Trap
 
+	ending sync.Once
+	// sleepers are the job's threads that may be waiting for a silent connection. Only Look uses them.
+	sleepers map[int]sleeper
+
 	mu     sync.Mutex
 	fronts []*watched // the trap's is among them
 }
@@ -29,6 +35,11 @@ type Watch struct {
 type watched struct {
 	*Front
 	pulse  string
+	waited time.Duration
+}
+
+type sleeper struct {
+	sleeps int // its count when it was first seen
 	waited time.Duration
 }
 
@@ -53,11 +64,20 @@ func (w *Watch) Each(do func(*Front)) {
 	}
 }
 
+// End ends the job, once.
+func (w *Watch) End(j Job, reason string) { w.ending.Do(func() { j.End(reason) }) }
+
 // Look is called once a Tick. It counts those calls and reads no clock, so time in which it is frozen does not count.
-func (w *Watch) Look(j Job, patience time.Duration, end func(reason string)) {
+// A watch that is on standby only counts.
+func (w *Watch) Look(j Job, standby bool) {
 	w.Trap.Fail(dying)
-	overdue := w.overdue(patience, sync.OnceValue(j.suspended))
-	if len(overdue) == 0 {
+	silent, overdue := w.silent(sync.OnceValue(j.suspended))
+	if !silent {
+		w.sleepers = nil
+		return
+	}
+	// The calls may all be the cache's own, or the kernel's, and then no job suffers.
+	if lateBeat+w.longestSleep(j) < Patience || len(overdue) == 0 || standby {
 		return
 	}
 	why := "its cache has died or is frozen"
@@ -66,14 +86,34 @@ func (w *Watch) Look(j Job, patience time.Duration, end func(reason string)) {
 			why = "its caller had opened " + Prefix + ", or entered a private mount namespace, before the cache started"
 		}
 	}
-	end(fmt.Sprintf("the job is cancelled, since a call on %s waited %v on %s: %s", Prefix, patience, j.Host, why))
+	w.End(j, fmt.Sprintf("the job is cancelled, since a call on %s waited %v on %s: %s", Prefix, Patience, j.Host, why))
 	time.Sleep(signalTime)
 	for _, f := range overdue {
 		_, _ = f.Abort.WriteString("1") // it may be gone
 	}
 }
 
-func (w *Watch) overdue(patience time.Duration, suspended func() bool) (overdue []*Front) {
+// longestSleep returns how long any of the job's threads has been in one call. It may wait behind another's request, and have none itself.
+func (w *Watch) longestSleep(j Job) (longest time.Duration) {
+	const wakesInOneCall = 8 // a signal causes one
+	before := w.sleepers
+	w.sleepers = map[int]sleeper{}
+	for _, t := range blockedThreads(j.UID) {
+		s, seen := before[t.ID]
+		if !seen && j.IsCache(t.ID) {
+			continue
+		}
+		if !seen || t.sleeps > s.sleeps+wakesInOneCall {
+			s = sleeper{sleeps: t.sleeps}
+		}
+		s.waited += Tick
+		w.sleepers[t.ID], longest = s, max(longest, s.waited)
+	}
+	return longest
+}
+
+// silent reports whether any connection has calls and no heartbeat, and returns those that have been so for Patience.
+func (w *Watch) silent(suspended func() bool) (silent bool, overdue []*Front) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.fronts = slices.DeleteFunc(w.fronts, func(f *watched) bool {
@@ -85,12 +125,13 @@ func (w *Watch) overdue(patience time.Duration, suspended func() bool) (overdue 
 		if pulse := head(f.Pulse); pulse != f.pulse || head(f.Waiting) == "0\n" || suspended() {
 			f.pulse, f.waited = pulse, 0
 		}
-		if f.waited >= patience {
+		silent = silent || f.waited > lateBeat
+		if f.waited >= Patience {
 			overdue = append(overdue, f.Front)
 		}
 		return false
 	})
-	return overdue
+	return silent, overdue
 }
 
 // head opens f again, since a file of fusectl can be read only once.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -66,8 +65,8 @@ func dismiss(id string) {
 	_ = os.Remove(records + id) // a job on shared nodes has none
 }
 
-// clearFor removes what is left of jobs whose epilog never ran here. A job that is only suspended stays, beneath the new one.
-func clearFor(id string) error {
+// ClearFor removes what is left of jobs whose epilog never ran here. A job that is only suspended stays, beneath the new one.
+func ClearFor(id string) error {
 	others, _ := os.ReadDir(records) // there is none before the first job
 	for _, other := range others {
 		text, _ := os.ReadFile(records + other.Name()) // then it has no keeper
@@ -78,10 +77,13 @@ func clearFor(id string) error {
 	return sweep()
 }
 
-func await(limit time.Duration, done func() bool) {
-	for began := time.Now(); !done() && time.Since(began) < limit; {
-		time.Sleep(epilogPoll)
+func await(limit time.Duration, done func() bool) bool {
+	for began := time.Now(); !done(); time.Sleep(epilogPoll) {
+		if time.Since(began) > limit {
+			return false
+		}
 	}
+	return true
 }
 
 // sweep removes the mounts of every job that has no record. One that lies beneath another job's goes after that.
@@ -92,18 +94,25 @@ func sweep() error {
 		return !ours || checkID(id) != nil || unix.Access(records+id, unix.F_OK) == nil, false
 	})
 	// A user can give a mount of their own any source, but cannot put it on these two directories.
-	for dir, flags := range map[string]int{door.Prefix: unix.MNT_FORCE | unix.MNT_DETACH, door.Dir: unix.MNT_DETACH} {
-		onTop := func(m *mountinfo.Info) bool { return m.Mountpoint == dir && deviceIn(m) == deviceAt(dir) }
-		for err == nil && slices.ContainsFunc(mounts, onTop) {
-			err = os.NewSyscallError("unmount "+dir, unix.Unmount(dir, flags)) // by force, all calls that wait fail
+	isLeft := func(dir string) bool {
+		return slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint == dir && deviceIn(m) == deviceAt(dir) })
+	}
+	for err == nil && isLeft(door.Dir) {
+		// A listener that has outlived its holder takes this as the job's end, and keeps the mount busy until it has tidied up.
+		_ = os.Remove(door.Path)
+		if !await(listenerGrace, func() bool { return unix.Unmount(door.Dir, 0) == nil }) {
+			err = os.NewSyscallError("unmount "+door.Dir, unix.Unmount(door.Dir, unix.MNT_DETACH))
 		}
+	}
+	for err == nil && isLeft(door.Prefix) { // by force, all calls that wait fail
+		err = os.NewSyscallError("unmount "+door.Prefix, unix.Unmount(door.Prefix, unix.MNT_FORCE|unix.MNT_DETACH))
 	}
 	uncovered := make(chan struct{})
 	go func() {
 		defer close(uncovered)
 		for _, m := range slices.Backward(mounts) {
 			if m.FSType == "fuse.treecache" && !job.Within(m.Mountpoint, door.Prefix) {
-				_ = onOwnThread(func() error { return removeCover(m) }) // the next sweep tries again
+				_ = removeCover(m) // the next sweep tries again
 			}
 		}
 	}()
@@ -116,30 +125,28 @@ func sweep() error {
 
 func deviceIn(m *mountinfo.Info) uint64 { return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) }
 
-// removeCover is for one whose holder died. Only its path leads there, so this thread walks that with the user's rights.
+// UncoverCommand follows "treecache site" in the command that calls Uncover.
+const UncoverCommand = "uncover"
+
+// removeCover is for one whose holder died. Only its path leads there, so a process of the user's walks that, with the right to unmount.
 func removeCover(m *mountinfo.Info) error {
-	var uid, gid int
+	var owner door.Job
 	_, ids, _ := strings.Cut(m.VFSOptions, "user_id=")
-	if _, err := fmt.Sscanf(ids, "%d,group_id=%d", &uid, &gid); err != nil {
+	if _, err := fmt.Sscanf(ids, "%d,group_id=%d", &owner.UID, &owner.GID); err != nil {
 		return err
 	}
-	groups := []int{gid}
-	list, _ := exec.Command("/usr/bin/id", "--groups", strconv.Itoa(uid)).Output() // the one may do
-	for word := range strings.FieldsSeq(string(list)) {
-		if group, err := strconv.Atoi(word); err == nil {
-			groups = append(groups, group)
-		}
-	}
-	if err := cmp.Or(unix.Setgroups(groups), unix.Setfsgid(gid), unix.Setfsuid(uid)); err != nil {
-		return err
-	}
-	top, err := openPath(m.Mountpoint)
-	if err != nil {
-		return err
-	}
-	defer top.Close()
-	if deviceOf(top) != deviceIn(m) {
-		return errors.New("it has moved")
+	program, err := os.Executable()
+	argv := slices.Insert(owner.AsUser(program, "site", UncoverCommand), 1, "--inh-caps=+sys_admin", "--ambient-caps=+sys_admin")
+	return cmp.Or(err, owner.Run(listenerGrace, fmt.Sprintf("%d %q", deviceIn(m), m.Mountpoint), argv))
+}
+
+// Uncover is that process. It unmounts nothing but the device that root has named.
+func Uncover() error {
+	device, path := uint64(0), ""
+	_, _ = fmt.Scanf("%d %q", &device, &path) // or else there is nothing to open
+	top, err := openPath(path)
+	if err != nil || deviceOf(top) != device {
+		return cmp.Or(err, errors.New("it has moved"))
 	}
 	return unix.Unmount(door.ByDescriptor(top), unix.MNT_FORCE|unix.MNT_DETACH)
 }

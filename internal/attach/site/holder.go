@@ -25,25 +25,16 @@ const HoldCommand = "holder"
 
 // A holder keeps the prefix for one job on one node.
 type holder struct {
-	orders
+	Job        Job                      // as the prolog gave it
 	job        atomic.Pointer[door.Job] // with its place, once that is known
 	watch      *door.Watch
 	trapDevice uint64
 	listener   listener
-	ending     sync.Once
 
 	// mounting is held while mounts change, which may take as long as storage stalls. The watch never needs it.
 	mounting sync.Mutex
 	inJob    atomic.Pointer[namespace]
 	tenant   atomic.Pointer[tenant] // nil while the trap shows
-}
-
-// orders are what the prolog gives its holder.
-type orders struct {
-	Job    Job
-	Config Config
-	// Program is the path of this one.
-	Program string
 }
 
 // readyWord is all that a holder writes if it has started well.
@@ -60,9 +51,10 @@ func Hold() error {
 		log.SetFlags(0)
 	}
 	h := new(holder)
-	if err := json.NewDecoder(os.Stdin).Decode(&h.orders); err != nil {
+	if err := json.NewDecoder(os.Stdin).Decode(&h.Job); err != nil {
 		return err
 	}
+	h.Job.Holder = os.Getpid()
 	record, err := claimRecord(h.Job.ID)
 	if err == nil {
 		defer record.Close()
@@ -84,13 +76,18 @@ func Hold() error {
 	<-epilog
 	h.listener.stop()
 	h.uncover(h.tenant.Load())
+	if h.listener.untidy.Load() { // Slurm kills all that is in the job's cgroup before the epilog
+		return h.inJob.Load().do(func() error {
+			return h.Job.Run(listenerGrace/2, "", h.Job.AsUser(h.Job.Program, "site", door.TidyCommand))
+		})
+	}
 	return nil
 }
 
 func (h *holder) start() error {
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("-1000"), 0) // a container may forbid it
 	h.inJob.Store(new(namespace))
-	h.listener.program = h.Program
+	h.listener.program = h.Job.Program
 	entrance, err := h.makeDoor()
 	if err != nil {
 		return err
@@ -172,8 +169,8 @@ func (h *holder) enterNamespace() error {
 
 // caught asks the listener for a cache. Its own processes get an error, since they would wait for themselves.
 func (h *holder) caught(thread int) {
-	if h.listener.owns(thread) {
-		h.watch.Trap.Fail(h.listener.owns)
+	if h.Job.IsCache(thread) {
+		h.watch.Trap.Fail(h.Job.IsCache)
 	} else {
 		h.listener.tell(door.Message{Kind: door.KindWanted, Text: strconv.Itoa(thread)})
 	}
@@ -181,11 +178,10 @@ func (h *holder) caught(thread int) {
 
 func (h *holder) keepWatch() {
 	for range time.Tick(door.Tick) {
-		h.watch.Look(*h.job.Load(), door.Patience, h.end)
+		h.listener.tell(door.Message{Kind: door.KindAlive})
+		h.watch.Look(*h.job.Load(), false)
 		if callers := h.watch.Trap.Callers(); len(callers) > 0 && h.tenant.Load() == nil {
 			h.caught(callers[0])
 		}
 	}
 }
-
-func (h *holder) end(reason string) { h.ending.Do(func() { h.job.Load().End(reason) }) }

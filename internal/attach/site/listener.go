@@ -27,6 +27,7 @@ type listener struct {
 	socket  atomic.Pointer[net.UnixConn]
 	pid     atomic.Int64 // 0 while none runs
 	stopped atomic.Bool
+	untidy  atomic.Bool // one has started, and none has ended well
 }
 
 // keep runs one listener after another, for as long as the job lasts.
@@ -72,7 +73,10 @@ func (l *listener) run(j door.Job, inJob namespace, watch *door.Watch) error {
 			l.tell(door.Message{Kind: door.KindFront, Files: f.Files()})
 		}
 	})
-	return c.Wait()
+	l.untidy.Store(true)
+	err = c.Wait()
+	l.untidy.Store(err != nil)
+	return err
 }
 
 func socketPair() (*net.UnixConn, *os.File, error) {
@@ -100,12 +104,6 @@ func (l *listener) tell(m door.Message) {
 	if socket := l.socket.Load(); socket != nil {
 		_ = door.Send(socket, m) // it may be dead or frozen
 	}
-}
-
-// owns reports whether a thread is in the listener's session.
-func (l *listener) owns(thread int) bool {
-	session, err := unix.Getsid(thread)
-	return err == nil && session != 0 && int64(session) == l.pid.Load()
 }
 
 // adopted returns the holder's children that it did not start itself.

@@ -29,8 +29,11 @@ type Job struct {
 	Namespace string
 	// Slurm says that the holder must find the job's namespace and place, which do not exist yet.
 	Slurm bool
+	// Program is the path of this one.
+	Program string
 	// Needs are files that root must be able to read during the job, so that no cover may hide them.
-	Needs []string
+	Needs  []string
+	Config Config
 }
 
 // jobID admits those of Slurm, PBS and Flux, and nothing that a file's name or the mount table treats specially.
@@ -46,38 +49,37 @@ func checkID(id string) error {
 // Prolog starts a job's holder, and returns once the prefix is the job's.
 func Prolog(j Job) error {
 	unix.Umask(0o022)
-	o, err := ordersFor(j)
-	if err != nil {
+	if err := j.complete(); err != nil {
 		return err
 	}
-	if err := clearFor(j.ID); err != nil {
+	if err := ClearFor(j.ID); err != nil {
 		return err
 	}
-	if err := startHolder(o); err != nil {
+	if err := startHolder(j); err != nil {
 		return errors.Join(fmt.Errorf("start the holder: %w", err), Epilog(j.ID))
 	}
 	return nil
 }
 
-func ordersFor(j Job) (o orders, err error) {
+// complete adds what comes from the installation.
+func (j *Job) complete() error {
 	hosts, err := hostlist.Parse(j.Hosts)
 	if err != nil {
-		return o, fmt.Errorf("the job's hosts: %w", err)
+		return fmt.Errorf("the job's hosts: %w", err)
 	}
 	if !slices.Contains(hosts, hostlist.Host{Name: j.Host}) {
-		return o, fmt.Errorf("this host, %q, is not among the job's", j.Host)
+		return fmt.Errorf("this host, %q, is not among the job's", j.Host)
 	}
-	if o.Config, err = ReadConfig(ConfigFile); err != nil {
-		return o, err
+	if j.Config, err = ReadConfig(ConfigFile); err != nil {
+		return err
 	}
-	if o.Program, err = os.Executable(); err != nil {
-		return o, err
+	if j.Program, err = os.Executable(); err != nil {
+		return err
 	}
 	secret, err := ReadSecret(SecretFile)
-	j.Key, j.Nodes, j.Needs = keyOf(secret, j.Job), len(hosts), append(j.Needs, o.Program)
+	j.Key, j.Nodes, j.Needs = keyOf(secret, j.Job), len(hosts), append(j.Needs, j.Program)
 	j.Env = append(j.Env, "PATH="+searchPath())
-	o.Job = j
-	return o, cmp.Or(checkID(j.ID), err)
+	return cmp.Or(checkID(j.ID), err)
 }
 
 // searchPath is where the scheduler's commands are. Slurm gives a prolog no PATH, so any is the administrator's.
@@ -104,8 +106,8 @@ func keyOf(secret []byte, j door.Job) job.Key {
 	return job.Key(mac.Sum(nil))
 }
 
-func startHolder(o orders) error {
-	text, err := json.Marshal(o)
+func startHolder(j Job) error {
+	text, err := json.Marshal(j)
 	if err != nil {
 		return err
 	}
@@ -115,7 +117,7 @@ func startHolder(o orders) error {
 	}
 	defer report.Close()
 	c := ownCommand(HoldCommand)
-	c.Args = append(c.Args, o.Job.ID) // for ps
+	c.Args = append(c.Args, j.ID) // for ps
 	c.Stdin, c.ExtraFiles, c.SysProcAttr = bytes.NewReader(text), []*os.File{theirs}, &syscall.SysProcAttr{Setsid: true}
 	c.Env = []string{"GOMAXPROCS=2"}
 	if err := errors.Join(c.Start(), theirs.Close()); err != nil {

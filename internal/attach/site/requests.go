@@ -73,7 +73,7 @@ func (h *holder) answer(request door.Message) door.Message {
 	case kind == door.KindPostpone:
 		h.watch.Trap.Beat()
 	case kind == door.KindEnd:
-		h.end(request.Text)
+		h.watch.End(h.Job.Job, request.Text)
 	default:
 		err = errors.New("the job's holder knows no such request")
 	}
@@ -145,7 +145,7 @@ func (h *holder) cover(t *tenant, cached, dir *os.File) error {
 		switch {
 		case err != nil:
 			return err
-		case !h.Config.Serves(path):
+		case !h.Job.Config.Serves(path):
 			return fmt.Errorf("%q is not under a mount that %s lists", path, ConfigFile)
 		case slices.ContainsFunc(h.Job.Needs, func(file string) bool { return job.Within(file, path) }):
 			return fmt.Errorf("the scheduler needs files under %q", path)

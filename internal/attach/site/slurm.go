@@ -40,10 +40,11 @@ func SlurmJob() (j Job, whole bool, err error) {
 			return j, false, fmt.Errorf("%s is not a number: %w", name, err)
 		}
 	}
+	j.WorkDir = os.Getenv("SLURM_JOB_WORK_DIR")
 	j.Cancel, j.Env = []string{"/bin/sh", "-c", slurmCancel, "treecache-cancel", j.ID, fmt.Sprint(j.Restarts)}, []string{"SLURM_CONF=" + file}
 	for _, needed := range append(filepath.SplitList(searchPath()), file) {
-		real, _ := filepath.EvalSymlinks(needed) // it may be missing
-		j.Needs = append(j.Needs, cmp.Or(real, needed))
+		resolved, _ := filepath.EvalSymlinks(needed) // it may be missing
+		j.Needs = append(j.Needs, cmp.Or(resolved, needed))
 	}
 	return j, conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE")), nil
 }
@@ -65,10 +66,21 @@ func awaitExternStep(id string) door.Place {
 		time.Sleep(pause)
 		pids := job.OtherProcesses()
 		if i := slices.IndexFunc(pids, func(pid int) bool { return isExternStep(pid, id) }); i >= 0 {
-			own, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pids[i])) // the job may be over
-			return door.Place{Keeper: pids[i], Cgroups: externCgroups("/sys/fs/cgroup", string(own))}
+			keeper := placeholderOf(pids[i])
+			list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", keeper)) // the job may be over
+			return door.Place{Keeper: keeper, Cgroups: externCgroups(string(list))}
 		}
 	}
+}
+
+// placeholderOf returns the `sleep` that the step's slurmstepd has started, or else that slurmstepd.
+func placeholderOf(stepd int) int {
+	for _, p := range door.Processes() {
+		if p.Parent == stepd {
+			return p.ID
+		}
+	}
+	return stepd
 }
 
 // isExternStep reports whether a process is the step's slurmstepd on this host, and has set the step up. Its output is a pipe to slurmd until then.
@@ -85,18 +97,11 @@ func isExternStep(pid int, id string) bool {
 		link(pid, "ns/uts") == link(os.Getpid(), "ns/uts") && !strings.HasPrefix(link(pid, "fd/1"), "pipe:")
 }
 
-// externCgroups returns the cgroups of the step's processes, given those of its slurmstepd as /proc lists them.
-func externCgroups(top, list string) (dirs []string) {
+// externCgroups returns the directories of those that belong to the step, given a process's cgroups as /proc lists them.
+func externCgroups(list string) (dirs []string) {
 	for line := range strings.Lines(list) {
-		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
-		ofJob, _, _ := strings.Cut(fields[2], "/step_extern")
-		dir := filepath.Join(top, fields[1], ofJob, "step_extern")
-		if fields[1] == "" { // version 2, where only a leaf has processes
-			dir += "/user/task_special"
-			_ = os.Mkdir(dir, 0o755) // Slurm may have made it, and removes it
-		}
-		if _, err := os.Stat(dir); err == nil {
-			dirs = append(dirs, dir)
+		if fields := strings.SplitN(strings.TrimSpace(line), ":", 3); strings.Contains(line, "/step_extern") {
+			dirs = append(dirs, filepath.Join("/sys/fs/cgroup", fields[1], fields[2]))
 		}
 	}
 	return dirs
