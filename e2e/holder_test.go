@@ -217,8 +217,9 @@ func TestHolderServesAnotherSchedulersHookWithinItsCgroup(t *testing.T) {
 	c := inCentre(t, holderSetUp+`
 # A plain directory stands for the cgroup, since the test centre has none of its own.
 mkdir cgroup
-printf '#!/bin/sh\necho "$@" >/shared/cancelled\n' >cancel
+printf '#!/bin/sh\necho "$@" >>/shared/cancelled\n' >cancel
 chmod +x cancel
+install -m 666 /dev/null cancelled
 for node in n1 n2; do
 	on $node /usr/bin/treecache site prolog --job 7.pbs --uid 4242 --gid 4242 --hosts n1,n2 --host $node --cancel /shared/cancel --cgroup /shared/cgroup
 	await listens $node

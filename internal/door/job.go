@@ -104,7 +104,13 @@ func oneLine(text string) string {
 }
 
 func (j Job) cancel(line string, limit time.Duration) bool {
-	err := j.Run(limit, "", slices.Concat(j.Cancel, []string{line}))
+	// The scheduler's programs may lie on storage that has stalled, and then no signal ends them.
+	result, err := make(chan error, 1), os.ErrDeadlineExceeded
+	go func() { result <- j.Run(limit, "", slices.Concat(j.Cancel, []string{line})) }()
+	select {
+	case err = <-result:
+	case <-time.After(limit):
+	}
 	log.Printf("job %s: %q; error in cancelling it: %v", j.ID, line, err)
 	return err == nil
 }

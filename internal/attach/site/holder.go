@@ -177,8 +177,12 @@ func (h *holder) caught(thread int) {
 }
 
 func (h *holder) keepWatch() {
+	go func() { // also while the job is being ended, or the listener would end it again
+		for range time.Tick(door.Tick) {
+			h.listener.tell(door.Message{Kind: door.KindAlive})
+		}
+	}()
 	for range time.Tick(door.Tick) {
-		h.listener.tell(door.Message{Kind: door.KindAlive})
 		h.watch.Look(*h.job.Load(), false)
 		if callers := h.watch.Trap.Callers(); len(callers) > 0 && h.tenant.Load() == nil {
 			h.caught(callers[0])
