@@ -134,10 +134,10 @@ func (c Cache) Environ(command []string) []string {
 			}
 		}
 	}
+	// Settings for launchers go first, so that any of the user's own win.
 	// HPE's mpiexec would copy the wrapper to every node, though each has its own.
-	environ := slices.Concat(own, c.Variables(), []string{"PALS_TRANSFER=false"})
-	// mpirun starts a daemon on each node, which loads most of Open MPI, so that is wrapped like a
-	// rank. These settings go first, so that any of the user's own win.
+	environ := slices.Concat([]string{"PALS_TRANSFER=false"}, own, c.Variables())
+	// mpirun starts a daemon on each node, which loads most of Open MPI, so that is wrapped like a rank.
 	if agent, ok := c.mpiAgent(c.program()); c.OpenMPI && ok {
 		return append([]string{orteAgent + "=" + agent + " orted", prteAgent + "=" + agent + " prted"}, environ...)
 	}

@@ -26,6 +26,7 @@ func TestTheWrapperGoesBeforeEachProgram(t *testing.T) {
 		"mpiexec -ppn 12 --cpu-bind depth -genv A b=c --env D=e WRAP a",
 		"mpiexec -n 8 -d 8 --pmi=pmix WRAP a",
 		"mpiexec --pmi pmix -d WRAP a",
+		"mpiexec --no-abort-on-failure WRAP a", "mpiexec --hostlist x,y WRAP a", "mpiexec --shared WRAP a", "mpiexec --soft 2:8 WRAP a",
 		"srun --oom-kill-step WRAP a", "srun --send-libs WRAP a", "srun --stepmgr WRAP a",
 		"srun --wait-for-children WRAP a", "srun --external-launcher WRAP a", "srun --async WRAP a",
 		"timeout 60 env X=1 /usr/bin/srun -n2 WRAP a",

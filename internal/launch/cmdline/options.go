@@ -109,13 +109,15 @@ func readSrunOption(word, next string) (o option, ok bool) {
 // The options of Open MPI, Hydra (MPICH, Intel MPI) and PALS, by their number of
 // values. They disagree on -d, which takes a number in PALS and nothing in Open MPI.
 var mpiexecOptions = [][]string{
-	strings.Fields(`allow-run-as-root bind-to-core bind-to-socket bycore bynode byslot display-allocation
-		display-map enable-recovery d envall envnone genvall genvnone l label line-buffer merge-stderr-to-stdout
-		no-transfer no-vni nolocal nooversubscribe noprefix oversubscribe pernode prepend-rank print-rank-map q
-		quiet report-bindings single-node-vni tag-output timestamp-output transfer use-hwthread-cpus v verbose`),
-	strings.Fields(`H N bind-to bootstrap c cpu-bind cpu-list cpu-set cpus-per-proc cpus-per-rank depth display
-		envlist f genvlist host hostfile hosts iface launcher machinefile map-by mem-bind n np npernode
-		npersocket output output-filename perhost pmi ppn prefix rank-by rankfile rf rlimits stdin timeout tune wd wdir x`),
+	strings.Fields(`abort-on-failure allow-run-as-root bind-to-core bind-to-socket bycore bynode byslot display-allocation
+		display-map enable-recovery d envall envnone exclusive genvall genvnone l label line-buffer merge-stderr-to-stdout
+		no-abort-on-failure no-label no-line-buffer no-transfer no-vni nolocal nooversubscribe noprefix oversubscribe pernode
+		prepend-rank print-rank-map q quiet report-bindings shared single-node-vni tag-output timestamp-output transfer
+		use-hwthread-cpus v verbose`),
+	strings.Fields(`H N arch bind-to bootstrap c cpu-bind cpu-list cpu-set cpus-per-proc cpus-per-rank depth display
+		envlist exclude-tasks f file genvlist gpu-bind host hostfile hostlist hosts iface include-tasks launcher machinefile map-by
+		mem-bind n np npernode npersocket output output-filename perhost pmi ppn prefix procinfo-file rank-by rankfile rf
+		rlimits soft stdin timeout tune umask wd wdir x`),
 	strings.Fields(`env genv gmca mca pmixmca prtemca`),
 }
 
