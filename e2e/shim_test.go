@@ -112,6 +112,20 @@ as-user salloc -Q -N4 treecache run -q --in-place /shared/storage/env -- srun --
 	assert.Equal(t, 1, c.counts(t).Files["env/data"], "every worker was wrapped")
 }
 
+func TestTheWorkersOfARankThatHasLostItsVariablesSeeATreeInPlace(t *testing.T) {
+	c := inCentre(t, `chmod 666 backing/env/data
+cat >driver <<'END'
+cat /shared/storage/env/data >/dev/null; echo changed >backing/env/data
+srun='srun --overlap -N1 -n1' show=/shared/storage/env/show
+env -i PATH="$PATH" SLURM_JOB_ID=$SLURM_JOB_ID $srun -w n1 $show
+env -i PATH="$PATH" $srun --jobid=$SLURM_JOB_ID -w n2 $show
+env -u SLURM_JOB_ID $srun --jobid=$SLURM_JOB_ID -w n3 $show
+$srun --export=PATH -w n2 sh -c "$srun -w n4 $show"
+END
+as-user salloc -Q -N4 treecache run -q --in-place /shared/storage/env -- srun --overlap -N1 -n1 -w n1 sh -e driver`)
+	assert.Equal(t, everyNode, c.lines(), c.stderr)
+}
+
 // centreSpawner builds /shared/spawn, whose one worker says where it is and how it sees the environment.
 const centreSpawner = `
 mpicc -o spawn -xc - <<'END'
@@ -133,8 +147,9 @@ func TestTheWorkersThatOpenMPISpawnsSeeATreeInPlace(t *testing.T) {
 	c := inCentre(t, centreSpawner+`echo n1 n2 >hosts
 line='--in-place /shared/storage/env -- mpirun -H n1,n2 --mca btl self,tcp --mca btl_tcp_if_include eth0 -n 1 /shared/spawn'
 as-user salloc -Q -N2 -w n1,n2 treecache run -q $line
-on n1 as-user treecache run -q --hosts hosts $line`)
-	assert.Equal(t, strings.Repeat("n2\nfuse.treecache\n", 2), c.stdout, c.stderr)
+on n1 as-user treecache run -q --hosts hosts $line
+on n1 as-user treecache run -q --hosts hosts ${line% *} {treecache-exec} /shared/spawn`)
+	assert.Equal(t, strings.Repeat("n2\nfuse.treecache\n", 3), c.stdout, c.stderr)
 }
 
 func TestASpawnBeyondTheOneMachineWithATreeInPlaceFailsTheJob(t *testing.T) {

@@ -57,6 +57,9 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 			if len(onStorage) > 0 {
 				settings = []string{rank.OnStorageVariable + "=" + strings.Join(onStorage, ":")}
 			}
+			if _, none := os.Stat(state + job.HostShims); none == nil { // a launcher need not have passed that on
+				settings = append(settings, job.DirVariable+"="+state)
+			}
 			if asSrun {
 				var setting string
 				command, setting = rank.AsSrun(command)

@@ -88,6 +88,14 @@ func (a Allocation) scheduled() bool {
 	return is
 }
 
+// launcher returns the scheduler's own, or "".
+func (a Allocation) launcher() string {
+	if a.scheduled() {
+		return "srun"
+	}
+	return ""
+}
+
 // names lists each host once.
 func (a Allocation) names() []string {
 	seen := make(map[string]bool, len(a.Hosts))

@@ -69,15 +69,17 @@ func schedulersJob() string { return job.SchedulersJob(os.Environ()) }
 // Running returns this job's cache, unless it has none or has stopped it. A job inherits the
 // environment of whatever submitted it, whose cache has an older snapshot and may end at any time.
 func Running() (c Cache, ok bool) {
-	if json.Unmarshal([]byte(os.Getenv(cacheVariable)), &c) != nil || c.Job != schedulersJob() {
-		return c, false
+	ok = json.Unmarshal([]byte(os.Getenv(cacheVariable)), &c) == nil && c.Job == schedulersJob() && c.locate()
+	return c, ok
+}
+
+// locate sets c.away, and reports whether this machine has c's launcher or one of its agents.
+func (c *Cache) locate() bool {
+	if c.away = owned.Private(c.launcherDir()) != nil; !c.away {
+		return true
 	}
-	if owned.Private(c.launcherDir()) == nil {
-		return c, true
-	}
-	c.away = true
 	_, noAgent := scratch.Owner(c.Dir)
-	return c, c.onHost() && noAgent == nil
+	return c.onHost() && noAgent == nil
 }
 
 // Check returns an error if c's launcher has been killed.
@@ -225,6 +227,11 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		}
 		line, err = cmdline.Parse(command)
 	}
+	if err == nil && wrapsFirst(line, nil, mark) { // the agent would also wrap what the user has put before the mark
+		if agent, ok := c.spawnAgent(); ok && c.Namespaced && !line.Srun && os.Getenv(rank.SpawnAgentVariable) == "" {
+			_ = os.Setenv(rank.SpawnAgentVariable, agent) // it is a valid value
+		}
+	}
 	if mark >= 0 {
 		if errors.Is(err, cmdline.ErrOwnPath) {
 			return nil, err
@@ -243,9 +250,6 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		warn("this shell is in no Slurm job, so only this machine has the cache, and ranks that srun starts elsewhere will fail; use sbatch or salloc")
 	}
 	if err == nil {
-		if agent, ok := c.spawnAgent(); ok && c.Namespaced && !line.Srun && os.Getenv(rank.SpawnAgentVariable) == "" {
-			_ = os.Setenv(rank.SpawnAgentVariable, agent) // it is a valid value
-		}
 		return line.Wrap(wrapper), nil
 	}
 	if errors.Is(err, cmdline.ErrNoProgram) { // as in `srun --version`

@@ -17,8 +17,10 @@ type description struct {
 	Hosts []string
 	// Stable says that nodes are to live under the stable prefix.
 	Stable bool
-	// WrapWorkers says that the steps which ranks launch must be wrapped too, or they would read live storage for a tree in place.
-	WrapWorkers bool
+	// Cache is for the hosts' shims.
+	Cache Cache
+	// WorkerLauncher is the scheduler's program by which ranks can launch others, or "".
+	WorkerLauncher string
 	// Relays gives the address of each host's.
 	Relays []string
 	// Installed is for steps that are launched from the host. See Cache.Installed.

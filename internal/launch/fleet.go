@@ -190,7 +190,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		return err
 	}
 	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
-	if err := f.describe(description{spec, f.nodeHosts, stable, f.allocation.scheduled() && f.Namespaced, f.relaysOf(f.hosts), o.Installed}); err != nil {
+	if err := f.describe(description{spec, f.nodeHosts, stable, f.Cache, f.allocation.launcher(), f.relaysOf(f.hosts), o.Installed}); err != nil {
 		return err
 	}
 	go f.excuseHold(ctx, timeout, o.Timeout)

@@ -43,13 +43,15 @@ func (c *Cache) makeShims(program string) error {
 // They are hard links, so that one keeps its name when a rank resolves its path.
 func (c Cache) makeHostShims(d *description) error {
 	names := job.Submitters()
-	if d.WrapWorkers {
-		names = append(names, "srun")
+	if d.WorkerLauncher != "" && d.Cache.Namespaced { // or its workers would read live storage for a tree in place
+		names = append(names, d.WorkerLauncher)
 	}
 	if len(names) == 0 || d.Spec.SitePrefix {
 		return nil
 	}
-	err := os.Mkdir(c.Dir+job.HostShims, 0o700)
+	note := shimNote{Cache: d.Cache}
+	note.Cache.Partial = true // it was described before any host was ready
+	err := cmp.Or(note.write(c.Dir), os.Mkdir(c.Dir+job.HostShims, 0o700))
 	for _, name := range names {
 		err = cmp.Or(err, os.Link(c.program(), filepath.Join(c.Dir, job.HostShims, name)))
 	}
@@ -75,14 +77,19 @@ func IsShim() bool {
 	return slices.Contains(slices.Concat(launchers, submitters), filepath.Base(os.Args[0]))
 }
 
-// A shimNote lies beside the shims, since a script need not pass them the variables that describe the cache.
+// A shimNote lies beside the shims, since a script or rank need not pass them the variables that describe the cache.
 type shimNote struct {
 	Cache Cache
 	// Real gives the program that each stood for at the start.
 	Real map[string]string
 }
 
-func shimNoteIn(launcherDir string) string { return filepath.Join(launcherDir, "shims.json") }
+func shimNoteIn(dir string) string { return filepath.Join(dir, "shims.json") }
+
+func (n shimNote) write(dir string) error {
+	text, _ := json.Marshal(n) // never fails
+	return os.WriteFile(shimNoteIn(dir), text, 0o600)
+}
 
 // describeToShims writes the shimNote. Call it before the shims are on PATH.
 func (c Cache) describeToShims() error {
@@ -90,8 +97,7 @@ func (c Cache) describeToShims() error {
 	for _, name := range slices.Concat(launchers, submitters) {
 		note.Real[name], _ = exec.LookPath(name) // or else it has no shim
 	}
-	text, _ := json.Marshal(note) // never fails
-	return os.WriteFile(shimNoteIn(c.launcherDir()), text, 0o600)
+	return note.write(c.launcherDir())
 }
 
 // LeaveShims takes all shims off PATH, and returns the real command that this shim stands for. With that it returns the
@@ -101,12 +107,8 @@ func LeaveShims() (command []string, c Cache, wraps bool, err error) {
 	self, _ := exec.LookPath(os.Args[0]) // with none, there is no note
 	var note shimNote
 	if dir := filepath.Dir(filepath.Clean(self)); job.ShimDir.MatchString(dir) && owned.Private(filepath.Dir(dir)) == nil {
-		if strings.HasSuffix(dir, job.HostShims) {
-			note.Cache, wraps = Running()
-		} else {
-			text, _ := os.ReadFile(shimNoteIn(filepath.Dir(dir)))
-			wraps = json.Unmarshal(text, &note) == nil
-		}
+		text, _ := os.ReadFile(shimNoteIn(filepath.Dir(dir)))
+		wraps = json.Unmarshal(text, &note) == nil && note.Cache.locate()
 	}
 	c, command = note.Cache, append([]string{name}, os.Args[1:]...)
 	if !slices.ContainsFunc(filepath.SplitList(os.Getenv("PATH")), job.ShimDir.MatchString) { // its caller has found it on a PATH that it has not passed on
