@@ -30,7 +30,7 @@ func (f *launchFlags) register(c *cobra.Command) {
 	f.session.register(c)
 	tmpDirFlag(c, &f.options.Parent)
 	flags := c.Flags()
-	flags.StringVar(&f.hosts, "hosts", "", "a `file` that lists the machines (default those of the Slurm or PBS job)")
+	flags.StringVar(&f.hosts, "hosts", "", "a `file` that lists the machines (default those of the Slurm, Flux or PBS job)")
 	flags.StringVar(&f.remoteShell, "remote-shell", "ssh -T -o BatchMode=yes", "the `command` that reaches the hosts of PBS or --hosts")
 	flags.StringVar(&f.options.Interface, "interface", "", "the network interface to use, by `name` or pattern, as in ib0 or 'hsn*' (default the fastest on which the nodes reach each other)")
 	flags.IntVar(&f.options.Port, "port", 0, "the first port that each node tries (default a random one from 10000 to 15999)")
@@ -60,7 +60,9 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 	if err := errors.Join(f.begin(), f.check()); err != nil {
 		return nil, err
 	}
-	if line, _ := cmdline.Parse(command); line.Detaches {
+	if line, _ := cmdline.Parse(command); line.Detaches && line.Flux {
+		return nil, errors.New("flux submit returns at once, so the cache would end before its ranks: add --wait, or run a script that ends with `flux queue drain`")
+	} else if line.Detaches {
 		return nil, errors.New("srun --async returns at once, so the cache would end before its ranks: leave it out, or run a script that ends with swait")
 	}
 	allocation, err := launch.Find(ctx, f.hosts, strings.Fields(f.remoteShell))

@@ -26,7 +26,7 @@ type Allocation struct {
 	shared bool
 }
 
-// An executor runs programs on hosts, by srun or by a remote shell.
+// An executor runs programs on hosts, by srun, flux or a remote shell.
 type executor interface {
 	// deploy starts an agent on each of hosts, which get the program by way of the relays of seeds.
 	deploy(ctx context.Context, f *Fleet, seeds, hosts []string)
@@ -34,9 +34,9 @@ type executor interface {
 	command(ctx context.Context, host string, argv []string) *exec.Cmd
 }
 
-// Find returns the hosts in hostFile or, if that is "", those of the Slurm or
+// Find returns the hosts in hostFile or, if that is "", those of the Slurm, Flux or
 // PBS job that this process is in, or else this machine alone. Slurm's hosts
-// are reached with srun, and others with shellCommand.
+// are reached with srun, Flux's with flux, and others with shellCommand.
 func Find(ctx context.Context, hostFile string, shellCommand []string) (a Allocation, err error) {
 	a.executor = remoteShell(shellCommand)
 	slurmJob, pbsFile := os.Getenv("SLURM_JOB_ID"), os.Getenv("PBS_NODEFILE")
@@ -47,10 +47,12 @@ func Find(ctx context.Context, hostFile string, shellCommand []string) (a Alloca
 		err = errors.New("each rank would start a cache of its own; put treecache before the launcher, as in: treecache run -- srun PROGRAM")
 	case slurmJob != "":
 		a, err = slurmAllocation(ctx, slurmJob)
+	case ownsFluxInstance(): // it hides Slurm's variables, but not those of PBS
+		a, err = fluxAllocation(ctx)
 	case pbsFile != "":
 		a.Hosts, err = hostlist.ReadFile(pbsFile)
 	default:
-		a.Hosts = []hostlist.Host{{Name: "localhost"}}
+		a.Hosts, err = []hostlist.Host{{Name: "localhost"}}, checkOneHost()
 	}
 	if local := slices.DeleteFunc(a.names(), func(h string) bool { return !isLocal(h) }); len(local) > 1 && !a.scheduled() {
 		err = fmt.Errorf("the hosts %s and %s are both this machine; for several nodes here, use `treecache local`", local[0], local[1])
@@ -61,7 +63,7 @@ func Find(ctx context.Context, hostFile string, shellCommand []string) (a Alloca
 // isOneOfManyRanks reports whether srun or mpiexec has started this command several
 // times. The shell of `srun --pty` is no rank, though its step may have more tasks.
 func isOneOfManyRanks() bool {
-	sizes := []string{"SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "PALS_LOCAL_SIZE"}
+	sizes := []string{"SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "PALS_LOCAL_SIZE", "FLUX_JOB_SIZE"}
 	if script, ok := proc.JobScript(); ok && slices.Equal(rankSettings(job.EnvironOf(int(script))), rankSettings(os.Environ())) {
 		return false // the job has them from a rank that submitted it
 	}
@@ -76,7 +78,7 @@ func rankSettings(environ []string) []string {
 	return slices.Sorted(slices.Values(slices.DeleteFunc(environ, func(s string) bool { return !rankSetting.MatchString(s) })))
 }
 
-var rankSetting = regexp.MustCompile(`^(SLURM_STEP_|OMPI_COMM_WORLD_|PMI_(SIZE|RANK|FD|PORT)=|PMIX_NAMESPACE=|PALS_(APID|LOCAL_SIZE)=)`)
+var rankSetting = regexp.MustCompile(`^(SLURM_STEP_|OMPI_COMM_WORLD_|PMI_(SIZE|RANK|FD|PORT)=|PMIX_NAMESPACE=|FLUX_JOB_(ID|SIZE)=|PALS_(APID|LOCAL_SIZE)=)`)
 
 // Remote reports whether ranks may start elsewhere than as descendants of this process.
 func (a Allocation) Remote() bool {
@@ -90,8 +92,11 @@ func (a Allocation) scheduled() bool {
 
 // launcher returns the scheduler's own, or "".
 func (a Allocation) launcher() string {
-	if a.scheduled() {
+	switch a.executor.(type) {
+	case slurm:
 		return "srun"
+	case flux:
+		return "flux"
 	}
 	return ""
 }

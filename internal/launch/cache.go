@@ -164,7 +164,7 @@ func (c Cache) wrapper(options ...string) []string {
 func (c Cache) cachedWorkDir(line cmdline.Line) string {
 	dir, closed := line.WorkDir, append([]string{c.Prefix, job.SitePrefix}, c.Covered...)
 	onTheWay := dir
-	if line.Srun && !filepath.IsAbs(dir) {
+	if (line.Srun || line.Flux) && !filepath.IsAbs(dir) {
 		onTheWay, _ = syscall.Getwd()
 		dir = filepath.Join(onTheWay, dir)
 	}
@@ -228,7 +228,7 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		line, err = cmdline.Parse(command)
 	}
 	if err == nil && wrapsFirst(line, nil, mark) { // the agent would also wrap what the user has put before the mark
-		if agent, ok := c.spawnAgent(); ok && c.Namespaced && !line.Srun && os.Getenv(rank.SpawnAgentVariable) == "" {
+		if agent, ok := c.spawnAgent(); ok && c.Namespaced && !line.Srun && !line.Flux && os.Getenv(rank.SpawnAgentVariable) == "" {
 			_ = os.Setenv(rank.SpawnAgentVariable, agent) // it is a valid value
 		}
 	}

@@ -3,6 +3,7 @@ package launch
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -115,8 +116,11 @@ func LeaveShims() (command []string, c Cache, wraps bool, err error) {
 		command[0] = cmp.Or(note.Real[name], name)
 	}
 	dropFromPath(job.ShimDir.MatchString)
-	if slices.Contains(submitters, name) {
+	if slices.Contains(submitters, name) || name == "flux" && cmdline.LeavesFlux(command) {
 		return command, c, false, leaveJob(cmp.Or(c.Prefix, os.Getenv(job.PrefixVariable)), command)
+	}
+	if _, err := cmdline.Parse(command); errors.Is(err, cmdline.ErrNoLauncher) { // as for `flux jobs`
+		return command, c, false, nil
 	}
 	now := schedulersJob()
 	namesJob := func(word string) bool { return strings.HasPrefix(word, "--jobid") }

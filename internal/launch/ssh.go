@@ -15,6 +15,11 @@ import (
 type remoteShell []string
 
 func (remoteShell) deploy(ctx context.Context, f *Fleet, seeds, hosts []string) {
+	f.startEach(ctx, seeds, hosts)
+}
+
+// startEach starts the agent of each of hosts by a command of its own.
+func (f *Fleet) startEach(ctx context.Context, seeds, hosts []string) {
 	tree := f.tree(seeds, hosts)
 	for i, host := range hosts {
 		branch, place := tree.For(i)

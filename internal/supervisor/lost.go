@@ -43,7 +43,7 @@ func (h *Host) HasLostMount() bool {
 }
 
 // rankVariables are set by treecache, or by a launcher whose ranks it has not wrapped.
-var rankVariables = []string{job.NodeVariable, "SLURM_STEP_ID", "PMI_RANK", "PMIX_RANK", "PALS_RANKID"}
+var rankVariables = []string{job.NodeVariable, "SLURM_STEP_ID", "PMI_RANK", "PMIX_RANK", "PALS_RANKID", "FLUX_TASK_RANK"}
 
 // killRanks kills those of a node's ranks, and of their descendants, that have software in the cache.
 // They would carry on with whatever lies under the mount, or comes next on their search paths. They

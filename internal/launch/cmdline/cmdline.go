@@ -1,4 +1,4 @@
-// Package cmdline finds the program in an srun or mpiexec command line, so
+// Package cmdline finds the program in an srun, mpiexec or flux command line, so
 // that each rank can be started through a wrapper.
 package cmdline
 
@@ -13,8 +13,8 @@ import (
 	"kestrel.example/treecache/internal/job"
 )
 
-// ErrNoLauncher means that a command is neither srun nor mpiexec.
-var ErrNoLauncher = errors.New("the command is not srun, mpiexec or mpirun")
+// ErrNoLauncher means that a command is no launcher that is known here.
+var ErrNoLauncher = errors.New("the command is not srun, mpiexec, mpirun or flux run")
 
 // ErrNoProgram means that a launcher's line starts nothing.
 var ErrNoProgram = errors.New("no program follows the options")
@@ -25,14 +25,16 @@ var ErrOwnPath = errors.New("--path would not reach the ranks' wrapper; give the
 // A Line is a command, and what its launcher's options say.
 type Line struct {
 	words []string
-	// Srun says that the launcher is Slurm's, and Detaches that it returns before its ranks end.
-	Srun, Detaches bool
+	// Srun and Flux say whose the launcher is, and Detaches that it returns before its ranks end.
+	Srun, Flux, Detaches bool
+	// optionsAt is the index of the first word after the launcher's name.
+	optionsAt int
 	// Programs holds the index of each word that names a program to launch.
 	Programs []int
 	// WorkDir is where the first program starts, or "". It is the end of the word at workDirAt.
 	WorkDir   string
 	workDirAt int
-	// RelativeFiles says that srun is given files which its nodes may seek from there, before any wrapper runs.
+	// RelativeFiles says that srun or flux is given files which its nodes may seek from there, before any wrapper runs.
 	RelativeFiles bool
 }
 
@@ -49,7 +51,16 @@ func Parse(command []string) (Line, error) {
 	if !ok {
 		return l, ErrNoLauncher
 	}
-	l.Srun = name == "srun"
+	l.Srun, l.Flux = name == "srun", name == "flux"
+	if l.Flux {
+		if at = fluxLauncher(command, at); at < 0 {
+			return Line{words: command}, ErrNoLauncher
+		} else if command[at] == "bulksubmit" {
+			return l, errors.New("the programs of flux bulksubmit cannot be found")
+		}
+		l.Detaches = command[at] == "submit"
+	}
+	l.optionsAt = at + 1
 	var programs []int
 	for at++; at < len(command); at++ {
 		if l.Srun && command[at] == ":" { // this component runs the next one's program
@@ -58,7 +69,7 @@ func Parse(command []string) (Line, error) {
 		if !strings.HasPrefix(command[at], "-") {
 			programs = append(programs, at)
 			colon := slices.Index(command[at:], ":") // which starts another program, with options of its own
-			if colon <= 0 || at+colon == len(command)-1 {
+			if l.Flux || colon <= 0 || at+colon == len(command)-1 {
 				l.Programs = programs
 				return l, nil
 			}
@@ -86,10 +97,12 @@ func (l *Line) note(o option, at int) {
 	}
 	switch o.name {
 	case "input", "output", "error", "task-prolog", "task-epilog":
-		l.RelativeFiles = l.RelativeFiles || l.Srun && IsRelativeFile(value)
+		l.RelativeFiles = l.RelativeFiles || (l.Srun || l.Flux) && IsRelativeFile(value)
 	case "async":
 		l.Detaches = l.Srun
-	case "chdir", "wd", "wdir":
+	case "wait", "watch":
+		l.Detaches = l.Detaches && !l.Flux
+	case "chdir", "cwd", "wd", "wdir":
 		l.WorkDir, l.workDirAt = value, at
 	}
 }
@@ -143,11 +156,13 @@ func (l Line) Wrap(wrapper []string) []string {
 	return words
 }
 
-// In returns the command with dir in place of its WorkDir. If it has none, it must be srun's, and gains one.
+// In returns the command with dir in place of its WorkDir. If it has none, it must be srun's or flux's, and gains one.
 func (l Line) In(dir string) []string {
 	words := slices.Clone(l.words)
-	if l.WorkDir == "" {
-		return slices.Insert(words, FirstProgram(words)+1, "--chdir="+dir)
+	if l.WorkDir == "" && l.Flux {
+		return slices.Insert(words, l.optionsAt, "--cwd="+dir)
+	} else if l.WorkDir == "" {
+		return slices.Insert(words, l.optionsAt, "--chdir="+dir)
 	}
 	words[l.workDirAt] = strings.TrimSuffix(words[l.workDirAt], l.WorkDir) + dir
 	return words

@@ -31,6 +31,7 @@ func TestTheWrapperGoesBeforeEachProgram(t *testing.T) {
 		"srun --wait-for-children WRAP a", "srun --external-launcher WRAP a", "srun --async WRAP a",
 		"timeout 60 env X=1 /usr/bin/srun -n2 WRAP a",
 		"timeout -s TERM -k 5s 1h nice -n 5 env -u NAME time -o logs/time mpiexec.hydra -n 2 WRAP a",
+		"flux run -N2 -n 8 -xl -o cpu-affinity=off --env -* --job-name run WRAP a : b", "env A=1 flux -v submit --cc 1-4 --wait -- WRAP a",
 		"srun --unbuf --part test WRAP a",
 		"srun --tasks-per-node 4 --new-flag --new-count 3 WRAP a",
 	} {
@@ -40,8 +41,11 @@ func TestTheWrapperGoesBeforeEachProgram(t *testing.T) {
 	}
 }
 
-func TestOnlySrunsOwnAsyncDetaches(t *testing.T) {
-	for line, want := range map[string]bool{"srun -n2 --async a": true, "time srun --asy -n2 a": true, "srun a --async": false, "a --async": false} {
+func TestOnlyTheLaunchersOwnOptionsSayWhetherItDetaches(t *testing.T) {
+	for line, want := range map[string]bool{
+		"srun -n2 --async a": true, "time srun --asy -n2 a": true, "srun a --async": false, "a --async": false, "srun --async --wait 5 a": true,
+		"flux run a": false, "flux submit a --wait": true, "flux submit --wait a": false, "flux submit --watch a": false,
+	} {
 		l, _ := Parse(strings.Fields(line))
 		assert.Equal(t, want, l.Detaches, line)
 	}
@@ -59,6 +63,8 @@ func TestNothingIsGuessed(t *testing.T) {
 		"mpiexec --app=file":             "--app",
 		"mpirun -n 1 --path dir a":       "--path",
 		"srun --multi -n2 file":          "--multi",
+		"flux run --new-option a b":      `"--new-option"`,
+		"flux bulksubmit {} ::: a":       "bulksubmit",
 		"./job.sh":                       "not srun",
 	} {
 		_, err := wrap(line)
@@ -68,6 +74,7 @@ func TestNothingIsGuessed(t *testing.T) {
 
 func TestAWordThatIsOnlyNamedLikeALauncherIsNone(t *testing.T) {
 	for _, line := range []string{
+		"flux", "flux python run", "flux batch run", "flux --parent run a",
 		"./mpirun.sh 4 case", "./srun.sh", "echo srun a", "timeout 60 echo logs/mpirun.out backup", "timeout 60 echo srun a",
 		"nice echo MPIEXEC=/usr/bin/mpirun check", "env MPIEXEC=/usr/bin/mpirun ./tool check", "env -i echo srun a", "env -C dir ./tool srun a",
 	} {

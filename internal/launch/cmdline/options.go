@@ -21,7 +21,7 @@ type grammar func(word, next string) (option, bool)
 
 // launchers are known by their exact names: a user's mpirun.sh has arguments of its own.
 var launchers = map[string]grammar{
-	"srun": srunOption, "mpiexec": mpiexecOption, "mpirun": mpiexecOption, "mpiexec.hydra": mpiexecOption,
+	"srun": srunOption, "flux": fluxOption, "mpiexec": mpiexecOption, "mpirun": mpiexecOption, "mpiexec.hydra": mpiexecOption,
 	"mpiexec.mpich": mpiexecOption, "mpirun.mpich": mpiexecOption, "mpiexec.openmpi": mpiexecOption, "mpirun.openmpi": mpiexecOption,
 }
 

@@ -13,6 +13,18 @@ const MaxHosts = 100_000
 
 var errTooMany = fmt.Errorf("more than %d hosts", MaxHosts)
 
+// Expand lists every name in a scheduler's compressed list, such as "a,n[1-2,2]", as often as it is there.
+func Expand(list string) (all []string, err error) {
+	for _, pattern := range word.FindAllString(list, -1) {
+		names, err := expand(pattern)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, names...)
+	}
+	return all, nil
+}
+
 // expand lists the names in one of Slurm's patterns, such as "r[1-2]n[08-10,15]".
 func expand(pattern string) ([]string, error) {
 	names := []string{""}

@@ -17,8 +17,11 @@ func JobScript() (ID, bool) {
 		if step, ok := strings.CutPrefix(program, "slurmstepd: "); ok {
 			return ID(pid), strings.Contains(step, ".batch") || strings.Contains(step, ".interactive")
 		}
-		if name := filepath.Base(program); name == "salloc" || name == "pbs_mom" {
+		switch filepath.Base(program) {
+		case "salloc", "pbs_mom", "flux-broker":
 			return ID(pid), true
+		case "flux-shell":
+			return ID(pid), false
 		}
 		pid = parent
 	}
