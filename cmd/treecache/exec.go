@@ -57,7 +57,7 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 			if len(onStorage) > 0 {
 				settings = []string{rank.OnStorageVariable + "=" + strings.Join(onStorage, ":")}
 			}
-			if _, none := os.Stat(state + job.HostShims); none == nil { // a launcher need not have passed that on
+			if job.WrapsWorkers(state) { // the rank finds that shim by a variable which its launcher need not have passed on
 				settings = append(settings, job.DirVariable+"="+state)
 			}
 			if asSrun {

@@ -25,7 +25,7 @@ func withShims(setting, shims string, environ []string) string {
 // notUsers matches the settings in which treecache, a launcher or a shell may have put the prefix.
 var notUsers = regexp.MustCompile(`^(TREECACHE_|SLURM_|OMPI_|PRTE_|PMIX_|(_|OLDPWD)=)`)
 
-// withHostShims puts job.HostShims on the PATH of a rank that has no script's shims. It does so only if they wrap srun,
+// withHostShims puts job.HostShims on the PATH of a rank that has no script's shims. It does so only if they wrap its workers,
 // or if a job that the rank submits would inherit the prefix in one of the user's variables, PWD among them.
 func withHostShims(prefix string, environ []string) ([]string, error) {
 	dir, at := job.Getenv(environ, job.DirVariable), slices.IndexFunc(environ, named("PATH"))
@@ -35,11 +35,9 @@ func withHostShims(prefix string, environ []string) ([]string, error) {
 	if at < 0 || dir == "" || slices.ContainsFunc(dirs, job.ShimDir.MatchString) {
 		return environ, nil
 	}
-	needed := dir + job.HostShims + "/srun"
-	if slices.ContainsFunc(environ, func(setting string) bool { return strings.Contains(setting, prefix) && !notUsers.MatchString(setting) }) {
-		needed = dir + job.HostShims
-	}
-	if unix.Access(needed, unix.F_OK) != nil || owned.Private(dir) != nil { // the variable may be left from another job
+	passesPrefix := slices.ContainsFunc(environ, func(setting string) bool { return strings.Contains(setting, prefix) && !notUsers.MatchString(setting) })
+	needed := job.WrapsWorkers(dir) || passesPrefix && unix.Access(dir+job.HostShims, unix.F_OK) == nil
+	if !needed || owned.Private(dir) != nil { // the variable may be left from another job
 		return environ, nil
 	}
 	shims, err := job.ThroughSelf(dir + job.HostShims)
