@@ -245,6 +245,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [own-cache](own-cache.md) | How does a job get exactly one cache, with no command and no step? | a connection to each host; turns to ask |
 | [centre-runs](centre-runs.md) | How does a `run` take a centre's prefix, and give it back? | having no shim at all |
 | [centres](centres.md) | What broke on centres that set Slurm up differently? | |
+| [other-schedulers](other-schedulers.md) | What happens under Flux or LSF, and is a launch's advice true? | |
 | [slurm-releases](slurm-releases.md) | What broke on a current Slurm? | |
 | [wrapping-ranks](wrapping-ranks.md) | How do ranks enter the cache with a one-line change? | |
 | [finding-software](finding-software.md) | How is the software found, and when is the prefix enough? | taking the user's own source, and going in place, with no flag |

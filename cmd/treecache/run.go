@@ -26,8 +26,8 @@ func init() {
 	c := &cobra.Command{
 		Use:   "run [flags] -- COMMAND...",
 		Short: "Run srun, mpiexec or any command with the cache on the job's nodes",
-		Long: `Start the cache on the nodes of this Slurm or PBS job (or on --hosts, or else on
-this machine), run COMMAND, report, clean up, and exit as COMMAND did.
+		Long: `Start the cache on the nodes of this Slurm, Flux or PBS job (or on --hosts, or else
+on this machine), run COMMAND, report, clean up, and exit as COMMAND did.
 
 With no flag, the conda environment or venv that holds the ranks' program is cached.
 All else stays on storage: modules, your own code, and an environment behind a

@@ -1,4 +1,4 @@
-# Four kinds of worker still read live storage for a tree in place
+# Workers that `mpirun` spawns read live storage for a tree in place, if a program comes before the mark
 
 Case: `launch4-workers-still-miss-in-place`. Section: 6. Status: open.
 
@@ -6,7 +6,12 @@ Case: `launch4-workers-still-miss-in-place`. Section: 6. Status: open.
 
 **How it showed.** The driver read the old bytes. Its worker read the new ones and wrote in the tree, and the job exited 0.
 
-**Cause.** [The fix for workers](clients4-workers-miss-in-place.md) sets no fork agent for a line with `{treecache-exec}`. And a host's shim needs variables that are lost
+**Cause.** [The fix for workers](clients4-workers-miss-in-place.md) set no fork agent for a line with `{treecache-exec}`. And in three more forms, a host's shim needed variables that are lost
 if the driver is started by `srun --export=PATH` (`FORM=export`), passes on only Slurm's (`FORM=env`), or unsets those and calls `srun --jobid` (`FORM=jobid`).
 
-**Fix.** None was built. A fork agent would also wrap what the user has put before the mark. For the others, each host's shim needs a note of its cache, as a script's has.
+**Fix.** Those three are fixed. Each host's shim now reads a note of its cache, as a script's does, and the wrapper tells the rank where the shim is.
+The fork agent is also set when the mark is `mpirun`'s own program.
+
+One form is open: a program before the mark. The fork agent would wrap that too, though the user has asked that it be left outside. To refuse the line would fail every such job that spawns nothing.
+
+**Test.** `TestTheWorkersOfARankThatHasLostItsVariablesSeeATreeInPlace` and `TestTheWorkersThatOpenMPISpawnsSeeATreeInPlace`, seen to fail.

@@ -8,6 +8,6 @@ Case: `script-behind-env-loses-its-name`. Section: 7. Status: open.
 
 **Cause.** `env` executes one word, and passes the same word as `argv[0]`. The name needs the symlink there, and Python needs its own path, or it loses its venv.
 
-**Fix.** None was built. Write `env X=1 srun train`, or name the environment with `--in-place`.
+**Fix.** None was built. Write `srun env X=1 {treecache-exec} train` or `env X=1 srun train`, or name the environment with `--in-place`.
 
 **Tried and wrong.** This was reasoned through. A second pass through treecache, after `env`, could part the two. But Go's runtime would [undo `env --ignore-signal`](signals-that-go-keeps.md), and may not start under `prlimit`, so right jobs would fail.

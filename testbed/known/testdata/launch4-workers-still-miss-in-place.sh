@@ -1,6 +1,6 @@
 #!/bin/bash
 # run --in-place DATA. DATA/f changes after the start, and a driver rank starts a worker. FORM=mark (default): "mpirun ./select {treecache-exec} ./spawn", with MPI_Comm_spawn.
-# FORM=export: the driver is started by "srun --export=PATH", and calls srun. FORM=jobid: it unsets SLURM_* and calls "srun --jobid". FORM=env: it passes on only PATH and SLURM_*.
+# These forms are fixed. FORM=export: the driver is started by "srun --export=PATH", and calls srun. FORM=jobid: it unsets SLURM_* and calls "srun --jobid". FORM=env: it passes on only PATH and SLURM_*.
 # CONTROL=1: without the mark, or with a plain srun.
 # Run as root from the checkout's top. Exits 1 if the bug shows, 0 if not, 2 if the set-up fails.
 tc=${TREECACHE:-${BIN:?}/treecache}
