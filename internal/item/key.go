@@ -38,6 +38,8 @@ const (
 	// KindStat is a listed regular file's attributes, in Meta. It takes no fetch and little
 	// room, so a node asks for it in place of the entry while its ranks only look at files.
 	KindStat
+	// KindProof says, in Meta, which of a run of remembered names are unchanged. See package memory.
+	KindProof
 	kinds
 )
 
@@ -46,7 +48,7 @@ type Key struct {
 	Kind Kind
 	// Path is absolute and clean, and no directory in it is a symlink.
 	Path string
-	// Index counts chunks or pages from 0. RangeOf gives a piece's.
+	// Index counts chunks, pages or runs from 0. RangeOf gives a piece's.
 	Index uint32
 }
 
@@ -58,6 +60,9 @@ func EntryOf(path string) Key { return Key{Kind: KindEntry, Path: path} }
 
 // StatOf returns the key of a regular file's attributes alone.
 func StatOf(path string) Key { return Key{Kind: KindStat, Path: path} }
+
+// ProofOf returns the key of the proof of a run, whose first remembered name is at path.
+func ProofOf(path string, run uint32) Key { return Key{KindProof, path, run} }
 
 // ListingOf returns the key of a page of dir's names.
 func ListingOf(dir string, page uint32) Key { return Key{KindListing, dir, page} }
@@ -76,6 +81,8 @@ func (k Key) String() string {
 	case KindPiece:
 		offset, length := k.Range()
 		return fmt.Sprintf("the %d KiB at byte %d of %q", length>>10, offset, k.Path)
+	case KindProof:
+		return fmt.Sprintf("the proof of remembered files from %q on", k.Path)
 	default:
 		return "the job's start"
 	}

@@ -1,7 +1,6 @@
 package memory
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -14,7 +13,7 @@ import (
 )
 
 // Items is a node's cache with the job's memory in front of it. Of a remembered file it
-// asks the cache only for attributes, and decodes the content itself. It gives the
+// asks the cache only for a proof, or else for attributes, and decodes the content itself. It gives the
 // answers that the cache would, so a node that cannot open the memory agrees with the rest.
 type Items struct {
 	cache view.Items
@@ -22,6 +21,9 @@ type Items struct {
 	// open returns once there has been an attempt to set opened, which is empty until then.
 	open   func()
 	opened atomic.Pointer[Memory]
+	// These are set by Expect. accepted marks the runs whose proofs have come.
+	runs     Runs
+	accepted []atomic.Bool
 }
 
 // NewItems puts spec's memory in front of cache, and begins to open it.
@@ -65,34 +67,82 @@ func (m *Items) proved(path string) []Record {
 	return slices.DeleteFunc(m.memory(path).Find(path), func(r Record) bool { return !r.segment.proved[r.number].Load() })
 }
 
+// Expect is told the paths that ranks will probably use, in order. From then on the node takes each proof as
+// the root makes it, so that ranks which go in another order need an item only for what they come to first.
+func (m *Items) Expect(ctx context.Context, paths []string) {
+	m.runs = m.opened.Load().Runs(m.spec, paths)
+	m.accepted = make([]atomic.Bool, m.runs.Len())
+	go func() {
+		for number := range m.runs.Len() {
+			m.awaitProof(item.WithUrgency(ctx, item.Idle), number)
+		}
+	}()
+}
+
+// Prove waits for the proofs of some of the paths that Expect was given.
+func (m *Items) Prove(ctx context.Context, first, count int) {
+	var proofs sync.WaitGroup
+	for number := first / runLength; number*runLength < first+count; number++ {
+		proofs.Go(func() { m.awaitProof(ctx, number) })
+	}
+	proofs.Wait()
+}
+
+func (m *Items) awaitProof(ctx context.Context, number int) {
+	if m.accepted[number].Load() {
+		return
+	}
+	if run := m.runs.Run(number); len(run.Questions) > 0 {
+		proof, err := m.cache.Whole(ctx, run.Key)
+		if err != nil {
+			return // each name is then asked for alone
+		}
+		run.accept(proof)
+	}
+	m.accepted[number].Store(true)
+}
+
 // Whole returns an item of the cache. A file's attributes prove its records on the way.
 func (m *Items) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
+	if key.Kind != item.KindStat {
+		return m.cache.Whole(ctx, key)
+	}
+	if e, ok := attributes(m.proved(key.Path)); ok {
+		return item.Answer{Meta: e.Append(nil)}, nil
+	}
 	answer, err := m.cache.Whole(ctx, key)
-	if key.Kind == item.KindStat && err == nil {
+	if err == nil {
 		e, _ := answer.Entry() // no record matches a refusal
 		m.memory(key.Path).Prove(key.Path, e)
 	}
 	return answer, err
 }
 
-// Prove waits until a remembered file has been checked, which takes no fetch. It does nothing for any other path.
-func (m *Items) Prove(ctx context.Context, path string) {
-	if m.memory(path).HasFile(path) {
-		_, _ = m.Whole(ctx, item.StatOf(path)) // whoever needs the file will meet any failure
+// attributes returns what live storage has for a path, if its current records are known to have just that.
+func attributes(current []Record) (_ item.Entry, known bool) {
+	if len(current) == 0 {
+		return item.Entry{}, false
 	}
+	return current[0].Entry, current[0].segment.exact[current[0].number].Load()
 }
 
 // Entry returns the attributes that live storage has for path.
 func (m *Items) Entry(ctx context.Context, path string) (item.Entry, error) {
-	if !m.memory(path).HasFile(path) {
-		return m.cache.Entry(ctx, path)
-	}
-	answer, err := m.Whole(ctx, item.StatOf(path))
-	e, refusal := answer.Entry()
-	if err := cmp.Or(err, refusal); err != nil {
-		return item.Entry{}, err
-	}
 	current := m.proved(path)
+	e, known := attributes(current)
+	if !known {
+		if !m.memory(path).HasFile(path) {
+			return m.cache.Entry(ctx, path)
+		}
+		answer, err := m.Whole(ctx, item.StatOf(path))
+		if err != nil {
+			return item.Entry{}, err
+		}
+		if e, err = answer.Entry(); err != nil {
+			return item.Entry{}, err
+		}
+		current = m.proved(path)
+	}
 	if len(current) == 0 {
 		return m.cache.Entry(ctx, path)
 	}
@@ -138,14 +188,16 @@ func (m *Items) read(ctx context.Context, s span, p []byte, off int) error {
 
 // Prefetch starts to get what it will take to read key.
 func (m *Items) Prefetch(key item.Key) {
-	keys := []item.Key{key}
-	if s, ok := locate(m.proved(key.Path), key); ok {
+	keys, current := []item.Key{key}, m.proved(key.Path)
+	if s, ok := locate(current, key); ok {
 		keys = s.chunks()
 	} else if key.Kind == item.KindEntry {
 		keys = m.memory(key.Path).Sources(key)
 	}
 	for _, k := range keys {
-		m.cache.Prefetch(k)
+		if k.Kind != item.KindStat || len(current) == 0 {
+			m.cache.Prefetch(k)
+		}
 	}
 }
 

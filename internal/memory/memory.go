@@ -48,6 +48,8 @@ type Segment struct {
 	// proved marks the records that live storage has matched, and used adds up their content.
 	proved []atomic.Bool
 	used   atomic.Int64
+	// exact marks those of them that have every attribute as storage does.
+	exact []atomic.Bool
 	// dirs holds the record number of each directory that has been walked to.
 	dirs sync.Map
 }
@@ -89,7 +91,8 @@ func openSegment(ctx context.Context, live view.Node, file string, whole bool) (
 	if err != nil {
 		return nil, err
 	}
-	return &Segment{Snapshot: s, File: file, Whole: whole, proved: make([]atomic.Bool, s.Manifest().Records())}, nil
+	records := s.Manifest().Records()
+	return &Segment{Snapshot: s, File: file, Whole: whole, proved: make([]atomic.Bool, records), exact: make([]atomic.Bool, records)}, nil
 }
 
 // ownFile finds a regular file, unless anyone but the user could have written it.
@@ -196,6 +199,9 @@ func (m Memory) Prove(name string, live item.Entry) []Record {
 		if !r.segment.proved[r.number].Swap(true) {
 			r.segment.used.Add(min(int64(len(r.Chunks()))*item.ChunkSize, r.Entry.Size))
 		}
+	}
+	if len(current) > 0 && current[0].Entry == live { // last, since whoever sees this relies on all the marks above
+		current[0].segment.exact[current[0].number].Store(true)
 	}
 	return current
 }

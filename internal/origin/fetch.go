@@ -73,6 +73,8 @@ func (r *Root) fetch(ctx context.Context, f *fetch) error {
 		return r.fetchPage(ctx, f)
 	case r.Cache.Has(f.key):
 		return nil
+	case f.key.Kind == item.KindProof:
+		return r.fetchProof(ctx, f)
 	}
 	f.seen = r.Ledger.Fetches(r.id(f.key))
 	if found, err := r.fromPeers(f); found || err != nil {

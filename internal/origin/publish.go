@@ -9,6 +9,9 @@ import (
 
 // cache gives an answer to the cache. It counts against the queue until a keeper has it.
 func (r *Root) cache(key item.Key, answer item.Answer) error {
+	if r.feedsProof(key) {
+		return r.Cache.Add(key, answer, r.budget(key), nil)
+	}
 	kept := r.queue.unkeptItem(len(answer.Meta) + len(answer.Body))
 	err := r.Cache.Add(key, answer, r.budget(key), kept)
 	if err != nil {

@@ -142,6 +142,9 @@ func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
 
 // keepersHaveRoom leaves an eighth of the room to what ranks wait for.
 func (q *queue) keepersHaveRoom(t *turn) bool {
+	if t.needsNoKeeper {
+		return true
+	}
 	if t.urgency == item.Demand {
 		return q.unkept.Used() < q.unkept.Size()
 	}

@@ -28,6 +28,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"
@@ -43,7 +44,7 @@ type Cache interface {
 	Has(item.Key) bool
 	Read(item.Key) (_ item.Answer, ok bool)
 	// Add caches an item and answers those who wait for it. Unless it fails, it calls
-	// kept later, when a keeper has confirmed its copy.
+	// kept later, when a keeper has confirmed its copy. If kept is nil, the item gets no keeper.
 	Add(_ item.Key, _ item.Answer, _ Budget, kept func()) error
 }
 
@@ -105,6 +106,7 @@ type Memory interface {
 	Open(context.Context, view.Items)
 	Order() []item.Key
 	Follow(order []item.Key, room int64) (_ []item.Key, traced bool)
+	Run(number int, order func() []item.Key) memory.Run
 	Uses(item.Key) []item.Key
 }
 
@@ -140,6 +142,8 @@ type Root struct {
 	huge hugeListing
 	// assembling holds the keys of the chunks that are being made from their pieces.
 	assembling sync.Map
+	// proving holds the keys of the stats that proofs wait for.
+	proving sync.Map
 
 	fetches, refetches, prefetched, fetchedBytes atomic.Int64
 	// silentSince is when the unbroken run of searches began that have found nodes silent.

@@ -64,7 +64,7 @@ func (r *Root) Lead() {
 	r.Scheduler.After(0, func() {
 		defer r.replaying.Store(false)
 		r.Memory.Open(r.ctx, r.items(item.Demand))
-		keys, traced := r.Memory.Follow(item.UnpackOrder(start.Body), r.keepable())
+		keys, traced := r.Memory.Follow(r.publishedOrder(), r.keepable())
 		if !traced { // or else the directories that the program uses are about to be listed
 			r.listPackages()
 		}
@@ -73,6 +73,13 @@ func (r *Root) Lead() {
 		}
 		r.replay(keys)
 	})
+}
+
+// publishedOrder returns the order that the job's start has carried to the nodes.
+func (r *Root) publishedOrder() []item.Key {
+	value, _ := r.Ledger.Get(r.id(item.Start))
+	start, _ := decodePublished(value) // it is empty until then
+	return item.UnpackOrder(start.Body)
 }
 
 // earlier returns what an earlier launch fetched, in order.

@@ -56,6 +56,8 @@ const (
 type turn struct {
 	key     item.Key
 	urgency item.Urgency
+	// needsNoKeeper lets it pass while keepers are behind.
+	needsNoKeeper bool
 	// request is zero unless the fetch may be merged with others.
 	request request
 	// prepare is run as a task of its own if the fetch has to wait, about early enough to end before it is admitted.
@@ -76,7 +78,7 @@ type turn struct {
 
 // awaitTurn waits until f is admitted to storage.
 func (r *Root) awaitTurn(ctx context.Context, f *fetch) error {
-	f.turn = &turn{key: f.key, urgency: r.priority(f), prepare: func() { r.reserve(f) }}
+	f.turn = &turn{key: f.key, urgency: r.priority(f), needsNoKeeper: r.feedsProof(f.key), prepare: func() { r.reserve(f) }}
 	// A request that fails costs each of its chunks a fetch.
 	if f.key.Kind == item.KindChunk {
 		if chunks := r.Storage.ChunksPerRequest(f.key.Path); chunks > 1 && r.hasSpareFetch(f) {

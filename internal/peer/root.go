@@ -195,7 +195,10 @@ func (c rootCache) Add(key item.Key, answer item.Answer, b origin.Budget, kept f
 		return err
 	}
 	c.soon(func() {
-		c.core.Router.Arrived(id, c.self)
+		if c.core.Router.Arrived(id, c.self); kept == nil {
+			release()
+			return
+		}
 		c.core.Keeper.Entrust(key, len(header)+len(answer.Body), core.TermsOf(b), func() { release(); kept() })
 	})
 	return nil

@@ -47,8 +47,8 @@ type Config struct {
 	Cores int
 	// Ask starts to get an item that belongs to no file. It does not wait.
 	Ask func(item.Key)
-	// Hurry has a remembered file checked as urgently as for a rank, and waits for that. It must take no fetch.
-	Hurry func(path string)
+	// Prove waits until the remembered files among some of the trace's uses have been checked. It takes no fetch.
+	Prove func(ctx context.Context, first, count int)
 }
 
 // A Kernel is the caches of the mount through which ranks see a plan's tree.

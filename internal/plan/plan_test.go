@@ -86,17 +86,19 @@ func (w *world) start(spec job.Spec, earlier ...item.Key) {
 		live, err = view.LiveAhead(w.t.Context(), w, view.Room{Ahead: w.readAhead, Job: 1 << 40})
 	}
 	require.NoError(w.t, err)
-	p := New(w.t.Context(), live, Config{Spec: &spec, Recorder: w.recorder, Budget: budget, Memory: 3 << 30, Keepable: 1 << 30, Cores: 1, Ask: w.Prefetch, Hurry: w.hurry})
+	p := New(w.t.Context(), live, Config{Spec: &spec, Recorder: w.recorder, Budget: budget, Memory: 3 << 30, Keepable: 1 << 30, Cores: 1, Ask: w.Prefetch, Prove: w.prove})
 	w.top, w.plan = p.Top(), p
 	p.Start(w)
 	p.Replay(trace.OfOrder(earlier))
 	synctest.Wait()
 }
 
-func (w *world) hurry(p string) {
+func (w *world) prove(ctx context.Context, first, count int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.hurried = append(w.hurried, p)
+	if item.UrgencyOf(ctx) == item.Demand {
+		w.hurried = append(w.hurried, w.plan.replay.Load().Paths()[first:first+count]...)
+	}
 }
 
 // LookUp is the warmer's.

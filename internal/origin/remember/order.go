@@ -5,11 +5,31 @@ import (
 	"slices"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/plan/trace"
 )
 
 // Order returns the order that a centre's snapshots were saved with, which serves until the program has a trace.
 func (r *Reader) Order() []item.Key { return r.earlier.Load().SavedOrder(r.spec.Memory.Dirs) }
+
+// Run returns one of the runs that nodes cut the program's trace into, or else the job's order.
+func (r *Reader) Run(number int, order func() []item.Key) memory.Run {
+	return r.cut(order).Run(number)
+}
+
+func (r *Reader) cut(order func() []item.Key) memory.Runs {
+	r.cutting.Do(func() {
+		e := r.earlier.Load()
+		t, _ := e.hints()
+		if !r.follows(t) {
+			t = trace.OfOrder(order())
+		}
+		r.runs = e.Runs(r.spec, t.Paths())
+	})
+	return r.runs
+}
+
+func (r *Reader) follows(t *trace.Trace) bool { return r.spec.Order == "" && len(t.Uses) > 0 }
 
 // Follow is called when ranks may run. It returns the items that nodes will ask for as they follow the
 // program's trace, or else the job's order, and then its roster, as far as those fit in room bytes. It also says whether there is a trace.
@@ -17,7 +37,14 @@ func (r *Reader) Follow(order []item.Key, room int64) (keys []item.Key, traced b
 	r.started.Store(true)
 	e := r.earlier.Load()
 	t, roster := e.hints()
-	if traced = r.spec.Order == "" && len(t.Uses) > 0; traced {
+	runs, proofs := r.cut(func() []item.Key { return order }), map[item.Key]item.Key{}
+	for number := range runs.Len() {
+		run := runs.Run(number)
+		for _, question := range run.Questions {
+			proofs[question] = run.Key
+		}
+	}
+	if traced = r.follows(t); traced {
 		order = e.keysOf(t)
 	}
 	seen, wanted := map[item.Key]bool{}, map[string][]string{}
@@ -30,7 +57,12 @@ func (r *Reader) Follow(order []item.Key, room int64) (keys []item.Key, traced b
 				continue
 			}
 			_, length := key.Range()
-			seen[key], keys, room = true, append(keys, key), room-length
+			seen[key], room = true, room-length
+			if proof, ok := proofs[key]; !ok {
+				keys = append(keys, key)
+			} else if !seen[proof] {
+				seen[proof], keys = true, append(keys, proof)
+			}
 			if key.Kind == item.KindEntry || key.Kind == item.KindStat {
 				wanted[path.Dir(key.Path)] = append(wanted[path.Dir(key.Path)], path.Base(key.Path))
 			}

@@ -37,9 +37,12 @@ type Reader struct {
 	started atomic.Bool
 	// wanted has the names in each directory whose attributes the job's order will ask for.
 	wanted atomic.Pointer[map[string][]string]
-	served atomic.Int64
-	roster roster
-	linked linkedInput
+	// cutting sets runs.
+	cutting sync.Once
+	runs    memory.Runs
+	served  atomic.Int64
+	roster  roster
+	linked  linkedInput
 }
 
 // earlier is what earlier launches left, and the way to add to it.

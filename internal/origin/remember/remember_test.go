@@ -122,6 +122,14 @@ func (l *launch) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
 }
 
 func (l *launch) fetch(ctx context.Context, key item.Key) (item.Answer, error) {
+	if key.Kind == item.KindProof {
+		run := l.Run(int(key.Index), nil)
+		answers := make([]item.Answer, len(run.Questions))
+		for i, question := range run.Questions {
+			answers[i], _ = l.Whole(ctx, question)
+		}
+		return run.Proof(answers), nil
+	}
 	if key.Kind == item.KindEntry || key.Kind == item.KindStat {
 		req := storage.EntryRequest{Path: key.Path, Inline: key.Kind == item.KindEntry}
 		if dir := path.Dir(key.Path); key.Path != "/" {
@@ -406,7 +414,7 @@ func TestTheRootFollowsATraceWithTheItemsThatNodesWillAskFor(t *testing.T) {
 	require.NoError(t, memory.WriteFile(s.memory.Trace, used.Trace().Encode()))
 
 	l := s.start()
-	want := []item.Key{item.StatOf(s.top + "/env/d1/f5"), item.ListingOf(s.top+"/env/d3", 0), item.EntryOf(s.top + "/env/d2/new"), item.StatOf(s.top + "/env/d0/large")}
+	want := []item.Key{item.ProofOf(s.top+"/env/d1/f5", 0), item.ListingOf(s.top+"/env/d3", 0), item.EntryOf(s.top + "/env/d2/new")}
 	keys, traced := l.Follow(nil, 1<<30)
 	assert.True(t, traced)
 	require.Len(t, keys, len(want)+2)

@@ -67,6 +67,17 @@ func (u Use) MissCount() int {
 // Path returns the whole path of n.
 func (t *Trace) Path(n Name) string { return strings.TrimSuffix(t.Dirs[n.Dir], "/") + "/" + n.Base }
 
+// Paths returns the whole path of each use, or "" for one that has only misses.
+func (t *Trace) Paths() []string {
+	paths := make([]string, len(t.Uses))
+	for i, u := range t.Uses {
+		if u.Base != "" {
+			paths[i] = t.Path(u.Name)
+		}
+	}
+	return paths
+}
+
 func (n Name) append(w wire.Writer) wire.Writer { return w.Uint(uint64(n.Dir)).Text(n.Base) }
 
 func (t *Trace) readName(r *wire.Reader) (dir int, base []byte) {

@@ -1,0 +1,101 @@
+package memory
+
+import (
+	"bytes"
+
+	"kestrel.example/treecache/internal/image/format"
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/job"
+)
+
+// The root and every node cut the names that the program is expected to use into the same runs. The root asks
+// storage about each remembered name of a run, and answers all with one proof: a bit for each, which says
+// that storage's attributes are just those of its newest record. Only a name whose bit is clear needs an item of its own.
+//
+// A proof also has the hash of the names and records that it is about. So a node that has found
+// other segments or another trace than the root cannot take it for a proof of something else.
+
+// runLength is how many names make a run.
+const runLength = 64
+
+// Runs are the paths that a job is expected to use, in order, and its memory.
+type Runs struct {
+	memory Memory
+	spec   *job.Spec
+	paths  []string
+}
+
+// Runs returns the runs of paths, of which any may be "".
+func (m Memory) Runs(spec *job.Spec, paths []string) Runs { return Runs{m, spec, paths} }
+
+// Len returns how many runs there are.
+func (all Runs) Len() int { return (len(all.paths) + runLength - 1) / runLength }
+
+// A Run is the remembered names among some that are used one after another.
+type Run struct {
+	// Key is that of its proof.
+	Key item.Key
+	// Questions has the item that gives each name's attributes. A run with none needs no proof.
+	Questions []item.Key
+
+	memory   Memory
+	expected []item.Entry
+}
+
+// Run returns a run by its number. One past the end is empty.
+func (all Runs) Run(number int) Run {
+	r := Run{memory: all.memory}
+	for _, name := range all.paths[min(number*runLength, len(all.paths)):min((number+1)*runLength, len(all.paths))] {
+		if name == "" || !job.WithinAny(name, all.spec.Memory.Dirs) || job.WithinAny(name, all.spec.Excluded) || all.spec.Saved(name) {
+			continue
+		}
+		records := all.memory.Find(name)
+		if len(records) == 0 || records[0].Entry.IsDir() {
+			continue
+		}
+		question := item.EntryOf(name)
+		if isFile(records[0]) {
+			question = item.StatOf(name)
+		}
+		r.Questions, r.expected = append(r.Questions, question), append(r.expected, records[0].Entry)
+	}
+	if len(r.Questions) > 0 {
+		r.Key = item.ProofOf(r.Questions[0].Path, uint32(number))
+	}
+	return r
+}
+
+func (r Run) hash() []byte {
+	var w wire.Writer
+	for i, e := range r.expected {
+		w = e.Append(w.Text(r.Questions[i].Path))
+	}
+	sum := format.AddressOf(w)
+	return sum[:]
+}
+
+// Proof returns r's proof, given the snapshot's answers to its Questions.
+func (r Run) Proof(answers []item.Answer) item.Answer {
+	var bits uint64
+	for i, answer := range answers {
+		if live, err := answer.Entry(); err == nil && live == r.expected[i] {
+			bits |= 1 << i
+		}
+	}
+	return item.Answer{Meta: wire.Writer(nil).Bytes(r.hash()).Uint(bits)}
+}
+
+// accept marks the records that a proof shows to be current.
+func (r Run) accept(proof item.Answer) {
+	meta := wire.NewReader(proof.Meta)
+	hash, bits := meta.Bytes(), meta.Uint()
+	if !bytes.Equal(hash, r.hash()) {
+		return
+	}
+	for i, e := range r.expected {
+		if bits&(1<<i) != 0 {
+			r.memory.Prove(r.Questions[i].Path, e)
+		}
+	}
+}
