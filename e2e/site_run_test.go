@@ -175,7 +175,7 @@ for dir in /treecache/shared/storage/env /shared/storage/env; do
 done
 treecache stop
 cd /shared/storage/env
-treecache run -q --in-place . -- srun cat data
+treecache run -q --in-place . -- mpirun -n 2 --map-by node sh -c 'cat data$SLURM_REMOTE_CWD'
 treecache run -q --in-place . -- cat data
 JOB`, "treecache", "work-on-storage", release)
 		assert.Equal(t, append(slices.Repeat([]string{"cached"}, 19), "n1 cached", "n1 cached", "n2 cached", "n2 cached"), c.lines())

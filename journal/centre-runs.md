@@ -70,3 +70,5 @@ Only the job's user can enter the mount. `slurmstepd` changes directory while it
 | a SPANK plugin that changes directory after the drop of privilege | right in every case, but it takes C, and a build for each release of Slurm |
 | **the wrapper enters it, and Slurm is given `/`** | chosen for wrapped ranks. A relative `--chdir` that only passes through the cache counts too: `--chdir ..` from a cover ran in `/tmp` |
 | **a `TaskProlog` that refuses the step** | chosen for a bare `srun`. It cannot change the task's directory, but it can stop the task |
+
+That prolog then refused the step in which `mpirun` starts its daemons, though those do not care where they start. So `run` gives that step `/` by `SLURM_REMOTE_CWD`, and the wrapper takes the variable from ranks.

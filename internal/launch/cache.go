@@ -162,7 +162,7 @@ func (c Cache) wrapper(options ...string) []string {
 // cachedWorkDir returns the directory of a line's ranks if the way there leads through a cache, where Slurm may not see it yet,
 // and would fall back to /tmp. It leaves out a line with several programs, since each may have a directory of its own.
 func (c Cache) cachedWorkDir(line cmdline.Line) string {
-	dir, closed := line.WorkDir, append([]string{c.Prefix, job.SitePrefix}, c.Covered...)
+	dir, closed := line.WorkDir, c.closedToSlurm()
 	onTheWay := dir
 	if (line.Srun || line.Flux) && !filepath.IsAbs(dir) {
 		onTheWay, _ = syscall.Getwd()
@@ -214,6 +214,9 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	}
 	if perNode { // or a rank's own steps would inherit the count
 		options = append(options, "--unset", perNodeVariable)
+	}
+	if !line.Srun && err == nil && c.startDaemonsElsewhere() {
+		options = append(options, "--unset", remoteDirVariable)
 	}
 	wrapper := c.wrapper(options...)
 	if line.WorkDir != "" && c.lacksHosts() && err == nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"kestrel.example/treecache/internal/door"
@@ -25,6 +26,21 @@ func (c Cache) onSite() bool { return c.Prefix == job.SitePrefix }
 func hasHolder() bool {
 	_, err := door.Ask()
 	return err == nil
+}
+
+// closedToSlurm returns the directories that only the job's user can enter.
+func (c Cache) closedToSlurm() []string {
+	return append([]string{c.Prefix, job.SitePrefix}, c.Covered...)
+}
+
+// remoteDirVariable stands for srun's --chdir.
+const remoteDirVariable = "SLURM_REMOTE_CWD"
+
+// startDaemonsElsewhere sets that, and reports true, if the step of mpirun's daemons would
+// be refused for its working directory. They enter their ranks' directory by themselves.
+func (c Cache) startDaemonsElsewhere() bool {
+	cwd, _ := syscall.Getwd() // with none, mpirun says so
+	return job.WithinAny(cwd, c.closedToSlurm()) && os.Getenv(remoteDirVariable) == "" && hasHolder() && os.Setenv(remoteDirVariable, "/") == nil
 }
 
 // SitePrefixIsFree reports whether a launch from here can expect to get it.
