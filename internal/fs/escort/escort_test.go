@@ -94,7 +94,7 @@ func (b *board) awakeCores() (cores unix.CPUSet) {
 
 func TestAnUnboundSearchersOtherCoreIsKeptAwakeOnlyWhileItSearches(t *testing.T) {
 	rank, cores := rankOn(t, 2)
-	e := Escort{Spinners: NewSpinners(func() int { return 1 })}
+	e := Escort{Spinners: NewSpinners("/", func() int { return 1 })}
 	b, err := e.Spinners.board()
 	require.NoError(t, err)
 	var reader Seat
@@ -120,7 +120,7 @@ func TestAnUnboundSearchersOtherCoreIsKeptAwakeOnlyWhileItSearches(t *testing.T)
 func TestNoMoreCoresAreKeptAwakeThanThereAreRanks(t *testing.T) {
 	rank, cores := rankOn(t, 3)
 	for ranks, awake := range []int{0, 0, 2, 2} {
-		b, s := new(board), NewSpinners(func() int { return ranks })
+		b, s := new(board), NewSpinners("/", func() int { return ranks })
 		s.board = func() (*board, error) { return b, nil }
 		s.keepAwake(rank, cores)
 		assert.Equal(t, awake, new(b.awakeCores()).Count(), "%d ranks", ranks)

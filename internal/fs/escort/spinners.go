@@ -35,14 +35,14 @@ type Spinners struct {
 	missed atomic.Bool
 }
 
-// NewSpinners returns the spinners of a node whose cores are the job's own.
-func NewSpinners(ranks func() int) *Spinners {
-	s := &Spinners{ranks: ranks, board: sync.OnceValues(startSpinners)}
+// NewSpinners returns the spinners of a node whose cores are the job's own. Its prefix only shows in their command line.
+func NewSpinners(prefix string, ranks func() int) *Spinners {
+	s := &Spinners{ranks: ranks, board: sync.OnceValues(func() (*board, error) { return startSpinners(prefix) })}
 	s.core.Store(-1)
 	return s
 }
 
-func startSpinners() (*board, error) {
+func startSpinners(prefix string) (*board, error) {
 	fd, err := unix.MemfdCreate("spinners", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func startSpinners() (*board, error) {
 	b, err := mapBoard(memory)
 	go func() {
 		defer memory.Close()
-		process := exec.Command("/proc/self/exe", Command, "--")
+		process := exec.Command("/proc/self/exe", Command, "--", prefix)
 		process.Stdin, process.SysProcAttr = memory, &unix.SysProcAttr{Pdeathsig: unix.SIGKILL, Setsid: true}
 		runtime.LockOSThread() // the signal comes when this thread ends
 		defer runtime.UnlockOSThread()
