@@ -148,7 +148,7 @@ func (s *session) stock(ctx context.Context, task storageTask, start *starting) 
 	switch {
 	case s.Method == Staged:
 		start.Archive, start.ArchiveSize, err = s.shelf.archive(ctx)
-	case s.Method == Squashed || s.Method == SquashedRing:
+	case s.Method == Squashed || s.Method == SquashedRing || s.Method == SquashedKernel:
 		start.Archive, start.ArchiveSize, err = s.shelf.image(ctx)
 	case s.Method.cached():
 		flags, err = s.shelf.planFlags(ctx, s.Method)

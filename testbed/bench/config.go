@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -45,6 +46,8 @@ const (
 	Squashed Method = "squashfs"
 	// SquashedRing broadcasts that image into each node's memory, and mounts it there.
 	SquashedRing Method = "squashfs-ring"
+	// SquashedKernel is SquashedRing with the kernel's own squashfs, which only root can mount.
+	SquashedKernel Method = "squashfs-kernel"
 	// Ring broadcasts the files themselves into each node's memory.
 	Ring Method = "ring"
 	// Warm reads a local copy that is already in the page cache.
@@ -53,10 +56,12 @@ const (
 	Floor Method = "floor"
 )
 
-var methods = []Method{Live, Remembered, Ordered, Saved, SavedOrdered, SavedRemembered, Direct, Staged, Squashed, SquashedRing, Ring, Warm, Floor}
+var methods = []Method{Live, Remembered, Ordered, Saved, SavedOrdered, SavedRemembered, Direct, Staged, Squashed, SquashedRing, SquashedKernel, Ring, Warm, Floor}
 
-func (m Method) cached() bool     { return m == Live || m == Remembered || m.ordered() || m.saved() }
-func (m Method) relayed() bool    { return m == Staged || m == SquashedRing || m == Ring }
+func (m Method) cached() bool { return m == Live || m == Remembered || m.ordered() || m.saved() }
+func (m Method) relayed() bool {
+	return m == Staged || m == SquashedRing || m == SquashedKernel || m == Ring
+}
 func (m Method) ordered() bool    { return m == Ordered || m == SavedOrdered }
 func (m Method) saved() bool      { return m == Saved || m == SavedOrdered || m == SavedRemembered }
 func (m Method) remembered() bool { return m == Remembered || m == SavedRemembered }
@@ -132,6 +137,8 @@ func (c *Config) check() error {
 		switch {
 		case !slices.Contains(methods, l.Method):
 			return fmt.Errorf("unknown method %q: use one of %v", l.Method, methods)
+		case l.Method == SquashedKernel && os.Geteuid() != 0:
+			return errors.New("only root can mount for method squashfs-kernel: run it as root, with --as-root")
 		case l.Nodes < 1 || l.Ranks < 1:
 			return fmt.Errorf("a launch cannot have %d nodes of %d ranks", l.Nodes, l.Ranks)
 		case l.Work.Name == workload.Import && c.Python == "":

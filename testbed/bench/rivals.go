@@ -31,9 +31,11 @@ func (m *machine) startRivals(ctx context.Context, start starting) error {
 		case Squashed:
 			image := filepath.Join(m.ownStorage(slot), start.Archive[len(m.storage()):])
 			err = m.startSupplier(ctx, slot, "squashfs", squashTask{Image: image, Dir: n.top})
-		case SquashedRing:
+		case SquashedRing, SquashedKernel:
 			member := m.member(start, slot, filepath.Dir(start.Archive))
-			err = m.startSupplier(ctx, slot, "squashfs", squashTask{Member: &member, File: archive, Image: filepath.Join(member.To, archive.Path), Dir: n.top})
+			err = m.startSupplier(ctx, slot, "squashfs", squashTask{
+				Member: &member, File: archive, Image: filepath.Join(member.To, archive.Path), Dir: n.top, Kernel: m.Method == SquashedKernel,
+			})
 		case Ring:
 			member := m.member(start, slot, filepath.Join(m.storage(), treeName(m.Work)))
 			n.top = member.To
@@ -144,6 +146,8 @@ type squashTask struct {
 	Member     *swarm.Member
 	File       swarm.File
 	Image, Dir string
+	// Kernel has the kernel read the image, and not squashfuse.
+	Kernel bool
 }
 
 func (t squashTask) run() (err error) {
@@ -152,6 +156,13 @@ func (t squashTask) run() (err error) {
 	}
 	if err = errors.Join(err, os.MkdirAll(t.Dir, 0o755)); err != nil {
 		return err
+	}
+	if t.Kernel {
+		if _, err := output(context.Background(), nil, "mount", "-t", "squashfs", "-o", "loop,ro", "--", t.Image, t.Dir); err != nil {
+			return err
+		}
+		announce("mounted")
+		return mount.Detach(t.Dir)
 	}
 	squashfuse, err := startChild(exec.Command("squashfuse_ll", "-f", t.Image, t.Dir), 1)
 	if err != nil {

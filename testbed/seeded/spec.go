@@ -26,6 +26,8 @@ type Spec struct {
 	Bytes int64
 	// View adds ViewDir at the top. It has the tree's directories again, and a symlink to each file.
 	View bool `json:",omitempty"`
+	// Foreign has another user own the tree on a stand-in, as a centre's software is owned.
+	Foreign bool `json:",omitempty"`
 }
 
 // ViewDir is the directory of a tree's symlinks.

@@ -61,6 +61,8 @@ type Options struct {
 	// InputFiles and InputBytes do the same for the second tree of a whole launch.
 	InputFiles int
 	InputBytes int64
+	// Foreign has another user own the tree.
+	Foreign bool
 	// Misses is how many missing paths Stack, Mixed and View try before each file.
 	Misses int
 	// Epochs is how many times a rank does its work.
@@ -131,7 +133,7 @@ func New(name Name, o Options) (Spec, error) {
 		return Spec{}, err
 	}
 	tree.Files, tree.Bytes = cmp.Or(o.Files, tree.Files), cmp.Or(o.Bytes, tree.Bytes)
-	tree.View = name == View
+	tree.View, tree.Foreign = name == View, o.Foreign
 	s := Spec{Name: name, Tree: tree, Misses: o.Misses, Epochs: o.Epochs, Shuffle: o.Shuffle, Reorder: o.Reorder, Late: o.Late, Ranks: 1}
 	if s.IsWholeLaunch() {
 		s.Input, err = seeded.Preset(seeded.Input, o.Size, o.Seed)

@@ -35,7 +35,7 @@ func (f *flags) register(c *cobra.Command) {
 	s := c.Flags()
 	s.SortFlags = false
 	s.StringSliceVar(&f.workloads, "workload", []string{"stack"}, "launch, launch-parts, import, stack, input, parts, samples, mixed, view, walk, random or mmap (a list)")
-	s.StringSliceVar(&f.methods, "method", []string{"live"}, "live, remembered, order, snapshot, snapshot-order, snapshot-remembered, direct, stage, squashfs, squashfs-ring, ring, warm or floor (a list)")
+	s.StringSliceVar(&f.methods, "method", []string{"live"}, "live, remembered, order, snapshot, snapshot-order, snapshot-remembered, direct, stage, squashfs, squashfs-ring, squashfs-kernel, ring, warm or floor (a list)")
 	s.IntSliceVar(&f.nodes, "nodes", []int{1}, "nodes on each machine (a list)")
 	s.IntSliceVar(&f.ranks, "ranks", []int{1}, "ranks on each node (a list)")
 	s.IntVar(&f.repeat, "repeat", 1, "times to go through all launches")
@@ -50,6 +50,7 @@ func (f *flags) register(c *cobra.Command) {
 	s.Uint64Var(&f.options.Seed, "seed", 1, "seed of the tree and of the ranks' choices")
 	s.IntVar(&f.options.Misses, "misses", 10, "missing paths before each file, in stack and mixed")
 	s.IntVar(&f.options.Epochs, "epochs", 1, "times that each rank does its work")
+	s.BoolVar(&f.options.Foreign, "foreign", false, "another user owns the tree")
 	s.BoolVar(&f.options.Shuffle, "shuffle", false, "each rank takes files in its own order, new in each epoch")
 	s.BoolVar(&f.options.Reorder, "reorder", false, "all ranks take files in one order, but not in that of the launch before")
 	s.DurationVar(&f.options.Late, "late", 0, "every fourth rank begins this much later")

@@ -17,6 +17,12 @@ import (
 	"kestrel.example/treecache/testbed/bench"
 )
 
+func kernelMountsImages() bool {
+	types, _ := os.ReadFile("/proc/filesystems")
+	_, err := os.Stat("/dev/loop0")
+	return err == nil && bytes.Contains(types, []byte("squashfs"))
+}
+
 func TestEveryMethodGivesRightAnswers(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.Chmod(filepath.Dir(dir), 0o755), "the benchmark runs as an ordinary user")
@@ -49,6 +55,12 @@ func TestEveryMethodGivesRightAnswers(t *testing.T) {
 	assert.Less(t, reports[bench.Saved].Storage.Total, reports[bench.Live].Storage.Total)
 	for _, n := range reports[bench.Live].ByNode {
 		assert.Positive(t, n.Anonymous, "node %d", n.Node)
+	}
+
+	if os.Geteuid() == 0 && kernelMountsImages() {
+		out, err = exec.Command("unshare", append([]string{"--mount", filepath.Join(dir, "tcbench")},
+			strings.Fields("local --as-root --foreign --files 64 --bytes 4MiB --nodes 2 --method squashfs-kernel --limit 1m")...)...).CombinedOutput()
+		assert.NoError(t, err, "%s", out)
 	}
 
 	picture, err := exec.Command(filepath.Join(dir, "tcbench"), "draw", results, "--row", "2").Output()
