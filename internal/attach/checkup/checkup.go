@@ -102,7 +102,7 @@ func checkView(config site.Config) doctor.Finding {
 	for _, dir := range config.Mounts {
 		_, err := os.Stat(dir)
 		if err == nil && !slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool {
-			return m.Mountpoint != door.Prefix && job.Within(door.Prefix+dir, m.Mountpoint)
+			return site.HoldsPrefix(m) || m.Mountpoint != door.Prefix && job.Within(door.Prefix+dir, m.Mountpoint)
 		}) {
 			return t.Fail(fmt.Sprintf("%q is not mounted under %s", dir, door.Prefix), restartView)
 		}
@@ -113,7 +113,7 @@ func checkView(config site.Config) doctor.Finding {
 		return t.Fail("its service is not running, so later mounts will be writable there", restartView)
 	case !config.Writable(host) && writable >= 0:
 		return t.Fail(fmt.Sprintf("%q is writable", mounts[writable].Mountpoint), restartView)
-	case config.Writable(host) && writable < 0:
+	case config.Writable(host) && writable < 0 && !slices.ContainsFunc(mounts, site.HoldsPrefix):
 		return t.Warn("it is read-only, though writable-on names this host", restartView)
 	case writable >= 0:
 		return t.OK("outside jobs, %s is storage, and can be written", door.Prefix)
@@ -145,12 +145,12 @@ func checkSlurm() doctor.Finding {
 	if !has("PrologFlags", "Contain") {
 		return t.Fail("PrologFlags lacks Contain", remedy)
 	}
-	for _, setting := range []string{"Prolog", "Epilog"} {
+	for _, setting := range []string{"Prolog", "Epilog", "TaskProlog"} {
 		if hook := hooks + "/" + strings.ToLower(setting); !has(setting, hook) {
 			return t.Warn(setting+" is not "+hook, "see that the centre's own "+setting+" calls it, or "+remedy)
 		}
 	}
-	return t.OK("Slurm calls both hooks")
+	return t.OK("Slurm calls all three hooks")
 }
 
 // checkJob takes the result of asking the job's holder.

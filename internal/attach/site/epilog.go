@@ -120,6 +120,7 @@ func sweep() error {
 	case <-uncovered:
 	case <-time.After(listenerGrace): // storage has stalled, which is no fault of this node's
 	}
+	awaitView()
 	return err
 }
 

@@ -58,6 +58,7 @@ func Prolog(j Job) error {
 	if err := startHolder(j); err != nil {
 		return errors.Join(fmt.Errorf("start the holder: %w", err), Epilog(j.ID))
 	}
+	awaitView()
 	return nil
 }
 

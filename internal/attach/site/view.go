@@ -144,6 +144,7 @@ func (v *view) bind(e fs.DirEntry, writableTop int, mounts []*mountinfo.Info) er
 		return fmt.Errorf("it is no directory; if it is a symlink, list its target in %s", ConfigFile)
 	}
 	var bound *mountinfo.Info
+	held := slices.ContainsFunc(mounts, HoldsPrefix)
 	var sources []string // the peer groups of the mounts that a bind of dir can be a slave of
 	for _, m := range mounts {
 		if m.Mountpoint == "/" || m.Mountpoint == dir {
@@ -153,6 +154,10 @@ func (v *view) bind(e fs.DirEntry, writableTop int, mounts []*mountinfo.Info) er
 		}
 	}
 	switch {
+	case held && bound != nil: // `df` looks at all that the mount table lists, and would start the job's cache
+		return v.unbind(dir)
+	case held:
+		return nil
 	case slices.Contains(sources, ""):
 		return errors.New(`its mounts do not propagate; run "mount --make-rshared /", as systemd does`)
 	case bound != nil && slices.Contains(sources, peerGroup(bound, "master:")):
@@ -187,6 +192,20 @@ func (v *view) attachCopy(name string) error {
 	}
 	defer unix.Close(tree)
 	return unix.MoveMount(tree, "", v.top, name, unix.MOVE_MOUNT_F_EMPTY_PATH)
+}
+
+// HoldsPrefix reports whether m is a job's mount over the view, which has no binds meanwhile.
+func HoldsPrefix(m *mountinfo.Info) bool {
+	return m.Mountpoint == door.Prefix && m.Source != ViewSource
+}
+
+// awaitView gives ServeView time to remove its binds if a job holds the prefix, or else to make them again.
+func awaitView() {
+	await(2*time.Second, func() bool {
+		mounts, _ := mountinfo.GetMounts(mountinfo.PrefixFilter(door.Prefix)) // without /proc nothing runs
+		bound := slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint != door.Prefix })
+		return len(mounts) == 0 || bound != slices.ContainsFunc(mounts, HoldsPrefix)
+	})
 }
 
 // peerGroup returns the number that follows tag in a mount's propagation, or "".
