@@ -112,9 +112,10 @@ func TestHolderEndsNothingWhereNoCallOfTheJobsWaits(t *testing.T) {
 	c := inCentre(t, holderSetUp+`
 outlast() { sleep 25; resume $1; }
 n1() { begin $1 true 'echo done'; signal KILL $1 'site holder'; outlast $1; }
-# The kernel itself leaves a request for the dead front, as the directory is closed.
+# Read-ahead leaves the dead front a request for which none of the job waits.
 n2() {
-	begin $1 'exec 3</treecache/shared/bin' 'exec 3<&-; sleep 25; echo done'
+	begin $1 'cat $data >/dev/null; exec 3</treecache/shared/bin/standin' \
+		'python3 -c "import os; os.posix_fadvise(3, 1 << 22, 4096, os.POSIX_FADV_WILLNEED)"; sleep 25; echo done'
 	signal KILL $1 front-process
 	resume $1
 }
@@ -167,10 +168,12 @@ each; await clean
 sort -u keys | wc -l
 cat others n4.out
 as-user salloc --quiet --nodes=4 srun --ntasks=4 cat $data | uniq -c | xargs
+as-user srun --ntasks=1 sh -c 'df; ls -l /; grep -c " /treecache fuse" /proc/mounts >fuses' >/dev/null
+try "mounts after df" cat fuses
 await idle
 for node in n1 n2 n3 n4; do on $node find /run/treecache -mindepth 2; try storage on $node as-user cat $data; done | uniq`, "treecache", quirk)
 			assert.Equal(t, "COMPLETED\nCANCELLED\nCOMPLETED\nCOMPLETED\n4 idle\n2\n"+strings.Repeat("other: Permission denied\n", 4)+
-				"scientist\n1\n4 cached\nstorage: cached\n", c.stdout)
+				"scientist\n1\n4 cached\nmounts after df: 1\nstorage: cached\n", c.stdout)
 		})
 	}
 }

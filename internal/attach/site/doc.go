@@ -6,7 +6,7 @@
 // is answered by the job's front, or the job is cancelled before the call returns. The epilog removes
 // all that the holder made, whether or not it still lives (epilog.go).
 //
-// Root reads no storage, walks no path of a user's, and opens no network socket. Its only input from
+// Root reads no storage, walks a user's path only as that user, and opens no network socket. Its only input from
 // a user is the few requests in requests.go, on a socket that only the job's user can open. No mount
 // has allow_other, so the kernel keeps every other user out.
 package site

@@ -1,0 +1,46 @@
+package site
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestWhichJobsHaveWholeNodes(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(dir+"/slurm.conf", []byte(`prologflags = Alloc,X11
+Include %c-nodes.conf
+PartitionName=plain Nodes=ALL # OverSubscribe=EXCLUSIVE
+PartitionName=whole OverSubscribe=exclusive
+PartitionName=DEFAULT OverSubscribe=FORCE:2
+PartitionName=gang
+PartitionName=preempted OverSubscribe=FORCE:1`), 0o600))
+	require.NoError(t, os.WriteFile(dir+"/centre-nodes.conf", []byte(`NodeName=DEFAULT Sockets=2 \
+	CoresPerSocket=4
+NodeName=a[1-3]
+NodeName=b1 ThreadsPerCore=2 CoreSpecCount=1
+NodeName=c1 CPUs=8 CpuSpecList=0-1,7`), 0o600))
+	conf, err := readSlurmConf(dir+"/slurm.conf", "centre")
+	require.NoError(t, err)
+	assert.True(t, conf.externStep)
+	for job, whole := range map[[3]string]bool{
+		{"whole", "a1", "1"}:               true,
+		{"gang", "a1", "8"}:                false,
+		{"preempted", "a1", "8"}:           true,
+		{"plain", "a[1-2],b1", "8(x2),14"}: true,
+		{"plain", "a[1-3]", "8(x2),7"}:     false,
+		{"plain", "b1", "8"}:               false,
+		{"plain", "c1", "5"}:               true,
+		{"plain", "unlisted", "64"}:        false,
+	} {
+		assert.Equal(t, whole, conf.givesWholeNodes(job[0], job[1], job[2]), "%q", job)
+	}
+}
+
+func TestTheListenerJoinsOnlyTheExternStepsCgroups(t *testing.T) {
+	assert.Equal(t, []string{"/sys/fs/cgroup/s.scope/job_7/step_extern/user/task_0"}, externCgroups("0::/s.scope/job_7/step_extern/user/task_0\n"))
+	assert.Equal(t, []string{"/sys/fs/cgroup/cpu,cpuacct/slurm/uid_1/job_7/step_extern"},
+		externCgroups("3:cpu,cpuacct:/slurm/uid_1/job_7/step_extern\n1:name=systemd:/system.slice/slurmd.service\n0::/\n"))
+}

@@ -1,0 +1,59 @@
+# How does root's part keep its rule when something dies?
+
+The rule is that a call on `/treecache` is answered by the job's front, or the job is cancelled before the call returns.
+No errno would do instead, since `glob`, `import` and the loader take each for "not found". The tests are in `e2e/holder_test.go`.
+
+## Who watches
+
+The holder and the listener each keep every FUSE connection open, so the death of either, or of the front, makes calls wait and not fail.
+A connection is overdue after 20 s with requests and no heartbeat. The watch counts its own ticks and skips those of a suspended job.
+
+| how to tell that the job suffers | result |
+|---|---|
+| the connection has requests | the first form; the cache's own processes and the kernel leave requests too, so it ends jobs that never called |
+| read the requests of a dead front | not built: those that it had read already are invisible, and a call can wait behind another's with no request of its own |
+| also need a thread of the user's, not descended from the holder, that has been in one sleep as long | kept; threads are looked at only after 2 s of silence |
+
+The last can still blame the cache for a thread that waits 20 s for other storage while a dead front has a request.
+
+The listener first acted 2 s later than the holder would. It now acts only while the holder sends no heartbeat, since it cannot see where a process such as `sshd` sleeps.
+Sending that heartbeat from the watch's own loop was wrong: it stopped during a cancel, and the job was cancelled twice.
+
+## The deadlock
+
+A mount waits, unkillably, for the lock of the directory beneath it, and a lookup in the trap has that lock. So the trap answers a lookup in its top at once and holds the caller's
+next request, and mounts are made by a process with no FUSE descriptor. The cost is that `open(O_PATH)` or `readlink` of a top-level name sees a directory before any cache has started.
+
+The test holds `move_mount` by `strace`, stops the holder, starts a lookup, sees the mount in state D, and kills everything. All end.
+On Linux 7.3 a lookup by `stat` or a plain `open` did not block the mount, as we had expected it to. One for `O_CREAT` did.
+
+## A working directory in the cache
+
+`slurmstepd` enters it while its real user is root, which FUSE refuses. It then prints an error, starts the task in `/tmp`, and the step exits 0.
+
+| option | why not |
+|---|---|
+| `allow_other` | the user's own process serves the mount, so they could show root or another user any program in a covered directory |
+| a SPANK plugin that enters it later | would be right, but needs C, built for each release of Slurm |
+| a `TaskProlog` that fails the task | kept; it costs each task one `sh` |
+
+Neither 22.05 nor 24.11 tells a task prolog which directory was meant, and `PWD` is stale after `--chdir`. So it reads the job's `srun` processes on its host, or else `PWD` and the job's directory.
+It misses `srun --chdir` into the cache if no task runs on that `srun`'s host, as under `salloc`. It wrongly fails `srun --chdir=/tmp` from a shell in the cache, on other hosts.
+
+## What was left behind
+
+| left | cause | cure |
+|---|---|---|
+| a dead holder's cover | the epilog walked there with only the user's file-system ID, which storage on FUSE refuses | a process of the user's, with the right to unmount |
+| 20 MB in `/tmp` | with `proctrack/cgroup`, Slurm kills the listener before the epilog | the holder runs `site tidy` as the user |
+| the job's cgroup | the holder had made a leaf in it, and restarted the listener there as the job ended | use the cgroup of the extern step's `sleep`, and stop when that has gone |
+
+A plain `df` started the job's cache, since the mount table still listed the storage view's binds under the trap. The trap could have answered for those names only by inventing attributes.
+So the view removes its binds while a job holds the prefix.
+
+## Limits
+
+- If the holder and the listener both die, a call with no live front fails, and nothing cancels the job.
+- If the holder dies and Slurm then kills the listener, the cache's directory in `/tmp` stays until the user's next job there.
+- A job on shared nodes that preempts a holder's job by suspension finds that job's mount on the prefix, and not storage.
+- No test reboots a node. All of root's state is in `/run` and the mount table.
