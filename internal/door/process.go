@@ -3,7 +3,6 @@ package door
 import (
 	"fmt"
 	"os"
-	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -55,7 +54,7 @@ func blockedThreads(uid uint32) (blocked []Process) {
 		for _, entry := range threads {
 			id, _ := strconv.Atoi(entry.Name())                        // the kernel wrote it
 			where, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", id)) // then it is hidden
-			if t := ProcessOf(id); t.State == "D" || t.State == "S" && inFUSE.Match(where) {
+			if t := ProcessOf(id); t.State == "D" || t.State == "S" && inFUSECall(string(where)) {
 				blocked = append(blocked, t)
 			}
 		}
@@ -63,8 +62,11 @@ func blockedThreads(uid uint32) (blocked []Process) {
 	return blocked
 }
 
-// inFUSE matches the kernel's functions in which a FUSE call sleeps, and what /proc shows for one that is hidden.
-var inFUSE = regexp.MustCompile(`request_wait_answer|fuse|^0?$`)
+// inFUSECall reports whether a FUSE call may sleep in a kernel function, whose name /proc may hide. An idle server sleeps in fuse_dev_do_read.
+func inFUSECall(function string) bool {
+	return function == "" || function == "0" || strings.HasPrefix(function, "request_wait_answer") ||
+		strings.Contains(function, "fuse_") && !strings.HasPrefix(function, "fuse_dev")
+}
 
 // dying reports whether a thread has had a fatal signal, on which it cannot act until its call is answered.
 func dying(thread int) bool { return ProcessOf(thread).pending&(1<<(syscall.SIGKILL-1)) != 0 }
