@@ -15,7 +15,7 @@ A connection is overdue after 20 s with requests and no heartbeat. The watch cou
 | also need a thread of the user's, not descended from the holder, that has been in one sleep as long | kept; threads are looked at only after 2 s of silence |
 
 The last can still blame the cache for a thread that waits 20 s for other storage while a dead front has a request.
-At first it also counted the idle threads of any FUSE server of the user's. A test found that only once it had been seen to fail without the rule.
+At first it also counted the idle threads of any FUSE server of the user's, and the calls of their other jobs. The first test missed both, since it left no request at all.
 
 The listener first acted 2 s later than the holder would. It now acts only while the holder sends no heartbeat, since it cannot see where a process such as `sshd` sleeps.
 Sending that heartbeat from the watch's own loop was wrong: it stopped during a cancel, and the job was cancelled twice.

@@ -162,11 +162,7 @@ func signalAll(processes []Process, signal syscall.Signal) {
 
 func (j Job) processes() []Process {
 	return slices.DeleteFunc(Processes(), func(p Process) bool {
-		if p.UID != j.UID || p.UID == 0 { // root's job cannot be told from the machine's daemons
-			return true
-		}
-		mounts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", p.ID)) // it may have ended
-		return !bytes.Contains(mounts, []byte(" "+j.Source()+" "))
+		return p.UID != j.UID || p.UID == 0 || !p.sees(j.Source()+" ") // root's job cannot be told from the machine's daemons
 	})
 }
 

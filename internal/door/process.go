@@ -44,10 +44,10 @@ func Processes() (all []Process) {
 	return all
 }
 
-// blockedThreads returns those of a user that may be waiting for a file system.
-func blockedThreads(uid uint32) (blocked []Process) {
+// blockedThreads returns those of the job that may be waiting for a file system.
+func (j Job) blockedThreads() (blocked []Process) {
 	for _, p := range Processes() {
-		if p.UID != uid {
+		if p.UID != j.UID || p.sees(SourcePrefix) && !p.sees(j.Source()+" ") { // one in a container may see no job's mounts
 			continue
 		}
 		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.ID)) // it may have ended
@@ -60,6 +60,12 @@ func blockedThreads(uid uint32) (blocked []Process) {
 		}
 	}
 	return blocked
+}
+
+// sees reports whether p has a mount whose source starts so.
+func (p Process) sees(source string) bool {
+	mounts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", p.ID)) // it may have ended
+	return strings.Contains(string(mounts), " "+source)
 }
 
 // inFUSECall reports whether a FUSE call may sleep in a kernel function, whose name /proc may hide. An idle server sleeps in fuse_dev_do_read.

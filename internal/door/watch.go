@@ -98,7 +98,7 @@ func (w *Watch) longestSleep(j Job) (longest time.Duration) {
 	const wakesInOneCall = 8 // a signal causes one
 	before := w.sleepers
 	w.sleepers = map[int]sleeper{}
-	for _, t := range blockedThreads(j.UID) {
+	for _, t := range j.blockedThreads() {
 		s, seen := before[t.ID]
 		if !seen && j.IsCache(t.ID) {
 			continue
