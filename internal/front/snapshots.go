@@ -59,11 +59,12 @@ func prepare(local job.Local, snapshots []*image.Snapshot, room view.Room) {
 	}
 }
 
-func storedBytes(snapshots []*image.Snapshot) (sum int64) {
+// sizeOf returns how many files snapshots have, and how many bytes they take on storage.
+func sizeOf(snapshots []*image.Snapshot) (files int, stored int64) {
 	for _, s := range snapshots {
-		sum += s.Summary().StoredBytes
+		files, stored = files+int(s.Manifest().Files), stored+s.Summary().StoredBytes
 	}
-	return sum
+	return files, stored
 }
 
 func python(m *format.Manifest) bool { return m.HasName(imports.CacheDir) }

@@ -43,6 +43,8 @@ type Config struct {
 	Budget, Memory, Keepable int64
 	// SnapshotsFit says that the saved snapshots, as they are stored, take at most half of that.
 	SnapshotsFit bool
+	// SavedFiles counts their files.
+	SavedFiles int
 	// Cores is how many may fill the page cache at a time, for each urgency.
 	Cores int
 	// Ask starts to get an item that belongs to no file. It does not wait.
