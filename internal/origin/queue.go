@@ -29,6 +29,8 @@ type queue struct {
 	scheduler Scheduler
 	// calls and reads set up the windows of each fileSystem.
 	calls, reads window.Config
+	// memory is the most that may be unkept, or in the buffers of reads, which lie outside the arena.
+	memory int64
 
 	mu     sync.Mutex // guards the fields below, and all that they lead to
 	mounts []*fileSystem
@@ -74,6 +76,7 @@ func newQueue(c Config) *queue {
 	}
 	return &queue{
 		scheduler: c.Scheduler,
+		memory:    max(c.MaxUnkept, c.ArenaSize),
 		calls:     window.Config{Min: 1, Max: calls, Horizon: time.Second, Target: time.Millisecond, Interval: 200 * time.Millisecond, Tolerance: tolerance},
 		reads:     window.Config{Min: 12, Max: 3 * calls, Horizon: 100 * time.Millisecond},
 		unkept:    window.New(window.Config{Min: c.MaxUnkept, Max: held, Horizon: 200 * time.Millisecond}),
@@ -155,7 +158,7 @@ func (q *queue) keepersHaveRoom(t *turn) bool {
 		reads = max(t.fs.reads.Used()-batch, 0)
 	}
 	room := func(w *window.Window) int64 { return w.Size() - w.Size()*reads/t.fs.reads.Size() }
-	return q.unkept.Used() < min(room(q.unkept)/8*7, q.unkept.Max/8*7-reads*item.ChunkSize) &&
+	return q.unkept.Used() < min(room(q.unkept)/8*7, q.memory/8*7-reads*item.ChunkSize) &&
 		(t.urgency < item.Idle || q.unhurried.Used() < room(q.unhurried))
 }
 
