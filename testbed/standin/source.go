@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"kestrel.example/treecache/testbed/seeded"
 )
 
 // A file is anything that a handle can name. Errors are syscall.Errno values.
@@ -82,7 +84,7 @@ func (s *source) open(h handle) (file, error) {
 	return nil, syscall.ESTALE
 }
 
-var emptyTop = computedFile{tree: &computedTree{name: ".", base: topHandle, dirs: 1, size: 1}}
+var emptyTop = computedFile{tree: &computedTree{name: ".", base: topHandle, seeded: new(seeded.Tree), dirs: 1, size: 1}}
 
 // top is a directory with the source's trees added to it.
 type top struct {

@@ -107,6 +107,11 @@ func TestSeededTreeIsServedWholeBesideARealDirectory(t *testing.T) {
 	assert.Equal(t, map[string]int{"link": 2}, c.Links)
 }
 
+func TestTheTopMayLieBelowTheMountPoint(t *testing.T) {
+	mnt := mount(t, serve(t, Config{Below: "a/b", Trees: []Tree{{Spec: smallStack}}}), MountOptions{})
+	assert.DirExists(t, mnt+"/a/b/stack")
+}
+
 func TestEachCallCostsWhatTheModelSays(t *testing.T) {
 	files := map[string]string{"big": string(make([]byte, 3*MaxRead))}
 	for i := range 2 * PageNames {
