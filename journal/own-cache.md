@@ -44,7 +44,7 @@ The first call waited 0.55 s with 4 nodes. With 48 on that one machine it took 1
 - A host that was cut off while it started the cache kept an agent that could never serve, and went on asking only its own starter. Its first call then ended the job. Hosts now ask the voters in turn, and drop such an agent.
 - A starter whose storage had stalled kept its claim alive by heartbeats. It now gives the claim up if planning takes 6.7 s, and claims again afterwards. To plan before claiming would let any number of starters read the same listings.
 - A trace was saved only when the cache was stopped. Slurm can kill this cache with no warning, so it is now saved at each lull.
-- `df` was expected to start no cache, since the trap answers for its top. But it also looks at the mounts of the storage view, which the trap hides and the mount table still lists.
+- `df` was expected to start no cache, since the trap answers for its top. But it also looks at the mounts of the storage view, which the trap hides and the mount table still lists. The holder now keeps that from starting one.
 
 ## What is left
 
