@@ -132,7 +132,7 @@ func (q *queue) next(fs *fileSystem, u item.Urgency, now time.Time) (oldest *tur
 }
 
 func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
-	if t.urgency == filler && !fs.spare.HasRoom(false, now) {
+	if t.awaitsRestOfRequest() || t.urgency == filler && !fs.spare.HasRoom(false, now) {
 		return false
 	}
 	urgent := t.urgency == item.Demand

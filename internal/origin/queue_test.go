@@ -187,7 +187,7 @@ func TestChunksOfOneRequestAreAdmittedAsOneCall(t *testing.T) {
 		first := take(t.Context(), q, item.Demand, small)
 		admitted := make(chan *turn, 8)
 		for _, i := range []uint32{0, 4, 5, 1, 7} {
-			turn := &turn{key: item.ChunkOf("/f", i), urgency: item.Idle, request: request{"/f", i / 4}}
+			turn := &turn{key: item.ChunkOf("/f", i), urgency: item.Idle, request: request{"/f", i / 4, 4}}
 			if i == 5 {
 				turn.urgency = item.Demand
 			}
@@ -207,6 +207,16 @@ func TestChunksOfOneRequestAreAdmittedAsOneCall(t *testing.T) {
 			require.NotNil(t, turn.Part())
 		}
 	})
+}
+
+func TestOnlyAGuessWaitsForTheRestOfItsRequest(t *testing.T) {
+	for u, want := range map[item.Urgency]time.Duration{item.Demand: 0, item.Ahead: mergeWait} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			require.NoError(t, queueOf(1, 1, roomy).enter(t.Context(), "/", &turn{key: chunk, urgency: u, request: request{chunk.Path, 0, 4}}))
+			require.Equal(t, want, time.Since(began))
+		})
+	}
 }
 
 func TestNothingIsReadWhileTheRootIsTooFarAheadOfTheKeepers(t *testing.T) {

@@ -16,6 +16,8 @@ import (
 const (
 	// batch is how many reads of one file are admitted in a row, so that one stat proves them all.
 	batch = 16
+	// mergeWait is how long a chunk that no rank waits for may wait for the rest of its request.
+	mergeWait = 2 * time.Millisecond
 	// mostLead leaves some of the ledger's reservations to other lines.
 	mostLead = ledger.MaxReserved * 3 / 4
 )
@@ -38,8 +40,8 @@ func resourceOf(key item.Key) resource {
 
 // A request is a range of a file, of several chunks, that storage prefers to give at once.
 type request struct {
-	file   string
-	number uint32
+	file           string
+	number, chunks uint32
 }
 
 // A stage is how far a turn has come.
@@ -72,6 +74,8 @@ type turn struct {
 	place            *list.Element
 	nth              int // within its batch, from 0
 	part             *storage.Part
+	// plugged says that mergeWait has yet to pass.
+	plugged bool
 	// hasCall says that it counts in its file system's calls. Of a merged read, only one part does.
 	hasCall bool
 }
@@ -82,7 +86,7 @@ func (r *Root) awaitTurn(ctx context.Context, f *fetch) error {
 	// A request that fails costs each of its chunks a fetch.
 	if f.key.Kind == item.KindChunk {
 		if chunks := r.Storage.ChunksPerRequest(f.key.Path); chunks > 1 && r.hasSpareFetch(f) {
-			f.turn.request = request{f.key.Path, f.key.Index / chunks}
+			f.turn.request = request{f.key.Path, f.key.Index / chunks, chunks}
 		}
 	}
 	return r.queue.enter(ctx, r.Storage.MountOf(f.key.Path), f.turn)
@@ -162,7 +166,13 @@ func (t *turn) join() {
 	}
 	if t.request != (request{}) {
 		t.fs.mergeable[t.request] = append(t.fs.mergeable[t.request], t)
+		t.plugged = true
+		t.queue.scheduler.After(mergeWait, func() { t.queue.change(func(time.Time) { t.plugged = false }) })
 	}
+}
+
+func (t *turn) awaitsRestOfRequest() bool {
+	return t.plugged && t.urgency != item.Demand && len(t.fs.mergeable[t.request]) < int(t.request.chunks)
 }
 
 // quit ends t's wait.
