@@ -67,8 +67,9 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | no early listing of packages when there is a trace | 435 operations become under 50 on an uncompiled venv of 200 packages | `TestALaterLaunchProvesOnlyWhatItsProgramUses` | [keeping-storage-busy](keeping-storage-busy.md) |
 | early listing of uncompiled packages, with no trace | no error when they are compiled mid-job | `TestCompilingAVenvDuringTheJobBreaksNoImport` | [pins-at-planning](pins-at-planning.md) |
 | the backlog: idle bytes bounded by what keepers confirm in a second | with 64 calls, full first launch: storage done at 75.5 s for 88 | `TestIdleChunksMayBeAsManyAsKeepersConfirmInASecond`, `TestAPreloadGoesNoFasterThanKeepersTakeIt` | [keeping-storage-busy](keeping-storage-busy.md) |
-| the pace of guesses at storage | not measured this round | `TestDepthJustCoversTheRoundTrip` | [prefetch](prefetch.md) |
-| the depth of chunk reads | not measured this round | `TestFewerChunksAreReadAtOnceOnlyWhereTheyWouldQueue` | [input-rate](input-rate.md) |
+| windows that follow delay and rate | storage 20 ms away: 0.47 to 4.4 GB/s | `TestOneJobGetsAllOfAnIdleServer`, `TestTheHoldFillsFarStorageThatHasNoLimit` | [one-window](one-window.md) |
+| yielding to a standing queue, and draining by the time of day | a bystander on busy storage: 846 to 201 ms | `TestABystanderWaitsLittleLongerThanBesidePlainReaders` | [one-window](one-window.md) |
+| merged reads | with requests of 4 MiB: 1,232 operations to 473 | `TestAdjacentChunksAreOneRequestAndNoOthersAreRead` | [one-window](one-window.md) |
 | reads of one file together, sharing one stat | 1.08 operations a chunk for 2 | `TestReadsOfOneFileAreAdmittedTogetherAndNoneIsPassedOverForLong`, `TestReadsThatEndDuringAStatShareOneThatFollowsThemAll` | [shared-proof](shared-proof.md), [storage-operations](storage-operations.md) |
 | a demand brings its file's reads along | not measured this round | `TestADemandBringsItsFilesReadsAlongUnlessStorageIsSlow` | [input-rate](input-rate.md) |
 | reserved grants | 1,979 chunks a second for 1,200 on 256 simulated nodes | `TestFetchesPrepareInTimeButNotFarAhead`, `TestTheHoldFetchesAsFastAsStorageAndTheRootsLinkAllow` | [reserved-grants](reserved-grants.md) |
@@ -159,7 +160,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [lustre](lustre.md) | What did a trial on Lustre show, and change? | |
 | [keyed-ids](keyed-ids.md) | Can two paths be one item? | |
 | [scribe](scribe.md) | Who should write the memory? | |
-| [keeping-storage-busy](keeping-storage-busy.md) | Why was storage not busy on real machines? | |
+| [keeping-storage-busy](keeping-storage-busy.md) | Why was storage not busy on real machines? | its pace, depth and backlog |
+| [one-window](one-window.md) | How can one window fill far storage, and yield on busy storage? | |
 
 ## Fetching ahead
 
