@@ -2,6 +2,8 @@ package origin
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -45,9 +47,17 @@ func TestADirectorysStatsWaitForEachOtherAndForNoLessUrgentOnes(t *testing.T) {
 	})
 }
 
-func TestADirectorysStatsAreReplayedAsOneRun(t *testing.T) {
-	a1, a2, b1 := item.StatOf("/a/1"), item.StatOf("/a/2"), item.StatOf("/b/1")
-	entry, part := item.EntryOf("/a/3"), item.ChunkOf("/a/4", 0)
-	runs := runsOf([]item.Key{a1, part, b1, entry, a2})
-	require.Equal(t, [resources][][]item.Key{operations: {{a1, a2}, {b1}, {entry}}, bandwidth: {{part}}}, runs)
+func TestADirectorysStatsAreReplayedTogetherAndALargeOnesEarly(t *testing.T) {
+	var keys []item.Key
+	for i := range 1000 {
+		keys = append(keys, item.StatOf(fmt.Sprintf("/small%d/f", i)), item.EntryOf(fmt.Sprint("/large/entry", i)))
+	}
+	var large []item.Key
+	for i := range 11 {
+		large = append(large, item.StatOf(fmt.Sprint("/large/", i)))
+	}
+	all := seriesOf(slices.Concat(keys, large))
+	require.Len(t, all, 1001)
+	require.Equal(t, keys[:1], all[0].stats)
+	require.Equal(t, large, all[1001-10*replayedAtOnce].stats)
 }

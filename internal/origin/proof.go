@@ -14,12 +14,7 @@ func (r *Root) fetchProof(ctx context.Context, f *fetch) error {
 	run := r.Memory.Run(int(f.key.Index), r.publishedOrder)
 	answers := make([]item.Answer, len(run.Questions))
 	err := r.forEach(len(answers), len(answers), func(i int) error {
-		question := run.Questions[i]
-		if question.Kind == item.KindStat {
-			r.proving.Store(question, nil)
-			defer r.proving.Delete(question)
-		}
-		answers[i], _ = r.items(f.urgency).Whole(ctx, question) // whoever needs the name will meet any failure
+		answers[i], _ = r.items(f.urgency).Whole(ctx, run.Questions[i]) // whoever needs the name will meet any failure
 		return ctx.Err()
 	})
 	if err != nil {
@@ -28,9 +23,9 @@ func (r *Root) fetchProof(ctx context.Context, f *fetch) error {
 	return r.publish(f.key, run.Proof(answers))
 }
 
-// feedsProof reports whether key is wanted for a proof. Few nodes will ask for it then, and
+// feedsProof reports whether key is a stat that a proof stands for. Few nodes will ask for it then, and
 // it costs no fetch, so it needs no keeper.
 func (r *Root) feedsProof(key item.Key) bool {
-	_, ok := r.proving.Load(key)
+	_, ok := r.Memory.ProofOf(key)
 	return ok
 }

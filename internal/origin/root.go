@@ -107,6 +107,7 @@ type Memory interface {
 	Order() []item.Key
 	Follow(order []item.Key, room int64) (_ []item.Key, traced bool)
 	Run(number int, order func() []item.Key) memory.Run
+	ProofOf(stat item.Key) (_ item.Key, ok bool)
 	Uses(item.Key) []item.Key
 }
 
@@ -142,8 +143,6 @@ type Root struct {
 	huge hugeListing
 	// assembling holds the keys of the chunks that are being made from their pieces.
 	assembling sync.Map
-	// proving holds the keys of the stats that proofs wait for.
-	proving sync.Map
 
 	fetches, refetches, prefetched, fetchedBytes atomic.Int64
 	// silentSince is when the unbroken run of searches began that have found nodes silent.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path"
 	"slices"
 
 	"kestrel.example/treecache/internal/item"
@@ -68,9 +67,6 @@ func (r *Root) Lead() {
 		if !traced { // or else the directories that the program uses are about to be listed
 			r.listPackages()
 		}
-		if r.hold.Load() == nil { // the ledger does not show which stats an earlier root has made
-			keys = slices.DeleteFunc(keys, func(k item.Key) bool { return k.Kind == item.KindStat })
-		}
 		r.replay(keys)
 	})
 }
@@ -119,44 +115,6 @@ func (r *Root) readOrder(file string) ([]item.Key, error) {
 		return nil, err
 	}
 	return item.ParseOrder(text)
-}
-
-// replayedAtOnce is how many runs of one resource are fetched at a time. Among those there is no order.
-const replayedAtOnce = 32
-
-// replay fetches those of keys that no root has, in order, in the time that nodes leave storage idle.
-// Chunks do not wait their turn among the small items: they cost few operations, and take long.
-func (r *Root) replay(keys []item.Key) {
-	runs, before := runsOf(keys), r.fetchedBytes.Load()
-	_ = r.forEach(len(runs), len(runs), func(res int) error { // fails only when the next root takes over
-		return r.forEach(len(runs[res]), replayedAtOnce, func(n int) error {
-			return r.forEachKey(runs[res][n], laneWidth, func(key item.Key) error {
-				// An order does not show how much entries bring. What the caches cannot keep would cost a fetch for nothing.
-				fits := !hasContent(key) || r.fetchedBytes.Load()-before < r.keepable()
-				if fits && r.Ledger.Fetches(r.id(key)) == 0 {
-					_ = r.Cache.Await(r.ctx, key, item.Idle) // the tree may have changed since
-				}
-				return nil
-			})
-		})
-	})
-}
-
-// runsOf divides an order by resource. The stats of each directory make one run, so that a large
-// directory is begun early and holds up no other. Any other key is a run by itself.
-func runsOf(keys []item.Key) (runs [resources][][]item.Key) {
-	runOf := map[string]int{}
-	for _, key := range keys {
-		res, dir := resourceOf(key), path.Dir(key.Path)
-		n, begun := runOf[dir]
-		if !begun || key.Kind != item.KindStat {
-			n, runs[res] = len(runs[res]), append(runs[res], nil)
-		}
-		if runs[res][n] = append(runs[res][n], key); key.Kind == item.KindStat {
-			runOf[dir] = n
-		}
-	}
-	return runs
 }
 
 // forEachKey calls do for each of keys, several at a time, while this node is the root.

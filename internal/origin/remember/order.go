@@ -17,6 +17,14 @@ func (r *Reader) Run(number int, order func() []item.Key) memory.Run {
 	return r.cut(order).Run(number)
 }
 
+// ProofOf returns the proof that stands for a stat, if there is one.
+func (r *Reader) ProofOf(stat item.Key) (_ item.Key, ok bool) {
+	if proof := (*r.proofs.Load())[stat.Path]; proof != nil && stat.Kind == item.KindStat {
+		return *proof, true
+	}
+	return item.Key{}, false
+}
+
 func (r *Reader) cut(order func() []item.Key) memory.Runs {
 	r.cutting.Do(func() {
 		e := r.earlier.Load()
@@ -25,6 +33,15 @@ func (r *Reader) cut(order func() []item.Key) memory.Runs {
 			t = trace.OfOrder(order())
 		}
 		r.runs = e.Runs(r.spec, t.Paths())
+		proofs := map[string]*item.Key{}
+		for number := range r.runs.Len() {
+			run := r.runs.Run(number)
+			key := run.Key
+			for _, question := range run.Questions {
+				proofs[question.Path] = &key
+			}
+		}
+		r.proofs.Store(&proofs)
 	})
 	return r.runs
 }
@@ -37,13 +54,7 @@ func (r *Reader) Follow(order []item.Key, room int64) (keys []item.Key, traced b
 	r.started.Store(true)
 	e := r.earlier.Load()
 	t, roster := e.hints()
-	runs, proofs := r.cut(func() []item.Key { return order }), map[item.Key]item.Key{}
-	for number := range runs.Len() {
-		run := runs.Run(number)
-		for _, question := range run.Questions {
-			proofs[question] = run.Key
-		}
-	}
+	r.cut(func() []item.Key { return order })
 	if traced = r.follows(t); traced {
 		order = e.keysOf(t)
 	}
@@ -57,12 +68,7 @@ func (r *Reader) Follow(order []item.Key, room int64) (keys []item.Key, traced b
 				continue
 			}
 			_, length := key.Range()
-			seen[key], room = true, room-length
-			if proof, ok := proofs[key]; !ok {
-				keys = append(keys, key)
-			} else if !seen[proof] {
-				seen[proof], keys = true, append(keys, proof)
-			}
+			seen[key], keys, room = true, append(keys, key), room-length
 			if key.Kind == item.KindEntry || key.Kind == item.KindStat {
 				wanted[path.Dir(key.Path)] = append(wanted[path.Dir(key.Path)], path.Base(key.Path))
 			}

@@ -37,9 +37,10 @@ type Reader struct {
 	started atomic.Bool
 	// wanted has the names in each directory whose attributes the job's order will ask for.
 	wanted atomic.Pointer[map[string][]string]
-	// cutting sets runs.
+	// cutting sets runs, and proofs, which has the proof of each of their names.
 	cutting sync.Once
 	runs    memory.Runs
+	proofs  atomic.Pointer[map[string]*item.Key]
 	served  atomic.Int64
 	roster  roster
 	linked  linkedInput
@@ -57,6 +58,7 @@ type earlier struct {
 func NewReader(live *storage.Reader, spec *job.Spec) *Reader {
 	r := &Reader{Reader: live, spec: spec, roster: roster{file: rosterFile(spec)}}
 	r.earlier.Store(&earlier{hints: func() (*trace.Trace, []item.Key) { return new(trace.Trace), nil }})
+	r.proofs.Store(new(map[string]*item.Key))
 	r.wanted.Store(new(map[string][]string))
 	return r
 }

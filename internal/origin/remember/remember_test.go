@@ -414,7 +414,7 @@ func TestTheRootFollowsATraceWithTheItemsThatNodesWillAskFor(t *testing.T) {
 	require.NoError(t, memory.WriteFile(s.memory.Trace, used.Trace().Encode()))
 
 	l := s.start()
-	want := []item.Key{item.ProofOf(s.top+"/env/d1/f5", 0), item.ListingOf(s.top+"/env/d3", 0), item.EntryOf(s.top + "/env/d2/new")}
+	want := []item.Key{item.StatOf(s.top + "/env/d1/f5"), item.ListingOf(s.top+"/env/d3", 0), item.EntryOf(s.top + "/env/d2/new"), item.StatOf(s.top + "/env/d0/large")}
 	keys, traced := l.Follow(nil, 1<<30)
 	assert.True(t, traced)
 	require.Len(t, keys, len(want)+2)
