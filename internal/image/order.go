@@ -9,40 +9,48 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// Order returns the chunks that a recorded launch used, as s lays them out.
-func (s *Snapshot) Order() []item.Key {
-	if s.header.HotBytes == 0 {
-		return nil
-	}
-	type use struct {
-		key   item.Key
-		start int64
-	}
-	var uses []use
-	m := s.manifest
-	var visit func(number int, name string)
+// A Part is a chunk that an image stores or, with no Length, a file or link of which it stores none.
+type Part struct {
+	Key   item.Key
+	Entry item.Entry
+	format.Run
+}
+
+// Parts returns all parts of s, in the order of its stream.
+func (s *Snapshot) Parts() (parts []Part) {
+	var visit func(number int, parent string)
 	visit = func(number int, parent string) {
-		rec := m.Record(number)
-		name := path.Join(parent, rec.Name)
+		rec := s.manifest.Record(number)
+		name, before := path.Join(parent, rec.Name), len(parts)
 		var off int64
 		for _, x := range rec.Extents {
 			for start := x.Start; start != format.Hole && off < x.End; start, off = start+item.ChunkSize, off+item.ChunkSize {
-				if m.Frame(m.FrameAt(start)).Offset >= s.header.HotStart {
-					uses = append(uses, use{item.ChunkOf(name, uint32(off/item.ChunkSize)), start})
-				}
+				stored := format.Run{Start: start, Length: min(item.ChunkSize, x.End-off)}
+				parts = append(parts, Part{item.ChunkOf(name, uint32(off/item.ChunkSize)), rec.Entry, stored})
 			}
 			off = x.End
 		}
-		for child, end := m.Children(number); child < end; child++ {
+		if len(parts) == before && !rec.Entry.IsDir() {
+			parts = append(parts, Part{Key: item.EntryOf(name), Entry: rec.Entry})
+		}
+		for child, end := s.manifest.Children(number); child < end; child++ {
 			visit(child, name)
 		}
 	}
 	visit(0, s.Dir())
+	slices.SortStableFunc(parts, func(a, b Part) int { return cmp.Compare(a.Start, b.Start) })
+	return parts
+}
 
-	slices.SortStableFunc(uses, func(a, b use) int { return cmp.Compare(a.start, b.start) })
-	keys := make([]item.Key, len(uses))
-	for i, u := range uses {
-		keys[i] = u.key
+// Order returns the chunks that a recorded launch used, as s lays them out.
+func (s *Snapshot) Order() (keys []item.Key) {
+	if s.header.HotBytes == 0 {
+		return nil
+	}
+	for _, part := range s.Parts() {
+		if part.Length > 0 && s.manifest.Frame(s.manifest.FrameAt(part.Start)).Offset >= s.header.HotStart {
+			keys = append(keys, part.Key)
+		}
 	}
 	return keys
 }

@@ -1,6 +1,7 @@
 package item
 
 import (
+	"cmp"
 	"math"
 	"syscall"
 	"time"
@@ -18,8 +19,11 @@ type Timestamp struct {
 func TimestampOf(t time.Time) Timestamp { return Timestamp{t.Unix(), uint32(t.Nanosecond())} }
 
 // Before reports whether t is earlier than u.
-func (t Timestamp) Before(u Timestamp) bool {
-	return t.Sec < u.Sec || t.Sec == u.Sec && t.Nsec < u.Nsec
+func (t Timestamp) Before(u Timestamp) bool { return t.Compare(u) < 0 }
+
+// Compare returns -1 if t is earlier than u, 1 if it is later, and else 0.
+func (t Timestamp) Compare(u Timestamp) int {
+	return cmp.Or(cmp.Compare(t.Sec, u.Sec), cmp.Compare(t.Nsec, u.Nsec))
 }
 
 // An Entry is what lstat and readlink say of a path.

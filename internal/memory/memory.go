@@ -83,6 +83,11 @@ func Open(ctx context.Context, live view.Node, m job.Memory) (Memory, error) {
 	return slices.DeleteFunc(segments, func(s *Segment) bool { return s == nil }), err
 }
 
+// OpenSegment opens a segment that a launch has written.
+func OpenSegment(ctx context.Context, live view.Node, file string) (*Segment, error) {
+	return openSegment(ctx, live, file, false)
+}
+
 func openSegment(ctx context.Context, live view.Node, file string, whole bool) (*Segment, error) {
 	if _, err := ownFile(ctx, live, file); err != nil && !whole {
 		return nil, err
@@ -168,6 +173,8 @@ func (m Memory) Find(name string) (found []Record) {
 			}
 		}
 	}
+	// A segment that has joined others is newer than what it holds.
+	slices.SortStableFunc(found, func(a, b Record) int { return b.Entry.Ctime.Compare(a.Entry.Ctime) })
 	return found
 }
 

@@ -15,6 +15,7 @@ import (
 	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/storage"
 )
 
 // roomStep is the most room that is made at a time.
@@ -59,9 +60,10 @@ func (n *node) child(name string) *node {
 	return n.children[name]
 }
 
-func (d *draft) add(f *task) error {
+// add adds an entry or a chunk, unless the draft has a later version of its file.
+func (d *draft) add(key item.Key, entry item.Entry, content []byte) error {
 	size := d.pack.Size()
-	if need := size + int64(len(f.content)); need > d.room {
+	if need := size + int64(len(content)); need > d.room {
 		d.room = d.store.makeRoom(need+min(roomStep, d.store.Size/16, need), d.flushed)
 		if need > d.room {
 			return errFull
@@ -73,21 +75,30 @@ func (d *draft) add(f *task) error {
 	}
 
 	n := d.top
-	for name := range strings.SplitSeq(f.key.Path[1:], "/") {
+	for name := range strings.SplitSeq(key.Path[1:], "/") {
+		if n.entry.Mode != 0 { // a directory has become a file
+			return nil
+		}
 		n = n.child(name)
 	}
-	n.entry, n.entry.Inline = f.entry, false
-	if len(f.content) == 0 {
+	if entry.Ctime.Before(n.entry.Ctime) || n.children != nil {
 		return nil
 	}
-	extents, err := d.pack.Append(nil, pack.Main, pack.NewChunk(f.content))
+	if !storage.Same(n.entry, entry) {
+		n.chunks = nil
+	}
+	n.entry, n.entry.Inline = entry, false
+	if len(content) == 0 {
+		return nil
+	}
+	extents, err := d.pack.Append(nil, pack.Main, pack.NewChunk(content))
 	if err != nil {
 		return err
 	}
 	if n.chunks == nil {
 		n.chunks = map[uint32]int64{}
 	}
-	n.chunks[f.key.Index] = extents[0].Start
+	n.chunks[key.Index] = extents[0].Start
 	return nil
 }
 
@@ -110,7 +121,7 @@ func (n *node) record(name string) format.Record {
 }
 
 // publish completes the segment, and adds it to the memory.
-func (d *draft) publish() error {
+func (d *draft) publish(joined []string) error {
 	nodes := []*node{d.top}
 	records := []format.Record{{Entry: item.Entry{Mode: syscall.S_IFDIR}, Children: len(d.top.children)}}
 	for i := 0; i < len(nodes); i++ {
@@ -123,7 +134,7 @@ func (d *draft) publish() error {
 	if err := cmp.Or(d.pack.Finish("/", d.began, records), d.file.Close()); err != nil {
 		return err
 	}
-	return d.store.add(d.file.Name())
+	return d.store.add(d.file.Name(), joined)
 }
 
 func (d *draft) discard() {

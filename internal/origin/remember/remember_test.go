@@ -682,10 +682,30 @@ func TestMemoryNeedsNoLocksAndGivesItsRoomBackAtAQuota(t *testing.T) {
 func TestManySmallSegmentsAreJoined(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
+	s.launch()
 	for i := range 20 {
 		s.write(fmt.Sprint("env/d2/new", i), "new")
-		s.launch()
-		assert.LessOrEqual(t, len(s.segments()), 16)
+		s.write("env/d1/edited", fmt.Sprint(100+i))
+		_, bytes := s.launch()
+		assert.EqualValues(t, len("new"+"100"), bytes, "nothing is forgotten")
+		assert.LessOrEqual(t, len(s.segments()), mostSegments)
 	}
+	s.assertRemembered()
+}
+
+func TestALongLaunchKeepsAllThatItHasWritten(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	l := s.start()
+	for name := range s.want {
+		node, err := view.Resolve(t.Context(), l.top, name)
+		require.NoError(t, err)
+		for off := int64(0); node.Entry().IsFile() && off < node.Entry().Size; off += item.ChunkSize {
+			require.NoError(t, node.ReadAt(t.Context(), make([]byte, 1), off))
+			l.Finish() // which ends a segment, as a rest does
+		}
+	}
+	s.readAll(l).Finish()
+	assert.LessOrEqual(t, len(s.segments()), mostSegments)
 	s.assertRemembered()
 }

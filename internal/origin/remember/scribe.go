@@ -57,6 +57,7 @@ type Scribe struct {
 	// The rest belongs to the goroutine that writes.
 	draft *draft
 	store *store
+	live view.Node
 	// stopped says why no more content is written.
 	stopped error
 }
@@ -80,7 +81,7 @@ func NewScribe(ctx context.Context, spec *job.Spec, cache view.Items) *Scribe {
 		s.started.Store(true)
 		gathering := make(chan *task, gatheredAhead)
 		go s.gather(ctx, patient, gathering)
-		go s.run(ctx, gathering)
+		go s.run(ctx, patient, gathering)
 	})
 	return s
 }
@@ -164,11 +165,11 @@ func (s *Scribe) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.store = newStore(s.spec.Memory, memory.Names(ctx, live, s.spec.Memory))
+	s.live, s.store = live, newStore(s.spec.Memory, memory.Names(ctx, live, s.spec.Memory))
 	return ctx.Err()
 }
 
-func (s *Scribe) run(ctx context.Context, tasks <-chan *task) {
+func (s *Scribe) run(ctx, patient context.Context, tasks <-chan *task) {
 	opened := s.open(ctx) == nil
 	rest, due := s.firstRest, time.NewTimer(0)
 	due.Stop()
@@ -179,7 +180,7 @@ func (s *Scribe) run(ctx context.Context, tasks <-chan *task) {
 			case !more:
 				return
 			case t.flushed != nil:
-				if s.commit(); errors.Is(s.stopped, errFull) {
+				if s.commit(patient); errors.Is(s.stopped, errFull) {
 					s.store.dropUnused(*s.used.Load())
 				}
 				close(t.flushed)
@@ -187,11 +188,11 @@ func (s *Scribe) run(ctx context.Context, tasks <-chan *task) {
 				s.write(t)
 				due.Reset(rest)
 				if s.draft != nil && time.Since(s.draft.began) > s.segmentLife {
-					s.commit()
+					s.commit(patient)
 				}
 			}
 		case <-due.C:
-			s.commit()
+			s.commit(patient)
 			rest = min(2*rest, s.segmentLife)
 		}
 	}
@@ -208,7 +209,7 @@ func (s *Scribe) write(t *task) {
 		s.draft, err = newDraft(s.store, s.compress)
 	}
 	if err == nil {
-		err = s.draft.add(t)
+		err = s.draft.add(t.key, t.entry, t.content)
 	}
 	s.stop(err)
 }
@@ -224,11 +225,18 @@ func (s *Scribe) compress(raw []byte) ([]byte, format.Block) {
 }
 
 // commit makes all that has been written part of the memory.
-func (s *Scribe) commit() {
-	if s.draft != nil {
-		s.stop(s.draft.publish())
-		s.draft = nil
+func (s *Scribe) commit(ctx context.Context) {
+	if s.draft == nil {
+		return
 	}
+	ctx, cancel := context.WithTimeout(ctx, s.segmentLife)
+	defer cancel()
+	joined, err := s.join(ctx)
+	if err == nil {
+		err = s.draft.publish(joined)
+	}
+	s.stop(err)
+	s.draft = nil
 }
 
 // stop ends the writing of content if err is not nil, and tells the user once. What has

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path"
 	"slices"
@@ -19,13 +18,8 @@ import (
 	"kestrel.example/treecache/internal/memory"
 )
 
-const (
-	// A draft that has not been written for draftLife was left by a killed job.
-	draftLife = 4 * segmentLife
-	// A memory with more than mostSegments keeps only the larger half. The next launch
-	// reads the rest from storage, and so joins it into one segment.
-	mostSegments = 16
-)
+// A draft that has not been written for draftLife was left by a killed job.
+const draftLife = 4 * segmentLife
 
 // A store adds files to a memory and removes them, straight on storage. It keeps its own account of
 // them, so as to list no directory twice. A file that it fails to remove is left to a later launch.
@@ -73,6 +67,12 @@ func segmentNumber(name string) (number int, ok bool) {
 	return number, name == fmt.Sprintf(memory.SegmentName, number)
 }
 
+// isEarlier reports whether a segment was there at the job's start.
+func (s *store) isEarlier(file string) bool {
+	number, _ := segmentNumber(path.Base(file))
+	return number < s.first
+}
+
 func (s *store) nextSegment() string {
 	return path.Join(s.Dir, fmt.Sprintf(memory.SegmentName, s.next))
 }
@@ -103,19 +103,16 @@ func (s *store) create() (*os.File, error) {
 	return file, err
 }
 
-// add makes a finished draft the next segment.
-func (s *store) add(draft string) error {
+// add makes a finished draft the next segment, in place of those that it has joined.
+func (s *store) add(draft string, joined []string) error {
 	info, err := os.Lstat(draft)
 	if err := cmp.Or(err, os.Rename(draft, s.nextSegment())); err != nil {
 		return err
 	}
 	s.segments[s.nextSegment()] = info.Size()
 	s.next++
-	if len(s.segments) > mostSegments {
-		larger := func(a, b string) int { return cmp.Compare(s.segments[b], s.segments[a]) }
-		for _, file := range slices.SortedFunc(maps.Keys(s.segments), larger)[mostSegments/2:] {
-			s.remove(file)
-		}
+	for _, file := range joined {
+		s.remove(file)
 	}
 	s.others, _ = memory.List(path.Dir(s.Dir), s.Dir) // other jobs may have been writing too
 	s.evict(0)
@@ -191,7 +188,7 @@ func (s *store) withinQuota(bytes int64) bool {
 // dropUnused makes room for the next launch, by removing the segments that this one has had little use for.
 func (s *store) dropUnused(used []string) {
 	for file := range s.segments {
-		if number, _ := segmentNumber(path.Base(file)); number < s.first && !slices.Contains(used, file) {
+		if s.isEarlier(file) && !slices.Contains(used, file) {
 			s.remove(file)
 		}
 	}
