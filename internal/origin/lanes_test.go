@@ -47,17 +47,21 @@ func TestADirectorysStatsWaitForEachOtherAndForNoLessUrgentOnes(t *testing.T) {
 	})
 }
 
-func TestADirectorysStatsAreReplayedTogetherAndALargeOnesEarly(t *testing.T) {
+func TestALargeDirectorysStatsAreReplayedEarlyAndApart(t *testing.T) {
+	const before, large = 1000, 20
 	var keys []item.Key
-	for i := range 1000 {
-		keys = append(keys, item.StatOf(fmt.Sprintf("/small%d/f", i)), item.EntryOf(fmt.Sprint("/large/entry", i)))
+	for i := range before {
+		keys = append(keys, item.StatOf(fmt.Sprintf("/small%d/f", i)))
 	}
-	var large []item.Key
-	for i := range 11 {
-		large = append(large, item.StatOf(fmt.Sprint("/large/", i)))
+	for i := range large {
+		keys = append(keys, item.StatOf(fmt.Sprint("/large/", i)))
 	}
-	all := seriesOf(slices.Concat(keys, large))
-	require.Len(t, all, 1001)
-	require.Equal(t, keys[:1], all[0].stats)
-	require.Equal(t, large, all[1001-10*replayedAtOnce].stats)
+	require.Equal(t, keys, spaced(slices.Clone(keys), statSpacing, func(string) bool { return false }))
+
+	got := spaced(slices.Clone(keys), statSpacing, func(string) bool { return true })
+	require.ElementsMatch(t, keys, got)
+	require.Equal(t, keys[:before/2], got[:before/2], "nothing goes earlier than it must")
+	for i := before; i < len(keys)-3; i++ {
+		require.GreaterOrEqual(t, slices.Index(got, keys[i+1])-slices.Index(got, keys[i]), statSpacing)
+	}
 }

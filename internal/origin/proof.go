@@ -12,9 +12,13 @@ import (
 func (r *Root) fetchProof(ctx context.Context, f *fetch) error {
 	r.Memory.Open(r.ctx, r.items(item.Demand))
 	run := r.Memory.Run(int(f.key.Index), r.publishedOrder)
+	urgency := item.Idle // the replay has the same stats, in a better order
+	if f.urgency == item.Demand {
+		urgency = item.Demand
+	}
 	answers := make([]item.Answer, len(run.Questions))
 	err := r.forEach(len(answers), len(answers), func(i int) error {
-		answers[i], _ = r.items(f.urgency).Whole(ctx, run.Questions[i]) // whoever needs the name will meet any failure
+		answers[i], _ = r.items(urgency).Whole(ctx, run.Questions[i]) // whoever needs the name will meet any failure
 		return ctx.Err()
 	})
 	if err != nil {

@@ -145,7 +145,7 @@ func TestAMemoryThatMayKeepNothingEvictsNoOther(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, draft.Truncate(each))
 	require.NoError(t, draft.Close())
-	require.NoError(t, s.add(draft.Name()))
+	require.NoError(t, s.add(draft.Name(), nil))
 
 	assert.Zero(t, newStore(later.memory, nil).makeRoom(each, 0))
 	assert.EqualValues(t, each, sizeOfAll(t, home))
@@ -170,7 +170,7 @@ func TestMemoriesThatAreWrittenAtOnceEndWithinTheirSize(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, draft.Truncate(each))
 		require.NoError(t, draft.Close())
-		require.NoError(t, s.add(draft.Name()))
+		require.NoError(t, s.add(draft.Name(), nil))
 	}
 	assert.EqualValues(t, each, sizeOfAll(t, dir))
 }

@@ -57,7 +57,7 @@ type Scribe struct {
 	// The rest belongs to the goroutine that writes.
 	draft *draft
 	store *store
-	live view.Node
+	live  view.Node
 	// stopped says why no more content is written.
 	stopped error
 }
