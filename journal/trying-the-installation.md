@@ -19,7 +19,7 @@ With `treecache run --software ENV`, the same `torchrun` cost 7,185 and 13.
 
 `e2e/site_clients_test.go` runs `torchrun`, a resumed checkpoint, `chgrp`, submitit and dask-jobqueue. To be quick, it rewrites the `#!` lines of the tests' environment and does not install another.
 
-dask cancels its workers' jobs, and their processes outlive that for a moment. The cache then left its directory in `/tmp`, in 3 of 5 runs. A first fix left it in 5 of 20 on a busy machine.
+dask cancels its workers' jobs, and their processes outlive that for a moment. The cache then left its directory in `/tmp`, in 3 of 5 runs. A first fix left it in 5 of 20 on a busy machine, and ff0a8ab in none of 20.
 
 One wrong guess was that a job's own cache ignores its memory, since three jobs in a row each read 1,570 times or more. The test centre's home is on a local disk, where `run` uses none either.
 
@@ -35,7 +35,7 @@ An emulated Debian 12 had Linux 6.1, systemd, autofs, and Slurm 22.05 with `proc
 | a reset under a running job | nothing was left, and the next job ran |
 | `dpkg -r`; and `rpm -i`, the view, `rpm -e` | only the administrator's `/etc/treecache` stayed |
 | the prolog by flags, in a oneshot unit, as Flux runs it | systemd killed the holder; with `systemd-run --scope` it worked |
-| the end of a job | most jobs left their cgroup, and a cancelled one its directory in `/tmp` |
+| the end of a job | most jobs left their cgroup, and a cancelled one its directory in `/tmp`; at 5d8b1b8 nothing was left |
 
 The `.rpm` has not been tried on RHEL, or with SELinux.
 
