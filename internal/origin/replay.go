@@ -97,7 +97,7 @@ func spaced(keys []item.Key, spacing int, takesTurns func(dir string) bool) []it
 	earliest := map[string]int{}
 	for place, key := range keys {
 		if dir := path.Dir(key.Path); all[place].due < place {
-			all[place].due = max(all[place].due, earliest[dir])
+			all[place].due = min(max(all[place].due, earliest[dir]), place)
 			earliest[dir] += spacing
 		}
 	}

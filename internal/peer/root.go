@@ -78,6 +78,10 @@ func (h host) Serve(op link.Op, request []byte, reply call.Reply) {
 			body = h.root().Order()
 		case protocol.OpRemember:
 			outcome = h.serveRemember(request)
+		case protocol.OpCompress:
+			var err error
+			body, err = h.root().scribe.Compress(h.ctx, request)
+			outcome = call.If(err == nil)
 		case protocol.OpCheckup:
 			outcome = call.If(h.checkMount(string(request), checkupLimit))
 		}
@@ -111,6 +115,7 @@ func (n *node) newRoot() rootRole {
 		CacheSize: n.store.Capacity(), ArenaSize: n.store.Memory(), MaxUnkept: keep.MaxUnkept(n.store.Memory(), len(n.spec.Nodes)),
 	})
 	r.scribe = remember.NewScribe(n.ctx, n.spec, r.Items(item.Idle))
+	r.scribe.Ask = n.askToCompress
 	return r
 }
 

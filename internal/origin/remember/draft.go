@@ -42,12 +42,12 @@ type node struct {
 	children map[string]*node
 }
 
-func newDraft(s *store, compress func([]byte) ([]byte, format.Block)) (*draft, error) {
+func newDraft(s *store) (*draft, error) {
 	file, err := s.create()
 	if err != nil {
 		return nil, err
 	}
-	return &draft{store: s, file: file, pack: pack.NewWriter(file, compress), began: time.Now(), top: new(node)}, nil
+	return &draft{store: s, file: file, pack: pack.NewWriter(file, format.CompressFast), began: time.Now(), top: new(node)}, nil
 }
 
 func (n *node) child(name string) *node {
@@ -61,9 +61,9 @@ func (n *node) child(name string) *node {
 }
 
 // add adds an entry or a chunk, unless the draft has a later version of its file.
-func (d *draft) add(key item.Key, entry item.Entry, content []byte) error {
+func (d *draft) add(key item.Key, entry item.Entry, content pack.Chunk) error {
 	size := d.pack.Size()
-	if need := size + int64(len(content)); need > d.room {
+	if need := size + int64(content.Length); need > d.room {
 		d.room = d.store.makeRoom(need+min(roomStep, d.store.Size/16, need), d.flushed)
 		if need > d.room {
 			return errFull
@@ -88,10 +88,10 @@ func (d *draft) add(key item.Key, entry item.Entry, content []byte) error {
 		n.chunks = nil
 	}
 	n.entry, n.entry.Inline = entry, false
-	if len(content) == 0 {
+	if content.Length == 0 {
 		return nil
 	}
-	extents, err := d.pack.Append(nil, pack.Main, pack.NewChunk(content))
+	extents, err := d.pack.Append(nil, pack.Main, content)
 	if err != nil {
 		return err
 	}

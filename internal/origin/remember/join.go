@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/memory"
 )
 
@@ -57,7 +58,7 @@ func (s *Scribe) copySegment(ctx context.Context, file string) error {
 		if from.ReadStream(ctx, content, part.Start) != nil || ctx.Err() != nil {
 			return errUnreadable
 		}
-		if err := s.draft.add(part.Key, part.Entry, content); err != nil {
+		if err := s.draft.add(part.Key, part.Entry, pack.NewChunk(content)); err != nil {
 			return err
 		}
 	}

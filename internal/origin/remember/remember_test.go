@@ -102,6 +102,7 @@ type launch struct {
 	// evicted hides the cache's content from the scribe, and cutOff the scribe from the root.
 	evicted, cutOff atomic.Bool
 	top             view.Node
+	scribe          *Scribe
 }
 
 func (l *launch) Finish() { l.Reader.Finish(context.Background()) }
@@ -174,6 +175,7 @@ func (s *site) start() *launch {
 	spec := &job.Spec{Instant: config.Instant, Memory: s.memory, Nodes: make([]job.Address, s.nodes), Deadline: 10 * time.Minute}
 	l := &launch{Reader: NewReader(live, spec)}
 	scribe := NewScribe(s.Context(), spec, idle{l})
+	l.scribe = scribe
 	if !s.timed {
 		scribe.firstRest, scribe.segmentLife, scribe.finishFor = time.Hour, time.Hour, time.Hour
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -12,7 +13,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"kestrel.example/treecache/internal/image/format"
+	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/memory"
@@ -26,9 +27,7 @@ const (
 	// finishFor is how long a job that has ended goes on with what waits.
 	finishFor = time.Second
 	// gatheredAhead is how many items are on their way from the job's caches at a time.
-	gatheredAhead = 16
-	// farBehind is the bytes that may wait before more than one core compresses them.
-	farBehind = 64 << 20
+	gatheredAhead = 64
 )
 
 var (
@@ -39,6 +38,9 @@ var (
 // A Scribe adds to a memory in the background. The root tells it what is new, and it takes the content
 // from the job's caches. So it can run on another machine: to compress costs more than all the root's own work.
 type Scribe struct {
+	// Ask returns what Compress on another node makes of a request. It must be set before Take is called.
+	Ask func(_ context.Context, node int, request []byte) ([]byte, error)
+
 	spec  *job.Spec
 	cache view.Items
 	// These are the constants of those names, but in tests.
@@ -50,9 +52,12 @@ type Scribe struct {
 	// giveUp ends all waiting for content, for good, when a flush has lasted too long.
 	giveUp context.CancelFunc
 	used   atomic.Pointer[[]string]
-	// backlog is the bytes of content that wait.
-	backlog     atomic.Int64
-	compressing sync.Mutex
+	// turns has those that are free, and cores a token for each of this machine's that is compressing.
+	turns      chan int
+	cores      chan struct{}
+	contention contention
+	// isCrowded reports whether contention is high, but in tests.
+	isCrowded func() bool
 
 	// The rest belongs to the goroutine that writes.
 	draft *draft
@@ -67,13 +72,14 @@ type task struct {
 	fetched
 	// gathered is closed once content is set, or entry has been cleared for lack of it.
 	gathered chan struct{}
-	content  []byte
+	content  pack.Chunk
 	flushed  chan struct{}
 }
 
 // NewScribe returns the scribe of spec's memory, which works until ctx ends. Cache must never fetch an item a second time for it.
 func NewScribe(ctx context.Context, spec *job.Spec, cache view.Items) *Scribe {
 	s := &Scribe{spec: spec, cache: cache, firstRest: firstRest, segmentLife: segmentLife, finishFor: finishFor}
+	s.turns, s.cores, s.isCrowded = newTurns(len(spec.Nodes)), make(chan struct{}, min(max(runtime.GOMAXPROCS(0)-1, 1), 4)), s.contention.isHigh
 	patient, giveUp := context.WithCancel(ctx)
 	s.giveUp = giveUp
 	s.start = sync.OnceFunc(func() {
@@ -97,7 +103,6 @@ func (s *Scribe) Take(ctx context.Context, encoded []byte) error {
 	for _, f := range b.items {
 		select {
 		case s.waiting <- &task{fetched: f, gathered: make(chan struct{})}:
-			s.backlog.Add(int64(f.length))
 		default:
 		}
 	}
@@ -148,11 +153,9 @@ func (s *Scribe) fill(ctx context.Context, t *task) {
 	defer cancel()
 	err := ctx.Err()
 	if err == nil && t.length > 0 {
-		var answer item.Answer
-		answer, err = s.cache.Whole(ctx, t.key)
-		t.content = answer.Body
+		t.content, err = s.chunkOf(ctx, t.fetched)
 	}
-	if err != nil || len(t.content) != t.length {
+	if err != nil || t.content.Length != t.length {
 		t.entry = item.Entry{}
 	}
 }
@@ -200,28 +203,17 @@ func (s *Scribe) run(ctx, patient context.Context, tasks <-chan *task) {
 
 func (s *Scribe) write(t *task) {
 	<-t.gathered
-	s.backlog.Add(-int64(t.length))
 	if t.entry.Mode == 0 || s.stopped != nil {
 		return
 	}
 	var err error
 	if s.draft == nil {
-		s.draft, err = newDraft(s.store, s.compress)
+		s.draft, err = newDraft(s.store)
 	}
 	if err == nil {
 		err = s.draft.add(t.key, t.entry, t.content)
 	}
 	s.stop(err)
-}
-
-// compress uses one core, and leaves the others to ranks. It takes more only when much
-// is waiting, which the job may not outlast.
-func (s *Scribe) compress(raw []byte) ([]byte, format.Block) {
-	if s.backlog.Load() < farBehind {
-		s.compressing.Lock()
-		defer s.compressing.Unlock()
-	}
-	return format.CompressFast(raw)
 }
 
 // commit makes all that has been written part of the memory.
