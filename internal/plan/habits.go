@@ -5,7 +5,7 @@ import "kestrel.example/treecache/internal/item"
 const (
 	// lasting is how many whole directories make a habit, since among thousands of nodes some will meet a few by chance.
 	lasting = 8
-	// Ranks have left a directory once they have used so many files elsewhere.
+	// away is the fewest uses elsewhere by which ranks have left a directory.
 	away = 16
 	// manyDirs is more than it takes to reach a program's first files.
 	manyDirs = 16
@@ -67,13 +67,19 @@ func (h *habits) noteUse(d *directory, base string, m mark) {
 	}
 	if m&foreseen != 0 {
 		h.foreseen++
-	} else if d.revisited = d.revisited || d.used > 0 && h.used-d.usedAt >= away; d.revisited {
+	} else if d.revisited = d.revisited || h.hasLeft(d); d.revisited {
 		h.belated++
 	}
 	d.used, h.used, h.latest = d.used+1, h.used+1, d
 	if d.usedAt = h.used; d.used == d.files && d.files > 1 {
 		h.whole++
 	}
+}
+
+// hasLeft reports whether ranks last used d long ago. In a shuffled order they come back to an early
+// directory as readily as to a recent one. Ranks that go the same way at different speeds do not.
+func (h *habits) hasLeft(d *directory) bool {
+	return d.used > 0 && h.used-d.usedAt >= max(away, h.used/4)
 }
 
 // entered notes ranks' first lookup in d, or listing of it.

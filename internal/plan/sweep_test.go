@@ -1,10 +1,15 @@
 package plan
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -22,4 +27,43 @@ func TestASnapshotIsSweptOnceRanksHaveUsedFilesFromNearlyAllOverIt(t *testing.T)
 			assert.Equal(t, swept, len(w.stored) > 700, "%d files are stored after %d directories of 100", len(w.stored), visited)
 		})
 	}
+}
+
+func TestSoftwareIsSweptInAnyOrderOfUseAndInProportionToIt(t *testing.T) {
+	for _, together := range []int{1, 5} {
+		inWorld(t, func(w *world) {
+			runs := slices.Collect(slices.Chunk(slices.Concat(w.tree(150)...), together))
+			rand.New(rand.NewPCG(1, 1)).Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
+			paths := slices.Concat(runs...)
+			w.start(job.Spec{Software: []string{"/sw"}})
+			waits := w.read(paths[:200]...)
+			assert.LessOrEqual(t, w.fetched(item.KindEntry, "/sw"), (1+liveLead)*200)
+			assert.Less(t, waits+w.read(paths[200:]...), len(paths)/2)
+		})
+	}
+}
+
+func TestAMountPointIsNotSweptForTheSakeOfOneTreeOnIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		used := w.files("/mount/project", 5, 100)
+		for i := range 30 {
+			used = append(used, w.files(fmt.Sprint("/mount/env/d", i), 10, 100)...)
+			w.files(fmt.Sprint("/mount/another/d", i), 10, 100)
+		}
+		w.start(job.Spec{Software: []string{"/mount"}})
+		assert.Less(t, w.read(used...), 30)
+		assert.LessOrEqual(t, w.fetched(item.KindEntry, "/mount/another")+w.fetched(item.KindListing, "/mount/another"), 5*liveLead)
+	})
+}
+
+func TestATreeOfSymlinksIsPrefetchedAsFilesAre(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var links []string
+		for _, file := range slices.Concat(w.tree(50)...) {
+			links = append(links, "/view"+file)
+			w.put("/view"+file, item.Entry{Mode: syscall.S_IFLNK, Target: file})
+		}
+		w.start(job.Spec{Software: []string{"/sw", "/view"}})
+		assert.Less(t, w.read(links...), len(links)/10)
+	})
 }
