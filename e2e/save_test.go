@@ -195,7 +195,7 @@ acl denying/f access 0; acl granting/f access 4; acl out default 5
 echo submount: $(save /nfs4/stack --out /nfs4/stack.snap --public)
 for nfs in nfs3 nfs4; do
 	echo $nfs: $(save /$nfs/denying --out /$nfs/out/$nfs --public), $(save /$nfs/granting --out /$nfs/out/$nfs --group project), \
-		$(save /$nfs/granting --out /$nfs/out/$nfs), $(setpriv --reuid 4343 --regid 4343 --clear-groups test -r out/$nfs || echo closed)
+		$(touch granting/f; sleep 4; save /$nfs/granting --out /$nfs/out/$nfs), $(setpriv --reuid 4343 --regid 4343 --clear-groups test -r out/$nfs || echo closed)
 	on n2 as-user treecache snapshot prune --older-than 0s /$nfs/out/$nfs | cut -d' ' -f1
 done`)
 	assert.Equal(t, "submount: mode 0700\nnfs3: whose ACL, saved, saved, closed\nremoved\nnfs4: whose ACL, saved, saved, closed\nremoved\n", r.stdout)

@@ -30,8 +30,9 @@ func snapshotSaveCommand() *cobra.Command {
 		Long: `Pack a directory into a snapshot, for --snapshot FILE on a launch.
 
 FILE becomes a symlink to the newest version in FILE.versions. Saving again
-reads only what may have changed, and jobs that use an earlier version carry
-on. To put a snapshot elsewhere, cp FILE: each version is complete in itself.`,
+reads only what may have changed, and writes nothing if nothing has. Jobs that
+use an earlier version carry on. To put a snapshot elsewhere, cp FILE: each
+version is complete in itself.`,
 		Example: "  treecache snapshot save /projects/me/env --out /projects/me/env.snap",
 		Args:    takes(1),
 		RunE: func(c *cobra.Command, args []string) error {
@@ -142,6 +143,9 @@ func reportSave(c *cobra.Command, out string, saved save.Result, p *save.Progres
 	fmt.Fprintf(c.OutOrStdout(), "saved %q as %q in %v: %d files, %s stored in %s (%s read, %s unchanged)\n",
 		saved.Dir, out, took.Round(100*time.Millisecond), saved.Files, bytesInWords(saved.Bytes), bytesInWords(saved.StoredBytes),
 		bytesInWords(p.Read.Load()), bytesInWords(p.Reused.Load()))
+	if saved.Kept {
+		notify("nothing has changed since the save %s, so that version stays", saved.Age())
+	}
 	if saved.Remark != nil {
 		notify("%v", saved.Remark)
 	}

@@ -19,5 +19,8 @@ func (s *Snapshot) Settled(e item.Entry) bool {
 	return e.Ctime.Sec < s.header.Clock.Sec-int64(storage.Settling/time.Second)
 }
 
+// Marks returns what the header says of the tree at the save.
+func (s *Snapshot) Marks() format.Marks { return s.header.Marks }
+
 // CanVouch reports whether the snapshot says which of its files had settled. One that an earlier release saved does not.
 func (i Info) CanVouch() bool { return i.marks.Clock != item.Timestamp{} }

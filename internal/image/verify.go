@@ -96,6 +96,16 @@ func (s *Snapshot) Verify(ctx context.Context) error {
 	return cmp.Or(checks.Wait(), context.Cause(ctx))
 }
 
+// CheckSums finds any damage since the save. It costs far less than Verify, since it decodes nothing.
+func (s *Snapshot) CheckSums(ctx context.Context) error {
+	for i := range s.manifest.Frames() {
+		if _, err := s.Stored(ctx, i); err != nil {
+			return err
+		}
+	}
+	return s.verifyPadding(ctx)
+}
+
 func (s *Snapshot) verifyPadding(ctx context.Context) error {
 	padding := make([]byte, format.HeaderOffset-format.HeaderSize)
 	if err := s.source.ReadAt(ctx, padding, format.HeaderSize); err != nil {

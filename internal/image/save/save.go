@@ -46,6 +46,8 @@ type Progress struct {
 // A Result describes a snapshot that was saved.
 type Result struct {
 	image.Summary
+	// Kept says that the tree had not changed, so the present version stays.
+	Kept bool
 	// Unsaved are the paths that were closed to the user, and of which it holds only the names.
 	Unsaved []string
 	// Remark is nil, or matches versions.ErrSuperseded or versions.ErrUnsynced.
@@ -56,7 +58,7 @@ type Result struct {
 // differs from the version that out leads to now. The chunks that order names
 // are laid out together; with no order, those of the previous version's are. Likewise
 // group may read it, or with none, whoever could read the previous version.
-// If it fails, out is as it was.
+// If it fails, or nothing differs, out is as it was.
 func Save(ctx context.Context, dir, out, group string, order []item.Key, storage Storage, progress *Progress) (Result, error) {
 	dir, out, err := locate(dir, out)
 	if err != nil {
@@ -67,8 +69,12 @@ func Save(ctx context.Context, dir, out, group string, order []item.Key, storage
 		return Result{}, err
 	}
 	defer draft.Discard()
-	nodes, err := fill(ctx, draft, dir, order, storage, progress)
-	if err != nil {
+	old := openPrevious(ctx, draft.Previous)
+	nodes, err := fill(ctx, draft, old, dir, order, storage, progress)
+	if errors.Is(err, errCurrent) {
+		progress.Reused.Store(old.Summary().Bytes)
+		return Result{Summary: old.Summary(), Kept: true, Unsaved: unsaved(nodes)}, nil
+	} else if err != nil {
 		return Result{}, err
 	}
 	written, err := image.Read(draft.File)
@@ -79,18 +85,20 @@ func Save(ctx context.Context, dir, out, group string, order []item.Key, storage
 	if err != nil && !errors.Is(err, versions.ErrSuperseded) && !errors.Is(err, versions.ErrUnsynced) {
 		return Result{}, err
 	}
-	return Result{written.Summary(), unsaved(nodes), err}, nil
+	return Result{Summary: written.Summary(), Unsaved: unsaved(nodes), Remark: err}, nil
 }
 
-// fill writes and checks all of a draft, and returns the tree that it holds.
-func fill(ctx context.Context, draft *versions.Draft, dir string, order []item.Key, storage Storage, progress *Progress) ([]*node, error) {
+var errCurrent = errors.New("the present version holds the tree as it is")
+
+// fill writes and checks all of a draft, and returns the tree that it holds. With errCurrent it returns the tree too.
+func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string, order []item.Key, storage Storage, progress *Progress) ([]*node, error) {
 	place, err := draft.Dir()
 	if err := cmp.Or(err, checkOutside(place, dir)); err != nil {
 		return nil, err
 	}
 	writer := pack.NewWriter(draft.File, format.Compress)
 	defer writer.Close()
-	readers, old := audience(draft.Readers), openPrevious(ctx, draft.Previous)
+	readers := audience(draft.Readers)
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -109,6 +117,9 @@ func fill(ctx context.Context, draft *versions.Draft, dir string, order []item.K
 	leaves, hot := layOut(top, order)
 	if order == nil {
 		leaves, _ = layOut(top, old.order())
+		if current, err := old.isCurrent(ctx, src, readers, nodes, leaves); err != nil || current && draft.PreviousServes() {
+			return nodes, cmp.Or(err, errCurrent)
+		}
 	} else if hot == 0 {
 		return nil, fmt.Errorf("the order names no file in %q: record a launch that reads it live, without --snapshot", dir)
 	}

@@ -114,6 +114,17 @@ func (d *Draft) hold() {
 // Dir returns the directory that the draft is in, which a link of the user's may have put elsewhere.
 func (d *Draft) Dir() (string, error) { return filepath.EvalSymlinks(d.store.Name()) }
 
+// PreviousServes reports whether the snapshot's name still leads to Previous, and that is shared just as the draft would be.
+func (d *Draft) PreviousServes() bool {
+	current, presentErr := present(d.store.file)
+	named, nameErr := os.Stat(d.store.file)
+	previous, statErr := d.Previous.Stat()
+	readers, readersErr := readersOf(d.Previous)
+	opening, err := d.dirMode()
+	return errors.Join(presentErr, nameErr, statErr, readersErr, err) == nil && current == d.follows && os.SameFile(named, previous) &&
+		readers == d.Readers && previous.Mode() == 0o400|readers.Mode && opening == 0
+}
+
 // Discard removes the draft, unless it has been published, and closes its files.
 func (d *Draft) Discard() {
 	d.release()

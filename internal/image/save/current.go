@@ -1,0 +1,61 @@
+package save
+
+import (
+	"context"
+	"slices"
+
+	"kestrel.example/treecache/internal/image/format"
+)
+
+// isCurrent reports whether the previous snapshot is sound, and is just what saving nodes for readers would make.
+// It reads no file that the snapshot has, and a save that must go on need not stat any again.
+func (old *previous) isCurrent(ctx context.Context, src *source, readers audience, nodes, leaves []*node) (bool, error) {
+	differs := func(n *node) bool { return n.hasEntry && !old.holds(n, readers) || n.parent != nil && n.previous == 0 }
+	if old == nil || old.Dir() != src.dir || slices.ContainsFunc(nodes, differs) {
+		return false, nil
+	}
+
+	// Stats wait for storage's operations, and this for its bandwidth, so they go side by side.
+	checking, stopChecking := context.WithCancel(ctx)
+	defer stopChecking()
+	damage := make(chan error, 1)
+	go func() { damage <- old.CheckSums(checking) }()
+
+	for n, err := range each(ctx, leaves, func(n *node) (*node, error) { return n, old.restat(ctx, src, n) }) {
+		if err != nil {
+			return false, err
+		}
+		if differs(n) {
+			stopChecking()
+		}
+	}
+	if marks := old.Marks(); checking.Err() != nil || marks != marksOf(nodes, marks.Clock) {
+		return false, context.Cause(ctx)
+	}
+	select {
+	case err := <-damage:
+		return err == nil, nil
+	case <-ctx.Done():
+		return false, context.Cause(ctx)
+	}
+}
+
+// restat fills in n's entry. If the previous save could not read the file, it finds out whether this one can.
+func (old *previous) restat(ctx context.Context, src *source, n *node) error {
+	_, err := src.stat(ctx, n, false)
+	if err != nil || n.Denied != 0 || !n.Entry.IsFile() || n.Entry.Size == 0 || old.Manifest().Record(n.previous).Denied != format.DenyRead {
+		return err
+	}
+	_, err = src.chunk(ctx, n, 0)
+	return n.deny(format.DenyRead, err)
+}
+
+// holds reports whether n's previous record has all of its attributes, and is sure to have its content.
+func (old *previous) holds(n *node, readers audience) bool {
+	was, now := old.Manifest().Record(n.previous), n.Entry
+	now.Copied, now.ByName = false, false // which no record has
+	if readers.Mode != 0 {
+		now.Granted = 0
+	}
+	return was.Entry == now && was.Denied == n.Denied && was.Children == len(n.children) && (!now.IsFile() || old.Holds(was, n.Entry))
+}
