@@ -36,7 +36,7 @@ func (t *traces) load(ctx context.Context, live view.Node) {
 		defer close(t.loaded)
 		if file := t.spec.Memory.Trace; file != "" && t.spec.Order == "" {
 			if packed, err := memory.ReadFile(ctx, live, file); err == nil {
-				t.loaded <- trace.Decode(packed)
+				t.loaded <- trace.Decode(packed).Within(t.spec.Traces)
 			}
 		}
 	}()

@@ -97,7 +97,7 @@ type Memory struct {
 	// Dir is the real path of the memory, and Dirs are those of the software.
 	Dir  string
 	Dirs []string
-	// Input are the real paths of the job's input, which is not remembered even if it lies in Dirs.
+	// Input are the real paths of the job's input and saved snapshots, which are not remembered even if they lie in Dirs.
 	Input []string
 	// Snapshots are a centre's saved snapshots of any of that software, which serve as a part of the memory.
 	Snapshots []string
@@ -140,6 +140,9 @@ func (s *Spec) Hosts() []string {
 func (s *Spec) Saved(path string) bool {
 	return slices.ContainsFunc(s.SavedDirs, func(dir string) bool { return Within(path, dir) })
 }
+
+// Traces reports whether the job's trace covers a directory. An earlier launch may have left one that has another project's too.
+func (s *Spec) Traces(dir string) bool { return s.Saved(dir) || s.Memory.Keeps(dir) }
 
 // A Key is the secret that a job's nodes prove to each other.
 type Key [32]byte

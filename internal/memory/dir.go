@@ -83,16 +83,13 @@ func Plan(spec *job.Spec, command []string, size int64) (m job.Memory, _ error) 
 		return m, nil
 	}
 	m.Dirs = slices.Sorted(slices.Values(job.Outermost(m.Dirs)))
-	m.Input = slices.DeleteFunc(m.Input, func(input string) bool { return job.Holds(input, m.Dirs...) })
-	label := fmt.Sprintf("%q", m.Dirs)
-	if len(m.Dirs) == 0 {
-		label = fmt.Sprintf("the order of use of %q", spec.SavedDirs)
-	}
+	m.Input = slices.DeleteFunc(append(m.Input, spec.Snapshots...), func(input string) bool { return job.Holds(input, m.Dirs...) })
+	label := fmt.Sprintf("%q", treesOf(spec, m.Dirs))
 	own, err := Within(Patience(spec), func() (own job.Memory, err error) {
 		if own.Dir, err = prepare(label); err != nil {
 			return job.Memory{}, err
 		}
-		own.Trace = fmt.Sprintf("%s/%x.trace", own.Dir, xxh3.HashString(fmt.Sprint(program(command, spec.Imports), spec.Snapshots)))
+		own.Trace = fmt.Sprintf("%s/%x.trace", own.Dir, xxh3.HashString(program(command, spec.Imports)))
 		own.Size, own.Sized = cmp.Or(size, defaultSize(filepath.Dir(own.Dir))), size > 0
 		return own, nil
 	})

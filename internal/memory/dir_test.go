@@ -27,3 +27,23 @@ func TestSoftwareThatIsAlsoNamedAsInputIsNotRemembered(t *testing.T) {
 	require.NoError(t, err)
 	assert.Empty(t, m.Dirs)
 }
+
+func TestATraceBelongsToTheProgramAndTheInstalledTrees(t *testing.T) {
+	t.Setenv(Variable, t.TempDir())
+	env, other, project := t.TempDir(), t.TempDir(), t.TempDir()
+	of := func(spec job.Spec, program string) string {
+		spec.Deadline = job.DefaultDeadline
+		m, err := Plan(&spec, []string{program}, 0)
+		require.NoError(t, err)
+		return m.Trace
+	}
+	working := []job.Tree{{Path: project, Real: project, Kind: job.Project}}
+	live := of(job.Spec{Software: []string{env}}, "solve")
+	assert.Equal(t, live, of(job.Spec{Software: []string{project, env}, Trees: working}, "solve"))
+	assert.Equal(t, live, of(job.Spec{SavedDirs: []string{env}, Snapshots: []string{"/one"}}, "solve"))
+	assert.Equal(t, live, of(job.Spec{Software: []string{env, project}, Trees: working, SavedDirs: []string{env}, Snapshots: []string{"/two"}}, "solve"))
+
+	assert.NotEqual(t, live, of(job.Spec{Software: []string{env}}, "plot"))
+	assert.NotEqual(t, live, of(job.Spec{Software: []string{other}}, "solve"))
+	assert.NotEqual(t, live, of(job.Spec{Software: []string{project, env}, Trees: working, Environments: []job.Environment{{Real: project + "/.venv"}}}, "solve"))
+}

@@ -64,6 +64,9 @@ func Names(ctx context.Context, live view.Node, m job.Memory) (names item.Listin
 
 // Open opens the segments of m. Its error is about those that it leaves out.
 func Open(ctx context.Context, live view.Node, m job.Memory) (Memory, error) {
+	if len(m.Dirs) == 0 { // saved snapshots have all of the software
+		return nil, nil
+	}
 	var files []string
 	for _, n := range slices.Backward(Names(ctx, live, m)) {
 		if path.Ext(n.Name) == path.Ext(SegmentName) {

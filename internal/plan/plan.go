@@ -140,7 +140,7 @@ func (p *Plan) newDirectory(parent *directory, at string, node view.Node) *direc
 	spec, around := p.Spec, cmp.Or(parent.environment.Load(), parent)
 	d := &directory{Node: node, plan: p, parent: parent, path: at, habits: around.habits, saved: spec.Saved(at)}
 	d.software = around.software || p.isSoftware(at)
-	d.traced = d.saved || spec.Memory.Keeps(at)
+	d.traced = spec.Traces(at)
 	if d.software != around.software || d.saved != parent.saved {
 		d.habits = &habits{top: d}
 	}

@@ -81,7 +81,7 @@ func (r *Reader) Open(ctx context.Context, cache view.Items) {
 			defer cancel()
 			traced, _ := memory.ReadFile(ctx, live, m.Trace) // the job can do without either
 			listed, _ := memory.ReadFile(ctx, live, r.roster.file)
-			return trace.Decode(traced), r.roster.unpack(listed)
+			return trace.Decode(traced).Within(r.spec.Traces), r.roster.unpack(listed)
 		})}
 		go e.hints()
 		if e.Memory, err = memory.Open(opening, live, m); err != nil {
