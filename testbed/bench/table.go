@@ -53,7 +53,11 @@ func (r Report) notes() (notes []string) {
 		}
 	}
 	for _, p := range r.Prepared {
-		note(r.Run == 1, "beforehand: %s, %s s and %d operations", p.What, seconds(p.Took), p.Ops)
+		throttled := ""
+		if p.Least > p.Took {
+			throttled = fmt.Sprintf(", which take the launch's storage %s s", seconds(p.Least))
+		}
+		note(r.Run == 1, "beforehand: %s, %s s and %d operations%s", p.What, seconds(p.Took), p.Ops, throttled)
 	}
 	if c := r.Capacity; c != nil {
 		note(c.Links != nil, "%v", c.Links)
