@@ -77,15 +77,23 @@ func (j jobIn) Summary(ctx context.Context) (status.Summary, error) {
 }
 func (j jobIn) Order(ctx context.Context) ([]byte, error) { return supervisor.Order(ctx, string(j)) }
 
+// fetchedBy returns what a job has fetched so far. If it cannot be asked, the report says so.
+func fetchedBy(ctx context.Context, running runningJob) []item.Key {
+	order, _ := running.Order(ctx)
+	fetched, _ := item.ParseOrder(order)
+	return fetched
+}
+
+// lookLimit bounds a look at storage that only brings a warning or advice, since storage may be stalled.
+const lookLimit = 2 * time.Second
+
 // changed lists the files of --software that have changed since the job served them.
 func (s *session) changed(ctx context.Context, running runningJob) []string {
 	if len(s.found.Named) == 0 {
 		return nil
 	}
-	order, _ := running.Order(ctx) // if the job cannot be asked, the report says so
-	fetched, _ := item.ParseOrder(order)
-	const limit = 2 * time.Second // they only bring a warning, and storage may be stalled
-	files, _ := memory.Within(limit, func() ([]string, error) { return s.found.Changed(fetched), nil })
+	fetched := fetchedBy(ctx, running)
+	files, _ := memory.Within(lookLimit, func() ([]string, error) { return s.found.Changed(fetched), nil })
 	return files
 }
 
@@ -115,7 +123,7 @@ func (s *session) finish(ctx context.Context, running runningJob, ranksEnded tim
 		{Name: "start", Seconds: s.ready.Sub(s.began).Seconds()},
 		{Name: "ranks", Seconds: ranksEnded.Sub(s.ready).Seconds()},
 	}, status.Launch{Left: s.found.LeftOutside, Cached: s.found.Cached(), WorkDir: s.found.WorkDir})
-	r.Changed = s.changed(ctx, running)
+	r.Changed, r.Snapshot = s.changed(ctx, running), s.adviseSnapshots(ctx, running, r)
 	if s.report != "" {
 		data, _ := json.MarshalIndent(r, "", "  ") // it holds nothing that JSON cannot
 		if err = writeOutput(s.report, append(data, '\n')); err != nil {

@@ -93,18 +93,23 @@ const manyOperations = 100
 
 // coveringLine returns this command's arguments, with the flags that cache what it leaves on storage.
 func (f *jobFlags) coveringLine() []string {
-	line := slices.Clone(os.Args[1:2])
+	var added []string
 	cwd, _ := syscall.Getwd()
 	for _, dir := range f.found.Cover {
 		if dir == cwd {
 			dir = "."
 		}
-		line = append(line, "--software", dir)
+		added = append(added, "--software", dir)
 	}
+	return argumentsWith(added)
+}
+
+// argumentsWith returns this command's arguments as the user would type them, with more flags.
+func argumentsWith(added []string) []string {
 	flags := os.Args[2:]
 	end := slices.Index(append(slices.Clone(flags), "--"), "--")
 	own := slices.DeleteFunc(slices.Clone(flags[:end]), func(word string) bool { return word == "--"+daemonFlag || word == "--dry-run" })
-	return slices.Concat(line, own, flags[end:])
+	return slices.Concat(os.Args[1:2], added, own, flags[end:])
 }
 
 // walkCost counts the directories of shared storage on the way down to dirs.

@@ -20,6 +20,8 @@ type Report struct {
 	Launch
 	// Advice has a line for each change that would help.
 	Advice string `json:"advice,omitempty"`
+	// Snapshot is set if saved snapshots would help much.
+	Snapshot SnapshotAdvice `json:"snapshot,omitzero"`
 	// Changed holds files of the user's that have changed since the cache served them.
 	Changed []string `json:"changed,omitempty"`
 	Summary
@@ -114,5 +116,6 @@ func (r Report) String() string {
 	for line := range strings.Lines(r.Advice) {
 		out.row("advice", strings.TrimSpace(line))
 	}
+	r.Snapshot.rows(&out)
 	return out.String()
 }

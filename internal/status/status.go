@@ -88,6 +88,8 @@ type Tree struct {
 type Failure struct {
 	Path   string `json:"path"`
 	Reason string `json:"reason"`
+	// Changed says that the error was ESTALE: storage had changed since the job's start.
+	Changed bool `json:"changed,omitempty"`
 }
 
 // Storage counts what reached shared storage.

@@ -15,7 +15,7 @@ func troubledJob(nodes int) (j Job) {
 			Node: i, Host: fmt.Sprint("n", i), Up: i%100 != 1,
 			Cache: Cache{Term: 2, Capacity: 1 << 20},
 			Front: Front{Lookups: 10, Misses: 4, Hits: 3, Waits: 1, WaitSeconds: float64(i), Errors: 2, Failures: []Failure{
-				{"/a\nb", "it changed"}, {fmt.Sprint("/own/", i), "no answer"},
+				{Path: "/a\nb", Reason: "it changed"}, {Path: fmt.Sprint("/own/", i), Reason: "no answer"},
 			}},
 		})
 	}

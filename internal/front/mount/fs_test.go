@@ -67,7 +67,7 @@ func TestOnlyARefusalReachesRanksAsItsErrno(t *testing.T) {
 		if want == fuse.OK {
 			assert.Equal(t, status.Front{Lookups: 1, Misses: 1}, report)
 		} else {
-			assert.Equal(t, []status.Failure{{Path: "/x", Reason: err.Error()}}, report.Failures)
+			assert.Equal(t, []status.Failure{{Path: "/x", Reason: err.Error(), Changed: want == fuse.Status(syscall.ESTALE)}}, report.Failures)
 		}
 	}
 }

@@ -1,0 +1,33 @@
+package software
+
+import (
+	"slices"
+
+	"kestrel.example/treecache/internal/job"
+)
+
+// Savable returns the real paths of those live environments of the job that are wanted, and hold only what
+// was installed. A saved snapshot of any other would freeze the user's own code, input or output.
+func (f Found) Savable(wanted func(dir string) bool) (dirs []string) {
+	for _, e := range f.spec.Environments {
+		for _, dir := range e.Dirs {
+			if wanted(dir) && dir == realPath(dir) && !f.spec.Saved(dir) && isEnvironment(dir) && !f.holdsOwnWork(dir) {
+				dirs = append(dirs, dir)
+			}
+		}
+	}
+	return dirs
+}
+
+func (f Found) holdsOwnWork(env string) bool {
+	own := slices.Concat(f.spec.Paths, f.spec.Preloads)
+	if script := job.Script(f.Command); script != "" {
+		own = append(own, job.Absolute(f.WorkDir, script))
+	}
+	return has(env, ".git", "src") || // where pip keeps editable checkouts
+		job.Holds(env, f.spec.Excluded...) ||
+		slices.ContainsFunc(own, func(path string) bool {
+			path = realPath(path)
+			return path != env && job.Within(path, env) && !job.WithinAny(path, []string{env + "/bin", env + "/lib"})
+		})
+}
