@@ -87,7 +87,7 @@ func (s Spec) reads(tree *seeded.Tree, ranks int) (reads map[int]int64, bytes in
 	reads = map[int]int64{}
 	switch s.Name {
 	case Walk:
-	case Random:
+	case Random, Strided:
 		seen := map[[2]int64]bool{}
 		for rank := range ranks {
 			for file, off := range s.spots(rank, 0, func(i int) int64 { return tree.File(i).Size }) {

@@ -9,6 +9,8 @@ const (
 	// readSize is the size of Random's reads, and randomReads their number in an epoch.
 	readSize    = 4 << 10
 	randomReads = 2000
+	// stride is the step between Strided's reads.
+	stride = 2500 << 10
 	// packageFiles is how many files in a row belong together.
 	packageFiles = 16
 )
@@ -61,7 +63,7 @@ func (s Spec) part(rank int, size int64) (start, end int64) {
 // each of the rest by one rank in fifty.
 func (s Spec) wants(rank, file int) bool {
 	switch s.Name {
-	case Mmap:
+	case Mmap, Memcpy:
 		return file == 0
 	case Mixed:
 		pack := file / packageFiles
@@ -77,9 +79,20 @@ func (s Spec) wants(rank, file int) bool {
 	return true
 }
 
-// spots yields the file number and offset of each of a rank's Random reads.
+// spots yields the file number and offset of each of a rank's Random or Strided reads.
 func (s Spec) spots(rank, epoch int, size func(file int) int64) iter.Seq2[int, int64] {
 	return func(yield func(int, int64) bool) {
+		if s.Name == Strided {
+			column, _ := s.part(rank, stride/readSize)
+			for file := range s.picks(rank, epoch) {
+				for off := column * readSize; off < size(file); off += stride {
+					if !yield(file, off) {
+						return
+					}
+				}
+			}
+			return
+		}
 		rng := s.random(rank, epoch)
 		for range randomReads {
 			file := rng.IntN(s.Tree.Files)

@@ -60,11 +60,11 @@ func (r *rank) epoch(epoch int) {
 	switch r.Name {
 	case Walk:
 		r.walk()
-	case Random:
+	case Random, Strided:
 		for i, off := range r.spots(r.number, epoch, func(i int) int64 { return r.tree.File(i).Size }) {
 			r.use(i, func(fd int, f seeded.File) { r.check(fd, f, r.buffer[:readSize], off) })
 		}
-	case Mmap:
+	case Mmap, Memcpy:
 		r.use(0, r.touch)
 	case Parts:
 		for i := range r.picks(r.number, epoch) {
@@ -160,6 +160,13 @@ func (r *rank) touch(fd int, f seeded.File) {
 	}()
 	for off := int64(0); off < f.Size; off += bufferSize {
 		piece, start := data[off:min(off+bufferSize, f.Size)], time.Now()
+		if r.Name == Memcpy {
+			for end := len(piece); end > 0; end -= readSize {
+				from := max(end-readSize, 0)
+				copy(r.buffer[from:], piece[from:end])
+			}
+			piece = r.buffer[:len(piece)]
+		}
 		if err := f.Check(piece, off); err != nil {
 			r.wrong(f.Path, err)
 			return

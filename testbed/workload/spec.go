@@ -39,11 +39,15 @@ const (
 	Random Name = "random"
 	// Mmap maps the first file and touches all of it.
 	Mmap Name = "mmap"
+	// Memcpy is Mmap, but copies blocks out from their ends backwards, as glibc does on some processors.
+	Memcpy Name = "memcpy"
+	// Strided reads 4 KiB at even steps through every file, as for one column of a table.
+	Strided Name = "strided"
 )
 
 var usualTree = map[Name]seeded.Kind{
 	Launch: seeded.Stack, LaunchParts: seeded.Stack, Stack: seeded.Stack, Mixed: seeded.Stack, View: seeded.Stack, Walk: seeded.Stack,
-	Input: seeded.Input, Parts: seeded.Input, Samples: seeded.Input, Random: seeded.Input, Mmap: seeded.Input,
+	Input: seeded.Input, Parts: seeded.Input, Samples: seeded.Input, Random: seeded.Input, Mmap: seeded.Input, Memcpy: seeded.Input, Strided: seeded.Input,
 }
 
 // afterStack is what ranks do once a whole launch has loaded its stack.
@@ -87,7 +91,7 @@ type Spec struct {
 	Shuffle bool
 	Reorder bool `json:",omitempty"`
 	Late    time.Duration
-	// Ranks is how many the job has. Only Parts and Samples need it.
+	// Ranks is how many the job has. Only Parts, Samples and Strided need it.
 	Ranks int
 }
 
@@ -123,7 +127,7 @@ func New(name Name, o Options) (Spec, error) {
 	}
 	kind, ok := usualTree[name]
 	if !ok {
-		return Spec{}, fmt.Errorf("unknown workload %q: use launch, launch-parts, import, stack, input, parts, samples, mixed, view, walk, random or mmap", name)
+		return Spec{}, fmt.Errorf("unknown workload %q: use launch, launch-parts, import, stack, input, parts, samples, mixed, view, walk, random, strided, mmap or memcpy", name)
 	}
 	if o.Epochs < 1 || o.Misses < 0 || min(o.Files, o.InputFiles) < 0 || min(o.Bytes, o.InputBytes) < 0 {
 		return Spec{}, fmt.Errorf("a workload cannot have %d epochs, %d misses, %d files and %d bytes", o.Epochs, o.Misses, o.Files, o.Bytes)

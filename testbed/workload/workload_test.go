@@ -101,6 +101,7 @@ func TestPlantedDamageIsAWrongAnswer(t *testing.T) {
 	}{
 		{"flipped bit", Stack, flip},
 		{"flipped bit", Mmap, flip},
+		{"flipped bit", Memcpy, flip},
 		{"short file", Input, cut},
 		{"short file", Walk, cut},
 		{"long file", Stack, edit(func(b []byte) []byte { return append(b, 0) })},

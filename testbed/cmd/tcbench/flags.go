@@ -34,7 +34,7 @@ type flags struct {
 func (f *flags) register(c *cobra.Command) {
 	s := c.Flags()
 	s.SortFlags = false
-	s.StringSliceVar(&f.workloads, "workload", []string{"stack"}, "launch, launch-parts, import, stack, input, parts, samples, mixed, view, walk, random or mmap (a list)")
+	s.StringSliceVar(&f.workloads, "workload", []string{"stack"}, "launch, launch-parts, import, stack, input, parts, samples, mixed, view, walk, random, strided, mmap or memcpy (a list)")
 	s.StringSliceVar(&f.methods, "method", []string{"live"}, "live, remembered, order, snapshot, snapshot-order, snapshot-remembered, direct, stage, squashfs, squashfs-ring, squashfs-kernel, ring, warm or floor (a list)")
 	s.IntSliceVar(&f.nodes, "nodes", []int{1}, "nodes on each machine (a list)")
 	s.IntSliceVar(&f.ranks, "ranks", []int{1}, "ranks on each node (a list)")
