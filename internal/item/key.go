@@ -40,6 +40,9 @@ const (
 	KindStat
 	// KindProof says, in Meta, which of a run of remembered names are unchanged. See package memory.
 	KindProof
+	// KindSlice is a part of a chunk, in Body, that a node cuts from its copy. Scattered
+	// reads ask for slices while the job's caches have room for whole chunks.
+	KindSlice
 	kinds
 )
 
@@ -78,7 +81,7 @@ func (k Key) String() string {
 		return fmt.Sprintf("the names in %q", k.Path)
 	case KindChunk:
 		return fmt.Sprintf("chunk %d of %q", k.Index, k.Path)
-	case KindPiece:
+	case KindPiece, KindSlice:
 		offset, length := k.Range()
 		return fmt.Sprintf("the %d KiB at byte %d of %q", length>>10, offset, k.Path)
 	case KindProof:

@@ -1,10 +1,13 @@
 package item
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 // A piece is a half of a chunk, or a half of a piece, down to MinPiece. So a scattered read can
 // ask for just its own pages, and few items can overlap. A piece's Index has its size in the
-// top three bits, and in the others its number among those of that size.
+// top three bits, and in the others its number among those of that size. A slice has the shape of a piece.
 
 const (
 	// MinPiece is the size of the smallest pieces.
@@ -24,13 +27,13 @@ func RangeOf(path string, offset, length int64) Key {
 	return Key{KindPiece, path, uint32(bits.TrailingZeros64(uint64(length/MinPiece)))<<numberBits | uint32(offset/length)}
 }
 
-// Range returns the part of its file that a chunk or a piece covers, if the file
+// Range returns the part of its file that a chunk, piece or slice covers, if the file
 // is long enough. For any other item, length is 0.
 func (k Key) Range() (offset, length int64) {
 	switch k.Kind {
 	case KindChunk:
 		return int64(k.Index) * ChunkSize, ChunkSize
-	case KindPiece:
+	case KindPiece, KindSlice:
 		length = MinPiece << (k.Index >> numberBits)
 		return int64(k.Index%(1<<numberBits)) * length, length
 	default:
@@ -46,6 +49,30 @@ func FirstPiece(path string, off, end int64) Key {
 		length /= 2
 	}
 	return RangeOf(path, off, length)
+}
+
+// Cover yields the chunks, pieces or slices that a range of a file lies in. A chunk that it fills comes whole.
+func Cover(kind Kind, path string, off, end int64) iter.Seq[Key] {
+	return func(yield func(Key) bool) {
+		for at := off; at < end; {
+			key := RangeOf(path, at, ChunkSize)
+			if kind != KindChunk {
+				if key = FirstPiece(path, at, end); key.Kind != KindChunk {
+					key.Kind = kind
+				}
+			}
+			start, length := key.Range()
+			if at = start + length; !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+// Chunk returns the chunk that holds a piece or a slice.
+func (k Key) Chunk() Key {
+	offset, _ := k.Range()
+	return RangeOf(k.Path, offset, ChunkSize)
 }
 
 // Around returns the items that hold all of a piece, its chunk first. Other items have none.

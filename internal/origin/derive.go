@@ -37,12 +37,6 @@ func (r *Root) fromOtherItem(ctx context.Context, f *fetch) (found bool, err err
 	return true, r.cache(f.key, answer)
 }
 
-// chunkAround returns the chunk that holds a range.
-func chunkAround(key item.Key) item.Key {
-	offset, _ := key.Range()
-	return item.RangeOf(key.Path, offset, item.ChunkSize)
-}
-
 // cutPiece takes a piece from an item around it that the job has, or from its chunk if the job has
 // room for that. The chunk costs storage no more than the piece, and then none of it need be fetched twice.
 func (r *Root) cutPiece(ctx context.Context, f *fetch) (answer item.Answer, found bool, err error) {

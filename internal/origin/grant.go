@@ -158,7 +158,7 @@ func (r *Root) lastFetchWait() time.Duration {
 // requestGrant asks the ledger for the fetch that follows those that f has seen.
 func (r *Root) requestGrant(f *fetch) error {
 	if isRange(f.key) { // so that no overlapping grant comes between the check and this one
-		unlock, err := r.lock(r.ctx, chunkAround(f.key))
+		unlock, err := r.lock(r.ctx, f.key.Chunk())
 		if err != nil {
 			return err
 		}
@@ -196,7 +196,7 @@ func (r *Root) overlapping(key item.Key) (fetches int) {
 // piecesOf is the note that a piece of a range's chunk has been granted. It spares other chunks the count of theirs.
 func piecesOf(key item.Key) item.Key {
 	n := note("pieces " + key.Path)
-	n.Index = chunkAround(key).Index
+	n.Index = key.Chunk().Index
 	return n
 }
 

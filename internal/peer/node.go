@@ -266,6 +266,13 @@ func (c coreCache) Load(id item.ID, done func(ok bool)) {
 	}()
 }
 
+func (c coreCache) Cut(slice item.Key, done func(ok bool)) {
+	go func() {
+		ok := c.Store.Cut(slice)
+		c.node.soon(func() { done(ok) })
+	}()
+}
+
 func (c coreCache) Lists(id item.ID) bool { return c.Has(id) }
 
 func (c coreCache) Release(id item.ID) { c.SetClass(id, store.Transit) }

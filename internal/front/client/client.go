@@ -170,5 +170,9 @@ func (c *Client) Whole(ctx context.Context, key item.Key) (answer item.Answer, e
 
 // ReadAt fills all of p with the bytes of an item's body from off.
 func (c *Client) ReadAt(ctx context.Context, key item.Key, p []byte, off int) error {
+	if key.Kind == item.KindSlice && c.cache.InMemory(c.salt.ID(key.Chunk())) {
+		start, _ := key.Range()
+		key, off = key.Chunk(), off+int(start%item.ChunkSize)
+	}
 	return c.read(ctx, key, func(id item.ID) error { return c.cache.ReadAt(id, p, off) })
 }

@@ -66,7 +66,7 @@ func (r *Router) referral(a asker, key item.Key, id item.ID) (_ protocol.Scope, 
 		scope = protocol.AskKeepers
 	}
 	switch {
-	case !a.maySearch():
+	case !a.maySearch() || key.Kind == item.KindSlice:
 		return scope, false
 	case size == 0: // if it has been here and gone, this node would fetch it again for each child that is out of step
 		return scope, r.Cache.Evicted(id) || r.lead.Leading && r.Storage.HasFetched(id)

@@ -36,6 +36,8 @@ type Cache interface {
 	Owe(id item.ID, owed bool)
 	// Load brings an item from disk into memory. A disk that stalls just fails.
 	Load(id item.ID, done func(ok bool))
+	// Cut makes a slice from its chunk. It fails if that is no longer in memory.
+	Cut(slice item.Key, done func(ok bool))
 }
 
 // Storage is where the root gets items. No method waits, or calls back.
@@ -129,6 +131,7 @@ const (
 	looking               // on disk, or among the keepers
 	queued                // for room in the window, or for a parent
 	asked                 // of a parent
+	cutting               // for the chunk of a slice
 	atStorage
 )
 
@@ -164,6 +167,8 @@ func (r *Router) advance(f *flight) {
 	case !f.loaded && r.Cache.Lists(f.id):
 		f.stage, f.loaded = looking, true
 		r.Cache.Load(f.id, r.after(f))
+	case f.key.Kind == item.KindSlice:
+		r.advanceSlice(f)
 	case r.lead.Leading && !f.searched && f.need != protocol.Idle && r.Cache.Evicted(f.id):
 		r.askKeepers(f, true) // within the same window and budget as other nodes
 	case r.lead.Leading: // Storage searches the job itself, if the item was ever fetched
@@ -281,6 +286,8 @@ func (r *Router) hurry(f *flight, need protocol.Need) {
 		r.askKeepers(f, f.fewWant)
 	case f.stage == looking && r.searches.Get(f.id) != nil:
 		r.hurrySearch(r.searches.Get(f.id), need)
+	case f.stage == cutting && sooner:
+		r.Join(r.Topology.ID(f.key.Chunk()), need, func(error) {})
 	case f.stage == atStorage && sooner:
 		r.Storage.Interrupt(f.id)
 	case (f.stage == queued || f.stage == asked) && (sooner || unbounded):
@@ -295,6 +302,9 @@ func (r *Router) Received(from topology.Node, op link.Op, id item.ID) {
 	}
 	size := max(r.Cache.Size(id), smallItem)
 	r.hedges.earn(size / hedgeShare)
+	if s := r.searches.Get(id); s != nil && s.slice != nil { // it has spared a chunk, which is what a hedge for it costs
+		r.hedges.earn(item.ChunkSize / hedgeShare)
+	}
 	r.receivedAt = r.Health.Now()
 	r.recent.now.arrived += size
 	if f := r.flights.Get(id); f != nil && f.isForFront() {
@@ -395,7 +405,7 @@ func (r *Router) Failed(from topology.Node, fail *protocol.Fail) {
 		f.stripe.deliveredAt = r.Health.Now()
 	}
 	switch {
-	case fail.Scope == protocol.Absent && s != nil && slices.Contains(s.pending, from):
+	case s != nil && (fail.Scope == protocol.Absent || s.slice != nil) && slices.Contains(s.pending, from):
 		r.denied(s, from) // if it was sent a Want too, that has an answer of its own
 	case f == nil || f.stage != asked || f.parent != from:
 	case fail.Scope == protocol.Everywhere, fail.Scope == protocol.Unwanted:

@@ -17,6 +17,8 @@ const abandonAfter = 4 * health.Doubt
 // It fails only once each has said no, is down or is very late.
 type search struct {
 	peek protocol.Peek
+	// slice is set if the one node that is asked is to cut the item from its chunk.
+	slice *item.Key
 	// weight is what a hedge costs.
 	weight int
 	// todo are yet to be asked, and pending have yet to answer.
@@ -73,7 +75,7 @@ func (r *Router) hurrySearch(s *search, need protocol.Need) {
 	if s.peek.Need |= need; sooner {
 		for _, node := range s.pending {
 			if r.Health.Post(node) { // it may be down, and this search yet to be told
-				r.Network.Ask(node, protocol.OpPeek, protocol.Peek{ID: s.peek.ID, Need: s.peek.Need, Repeat: true}.Encode())
+				r.send(s, node, protocol.Peek{ID: s.peek.ID, Need: s.peek.Need, Repeat: true})
 			}
 		}
 	}
@@ -109,7 +111,15 @@ func (r *Router) peekAt(s *search, node topology.Node) {
 	peek := s.peek
 	peek.Proxy = node == s.proxy
 	r.Health.Expect(node)
-	r.Network.Ask(node, protocol.OpPeek, peek.Encode())
+	r.send(s, node, peek)
+}
+
+func (r *Router) send(s *search, node topology.Node, peek protocol.Peek) {
+	if s.slice != nil {
+		r.Network.Ask(node, protocol.OpWant, protocol.Want{Key: *s.slice, Need: peek.Need, Repeat: peek.Repeat}.Encode())
+	} else {
+		r.Network.Ask(node, protocol.OpPeek, peek.Encode())
+	}
 }
 
 func (r *Router) conclude(s *search, found bool) {
@@ -164,7 +174,7 @@ func (r *Router) tickSearch(s *search) {
 	for _, node := range s.pending {
 		r.Health.Expect(node)
 	}
-	if r.isInVain(s) {
+	if r.isInVain(s) || r.isCutterLate(s) {
 		r.conclude(s, false)
 		return
 	}

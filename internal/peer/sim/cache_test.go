@@ -99,6 +99,16 @@ func (c *cache) Load(id item.ID, done func(bool)) {
 	c.node.later(time.Millisecond, func() { done(c.InMemory(id)) })
 }
 
+func (c *cache) Cut(slice item.Key, done func(bool)) {
+	c.node.later(0, func() {
+		ok := c.InMemory(salt.ID(slice.Chunk()))
+		if ok {
+			c.put(salt.ID(slice))
+		}
+		done(ok)
+	})
+}
+
 func (c *cache) Size(id item.ID) int {
 	if c.Lists(id) {
 		return c.node.sizes[id]

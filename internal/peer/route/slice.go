@@ -1,0 +1,66 @@
+package route
+
+import (
+	"errors"
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/topology"
+)
+
+// A slice is cut from its chunk by a node that has the chunk, or is to keep it and so gets it anyway.
+// The root hears only of chunks, however many slices are read. If that node fails or is late,
+// the reader's own node gets the chunk, so a slice never costs a fetch that its chunk would not.
+
+// advanceSlice is advance for a slice.
+func (r *Router) advanceSlice(f *flight) {
+	chunk := f.key.Chunk()
+	f.stage = looking
+	if cutter := r.cutter(r.Topology.ID(chunk)); cutter != topology.None && !f.searched {
+		f.searched = true
+		s := &search{peek: protocol.Peek{ID: f.id, Need: f.need}, slice: &f.key, todo: []topology.Node{cutter}, proxy: topology.None, began: r.Health.Now()}
+		s.done = append(s.done, r.after(f))
+		r.searches.Push(f.id, s)
+		r.proceed(s)
+		return
+	}
+	f.stage = cutting
+	r.Await(chunk, f.need, func(err error) {
+		switch fail, failed := errors.AsType[*protocol.Fail](err); {
+		case r.flights.Get(f.id) != f:
+		case failed:
+			r.fail(f, fail)
+		default:
+			f.stage = looking
+			r.Cache.Cut(f.key, r.after(f))
+		}
+	})
+}
+
+// cutter returns the node to ask for slices of a chunk, or None if this one is to cut them.
+func (r *Router) cutter(chunk item.ID) topology.Node {
+	nodes := r.Topology.Keepers(chunk)
+	nodes = nodes[:min(2, len(nodes))]
+	if r.Cache.Lists(chunk) || r.flights.Get(chunk) != nil || slices.Contains(nodes, r.Self) {
+		return topology.None
+	}
+	if nodes[0] == r.lead.Root { // its link is the busiest
+		slices.Reverse(nodes)
+	}
+	if proxy := r.Topology.Proxy(r.Self, chunk); proxy != topology.None {
+		nodes = []topology.Node{proxy}
+	}
+	for _, node := range nodes {
+		if r.Health.Verdict(node) == health.Up {
+			return node
+		}
+	}
+	return topology.None
+}
+
+// isCutterLate reports whether s is for a slice, and no longer worth waiting for.
+func (r *Router) isCutterLate(s *search) bool {
+	return s.slice != nil && (r.Health.Verdict(s.pending[0]) != health.Up || s.peek.Need&protocol.Demand != 0 && r.Health.Now() >= s.began+health.Doubt)
+}

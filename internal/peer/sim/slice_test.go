@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// readPages has so many ranks on each node but one read pages of chunks at random, by items of one kind.
+func (w *world) readPages(kind item.Kind, chunks []item.Key, ranks, reads int, except *node) {
+	for i := range w.nodes * ranks {
+		var keys []item.Key
+		for range reads {
+			off := w.random.Int64N(int64(len(chunks))*MiB) &^ (item.MinPiece - 1)
+			for key := range item.Cover(kind, chunks[0].Path, off, off+item.MinPiece) {
+				_, length := key.Range()
+				keys, w.sizes[salt.ID(key)] = append(keys, key), int(length)
+			}
+		}
+		if n := w.all[i/ranks]; n != except {
+			n.read(keys, readPattern{})
+		}
+	}
+}
+
+func TestACrowdOfScatteredReadsIsServedSoonerBySlices(t *testing.T) {
+	t.Parallel()
+	nodes, ranks := 200, 8
+	if *whole {
+		nodes, ranks = 1024, 100
+	}
+	run := func(kind item.Kind) (*world, time.Duration) {
+		w := start(t, setup{nodes: nodes, linkRate: slowLink, oneLog: true})
+		w.readPages(kind, w.files("input", nodes, item.ChunkSize), ranks, 4, nil)
+		took := w.finish()
+		t.Logf("%v, slowest call %v, %d MiB moved, %d peers, %d errors", took, w.slowest, w.bytes/MiB, w.mostPeers(), len(w.errors))
+		return w, took
+	}
+	byChunks, limit := run(item.KindChunk)
+	w, took := run(item.KindSlice)
+	require.Empty(t, w.errors)
+	require.Zero(t, w.refetches())
+	require.Less(t, took, limit)
+	require.Less(t, w.bytes, byChunks.bytes/2)
+	require.Less(t, w.mostPeers(), 200)
+}
+
+func TestSlicesOutliveALostNode(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*node){
+		"killed": (*node).kill, "paused": (*node).pause,
+		"crawling": func(n *node) { n.linkRate = 10 * kB }, "stalled": func(n *node) { n.cache.stall(true) },
+	} {
+		for _, nodes := range []int{8, 200} {
+			t.Run(fmt.Sprint(name, nodes), func(t *testing.T) {
+				w := start(t, setup{nodes: nodes, linkRate: slowLink})
+				input, victim := w.files("input", nodes, item.ChunkSize), w.busiest()
+				w.preload(input)
+				w.readPages(item.KindSlice, input, 1, 40, victim)
+				w.after(time.Millisecond, func() { fault(victim) })
+				t.Log(w.finish(), w.slowest)
+				require.Empty(t, w.errors)
+				require.Zero(t, w.refetches())
+				require.Less(t, w.slowest, 8*time.Second)
+			})
+		}
+	}
+}
