@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/fs/readahead"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/plan/loader/loadertest"
@@ -83,7 +84,8 @@ func (w *world) files(dir string, count int, size int64) (paths []string) {
 func (w *world) start(spec job.Spec, earlier ...item.Key) {
 	live, err := view.Live(w.t.Context(), w)
 	if w.readAhead > 0 {
-		live, err = view.LiveAhead(w.t.Context(), w, view.Room{Ahead: w.readAhead, Job: 1 << 40})
+		room := view.Room{Ahead: w.readAhead, Job: 1 << 40}
+		live, err = view.LiveAhead(w.t.Context(), w, room, readahead.New(w, room, readahead.Paging{}))
 	}
 	require.NoError(w.t, err)
 	p := New(w.t.Context(), live, Config{Spec: &spec, Recorder: w.recorder, Budget: budget, Memory: 3 << 30, Keepable: 1 << 30, Cores: 1, Ask: w.Prefetch, Prove: w.prove})

@@ -23,6 +23,7 @@ type fakeItems struct {
 	mu         sync.Mutex // guards the fields below
 	asked      []item.Key
 	prefetched []item.Key
+	noted      []LargeFile
 }
 
 func newFake() *fakeItems {
@@ -97,10 +98,18 @@ func (f *fakeItems) Prefetch(key item.Key) {
 	f.prefetched = append(f.prefetched, key)
 }
 
+// Note has reads take turns at each kind of item.
+func (f *fakeItems) Note(file LargeFile, _ Read) item.Kind {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.noted = append(f.noted, file)
+	return []item.Kind{item.KindSlice, item.KindChunk, item.KindPiece}[len(f.noted)%3]
+}
+
 // open returns the live view's node at p, and forgets what that asked for.
 func (f *fakeItems) open(t *testing.T, p string) Node {
 	t.Helper()
-	root, err := LiveAhead(t.Context(), f, Room{Ahead: maxWindow, Job: 1 << 40})
+	root, err := LiveAhead(t.Context(), f, Room{Job: 1 << 40}, f)
 	require.NoError(t, err)
 	n, err := Resolve(t.Context(), root, p)
 	require.NoError(t, err)

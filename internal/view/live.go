@@ -17,9 +17,9 @@ func Live(ctx context.Context, items Items) (Node, error) {
 	return (&liveTree{items: items}).open(ctx)
 }
 
-// LiveAhead is Live for ranks. It keeps chunks on their way to those who read a file in order.
-func LiveAhead(ctx context.Context, items Items, room Room) (Node, error) {
-	t := &liveTree{items: items, streams: newStreams(room)}
+// LiveAhead is Live for ranks. It tells ahead of their reads of large files.
+func LiveAhead(ctx context.Context, items Items, room Room, ahead ReadAhead) (Node, error) {
+	t := &liveTree{items: items, ahead: ahead}
 	t.unread.limit = min(room.Node, room.Job) / 4
 	return t.open(ctx)
 }
@@ -28,9 +28,9 @@ func LiveAhead(ctx context.Context, items Items, room Room) (Node, error) {
 type liveTree struct {
 	items    Items
 	listings *listings
-	// streams is nil unless the view fetches ahead.
-	streams *streams
-	unread  unreadContent
+	// ahead is nil unless the view fetches ahead.
+	ahead  ReadAhead
+	unread unreadContent
 }
 
 func (t *liveTree) open(ctx context.Context) (Node, error) {
@@ -138,25 +138,24 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 		}
 		return items.ReadAt(ctx, item.EntryOf(path), p, int(off))
 	}
-	var next outlook
+	kind, end := item.KindChunk, off+int64(len(p))
 	byWarmer, _ := ctx.Value(WarmerKey{}).(bool)
-	if n.entry.Chunks() > 1 && n.tree.streams != nil && !byWarmer && item.UrgencyOf(ctx) == item.Demand {
-		next = n.tree.streams.note(n, off, int64(len(p)))
-		n.Prefetch(next.from, next.to-next.from)
+	if n.entry.Chunks() > 1 && n.tree.ahead != nil && !byWarmer && item.UrgencyOf(ctx) == item.Demand {
+		thread, _ := ctx.Value(ThreadKey{}).(uint32)
+		kind = n.tree.ahead.Note(LargeFile{path, n.entry.Size, n.streamed}, Read{off, int64(len(p)), thread})
 	}
 	var reads errgroup.Group
-	for end := off + int64(len(p)); ; {
-		key := item.ChunkOf(path, chunkAt(off))
-		if next.byPieces {
-			key = item.FirstPiece(path, off, end)
-		}
+	var err error
+	for key := range item.Cover(kind, path, off, end) {
 		start, length := key.Range()
-		part, skip := p[:min(end, start+length)-off], int(off-start)
-		if p, off = p[len(part):], off+int64(len(part)); off == end {
-			return cmp.Or(items.ReadAt(ctx, key, part, skip), reads.Wait())
+		part, skip := p[max(start-off, 0):min(start+length, end)-off], int(max(off-start, 0))
+		if start+length < end {
+			reads.Go(func() error { return items.ReadAt(ctx, key, part, skip) })
+		} else {
+			err = items.ReadAt(ctx, key, part, skip)
 		}
-		reads.Go(func() error { return items.ReadAt(ctx, key, part, skip) })
 	}
+	return cmp.Or(err, reads.Wait())
 }
 
 func (n *liveNode) Await(ctx context.Context, off, length int64) error {

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -113,6 +114,15 @@ func TestReadsReturnTheBytesOfAnyRange(t *testing.T) {
 	}
 }
 
+func TestOnlyRanksOwnReadsAreFollowed(t *testing.T) {
+	f := newFake().file("/f", make([]byte, 2*item.ChunkSize))
+	file := f.open(t, "/f")
+	for _, ctx := range []context.Context{t.Context(), item.WithUrgency(t.Context(), item.Ahead), context.WithValue(t.Context(), WarmerKey{}, true)} {
+		require.NoError(t, file.ReadAt(ctx, make([]byte, 1), 0))
+	}
+	assert.Equal(t, []LargeFile{{Path: "/f", Size: 2 * item.ChunkSize}}, f.noted)
+}
+
 func TestAReadFailsIfAnyOfItsChunksDoes(t *testing.T) {
 	f := newFake().file("/f", make([]byte, 2*item.ChunkSize))
 	f.errs[item.ChunkOf("/f", 1)] = &item.Refusal{Errno: syscall.ESTALE}
@@ -125,7 +135,7 @@ func TestOnlyAttributesAreAskedForWhileMuchContentLiesUnread(t *testing.T) {
 		for _, name := range []string{"a", "b", "c", "d"} {
 			f.file("/d/"+name, []byte(name+"23456"))
 		}
-		top, err := LiveAhead(t.Context(), f, Room{Node: 40, Job: 40})
+		top, err := LiveAhead(t.Context(), f, Room{Node: 40, Job: 40}, nil)
 		require.NoError(t, err)
 		dir, err := top.Lookup(t.Context(), "d")
 		require.NoError(t, err)

@@ -3,18 +3,18 @@ package warm
 import (
 	"math"
 
+	"kestrel.example/treecache/internal/fs/readahead"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/view"
 )
 
-// Paging returns how a view is to manage the page cache through h, in a job whose caches keep so many bytes.
+// Paging returns how to manage the page cache through h, in a job whose caches keep so many bytes.
 // Ranks that come back for dropped pages must not use up their fetches. So no more than half
 // of that is dropped, unless the job has just one node and a fetch to spare.
-func (h *Helper) Paging(spec *job.Spec, keepable int64) view.Paging {
+func (h *Helper) Paging(spec *job.Spec, keepable int64) readahead.Paging {
 	if len(spec.Nodes) == 1 && spec.MaxFetches > 2 {
 		keepable = math.MaxInt64
 	}
-	return view.Paging{Cache: h, MayDrop: keepable / 2}
+	return readahead.Paging{Cache: h, MayDrop: keepable / 2}
 }
 
 // ReadAhead has a range of a file read into the page cache.

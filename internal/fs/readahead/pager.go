@@ -1,4 +1,4 @@
-package view
+package readahead
 
 import (
 	"context"
@@ -26,13 +26,13 @@ const (
 
 // A PageCache is the kernel's, for the mount. No method waits, and each is only advice.
 type PageCache interface {
-	// ReadAhead has a range of a file read. Its requests have WarmerKey.
+	// ReadAhead has a range of a file read. Its requests have view.WarmerKey.
 	ReadAhead(path string, off, length int64)
 	// Drop frees the pages of a range that are not mapped.
 	Drop(path string, off, length int64)
 }
 
-// Paging says how a view manages the page cache. The zero value leaves it alone.
+// Paging says how a Rule manages the page cache. The zero value leaves it alone.
 type Paging struct {
 	Cache PageCache
 	// MayDrop is how many bytes may ever be dropped. No page is dropped twice, so ranks
@@ -42,13 +42,19 @@ type Paging struct {
 
 type pager struct {
 	Paging
-	lead int64
+	items Items
+	lead  int64
 	// trail holds the chunks that were streamed last, oldest first, up to maxTrail.
-	trail    []fileChunk
+	trail    []trailed
 	maxTrail int
 	// dropped gives the number of each chunk that has left the trail, among all count.
 	dropped map[fileChunk]int
 	count   int
+}
+
+type trailed struct {
+	fileChunk
+	path string
 }
 
 // atHand is the context of a read that waits for nothing.
@@ -59,47 +65,47 @@ var atHand = func() context.Context {
 }()
 
 // follow acts on a stream's latest read.
-func (p *pager) follow(s *stream) {
-	if number, ok := p.dropped[fileChunk{s.file, chunkAt(s.end - 1)}]; ok { // a slower rank, or another epoch
+func (p *pager) follow(r *run) {
+	if number, ok := p.dropped[fileChunk{r.id, chunkAt(r.end - 1)}]; ok { // a slower rank, or another epoch
 		p.maxTrail = max(p.maxTrail, 2*(p.count-number))
 	}
-	if p.Cache != nil && s.evidence() >= minPaged && !s.file.streamed {
-		p.readAhead(s)
-		p.dropBehind(s)
+	if p.Cache != nil && r.evidence() >= minPaged && !r.file.Streamed {
+		p.readAhead(r)
+		p.dropBehind(r)
 	}
 }
 
 // readAhead pages only what has reached the node. A rank may come to wait for any page that is being read,
 // so such a read is as urgent as its own, and many streams would ask storage for more than it can give in time.
-func (p *pager) readAhead(s *stream) {
-	to := min(s.end+min(s.evidence()/4+2*item.ChunkSize, p.lead), s.fetched)
+func (p *pager) readAhead(r *run) {
+	to := min(r.end+min(r.evidence()/4+2*item.ChunkSize, p.lead), r.fetched)
 	// The kernel is at work on what comes next.
-	for at := max(s.paged, chunkEnd(s.end+slack)); at < to && s.file.Await(atHand, at, 1) == nil; at += item.ChunkSize {
+	for at := max(r.paged, chunkEnd(r.end+slack)); at < to && p.items.ReadAt(atHand, item.ChunkOf(r.file.Path, chunkAt(at)), nil, 0) == nil; at += item.ChunkSize {
 		length := int64(item.ChunkSize)
 		if chunkAt(at)%holeEvery == holeEvery-1 {
 			length -= int64(os.Getpagesize())
 		}
-		p.Cache.ReadAhead(s.file.path(), at, length)
-		s.paged = at + item.ChunkSize
+		p.Cache.ReadAhead(r.file.Path, at, length)
+		r.paged = at + item.ChunkSize
 	}
 }
 
-func (p *pager) dropBehind(s *stream) {
-	if s.start > 0 { // a shard's first pages stay, since the kernel reads ahead into them from the shard before
-		s.passed = max(s.passed, chunkEnd(s.start+slack))
+func (p *pager) dropBehind(r *run) {
+	if r.start > 0 { // a shard's first pages stay, since the kernel reads ahead into them from the shard before
+		r.passed = max(r.passed, chunkEnd(r.start+slack))
 	}
-	passed := s.end
-	if s.paged >= s.file.entry.Size { // no request may tell of the last chunks
-		passed = s.paged
+	passed := r.end
+	if r.paged >= r.file.Size { // no request may tell of the last chunks
+		passed = r.paged
 	}
-	for ; s.passed+item.ChunkSize <= passed; s.passed += item.ChunkSize {
-		p.trail, p.count = append(p.trail, fileChunk{s.file, chunkAt(s.passed)}), p.count+1
+	for ; r.passed+item.ChunkSize <= passed; r.passed += item.ChunkSize {
+		p.trail, p.count = append(p.trail, trailed{fileChunk{r.id, chunkAt(r.passed)}, r.file.Path}), p.count+1
 	}
 	for ; len(p.trail) > p.maxTrail; p.trail = p.trail[1:] {
 		oldest := p.trail[0]
-		if _, again := p.dropped[oldest]; !again && len(p.dropped) < int(min(p.MayDrop/item.ChunkSize, maxDropped)) {
-			p.dropped[oldest] = p.count - len(p.trail)
-			p.Cache.Drop(oldest.file.path(), int64(oldest.index)*item.ChunkSize, item.ChunkSize)
+		if _, again := p.dropped[oldest.fileChunk]; !again && len(p.dropped) < int(min(p.MayDrop/item.ChunkSize, maxDropped)) {
+			p.dropped[oldest.fileChunk] = p.count - len(p.trail)
+			p.Cache.Drop(oldest.path, int64(oldest.index)*item.ChunkSize, item.ChunkSize)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package view
+package readahead
 
 import (
 	"context"
@@ -8,15 +8,15 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/view"
 )
 
 var pageSize = int64(os.Getpagesize())
 
 // A kernel has the page cache of one file.
 type kernel struct {
-	Items
-	streams  *streams
-	file     *liveNode
+	rule     *Rule
+	file     view.LargeFile
 	pages    []bool
 	held     int64
 	requests int // by ranks
@@ -28,10 +28,11 @@ const mayDrop = 3 * gib
 
 func newKernel(size int64) *kernel {
 	k := &kernel{pages: make([]bool, size/pageSize), arrived: size}
-	k.streams = newStreams(Room{Ahead: 64 * mib, Node: 1 << 40, Job: 1 << 40, Paging: Paging{k, mayDrop}})
-	k.file = &liveNode{tree: &liveTree{items: k}, entry: item.Entry{Size: size}}
+	k.rule, k.file = New(k, view.Room{Ahead: 64 * mib, Node: 1 << 40, Job: 1 << 40}, Paging{k, mayDrop}), newFile(size)
 	return k
 }
+
+func (*kernel) Prefetch(item.Key) {}
 
 func (k *kernel) ReadAt(_ context.Context, key item.Key, _ []byte, _ int) error {
 	if offset, _ := key.Range(); offset >= k.arrived {
@@ -56,13 +57,13 @@ func (k *kernel) set(off, end int64, present bool) {
 func (k *kernel) read(off, end int64) {
 	for ; off < end; off += pageSize {
 		to := off
-		for to < min(off+KernelRead, k.file.entry.Size) && !k.pages[to/pageSize] {
+		for to < min(off+view.KernelRead, k.file.Size) && !k.pages[to/pageSize] {
 			to += pageSize
 		}
 		if to > off {
 			k.requests++
 			k.set(off, to, true)
-			k.streams.note(k.file, off, to-off)
+			k.rule.Note(k.file, view.Read{Off: off, Length: to - off})
 		}
 	}
 }
@@ -122,9 +123,9 @@ func TestScatteredReadsAreLeftAlone(t *testing.T) {
 	k := newKernel(8 * gib)
 	for i := range int64(4000) {
 		off := i * 7919 % 8192 * mib
-		k.read(off, off+KernelRead)
+		k.read(off, off+view.KernelRead)
 	}
-	assert.EqualValues(t, 4000*KernelRead, k.held)
+	assert.EqualValues(t, 4000*view.KernelRead, k.held)
 }
 
 func TestAPageIsDroppedOnlyOnce(t *testing.T) {
@@ -135,4 +136,39 @@ func TestAPageIsDroppedOnlyOnce(t *testing.T) {
 	k.requests = 0
 	k.read(0, gib/8)
 	assert.Zero(t, k.requests)
+}
+
+// touch reads around a page that is missing, as the kernel does for a mapping.
+func (k *kernel) touch(off int64) {
+	if !k.pages[off/pageSize] {
+		from := max(off-view.KernelRead/2, 0)
+		to := min(from+view.KernelRead, k.file.Size)
+		for k.pages[from/pageSize] {
+			from += pageSize
+		}
+		for k.pages[to/pageSize-1] {
+			to -= pageSize
+		}
+		k.requests++
+		k.set(from, to, true)
+		k.rule.Note(k.file, view.Read{Off: from, Length: to - from})
+	}
+}
+
+func TestAMappingThatIsCopiedInBlocksIsPagedLikeAStream(t *testing.T) {
+	for _, c := range []struct {
+		block     int64
+		backwards bool
+	}{{mib / 4, false}, {mib, false}, {mib, true}, {2 * mib, true}, {4 * mib, false}, {8 * mib, true}, {64 * mib, false}} {
+		k := newKernel(gib)
+		for block := int64(0); block < gib; block += c.block {
+			last := block + c.block - pageSize
+			k.touch(block)
+			k.touch(last)
+			for off := int64(0); off < c.block; off += pageSize {
+				k.touch(map[bool]int64{false: block + off, true: last - off}[c.backwards])
+			}
+		}
+		assert.Less(t, k.requests, 400, c)
+	}
 }
