@@ -21,6 +21,7 @@ func (r *Router) advanceSlice(f *flight) {
 	if cutter := r.cutter(r.Topology.ID(chunk)); cutter != topology.None && !f.searched {
 		f.searched = true
 		s := &search{peek: protocol.Peek{ID: f.id, Need: f.need}, slice: &f.key, todo: []topology.Node{cutter}, proxy: topology.None, began: r.Health.Now()}
+		s.doubtAt = s.began + cutterPatience // there is no second node to ask
 		s.done = append(s.done, r.after(f))
 		r.searches.Push(f.id, s)
 		r.proceed(s)
@@ -60,7 +61,33 @@ func (r *Router) cutter(chunk item.ID) topology.Node {
 	return topology.None
 }
 
+const (
+	// cutterPatience is the longest that a rank waits for a slice from a node that is up.
+	cutterPatience = 6 * health.Doubt
+	// maxFallbacks is for how many slices at a time a node gives up sooner. While chunks
+	// queue at the root every slice is late, and all their chunks would flood the links.
+	maxFallbacks = 4
+)
+
 // isCutterLate reports whether s is for a slice, and no longer worth waiting for.
 func (r *Router) isCutterLate(s *search) bool {
-	return s.slice != nil && (r.Health.Verdict(s.pending[0]) != health.Up || s.peek.Need&protocol.Demand != 0 && r.Health.Now() >= s.began+health.Doubt)
+	switch waited := r.Health.Now() - s.began; {
+	case s.slice == nil:
+		return false
+	case r.Health.Verdict(s.pending[0]) != health.Up:
+		return true
+	case s.peek.Need&protocol.Demand == 0 || waited < health.Doubt:
+		return false
+	case waited >= cutterPatience:
+		return true
+	}
+	fallbacks := 0
+	for _, f := range r.flights.All() {
+		if f.stage == cutting && f.searched {
+			if fallbacks++; fallbacks == maxFallbacks {
+				return false
+			}
+		}
+	}
+	return true
 }
