@@ -12,12 +12,12 @@ import (
 func (r *Root) fetchProof(ctx context.Context, f *fetch) error {
 	r.Memory.Open(r.ctx, r.items(item.Demand))
 	run := r.Memory.Run(int(f.key.Index), r.publishedOrder)
-	urgency := item.Idle // the replay has the same stats, in a better order
+	urgency, atOnce := item.Idle, laneWidth // the replay has the same stats, in a better order
 	if f.urgency == item.Demand {
-		urgency = item.Demand
+		urgency, atOnce = item.Demand, len(run.Questions)
 	}
 	answers := make([]item.Answer, len(run.Questions))
-	err := r.forEach(len(answers), len(answers), func(i int) error {
+	err := r.forEach(len(answers), atOnce, func(i int) error {
 		answers[i], _ = r.items(urgency).Whole(ctx, run.Questions[i]) // whoever needs the name will meet any failure
 		return ctx.Err()
 	})
