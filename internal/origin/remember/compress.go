@@ -43,7 +43,7 @@ func (s *Scribe) chunkOf(ctx context.Context, f fetched) (pack.Chunk, error) {
 		answer, err := s.cache.Whole(ctx, f.key)
 		return pack.NewChunk(answer.Body), err
 	}
-	if !s.isCrowded() {
+	if len(s.spec.Nodes) <= 2 || !s.isCrowded() {
 		return s.compressHere(ctx, f.key)
 	}
 	node := <-s.turns
