@@ -47,3 +47,22 @@ func TestWhatOneRootHasProvedHoldsOnEveryNodeUnderTheNext(t *testing.T) {
 	}
 	second.wait(t).ok(t)
 }
+
+func TestARecordHasWhatWasProvedAheadThoughItLiesInTheInput(t *testing.T) {
+	t.Parallel()
+	const files = 300
+	sizes := map[string]int{"venv/pyvenv.cfg": 0}
+	for i := range files {
+		sizes[fmt.Sprintf("venv/%d/file%d", i/10, i)] = 1
+	}
+	top := mountStandin(t, serveStandin(t, standin.Config{Dir: writeTree(t, sizes), Age: time.Hour}), "root")
+	memory, order := t.TempDir(), t.TempDir()+"/order"
+	for range 2 {
+		remembering(t, memory, "local", "--nodes", "1", "--path", top, "--path", top+"/venv", "--record", order,
+			"--", "sh", "-c", "sleep 1; cat $TREECACHE_PREFIX"+top+"/venv/*/*").wait(t).ok(t)
+		recorded := readText(t, "/", order)
+		for i := range files {
+			require.True(t, strings.Contains(recorded, fmt.Sprintf(`/file%d"`, i)), i)
+		}
+	}
+}

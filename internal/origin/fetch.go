@@ -251,11 +251,17 @@ func (r *Root) count(f *fetch, answer item.Answer) {
 	r.stamp(f.key, len(answer.Body))
 	if f.seen > 0 {
 		r.noteRefetch()
-	} else if f.urgency != item.Idle || !r.input.Load().holds(f.key) {
+	} else if !r.isGuessedInput(f) {
 		for _, key := range r.Memory.Uses(f.key) {
 			r.record.add(key)
 		}
 	}
+}
+
+// isGuessedInput reports whether f is for input that no rank is known to want. Software may lie among the input.
+func (r *Root) isGuessedInput(f *fetch) bool {
+	input := r.input.Load()
+	return f.urgency == item.Idle && input.holds(f.key) && (input.fetches(f.key) || !r.Spec.Memory.Keeps(f.key.Path))
 }
 
 // isRange reports whether key is a chunk or a piece.
