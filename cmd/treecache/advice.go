@@ -16,10 +16,10 @@ import (
 	"al.essio.dev/pkg/shellescape"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/image/versions"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/status"
 )

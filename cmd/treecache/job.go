@@ -12,11 +12,11 @@ import (
 	"al.essio.dev/pkg/shellescape"
 
 	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/image/versions"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/software"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/plan/imports"
 	"kestrel.example/treecache/internal/storage"
 )

@@ -9,8 +9,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/storage"
 )
 

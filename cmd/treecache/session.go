@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/supervisor"

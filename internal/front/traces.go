@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/plan/trace"
 	"kestrel.example/treecache/internal/view"
 )

@@ -26,9 +26,9 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"

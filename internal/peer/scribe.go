@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"kestrel.example/treecache/internal/memory"
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/topology"

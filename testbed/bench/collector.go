@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/testbed/bench/board"
 	"kestrel.example/treecache/testbed/standin"

@@ -16,7 +16,7 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/treecache/internal/memory"
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/testbed/standin"
 	"kestrel.example/treecache/testbed/workload"
 )

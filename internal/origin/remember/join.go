@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/image/pack"
-	"kestrel.example/treecache/internal/memory"
 )
 
 // Each segment costs every launch a few operations and every lookup a search. So once a memory

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/memory"
 )
 
 func TestWhatTheInputLinksToIsNotRemembered(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"path"
 	"slices"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/plan/trace"
 )
 

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/memory"
 )
 
 // In a project's directory, a colleague can give a memory's name to any other directory.

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/plan/trace"
 	"kestrel.example/treecache/internal/view"
 )

@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/plan/trace"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"

@@ -22,10 +22,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/image/save"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/plan/trace"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"

@@ -3,9 +3,9 @@ package remember
 import (
 	"sync"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/memory"
 )
 
 // mostOnRoster is about as many names as a packed order holds.

@@ -13,10 +13,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/memory"
 	"kestrel.example/treecache/internal/view"
 )
 

@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/memory"
 )
 
 // A draft that has not been written for draftLife was left by a killed job.
