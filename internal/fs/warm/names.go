@@ -25,7 +25,13 @@ type namer struct {
 func newNamer(top int) *namer {
 	var files unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // never fails
-	return &namer{top: top, most: int(min(files.Cur/2, 1<<15)), dirs: map[string]int{}}
+	most := int(min(files.Cur/2, 1<<15))
+	go func() { // Linux takes tens of milliseconds each time that it grows the table of descriptors, so have it do that once
+		if high, err := unix.FcntlInt(uintptr(top), unix.F_DUPFD_CLOEXEC, most); err == nil {
+			_ = unix.Close(high)
+		}
+	}()
+	return &namer{top: top, most: most, dirs: map[string]int{}}
 }
 
 // serve takes batches of paths from a lane, and says when it is through with each.
