@@ -33,6 +33,20 @@ func init() {
 			return launch.Listen(holder)
 		},
 	}, &cobra.Command{
+		Use: door.StandbyCommand, Hidden: true, Args: takes(0),
+		RunE: func(*cobra.Command, []string) error {
+			proc.IgnoreRanksSignals(true)
+			holder, err := door.Inherit()
+			if err != nil {
+				return err
+			}
+			<-holder.Ended
+			if _, err := os.Stat(door.Path); err == nil { // the job goes on, with a new listener
+				return nil
+			}
+			return launch.Tidy()
+		},
+	}, &cobra.Command{
 		Use: door.TidyCommand, Hidden: true, Args: takes(0),
 		RunE: func(*cobra.Command, []string) error { return launch.Tidy() },
 	}, &cobra.Command{

@@ -114,7 +114,7 @@ func call(request Message, files int) (Message, error) {
 	defer c.Close()
 	limit := Patience
 	if request.Kind == KindEnd {
-		limit = longestStagger + cancelTimeout
+		limit = cancelTimeout + lateBeat
 	}
 	if err := errors.Join(c.SetDeadline(time.Now().Add(limit)), Send(c, request)); err != nil {
 		return Message{}, fmt.Errorf("ask the job's holder: %w", err)

@@ -35,6 +35,8 @@ type Job struct {
 	WorkDir string
 	// Holder is the ID of that process, from which all of the cache's own descend.
 	Holder int
+	// Bystanders are the user's processes that were here before the job, such as those of one that is suspended.
+	Bystanders []int
 	Place
 }
 
@@ -56,7 +58,7 @@ func ReadJob() (j Job, err error) {
 	return j, err
 }
 
-// IsCache reports whether a thread is of the cache's own processes, such as its prefetcher. Only a holder or a listener may ask.
+// IsCache reports whether a thread is of the cache's own processes, such as its prefetcher. Only one of those, or the holder, may ask.
 func (j Job) IsCache(thread int) bool {
 	for thread > 1 && thread != j.Holder && thread != os.Getpid() {
 		thread = ProcessOf(thread).Parent
@@ -77,21 +79,21 @@ func (p Place) suspended() bool {
 }
 
 const (
-	cancelTimeout  = 4 * time.Second
-	staggerStep    = 100 * time.Millisecond
-	longestStagger = 16 * staggerStep
+	cancelTimeout = 4 * time.Second
+	staggerStep   = 100 * time.Millisecond
 )
 
-// End has the scheduler cancel the job. If that fails, it kills the job's processes on this host, and
-// goes on trying for as long as this process lives.
+// End has the scheduler cancel the job, and goes on trying that for as long as this process lives.
+// It also kills the job's processes on this host, since the scheduler would leave them time to exit 0.
 func (j Job) End(reason string) {
+	defer j.kill()
 	line := "treecache: " + oneLine(reason)
 	// Every node may come here at once. Twice as many go in each step, and most find the job cancelled.
-	time.Sleep(time.Duration(bits.Len(rand.UintN(uint(max(j.Nodes, 1))))) * staggerStep)
-	if j.cancel(line, cancelTimeout) {
+	stagger := time.Duration(bits.Len(rand.UintN(uint(max(j.Nodes, 1))))) * staggerStep
+	if time.Sleep(stagger); j.cancel(line, cancelTimeout-stagger) {
 		return
 	}
-	j.kill(line + " (the scheduler did not cancel the job, so its processes on this host are killed)")
+	j.tell(line + " (the scheduler did not cancel the job, so its processes on this host are killed)")
 	go func() {
 		for wait := time.Second; !j.cancel(line, cancelTimeout+wait); wait = min(2*wait, 5*time.Minute) {
 			time.Sleep(wait + rand.N(wait))
@@ -135,21 +137,22 @@ func (j Job) AsUser(argv ...string) []string {
 	return slices.Concat(become, j.Env, argv)
 }
 
-// kill ends the user's processes that see this job's prefix, after writing line where the first few send their errors.
-func (j Job) kill(line string) {
-	victims := j.processes()
+// tell writes line where the first few of the job's processes send their errors.
+func (j Job) tell(line string) {
 	tee, seen := []string{"/usr/bin/tee", "--append", "--output-error=warn"}, map[string]bool{"": true, os.DevNull: true}
-	for _, p := range victims {
+	for _, p := range j.processes() {
 		errors := fmt.Sprintf("/proc/%d/fd/2", p.ID)
 		if name, _ := os.Readlink(errors); !seen[name] && len(seen) < 10 {
 			seen[name], tee = true, append(tee, errors)
 		}
 	}
-	signalAll(victims, syscall.SIGSTOP)                   // so that none sees another end
 	_ = j.Run(cancelTimeout, line+"\n", j.AsUser(tee...)) // there is no other way to tell
-	for range 3 {                                         // any of them may have forked
-		victims = j.processes()
-		signalAll(victims, syscall.SIGSTOP)
+}
+
+func (j Job) kill() {
+	for range 3 { // any of them may have forked
+		victims := j.processes()
+		signalAll(victims, syscall.SIGSTOP) // so that none sees another end
 		signalAll(victims, syscall.SIGKILL)
 	}
 }
@@ -160,9 +163,11 @@ func signalAll(processes []Process, signal syscall.Signal) {
 	}
 }
 
+// processes returns the user's that see this job's prefix. It leaves out the cache's own, for which a killed caller must still wait.
 func (j Job) processes() []Process {
 	return slices.DeleteFunc(Processes(), func(p Process) bool {
-		return p.UID != j.UID || p.UID == 0 || !p.sees(j.Source()+" ") // root's job cannot be told from the machine's daemons
+		return p.UID != j.UID || p.UID == 0 || // root's job cannot be told from the machine's daemons
+			slices.Contains(j.Bystanders, p.ID) || !p.sees(j.Source()+" ") || j.IsCache(p.ID)
 	})
 }
 

@@ -25,7 +25,7 @@ type Listener struct {
 	Ended <-chan struct{}
 }
 
-// Inherit is called once, by the listener. From then on, it ends the job in the holder's place if that
+// Inherit is called once, by the listener or a standby. From then on, it ends the job in the holder's place if that
 // is dead or frozen while a call waits.
 func Inherit() (*Listener, error) {
 	inherited := os.NewFile(3, "the holder's socket")
@@ -54,9 +54,12 @@ func Inherit() (*Listener, error) {
 			watch.Look(j, heard.Load())
 		}
 	}()
+	s := &standby{watch: watch}
+	s.renew()
 	go func() {
 		defer close(ended)
-		if !follow(holder, watch, wanted, &heard) {
+		defer s.stop()
+		if !follow(holder, s, wanted, &heard) && !holderLasts() {
 			go watch.Trap.Serve(func(int) {})
 			for now := own; os.SameFile(now, own); now, _ = os.Stat(Path) { // until the epilog removes it
 				time.Sleep(Tick / 4)
@@ -67,7 +70,7 @@ func Inherit() (*Listener, error) {
 }
 
 // follow takes the holder's messages, and reports whether they ended with the epilog and not by its death.
-func follow(holder *net.UnixConn, watch *Watch, wanted chan<- int, heard *atomic.Bool) bool {
+func follow(holder *net.UnixConn, s *standby, wanted chan<- int, heard *atomic.Bool) bool {
 	for {
 		_ = holder.SetReadDeadline(time.Now().Add(lateBeat)) // it is open
 		m, err := Receive(holder)
@@ -76,7 +79,8 @@ func follow(holder *net.UnixConn, watch *Watch, wanted chan<- int, heard *atomic
 		case err != nil || m.Kind == KindOver:
 			return err == nil
 		case m.Kind == KindFront:
-			watch.Add(frontOf(m.Files))
+			s.watch.Add(frontOf(m.Files))
+			s.renew()
 		case m.Kind == KindWanted:
 			thread, _ := strconv.Atoi(m.Text) // the holder wrote it
 			go func() {

@@ -13,6 +13,19 @@ import (
 // Network is the type of the door's socket, and of the one between a holder and its listener.
 const Network = "unixpacket"
 
+// SocketPair returns a connection, and its other end for a child to inherit.
+func SocketPair() (*net.UnixConn, *os.File, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	own, theirs := os.NewFile(uintptr(pair[0]), "parent"), os.NewFile(uintptr(pair[1]), "child")
+	defer own.Close()
+	c, err := net.FileConn(own)
+	socket, _ := c.(*net.UnixConn)
+	return socket, theirs, err
+}
+
 // A Kind says what a message means.
 type Kind byte
 

@@ -15,8 +15,6 @@ const (
 	Tick = time.Second
 	// lateBeat is a silence that a busy front may have, for which it is not worth looking at every thread.
 	lateBeat = 2 * Tick
-	// signalTime lets the scheduler's signal reach a caller before its error does.
-	signalTime = 2 * time.Second
 )
 
 // A Watch ends the job if calls wait with nobody to answer them. The holder and the listener each have
@@ -87,7 +85,6 @@ func (w *Watch) Look(j Job, standby bool) {
 		}
 	}
 	w.End(j, fmt.Sprintf("the job is cancelled, since a call on %s waited %v on %s: %s", Prefix, Patience, j.Host, why))
-	time.Sleep(signalTime)
 	for _, f := range overdue {
 		_, _ = f.Abort.WriteString("1") // it may be gone
 	}

@@ -55,6 +55,11 @@ func Hold() error {
 		return err
 	}
 	h.Job.Holder = os.Getpid()
+	for _, p := range door.Processes() {
+		if p.UID == h.Job.UID {
+			h.Job.Bystanders = append(h.Job.Bystanders, p.ID)
+		}
+	}
 	record, err := claimRecord(h.Job.ID)
 	if err == nil {
 		defer record.Close()

@@ -34,11 +34,13 @@ type listener struct {
 func (l *listener) keep(j door.Job, inJob namespace, watch *door.Watch) {
 	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) // so that stop finds what a listener has left
 	go l.reap()
-	for pause := door.Tick; !l.stopped.Load() && (j.Keeper == 0 || alive(j.Keeper)); pause = min(pause+door.Tick, door.Patience/4) {
-		if err := l.run(j, inJob, watch); err != nil && !l.stopped.Load() && pause == door.Tick {
+	goesOn := func() bool { return !l.stopped.Load() && (j.Keeper == 0 || alive(j.Keeper)) }
+	for pause := door.Tick; goesOn(); pause = min(pause+door.Tick, door.Patience/4) {
+		err := l.run(j, inJob, watch)
+		time.Sleep(pause)
+		if err != nil && pause == door.Tick && goesOn() { // a scheduler may kill it with the job
 			log.Printf("job %s: its listener: %v", j.ID, err)
 		}
-		time.Sleep(pause)
 	}
 }
 
@@ -48,7 +50,7 @@ func alive(pid int) bool {
 }
 
 func (l *listener) run(j door.Job, inJob namespace, watch *door.Watch) error {
-	socket, theirs, err := socketPair()
+	socket, theirs, err := door.SocketPair()
 	if err != nil {
 		return err
 	}
@@ -77,18 +79,6 @@ func (l *listener) run(j door.Job, inJob namespace, watch *door.Watch) error {
 	err = c.Wait()
 	l.untidy.Store(err != nil)
 	return err
-}
-
-func socketPair() (*net.UnixConn, *os.File, error) {
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, nil, err
-	}
-	own, theirs := os.NewFile(uintptr(pair[0]), "holder"), os.NewFile(uintptr(pair[1]), "listener")
-	defer own.Close()
-	c, err := net.FileConn(own)
-	socket, _ := c.(*net.UnixConn)
-	return socket, theirs, err
 }
 
 // confine puts a process within the job's limits.

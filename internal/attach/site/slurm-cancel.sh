@@ -2,12 +2,14 @@
 # Usage: JOB RESTARTS REASON
 #
 # Puts the reason in a Slurm job's output and cancels it, unless it is ending already or has been requeued since.
-jobs=$(squeue --noheader --jobs="$1" --Format='JobID: ,RestartCnt: ,State: ,JobArrayID: ') || exit
-echo "$jobs" | while read -r id restarts state name; do
+jobs=$(squeue --noheader --jobs="$1" --Format='JobID: ,RestartCnt: ,State: ,BatchFlag: ,JobArrayID: ') || exit
+echo "$jobs" | while read -r id restarts state batch name; do
 	if [ "$id $restarts" = "$1 $2" ] && [ "$state" != COMPLETING ]; then
 		# The message is lost if the job ends before it arrives.
 		scontrol notify "$1" "$3" && sleep 0.5
+		# A script's status is the job's, and a plain cancel would let it exit 0.
 		# One task of an array has the number of the whole array, so its full name is needed.
-		scancel "$name" || exit
+		[ "$batch" = 0 ] || { scancel --quiet --batch --signal=KILL "$name" && sleep 0.5; }
+		scancel --quiet "$name" || exit
 	fi
 done
