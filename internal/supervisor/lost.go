@@ -28,10 +28,14 @@ func (n *Node) loseMount(why error, unblock func()) {
 		_ = n.home.announce(n.Node, false) // so that no more ranks start
 		killed, found := killRanks(n.Dir, mount.SoftwareOf(n.Spec), true, unblock)
 		if killed > 0 || found || len(n.ranks()) > 0 {
-			n.failJob(fmt.Errorf("the mount on %q died under its ranks: %w", n.Prefix(), why))
+			n.failForLostMount(why)
 		}
 		n.notify("%v; its ranks were stopped if they had software there, and its reads now fail. It goes on serving the other nodes", why)
 	})
+}
+
+func (n *Node) failForLostMount(why error) {
+	n.failJob(fmt.Errorf("the mount on %q died under its ranks: %w", n.Prefix(), why))
 }
 
 // HasLostMount reports whether one of the nodes has, even if that has yet to be dealt with.
@@ -44,6 +48,12 @@ func (h *Host) HasLostMount() bool {
 
 // rankVariables are set by treecache, or by a launcher whose ranks it has not wrapped.
 var rankVariables = []string{job.NodeVariable, "SLURM_STEP_ID", "PMI_RANK", "PMIX_RANK", "PALS_RANKID", "FLUX_TASK_RANK"}
+
+// errorsCount reports whether a process is of a rank whose errors fail the job.
+func errorsCount(start mount.Start) bool {
+	has := func(variable string) bool { return job.Getenv(start.Environ, variable) != "" }
+	return !start.TakesPlainErrors() && slices.ContainsFunc(rankVariables, has)
+}
 
 // killRanks kills those of a node's ranks, and of their descendants, that have software in the cache.
 // They would carry on with whatever lies under the mount, or comes next on their search paths. They
@@ -63,11 +73,10 @@ func killRanks(dir job.Dir, software mount.Software, holdsNamespace bool, unbloc
 			return false
 		}
 		start := mount.StartOf(pid)
-		has := func(variable string) bool { return job.Getenv(start.Environ, variable) != "" }
-		if !start.TakesPlainErrors() && slices.ContainsFunc(rankVariables, has) {
+		if errorsCount(start) {
 			anyFound.Store(true)
 		}
-		return has(job.NodeVariable) && software.NeededBy(start, prefix)
+		return job.Getenv(start.Environ, job.NodeVariable) != "" && software.NeededBy(start, prefix)
 	}, unblock)
 	return killed, anyFound.Load()
 }

@@ -50,6 +50,11 @@ func (siteMount) runFront(ctx context.Context, n *Node) {
 		closesWithin(front.heard, int(exitWait/lookTick)) // it may have told of a rank, or of an error
 		if wasStarting := n.announce(err); !wasStarting {
 			go n.endJobIfOverdue(front)
+			go func() { // a look can wait behind a call on the dead mount
+				if slices.ContainsFunc(job.OtherProcesses(), isRankOnSitePrefix) {
+					n.failForLostMount(err)
+				}
+			}()
 			n.loseMount(err, func() {})
 		}
 		<-ctx.Done()
@@ -114,6 +119,13 @@ func (siteMount) isUsed(n *Node) bool {
 		return !slices.Contains(own, p.Parent()) && (p.Holds(job.SitePrefix) || expectsSitePrefix(p) && mount.AgeOf(pid) <= cacheAge)
 	}
 	return uses(int(n.lastUser.Load())) || slices.ContainsFunc(job.OtherProcesses(), uses)
+}
+
+// isRankOnSitePrefix reports whether a process is of a rank that has a file of the cache open, or names the prefix in its command or variables.
+func isRankOnSitePrefix(pid int) bool {
+	start := mount.StartOf(pid)
+	words := slices.Concat(start.Command, start.Environ)
+	return errorsCount(start) && (proc.ID(pid).Holds(job.SitePrefix) || !slices.Equal(job.Marked(words), words) && job.Shares(pid, job.SitePrefix))
 }
 
 // expectsSitePrefix reports whether a process may come back to the prefix, though it has nothing open there now.
