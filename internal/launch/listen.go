@@ -181,15 +181,13 @@ func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, out
 		return door.ErrTaken
 	}
 	if r.Lasting {
+		if _, err := scratch.Owner(r.Dir); err == nil {
+			return nil // an earlier listener's agent is still starting
+		}
+		scratch.Discard(r.Dir) // that listener or its agent may have been killed
 		if err := os.WriteFile(lastingMark, nil, 0o600); err != nil {
 			return err
 		}
-	}
-	if err := install(r); errors.Is(err, owned.ErrForeign) {
-		_, _ = fmt.Fprintln(output, tag.line(message{harmed, s.job.Host, "--tmp-dir: " + err.Error()})) // ranks would look for treecache there
-		return err
-	} else if err != nil {
-		return fmt.Errorf("--tmp-dir cannot hold treecache: %w", err)
 	}
 	link := filepath.Join(agentLinks, string(tag))
 	_ = os.Symlink(r.Dir, link) // or else the holder kills the agent, and a later launch sweeps
@@ -198,6 +196,12 @@ func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, out
 			_ = os.Remove(link)
 		}
 	}()
+	if err := install(r); errors.Is(err, owned.ErrForeign) {
+		_, _ = fmt.Fprintln(output, tag.line(message{harmed, s.job.Host, "--tmp-dir: " + err.Error()})) // ranks would look for treecache there
+		return err
+	} else if err != nil {
+		return fmt.Errorf("--tmp-dir cannot hold treecache: %w", err)
+	}
 
 	settings, _ := json.Marshal(r.Settings) // never fails
 	c := ownCommand(context.Background(), AgentCommand, r.Dir, string(settings), s.job.Host)
@@ -281,6 +285,7 @@ func Tidy() error {
 		if dir, err := os.Readlink(filepath.Join(agentLinks, link.Name())); err == nil {
 			stopping.Go(func() {
 				_ = Rejoin(dir, string(stopWord), io.Discard) // it may have ended by itself
+				scratch.Discard(dir)
 				scratch.Sweep(filepath.Dir(dir))
 			})
 		}

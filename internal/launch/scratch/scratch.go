@@ -191,18 +191,24 @@ func Sweep(parent string) {
 	entries, _ := os.ReadDir(parent)
 	for _, e := range entries {
 		dir := filepath.Join(parent, e.Name())
-		if !strings.HasPrefix(e.Name(), stem()) && dir != StableName(parent) {
-			continue
+		if strings.HasPrefix(e.Name(), stem()) || dir == StableName(parent) {
+			removeIf(dir, abandoned)
 		}
-		c, err := lock(dir, unix.LOCK_EX|unix.LOCK_NB)
-		if err != nil {
-			continue
-		}
-		if abandoned(dir) && !isNeeded(dir) && !supervisor.Running(dir) {
-			_ = c.Remove()
-		} else {
-			c.dir.Close()
-		}
+	}
+}
+
+// Discard is Sweep for one directory, for which the caller knows that no owner is still to come.
+func Discard(dir string) { removeIf(dir, func(string) bool { return true }) }
+
+func removeIf(dir string, abandoned func(dir string) bool) {
+	c, err := lock(dir, unix.LOCK_EX|unix.LOCK_NB)
+	if err != nil {
+		return
+	}
+	if abandoned(dir) && !isNeeded(dir) && !supervisor.Running(dir) {
+		_ = c.Remove()
+	} else {
+		c.dir.Close()
 	}
 }
 
