@@ -39,6 +39,23 @@ NodeName=c1 CPUs=8 CpuSpecList=0-1,7`), 0o600))
 	}
 }
 
+func TestAJobThatAnotherCanSuspendHasNoWholeNodes(t *testing.T) {
+	const low, high = "PartitionName=low OverSubscribe=EXCLUSIVE", "\nPartitionName=high"
+	for text, whole := range map[string]bool{
+		"PreemptMode=suspend,gang\n" + low + high:                      false,
+		"PreemptMode=GANG\n" + low + " PreemptMode=SUSPEND" + high:     false,
+		"PreemptMode=SUSPEND,GANG\n" + low + " PreemptMode=OFF" + high: true,
+		"PreemptMode=SUSPEND,GANG\n" + low + high + " PreemptMode=OFF": false,
+		"PreemptMode=REQUEUE\n" + low + high:                           true,
+	} {
+		file := t.TempDir() + "/slurm.conf"
+		require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
+		conf, err := readSlurmConf(file, "centre")
+		require.NoError(t, err)
+		assert.Equal(t, whole, conf.givesWholeNodes("low", "n1", "1"), text)
+	}
+}
+
 func TestTheListenerJoinsOnlyTheExternStepsCgroups(t *testing.T) {
 	assert.Equal(t, []string{"/sys/fs/cgroup/s.scope/job_7/step_extern/user/task_0"}, externCgroups("0::/s.scope/job_7/step_extern/user/task_0\n"))
 	assert.Equal(t, []string{"/sys/fs/cgroup/cpu,cpuacct/slurm/uid_1/job_7/step_extern"},

@@ -19,6 +19,7 @@ type slurmConf struct {
 	externStep bool
 	cpus       map[string]int    // those that jobs can have, by node
 	sharing    map[string]string // OverSubscribe, by partition
+	preemption map[string]string // PreemptMode, by partition; that of "" is the default
 	defaults   map[string]slurmLine
 }
 
@@ -34,7 +35,7 @@ var (
 )
 
 func readSlurmConf(file, cluster string) (*slurmConf, error) {
-	c := &slurmConf{cpus: map[string]int{}, sharing: map[string]string{}, defaults: map[string]slurmLine{}}
+	c := &slurmConf{cpus: map[string]int{}, sharing: map[string]string{}, preemption: map[string]string{}, defaults: map[string]slurmLine{}}
 	return c, c.read(file, cluster)
 }
 
@@ -62,6 +63,9 @@ func (c *slurmConf) add(settings [][]string) {
 	maps.Copy(line, c.defaults[kind])
 	for _, s := range settings {
 		line[strings.ToLower(s[1])] = strings.Trim(s[2], `"`)
+	}
+	if mode, ok := line["preemptmode"]; ok {
+		c.preemption[line["partitionname"]] = strings.ToUpper(mode)
 	}
 	switch {
 	case strings.EqualFold(line[kind], "default"):
@@ -99,6 +103,8 @@ func (l slurmLine) cpus() int {
 // givesWholeNodes reports whether no other job can run beside one that has so many CPUs, such as "64(x2),32", on its hosts.
 func (c *slurmConf) givesWholeNodes(partition, hosts, cpus string) bool {
 	switch sharing := c.sharing[partition]; {
+	case strings.Contains(cmp.Or(c.preemption[partition], c.preemption[""]), "SUSPEND"): // its mounts would be in the next job's way
+		return false
 	case sharing == "EXCLUSIVE":
 		return true
 	case sharing != "" && sharing != "NO" && !strings.HasSuffix(sharing, ":1"):
