@@ -20,6 +20,7 @@ await() {
 pids() { pgrep --ns "$(</run/cluster/$1.pid)" --nslist uts --full "$2"; }
 users='site (listener|starter)|treecache.* agent|(front|cache)-process' # those of the cache that run as the user
 runs() { pids "$@" >/dev/null; }
+lacks() { ! runs "$@"; }
 signal() { kill "-$1" $(pids "$2" "$3"); }
 state() { squeue --noheader --states=all --name="$1" --format=%T; }
 is() { [ "$(state "$1")" = "$2" ]; }
@@ -51,13 +52,16 @@ each() {
 
 const waitedReason = "treecache: the job is cancelled, since a call on /treecache waited 20s on "
 
+// ended matches the state of a job that the cache has ended. It is FAILED if Slurm hears first that its script was killed.
+const ended = "(CANCELLED|FAILED)"
+
 // assertCancelled checks the jobs of each, given what their outputs must hold.
 func assertCancelled(t *testing.T, c centre, reasons map[string]string) {
 	t.Helper()
-	assert.Equal(t, strings.Repeat("CANCELLED\n", 4)+"4 idle\n", c.stdout)
+	assert.Regexp(t, "^("+ended+"\n){4}4 idle\n$", c.stdout)
 	for node, reason := range reasons {
 		assert.Contains(t, c.file(t, node+".out"), reason)
-		assert.NotRegexp(t, "No such file|while RUNNING", c.file(t, node+".out"))
+		assert.NotRegexp(t, "No such file|returned", c.file(t, node+".out"))
 	}
 }
 
@@ -83,11 +87,32 @@ hang() {
 }
 use() { begin $1 'ls /treecache/shared/bin' "$call"; }
 n1() { use $1; signal KILL $1 front-process; resume $1; }
-n2() { use $1; hang $1 front-process; resume $1; await grep -q returned $1.out; kill -KILL $!; }
+n2() { use $1; hang $1 front-process; resume $1; await runs $1 '^cat '; await lacks $1 '^cat '; kill -KILL $!; }
 n3() { use $1; signal KILL $1 'site holder|front-process'; resume $1; }
 n4() { use $1; signal KILL $1 "$users"; resume $1; }
 each; await clean`, "treecache")
 	assertCancelled(t, c, map[string]string{"n1": waitedReason, "n2": waitedReason, "n3": waitedReason, "n4": waitedReason})
+}
+
+func TestHolderKeepsItsRuleWhenEveryTreecacheProcessOfANodeIsKilled(t *testing.T) {
+	c := inCentre(t, holderSetUp+`
+# all does what "pkill -KILL --full treecache" would, but spares the view, which systemd would restart.
+all() {
+	local victims=$(pids $1 '^[^ ]*treecache ' | grep -vxf /run/cluster/$1.view.pid)
+	kill -STOP $victims || true
+	kill -KILL $victims || true
+}
+n1() { begin $1 true "$call"; all $1; resume $1; }
+n2() { begin $1 'ls /treecache/shared/bin' "$call"; all $1; resume $1; }
+n3() { begin $1 'ls /treecache/shared/bin' "$call"; all $1; await replaced $1; all $1; resume $1; }
+replaced() { runs $1 'treecache site standby' && runs $1 '^/bin/sh .* site standby'; }
+n4() { begin $1 true 'echo done'; all $1; sleep 25; resume $1; }
+each; await clean; cat n4.out`, "treecache")
+	assert.Regexp(t, "^("+ended+"\n){3}COMPLETED\n4 idle\ndone\n$", c.stdout)
+	for _, node := range []string{"n1", "n2", "n3"} {
+		assert.Contains(t, c.file(t, node+".out"), waitedReason)
+		assert.NotRegexp(t, "No such file|returned", c.file(t, node+".out"))
+	}
 }
 
 func TestHolderKillsTheCallerIfSlurmDoesNotCancel(t *testing.T) {
@@ -241,19 +266,27 @@ await clean`, "treecache")
 	assert.Equal(t, "cached\n7.pbs "+waitedReason+"n2: its cache has died or is frozen\n", c.stdout)
 }
 
+// tryStep shows whether a step fails, with its output and the start of treecache's messages.
+const tryStep = `try() {
+	local failed=0
+	"${@:2}" >/shared/said 2>/shared/warned || failed=1
+	echo "$1: $failed $({ cat /shared/said; grep ^treecache /shared/warned; } | cut -d, -f1 | sort -u)"
+}`
+
 func TestHolderTasksThatSlurmWouldStartInTmpFail(t *testing.T) {
 	onBothSlurms(t, func(t *testing.T, release string) {
 		c := inCentre(t, `
 batch --nodes=2 --ntasks=2 <<'JOB'
 #!/bin/bash
 dir=/treecache/shared/storage/env
-try() { "${@:2}" >/shared/said; echo "$1: $(($? != 0)) $(cut -d, -f1 /shared/said | sort -u)"; }
+`+tryStep+`
 treecache start --quiet --in-place /shared/storage/env >/dev/null
 try cover env --chdir=storage/env srun pwd
 try option srun --chdir=$dir pwd
 try "really /tmp" srun --chdir=/tmp pwd
 cd $dir
 try "another host" srun --nodes=1 --ntasks=1 --nodelist=n2 pwd
+try "to /tmp on another host" srun --nodes=1 --ntasks=1 --nodelist=n2 --chdir=/tmp pwd
 try remedy srun --chdir=/ env --chdir=$dir cat data
 JOB
 as-user sbatch --quiet --wait --chdir=/treecache/shared --output=/shared/out --wrap pwd || cut -d, -f1 out | grep ^treecache
@@ -262,8 +295,43 @@ await idle`, "treecache", release)
 option: 1 treecache: a task cannot start in "/treecache/shared/storage/env"
 really /tmp: 0 /tmp
 another host: 1 treecache: a task cannot start in "/treecache/shared/storage/env"
+to /tmp on another host: 0 /tmp
 remedy: 0 cached
 treecache: a task cannot start in "/treecache/shared"
 `, c.stdout)
 	})
+}
+
+func TestHolderStepsFromALoginNodeStartWhereTheyWereMeantToOrFail(t *testing.T) {
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, tryStep+`
+dir=/treecache/shared/storage/env
+ln -s $dir link
+try salloc as-user salloc -Q --exclusive srun --chdir=$dir pwd
+try alone as-user srun --exclusive -N2 -D link pwd
+try variable as-user env SLURM_REMOTE_CWD=$dir srun --exclusive pwd
+cd $dir
+try part as-user salloc -Q --exclusive -N2 srun -N1 pwd
+try "shared node" as-user srun pwd
+try "really /tmp" as-user env PWD=$dir salloc -Q --exclusive srun --chdir=/tmp pwd
+try run as-user salloc -Q --exclusive treecache run -q -- srun cat data
+cd /shared; await idle; await clean`, "treecache", "shared-nodes", "work-on-storage", release)
+		const refused = `: 1 treecache: a task cannot start in "/treecache/shared/storage/env"`
+		assert.Equal(t, "salloc"+refused+`
+alone: 1 treecache: a task cannot start in "/shared/link"
+variable`+refused+"\npart"+refused+`
+shared node: 0 /treecache/shared/storage/env
+really /tmp: 0 /tmp
+run: 0 cached
+`, c.stdout)
+	})
+}
+
+func TestHolderLeavesAloneAJobThatAnotherCanSuspend(t *testing.T) {
+	c := inCentre(t, `as-user sbatch -Q --exclusive -w n1 -o /dev/null --wrap 'touch begun; sleep 100'
+await test -e begun
+AS=postdoc as-user srun -Q --partition=urgent --mem=1 -w n1 cat /treecache/shared/backing/env/data || true
+scancel 1; await idle`, "treecache", "shared-nodes",
+		"CENTRE_CONF=PreemptType=preempt/partition_prio\nPreemptMode=SUSPEND,GANG\nPartitionName=urgent Nodes=ALL PriorityTier=2 PreemptMode=OFF")
+	assert.Equal(t, "cached\n", c.stdout)
 }

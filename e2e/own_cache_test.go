@@ -80,9 +80,59 @@ exit 0
 END
 as-user env TREECACHE_PATH=/shared/storage/mistyped sbatch -Q -N4 -o errors --wrap look; await idle; cat errors >&2
 state 1; state 2`, "treecache")
-	assert.Equal(t, []string{"JobState=CANCELLED", "JobState=CANCELLED", "n1 cached"}, c.lines())
+	assert.Regexp(t, "^n1 cached\n(JobState="+ended+"\n){2}$", c.stdout)
 	assert.Regexp(t, `treecache: .*far/file`, c.stderr)
 	assert.Regexp(t, `treecache: .*TREECACHE_PATH: .*mistyped`, c.stderr)
+}
+
+func TestAJobWhoseOwnCacheHasAnErrorNeverExitsZero(t *testing.T) {
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, ownCacheSetUp+`cat >bin/careless <<'END'
+#!/bin/sh
+trap 'exit 0' TERM
+mkdir backing/env/$1; echo old >backing/env/$1/file
+test -d /treecache/shared/storage
+echo newer >backing/env/$1/file
+read line </treecache/shared/storage/env/$1/file || echo "$1 went on"
+exit 0
+END
+chmod +x bin/careless
+try() { if as-user "${@:2}"; then echo "$1 passed"; else echo "$1 failed"; fi & tried+=($!); }
+try srun srun careless srun
+try salloc salloc srun careless salloc
+try ssh salloc -w n4 ssh n4 bin/careless ssh
+try script sbatch -QW -o script.out bin/careless script
+wait "${tried[@]}"
+try remote sbatch -QW -w n1,n2 -o remote.out --wrap 'trap "exit 0" TERM; srun -N1 -w n2 careless remote & wait'
+wait $!; await idle; grep -h "went on" *.out || true`, "treecache", release)
+		assert.Equal(t, []string{"remote failed", "salloc failed", "script failed", "srun failed", "ssh failed"}, c.lines())
+		for _, job := range []string{"remote", "salloc", "script", "srun", "ssh"} {
+			assert.Regexp(t, "treecache: .*/"+job+"/file", c.stderr+c.file(t, "script.out")+c.file(t, "remote.out"))
+		}
+	})
+}
+
+// The rank makes no call after that, so no wait would end the job.
+func TestAMountOfTheJobsOwnCacheThatDiesUnderRanksEndsTheJob(t *testing.T) {
+	t.Parallel()
+	for name, use := range map[string]string{
+		"on PATH":           "exec env PATH=$env:$PATH sh -c 'show; touch /shared/begun; sleep 15'",
+		"working directory": "cd $env",
+		"open file":         "exec 3<$env/data",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, ownCacheSetUp+`cat >rank <<'END'
+env=/treecache/shared/storage/env
+`+use+`
+touch /shared/begun; sleep 15
+END
+(await test -e begun; kill -KILL $(of n2 front-process)) &
+batch --nodes=2 --wrap 'srun -N1 -w n2 sh rank; true' >/dev/null
+state 1`, "treecache")
+			assert.Regexp(t, "^JobState="+ended+"\n$", c.stdout)
+			assert.Regexp(t, `treecache: .*died under its ranks`, c.stderr)
+		})
+	}
 }
 
 func TestFaultsOnOtherNodesCostTheJobsOwnCacheOnlyTime(t *testing.T) {
@@ -112,8 +162,21 @@ func TestAHostThatCannotRunTheCacheEndsTheJobOnlyIfItUsesThePrefix(t *testing.T)
 	c := inCentre(t, ownCacheSetUp+`on n1 chmod 755 /tmp; on n2 mkdir /tmp/treecache-4242
 batch --nodes=4 --wrap 'srun -N3 -x n1 look; sleep 4; echo still running; look; echo went on'
 on n2 rmdir /tmp/treecache-4242; state 1`, "treecache")
-	assert.Equal(t, slices.Concat([]string{"JobState=CANCELLED"}, everyNode[1:], []string{"still running"}), c.lines())
+	assert.Regexp(t, "^JobState="+ended+"$", c.lines()[0])
+	assert.Equal(t, slices.Concat(everyNode[1:], []string{"still running"}), c.lines()[1:])
 	assert.Regexp(t, `treecache: the job's cache cannot start on n1: .*permission denied`, c.stderr)
+}
+
+func TestAHostJoinsTheCacheThoughAKilledListenerHadMadeItsDirectory(t *testing.T) {
+	c := inCentre(t, ownCacheSetUp+`allocate
+listener=$(of n3 'site listener')
+kill -STOP $listener
+as-user ssh n1 bin/look
+on n3 as-user mkdir -m 700 $(on n1 sh -c 'readlink /run/treecache/job/user/agents/*')
+kill -KILL $listener
+as-user ssh n3 bin/look
+release; state 1`, "treecache")
+	assert.Equal(t, "n1 cached\nn3 cached\nJobState=COMPLETED\n", c.stdout)
 }
 
 // Storage needs longer for the input than a call may wait for a cache that is not held.

@@ -2,9 +2,6 @@ package main
 
 import (
 	"fmt"
-	"io"
-	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,12 +10,12 @@ import (
 
 func init() {
 	siteCommand.AddCommand(&cobra.Command{
+		Use: "srunprolog", Hidden: true, Args: takes(0),
+		RunE: func(c *cobra.Command, _ []string) error { return launch.SrunProlog(c.Context()) },
+	}, &cobra.Command{
 		Use: "taskprolog", Hidden: true, Args: takes(0),
 		RunE: func(*cobra.Command, []string) error {
-			environ, err := io.ReadAll(os.Stdin)
-			if err == nil {
-				err = launch.CheckTaskInTmp(strings.Split(string(environ), "\x00"))
-			}
+			err := launch.CheckTaskInTmp()
 			if err != nil {
 				fmt.Println("print treecache:", err) // Slurm shows only such lines
 			}

@@ -225,7 +225,7 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	if workDir != "" && err == nil { // Slurm would try it as root, whom the mount keeps out, and complain on every node
 		if line.RelativeFiles || line.Srun && slices.ContainsFunc(srunFiles, func(name string) bool { return cmdline.IsRelativeFile(os.Getenv(name)) }) {
 			command = line.In(filepath.Join("/", strings.TrimPrefix(workDir, c.Prefix)))
-		} else if line.WorkDir != "" && mark < 0 || line.Srun && hasHolder() {
+		} else if line.WorkDir != "" && mark < 0 || line.Srun && stepsAreChecked(workDir) {
 			command = line.In("/")
 		}
 		line, err = cmdline.Parse(command)

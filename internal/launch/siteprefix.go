@@ -22,10 +22,10 @@ import (
 // onSite reports whether c has the centre's prefix.
 func (c Cache) onSite() bool { return c.Prefix == job.SitePrefix }
 
-// hasHolder reports whether this job has the use of an installation, which refuses a step that Slurm would start in /tmp.
-func hasHolder() bool {
+// stepsAreChecked reports whether an installation may refuse a step in dir, which Slurm would start in /tmp.
+func stepsAreChecked(dir string) bool {
 	_, err := door.Ask()
-	return err == nil
+	return err == nil || job.Within(dir, job.SitePrefix) // a login node has no holder
 }
 
 // closedToSlurm returns the directories that only the job's user can enter.
@@ -40,7 +40,7 @@ const remoteDirVariable = "SLURM_REMOTE_CWD"
 // be refused for its working directory. They enter their ranks' directory by themselves.
 func (c Cache) startDaemonsElsewhere() bool {
 	cwd, _ := syscall.Getwd() // with none, mpirun says so
-	return job.WithinAny(cwd, c.closedToSlurm()) && os.Getenv(remoteDirVariable) == "" && hasHolder() && os.Setenv(remoteDirVariable, "/") == nil
+	return job.WithinAny(cwd, c.closedToSlurm()) && os.Getenv(remoteDirVariable) == "" && stepsAreChecked(cwd) && os.Setenv(remoteDirVariable, "/") == nil
 }
 
 // SitePrefixIsFree reports whether a launch from here can expect to get it.

@@ -1,10 +1,18 @@
 package launch
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/front/mount"
@@ -12,39 +20,84 @@ import (
 	"kestrel.example/treecache/internal/launch/cmdline"
 )
 
-// CheckTaskInTmp fails if a task that Slurm is about to start in /tmp was meant to start in a centre's cache.
-// slurmstepd enters that directory while its real user is root, whom the cache's mount keeps out, and falls back to /tmp.
-func CheckTaskInTmp(environ []string) error {
-	j, err := door.ReadJob()
+// slurmstepd enters a task's directory while its real user is root, whom a centre's cache keeps out. It then starts the task in /tmp,
+// and does not tell it which directory was meant. Only srun's host knows that, and only a task's own prolog can stop the task.
+
+// refusalFile holds the reason why this process's step may not run.
+func refusalFile() string { return door.UserDir + "/refused-" + os.Getenv(stepVariable) }
+
+// SrunProlog is run by srun. If the step's directory is in the cache, it sends the job's hosts a refusal.
+func SrunProlog(ctx context.Context) error {
+	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", os.Getppid()))
+	if !strings.Contains(filepath.Base(program), "srun") {
+		return errors.New("this is not a child of srun; a centre's own SrunProlog must run treecache's by exec")
+	}
+	why := checkSrun(mount.StartOf(os.Getppid()))
+	if why == nil {
+		return nil
+	}
+	fd, err := unix.MemfdCreate("refusal", unix.MFD_CLOEXEC)
 	if err != nil {
-		return err
+		return errors.Join(why, err)
 	}
-	mounts, err := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.Source != j.Source(), false })
-	for _, dir := range meantDirs(j, environ) {
-		for _, m := range mounts {
-			if job.Within(filepath.Clean(dir), m.Mountpoint) {
-				return fmt.Errorf("a task cannot start in %q, since Slurm cannot enter the cache and would use /tmp: "+
-					"change directory in the task itself, as in `srun --chdir=/ env --chdir=DIR PROGRAM`", dir)
-			}
-		}
-	}
+	refusal := os.NewFile(uintptr(fd), "a refusal")
+	defer refusal.Close()
+	_, err = refusal.WriteString(why.Error())
+	send := exec.CommandContext(ctx, filepath.Dir(program)+"/sbcast", "--force", "--jobid", schedulersJob(), "/dev/stdin", refusalFile())
+	send.Stdin = refusal
+	_ = send.Run() // it fails on shared nodes, where the prefix is storage, which Slurm can enter
 	return err
 }
 
-// meantDirs returns the directories in which a task may have been meant to start, which Slurm does not tell it.
-// They are those of the job's sruns on this host, or else of the task's shell and of the job.
-func meantDirs(j door.Job, environ []string) (dirs []string) {
-	for _, pid := range job.OtherProcesses() {
-		start := mount.StartOf(pid)
-		if line, _ := cmdline.Parse(start.Command); line.Srun && job.SchedulersJob(start.Environ) == j.ID { // its options are known up to any error
-			if filepath.IsAbs(line.WorkDir) {
-				start.Dir = "/"
-			}
-			dirs = append(dirs, filepath.Join(start.Dir, line.WorkDir))
+// CheckTaskInTmp is run by a task that is in /tmp, and fails if that was meant to start in the cache.
+func CheckTaskInTmp() error {
+	title := strings.Join(mount.StartOf(os.Getppid()).Command, " ")         // which is still slurmstepd's
+	if os.Getenv(stepVariable) == "" || strings.Contains(title, ".batch") { // a script has that variable if a task submitted it
+		j, err := door.ReadJob()
+		return cmp.Or(err, checkWorkDir(j.WorkDir))
+	}
+	if why, err := os.ReadFile(refusalFile()); err == nil {
+		return errors.New(string(why))
+	}
+	return nil
+}
+
+func checkSrun(srun mount.Start) error {
+	dir := job.Getenv(srun.Environ, remoteDirVariable)
+	for i, word := range srun.Command {
+		if i > 0 && word != ":" { // which begins another component
+			continue
+		}
+		line, _ := cmdline.Parse(slices.Concat([]string{"srun"}, srun.Command[i+1:])) // its options are known up to any error
+		if dir = cmp.Or(line.WorkDir, dir); !filepath.IsAbs(dir) {
+			dir = srun.Dir + "/" + dir
+		}
+		if err := checkWorkDir(dir); err != nil {
+			return err
 		}
 	}
-	if shells := job.Getenv(environ, "PWD"); dirs == nil && shells != "/tmp" {
-		return []string{shells, j.WorkDir}
+	return nil
+}
+
+// checkWorkDir fails if the way to dir leads through the prefix, or through one of this host's covers.
+func checkWorkDir(dir string) error {
+	closed := []string{door.Prefix}
+	mounts, err := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) {
+		return !strings.HasPrefix(m.Source, door.SourcePrefix), false
+	})
+	for _, m := range mounts {
+		closed = append(closed, m.Mountpoint)
 	}
-	return dirs
+	at := "/"
+	for name := range strings.SplitSeq(dir, "/") {
+		if at = filepath.Join(at, name); !job.WithinAny(at, closed) {
+			resolved, _ := filepath.EvalSymlinks(at) // only other hosts may have it
+			at = cmp.Or(resolved, at)
+		}
+		if job.WithinAny(at, closed) {
+			return fmt.Errorf("a task cannot start in %q, since Slurm cannot enter the cache and would use /tmp: "+
+				"change directory in the task itself, as in `srun --chdir=/ env --chdir=DIR PROGRAM`", filepath.Clean(dir))
+		}
+	}
+	return err
 }

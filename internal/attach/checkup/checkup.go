@@ -145,12 +145,15 @@ func checkSlurm() doctor.Finding {
 	if !has("PrologFlags", "Contain") {
 		return t.Fail("PrologFlags lacks Contain", remedy)
 	}
-	for _, setting := range []string{"Prolog", "Epilog", "TaskProlog"} {
+	for _, setting := range []string{"Prolog", "Epilog", "SrunProlog", "TaskProlog"} {
 		if hook := hooks + "/" + strings.ToLower(setting); !has(setting, hook) {
 			return t.Warn(setting+" is not "+hook, "see that the centre's own "+setting+" calls it, or "+remedy)
 		}
 	}
-	return t.OK("Slurm calls all three hooks")
+	if has("PreemptMode", "SUSPEND") {
+		return t.Warn(door.Prefix+" is storage in each job that can be preempted by suspension", "give each partition that needs the cache another PreemptMode, such as OFF")
+	}
+	return t.OK("Slurm calls all four hooks")
 }
 
 // checkJob takes the result of asking the job's holder.
