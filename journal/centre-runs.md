@@ -19,7 +19,11 @@ All were run on the test centre with `CENTRE=treecache`. The tests are in `e2e/s
 | `lone-worker-absent-cache`, `step-beyond-most-watchers` | loud | the same |
 | `launch2-srun-from-prefix-runs-in-tmp` | loud | see below |
 | `shim-hides-real-launcher` | right, unless software goes by the prefix | see below |
-| `two-copies`, `script-behind-env-loses-its-name`, `signals-that-go-keeps` | still open under `run` | they come from relocating a program, and from Go's runtime. A script that names the prefix itself has neither step |
+| `script-behind-env-loses-its-name`, `signals-that-go-keeps` | right with only the prefix, and still open under `run` | they come from relocating a program, and from Go's runtime |
+| `two-copies` | right in place, or if the environment was made under the prefix; otherwise open, also with only the prefix | the path that was compiled in is then the cache's |
+| `spawn-beyond-named-hosts` | right, unless `--hosts` leaves out one of the job's nodes | covers need no fork agent |
+
+The last three rows were tried by hand, with their scripts or the same programs.
 
 ## When to give the prefix back
 

@@ -20,6 +20,31 @@ At first it also counted the idle threads of any FUSE server of the user's, and 
 The listener first acted 2 s later than the holder would. It now acts only while the holder sends no heartbeat, since it cannot see where a process such as `sshd` sleeps.
 Sending that heartbeat from the watch's own loop was wrong: it stopped during a cancel, and the job was cancelled twice.
 
+### If both die
+
+`pkill -KILL treecache` closed the last descriptor. Calls then gave `ENOTCONN`, and the job completed. Only the last option was built.
+
+| option | result |
+|---|---|
+| the listener cancels the job when the holder dies | ends jobs that never use the prefix, and misses a kill of both at once |
+| the view's service notices | root does more, and calls fail until it has been restarted |
+| a `TaskEpilog` looks at the mount | the job would run to its end on wrong answers |
+| a shell of the user's keeps the descriptors, and becomes a watch when the listener dies | kept; it costs each host one idle `sh` |
+
+## Ending a job
+
+At first the caller got its error once `scancel` had returned. An independent tester found that 14 of 16 careless programs then exited 0 before Slurm's signal came, so `srun`, `salloc` and `sbatch --wait` did too.
+One that traps `SIGTERM` always did. Now Slurm kills the batch script first, wherever it is, and the host kills the job's processes before the call returns. So a batch job's state is mostly `FAILED`.
+
+That kill spares the cache's own processes. When it did not, a caller whose request the front had read waited 51 s, until the watch aborted the connection. It also spares what the user ran there before the job.
+
+A mount of the job's own cache that died under ranks ended nothing unless they called again, since ranks were known only by a variable that `run` sets. A rank now counts if it has a file there, or names the prefix.
+
+## Suspension
+
+A suspended job's mounts stay, and give `EACCES` to another user's job on its nodes, under its covers too. A storage view on top would take more of root's code, and would show live storage to a job that resumes first.
+So a job that `slurm.conf` lets be preempted by suspension gets no holder. [Other ways to suspend it](bugs/centre-other-jobs-mount.md) are still open.
+
 ## The deadlock
 
 A mount waits, unkillably, for the lock of the directory beneath it, and a lookup in the trap has that lock. So the trap answers a lookup in its top at once and holds the caller's
@@ -38,8 +63,14 @@ On Linux 7.3 a lookup by `stat` or a plain `open` did not block the mount, as we
 | a SPANK plugin that enters it later | would be right, but needs C, built for each release of Slurm |
 | a `TaskProlog` that fails the task | kept; it costs each task one `sh` |
 
-Neither 22.05 nor 24.11 tells a task prolog which directory was meant, and `PWD` is stale after `--chdir`. So it reads the job's `srun` processes on its host, or else `PWD` and the job's directory.
-It misses `srun --chdir` into the cache if no task runs on that `srun`'s host, as under `salloc`. It wrongly fails `srun --chdir=/tmp` from a shell in the cache, on other hosts.
+Neither 22.05 nor 24.11 tells a task prolog which directory was meant.
+
+| how it learns that | result |
+|---|---|
+| from the job's `srun` processes on its host, or else `PWD` and the job's directory | the first form; it missed `srun --chdir` from a login node, and refused `--chdir=/tmp` from a shell in the cache |
+| it need not, if an `SrunProlog` fails | `srun` says that it aborts the step, and starts the tasks; 24.11 even exits 0 |
+| nor if that kills `srun` | `salloc` turns `SIGKILL` into status 0, and on 22.05 the job's script hung |
+| an `SrunProlog` sends the hosts a refusal by `sbcast` | kept; on shared nodes that finds no directory, and the step rightly runs |
 
 ## What was left behind
 
@@ -54,7 +85,7 @@ So the view removes its binds while a job holds the prefix.
 
 ## Limits
 
-- If the holder and the listener both die, a call with no live front fails, and nothing cancels the job.
+- If the holder, the listener and the standby all die, a call with no live front fails, and nothing cancels the job.
 - If the holder dies and Slurm then kills the listener, the cache's directory in `/tmp` stays until the user's next job there.
-- A job on shared nodes that preempts a holder's job by suspension finds that job's mount on the prefix, and not storage.
+- The bugs whose names begin with `centre-` in [the list](bugs/README.md) are open.
 - No test reboots a node. All of root's state is in `/run` and the mount table.

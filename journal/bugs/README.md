@@ -158,6 +158,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`excluded-directory-is-skipped`](excluded-directory-is-skipped.md) | By the prefix, a directory that `--exclude` names is a symlink, which `find` and `os.walk` do not enter |
 | open | [`path-climbs-out-of-prefix`](path-climbs-out-of-prefix.md) | A path with more `..` than its directory is deep climbs out of the prefix, and is "not found" |
 | open | [`launch4-rank-finds-shim-for-srun`](launch4-rank-finds-shim-for-srun.md) | With a tree in place, the path that a rank finds for `srun` fails in a job that it submits |
+| open | [`centre-trap-invents-top-name`](centre-trap-invents-top-name.md) | Before a job's cache has started, any name directly under `/treecache` can look like a directory |
 
 ## 6. The cache is absent, or is another job's
 
@@ -197,6 +198,10 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`launch4-next-stage-gets-old-snapshot`](launch4-next-stage-gets-old-snapshot.md) | A `run` that a leftover rank calls joins the cache of a run that has ended |
 | open | [`launch4-workers-still-miss-in-place`](launch4-workers-still-miss-in-place.md) | Workers that `mpirun` spawns read live storage for a tree in place, if a program comes before the mark |
 | fixed | [`final4-reused-job-file-serves-old-snapshot`](final4-reused-job-file-serves-old-snapshot.md) | In a job of two nodes, a reused job file served the ended job's snapshot |
+| open | [`centre-other-group`](centre-other-group.md) | At a centre, a process with another group than its job cannot enter the prefix |
+| open | [`centre-heterogeneous-job`](centre-heterogeneous-job.md) | At a centre, each component of a heterogeneous job has its own snapshot |
+| open | [`centre-other-jobs-mount`](centre-other-jobs-mount.md) | At a centre, a job can meet the mounts of one that is suspended, or whose epilog its node missed |
+| open | [`centre-step-still-in-tmp`](centre-step-still-in-tmp.md) | At a centre, two kinds of step still start in `/tmp` |
 
 ## 7. The launcher changes the command
 

@@ -13,3 +13,5 @@ Case: `check4-false-workers-fail-job`. Section: 6. Status: open.
 **Test.** The script, expected to fail.
 
 **Tried and wrong.** To disregard the launcher's host, or to allow a bare mark one step, was dropped unbuilt. Each would let real workers go unnoticed again.
+
+**At a centre.** It shows only with a tree in place. A host with no cache has no cover either, and nothing tells whether a process read storage there. The holder would have to cover that tree with a mount that holds its callers.

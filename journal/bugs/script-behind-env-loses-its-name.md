@@ -11,3 +11,5 @@ Case: `script-behind-env-loses-its-name`. Section: 7. Status: open.
 **Fix.** None was built. Write `srun env X=1 {treecache-exec} train` or `env X=1 srun train`, or name the environment with `--in-place`.
 
 **Tried and wrong.** This was reasoned through. A second pass through treecache, after `env`, could part the two. But Go's runtime would [undo `env --ignore-signal`](signals-that-go-keeps.md), and may not start under `prlimit`, so right jobs would fail.
+
+**At a centre.** It shows under `run`, and not in a script that names the prefix itself.

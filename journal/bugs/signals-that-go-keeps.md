@@ -16,3 +16,5 @@ It is no silent failure: after `trap '' USR1`, that signal kills the command, an
 
 A trial with Go 1.26 and USR1 ignored: `signal.Ignored` says false, and `signal.Reset` does not bring the old action back.
 The parent's mask was right after `trap '' USR1; PROGRAM`. It was wrong after `exec`, behind `env --ignore-signal`, and in a subshell that had reset the signal, where the command would have ignored one that it should get.
+
+**At a centre.** It shows under `run`, and not in a script that names the prefix itself.

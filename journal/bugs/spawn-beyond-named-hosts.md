@@ -20,3 +20,5 @@ The same must follow with no `--hosts`, if the other machine lacks treecache at 
 | the dynamic loader, before the launch's copy | It runs a static program only from glibc 2.35, so right jobs would crash on older hosts. |
 | one that is set by a file on the cache's hosts alone | The worker would run, and read live storage with no error. |
 | the same, with `orted` wrapped too | An idle machine with no cache would stop a right job. |
+
+**At a centre.** It shows only in a launch that does not get `/treecache`, as when `--hosts` leaves out one of the job's nodes.

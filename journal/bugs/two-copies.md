@@ -12,3 +12,5 @@ Case: `two-copies`. Section: 12. Status: open.
 
 **Tried and wrong.** By its two paths one library had devices 65024 and 113. The mount could give storage's inode number, but the kernel gives the device.
 An `LD_AUDIT` library could rewrite the name. That was not built: it takes C, and a variable in every rank, which rule 4 bars.
+
+**At a centre.** It shows with only the prefix too, unless the environment was made under the prefix.

@@ -1,0 +1,11 @@
+# At a centre, two kinds of step still start in `/tmp`
+
+Case: `centre-step-still-in-tmp`. Section: 6. Status: open.
+
+**Found by** the developer (a model) of the `SrunProlog`.
+
+**How it showed.** It is known from the code. Slurm prints its own error, and the step can exit 0.
+
+**Cause.** `srun --prolog` replaces the centre's `SrunProlog`. And an `srun` outside the job's nodes cannot see which directories are covered there.
+
+**Fix.** None. [A SPANK plugin](../holder.md#a-working-directory-in-the-cache) would mend both.
