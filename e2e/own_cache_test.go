@@ -101,10 +101,12 @@ try() { if as-user "${@:2}"; then echo "$1 passed"; else echo "$1 failed"; fi & 
 try srun srun careless srun
 try salloc salloc srun careless salloc
 try ssh salloc -w n4 ssh n4 bin/careless ssh
-try script sbatch -QW -o script.out bin/careless script
+as-user sbatch -Q -J script -o script.out bin/careless script
 wait "${tried[@]}"
-try remote sbatch -QW -w n1,n2 -o remote.out --wrap 'trap "exit 0" TERM; srun -N1 -w n2 careless remote & wait'
-wait $!; await idle; grep -h "went on" *.out || true`, "treecache", release)
+as-user sbatch -Q -J remote -w n1,n2 -o remote.out --wrap 'trap "exit 0" TERM; srun -N1 -w n2 careless remote & wait'
+await idle # sbatch --wait would give the same status, but looks ever more seldom
+squeue --noheader --states=all --name=script,remote --Format=Name,exit_code | awk '{ print $1, $2 ~ /[1-9]/ ? "failed" : "passed" }'
+grep -h "went on" *.out || true`, "treecache", release)
 		assert.Equal(t, []string{"remote failed", "salloc failed", "script failed", "srun failed", "ssh failed"}, c.lines())
 		for _, job := range []string{"remote", "salloc", "script", "srun", "ssh"} {
 			assert.Regexp(t, "treecache: .*/"+job+"/file", c.stderr+c.file(t, "script.out")+c.file(t, "remote.out"))

@@ -59,6 +59,7 @@ func Inherit() (*Listener, error) {
 	go func() {
 		defer close(ended)
 		defer s.stop()
+		defer watch.Finish()
 		if !follow(holder, s, wanted, &heard) && !holderLasts() {
 			go watch.Trap.Serve(func(int) {})
 			for now := own; os.SameFile(now, own); now, _ = os.Stat(Path) { // until the epilog removes it

@@ -65,6 +65,9 @@ func (w *Watch) Each(do func(*Front)) {
 // End ends the job, once.
 func (w *Watch) End(j Job, reason string) { w.ending.Do(func() { j.End(reason) }) }
 
+// Finish waits for any End that has begun, which the job's epilog can overtake.
+func (w *Watch) Finish() { w.ending.Do(func() {}) }
+
 // Look is called once a Tick. It counts those calls and reads no clock, so time in which it is frozen does not count.
 // A watch that is on standby only counts.
 func (w *Watch) Look(j Job, standby bool) {

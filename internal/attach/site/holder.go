@@ -79,6 +79,7 @@ func Hold() error {
 		h.listener.keep(*h.job.Load(), *h.inJob.Load(), h.watch)
 	}()
 	<-epilog
+	h.watch.Finish()
 	h.listener.stop()
 	h.uncover(h.tenant.Load())
 	if h.listener.untidy.Load() { // Slurm kills all that is in the job's cgroup before the epilog

@@ -7,9 +7,9 @@ echo "$jobs" | while read -r id restarts state batch name; do
 	if [ "$id $restarts" = "$1 $2" ] && [ "$state" != COMPLETING ]; then
 		# The message is lost if the job ends before it arrives.
 		scontrol notify "$1" "$3" && sleep 0.5
-		# A script's status is the job's, and a plain cancel would let it exit 0.
+		# A script's status is the job's, and a plain cancel would let it exit 0. Both flags together mean its process group.
 		# One task of an array has the number of the whole array, so its full name is needed.
-		[ "$batch" = 0 ] || { scancel --quiet --batch --signal=KILL "$name" && sleep 0.5; }
+		[ "$batch" = 0 ] || { scancel --quiet --batch --full --signal=KILL "$name" && sleep 0.5; }
 		scancel --quiet "$name" || exit
 	fi
 done
