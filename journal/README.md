@@ -140,7 +140,10 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | following Python's imports | `import`: 21.5 to 9.4 s, on an earlier build | `TestAScriptsImportsAreFetchedAndWarmed` | [one-plan](one-plan.md) |
 | following the loader | an MPI program: 1.91 to 1.27 s, on an earlier build | `TestLibrariesAreFoundAsTheLoaderWould` | [one-plan](one-plan.md) |
 | gates that space a convoy out | 23 to 12 s on the yardstick | `TestAFollowerIsHeldAtAGateUntilTheLeaderIsAtTheNextOrStops` | [misses](misses.md), [unknown-misses](unknown-misses.md) |
-| the reader escorts a searcher | bound ranks: 10.2 to 6.5 s; others: 17.5 to 10.8 | `TestTheReaderSitsBesideABoundSearcherAndMovesNobodyElse`, `TestTheReaderStaysAwakeOnlyWhileOneThreadSearches` | [unknown-misses](unknown-misses.md) |
+| the reader escorts a searcher | bound ranks: 10.2 to 6.5 s; others: 17.5 to 10.8 | `TestTheReaderSitsBesideABoundSearcherAndMovesNobodyElse`, `TestTheReaderPollsOnlyWhileOneThreadSearches` | [unknown-misses](unknown-misses.md) |
+| spinners keep a searcher's cores awake | a snapshot's first launch: 18.6 to 17.3 s on one node, and 35.6 to 30.9 on four | `TestCoresAreKeptAwakeOnAPlannedHostButNeverByLocal`, `TestNoMoreCoresAreKeptAwakeThanThereAreRanks` | [node-costs](node-costs.md) |
+| a filter answers misses | 0.7 CPU seconds of 18.7 | `TestAFilterRulesOutOnlyWhatItsListingDoes` | [node-costs](node-costs.md) |
+| the warmer keeps directories open | a later launch: 10.5 to 9.4 s | `TestANamerOpensEachDirectoryOnceAndOnlySoMany` | [node-costs](node-costs.md) |
 | an overlay for over 8 Python ranks | 3 s for 100 ranks, on an earlier build | `TestRanksInPlaceAskTheFrontNothingTwice` | [unpacking](unpacking.md), [unknown-misses](unknown-misses.md) |
 | a rank at a gate hurries its step | a second launch on a large node: 6.8 to 6.1 s | `TestARankAtAGateHurriesThatStepAndNoOther` | [trace-in-steps](trace-in-steps.md) |
 
@@ -238,6 +241,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [errors-fail-the-job](errors-fail-the-job.md) | How does a swallowed error fail the job, and who is killed? | |
 | [stack-profile](stack-profile.md) | Where does a node's CPU go when it loads the stack? | |
 | [image](image.md) | How can all software be served as one image? | |
+| [node-costs](node-costs.md) | What did each change to the node gain? | |
+| [small-machines](small-machines.md) | What does a small machine pay that one large machine hides? | |
 
 ## Launching
 

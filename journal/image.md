@@ -45,3 +45,8 @@ A new front can take over a dead one's connection if three things outlive the pr
 | requests that were read and not answered | the reader's inbox is shared memory, and a request moves to a slot there before the reader goes on | it answers them all. The kernel ignores a second answer |
 
 A miss is answered from the inbox and never takes a slot, so it pays nothing for this. A record with no name is a file that was being filled. No rank can reach it, so it is dropped.
+
+## What is built
+
+The node's four changes are, and [their gains](node-costs.md) are measured. So is the table of records, though in the front's own memory, and a lookup that finds a file still goes through the view's layers.
+A new front cannot yet take over, and packs have no names of their own.

@@ -16,7 +16,7 @@ The node is its own root, and storage's stand-in shares its cores. The machine's
 
 | CPU seconds, by `perf` | treecache | the yardstick's run of 8.7 s | why they differ |
 |---|---|---|---|
-| the four ranks | 19.7 | 17.3 | paths under the prefix have ten more names |
+| the four ranks | 19.7 | 17.3 | not traced; the benchmark's paths are longer |
 | decoding zstd | 8.1 | 7.0 | a file's last frame has no slack, so it takes the decoder's careful loop; buffers of 1 MiB change cores |
 | storing pages | 3.5 | 3.0 | |
 | the warmer's lookups | 5.3 | 4.0 | three lookups a file, and each walks the whole path |
