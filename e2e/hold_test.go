@@ -1,10 +1,15 @@
 package e2e
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/testbed/standin"
 )
@@ -25,4 +30,45 @@ func TestRanksStayHeldThroughAFailureOfStorage(t *testing.T) {
 	server.SetMode(standin.Up)
 	c.awaitOutput(t, "ready\n", 1)
 	assert.GreaterOrEqual(t, server.Counts().Ops.Bytes, int64(chunks-3*ops)<<20)
+}
+
+func TestASnapshotIsLoadedWhileRanksAreHeld(t *testing.T) {
+	t.Parallel()
+	const chunks, ops, size = 320, 40, 1 << 20
+	for _, outage := range []bool{false, true} {
+		t.Run(fmt.Sprint("outage=", outage), func(t *testing.T) {
+			t.Parallel()
+			input, inputTop := slowStorage(t, ops, chunks/4<<20, numbered("input/f%d", 4)...)
+			disk, content, names := t.TempDir(), map[string]string{}, numbered("sw/lib%d", 16)
+			require.NoError(t, os.Mkdir(disk+"/sw", 0o755))
+			for i, name := range names {
+				bytes := make([]byte, size)
+				_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(bytes)
+				content[name] = string(bytes)
+				require.NoError(t, os.WriteFile(filepath.Join(disk, name), bytes, 0o644))
+			}
+			software := serveStandin(t, standin.Config{Dir: disk})
+			top := mountStandin(t, software, "job")
+			treecache(t, "snapshot", "save", top+"/sw", "--out", disk+"/sw.snap").ok(t)
+			saving := software.Counts().Ops.Bytes
+
+			c := &cluster{state: t.TempDir()}
+			c.process = startLocal(t, c.state, 3, "echo ready; exec cat", "--ranks", "20", "--path", inputTop+"/input", "--snapshot", top+"/sw.snap", "--deadline", "6s", "--no-remember")
+			awaitReads(t, input, ops)
+			if outage { // the hold then cannot end
+				input.SetMode(standin.Fail)
+				defer input.SetMode(standin.Up)
+			}
+			require.Eventually(t, func() bool { return software.Counts().Ops.Bytes-saving >= int64(len(names))*size }, patience, 10*time.Millisecond)
+			if outage {
+				assert.NotContains(t, c.stdout.String(), "ready")
+				input.SetMode(standin.Up)
+			}
+			c.awaitOutput(t, "ready\n", 60)
+			assert.GreaterOrEqual(t, input.Counts().Ops.Bytes, int64(chunks-3*ops)<<20)
+			for _, name := range names {
+				assert.True(t, content[name] == readText(t, c.prefix(2)+top, name), name) //nolint:testifylint // too long to print
+			}
+		})
+	}
 }

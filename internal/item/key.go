@@ -29,8 +29,7 @@ const (
 	KindListing
 	// KindChunk is one ChunkSize range of a file that is not inline, in Body.
 	KindChunk
-	// KindStart exists once the snapshot is pinned and the preload is done,
-	// which is when ranks may start. Body is an earlier launch's order, packed.
+	// KindStart exists once the job's start has come so far. See Open and Start.
 	KindStart
 	// KindPiece is a part of a chunk, in Body. Scattered
 	// reads ask for pieces when whole chunks would not fit the job's caches.
@@ -55,8 +54,12 @@ type Key struct {
 	Index uint32
 }
 
-// Start is the key of the one KindStart item.
-var Start = Key{Kind: KindStart, Path: "/"}
+var (
+	// Open exists once the snapshot is pinned, and nodes may load software. Its answer is an Opening.
+	Open = Key{Kind: KindStart, Path: "/", Index: 1}
+	// Start exists once ranks may start. Its answer is empty.
+	Start = Key{Kind: KindStart, Path: "/"}
+)
 
 // EntryOf returns the key of path's attributes.
 func EntryOf(path string) Key { return Key{Kind: KindEntry, Path: path} }

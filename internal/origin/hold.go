@@ -89,12 +89,16 @@ func (r *Root) holdForInput() error {
 		return err
 	}
 	var release, few bool
+	preloaded := r.Status().PreloadFound
 	_, keptBefore := r.queue.keeping()
 	w, began := r.walkInput(), r.Scheduler.Now()
 	err := w.holdRanks(func(p progress) bool {
 		unkept, kept := r.queue.keeping()
 		release, few = all.judge(p, unkept, rate{p.ops, kept - keptBefore, r.Scheduler.Now().Sub(began)})
-		return release || p.found > r.keepable()
+		if release = release || p.found > r.keepable(); !release {
+			r.openEarly(p, preloaded+p.bytes())
+		}
+		return release
 	})
 	if err != nil || !few {
 		return err

@@ -2,12 +2,14 @@ package origin
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/dustin/go-humanize"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 )
 
 // preload returns once all that is under the job's preload paths is in its caches,
@@ -26,8 +28,15 @@ func (r *Root) preload() error {
 		}
 		w.tops = append(w.tops, resolved)
 	}
+	// Whether software has room cannot be told while other input has yet to be measured.
+	isAll := !slices.ContainsFunc(r.inputs(), func(p string) bool { return !job.WithinAny(p, w.tops) })
 	r.loading.Store(w) // before its first fetch, which gets its place in the queue by that
-	err := w.start().holdRanks(func(p progress) bool { return p.found > room })
+	err := w.start().holdRanks(func(p progress) bool {
+		if isAll {
+			r.openEarly(p, p.bytes())
+		}
+		return p.found > room
+	})
 	if err == nil && w.progress().found <= room {
 		err = r.confirm(w.brought)
 	}

@@ -37,7 +37,7 @@ func (r *Root) replay(keys []item.Key) {
 				urgency = item.Ahead
 			}
 			// An order does not show how much entries bring. What the caches cannot keep would cost a fetch for nothing.
-			fits := !hasContent(key) || r.fetchedBytes.Load()-before < r.keepable()
+			fits := !hasContent(key) || r.fetchedBytes.Load()-before < r.softwareRoom()
 			if fits && r.Ledger.Fetches(r.id(key)) == 0 {
 				_ = r.Cache.Await(r.ctx, key, urgency) // the tree may have changed since
 			}

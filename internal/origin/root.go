@@ -149,8 +149,9 @@ type Root struct {
 	silentSince atomic.Pointer[time.Time]
 	// warned is done once the user has been told that the job does not fit.
 	warned sync.Once
-	// hold is the latest attempt to get ready for ranks.
-	hold atomic.Pointer[event]
+	// hold is the latest attempt to get ready for ranks. It is replaced under beginning.
+	hold      atomic.Pointer[event]
+	beginning sync.Mutex
 	// strikes counts, by key, the failures of held work that were no outage.
 	strikes sync.Map
 	// failure is the last that the hold's work has met.

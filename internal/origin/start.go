@@ -13,31 +13,79 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
-// start makes the item that lets ranks start, once they need be held no longer.
-// It carries the order of an earlier launch to every node, and to every later root.
+// start makes the item that lets ranks start, once they need be held no longer. It opens the job too, if the hold has not.
 func (r *Root) start(ctx context.Context) error {
-	// The hold outlives a request that is interrupted, and is begun again only if it fails.
+	var answer item.Answer
+	err := r.await(ctx, r.beginHold())
+	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
+		answer = (&item.Refusal{Errno: refusal.Errno, Reason: err.Error()}).Answer()
+	} else if err != nil {
+		return err
+	}
+	if err := r.publish(item.Start, answer); err != nil {
+		return err
+	}
+	if answer.Errno != 0 {
+		return r.open(func() item.Answer { return answer })
+	}
+	r.Scheduler.After(0, r.warnOfLargeInput)
+	err = r.open(func() item.Answer { return item.Opening{Earlier: r.earlier()}.Answer() })
+	r.Lead()
+	return err
+}
+
+// beginHold returns the hold. It outlives a request that is interrupted, and is begun again only if it fails.
+func (r *Root) beginHold() *event {
+	r.beginning.Lock()
+	defer r.beginning.Unlock()
 	hold := r.hold.Load()
 	if hold == nil || hold.outcome() != nil {
 		hold = r.spawn(r.holdRanks)
 		r.hold.Store(hold)
 		r.Scheduler.After(0, func() { r.endIfStalled(hold) })
 	}
-	var answer item.Answer
-	err := r.await(ctx, hold)
-	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
-		answer = (&item.Refusal{Errno: refusal.Errno, Reason: err.Error()}).Answer()
-	} else if err != nil {
-		return err
-	} else {
-		answer.Body = item.PackOrder(r.earlier())
+	return hold
+}
+
+// open makes the item that lets nodes read, unless a root has. It carries the order of an earlier
+// launch to every node, and to every later root.
+func (r *Root) open(answer func() item.Answer) error {
+	if _, opened := r.Ledger.Get(r.id(item.Open)); opened {
+		return nil
 	}
-	if err := r.publish(item.Start, answer); err != nil {
-		return err
+	return r.publish(item.Open, answer())
+}
+
+// openEarly lets nodes load software while ranks are held for a walk, as soon as its size can be guessed.
+// Together with any preload, that is all bytes.
+func (r *Root) openEarly(p progress, all int64) {
+	_, opened := r.Ledger.Get(r.id(item.Open))
+	hasSoftware := len(r.Spec.Software)+len(r.Spec.Snapshots)+len(r.Spec.InPlace) > 0
+	// Only a preload can take the room that is meant for software.
+	hasRoom := len(r.Spec.Preloads) == 0 || p.sampled() && all <= r.keepable()
+	if opened || !hasSoftware || !hasRoom || p.files == 0 || p.dirsLeft > 0 {
+		return
 	}
-	r.Scheduler.After(0, r.warnOfLargeInput)
-	r.Lead()
-	return nil
+	_ = r.open(func() item.Answer { // fails only when the next root takes over
+		return item.Opening{Earlier: r.earlier(), Held: true, Input: p.bytes(), Room: r.softwareRoom()}.Answer()
+	})
+	r.fetchSoftware()
+}
+
+// softwareRoom returns how much software may be fetched on a guess. Held input takes up to what is
+// keepable, and keepers have room for a quarter more.
+func (r *Root) softwareRoom() int64 {
+	if r.started() {
+		return r.keepable()
+	}
+	return r.keepable() / 5
+}
+
+// stage returns the answer to Open or Start, if the job has come so far and was not refused.
+func (r *Root) stage(key item.Key) (_ item.Answer, reached bool) {
+	value, reached := r.Ledger.Get(r.id(key))
+	answer, err := decodePublished(value)
+	return answer, reached && err == nil && answer.Errno == 0
 }
 
 // holdRanks returns when all is fetched that must be before ranks start.
@@ -53,17 +101,27 @@ func (r *Root) holdRanks() error {
 // Lead is called when this node becomes the root. It takes up, in the background,
 // the fetching ahead that the job's start called for and an earlier root left undone.
 func (r *Root) Lead() {
-	value, started := r.Ledger.Get(r.id(item.Start))
-	start, err := decodePublished(value)
-	if !started || err != nil || start.Errno != 0 || r.replaying.Swap(true) {
+	r.fetchSoftware()
+	if _, started := r.stage(item.Start); started {
+		r.Scheduler.After(0, r.resumeInput)
+	}
+}
+
+// fetchSoftware begins to fetch what an open job's ranks will probably load.
+func (r *Root) fetchSoftware() {
+	if _, opened := r.stage(item.Open); !opened || r.replaying.Swap(true) {
 		return
 	}
 	r.listHints()
-	r.Scheduler.After(0, r.resumeInput)
 	r.Scheduler.After(0, func() {
-		defer r.replaying.Store(false)
+		room := r.softwareRoom()
+		defer func() {
+			if r.replaying.Store(false); r.softwareRoom() > room {
+				r.fetchSoftware()
+			}
+		}()
 		r.Memory.Open(r.ctx, r.items(item.Demand))
-		keys, traced := r.Memory.Follow(r.publishedOrder(), r.keepable())
+		keys, traced := r.Memory.Follow(r.publishedOrder(), room)
 		if !traced { // or else the directories that the program uses are about to be listed
 			r.listPackages()
 		}
@@ -71,11 +129,11 @@ func (r *Root) Lead() {
 	})
 }
 
-// publishedOrder returns the order that the job's start has carried to the nodes.
+// publishedOrder returns the order that the job's opening has carried to the nodes.
 func (r *Root) publishedOrder() []item.Key {
-	value, _ := r.Ledger.Get(r.id(item.Start))
-	start, _ := decodePublished(value) // it is empty until then
-	return item.UnpackOrder(start.Body)
+	answer, _ := r.stage(item.Open)
+	opening, _ := answer.Opening() // it is empty until then
+	return opening.Earlier
 }
 
 // earlier returns what an earlier launch fetched, in order.

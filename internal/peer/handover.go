@@ -73,7 +73,7 @@ func (n *node) watchStorage() {
 		var paths []string
 		for _, key := range after {
 			if slices.Contains(before, key) {
-				if paths = append(paths, key.Path); key == item.Start {
+				if paths = append(paths, key.Path); key.Kind == item.KindStart {
 					paths = append(paths, n.spec.Pins...)
 				}
 			}

@@ -100,7 +100,7 @@ func (j *testJob) start() *testJob {
 		j.boot(n)
 	}
 	for _, n := range j.nodes {
-		_, err := n.front.AwaitStart(j.Context())
+		err := n.front.AwaitStart(j.Context())
 		require.NoError(j, err)
 	}
 	_, err := j.root().front.Entry(j.Context(), j.file)

@@ -57,7 +57,7 @@ func (n *node) handleLocal(asker topology.Node, l *link.Link, m link.Message) (e
 			n.store.Check(n.salt.ID(w.Key))
 		}
 		want := func() { n.do(func() { n.core.Want(asker, w) }) }
-		if w.Key == item.Start && !n.ledger.Voting() {
+		if w.Key == item.Open && !n.ledger.Voting() {
 			go n.onceVoting(want)
 		} else {
 			want()

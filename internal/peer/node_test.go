@@ -201,7 +201,7 @@ func TestAParentThatIsCutOffFromAboveIsLeft(t *testing.T) {
 		j.boot(n)
 	}
 	leaf, _ := j.leaf()
-	_, startErr := leaf.front.AwaitStart(t.Context())
+	startErr := leaf.front.AwaitStart(t.Context())
 	require.NoError(t, startErr)
 	require.NoError(t, j.read(leaf, 0))
 }
@@ -261,7 +261,7 @@ func TestAPreloadThatIsMissingStopsTheStart(t *testing.T) {
 	j := planJob(t, 1, 0)
 	j.spec.Preloads = []string{j.file + ".gone"}
 	j.boot(j.nodes[0])
-	_, err := j.nodes[0].front.AwaitStart(t.Context())
+	err := j.nodes[0].front.AwaitStart(t.Context())
 	require.ErrorIs(t, err, syscall.ENOENT)
 	require.ErrorContains(t, err, "--preload")
 }

@@ -16,7 +16,7 @@ func TestNodesThatAreRebootedInTurnAsSoonAsEachIsReadyKeepTheirRoot(t *testing.T
 		if n != root {
 			n.kill()
 			j.boot(n)
-			_, err := n.front.AwaitStart(t.Context())
+			_, err := n.front.AwaitOpen(t.Context())
 			require.NoError(t, err)
 			require.True(t, n.ledger.Voting())
 		}

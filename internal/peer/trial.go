@@ -65,7 +65,7 @@ func (n *node) stuckReads() map[string][]item.Key {
 	var demanded []item.Key
 	n.do(func() { demanded = n.core.Router.Demanded(math.MaxInt) })
 	for _, key := range stuck {
-		if slices.ContainsFunc(demanded, func(d item.Key) bool { return d == item.Start || d.Path == key.Path }) {
+		if slices.ContainsFunc(demanded, func(d item.Key) bool { return d.Kind == item.KindStart || d.Path == key.Path }) {
 			for _, point := range n.root().MountPoints([]string{key.Path}) {
 				reads[point] = append(reads[point], key)
 			}

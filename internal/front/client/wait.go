@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -151,23 +152,36 @@ func (c *Client) Prefetch(key item.Key) {
 	c.ask(key, protocol.Ahead)
 }
 
-// AwaitStart returns when ranks may start, with what an earlier launch fetched. It
-// has no deadline, since a preload takes as long as it takes.
-func (c *Client) AwaitStart(ctx context.Context) (earlier []item.Key, _ error) {
+// AwaitOpen returns when the node may read the job's snapshot.
+func (c *Client) AwaitOpen(ctx context.Context) (item.Opening, error) {
+	answer, err := c.awaitStage(ctx, item.Open)
+	if err != nil {
+		return item.Opening{}, err
+	}
+	return answer.Opening()
+}
+
+// AwaitStart returns when ranks may start.
+func (c *Client) AwaitStart(ctx context.Context) error {
+	answer, err := c.awaitStage(ctx, item.Start)
+	return cmp.Or(err, answer.Err())
+}
+
+// awaitStage waits for a stage of the job's start. It has no deadline, since a hold takes as long as it takes.
+func (c *Client) awaitStage(ctx context.Context, stage item.Key) (item.Answer, error) {
 	const attempts = 3
 	for attempt := 1; ; attempt++ {
-		w, _ := c.want(item.Start, item.Demand)
+		w, _ := c.want(stage, item.Demand)
 		select {
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return item.Answer{}, context.Cause(ctx)
 		case <-w.done:
 		}
 		if w.err == nil {
-			start, _ := c.Whole(ctx, item.Start) // a refusal ends the job, so nothing evicts it
-			return item.UnpackOrder(start.Body), start.Err()
+			return c.Whole(ctx, stage)
 		}
 		if attempt == attempts {
-			return nil, fmt.Errorf("the job could not start: %w", w.err)
+			return item.Answer{}, fmt.Errorf("the job could not start: %w", w.err)
 		}
 		slog.Debug("waiting for the job's start", "err", w.err)
 		time.Sleep(2 * rememberFailure)

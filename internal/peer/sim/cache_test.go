@@ -50,8 +50,12 @@ func (c *cache) put(id item.ID) *cached {
 		return e
 	}
 	size := c.node.setup.cache
-	for c.bytes[store.Transit]+c.kept()+int64(c.node.sizes[id]) > size {
+	// A root may have all that is not kept shielded, and must still receive.
+	for held := 0; c.bytes[store.Transit]+c.kept()+int64(c.node.sizes[id]) > size && held < c.classes[store.Transit].Len(); {
 		e := c.classes[store.Transit].Oldest()
+		if held++; e.holds == 0 {
+			held = 0
+		}
 		if c.unfile(e); e.holds > 0 || e.reprieves > 0 {
 			e.reprieves = max(e.reprieves-1, 0)
 			c.file(e, store.Transit)

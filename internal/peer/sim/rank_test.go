@@ -96,7 +96,7 @@ func (r *rank) next() {
 		}
 	}
 	r.waiting, r.since = true, r.now
-	if at := r.at; !r.try() && r.keys[at] != item.Start { // the hold has no deadline
+	if at := r.at; !r.try() && r.keys[at].Kind != item.KindStart { // the hold has no deadline
 		r.after(deadline, func() {
 			if r.at == at {
 				r.end("it did not arrive in time")
@@ -130,9 +130,11 @@ func (r *rank) try() bool {
 }
 
 func (r *rank) end(failure string) {
-	if r.keys[r.at] == item.Start {
+	switch r.keys[r.at] {
+	case item.Open:
+	case item.Start:
 		r.released = max(r.released, r.now)
-	} else {
+	default:
 		r.slowest = max(r.slowest, r.now-r.since)
 	}
 	if failure != "" {
