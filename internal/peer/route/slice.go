@@ -80,6 +80,8 @@ func (r *Router) isCutterLate(s *search) bool {
 		return false
 	case waited >= cutterPatience:
 		return true
+	case waited%health.Doubt != 0: // counting takes a pass over all flights
+		return false
 	}
 	fallbacks := 0
 	for _, f := range r.flights.All() {
