@@ -9,8 +9,9 @@ const (
 	away = 16
 	// manyDirs is more than it takes to reach a program's first files.
 	manyDirs = 16
-	// So many files may be swept and unused for each that ranks have used. A saved one costs storage next to nothing.
-	liveLead, savedLead = 4, 32
+	// In a shuffled order ranks wait for each file, and not each directory, so they earn more slowly.
+	// A saved file costs storage next to nothing.
+	liveLead, shuffledLead, savedLead = 4, 8, 32
 	// dirLead directories may be listed for each that ranks enter, but only mostListedAhead beyond
 	// those, since every node keeps what is listed until the job ends.
 	dirLead, mostListedAhead = 8, 8192
@@ -104,12 +105,26 @@ func (p *Plan) thorough(h *habits) bool {
 		return false
 	case h.whole >= lasting && h.wholesale():
 		return true
-	case h.top == nil || !h.top.software:
-		return false
-	case h.top.saved: // its lead is long, so they must also have been nearly all over it, to headers, tests and the like
+	case h.top != nil && h.top.saved: // its lead is long, so they must also have been nearly all over it, to headers, tests and the like
 		return p.SnapshotsFit && h.used >= max(p.SavedFiles/16, stepNames) && 4*h.offered >= 3*p.SavedFiles
 	}
-	return h.belated >= away+h.used/away
+	return h.shuffled()
+}
+
+// shuffled reports whether ranks keep coming back to directories of live software that they had left.
+func (h *habits) shuffled() bool {
+	return h.top != nil && h.top.software && !h.top.saved && h.belated >= away+h.used/away
+}
+
+// lead returns how many files may be swept and unused, for each that ranks have used.
+func (h *habits) lead() int {
+	switch {
+	case h.top != nil && h.top.saved:
+		return savedLead
+	case h.shuffled():
+		return shuffledLead
+	}
+	return liveLead
 }
 
 // budget returns how much a tree's sweep may have spent. A swept file that ranks use is refunded. The caller holds p.mu.
@@ -119,10 +134,8 @@ func (p *Plan) budget(h *habits, k kind) int {
 		return min(dirLead*h.entered, h.entered+mostListedAhead)
 	case k == ofListings, !p.thorough(h), h.unused >= p.room(h)/4*3:
 		return 0
-	case h.top != nil && h.top.saved:
-		return savedLead * h.used
 	}
-	return liveLead * h.used
+	return h.lead() * h.used
 }
 
 // room returns how many bytes of a tree may be guessed and not yet used. Every node runs the same

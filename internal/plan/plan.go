@@ -6,7 +6,7 @@
 //
 //   - an earlier launch's trace (replay.go);
 //   - what code says that it will load: Python's imports and a program's libraries (code.go);
-//   - ranks' habits in directories (directory.go, sweep.go, roam.go).
+//   - ranks' habits in directories (habits.go, directory.go, sweep.go).
 //
 // A step asks for an item as a rank would, but less urgently. So the same steps of many
 // nodes merge in the trees, a new root is simply asked again, and a node gets only what

@@ -36,9 +36,9 @@ func TestSoftwareIsSweptInAnyOrderOfUseAndInProportionToIt(t *testing.T) {
 			rand.New(rand.NewPCG(1, 1)).Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
 			paths := slices.Concat(runs...)
 			w.start(job.Spec{Software: []string{"/sw"}})
-			waits := w.read(paths[:200]...)
-			assert.LessOrEqual(t, w.fetched(item.KindEntry, "/sw"), (1+liveLead)*200)
-			assert.Less(t, waits+w.read(paths[200:]...), len(paths)/2)
+			waits := w.read(paths[:120]...)
+			assert.LessOrEqual(t, w.fetched(item.KindEntry, "/sw"), (1+shuffledLead)*120)
+			assert.Less(t, waits+w.read(paths[120:]...), len(paths)/2)
 		})
 	}
 }
@@ -65,5 +65,19 @@ func TestATreeOfSymlinksIsPrefetchedAsFilesAre(t *testing.T) {
 		}
 		w.start(job.Spec{Software: []string{"/sw", "/view"}})
 		assert.Less(t, w.read(links...), len(links)/10)
+	})
+}
+
+func TestInAShuffledOrderLargeFilesLeaveTheSweepRoomForSmallOnes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dirs := w.tree(100)
+		for _, files := range dirs {
+			w.put(files[0], item.Entry{Mode: syscall.S_IFREG, Size: 2 * item.ChunkSize})
+		}
+		paths := slices.Concat(dirs...)
+		rand.New(rand.NewPCG(1, 1)).Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+		w.start(job.Spec{Software: []string{"/sw"}})
+		w.plan.Budget, w.plan.Keepable = 16<<20, 64<<20
+		assert.Less(t, w.read(paths...), len(paths)/4)
 	})
 }
