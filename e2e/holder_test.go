@@ -203,6 +203,13 @@ for node in n1 n2 n3 n4; do on $node find /run/treecache -mindepth 2; try storag
 	}
 }
 
+func TestHolderThatDiedLeavesNoAgentThoughSlurmRemovesTheJobsTmp(t *testing.T) {
+	inCentre(t, holderSetUp+`begin n1 'cat $data' true
+signal KILL n1 'site holder'
+resume n1
+await idle; await clean`, "treecache", "job-container")
+}
+
 func TestHolderCanBeKilledWhileItsMountWaitsForALookup(t *testing.T) {
 	c := inCentre(t, holderSetUp+`
 stuck() { ps -Lo state= -p "$1" | grep -q D; }

@@ -51,6 +51,8 @@ type server struct {
 	voter  *listener.Voter
 	own    ownStart
 	agents fanout.Server[agentRequest]
+	// running has each agent's *os.Process as a key.
+	running sync.Map
 
 	// onPrefix is locked while an agent runs that has the centre's prefix, and runOnPrefix says that it is not of the job's own cache.
 	onPrefix    sync.Mutex
@@ -85,7 +87,12 @@ func Listen(holder *door.Listener) (err error) {
 	go s.joinWhenDue(ctx, holder.Wanted)
 	<-holder.Ended
 	cancel()
-	return errors.Join(port.Close(), Tidy())
+	err = errors.Join(port.Close(), Tidy())
+	// Tidy cannot reach an agent if the scheduler has removed the job's own /tmp, and the holder may have died.
+	for agent := range s.running.Range {
+		_ = agent.(*os.Process).Kill() // it may have ended
+	}
+	return err
 }
 
 // answer reports no error, since the caller sees the connection end.
@@ -215,6 +222,8 @@ func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, out
 		withdraw(r.Dir)
 		return err
 	}
+	s.running.Store(c.Process, nil)
+	defer s.running.Delete(c.Process)
 	go func() {
 		_, _ = io.Copy(stdin, input) // either way the agent has lost its launcher
 		_ = stdin.Close()
