@@ -122,6 +122,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | a stream's window, a multiple of what it has read; less in libraries and past shards' ends | `import`: 188 waits for 269 (an earlier figure) | `TestTheWindowGrowsWithTheStreamUpToItsLimit`, `TestLessIsFetchedAheadInALibrary`, `TestInALargeJobLittleIsFetchedPastTheEndsOfShards` | [read-ahead](read-ahead.md) |
 | after waste, fetch only to where earlier streams ended | not measured on machines; bounds waste to an eighth | `TestTheStartsOfManyFilesWasteLittleAndSlowNoLaterStream`, `TestWrongGuessesLeaveRoomForWhatRanksUse` | [one-stream](one-stream.md) |
 | fetch the rest of a small file after many seeks | `random`: 2.1 s for 4.3 (an earlier figure) | `TestSeeksAllOverAFileFetchItOnce` | [read-ahead](read-ahead.md) |
+| a run may grow backwards, or by even steps | `memcpy` from a mapping: 1.6 s for 6.2; `strided`: 0.8 for 1.4 | `TestAMappingThatIsCopiedInBlocksIsPagedLikeAStream`, `TestStridesAreFetchedAheadAndNothingBetweenThem` | [slices](slices.md) |
+| a keeper serves slices of its chunk | `random`: half the bytes, and 10.4 to 11.8 s for 13.1 | `TestScatteredReadsDoNotCarryTheWholeFileToEachNode`, `TestSlicesOutliveALostNode` | [slices](slices.md) |
 | the helper reads a stream's window into the page cache | 12 GB on one large node: 10 and 12 s for 24 and 29 (a busy machine) | `TestAStreamCostsItsRankFewRequestsAndBoundedMemory` | [one-stream](one-stream.md) |
 | pages are dropped behind a stream, once | 4 GB on 16 machines: 12 s for 14 (an earlier figure) | `TestPagesAreDroppedBehindAStreamAndCanBeMappedAgain`, `TestAPageIsDroppedOnlyOnce` | [streams](streams.md), [fresh-memory](fresh-memory.md) |
 | direct writes of chunks to the disk tier | 0.25 CPU seconds a GB for 1.0 | `TestOnlyChunksThatAreUnlikelyToBeReadBackGoPastThePageCache` | [one-stream](one-stream.md) |
@@ -180,6 +182,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [warming](warming.md) | How is the page cache filled before ranks ask? | the warmer's own guessing; the helper's reads |
 | [waste](waste.md) | What may a wrong guess cost? | most of the guesses that it bounds; the count of unread chunks |
 | [trace-in-steps](trace-in-steps.md) | How does a stack get into the kernel before ranks ask? | |
+| [slices](slices.md) | Can one rule read ahead for every pattern, and can a small read stay small? | |
 | [one-stream](one-stream.md) | What is left of a streamed byte's cost on a node? | |
 | [slowest-reader](slowest-reader.md) | How can an input that outgrows the caches be read once? | |
 
