@@ -71,3 +71,9 @@ base name for a waiter, however short. Both are mended, and the checker's script
 The next check found that those two mends did harm in turn. A loop of `link` calls, with lookups of 0.4 s, counted as one call: 26 of 90 got a false `EIO`. A slow lookup now notes its call's first path, and counts only
 for a call with the same one; none of 90 fails. And whole paths hid a waiter that read through another hard link: 15.6 s with a patience of 10. Under the prefix a waiter is now known by its inode number, and ends after 10.5 s.
 In place the number cannot be trusted, since another job's mount shows the same one, so there paths are still compared.
+
+## The look itself takes time
+
+`TestACallThatOnlyWaitsForOthersRequestsEndsInTime` once ended a request 0.4 s past its limit, at a load of 300 on 20 cores with some 10,000 threads.
+One thread read every thread's state, and the request waited for it. With 7,000 threads at that load a look took 0.38 to 0.87 s, and on all cores it takes 0.14 to 0.73.
+The failure itself was not reproduced, so that the look caused it is an inference.

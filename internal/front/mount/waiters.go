@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -61,13 +64,7 @@ func (ws *waiters) earliest(q question, prefix string, fresh time.Duration) uint
 func findWaiters() (found []waiter) {
 	var looks sync.WaitGroup
 	var mu sync.Mutex // guards found
-	threads, _ := filepath.Glob("/proc/[0-9]*/task/*")
-	for _, dir := range threads {
-		id, _ := strconv.Atoi(filepath.Base(dir))
-		c := caller(id)
-		if !strings.Contains(c.read("status"), "\nState:\tD") { // which, unlike the rest, never waits for a lock
-			continue
-		}
+	for _, c := range sleepers() {
 		looks.Go(func() {
 			call := parseCall(c.file("syscall"))
 			if start, isRead := c.startOf(call); isRead {
@@ -83,6 +80,30 @@ func findWaiters() (found []waiter) {
 	}
 	looks.Wait()
 	return found
+}
+
+// sleepers returns the threads that are in an uninterruptible sleep. It looks on all cores, since
+// one thread takes seconds over a crowded machine, and that time comes on top of a deadline.
+func sleepers() []caller {
+	processes, _ := filepath.Glob("/proc/[0-9]*")
+	found := make([][]caller, runtime.GOMAXPROCS(0))
+	var looks sync.WaitGroup
+	var taken atomic.Int64
+	for core := range found {
+		looks.Go(func() {
+			for i := taken.Add(1); i <= int64(len(processes)); i = taken.Add(1) {
+				threads, _ := os.ReadDir(processes[i-1] + "/task")
+				for _, thread := range threads {
+					id, _ := strconv.Atoi(thread.Name())
+					if c := caller(id); strings.Contains(c.read("status"), "\nState:\tD") { // which, unlike the rest, never waits for a lock
+						found[core] = append(found[core], c)
+					}
+				}
+			}
+		})
+	}
+	looks.Wait()
+	return slices.Concat(found...)
 }
 
 // readLength returns how much a read asks for, or what one usually does if its buffers are scattered.
