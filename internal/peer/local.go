@@ -49,7 +49,7 @@ func (n *node) acceptLocal(control net.Listener) {
 func (n *node) handleLocal(asker topology.Node, l *link.Link, m link.Message) (err error) {
 	switch m.Op {
 	case protocol.OpWant:
-		w, err := protocol.ReadWant(m.Body)
+		w, err := protocol.ReadWant(m.Body, n.topology.Nodes())
 		if err != nil {
 			return err
 		}

@@ -200,11 +200,12 @@ func (c rootCache) Add(key item.Key, answer item.Answer, b origin.Budget, kept f
 		return err
 	}
 	c.soon(func() {
-		if c.core.Router.Arrived(id, c.self); kept == nil {
+		if kept == nil {
+			c.core.Router.Arrived(id, c.self)
 			release()
 			return
 		}
-		c.core.Keeper.Entrust(key, len(header)+len(answer.Body), core.TermsOf(b), func() { release(); kept() })
+		c.core.Fetched(key, len(header)+len(answer.Body), core.TermsOf(b), func() { release(); kept() })
 	})
 	return nil
 }

@@ -52,7 +52,7 @@ func (f *fixture) connect() {
 	go func() { _ = l.Serve(f.handle) }()
 	go func() {
 		_ = process.Serve(func(_ *link.Link, m link.Message) error {
-			if w, err := protocol.ReadWant(m.Body); err == nil {
+			if w, err := protocol.ReadWant(m.Body, 100); err == nil {
 				f.wants <- w
 			}
 			return nil

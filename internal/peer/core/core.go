@@ -148,7 +148,7 @@ func on[M any](m M, err error) func(act func(M)) error {
 func (n *Node) Receive(from topology.Node, op link.Op, body []byte) error {
 	switch op {
 	case protocol.OpWant:
-		return on(protocol.ReadWant(body))(func(w protocol.Want) { n.Router.Want(from, w) })
+		return on(protocol.ReadWant(body, n.Topology.Nodes()))(func(w protocol.Want) { n.Router.Want(from, w) })
 	case protocol.OpPeek:
 		return on(protocol.ReadPeek(body))(func(p protocol.Peek) {
 			if n.Router.Peek(from, p); p.Need != protocol.Keeping && !p.Relay && !p.Repeat {

@@ -16,6 +16,20 @@ func TermsOf(b origin.Budget) keep.Terms {
 	return keep.Terms{Worth: protocol.WorthOf(b.Left, b.Spent > 1 || b.Early), Direct: b.Walked}
 }
 
+// Fetched hands an item that the root has just cached to those who wait for it, and to its keepers. It then calls kept.
+func (n *Node) Fetched(key item.Key, size int, terms keep.Terms, kept func()) {
+	id := n.Topology.ID(key)
+	if terms.Stake == protocol.Replaceable { // a later root could not find a reader's copy
+		shard := n.Router.Divert(id, n.Keeper.Roomy())
+		terms.Readers, terms.Bypass = shard.Readers, shard.Bypass
+	}
+	n.Router.Arrived(id, n.Self)
+	n.Keeper.Entrust(key, size, terms, func() {
+		n.Router.Kept(id, size)
+		kept()
+	})
+}
+
 // Recover brings the root an item that has been fetched before, from its keepers or else
 // from the ledger's members. An earlier root may hold what it had no time to have kept.
 func (n *Node) Recover(key item.Key, terms keep.Terms, done func(found bool)) {
@@ -34,7 +48,7 @@ func (n *Node) recover(key item.Key, terms keep.Terms, others func(look func([]t
 			return
 		}
 		others(func(nodes []topology.Node) {
-			find(id, nodes, protocol.Demand, func(found bool) {
+			find(id, slices.Concat(n.Keeper.Readers(id), nodes), protocol.Demand, func(found bool) {
 				if found {
 					n.Keeper.Entrust(key, n.Cache.Size(id), terms, func() {})
 				}

@@ -18,6 +18,9 @@ type Terms struct {
 	protocol.Worth
 	// Direct says that no node will ask for the item soon, so that it need not follow its tree.
 	Direct bool
+	// These are as in protocol.Offer.
+	Readers []topology.Node
+	Bypass  protocol.Need
 }
 
 type trust struct {
@@ -32,11 +35,28 @@ func (k *Keeper) Entrust(key item.Key, size int, terms Terms, done func()) {
 	id := k.Topology.ID(key)
 	t := &trust{ends: k.Health.Now() + entrustFor, done: done}
 	t.offer = protocol.Offer{ID: id, Key: key, Size: size, Worth: terms.Worth, Fresh: true, Rest: k.Topology.Keepers(id), Holder: topology.None}
-	if terms.Direct {
+	if t.offer.Readers, t.offer.Bypass = terms.Readers, terms.Bypass; len(terms.Readers) > 0 {
+		k.readers.Add(id, terms.Readers)
+		// Only the root knows of a reader's copy, so it should not have the other.
+		if t.offer.Rest[0] == k.Self {
+			t.offer.Rest = t.offer.Rest[1:]
+		}
+	}
+	if terms.Direct || terms.Bypass != 0 {
 		t.offer.Holder = k.Self
 	}
+	k.fetched += int64(size)
 	k.entrusted.Push(t, t)
 	k.entrust(t, 0)
+}
+
+// Roomy reports whether the job has room for two copies of all that this root has fetched.
+func (k *Keeper) Roomy() bool { return 2*k.fetched < int64(k.Topology.Nodes())*k.Cache.Keepable() }
+
+// Readers returns the nodes other than its keepers that this root knows to have a copy of an item.
+func (k *Keeper) Readers(id item.ID) []topology.Node {
+	readers, _ := k.readers.Peek(id)
+	return readers
 }
 
 func (k *Keeper) entrust(t *trust, lost int) {

@@ -12,6 +12,8 @@
 package keep
 
 import (
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/health"
@@ -78,6 +80,10 @@ type Keeper struct {
 	distrusted bool
 	// entrusted holds what the root has fetched and no keeper has confirmed.
 	entrusted ordered.Map[*trust, *trust]
+	// fetched counts the bytes of all that it has ever entrusted.
+	fetched int64
+	// readers holds who has been offered the second copy of each of this root's latest shards.
+	readers *simplelru.LRU[item.ID, []topology.Node]
 }
 
 // New returns a Keeper that takes over what an earlier process kept in the cache. Each
@@ -85,6 +91,8 @@ type Keeper struct {
 func New(c Config) *Keeper {
 	k := &Keeper{Config: c, full: map[refusal]int{}}
 	k.room = room{cache: c.Cache, copies: map[item.ID]*kept{}, misplaced: k.mend}
+	const mostShards = 1 << 18                                                 // 256 GiB
+	k.readers, _ = simplelru.NewLRU[item.ID, []topology.Node](mostShards, nil) // fails only for a size below 1
 	for _, id := range c.Cache.Kept() {
 		k.room.adopt(id)
 		k.mending.due = true

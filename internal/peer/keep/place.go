@@ -108,7 +108,7 @@ func (k *Keeper) Offered(o protocol.Offer, reply call.Reply) {
 	switch {
 	case k.distrusted && !o.Insist:
 		reply(call.Refused, protocol.Placed{Reluctant: true}.Encode())
-	case !k.Cache.Lists(o.ID) && (o.Fresh && !o.Patient && k.congested() || k.Health.Now() < k.declineUntil):
+	case !k.Cache.Lists(o.ID) && (o.Fresh && !o.Patient && k.congested(o) || k.Health.Now() < k.declineUntil):
 		reply(call.Lost, nil)
 	case !k.room.reserve(o):
 		reply(call.Refused, nil)
@@ -119,9 +119,13 @@ func (k *Keeper) Offered(o protocol.Offer, reply call.Reply) {
 
 // congested reports whether fresh copies had better go to the next keeper. The root stops while too
 // much is unkept, so no keeper may hold up much more than its share of that. Each item waits at two.
-func (k *Keeper) congested() bool {
+// A shard that is passed on often crosses the root's link twice, and its reader must have it anyway.
+func (k *Keeper) congested(o protocol.Offer) bool {
 	share := MaxUnkept(k.Cache.Memory(), k.Topology.Nodes()) / int64(k.Topology.Nodes())
-	return k.backlog > max(3*share, 2*item.MaxSealed)
+	if len(o.Readers) > 0 {
+		share *= 2
+	}
+	return !slices.Contains(o.Readers, k.Self) && k.backlog > max(3*share, 2*item.MaxSealed)
 }
 
 // Decline has this node take no copy that must cross its link, for a while.
@@ -164,6 +168,8 @@ func (k *Keeper) bring(o protocol.Offer, done func()) {
 		done()
 	case o.Holder == topology.None:
 		k.Source.Await(o.Key, protocol.Keeping, arrived)
+	case o.Bypass != 0:
+		k.Source.Find(o.ID, []topology.Node{o.Holder}, o.Bypass|protocol.Keeping, func(bool) { done() })
 	case !o.Fresh || !k.Source.Join(o.ID, protocol.Keeping, arrived): // or it would cross the network twice
 		k.Source.Find(o.ID, []topology.Node{o.Holder}, protocol.Keeping, func(bool) { done() })
 	}
@@ -171,14 +177,21 @@ func (k *Keeper) bring(o protocol.Offer, done func()) {
 
 // passOn places the copies after the one that this node has taken.
 func (k *Keeper) passOn(o protocol.Offer, done func(protocol.Placed)) {
+	isReader := slices.Contains(o.Readers, k.Self)
 	for _, before := range k.Topology.Keepers(o.ID) { // one that comes back may take this node's place
-		if before == k.Self {
+		if before == k.Self || o.Copy > 0 && isReader {
 			break
 		}
 		k.watch(before)
 	}
 	next := o
 	next.Copy, next.Force = o.Copy+1, false
+	if isReader && o.Bypass != 0 {
+		next.Bypass = protocol.Keeping
+	}
+	if len(o.Readers) > 0 && !k.Leading {
+		next.Rest = k.readerFirst(o)
+	}
 	if o.Holder != topology.None || !k.Leading { // the root's link is the busiest, so what it sends down a tree is drawn from there
 		next.Holder = k.Self
 	}
@@ -192,6 +205,17 @@ func (k *Keeper) passOn(o protocol.Offer, done func(protocol.Placed)) {
 	} else {
 		k.place(next, passes(next), end)
 	}
+}
+
+// readerFirst returns o's remaining keepers, with its reader before them. A keeper whose turn
+// has passed stays out, since no node may get a later copy than one after it has.
+func (k *Keeper) readerFirst(o protocol.Offer) []topology.Node {
+	reader := o.Readers[0]
+	others := slices.DeleteFunc(slices.Clone(o.Rest), func(n topology.Node) bool { return n == reader })
+	if reader == k.Self || len(others) == len(o.Rest) && slices.Contains(k.Topology.Keepers(o.ID), reader) {
+		return o.Rest
+	}
+	return slices.Insert(others, 0, reader)
 }
 
 // needed returns how many copies an item should have.

@@ -111,17 +111,20 @@ type Want struct {
 	Load int
 	// Detour says that the asker cannot reach the root, and has the receiver ask it directly.
 	Detour bool
+	// Readers has the one node for which a chunk is wanted, or is empty if there may be others.
+	Readers []topology.Node
 }
 
 // Encode returns the message's body.
 func (m Want) Encode() []byte {
-	return m.Key.Append(nil).Uint(uint64(m.Need)).Bool(m.Repeat).Bool(m.Searched).Bool(m.Direct).Uint(uint64(m.Load)).Bool(m.Detour)
+	w := m.Key.Append(nil).Uint(uint64(m.Need)).Bool(m.Repeat).Bool(m.Searched).Bool(m.Direct).Uint(uint64(m.Load)).Bool(m.Detour)
+	return appendNodes(w, m.Readers)
 }
 
 // ReadWant decodes a body.
-func ReadWant(body []byte) (Want, error) {
+func ReadWant(body []byte, nodes int) (Want, error) {
 	r := wire.NewReader(body)
-	return Want{item.ReadKey(r), Need(r.Below(needs)), r.Bool(), r.Bool(), r.Bool(), r.Below(math.MaxInt), r.Bool()}, r.Close()
+	return Want{item.ReadKey(r), Need(r.Below(needs)), r.Bool(), r.Bool(), r.Bool(), r.Below(math.MaxInt), r.Bool(), readNodes(r, nodes)}, r.Close()
 }
 
 // Peek asks for an item only if it is cached.

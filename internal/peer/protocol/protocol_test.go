@@ -15,17 +15,17 @@ import (
 func FuzzMessages(f *testing.F) {
 	const stripes, nodes = 8, 100
 	key := item.ChunkOf("/a/b", 7)
-	f.Add(Want{key, Demand | Keeping, true, true, true, 9, true}.Encode())
+	f.Add(Want{key, Demand | Keeping, true, true, true, 9, true, []topology.Node{4}}.Encode())
 	f.Add(append(EncodeID(salt.ID(key)), salt.Seal(nil, salt.ID(key), item.Answer{Body: []byte("body")})...))
 	f.Add((&Fail{salt.ID(key), "why", Absent}).Encode())
 	f.Add(Peek{salt.ID(key), Keeping, true, true, 5, true}.Encode())
 	f.Add(Keep{Size: item.MaxSealed, Rest: []topology.Node{99}, Holder: topology.None, Key: key}.Encode())
-	f.Add(Offer{ID: salt.ID(key), Worth: Worth{Scarce, true}, Copy: 1, Reluctant: []topology.Node{3, 4}, Reboots: 2, Holder: 7}.Encode())
+	f.Add(Offer{ID: salt.ID(key), Worth: Worth{Scarce, true}, Copy: 1, Reluctant: []topology.Node{3, 4}, Reboots: 2, Readers: []topology.Node{5}, Bypass: Ahead, Holder: 7}.Encode())
 	f.Add(Want{Key: item.EntryOf("/a/../b")}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if m, err := ReadWant(body); err == nil {
+		if m, err := ReadWant(body, nodes); err == nil {
 			require.Equal(t, path.Clean("/"+m.Key.Path), m.Key.Path)
-			again, err := ReadWant(m.Encode())
+			again, err := ReadWant(m.Encode(), nodes)
 			require.NoError(t, err)
 			require.Equal(t, m, again)
 		}

@@ -21,8 +21,8 @@ type counts struct {
 	// byPeers holds the items that peers have asked for.
 	byPeers map[item.ID]bool
 	// These count bytes: of those items, of the ones that became popular, of all that came,
-	// and of what came for this node's front.
-	asked, popular, arrived, forFront int
+	// of what came for this node's front, and of what keepers have confirmed to it.
+	asked, popular, arrived, forFront, kept int
 }
 
 func (r *recent) request(id item.ID, size int, local bool) {

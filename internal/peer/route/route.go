@@ -92,6 +92,7 @@ type Router struct {
 	// direct holds the keepers that this node has asked with no proxy, though it had one.
 	direct   map[topology.Node]bool
 	handouts handouts
+	shards   shards
 	// loads holds the Load of each child's last request for a chunk, and what it has been sent to relay since.
 	loads map[topology.Node]int
 	// Found counts the items that searches have brought.
@@ -139,6 +140,7 @@ type asker struct {
 	node             topology.Node
 	need             protocol.Need
 	searched, direct bool
+	readers          []topology.Node
 }
 
 // maySearch reports whether a can be told to look among the item's keepers itself.
@@ -204,9 +206,10 @@ func (r *Router) after(f *flight) func(found bool) {
 
 // Want answers a request, now or when its flight ends.
 func (r *Router) Want(from topology.Node, w protocol.Want) {
-	id, a, at := r.Topology.ID(w.Key), asker{from, w.Need, w.Searched, w.Direct}, -1
+	id, a, at := r.Topology.ID(w.Key), asker{from, w.Need, w.Searched, w.Direct, w.Readers}, -1
 	if w.Key.Kind == item.KindChunk {
 		r.loads[from] = w.Load
+		r.weigh(from, w, id)
 	}
 	f := r.flights.Get(id)
 	if f != nil {
@@ -218,6 +221,7 @@ func (r *Router) Want(from topology.Node, w protocol.Want) {
 		r.hurry(f, w.Need)
 	case w.Repeat:
 		r.Network.Hurry(from, id, w.Need)
+		r.hurryWithheld(id, w.Need)
 	case f != nil:
 		f.askers = append(f.askers, a)
 		r.hurry(f, w.Need)
@@ -492,6 +496,7 @@ func (r *Router) Judged(node topology.Node, lost bool) {
 func (r *Router) Tick() {
 	now := r.Health.Now()
 	r.recent.tick()
+	r.tickWithheld()
 	r.hedges.earn(hedgePerBeat)
 	for _, f := range r.flights.All() {
 		switch r.dismissBorrowers(f); f.stage {
@@ -518,7 +523,7 @@ func (r *Router) Tick() {
 
 // Busy reports whether the Router needs ticks.
 func (r *Router) Busy() bool {
-	return r.flights.Len()+r.searches.Len() > 0 || !r.recent.isEmpty() ||
+	return r.flights.Len()+r.searches.Len()+r.shards.withheld.Len() > 0 || !r.recent.isEmpty() ||
 		slices.ContainsFunc(r.stripes, func(s *stripe) bool { return s.overtaken != nil })
 }
 

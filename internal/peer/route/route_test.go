@@ -40,7 +40,7 @@ func (*surroundings) Ping(topology.Node)                   {}
 
 func (s *surroundings) Ask(to topology.Node, _ link.Op, body []byte) {
 	s.asked = append(s.asked, to)
-	s.last, _ = protocol.ReadWant(body)
+	s.last, _ = protocol.ReadWant(body, 100)
 	s.peek, _ = protocol.ReadPeek(body)
 }
 
@@ -104,7 +104,7 @@ func TestAFrontsIdleRequestsYieldToItsOthers(t *testing.T) {
 	assert.Equal(t, protocol.Idle, s.last.Need)
 
 	r.Want(front, protocol.Want{Key: item.ChunkOf("/file", 3), Need: protocol.Ahead, Repeat: true})
-	assert.Equal(t, protocol.Want{Key: item.ChunkOf("/file", 3), Need: protocol.Idle | protocol.Ahead}, s.last)
+	assert.Equal(t, protocol.Want{Key: item.ChunkOf("/file", 3), Need: protocol.Idle | protocol.Ahead, Readers: []topology.Node{3}}, s.last)
 	r.Want(front, protocol.Want{Key: item.ChunkOf("/file", 0), Need: protocol.Ahead, Repeat: true})
-	assert.Equal(t, protocol.Want{Key: item.ChunkOf("/file", 0), Need: protocol.Idle | protocol.Ahead, Repeat: true}, s.last)
+	assert.Equal(t, protocol.Want{Key: item.ChunkOf("/file", 0), Need: protocol.Idle | protocol.Ahead, Repeat: true, Readers: []topology.Node{3}}, s.last)
 }

@@ -91,6 +91,7 @@ func (r *Router) pumpAll() {
 
 func (r *Router) ask(f *flight, parent topology.Node) {
 	want := protocol.Want{Key: f.key, Need: f.need, Repeat: parent == f.parent, Searched: f.searched && f.need != protocol.Keeping, Direct: f.relayed || f.forDetour, Load: r.load(f.key)}
+	want.Readers = r.soleReader(f, parent)
 	if r.isDetour(f.stripe, parent) {
 		want.Detour, want.Direct = true, true
 	}

@@ -132,8 +132,7 @@ func (c rootCache) Add(key item.Key, answer item.Answer, b origin.Budget, kept f
 	e := c.cache.put(id)
 	e.holds++
 	c.shielded += int64(c.sizes[id])
-	c.core.Router.Arrived(id, c.self)
-	c.core.Keeper.Entrust(key, c.sizes[id], core.TermsOf(b), func() {
+	c.core.Fetched(key, c.sizes[id], core.TermsOf(b), func() {
 		e.holds--
 		c.shielded -= int64(c.sizes[id])
 		kept()

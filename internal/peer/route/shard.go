@@ -1,0 +1,140 @@
+package route
+
+import (
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/health"
+	"kestrel.example/treecache/internal/peer/ordered"
+	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/topology"
+)
+
+// A new chunk that only one node reads would visit four: its stripe's head, its reader and two keepers.
+// So a head that sees little else tells the root who reads each. The root then sends the chunk straight
+// to its first keeper, whose second copy goes to the reader. Only then does it answer the head, with
+// a referral, which serves whoever still waits. See journal/cold-shards.md.
+
+const (
+	// A request that is the first for its chunk adds one to the evidence of shards, and any other takes off sharedCost.
+	enoughEvidence, mostEvidence, sharedCost = 6, 16, 2
+	// leastKept is what keepers must lately have confirmed. Below that only the root's link counts, and trees spare it best.
+	leastKept = 256 << 20
+	// largestJob bounds the partners that a keeper must watch, since any node may have its second copies.
+	largestJob = 64
+)
+
+// shards is what a node knows of chunks that have one reader.
+type shards struct {
+	evidence int
+	// withheld holds the answers that the root has yet to give.
+	withheld ordered.Map[item.ID, *withheld]
+}
+
+// A withheld answer is to a head, for a chunk that is on its way to a keeper.
+type withheld struct {
+	id           item.ID
+	head, keeper topology.Node
+	need         protocol.Need
+	// waited is how long a rank has.
+	waited health.Beats
+}
+
+// A Shard is a new chunk's sole reader.
+type Shard struct {
+	// Readers has that node, or is empty if the chunk may have others.
+	Readers []topology.Node
+	// Bypass, unless it is 0, is the need of a reader who will not get the chunk by its tree.
+	Bypass protocol.Need
+}
+
+// weigh takes a request as evidence. The root goes by what heads say.
+func (r *Router) weigh(from topology.Node, w protocol.Want, id item.ID) {
+	switch {
+	case w.Repeat || w.Need&protocol.Keeping != 0 || r.lead.Leading && protocol.IsLocal(from):
+	case r.lead.Leading && len(w.Readers) > 0,
+		!r.lead.Leading && r.flights.Get(id) == nil && r.recent.requests(id) == 0 && r.handouts.Get(id) == nil:
+		r.shards.evidence = min(r.shards.evidence+1, mostEvidence)
+	default:
+		r.shards.evidence = max(r.shards.evidence-sharedCost, 0)
+	}
+}
+
+// soleReader returns the one node for which f's chunk is wanted, if that is worth telling to a source.
+func (r *Router) soleReader(f *flight, source topology.Node) []topology.Node {
+	switch {
+	case f.key.Kind != item.KindChunk || r.Topology.Nodes() > largestJob || len(f.askers) != 1 || len(f.waiters)+len(f.borrowers) > 0:
+		return nil
+	case source == r.lead.Root && r.shards.evidence < enoughEvidence:
+		return nil
+	case protocol.IsLocal(f.askers[0].node):
+		return []topology.Node{r.Self}
+	}
+	return f.askers[0].readers
+}
+
+// Divert is told of a chunk that the root has just fetched, before Arrived. Kept must follow.
+// While the job is roomy, the root may leave its own share of first copies to others.
+func (r *Router) Divert(id item.ID, roomy bool) (s Shard) {
+	f := r.flights.Get(id)
+	if f == nil || !r.lead.Leading || r.Topology.Nodes() < 3 || r.recent.now.kept+r.recent.before.kept < leastKept {
+		return s
+	}
+	if s.Readers = r.soleReader(f, r.Self); len(s.Readers) == 0 {
+		return s
+	}
+	head, keepers := f.askers[0], r.Topology.Keepers(id)
+	if keepers[0] == r.Self {
+		if !roomy || protocol.IsLocal(head.node) {
+			return Shard{}
+		}
+		keepers = keepers[1:] // as Entrust has it
+	}
+	if protocol.IsLocal(head.node) {
+		s.Bypass = protocol.Keeping
+		return s
+	}
+	first, second := keepers[0], s.Readers[0]
+	if first == second {
+		second = keepers[1]
+	}
+	onTheWay := head.node == first || head.node == second
+	if !onTheWay && head.maySearch() && !head.direct && r.Health.Verdict(first) == health.Up {
+		s.Bypass, f.askers = head.need, nil
+		r.shards.withheld.Push(id, &withheld{id: id, head: head.node, keeper: first, need: head.need})
+	}
+	return s
+}
+
+// Kept reports that keepers are done with an item that the root has fetched.
+func (r *Router) Kept(id item.ID, size int) {
+	r.recent.now.kept += size
+	if w := r.shards.withheld.Get(id); w != nil {
+		r.referWithheld(w)
+	}
+}
+
+func (r *Router) referWithheld(w *withheld) {
+	r.shards.withheld.Delete(w.id)
+	r.refuse(w.head, w.id, protocol.AskKeepers)
+}
+
+// hurryWithheld is for a rank that has come to a chunk which was fetched ahead.
+func (r *Router) hurryWithheld(id item.ID, need protocol.Need) {
+	if w := r.shards.withheld.Get(id); w != nil {
+		w.need |= need
+		for _, keeper := range r.Topology.Keepers(id) { // a busy one passes its copy on
+			r.Network.Hurry(keeper, id, need)
+		}
+	}
+}
+
+// tickWithheld lets no reader wait long for a keeper that is unwell or late.
+func (r *Router) tickWithheld() {
+	for _, w := range r.shards.withheld.All() {
+		if w.need&protocol.Demand != 0 {
+			w.waited++
+		}
+		if w.waited >= health.Doubt || r.Health.Verdict(w.keeper) != health.Up {
+			r.referWithheld(w)
+		}
+	}
+}
