@@ -86,16 +86,23 @@ func await(limit time.Duration, done func() bool) bool {
 	return true
 }
 
-// sweep removes the mounts of every job that has no record. One that lies beneath another job's goes after that.
-func sweep() error {
-	mounts, err := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) {
+// leftMounts returns those of every job that has no record.
+func leftMounts() ([]*mountinfo.Info, error) {
+	return mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) {
 		name, ours := strings.CutPrefix(m.Source, door.SourcePrefix)
 		id, _, _ := strings.Cut(name, "@")
 		return !ours || checkID(id) != nil || unix.Access(records+id, unix.F_OK) == nil, false
 	})
+}
+
+// sweep removes them. One that lies beneath another job's goes after that.
+func sweep() error {
+	mounts, err := leftMounts()
 	// A user can give a mount of their own any source, but cannot put it on these two directories.
 	isLeft := func(dir string) bool {
-		return slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint == dir && deviceIn(m) == deviceAt(dir) })
+		top := deviceAt(dir)
+		now, _ := leftMounts() // a dead holder's mount can land meanwhile, if it has waited for a call in the trap
+		return slices.ContainsFunc(now, func(m *mountinfo.Info) bool { return m.Mountpoint == dir && deviceIn(m) == top })
 	}
 	for err == nil && isLeft(door.Dir) {
 		// A listener that has outlived its holder takes this as the job's end, and keeps the mount busy until it has tidied up.
