@@ -16,6 +16,8 @@ const (
 	turnTimeout = 250 * time.Millisecond
 	// mostForced is how many calls at once may be let past a window on that account.
 	mostForced = 64
+	// fewCalls at a time are no queue, though busy cores make their answers late.
+	fewCalls = 4
 	// leastWeight is what a tiny item counts for while unkept, which bounds how many there are.
 	leastWeight = 16 << 10
 )
@@ -53,12 +55,14 @@ type fileSystem struct {
 	point string
 	// calls has the fetches that are at storage, and goes by the times of stats. It is what yields to other users.
 	calls *window.Window
-	// spare has the same, and holds back only fillers. It allows next to no queue, which each of a rank's lookups would join.
+	// spare has the same, and holds back only what must not queue. It allows next to no queue, which each of a rank's lookups would join.
 	spare *window.Window
 	// reads has the chunks and pieces until they are cached, and goes by their times. More than fill the
 	// path would end late and out of order, while ranks wait for the oldest.
 	reads   *window.Window
 	waiting [filler + 1][resources]line
+	// admitted is when the latest of each urgency was.
+	admitted [filler + 1]time.Time
 	// mergeable has the turns that wait for each request.
 	mergeable map[request][]*turn
 	// reading counts the ranges of each file that have been admitted, and have yet to be read.
@@ -132,7 +136,7 @@ func (q *queue) next(fs *fileSystem, u item.Urgency, now time.Time) (oldest *tur
 }
 
 func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
-	if t.awaitsRestOfRequest() || t.urgency == filler && !fs.spare.HasRoom(false, now) {
+	if t.awaitsRestOfRequest() || fs.mustNotQueue(t, now) && !fs.spare.HasRoom(false, now) {
 		return false
 	}
 	urgent := t.urgency == item.Demand
@@ -141,6 +145,14 @@ func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
 		return w.HasRoom(urgent, now) || overdue && w.Used() < min(mostForced, w.Max)
 	}
 	return fits(fs.calls) && (!isRange(t.key) || fits(fs.reads))
+}
+
+// mustNotQueue reports whether t may go only if it would not wait at storage. That holds for a lookup ahead of ranks that are
+// making their own, one after another, as an import does. While idle fetches get their turn, as in a sweep, keeping storage busy matters more.
+func (fs *fileSystem) mustNotQueue(t *turn, now time.Time) bool {
+	lately := func(u item.Urgency) bool { return now.Sub(fs.admitted[u]) < turnTimeout }
+	return t.urgency == filler ||
+		t.urgency != item.Demand && !isRange(t.key) && fs.spare.Used() >= fewCalls && lately(item.Demand) && !lately(item.Idle)
 }
 
 // keepersHaveRoom leaves an eighth of the room to what ranks wait for.
@@ -173,7 +185,7 @@ func (q *queue) admit(t *turn, now time.Time) {
 	}
 	fs.calls.Begin(1, now)
 	fs.spare.Begin(1, now)
-	t.hasCall = true
+	t.hasCall, fs.admitted[t.urgency] = true, now
 	for _, t := range together {
 		t.quit()
 		t.admitted = now
