@@ -61,8 +61,10 @@ type fileSystem struct {
 	// path would end late and out of order, while ranks wait for the oldest.
 	reads   *window.Window
 	waiting [filler + 1][resources]line
-	// admitted is when the latest of each urgency was.
-	admitted [filler + 1]time.Time
+	// demanded is when a rank's own fetch was last admitted.
+	demanded time.Time
+	// sweeping is above 0 while over a fifth of recent guesses have been idle ones.
+	sweeping int
 	// mergeable has the turns that wait for each request.
 	mergeable map[request][]*turn
 	// reading counts the ranges of each file that have been admitted, and have yet to be read.
@@ -147,12 +149,20 @@ func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
 	return fits(fs.calls) && (!isRange(t.key) || fits(fs.reads))
 }
 
-// mustNotQueue reports whether t may go only if it would not wait at storage. That holds for a lookup ahead of ranks that are
-// making their own, one after another, as an import does. While idle fetches get their turn, as in a sweep, keeping storage busy matters more.
+// mustNotQueue reports whether t may go only if it would not wait at storage. That holds for a guessed lookup while ranks
+// make their own, one after another, as an import does. In a sweep, keeping storage busy matters more.
 func (fs *fileSystem) mustNotQueue(t *turn, now time.Time) bool {
-	lately := func(u item.Urgency) bool { return now.Sub(fs.admitted[u]) < turnTimeout }
-	return t.urgency == filler ||
-		t.urgency != item.Demand && !isRange(t.key) && fs.spare.Used() >= fewCalls && lately(item.Demand) && !lately(item.Idle)
+	delaysRanks := now.Sub(fs.demanded) < turnTimeout && fs.spare.Used() >= fewCalls
+	return t.urgency == filler || t.urgency != item.Demand && !isRange(t.key) && delaysRanks && fs.sweeping <= 0
+}
+
+func (fs *fileSystem) noteAdmitted(u item.Urgency, now time.Time) {
+	const recent = 256
+	if u == item.Demand {
+		fs.demanded = now
+	}
+	weights := [filler + 1]int{item.Ahead: -1, item.Idle: 4}
+	fs.sweeping = min(max(fs.sweeping+weights[u], -recent), recent)
 }
 
 // keepersHaveRoom leaves an eighth of the room to what ranks wait for.
@@ -185,7 +195,8 @@ func (q *queue) admit(t *turn, now time.Time) {
 	}
 	fs.calls.Begin(1, now)
 	fs.spare.Begin(1, now)
-	t.hasCall, fs.admitted[t.urgency] = true, now
+	t.hasCall = true
+	fs.noteAdmitted(t.urgency, now)
 	for _, t := range together {
 		t.quit()
 		t.admitted = now

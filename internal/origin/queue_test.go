@@ -91,9 +91,9 @@ func TestGuessesKeepNoQueueAtStorageWhileRanksMakeTheirOwnLookups(t *testing.T) 
 		pause   time.Duration
 		want    int
 	}{
-		"beside ranks":          {[]item.Urgency{item.Demand}, 0, fewCalls},
-		"while ranks compute":   {[]item.Urgency{item.Demand}, turnTimeout, 16},
-		"beside idle work, too": {[]item.Urgency{item.Demand, item.Idle}, 0, 16},
+		"beside ranks":        {[]item.Urgency{item.Demand}, 0, fewCalls},
+		"while ranks compute": {[]item.Urgency{item.Demand}, turnTimeout, 16},
+		"in a sweep":          {[]item.Urgency{item.Demand, item.Idle, item.Idle, item.Idle, item.Idle}, 0, 16},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			q := queueOf(1, 32, roomy)
