@@ -16,8 +16,6 @@ const (
 	turnTimeout = 250 * time.Millisecond
 	// mostForced is how many calls at once may be let past a window on that account.
 	mostForced = 64
-	// fewCalls at a time are no queue, though busy cores make their answers late.
-	fewCalls = 4
 	// leastWeight is what a tiny item counts for while unkept, which bounds how many there are.
 	leastWeight = 16 << 10
 )
@@ -55,16 +53,12 @@ type fileSystem struct {
 	point string
 	// calls has the fetches that are at storage, and goes by the times of stats. It is what yields to other users.
 	calls *window.Window
-	// spare has the same, and holds back only what must not queue. It allows next to no queue, which each of a rank's lookups would join.
+	// spare has the same, and holds back only fillers. It allows next to no queue, which each of a rank's lookups would join.
 	spare *window.Window
 	// reads has the chunks and pieces until they are cached, and goes by their times. More than fill the
 	// path would end late and out of order, while ranks wait for the oldest.
 	reads   *window.Window
 	waiting [filler + 1][resources]line
-	// demanded is when a rank's own fetch was last admitted.
-	demanded time.Time
-	// sweeping is above 0 while over a fifth of recent guesses have been idle ones.
-	sweeping int
 	// mergeable has the turns that wait for each request.
 	mergeable map[request][]*turn
 	// reading counts the ranges of each file that have been admitted, and have yet to be read.
@@ -138,7 +132,7 @@ func (q *queue) next(fs *fileSystem, u item.Urgency, now time.Time) (oldest *tur
 }
 
 func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
-	if t.awaitsRestOfRequest() || fs.mustNotQueue(t, now) && !fs.spare.HasRoom(false, now) {
+	if t.awaitsRestOfRequest() || t.urgency == filler && !fs.spare.HasRoom(false, now) {
 		return false
 	}
 	urgent := t.urgency == item.Demand
@@ -147,22 +141,6 @@ func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
 		return w.HasRoom(urgent, now) || overdue && w.Used() < min(mostForced, w.Max)
 	}
 	return fits(fs.calls) && (!isRange(t.key) || fits(fs.reads))
-}
-
-// mustNotQueue reports whether t may go only if it would not wait at storage. That holds for a guessed lookup while ranks
-// make their own, one after another, as an import does. In a sweep, keeping storage busy matters more.
-func (fs *fileSystem) mustNotQueue(t *turn, now time.Time) bool {
-	delaysRanks := now.Sub(fs.demanded) < turnTimeout && fs.spare.Used() >= fewCalls
-	return t.urgency == filler || t.urgency != item.Demand && !isRange(t.key) && delaysRanks && fs.sweeping <= 0
-}
-
-func (fs *fileSystem) noteAdmitted(u item.Urgency, now time.Time) {
-	const recent = 256
-	if u == item.Demand {
-		fs.demanded = now
-	}
-	weights := [filler + 1]int{item.Ahead: -1, item.Idle: 4}
-	fs.sweeping = min(max(fs.sweeping+weights[u], -recent), recent)
 }
 
 // keepersHaveRoom leaves an eighth of the room to what ranks wait for.
@@ -196,7 +174,6 @@ func (q *queue) admit(t *turn, now time.Time) {
 	fs.calls.Begin(1, now)
 	fs.spare.Begin(1, now)
 	t.hasCall = true
-	fs.noteAdmitted(t.urgency, now)
 	for _, t := range together {
 		t.quit()
 		t.admitted = now

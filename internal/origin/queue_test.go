@@ -85,28 +85,6 @@ func TestFetchingAheadLeavesRoomForDemand(t *testing.T) {
 	}
 }
 
-func TestGuessesKeepNoQueueAtStorageWhileRanksMakeTheirOwnLookups(t *testing.T) {
-	for name, c := range map[string]struct {
-		earlier []item.Urgency
-		pause   time.Duration
-		want    int
-	}{
-		"beside ranks":        {[]item.Urgency{item.Demand}, 0, fewCalls},
-		"while ranks compute": {[]item.Urgency{item.Demand}, turnTimeout, 16},
-		"in a sweep":          {[]item.Urgency{item.Demand, item.Idle, item.Idle, item.Idle, item.Idle}, 0, 16},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			q := queueOf(1, 32, roomy)
-			q.mount("/").calls.Min = 16
-			for _, u := range c.earlier {
-				take(t.Context(), q, u, small).leave()
-			}
-			time.Sleep(c.pause)
-			require.Equal(t, c.want, fill(t, q, item.Ahead, operations), name)
-		})
-	}
-}
-
 func TestSlowChunksDoNotKeepSmallItemsFromStorage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := queueOf(20, 32, roomy)
