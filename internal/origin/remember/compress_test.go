@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/view"
 )
 
 func TestOtherNodesCompressOnlyForABusyScribeAndMayFail(t *testing.T) {
@@ -37,4 +38,19 @@ func TestOtherNodesCompressOnlyForABusyScribeAndMayFail(t *testing.T) {
 		require.NoError(t, err)
 		assert.NoError(t, errors.Join(segment.Verify(t.Context()), segment.Close()))
 	}
+}
+
+func TestNothingIsCompressedForAMemoryThatCannotBeWritten(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.nodes = 5
+	s.rememberIn(s.top, 0)
+	l := s.start()
+	var chunks atomic.Int32
+	l.scribe.isCrowded = func() bool { chunks.Add(1); return false }
+	_, err := view.Resolve(t.Context(), l.top, "env/d1/f1")
+	require.NoError(t, err)
+	l.Finish()
+	s.readAll(l).Finish()
+	assert.Zero(t, chunks.Load())
 }

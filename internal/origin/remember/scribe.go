@@ -49,7 +49,7 @@ type Scribe struct {
 	start   func()
 	started atomic.Bool
 	waiting chan *task
-	// giveUp ends all waiting for content, for good, when a flush has lasted too long.
+	// giveUp ends all waiting for content, for good, when a flush has lasted too long or no more can be written.
 	giveUp context.CancelFunc
 	used   atomic.Pointer[[]string]
 	// turns has those that are free, and cores a token for each of this machine's that is compressing.
@@ -257,4 +257,5 @@ func (s *Scribe) stop(err error) {
 		slog.Warn(fmt.Sprintf("the next launch will read more from storage, since the memory %q cannot be added to: %v; %s", s.store.Dir, err, advice))
 	}
 	s.stopped = err
+	s.giveUp()
 }
