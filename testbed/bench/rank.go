@@ -62,7 +62,8 @@ func (t rankTask) launch(ctx context.Context, wrapper []string, started func(pid
 
 // alone runs the rank outside any timed launch, where every problem is an error.
 func (t rankTask) alone(ctx context.Context, wrapper []string) error {
-	result := t.launch(ctx, wrapper, func(int) {})
+	// The rank's own limits would hold a wrapping treecache to one core, on which it cannot write a whole memory.
+	result := t.launch(ctx, append([]string{"env", "--unset=GOMAXPROCS", "--unset=GOGC"}, wrapper...), func(int) {})
 	if result.Wrong+result.Errors > 0 {
 		return fmt.Errorf("an untimed rank failed: %s%s", result.FirstWrong, result.FirstError)
 	}
