@@ -138,6 +138,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | the warmer's lanes on the reader's core | 83 to 70 CPU seconds a node; 42 to 39 s | none (it only saves time) | [trace-in-steps](trace-in-steps.md) |
 | the next names of a directory | `stack`: 8.8 to 7.7 s, on an earlier build | `TestOnceDirectoriesAreUsedWholeOnlyTheFirstFileOfEachIsWaitedFor`, `TestARunOfNamesIsContinuedByNoMoreThanItsLength` | [one-plan](one-plan.md) |
 | each node's sweep | not measured alone | `TestSoftwareThatIsUsedWholeIsSweptInProportionToItsUse`, `TestASavedSnapshotIsSweptFurtherAhead` | [trace-in-steps](trace-in-steps.md) |
+| sweeping in a shuffled order | 2,000 files, 20 ms away: 34.1 to 8.3 s | `TestSoftwareIsSweptInAnyOrderOfUseAndInProportionToIt` | [any-order](any-order.md) |
 | listing ahead of ranks that roam | `mixed`: 2.22 to 1.85 s, on an earlier build | `TestDirectoriesAreListedAheadOfRanksThatRoamButNotAboveTheJob` | [one-plan](one-plan.md) |
 | following Python's imports | `import`: 21.5 to 9.4 s, on an earlier build | `TestAScriptsImportsAreFetchedAndWarmed` | [one-plan](one-plan.md) |
 | following the loader | an MPI program: 1.91 to 1.27 s, on an earlier build | `TestLibrariesAreFoundAsTheLoaderWould` | [one-plan](one-plan.md) |
@@ -177,6 +178,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [hold-through-failures](hold-through-failures.md) | What should the hold do when storage fails? | |
 | [input-while-loading](input-while-loading.md) | Can input be fetched while the software loads? | |
 | [read-ahead](read-ahead.md) | How far should a node fetch ahead of a reader? | the slower growth past 24 MiB |
+| [any-order](any-order.md) | How can a first launch keep storage busy in any order? | |
 | [sweep-depth](sweep-depth.md) | Why did ranks finish long after storage, and why did storage idle? | the root's sweep |
 | [prefetch](prefetch.md) | What should the root fetch while storage is idle? | most of the root's guessing; pushes |
 | [warming](warming.md) | How is the page cache filled before ranks ask? | the warmer's own guessing; the helper's reads |
