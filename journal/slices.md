@@ -68,6 +68,25 @@ The reader's node then gets the whole chunk. But in a cold crowd every keeper is
 | **after 2 s for four at a time, and after 12 s for all** | 6.0 | | 14.4 s, 71 GiB |
 | never | | | 13.5 s, 18 GiB |
 
-So the dense crowd moves a sixth of the bytes and gets no error, but its slowest call is 3 s longer, and `TestACrowdOfScatteredReadsIsServedSoonerBySlices` fails with `-whole`.
+So the dense crowd moved a sixth of the bytes and got no error, but its slowest call was 3 s longer.
 I blamed the fallbacks. In fact nodes near the top hedge their late chunks to the root, which then sends a quarter of them twice. Without those hedges a crowd of single reads
 took 10.8 s in place of 13.6. They stay, since they are how a node gets past a head whose link crawls.
+
+## A keeper cuts only what it has
+
+Those 3 s grow with the input, and become errors in a job that had none. So a keeper that lacks the chunk now says so, and the reader's node gets the chunk by its tree, as it did before slices.
+The times for `random` above were taken before this change. These cold crowds read 1,900 chunks, for which the root's link needs 20 s. Each cell has the slowest call, or the errors.
+
+| nodes, ranks | no slices | a keeper fetches the chunk | **a keeper cuts only what it has** |
+|---|---|---|---|
+| 500, 8 | 19.0 s | 22.6 s | 20.6 s |
+| 600, 16 | 22.0 | 361 errors | 22.2 |
+| 700, 8 | 21.7 | 5 errors | 21.6 |
+| 900, 8 | 23.6 | 351 errors | 21.1 |
+| 1,000, 8 | 23.6 | 235 errors | 22.9 |
+| 1,100, 8 | 22.9 | 633 errors | 21.7 |
+| 1,024, 8, with 2,000 chunks | 22.1 | 601 errors | 2 errors |
+
+Two smaller changes failed on that last row. Never giving up on all slices at once gave 1,001 errors, and hedging to the root only every 10 s as well gave 1,500.
+
+The gain stays where keepers have the input, as after a hold: the slowest call of 9,600 nodes with 8 ranks each took 4 ms by slices, and 17 s by chunks. A cold crowd loses it, and moves almost as many bytes as with no slices.

@@ -10,9 +10,9 @@ import (
 	"kestrel.example/treecache/internal/topology"
 )
 
-// A slice is cut from its chunk by a node that has the chunk, or is to keep it and so gets it anyway.
-// The root hears only of chunks, however many slices are read. If that node fails or is late,
-// the reader's own node gets the chunk, so a slice never costs a fetch that its chunk would not.
+// A slice is cut from its chunk by a keeper that has the chunk already. The root hears only of chunks,
+// however many slices are read. If the keeper lacks it, fails or is late, the reader's own node
+// gets the chunk, so a slice never costs a fetch that its chunk would not.
 
 // advanceSlice is advance for a slice.
 func (r *Router) advanceSlice(f *flight) {
@@ -27,6 +27,9 @@ func (r *Router) advanceSlice(f *flight) {
 		r.proceed(s)
 		return
 	}
+	if !r.Cache.Lists(r.Topology.ID(chunk)) && !r.turnPeersAway(f) {
+		return
+	}
 	f.stage = cutting
 	r.Await(chunk, f.need, func(err error) {
 		switch fail, failed := errors.AsType[*protocol.Fail](err); {
@@ -38,6 +41,21 @@ func (r *Router) advanceSlice(f *flight) {
 			r.Cache.Cut(f.key, r.after(f))
 		}
 	})
+}
+
+// turnPeersAway refuses the other nodes that wait for a slice, and reports whether this one still wants it.
+func (r *Router) turnPeersAway(f *flight) bool {
+	f.askers = slices.DeleteFunc(f.askers, func(a asker) bool {
+		if !protocol.IsLocal(a.node) {
+			r.refuse(a.node, f.id, protocol.Absent)
+		}
+		return !protocol.IsLocal(a.node)
+	})
+	wanted := len(f.askers)+len(f.waiters) > 0
+	if !wanted {
+		r.fail(f, &protocol.Fail{Scope: protocol.Absent})
+	}
+	return wanted
 }
 
 // cutter returns the node to ask for slices of a chunk, or None if this one is to cut them.
@@ -64,8 +82,8 @@ func (r *Router) cutter(chunk item.ID) topology.Node {
 const (
 	// cutterPatience is the longest that a rank waits for a slice from a node that is up.
 	cutterPatience = 6 * health.Doubt
-	// maxFallbacks is for how many slices at a time a node gives up sooner. While chunks
-	// queue at the root every slice is late, and all their chunks would flood the links.
+	// maxFallbacks is for how many slices at a time a node gives up sooner.
+	// On busy links many are late, and all their chunks would flood those links.
 	maxFallbacks = 4
 )
 

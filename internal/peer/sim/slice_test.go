@@ -35,7 +35,9 @@ func TestACrowdOfScatteredReadsIsServedSoonerBySlices(t *testing.T) {
 	}
 	run := func(kind item.Kind) (*world, time.Duration) {
 		w := start(t, setup{nodes: nodes, linkRate: slowLink, oneLog: true})
-		w.readPages(kind, w.files("input", nodes, item.ChunkSize), ranks, 4, nil)
+		input := w.files("input", nodes, item.ChunkSize)
+		w.preload(input)
+		w.readPages(kind, input, ranks, 4, nil)
 		took := w.finish()
 		t.Logf("%v, slowest call %v, %d MiB moved, %d peers, %d errors", took, w.slowest, w.bytes/MiB, w.mostPeers(), len(w.errors))
 		return w, took
@@ -47,6 +49,16 @@ func TestACrowdOfScatteredReadsIsServedSoonerBySlices(t *testing.T) {
 	require.Less(t, took, limit)
 	require.Less(t, w.bytes, byChunks.bytes/2)
 	require.Less(t, w.mostPeers(), 200)
+}
+
+func TestAColdCrowdOfScatteredReadsGetsNoErrorIfTheRootsLinkIsEnough(t *testing.T) {
+	t.Parallel()
+	const nodes, ranks, chunks = 600, 16, 1900 // the link needs 20 s, and a call may take 25
+	w := start(t, setup{nodes: nodes, linkRate: slowLink, oneLog: true})
+	w.readPages(item.KindSlice, w.files("input", chunks, item.ChunkSize), ranks, 2, nil)
+	t.Log(w.finish(), w.slowest)
+	require.Empty(t, w.errors)
+	require.Zero(t, w.refetches())
 }
 
 func TestSlicesOutliveALostNode(t *testing.T) {
