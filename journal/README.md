@@ -58,12 +58,16 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | timer slack where nodes outnumber cores | 231 nodes on 12 cores: 33.9 s to 27.0; nothing with one node a machine | `TestOnlyTheChildThatAsksHasMoreTimerSlack` | [costs-that-grow](costs-that-grow.md) |
 | reading imports from `.pyc` files, 3.9 to 3.15 | not measured this round | `TestOnlyImportsThatAlwaysRunAreFound` | [prefetch](prefetch.md), [start-down-a-tree](start-down-a-tree.md) |
 | **Storage and the root** | | | |
+| a proof for each 64 remembered names | a node's CPU in a second launch: 30 s to 24 | `TestOnlyWhatHasChangedIsAnItemOfItsOwn`, `TestWhatOneRootHasProvedHoldsOnEveryNodeUnderTheNext` | [proofs](proofs.md) |
+| stats spaced within directories, and a second pass by directory | second launch on a full link: 35 s to 27 | `TestALargeDirectorysStatsAreReplayedEarlyAndApart` | [proofs](proofs.md) |
+| nodes take turns to compress for a busy scribe | it ends with the others, not 1.4 to 2 s later (10,000 files) | `TestOtherNodesCompressOnlyForABusyScribeAndMayFail` | [scribe](scribe.md) |
+| joining small segments | a long launch keeps its memory | `TestALongLaunchKeepsAllThatItHasWritten` | [scribe](scribe.md) |
 | the scribe: the last node writes the memory | the root's cache process takes 12 CPU s a GB of stack for 29 (two sittings) | `TestLaunchesRememberTheirSoftwareButNeverServeItStale`, `TestAScribeThatWasCutOffMissesNothing` | [scribe](scribe.md) |
 | a memory, proved by one forced lookup a file | full stack: 133,000 operations become about 45,000; `import` 12,500 become 5,400 | `TestSecondLaunchCostsOneOperationAName` | [remembered-launches](remembered-launches.md), [memory-as-snapshot](memory-as-snapshot.md) |
 | a centre's snapshot as segments of the memory | a first launch reads no content, and is never stale; time not measured | `TestACentresSnapshotIsCheckedFileByFile`, `TestACentresSnapshotDoesNotServeWhatHadJustChanged` | [scribe](scribe.md) |
 | the root replays the trace | not measured alone | `TestTheRootFollowsATraceWithTheItemsThatNodesWillAskFor` | [keeping-storage-busy](keeping-storage-busy.md) |
 | the roster of what all nodes used | not measured | `TestOnlyAJobOfSeveralNodesFollowsWhatAllOfThemUsed` | [keeping-storage-busy](keeping-storage-busy.md) |
-| lanes for stats, and replay by directory | second launch of 10,000 files: storage done at 7.1 s for 10.5 (floor 5.7) | `TestADirectorysStatsWaitForEachOtherAndForNoLessUrgentOnes`, `TestADirectorysStatsAreReplayedAsOneRun` | [keeping-storage-busy](keeping-storage-busy.md) |
+| lanes for stats | second launch of 10,000 files: storage done at 7.1 s for 10.5 (floor 5.7) | `TestADirectorysStatsWaitForEachOtherAndForNoLessUrgentOnes` | [keeping-storage-busy](keeping-storage-busy.md) |
 | no early listing of packages when there is a trace | 435 operations become under 50 on an uncompiled venv of 200 packages | `TestALaterLaunchProvesOnlyWhatItsProgramUses` | [keeping-storage-busy](keeping-storage-busy.md) |
 | early listing of uncompiled packages, with no trace | no error when they are compiled mid-job | `TestCompilingAVenvDuringTheJobBreaksNoImport` | [pins-at-planning](pins-at-planning.md) |
 | the backlog: idle bytes bounded by what keepers confirm in a second | with 64 calls, full first launch: storage done at 75.5 s for 88 | `TestIdleChunksMayBeAsManyAsKeepersConfirmInASecond`, `TestAPreloadGoesNoFasterThanKeepersTakeIt` | [keeping-storage-busy](keeping-storage-busy.md) |
@@ -165,6 +169,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [second-launch](second-launch.md) | Why was a second launch slower than its operations? | the order moved by sweeps |
 | [lustre](lustre.md) | What did a trial on Lustre show, and change? | |
 | [keyed-ids](keyed-ids.md) | Can two paths be one item? | |
+| [proofs](proofs.md) | How can a second launch keep storage busy? | |
 | [scribe](scribe.md) | Who should write the memory? | |
 | [keeping-storage-busy](keeping-storage-busy.md) | Why was storage not busy on real machines? | its pace, depth and backlog |
 | [one-window](one-window.md) | How can one window fill far storage, and yield on busy storage? | |

@@ -16,7 +16,7 @@ A snapshot of format 1 is already such an image. Its packs are the 1 MiB ranges 
 | launch | the root sends | this deletes |
 |---|---|---|
 | saved snapshot | the manifest, and packs | the front's own buffers, goroutines and lookups for each MiB and file |
-| second | the memory's packs, and a **proof** for each run of up to 128 files in order of use: a bitmap of the records that storage still matches. Only a record that has changed is then an item of its own | a stat item for each file, and the hurrying of each |
+| second | the memory's packs, and a **proof** for each run of 64 names in order of use ([built](proofs.md)): a bitmap of the records that storage still matches. Only a record that has changed is then an item of its own | a stat item for each file, and the hurrying of each |
 | first | for each step of guessed files, one pack with their entries and compressed content. What a rank waits for still goes alone, at once | an item for each small file; compressing the memory afterwards, since the memory is those packs |
 
 A pack of a first launch is made of fetches that the ledger has counted one by one, so the limit of three does not change. A pack may be named by the hash of its frames' checksums, which the manifest has.

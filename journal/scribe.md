@@ -49,3 +49,29 @@ A save leaves nothing out, so its reader passes over what was stamped in the 40 
 | a volume, from its mount point | Only with the same inode number, size and both times too. It is in saved snapshots, so it stays |
 | the names of a memory and a trace | No: records are found by path and then proved, and a trace is a hint |
 | a chunk that is stored once | No: that is BLAKE3 |
+
+## Compressing in turns
+
+The scribe's machine still ended late wherever cores set the time. One node of 4 cores, with 10,000 files and storage at 6,000 operations a second, took 10.3 and 10.6 s, against 8.3 and 8.6 with `--no-remember`. At 2,000 a second it was 17.8 against 17.6.
+
+| option | verdict |
+|---|---|
+| a process of low priority | It only moves the cost into the job's own work, or leaves the memory incomplete. Not built |
+| **up to eight nodes compress chunks that their ranks mostly want anyway, and send the scribe the frames (kept)** | The scribe receives a fifth more. So it asks only while its own compressing waits for a core |
+
+| 4 machines of 2 cores, 10,000 files | the scribe alone | in turns |
+|---|---|---|
+| CPU seconds: the scribe; the two that are not the root | 27, 30; 15 to 18 | 23, 23; 22 |
+| slowest rank, at 2,000 operations a second (19.9 with no memory) | 19.8, 21.5 | 20.1, 20.0 |
+| at 8,000 (13.7 with no memory) | 15.7, 14.6 | 14.5, 16.2 |
+| there, the scribe ends after the last of the others by | 2.0, 1.4 | 0.1, -1.1 |
+
+So no machine stands out any more. With only three to share the work, the slowest rank's gain is within the noise. A job of one or two nodes has nobody to share it with.
+
+Two mistakes: at first content was compressed even for a memory that could not be written. And the benchmark's untimed first launch inherited its rank's `GOMAXPROCS=1`. Once fetching had become faster than one core compresses, it wrote half a memory.
+A job that ends at once after such a launch still leaves the rest to the next one.
+
+## Joining segments
+
+A memory with over 16 segments used to forget the smaller half, and a launch writes one every 30 s. Longer and longer segments would only have put that off. Now the next segment takes in the smaller half.
+It reads earlier launches' segments through the cache, so that their fetches are counted, and compresses them again, which is rare enough to need no copying of frames.
