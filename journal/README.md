@@ -224,6 +224,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [records](records.md) | What does a hop cost? | |
 | [counted-copies](counted-copies.md) | Why did one rebooting node cause errors on the others? | |
 | [direct-hold](direct-hold.md) | How should held input reach its keepers? | |
+| [stack-during-hold](stack-during-hold.md) | Can the stack load while ranks are held? | |
+| [cold-shards](cold-shards.md) | Why did the network carry shards 3.3 times? | |
 | [full-shm](full-shm.md) | What should the ledger do when /dev/shm is full? | |
 
 ## The mount and saved snapshots

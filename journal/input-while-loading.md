@@ -47,4 +47,4 @@ and 6 GB of input, in turn. The stack takes 1 to 3 s longer, which ranks that re
 ## The hold and the stack
 
 I looked at loading the stack during the hold. It gains nothing while storage is the limit: it is busy throughout either way, and the stack's fetches after the release
-are what overlaps the ranks' own work.
+are what overlaps the ranks' own work. It was [built later](stack-during-hold.md).
