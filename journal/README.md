@@ -306,6 +306,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [generality](generality.md) | Did the work for small machines slow anything else? |
 | [fourth-independent-check](fourth-independent-check.md) | The fourth independent check |
 | [fifth-independent-check](fifth-independent-check.md) | Do the promises hold after the fixes? |
+| [sixth-independent-check](sixth-independent-check.md) | Do the promises hold at a centre, for two users and under faults? |
 
 ## The second design
 
