@@ -47,7 +47,7 @@ In brackets is the time from the release until the last rank had its stack.
 
 On four machines `floor` gives 15.1 s for the root's link. To send all of the input and the stored stack once, which keeping needs, takes 22.4.
 There a head that was killed at 3 s gave 27.8 s, one that was paused 30.3, and a killed root 29.1, with 18 items fetched again. No run had an error, and none without a fault fetched anything twice.
-With every rank reading all of the input it took 44.1 s.
+With every rank reading all of the input it took 44.1 s, against 40.1 before, in one run each.
 
 I expected more. But ranks are released with about 7 s of input left to fetch, so a stack that took under 7 s was hidden already, and these small ones mostly are. The stack's bytes still cross the root's link, which
 makes the hold 2 to 3 s longer. And ranks' own system calls, and with no trace their unknown misses, cannot be made ahead. The gain should grow with the stack, but the full one has not been timed.
