@@ -37,10 +37,10 @@ The median machine's CPU fell from 1.54 to 1.25 s a GB. The root's stayed at 2.8
 
 | when a shard leaves a slow keeper | seconds |
 |---|---|
-| at the usual backlog, and any reader is referred after 2 s | 12.8 to 14.3 |
+| **at the usual backlog, and any reader is referred after 2 s** | 12.8 to 14.3 |
 | at twice the backlog | 12.5 to 16.3 |
 | only a rank's own wait counts towards the 2 s | 14.2 to 25.3 |
-| **both of those**, at one moment | 44.2, with a call of 10.5 |
+| both of those, at one moment | 44.2, with a call of 10.5 |
 
 ## What failed
 

@@ -108,7 +108,7 @@ func (k *Keeper) Offered(o protocol.Offer, reply call.Reply) {
 	switch {
 	case k.distrusted && !o.Insist:
 		reply(call.Refused, protocol.Placed{Reluctant: true}.Encode())
-	case !k.Cache.Lists(o.ID) && (o.Fresh && !o.Patient && k.congested(o) || k.Health.Now() < k.declineUntil):
+	case !k.Cache.Lists(o.ID) && (o.Fresh && !o.Patient && k.congested() || k.Health.Now() < k.declineUntil):
 		reply(call.Lost, nil)
 	case !k.room.reserve(o):
 		reply(call.Refused, nil)
@@ -119,13 +119,9 @@ func (k *Keeper) Offered(o protocol.Offer, reply call.Reply) {
 
 // congested reports whether fresh copies had better go to the next keeper. The root stops while too
 // much is unkept, so no keeper may hold up much more than its share of that. Each item waits at two.
-// A shard that is passed on often crosses the root's link twice, and its reader must have it anyway.
-func (k *Keeper) congested(o protocol.Offer) bool {
+func (k *Keeper) congested() bool {
 	share := MaxUnkept(k.Cache.Memory(), k.Topology.Nodes()) / int64(k.Topology.Nodes())
-	if len(o.Readers) > 0 {
-		share *= 2
-	}
-	return !slices.Contains(o.Readers, k.Self) && k.backlog > max(3*share, 2*item.MaxSealed)
+	return k.backlog > max(3*share, 2*item.MaxSealed)
 }
 
 // Decline has this node take no copy that must cross its link, for a while.

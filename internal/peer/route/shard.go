@@ -33,9 +33,7 @@ type shards struct {
 type withheld struct {
 	id           item.ID
 	head, keeper topology.Node
-	need         protocol.Need
-	// waited is how long a rank has.
-	waited health.Beats
+	due          health.Beats
 }
 
 // A Shard is a new chunk's sole reader.
@@ -99,7 +97,7 @@ func (r *Router) Divert(id item.ID, roomy bool) (s Shard) {
 	onTheWay := head.node == first || head.node == second
 	if !onTheWay && head.maySearch() && !head.direct && r.Health.Verdict(first) == health.Up {
 		s.Bypass, f.askers = head.need, nil
-		r.shards.withheld.Push(id, &withheld{id: id, head: head.node, keeper: first, need: head.need})
+		r.shards.withheld.Push(id, &withheld{id: id, head: head.node, keeper: first, due: r.Health.Now() + health.Doubt})
 	}
 	return s
 }
@@ -120,7 +118,6 @@ func (r *Router) referWithheld(w *withheld) {
 // hurryWithheld is for a rank that has come to a chunk which was fetched ahead.
 func (r *Router) hurryWithheld(id item.ID, need protocol.Need) {
 	if w := r.shards.withheld.Get(id); w != nil {
-		w.need |= need
 		for _, keeper := range r.Topology.Keepers(id) { // a busy one passes its copy on
 			r.Network.Hurry(keeper, id, need)
 		}
@@ -130,10 +127,7 @@ func (r *Router) hurryWithheld(id item.ID, need protocol.Need) {
 // tickWithheld lets no reader wait long for a keeper that is unwell or late.
 func (r *Router) tickWithheld() {
 	for _, w := range r.shards.withheld.All() {
-		if w.need&protocol.Demand != 0 {
-			w.waited++
-		}
-		if w.waited >= health.Doubt || r.Health.Verdict(w.keeper) != health.Up {
+		if r.Health.Now() >= w.due || r.Health.Verdict(w.keeper) != health.Up {
 			r.referWithheld(w)
 		}
 	}

@@ -58,6 +58,7 @@ func TestColdShardsOutliveALostNode(t *testing.T) {
 			took := w.finish()
 			t.Logf("%s: %v against %v, slowest call %v, %.2f times the input, %d refetches", name, took, floor, w.slowest, float64(w.bytes)/float64(len(input)*MiB), w.refetches())
 			require.Empty(t, w.errors)
+			require.Less(t, took, 2*floor)
 			if name != "crawling" {
 				require.Zero(t, w.refetches())
 				require.Less(t, took, floor+2*time.Second)
