@@ -36,6 +36,10 @@ No answer differed, nothing was left, and no node was drained.
 
 All of it ran on one busy machine. The test centre has no cgroups or systemd. No centre job had more than four nodes, none had a node rebooted, and ACLs were not tried there.
 
+**Repeated at 1e2186c** with seed 612200: 125 centre jobs (246 faults, 334,130 calls) and `tcfault` (266 faults, 702,422 calls) gave no wrong answer, no call over 29.2 s and at most three fetches. Finds 2, 3, 4 (`run`), 5 and 7 showed again.
+**One failure is new, loud and open.** Before any fault of its own, one `run --in-place` went on without its first node ("no answer yet"), whose rank gave up after 25 s and failed the launch.
+The cause is unknown. The machine's load was over 100, and the previous job's front on that node had been paused.
+
 ## Finds
 
 | | what happened | at d28a1fb |
