@@ -73,3 +73,19 @@ END`)
 		assert.NotContains(t, c.file(t, log), "snapshot save")
 	}
 }
+
+func TestALaunchOnManySmallFilesPrintsLinesThatServeThemFromASnapshot(t *testing.T) {
+	c := inCentre(t, advisedEnv+`chown -R scientist disk
+mkdir -p backing/set/{0..80}; for f in backing/set/{0..80}/{0..99}; do echo "${f#backing/set/}" >$f; done
+batch --nodes=2 <<'END'
+#!/bin/bash -e
+. ./login
+check='sleep ${PAUSE-0} & cd $0; grep -r "" . | grep -cx "\./\(.*\):\1"; wait'
+PAUSE=10 treecache run --path /shared/storage/set -- srun sh -c "$check" {treecache}/shared/storage/set 2>/shared/live
+paste-lines /shared/live 2>/shared/saved
+END`)
+	assert.Equal(t, strings.Repeat("8100\n", 4), c.stdout)
+	assert.Contains(t, c.file(t, "live"), "small files")
+	assert.Contains(t, c.file(t, "saved"), `from snapshot "/shared/work/study/set.snap"`)
+	assert.NotContains(t, c.file(t, "saved"), "snapshot save")
+}

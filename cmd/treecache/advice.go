@@ -32,9 +32,15 @@ func (s *session) adviseSnapshots(ctx context.Context, running runningJob, r sta
 	}
 	advice, _ := memory.Within(lookLimit, func() (status.SnapshotAdvice, error) {
 		var reasons, saves, flags []string
-		for _, dir := range job.Outermost(s.found.Savable(func(dir string) bool { return r.WhySave(dir, keys) != "" })) {
+		environments := s.found.Savable(func(dir string) bool { return r.WhySave(dir, keys) != "" })
+		input := s.found.SavableInput(func(dir string) bool { return r.WhySaveInput(dir, keys) != "" })
+		for _, dir := range job.Outermost(slices.Concat(environments, input)) {
+			why := r.WhySave
+			if slices.Contains(input, dir) {
+				why = r.WhySaveInput
+			}
 			if file := s.snapshotFile(dir, flags); file != "" {
-				reasons, flags = append(reasons, r.WhySave(dir, keys)), append(flags, "--snapshot", file)
+				reasons, flags = append(reasons, why(dir, keys)), append(flags, "--snapshot", file)
 				saves = append(saves, shellLine("snapshot", "save", dir, "--out", file))
 			}
 		}

@@ -65,6 +65,9 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	f.found = software.Find(spec, search)
 	for _, info := range saved {
 		warnOfInstalls(spec, f.found.Interpreter, info, planner)
+		if isInput(spec, info) {
+			spec.SavedInput = append(spec.SavedInput, info.Dir)
+		}
 	}
 	if f.dryRun {
 		return nil, f.describe(spec, mounts)
@@ -94,6 +97,22 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 		f.announce(spec, mounts, notify)
 	}
 	return spec, nil
+}
+
+// isInput reports whether a snapshot is of a data set: it has no software, and the user has named it as input, or it has many files.
+func isInput(spec *job.Spec, saved image.Info) bool {
+	const manyFiles = 10_000
+	overlaps := func(dir string) bool {
+		if resolved, err := filepath.EvalSymlinks(dir); err == nil {
+			dir = resolved
+		}
+		return job.Within(dir, saved.Dir) || job.Within(saved.Dir, dir)
+	}
+	holdsOther := slices.ContainsFunc(slices.Concat(spec.Software, spec.SavedDirs), func(dir string) bool { return dir != saved.Dir && job.Within(dir, saved.Dir) })
+	if saved.DataFiles() == 0 || holdsOther || slices.Contains(spec.Software, saved.Dir) {
+		return false
+	}
+	return saved.DataFiles() >= manyFiles || slices.ContainsFunc(slices.Concat(spec.Paths, spec.Preloads), overlaps)
 }
 
 // checkMarks refuses a path whose mark has lost its braces, as it does in csh. Ranks would find nothing there.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,6 +50,7 @@ version is complete in itself.`,
 			if public {
 				group = versions.Everyone
 			}
+			debug.SetGCPercent(30) // the heap is mostly the tree, which stays, and login nodes limit memory
 			var progress save.Progress
 			start := time.Now()
 			stop := showSaveProgress(&progress)
@@ -131,7 +133,11 @@ func showSaveProgress(p *save.Progress) (stop func()) {
 			case <-stopped:
 				return
 			case <-tick:
-				notify("%d of %d files, %s read", p.Done.Load(), p.Found.Load(), bytesInWords(p.Read.Load()))
+				if done, checked := p.Done.Load(), p.Checked.Load(); done == 0 && checked > 0 {
+					notify("%d of %d files checked for changes", checked, p.Found.Load())
+				} else {
+					notify("%d of %d files, %s read", done, p.Found.Load(), bytesInWords(p.Read.Load()))
+				}
 			}
 		}
 	}()

@@ -17,13 +17,17 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
-// graft returns live with the saved snapshots in files grafted onto it.
-func graft(ctx context.Context, live view.Node, files []string) (root view.Node, snapshots []*image.Snapshot, err error) {
-	snapshots = make([]*image.Snapshot, len(files))
+// graft returns live with the job's saved snapshots grafted onto it.
+func graft(ctx context.Context, live view.Node, spec *job.Spec, room view.Room) (root view.Node, snapshots []*image.Snapshot, err error) {
+	snapshots = make([]*image.Snapshot, len(spec.Snapshots))
 	var opens errgroup.Group
-	for i, file := range files {
+	for i, file := range spec.Snapshots {
 		opens.Go(func() (err error) {
-			snapshots[i], err = image.OpenTree(ctx, live, file)
+			if spec.SavesInput(file) {
+				snapshots[i], err = image.OpenInput(ctx, live, file, room.Job)
+			} else {
+				snapshots[i], err = image.OpenTree(ctx, live, file)
+			}
 			return err
 		})
 	}
@@ -59,10 +63,12 @@ func prepare(local job.Local, snapshots []*image.Snapshot, room view.Room) {
 	}
 }
 
-// sizeOf returns how many files snapshots have, and how many bytes they take on storage.
-func sizeOf(snapshots []*image.Snapshot) (files int, stored int64) {
+// sizeOfSoftware returns how many files the snapshots of software have, and how many bytes they take on storage.
+func sizeOfSoftware(spec *job.Spec, snapshots []*image.Snapshot) (files int, stored int64) {
 	for _, s := range snapshots {
-		files, stored = files+int(s.Manifest().Files), stored+s.Summary().StoredBytes
+		if !slices.Contains(spec.SavedInput, s.Dir()) {
+			files, stored = files+int(s.Manifest().Files), stored+s.Summary().StoredBytes
+		}
 	}
 	return files, stored
 }

@@ -24,7 +24,7 @@ func (n *node) readLive(ctx context.Context, p []byte, off int64) bool {
 		return file.ReadAt(ctx, p, off) == nil
 	}
 	// Stamps cannot say, so each chunk must have the address that it was saved with.
-	chunks, err := s.ChunksByStart(ctx)
+	chunks, err := s.ChunkIndex(ctx)
 	if err != nil {
 		return false
 	}
@@ -32,7 +32,7 @@ func (n *node) readLive(ctx context.Context, p []byte, off int64) bool {
 		data := make([]byte, min(item.ChunkSize, size-at))
 		for r := range format.Runs(n.record.Extents, at, int64(len(data))) {
 			if r.Length != int64(len(data)) ||
-				r.Start != format.Hole && (file.ReadAt(ctx, data, at) != nil || format.AddressOf(data) != chunks[r.Start].Address) {
+				r.Start != format.Hole && (file.ReadAt(ctx, data, at) != nil || format.AddressOf(data) != chunks.At(r.Start).Address) {
 				return false
 			}
 		}

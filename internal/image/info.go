@@ -53,6 +53,9 @@ func Label(f *os.File) (Info, error) {
 	return infoOf(f.Name(), h), nil
 }
 
+// DataFiles returns how many files the tree has if it holds no software. It is 0 otherwise, or if an earlier release saved it.
+func (i Info) DataFiles() int64 { return i.marks.DataFiles }
+
 // Age returns how long ago the snapshot was saved, in words.
 func (i Info) Age() string {
 	if time.Since(i.Instant).Abs() < 2*time.Second {

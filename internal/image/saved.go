@@ -36,8 +36,10 @@ type Snapshot struct {
 	manifest *format.Manifest
 	// live is the job's view of storage, or nil outside a job.
 	live view.Node
-	// chunks is what ChunksByStart has read, or nil.
-	chunks atomic.Pointer[map[int64]format.Chunk]
+	// scattered says that a frame is seldom read again, unless the one before it has just been.
+	scattered bool
+	// chunks is what ChunkIndex has read, or nil.
+	chunks atomic.Pointer[ChunkIndex]
 }
 
 // Open opens the snapshot at the absolute path file in the live view whose top
@@ -67,7 +69,7 @@ func Open(ctx context.Context, root view.Node, file string) (*Snapshot, error) {
 func OpenTree(ctx context.Context, root view.Node, file string) (*Snapshot, error) {
 	s, err := Open(ctx, root, file)
 	if err == nil {
-		_, _ = s.ChunksByStart(ctx) // most jobs never need it, and one that does tries again
+		_, _ = s.ChunkIndex(ctx) // most jobs never need it, and one that does tries again
 	}
 	return s, err
 }

@@ -44,13 +44,15 @@ func (s *Snapshot) ReadStream(ctx context.Context, p []byte, offset int64) error
 	// A long read or a prefetch is one of several that are under way, so other cores have work already.
 	alone := len(p) <= view.KernelRead && item.UrgencyOf(ctx) == item.Demand
 	for i := s.manifest.FrameAt(offset); len(p) > 0; i++ {
+		once := false
 		if runLength, _ := runLengths.Peek(frameKey{s, i - 1}); alone {
 			if known, _ := runLengths.ContainsOrAdd(frameKey{s, i}, runLength+1); !known {
 				s.decodeAhead(i, runLength-1) // the window grows with the run, so less is wasted than was used
+				once = s.scattered && runLength == 0
 			}
 		}
 		f := s.manifest.Frame(i)
-		n, err := s.readFrame(ctx, i, p, int(offset-f.Start))
+		n, err := s.readFrame(ctx, i, p, int(offset-f.Start), once)
 		if err != nil {
 			return s.failure(f, err)
 		}
@@ -68,7 +70,7 @@ func (s *Snapshot) decodeAhead(i, frames int) {
 		select {
 		case decodingAhead <- struct{}{}:
 			go func() {
-				_, _ = s.readFrame(context.Background(), next, nil, 0) // its reader will meet any failure
+				_, _ = s.readFrame(context.Background(), next, nil, 0, false) // its reader will meet any failure
 				<-decodingAhead
 			}()
 		default:
@@ -76,8 +78,8 @@ func (s *Snapshot) decodeAhead(i, frames int) {
 	}
 }
 
-// readFrame copies from an offset of frame i to p, as much as both allow.
-func (s *Snapshot) readFrame(ctx context.Context, i int, p []byte, offset int) (int, error) {
+// readFrame copies from an offset of frame i to p, as much as both allow. With once, it does not keep the frame.
+func (s *Snapshot) readFrame(ctx context.Context, i int, p []byte, offset int, once bool) (int, error) {
 	f, key := s.manifest.Frame(i), frameKey{s, i}
 	decode, known := decoded.Get(key)
 	if !known {
@@ -90,9 +92,9 @@ func (s *Snapshot) readFrame(ctx context.Context, i int, p []byte, offset int) (
 		switch { // the kernel will not ask again for a frame that it gets whole
 		case offset == 0 && len(p) >= f.Raw+format.Slack:
 			return f.Raw, f.Decode(p, stored)
-		case offset == 0 && len(p) >= f.Raw: // a copy costs far less than decoding with no slack
+		case once || offset == 0 && len(p) >= f.Raw: // a copy costs far less than decoding with no slack
 			err := f.Decode(buf.raw[:], stored)
-			return copy(p, buf.raw[:f.Raw]), err
+			return copy(p, buf.raw[offset:f.Raw]), err
 		}
 		// Concurrent readers of a frame each fetch it, and share only the decoding. If they shared
 		// the fetch, one could fail because another's deadline had passed.

@@ -17,38 +17,6 @@ import (
 // Manifest returns the snapshot's frames and tree.
 func (s *Snapshot) Manifest() *format.Manifest { return s.manifest }
 
-// Chunks reads the table of the stream's chunks.
-func (s *Snapshot) Chunks(ctx context.Context) ([]format.Chunk, error) {
-	raw, err := s.table(ctx, s.header.Chunks, s.header.ChunksOffset())
-	if err != nil {
-		return nil, named(s.file, fmt.Errorf("its chunk table: %w", err))
-	}
-	chunks, err := format.ParseChunks(raw, s.manifest.StreamLength())
-	if err != nil {
-		return nil, named(s.file, err)
-	}
-	return chunks, nil
-}
-
-// ChunksByStart returns the chunks by their offsets in the stream. It keeps them for later calls.
-func (s *Snapshot) ChunksByStart(ctx context.Context) (map[int64]format.Chunk, error) {
-	if known := s.chunks.Load(); known != nil {
-		return *known, nil
-	}
-	chunks, err := s.Chunks(ctx)
-	if err != nil {
-		return nil, err
-	}
-	byStart := make(map[int64]format.Chunk, len(chunks))
-	var start int64
-	for _, c := range chunks {
-		byStart[start] = c
-		start += int64(c.Length)
-	}
-	s.chunks.Store(&byStart)
-	return byStart, nil
-}
-
 // Stored returns frame i still compressed, but checked.
 func (s *Snapshot) Stored(ctx context.Context, i int) ([]byte, error) {
 	f := s.manifest.Frame(i)

@@ -51,6 +51,8 @@ type Spec struct {
 	Snapshots []string
 	// SavedDirs are the directories that those were saved from.
 	SavedDirs []string
+	// SavedInput are those of them that hold input. Ranks deal that out among them, so no node may guess by another's reads.
+	SavedInput []string
 	// Software are the real paths of the software that the launch found or was told, and caches.
 	Software []string
 	// InPlace are absolute paths that ranks see through the cache without a prefix.
@@ -142,7 +144,14 @@ func (s *Spec) Saved(path string) bool {
 }
 
 // Traces reports whether the job's trace covers a directory. An earlier launch may have left one that has another project's too.
-func (s *Spec) Traces(dir string) bool { return s.Saved(dir) || s.Memory.Keeps(dir) }
+func (s *Spec) Traces(dir string) bool {
+	return (s.Saved(dir) || s.Memory.Keeps(dir)) && !WithinAny(dir, s.SavedInput)
+}
+
+// SavesInput reports whether file is the snapshot of one of SavedInput.
+func (s *Spec) SavesInput(file string) bool {
+	return slices.ContainsFunc(s.SavedInput, func(dir string) bool { return s.Snapshots[slices.Index(s.SavedDirs, dir)] == file })
+}
 
 // A Key is the secret that a job's nodes prove to each other.
 type Key [32]byte

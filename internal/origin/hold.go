@@ -88,15 +88,25 @@ func (r *Root) holdForInput() error {
 	if err := r.Ledger.Put(r.id(largeJob), []byte{1}); err != nil {
 		return err
 	}
-	var release, few bool
+	var release, few, listing bool
 	preloaded := r.Status().PreloadFound
-	_, keptBefore := r.queue.keeping()
-	w, began := r.walkInput(), r.Scheduler.Now()
+	w := r.walkInput()
+	news := forecast{root: r, readers: all, sampled: r.sample(w.tops)}
+	var before rate
+	var began time.Time
 	err := w.holdRanks(func(p progress) bool {
 		unkept, kept := r.queue.keeping()
-		release, few = all.judge(p, unkept, rate{p.ops, kept - keptBefore, r.Scheduler.Now().Sub(began)})
-		if release = release || p.found > r.keepable(); !release {
+		now := r.Scheduler.Now()
+		// While directories are listed, nothing shows how fast files come.
+		if began.IsZero() || p.files == 0 || listing && p.dirsLeft == 0 && now.Sub(began) > measureFor {
+			before, began = rate{ops: p.ops, bytes: kept}, now
+		}
+		listing = p.dirsLeft > 0
+		seen := rate{p.ops - before.ops, kept - before.bytes, now.Sub(began)}
+		release, few = all.judge(p, unkept, seen)
+		if release = release || !r.keeps(extent{p.files, p.found}); !release {
 			r.openEarly(p, preloaded+p.bytes())
+			news.update(p, seen, now)
 		}
 		return release
 	})

@@ -1,13 +1,7 @@
 package origin
 
 import (
-	"fmt"
-	"log/slog"
-	"path"
 	"slices"
-	"syscall"
-
-	"github.com/dustin/go-humanize"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -30,11 +24,11 @@ const (
 // walkInput starts a walk of the input.
 func (r *Root) walkInput() *walk {
 	w := &walk{root: r, tops: r.inputs(), skipHuge: !r.isLarge()}
-	least := r.sampleSize(w.tops) // before the walk can tell
+	least := r.sample(w.tops).bytes // before the walk can tell
 	w.goesOn = func(p progress) bool {
 		switch {
 		case r.isLarge():
-			return p.found <= r.keepable()
+			return r.keeps(extent{p.files, p.found})
 		case w.reached.Load(), len(r.Spec.Software)+len(r.Spec.Snapshots) == 0, p.names > mostNames:
 			return false
 		}
@@ -65,7 +59,7 @@ func (w *walk) isHeadStart(key item.Key) bool {
 }
 
 // inputs returns the real paths of what the user named, but for software, of which
-// all ranks read the same small part.
+// all ranks read the same small part. Saved input stands as its snapshot's file.
 func (r *Root) inputs() (paths []string) {
 	for _, name := range r.Spec.Paths {
 		p, d, err := r.resolve(name)
@@ -76,37 +70,10 @@ func (r *Root) inputs() (paths []string) {
 			paths = append(paths, p)
 		}
 	}
+	for _, file := range r.Spec.Snapshots {
+		if r.Spec.SavesInput(file) {
+			paths = append(paths, file)
+		}
+	}
 	return paths
-}
-
-// sampleSize returns a size that the trees at tops are likely to exceed. It goes by the
-// names at the top of each, and the smallest of three of them.
-func (r *Root) sampleSize(tops []string) (total int64) {
-	from := r.items(item.Idle)
-	for _, p := range tops {
-		d, err := from.directory(r.ctx, p)
-		if err != nil {
-			continue
-		}
-		files := slices.DeleteFunc(slices.Clone(d.names), func(n item.Name) bool { return n.Type == syscall.DT_DIR })
-		total += d.entry.Size
-		if len(files) == 0 {
-			continue
-		}
-		size := func(i int) int64 {
-			entry, _ := from.Entry(r.ctx, path.Join(p, files[i*len(files)/4].Name)) // or else it counts for nothing
-			return entry.Size
-		}
-		total += int64(len(files)) * min(size(1), size(2), size(3))
-	}
-	return total
-}
-
-// warnOfLargeInput tells the user if the named input is plainly more than the caches keep.
-func (r *Root) warnOfLargeInput() {
-	if total := r.sampleSize(r.inputs()); total > r.keepable() {
-		slog.Warn(fmt.Sprintf("the input named by --path is about %s, and this job's caches keep about %s. It can be read once, "+
-			"but reads will fail when it has been fetched %d times; to go through it more often, raise --cache-size or --max-fetches",
-			humanize.IBytes(uint64(total)), humanize.IBytes(uint64(r.keepable())), r.Spec.MaxFetches))
-	}
 }

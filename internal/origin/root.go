@@ -120,8 +120,8 @@ type Config struct {
 	Storage   Storage
 	Memory    Memory
 	Scheduler Scheduler
-	// CacheSize is the size of one node's cache.
-	CacheSize int64
+	// CacheSize is the size of one node's cache, and CacheItems how many items it has rows for, or 0 for any number.
+	CacheSize, CacheItems int64
 	// MaxUnkept is how many bytes the root may have fetched that no keeper has confirmed. It may
 	// have more, up to half of ArenaSize, only while keepers confirm that much in a tenth of a second.
 	MaxUnkept, ArenaSize int64
@@ -149,6 +149,8 @@ type Root struct {
 	silentSince atomic.Pointer[time.Time]
 	// warned is done once the user has been told that the job does not fit.
 	warned sync.Once
+	// toldPasses is done once they have been told how often they can read their input.
+	toldPasses sync.Once
 	// hold is the latest attempt to get ready for ranks. It is replaced under beginning.
 	hold      atomic.Pointer[event]
 	beginning sync.Mutex

@@ -28,7 +28,6 @@ func (r *Root) start(ctx context.Context) error {
 	if answer.Errno != 0 {
 		return r.open(func() item.Answer { return answer })
 	}
-	r.Scheduler.After(0, r.warnOfLargeInput)
 	err = r.open(func() item.Answer { return item.Opening{Earlier: r.earlier()}.Answer() })
 	r.Lead()
 	return err
@@ -90,12 +89,16 @@ func (r *Root) stage(key item.Key) (_ item.Answer, reached bool) {
 
 // holdRanks returns when all is fetched that must be before ranks start.
 func (r *Root) holdRanks() error {
+	sized := r.sizeUpInput()
 	r.Memory.Open(r.ctx, r.items(item.Demand))
 	r.fetchPins()
 	if err := r.preload(); err != nil {
 		return err
 	}
-	return r.holdForInput()
+	if err := r.holdForInput(); err != nil {
+		return err
+	}
+	return r.await(r.ctx, sized)
 }
 
 // Lead is called when this node becomes the root. It takes up, in the background,

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/ledger"
@@ -17,6 +18,10 @@ import (
 const (
 	// What an item costs storage, in operations.
 	entryOps, chunkOps = 3, 1
+	// A listing costs one for so many names.
+	namesPerOp = 128
+	// A tree is sparse while over manyDirs wait to be listed, and those that have been had under sparseFiles files each.
+	manyDirs, sparseFiles = 1024, 8
 	// watchEvery is how often a root that holds ranks looks whether it still must.
 	watchEvery = 20 * time.Millisecond
 )
@@ -24,9 +29,9 @@ const (
 // A walk brings all that is below some paths into the job's caches. A preload, the hold and the
 // head start are all this one walk, and differ in when it stops and when ranks may start.
 //
-// It lists every directory first, and so soon knows how much is left. It follows symlinks only to files, and
-// skips what is refused, or not worth another fetch. While ranks are held, what has failed
-// counts as left, and is tried again after all the rest.
+// It lists every directory before all but a sample of files, and so soon knows how much is left. In a sparse tree, as with a directory
+// for each sample, that would be most of the work, and it goes depth first. It follows symlinks only to files, and skips what is refused, or not worth
+// another fetch. While ranks are held, what has failed counts as left, and is tried again after all the rest.
 type walk struct {
 	root *Root
 	// tops have no symlinks.
@@ -77,8 +82,8 @@ type progress struct {
 	dirsLeft, filesLeft, chunksLeft int64
 	// files counts those whose size is known, and found is their bytes, of which done are cached.
 	files, found, done int64
-	// names counts those listed, and ops is about how many operations the walk has had from storage.
-	names, ops int64
+	// dirs and names count those listed, and ops is about how many operations the walk has had from storage.
+	dirs, names, ops int64
 	// workers counts the fetches that are under way.
 	workers int
 }
@@ -207,10 +212,18 @@ func (w *walk) advance() {
 // next takes a step off the lists. A file's chunks go together, since then they share
 // the stat that proves them.
 func (w *walk) next() (s step) {
+	sparse := len(w.dirs) > manyDirs && w.state.files+w.state.filesLeft < sparseFiles*w.state.dirs
+	wantsSample := len(w.dirs) > 0 && len(w.files) > 0 && !w.state.sampled()
 	switch {
-	case len(w.dirs) > 0:
-		p := w.dirs[0]
-		w.dirs = w.dirs[1:]
+	case wantsSample:
+		return w.nextFile()
+	case len(w.dirs) > 0 && (!sparse || len(w.large)+len(w.files) == 0):
+		var p string
+		if last := len(w.dirs) - 1; sparse {
+			p, w.dirs = w.dirs[last], w.dirs[:last]
+		} else {
+			p, w.dirs = w.dirs[0], w.dirs[1:]
+		}
 		return step{func(ctx context.Context) error { return w.visit(ctx, p) }, &w.state.dirsLeft}
 	case len(w.large) > 0:
 		rest := &w.large[0]
@@ -221,23 +234,28 @@ func (w *walk) next() (s step) {
 		}
 		return step{func(ctx context.Context) error { return w.fetchChunk(ctx, key, size) }, &w.state.chunksLeft}
 	case len(w.files) > 0:
-		rest := &w.files[0]
-		p := path.Join(rest.dir, rest.names[0].Name)
-		rest.names = rest.names[1:]
-		if len(rest.names) == 0 {
-			w.files = w.files[1:]
-		}
-		return step{func(ctx context.Context) error { return w.visit(ctx, p) }, &w.state.filesLeft}
+		return w.nextFile()
 	case len(w.failed) > 0:
 		s, w.failed = w.failed[0], w.failed[1:]
 	}
 	return s
 }
 
+func (w *walk) nextFile() step {
+	rest := &w.files[0]
+	p := path.Join(rest.dir, rest.names[0].Name)
+	rest.names = rest.names[1:]
+	if len(rest.names) == 0 {
+		w.files = w.files[1:]
+	}
+	return step{func(ctx context.Context) error { return w.visit(ctx, p) }, &w.state.filesLeft}
+}
+
 // visit fetches the entry at p, and puts what it leads to on the lists.
 func (w *walk) visit(ctx context.Context, p string) error {
-	if !w.required && slices.Contains(w.root.Spec.Snapshots, p) {
-		return nil // fronts know which parts they need, and the launcher has read the first
+	isSnapshot := slices.Contains(w.root.Spec.Snapshots, p)
+	if isSnapshot && !w.required && !w.root.Spec.SavesInput(p) {
+		return nil // fronts know which parts they need
 	}
 	from, key := w.root.items(w.urgency()), item.EntryOf(p)
 	fresh := w.root.Ledger.Fetches(w.root.id(key)) == 0
@@ -269,15 +287,22 @@ func (w *walk) visit(ctx context.Context, p string) error {
 		w.files = append(w.files, unvisited{p, files})
 		w.state.filesLeft += int64(len(files))
 	}
+	if entry.IsDir() {
+		w.state.dirs++
+	}
 	if !entry.IsFile() {
-		w.state.ops += entryOps
+		w.state.ops += entryOps + int64(len(names))/namesPerOp
 		return nil
 	}
 	w.state.files, w.state.found = w.state.files+1, w.state.found+entry.Size
 	if entry.Chunks() > 0 {
-		w.large = append(w.large, unfetched{file: p, size: entry.Size})
-		w.state.chunksLeft += int64(entry.Chunks())
-		entry.Size = 0
+		rest := unfetched{file: p, size: entry.Size}
+		if isSnapshot && !w.required && entry.Size > format.HeaderOffset { // the launcher has read what comes before, and no node does
+			rest.off = format.HeaderOffset
+		}
+		w.large = append(w.large, rest)
+		w.state.chunksLeft += int64(entry.Chunks()) - rest.off/item.ChunkSize
+		entry.Size = rest.off
 	}
 	w.count(key, entry.Size, entryOps, fresh)
 	return nil

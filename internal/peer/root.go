@@ -112,7 +112,8 @@ func (n *node) newRoot() rootRole {
 	r.Send = n.tellScribe
 	r.Root = origin.New(n.ctx, origin.Config{
 		Spec: n.spec, Cache: cache, Peers: cache, Ledger: n.ledger, Storage: r.Reader, Memory: r.Reader, Scheduler: origin.Goroutines{},
-		CacheSize: n.store.Capacity(), ArenaSize: n.store.Memory(), MaxUnkept: keep.MaxUnkept(n.store.Memory(), len(n.spec.Nodes)),
+		CacheSize: n.store.Capacity(), CacheItems: n.store.Rows(),
+		ArenaSize: n.store.Memory(), MaxUnkept: keep.MaxUnkept(n.store.Memory(), len(n.spec.Nodes)),
 	})
 	r.scribe = remember.NewScribe(n.ctx, n.spec, r.Items(item.Idle))
 	r.scribe.Ask = n.askToCompress

@@ -202,7 +202,10 @@ func (d *directory) child(ctx context.Context, name string) (view.Node, error) {
 	case err != nil:
 		return nil, err
 	case node.Entry().IsDir():
-		return d.plan.newDirectory(d, path.Join(d.path, name), node), nil
+		// What a plan keeps of a data set would grow with all of it, and not with the node's share.
+		if at := path.Join(d.path, name); !slices.Contains(d.plan.Spec.SavedInput, at) {
+			return d.plan.newDirectory(d, at, node), nil
+		}
 	case node.Entry().IsFile():
 		return &file{Node: node, dir: d, name: name}, nil
 	}

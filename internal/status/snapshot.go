@@ -15,7 +15,7 @@ const (
 	quickSeconds = 10
 )
 
-// SnapshotAdvice tells how to start a job from saved snapshots of its environments.
+// SnapshotAdvice tells how to start a job from saved snapshots of its environments and input.
 type SnapshotAdvice struct {
 	Why string `json:"why"`
 	// Save and Run are lines for a shell.
@@ -38,16 +38,30 @@ func (r Report) WhySave(dir string, fetched []item.Key) string {
 	if slices.ContainsFunc(r.Problems, func(p Problem) bool { return p.Changed && job.Within(p.Path, dir) }) {
 		return fmt.Sprintf("%q changed during the job, which cannot fail one that runs from a saved snapshot", dir)
 	}
-	names := 0
-	for _, key := range fetched {
-		if key.Kind == item.KindEntry && job.Within(key.Path, dir) {
-			names++
-		}
-	}
+	names := countIn(dir, item.KindEntry, fetched)
 	if !r.IsLarge() || names < manyNames {
 		return ""
 	}
 	return fmt.Sprintf("this launch asked storage about %s in %q, which a saved snapshot would spare", count(names, "name"), dir)
+}
+
+// WhySaveInput is WhySave for a directory of input. Only small files gain, and the job itself may be what changes input.
+func (r Report) WhySaveInput(dir string, fetched []item.Key) string {
+	names := countIn(dir, item.KindEntry, fetched)
+	if !r.IsLarge() || names < manyNames || countIn(dir, item.KindChunk, fetched) > manyNames/2 ||
+		slices.ContainsFunc(r.Problems, func(p Problem) bool { return p.Changed && job.Within(p.Path, dir) }) {
+		return ""
+	}
+	return fmt.Sprintf("this launch read at least %s in %q, which a saved snapshot would bring together and make read-only", count(names, "small file"), dir)
+}
+
+func countIn(dir string, kind item.Kind, keys []item.Key) (n int) {
+	for _, key := range keys {
+		if key.Kind == kind && job.Within(key.Path, dir) {
+			n++
+		}
+	}
+	return n
 }
 
 func (a SnapshotAdvice) rows(out *table) {

@@ -26,3 +26,17 @@ func TestASnapshotIsAdvisedOnlyWhereItHelpsMuch(t *testing.T) {
 	assert.Contains(t, of(1, 1, changed, lost).WhySave("/env", nil), "changed")
 	assert.Empty(t, of(1, 1, changed, lost).WhySave("/few", nil))
 }
+
+func TestASnapshotOfInputIsAdvisedOnlyForManySmallFilesThatStayAsTheyAre(t *testing.T) {
+	var fetched []item.Key
+	for i := range manyNames {
+		large := fmt.Sprint("/large/", i)
+		fetched = append(fetched, item.EntryOf(fmt.Sprint("/small/", i)), item.EntryOf(large), item.ChunkOf(large, 0))
+	}
+	r := Report{Phases: []Phase{{Seconds: 60}}, Summary: Summary{Nodes: 2, Storage: Storage{Fetches: int64(len(fetched))}}}
+	assert.Contains(t, r.WhySaveInput("/small", fetched), "8,000 small files")
+	assert.Empty(t, r.WhySaveInput("/small", fetched[3:]))
+	assert.Empty(t, r.WhySaveInput("/large", fetched))
+	r.Problems = []Problem{{Failure: Failure{Path: "/small/1", Changed: true}}}
+	assert.Empty(t, r.WhySaveInput("/small", fetched))
+}

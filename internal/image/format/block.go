@@ -16,9 +16,10 @@ const (
 	// Slack is the most that compression adds to a frame. It is also the spare
 	// capacity that the decoder's fastest loop needs.
 	Slack = 4 << 10
+	// MaxTable is the most bytes in a manifest or chunk table.
+	MaxTable = 1 << 30
 
-	maxTable = 1 << 30 // bytes in a manifest or chunk table
-	sumSize  = 16
+	sumSize = 16
 )
 
 // A Sum is the XXH3-128 checksum of stored bytes.

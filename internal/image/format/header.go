@@ -69,6 +69,8 @@ type Marks struct {
 	Packages string
 	// Shallowest has the paths of the first few of those, from Dir, each with a NUL after it. It is at most MaxShallowest bytes long.
 	Shallowest string
+	// DataFiles counts the tree's files if it holds no software, and is 0 otherwise.
+	DataFiles int64
 }
 
 // MaxPackages and MaxShallowest fit a header whatever else that holds.
@@ -94,7 +96,8 @@ func (h Header) Encode() []byte {
 
 	b := make([]byte, HeaderSize)
 	copy(b, wire.Writer(binary.LittleEndian.AppendUint32([]byte(magic), Version)).Bytes(fields).
-		Int(h.Clock.Sec).Uint(uint64(h.Clock.Nsec)).Int(h.Newest.Sec).Uint(uint64(h.Newest.Nsec)).Text(h.Packages).Text(h.Shallowest))
+		Int(h.Clock.Sec).Uint(uint64(h.Clock.Nsec)).Int(h.Newest.Sec).Uint(uint64(h.Newest.Nsec)).Text(h.Packages).Text(h.Shallowest).
+		Uint(uint64(h.DataFiles)))
 	sum := sumOf(b[:HeaderSize-sumSize])
 	copy(b[HeaderSize-sumSize:], sum[:])
 	return b
@@ -125,8 +128,8 @@ func ParseHeader(b []byte, size int64) (Header, error) {
 	h := Header{
 		Dir: r.Text(), Instant: time.Unix(r.Int(), int64(r.Below(1e9))),
 		FrameBytes: readSize(r), HotStart: readSize(r), HotBytes: readSize(r),
-		Manifest: readBlock(r, maxTable), Chunks: readBlock(r, maxTable),
-		Marks: Marks{Clock: readStamp(rest), Newest: readStamp(rest), Packages: rest.Text(), Shallowest: rest.Text()},
+		Manifest: readBlock(r, MaxTable), Chunks: readBlock(r, MaxTable),
+		Marks: Marks{Clock: readStamp(rest), Newest: readStamp(rest), Packages: rest.Text(), Shallowest: rest.Text(), DataFiles: readSize(rest)},
 	}
 	switch {
 	case r.Close() != nil || version == 0 || h.HotStart+h.HotBytes > h.ManifestOffset():

@@ -109,7 +109,7 @@ func (rec *Record) parse(b []byte) bool {
 	}
 	switch e := &rec.Entry; {
 	case e.IsDir():
-		rec.Children = r.Below(maxTable)
+		rec.Children = r.Below(MaxTable)
 	case e.IsSymlink():
 		e.Target, e.Shared = r.Text(), r.Bool()
 	case e.IsFile():

@@ -1,6 +1,7 @@
 package save
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,20 +12,24 @@ import (
 // It reads no file that the snapshot has, and a save that must go on need not stat any again.
 func (old *previous) isCurrent(ctx context.Context, src *source, readers audience, nodes, leaves []*node) (bool, error) {
 	differs := func(n *node) bool { return n.hasEntry && !old.holds(n, readers) || n.parent != nil && n.previous == 0 }
-	if old == nil || old.Dir() != src.dir || slices.ContainsFunc(nodes, differs) {
+	if old == nil || old.Dir() != src.dir {
 		return false, nil
 	}
 
 	// Stats wait for storage's operations, and this for its bandwidth, so they go side by side.
 	checking, stopChecking := context.WithCancel(ctx)
 	defer stopChecking()
+	if slices.ContainsFunc(nodes, differs) {
+		stopChecking()
+	}
 	damage := make(chan error, 1)
 	go func() { damage <- old.CheckSums(checking) }()
 
-	for n, err := range each(ctx, leaves, func(n *node) (*node, error) { return n, old.restat(ctx, src, n) }) {
+	for n, err := range each(ctx, inTurns(leaves), func(n *node) (*node, error) { return n, old.restat(ctx, src, n) }) {
 		if err != nil {
 			return false, err
 		}
+		src.progress.Checked.Add(1)
 		if differs(n) {
 			stopChecking()
 		}
@@ -38,6 +43,33 @@ func (old *previous) isCurrent(ctx context.Context, src *source, readers audienc
 	case <-ctx.Done():
 		return false, context.Cause(ctx)
 	}
+}
+
+// inTurns returns those of leaves that the previous snapshot has, with many directories taking turns. Some clients
+// prove only one name of a directory at a time. The largest begin first, so that none is left to end alone.
+func inTurns(leaves []*node) (order []*node) {
+	var dirs [][]*node
+	places := map[*node]int{}
+	for _, n := range leaves {
+		if n.previous == 0 {
+			continue
+		}
+		if _, known := places[n.parent]; !known {
+			places[n.parent], dirs = len(dirs), append(dirs, nil)
+		}
+		dirs[places[n.parent]] = append(dirs[places[n.parent]], n)
+	}
+	slices.SortStableFunc(dirs, func(a, b []*node) int { return cmp.Compare(len(b), len(a)) })
+	const atOnce = window / 2
+	for begun := make([][]*node, 0, atOnce); len(begun)+len(dirs) > 0; {
+		more := min(atOnce-len(begun), len(dirs))
+		begun, dirs = append(begun, dirs[:more]...), dirs[more:]
+		for i, rest := range begun {
+			order, begun[i] = append(order, rest[0]), rest[1:]
+		}
+		begun = slices.DeleteFunc(begun, func(rest []*node) bool { return len(rest) == 0 })
+	}
+	return order
 }
 
 // restat fills in n's entry. If the previous save could not read the file, it finds out whether this one can.

@@ -17,8 +17,7 @@ import (
 // A previous is the snapshot that a save replaces. A nil one has nothing.
 type previous struct {
 	*image.Snapshot
-	// chunks is indexed by offset in the stream.
-	chunks map[int64]format.Chunk
+	chunks *image.ChunkIndex
 }
 
 // openPrevious returns nil unless file, which may be nil, is a snapshot that can be read.
@@ -30,7 +29,7 @@ func openPrevious(ctx context.Context, file *os.File) *previous {
 	if err != nil {
 		return nil
 	}
-	chunks, err := f.ChunksByStart(ctx)
+	chunks, err := f.ChunkIndex(ctx)
 	if err != nil {
 		return nil
 	}
@@ -110,7 +109,7 @@ func (old *previous) extents(n *node) ([]format.Extent, bool) {
 // chunk returns the chunk at an offset of the stream. One that has its own
 // frames is not decoded, and so need not be compressed again.
 func (old *previous) chunk(ctx context.Context, start int64, length int) (pack.Chunk, error) {
-	c, m := pack.Chunk{Chunk: old.chunks[start]}, old.Manifest()
+	c, m := pack.Chunk{Chunk: old.chunks.At(start)}, old.Manifest()
 	if c.Length != length {
 		return c, errors.New("no chunk is there")
 	}

@@ -37,8 +37,8 @@ const MaxCalls = window
 
 // Progress counts a save's work. It may be read while the save runs.
 type Progress struct {
-	// Found and Done count the names that are not directories.
-	Found, Done atomic.Int64
+	// Found, Checked and Done count the names that are not directories. Those that the previous snapshot has are checked first.
+	Found, Checked, Done atomic.Int64
 	// Read and Reused count content from the tree, and from the previous snapshot.
 	Read, Reused atomic.Int64
 }
@@ -110,7 +110,7 @@ func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string,
 	defer src.Close()
 	nodes := top.all()
 	dirs := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.Entry.IsDir() })
-	if err := cmp.Or(readers.checkAncestors(dir, place), readers.checkNodes(ctx, src, dirs)); err != nil {
+	if err := cmp.Or(checkCount(dir, nodes), readers.checkAncestors(dir, place), readers.checkNodes(ctx, src, dirs)); err != nil {
 		return nil, err
 	}
 	old.match(top)
@@ -149,6 +149,19 @@ func locate(dir, out string) (string, string, error) {
 	}
 	out = filepath.Join(parent, name)
 	return dir, out, cmp.Or(checkOutside(out, dir), checkOutside(versions.Dir(out), dir))
+}
+
+// checkCount refuses a tree whose manifest would be too large, before hours have gone into reading it.
+func checkCount(dir string, nodes []*node) error {
+	const besideName = 64 // bytes in a record
+	size := 0
+	for _, n := range nodes {
+		size += len(n.Name) + besideName
+	}
+	if size > format.MaxTable {
+		return fmt.Errorf("%q has %d names, and a snapshot holds about %d such: save its directories apart", dir, len(nodes), format.MaxTable/(size/len(nodes)))
+	}
+	return nil
 }
 
 func checkOutside(out, dir string) error {

@@ -74,7 +74,7 @@ const mostShallowest = 8
 
 // marksOf returns the marks of a tree that was saved when storage's clock said clock.
 func marksOf(nodes []*node, clock item.Timestamp) format.Marks {
-	marks := format.Marks{Clock: clock}
+	marks := format.Marks{Clock: clock, DataFiles: dataFiles(nodes)}
 	for _, n := range nodes {
 		if marks.Newest.Before(n.Entry.Ctime) {
 			marks.Newest = n.Entry.Ctime

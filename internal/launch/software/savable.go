@@ -19,6 +19,21 @@ func (f Found) Savable(wanted func(dir string) bool) (dirs []string) {
 	return dirs
 }
 
+// SavableInput returns the real paths of the live directories that are named as input and wanted. It leaves
+// out any that holds the job's software, script or working directory, or that seems to be under development.
+func (f Found) SavableInput(wanted func(dir string) bool) (dirs []string) {
+	own := slices.Concat(f.spec.Software, f.spec.Excluded, f.spec.Snapshots, []string{realPath(f.WorkDir)})
+	if script := job.Script(f.Command); script != "" {
+		own = append(own, realPath(job.Absolute(f.WorkDir, script)))
+	}
+	for _, dir := range slices.Concat(f.spec.Paths, f.spec.Preloads) {
+		if dir = realPath(dir); wanted(dir) && !f.spec.Saved(dir) && !job.Holds(dir, own...) && !has(dir, ".git", "src") && !isEnvironment(dir) {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
+}
+
 func (f Found) holdsOwnWork(env string) bool {
 	own := slices.Concat(f.spec.Paths, f.spec.Preloads)
 	if script := job.Script(f.Command); script != "" {

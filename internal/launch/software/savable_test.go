@@ -27,3 +27,17 @@ func TestAnEnvironmentThatHoldsTheUsersOwnWorkIsNotSavable(t *testing.T) {
 	require.NoError(t, os.Mkdir(env+"/src", 0o755))
 	assert.False(t, savable(Search{}, job.Spec{}))
 }
+
+func TestInputThatHoldsTheUsersOwnWorkIsNotSavable(t *testing.T) {
+	data := realPath(t.TempDir())
+	savable := func(search Search, spec job.Spec) bool {
+		spec.Paths = []string{data}
+		return Found{Search: search, spec: &spec}.SavableInput(func(string) bool { return true }) != nil
+	}
+	assert.True(t, savable(Search{WorkDir: "/"}, job.Spec{}))
+	assert.False(t, savable(Search{WorkDir: data}, job.Spec{}))
+	assert.False(t, savable(Search{WorkDir: "/", Command: []string{"python", data + "/train.py"}}, job.Spec{}))
+	assert.False(t, savable(Search{WorkDir: "/"}, job.Spec{Software: []string{data + "/code"}}))
+	require.NoError(t, os.Mkdir(data+"/.git", 0o755))
+	assert.False(t, savable(Search{WorkDir: "/"}, job.Spec{}))
+}

@@ -46,6 +46,14 @@ func newIndex(buckets []bucket) (x index) {
 	return x
 }
 
+// Rows returns the most items that the cache can hold, however small they are.
+func (a *arena) Rows() (rows int64) {
+	for _, buckets := range a.index {
+		rows += int64(len(buckets)) * bucketSlots
+	}
+	return rows
+}
+
 func halves(id item.ID) (uint64, uint64) {
 	return binary.LittleEndian.Uint64(id[:]), binary.LittleEndian.Uint64(id[8:])
 }
