@@ -42,6 +42,8 @@ type fetch struct {
 	page uint32
 	// turn is set once it has joined the queue.
 	turn *turn
+	// suffices, if set, is given storage's answer, and reports whether that need not be cached.
+	suffices func(item.Answer) bool
 }
 
 // isStat reports whether f takes only attributes of storage: a file's alone, or those of a listed directory.
@@ -75,6 +77,9 @@ func (r *Root) fetch(ctx context.Context, f *fetch) error {
 		return nil
 	case f.key.Kind == item.KindProof:
 		return r.fetchProof(ctx, f)
+	}
+	if answer, ok := r.provedAnswer(f.key); ok {
+		return r.cache(f.key, answer)
 	}
 	f.seen = r.Ledger.Fetches(r.id(f.key))
 	if found, err := r.fromPeers(f); found || err != nil {
@@ -147,6 +152,9 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	}
 	if answer, err = r.sameAsFirst(f, answer); err != nil {
 		return err
+	}
+	if f.suffices != nil && f.suffices(answer) {
+		return nil
 	}
 	key := f.key
 	key.Index += f.page
@@ -238,7 +246,7 @@ func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() err
 	case f.key.Kind == item.KindListing:
 		return r.readListing(ctx, f)
 	}
-	return r.Storage.Entry(ctx, storage.EntryRequest{Path: f.key.Path, Parent: f.base, Listed: f.row, Unlisted: f.unlisted, Twin: f.twin, Inline: f.inline, Permit: permit}, buf)
+	return r.Storage.Entry(ctx, storage.EntryRequest{Path: f.key.Path, Parent: f.base, Listed: f.row, Unlisted: f.unlisted, Twin: f.twin, Inline: f.inline, Urgent: f.urgency == item.Demand, Permit: permit}, buf)
 }
 
 // count notes a fetch that storage has answered.

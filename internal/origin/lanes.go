@@ -23,8 +23,7 @@ type lanes struct {
 
 // enterLane waits for room in the lane of f's directory, if it needs one, and keeps that until leave is called.
 func (r *Root) enterLane(ctx context.Context, f *fetch) (leave func(), _ error) {
-	// A rank that waits for a proof demands all of its stats at once.
-	if !f.isStat() || f.urgency == item.Demand && !r.feedsProof(f.key) || !r.Storage.ProvesInTurn(f.basePath) {
+	if !f.isStat() || f.urgency == item.Demand || f.suffices != nil || !r.Storage.ProvesInTurn(f.basePath) {
 		return func() {}, nil
 	}
 	return r.joinLane(ctx, f.basePath, f)

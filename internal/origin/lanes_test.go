@@ -2,8 +2,6 @@ package origin
 
 import (
 	"context"
-	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -45,23 +43,4 @@ func TestADirectorysStatsWaitForEachOtherAndForNoLessUrgentOnes(t *testing.T) {
 		require.Equal(f, "/a/4", entered[len(entered)-1])
 		require.Empty(f, f.root.lanes.dirs)
 	})
-}
-
-func TestALargeDirectorysStatsAreReplayedEarlyAndApart(t *testing.T) {
-	const before, large = 1000, 20
-	var keys []item.Key
-	for i := range before {
-		keys = append(keys, item.StatOf(fmt.Sprintf("/small%d/f", i)))
-	}
-	for i := range large {
-		keys = append(keys, item.StatOf(fmt.Sprint("/large/", i)))
-	}
-	require.Equal(t, keys, spaced(slices.Clone(keys), statSpacing, func(string) bool { return false }))
-
-	got := spaced(slices.Clone(keys), statSpacing, func(string) bool { return true })
-	require.ElementsMatch(t, keys, got)
-	require.Equal(t, keys[:before/2], got[:before/2], "nothing goes earlier than it must")
-	for i := before; i < len(keys)-3; i++ {
-		require.GreaterOrEqual(t, slices.Index(got, keys[i+1])-slices.Index(got, keys[i]), statSpacing)
-	}
 }

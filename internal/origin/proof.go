@@ -2,34 +2,198 @@ package origin
 
 import (
 	"context"
+	"path"
+	"sync"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
 )
 
-// fetchProof checks a run of remembered names against storage. It asks for each as any reader does, so a
-// rank that wants one meanwhile shares the operation, and none is lost if the proof is begun again with more urgency.
-// The proof is logged, so a later root goes on where this one stopped.
-func (r *Root) fetchProof(ctx context.Context, f *fetch) error {
-	r.Memory.Open(r.ctx, r.items(item.Demand))
-	run := r.Memory.Run(int(f.key.Index), r.publishedOrder)
-	urgency, atOnce := item.Idle, laneWidth // the replay has the same stats, in a better order
-	if f.urgency == item.Demand {
-		urgency, atOnce = item.Demand, len(run.Questions)
+// A later launch checks each remembered name against storage, and tells nodes of a run of names at a time (see
+// package memory). That is nearly all of its operations, so a few tasks go through them in order of use, and
+// a name that is unchanged becomes one bit, and no item. See journal/prover.md.
+
+// A prover has the checks of all runs that no earlier root has proved.
+type prover struct {
+	// runs is by number, and checks by key. A run that needs no proof is nil.
+	runs   []*run
+	checks map[item.Key]*check
+
+	mu sync.Mutex // guards the fields below, and what changes in a run or a check
+	// schedule has the checks that no worker has come to.
+	schedule *schedule[*check]
+	workers  int
+}
+
+type run struct {
+	memory.Run
+	checks []check
+	// unchanged has a bit for each check. left counts those that have yet to end, and ended happens with the last.
+	unchanged uint64
+	left      int
+	ended     event
+}
+
+// A check is one of a run's questions.
+type check struct {
+	run   *run
+	index int
+	taken bool
+}
+
+func (c *check) key() item.Key { return c.run.Questions[c.index] }
+
+// newProver must be called once the memory is open.
+func (r *Root) newProver() *prover {
+	p := &prover{checks: map[item.Key]*check{}, schedule: newSchedule[*check]()}
+	runs, inTurn := r.Memory.Runs(r.publishedOrder), map[string]bool{}
+	p.runs = make([]*run, runs.Len())
+	for number := range p.runs {
+		next := &run{Run: runs.Run(number)}
+		if _, proved := r.Ledger.Get(r.id(next.Key)); proved || len(next.Questions) == 0 {
+			continue
+		}
+		p.runs[number], next.checks, next.left = next, make([]check, len(next.Questions)), len(next.Questions)
+		for i, key := range next.Questions {
+			next.checks[i] = check{run: next, index: i}
+			p.checks[key] = &next.checks[i]
+			dir := path.Dir(key.Path)
+			if _, known := inTurn[dir]; !known {
+				inTurn[dir] = r.Storage.ProvesInTurn(dir)
+			}
+			p.schedule.add(&next.checks[i], dir, inTurn[dir])
+		}
 	}
-	answers := make([]item.Answer, len(run.Questions))
-	err := r.forEach(len(answers), atOnce, func(i int) error {
-		answers[i], _ = r.items(urgency).Whole(ctx, run.Questions[i]) // whoever needs the name will meet any failure
-		return ctx.Err()
-	})
+	return p
+}
+
+// prove sees that the checks are under way, and returns their prover.
+func (r *Root) prove(ctx context.Context) (*prover, error) {
+	if r.prover.Load() == nil {
+		r.Memory.Open(r.ctx, r.items(item.Demand))
+		unlock, err := r.lock(ctx, note("prover"))
+		if err != nil {
+			return nil, err
+		}
+		if r.prover.Load() == nil {
+			r.prover.Store(r.newProver())
+		}
+		unlock()
+	}
+	p := r.prover.Load()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r.hire(p, r.queue.callers())
+	return p, nil
+}
+
+// hire starts workers, up to so many, while there are checks that one could begin. The caller holds p.mu.
+func (r *Root) hire(p *prover, most int) {
+	for p.schedule.space(most); p.workers < most && r.Ledger.Leading(); p.workers++ {
+		c, line := p.schedule.take()
+		if line == nil {
+			return
+		}
+		r.Scheduler.After(0, func() { r.work(p, c, line) })
+	}
+}
+
+// work makes c, and goes on to whichever check is due next, while storage has room for this worker.
+func (r *Root) work(p *prover, c *check, line *scheduled[*check]) {
+	for line != nil {
+		r.check(p, c, item.Ahead)
+		most := r.queue.callers()
+		p.mu.Lock()
+		p.schedule.giveBack(line)
+		if line = nil; p.workers <= most && r.Ledger.Leading() {
+			c, line = p.schedule.take()
+		}
+		if line == nil {
+			p.workers--
+		}
+		r.hire(p, most)
+		p.mu.Unlock()
+	}
+}
+
+// check asks storage c's question, unless another task has begun to. After a failure the name counts as changed,
+// so whoever needs it asks for it alone.
+func (r *Root) check(p *prover, c *check, urgency item.Urgency) {
+	p.mu.Lock()
+	taken := c.taken
+	c.taken = true
+	p.mu.Unlock()
+	if taken {
+		return
+	}
+	f := &fetch{key: c.key(), urgency: urgency}
+	unchanged := false
+	if f.key.Kind == item.KindStat {
+		f.suffices = func(answer item.Answer) bool {
+			unchanged = c.run.Matches(c.index, answer)
+			return unchanged
+		}
+	}
+	if f.suffices == nil || r.fetch(r.ctx, f) == nil && !unchanged {
+		answer, _ := r.items(urgency).Whole(r.ctx, f.key)
+		unchanged = c.run.Matches(c.index, answer)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if unchanged {
+		c.run.unchanged |= 1 << c.index
+	}
+	if c.run.left--; c.run.left == 0 {
+		c.run.ended.fire(nil)
+	}
+}
+
+// fetchProof waits for a run's checks. The proof is logged, so a later root goes on where this one stopped.
+func (r *Root) fetchProof(ctx context.Context, f *fetch) error {
+	p, err := r.prove(ctx)
 	if err != nil {
 		return err
 	}
-	return r.publish(f.key, run.Proof(answers))
+	if int(f.key.Index) >= len(p.runs) || p.runs[f.key.Index] == nil {
+		return r.publish(f.key, item.Answer{}) // the node has found another trace, and this proves nothing to it
+	}
+	run := p.runs[f.key.Index]
+	if f.urgency == item.Demand {
+		r.hurry(p, run)
+	}
+	if err := r.await(ctx, &run.ended); err != nil {
+		return err
+	}
+	return r.publish(f.key, run.Proof(run.unchanged))
 }
 
-// feedsProof reports whether key is a stat that a proof stands for. Few nodes will ask for it then, and
-// it costs no fetch, so it needs no keeper.
-func (r *Root) feedsProof(key item.Key) bool {
-	_, ok := r.Memory.ProofOf(key)
-	return ok
+// hurry makes a run's checks out of turn and all at once, since a rank waits for them.
+func (r *Root) hurry(p *prover, run *run) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range run.checks {
+		if c := &run.checks[i]; !c.taken {
+			r.Scheduler.After(0, func() { r.check(p, c, item.Demand) })
+		}
+	}
+}
+
+// checkOf returns the check that stands for a stat, or nil.
+func (r *Root) checkOf(key item.Key) *check {
+	if p := r.prover.Load(); p != nil && key.Kind == item.KindStat {
+		return p.checks[key]
+	}
+	return nil
+}
+
+// provedAnswer returns the answer to a stat, if its check has found it unchanged.
+func (r *Root) provedAnswer(key item.Key) (_ item.Answer, ok bool) {
+	c := r.checkOf(key)
+	if c == nil {
+		return item.Answer{}, false
+	}
+	p := r.prover.Load()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return c.run.Expected(c.index), c.run.unchanged&(1<<c.index) != 0
 }

@@ -9,7 +9,7 @@ import (
 
 // cache gives an answer to the cache. It counts against the queue until a keeper has it.
 func (r *Root) cache(key item.Key, answer item.Answer) error {
-	if r.feedsProof(key) {
+	if r.checkOf(key) != nil { // few nodes will ask for it, and it costs no fetch
 		return r.Cache.Add(key, answer, r.budget(key), nil)
 	}
 	kept := r.queue.unkeptItem(len(answer.Meta) + len(answer.Body))

@@ -278,6 +278,16 @@ func (q *queue) appetite() int {
 	return fetches
 }
 
+// callers returns how many tasks keep the widest window of calls full, if each makes one call after another.
+func (q *queue) callers() (most int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, fs := range q.mounts {
+		most = max(most, int(fs.calls.Size()))
+	}
+	return max(most, 1)
+}
+
 func (q *queue) length() (n int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()

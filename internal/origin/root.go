@@ -106,8 +106,7 @@ type Memory interface {
 	Open(context.Context, view.Items)
 	Order() []item.Key
 	Follow(order []item.Key, room int64) (_ []item.Key, traced bool)
-	Run(number int, order func() []item.Key) memory.Run
-	ProofOf(stat item.Key) (_ item.Key, ok bool)
+	Runs(order func() []item.Key) memory.Runs
 	Uses(item.Key) []item.Key
 }
 
@@ -160,6 +159,8 @@ type Root struct {
 	failure atomic.Pointer[error]
 	// loading is the walk that ranks are held for, or were, and input that of the named input. Either may be nil.
 	loading, input atomic.Pointer[walk]
+	// prover is nil until a proof is needed.
+	prover atomic.Pointer[prover]
 	// replaying is set while an earlier launch's order is being followed.
 	replaying atomic.Bool
 }

@@ -123,7 +123,7 @@ func (r *Root) fetchSoftware() {
 				r.fetchSoftware()
 			}
 		}()
-		r.Memory.Open(r.ctx, r.items(item.Demand))
+		_, _ = r.prove(r.ctx) // fails only as the process ends
 		keys, traced := r.Memory.Follow(r.publishedOrder(), room)
 		if !traced { // or else the directories that the program uses are about to be listed
 			r.listPackages()

@@ -82,7 +82,7 @@ type turn struct {
 
 // awaitTurn waits until f is admitted to storage.
 func (r *Root) awaitTurn(ctx context.Context, f *fetch) error {
-	f.turn = &turn{key: f.key, urgency: r.priority(f), needsNoKeeper: r.feedsProof(f.key), prepare: func() { r.reserve(f) }}
+	f.turn = &turn{key: f.key, urgency: r.priority(f), needsNoKeeper: r.checkOf(f.key) != nil, prepare: func() { r.reserve(f) }}
 	// A request that fails costs each of its chunks a fetch.
 	if f.key.Kind == item.KindChunk {
 		if chunks := r.Storage.ChunksPerRequest(f.key.Path); chunks > 1 && r.hasSpareFetch(f) {

@@ -51,6 +51,34 @@ func TestEachItemCostsItsLeast(t *testing.T) {
 	assert.Equal(t, counts.Ops.Bytes, bytes)
 }
 
+func TestAnUrgentStatPassesADirectorysOthersAndIsAsFresh(t *testing.T) {
+	t.Parallel()
+	s := onStandIn(t)
+	s.write("d/guessed", "text", "d/urgent", "text", "d/cached", "text")
+	s.start().stat("d/cached")
+	s.write("d/cached", "longer text")
+	j := s.start()
+	dir := j.stat("d")
+	j.list("d")
+	ask := func(name string, urgent bool) (e item.Entry) {
+		row, err := j.row(j.abs(name), dir)
+		require.NoError(t, err)
+		answer, err := j.Entry(t.Context(), EntryRequest{Path: j.abs(name), Parent: dir, Listed: row, Urgent: urgent}, nil)
+		require.NoError(t, err)
+		e, err = answer.Entry()
+		require.NoError(t, err)
+		return e
+	}
+	h := j.handles.get(j.abs("d"), true)
+	defer h.release()
+	h.forcers.Add(worthWaitingFor)
+	assert.EqualValues(t, 1, j.cost(func() { ask("d/guessed", false) }))
+	h.forcing.Lock()
+	defer h.forcing.Unlock()
+	assert.EqualValues(t, 2, j.cost(func() { ask("d/urgent", true) }))
+	assert.EqualValues(t, len("longer text"), ask("d/cached", true).Size)
+}
+
 func TestRemovedFileIsLookedUpOnceForAllItsChunks(t *testing.T) {
 	t.Parallel()
 	s := onStandIn(t)

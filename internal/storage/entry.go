@@ -15,6 +15,9 @@ import (
 // answer a lookup: some 30,000 names on most file systems.
 const hugeDirectory = 1 << 20
 
+// worthWaitingFor is how many forced lookups of a directory, with its own, take no longer than a plain one and a stat.
+const worthWaitingFor = 2
+
 // An EntryRequest asks what a path was at the snapshot's instant.
 type EntryRequest struct {
 	// Path is absolute and clean, and no directory in it is a symlink.
@@ -31,6 +34,8 @@ type EntryRequest struct {
 	Known item.Entry
 	// Inline also reads a regular file of at most item.ChunkSize bytes.
 	Inline bool
+	// Urgent spends an operation more if that spares the wait for other names of the directory.
+	Urgent bool
 	// Permit, if set, is called before content or a link's target is read. If it
 	// fails, so does the request.
 	Permit func() error
@@ -173,11 +178,19 @@ func (q *entryCall) find() (*handle, error) {
 			return nil, err
 		}
 	}
-	// A forced lookup holds up all others in its directory, so it is left out
-	// where the listing checks the name and a stat will follow the read anyway.
+	// A forced lookup holds up all others in its directory, so it is left out where the listing
+	// checks the name, and a stat will follow the read anyway or is quicker than the wait.
 	var how lookupFlags
-	if q.Listed == nil || q.retrying || !q.Inline || q.Known.Mode != 0 || q.Listed.Type == unix.DT_DIR {
+	switch {
+	case q.Listed == nil || q.retrying:
 		how = revalidate
+	case q.Inline && q.Known.Mode == 0 && q.Listed.Type != unix.DT_DIR:
+	case q.dir == nil:
+	default:
+		defer q.dir.forcers.Add(-1)
+		if q.dir.forcers.Add(1) <= worthWaitingFor || !q.Urgent || !q.dir.mount.forcible || q.Listed.Type == unix.DT_DIR {
+			how = revalidate
+		}
 	}
 	h, err := q.lookup(q.dir, q.Path, how)
 	if err == nil && h.automounted() && (q.pinning || q.pinned.pins[q.Path].entry.IsDir()) {

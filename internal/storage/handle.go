@@ -27,7 +27,9 @@ type handle struct {
 	// uncached holds names in a directory. See Expect.
 	uncached atomic.Pointer[map[string]bool]
 	forcing  sync.Mutex // is held during a forced lookup in a directory
-	proof    groupStat
+	// forcers counts the lookups in a directory that would rather be forced.
+	forcers atomic.Int32
+	proof   groupStat
 
 	// used is when a file's handle was last taken from the cache, whose lock guards it.
 	used time.Time

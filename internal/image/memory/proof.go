@@ -75,15 +75,20 @@ func (r Run) hash() []byte {
 	return sum[:]
 }
 
-// Proof returns r's proof, given the snapshot's answers to its Questions.
-func (r Run) Proof(answers []item.Answer) item.Answer {
-	var bits uint64
-	for i, answer := range answers {
-		if live, err := answer.Entry(); err == nil && live == r.expected[i] {
-			bits |= 1 << i
-		}
-	}
-	return item.Answer{Meta: wire.Writer(nil).Bytes(r.hash()).Uint(bits)}
+// Matches reports whether the snapshot's answer to one of the Questions shows that name unchanged.
+func (r Run) Matches(question int, answer item.Answer) bool {
+	live, err := answer.Entry()
+	return err == nil && live == r.expected[question]
+}
+
+// Expected returns the answer that matches a question.
+func (r Run) Expected(question int) item.Answer {
+	return item.Answer{Meta: r.expected[question].Append(nil)}
+}
+
+// Proof returns r's proof, given a bit for each of its Questions whose answer matches.
+func (r Run) Proof(matches uint64) item.Answer {
+	return item.Answer{Meta: wire.Writer(nil).Bytes(r.hash()).Uint(matches)}
 }
 
 // accept marks the records that a proof shows to be current.

@@ -12,38 +12,14 @@ import (
 // Order returns the order that a centre's snapshots were saved with, which serves until the program has a trace.
 func (r *Reader) Order() []item.Key { return r.earlier.Load().SavedOrder(r.spec.Memory.Dirs) }
 
-// Run returns one of the runs that nodes cut the program's trace into, or else the job's order.
-func (r *Reader) Run(number int, order func() []item.Key) memory.Run {
-	return r.cut(order).Run(number)
-}
-
-// ProofOf returns the proof that stands for a stat, if there is one.
-func (r *Reader) ProofOf(stat item.Key) (_ item.Key, ok bool) {
-	if proof := (*r.proofs.Load())[stat.Path]; proof != nil && stat.Kind == item.KindStat {
-		return *proof, true
+// Runs returns those that nodes cut the program's trace into, or else the job's order.
+func (r *Reader) Runs(order func() []item.Key) memory.Runs {
+	e := r.earlier.Load()
+	t, _ := e.hints()
+	if !r.follows(t) {
+		t = trace.OfOrder(order())
 	}
-	return item.Key{}, false
-}
-
-func (r *Reader) cut(order func() []item.Key) memory.Runs {
-	r.cutting.Do(func() {
-		e := r.earlier.Load()
-		t, _ := e.hints()
-		if !r.follows(t) {
-			t = trace.OfOrder(order())
-		}
-		r.runs = e.Runs(r.spec, t.Paths())
-		proofs := map[string]*item.Key{}
-		for number := range r.runs.Len() {
-			run := r.runs.Run(number)
-			key := run.Key
-			for _, question := range run.Questions {
-				proofs[question.Path] = &key
-			}
-		}
-		r.proofs.Store(&proofs)
-	})
-	return r.runs
+	return e.Runs(r.spec, t.Paths())
 }
 
 func (r *Reader) follows(t *trace.Trace) bool { return r.spec.Order == "" && len(t.Uses) > 0 }
@@ -54,7 +30,6 @@ func (r *Reader) Follow(order []item.Key, room int64) (keys []item.Key, traced b
 	r.started.Store(true)
 	e := r.earlier.Load()
 	t, roster := e.hints()
-	r.cut(func() []item.Key { return order })
 	if traced = r.follows(t); traced {
 		order = e.keysOf(t)
 	}

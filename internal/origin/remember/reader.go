@@ -37,13 +37,9 @@ type Reader struct {
 	started atomic.Bool
 	// wanted has the names in each directory whose attributes the job's order will ask for.
 	wanted atomic.Pointer[map[string][]string]
-	// cutting sets runs, and proofs, which has the proof of each of their names.
-	cutting sync.Once
-	runs    memory.Runs
-	proofs  atomic.Pointer[map[string]*item.Key]
-	served  atomic.Int64
-	roster  roster
-	linked  linkedInput
+	served atomic.Int64
+	roster roster
+	linked linkedInput
 }
 
 // earlier is what earlier launches left, and the way to add to it.
@@ -58,7 +54,6 @@ type earlier struct {
 func NewReader(live *storage.Reader, spec *job.Spec) *Reader {
 	r := &Reader{Reader: live, spec: spec, roster: roster{file: rosterFile(spec)}}
 	r.earlier.Store(&earlier{hints: func() (*trace.Trace, []item.Key) { return new(trace.Trace), nil }})
-	r.proofs.Store(new(map[string]*item.Key))
 	r.wanted.Store(new(map[string][]string))
 	return r
 }

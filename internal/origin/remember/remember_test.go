@@ -124,12 +124,13 @@ func (l *launch) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
 
 func (l *launch) fetch(ctx context.Context, key item.Key) (item.Answer, error) {
 	if key.Kind == item.KindProof {
-		run := l.Run(int(key.Index), nil)
-		answers := make([]item.Answer, len(run.Questions))
+		run, matches := l.Runs(nil).Run(int(key.Index)), uint64(0)
 		for i, question := range run.Questions {
-			answers[i], _ = l.Whole(ctx, question)
+			if answer, _ := l.Whole(ctx, question); run.Matches(i, answer) {
+				matches |= 1 << i
+			}
 		}
-		return run.Proof(answers), nil
+		return run.Proof(matches), nil
 	}
 	if key.Kind == item.KindEntry || key.Kind == item.KindStat {
 		req := storage.EntryRequest{Path: key.Path, Inline: key.Kind == item.KindEntry}
