@@ -255,6 +255,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [image](image.md) | How can all software be served as one image? | |
 | [node-costs](node-costs.md) | What did each change to the node gain? | |
 | [small-machines](small-machines.md) | What does a small machine pay that one large machine hides? | |
+| [later-launch](later-launch.md) | Where does a later launch lose its time on eight machines? | |
 | [eight-machines](eight-machines.md) | Do the gains hold together on eight machines? | |
 
 ## Launching

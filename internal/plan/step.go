@@ -8,6 +8,7 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
 	"kestrel.example/treecache/internal/plan/agenda"
+	"kestrel.example/treecache/internal/plan/loader"
 	"kestrel.example/treecache/internal/plan/trace"
 	"kestrel.example/treecache/internal/view"
 )
@@ -137,16 +138,19 @@ func (p *Plan) fetch(ctx context.Context, at agenda.Place, pieces []piece) {
 		}
 	}
 	var stored sync.WaitGroup
-	p.pipes[item.UrgencyOf(ctx)].storing.Go(&stored, at, func() { store(ctx, pieces) })
+	p.pipes[item.UrgencyOf(ctx)].storing.Go(&stored, at, func() { p.store(ctx, pieces) })
 	stored.Wait()
 }
 
-func store(ctx context.Context, pieces []piece) {
+func (p *Plan) store(ctx context.Context, pieces []piece) {
 	buf := buffer.Get()
 	defer buf.Release()
 	for _, c := range pieces {
 		if c.blank != nil && c.blank.Wanted() && c.file.ReadAt(ctx, buf[:c.Length], c.Offset) == nil {
-			c.blank.Store(buf[:c.Length], c.Offset)
+			if c.Offset == 0 {
+				c.file.unmapped.Store(!loader.Loads(buf[:c.Length]))
+			}
+			p.touch.store(c.blank, buf[:c.Length], c.Offset)
 		}
 	}
 }

@@ -31,6 +31,7 @@ type Recorder struct {
 	numbers []int
 	// names counts what is recorded, and repeated the part of that which came by Repeat.
 	names, repeated int
+	reread          bool
 }
 
 func (r *Recorder) name(dir, base string) Name {
@@ -79,6 +80,16 @@ func (r *Recorder) Read(file Place, ranges ...Range) {
 	r.trace.Uses[file].add(ranges)
 }
 
+// Reread notes that ranks have come back to the file at a place, which the next launch must hear of.
+func (r *Recorder) Reread(file Place) {
+	if r == nil || file == Unrecorded {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.trace.Uses[file].Reread, r.reread = true, true
+}
+
 func (u *Use) add(ranges []Range) {
 	if u.Read = append(u.Read, ranges...); len(u.Read) == cap(u.Read) {
 		u.Read = merge(u.Read)
@@ -122,7 +133,7 @@ func (r *Recorder) Repeat(t *Trace, uses []Use) {
 			r.repeated++
 			if file := r.found(t.Dirs[u.Dir], u.Base); file != Unrecorded {
 				r.trace.Uses[file].add(u.Read)
-				r.trace.Uses[file].Unsure = u.Unsure
+				r.trace.Uses[file].Unsure, r.trace.Uses[file].Reread = u.Unsure, u.Reread
 			}
 		}
 		for dir, base := range t.Misses(u) {
@@ -150,7 +161,7 @@ func (r *Recorder) IsNew() bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.names-r.repeated > r.names/16
+	return r.reread || r.names-r.repeated > r.names/16
 }
 
 // Trace returns what has been recorded, with each miss only once.
@@ -160,7 +171,7 @@ func (r *Recorder) Trace() *Trace {
 	t := &Trace{Dirs: slices.Clone(r.trace.Dirs)}
 	seed, seen := maphash.MakeSeed(), make(map[uint64]bool, r.names)
 	for _, u := range r.trace.Uses {
-		once := Use{Name: u.Name, Read: merge(slices.Clone(u.Read)), Unsure: u.Unsure}
+		once := Use{Name: u.Name, Read: merge(slices.Clone(u.Read)), Unsure: u.Unsure, Reread: u.Reread}
 		for dir, base := range t.Misses(u) {
 			if hash := maphash.Bytes(seed, base) + uint64(dir); !seen[hash] {
 				seen[hash], once.missed = true, Name{dir, string(base)}.append(once.missed)

@@ -43,6 +43,8 @@ type Use struct {
 	Read []Range
 	// Unsure says that nothing shows whether the file was read.
 	Unsure bool
+	// Reread says that ranks came back to the file after they had all passed it.
+	Reread bool
 	// missed is packed, since a search misses ten names for each that it finds.
 	missed wire.Writer
 }
@@ -89,6 +91,18 @@ func (t *Trace) readName(r *wire.Reader) (dir int, base []byte) {
 	return dir, base
 }
 
+const unsureFlag, rereadFlag = 1, 2
+
+func (u Use) flags() (flags uint64) {
+	if u.Unsure {
+		flags |= unsureFlag
+	}
+	if u.Reread {
+		flags |= rereadFlag
+	}
+	return flags
+}
+
 // Encode returns t as Decode reads it.
 func (t *Trace) Encode() []byte {
 	w := wire.Writer(nil).Uint(uint64(len(t.Dirs)))
@@ -99,7 +113,7 @@ func (t *Trace) Encode() []byte {
 		if len(w) > maxBytes {
 			break
 		}
-		w = u.append(w).Bytes(u.missed).Bool(u.Unsure).Uint(uint64(len(u.Read)))
+		w = u.append(w).Bytes(u.missed).Uint(u.flags()).Uint(uint64(len(u.Read)))
 		for _, r := range u.Read {
 			w = w.Uint(uint64(r.Offset)).Uint(uint64(r.Length))
 		}
@@ -123,7 +137,8 @@ func Decode(packed []byte) *Trace {
 	}
 	for len(t.Dirs) > 0 && r.More() {
 		dir, base := t.readName(r)
-		u := Use{Name: Name{dir, string(base)}, missed: r.Bytes(), Unsure: r.Bool()}
+		missed, flags := r.Bytes(), r.Uint()
+		u := Use{Name: Name{dir, string(base)}, missed: missed, Unsure: flags&unsureFlag != 0, Reread: flags&rereadFlag != 0}
 		for range r.Count() {
 			u.Read = append(u.Read, Range{int64(r.Below(longestFile)), int64(r.Below(longestFile))})
 		}
