@@ -106,14 +106,16 @@ func (n network) Deliver(to topology.Node, op link.Op, id item.ID, need protocol
 	case n.delivering <- struct{}{}:
 	default:
 	}
-	l.SendBy(dueFor(need), id, n.store.Size(id), op, protocol.EncodeID(id), func() []byte {
+	load := func() []byte {
 		sealed := n.store.Unchecked(id)
 		if sealed == nil {
 			n.do(func() { n.core.Router.Peek(to, protocol.Peek{ID: id, Need: need}) })
 		}
 		n.sent.Add(int64(len(sealed)))
 		return sealed
-	})
+	}
+	popular := op == protocol.OpPopular && n.reign.root != n.self // the root sends each item to one head
+	l.Deliver(link.Delivery{Op: op, Head: protocol.EncodeID(id), ID: id, Size: n.store.Size(id), Load: load, Due: dueFor(need), Popular: popular})
 }
 
 // resend answers an OpDamaged. Items are sent straight from the arena, so that any number of

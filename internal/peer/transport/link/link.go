@@ -10,6 +10,7 @@ import (
 	"io"
 	"sync/atomic"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
 )
 
@@ -23,10 +24,15 @@ const (
 	FirstOp
 )
 
-// A frame is a 4-byte body length, an Op and the body.
+// A frame is a 4-byte body length, an Op and the body. A large item takes several, which flags
+// in the length mark, so that what is urgent can pass between them. One is under way at a time.
 const (
 	frameHeader = 5
 	maxBody     = 64 << 20
+
+	flagPart, flagFinal = 1 << 31, 1 << 30
+	// MaxPart is the most of an item that one frame holds. It stays in a core's cache between the socket and the cipher.
+	MaxPart = (item.MaxSealed + 3) / 4
 )
 
 // A Message is what a Handler gets.
@@ -48,6 +54,9 @@ type Link struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	out    outbox
+	// parts holds what has come of a large item, which is so many bytes. They belong to Serve.
+	parts  *buffer.Buffer
+	filled int
 	// heard is set by every read. While handling is set, the reader could not hear.
 	heard, handling atomic.Bool
 	padding         atomic.Int64
@@ -82,29 +91,50 @@ func (l *Link) Serve(handle Handler) error {
 			l.Close(err)
 		}
 	}
+	l.dropParts()
 	return l.Err()
+}
+
+func (l *Link) dropParts() {
+	if l.parts != nil {
+		l.parts.Release()
+	}
+	l.parts, l.filled = nil, 0
 }
 
 func (l *Link) receive(small []byte, handle Handler) error {
 	if err := l.read(small[:frameHeader]); err != nil {
 		return err
 	}
-	size := int(binary.LittleEndian.Uint32(small))
-	m := Message{Op: Op(small[4])}
+	length := binary.LittleEndian.Uint32(small)
+	size, m := int(length&^(flagPart|flagFinal)), Message{Op: Op(small[4])}
 	switch {
+	case size > maxBody, length&flagPart != 0 && l.filled+size > buffer.Size:
+		return fmt.Errorf("%w: it claims to be %d bytes long", ErrProtocol, length)
+	case length&flagPart != 0:
+		if l.parts == nil {
+			l.parts = buffer.Get()
+		}
+		m.Body = l.parts[l.filled:][:size]
+		l.filled += size
 	case size <= len(small):
 		m.Body = small[:size]
 	case size <= buffer.Size:
 		buf := buffer.Get()
 		defer buf.Release()
 		m.Body = buf[:size]
-	case size <= maxBody:
-		m.Body = make([]byte, size)
 	default:
-		return fmt.Errorf("%w: it claims to be %d bytes long", ErrProtocol, size)
+		m.Body = make([]byte, size)
 	}
 	if err := l.read(m.Body); err != nil {
 		return err
+	}
+	switch length & (flagPart | flagFinal) {
+	case flagPart:
+		return nil
+	case flagPart | flagFinal:
+		m.Body = l.parts[:l.filled]
+		defer l.dropParts()
 	}
 
 	switch m.Op {

@@ -18,19 +18,33 @@ const maxQueued = 1 << 17
 // ErrBacklog is why a link ends when the other end asks and does not read.
 var ErrBacklog = errors.New("too many messages waiting for the peer")
 
-// A Loader returns the rest of a message's body, or nil to drop the message. The bytes
-// are sent from where they lie.
-type Loader func() []byte
+// A Delivery is a message whose body is Head and then an item.
+type Delivery struct {
+	Op   Op
+	Head []byte
+	ID   item.ID
+	Size int
+	// Load returns the item, or nil to drop the message. It is called when the item's turn comes, so that
+	// a slow peer's backlog takes next to no memory. The bytes are sent from where they lie.
+	Load func() []byte
+	// Due orders deliveries. Items are seldom ready in the order in which they were
+	// asked for, and a reader is held up by the oldest that it lacks.
+	Due time.Time
+	// Popular says that other peers are likely to be sent the item soon.
+	Popular bool
+}
 
+// A PartWriter is a connection that has a cheaper way to send a large item than Write.
+type PartWriter interface {
+	// WritePart writes head and then a part of d's item.
+	WritePart(head, part []byte, d *Delivery) error
+}
+
+// A frame is a queued message. One that Send queued is all Head.
 type frame struct {
-	op   Op
-	body []byte
-
-	// These are set by SendBy.
-	load Loader
-	item item.ID
-	size int
-	due  time.Time
+	Delivery
+	// rest is what has yet to be written of an item that is sent in parts.
+	rest []byte
 }
 
 // outbox holds frames until the link's writer takes them. The writer runs only
@@ -40,47 +54,50 @@ type outbox struct {
 
 	mu sync.Mutex // guards the fields below
 	// Messages stay in order, and go before any item.
-	messages, items []frame
-	writing         bool
+	messages, items []*frame
+	// begun is the item of which some parts have been written.
+	begun   *frame
+	writing bool
 }
 
 // Send queues a message. It never waits, and keeps body.
-func (l *Link) Send(op Op, body []byte) { l.enqueue(&l.out.messages, frame{op: op, body: body}) }
+func (l *Link) Send(op Op, body []byte) { l.enqueue(&l.out.messages, Delivery{Op: op, Head: body}) }
 
-// SendBy queues a message whose body is head and then an item. That is loaded when its turn
-// comes, so that a slow peer's backlog takes next to no memory. It never waits. Items are
-// seldom ready in the order in which they were asked for, and a reader is held up by the
-// oldest that it lacks. So the one that is due first goes first.
-func (l *Link) SendBy(due time.Time, id item.ID, size int, op Op, head []byte, load Loader) {
-	l.out.backlog.Add(int64(size))
-	l.enqueue(&l.out.items, frame{op: op, body: head, load: load, item: id, size: size, due: due})
+// Deliver queues an item. It never waits.
+func (l *Link) Deliver(d Delivery) {
+	l.out.backlog.Add(int64(d.Size))
+	l.enqueue(&l.out.items, d)
 }
 
 // Backlog sums the sizes of the items that have yet to be written.
 func (l *Link) Backlog() int { return int(l.out.backlog.Load()) }
 
-// Hurry brings forward an item that SendBy queued, if it still waits and is due later.
+// Hurry brings a delivery forward, if it is not yet written and is due later.
 func (l *Link) Hurry(due time.Time, id item.ID) {
 	o := &l.out
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if at := slices.IndexFunc(o.items, func(f frame) bool { return f.item == id }); at >= 0 && due.Before(o.items[at].due) {
+	isLate := func(f *frame) bool { return f != nil && f.ID == id && due.Before(f.Due) }
+	if isLate(o.begun) {
+		o.begun.Due = due
+	}
+	if at := slices.IndexFunc(o.items, isLate); at >= 0 {
 		f := o.items[at]
-		f.due = due
+		f.Due = due
 		o.items = insert(slices.Delete(o.items, at, at+1), f)
 	}
 }
 
 // insert puts f behind all frames that are due no later.
-func insert(q []frame, f frame) []frame {
+func insert(q []*frame, f *frame) []*frame {
 	at := len(q)
-	for at > 0 && q[at-1].due.After(f.due) {
+	for at > 0 && q[at-1].Due.After(f.Due) {
 		at--
 	}
 	return slices.Insert(q, at, f)
 }
 
-func (l *Link) enqueue(q *[]frame, f frame) {
+func (l *Link) enqueue(q *[]*frame, d Delivery) {
 	o := &l.out
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -90,30 +107,43 @@ func (l *Link) enqueue(q *[]frame, f frame) {
 	if l.ctx.Err() != nil {
 		return
 	}
-	*q = insert(*q, f)
+	*q = insert(*q, &frame{Delivery: d})
 	if !o.writing {
 		o.writing = true
 		go l.write()
 	}
 }
 
-// next takes the first frame. If there is none and stop is set, the writer is
-// marked as gone.
-func (o *outbox) next(stop bool) (f frame, ok bool) {
+// next returns the frame whose turn it is, and whether it may go in parts. If there
+// is none and stop is set, the writer is marked as gone.
+func (o *outbox) next(stop bool) (f *frame, inParts bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, q := range []*[]frame{&o.messages, &o.items} {
-		if len(*q) > 0 {
-			f, (*q)[0], *q = (*q)[0], frame{}, (*q)[1:]
-			return f, true
-		}
+	if o.begun != nil && len(o.begun.rest) == 0 {
+		o.begun = nil
 	}
-	o.writing = !stop
-	return f, false
+	switch {
+	case len(o.messages) > 0:
+		return shift(&o.messages), false
+	case len(o.items) == 0:
+	case o.begun == nil && o.items[0].Size > batchSize:
+		o.begun = shift(&o.items)
+	case o.begun == nil, o.items[0].Size <= MaxPart && o.items[0].Due.Before(o.begun.Due):
+		return shift(&o.items), false
+	}
+	o.writing = o.begun != nil || !stop
+	return o.begun, true
+}
+
+func shift(q *[]*frame) (f *frame) {
+	f, (*q)[0], *q = (*q)[0], nil, (*q)[1:]
+	return f
 }
 
 // batches let small frames that are ready together share a write. Large ones go past them.
-var batches = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 32<<10) }}
+var batches = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, batchSize) }}
+
+const batchSize = 32 << 10
 
 // write sends frames until none is left.
 func (l *Link) write() {
@@ -122,10 +152,11 @@ func (l *Link) write() {
 	batch.Reset(l.conn)
 	for {
 		var err error
-		switch f, ok := l.out.next(batch.Buffered() == 0); {
-		case ok:
-			err = f.writeTo(batch)
-			l.out.backlog.Add(-int64(f.size))
+		switch f, inParts := l.out.next(batch.Buffered() == 0); {
+		case f != nil:
+			if err = l.writeFrame(batch, f, inParts); len(f.rest) == 0 {
+				l.out.backlog.Add(-int64(f.Size))
+			}
 		case batch.Buffered() > 0:
 			err = batch.Flush()
 		default:
@@ -138,16 +169,33 @@ func (l *Link) write() {
 	}
 }
 
-func (f frame) writeTo(w *bufio.Writer) error {
-	var loaded []byte
-	if f.load != nil {
-		if loaded = f.load(); loaded == nil {
+// writeFrame writes all of f, or its next part.
+func (l *Link) writeFrame(w *bufio.Writer, f *frame, inParts bool) error {
+	if f.Load != nil && f.rest == nil {
+		if f.rest = f.Load(); f.rest == nil {
 			return nil
 		}
 	}
-	header := binary.LittleEndian.AppendUint32(w.AvailableBuffer(), uint32(len(f.body)+len(loaded)))
-	_, _ = w.Write(append(header, byte(f.op))) // an error sticks
-	_, _ = w.Write(f.body)
-	_, err := w.Write(loaded)
+	size, flags := len(f.rest), uint32(0)
+	if inParts {
+		if size, flags = min(size, MaxPart), flagPart; size == len(f.rest) {
+			flags |= flagFinal
+		}
+	}
+	head, part := f.Head, f.rest[:size]
+	f.Head, f.rest = nil, f.rest[size:]
+	direct, _ := l.conn.(PartWriter)
+	if inParts && direct != nil {
+		if err := w.Flush(); err != nil {
+			return err
+		}
+	}
+	header := append(binary.LittleEndian.AppendUint32(w.AvailableBuffer(), flags|uint32(len(head)+size)), byte(f.Op))
+	if inParts && direct != nil {
+		return direct.WritePart(append(header, head...), part, &f.Delivery)
+	}
+	_, _ = w.Write(header) // an error sticks
+	_, _ = w.Write(head)
+	_, err := w.Write(part)
 	return err
 }

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 
@@ -10,16 +11,28 @@ import (
 	"kestrel.example/treecache/internal/peer/transport/link"
 )
 
-// BenchmarkHop sends chunks from cold memory over loopback, and reports the CPU of both ends.
+// BenchmarkHop sends chunks from cold memory to some children over loopback, and reports the CPU of both ends.
 func BenchmarkHop(b *testing.B) {
+	for _, children := range []int{1, 7} {
+		for _, popular := range []bool{false, true} {
+			b.Run(fmt.Sprint("children=", children, "/popular=", popular), func(b *testing.B) { hop(b, children, popular) })
+		}
+	}
+}
+
+func hop(b *testing.B, children int, popular bool) {
 	spec, l := twoNodes(b)
-	arena, room := make([]byte, 256*item.ChunkSize), make(chan struct{}, 8)
+	arena, room := make([]byte, 256*item.ChunkSize), make(chan struct{}, 8*children)
 	clear(arena)
 	go start(b, spec, 1).Accept(l, func(p *Peer) {
 		_ = p.Serve(func(*link.Link, link.Message) error { <-room; return nil })
 	})
-	p, err := start(b, spec, 0).Dial(1)
-	require.NoError(b, err)
+	m, peers := start(b, spec, 0), make([]*Peer, children)
+	for i := range peers {
+		var err error
+		peers[i], err = m.Dial(1)
+		require.NoError(b, err)
+	}
 	cpu := func() float64 {
 		var usage syscall.Rusage
 		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
@@ -29,7 +42,8 @@ func BenchmarkHop(b *testing.B) {
 	began := cpu()
 	for i := 0; b.Loop(); i++ {
 		room <- struct{}{}
-		p.Send(link.FirstOp, arena[i%256*item.ChunkSize:][:item.ChunkSize])
+		chunk := arena[i/children%256*item.ChunkSize:][:item.ChunkSize]
+		peers[i%children].Deliver(link.Delivery{Op: link.FirstOp, Size: len(chunk), Popular: popular, Load: func() []byte { return chunk }})
 	}
 	b.ReportMetric((cpu()-began)/float64(b.N*item.ChunkSize), "CPU-s/GB")
 }

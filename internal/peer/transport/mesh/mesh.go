@@ -41,6 +41,7 @@ type Mesh struct {
 	addresses []job.Address
 	tls       *tls.Config
 	hello     hello
+	parcels   *parcels
 	complain  rate.Sometimes
 	uplink
 }
@@ -48,9 +49,13 @@ type Mesh struct {
 // New returns a mesh whose links last until ctx ends.
 func New(ctx context.Context, local job.Local) (*Mesh, error) {
 	config, err := TLSConfig(local.Spec.Key)
+	if err != nil {
+		return nil, err
+	}
+	parcels, err := newParcels(local.CacheSize)
 	return &Mesh{
-		ctx: ctx, addresses: local.Spec.Nodes, tls: config,
-		hello:    hello{protocolVersion, topology.Node(local.Node), local.Incarnation},
+		ctx: ctx, addresses: local.Spec.Nodes, tls: config, parcels: parcels,
+		hello:    hello{protocolVersion, topology.Node(local.Node), local.Incarnation, parcels.key},
 		uplink:   uplink{ignoredUntil: map[topology.Node]time.Time{}},
 		complain: rate.Sometimes{First: 3, Interval: time.Minute},
 	}, err
