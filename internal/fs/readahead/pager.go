@@ -79,13 +79,15 @@ func (p *pager) follow(r *run) {
 // so such a read is as urgent as its own, and many streams would ask storage for more than it can give in time.
 func (p *pager) readAhead(r *run) {
 	to := min(r.end+min(r.evidence()/4+2*item.ChunkSize, p.lead), r.fetched)
+	reads := batch{give: p.Cache.ReadAhead}
+	defer reads.flush()
 	// The kernel is at work on what comes next.
 	for at := max(r.paged, chunkEnd(r.end+slack)); at < to && p.items.ReadAt(atHand, item.ChunkOf(r.file.Path, chunkAt(at)), nil, 0) == nil; at += item.ChunkSize {
 		length := int64(item.ChunkSize)
 		if chunkAt(at)%holeEvery == holeEvery-1 {
 			length -= int64(os.Getpagesize())
 		}
-		p.Cache.ReadAhead(r.file.Path, at, length)
+		reads.add(r.file.Path, at, length)
 		r.paged = at + item.ChunkSize
 	}
 }
@@ -101,11 +103,35 @@ func (p *pager) dropBehind(r *run) {
 	for ; r.passed+item.ChunkSize <= passed; r.passed += item.ChunkSize {
 		p.trail, p.count = append(p.trail, trailed{fileChunk{r.id, chunkAt(r.passed)}, r.file.Path}), p.count+1
 	}
+	drops := batch{give: p.Cache.Drop}
+	defer drops.flush()
 	for ; len(p.trail) > p.maxTrail; p.trail = p.trail[1:] {
 		oldest := p.trail[0]
 		if _, again := p.dropped[oldest.fileChunk]; !again && len(p.dropped) < int(min(p.MayDrop/item.ChunkSize, maxDropped)) {
 			p.dropped[oldest.fileChunk] = p.count - len(p.trail)
-			p.Cache.Drop(oldest.path, int64(oldest.index)*item.ChunkSize, item.ChunkSize)
+			drops.add(oldest.path, int64(oldest.index)*item.ChunkSize, item.ChunkSize)
 		}
 	}
+}
+
+// A batch joins ranges that adjoin. Threads that work on one file's pages at once only spin on its lock.
+type batch struct {
+	give        func(path string, off, length int64)
+	path        string
+	off, length int64
+}
+
+func (b *batch) add(path string, off, length int64) {
+	if path != b.path || off != b.off+b.length {
+		b.flush()
+		b.path, b.off = path, off
+	}
+	b.length += length
+}
+
+func (b *batch) flush() {
+	if b.length > 0 {
+		b.give(b.path, b.off, b.length)
+	}
+	b.length = 0
 }
