@@ -144,8 +144,8 @@ type Root struct {
 	assembling sync.Map
 
 	fetches, refetches, prefetched, fetchedBytes atomic.Int64
-	// silentSince is when the unbroken run of searches began that have found nodes silent.
-	silentSince atomic.Pointer[time.Time]
+	// silence is nil unless the latest search has found nodes silent.
+	silence atomic.Pointer[silence]
 	// warned is done once the user has been told that the job does not fit.
 	warned sync.Once
 	// toldPasses is done once they have been told how often they can read their input.

@@ -10,6 +10,9 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
+// searchEvery is the pause between searches for an item whose holder may be back soon.
+const searchEvery = time.Second
+
 // fromPeers looks in the job for an item that has been fetched before. It cannot be
 // interrupted, since a search cut short would pass for a lost item. It fails if the
 // item should not be fetched again just now.
@@ -24,34 +27,42 @@ func (r *Root) fromPeers(f *fetch) (found bool, err error) {
 	// A paused or cut-off holder may well be back before a rank's time is up.
 	until := r.Scheduler.Now().Add(r.Spec.Patience() * 4 / 5)
 	for {
+		began := r.Scheduler.Now()
 		found, silent, canKeep := r.Peers.Search(r.ctx, f.key, budget)
 		if found {
 			return true, nil
 		}
-		if lasts := r.silenceLasts(silent); silent == 0 || budget.Left > 0 && (canKeep || lasts) {
+		if lasts := r.silenceLasts(silent, began); silent == 0 || budget.Left > 0 && (canKeep || lasts) {
 			return false, nil
 		}
 		if r.Scheduler.Now().After(until) {
 			return false, fmt.Errorf("%v has been fetched from storage %d times, and no node within reach has it: %d of %d nodes are lost or cut off",
 				f.key, f.seen, silent, len(r.Spec.Nodes))
 		}
-		if err := r.sleep(time.Second); err != nil {
+		if err := r.sleep(searchEvery); err != nil {
 			return false, err
 		}
 	}
 }
 
-// silenceLasts is told how many nodes a search has found silent. It reports whether that has gone on for so
-// long that ranks had better have an item's last fetch than wait. A large job nearly always has a node down.
-func (r *Root) silenceLasts(silent int) bool {
-	now := r.Scheduler.Now()
+// A silence is an unbroken run of searches that have found nodes silent.
+type silence struct{ since, until time.Time }
+
+// silenceLasts is told how many nodes a search has found silent, and when it began. It reports whether that has gone
+// on for so long that ranks had better have an item's last fetch than wait. A large job nearly always has a node down.
+func (r *Root) silenceLasts(silent int, began time.Time) bool {
 	if silent == 0 {
-		r.silentSince.Store(nil)
+		r.silence.Store(nil)
 		return false
 	}
-	r.silentSince.CompareAndSwap(nil, &now)
-	since := r.silentSince.Load()
-	return since != nil && now.Sub(*since) > r.Spec.Patience()*2/5
+	now := r.Scheduler.Now()
+	run := silence{now, now}
+	// While nobody searched, one partition may have healed and another begun.
+	if before := r.silence.Load(); before != nil && began.Sub(before.until) < 2*searchEvery {
+		run.since = before.since
+	}
+	r.silence.Store(&run)
+	return now.Sub(run.since) > r.Spec.Patience()*2/5
 }
 
 // noteRefetch counts a fetch that was not an item's first. If lack of room is the cause, it
