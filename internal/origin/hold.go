@@ -19,8 +19,8 @@ const (
 	// readersPerRank allows for threads and loader processes, and opsPerRead for
 	// reads that share no stat.
 	readersPerRank, opsPerRead = 8, 2
-	// resends is how often the root's link may carry each chunk once ranks run: late
-	// requests are hedged, and the root is a keeper too.
+	// resends is the margin for the time after the release. Storage may slow down, and late requests
+	// are hedged, so that the root sends some chunks twice.
 	resends = 2
 	// slowChunk is what a chunk is taken to cost until that has been measured.
 	slowChunk = 5 * time.Millisecond

@@ -23,6 +23,9 @@ func (n *Node) Fetched(key item.Key, size int, terms keep.Terms, kept func()) {
 		shard := n.Router.Divert(id, n.Keeper.Roomy())
 		terms.Readers, terms.Bypass = shard.Readers, shard.Bypass
 	}
+	if n.Router.IsAskedFor(id) { // so it goes down its tree, and the root's link need not carry it twice
+		terms.Direct = false
+	}
 	n.Router.Arrived(id, n.Self)
 	n.Keeper.Entrust(key, size, terms, func() {
 		n.Router.Kept(id, size)

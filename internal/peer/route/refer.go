@@ -1,6 +1,8 @@
 package route
 
 import (
+	"slices"
+
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/store"
@@ -77,6 +79,12 @@ func (r *Router) referral(a asker, key item.Key, id item.ID) (_ protocol.Scope, 
 	return scope, few
 }
 
+// IsAskedFor reports whether a peer waits for this node to send it an item.
+func (r *Router) IsAskedFor(id item.ID) bool {
+	f := r.flights.Get(id)
+	return f != nil && slices.ContainsFunc(f.askers, func(a asker) bool { return !protocol.IsLocal(a.node) })
+}
+
 // askKeepers has a flight leave its tree.
 func (r *Router) askKeepers(f *flight, fewWant bool) {
 	r.release(f)
@@ -91,6 +99,9 @@ func (r *Router) pumpKeepers() {
 	limit := max(keeperWindow, r.recent.arrived()/10)
 	for f, ok := r.keepers.Start(limit); ok; f, ok = r.keepers.Start(limit) {
 		keepers, proxy := r.Topology.Keepers(f.id), r.Topology.Proxy(r.Self, f.id)
+		if keepers[0] == r.lead.Root && len(keepers) > 1 { // its link has carried the item once, to the second
+			keepers[0], keepers[1] = keepers[1], keepers[0]
+		}
 		if proxy != topology.None && f.fewWant && f.key.Kind == item.KindChunk && (r.direct[keepers[0]] || len(r.direct) < maxDirect) {
 			r.direct[keepers[0]], proxy = true, topology.None
 		}

@@ -317,6 +317,7 @@ func (n *node) transmit(c *connection, d delivery) {
 	to, size, theirs := c.ends[0], n.sizes[d.id], c.processes[0]
 	takes := func(rate int) time.Duration { return time.Duration(size) * time.Second / time.Duration(rate) }
 	c.unacknowledged += size
+	n.given += int64(size)
 	uplink := cmp.Or(n.uplinkRate, n.linkRate)
 	c.free = max(c.free, n.now) + takes(cmp.Or(n.streamRate, uplink))
 	free := c.free

@@ -165,8 +165,8 @@ type node struct {
 	deferred []func()
 	ranks    []*rank
 	// parted, unless it is nil, is the one node to which its link is dead.
-	parted         *node
-	wakeUps, taken int64
+	parted                *node
+	wakeUps, taken, given int64
 }
 
 // A process is one run of a node's cache process.
