@@ -51,10 +51,18 @@ const fullMesh = 300
 // links only along its row and its column: about 200 in a job of 9,600. A proxy needs no
 // proxy itself, so requests cannot go round in a circle.
 func (t *Topology) Proxy(n Node, id item.ID) Node {
+	if len(t.ring) <= fullMesh {
+		return None
+	}
+	return t.Across(n, id)
+}
+
+// Across is Proxy for a node that wants few links, even in a small job.
+func (t *Topology) Across(n Node, id item.ID) Node {
 	size := len(t.ring)
 	length := int(math.Ceil(math.Sqrt(float64(size))))
 	at, row := int(t.places[n].ring), t.firstKeeper(id)/length*length
-	if size <= fullMesh || at/length*length == row {
+	if at/length*length == row {
 		return None
 	}
 	return t.ring[row+at%length%min(length, size-row)] // the last row may be short

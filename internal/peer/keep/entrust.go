@@ -114,7 +114,11 @@ func (k *Keeper) path(m protocol.Keep) []topology.Node {
 	if m.Holder == topology.None {
 		return k.Topology.Path(keeper, k.Topology.StripeOf(m.Key))
 	}
-	if proxy := k.Topology.Proxy(m.Holder, m.ID); proxy != topology.None && proxy != keeper {
+	proxy := k.Topology.Proxy(m.Holder, m.ID)
+	if m.Bypass != 0 && len(m.Readers) == 0 { // ranks are running, and links to all keepers would leave the trees too little of the root's uplink
+		proxy = k.Topology.Across(m.Holder, m.ID)
+	}
+	if proxy != topology.None && proxy != keeper {
 		return []topology.Node{proxy, keeper}
 	}
 	return []topology.Node{keeper}
@@ -126,7 +130,7 @@ func (k *Keeper) Keep(m protocol.Keep, reply call.Reply) {
 	path = path[slices.Index(path, k.Self)+1:]
 	switch {
 	case len(path) > 0 && m.Holder != topology.None:
-		k.Source.Find(m.ID, []topology.Node{m.Holder}, protocol.Keeping, func(found bool) {
+		k.Source.Find(m.ID, []topology.Node{m.Holder}, m.Bypass|protocol.Keeping, func(found bool) {
 			if found {
 				m.Holder = k.Self
 			}

@@ -11,15 +11,16 @@ import (
 // A new chunk that only one node reads would visit four: its stripe's head, its reader and two keepers.
 // So a head that sees little else tells the root who reads each. The root then sends the chunk straight
 // to its first keeper, whose second copy goes to the reader. Only then does it answer the head, with
-// a referral, which serves whoever still waits. See journal/cold-shards.md.
+// a referral, which serves whoever still waits. In a large job the second copy goes to the next keeper,
+// so that is how the reader gets the chunk. See journal/cold-shards.md.
 
 const (
 	// A request that is the first for its chunk adds one to the evidence of shards, and any other takes off sharedCost.
 	enoughEvidence, mostEvidence, sharedCost = 6, 16, 2
 	// leastKept is what keepers must lately have confirmed. Below that only the root's link counts, and trees spare it best.
 	leastKept = 256 << 20
-	// largestJob bounds the partners that a keeper must watch, since any node may have its second copies.
-	largestJob = 64
+	// mostReaders is the largest job in which readers keep second copies. A keeper must watch every node that has one of its own.
+	mostReaders = 64
 )
 
 // shards is what a node knows of chunks that have one reader.
@@ -38,16 +39,16 @@ type withheld struct {
 
 // A Shard is a new chunk's sole reader.
 type Shard struct {
-	// Readers has that node, or is empty if the chunk may have others.
+	// Readers has that node, if it is to keep the second copy.
 	Readers []topology.Node
 	// Bypass, unless it is 0, is the need of a reader who will not get the chunk by its tree.
 	Bypass protocol.Need
 }
 
-// weigh takes a request as evidence. The root goes by what heads say.
+// weigh takes a request as evidence. The root goes by what heads say. A hedge, or a request that comes back from keepers, says nothing.
 func (r *Router) weigh(from topology.Node, w protocol.Want, id item.ID) {
 	switch {
-	case w.Repeat || w.Need&protocol.Keeping != 0 || r.lead.Leading && protocol.IsLocal(from):
+	case w.Repeat || w.Searched || w.Need&protocol.Keeping != 0 || r.lead.Leading && protocol.IsLocal(from):
 	case r.lead.Leading && len(w.Readers) > 0,
 		!r.lead.Leading && r.flights.Get(id) == nil && r.recent.requests(id) == 0 && r.handouts.Get(id) == nil:
 		r.shards.evidence = min(r.shards.evidence+1, mostEvidence)
@@ -59,7 +60,7 @@ func (r *Router) weigh(from topology.Node, w protocol.Want, id item.ID) {
 // soleReader returns the one node for which f's chunk is wanted, if that is worth telling to a source.
 func (r *Router) soleReader(f *flight, source topology.Node) []topology.Node {
 	switch {
-	case f.key.Kind != item.KindChunk || r.Topology.Nodes() > largestJob || len(f.askers) != 1 || len(f.waiters)+len(f.borrowers) > 0:
+	case f.key.Kind != item.KindChunk || len(f.askers) != 1 || len(f.waiters)+len(f.borrowers) > 0:
 		return nil
 	case source == r.lead.Root && r.shards.evidence < enoughEvidence:
 		return nil
@@ -76,12 +77,16 @@ func (r *Router) Divert(id item.ID, roomy bool) (s Shard) {
 	if f == nil || !r.lead.Leading || r.Topology.Nodes() < 3 || r.recent.now.kept+r.recent.before.kept < leastKept {
 		return s
 	}
-	if s.Readers = r.soleReader(f, r.Self); len(s.Readers) == 0 {
+	readers := r.soleReader(f, r.Self)
+	if len(readers) == 0 {
 		return s
+	}
+	if r.Topology.Nodes() <= mostReaders {
+		s.Readers = readers
 	}
 	head, keepers := f.askers[0], r.Topology.Keepers(id)
 	if keepers[0] == r.Self {
-		if !roomy || protocol.IsLocal(head.node) {
+		if !roomy || protocol.IsLocal(head.node) || s.Readers == nil {
 			return Shard{}
 		}
 		keepers = keepers[1:] // as Entrust has it
@@ -90,9 +95,9 @@ func (r *Router) Divert(id item.ID, roomy bool) (s Shard) {
 		s.Bypass = protocol.Keeping
 		return s
 	}
-	first, second := keepers[0], s.Readers[0]
-	if first == second {
-		second = keepers[1]
+	first, second := keepers[0], keepers[1]
+	if s.Readers != nil && s.Readers[0] != first {
+		second = s.Readers[0]
 	}
 	onTheWay := head.node == first || head.node == second
 	if !onTheWay && head.maySearch() && !head.direct && r.Health.Verdict(first) == health.Up {
@@ -118,8 +123,8 @@ func (r *Router) referWithheld(w *withheld) {
 // hurryWithheld is for a rank that has come to a chunk which was fetched ahead.
 func (r *Router) hurryWithheld(id item.ID, need protocol.Need) {
 	if w := r.shards.withheld.Get(id); w != nil {
-		for _, keeper := range r.Topology.Keepers(id) { // a busy one passes its copy on
-			r.Network.Hurry(keeper, id, need)
+		for _, taker := range append(r.Topology.Keepers(id), r.Topology.Across(r.Self, id)) { // a busy keeper passes its copy on
+			r.Network.Hurry(taker, id, need)
 		}
 	}
 }

@@ -46,6 +46,28 @@ func TestColdShardsCrossTheNetworkOnceForEachCopy(t *testing.T) {
 	}
 }
 
+// Its trees would carry them seven times. Each passes a proxy and two keepers on the way to its reader.
+func TestColdShardsOfALargeJobLeaveTheTrees(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*node){"no fault": func(*node) {}, "killed": (*node).kill, "paused": (*node).pause} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, setup{nodes: 150, linkRate: coldLink, cache: 8 * GiB})
+			victim := w.all[w.topology.Across(w.leader.self, salt.ID(item.ChunkOf("/input", 0)))]
+			input, floor := readColdShards(w, 20, victim)
+			w.after(floor/2, func() { fault(victim) })
+			took := w.finish()
+			carried := float64(w.bytes) / float64(len(input)*MiB)
+			t.Logf("%v against %v, slowest call %v, %.2f times the input", took, floor, w.slowest, carried)
+			require.Empty(t, w.errors)
+			require.Zero(t, w.refetches())
+			require.Less(t, carried, 4.5)
+			require.Less(t, took, floor*5/4)
+			require.Less(t, w.slowest, 3*time.Second)
+		})
+	}
+}
+
 func TestColdShardsOutliveALostNode(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*node){"killed": (*node).kill, "paused": (*node).pause, "crawling": func(n *node) { n.linkRate = 1e6 }} {
