@@ -43,6 +43,27 @@ func TestSoftwareIsSweptInAnyOrderOfUseAndInProportionToIt(t *testing.T) {
 	}
 }
 
+func TestWhatLiesJustBelowUsedDirectoriesIsSweptFirst(t *testing.T) {
+	inWorld(t, func(w *world) {
+		used := w.files("/sw", 2, 100)
+		for i := range 20 {
+			dir := fmt.Sprint("/sw/p", i)
+			if files := w.files(dir, 4, 100); i >= 8 {
+				used = append(used, files...)
+			}
+			w.files(dir+"/sub/__pycache__", 2, 100)
+			w.files(dir+"/sub", 2, 100)
+			w.files(dir+"/sub/deep", 100, 100)
+		}
+		w.start(job.Spec{Software: []string{"/sw"}})
+		w.read(used...)
+		for _, near := range []string{"/sw/p3/f0003", "/sw/p8/sub/f0001", "/sw/p9/sub/__pycache__/f0001"} {
+			assert.True(t, w.isStored(near), near)
+		}
+		assert.LessOrEqual(t, w.fetched(item.KindEntry, "/sw"), (1+liveLead)*len(used))
+	})
+}
+
 func TestAMountPointIsNotSweptForTheSakeOfOneTreeOnIt(t *testing.T) {
 	inWorld(t, func(w *world) {
 		used := w.files("/mount/project", 5, 100)
