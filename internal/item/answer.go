@@ -5,7 +5,7 @@ import (
 	"syscall"
 )
 
-// MaxMeta is the most bytes in an answer's Meta: an Entry with the longest
+// MaxMeta is the most bytes in an answer's Meta and Table: an Entry with the longest
 // symlink target.
 const MaxMeta = 4096 + 256
 
@@ -17,6 +17,11 @@ type Answer struct {
 	Errno syscall.Errno
 	Meta  []byte
 	Body  []byte
+	// Compressible asks the node that gets this answer from the root to compress it.
+	Compressible bool
+	// Table is empty unless Body is compressed, and has under 256 bytes. Package pack reads both.
+	// Copies of one item may differ in this, but never in content.
+	Table []byte
 }
 
 // A Refusal is the error for an answer whose Errno is set. It matches its

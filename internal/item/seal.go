@@ -9,15 +9,17 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// Sealed is an answer as the root encoded it. Nodes store and forward it
-// unchanged. In little-endian order it holds:
+// Sealed is an answer as the root encoded it, or the node that compressed it. Others
+// store and forward it unchanged. In little-endian order it holds:
 //
 //	8 bytes  digest of the rest of the header, the item's ID and the job's salt
-//	2 bytes  errno
+//	1 byte   errno
+//	1 byte   length of Table, or 1 for Compressible
 //	2 bytes  length of Meta
 //	4 bytes  length of Body
 //	8 bytes  digest of each BlockSize of Body
-//	Meta     (the header ends here)
+//	Meta
+//	Table    (the header ends here)
 //	Body
 //
 // So part of a body can be checked without reading the rest, and an item never
@@ -30,8 +32,9 @@ const (
 	MaxHeader = fixedHeader + digestSize*ChunkSize/BlockSize + MaxMeta
 	MaxSealed = MaxHeader + ChunkSize
 
-	fixedHeader = 16
-	digestSize  = 8
+	fixedHeader  = 16
+	digestSize   = 8
+	compressible = 1
 )
 
 // ErrDamaged reports bytes that are not the item that they were taken for.
@@ -50,14 +53,18 @@ func (s Salt) Seal(dst []byte, id ID, a Answer) Sealed {
 
 // SealHeader is Seal without the body, which need not be copied to follow it.
 func (s Salt) SealHeader(dst []byte, id ID, a Answer) []byte {
-	dst = le.AppendUint64(slices.Grow(dst[:0], fixedHeader+digestSize*(len(a.Body)/BlockSize+1)+len(a.Meta)), 0)
-	dst = le.AppendUint16(dst, uint16(a.Errno))
+	dst = le.AppendUint64(slices.Grow(dst[:0], fixedHeader+digestSize*(len(a.Body)/BlockSize+1)+len(a.Meta)+len(a.Table)), 0)
+	form := byte(len(a.Table))
+	if a.Compressible {
+		form = compressible
+	}
+	dst = append(dst, byte(a.Errno), form)
 	dst = le.AppendUint16(dst, uint16(len(a.Meta)))
 	dst = le.AppendUint32(dst, uint32(len(a.Body)))
 	for off := 0; off < len(a.Body); off += BlockSize {
 		dst = le.AppendUint64(dst, xxh3.Hash(a.Body[off:min(off+BlockSize, len(a.Body))]))
 	}
-	dst = append(dst, a.Meta...)
+	dst = append(append(dst, a.Meta...), a.Table...)
 	le.PutUint64(dst, s.digest(id, dst))
 	return dst
 }
@@ -72,6 +79,9 @@ func (s Salt) Open(id ID, b Sealed) (Answer, error) {
 	return h.Answer, nil
 }
 
+// IsSoftware reports whether b is compressed, or was meant to be. It needs only b's header, and checks nothing.
+func (b Sealed) IsSoftware() bool { return len(b) >= fixedHeader && b[9] != 0 }
+
 // A Header is the checked front of a sealed item.
 type Header struct {
 	// Answer lacks its Body.
@@ -85,13 +95,19 @@ func (s Salt) Header(id ID, b []byte) (Header, error) {
 	if len(b) < fixedHeader {
 		return Header{}, ErrDamaged
 	}
-	metaLen, bodyLen := int(le.Uint16(b[10:])), int(le.Uint32(b[12:]))
+	tableLen, metaLen, bodyLen := int(b[9]), int(le.Uint16(b[10:])), int(le.Uint32(b[12:]))
+	if tableLen == compressible {
+		tableLen = 0
+	}
 	metaAt := fixedHeader + (bodyLen+BlockSize-1)/BlockSize*digestSize
-	end := metaAt + metaLen
-	if metaLen > MaxMeta || bodyLen > ChunkSize || end > len(b) || le.Uint64(b) != s.digest(id, b[:end]) {
+	end := metaAt + metaLen + tableLen
+	if end-metaAt > MaxMeta || bodyLen > ChunkSize || end > len(b) || le.Uint64(b) != s.digest(id, b[:end]) {
 		return Header{}, ErrDamaged
 	}
-	answer := Answer{Errno: syscall.Errno(le.Uint16(b[8:])), Meta: b[metaAt:end]}
+	answer := Answer{Errno: syscall.Errno(b[8]), Meta: b[metaAt:][:metaLen], Compressible: b[9] == compressible}
+	if tableLen > 0 {
+		answer.Table = b[end-tableLen : end]
+	}
 	return Header{answer, end, bodyLen, b[fixedHeader:metaAt]}, nil
 }
 

@@ -261,12 +261,15 @@ func (n *node) arrive(p *mesh.Peer, m link.Message) error {
 	if err != nil {
 		return err
 	}
-	if _, damage := n.salt.Open(id, sealed); damage != nil {
+	answer, damage := n.salt.Open(id, sealed)
+	if damage != nil {
 		p.Send(protocol.OpDamaged, protocol.EncodeID(id))
 		return nil
 	}
 	n.received.Add(int64(len(sealed)))
-	n.store.Put(id, sealed)
-	n.do(func() { n.core.Router.Received(p.Node, m.Op, id) })
+	if stored := func() { n.core.Router.Received(p.Node, m.Op, id) }; !n.compress(p.Node, id, answer, stored) {
+		n.store.Put(id, sealed)
+		n.do(stored)
+	}
 	return nil
 }

@@ -82,6 +82,8 @@ type node struct {
 	front topology.Node
 	// interrupts has a way to interrupt each of the root's fetches.
 	interrupts map[item.ID]context.CancelFunc
+	// compressing counts the items that compress has yet to store.
+	compressing int
 }
 
 // Run serves until ctx ends. Control is from protocol.Listen. With nil for peers the

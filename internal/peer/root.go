@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
 	"kestrel.example/treecache/internal/ledger"
@@ -78,10 +79,6 @@ func (h host) Serve(op link.Op, request []byte, reply call.Reply) {
 			body = h.root().Order()
 		case protocol.OpRemember:
 			outcome = h.serveRemember(request)
-		case protocol.OpCompress:
-			var err error
-			body, err = h.root().scribe.Compress(h.ctx, request)
-			outcome = call.If(err == nil)
 		case protocol.OpCheckup:
 			outcome = call.If(h.checkMount(string(request), checkupLimit))
 		}
@@ -115,8 +112,7 @@ func (n *node) newRoot() rootRole {
 		CacheSize: n.store.Capacity(), CacheItems: n.store.Rows(),
 		ArenaSize: n.store.Memory(), MaxUnkept: keep.MaxUnkept(n.store.Memory(), len(n.spec.Nodes)),
 	})
-	r.scribe = remember.NewScribe(n.ctx, n.spec, r.Items(item.Idle))
-	r.scribe.Ask = n.askToCompress
+	r.scribe = remember.NewScribe(n.ctx, n.spec, scribeCache{r.Items(item.Idle), cache})
 	return r
 }
 
@@ -148,6 +144,13 @@ func (c rootCache) Await(ctx context.Context, key item.Key, urgency item.Urgency
 func (c rootCache) Has(key item.Key) bool { return c.store.Load(c.ctx, c.salt.ID(key)) == nil }
 
 func (c rootCache) Read(key item.Key) (_ item.Answer, ok bool) {
+	stored, ok := c.stored(key)
+	answer, err := pack.Plain(stored)
+	return answer, ok && err == nil
+}
+
+// stored is Read, but leaves a compressed item as it is.
+func (c rootCache) stored(key item.Key) (_ item.Answer, ok bool) {
 	buf := buffer.Get()
 	defer buf.Release()
 	if !c.store.InMemory(c.salt.ID(key)) && !c.Has(key) {

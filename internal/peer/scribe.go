@@ -10,7 +10,7 @@ import (
 	"kestrel.example/treecache/internal/topology"
 )
 
-var errNoScribe = errors.New("a node that helps to write the job's memory does not answer")
+var errNoScribe = errors.New("the node that writes the job's memory does not answer")
 
 // scribe returns the node that writes the job's memory. It is the last in line to be the root.
 func (n *node) scribe() topology.Node { return topology.Node(len(n.spec.Nodes) - 1) }
@@ -24,14 +24,6 @@ func (n *node) tellScribe(ctx context.Context, batch []byte) error {
 		return errNoScribe
 	}
 	return nil
-}
-
-func (n *node) askToCompress(ctx context.Context, other int, request []byte) ([]byte, error) {
-	reply, outcome := n.call(ctx, topology.Node(other), protocol.OpCompress, request)
-	if outcome != call.Done {
-		return nil, errNoScribe
-	}
-	return reply, nil
 }
 
 // serveRemember answers an OpRemember.

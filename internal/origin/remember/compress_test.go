@@ -1,43 +1,35 @@
 package remember
 
 import (
-	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"kestrel.example/treecache/internal/image"
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
 )
 
-func TestOtherNodesCompressOnlyForABusyScribeAndMayFail(t *testing.T) {
+func TestOnlyWhatAMemoryWillTakeIsToBeCompressed(t *testing.T) {
 	t.Parallel()
-	const nodes, lost = 5, 2
-	for _, crowded := range []bool{false, true} {
-		s := newSite(t)
-		s.nodes = nodes
-		l := s.start()
-		other := NewScribe(t.Context(), l.spec, idle{l})
-		var asked [nodes]atomic.Int32
-		l.scribe.isCrowded = func() bool { return crowded }
-		l.scribe.Ask = func(ctx context.Context, node int, request []byte) ([]byte, error) {
-			if asked[node].Add(1); node == lost {
-				return nil, errors.New("lost")
-			}
-			return other.Compress(ctx, request)
-		}
-		s.readAll(l).Finish()
-		for node := range nodes {
-			assert.Equal(t, crowded && node > 0 && node < nodes-1, asked[node].Load() > 0, node)
-		}
-		s.assertRemembered()
-		segment, err := image.OpenFile(s.segments()[0])
-		require.NoError(t, err)
-		assert.NoError(t, errors.Join(segment.Verify(t.Context()), segment.Close()))
+	s := newSite(t)
+	s.write("input", noise(item.ChunkSize))
+	compressible := func(l *launch, key item.Key) bool {
+		answer, err := l.Whole(t.Context(), key)
+		require.NoError(t, errors.Join(err, answer.Err()))
+		return answer.Compressible
 	}
+	large := s.top + "/env/d0/large"
+	s.memory.Size = item.ChunkSize
+	l := s.start()
+	assert.True(t, compressible(l, item.EntryOf(s.top+"/env/d3/f39")))
+	assert.True(t, compressible(l, item.ChunkOf(large, 0)))
+	assert.False(t, compressible(l, item.EntryOf(s.top+"/env/d1/f9")), "it will share a frame")
+	assert.False(t, compressible(l, item.EntryOf(s.top+"/input")))
+	assert.True(t, compressible(l, item.ChunkOf(large, 1)))
+	assert.False(t, compressible(l, item.ChunkOf(large, 2)), "it cannot fit")
+	l.Finish()
 }
 
 func TestNothingIsCompressedForAMemoryThatCannotBeWritten(t *testing.T) {
@@ -46,11 +38,10 @@ func TestNothingIsCompressedForAMemoryThatCannotBeWritten(t *testing.T) {
 	s.nodes = 5
 	s.rememberIn(s.top, 0)
 	l := s.start()
-	var chunks atomic.Int32
-	l.scribe.isCrowded = func() bool { chunks.Add(1); return false }
 	_, err := view.Resolve(t.Context(), l.top, "env/d1/f1")
 	require.NoError(t, err)
 	l.Finish()
+	l.stored.Store(0)
 	s.readAll(l).Finish()
-	assert.Zero(t, chunks.Load())
+	assert.Zero(t, l.stored.Load())
 }

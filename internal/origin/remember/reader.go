@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"kestrel.example/treecache/internal/image/memory"
+	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
 	"kestrel.example/treecache/internal/job"
@@ -38,6 +39,8 @@ type Reader struct {
 	// wanted has the names in each directory whose attributes the job's order will ask for.
 	wanted atomic.Pointer[map[string][]string]
 	served atomic.Int64
+	// added counts the bytes of content that the scribe has been told of.
+	added  atomic.Int64
 	roster roster
 	linked linkedInput
 }
@@ -161,7 +164,7 @@ func (r *Reader) Entry(ctx context.Context, req storage.EntryRequest, buf []byte
 	case len(e.Prove(req.Path, entry)) > 0 && len(answer.Body) == 0:
 		r.served.Add(1)
 	default:
-		r.add(fetched{item.EntryOf(req.Path), entry, len(answer.Body)})
+		answer.Compressible = r.add(fetched{item.EntryOf(req.Path), entry, len(answer.Body)})
 	}
 	return answer, nil
 }
@@ -173,7 +176,7 @@ func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf [
 	}
 	answer, err := r.Reader.Range(ctx, key, file, buf)
 	if err == nil && answer.Errno == 0 && key.Kind == item.KindChunk && r.inSoftware(key.Path) {
-		r.add(fetched{key, file, len(answer.Body)})
+		answer.Compressible = r.add(fetched{key, file, len(answer.Body)})
 	}
 	return answer, err
 }
@@ -219,11 +222,15 @@ func (r *Reader) unlessStalled(buf []byte, call func(buf []byte) (item.Answer, e
 	return (&item.Refusal{Errno: syscall.EIO, Reason: fmt.Sprintf("the storage of %q does not answer", r.spec.Memory.Dir)}).Answer(), nil
 }
 
-// add tells the scribe of f, if that is new and will last.
-func (r *Reader) add(f fetched) {
+// add tells the scribe of f, if that is new and will last. It reports whether f should travel in the frames that the memory will have.
+func (r *Reader) add(f fetched) (compressible bool) {
+	const usualRatio = 3
 	e := r.earlier.Load()
 	again := !r.started.Load() && len(e.Prove(f.key.Path, f.entry)) > 0
-	if e.courier != nil && !again && r.Lasting(f.key.Path, f.entry) {
-		e.courier.add(f)
+	if e.courier == nil || again || !r.Lasting(f.key.Path, f.entry) {
+		return false
 	}
+	e.courier.add(f)
+	// What outgrows any memory is most likely input that lies among the software.
+	return r.added.Add(int64(f.length))/usualRatio < r.spec.Memory.Size && f.length > pack.Shared
 }

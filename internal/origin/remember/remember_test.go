@@ -23,6 +23,7 @@ import (
 
 	"kestrel.example/treecache/internal/image"
 	"kestrel.example/treecache/internal/image/memory"
+	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/image/save"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -101,8 +102,10 @@ type launch struct {
 	cached sync.Map
 	// evicted hides the cache's content from the scribe, and cutOff the scribe from the root.
 	evicted, cutOff atomic.Bool
-	top             view.Node
-	scribe          *Scribe
+	// stored counts the items that the scribe has asked for.
+	stored atomic.Int32
+	top    view.Node
+	scribe *Scribe
 }
 
 func (l *launch) Finish() { l.Reader.Finish(context.Background()) }
@@ -110,11 +113,16 @@ func (l *launch) Finish() { l.Reader.Finish(context.Background()) }
 // idle is the cache as the scribe sees it.
 type idle struct{ *launch }
 
-func (l idle) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
-	if l.evicted.Load() && key.Kind != item.KindListing {
+// Stored compresses most items that ask for it, as the heads of stripes do.
+func (l idle) Stored(ctx context.Context, key item.Key) (item.Answer, error) {
+	if l.stored.Add(1); l.evicted.Load() {
 		return item.Answer{}, errors.New("not worth another fetch")
 	}
-	return l.launch.Whole(ctx, key)
+	answer, err := l.Whole(ctx, key)
+	if answer.Compressible && key.Index != 1 {
+		answer, _ = pack.Compress(answer)
+	}
+	return answer, err
 }
 
 func (l *launch) Whole(ctx context.Context, key item.Key) (item.Answer, error) {

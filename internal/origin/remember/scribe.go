@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -35,14 +34,18 @@ var (
 	errBusy = errors.New("another job is adding to it")
 )
 
-// A Scribe adds to a memory in the background. The root tells it what is new, and it takes the content
-// from the job's caches. So it can run on another machine: to compress costs more than all the root's own work.
-type Scribe struct {
-	// Ask returns what Compress on another node makes of a request. It must be set before Take is called.
-	Ask func(_ context.Context, node int, request []byte) ([]byte, error)
+// A Cache is the job's items. It must never fetch one a second time for the scribe.
+type Cache interface {
+	view.Items
+	// Stored is Whole, but leaves a compressed item as it is.
+	Stored(context.Context, item.Key) (item.Answer, error)
+}
 
+// A Scribe adds to a memory in the background. The root tells it what is new, and it takes the content from the job's
+// caches, where most of it is compressed already. So it can run on another machine, and spare the root's cores.
+type Scribe struct {
 	spec  *job.Spec
-	cache view.Items
+	cache Cache
 	// These are the constants of those names, but in tests.
 	firstRest, segmentLife, finishFor time.Duration
 	// start starts the goroutines that gather and write.
@@ -52,12 +55,6 @@ type Scribe struct {
 	// giveUp ends all waiting for content, for good, when a flush has lasted too long or no more can be written.
 	giveUp context.CancelFunc
 	used   atomic.Pointer[[]string]
-	// turns has those that are free, and cores a token for each of this machine's that is compressing.
-	turns      chan int
-	cores      chan struct{}
-	contention contention
-	// isCrowded reports whether contention is high, but in tests.
-	isCrowded func() bool
 
 	// The rest belongs to the goroutine that writes.
 	draft *draft
@@ -76,10 +73,9 @@ type task struct {
 	flushed  chan struct{}
 }
 
-// NewScribe returns the scribe of spec's memory, which works until ctx ends. Cache must never fetch an item a second time for it.
-func NewScribe(ctx context.Context, spec *job.Spec, cache view.Items) *Scribe {
+// NewScribe returns the scribe of spec's memory, which works until ctx ends.
+func NewScribe(ctx context.Context, spec *job.Spec, cache Cache) *Scribe {
 	s := &Scribe{spec: spec, cache: cache, firstRest: firstRest, segmentLife: segmentLife, finishFor: finishFor}
-	s.turns, s.cores, s.isCrowded = newTurns(len(spec.Nodes)), make(chan struct{}, min(max(runtime.GOMAXPROCS(0)-1, 1), 4)), s.contention.isHigh
 	patient, giveUp := context.WithCancel(ctx)
 	s.giveUp = giveUp
 	s.start = sync.OnceFunc(func() {
@@ -153,7 +149,9 @@ func (s *Scribe) fill(ctx context.Context, t *task) {
 	defer cancel()
 	err := ctx.Err()
 	if err == nil && t.length > 0 {
-		t.content, err = s.chunkOf(ctx, t.fetched)
+		var answer item.Answer
+		answer, err = s.cache.Stored(ctx, t.key)
+		t.content = pack.ChunkOf(answer)
 	}
 	if err != nil || t.content.Length != t.length {
 		t.entry = item.Entry{}

@@ -41,7 +41,6 @@ const (
 	OpSurvey   // an ID, an Op for each node, or nothing: replies with the answers of a whole subtree
 	OpCheckup  // a mount point: succeeds if the storage there answers
 	OpRemember // a batch for the scribe, or nothing, which has the root send its last
-	OpCompress // a key from the scribe: replies with its content, compressed
 
 	// Between the processes of one node.
 	OpReady   // ID: the item is in the cache's memory

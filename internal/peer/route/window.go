@@ -46,6 +46,12 @@ func (f *flight) isForFront() bool {
 	return slices.ContainsFunc(f.askers, func(a asker) bool { return protocol.IsLocal(a.node) })
 }
 
+// IsDemanded reports whether a rank waits for an item that is on its way.
+func (r *Router) IsDemanded(id item.ID) bool {
+	f := r.flights.Get(id)
+	return f != nil && f.need&protocol.Demand != 0
+}
+
 // isPrefetch reports whether only this node's front wants f's item, and not yet.
 func (f *flight) isPrefetch() bool {
 	isPeer := func(a asker) bool { return !protocol.IsLocal(a.node) }

@@ -247,12 +247,12 @@ func (s *Store) keepSaving() {
 
 // goesDirect reports whether a is to be written past the page cache, which costs several times the CPU. That pays for
 // what is likely to be read back, as small items and begun chunks are, and for a stream that outruns the disk. The two
-// kinds of write wait for each other on the file's lock, so they take long turns.
+// kinds of write wait for each other on the file's lock, so they take long turns. Software is in the page cache already.
 func (s *Store) goesDirect(a *account) bool {
 	if s.crowded() {
 		s.disk.outrun = time.Now()
 	}
-	return time.Since(s.disk.outrun) > respite && a.isChunk() && !a.again && !a.begun()
+	return time.Since(s.disk.outrun) > respite && !a.again && (a.isChunk() && !a.begun() || a.software > a.filled.Load()/2)
 }
 
 // save gives a segment a block. It does not hold the frame meanwhile: if that is

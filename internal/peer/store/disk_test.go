@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/status"
@@ -404,6 +406,27 @@ func TestOnlyChunksThatAreUnlikelyToBeReadBackGoPastThePageCache(t *testing.T) {
 		keep(30, 50, page)
 		require.Greater(t, buffered.writes.Load(), int32(10))
 		require.Equal(t, 50, f.load(0, 50))
+	})
+}
+
+func TestCompressedSoftwareGoesPastThePageCacheAndComesBack(t *testing.T) {
+	const items = 100
+	content := bodyOf(1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content[:item.ChunkSize/3])
+	compressed, _ := pack.Compress(item.Answer{Body: content})
+	withDisk(t, func(t *testing.T, f *fixture, buffered *fakeDisk) {
+		f.disk.direct = &fakeDisk{bytes: buffered.bytes, maxWrites: buffered.maxWrites}
+		for n := range items {
+			f.Put(idOf(n), f.salt.Seal(nil, idOf(n), compressed))
+			require.True(t, f.Keep(t.Context(), idOf(n)))
+			synctest.Wait()
+		}
+		require.Zero(t, buffered.writes.Load())
+		require.False(t, f.InMemory(idOf(0)))
+		for n := range items {
+			require.NoError(t, f.Load(t.Context(), idOf(n)))
+			require.True(t, bytes.Equal(f.salt.Seal(nil, idOf(n), compressed), f.Unchecked(idOf(n))), n)
+		}
 	})
 }
 

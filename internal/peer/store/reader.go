@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 )
@@ -116,6 +117,9 @@ func (r *Reader) Meta(id item.ID) (a item.Answer, bodyLen int, err error) {
 	defer scratches.Put(buf)
 	sealed, _ := r.resident(id)
 	h, err := r.header(id, sealed, buf)
+	if len(h.Answer.Table) > 0 {
+		h.BodyLen = pack.ReadTable(h.Answer.Table).Length
+	}
 	return item.Answer{Errno: h.Answer.Errno, Meta: slices.Clone(h.Answer.Meta)}, h.BodyLen, err
 }
 
@@ -130,6 +134,9 @@ func (r *Reader) ReadAt(id item.ID, p []byte, off int) error {
 	}
 	if err := h.Answer.Err(); err != nil {
 		return err
+	}
+	if len(h.Answer.Table) > 0 {
+		return decode(h, sealed, p, off)
 	}
 	if off+len(p) > h.BodyLen {
 		return io.ErrUnexpectedEOF
@@ -160,6 +167,18 @@ func (r *Reader) ReadAt(id item.ID, p []byte, off int) error {
 			n = copy(p, mine[off-from:])
 		}
 		p, off = p[n:], off+n
+	}
+	return nil
+}
+
+// decode is ReadAt for a compressed item.
+func decode(h item.Header, sealed span, p []byte, off int) error {
+	table := pack.ReadTable(h.Answer.Table)
+	if off+len(p) > table.Length {
+		return io.ErrUnexpectedEOF
+	}
+	if table.ReadAt(p, off, func(stored []byte, at int) { sealed.copyTo(stored, h.Len+at) }) != nil {
+		return ErrAbsent
 	}
 	return nil
 }

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 )
@@ -85,6 +87,29 @@ func TestAnyRangeOfABodyCanBeRead(t *testing.T) {
 		require.True(t, bytes.Equal(body[off:off+len(got)], got))
 	}
 	require.Error(t, f.ReadAt(idOf(1), make([]byte, 2), len(body)-1), "a read is never short")
+}
+
+func TestAnyRangeOfACompressedBodyCanBeReadUntilItIsDamaged(t *testing.T) {
+	f := inMemoryOnly(t)
+	body, random := bodyOf(1)[:item.ChunkSize-7], rand.New(rand.NewPCG(1, 2))
+	compressed, smaller := pack.Compress(item.Answer{Meta: []byte("meta"), Body: body})
+	require.True(t, smaller)
+	f.Put(idOf(1), f.salt.Seal(nil, idOf(1), compressed))
+	answer, size, err := f.Meta(idOf(1))
+	require.NoError(t, err)
+	require.Equal(t, []any{item.Answer{Meta: []byte("meta")}, len(body)}, []any{answer, size})
+	for i := range 200 {
+		off := random.IntN(len(body)) >> (i % 2 * 17) << (i % 2 * 17) // half begin with a frame
+		length := random.IntN(len(body) - off + 1)
+		got := make([]byte, length+item.BlockSize)
+		require.NoError(t, f.ReadAt(idOf(1), got[:length], off))
+		require.True(t, bytes.Equal(slices.Concat(body[off:off+length], make([]byte, item.BlockSize)), got))
+	}
+	require.Error(t, f.ReadAt(idOf(1), make([]byte, 2), len(body)-1), "a read is never short")
+
+	f.Unchecked(idOf(1))[f.Size(idOf(1))-1]++
+	require.ErrorIs(t, f.ReadAt(idOf(1), make([]byte, 1), len(body)-1), ErrAbsent)
+	require.False(t, f.Check(idOf(1)))
 }
 
 func TestARefusalIsReadAsAnError(t *testing.T) {

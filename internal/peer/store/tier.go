@@ -27,6 +27,8 @@ type account struct {
 	displaced bool
 	// again says that an item in it had been evicted before.
 	again bool
+	// software counts its bytes that a node reads once, into the mount's page cache.
+	software uint32
 	// direct says that its block is not in the page cache.
 	direct bool
 }

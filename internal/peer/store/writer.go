@@ -199,7 +199,9 @@ func (s *Store) fill(homes []*account, class Class, bytes span) {
 		if start == 0 && size > item.ChunkSize/2 && s.fresh(place) {
 			fresh = s.frame(place)
 		}
-		a.filled.Add(size)
+		if a.filled.Add(size); item.Sealed(bytes.head).IsSoftware() {
+			a.software += size
+		}
 		s.markCopying(a, class, 1)
 	}
 	s.mu.Unlock()
