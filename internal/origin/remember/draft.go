@@ -72,6 +72,9 @@ func (d *draft) add(key item.Key, entry item.Entry, content pack.Chunk) error {
 	if size > d.flushed+roomStep/8 { // or else the job would end with a wait for all of it to reach a server
 		d.flushed = size
 		_ = unix.SyncFileRange(int(d.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+		if size > roomStep { // this node has the content twice already, and its next writes can reuse the pages
+			_ = unix.Fadvise(int(d.file.Fd()), 0, size-roomStep, unix.FADV_DONTNEED)
+		}
 	}
 
 	n := d.top
