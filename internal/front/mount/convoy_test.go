@@ -14,7 +14,10 @@ func TestAFollowerIsHeldAtAGateUntilTheLeaderIsAtTheNextOrStops(t *testing.T) {
 		const leader, follower, perMiss = 1, 2, 100 * time.Microsecond
 		var c convoy
 		find := func(by caller, n int) (keep bool) {
-			return c.pass(question{caller: by, name: fmt.Sprint(n), arrived: time.Now()}, func() {})
+			if closed := c.gateFor(by, nil, fmt.Append(nil, n)); closed != nil {
+				c.hold(closed)
+			}
+			return c.pass(question{caller: by, name: fmt.Sprint(n), arrived: time.Now()})
 		}
 		lead := func(from, to int, pause time.Duration) (unkept []int) {
 			for n := from + 1; n <= to; n++ {
