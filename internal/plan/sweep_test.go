@@ -102,3 +102,25 @@ func TestInAShuffledOrderLargeFilesLeaveTheSweepRoomForSmallOnes(t *testing.T) {
 		assert.Less(t, w.read(paths...), len(paths)/4)
 	})
 }
+
+func TestLookingFilledFilesUpAgainDoesNotEndTheFilling(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dirs := w.tree(100)
+		w.start(job.Spec{Software: []string{"/sw"}})
+		for _, file := range slices.Concat(dirs[:90]...) {
+			w.read(file)
+			w.stat(file)
+		}
+		last := slices.Concat(dirs[90:]...)
+		assert.LessOrEqual(t, len(slices.DeleteFunc(last, w.isStored)), 100/coldEvery+2)
+	})
+}
+
+func TestASnapshotsSweepLeavesNoFileCold(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dirs := w.tree(100)
+		w.start(job.Spec{SavedDirs: []string{"/sw"}})
+		w.read(slices.Concat(dirs[:20]...)...)
+		assert.Empty(t, slices.DeleteFunc(slices.Concat(dirs[20:]...), w.isStored))
+	})
+}
