@@ -245,6 +245,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [unpacking](unpacking.md) | How is a dense launch taken off FUSE, when, and where to? | all of unpacking |
 | [unpacking-first](unpacking-first.md) | Why is unpacking settled before ranks start, and what does that cost? | all of unpacking |
 | [site-snapshots](site-snapshots.md) | When may a centre's snapshot serve a user who gave no flag? | the test of install directories |
+| [many-small-files](many-small-files.md) | What does a data set of a million small files cost? | |
 | [easy-snapshots](easy-snapshots.md) | What kept a saved snapshot from being the easy way to start a large job? | |
 | [snapshot-files](snapshot-files.md) | How can a snapshot be copied, and replaced under running jobs? | |
 | [snapshot-frames](snapshot-frames.md) | Which codec, frame size and layout suit a snapshot? | |

@@ -58,3 +58,10 @@ The threshold is a judgement: 8,000 names cost usual storage 4 s in every launch
 
 The lines are not rows of `advice`, whose text is split and trimmed. A word with a control character is written as `$'...'`, so that it can neither forge a line of the log nor act on a terminal.
 A quote in it is `\x27`, so a shell without that syntax gets a wrong word, but never a command.
+
+## A later check, as a user
+
+A real conda environment of 47,716 files was on the stand-in. Saving it took 98 s and 164,000 operations, and saving it again 34 s and 65,000.
+A launch of that snapshot from another project directory followed the live launch's trace: its ranks made 116 lookups, against 12,562.
+The live launch, of PyTorch on two nodes, cost 12,800 operations and stayed under the threshold, so it was not advised.
+Saving again was slow where storage is distant, which [many-small-files](many-small-files.md#saving) mends.

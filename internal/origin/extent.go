@@ -91,7 +91,7 @@ func (r *Root) warnOfPasses(input extent) {
 		if input.bytes <= r.keepable() {
 			size, kept, cure = humanize.Comma(input.files)+" files", humanize.Comma(r.keepableFiles()), "use a saved snapshot of it, or raise --cache-memory"
 		}
-		slog.Warn(fmt.Sprintf("the input named by --snapshot or --path is about %s, and this job's caches keep about %s. That allows %s over it, "+
-			"and reads will fail in the next; for more, %s or --max-fetches, or use more nodes", size, kept, english.Plural(r.Spec.MaxFetches, "pass", ""), cure))
+		slog.Warn(fmt.Sprintf("the input named by --snapshot or --path is about %s, and this job's caches keep about %s. That allows at most %s over it, "+
+			"and then reads fail; for more, %s or --max-fetches, or use more nodes", size, kept, english.Plural(r.Spec.MaxFetches, "pass", ""), cure))
 	})
 }

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	shortHold = 10 * time.Second
 	// Below smallFile bytes, a file's operations take usual storage several times as long as its content.
 	smallFile = 256 << 10
+	// longestAdvised is the longest deadline that is suggested. A real fault would hang ranks for as long.
+	longestAdvised = 5 * time.Minute
 )
 
 // A forecast tells the user how long ranks will be held.
@@ -53,8 +57,19 @@ func (f *forecast) update(p progress, seen rate, now time.Time) {
 	}
 	if input.bytes < input.files*smallFile {
 		notice += ". A saved snapshot spares storage each file's operations: run \"treecache snapshot save DIR --out FILE\" once, and add --snapshot FILE"
+		if deadline := f.deadlineWithNoHold(left, input.files-p.files); deadline <= longestAdvised {
+			notice += fmt.Sprintf(". Or let reads wait longer, and not be held: --deadline %.0fs", deadline.Seconds())
+		}
 	}
 	slog.Warn(notice)
+}
+
+// deadlineWithNoHold returns a deadline within which all readers could each have a small file, if so many more take left.
+func (f *forecast) deadlineWithNoHold(left time.Duration, files int64) time.Duration {
+	const slack = 1.25
+	all := float64(f.readers.count) / float64(max(files, 1)) * (left + f.readers.patience).Seconds()
+	deadline := cmp.Or(f.root.Spec.Deadline, job.DefaultDeadline).Seconds() * max(all/f.readers.patience.Seconds(), 1) * slack
+	return time.Duration(min(deadline, job.MaxDeadline.Seconds())) * time.Second
 }
 
 // estimate returns the extent of the input, and how long the hold has to go. It is the inverse of readers.judge.

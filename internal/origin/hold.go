@@ -68,6 +68,10 @@ func (rs readers) judge(p progress, unkept int64, r rate) (release, few bool) {
 		each = min(p.found/p.files, each)
 	}
 	few = p.done > 0 && rs.few(r, each)
+	if few && p.dirsLeft > 0 { // a read may have directories to wait for too, which a burst of files does not show
+		files := p.files + p.filesLeft
+		few = r.gives(rs.count*entryOps*(files+p.dirs)/files, 0, rs.patience)
+	}
 	ops, known := p.opsLeft()
 	return few || known && r.gives(ops, resends*(p.bytes()-p.done+unkept), rs.patience), few
 }

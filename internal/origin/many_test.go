@@ -113,10 +113,27 @@ func TestAUserIsToldAtOnceHowLongRanksWillBeHeld(t *testing.T) {
 	}
 }
 
+func TestTheDeadlineThatAHoldSuggestsNeedsNoHold(t *testing.T) {
+	var deadline time.Duration
+	withRoot(t, nil, func(f *fake) {
+		f.perOp = 5 * time.Millisecond
+		_, told := dataSet{f, []int{10, 500}, 100}.launch(400)
+		var err error
+		deadline, err = time.ParseDuration(regexp.MustCompile(`--deadline (\w+)`).FindStringSubmatch(told[0].text)[1])
+		require.NoError(f, err)
+		require.Less(f, deadline, 140*time.Second) // 3,200 files take 48 s, which must be half of it
+	})
+	withRoot(t, nil, func(f *fake) {
+		f.perOp, f.root.Spec.Deadline = 5*time.Millisecond, deadline
+		held, _ := dataSet{f, []int{10, 500}, 100}.launch(400)
+		require.Less(f, held, 10*time.Second)
+	})
+}
+
 func TestRanksThatStorageCanAnswerInTimeAreNotHeldWhileDirectoriesAreListed(t *testing.T) {
 	withRoot(t, nil, func(f *fake) {
 		f.perOp = time.Millisecond / 2
-		held, told := dataSet{f, []int{400, 1000, 1}, 100}.launch(400)
+		held, told := dataSet{f, []int{400, 1000, 1}, 100}.launch(550)
 		require.Less(f, held, 10*time.Second) // listing all takes ten minutes
 		require.Empty(f, told)
 	})
@@ -147,4 +164,17 @@ func TestALargeJobIsHeldForTheSnapshotOfItsInput(t *testing.T) {
 		f.requireRelease(150)
 		require.False(f, f.Has(item.ChunkOf(large.Path, 0)), "the launcher has read the label")
 	})
+}
+
+func TestASamplesDirectoryCountsInWhetherStorageCanAnswerAllRanksInTime(t *testing.T) {
+	for _, ranks := range []int{700, 1100} { // at 6 operations for each of 8 readers, over 15 s
+		withRoot(t, nil, func(f *fake) {
+			f.perOp = time.Millisecond / 2
+			early := make(chan progress, 1)
+			time.AfterFunc(5*time.Second, func() { early <- f.root.input.Load().progress() })
+			held, _ := dataSet{f, []int{6, 2000, 1}, 100}.launch(ranks)
+			require.Greater(f, (<-early).files, int64(1000), "files must come all along, or their rate is not known")
+			require.Greater(f, held, 15*time.Second, ranks)
+		})
+	}
 }

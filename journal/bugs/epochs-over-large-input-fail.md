@@ -8,4 +8,4 @@ Case: `epochs-over-large-input-fail`. Section: 12. Status: open.
 
 **Cause.** What no cache can hold must be fetched for each pass, and promise 2 allows three fetches.
 
-**Fix.** None is possible. A fourth fetch breaks promise 2, and an error breaks only the aim to carry on, so the numbered promise wins. The error names `--max-fetches`.
+**Fix.** None is possible. A fourth fetch breaks promise 2, and an error breaks only the aim to carry on, so the numbered promise wins. The error names `--max-fetches`, and the launch says before ranks start how many passes the input allows.

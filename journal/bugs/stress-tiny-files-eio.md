@@ -7,7 +7,7 @@ Case: `stress-tiny-files-eio`. Section: 9. Status: open.
 
 **Cause.** The index has an eighth of the cache's memory, and at most 2^21 rows. Keepers count only bytes, so live items are overwritten when rows run out.
 
-**Fix.** None. The error now also names `--cache-memory`, which does add rows. A fix needs an index that grows or spills to disk, which was not built.
+**Fix.** None. The error now also names `--cache-memory`, which does add rows. The launch warns before ranks start, and the same job passes from a saved snapshot. A fix needs an index that grows or spills to disk, which was not built.
 
 **Tried and wrong.** With half of the memory for the index, and so four times the rows, the case gave `EIO` in the third epoch. That leaves only half of the memory for items, and could at best move the limit.
 
