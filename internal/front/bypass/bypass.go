@@ -28,6 +28,8 @@ import (
 const (
 	// The gap between samples is a hundredth of the job's age, within these bounds.
 	shortestGap, longestGap = 10 * time.Millisecond, 250 * time.Millisecond
+	// idleShare is how many times as long as a sample or a scan has taken the next is put off, as it is among thousands of descriptors or processes.
+	idleShare = 50
 	// sampledRanks and rememberedFiles bound the cost of a sample, and its memory.
 	sampledRanks, rememberedFiles = 3, 10_000
 	// A tree is worth a user's attention if so many bytes or files were seen in it. Each
@@ -69,12 +71,12 @@ func (s *Sampler) Run(ctx context.Context) {
 		// To find the ranks and read their maps costs far more than a look at their descriptors.
 		if now.After(nextScan) {
 			s.storage, ranks = s.Storage(), job.Users(s.Prefix)
-			nextScan = now.Add(min(max(now.Sub(began)/4, 5*shortestGap), 100*longestGap))
 			// The newest are the programs themselves, and not the shells that started them.
 			ranks = ranks[max(0, len(ranks)-sampledRanks):]
 			for _, pid := range ranks {
 				mappedFiles(pid, s.see)
 			}
+			nextScan = now.Add(max(min(max(now.Sub(began)/4, 5*shortestGap), 100*longestGap), idleShare*time.Since(now)))
 			now = time.Now()
 		}
 		for _, pid := range ranks {
@@ -83,7 +85,6 @@ func (s *Sampler) Run(ctx context.Context) {
 		if pid := newestProcess(); job.Uses(pid, s.Prefix) { // a script may start one for each file
 			openFiles(pid, s.see)
 		}
-		const idleShare = 50 // ranks with thousands of descriptors are sampled less often
 		time.Sleep(max(min(max(now.Sub(began)/100, shortestGap), longestGap), idleShare*time.Since(now)))
 	}
 }
