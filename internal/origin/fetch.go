@@ -54,6 +54,7 @@ func (f *fetch) isStat() bool {
 // Fetch brings an item into the cache. If ctx ends while it waits its turn it
 // returns at once, but a fetch that has been granted is always seen through.
 func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) error {
+	growStack()
 	for {
 		err := r.fetch(ctx, &fetch{key: key, urgency: urgency})
 		// Look again if another has just fetched it, or if this fetch was spent on an outage.

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,10 +29,18 @@ func (Goroutines) Now() time.Time { return time.Now() }
 // After runs task in a goroutine.
 func (Goroutines) After(d time.Duration, task func()) {
 	if d == 0 {
-		go task()
+		go func() { growStack(); task() }()
 	} else {
 		time.AfterFunc(d, task)
 	}
+}
+
+// growStack gives a new goroutine at once the stack that a fetch needs. It would otherwise be copied several times, with all its frames.
+//
+//go:noinline
+func growStack() {
+	var frame [12 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 // Wait blocks on a channel.
