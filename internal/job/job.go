@@ -25,6 +25,8 @@ type Spec struct {
 	File string
 	// Skew bounds the difference between any two clocks that matter.
 	Skew time.Duration
+	// RoundTrip is how long storage took to answer as the job was planned, or 0 if that is not known.
+	RoundTrip time.Duration
 	// Nodes lists the job's nodes. A node's number is its index.
 	Nodes []Address
 	// FanOut is the most children that a node has in a stripe when all are up.

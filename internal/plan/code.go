@@ -1,10 +1,13 @@
 package plan
 
 import (
+	"math"
+	"math/bits"
 	"path"
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
@@ -15,6 +18,22 @@ import (
 
 // smallLibrary is the size up to which the loader touches every chunk.
 const smallLibrary = 4 << 20
+
+// followers returns how many names of code are fetched at a time: by Little's law, enough to stay ahead of an interpreter.
+// More would queue at storage, where what ranks need next cannot pass them. See journal/first-import.md.
+func followers(spec *job.Spec) int {
+	const (
+		// An interpreter uses about so many names a second.
+		pace = 1500
+		// A fetch takes so many round trips to storage, some work, and a hop more as the job's nodes double.
+		trips, work, hop = 3, time.Millisecond, time.Millisecond
+	)
+	if spec.RoundTrip == 0 {
+		return workers
+	}
+	fetch := trips*spec.RoundTrip + work + time.Duration(bits.Len(uint(len(spec.Nodes))))*hop
+	return min(int(math.Ceil(pace*fetch.Seconds())), 4*workers)
+}
 
 // resolve returns what is at a path, or nil. It follows symlinks.
 func (p *Plan) resolve(at string) view.Node {
@@ -73,8 +92,8 @@ func (t importTree) Stat(name string) {
 // began is told the first bytes that ranks read of f.
 func (p *Plan) began(f *file, start []byte) {
 	if loader.Loads(start) {
-		at := p.agenda.Now()
-		p.agenda.Add(at, func() { p.load(at, f) })
+		at := p.code.Now()
+		p.code.Add(at, func() { p.load(at, f) })
 	}
 }
 
@@ -88,7 +107,7 @@ func (p *Plan) load(at agenda.Place, f *file) {
 	dirs := p.searchPath(f.dir.path, loading.Searched)
 	for i, name := range loading.Needed {
 		if _, known := p.sought.LoadOrStore(name, nil); !known && !strings.Contains(name, "/") {
-			p.agenda.Add(at.Then(i), func() { p.seek(at.Then(i), dirs, name) })
+			p.code.Add(at.Then(i), func() { p.seek(at.Then(i), dirs, name) })
 		}
 	}
 	p.agenda.Add(at.Then(len(loading.Needed)), func() { p.fill(p.ahead, []load{{file: f, ranges: loading.Touched}}) })

@@ -71,11 +71,12 @@ type Plan struct {
 	// ahead is the context of most steps' reads, and idle that of the least sure.
 	ahead, idle context.Context
 	top         *directory
-	agenda      *agenda.Agenda
-	imports     *imports.Follower
-	pipes       [item.Urgencies]pipe
-	replay      atomic.Pointer[replay]
-	touch       touchMeter
+	// code has the steps that follow imports and libraries, and agenda all others.
+	agenda, code *agenda.Agenda
+	imports      *imports.Follower
+	pipes        [item.Urgencies]pipe
+	replay       atomic.Pointer[replay]
+	touch        touchMeter
 	// dirs holds the *directory of each path that has been found to be one.
 	dirs sync.Map
 	// sought holds the names of libraries, each of which the loader too loads once.
@@ -88,13 +89,13 @@ type Plan struct {
 func New(ctx context.Context, tree view.Node, c Config) *Plan {
 	p := &Plan{
 		Config: c, ahead: item.WithUrgency(ctx, item.Ahead), idle: item.WithUrgency(ctx, item.Idle),
-		agenda: agenda.New(workers),
+		agenda: agenda.New(workers), code: agenda.New(followers(c.Spec)),
 	}
 	for i := range p.pipes {
 		p.pipes[i] = newPipe(c.Budget, c.Cores)
 	}
 	p.top = &directory{Node: tree, plan: p, path: "/", habits: new(habits)}
-	p.imports = imports.NewFollower(importTree{p}, p.agenda)
+	p.imports = imports.NewFollower(importTree{p}, p.code)
 	return p
 }
 
