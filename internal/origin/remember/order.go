@@ -19,7 +19,20 @@ func (r *Reader) Runs(order func() []item.Key) memory.Runs {
 	if !r.follows(t) {
 		t = trace.OfOrder(order())
 	}
-	return e.Runs(r.spec, t.Paths())
+	paths := t.Paths()
+	r.want(paths)
+	return e.Runs(r.spec, paths)
+}
+
+// want has listings bring the attributes of paths, where storage can.
+func (r *Reader) want(paths []string) {
+	wanted := map[string][]string{}
+	for _, name := range paths {
+		if name != "" {
+			wanted[path.Dir(name)] = append(wanted[path.Dir(name)], path.Base(name))
+		}
+	}
+	r.wanted.Store(&wanted)
 }
 
 func (r *Reader) follows(t *trace.Trace) bool { return r.spec.Order == "" && len(t.Uses) > 0 }
@@ -33,7 +46,7 @@ func (r *Reader) Follow(order []item.Key, room int64) (keys []item.Key, traced b
 	if traced = r.follows(t); traced {
 		order = e.keysOf(t)
 	}
-	seen, wanted := map[item.Key]bool{}, map[string][]string{}
+	seen, wanted := map[item.Key]bool{}, []string(nil)
 	for _, use := range slices.Concat(order, roster) {
 		if r.spec.Saved(use.Path) {
 			continue
@@ -45,11 +58,11 @@ func (r *Reader) Follow(order []item.Key, room int64) (keys []item.Key, traced b
 			_, length := key.Range()
 			seen[key], keys, room = true, append(keys, key), room-length
 			if key.Kind == item.KindEntry || key.Kind == item.KindStat {
-				wanted[path.Dir(key.Path)] = append(wanted[path.Dir(key.Path)], path.Base(key.Path))
+				wanted = append(wanted, key.Path)
 			}
 		}
 	}
-	r.wanted.Store(&wanted)
+	r.want(wanted)
 	return keys, traced
 }
 
