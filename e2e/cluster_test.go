@@ -191,8 +191,13 @@ func mountStandin(t testing.TB, server *standin.Server, name string) string {
 
 func mountStandinOn(t testing.TB, server *standin.Server, name, dir string) string {
 	t.Helper()
+	return mountStandinWith(t, server, dir, standin.MountOptions{Name: name})
+}
+
+func mountStandinWith(t testing.TB, server *standin.Server, dir string, options standin.MountOptions) string {
+	t.Helper()
 	mounting.Lock()
-	m, err := standin.Mount(server.Addr(), dir, standin.MountOptions{Name: name})
+	m, err := standin.Mount(server.Addr(), dir, options)
 	mounting.Unlock()
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, m.Close()) })

@@ -74,12 +74,13 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	}
 	spec.Imports = imports.OfCommand(plain)
 	if !f.noRemember {
-		if err := planMemory(spec, plain, mounts); err != nil {
+		if err := planMemory(spec, plain, mounts, planner); err != nil {
 			return nil, err
 		}
 	}
 	planner.Exist(slices.Concat(spec.Paths, spec.Preloads, spec.Software, spec.InPlace, spec.Snapshots)...)
 	spec.Instant, spec.Pinned = planner.Take(spec.Pins)
+	spec.RoundTrip = planner.RoundTrip()
 	if flawed, ok := planner.FlawedMounts(); ok {
 		if err := checkServed(spec, flawed); err != nil {
 			return nil, err

@@ -55,14 +55,14 @@ func listMemories(forget bool) error {
 }
 
 // planMemory gives spec its memory, or tells the user why it has none.
-func planMemory(spec *job.Spec, command []string, mounts storage.Mounts) (err error) {
+func planMemory(spec *job.Spec, command []string, mounts storage.Mounts, files *storage.Planner) (err error) {
 	var size sizeFlag
 	if text := os.Getenv(memory.SizeVariable); text != "" {
 		if err := size.Set(text); err != nil {
 			return fmt.Errorf("%s=%q: %w", memory.SizeVariable, text, err)
 		}
 	}
-	if spec.Memory, err = memory.Plan(spec, command, int64(size)); spec.Memory.Dir != "" {
+	if spec.Memory, err = memory.Plan(spec, command, int64(size), files); spec.Memory.Dir != "" {
 		spec.Pins = append(spec.Pins, spec.Memory.Dir)
 		err = mounts.CheckServed(spec.Memory.Dir, spec.ManyMachines())
 	}

@@ -50,8 +50,11 @@ func (i Info) Installed(used, searched []string, list func(dir string) item.List
 				dirs = append(dirs, filepath.Join(top, "lib", n.Name, "site-packages"))
 			}
 		}
+		names := list(top) // which is empty if it is too large, or closed
 		for _, name := range []string{"conda-meta", ".spack-db", "lib/R/library", "bin", "lib", "lib64"} {
-			dirs = append(dirs, filepath.Join(top, name))
+			if first, _, _ := strings.Cut(name, "/"); len(names) == 0 || !names.RulesOut(first) {
+				dirs = append(dirs, filepath.Join(top, name))
+			}
 		}
 	}
 	for _, below := range strings.Split(i.marks.Shallowest, "\x00") {

@@ -38,7 +38,7 @@ type Planner struct {
 	clocks   clocks // set by Take
 	existing []string
 	// These hold a function for each path, so that each is read once.
-	entries, listings, files, opened sync.Map
+	entries, listings, files, opened, probed sync.Map
 
 	mu        sync.Mutex // guards the fields below
 	found     map[string]pin
@@ -46,12 +46,42 @@ type Planner struct {
 	nameBytes int
 	// unlisted are paths that exist, though their directories' listings lack them.
 	unlisted []string
+	// stats has the times of fresh stats, by mount point.
+	stats map[string][]time.Duration
 }
 
 // NewPlanner returns a Planner of a snapshot that will be read as config says.
 func NewPlanner(config Config) *Planner {
 	config.Instant = time.Now()
-	return &Planner{reader: newPinningReader(config, newTally(), config.plannerFetches()), found: map[string]pin{}}
+	p := &Planner{found: map[string]pin{}, stats: map[string][]time.Duration{}}
+	config.Timed = func(point string, took time.Duration) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.stats[point] = append(p.stats[point], took)
+	}
+	p.reader = newPinningReader(config, newTally(), config.plannerFetches())
+	return p
+}
+
+// RoundTrip returns how long the farthest shared storage has usually taken to answer p, or 0 if none has.
+func (p *Planner) RoundTrip() (farthest time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, times := range p.stats {
+		if times = slices.DeleteFunc(slices.Sorted(slices.Values(times)), func(took time.Duration) bool { return took < QuickestServer }); len(times) > 0 {
+			farthest = max(farthest, times[len(times)/2])
+		}
+	}
+	return farthest
+}
+
+// Has reports whether a path leads anywhere. It asks storage once, since a client need not remember a miss. With no Planner it asks each time.
+func (p *Planner) Has(name string) bool {
+	has := func() bool { return unix.Access(name, unix.F_OK) == nil }
+	if p == nil {
+		return has()
+	}
+	return once(&p.probed, name, has)
 }
 
 func newPinningReader(config Config, t *tally, mostFetches int) *Reader {

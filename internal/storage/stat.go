@@ -8,6 +8,9 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
+// QuickestServer is the least time in which one answers. A client answers sooner, where it holds a lock on the attributes.
+const QuickestServer = 20 * time.Microsecond
+
 // A stat is what statx says of an inode.
 type stat struct {
 	item.Entry

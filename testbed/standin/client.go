@@ -21,9 +21,9 @@ type client struct {
 	remote   *Remote
 	readVerb verb
 	copies   map[string]string
-	// failKilled is MountOptions.FailKilled.
-	failKilled bool
-	large      largeReads
+	// These are as in MountOptions.
+	failKilled, forgetMisses bool
+	large                    largeReads
 
 	mu       sync.Mutex // guards all below
 	inodes   map[uint64]inode
@@ -49,7 +49,7 @@ type listing struct {
 
 func newClient(r *Remote, o MountOptions) *client {
 	c := &client{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), remote: r, readVerb: verbRead, copies: o.Copies, failKilled: o.FailKilled,
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), remote: r, readVerb: verbRead, copies: o.Copies, failKilled: o.FailKilled, forgetMisses: o.ForgetMisses,
 		inodes: map[uint64]inode{}, copied: map[uint64]string{}, listings: map[uint64]*listing{},
 	}
 	if o.Compute {
@@ -98,7 +98,7 @@ func (c *client) Lookup(interrupt <-chan struct{}, h *fuse.InHeader, name string
 	}
 	rep, _, st := c.call(interrupt, h, request{Verb: verbLookup}, name, nil)
 	out.SetEntryTimeout(CacheTime)
-	if st == fuse.ENOENT {
+	if st == fuse.ENOENT && !c.forgetMisses {
 		return fuse.OK // node 0 is a miss that the kernel may cache
 	}
 	if st.Ok() {

@@ -23,6 +23,8 @@ type MountOptions struct {
 	// FailKilled answers a caller that has been killed with ENOTCONN, and not EINTR.
 	// The kernel then drops the name that it was looking up, and all that is mounted below it.
 	FailKilled bool
+	// ForgetMisses has the kernel keep no miss, as NFS does with lookupcache=positive.
+	ForgetMisses bool
 }
 
 // A Mounted is a client's mount.

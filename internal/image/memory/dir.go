@@ -21,6 +21,7 @@ import (
 	"kestrel.example/treecache/internal/image/acl"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/storage"
 )
 
 const (
@@ -62,18 +63,18 @@ func Dir() (string, error) {
 // Plan returns the memory of a job: that of its software, and of any directory which it
 // names and which is a conda environment or a venv. A size of 0 stands for the default.
 // After a failure it has only its Dirs and Input.
-func Plan(spec *job.Spec, command []string, size int64) (m job.Memory, _ error) {
+func Plan(spec *job.Spec, command []string, size int64, files *storage.Planner) (m job.Memory, _ error) {
 	named := map[string]bool{} // the real paths of --path, as those of spec.Software are
 	for _, dir := range spec.Paths {
 		resolved, _ := filepath.EvalSymlinks(dir) // one that fails is skipped below
 		named[resolved] = true
 	}
 	for _, dir := range slices.Concat(spec.Software, spec.Paths, spec.Preloads, spec.InPlace) {
-		has := func(name string) bool { return unix.Access(dir+"/"+name, unix.F_OK) == nil }
+		has := func(name string) bool { return files.Has(dir + "/" + name) }
 		resolved, err := filepath.EvalSymlinks(dir)
 		switch {
 		case err != nil || spec.Saved(resolved):
-		case has("conda-meta") || has("pyvenv.cfg") || slices.Contains(spec.Software, dir) && !named[resolved]:
+		case slices.Contains(spec.Software, dir) && !named[resolved] || slices.ContainsFunc(job.EnvironmentMarks, has):
 			m.Dirs = append(m.Dirs, resolved)
 		case slices.Contains(spec.Paths, dir) || slices.Contains(spec.Preloads, dir):
 			m.Input = append(m.Input, resolved)

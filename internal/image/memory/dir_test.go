@@ -23,7 +23,7 @@ func TestSoftwareThatIsAlsoNamedAsInputIsNotRemembered(t *testing.T) {
 	t.Setenv(Variable, t.TempDir())
 	project, link := t.TempDir(), t.TempDir()+"/project"
 	require.NoError(t, os.Symlink(project, link))
-	m, err := Plan(&job.Spec{Software: []string{project}, Paths: []string{link}}, nil, 0)
+	m, err := Plan(&job.Spec{Software: []string{project}, Paths: []string{link}}, nil, 0, nil)
 	require.NoError(t, err)
 	assert.Empty(t, m.Dirs)
 }
@@ -33,7 +33,7 @@ func TestATraceBelongsToTheProgramAndTheInstalledTrees(t *testing.T) {
 	env, other, project := t.TempDir(), t.TempDir(), t.TempDir()
 	of := func(spec job.Spec, program string) string {
 		spec.Deadline = job.DefaultDeadline
-		m, err := Plan(&spec, []string{program}, 0)
+		m, err := Plan(&spec, []string{program}, 0, nil)
 		require.NoError(t, err)
 		return m.Trace
 	}

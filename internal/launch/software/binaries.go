@@ -40,7 +40,7 @@ func (f *finder) checkBinaries(top string) bool {
 		if i == mostDirs {
 			return false
 		}
-		if isEnvironment(queue[i]) || job.WithinAny(queue[i], f.spec.Excluded) {
+		if f.isEnvironment(queue[i]) || job.WithinAny(queue[i], f.spec.Excluded) {
 			continue
 		}
 		entries, _ := os.ReadDir(queue[i]) // and not through Files, whose pins go to every node
@@ -63,7 +63,7 @@ func (f *finder) checkBinaries(top string) bool {
 // followBinary deals with the directories of shared storage that a program or library names, and
 // then with its libraries there. What a named tree's binaries need goes in place with it.
 func (f *finder) followBinary(file string) {
-	if file == "" || !f.serves(filepath.Dir(file)) || isEnvironment(filepath.Dir(filepath.Dir(file))) {
+	if file == "" || !f.serves(filepath.Dir(file)) || f.isEnvironment(filepath.Dir(filepath.Dir(file))) {
 		return
 	}
 	tree, _ := job.TreeOf(file, f.spec.Trees)

@@ -17,14 +17,14 @@ import (
 
 // This file finds conda environments and venvs.
 
-func isEnvironment(top string) bool { return has(top, job.EnvironmentMarks...) }
+func (s Search) isEnvironment(top string) bool { return s.has(top, job.EnvironmentMarks...) }
 
 // findEnvironments adds the environment of the ranks' program, and those that a later step or a named search path may lead to.
 func (f *finder) findEnvironments() {
 	if p := f.program; p.File != "" && !p.Shell && !p.Installer {
 		f.addEnvironment(filepath.Dir(p.Runs()))
 	}
-	if runs := f.program.Runs(); strings.HasPrefix(filepath.Base(runs), "python") && !f.program.Installer && !f.OnlyNamed && !isEnvironment(filepath.Dir(filepath.Dir(runs))) {
+	if runs := f.program.Runs(); strings.HasPrefix(filepath.Base(runs), "python") && !f.program.Installer && !f.OnlyNamed && !f.isEnvironment(filepath.Dir(filepath.Dir(runs))) {
 		f.userSettings() // for its note
 	}
 	for _, bin := range f.paths("PATH") {
@@ -48,7 +48,7 @@ func (f *finder) findEnvironments() {
 // addEnvironment adds the environment, if any, whose programs are in bin.
 func (f *finder) addEnvironment(bin string) {
 	top := filepath.Dir(bin)
-	if filepath.Base(bin) != "bin" || !f.firstVisit("environment", top) || !f.serves(top) || !isEnvironment(top) {
+	if filepath.Base(bin) != "bin" || !f.firstVisit("environment", top) || !f.serves(top) || !f.isEnvironment(top) {
 		return
 	}
 	e := job.Environment{Path: top, Real: realPath(top), Dirs: f.codeDirs(top, true)}
@@ -62,7 +62,7 @@ func (f *finder) addEnvironment(bin string) {
 	}
 	config, bases := f.venvConfig(top)
 	for _, base := range bases {
-		dirs := f.codeDirs(base, isEnvironment(base))
+		dirs := f.codeDirs(base, f.isEnvironment(base))
 		e.Dirs, e.HasBase = append(e.Dirs, dirs...), true
 		for _, dir := range dirs {
 			if f.isInPlace(top) {
@@ -74,11 +74,11 @@ func (f *finder) addEnvironment(bin string) {
 		f.keepOffPrefix(top, source, fmt.Sprintf("it leads to your own %q", source))
 		return
 	}
-	if has(top, "lib/julia") || f.program.Runs() == bin+"/Rscript" {
+	if f.has(top, "lib/julia") || f.program.Runs() == bin+"/Rscript" {
 		f.keepOffPrefix(top, top, "R and Julia work only at their own paths")
 		return
 	}
-	if hasOwnPath(top) {
+	if f.hasOwnPath(top) {
 		f.leave(top+"/lib", "R and Open MPI load their parts by a path that is built in")
 	}
 	if !isolated.MatchString(config) { // or else Python has no user's packages
@@ -86,7 +86,7 @@ func (f *finder) addEnvironment(bin string) {
 	}
 	// Every Python that imports ssl reads this, by a path that is built in.
 	for _, dir := range append(bases, top) {
-		if len(f.Named) > 0 && has(dir, "ssl/openssl.cnf") {
+		if len(f.Named) > 0 && f.has(dir, "ssl/openssl.cnf") {
 			e.Settings = append(e.Settings, "OPENSSL_CONF="+job.PrefixMark+dir+"/ssl/openssl.cnf")
 		}
 	}
@@ -170,7 +170,7 @@ func (f *finder) userSettings() []string {
 		f.leave(base+"/lib", "the packages of pip install --user")
 		return nil
 	}
-	if len(f.Named) == 0 || has(base, ".") && !f.serves(base) {
+	if len(f.Named) == 0 || f.has(base, ".") && !f.serves(base) {
 		return nil
 	}
 	return []string{"PYTHONUSERBASE=" + job.PrefixMark + base}

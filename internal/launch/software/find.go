@@ -13,8 +13,6 @@ import (
 	"strings"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/storage"
@@ -136,6 +134,9 @@ func (*finder) Readlink(file string) (string, error) { return os.Readlink(file) 
 // Head returns the start of a small regular file, or "". To read part of a large one would cost the job a fetch.
 func (f *finder) Head(file string) string {
 	const small = 64 << 10
+	if !f.Files.Has(file) {
+		return ""
+	}
 	if info, err := os.Stat(file); err != nil || info.Size() > small {
 		return ""
 	}
@@ -205,8 +206,8 @@ func (f *finder) subdirectories(dir string) (dirs []string) {
 }
 
 // has reports whether dir has one of names.
-func has(dir string, names ...string) bool {
-	return slices.ContainsFunc(names, func(name string) bool { return unix.Access(dir+"/"+name, unix.F_OK) == nil })
+func (s Search) has(dir string, names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return s.Files.Has(dir + "/" + name) })
 }
 
 func namedOneOf(names string) func(string) bool {

@@ -77,7 +77,7 @@ func (all Installed) Unknown(step Search) string {
 	workDir, _ := filepath.Abs(step.WorkDir) // or else no program is found by a relative name
 	p := job.Inspect(step.Command, step.Environ, workDir, plainFiles{})
 	top := realPath(filepath.Dir(filepath.Dir(p.Runs())))
-	if p.File == "" || p.Shell || p.Installer || job.WithinAny(top, all.Known) || slices.Contains(all.Seen, top) || !step.Shared(top) || !isEnvironment(top) {
+	if p.File == "" || p.Shell || p.Installer || job.WithinAny(top, all.Known) || slices.Contains(all.Seen, top) || !step.Shared(top) || !step.isEnvironment(top) {
 		return ""
 	}
 	return top

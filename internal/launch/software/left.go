@@ -64,11 +64,11 @@ func (f *finder) noteWhatIsLeft() {
 	}
 	// Python looks for the module of -m in the working directory, which stays real.
 	if top, _, _ := strings.Cut(p.Module, "."); top != "" && !f.WorkDirCached && f.serves(f.WorkDir) {
-		f.ImportsWorkDir = has(f.WorkDir, top+".py", top+"/__init__.py")
+		f.ImportsWorkDir = f.has(f.WorkDir, top+".py", top+"/__init__.py")
 	}
 	f.Left = slices.DeleteFunc(f.Left, func(n Note) bool { return f.isInPlace(n.Dir) })
 	for _, n := range f.Left {
-		if !job.Within(realPath(n.Dir), f.WorkDir) || isEnvironment(filepath.Dir(n.Dir)) {
+		if !job.Within(realPath(n.Dir), f.WorkDir) || f.isEnvironment(filepath.Dir(n.Dir)) {
 			f.LeftOutside = job.Outermost(append(f.LeftOutside, n.Dir))
 		}
 	}
@@ -107,7 +107,7 @@ func (f *finder) cover(dirs []string) (cover []string) {
 	var ceilings []string
 	groups := map[string][]string{}
 	for _, dir := range dirs {
-		if dir = f.installationOf(dir); job.Within(realPath(dir), f.WorkDir) && f.serves(f.WorkDir) && f.WorkDir != "/" && !job.WithinAny(f.WorkDir, f.Named) && !isEnvironment(dir) {
+		if dir = f.installationOf(dir); job.Within(realPath(dir), f.WorkDir) && f.serves(f.WorkDir) && f.WorkDir != "/" && !job.WithinAny(f.WorkDir, f.Named) && !f.isEnvironment(dir) {
 			cover = append(cover, f.WorkDir)
 			continue
 		}
@@ -144,7 +144,7 @@ var isInstalledDir = namedOneOf("bin sbin lib lib64 libexec include share etc ma
 func (f *finder) installationOf(dir string) string {
 	for part := dir; part != "/"; part = filepath.Dir(part) {
 		if top := filepath.Dir(part); isCodeDir(part) && f.serves(top) && !job.Holds(top, f.written...) &&
-			(isEnvironment(top) || !slices.ContainsFunc(f.subdirectories(top), func(sub string) bool { return !isInstalledDir(sub) })) {
+			(f.isEnvironment(top) || !slices.ContainsFunc(f.subdirectories(top), func(sub string) bool { return !isInstalledDir(sub) })) {
 			return top
 		}
 	}

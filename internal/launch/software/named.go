@@ -89,10 +89,10 @@ func (f *finder) examineNamed(t job.Tree) {
 	}
 	for _, dir := range dirs {
 		top := filepath.Dir(dir)
-		if isCodeDir(dir) && f.firstVisit("layout", top) && hasOwnPath(top) {
+		if isCodeDir(dir) && f.firstVisit("layout", top) && f.hasOwnPath(top) {
 			f.needsOwnPath(dir, "its own path is built into R, Julia or Open MPI")
 		}
-		if !isEnvironment(top) { // whose binaries find each other from their own places
+		if !f.isEnvironment(top) { // whose binaries find each other from their own places
 			f.sampleBinaries(dir)
 		}
 	}
@@ -102,7 +102,7 @@ func (f *finder) examineNamed(t job.Tree) {
 }
 
 // hasOwnPath reports whether an installation has programs that load their parts by a path which is compiled in.
-func hasOwnPath(top string) bool { return has(top, "lib/R", "lib/julia", "lib/openmpi") }
+func (s Search) hasOwnPath(top string) bool { return s.has(top, "lib/R", "lib/julia", "lib/openmpi") }
 
 // needsOwnPath deals with a named directory that ranks will reach by its own path, whatever gains the prefix.
 // The whole of its tree goes in place and never gains the prefix, or a library could be loaded twice.
@@ -125,7 +125,7 @@ func (f *finder) place(dir, why string) {
 	case job.WithinAny(dir, slices.Concat(f.spec.InPlace, f.spec.Excluded)):
 	case working || job.Holds(dir, f.spec.Excluded...):
 		for _, sub := range f.subdirectories(dir) {
-			if !working || isCodeDir(sub) || has(sub, "__init__.py") {
+			if !working || isCodeDir(sub) || f.has(sub, "__init__.py") {
 				f.place(sub, why)
 			}
 		}

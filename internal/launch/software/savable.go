@@ -11,7 +11,7 @@ import (
 func (f Found) Savable(wanted func(dir string) bool) (dirs []string) {
 	for _, e := range f.spec.Environments {
 		for _, dir := range e.Dirs {
-			if wanted(dir) && dir == realPath(dir) && !f.spec.Saved(dir) && isEnvironment(dir) && !f.holdsOwnWork(dir) {
+			if wanted(dir) && dir == realPath(dir) && !f.spec.Saved(dir) && f.isEnvironment(dir) && !f.holdsOwnWork(dir) {
 				dirs = append(dirs, dir)
 			}
 		}
@@ -27,7 +27,7 @@ func (f Found) SavableInput(wanted func(dir string) bool) (dirs []string) {
 		own = append(own, realPath(job.Absolute(f.WorkDir, script)))
 	}
 	for _, dir := range slices.Concat(f.spec.Paths, f.spec.Preloads) {
-		if dir = realPath(dir); wanted(dir) && !f.spec.Saved(dir) && !job.Holds(dir, own...) && !has(dir, ".git", "src") && !isEnvironment(dir) {
+		if dir = realPath(dir); wanted(dir) && !f.spec.Saved(dir) && !job.Holds(dir, own...) && !f.has(dir, ".git", "src") && !f.isEnvironment(dir) {
 			dirs = append(dirs, dir)
 		}
 	}
@@ -39,7 +39,7 @@ func (f Found) holdsOwnWork(env string) bool {
 	if script := job.Script(f.Command); script != "" {
 		own = append(own, job.Absolute(f.WorkDir, script))
 	}
-	return has(env, ".git", "src") || // where pip keeps editable checkouts
+	return f.has(env, ".git", "src") || // where pip keeps editable checkouts
 		job.Holds(env, f.spec.Excluded...) ||
 		slices.ContainsFunc(own, func(path string) bool {
 			path = realPath(path)

@@ -24,7 +24,7 @@ func TestWhatTheInputLinksToIsNotRemembered(t *testing.T) {
 	}
 	t.Setenv(memory.Variable, t.TempDir())
 	var err error
-	s.memory, err = memory.Plan(&job.Spec{Software: s.memory.Dirs, Paths: []string{s.top + "/env/data", s.top + "/data"}}, nil, 0)
+	s.memory, err = memory.Plan(&job.Spec{Software: s.memory.Dirs, Paths: []string{s.top + "/env/data", s.top + "/data"}}, nil, 0, nil)
 	require.NoError(t, err)
 	s.launch()
 	_, bytes := s.launch()

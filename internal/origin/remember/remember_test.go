@@ -673,7 +673,7 @@ func TestMemoryNeedsNoLocksAndGivesItsRoomBackAtAQuota(t *testing.T) {
 	t.Cleanup(func() { assert.NoError(t, server.Unmount()) })
 	t.Setenv(memory.Variable, home)
 	plan := func(size int64) int64 {
-		s.memory, err = memory.Plan(&job.Spec{Software: s.memory.Dirs}, nil, size)
+		s.memory, err = memory.Plan(&job.Spec{Software: s.memory.Dirs}, nil, size, nil)
 		require.NoError(t, err)
 		return s.memory.Size
 	}
