@@ -36,6 +36,8 @@ type Cache interface {
 	Owe(id item.ID, owed bool)
 	// Load brings an item from disk into memory. A disk that stalls just fails.
 	Load(id item.ID, done func(ok bool))
+	// DiskIsBusy reports whether a Load would have long to wait.
+	DiskIsBusy() bool
 	// Cut makes a slice from its chunk. It fails if that is no longer in memory.
 	Cut(slice item.Key, done func(ok bool))
 }
@@ -166,6 +168,8 @@ func (r *Router) advance(f *flight) {
 		r.prefetches.Leave(f.id)
 	}
 	switch {
+	case !f.loaded && !f.searched && f.key.Kind == item.KindChunk && r.Cache.Lists(f.id) && r.Cache.DiskIsBusy():
+		r.askKeepers(f, false) // or a node that has fallen behind would be held to its disk's pace
 	case !f.loaded && r.Cache.Lists(f.id):
 		f.stage, f.loaded = looking, true
 		r.Cache.Load(f.id, r.after(f))

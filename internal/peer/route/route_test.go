@@ -108,3 +108,29 @@ func TestAFrontsIdleRequestsYieldToItsOthers(t *testing.T) {
 	r.Want(front, protocol.Want{Key: item.ChunkOf("/file", 0), Need: protocol.Ahead, Repeat: true})
 	assert.Equal(t, protocol.Want{Key: item.ChunkOf("/file", 0), Need: protocol.Idle | protocol.Ahead, Repeat: true, Readers: []topology.Node{3}}, s.last)
 }
+
+// A busyDisk has every item on it.
+type busyDisk struct {
+	surroundings
+	loads int
+}
+
+func (*busyDisk) Lists(item.ID) bool         { return true }
+func (*busyDisk) DiskIsBusy() bool           { return true }
+func (d *busyDisk) Load(item.ID, func(bool)) { d.loads++ }
+
+func TestAChunkOnABusyDiskIsSoughtAtItsKeepersAndThenReadThere(t *testing.T) {
+	s, key := &busyDisk{}, item.ChunkOf("/file", 0)
+	job := topology.New([]string{"a", "b", "c", "d"}, 2, 1, item.Salt{})
+	r := New(Config{Self: 3, Topology: job, Network: s, Cache: s, Health: health.New(s, func(topology.Node, bool) {})})
+	r.Follow(Lead{Root: 0})
+	r.Await(key, protocol.Demand, func(error) {})
+	require.NotEmpty(t, s.asked)
+	for i := 0; i < len(s.asked); i++ {
+		require.Zero(t, s.loads)
+		require.Contains(t, job.Keepers(job.ID(key)), s.asked[i])
+		require.Equal(t, job.ID(key), s.peek.ID, "which costs no fetch")
+		r.Failed(s.asked[i], &protocol.Fail{ID: job.ID(key), Scope: protocol.Absent})
+	}
+	require.Equal(t, 1, s.loads)
+}

@@ -80,6 +80,7 @@ func (c *cache) stall(stalled bool) {
 func (c *cache) Lists(id item.ID) bool    { return c.copies[id] != nil }
 func (c *cache) InMemory(id item.ID) bool { return c.Lists(id) && !c.copies[id].stuck }
 func (c *cache) Unfinished(item.ID) bool  { return false }
+func (c *cache) DiskIsBusy() bool         { return false }
 func (c *cache) Pass(item.ID)             {}
 func (c *cache) Memory() int64            { return c.node.setup.cache }
 func (c *cache) Keepable() int64          { return c.node.setup.cache / 4 * 3 }

@@ -24,6 +24,8 @@ import (
 const (
 	// Patience is how long anybody waits for the disk.
 	Patience = 2 * time.Second
+	// busyAfter is how long a call takes on a disk that has fallen behind. A peer's copy is then likely to come sooner.
+	busyAfter = 100 * time.Millisecond
 	// maxReads and maxWrites bound the threads that a stalled disk can hold.
 	maxReads, maxWrites = 16, 6
 	// extent is how many blocks are allocated at a time. File systems write side by side only to what is allocated.
@@ -56,6 +58,8 @@ type disk struct {
 	// lateReads and lateWrites count the calls that have outlasted Patience. A write
 	// that failed is late until it is time to try again.
 	lateReads, lateWrites atomic.Int32
+	// slowCalls counts those that have outlasted busyAfter.
+	slowCalls atomic.Int32
 }
 
 func (d *disk) init(file *os.File) {
@@ -98,7 +102,11 @@ func (d *disk) do(call func([]byte, int64) (int, error), p []byte, block uint32,
 		late.Add(1)
 		d.warn(ErrStalled)
 	})
+	slow := time.AfterFunc(busyAfter, func() { d.slowCalls.Add(1) })
 	_, err := call(p, int64(block-1)*segmentSize)
+	if !slow.Stop() {
+		d.slowCalls.Add(-1)
+	}
 	if !overdue.Stop() {
 		late.Add(-1)
 	}
@@ -107,6 +115,11 @@ func (d *disk) do(call func([]byte, int64) (int, error), p []byte, block uint32,
 	}
 	return err
 }
+
+// DiskIsBusy reports whether a Load would have long to wait.
+func (s *Store) DiskIsBusy() bool { return s.disk.slowCalls.Load() > 0 }
+
+func (d *disk) isStalled() bool { return d.lateReads.Load()+d.lateWrites.Load() > 0 }
 
 func (d *disk) warn(err error) {
 	d.complain.Do(func() {
@@ -157,8 +170,7 @@ func (s *Store) load(a *account) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	block := a.places[onDisk].Load()
-	wanted := func() bool { return s.accounts[a.number] == a && !a.at(inMemory) }
-	if !wanted() {
+	if !s.isOnlyOnDisk(a) {
 		return nil
 	}
 	buf := buffer.Get()
@@ -169,7 +181,7 @@ func (s *Store) load(a *account) error {
 	err := s.disk.do(file.ReadAt, bytes, block, &s.disk.lateReads)
 	s.mu.Lock()
 	if err != nil {
-		if wanted() {
+		if s.isOnlyOnDisk(a) {
 			if a.class() == Last {
 				s.noteLoss()
 			}
@@ -177,16 +189,24 @@ func (s *Store) load(a *account) error {
 		}
 		return nil
 	}
+	s.restore(a, bytes)
+	return nil
+}
+
+// isOnlyOnDisk reports whether a is still a segment, and has no frame.
+func (s *Store) isOnlyOnDisk(a *account) bool { return s.accounts[a.number] == a && !a.at(inMemory) }
+
+// restore gives a segment a frame with its bytes, unless it has one by then, or is gone. The caller holds s.mu.
+func (s *Store) restore(a *account, bytes []byte) {
 	memory, place := &s.tiers[inMemory], s.takeFrame()
-	if !wanted() {
+	if !s.isOnlyOnDisk(a) {
 		memory.free = append(memory.free, place)
-		return nil
+		return
 	}
 	copy(s.frame(place), bytes) // with the lock, or a half-filled frame would pass for damage
 	s.tick(a)
 	s.assign(a, memory, place)
 	s.startSaving()
-	return nil
 }
 
 // startSaving starts a writer if there is work for one. The caller holds s.mu.
@@ -210,7 +230,7 @@ func (s *Store) nextToSave() (next *account) {
 			continue
 		}
 		class := a.class()
-		if class == Last && !saveKept {
+		if class == Last && !saveKept || class == Transit && a.isChunk() && s.DiskIsBusy() {
 			continue
 		}
 		// Most chunks are read once, soon after they arrive. To write those would only slow the stream.

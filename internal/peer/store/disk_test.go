@@ -430,6 +430,35 @@ func TestCompressedSoftwareGoesPastThePageCacheAndComesBack(t *testing.T) {
 	})
 }
 
+func TestADiskIsBusyOnlyWhileACallIsSlow(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, d *fakeDisk) {
+		f.keep(0, 20)
+		f.put(Transit, 1000, 1100)
+		synctest.Wait()
+		require.False(t, f.InMemory(idOf(0)))
+		d.latency = 3 * busyAfter
+		go f.load(0, 1)
+		for _, busy := range []bool{false, true, true, true, false} {
+			time.Sleep(busyAfter * 2 / 3)
+			require.Equal(t, busy, f.DiskIsBusy())
+		}
+	})
+}
+
+func TestALastCopyThatAPeerSendsAgainKeepsItsBlock(t *testing.T) {
+	withDisk(t, func(t *testing.T, f *fixture, d *fakeDisk) {
+		kept := f.keep(0, 100)
+		writes := d.writes.Load()
+		for n := range kept {
+			f.put(Transit, n, n+1)
+			require.Equal(t, 1, f.count(n, n+1))
+			synctest.Wait()
+		}
+		require.Len(t, f.Kept(), kept)
+		require.Equal(t, writes, d.writes.Load())
+	})
+}
+
 func TestThePageCacheTakesABurstThatASlowDiskCannot(t *testing.T) {
 	withDisk(t, func(t *testing.T, f *fixture, buffered *fakeDisk) {
 		direct := &fakeDisk{bytes: buffered.bytes, latency: 5 * time.Millisecond}

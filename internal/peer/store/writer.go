@@ -116,6 +116,12 @@ func (s *Store) forget(row *slot) {
 func (s *Store) Put(id item.ID, sealed item.Sealed) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// A chunk that is on disk keeps its block and its class, unless the disk has stalled and memory can stand in.
+	if row, _ := s.live(id); row != nil && (!s.disk.isStalled() || !s.hasRoom(s.Class(id), len(sealed))) {
+		if a := s.accounts[row.segment.Load()]; s.isOnlyOnDisk(a) && a.isChunk() && row.length.Load() == a.filled.Load() && int(a.filled.Load()) == len(sealed) {
+			s.restore(a, sealed)
+		}
+	}
 	s.put(id, span{head: sealed}, Transit)
 }
 
