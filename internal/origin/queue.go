@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -18,6 +19,8 @@ const (
 	mostForced = 64
 	// leastWeight is what a tiny item counts for while unkept, which bounds how many there are.
 	leastWeight = 16 << 10
+	// fewReads may be under way whatever is unkept.
+	fewReads = 16
 )
 
 // filler is below every urgency. It gets only the time in which storage would be idle.
@@ -59,6 +62,7 @@ type fileSystem struct {
 	// path would end late and out of order, while ranks wait for the oldest.
 	reads   *window.Window
 	waiting [filler + 1][resources]line
+	batch   batch
 	// mergeable has the turns that wait for each request.
 	mergeable map[request][]*turn
 	// reading counts the ranges of each file that have been admitted, and have yet to be read.
@@ -111,7 +115,7 @@ func (q *queue) change(do func(now time.Time)) {
 			}
 			for res := range resources {
 				if line := &fs.waiting[u][res]; line.Len() > 0 {
-					q.prepareFront(line)
+					q.prepareFront(line, cmp.Or(fs.batched(line), &line.List))
 					q.watch(fs)
 				}
 			}
@@ -120,15 +124,23 @@ func (q *queue) change(do func(now time.Time)) {
 }
 
 // next returns the oldest turn of one urgency for which there is room, or nil. But a rank's
-// lookups go before all reads, since one system call may need many in a row.
-func (q *queue) next(fs *fileSystem, u item.Urgency, now time.Time) (oldest *turn) {
-	for res := range resources {
-		t := fs.waiting[u][res].first()
-		if t != nil && (oldest == nil || u != item.Demand && t.joined.Before(oldest.joined)) && fs.hasRoom(t, now) && q.keepersHaveRoom(t) {
-			oldest = t
-		}
+// lookups go before all reads, since one system call may need many in a row, and the batch
+// goes in place of the oldest read.
+func (q *queue) next(fs *fileSystem, u item.Urgency, now time.Time) *turn {
+	fits := func(t *turn) bool { return t != nil && fs.hasRoom(t, now) && q.keepersHaveRoom(t) }
+	reads := &fs.waiting[u][bandwidth]
+	lookup, oldest, batched := first(&fs.waiting[u][operations].List), first(&reads.List), first(fs.batched(reads))
+	switch {
+	case fits(lookup) && (u == item.Demand || oldest == nil || !oldest.joined.Before(lookup.joined)):
+		return lookup
+	case fits(batched):
+		return batched
+	case fits(oldest) && !q.yields(oldest, now):
+		return oldest
+	case fits(lookup):
+		return lookup
 	}
-	return oldest
+	return nil
 }
 
 func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
@@ -151,11 +163,11 @@ func (q *queue) keepersHaveRoom(t *turn) bool {
 	if t.urgency == item.Demand {
 		return q.unkept.Used() < q.unkept.Size()
 	}
-	// However small the cache, a batch must run together. Further reads must fit in memory, and are the
+	// However small the cache, some reads must run together to share a stat. Further reads must fit in memory, and are the
 	// fewer the fuller a window is, or they would overshoot it in bursts.
 	var reads int64
 	if isRange(t.key) {
-		reads = max(t.fs.reads.Used()-batch, 0)
+		reads = max(t.fs.reads.Used()-fewReads, 0)
 	}
 	room := func(w *window.Window) int64 { return w.Size() - w.Size()*reads/t.fs.reads.Size() }
 	return q.unkept.Used() < min(room(q.unkept)/8*7, q.memory/8*7-reads*item.ChunkSize) &&
@@ -180,12 +192,10 @@ func (q *queue) admit(t *turn, now time.Time) {
 		if isRange(t.key) {
 			fs.reads.Begin(1, now)
 			fs.reading[t.key.Path]++
+			fs.noteRead(t)
 		}
 		t.stage = atStorage
 		t.wake()
-	}
-	if t.urgency == item.Demand && isRange(t.key) {
-		fs.bringAlong(t, now)
 	}
 }
 
@@ -267,7 +277,7 @@ func (q *queue) keeping() (unkept, kept int64) {
 
 // appetite returns how many idle fetches keep the queue from running dry.
 func (q *queue) appetite() int {
-	const spare = 4 * batch
+	const spare = 64
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	fetches := spare

@@ -142,7 +142,7 @@ func TestReadsOfOneFileAreAdmittedTogetherAndNoneIsPassedOverForLong(t *testing.
 		q := queueOf(1, 1, roomy)
 		first := take(t.Context(), q, item.Demand, item.EntryOf("/f"))
 		served := ""
-		for i := range uint32(2 * (batch + 2)) {
+		for i := range uint32(2 * (batchSize + 2)) {
 			name := "ab"[i%2 : i%2+1]
 			go func() {
 				defer take(t.Context(), q, item.Demand, item.ChunkOf("/"+name, i)).leave()
@@ -152,17 +152,27 @@ func TestReadsOfOneFileAreAdmittedTogetherAndNoneIsPassedOverForLong(t *testing.
 		}
 		first.leave()
 		synctest.Wait()
-		require.Equal(t, strings.Repeat("a", batch)+strings.Repeat("b", batch)+"aabb", served)
+		require.Equal(t, strings.Repeat("a", batchSize)+strings.Repeat("b", batchSize)+"aabb", served)
 	})
 }
 
-func TestADemandBringsItsFilesReadsAlongUnlessStorageIsSlow(t *testing.T) {
-	for waited, want := range map[time.Duration]string{0: "BbbAaa", turnTimeout: "BAaabb"} {
+// Each letter is a read of that file, and a capital is a demand.
+func TestADemandLetsABatchEndUnlessStorageIsSlowOrItHasNoCompany(t *testing.T) {
+	for _, c := range []struct {
+		asked  string
+		waited time.Duration
+		want   string
+	}{
+		{"ababBA", 0, "BbbAaa"},
+		{"ababBA", turnTimeout, "BAaabb"},
+		{"bbBA", 0, "BAbb"},
+		{"bbBaB", 0, "BBbba"},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			q := queueOf(1, 1, roomy)
 			first := take(t.Context(), q, item.Demand, item.EntryOf("/f"))
 			served := ""
-			for i, name := range strings.Split("ababBA", "") {
+			for i, name := range strings.Split(c.asked, "") {
 				file, u := strings.ToLower(name), item.Demand
 				if file == name {
 					u = item.Ahead
@@ -173,10 +183,10 @@ func TestADemandBringsItsFilesReadsAlongUnlessStorageIsSlow(t *testing.T) {
 				}()
 				synctest.Wait()
 			}
-			time.Sleep(waited)
+			time.Sleep(c.waited)
 			first.leave()
 			synctest.Wait()
-			require.Equal(t, want, served)
+			require.Equal(t, c.want, served)
 		})
 	}
 }
@@ -255,8 +265,8 @@ func TestASmallCacheDoesNotKeepReadsFromSharingAStat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := queueOf(32, 32, item.MaxSealed)
 		q.reads.Min = 32
-		require.Equal(t, batch+1, fill(t, q, item.Ahead, bandwidth))
-		require.Equal(t, 32-batch-1, fill(t, q, item.Demand, bandwidth))
+		require.Equal(t, fewReads+1, fill(t, q, item.Ahead, bandwidth))
+		require.Equal(t, 32-fewReads-1, fill(t, q, item.Demand, bandwidth))
 	})
 }
 

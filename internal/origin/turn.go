@@ -14,8 +14,8 @@ import (
 // This file is a fetch's way through the queue. Those of one urgency go in order of arrival, but reads of one file together.
 
 const (
-	// batch is how many reads of one file are admitted in a row, so that one stat proves them all.
-	batch = 16
+	// batchSize is how many reads of one file may be admitted in a row.
+	batchSize = storage.BusyGroup
 	// mergeWait is how long a chunk that no rank waits for may wait for the rest of its request.
 	mergeWait = 2 * time.Millisecond
 	// mostLead leaves some of the ledger's reservations to other lines.
@@ -69,11 +69,10 @@ type turn struct {
 	fs    *fileSystem
 	wake  func()
 	// The queue's lock guards the rest.
-	stage            stage
-	joined, admitted time.Time
-	place            *list.Element
-	nth              int // within its batch, from 0
-	part             *storage.Part
+	stage              stage
+	joined, admitted   time.Time
+	place, placeInFile *list.Element
+	part               *storage.Part
 	// plugged says that mergeWait has yet to pass.
 	plugged bool
 	// hasCall says that it counts in its file system's calls. Of a merged read, only one part does.
@@ -95,6 +94,12 @@ func (r *Root) awaitTurn(ctx context.Context, f *fetch) error {
 func (t *turn) Part() *storage.Part { return t.part }
 
 func (t *turn) IsUrgent() bool { return t.urgency == item.Demand }
+
+func (t *turn) IsBusy() bool {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	return t.fs.calls.IsQueueing()
+}
 
 func (t *turn) ReadEnded() { t.queue.change(t.endCall) }
 
@@ -134,35 +139,35 @@ func (t *turn) leave() {
 // A line is the turns of one urgency and resource that wait.
 type line struct {
 	list.List // of *turn
-	// last holds the latest that is for a range of each file.
-	last map[string]*turn
+	// ranges holds those that are for ranges again, by file.
+	ranges map[string]*list.List
 	// passed counts those that have left it. lead is how many at the front prepare for that.
 	passed int
 	lead   float64
 }
 
-func (l *line) first() *turn {
-	if l.Len() == 0 {
+// first returns the turn at the front of a list, which may be nil, or nil.
+func first(turns *list.List) *turn {
+	if turns == nil || turns.Len() == 0 {
 		return nil
 	}
-	return l.Front().Value.(*turn)
+	return turns.Front().Value.(*turn)
 }
 
 func (t *turn) line() *line { return &t.fs.waiting[t.urgency][resourceOf(t.key)] }
 
-// join puts t behind the batch of its file, if one has room, or else at the end of its line.
+// join puts t at the end of its line.
 func (t *turn) join() {
 	l := t.line()
-	if ahead := l.last[t.key.Path]; ahead != nil && ahead.nth+1 < batch {
-		t.nth, t.joined, t.place = ahead.nth+1, ahead.joined, l.InsertAfter(t, ahead.place)
-	} else {
-		t.place = l.PushBack(t)
-	}
-	if l.last == nil {
-		l.last = map[string]*turn{}
-	}
-	if isRange(t.key) {
-		l.last[t.key.Path] = t
+	t.place = l.PushBack(t)
+	if file := t.key.Path; isRange(t.key) {
+		if l.ranges == nil {
+			l.ranges = map[string]*list.List{}
+		}
+		if l.ranges[file] == nil {
+			l.ranges[file] = list.New()
+		}
+		t.placeInFile = l.ranges[file].PushBack(t)
 	}
 	if t.request != (request{}) {
 		t.fs.mergeable[t.request] = append(t.fs.mergeable[t.request], t)
@@ -177,54 +182,64 @@ func (t *turn) awaitsRestOfRequest() bool {
 
 // quit ends t's wait.
 func (t *turn) quit() {
-	t.unlink()
+	l, file := t.line(), t.key.Path
+	l.Remove(t.place)
+	if l.passed++; isRange(t.key) {
+		if l.ranges[file].Remove(t.placeInFile); l.ranges[file].Len() == 0 {
+			delete(l.ranges, file)
+		}
+	}
 	if t.fs.mergeable[t.request] = slices.DeleteFunc(t.fs.mergeable[t.request], func(other *turn) bool { return other == t }); len(t.fs.mergeable[t.request]) == 0 {
 		delete(t.fs.mergeable, t.request)
 	}
 }
 
-func (t *turn) unlink() {
-	l := t.line()
-	l.Remove(t.place)
-	if l.passed++; l.last[t.key.Path] == t {
-		delete(l.last, t.key.Path)
+// A batch is a file whose waiting reads pass those of other files, so that one stat proves them all.
+type batch struct {
+	file string
+	// left is how many more may.
+	left int
+}
+
+// batched returns the turns of l that belong to the current batch, or nil.
+func (fs *fileSystem) batched(l *line) *list.List {
+	if fs.batch.left == 0 {
+		return nil
+	}
+	return l.ranges[fs.batch.file]
+}
+
+// noteRead is told of each read that is admitted. One that has company begins a new batch.
+func (fs *fileSystem) noteRead(t *turn) {
+	switch file := t.key.Path; {
+	case fs.batch.file == file && fs.batch.left > 0:
+		fs.batch.left--
+	case fs.waiting[item.Ahead][bandwidth].ranges[file] != nil, t.line().ranges[file] != nil:
+		fs.batch = batch{file, batchSize - 1}
 	}
 }
 
-// bringAlong lets the reads that wait ahead in t's file go next, to share its stat. Ranks that each stream
-// a file on busy storage all wait all the time, so their demands would otherwise be proved one by one.
-// Other demands are put off for that only while they do not wait long.
-func (fs *fileSystem) bringAlong(t *turn, now time.Time) {
-	ahead, demands := &fs.waiting[item.Ahead][bandwidth], &fs.waiting[item.Demand][bandwidth]
-	file := t.key.Path
-	if ahead.last[file] == nil || t.nth > 0 {
+// yields reports whether a demand is to let the batch go on, which has only reads ahead left. Ranks that stream from
+// busy storage all wait all the time, so their demands would otherwise be proved one by one. It does so only for a moment,
+// and only if reads ahead wait in its own file too, which will then follow it.
+func (q *queue) yields(t *turn, now time.Time) bool {
+	ahead := &t.fs.waiting[item.Ahead][bandwidth]
+	next := first(t.fs.batched(ahead))
+	return t.urgency == item.Demand && isRange(t.key) && ahead.ranges[t.key.Path] != nil && now.Sub(t.joined) < turnTimeout/2 &&
+		next != nil && next.key.Path != t.key.Path && q.keepersHaveRoom(next)
+}
+
+// prepareFront starts the preparations at the front of some of l's turns, which may be nil. By Little's law, as many must be under
+// way as get their turn while one runs. The lead is twice the most that has lately been seen.
+func (q *queue) prepareFront(l *line, turns *list.List) {
+	const decay = 0.99
+	if turns == nil {
 		return
 	}
-	urgency := item.Ahead
-	if demands.Len() > 0 && demands.last[file] == nil && now.Sub(t.joined) <= turnTimeout/2 {
-		urgency = item.Demand
-	}
-	var along []*turn
-	for place := ahead.Front(); place != nil && len(along) < batch-1; place = place.Next() {
-		if other := place.Value.(*turn); other.key.Path == file {
-			along = append(along, other)
-		}
-	}
-	for i, other := range slices.Backward(along) {
-		other.unlink()
-		other.urgency, other.joined, other.nth = urgency, t.joined, i+1
-		other.place = other.line().PushFront(other)
-	}
-}
-
-// prepareFront starts the preparations at the front of l. By Little's law, as many must be under
-// way as get their turn while one runs. The lead is twice the most that has lately been seen.
-func (q *queue) prepareFront(l *line) {
-	const decay = 0.99
 	// While keepers are behind, storage has time to spare, and more grants would only be lost with the root.
 	full := min(float64(q.unkept.Used())/float64(q.unkept.Size()), 1)
 	lead := int(l.lead * (1 - full*full))
-	for place, n := l.Front(), 0; place != nil && n <= lead; place, n = place.Next(), n+1 {
+	for place, n := turns.Front(), 0; place != nil && n <= lead; place, n = place.Next(), n+1 {
 		t := place.Value.(*turn)
 		prepare, before := t.prepare, l.passed
 		if prepare == nil {

@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// fullGroup is how many reads are enough for a stat.
+	// fullGroup is how many reads are enough for a stat, while storage has time to spare.
 	fullGroup = 20
+	// BusyGroup is how many are enough once it has none. With many more, too few stats would show how long its queue is.
+	BusyGroup = 48
 	// overfullGroup is how many do not even wait for the stat before theirs, which on far storage would hold hundreds up.
 	overfullGroup = 64
 	// A group waits for more reads at most as long as so many stats take, and never over longestWait.
@@ -49,6 +51,10 @@ func (g *groupStat) prove(turn Turn, read func(), look func() (stat, error)) (st
 	g.mu.Unlock()
 	read()
 	turn.ReadEnded()
+	enough, urgent := fullGroup, turn.IsUrgent()
+	if turn.IsBusy() { // what the stat would cost the reads that wait is more than it would gain these
+		enough, urgent = BusyGroup, false
+	}
 
 	g.mu.Lock()
 	before, leads := g.latest, !g.open
@@ -57,14 +63,14 @@ func (g *groupStat) prove(turn Turn, read func(), look func() (stat, error)) (st
 	}
 	mine := g.latest
 	g.reading, mine.size = g.reading-1, mine.size+1
-	if !mine.isReady && (g.reading == 0 && !turn.OthersFollow() || mine.size >= fullGroup) {
+	if !mine.isReady && (g.reading == 0 && !turn.OthersFollow() || mine.size >= enough) {
 		mine.isReady = true
 		close(mine.ready)
 	}
 	if mine.size == overfullGroup {
 		close(mine.overfull)
 	}
-	if turn.IsUrgent() && len(mine.urgent) == 0 {
+	if urgent && len(mine.urgent) == 0 {
 		mine.urgent <- struct{}{}
 	}
 	g.mu.Unlock()

@@ -17,6 +17,8 @@ type Turn interface {
 	Part() *Part
 	// IsUrgent reports whether a rank waited for the call when it was let through.
 	IsUrgent() bool
+	// IsBusy reports whether storage is making calls wait, so that a stat takes the place of a read.
+	IsBusy() bool
 	// ReadEnded is called when the call has only its proof left, which many share.
 	ReadEnded()
 	// OthersFollow reports whether other reads of the same file have been let through, and have yet to end.
@@ -41,6 +43,7 @@ type alone struct{}
 
 func (alone) Part() *Part        { return nil }
 func (alone) IsUrgent() bool     { return true }
+func (alone) IsBusy() bool       { return false }
 func (alone) ReadEnded()         {}
 func (alone) OthersFollow() bool { return false }
 

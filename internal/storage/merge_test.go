@@ -117,3 +117,30 @@ func TestReadsThatBusyStorageGivesOneByOneStillShareStats(t *testing.T) {
 		assert.LessOrEqual(t, stats, 12)
 	})
 }
+
+// onBusyStorage is the turn of a read that a rank waits for, among others that wait for storage.
+type onBusyStorage struct{ oneByOne }
+
+func (onBusyStorage) IsUrgent() bool { return true }
+func (onBusyStorage) IsBusy() bool   { return true }
+
+func TestEvenUrgentReadsFillLargeGroupsWhileStorageIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			g     groupStat
+			all   sync.WaitGroup
+			read  func(left int)
+			stats int
+		)
+		call := func() { time.Sleep(time.Second / 2000) }
+		read = func(left int) {
+			if left > 0 {
+				turn := onBusyStorage{oneByOne{next: func() { all.Go(func() { read(left - 1) }) }}}
+				_, _ = g.prove(turn, call, func() (stat, error) { stats++; call(); return stat{}, nil })
+			}
+		}
+		read(1000)
+		all.Wait()
+		assert.LessOrEqual(t, stats, 25)
+	})
+}

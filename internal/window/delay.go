@@ -77,6 +77,11 @@ func (w *Window) Observe(took time.Duration, now time.Time) {
 	}
 }
 
+// IsQueueing reports whether the window is full, and its latest answer was late.
+func (w *Window) IsQueueing() bool {
+	return w.used >= w.Size() && w.delay.latest > w.delay.roundTrip+w.slack()
+}
+
 // slack returns how much longer than a round trip an answer may take, and not be late.
 func (w *Window) slack() time.Duration {
 	return w.Target + time.Duration(w.Tolerance*float64(w.delay.roundTrip))
