@@ -12,7 +12,7 @@ import (
 // a stripe's share of them, so its children may be tens of gigabytes apart.
 const maxHandouts = 4096
 
-// A handout lists the peers that were sent a chunk, and those that were sent to a relay for it.
+// A handout lists the peers that were sent a chunk or sent it, and those that were sent to a relay for it.
 type handout struct {
 	id              item.ID
 	takers, relayed []topology.Node

@@ -82,7 +82,7 @@ func (r *Router) referral(a asker, key item.Key, id item.ID) (_ protocol.Scope, 
 // IsAskedFor reports whether a peer waits for this node to send it an item.
 func (r *Router) IsAskedFor(id item.ID) bool {
 	f := r.flights.Get(id)
-	return f != nil && slices.ContainsFunc(f.askers, func(a asker) bool { return !protocol.IsLocal(a.node) })
+	return f != nil && slices.ContainsFunc(f.askers, asker.isPeer)
 }
 
 // askKeepers has a flight leave its tree.

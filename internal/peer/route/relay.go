@@ -32,7 +32,16 @@ func (r *Router) idlestFirst(askers []asker) {
 	slices.SortStableFunc(askers, func(a, b asker) int { return cmp.Compare(r.loads[a.node], r.loads[b.node]) })
 }
 
-// relayFor returns a child that can give a chunk to a much sooner than this node, or None.
+// noteSource lets the peer that has sent f's chunk relay it, if its load is known. The orphans of a head,
+// or of a new root, form chains, so a parent with a weak uplink may have no other child to do that.
+func (r *Router) noteSource(f *flight, from topology.Node) {
+	if _, known := r.loads[from]; known && from != r.lead.Root && f.key.Kind == item.KindChunk && slices.ContainsFunc(f.askers, asker.isPeer) {
+		h := r.handouts.of(f.id)
+		h.takers = including(h.takers, from)
+	}
+}
+
+// relayFor returns a peer that can give a chunk to a much sooner than this node, or None.
 func (r *Router) relayFor(a asker, h *handout) topology.Node {
 	relay := topology.None
 	if a.direct || r.Topology.SameMachine(r.Self, a.node) {

@@ -145,6 +145,8 @@ type asker struct {
 	readers          []topology.Node
 }
 
+func (a asker) isPeer() bool { return !protocol.IsLocal(a.node) }
+
 // maySearch reports whether a can be told to look among the item's keepers itself.
 func (a asker) maySearch() bool {
 	return !protocol.IsLocal(a.node) && !a.searched && a.need&protocol.Keeping == 0
@@ -337,6 +339,7 @@ func (r *Router) Arrived(id item.ID, from topology.Node) {
 		if f.key.Kind == item.KindChunk && r.Cache.Marks(id)&store.Popular != 0 {
 			r.noteDebt(r.handouts.of(id), f.stripe)
 		}
+		r.noteSource(f, from)
 		r.idlestFirst(f.askers)
 		for _, a := range f.askers {
 			r.offer(a, f.key, id)

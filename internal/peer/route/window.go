@@ -54,8 +54,7 @@ func (r *Router) IsDemanded(id item.ID) bool {
 
 // isPrefetch reports whether only this node's front wants f's item, and not yet.
 func (f *flight) isPrefetch() bool {
-	isPeer := func(a asker) bool { return !protocol.IsLocal(a.node) }
-	return f.need&(protocol.Demand|protocol.Keeping) == 0 && len(f.waiters) == 0 && !slices.ContainsFunc(f.askers, isPeer)
+	return f.need&(protocol.Demand|protocol.Keeping) == 0 && len(f.waiters) == 0 && !slices.ContainsFunc(f.askers, asker.isPeer)
 }
 
 // pumpPrefetches starts the prefetches for which the window has room.

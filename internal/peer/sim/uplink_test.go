@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/ledger"
 )
 
 // unevenJob has uplinks of 120 to 480 MB/s, and returns their mean. One stream carries 30 to 180.
@@ -68,6 +69,29 @@ func TestAStreamOverUnevenUplinksSoonGetsPastALostParent(t *testing.T) {
 	healthy := run(func(*node) {})
 	require.Less(t, run((*node).kill), healthy+3*time.Second)
 	require.Less(t, run((*node).pause), healthy+3*time.Second)
+}
+
+// The new root's children leave it, and one becomes the only child of a node whose uplink is weak.
+func TestNoNodeFallsBehindAStreamOnceTheRootHasHandedOver(t *testing.T) {
+	t.Parallel()
+	w, _ := unevenJob(t, 5)
+	former, heir, input := w.leader, w.all[1], w.files("input", 3000, item.ChunkSize)
+	heir.uplinkRate, heir.streamRate = former.uplinkRate, 0
+	var ends []time.Duration
+	for _, n := range w.all {
+		n.read(input, readPattern{ahead: 96}).then = func() { ends = append(ends, w.now) }
+	}
+	w.after(time.Second, func() {
+		former.in(former.process, func() { former.inLedger(func(l *ledger.Core) { l.Transfer(w.now, heir.self) }) })
+		for _, n := range w.all[1:] {
+			n.in(n.process, func() { n.core.Health.Shun(former.self) })
+		}
+	})
+	w.finish()
+	t.Log(ends)
+	require.Same(t, heir, w.leader)
+	require.Empty(t, w.errors)
+	require.Less(t, ends[len(ends)-1]-ends[len(ends)/2], time.Second)
 }
 
 // The root may be only so far ahead of the keepers, whose copies take several hops.
