@@ -27,6 +27,7 @@ type prover struct {
 
 type run struct {
 	memory.Run
+	number int
 	checks []check
 	// unchanged has a bit for each check. left counts those that have yet to end, and ended happens with the last.
 	unchanged uint64
@@ -49,7 +50,7 @@ func (r *Root) newProver() *prover {
 	runs, inTurn := r.Memory.Runs(r.publishedOrder), map[string]bool{}
 	p.runs = make([]*run, runs.Len())
 	for number := range p.runs {
-		next := &run{Run: runs.Run(number)}
+		next := &run{Run: runs.Run(number), number: number}
 		if _, proved := r.Ledger.Get(r.id(next.Key)); proved || len(next.Questions) == 0 {
 			continue
 		}

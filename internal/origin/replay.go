@@ -1,24 +1,43 @@
 package origin
 
-import (
-	"slices"
+import "kestrel.example/treecache/internal/item"
 
-	"kestrel.example/treecache/internal/item"
+const (
+	// replayedAtOnce is how many items of one resource are fetched at a time. Among those there is no order.
+	replayedAtOnce = 32
+	// proofsAhead is by how many runs content is fetched before its proof, without which no node can use it.
+	// If it came much sooner it would go to disk, at the root and at its keepers, and have to be read back.
+	proofsAhead = 8
 )
-
-// replayedAtOnce is how many items of one resource are fetched at a time. Among those there is no order.
-const replayedAtOnce = 32
 
 // replay fetches those of keys that no root has, in order, in the time that nodes and proofs leave storage idle.
 // Chunks do not wait their turn among the small items: they cost few operations, and take long.
-func (r *Root) replay(keys []item.Key) {
+func (r *Root) replay(p *prover, keys []item.Key) {
 	var lists [resources][]item.Key
-	for _, key := range slices.DeleteFunc(keys, r.mayBeProved) {
-		lists[resourceOf(key)] = append(lists[resourceOf(key)], key)
+	var earlier *run
+	// after has the run that a chunk waits for. A batch waits for one, so that its reads share a stat.
+	after := map[item.Key]*run{}
+	for _, key := range keys {
+		if c := r.checkOf(key); c != nil && c.run.number >= proofsAhead {
+			earlier = p.runs[c.run.number-proofsAhead]
+		}
+		if r.mayBeProved(key) {
+			continue
+		}
+		list := &lists[resourceOf(key)]
+		if n := len(*list); isRange(key) && n%replayedAtOnce == 0 {
+			after[key] = earlier
+		} else if isRange(key) {
+			after[key] = after[(*list)[n-1]]
+		}
+		*list = append(*list, key)
 	}
 	before := r.fetchedBytes.Load()
 	_ = r.forEach(len(lists), len(lists), func(res int) error { // fails only when the next root takes over
 		return r.forEachKey(lists[res], replayedAtOnce, func(key item.Key) error {
+			if run := after[key]; run != nil && r.await(r.ctx, &run.ended) != nil {
+				return r.ctx.Err()
+			}
 			// An order does not show how much entries bring. What the caches cannot keep would cost a fetch for nothing.
 			fits := !hasContent(key) || r.fetchedBytes.Load()-before < r.softwareRoom()
 			if fits && r.Ledger.Fetches(r.id(key)) == 0 {

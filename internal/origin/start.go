@@ -123,12 +123,15 @@ func (r *Root) fetchSoftware() {
 				r.fetchSoftware()
 			}
 		}()
-		_, _ = r.prove(r.ctx) // fails only as the process ends
+		p, err := r.prove(r.ctx)
+		if err != nil {
+			return
+		}
 		keys, traced := r.Memory.Follow(r.publishedOrder(), room)
 		if !traced { // or else the directories that the program uses are about to be listed
 			r.listPackages()
 		}
-		r.replay(keys)
+		r.replay(p, keys)
 	})
 }
 

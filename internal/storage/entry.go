@@ -262,7 +262,7 @@ func (q *entryCall) prove(h *handle) (item.Entry, error) {
 		e.Inline = true
 		return e, q.content.check(int(e.Size))
 	}
-	if e.IsDir() || e.Chunks() > 0 {
+	if e.IsDir() || e.Chunks() > 0 && !Unchanged(q.Known, e) {
 		q.handles.keep(h).release()
 	}
 	return e, nil

@@ -113,7 +113,7 @@ func (m *Items) Whole(ctx context.Context, key item.Key) (item.Answer, error) {
 	answer, err := m.cache.Whole(ctx, key)
 	if err == nil {
 		e, _ := answer.Entry() // no record matches a refusal
-		m.memory(key.Path).Prove(key.Path, e)
+		m.memory(key.Path).Find(key.Path).Prove(e)
 	}
 	return answer, err
 }
@@ -131,7 +131,7 @@ func (m *Items) Entry(ctx context.Context, path string) (item.Entry, error) {
 	current := m.proved(path)
 	e, known := attributes(current)
 	if !known {
-		if !m.memory(path).HasFile(path) {
+		if !m.memory(path).Find(path).HasFile() {
 			return m.cache.Entry(ctx, path)
 		}
 		answer, err := m.Whole(ctx, item.StatOf(path))

@@ -166,9 +166,12 @@ type Record struct {
 	number  int
 }
 
+// Records are those of one path, newest first.
+type Records []Record
+
 // Find returns the records of a path, newest first. A launch may have added to what an
 // earlier one held of a file, so several can be current.
-func (m Memory) Find(name string) (found []Record) {
+func (m Memory) Find(name string) (found Records) {
 	for _, s := range m {
 		if number, ok := s.find(name); ok {
 			if rec := s.Manifest().Record(number); rec.Denied&format.DenyStat == 0 && s.Settled(rec.Entry) {
@@ -197,14 +200,14 @@ func (s *Segment) find(name string) (number int, ok bool) {
 	return s.Manifest().Child(number, name[slash+1:])
 }
 
-// HasFile reports whether m has a record of a regular file at a path, current or not.
-func (m Memory) HasFile(name string) bool { return slices.ContainsFunc(m.Find(name), isFile) }
+// HasFile reports whether any is of a regular file, current or not.
+func (all Records) HasFile() bool { return slices.ContainsFunc(all, isFile) }
 
 func isFile(r Record) bool { return r.Entry.IsFile() }
 
-// Prove returns the records of a path that are current, given its entry on live storage.
-func (m Memory) Prove(name string, live item.Entry) []Record {
-	current := slices.DeleteFunc(m.Find(name), func(r Record) bool { return !r.segment.Holds(r.Record, live) })
+// Prove returns those that are current, given the path's entry on live storage. It uses all up.
+func (all Records) Prove(live item.Entry) Records {
+	current := slices.DeleteFunc(all, func(r Record) bool { return !r.segment.Holds(r.Record, live) })
 	for _, r := range current {
 		if !r.segment.proved[r.number].Swap(true) {
 			r.segment.used.Add(min(int64(len(r.Chunks()))*item.ChunkSize, r.Entry.Size))
@@ -266,7 +269,7 @@ func (s span) chunks() (keys []item.Key) {
 // Sources returns the items that nodes ask for in place of key, if its file is unchanged.
 func (m Memory) Sources(key item.Key) (keys []item.Key) {
 	records := m.Find(key.Path)
-	if key.Kind == item.KindEntry && slices.ContainsFunc(records, isFile) {
+	if key.Kind == item.KindEntry && records.HasFile() {
 		keys = append(keys, item.StatOf(key.Path))
 	}
 	if s, ok := locate(records, key); ok {

@@ -100,7 +100,7 @@ func (r Run) accept(proof item.Answer) {
 	}
 	for i, e := range r.expected {
 		if bits&(1<<i) != 0 {
-			r.memory.Prove(r.Questions[i].Path, e)
+			r.memory.Find(r.Questions[i].Path).Prove(e)
 		}
 	}
 }

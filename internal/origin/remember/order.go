@@ -83,12 +83,13 @@ func (e *earlier) keysOf(t *trace.Trace) (keys []item.Key) {
 }
 
 func (e *earlier) keysOfUse(name string, u trace.Use) []item.Key {
-	if len(u.Read) == 0 && !u.Unsure && e.HasFile(name) {
+	remembered := e.Find(name).HasFile()
+	if len(u.Read) == 0 && !u.Unsure && remembered {
 		return []item.Key{item.StatOf(name)}
 	}
 	keys := []item.Key{item.EntryOf(name)}
 	// A file that was read no further than its first chunk may have that in its entry.
-	if last := len(u.Read) - 1; last >= 0 && (e.HasFile(name) || u.Read[last].Offset+u.Read[last].Length > item.ChunkSize) {
+	if last := len(u.Read) - 1; last >= 0 && (remembered || u.Read[last].Offset+u.Read[last].Length > item.ChunkSize) {
 		for _, read := range u.Read {
 			for index := read.Offset / item.ChunkSize; index*item.ChunkSize < read.Offset+min(read.Length, longestRead); index++ {
 				keys = append(keys, item.ChunkOf(name, uint32(index)))

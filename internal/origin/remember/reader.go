@@ -105,14 +105,18 @@ func (r *Reader) Finish(ctx context.Context) {
 // Uses returns what a fetch of key shows that ranks use.
 // Nodes decode remembered chunks by themselves, so a file's attributes stand for them all.
 func (r *Reader) Uses(key item.Key) []item.Key {
-	switch {
-	case r.inMemory(key.Path):
+	if r.inMemory(key.Path) {
 		return nil
-	case key.Kind != item.KindStat && key.Kind != item.KindEntry || !r.earlier.Load().HasFile(key.Path):
+	}
+	var records memory.Records
+	if key.Kind == item.KindStat || key.Kind == item.KindEntry {
+		records = r.earlier.Load().Find(key.Path)
+	}
+	if !records.HasFile() {
 		return []item.Key{key}
 	}
 	keys := []item.Key{item.EntryOf(key.Path)}
-	for _, rec := range r.earlier.Load().Find(key.Path) {
+	for _, rec := range records {
 		if rec.Entry.Size > item.ChunkSize {
 			for _, index := range rec.Chunks() {
 				keys = append(keys, item.ChunkOf(key.Path, index))
@@ -148,7 +152,8 @@ func (r *Reader) Entry(ctx context.Context, req storage.EntryRequest, buf []byte
 	}
 	e := r.earlier.Load()
 	// Whoever asks for a remembered file's content has failed to get it from the memory.
-	if records := e.Find(req.Path); len(records) > 0 && (!req.Inline || !records[0].Entry.IsFile()) {
+	records := e.Find(req.Path)
+	if len(records) > 0 && (!req.Inline || !records[0].Entry.IsFile()) {
 		req.Known = records[0].Entry
 	}
 	answer, err := r.Reader.Entry(ctx, req, buf)
@@ -161,7 +166,7 @@ func (r *Reader) Entry(ctx context.Context, req storage.EntryRequest, buf []byte
 	}
 	switch {
 	case entry.IsDir():
-	case len(e.Prove(req.Path, entry)) > 0 && len(answer.Body) == 0:
+	case len(records.Prove(entry)) > 0 && len(answer.Body) == 0:
 		r.served.Add(1)
 	default:
 		answer.Compressible = r.add(fetched{item.EntryOf(req.Path), entry, len(answer.Body)})
@@ -226,7 +231,7 @@ func (r *Reader) unlessStalled(buf []byte, call func(buf []byte) (item.Answer, e
 func (r *Reader) add(f fetched) (compressible bool) {
 	const usualRatio = 3
 	e := r.earlier.Load()
-	again := !r.started.Load() && len(e.Prove(f.key.Path, f.entry)) > 0
+	again := !r.started.Load() && len(e.Find(f.key.Path).Prove(f.entry)) > 0
 	if e.courier == nil || again || !r.Lasting(f.key.Path, f.entry) {
 		return false
 	}
