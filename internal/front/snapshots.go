@@ -63,14 +63,14 @@ func prepare(local job.Local, snapshots []*image.Snapshot, room view.Room) {
 	}
 }
 
-// sizeOfSoftware returns how many files the snapshots of software have, and how many bytes they take on storage.
-func sizeOfSoftware(spec *job.Spec, snapshots []*image.Snapshot) (files int, stored int64) {
+// sizeOfSoftware returns how many bytes the snapshots of software take on storage.
+func sizeOfSoftware(spec *job.Spec, snapshots []*image.Snapshot) (stored int64) {
 	for _, s := range snapshots {
 		if !slices.Contains(spec.SavedInput, s.Dir()) {
-			files, stored = files+int(s.Manifest().Files), stored+s.Summary().StoredBytes
+			stored += s.Summary().StoredBytes
 		}
 	}
-	return files, stored
+	return stored
 }
 
 func python(m *format.Manifest) bool { return m.HasName(imports.CacheDir) }

@@ -105,21 +105,19 @@ func (p *Plan) thorough(h *habits) bool {
 		return false
 	case h.whole >= lasting && h.wholesale():
 		return true
-	case h.top != nil && h.top.saved: // its lead is long, so they must also have been nearly all over it, to headers, tests and the like
-		return p.SnapshotsFit && h.used >= max(p.SavedFiles/16, stepNames) && 4*h.offered >= 3*p.SavedFiles
 	}
-	return h.shuffled()
+	return h.shuffled() && (!h.top.saved || p.SnapshotsFit)
 }
 
-// shuffled reports whether ranks keep coming back to directories of live software that they had left.
+// shuffled reports whether ranks keep coming back to directories of software that they had left.
 func (h *habits) shuffled() bool {
-	return h.top != nil && h.top.software && !h.top.saved && h.belated >= away+h.used/away
+	return h.top != nil && h.top.software && h.belated >= away+h.used/away
 }
 
 // lead returns how many files may be swept and unused, for each that ranks have used.
 func (h *habits) lead() int {
 	switch {
-	case h.top != nil && h.top.saved:
+	case h.top != nil && h.top.saved && h.wholesale():
 		return savedLead
 	case h.shuffled():
 		return shuffledLead

@@ -43,8 +43,6 @@ type Config struct {
 	Budget, Memory, Keepable int64
 	// SnapshotsFit says that the saved snapshots, as they are stored, take at most half of that.
 	SnapshotsFit bool
-	// SavedFiles counts their files.
-	SavedFiles int
 	// Cores is how many may fill the page cache at a time, for each urgency.
 	Cores int
 	// Pages, unless nil, lets a replay drop pages that all ranks have passed. Ranks then counts those that are running.

@@ -13,28 +13,42 @@ import (
 	"kestrel.example/treecache/internal/job"
 )
 
-func TestASnapshotIsSweptOnceRanksHaveUsedFilesFromNearlyAllOverIt(t *testing.T) {
-	for visited, swept := range map[int]bool{60: false, 80: true} {
+// inRuns shuffles paths, but for runs of so many.
+func inRuns(paths []string, together int) []string {
+	runs := slices.Collect(slices.Chunk(paths, together))
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
+	return slices.Concat(runs...)
+}
+
+func TestASnapshotThatFitsIsSweptInProportionOnceRanksKeepComingBack(t *testing.T) {
+	for _, fits := range []bool{false, true} {
 		inWorld(t, func(w *world) {
-			dirs := w.tree(100)
+			paths := inRuns(slices.Concat(w.tree(300)...), 3)
 			w.start(job.Spec{SavedDirs: []string{"/sw"}})
-			w.plan.SnapshotsFit, w.plan.SavedFiles = true, 1000
-			for _, place := range []int{7, 4, 1} {
-				for _, files := range dirs[:visited] {
-					w.read(files[place])
-				}
-			}
-			assert.Equal(t, swept, len(w.stored) > 700, "%d files are stored after %d directories of 100", len(w.stored), visited)
+			w.plan.SnapshotsFit = fits
+			w.read(paths[:300]...)
+			assert.LessOrEqual(t, len(w.stored), (1+shuffledLead)*300)
+			assert.Equal(t, fits, len(w.stored) > 2000, "%d files are stored", len(w.stored))
 		})
 	}
+}
+
+func TestASnapshotIsNotSweptForRanksThatTakeAFewFilesOfEachDirectoryInTurn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dirs := w.tree(100)
+		w.start(job.Spec{SavedDirs: []string{"/sw"}})
+		w.plan.SnapshotsFit = true
+		for _, files := range dirs {
+			w.read(files[7], files[4], files[1])
+		}
+		assert.Empty(t, w.stored)
+	})
 }
 
 func TestSoftwareIsSweptInAnyOrderOfUseAndInProportionToIt(t *testing.T) {
 	for _, together := range []int{1, 5} {
 		inWorld(t, func(w *world) {
-			runs := slices.Collect(slices.Chunk(slices.Concat(w.tree(150)...), together))
-			rand.New(rand.NewPCG(1, 1)).Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
-			paths := slices.Concat(runs...)
+			paths := inRuns(slices.Concat(w.tree(150)...), together)
 			w.start(job.Spec{Software: []string{"/sw"}})
 			waits := w.read(paths[:120]...)
 			assert.LessOrEqual(t, w.fetched(item.KindEntry, "/sw"), (1+shuffledLead)*120)
