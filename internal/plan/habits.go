@@ -25,9 +25,9 @@ type habits struct {
 	used, offered int
 	// Of the files used, foreseen were named by code or a trace, and belated are others, in directories that ranks had come back to.
 	foreseen, belated int
-	// latest is the directory of the latest use, and whole counts those of several files that are all used.
-	latest *directory
-	whole  int
+	// latest is the directory of the latest use, and run how many in a row were in it. Whole counts the directories of several files that are all used.
+	latest     *directory
+	run, whole int
 	// reads is above 0 while ranks read the files that they look up: the small ones, and the large.
 	reads [2]int
 	// guesses counts the files that were guessed, and unused the bytes of those that wait to be used.
@@ -70,6 +70,9 @@ func (h *habits) noteUse(d *directory, base string, m mark) {
 		h.foreseen++
 	} else if d.revisited = d.revisited || h.hasLeft(d); d.revisited {
 		h.belated++
+	}
+	if h.run++; h.latest != d {
+		h.run = 1
 	}
 	d.used, h.used, h.latest = d.used+1, h.used+1, d
 	if d.usedAt = h.used; d.used == d.files && d.files > 1 {

@@ -138,3 +138,36 @@ func TestASnapshotsSweepLeavesNoFileCold(t *testing.T) {
 		assert.Empty(t, slices.DeleteFunc(slices.Concat(dirs[20:]...), w.isStored))
 	})
 }
+
+func TestInAShuffledOrderLargeFilesAreLoadedOnceTheSmallOnesAre(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dirs := w.tree(100)
+		var small, large []string
+		for _, files := range dirs {
+			w.put(files[0], item.Entry{Mode: syscall.S_IFREG, Size: 3 * item.ChunkSize})
+			small, large = append(small, files[1:]...), append(large, files[0])
+		}
+		rand.New(rand.NewPCG(1, 1)).Shuffle(len(small), func(i, j int) { small[i], small[j] = small[j], small[i] })
+		w.start(job.Spec{Software: []string{"/sw"}})
+		w.plan.Keepable = 2 << 30 // so a third of the room holds about half of them
+		w.read(large[0])
+		w.read(small...)
+		assert.Empty(t, slices.DeleteFunc(large[1:], w.isStored))
+	})
+}
+
+func TestInAShuffledOrderADirectoryThatRanksStayInGoesBeforeTheSweep(t *testing.T) {
+	inWorld(t, func(w *world) {
+		paths, other := slices.Concat(w.tree(150)...), w.files("/sw/other", 12, 100)
+		rand.New(rand.NewPCG(1, 1)).Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+		w.start(job.Spec{Software: []string{"/sw"}})
+		w.slow = make(chan struct{})
+		defer close(w.slow)
+		w.read(paths[:200]...)
+		guesses := func() int { return w.plan.directoryAt("/sw/other").ahead }
+		w.read(other[7])
+		assert.Zero(t, guesses())
+		w.read(other[2])
+		assert.Equal(t, len(other)-2, guesses())
+	})
+}
