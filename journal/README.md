@@ -60,7 +60,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | **Storage and the root** | | | |
 | a proof for each 64 remembered names | a node's CPU in a second launch: 30 s to 24 | `TestOnlyWhatHasChangedIsAnItemOfItsOwn`, `TestWhatOneRootHasProvedHoldsOnEveryNodeUnderTheNext` | [proofs](proofs.md) |
 | stats spaced within directories, and a second pass by directory | second launch on a full link: 35 s to 27 | `TestALargeDirectorysStatsAreReplayedEarlyAndApart` | [proofs](proofs.md) |
-| nodes take turns to compress for a busy scribe | it ends with the others, not 1.4 to 2 s later (10,000 files) | `TestOtherNodesCompressOnlyForABusyScribeAndMayFail` | [scribe](scribe.md) |
+| the heads of stripes compress software, and the memory takes their frames | first launch: a node receives 2.8 GB for 6.5, and its cache process takes 25 CPU s for 45 | `TestTheNodeBelowTheRootCompressesWhatNoRankWaitsFor`, `TestOnlyWhatAMemoryWillTakeIsToBeCompressed` | [compressed-items](compressed-items.md) |
+| software goes to disk past the page cache | with compression, 6.4 GiB of page cache for 9.3 | `TestCompressedSoftwareGoesPastThePageCacheAndComesBack` | [compressed-items](compressed-items.md) |
 | joining small segments | a long launch keeps its memory | `TestALongLaunchKeepsAllThatItHasWritten` | [scribe](scribe.md) |
 | the scribe: the last node writes the memory | the root's cache process takes 12 CPU s a GB of stack for 29 (two sittings) | `TestLaunchesRememberTheirSoftwareButNeverServeItStale`, `TestAScribeThatWasCutOffMissesNothing` | [scribe](scribe.md) |
 | a memory, proved by one forced lookup a file | full stack: 133,000 operations become about 45,000; `import` 12,500 become 5,400 | `TestSecondLaunchCostsOneOperationAName` | [remembered-launches](remembered-launches.md), [memory-as-snapshot](memory-as-snapshot.md) |
@@ -143,6 +144,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | the next names of a directory | `stack`: 8.8 to 7.7 s, on an earlier build | `TestOnceDirectoriesAreUsedWholeOnlyTheFirstFileOfEachIsWaitedFor`, `TestARunOfNamesIsContinuedByNoMoreThanItsLength` | [one-plan](one-plan.md) |
 | each node's sweep | not measured alone | `TestSoftwareThatIsUsedWholeIsSweptInProportionToItsUse`, `TestASavedSnapshotIsSweptFurtherAhead` | [trace-in-steps](trace-in-steps.md) |
 | sweeping in a shuffled order | 2,000 files, 20 ms away: 34.1 to 8.3 s | `TestSoftwareIsSweptInAnyOrderOfUseAndInProportionToIt` | [any-order](any-order.md) |
+| sweeping just below used directories first | halves a first launch's tail | `TestWhatLiesJustBelowUsedDirectoriesIsSweptFirst` | [sweep-order](sweep-order.md) |
+| in a shuffled order, large files last and the ranks' directory first | `--reorder`, 10,000 files: about 4 s of 29 | `TestInAShuffledOrderLargeFilesAreLoadedOnceTheSmallOnesAre`, `TestInAShuffledOrderADirectoryThatRanksStayInGoesBeforeTheSweep` | [sweep-order](sweep-order.md) |
 | listing ahead of ranks that roam | `mixed`: 2.22 to 1.85 s, on an earlier build | `TestDirectoriesAreListedAheadOfRanksThatRoamButNotAboveTheJob` | [one-plan](one-plan.md) |
 | following Python's imports | `import`: 21.5 to 9.4 s, on an earlier build | `TestAScriptsImportsAreFetchedAndWarmed` | [one-plan](one-plan.md) |
 | following the loader | an MPI program: 1.91 to 1.27 s, on an earlier build | `TestLibrariesAreFoundAsTheLoaderWould` | [one-plan](one-plan.md) |
@@ -170,7 +173,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [lustre](lustre.md) | What did a trial on Lustre show, and change? | |
 | [keyed-ids](keyed-ids.md) | Can two paths be one item? | |
 | [proofs](proofs.md) | How can a second launch keep storage busy? | |
-| [scribe](scribe.md) | Who should write the memory? | |
+| [scribe](scribe.md) | Who should write the memory? | compressing in turns |
+| [compressed-items](compressed-items.md) | Where should a first launch compress? | |
 | [keeping-storage-busy](keeping-storage-busy.md) | Why was storage not busy on real machines? | its pace, depth and backlog |
 | [one-window](one-window.md) | How can one window fill far storage, and yield on busy storage? | |
 
@@ -184,6 +188,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [input-while-loading](input-while-loading.md) | Can input be fetched while the software loads? | |
 | [read-ahead](read-ahead.md) | How far should a node fetch ahead of a reader? | the slower growth past 24 MiB |
 | [any-order](any-order.md) | How can a first launch keep storage busy in any order? | |
+| [sweep-order](sweep-order.md) | In what order should a first launch sweep? | |
 | [sweep-depth](sweep-depth.md) | Why did ranks finish long after storage, and why did storage idle? | the root's sweep |
 | [prefetch](prefetch.md) | What should the root fetch while storage is idle? | most of the root's guessing; pushes |
 | [warming](warming.md) | How is the page cache filled before ranks ask? | the warmer's own guessing; the helper's reads |
