@@ -214,6 +214,11 @@ func TestAutomountersWordProvesNoMissOfWhatCouldBeAMount(t *testing.T) {
 	t.Parallel()
 	s := onTmpfs(t)
 	j := s.start()
+	// Any other test's mount would have the table read again, with the true type.
+	silent, err := os.Open(os.DevNull)
+	require.NoError(t, err)
+	defer silent.Close()
+	require.NoError(t, unix.Dup3(int(silent.Fd()), j.mounts.fd, unix.O_CLOEXEC))
 	auto := j.handles.get(j.top, true)
 	defer auto.release()
 	auto.mount.fsType = "autofs"
