@@ -104,6 +104,7 @@ func (a *Rule) window(r *run) int64 {
 	// Nothing tells that a run has ended. It has no share in the budget if it has not
 	// read since r began, or while others have read twice the budget.
 	rivals, wasted, ended, lengths := int64(1), a.runs.wasted, int64(0), int64(0)
+	var last, lastButOne *run // of those that have ended
 	for i := range a.runs.all {
 		switch other := &a.runs.all[i]; {
 		case other == r:
@@ -111,6 +112,11 @@ func (a *Rule) window(r *run) int64 {
 			rivals += min(other.unread(), 1)
 		case other.used() >= minRun && other.reached() < other.file.Size:
 			wasted, ended, lengths = wasted+other.unread(), ended+1, lengths+other.used()
+			if last == nil || other.latest > last.latest {
+				last, lastButOne = other, last
+			} else if lastButOne == nil || other.latest > lastButOne.latest {
+				lastButOne = other
+			}
 		}
 	}
 	read := r.used()
@@ -122,6 +128,10 @@ func (a *Rule) window(r *run) int64 {
 		window = read * growthFromStart
 	case a.room.Job > manyNodes*a.room.Node:
 		window /= rivals // what lies past a shard's end may be another node's, and rivals keep the link busy anyway
+	}
+	if ended > 1 && r.start > 0 && !r.sparse() && !r.strides() {
+		// Shards are alike, and short ones would end before their windows had grown. See journal/root-bulk-path.md.
+		window = max(window, min(last.used(), lastButOne.used())-read)
 	}
 	if wasted > a.room.Ahead && ended > 0 {
 		// What nobody reads still takes room on its keepers. So r is taken to

@@ -113,6 +113,16 @@ func TestShardsAreFetchedAheadToWhereEarlierOnesEnded(t *testing.T) {
 	assert.EqualValues(t, 100*mib+shard, readInOrder(t, rd, hugeFile(), 100*mib, 100*mib+shard/2))
 }
 
+func TestAShardIsTakenToBeAsLongAsTheShorterOfTheLastTwo(t *testing.T) {
+	const start, begun = 100 * mib, 2 * view.KernelRead
+	rd := roomy(gib)
+	for _, c := range []struct{ shard, ahead int64 }{{30, 1}, {20, 1}, {30, 20}, {30, 20}, {1, 30}, {30, 1}} {
+		file := hugeFile()
+		assert.Equal(t, start+c.ahead*mib, max(readInOrder(t, rd, file, start, start+begun), start+mib))
+		readInOrder(t, rd, file, start+begun, start+c.shard*mib)
+	}
+}
+
 func TestLessIsFetchedAheadInALibrary(t *testing.T) {
 	for name, want := range map[string]int64{"libm.so.6": 4 * mib, "_ssl.so": 4 * mib, "table.sorted": 18 * mib} {
 		file := hugeFile()
