@@ -41,6 +41,13 @@ func (k Key) Range() (offset, length int64) {
 	}
 }
 
+// Within returns where k's bytes lie in the body of an item around it, which has the given size.
+func (k Key) Within(around Key, size int) (from, to int) {
+	start, _ := around.Range()
+	offset, length := k.Range()
+	return min(int(offset-start), size), min(int(offset+length-start), size)
+}
+
 // FirstPiece returns the longest item that has the byte at off, and no page outside off to end.
 func FirstPiece(path string, off, end int64) Key {
 	off, end = off/MinPiece*MinPiece, end+MinPiece-1

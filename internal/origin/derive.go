@@ -21,7 +21,8 @@ func (r *Root) fromOtherItem(ctx context.Context, f *fetch) (found bool, err err
 	case key.Kind == item.KindPiece:
 		answer, found, err = r.cutPiece(ctx, f)
 	case key.Kind == item.KindStat && r.Ledger.Fetches(r.id(item.EntryOf(key.Path))) > 0:
-		answer, found = r.findCopy(ctx, item.EntryOf(key.Path)) // storage's file may have changed since
+		r.awaitCopy(ctx, item.EntryOf(key.Path)) // storage's file may have changed since
+		answer, found = r.Cache.Read(item.EntryOf(key.Path))
 		if entry, refusal := answer.Entry(); found && refusal == nil {
 			entry.Inline = false
 			answer = item.Answer{Meta: entry.Append(nil)}
@@ -44,18 +45,17 @@ func (r *Root) cutPiece(ctx context.Context, f *fetch) (answer item.Answer, foun
 		switch _, waitsForPiece := r.assembling.Load(around); {
 		case waitsForPiece:
 		case r.Ledger.Fetches(r.id(around)) > 0: // or is being fetched
-			answer, found = r.findCopy(ctx, around)
+			r.awaitCopy(ctx, around)
+			answer, found = r.Cache.ReadPart(around, f.key)
 			err = ctx.Err()
 		case around.Kind == item.KindChunk && r.fetchedBytes.Load() < r.keepable() && r.below(around) == 0 && !r.Peers.Crowded():
 			answer, err = r.items(f.urgency).Whole(ctx, around)
-			found = true
+			from, to := f.key.Within(around, len(answer.Body))
+			answer.Body, found = answer.Body[from:to], true
 		default:
-			answer, found = r.Cache.Read(around)
+			answer, found = r.Cache.ReadPart(around, f.key)
 		}
 		if found || err != nil {
-			start, _ := around.Range()
-			offset, length := f.key.Range()
-			answer.Body = answer.Body[min(int(offset-start), len(answer.Body)):min(int(offset+length-start), len(answer.Body))]
 			break
 		}
 	}
@@ -83,9 +83,8 @@ func (r *Root) assemble(ctx context.Context, f *fetch) (whole item.Answer, _ err
 	return whole, nil
 }
 
-// findCopy returns an item that has been granted, if the job still has it. An idle request
+// awaitCopy caches an item that has been granted, if the job still has it. An idle request
 // never fetches again, but may join one that waits behind all ranks, so its time is limited.
-func (r *Root) findCopy(ctx context.Context, key item.Key) (_ item.Answer, found bool) {
+func (r *Root) awaitCopy(ctx context.Context, key item.Key) {
 	_ = r.within(ctx, time.Second, func() error { return r.Cache.Await(r.ctx, key, item.Idle) })
-	return r.Cache.Read(key)
 }

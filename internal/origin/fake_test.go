@@ -124,6 +124,13 @@ func (f *fake) Read(key item.Key) (a answer, ok bool) {
 	return a, ok
 }
 
+func (f *fake) ReadPart(around, part item.Key) (item.Answer, bool) {
+	a, ok := f.Read(around)
+	from, to := part.Within(around, len(a.Body))
+	a.Body = a.Body[from:to]
+	return a, ok
+}
+
 func (f *fake) Add(key item.Key, a answer, _ Budget, kept func()) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -43,6 +43,8 @@ type Cache interface {
 	// Has reports whether an item is cached, and Read returns it if so.
 	Has(item.Key) bool
 	Read(item.Key) (_ item.Answer, ok bool)
+	// ReadPart is Read for a range within an item.
+	ReadPart(around, part item.Key) (_ item.Answer, ok bool)
 	// Add caches an item and answers those who wait for it. Unless it fails, it calls
 	// kept later, when a keeper has confirmed its copy. If kept is nil, the item gets no keeper.
 	Add(_ item.Key, _ item.Answer, _ Budget, kept func()) error

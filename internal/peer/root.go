@@ -149,6 +149,13 @@ func (c rootCache) Read(key item.Key) (_ item.Answer, ok bool) {
 	return answer, ok && err == nil
 }
 
+func (c rootCache) ReadPart(around, part item.Key) (_ item.Answer, ok bool) {
+	if !c.store.InMemory(c.salt.ID(around)) && !c.Has(around) {
+		return item.Answer{}, false
+	}
+	return c.store.Part(around, part)
+}
+
 // stored is Read, but leaves a compressed item as it is.
 func (c rootCache) stored(key item.Key) (_ item.Answer, ok bool) {
 	buf := buffer.Get()

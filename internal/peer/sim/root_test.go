@@ -201,3 +201,10 @@ func (l rootLedger) Publish(ctx context.Context, id item.ID, value []byte) ([]by
 	}
 	return nil, ledger.ErrNotLeader
 }
+
+func (c rootCache) ReadPart(around, part item.Key) (item.Answer, bool) {
+	a, ok := c.Read(around)
+	from, to := part.Within(around, len(a.Body))
+	a.Body = a.Body[from:to]
+	return a, ok
+}

@@ -124,7 +124,9 @@ func (r *Reader) Meta(id item.ID) (a item.Answer, bodyLen int, err error) {
 }
 
 // ReadAt fills p from the body of an item in memory, or returns the item's refusal.
-func (r *Reader) ReadAt(id item.ID, p []byte, off int) error {
+func (r *Reader) ReadAt(id item.ID, p []byte, off int) error { return r.readAt(id, p, off, true) }
+
+func (r *Reader) readAt(id item.ID, p []byte, off int, forRanks bool) error {
 	buf := scratches.Get().(*scratch)
 	defer scratches.Put(buf)
 	sealed, seg := r.resident(id)
@@ -141,14 +143,8 @@ func (r *Reader) ReadAt(id item.ID, p []byte, off int) error {
 	if off+len(p) > h.BodyLen {
 		return io.ErrUnexpectedEOF
 	}
-	if h.BodyLen == item.ChunkSize && seg.read.Load() < item.ChunkSize {
-		seg.read.Add(uint32(len(p)))
-	}
-	if h.BodyLen == item.ChunkSize && off+len(p) == h.BodyLen {
-		seg.streamed.Store(true)
-	}
-	if seg.passing.Load() {
-		seg.passing.Store(false)
+	if forRanks {
+		seg.noteRead(off, len(p), h.BodyLen)
 	}
 	// Only whole blocks can be checked. Each is hashed while the copy has it in the core's cache.
 	for len(p) > 0 {
@@ -169,6 +165,19 @@ func (r *Reader) ReadAt(id item.ID, p []byte, off int) error {
 		p, off = p[n:], off+n
 	}
 	return nil
+}
+
+// noteRead counts a rank's read of a range in a body of the given size.
+func (seg *segment) noteRead(off, length, size int) {
+	if size == item.ChunkSize && seg.read.Load() < item.ChunkSize {
+		seg.read.Add(uint32(length))
+	}
+	if size == item.ChunkSize && off+length == size {
+		seg.streamed.Store(true)
+	}
+	if seg.passing.Load() {
+		seg.passing.Store(false)
+	}
 }
 
 // decode is ReadAt for a compressed item.

@@ -48,3 +48,14 @@ func TestNoSliceIsCutFromADamagedChunk(t *testing.T) {
 	require.False(t, f.Cut(slice))
 	require.False(t, f.InMemory(chunk), "or it would be tried for ever")
 }
+
+func TestAPartOfAPieceIsReadWithoutCheckingTheRest(t *testing.T) {
+	const start, half = item.ChunkSize * 3 / 2, item.ChunkSize / 2
+	f, around, body := inMemoryOnly(t), item.RangeOf("/file", start, half), bodyOf(1)[:half]
+	id := f.salt.ID(around)
+	f.Put(id, f.salt.Seal(nil, id, item.Answer{Body: body}))
+	f.Unchecked(id)[half]++
+	answer, ok := f.Part(around, item.RangeOf("/file", start+8192, 4096))
+	require.True(t, ok)
+	require.Equal(t, body[8192:][:4096], answer.Body)
+}
