@@ -15,6 +15,8 @@ import (
 const (
 	// turnTimeout is how long a window may keep a rank waiting, or be full of calls that hang.
 	turnTimeout = 250 * time.Millisecond
+	// chainGap is the longest pause in a chain of lookups.
+	chainGap = 100 * time.Millisecond
 	// mostForced is how many calls at once may be let past a window on that account.
 	mostForced = 64
 	// leastWeight is what a tiny item counts for while unkept, which bounds how many there are.
@@ -58,6 +60,9 @@ type fileSystem struct {
 	calls *window.Window
 	// spare has the same, and holds back only fillers. It allows next to no queue, which each of a rank's lookups would join.
 	spare *window.Window
+	// chained is when it last admitted what may be a link in a rank's chain of lookups. Spare holds only for chainGap
+	// from then, since busy cores shrink it too, and would leave the root's link idle. See journal/stack-and-input.md.
+	chained time.Time
 	// reads has the chunks and pieces until they are cached, and goes by their times. More than fill the
 	// path would end late and out of order, while ranks wait for the oldest.
 	reads   *window.Window
@@ -144,7 +149,7 @@ func (q *queue) next(fs *fileSystem, u item.Urgency, now time.Time) *turn {
 }
 
 func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
-	if t.awaitsRestOfRequest() || t.urgency == filler && !fs.spare.HasRoom(false, now) {
+	if t.awaitsRestOfRequest() || t.urgency == filler && now.Sub(fs.chained) < chainGap && !fs.spare.HasRoom(false, now) {
 		return false
 	}
 	urgent := t.urgency == item.Demand
@@ -186,6 +191,9 @@ func (q *queue) admit(t *turn, now time.Time) {
 	fs.calls.Begin(1, now)
 	fs.spare.Begin(1, now)
 	t.hasCall = true
+	if t.urgency == item.Demand || t.urgency == item.Ahead && !isRange(t.key) {
+		fs.chained = now
+	}
 	for _, t := range together {
 		t.quit()
 		t.admitted = now

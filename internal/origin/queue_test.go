@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/window"
 )
 
 // roomy is a bound on what is unkept that no test reaches.
@@ -83,6 +84,19 @@ func TestFetchingAheadLeavesRoomForDemand(t *testing.T) {
 			require.Equal(t, want[1], fill(t, q, item.Demand, operations))
 		})
 	}
+}
+
+// Busy cores make stats late too, and a saved stack has no lookups to protect.
+func TestLateStatsHoldEarlyInputBackOnlyWhileRanksLookNamesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueOf(12, 32, roomy)
+		q.mount("/").spare = window.New(window.Config{Min: 1, Max: 1})
+		take(t.Context(), q, item.Demand, item.EntryOf("/f")).leave()
+		require.Equal(t, 1, fill(t, q, filler, bandwidth))
+		waiting := q.length()
+		time.Sleep(turnTimeout)
+		require.Equal(t, 11, waiting-q.length())
+	})
 }
 
 func TestSlowChunksDoNotKeepSmallItemsFromStorage(t *testing.T) {
