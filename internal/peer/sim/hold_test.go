@@ -36,15 +36,16 @@ func TestTheHoldFetchesAsFastAsStorageAndTheRootsLinkAllow(t *testing.T) {
 		for _, roundTrip := range []time.Duration{300 * time.Microsecond, 5 * time.Millisecond} {
 			t.Run(fmt.Sprint(linkRate/1e6, "MB,", roundTrip), func(t *testing.T) {
 				w := hold(t, linkRate, roundTrip)
-				// What waits for keepers swings by a fifth of what the span brings, so it is left out.
-				kept := func() int { return len(w.fetches) - int(w.leader.root().Unkept()/MiB) }
-				before, messages := kept(), w.ledgerMessages
+				// Keepers confirm in bursts of 7% of what the span brings, so it goes by what leaves the root.
+				before, messages := w.leader.given, w.ledgerMessages
 				w.wait(span)
-				rate := float64(kept()-before) / span.Seconds()
+				rate := float64(w.leader.given-before) / MiB / span.Seconds()
 				share := rate / min(float64(w.storageRate), float64(linkRate)/MiB)
 				sent := float64(w.ledgerMessages-messages) / float64(w.nodes) / span.Seconds()
 				t.Logf("%.0f chunks a second, %.0f%% of the limit; the ledger has a node send %.0f messages a second", rate, 100*share, sent)
 				require.Zero(t, w.refetches())
+				require.LessOrEqual(t, w.leader.given/MiB, int64(len(w.fetches)), "each chunk is sent once")
+				require.Less(t, w.leader.root().Unkept(), int64(GiB/4), "keepers keep up")
 				require.Greater(t, share, 0.95)
 				require.Less(t, sent, 100.0)
 			})
