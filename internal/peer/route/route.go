@@ -415,6 +415,11 @@ func (r *Router) Failed(from topology.Node, fail *protocol.Fail) {
 	if f != nil && f.parent == from {
 		f.stripe.deliveredAt = r.Health.Now()
 	}
+	isReferral := fail.Scope == protocol.AskKeepers || fail.Scope == protocol.AskProxy
+	if f != nil && f.stage == asked && f.hedge == from && isReferral {
+		r.noteRace(f, from)
+		f.parent = from
+	}
 	switch {
 	case s != nil && (fail.Scope == protocol.Absent || s.slice != nil) && slices.Contains(s.pending, from):
 		r.denied(s, from) // if it was sent a Want too, that has an answer of its own

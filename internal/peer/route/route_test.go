@@ -134,3 +134,18 @@ func TestAChunkOnABusyDiskIsSoughtAtItsKeepersAndThenReadThere(t *testing.T) {
 	}
 	require.Equal(t, 1, s.loads)
 }
+
+// After a hold every node is late at once, for chunks that keepers have.
+func TestAHedgeCanBeReferredToTheKeepers(t *testing.T) {
+	r, s, id := awaitingChunk(protocol.Demand)
+	for node := range topology.Node(3) {
+		r.Health.Opened(node, 1)
+	}
+	r.wait(health.Doubt)
+	require.Len(t, s.asked, 2)
+	require.False(t, s.last.Searched)
+
+	r.Failed(s.asked[1], &protocol.Fail{ID: id, Scope: protocol.AskKeepers})
+	require.Len(t, s.asked, 3)
+	require.Equal(t, id, s.peek.ID)
+}

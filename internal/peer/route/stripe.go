@@ -156,7 +156,8 @@ func (r *Router) sources(s *stripe) []topology.Node {
 
 // sendHedge asks a second node for an item that a rank has long waited for. Silence
 // cannot show a parent that has a crawling link, or is cut off from above. Slow storage
-// makes every item late, so only a sample is hedged.
+// makes every item late, so only a sample is hedged. The second may refer it like the first, or
+// the root's link would carry a sample from each of thousands of nodes.
 func (r *Router) sendHedge(f *flight) {
 	s, now := f.stripe, r.Health.Now()
 	busy := s.deliveredAt > 0 && now < s.deliveredAt+health.Doubt && now < f.doubtAt+2*health.Doubt // and so worth waiting for
@@ -168,7 +169,7 @@ func (r *Router) sendHedge(f *flight) {
 		f.hedge = other
 		r.hedges.spend(weight(f.key))
 		r.Health.Expect(f.hedge)
-		r.Network.Ask(f.hedge, protocol.OpWant, protocol.Want{Key: f.key, Need: protocol.Demand, Searched: true, Direct: true, Detour: r.isDetour(s, other)}.Encode())
+		r.Network.Ask(f.hedge, protocol.OpWant, protocol.Want{Key: f.key, Need: protocol.Demand, Searched: f.searched, Direct: true, Detour: r.isDetour(s, other)}.Encode())
 	}
 }
 
