@@ -89,6 +89,9 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | a parent holds a chunk until its children have asked | a slow node's chunks from keepers: 61% to 11% (simulated) | `TestANodeThatFallsBehindStaysWithItsParents`, `TestAChunkThatIsOwedToAChildOutlastsTheStream` | [relays](relays.md) |
 | a small machine's root may lead its keepers by 128 MiB | 61% to 76% of a link (simulated); within the noise on real machines | `TestAStreamIsNotPacedByTheMemoryOfASmallMachine` | [relays](relays.md) |
 | AES-GCM records of 256 KiB after the TLS handshake | 1.75 to 1.2 CPU s a GB for a hop | `TestRecordsOfAnySizeAreHiddenAndComeWhole`, `TestARecordPassesOnlyUnchangedOnceAndOneWay`; speed by `BenchmarkHop` | [records](records.md) |
+| a popular item is sealed once for all children | sealing takes 0.12 CPU s a GB for 0.28; costs a parent up to 32 MiB | `TestAPopularItemIsSealedOnceForAllPeers`, `TestAParcelIsHiddenAndPassesOnlyUnchangedInItsOwnPlace` | [stream-costs](stream-costs.md) |
+| a large item goes in parts | what is urgent waits for 256 KiB of it, not 1 MiB; not timed | `TestWhatIsUrgentPassesBetweenThePartsOfALargeItem` | [stream-costs](stream-costs.md) |
+| a busy disk is passed over for a chunk's keepers | a late node with a slow disk: 40 s for 56 | `TestAChunkOnABusyDiskIsSoughtAtItsKeepersAndThenReadThere`, `TestALastCopyThatAPeerSendsAgainKeepsItsBlock` | [busy-disk](busy-disk.md) |
 | Reno, and at most 256 KiB unsent in a socket | Reno: 13.6 to 10.9 s; the limit: a tenth on small machines against a send buffer, and 3% slower on one shaped link | none (socket options) | [capped-links](capped-links.md), [relays](relays.md) |
 | a link sends what is due first | 10.7-11.3 to 10.6-10.8 s; no demand waits behind read-ahead | `TestItemsGoInTheOrderInWhichTheyAreDue`, `TestMessagesPassABacklogOfItems` | [capped-links](capped-links.md) |
 | items are sent straight from the arena | 1.3 to 0.3 MB a busy link; 8% of CPU | `TestALinkThatWaitsHasCopiedOnlyTheStartOfAnItem`, `TestAnItemThatWasTornWhileItWasSentIsSentAgain` | [crowds](crowds.md) |
@@ -227,6 +230,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [capped-links](capped-links.md) | How does input fill a capped link? | compression; the send buffer |
 | [relays](relays.md) | What paces a stream on small machines? | |
 | [records](records.md) | What does a hop cost? | |
+| [stream-costs](stream-costs.md) | Where do a stream's seconds go on small machines? | |
+| [busy-disk](busy-disk.md) | Why does a node that falls behind stay behind? | |
 | [counted-copies](counted-copies.md) | Why did one rebooting node cause errors on the others? | |
 | [direct-hold](direct-hold.md) | How should held input reach its keepers? | |
 | [stack-during-hold](stack-during-hold.md) | Can the stack load while ranks are held? | |

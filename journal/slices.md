@@ -33,7 +33,7 @@ On one node `strided` went from 1.37 s to 0.77, and takes 564 MB from storage wh
 
 Pieces existed, but the root cuts each one, so a million readers would each have reached it. A slice is cut by a keeper of its chunk, which fetches the chunk if it must.
 The root and storage still see only chunks, so no count of fetches changes. A keeper copies and checks only the 32 KiB blocks that it needs, but loads a whole chunk from its disk.
-The root's `cutPiece` still copies whole chunks. It serves only input that outgrows the caches.
+The root [now does the same](stream-costs.md#what-was-kept) for pieces, which serve only input that outgrows the caches.
 
 These are `tcbench netns --machines 6 --link 1Gbit --compute` on 1 GB: seconds, and in brackets how many times the network carried the input. Storage served each byte once in every run through the cache.
 
