@@ -76,7 +76,10 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | yielding to a standing queue, and draining by the time of day | a bystander on busy storage: 846 to 201 ms | `TestABystanderWaitsLittleLongerThanBesidePlainReaders` | [one-window](one-window.md) |
 | merged reads | with requests of 4 MiB: 1,232 operations to 473 | `TestAdjacentChunksAreOneRequestAndNoOthersAreRead` | [one-window](one-window.md) |
 | reads of one file together, sharing one stat | 1.08 operations a chunk for 2 | `TestReadsOfOneFileAreAdmittedTogetherAndNoneIsPassedOverForLong`, `TestReadsThatEndDuringAStatShareOneThatFollowsThemAll` | [shared-proof](shared-proof.md), [storage-operations](storage-operations.md) |
-| a demand brings its file's reads along | not measured this round | `TestADemandBringsItsFilesReadsAlongUnlessStorageIsSlow` | [input-rate](input-rate.md) |
+| batches across urgencies, and 48 reads to a stat on busy storage | shards at storage's cap: 1.23 operations a chunk to 1.10 | `TestADemandLetsABatchEndUnlessStorageIsSlowOrItHasNoCompany`, `TestEvenUrgentReadsFillLargeGroupsWhileStorageIsBusy` | [root-bulk-path](root-bulk-path.md) |
+| a shard is taken to be as long as the last two | storage 20 ms away: 12.5 s to 11.9 | `TestAShardIsTakenToBeAsLongAsTheShorterOfTheLastTwo` | [root-bulk-path](root-bulk-path.md) |
+| a large job's cold shards go to keepers by a proxy | traffic on 200 nodes: 7 times to 4 (simulated) | `TestColdShardsOfALargeJobLeaveTheTrees` | [root-bulk-path](root-bulk-path.md) |
+| a chunk's source may relay it | a stream after a hand-over: 3% on average, and up to 21% (simulated) | `TestNoNodeFallsBehindAStreamOnceTheRootHasHandedOver` | [root-bulk-path](root-bulk-path.md) |
 | reserved grants | 1,979 chunks a second for 1,200 on 256 simulated nodes | `TestFetchesPrepareInTimeButNotFarAhead`, `TestTheHoldFetchesAsFastAsStorageAndTheRootsLinkAllow` | [reserved-grants](reserved-grants.md) |
 | one walk: preload, hold and head start | no read passes its deadline in a large job; the head start takes a simulated launch from 11.98 s to 10.04 | `TestRanksAreHeldUntilTheSlowerOfStorageAndLinksCanBringTheRestInTime`, `TestTheHoldOutlastsAFailureOfStorageWheneverItBegins` | [input-while-loading](input-while-loading.md), [hold-through-failures](hold-through-failures.md) |
 | one copy from storage's buffer into the arena | not measured alone; storage to arena is 0.5 CPU s a GB | none: every read checks the result | [keeping-storage-busy](keeping-storage-busy.md) |
@@ -235,7 +238,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [counted-copies](counted-copies.md) | Why did one rebooting node cause errors on the others? | |
 | [direct-hold](direct-hold.md) | How should held input reach its keepers? | |
 | [stack-during-hold](stack-during-hold.md) | Can the stack load while ranks are held? | |
-| [cold-shards](cold-shards.md) | Why did the network carry shards 3.3 times? | |
+| [cold-shards](cold-shards.md) | Why did the network carry shards 3.3 times? | its limit of 64 nodes |
+| [root-bulk-path](root-bulk-path.md) | What holds bulk input back at the root? | |
 | [full-shm](full-shm.md) | What should the ledger do when /dev/shm is full? | |
 
 ## The mount and saved snapshots
