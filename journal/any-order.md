@@ -64,3 +64,18 @@ about 20 ms behind them. The rank waited 4.7 s in 481 fetches, and did most of i
 
 A fixed 4 cannot fill far storage, and the third row would let the sweep starve more urgent guesses. The last row, and a variant of it, gained 6 to 8% in three runs each without `--compute`. That does not pay for
 its loss on far storage, and 05b2ac0 removed both. The root's window seems to swing, since waits ran from 7 to 45 ms. One that held a steady short queue should gain up to 1.6 s.
+
+## The large files that were left
+
+A later change lets a sweep come back for the large files that found no room, once it has no others left and ranks have made some.
+With `--shuffle`, 20 ms and 10,000 files on one node, ranks waited 3.6 s in the launch's last six, and now 1.2. The launch went from 28.3 s to 27.2, in one run each, for a floor of 16.0. **That is still 1.7 times.**
+
+| seconds | |
+|---|---|
+| 16.6 | the operations |
+| 1.4 | planning and the start, one round trip after another |
+| 2.3 | storage idles until ranks have come back to enough directories |
+| about 2 | it runs at 90%, between steps and in the window's drains |
+| about 4 | ranks work after storage has finished. In a shuffled order they wait for something until nearly all has come |
+
+Sweeping on half the evidence would gain a second, and make it likelier that a program which samples its software pays nine times over. It was not built.
