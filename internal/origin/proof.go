@@ -4,6 +4,7 @@ import (
 	"context"
 	"path"
 	"sync"
+	"time"
 
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/item"
@@ -84,8 +85,20 @@ func (r *Root) prove(ctx context.Context) (*prover, error) {
 	p := r.prover.Load()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	r.hire(p, r.queue.callers())
+	r.hire(p, r.checkers())
 	return p, nil
+}
+
+// checkers returns how many checks may be under way. They leave room for content, without which their proofs are of no use.
+// More than fill the way to storage would only queue there, and slow each directory's turns.
+func (r *Root) checkers() int {
+	// So many fill near storage from busy cores, and each further one is for so much distance.
+	const near, distance = 24, 125 * time.Microsecond
+	most := (r.queue.widestCalls()*3 + 3) / 4
+	if r.Spec.RoundTrip > 0 {
+		most = min(most, near+int64(r.Spec.RoundTrip/distance))
+	}
+	return int(most)
 }
 
 // hire starts workers, up to so many, while there are checks that one could begin. The caller holds p.mu.
@@ -103,7 +116,7 @@ func (r *Root) hire(p *prover, most int) {
 func (r *Root) work(p *prover, c *check, line *scheduled[*check]) {
 	for line != nil {
 		r.check(p, c, item.Ahead)
-		most := r.queue.callers()
+		most := r.checkers()
 		p.mu.Lock()
 		p.schedule.giveBack(line)
 		if line = nil; p.workers <= most && r.Ledger.Leading() {

@@ -240,12 +240,10 @@ func (q *queue) enter(ctx context.Context, point string, t *turn) error {
 
 // timedStat notes how long the mount at point took over a stat, of which this node's own uplink may have taken so much.
 func (q *queue) timedStat(point string, took, uplink time.Duration) {
-	// No server answers sooner than this. A client does, where it holds a lock on the attributes.
-	const quickestServer = 20 * time.Microsecond
 	q.change(func(now time.Time) {
 		fs := q.mount(point)
 		q.stats, q.statTime = q.stats+1, q.statTime+took/time.Duration(max(fs.calls.Used(), 1))
-		if took >= quickestServer {
+		if took >= storage.QuickestServer {
 			fs.calls.Target = q.calls.Target + uplink // fewer calls would not shorten that queue, nor spare anyone
 			fs.calls.Observe(took, now)
 			fs.spare.Observe(took, now)
@@ -296,14 +294,15 @@ func (q *queue) appetite() int {
 	return fetches
 }
 
-// callers returns how many tasks keep the widest window of calls full, if each makes one call after another.
-func (q *queue) callers() (most int) {
+// widestCalls returns the size of the largest window of calls.
+func (q *queue) widestCalls() int64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	size := q.calls.Min
 	for _, fs := range q.mounts {
-		most = max(most, int(fs.calls.Size()))
+		size = max(size, fs.calls.Size())
 	}
-	return max(most, 1)
+	return size
 }
 
 func (q *queue) length() (n int) {
