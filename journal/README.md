@@ -59,7 +59,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | reading imports from `.pyc` files, 3.9 to 3.15 | not measured this round | `TestOnlyImportsThatAlwaysRunAreFound` | [prefetch](prefetch.md), [start-down-a-tree](start-down-a-tree.md) |
 | **Storage and the root** | | | |
 | a proof for each 64 remembered names | a node's CPU in a second launch: 30 s to 24 | `TestOnlyWhatHasChangedIsAnItemOfItsOwn`, `TestWhatOneRootHasProvedHoldsOnEveryNodeUnderTheNext` | [proofs](proofs.md) |
-| stats spaced within directories, and a second pass by directory | second launch on a full link: 35 s to 27 | `TestALargeDirectorysStatsAreReplayedEarlyAndApart` | [proofs](proofs.md) |
+| checks by a few workers, earliest deadline first; a rank's stat passes its directory's others | second launch 20 ms away: 12.3 s to 9.3; `import` waits 0.6 s at gates, not 1.2 | `TestALargeDirectoryIsProvedEarlyEnoughToKeepStorageFull`, `TestAnUrgentStatPassesADirectorysOthersAndIsAsFresh` | [prover](prover.md) |
+| as many followers of imports as storage's distance needs | a first `import` waits 1.8 s, not 3.5 | `TestAScriptsImportsAreFetchedAndWarmed`, which does not check their number | [first-import](first-import.md) |
 | the heads of stripes compress software, and the memory takes their frames | first launch: a node receives 2.8 GB for 6.5, and its cache process takes 25 CPU s for 45 | `TestTheNodeBelowTheRootCompressesWhatNoRankWaitsFor`, `TestOnlyWhatAMemoryWillTakeIsToBeCompressed` | [compressed-items](compressed-items.md) |
 | software goes to disk past the page cache | with compression, 6.4 GiB of page cache for 9.3 | `TestCompressedSoftwareGoesPastThePageCacheAndComesBack` | [compressed-items](compressed-items.md) |
 | joining small segments | a long launch keeps its memory | `TestALongLaunchKeepsAllThatItHasWritten` | [scribe](scribe.md) |
@@ -178,7 +179,10 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [second-launch](second-launch.md) | Why was a second launch slower than its operations? | the order moved by sweeps |
 | [lustre](lustre.md) | What did a trial on Lustre show, and change? | |
 | [keyed-ids](keyed-ids.md) | Can two paths be one item? | |
-| [proofs](proofs.md) | How can a second launch keep storage busy? | |
+| [proofs](proofs.md) | How can a second launch keep storage busy? | its two passes, and a stat as an item |
+| [prover](prover.md) | What does a second launch lose over storage's floor? | |
+| [first-import](first-import.md) | Why does a first `import` take almost three times a warm run? | |
+| [second-miss](second-miss.md) | Why was a missing path once fetched twice? | |
 | [scribe](scribe.md) | Who should write the memory? | compressing in turns |
 | [compressed-items](compressed-items.md) | Where should a first launch compress? | |
 | [keeping-storage-busy](keeping-storage-busy.md) | Why was storage not busy on real machines? | its pace, depth and backlog |

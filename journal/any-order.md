@@ -65,10 +65,11 @@ about 20 ms behind them. The rank waited 4.7 s in 481 fetches, and did most of i
 A fixed 4 cannot fill far storage, and the third row would let the sweep starve more urgent guesses. The last row, and a variant of it, gained 6 to 8% in three runs each without `--compute`. That does not pay for
 its loss on far storage, and 05b2ac0 removed both. The root's window seems to swing, since waits ran from 7 to 45 ms. One that held a steady short queue should gain up to 1.6 s.
 
-## The large files that were left
+## What a far launch still loses
 
-A later change lets a sweep come back for the large files that found no room, once it has no others left and ranks have made some.
-With `--shuffle`, 20 ms and 10,000 files on one node, ranks waited 3.6 s in the launch's last six, and now 1.2. The launch went from 28.3 s to 27.2, in one run each, for a floor of 16.0. **That is still 1.7 times.**
+With `--shuffle`, 20 ms and 10,000 files on one node, ranks waited 3.6 s of the launch's last six for large files that had found no room. Two remedies were built.
+Loading those after the small ones took 27.7 s, and [is kept](sweep-order.md#orders-that-show-nothing). Loading each as ranks made room for it took 27.2, with 1.2 s of such waits, and was dropped as no different.
+Before them it was 28.3, for a floor of 16.0. **That is still 1.7 times.**
 
 | seconds | |
 |---|---|

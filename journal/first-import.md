@@ -32,7 +32,7 @@ A fetch's stack grows in one step. That took a second launch's share from 0.26 t
 
 ## What is left
 
-**The target of 1.8 is missed.** With the memory being written the ratio is 2.16 to 2.20, and without 1.96. The launch is now bound by its cores.
+**The target of 1.8 is missed.** With the memory being written the ratio is 2.16 to 2.21, from 2.31, and without 1.96. The launch is now bound by its cores.
 
 | CPU seconds of one launch of 13.7 s | |
 |---|---|
@@ -50,7 +50,18 @@ Following conditional imports [foresees 68 more names for 3,500 wasted](prefetch
 
 No operation could be saved. A source takes one, its compiled file three, and a directory three, and [each is needed for the proof](snapshot-proof.md).
 
-@README@
+## By the README's line
+
+These are `treecache run -- srun python train.py` on one Slurm node of 4 cores, with a cache of 4 GiB. They include Slurm's steps, the memory's last writes and the cache's end, and storage's bytes are not computed.
+
+| seconds, two runs | adc8a08 | now |
+|---|---|---|
+| warm, with no cache | 5.0, 5.8 | |
+| first launch | 14.2, 15.0 | 14.0, 13.3 |
+| second launch | 8.4, 9.1 | 8.6, 9.4 |
+
+So that line shows no gain in a second launch, within a noise of about a second.
+
 ## A wrong guess
 
 I expected the waits to be the loss. Halving them gained a tenth, because ranks that no longer wait compete with the fetches for the same cores.

@@ -21,19 +21,44 @@ Local figures are from 4 cores of a 32-core virtual machine, whose speed moved b
 | those two | `import`: the root's CPU seconds | 3.6 | 2.4, 3.0 |
 | | `import`, storage 5 ms away: seconds | 9.6 | 8.9 |
 | those, with other work of that hour on links and the page cache | full `stack` on 4 machines: seconds | 31.2 | 28.6, 28.7 |
-@ROWS@
+| packs are fetched eight proofs ahead, and no further | full `stack` on 8 slower machines: seconds; the root's CPU seconds | 40.7, 39.2, 38.1; 53.5, 50.5, 55.9 | 38.9, 39.6, 39.4; 54.9, 53.4, 52.2 |
+| checks take at most three quarters of the window, and 24 calls on near storage | 10,000 files on 2 nodes: ms that a pack waits for its turn | 193, 243 | 104, 83 |
+| all, with other work of the day | 10,000 files on one node: seconds | 7.6, 7.6, 7.5 | 7.2, 7.4, 7.1 |
+| | the same, 20 ms away | 12.3 | 9.3, 9.7 |
 
-The schedule is earliest deadline first. A name is due at its place in the trace, or earlier by enough that the later names of its directory get their turns. The spacing follows the window, so it suits far storage too.
+Pacing the packs gained nothing by itself, as [once before](proofs.md#what-is-left). On those machines ranks were 5 to 13 s behind the proofs, so packs went to disk all the same.
+It stays because checks now leave room, and packs would otherwise take it all at the start. That last change has not run on separate machines.
+
+Passing costs 1% more operations, 3% with `--shuffle` and 5% at 20 ms. With the root killed, four nodes took 10.7 s before and after, but 15,600 operations for 14,200. With it paused they took 10.0 and 10.5 s, and with no fault 9.3 and 10.0, on 8 cores that they filled.
+
+The schedule is earliest deadline first. A name is due at its place in the trace, or earlier by enough that the later names of its directory get their turns. The spacing follows the number of workers, so it suits far storage too.
 On NFS and Lustre names take no turns, and the schedule is simply the trace.
 
 ## Where the seconds go
 
-@SECONDS@
+**The target of 27 s is met only by the median rank of four machines.** This is a run of 29.5 s there, under a profiler.
+
+| seconds | |
+|---|---|
+| 22.2 | the floor, which counts one operation for a directory |
+| 2.5 | each directory's listing, and the stat that proves it. In a union of directories no stamp shows that names have changed |
+| 0.4 | the stats of packs, and of names that passed their turn |
+| 1.1 | the start, the window's drains, and the first four seconds at 90% |
+| 0.5 to 1.0 | the other machines' last steps |
+| 2.3 | the root's machine after those |
+
+The root's machine was 80 to 95% busy from the sixth second on. Of its CPU seconds, ranks had 21, the front 22, the warmer 6, the cache process 24, storage's client 8 and the virtual network 8.
+In the cache process 8.7 were checks, 3.5 listings and packs, 2.8 sending, and 4.0 writing packs to disk and reading them back.
+No rank can use the first four seconds, since its first misses touch nearly every directory.
+
+On eight slower machines the slowest rank took 38.9, 39.6 and 39.4 s, where adc8a08 took 38.4, 39.1 and 36.3. **So there nothing was gained**, though a node's CPU fell by a sixth, from 59 s to 49.
+Storage was done at 26 s and the root's machine at 32. The last were other machines, whose cores were full from the twelfth second on, as they are from a snapshot.
+Before that they were half idle: the window had overshot to 224 calls, packs waited up to a second at the root, and a step took 1.0 to 1.7 s. That led to the limit on checks.
 
 ## `import` is bound by its cores
 
 Four ranks fill four cores, so each CPU second of anything else costs a quarter of a second. With a warm run of 5.0 to 5.5 s, the node takes 5.5 CPU seconds and the stand-in 2.5. That is 2.0 s, the start is 0.4, and the gates are 0.4.
-**So the target of 1.25 is missed, at 1.53 to 1.6.** With a node that cost nothing it would be 1.2.
+**So the target of 1.25 is missed, at 1.53 to 1.62 times Python's own time, from 1.73 to 1.81.** With a node that cost nothing it would be 1.2.
 
 The node's part is spread thin: calls to storage 0.9, decoding 0.5, storing pages 0.2, the arena's first touch 0.2, FUSE requests 0.4, and Go's scheduler, monitor, stacks and collector 1.0.
 
