@@ -20,4 +20,16 @@ That uncovered a fault. A kept chunk that came again while it lay on disk got a 
 
 - I suspected the window for keepers, which holds what arrived in the last 100 to 200 ms. With those slow calls on all disks, and a start 12 s late, a window 2.5 times as wide took 33.3 s for 33.6. It was not kept.
 - The 200 GB were not run again, so this is a cause, and may not be the only one.
-- With `--uneven 8` and the slow disk, before the change, all nodes took 109 to 119 s, and some chunks were fetched twice as weak nodes stepped back. That was not looked into.
+
+## Left: very uneven uplinks
+
+With `--uneven 8`, uplinks are 7 to 59 MB/s, and their mean needs 45 s. All nodes then end late, whatever the disk. Builds before and after this change differ in others too.
+
+| slowest node, seconds | before | after |
+|---|---|---|
+| no slow disk | 131 | 117 |
+| a slow disk | 119, 127 | 131, 131 |
+
+The slowest call took 5 to 13 s. In three of those six runs something was fetched twice, in both builds, probably as weak nodes [stepped back](comparing-uplinks.md).
+The one node that was traced spent its last minute mostly waiting for keepers, at times with nothing arriving. A search always asks the first keeper first, and has no relays, so a weak keeper probably paces all who have left their trees.
+Asking the keeper that owes fewest answers is the next thing to try.

@@ -42,6 +42,8 @@ A parcel's key is its process's, and its nonce comes in a record of the connecti
 | that, with `SO_RCVLOWAT`, and the front's reader answering the helper itself | 48.4, 57.8 | 45.7, 49.9 | 4.01, 4.14 |
 | that, with 1 MiB unsent in a socket instead | 47.1, 64.5 | 41.6, 55.2 | 3.80, 4.23 |
 
+With a parent killed 4 s into 600 MB, 8 namespaces at 500 Mbit/s took 15.4 s, and adc8a08 14.7. With one paused they took 14.2 and 14.6. That is one run each, with no error and no second fetch.
+
 ## What was tried
 
 None of these was committed. The good sitting had 6 GB and a limit of 12.8 to 13.9 s. The two runs of adc8a08 each followed the measuring of that limit, and may have paid for fresh memory.
