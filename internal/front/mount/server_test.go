@@ -16,7 +16,7 @@ import (
 )
 
 // A kernel is a packet socket whose other end is a server's. In the top directory
-// "near" is at hand, "far" has to be waited for, and all else is missing.
+// "near" is at hand, "far" has to be waited for, "dull" takes long with no sign of it, and all else is missing.
 type kernel struct {
 	*testing.T
 	fd              int
@@ -32,6 +32,8 @@ func (s *farStub) Lookup(ctx context.Context, name string) (view.Node, error) {
 	switch {
 	case name == "near":
 		return &stub{}, nil
+	case name == "dull":
+		return &stub{}, s.ReadAt(ctx, nil, 0)
 	case name != "far":
 		return nil, item.ErrMissing
 	}
@@ -64,8 +66,11 @@ func newKernel(t *testing.T) *kernel {
 	return k
 }
 
-func (k *kernel) ask(id uint64, name string) {
+func (k *kernel) ask(id uint64, name string) { k.askAs(0, id, name) }
+
+func (k *kernel) askAs(thread uint32, id uint64, name string) {
 	header := fuse.InHeader{Opcode: opLookup, Unique: id, NodeId: fuse.FUSE_ROOT_ID}
+	header.Pid = thread
 	header.Length = uint32(int(unsafe.Sizeof(header)) + len(name) + 1)
 	_, err := unix.Writev(k.fd, [][]byte{unsafe.Slice((*byte)(unsafe.Pointer(&header)), unsafe.Sizeof(header)), []byte(name + "\x00")})
 	require.NoError(k, err)
@@ -105,6 +110,20 @@ func TestReadingAheadHoldsUpNoLookup(t *testing.T) {
 	defer close(k.arrive)
 	k.ask(4, "near")
 	k.expect(4, true)
+}
+
+func TestARanksLookupDoesNotTakeTheReaderFromTheWarmer(t *testing.T) {
+	k := newKernel(t)
+	for id := uint64(2); id < 100; id += 2 {
+		k.askAs(helperThread, id, "near")
+		k.expect(id, true)
+	}
+	k.ask(100, "dull")
+	<-k.waiting
+	k.askAs(helperThread, 102, "near")
+	k.expect(102, true)
+	close(k.arrive)
+	k.expect(100, true)
 }
 
 func TestTheNameThatGoFuseReservesIsMissingLikeAnyOther(t *testing.T) {

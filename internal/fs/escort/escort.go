@@ -69,6 +69,9 @@ func (e *Escort) vote(searcher, thread uint32) {
 	}
 }
 
+// Warming reports whether the reader is busy with the warmer's lookups.
+func (e *Escort) Warming() bool { return e.searcher == warmers && e.lead >= searchLength }
+
 // Await is called before the reader takes a request. It moves the reader beside the searcher, or
 // else returns when a request is queued, or the reader had better sleep.
 func (e *Escort) Await(reader *Seat, queued func() bool) {

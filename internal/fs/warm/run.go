@@ -76,7 +76,9 @@ func Run(prefix string) error {
 	core, names := oneCore(), newNamer(top)
 	for i := range lanes {
 		work(func() {
-			_ = unix.SchedSetaffinity(0, &core) // it only saves time
+			// Both only save time. In the batch class a lane waits until the reader has emptied its queue, and keeps its claim to the core meanwhile.
+			_ = unix.SchedSetaffinity(0, &core)
+			_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH}, 0)
 			names.serve(firstLane + i)
 		})
 	}
