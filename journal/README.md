@@ -199,6 +199,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [read-ahead](read-ahead.md) | How far should a node fetch ahead of a reader? | the slower growth past 24 MiB |
 | [any-order](any-order.md) | How can a first launch keep storage busy in any order? | |
 | [sweep-order](sweep-order.md) | In what order should a first launch sweep? | |
+| [snapshot-first-launch](snapshot-first-launch.md) | How can a snapshot's first launch search and fill at once? | |
 | [sweep-depth](sweep-depth.md) | Why did ranks finish long after storage, and why did storage idle? | the root's sweep |
 | [prefetch](prefetch.md) | What should the root fetch while storage is idle? | most of the root's guessing; pushes |
 | [warming](warming.md) | How is the page cache filled before ranks ask? | the warmer's own guessing; the helper's reads |
