@@ -66,7 +66,7 @@ func (l wholeLaunch) start(w *world, except *node) (floor time.Duration) {
 	return time.Duration(float64(l.stackChunks+l.chunks) / rate * float64(time.Second))
 }
 
-// A fault comes at the peak, just after the release. With -whole, -held 9600 takes over half an hour a case,
+// A fault comes at the peak, just after the release. With -whole, -held 9600 takes half an hour a case,
 // and a case that strikes the root then needs more than 20 GB.
 func TestAHeldLaunchOfAHundredRanksANode(t *testing.T) {
 	t.Parallel()
@@ -103,7 +103,9 @@ func TestAHeldLaunchOfAHundredRanksANode(t *testing.T) {
 					w.step()
 				}
 				if victim != nil {
-					w.after(time.Second/4, func() { fault.strike(victim) })
+					w.wait(time.Second / 50)
+					require.Positive(t, w.reading, "the fault comes too late")
+					fault.strike(victim)
 				}
 				w.finish()
 				took := w.now - began
