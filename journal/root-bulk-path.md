@@ -139,3 +139,5 @@ The root gave 6.3 to 7.6 while the machine's other cores were busy, and 9.2 in o
 In every trial about 10 of the 16 cores were busy, and the rate followed what the rest of the machine did. So I suspect memory traffic, but did not measure it.
 
 Storage could read straight into the arena. But at 10 GB/s, 480 MiB is being read or proved and 200 MiB is unkept, where an arena of 1 GiB lets 250 to 490 be held. A hung read would also hold its frame, and one that outlived its process could damage a keeper's copy. So it needs a larger arena first, and was not built.
+
+On 12 cores, in turn, adc8a08 gave 5.7, 5.9 and 5.8 GB/s, and the build with batches 5.3, 4.9 and 6.2. Each is two seconds, which a drain may fall in, so a small loss is not ruled out.
