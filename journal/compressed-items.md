@@ -24,7 +24,7 @@ These are eight of 4 cores with 4 ranks, and one for storage, in one sitting, wi
 | the cache process of the root; of the scribe | 60; 58 | 49; 45 |
 
 Storage's floor is 64.1 s. Its 5,200 further operations take 2.6 s: a stat for each directory and each run of chunks, and 626 for the ranks' own scripts. It idles for 2 to 2.6 s, in small dips all along.
-The rest is the ranks' tail. After the change, seven machines ended between 72.8 and 74.2 s, the root's and the scribe's among them. The eighth was half idle while its ranks searched, so its cores were not kept awake.
+The rest is the ranks' tail. After the change, seven machines ended between 72.8 and 74.2 s, the root's and the scribe's among them. The eighth was half idle while its ranks searched, so its cores were probably not kept awake.
 
 ## Options
 
@@ -67,3 +67,21 @@ The forms of order remain. The root's record and a roster could be one list, for
 
 - I expected fewer CPU seconds to shorten the launch. On machines that keep up with storage it is the order of the sweep that does.
 - A third of a node's "CPU seconds" are the spinners. The benchmark counts them, though they give way to all else.
+
+## Does it hold in three runs?
+
+Only separate machines could say whether that slow machine recurs. Eight others were slower, and two of them much slower in every run, with either build. These are at 8df6b10, with seeds 47 to 49.
+
+| | adc8a08, seed 47 | now | with the root killed at 30 s |
+|---|---|---|---|
+| slowest rank | 134.9 | 110.8, 98.8, 101.3 | 105.0 |
+| median rank | 92.7 | 87.7, 85.3, 81.3 | 82.3 |
+| the root's machine; the scribe's | 93.7; 92.6 | 87.7, 88.0, 81.4; 85.6, 85.3, 83.2 | |
+| GiB in use on a node; the scribe's; the root's, with storage's client | 11.2; 12.8; 11.0 | 7.3; 7.6; 8.0 | |
+
+**So the target of 77 s is missed in both sittings**, by 1.5 s and by 22 to 34. Memory is 1.31 times the stack's 5.6 GiB, where it was 2.0. That counts the system and the benchmark too, which were not measured apart.
+
+- The slowest machine's cores were kept awake this time, and its ranks seldom waited. They still made 10,000 misses a second, where others made 22,000. Its host was probably busy.
+- Storage ran at 1,700 to 1,900 operations a second with either build, and was done at 75 to 80 s.
+- With seed 48 storage idled for 9 s before the sweep began. [That is mended](sweep-order.md#a-large-directory-at-the-start).
+- `--reorder` had not ended after about 110 s, when the machines went back. `--shuffle` was not run at this size.

@@ -29,6 +29,14 @@ The seeded trees number their directories in order of use. No real tree does, so
 | [eight machines](compressed-items.md), with compression too: the same, for the median rank | 8.6 | 4.4 |
 | there, the share that ranks have read at 68 s | 51% | 71% |
 
+## A large directory at the start
+
+Guessing began after three whole directories, and the sweep after eight, whatever their size. With seed 48 the third has 281 files, and ranks waited for each in turn.
+A directory of software now counts once more for each 16 files. Over 100 seeds the sweep then begins after 95 files on average, not 138.
+With seed 48 and storage 3 ms away, one node's ranks had used 640 files after 8 s, for 280 before.
+
+`mixed` takes the same operations as before, and so does `import`. That took 15.5 and 11.7 s, against 11.9 and 11.2, on a crowded machine where it otherwise ranged from 11 to 14.
+
 ## Orders that show nothing
 
 These are single runs of one node on 4 cores, with 4 ranks and 10,000 files. Storage's floor is 16 s.

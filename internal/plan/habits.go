@@ -5,6 +5,8 @@ import "kestrel.example/treecache/internal/item"
 const (
 	// lasting is how many whole directories make a habit, since among thousands of nodes some will meet a few by chance.
 	lasting = 8
+	// A directory of software counts once more for each usualDir files.
+	usualDir = 16
 	// away is the fewest uses elsewhere by which ranks have left a directory.
 	away = 16
 	// manyDirs is more than it takes to reach a program's first files.
@@ -76,7 +78,9 @@ func (h *habits) noteUse(d *directory, base string, m mark) {
 	}
 	d.used, h.used, h.latest = d.used+1, h.used+1, d
 	if d.usedAt = h.used; d.used == d.files && d.files > 1 {
-		h.whole++
+		if h.whole++; d.software { // a large one is less likely to be used whole by chance
+			h.whole += d.files / usualDir
+		}
 	}
 }
 

@@ -171,3 +171,14 @@ func TestInAShuffledOrderADirectoryThatRanksStayInGoesBeforeTheSweep(t *testing.
 		assert.Equal(t, len(other)-2, guesses())
 	})
 }
+
+func TestOneLargeDirectoryThatIsUsedWholeCountsAsSeveral(t *testing.T) {
+	for files, habit := range map[int]bool{20: false, 40: true} {
+		inWorld(t, func(w *world) {
+			first, next := w.files("/sw/first", files, 100), w.files("/sw/next", 50, 100)
+			w.start(job.Spec{Software: []string{"/sw"}})
+			w.read(backwards(first)...)
+			assert.Equal(t, habit, w.read(backwards(next)...) == 1, files)
+		})
+	}
+}
