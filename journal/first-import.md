@@ -2,7 +2,7 @@
 
 Its 12,900 operations take storage 6.5 s. On 4 cores with 4 ranks it took 12 to 13 s, where a warm run took 4.5 to 5.5.
 
-The 32-core virtual machine's speed moved by a third from run to run. So "ratio" below is the launch's time over a quarter of Python's own CPU time in that launch. A warm run gives 0.92.
+The 32-core virtual machine's speed moved by a third from run to run. So "ratio" below is the launch's time over a quarter of Python's own CPU time in that launch. A warm run gives 0.8 to 1.0.
 
 ## Ranks waited behind guesses
 
@@ -32,7 +32,8 @@ A fetch's stack grows in one step. That took a second launch's share from 0.26 t
 
 ## What is left
 
-**The target of 1.8 is missed.** With the memory being written the ratio is 2.16 to 2.21, from 2.31, and without 1.96. The launch is now bound by its cores.
+**The target of 1.8 is missed.** With the memory being written the ratio is 2.13 to 2.22, from 2.26 to 2.32, and without it 1.96. The launch is now bound by its cores, and **with default flags the gain in seconds is within the noise**:
+in five pairs adc8a08 took 14.1, 13.6, 13.9, 13.3 and 13.7 s, and this code 14.1, 13.4, 11.4, 13.7 and 13.6.
 
 | CPU seconds of one launch of 13.7 s | |
 |---|---|

@@ -58,7 +58,10 @@ Before that they were half idle: the window had overshot to 224 calls, packs wai
 ## `import` is bound by its cores
 
 Four ranks fill four cores, so each CPU second of anything else costs a quarter of a second. With a warm run of 5.0 to 5.5 s, the node takes 5.5 CPU seconds and the stand-in 2.5. That is 2.0 s, the start is 0.4, and the gates are 0.4.
-**So the target of 1.25 is missed, at 1.53 to 1.62 times Python's own time, from 1.73 to 1.81.** With a node that cost nothing it would be 1.2.
+**So the target of 1.25 is missed.** With a node that cost nothing it would be 1.2.
+
+In five pairs of runs at the end, adc8a08 took 9.4, 9.1, 8.8, 8.3 and 8.9 s, and this code 8.5, 7.3, 9.2, 8.9 and 7.7. Warm runs of that hour took 3.8 to 5.8.
+Over a quarter of Python's own CPU time in each launch, that is 1.64 and 1.57. So the shorter waits gained about 4%, which is within the noise.
 
 The node's part is spread thin: calls to storage 0.9, decoding 0.5, storing pages 0.2, the arena's first touch 0.2, FUSE requests 0.4, and Go's scheduler, monitor, stacks and collector 1.0.
 
