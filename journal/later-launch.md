@@ -115,5 +115,6 @@ It took 6.6 to 8.1 s from a snapshot where a warm run took 4.6 to 5.8, about 1.4
 | 0.9 | its 2.8 CPU seconds and the stand-in's 0.8, on cores that ranks fill |
 | 0.6 | idle cores: 9%, and under 1% in a warm run. The likely cause is each rank's terminal `ioctl` for each module |
 
-A slice of 0.1 ms for the reader left 7 to 9% idle, and the two changes to the lookups did not show. Ranks also wait 0.23 s at the first gate, since the first eight steps' content comes in no order, after 45 ms for the warmer's start.
-Asking for the first step's content before that is the next thing to try.
+A slice of 0.1 ms for the reader left 7 to 9% idle, and the two changes to the lookups did not show.
+Ranks also waited at the first gate, since the first eight steps' content came in no order, after 45 ms for the warmer's start. Now the first step asks before that.
+On shared, crowded cores the wait fell from 160, 209, 254 and 349 ms to 79, 0, 0 and 0. The whole import was not timed again.
