@@ -1,6 +1,6 @@
 # How can a snapshot's first launch search and fill at once?
 
-With no trace, the full `stack` took 1.7 times a later launch on eight small machines. The target is 1.25, and **it is still missed**: 1.22 in the one run of today's order, and up to 1.7 in its variants.
+With no trace, the full `stack` took 1.7 times a later launch on eight small machines. The target is 1.25, and **it is not shown to be met**: the one run of today's sweep gave 1.23, and eleven runs of its variants gave 1.15 to 1.7.
 Only separate machines can say what an order or a window of the sweep gains where links and fresh memory cost CPU. One sitting had four of them, and another eight.
 
 Machines are virtual, with 4 cores and 4 ranks, and their links use those cores. Equal runs moved by 15%, and by more on the slowest machine. Local runs had 4 cores of a busy machine, which moved them by 20%.
@@ -22,8 +22,8 @@ A log for each second, and a trace of the scheduler, gave this.
 |---|---|
 | a gate's second lookup counts for nothing | with few cold files, on four machines: 29.7 to 57.1 s in five variants, and then 25.0 to 28.5 in eight runs |
 | a snapshot's sweep leaves no file cold | the first rank waited for about 35 ms of each second here, and now for under 5. Not timed alone |
-| the reader leaves a held follower to a worker, and stays on its core | about 150 fewer moves of the reader a second; within the noise in time |
-| a snapshot has live software's rule for a shuffled order, and none of its own | `--reorder`, a quarter of the stack: 9.8 and 9.0 s to 7.2 and 8.3. `--shuffle` and `mixed` are within the noise |
+| the reader leaves a held follower to a worker, and stays on its core | the reader moves about 65 times a second, and not 170; within the noise in time |
+| a snapshot has live software's rule for a shuffled order, and none of its own | `--reorder`, a quarter of the stack: 9.8 and 9.0 s to 7.2 and 8.3, while the sweep went near the ranks first. `--shuffle` and `mixed` are within the noise |
 
 The last has a price: a program that samples a snapshot at random may have eight times its files decoded. The real `import` starts no sweep.
 
@@ -73,21 +73,26 @@ I expected the sum of the two phases to fall to the longer one. But the first ph
 ## Other shapes
 
 One node of 4 cores, a quarter of the stack, and a new seed. Each cell is a first launch and a later one, from single runs taken in turn.
+Rows with two pairs, and that of 64 ranks, are of today's sweep. In the others it still went near the ranks first. Later launches have other changes of that day too.
 
 | seconds | adc8a08 | with these changes | staging |
 |---|---|---|---|
 | `stack` | 6.5, 4.5 | 6.5, 3.5 | 4.1 |
 | `--shuffle` | 7.4, 5.6 | 6.6, 4.9 | 3.8 |
-| `--reorder` | 9.7, 6.8 | 7.2, 6.6 | 4.4 |
+| `--reorder` | 9.4, 6.7; 9.4, 6.3 | 6.8, 6.2; 5.8, 4.3 | 4.4 |
 | `--late 2s` | 6.6, 4.3 | 6.0, 3.9 | 5.3 |
 | `--bind` | 5.6, 4.6 | 5.4, 4.5 | 3.6 |
-| `--cores 2` | 9.6, 7.7 | 9.4, 8.2 | 6.0 |
+| `--cores 2` | 8.7, 8.1; 9.5, 7.4 | 8.0, 7.2; 8.2, 7.6 | 6.0 |
 | `--foreign` | 6.2, 3.8 | 6.2, 3.9 | 4.1 |
 | `view` | 7.9, 4.9 | 7.9, 5.0 | 4.4 |
 | `mixed` | 2.8, 2.1 | 2.5, 2.3 | 2.1 |
 | `walk` | 2.2, 1.2 | 2.3, 0.9 | 1.9 |
+| 64 ranks on 16 cores | 11.9, 9.6 | 11.0, 8.5 | 4.8 |
 | 400,000 files of 1 GB, two misses each | 73, 54 | about 74 and 54, by the front's log | 31, in another sitting |
 
-So one machine shows almost no gain. Earning a trace's steps by any use in a shuffled order, and not only at gates, changed nothing: 6.6 and 6.0 s against 6.8 and 6.0.
+So one machine shows little gain, and 64 ranks and 400,000 files are now furthest behind staging. Two earlier pairs had a later `--cores 2` slower by 0.5 and 1.2 s.
+With an interior node's cache process killed or paused, four nodes took 3.6 and 3.9 s for 4,000 files, with no error and no second fetch.
+
+Earning a trace's steps by any use in a shuffled order, and not only at gates, changed nothing: 6.6 and 6.0 s against 6.8 and 6.0.
 
 A first `import` took 7.9 and 8.1 s, a later one 5.6, and a warm run 4.9. Of the 3 s, 0.4 is the start, and 1 is the node's 4 CPU seconds. The rest is idle cores, while all ranks wait for 170 packs, 2,000 reads and 5,300 lookups, one after another.
