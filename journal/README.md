@@ -243,6 +243,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [counted-copies](counted-copies.md) | Why did one rebooting node cause errors on the others? | |
 | [direct-hold](direct-hold.md) | How should held input reach its keepers? | |
 | [stack-during-hold](stack-during-hold.md) | Can the stack load while ranks are held? | |
+| [stack-and-input](stack-and-input.md) | Why do the stack and the input add up? | |
 | [cold-shards](cold-shards.md) | Why did the network carry shards 3.3 times? | its limit of 64 nodes |
 | [root-bulk-path](root-bulk-path.md) | What holds bulk input back at the root? | |
 | [full-shm](full-shm.md) | What should the ledger do when /dev/shm is full? | |
