@@ -329,6 +329,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [fourth-independent-check](fourth-independent-check.md) | The fourth independent check |
 | [fifth-independent-check](fifth-independent-check.md) | Do the promises hold after the fixes? |
 | [sixth-independent-check](sixth-independent-check.md) | Do the promises hold at a centre, for two users and under faults? |
+| [seventh-independent-check](seventh-independent-check.md) | Do the promises hold after the work on speed? |
 
 ## The second design
 
