@@ -278,6 +278,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [small-machines](small-machines.md) | What does a small machine pay that one large machine hides? | |
 | [later-launch](later-launch.md) | Where does a later launch lose its time on eight machines? | |
 | [eight-machines](eight-machines.md) | Do the gains hold together on eight machines? | |
+| [eight-machines-again](eight-machines-again.md) | What do the second set of gains come to on separate machines? | |
 
 ## Launching
 
