@@ -117,9 +117,11 @@ func (c caller) mayAwaitReply() bool {
 			return false
 		}
 		if len(s) == 0 || s[stateField] != "R" {
-			// The kernel's function is request_wait_answer, or one that has that inlined. It is "0" if hidden.
-			sleepsIn := c.file("wchan")
-			return len(sleepsIn) <= 1 || strings.Contains(sleepsIn, "request")
+			// The kernel's function is request_wait_answer, or one that has that inlined.
+			// It is "0" if hidden, but also until the sleeping thread has left its core's queue.
+			if sleepsIn := c.file("wchan"); sleepsIn != "0" {
+				return sleepsIn == "" || strings.Contains(sleepsIn, "request")
+			}
 		}
 	}
 	return true
