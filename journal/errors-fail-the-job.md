@@ -37,6 +37,9 @@ make our ranks the first victims of any other job's leak on a shared node. The t
 
 - **Read-ahead.** A failed read of several pages is read-ahead, and the kernel asks again for each page that is needed. But a read of one page can be read-ahead too, and nothing in the request says so.
   Counting only a page's second failure would miss reads that had no read-ahead before them. The caller's `wchan` tells: only a thread that waits for the reply itself sleeps in FUSE. If that is hidden, the error counts.
+  A hidden `wchan` reads "0". So does that of a thread which has just gone to sleep, in 326 of 13,580 looks on busy cores, and that failed a healthy job in 1 run of 60.
+  The first fix looked again at every "0", for up to 0.5 s. It was run against that one test only, and made each error of a hidden reader take the whole 0.5 s, which another test caught.
+  The link to the executable needs the same right, and is refused outright, so that now tells the two apart.
   Direct reads are marked, and always count.
 - **Outsiders.** The user's shell and a rank that some launcher started with no environment look alike. So such a process counts only while no rank is enrolled on its node, or if its program lies under the prefix.
   One that reaches a busy node by ssh, with no variable and a program from storage, is taken for an outsider.

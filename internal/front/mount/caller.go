@@ -103,6 +103,12 @@ func (c caller) lineage() (pids []int) {
 // isKilled reports whether c will end without looking at its answer.
 func (c caller) isKilled() bool { return c.stat().number(signalsField)&(1<<(unix.SIGKILL-1)) != 0 }
 
+// isHidden reports whether this process may not see where c sleeps. The same right guards c's executable.
+func (c caller) isHidden() bool {
+	_, err := os.Readlink(c.path("exe"))
+	return errors.Is(err, os.ErrPermission)
+}
+
 // mayAwaitReply reports whether c may be waiting for the reply to a read. A thread that reads
 // ahead waits for the page instead, or goes on with its work.
 func (c caller) mayAwaitReply() bool {
@@ -119,8 +125,8 @@ func (c caller) mayAwaitReply() bool {
 		if len(s) == 0 || s[stateField] != "R" {
 			// The kernel's function is request_wait_answer, or one that has that inlined.
 			// It is "0" if hidden, but also until the sleeping thread has left its core's queue.
-			if sleepsIn := c.file("wchan"); sleepsIn != "0" {
-				return sleepsIn == "" || strings.Contains(sleepsIn, "request")
+			if sleepsIn := c.file("wchan"); sleepsIn != "0" || c.isHidden() {
+				return len(sleepsIn) <= 1 || strings.Contains(sleepsIn, "request")
 			}
 		}
 	}
