@@ -13,7 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/testbed/bench/board"
@@ -199,7 +198,7 @@ func (s *session) begin(ctx context.Context, start *starting, flags []string) (e
 	if s.oneJob(s.Method) {
 		start.Job, err = s.plan(ctx, flags)
 	} else if s.Array {
-		start.TaskFlags, start.Memory = flags, s.shelf.memory
+		start.TaskFlags, start.Variables = flags, s.shelf.variables(s.shelf.memory)
 	}
 	if s.StartDelay > 0 {
 		start.At = time.Now().Add(s.StartDelay)
@@ -216,7 +215,7 @@ func (s *session) plan(ctx context.Context, flags []string) ([]byte, error) {
 	defer os.Remove(file)
 	plan := []string{s.Treecache, "plan", "--hosts", hosts, "--nodes-per-host", strconv.Itoa(s.Nodes), "--ranks", strconv.Itoa(s.Ranks), "--out", file}
 	plan = s.shelf.rank().behind(slices.Concat(plan, flags, s.PlanFlags, []string{"--"}))
-	if _, err := output(ctx, []string{memory.Variable + "=" + s.shelf.memory}, plan...); err != nil {
+	if _, err := output(ctx, s.shelf.variables(s.shelf.memory), plan...); err != nil {
 		return nil, err
 	}
 	return os.ReadFile(file)
@@ -231,15 +230,21 @@ func (s *session) follow(ctx context.Context, start starting) (final status.Job,
 	}
 	var before standin.Counts
 	for run := range s.Runs {
+		stop := s.standBy(ctx)
 		done := gather[finishing](ctx, s.collector, s.topics.run(run), start.At.Add(s.Limit+deliveryPatience))
 		after, err := s.shelf.counts.Counts(ctx, false)
 		failed = errors.Join(failed, err)
 		r := s.newReport(run)
+		r.Bystander, err = stop()
+		failed = errors.Join(failed, err)
 		r.Storage, r.Prepared, before = loadOf(before, after), s.shelf.made, after
 		r.Started = start.At
 		r.addRun(s.Config, done)
 		s.reports = append(s.reports, r)
 
+		if s.Array && run+1 < s.Runs { // the next job comes too late for the names that storage's clients have cached
+			sleep(ctx, standin.CacheTime)
+		}
 		start = starting{At: time.Now().Add(s.StartDelay)}
 		if i := slices.IndexFunc(r.ByNode, func(n NodeRun) bool { return !n.Struck }); i >= 0 {
 			start.Witness = r.ByNode[i].Host

@@ -16,7 +16,6 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/testbed/standin"
 	"kestrel.example/treecache/testbed/workload"
 )
@@ -30,6 +29,8 @@ const (
 	Live Method = "live"
 	// Remembered is its second launch, with what the first left on storage.
 	Remembered Method = "remembered"
+	// Centre is Live with a snapshot that a centre has saved, whose files are each checked against storage.
+	Centre Method = "centre"
 	// Ordered is Live with the order that an earlier launch recorded.
 	Ordered Method = "order"
 	// Saved is treecache with a saved snapshot.
@@ -56,9 +57,11 @@ const (
 	Floor Method = "floor"
 )
 
-var methods = []Method{Live, Remembered, Ordered, Saved, SavedOrdered, SavedRemembered, Direct, Staged, Squashed, SquashedRing, SquashedKernel, Ring, Warm, Floor}
+var methods = []Method{Live, Remembered, Centre, Ordered, Saved, SavedOrdered, SavedRemembered, Direct, Staged, Squashed, SquashedRing, SquashedKernel, Ring, Warm, Floor}
 
-func (m Method) cached() bool { return m == Live || m == Remembered || m.ordered() || m.saved() }
+func (m Method) cached() bool {
+	return m == Live || m == Remembered || m == Centre || m.ordered() || m.saved()
+}
 func (m Method) relayed() bool {
 	return m == Staged || m == SquashedRing || m == SquashedKernel || m == Ring
 }
@@ -105,8 +108,10 @@ type Config struct {
 	// Cores, unless 0, is how many of each machine's cores the job has. Bind gives each rank one of them.
 	Cores int
 	Bind  bool
-	// Array makes each node a job of its own, as the tasks of a job array are.
+	// Array makes each rank a job of its own, as the tasks of a job array are.
 	Array bool
+	// Bystander has another user's commands timed during each run.
+	Bystander bool
 	// Python is the environment for the import workload.
 	Python string
 	// Dir holds mounts, caches and what is prepared. It is absolute, with no symlinks.
@@ -141,18 +146,18 @@ func (c *Config) check() error {
 			return errors.New("only root can mount for method squashfs-kernel: run it as root, with --as-root")
 		case l.Nodes < 1 || l.Ranks < 1:
 			return fmt.Errorf("a launch cannot have %d nodes of %d ranks", l.Nodes, l.Ranks)
-		case l.Work.Name == workload.Import && c.Python == "":
+		case l.Work.IsImport() && c.Python == "":
 			return errors.New("the import workload needs --python DIR; scripts/python-env makes one")
-		case l.Work.Name == workload.Import && l.Method == Ring:
+		case l.Work.IsImport() && l.Method == Ring:
 			return errors.New("method ring copies plain files only: use squashfs-ring or stage for import")
 		case l.Work.IsWholeLaunch() && !l.Method.cached() && l.Method != Direct && l.Method != Floor:
 			return fmt.Errorf("method %q brings one tree, and workload %q reads two", l.Method, l.Work.Name)
-		case l.Method.remembered() && !l.Work.IsSoftware():
+		case (l.Method.remembered() || l.Method == Centre) && !l.Work.IsSoftware():
 			return fmt.Errorf("only software is remembered, and workload %q reads input", l.Work.Name)
 		case l.Work.Tree.View && l.Method == Ring:
 			return errors.New("method ring copies plain files only: use squashfs-ring or stage for view")
-		case c.Array && (l.Ranks > 1 || c.Fault.Action != "" || c.Chdir):
-			return errors.New("a task of --array has one rank, and takes neither --fault nor --chdir")
+		case c.Array && (c.Fault.Action != "" || c.Chdir):
+			return errors.New("a task of --array takes neither --fault nor --chdir")
 		case c.Fault.Action != "" && !l.Method.cached() && l.Method != Floor:
 			return fmt.Errorf("method %q has no cache node for --fault to hit", l.Method)
 		}
@@ -179,9 +184,9 @@ func (c *Config) costs() standin.Config {
 // oneJob reports whether a method's nodes make up one treecache job.
 func (c *Config) oneJob(m Method) bool { return m.cached() && !c.Array }
 
-// task returns the wrapper that makes a rank a job of one node, with a directory of memories.
-func (c *Config) task(memoryDir string, flags []string) []string {
-	return slices.Concat([]string{"env", memory.Variable + "=" + memoryDir, c.Treecache, "local", "--nodes", "1", "--no-find"}, flags, c.NodeFlags, []string{"--"})
+// task returns the wrapper that makes a rank a job of one node, which is planned with further variables.
+func (c *Config) task(variables, flags []string) []string {
+	return slices.Concat([]string{"env"}, variables, []string{c.Treecache, "local", "--nodes", "1", "--no-find"}, flags, c.NodeFlags, []string{"--"})
 }
 
 // healthy returns hosts without those that are in Struck.

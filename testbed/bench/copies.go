@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 
 	"kestrel.example/treecache/testbed/bench/swarm"
-	"kestrel.example/treecache/testbed/workload"
 )
 
 // A stock is a directory that was prepared at the top of storage.
@@ -42,7 +41,7 @@ func (m *machine) copyStock(ctx context.Context, storage string, all []stock) er
 		return nil
 	}
 	m.copies = map[string]string{}
-	if m.Work.Name == workload.Import {
+	if m.Work.IsImport() {
 		if _, err := os.Stat(m.Python); err != nil {
 			return err
 		}

@@ -68,7 +68,7 @@ func (s *session) measureFloor(ctx context.Context) (err error) {
 }
 
 func (s *session) demand(warm workload.Result) (workload.Demand, error) {
-	if s.Work.Name != workload.Import {
+	if !s.Work.IsImport() {
 		return s.Work.Demand(len(s.Hosts), s.Nodes*s.Ranks)
 	}
 	// Each file that Python loads needs at least a lookup, a read and a proof.

@@ -113,13 +113,18 @@ func (m *machine) attend(ctx context.Context, open opening) (left leaving, _ err
 	defer faults.Wait()
 	faulting, spare := context.WithCancel(ctx)
 	defer spare()
+	first := start
 	if m.Fault.Action != "" && m.Method.cached() {
-		first := start
 		faults.Go(func() { m.inflict(faulting, first, abandon) })
 	}
 
 	for run := range m.Runs {
 		sleep(ctx, time.Until(start.At))
+		if run > 0 && m.Array && m.Method == Squashed { // a job's mount ends with it
+			if err := m.startRivals(ctx, first, run); err != nil {
+				return left, err
+			}
+		}
 		done := finishing{Began: began, Nodes: m.runRanks(working, start.At)}
 		done.Strike = m.strike.Load()
 		if err := m.guest.Leave(ctx, m.topics.run(run), done); err != nil {

@@ -61,9 +61,9 @@ type starting struct {
 	Archive     string
 	ArchiveSize int64
 	Stagers     []string
-	// TaskFlags and Memory are what the tasks of an array are planned with.
+	// TaskFlags and Variables are what the tasks of an array are planned with.
 	TaskFlags []string
-	Memory    string
+	Variables []string
 	Failed    string
 }
 

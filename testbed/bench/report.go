@@ -47,8 +47,9 @@ type Report struct {
 	Strike  *Strike         `json:"fault,omitempty"`
 	Lost    []string        `json:"lost_machines,omitempty"`
 
-	Storage  Load          `json:"storage"`
-	Prepared []Preparation `json:"prepared,omitempty"`
+	Storage   Load          `json:"storage"`
+	Bystander Waits         `json:"bystander,omitzero"`
+	Prepared  []Preparation `json:"prepared,omitempty"`
 
 	// The last run has the use of the whole launch. Most has each figure's highest
 	// on any node, and Supervisor its highest on any machine.

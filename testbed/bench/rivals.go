@@ -19,11 +19,11 @@ import (
 	"kestrel.example/treecache/testbed/seeded"
 )
 
-// startRivals starts the processes of a method that copies or mounts a packed tree.
-func (m *machine) startRivals(ctx context.Context, start starting) error {
+// startRivals starts the processes of a method that copies or mounts a packed tree, for a run and those after it.
+func (m *machine) startRivals(ctx context.Context, start starting, run int) error {
 	archive := swarm.File{Path: filepath.Base(start.Archive), Size: start.ArchiveSize}
 	for slot, n := range m.nodes {
-		n.top = m.slotDir(slot)
+		n.top, n.ready = fmt.Sprint(m.slotDir(slot), "-", run), make(chan struct{})
 		var err error
 		switch m.Method {
 		case Staged:

@@ -13,7 +13,7 @@ import (
 
 // treeName is the directory on storage that a workload reads.
 func treeName(w workload.Spec) string {
-	if w.Name == workload.Import {
+	if w.IsImport() {
 		return "env"
 	}
 	return string(w.Tree.Kind)

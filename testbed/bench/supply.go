@@ -117,7 +117,7 @@ func (m *machine) warm(ctx context.Context) error {
 		n.top = top
 	}
 	all := m.Work
-	if all.Name != workload.Import {
+	if !all.IsImport() {
 		all = workload.Spec{Name: workload.Stack, Tree: all.Tree, Epochs: 1}
 	}
 	return rankTask{Work: all, Top: top, Project: m.nodes[0].project}.alone(ctx, nil)
@@ -130,10 +130,10 @@ func (m *machine) supply(ctx context.Context, start starting) error {
 		return m.startCache(ctx, start.Job)
 	case m.Method.cached():
 		for _, n := range m.nodes {
-			n.wrapper = m.task(start.Memory, slices.Concat(start.TaskFlags, m.PlanFlags))
+			n.wrapper = m.task(start.Variables, slices.Concat(start.TaskFlags, m.PlanFlags))
 		}
 	case m.Method != Direct && m.Method != Warm:
-		return m.startRivals(ctx, start)
+		return m.startRivals(ctx, start, 0)
 	}
 	for _, n := range m.nodes {
 		close(n.ready)

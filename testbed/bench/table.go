@@ -63,6 +63,7 @@ func (r Report) notes() (notes []string) {
 		note(c.Links != nil, "%v", c.Links)
 		note(c.Warm > 0, "a warm run took %s s", seconds(c.Warm))
 	}
+	note(r.Bystander.Count > 0, "%v", r.Bystander)
 	note(r.Input.Network > 0, "input: %v", r.Input)
 	note(r.Hold.Network > 0, "input fetched in the hold of %s s: %v", seconds(r.released()), r.Hold)
 	note(r.Began > 250*time.Millisecond, "the last machine began at %s s", seconds(r.Began))

@@ -91,6 +91,9 @@ func (o *Ops) add(f fetch) {
 }
 
 func (t *tally) add(client string, f fetch) {
+	if client == Bystander {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.clients == nil {

@@ -57,6 +57,15 @@ func (r *Remote) Ops(ctx context.Context) (ops Ops, err error) {
 	return ops, json.Unmarshal(body, &ops)
 }
 
+// Bystander is the name of a client whose operations take their turn, but are not counted.
+const Bystander = "bystander"
+
+// Stat makes one operation, on the top directory.
+func (r *Remote) Stat(ctx context.Context) error {
+	_, _, err := r.call(ctx, request{Verb: verbStat, Handle: topHandle}, "", nil)
+	return err
+}
+
 // SetMode changes how the server treats operations.
 func (r *Remote) SetMode(ctx context.Context, m Mode) error {
 	if m != Up && m != Stall && m != Fail && m != Away {

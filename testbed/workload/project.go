@@ -17,13 +17,15 @@ const modules = 10
 var (
 	//go:embed project/train.py
 	train string
+	//go:embed project/fit.py
+	fit string
 	//go:embed project/solve
 	solve string
 )
 
 // WriteProject writes the ranks' scripts, and the modules that they load, into dir.
 func WriteProject(dir string) (err error) {
-	files := map[string]string{"train.py": train, "solve": solve, "model/__init__.py": ""}
+	files := map[string]string{"train.py": train, "fit.py": fit, "solve": solve, "model/__init__.py": ""}
 	for i := range modules {
 		files[fmt.Sprintf("model/layer%d.py", i)] = fmt.Sprintf("NUMBER = %d\n", i)
 		files[fmt.Sprintf("parts/%d.sh", i)] = fmt.Sprintf("loaded=${loaded}%d\n", i)
@@ -41,6 +43,8 @@ func (s Spec) Command(top string) []string {
 	switch {
 	case s.Name == Import:
 		return []string{"python", "train.py"}
+	case s.Name == ShortImport:
+		return []string{"python", "fit.py"}
 	case s.IsSoftware():
 		return []string{"./solve", string(s.Name), top}
 	}
@@ -51,7 +55,7 @@ func (s Spec) Command(top string) []string {
 // becomes program, which is given task and must call Run.
 func (s Spec) Environment(top, program, task string) []string {
 	common := []string{"WORKLOAD_PROGRAM=" + program, "WORKLOAD_TASK=" + task}
-	if s.Name == Import {
+	if s.IsImport() {
 		// One thread for each rank, as a launcher would set.
 		return append(common, "PATH="+filepath.Join(top, "bin")+":"+os.Getenv("PATH"),
 			"OMP_NUM_THREADS=1", "MKL_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1")

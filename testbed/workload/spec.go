@@ -17,6 +17,8 @@ type Name string
 const (
 	// Import imports torch, scipy, pandas and sklearn in a real Python.
 	Import Name = "import"
+	// ShortImport imports pandas alone, as a short task of a job array might.
+	ShortImport Name = "short-import"
 	// Launch is the whole launch: Stack, and then Input on a second tree.
 	Launch Name = "launch"
 	// LaunchParts is Stack, and then Parts on a second tree.
@@ -95,8 +97,11 @@ type Spec struct {
 	Ranks int
 }
 
+// IsImport reports whether ranks are a real Python, and have no seeded tree.
+func (s Spec) IsImport() bool { return s.Name == Import || s.Name == ShortImport }
+
 // IsSoftware reports whether ranks load a program, and do not read input.
-func (s Spec) IsSoftware() bool { return s.Name == Import || s.Tree.Kind == seeded.Stack }
+func (s Spec) IsSoftware() bool { return s.IsImport() || s.Tree.Kind == seeded.Stack }
 
 // IsWholeLaunch reports whether ranks load software and then read input.
 func (s Spec) IsWholeLaunch() bool { return afterStack[s.Name] != "" }
@@ -122,12 +127,12 @@ func (s Spec) Steps() []Spec {
 
 // New returns the spec of the named workload.
 func New(name Name, o Options) (Spec, error) {
-	if name == Import {
-		return Spec{Name: name}, nil
+	if s := (Spec{Name: name}); s.IsImport() {
+		return s, nil
 	}
 	kind, ok := usualTree[name]
 	if !ok {
-		return Spec{}, fmt.Errorf("unknown workload %q: use launch, launch-parts, import, stack, input, parts, samples, mixed, view, walk, random, strided, mmap or memcpy", name)
+		return Spec{}, fmt.Errorf("unknown workload %q: use launch, launch-parts, import, short-import, stack, input, parts, samples, mixed, view, walk, random, strided, mmap or memcpy", name)
 	}
 	if o.Epochs < 1 || o.Misses < 0 || min(o.Files, o.InputFiles) < 0 || min(o.Bytes, o.InputBytes) < 0 {
 		return Spec{}, fmt.Errorf("a workload cannot have %d epochs, %d misses, %d files and %d bytes", o.Epochs, o.Misses, o.Files, o.Bytes)

@@ -34,8 +34,8 @@ type flags struct {
 func (f *flags) register(c *cobra.Command) {
 	s := c.Flags()
 	s.SortFlags = false
-	s.StringSliceVar(&f.workloads, "workload", []string{"stack"}, "launch, launch-parts, import, stack, input, parts, samples, mixed, view, walk, random, strided, mmap or memcpy (a list)")
-	s.StringSliceVar(&f.methods, "method", []string{"live"}, "live, remembered, order, snapshot, snapshot-order, snapshot-remembered, direct, stage, squashfs, squashfs-ring, squashfs-kernel, ring, warm or floor (a list)")
+	s.StringSliceVar(&f.workloads, "workload", []string{"stack"}, "launch, launch-parts, import, short-import, stack, input, parts, samples, mixed, view, walk, random, strided, mmap or memcpy (a list)")
+	s.StringSliceVar(&f.methods, "method", []string{"live"}, "live, remembered, centre, order, snapshot, snapshot-order, snapshot-remembered, direct, stage, squashfs, squashfs-ring, squashfs-kernel, ring, warm or floor (a list)")
 	s.IntSliceVar(&f.nodes, "nodes", []int{1}, "nodes on each machine (a list)")
 	s.IntSliceVar(&f.ranks, "ranks", []int{1}, "ranks on each node (a list)")
 	s.IntVar(&f.repeat, "repeat", 1, "times to go through all launches")
@@ -56,7 +56,8 @@ func (f *flags) register(c *cobra.Command) {
 	s.DurationVar(&f.options.Late, "late", 0, "every fourth rank begins this much later")
 	s.BoolVar(&f.Bind, "bind", false, "bind each rank to one core, as Slurm does")
 	s.IntVar(&f.Cores, "cores", 0, "the job has only so many of each machine's cores, and another job keeps the rest busy")
-	s.BoolVar(&f.Array, "array", false, "each node is a job of its own, as in a job array")
+	s.BoolVar(&f.Array, "array", false, "each rank is a job of its own, as in a job array; further --runs are new jobs on the same nodes")
+	s.BoolVar(&f.Bystander, "bystander", false, "time another user's ls -l on storage during each run")
 	s.StringVar(&f.Python, "python", "", "`directory` of the environment that import loads")
 
 	s.StringVar(&f.Treecache, "treecache", "", "the `program` to time (default the one beside tcbench)")

@@ -77,7 +77,7 @@ func (t *table) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if work.Name == workload.Import || t.repeats < 1 {
+	if work.IsImport() || t.repeats < 1 {
 		return errors.New("the workload must be a seeded one, and --repeats at least 1")
 	}
 	if err := settle(&t.config, fault.MinMachines); err != nil {
