@@ -186,8 +186,9 @@ func parseCall(text string) systemCall {
 
 // askedPath returns the whole path that c's call names, or "" if that is hidden. A
 // request holds only the one name that the kernel has come to.
-func (c caller) askedPath() string {
-	call := c.call()
+func (c caller) askedPath() string { return c.pathIn(c.call()) }
+
+func (c caller) pathIn(call systemCall) string {
 	return promptly(func() string {
 		memory, err := os.Open(c.path("mem"))
 		if err != nil {

@@ -42,6 +42,7 @@ func isHelper(thread uint32) bool { return thread == helperThread }
 func fileSystemOf(root view.Node) *fileSystem {
 	fs := newFileSystem(root, Options{Dir: "/prefix", Patience: patience, InPlace: []string{"/env"}, Counters: &Counters{}, IsWarmer: isHelper}, func() {})
 	fs.waiters.find = func() []waiter { return nil }
+	fs.history.queue.find = func() walkers { return nil }
 	return fs
 }
 

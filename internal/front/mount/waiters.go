@@ -34,26 +34,35 @@ func (w waiter) reads(n *inode, prefix string) bool {
 	return w.file == n.path() || w.file == prefix+n.path()
 }
 
-// waiters is the latest look at all threads. Requests run out of time together, and share it.
+// A look is the latest at all threads. Requests run out of time together, and share it.
+type look[T any] struct {
+	mu    sync.Mutex // guards the rest
+	ended time.Time
+	found T
+}
+
+// within returns what find has found, no longer ago than fresh.
+func (l *look[T]) within(fresh time.Duration, find func() T) T {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.ended) > fresh {
+		l.found, l.ended = find(), time.Now()
+	}
+	return l.found
+}
+
+// waiters is what /proc shows of the reads that wait in the kernel.
 type waiters struct {
 	// find is findWaiters, but in tests on a simulated clock.
-	find func() []waiter
-
-	mu     sync.Mutex // guards the fields below
-	looked time.Time
-	found  []waiter
+	find   func() []waiter
+	latest look[[]waiter]
 }
 
 // earliest returns where the longest call began that may be waiting for q's pages, or else where q does.
 // It goes by a look that is younger than fresh.
 func (ws *waiters) earliest(q question, prefix string, fresh time.Duration) uint64 {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	if time.Since(ws.looked) > fresh {
-		ws.found, ws.looked = ws.find(), time.Now()
-	}
 	start := q.off
-	for _, w := range ws.found {
+	for _, w := range ws.latest.within(fresh, ws.find) {
 		if w.reads(q.inode, prefix) && w.start < start && q.off < w.end && q.off-w.start <= longestRead {
 			start = w.start
 		}

@@ -1,0 +1,98 @@
+package mount
+
+import (
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// A mkdir locks its directory, even on a read-only mount, and can wait for a lookup there that fails. Walks
+// then queue behind it in the kernel, and make no request until it ends. Only /proc tells them from later
+// calls, which must have a wait of their own, or errors would outlast an outage.
+
+// A walk tells one of a thread's calls from the next, as far as /proc can.
+type walk struct {
+	systemCall
+	path string
+}
+
+func (w walk) isHidden() bool { return w.number == unknownCall }
+
+// pathCalls are the usual calls that name a path. Another's argument may be a page that waits for this mount.
+// The numbers are those of open, stat, lstat, access and readlink, which newer architectures do not have.
+var pathCalls = slices.Concat(makingCalls, twoPathCalls, map[string][]int{"amd64": {2, 4, 6, 21, 89}}[runtime.GOARCH], []int{
+	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
+	unix.SYS_EXECVE, unix.SYS_CHDIR, unix.SYS_STATFS, unix.SYS_GETXATTR, unix.SYS_LGETXATTR,
+})
+
+func (c caller) walkOf(call systemCall) walk {
+	if slices.Contains(pathCalls, call.number) {
+		return walk{call, c.pathIn(call)}
+	}
+	return walk{systemCall: call}
+}
+
+// walkers are the threads that may be queued for a directory, at one look.
+type walkers map[caller]walker
+
+type walker struct {
+	walk
+	// sleeps changes each time that the thread goes to sleep.
+	sleeps string
+}
+
+func findWalkers() walkers {
+	var looks sync.WaitGroup
+	var mu sync.Mutex // guards found
+	found := walkers{}
+	for _, c := range sleepers() {
+		looks.Go(func() {
+			call := parseCall(c.file("syscall"))
+			if _, isRead := c.startOf(call); !isRead && call.number != pageFault {
+				_, rest, _ := strings.Cut(c.read("status"), "\nvoluntary_ctxt_switches:")
+				sleeps, _, _ := strings.Cut(rest, "\n")
+				w := walker{c.walkOf(call), sleeps}
+				mu.Lock()
+				defer mu.Unlock()
+				found[c] = w
+			}
+		})
+	}
+	looks.Wait()
+	return found
+}
+
+// A queue is what /proc shows of the walks that wait in the kernel.
+type queue struct {
+	// These are findWalkers and a caller's present walk, but in tests.
+	find   func() walkers
+	walkOf func(caller) walk
+	latest look[walkers]
+}
+
+func newQueue() *queue {
+	return &queue{find: findWalkers, walkOf: func(c caller) walk { return c.walkOf(c.call()) }}
+}
+
+// include reports whether c may have been asleep in the call w.
+func (ws walkers) include(c caller, w walk) bool {
+	then, slept := ws[c]
+	return slept && (then.walk == w || then.isHidden())
+}
+
+// mayAwait reports whether any of ws can have come to wait for a lookup of the call w, going by a later look.
+// One that has slept on since was queued elsewhere, unless w has locked the directory anew.
+func (ws walkers) mayAwait(w walk, later func() walkers) bool {
+	for c, then := range ws {
+		if then.path == "" {
+			continue
+		}
+		if now := later()[c]; now.walk == then.walk && (now.sleeps != then.sleeps || w.creates()) {
+			return true
+		}
+	}
+	return false
+}
