@@ -154,6 +154,8 @@ func (f *fake) Recover(context.Context, item.Key, Budget) bool      { f.did("ask
 func (f *fake) Keep(_ context.Context, key item.Key, _ Budget) bool { return f.Has(key) }
 func (f *fake) Crowded() bool                                       { return f.crowded }
 
+func (f *fake) Renew(item.Key) {}
+
 func (f *fake) LatestReads(context.Context) map[int][]item.ID { return nil }
 
 func (f *fake) Search(context.Context, item.Key, Budget) (found bool, silent int, canKeep bool) {

@@ -258,6 +258,7 @@ func (r *Root) count(f *fetch, answer item.Answer) {
 	}
 	r.fetchedBytes.Add(int64(len(answer.Body)))
 	r.stamp(f.key, len(answer.Body))
+	r.renewEdges(f, len(answer.Body))
 	if f.seen > 0 {
 		r.noteRefetch()
 	} else if !r.isGuessedInput(f) {

@@ -59,6 +59,8 @@ type Peers interface {
 	Search(context.Context, item.Key, Budget) (found bool, silent int, canKeep bool)
 	// Keep sees that a keeper has an item, if a copy is at hand, and reports whether one has.
 	Keep(context.Context, item.Key, Budget) bool
+	// Renew has an item's keeper count its copy as new. It does not wait.
+	Renew(item.Key)
 	// Crowded reports whether last copies have had to give way for lack of room.
 	Crowded() bool
 	// LatestReads returns, for each node that answers, the items that its ranks have just asked for, the latest last.
@@ -140,6 +142,7 @@ type Root struct {
 	locks   locks
 	record  record
 	readers *slidingWindow
+	edges   edges
 	// huge is the last that isRuledOut has decoded, under its lock.
 	huge hugeListing
 	// assembling holds the keys of the chunks that are being made from their pieces.

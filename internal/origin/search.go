@@ -80,7 +80,6 @@ func (r *Root) noteRefetch() {
 // want. Reading ahead runs past the end of a shard, into what another rank has long since read. A rank
 // that does read a file again has just had an earlier chunk fetched again.
 func (r *Root) isOvershoot(f *fetch) bool {
-	const widestWindow = 128 // chunks
 	if f.key.Kind != item.KindChunk || !r.Peers.Crowded() || !r.started() {
 		return false
 	}

@@ -180,6 +180,11 @@ func (c rootCache) Keep(ctx context.Context, key item.Key, b origin.Budget) bool
 	return kept
 }
 
+func (c rootCache) Renew(key item.Key) {
+	id := c.salt.ID(key)
+	c.soon(func() { c.core.Renew(id) })
+}
+
 func (c rootCache) Crowded() (crowded bool) {
 	c.do(func() { crowded = c.core.Keeper.Crowded })
 	return crowded

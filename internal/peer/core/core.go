@@ -174,7 +174,7 @@ func (n *Node) Receive(from topology.Node, op link.Op, body []byte) error {
 	case protocol.OpOffer:
 		return on(protocol.ReadOffer(request, n.Topology.Nodes()))(func(o protocol.Offer) { n.Keeper.Offered(o, reply) })
 	case protocol.OpHolds:
-		return on(protocol.ReadID(request))(func(id item.ID) { reply(call.If(n.Keeper.Holds(id)), nil) })
+		return on(protocol.ReadID(request))(func(id item.ID) { reply(call.If(n.Keeper.Renew(id)), nil) })
 	case protocol.OpSurvey:
 		n.survey(n.Self, slices.Clone(request), func(answers []byte) { reply(call.Done, answers) })
 	case protocol.OpCheckup, protocol.OpOrder, protocol.OpRemember:

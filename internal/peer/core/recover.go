@@ -89,7 +89,14 @@ func (n *Node) Search(key item.Key, terms keep.Terms, done func(Finding)) {
 
 // IsKept reports whether this node, one of an item's keepers or a member of the ledger keeps it.
 func (n *Node) IsKept(id item.ID, done func(bool)) {
-	nodes := slices.Concat([]topology.Node{n.Self}, n.Topology.Keepers(id), n.lead.Members)
+	n.renewFirst(id, slices.Concat([]topology.Node{n.Self}, n.Topology.Keepers(id), n.lead.Members), done)
+}
+
+// Renew has an item's first copy count as new.
+func (n *Node) Renew(id item.ID) { n.renewFirst(id, n.Topology.Keepers(id), func(bool) {}) }
+
+// renewFirst renews an item at the first of nodes that keeps it, and reports whether there is one.
+func (n *Node) renewFirst(id item.ID, nodes []topology.Node, done func(bool)) {
 	var next call.Reply
 	next = func(o call.Outcome, _ []byte) {
 		if o == call.Done || len(nodes) == 0 {
@@ -98,7 +105,7 @@ func (n *Node) IsKept(id item.ID, done func(bool)) {
 		}
 		node := nodes[0]
 		if nodes = nodes[1:]; node == n.Self {
-			next(call.If(n.Keeper.Holds(id)), nil)
+			next(call.If(n.Keeper.Renew(id)), nil)
 		} else {
 			n.Calls.Call(node, protocol.OpHolds, protocol.EncodeID(id), next)
 		}

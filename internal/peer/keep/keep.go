@@ -125,6 +125,14 @@ func (k *Keeper) Holds(id item.ID) bool {
 	return c != nil && c.secured && k.Cache.Lists(id)
 }
 
+// Renew is Holds for an item that the root still counts on, which so becomes the last of its rank to give way.
+func (k *Keeper) Renew(id item.ID) bool {
+	if c := k.room.copies[id]; c != nil {
+		k.room.file(c, c.rank)
+	}
+	return k.Holds(id)
+}
+
 // HasReserves reports whether irreplaceable items take under half of the room.
 func (k *Keeper) HasReserves() bool { return 2*k.room.bytes[soleVital] < k.Cache.Keepable() }
 

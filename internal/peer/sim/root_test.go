@@ -140,6 +140,8 @@ func (c rootCache) Add(key item.Key, answer item.Answer, b origin.Budget, kept f
 	return nil
 }
 
+func (c rootCache) Renew(key item.Key) { c.later(0, func() { c.core.Renew(salt.ID(key)) }) }
+
 func (c rootCache) LatestReads(ctx context.Context) map[int][]item.ID {
 	latest, _ := await(ctx, c.node, c.core.LatestReads)
 	return latest
