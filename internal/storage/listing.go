@@ -42,6 +42,9 @@ type Runs struct {
 	OnlyIfMany bool
 	// Wanted is as for ListingFor.
 	Wanted []string
+	// Known, if set, reports whether an earlier snapshot proved just these names, with the stamps that
+	// the directory still had after this one's instant. They then need no stat. It is given only whole listings.
+	Known func(item.Dirents) bool
 }
 
 // A Bookmark is a place in a directory. An offset need not mean the same to another
@@ -119,6 +122,9 @@ func (l *lister) attempt() error {
 	}
 	l.expect(h)
 	readErr := l.read(h)
+	if readErr == nil && l.Known != nil && l.From.Offset == 0 && l.Known(l.names) {
+		return nil
+	}
 	st, err := l.fresh(h)
 	switch {
 	case err != nil && (l.complete || !l.delivered || isGone(err)):
@@ -166,7 +172,7 @@ func (l *lister) flush(h *handle) error {
 		if err := l.Emit(l.gathered(), l.reached); err != nil {
 			return hopeless{err}
 		}
-		l.names, l.emitted = nil, time.Now()
+		l.names, l.emitted, l.Known = nil, time.Now(), nil
 	}
 	return nil
 }

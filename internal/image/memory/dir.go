@@ -48,7 +48,7 @@ const (
 var (
 	ownName = regexp.MustCompile(`^memory-[0-9a-f]{32}$`)
 	// partName matches the files that launches write in a memory, also those of earlier releases.
-	partName = regexp.MustCompile(`^(` + LabelName + `|` + TemporaryName + `\d+|\d{8}\.snap(\.draft)?|[0-9a-f]{10,16}\.(trace|order|misses)(\.roster|\.used)?)$`)
+	partName = regexp.MustCompile(`^(` + LabelName + `|` + TemporaryName + `\d+|\d{8}\.snap(\.draft)?|[0-9a-f]{10,16}\.(trace|order|misses)(\.roster|\.listings|\.used)?)$`)
 )
 
 // Dir returns the directory of the user's memories.

@@ -40,9 +40,10 @@ type Reader struct {
 	wanted atomic.Pointer[map[string][]string]
 	served atomic.Int64
 	// added counts the bytes of content that the scribe has been told of.
-	added  atomic.Int64
-	roster roster
-	linked linkedInput
+	added    atomic.Int64
+	roster   roster
+	listings listings
+	linked   linkedInput
 }
 
 // earlier is what earlier launches left, and the way to add to it.
@@ -55,7 +56,7 @@ type earlier struct {
 
 // NewReader returns live with the memory that spec names, which may be none.
 func NewReader(live *storage.Reader, spec *job.Spec) *Reader {
-	r := &Reader{Reader: live, spec: spec, roster: roster{file: rosterFile(spec)}}
+	r := &Reader{Reader: live, spec: spec, roster: roster{file: rosterFile(spec)}, listings: listings{file: listingsFile(spec)}}
 	r.earlier.Store(&earlier{hints: func() (*trace.Trace, []item.Key) { return new(trace.Trace), nil }})
 	r.wanted.Store(new(map[string][]string))
 	return r
@@ -82,6 +83,12 @@ func (r *Reader) Open(ctx context.Context, cache view.Items) {
 			return trace.Decode(traced).Within(r.spec.Traces), r.roster.unpack(listed)
 		})}
 		go e.hints()
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		reading.Go(func() {
+			packed, _ := memory.ReadFile(opening, live, r.listings.file)
+			r.listings.unpack(packed)
+		})
 		if e.Memory, err = memory.Open(opening, live, m); err != nil {
 			slog.Warn("part of the launch's memory cannot be used; `treecache memory --clear` removes it", "err", err)
 		}
@@ -97,6 +104,7 @@ func (r *Reader) Finish(ctx context.Context) {
 	if c := r.earlier.Load().courier; c != nil {
 		var saving sync.WaitGroup
 		saving.Go(r.roster.save)
+		saving.Go(r.listings.save)
 		c.deliver(ctx, true)
 		saving.Wait()
 	}
@@ -186,12 +194,27 @@ func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf [
 	return answer, err
 }
 
-// ListingInRuns is storage.Reader's. Names are never remembered, since no stamp is sure to show that they have changed.
+// ListingInRuns is storage.Reader's. Names are always read anew, since no stamp is sure to show that they have changed.
 func (r *Reader) ListingInRuns(ctx context.Context, dir string, entry item.Entry, runs storage.Runs) (item.Dirents, error) {
-	if runs.OnlyIfMany && r.inSoftware(dir) && len(r.earlier.Load().Find(dir)) > 0 {
+	if !runs.OnlyIfMany || !r.inSoftware(dir) {
+		return r.Reader.ListingInRuns(ctx, dir, entry, runs)
+	}
+	if len(r.earlier.Load().Find(dir)) > 0 {
 		runs.Wanted = (*r.wanted.Load())[dir]
 	}
-	return r.Reader.ListingInRuns(ctx, dir, entry, runs)
+	lasting, emit := r.Lasting(dir, entry), runs.Emit
+	runs.Known = func(names item.Dirents) bool { return lasting && r.listings.known(hashListing(dir, entry, names)) }
+	if emit != nil {
+		runs.Emit = func(run item.Dirents, reached storage.Bookmark) error {
+			lasting = false // what is left is no whole listing
+			return emit(run, reached)
+		}
+	}
+	names, err := r.Reader.ListingInRuns(ctx, dir, entry, runs)
+	if err == nil && lasting {
+		r.listings.add(hashListing(dir, entry, names))
+	}
+	return names, err
 }
 
 // Probe is storage.Reader's. If the memory's storage has stalled, the read that follows says so.
