@@ -289,6 +289,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [own-cache](own-cache.md) | How does a job get exactly one cache, with no command and no step? | a connection to each host; turns to ask |
 | [centre-runs](centre-runs.md) | How does a `run` take a centre's prefix, and give it back? | having no shim at all |
 | [holder](holder.md) | How does root's part keep its rule when something dies? | counting every request as the job's |
+| [job-records](job-records.md) | How does a centre see its jobs' caches? | a file for each host; root as the writer |
 | [centres](centres.md) | What broke on centres that set Slurm up differently? | |
 | [other-schedulers](other-schedulers.md) | What happens under Flux or LSF, and is a launch's advice true? | |
 | [slurm-releases](slurm-releases.md) | What broke on a current Slurm? | |

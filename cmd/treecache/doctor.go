@@ -25,7 +25,7 @@ is 1 if a check failed, and 0 if there were only warnings.`,
 			if o.Port == 0 {
 				o.Port = job.NewKey().DefaultPort()
 			}
-			for _, finding := range append(doctor.Examine(o), checkup.Examine()...) {
+			for _, finding := range append(doctor.Examine(o), checkup.Examine(checkDefaults)...) {
 				fmt.Println(finding)
 				if finding.Verdict == doctor.Failure {
 					err = exitStatus(1)

@@ -19,6 +19,8 @@ import (
 	"kestrel.example/treecache/internal/supervisor"
 )
 
+const defaultRemoteShell = "ssh -T -o BatchMode=yes"
+
 // launchFlags are the flags of the commands that start a cache on an allocation.
 type launchFlags struct {
 	session
@@ -31,7 +33,7 @@ func (f *launchFlags) register(c *cobra.Command) {
 	tmpDirFlag(c, &f.options.Parent)
 	flags := c.Flags()
 	flags.StringVar(&f.hosts, "hosts", "", "a `file` that lists the machines (default those of the Slurm, Flux or PBS job)")
-	flags.StringVar(&f.remoteShell, "remote-shell", "ssh -T -o BatchMode=yes", "the `command` that reaches the hosts of PBS or --hosts")
+	flags.StringVar(&f.remoteShell, "remote-shell", defaultRemoteShell, "the `command` that reaches the hosts of PBS or --hosts")
 	flags.StringVar(&f.options.Interface, "interface", "", "the network interface to use, by `name` or pattern, as in ib0 or 'hsn*' (default the fastest on which the nodes reach each other)")
 	flags.IntVar(&f.options.Port, "port", 0, "the first port that each node tries (default a random one from 10000 to 15999)")
 	flags.DurationVar(&f.options.Timeout, "start-timeout", 2*time.Minute, "give up if most hosts are not ready in this time, not counting the time that ranks are held for data")
@@ -52,12 +54,12 @@ func (f *launchFlags) check() error {
 	case strings.TrimSpace(f.remoteShell) == "":
 		return errors.New("--remote-shell is empty")
 	}
-	return errors.Join(supervisor.CheckCacheSize(int64(f.cacheSize), int64(f.cacheMemory)), supervisor.Load{}.Check()) // the launcher runs no node
+	return supervisor.CheckCacheSize(int64(f.cacheSize), int64(f.cacheMemory))
 }
 
 // start plans a job for command, which may be nil, and starts its cache.
 func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Fleet, error) {
-	if err := errors.Join(f.begin(), f.check()); err != nil {
+	if err := errors.Join(f.begin(), f.check(), supervisor.Load{}.Check()); err != nil { // the launcher runs no node
 		return nil, err
 	}
 	if line, _ := cmdline.Parse(command); line.Detaches && line.Flux {
@@ -103,6 +105,7 @@ func (f *launchFlags) stop(ctx context.Context, fleet *launch.Fleet, end func() 
 	if report != "" {
 		notify("%s", report)
 	}
+	launch.NoteInRecord(context.WithoutCancel(ctx), "")
 	if cancelled {
 		end = fleet.Leave
 	}

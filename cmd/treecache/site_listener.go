@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -26,17 +28,17 @@ func init() {
 		Use: door.ListenerCommand, Hidden: true, Args: takes(0),
 		RunE: func(*cobra.Command, []string) error {
 			proc.IgnoreRanksSignals(true) // ranks that have been told to end may be saving their work
-			holder, err := door.Inherit()
+			holder, err := door.Inherit(noteEnding)
 			if err != nil {
 				return err
 			}
-			return launch.Listen(holder)
+			return launch.Listen(holder, rootCommand.Version)
 		},
 	}, &cobra.Command{
 		Use: door.StandbyCommand, Hidden: true, Args: takes(0),
 		RunE: func(*cobra.Command, []string) error {
 			proc.IgnoreRanksSignals(true)
-			holder, err := door.Inherit()
+			holder, err := door.Inherit(noteEnding)
 			if err != nil {
 				return err
 			}
@@ -56,20 +58,24 @@ func init() {
 			if err != nil {
 				return errors.New("only a job's listener runs a starter")
 			}
-			var flags launchFlags
-			flags.register(new(cobra.Command)) // for the defaults
-			return launch.StartOwn(c.Context(), *use, flags.planOwn)
+			return launch.StartOwn(c.Context(), *use, planOwn)
 		},
 	})
 }
 
+func noteEnding(reason string) { launch.NoteInRecord(context.Background(), reason) }
+
 // planOwn plans a job's own cache as `treecache run` would in the place of the process that has first used
 // the prefix. Nothing will be relocated, so its software is only what that process names under the prefix.
-func (f *launchFlags) planOwn(a launch.Allocation, use launch.FirstUse) (*job.Spec, launch.Options, error) {
+func planOwn(a launch.Allocation, use launch.FirstUse) (*job.Spec, launch.Options, error) {
 	command, environ, paths := use.OnStorage()
 	for _, setting := range environ {
 		name, value, _ := strings.Cut(setting, "=")
 		_ = os.Setenv(name, value) // a program may have written anything there
+	}
+	f, c := unflaggedLaunch()
+	if err := cmp.Or(applySiteDefaults(c), f.check()); err != nil {
+		return nil, launch.Options{}, err
 	}
 	_ = os.Chdir(use.Dir) // it may be hidden, or gone
 	for _, dir := range filepath.SplitList(os.Getenv(inputVariable)) {

@@ -100,7 +100,7 @@ func EndJob(reason string) error {
 		return err
 	}
 	if _, err := call(Message{Kind: KindEnd, Text: oneLine(reason)}, 0); err != nil {
-		j.End(reason)
+		j.End(reason, func(string) {})
 	}
 	return nil
 }

@@ -33,6 +33,9 @@ type Job struct {
 	Cancel, Env []string
 	// WorkDir is where the job was told to start, if the scheduler says. Root only passes it on.
 	WorkDir string
+	// Began is when the prolog ran. Records is the directory for the job's record, if the centre has one.
+	Began   time.Time
+	Records string
 	// Holder is the ID of that process, from which all of the cache's own descend.
 	Holder int
 	// Bystanders are the user's processes that were here before the job, such as those of one that is suspended.
@@ -85,12 +88,15 @@ const (
 
 // End has the scheduler cancel the job, and goes on trying that for as long as this process lives.
 // It also kills the job's processes on this host, since the scheduler would leave them time to exit 0.
-func (j Job) End(reason string) {
+// Announce is given the reason meanwhile.
+func (j Job) End(reason string, announce func(reason string)) {
 	defer j.kill()
 	line := "treecache: " + oneLine(reason)
 	// Every node may come here at once. Twice as many go in each step, and most find the job cancelled.
 	stagger := time.Duration(bits.Len(rand.UintN(uint(max(j.Nodes, 1))))) * staggerStep
-	if time.Sleep(stagger); j.cancel(line, cancelTimeout-stagger) {
+	time.Sleep(stagger)
+	go announce(oneLine(reason))
+	if j.cancel(line, cancelTimeout-stagger) {
 		return
 	}
 	j.tell(line + " (the scheduler did not cancel the job, so its processes on this host are killed)")

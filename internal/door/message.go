@@ -47,6 +47,7 @@ const (
 	KindWanted // the ID of a thread that waits in the trap
 	KindAlive  // once a Tick
 	KindOver   // the epilog has begun
+	KindEnding // the text says why the holder is ending the job
 )
 
 // A Message is one packet: a byte, some text and some descriptors.

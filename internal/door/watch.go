@@ -22,7 +22,8 @@ const (
 type Watch struct {
 	Trap *Trap
 
-	ending sync.Once
+	ending   sync.Once
+	announce func(reason string)
 	// sleepers are the job's threads that may be waiting for a silent connection. Only Look uses them.
 	sleepers map[int]sleeper
 
@@ -41,9 +42,9 @@ type sleeper struct {
 	waited time.Duration
 }
 
-// NewWatch returns a watch over the trap on a connection.
-func NewWatch(trap *Front) *Watch {
-	return &Watch{Trap: NewTrap(trap), fronts: []*watched{{Front: trap}}}
+// NewWatch returns a watch over the trap on a connection. Announce is for Job.End.
+func NewWatch(trap *Front, announce func(reason string)) *Watch {
+	return &Watch{Trap: NewTrap(trap), announce: announce, fronts: []*watched{{Front: trap}}}
 }
 
 // Add takes a front's files over, until it is gone.
@@ -63,7 +64,7 @@ func (w *Watch) Each(do func(*Front)) {
 }
 
 // End ends the job, once.
-func (w *Watch) End(j Job, reason string) { w.ending.Do(func() { j.End(reason) }) }
+func (w *Watch) End(j Job, reason string) { w.ending.Do(func() { j.End(reason, w.announce) }) }
 
 // Finish waits for any End that has begun, which the job's epilog can overtake.
 func (w *Watch) Finish() { w.ending.Do(func() {}) }

@@ -75,9 +75,15 @@ func (s *Spec) ManyMachines() bool {
 
 // check refuses settings that no job can run with.
 func (s *Spec) check() error {
-	switch {
-	case len(s.Nodes) < 1 || len(s.Nodes) > MaxNodes:
+	if len(s.Nodes) < 1 || len(s.Nodes) > MaxNodes {
 		return fmt.Errorf("a job has 1 to %d nodes, not %d", MaxNodes, len(s.Nodes))
+	}
+	return s.CheckTuning()
+}
+
+// CheckTuning is the part of that which needs no nodes.
+func (s *Spec) CheckTuning() error {
+	switch {
 	case s.FanOut < 1 || s.FanOut > MaxNodes:
 		return fmt.Errorf("--fan-out must be from 1 to %d, not %d", MaxNodes, s.FanOut)
 	case s.Stripes < 1 || s.Stripes > MaxStripes:

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -51,6 +52,8 @@ type server struct {
 	voter  *listener.Voter
 	own    ownStart
 	agents fanout.Server[agentRequest]
+	// record is nil on all hosts but one.
+	record *recorder
 	// running has each agent's *os.Process as a key.
 	running sync.Map
 
@@ -63,7 +66,7 @@ type server struct {
 
 // Listen is a host's listener. It starts agents for the job's launchers, and for the
 // job's own cache once that is wanted. When the job has ended it stops them, and returns.
-func Listen(holder *door.Listener) (err error) {
+func Listen(holder *door.Listener, version string) (err error) {
 	s := &server{job: holder.Job, over: holder.Ended, due: make(chan struct{}, 1), program: sync.OnceValue(func() string {
 		program, _ := readProgram(ownProgram) // then no launcher has the same
 		return fmt.Sprintf("%x", sha256.Sum256(program))
@@ -72,6 +75,7 @@ func Listen(holder *door.Listener) (err error) {
 	if s.site, err = newSite(s.job); err != nil {
 		return err
 	}
+	s.record = s.newRecorder(version)
 	s.agents.Dial, s.agents.Run = s.sendOrder, s.serveAgent
 	if slices.Contains(listener.Voters(s.hosts.names()), s.job.Host) {
 		if s.voter, err = listener.NewVoter(votesFile, s.prefixIsARuns, s.learn); err != nil {
@@ -83,6 +87,9 @@ func Listen(holder *door.Listener) (err error) {
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
+	for _, dir := range agentDirs() { // of a listener that has died
+		s.record.follow(ctx, dir, s.job.Nodes)
+	}
 	go s.Serve(port, func(c *listener.Conn) { s.answer(ctx, c) })
 	go s.joinWhenDue(ctx, holder.Wanted)
 	<-holder.Ended
@@ -107,7 +114,7 @@ func (s *server) answer(ctx context.Context, c *listener.Conn) {
 	case r.Agents != nil:
 		s.agents.Serve(*r.Agents, c)
 	case r.Question != nil && slices.Contains([]string{OrderCommand, SummaryCommand, StatusCommand}, r.Question.Text):
-		_ = c.Send(replyOf(outputOf(ownCommand(ctx, r.Question.Text, r.Question.Dir))))
+		_ = c.Send(replyOf(OutputOf(ownCommand(ctx, r.Question.Text, r.Question.Dir), os.Stderr)))
 	case r.Rejoin != nil:
 		dir := r.Rejoin.Dir
 		_, _ = fmt.Fprintln(c, tagOf(dir).line(message{reachable, s.job.Host, ""}))
@@ -123,6 +130,9 @@ func (s *server) answer(ctx context.Context, c *listener.Conn) {
 		_ = c.Send(replyOf(s.describe(ctx, *r.Describe)))
 	case r.Start != nil && s.voter != nil:
 		_ = c.Send(replyOf(s.start(ctx, *r.Start)))
+	case r.Note != nil:
+		s.record.note(ctx, r.Note.Reason)
+		_ = c.Send(true)
 	case r.Join:
 		s.becomeDue()
 		_ = c.Send(true)
@@ -136,12 +146,12 @@ func ownCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	return c
 }
 
-// outputOf is c.Output, whose error is the last message that c gave.
-func outputOf(c *exec.Cmd) ([]byte, error) {
+// OutputOf is c.Output, whose error is the last message that c gave. All that c says goes to log.
+func OutputOf(c *exec.Cmd, log io.Writer) ([]byte, error) {
 	var stderr bytes.Buffer
 	c.Stderr = &stderr
 	out, err := c.Output()
-	_, _ = os.Stderr.Write(stderr.Bytes())
+	_, _ = log.Write(stderr.Bytes())
 	if messages := strings.Split("\n"+strings.TrimSpace(stderr.String()), "\ntreecache: "); err != nil && len(messages) > 1 {
 		err = errors.New(messages[len(messages)-1])
 	}
@@ -230,6 +240,8 @@ func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, out
 	}()
 	running, ended := context.WithCancel(context.Background())
 	defer ended()
+	s.record.follow(running, r.Dir, s.job.Nodes)
+	defer s.record.forget(r.Dir)
 	if r.SitePrefix && r.Holds {
 		go postpone(running)
 	}
@@ -285,20 +297,32 @@ func postpone(ctx context.Context) {
 	}
 }
 
-// Tidy stops the job's agents on this host, and clears away what its killed launches have left.
+// Tidy stops the job's agents on this host, clears away what its killed launches have left, and publishes its record.
 func Tidy() error {
-	defer scratch.Sweep(DefaultParent)
-	links, err := os.ReadDir(agentLinks)
 	var stopping sync.WaitGroup
+	for _, dir := range agentDirs() {
+		stopping.Go(func() {
+			_ = Rejoin(dir, string(stopWord), io.Discard) // it may have ended by itself
+			scratch.Discard(dir)
+			scratch.Sweep(filepath.Dir(dir))
+		})
+	}
+	published := make(chan error)
+	go func() { published <- publishRecord() }() // storage may be stalled
+	stopping.Wait()
+	scratch.Sweep(DefaultParent)
+	return <-published
+}
+
+// agentDirs returns the directories of the job's agents on this host, the oldest first.
+func agentDirs() []string {
+	began := map[string]time.Time{}
+	links, _ := os.ReadDir(agentLinks) // no listener may have started
 	for _, link := range links {
-		if dir, err := os.Readlink(filepath.Join(agentLinks, link.Name())); err == nil {
-			stopping.Go(func() {
-				_ = Rejoin(dir, string(stopWord), io.Discard) // it may have ended by itself
-				scratch.Discard(dir)
-				scratch.Sweep(filepath.Dir(dir))
-			})
+		dir, err := os.Readlink(filepath.Join(agentLinks, link.Name()))
+		if info, infoErr := link.Info(); err == nil && infoErr == nil {
+			began[dir] = info.ModTime()
 		}
 	}
-	stopping.Wait()
-	return err
+	return slices.SortedFunc(maps.Keys(began), func(a, b string) int { return began[a].Compare(began[b]) })
 }

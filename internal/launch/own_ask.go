@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -60,7 +61,7 @@ func (s *server) start(ctx context.Context, use FirstUse) ([]byte, error) {
 		}
 		c := ownCommand(ctx, "site", StarterCommand)
 		c.Stdin = bytes.NewReader(job.Encode(use.completed(s.job.ID)))
-		_, err := outputOf(c)
+		_, err := OutputOf(c, os.Stderr)
 		return err
 	})
 }

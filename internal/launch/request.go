@@ -19,7 +19,11 @@ type request struct {
 	Describe, Start *FirstUse
 	// Join says that the job's own cache has begun without this host. It is answered by true.
 	Join bool
+	// Note is for the job's record, as in NoteInRecord. It is answered by true.
+	Note *note
 }
+
+type note struct{ Reason string }
 
 // A likeness tells a launcher whether listeners can serve it.
 type likeness struct {

@@ -170,7 +170,11 @@ func (s site) sendOrder(ctx context.Context, o agentOrder) (fanout.Conn, error) 
 }
 
 func (s site) ask(ctx context.Context, f *Fleet, host, command string) ([]byte, error) {
-	c, err := s.open(ctx, f, host, request{Question: &question{f.Dir, command}})
+	return s.askAt(ctx, f.allocation.address(host), question{f.Dir, command})
+}
+
+func (s site) askAt(ctx context.Context, address string, q question) ([]byte, error) {
+	c, err := s.open(ctx, address, request{Question: &q})
 	if err != nil {
 		return nil, err
 	}
@@ -182,15 +186,15 @@ func (s site) ask(ctx context.Context, f *Fleet, host, command string) ([]byte, 
 }
 
 func (s site) rejoin(ctx context.Context, f *Fleet, host string, last word) (lines []byte) {
-	if c, err := s.open(ctx, f, host, request{Rejoin: &question{f.Dir, string(last)}}); err == nil {
+	if c, err := s.open(ctx, f.allocation.address(host), request{Rejoin: &question{f.Dir, string(last)}}); err == nil {
 		lines, _ = io.ReadAll(c) // what it says is all that counts
 	}
 	return lines
 }
 
 // open sends r on a connection that lasts until ctx ends.
-func (s site) open(ctx context.Context, f *Fleet, host string, r request) (*listener.Conn, error) {
-	c, err := s.Dial(ctx, f.allocation.address(host))
+func (s site) open(ctx context.Context, address string, r request) (*listener.Conn, error) {
+	c, err := s.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@
 package checkup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,6 @@ import (
 
 // Where the packages put things.
 const (
-	program = "/usr/bin/treecache"
 	hooks   = "/usr/libexec/treecache"
 	samples = "/usr/share/treecache"
 )
@@ -34,15 +34,19 @@ const (
 const restartView = "run `systemctl enable treecache-view` and `systemctl restart treecache-view`, and see `journalctl -u treecache-view`"
 
 // Examine runs every check. It has no findings on a machine with no installation.
-func Examine() []doctor.Finding {
+// CheckDefaults says whether a launch would take them.
+func Examine(checkDefaults func([]site.Default) error) []doctor.Finding {
 	const t = doctor.Topic("site.conf")
 	config, err := site.ReadConfig(site.ConfigFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	} else if err = cmp.Or(err, checkDefaults(config.Defaults)); err != nil {
 		return []doctor.Finding{t.Fail(err, "correct it, as in "+samples+"/site.conf, and give it mode 644")}
 	}
 	findings := []doctor.Finding{checkMounts(config), checkOwners(), checkSecret(), checkView(config)}
+	if config.Records != "" {
+		findings = append(findings, checkRecords(config.Records))
+	}
 	if _, err := exec.LookPath("scontrol"); err == nil {
 		findings = append(findings, checkSlurm())
 	}
@@ -64,11 +68,19 @@ func checkMounts(config site.Config) doctor.Finding {
 	return t.OK("%s", strings.Join(config.Mounts, " "))
 }
 
+func checkRecords(dir string) doctor.Finding {
+	const t = doctor.Topic("records")
+	if err := unix.Access(dir+"/", unix.W_OK|unix.X_OK); err != nil {
+		return t.Fail(fmt.Sprintf("jobs cannot leave theirs in %q: %v", dir, err), "make that directory, with mode 3773")
+	}
+	return t.OK("jobs leave theirs in %q", dir)
+}
+
 // checkOwners looks for a way in which a user could have root run their program.
 func checkOwners() doctor.Finding {
 	const t = doctor.Topic("root's files")
 	files, _ := filepath.Glob(hooks + "/*") // the pattern is valid
-	for _, file := range append(files, hooks, program, site.ConfigFile) {
+	for _, file := range append(files, hooks, site.Program, site.ConfigFile) {
 		name, err := filepath.EvalSymlinks(file)
 		if err != nil {
 			return t.Fail(err, "install the .deb or .rpm on this machine")

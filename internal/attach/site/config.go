@@ -16,6 +16,8 @@ import (
 
 // Where an installation lies on every machine.
 const (
+	// Program is this one.
+	Program = "/usr/bin/treecache"
 	// ConfigFile is written by the administrator. A machine without it has no installation.
 	ConfigFile = "/etc/treecache/site.conf"
 	// SecretFile is the same on all compute nodes, and only root can read it.
@@ -29,7 +31,20 @@ type Config struct {
 	Mounts []string
 	// WritableOn names the hosts on which the storage view can be written. A name may hold "*".
 	WritableOn []string
+	// Records is the directory in which each job's user leaves its record, if any.
+	Records string
+	// Defaults are in the file's order. Only users' commands read their values.
+	Defaults []Default
 }
+
+// A Default is the value of a flag in the commands that are not given it.
+type Default struct {
+	Flag, Value string
+	Line        int
+}
+
+// DefaultFlags are those that can have a Default.
+var DefaultFlags = strings.Fields("deadline storage-ops storage-calls max-fetches cache-size cache-memory clock-skew interface tmp-dir start-timeout remote-shell")
 
 // Serves reports whether a clean, absolute path is one of the mounts or lies below one.
 func (c Config) Serves(name string) bool {
@@ -52,7 +67,7 @@ func ReadConfig(file string) (Config, error) {
 	}
 	var c Config
 	for i, line := range lineEnd.Split(strings.TrimPrefix(string(text), "\ufeff"), -1) {
-		if err := c.readLine(line); err != nil {
+		if err := c.readLine(line, i+1); err != nil {
 			return Config{}, fmt.Errorf("%s, line %d: %w", file, i+1, err)
 		}
 	}
@@ -72,17 +87,23 @@ var (
 var settings = map[string]func(*Config, string) error{
 	"mount":       (*Config).addMount,
 	"writable-on": (*Config).addWritable,
+	"records":     (*Config).setRecords,
 }
 
-func (c *Config) readLine(line string) error {
+func (c *Config) readLine(line string, number int) error {
 	if line = strings.TrimSpace(comment.ReplaceAllString(line, "")); line == "" {
 		return nil
 	}
 	name, rest, _ := strings.Cut(line, "=")
-	add := settings[strings.ToLower(strings.TrimSpace(name))]
+	name = strings.ReplaceAll(strings.ToLower(strings.TrimLeft(strings.TrimSpace(name), "-")), "_", "-")
+	if value := strings.Trim(strings.TrimSpace(rest), `"'`); value != "" && slices.Contains(DefaultFlags, name) {
+		c.Defaults = append(c.Defaults, Default{name, value, number})
+		return nil
+	}
+	add := settings[name]
 	values := strings.FieldsFunc(rest, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
 	if add == nil || !strings.Contains(line, "=") {
-		return fmt.Errorf(`%.80q is neither "mount = DIRECTORY" nor "writable-on = HOST"`, line)
+		return fmt.Errorf(`%.80q is neither "mount = DIRECTORY" nor a value for writable-on, records, %s`, line, strings.Join(DefaultFlags, ", "))
 	}
 	for _, value := range values {
 		if err := add(c, strings.Trim(value, `"'`)); err != nil {
@@ -109,6 +130,14 @@ func (c *Config) addMount(dir string) error {
 		}
 	}
 	c.Mounts = append(c.Mounts, dir)
+	return nil
+}
+
+func (c *Config) setRecords(dir string) error {
+	if !path.IsAbs(dir) || c.Records != "" || job.Within(path.Clean(dir), door.Prefix) {
+		return errors.New("is not the one directory for records, by its real and absolute path")
+	}
+	c.Records = dir
 	return nil
 }
 

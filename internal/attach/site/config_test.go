@@ -30,6 +30,13 @@ func TestAConfigurationIsReadAsPeopleTypeIt(t *testing.T) {
 	}
 }
 
+func TestDefaultsAreReadAsPeopleTypeThem(t *testing.T) {
+	c, err := configOf(t, "mount = /a\r\n--Deadline=10m # failovers\r\ncache_size = '4 GiB'\r\nrecords = \"/a/records\"")
+	require.NoError(t, err)
+	assert.Equal(t, []Default{{"deadline", "10m", 2}, {"cache-size", "4 GiB", 3}}, c.Defaults)
+	assert.Equal(t, "/a/records", c.Records)
+}
+
 func TestABadConfigurationNamesItsLine(t *testing.T) {
 	for line, want := range map[string]string{
 		"/scratch":                   `"/scratch" is neither`,
@@ -42,6 +49,8 @@ func TestABadConfigurationNamesItsLine(t *testing.T) {
 		"mount = /a/..":              `"/a/.." is not shared storage`,
 		"mount = /treecache/a":       `"/treecache/a" is not shared storage`,
 		"mount = /projects/a":        `"/projects/a" overlaps "/projects"`,
+		"deadline =":                 `"deadline =" is neither`,
+		"records = /treecache/a":     `"/treecache/a" is not the one directory for records`,
 		"writable-on = login[01-04]": `"login[01-04]" is not a host's name`,
 	} {
 		_, err := configOf(t, "# Storage\r\nmount = /projects\r\n"+line)

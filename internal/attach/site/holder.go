@@ -103,7 +103,8 @@ func (h *holder) start() error {
 	if err != nil {
 		return err
 	}
-	h.watch, h.trapDevice = door.NewWatch(trap), deviceOf(tree)
+	announce := func(reason string) { h.listener.tell(door.Message{Kind: door.KindEnding, Text: reason}) }
+	h.watch, h.trapDevice = door.NewWatch(trap, announce), deviceOf(tree)
 	go h.watch.Trap.Serve(h.caught)
 	if err := (namespace{}).attachAt(tree, door.Prefix); err != nil {
 		return err

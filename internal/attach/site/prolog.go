@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -79,6 +80,7 @@ func (j *Job) complete() error {
 	}
 	secret, err := ReadSecret(SecretFile)
 	j.Key, j.Nodes, j.Needs = keyOf(secret, j.Job), len(hosts), append(j.Needs, j.Program)
+	j.Began, j.Records = time.Now(), j.Config.Records
 	j.Env = append(j.Env, "PATH="+searchPath())
 	return cmp.Or(checkID(j.ID), err)
 }
