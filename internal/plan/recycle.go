@@ -111,7 +111,7 @@ func newRecycler(r *replay) *recycler {
 
 // atGate notes that a rank has come to a step's gate.
 func (c *recycler) atGate(ctx context.Context, gate int) {
-	if c == nil || !c.plan.touch.dear() || c.steps[len(c.steps)-1].started.Load() { // after which no page is needed
+	if c == nil || !c.plan.touch.dear() || c.steps[len(c.steps)-1].isReady() { // after which no page is needed
 		return
 	}
 	thread, _ := ctx.Value(view.ThreadKey{}).(uint32)
@@ -139,12 +139,7 @@ func (c *recycler) leave(i int) {
 	if _, begun := c.awaited[i]; !begun {
 		c.awaited[i] = c.plan.Ranks()
 	}
-	if c.awaited[i]--; c.awaited[i] != 0 {
-		return
-	}
-	select {
-	case <-c.steps[i].ready:
-	default:
+	if c.awaited[i]--; c.awaited[i] != 0 || !c.steps[i].isReady() {
 		return
 	}
 	for _, l := range c.steps[i].loads {
@@ -174,7 +169,7 @@ func (c *recycler) atRead(f *file) {
 		if files := c.dropped[i]; files != nil {
 			delete(c.dropped, i)
 			at := agenda.Later.Then(i)
-			c.agenda.Add(at, func() { c.restore(at, files) })
+			c.live.Add(at, func() { c.restore(at, files) })
 		}
 	}
 }

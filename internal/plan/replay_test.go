@@ -1,8 +1,10 @@
 package plan
 
 import (
+	"path"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -30,5 +32,39 @@ func TestTheFirstStepsContentIsAskedForBeforeTheWarmerHasStarted(t *testing.T) {
 		synctest.Wait()
 		assert.Equal(t, budget/2/item.ChunkSize, w.fetched(item.KindChunk, files[0]))
 		assert.Zero(t, w.fetched(item.KindChunk, files[1]))
+	})
+}
+
+func TestOnlySavedStepsRunFarAheadOfTheWarmer(t *testing.T) {
+	const passed = firstSteps
+	for want, spec := range map[int]job.Spec{
+		firstSteps + passed*stepsEarned: {SavedDirs: []string{"/sw"}},
+		firstSteps:                      {Software: []string{"/sw"}},
+	} {
+		inWorld(t, func(w *world) {
+			var r trace.Recorder
+			files := w.files("/sw", stepsAhead*stepNames, 100)
+			for _, p := range files {
+				r.Read(r.Found("/sw", path.Base(p)), trace.Range{Length: 100})
+			}
+			w.start(spec)
+			w.plan.Start(stalled{w})
+			w.plan.Replay(r.Trace())
+			for step := range passed {
+				w.stat(files[step*stepNames])
+			}
+			assert.Len(t, w.stored, want*stepNames)
+		})
+	}
+}
+
+func TestAStalledWarmerHoldsRanksAtFewOfASnapshotsGates(t *testing.T) {
+	inLongLaunch(t, func(l *longLaunch) {
+		l.plan.Start(stalled{l.world})
+		l.plan.Replay(l.readWhole())
+		synctest.Wait()
+		began := time.Now()
+		l.walk(1, l.steps...)
+		assert.Equal(t, firstSteps*longestHold, time.Since(began))
 	})
 }

@@ -83,8 +83,9 @@ func (h *Helper) run(prefix string, orders *os.File, started chan struct{}) erro
 		process.ExtraFiles = append(process.ExtraFiles, os.NewFile(uintptr(pair[1]), "lane"))
 	}
 	said, _ := process.StdoutPipe()
-	process.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL} // even if it is stopped
-	runtime.LockOSThread()                                           // the signal comes when this thread ends
+	// It is killed even if it is stopped. Where sessions share cores equally, its lanes would take the fillers' share in the front's.
+	process.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL, Setsid: true}
+	runtime.LockOSThread() // the signal comes when this thread ends
 	defer runtime.UnlockOSThread()
 	err := process.Start()
 	for _, lane := range process.ExtraFiles {
