@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxNames bounds a recorder's memory.
-	maxNames = 1 << 20
+	maxNames = 1 << 21
 	// longestSearch is the most bytes of misses in one use, so that a search which finds nothing can be cut too.
 	longestSearch = 8 << 10
 )
@@ -27,11 +27,20 @@ type Recorder struct {
 	trace  Trace
 	dirs   map[string]int
 	places map[Name]Place
-	// numbers holds one more than the number of each directory of the earlier trace that has been repeated.
-	numbers []int
-	// names counts what is recorded, and repeated the part of that which came by Repeat.
-	names, repeated int
-	reread          bool
+	// names counts those in trace.
+	names  int
+	reread bool
+	// repeats are of the earlier trace. They are copied only if a new one is made, which most launches spare.
+	earlier *Trace
+	repeats []repeat
+	// repeated counts about how many names they have.
+	repeated int
+}
+
+// A repeat is uses that came before a place.
+type repeat struct {
+	before int
+	uses   []Use
 }
 
 func (r *Recorder) name(dir, base string) Name {
@@ -125,49 +134,73 @@ func (r *Recorder) Repeat(t *Trace, uses []Use) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.numbers == nil {
-		r.numbers = make([]int, len(t.Dirs))
-	}
+	r.earlier, r.repeats = t, append(r.repeats, repeat{len(r.trace.Uses), uses})
 	for _, u := range uses {
-		if u.Base != "" {
-			r.repeated++
-			if file := r.found(t.Dirs[u.Dir], u.Base); file != Unrecorded {
-				r.trace.Uses[file].add(u.Read)
-				r.trace.Uses[file].Unsure, r.trace.Uses[file].Reread = u.Unsure, u.Reread
-			}
-		}
-		for dir, base := range t.Misses(u) {
-			if r.repeated++; r.names < maxNames {
-				if r.numbers[dir] == 0 {
-					r.numbers[dir] = r.name(t.Dirs[dir], "").Dir + 1
-				}
-				r.missed(Name{r.numbers[dir] - 1, string(base)})
-			}
-		}
+		r.repeated += 1 + u.MissCount()
 	}
 }
 
-// Len returns how many names have been recorded.
+// Len returns about how many names have been recorded.
 func (r *Recorder) Len() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.names
+	return r.names + r.repeated
 }
 
 // IsNew reports whether enough was not repeated for the trace to be worth saving.
 func (r *Recorder) IsNew() bool {
+	const share = 16
 	if r == nil {
 		return false
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.reread || r.names-r.repeated > r.names/16
+	if r.reread || r.names <= r.repeated/share {
+		return r.reread
+	}
+	all, repeated := r.withRepeats() // ranks are seen to use some of those names too
+	return all.names-repeated > all.names/share
+}
+
+// withRepeats returns a recorder that has seen all that r knows of, and how many names were repeated. The caller holds r.mu.
+func (r *Recorder) withRepeats() (all *Recorder, repeated int) {
+	if len(r.repeats) == 0 {
+		return r, 0
+	}
+	all, from := new(Recorder), 0
+	for _, again := range r.repeats {
+		all.copy(&r.trace, r.trace.Uses[from:again.before])
+		from, repeated = again.before, repeated+all.copy(r.earlier, again.uses)
+	}
+	all.copy(&r.trace, r.trace.Uses[from:])
+	return all, repeated
+}
+
+// copy records some of t's uses, and returns how many names they have.
+func (r *Recorder) copy(t *Trace, uses []Use) (names int) {
+	for _, u := range uses {
+		if u.Base != "" {
+			names++
+			if file := r.found(t.Dirs[u.Dir], u.Base); file != Unrecorded {
+				own := &r.trace.Uses[file]
+				own.add(u.Read)
+				own.Unsure, own.Reread = own.Unsure || u.Unsure, own.Reread || u.Reread
+			}
+		}
+		for dir, base := range t.Misses(u) {
+			if names++; r.names < maxNames {
+				r.missed(r.name(t.Dirs[dir], string(base)))
+			}
+		}
+	}
+	return names
 }
 
 // Trace returns what has been recorded, with each miss only once.
 func (r *Recorder) Trace() *Trace {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r, _ = r.withRepeats()
 	t := &Trace{Dirs: slices.Clone(r.trace.Dirs)}
 	seed, seen := maphash.MakeSeed(), make(map[uint64]bool, r.names)
 	for _, u := range r.trace.Uses {

@@ -16,8 +16,8 @@ import (
 	"kestrel.example/treecache/internal/item/wire"
 )
 
-// maxBytes bounds a trace before compression, to about a million names.
-const maxBytes = 32 << 20
+// maxBytes bounds a trace before compression, to about two million names.
+const maxBytes = 64 << 20
 
 // A Range is a part of a file.
 type Range struct{ Offset, Length int64 }
