@@ -277,6 +277,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [node-costs](node-costs.md) | What did each change to the node gain? | |
 | [small-machines](small-machines.md) | What does a small machine pay that one large machine hides? | |
 | [later-launch](later-launch.md) | Where does a later launch lose its time on eight machines? | |
+| [idle-cores](idle-cores.md) | Why are small machines idle in a later launch? | |
 | [eight-machines](eight-machines.md) | Do the gains hold together on eight machines? | |
 | [eight-machines-again](eight-machines-again.md) | What do the second set of gains come to on separate machines? | |
 
