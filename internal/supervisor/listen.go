@@ -11,6 +11,7 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/transport/mesh"
 )
 
 // Listen binds a node's port, or a free one if a.Port is 0, and returns the
@@ -22,7 +23,7 @@ func Listen(a job.Address) (*os.File, int, error) {
 		// find them, so a node with a name listens on every interface.
 		a.Host = ""
 	}
-	l, err := net.Listen("tcp", net.JoinHostPort(a.Host, strconv.Itoa(a.Port)))
+	l, err := mesh.Listen(net.JoinHostPort(a.Host, strconv.Itoa(a.Port)))
 	if err != nil {
 		return nil, 0, err
 	}

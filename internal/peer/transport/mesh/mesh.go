@@ -61,6 +61,13 @@ func New(ctx context.Context, local job.Local) (*Mesh, error) {
 	}, err
 }
 
+// Listen returns a listener for Accept, which may be in another process.
+func Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) error { setCongestionControl(c); return nil }}
+	config.SetMultipathTCP(false) // no peer dials so, and such a socket takes fewer options
+	return config.Listen(context.Background(), "tcp", address)
+}
+
 // Accept calls serve, on a goroutine of its own, for each peer that connects to l, until l is closed.
 func (m *Mesh) Accept(l net.Listener, serve func(*Peer)) {
 	lobby.Serve(l, func(conn net.Conn, proved func()) {
@@ -79,6 +86,7 @@ func (m *Mesh) Dial(node topology.Node) (_ *Peer, err error) {
 	defer func() { m.Report(node, err) }()
 	address := m.addresses[node]
 	dialer := net.Dialer{Timeout: silenceLimit, Control: func(_, _ string, c syscall.RawConn) error {
+		setCongestionControl(c)
 		return c.Control(func(fd uintptr) {
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceLimit.Milliseconds())) // or else a heal is noticed later
 		})

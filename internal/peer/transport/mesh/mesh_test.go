@@ -20,7 +20,7 @@ import (
 
 // twoNodes returns a job of two nodes, and node 1's listener.
 func twoNodes(t testing.TB) (job.Spec, net.Listener) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = l.Close() })
 	address := job.Address{Host: "127.0.0.1", Port: l.Addr().(*net.TCPAddr).Port}

@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel.example/treecache/internal/peer/transport/link"
 )
@@ -81,6 +82,8 @@ type secured struct {
 	// parcels are this process's, and theirs opens those of the peer.
 	parcels *parcels
 	theirs  cipher.AEAD
+	// unsent is nil inside a machine.
+	unsent *unsentLimit
 	// The incoming record is read up to filled, and opened is what has yet to be taken of its content.
 	incoming *record
 	filled   int
@@ -109,6 +112,9 @@ func (s *secured) WritePart(head, part []byte, d *link.Delivery) error {
 		out = net.Buffers{s.out.appendRecord(out[0], flagParcel|uint32(len(part)), p.nonce[:]), p.sealed}
 	} else {
 		out[0] = s.out.appendRecord(out[0], uint32(len(part)), part)
+	}
+	if s.unsent != nil {
+		s.unsent.count(len(part), time.Now())
 	}
 	_, err := out.WriteTo(s.Conn)
 	return err

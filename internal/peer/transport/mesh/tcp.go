@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,16 +12,12 @@ import (
 	"kestrel.example/treecache/internal/topology"
 )
 
-const (
-	// congestionControl is the one that every user may choose. The root's uplink
-	// works while storage fills its downlink, where acknowledgements then queue.
-	// BBR sizes its window for the idle round trip, and would use half the link.
-	congestionControl = "reno"
-	// maxUnsent leaves a backlog in the link's own queues, where what is urgent can pass it and
-	// relays can be found for it. Unlike a send buffer's size, it needs no leave from wmem_max,
-	// and does not limit what is in flight on a long path.
-	maxUnsent = 256 << 10
-)
+// setCongestionControl chooses Reno, which every user may. The root's uplink works while storage fills its downlink, where
+// acknowledgements then queue. BBR sizes its window for the idle round trip, and would use half the link.
+// It is for a socket that has yet to connect or listen: once BBR has begun, the kernel goes on pacing each packet by a timer.
+func setCongestionControl(socket syscall.RawConn) {
+	_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") }) // it only saves time
+}
 
 // info returns what the kernel knows of the connection, which is nothing once it is closed.
 func (p *Peer) info() (info unix.TCPInfo) {
@@ -77,13 +74,8 @@ func (u *uplink) Ignore(node topology.Node, period time.Duration) {
 	u.ignoredUntil[node] = time.Now().Add(period)
 }
 
-// track sets a connection between machines up for streams of chunks, which work without,
-// only slower. It then counts the connection in Measure.
+// track counts a connection between machines in Measure.
 func (u *uplink) track(p *Peer) {
-	_ = p.socket.Control(func(fd uintptr) {
-		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
-	})
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.peers = append(slices.DeleteFunc(u.peers, func(p *Peer) bool { return p.Err() != nil }), p)

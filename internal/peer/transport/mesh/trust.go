@@ -118,6 +118,7 @@ func (m *Mesh) greet(conn net.Conn, dialled bool) (_ *Peer, err error) {
 	p := &Peer{Link: link.New(m.ctx, secure), Node: theirs.Node, Incarnation: theirs.Incarnation}
 	p.socket, _ = conn.(syscall.Conn).SyscallConn()                      // fails only for a nil connection
 	if m.addresses[theirs.Node].Host != m.addresses[m.hello.Node].Host { // inside a machine, only the cores can be slow
+		secure.unsent = limitUnsent(p.socket, time.Now())
 		m.track(p)
 	}
 	return p, nil
