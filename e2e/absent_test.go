@@ -48,9 +48,9 @@ resume; wait $!; await clean`)
 }
 
 func TestACacheThatDiedWithNoRankFailsTheJobIfOthersCouldHaveComeForIt(t *testing.T) {
-	const front, agent = `$(pgrep --ns $(cat /run/cluster/n3.pid) --nslist net -f '^treecache front-process')`, `$(on n3 sh -c 'head -n1 /tmp/treecache-job-*/owner')`
+	const front, agent = `ruin $(pgrep --ns $(cat /run/cluster/n3.pid) --nslist net -f '^treecache front-process')`, `end $(on n3 sh -c 'head -n1 /tmp/treecache-job-*/owner')`
 	const started, line = `eval "$(treecache start -q)"; pause; treecache stop`, `treecache run -q -- srun -N1 -w n2 pause`
-	for name, c := range map[string]struct{ victim, job, status, says string }{
+	for name, c := range map[string]struct{ fault, job, status, says string }{
 		"the mount, after start":  {front, started, "1\n", "n3 had lost its mount"},
 		"the agent, after start":  {agent, started, "1\n", "n3 was up without its cache"},
 		"the mount, by a script":  {front, `treecache run -q -- pause`, "1\n", "n3 had lost its mount"},
@@ -58,8 +58,8 @@ func TestACacheThatDiedWithNoRankFailsTheJobIfOthersCouldHaveComeForIt(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			centre := inCentre(t, pausing+`batch --nodes=4 --wrap '`+c.job+`; echo $?' &
-paused; victim=`+c.victim+`; kill -KILL $victim
-gone() { [ ! -e /proc/$victim/exe ]; }; await gone
+end() { kill -KILL $1; await test ! -e /proc/$1/exe; }
+paused; `+c.fault+`
 resume; wait $!
 swept() { on n3 as-user treecache run -q -- true; clean; }; await swept`)
 			assert.Equal(t, c.status, centre.stdout)

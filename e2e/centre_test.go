@@ -30,6 +30,13 @@ leftovers() {
 	pgrep --list-full --exact treecache | grep -v ' site view$' || true # that one is the machine's
 }
 clean() { [ -z "$(leftovers)" ]; }
+# ruin kills a front so that no other can take over, and waits until its node has given up.
+ruin() {
+	local outcome=/proc/$(($(ps -o ppid= -p $1)))/root$(ps -o args= -p $1 | cut -d' ' -f3)/started
+	truncate --size=0 $(find /proc/$1/fd -lname '/memfd:treecache-mount*')
+	kill -KILL $1 || true
+	while readlink $outcome | grep -q '[0-9]'; do sleep 0.05; done
+}
 
 standin serve --listen 10.1.0.254:7000 --dir backing >served &
 await test -s served

@@ -63,7 +63,11 @@ func TestACallThatHasWaitedLongEndsInTimeThoughTheFrontHangs(t *testing.T) {
 			reader := c.startRank(t, "env", "LC_ALL=C", "cat", c.prefix(0)+top+"/a")
 			require.Eventually(t, func() bool { return c.watchers() != nil }, patience, 100*time.Millisecond)
 			loss{held: held, at: began.Add(20 * time.Second)}.strike(t, c)
-			assert.Regexp(t, "not connected|connection abort", reader.wait(t).stderr)
+			want := "Input/output error" // from the next front
+			if held[0] == "supervisor" {
+				want = "not connected|connection abort"
+			}
+			assert.Regexp(t, want, reader.wait(t).stderr)
 			assert.Less(t, time.Since(began), 30*time.Second)
 			t.Log(time.Since(began))
 		})

@@ -22,6 +22,11 @@ users='site (listener|starter)|treecache.* agent|(front|cache)-process' # those 
 runs() { pids "$@" >/dev/null; }
 lacks() { ! runs "$@"; }
 signal() { kill "-$1" $(pids "$2" "$3"); }
+# hang stops a process as a debugger does, which no signal undoes.
+hang() {
+	strace --follow-forks --attach="$(pids "$@")" --output=/dev/null --inject=all:delay_enter=100s 2>$1.traced &
+	await grep -qs attached $1.traced
+}
 state() { squeue --noheader --states=all --name="$1" --format=%T; }
 is() { [ "$(state "$1")" = "$2" ]; }
 listens() { on "$1" ss --tcp --listening --processes | grep -q treecache; }
@@ -80,15 +85,10 @@ each; await clean`, "treecache", release)
 
 func TestHolderCancelsTheJobIfItsFrontIsLost(t *testing.T) {
 	c := inCentre(t, holderSetUp+`
-# hang stops a process as a debugger does, which its supervisor cannot undo.
-hang() {
-	strace --follow-forks --attach="$(pids "$@")" --output=/dev/null --inject=all:delay_enter=100s 2>$1.traced &
-	await grep -qs attached $1.traced
-}
 use() { begin $1 'ls /treecache/shared/bin' "$call"; }
-n1() { use $1; signal KILL $1 front-process; resume $1; }
-n2() { use $1; hang $1 front-process; resume $1; await runs $1 '^cat '; await lacks $1 '^cat '; kill -KILL $!; }
-n3() { use $1; signal KILL $1 'site holder|front-process'; resume $1; }
+n1() { use $1; ruin $(pids $1 front-process); resume $1; }
+n2() { use $1; hang $1 'treecache.* agent'; signal KILL $1 front-process; resume $1; await runs $1 '^cat '; await lacks $1 '^cat '; kill -KILL $!; }
+n3() { use $1; signal KILL $1 'site holder'; ruin $(pids $1 front-process); resume $1; }
 n4() { use $1; signal KILL $1 "$users"; resume $1; }
 each; await clean`, "treecache")
 	assertCancelled(t, c, map[string]string{"n1": waitedReason, "n2": waitedReason, "n3": waitedReason, "n4": waitedReason})
@@ -141,7 +141,7 @@ n1() { begin $1 true 'echo done'; signal KILL $1 'site holder'; outlast $1; }
 n2() {
 	begin $1 'cat $data >/dev/null; exec 3</treecache/shared/bin/standin' \
 		'python3 -c "import os; os.posix_fadvise(3, 1 << 22, 4096, os.POSIX_FADV_WILLNEED)"; sleep 25; echo done'
-	signal KILL $1 front-process
+	ruin $(pids $1 front-process)
 	resume $1
 }
 # A call waits all the while that the job is suspended.
@@ -262,7 +262,7 @@ for node in n1 n2; do
 	rm cgroup/cgroup.procs
 done
 as-user ssh n2 cat $data
-signal KILL n2 front-process
+ruin $(pids n2 front-process)
 as-user ssh n2 ls /treecache/shared/bin || cat cancelled
 # A scheduler kills all in the cgroup before its epilog.
 for node in n1 n2; do

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -99,16 +98,19 @@ func TestTheMountsOfEndedStepsAreLetGo(t *testing.T) {
 	early.awaitOutput(t, "ready", 1)
 	c := startLoneNode(t)
 	const steps, spare = 40, 10
-	lifeline := c.child(t, 0, "lifeline")
+	supervisor := c.ownProcesses(t)[0]
+	open := func() int {
+		return strings.Count(shell(t, "/", fmt.Sprintf("ls /proc/%d/fd /proc/%d/fd", supervisor, c.child(t, 0, "lifeline"))), "\n")
+	}
+	before := open()
 	startProgram(t, "nsenter", "-m", "-t", fmt.Sprint(early.cmd.Process.Pid), "sh", "-ec",
-		`prlimit --pid $3 --nofile=$(($(ls /proc/$3/fd | wc -l) + $4)); for i in $(seq $2); do unshare -m $0 exec --dir $1 -- true; done`,
-		treecachePath, c.state, fmt.Sprint(steps), fmt.Sprint(lifeline), fmt.Sprint(spare)).wait(t).ok(t)
-	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", lifeline))
-	assert.Contains(t, string(command), "lifeline-process")
+		`for i in $(seq $2); do unshare -m $0 exec --dir $1 -- true; done`,
+		treecachePath, c.state, fmt.Sprint(steps)).wait(t).ok(t)
+	assert.Less(t, open(), before+spare)
 
-	queued := shell(t, "/", fmt.Sprintf(`cat /proc/%d/fdinfo/* 2>/dev/null | awk '$1 == "scm_fds:" { n += $2 } END { print n + 0 }'`, c.child(t, 0, "front")))
+	queued := shell(t, "/", fmt.Sprintf(`cat /proc/%d/fdinfo/* 2>/dev/null | awk '$1 == "scm_fds:" { n += $2 } END { print n + 0 }'`, supervisor))
 	var n int
 	_, err := fmt.Sscan(strings.TrimSpace(queued), &n)
 	require.NoError(t, err)
-	assert.Less(t, n, spare, "connections that the front keeps in its sockets")
+	assert.Less(t, n, spare, "connections that the supervisor keeps in its sockets")
 }

@@ -192,11 +192,6 @@ func TestWithoutUserNamespacesASnapshotIsServedByThePrefix(t *testing.T) {
 func TestALostMountStopsThatNodesRanks(t *testing.T) {
 	t.Parallel()
 	type places struct{ local, backing, storage string }
-	kill := func(role string) func(*testing.T, *cluster, places) {
-		return func(t *testing.T, c *cluster, _ places) {
-			require.NoError(t, syscall.Kill(c.child(t, 0, role), syscall.SIGKILL))
-		}
-	}
 	for want, strike := range map[string]func(*testing.T, *cluster, places){
 		"a/env\", which was renamed": func(t *testing.T, _ *cluster, dirs places) { shell(t, dirs.local, "mv a b") },
 		// Another machine swaps the tree, and this one finds out at its next walk.
@@ -204,8 +199,8 @@ func TestALostMountStopsThatNodesRanks(t *testing.T) {
 			shell(t, dirs.backing, "mv deep/env deep/old; mkdir deep/env")
 			shell(t, dirs.storage, "ls deep/env")
 		},
-		"namespace process was killed": kill("namespace"),
-		"mount process was killed":     kill("front"),
+		"namespace process was killed":        func(t *testing.T, c *cluster, _ places) { kill(t, c.child(t, 0, "namespace")) },
+		"mount process could not be replaced": func(t *testing.T, c *cluster, _ places) { ruin(t, c.child(t, 0, "front")) },
 	} {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()

@@ -12,7 +12,7 @@ import (
 	"kestrel.example/treecache/internal/front/mount"
 )
 
-// The supervisor is paused, so that the rank surely searches between its front's death and its own.
+// The supervisor is paused, so that the rank surely searches while it has no front.
 func TestARankRunsNoOtherProgramWhenItsFrontDies(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
@@ -34,7 +34,7 @@ func TestARankRunsNoOtherProgramWhenItsFrontDies(t *testing.T) {
 		}
 		_ = c.cmd.Process.Signal(syscall.SIGCONT)
 		r := c.wait(t)
-		assert.Equal(t, result{"ready\n", r.stderr, 128 + int(syscall.SIGKILL)}, r, flag)
+		assert.Equal(t, result{"ready\nwanted\n", r.stderr, 0}, r, flag)
 	}
 }
 
@@ -54,6 +54,8 @@ func startLoneNode(t *testing.T, flags ...string) *cluster {
 type loss struct {
 	// held hang for good, and then killed are killed, in order. With neither, the node is told to end.
 	held, killed []string
+	// ruined says that no front can follow the one that is killed.
+	ruined bool
 	// leads says that the rank leads a process group, as under srun and mpirun.
 	leads bool
 	// watched spares the ranks' watcher, which would stand in for any of the others.
@@ -82,7 +84,11 @@ func (l loss) strike(t *testing.T, c *cluster) {
 	}
 	for _, role := range l.killed {
 		require.Contains(t, pids, role)
-		kill(t, pids[role])
+		if role == "front" && l.ruined {
+			ruin(t, pids[role])
+		} else {
+			kill(t, pids[role])
+		}
 		time.Sleep(100 * time.Millisecond)
 	}
 	if l.held == nil && l.killed == nil {
@@ -98,8 +104,8 @@ func TestNoRankRunsAnotherProgramWhicheverOfItsNodesProcessesAreLost(t *testing.
 	for name, loss := range map[string]loss{
 		"supervisor held":   {held: []string{"supervisor"}, killed: []string{"front"}},
 		"supervisor killed": {killed: []string{"supervisor"}},
-		"lifeline held":     {held: []string{"lifeline"}, killed: []string{"front"}},
-		"both held":         {held: []string{"supervisor", "lifeline"}, killed: []string{"front"}, leads: true},
+		"lifeline held":     {held: []string{"lifeline"}, killed: []string{"front"}, ruined: true},
+		"only the tether":   {held: []string{"front", "lifeline"}, killed: []string{"supervisor"}, leads: true},
 		"all killed":        {killed: []string{"lifeline", "supervisor"}, leads: true},
 		"front hung too":    {held: []string{"supervisor", "front"}},
 		"node ended":        {},
@@ -152,6 +158,17 @@ for i in itertools.count():
 			assert.Equal(t, result{stdout: "ready\n", code: -1}, rank.wait(t))
 		}
 	}
+}
+
+func TestARankWithNoEnvironmentIsKilledWhenItsFrontAndSupervisorHang(t *testing.T) {
+	t.Parallel()
+	dir := filesNamed(t, "a")
+	c := startLoneNode(t)
+	rank := startProgram(t, "env", "PYTHONPATH="+c.prefix(0)+dir, treecachePath, "exec", "--dir", c.state, "--",
+		"sh", "-c", `exec env -i sh -c 'echo ready; read _; [ -e $0.py ]; echo went on' $0`, c.prefix(0)+dir+"/b")
+	rank.awaitOutput(t, "ready", 1)
+	loss{held: []string{"supervisor", "front"}}.strike(t, c)
+	assert.Equal(t, result{stdout: "ready\n", code: -1}, rank.wait(t))
 }
 
 func TestAReaderOfInputGetsAnErrorWhenItsFrontAndSupervisorHang(t *testing.T) {

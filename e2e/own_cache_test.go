@@ -128,7 +128,7 @@ env=/treecache/shared/storage/env
 `+use+`
 touch /shared/begun; sleep 15
 END
-(await test -e begun; kill -KILL $(of n2 front-process)) &
+(await test -e begun; ruin $(of n2 front-process)) &
 batch --nodes=2 --wrap 'srun -N1 -w n2 sh rank; true' >/dev/null
 state 1`, "treecache")
 			assert.Regexp(t, "^JobState="+ended+"\n$", c.stdout)
@@ -142,7 +142,7 @@ func TestFaultsOnOtherNodesCostTheJobsOwnCacheOnlyTime(t *testing.T) {
 	for name, fault := range map[string][2]string{
 		"the root is killed":            {"kill -KILL $(of n1 cache-process)", ""},
 		"the root's node is paused":     {"paused=$(of n1 'site listener| agent |-process'); kill -STOP $paused", "kill -CONT $paused"},
-		"an idle node's front dies":     {"kill -KILL $(of n1 front-process)", ""},
+		"an idle node's front dies":     {"ruin $(of n1 front-process)", ""},
 		"an idle node loses everything": {"kill -KILL $(of n1 'site listener| agent |-process') || true", ""},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -163,8 +163,7 @@ $run /shared/spawn >&2 || echo failed`)
 
 func TestARankWithTheShimsAndOnlyInputRunsProgramsAfterItsFrontHasDied(t *testing.T) {
 	c := inCentre(t, pausing+`batch -N2 --wrap 'DATA={treecache}/data treecache run -q -- srun -N1 -w n2 sh -c "pause; env echo saved"' &
-paused; front=$(pgrep --ns $(cat /run/cluster/n2.pid) --nslist net -f '^treecache front-process'); kill -KILL $front
-gone() { [ ! -e /proc/$front/exe ]; }; await gone
+paused; ruin $(pgrep --ns $(cat /run/cluster/n2.pid) --nslist net -f '^treecache front-process')
 resume; wait $!`)
 	assert.Equal(t, "saved\n", c.stdout, c.stderr)
 }

@@ -35,15 +35,16 @@ type victim struct {
 }
 
 var blows = map[string]blow{
-	"the front dies": {false, func(t *testing.T, v victim, _ func()) {
+	"the front dies": {true, func(t *testing.T, v victim, _ func()) {
 		require.NoError(t, syscall.Kill(v.front, syscall.SIGKILL))
 	}},
-	"the front dies while the supervisor is stopped": {false, func(t *testing.T, v victim, pause func()) {
+	"the front dies while the supervisor is stopped": {true, func(t *testing.T, v victim, pause func()) {
 		require.NoError(t, v.cmd.Process.Signal(syscall.SIGSTOP))
 		assert.NoError(t, syscall.Kill(v.front, syscall.SIGKILL))
 		pause()
 		_ = v.cmd.Process.Signal(syscall.SIGCONT) // it may have been resumed, and ended
 	}},
+	"the mount is lost": {false, func(t *testing.T, v victim, _ func()) { ruin(t, v.front) }},
 	"roots die": {true, func(t *testing.T, v victim, pause func()) {
 		for range 2 {
 			for _, n := range v.status(t).Nodes {

@@ -39,6 +39,17 @@ func cat(t *testing.T, path string) result {
 
 func kill(t *testing.T, pid int) { require.NoError(t, syscall.Kill(pid, syscall.SIGKILL)) }
 
+// spoil destroys what a front's successor would need. The front itself dies at its next request.
+func spoil(t *testing.T, front int) {
+	shell(t, "/", fmt.Sprintf(`truncate --size=0 $(find /proc/%d/fd -lname '/memfd:treecache-mount*')`, front))
+}
+
+// ruin kills a front so that no other can take over.
+func ruin(t *testing.T, front int) {
+	spoil(t, front)
+	_ = syscall.Kill(front, syscall.SIGKILL) // it may have died of that
+}
+
 // hang holds all of a process's threads in a way that SIGCONT does not undo.
 func hang(t *testing.T, pid int) {
 	held := make(chan error)
@@ -75,7 +86,10 @@ func TestRanksOutliveFaultsInTheirNode(t *testing.T) {
 		{"cache", "was killed by SIGTERM", signal(syscall.SIGTERM)},
 		{"cache", "was stopped", signal(syscall.SIGSTOP)},
 		{"cache", "hung", hang},
+		{"front", "was killed by SIGKILL", kill},
+		{"front", "was killed by SIGTERM", signal(syscall.SIGTERM)},
 		{"front", "was stopped", signal(syscall.SIGSTOP)},
+		{"front", "hung", hang},
 	} {
 		t.Run(fault.role+" "+fault.notice, func(t *testing.T) {
 			t.Parallel()
@@ -94,8 +108,8 @@ func TestRanksOutliveFaultsInTheirNode(t *testing.T) {
 func TestLostFrontGivesErrorsAndHarmsNoOtherNode(t *testing.T) {
 	t.Parallel()
 	for name, strike := range map[string]func(*testing.T, int){
-		"terminated": func(t *testing.T, pid int) { require.NoError(t, syscall.Kill(pid, syscall.SIGTERM)) },
-		"hung":       hang,
+		"killed": ruin,
+		"hung":   func(t *testing.T, pid int) { hang(t, pid); spoil(t, pid) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -129,7 +129,7 @@ func TestAMountThatDiesFailsTheJobOnlyUnderRanks(t *testing.T) {
 				rank.wait(t)
 				time.Sleep(time.Second)
 			}
-			kill(t, node.child(t, 0, "front"))
+			ruin(t, node.child(t, 0, "front"))
 			require.Eventually(t, func() bool { return strings.Contains(node.stderr.String(), "now fail") }, patience, time.Millisecond)
 			assert.Equal(t, c.rankCode, rank.wait(t).code)
 			assert.Equal(t, c.status, node.end(t).code, &node.stderr)
@@ -142,7 +142,7 @@ func TestAMountThatDiesUnderARankThatWasNotWrappedFailsTheJob(t *testing.T) {
 	node := startLoneNode(t)
 	rank := startProgram(t, "env", "TREECACHE_PREFIX="+node.prefix(0), "PMI_RANK=0", "sh", "-c", "echo ready; exec cat")
 	rank.awaitOutput(t, "ready", 1)
-	kill(t, node.child(t, 0, "front"))
+	ruin(t, node.child(t, 0, "front"))
 	assertFailed(t, node.end(t), node.prefix(0))
 	rank.wait(t).ok(t)
 }
@@ -172,7 +172,7 @@ func TestRanksBeyondTheLimitOnOpenFilesAreRefusedAloud(t *testing.T) {
 	c := &cluster{state: t.TempDir()}
 	c.process = startProgram(t, "prlimit", "--nofile=168", treecachePath, "node", "--host", "127.0.0.1", "--job", job, "--dir", c.state, "--cache-size", "64MiB")
 	c.awaitOutput(t, "ready", 1)
-	const most = 20
+	const most = 24
 	for range 5 {
 		var step []*process
 		for range most {

@@ -103,7 +103,7 @@ func TestAStoppedWatcherKeepsNoCallWaiting(t *testing.T) {
 		reader.awaitOutput(t, "ready", 1)
 		require.Len(t, c.watchers(), 1)
 		require.NoError(t, syscall.Kill(c.watchers()[0], syscall.SIGSTOP))
-		loss{watched: true, killed: killed}.strike(t, c)
+		loss{watched: true, killed: killed, ruined: true}.strike(t, c)
 		assert.Regexp(t, "not connected|connection abort", reader.wait(t).stderr, killed)
 	}
 }

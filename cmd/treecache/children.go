@@ -106,7 +106,11 @@ func runCache(in supervisor.Inheritance) error {
 }
 
 func runFront(in supervisor.Inheritance) error {
-	return front.Run(context.Background(), in.Local, in.Cache, in.Supervision(), in.Ready)
+	supervision, err := in.Supervision()
+	if err != nil {
+		return err
+	}
+	return front.Run(context.Background(), in.Local, in.Cache, supervision, in.Ready)
 }
 
 func enter(cwd string, command []string) error {

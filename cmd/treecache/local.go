@@ -71,7 +71,7 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 		return fmt.Errorf("--ranks must be from 1 to %d, not %d", mostRanks/l.nodes, l.ranks)
 	}
 	l.Ranks, l.Guest = l.nodes*l.ranks, true
-	if err := errors.Join(l.begin(), supervisor.Load{Nodes: l.nodes, Ranks: l.Ranks}.Check()); err != nil {
+	if err := errors.Join(l.begin(), supervisor.Load{Nodes: l.nodes, Ranks: l.Ranks, OwnRanks: true}.Check()); err != nil {
 		return err
 	}
 	group, err := rank.NewGroup(command, l.Ranks)

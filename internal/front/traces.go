@@ -14,14 +14,14 @@ import (
 // traces are the trace that the program's last launch left in the user's memory, and the one that this launch makes.
 type traces struct {
 	spec *job.Spec
-	// recorder is nil on all nodes but the first.
+	// recorder is nil on all nodes but the first, and in a front that has missed the start.
 	recorder *trace.Recorder
 	loaded   chan *trace.Trace
 }
 
-func newTraces(local job.Local) *traces {
+func newTraces(local job.Local, inherited bool) *traces {
 	t := &traces{spec: local.Spec, loaded: make(chan *trace.Trace, 1)}
-	if local.Node == 0 && t.spec.Memory.Trace != "" {
+	if local.Node == 0 && !inherited && t.spec.Memory.Trace != "" {
 		t.recorder = new(trace.Recorder)
 		if t.spec.Lasting {
 			go t.saveAtLulls()

@@ -11,8 +11,7 @@ import (
 // An attachment is a way of showing a node's cache to ranks, and of keeping them from wrong answers when that fails.
 // It holds no state, since each of the node's processes calls its own part.
 type attachment interface {
-	// runFront runs the front until it dies, or ctx has ended and it has left the ranks.
-	// A front is never replaced, since ranks hold inode numbers that only it knows.
+	// runFront keeps a front running until the mount is lost, or ctx has ended and it has left the ranks.
 	runFront(ctx context.Context, n *Node)
 	// equip completes, in the front, what that has from the supervisor.
 	equip(in Inheritance, s *mount.Supervision)

@@ -51,20 +51,17 @@ type news string
 
 const (
 	isReady news = "ready"
-	// hasRank gives a rank's process ID, and hasHarmed an error that one is about to get.
-	hasRank, hasHarmed news = "rank", "harmed"
-	hasWatcher         news = "watcher"
+	// hasHarmed gives an error that a rank is about to get.
+	hasHarmed news = "harmed"
 	// isEnding gives the reason.
 	isEnding news = "ending"
 )
 
 // A childConfig precedes the encoded Spec, and together they make up a job.Local.
 type childConfig struct {
-	Node, CacheSize, Front int64
-	// Share is about the most of the job's memory that one of the node's processes counts as its own, in thousandths.
-	Share       int64
-	Incarnation uint64
-	IgnoreTerm  bool
+	Node, CacheSize int64
+	Incarnation     uint64
+	IgnoreTerm      bool
 	// Passed says which of the descriptors from cacheFD are there.
 	Passed [listenerFD + 1 - cacheFD]bool
 }
@@ -88,8 +85,8 @@ type child struct {
 	// heard is closed once all its news is in, and exitReason is set.
 	heard      chan struct{}
 	exitReason string
-	// overdue is closed if it has let a call's deadline pass. Only the front has it.
-	overdue chan struct{}
+	// It is killed if either of these delivers. Only the front has them. See Node.watchAlarm and gap.
+	overdue, expired <-chan struct{}
 	// input is its standard input, which stays open for a namespace process until the job ends.
 	input *os.File
 }
@@ -97,7 +94,7 @@ type child struct {
 // spawn starts command with files as its descriptors from cacheFD.
 func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*child, error) {
 	c := &child{node: n, command: command, name: processNames[command], ready: make(chan bool, 1), heard: make(chan struct{})}
-	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, Front: n.front.Load(), Share: n.host.share, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm}
+	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm}
 	for i, f := range files {
 		o.Passed[i] = f != nil
 	}
@@ -176,11 +173,6 @@ func (c *child) listen(status *os.File) {
 		switch what {
 		case isReady:
 			c.ready <- true
-		case hasRank:
-			pid, _ := strconv.Atoi(detail)
-			c.node.follow(pid)
-		case hasWatcher:
-			c.node.hadWatchers.Store(true)
 		case hasHarmed:
 			c.node.failJob(errors.New(detail))
 		case isEnding:
@@ -220,14 +212,12 @@ func coreShare(cores, nodes int) int {
 type Inheritance struct {
 	Local job.Local
 	Cache *os.File
-	// Extra depends on the process. The cache process gets the control socket. The front and
-	// the lifeline process each get an end of the socket between them. The namespace process
+	// Extra depends on the process. The cache process gets the control socket. The front and the lifeline
+	// process each get a line to the supervisor, and the lifeline has the anchor as its Cache. The namespace process
 	// gets "/" in the supervisor's mount namespace.
 	Extra *os.File
 
 	status, alarm, listener *os.File
-	share                   int64
-	front                   proc.ID
 }
 
 // Inherit calls run with this process's inheritance. When run returns, it tells
@@ -253,10 +243,8 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 		Cache:    o.file(cacheFD, "arena"),
 		Extra:    o.file(extraFD, "extra"),
 		listener: o.file(listenerFD, "listener"),
-		front:    proc.ID(o.Front),
 		status:   o.file(statusFD, "supervisor"),
 		alarm:    o.file(alarmFD, "alarm"),
-		share:    o.Share,
 	}
 	in.explain(run(in))
 	os.Exit(1)
@@ -274,19 +262,11 @@ func (in Inheritance) Ready() { in.tell(isReady, "") }
 func (in Inheritance) harmed(why error) { in.tell(hasHarmed, why.Error()) }
 
 // Supervision is for the front.
-func (in Inheritance) Supervision() mount.Supervision {
-	s := mount.Supervision{Alarm: mount.NewAlarm(in.alarm), Ranks: &mount.Ranks{
-		Software: mount.SoftwareOf(in.Local.Spec),
-		Failed:   in.harmed,
-		Enrolled: func(pid int, takesPlainErrors bool) {
-			putFirstForOOMKiller(pid, in.share)
-			if !takesPlainErrors {
-				in.tell(hasRank, strconv.Itoa(pid))
-			}
-		},
-	}}
+func (in Inheritance) Supervision() (mount.Supervision, error) {
+	s := mount.Supervision{Alarm: mount.NewAlarm(in.alarm), Ranks: &mount.Ranks{Software: mount.SoftwareOf(in.Local.Spec), Failed: in.harmed}}
 	attachmentOf(in.Local.Spec).equip(in, &s)
-	return s
+	err := s.Attend(in.Extra)
+	return s, err
 }
 
 // explain tells the supervisor why this process is ending, if it has not already.

@@ -2,10 +2,10 @@
 //
 // A node has two main children, both of them this same program: the cache process,
 // which serves peers, and the front, which serves the mount. The supervisor
-// holds what must outlive them (the directory's lock, the cache file and the
-// sockets), replaces a cache process that dies or hangs, and ends a front that
+// holds what must outlive them (the directory's lock, the cache file, the sockets
+// and the FUSE connections), and replaces either if it dies or
 // hangs. Some jobs add a namespace process (Node.open). How ranks reach the
-// mount, and what stands by for the front's death, is up to the node's attachment.
+// mount, and what stands by for the node's loss, is up to the node's attachment.
 package supervisor
 
 import (
@@ -61,7 +61,7 @@ type Host struct {
 	CacheSize int64
 
 	cacheMemory int64 // how much of each node's cache is in RAM
-	share       int64 // see childConfig
+	share       int64 // about the most of the job's memory that one of a node's processes counts as its own, in thousandths
 	verdict     verdict
 	spec        []byte   // encoded once for all children
 	environ     []string // the children's environment
@@ -162,7 +162,7 @@ func (h *Host) claim(state string, c Config) (err error) {
 		}
 		h.Nodes = append(h.Nodes, &Node{
 			Local: job.Local{Spec: c.Spec, Node: slot.Node, Dir: home.Dir, Incarnation: incarnation},
-			host:  h, home: home, listener: slot.Listener, settled: make(chan struct{}), detached: make(chan struct{}),
+			host:  h, home: home, listener: slot.Listener, settled: make(chan struct{}), detached: make(chan struct{}), overdue: make(chan struct{}), began: time.Now(),
 		})
 	}
 	if h.CacheSize, h.cacheMemory, err = chooseCacheSize(state, len(c.Slots), c.CacheSize, int64(c.Spec.CacheMemory)); err != nil {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/entrance"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -16,6 +17,8 @@ import (
 type Load struct {
 	Nodes, Ranks, StorageCalls int
 	InPlace                    bool
+	// OwnRanks says that the supervisor starts the ranks, and has two pipes from each.
+	OwnRanks bool
 }
 
 // Check refuses a load that would pass the machine's limits on threads or open files. It
@@ -32,8 +35,12 @@ func (l Load) Check() error {
 		perNode += few
 	}
 	threads := launcherAndSupervisor + min(cores, l.Nodes) + l.StorageCalls + l.Nodes*perNode + l.Ranks
-	const filesPerNode, filesPerRank, spareFiles = 9, 3, 64
-	files := l.Nodes*filesPerNode + l.Ranks*filesPerRank + spareFiles
+	const filesPerNode = 14
+	filesPerRank := entrance.FilesPerRank
+	if l.OwnRanks {
+		filesPerRank += 2
+	}
+	files := l.Nodes*filesPerNode + l.Ranks*filesPerRank + entrance.SpareFiles
 
 	var all, ids int
 	scan("/proc/loadavg", "%f %f %f %d/%d", new(float64), new(float64), new(float64), new(int), &all)

@@ -21,6 +21,13 @@ const (
 	blockedTicks = 50
 )
 
+// loseFront is loseMount for a node that can have no more fronts.
+func (n *Node) loseFront(why error, unblock func()) {
+	n.unmounted.Store(true) // first, so that ranks which end now still count
+	n.entrance.KillTethered()
+	n.loseMount(why, unblock)
+}
+
 // loseMount deals with the end of what showed n's ranks the cache. See killRanks for unblock.
 func (n *Node) loseMount(why error, unblock func()) {
 	n.loseOnce.Do(func() {
@@ -40,10 +47,11 @@ func (n *Node) failForLostMount(why error) {
 
 // HasLostMount reports whether one of the nodes has, even if that has yet to be dealt with.
 func (h *Host) HasLostMount() bool {
-	return slices.ContainsFunc(h.Nodes, func(n *Node) bool {
-		front := proc.ID(n.front.Load())
-		return n.unmounted.Load() || front != 0 && front.Exiting()
-	})
+	return slices.ContainsFunc(h.Nodes, (*Node).hasLostMount)
+}
+
+func (n *Node) hasLostMount() bool {
+	return n.unmounted.Load() || n.front.Load() != 0 && n.entrance.HasLostMount()
 }
 
 // rankVariables are set by treecache, or by a launcher whose ranks it has not wrapped.
@@ -76,7 +84,7 @@ func killRanks(dir job.Dir, software mount.Software, holdsNamespace bool, unbloc
 		if errorsCount(start) {
 			anyFound.Store(true)
 		}
-		return job.Getenv(start.Environ, job.NodeVariable) != "" && software.NeededBy(start, prefix)
+		return job.Getenv(start.Environ, job.NodeVariable) != "" && software.NeededBy(start.Enrolment(prefix))
 	}, unblock)
 	return killed, anyFound.Load()
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/store"
+	"kestrel.example/treecache/internal/supervisor/entrance"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
@@ -31,11 +31,15 @@ type Node struct {
 	ledgerPath string
 	// These are set by run, and closed after it has returned.
 	cache, control, namespace *os.File
-	// alarm is the timer of the front's mount.Alarm.
-	alarm *os.File
+	// alarm is the timer of the front's mount.Alarm. See watchAlarm for overdue.
+	alarm   *os.File
+	overdue chan struct{}
+	// entrance is set by run, before front is.
+	entrance *entrance.Entrance
+	began    time.Time
 
-	front                            atomic.Int64 // its process ID, once it has one
-	hadRanks, hadWatchers, unmounted atomic.Bool
+	front               atomic.Int64 // the latest one's process ID
+	hadRanks, unmounted atomic.Bool
 
 	// lastUser is the process that was last found to use the mount.
 	lastUser atomic.Int64
@@ -105,12 +109,16 @@ func (n *Node) run(ctx context.Context) {
 		}
 		n.alarm = os.NewFile(uintptr(timer), "alarm")
 		n.cache, err = store.NewArena(n.CacheSize, n.host.cacheMemory)
+		if err == nil {
+			n.entrance, err = entrance.Open(n.Dir, mount.SoftwareOf(n.Spec), n.alarm, n.enrolled)
+		}
 		return err
 	})
 	if err != nil {
 		n.announce(err)
 		return
 	}
+	defer n.entrance.Close()
 	if n.listener == nil {
 		n.listen()
 	}
@@ -146,23 +154,6 @@ func (n *Node) keepCache(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// spawnFront starts the front, with a socket to its lifeline process if it has one.
-func (n *Node) spawnFront(ctx context.Context, lifeline *os.File) (*child, error) {
-	front, err := n.spawn(ctx, FrontCommand, n.cache, lifeline, n.Disk)
-	if err != nil {
-		return nil, err
-	}
-	n.front.Store(int64(front.ID))
-	_ = os.Symlink(strconv.Itoa(int(front.ID)), frontLink(n.Dir)) // or else a starved front can pass for a frozen one
-	front.overdue = make(chan struct{})
-	go func() {
-		if awaitOverdue(front.ID, n.alarm, overdueLooks) {
-			close(front.overdue)
-		}
-	}()
-	return front, nil
 }
 
 // open lets ranks in: by the prefix and, if anything is served in place, by binds that it keeps until ctx ends.

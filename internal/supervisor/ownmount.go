@@ -2,11 +2,10 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"os"
-	"sync/atomic"
+	"sync"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/supervisor/mountns"
@@ -14,61 +13,68 @@ import (
 )
 
 // ownMount is the attachment that needs no privilege. The front mounts in the node's directory, trees in
-// place are bound in a namespace that each rank enters, and a lifeline and watchers stand by for the front's death.
+// place are bound in a namespace that each rank enters, and watchers stand by for the node's loss.
 type ownMount struct{}
 
-// runFront leaves a dead front's mount: ranks must get errors there, and not take an empty directory for missing files.
+// runFront leaves a lost mount where it is: ranks must get errors there, and not take an empty directory for missing files.
 func (ownMount) runFront(ctx context.Context, n *Node) {
-	c, lifeline, err := n.spawnWithLifeline(ctx)
-	if err != nil {
-		n.announce(err)
-		return
+	var background sync.WaitGroup
+	defer background.Wait()
+	lifeline := sync.OnceValues(func() (func(), error) { return n.spawnLifeline(ctx) })
+	background.Go(func() { _, _ = lifeline() }) // beside the front, which ranks wait for
+	letGo := func() {
+		if end, err := lifeline(); err == nil {
+			end()
+		}
+		n.entrance.Close()
 	}
-	// At the job's end the front must take no rank with it.
+	defer letGo() // calls on a lost mount wait until then
+
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	context.AfterFunc(ctx, func() {
-		if c.Exiting() { // its death has killed the ranks and so ended the job, and must still be reported
-			return
+		if !n.entrance.HasLostMount() { // which may have ended the job, and must still be reported
+			n.entrance.Leave()
+			stop()
 		}
-		lifeline.Signal(unix.SIGKILL)
-		n.killWatchers()
-		mount.Untether(n.Dir, finishWait)
-		stop()
 	})
-	// The probe goes by a handle, since the mount's path lies on a disk that may stall.
-	var top atomic.Pointer[os.File]
-	defer func() { _ = top.Load().Close() }()
-	defer c.whenReady(func() {
-		fd, _ := unix.Open(n.Dir.Mount(), unix.O_PATH|unix.O_CLOEXEC, 0)
-		top.Store(os.NewFile(uintptr(fd), "mount"))
-		n.open(ctx)
-	}).Wait()
-	err = c.watch(watching, func(context.Context) error {
-		// The kernel keeps no answer to statfs, and even an error shows life.
-		_ = unix.Fstatfs(int(top.Load().Fd()), new(unix.Statfs_t))
-		return nil
+	err := n.keepFront(watching, func() {
+		background.Go(func() {
+			if _, err := lifeline(); err != nil {
+				n.announce(err)
+			} else {
+				n.open(ctx)
+			}
+		})
 	})
-	letGo := func() {
-		n.killWatchers()
-		lifeline.kill()
-	}
-	defer letGo()                                 // calls on a dead front's mount wait until then
-	closesWithin(c.heard, int(exitWait/lookTick)) // it may have told of a rank, or of an error
 	if wasStarting := n.announce(err); !wasStarting && watching.Err() == nil {
-		n.loseMount(err, letGo)
+		n.loseFront(err, letGo)
 	}
 }
 
-func (n *Node) killWatchers() {
-	if n.hadWatchers.Load() {
-		killOwn(n.Dir, WatcherCommand)
+// spawnLifeline starts the node's own watcher, which lasts until end is called.
+func (n *Node) spawnLifeline(ctx context.Context) (end func(), err error) {
+	anchor, err := n.entrance.Anchor()
+	if err != nil {
+		return nil, err
 	}
+	defer anchor.Close()
+	theirs, ours, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer theirs.Close()
+	c, err := n.spawn(ctx, LifelineCommand, anchor, theirs)
+	if err != nil {
+		return nil, errors.Join(err, ours.Close())
+	}
+	return func() {
+		c.kill()
+		_ = ours.Close()
+	}, nil
 }
 
-func (ownMount) equip(in Inheritance, s *mount.Supervision) {
-	s.Serve, s.Lifeline, s.Watched = mount.Serve, in.Extra, func() { in.tell(hasWatcher, "") }
-}
+func (ownMount) equip(_ Inheritance, s *mount.Supervision) { s.Connect = mount.Connect }
 
 func (ownMount) isUsed(*Node) bool { return false }
 

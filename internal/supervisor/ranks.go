@@ -10,12 +10,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // A job that the cache gave an error must not exit 0. The front tells the supervisor of such an
 // error before the rank has it, so the record outlasts any of the node's processes. A mount that dies
-// under ranks is an error too, so the front also tells the supervisor of each rank.
+// under ranks is an error too, so the supervisor follows each rank.
 
 // A verdict is what a machine's nodes have done to their ranks.
 type verdict struct {
@@ -25,7 +26,7 @@ type verdict struct {
 
 	mu    sync.Mutex // guards the rest
 	first error
-	// ranks holds a pidfd for each running rank, and for each that its front may have taken with it.
+	// ranks holds a pidfd for each running rank, and for each that has ended after its mount.
 	ranks map[*os.File]*Node
 }
 
@@ -53,6 +54,14 @@ func (n *Node) failJob(why error) {
 	}
 }
 
+// enrolled is called before a rank starts.
+func (n *Node) enrolled(rank mount.Rank) {
+	putFirstForOOMKiller(rank.PID, n.host.share)
+	if !rank.TakesPlainErrors {
+		n.follow(rank.PID)
+	}
+}
+
 // follow counts a process among n's ranks until it ends.
 func (n *Node) follow(pid int) {
 	n.hadRanks.Store(true)
@@ -64,7 +73,7 @@ func (n *Node) follow(pid int) {
 	rank, v := os.NewFile(uintptr(fd), "rank"), &n.host.verdict
 	v.change(func() { v.ranks[rank] = n })
 	go func() {
-		if proc.AwaitReadable(rank) && !proc.ID(n.front.Load()).Exiting() {
+		if proc.AwaitReadable(rank) && !n.hasLostMount() {
 			v.forget(rank)
 		}
 	}()
@@ -85,7 +94,7 @@ func (v *verdict) change(f func()) {
 	}
 }
 
-// ranks returns the pidfds of the ranks that n had when its front was last alive.
+// ranks returns the pidfds of the ranks that n had when its mount was last there.
 func (n *Node) ranks() []*os.File {
 	v := &n.host.verdict
 	v.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -15,11 +16,10 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
-	"kestrel.example/treecache/internal/view"
 )
 
 // siteMount is the attachment at a centre's installation. The job's holder mounts the front on job.SitePrefix, and covers
-// trees in place, for every process of the job. It also keeps a dead front's callers waiting, and ends the job.
+// trees in place, for every process of the job. It also ends the job if calls wait with no front.
 type siteMount struct{}
 
 // busyRetry is how often a prefix that is in use is offered back to the holder.
@@ -27,56 +27,57 @@ const busyRetry = 100 * time.Millisecond
 
 func (siteMount) runFront(ctx context.Context, n *Node) {
 	n.hadRanks.Store(true) // none has to say so
-	var front *child
-	err := os.Symlink(job.SitePrefix, n.Dir.SiteLink())
-	if err == nil {
-		front, err = n.spawnFront(ctx, nil)
-	}
-	if err != nil {
+	if err := os.Symlink(job.SitePrefix, n.Dir.SiteLink()); err != nil {
 		n.announce(err)
 		return
 	}
-	covers := front.whenReady(func() { n.open(ctx) })
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	ended := make(chan error, 1)
+	ready, ended := make(chan bool, 1), make(chan error, 1)
 	go func() {
 		defer close(ended)
-		ended <- front.watch(serving, nil) // the holder needs no probe
+		defer close(ready)
+		ended <- n.keepFront(serving, func() { ready <- true })
 	}()
+	var covers sync.WaitGroup
+	covers.Go(func() {
+		if <-ready {
+			n.open(ctx)
+		}
+	})
 
 	select {
 	case err := <-ended:
-		closesWithin(front.heard, int(exitWait/lookTick)) // it may have told of a rank, or of an error
 		if wasStarting := n.announce(err); !wasStarting {
-			go n.endJobIfOverdue(front)
+			go n.endJobIfOverdue()
 			go func() { // a look can wait behind a call on the dead mount
 				if slices.ContainsFunc(job.OtherProcesses(), isRankOnSitePrefix) {
 					n.failForLostMount(err)
 				}
 			}()
-			n.loseMount(err, func() {})
+			n.loseFront(err, func() {})
 		}
+		n.entrance.Close()
 		<-ctx.Done()
 	case <-ctx.Done():
-		_ = front.finish() // only a namespace process has anything to say
+		n.finishMemory()
 	}
 	if n.Spec.Lasting || !n.isReady() { // the job is over, or no rank has been let in
 		stop()
 		<-ended
 	}
 	covers.Wait()
-	if !n.Spec.Lasting && n.giveBack(front) != nil {
+	if !n.Spec.Lasting && n.giveBack() != nil {
 		stop() // the holder has died, and so the job is ending
 	}
 	<-ended // the front serves until the last file that was opened through a cover is closed
 }
 
 // giveBack frees the prefix for the job's next cache, as soon as no process uses it.
-func (n *Node) giveBack(front *child) error {
-	mount.Untether(n.Dir, finishWait)
+func (n *Node) giveBack() error {
+	n.entrance.Leave()
 	for pause := time.Millisecond; ; pause = min(2*pause, busyRetry) {
-		if !front.Exiting() {
+		if front := proc.ID(n.front.Load()); !front.Exiting() {
 			front.KillChildren() // its helper works in the mount
 		}
 		if err := door.GiveBack(string(n.Dir)); !errors.Is(err, door.ErrBusy) {
@@ -87,9 +88,9 @@ func (n *Node) giveBack(front *child) error {
 }
 
 // endJobIfOverdue keeps the deadline of a call that had waited long when the front died. The holder counts only from then.
-func (n *Node) endJobIfOverdue(front *child) {
+func (n *Node) endJobIfOverdue() {
 	select {
-	case <-front.overdue:
+	case <-n.overdue:
 		endJob(fmt.Errorf("on node %d, the mount process died while a call was waiting", n.Node))
 	case <-n.detached:
 	}
@@ -100,9 +101,7 @@ func endJob(why error) {
 }
 
 func (siteMount) equip(in Inheritance, s *mount.Supervision) {
-	s.Serve = func(root view.Node, o mount.Options) (*mount.Mount, error) {
-		return mount.Take(string(in.Local.Dir), root, o)
-	}
+	s.Connect = func(string) ([]int, error) { return mount.Take(string(in.Local.Dir)) }
 	s.Ranks.Everyone = true
 	if in.Local.Spec.Lasting { // no command would fail
 		s.Ranks.Failed = func(why error) { endJob(jobFailure(in.Local.Node, why)) }
@@ -112,7 +111,7 @@ func (siteMount) equip(in Inheritance, s *mount.Supervision) {
 // isUsed counts each process that has a file of the cache open, or was started for it.
 func (siteMount) isUsed(n *Node) bool {
 	front := int(n.front.Load())
-	own, cacheAge := []int{os.Getpid(), front}, mount.AgeOf(front)
+	own, cacheAge := []int{os.Getpid(), front}, time.Since(n.began)
 	uses := func(pid int) bool {
 		n.lastUser.Store(int64(pid)) // so that one process is looked at for as long as it lasts
 		p := proc.ID(pid)

@@ -15,6 +15,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/supervisor/entrance"
 )
 
 // SlotDir returns the directory of a machine's i-th node.
@@ -62,7 +63,7 @@ func Join(ctx context.Context, state string, slot int) (dir job.Dir, node int, e
 	if dir.Prefix() == job.SitePrefix { // the job's holder sees to the rest
 		return dir, node, nil
 	}
-	if err := unlessFrozen(dir, func() error { return mount.Join(dir.Entrance(), dir.Mount()) }); err != nil {
+	if err := entrance.UnlessFrozen(dir, func() error { return mount.Join(dir.Entrance(), dir.Mount()) }); err != nil {
 		return "", 0, fmt.Errorf("this rank was not started, as it cannot see the cache on %q: %w", dir.Mount(), err)
 	}
 	if err := beWatched(dir); err != nil {

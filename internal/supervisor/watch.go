@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"syscall"
 	"time"
 
@@ -23,6 +22,8 @@ const (
 	// a read's deadline.
 	probeBeats = 3
 	hungBeats  = 6
+	// A front gets 12 s, since a centre's holder ends the job after 20.
+	frontProbeBeats, frontHungBeats = 2, 4
 
 	// A call that has already waited long cannot wait for that. Once it is overdue, the
 	// front has overdueLooks of overdueLook to answer it.
@@ -51,6 +52,10 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 	defer cancel()
 	beats := time.NewTimer(proc.UntilBeat())
 	defer beats.Stop()
+	probeAt, hungAt := probeBeats, hungBeats
+	if c.command == FrontCommand {
+		probeAt, hungAt = frontProbeBeats, frontHungBeats
+	}
 
 	var (
 		silence int
@@ -66,6 +71,8 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 			defer c.kill()
 			return cmp.Or(c.finish(), ctx.Err())
 		case <-c.overdue:
+			return c.killAsHung()
+		case <-c.expired:
 			return c.killAsHung()
 		case <-c.Stops():
 			resume = time.After(resumeAfter)
@@ -85,17 +92,17 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 			if c.command == CacheCommand && c.Dying() { // a thread that waits for a stalled disk keeps it from ending
 				return killedError{fmt.Errorf("its %s was killed while it waited for a disk", c.name)}
 			}
-			if silence > probeBeats && c.Runnable() && c.CPUTime()-cpuTime < fairChance {
-				silence = probeBeats // it is waiting for a core, as a replacement would too
+			if silence > probeAt && c.Runnable() && c.CPUTime()-cpuTime < fairChance {
+				silence = probeAt // it is waiting for a core, as a replacement would too
 			}
-			if silence > probeBeats && c.command == FrontCommand && c.Blocked() {
-				silence = probeBeats // the disk may come back, but a killed front does not
+			if silence > probeAt && c.command == FrontCommand && c.Blocked() {
+				silence = probeAt // the disk may come back, and no other front can start until this one has ended
 			}
 			silence++
-			if silence >= hungBeats {
+			if silence >= hungAt {
 				return c.killAsHung()
 			}
-			if silence >= probeBeats && answer == nil {
+			if silence >= probeAt && answer == nil {
 				answer = make(chan error, 1)
 				go func(answer chan<- error) { answer <- probe(ctx) }(answer)
 			}
@@ -106,13 +113,8 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 // finish gives c a moment before it is killed at the job's end. The cache process and the
 // front write out the job's memory. The namespace process says whether all went well.
 func (c *child) finish() error {
-	ctx, cancel := context.WithTimeout(context.Background(), finishWait)
-	defer cancel()
 	if c.command != NamespaceCommand {
-		if c.node.Spec.Memory.Dir != "" {
-			// One call serves both. A second could wait for a cache process that has been killed since.
-			c.node.finishOnce.Do(func() { _ = client.Finish(ctx, c.node.Dir) }) // or else a later launch remembers the rest
-		}
+		c.node.finishMemory()
 		return nil
 	}
 	_ = c.input.Close()
@@ -121,9 +123,18 @@ func (c *child) finish() error {
 		if c.exitReason != "" {
 			return errors.New(c.exitReason)
 		}
-	case <-ctx.Done():
+	case <-time.After(finishWait):
 	}
 	return nil
+}
+
+// finishMemory makes one call for both processes. A second could wait for a cache process that has been killed since.
+func (n *Node) finishMemory() {
+	ctx, cancel := context.WithTimeout(context.Background(), finishWait)
+	defer cancel()
+	if n.Spec.Memory.Dir != "" {
+		n.finishOnce.Do(func() { _ = client.Finish(ctx, n.Dir) }) // or else a later launch remembers the rest
+	}
 }
 
 func (c *child) killAsHung() error {
@@ -131,27 +142,21 @@ func (c *child) killAsHung() error {
 	return killedError{fmt.Errorf("its %s hung and was killed", c.name)}
 }
 
-// awaitOverdue waits until a front has been late with a call for so many looks, though it waits for
-// neither a core nor a disk. It reports false if the alarm is closed first. See mount.Alarm.
-func awaitOverdue(front proc.ID, alarm *os.File, looks int) bool {
-	for late := 0; late < looks; {
-		if !proc.AwaitReadable(alarm) {
-			return false
-		}
-		_ = syscall.Kill(int(front), syscall.SIGCONT) // that may be all that it needs
-		time.Sleep(overdueLook)
-		if late++; proc.Pending(alarm) || front.Runnable() || front.Blocked() {
-			late = 0
-		}
-	}
-	return true
-}
-
 func (c *child) kill() {
 	c.Signal(syscall.SIGKILL)
 	select {
 	case <-c.Done():
 	case <-time.After(exitWait):
+	}
+}
+
+// isHeldAtExit reports whether a debugger keeps c, which has been killed, from ending. It can then do no more.
+func (c *child) isHeldAtExit() bool {
+	select {
+	case <-c.Done():
+		return false
+	default:
+		return c.Halted()
 	}
 }
 

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/exec"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -19,13 +19,17 @@ import (
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/entrance"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
-// A scheduler kills or freezes all of a node's processes together, since they are one step. So ranks
-// that join from outside bring a watcher, which does the lifeline's work from within their own step.
-// Ranks with the same parent share one, or on a crowded node those of the same step. It is no child of theirs, holds none of their files, and ends with the last of them.
+// A watcher stands by for the loss of a whole node. It holds the node's anchor, so that calls wait and do not fail. If the
+// supervisor dies, or leaves a front dead or hung, it kills the ranks that have software there, and then lets the calls fail.
+//
+// Each node starts one, its lifeline. But a scheduler kills or freezes all of a node's processes together, since they are one step.
+// So ranks that join from outside bring another into their own step. Ranks with the same parent share one, or on a crowded
+// node those of the same step. It is no child of theirs, holds none of their files, and ends with the last of them.
 
 // The subcommands that start and are a watcher. Each takes the node's directory.
 const (
@@ -33,17 +37,19 @@ const (
 	WatcherCommand      = "watcher-process"
 )
 
-// A watcher reads its mount.Brief from standard input, and inherits these descriptors.
+// A watcher reads its entrance.Brief from standard input, and inherits these descriptors.
 const (
-	frontSocketFD = 3 + iota
+	supervisorFD = 3 + iota
 	ranksSocketFD
+	anchorFD
+	watchersAlarmFD
 )
 
 // A watcher counts time in ticks that it was awake for. It acts after the supervisor would have.
 const (
 	watcherTick = 500 * time.Millisecond
-	// A front that has used no processor time for pokeTicks is given something to do, and is killed after silentTicks.
-	pokeTicks, silentTicks = 24, 44
+	// A front that has used no processor time for suspectTicks has missed its mount.Heartbeat, and is killed after silentTicks.
+	suspectTicks, silentTicks = 24, 44
 	// lateTicks is how long a front may leave an overdue call.
 	lateTicks = 5
 	// watcherWait bounds a rank's wait for its watcher.
@@ -51,13 +57,13 @@ const (
 )
 
 // beWatched sees to it that a watcher of the node in dir lives as long as this process.
-// A rank runs without one, so it fails only if the front is frozen.
+// A rank runs without one, so it fails only if the node is frozen.
 func beWatched(dir job.Dir) error {
-	err := shareWatcher(dir, mount.Siblings, strconv.Itoa(os.Getppid()))
-	if err != nil && !errors.Is(err, errFrozen) {
-		err = shareWatcher(dir, mount.RestOfStep, ownStep())
+	err := shareWatcher(dir, entrance.Siblings, strconv.Itoa(os.Getppid()))
+	if err != nil && !errors.Is(err, entrance.ErrFrozen) {
+		err = shareWatcher(dir, entrance.RestOfStep, ownStep())
 	}
-	if errors.Is(err, errFrozen) {
+	if errors.Is(err, entrance.ErrFrozen) {
 		return err
 	}
 	return nil
@@ -74,7 +80,7 @@ func ownStep() string {
 }
 
 // shareWatcher joins the watcher of the ranks that give the same key.
-func shareWatcher(dir job.Dir, whom mount.Watched, key string) (err error) {
+func shareWatcher(dir job.Dir, whom entrance.Watched, key string) (err error) {
 	// An abstract name needs no disk, which may have stalled, and goes with its socket.
 	name := fmt.Sprintf("@treecache-watcher-%x", sha256.Sum224([]byte(key+"\x00"+string(dir))))
 	for range 3 { // one that is just ending takes no more
@@ -86,7 +92,7 @@ func shareWatcher(dir job.Dir, whom mount.Watched, key string) (err error) {
 }
 
 // joinWatcher waits until the watcher at name has taken this process on, and starts one if none is there.
-func joinWatcher(dir job.Dir, whom mount.Watched, name string) error {
+func joinWatcher(dir job.Dir, whom entrance.Watched, name string) error {
 	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return err
@@ -109,7 +115,7 @@ func joinWatcher(dir job.Dir, whom mount.Watched, name string) error {
 		return nil
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) { // it is slow and will come to it, unless a frozen front keeps it from starting
-		return unlessFrozen(dir, func() error { return mount.Join(dir.Entrance(), dir.Mount()) })
+		return entrance.UnlessFrozen(dir, func() error { return mount.Join(dir.Entrance(), dir.Mount()) })
 	}
 	return err
 }
@@ -142,23 +148,25 @@ func connectOrListen(socket int, name string) (*os.File, error) {
 	return nil, errors.Join(err, unix.Close(listener))
 }
 
-func startWatcher(dir job.Dir, whom mount.Watched, listener *os.File) error {
-	var front *os.File
-	var brief mount.Brief
-	if err := unlessFrozen(dir, func() (err error) {
-		front, brief, err = mount.Watch(dir, whom)
+func startWatcher(dir job.Dir, whom entrance.Watched, listener *os.File) error {
+	var files []*os.File
+	var brief entrance.Brief
+	if err := entrance.UnlessFrozen(dir, func() (err error) {
+		files, brief, err = entrance.Watch(dir, whom)
 		return err
 	}); err != nil {
 		return err
 	}
-	defer front.Close()
+	for _, f := range files {
+		defer f.Close()
+	}
 	input, output, err := os.Pipe()
 	if err != nil {
 		return err
 	}
 	defer output.Close()
-	// The front's program is in memory, where this one may be on storage that stalls.
-	starter := watcherCommand(fmt.Sprintf("/proc/%d/exe", brief.Front), WatcherStartCommand, brief.Dir, input, front, listener)
+	// The supervisor's program is in memory, where this one may be on storage that stalls.
+	starter := watcherCommand(fmt.Sprintf("/proc/%d/exe", brief.Supervisor), WatcherStartCommand, brief.Dir, input, slices.Insert(files, 1, listener)...)
 	if err := errors.Join(starter.Start(), input.Close()); err != nil {
 		return err
 	}
@@ -182,92 +190,133 @@ func StartWatcher(dir job.Dir) error {
 		fd, _ := strconv.Atoi(entry.Name())
 		syscall.CloseOnExec(fd)
 	}
-	return watcherCommand("/proc/self/exe", WatcherCommand, dir, os.Stdin, os.NewFile(frontSocketFD, "front"), os.NewFile(ranksSocketFD, "ranks")).Start()
+	return watcherCommand("/proc/self/exe", WatcherCommand, dir, os.Stdin,
+		os.NewFile(supervisorFD, "supervisor"), os.NewFile(ranksSocketFD, "ranks"), os.NewFile(anchorFD, "anchor"), os.NewFile(watchersAlarmFD, "alarm")).Start()
 }
 
 type watcher struct {
-	dir   job.Dir
-	front proc.ID
-	alarm *os.File
+	dir      job.Dir
+	software mount.Software
+	anchor   entrance.Anchor
+	alarm    *os.File
+	// supervisor is the descriptor that closes with it. Ranks come by listener, which is -1 for the lifeline.
+	supervisor, listener int32
+	// stride is how many ticks it sleeps at a time while all is well.
+	stride int
+	// namespace keeps the number of the ranks' mount namespace from passing to a stranger's. With inPlace, there is yet to be one.
+	namespace *os.File
+	inPlace   bool
 	// abort is open if the last tick found a call waiting, and the front frozen in a way that holds SIGKILL back. See mount.OpenAbort.
 	abort *os.File
-	connections
 	// ranks holds the process ID for each pidfd.
 	ranks map[int32]proc.ID
 
-	cpuTime time.Duration // the front's, at the last tick
+	// These are as of the last tick.
+	front   proc.ID
+	cpuTime time.Duration
 	ticked  time.Time
 	// These count ticks: of the front's silence, of its lateness, and for which lateness is still excused.
 	silent, late, excused int
 }
 
-// RunWatcher is the watcher. Like the lifeline, it must not touch the mount.
+// RunLifeline is the watcher that a node starts for itself.
+func RunLifeline(in Inheritance) error {
+	defer in.Cache.Close()
+	defer in.Extra.Close()
+	w := watcher{
+		dir: in.Local.Dir, software: mount.SoftwareOf(in.Local.Spec), anchor: entrance.Anchor(in.Cache.Fd()), alarm: in.alarm,
+		supervisor: int32(in.Extra.Fd()), listener: -1, stride: int(proc.Beat / watcherTick), inPlace: len(in.Local.Spec.InPlace) > 0,
+	}
+	return w.run()
+}
+
+// RunWatcher is a watcher that ranks have brought.
 func RunWatcher(dir job.Dir) error {
-	var brief mount.Brief
+	var brief entrance.Brief
 	if err := gob.NewDecoder(os.Stdin).Decode(&brief); err != nil {
 		return fmt.Errorf("this command is only for treecache itself to run: %w", err)
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("treecache"), 0) // or top shows "exe"
 	proc.IgnoreRanksSignals(true)
-	defer delayNextClaim(dir).Close()
-	namespace, _ := mountns.Open(dir) // there may be none
-	defer namespace.Close()
-	w := watcher{dir: dir, front: proc.ID(brief.Front), ranks: map[int32]proc.ID{}, ticked: time.Now()}
-	if frontLives := w.watch(); frontLives {
-		return nil
-	}
-	_ = unix.Close(ranksSocketFD)
-	killRanks(dir, brief.Software, namespace != nil, w.release)
-	w.release()
-	return nil
+	w := watcher{dir: dir, software: brief.Software, anchor: anchorFD, alarm: os.NewFile(watchersAlarmFD, "alarm"), supervisor: supervisorFD, listener: ranksSocketFD, stride: 1}
+	w.namespace, _ = mountns.Open(dir) // there may be none
+	return w.run()
 }
 
-// watch returns once the ranks have ended, or the front has and nobody else has dealt with that.
-func (w *watcher) watch() (frontLives bool) {
-	poke()
-	for hadRank := false; !hadRank || len(w.ranks) > 0 || w.front.Exiting(); {
-		events := []unix.PollFd{{Fd: frontSocketFD, Events: unix.POLLIN}}
-		if w.alarm != nil { // a rank starts only once the connections are on their way
-			events = append(events, unix.PollFd{Fd: ranksSocketFD, Events: unix.POLLIN})
-		}
+// run returns why the node was lost, if it was. It must not touch the mount: a call that a dead front had taken up would keep it from ending.
+func (w *watcher) run() error {
+	defer delayNextClaim(w.dir).Close()
+	w.ranks, w.ticked = map[int32]proc.ID{}, time.Now()
+	why := w.watch()
+	defer w.namespace.Close()
+	if why == nil {
+		return nil
+	}
+	_ = unix.Close(int(w.listener))
+	defer w.release()
+	if killed, _ := killRanks(w.dir, w.software, w.namespace != nil, w.release); killed > 0 {
+		slog.Error(fmt.Sprintf("%v; its ranks were stopped, since they would have gone on without the cache", why))
+	}
+	return why
+}
+
+// watch returns nil once it is no longer needed, or else how the node was lost.
+func (w *watcher) watch() error {
+	for hadRank := false; !hadRank || len(w.ranks) > 0 || w.anchor.Supervisor().Exiting(); {
+		events := []unix.PollFd{{Fd: w.supervisor, Events: unix.POLLIN}, {Fd: w.listener, Events: unix.POLLIN}}
 		for fd := range w.ranks {
 			events = append(events, unix.PollFd{Fd: fd, Events: unix.POLLIN})
 		}
-		_, _ = unix.Poll(events, int(max(watcherTick-time.Since(w.ticked), 0).Milliseconds())+1) // a signal only shortens it
+		ticks := 1
+		if w.silent < suspectTicks && !w.ringsWithin(w.stride) {
+			ticks = w.stride
+		}
+		due := w.ticked.Add(time.Duration(ticks) * watcherTick)
+		_, _ = unix.Poll(events, int(max(time.Until(due), 0).Milliseconds())+1) // a signal only shortens it
 		for _, e := range events {
 			switch {
 			case e.Revents == 0:
-			case e.Fd == frontSocketFD && !w.receive() && e.Revents&unix.POLLHUP != 0:
-				time.Sleep(watcherTick) // the supervisor and the lifeline go first, and then end this process
-				return false
-			case e.Fd == ranksSocketFD:
+			case e.Fd == w.supervisor:
+				if n, _ := unix.Read(int(e.Fd), make([]byte, 1)); n > 0 {
+					return nil
+				}
+				return errors.New("its supervisor died")
+			case e.Fd == w.listener:
 				hadRank = true
 				w.accept()
-			case e.Fd != frontSocketFD:
+			default:
 				delete(w.ranks, e.Fd)
 				_ = unix.Close(int(e.Fd))
 			}
 		}
-		if time.Since(w.ticked) >= watcherTick && w.tick() {
-			_ = unix.Kill(int(w.front), unix.SIGKILL) // it may just have ended
-			return false
+		if time.Until(due) <= 0 && w.tick(ticks, time.Since(due)) {
+			w.endHungNode()
+			return errors.New("its mount process died or hung, and was not replaced")
 		}
 	}
-	return true
+	return nil
 }
 
-// poke gives the front something to read.
-func poke() { _ = unix.Send(frontSocketFD, []byte{0}, unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT) } // it may have ended
-
-// receive takes a descriptor from the front, and reports whether one was there.
-func (w *watcher) receive() bool {
-	fd, err := mount.ReceiveDescriptor(frontSocketFD)
-	if err == nil && w.alarm == nil {
-		w.alarm = os.NewFile(uintptr(fd), "alarm")
-	} else if err == nil {
-		w.add(fd)
+// endHungNode kills the front and, if ranks are tethered, the supervisor. Only its tether finds a rank that has lost its environment.
+func (w *watcher) endHungNode() {
+	if w.front > 0 {
+		_ = unix.Kill(int(w.front), unix.SIGKILL) // it may just have ended
 	}
-	return err == nil
+	if w.anchor.HasTethers() && unix.Kill(int(w.anchor.Supervisor()), unix.SIGKILL) == nil {
+		for range blockedTicks { // the freezer of cgroup v1 holds the signal back
+			if ended, _ := unix.Poll([]unix.PollFd{{Fd: w.supervisor}}, int(lookTick.Milliseconds())); ended > 0 {
+				return
+			}
+		}
+	}
+}
+
+// ringsWithin reports whether the alarm is ringing, or will be in so many ticks.
+func (w *watcher) ringsWithin(ticks int) bool {
+	var setting unix.ItimerSpec
+	_ = unix.TimerfdGettime(int(w.alarm.Fd()), &setting) // never fails
+	left := time.Duration(setting.Value.Nano())
+	return left > 0 && left < time.Duration(ticks)*watcherTick || !proc.Pending(w.alarm)
 }
 
 // accept takes on a rank.
@@ -284,31 +333,33 @@ func (w *watcher) accept() {
 	}
 }
 
-// tick reports whether the front hangs, though it waits for neither a core nor a disk, and ranks can run.
-func (w *watcher) tick() (hung bool) {
-	w.review()
+// tick is called after so many ticks, and so much too late. It reports whether the front
+// is dead or hangs, though it waits for neither a core nor a disk, and ranks can run.
+func (w *watcher) tick(ticks int, overslept time.Duration) (hung bool) {
+	if w.inPlace && w.namespace == nil {
+		w.namespace, _ = mountns.Open(w.dir) // or else at the next tick
+	}
 	_ = w.abort.Close() // it is usually nil
 	w.abort = nil
 	// After a suspension the front may be resumed last, and has yet to move its deadlines.
-	if w.excused--; time.Since(w.ticked) > lateTicks*watcherTick {
+	if w.excused -= ticks; overslept > (lateTicks-1)*watcherTick {
 		w.silent, w.excused = 0, silentTicks
 	}
-	w.ticked = time.Now()
-	before := w.cpuTime
-	if w.silent, w.cpuTime = w.silent+1, w.front.CPUTime(); w.cpuTime != before {
-		w.silent = 0
+	last, before := w.front, w.cpuTime
+	w.ticked, w.front = time.Now(), w.anchor.Front()
+	if w.silent, w.cpuTime = w.silent+ticks, w.front.CPUTime(); w.front > 0 && w.cpuTime != before {
+		w.silent = ticks - 1
 	}
-	if w.late++; w.alarm == nil || proc.Pending(w.alarm) || w.excused > 0 {
+	if w.late++; proc.Pending(w.alarm) || w.excused > 0 || w.front != last {
 		w.late = 0
 	}
-	if w.silent < pokeTicks && w.late == 0 {
+	if w.silent < suspectTicks && w.late == 0 {
 		return false
 	}
-	poke()
 	if w.ranksAreHeld() {
 		w.silent, w.late, w.excused = 0, 0, silentTicks
 	} else if w.front.Runnable() || w.front.Blocked() && !w.canAbortFrozenFront() {
-		w.silent, w.late = min(w.silent, pokeTicks), 0
+		w.silent, w.late = min(w.silent, suspectTicks), 0
 	}
 	return w.silent >= silentTicks || w.late >= lateTicks
 }
@@ -330,33 +381,9 @@ func (w *watcher) ranksAreHeld() bool {
 	return len(w.ranks) > 0
 }
 
-// release makes calls on the mounts fail, though others that hold them may be frozen.
+// release makes calls on the mounts fail.
 func (w *watcher) release() {
-	w.letGo()
-	_ = unix.Shutdown(frontSocketFD, unix.SHUT_RD) // never fails
-	for w.receive() {
-		w.letGo()
-	}
-	time.Sleep(5 * lookTick) // for those that are doing the same to finish
-	if w.abort == nil {
-		killOwn(w.dir, LifelineCommand, WatcherCommand)
-		return
-	}
-	// The other watchers are spared, since each may have to abort a mount that only its step has.
-	killOwn(w.dir, LifelineCommand)
-	_, _ = w.abort.WriteString("1") // the mount may have gone
-}
-
-// killOwn kills the other processes that run one of commands for the node in dir.
-func killOwn(dir job.Dir, commands ...string) {
-	for _, pid := range job.OtherProcesses() {
-		// To read the command line of a stranger that is stuck in a page fault is to get stuck too.
-		if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)); string(name) != "treecache\n" {
-			continue
-		}
-		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-		if args := strings.Split(string(line), "\x00"); len(args) > 2 && slices.Contains(commands, args[1]) && args[2] == string(dir) && job.Shares(pid, dir.Mount()) {
-			_ = unix.Kill(pid, unix.SIGKILL) // it may just have ended
-		}
-	}
+	time.Sleep(5 * lookTick) // for other watchers to finish, who may see other ranks
+	w.anchor.Release()
+	_, _ = w.abort.WriteString("1") // it is usually nil
 }

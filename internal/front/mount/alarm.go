@@ -51,5 +51,8 @@ func (a *Alarm) count(at time.Duration, change int) {
 	_ = unix.TimerfdSettime(int(a.timer.Fd()), 0, &setting, nil) // never fails
 }
 
+// reset undoes what an earlier front has set.
+func (a *Alarm) reset() { a.count(0, 0) }
+
 // ringing reports whether a call is overdue.
 func (a *Alarm) ringing() bool { return a != nil && queued(int(a.timer.Fd())) }

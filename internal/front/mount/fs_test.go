@@ -40,7 +40,7 @@ const helperThread = 77
 func isHelper(thread uint32) bool { return thread == helperThread }
 
 func fileSystemOf(root view.Node) *fileSystem {
-	fs := newFileSystem(root, Options{Dir: "/prefix", Patience: patience, InPlace: []string{"/env"}, Counters: &Counters{}, IsWarmer: isHelper}, func() {})
+	fs := newFileSystem(privateState(), root, Options{Dir: "/prefix", Patience: patience, InPlace: []string{"/env"}, Counters: &Counters{}, IsWarmer: isHelper}, func() {})
 	fs.waiters.find = func() []waiter { return nil }
 	fs.history.queue.find = func() walkers { return nil }
 	return fs

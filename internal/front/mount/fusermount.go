@@ -69,24 +69,9 @@ func mountAsUser(dir string) (int, error) {
 		}
 		return 0, err
 	}
-	return ReceiveDescriptor(pair[0])
-}
-
-func sendDescriptor(socket, fd int) error {
-	return unix.Sendmsg(socket, []byte{0}, unix.UnixRights(fd), nil, unix.MSG_NOSIGNAL)
-}
-
-// ReceiveDescriptor returns the descriptor that is waiting on socket.
-func ReceiveDescriptor(socket int) (int, error) {
-	control := make([]byte, unix.CmsgSpace(4))
-	_, n, _, _, err := unix.Recvmsg(socket, make([]byte, 1), control, unix.MSG_CMSG_CLOEXEC|unix.MSG_DONTWAIT)
+	fds, err := ReceiveDescriptors(pair[0], unix.MSG_DONTWAIT)
 	if err != nil {
 		return 0, fmt.Errorf("receive a FUSE connection: %w", err)
 	}
-	if messages, _ := unix.ParseSocketControlMessage(control[:n]); len(messages) == 1 {
-		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 1 {
-			return fds[0], nil
-		}
-	}
-	return 0, errors.New("a message came without its FUSE connection")
+	return fds[0], nil
 }

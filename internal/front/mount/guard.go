@@ -28,6 +28,8 @@ type guard struct {
 	Options
 	// logging keeps the many ranks of a failing node from flooding the job's output.
 	logging rate.Sometimes
+	// since is when the connection was taken over. An inherited request may have come later than it is counted from.
+	since time.Time
 }
 
 func newGuard(o Options) *guard {
@@ -46,12 +48,12 @@ func (g *guard) failed(q question, err error) {
 		return // storage would have said the same
 	}
 	start := q.caller.start()
-	own, enrolled := start.enrolment(g.Dir), false
+	own, enrolled := start.Enrolment(g.Dir), false
 	if len(start.Command) == 0 {
 		own, enrolled = g.Ranks.enrolmentOf(q.caller)
 	} else if !q.caller.showsEnviron() {
 		inherited := g.Ranks.inheritedBy(q.caller, g.Dir)
-		own = enrolment{Named: slices.Concat(own.Named, inherited.Named), TakesPlainErrors: inherited.TakesPlainErrors}
+		own = Enrolment{Named: slices.Concat(own.Named, inherited.Named), TakesPlainErrors: inherited.TakesPlainErrors}
 	}
 	if q.isRead() && q.caller.call().populates() { // before it has its answer, and after the job has failed
 		defer g.kill(q, fmt.Sprintf("would have tried for ever to map %q", file), err)
@@ -97,9 +99,13 @@ func (q question) isListed() bool {
 	if q.name == "" { // it has been looked up
 		return true
 	}
+	dir := q.inode.kept()
+	if dir == nil {
+		return false
+	}
 	ended, end := context.WithCancel(context.Background())
 	end()
-	names, _ := view.ModestList(ended, q.inode.node) // with no listing, nothing is known
+	names, _ := view.ModestList(ended, dir) // with no listing, nothing is known
 	_, listed := names.Find(q.name)
 	return listed
 }
@@ -127,7 +133,7 @@ func afterName(relative, name string) string {
 }
 
 func (g *guard) kill(q question, risk string, err error) {
-	program, foreign := q.caller.program(q.arrived)
+	program, foreign := q.caller.program(slices.MaxFunc([]time.Time{q.arrived, g.since}, time.Time.Compare))
 	if !foreign {
 		return
 	}

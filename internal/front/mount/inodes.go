@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"hash/maphash"
+	"fmt"
 	"sync"
+	"sync/atomic"
 
+	"github.com/dchest/siphash"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/item/wire"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -21,25 +24,71 @@ const maxKept = 1 << 16
 // An inode is a node that the kernel holds.
 type inode struct {
 	id uint64
-	// node is always set for a directory or symlink. For others, see find.
-	node view.Node
+	// node is nil for an inherited inode, and for a small file of a huge tree. See find, which may set found.
+	node  view.Node
+	found atomic.Pointer[view.Node]
+	// link says how a symlink reads, which may depend on who first asked.
+	link *retargeted
 	// parent and name are where the node was first found. The root has no parent, and a blank neither.
 	parent   *inode
 	name     string
 	identity identity
-	lookups  uint64 // guarded by inodes.mu
 	acl      []byte
+
+	// These are guarded by inodes.mu. It is saved in cell, and children counts the saved inodes that have it as their parent.
+	lookups, children uint64
+	cell              cell
+}
+
+func (n *inode) count(lookups uint64) {
+	if n.lookups = lookups; n.cell != nil {
+		n.cell.header().large.Store(lookups)
+	}
+}
+
+func isSmallFile(e item.Entry) bool { return !e.IsDir() && !e.IsSymlink() && e.Size <= item.ChunkSize }
+
+// kept returns n's node if that is at hand.
+func (n *inode) kept() view.Node {
+	if found := n.found.Load(); found != nil {
+		return *found
+	}
+	return n.node
 }
 
 // find returns n's node, which it looks up again if that was not kept.
 func (n *inode) find(ctx context.Context) (view.Node, error) {
-	if n.node != nil {
-		return n.node, nil
+	if node := n.kept(); node != nil {
+		return node, nil
 	}
 	if n.parent == nil { // the kernel asks again for the attributes of a blank that the warmer may not read
 		return nil, errors.ErrUnsupported
 	}
-	return n.parent.node.Lookup(ctx, n.name)
+	node, err := n.parent.lookUp(ctx, n.name)
+	if errors.Is(err, item.ErrMissing) { // which must not pass for the answer to a lookup below it
+		return nil, fmt.Errorf("%q was found once, but not again", n.path())
+	} else if err != nil {
+		return nil, err
+	}
+	if n.link != nil {
+		node = retargeted{node, n.link.target, n.link.shared}
+	}
+	if !isSmallFile(node.Entry()) {
+		n.found.Store(&node)
+	}
+	return node, nil
+}
+
+// lookUp returns the child of a directory.
+func (n *inode) lookUp(ctx context.Context, name string) (view.Node, error) {
+	if n.parent == nil && name == emptyName {
+		return emptyDir{}, nil
+	}
+	dir, err := n.find(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return dir.Lookup(ctx, name)
 }
 
 func (n *inode) path() string {
@@ -66,16 +115,18 @@ type identity struct {
 
 // inodes holds what the kernel knows by node IDs.
 type inodes struct {
-	seed maphash.Seed
+	key [2]uint64
 
 	mu sync.RWMutex // guards the fields below, but for get
 	records
 	known map[identity]*inode
+	cells slab
 }
 
-func newInodes(root view.Node) *inodes {
-	t := &inodes{seed: maphash.MakeSeed(), known: map[identity]*inode{}}
+func newInodes(st *state, root view.Node) *inodes {
+	t := &inodes{key: st.key, known: map[identity]*inode{}, cells: slab{state: st, kind: inodeCells}}
 	t.add(&inode{node: root, name: "/"})
+	t.inherit()
 	return t
 }
 
@@ -93,7 +144,8 @@ func (t *inodes) identify(f view.File) identity {
 	if f.Nlink > 1 && f.Ctime.Nsec != 0 {
 		f.Path = ""
 	}
-	return identity{number: view.Inode(f.Volume, f.Ino), version: maphash.Comparable(t.seed, f)}
+	var buf [512]byte
+	return identity{number: view.Inode(f.Volume, f.Ino), version: siphash.Hash(t.key[0], t.key[1], f.Append(wire.Writer(buf[:0])).Text(f.Path))}
 }
 
 // hold counts one more lookup of parent's child, and returns its ID.
@@ -110,13 +162,15 @@ func (t *inodes) hold(parent *inode, name string, child view.Node) uint64 {
 		n = t.add(&inode{identity: who})
 		t.known[who] = n
 	}
-	if n.parent == nil { // no request has named it yet
-		if t.len() > maxKept && !entry.IsDir() && entry.Size <= item.ChunkSize && !entry.IsSymlink() {
+	if n.count(n.lookups + 1); n.parent == nil { // no request has named it yet
+		if t.len() > maxKept && isSmallFile(entry) {
 			child = nil
+		} else if entry.IsSymlink() {
+			n.link = &retargeted{target: entry.Target, shared: entry.Shared}
 		}
 		n.node, n.parent, n.name, n.acl = child, parent, name, aclOf(entry)
+		t.save(n)
 	}
-	n.lookups++
 	return n.id
 }
 
@@ -133,13 +187,15 @@ func (t *inodes) holdBlank(id uint64, who identity, e item.Entry) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if id == 0 {
-		id = t.add(&inode{identity: who, acl: aclOf(e)}).id
+		n := t.add(&inode{identity: who, acl: aclOf(e), lookups: 1})
+		t.save(n)
+		return n.id
 	}
 	n := t.get(id)
 	if n == nil {
 		return 0
 	}
-	n.lookups++
+	n.count(n.lookups + 1)
 	return id
 }
 
@@ -149,6 +205,7 @@ func (t *inodes) publish(id uint64) {
 	defer t.mu.Unlock()
 	if n := t.get(id); n != nil && t.known[n.identity] == nil {
 		t.known[n.identity] = n
+		n.cell.header().small.Store(1)
 	}
 }
 
@@ -160,7 +217,8 @@ func (t *inodes) forget(id, lookups uint64) {
 	if n == nil || id == fuse.FUSE_ROOT_ID {
 		return
 	}
-	if n.lookups -= min(n.lookups, lookups); n.lookups == 0 {
+	if n.count(n.lookups - min(n.lookups, lookups)); n.lookups == 0 {
+		t.unsave(n)
 		if t.remove(n); t.known[n.identity] == n {
 			delete(t.known, n.identity)
 		}

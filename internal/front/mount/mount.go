@@ -9,9 +9,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
+	"sync"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/awake"
@@ -57,27 +58,93 @@ type Options struct {
 // A Mount is a view that is being shown.
 type Mount struct{ server *server }
 
-// Gone is closed when the mount has been unmounted or aborted.
-func (m *Mount) Gone() <-chan struct{} { return m.server.gone }
-
 // LookUp has the kernel learn what is at paths below the mount point.
 func (m *Mount) LookUp(paths view.Paths) (done bool) { return m.server.fs.LookUp(paths) }
 
-// Serve mounts root and answers requests until the process ends or the mount is
-// gone. Only the user can enter the mount.
+// Open returns the mount of root on the node's prefix, which it makes unless it is inherited. Only the user can enter it.
 //
 // The process must not touch the mount. If it were killed while it waited for
 // itself, it could never exit, and every rank would hang with it.
+func Open(socketDir string, root view.Node, o Options) (*Mount, error) {
+	if !o.Inherited {
+		if err := SendToNode(socketDir, func() ([]int, error) { return o.Connect(o.Dir) }); err != nil {
+			return nil, err
+		}
+	}
+	s, err := takeOver(<-o.connections, root, o)
+	return &Mount{s}, err
+}
+
+// Run answers requests on m, and on the mounts that steps make. It calls serving once it has
+// taken up all that earlier fronts have left. It returns why it cannot go on.
+func (m *Mount) Run(serving func()) error {
+	root, o := m.server.fs.inodes.get(fuse.FUSE_ROOT_ID).node, m.server.fs.Options
+	m.server.start()
+	o.servers.with(m.server)
+	for serving = sync.OnceFunc(serving); ; {
+		if len(o.connections) == 0 {
+			o.Alarm.reset()
+			serving()
+		}
+		select {
+		case <-m.server.gone:
+			return fmt.Errorf("the mount on %q was unmounted or aborted", o.Dir)
+		case connection, open := <-o.connections:
+			// Each mount has its own page cache, and the pager can act only on the first's.
+			switch s, err := takeOver(connection, root, o); {
+			case err == nil:
+				s.start()
+				o.servers.with(s)
+			case !open:
+				return errors.New("the mount process has lost touch with its supervisor")
+			case !errors.Is(err, errNotHeld) && !errors.Is(err, unix.ENODEV): // a step may have ended already
+				return fmt.Errorf("serve a step's mount: %w", err)
+			}
+		}
+	}
+}
+
+var errNotHeld = errors.New("the supervisor could not take the mount on")
+
+// takeOver returns the server of a connection that the supervisor has sent.
+func takeOver(connection []int, root view.Node, o Options) (*server, error) {
+	if connection == nil {
+		return nil, errNotHeld
+	}
+	st, err := openState(connection[1])
+	if err != nil {
+		return nil, err
+	}
+	s := newServer(connection[0], st, root, o)
+	s.closeWhenUnused()
+	if err := s.greet(); err != nil {
+		return nil, err
+	}
+	if s.pulse = connection[2:]; st.fronts > 1 {
+		s.owed = s.inheritRequests(o.unread)
+	}
+	return s, nil
+}
+
+// Serve mounts root with no supervisor, and answers requests until the process ends or the mount is gone.
 func Serve(root view.Node, o Options) (*Mount, error) {
 	fd, err := connect(o.Dir)
 	if err != nil {
 		return nil, err
 	}
-	m, err := serve(fd, root, o)
-	if err != nil {
-		return nil, errors.Join(err, Detach(o.Dir))
+	s := newServer(fd, privateState(), root, o)
+	if err := s.greet(); err != nil {
+		return nil, errors.Join(err, unix.Close(fd), Detach(o.Dir))
 	}
-	return m, nil
+	s.closeWhenUnused()
+	s.start()
+	return &Mount{s}, nil
+}
+
+// Connect is Supervision.Connect with no privilege.
+func Connect(dir string) ([]int, error) {
+	fd, err := connect(dir)
+	return []int{fd}, err
 }
 
 // connect mounts a FUSE file system on dir, and returns its connection.
@@ -100,22 +167,6 @@ func connect(dir string) (int, error) {
 		return 0, fmt.Errorf("mount %q: %w", dir, err)
 	}
 	return fd, nil
-}
-
-// serve answers the requests on a connection, which it takes over.
-func serve(fd int, root view.Node, o Options) (*Mount, error) {
-	s := newServer(fd, root, o)
-	if err := s.greet(); err != nil {
-		return nil, errors.Join(err, unix.Close(fd))
-	}
-	if o.Lifeline != nil {
-		_ = unix.Sendmsg(int(o.Lifeline.Fd()), []byte{0}, unix.UnixRights(fd), nil, unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT) // the mount works without
-		moor(fd)
-	}
-	// The descriptor's number must not be reused while a late reply may still be written to it.
-	runtime.AddCleanup(s, func(fd int) { _ = unix.Close(fd) }, fd)
-	s.delegate(s.read)
-	return &Mount{s}, nil
 }
 
 // Try mounts an empty view on dir as Serve does, and removes it again.

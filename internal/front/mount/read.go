@@ -20,12 +20,16 @@ func (s *server) answerRead(r request, arrived time.Time, buf []byte) {
 // openedToRun is the kernel's mark on a file that execve has opened.
 const openedToRun = 0x20
 
+func (q *question) setRange(in *fuse.ReadIn) {
+	q.off, q.end, q.byExec = in.Offset, in.Offset+uint64(in.Size), in.Flags&openedToRun != 0 && in.Offset == 0
+	q.direct = in.ReadFlags&fuse.READ_LOCKOWNER != 0
+}
+
 // read fills the start of buf, and returns how much of it.
 func (fs *fileSystem) read(in *fuse.ReadIn, arrived time.Time, buf []byte) (int, fuse.Status) {
 	w := fs.begin(&in.InHeader)
 	w.arrived = arrived
-	w.off, w.end, w.byExec = in.Offset, in.Offset+uint64(in.Size), in.Flags&openedToRun != 0 && in.Offset == 0
-	w.direct = in.ReadFlags&fuse.READ_LOCKOWNER != 0
+	w.setRange(in)
 	counted := !isRankFile(w.inode)
 	if counted && !w.byWarmer {
 		fs.Counters.reads.Add(1)

@@ -21,8 +21,11 @@ func (r *records) slot(id uint64) *atomic.Pointer[inode] {
 	return &(*r.pages.Load())[id%nextUse/recordsPerPage][id%recordsPerPage]
 }
 
-// get returns the inode with an ID that add has given, or nil if it has been removed.
+// get returns the inode with an ID, or nil if it has been removed.
 func (r *records) get(id uint64) *inode {
+	if id%nextUse >= uint64(len(*r.pages.Load()))*recordsPerPage {
+		return nil // by an earlier front
+	}
 	if n := r.slot(id).Load(); n != nil && n.id == id {
 		return n
 	}
@@ -34,15 +37,31 @@ func (r *records) add(n *inode) *inode {
 	if top := len(r.free) - 1; top >= 0 {
 		n.id, r.free = r.free[top], r.free[:top]
 	} else {
+		r.extend(r.last + 1)
+		n.id = r.last
+	}
+	r.slot(n.id).Store(n)
+	return n
+}
+
+// extend adds slots up to that of id.
+func (r *records) extend(id uint64) {
+	for r.last < id%nextUse {
 		if r.last++; r.last == 1 {
 			r.pages.Store(&[]*recordPage{new(recordPage)})
 		} else if r.last%recordsPerPage == 0 {
 			r.pages.Store(new(append(*r.pages.Load(), new(recordPage))))
 		}
-		n.id = r.last
 	}
-	r.slot(n.id).Store(n)
-	return n
+}
+
+// reuseAbove frees the empty slots that extend has made, with IDs above highest.
+func (r *records) reuseAbove(highest uint64) {
+	for slot := r.last; slot > 0; slot-- {
+		if r.slot(slot).Load() == nil {
+			r.free = append(r.free, (highest/nextUse+1)*nextUse+slot)
+		}
+	}
 }
 
 func (r *records) remove(n *inode) {

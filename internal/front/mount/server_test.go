@@ -61,7 +61,7 @@ func newKernel(t *testing.T) *kernel {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0) // stays open with the reader
 	require.NoError(t, err)
 	k := &kernel{T: t, fd: pair[1], waiting: make(chan bool), arrive: make(chan bool)}
-	s := newServer(pair[0], &farStub{stub{entry: item.Entry{Size: 1}}, k}, Options{Patience: patience, Counters: &Counters{}, IsWarmer: isHelper})
+	s := newServer(pair[0], privateState(), &farStub{stub{entry: item.Entry{Size: 1}}, k}, Options{Patience: patience, Counters: &Counters{}, IsWarmer: isHelper})
 	s.delegate(s.read)
 	return k
 }
@@ -141,7 +141,7 @@ func TestAKernelIsJudgedByWhatItOffers(t *testing.T) {
 		hello := fuse.InitIn{InHeader: fuse.InHeader{Length: length, Opcode: opInit, Unique: 2}, Major: 7, Minor: 31, Flags: flags}
 		_, err = unix.Write(pair[1], unsafe.Slice((*byte)(unsafe.Pointer(&hello)), length))
 		require.NoError(t, err)
-		require.Equal(t, want, newServer(pair[0], &stub{}, Options{}).greet())
+		require.Equal(t, want, newServer(pair[0], privateState(), &stub{}, Options{Counters: &Counters{}}).greet())
 		if want == nil {
 			var reply fuse.OutHeader
 			_, err = unix.Read(pair[1], unsafe.Slice((*byte)(unsafe.Pointer(&reply)), unsafe.Sizeof(reply)))

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"bytes"
+	"encoding/gob"
 	"path"
 	"regexp"
 	"slices"
@@ -43,9 +45,24 @@ func (s Software) isCode(file string) bool {
 	return (job.WithinAny(file, s.trees) || codeName.MatchString(file)) && !s.isInput(file)
 }
 
-// NeededBy reports whether a process that was started so has software under prefix.
-func (s Software) NeededBy(start Start, prefix string) bool {
-	return !start.TakesPlainErrors() && len(s.with(start.named(prefix)).trees) > 0
+// NeededBy reports whether a process has software in the cache.
+func (s Software) NeededBy(e Enrolment) bool {
+	return !e.TakesPlainErrors && len(s.with(e.Named).trees) > 0
+}
+
+// GobEncode lets s be sent to a watcher.
+func (s Software) GobEncode() ([]byte, error) {
+	var encoded bytes.Buffer
+	err := gob.NewEncoder(&encoded).Encode([2][]string{s.trees, s.input})
+	return encoded.Bytes(), err
+}
+
+// GobDecode undoes GobEncode.
+func (s *Software) GobDecode(encoded []byte) error {
+	var lists [2][]string
+	err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&lists)
+	s.trees, s.input = lists[0], lists[1]
+	return err
 }
 
 // PlainErrorsVariable is set in the environment of a process that handles every error itself.

@@ -22,6 +22,9 @@ func (p ID) Runnable() bool { return p.hasThread("R") }
 // Blocked reports whether one of its threads is waiting for a disk.
 func (p ID) Blocked() bool { return p.hasThread("D") }
 
+// Halted reports whether all of the process's threads have ended, or are held by a signal or a tracer.
+func (p ID) Halted() bool { return !p.hasThread("RSD") }
+
 // Stopped reports whether a signal or a tracer holds the process.
 func (p ID) Stopped() bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p))
@@ -60,11 +63,12 @@ func (p ID) Dying() bool {
 	return (pending&(1<<(unix.SIGKILL-1)) != 0 || p.Exiting()) && p.Blocked()
 }
 
-func (p ID) hasThread(state string) bool {
+func (p ID) hasThread(states string) bool {
 	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p))
 	return slices.ContainsFunc(files, func(file string) bool {
 		status, _ := os.ReadFile(file)
-		return bytes.Contains(status, []byte("\nState:\t"+state))
+		_, state, found := bytes.Cut(status, []byte("\nState:\t"))
+		return found && strings.IndexByte(states, state[0]) >= 0
 	})
 }
 

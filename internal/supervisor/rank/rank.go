@@ -18,6 +18,7 @@ import (
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/entrance"
 	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
@@ -128,7 +129,7 @@ func Become(args, environ []string) error {
 		return err
 	}
 	workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
-	if err := mount.Enrol(dir, mount.Start{Command: args, Environ: environ, Dir: workDir}); err != nil {
+	if err := entrance.Enrol(dir, mount.Start{Command: args, Environ: environ, Dir: workDir}); err != nil {
 		return err
 	}
 	if name != "" {

@@ -1,4 +1,4 @@
-package mount
+package entrance
 
 import (
 	"testing"
@@ -7,11 +7,11 @@ import (
 )
 
 func TestWatchersAreBoundedThoughNoneHasStartedYet(t *testing.T) {
+	var e Entrance
 	offered := func(whom Watched) (taken int) {
 		for range 1000 {
-			if admit(whom) {
+			if e.admit(nil, whom) {
 				taken++
-				t.Cleanup(func() { dismiss(nil) })
 			}
 		}
 		return taken

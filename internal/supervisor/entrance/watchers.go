@@ -1,0 +1,107 @@
+package entrance
+
+import (
+	"encoding/gob"
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/job"
+)
+
+// Watched says which ranks share a watcher.
+type Watched int
+
+const (
+	// Siblings have the same parent. They are turned away while the node has manyWatchers.
+	Siblings Watched = iota + 1
+	// RestOfStep are those of one step that have been turned away. They are too, once the node has mostWatchers.
+	RestOfStep
+)
+
+// manyWatchers bounds what a node spends on ranks that each have a parent of their own.
+const manyWatchers = 16
+
+// mostWatchers is how many of its open files the supervisor sets aside for watchers, which take one each.
+func mostWatchers() int { return min(max(fileLimit()/32, 32), 256) }
+
+// admit reports whether there is room for a watcher of whom, and if so counts its socket.
+func (e *Entrance) admit(socket *os.File, whom Watched) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if whom == Siblings && len(e.watchers) >= manyWatchers || len(e.watchers) >= mostWatchers() || e.closed {
+		return false
+	}
+	e.watchers = append(e.watchers, socket)
+	return true
+}
+
+// dismiss undoes admit.
+func (e *Entrance) dismiss(socket *os.File) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.watchers = slices.DeleteFunc(e.watchers, func(w *os.File) bool { return w == socket })
+}
+
+// A Brief is what a watcher must know of its node.
+type Brief struct {
+	// These are process IDs, as the supervisor sees them.
+	Supervisor, Asker int
+	// Dir is the node's own name for its directory.
+	Dir      job.Dir
+	Software mount.Software
+}
+
+// Watch returns a socket to the supervisor of the node in dir, and then the node's anchor and alarm. The socket
+// brings a byte if the watcher is no longer needed, and closes without one if the supervisor dies.
+func Watch(dir job.Dir, whom Watched) (files []*os.File, b Brief, err error) {
+	socket, err := call(dir)
+	if err != nil {
+		return nil, b, err
+	}
+	var fds []int
+	if err = gob.NewEncoder(socket).Encode(question{Watching: whom}); err == nil {
+		fds, err = mount.ReceiveDescriptors(int(socket.Fd()), 0)
+	}
+	if err == nil {
+		err = gob.NewDecoder(socket).Decode(&b)
+	}
+	if err == nil && b.Asker != os.Getpid() {
+		err = errors.New("the node is in another PID namespace")
+	}
+	if err != nil {
+		mount.CloseAll(fds)
+		return nil, b, errors.Join(err, socket.Close())
+	}
+	return []*os.File{socket, os.NewFile(uintptr(fds[0]), "anchor"), os.NewFile(uintptr(fds[1]), "alarm")}, b, nil
+}
+
+// serveWatcher is the supervisor's side of Watch.
+func (e *Entrance) serveWatcher(socket *os.File, asker int, whom Watched) {
+	anchor, err := e.Anchor()
+	if err != nil {
+		return
+	}
+	if errors.Join(mount.SendDescriptors(int(socket.Fd()), int(anchor.Fd()), int(e.alarm.Fd())), anchor.Close()) != nil || !e.admit(socket, whom) {
+		return
+	}
+	defer e.dismiss(socket)
+	if gob.NewEncoder(socket).Encode(Brief{os.Getpid(), asker, e.dir, e.software}) == nil {
+		_, _ = io.Copy(io.Discard, socket) // until the watcher ends
+	}
+}
+
+// Anchor returns a copy of the node's anchor.
+func (e *Entrance) Anchor() (*os.File, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	fd, err := unix.FcntlInt(uintptr(e.mooring.Anchor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), "anchor"), nil
+}

@@ -1,0 +1,173 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/supervisor/proc"
+)
+
+const (
+	// A mount is given up once it has had no front for longestGap. The alarm keeps the deadline of calls that had already waited long.
+	longestGap = 20 * time.Second
+	// shortestGap is the least time that new fronts get, however long the last one had hung.
+	shortestGap = 5 * time.Second
+	// mostRefusals is how many new fronts may say that they cannot take over.
+	mostRefusals = 3
+	// restartPause comes between fronts that end before they serve.
+	restartPause = 20 * time.Millisecond
+)
+
+// A gap is the time from a front's death until another serves.
+type gap struct {
+	// unread is when the last front stopped reading.
+	unread   time.Time
+	refusals int
+	// One of these is closed at its end.
+	served, expired chan struct{}
+}
+
+func newGap(unread time.Time) *gap {
+	g := &gap{unread: unread, served: make(chan struct{}), expired: make(chan struct{})}
+	go func() {
+		if !closesWithin(g.served, int(max(longestGap-time.Since(unread), shortestGap)/lookTick)) {
+			close(g.expired)
+		}
+	}()
+	return g
+}
+
+// keepFront runs the front, and replaces it on the same FUSE connections whenever it dies or hangs. It calls ready once ranks
+// may start. It returns when ctx has ended, or with the reason why no front can serve any more. Calls on the mount then still wait.
+func (n *Node) keepFront(ctx context.Context, ready func()) error {
+	go n.watchAlarm()
+	var pace backoff
+	notices := rate.Sometimes{First: 10, Interval: 10 * time.Second}
+	ready = sync.OnceFunc(ready)
+	for g := (&gap{unread: time.Now(), served: make(chan struct{})}); ; { // the first has no limit, since a hold has none
+		next, ended, err := n.runFront(ctx, g, ready)
+		_, killed := errors.AsType[killedError](err)
+		pause := restartPause
+		switch {
+		case ctx.Err() != nil || n.entrance.HasLostMount():
+			return err
+		case next != nil:
+			g, pause = next, 0
+		case g.expired == nil: // as with the cache process, a node that is still starting may fail
+			if pause = pace.next(0); !killed || pause == longestDelay {
+				return err
+			}
+		case g.refusals >= mostRefusals || !proc.Pending(n.alarm):
+			return irreplaceable(err)
+		}
+		if !n.outlasts(ctx, g, ended, pause) {
+			return irreplaceable(err)
+		}
+		notices.Do(func() { n.notify("%v; starting another", err) })
+	}
+}
+
+func irreplaceable(last error) error {
+	return fmt.Errorf("its mount process could not be replaced: %w", last)
+}
+
+// outlasts waits until a front has ended, and then for pause. It reports false if calls cannot wait that long.
+func (n *Node) outlasts(ctx context.Context, g *gap, ended <-chan struct{}, pause time.Duration) bool {
+	var paused <-chan time.Time
+	for {
+		if ended == nil {
+			paused = time.After(pause)
+		}
+		select {
+		case <-ended:
+			ended = nil
+			continue
+		case <-paused:
+			return true
+		case <-ctx.Done():
+		case <-g.expired:
+		case <-n.overdue:
+		}
+		return false
+	}
+}
+
+// runFront runs a front in g, and returns why it has ended. If it had come to serve, it also returns the gap that it
+// leaves. A killed front may still take requests until ended is closed, unless that is nil.
+func (n *Node) runFront(ctx context.Context, g *gap, ready func()) (next *gap, ended <-chan struct{}, err error) {
+	link, theirs, err := mount.NewLink()
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := n.spawn(ctx, FrontCommand, n.cache, theirs, n.Disk)
+	if _ = theirs.Close(); err != nil {
+		return nil, nil, err
+	}
+	n.front.Store(int64(c.ID))
+	n.entrance.Attach(c.ID, link, g.unread)
+	c.overdue, c.expired = n.overdue, g.expired
+
+	var outcome sync.Once
+	var serves atomic.Bool
+	readiness := c.whenReady(func() {
+		outcome.Do(func() {
+			serves.Store(true)
+			close(g.served)
+			ready()
+		})
+	})
+	var probed atomic.Pointer[time.Time] // while it owes an answer
+	err = c.watch(ctx, func(context.Context) error {
+		// A call on the mount would not do. If the front died with it, this process could not be killed while it holds the connection.
+		if probed.Store(new(time.Now())); !link.Tell(mount.Notice{Probe: true}) {
+			return errors.New("it has ended")
+		}
+		probed.Store(nil)
+		return nil
+	})
+	if c.isHeldAtExit() {
+		link.Close()
+	} else if closesWithin(c.heard, int(exitWait/lookTick)) { // it may have told of an error
+		if readiness.Wait(); c.exitReason != "" {
+			g.refusals++
+		}
+	}
+	if outcome.Do(func() {}); !serves.Load() || ctx.Err() != nil {
+		return nil, link.Ended(), err
+	}
+	unread := time.Now()
+	if since := probed.Load(); since != nil {
+		unread = since.Add(-frontProbeBeats * proc.Beat)
+	}
+	return newGap(unread), link.Ended(), err
+}
+
+// watchAlarm sends on n.overdue whenever a front has been late with a call for overdueLooks, though it
+// waits for neither a core nor a disk. It lasts until the alarm is closed. See mount.Alarm.
+func (n *Node) watchAlarm() {
+	for late := 0; proc.AwaitReadable(n.alarm); {
+		front := proc.ID(n.front.Load())
+		if !front.Exiting() {
+			_ = syscall.Kill(int(front), syscall.SIGCONT) // that may be all that it needs
+		}
+		time.Sleep(overdueLook)
+		if late++; proc.Pending(n.alarm) || front.Runnable() || front.Blocked() || int64(front) != n.front.Load() {
+			late = 0
+		}
+		if late >= overdueLooks {
+			select {
+			case n.overdue <- struct{}{}:
+				late = 0
+			default:
+			}
+		}
+	}
+}
