@@ -1,12 +1,15 @@
 package format
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 
+	"kestrel.example/treecache/internal/item/buffer"
 	"kestrel.example/treecache/internal/item/wire"
 )
 
@@ -56,6 +59,18 @@ func compressor(options ...zstd.EOption) func(raw []byte) ([]byte, Block) {
 	}
 }
 
+// lightMark begins a frame whose other bytes are an S2 block. No Zstandard frame begins so.
+const lightMark = "\x00"
+
+// CompressLight is CompressFast in a quarter of the time, for a third more bytes. It takes
+// at most MaxFrame, and is only for memories: no saved snapshot may have such a frame.
+func CompressLight(raw []byte) ([]byte, Block) {
+	buf := buffer.Get()
+	defer buf.Release()
+	stored := append([]byte(lightMark), s2.Encode(buf[:], raw)...)
+	return stored, Block{len(raw), len(stored), sumOf(stored)}
+}
+
 // Check reports whether stored is what b describes.
 func (b Block) Check(stored []byte) error {
 	if sumOf(stored) != b.Sum {
@@ -70,9 +85,7 @@ func (b Block) Decode(buf, stored []byte) error {
 	if err := b.Check(stored); err != nil {
 		return err
 	}
-	decoder := decoders.Get().(*zstd.Decoder)
-	defer decoders.Put(decoder)
-	raw, err := decoder.DecodeAll(stored, buf[:0:min(len(buf), b.Raw+Slack)])
+	raw, err := decompress(buf[:0:min(len(buf), b.Raw+Slack)], stored)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
@@ -83,6 +96,19 @@ func (b Block) Decode(buf, stored []byte) error {
 		copy(buf, raw)
 	}
 	return nil
+}
+
+// decompress fails if the result would outgrow buf's capacity.
+func decompress(buf, stored []byte) ([]byte, error) {
+	if block, light := bytes.CutPrefix(stored, []byte(lightMark)); light {
+		if length, _ := s2.DecodedLen(block); length > cap(buf) { // Decode meets any error again
+			return nil, s2.ErrTooLarge
+		}
+		return s2.Decode(buf, block)
+	}
+	decoder := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(decoder)
+	return decoder.DecodeAll(stored, buf)
 }
 
 func (b Block) append(w wire.Writer) wire.Writer {

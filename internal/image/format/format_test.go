@@ -124,11 +124,17 @@ func TestHeaderSaysWhatIsWrongWithAFile(t *testing.T) {
 }
 
 func TestBlockMustDecodeToItsLength(t *testing.T) {
-	stored, b := Compress(make([]byte, MaxFrame))
-	for _, raw := range []int{1, MaxFrame - 1, MaxFrame + 1} {
-		b.Raw = raw
-		for _, slack := range []int{0, Slack} {
-			assert.ErrorIs(t, b.Decode(make([]byte, raw+slack), stored), ErrDamaged, raw)
+	content := bytes.Repeat([]byte("content "), MaxFrame/8)
+	for _, compress := range []func([]byte) ([]byte, Block){Compress, CompressLight} {
+		stored, b := compress(content)
+		decoded := make([]byte, MaxFrame)
+		require.NoError(t, b.Decode(decoded, stored))
+		assert.Equal(t, content, decoded)
+		for _, raw := range []int{1, MaxFrame - 1, MaxFrame + 1} {
+			b.Raw = raw
+			for _, slack := range []int{0, Slack} {
+				assert.ErrorIs(t, b.Decode(make([]byte, raw+slack), stored), ErrDamaged, raw)
+			}
 		}
 	}
 }

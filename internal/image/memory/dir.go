@@ -98,8 +98,8 @@ func Plan(spec *job.Spec, command []string, size int64, files *storage.Planner) 
 	return own, err
 }
 
-// version is part of each memory's name. It changes when what earlier builds have remembered may be wrong.
-const version = "3"
+// version is part of each memory's name. It changes when what earlier builds have remembered may be wrong, or they could not read this one's.
+const version = "4"
 
 // prepare makes the memory with a label if there is none, and returns its real path.
 func prepare(label string) (string, error) {

@@ -42,12 +42,12 @@ type node struct {
 	children map[string]*node
 }
 
-func newDraft(s *store) (*draft, error) {
+func newDraft(s *store, compress func([]byte) ([]byte, format.Block)) (*draft, error) {
 	file, err := s.create()
 	if err != nil {
 		return nil, err
 	}
-	return &draft{store: s, file: file, pack: pack.NewWriter(file, format.CompressFast), began: time.Now(), top: new(node)}, nil
+	return &draft{store: s, file: file, pack: pack.NewWriter(file, compress), began: time.Now(), top: new(node)}, nil
 }
 
 func (n *node) child(name string) *node {
@@ -134,7 +134,9 @@ func (d *draft) publish(joined []string) error {
 		}
 	}
 	d.pack.Marks.Clock.Sec = math.MaxInt64 // a launch remembers only what has settled
-	if err := cmp.Or(d.pack.Finish("/", d.began, records), d.file.Close()); err != nil {
+	err := d.pack.Finish("/", d.began, records)
+	_ = unix.Fadvise(int(d.file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	if err := cmp.Or(err, d.file.Close()); err != nil {
 		return err
 	}
 	return d.store.add(d.file.Name(), joined)

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/semaphore"
 
+	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
@@ -25,8 +27,8 @@ const (
 	firstRest, segmentLife = 2 * time.Second, 30 * time.Second
 	// finishFor is how long a job that has ended goes on with what waits.
 	finishFor = time.Second
-	// gatheredAhead is how many items are on their way from the job's caches at a time.
-	gatheredAhead = 64
+	// So many items, of so many bytes, are on their way from the job's caches at a time.
+	gatheredAhead, gatheredBytes = 64, 16 << 20
 )
 
 var (
@@ -52,9 +54,13 @@ type Scribe struct {
 	start   func()
 	started atomic.Bool
 	waiting chan *task
+	// ahead has the bytes of the tasks that are being gathered, or wait to be written.
+	ahead *semaphore.Weighted
 	// giveUp ends all waiting for content, for good, when a flush has lasted too long or no more can be written.
 	giveUp context.CancelFunc
 	used   atomic.Pointer[[]string]
+	// compressed counts the bytes that no other node had compressed.
+	compressed atomic.Int64
 
 	// The rest belongs to the goroutine that writes.
 	draft *draft
@@ -79,7 +85,7 @@ func NewScribe(ctx context.Context, spec *job.Spec, cache Cache) *Scribe {
 	patient, giveUp := context.WithCancel(ctx)
 	s.giveUp = giveUp
 	s.start = sync.OnceFunc(func() {
-		s.waiting = make(chan *task, mostWaiting)
+		s.waiting, s.ahead = make(chan *task, mostWaiting), semaphore.NewWeighted(gatheredBytes)
 		s.started.Store(true)
 		gathering := make(chan *task, gatheredAhead)
 		go s.gather(ctx, patient, gathering)
@@ -131,6 +137,9 @@ func (s *Scribe) gather(ctx, patient context.Context, gathering chan<- *task) {
 	for {
 		select {
 		case t := <-s.waiting:
+			if s.ahead.Acquire(ctx, int64(t.length)) != nil {
+				continue
+			}
 			if t.flushed == nil {
 				go s.fill(patient, t)
 			}
@@ -192,6 +201,7 @@ func (s *Scribe) run(ctx, patient context.Context, tasks <-chan *task) {
 					s.commit(patient)
 				}
 			}
+			s.ahead.Release(int64(t.length))
 		case <-due.C:
 			s.commit(patient)
 			rest = min(2*rest, s.segmentLife)
@@ -206,12 +216,22 @@ func (s *Scribe) write(t *task) {
 	}
 	var err error
 	if s.draft == nil {
-		s.draft, err = newDraft(s.store)
+		s.draft, err = newDraft(s.store, s.compress)
 	}
 	if err == nil {
 		err = s.draft.add(t.key, t.entry, t.content)
 	}
 	s.stop(err)
+}
+
+// compress is light on a launch's first bytes, up to a small share of what memories may take. A launch that small
+// is bound by its cores, and its bytes cost later ones little. See journal/first-import-cpu.md.
+func (s *Scribe) compress(raw []byte) ([]byte, format.Block) {
+	const lightShare, mostLight = 16, 512 << 20
+	if s.compressed.Add(int64(len(raw))) <= min(s.spec.Memory.Size/lightShare, mostLight) {
+		return format.CompressLight(raw)
+	}
+	return format.CompressFast(raw)
 }
 
 // commit makes all that has been written part of the memory.
