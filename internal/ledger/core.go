@@ -136,7 +136,7 @@ func (c *Core) Receive(now time.Duration, from topology.Node, msg []byte) {
 		}
 	case timeoutNow:
 		if t == c.log.term() {
-			c.deposes, c.electAt = t, c.now
+			c.deposes, c.electAt, c.cause = t, c.now, "the last root has resigned, and its log says why"
 		}
 	case rejoin:
 		c.onRejoin(&m)
@@ -157,7 +157,7 @@ func (c *Core) follow(t term) {
 	if c.began() || c.round.kind == preVote || c.round.term < t {
 		c.stepDown()
 	}
-	c.leaseUntil, c.deposes = c.now+lease, 0
+	c.leaseUntil, c.deposes, c.cause = c.now+lease, 0, ""
 	c.resetTimer()
 }
 

@@ -22,6 +22,8 @@ type election struct {
 	pulse kind
 	// reluctance delays the campaigns of a node that would be a poor leader.
 	reluctance time.Duration
+	// cause is why the last leader is to be replaced, if that is known to be more than silence.
+	cause string
 }
 
 // Lost says that a node's process has surely ended. If that was the leader, its
@@ -30,6 +32,7 @@ func (c *Core) Lost(now time.Duration, node topology.Node) {
 	c.setClock(now)
 	if rank := slices.Index(c.view.Members, c.cfg.Self); rank > 0 && node == c.view.Leader && c.view.term() == c.log.term() {
 		c.deposes, c.electAt = c.log.term(), min(c.electAt, c.now+time.Duration(rank-1)*stagger+c.reluctance)
+		c.cause = "the last root's port is closed"
 	}
 	c.step()
 }
@@ -202,6 +205,9 @@ func (c *Core) callVote() {
 
 // win begins a term with an entry of its own. Committing that commits all before it.
 func (c *Core) win() {
+	if last := c.log.last().term; last != 0 {
+		c.cfg.Log.Info("the root has changed", "from", last.leader(), "why", cmp.Or(c.cause, "most nodes no longer heard from the last root"))
+	}
 	c.log.store(wordUsed, c.log.end())
 	c.log.write(c.log.end(), termEntry(entryTerm, c.round.term, c.token()))
 	c.lead()

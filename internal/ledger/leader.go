@@ -91,6 +91,7 @@ func (c *Core) stepLeader(sum tally) bool {
 		c.campaign()
 		return true
 	case !l.done && sum.voters < quorum && c.stalled(sum):
+		c.cfg.Log.Info("the root resigns", "why", "under half of the nodes answer it")
 		c.resign(c.view.Members[min(1, len(c.view.Members)-1)])
 		return true
 	case !l.done && sum.holders >= quorum && c.index.end == c.log.end():

@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"syscall"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/buffer"
@@ -26,6 +27,8 @@ type fetch struct {
 	// seen is how often the item had been fetched when the job was found to have no copy.
 	// The ledger grants the next fetch only if that still holds.
 	seen int
+	// failedSince is when it came to storage, if it or an earlier attempt has spent a fetch on a failure there.
+	failedSince time.Time
 
 	// Storage proves each item against an entry that the snapshot has already: an entry
 	// against its directory's, and anything else against that of its own path.
@@ -55,8 +58,8 @@ func (f *fetch) isStat() bool {
 // returns at once, but a fetch that has been granted is always seen through.
 func (r *Root) Fetch(ctx context.Context, key item.Key, urgency item.Urgency) error {
 	growStack()
-	for {
-		err := r.fetch(ctx, &fetch{key: key, urgency: urgency})
+	for f := (&fetch{key: key, urgency: urgency}); ; f = (&fetch{key: key, urgency: urgency, failedSince: f.failedSince}) {
+		err := r.fetch(ctx, f)
 		// Look again if another has just fetched it, or if this fetch was spent on an outage.
 		if !errors.Is(err, ledger.ErrConflict) && !errors.Is(err, storage.ErrUnproved) {
 			return err
@@ -148,6 +151,16 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	}
 
 	r.count(f, answer)
+	if err = r.deliver(f, answer); !r.Ledger.Leading() {
+		if late := lateRead(f.key, answer); late != nil {
+			return late
+		}
+	}
+	return err
+}
+
+// deliver checks storage's answer against what the job has had, and caches it.
+func (r *Root) deliver(f *fetch, answer item.Answer) (err error) {
 	if answer.Errno == syscall.ESTALE && r.isRuledOut(f) {
 		answer = item.ErrMissing.Answer()
 	}
@@ -162,7 +175,9 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	if !belongsInLedger(key, answer, f.seen > 0) {
 		return r.cache(key, answer)
 	}
-	f.turn.leave() // storage need not idle while the ledger commits
+	if f.turn != nil {
+		f.turn.leave() // storage need not idle while the ledger commits
+	}
 	return r.publish(key, answer)
 }
 

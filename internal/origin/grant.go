@@ -114,12 +114,15 @@ func (g *grant) renew(mayHaveServed bool) error {
 }
 
 // awaitNextFetch is for a fetch that has been spent on a failure. Those that are left are spread
-// out, so that they outlast a short outage, and another root has time to try. A guess leaves the last.
+// out, so that they outlast a short outage, and a hedge has time to try. A guess leaves the last.
 func (r *Root) awaitNextFetch(f *fetch) error {
 	f.seen++
 	wait := r.Spec.Patience() / 5
 	if f.seen > 1 || r.left(f.key) <= 1 {
 		wait = r.lastFetchWait()
+	}
+	if f.failedSince.IsZero() && f.turn != nil {
+		f.failedSince = f.turn.admitted
 	}
 	if err := r.sleep(wait); err != nil {
 		return err
@@ -127,22 +130,23 @@ func (r *Root) awaitNextFetch(f *fetch) error {
 	if f.urgency != item.Demand && r.left(f.key) <= 1 {
 		return ErrUnwanted
 	}
-	return nil
+	return r.awaitLastFetch(r.ctx, f)
 }
 
-// awaitLastFetch puts off an item's last fetch after failures that others have met: the planner, or a root that has given way.
-// It comes before f's turn at storage, which others can use meanwhile.
+// awaitLastFetch puts off an item's last fetch after the planner's failures, or after this root's until another node
+// has had the chance to take it. For a new attempt it comes before f's turn at storage, which others can use meanwhile.
 func (r *Root) awaitLastFetch(ctx context.Context, f *fetch) error {
-	if f.isStat() || f.seen+r.Storage.Spent(f.key) == 0 || r.left(f.key) != 1 {
+	var due time.Time
+	switch {
+	case !f.failedSince.IsZero() && r.Spec.ManyMachines():
+		due = f.failedSince.Add(r.Spec.Patience()/5 + r.lastFetchWait())
+	case !f.isStat() && f.seen == 0 && r.Storage.Spent(f.key) > 1:
+		due = r.Spec.Instant.Add(r.lastFetchWait())
+	default:
 		return nil
 	}
-	wait, now := r.lastFetchWait(), r.Scheduler.Now()
-	failed := r.firstTrialAfter(now.Add(-wait)) // a rank may have waited since then, so later ones add nothing
-	if f.seen == 0 && r.Storage.Spent(f.key) > 1 && failed.Before(r.Spec.Instant) {
-		failed = r.Spec.Instant
-	}
-	if now.Sub(failed) < wait {
-		return r.sleepWithin(ctx, min(wait-now.Sub(failed), wait))
+	if wait := due.Sub(r.Scheduler.Now()); wait > 0 && r.left(f.key) == 1 {
+		return r.sleepWithin(ctx, min(wait, r.lastFetchWait()))
 	}
 	return nil
 }

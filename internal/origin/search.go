@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/ledger"
 )
 
 // searchEvery is the pause between searches for an item whose holder may be back soon.
@@ -31,6 +32,9 @@ func (r *Root) fromPeers(f *fetch) (found bool, err error) {
 		found, silent, canKeep := r.Peers.Search(r.ctx, f.key, budget)
 		if found {
 			return true, nil
+		}
+		if !r.Ledger.Leading() { // or the next root would wait for this fetch, as for a late read
+			return false, ledger.ErrNotLeader
 		}
 		if lasts := r.silenceLasts(silent, began); silent == 0 || budget.Left > 0 && (canKeep || lasts) {
 			return false, nil

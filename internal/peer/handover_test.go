@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/peer/call"
+	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/topology"
 )
 
@@ -38,7 +41,7 @@ func TestAnHeirIsFoundWhenBothStandbysLackTheMount(t *testing.T) {
 			j.mount(n, point)
 		}
 	}
-	j.eventually("an heir", func() bool { return j.root().findHeir(point) != topology.None })
+	j.eventually("an heir", func() bool { return j.root().findRival(point).node != topology.None })
 }
 
 func TestAnHeirIsFoundThoughItsWordIsSlowToCome(t *testing.T) {
@@ -53,7 +56,7 @@ func TestAnHeirIsFoundThoughItsWordIsSlowToCome(t *testing.T) {
 		defer delay.Wait()
 		delay.Go(func() { j.nodes[1-root.self].do(func() { close(deaf); time.Sleep(checkupLimit * 3 / 2) }) })
 		<-deaf
-		return root.findHeir(point) != topology.None
+		return root.findRival(point).node != topology.None
 	})
 }
 
@@ -62,7 +65,7 @@ func TestARootThatHandsOverIsAvoided(t *testing.T) {
 	j.eventually("its heir to avoid it", func() (avoids bool) {
 		root := j.root()
 		heir := j.nodes[(root.self+1)%3]
-		root.handOver(heir.self, "its mount hangs")
+		root.giveWay(heir.self, "its mount hangs")
 		time.Sleep(checkupLimit)
 		heir.do(func() { avoids = heir.core.Health.Shuns(root.self) })
 		return avoids
@@ -86,4 +89,27 @@ func TestAFormerRootWhoseReadsGoOnIsAvoided(t *testing.T) {
 		heir.do(func() { avoids = heir.core.Health.Shuns(root.self) })
 		return avoids
 	})
+}
+
+func TestAHedgeThatIsSentTwiceReadsOnceAndReachesTheRoot(t *testing.T) {
+	j := startJob(t, 3, 2)
+	root, key := j.root(), j.chunk(1)
+	rival := j.nodes[(root.self+1)%3]
+	rival.ticket.Store(7)
+	for _, want := range []call.Outcome{call.Done, call.Refused} {
+		got, _ := rival.serveHedge(protocol.Hedge{Key: key, Ticket: 7, Granted: true}.Encode())
+		require.Equal(t, want, got)
+	}
+	j.eventually("the root to have it", func() bool { return j.root().store.Has(j.id(key)) })
+	require.NoError(t, j.read(j.root(), 1))
+	require.Equal(t, item.ChunkSize, j.bytesFetched())
+}
+
+func TestARootThatFillsASmallMachineIsBusyAndOneOnASlowLinkIsNot(t *testing.T) {
+	cores := func(used float64) protocol.Progress {
+		return protocol.Progress{Done: int64(used * 1e9), Took: time.Second}
+	}
+	require.True(t, isBusy(cores(1), 4))
+	require.False(t, isBusy(cores(0.5), 1))
+	require.False(t, isBusy(cores(2), 104))
 }

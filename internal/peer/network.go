@@ -102,10 +102,7 @@ func (n network) Deliver(to topology.Node, op link.Op, id item.ID, need protocol
 	if l == nil {
 		return
 	}
-	select {
-	case n.delivering <- struct{}{}:
-	default:
-	}
+	wake(n.delivering, n.working)
 	load := func() []byte {
 		sealed := n.store.Unchecked(id)
 		if sealed == nil {
@@ -114,7 +111,7 @@ func (n network) Deliver(to topology.Node, op link.Op, id item.ID, need protocol
 		n.sent.Add(int64(len(sealed)))
 		return sealed
 	}
-	popular := op == protocol.OpPopular && n.reign.root != n.self // the root sends each item to one head
+	popular := op == protocol.OpPopular && n.leader != n.self // the root sends each item to one head
 	l.Deliver(link.Delivery{Op: op, Head: protocol.EncodeID(id), ID: id, Size: n.store.Size(id), Load: load, Due: dueFor(need), Popular: popular})
 }
 

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -48,9 +49,12 @@ type node struct {
 	root    func() rootRole
 	hasRoot atomic.Bool
 	shared  singleflight.Group // merges the checkups of a mount, so that a hung one takes no thread for each, and calls to finish the memory
-	// These wake the watches on mounts, on reads and on the link.
-	fetchBegan, readBegan, delivering chan struct{}
-	complain, trimming                rate.Sometimes
+	// ticket is for the next hedge that this node reads, or 0.
+	ticket    atomic.Uint64
+	handingIn *semaphore.Weighted
+	// These wake the watches on storage, on the CPU and on the link.
+	fetchBegan, working, delivering chan struct{}
+	complain, trimming              rate.Sometimes
 
 	// These carry the questions and the answers by which links are compared.
 	speedTests, faster chan peerRate
@@ -77,7 +81,8 @@ type node struct {
 	accepted map[topology.Node]*link.Link
 	// announced is the last term that the accepted links were told of.
 	announced uint64
-	reign     reign
+	// leader is the latest root that this node has heard of.
+	leader topology.Node
 	// front is the asker that last said that it is the front.
 	front topology.Node
 	// interrupts has a way to interrupt each of the root's fetches.
@@ -101,12 +106,12 @@ func Run(ctx context.Context, local job.Local, cache *os.File, control, peers ne
 func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err error) {
 	spec, hosts := local.Spec, local.Spec.Hosts()
 	n := &node{
-		ctx: ctx, spec: spec, front: topology.None, reign: reign{root: topology.None}, self: topology.Node(local.Node), salt: spec.Key.Salt(),
+		ctx: ctx, spec: spec, front: topology.None, leader: topology.None, self: topology.Node(local.Node), salt: spec.Key.Salt(),
 		topology: topology.New(hosts, spec.FanOut, spec.Stripes, spec.Key.Salt()),
 		complain: rate.Sometimes{Interval: time.Minute}, trimming: rate.Sometimes{Interval: health.Doubt.Duration()},
 		dialled: map[topology.Node]*outlet{}, accepted: map[topology.Node]*link.Link{}, interrupts: map[item.ID]context.CancelFunc{},
-		fetchBegan: make(chan struct{}, 1), readBegan: make(chan struct{}, 1), delivering: make(chan struct{}, 1),
-		speedTests: make(chan peerRate, 1), faster: make(chan peerRate, askedAtOnce),
+		fetchBegan: make(chan struct{}, 1), working: make(chan struct{}, 1), delivering: make(chan struct{}, 1),
+		speedTests: make(chan peerRate, 1), faster: make(chan peerRate, askedAtOnce), handingIn: semaphore.NewWeighted(handInsAtOnce),
 	}
 	n.mu.Lock() // the ledger and the core both start to send at once
 	defer n.mu.Unlock()
@@ -147,7 +152,7 @@ func (n *node) run(control, peers net.Listener) error {
 	slog.Info("the cache process has started", "pid", os.Getpid(), "port", n.spec.Nodes[n.self].Port, "bytes", n.store.Capacity())
 	if n.spec.ManyMachines() {
 		go n.watchStorage()
-		go n.watchReads()
+		go n.watchCPU()
 		go n.watchLink()
 		go n.answerSpeedTests()
 	}
@@ -198,6 +203,16 @@ func (n *node) soon(event func()) {
 	p.running = false
 }
 
+// wake tells watches that there is work, unless they have yet to hear of the last.
+func wake(watches ...chan<- struct{}) {
+	for _, watch := range watches {
+		select {
+		case watch <- struct{}{}:
+		default:
+		}
+	}
+}
+
 // tick ends a sleep. An idle ledger does not watch its leader, so it is told of any doubt.
 func (n *node) tick() {
 	view, _ := n.ledger.View()
@@ -237,12 +252,13 @@ func (n *node) followLeader() <-chan struct{} {
 	lead := route.Lead{Root: view.Leader, Leading: n.ledger.Leading(), Members: view.Members}
 	n.do(func() {
 		n.core.Follow(lead)
-		if view.Leader == n.self && n.reign.root != n.self {
+		if view.Leader == n.self && n.leader != n.self {
 			go slog.Info("this node is now the root", "term", view.Term) // a log can stall, and the lock must not
 		}
-		if n.reign.follow(view.Leader) && n.reign.predecessor == n.self {
+		if n.leader == n.self && view.Leader != n.self {
 			time.AfterFunc(replyLimit, n.avoidIfStillReading)
 		}
+		n.leader = view.Leader
 		if view.Term > n.announced { // no round of the ledger reaches a peer that cannot be dialled
 			n.announced = view.Term
 			for from, l := range n.accepted {

@@ -32,16 +32,15 @@ func (h host) Fetch(key item.Key, urgency item.Urgency) {
 	ctx, interrupt := context.WithCancel(h.ctx)
 	id := h.salt.ID(key)
 	h.interrupts[id] = interrupt
-	for _, watch := range [...]chan<- struct{}{h.fetchBegan, h.readBegan} {
-		select {
-		case watch <- struct{}{}:
-		default:
-		}
-	}
+	wake(h.fetchBegan)
 	go func() {
 		defer interrupt()
 		var fail *protocol.Fail
-		switch err := h.root().Fetch(ctx, key, urgency); {
+		err := h.root().Fetch(ctx, key, urgency)
+		if late, ok := errors.AsType[*origin.LateRead](err); ok {
+			go h.handIn(*late)
+		}
+		switch {
 		case err == nil, errors.Is(err, context.Canceled), errors.Is(err, ledger.ErrNotLeader):
 		case errors.Is(err, origin.ErrUnwanted):
 			fail = &protocol.Fail{Reason: err.Error(), Scope: protocol.Unwanted}
@@ -80,7 +79,13 @@ func (h host) Serve(op link.Op, request []byte, reply call.Reply) {
 		case protocol.OpRemember:
 			outcome = h.serveRemember(request)
 		case protocol.OpCheckup:
-			outcome = call.If(h.checkMount(string(request), checkupLimit))
+			outcome, body = h.serveCheckup(string(request))
+		case protocol.OpHedge:
+			outcome, body = h.serveHedge(request)
+		case protocol.OpHandIn:
+			outcome = h.serveHandIn(request)
+		case protocol.OpSpin:
+			body = h.spin().Encode()
 		}
 		h.do(func() { reply(outcome, body) })
 	}()

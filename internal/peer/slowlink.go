@@ -1,11 +1,13 @@
 package peer
 
 import (
-	"log/slog"
-	"maps"
+	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/protocol"
@@ -22,12 +24,12 @@ import (
 // Each of these messages goes over a link that its sender dialled, where no chunk is ahead of it.
 
 const (
-	// muchFaster is by how much. Others have to take over this node's work, which costs too.
-	muchFaster = 2.5
 	// leastRate stands for that of a link which has stalled, in bytes a second.
 	leastRate = 100e3
 	// askedAtOnce allows for a peer that is busy with another test.
 	askedAtOnce = 3
+	// busyFor is how long a root that was busy is not compared. Such a one may stumble for a moment.
+	busyFor = 3 * stuckAfter
 )
 
 // A peerRate is how many bytes a second a peer has sent.
@@ -37,7 +39,11 @@ type peerRate struct {
 }
 
 // A linkSpeed is about the most bytes a second that this node has lately sent, and received.
-type linkSpeed struct{ up, down float64 }
+type linkSpeed struct {
+	up, down float64
+	// busyAt is when it was last a root that its own work left no cores to go much faster.
+	busyAt time.Time
+}
 
 // merit returns the rate by which this node is compared.
 func (n *node) merit(s linkSpeed) float64 {
@@ -57,12 +63,15 @@ func (n *node) watchLink() {
 			continue
 		case <-n.ctx.Done():
 		}
-		if theirs := n.awaitOutdone(&speed); theirs > 0 {
-			own := n.fillLink(theirs)
-			if speed.up = own.Sent; len(own.Waiting) > 0 && muchFaster*n.merit(speed) < theirs {
-				n.stepBack()
-				time.Sleep(health.Doubt.Duration()) // for that to take effect
-			}
+		theirs := n.awaitOutdone(&speed)
+		if theirs == 0 {
+			continue
+		}
+		own := n.fillLink(theirs)
+		if speed.up = own.Sent; len(own.Waiting) > 0 && outdoes(theirs, n.merit(speed)) {
+			n.giveWay(append(n.otherMembers(), topology.None)[0], fmt.Sprintf("its link is slow: it carries %s a second, and two others %s",
+				humanize.Bytes(uint64(n.merit(speed))), humanize.Bytes(uint64(theirs))))
+			time.Sleep(health.Doubt.Duration()) // for that to take effect
 		}
 	}
 }
@@ -71,10 +80,14 @@ func (n *node) watchLink() {
 // rates, or 0 once nobody waits for this node. It updates speed.
 func (n *node) awaitOutdone(speed *linkSpeed) (theirs float64) {
 	for first := (peerRate{node: topology.None}); ; {
+		began, before := time.Now(), cpuTime()
 		t := n.mesh.Measure(3, health.Beat, 0)
+		if n.ledger.Leading() && isBusy(protocol.Progress{Done: int64(cpuTime() - before), Took: time.Since(began)}, runtime.NumCPU()) {
+			speed.busyAt = time.Now()
+		}
 		speed.down = max(0.95*speed.down, t.Received)
 		// One that waits may have a full link of its own. The more wait, the less the past counts.
-		if speed.up = max(speed.up*math.Pow(0.95, float64(len(t.Waiting))), t.Sent, leastRate); len(t.Waiting) == 0 {
+		if speed.up = max(speed.up*math.Pow(0.95, float64(len(t.Waiting))), t.Sent, leastRate); len(t.Waiting) == 0 || time.Since(speed.busyAt) < busyFor {
 			return 0
 		}
 		for len(n.faster) > 0 {
@@ -89,6 +102,13 @@ func (n *node) awaitOutdone(speed *linkSpeed) (theirs float64) {
 			n.post(node, protocol.OpSpeedTest, protocol.EncodeRate(n.merit(*speed)))
 		}
 	}
+}
+
+// isBusy reports whether a root that has used so much CPU would need over half of its machine to go much faster. Ranks and the
+// kernel need the rest. Idle peers send more than such a root, but would not in its place.
+func isBusy(cpu protocol.Progress, cores int) bool {
+	const fewestCores = 4
+	return muchFaster*coresOf(cpu) > float64(max(cores, fewestCores))/2
 }
 
 // fillLink measures this node's uplink while it is offered so many more bytes a second.
@@ -132,27 +152,4 @@ func offerRate(to chan<- peerRate, from topology.Node, body []byte) error {
 		}
 	}
 	return err
-}
-
-// stepBack has other nodes do without this one for a while.
-func (n *node) stepBack() {
-	slog.Warn("this node's link is much slower than others, so they will avoid it")
-	if members := n.otherMembers(); n.ledger.Leading() && len(members) > 0 {
-		n.handOver(members[0], "its link is slow")
-	} else {
-		n.askToBeAvoided()
-	}
-}
-
-// askToBeAvoided has this node stop being a parent or a keeper for a while.
-func (n *node) askToBeAvoided() {
-	var peers []topology.Node
-	n.do(func() {
-		n.core.Keeper.Decline(health.ShunFor)
-		peers = slices.AppendSeq(slices.Collect(maps.Keys(n.accepted)), maps.Keys(n.dialled))
-	})
-	slices.Sort(peers)
-	for _, node := range slices.DeleteFunc(slices.Compact(peers), protocol.IsLocal) {
-		n.post(node, protocol.OpSlow, nil)
-	}
 }

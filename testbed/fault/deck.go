@@ -74,6 +74,9 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 	"slow-root":       {0, breakingRoot(record.SlowLink)},
 	"reads-hang":      {0, breakingRoot(record.ReadsHang)},
 	"reads-fail":      {0, breakingRoot(record.ReadsFail)},
+	"starved-root":    {0, breakingRoot(record.StarveCache)},
+	"starved-node":    {0, breaking(record.StarveCache)},
+	"storage-lag":     {0, (*play).lagStorage},
 	"dead-link":       {0, (*play).partRootAndHead},
 }}
 

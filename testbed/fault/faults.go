@@ -36,6 +36,8 @@ func inject(kind record.Kind, m *rig.Machine) (rig.Undo, error) {
 		return signal(rig.CacheProcess, unix.SIGKILL)
 	case record.StopCache:
 		return signal(rig.CacheProcess, unix.SIGSTOP)
+	case record.StarveCache:
+		return m.Starve(rig.CacheProcess), nil
 	case record.KillFront:
 		return signal(rig.FrontProcess, unix.SIGKILL)
 	case record.StopFront:
@@ -445,6 +447,7 @@ func (p *play) swapDisk(m *rig.Machine) (name string, undo rig.Undo, err error) 
 
 var modes = map[record.Kind]standin.Mode{
 	record.StorageStall: standin.Stall, record.StorageFail: standin.Fail, record.StorageAway: standin.Away,
+	record.StorageLag: standin.StallReads,
 }
 
 func outage(kind record.Kind) func(*play) error {
@@ -459,6 +462,12 @@ func outage(kind record.Kind) func(*play) error {
 		p.storage.SetMode(standin.Up)
 		return p.end(e, nil)
 	}
+}
+
+// lagStorage is an outage of reads that is too short to excuse an error.
+func (p *play) lagStorage() error {
+	p.hold = min(p.hold, 10*time.Second)
+	return outage(record.StorageLag)(p)
 }
 
 // change alters a group that ranks have read, are reading, or are about to read.

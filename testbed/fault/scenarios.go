@@ -26,39 +26,41 @@ func Scenarios() map[string]Job {
 		"healed-cuts":  halfFull(healedCuts()),
 		"healed-split": halfFull(held("split", rig.Tmpfs)),
 
-		"bad-root-disk":  held("bad-root-disk", rig.Ext4),
-		"mount-hang":     held("mount-hang", rig.Tmpfs),
-		"mount-fail":     held("mount-fail", rig.Tmpfs),
-		"lossy-root":     givesWay(held("lossy-root", rig.Tmpfs)),
-		"slow-root":      givesWay(held("slow-root", rig.Tmpfs)),
-		"reads-hang":     givesWay(held("reads-hang", rig.Tmpfs)),
-		"reads-fail":     givesWay(held("reads-fail", rig.Tmpfs)),
-		"dead-link":      held("dead-link", rig.Tmpfs),
-		"stall-overlay":  held("stall-root", rig.Overlay),
-		"stall-queue":    held("jam-root", rig.Ext4),
-		"stall-members":  held("stall-members", rig.Ext4),
-		"stall-interior": held("stall-interior", rig.Ext4),
-		"lose-minority":  held("minority", rig.Tmpfs),
-		"cut-minority":   held("cut-minority", rig.Tmpfs),
-		"all-members":    held("all-members", rig.Ext4),
-		"majority":       held("majority", rig.Tmpfs),
-		"reboot-members": rebootedMembers(),
-		"reboot-one":     rebootedOne(),
-		"tiny-caches":    tinyCaches(),
-		"tiny-threads":   threaded(tinyCaches()),
-		"forget-most":    held("forget-most", rig.Tmpfs),
-		"moving-cut":     movingCut(),
-		"struck-shards":  struckShards(),
-		"wipe":           held("wipe", rig.Tmpfs),
-		"stop-node":      held("stop-node", rig.Tmpfs),
-		"storage-fail":   crowded(held("storage-fail", rig.Tmpfs)),
-		"storage-stall":  crowded(held("storage-stall", rig.Tmpfs)),
-		"saved-stall":    savedInPlace(held("stall-interior", rig.Ext4)),
-		"saved-thrice":   savedInPlace(lostCaches()),
-		"saved-faults":   savedInPlace(mixed(rig.Overlay)),
-		"crawling-root":  givesWay(crowded(held("slow-root", rig.Tmpfs))),
-		"preload":        preloaded(),
-		"remembered":     remembered(),
+		"bad-root-disk":   held("bad-root-disk", rig.Ext4),
+		"mount-hang":      held("mount-hang", rig.Tmpfs),
+		"mount-fail":      held("mount-fail", rig.Tmpfs),
+		"lossy-root":      givesWay(held("lossy-root", rig.Tmpfs)),
+		"slow-root":       givesWay(held("slow-root", rig.Tmpfs)),
+		"reads-hang":      givesWay(held("reads-hang", rig.Tmpfs)),
+		"reads-fail":      givesWay(held("reads-fail", rig.Tmpfs)),
+		"starved-root":    brief("starved-root", GivesWay),
+		"lagging-storage": brief("storage-lag", Stays),
+		"dead-link":       held("dead-link", rig.Tmpfs),
+		"stall-overlay":   held("stall-root", rig.Overlay),
+		"stall-queue":     held("jam-root", rig.Ext4),
+		"stall-members":   held("stall-members", rig.Ext4),
+		"stall-interior":  held("stall-interior", rig.Ext4),
+		"lose-minority":   held("minority", rig.Tmpfs),
+		"cut-minority":    held("cut-minority", rig.Tmpfs),
+		"all-members":     held("all-members", rig.Ext4),
+		"majority":        held("majority", rig.Tmpfs),
+		"reboot-members":  rebootedMembers(),
+		"reboot-one":      rebootedOne(),
+		"tiny-caches":     tinyCaches(),
+		"tiny-threads":    threaded(tinyCaches()),
+		"forget-most":     held("forget-most", rig.Tmpfs),
+		"moving-cut":      movingCut(),
+		"struck-shards":   struckShards(),
+		"wipe":            held("wipe", rig.Tmpfs),
+		"stop-node":       held("stop-node", rig.Tmpfs),
+		"storage-fail":    crowded(held("storage-fail", rig.Tmpfs)),
+		"storage-stall":   crowded(held("storage-stall", rig.Tmpfs)),
+		"saved-stall":     savedInPlace(held("stall-interior", rig.Ext4)),
+		"saved-thrice":    savedInPlace(lostCaches()),
+		"saved-faults":    savedInPlace(mixed(rig.Overlay)),
+		"crawling-root":   givesWay(crowded(held("slow-root", rig.Tmpfs))),
+		"preload":         preloaded(),
+		"remembered":      remembered(),
 	}
 }
 
@@ -81,6 +83,14 @@ func nearlyFull(pattern probe.Pattern, nodes int, cache int64) Job {
 func equalLinks() Job {
 	j := reading(probe.Records, 8, 128*mib, world.Spec{Seconds: 1, Bytes: mib, OneInput: 32 * mib})
 	j.Overfull, j.Megabits, j.Root = false, 24, Stays
+	return j
+}
+
+// brief has time for one or two faults of 7 s.
+func brief(fault string, root Fate) Job {
+	j := held("", rig.Tmpfs)
+	j.Nodes, j.World.Seconds, j.World.Bytes = 5, 20, 24*mib
+	j.Only, j.Hold, j.Root = []string{fault}, 7*time.Second, root
 	return j
 }
 

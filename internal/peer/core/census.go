@@ -60,7 +60,7 @@ func (n *Node) count(ids []item.ID) census {
 		c.roomy = 1
 	}
 	for i, id := range ids {
-		if n.Cache.Lists(id) {
+		if n.Cache.Lists(id) || n.Router.IsReadingLate(id) {
 			c.add(i, n.Self)
 		}
 	}

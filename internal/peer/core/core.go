@@ -35,7 +35,7 @@ type Cache interface {
 // Host is the rest of a node's process. No method waits, or calls back before it returns.
 type Host interface {
 	route.Storage
-	// Serve answers an OpCheckup, an OpOrder, an OpRemember or an OpSurvey with this node's status.
+	// Serve answers the calls that are not the core's own.
 	Serve(op link.Op, request []byte, reply call.Reply)
 	// Stranded is told, now and then, while there is nobody to ask for items.
 	Stranded(protocol.Stranded)
@@ -177,7 +177,7 @@ func (n *Node) Receive(from topology.Node, op link.Op, body []byte) error {
 		return on(protocol.ReadID(request))(func(id item.ID) { reply(call.If(n.Keeper.Renew(id)), nil) })
 	case protocol.OpSurvey:
 		n.survey(n.Self, slices.Clone(request), func(answers []byte) { reply(call.Done, answers) })
-	case protocol.OpCheckup, protocol.OpOrder, protocol.OpRemember:
+	case protocol.OpCheckup, protocol.OpHedge, protocol.OpHandIn, protocol.OpSpin, protocol.OpOrder, protocol.OpRemember:
 		n.Host.Serve(op, slices.Clone(request), reply)
 	default:
 		return errors.ErrUnsupported

@@ -29,7 +29,7 @@ const (
 	OpStranded                        // Stranded
 	OpSpeedTest                       // a rate: the sender, for which the receiver waits, sends only so much
 	OpFaster                          // a rate: the answer of a node that can send much more
-	OpSlow                            // the sender has found its own link slow
+	OpSlow                            // the sender has found itself slow
 	OpView                            // ledger.View
 	OpLedger                          // the ledger's own business
 
@@ -39,7 +39,10 @@ const (
 	OpOffer    // Offer: succeeds once that copy and those after it are taken; replies with Placed
 	OpHolds    // ID: succeeds if the item is kept
 	OpSurvey   // an ID, an Op for each node, or nothing: replies with the answers of a whole subtree
-	OpCheckup  // a mount point: succeeds if the storage there answers
+	OpCheckup  // a mount point: succeeds if the storage there answers; replies with a ticket
+	OpHedge    // Hedge: replies with the Progress of its read
+	OpHandIn   // HandIn: succeeds if the root then has the item
+	OpSpin     // replies with the Progress of a thread that spins
 	OpRemember // a batch for the scribe, or nothing, which has the root send its last
 
 	// Between the processes of one node.

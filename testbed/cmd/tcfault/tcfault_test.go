@@ -110,6 +110,14 @@ func TestNoNodeSuffersForTheRootsOwnReadsOrForOneDeadLink(t *testing.T) {
 	assert.Contains(t, out, "faults: [dead-link:1 reads-fail:1 reads-hang:1]")
 }
 
+func TestARootGivesWayForLackOfCPUButNotForSlowStorage(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	out, err := tcfault("scenarios", "--parallel", "2", "starved-root", "lagging-storage")
+	require.NoError(t, err, out)
+	assert.Regexp(t, `faults: \[starve-cache:\d storage-lag:`, out)
+}
+
 // Their readers need 20 of the 25 s that they may wait, so each runs alone.
 func TestScatteredReadersGetNoError(t *testing.T) {
 	needRoot(t)

@@ -34,6 +34,8 @@ const (
 	// ReadsHang and ReadsFail strike one machine's reads of content, on a mount that answers all else.
 	ReadsHang Kind = "reads-hang"
 	ReadsFail Kind = "reads-fail"
+	// StarveCache lets a machine's cache processes run for only a tenth of the time.
+	StarveCache Kind = "starve-cache"
 	// HarmMemory damages, replaces or removes what earlier launches have remembered.
 	HarmMemory Kind = "harm-memory"
 
@@ -47,6 +49,8 @@ const (
 	// DeadLink parts two machines, each of which reaches all others.
 	DeadLink Kind = "dead-link"
 
+	// StorageLag has storage keep every read of content waiting, for less than a rank may.
+	StorageLag   Kind = "storage-lag"
 	StorageStall Kind = "storage-stall"
 	StorageFail  Kind = "storage-fail"
 	StorageAway  Kind = "storage-away"
@@ -75,7 +79,7 @@ const (
 var harms = map[Kind]Harm{
 	KillCache: Harmless, StopCache: Harmless, StopFront: Harmless, FillDisk: Harmless, SlowLink: Harmless,
 	MountHang: Harmless, MountFail: Harmless, StopNode: Harmless, StopNamespace: Harmless, StallDisk: Harmless, BadDisk: Harmless,
-	HarmMemory: Harmless, ReadsHang: Harmless, ReadsFail: Harmless, DeadLink: Harmless,
+	HarmMemory: Harmless, ReadsHang: Harmless, ReadsFail: Harmless, DeadLink: Harmless, StarveCache: Harmless, StorageLag: Harmless,
 	KillFront: Unhealthy, KillNamespace: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy,
 	Cut: Unhealthy, CutIn: Unhealthy, CutOut: Unhealthy, Firewall: Unhealthy, Partition: Unhealthy, LoseLarge: Unhealthy,
 	StorageStall: Outage, StorageFail: Outage, StorageAway: Outage, Wipe: Outage,
