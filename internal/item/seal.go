@@ -16,7 +16,7 @@ import (
 //	1 byte   errno
 //	1 byte   length of Table, or 1 for Compressible
 //	2 bytes  length of Meta
-//	4 bytes  length of Body
+//	4 bytes  length of Body, and in the top bit Last
 //	8 bytes  digest of each BlockSize of Body
 //	Meta
 //	Table    (the header ends here)
@@ -35,6 +35,7 @@ const (
 	fixedHeader  = 16
 	digestSize   = 8
 	compressible = 1
+	lastBit      = 1 << 31
 )
 
 // ErrDamaged reports bytes that are not the item that they were taken for.
@@ -60,7 +61,11 @@ func (s Salt) SealHeader(dst []byte, id ID, a Answer) []byte {
 	}
 	dst = append(dst, byte(a.Errno), form)
 	dst = le.AppendUint16(dst, uint16(len(a.Meta)))
-	dst = le.AppendUint32(dst, uint32(len(a.Body)))
+	length := uint32(len(a.Body))
+	if a.Last {
+		length |= lastBit
+	}
+	dst = le.AppendUint32(dst, length)
 	for off := 0; off < len(a.Body); off += BlockSize {
 		dst = le.AppendUint64(dst, xxh3.Hash(a.Body[off:min(off+BlockSize, len(a.Body))]))
 	}
@@ -82,6 +87,9 @@ func (s Salt) Open(id ID, b Sealed) (Answer, error) {
 // IsSoftware reports whether b is compressed, or was meant to be. It needs only b's header, and checks nothing.
 func (b Sealed) IsSoftware() bool { return len(b) >= fixedHeader && b[9] != 0 }
 
+// IsLast reports whether b's answer is Last. It too checks nothing.
+func (b Sealed) IsLast() bool { return len(b) >= fixedHeader && le.Uint32(b[12:])&lastBit != 0 }
+
 // A Header is the checked front of a sealed item.
 type Header struct {
 	// Answer lacks its Body.
@@ -95,7 +103,7 @@ func (s Salt) Header(id ID, b []byte) (Header, error) {
 	if len(b) < fixedHeader {
 		return Header{}, ErrDamaged
 	}
-	tableLen, metaLen, bodyLen := int(b[9]), int(le.Uint16(b[10:])), int(le.Uint32(b[12:]))
+	tableLen, metaLen, bodyLen := int(b[9]), int(le.Uint16(b[10:])), int(le.Uint32(b[12:])&^lastBit)
 	if tableLen == compressible {
 		tableLen = 0
 	}
@@ -104,7 +112,7 @@ func (s Salt) Header(id ID, b []byte) (Header, error) {
 	if end-metaAt > MaxMeta || bodyLen > ChunkSize || end > len(b) || le.Uint64(b) != s.digest(id, b[:end]) {
 		return Header{}, ErrDamaged
 	}
-	answer := Answer{Errno: syscall.Errno(b[8]), Meta: b[metaAt:][:metaLen], Compressible: b[9] == compressible}
+	answer := Answer{Errno: syscall.Errno(b[8]), Meta: b[metaAt:][:metaLen], Compressible: b[9] == compressible, Last: Sealed(b).IsLast()}
 	if tableLen > 0 {
 		answer.Table = b[end-tableLen : end]
 	}

@@ -13,7 +13,9 @@ func (r *Root) cache(key item.Key, answer item.Answer) error {
 		return r.Cache.Add(key, answer, r.budget(key), nil)
 	}
 	kept := r.queue.unkeptItem(len(answer.Meta) + len(answer.Body))
-	err := r.Cache.Add(key, answer, r.budget(key), kept)
+	budget := r.budget(key)
+	answer.Last = budget.Left <= 0 && len(answer.Body) > 0 && key.Kind != item.KindListing
+	err := r.Cache.Add(key, answer, budget, kept)
 	if err != nil {
 		kept()
 	}

@@ -3,6 +3,7 @@ package peer
 import (
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
@@ -10,6 +11,7 @@ import (
 	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/protocol"
+	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/transport/link"
 	"kestrel.example/treecache/internal/peer/transport/mesh"
 	"kestrel.example/treecache/internal/topology"
@@ -103,8 +105,15 @@ func (n network) Deliver(to topology.Node, op link.Op, id item.ID, need protocol
 		return
 	}
 	wake(n.delivering, n.working)
+	var pinned []byte // see pin.go
+	if need&protocol.Demand != 0 && n.store.Marks(id)&store.FromLastFetch != 0 {
+		pinned = slices.Clone(n.store.Unchecked(id))
+	}
 	load := func() []byte {
-		sealed := n.store.Unchecked(id)
+		sealed := pinned
+		if sealed == nil {
+			sealed = n.store.Unchecked(id)
+		}
 		if sealed == nil {
 			n.do(func() { n.core.Router.Peek(to, protocol.Peek{ID: id, Need: need}) })
 		}
@@ -264,7 +273,20 @@ func (n *node) arrive(p *mesh.Peer, m link.Message) error {
 		return nil
 	}
 	n.received.Add(int64(len(sealed)))
-	if stored := func() { n.core.Router.Received(p.Node, m.Op, id) }; !n.compress(p.Node, id, answer, stored) {
+	stored, demanded := func() { n.core.Router.Received(p.Node, m.Op, id) }, false
+	if answer.Last {
+		n.do(func() { demanded = n.core.Router.IsDemanded(id) })
+	}
+	if demanded {
+		sealed := slices.Clone(sealed)
+		go func() {
+			release := n.pin(id, sealed)
+			n.do(func() {
+				defer n.onceRead(id, release)()
+				stored()
+			})
+		}()
+	} else if !n.compress(p.Node, id, answer, stored) {
 		n.store.Put(id, sealed)
 		n.do(stored)
 	}

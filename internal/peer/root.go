@@ -221,6 +221,9 @@ func (c rootCache) Add(key item.Key, answer item.Answer, b origin.Budget, kept f
 		return err
 	}
 	c.soon(func() {
+		if answer.Last {
+			release = c.onceRead(id, release)
+		}
 		if kept == nil {
 			c.core.Router.Arrived(id, c.self)
 			release()

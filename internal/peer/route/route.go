@@ -539,9 +539,6 @@ func (r *Router) Busy() bool {
 		slices.ContainsFunc(r.stripes, func(s *stripe) bool { return s.overtaken != nil })
 }
 
-// IsReadingLate reports whether this node has stopped being the root, and may yet get an item from storage.
-func (r *Router) IsReadingLate(id item.ID) bool { return r.fetching[id] && !r.lead.Leading }
-
 // Demanded returns some of the items that ranks wait for this node to fetch.
 func (r *Router) Demanded(most int) (keys []item.Key) {
 	for _, f := range r.flights.All() {

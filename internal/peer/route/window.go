@@ -52,6 +52,14 @@ func (r *Router) IsDemanded(id item.ID) bool {
 	return f != nil && f.need&protocol.Demand != 0
 }
 
+// IsDemandedHere is IsDemanded for an item that this node's front has asked for.
+func (r *Router) IsDemandedHere(id item.ID) bool {
+	return r.IsDemanded(id) && r.flights.Get(id).isForFront()
+}
+
+// IsReadingLate reports whether this node has stopped being the root, and may yet get an item from storage.
+func (r *Router) IsReadingLate(id item.ID) bool { return r.fetching[id] && !r.lead.Leading }
+
 // isPrefetch reports whether only this node's front wants f's item, and not yet.
 func (f *flight) isPrefetch() bool {
 	return f.need&(protocol.Demand|protocol.Keeping) == 0 && len(f.waiters) == 0 && !slices.ContainsFunc(f.askers, asker.isPeer)

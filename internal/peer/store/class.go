@@ -27,6 +27,8 @@ const (
 	Irreplaceable Marks = 1 << iota // storage will not give the item again
 	Scarce                          // it will once more
 	Popular                         // many nodes read it
+	FromLastFetch                   // its answer is Last
+	Delivered                       // and a rank here has read to its end
 )
 
 // Keep makes a copy Last, and reports whether it could. It waits while the disk is far behind.

@@ -164,6 +164,11 @@ func (r *Reader) readAt(id item.ID, p []byte, off int, forRanks bool) error {
 		}
 		p, off = p[n:], off+n
 	}
+	if forRanks && h.Answer.Last && off == h.BodyLen {
+		if row, _ := r.live(id); row != nil {
+			row.marks.Or(uint32(Delivered))
+		}
+	}
 	return nil
 }
 

@@ -172,7 +172,10 @@ func (s *Store) put(id item.ID, sealed span, class Class) *account {
 	s.fill(homes, class, sealed)
 
 	row, level := s.index.find(id)
-	marks := s.Marks(id)
+	marks := s.Marks(id) &^ Delivered
+	if item.Sealed(sealed.head).IsLast() {
+		marks |= FromLastFetch
+	}
 	switch {
 	case row == nil:
 		row, level = s.leastNeeded(id, class)
