@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -73,21 +74,36 @@ func TestNoSecondLedgerCountsFromZero(t *testing.T) {
 }
 
 func TestANodeThatTheMajorityNeedsIsRestartedInGoodOrder(t *testing.T) {
+	restartBeside(t, func(string) {})
+}
+
+func TestANodeIsRestartedInGoodOrderBesideAFrozenOne(t *testing.T) {
+	restartBeside(t, func(address string) { // a frozen node is an open port with nothing behind it
+		l, err := net.Listen("tcp", address)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = l.Close() })
+	})
+}
+
+func (c *cluster) endInGoodOrder(t *testing.T) {
+	require.NoError(t, c.cmd.Process.Signal(syscall.SIGTERM))
+	c.wait(t).ok(t)
+}
+
+// restartBeside restarts one of three nodes, once another has been lost.
+func restartBeside(t *testing.T, lost func(address string)) {
 	t.Parallel()
 	storage := mountStandin(t, serveStandin(t, standin.Config{Dir: filesNamed(t, "a", "b")}), "all")
-	plan, file, _ := planOnLoopback(t, 3)
+	plan, file, addresses := planOnLoopback(t, 3)
 	treecache(t, plan...).ok(t)
 	nodes := startNodes(t, file, 3)
 	for _, c := range nodes {
 		c.awaitOutput(t, "ready", 1)
 	}
-	stop := func(c *cluster) {
-		require.NoError(t, c.cmd.Process.Signal(syscall.SIGTERM))
-		c.wait(t).ok(t)
-	}
-	stop(nodes[2])
+	nodes[2].endInGoodOrder(t)
+	lost(addresses[2])
 	assert.Equal(t, "a", cat(t, nodes[1].prefix(0)+storage+"/a").ok(t))
-	stop(nodes[0])
+	nodes[0].endInGoodOrder(t)
 	startNodes(t, file, 1)[0].awaitOutput(t, "ready", 1)
 	assert.Equal(t, "b", cat(t, nodes[1].prefix(0)+storage+"/b").ok(t))
 }

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -151,7 +153,8 @@ func (h *Host) isMissed() bool {
 		others = slices.DeleteFunc(others, func(a job.Address) bool { return a == all[n.Node] })
 	}
 	for until := time.Now().Add(startGrace); ; time.Sleep(startGrace / 30) {
-		if others = listening(others); len(others) == 0 || 2*len(others) > len(all) || 2*(len(others)+len(h.Nodes)) <= len(all) {
+		var running int // a frozen node cannot admit these, but may yet make up their majority
+		if others, running = listening(others); running == 0 || 2*running > len(all) || 2*(len(others)+len(h.Nodes)) <= len(all) {
 			return false
 		}
 		if time.Now().After(until) {
@@ -160,18 +163,28 @@ func (h *Host) isMissed() bool {
 	}
 }
 
-// listening returns those of nodes whose ports are open.
-func listening(nodes []job.Address) []job.Address {
+// listening returns those of nodes whose ports are open, and how many of those are running. The kernel accepts
+// for a frozen node, but only a process hangs up.
+func listening(nodes []job.Address) (_ []job.Address, running int) {
 	open := make([]job.Address, len(nodes))
+	var hungUp atomic.Int64
 	var calls sync.WaitGroup
 	for i, a := range nodes {
 		calls.Go(func() {
-			if conn, err := net.DialTimeout("tcp", net.JoinHostPort(a.Host, strconv.Itoa(a.Port)), time.Second); err == nil {
-				open[i] = a
-				_ = conn.Close()
+			conn, err := net.DialTimeout("tcp", net.JoinHostPort(a.Host, strconv.Itoa(a.Port)), time.Second)
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			open[i] = a
+			if errors.Join(conn.SetDeadline(time.Now().Add(time.Second)), conn.(*net.TCPConn).CloseWrite()) != nil {
+				return
+			}
+			if _, err := io.Copy(io.Discard, conn); err == nil {
+				hungUp.Add(1)
 			}
 		})
 	}
 	calls.Wait()
-	return slices.DeleteFunc(open, func(a job.Address) bool { return a.Port == 0 })
+	return slices.DeleteFunc(open, func(a job.Address) bool { return a.Port == 0 }), int(hungUp.Load())
 }
