@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -39,7 +41,7 @@ func Prune(file string, grace time.Duration) (removed, kept []Obsolete, err erro
 		if err != nil {
 			return err
 		}
-		defer s.mendNotes()
+		defer s.mendNotes(reached)
 		for _, old := range obsolete {
 			if name := filepath.Base(old.Path); reached[name] {
 				continue
@@ -70,9 +72,8 @@ func (s store) note(version string, inUse bool) error {
 }
 
 // mendNotes removes the notes of versions that have gone, or are in use again.
-func (s store) mendNotes() {
+func (s store) mendNotes(named map[string]bool) {
 	entries, _ := s.list() // the next prune or save will try again
-	named, _ := s.reached()
 	for _, e := range entries {
 		if version := whole.beside(e.Name()); kindOf(e.Name()) == replaced && (named[version] || s.lacks(version)) {
 			_ = s.note(version, true)
@@ -234,16 +235,51 @@ func (s store) reached() (map[string]bool, error) {
 	if err := cmp.Or(err, listErr); err != nil {
 		return nil, err
 	}
-	deadEnds := []error{fs.ErrNotExist, fs.ErrPermission, syscall.ELOOP, syscall.ENOTDIR, syscall.ENAMETOOLONG}
-	for _, link := range links {
-		_, err := os.Stat(link) // which names a loop, as EvalSymlinks does not
-		if err == nil {
-			link, err = filepath.EvalSymlinks(link)
-			names[filepath.Base(link)] = true
-		}
-		if err != nil && !slices.ContainsFunc(deadEnds, func(end error) bool { return errors.Is(err, end) }) {
-			return nil, fmt.Errorf("cannot tell whether a symlink leads to a version: %w", err)
+	type end struct {
+		path string
+		err  error
+	}
+	ends := make([]chan end, len(links))
+	for i, link := range links {
+		ends[i] = make(chan end, 2)
+		go func() {
+			path, err := endOf(link)
+			ends[i] <- end{path, err}
+		}()
+		defer time.AfterFunc(followLimit, func() { ends[i] <- end{err: fmt.Errorf("%q leads to storage that does not answer", link)} }).Stop()
+	}
+	for i, link := range links {
+		switch end := <-ends[i]; {
+		case end.err == nil:
+			names[filepath.Base(end.path)] = true
+		case s.mayNameSnapshot(link):
+			return nil, fmt.Errorf("cannot tell whether a symlink leads to a version: %w", end.err)
+		default:
+			slog.Warn("a symlink cannot be followed, and is not named like a snapshot, so it keeps no version", "err", end.err)
 		}
 	}
 	return names, nil
+}
+
+// followLimit is how long storage has to say where a link ends.
+const followLimit = 10 * time.Second
+
+// endOf returns the real path of a link, or "" if it leads nowhere.
+func endOf(link string) (path string, _ error) {
+	deadEnds := []error{fs.ErrNotExist, fs.ErrPermission, syscall.ELOOP, syscall.ENOTDIR, syscall.ENAMETOOLONG}
+	_, err := os.Stat(link) // which names a loop, as EvalSymlinks does not
+	if err == nil {
+		path, err = filepath.EvalSymlinks(link)
+	}
+	if slices.ContainsFunc(deadEnds, func(end error) bool { return errors.Is(err, end) }) {
+		return "", nil
+	}
+	return path, err
+}
+
+// mayNameSnapshot reports whether a link, or what it holds, ends as the snapshot's own name does.
+func (s store) mayNameSnapshot(link string) bool {
+	target, err := os.Readlink(link)
+	ending := filepath.Ext(s.file)
+	return err != nil || strings.HasSuffix(link, ending) || strings.HasSuffix(target, ending)
 }
