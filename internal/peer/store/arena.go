@@ -14,6 +14,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -33,7 +34,9 @@ import (
 const MinSize = 8 << 20
 
 const (
-	page        = 4096
+	page = 4096
+	// memoryAt is where the first page, after the clock, says how large the arena is without the index's overflow.
+	memoryAt    = 8
 	segmentSize = (item.MaxSealed + page - 1) / page * page
 )
 
@@ -99,31 +102,67 @@ func NewArena(size, memory int64) (*os.File, error) {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	f := os.NewFile(uintptr(fd), "the cache's memory")
-	if err := f.Truncate(memory); err != nil {
+	_, err = f.WriteAt(binary.LittleEndian.AppendUint64(nil, uint64(memory)), memoryAt)
+	if err := errors.Join(err, f.Truncate(memory+planIndex(size, memory).overflowBytes())); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
 }
 
-// mapArena maps what NewArena returned for a cache of size bytes. The tables take
-// at most a few hundredths of the size, and never over a quarter of the memory.
+// An indexPlan gives the buckets in one share of an index, and the shares of its overflow levels.
+type indexPlan struct {
+	share    int
+	overflow []int
+}
+
+// planIndex aims at a row for each KiB of the cache. What the memory has no room for overflows, within a
+// limit, since each last copy also has a record in its keeper's heap.
+func planIndex(size, memory int64) indexPlan {
+	const rowSize, shareRows, mostGrowth = int64(unsafe.Sizeof(slot{})), allShares * bucketSlots, 8
+	wanted := max(size/1024, 1<<13)
+	share := min(wanted, 1<<21, memory/8/rowSize) / shareRows
+	more := min(wanted-share*shareRows, mostGrowth*share*shareRows, (size-memory-2*page)/rowSize)
+	return indexPlan{int(share), overflowShares(int(more / bucketSlots / share))}
+}
+
+func (p indexPlan) overflowBuckets() (buckets int) {
+	for _, shares := range p.overflow {
+		buckets += shares * p.share
+	}
+	return buckets
+}
+
+// overflowBytes leaves room to begin and end at a page.
+func (p indexPlan) overflowBytes() int64 {
+	if len(p.overflow) == 0 {
+		return 0
+	}
+	return int64(p.overflowBuckets())*int64(unsafe.Sizeof(bucket{})) + 2*page
+}
+
+// mapArena maps what NewArena returned for a cache of size bytes. The tables take at most a few
+// hundredths of the size, and but for the index's overflow, never over a quarter of the memory.
 func mapArena(f *os.File, size int64) (a arena, err error) {
 	info, err := f.Stat()
 	if err != nil {
 		return a, err
 	}
-	memory := info.Size()
-	mem, err := unix.Mmap(int(f.Fd()), 0, int(memory), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	all, err := unix.Mmap(int(f.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	runtime.KeepAlive(f) // the caller may have dropped f, and collecting it closes the descriptor
 	if err != nil {
 		return a, os.NewSyscallError("mmap", err)
 	}
-	rows := min(max(size/1024, 1<<13), 1<<21, memory/8/int64(unsafe.Sizeof(slot{})))
+	memory := int64(binary.LittleEndian.Uint64(all[memoryAt:]))
+	mem, plan := all[:memory], planIndex(size, memory)
 	segments := min(size/segmentSize, memory/8/int64(unsafe.Sizeof(segment{})))
 
 	a.clock = &carve[atomic.Uint32](&mem, 1)[0]
 	a.segments = carve[segment](&mem, int(segments))
-	a.index = newIndex(carve[bucket](&mem, int(rows)/bucketSlots/allShares*allShares))
+	a.index.addLevels(carve[bucket](&mem, plan.share*allShares), plan.share, levelShares[:])
+	if len(plan.overflow) > 0 {
+		beyond := all[(memory+page-1)/page*page:]
+		a.index.addLevels(carve[bucket](&beyond, plan.overflowBuckets()), plan.share, plan.overflow)
+	}
 	a.frames = mem
 	a.places[inMemory] = len(mem) / segmentSize
 	a.places[onDisk] = min(int((size-memory)/segmentSize), len(a.segments)-a.places[inMemory])

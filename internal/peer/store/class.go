@@ -91,7 +91,7 @@ func (s *Store) trySetClass(id item.ID, class Class) bool {
 
 func (s *Store) setClass(id item.ID, class Class) bool {
 	row, level := s.index.find(id)
-	if !s.isLive(row) || level == finalLevel && class == Last {
+	if !s.isLive(row) || s.index.isFinal(level) && class == Last {
 		return false
 	}
 	for _, a := range s.homes(row) {

@@ -15,15 +15,32 @@ import (
 // however large the cache, and many items spill over until nearly every slot is
 // taken. A slot is never emptied, so a search ends at the first empty one.
 
-// levelShares gives each level's part of the index, out of allShares. The final
-// level takes no last copies, so there is always a slot that may be overwritten.
+// levelShares gives each level's part of the rows that the cache's memory has room for, out of allShares.
 var levelShares = [...]int{1, 4, 16, 128, 56, 19, 32}
 
+// Overflow levels follow those, each twice the last. An item goes there only if last copies leave it no other
+// slot, so they take memory only when a node keeps very many tiny files. The final level of all takes no last
+// copies, so there is always a slot that may be overwritten.
+
 const (
-	allShares   = 256
-	finalLevel  = len(levelShares) - 1
-	bucketSlots = 16
+	allShares     = 256
+	firstOverflow = 32 // shares
+	bucketSlots   = 16
+	// enoughTransit is among how many items in transit the oldest may be overwritten, rather than overflow.
+	enoughTransit = 8
 )
+
+// overflowShares returns the shares of the overflow levels, which add up to no more than most.
+func overflowShares(most int) (shares []int) {
+	most -= firstOverflow
+	for next := firstOverflow; next <= most; next *= 2 {
+		shares, most = append(shares, next), most-next
+	}
+	if len(shares) == 0 {
+		return nil
+	}
+	return append(shares, firstOverflow)
+}
 
 // A slot is a row of the index. It is live while its epoch is its segment's.
 // After that it still tells that the item once was here.
@@ -36,15 +53,16 @@ type slot struct {
 
 type bucket [bucketSlots]slot
 
-type index [len(levelShares)][]bucket
+type index [][]bucket
 
-func newIndex(buckets []bucket) (x index) {
-	share := len(buckets) / allShares
-	for level, shares := range levelShares {
-		x[level], buckets = buckets[:shares*share], buckets[shares*share:]
+// addLevels divides buckets among further levels.
+func (x *index) addLevels(buckets []bucket, share int, shares []int) {
+	for _, n := range shares {
+		*x, buckets = append(*x, buckets[:n*share]), buckets[n*share:]
 	}
-	return x
 }
+
+func (x *index) isFinal(level int) bool { return level == len(*x)-1 }
 
 // Rows returns the most items that the cache can hold, however small they are.
 func (a *arena) Rows() (rows int64) {
@@ -86,7 +104,7 @@ func (x *index) chain(id item.ID) iter.Seq2[int, *slot] {
 	return func(yield func(int, *slot) bool) {
 		const scramble = 0x9e3779b97f4a7c15
 		_, hash := halves(id)
-		for level, buckets := range x {
+		for level, buckets := range *x {
 			hash *= scramble
 			at, _ := bits.Mul64(hash, uint64(len(buckets)))
 			for i := range bucketSlots {
@@ -112,7 +130,7 @@ func (x *index) find(id item.ID) (*slot, int) {
 // taken yields the slots that are not empty. It leaves alone the levels that
 // nothing can have spilled into, which would otherwise become resident.
 func (x *index) taken(yield func(*slot) bool) {
-	for _, buckets := range x {
+	for _, buckets := range *x {
 		spilled := false
 		for b := range buckets {
 			for i := range bucketSlots {
@@ -135,17 +153,25 @@ func (x *index) taken(yield func(*slot) bool) {
 func (a *arena) leastNeeded(id item.ID, class Class) (least *slot, level int) {
 	const classShift = 32
 	const ofLast = uint64(Last+1) << classShift
-	lowest := uint64(math.MaxUint64)
+	const ofTransit = uint64(Transit+1) << classShift
+	lowest, transit, previous := uint64(math.MaxUint64), 0, 0
 	for l, row := range a.index.chain(id) {
-		if class == Last && l == finalLevel && level != finalLevel && lowest < ofLast {
+		if class == Last && a.index.isFinal(l) && !a.index.isFinal(level) && lowest < ofLast {
 			break
 		}
+		if l != previous && l >= len(levelShares) && (lowest < ofTransit || transit >= enoughTransit) {
+			break
+		}
+		previous = l
 		if row.empty() {
 			return row, l
 		}
 		worth := uint64(row.epoch.Load())
 		if a.isLive(row) {
 			worth |= uint64(row.class.Load()+1) << classShift
+		}
+		if worth < ofLast {
+			transit++
 		}
 		if worth <= lowest {
 			least, level, lowest = row, l, worth

@@ -184,7 +184,7 @@ func (s *Store) put(id item.ID, sealed span, class Class) *account {
 	case !s.isLive(row):
 		a.again = true
 	}
-	if level == finalLevel {
+	if s.index.isFinal(level) {
 		class = Transit
 	}
 	s.countItem(row, -1)
