@@ -1,6 +1,6 @@
 # `prune` fails or hangs if any symlink beside FILE leads to broken storage
 
-Case: `check4-prune-follows-unrelated-link`. Section: 9. Status: open.
+Case: `check4-prune-follows-unrelated-link`. Section: 9. Status: fixed.
 
 **Found by** an independent tester (a model) of the fixes of snapshots and of the launcher.
 
@@ -8,4 +8,7 @@ Case: `check4-prune-follows-unrelated-link`. Section: 9. Status: open.
 
 **Cause.** It [follows every link there](operator4-prune-deletes-linked-version.md), and cannot know beforehand where one ends.
 
-**Fix.** None. To pass over such a link could delete a version that is in use, and that bug was the worse.
+**Fix.** Links get 10 s. One that cannot be followed is passed over with a warning, unless it or its text ends as FILE does, such as in `.snap`. That still fails.
+So a version can now be removed if its only link has another ending, and leads to it by way of storage that is down just then.
+
+**Test.** `TestPruneIsStoppedOnlyByABrokenLinkThatIsNamedLikeASnapshot`, seen to fail.

@@ -13,3 +13,5 @@ Case: `core4-trial-outlasts-deadline`. Section: 10. Status: fixed.
 **Test.** `TestALateTrialPutsALastFetchOffOnlyForWhatIsLeftOfARanksPatience`, seen to fail.
 
 **Tried and wrong.** Nothing else was tried.
+
+[Hedges](../bad-root.md) have since replaced trials, and their unit tests.

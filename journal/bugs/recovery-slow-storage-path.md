@@ -14,3 +14,5 @@ No trial is made that could [cost a last fetch](recovery3-trial-spends-last-fetc
 **Test.** The `reads-hang` scenario, in `TestNoNodeSuffersForTheRootsOwnReadsOrForOneDeadLink`, seen to fail.
 
 **Tried and wrong.** To have a standby time a fetch under the root's grant was dropped on paper: the ledger has no grant that outlives its leader's process, or that another node can use.
+
+[Hedges](../bad-root.md) have since replaced trials, and their unit tests.

@@ -13,3 +13,5 @@ Case: `recovery3-trial-spends-last-fetch`. Section: 10. Status: fixed.
 **Test.** `TestNoTrialIsMadeThatCouldCostAnItemItsLastFetch`. The cases were seen to fail before the fix.
 
 **Tried and wrong.** A root that had led for 15 s was at first allowed to leave its heir the last fetch. Nearly every root has.
+
+[Hedges](../bad-root.md) have since replaced trials, and their unit tests.

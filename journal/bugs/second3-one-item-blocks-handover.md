@@ -13,3 +13,5 @@ Case: `second3-one-item-blocks-handover`. Section: 10. Status: fixed.
 **Test.** `TestNoTrialIsMadeThatCouldCostAnItemItsLastFetch`. The case was seen to fail before the fix.
 
 **Tried and wrong.** At first one was always enough. In an outage of storage itself a second trial then put last fetches off past the deadline.
+
+[Hedges](../bad-root.md) have since replaced trials, and their unit tests.

@@ -1,6 +1,6 @@
 # After two trials, a read of 8 MiB can wait twice, and end short
 
-Case: `trial4-second-trial-outlasts-call`. Section: 10. Status: open.
+Case: `trial4-second-trial-outlasts-call`. Section: 10. Status: fixed.
 
 **Found by** an independent tester (a model) of the root's handovers.
 
@@ -8,4 +8,6 @@ Case: `trial4-second-trial-outlasts-call`. Section: 10. Status: open.
 
 **Cause.** Last fetches wait for 15 s after the first recent trial. When the kernel asks for the call's later chunks, that is the second trial.
 
-**Fix.** None was tried, for lack of time: the last two changes to trials had each caused a new bug.
+**Fix.** [There are no trials](../bad-root.md), and a stall of storage moves no root. The read ends with the stall.
+
+**Test.** The `lagging-storage` scenario, seen to fail.

@@ -9,3 +9,5 @@ Case: `trial4-second-trial-stakes-last-fetch`. Section: 10. Status: fixed.
 **Cause and fix.** Those of [`trial4-slow-read-never-ends`](trial4-slow-read-never-ends.md).
 
 **Test.** `TestAnHeirKeepsASlowReadThatWouldOtherwiseNeedItsLastFetch`, seen to fail without the fix.
+
+[Hedges](../bad-root.md) have since replaced trials, and their unit tests.

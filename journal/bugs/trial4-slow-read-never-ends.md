@@ -11,3 +11,5 @@ Case: `trial4-slow-read-never-ends`. Section: 10. Status: fixed.
 **Fix.** That is undone, and its bug is open again. The file comes after 13 s, with two fetches.
 
 **Test.** `TestAnHeirKeepsASlowReadThatWouldOtherwiseNeedItsLastFetch`, seen to fail without the fix.
+
+[Hedges](../bad-root.md) have since replaced trials, and their unit tests.

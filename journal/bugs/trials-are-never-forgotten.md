@@ -13,3 +13,5 @@ Case: `trials-are-never-forgotten`. Section: 13. Status: fixed.
 **Test.** `TestTrialsOfLongAgoHoldUpNoOther`, seen to fail.
 
 **Tried and wrong.** Nothing else was tried.
+
+[Hedges](../bad-root.md) have since replaced trials, and their unit tests.
