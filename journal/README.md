@@ -105,6 +105,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | proxies on the way to keepers | at most about 300 peers at 9,600 | `TestShuffledSmallFilesNeedFewPeers`, `TestACrowdThatRereadsWhatItHasEvictedGoesThroughProxies` | [referrals](referrals.md) |
 | one window type with priorities, for stripes, keepers and prefetches | keepers: 8.2 to 5.9 s for shards; prefetches: a slow link's longest call 25.7 to 23 s | `TestEachPriorityHasTheRoomThatEarlierOnesLeave`, `TestAFrontsIdleRequestsYieldToItsOthers`, `TestPrefetchesDoNotKeepARankWaitingOnASlowLink` | [referrals](referrals.md), [slow-links](slow-links.md) |
 | hedges, from a budget of bytes | a parent that only answers pings is left after 2 s; overload is not multiplied | `TestAParentThatAnswersOnlyPingsIsLeft`, `TestOverloadIsNotMultipliedByHedging` | [referrals](referrals.md) |
+| a rival tries the step that holds the root up | a root on a fifth of a core: a launch takes 6 s for 14; stalled storage moves no root | scenarios starved-root, lagging-storage, reads-hang, mount-hang | [bad-root](bad-root.md) |
 | a slow link is found by padding, and its node steps back | one link of ten five times slower costs healthy nodes 1.1 to 1.3 times | `TestPaddingShowsThatALinkHasRoomAndSparesAnIgnoredPeer`; scenarios crawling-root, equal-links | [comparing-uplinks](comparing-uplinks.md), [relays](relays.md) |
 | a request that is queued again is no repeat | it is not dropped by a new process | `TestARequestThatWasQueuedAgainIsNoRepeat` | none |
 | **Copies and the ledger** | | | |
@@ -218,6 +219,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [ledger-one-quorum](ledger-one-quorum.md) | Can every grant wait for half of the job? | resigning when `/dev/shm` is full |
 | [reserved-grants](reserved-grants.md) | Why did a large job not keep storage busy? | |
 | [ledger-cpu](ledger-cpu.md) | Does the ledger's cost to a node grow with the job? | |
+| [leaving-the-vote](leaving-the-vote.md) | Can nodes that end in good order leave the vote? | not built |
 | [ledger-search](ledger-search.md) | How is every order of events searched, on the ledger's real code? | |
 | [ledger-majority](ledger-majority.md) | How can any majority carry on, and still count fetches? | the fast path, its recorders and floors; carrying on after most nodes have rebooted |
 | [ledger-review](ledger-review.md) | What did a second reader find in the ledger, `du` and huge listings? | the same |
@@ -233,7 +235,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [keepers](keepers.md) | Where does a late rank find an evicted item? | last copies that never give way; uncounted spares |
 | [referrals](referrals.md) | Who serves a shard, so that every node's link is used? | |
 | [slow-links](slow-links.md) | How is a link found that is slow, and still answers? | filler from a third node; a check for each child |
-| [comparing-uplinks](comparing-uplinks.md) | How is that link found in a second? | |
+| [bad-root](bad-root.md) | When does a root give way? | |
+| [comparing-uplinks](comparing-uplinks.md) | How is a slow link found in a second? | |
 | [crowds](crowds.md) | Why did 1,172 nodes dial one, and what does forwarding cost? | |
 | [capped-links](capped-links.md) | How does input fill a capped link? | compression; the send buffer |
 | [relays](relays.md) | What paces a stream on small machines? | |

@@ -296,7 +296,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`stress-crowded-workdir`](stress-crowded-workdir.md) | A job that writes output in a crowded working directory is killed, and the remedy that it is told does nothing |
 | fixed | [`review-recursive-directory-size`](review-recursive-directory-size.md) | Where a directory's size is that of its whole tree, output in the working directory kills the ranks |
 | fixed | [`stress-flat-size-dir-eio`](stress-flat-size-dir-eio.md) | Where directories report a small `st_size`, opening one file lists the whole directory first, and gives EIO if that is long |
-| open | [`stress-tiny-files-eio`](stress-tiny-files-eio.md) | Very many tiny files outgrow the cache's index, and give EIO in a later epoch |
+| fixed | [`stress-tiny-files-eio`](stress-tiny-files-eio.md) | Very many tiny files outgrow the cache's index, and give EIO in a later epoch |
 | open | [`stress-thread-limit-crash`](stress-thread-limit-crash.md) | When ranks come near `ulimit -u`, the cache process crashes again and again |
 | open | [`review-launch-changes-directory`](review-launch-changes-directory.md) | A launch changes a directory on storage, and so gives another job `ESTALE` |
 | fixed | [`recovery-long-hold`](recovery-long-hold.md) | `run` gave up on a hold for input that was making progress |
@@ -323,9 +323,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`watch3-idle-array-floods-storage`](watch3-idle-array-floods-storage.md) | Each idle job with a tree in place asked storage ten times a second |
 | open | [`operator4-snapshot-of-moved-tree`](operator4-snapshot-of-moved-tree.md) | No job can use a snapshot once a symlink stands in the way to its tree |
 | fixed | [`check4-moved-tree-refused-without-userns`](check4-moved-tree-refused-without-userns.md) | Where user namespaces are forbidden, a moved tree's snapshot was refused, though the prefix could serve it |
-| open | [`check4-prune-follows-unrelated-link`](check4-prune-follows-unrelated-link.md) | `prune` fails or hangs if any symlink beside FILE leads to broken storage |
+| fixed | [`check4-prune-follows-unrelated-link`](check4-prune-follows-unrelated-link.md) | `prune` fails or hangs if any symlink beside FILE leads to broken storage |
 | open | [`proof4-link-to-scratch-fails-job`](proof4-link-to-scratch-fails-job.md) | A link from `site-packages` to the job's own output, directly in a sticky directory, fails the job |
-| open | [`trial4-burst-loses-last-fetch`](trial4-burst-loses-last-fetch.md) | A burst of readers in a third pass can lose a few files |
+| fixed | [`trial4-burst-loses-last-fetch`](trial4-burst-loses-last-fetch.md) | A burst of readers in a third pass can lose a few files |
 | fixed | [`launch4-lingering-caches-pile-up`](launch4-lingering-caches-pile-up.md) | Each `run` that leaves a `sleep` behind leaves a whole cache |
 | open | [`unseen-srun-waits-for-cache`](unseen-srun-waits-for-cache.md) | An `srun` that `run` does not see can wait for as long as the cache runs |
 
@@ -382,18 +382,19 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`failed-pages-exhaust-listing`](failed-pages-exhaust-listing.md) | Three short failures during a long listing lost it for the rest of the job |
 | fixed | [`planner-ignores-max-fetches`](planner-ignores-max-fetches.md) | The launch took two fetches of an item, and its review a third, under `--max-fetches 2` |
 | open | [`threads-share-mmap-lock`](threads-share-mmap-lock.md) | A read through `mmap` can pass 30 s in a program with many threads |
-| open | [`core4-second-bad-client-keeps-lead`](core4-second-bad-client-keeps-lead.md) | An heir whose reads hang too keeps the lead for a minute |
-| open | [`core4-last-fetch-pins-hung-root`](core4-last-fetch-pins-hung-root.md) | One read on its last fetch keeps a root whose reads hang in the lead |
+| fixed | [`core4-second-bad-client-keeps-lead`](core4-second-bad-client-keeps-lead.md) | An heir whose reads hang too keeps the lead for a minute |
+| fixed | [`core4-last-fetch-pins-hung-root`](core4-last-fetch-pins-hung-root.md) | One read on its last fetch keeps a root whose reads hang in the lead |
 | fixed | [`core4-trial-outlasts-deadline`](core4-trial-outlasts-deadline.md) | A late trial turned a stall of 14 s into `EIO` |
 | fixed | [`watch4-hidden-reader-killed`](watch4-hidden-reader-killed.md) | A reader that `/proc` hides is killed for its 1,000th error |
 | open | [`watch4-populate-hidepid`](watch4-populate-hidepid.md) | With `hidepid=2`, a populating call that `/proc` hides never ends |
 | open | [`watch4-populate-many-ranks`](watch4-populate-many-ranks.md) | The populating calls of many ranks that `/proc` hides do not end in time |
-| open | [`trial4-second-trial-outlasts-call`](trial4-second-trial-outlasts-call.md) | After two trials, a read of 8 MiB can wait twice, and end short |
+| fixed | [`trial4-second-trial-outlasts-call`](trial4-second-trial-outlasts-call.md) | After two trials, a read of 8 MiB can wait twice, and end short |
 | fixed | [`trial4-second-trial-stakes-last-fetch`](trial4-second-trial-stakes-last-fetch.md) | A stall of 12 s, and then 4 s of errors, lost a file for the rest of the job |
 | fixed | [`trial4-slow-read-never-ends`](trial4-slow-read-never-ends.md) | A file that storage took 7 to 20 s to read gave `EIO` |
 | open | [`starved-node-passes-deadline`](starved-node-passes-deadline.md) | On a node whose cores are starved, a read of overloaded storage can pass 30 s |
 | open | [`errors-outlast-outage`](errors-outlast-outage.md) | Lookups in a directory can give `EIO` for a few seconds after storage is back |
-| open | [`final4-clean-restart-beside-frozen-node`](final4-clean-restart-beside-frozen-node.md) | With one node of three frozen, a clean restart of a second stops fetching |
+| fixed | [`stress-slow-root-keeps-lead`](stress-slow-root-keeps-lead.md) | A root that was short of CPU kept the lead |
+| fixed | [`final4-clean-restart-beside-frozen-node`](final4-clean-restart-beside-frozen-node.md) | With one node of three frozen, a clean restart of a second stops fetching |
 | open | [`centre-killed-listener`](centre-killed-listener.md) | At a centre, some kills of a host's listener still fail a job, or go unnoticed |
 
 ## 11. Smaller broken promises
