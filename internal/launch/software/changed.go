@@ -16,13 +16,42 @@ import (
 // mostChecked bounds the files that one call of Changed asks storage about.
 const mostChecked = 500
 
+// packageOf returns what an installer would replace along with a file of an environment: its package, or else
+// the directory of its kind, such as lib or the standard library. One file of each tells as much as all.
+func (f Found) packageOf(file string) (_ string, installed bool) {
+	const packages = "/site-packages/"
+	if before, after, ok := strings.Cut(file, packages); ok {
+		name, _, _ := strings.Cut(after, "/")
+		return before + packages + name, true
+	}
+	for _, env := range f.spec.Environments {
+		if below, ok := strings.CutPrefix(file, env.Real+"/lib/"); ok {
+			return env.Real + "/lib/" + below[:strings.Index(below, "/")+1], true
+		}
+	}
+	return "", false
+}
+
 // Changed returns the files in the trees that the user named which the job has fetched,
 // and which have since changed on storage. It checks their own files before installed ones.
 func (f Found) Changed(fetched []item.Key) (changed []string) {
-	var own, installed []string
+	listed := map[string]bool{}
 	for _, key := range fetched {
-		if key.Kind != item.KindEntry || !job.WithinAny(key.Path, f.Named) || strings.Contains(key.Path, "/__pycache__") {
+		if key.Kind == item.KindListing {
+			listed[key.Path] = true
+		}
+	}
+	var own, installed []string
+	sampled := map[string]bool{}
+	for _, key := range fetched {
+		if key.Kind != item.KindEntry || !job.WithinAny(key.Path, f.Named) || f.spec.Saved(key.Path) || listed[key.Path] || strings.Contains(key.Path, "/__pycache__") {
 			continue
+		}
+		if whole, ok := f.packageOf(key.Path); ok {
+			if sampled[whole] {
+				continue
+			}
+			sampled[whole] = true
 		}
 		if strings.Contains(key.Path, "/lib/") {
 			installed = append(installed, key.Path)

@@ -2,6 +2,7 @@ package software
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -50,4 +51,19 @@ func TestAChangedFileIsNamedWhereStoragesClockLags(t *testing.T) {
 	found.spec.Instant, found.spec.Pinned = storage.Take([]string{top}, storage.Config{})
 	require.NoError(t, os.WriteFile(disk+"/edited", []byte("new"), 0o644))
 	assert.Equal(t, []string{top + "/edited"}, found.Changed([]item.Key{item.EntryOf(top + "/kept"), item.EntryOf(top + "/edited")}))
+}
+
+func TestOneFileStandsForAnInstalledPackage(t *testing.T) {
+	top := t.TempDir()
+	found := Found{spec: &job.Spec{Environments: []job.Environment{{Real: top + "/env"}}, SavedDirs: []string{top + "/saved"}}, Named: []string{top}}
+	found.spec.Instant, found.spec.Pinned = storage.Take([]string{top}, storage.Config{})
+	const site = "/env/lib/python3/site-packages/"
+	var fetched []item.Key
+	for _, name := range []string{"/lib/a.py", "/lib/b.py", "/env/lib/a.so", "/env/lib/b.so", site + "p/a.py", site + "p/q/b.py", site + "r/a.py", "/saved/a"} {
+		dir := filepath.Dir(top + name)
+		require.NoError(t, os.MkdirAll(dir, 0o755))
+		require.NoError(t, os.WriteFile(top+name, nil, 0o644))
+		fetched = append(fetched, item.EntryOf(dir), item.ListingOf(dir, 0), item.EntryOf(top+name))
+	}
+	assert.Equal(t, []string{top + "/lib/a.py", top + "/lib/b.py", top + "/env/lib/a.so", top + site + "p/a.py", top + site + "r/a.py"}, found.Changed(fetched))
 }
