@@ -1,14 +1,17 @@
 package plan
 
 import (
+	"context"
 	"fmt"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/plan/trace"
 )
 
 func TestASweepListsDirectoriesInProportionToTheFilesUsed(t *testing.T) {
@@ -66,5 +69,26 @@ func TestAPanicInAGuessFailsNoRead(t *testing.T) {
 		for _, file := range files {
 			assert.NotNil(t, w.stat(file))
 		}
+	})
+}
+
+func TestRanksThatOutrunTheirTraceEarnNoGuesses(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var used []string
+		var order []item.Key
+		dirs := w.tree(20)
+		for _, place := range []int{7, 3} {
+			for _, files := range dirs {
+				used, order = append(used, files[place], files[place-2]), append(order, item.EntryOf(files[place]), item.EntryOf(files[place-2]))
+			}
+		}
+		w.start(job.Spec{Software: []string{"/sw"}})
+		proved := make(chan struct{})
+		defer close(proved)
+		w.plan.Prove = func(context.Context, int, int) { <-proved }
+		w.plan.Replay(trace.OfOrder(order))
+		synctest.Wait()
+		w.read(used...)
+		assert.Zero(t, w.fetched(item.KindEntry, "/sw"))
 	})
 }

@@ -1,6 +1,11 @@
 package plan
 
-import "kestrel.example/treecache/internal/item"
+import (
+	"slices"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/plan/trace"
+)
 
 const (
 	// lasting is how many whole directories make a habit, since among thousands of nodes some will meet a few by chance.
@@ -27,6 +32,8 @@ type habits struct {
 	used, offered int
 	// Of the files used, foreseen were named by code or a trace, and belated are others, in directories that ranks had come back to.
 	foreseen, belated int
+	// step is that of the trace whose gate ranks passed last.
+	step *step
 	// latest is the directory of the latest use, and run how many in a row were in it. Whole counts the directories of several files that are all used.
 	latest     *directory
 	run, whole int
@@ -82,6 +89,19 @@ func (h *habits) noteUse(d *directory, base string, m mark) {
 			h.whole += d.files / usualDir
 		}
 	}
+}
+
+// followsTrace is told of each first use, and reports whether it is in the step of the trace that ranks have come to.
+// On slow storage they get ahead of that step, which has then foreseen nothing yet. The caller holds plan.mu.
+func (h *habits) followsTrace(d *directory, base string) bool {
+	r := d.plan.replay.Load()
+	if r == nil || d.saved {
+		return false
+	}
+	if i, isGate := r.gates[[2]string{d.path, base}]; isGate {
+		h.step = r.steps[i]
+	}
+	return h.step != nil && slices.ContainsFunc(h.step.uses, func(u trace.Use) bool { return u.Base == base && r.Dirs[u.Dir] == d.path })
 }
 
 // hasLeft reports whether ranks last used d long ago. In a shuffled order they come back to an early
