@@ -24,6 +24,9 @@ type prover struct {
 	// schedule has the checks that no worker has come to.
 	schedule *schedule[*check]
 	workers  int
+	// hurried has the checks that ranks wait for, and hurrying counts those that are under way.
+	hurried  []*check
+	hurrying int
 }
 
 type run struct {
@@ -181,14 +184,31 @@ func (r *Root) fetchProof(ctx context.Context, f *fetch) error {
 	return r.publish(f.key, run.Proof(run.unchanged))
 }
 
-// hurry makes a run's checks out of turn and all at once, since a rank waits for them.
+// hurry makes a run's checks out of turn, since a rank waits for them. Of all such, it makes as many at once as
+// storage has room for. Any more would soon pass the window, as if each had a rank of its own.
 func (r *Root) hurry(p *prover, run *run) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	for i := range run.checks {
 		if c := &run.checks[i]; !c.taken {
-			r.Scheduler.After(0, func() { r.check(p, c, item.Demand) })
+			p.hurried = append(p.hurried, c)
 		}
+	}
+	p.mu.Unlock()
+	r.hurryOn(p, 0)
+}
+
+// hurryOn is told how many hurried checks have ended, and begins those for which there is room.
+func (r *Root) hurryOn(p *prover, ended int) {
+	most := int(r.queue.widestCalls())
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.hurrying -= ended; p.hurrying < most && len(p.hurried) > 0; p.hurrying++ {
+		c := p.hurried[0]
+		p.hurried = p.hurried[1:]
+		r.Scheduler.After(0, func() {
+			r.check(p, c, item.Demand)
+			r.hurryOn(p, 1)
+		})
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	// turnTimeout is how long a window may keep a rank waiting, or be full of calls that hang.
 	turnTimeout = 250 * time.Millisecond
+	// On slow storage a rank may be kept waiting up to longestTurnTimeout.
+	longestTurnTimeout = time.Second
 	// chainGap is the longest pause in a chain of lookups.
 	chainGap = 100 * time.Millisecond
 	// mostForced is how many calls at once may be let past a window on that account.
@@ -153,7 +155,8 @@ func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
 		return false
 	}
 	urgent := t.urgency == item.Demand
-	overdue := urgent && now.Sub(t.joined) >= turnTimeout
+	// Where many jobs have made storage slow, each that passed its window would make the others overdue.
+	overdue := urgent && now.Sub(t.joined) >= min(max(turnTimeout, fs.calls.UsualWait()), longestTurnTimeout)
 	fits := func(w *window.Window) bool {
 		return w.HasRoom(urgent, now) || overdue && w.Used() < min(mostForced, w.Max)
 	}

@@ -81,10 +81,13 @@ func (w *Window) End(cost int64, now time.Time) {
 	w.used, w.moved = w.used-cost, now
 }
 
+// UsualWait returns how long work may wait for room with nothing amiss, by the latest answer.
+func (w *Window) UsualWait() time.Duration { return 2 * roundTrips * w.delay.latest }
+
 // Unblock doubles a full window, up to limit, if no work has ended for timeout and for far longer than
 // answers have lately taken. Work that hangs is no load, and must not shut all other work out.
 func (w *Window) Unblock(timeout time.Duration, limit int64, now time.Time) {
-	if w.used >= w.Size() && w.Size() < limit && now.Sub(w.moved) >= max(timeout, 2*roundTrips*w.delay.latest) {
+	if w.used >= w.Size() && w.Size() < limit && now.Sub(w.moved) >= max(timeout, w.UsualWait()) {
 		w.resize(float64(min(2*w.used, limit)))
 		w.moved = now
 	}
