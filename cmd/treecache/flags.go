@@ -20,7 +20,8 @@ import (
 type jobFlags struct {
 	// Spec holds only what the user has chosen. plan makes the job's from it.
 	job.Spec
-	cacheMemory sizeFlag
+	cacheMemory, packsSize sizeFlag
+	packsDir               string
 	// steps says that the cache will serve whatever ranks are launched while it runs.
 	steps bool
 	// noFind leaves the software to what the user names.
@@ -117,10 +118,20 @@ func (f *jobFlags) registerTuning(flags *pflag.FlagSet) {
 	// the job's memory. Raise it where disks are slow and memory is spare. See journal/input-rate.md.
 	flags.Var(&f.cacheMemory, "cache-memory", "most of each node's cache that is in memory (default 1/32 of the machine's, from 64MiB to 1GiB)")
 
+	// Gain: 16 array tasks on 8 nodes cost storage a third fewer operations, and a later job on those nodes reads no content.
+	// Off because it leaves files on nodes after the job, which is for the centre to allow. Turn it on for job arrays, where
+	// nodes have a disk that their jobs share. See journal/many-jobs.md.
+	packsFlag(flags, &f.packsDir)
+	flags.Var(&f.packsSize, "packs-size", "most that your packs take on a node (default 8GiB)")
+
 	// A start waits for twice the skew. A smaller one saves at most 0.1 s, and one that is too small
 	// lets a change pass for older than the snapshot. Raise it when `treecache doctor` says so.
 	// See journal/supervisor.md.
 	flags.DurationVar(&f.Skew, "clock-skew", job.DefaultSkew, "most that the clocks of nodes and storage differ")
+}
+
+func packsFlag(flags *pflag.FlagSet, dir *string) {
+	flags.StringVar(dir, "packs-dir", "", "a `directory` of each node's own, where jobs leave software for others of yours (default none)")
 }
 
 // findFlag is for the commands whose ranks will have this process's environment.

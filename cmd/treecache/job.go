@@ -74,7 +74,7 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	}
 	spec.Imports = imports.OfCommand(plain)
 	if !f.noRemember {
-		if err := planMemory(spec, plain, mounts, planner); err != nil {
+		if err := cmp.Or(planMemory(spec, plain, mounts, planner), f.planPacks(&spec.Memory, mounts)); err != nil {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"kestrel.example/treecache/internal/image/kept"
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/storage"
@@ -16,21 +18,23 @@ import (
 
 func init() {
 	var forget bool
+	var packsDir string
 	c := &cobra.Command{
 		Use:   "memory [--clear]",
 		Short: "List or clear what earlier launches have left for later ones",
 		Long: `Each launch remembers what it read of its software, so that the next only has to
 check it. Memories are kept in $` + memory.Variable + `, or else in treecache under your
 cache directory. They take at most $` + memory.SizeVariable + ` (8GiB), and are safe to
-clear at any time.`,
+clear at any time. So are the packs that this node keeps in --packs-dir.`,
 		Args: takes(0),
-		RunE: func(*cobra.Command, []string) error { return listMemories(forget) },
+		RunE: func(*cobra.Command, []string) error { return listMemories(packsDir, forget) },
 	}
 	c.Flags().BoolVar(&forget, "clear", false, "remove them all")
+	packsFlag(c.Flags(), &packsDir)
 	rootCommand.AddCommand(c)
 }
 
-func listMemories(forget bool) error {
+func listMemories(packsDir string, forget bool) error {
 	dir, err := memory.Dir()
 	if err != nil {
 		return fmt.Errorf("%w; set %s", err, memory.Variable)
@@ -51,7 +55,12 @@ func listMemories(forget bool) error {
 		}
 	}
 	fmt.Printf("%s %s %q\n", humanize.IBytes(uint64(total)), verb, dir)
-	return nil
+	if packsDir != "" {
+		if total, err = kept.Survey(packsDir, forget); err == nil {
+			fmt.Printf("%s of packs %s %q on this node\n", humanize.IBytes(uint64(total)), verb, kept.Dir(packsDir))
+		}
+	}
+	return err
 }
 
 // planMemory gives spec its memory, or tells the user why it has none.
@@ -71,6 +80,23 @@ func planMemory(spec *job.Spec, command []string, mounts storage.Mounts, files *
 	}
 	spec.Memory.Snapshots = centreSnapshots(spec, mounts)
 	spec.Pins = append(spec.Pins, spec.Memory.Snapshots...)
+	return nil
+}
+
+// planPacks has nodes keep packs for later jobs, if the user or the centre has said where.
+func (f *jobFlags) planPacks(m *job.Memory, mounts storage.Mounts) error {
+	dir := filepath.Clean(f.packsDir)
+	switch {
+	case f.packsDir == "":
+		return nil
+	case !filepath.IsAbs(dir):
+		return fmt.Errorf("--packs-dir: %q is not an absolute path", f.packsDir)
+	}
+	if point, shared := mounts.Shared(dir); shared && !mounts.Local(dir) {
+		notify("--packs-dir: ignoring %q: it is on the shared storage at %q, and must be each node's own", dir, point)
+	} else {
+		m.Packs, m.PacksSize = dir, cmp.Or(int64(f.packsSize), kept.DefaultSize)
+	}
 	return nil
 }
 

@@ -110,6 +110,9 @@ type Memory struct {
 	// Size is the most bytes in all of the user's memories together, and Sized says that the user chose it.
 	Size  int64
 	Sized bool
+	// Packs is where on a node the chunks of images are kept for later jobs, or "". They take at most PacksSize bytes.
+	Packs     string
+	PacksSize int64
 }
 
 // Keeps reports whether a real path is of the software that m is for, and is not input.

@@ -96,7 +96,7 @@ func (r *Root) listUncompiled(f folder, eager bool) {
 		return
 	}
 	packages := make([]folder, len(names))
-	_ = r.forEach(len(names), r.Spec.StorageCalls, func(i int) error { packages[i] = r.folder(names[i]); return nil })
+	_ = r.forEach(len(names), r.Spec.StorageCalls, func(i int) error { packages[i] = r.packageAt(names[i]); return nil })
 	balance := 0
 	for _, p := range packages {
 		if p.uncompiled() {
@@ -124,13 +124,27 @@ type folder struct {
 
 func (f folder) uncompiled() bool { return f.source && !f.compiled }
 
+// packageAt is folder, but takes a centre's word that a package needs no listing.
+func (r *Root) packageAt(dir string) folder {
+	if names, saved := r.Memory.SavedNames(dir); saved {
+		if f := folderOf(dir, names); !f.uncompiled() {
+			return f
+		}
+	}
+	return r.folder(dir)
+}
+
 // folder lists dir. It returns zero if that fails.
-func (r *Root) folder(dir string) (f folder) {
+func (r *Root) folder(dir string) folder {
 	d, err := r.items(item.Idle).directory(r.ctx, path.Clean(dir))
 	if err != nil {
-		return f
+		return folder{}
 	}
-	for _, n := range d.names {
+	return folderOf(dir, d.names)
+}
+
+func folderOf(dir string, names item.Listing) (f folder) {
+	for _, n := range names {
 		f.source, f.compiled = f.source || path.Ext(n.Name) == ".py", f.compiled || n.Name == imports.CacheDir
 		if n.Type == syscall.DT_DIR {
 			f.dirs = append(f.dirs, path.Join(dir, n.Name))

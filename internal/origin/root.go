@@ -112,6 +112,7 @@ type Memory interface {
 	Follow(order []item.Key, room int64) (_ []item.Key, traced bool)
 	Runs(order func() []item.Key) memory.Runs
 	Uses(item.Key) []item.Key
+	SavedNames(dir string) (_ item.Listing, saved bool)
 }
 
 // Config is what a Root works with.

@@ -96,6 +96,9 @@ func (p *Part) Withdraw() {
 	}
 }
 
+// LeaveMerge withdraws the part, if any, of the turn that ctx has.
+func LeaveMerge(ctx context.Context) { turnOf(ctx).Part().Withdraw() }
+
 // fillMerged is fill, but the first attempt shares its request with p's fellows. p may be nil.
 func (c *call) fillMerged(p *Part, h *handle, got *extent, size int) error {
 	came := false

@@ -110,6 +110,8 @@ type Config struct {
 	Bind  bool
 	// Array makes each rank a job of its own, as the tasks of a job array are.
 	Array bool
+	// Packs has the tasks of an array keep packs on their nodes, from one run to the next.
+	Packs bool
 	// Bystander has another user's commands timed during each run.
 	Bystander bool
 	// Python is the environment for the import workload.
@@ -156,6 +158,8 @@ func (c *Config) check() error {
 			return fmt.Errorf("only software is remembered, and workload %q reads input", l.Work.Name)
 		case l.Work.Tree.View && l.Method == Ring:
 			return errors.New("method ring copies plain files only: use squashfs-ring or stage for view")
+		case c.Packs && !c.Array:
+			return errors.New("--packs needs --array")
 		case c.Array && (c.Fault.Action != "" || c.Chdir):
 			return errors.New("a task of --array takes neither --fault nor --chdir")
 		case c.Fault.Action != "" && !l.Method.cached() && l.Method != Floor:

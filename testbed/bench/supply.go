@@ -129,8 +129,12 @@ func (m *machine) supply(ctx context.Context, start starting) error {
 	case m.oneJob(m.Method):
 		return m.startCache(ctx, start.Job)
 	case m.Method.cached():
-		for _, n := range m.nodes {
-			n.wrapper = m.task(start.Variables, slices.Concat(start.TaskFlags, m.PlanFlags))
+		for slot, n := range m.nodes {
+			flags := slices.Concat(start.TaskFlags, m.PlanFlags)
+			if m.Packs {
+				flags = append(flags, "--packs-dir", m.slotDir(slot))
+			}
+			n.wrapper = m.task(start.Variables, flags)
 		}
 	case m.Method != Direct && m.Method != Warm:
 		return m.startRivals(ctx, start, 0)

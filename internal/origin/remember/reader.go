@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"kestrel.example/treecache/internal/image/kept"
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
@@ -28,7 +29,8 @@ type Reader struct {
 	// Send takes a batch to the job's Scribe. It must be set before a memory is opened.
 	Send func(_ context.Context, batch []byte) error
 
-	spec *job.Spec
+	spec  *job.Spec
+	packs *kept.Store
 	// earlier is empty until Open has returned. No fetch waits for that, since Open fetches too.
 	earlier atomic.Pointer[earlier]
 	opening sync.Once
@@ -58,6 +60,7 @@ type earlier struct {
 func NewReader(live *storage.Reader, spec *job.Spec) *Reader {
 	r := &Reader{Reader: live, spec: spec, roster: roster{file: rosterFile(spec)}, listings: listings{file: listingsFile(spec)}}
 	r.earlier.Store(&earlier{hints: func() (*trace.Trace, []item.Key) { return new(trace.Trace), nil }})
+	r.packs = kept.New(spec.Memory.Packs, spec.Memory.PacksSize)
 	r.wanted.Store(new(map[string][]string))
 	return r
 }
@@ -134,6 +137,9 @@ func (r *Reader) Uses(key item.Key) []item.Key {
 	return keys
 }
 
+// SavedNames is memory.Memory's.
+func (r *Reader) SavedNames(dir string) (item.Listing, bool) { return r.earlier.Load().SavedNames(dir) }
+
 // Served returns how many entries the memory has saved storage from reading.
 func (r *Reader) Served() int64 { return r.served.Load() }
 
@@ -164,7 +170,7 @@ func (r *Reader) Entry(ctx context.Context, req storage.EntryRequest, buf []byte
 	if len(records) > 0 && (!req.Inline || !records[0].Entry.IsFile()) {
 		req.Known = records[0].Entry
 	}
-	answer, err := r.Reader.Entry(ctx, req, buf)
+	answer, err := r.checkedOrRead(ctx, req, buf)
 	entry, refusal := answer.Entry()
 	if err != nil || refusal != nil {
 		return answer, err
@@ -185,9 +191,9 @@ func (r *Reader) Entry(ctx context.Context, req storage.EntryRequest, buf []byte
 // Range is storage.Reader's.
 func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf []byte) (item.Answer, error) {
 	if r.inMemory(key.Path) {
-		return r.unlessStalled(buf, func(buf []byte) (item.Answer, error) { return r.Reader.Range(ctx, key, file, buf) })
+		return r.unlessStalled(buf, func(buf []byte) (item.Answer, error) { return r.keptOrRead(ctx, key, file, buf) })
 	}
-	answer, err := r.Reader.Range(ctx, key, file, buf)
+	answer, err := r.keptOrRead(ctx, key, file, buf)
 	if err == nil && answer.Errno == 0 && key.Kind == item.KindChunk && r.inSoftware(key.Path) {
 		answer.Compressible = r.add(fetched{key, file, len(answer.Body)})
 	}
@@ -203,7 +209,9 @@ func (r *Reader) ListingInRuns(ctx context.Context, dir string, entry item.Entry
 		runs.Wanted = (*r.wanted.Load())[dir]
 	}
 	lasting, emit := r.Lasting(dir, entry), runs.Emit
-	runs.Known = func(names item.Dirents) bool { return lasting && r.listings.known(hashListing(dir, entry, names)) }
+	runs.Known = func(names item.Dirents) bool {
+		return lasting && (r.listings.known(hashListing(dir, entry, names)) || r.earlier.Load().HasListing(dir, entry, names))
+	}
 	if emit != nil {
 		runs.Emit = func(run item.Dirents, reached storage.Bookmark) error {
 			lasting = false // what is left is no whole listing

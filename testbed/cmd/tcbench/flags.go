@@ -57,6 +57,7 @@ func (f *flags) register(c *cobra.Command) {
 	s.BoolVar(&f.Bind, "bind", false, "bind each rank to one core, as Slurm does")
 	s.IntVar(&f.Cores, "cores", 0, "the job has only so many of each machine's cores, and another job keeps the rest busy")
 	s.BoolVar(&f.Array, "array", false, "each rank is a job of its own, as in a job array; further --runs are new jobs on the same nodes")
+	s.BoolVar(&f.Packs, "packs", false, "the tasks of --array keep packs on their nodes, which begin each launch with none")
 	s.BoolVar(&f.Bystander, "bystander", false, "time another user's ls -l on storage during each run")
 	s.StringVar(&f.Python, "python", "", "`directory` of the environment that import loads")
 

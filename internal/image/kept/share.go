@@ -1,0 +1,84 @@
+package kept
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A job waits up to patience for its disk, or for a job that may have been suspended. It then does without for a rest.
+const patience, rest = 2 * time.Second, 10 * time.Second
+
+// A finding is what a job has found of some work's result. If that is not there, settle may be set. Other jobs
+// then wait for this one, until it is told whether the work has succeeded.
+type finding struct {
+	had    bool
+	settle func(succeeded bool)
+}
+
+// share calls find. A call to a stalled disk cannot be interrupted, so that and its settle run in a goroutine which may be left behind.
+// If find has not ended in time, settle is nil. Otherwise it must be called.
+func (s *Store) share(find func() finding) (had bool, settle func(succeeded bool) (inTime bool)) {
+	if time.Since(*s.stalled.Load()) < rest {
+		return false, nil
+	}
+	found, worked, ended := make(chan bool, 1), make(chan bool, 1), make(chan bool)
+	go func() {
+		defer close(ended)
+		f := find()
+		if found <- f.had; f.settle != nil {
+			f.settle(<-worked)
+		}
+	}()
+	had, inTime := s.receive(found)
+	if !inTime {
+		worked <- false
+		return false, nil
+	}
+	return had, func(succeeded bool) bool {
+		worked <- succeeded
+		_, inTime := s.receive(ended)
+		return inTime
+	}
+}
+
+func (s *Store) receive(from <-chan bool) (value, inTime bool) {
+	select {
+	case value = <-from:
+		return value, true
+	case <-time.After(s.patience):
+		s.stalled.Store(new(time.Now()))
+		return false, false
+	}
+}
+
+// A region is bytes of a file. One of no length goes on for ever.
+type region struct {
+	*os.File
+	start, length int64
+}
+
+func (r region) setLock(kind int16) error {
+	return unix.FcntlFlock(r.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: r.start, Len: r.length})
+}
+
+// claim returns once read succeeds, or r is locked and it still fails. It polls, since a thread that waits for a lock cannot be called back.
+func (s *Store) claim(r region, read func() bool, beforeWait func()) (had, locked bool) {
+	const firstPause, longestPause = 100 * time.Microsecond, 2 * time.Millisecond
+	if read() {
+		return true, false
+	}
+	err, began := r.setLock(unix.F_WRLCK), time.Now()
+	for pause := firstPause; errors.Is(err, unix.EAGAIN) && time.Since(began) < 2*s.patience; pause = min(2*pause, longestPause) {
+		beforeWait()
+		time.Sleep(pause)
+		err = r.setLock(unix.F_WRLCK)
+	}
+	if err == nil && read() {
+		_ = r.setLock(unix.F_UNLCK) // or else others run out of patience
+		return true, false
+	}
+	return false, err == nil
+}

@@ -1,0 +1,49 @@
+package remember
+
+import (
+	"context"
+	"slices"
+
+	"kestrel.example/treecache/internal/image/kept"
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/storage"
+)
+
+// keptOrRead is storage.Reader's Range, but a chunk of an image of software goes by way of the packs that this node keeps.
+func (r *Reader) keptOrRead(ctx context.Context, key item.Key, file item.Entry, buf []byte) (answer item.Answer, err error) {
+	offset, length := key.Range()
+	length = min(length, file.Size-offset)
+	if r.spec.Memory.Packs == "" || key.Kind != item.KindChunk || length <= 0 || !r.isImage(key.Path) || !r.Lasting(key.Path, file) {
+		return r.Reader.Range(ctx, key, file, buf)
+	}
+	// The rest of a merged read may be what the other job waits for.
+	leave := func() { storage.LeaveMerge(ctx) }
+	defer leave()
+	if r.packs.Get(kept.IDOf(key, file), buf[:length], leave, func() bool {
+		answer, err = r.Reader.Range(ctx, key, file, buf)
+		return err == nil && answer.Errno == 0 && int64(len(answer.Body)) == length
+	}) {
+		answer.Body = buf[:length]
+	}
+	return answer, err
+}
+
+// isImage leaves data sets out, since one would push all software out.
+func (r *Reader) isImage(name string) bool {
+	return r.inMemory(name) || slices.Contains(r.spec.Snapshots, name) && !r.spec.SavesInput(name)
+}
+
+// checkedOrRead is storage.Reader's Entry, but of the jobs on this node only one checks a remembered file.
+func (r *Reader) checkedOrRead(ctx context.Context, req storage.EntryRequest, buf []byte) (answer item.Answer, err error) {
+	if r.spec.Memory.Packs == "" || !r.MayShare(req) {
+		return r.Reader.Entry(ctx, req, buf)
+	}
+	if r.packs.Check(req.Path, req.Known, func() bool {
+		answer, err = r.Reader.Entry(ctx, req, buf)
+		e, _ := answer.Entry() // which is zero for a refusal
+		return err == nil && e == req.Known && r.MayShare(req)
+	}) {
+		answer.Meta = req.Known.Append(nil)
+	}
+	return answer, err
+}
