@@ -23,7 +23,7 @@ To bound that, trials had notes in the ledger, a back-off of up to 9 minutes, an
 | [filling the uplink](comparing-uplinks.md) | peers wait for its bytes | padding |
 
 So there is one rule and one way to give way, but still four measurements. No passive figure tells a bad root from bad storage. The last two also serve nodes other than the root.
-The trials and their notes are gone, and yet the area has grown by about 450 lines.
+The trials and their notes are gone, and yet the area has grown by about 400 lines.
 
 A former root hands in its late reads in the same way, and the root checks them against the first fetch's digests. An heir waits for such a read only if the item has no fetch left. Otherwise it fetches at once, and the late read saves a fetch only if it comes first.
 

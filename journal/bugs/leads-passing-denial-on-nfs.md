@@ -15,4 +15,4 @@ denial may cost one more operation, to read the ACL.
 **Test.** `TestDenialThatTheModeContradictsPasses`, seen to fail without the fix. `TestDenialByAnACLOnSharedStorageIsAnAnswer` guards the other side.
 
 **What is left.** The case still fails, with `EIO`. Linux's NFS client keeps a denial for as long as it keeps the unchanged inode: plain `ls` on both of the job's nodes was still denied 70 s after the group was back, while a third node could read.
-No way was found for an ordinary user to drop that without writing. Each [hedge](../bad-root.md) goes to a node that has yet to try, which should mend a larger job; that was not run. To spare the last such node would pass the case, but fail a job of two whose root alone is denied.
+No way was found for an ordinary user to drop that without writing. Each [hedge](../bad-root.md) goes to a node that has yet to try, and with six nodes the case passed, in one run. To spare the last such node might pass it with two, but would fail a job of two whose root alone is denied.
