@@ -69,7 +69,7 @@ func (p *pager) follow(r *run) {
 	if number, ok := p.dropped[fileChunk{r.id, chunkAt(r.end - 1)}]; ok { // a slower rank, or another epoch
 		p.maxTrail = max(p.maxTrail, 2*(p.count-number))
 	}
-	if p.Cache != nil && r.evidence() >= minPaged && !r.file.Streamed {
+	if p.Cache != nil && r.credit >= minPaged && !r.Streamed {
 		p.readAhead(r)
 		p.dropBehind(r)
 	}
@@ -78,17 +78,18 @@ func (p *pager) follow(r *run) {
 // readAhead pages only what has reached the node. A rank may come to wait for any page that is being read,
 // so such a read is as urgent as its own, and many streams would ask storage for more than it can give in time.
 func (p *pager) readAhead(r *run) {
-	to := min(r.end+min(r.evidence()/4+2*item.ChunkSize, p.lead), r.fetched)
+	to := min(r.end+min(r.credit/4+2*item.ChunkSize, p.lead), r.fetched)
 	reads := batch{give: p.Cache.ReadAhead}
 	defer reads.flush()
 	// The kernel is at work on what comes next.
-	for at := max(r.paged, chunkEnd(r.end+slack)); at < to && p.items.ReadAt(atHand, item.ChunkOf(r.file.Path, chunkAt(at)), nil, 0) == nil; at += item.ChunkSize {
+	for at := max(r.paged, chunkEnd(r.end+slack)); at < to && p.items.ReadAt(atHand, item.ChunkOf(r.Path, chunkAt(at)), nil, 0) == nil; at += item.ChunkSize {
 		length := int64(item.ChunkSize)
 		if chunkAt(at)%holeEvery == holeEvery-1 {
 			length -= int64(os.Getpagesize())
 		}
-		reads.add(r.file.Path, at, length)
+		reads.add(r.Path, at, length)
 		r.paged = at + item.ChunkSize
+		r.to = max(r.to, r.paged+slack)
 	}
 }
 
@@ -97,11 +98,11 @@ func (p *pager) dropBehind(r *run) {
 		r.passed = max(r.passed, chunkEnd(r.start+slack))
 	}
 	passed := r.end
-	if r.paged >= r.file.Size { // no request may tell of the last chunks
+	if r.paged >= r.Size { // no request may tell of the last chunks
 		passed = r.paged
 	}
 	for ; r.passed+item.ChunkSize <= passed; r.passed += item.ChunkSize {
-		p.trail, p.count = append(p.trail, trailed{fileChunk{r.id, chunkAt(r.passed)}, r.file.Path}), p.count+1
+		p.trail, p.count = append(p.trail, trailed{fileChunk{r.id, chunkAt(r.passed)}, r.Path}), p.count+1
 	}
 	drops := batch{give: p.Cache.Drop}
 	defer drops.flush()

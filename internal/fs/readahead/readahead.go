@@ -1,13 +1,14 @@
 // Package readahead decides what a node fetches for the ranks that read its large files. It has no clock or I/O.
 //
-// Every read joins a run, and every run forecasts a row of blocks at even steps:
+// There is one rule. A run is a guess that a row of blocks will be read, at even steps. Each read is
+// credited to the run that foresaw it best, which is then fetched as far as a multiple of its credit,
+// within a budget that all runs share. So what is wasted is bounded by what is used.
 //
-//	a stream or a mapping   the chunks that follow
-//	a stride                blocks like the last, as far apart as the last two
-//	scattered reads         one page in each chunk of the file
+// No pattern is detected. A read that was not foreseen just begins three runs, most of which come to nothing:
 //
-// One rule, [Rule.fetch], serves them all: it fetches the forecast as far as a multiple of what the run
-// has read, within a budget that all runs share. So what is wasted is bounded by what is used.
+//	the chunks that follow           which a stream or a mapping bears out
+//	its thread's last step, again    a stride
+//	a page in each chunk of the file  scattered reads
 package readahead
 
 import (
@@ -42,13 +43,15 @@ type Rule struct {
 	runs  runs
 	seeks seeks
 	pager pager
+	// filled is the cost of all that was fetched for scattered reads.
+	filled int64
 }
 
 // New returns a Rule that has seen no read.
 func New(items Items, room view.Room, paging Paging) *Rule {
 	return &Rule{
-		items: items, room: room,
-		seeks: seeks{room: room, byFile: map[fileID]*scatter{}, chunks: map[fileChunk]int{}},
+		items: items, room: room, runs: runs{anywhere: map[fileID]*run{}},
+		seeks: seeks{room: room, byFile: map[fileID]bool{}, chunks: map[fileChunk]int{}},
 		pager: pager{Paging: paging, items: items, lead: min(room.Ahead/2, maxLead), maxTrail: firstTrail, dropped: map[fileChunk]int{}},
 	}
 }
@@ -57,61 +60,53 @@ func New(items Items, room view.Room, paging Paging) *Rule {
 func (a *Rule) Note(file view.LargeFile, read view.Read) item.Kind {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r, sought := a.runs.add(file, read)
-	a.seeks.note(r, read.Off, sought)
-	kind := a.seeks.kindFor(r, read.Off)
-	switch {
-	case kind == item.KindPiece: // there is no room for a guess
-	case r.strides() || r.streams():
-		a.fetch(file, kind, r.forecast(), a.window(r))
-		a.pager.follow(r)
-	case sought:
-		all, window := a.seeks.forecast(r)
-		a.seeks.filled += a.fetch(file, kind, all, window)
+	f := fileOf(file)
+	// A chunk costs far less in a pipeline than alone, so it pays to fetch all of a small file.
+	mayScatter := f.Size <= a.room.Ahead && a.filled <= a.room.Node/8
+	r, sought := a.runs.add(f, read, mayScatter)
+	a.seeks.note(r.onward, read.Off, sought)
+	kind := a.seeks.kindFor(r.onward, read.Off)
+	if r.proved() && kind != item.KindPiece { // which leaves no room for a guess
+		a.fetch(r, kind)
+		a.pager.follow(r.onward)
 	}
 	return kind
 }
 
-// A forecast says that blocks of one length will be read at next, a step later, and so on.
-type forecast struct {
-	next, step, length int64
-	// fetched is where those blocks begin that have yet to be asked for.
-	fetched *int64
-}
-
-// cost returns how much the job takes from storage for each block.
-func (f forecast) cost() int64 { return max(f.length, min(f.step, item.ChunkSize)) }
-
-// fetch asks for as many blocks as cost window bytes, each only once. It returns the cost of the new ones.
-func (a *Rule) fetch(file view.LargeFile, kind item.Kind, f forecast, window int64) (cost int64) {
-	size := min(file.Size, item.MaxOffset)
+// fetch asks for as many of r's blocks as its window pays for, each only once.
+func (a *Rule) fetch(r *run, kind item.Kind) {
+	size, window := min(r.Size, item.MaxOffset), a.window(r)
 	var last item.Key
-	for block := max(*f.fetched-f.next+f.step/2, 0) / f.step; block*f.cost() < window && f.next+block*f.step < size; block++ {
-		off := f.next + block*f.step
-		*f.fetched, cost = off+f.step, cost+f.cost()
-		for key := range item.Cover(kind, file.Path, off, min(off+f.length, size)) {
+	for block := max(r.fetched-r.next+r.step/2, 0) / r.step; block*r.cost() < window && r.next+block*r.step < size; block++ {
+		off := r.next + block*r.step
+		if r.fetched = off + r.step; r.scattered() {
+			a.filled += r.cost()
+		}
+		for key := range item.Cover(kind, r.Path, off, min(off+r.length, size)) {
 			if key != last {
 				a.items.Prefetch(key)
 			}
 			last = key
 		}
 	}
-	return cost
 }
 
 // window returns how many bytes to fetch ahead of r.
 func (a *Rule) window(r *run) int64 {
+	if r.scattered() { // its whole file fits the budget
+		return min(r.credit*growthFromStart, r.fetched+a.room.Node/8-a.filled)
+	}
 	// Nothing tells that a run has ended. It has no share in the budget if it has not
 	// read since r began, or while others have read twice the budget.
 	rivals, wasted, ended, lengths := int64(1), a.runs.wasted, int64(0), int64(0)
 	var last, lastButOne *run // of those that have ended
-	for i := range a.runs.all {
-		switch other := &a.runs.all[i]; {
-		case other == r:
+	for _, other := range a.runs.all {
+		switch {
+		case other == r || !other.proved():
 		case other.latest > max(r.began, a.runs.clock-2*a.room.Ahead):
 			rivals += min(other.unread(), 1)
-		case other.used() >= minRun && other.reached() < other.file.Size:
-			wasted, ended, lengths = wasted+other.unread(), ended+1, lengths+other.used()
+		case other.reached() < other.Size:
+			wasted, ended, lengths = wasted+other.unread(), ended+1, lengths+other.credit
 			if last == nil || other.latest > last.latest {
 				last, lastButOne = other, last
 			} else if lastButOne == nil || other.latest > lastButOne.latest {
@@ -119,7 +114,7 @@ func (a *Rule) window(r *run) int64 {
 			}
 		}
 	}
-	read := r.used()
+	read := r.credit
 	window := read * growth
 	switch {
 	case r.library:
@@ -129,9 +124,9 @@ func (a *Rule) window(r *run) int64 {
 	case a.room.Job > manyNodes*a.room.Node:
 		window /= rivals // what lies past a shard's end may be another node's, and rivals keep the link busy anyway
 	}
-	if ended > 1 && r.start > 0 && !r.sparse() && !r.strides() {
+	if ended > 1 && r.start > 0 && !r.sparse() && r.inOrder() {
 		// Shards are alike, and short ones would end before their windows had grown. See journal/root-bulk-path.md.
-		window = max(window, min(last.used(), lastButOne.used())-read)
+		window = max(window, min(last.credit, lastButOne.credit)-read)
 	}
 	if wasted > a.room.Ahead && ended > 0 {
 		// What nobody reads still takes room on its keepers. So r is taken to
@@ -140,7 +135,7 @@ func (a *Rule) window(r *run) int64 {
 		window = min(window, max(usual-read, read/8/item.ChunkSize*item.ChunkSize, read-2*usual))
 	}
 	window = min(window, maxWindow, max(a.room.Ahead/rivals, item.ChunkSize))
-	if !r.strides() {
+	if r.inOrder() {
 		window -= chunkEnd(r.end) - r.end // which comes with the read itself
 	}
 	return window

@@ -88,8 +88,21 @@ func TestReadsThatComeOutOfOrderOrTwiceAreOneStream(t *testing.T) {
 			rd.note(file, off+i*view.KernelRead, view.KernelRead)
 		}
 	}
-	require.Len(t, rd.runs.all, 1)
-	assert.Greater(t, rd.runs.all[0].fetched, int64(100*mib+maxWindow))
+	assert.Equal(t, slices.Collect(item.Cover(item.KindChunk, file.Path, mib, 101*mib+maxWindow)), rd.fetched)
+}
+
+func TestThreadsThatTakeBlocksInTurnAreOneStream(t *testing.T) {
+	const threads = 4
+	rd, file := roomy(gib), hugeFile()
+	for round := int64(0); round < 100*mib; round += threads * mib {
+		for off := round; off < round+mib; off += view.KernelRead {
+			for thread := range int64(threads) {
+				rd.thread = uint32(thread)
+				rd.note(file, off+thread*mib, view.KernelRead)
+			}
+		}
+	}
+	assert.Subset(t, rd.fetched, slices.Collect(item.Cover(item.KindChunk, file.Path, 2*threads*mib, 150*mib)))
 }
 
 func TestTheStartsOfManyFilesWasteLittleAndSlowNoLaterStream(t *testing.T) {
@@ -124,7 +137,7 @@ func TestAShardIsTakenToBeAsLongAsTheShorterOfTheLastTwo(t *testing.T) {
 }
 
 func TestLessIsFetchedAheadInALibrary(t *testing.T) {
-	for name, want := range map[string]int64{"libm.so.6": 4 * mib, "_ssl.so": 4 * mib, "table.sorted": 18 * mib} {
+	for name, want := range map[string]int64{"libm.so.6": 4 * mib, "_ssl.so": 4 * mib, "bin/python3": 4 * mib, "table.sorted": 18 * mib} {
 		file := hugeFile()
 		file.Path = "/a.so.1/" + name
 		assert.Equal(t, want, readInOrder(t, roomy(gib), file, 0, 2*mib), name)

@@ -1,9 +1,11 @@
 package readahead
 
 import (
+	"cmp"
 	"hash/maphash"
 	"math"
 	"path"
+	"slices"
 	"strings"
 
 	"kestrel.example/treecache/internal/item"
@@ -13,15 +15,17 @@ import (
 const (
 	// minRun is the least that tells a stream from a look at a file's header.
 	minRun = 64 << 10
-	// slack is how far out of order the kernel's own reads ahead may come.
-	slack = 4 * view.KernelRead
-	// reach is how far out of order a program's may: memcpy touches the end of a block before the rest.
-	reach = item.ChunkSize + slack
-	// gapWeight is how much a skipped byte counts against a stream. Shuffled reads that fall together skip many.
-	gapWeight = 4
 	// minRepeats is how often a step must come again to be no accident.
 	minRepeats = 2
-	maxRuns    = 256
+	// Seeks are all over a file once it has had one for every chunksPerSeek of its chunks, and at least as many.
+	chunksPerSeek = 8
+	// slack is how far out of order the kernel's own reads ahead may come.
+	slack = 4 * view.KernelRead
+	// disorder is how far a program's may: memcpy touches the end of a block before the rest.
+	disorder = item.ChunkSize + slack
+	// gapWeight is how much a skipped byte counts against a run. Shuffled reads that fall together skip many.
+	gapWeight = 4
+	maxRuns   = 512
 )
 
 // A fileID stands for a file, in less room.
@@ -34,214 +38,217 @@ type fileChunk struct {
 	index uint32
 }
 
-// A run is a series of reads in one file, each near the last or a known step after it.
-type run struct {
-	file    view.LargeFile
-	id      fileID
+type file struct {
+	id fileID
+	view.LargeFile
+	// library says that it is named like a library or a program, of which the loader reads little.
 	library bool
-	// thread made the latest read.
-	thread uint32
-	// The reads go from start to end, and are evidence from proof on. The latest was at last.
-	start, proof, end, last int64
-	// They have skipped gaps bytes, and then another pending, which they may yet come back for.
-	gaps, pending int64
-	// The latest skip led to block. The block before was length long and began a step earlier, as repeats more had.
-	block, step, length, repeats int64
-	// fetched is the end of what was fetched ahead, paged of what was put in the page
-	// cache, and passed of what has joined the trail.
-	fetched, paged, passed int64
+}
+
+func fileOf(f view.LargeFile) file {
+	dir, name := path.Split(f.Path)
+	library := strings.HasSuffix(name, ".so") || strings.Contains(name, ".so.") || strings.HasSuffix(dir, "/bin/")
+	return file{fileID(maphash.Comparable(fileSeed, f)), f, library}
+}
+
+// sparse reports whether f's reader skips about even when it goes in order.
+func (f *file) sparse() bool { return f.library || f.Streamed }
+
+// A run is a guess that blocks of one length will be read at next, a step later, and so on.
+type run struct {
+	file
+	next, step, length int64
+	// It foresees a read that begins between from and to.
+	from, to int64
+	// credit is what those reads have cost storage. Nothing is fetched until that comes to proof.
+	credit, proof int64
+	// fetched is where the blocks begin that have yet to be asked for.
+	fetched int64
 	// began and latest are the clock at its first read and its last.
 	began, latest int64
-	// sought says that its start counts as a seek.
-	sought bool
+	// extent has the latest read.
+	*extent
 }
 
-// sparse reports whether r's reader skips about even when it goes in order.
-func (r *run) sparse() bool { return r.library || r.file.Streamed }
-
-// evidence returns how many bytes speak for more reads in order.
-func (r *run) evidence() int64 {
-	weight := int64(gapWeight)
-	if r.sparse() {
-		weight = 1
-	}
-	return max(r.end-r.proof-r.pending-weight*r.gaps, 0)
+// An extent is a range that has been read, in any order, but for some gaps.
+type extent struct {
+	// onward is the run which says that it will go on growing.
+	onward           *run
+	start, end, gaps int64
+	// thread made the latest read.
+	thread uint32
+	// paged is the end of what was put in the page cache, and passed of what has joined the trail.
+	paged, passed int64
+	// sought says that its start counts as a seek, and dense that it belongs to a stride which reads much of each chunk.
+	sought, dense bool
 }
 
-func (r *run) streams() bool { return r.evidence() >= minRun }
-func (r *run) strides() bool { return r.repeats >= minRepeats }
+// reached returns the end of what e's reader can have without a request.
+func (e *extent) reached() int64 { return max(e.end, e.paged) }
 
-// reached returns the end of what r's reader can have without a request.
-func (r *run) reached() int64 { return max(r.end, r.paged) }
+// inOrder reports whether r foresees the growth of one extent, and scattered whether it foresees any read of its file.
+func (r *run) inOrder() bool   { return r.onward == r }
+func (r *run) scattered() bool { return r.to == math.MaxInt64 }
 
-func (r *run) forecast() forecast {
-	if r.strides() {
-		return forecast{r.block + r.step, r.step, r.length, &r.fetched}
-	}
-	return forecast{chunkEnd(r.end), item.ChunkSize, item.ChunkSize, &r.fetched}
-}
+// cost returns how much the job takes from storage for each block.
+func (r *run) cost() int64 { return max(r.length, min(r.step, item.ChunkSize)) }
 
-// used returns the cost of the reads that bear r's forecast out.
-func (r *run) used() int64 {
-	if r.strides() {
-		return r.repeats * r.forecast().cost()
-	}
-	return r.evidence()
-}
+func (r *run) proved() bool { return r.credit >= r.proof }
 
 // unread returns the cost of what was fetched ahead that r's reader may never come to.
 func (r *run) unread() int64 {
-	ahead := max(r.fetched-r.reached(), 0)
-	if r.strides() {
-		return ahead / r.step * r.forecast().cost()
-	}
-	return ahead
+	return max(r.fetched-r.reached(), 0) / r.step * r.cost()
 }
 
-// isNear reports whether a read at off goes on from the last ones, give or take their disorder.
-func (r *run) isNear(off, length int64) bool {
-	near := int64(reach)
-	if r.sparse() {
-		near = slack
-	} else if off+length == r.last {
-		return true
-	}
-	near = min(max(near, r.evidence()/2), maxLead)
-	return max(r.start, r.end-near) <= off && off <= max(r.end+near, r.paged+slack)
-}
+const unforeseen = math.MaxInt64
 
-// isStep reports whether a read at off repeats r's last skip. The kernel rounds reads to pages. Ranks
-// that begin equal shards are no stride, and a block that is long enough to be paged is a stream of its own.
-func (r *run) isStep(read view.Read) bool {
-	off := read.Off
-	return r.step > 0 && r.thread == read.Thread && off > r.reached() && distance(off, r.block+r.step) <= item.MinPiece && r.end-r.block < minPaged && !r.sparse()
-}
-
-// add takes a read, and reports whether it was a seek.
-func (r *run) add(read view.Read) (sought bool) {
-	off, length := read.Off, read.Length
-	skipped := off - r.reached()
+// misfit returns how far a read is from where r most expects one.
+func (r *run) misfit(read view.Read) int64 {
+	own := r.thread == read.Thread // or ranks that begin equal shards would be a stride, and shards that meet one extent
 	switch {
-	case r.isStep(read):
-		r.step, r.length, r.repeats = off-r.block, r.end-r.block, r.repeats+1
-		r.start, r.block, r.proof, r.gaps, r.pending = off, off, off+length, 0, 0
-	case skipped > 0:
-		r.endStride()
-		r.step, r.block = off-r.block, off
-		if r.gaps, r.pending = r.gaps+r.pending, 0; r.evidence() >= slack {
-			r.pending = skipped
-		} else {
-			r.gaps += skipped
-		}
-	case off < r.start:
-		r.endStride()
-		r.start, r.proof, r.step = off, off+length, 0
-	case off < r.end:
-		r.gaps, r.pending = max(r.gaps-max(length-r.pending, 0), 0), max(r.pending-length, 0)
-		if off < r.block { // so that was no skip
-			r.endStride()
-			r.step = 0
-		}
-	case off > r.block+r.length+slack:
-		r.endStride()
+	case r.inOrder() && read.Off+read.Length == r.start && (own || r.end-r.start <= disorder):
+		return 0
+	case read.Off < r.from || read.Off > r.to:
+		return unforeseen
+	case r.inOrder():
+		return max(read.Off-r.reached(), r.end-read.Off, 0)
+	case own && r.end-r.start < minPaged: // a longer block is a stream of its own
+		return item.MaxOffset - r.credit
 	}
-	sought = skipped > 0 || skipped < 0 && distance(off, r.last) > view.KernelRead
-	r.end, r.last, r.thread = max(r.end, off+length), off, read.Thread
-	return sought
+	return unforeseen
 }
 
-func (r *run) endStride() {
-	if r.strides() {
-		r.fetched = 0
-	}
-	r.repeats = 0
-}
-
-// runs holds a node's latest. Reads carry no file handle, so a run is known by where it left off.
+// runs holds a node's latest. Reads carry no file handle, so a run is known only by what it foresees.
 type runs struct {
-	all []run
+	all []*run
+	// anywhere holds, by file, those that foresee any seek which the others do not. They are seldom borne out, and must outlast those.
+	anywhere map[fileID]*run
 	// clock counts the bytes that all have read, and wasted what forgotten ones left unread.
 	clock, wasted int64
 }
 
-// add gives a read to the run that it continues, or else to a new one, and reports whether it was a seek.
-func (rs *runs) add(file view.LargeFile, read view.Read) (r *run, sought bool) {
-	id, advance := fileID(maphash.Comparable(fileSeed, file)), read.Length
-	if r = rs.find(id, read); r == nil {
-		r, sought = rs.begin(file, id, read), read.Off > 0
+// add credits a read to the run that foresaw it best, or else to a new one. A read that
+// joins no extent is a seek. With mayScatter, that may be the first of many all over its file.
+func (rs *runs) add(f file, read view.Read, mayScatter bool) (r *run, sought bool) {
+	var foresaw []*run
+	for _, r := range rs.all {
+		if r.id == f.id && r.misfit(read) != unforeseen {
+			foresaw = append(foresaw, r)
+		}
+	}
+	if len(foresaw) > 0 {
+		r = slices.MinFunc(foresaw, func(a, b *run) int { return cmp.Compare(a.misfit(read), b.misfit(read)) })
+	}
+	if sought = r == nil || !r.inOrder(); sought {
+		r = rs.seek(r, f, read, mayScatter)
 	} else {
-		if !r.isStep(read) {
-			advance = read.Length + max(read.Off-r.end, 0)
+		rs.clock += max(read.Off-r.end, 0)
+		r.grow(read.Off, read.Off+read.Length)
+		for _, other := range foresaw {
+			if other != r && other.inOrder() && other.start <= r.end && r.start <= other.end {
+				r.absorb(other)
+				rs.remove(other)
+			}
 		}
-		sought = r.add(read)
-		rs.join(r)
 	}
-	rs.clock += advance
-	r.latest = rs.clock
-	return r, sought
+	rs.clock += read.Length
+	r.thread, r.latest, r.onward.latest = read.Thread, rs.clock, rs.clock
+	return r, sought && read.Off > 0
 }
 
-// find returns the run that a read at off fits best, if any: a stream, or else a stride, or else the nearest.
-func (rs *runs) find(id fileID, read view.Read) (best *run) {
-	least := int64(math.MaxInt64)
-	for i := range rs.all {
-		r := &rs.all[i]
-		if r.id != id {
+// grow adds a range to the extent of a run that is in order.
+func (r *run) grow(off, end int64) {
+	added := max(end-r.end, 0) + max(r.start-off, 0)
+	gaps := max(r.gaps-max(min(end, r.end)-max(off, r.start), 0), 0) + max(off-r.reached(), 0)
+	weight, near := int64(gapWeight), min(2*(r.credit+added), slack)
+	if r.sparse() {
+		weight, near = 1, slack
+	}
+	r.credit += added - weight*(gaps-r.gaps)
+	r.start, r.end, r.gaps = min(r.start, off), max(r.end, end), gaps
+	near = min(max(near, r.credit/2/weight, 0), maxLead) // so no skip takes over half of a long run's credit
+	r.next, r.from, r.to = chunkEnd(r.end), max(r.end-max(near, disorder), r.start), max(r.to, r.reached()+near)
+}
+
+// absorb joins two runs whose extents have met.
+func (r *run) absorb(other *run) {
+	credit := r.credit + other.credit
+	r.fetched, r.paged, r.passed = max(r.fetched, other.fetched), max(r.paged, other.paged), max(r.passed, other.passed)
+	r.grow(other.start, other.end)
+	r.credit = min(r.credit, credit)
+}
+
+// seek begins an extent, and returns the run that has the credit for it: r, unless that is nil.
+func (rs *runs) seek(r *run, f file, read view.Read, mayScatter bool) *run {
+	e := &extent{start: read.Off, end: read.Off, thread: read.Thread}
+	e.onward = rs.begin(run{file: f, extent: e, step: item.ChunkSize, length: item.ChunkSize, proof: minRun})
+	if read.Off > 0 {
+		e.onward.credit = -read.Length // one read in the middle of a file is no stream: a page fault looks the same
+	}
+	e.onward.grow(read.Off, read.Off+read.Length)
+	switch {
+	case f.sparse() || read.Off == 0:
+		return e.onward
+	case r != nil:
+		rs.remove(r.onward)
+		r.length = r.end - r.start
+		r.stepOn(e, e.start-r.start)
+		if r.credit, r.proof = r.credit+r.cost(), minRepeats*(r.cost()-item.MinPiece); r.proved() {
+			e.onward.proof, e.dense = r.length+slack, r.length > view.KernelRead || r.step < view.KernelRead+r.length
+		}
+		return r
+	case rs.anywhere[f.id] == nil && mayScatter:
+		if len(rs.anywhere) == maxRuns {
+			clear(rs.anywhere)
+		}
+		doubt := max(f.Size/item.ChunkSize/chunksPerSeek, chunksPerSeek) * item.ChunkSize
+		rs.anywhere[f.id] = &run{file: f, step: item.ChunkSize, length: item.MinPiece, to: math.MaxInt64, credit: -doubt, proof: minRun}
+	}
+	if step := rs.leave(f, read); step > 0 {
+		rs.begin(run{file: f, proof: minRun}).stepOn(e, step)
+	}
+	if r = rs.anywhere[f.id]; r == nil {
+		return e.onward
+	}
+	r.extent, r.credit = e, r.credit+r.cost()
+	return r
+}
+
+// stepOn has r foresee a read that is a step past e's start. The kernel rounds reads to pages.
+func (r *run) stepOn(e *extent, step int64) {
+	r.extent, r.step, r.next = e, step, e.start+step
+	r.from, r.to = max(r.next-item.MinPiece, e.start+1), r.next+item.MinPiece
+}
+
+// leave takes half the credit of the short runs that a seek has belied. It returns the step from the nearest of its thread's extents, or 0.
+func (rs *runs) leave(f file, read view.Read) (step int64) {
+	for _, r := range rs.all {
+		if r.thread != read.Thread || !r.inOrder() || r.sparse() {
 			continue
 		}
-		misfit := distance(read.Off, r.reached())
-		switch near := r.isNear(read.Off, read.Length); {
-		case near && r.streams():
-		case r.isStep(read):
-			misfit = item.MaxOffset - r.repeats
-		case near:
-			misfit += item.MaxOffset
-		default:
-			continue
+		if 0 < r.credit && r.credit < item.ChunkSize {
+			r.credit /= 2
 		}
-		if misfit < least {
-			best, least = r, misfit
+		if r.id == f.id && r.start < read.Off && (step == 0 || read.Off-r.start < step) {
+			step = read.Off - r.start
 		}
 	}
-	return best
+	return step
 }
 
-// join adds to r a run that has come down to its end. memcpy may go through each block backwards.
-func (rs *runs) join(r *run) {
-	for i := range rs.all {
-		if above := &rs.all[i]; above.start == r.end && above.id == r.id && above.last == above.start && above.streams() {
-			r.end, r.fetched, r.paged = above.end, max(r.fetched, above.fetched), max(r.paged, above.paged)
-			*above = run{}
-		}
+// begin adds a run, in the place of the oldest if need be.
+func (rs *runs) begin(r run) *run {
+	if len(rs.all) == maxRuns {
+		oldest := slices.MinFunc(rs.all, func(a, b *run) int { return cmp.Compare(a.latest, b.latest) })
+		rs.remove(oldest)
+		rs.wasted += oldest.unread()
 	}
+	r.began, r.latest, rs.all = rs.clock, rs.clock, append(rs.all, &r)
+	return &r
 }
 
-// begin starts a run, in the place of the oldest if need be. Its step is from its thread's nearest one before it.
-func (rs *runs) begin(file view.LargeFile, id fileID, read view.Read) *run {
-	name, off := path.Base(file.Path), read.Off
-	r := run{
-		file: file, id: id, library: strings.HasSuffix(name, ".so") || strings.Contains(name, ".so."),
-		start: off, block: off, last: off, end: off + read.Length, thread: read.Thread, began: rs.clock,
+func (rs *runs) remove(r *run) {
+	if at := slices.Index(rs.all, r); at >= 0 {
+		rs.all = slices.Delete(rs.all, at, at+1)
 	}
-	if off > 0 { // one read in the middle of a file is no stream: a page fault looks the same
-		r.proof = r.end
-	}
-	oldest := 0
-	for i := range rs.all {
-		other := &rs.all[i]
-		if step := off - other.block; other.id == id && other.thread == r.thread && step > 0 && (r.step == 0 || step < r.step) {
-			r.step = step
-		}
-		if other.latest < rs.all[oldest].latest {
-			oldest = i
-		}
-	}
-	if len(rs.all) < maxRuns {
-		oldest, rs.all = len(rs.all), append(rs.all, run{})
-	}
-	rs.wasted += rs.all[oldest].unread()
-	rs.all[oldest] = r
-	return &rs.all[oldest]
 }
-
-func distance(a, b int64) int64 { return max(a-b, b-a) }

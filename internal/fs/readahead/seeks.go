@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// A file's seeks are a run once it has had one for every chunksPerSeek of its chunks, and at least as many.
-	chunksPerSeek = 8
 	// denseSeeks is how many seeks to a chunk show that it is used up while the node has it.
 	denseSeeks = 4
 	// fewChunks is how many a node takes whole before it asks for slices. Headers and indexes are the same for all nodes.
@@ -19,9 +17,9 @@ const (
 // seeks counts the reads that continue no stream. Those decide how much of a chunk a read should bring.
 type seeks struct {
 	room view.Room
-	// files is the size of the files that have had any, and filled how much of them was fetched on a guess.
-	files, filled int64
-	byFile        map[fileID]*scatter
+	// files is the size of the files that have had any.
+	files  int64
+	byFile map[fileID]bool
 	// A round lasts until its chunks would fill half of the node's cache. It has had count seeks,
 	// of which firsts were the first in their file.
 	chunks        map[fileChunk]int
@@ -33,12 +31,9 @@ type seeks struct {
 	crowded bool
 }
 
-// A scatter is the run that all the seeks in one file make.
-type scatter struct{ seeks, fetched int64 }
-
 // note counts r's latest read if it was a seek, and takes back one that has led to a stream.
 func (s *seeks) note(r *run, off int64, sought bool) {
-	if r.evidence() >= item.ChunkSize {
+	if r.credit >= item.ChunkSize {
 		if r.sought {
 			delete(s.chunks, fileChunk{r.id, chunkAt(r.start)})
 			s.count, s.spread, r.sought = max(s.count-1, s.firsts), len(s.chunks) > fewChunks, false
@@ -48,10 +43,9 @@ func (s *seeks) note(r *run, off int64, sought bool) {
 	if !sought {
 		return
 	}
-	if s.byFile[r.id] == nil {
-		s.byFile[r.id], s.files, s.firsts = &scatter{}, s.files+r.file.Size, s.firsts+1
+	if !s.byFile[r.id] {
+		s.byFile[r.id], s.files, s.firsts = true, s.files+r.Size, s.firsts+1
 	}
-	s.byFile[r.id].seeks++
 	s.chunks[fileChunk{r.id, chunkAt(off)}]++
 	s.count, s.spread, r.sought = s.count+1, s.spread || len(s.chunks) > fewChunks, true
 	if int64(len(s.chunks))*item.ChunkSize > s.room.Node/2 {
@@ -65,14 +59,13 @@ func (s *seeks) note(r *run, off int64, sought bool) {
 
 // kindFor returns what r's read at off should ask for.
 func (s *seeks) kindFor(r *run, off int64) item.Kind {
-	fromStart := r.start == 0 && r.gaps == 0
-	dense := r.streams() || r.strides() && (r.length > view.KernelRead || r.step < view.KernelRead+r.length)
+	fromStart := r.credit == r.end // with nothing skipped, and no seek in between
 	switch {
-	case fromStart || r.evidence() >= item.ChunkSize || r.file.Streamed || r.file.Size > item.MaxPieced:
+	case fromStart || r.credit >= item.ChunkSize || r.Streamed || r.Size > item.MaxPieced:
 		return item.KindChunk
 	case s.crowded:
 		return item.KindPiece
-	case dense || r.library || !s.spread || s.chunks[fileChunk{r.id, chunkAt(off)}] > slicesPerChunk:
+	case r.dense || r.credit >= minRun || r.library || !s.spread || s.chunks[fileChunk{r.id, chunkAt(off)}] > slicesPerChunk:
 		return item.KindChunk
 	case s.room.Job <= s.room.Node: // no other node could hold the chunk
 		return item.KindChunk
@@ -80,14 +73,4 @@ func (s *seeks) kindFor(r *run, off int64) item.Kind {
 		return item.KindChunk
 	}
 	return item.KindSlice
-}
-
-// forecast is that of all the seeks in r's file, with its window. Once they have been all over a file that
-// fits the budget, each brings in more of it, since a chunk costs far less in a pipeline than alone.
-func (s *seeks) forecast(r *run) (_ forecast, window int64) {
-	all := s.byFile[r.id]
-	if r.file.Size <= s.room.Ahead && !r.sparse() && s.filled <= s.room.Node/8 {
-		window = (all.seeks - max(r.file.Size/item.ChunkSize/chunksPerSeek, chunksPerSeek)) * item.ChunkSize * growthFromStart
-	}
-	return forecast{0, item.ChunkSize, item.MinPiece, &all.fetched}, window
 }
