@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
+	"unsafe"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -12,9 +14,9 @@ import (
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
-// recheckMillis bounds how long a guard can miss a change that raises no event. When the
+// recheck bounds how long a guard can miss a change that raises no event. When the
 // kernel finds that another machine has renamed a directory, it silently moves its mounts.
-const recheckMillis = 100
+const recheck = 100 * time.Millisecond
 
 // A guard notices when a bind has left its path, after which ranks would read live storage
 // there. A bind follows its directory when that or an ancestor is renamed. The kernel
@@ -68,18 +70,56 @@ func (g *guard) bind(bind binder, from, to string) (err error) {
 // check returns an error if a bind has left its path. It asks storage nothing.
 func (g *guard) check() error {
 	for point, fd := range g.binds {
-		if now, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", fd)); now != point {
+		if !isAt(fd, point) {
 			return fmt.Errorf("the cache no longer covers %q, which was renamed or removed, or is out of storage's reach", point)
 		}
 	}
 	return nil
 }
 
+// isAt reports whether a descriptor's file has a path. Its call is raw for the sake of keepChecking.
+func isAt(fd int, path string) bool {
+	var link [32]byte
+	var target [unix.PathMax]byte
+	_ = fmt.Append(link[:0], "/proc/self/fd/", fd)
+	n, _, errno := unix.RawSyscall6(unix.SYS_READLINKAT, 0, uintptr(unsafe.Pointer(&link)), uintptr(unsafe.Pointer(&target)), unix.PathMax, 0, 0)
+	return errno == 0 && string(target[:n]) == path
+}
+
 // wait returns an error as soon as check does, or nil if all is still well when the pipe ending is closed.
 func (g *guard) wait(ending *os.File) error {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
+		return err
+	}
+	every := unix.NsecToTimespec(int64(recheck))
+	_ = unix.TimerfdSettime(fd, 0, &unix.ItimerSpec{Interval: every, Value: every}, nil) // never fails
+	timer := os.NewFile(uintptr(fd), "recheck")
+	defer timer.Close()
+	first := make(chan error, 2)
+	go func() { first <- g.keepChecking(timer) }()
+	go func() { first <- g.followEvents(ending) }()
+	return <-first
+}
+
+// keepChecking checks at each tick of timer. One of Go's own timers, or any call that is not raw, would
+// wake the runtime's monitor thread up to 17 more times for each. See journal/idle-guard.md.
+func (g *guard) keepChecking(timer *os.File) (lost error) {
+	raw, _ := timer.SyscallConn() // never fails
+	closed := raw.Read(func(fd uintptr) bool {
+		var ticks uint64
+		_, _, _ = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&ticks)), unsafe.Sizeof(ticks))
+		lost = g.check()
+		return lost != nil
+	})
+	return errors.Join(lost, closed)
+}
+
+// followEvents checks at each rename or change of the mounts, and last when ending is closed.
+func (g *guard) followEvents(ending *os.File) error {
 	alarms := []unix.PollFd{{Fd: int32(ending.Fd())}, {Fd: int32(g.renames), Events: unix.POLLIN}, {Fd: int32(g.mounts), Events: unix.POLLPRI}}
 	for alarms[0].Revents == 0 {
-		if _, err := unix.Poll(alarms, recheckMillis); err != nil && !errors.Is(err, unix.EINTR) {
+		if _, err := unix.Poll(alarms, -1); err != nil && !errors.Is(err, unix.EINTR) {
 			return err
 		}
 		_, _ = unix.Read(g.renames, make([]byte, 4096))
