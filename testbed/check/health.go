@@ -19,7 +19,7 @@ const (
 func faultExcusing(timeline []record.Event, c record.Call) record.Kind {
 	for _, e := range timeline {
 		recovery := record.Time(Recovery.Seconds())
-		if e.Kind == record.Crash || e.Kind == record.PowerLoss || e.Kind == record.KillFront || e.Kind == record.KillNamespace {
+		if e.Kind == record.Crash || e.Kind == record.PowerLoss || e.Kind == record.KillNamespace {
 			recovery = 0 // these end when the node has restarted and said that it is ready
 		}
 		if c.End < e.Start-skewSeconds || e.End != 0 && c.End > e.End+recovery {

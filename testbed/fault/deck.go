@@ -36,7 +36,7 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 	"power-loss": {3, func(p *play) error { return p.crash(record.PowerLoss, p.victims(1)) }},
 	"tenth":      {2, func(p *play) error { return p.crash(record.Crash, p.victims(tenthOf(len(p.rig.Machines)))) }},
 	"roots":      {1, (*play).killRoots},
-	"kill-front": {1, killing(record.KillFront)},
+	"kill-front": {1, breaking(record.KillFront)},
 	"pause":      {4, breaking(record.Pause)},
 	"cut":        {2, breaking(record.Cut)},
 	"cut-in":     {1, breaking(record.CutIn)},
@@ -60,6 +60,7 @@ var heavyDeck = deck{gap: time.Second, moves: true, cards: map[string]card{
 
 	// These are dealt only by name.
 	"kill-root-cache": {0, breakingRoot(record.KillCache)},
+	"hang-front":      {0, breaking(record.HangFront)},
 	"halves":          {0, (*play).halves},
 	"reboot-members":  {0, (*play).rebootMembers},
 	"reboot-one":      {0, (*play).rebootOne},

@@ -42,6 +42,8 @@ func inject(kind record.Kind, m *rig.Machine) (rig.Undo, error) {
 		return signal(rig.FrontProcess, unix.SIGKILL)
 	case record.StopFront:
 		return signal(rig.FrontProcess, unix.SIGSTOP)
+	case record.HangFront:
+		return nil, m.Hang(rig.FrontProcess)
 	case record.StopNode:
 		m.Signal(rig.Supervisor, unix.SIGSTOP)
 		return signal(rig.FrontProcess, unix.SIGSTOP)

@@ -52,6 +52,9 @@ func Scenarios() map[string]Job {
 		"moving-cut":      movingCut(),
 		"struck-shards":   struckShards(),
 		"wipe":            held("wipe", rig.Tmpfs),
+		"hang-front":      crowded(held("hang-front", rig.Tmpfs)),
+		"kill-fronts":     killedFronts(),
+		"saved-fronts":    savedInPlace(killedFronts()),
 		"stop-node":       held("stop-node", rig.Tmpfs),
 		"storage-fail":    crowded(held("storage-fail", rig.Tmpfs)),
 		"storage-stall":   crowded(held("storage-stall", rig.Tmpfs)),
@@ -112,6 +115,13 @@ func held(fault string, disk rig.Disk) Job {
 		Config: rig.Config{Nodes: 8, CacheSize: 32 * mib, Disk: disk}, World: world.Spec{Seconds: 40, Bytes: 64 * mib},
 		Long: fault, Only: []string{"none"}, Rank: probe.Config{Threads: 2, Rest: 40 * time.Millisecond},
 	}
+}
+
+// killedFronts kills one every two seconds, under busy ranks.
+func killedFronts() Job {
+	j := held("", rig.Tmpfs)
+	j.Only, j.Rank.Threads, j.Rank.Rest = []string{"kill-front"}, 8, 10*time.Millisecond
+	return j
 }
 
 // healedCuts has time for eight cuts of 7 s.

@@ -17,6 +17,8 @@ const (
 	StopCache Kind = "stop-cache"
 	KillFront Kind = "kill-front"
 	StopFront Kind = "stop-front"
+	// HangFront freezes a front for good.
+	HangFront Kind = "hang-front"
 	// StopNode stops a supervisor and its fronts.
 	StopNode      Kind = "stop-node"
 	KillNamespace Kind = "kill-namespace"
@@ -80,7 +82,8 @@ var harms = map[Kind]Harm{
 	KillCache: Harmless, StopCache: Harmless, StopFront: Harmless, FillDisk: Harmless, SlowLink: Harmless,
 	MountHang: Harmless, MountFail: Harmless, StopNode: Harmless, StopNamespace: Harmless, StallDisk: Harmless, BadDisk: Harmless,
 	HarmMemory: Harmless, ReadsHang: Harmless, ReadsFail: Harmless, DeadLink: Harmless, StarveCache: Harmless, StorageLag: Harmless,
-	KillFront: Unhealthy, KillNamespace: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy,
+	KillFront: Harmless, HangFront: Harmless,
+	KillNamespace: Unhealthy, Pause: Unhealthy, Crash: Unhealthy, PowerLoss: Unhealthy,
 	Cut: Unhealthy, CutIn: Unhealthy, CutOut: Unhealthy, Firewall: Unhealthy, Partition: Unhealthy, LoseLarge: Unhealthy,
 	StorageStall: Outage, StorageFail: Outage, StorageAway: Outage, Wipe: Outage,
 	Rewrite: Change, Delete: Change, Create: Change, Swap: Change,

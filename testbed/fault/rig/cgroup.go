@@ -75,7 +75,7 @@ func (c cgroup) remove() error {
 	}
 	children, _ := filepath.Glob(string(c) + "/tcfault*") // the pattern is sound
 	for _, child := range children {
-		err = errors.Join(err, os.Remove(child))
+		err = errors.Join(err, cgroup(child).remove())
 	}
 	return errors.Join(err, os.Remove(string(c)))
 }

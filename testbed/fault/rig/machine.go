@@ -212,6 +212,18 @@ func (m *Machine) Signal(which Process, sig unix.Signal) (found bool) {
 	return found
 }
 
+// Hang freezes those processes, which then answer only to SIGKILL.
+func (m *Machine) Hang(which Process) error {
+	frozen, err := m.processes.child()
+	if err != nil {
+		return err
+	}
+	for _, pid := range m.find(which) {
+		_ = frozen.set("procs", fmt.Sprint(pid)) // it may just have ended
+	}
+	return frozen.set("freeze", "1")
+}
+
 // Reboot empties the memory of a machine that is down.
 func (m *Machine) Reboot() error {
 	_, err := output(m.command(context.Background(), "find", "/dev/shm", "-mindepth", "1", "-delete"))
