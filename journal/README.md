@@ -115,6 +115,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | an item with no fetch left forces room on a trusted node | `reboot-one`: errors in 3 of 3 runs to 0 of 15 | `TestAnItemWithNoFetchLeftIsNotLeftToANodeThatKeepsRebooting` | [counted-copies](counted-copies.md) |
 | mending when a partner changes, repeated once; retrying short items | not measured | `TestKeepersMendCopies`, `TestAHealedJobIsWhole` | [keepers](keepers.md), [counted-copies](counted-copies.md) |
 | first copies give way, those in use last | a set read after a stream: 50 to 107 errors to none | `TestDataReadOnceGivesWayToDataInUse`, `TestDataInUseOutlastsAStream` | [room](room.md) |
+| the root renews the chunks where shards meet | a second fetch in 3 runs of 4 to none of 8 | `TestChunksWhereShardsMeetAreFetchedOnceThoughTheirReadersAreFarApart` | [shard-edges](shard-edges.md) |
 | a second chance for chunks that ranks have not finished | 30 to 73 refetches to 0 to 4 in 12 GB | none in the simulation | [one-pass](one-pass.md) |
 | a congested keeper passes fresh copies on | not measured alone | `TestOneCrawlingLinkDoesNotHoldUpAStream`, `TestAHoldFillsTheRootsLinkAndCarriesEachCopyOnce` | [direct-hold](direct-hold.md) |
 | a walk's items go straight to their keepers | hold on 16 machines: 3.26x to 1.9x the input, 34.6 s to 27.6-29.2 (2.17x on later code); on 125, 4.4x to 2.17x | `TestAHoldFillsTheRootsLinkAndCarriesEachCopyOnce`, `TestAHoldOfALargeJobNeedsFewConnections` | [direct-hold](direct-hold.md) |
@@ -226,6 +227,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [arena](arena.md) | How does nothing wait on a disk? | |
 | [room](room.md) | What gives way when the caches are full? | keepers that pace readers; extra copies |
 | [streams](streams.md) | What does a streamed byte cost? | TLS for data; the pager's own detector |
+| [shard-edges](shard-edges.md) | Why were the chunks where shards meet fetched twice? | |
+| [weak-uplinks](weak-uplinks.md) | What do very uneven uplinks cost? | |
 | [one-pass](one-pass.md) | Why was a byte fetched twice with no fault? | keepers that pace readers |
 | [input-rate](input-rate.md) | How does one node read 200 GB at storage's rate? | copies of marker pages |
 | [small-items](small-items.md) | What do small items and idle time cost a node? | |

@@ -1,11 +1,15 @@
-# Lookups in a directory can give `EIO` for a few seconds after storage is back
+# Lookups in a directory could give `EIO` for a few seconds after storage was back
 
-Case: none yet; `tcfault scenarios storage-fail --seed 7302` showed it once in five runs. Section: 10. Status: open.
+Case: none; `tcfault scenarios storage-fail --seed 7302` showed it once in five runs. Section: 10. Status: fixed.
 
 **Found by** [the seventh check](../seventh-independent-check.md#the-find-errors-outlast-an-outage), which has steps that show the rule behind it every time, at adc8a08 too.
 
-**Cause.** A lookup may have queued in the kernel behind one that failed in its directory, so for 4 s it inherits that one's wait (`history.callBegan`). If it then has to wait at all, it fails at once. That this caused the failed run is likely, and not proved.
+**Cause.** A lookup may have queued in the kernel behind one that failed in its directory, so for 4 s it inherited that one's wait (`history.callBegan`). If it then had to wait at all, it failed at once. That this caused the failed run is likely, and not proved.
 
-**Fix.** None. The scenario is unchanged.
+**Fix.** Before it answers the failed lookup, the mount notes which threads sleep in the kernel, and in which calls. Only those calls inherit, and others while one of those may be waiting for them.
+Where `/proc` hides a thread's call, the old rule stands.
 
-**Tried and wrong.** Only on paper. A thread's age could bound what it inherits. But an older call can wait unseen for a young thread's lookup of the same name, and would then pass 30 s. Nor would it help a rank that has run for long.
+**Test.** `TestOnlyACallThatQueuedBehindAFailedLookupInheritsItsWait`, on a real mount, seen to fail. The unchanged scenario passed five runs of five on the fix's first form, which alone proves little.
+
+**Tried and wrong.** A thread's age, only on paper: an older call can wait unseen for a young thread's lookup. The first form counted any thread that was still in its call, so strangers on a busy machine kept the old rule in force.
+Such a thread must now name a path, and have woken since.
