@@ -26,4 +26,11 @@ func TestPruneIsStoppedOnlyByABrokenLinkThatIsNamedLikeASnapshot(t *testing.T) {
 	assert.Contains(t, treecache(t, "snapshot", "prune", "--older-than=0s", file).stderr, "cannot tell whether a symlink leads to a version")
 	require.NoError(t, os.Rename(home+"/paper.snap", home+"/data"))
 	assert.Contains(t, treecache(t, "snapshot", "prune", "--older-than=0s", file).ok(t), "removed")
+
+	// A version's name ends in .snap, whatever the snapshot's does.
+	treecache(t, "snapshot", "save", tree, "--out", home+"/env.img").ok(t)
+	version, err := os.Readlink(home + "/env.img")
+	require.NoError(t, err)
+	require.NoError(t, os.Symlink(scratch+"/data/"+version, home+"/paper"))
+	assert.Contains(t, treecache(t, "snapshot", "prune", "--older-than=0s", home+"/env.img").stderr, "cannot tell whether a symlink leads to a version")
 }

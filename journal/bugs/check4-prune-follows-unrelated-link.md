@@ -8,7 +8,7 @@ Case: `check4-prune-follows-unrelated-link`. Section: 9. Status: fixed.
 
 **Cause.** It [follows every link there](operator4-prune-deletes-linked-version.md), and cannot know beforehand where one ends.
 
-**Fix.** Links get 10 s. One that cannot be followed is passed over with a warning, unless it or its text ends as FILE does, such as in `.snap`. That still fails.
+**Fix.** Links get 10 s. One that cannot be followed is passed over with a warning, unless its text names a version, or it or its text ends as FILE does. That still fails.
 So a version can now be removed if its only link has another ending, and leads to it by way of storage that is down just then.
 
 **Test.** `TestPruneIsStoppedOnlyByABrokenLinkThatIsNamedLikeASnapshot`, seen to fail.

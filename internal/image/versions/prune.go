@@ -277,9 +277,9 @@ func endOf(link string) (path string, _ error) {
 	return path, err
 }
 
-// mayNameSnapshot reports whether a link, or what it holds, ends as the snapshot's own name does.
+// mayNameSnapshot reports whether a link holds the name of a version, or it or what it holds ends as the snapshot's own name does.
 func (s store) mayNameSnapshot(link string) bool {
 	target, err := os.Readlink(link)
 	ending := filepath.Ext(s.file)
-	return err != nil || strings.HasSuffix(link, ending) || strings.HasSuffix(target, ending)
+	return err != nil || strings.HasSuffix(link, ending) || strings.HasSuffix(target, ending) || kindOf(filepath.Base(target)) == whole
 }
