@@ -92,3 +92,19 @@ func TestRanksThatOutrunTheirTraceEarnNoGuesses(t *testing.T) {
 		assert.Zero(t, w.fetched(item.KindEntry, "/sw"))
 	})
 }
+
+func TestRanksThatOutrunTheirImportsEarnNoGuesses(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dirs := w.tree(20)
+		w.start(job.Spec{Software: []string{"/sw"}})
+		for _, place := range []int{7, 3} {
+			for _, files := range dirs {
+				for _, name := range []string{files[place], files[place-2]} {
+					w.read(name)
+					w.plan.foresee(w.stat(name).(*file))
+				}
+			}
+		}
+		assert.Zero(t, w.fetched(item.KindEntry, "/sw"))
+	})
+}
