@@ -82,7 +82,7 @@ func (r *Root) fetch(ctx context.Context, f *fetch) error {
 	case f.key.Kind == item.KindProof:
 		return r.fetchProof(ctx, f)
 	}
-	if answer, ok := r.provedAnswer(f.key); ok {
+	if answer, ok := r.provedAnswer(ctx, f); ok {
 		return r.cache(f.key, answer)
 	}
 	f.seen = r.Ledger.Fetches(r.id(f.key))

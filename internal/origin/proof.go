@@ -44,6 +44,8 @@ type check struct {
 	run   *run
 	index int
 	taken bool
+	// asked is set if it is asked with all urgency, and happens when storage has answered.
+	asked *event
 }
 
 func (c *check) key() item.Key { return c.run.Questions[c.index] }
@@ -138,7 +140,9 @@ func (r *Root) work(p *prover, c *check, line *scheduled[*check]) {
 func (r *Root) check(p *prover, c *check, urgency item.Urgency) {
 	p.mu.Lock()
 	taken := c.taken
-	c.taken = true
+	if c.taken = true; !taken && urgency == item.Demand {
+		c.asked = new(event)
+	}
 	p.mu.Unlock()
 	if taken {
 		return
@@ -151,7 +155,13 @@ func (r *Root) check(p *prover, c *check, urgency item.Urgency) {
 			return unchanged
 		}
 	}
-	if f.suffices == nil || r.fetch(r.ctx, f) == nil && !unchanged {
+	needsItem := f.suffices == nil || r.fetch(r.ctx, f) == nil && !unchanged
+	if c.asked != nil && needsItem {
+		c.asked.fire(nil)
+	} else if c.asked != nil {
+		defer c.asked.fire(nil)
+	}
+	if needsItem {
 		answer, _ := r.items(urgency).Whole(r.ctx, f.key)
 		unchanged = c.run.Matches(c.index, answer)
 	}
@@ -220,13 +230,19 @@ func (r *Root) checkOf(key item.Key) *check {
 	return nil
 }
 
-// provedAnswer returns the answer to a stat, if its check has found it unchanged.
-func (r *Root) provedAnswer(key item.Key) (_ item.Answer, ok bool) {
-	c := r.checkOf(key)
-	if c == nil {
+// provedAnswer returns the answer to a stat, if its check has found it unchanged. It waits for one that is being hurried.
+func (r *Root) provedAnswer(ctx context.Context, f *fetch) (_ item.Answer, ok bool) {
+	c := r.checkOf(f.key)
+	if c == nil || f.suffices != nil {
 		return item.Answer{}, false
 	}
 	p := r.prover.Load()
+	p.mu.Lock()
+	asked := c.asked
+	p.mu.Unlock()
+	if asked != nil {
+		_ = r.await(ctx, asked) // the fetch goes on, and notices that too
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return c.run.Expected(c.index), c.run.unchanged&(1<<c.index) != 0
