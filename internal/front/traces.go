@@ -16,6 +16,7 @@ type traces struct {
 	spec *job.Spec
 	// recorder is nil on all nodes but the first, and in a front that has missed the start.
 	recorder *trace.Recorder
+	hint     memory.Hint
 	loaded   chan *trace.Trace
 }
 
@@ -66,6 +67,6 @@ func (t *traces) saveAtLulls() {
 // save is called when the job ends.
 func (t *traces) save() {
 	if t.recorder.IsNew() {
-		_ = memory.WriteFile(t.spec.Memory.Trace, t.recorder.Trace().Encode()) // the root says so if the memory cannot be written
+		t.hint.Write(t.spec.Memory.Trace, t.recorder.Trace().Encode(), t.spec.Instant)
 	}
 }

@@ -3,6 +3,7 @@ package remember
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/internal/image/memory"
@@ -18,7 +19,9 @@ const mostListings = item.ChunkSize / len(format.Address{})
 // Names that come out the same again need no stat to follow them. See journal/known-listings.md.
 type listings struct {
 	// file is "" if the job has no memory.
-	file string
+	file    string
+	hint    memory.Hint
+	instant time.Time
 
 	mu sync.Mutex // guards the fields below
 	// earlier are those of the file, and proved those of this launch, of which fresh are not in the file.
@@ -79,6 +82,6 @@ func (l *listings) save() {
 	l.fresh = 0
 	l.mu.Unlock() // since the write may stall
 	if l.file != "" && fresh >= worthSaving {
-		_ = memory.WriteFile(l.file, proved) // the scribe says so if the memory cannot be written
+		l.hint.Write(l.file, proved, l.instant)
 	}
 }

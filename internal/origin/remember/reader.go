@@ -58,7 +58,7 @@ type earlier struct {
 
 // NewReader returns live with the memory that spec names, which may be none.
 func NewReader(live *storage.Reader, spec *job.Spec) *Reader {
-	r := &Reader{Reader: live, spec: spec, roster: roster{file: rosterFile(spec)}, listings: listings{file: listingsFile(spec)}}
+	r := &Reader{Reader: live, spec: spec, roster: roster{file: rosterFile(spec)}, listings: listings{file: listingsFile(spec), instant: spec.Instant}}
 	r.earlier.Store(&earlier{hints: func() (*trace.Trace, []item.Key) { return new(trace.Trace), nil }})
 	r.packs = kept.New(spec.Memory.Packs, spec.Memory.PacksSize)
 	r.wanted.Store(new(map[string][]string))
