@@ -80,7 +80,10 @@ func New(c Config) *Node {
 		Self: c.Self, Topology: c.Topology, Health: n.Health, Network: c.Network,
 		Cache: c.Cache, Storage: c.Host, Stranded: c.Host.Stranded,
 	})
-	n.Keeper = keep.New(keep.Config{Self: c.Self, Topology: c.Topology, Health: n.Health, Calls: n.Calls, Cache: c.Cache, Source: n.Router})
+	n.Keeper = keep.New(keep.Config{
+		Self: c.Self, Topology: c.Topology, Health: n.Health, Calls: n.Calls,
+		Cache: c.Cache, Source: n.Router, BacklogTo: c.Network.BacklogTo,
+	})
 	return n
 }
 

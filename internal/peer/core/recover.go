@@ -20,7 +20,7 @@ func TermsOf(b origin.Budget) keep.Terms {
 func (n *Node) Fetched(key item.Key, size int, terms keep.Terms, kept func()) {
 	id := n.Topology.ID(key)
 	if terms.Stake == protocol.Replaceable { // a later root could not find a reader's copy
-		shard := n.Router.Divert(id, n.Keeper.Roomy())
+		shard := n.Router.Divert(id, n.Keeper.Roomy(), n.Keeper.IsBusy)
 		terms.Readers, terms.Bypass = shard.Readers, shard.Bypass
 	}
 	if n.Router.IsAskedFor(id) { // so it goes down its tree, and the root's link need not carry it twice

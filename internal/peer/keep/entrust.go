@@ -71,6 +71,7 @@ func (k *Keeper) entrust(t *trust, lost int) {
 		k.expectAll(t.offer.Rest)
 	}
 	m := protocol.Keep(t.offer)
+	m.Busy = k.busyKeepers(t.offer)
 	k.forward(m, k.path(m), func(o call.Outcome, body []byte) {
 		k.Crowded = k.Crowded || protocol.ReadPlaced(body, k.Topology.Nodes()).Forced
 		if o == call.Lost && k.entrusted.Get(t) != nil {

@@ -59,6 +59,8 @@ type Config struct {
 	Calls    *call.Table
 	Cache    Cache
 	Source   Source
+	// BacklogTo returns the bytes of the items that wait to be sent to a node.
+	BacklogTo func(topology.Node) int
 }
 
 // A Keeper is one node's keeping.

@@ -85,6 +85,8 @@ func (k *Keeper) offer(o protocol.Offer, trustedOnly bool, done func(protocol.Pl
 	}
 	k.watch(node)
 	switch least, full := k.full[refusal{node, rankOf(o)}]; {
+	case slices.Contains(o.Busy, node) && !o.Patient && !o.Force:
+		reply(call.Lost, nil)
 	case node == k.Self:
 		k.Offered(o, reply)
 	case k.Health.Verdict(node) != health.Up, full && o.Size >= least && o.Fresh && !o.Force:

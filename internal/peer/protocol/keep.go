@@ -44,6 +44,8 @@ type Offer struct {
 	Force bool
 	// Rest are the keepers that have yet to be asked. Reluctant come after them, and have said that they keep rebooting.
 	Rest, Reluctant []topology.Node
+	// Busy are those of Rest for which the root has a long queue. They get only a copy that no other takes at once.
+	Busy []topology.Node
 	// Reboots is how often the sender has seen the receiver reboot, and Insist says that it is one of the reluctant.
 	Reboots int
 	Insist  bool
@@ -62,7 +64,7 @@ type Offer struct {
 func (m Offer) Encode() []byte {
 	w := wire.Writer(nil).Bytes(m.ID[:]).Uint(uint64(m.Size)).Uint(uint64(m.Stake)).Bool(m.InUse).Uint(uint64(m.Copy)).Bool(m.Fresh).Bool(m.Patient).Bool(m.Force)
 	w = appendNodes(appendNodes(w, m.Rest), m.Reluctant).Uint(uint64(m.Reboots)).Bool(m.Insist).Bool(m.Shaky).Uint(uint64(m.Holder + 1))
-	w = appendNodes(w, m.Readers).Uint(uint64(m.Bypass))
+	w = appendNodes(appendNodes(w, m.Busy), m.Readers).Uint(uint64(m.Bypass))
 	if m.Holder == topology.None {
 		w = m.Key.Append(w)
 	}
@@ -77,7 +79,7 @@ func ReadOffer(body []byte, nodes int) (Offer, error) {
 		ID: item.ReadID(r), Size: r.Below(item.MaxSealed + 1), Worth: Worth{Stake(r.Below(int(Stakes))), r.Bool()},
 		Copy: r.Below(nodes), Fresh: r.Bool(), Patient: r.Bool(), Force: r.Bool(), Rest: readNodes(r, nodes), Reluctant: readNodes(r, nodes),
 		Reboots: r.Below(mostReboots), Insist: r.Bool(), Shaky: r.Bool(), Holder: topology.Node(r.Below(nodes+1) - 1),
-		Readers: readNodes(r, nodes), Bypass: Need(r.Below(needs)),
+		Busy: readNodes(r, nodes), Readers: readNodes(r, nodes), Bypass: Need(r.Below(needs)),
 	}
 	if m.Holder == topology.None {
 		m.Key = item.ReadKey(r)

@@ -20,7 +20,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add((&Fail{salt.ID(key), "why", Absent}).Encode())
 	f.Add(Peek{salt.ID(key), Keeping, true, true, 5, true}.Encode())
 	f.Add(Keep{Size: item.MaxSealed, Rest: []topology.Node{99}, Holder: topology.None, Key: key}.Encode())
-	f.Add(Offer{ID: salt.ID(key), Worth: Worth{Scarce, true}, Copy: 1, Reluctant: []topology.Node{3, 4}, Reboots: 2, Readers: []topology.Node{5}, Bypass: Ahead, Holder: 7}.Encode())
+	f.Add(Offer{ID: salt.ID(key), Worth: Worth{Scarce, true}, Copy: 1, Reluctant: []topology.Node{3, 4}, Busy: []topology.Node{6}, Reboots: 2, Readers: []topology.Node{5}, Bypass: Ahead, Holder: 7}.Encode())
 	f.Add(Want{Key: item.EntryOf("/a/../b")}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if m, err := ReadWant(body, nodes); err == nil {

@@ -99,8 +99,8 @@ func (r *Router) pumpKeepers() {
 	limit := max(keeperWindow, r.recent.arrived()/10)
 	for f, ok := r.keepers.Start(limit); ok; f, ok = r.keepers.Start(limit) {
 		keepers, proxy := r.Topology.Keepers(f.id), r.Topology.Proxy(r.Self, f.id)
-		if keepers[0] == r.lead.Root && len(keepers) > 1 { // its link has carried the item once, to the second
-			keepers[0], keepers[1] = keepers[1], keepers[0]
+		if at := slices.Index(keepers, r.lead.Root); at >= 0 { // its link has carried the item once, to another
+			keepers = append(slices.Delete(keepers, at, at+1), r.lead.Root)
 		}
 		if proxy != topology.None && f.fewWant && f.key.Kind == item.KindChunk && (r.direct[keepers[0]] || len(r.direct) < maxDirect) {
 			r.direct[keepers[0]], proxy = true, topology.None

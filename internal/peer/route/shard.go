@@ -18,6 +18,7 @@ const (
 	// A request that is the first for its chunk adds one to the evidence of shards, and any other takes off sharedCost.
 	enoughEvidence, mostEvidence, sharedCost = 6, 16, 2
 	// leastKept is what keepers must lately have confirmed. Below that only the root's link counts, and trees spare it best.
+	// But a chunk never joins a long queue for its head, which may be the very reason that so little is confirmed.
 	leastKept = 256 << 20
 	// mostReaders is the largest job in which readers keep second copies. A keeper must watch every node that has one of its own.
 	mostReaders = 64
@@ -71,14 +72,14 @@ func (r *Router) soleReader(f *flight, source topology.Node) []topology.Node {
 }
 
 // Divert is told of a chunk that the root has just fetched, before Arrived. Kept must follow.
-// While the job is roomy, the root may leave its own share of first copies to others.
-func (r *Router) Divert(id item.ID, roomy bool) (s Shard) {
+// While the job is roomy, the root may leave its own share of first copies to others. isBusy is keep.Keeper.IsBusy.
+func (r *Router) Divert(id item.ID, roomy bool, isBusy func(item.ID, topology.Node) bool) (s Shard) {
 	f := r.flights.Get(id)
-	if f == nil || !r.lead.Leading || r.Topology.Nodes() < 3 || r.recent.now.kept+r.recent.before.kept < leastKept {
+	if f == nil || !r.lead.Leading || r.Topology.Nodes() < 3 {
 		return s
 	}
 	readers := r.soleReader(f, r.Self)
-	if len(readers) == 0 {
+	if len(readers) == 0 || r.recent.now.kept+r.recent.before.kept < leastKept && !isBusy(id, f.askers[0].node) {
 		return s
 	}
 	if r.Topology.Nodes() <= mostReaders {
@@ -86,10 +87,14 @@ func (r *Router) Divert(id item.ID, roomy bool) (s Shard) {
 	}
 	head, keepers := f.askers[0], r.Topology.Keepers(id)
 	if keepers[0] == r.Self {
-		if !roomy || protocol.IsLocal(head.node) || s.Readers == nil {
+		if protocol.IsLocal(head.node) || s.Readers == nil {
 			return Shard{}
 		}
-		keepers = keepers[1:] // as Entrust has it
+		if roomy {
+			keepers = keepers[1:] // as Entrust has it
+		} else {
+			s.Readers = nil // the root keeps the first copy, and the reader gets the chunk from the second
+		}
 	}
 	if protocol.IsLocal(head.node) {
 		s.Bypass = protocol.Keeping
@@ -99,7 +104,7 @@ func (r *Router) Divert(id item.ID, roomy bool) (s Shard) {
 	if s.Readers != nil && s.Readers[0] != first {
 		second = s.Readers[0]
 	}
-	onTheWay := head.node == first || head.node == second
+	onTheWay := (head.node == first || head.node == second) && !isBusy(id, head.node)
 	if !onTheWay && head.maySearch() && !head.direct && r.Health.Verdict(first) == health.Up {
 		s.Bypass, f.askers = head.need, nil
 		r.shards.withheld.Push(id, &withheld{id: id, head: head.node, keeper: first, due: r.Health.Now() + health.Doubt})
