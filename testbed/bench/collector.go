@@ -61,6 +61,7 @@ func (c *collector) run(ctx context.Context, report func(Report)) error {
 		for _, r := range s.reports {
 			if f, ok := c.floors[launch.asFloor()]; ok && r.Run == 1 {
 				r.Limit = f.limit(c.Config, launch.Method)
+				r.WithCopies = f.withCopies(r.Limit)
 			}
 			r.judge(c.Config, err)
 			report(r)

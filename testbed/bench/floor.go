@@ -109,3 +109,11 @@ func (f floor) limit(c *Config, method Method) Limit {
 	}
 	return slices.MaxFunc(limits, func(a, b Limit) int { return cmp.Compare(a.Time, b.Time) })
 }
+
+// withCopies returns what the root's link needs for all that the job reads, if that link is the limit.
+func (f floor) withCopies(l Limit) time.Duration {
+	if l.Name != "root-link" {
+		return 0
+	}
+	return time.Duration(float64(f.demand.Sent) / float64(f.Links.Root) * float64(time.Second))
+}

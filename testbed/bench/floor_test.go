@@ -28,3 +28,9 @@ func TestEachMethodIsHeldToItsTightestLimit(t *testing.T) {
 		assert.Equal(t, c.want, c.limit(&Config{StorageOps: 1, Compute: c.compute}, c.method))
 	}
 }
+
+func TestSecondCopiesAddTheRootsOwnShareToItsLink(t *testing.T) {
+	f := floor{Capacity{Links: &Links{Root: 400}}, workload.Demand{Sent: 1600, Received: 400}}
+	assert.Equal(t, 4*time.Second, f.withCopies(Limit{"root-link", 3 * time.Second}))
+	assert.Zero(t, f.withCopies(Limit{"storage", time.Minute}))
+}

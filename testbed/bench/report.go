@@ -32,6 +32,8 @@ type Report struct {
 	// Tail is the time that the slowest 1% of ranks took at least.
 	Tail   time.Duration `json:"slowest_percent_ns"`
 	Median time.Duration `json:"median_rank_ns"`
+	// WithCopies is set if the limit is the root's link. It counts what the root sends only for a second copy too.
+	WithCopies time.Duration `json:"limit_with_copies_ns,omitempty"`
 	// Limit is set if a floor came before, and Capacity on the floor itself.
 	Limit    Limit     `json:"limit,omitzero"`
 	Capacity *Capacity `json:"capacity,omitempty"`

@@ -64,6 +64,8 @@ func (r Report) notes() (notes []string) {
 		note(c.Warm > 0, "a warm run took %s s", seconds(c.Warm))
 	}
 	note(r.Bystander.Count > 0, "%v", r.Bystander)
+	note(r.Method != Floor && r.WithCopies > r.Limit.Time, "with second copies of its own ranks' share the root's link needs %s s, a ratio of %.2f",
+		seconds(r.WithCopies), r.Slowest.Seconds()/r.WithCopies.Seconds())
 	note(r.Input.Network > 0, "input: %v", r.Input)
 	note(r.Hold.Network > 0, "input fetched in the hold of %s s: %v", seconds(r.released()), r.Hold)
 	note(r.Began > 250*time.Millisecond, "the last machine began at %s s", seconds(r.Began))
@@ -103,7 +105,7 @@ func (r Report) WriteMachines(w io.Writer) {
 	}
 	for _, n := range r.ByNode {
 		if s := r.Timeline.Machines[n.Host].Until(done[n.Host] + usage.Interval); n.Slot == 0 {
-			fmt.Fprintf(w, "    %s: done at %s s, %.0f%% busy, %.1f CPU seconds without ranks, sent %d MB, received %d MB\n",
+			fmt.Fprintf(w, "    %s: done at %s s; until then %.0f%% busy, %.1f CPU seconds without ranks, sent %d MB, received %d MB\n",
 				n.Host, seconds(done[n.Host]), 100*s.BusyShare(usage.Sample{}), s.Watched.Seconds(), s.Sent/humanize.MByte, s.Received/humanize.MByte)
 		}
 	}
