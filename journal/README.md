@@ -35,6 +35,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | ranks enrol, and hosts say when they are occupied | a lost mount or host fails a job only under ranks; costs a rank 1.5 ms of CPU | `TestAMountThatDiesFailsTheJobOnlyUnderRanks`, `TestOneHostOfManyFailsAJobOnlyIfItsRanksWereHarmed` | [errors-fail-the-job](errors-fail-the-job.md) |
 | a cut-off agent keeps its news | a lost ssh connection fails no job and hides no error | `TestRanksKeepTheirCacheWhenOnlyTheWayToTheLauncherIsLost`, `TestAnErrorFailsTheJobThoughTheWayToTheLauncherIsLost` | [errors-fail-the-job](errors-fail-the-job.md) |
 | killing a rank that cannot get code | the next match on a search path never runs | `TestCodeThatChangedIsNotPassedOver`, `TestWhoIsKilledForAFailureInSoftware` | [errors-fail-the-job](errors-fail-the-job.md), [failed-searches](failed-searches.md) |
+| replacing a front on its connection | ranks wait 0.06 to 0.2 s, where the job failed | `TestRealImportsOutliveFrontAfterFront`, `TestWhatARankHoldsOutlivesItsFront` | [new-fronts](new-fronts.md) |
 | the tether | with all of a node's processes killed at once, a rank saw an error in 0 of 40 runs, against 20 of 20 | `TestNoCallFailsWhenAllOfANodesProcessesAreKilledTogether` | [dead-fronts](dead-fronts.md) |
 | the lifeline, and the supervisor's search for ranks | children outside a rank's group stop too, whichever of the two is lost | `TestNoRankRunsAnotherProgramWhicheverOfItsNodesProcessesAreLost` | [dead-fronts](dead-fronts.md) |
 | the alarm for an overdue call | a read under a hung front ends at 27 s, not 36 | `TestACallThatHasWaitedLongEndsInTimeThoughTheFrontHangs` | [errors-fail-the-job](errors-fail-the-job.md) |
@@ -306,7 +307,9 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [ordinary-jobs](ordinary-jobs.md) | Which ordinary jobs did the prefix still change? | the search for words |
 | [guarded-bind](guarded-bind.md) | Why was the relay deleted, and what does a plain bind need? | |
 | [in-place](in-place.md) | How do ranks enter one namespace? | a bind with no guard; the warning of leaks |
-| [dead-fronts](dead-fronts.md) | Who stops the ranks when their front dies, if its supervisor is lost too? | |
+| [dead-fronts](dead-fronts.md) | Who stops the ranks when their front dies, if its supervisor is lost too? | that a front's death ends its ranks; the lifeline's own logic |
+| [new-fronts](new-fronts.md) | How does a new front take a dead one's mount over? | |
+| [idle-guard](idle-guard.md) | Why did an idle node with a tree in place wake over 100 times a second? | |
 | [supervisor](supervisor.md) | How does one program look after thousands of processes? | |
 | [hundreds-of-machines](hundreds-of-machines.md) | What did the new core show on 250 machines? | shards that only the trees served |
 | [whole-launch](whole-launch.md) | What does the whole launch take, on real machines? | |

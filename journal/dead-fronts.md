@@ -1,5 +1,7 @@
 # No rank may outlive its front, whoever else is lost
 
+A front is now [replaced](new-fronts.md). The tether and the lifeline remain, for the loss of its supervisor.
+
 ## The problem
 
 [The lifeline](guarded-bind.md#a-front-that-dies) made calls on a dead mount wait, and left the killing to the supervisor. A table of losses on real processes showed how much that left open.

@@ -48,6 +48,6 @@ A miss is answered from the inbox and never takes a slot, so it pays nothing for
 
 ## What is built
 
-The node's four changes are, and [their gains](node-costs.md) are measured. So is the table of records, though in the front's own memory, and a lookup that finds a file still goes through the view's layers.
-A new front cannot yet take over, and packs have no names of their own.
+The node's four changes are, and [their gains](node-costs.md) are measured. So is the table of records, though a lookup that finds a file still goes through the view's layers.
+[A new front can take over](new-fronts.md). Packs have no names of their own.
 A first launch's items are [compressed once, into the memory's frames](compressed-items.md). They are not gathered into packs.

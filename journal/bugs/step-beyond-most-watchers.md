@@ -6,6 +6,6 @@ Case: `step-beyond-most-watchers`. Section: 12. Status: open.
 
 **How it showed.** With `ulimit -Hn` 1024, a 33rd step began while 32 others ran. They ended, all of the node's cache processes were killed together, and the step's worker, in a session of its own, imported the wrong copy.
 
-**Cause.** The front admits one watcher for every 32 of its open files, from 32 to 256. A rank that is turned away does not ask again, and only a watcher kills such a worker once the node's own processes are gone.
+**Cause.** The supervisor admits one watcher for every 32 of its open files, from 32 to 256. A rank that is turned away does not ask again, and only a watcher kills such a worker once the node's own processes are gone.
 
 **Tried and undone.** With no bound, watchers [used up the front's files](watch4-watchers-spend-descriptors.md), and ranks were refused with no fault at all.

@@ -103,7 +103,7 @@ func (g *guard) wait(ending *os.File) error {
 }
 
 // keepChecking checks at each tick of timer. One of Go's own timers, or any call that is not raw, would
-// wake the runtime's monitor thread up to 17 more times for each. See journal/idle-guard.md.
+// wake the runtime's monitor thread ten more times for each. See journal/idle-guard.md.
 func (g *guard) keepChecking(timer *os.File) (lost error) {
 	raw, _ := timer.SyscallConn() // never fails
 	closed := raw.Read(func(fd uintptr) bool {
