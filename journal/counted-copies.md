@@ -76,6 +76,19 @@ Forcing for every item would only push out one first copy for another, and leave
 
 The refetches in caches 35% full were not traced. This change touches only items with no fetch left.
 
+## A root that dies in a last fetch
+
+At 603fd903 `reboot-members` failed once in CI, on a loaded machine. A healthy node asked for a file 54 ms before the root was crashed. Storage had served it twice, and the ledger counted three.
+So the root had died with the last grant. No heir can know whether it read the file, and promise 2 then demands the error. The only remedy is that fewer items come to their last fetch.
+
+| copies of an item with one fetch left | files fetched three times, in four runs side by side | twice |
+|---|---|---|
+| two | 1, 36, 21, 68 | 657 to 860 |
+| four, of which two rank with other items' second copies | 0, 42, 19, 0 | 740 to 981 |
+| **four, all above those (kept)** | 0, 0, 0, 0 | 327 to 618 |
+
+One of two earlier runs of the kept design did have a third fetch, so this is rarer and not gone. A job with no fault and enough room has no such items, unless it has `--max-fetches 2`. All of its items then take four copies, which was not timed.
+
 ## Off the lock
 
 Raising a copy, and the compaction for it, now run beside the router. Compaction used to demote a segment's survivors, and store them again from a private buffer.

@@ -27,7 +27,7 @@ const (
 // ranks has the rank of each copy that an item should have.
 var ranks = [protocol.Stakes][]rank{
 	protocol.Replaceable:   {sole, spare},
-	protocol.Scarce:        {sole, spareScarce},
+	protocol.Scarce:        {sole, spareScarce, spareScarce, spareScarce},
 	protocol.Irreplaceable: {soleVital, spareVital, extraVital, extraVital},
 }
 
