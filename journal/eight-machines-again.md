@@ -34,7 +34,7 @@ The second row is the like-for-like one, so I do not count the target as met.
 These machines' links were faster, so shards took fewer seconds at a worse ratio. Later in the sitting the two builds took turns on them: adc8a08 took 29.6 and 28.2 s, and f048887 32.5 and 27.2. Both had a slowest call of 2 s.
 The root's limit itself moved between 13 and 29 s within ten minutes, so one ratio says little.
 
-With 200 GB the first root's machine was 76% busy and the others 30%. It sent only 167 and 156 GB, and the job made 3,400 operations from other machines, so the root probably changed once its own ranks were done. That was not traced.
+With 200 GB the first root's machine was 76% busy and the others 30%. It sent only 167 and 156 GB, and the job made 3,400 operations from other machines, so the root probably changed once its own ranks were done. That was not traced, and [one root gives such counts too](root-machine.md#the-trace).
 Ranks had their stack after 74 and 67 s, where it takes 25 alone. Nothing was fetched twice, and the slowest call took 2.4 s.
 
 **So the root's cores set the whole launch on such machines**, while fifteen others idle. [Its profile](root-bulk-path.md) has the tunnel, the cipher and the sockets as the largest parts.

@@ -19,7 +19,7 @@ A trial build logged the root's windows and its queue for each peer twice a seco
 A connection there carries about 75 MB/s beside the others, so all must be busy. But the keeper after the root got the root's share too. Its queue grew until it declined copies, at three shares, and then the next one's did.
 Those two held the whole window, and five connections idled. That is why the machine was only 76% busy.
 
-**The root had not changed.** `tcbench` ends each machine's counts when its own ranks do, and the root's end first. Here it showed 54 GB sent of 82, and 1,600 operations from other machines, with one root throughout. Its line now says so.
+**Nothing shows that the root had changed.** `tcbench` ends each machine's counts when its own ranks do, and the root's end first. Here it showed 54 GB sent of 82, and 1,600 operations from other machines, with one root throughout. Its line now says so.
 
 **The late stack is that of the root's own ranks.** Two other machines had theirs after about 40 s and 45 s, and the root's after 65. Early input takes over half of that machine's cores. It costs nothing while other ranks keep the link full.
 
@@ -61,6 +61,17 @@ Readers ask the root last, or it would send a moved chunk again. Mending moves e
 | their slowest call | 17.9 | 11.8 | 10.5 | |
 
 Shards of 150 nodes are carried 3.95 times, for 4.2. With a node of 8 killed they are carried 2.2 times, for 2.1.
+
+In 8 namespaces on four cores in all, where one connection can fill a link, it gains nothing. Cores limit the last four rows, which are noisy. No run had an error, and only a lost root cost second fetches.
+
+| shards, seconds | before | after |
+|---|---|---|
+| 1.5 GB at 1 Gbit/s; the slowest call | 13.9, 13.4; 1.0, 1.1 | 13.9, 13.7; 0.8, 2.3 |
+| 2 GB, uplinks that differ by 4 | 12.4 | 12.8 |
+| 3 GB at 3 Gbit/s | 13.5, 13.4 | 11.8, 15.8 |
+| with a head killed | 15.3, 14.6 | 18.8, 14.1 |
+| with a head paused | 14.1, 21.2 | 16.6, 14.8 |
+| with the root killed | 16.6 | 14.3 |
 
 My first form let shards go back to the trees whenever little was confirmed, as they always had. A crawling head then gave healthy nodes errors in 7 of 12 runs. So a chunk now avoids a busy head at any rate.
 The weakness behind that remains: a hedge round a head goes to a node that asks the same head. Outside the simulation such a head [steps back](comparing-uplinks.md).
