@@ -45,6 +45,8 @@ type Options struct {
 	Clock *awake.Clock
 	// Escort says how the reader may keep up with a rank that searches.
 	Escort escort.Escort
+	// FewCores says that CPU time is scarcer than threads. See journal/fewer-wakeups.md.
+	FewCores bool
 	// Counters counts the mount's requests.
 	Counters *Counters
 	// IsWarmer reports whether a thread only reads ahead of ranks, so that the

@@ -3,6 +3,7 @@ package warm
 import (
 	"bufio"
 	"encoding/binary"
+	"io"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// readers is how many orders are carried out at a time.
+	// readers is the most orders that are carried out at a time.
 	readers = 4
 	// lanes is how many names are looked up at a time. That keeps a request in the front's
 	// queue, so its thread need not be woken for each.
@@ -82,23 +83,39 @@ func Run(prefix string) error {
 			names.serve(firstLane + i)
 		})
 	}
-	var mu sync.Mutex // guards in
-	in := bufio.NewReaderSize(os.Stdin, 64<<10)
-	for range readers {
+	spare := make(chan order)
+	work(func() { dispatch(os.Stdin, func(o order) { o.carryOut(top) }, spare) })
+	for range readers - 1 {
 		work(func() {
-			for {
-				mu.Lock()
-				text, err := in.ReadString(0)
-				mu.Unlock()
-				if err != nil {
-					return
-				}
-				decode(text).carryOut(top)
+			for o := range spare {
+				o.carryOut(top)
 			}
 		})
 	}
 	workers.Wait()
 	return nil
+}
+
+// dispatch carries out the orders that it reads, and passes some to spare threads while it is behind. A stream's orders
+// come in pairs, to drop and to read, and two threads would only wake each other and spin on the file's lock.
+func dispatch(orders io.Reader, carryOut func(order), spare chan<- order) {
+	defer close(spare)
+	for in := bufio.NewReaderSize(orders, 64<<10); ; {
+		text, err := in.ReadString(0)
+		if err != nil {
+			return
+		}
+		var help chan<- order
+		if in.Buffered() > 2*len(text) {
+			help = spare
+		}
+		o := decode(text)
+		select {
+		case help <- o:
+		default:
+			carryOut(o)
+		}
+	}
 }
 
 // oneCore picks the core that the lanes share with the front's reader, so that no lookup wakes another.

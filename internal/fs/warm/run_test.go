@@ -1,6 +1,7 @@
 package warm
 
 import (
+	"bytes"
 	"os"
 	"testing"
 
@@ -39,4 +40,13 @@ func TestTheHelperNeverLeavesTheMount(t *testing.T) {
 	require.NoError(t, os.Symlink(outside+"/file", outside+"/mnt/absolute"))
 	require.NoError(t, os.Symlink("../file", outside+"/mnt/relative"))
 	assert.False(t, isOpened(t, outside+"/mnt", outside+"/file", "/absolute", "/relative"))
+}
+
+func TestSpareThreadsGetOrdersOnlyFromABacklog(t *testing.T) {
+	for orders, passed := range map[int]int{2: 0, 10: 7} {
+		spare, own := make(chan order, orders), 0
+		dispatch(bytes.NewReader(bytes.Repeat(order{drop, "/a", 0, 1}.encode(), orders)), func(order) { own++ }, spare)
+		assert.Len(t, spare, passed)
+		assert.Equal(t, orders-passed, own)
+	}
 }
