@@ -19,6 +19,7 @@ func TermsOf(b origin.Budget) keep.Terms {
 // Fetched hands an item that the root has just cached to those who wait for it, and to its keepers. It then calls kept.
 func (n *Node) Fetched(key item.Key, size int, terms keep.Terms, kept func()) {
 	id := n.Topology.ID(key)
+	later := terms.Stake == protocol.Replaceable && n.Router.MayPostpone(id)
 	if terms.Stake == protocol.Replaceable { // a later root could not find a reader's copy
 		shard := n.Router.Divert(id, n.Keeper.Roomy(), n.Keeper.IsBusy)
 		terms.Readers, terms.Bypass = shard.Readers, shard.Bypass
@@ -27,10 +28,18 @@ func (n *Node) Fetched(key item.Key, size int, terms keep.Terms, kept func()) {
 		terms.Direct = false
 	}
 	n.Router.Arrived(id, n.Self)
-	n.Keeper.Entrust(key, size, terms, func() {
-		n.Router.Kept(id, size)
-		kept()
-	})
+	entrust := func() {
+		n.Keeper.Entrust(key, size, terms, func() {
+			n.Router.Kept(id, size)
+			kept()
+		})
+	}
+	if later {
+		terms.Direct = true
+		n.Router.Postpone(id, entrust)
+	} else {
+		entrust()
+	}
 }
 
 // Recover brings the root an item that has been fetched before, from its keepers or else
