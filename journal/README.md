@@ -139,6 +139,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | a stream's window, a multiple of what it has read; less in libraries and past shards' ends | `import`: 188 waits for 269 (an earlier figure) | `TestTheWindowGrowsWithTheStreamUpToItsLimit`, `TestLessIsFetchedAheadInALibrary`, `TestInALargeJobLittleIsFetchedPastTheEndsOfShards` | [read-ahead](read-ahead.md) |
 | after waste, fetch only to where earlier streams ended | not measured on machines; bounds waste to an eighth | `TestTheStartsOfManyFilesWasteLittleAndSlowNoLaterStream`, `TestWrongGuessesLeaveRoomForWhatRanksUse` | [one-stream](one-stream.md) |
 | fetch the rest of a small file after many seeks | `random`: 2.1 s for 4.3 (an earlier figure) | `TestSeeksAllOverAFileFetchItOnce` | [read-ahead](read-ahead.md) |
+| the root cuts what keepers lack, and postpones their copies | `random`: 7.7 to 9.6 s for 9.9 to 11.0; `strided`: 6.7 for 9.1 | `TestASmallJobsScatteredReadsGoBeforeTheCopiesOfTheirChunks`, `TestPostponedCopiesCostAFetchOnlyIfTheRootIsLost` | [cold-slices](cold-slices.md) |
+| one thread pages a stream, and on four cores the reader answers it | one node: 2.1 CPU s a GB for 2.5; 4 to 11% on separate machines | `TestSpareThreadsGetOrdersOnlyFromABacklog`; none for the reader's part | [fewer-wakeups](fewer-wakeups.md) |
 | a run may grow backwards, or by even steps | `memcpy` from a mapping: 1.6 s for 6.2; `strided`: 0.8 for 1.4 | `TestAMappingThatIsCopiedInBlocksIsPagedLikeAStream`, `TestStridesAreFetchedAheadAndNothingBetweenThem` | [slices](slices.md) |
 | a keeper serves slices of its chunk | `random`: half the bytes, and 10.4 to 11.8 s for 13.1 | `TestScatteredReadsDoNotCarryTheWholeFileToEachNode`, `TestSlicesOutliveALostNode` | [slices](slices.md) |
 | the helper reads a stream's window into the page cache | 12 GB on one large node: 10 and 12 s for 24 and 29 (a busy machine) | `TestAStreamCostsItsRankFewRequestsAndBoundedMemory` | [one-stream](one-stream.md) |
@@ -210,7 +212,9 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [warming](warming.md) | How is the page cache filled before ranks ask? | the warmer's own guessing; the helper's reads |
 | [waste](waste.md) | What may a wrong guess cost? | most of the guesses that it bounds; the count of unread chunks |
 | [trace-in-steps](trace-in-steps.md) | How does a stack get into the kernel before ranks ask? | |
-| [slices](slices.md) | Can one rule read ahead for every pattern, and can a small read stay small? | |
+| [slices](slices.md) | Can one rule read ahead for every pattern, and can a small read stay small? | its detectors |
+| [one-rule](one-rule.md) | Can read-ahead do without detectors? | |
+| [cold-slices](cold-slices.md) | Must scattered reads wait for the root's link to carry every chunk? | |
 | [one-stream](one-stream.md) | What is left of a streamed byte's cost on a node? | |
 | [slowest-reader](slowest-reader.md) | How can an input that outgrows the caches be read once? | |
 
@@ -248,6 +252,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [relays](relays.md) | What paces a stream on small machines? | |
 | [records](records.md) | What does a hop cost? | |
 | [stream-costs](stream-costs.md) | Where do a stream's seconds go on small machines? | |
+| [fewer-wakeups](fewer-wakeups.md) | Which of a stream's wake-ups can go? | |
 | [busy-disk](busy-disk.md) | Why does a node that falls behind stay behind? | |
 | [counted-copies](counted-copies.md) | Why did one rebooting node cause errors on the others? | |
 | [direct-hold](direct-hold.md) | How should held input reach its keepers? | |
