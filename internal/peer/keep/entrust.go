@@ -46,6 +46,7 @@ func (k *Keeper) Entrust(key item.Key, size int, terms Terms, done func()) {
 		t.offer.Holder = k.Self
 	}
 	k.fetched += int64(size)
+	t.offer.Fits = k.fetched < int64(k.Topology.Nodes())*k.Cache.Keepable()/6*5
 	k.entrusted.Push(t, t)
 	k.entrust(t, 0)
 }
@@ -92,6 +93,16 @@ func (k *Keeper) expectAll(keepers []topology.Node) {
 	}
 }
 
+// hasExpired reports whether the root should keep t's item itself. A copy can wait long behind what ranks wait for. If that
+// would cost another item its only copy in a job that has room, it gets thrice the time, as long as others are being confirmed.
+func (k *Keeper) hasExpired(t *trust) bool {
+	now := k.Health.Now()
+	if t.offer.Fits && now < k.confirmedAt+health.Doubt && !k.room.fits(t.offer.Size, sole) {
+		return now >= t.ends+2*entrustFor
+	}
+	return now >= t.ends
+}
+
 // settle ends a trust. The root keeps what no keeper has taken: it is a member of the
 // ledger, and later roots look among those too.
 func (k *Keeper) settle(t *trust, kept bool) {
@@ -100,6 +111,7 @@ func (k *Keeper) settle(t *trust, kept bool) {
 	}
 	k.entrusted.Delete(t)
 	if kept {
+		k.confirmedAt = k.Health.Now()
 		t.done()
 		return
 	}

@@ -49,6 +49,7 @@ type Source interface {
 	Await(item.Key, protocol.Need, func(error))
 	Join(item.ID, protocol.Need, func(error)) bool
 	Find(item.ID, []topology.Node, protocol.Need, func(found bool))
+	Intake() int
 }
 
 // Config is what a Keeper works with.
@@ -82,6 +83,8 @@ type Keeper struct {
 	distrusted bool
 	// entrusted holds what the root has fetched and no keeper has confirmed.
 	entrusted ordered.Map[*trust, *trust]
+	// confirmedAt is when a keeper last confirmed one of those.
+	confirmedAt health.Beats
 	// fetched counts the bytes of all that it has ever entrusted.
 	fetched int64
 	// readers holds who has been offered the second copy of each of this root's latest shards.
@@ -140,7 +143,7 @@ func (k *Keeper) HasReserves() bool { return 2*k.room.bytes[soleVital] < k.Cache
 
 // Tick lets one beat pass.
 func (k *Keeper) Tick() {
-	for t := k.entrusted.Oldest(); t != nil && k.Health.Now() >= t.ends; t = k.entrusted.Oldest() {
+	for t := k.entrusted.Oldest(); t != nil && k.hasExpired(t); t = k.entrusted.Oldest() {
 		k.settle(t, false)
 	}
 	k.tickMending()

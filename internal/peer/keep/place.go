@@ -23,7 +23,8 @@ type refusal struct {
 }
 
 // A pass is one round of offers. It may wait for a busy keeper or force room, and may leave out the nodes that keep rebooting.
-type pass struct{ patient, force, trustedOnly bool }
+// One is only for the nodes that have stepped back, whose room the job may need though their links are slow.
+type pass struct{ patient, force, trustedOnly, steppedBack bool }
 
 // passes returns the rounds that a copy gets. Later copies go only to later keepers, so a first copy
 // on a node that keeps rebooting has no second. If it is vital, another item's had better give way.
@@ -38,6 +39,9 @@ func passes(o protocol.Offer) []pass {
 	if o.Fresh {
 		all = append(all, pass{trustedOnly: trustedOnly, patient: true})
 	}
+	if o.Fresh && o.Fits {
+		all = append(all, pass{trustedOnly: trustedOnly, patient: true, steppedBack: true})
+	}
 	if all = append(all, pass{trustedOnly: trustedOnly, force: true}); trustedOnly {
 		all = append(all, pass{}, pass{force: true})
 	}
@@ -47,7 +51,7 @@ func passes(o protocol.Offer) []pass {
 // place offers one copy to the keepers that are left, pass after pass, until one takes it.
 func (k *Keeper) place(o protocol.Offer, left []pass, done func(protocol.Placed)) {
 	o.Patient, o.Force = left[0].patient, left[0].force
-	k.offer(o, left[0].trustedOnly, func(p protocol.Placed) {
+	k.offer(o, left[0], func(p protocol.Placed) {
 		if len(p.Holders) == 0 && len(left) > 1 {
 			k.place(o, left[1:], done)
 			return
@@ -57,12 +61,12 @@ func (k *Keeper) place(o protocol.Offer, left []pass, done func(protocol.Placed)
 	})
 }
 
-func (k *Keeper) offer(o protocol.Offer, trustedOnly bool, done func(protocol.Placed)) {
+func (k *Keeper) offer(o protocol.Offer, round pass, done func(protocol.Placed)) {
 	var node topology.Node
 	switch o.Insist = len(o.Rest) == 0; {
 	case !o.Insist:
 		node, o.Rest = o.Rest[0], o.Rest[1:]
-	case len(o.Reluctant) > 0 && !trustedOnly:
+	case len(o.Reluctant) > 0 && !round.trustedOnly:
 		node, o.Reluctant = o.Reluctant[0], o.Reluctant[1:]
 	default:
 		done(protocol.Placed{})
@@ -81,7 +85,7 @@ func (k *Keeper) offer(o protocol.Offer, trustedOnly bool, done func(protocol.Pl
 		case outcome == call.Lost && !k.Health.Doubts(node):
 			k.noteDeclined(o.ID)
 		}
-		k.offer(o, trustedOnly, done)
+		k.offer(o, round, done)
 	}
 	k.watch(node)
 	switch least, full := k.full[refusal{node, rankOf(o)}]; {
@@ -89,16 +93,24 @@ func (k *Keeper) offer(o protocol.Offer, trustedOnly bool, done func(protocol.Pl
 		reply(call.Lost, nil)
 	case node == k.Self:
 		k.Offered(o, reply)
-	case k.Health.Verdict(node) != health.Up, full && o.Size >= least && o.Fresh && !o.Force:
+	case !k.isIn(round, node), full && o.Size >= least && o.Fresh && !o.Force:
 		if k.Health.Verdict(node) == health.Slow {
 			k.noteDeclined(o.ID)
 		}
-		k.offer(o, trustedOnly, done)
+		k.offer(o, round, done)
 	default:
 		o.Reboots = k.Health.Reboots(node)
 		k.Calls.Call(node, protocol.OpOffer, o.Encode(), reply)
 		o.Reboots = 0
 	}
+}
+
+// isIn reports whether a round of offers includes a peer. One with long round trips would hold up every placement.
+func (k *Keeper) isIn(round pass, node topology.Node) bool {
+	if round.steppedBack {
+		return k.Health.Shuns(node) && !k.Health.Doubts(node) && !k.Health.Congested(node)
+	}
+	return k.Health.Verdict(node) == health.Up
 }
 
 // Offered takes a copy of an item if there is room for it, and places the copies that follow.
@@ -110,7 +122,7 @@ func (k *Keeper) Offered(o protocol.Offer, reply call.Reply) {
 	switch {
 	case k.distrusted && !o.Insist:
 		reply(call.Refused, protocol.Placed{Reluctant: true}.Encode())
-	case !k.Cache.Lists(o.ID) && (o.Fresh && !o.Patient && k.congested() || k.Health.Now() < k.declineUntil):
+	case !k.Cache.Lists(o.ID) && (o.Fresh && !o.Patient && k.congested() || k.declines(o)):
 		reply(call.Lost, nil)
 	case !k.room.reserve(o):
 		reply(call.Refused, nil)
@@ -126,7 +138,13 @@ func (k *Keeper) congested() bool {
 	return k.backlog > max(3*share, 2*item.MaxSealed)
 }
 
-// Decline has this node take no copy that must cross its link, for a while.
+// declines reports whether this node's link is too slow for o. Only its uplink may be, so what has found
+// no other taker may queue, if at the pace of recent items it will come before the root gives up.
+func (k *Keeper) declines(o protocol.Offer) bool {
+	return k.Health.Now() < k.declineUntil && (!o.Patient || !o.Fits || k.backlog+Weight(o.Size) > 8*int64(k.Source.Intake()))
+}
+
+// Decline has this node leave to others the copies that must cross its link, for a while.
 func (k *Keeper) Decline(period health.Beats) { k.declineUntil = k.Health.Now() + period }
 
 // take fills the room that was reserved for o.

@@ -51,6 +51,8 @@ type Offer struct {
 	Insist  bool
 	// Shaky says that the node that mends the item keeps rebooting itself.
 	Shaky bool
+	// Fits says that the job's caches have room for all that it has fetched.
+	Fits bool
 	// Readers has the one node that reads the item, if any. It is offered the second copy.
 	Readers []topology.Node
 	// Bypass, unless it is 0, says that the item is not on its way down its tree, and why it is needed.
@@ -64,7 +66,7 @@ type Offer struct {
 func (m Offer) Encode() []byte {
 	w := wire.Writer(nil).Bytes(m.ID[:]).Uint(uint64(m.Size)).Uint(uint64(m.Stake)).Bool(m.InUse).Uint(uint64(m.Copy)).Bool(m.Fresh).Bool(m.Patient).Bool(m.Force)
 	w = appendNodes(appendNodes(w, m.Rest), m.Reluctant).Uint(uint64(m.Reboots)).Bool(m.Insist).Bool(m.Shaky).Uint(uint64(m.Holder + 1))
-	w = appendNodes(appendNodes(w, m.Busy), m.Readers).Uint(uint64(m.Bypass))
+	w = appendNodes(appendNodes(w, m.Busy), m.Readers).Uint(uint64(m.Bypass)).Bool(m.Fits)
 	if m.Holder == topology.None {
 		w = m.Key.Append(w)
 	}
@@ -79,7 +81,7 @@ func ReadOffer(body []byte, nodes int) (Offer, error) {
 		ID: item.ReadID(r), Size: r.Below(item.MaxSealed + 1), Worth: Worth{Stake(r.Below(int(Stakes))), r.Bool()},
 		Copy: r.Below(nodes), Fresh: r.Bool(), Patient: r.Bool(), Force: r.Bool(), Rest: readNodes(r, nodes), Reluctant: readNodes(r, nodes),
 		Reboots: r.Below(mostReboots), Insist: r.Bool(), Shaky: r.Bool(), Holder: topology.Node(r.Below(nodes+1) - 1),
-		Busy: readNodes(r, nodes), Readers: readNodes(r, nodes), Bypass: Need(r.Below(needs)),
+		Busy: readNodes(r, nodes), Readers: readNodes(r, nodes), Bypass: Need(r.Below(needs)), Fits: r.Bool(),
 	}
 	if m.Holder == topology.None {
 		m.Key = item.ReadKey(r)

@@ -541,6 +541,9 @@ func (r *Router) Tick() {
 	}
 }
 
+// Intake returns how many bytes have come from peers in the last second or two.
+func (r *Router) Intake() int { return r.recent.arrived() }
+
 // Busy reports whether the Router needs ticks.
 func (r *Router) Busy() bool {
 	return r.flights.Len()+r.searches.Len()+r.shards.withheld.Len()+r.postponed.waiting.Len() > 0 || !r.recent.isEmpty() ||
