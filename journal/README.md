@@ -77,6 +77,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | windows that follow delay and rate | storage 20 ms away: 0.47 to 4.4 GB/s | `TestOneJobGetsAllOfAnIdleServer`, `TestTheHoldFillsFarStorageThatHasNoLimit` | [one-window](one-window.md) |
 | yielding to a standing queue, and draining by the time of day | a bystander on busy storage: 846 to 201 ms | `TestABystanderWaitsLittleLongerThanBesidePlainReaders` | [one-window](one-window.md) |
 | merged reads | with requests of 4 MiB: 1,232 operations to 473 | `TestAdjacentChunksAreOneRequestAndNoOthersAreRead` | [one-window](one-window.md) |
+| packs and checks that a node's jobs share | 16 array tasks: 25,300 operations to 16,300 | `TestJobsThatRunAtOnceFetchEachPackOnce`, `TestJobsOnANodeShareChecksButSeeEachChangeBeforeTheirInstant` | [many-jobs](many-jobs.md) |
 | reads of one file together, sharing one stat | 1.08 operations a chunk for 2 | `TestReadsOfOneFileAreAdmittedTogetherAndNoneIsPassedOverForLong`, `TestReadsThatEndDuringAStatShareOneThatFollowsThemAll` | [shared-proof](shared-proof.md), [storage-operations](storage-operations.md) |
 | batches across urgencies, and 48 reads to a stat on busy storage | shards at storage's cap: 1.23 operations a chunk to 1.10 | `TestADemandLetsABatchEndUnlessStorageIsSlowOrItHasNoCompany`, `TestEvenUrgentReadsFillLargeGroupsWhileStorageIsBusy` | [root-bulk-path](root-bulk-path.md) |
 | a shard is taken to be as long as the last two | storage 20 ms away: 12.5 s to 11.9 | `TestAShardIsTakenToBeAsLongAsTheShorterOfTheLastTwo` | [root-bulk-path](root-bulk-path.md) |
@@ -194,6 +195,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [compressed-items](compressed-items.md) | Where should a first launch compress? | |
 | [keeping-storage-busy](keeping-storage-busy.md) | Why was storage not busy on real machines? | its pace, depth and backlog |
 | [one-window](one-window.md) | How can one window fill far storage, and yield on busy storage? | |
+| [many-jobs](many-jobs.md) | What do many short jobs cost storage? | |
 
 ## Fetching ahead
 
