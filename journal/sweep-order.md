@@ -61,3 +61,28 @@ Twelve steps were not kept either. On near storage they took 20.2 s for 19.7, si
 | as it was | 24.9 |
 | ranks never wait for a step that is being filled | 24.4, within the noise |
 | the root lets the sweep make no queue at storage, as for named input | 42.3, with storage at 40% |
+
+## A full `--reorder`
+
+Only separate machines could show where it loses its time. On four of 4 cores it took 103.6 s, where the same files in order took 73.3.
+
+| seconds, on the root's machine | |
+|---|---|
+| to 5 | listings |
+| to 19 | storage is 17% busy, until ranks have used 1,600 files and come back to enough directories |
+| to 82 | it is full. A rank's own fetch takes 40 ms and not 6, so ranks get through only a fifth of the files |
+| to 96 | the ranks' own misses and reads |
+
+A design was built against each loss, and neither was kept.
+
+| seconds | without | with |
+|---|---|---|
+| **If ranks stay in each directory for six files or more on average, the rest of a small one is guessed** | | |
+| one node, 10,000 files, 1 ms; directories of up to four usual stays | 23.0, 25.2 | 22.2, 23.5 |
+| up to eight | | 22.9, 22.0 |
+| **While ranks fetch, guesses get only what ends in 8 ms and four round trips** | | |
+| that node | 24.6, 24.1 | 24.0, 23.3 |
+| four slower machines, full | 111 | 149; and 91 in order |
+
+The first gains 5%. But a program that samples its software would pay up to four or eight times its operations, and gain nothing.
+The second probably fails because a fetch on busy cores takes longer than that with no queue at all, so the window closes.
