@@ -61,6 +61,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | **Storage and the root** | | | |
 | a proof for each 64 remembered names | a node's CPU in a second launch: 30 s to 24 | `TestOnlyWhatHasChangedIsAnItemOfItsOwn`, `TestWhatOneRootHasProvedHoldsOnEveryNodeUnderTheNext` | [proofs](proofs.md) |
 | checks by a few workers, earliest deadline first; a rank's stat passes its directory's others | second launch 20 ms away: 12.3 s to 9.3; `import` waits 0.6 s at gates, not 1.2 | `TestALargeDirectoryIsProvedEarlyEnoughToKeepStorageFull`, `TestAnUrgentStatPassesADirectorysOthersAndIsAsFresh` | [prover](prover.md) |
+| no stat after a listing that is as before | full second launch: 47,500 operations for 50,100 | `TestAListingThatComesOutAsBeforeNeedsNoStat`, `TestAKnownListingDoesNotVouchForOtherNames` | [known-listings](known-listings.md) |
+| S2 for the first 512 MiB of a memory | a first `import` compresses for 0.9 CPU s, not 2.6 | `TestOnlyASmallShareOfAMemoryIsCompressedLightly` | [first-import-cpu](first-import-cpu.md) |
 | as many followers of imports as storage's distance needs | a first `import` waits 1.8 s, not 3.5 | `TestAScriptsImportsAreFetchedAndWarmed`, which does not check their number | [first-import](first-import.md) |
 | the heads of stripes compress software, and the memory takes their frames | first launch: a node receives 2.8 GB for 6.5, and its cache process takes 25 CPU s for 45 | `TestTheNodeBelowTheRootCompressesWhatNoRankWaitsFor`, `TestOnlyWhatAMemoryWillTakeIsToBeCompressed` | [compressed-items](compressed-items.md) |
 | software goes to disk past the page cache | with compression, 6.4 GiB of page cache for 9.3 | `TestCompressedSoftwareGoesPastThePageCacheAndComesBack` | [compressed-items](compressed-items.md) |
@@ -190,6 +192,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [proofs](proofs.md) | How can a second launch keep storage busy? | its two passes, and a stat as an item |
 | [prover](prover.md) | What does a second launch lose over storage's floor? | |
 | [first-import](first-import.md) | Why does a first `import` take almost three times a warm run? | |
+| [first-import-cpu](first-import-cpu.md) | What can a first `import` save on its cores? | |
+| [known-listings](known-listings.md) | Why did a second launch make 9% more operations? | |
 | [second-miss](second-miss.md) | Why was a missing path once fetched twice? | |
 | [scribe](scribe.md) | Who should write the memory? | compressing in turns |
 | [compressed-items](compressed-items.md) | Where should a first launch compress? | |
