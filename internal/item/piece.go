@@ -99,6 +99,3 @@ func (k Key) Halves() []Key {
 	}
 	return []Key{RangeOf(k.Path, offset, length/2), RangeOf(k.Path, offset+length/2, length/2)}
 }
-
-// SlicesPerChunk is how many slices take as much CPU as their whole chunk.
-const SlicesPerChunk = 32

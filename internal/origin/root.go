@@ -208,11 +208,6 @@ func (r *Root) Unkept() int64 {
 	return unkept
 }
 
-// Postponed says how many of those have not been offered to keepers. So many more may be unkept, up to most in all.
-func (r *Root) Postponed(bytes, most int64) {
-	r.queue.change(func(time.Time) { r.queue.unkept.Min = max(min(r.MaxUnkept+bytes, most), r.MaxUnkept) })
-}
-
 // Order returns an order file of the items that the job has fetched, under any root.
 func (r *Root) Order() []byte { return item.FormatOrder(r.record.keys()) }
 

@@ -56,8 +56,6 @@ func (h host) Fetch(key item.Key, urgency item.Urgency) {
 
 func (h host) HasFetched(id item.ID) bool { return h.ledger.Fetches(id) > 0 }
 
-func (h host) Postponed(bytes, most int64) { h.root().Postponed(bytes, most) }
-
 func (h host) Interrupt(id item.ID) {
 	if interrupt := h.interrupts[id]; interrupt != nil {
 		interrupt()

@@ -10,6 +10,8 @@ const (
 	denseSeeks = 4
 	// fewChunks is how many a node takes whole before it asks for slices. Headers and indexes are the same for all nodes.
 	fewChunks = 16
+	// slicesPerChunk is how many slices take as much CPU as their whole chunk.
+	slicesPerChunk = 32
 )
 
 // seeks counts the reads that continue no stream. Those decide how much of a chunk a read should bring.
@@ -63,7 +65,7 @@ func (s *seeks) kindFor(r *run, off int64) item.Kind {
 		return item.KindChunk
 	case s.crowded:
 		return item.KindPiece
-	case r.dense || r.credit >= minRun || r.library || !s.spread || s.chunks[fileChunk{r.id, chunkAt(off)}] > item.SlicesPerChunk:
+	case r.dense || r.credit >= minRun || r.library || !s.spread || s.chunks[fileChunk{r.id, chunkAt(off)}] > slicesPerChunk:
 		return item.KindChunk
 	case s.room.Job <= s.room.Node: // no other node could hold the chunk
 		return item.KindChunk

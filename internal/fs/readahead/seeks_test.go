@@ -39,5 +39,5 @@ func TestChunksComeWholeWhereSlicesWouldCostMore(t *testing.T) {
 	assert.Zero(t, kinds(ofNodes(6), library, 1000)[item.KindSlice])
 	assert.Zero(t, kinds(ofNodes(1), hugeFile(), 1000)[item.KindSlice])
 	assert.Zero(t, kinds(ofNodes(9600), hugeFile(), 1000)[item.KindSlice], "it has too few keepers")
-	assert.InDelta(t, 32*item.SlicesPerChunk, kinds(ofNodes(6), newFile(32*mib), 8000)[item.KindSlice], 16*item.SlicesPerChunk)
+	assert.InDelta(t, 32*slicesPerChunk, kinds(ofNodes(6), newFile(32*mib), 8000)[item.KindSlice], 16*slicesPerChunk)
 }

@@ -19,7 +19,6 @@ func TermsOf(b origin.Budget) keep.Terms {
 // Fetched hands an item that the root has just cached to those who wait for it, and to its keepers. It then calls kept.
 func (n *Node) Fetched(key item.Key, size int, terms keep.Terms, kept func()) {
 	id := n.Topology.ID(key)
-	later := terms.Stake == protocol.Replaceable && n.Router.MayPostpone(id)
 	if terms.Stake == protocol.Replaceable { // a later root could not find a reader's copy
 		shard := n.Router.Divert(id, n.Keeper.Roomy(), n.Keeper.IsBusy)
 		terms.Readers, terms.Bypass = shard.Readers, shard.Bypass
@@ -28,18 +27,10 @@ func (n *Node) Fetched(key item.Key, size int, terms keep.Terms, kept func()) {
 		terms.Direct = false
 	}
 	n.Router.Arrived(id, n.Self)
-	entrust := func() {
-		n.Keeper.Entrust(key, size, terms, func() {
-			n.Router.Kept(id, size)
-			kept()
-		})
-	}
-	if later {
-		terms.Direct = true
-		n.Router.Postpone(id, entrust)
-	} else {
-		entrust()
-	}
+	n.Keeper.Entrust(key, size, terms, func() {
+		n.Router.Kept(id, size)
+		kept()
+	})
 }
 
 // Recover brings the root an item that has been fetched before, from its keepers or else

@@ -23,8 +23,6 @@ type counts struct {
 	// These count bytes: of those items, of the ones that became popular, of all that came,
 	// of what came for this node's front, and of what keepers have confirmed to it.
 	asked, popular, arrived, forFront, kept int
-	// slices counts those that the root was to cut for peers.
-	slices int
 }
 
 func (r *recent) request(id item.ID, size int, local bool) {

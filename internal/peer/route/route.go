@@ -40,8 +40,6 @@ type Cache interface {
 	DiskIsBusy() bool
 	// Cut makes a slice from its chunk. It fails if that is no longer in memory.
 	Cut(slice item.Key, done func(ok bool))
-	// Holdable returns how many chunks the root can shield until they are kept.
-	Holdable() int
 }
 
 // Storage is where the root gets items. No method waits, or calls back.
@@ -52,9 +50,6 @@ type Storage interface {
 	HasFetched(item.ID) bool
 	// Interrupt ends a Fetch early, if it is still waiting for its turn.
 	Interrupt(item.ID)
-	// Postponed says how many of the bytes that keepers have yet to confirm have not been offered to them.
-	// The root fetches so much further ahead, up to most.
-	Postponed(bytes, most int64)
 }
 
 // Config is what a Router works with.
@@ -97,10 +92,9 @@ type Router struct {
 	// receivedAt is when an item last came from a peer.
 	receivedAt health.Beats
 	// direct holds the keepers that this node has asked with no proxy, though it had one.
-	direct    map[topology.Node]bool
-	handouts  handouts
-	shards    shards
-	postponed postponements
+	direct   map[topology.Node]bool
+	handouts handouts
+	shards   shards
 	// loads holds the Load of each child's last request for a chunk, and what it has been sent to relay since.
 	loads map[topology.Node]int
 	// Found counts the items that searches have brought.
@@ -222,7 +216,6 @@ func (r *Router) Want(from topology.Node, w protocol.Want) {
 	if w.Key.Kind == item.KindChunk {
 		r.loads[from] = w.Load
 		r.weigh(from, w, id)
-		r.resume(r.postponed.waiting.Get(id))
 	}
 	f := r.flights.Get(id)
 	if f != nil {
@@ -516,7 +509,6 @@ func (r *Router) Tick() {
 	now := r.Health.Now()
 	r.recent.tick()
 	r.tickWithheld()
-	r.resumeDue()
 	r.hedges.earn(hedgePerBeat)
 	for _, f := range r.flights.All() {
 		switch r.dismissBorrowers(f); f.stage {
@@ -546,7 +538,7 @@ func (r *Router) Intake() int { return r.recent.arrived() }
 
 // Busy reports whether the Router needs ticks.
 func (r *Router) Busy() bool {
-	return r.flights.Len()+r.searches.Len()+r.shards.withheld.Len()+r.postponed.waiting.Len() > 0 || !r.recent.isEmpty() ||
+	return r.flights.Len()+r.searches.Len()+r.shards.withheld.Len() > 0 || !r.recent.isEmpty() ||
 		slices.ContainsFunc(r.stripes, func(s *stripe) bool { return s.overtaken != nil })
 }
 

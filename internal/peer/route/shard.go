@@ -115,7 +115,6 @@ func (r *Router) Divert(id item.ID, roomy bool, isBusy func(item.ID, topology.No
 // Kept reports that keepers are done with an item that the root has fetched.
 func (r *Router) Kept(id item.ID, size int) {
 	r.recent.now.kept += size
-	r.noteCopied(id)
 	if w := r.shards.withheld.Get(id); w != nil {
 		r.referWithheld(w)
 	}

@@ -82,7 +82,6 @@ func (c *cache) InMemory(id item.ID) bool { return c.Lists(id) && !c.copies[id].
 func (c *cache) Unfinished(item.ID) bool  { return false }
 func (c *cache) DiskIsBusy() bool         { return false }
 func (c *cache) Pass(item.ID)             {}
-func (c *cache) Holdable() int            { return int(c.node.setup.cache / 4 / MiB) }
 func (c *cache) Memory() int64            { return c.node.setup.cache }
 func (c *cache) Keepable() int64          { return c.node.setup.cache / 4 * 3 }
 func (c *cache) Footprint(size int) int64 { return int64(size) }

@@ -83,8 +83,6 @@ func (n *node) Fetch(key item.Key, urgency item.Urgency) {
 
 func (n *node) HasFetched(id item.ID) bool { return n.ledger.Fetches(id) > 0 }
 
-func (n *node) Postponed(bytes, most int64) { n.root().Postponed(bytes, most) }
-
 func (n *node) Interrupt(id item.ID) {
 	if interrupt := n.interrupts[id]; interrupt != nil {
 		interrupt()

@@ -82,37 +82,3 @@ func TestSlicesOutliveALostNode(t *testing.T) {
 		}
 	}
 }
-
-// coldScatter starts a small job whose nodes, but one, read pages all over cold input. The root's link needs 4.2 s for its chunks.
-func coldScatter(t *testing.T, kind item.Kind, idle int) (*world, []item.Key) {
-	w := start(t, setup{nodes: 6, linkRate: slowLink, bloated: true})
-	input := w.files("input", 400, item.ChunkSize)
-	w.readPages(kind, input, 2, 300, w.all[idle])
-	return w, input
-}
-
-func TestASmallJobsScatteredReadsGoBeforeTheCopiesOfTheirChunks(t *testing.T) {
-	t.Parallel()
-	byChunks, _ := coldScatter(t, item.KindChunk, 0)
-	w, input := coldScatter(t, item.KindSlice, 0)
-	require.Less(t, w.finish(), byChunks.finish()*3/4)
-	w.wait(5 * time.Second)
-	for _, key := range input {
-		require.Equal(t, 2*w.leader.ledger.Fetches(salt.ID(key)), w.copies(key))
-	}
-	require.Empty(t, w.errors)
-	require.Zero(t, w.refetches())
-}
-
-func TestPostponedCopiesCostAFetchOnlyIfTheRootIsLost(t *testing.T) {
-	t.Parallel()
-	for _, fault := range []func(*node){(*node).kill, (*node).pause} {
-		for victim, mostRefetches := range []int{GiB / 4 / MiB, 0} {
-			w, _ := coldScatter(t, item.KindSlice, victim)
-			w.after(time.Second, func() { fault(w.all[victim]) })
-			require.Less(t, w.finish(), 12*time.Second)
-			require.Empty(t, w.errors)
-			require.LessOrEqual(t, w.refetches(), mostRefetches)
-		}
-	}
-}

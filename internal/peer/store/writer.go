@@ -136,7 +136,7 @@ func (s *Store) PutHeld(id item.ID, header, body []byte) (release func(), err er
 	defer s.mu.Unlock()
 	// However much is kept, one frame must stay free to evict, or a Put could wait for ever.
 	shares := !s.InMemory(id) && s.fits(Transit, sealed.len()) && s.open[Transit].holds > s.open[Transit].copying
-	if t := &s.tiers[inMemory]; (t.held+1 >= t.holdable() || !t.canSpare()) && !shares {
+	if t := &s.tiers[inMemory]; (t.held+1 >= max(t.floor(), (len(t.owners)-t.taken(Last))/2) || !t.canSpare()) && !shares {
 		return nil, ErrClogged
 	}
 	a := s.put(id, sealed, Transit)
@@ -146,15 +146,6 @@ func (s *Store) PutHeld(id item.ID, header, body []byte) (release func(), err er
 		defer s.mu.Unlock()
 		s.hold(a, -1)
 	}, nil
-}
-
-func (t *tier) holdable() int { return max(t.floor(), (len(t.owners)-t.taken(Last))/2) }
-
-// Holdable returns how many chunks PutHeld can now hold at once.
-func (s *Store) Holdable() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.tiers[inMemory].holdable()
 }
 
 func (s *Store) hold(a *account, step int) {
