@@ -142,7 +142,6 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | a stream's window, a multiple of what it has read; less in libraries and past shards' ends | `import`: 188 waits for 269 (an earlier figure) | `TestTheWindowGrowsWithTheStreamUpToItsLimit`, `TestLessIsFetchedAheadInALibrary`, `TestInALargeJobLittleIsFetchedPastTheEndsOfShards` | [read-ahead](read-ahead.md) |
 | after waste, fetch only to where earlier streams ended | not measured on machines; bounds waste to an eighth | `TestTheStartsOfManyFilesWasteLittleAndSlowNoLaterStream`, `TestWrongGuessesLeaveRoomForWhatRanksUse` | [one-stream](one-stream.md) |
 | fetch the rest of a small file after many seeks | `random`: 2.1 s for 4.3 (an earlier figure) | `TestSeeksAllOverAFileFetchItOnce` | [read-ahead](read-ahead.md) |
-| the root cuts what keepers lack, and postpones their copies | `random`: 7.7 to 9.6 s for 9.9 to 11.0; `strided`: 6.7 for 9.1 | `TestASmallJobsScatteredReadsGoBeforeTheCopiesOfTheirChunks`, `TestPostponedCopiesCostAFetchOnlyIfTheRootIsLost` | [cold-slices](cold-slices.md) |
 | one thread pages a stream, and on four cores the reader answers it | one node: 2.1 CPU s a GB for 2.5; 4 to 11% on separate machines | `TestSpareThreadsGetOrdersOnlyFromABacklog`; none for the reader's part | [fewer-wakeups](fewer-wakeups.md) |
 | a run may grow backwards, or by even steps | `memcpy` from a mapping: 1.6 s for 6.2; `strided`: 0.8 for 1.4 | `TestAMappingThatIsCopiedInBlocksIsPagedLikeAStream`, `TestStridesAreFetchedAheadAndNothingBetweenThem` | [slices](slices.md) |
 | a keeper serves slices of its chunk | `random`: half the bytes, and 10.4 to 11.8 s for 13.1 | `TestScatteredReadsDoNotCarryTheWholeFileToEachNode`, `TestSlicesOutliveALostNode` | [slices](slices.md) |
@@ -220,7 +219,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [trace-in-steps](trace-in-steps.md) | How does a stack get into the kernel before ranks ask? | |
 | [slices](slices.md) | Can one rule read ahead for every pattern, and can a small read stay small? | its detectors |
 | [one-rule](one-rule.md) | Can read-ahead do without detectors? | |
-| [cold-slices](cold-slices.md) | Must scattered reads wait for the root's link to carry every chunk? | |
+| [cold-slices](cold-slices.md) | Must scattered reads wait for the root's link to carry every chunk? | all of it |
 | [one-stream](one-stream.md) | What is left of a streamed byte's cost on a node? | |
 | [slowest-reader](slowest-reader.md) | How can an input that outgrows the caches be read once? | |
 

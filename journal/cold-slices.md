@@ -1,5 +1,8 @@
 # Must scattered reads wait for the root's link to carry every chunk?
 
+**This design was built as 3dcd9821, and then removed.** It left items on the root alone for up to 8 s, so a lost root cost 200 second fetches in place of 5, and input is to keep its copies.
+On small machines it still missed the target, and was slower with 4 ranks. "Now" below means that commit.
+
 `random` on 6 nodes at 1 Gbit/s, with 2 ranks each, is to take three quarters of no cache's 12.2 s, or 9.15. It took 9.9 to 11.0, and now takes 7.7 to 9.6. So **the target held in four runs of six**, on 8 cores with arenas of 1 GiB. It is missed on 4 cores, and on small machines.
 
 ## The limit
