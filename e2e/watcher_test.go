@@ -14,6 +14,9 @@ import (
 
 var wholeNode = []string{"supervisor", "lifeline", "front"}
 
+// wholeNodeKilled ends with the supervisor, which takes its ranks with it. A front that outlived it for a moment could still answer their workers.
+var wholeNodeKilled = loss{watched: true, held: []string{"supervisor"}, killed: []string{"lifeline", "front", "supervisor"}}
+
 func (c *cluster) watchers() []int { return processesMentioning("watcher-process " + c.state + "/") }
 
 func (c *cluster) killWatchers(t *testing.T) {
@@ -32,7 +35,7 @@ func TestAWorkerInASessionOfItsOwnRunsNoOtherProgramWhenItsWholeNodeIsKilled(t *
 		rank := c.startRank(t, "bash", "-c", fmt.Sprintf(
 			`exec 3> >(exec setsid sh -c 'echo ready; read _; PATH=%s%s/wanted/bin:%[2]s/other/bin; tool'); read _`, c.prefix(0), dir))
 		rank.awaitOutput(t, "ready", 1)
-		loss{watched: true, killed: []string{"lifeline", "supervisor"}}.strike(t, c)
+		wholeNodeKilled.strike(t, c)
 		assert.Equal(t, result{stdout: "ready\n", code: -1}, rank.wait(t), flag)
 	}
 }
@@ -60,7 +63,7 @@ func TestRanksThatComeToACrowdedNodeStillHaveAWatcherWhenTheOthersHaveEnded(t *t
 		task.wait(t).ok(t)
 	}
 	require.Eventually(t, func() bool { return len(c.watchers()) <= 1 }, patience, 10*time.Millisecond)
-	loss{watched: true, killed: []string{"lifeline", "supervisor"}}.strike(t, c)
+	wholeNodeKilled.strike(t, c)
 	for _, task := range late {
 		assert.Equal(t, "ready\n", task.wait(t).stdout)
 	}
