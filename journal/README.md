@@ -355,6 +355,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [fifth-independent-check](fifth-independent-check.md) | Do the promises hold after the fixes? |
 | [sixth-independent-check](sixth-independent-check.md) | Do the promises hold at a centre, for two users and under faults? |
 | [seventh-independent-check](seventh-independent-check.md) | Do the promises hold after the work on speed? |
+| [eighth-independent-check](eighth-independent-check.md) | Do they hold with new fronts, hedges, and packs that jobs share? |
 
 ## The second design
 
