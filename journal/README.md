@@ -300,6 +300,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [idle-cores](idle-cores.md) | Why are small machines idle in a later launch? | |
 | [eight-machines](eight-machines.md) | Do the gains hold together on eight machines? | |
 | [eight-machines-again](eight-machines-again.md) | What do the second set of gains come to on separate machines? | |
+| [eight-machines-third](eight-machines-third.md) | What does the third set of changes come to on separate machines? | |
 
 ## Launching
 
