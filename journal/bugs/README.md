@@ -393,6 +393,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`trial4-slow-read-never-ends`](trial4-slow-read-never-ends.md) | A file that storage took 7 to 20 s to read gave `EIO` |
 | open | [`starved-node-passes-deadline`](starved-node-passes-deadline.md) | On a node whose cores are starved, a read of overloaded storage can pass 30 s |
 | fixed | [`errors-outlast-outage`](errors-outlast-outage.md) | Lookups in a directory could give `EIO` for a few seconds after storage was back |
+| open | [`description-never-came`](description-never-came.md) | A launch failed because its second host never got the job's description |
 | fixed | [`stress-slow-root-keeps-lead`](stress-slow-root-keeps-lead.md) | A root that was short of CPU kept the lead |
 | fixed | [`final4-clean-restart-beside-frozen-node`](final4-clean-restart-beside-frozen-node.md) | With one node of three frozen, a clean restart of a second stops fetching |
 | open | [`centre-killed-listener`](centre-killed-listener.md) | At a centre, some kills of a host's listener still fail a job, or go unnoticed |

@@ -1,0 +1,9 @@
+# A launch failed because its second host never got the job's description
+
+Case: none; `TestRunsThatOverlapAtACentreEachKeepTheirSnapshot` showed it once, at 52a1707 on a loaded machine. Section: 10. Status: open.
+
+**How it showed.** The last of three runs in a job of two nodes failed after 30 s with "no other host sent the job's description". No rank had started.
+
+**Cause.** Not known. The seed had said that it was listening, and reported no failure. The message gives only the last try's error, which was the timeout itself.
+
+**Tried and wrong.** 160 runs on crowded cores, with a dump of all threads after 8 s of waiting, never waited that long. `Relay.Open` should first be made to report its earlier errors.
