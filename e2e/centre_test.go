@@ -33,7 +33,8 @@ clean() { [ -z "$(leftovers)" ]; }
 # ruin kills a front so that no other can take over, and waits until its node has given up.
 ruin() {
 	local outcome=/proc/$(($(ps -o ppid= -p $1)))/root$(ps -o args= -p $1 | cut -d' ' -f3)/started
-	truncate --size=0 $(find /proc/$1/fd -lname '/memfd:treecache-mount*')
+	local memory
+	for memory in $(find /proc/$1/fd -lname '/memfd:treecache-mount*'); do printf '\1' | dd of=$memory bs=1 seek=24 conv=notrunc status=none; done # see spoil
 	kill -KILL $1 || true
 	while readlink $outcome | grep -q '[0-9]'; do sleep 0.05; done
 }

@@ -39,9 +39,9 @@ func cat(t *testing.T, path string) result {
 
 func kill(t *testing.T, pid int) { require.NoError(t, syscall.Kill(pid, syscall.SIGKILL)) }
 
-// spoil destroys what a front's successor would need. The front itself dies at its next request.
+// spoil marks a front's state as incomplete, as it is when memory has run out, so that no other can take over.
 func spoil(t *testing.T, front int) {
-	shell(t, "/", fmt.Sprintf(`truncate --size=0 $(find /proc/%d/fd -lname '/memfd:treecache-mount*')`, front))
+	shell(t, "/", fmt.Sprintf(`for state in $(find /proc/%d/fd -lname '/memfd:treecache-mount*'); do printf '\1' | dd of=$state bs=1 seek=24 conv=notrunc status=none; done`, front))
 }
 
 // ruin kills a front so that no other can take over.

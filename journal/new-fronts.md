@@ -72,3 +72,10 @@ A rank now takes three of the supervisor's open files, where it took two of the 
 - If the front is dead while the supervisor, the lifeline and every watcher hang, nobody answers. The tether used to kill those ranks.
 - A new front knows when each request came, but not how long its call had waited for earlier ones. A kill on overloaded storage can so take a call past its deadline.
 - A launch whose first node loses its front saves no trace. Counters survive, but not the list of failed paths in `status`.
+
+## Two tests that struck in the wrong way
+
+Ranks now die with the supervisor, and its front can outlive that by a moment. Once in CI, workers so got the right program where a test expected none. That test now kills the front first.
+
+Tests lost a mount for good by truncating the front's state, and then killing it. But the front reads requests into that memory. Once in CI, a rank went on to other code, and the log shows that the front's read had failed before the kill.
+Linux fails a request that it cannot copy, which would explain both. Tests now set the state's own mark of being incomplete. The file could be sealed against shrinking, and is not yet.
