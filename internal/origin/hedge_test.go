@@ -2,6 +2,7 @@ package origin
 
 import (
 	"errors"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -60,6 +61,27 @@ func TestARootWhoseReadsFailLeavesAHedgeTimeForTheLastFetch(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.NoError(f, f.root.fetch(f.Context(), &fetch{key: chunk, urgency: item.Demand, failedSince: began}))
 		assert.Equal(f, 20*time.Second, time.Since(began).Round(time.Second))
+	})
+}
+
+func TestLastFetchesThatArePutOffHoldUpNoOther(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.root.Spec.Nodes[1].Host = "another"
+		failed := time.Now()
+		var putOff sync.WaitGroup
+		defer putOff.Wait()
+		for i := range 2 * f.root.Spec.StorageCalls {
+			key := item.ChunkOf(large.Path, uint32(i))
+			f.lose(key, 2)
+			putOff.Go(func() {
+				assert.NoError(f, f.root.fetch(f.Context(), &fetch{key: key, urgency: item.Demand, failedSince: failed}))
+				assert.GreaterOrEqual(f, time.Since(failed), f.root.lastFetchWait())
+			})
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		require.NoError(f, f.demand(item.ChunkOf(large.Path, largeChunks-1)))
+		assert.Less(f, time.Since(began), time.Second)
 	})
 }
 

@@ -15,4 +15,4 @@ Case: `last-fetch-holds-its-turn`. Section: 10. Status: fixed.
 **Tried and wrong.** The first test passed without the fix while its new file was on another mount, which has a lane of its own. A read that has failed still keeps its turn while it waits to try again: otherwise an outage would cost every queued item a fetch.
 Up to three of those 150 files gave `EIO`, in 2 runs of 7 without the fix and 6 of 12 with it. Where the reason was read, they had no fetch left: they take 135 MB, and the caches had 80 MiB.
 
-[Hedges](../bad-root.md) have since replaced trials, and their unit tests.
+[Hedges](../bad-root.md) have since replaced trials, and the second test. A last fetch is still put off after a failure, and the first test now checks that wait: moved into the turn, it holds a new chunk up for 19 s.
