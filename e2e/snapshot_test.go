@@ -303,3 +303,16 @@ func TestOwnersThatAUserNamespaceHidesAreNotSaved(t *testing.T) {
 	assert.Equal(t, 1, r.code)
 	assert.Contains(t, r.stderr, `this user namespace hides the owner or group of "`+top+`/env/theirs"`)
 }
+
+func TestALaunchGetsTheVersionThatAnotherMachineHasJustSaved(t *testing.T) {
+	t.Parallel()
+	disk := t.TempDir()
+	shell(t, disk, "mkdir env; ln -s env.snap alias.snap")
+	top := mountStandin(t, serveStandin(t, standin.Config{Dir: disk}), "root")
+	for _, step := range []struct{ content, name string }{{"1", "env.snap"}, {"22", "env.snap"}, {"333", "alias.snap"}} {
+		shell(t, disk, "printf "+step.content+" >env/f")
+		startProgram(t, treecachePath, "snapshot", "save", disk+"/env", "--out", disk+"/env.snap").wait(t).ok(t)
+		launch := startProgram(t, treecachePath, "local", "--nodes", "1", "--snapshot", top+"/"+step.name, "--", "cat", "{treecache}"+disk+"/env/f")
+		assert.Equal(t, step.content, launch.wait(t).ok(t))
+	}
+}

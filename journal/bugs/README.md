@@ -132,6 +132,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`leads-snapshot-serves-unlistable-live`](leads-snapshot-serves-unlistable-live.md) | A snapshot served live files from a directory that its saver could not list |
 | fixed | [`operator-no-warning-for-nested-env`](operator-no-warning-for-nested-env.md) | `--snapshot` gave no warning of an install in an environment below the saved directory |
 | fixed | [`operator-install-hidden-by-attribute-cache`](operator-install-hidden-by-attribute-cache.md) | The client's attribute cache hid an install from the warning of `--snapshot` |
+| fixed | [`launch-gets-version-before-save`](launch-gets-version-before-save.md) | A launch just after a save on another machine ran the version before it |
 | fixed | [`leads-lagging-clock-hides-install`](leads-lagging-clock-hides-install.md) | Where storage's clock lagged, an install soon after a save went unnoticed |
 | fixed | [`reports-unpack-grants-execute`](reports-unpack-grants-execute.md) | Unpacking let the user run what only its owner could |
 | fixed | [`stress-petabyte-wrap`](stress-petabyte-wrap.md) | A read at 4 PiB of a sparse file gave the bytes at offset 0 |

@@ -16,29 +16,42 @@ func Resolve(file string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	steps := followAfresh(name)
 	version, err := filepath.EvalSymlinks(name)
 	if err != nil {
 		return "", err
 	}
-	const mostLinks = 40
-	for range mostLinks {
-		parent, base := filepath.Split(name)
-		target, notLink := os.Readlink(name)
+	for _, step := range steps {
+		parent, base := filepath.Split(step.name)
 		var way []string
-		if filepath.Dir(target) == Dir(base) {
-			way = []string{Dir(name), filepath.Dir(version), version}
+		if filepath.Dir(step.target) == Dir(base) {
+			way = []string{Dir(step.name), filepath.Dir(version), version}
 		}
-		if err := checkMakers(parent, name, way); err != nil {
+		if err := checkMakers(parent, step.name, way); err != nil {
 			return "", fmt.Errorf("snapshot %q: %w", file, err)
 		}
+	}
+	return version, nil
+}
+
+// A hop is one name in a chain of symlinks. The last has no target.
+type hop struct{ name, target string }
+
+// followAfresh returns the chain that begins at name, as storage has it now.
+func followAfresh(name string) (chain []hop) {
+	const mostLinks = 40
+	for range mostLinks {
+		target, notLink := readlinkAfresh(name)
+		chain = append(chain, hop{name, target})
 		if notLink != nil {
 			break
 		}
+		parent, _ := filepath.Split(name)
 		if name = target; !filepath.IsAbs(target) {
 			name = parent + target
 		}
 	}
-	return version, nil
+	return chain
 }
 
 // checkMakers returns an error if name, which is in parent, or any of the way from it to its version,

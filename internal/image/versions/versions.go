@@ -81,12 +81,17 @@ func (s store) newest() (name string, _ error) {
 	return name, err
 }
 
-// present returns the name of the version that file leads to, or "" if it leads to none.
-func present(file string) (string, error) {
-	for _, name := range []string{filepath.Dir(file), file} { // another machine may just have moved the link
+// readlinkAfresh reads a link past this machine's cache of names, since another machine may just have moved it.
+func readlinkAfresh(file string) (string, error) {
+	for _, name := range []string{filepath.Dir(file), file} {
 		_ = unix.Statx(unix.AT_FDCWD, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
 	}
-	switch target, err := os.Readlink(file); {
+	return os.Readlink(file)
+}
+
+// present returns the name of the version that file leads to, or "" if it leads to none.
+func present(file string) (string, error) {
+	switch target, err := readlinkAfresh(file); {
 	case err == nil && kindOf(filepath.Base(target)) == whole: // whose names are unique, so the way there does not matter
 		return filepath.Base(target), nil
 	case err == nil, errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EINVAL):
