@@ -17,7 +17,7 @@ So storage should work on the directory that the rank is in, for as long as it c
 - The rest of a directory was fetched 16 at a time. It all came at once, and then the sweep had storage to itself while the rank worked through it.
 - About seven of the sweep's fetches were under way whenever the rank came to a new directory.
 
-I had only ever varied the second. Depths are in fetches, and "pace" is [the depth that just keeps storage busy](../docs/prefetch.md#the-root).
+I had only ever varied the second. Depths are in fetches, and "pace" is [the depth that just keeps storage busy](../docs/prefetch.md#the-root-node).
 
 | guesses | sweep | 10,000 files, floor 17.4 s | the same, 1.5 ms from storage | 40,000 files |
 |---|---|---|---|---|
