@@ -25,7 +25,7 @@ func TestRanksStayHeldThroughAFailureOfStorage(t *testing.T) {
 	defer server.SetMode(standin.Up)
 	time.Sleep(15 * time.Second) // the root gives up on a read after 10 s
 	assert.NotContains(t, c.stdout.String(), "ready")
-	assert.Contains(t, c.stderr.String(), "ranks are held, and nothing is coming")
+	assert.Contains(t, c.stderr.String(), "ranks are waiting for a preload, and nothing is coming")
 
 	server.SetMode(standin.Up)
 	c.awaitOutput(t, "ready\n", 1)

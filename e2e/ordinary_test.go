@@ -41,7 +41,7 @@ func TestWhatIsServedInPlaceCannotBeExcluded(t *testing.T) {
 	shell(t, dir, "mkdir out")
 	r := startProgram(t, treecachePath, "local", "--nodes", "1", "--in-place", dir, "--exclude", filepath.Join(dir, "out"), "--", "true").wait(t)
 	assert.NotZero(t, r.code)
-	assert.Contains(t, r.stderr, "cannot stay live")
+	assert.Contains(t, r.stderr, "cannot stay uncached")
 }
 
 // The first job is still running when the one that it has submitted starts beside it.

@@ -49,43 +49,43 @@ func (f *jobFlags) registerWhat(flags *pflag.FlagSet) {
 
 	// Gain: none in speed, since every node reads the directory from storage. Use it for
 	// configuration or output that lies inside cached software. See journal/installed-only.md.
-	flags.StringArrayVar(&f.Excluded, "exclude", nil, "leave this `directory` out of the software, so that ranks use it on storage (repeatable)")
+	flags.StringArrayVar(&f.Excluded, "exclude", nil, "leave this `directory` uncached and writable, though it is inside cached software (repeatable)")
 
 	// Gain: absolute paths that are built into programs (RPATHs, #! lines) reach the cache too, so
 	// that only the root reads the tree. Off because it takes a user namespace, where copies of files
 	// can lose their group, and because the directories above the tree are outside the promises.
 	// Turn it on when the end report shows a tree as bypassed. See journal/guarded-bind.md.
-	flags.StringArrayVar(&f.InPlace, "in-place", nil, "let ranks read this `directory` through the cache by its own name, with no prefix (repeatable)")
+	flags.StringArrayVar(&f.InPlace, "in-place", nil, "cache this `directory` at its usual path, so that ranks need no prefix (repeatable)")
 
 	// Gain: a job that would overload storage is held until its input is cached, and so gets no
 	// EIO. A smaller one fetches input while its software loads (44 to 45 s in place of 47 to 49).
 	// Off because only the user knows what is input. Turn it on when ranks read different parts of
 	// the input. If all read the same bytes in step, the hold only costs time. See
 	// journal/busy-jobs.md and journal/input-while-loading.md.
-	flags.StringArrayVar(&f.Paths, "path", nil, "a `directory` of input that ranks will read by the prefix; a large job fetches it early (repeatable)")
+	flags.StringArrayVar(&f.Paths, "path", nil, "a `directory` of input that ranks will read under {treecache}; a large job preloads it while ranks wait (repeatable)")
 
 	// Gain: once ranks start, they can read the path even if storage fails. Off because ranks wait
 	// for all of it, used or not, and the job fails if it does not fit. Turn it on when ranks must not
 	// wait for storage later, as in a timed run. See journal/busy-jobs.md.
-	flags.StringArrayVar(&f.Preloads, "preload", nil, "hold ranks until this `path` is in the job's caches (repeatable)")
+	flags.StringArrayVar(&f.Preloads, "preload", nil, "make ranks wait until all of this `path` is cached (repeatable)")
 
 	// Gain: 40,000 files load in 62 to 85 s, where a first launch takes 96 to 134. Off because
 	// someone must save the tree, ranks see it as it was then, and it takes a user namespace.
 	// Turn it on for a large stack that seldom changes. See docs/figures.md and
 	// journal/one-plan.md.
-	flags.StringArrayVar(&f.Snapshots, "snapshot", nil, "serve a tree, at its own path, from this saved snapshot `file` (repeatable)")
+	flags.StringArrayVar(&f.Snapshots, "snapshot", nil, "serve a directory at its usual path from this snapshot `file`, as it was when saved (repeatable)")
 
 	// Gain: the root fetches ahead what no guess would foresee. For Python that is little (6.9 to
 	// 7.2 s, against 6.8 to 7.3), since its imports are followed anyway. Off because it needs a run
 	// with --record, and a launch's memory holds an order for software already. Turn it on for
 	// input that is read in a fixed but irregular order. See journal/prefetch.md.
-	flags.StringVar(&f.Order, "order", "", "fetch ahead in the order that an earlier launch recorded in this `file`")
+	flags.StringVar(&f.Order, "order", "", "prefetch in the order that an earlier launch's --record wrote to this `file`")
 
 	// Gain: a first launch on four cores takes about 1 s less of 15, and nothing is written. Off
 	// because later launches then cost storage 132,124 operations for 40,000 files, in place of
 	// 42,518. Turn it on for software that runs once, or a home with no quota to spare. See
 	// journal/memory-as-snapshot.md and journal/remembered-launches.md.
-	flags.BoolVar(&f.noRemember, "no-remember", false, "neither use nor add to what earlier launches read of the software")
+	flags.BoolVar(&f.noRemember, "no-remember", false, "neither read nor write a launch memory, which keeps software for the next launch")
 }
 
 // registerTuning adds the flags that move a trade-off away from its default.
@@ -94,44 +94,44 @@ func (f *jobFlags) registerTuning(flags *pflag.FlagSet) {
 	// one tree took 32.3 s, one of fan-out 2 took 10.5, and the defaults 8.2. A fan-out of 2 is not
 	// the default because it is 14 hops deep at 9,600 nodes, and each cold lookup pays for each hop.
 	// Change these only to experiment. See journal/scale.md.
-	flags.IntVar(&f.FanOut, "fan-out", job.DefaultFanOut, "most children of a node in one tree")
-	flags.IntVar(&f.Stripes, "stripes", job.DefaultStripes, "most trees to spread data over")
+	flags.IntVar(&f.FanOut, "fan-out", job.DefaultFanOut, "maximum number of children of a node in one distribution tree")
+	flags.IntVar(&f.Stripes, "stripes", job.DefaultStripes, "maximum number of distribution trees")
 
 	// Gain: storage's other users keep a share of it. Off because it can only slow the job. Turn
 	// it on where a centre gives each job a budget. See journal/large-listings.md for a run under one.
-	flags.IntVar(&f.StorageOps, "storage-ops", 0, "most storage operations a second (default no limit)")
+	flags.IntVar(&f.StorageOps, "storage-ops", 0, "maximum number of storage operations a second (default no limit)")
 
-	flags.IntVar(&f.StorageCalls, "storage-calls", supervisor.AffordableCalls(), "most calls to one file system at one time; the root makes fewer if they would queue there")
+	flags.IntVar(&f.StorageCalls, "storage-calls", supervisor.AffordableCalls(), "maximum number of calls to one file system at once; the root node makes fewer if they would queue there")
 
 	// Gain: input that outgrows the caches can be read more than 3 times, where it would give EIO.
 	// Off because the bound on storage's load is promise 2. Raise it to the number of epochs when
 	// the caches cannot be made large enough. See journal/room.md.
-	flags.IntVar(&f.MaxFetches, "max-fetches", job.DefaultMaxFetches, "most times that storage serves the same bytes; raise it to read on when the data does not fit the caches")
+	flags.IntVar(&f.MaxFetches, "max-fetches", job.DefaultMaxFetches, "how often storage may serve the same bytes; raise it to read data again that does not fit the caches")
 
 	// Gain: ranks wait out a failover of storage, where they would get EIO. Off because the 30 s are
 	// promise 3, and a job whose storage is gone for good then idles for longer. Raise it where
 	// failovers take minutes. See journal/call-deadline.md.
-	flags.DurationVar(&f.Deadline, "deadline", job.DefaultDeadline, "longest that a rank's call waits before it fails; raise it to wait out a storage failover")
+	flags.DurationVar(&f.Deadline, "deadline", job.DefaultDeadline, "how long a read may wait before it fails; raise it to wait out a storage failover")
 
 	// Gain: what stays in memory is never written to the node's disk. With no disk tier, one node
 	// streamed 24 GB in 14.0 s in place of 15.4. The default is small because the cache counts against
 	// the job's memory. Raise it where disks are slow and memory is spare. See journal/input-rate.md.
-	flags.Var(&f.cacheMemory, "cache-memory", "most of each node's cache that is in memory (default 1/32 of the machine's, from 64MiB to 1GiB)")
+	flags.Var(&f.cacheMemory, "cache-memory", "how much of each node's cache is kept in RAM (default 1/32 of RAM, from 64MiB to 1GiB)")
 
 	// Gain: 16 array tasks on 8 nodes cost storage a third fewer operations, and a later job on those nodes reads no content.
 	// Off because it leaves files on nodes after the job, which is for the centre to allow. Turn it on for job arrays, where
 	// nodes have a disk that their jobs share. See journal/many-jobs.md.
 	packsFlag(flags, &f.packsDir)
-	flags.Var(&f.packsSize, "packs-size", "most that your packs take on a node (default 8GiB)")
+	flags.Var(&f.packsSize, "packs-size", "how much a node may keep in --packs-dir (default 8GiB)")
 
 	// A start waits for twice the skew. A smaller one saves at most 0.1 s, and one that is too small
 	// lets a change pass for older than the snapshot. Raise it when `treecache doctor` says so.
 	// See journal/supervisor.md.
-	flags.DurationVar(&f.Skew, "clock-skew", job.DefaultSkew, "most that the clocks of nodes and storage differ")
+	flags.DurationVar(&f.Skew, "clock-skew", job.DefaultSkew, "how far the clocks of nodes and storage may differ")
 }
 
 func packsFlag(flags *pflag.FlagSet, dir *string) {
-	flags.StringVar(dir, "packs-dir", "", "a `directory` of each node's own, where jobs leave software for others of yours (default none)")
+	flags.StringVar(dir, "packs-dir", "", "a local `directory` in which each node keeps software for your later jobs (default none)")
 }
 
 // findFlag is for the commands whose ranks will have this process's environment.
@@ -158,7 +158,7 @@ type sizeFlag int64
 
 // cacheSizeFlag adds --cache-size to c.
 func cacheSizeFlag(c *cobra.Command, size *sizeFlag) {
-	c.Flags().Var(size, "cache-size", "most that each node caches, as in 256MiB or 4G (default from free space and memory, up to 16GiB)")
+	c.Flags().Var(size, "cache-size", "the size of each node's cache, as in 256MiB or 4G (default from free disk and RAM, up to 16GiB)")
 }
 
 func (s *sizeFlag) Set(text string) error {

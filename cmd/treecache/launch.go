@@ -36,11 +36,11 @@ func (f *launchFlags) register(c *cobra.Command) {
 	flags.StringVar(&f.remoteShell, "remote-shell", defaultRemoteShell, "the `command` that reaches the hosts of PBS or --hosts")
 	flags.StringVar(&f.options.Interface, "interface", "", "the network interface to use, by `name` or pattern, as in ib0 or 'hsn*' (default the fastest on which the nodes reach each other)")
 	flags.IntVar(&f.options.Port, "port", 0, "the first port that each node tries (default a random one from 10000 to 15999)")
-	flags.DurationVar(&f.options.Timeout, "start-timeout", 2*time.Minute, "give up if most hosts are not ready in this time, not counting the time that ranks are held for data")
+	flags.DurationVar(&f.options.Timeout, "start-timeout", 2*time.Minute, "give up if most hosts are not ready in this time, not counting time spent preloading")
 }
 
 func tmpDirFlag(c *cobra.Command, dir *string) {
-	c.Flags().StringVar(dir, "tmp-dir", launch.DefaultParent, "a `directory` of each node's own, for its cache and mount")
+	c.Flags().StringVar(dir, "tmp-dir", launch.DefaultParent, "a local `directory` on each node, for its cache and mount")
 }
 
 func (f *launchFlags) check() error {

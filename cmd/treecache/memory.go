@@ -21,9 +21,9 @@ func init() {
 	var packsDir string
 	c := &cobra.Command{
 		Use:   "memory [--clear]",
-		Short: "List or clear what earlier launches have left for later ones",
-		Long: `Each launch remembers what it read of its software, so that the next only has to
-check it. Memories are kept in $` + memory.Variable + `, or else in treecache under your
+		Short: "List or clear the launch memories that make later launches faster",
+		Long: `Each launch stores the software that it read in a launch memory, so that the next
+only has to check it. These are kept in $` + memory.Variable + `, or else in treecache under your
 cache directory. They take at most $` + memory.SizeVariable + ` (8GiB), and are safe to
 clear at any time. So are the packs that this node keeps in --packs-dir.`,
 		Args: takes(0),

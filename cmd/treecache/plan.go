@@ -21,10 +21,10 @@ func init() {
 	c := &cobra.Command{
 		Use:   "plan --hosts FILE --out JOBFILE [flags] [-- COMMAND...]",
 		Short: "Write the file from which each machine starts its part of a job",
-		Long: `Fix a job's key, nodes and snapshot instant in a file that only you can read.
+		Long: `Write a job's key, nodes and start time to a file that only you can read.
 Give it to "treecache node" on each host. Plan afresh for each job: storage is
 served as it was when the job was planned. COMMAND is what ranks will run. It is
-not started here: its paths are pinned, and its Python imports are fetched early.
+not started here: its directories are listed, and its Python imports are prefetched.
 
 This is for launchers of your own. "treecache run" does it for you.`,
 		Example: `  treecache plan --hosts hosts.txt --software /projects/env --out job.treecache`,

@@ -29,7 +29,7 @@ func showProgress(ctx context.Context, state string) {
 		if s.Storage.PreloadFound > 0 {
 			notify("preloading: %s", s.Preload())
 		} else if gap == longestGap {
-			notify("still starting: %d of %d nodes are up, and the root has made %d calls on storage", s.Up, s.Nodes, s.Storage.Calls)
+			notify("still starting: %d of %d nodes are up, and the root node has made %d calls on storage", s.Up, s.Nodes, s.Storage.Calls)
 		}
 	}
 }

@@ -30,7 +30,7 @@ func init() {
 on this machine), run COMMAND, report, clean up, and exit as COMMAND did.
 
 With no flag, the conda environment or venv that holds the ranks' program is cached.
-All else stays on storage: modules, your own code, and an environment behind a
+All else is uncached: modules, your own code, and an environment behind a
 wrapper script. Name those with --software; the launch prints the line to use.
 
 With --in-place DIR, ranks read DIR through the cache under its own name. Any

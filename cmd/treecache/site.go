@@ -4,7 +4,7 @@ import "github.com/spf13/cobra"
 
 var siteCommand = &cobra.Command{
 	Use:   "site",
-	Short: "Serve /treecache at a centre; its scheduler and systemd call these as root",
+	Short: "Run a site installation; the scheduler and systemd call these as the superuser",
 }
 
 func init() { rootCommand.AddCommand(siteCommand) }

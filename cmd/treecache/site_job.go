@@ -20,7 +20,7 @@ func init() {
 
 func needRoot(c *cobra.Command, _ []string) error {
 	if os.Getuid() != 0 {
-		return errors.New("only root runs " + c.CommandPath() + ", from the scheduler")
+		return errors.New("only the superuser runs " + c.CommandPath() + ", from the scheduler")
 	}
 	return nil
 }
@@ -59,7 +59,7 @@ node of a job that has all its nodes to itself, and for no other job.`,
 	f.Uint32Var(&j.GID, "gid", 0, "the `number` of the job's group")
 	f.StringVar(&j.Hosts, "hosts", "", "the job's hosts, as the same `list` on each")
 	f.StringVar(&j.Host, "host", "", "this host's `name` in that list")
-	f.StringVar(&cancel, "cancel", "", "a `program` that root or the user runs with the ID and a reason, to show the reason and cancel the job")
+	f.StringVar(&cancel, "cancel", "", "a `program` that the superuser or the job's user runs with the ID and a reason, to show the reason and cancel the job")
 	f.IntVar(&j.Restarts, "restarts", 0, "how often the job has been requeued")
 	f.StringArrayVar(&j.Cgroups, "cgroup", nil, "a `directory` of the job's cgroup, for the cache to run in (repeatable)")
 	f.StringVar(&j.Namespace, "mount-namespace", "", "the `file` of the job's own mount namespace, if it has one")

@@ -17,7 +17,7 @@ import (
 func init() {
 	c := &cobra.Command{
 		Use:   "snapshot save|info|verify|diff|prune",
-		Short: "Pack a tree once, so that launches read it in a few large pieces",
+		Short: "Save a directory as one file, which launches read much faster",
 		Args:  takes(0),
 		RunE:  func(c *cobra.Command, _ []string) error { return c.Help() },
 	}
@@ -41,7 +41,7 @@ func snapshotInfoCommand() *cobra.Command {
 			}
 			order := "none"
 			if i.HotBytes > 0 {
-				order = bytesInWords(i.HotBytes) + " is fetched ahead at launch"
+				order = bytesInWords(i.HotBytes) + " is prefetched at launch"
 			}
 			_, err = fmt.Fprintf(c.OutOrStdout(), `directory:  %q
 saved:      %s (%s)

@@ -79,9 +79,9 @@ version is complete in itself.`,
 type storageFlags struct{ save.Storage }
 
 func (f *storageFlags) register(c *cobra.Command) {
-	c.Flags().IntVar(&f.Ops, "storage-ops", 0, "most storage operations a second (default no limit)")
-	c.Flags().IntVar(&f.Calls, "storage-calls", defaultSaveCalls, "most fetches from storage at one time")
-	c.Flags().DurationVar(&f.Skew, "clock-skew", job.DefaultSkew, "most that the clocks of this machine and storage differ")
+	c.Flags().IntVar(&f.Ops, "storage-ops", 0, "maximum number of storage operations a second (default no limit)")
+	c.Flags().IntVar(&f.Calls, "storage-calls", defaultSaveCalls, "maximum number of fetches from storage at once")
+	c.Flags().DurationVar(&f.Skew, "clock-skew", job.DefaultSkew, "how far the clocks of this machine and storage may differ")
 }
 
 func (f *storageFlags) check() error {

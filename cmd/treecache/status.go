@@ -25,8 +25,8 @@ func init() {
 	c := &cobra.Command{
 		Use:   "status [--dir STATE | --job ID] [--json | --prometheus]",
 		Short: "Show the health and load of a running job",
-		Long: `Ask one of this machine's nodes to gather the whole job's state through the tree.
-Where a centre has installed treecache, --job finds a job from any machine, for its user and for root.`,
+		Long: `Ask one of this machine's nodes to gather the whole job's state.
+With a site installation, --job finds a job from any machine, for its user and the superuser.`,
 		Example: `  treecache status --job 1234
   treecache status --dir /tmp/myjob
   treecache status --dir /tmp/myjob --json | jq '.nodes[] | select(.root)'`,
@@ -59,7 +59,7 @@ Where a centre has installed treecache, --job finds a job from any machine, for 
 	c.Flags().StringVar(&state, "dir", "", "the `directory` on this machine that holds the job's caches and mounts (default $"+job.DirVariable+")")
 	c.Flags().BoolVar(&asJSON, "json", false, "print every node's state as JSON")
 	c.Flags().BoolVar(&prometheus, "prometheus", false, "print the job's totals in Prometheus's text format")
-	c.Flags().StringVar(&number, "job", "", "the scheduler's `ID` of a job that has its nodes to itself, at a centre that has installed treecache")
+	c.Flags().StringVar(&number, "job", "", "the scheduler's `ID` of a job that has its nodes to itself; this needs a site installation")
 	c.MarkFlagsMutuallyExclusive("dir", "job")
 	c.MarkFlagsMutuallyExclusive("json", "prometheus")
 	rootCommand.AddCommand(c)

@@ -176,7 +176,7 @@ func (s *Spec) resolve() (err error) {
 	}
 	for _, dir := range s.Excluded {
 		if WithinAny(dir, slices.Concat(s.InPlace, s.SavedDirs)) {
-			err = fmt.Errorf("--exclude: %q cannot stay live, since --in-place or --snapshot covers it", dir)
+			err = fmt.Errorf("--exclude: %q cannot stay uncached, since it is inside a directory of --in-place or --snapshot", dir)
 		}
 	}
 	return err

@@ -85,7 +85,7 @@ func (c *Cache) locate() bool {
 // Check returns an error if c's launcher has been killed.
 func (c Cache) Check() error {
 	if _, err := scratch.Owner(c.launcherDir()); err != nil {
-		return errors.New("this job's cache was killed, and a new one would have another snapshot; `treecache stop` clears it away")
+		return errors.New("this job's cache was killed, and a new one would show storage as it is now; `treecache stop` clears it away")
 	}
 	return nil
 }
@@ -278,7 +278,7 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	case c.InPlace && !errors.Is(err, cmdline.ErrNoLauncher):
 		return nil, errors.New("--in-place cannot reach the ranks: " + remedy)
 	case c.InPlace || c.Software:
-		warn("the ranks that this command launches will read live storage, but for paths with the prefix: %s", remedy)
+		warn("the ranks that this command launches will read straight from storage, except for paths with the prefix: %s", remedy)
 	case c.Partial && !c.onSite():
 		warn("ranks on hosts that are not ready will find no files under the prefix: %s", remedy)
 	}

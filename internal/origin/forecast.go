@@ -50,7 +50,7 @@ func (f *forecast) update(p progress, seen rate, now time.Time) {
 		return
 	}
 	f.told, f.wait, f.quietUntil = now, left, now.Add(max(seen.in, shortHold))
-	notice := fmt.Sprintf("ranks will be held for about %v more, since storage could not otherwise answer them all in time: the input is about %s in %s %s",
+	notice := fmt.Sprintf("ranks will wait for about %v more while input is preloaded, since storage could not otherwise answer them all in time: the input is about %s in %s %s",
 		rounded(left), humanize.IBytes(uint64(input.bytes)), humanize.Comma(input.files), english.PluralWord(int(input.files), "file", ""))
 	if p.dirsLeft > 0 {
 		notice += ", to judge by what has been listed so far"
@@ -58,7 +58,7 @@ func (f *forecast) update(p progress, seen rate, now time.Time) {
 	if input.bytes < input.files*smallFile {
 		notice += ". A saved snapshot spares storage each file's operations: run \"treecache snapshot save DIR --out FILE\" once, and add --snapshot FILE"
 		if deadline := f.deadlineWithNoHold(left, input.files-p.files); deadline <= longestAdvised {
-			notice += fmt.Sprintf(". Or let reads wait longer, and not be held: --deadline %.0fs", deadline.Seconds())
+			notice += fmt.Sprintf(". Or let reads wait longer, so that no preload is needed: --deadline %.0fs", deadline.Seconds())
 		}
 	}
 	slog.Warn(notice)

@@ -58,7 +58,7 @@ func (r *Root) noteFailure(f *fetch, err error) {
 	if isWitness && r.Storage.Probe(r.ctx, f.basePath, f.base) == nil {
 		strikes, _ := r.strikes.LoadOrStore(f.key, new(atomic.Int64))
 		if strikes.(*atomic.Int64).Add(1) == mostStrikes {
-			slog.Warn("ranks are not held for what storage cannot give", "why", err)
+			slog.Warn("the preload skips what storage cannot deliver", "why", err)
 		}
 	}
 }
@@ -94,10 +94,10 @@ func (r *Root) endIfStalled(hold *event) {
 		}
 		switch stalled++; stalled {
 		case 1:
-			slog.Warn(fmt.Sprintf("ranks are held, and nothing is coming from storage; the job will fail if that lasts %v", stallLimit*patience), "why", why)
+			slog.Warn(fmt.Sprintf("ranks are waiting for a preload, and nothing is coming from storage; the job will fail if that lasts %v", stallLimit*patience), "why", why)
 		case stallLimit:
 			hold.fire(&item.Refusal{Errno: syscall.EIO, Reason: fmt.Sprintf(
-				"ranks were held, and nothing has come from storage for %v: %s", stallLimit*patience, why)})
+				"ranks were waiting for a preload, and nothing has come from storage for %v: %s", stallLimit*patience, why)})
 		}
 	}
 }

@@ -185,7 +185,7 @@ func (n *node) callFront(ctx context.Context, op link.Op) []byte {
 	return reply
 }
 
-var errNoRoot = errors.New("the job has no root just now")
+var errNoRoot = errors.New("the job has no root node just now")
 
 // order returns the root's record of the items that ranks have used.
 func (n *node) order(ctx context.Context) ([]byte, error) {

@@ -10,7 +10,7 @@ import (
 	"kestrel.example/treecache/internal/topology"
 )
 
-var errNoScribe = errors.New("the node that writes the job's memory does not answer")
+var errNoScribe = errors.New("the node that writes the launch memory does not answer")
 
 // scribe returns the node that writes the job's memory. It is the last in line to be the root.
 func (n *node) scribe() topology.Node { return topology.Node(len(n.spec.Nodes) - 1) }

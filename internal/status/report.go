@@ -67,7 +67,7 @@ func (s Summary) advice(launch Launch) (lines []string) {
 		lines = append(lines, "with no flag, only a program in a conda environment or venv is cached; name other software with --software, and read input below {treecache}")
 	}
 	if slices.ContainsFunc(r.Written, func(p string) bool { return !strings.Contains(p, "__pycache__") }) {
-		lines = append(lines, "the cache is read-only: have ranks write elsewhere (HF_DATASETS_CACHE, TORCH_EXTENSIONS_DIR, JULIA_DEPOT_PATH), or cover only what they read")
+		lines = append(lines, "the cache is read-only: have ranks write elsewhere (HF_DATASETS_CACHE, TORCH_EXTENSIONS_DIR, JULIA_DEPOT_PATH), or cache only what they read")
 	}
 	if r.Uncompiled > 0 {
 		lines = append(lines, "run python -m compileall on the cached software once, so that ranks need not each compile it")

@@ -30,7 +30,7 @@ func TestStatusSaysWhatIsWrongAndWhere(t *testing.T) {
   caches   0 B of 2.0 MiB used, 0 B sent between nodes
   slowest  node 2 (n2) waited 2.0 s
   down     node 1 (n1)
-  faults   1 election of a new root
+  faults   1 election of a new root node
   errors   4 given to ranks
            "/a\nb" on 2 nodes: it changed
            "/own/0" on 1 node: no answer

@@ -29,7 +29,7 @@ func (s *table) row(label string, parts ...string) {
 // String describes a running job to a person, in a few lines at any size.
 func (s Summary) String() string {
 	var out table
-	root := "no root"
+	root := "no root node"
 	if s.Root != nil {
 		root = "the root is " + s.Root.String()
 	}
@@ -86,7 +86,7 @@ func (s Summary) faultRows(out *table) {
 	out.row("faults",
 		unlessZero(s.Ranks.Reconnects, count(s.Ranks.Reconnects, "cache restart")),
 		unlessZero(s.Caches.Suspicions, count(s.Caches.Suspicions, "peer")+" given up on"),
-		unlessZero(s.Elections(), count(s.Elections(), "election")+" of a new root"))
+		unlessZero(s.Elections(), count(s.Elections(), "election")+" of a new root node"))
 	out.row("space", s.Overflow())
 	out.row("errors", unlessZero(s.Ranks.Errors, humanize.Comma(s.Ranks.Errors)+" given to ranks"))
 	for _, p := range first(s.Problems, shownProblems) {

@@ -28,7 +28,7 @@ func hidden(kind string) func() int64 {
 
 func checkOwners(name string, e item.Entry) error {
 	if int64(e.UID) == hiddenUID() || int64(e.GID) == hiddenGID() {
-		return fmt.Errorf("this user namespace hides the owner or group of %q: run this outside any container, and any job that has a tree in place", name)
+		return fmt.Errorf("this user namespace hides the owner or group of %q: run this outside any container, and any job that caches a directory in place", name)
 	}
 	return nil
 }

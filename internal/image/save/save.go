@@ -121,7 +121,7 @@ func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string,
 			return nodes, cmp.Or(err, errCurrent)
 		}
 	} else if hot == 0 {
-		return nil, fmt.Errorf("the order names no file in %q: record a launch that reads it live, without --snapshot", dir)
+		return nil, fmt.Errorf("the order names no file in %q: record a launch that reads it without --snapshot", dir)
 	}
 	if err := (&copier{source: src, old: old, writer: writer}).copy(ctx, leaves); err != nil {
 		return nil, err

@@ -42,6 +42,6 @@ func checkSpace(dir string) Finding {
 	if fs.Type == unix.TMPFS_MAGIC {
 		disk = "is in memory"
 	}
-	return t.OK("%q %s; the default cache is %s, of which %s counts against the job's memory",
+	return t.OK("%q %s; the default cache is %s, of which %s counts against the job's RAM",
 		dir, disk, humanize.IBytes(uint64(size)), humanize.IBytes(uint64(memory)))
 }

@@ -93,7 +93,7 @@ func (r *Reader) Open(ctx context.Context, cache view.Items) {
 			r.listings.unpack(packed)
 		})
 		if e.Memory, err = memory.Open(opening, live, m); err != nil {
-			slog.Warn("part of the launch's memory cannot be used; `treecache memory --clear` removes it", "err", err)
+			slog.Warn("part of the launch memory cannot be used; `treecache memory --clear` removes it", "err", err)
 		}
 		if opening.Err() == nil && m.Dir != "" { // or else it cannot tell what is new
 			e.courier = &courier{ctx: ctx, send: r.Send, used: e.Used}
@@ -252,7 +252,7 @@ func (r *Reader) unlessStalled(buf []byte, call func(buf []byte) (item.Answer, e
 			return answer, err
 		}
 		if r.stalled.CompareAndSwap(false, true) {
-			slog.Warn("the launch goes on without its memory, whose storage does not answer", "dir", r.spec.Memory.Dir)
+			slog.Warn("the job goes on without its launch memory, whose storage does not answer", "dir", r.spec.Memory.Dir)
 		}
 	}
 	return (&item.Refusal{Errno: syscall.EIO, Reason: fmt.Sprintf("the storage of %q does not answer", r.spec.Memory.Dir)}).Answer(), nil

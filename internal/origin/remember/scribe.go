@@ -266,13 +266,13 @@ func (s *Scribe) stop(err error) {
 	case errors.Is(err, errFull) && s.store.hidesQuota:
 		advice = fmt.Sprintf("this storage does not show how much quota your output has left, so set %s to what you can spare, such as 8GiB", memory.SizeVariable)
 	case errors.Is(err, errFull):
-		advice = fmt.Sprintf("memories take at most %s (%s), and a third of the free space", humanize.IBytes(uint64(s.store.Size)), memory.SizeVariable)
+		advice = fmt.Sprintf("launch memories take at most %s (%s), and a third of the free space", humanize.IBytes(uint64(s.store.Size)), memory.SizeVariable)
 	case errors.Is(err, syscall.EDQUOT):
 		s.store.giveBack(discarded)
-		advice = fmt.Sprintf("it has been removed, and memories will take half as much unless you set %s", memory.SizeVariable)
+		advice = fmt.Sprintf("it has been removed, and launch memories will take half as much unless you set %s", memory.SizeVariable)
 	}
 	if s.stopped == nil && !errors.Is(err, errBusy) {
-		slog.Warn(fmt.Sprintf("the next launch will read more from storage, since the memory %q cannot be added to: %v; %s", s.store.Dir, err, advice))
+		slog.Warn(fmt.Sprintf("the next launch will read more from storage, since the launch memory %q cannot be added to: %v; %s", s.store.Dir, err, advice))
 	}
 	s.stopped = err
 	s.giveUp()

@@ -219,7 +219,7 @@ type Stranded struct {
 const StrandedLasts = 5 * time.Second
 
 func (m Stranded) String() string {
-	return fmt.Sprintf("node %d can find no root: most of the job's nodes are lost, or that node is cut off", m.Node)
+	return fmt.Sprintf("node %d can find no root node: most of the job's nodes are lost, or that node is cut off", m.Node)
 }
 
 // Encode returns the message's body.

@@ -86,7 +86,7 @@ func NewFile(dir job.Dir) *os.File {
 	_ = os.Remove(dir.Cache()) // a stalled process of an earlier job may still write to its own
 	f, err := os.OpenFile(dir.Cache(), os.O_RDWR|os.O_CREATE|os.O_EXCL|unix.O_NOATIME, 0o600)
 	if err != nil {
-		slog.Warn("this node caches only in memory; free some space or choose another --dir", "err", err)
+		slog.Warn("this node caches only in RAM; free some space or choose another --dir", "err", err)
 	}
 	return f
 }
