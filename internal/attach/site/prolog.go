@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -38,10 +39,13 @@ type Job struct {
 }
 
 // jobID admits those of Slurm, PBS and Flux, and nothing that a file's name or the mount table treats specially.
-var jobID = regexp.MustCompile(`^[\pL\d][\pL\d_.\[\]-]{0,99}$`)
+// A counted repeat of all letters would take every process 4 ms and 3 MB to compile, so the length is checked apart.
+var jobID = regexp.MustCompile(`^[\pL\d][\pL\d_.\[\]-]*$`)
+
+const longestID = 100
 
 func checkID(id string) error {
-	if !jobID.MatchString(id) {
+	if utf8.RuneCountInString(id) > longestID || !jobID.MatchString(id) {
 		return fmt.Errorf("%.120q is not a job's ID", id)
 	}
 	return nil
