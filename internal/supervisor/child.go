@@ -2,10 +2,8 @@ package supervisor
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/binary"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"net"
@@ -64,14 +62,6 @@ type childConfig struct {
 	IgnoreTerm      bool
 	// Passed says which of the descriptors from cacheFD are there.
 	Passed [listenerFD + 1 - cacheFD]bool
-}
-
-// encodeForChildren encodes spec without the compression that a job file has, which would
-// take a fifth of the time that a node needs to start.
-func encodeForChildren(spec *job.Spec) []byte {
-	var encoded bytes.Buffer
-	_ = gob.NewEncoder(&encoded).Encode(spec) // a buffer takes every write
-	return encoded.Bytes()
 }
 
 // A child is one of a node's processes, as the supervisor sees it.
@@ -226,7 +216,7 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 	var o childConfig
 	var spec *job.Spec
 	if err = binary.Read(os.Stdin, binary.LittleEndian, &o); err == nil {
-		err = gob.NewDecoder(os.Stdin).Decode(&spec)
+		spec, err = decodeInChild(os.Stdin)
 	}
 	if err != nil {
 		return fmt.Errorf("this command is only for treecache itself to run: %w", err)

@@ -43,7 +43,7 @@ type place struct{ machine, slot, ring int32 }
 // New returns the topology of the nodes that run on hosts, with at most the
 // given fan-out and number of stripes.
 func New(hosts []string, fanOut, stripes int, salt item.Salt) *Topology {
-	t := &Topology{Salt: salt, places: make([]place, len(hosts))}
+	t := &Topology{Salt: salt, places: make([]place, len(hosts)), ring: make([]Node, 0, len(hosts))}
 	numbers := map[string]int32{}
 	for n, host := range hosts {
 		m, known := numbers[host]
