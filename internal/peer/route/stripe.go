@@ -115,9 +115,7 @@ func (r *Router) best(s *stripe, except topology.Node) topology.Node {
 	for i, node := range r.sources(s) {
 		if i == 2 && r.Health.Now() >= s.probeAt { // two in a row suggest many, whose silences should overlap
 			s.probeAt = r.Health.Now() + health.Doubt
-			for _, other := range s.parents[min(i, len(s.parents)):] {
-				r.Health.Expect(other)
-			}
+			r.probe(s.parents[min(i, len(s.parents)):])
 		}
 		verdict := r.Health.Verdict(node)
 		if node == r.lead.Root && i < len(s.parents) { // a later root has children, and its link is full without them
@@ -135,6 +133,16 @@ func (r *Router) best(s *stripe, except topology.Node) topology.Node {
 		}
 	}
 	return fallback
+}
+
+// probe starts to judge parents that may soon be needed. It leaves other machines alone while this one has
+// a parent left. All its nodes have the same stand-ins there, who would get a handshake from each.
+func (r *Router) probe(parents []topology.Node) {
+	for _, p := range parents {
+		if r.Topology.SameMachine(r.Self, p) == r.Topology.SameMachine(r.Self, parents[0]) {
+			r.Health.Expect(p)
+		}
+	}
 }
 
 // sources returns the nodes that may be asked for a stripe's items, best first. Below
