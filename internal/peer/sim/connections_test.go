@@ -49,3 +49,16 @@ func TestNoNodeHasMoreThanAFewHundredConnections(t *testing.T) {
 	require.Empty(t, w.errors)
 	require.Less(t, *most, limit)
 }
+
+// All the nodes of a machine have the same stand-ins on other machines.
+func TestNodesWhoseParentsAreLateDoNotRushOtherMachines(t *testing.T) {
+	t.Parallel()
+	const spread = 3 * time.Second
+	w := plan(t, setup{nodes: 1232, perMachine: 77})
+	most := w.peakLinks()
+	w.bootOver(spread, append([]item.Key{item.Start}, w.files("stack", 8, 20*kB)...), readPattern{ahead: 8})
+	w.wait(spread + time.Second)
+	t.Logf("%d connections", *most)
+	require.Empty(t, w.errors)
+	require.Less(t, *most, 150)
+}

@@ -79,6 +79,8 @@ func (c *connection) send(to, size int, arrive func()) {
 		return
 	}
 	n.messages++
+	c.ends[0].packets++
+	c.ends[1].packets++
 	n.bytes += int64(size + overhead)
 	c.arrival[to] = max(c.arrival[to], n.now+c.backlog(to, size)+n.latency+time.Duration(n.random.Int64N(int64(n.latency))))
 	n.after(c.arrival[to]-n.now, func() {

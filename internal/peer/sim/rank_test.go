@@ -33,6 +33,7 @@ type rank struct {
 	keys      []item.Key
 	at, asked int
 	waiting   bool
+	ended     bool
 	since     time.Duration
 	wants     ordered.Map[item.ID, *protocol.Want]
 	// told counts the times that it has heard that there is no root.
@@ -83,8 +84,22 @@ func (w *world) readAll(keys []item.Key, h readPattern, except ...*node) {
 	}
 }
 
+// abandon ends the node's ranks where they are, as the loss of their machine does.
+func (n *node) abandon() {
+	for _, r := range n.ranks {
+		if !r.ended {
+			r.ended = true
+			n.reading--
+		}
+	}
+}
+
 func (r *rank) next() {
+	if r.ended {
+		return
+	}
 	if r.at == len(r.keys) {
+		r.ended = true
 		if r.reading--; r.then != nil {
 			r.then()
 		}
@@ -130,6 +145,9 @@ func (r *rank) try() bool {
 }
 
 func (r *rank) end(failure string) {
+	if r.ended {
+		return
+	}
 	switch r.keys[r.at] {
 	case item.Open:
 	case item.Start:

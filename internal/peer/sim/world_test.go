@@ -27,6 +27,7 @@ const (
 // A setup describes a job. Zero fields have defaults.
 type setup struct {
 	nodes, fanOut int
+	perMachine    int // nodes, each of which still has a link of its own
 	allowed       int // fetches of each item
 	cache         int64
 	// linkRate is the bytes that a node can send in a second, and storageRate the operations.
@@ -95,6 +96,7 @@ func plan(t *testing.T, s setup) *world {
 		}
 	}
 	or(&s.fanOut, 8)
+	or(&s.perMachine, 1)
 	or(&s.linkRate, 2500e6)
 	or(&s.storageRate, 2000)
 	or(&s.fileOps, 1)
@@ -103,7 +105,7 @@ func plan(t *testing.T, s setup) *world {
 	s.storageLatency = cmp.Or(s.storageLatency, time.Millisecond)
 	hosts := make([]string, s.nodes)
 	for i := range hosts {
-		hosts[i] = fmt.Sprint(i)
+		hosts[i] = fmt.Sprint(i / s.perMachine)
 	}
 	w := &world{
 		T: t, setup: s, random: rand.New(rand.NewPCG(s.seed, 1)), sizes: map[item.ID]int{},
@@ -167,6 +169,8 @@ type node struct {
 	// parted, unless it is nil, is the one node to which its link is dead.
 	parted                *node
 	wakeUps, taken, given int64
+	// packets counts those that it has sent or been sent.
+	packets int
 }
 
 // A process is one run of a node's cache process.
