@@ -93,14 +93,17 @@ func TestALaunchPrintsOneLineThatLeavesNothingOnStorage(t *testing.T) {
 batch --nodes=2 <<END
 #!/bin/sh -e
 $login; $conda; PATH=\$PATH:$at/tool/bin
-treecache run --dry-run --hosts /shared/hosts -- srun python train.py 'a b' >/shared/dry
+treecache run --dry-run -- srun python train.py 'a b' >/shared/dry
+treecache run --dry-run --hosts /shared/hosts -- srun python train.py 'a b' >/shared/dry-large
 treecache run --dry-run --hosts /shared/hosts --software $at/tool -- srun tool >/shared/large
 treecache run --dry-run --exclude $at/conda -- srun python -c pass >/shared/excluded
 treecache run -q -- srun python train.py /dev/null 2>/shared/first
 eval "\$(grep '^  treecache run' /shared/first)" 2>/shared/second
 END`, "work-on-storage")
 	assert.Contains(t, c.file(t, "dry"), `cached: "/shared/storage/projects/me/conda"`)
-	assert.Contains(t, c.file(t, "dry"), "\n  treecache run --software . --software /shared/storage/projects/me/tool --hosts /shared/hosts -- srun python train.py 'a b'\n")
+	assert.Contains(t, c.file(t, "dry"), "\n  treecache run --software . --software /shared/storage/projects/me/tool -- srun python train.py 'a b'\n")
+	assert.Contains(t, c.file(t, "dry-large"), "\n  treecache run --software . --software /shared/storage/projects/me/tool --hosts /shared/hosts -- srun '--chdir={treecache}"+projectDir+"' python train.py 'a b'\n")
+	assert.Contains(t, c.file(t, "dry-large"), "uncached software that can need thousands more")
 	assert.NotContains(t, c.file(t, "dry"), "operations", "it cannot know what is left costs")
 	assert.Contains(t, c.file(t, "large"), "about 12800 operations a second")
 	assert.Contains(t, c.file(t, "excluded"), "no software would be cached")

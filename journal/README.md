@@ -332,6 +332,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [only-the-program](only-the-program.md) | What may gain the prefix with no flag? | |
 | [start-down-a-tree](start-down-a-tree.md) | How do 9,600 hosts get the program, though some are broken? | |
 | [costs-that-grow](costs-that-grow.md) | What grew between 231 nodes and 9,625? | |
+| [own-lookups](own-lookups.md) | What does each node still ask storage for itself? | |
 | [proof](proof.md) | One build, measured whole | |
 
 ## Tests and measurements

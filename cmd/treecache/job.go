@@ -70,7 +70,7 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 		}
 	}
 	if f.dryRun {
-		return nil, f.describe(spec, mounts)
+		return nil, f.describe(spec, command, mounts)
 	}
 	spec.Imports = imports.OfCommand(plain)
 	if !f.noRemember {
@@ -95,7 +95,7 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 		notify("the storage at %q is too slow to show its clock, so whatever has changed there in the last day will give ESTALE", point)
 	}
 	if !spec.Lasting { // which relocates nothing
-		f.announce(spec, mounts, notify)
+		f.announce(spec, command, mounts, notify)
 	}
 	return spec, nil
 }

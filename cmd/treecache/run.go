@@ -151,6 +151,7 @@ func forStep(cache launch.Cache, command []string) (launch.Cache, error) {
 	if files := slices.DeleteFunc(cache.Changed(), func(file string) bool { return job.WithinAny(file, cache.OnStorage) }); len(files) > 0 {
 		notify("%s changed after the cache started, and --software still serves the old version; start the cache again to see the new", firstFew(files))
 	}
+	adviseStep(cache, command)
 	return cache, nil
 }
 

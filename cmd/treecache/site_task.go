@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +12,10 @@ import (
 func init() {
 	siteCommand.AddCommand(&cobra.Command{
 		Use: "srunprolog", Hidden: true, Args: takes(0),
-		RunE: func(c *cobra.Command, _ []string) error { return launch.SrunProlog(c.Context()) },
+		RunE: func(c *cobra.Command, _ []string) error {
+			adviseBareSrun(os.Getppid())
+			return launch.SrunProlog(c.Context())
+		},
 	}, &cobra.Command{
 		Use: "taskprolog", Hidden: true, Args: takes(0),
 		RunE: func(*cobra.Command, []string) error {

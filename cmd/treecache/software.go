@@ -57,7 +57,7 @@ func (f *jobFlags) dryRunFlag(c *cobra.Command) {
 }
 
 // announce says what will be cached and how, and what is left on storage.
-func (f *jobFlags) announce(spec *job.Spec, mounts storage.Mounts, say func(format string, args ...any)) {
+func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mounts, say func(format string, args ...any)) {
 	for _, r := range byReason(f.found.Relocated) {
 		say("cached: %s (%s)", firstFew(r.dirs), r.why)
 	}
@@ -80,8 +80,10 @@ func (f *jobFlags) announce(spec *job.Spec, mounts storage.Mounts, say func(form
 	if f.found.ImportsWorkDir {
 		say("left on storage: what `python -m` finds in the working directory; --software covers it only with `srun --chdir %s$PWD`", job.PrefixMark)
 	}
-	if len(f.found.Cover) > 0 {
-		say("each node reads that for itself. To cache it too, read-only:\n  treecache %s", shellescape.QuoteCommand(f.coveringLine()))
+	if advice := f.adviceOnLookups(spec, command, mounts); advice != "" { // its line has those flags too
+		say("%s", advice)
+	} else if len(f.found.Cover) > 0 {
+		say("each node reads that for itself. To cache it too, read-only:\n  treecache %s", shellescape.QuoteCommand(argumentsWith(f.coveringFlags())))
 	}
 	if job.WithinAny(f.found.WorkDir, slices.Concat(f.found.Named, f.found.Cover)) {
 		say("with --software, what your code finds from its own path, as by __file__, is read-only; add --exclude DIR for output that goes there")
@@ -91,8 +93,8 @@ func (f *jobFlags) announce(spec *job.Spec, mounts storage.Mounts, say func(form
 // manyOperations a second are a twentieth of what usual storage can serve.
 const manyOperations = 100
 
-// coveringLine returns this command's arguments, with the flags that cache what it leaves on storage.
-func (f *jobFlags) coveringLine() []string {
+// coveringFlags returns the flags that cache what this command leaves on storage.
+func (f *jobFlags) coveringFlags() []string {
 	var added []string
 	cwd, _ := syscall.Getwd()
 	for _, dir := range f.found.Cover {
@@ -101,7 +103,7 @@ func (f *jobFlags) coveringLine() []string {
 		}
 		added = append(added, "--software", dir)
 	}
-	return argumentsWith(added)
+	return added
 }
 
 // argumentsWith returns this command's arguments as the user would type them, with more flags.
@@ -124,7 +126,7 @@ func walkCost(mounts storage.Mounts, dirs ...string) int {
 }
 
 // describe is --dry-run. It ends the command.
-func (f *jobFlags) describe(spec *job.Spec, mounts storage.Mounts) error {
+func (f *jobFlags) describe(spec *job.Spec, command []string, mounts storage.Mounts) error {
 	say := func(format string, args ...any) { fmt.Printf(format+"\n", args...) }
 	if input := slices.Concat(spec.Paths, spec.Preloads); len(input) > 0 {
 		say("input, below %s: %s", job.PrefixMark, firstFew(input))
@@ -139,7 +141,7 @@ func (f *jobFlags) describe(spec *job.Spec, mounts storage.Mounts) error {
 	if len(spec.Software)+len(spec.SavedDirs) == 0 {
 		say("no software would be cached")
 	}
-	f.announce(spec, mounts, say)
+	f.announce(spec, command, mounts, say)
 	return exitStatus(0)
 }
 

@@ -215,11 +215,13 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	if perNode { // or a rank's own steps would inherit the count
 		options = append(options, "--unset", perNodeVariable)
 	}
-	if !line.Srun && err == nil && c.startDaemonsElsewhere() {
+	if !line.Srun && err == nil && c.startDaemonsElsewhere(workDir != "") {
 		options = append(options, "--unset", remoteDirVariable)
 	}
 	wrapper := c.wrapper(options...)
-	if line.WorkDir != "" && c.lacksHosts() && err == nil {
+	if workDir != "" && err == nil && wrapsFirst(line, nil, mark) {
+		_ = os.Unsetenv("PWD") // the wrapper sets it, and a shell before that, such as a TaskProlog, would look it up on storage
+	} else if line.WorkDir != "" && c.lacksHosts() && err == nil {
 		holdBackPWD()
 	}
 	if workDir != "" && err == nil { // Slurm would try it as root, whom the mount keeps out, and complain on every node

@@ -36,11 +36,12 @@ func (c Cache) closedToSlurm() []string {
 // remoteDirVariable stands for srun's --chdir.
 const remoteDirVariable = "SLURM_REMOTE_CWD"
 
-// startDaemonsElsewhere sets that, and reports true, if the step of mpirun's daemons would
-// be refused for its working directory. They enter their ranks' directory by themselves.
-func (c Cache) startDaemonsElsewhere() bool {
+// startDaemonsElsewhere sets that, and reports true, if the step of mpirun's daemons would be refused for its working
+// directory, or would be alone in looking it up on storage. They enter their ranks' directory by themselves.
+func (c Cache) startDaemonsElsewhere(ranksStartInCache bool) bool {
 	cwd, _ := syscall.Getwd() // with none, mpirun says so
-	return job.WithinAny(cwd, c.closedToSlurm()) && os.Getenv(remoteDirVariable) == "" && stepsAreChecked(cwd) && os.Setenv(remoteDirVariable, "/") == nil
+	wanted := ranksStartInCache || job.WithinAny(cwd, c.closedToSlurm()) && stepsAreChecked(cwd)
+	return wanted && os.Getenv(remoteDirVariable) == "" && os.Setenv(remoteDirVariable, "/") == nil
 }
 
 // SitePrefixIsFree reports whether a launch from here can expect to get it.

@@ -3,11 +3,13 @@
 package cmdline
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"kestrel.example/treecache/internal/job"
@@ -34,6 +36,8 @@ type Line struct {
 	// WorkDir is where the first program starts, or "". It is the end of the word at workDirAt.
 	WorkDir   string
 	workDirAt int
+	// mostNodes is the least of the first program's counts of nodes and ranks, or 0.
+	mostNodes int
 	// RelativeFiles says that srun or flux is given files which its nodes may seek from there, before any wrapper runs.
 	RelativeFiles bool
 }
@@ -98,6 +102,10 @@ func (l *Line) note(o option, at int) {
 	switch o.name {
 	case "input", "output", "error", "task-prolog", "task-epilog":
 		l.RelativeFiles = l.RelativeFiles || (l.Srun || l.Flux) && IsRelativeFile(value)
+	case "nodes", "ntasks", "n", "np":
+		if count, err := strconv.Atoi(value); err == nil && count > 0 {
+			l.mostNodes = min(count, cmp.Or(l.mostNodes, count))
+		}
 	case "async":
 		l.Detaches = l.Srun
 	case "wait", "watch":
@@ -156,14 +164,25 @@ func (l Line) Wrap(wrapper []string) []string {
 	return words
 }
 
-// In returns the command with dir in place of its WorkDir. If it has none, it must be srun's or flux's, and gains one.
+// In returns the command with dir in place of its WorkDir. If it has none, it gains one.
 func (l Line) In(dir string) []string {
 	words := slices.Clone(l.words)
-	if l.WorkDir == "" && l.Flux {
+	switch {
+	case l.WorkDir != "":
+		words[l.workDirAt] = strings.TrimSuffix(words[l.workDirAt], l.WorkDir) + dir
+		return words
+	case l.Flux:
 		return slices.Insert(words, l.optionsAt, "--cwd="+dir)
-	} else if l.WorkDir == "" {
+	case l.Srun:
 		return slices.Insert(words, l.optionsAt, "--chdir="+dir)
 	}
-	words[l.workDirAt] = strings.TrimSuffix(words[l.workDirAt], l.WorkDir) + dir
-	return words
+	return slices.Insert(words, l.optionsAt, "-wdir", dir)
+}
+
+// Nodes returns the most nodes that the line can use, in a job that has so many.
+func (l Line) Nodes(all int) int {
+	if l.mostNodes == 0 || len(l.Programs) > 1 {
+		return all
+	}
+	return min(l.mostNodes, all)
 }

@@ -94,3 +94,13 @@ func TestOnlyTheWorkingDirectoryIsChanged(t *testing.T) {
 		assert.Equal(t, want, strings.Join(l.In("NEW"), " "))
 	}
 }
+
+func TestALineUsesNoMoreNodesThanItAsksFor(t *testing.T) {
+	for line, want := range map[string]int{
+		"srun a -N1": 100, "srun -N2 a": 2, "srun --nodes=50 -n 8 a": 8, "srun -N 2-9 a": 100, "mpirun -np 6400 a": 100, "mpiexec -n 3 a": 3, "mpiexec -n 1 a : -n 99 b": 100,
+	} {
+		l, err := Parse(strings.Fields(line))
+		require.NoError(t, err)
+		assert.Equal(t, want, l.Nodes(100), line)
+	}
+}

@@ -79,9 +79,11 @@ func (f *finder) addEnvironment(bin string) {
 		return
 	}
 	if f.hasOwnPath(top) {
-		f.leave(top+"/lib", "R and Open MPI load their parts by a path that is built in")
+		f.leave(top+"/lib", builtIn)
 	}
-	if !isolated.MatchString(config) { // or else Python has no user's packages
+	if isolated.MatchString(config) {
+		f.isolated = append(f.isolated, top)
+	} else {
 		e.Settings = append(f.userSettings(), job.NoUserInstall)
 	}
 	// Every Python that imports ssl reads this, by a path that is built in.

@@ -47,7 +47,8 @@ type Note struct{ Dir, Why string }
 // Found is what a Search has to tell the user.
 type Found struct {
 	Search
-	spec *job.Spec
+	spec   *job.Spec
+	finder *finder
 	// Named are the trees that the user has named, with and without symlinks resolved.
 	Named []string
 	// Relocated are the trees that ranks will reach by the prefix, InPlace those that will
@@ -77,6 +78,8 @@ type finder struct {
 	// written are the directories that must stay writable, and wanted those that Cover must hold.
 	written, wanted []string
 	seen            map[string]bool
+	// isolated are the venvs whose Python looks for no packages of the user's.
+	isolated []string
 	// binaries counts those that have been read.
 	binaries int
 }
@@ -86,11 +89,15 @@ var writtenVariables = strings.Fields(`PWD HOME TMPDIR SCRATCH XDG_CACHE_HOME XD
 	JULIA_PROJECT HF_HOME HF_DATASETS_CACHE HF_HUB_CACHE TORCH_HOME TORCH_EXTENSIONS_DIR TRITON_CACHE_DIR NUMBA_CACHE_DIR
 	PYTHONPYCACHEPREFIX MPLCONFIGDIR CONDA_PKGS_DIRS`)
 
+// mpiDaemons are the programs by which an installation of Open MPI is known.
+var mpiDaemons = []string{"orted", "prted"}
+
 // Find completes the software of spec, which has the trees that the user named.
 // It reads a few directories and small files of each tree.
 func Find(spec *job.Spec, typed Search) Found {
 	s := typed.withoutMarks()
 	f := &finder{Found: Found{Search: s, spec: spec}, typed: typed, seen: map[string]bool{}}
+	f.finder = f
 	workDir, _ := filepath.Abs(s.WorkDir) // the job's plan has found the working directory
 	f.WorkDir = realPath(workDir)
 	f.program = job.Inspect(s.Command, s.Environ, f.WorkDir, f)
@@ -114,7 +121,7 @@ func Find(spec *job.Spec, typed Search) Found {
 		f.Installed.Known = []string{"/"}
 	}
 	spec.MPIDaemons = slices.ContainsFunc(f.paths("PATH"), func(dir string) bool {
-		return f.isInPlace(dir) && slices.ContainsFunc(f.Files.List(dir), func(n item.Name) bool { return n.Name == "orted" || n.Name == "prted" })
+		return f.isInPlace(dir) && slices.ContainsFunc(f.Files.List(dir), func(n item.Name) bool { return slices.Contains(mpiDaemons, n.Name) })
 	})
 	return f.Found
 }

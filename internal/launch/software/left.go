@@ -12,6 +12,12 @@ import (
 
 // This file works out what ranks get by the prefix, what is left on storage, and the flags that would cover that.
 
+// These are the reasons for leaving a directory that ranks may never look in.
+const (
+	onSearchPath = "on a search path"
+	builtIn      = "R and Open MPI load their parts by a path that is built in"
+)
+
 // leave notes that ranks will read dir from storage.
 func (f *finder) leave(dir, why string) {
 	if !f.isInPlace(dir) && f.serves(dir) {
@@ -58,7 +64,7 @@ func (f *finder) noteWhatIsLeft() {
 					f.Left = append(f.Left, Note{dir, "PYTHONPATH names it by a relative path; --software covers only a full one"})
 				}
 			case !m.Relocates(dir, p):
-				f.leave(dir, "on a search path")
+				f.leave(dir, onSearchPath)
 			}
 		}
 	}
@@ -93,16 +99,22 @@ func (f *finder) noteRelocated(why string, dirs ...string) {
 	}
 }
 
-// cover returns a few directories that hold all of dirs, and nothing that the job is known to write.
-func (f *finder) cover(dirs []string) (cover []string) {
-	const mostApart = 3
-	written := f.written
+// mayBeWritten returns the paths that a suggested flag must leave writable, given that the job only reads dirs.
+func (f *finder) mayBeWritten(dirs []string) []string {
+	written := slices.Clone(f.written)
 	for i, word := range f.Command { // any other path may be output
 		path := word[strings.Index(word, "=")+1:]
 		if i > max(f.program.At, f.program.Script) && filepath.IsAbs(path) && !job.WithinAny(path, slices.Concat(dirs, f.spec.Paths, f.spec.Preloads)) {
 			written = append(written, filepath.Clean(path))
 		}
 	}
+	return written
+}
+
+// cover returns a few directories that hold all of dirs, and nothing that the job is known to write.
+func (f *finder) cover(dirs []string) (cover []string) {
+	const mostApart = 3
+	written := f.mayBeWritten(dirs)
 	// Directories are grouped by the highest one above them that the job only reads.
 	var ceilings []string
 	groups := map[string][]string{}

@@ -1,0 +1,142 @@
+package main
+
+// This file tells a large launch what its nodes will ask storage for themselves, and how to avoid that.
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"al.essio.dev/pkg/shellescape"
+
+	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/cmdline"
+	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/storage"
+	"kestrel.example/treecache/internal/supervisor/proc"
+)
+
+const (
+	// usualRate is the operations a second that busy storage serves. A cost of under a second at that rate is not mentioned.
+	usualRate = 2000
+	// fewNodes would each have to look up more paths than any launch has, so they are not worth the search.
+	fewNodes = 32
+)
+
+// adviceOnLookups is for the launcher's line that `run` starts a cache for. It is "" for any other command, and if there is nothing to say.
+func (f *jobFlags) adviceOnLookups(spec *job.Spec, command []string, mounts storage.Mounts) string {
+	line, err := cmdline.Parse(command)
+	nodes := line.Nodes(machines(spec))
+	if err != nil || nodes <= fewNodes || !f.steps {
+		return ""
+	}
+	l := f.found.Lookups(!line.Srun && !line.Flux, mounts.Shared)
+	// A launcher's files are written in the real directory, and a site installation caches one in place for Slurm too.
+	workDir, asksWorkDir := f.found.WorkDir, !f.found.WorkDirCached && !line.RelativeFiles
+	if asksWorkDir = asksWorkDir && walkCost(mounts, workDir) > 0 && (!job.WithinAny(workDir, spec.InPlace) || !launch.SitePrefixIsFree()); asksWorkDir {
+		l.Paths = slices.Insert(l.Paths, 0, workDirNote(workDir))
+	}
+	cost := costOfLookups(nodes, mounts, l.Paths...)
+	if cost == "" {
+		return ""
+	}
+	better, caveat := slices.Concat(command[:len(command)-len(l.Command)], l.Command), "What it caches is read-only"
+	if line, _ = cmdline.Parse(better); asksWorkDir && canStartInCache(line) {
+		better, caveat = line.In(job.PrefixMark+workDir), caveat+", "+workDirCaveat
+	}
+	if len(l.Settings) > 0 {
+		better = slices.Concat([]string{"env"}, l.Settings, better)
+	}
+	flags := slices.Concat(f.coveringFlags(), l.Flags)
+	if len(flags) == 0 && slices.Equal(better, command) {
+		return cost
+	}
+	own := argumentsWith(flags)
+	return fmt.Sprintf("%s The next line avoids all that it can. %s:\n  %s", cost, caveat, shellLine(slices.Concat(own[:len(own)-len(command)], better)...))
+}
+
+func workDirNote(dir string) software.Note {
+	return software.Note{Dir: dir, Why: "the working directory"}
+}
+
+const workDirCaveat = "so give output a full path"
+
+// adviseStep is for a launcher's line that uses a running cache.
+func adviseStep(cache launch.Cache, command []string) {
+	here, _ := syscall.Getwd() // with none, the launcher says so
+	if line, dir, cost := costOfWorkDir(mount.Start{Command: command, Environ: os.Environ(), Dir: here}, append(cache.Covered, cache.Prefix)); cost != "" {
+		adviseWorkDir(cost, slices.Concat([]string{"treecache", "run", "--"}, line.In(job.PrefixMark+dir)))
+	}
+}
+
+// adviseBareSrun is for an srun that names a site installation's prefix, in a job with no treecache command.
+func adviseBareSrun(pid int) {
+	srun := mount.StartOf(pid)
+	words := slices.Concat(srun.Command, srun.Environ)
+	if job.Getenv(srun.Environ, job.DirVariable) != "" || slices.Equal(words, job.Marked(words)) {
+		return
+	}
+	if caller, err := cmdline.Parse(mount.StartOf(proc.ID(pid).Parent()).Command); err == nil && !caller.Srun {
+		return // mpirun has written this line, so the user cannot change it
+	}
+	if line, dir, cost := costOfWorkDir(srun, nil); cost != "" {
+		_, ranks := line.Split()
+		moved := line.In("/")
+		// Slurm cannot enter the cache, and the shell of its TaskProlog would look up PWD.
+		adviseWorkDir(cost, slices.Concat([]string{"env", "--unset=PWD"}, moved[:len(moved)-len(ranks)], []string{"/usr/bin/env", "--chdir=" + job.SitePrefix + dir}, ranks))
+	}
+}
+
+func adviseWorkDir(cost string, remedy []string) {
+	notify("%s The next line avoids it. That directory is then read-only, %s:\n  %s", cost, workDirCaveat, shellescape.QuoteCommand(remedy))
+}
+
+// costOfWorkDir is costOfLookups for the directory in which a launcher in a Slurm job starts its ranks, unless that is in one of cached.
+func costOfWorkDir(launcher mount.Start, cached []string) (line cmdline.Line, dir, cost string) {
+	line, _ = cmdline.Parse(launcher.Command) // or else it has no programs
+	all, _ := strconv.Atoi(job.Getenv(launcher.Environ, "SLURM_JOB_NUM_NODES"))
+	dir = cmp.Or(line.WorkDir, job.Getenv(launcher.Environ, "SLURM_REMOTE_CWD"))
+	if line.Nodes(all) <= fewNodes || !canStartInCache(line) || line.RelativeFiles || strings.HasPrefix(dir, job.PrefixMark) {
+		return line, "", ""
+	}
+	if !filepath.IsAbs(dir) {
+		dir = filepath.Join("/", launcher.Dir, dir)
+	}
+	mounts, err := storage.ReadMounts()
+	if err != nil || job.WithinAny(dir, append(cached, job.SitePrefix)) { // to look there could start the job's own cache
+		return line, "", ""
+	}
+	if dir, err = filepath.EvalSymlinks(dir); err != nil {
+		return line, "", ""
+	}
+	return line, dir, costOfLookups(line.Nodes(all), mounts, workDirNote(dir))
+}
+
+// canStartInCache reports whether a line's ranks can be given a directory under the prefix.
+func canStartInCache(line cmdline.Line) bool {
+	_, ranks := line.Split()
+	return len(line.Programs) == 1 && !slices.Contains(ranks, launch.ExecMark)
+}
+
+// costOfLookups says how long storage takes to answer if each node looks up paths, or is "" if that is not worth saying.
+func costOfLookups(nodes int, mounts storage.Mounts, paths ...software.Note) string {
+	var dirs, names []string
+	for _, p := range paths {
+		if dirs = append(dirs, p.Dir); walkCost(mounts, p.Dir) > 0 && !slices.Contains(names, p.Why) {
+			names = append(names, p.Why)
+		}
+	}
+	each := walkCost(mounts, dirs...)
+	if each*nodes < usualRate {
+		return ""
+	}
+	return fmt.Sprintf("each of the %d nodes will ask storage for %d or more paths itself (%s). That takes at least %.0f s if storage serves %d operations a second; "+
+		"the manual's large-jobs.md explains it.", nodes, each, strings.Join(names, ", "), float64(each*nodes)/usualRate, usualRate)
+}
