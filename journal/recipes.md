@@ -36,3 +36,12 @@ Spack itself and a setuid Apptainer were not run, since neither Debian 12 nor co
 - A prefix outlasts its node while a rank that began with it is running, so that a restart gives `ENOTCONN` and never `ENOENT`.
 - A seeded tree has whole-second stamps, so `tcbench` plans each job at the point in a second that makes the wait its average.
 - The `floor` of `import` counts three operations for each file that Python loads, so it is a low one.
+
+## Scripts that the tests take from the page
+
+The recipes above were tried by hand, or copied into tests, so nothing failed if a page drifted from them. `e2e/recipes_test.go` now cuts four scripts out of the README and the recipes, and submits them unchanged.
+It makes the manual's paths exist, since a test that rewrites paths no longer runs what a reader copies. Each test failed when a flag, or `treecache run`, was taken from its page. Side by side they take about 8 s.
+
+- Submitting the snapshot's recipe twice showed [a wrong answer](bugs/launch-gets-version-before-save.md) at once. A test that waits for clients' caches to lapse before it launches cannot see it.
+- Dask's scheduler and client run through the cache too, by `start` and `stop`. Wrapping only the workers is shorter, but [an uncached Python beside them](bugs/uncached-python-beside-job-kills-ranks.md) can kill them.
+  The root node made about 3,900 operations on the environment, and each other node 10.
