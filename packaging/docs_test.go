@@ -20,15 +20,8 @@ func TestThePackagedManualLinksOnlyToWhatIsPackaged(t *testing.T) {
 		names, _ := filepath.Glob(filepath.Clean(pattern))
 		shipped = append(shipped, names...)
 	}
-	top, _ := filepath.Glob("*.md")
-	pages, _ := filepath.Glob("docs/*.md")
-	require.NotEmpty(t, pages)
-	for _, page := range append(top, pages...) {
-		text, err := os.ReadFile(page)
-		require.NoError(t, err)
-		for _, link := range regexp.MustCompile(`\]\(([^):#]+)[)#]`).FindAllStringSubmatch(string(text), -1) {
-			first, _, _ := strings.Cut(filepath.Join(filepath.Dir(page), link[1]), "/")
-			assert.Contains(t, shipped, first, "%s links to %s", page, link[1])
-		}
+	for _, l := range linksIn(t, "*.md", "docs/*.md") {
+		first, _, _ := strings.Cut(l.file, "/")
+		assert.Contains(t, shipped, first, "%s links to %s", l.page, l.file)
 	}
 }
