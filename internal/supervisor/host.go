@@ -60,8 +60,9 @@ type Host struct {
 	// CacheSize is each node's.
 	CacheSize int64
 
-	cacheMemory int64 // how much of each node's cache is in RAM
-	share       int64 // about the most of the job's memory that one of a node's processes counts as its own, in thousandths
+	cacheMemory int64  // how much of each node's cache is in RAM
+	share       int64  // about the most of the job's memory that one of a node's processes counts as its own, in thousandths
+	threadLimit uint64 // of ranks
 	verdict     verdict
 	spec        []byte   // encoded once for all children
 	environ     []string // the children's environment
@@ -100,6 +101,7 @@ func Start(c Config) (*Host, error) {
 		spec:        encodeForChildren(c.Spec),
 		environ:     childEnviron(len(c.Slots)),
 		timerSlack:  timerSlack(len(c.Slots)),
+		threadLimit: load.ranksThreadLimit(),
 		ignoreTerm:  c.IgnoreTerm,
 		restartable: c.JobFile != "",
 		state:       state,

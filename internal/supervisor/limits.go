@@ -25,16 +25,7 @@ type Load struct {
 // estimates them beforehand, because Go crashes when it is refused a thread, and because a
 // job that ran into the limit would leave no process IDs for the user's other programs.
 func (l Load) Check() error {
-	// A Go process has a thread for each core that it uses, one for each call that
-	// blocks, and a few more. Any node may become the root, whose calls are to storage.
-	const few, launcherAndSupervisor = 6, 24
-	cores := runtime.GOMAXPROCS(0)
-	perNode := 2 * (coreShare(cores, max(l.Nodes, 1)) + few)
-	perNode += few // the lifeline process
-	if l.InPlace {
-		perNode += few
-	}
-	threads := launcherAndSupervisor + min(cores, l.Nodes) + l.StorageCalls + l.Nodes*perNode + l.Ranks
+	threads, _ := l.threads()
 	const filesPerNode = 14
 	filesPerRank := entrance.FilesPerRank
 	if l.OwnRanks {
@@ -42,25 +33,72 @@ func (l Load) Check() error {
 	}
 	files := l.Nodes*filesPerNode + l.Ranks*filesPerRank + entrance.SpareFiles
 
-	var all, ids int
-	scan("/proc/loadavg", "%f %f %f %d/%d", new(float64), new(float64), new(float64), new(int), &all)
-	scan("/proc/sys/kernel/pid_max", "%d", &ids)
 	refuse := func(need int, what, limit string, most int) error {
 		return fmt.Errorf("a job of this size needs about %d %s on this machine, but %s is %d", need, what, limit, most)
 	}
 	if most := limit(unix.RLIMIT_NOFILE); files > most {
 		return refuse(files, "open files", "ulimit -Hn", most)
 	}
-	if ids > 0 && threads > ids {
+	if ids := processIDs(); threads > ids {
 		return refuse(threads, "threads", "kernel.pid_max", ids)
 	}
-	// The limit is on all the user's threads, which are worth counting only if it is near.
-	if most := limit(unix.RLIMIT_NPROC); os.Getuid() != 0 && all+threads > most {
-		if running := proc.UsersOtherThreads(); running+threads > most {
+	if most := limit(unix.RLIMIT_NPROC); os.Getuid() != 0 {
+		if running := otherThreadsIfOver(most - threads); running+threads > most {
 			return fmt.Errorf("%w, and you have %d running", refuse(threads, "threads", "ulimit -u", most), running)
 		}
 	}
 	return nil
+}
+
+// threads estimates how many threads the load needs in all, and how many of those are made only once there is work for them.
+func (l Load) threads() (all, later int) {
+	// A Go process has a thread for each core that it uses, one for each call that
+	// blocks, and a few more. Any node may become the root, whose calls are to storage.
+	const few, launcherAndSupervisor = 6, 24
+	cores := runtime.GOMAXPROCS(0)
+	processes := 3 // the front, the cache process and the lifeline
+	if l.InPlace {
+		processes++
+	}
+	later = l.StorageCalls + l.Nodes*2*coreShare(cores, max(l.Nodes, 1))
+	return launcherAndSupervisor + min(cores, l.Nodes) + l.Nodes*processes*few + l.Ranks + later, later
+}
+
+// ranksThreadLimit returns the most that a rank's soft `ulimit -u` may be. Linux holds all of a user's threads against the limit
+// of whichever process asks for one. So ranks are refused first, which they can survive, and leave the nodes those yet to be made.
+// It goes by the hard limit, so it falls no further in a job that a rank submits, and ranks keep what Check has counted on.
+func (l Load) ranksThreadLimit() uint64 {
+	var own unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NPROC, &own) // never fails
+	if os.Getuid() == 0 || own.Max >= uint64(processIDs()) {
+		return unix.RLIM_INFINITY // it cannot be reached
+	}
+	all, later := l.threads()
+	lowered := int(own.Max) - later
+	return uint64(max(lowered, all+otherThreadsIfOver(lowered-all)))
+}
+
+// limitThreads lowers a process's soft `ulimit -u` to most.
+func limitThreads(pid int, most uint64) {
+	var its unix.Rlimit
+	if unix.Prlimit(pid, unix.RLIMIT_NPROC, nil, &its) == nil && its.Cur > most {
+		_ = unix.Prlimit(pid, unix.RLIMIT_NPROC, &unix.Rlimit{Cur: most, Max: its.Max}, nil) // it may just have ended
+	}
+}
+
+// otherThreadsIfOver counts the user's other threads. That is slow, so it returns 0 if the whole machine has no more than few.
+func otherThreadsIfOver(few int) int {
+	var all int
+	if scan("/proc/loadavg", "%f %f %f %d/%d", new(float64), new(float64), new(float64), new(int), &all); all <= few {
+		return 0
+	}
+	return proc.UsersOtherThreads()
+}
+
+func processIDs() int {
+	ids := math.MaxInt
+	scan("/proc/sys/kernel/pid_max", "%d", &ids)
+	return ids
 }
 
 // AffordableCalls returns enough calls at once for storage that is far away, or fewer under a tight limit on threads, since each takes one.

@@ -57,6 +57,7 @@ func (n *Node) failJob(why error) {
 // enrolled is called before a rank starts.
 func (n *Node) enrolled(rank mount.Rank) {
 	putFirstForOOMKiller(rank.PID, n.host.share)
+	limitThreads(rank.PID, n.host.threadLimit)
 	if !rank.TakesPlainErrors {
 		n.follow(rank.PID)
 	}
