@@ -298,7 +298,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`review-recursive-directory-size`](review-recursive-directory-size.md) | Where a directory's size is that of its whole tree, output in the working directory kills the ranks |
 | fixed | [`stress-flat-size-dir-eio`](stress-flat-size-dir-eio.md) | Where directories report a small `st_size`, opening one file lists the whole directory first, and gives EIO if that is long |
 | fixed | [`stress-tiny-files-eio`](stress-tiny-files-eio.md) | Very many tiny files outgrow the cache's index, and give EIO in a later epoch |
-| open | [`stress-thread-limit-crash`](stress-thread-limit-crash.md) | When ranks come near `ulimit -u`, the cache process crashes again and again |
+| open | [`others-use-up-threads`](others-use-up-threads.md) | The cache process still crashes if processes other than ranks, or ranks in a user namespace, reach the hard `ulimit -u` |
 | open | [`review-launch-changes-directory`](review-launch-changes-directory.md) | A launch changes a directory on storage, and so gives another job `ESTALE` |
 | fixed | [`recovery-long-hold`](recovery-long-hold.md) | `run` gave up on a hold for input that was making progress |
 | fixed | [`history-full-cache-spins`](history-full-cache-spins.md) | A full cache of small files spun in compaction until its process was killed |
@@ -311,6 +311,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`drifting_ranks`](drifting_ranks.md) | One pass over an input of 1.5 times the caches gave the slowest node `EIO` |
 | fixed | [`scattered_oversized`](scattered_oversized.md) | Reading each 32 KiB record of a large input once gave `EIO` |
 | fixed | [`history-forgotten-inodes-refetch`](history-forgotten-inodes-refetch.md) | Once the kernel had dropped a file's inode, random reads of input that fits spent its fetches |
+| fixed | [`stress-thread-limit-crash`](stress-thread-limit-crash.md) | When ranks came near `ulimit -u`, the cache process crashed again and again |
 | fixed | [`stress-ulimit-v-f`](stress-ulimit-v-f.md) | No job started under `ulimit -v` below about 7 GB, or `ulimit -f` below 4 GiB |
 | fixed | [`operator-diff-disables-site-snapshot`](operator-diff-disables-site-snapshot.md) | `snapshot diff` changed the tree that it checked |
 | fixed | [`review-open-files-block-removal`](review-open-files-block-removal.md) | The root kept storage's files open, so a job could not remove input that it had finished with |

@@ -1,0 +1,13 @@
+# The cache process still crashes if others than its ranks reach the hard `ulimit -u`
+
+Case: `others-use-up-threads`. Section: 9. Status: open.
+
+**Found by** the model that [kept room for a node's threads](stress-thread-limit-crash.md), in trying that fix.
+
+**How it showed.** Under `ulimit -u 300`, with a directory cached in place and 100 other processes of the user's, a rank made threads until it was refused. The job failed in 2 runs of 2.
+Without those processes it passed in 3 of 3, though one of the three logged two crashes.
+
+**Cause.** Only ranks get the lower limit. From Linux 5.14, a rank in a user namespace has only the threads inside held against it, so those outside come out of the node's room.
+A batch script, another job, and a process that a site installation serves without `treecache exec` keep the user's own limit. So does the supervisor, which may start ranks.
+
+**Fix.** None. A namespace that is made under the lower limit holds all of the user's threads against it, but binds the namespace process too, which then crashed.
