@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -81,11 +80,10 @@ func (q question) file() string {
 	return strings.TrimPrefix(path.Join(q.inode.path(), q.name), job.ScriptsDir)
 }
 
-// isAwaited reports whether a program may get q's answer. It does not if the kernel is
-// reading ahead, which then asks again for each page that is needed, one at a time.
+// isAwaited reports whether a program may get q's answer.
 func (q question) isAwaited() bool {
 	if q.isRead() && !q.direct {
-		return q.end-q.off <= uint64(os.Getpagesize()) && q.caller.mayAwaitReply()
+		return !q.isReadAhead() && q.caller.mayAwaitReply()
 	}
 	return !q.caller.isKilled()
 }

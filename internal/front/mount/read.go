@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"os"
 	"time"
 	"unsafe"
 
@@ -12,10 +13,19 @@ import (
 // answerRead goes around go-fuse, which could not pass the time on. It builds the reply in buf.
 func (s *server) answerRead(r request, arrived time.Time, buf []byte) {
 	const header = int(unsafe.Sizeof(fuse.OutHeader{}))
-	n, status := s.fs.read((*fuse.ReadIn)(unsafe.Pointer(&r[0])), arrived, buf[header:])
+	in := (*fuse.ReadIn)(unsafe.Pointer(&r[0]))
+	n, status := s.fs.read(in, arrived, buf[header:])
 	*(*fuse.OutHeader)(unsafe.Pointer(&buf[0])) = fuse.OutHeader{Length: uint32(header + n), Status: -int32(status), Unique: r.header().Unique}
-	s.reply(buf[:header+n])
+	var q question
+	if q.setRange(in); q.isReadAhead() {
+		s.write(buf[:header+n])
+	} else {
+		s.reply(buf[:header+n])
+	}
 }
+
+// isReadAhead reports whether the kernel, should q fail, asks again for each page that is needed.
+func (q question) isReadAhead() bool { return !q.direct && q.end-q.off > uint64(os.Getpagesize()) }
 
 // openedToRun is the kernel's mark on a file that execve has opened.
 const openedToRun = 0x20

@@ -20,6 +20,8 @@ import (
 type state struct {
 	*stateHeader
 	inbox []byte
+	// pinned says that the inbox's first page stays mapped. No request that can succeed is longer.
+	pinned bool
 	// fd is -1 for a state that nobody will inherit.
 	fd int
 
@@ -40,6 +42,9 @@ type stateHeader struct {
 	sums     sums
 }
 
+// IncompleteAt is the byte of a state's file by which tests keep any front from taking it over.
+const IncompleteAt = unsafe.Offsetof(stateHeader{}.incomplete)
+
 const (
 	chunkSize  = 256 << 10
 	inboxAt    = 4 << 10
@@ -48,11 +53,12 @@ const (
 
 // NewState returns the state file of a new connection.
 func NewState() (int, error) {
-	fd, err := unix.MemfdCreate("treecache-mount", unix.MFD_CLOEXEC)
+	fd, err := unix.MemfdCreate("treecache-mount", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
 		return 0, os.NewSyscallError("memfd_create", err)
 	}
-	if err := unix.Ftruncate(fd, firstChunk); err != nil {
+	_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_SEAL)
+	if err := errors.Join(err, unix.Ftruncate(fd, firstChunk)); err != nil {
 		return 0, errors.Join(err, unix.Close(fd))
 	}
 	return fd, nil
@@ -71,6 +77,7 @@ func openState(fd int) (*state, error) {
 		return nil, os.NewSyscallError("mmap", err)
 	}
 	s := stateIn(all, fd)
+	s.pinned = pin(all[:inboxAt+1])
 	runtime.AddCleanup(s, func(mapped *[][]byte) {
 		for _, m := range *mapped {
 			_ = unix.Munmap(m)
@@ -92,11 +99,6 @@ func stateIn(memory []byte, fd int) *state {
 		_, _ = rand.Read(unsafe.Slice((*byte)(unsafe.Pointer(&s.key)), unsafe.Sizeof(s.key))) // never fails
 	}
 	s.fronts++
-	// Linux takes no page fault for a process that is being killed, and would fail the request that it was copying.
-	const longestAnswered = 20 << 10
-	for at := 0; at < longestAnswered; at += os.Getpagesize() {
-		atomic.AddUint32((*uint32)(unsafe.Pointer(&s.inbox[at])), 0)
-	}
 	return s
 }
 

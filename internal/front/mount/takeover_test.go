@@ -132,6 +132,10 @@ func TestAStateThatCouldNotGrowIsNotTakenOver(t *testing.T) {
 	require.ErrorIs(t, err, errStateLost)
 }
 
+func TestAStateCannotShrink(t *testing.T) {
+	require.ErrorIs(t, newStateFile(t).Truncate(0), unix.EPERM)
+}
+
 // serveUntilCrash is a front that crashes when it is asked for "fatal". It has "far" once its input ends.
 func serveUntilCrash(t *testing.T) {
 	arrived := make(chan bool)
