@@ -33,9 +33,8 @@ clean() { [ -z "$(leftovers)" ]; }
 # ruin kills a front so that no other can take over, and waits until its node has given up.
 ruin() {
 	local outcome=/proc/$(($(ps -o ppid= -p $1)))/root$(ps -o args= -p $1 | cut -d' ' -f3)/started
-	local memory
-	for memory in $(find /proc/$1/fd -lname '/memfd:treecache-mount*'); do printf '\1' | dd of=$memory bs=1 seek=24 conv=notrunc status=none; done # see spoil
-	kill -KILL $1 || true
+	spoil $1
+	kill -KILL $1
 	while readlink $outcome | grep -q '[0-9]'; do sleep 0.05; done
 }
 
@@ -78,7 +77,7 @@ func inCentre(t *testing.T, script string, quirks ...string) centre {
 	}
 	startProgram(t, "install", "-Dt", c.shared+"/bin", treecachePath, standinPath).wait(t).ok(t)
 
-	script = centreSetUp + script + "\nstandin counts --server 10.1.0.254:7000 --paths >counts; leftovers >leftovers"
+	script = spoiling + centreSetUp + script + "\nstandin counts --server 10.1.0.254:7000 --paths >counts; leftovers >leftovers"
 	settings := []string{"CENTRE="}
 	if strings.HasPrefix(t.Name(), withInstallation) {
 		settings[0] += "treecache"
@@ -93,6 +92,7 @@ func inCentre(t *testing.T, script string, quirks ...string) centre {
 	c.result = startProgram(t, "env", append(settings, "../testbed/slurm/cluster", "4", c.shared, "bash", "-c", script)...).wait(t)
 	require.Zero(t, c.code, "%s%s", c.stdout, c.stderr)
 	assert.Empty(t, c.file(t, "leftovers"))
+	assert.NotContains(t, c.stderr, notSpoiled)
 	t.Log(c.stderr)
 	return c
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/testbed/standin"
 )
@@ -39,15 +40,26 @@ func cat(t *testing.T, path string) result {
 
 func kill(t *testing.T, pid int) { require.NoError(t, syscall.Kill(pid, syscall.SIGKILL)) }
 
-// spoil marks a front's state as incomplete, as it is when memory has run out, so that no other can take over.
-func spoil(t *testing.T, front int) {
-	shell(t, "/", fmt.Sprintf(`for state in $(find /proc/%d/fd -lname '/memfd:treecache-mount*'); do printf '\1' | dd of=$state bs=1 seek=24 conv=notrunc status=none; done`, front))
+// spoiling defines spoil for a shell. If it fails it says notSpoiled, since a script may have called it in the background.
+var spoiling = fmt.Sprintf(`
+spoil() {
+	local state marked=
+	for state in $(find /proc/$1/fd -lname '/memfd:treecache-mount*'); do
+		if printf '\1' | dd of=$state bs=1 seek=%d conv=notrunc,nocreat status=none; then marked=yes; fi
+	done
+	[ "$marked" ] || { echo "%s $1" >&2; return 1; }
 }
+`, mount.IncompleteAt, notSpoiled)
+
+const notSpoiled = "no state could be spoiled in process"
+
+// spoil marks a front's state as incomplete, as it is when memory has run out, so that no other can take over.
+func spoil(t *testing.T, front int) { shell(t, "/", fmt.Sprint(spoiling, "spoil ", front)) }
 
 // ruin kills a front so that no other can take over.
 func ruin(t *testing.T, front int) {
 	spoil(t, front)
-	_ = syscall.Kill(front, syscall.SIGKILL) // it may have died of that
+	kill(t, front)
 }
 
 // hang holds all of a process's threads in a way that SIGCONT does not undo.
