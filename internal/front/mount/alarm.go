@@ -16,7 +16,9 @@ type Alarm struct {
 	timer *os.File
 	epoch time.Time
 
-	mu sync.Mutex // guards due
+	mu sync.Mutex // guards the rest
+	// own says that the timer no longer keeps what an earlier front has set.
+	own bool
 	// due counts the calls that are due at each time since the epoch.
 	due map[time.Duration]int
 }
@@ -43,6 +45,12 @@ func (a *Alarm) count(at time.Duration, change int) {
 	if a.due[at] += change; a.due[at] == 0 {
 		delete(a.due, at)
 	}
+	if a.own {
+		a.program()
+	}
+}
+
+func (a *Alarm) program() {
 	var setting unix.ItimerSpec // zero stops it
 	if len(a.due) > 0 {
 		first := slices.Min(slices.Collect(maps.Keys(a.due)))
@@ -51,8 +59,13 @@ func (a *Alarm) count(at time.Duration, change int) {
 	_ = unix.TimerfdSettime(int(a.timer.Fd()), 0, &setting, nil) // never fails
 }
 
-// reset undoes what an earlier front has set.
-func (a *Alarm) reset() { a.count(0, 0) }
+// takeOver replaces what an earlier front has set. Every inherited call must have set its own time by now.
+func (a *Alarm) takeOver() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.own = true
+	a.program()
+}
 
 // ringing reports whether a call is overdue.
 func (a *Alarm) ringing() bool { return a != nil && queued(int(a.timer.Fd())) }

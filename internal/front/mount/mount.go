@@ -85,7 +85,7 @@ func (m *Mount) Run(serving func()) error {
 	o.servers.with(m.server)
 	for serving = sync.OnceFunc(serving); ; {
 		if len(o.connections) == 0 {
-			o.Alarm.reset()
+			o.Alarm.takeOver()
 			serving()
 		}
 		select {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"encoding/binary"
 	"errors"
 	"sync"
 	"time"
@@ -32,6 +33,33 @@ type pending struct {
 	cells slab
 }
 
+// calls holds when each call began that had waited long before its pending request came. The history that shows it ends with the front.
+type calls struct{ pending }
+
+// note records the start of the call of request id, until forget is called.
+func (cs *calls) note(id uint64, began time.Time) (forget func()) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c := cs.cells.put(binary.NativeEndian.AppendUint64(nil, id), 0, uint64(InstantOf(began)))
+	return func() { cs.drop(c) }
+}
+
+// backdate moves what earlier fronts have noted to their requests.
+func (cs *calls) backdate(requests []cell) {
+	notes, began := cs.cells.inherit(), map[uint64]uint64{}
+	for _, c := range notes {
+		began[binary.NativeEndian.Uint64(c.body())] = c.header().large.Load()
+	}
+	for _, c := range requests {
+		if at, ok := began[request(c.body()).header().Unique]; ok {
+			c.header().large.Store(at)
+		}
+	}
+	for _, c := range notes {
+		cs.cells.free(c)
+	}
+}
+
 // keep moves the request in the inbox to a cell.
 func (s *server) keep(r request, arrived time.Time) cell {
 	s.pending.mu.Lock()
@@ -43,10 +71,10 @@ func (s *server) keep(r request, arrived time.Time) cell {
 
 func (s *server) emptyInbox() { request(s.inbox).header().Length = 0 }
 
-func (s *server) drop(c cell) {
-	s.pending.mu.Lock()
-	defer s.pending.mu.Unlock()
-	s.pending.cells.free(c)
+func (p *pending) drop(c cell) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.cells.free(c)
 }
 
 func (c cell) arrived() time.Time { return Instant(c.header().large.Load()).time() }
@@ -54,7 +82,7 @@ func (c cell) arrived() time.Time { return Instant(c.header().large.Load()).time
 // settle answers the request in c.
 func (s *server) settle(c cell) {
 	s.answer(c.body(), c.arrived())
-	s.drop(c)
+	s.pending.drop(c)
 }
 
 // inheritRequests returns what earlier fronts have left unanswered, and all that the kernel has queued, which may
@@ -69,13 +97,14 @@ func (s *server) inheritRequests(unread time.Time) (owed []cell) {
 		}
 	}
 	_ = unix.SetNonblock(s.fd, false)
+	s.fs.calls.backdate(cells)
 
 	s.fs.guard.since, s.fs.inherited = time.Now(), map[uint64]time.Time{}
 	earliest := time.Now().Add(lastChance - s.fs.Patience)
 	for _, c := range cells {
 		h := request(c.body()).header()
 		if _, twice := s.fs.inherited[h.Unique]; twice || h.NodeId != 0 && s.fs.inodes.get(h.NodeId) == nil {
-			s.drop(c) // the kernel holds the inode of any request that it still waits for
+			s.pending.drop(c) // the kernel holds the inode of any request that it still waits for
 			continue
 		}
 		if s.fs.inherited[h.Unique], owed = c.arrived(), append(owed, c); c.arrived().Before(earliest) {
@@ -99,7 +128,7 @@ func (s *server) retry(c cell) {
 				w.setRange((*fuse.ReadIn)(unsafe.Pointer(&r[0])))
 			}
 			s.refuse(r, unix.Errno(s.fs.fail(w.question, errFatalRequest)))
-			s.drop(c)
+			s.pending.drop(c)
 		})
 		return
 	}
@@ -113,7 +142,7 @@ func (s *server) retry(c cell) {
 		s.answer(r, s.fs.inherited[r.header().Unique])
 		close(answered)
 		<-cleared
-		s.drop(c)
+		s.pending.drop(c)
 	})
 	select {
 	case <-answered:

@@ -117,13 +117,13 @@ func (s *state) grow() []byte {
 	return make([]byte, chunkSize)
 }
 
-// A cell holds an inode or a request. Its size is a power of two.
+// A cell holds an inode, a request or the start of its call. Its size is a power of two.
 type cell []byte
 
 type cellHeader struct {
 	// length is that of the body, which follows, or 0 while the cell is free.
 	length atomic.Uint32
-	// These can change later. An inode has whether lookups find it, and their count. A request has its strikes, and when it came.
+	// These can change later. An inode has whether lookups find it, and their count. A request has its strikes, and when it came. A call has when it began.
 	small atomic.Uint32
 	large atomic.Uint64
 }
@@ -138,6 +138,7 @@ type cellKind byte
 const (
 	inodeCells cellKind = iota + 1
 	requestCells
+	callCells
 )
 
 // A slab gives out cells of one kind. A chunk has cells of one size, and its first

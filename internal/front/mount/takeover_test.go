@@ -196,6 +196,47 @@ func TestARequestThatCrashesEveryFrontFailsAlone(t *testing.T) {
 	require.Equal(t, map[uint64]int32{2: 0, 4: -int32(unix.EIO), 6: 0}, statuses)
 }
 
+// takeOverFrom returns the alarm and the server of a front that has taken up all that k has asked.
+func takeOverFrom(k *kernel, fd int, file *os.File) (*os.File, *server) {
+	timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	require.NoError(k, err)
+	alarm := os.NewFile(uintptr(timer), "alarm")
+	st := nextFront(k, file, &stub{}).inodes.cells.state
+	s := newServer(fd, st, &farStub{kernel: k}, Options{
+		Patience: 25 * time.Hour, Counters: &Counters{}, IsWarmer: isHelper, Supervision: Supervision{Alarm: NewAlarm(alarm)},
+	})
+	for _, c := range s.inheritRequests(time.Now()) {
+		s.retry(c)
+	}
+	s.fs.Alarm.takeOver()
+	return alarm, s
+}
+
+func TestANewFrontAtOnceKeepsTheDeadlineOfACallThatHadWaitedForEarlierRequests(t *testing.T) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	k, file := &kernel{T: t, fd: pair[1], waiting: make(chan bool, 3), arrive: make(chan bool)}, newStateFile(t)
+	defer close(k.arrive)
+	hoursLeft := func(alarm *os.File) float64 {
+		var setting unix.ItimerSpec
+		require.NoError(t, unix.TimerfdGettime(int(alarm.Fd()), &setting))
+		return time.Duration(setting.Value.Nano()).Hours()
+	}
+	alarm, first := takeOverFrom(k, pair[0], file)
+	earlier := question{inode: first.fs.inodes.get(fuse.FUSE_ROOT_ID), name: "far", arrived: time.Now().Add(-20 * time.Hour)}
+	first.fs.history.keep(outcome{question: earlier, ended: time.Now().Add(time.Minute)})
+	k.ask(2, "far")
+	n, err := first.receive()
+	require.NoError(t, err)
+	go first.settle(first.keep(first.inbox[:n], time.Now()))
+	require.Eventually(t, func() bool { return hoursLeft(alarm) > 0 }, time.Minute, time.Millisecond)
+	require.InDelta(t, 6, hoursLeft(alarm), 0.1)
+	for range 2 {
+		alarm, _ = takeOverFrom(k, pair[0], file)
+		require.InDelta(t, 5, hoursLeft(alarm), 0.1)
+	}
+}
+
 func BenchmarkTakingOverAMillionInodes(b *testing.B) {
 	file, root := newStateFile(b), &stub{}
 	table := nextFront(b, file, root).inodes
