@@ -30,8 +30,10 @@ const (
 const (
 	// answerTime is how long a source has to begin its answer, and transferTime to finish it.
 	answerTime, transferTime = time.Second, 10 * time.Second
-	// patience is how long a host goes on trying its sources.
+	// patience is how long a host goes on trying sources that fail.
 	patience = 30 * time.Second
+	// longestWait bounds the wait for sources that are only silent, in case the launcher has gone.
+	longestWait = 5 * time.Minute
 
 	maxRequest = 128
 )
@@ -41,7 +43,8 @@ type Relay struct {
 	pass, program string
 	about         about
 	// sources are the addresses of the relays that this one fetches from, best first. A seed has none.
-	sources []string
+	sources  []string
+	patience time.Duration
 
 	sealed []byte // set before hasJob is closed
 	hasJob chan struct{}
@@ -57,7 +60,7 @@ type about struct {
 
 // New returns the relay of host, which has the program in that file.
 func New(host, pass, program string, networks []Network, sources []string) *Relay {
-	return &Relay{pass: pass, program: program, about: about{host, networks}, sources: sources, hasJob: make(chan struct{})}
+	return &Relay{pass: pass, program: program, about: about{host, networks}, sources: sources, patience: patience, hasJob: make(chan struct{})}
 }
 
 // Serve answers other hosts until l is closed.
@@ -99,7 +102,7 @@ func (r *Relay) answer(conn net.Conn, what string) {
 	}
 }
 
-// ask returns up to most bytes of the answer of the relay at address, and this end's address.
+// ask returns up to most bytes of the answer of the relay at address, and this end's address if it has connected.
 func (r *Relay) ask(ctx context.Context, address, what string, most int) (answer []byte, local net.Addr, err error) {
 	conn, err := (&net.Dialer{Timeout: answerTime}).DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -110,7 +113,7 @@ func (r *Relay) ask(ctx context.Context, address, what string, most int) (answer
 	_, _ = io.WriteString(conn, r.pass+" "+what+"\n") // or else the read fails too
 	in := bufio.NewReader(conn)
 	if _, err := in.Peek(1); err != nil {
-		return nil, nil, err
+		return nil, conn.LocalAddr(), err
 	}
 	_ = conn.SetDeadline(time.Now().Add(transferTime))
 	answer, err = io.ReadAll(io.LimitReader(in, int64(most)))

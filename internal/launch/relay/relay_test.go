@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -78,6 +79,24 @@ func TestHostsBelowADeadPausedOrWrongOneGetTheProgramAndTheJob(t *testing.T) {
 		})
 	}
 	starting.Wait()
+}
+
+func TestAHostOutwaitsASilentSourceButNotOneThatRefuses(t *testing.T) {
+	parcel, l := Seal([]byte("job")), listen(t)
+	fetch := func(pass string) ([]byte, error) {
+		r := New("host", pass, "", nil, []string{l.Addr().String()})
+		r.patience = answerTime * 3 / 2
+		return r.Open(t.Context(), Parcel{Key: parcel.Key, Size: parcel.Size})
+	}
+	seed := New("seed", pass, "", nil, nil)
+	_, err := seed.Open(t.Context(), parcel)
+	require.NoError(t, err)
+	time.AfterFunc(answerTime*5/2, func() { seed.Serve(l) })
+	got, err := fetch(pass)
+	require.NoError(t, err)
+	assert.Equal(t, "job", string(got))
+	_, err = fetch("of-another-job")
+	assert.ErrorContains(t, err, l.Addr().String()+": EOF")
 }
 
 func TestAStrangerIsNeitherReadNorAnswered(t *testing.T) {
