@@ -294,6 +294,7 @@ try "really /tmp" srun --chdir=/tmp pwd
 cd $dir
 try "another host" srun --nodes=1 --ntasks=1 --nodelist=n2 pwd
 try "to /tmp on another host" srun --nodes=1 --ntasks=1 --nodelist=n2 --chdir=/tmp pwd
+try "own prolog" srun --prolog=/bin/true pwd
 try remedy srun --chdir=/ env --chdir=$dir cat data
 JOB
 as-user sbatch --quiet --wait --chdir=/treecache/shared --output=/shared/out --wrap pwd || cut -d, -f1 out | grep ^treecache
@@ -303,6 +304,7 @@ option: 1 treecache: a task cannot start in "/treecache/shared/storage/env"
 really /tmp: 0 /tmp
 another host: 1 treecache: a task cannot start in "/treecache/shared/storage/env"
 to /tmp on another host: 0 /tmp
+own prolog: 1 treecache: a task cannot start in "/treecache/shared/storage/env"
 remedy: 0 cached
 treecache: a task cannot start in "/treecache/shared"
 `, c.stdout)
@@ -322,7 +324,10 @@ try part as-user salloc -Q --exclusive -N2 srun -N1 pwd
 try "shared node" as-user srun pwd
 try "really /tmp" as-user env PWD=$dir salloc -Q --exclusive srun --chdir=/tmp pwd
 try run as-user salloc -Q --exclusive treecache run -q -- srun cat data
-cd /shared; await idle; await clean`, "treecache", "shared-nodes", "work-on-storage", release)
+cd /shared
+try cover as-user salloc -Q --exclusive bash -c 'ssh $SLURM_NODELIST "SLURM_JOB_ID=$SLURM_JOB_ID treecache start -q --in-place /shared/storage/env >/dev/null 2>&1"
+	cd storage/env; srun pwd'
+await idle; await clean`, "treecache", "shared-nodes", "work-on-storage", release)
 		const refused = `: 1 treecache: a task cannot start in "/treecache/shared/storage/env"`
 		assert.Equal(t, "salloc"+refused+`
 alone: 1 treecache: a task cannot start in "/shared/link"
@@ -330,6 +335,7 @@ variable`+refused+"\npart"+refused+`
 shared node: 0 /treecache/shared/storage/env
 really /tmp: 0 /tmp
 run: 0 cached
+cover: 1 treecache: a task cannot start in "/shared/storage/env"
 `, c.stdout)
 	})
 }

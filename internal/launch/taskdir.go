@@ -23,17 +23,27 @@ import (
 // slurmstepd enters a task's directory while its real user is root, whom a centre's cache keeps out. It then starts the task in /tmp,
 // and does not tell it which directory was meant. Only srun's host knows that, and only a task's own prolog can stop the task.
 
-// refusalFile holds the reason why this process's step may not run.
+// refusalFile holds the reason why this process's step may not run, or is empty if that is meant to start in /tmp.
 func refusalFile() string { return door.UserDir + "/refused-" + os.Getenv(stepVariable) }
 
 // SrunProlog is run by srun. If the step's directory is in the cache, it sends the job's hosts a refusal.
+// It sends an empty one for a step in /tmp, if CheckTaskInTmp would otherwise go by another directory.
 func SrunProlog(ctx context.Context) error {
 	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", os.Getppid()))
 	if !strings.Contains(filepath.Base(program), "srun") {
 		return errors.New("this is not a child of srun; a centre's own SrunProlog must run treecache's by exec")
 	}
-	why := checkSrun(mount.StartOf(os.Getppid()))
-	if why == nil {
+	srun := mount.StartOf(os.Getppid())
+	var why error
+	leavesForTmp := false
+	for _, dir := range taskDirs(srun) {
+		if why = checkWorkDir(dir); why != nil {
+			break
+		}
+		resolved, _ := filepath.EvalSymlinks(dir) // only other hosts may have it
+		leavesForTmp = leavesForTmp || resolved == "/tmp" && job.Getenv(srun.Environ, "PWD") != "/tmp"
+	}
+	if why == nil && !leavesForTmp {
 		return nil
 	}
 	fd, err := unix.MemfdCreate("refusal", unix.MFD_CLOEXEC)
@@ -42,12 +52,17 @@ func SrunProlog(ctx context.Context) error {
 	}
 	refusal := os.NewFile(uintptr(fd), "a refusal")
 	defer refusal.Close()
-	_, err = refusal.WriteString(why.Error())
+	if why != nil {
+		_, err = refusal.WriteString(why.Error())
+	}
 	send := exec.CommandContext(ctx, filepath.Dir(program)+"/sbcast", "--force", "--jobid", schedulersJob(), "/dev/stdin", refusalFile())
 	send.Stdin = refusal
 	_ = send.Run() // it fails on shared nodes, where the prefix is storage, which Slurm can enter
 	return err
 }
+
+// shellDirVariable is set by the packaged TaskProlog to the PWD that the task has from srun.
+const shellDirVariable = "TASK_PWD"
 
 // CheckTaskInTmp is run by a task that is in /tmp, and fails if that was meant to start in the cache.
 func CheckTaskInTmp() error {
@@ -56,13 +71,17 @@ func CheckTaskInTmp() error {
 		j, err := door.ReadJob()
 		return cmp.Or(err, checkWorkDir(j.WorkDir))
 	}
-	if why, err := os.ReadFile(refusalFile()); err == nil {
+	why, err := os.ReadFile(refusalFile())
+	if err != nil { // srun had its own --prolog, or could not see this host's covers
+		return checkWorkDir(os.Getenv(shellDirVariable))
+	} else if len(why) > 0 {
 		return errors.New(string(why))
 	}
 	return nil
 }
 
-func checkSrun(srun mount.Start) error {
+// taskDirs returns the directory of each of a step's components.
+func taskDirs(srun mount.Start) (dirs []string) {
 	dir := job.Getenv(srun.Environ, remoteDirVariable)
 	for i, word := range srun.Command {
 		if i > 0 && word != ":" { // which begins another component
@@ -72,11 +91,9 @@ func checkSrun(srun mount.Start) error {
 		if dir = cmp.Or(line.WorkDir, dir); !filepath.IsAbs(dir) {
 			dir = srun.Dir + "/" + dir
 		}
-		if err := checkWorkDir(dir); err != nil {
-			return err
-		}
+		dirs = append(dirs, dir)
 	}
-	return nil
+	return dirs
 }
 
 // checkWorkDir fails if the way to dir leads through the prefix, or through one of this host's covers.
