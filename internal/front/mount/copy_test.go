@@ -63,12 +63,13 @@ func TestAFrontThatIsKilledWithItsInboxSwappedOutFailsNoCall(t *testing.T) {
 		t.Skip(err)
 	}
 	files := []*os.File{os.NewFile(uintptr(fd), "fuse"), newStateFile(t)}
-	t.Cleanup(func() {
-		require.NoError(t, files[0].Close())
-		require.NoError(t, Detach(dir))
-	})
+	t.Cleanup(func() { require.NoError(t, Detach(dir)) })
+	// A call that no front answers ends only with the connection's last descriptor.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = files[0].Close() })
 	front := func(role string) *exec.Cmd {
-		c := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		c := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+t.Name()+"$")
 		c.Env, c.ExtraFiles = []string{asFront + "=" + role}, files
 		return c
 	}
