@@ -25,7 +25,7 @@ import (
 func (c *cluster) child(t *testing.T, node int, role string) int {
 	t.Helper()
 	pids := processesMentioning(fmt.Sprintf("%s-process %s/%d ", role, c.state, node))
-	require.Len(t, pids, 1)
+	require.Len(t, pids, 1, "%s", &c.stderr)
 	return pids[0]
 }
 
