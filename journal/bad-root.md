@@ -56,6 +56,20 @@ So a root is no longer compared while its process uses over a fifth of its machi
 - A root whose link is capped at 8 or 2 Mbit/s still costs a call 10 or 14 s.
 - An item whose last fetch hangs for good gives `EIO`, as promise 2 demands.
 
+## An earlier hedge
+
+The aim is that any one slow node costs the others at most 5 s. With its link capped, the root's first hedge came after 5 to 8 s, and not 3.
+Waits are counted in samples, and none is taken while the root waits for its own stat of the mount. A trial counted up to a second of each such wait.
+
+| slowest call, in seconds; three runs of each side by side, on a busy machine | 648ad145 | the trial |
+|---|---|---|
+| the root's path to storage has 8 Mbit/s; 6 nodes | 5.7, 5.8, 5.9 | 4.8, 5.0, 5.1 |
+| its whole link has 8 Mbit/s; 8 nodes | 5.7, 6.2, 8.4 | 6.4, 6.7, 9.5 |
+| or 2 Mbit/s | 13.8, 15.6, 18.5 | 12.3, 12.9, 13.2 |
+
+It was not kept. At 2 Mbit/s an item used all three fetches in two of its runs, against none. And a slow stat is also what busy storage gives, where an earlier hedge is only a second fetch.
+Nor can a hedge reach 5 s on such a link: finding a rival, the grant, the hedge and the election each cross it, behind the root's own reads.
+
 ## Wrong guesses
 
 - The search first took any fetch on a former root for a late read. That included one which was itself only searching, so two nodes waited for each other. `TestAHealedJobIsWhole` found it.
