@@ -201,6 +201,9 @@ func (r *Router) Peek(from topology.Node, p protocol.Peek) {
 		r.Network.Hurry(from, p.ID, p.Need)
 		return
 	}
+	if w := r.shards.withheld.Get(p.ID); w != nil {
+		p.Need |= w.hurried
+	}
 	answer := func(found bool) {
 		if found {
 			r.answer(asker{node: from, need: p.Need}, p.ID)

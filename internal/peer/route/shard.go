@@ -36,6 +36,8 @@ type withheld struct {
 	id           item.ID
 	head, keeper topology.Node
 	due          health.Beats
+	// hurried has the reasons that came after the keeper was told of the chunk, so that its request lacks them.
+	hurried protocol.Need
 }
 
 // A Shard is a new chunk's sole reader.
@@ -128,6 +130,7 @@ func (r *Router) referWithheld(w *withheld) {
 // hurryWithheld is for a rank that has come to a chunk which was fetched ahead.
 func (r *Router) hurryWithheld(id item.ID, need protocol.Need) {
 	if w := r.shards.withheld.Get(id); w != nil {
+		w.hurried |= need
 		for _, taker := range append(r.Topology.Keepers(id), r.Topology.Across(r.Self, id)) { // a busy keeper passes its copy on
 			r.Network.Hurry(taker, id, need)
 		}
