@@ -106,7 +106,7 @@ func (a *Rule) window(r *run) int64 {
 		case other.latest > max(r.began, a.runs.clock-2*a.room.Ahead):
 			rivals += min(other.unread(), 1)
 		case other.reached() < other.Size:
-			wasted, ended, lengths = wasted+other.unread(), ended+1, lengths+other.credit
+			wasted, ended, lengths = wasted+other.unread(), ended+1, lengths+other.shard()
 			if last == nil || other.latest > last.latest {
 				last, lastButOne = other, last
 			} else if lastButOne == nil || other.latest > lastButOne.latest {
@@ -126,12 +126,12 @@ func (a *Rule) window(r *run) int64 {
 	}
 	if ended > 1 && r.start > 0 && !r.sparse() && r.inOrder() {
 		// Shards are alike, and short ones would end before their windows had grown. See journal/root-bulk-path.md.
-		window = max(window, min(last.credit, lastButOne.credit)-read)
+		window = max(window, min(last.shard(), lastButOne.shard())-r.shard())
 	}
 	if wasted > a.room.Ahead && ended > 0 {
 		// What nobody reads still takes room on its keepers. So r is taken to
 		// end where earlier runs did, until it has gone twice as far.
-		usual := lengths / ended
+		usual, read := lengths/ended, r.shard()
 		window = min(window, max(usual-read, read/8/item.ChunkSize*item.ChunkSize, read-2*usual))
 	}
 	window = min(window, maxWindow, max(a.room.Ahead/rivals, item.ChunkSize))

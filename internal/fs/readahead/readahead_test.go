@@ -136,6 +136,18 @@ func TestAShardIsTakenToBeAsLongAsTheShorterOfTheLastTwo(t *testing.T) {
 	}
 }
 
+func TestAShardThatBeginsWhereAnotherRankHasEndedGetsItsOwnWindow(t *testing.T) {
+	const start, shard, begun = 100 * mib, 15 * mib, 2 * view.KernelRead
+	rd, file := roomy(32*mib), hugeFile()
+	for range 5 {
+		readInOrder(t, rd, hugeFile(), start, start+shard)
+	}
+	readInOrder(t, rd, file, start, start+shard)
+	readInOrder(t, rd, hugeFile(), start, start+shard)
+	rd.thread++
+	assert.EqualValues(t, start+2*shard, readInOrder(t, rd, file, start+shard, start+shard+begun))
+}
+
 func TestLessIsFetchedAheadInALibrary(t *testing.T) {
 	for name, want := range map[string]int64{"libm.so.6": 4 * mib, "_ssl.so": 4 * mib, "bin/python3": 4 * mib, "table.sorted": 18 * mib} {
 		file := hugeFile()

@@ -75,8 +75,11 @@ type extent struct {
 	// onward is the run which says that it will go on growing.
 	onward           *run
 	start, end, gaps int64
-	// thread made the latest read.
+	// thread made the latest read, and left says that it has since sought elsewhere.
 	thread uint32
+	left   bool
+	// inherited is what had been read when another thread last went on from where one had left.
+	inherited int64
 	// paged is the end of what was put in the page cache, and passed of what has joined the trail.
 	paged, passed int64
 	// sought says that its start counts as a seek, and dense that it belongs to a stride which reads much of each chunk.
@@ -92,6 +95,9 @@ func (r *run) scattered() bool { return r.to == math.MaxInt64 }
 
 // cost returns how much the job takes from storage for each block.
 func (r *run) cost() int64 { return max(r.length, min(r.step, item.ChunkSize)) }
+
+// shard returns how much of r's credit is its latest reader's. A rank that is behind begins just where its neighbour has ended.
+func (r *run) shard() int64 { return max(r.credit-r.inherited, 0) }
 
 func (r *run) proved() bool { return r.credit >= r.proof }
 
@@ -142,7 +148,10 @@ func (rs *runs) add(f file, read view.Read, mayScatter bool) (r *run, sought boo
 	if sought = r == nil || !r.inOrder(); sought {
 		r = rs.seek(r, f, read, mayScatter)
 	} else {
-		rs.clock += max(read.Off-r.end, 0)
+		if r.left && r.thread != read.Thread {
+			r.inherited = max(r.credit, 0)
+		}
+		rs.clock, r.left = rs.clock+max(read.Off-r.end, 0), false
 		r.grow(read.Off, read.Off+read.Length)
 		for _, other := range foresaw {
 			if other != r && other.inOrder() && other.start <= r.end && r.start <= other.end {
@@ -180,6 +189,9 @@ func (r *run) absorb(other *run) {
 
 // seek begins an extent, and returns the run that has the credit for it: r, unless that is nil.
 func (rs *runs) seek(r *run, f file, read view.Read, mayScatter bool) *run {
+	for _, other := range rs.all {
+		other.left = other.left || other.thread == read.Thread
+	}
 	e := &extent{start: read.Off, end: read.Off, thread: read.Thread}
 	e.onward = rs.begin(run{file: f, extent: e, step: item.ChunkSize, length: item.ChunkSize, proof: minRun})
 	if read.Off > 0 {
