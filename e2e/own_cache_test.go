@@ -271,3 +271,9 @@ for node in n1 n3 n4; do as-user ssh $node bin/look; done
 release`, "treecache")
 	assert.Equal(t, everyNode, c.lines())
 }
+
+// An agent that ends by itself just as its job does has removed its socket, but still has its directory.
+func TestAnAgentThatCannotBeToldToStopLeavesNothingAfterItsJob(t *testing.T) {
+	c := inCentre(t, `batch --wrap 'cat /treecache/shared/storage/env/data; rm /tmp/treecache-job-*/rejoin.socket && echo removed'`, "treecache")
+	assert.Equal(t, "cached\nremoved\n", c.stdout)
+}

@@ -54,7 +54,7 @@ type server struct {
 	agents fanout.Server[agentRequest]
 	// record is nil on all hosts but one.
 	record *recorder
-	// running has each agent's *os.Process as a key.
+	// running has each agent's directory, by its *os.Process.
 	running sync.Map
 
 	// onPrefix is locked while an agent runs that has the centre's prefix, and runOnPrefix says that it is not of the job's own cache.
@@ -95,11 +95,25 @@ func Listen(holder *door.Listener, version string) (err error) {
 	<-holder.Ended
 	cancel()
 	err = errors.Join(port.Close(), Tidy())
-	// Tidy cannot reach an agent if the scheduler has removed the job's own /tmp, and the holder may have died.
-	for agent := range s.running.Range {
-		_ = agent.(*os.Process).Kill() // it may have ended
-	}
+	s.killAgents()
 	return err
+}
+
+// killAgents is for those that Tidy could not reach, since the holder may have died. One has no socket if
+// the scheduler has removed the job's own /tmp, or if it is half-way through removing its directory.
+func (s *server) killAgents() {
+	const dyingTime = 2 * time.Second
+	var clearing sync.WaitGroup
+	for agent, dir := range s.running.Range {
+		_ = agent.(*os.Process).Kill() // it may have ended
+		clearing.Go(func() {
+			within(dyingTime, func() bool {
+				scratch.Discard(dir.(string))
+				return owned.Private(dir.(string)) != nil
+			})
+		})
+	}
+	clearing.Wait()
 }
 
 // answer reports no error, since the caller sees the connection end.
@@ -232,7 +246,7 @@ func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, out
 		withdraw(r.Dir)
 		return err
 	}
-	s.running.Store(c.Process, nil)
+	s.running.Store(c.Process, r.Dir)
 	defer s.running.Delete(c.Process)
 	go func() {
 		_, _ = io.Copy(stdin, input) // either way the agent has lost its launcher
