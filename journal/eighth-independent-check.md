@@ -2,7 +2,7 @@
 
 Since 9491830, fronts are replaced, a rival hedges a stuck root, and a node's jobs share packs and checks. A tester (a model) who wrote none of it checked the promises at cacdaf12.
 
-No recorded call gave a wrong or stale byte or a false `ENOENT`, or wrote. Nothing was fetched more than three times. One new bug lets a read take 34 s, and that is [open](bugs/next-front-hangs-at-once.md).
+No recorded call gave a wrong or stale byte or a false `ENOENT`, or wrote. Nothing was fetched more than three times. One new bug lets a read take 34 s, and that has [since been fixed](bugs/next-front-hangs-at-once.md).
 
 ## What is promised
 

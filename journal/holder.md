@@ -79,6 +79,7 @@ Neither 22.05 nor 24.11 tells a task prolog which directory was meant.
 | a dead holder's cover | the epilog walked there with only the user's file-system ID, which storage on FUSE refuses | a process of the user's, with the right to unmount |
 | 20 MB in `/tmp` | with `proctrack/cgroup`, Slurm kills the listener before the epilog | the holder runs `site tidy` as the user |
 | a dead holder's agent | with `job_container/tmpfs`, its socket has gone with the job's `/tmp` | the listener kills it |
+| an agent's directory | the listener killed an agent that had no socket; by reasoning, it was ending by itself just then | the listener clears the directory of each that it kills |
 | a dead holder's mounts on the prefix, once | by reasoning, not by a trace: its last mount waited for a call in the trap until the job was cancelled, and landed after the epilog had read the mount table | read that again before each unmount |
 | the job's cgroup | the holder had made a leaf in it, and restarted the listener there as the job ended | use the cgroup of the extern step's `sleep`, and stop when that has gone |
 

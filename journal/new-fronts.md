@@ -65,12 +65,11 @@ A rank now takes three of the supervisor's open files, where it took two of the 
 
 ## What is left
 
-- As I read Linux, it fails a request with `EIO` if it needs a page fault to copy it for a process that is being killed. The inbox is touched beforehand, and replies have just been written.
-  Swapping, page migration or the OOM reaper could still cause that, in the microsecond of a copy, and nobody would hear of the error. It has not been seen.
+- A kill can still [fail a request that is being copied](#a-kill-during-a-copy), by a rare coincidence.
 - A new front needs the top directory and each snapshot's manifest. If its node has evicted those and is cut off, the mount is lost after 20 s.
 - A request that hangs every front, and does not crash it, costs the mount. It has no test.
 - If the front is dead while the supervisor, the lifeline and every watcher hang, nobody answers. The tether used to kill those ranks.
-- A new front knows when each request came, but not how long its call had waited for earlier ones. A kill on overloaded storage can so take a call past its deadline.
+- A call's start is kept only while one of its requests waits. A kill between two of them, on overloaded storage, can take it past its deadline. So can a third front that hangs.
 - A launch whose first node loses its front saves no trace. Counters survive, but not the list of failed paths in `status`.
 
 ## Two tests that struck in the wrong way
@@ -78,4 +77,29 @@ A rank now takes three of the supervisor's open files, where it took two of the 
 Ranks now die with the supervisor, and its front can outlive that by a moment. Once in CI, workers so got the right program where a test expected none. That test now kills the front first.
 
 Tests lost a mount for good by truncating the front's state, and then killing it. But the front reads requests into that memory. Once in CI, a rank went on to other code, and the log shows that the front's read had failed before the kill.
-Linux fails a request that it cannot copy, which would explain both. Tests now set the state's own mark of being incomplete. The file could be sealed against shrinking, and is not yet.
+Linux fails a request that it cannot copy, which would explain both. Tests now set the state's own mark of being incomplete. The file is sealed against shrinking, and a test fails if it finds no state to mark.
+
+## A kill during a copy
+
+Linux's source confirms that. `fuse_dev_do_read` and `fuse_dev_do_write` take a request off its list, copy a page at a time, and end it with `EIO` if a page cannot be had. `__get_user_pages` takes no fault once `SIGKILL` is pending.
+So any page will do that is not mapped just then: swapped out, marked by NUMA balancing, or being migrated. The OOM reaper spares shared mappings, and so the inbox, but not replies. Nobody hears of that error, and a search goes on to other code.
+
+A small server in C had its inbox unmapped, and was killed just before a lookup. It ran on one core with its caller, on Linux 7.3.
+
+| how it reads | `EIO` in 100 kills | µs a miss, three runs | |
+|---|---|---|---|
+| `read` | 100 | 6.0, 5.7, 6.8 | as before |
+| `read` into a locked page | 0 | the same calls | **kept**, with `mbind` against NUMA balancing; it locks 8 KiB a mount |
+| `poll`, touch the page, `read` | 0 | 6.6, 6.4, 8.0 | **kept** for when either call is refused, as under `ulimit -l 0` |
+| `splice` to a pipe that outlives it | 0 | 7.0, 8.1, 7.8 | the only one with no gap, but a fifth slower for every miss |
+
+The kernel holds a reply's first page before it looks for the request. So a reply within one page is safe, and a longer one goes through a pipe. Read-ahead does not, since the kernel asks again for a page that fails.
+A direct read of 4 KiB, which now takes the pipe, cost 16 to 23 µs before and 19 to 23 after, in four pairs of runs.
+`TestAFrontThatIsKilledWithItsInboxSwappedOutFailsNoCall` fails five times in five without either kept row. No test kills a front in mid-reply.
+
+These are left, each only with a kill in the same microseconds:
+
+- The kernel is migrating the inbox's page, which a lock does not prevent.
+- A reply has lost a page, and cannot take a pipe: it answers a direct read of 64 KiB or more, or the front has no descriptor left.
+
+The next front cannot tell, since a failed request and an answered one have both left the kernel's lists. To fail the job after every kill would undo the restart.

@@ -399,7 +399,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`stress-slow-root-keeps-lead`](stress-slow-root-keeps-lead.md) | A root that was short of CPU kept the lead |
 | fixed | [`final4-clean-restart-beside-frozen-node`](final4-clean-restart-beside-frozen-node.md) | With one node of three frozen, a clean restart of a second stops fetching |
 | open | [`centre-killed-listener`](centre-killed-listener.md) | At a centre, some kills of a host's listener still fail a job, or go unnoticed |
-| open | [`next-front-hangs-at-once`](next-front-hangs-at-once.md) | A read of stalled storage passes 30 s if its front dies, and the next hangs in its first second |
+| fixed | [`next-front-hangs-at-once`](next-front-hangs-at-once.md) | A read of stalled storage passes 30 s if its front dies, and the next hangs in its first second |
 
 ## 11. Smaller broken promises
 

@@ -6,4 +6,9 @@ Case: none; `TestRunsThatOverlapAtACentreEachKeepTheirSnapshot` showed it once, 
 
 **Cause.** Not known. The seed had said that it was listening, and reported no failure. The message gives only the last try's error, which was the timeout itself.
 
-**Tried and wrong.** 160 runs on crowded cores, with a dump of all threads after 8 s of waiting, never waited that long. `Relay.Open` should first be made to report its earlier errors.
+**Tried and wrong.** 160 runs on crowded cores, with a dump of all threads after 8 s of waiting, never waited that long.
+Reading the code found no way to a wrong port, pass or size, or to a lost line of the seed's input.
+
+**What was changed.** Two explanations are left: the seed stood still for 30 s, or the host that asked did. Either failed the launch, though `--start-timeout` had 90 s left.
+Now only a source that refuses or cannot be reached uses up those 30 s, and a pause of the asker counts as a second. The message gives the number of tries and each source's last error.
+The bug stays open, since neither stall was ever observed.

@@ -1,6 +1,6 @@
 # A read passes 30 s if its front dies, and the next hangs in its first second
 
-Case: `next-front-hangs-at-once`. Section: 10. Status: open.
+Case: `next-front-hangs-at-once`. Section: 10. Status: fixed.
 
 **Found by** [the eighth independent check](../eighth-independent-check.md).
 
@@ -13,6 +13,7 @@ Case: `next-front-hangs-at-once`. Section: 10. Status: open.
 | 1.5 | at 27.6 s, with `EIO` |
 | never | at 25.0 s, with `EIO` |
 
-**Likely cause.** `Mount.Run` clears the alarm that the old front had set. An inherited call sets it again only in `endWithCall`, about a second later. Meanwhile only the probe can see a hang, which takes up to 12 s.
+**Cause.** `Mount.Run` cleared the alarm that the old front had set. An inherited call set it again only in `endWithCall`, about a second later. Meanwhile only the probe could see a hang, which took up to 12 s.
 
-**Not tried:** setting the alarm for each inherited call before the old one is cleared.
+**Fix.** The old alarm stands until every inherited call has set its own. The script's read now ends at 27.6 s. A waiting request also notes in the shared state when its call began, and the next front counts from that.
+`TestANewFrontAtOnceKeepsTheDeadlineOfACallThatHadWaitedForEarlierRequests` fails without either.
