@@ -102,7 +102,7 @@ func runCache(in supervisor.Inheritance) error {
 	if err != nil {
 		return err
 	}
-	return peer.Run(context.Background(), in.Local, in.Cache, control, peers)
+	return peer.Run(context.Background(), in.Local, in.Cache, control, peers, in.Beat)
 }
 
 func runFront(in supervisor.Inheritance) error {

@@ -92,14 +92,15 @@ type node struct {
 }
 
 // Run serves until ctx ends. Control is from protocol.Listen. With nil for peers the
-// node works for its own ranks, and its peers take it for lost.
-func Run(ctx context.Context, local job.Local, cache *os.File, control, peers net.Listener) error {
+// node works for its own ranks, and its peers take it for lost. Beat is given a check, which returns unless the node is deadlocked.
+func Run(ctx context.Context, local job.Local, cache *os.File, control, peers net.Listener, beat func(check func())) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	n, err := open(ctx, local, cache)
 	if err != nil {
 		return err
 	}
+	beat(func() { n.do(func() {}) })
 	return n.run(control, peers)
 }
 

@@ -33,10 +33,13 @@ var processNames = map[string]string{
 	CacheCommand: "cache process", FrontCommand: "mount process", LifelineCommand: "watchdog process", NamespaceCommand: "namespace process",
 }
 
-// A child reads its childConfig from standard input, and inherits these descriptors.
+// A child reads its childConfig from standard input, and inherits these descriptors. All
+// is there before it starts, so that it never waits for a supervisor that is starved.
 const (
 	statusFD = 3 + iota
 	alarmFD
+	specFD
+	heartbeatFD
 	cacheFD
 	extraFD
 	diskFD
@@ -55,13 +58,13 @@ const (
 	isEnding news = "ending"
 )
 
-// A childConfig precedes the encoded Spec, and together they make up a job.Local.
+// A childConfig and the Spec make up a job.Local.
 type childConfig struct {
 	Node, CacheSize int64
 	Incarnation     uint64
 	IgnoreTerm      bool
-	// Passed says which of the descriptors from cacheFD are there.
-	Passed [listenerFD + 1 - cacheFD]bool
+	// Passed says which of the descriptors from heartbeatFD are there.
+	Passed [listenerFD + 1 - heartbeatFD]bool
 }
 
 // A child is one of a node's processes, as the supervisor sees it.
@@ -79,33 +82,37 @@ type child struct {
 	overdue, expired <-chan struct{}
 	// input is its standard input, which stays open for a namespace process until the job ends.
 	input *os.File
+	// Only the front and the cache process have a heartbeat. It belongs to watch, as does silence.
+	heartbeat heartbeat
+	silence   silence
 }
 
 // spawn starts command with files as its descriptors from cacheFD.
 func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*child, error) {
 	c := &child{node: n, command: command, name: processNames[command], ready: make(chan bool, 1), heard: make(chan struct{})}
 	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm}
-	for i, f := range files {
-		o.Passed[i] = f != nil
-	}
-	err := n.host.throttled(func() error {
+	start := func() (err error) {
 		if ctx.Err() != nil {
 			return ctx.Err()
+		}
+		if command == FrontCommand || command == CacheCommand {
+			if c.heartbeat, err = newHeartbeat(); err != nil {
+				return err
+			}
+		}
+		files := append([]*os.File{c.heartbeat.File}, files...)
+		for i, f := range files {
+			o.Passed[i] = f != nil
 		}
 		configIn, configOut, err := os.Pipe()
 		if err != nil {
 			return err
 		}
 		defer configIn.Close()
-		c.input = configOut
-		go func() {
-			if command != NamespaceCommand {
-				defer configOut.Close()
-			}
-			// If a write fails, the child reports that it could not read its input.
-			_ = binary.Write(configOut, binary.LittleEndian, o)
-			_, _ = configOut.Write(n.host.spec)
-		}()
+		if c.input = configOut; command != NamespaceCommand {
+			defer configOut.Close()
+		}
+		_ = binary.Write(configOut, binary.LittleEndian, o) // an empty pipe has room
 		statusIn, statusOut, err := os.Pipe()
 		if err != nil {
 			return err
@@ -126,13 +133,20 @@ func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*c
 			Args:   []string{"treecache", command, string(n.Dir)},
 			Env:    n.host.environ,
 			Dir:    "/", // and not on shared storage
-			Files:  append([]*os.File{configIn, os.Stderr, os.Stderr, statusOut, n.alarm}, files...),
+			Files:  append([]*os.File{configIn, os.Stderr, os.Stderr, statusOut, n.alarm, n.host.spec}, files...),
 			Attr:   attr,
 			Spared: true, TimerSlack: n.host.timerSlack,
 		})
 		return err
-	})
+	}
+	var err error
+	if n.isReady() { // its ranks cannot wait until other nodes have started
+		err = start()
+	} else {
+		err = n.host.throttled(start)
+	}
 	if err != nil {
+		_ = c.heartbeat.Close() // it may be nil
 		return nil, fmt.Errorf("start its %s: %w", c.name, err)
 	}
 	return c, nil
@@ -208,6 +222,7 @@ type Inheritance struct {
 	Extra *os.File
 
 	status, alarm, listener *os.File
+	heartbeat               heartbeat
 }
 
 // Inherit calls run with this process's inheritance. When run returns, it tells
@@ -216,7 +231,7 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 	var o childConfig
 	var spec *job.Spec
 	if err = binary.Read(os.Stdin, binary.LittleEndian, &o); err == nil {
-		spec, err = decodeInChild(os.Stdin)
+		spec, err = decodeInChild(o.file(specFD, "spec"))
 	}
 	if err != nil {
 		return fmt.Errorf("this command is only for treecache itself to run: %w", err)
@@ -230,11 +245,12 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 			Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Incarnation: o.Incarnation,
 			Disk: o.file(diskFD, dir.Cache()), Ledger: o.file(ledgerFD, "ledger"),
 		},
-		Cache:    o.file(cacheFD, "arena"),
-		Extra:    o.file(extraFD, "extra"),
-		listener: o.file(listenerFD, "listener"),
-		status:   o.file(statusFD, "supervisor"),
-		alarm:    o.file(alarmFD, "alarm"),
+		Cache:     o.file(cacheFD, "arena"),
+		Extra:     o.file(extraFD, "extra"),
+		listener:  o.file(listenerFD, "listener"),
+		status:    o.file(statusFD, "supervisor"),
+		alarm:     o.file(alarmFD, "alarm"),
+		heartbeat: heartbeat{o.file(heartbeatFD, "heartbeat")},
 	}
 	in.explain(run(in))
 	os.Exit(1)
@@ -248,6 +264,9 @@ func (in Inheritance) tell(what news, detail string) {
 // Ready tells the supervisor that ranks may start.
 func (in Inheritance) Ready() { in.tell(isReady, "") }
 
+// Beat tells the supervisor, in the background, that this process works for as long as check keeps returning.
+func (in Inheritance) Beat(check func()) { go in.heartbeat.keepUp(check) }
+
 // harmed tells the supervisor why the job must fail.
 func (in Inheritance) harmed(why error) { in.tell(hasHarmed, why.Error()) }
 
@@ -255,7 +274,7 @@ func (in Inheritance) harmed(why error) { in.tell(hasHarmed, why.Error()) }
 func (in Inheritance) Supervision() (mount.Supervision, error) {
 	s := mount.Supervision{Alarm: mount.NewAlarm(in.alarm), Ranks: &mount.Ranks{Software: mount.SoftwareOf(in.Local.Spec), Failed: in.harmed}}
 	attachmentOf(in.Local.Spec).equip(in, &s)
-	err := s.Attend(in.Extra)
+	err := s.Attend(in.Extra, in.Beat)
 	return s, err
 }
 
@@ -269,7 +288,7 @@ func (in Inheritance) explain(why error) {
 
 // file returns an inherited descriptor, or nil if the supervisor passed none there.
 func (o childConfig) file(fd int, name string) *os.File {
-	if fd >= cacheFD && !o.Passed[fd-cacheFD] {
+	if fd >= heartbeatFD && !o.Passed[fd-heartbeatFD] {
 		return nil
 	}
 	syscall.CloseOnExec(fd)

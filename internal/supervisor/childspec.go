@@ -1,9 +1,12 @@
 package supervisor
 
 import (
-	"bytes"
 	"encoding/gob"
 	"io"
+	"math"
+	"os"
+
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
 )
@@ -23,7 +26,8 @@ type portRun struct {
 	First, Count int
 }
 
-func encodeForChildren(spec *job.Spec) []byte {
+// encodeForChildren returns a file in memory that all children can share.
+func encodeForChildren(spec *job.Spec) (*os.File, error) {
 	s := childSpec{Spec: *spec, Nodes: len(spec.Nodes)}
 	s.Spec.Nodes = nil
 	for i, a := range spec.Nodes {
@@ -32,14 +36,19 @@ func encodeForChildren(spec *job.Spec) []byte {
 		}
 		s.Runs[len(s.Runs)-1].Count++
 	}
-	var encoded bytes.Buffer
-	_ = gob.NewEncoder(&encoded).Encode(&s) // a buffer takes every write
-	return encoded.Bytes()
+	fd, err := unix.MemfdCreate("spec", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	encoded := os.NewFile(uintptr(fd), "spec")
+	return encoded, gob.NewEncoder(encoded).Encode(&s)
 }
 
-func decodeInChild(r io.Reader) (*job.Spec, error) {
+// decodeInChild closes encoded.
+func decodeInChild(encoded *os.File) (*job.Spec, error) {
+	defer encoded.Close()
 	var s childSpec
-	if err := gob.NewDecoder(r).Decode(&s); err != nil {
+	if err := gob.NewDecoder(io.NewSectionReader(encoded, 0, math.MaxInt64)).Decode(&s); err != nil {
 		return nil, err
 	}
 	spec := s.Spec

@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -18,9 +17,12 @@ func TestAChildGetsEveryNodeInFewBytes(t *testing.T) {
 	for port := range 10_000 {
 		want.Nodes = append(want.Nodes, job.Address{Host: "c", Port: port})
 	}
-	encoded := encodeForChildren(want)
-	got, err := decodeInChild(bytes.NewReader(encoded))
+	encoded, err := encodeForChildren(want)
+	require.NoError(t, err)
+	file, err := encoded.Stat()
+	require.NoError(t, err)
+	got, err := decodeInChild(encoded)
 	require.NoError(t, err)
 	assert.Equal(t, want, got)
-	assert.Less(t, len(encoded), len(want.Nodes))
+	assert.Less(t, int(file.Size()), len(want.Nodes))
 }

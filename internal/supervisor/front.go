@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,9 +36,13 @@ type gap struct {
 	served, expired chan struct{}
 }
 
-func newGap(unread time.Time) *gap {
+func (n *Node) newGap(unread time.Time) *gap {
 	g := &gap{unread: unread, served: make(chan struct{}), expired: make(chan struct{})}
 	go func() {
+		if !n.isReady() { // no rank waits until it is
+			<-n.settled
+			unread = time.Now()
+		}
 		if !closesWithin(g.served, int(max(longestGap-time.Since(unread), shortestGap)/lookTick)) {
 			close(g.expired)
 		}
@@ -61,7 +66,7 @@ func (n *Node) keepFront(ctx context.Context, ready func()) error {
 			return err
 		case next != nil:
 			g, pause = next, 0
-		case g.expired == nil: // as with the cache process, a node that is still starting may fail
+		case !n.isReady(): // as with the cache process, a node that is still starting may fail
 			if pause = pace.next(0); !killed || pause == longestDelay {
 				return err
 			}
@@ -124,15 +129,7 @@ func (n *Node) runFront(ctx context.Context, g *gap, ready func()) (next *gap, e
 			ready()
 		})
 	})
-	var probed atomic.Pointer[time.Time] // while it owes an answer
-	err = c.watch(ctx, func(context.Context) error {
-		// A call on the mount would not do. If the front died with it, this process could not be killed while it holds the connection.
-		if probed.Store(new(time.Now())); !link.Tell(mount.Notice{Probe: true}) {
-			return errors.New("it has ended")
-		}
-		probed.Store(nil)
-		return nil
-	})
+	err = c.watch(ctx)
 	if c.isHeldAtExit() {
 		link.Close()
 	} else if closesWithin(c.heard, int(exitWait/lookTick)) { // it may have told of an error
@@ -143,11 +140,7 @@ func (n *Node) runFront(ctx context.Context, g *gap, ready func()) (next *gap, e
 	if outcome.Do(func() {}); !serves.Load() || ctx.Err() != nil {
 		return nil, link.Ended(), err
 	}
-	unread := time.Now()
-	if since := probed.Load(); since != nil {
-		unread = since.Add(-frontProbeBeats * proc.Beat)
-	}
-	return newGap(unread), link.Ended(), err
+	return n.newGap(cmp.Or(c.silence.since, time.Now())), link.Ended(), err
 }
 
 // watchAlarm sends on n.overdue whenever a front has been late with a call for overdueLooks, though it

@@ -64,7 +64,7 @@ type Host struct {
 	share       int64  // about the most of the job's memory that one of a node's processes counts as its own, in thousandths
 	threadLimit uint64 // of ranks
 	verdict     verdict
-	spec        []byte   // encoded once for all children
+	spec        *os.File // encoded once for all children
 	environ     []string // the children's environment
 	timerSlack  time.Duration
 	ignoreTerm  bool
@@ -98,7 +98,6 @@ func Start(c Config) (*Host, error) {
 	attached, detach := context.WithCancel(ctx)
 	h := &Host{
 		CacheSize:   c.CacheSize,
-		spec:        encodeForChildren(c.Spec),
 		environ:     childEnviron(len(c.Slots)),
 		timerSlack:  timerSlack(len(c.Slots)),
 		threadLimit: load.ranksThreadLimit(),
@@ -116,6 +115,9 @@ func Start(c Config) (*Host, error) {
 	// wake each other and disturb the ranks.
 	runtime.GOMAXPROCS(min(cap(h.throttle), len(c.Slots)))
 	if err := h.claim(state, c); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	if h.spec, err = encodeForChildren(c.Spec); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	for _, n := range h.Nodes {
@@ -199,6 +201,7 @@ func (h *Host) Close() error {
 	}
 	h.stop()
 	h.running.Wait()
+	_ = h.spec.Close() // it may be nil
 	inUse := h.restartable && job.InUse(h.state)
 	if inUse {
 		h.notify("ranks are still running, so their prefixes stay in %q and give errors", h.state)

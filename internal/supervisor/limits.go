@@ -26,7 +26,7 @@ type Load struct {
 // job that ran into the limit would leave no process IDs for the user's other programs.
 func (l Load) Check() error {
 	threads, _ := l.threads()
-	const filesPerNode = 14
+	const filesPerNode = 16
 	filesPerRank := entrance.FilesPerRank
 	if l.OwnRanks {
 		filesPerRank += 2

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kestrel.example/treecache/internal/front/client"
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/store"
@@ -37,6 +36,8 @@ type Node struct {
 	// entrance is set by run, before front is.
 	entrance *entrance.Entrance
 	began    time.Time
+	// lifeline is the pipe to that process, if there is one. It is set before the node is ready.
+	lifeline *os.File
 
 	front               atomic.Int64 // the latest one's process ID
 	hadRanks, unmounted atomic.Bool
@@ -79,6 +80,9 @@ func (n *Node) isReady() bool {
 func (n *Node) announce(err error) (wasStarting bool) {
 	n.settle.Do(func() {
 		wasStarting = true
+		if err == nil {
+			_, _ = n.lifeline.Write([]byte{0}) // see RunLifeline
+		}
 		if err = errors.Join(err, n.home.announce(n.Node, err == nil)); err != nil {
 			n.err = fmt.Errorf("node %d cannot start: %w", n.Node, err)
 		}
@@ -133,7 +137,7 @@ func (n *Node) keepCache(ctx context.Context) {
 		started := time.Now()
 		c, err := n.spawn(ctx, CacheCommand, n.cache, n.control, n.Disk, n.Ledger, n.listener)
 		if err == nil {
-			err = c.watch(ctx, func(ctx context.Context) error { return client.Ping(ctx, n.Dir) })
+			err = c.watch(ctx)
 		}
 		if ctx.Err() != nil {
 			return
@@ -168,7 +172,7 @@ func (n *Node) open(ctx context.Context) {
 		return
 	}
 	defer c.whenReady(func() { n.announce(attachmentOf(n.Spec).publishBinds(n, c)) }).Wait()
-	err = c.watch(ctx, nil)
+	err = c.watch(ctx)
 	switch wasStarting := n.announce(err); {
 	case wasStarting || errors.Is(err, context.Canceled):
 	case strings.HasPrefix(err.Error(), mountns.OutageText):

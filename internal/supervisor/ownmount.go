@@ -68,6 +68,7 @@ func (n *Node) spawnLifeline(ctx context.Context) (end func(), err error) {
 	if err != nil {
 		return nil, errors.Join(err, ours.Close())
 	}
+	n.lifeline = ours
 	return func() {
 		c.kill()
 		_ = ours.Close()

@@ -16,14 +16,14 @@ const (
 	// resumeAfter is how long a stopped child is left so.
 	resumeAfter = 500 * time.Millisecond
 
-	// A child's silence is counted in beats (proc.Beat) that the supervisor was awake for,
-	// so a pause of the whole machine counts as one. After probeBeats it is probed, and after
-	// hungBeats killed. That is 18 s, which leaves a new cache process time to answer within
-	// a read's deadline.
-	probeBeats = 3
-	hungBeats  = 6
+	// A child's silence is counted in beats (proc.Beat) that the supervisor was awake for, so a pause
+	// of the whole machine counts as one. After hungBeats it is killed. That is at most 18 s after its
+	// last heartbeat, which leaves a new cache process time to answer within a read's deadline.
+	hungBeats = 5
 	// A front gets 12 s, since a centre's holder ends the job after 20.
-	frontProbeBeats, frontHungBeats = 2, 4
+	frontHungBeats = 3
+	// proofBeats is for how many beats in a row it must also have had no excuse.
+	proofBeats = 2
 
 	// A call that has already waited long cannot wait for that. Once it is overdue, the
 	// front has overdueLooks of overdueLook to answer it.
@@ -31,7 +31,7 @@ const (
 	overdueLook  = 250 * time.Millisecond
 
 	// A silent child may only be starved of a core. fairChance is how much processor
-	// time it can use without answering a probe before it counts as hung all the same.
+	// time it can use without a heartbeat before it counts as hung all the same.
 	fairChance = 5 * time.Second
 
 	// finishWait bounds the wait for the launch's memory to be written, since storage may have stalled.
@@ -45,24 +45,14 @@ const (
 // A killedError is the end of a child that did not choose to end.
 type killedError struct{ error }
 
-// watch resumes c when it is stopped, and kills it when ctx ends or when probe,
-// if any, has long gone without success. It returns how c ended.
-func (c *child) watch(ctx context.Context, probe func(context.Context) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	beats := time.NewTimer(proc.UntilBeat())
-	defer beats.Stop()
-	probeAt, hungAt := probeBeats, hungBeats
-	if c.command == FrontCommand {
-		probeAt, hungAt = frontProbeBeats, frontHungBeats
+// watch resumes c when it is stopped, and kills it when ctx ends or when its heartbeat,
+// if it has one, has long been missing. It returns how c ended.
+func (c *child) watch(ctx context.Context) error {
+	defer c.heartbeat.Close() // it may be nil
+	var beat, resume <-chan time.Time
+	if c.heartbeat.File != nil {
+		beat = time.After(untilLook())
 	}
-
-	var (
-		silence int
-		cpuTime time.Duration // the child's, at its last answer
-		answer  chan error    // not nil while a probe is out
-		resume  <-chan time.Time
-	)
 	for {
 		select {
 		case <-c.Done():
@@ -79,35 +69,59 @@ func (c *child) watch(ctx context.Context, probe func(context.Context) error) er
 		case <-resume:
 			c.Signal(syscall.SIGCONT)
 			c.node.notify("resumed its %s, which was stopped", c.name)
-		case err := <-answer:
-			answer = nil
-			if err == nil {
-				silence, cpuTime = 0, c.CPUTime()
+		case <-beat:
+			if err := c.look(); err != nil {
+				return err
 			}
-		case <-beats.C:
-			beats.Reset(proc.UntilBeat())
-			if probe == nil {
-				continue
-			}
-			if c.command == CacheCommand && c.Dying() { // a thread that waits for a stalled disk keeps it from ending
-				return killedError{fmt.Errorf("its %s was killed while it waited for a disk", c.name)}
-			}
-			if silence > probeAt && c.Runnable() && c.CPUTime()-cpuTime < fairChance {
-				silence = probeAt // it is waiting for a core, as a replacement would too
-			}
-			if silence > probeAt && c.command == FrontCommand && c.Blocked() {
-				silence = probeAt // the disk may come back, and no other front can start until this one has ended
-			}
-			silence++
-			if silence >= hungAt {
-				return c.killAsHung()
-			}
-			if silence >= probeAt && answer == nil {
-				answer = make(chan error, 1)
-				go func(answer chan<- error) { answer <- probe(ctx) }(answer)
-			}
+			beat = time.After(untilLook())
 		}
 	}
+}
+
+// untilLook leaves a beat out if it would follow hard on a late one, since the child would have had no time.
+func untilLook() time.Duration {
+	wait := proc.UntilBeat()
+	if wait < proc.Beat/2 {
+		wait += proc.Beat
+	}
+	return wait
+}
+
+// A silence is the time since a child's last heartbeat.
+type silence struct {
+	beats int
+	// since is the earliest that it can have begun, or zero if no heartbeat has been missed.
+	since time.Time
+	// cpuTime is the child's at its start.
+	cpuTime time.Duration
+}
+
+// look is called at each beat. If c is hung, it kills it and says so.
+func (c *child) look() error {
+	s := &c.silence
+	if c.heartbeat.hasBeaten() {
+		*s = silence{cpuTime: c.CPUTime()}
+		return nil
+	}
+	if c.command == CacheCommand && c.Dying() { // a thread that waits for a stalled disk keeps it from ending
+		return killedError{fmt.Errorf("its %s was killed while it waited for a disk", c.name)}
+	}
+	if s.beats++; s.since.IsZero() {
+		s.since = time.Now().Add(-2 * proc.Beat)
+	}
+	hungAt := hungBeats
+	excused := c.Runnable() && c.CPUTime()-s.cpuTime < fairChance // it is waiting for a core, as a replacement would too
+	if c.command == FrontCommand {
+		// A disk may come back, and no other front can start until this one has ended.
+		hungAt, excused = frontHungBeats, excused || c.Blocked()
+	}
+	if excused {
+		s.beats = min(s.beats, hungAt-proofBeats)
+	}
+	if s.beats >= hungAt && proc.Pending(c.heartbeat.File) { // these looks may have taken long
+		return c.killAsHung()
+	}
+	return nil
 }
 
 // finish gives c a moment before it is killed at the job's end. The cache process and the

@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"context"
 	"os"
 	"syscall"
 	"testing"
@@ -12,6 +11,46 @@ import (
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
+// silentChild runs a Python program, whose heartbeat is left to the test.
+func silentChild(t *testing.T, command string, program ...string) *child {
+	p, err := proc.Start(proc.Command{Path: "/usr/bin/python3", Args: append([]string{"python3", "-c"}, program...), Files: []*os.File{os.Stdin, os.Stdout, os.Stderr}})
+	require.NoError(t, err)
+	beat, err := newHeartbeat()
+	require.NoError(t, err)
+	c := &child{Process: p, command: command, name: processNames[command], heartbeat: beat}
+	t.Cleanup(c.kill)
+	return c
+}
+
+func TestAChildIsJudgedByItsHeartbeatWithNoOtherWorkOfTheSupervisors(t *testing.T) {
+	t.Parallel()
+	for command, limit := range map[string]int{FrontCommand: frontHungBeats, CacheCommand: hungBeats} {
+		c := silentChild(t, command, "import os, signal; os.kill(os.getpid(), signal.SIGSTOP)")
+		<-c.Stops()
+		for range 3 {
+			c.heartbeat.beat()
+			for range limit {
+				require.NoError(t, c.look(), command)
+			}
+		}
+		require.ErrorContains(t, c.look(), "hung and was killed", command)
+		require.True(t, c.Wait().Killed(), command)
+	}
+}
+
+func TestARunnableChildIsHungOnlyOnceItHasHadItsChance(t *testing.T) {
+	t.Parallel()
+	c := silentChild(t, CacheCommand, "import os, signal\nos.kill(os.getpid(), signal.SIGSTOP)\nwhile True: pass")
+	<-c.Stops()
+	c.Signal(syscall.SIGCONT)
+	for range 3 * hungBeats {
+		require.NoError(t, c.look())
+	}
+	c.silence.cpuTime -= fairChance
+	require.NoError(t, c.look(), "one look is no proof")
+	require.ErrorContains(t, c.look(), "hung and was killed")
+}
+
 func TestASilentFrontIsKilledOnlyOnceItsDiskHasAnswered(t *testing.T) {
 	t.Parallel()
 	disk := t.TempDir() + "/disk"
@@ -20,15 +59,11 @@ func TestASilentFrontIsKilledOnlyOnceItsDiskHasAnswered(t *testing.T) {
 	const front = `import os, sys, time
 os.posix_spawn("/bin/true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 9, sys.argv[1], os.O_RDONLY, 0)])
 time.sleep(600)`
-	p, err := proc.Start(proc.Command{Path: "/usr/bin/python3", Args: []string{"python3", "-c", front, disk}, Files: []*os.File{os.Stdin, os.Stdout, os.Stderr}})
-	require.NoError(t, err)
+	c := silentChild(t, FrontCommand, front, disk)
 	ended := make(chan error, 1)
-	go func() {
-		c := &child{Process: p, command: FrontCommand, name: "front"}
-		ended <- c.watch(t.Context(), func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
-	}()
+	go func() { ended <- c.watch(t.Context()) }()
 
-	time.Sleep((hungBeats + 1) * proc.Beat)
+	time.Sleep((hungBeats + 2) * proc.Beat)
 	early := len(ended)
 	require.NoError(t, os.WriteFile(disk, nil, 0))
 	require.Zero(t, early)

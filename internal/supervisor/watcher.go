@@ -48,7 +48,7 @@ const (
 // A watcher counts time in ticks that it was awake for. It acts after the supervisor would have.
 const (
 	watcherTick = 500 * time.Millisecond
-	// A front that has used no processor time for suspectTicks has missed its mount.Heartbeat, and is killed after silentTicks.
+	// A front that has used no processor time for suspectTicks has missed its heartbeats, and is killed after silentTicks.
 	suspectTicks, silentTicks = 24, 44
 	// lateTicks is how long a front may leave an overdue call.
 	lateTicks = 5
@@ -223,6 +223,9 @@ type watcher struct {
 func RunLifeline(in Inheritance) error {
 	defer in.Cache.Close()
 	defer in.Extra.Close()
+	defer delayNextClaim(in.Local.Dir).Close()
+	// Until the node is ready it has no rank to guard, so its front may be away for any time.
+	_, _ = in.Extra.Read(make([]byte, 1)) // if the supervisor has died, run finds that too
 	w := watcher{
 		dir: in.Local.Dir, software: mount.SoftwareOf(in.Local.Spec), anchor: entrance.Anchor(in.Cache.Fd()), alarm: in.alarm,
 		supervisor: int32(in.Extra.Fd()), listener: -1, stride: int(proc.Beat / watcherTick), inPlace: len(in.Local.Spec.InPlace) > 0,
@@ -238,6 +241,7 @@ func RunWatcher(dir job.Dir) error {
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte("treecache"), 0) // or top shows "exe"
 	proc.IgnoreRanksSignals(true)
+	defer delayNextClaim(dir).Close()
 	w := watcher{dir: dir, software: brief.Software, anchor: anchorFD, alarm: os.NewFile(watchersAlarmFD, "alarm"), supervisor: supervisorFD, listener: ranksSocketFD, stride: 1}
 	w.namespace, _ = mountns.Open(dir) // there may be none
 	return w.run()
@@ -245,7 +249,6 @@ func RunWatcher(dir job.Dir) error {
 
 // run returns why the node was lost, if it was. It must not touch the mount: a call that a dead front had taken up would keep it from ending.
 func (w *watcher) run() error {
-	defer delayNextClaim(w.dir).Close()
 	w.ranks, w.ticked = map[int32]proc.ID{}, time.Now()
 	why := w.watch()
 	defer w.namespace.Close()

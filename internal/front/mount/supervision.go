@@ -19,8 +19,6 @@ type Notice struct {
 	Ranks []Rank
 	// Unread ends what a new front is told first. It is since when requests may have been waiting to be read.
 	Unread Instant
-	// Probe has the front answer only once it takes requests on all its connections.
-	Probe bool
 	// Refused stands for a connection that the supervisor could not hold.
 	Refused bool
 }
@@ -115,19 +113,24 @@ func (ss *servers) with(more ...*server) []*server {
 	return slices.Clone(ss.all)
 }
 
+func (ss *servers) awaitProgress() {
+	for _, each := range ss.with() {
+		each.awaitProgress()
+	}
+}
+
 // MostConnections is how many mounts a node can have at once. They must fit in a socket's queue.
 const MostConnections = 256
 
-// Heartbeat is the longest that a sound front goes without running, which is how watchers tell it from a frozen one.
-const Heartbeat = 10 * time.Second
-
-// Attend takes what a new front is told first, and later notices in the background.
-func (s *Supervision) Attend(link *os.File) error {
+// Attend takes what a new front is told first, and later notices in the background. Before that
+// it gives beat a check, which returns once the front takes requests on all its connections.
+func (s *Supervision) Attend(link *os.File, beat func(check func())) error {
 	socket, err := unixConn(link)
 	if err != nil {
 		return err
 	}
 	s.connections, s.servers = make(chan []int, MostConnections), new(servers)
+	beat(s.servers.awaitProgress)
 	notices, mark, control := gob.NewDecoder(socket), make([]byte, 1), make([]byte, unix.CmsgSpace(4*mostDescriptors))
 	take := func() (n Notice, err error) {
 		_, length, flags, _, err := socket.ReadMsgUnix(mark, control)
@@ -145,11 +148,6 @@ func (s *Supervision) Attend(link *os.File) error {
 		for _, rank := range n.Ranks {
 			s.Ranks.add(rank)
 		}
-		if n.Probe {
-			for _, each := range s.servers.with() {
-				each.awaitProgress()
-			}
-		}
 		_, err = socket.Write(mark)
 		return n, err
 	}
@@ -162,13 +160,7 @@ func (s *Supervision) Attend(link *os.File) error {
 	s.unread, s.Inherited = n.Unread.time(), len(s.connections) > 0
 	go func() {
 		defer close(s.connections)
-		idle := time.NewTicker(Heartbeat) // the supervisor's probes come sooner, unless it hangs
-		go func() {
-			for range idle.C {
-				continue
-			}
-		}()
-		for ; ; idle.Reset(Heartbeat) {
+		for {
 			if _, err := take(); err != nil {
 				return
 			}
