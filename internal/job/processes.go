@@ -45,10 +45,16 @@ func Users(dir string) []int {
 }
 
 // Uses reports whether a process began with its prefix at or below dir.
-func Uses(pid int, dir string) bool {
+func Uses(pid int, dir string) bool { return FirstUsed(pid, dir) == 0 }
+
+// FirstUsed returns the index of the first of dirs that a process Uses, or -1.
+func FirstUsed(pid int, dirs ...string) int {
 	environ := EnvironOf(pid)
 	prefix := Getenv(environ, PrefixVariable)
-	return prefix != "" && !Inherited(environ) && Within(prefix, dir) && Shares(pid, prefix)
+	if prefix == "" || Inherited(environ) {
+		return -1
+	}
+	return slices.IndexFunc(dirs, func(dir string) bool { return Within(prefix, dir) && Shares(pid, prefix) })
 }
 
 // Shares reports whether prefix may mean the same to a process as to this one. It does not if each is

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/treecache/internal/front/mount"
@@ -188,17 +189,7 @@ func (h *Host) claim(state string, c Config) (err error) {
 func (h *Host) Close() error {
 	missed := make(chan bool, 1)
 	go func() { missed <- h.isMissed() }()
-	killing := h.restartable && job.InUse(h.state)
-	for _, n := range h.Nodes {
-		underRanks := n.hasRunningRanks()
-		if killing {
-			killed, found := killRanks(n.Dir, mount.SoftwareOf(n.Spec), true, func() {}) // the front still answers
-			underRanks = underRanks || killed > 0 || found
-		}
-		if underRanks {
-			n.failJob(fmt.Errorf("the cache on %q was ended under its ranks", n.Prefix()))
-		}
-	}
+	h.failRunningRanks()
 	h.stop()
 	h.running.Wait()
 	_ = h.spec.Close() // it may be nil
@@ -218,6 +209,23 @@ func (h *Host) Close() error {
 		n.closeLedger(keep)
 	}
 	return errors.Join(problems...)
+}
+
+// failRunningRanks fails the job for each node that still has ranks. See Config.JobFile for those that it kills.
+func (h *Host) failRunningRanks() {
+	dirs, running := make([]job.Dir, len(h.Nodes)), make([]bool, len(h.Nodes))
+	for i, n := range h.Nodes {
+		dirs[i], running[i] = n.Dir, n.hasRunningRanks()
+	}
+	found := make([]atomic.Bool, len(dirs))
+	if h.restartable && len(dirs) > 0 && job.InUse(h.state) { // one search serves all nodes, since it looks at every process
+		_, found = killRanks(mount.SoftwareOf(h.Nodes[0].Spec), true, func() {}, dirs...) // the fronts still answer
+	}
+	for i, n := range h.Nodes {
+		if running[i] || found[i].Load() {
+			n.failJob(fmt.Errorf("the cache on %q was ended under its ranks", n.Prefix()))
+		}
+	}
 }
 
 // throttled runs f once the throttle has room.

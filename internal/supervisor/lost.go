@@ -33,8 +33,8 @@ func (n *Node) loseMount(why error, unblock func()) {
 	n.loseOnce.Do(func() {
 		n.unmounted.Store(true)
 		_ = n.home.announce(n.Node, false) // so that no more ranks start
-		killed, found := killRanks(n.Dir, mount.SoftwareOf(n.Spec), true, unblock)
-		if killed > 0 || found || len(n.ranks()) > 0 {
+		_, found := killRanks(mount.SoftwareOf(n.Spec), true, unblock, n.Dir)
+		if found[0].Load() || len(n.ranks()) > 0 {
 			n.failForLostMount(why)
 		}
 		n.notify("%v; its ranks were stopped if they had software there, and its reads now fail. It goes on serving the other nodes", why)
@@ -63,30 +63,38 @@ func errorsCount(start mount.Start) bool {
 	return !start.TakesPlainErrors() && slices.ContainsFunc(rankVariables, has)
 }
 
-// killRanks kills those of a node's ranks, and of their descendants, that have software in the cache.
+// killRanks kills those of the nodes' ranks, and of their descendants, that have software in the cache.
 // They would carry on with whatever lies under the mount, or comes next on their search paths. They
 // are known by their environment, or by their mount namespace if the caller holds that. It returns
-// how many it has killed, and whether it has found any rank whose errors count.
+// how many it has killed, and for each node whether it has found such a rank, or one whose errors count.
 //
 // To read a process's environment takes a lock, which a call that waits on the mount may hold.
 // If looks block like that, it calls unblock once all others are done. That must make such calls fail.
-func killRanks(dir job.Dir, software mount.Software, holdsNamespace bool, unblock func()) (killed int, found bool) {
-	prefix := dir.Prefix()
-	var anyFound atomic.Bool
+func killRanks(software mount.Software, holdsNamespace bool, unblock func(), nodes ...job.Dir) (killed int, found []atomic.Bool) {
+	found, prefixes := make([]atomic.Bool, len(nodes)), make([]string, len(nodes))
+	for i, dir := range nodes {
+		prefixes[i] = dir.Prefix()
+	}
+	finder := sync.OnceValue(func() func(string) int { return mountns.Finder(nodes) }) // within a look, since the disk may have stalled
 	killed = killAll(job.OtherProcesses, func(pid int) bool {
-		if holdsNamespace && mountns.Holds(dir, fmt.Sprint("/proc/", pid)) {
-			return true
+		if holdsNamespace {
+			if i := finder()(fmt.Sprint("/proc/", pid)); i >= 0 {
+				found[i].Store(true)
+				return true
+			}
 		}
-		if !job.Uses(pid, prefix) {
+		i := job.FirstUsed(pid, prefixes...)
+		if i < 0 {
 			return false
 		}
 		start := mount.StartOf(pid)
-		if errorsCount(start) {
-			anyFound.Store(true)
+		doomed := job.Getenv(start.Environ, job.NodeVariable) != "" && software.NeededBy(start.Enrolment(prefixes[i]))
+		if doomed || errorsCount(start) {
+			found[i].Store(true)
 		}
-		return job.Getenv(start.Environ, job.NodeVariable) != "" && software.NeededBy(start.Enrolment(prefix))
+		return doomed
 	}, unblock)
-	return killed, anyFound.Load()
+	return killed, found
 }
 
 // killAll kills the listed processes that match, and any that they start meanwhile.

@@ -190,7 +190,7 @@ func (n *Node) open(ctx context.Context) {
 func RunNamespace(in Inheritance) error {
 	return attachmentOf(in.Local.Spec).keepBinds(in, func(why error) {
 		in.explain(why) // first, since the job may end with its ranks
-		killRanks(in.Local.Dir, mount.SoftwareOf(in.Local.Spec), true, func() {})
+		killRanks(mount.SoftwareOf(in.Local.Spec), true, func() {}, in.Local.Dir)
 	})
 }
 

@@ -257,7 +257,7 @@ func (w *watcher) run() error {
 	}
 	_ = unix.Close(int(w.listener))
 	defer w.release()
-	if killed, _ := killRanks(w.dir, w.software, w.namespace != nil, w.release); killed > 0 {
+	if killed, _ := killRanks(w.software, w.namespace != nil, w.release, w.dir); killed > 0 {
 		slog.Error(fmt.Sprintf("%v; its ranks were stopped, since they would have gone on without the cache", why))
 	}
 	return why

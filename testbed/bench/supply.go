@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/testbed/bench/usage"
 	"kestrel.example/treecache/testbed/workload"
 )
@@ -157,9 +159,7 @@ func (m *machine) startCache(ctx context.Context, jobFile []byte) (err error) {
 	if m.supervisor, err = startChild(cmd, m.Nodes); err != nil {
 		return err
 	}
-	waiting := map[int]*node{}
 	for slot, n := range m.nodes {
-		waiting[m.number(slot)] = n
 		if m.Chdir {
 			n.project = job.Dir(m.slotDir(slot)).Mount() + n.project
 		}
@@ -168,24 +168,40 @@ func (m *machine) startCache(ctx context.Context, jobFile []byte) (err error) {
 		m.later(func() error { return mount.Detach(job.Dir(m.slotDir(slot)).Mount()) })
 	}
 	m.later(m.supervisor.stop)
-	go func() {
-		for len(waiting) > 0 {
-			line, err := m.supervisor.line(ctx)
-			if err != nil {
-				for _, n := range waiting {
-					n.failed = err
-					close(n.ready)
-				}
-				return
-			}
-			var number int
-			if _, err := fmt.Sscanf(line, "ready %d", &number); err == nil && waiting[number] != nil {
-				close(waiting[number].ready)
-				delete(waiting, number)
+	go m.awaitNodes(ctx)
+	return nil
+}
+
+// awaitNodes closes each node's ready once it has started or failed.
+func (m *machine) awaitNodes(ctx context.Context) {
+	const quiet = 2 * time.Second
+	waiting := maps.Collect(slices.All(m.nodes))
+	settle := func(slot int, failed error) {
+		if n := waiting[slot]; n != nil {
+			n.failed = failed
+			close(n.ready)
+			delete(waiting, slot)
+		}
+	}
+	for len(waiting) > 0 {
+		soon, cancel := context.WithTimeout(ctx, quiet)
+		line, err := m.supervisor.line(soon)
+		cancel()
+		var number int
+		if _, bad := fmt.Sscanf(line, "ready %d", &number); bad == nil {
+			settle(number-m.number(0), nil)
+		}
+		if err == nil {
+			continue
+		}
+		for slot := range waiting {
+			if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
+				settle(slot, err)
+			} else if _, failed := supervisor.Await(soon, job.Dir(m.slotDir(slot))); !errors.Is(failed, context.DeadlineExceeded) {
+				settle(slot, failed) // a node that fails prints no line
 			}
 		}
-	}()
-	return nil
+	}
 }
 
 // watch begins to measure the processes that supply the nodes, by slot.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -51,20 +52,23 @@ func Wrap(dir job.Dir, command, environ []string) (wrapped, env []string, err er
 // MustEnter reports whether the node in dir has a namespace that this process is not in.
 func MustEnter(dir job.Dir) bool {
 	_, err := os.Lstat(link(dir, "mnt"))
-	return !errors.Is(err, fs.ErrNotExist) && !Holds(dir, "/proc/self")
+	return !errors.Is(err, fs.ErrNotExist) && Finder([]job.Dir{dir})("/proc/self") < 0
 }
 
-// Holds reports whether the process that procDir describes is a rank in the namespace of the
-// node in dir. It only reads links, since a caller inside the namespace, such as a script's
-// mpirun, may not follow them.
-func Holds(dir job.Dir, procDir string) bool {
-	name, err := os.Readlink(link(dir, "name"))
-	if err != nil {
-		return false
+// Finder returns a function that tells in which of the nodes' namespaces a process is, given its directory in /proc, or else gives -1.
+func Finder(nodes []job.Dir) func(procDir string) int {
+	names, owners := make([]string, len(nodes)), make([]string, len(nodes))
+	for i, dir := range nodes {
+		names[i], _ = os.Readlink(link(dir, "name")) // it may have none
+		owners[i], _ = os.Readlink(link(dir, "mnt")) // the namespace process, which is no rank
 	}
-	owner, _ := os.Readlink(link(dir, "mnt")) // the namespace process, which is no rank
-	its, _ := os.Readlink(procDir + "/ns/mnt")
-	return its == name && procDir+"/ns/mnt" != owner
+	return func(procDir string) int {
+		its, err := os.Readlink(procDir + "/ns/mnt")
+		if err != nil || slices.Contains(owners, procDir+"/ns/mnt") {
+			return -1
+		}
+		return slices.Index(names, its)
+	}
 }
 
 // Enter runs in the namespace. It finds the working directory again, so that it
