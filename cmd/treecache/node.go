@@ -4,8 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -62,23 +61,24 @@ func runNodes(ctx context.Context, file, name, state string, cacheSize int64) er
 		return err
 	}
 
-	var (
-		starting sync.WaitGroup
-		anyReady atomic.Bool
-	)
-	failures := make([]error, len(h.Nodes))
+	failures, settled, anyReady := make([]error, len(h.Nodes)), make(chan int), false
 	for i, n := range h.Nodes {
-		starting.Go(func() {
+		go func() {
 			failures[i] = n.Ready(ctx)
-			if failures[i] == nil {
-				anyReady.Store(true)
-				fmt.Printf("ready %d %s\n", n.Node, n.Dir.Mount())
-			}
-		})
+			settled <- i
+		}()
 	}
-	starting.Wait()
+	for left := len(h.Nodes); left > 0; {
+		// The first nodes' ranks would take the cores from the nodes that are about to be ready too.
+		for _, i := range takeBurst(settled, left, time.Second) {
+			if left--; failures[i] == nil {
+				anyReady = true
+				fmt.Printf("ready %d %s\n", h.Nodes[i].Node, h.Nodes[i].Dir.Mount())
+			}
+		}
+	}
 	if ctx.Err() == nil {
-		if !anyReady.Load() {
+		if !anyReady {
 			return errors.Join(failures[0], h.Close())
 		}
 		for _, err := range failures {
@@ -89,4 +89,18 @@ func runNodes(ctx context.Context, file, name, state string, cacheSize int64) er
 	}
 	<-ctx.Done()
 	return errors.Join(h.Close(), h.Failure())
+}
+
+// takeBurst waits for a value, and returns it with up to most-1 more, each of which came within pause of the last.
+func takeBurst(values <-chan int, most int, pause time.Duration) []int {
+	burst := []int{<-values}
+	for len(burst) < most {
+		select {
+		case v := <-values:
+			burst = append(burst, v)
+		case <-time.After(pause):
+			return burst
+		}
+	}
+	return burst
 }
