@@ -22,6 +22,9 @@ const (
 	maxAccepted = 320
 	// maxUnsent is how many messages may wait for a dial before posts are dropped.
 	maxUnsent = 64
+	// tinyItem is the size up to which an item costs no more than its request, and so waits in no queue. A large
+	// file's entry is one. Behind a second's worth of chunks it could leave memory each time before its turn came.
+	tinyItem = 512
 )
 
 var errHungUp = errors.New("hung up")
@@ -105,6 +108,14 @@ func (n network) Deliver(to topology.Node, op link.Op, id item.ID, need protocol
 		return
 	}
 	wake(n.delivering, n.working)
+	size := n.store.Size(id)
+	if size <= tinyItem {
+		if sealed := n.store.Unchecked(id); sealed != nil {
+			n.sent.Add(int64(len(sealed)))
+			l.Send(op, append(protocol.EncodeID(id), sealed...))
+			return
+		}
+	}
 	var pinned []byte // see pin.go
 	if need&protocol.Demand != 0 && n.store.Marks(id)&store.FromLastFetch != 0 {
 		pinned = slices.Clone(n.store.Unchecked(id))
@@ -114,14 +125,17 @@ func (n network) Deliver(to topology.Node, op link.Op, id item.ID, need protocol
 		if sealed == nil {
 			sealed = n.store.Unchecked(id)
 		}
-		if sealed == nil {
-			n.do(func() { n.core.Router.Peek(to, protocol.Peek{ID: id, Need: need}) })
-		}
 		n.sent.Add(int64(len(sealed)))
 		return sealed
 	}
+	again := func(due time.Time) {
+		if due.Equal(dueFor(protocol.Demand)) { // its asker will not hurry it twice
+			need |= protocol.Demand
+		}
+		n.do(func() { n.core.Router.Peek(to, protocol.Peek{ID: id, Need: need}) })
+	}
 	popular := op == protocol.OpPopular && n.leader != n.self // the root sends each item to one head
-	l.Deliver(link.Delivery{Op: op, Head: protocol.EncodeID(id), ID: id, Size: n.store.Size(id), Load: load, Due: dueFor(need), Popular: popular})
+	l.Deliver(link.Delivery{Op: op, Head: protocol.EncodeID(id), ID: id, Size: size, Load: load, Dropped: again, Due: dueFor(need), Popular: popular})
 }
 
 // resend answers an OpDamaged. Items are sent straight from the arena, so that any number of

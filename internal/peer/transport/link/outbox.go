@@ -27,6 +27,8 @@ type Delivery struct {
 	// Load returns the item, or nil to drop the message. It is called when the item's turn comes, so that
 	// a slow peer's backlog takes next to no memory. The bytes are sent from where they lie.
 	Load func() []byte
+	// Dropped, unless it is nil, is told when a message that Load has dropped had come to be due.
+	Dropped func(due time.Time)
 	// Due orders deliveries. Items are seldom ready in the order in which they were
 	// asked for, and a reader is held up by the oldest that it lacks.
 	Due time.Time
@@ -135,6 +137,15 @@ func (o *outbox) next(stop bool) (f *frame, inParts bool) {
 	return o.begun, true
 }
 
+func (o *outbox) drop(f *frame) {
+	o.mu.Lock()
+	due := f.Due
+	o.mu.Unlock()
+	if f.Dropped != nil {
+		f.Dropped(due)
+	}
+}
+
 func shift(q *[]*frame) (f *frame) {
 	f, (*q)[0], *q = (*q)[0], nil, (*q)[1:]
 	return f
@@ -173,6 +184,7 @@ func (l *Link) write() {
 func (l *Link) writeFrame(w *bufio.Writer, f *frame, inParts bool) error {
 	if f.Load != nil && f.rest == nil {
 		if f.rest = f.Load(); f.rest == nil {
+			l.out.drop(f)
 			return nil
 		}
 	}
