@@ -72,8 +72,13 @@ func (k *Keeper) entrust(t *trust, lost int) {
 		k.expectAll(t.offer.Rest)
 	}
 	m := protocol.Keep(t.offer)
-	m.Busy = k.busyKeepers(t.offer)
-	k.forward(m, k.path(m), func(o call.Outcome, body []byte) {
+	path := k.roundBusyProxy(m, k.path(m))
+	if len(path) == 1 {
+		m.Busy = k.busyKeepers(t.offer)
+	}
+	k.unconfirmed[path[0]] += m.Size
+	k.forward(m, path, func(o call.Outcome, body []byte) {
+		k.unconfirmed[path[0]] -= m.Size
 		k.Crowded = k.Crowded || protocol.ReadPlaced(body, k.Topology.Nodes()).Forced
 		if o == call.Lost && k.entrusted.Get(t) != nil {
 			t.offer.Rest = t.offer.Rest[1:]

@@ -83,6 +83,8 @@ type Keeper struct {
 	distrusted bool
 	// entrusted holds what the root has fetched and no keeper has confirmed.
 	entrusted ordered.Map[*trust, *trust]
+	// unconfirmed has the bytes of those, by the first node on their way.
+	unconfirmed map[topology.Node]int
 	// confirmedAt is when a keeper last confirmed one of those.
 	confirmedAt health.Beats
 	// fetched counts the bytes of all that it has ever entrusted.
@@ -94,7 +96,7 @@ type Keeper struct {
 // New returns a Keeper that takes over what an earlier process kept in the cache. Each
 // copy counts as its item's only one, until it has been placed again.
 func New(c Config) *Keeper {
-	k := &Keeper{Config: c, full: map[refusal]int{}}
+	k := &Keeper{Config: c, full: map[refusal]int{}, unconfirmed: map[topology.Node]int{}}
 	k.room = room{cache: c.Cache, copies: map[item.ID]*kept{}, misplaced: k.mend}
 	const mostShards = 1 << 18                                                 // 256 GiB
 	k.readers, _ = simplelru.NewLRU[item.ID, []topology.Node](mostShards, nil) // fails only for a size below 1

@@ -33,7 +33,7 @@ func (k *Keeper) takers(id item.ID) []topology.Node {
 
 // busyKeepers returns the first few keepers of a new item, if the root had better send it to the one after them.
 func (k *Keeper) busyKeepers(o protocol.Offer) []topology.Node {
-	if o.Holder != k.Self || o.Stake != protocol.Replaceable || len(k.path(protocol.Keep(o))) > 1 {
+	if o.Holder != k.Self || o.Stake != protocol.Replaceable {
 		return nil
 	}
 	rest, takers := o.Rest, k.takers(o.ID)
@@ -59,4 +59,16 @@ func (k *Keeper) busyKeepers(o protocol.Offer) []topology.Node {
 	}
 	idlest := slices.MinFunc(takers, func(a, b topology.Node) int { return k.BacklogTo(a) - k.BacklogTo(b) })
 	return rest[:slices.Index(rest, idlest)]
+}
+
+// mostByProxy is how much may be unconfirmed by way of one proxy. It is an eighth of what a large job's root may have unkept.
+const mostByProxy = 24 * item.ChunkSize
+
+// roundBusyProxy takes a proxy that has fallen behind out of m's path, if the job is small enough for the root to have
+// a link to every keeper. Otherwise the weakest proxy would pace the whole input.
+func (k *Keeper) roundBusyProxy(m protocol.Keep, path []topology.Node) []topology.Node {
+	if m.Holder == k.Self && k.unconfirmed[path[0]] >= mostByProxy && k.Topology.Proxy(k.Self, m.ID) == topology.None {
+		return m.Rest[:1]
+	}
+	return path
 }

@@ -47,3 +47,16 @@ func TestShardsGoRoundAHeadThatCrawls(t *testing.T) {
 	require.Empty(t, w.errors)
 	require.Less(t, took, 3*floor)
 }
+
+func TestShardsGoRoundAWeakProxy(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 101, linkRate: coldLink, cache: 8 * GiB})
+	victim := w.all[22] // in the root's column
+	_, floor := readColdShards(w, 30, victim)
+	victim.linkRate = coldLink / 50
+	took := w.finish()
+	t.Logf("%v against %v, slowest call %v", took, floor, w.slowest)
+	require.Empty(t, w.errors)
+	require.Zero(t, w.refetches())
+	require.Less(t, took, floor*4/3)
+}
