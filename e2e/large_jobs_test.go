@@ -82,6 +82,16 @@ submit mpirun --ntasks-per-node=2`, site)
 	})
 }
 
+func TestALateNodeSendsNoDaemonOfMpirunToStorage(t *testing.T) {
+	c := inLargeJobsCentre(t, "", copyFromManual(t, largeJobs, "An MPI program from modules", "srun.sh", "mpirun.sh")+`
+late=$(cat /run/cluster/n4.slurmd.pid)
+kill -STOP $late
+{ await pgrep -f 'cache[-]process' >/dev/null; sleep 4; kill -CONT $late; } &
+submit mpirun --ntasks-per-node=2`)
+	assert.Equal(t, strings.Repeat(summed, 8), c.stdout)
+	assert.Zero(t, c.mostOfTheRest(t, "mpirun"))
+}
+
 const saveEnvironment = `user treecache snapshot save /projects/lab/env --out /shared/world/lab/env.snap >&2
 `
 

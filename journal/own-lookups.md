@@ -36,6 +36,7 @@ The six are three for the working directory, the home directory, `.openmpi` and 
 |---|---|---|
 | The installation's `TaskProlog` is a shell script, and a shell looks up `$PWD` as it starts. | `run` withholds `PWD` when its wrapper is going to set it | 3 to 0 |
 | With `-wdir` under the prefix, `mpirun`'s own `srun` still started the daemons in the real directory. | they start in `/`. Under `ssh` they never had that directory either | 3 to 0 |
+| If one host was 2 s late, no daemon of `mpirun` was wrapped, since Open MPI cannot take the shell that waits for a late host. The new tests met that on busy cores. | `run` waits up to 25 s for late hosts, as it does for a script. MPI's ranks would wait for them anyway. A host that has failed still has this effect | 164 to 241 become 0 |
 
 The program, its steps, and the guard of a mount point in place cost other nodes nothing. With the launch memory on a `bindfs` of each node's own, which logged its requests, two nodes made none, in a first launch and in a second.
 The last node, which writes it, made 38,000 in the first. That does not grow with the job.

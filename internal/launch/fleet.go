@@ -198,7 +198,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		return err
 	}
 
-	if !f.allWrapped {
+	if !f.allWrapped || f.cachesDaemonsOf(f.command) {
 		f.awaitStragglers(ctx)
 	}
 	f.serving.Store(true)

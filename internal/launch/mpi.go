@@ -3,7 +3,16 @@ package launch
 import (
 	"os"
 	"strings"
+
+	"kestrel.example/treecache/internal/launch/cmdline"
 )
+
+// cachesDaemonsOf reports whether command is an mpirun whose daemons should be wrapped. While even
+// one host is late none of them can be, and so each would load Open MPI from storage.
+func (c Cache) cachesDaemonsOf(command []string) bool {
+	line, err := cmdline.Parse(command)
+	return c.OpenMPI && err == nil && !line.Srun && !line.Flux
+}
 
 // mpiAgent returns the wrapper, with this program at that path, as a setting of Open MPI's.
 // It reports false if the wrapper cannot be one: mpirun splits those at spaces.
