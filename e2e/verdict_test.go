@@ -166,6 +166,7 @@ batch --nodes=4 --wrap 'treecache run -q -- srun -N1 -w n3 sh swallow; echo $?'`
 }
 
 func TestRanksBeyondTheLimitOnOpenFilesAreRefusedAloud(t *testing.T) {
+	needRoot(t) // Linux holds the descriptors that all of an ordinary user's other nodes keep in sockets against this limit
 	t.Parallel()
 	plan, job, _ := planOnLoopback(t, 1)
 	treecache(t, append(plan, "--software", filesNamed(t, "a"))...).ok(t)

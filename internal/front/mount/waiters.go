@@ -91,7 +91,7 @@ func findWaiters() (found []waiter) {
 	return found
 }
 
-// sleepers returns the threads that are in an uninterruptible sleep. It looks on all cores, since
+// sleepers returns the user's threads that are in an uninterruptible sleep. It looks on all cores, since
 // one thread takes seconds over a crowded machine, and that time comes on top of a deadline.
 func sleepers() []caller {
 	processes, _ := filepath.Glob("/proc/[0-9]*")
@@ -101,18 +101,34 @@ func sleepers() []caller {
 	for core := range found {
 		looks.Go(func() {
 			for i := taken.Add(1); i <= int64(len(processes)); i = taken.Add(1) {
-				threads, _ := os.ReadDir(processes[i-1] + "/task")
-				for _, thread := range threads {
-					id, _ := strconv.Atoi(thread.Name())
-					if c := caller(id); strings.Contains(c.read("status"), "\nState:\tD") { // which, unlike the rest, never waits for a lock
-						found[core] = append(found[core], c)
-					}
-				}
+				pid, _ := strconv.Atoi(filepath.Base(processes[i-1]))
+				found[core] = append(found[core], sleepersOf(caller(pid))...)
 			}
 		})
 	}
 	looks.Wait()
 	return slices.Concat(found...)
+}
+
+// sleepersOf finds none in another user's process, which cannot enter the mount. It reads
+// only status files, which unlike the rest never wait for a lock.
+func sleepersOf(process caller) (found []caller) {
+	status := process.read("status")
+	if !strings.Contains(status, fmt.Sprintf("\nUid:\t%d\t", os.Getuid())) {
+		return nil
+	}
+	threads, _ := os.ReadDir(process.path("task"))
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		c, its := caller(id), status
+		if c != process {
+			its = c.read("status")
+		}
+		if strings.Contains(its, "\nState:\tD") {
+			found = append(found, c)
+		}
+	}
+	return found
 }
 
 // readLength returns how much a read asks for, or what one usually does if its buffers are scattered.

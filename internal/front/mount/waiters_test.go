@@ -82,9 +82,9 @@ os.pread(fd, int(sys.argv[3]) * mmap.PAGESIZE, int(sys.argv[2]) * mmap.PAGESIZE)
 	}
 	first, both, second := prepare("file", "0", "1"), prepare(ridersName, "0", "2"), prepare("file", "1", "1")
 
+	began := time.Now()
 	first()
 	<-file.asked
-	began := time.Now()
 	both()
 	time.Sleep(patience / 2)
 	second()
@@ -96,6 +96,16 @@ os.pread(fd, int(sys.argv[3]) * mmap.PAGESIZE, int(sys.argv[2]) * mmap.PAGESIZE)
 	}
 	assert.Greater(t, file.gaveUp.Load().Sub(began), patience)
 	assert.Less(t, file.gaveUp.Load().Sub(began), own.Sub(began)-patience/10, "the request must end with the older call")
+}
+
+func TestASlowLookForWaitersHoldsNoRequestPastItsOwnTime(t *testing.T) {
+	withTimer(t, nil, func(t *testing.T, tm *timer) {
+		looked := make(chan []waiter)
+		tm.fs.waiters.find = func() []waiter { return <-looked }
+		tm.read(0, 1<<17, 20*time.Second)
+		assert.Equal(t, patience, tm.read(1<<17, 1<<17, forGood))
+		looked <- nil
+	})
 }
 
 func TestOnlyAReadOfTheSameFileThatReachesARequestsPagesWaitsForIt(t *testing.T) {
