@@ -109,7 +109,7 @@ func (fs *fileSystem) leadsToSource(ctx context.Context, link string) (bool, err
 	case !item.IsRefusal(err):
 		return false, err
 	case errno(err) != unix.ESTALE:
-		return true, nil // storage may have it, or get it later
+		return !job.WithinAny(at, fs.Named), nil // elsewhere storage may have it, or get it later
 	case source && e.Mode&unix.S_ISVTX == 0: // it has changed, in a directory where the user could have done that
 		return true, nil
 	}

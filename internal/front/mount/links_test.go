@@ -62,3 +62,18 @@ func TestALinkWhoseTargetFailsLeadsToStorageOnlyIfThatMayBeSource(t *testing.T) 
 		}
 	}
 }
+
+// Otherwise every node would ask storage for the missing path.
+func TestALinkToWhatIsMissingInACachedDirectoryStaysInTheCache(t *testing.T) {
+	dir := item.Entry{Mode: syscall.S_IFDIR | 0o755, UID: user}
+	link := branch{entry: item.Entry{Mode: syscall.S_IFLNK | 0o777, Target: "libx.so.1"}}
+	fs := fileSystemOf(branch{entry: dir, children: map[string]branch{
+		"site-packages": {entry: dir, children: map[string]branch{"libx.so": link}, err: item.ErrMissing},
+	}})
+	fs.Environments, fs.Named = []string{"/site-packages"}, []string{"/site-packages"}
+	packages, _ := lookup(fs, "site-packages")
+	var out fuse.EntryOut
+	require.Equal(t, fuse.OK, fs.Lookup(nil, &fuse.InHeader{NodeId: packages.NodeId}, "libx.so", &out))
+	target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
+	assert.Equal(t, "libx.so.1", string(target))
+}
