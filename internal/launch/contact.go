@@ -60,6 +60,8 @@ type contact struct {
 	dismissed atomic.Bool
 	// finished says that this was finishWord.
 	finished atomic.Bool
+	// gaveBack says that the mount was sound at detachWord, so that its end is no loss. A late host is polled again after that.
+	gaveBack atomic.Bool
 	// nodes are set once they have started.
 	nodes atomic.Pointer[supervisor.Host]
 	// isChild says that the launcher is this process's parent, the way to which ends only with the launcher.
@@ -136,7 +138,7 @@ func (c *contact) follow(input io.Reader) {
 func (c *contact) answerPoll() {
 	trouble := ""
 	if h := c.nodes.Load(); h != nil {
-		if h.FollowUsers(); h.HasLostMount() {
+		if h.FollowUsers(); h.HasLostMount() && !c.gaveBack.Load() {
 			trouble = "had lost its mount"
 		}
 	}

@@ -131,6 +131,7 @@ func (c Cache) IsOver() bool {
 
 func (c *contact) detach() {
 	if h := c.nodes.Load(); h != nil {
+		c.gaveBack.Store(!h.HasLostMount())
 		h.Detach()
 	}
 	c.say(detached, "")
