@@ -294,6 +294,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
+| fixed | [`dangling-link-asks-storage`](dangling-link-asks-storage.md) | Every node asked storage for the missing target of a package's symlink |
 | fixed | [`stress-crowded-workdir`](stress-crowded-workdir.md) | A job that writes output in a crowded working directory is killed, and the remedy that it is told does nothing |
 | fixed | [`review-recursive-directory-size`](review-recursive-directory-size.md) | Where a directory's size is that of its whole tree, output in the working directory kills the ranks |
 | fixed | [`stress-flat-size-dir-eio`](stress-flat-size-dir-eio.md) | Where directories report a small `st_size`, opening one file lists the whole directory first, and gives EIO if that is long |
@@ -335,6 +336,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
+| fixed | [`late-poll-fails-right-job`](late-poll-fails-right-job.md) | At a centre, a host that paused as a run ended could fail a right job |
 | fixed | [`recovery-lost-replies`](recovery-lost-replies.md) | Storage serves one file 11 to 21 times when its replies to the root are lost |
 | fixed | [`scale-suspend-kills-ranks`](scale-suspend-kills-ranks.md) | A job that is suspended for over 25 s with a call in flight has its ranks killed the moment that it is resumed |
 | fixed | [`recovery-slow-storage-path`](recovery-slow-storage-path.md) | A root whose own path to storage crawls keeps the lead |
