@@ -8,7 +8,10 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel.example/treecache/internal/front/client"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/status"
+	"kestrel.example/treecache/internal/topology"
 	"kestrel.example/treecache/testbed/bench/usage"
 )
 
@@ -79,7 +82,7 @@ func (s *Strike) String() string {
 // when ctx ends. The collector notices a fault that never took place.
 func (m *machine) inflict(ctx context.Context, start starting, abandon context.CancelCauseFunc) {
 	if start.Witness == m.name {
-		m.nominate(ctx, start.At.Add(m.Fault.At))
+		m.nominate(ctx, start.Job, start.At.Add(m.Fault.At))
 	}
 	var victim status.Node
 	if m.guest.Await(ctx, m.topics.victim(), &victim) != nil || victim.Host != m.name {
@@ -89,7 +92,7 @@ func (m *machine) inflict(ctx context.Context, start starting, abandon context.C
 		return
 	}
 	// Only processes that this machine started are ever signalled.
-	pids := usage.Family(m.supervisor.pid())
+	pids := m.watcher.Family(m.supervisor.pid())
 	if !m.Fault.WholeMachine {
 		pids = slices.DeleteFunc(pids, func(pid int) bool { return pid != victim.PID })
 	}
@@ -115,18 +118,43 @@ func (m *machine) inflict(ctx context.Context, start starting, abandon context.C
 
 // nominate asks for the job's status until it shows a victim, and tells the collector.
 // Nodes are not ready while ranks are held, so it does not wait for that beyond the fault's time.
-func (m *machine) nominate(ctx context.Context, due time.Time) {
+func (m *machine) nominate(ctx context.Context, jobFile []byte, due time.Time) {
 	select {
 	case <-m.nodes[0].ready:
 	case <-time.After(time.Until(due) - time.Second):
 	case <-ctx.Done():
 	}
 	for again := true; again; again = sleep(ctx, 250*time.Millisecond) {
-		job, _ := m.askStatus(ctx) // with no status there is no victim
-		if victim, ok := m.Fault.choose(job); ok && m.guest.Leave(ctx, m.topics.victim(), victim) == nil {
+		if victim, ok := m.Fault.choose(m.candidates(ctx, jobFile)); ok && m.guest.Leave(ctx, m.topics.victim(), victim) == nil {
 			return
 		}
 	}
+}
+
+// candidates returns enough of the job's status to choose a victim by, or nothing. Every node's status takes
+// a large and busy job over ten seconds to gather, which would put the fault after the peak. Only a
+// process's ID needs that, or a build whose job file or summary this one cannot read.
+func (m *machine) candidates(ctx context.Context, jobFile []byte) status.Job {
+	if spec, err := job.Decode[job.Spec](jobFile); err == nil && m.Fault.WholeMachine {
+		if summary, err := client.Summary(ctx, job.Dir(m.slotDir(0))); err == nil {
+			return outline(spec, summary)
+		}
+	}
+	all, _ := m.askStatus(ctx) // with no status there is no victim
+	return all
+}
+
+// outline returns each node's place in a job.
+func outline(spec *job.Spec, summary status.Summary) (all status.Job) {
+	for node, below := range topology.New(spec.Hosts(), spec.FanOut, spec.Stripes, spec.Key.Salt()).Descendants() {
+		place := status.Place{Node: node, Host: spec.Nodes[node].Host}
+		n := status.Node{Node: node, Host: place.Host, Descendants: below, Up: !slices.Contains(summary.Down, place)}
+		if n.Root = summary.Root != nil && *summary.Root == place; n.Root {
+			n.Descendants = len(spec.Nodes) - 1
+		}
+		all.Nodes = append(all.Nodes, n)
+	}
+	return all
 }
 
 // sleep reports whether all of d passed before ctx ended.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -40,6 +41,8 @@ type Watcher struct {
 	quit, done chan struct{}
 
 	family family
+	// scanned is a copy of family, for other goroutines than the sampler.
+	scanned atomic.Value
 	// groups and cpu are by process, and outlast it. peaks is by group.
 	groups map[int]int
 	cpu    map[int]time.Duration
@@ -82,6 +85,14 @@ func (w *Watcher) AddRank(pid int) {
 	w.ranks[pid] = 0
 }
 
+// Family is like the function, but reads only the processes that are new since the last sample. To read
+// them all takes seconds on a machine whose ranks fill its cores.
+func (w *Watcher) Family(top int) []int {
+	f, _ := w.scanned.Load().(family)
+	f.scan()
+	return f.below(top)
+}
+
 // Stop ends the watch, and returns the use of each group and the machine's timeline.
 func (w *Watcher) Stop() (map[int]Use, Timeline) {
 	close(w.quit)
@@ -102,6 +113,7 @@ func (w *Watcher) sample() {
 		Sent: now.Sent - w.before.Sent, Received: now.Received - w.before.Received,
 	}
 	w.family.scan()
+	w.scanned.Store(w.family)
 	w.sampleGroups()
 	for _, cpu := range w.cpu {
 		s.Watched += cpu
