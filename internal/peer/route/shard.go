@@ -60,14 +60,20 @@ func (r *Router) weigh(from topology.Node, w protocol.Want, id item.ID) {
 	}
 }
 
+func (r *Router) isLarge() bool { return r.Topology.Nodes() > mostReaders }
+
 // soleReader returns the one node for which f's chunk is wanted, if that is worth telling to a source.
 func (r *Router) soleReader(f *flight, source topology.Node) []topology.Node {
+	// A short shard's first read is for a slice, which this node then cuts from the chunk. In a small job a reader
+	// that is named would get the second keeper's copy, which other nodes' slices are cut from.
+	forSlices := r.isLarge() && !r.lead.Leading && len(f.askers) == 0 && f.need&(protocol.Demand|protocol.Keeping) == protocol.Demand
+	forOne := len(f.askers) == 1 && len(f.waiters) == 0
 	switch {
-	case f.key.Kind != item.KindChunk || len(f.askers) != 1 || len(f.waiters)+len(f.borrowers) > 0:
+	case f.key.Kind != item.KindChunk || !forOne && !forSlices || len(f.borrowers) > 0:
 		return nil
 	case source == r.lead.Root && r.shards.evidence < enoughEvidence:
 		return nil
-	case protocol.IsLocal(f.askers[0].node):
+	case forSlices || protocol.IsLocal(f.askers[0].node):
 		return []topology.Node{r.Self}
 	}
 	return f.askers[0].readers
@@ -84,7 +90,7 @@ func (r *Router) Divert(id item.ID, roomy bool, isBusy func(item.ID, topology.No
 	if len(readers) == 0 || r.recent.now.kept+r.recent.before.kept < leastKept && !isBusy(id, f.askers[0].node) {
 		return s
 	}
-	if r.Topology.Nodes() <= mostReaders {
+	if !r.isLarge() {
 		s.Readers = readers
 	}
 	head, keepers := f.askers[0], r.Topology.Keepers(id)

@@ -68,6 +68,29 @@ func TestColdShardsOfALargeJobLeaveTheTrees(t *testing.T) {
 	}
 }
 
+func TestShortShardsThatAreReadAsSlicesLeaveTheTreesToo(t *testing.T) {
+	t.Parallel()
+	const each = 30
+	w := start(t, setup{nodes: 100, linkRate: coldLink, cache: 8 * GiB})
+	input := w.files("input", w.nodes*each, item.ChunkSize)
+	for i, n := range w.all {
+		var reads []item.Key
+		for _, chunk := range input[i*each:][:each] {
+			off, _ := chunk.Range()
+			for slice := range item.Cover(item.KindSlice, chunk.Path, off, off+item.MinPiece) {
+				reads, w.sizes[salt.ID(slice)] = append(reads, slice, chunk), item.MinPiece
+			}
+		}
+		n.read(reads, readPattern{})
+	}
+	took := w.finish()
+	carried := float64(w.bytes) / float64(len(input)*MiB)
+	t.Logf("%v, %.2f times the input", took, carried)
+	require.Empty(t, w.errors)
+	require.Zero(t, w.refetches())
+	require.Less(t, carried, 4.5)
+}
+
 func TestColdShardsOutliveALostNode(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*node){"killed": (*node).kill, "paused": (*node).pause, "crawling": func(n *node) { n.linkRate = 1e6 }} {
