@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -43,4 +44,27 @@ END`, "work-on-storage")
 	assert.Contains(t, c.file(t, "second"), `cached: "/shared/scratch/study"`)
 	assert.Contains(t, c.file(t, "first"), "add --exclude DIR for output")
 	assert.Equal(t, "written\nwritten\nworker has storage\nworker has the cache\n", c.stdout)
+}
+
+func TestADryRunSaysWhatALocalDiskKeepsOutOfTheCache(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	shell(t, dir, "python3 -m venv --without-pip env")
+	dryRun := func(flags ...string) string {
+		return startProgram(t, treecachePath, slices.Concat([]string{"run", "--dry-run"}, flags, []string{"--", dir + "/env/bin/python"})...).wait(t).ok(t)
+	}
+	found, named := dryRun(), dryRun("--software", dir)
+	assert.Contains(t, found, `not cached: "`+dir+`/env"`)
+	assert.NotContains(t, found, "refused")
+	assert.Contains(t, named, "a job on several nodes would be refused")
+	assert.NotContains(t, named, "not cached:")
+}
+
+func TestAFlagThatLacksItsValueBeforeTheCommandIsNamed(t *testing.T) {
+	t.Parallel()
+	for flag, kind := range map[string]string{"--software": "directory", "--report": "file"} {
+		r := startProgram(t, treecachePath, "run", flag, "--", "true").wait(t)
+		assert.Equal(t, 1, r.code)
+		assert.Contains(t, r.stderr, flag+" needs a "+kind)
+	}
 }

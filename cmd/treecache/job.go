@@ -49,7 +49,7 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 		return version, info.Dir, err
 	})
 	if err == nil {
-		err = cmp.Or(checkServed(spec, mounts), checkMarks(command))
+		err = cmp.Or(checkServed(spec, mounts, spec.ManyMachines()), checkMarks(command))
 	}
 	if err != nil {
 		return nil, err
@@ -82,7 +82,7 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	spec.Instant, spec.Pinned = planner.Take(spec.Pins)
 	spec.RoundTrip = planner.RoundTrip()
 	if flawed, ok := planner.FlawedMounts(); ok {
-		if err := checkServed(spec, flawed); err != nil {
+		if err := checkServed(spec, flawed, spec.ManyMachines()); err != nil {
 			return nil, err
 		}
 		for _, dir := range spec.Relocation().Dirs() {
@@ -172,7 +172,7 @@ func warnOfInstalls(spec *job.Spec, interpreter string, saved image.Info, files 
 
 // checkServed refuses a job that names a path which neither storage nor a saved
 // snapshot would serve to its ranks.
-func checkServed(spec *job.Spec, mounts storage.Mounts) error {
+func checkServed(spec *job.Spec, mounts storage.Mounts, manyMachines bool) error {
 	var problems []error
 	check := func(flag string, paths ...string) {
 		for _, p := range paths {
@@ -181,7 +181,7 @@ func checkServed(spec *job.Spec, mounts storage.Mounts) error {
 			}
 			resolved, err := filepath.EvalSymlinks(p)
 			if err == nil {
-				err = mounts.CheckServed(resolved, spec.ManyMachines())
+				err = mounts.CheckServed(resolved, manyMachines)
 			}
 			if err != nil {
 				problems = append(problems, fmt.Errorf("%s: %w", flag, err))

@@ -86,7 +86,7 @@ func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mou
 		say("each node reads that for itself. To cache it too, read-only:\n  treecache %s", shellescape.QuoteCommand(argumentsWith(f.coveringFlags())))
 	}
 	if job.WithinAny(f.found.WorkDir, slices.Concat(f.found.Named, f.found.Cover)) {
-		say("with --software, what your code finds from its own path, as by __file__, is read-only; add --exclude DIR for output that goes there")
+		say("files that your code finds through __file__ are read-only with --software; add --exclude DIR for output that goes there")
 	}
 }
 
@@ -141,7 +141,13 @@ func (f *jobFlags) describe(spec *job.Spec, command []string, mounts storage.Mou
 	if len(spec.Software)+len(spec.SavedDirs) == 0 {
 		say("no software would be cached")
 	}
+	if env := f.found.UnsharedEnvironment(); env != "" {
+		say("not cached: %q (the program's environment is not on shared storage that treecache can serve)", env)
+	}
 	f.announce(spec, command, mounts, say)
+	if err := checkServed(spec, mounts, true); err != nil { // a dry run on a login node has only that host
+		say("a job on several nodes would be refused: %v", err)
+	}
 	return exitStatus(0)
 }
 

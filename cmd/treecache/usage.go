@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,9 @@ import (
 
 func init() {
 	rootCommand.PersistentPreRunE = func(c *cobra.Command, _ []string) error {
+		if err := checkValuesGiven(c.Flags()); err != nil {
+			return err
+		}
 		c.Flags().Visit(expandHome)
 		return applySiteDefaults(c)
 	}
@@ -42,6 +46,18 @@ func needsCommand(c *cobra.Command, args []string) error {
 		return fmt.Errorf("no command to run; the form is: %s", c.UseLine())
 	}
 	return nil
+}
+
+// checkValuesGiven catches a flag that has taken the "--" before the command for its value.
+func checkValuesGiven(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		list, isList := flag.Value.(pflag.SliceValue)
+		if flag.Value.String() == "--" || isList && slices.Contains(list.GetSlice(), "--") {
+			kind, _ := pflag.UnquoteUsage(flag)
+			err = fmt.Errorf("--%s needs a %s before the --", flag.Name, kind)
+		}
+	})
+	return err
 }
 
 // expandHome does what the shell does not for --path=~/env.

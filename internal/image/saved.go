@@ -75,7 +75,7 @@ func OpenTree(ctx context.Context, root view.Node, file string) (*Snapshot, erro
 }
 
 var (
-	errNotFile      = fmt.Errorf("%w: not a regular file", format.ErrForeign)
+	errNotFile      = fmt.Errorf("%w: not a regular file; `treecache snapshot save DIR --out FILE` makes a snapshot", format.ErrForeign)
 	errLabelDiffers = fmt.Errorf("%w: its header differs from its label", format.ErrDamaged)
 )
 

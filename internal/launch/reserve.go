@@ -32,7 +32,7 @@ func (f *Fleet) takeOwnPrefix(parent, temporary string, present []string) (stabl
 	f.Prefix = supervisor.SlotDir(scratch.StableName(parent), 0).Mount()
 	if temporary != "" {
 		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()
-		f.notify("this launch's prefix is temporary, since %s: save no path that starts with %q for a later one", temporary, f.Prefix)
+		f.notify("this launch's prefix is temporary, since %s: paths that start with %q will not work in later jobs, so do not store them", temporary, f.Prefix)
 	}
 	return temporary == "", f.barPrefix()
 }

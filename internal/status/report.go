@@ -64,7 +64,7 @@ func (s Summary) advice(launch Launch) (lines []string) {
 		dir := r.Bypassed[0].Dir
 		lines = append(lines, fmt.Sprintf("if ranks only read %q, add --in-place with it; or else read it as %s", dir, shellescape.Quote("{treecache}"+dir)))
 	case !s.used():
-		lines = append(lines, "with no flag, only a program in a conda environment or venv is cached; name other software with --software, and read input below {treecache}")
+		lines = append(lines, "if the ranks did start, nothing that they used was cached: name their software with --software, and put {treecache} before the path of their input")
 	}
 	if slices.ContainsFunc(r.Written, func(p string) bool { return !strings.Contains(p, "__pycache__") }) {
 		lines = append(lines, "the cache is read-only: have ranks write elsewhere (HF_DATASETS_CACHE, TORCH_EXTENSIONS_DIR, JULIA_DEPOT_PATH), or cache only what they read")

@@ -15,8 +15,8 @@ func (mounts Mounts) CheckServed(name string, manyMachines bool) error {
 	case r.serves(m) || len(r.waysOn(table, name)) > 0:
 		return nil
 	case m.class == local:
-		return fmt.Errorf("%q is on this machine's own %s file system at %q, and a job on several machines is served only shared storage; "+
-			"move it there, or if the others mount it from here, start the job on one of them", name, m.fsType, m.point)
+		return fmt.Errorf("%q is on this machine's own %s file system at %q, but a job on several machines can cache only shared storage; "+
+			"move it to a network file system such as NFS or Lustre or, if the other machines mount it from this one, start the job on one of them", name, m.fsType, m.point)
 	}
 	return notServed(name, m)
 }

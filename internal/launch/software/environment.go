@@ -45,6 +45,18 @@ func (f *finder) findEnvironments() {
 	}
 }
 
+// UnsharedEnvironment returns the environment of the ranks' program if the search passed it over for where it is stored, or else "".
+func (f Found) UnsharedEnvironment() string {
+	if f.finder.program.File == "" {
+		return ""
+	}
+	top := realPath(filepath.Dir(filepath.Dir(f.finder.program.Runs())))
+	if f.Shared(top) || job.WithinAny(top, f.Named) || !f.isEnvironment(top) {
+		return ""
+	}
+	return top
+}
+
 // addEnvironment adds the environment, if any, whose programs are in bin.
 func (f *finder) addEnvironment(bin string) {
 	top := filepath.Dir(bin)

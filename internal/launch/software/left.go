@@ -42,7 +42,7 @@ func (f *finder) noteWhatIsLeft() {
 	}
 	for _, t := range m.Trees {
 		if m.Relocates(t.Path, p) {
-			f.noteRelocated("for the ranks' program, script and search paths", t.Real)
+			f.noteRelocated("where the command or a search path leads into it", t.Real)
 		}
 	}
 
