@@ -87,6 +87,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | a chunk's source may relay it | a stream after a hand-over: 3% on average, and up to 21% (simulated) | `TestNoNodeFallsBehindAStreamOnceTheRootHasHandedOver` | [root-bulk-path](root-bulk-path.md) |
 | the root passes over a keeper or head with a long queue | shards on 8 small machines: 30.2 s to 26.4 | `TestTheRootKeepsItsQueuesEven`, `TestShardsGoRoundAHeadThatCrawls` | [root-machine](root-machine.md) |
 | a socket's unsent bytes follow its rate; Reno from the first packet | the root: 2.45 CPU seconds a GB to 2.18; shards: 26.7 s to 24.8 | `TestASocketTakesMoreOnlyWhileItsConnectionIsFast`, `TestConnectionsHaveRenoFromTheirFirstPacket` | [root-machine](root-machine.md) |
+| short shards leave the trees, and go round a weak proxy | 125 simulated nodes: 25.3 s to 21.8, and 34.5 to 26.0 | `TestShortShardsThatAreReadAsSlicesLeaveTheTreesToo`, `TestShardsGoRoundAWeakProxy` | [traced-launch](traced-launch.md) |
+| a rank that follows its neighbour gets a full window | 16 simulated nodes: 60.5 s to 54.1 | `TestAShardThatBeginsWhereAnotherRankHasEndedGetsItsOwnWindow` | [traced-launch](traced-launch.md) |
 | reserved grants | 1,979 chunks a second for 1,200 on 256 simulated nodes | `TestFetchesPrepareInTimeButNotFarAhead`, `TestTheHoldFetchesAsFastAsStorageAndTheRootsLinkAllow` | [reserved-grants](reserved-grants.md) |
 | one walk: preload, hold and head start | no read passes its deadline in a large job; the head start takes a simulated launch from 11.98 s to 10.04 | `TestRanksAreHeldUntilTheSlowerOfStorageAndLinksCanBringTheRestInTime`, `TestTheHoldOutlastsAFailureOfStorageWheneverItBegins` | [input-while-loading](input-while-loading.md), [hold-through-failures](hold-through-failures.md) |
 | one copy from storage's buffer into the arena | not measured alone; storage to arena is 0.5 CPU s a GB | none: every read checks the result | [keeping-storage-busy](keeping-storage-busy.md) |
@@ -266,6 +268,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [cold-shards](cold-shards.md) | Why did the network carry shards 3.3 times? | its limit of 64 nodes |
 | [root-bulk-path](root-bulk-path.md) | What holds bulk input back at the root? | |
 | [root-machine](root-machine.md) | Why is the root's link not full? | |
+| [traced-launch](traced-launch.md) | Where does the root's link go in a whole launch? | |
 | [full-shm](full-shm.md) | What should the ledger do when /dev/shm is full? | |
 
 ## The mount and saved snapshots
