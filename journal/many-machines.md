@@ -5,3 +5,6 @@ One machine has neither the memory for 125 stacks nor the processes for 9,600 no
 
 So 125 machines, and one for storage, are asked twice. The first time, with one run of each row, is to find what breaks while it can still be mended.
 The second time measures the frozen commit.
+
+Between the two, two fixes need a smaller check, since one machine showed neither fault as the machines did.
+Do three machines with 160 nodes each still kill starved processes? And do sixteen still have calls of over 10 s with 200 GB?
