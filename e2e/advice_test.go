@@ -68,3 +68,12 @@ func TestAFlagThatLacksItsValueBeforeTheCommandIsNamed(t *testing.T) {
 		assert.Contains(t, r.stderr, flag+" needs a "+kind)
 	}
 }
+
+func TestARelativePathAfterThePrefixIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, word := range []string{"{treecache}../data", "--data={treecache}data", "{treecache}~/data"} {
+		r := startProgram(t, treecachePath, "run", "--", "true", word).wait(t)
+		assert.Equal(t, 1, r.code)
+		assert.Contains(t, r.stderr, "needs an absolute path")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -116,11 +117,17 @@ func isInput(spec *job.Spec, saved image.Info) bool {
 	return saved.DataFiles() >= manyFiles || slices.ContainsFunc(slices.Concat(spec.Paths, spec.Preloads), overlaps)
 }
 
-// checkMarks refuses a path whose mark has lost its braces, as it does in csh. Ranks would find nothing there.
+// markedRelativePath matches the prefix's mark before a path that is not absolute.
+var markedRelativePath = regexp.MustCompile(regexp.QuoteMeta(job.PrefixMark) + `(\.\.?/|~/|\w)`)
+
+// checkMarks refuses a marked path that is relative, or whose mark has lost its braces, as it does in csh. Ranks would find nothing there.
 func checkMarks(command []string) error {
 	bare := strings.Trim(job.PrefixMark, "{}")
 	exists := func(path string) bool { _, err := os.Lstat(path); return err == nil }
 	for _, word := range command {
+		if markedRelativePath.MatchString(word) {
+			return fmt.Errorf("%q leads nowhere, since %[2]s needs an absolute path after it, as in %[2]s$PWD/data", word, job.PrefixMark)
+		}
 		path, marked := strings.CutPrefix(word[strings.Index(word, "=")+1:], bare+"/")
 		if marked && strings.Contains(strings.Trim(path, "/"), "/") && !exists(bare) && exists("/"+path) {
 			return fmt.Errorf("%q leads nowhere; if your shell has dropped its braces, as csh does, write '%s'%s", word, job.PrefixMark, shellescape.Quote("/"+path))

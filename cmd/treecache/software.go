@@ -74,6 +74,9 @@ func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mou
 		say("the directories above %s are not cached. While ranks use those paths, the job's nodes keep asking storage about them: "+
 			"about %d operations a second. If ranks write nothing below its mount point, naming that avoids this", firstFew(spec.InPlace), ops)
 	}
+	if env := f.found.Unshared; env != "" && (f.dryRun || spec.ManyMachines()) {
+		say("not cached: %q (the program's environment is not on shared storage that treecache can serve)", env)
+	}
 	for _, r := range byReason(f.found.Left) {
 		say("left on storage: %s (%s)", firstFew(r.dirs), r.why)
 	}
@@ -140,9 +143,6 @@ func (f *jobFlags) describe(spec *job.Spec, command []string, mounts storage.Mou
 	}
 	if len(spec.Software)+len(spec.SavedDirs) == 0 {
 		say("no software would be cached")
-	}
-	if env := f.found.UnsharedEnvironment(); env != "" {
-		say("not cached: %q (the program's environment is not on shared storage that treecache can serve)", env)
 	}
 	f.announce(spec, command, mounts, say)
 	if err := checkServed(spec, mounts, true); err != nil { // a dry run on a login node has only that host

@@ -97,6 +97,9 @@ func newestProcess() int {
 }
 
 func (s *Sampler) see(path string, device uint64, size int64, isCode bool) {
+	if filepath.Base(path) == "treecache" { // a step's own `treecache run` has the prefix too, but is no rank
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.files == nil {

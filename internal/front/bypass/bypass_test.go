@@ -18,3 +18,10 @@ func TestFilesAreSummedByTheTreeThatAUserWouldName(t *testing.T) {
 	}}
 	assert.Equal(t, []status.Tree{{Dir: "/fs/ann/data/train", Files: 2, Bytes: 8 << 20}, {Dir: "/fs/env", Files: 2, Bytes: 3 << 20, HasCode: true}}, s.Trees())
 }
+
+func TestTreecachesOwnProgramIsNotReadAroundTheCache(t *testing.T) {
+	s := Sampler{storage: map[uint64]string{1: "/home"}}
+	s.see("/home/ann/bin/treecache", 1, 14<<20, true)
+	s.see("/home/ann/bin/solve", 1, 2<<20, true)
+	assert.Equal(t, []status.Tree{{Dir: "/home/ann", Files: 1, Bytes: 2 << 20, HasCode: true}}, s.Trees())
+}

@@ -22,7 +22,11 @@ func (s Search) isEnvironment(top string) bool { return s.has(top, job.Environme
 // findEnvironments adds the environment of the ranks' program, and those that a later step or a named search path may lead to.
 func (f *finder) findEnvironments() {
 	if p := f.program; p.File != "" && !p.Shell && !p.Installer {
-		f.addEnvironment(filepath.Dir(p.Runs()))
+		bin := filepath.Dir(p.Runs())
+		f.addEnvironment(bin)
+		if top := realPath(filepath.Dir(bin)); !f.Shared(top) && !job.WithinAny(top, f.Named) && f.isEnvironment(top) {
+			f.Unshared = top
+		}
 	}
 	if runs := f.program.Runs(); strings.HasPrefix(filepath.Base(runs), "python") && !f.program.Installer && !f.OnlyNamed && !f.isEnvironment(filepath.Dir(filepath.Dir(runs))) {
 		f.userSettings() // for its note
@@ -43,18 +47,6 @@ func (f *finder) findEnvironments() {
 	if base := f.userBase(); job.WithinAny(base+"/lib", f.Named) {
 		f.examineSitePackages(base)
 	}
-}
-
-// UnsharedEnvironment returns the environment of the ranks' program if the search passed it over for where it is stored, or else "".
-func (f Found) UnsharedEnvironment() string {
-	if f.finder.program.File == "" {
-		return ""
-	}
-	top := realPath(filepath.Dir(filepath.Dir(f.finder.program.Runs())))
-	if f.Shared(top) || job.WithinAny(top, f.Named) || !f.isEnvironment(top) {
-		return ""
-	}
-	return top
 }
 
 // addEnvironment adds the environment, if any, whose programs are in bin.

@@ -56,6 +56,8 @@ type Found struct {
 	Relocated, InPlace, Left []Note
 	// LeftOutside are the directories of Left, but for the user's own code in the working directory.
 	LeftOutside []string
+	// Unshared is the environment of the ranks' program, if it was passed over since it is not on shared storage.
+	Unshared string
 	// Cover are the directories for --software that would cache what is Left.
 	Cover []string
 	// ImportsWorkDir says that ranks load code from the working directory by a relative name.

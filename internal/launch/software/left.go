@@ -15,7 +15,7 @@ import (
 // These are the reasons for leaving a directory that ranks may never look in.
 const (
 	onSearchPath = "on a search path"
-	builtIn      = "R and Open MPI load their parts by a path that is built in"
+	builtIn      = "only for R or Open MPI, which load their parts by a path that is built in"
 )
 
 // leave notes that ranks will read dir from storage.

@@ -32,7 +32,7 @@ const (
 )
 
 var (
-	errFull = errors.New("there is no more room")
+	errFull = errors.New("it may take no more room")
 	errBusy = errors.New("another job is adding to it")
 )
 
@@ -264,7 +264,7 @@ func (s *Scribe) stop(err error) {
 	advice := fmt.Sprintf("set %s to a directory on shared storage that you can write", memory.Variable)
 	switch {
 	case errors.Is(err, errFull) && s.store.hidesQuota:
-		advice = fmt.Sprintf("this storage does not show how much quota your output has left, so set %s to what you can spare, such as 8GiB", memory.SizeVariable)
+		advice = fmt.Sprintf("this storage does not show how much of your quota is free, so set %s to what you can spare, such as 8GiB", memory.SizeVariable)
 	case errors.Is(err, errFull):
 		advice = fmt.Sprintf("launch memories take at most %s (%s), and a third of the free space", humanize.IBytes(uint64(s.store.Size)), memory.SizeVariable)
 	case errors.Is(err, syscall.EDQUOT):
