@@ -15,7 +15,7 @@ func (w *world) peakLinks() *int {
 	var look func()
 	look = func() {
 		for _, n := range w.all {
-			if n.process != nil {
+			if n.process != nil && n.side == 0 { // one that is cut off only tries to dial
 				*most = max(*most, len(n.dialled)+len(n.accepted))
 			}
 		}
