@@ -55,6 +55,8 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | choosing the fastest network that works | not measured | `TestNodesTakeTheFastestNetworkThatWorks`, `TestOneHostInAHundredMayLackTheFastestNetwork` | [start-down-a-tree](start-down-a-tree.md) |
 | the lobby: 256 unproved connections a port | bounds what strangers cost; not measured | `TestSilentConnectionsAreBoundedAndKeepNobodyOut`, `TestAStrangerIsNeitherReadNorAnswered` | [start-down-a-tree](start-down-a-tree.md) |
 | patience with late relays in the first pre-vote | 588 links at the root to 83, of 9,625 simulated nodes | `TestNodesThatStartOverSecondsCostNoNodeManyLinks` | [costs-that-grow](costs-that-grow.md) |
+| probing no other machine while a node's own has a parent left | 606 links on a node to 89, of 9,625 simulated nodes, 77 to a machine | `TestNodesWhoseParentsAreLateDoNotRushOtherMachines` | [twenty-thousand](twenty-thousand.md) |
+| announcing a machine's nodes together | the last of 77 is ready in 1.8 s and not 3.8; ranks end no sooner | `TestNodesAreAnnouncedTogetherButDoNotWaitForOneThatIsStuck` | [twenty-thousand](twenty-thousand.md) |
 | status merged at each hop | no hop grows with the job; not timed | `TestASummaryThatIsMergedOnItsWayUpIsThatOfEveryNodesStatus` | [costs-that-grow](costs-that-grow.md) |
 | timer slack where nodes outnumber cores | 231 nodes on 12 cores: 33.9 s to 27.0; nothing with one node a machine | `TestOnlyTheChildThatAsksHasMoreTimerSlack` | [costs-that-grow](costs-that-grow.md) |
 | reading imports from `.pyc` files, 3.9 to 3.15 | not measured this round | `TestOnlyImportsThatAlwaysRunAreFound` | [prefetch](prefetch.md), [start-down-a-tree](start-down-a-tree.md) |
@@ -335,6 +337,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [only-the-program](only-the-program.md) | What may gain the prefix with no flag? | |
 | [start-down-a-tree](start-down-a-tree.md) | How do 9,600 hosts get the program, though some are broken? | |
 | [costs-that-grow](costs-that-grow.md) | What grew between 231 nodes and 9,625? | |
+| [twenty-thousand](twenty-thousand.md) | What grows on the way to 20,000 nodes? | |
 | [own-lookups](own-lookups.md) | What does each node still ask storage for itself? | |
 | [proof](proof.md) | One build, measured whole | |
 
