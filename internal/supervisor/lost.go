@@ -97,43 +97,74 @@ func killRanks(software mount.Software, holdsNamespace bool, unblock func(), nod
 	return killed, found
 }
 
-// killAll kills the listed processes that match, and any that they start meanwhile.
+// killAll kills the listed processes that match, and any that they start meanwhile. It calls
+// unblock only once a round has found no more, since any that is left would get an error and go on.
 func killAll(list func() []int, match func(pid int) bool, unblock func()) int {
-	var killed sync.Map
-	var count atomic.Int64
-	for before := int64(-1); count.Load() > before; {
-		before = count.Load()
-		var slow []<-chan struct{}
-		pids, parents := parentsFirst(list())
-		looks := map[int]chan struct{}{}
-		for _, pid := range pids {
-			looks[pid] = make(chan struct{})
+	h := hunt{match: match, looks: map[int]chan struct{}{}}
+	for {
+		before := h.count.Load()
+		foundNone := func() bool { return h.count.Load() == before }
+		h.round(list())
+		if foundNone() && !h.endsWithin(blockedTicks) && foundNone() {
+			unblock()
+			h.endsWithin(5 * blockedTicks) // or else they are strangers, which wait for something else
 		}
-		for _, pid := range pids {
-			done := looks[pid]
-			go func() {
-				defer close(done)
-				if _, again := killed.Load(pid); !again && match(pid) {
-					if parent, ok := looks[parents[pid]]; ok { // which would go on when its child died
-						closesWithin(parent, blockedTicks/2)
-					}
-					_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
-					killed.Store(pid, true)
-					count.Add(1)
-				}
-			}()
-			if !closesWithin(done, 1) {
-				slow = append(slow, done)
-			}
-		}
-		for _, done := range slow {
-			if !closesWithin(done, blockedTicks) {
-				unblock()
-				closesWithin(done, 5*blockedTicks) // or else it is a stranger, which waits for something else
-			}
+		if foundNone() {
+			return int(before)
 		}
 	}
-	return int(count.Load())
+}
+
+type hunt struct {
+	match func(pid int) bool
+	// looks has the latest look at each process, which is closed at its end.
+	looks  map[int]chan struct{}
+	killed sync.Map
+	count  atomic.Int64
+}
+
+// round looks at each process, unless an earlier look still does. It leaves slow looks running.
+func (h *hunt) round(pids []int) {
+	pids, parents := parentsFirst(pids)
+	for _, pid := range pids {
+		if _, again := h.killed.Load(pid); again || isRunning(h.looks[pid]) {
+			continue
+		}
+		done, parent := make(chan struct{}), h.looks[parents[pid]]
+		h.looks[pid] = done
+		go func() {
+			defer close(done)
+			if h.match(pid) {
+				if parent != nil { // which would go on when its child died
+					closesWithin(parent, blockedTicks/2)
+				}
+				_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
+				if _, again := h.killed.LoadOrStore(pid, true); !again {
+					h.count.Add(1)
+				}
+			}
+		}()
+		closesWithin(done, 1)
+	}
+}
+
+// endsWithin waits so many ticks for each look, and reports false at the first that outlasts them.
+func (h *hunt) endsWithin(ticks int) bool {
+	for _, done := range h.looks {
+		if !closesWithin(done, ticks) {
+			return false
+		}
+	}
+	return true
+}
+
+func isRunning(look <-chan struct{}) bool {
+	select {
+	case <-look:
+		return false
+	default:
+		return look != nil
+	}
 }
 
 // parentsFirst puts each process after its parent, which its ID does not do once IDs have wrapped.

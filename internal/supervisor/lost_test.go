@@ -4,8 +4,11 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -62,4 +65,31 @@ func TestAParentIsKilledBeforeItsManyChildrenThoughIDsHaveWrapped(t *testing.T) 
 	require.NoError(t, err)
 	assert.Empty(t, string(rest))
 	assert.ErrorContains(t, parent.Wait(), "killed")
+}
+
+func TestCallsFailOnlyOnceAChildThatBeganDuringTheSearchIsKilledToo(t *testing.T) {
+	var ranks []int
+	for range 2 {
+		rank := exec.CommandContext(t.Context(), "sleep", "600")
+		require.NoError(t, rank.Start())
+		t.Cleanup(func() { _ = rank.Wait() })
+		ranks = append(ranks, rank.Process.Pid)
+	}
+	stranger, listed := os.Getpid(), 0
+	list := func() []int {
+		listed = min(listed+1, len(ranks))
+		return append([]int{stranger}, ranks[:listed]...)
+	}
+	failing := make(chan struct{})
+	var childSeen atomic.Bool
+	assert.Equal(t, 2, killAll(list, func(pid int) bool {
+		if pid == stranger {
+			<-failing
+		}
+		childSeen.CompareAndSwap(false, pid == ranks[1])
+		return pid != stranger
+	}, sync.OnceFunc(func() {
+		assert.True(t, childSeen.Load(), "it would have got an error, and gone on")
+		close(failing)
+	})))
 }
