@@ -143,7 +143,7 @@ func TestRecordedLaunchOrdersASnapshot(t *testing.T) {
 	script := fmt.Sprintf(`cmp "$TREECACHE_PREFIX%[1]s/big" %[1]s/big`, p.dir)
 	runLocal(t, 2, script, "--record", order).ok(t)
 	p.save(t, "--order", order)
-	assert.Contains(t, treecache(t, "snapshot", "info", p.file).ok(t), "25 MB is fetched ahead")
+	assert.Contains(t, treecache(t, "snapshot", "info", p.file).ok(t), "25 MB is prefetched")
 	runLocal(t, 2, script, "--snapshot", p.file).ok(t)
 }
 
