@@ -46,12 +46,16 @@ func TestTheLauncherSendsTheProgramOnlyToSeeds(t *testing.T) {
 			c := inCentre(t, `echo 'n[1-4]' >hosts
 as-user `+launch+` -- true
 awk '$1 == "eth0:" { print $10 }' /proc/net/dev`, "private-tmp")
-			assert.Contains(t, c.stderr, "4 nodes, start")
+			_, summary, _ := strings.Cut(c.stderr, "4 nodes, start ")
+			whole, _, _ := strings.Cut(summary, ".")
+			seconds, err := strconv.ParseInt(whole, 10, 64)
+			require.NoError(t, err, c.stderr)
+			seeds := 2 + seconds/2 // the launcher tries one more for each 2 s in which none has started
 			program, err := os.Stat(treecachePath)
 			require.NoError(t, err)
 			sent, err := strconv.ParseInt(strings.TrimSpace(c.stdout), 10, 64)
 			require.NoError(t, err)
-			assert.Less(t, sent, program.Size()*9/4)
+			assert.Less(t, sent, program.Size()*seeds+program.Size()/4)
 		})
 	}
 }
