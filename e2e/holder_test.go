@@ -11,8 +11,9 @@ import (
 const holderSetUp = `
 data=/treecache/shared/storage/env/data
 await() {
+	local limit=$((SECONDS + 45))
 	until "$@"; do
-		((SECONDS < 50)) || { echo "never true: $*"; squeue; leftovers; tail n?.out; exit 1; } >&2
+		((SECONDS < limit)) || { echo "never true: $*"; squeue; leftovers; tail n?.out; exit 1; } >&2
 		sleep 0.1
 	done
 }

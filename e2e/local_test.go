@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/testbed/standin"
 )
@@ -30,14 +31,13 @@ func filesNamed(t *testing.T, names ...string) (dir string) {
 
 // processesMentioning returns the live nodes and shells that have text in their command line.
 func processesMentioning(text string) (pids []int) {
-	files, _ := filepath.Glob("/proc/[0-9]*/cmdline")
-	for _, file := range files {
+	for _, pid := range job.OtherProcesses() {
+		dir := fmt.Sprint("/proc/", pid)
 		// To read the command line of a stranger that is stuck in a page fault is to get stuck too.
-		if name, _ := os.ReadFile(filepath.Dir(file) + "/comm"); !slices.Contains([]string{"treecache\n", "exe\n", "sh\n"}, string(name)) {
+		if name, _ := os.ReadFile(dir + "/comm"); !slices.Contains([]string{"treecache\n", "exe\n", "sh\n"}, string(name)) {
 			continue
 		}
-		if line, _ := os.ReadFile(file); strings.Contains(strings.ReplaceAll(string(line), "\x00", " "), text) {
-			pid, _ := strconv.Atoi(strings.Split(file, "/")[2])
+		if line, _ := os.ReadFile(dir + "/cmdline"); strings.Contains(strings.ReplaceAll(string(line), "\x00", " "), text) {
 			pids = append(pids, pid)
 		}
 	}

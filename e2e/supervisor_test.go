@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -25,6 +26,8 @@ import (
 func (c *cluster) child(t *testing.T, node int, role string) int {
 	t.Helper()
 	pids := processesMentioning(fmt.Sprintf("%s-process %s/%d ", role, c.state, node))
+	// A process that it is starting has its command line for a moment.
+	pids = slices.DeleteFunc(slices.Clone(pids), func(pid int) bool { return slices.Contains(pids, proc.ID(pid).Parent()) })
 	require.Len(t, pids, 1, "%s", &c.stderr)
 	return pids[0]
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -105,7 +106,10 @@ func TestAStoppedWatcherKeepsNoCallWaiting(t *testing.T) {
 		reader := c.startRank(t, "sh", "-c", `echo ready; read _; LC_ALL=C cat "$0"`, c.prefix(0)+dir+"/a")
 		reader.awaitOutput(t, "ready", 1)
 		require.Len(t, c.watchers(), 1)
-		require.NoError(t, syscall.Kill(c.watchers()[0], syscall.SIGSTOP))
+		watcher, err := os.FindProcess(c.watchers()[0])
+		require.NoError(t, err)
+		require.NoError(t, watcher.Signal(syscall.SIGSTOP))
+		t.Cleanup(func() { _ = watcher.Kill() })
 		loss{watched: true, killed: killed, ruined: true}.strike(t, c)
 		assert.Regexp(t, "not connected|connection abort", reader.wait(t).stderr, killed)
 	}
