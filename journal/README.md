@@ -328,9 +328,10 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [guarded-bind](guarded-bind.md) | Why was the relay deleted, and what does a plain bind need? | |
 | [in-place](in-place.md) | How do ranks enter one namespace? | a bind with no guard; the warning of leaks |
 | [dead-fronts](dead-fronts.md) | Who stops the ranks when their front dies, if its supervisor is lost too? | that a front's death ends its ranks; the lifeline's own logic |
-| [new-fronts](new-fronts.md) | How does a new front take a dead one's mount over? | |
+| [new-fronts](new-fronts.md) | How does a new front take a dead one's mount over? | the probe |
+| [starved-supervisor](starved-supervisor.md) | Why were healthy processes killed on an overloaded machine? | |
 | [idle-guard](idle-guard.md) | Why did an idle node with a tree in place wake over 100 times a second? | |
-| [supervisor](supervisor.md) | How does one program look after thousands of processes? | |
+| [supervisor](supervisor.md) | How does one program look after thousands of processes? | probes |
 | [hundreds-of-machines](hundreds-of-machines.md) | What did the new core show on 250 machines? | shards that only the trees served |
 | [whole-launch](whole-launch.md) | What does the whole launch take, on real machines? | |
 | [report](report.md) | How can the report tell that the cache was not used? | the word "served" |
