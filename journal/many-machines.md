@@ -8,3 +8,5 @@ The second time measures the frozen commit.
 
 Between the two, two fixes need a smaller check, since one machine showed neither fault as the machines did.
 Do three machines with 160 nodes each still kill starved processes? And do sixteen still have calls of over 10 s with 200 GB?
+
+Beside the second run, seven groups of eight machines repeat the manual's other figures on that commit, and time it in turn with the rivals and with older builds. Two more read storage directly.
