@@ -79,6 +79,9 @@ request for that page tells it where the fastest rank is.
 - The request for a left-out page at first read its chunk again, up to 16 MiB after the helper had. A small, full cache had evicted it by then, so one pass cost two
   fetches. The pager now keeps those pages, and leads by at most half of the node's budget for reading ahead. The same test showed that first in, first out needs twice
   the window, since chunks arrive out of order. A chunk that has been read now ages four times as fast.
+- That test's cache of 16 MiB, with one fetch for each chunk, still gave an error in 9 of 749 runs on busy cores, and as often at fc9bc01e. A log of evictions showed that the chunk being read had gone.
+  Two of the four frames had finished chunks whose holds a poll had yet to end, and four times an age of 0 is 0. A last fetch now waits for such a hold, and the age counts from 1. Together those left 1 error in 703.
+  There, a chunk's end had been read before its middle, so it passed for finished. With that mended too, 850 runs had none.
 
 ## Compression
 

@@ -51,8 +51,10 @@ func (r *Reader) Expect(id item.ID) {
 // Unfinished reports whether id is a chunk that this node's ranks are expected to read, or have read only part of.
 func (r *Reader) Unfinished(id item.ID) bool {
 	_, seg := r.live(id)
-	return seg != nil && 0 < seg.read.Load() && seg.read.Load() < item.ChunkSize
+	return seg != nil && seg.partlyRead()
 }
+
+func (seg *segment) partlyRead() bool { return 0 < seg.read.Load() && seg.read.Load() < item.ChunkSize }
 
 // Evicted reports whether id is known to have been here and gone.
 func (r *Reader) Evicted(id item.ID) bool {

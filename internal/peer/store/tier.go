@@ -129,6 +129,15 @@ func (t *tier) victim(now uint32) (oldest *account) {
 	return oldest
 }
 
+// holdsBetterVictim reports whether a new place would cost a chunk that ranks have yet to finish, while one that they have is held.
+func (t *tier) holdsBetterVictim(now uint32) bool {
+	if len(t.free) > 0 || !slices.ContainsFunc(t.members[Transit], func(a *account) bool { return a.holds > 0 && a.finished() }) {
+		return false
+	}
+	victim := t.victim(now)
+	return victim != nil && victim.partlyRead()
+}
+
 // age may be negative, since readers stamp segments at any time.
 func (a *account) age(now uint32) int32 { return int32(now - a.stamp.Load()) }
 
@@ -147,8 +156,8 @@ func (s *Store) Owe(id item.ID, owed bool) {
 // staleness is the age by which segments are evicted. Chunks arrive out of order, so one
 // that awaits its reader must outlast younger ones that have been read.
 func (a *account) staleness(now uint32) int64 {
-	if a.finished() {
-		return 4 * int64(a.age(now))
+	if a.finished() && !a.partlyRead() { // its end may have been read first
+		return 4 * (int64(a.age(now)) + 1) // even the youngest
 	}
 	return int64(a.age(now))
 }

@@ -139,6 +139,9 @@ func (s *Store) PutHeld(id item.ID, header, body []byte) (release func(), err er
 	if t := &s.tiers[inMemory]; (t.held+1 >= max(t.floor(), (len(t.owners)-t.taken(Last))/2) || !t.canSpare()) && !shares {
 		return nil, ErrClogged
 	}
+	if !shares && item.Sealed(header).IsLast() && s.tiers[inMemory].holdsBetterVictim(s.clock.Load()) {
+		return nil, ErrClogged // the chunks before a last fetch mostly have none left either
+	}
 	a := s.put(id, sealed, Transit)
 	s.hold(a, 1)
 	return func() {
