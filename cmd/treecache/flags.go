@@ -69,7 +69,7 @@ func (f *jobFlags) registerWhat(flags *pflag.FlagSet) {
 	// wait for storage later, as in a timed run. See journal/busy-jobs.md.
 	flags.StringArrayVar(&f.Preloads, "preload", nil, "make ranks wait until all of this `path` is cached (repeatable)")
 
-	// Gain: 40,000 files load in 62 to 85 s, where a first launch takes 96 to 134. Off because
+	// Gain: 40,000 files load in about a third of the time that a first launch takes. Off because
 	// someone must save the tree, ranks see it as it was then, and it takes a user namespace.
 	// Turn it on for a large stack that seldom changes. See docs/figures.md and
 	// journal/one-plan.md.
