@@ -25,6 +25,23 @@ from a snapshot they had no error, made 223 operations, and left the root with 5
 
 The simulation starts each node at a time of its own, which is harsher than a supervisor is. On real machines no node of 9,625 ended with over 132 links even before that change, and none of 20,000 with over 364.
 
+## The simulation, at 3aa1cbc
+
+`go test ./internal/peer/sim -v -run NothingGrows -whole -timeout 0` repeats this, with the same figures each time. Nodes start over 3 s, and each reads 64 files, eight ahead, with 0.1 s of work on each.
+A fault strikes a whole machine at 3.1 s. **All 24 runs made 198 operations, with no error and no second fetch.** Each cell has 77, 77 and 160 nodes to a machine, and in brackets one.
+
+| | 231 nodes | 9,625 | 20,000 |
+|---|---|---|---|
+| no fault: seconds until all are done | 9.49 (9.49) | 9.59 (9.59) | 9.59 (9.57) |
+| the slowest call; the same with the root killed, or a tree's head paused | 0.15 (0.15) | 0.53 (0.57) | 0.56 (0.61) |
+| the slowest call with the root cut off | 1.64 (1.21) | 1.21 (1.21) | 2.29 (1.93) |
+| no fault: the root's links | 85 (55) | 84 (113) | 111 (113) |
+| the messages that it sent and received | 5,834 (5,839) | 9,654 (9,739) | 12,822 (14,117) |
+| the job's messages, for each node | 317 (389) | 379 (394) | 388 (405) |
+| the most links of a node within reach, in any run | 141 (92) | 119 (126) | 129 (132) |
+
+There is one seed, and no CPU, so nothing starves here as it does on a crowded machine. Reading ahead hides up to 0.8 s of a fault.
+
 ## 125 machines, at fc9bc01
 
 | seconds | 231 nodes | 9,625 nodes |
