@@ -62,6 +62,8 @@ Each is one run in namespaces at 1 Gbit/s, or at 4 for 66 nodes, on a busy machi
 
 Going round proxies gives the root more connections, and each a smaller share. On 125 simulated nodes with the root killed, the slowest call took 3.7 s for 3.0 at 500 MB/s, and 1.5 s either way at 1,000. With a head paused it took 2.5 s for 2.4.
 
+**On eight separate machines they gained nothing.** The stack and 40 GB took 93.9, 88.1 and 80.8 s at b209710, in turn with 80.7, 82.6 and 84.7 at fc9bc01. The first of all was on cold machines. The first two changes do not apply at that size.
+
 ## What was not kept
 
 These are simulated.
