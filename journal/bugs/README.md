@@ -299,6 +299,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`review-recursive-directory-size`](review-recursive-directory-size.md) | Where a directory's size is that of its whole tree, output in the working directory kills the ranks |
 | fixed | [`stress-flat-size-dir-eio`](stress-flat-size-dir-eio.md) | Where directories report a small `st_size`, opening one file lists the whole directory first, and gives EIO if that is long |
 | fixed | [`stress-tiny-files-eio`](stress-tiny-files-eio.md) | Very many tiny files outgrow the cache's index, and give EIO in a later epoch |
+| open | [`piece-fetched-before-its-chunk`](piece-fetched-before-its-chunk.md) | Random reads of input that fits can fetch a few bytes twice |
 | open | [`others-use-up-threads`](others-use-up-threads.md) | The cache process still crashes if processes other than ranks, or ranks in a user namespace, reach the hard `ulimit -u` |
 | open | [`review-launch-changes-directory`](review-launch-changes-directory.md) | A launch changes a directory on storage, and so gives another job `ESTALE` |
 | fixed | [`recovery-long-hold`](recovery-long-hold.md) | `run` gave up on a hold for input that was making progress |
