@@ -6,7 +6,7 @@ Eight machines run the stack and eight the input, as the targets ask, and sixtee
 
 ## What they gave
 
-[The figures](../docs/figures.md) have each run. The columns are of different machines, so a small difference says nothing.
+`docs/figures.md` at fc9bc01 has each run. The columns are of different machines, so a small difference says nothing.
 
 | medians | target | f048887 | cacdaf1 |
 |---|---|---|---|

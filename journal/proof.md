@@ -1,7 +1,7 @@
 # One build, measured whole
 
 The last round's figures mixed builds, since its machines ran out first. This time the code was frozen at eeb6d82, and 126 virtual machines of 4 cores ran one fixed batch on it.
-[The manual](../docs/figures.md) has the results. This entry has the method, the comparisons, and what went wrong.
+`docs/figures.md` at f5588d3 has the results. This entry has the method, the comparisons, and what went wrong.
 
 ## Method
 

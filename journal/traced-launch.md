@@ -6,6 +6,7 @@ Two trials looked for the causes. One build logged the root's rates, windows and
 The simulation got ranks that read as `launch-parts` does: one part of each file, through the real read-ahead rule. That part is 15 MiB on 16 nodes, and 1.9 MiB on 125. Its tests had long shards and a fixed read-ahead, which hid most of what follows.
 
 Only separate machines can say whether the root is short of cores, of room in a window, or of peers that keep up. So 125 of them ran the logging build.
+[Later runs on real machines](many-machines.md) showed less traffic from the changes below, but no gain in time.
 
 ## The account
 
