@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -58,60 +57,29 @@ func MakePrivate(dir string) error {
 
 // walk follows dir from the top, and returns where it leads. What has
 // passed cannot be swapped afterwards, so there is no race.
-func walk(dir string) (at string, here fs.FileInfo, err error) {
-	if !filepath.IsAbs(dir) {
-		wd, err := syscall.Getwd()
-		if err != nil {
-			return "", nil, err
-		}
-		dir = wd + "/" + dir
-	}
-	at = "/"
-	for rest, links := strings.Split(dir, "/"), 0; len(rest) > 0; {
-		next := filepath.Join(at, rest[0])
-		rest = rest[1:]
-		info, err := os.Lstat(next)
-		if err != nil {
-			return "", nil, err
-		}
-		if info.Mode().Type() != fs.ModeSymlink {
-			if err := checkDirectory(next, info); err != nil {
-				return "", nil, err
-			}
-			at, here = next, info
-			continue
-		}
-		if uid := owner(info); uid != os.Geteuid() && uid != 0 && (!isRoot(uid) || othersWrite(at, here)) {
-			return "", nil, anothers(next, info)
-		}
-		if links++; links > maxLinks {
-			return "", nil, &fs.PathError{Op: "open", Path: dir, Err: syscall.ELOOP}
-		}
-		target, err := os.Readlink(next)
-		if err != nil {
-			return "", nil, err
-		}
-		if filepath.IsAbs(target) {
-			at = "/"
-		}
-		rest = append(strings.Split(target, "/"), rest...)
-	}
-	return at, here, nil
+func walk(dir string) (string, fs.FileInfo, error) {
+	last, err := traverse(dir, checkGuarded)
+	return last.path, last.FileInfo, err
 }
 
-func checkDirectory(path string, info fs.FileInfo) error {
-	if uid := owner(info); uid != os.Geteuid() && !isRoot(uid) {
-		root, err := Open(path) // storage may know the user by that number
+func checkGuarded(n, in name) error {
+	isLink := n.Mode().Type() == fs.ModeSymlink
+	if owner(n) != os.Geteuid() && !n.isRoots(in) {
+		if isLink {
+			return anothers(n.path, n)
+		}
+		root, err := Open(n.path) // storage may know the user by that number
 		if err != nil {
 			return err
 		}
 		root.Close()
 	}
 	switch {
-	case !info.IsDir():
-		return &fs.PathError{Op: "open", Path: path, Err: syscall.ENOTDIR}
-	case info.Mode()&fs.ModeSticky == 0 && othersWrite(path, info):
-		return foreign(fmt.Sprintf("other users can replace what is in %q, as they can write to it and it is not sticky", path))
+	case isLink:
+	case !n.IsDir():
+		return &fs.PathError{Op: "open", Path: n.path, Err: syscall.ENOTDIR}
+	case n.Mode()&fs.ModeSticky == 0 && othersWrite(n.path, n):
+		return foreign(fmt.Sprintf("other users can replace what is in %q, as they can write to it and it is not sticky", n.path))
 	}
 	return nil
 }
