@@ -47,8 +47,13 @@ version is complete in itself.`,
 			if err != nil {
 				return err
 			}
-			if public {
+			switch {
+			case public:
 				group = versions.Everyone
+			case c.Flags().Changed("public"):
+				group = versions.Nobody
+			case group == "" && c.Flags().Changed("group"):
+				return errors.New("--group is empty: name a group, leave it out to keep the last save's readers, or give --public=false for none")
 			}
 			debug.SetGCPercent(30) // the heap is mostly the tree, which stays, and login nodes limit memory
 			var progress save.Progress
@@ -65,7 +70,7 @@ version is complete in itself.`,
 	}
 	c.Flags().StringVar(&out, "out", "", "the snapshot's `file`, on shared storage and outside DIR")
 	c.Flags().StringVar(&group, "group", "", "let this `group` read the snapshot; it must be able to read every file in it (default as in the last save, or only you)")
-	c.Flags().BoolVar(&public, "public", false, "let all users read the snapshot; they must be able to read every file in it")
+	c.Flags().BoolVar(&public, "public", false, "let all users read the snapshot; they must be able to read every file in it (--public=false lets only you)")
 	c.MarkFlagsMutuallyExclusive("group", "public")
 	// Gain: importing PyTorch fetches 156 MiB in 372 calls, in place of 271 MiB in 676. Off because
 	// it needs a run with --record, and suits only that program. Turn it on for a large tree of which

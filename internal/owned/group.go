@@ -41,12 +41,17 @@ func isPrivateGroup(user, group []string, localUsers string) bool {
 	return !slices.ContainsFunc(members, isOther) && (isLocal || user[idField] == group[idField])
 }
 
-// getent returns the fields of an entry, or none. A static program cannot ask a directory service itself.
+// getent returns the fields of an entry, or none.
 func getent(database string, id int) []string {
+	return strings.Split(ask("/usr/bin/getent", database, strconv.Itoa(id)), ":")
+}
+
+// ask returns what a program says of users or groups, if anything. A static program cannot ask a directory service itself.
+func ask(program string, args ...string) string {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
-	c := exec.CommandContext(ctx, "/usr/bin/getent", database, strconv.Itoa(id))
+	c := exec.CommandContext(ctx, program, args...)
 	c.Env = []string{} // a rank's would have it search shared storage for libraries
-	entry, _ := c.Output()
-	return strings.Split(strings.TrimSpace(string(entry)), ":")
+	answer, _ := c.Output()
+	return strings.TrimSpace(string(answer))
 }

@@ -52,10 +52,10 @@ func readOpen(f *os.File) (list, error) {
 	})
 }
 
-// Narrow returns mode, which is that of the file at name, less the rights of its group and of
-// others that its ACL keeps from any of them.
-func Narrow(name string, mode uint32) (uint32, error) {
-	l, err := read(name, func(attribute string, value []byte) (int, error) { return unix.Lgetxattr(name, attribute, value) })
+// Narrow returns mode less the rights of its group and of others that the file's ACL
+// keeps from any of them. The file is called name, and is reached by link.
+func Narrow(name, link string, mode uint32) (uint32, error) {
+	l, err := read(name, func(attribute string, value []byte) (int, error) { return unix.Getxattr(link, attribute, value) })
 	return l.narrow(mode), err
 }
 

@@ -110,7 +110,7 @@ func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string,
 	defer src.Close()
 	nodes := top.all()
 	dirs := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.Entry.IsDir() })
-	if err := cmp.Or(checkCount(dir, nodes), readers.checkAncestors(dir, place), readers.checkNodes(ctx, src, dirs)); err != nil {
+	if err := cmp.Or(checkCount(dir, nodes), readers.checkAncestors(ctx, src, place), readers.checkNodes(ctx, src, dirs)); err != nil {
 		return nil, err
 	}
 	old.match(top)

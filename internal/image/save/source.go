@@ -123,6 +123,12 @@ func (s *source) chunk(ctx context.Context, n *node, index uint32) ([]byte, erro
 	return a.Body, err
 }
 
+// inspect is Inspect, within the limit on calls.
+func (s *source) inspect(ctx context.Context, name string, e item.Entry, look func(link string) error) error {
+	_, err := s.ask(name, func([]byte) (item.Answer, error) { return item.Answer{}, s.Inspect(ctx, name, e, look) })
+	return err
+}
+
 // pin returns the entry of name, which is the tree or a directory above it.
 func (s *source) pin(ctx context.Context, name string) (e item.Entry, err error) {
 	req := storage.EntryRequest{Path: name}

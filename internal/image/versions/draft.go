@@ -38,7 +38,7 @@ type Draft struct {
 }
 
 // NewDraft creates the next version of file, for a group that is given by name or number, for
-// Everyone, or with "", for whoever may read the present version. It refuses a file that could
+// Everyone, for Nobody, or with "", for whoever may read the present version. It refuses a file that could
 // not be replaced without harm.
 func NewDraft(file, group string) (*Draft, error) {
 	if err := replaceable(file); err != nil {

@@ -15,8 +15,13 @@ import (
 	"kestrel.example/treecache/internal/image/acl"
 )
 
-// Everyone stands for all users, and can be no group's name.
-const Everyone = ":everyone"
+// These can be no group's name.
+const (
+	// Everyone stands for all users.
+	Everyone = ":everyone"
+	// Nobody stands for none but the one who saves.
+	Nobody = ":nobody"
+)
 
 // Readers are who besides the user may read a version. The zero value is nobody.
 type Readers struct {
@@ -36,7 +41,7 @@ func chooseReaders(group string, previous *os.File) (Readers, error) {
 	switch {
 	case group == Everyone:
 		return Readers{Mode: ForEveryone}, nil
-	case group == "" && previous == nil:
+	case group == Nobody, group == "" && previous == nil:
 		return Readers{}, nil
 	case group == "":
 		return readersOf(previous)
@@ -108,7 +113,7 @@ var (
 )
 
 // dirMode returns the mode that the store needs for readers whom the user has just named, or 0 if it has that.
-// It lets everyone in, so that each version's own mode decides, and earlier ones keep their readers.
+// It lets everyone in, so that each version's own mode decides, and earlier ones keep their readers. It lets nobody list them.
 // It fails if that would open anything but the draft to anybody.
 func (d *Draft) dirMode() (fs.FileMode, error) {
 	entries, listErr := d.store.list() // first, since another save may be opening the store
@@ -123,11 +128,11 @@ func (d *Draft) dirMode() (fs.FileMode, error) {
 			shielded = !admits(dir, readersByMode(info))
 		}
 		if shielded {
-			return 0, fmt.Errorf("sharing the snapshot would open %q, which also holds %q: move that away, or open the directory yourself with chmod go+rx",
+			return 0, fmt.Errorf("sharing the snapshot would open %q, which also holds %q: move that away, or open the directory yourself with chmod go+x",
 				Dir(d.store.file), name)
 		}
 	}
-	return dir.Mode() | 0o055, nil
+	return dir.Mode() | 0o011, nil
 }
 
 // admits reports whether all of readers can enter dir.

@@ -1,12 +1,15 @@
 package versions
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"kestrel.example/treecache/internal/owned"
 )
 
 // Resolve returns the path, absolute and free of symlinks, of the version that file leads to. It
@@ -30,6 +33,11 @@ func Resolve(file string) (string, error) {
 		if err := checkMakers(parent, step.name, way); err != nil {
 			return "", fmt.Errorf("snapshot %q: %w", file, err)
 		}
+	}
+	if err := owned.NoStrangers(name); errors.Is(err, owned.ErrForeign) {
+		return "", fmt.Errorf("snapshot %q: %w; if it is the one that you mean, copy it to a directory of your own", file, err)
+	} else if err != nil {
+		return "", err
 	}
 	return version, nil
 }

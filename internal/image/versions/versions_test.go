@@ -243,7 +243,7 @@ func TestADraftIsPrivateAndAVersionCannotBeWritten(t *testing.T) {
 	assert.EqualValues(t, 0o700, permissions(t, Dir(file)))
 	require.NoError(t, d.Publish())
 	assert.EqualValues(t, 0o444, permissions(t, file))
-	assert.EqualValues(t, 0o755, permissions(t, Dir(file)))
+	assert.EqualValues(t, 0o711, permissions(t, Dir(file)))
 }
 
 func TestTheUsersOwnLinkMayPutVersionsElsewhere(t *testing.T) {
