@@ -260,7 +260,7 @@ func TestSavingAgainKeepsTheReaders(t *testing.T) {
 	for _, flags := range [][]string{{"--group", team.Name}, nil} {
 		p.save(t, flags...)
 		assert.Equal(t, fmt.Sprint("440 ", gid), readers(p.file))
-		assert.Equal(t, fmt.Sprint("755 ", os.Getgid()), readers(p.file+".versions"))
+		assert.Equal(t, fmt.Sprint("711 ", os.Getgid()), readers(p.file+".versions"))
 	}
 	assert.Contains(t, treecache(t, "snapshot", "save", p.dir, "--out", p.file, "--group", "no-such").stderr, `there is no group "no-such"`)
 }
