@@ -6,8 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
 // `treecache exec` names only a directory. If two jobs are given the same one, the ranks of the
@@ -17,6 +19,8 @@ const (
 	tenantName = "job"
 	// rivalName appears when another job has wanted the directory, and the scheduler does not tell the two apart.
 	rivalName = "rival"
+	// lineageName lists the running node's process and the ancestors that it began with.
+	lineageName = "lineage"
 )
 
 var errTaken = errors.New("another job is running there; give each job its own --dir")
@@ -46,7 +50,7 @@ func (t tenant) isOtherThan(scheduled string) bool {
 func (t tenant) claim(dir job.Dir) (*home, error) {
 	h, err := claim(dir)
 	if err == nil {
-		if err := os.Symlink(t.plan+" "+t.scheduled, h.path(tenantName)); err != nil {
+		if err := errors.Join(os.Symlink(t.plan+" "+t.scheduled, h.path(tenantName)), os.Symlink(lineageOf(os.Getpid()), h.path(lineageName))); err != nil {
 			return nil, errors.Join(err, h.release(false))
 		}
 	} else if first := tenantIn(dir); errors.Is(err, errTaken) && first.plan != t.plan && !first.isOtherThan(t.scheduled) {
@@ -60,8 +64,28 @@ func checkTenant(dir job.Dir) error {
 	if first := tenantIn(dir); first.isOtherThan(job.SchedulersJob(os.Environ())) {
 		return fmt.Errorf("the node in %q is that of job %s; give each job its own --dir", dir, first.scheduled)
 	}
+	if mayBeLeftOver(dir) {
+		time.Sleep(startGrace) // in which this job's own node would come
+	}
 	if _, none := os.Lstat(filepath.Join(string(dir), rivalName)); none == nil {
 		return fmt.Errorf("two jobs were given %q, so its node may be the other's; end that node, or give each job its own --dir", dir)
 	}
 	return nil
+}
+
+// mayBeLeftOver reports whether the node in dir has outlived whatever started it, as it does if only its ssh is killed.
+func mayBeLeftOver(dir job.Dir) bool {
+	var pid int
+	began, _ := os.Readlink(filepath.Join(string(dir), lineageName)) // an agent's node has none
+	if _, err := fmt.Sscan(began, &pid); err != nil {
+		return false
+	}
+	return began != lineageOf(pid)
+}
+
+func lineageOf(pid int) (lineage string) {
+	for ; pid > 0; pid = proc.ID(pid).Parent() {
+		lineage += fmt.Sprint(pid, " ")
+	}
+	return lineage
 }
