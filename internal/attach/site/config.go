@@ -19,7 +19,7 @@ const (
 	// Program is this one.
 	Program = "/usr/bin/treecache"
 	// ConfigFile is written by the administrator. A machine without it has no installation.
-	ConfigFile = "/etc/treecache/site.conf"
+	ConfigFile = job.SiteConfigFile
 	// SecretFile is the same on all compute nodes, and only root can read it.
 	SecretFile = "/etc/treecache/secret"
 )
