@@ -87,8 +87,8 @@ func TestWhoIsKilledForAFailureInSoftware(t *testing.T) {
 		`cat $D/` + names[3]:                          toldOfIt,
 		`cat $D/` + names[4]:                          toldOfIt,
 		`env -i cat $D/` + names[0]:                   killed,
-		// Such a process hides what it is.
-		python(`import ctypes; ctypes.CDLL(None).prctl(4, 0); open('$D/` + names[0] + `')`): toldOfIt,
+		// Such a process hides what it is, but not whose child.
+		python(`import ctypes; ctypes.CDLL(None).prctl(4, 0); open('$D/` + names[0] + `')`): killed,
 	} {
 		r := c.inRank(t, c.prefix(0)+top, line+"; echo $?")
 		assert.Equal(t, want, r.stdout, line)

@@ -386,7 +386,7 @@ func TestAJobFailsIfStorageHasFailedAboveItsTreeInPlace(t *testing.T) {
 		dir := t.TempDir()
 		shell(t, dir, "mkdir -p deep/env")
 		server := serveStandin(t, standin.Config{Dir: dir})
-		job := startProgram(t, "sh", "-c", `eval "$("$0" start --tmp-dir "$2" --in-place "$1")"; echo started; read _; "$0" stop`,
+		job := startProgram(t, "sh", "-c", `eval "$("$0" start --tmp-dir "$2" --in-place "$1")"; "$0" run -- true; echo started; read _; "$0" stop`,
 			treecachePath, mountStandin(t, server, "node")+"/deep/env", t.TempDir())
 		job.awaitOutput(t, "started", 1)
 		server.SetMode(standin.Fail)

@@ -58,6 +58,8 @@ func TestRanksKeepTheirCacheWhenOnlyTheWayToTheLauncherIsLost(t *testing.T) {
 
 func TestAnErrorFailsTheJobThoughTheWayToTheLauncherIsLost(t *testing.T) {
 	c := cutOffFromLauncher(t, "echo changed >backing/env/data")
-	assert.Equal(t, "status 1\n", c.stdout)
+	assert.Equal(t, "status 255\n", c.stdout, "which ssh gives for a rank that was killed")
+	assert.Regexp(t, `killed process \d+ \(".*/cat"\), since no .treecache run. can report`, c.file(t, "errors"))
+	assert.Contains(t, c.file(t, "errors"), "n3: the job has failed")
 	assert.Contains(t, c.file(t, "errors"), `a rank could not read "/shared/storage/env/data"`)
 }

@@ -18,7 +18,7 @@ import (
 func init() {
 	var (
 		state, workDir string
-		unset          string
+		unset, runs    string
 		slot, shell    int
 		onStorage      []string
 		asSrun         bool
@@ -57,6 +57,9 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 			if len(onStorage) > 0 {
 				settings = []string{rank.OnStorageVariable + "=" + strings.Join(onStorage, ":")}
 			}
+			if runs != "" {
+				settings = append(settings, job.RunsVariable+"="+runs)
+			}
 			if job.WrapsWorkers(state) { // the rank finds that shim by a variable which its launcher need not have passed on
 				settings = append(settings, job.DirVariable+"="+state)
 			}
@@ -79,6 +82,8 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 	// A step gives this as a flag, since a launcher need not pass variables on.
 	c.Flags().StringArrayVar(&onStorage, "on-storage", nil, "an environment that has changed since the cache started")
 	_ = c.Flags().MarkHidden("on-storage")
+	c.Flags().StringVar(&runs, "runs", "", "the commands that report this rank's errors")
+	_ = c.Flags().MarkHidden("runs")
 	c.Flags().IntVar(&shell, launch.EnvironFlag, 0, "a child that has the command's environment")
 	_ = c.Flags().MarkHidden(launch.EnvironFlag)
 	c.Flags().BoolVar(&asSrun, "as-srun", false, "name the program as srun would have")

@@ -100,7 +100,7 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 	if running.Err() == nil {
 		report, err = l.finish(ctx, jobIn(l.state), ranksEnded)
 	}
-	err = errors.Join(err, h.Close(), group.Flush(ctx), h.Failure())
+	err = errors.Join(err, closeHost(h), group.Flush(ctx))
 	if report != "" {
 		notify("%s", report)
 	}

@@ -88,7 +88,15 @@ func runNodes(ctx context.Context, file, name, state string, cacheSize int64) er
 		}
 	}
 	<-ctx.Done()
-	return errors.Join(h.Close(), h.Failure())
+	return closeHost(h)
+}
+
+// closeHost ends h, and returns why its job has failed. A failure to clean up has harmed no rank.
+func closeHost(h *supervisor.Host) error {
+	if err := h.Close(); err != nil {
+		notify("%v", err)
+	}
+	return h.Failure()
 }
 
 // takeBurst waits for a value, and returns it with up to most-1 more, each of which came within pause of the last.

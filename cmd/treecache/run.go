@@ -88,13 +88,15 @@ func (f *launchFlags) run(ctx context.Context, command []string) error {
 	if launch.Interruptible(func() { err = f.stop(ctx, fleet, fleet.Finish, ctx.Err() != nil || status < 0) }) {
 		failure = killedBy(syscall.SIGINT) // or else the user's script would go on
 	}
-	if failure == nil {
-		return err
+	return commandFirst(failure, err)
+}
+
+// commandFirst returns how the user's command has failed, or else how the cache has. If both have, it prints the latter.
+func commandFirst(command, cache error) error {
+	if command != nil && cache != nil {
+		notify("%v", cache)
 	}
-	if err != nil {
-		notify("%v", err)
-	}
-	return failure
+	return cmp.Or(command, cache)
 }
 
 // runStep runs command on a cache that an earlier command started.
@@ -110,11 +112,11 @@ func runStep(c *cobra.Command, cache launch.Cache, command []string) (err error)
 	if err != nil {
 		return err
 	}
-	failure := cache.WatchFailures()
-	if err := runOn(c.Context(), cache, command); err != nil {
+	end, err := cache.BeginRun(command)
+	if err != nil {
 		return err
 	}
-	return failure()
+	return commandFirst(runOn(c.Context(), cache, command), end())
 }
 
 // startForSteps is start, for a cache on which further commands may be launched.

@@ -47,6 +47,8 @@ type AgentSettings struct {
 	Stable bool
 	// Lasting says that the job's own cache is starting, whose processes look for nothing in the launch's directory.
 	Lasting bool
+	// AllWrapped says that the command wraps all its ranks.
+	AllWrapped bool `json:",omitempty"`
 	// RelayPort is the first port that its relay tries.
 	RelayPort int
 	// Variables are those of the launcher's that nodes go by. No remote shell or step passes them on.
@@ -160,6 +162,10 @@ func (a Agent) serve(launcher *contact) (err error) {
 	c := supervisor.Config{Spec: desc.Spec, State: a.Dir, CacheSize: a.CacheSize, IgnoreTerm: true, Notify: a.Notify}
 	c.Failed = func(why error) { launcher.report(harmed, why.Error()) }
 	c.Occupied = func(is bool) { launcher.report(map[bool]stage{true: occupied, false: vacant}[is], "") }
+	if !c.Spec.Lasting {
+		launcher.overseer.mayDoubt = a.AllWrapped || !c.Spec.SitePrefix
+		c.Overseer = launcher.overseer
+	}
 	if c.Slots, err = a.slots(c.Spec.Nodes, desc.Hosts, address, listener); err != nil {
 		return err
 	}

@@ -150,6 +150,9 @@ func (c Cache) Environ(command []string) []string {
 // which waits for the host's node, and then becomes the program.
 func (c Cache) wrapper(options ...string) []string {
 	options = append([]string{"--dir", c.Dir}, options...)
+	if runs := job.RunsIn(os.Environ()); runs != "" {
+		options = append(options, "--runs", string(runs))
+	}
 	for _, env := range c.OnStorage {
 		options = append(options, "--on-storage", env)
 	}

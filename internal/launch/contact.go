@@ -2,6 +2,7 @@ package launch
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -14,7 +15,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
@@ -65,8 +65,9 @@ type contact struct {
 	// nodes are set once they have started.
 	nodes atomic.Pointer[supervisor.Host]
 	// isChild says that the launcher is this process's parent, the way to which ends only with the launcher.
-	isChild bool
-	toFile  chan string
+	isChild  bool
+	toFile   chan string
+	overseer *overseer
 
 	mu     sync.Mutex // guards the rest
 	output io.Writer
@@ -81,6 +82,7 @@ func newContact(dir, host string, output io.Writer) *contact {
 		dir: dir, host: host, output: output, isChild: launcher == os.Getppid(),
 		parcels: make(chan relay.Parcel, 1), toFile: make(chan string, newsBacklog),
 	}
+	c.overseer = newOverseer(c)
 	c.stopped, c.stop = context.WithCancel(context.Background())
 	c.alone, c.abandon = context.WithCancel(c.stopped)
 	return c
@@ -93,7 +95,7 @@ func (c *contact) open(input io.Reader) error {
 		return err
 	}
 	listener, err := job.ListenIn(c.dir, rejoinSocket)
-	if err != nil {
+	if err := cmp.Or(err, c.overseer.open()); err != nil {
 		return err
 	}
 	go func() {
@@ -118,6 +120,8 @@ func (c *contact) follow(input io.Reader) {
 		switch w := word(strings.TrimSpace(line)); {
 		case w == pollWord:
 			c.answerPoll()
+		case strings.HasPrefix(line, topicMark):
+			c.overseer.hear(line)
 		case w == detachWord:
 			go c.detach()
 		case w == finishWord:
@@ -136,13 +140,18 @@ func (c *contact) follow(input io.Reader) {
 }
 
 func (c *contact) answerPoll() {
-	trouble := ""
 	if h := c.nodes.Load(); h != nil {
-		if h.FollowUsers(); h.HasLostMount() && !c.gaveBack.Load() {
-			trouble = "had lost its mount"
-		}
+		h.FollowUsers()
 	}
-	c.say(polled, trouble)
+	c.say(polled, c.trouble())
+}
+
+// trouble says why the prefix no longer leads to the cache, if it does not.
+func (c *contact) trouble() string {
+	if h := c.nodes.Load(); h != nil && h.HasLostMount() && !c.gaveBack.Load() {
+		return "had lost its mount"
+	}
+	return ""
 }
 
 // rejoin makes launcher the way for all messages, from the news so far. After stopWord it stays open until the agent has ended.
@@ -159,6 +168,9 @@ func (c *contact) rejoin(launcher net.Conn) {
 // Rejoin polls the agent in dir, gives it a last word, and copies what it says to output. If the agent is dead,
 // it copies the bad news in its file. The good may have been overtaken by a line that was never written.
 func Rejoin(dir, last string, output io.Writer) error {
+	if word(last) == newsWord {
+		return copyNews(dir, output)
+	}
 	agent, err := job.DialIn(dir, rejoinSocket)
 	if err != nil {
 		news, err := os.ReadFile(filepath.Join(dir, newsFile))
@@ -190,9 +202,6 @@ func (c *contact) say(s stage, detail string) {
 
 // report gives news of ranks. A write that succeeds may still never arrive, so all of it is kept.
 func (c *contact) report(s stage, detail string) {
-	if s == harmed && c.finished.Load() && c.stopped.Err() == nil { // no command is left to fail
-		_ = door.EndJob(detail) // with no holder, the job is ending anyway
-	}
 	line := c.line(s, detail)
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -58,6 +58,7 @@ func (f *Fleet) instruct(input io.Writer, seed bool) {
 			parcel.Sealed = nil
 		}
 		_ = json.NewEncoder(input).Encode(parcel)
+		go f.bulletin.copyTo(input, f.stopping)
 	case <-f.stopping:
 	}
 	sendWhen := func(due <-chan struct{}, w word) {

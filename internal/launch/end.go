@@ -138,7 +138,7 @@ func (s shells) rejoin(ctx context.Context, f *Fleet, host string, last word) []
 	return lines
 }
 
-// rejoin gets the news of a silent host. One that cannot be reached is down, and its ranks' launcher has seen them fail.
+// rejoin gets the news of a silent host. One that cannot be reached may be down, or only cut off.
 func (f *Fleet) rejoin(host string, last word) {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
 	defer cancel()
@@ -150,8 +150,14 @@ func (f *Fleet) rejoin(host string, last word) {
 			f.judge(m)
 		}
 	}
-	if isUp && len(f.verdict.unheard(host)) > 0 {
+	if len(f.verdict.unheard(host)) == 0 {
+		return
+	}
+	if isUp {
 		f.verdict.noteGap(host, "was up without its cache")
+	}
+	if !isUp || !f.onSite() { // where a dead cache gives no errors
+		f.verdict.noteMute(host, f.allWrapped)
 	}
 }
 
@@ -160,5 +166,8 @@ func (f *Fleet) conclude(err error) error {
 	f.prefixClaim.Release()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return errors.Join(err, errors.Join(f.unclean...), f.failure(), f.release())
+	if unclean := errors.Join(append(f.unclean, f.release())...); unclean != nil { // which has harmed no rank
+		f.notify("%v", unclean)
+	}
+	return errors.Join(err, f.failure())
 }

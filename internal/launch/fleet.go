@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -66,6 +67,8 @@ type Fleet struct {
 	reserved   []*scratch.Claim // see reserve
 	tracker    *tracker
 	verdict    *verdict
+	runs       runDesk
+	bulletin   bulletin
 	steps      *ownSteps
 	command    []string // see Options
 	nodeHosts  []string // each node's
@@ -137,7 +140,7 @@ func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 	}
 	f.sha256 = fmt.Sprintf("%x", sha256.Sum256(f.executable))
 	if f.claim, err = scratch.Make(f.launcherDir()); err == nil {
-		err = f.makeShims(self)
+		err = cmp.Or(f.makeShims(self), f.takeRuns())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--tmp-dir: %w", err)
@@ -161,6 +164,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	o.Stable = temporary == "" && !spec.SitePrefix
 	f.CountsTasks = f.countsTasks()
 	f.settings = o.AgentSettings
+	f.settings.AllWrapped = f.allWrapped
 	f.settings.complete(f.allocation.Hosts)
 	life, kill := context.WithCancel(context.WithoutCancel(ctx))
 	f.kill = kill
@@ -202,6 +206,9 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		f.awaitStragglers(ctx)
 	}
 	f.serving.Store(true)
+	if !f.allWrapped && len(f.command) > 0 {
+		go f.announceUse()
+	}
 	if _, f.late = f.tracker.partition(ready); len(f.late) > 0 {
 		f.Partial = true
 		hope := ""

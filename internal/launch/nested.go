@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-
-	"kestrel.example/treecache/internal/supervisor"
 )
 
 // A wrapped rank can launch workers of its own, which nothing wraps. On a host with no cache they leave no trace. But elsewhere
@@ -24,21 +22,7 @@ func (f *Fleet) workersMayHaveMissed(absent bool) bool {
 	if f.onSite() { // where only a tree in place can leave a gap, and no step of the launch's own shows where the user's began
 		return true
 	}
-	used, err := f.usedHosts()
-	return err != nil || len(f.verdict.rankless(used)) > 0 || absent && f.mayHaveNested(f.verdict.heard())
-}
-
-// usedHosts returns those on which any process has read through the cache.
-func (f *Fleet) usedHosts() (hosts []string, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
-	defer cancel()
-	state, err := gather(ctx, f, supervisor.Status, StatusCommand)
-	for _, n := range state.Nodes {
-		if n.Front.Used() {
-			hosts = append(hosts, f.nodeHosts[n.Node])
-		}
-	}
-	return hosts, err
+	return len(f.verdict.rankless(f.verdict.usedHosts())) > 0 || absent && f.mayHaveNested(f.verdict.heard())
 }
 
 // stepVariable gives a task the number of its step.

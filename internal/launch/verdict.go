@@ -2,13 +2,9 @@ package launch
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 )
 
@@ -18,6 +14,10 @@ const (
 	harmed stage = "harmed"
 	// A host that is lost while occupied has taken a mount away from under ranks.
 	occupied, vacant stage = "occupied", "vacant"
+	// used says that a process whose errors count has read through the cache there, wrapped or not.
+	used stage = "used"
+	// doubted says that storage fails above a tree in place, on a host that has had no rank.
+	doubted stage = "doubted"
 	// polled answers pollWord. Its detail, if any, says why the prefix there no longer led to the cache.
 	polled stage = "polled"
 	// detached answers detachWord.
@@ -33,6 +33,10 @@ type verdict struct {
 	occupied, polled map[string]bool
 	// hadRanks holds the hosts that have ever told of a rank.
 	hadRanks map[string]bool
+	used     map[string]bool
+	moreUsed chan struct{} // has a token when that has grown
+	// mute is a host that was used, and could not say at the end how that went.
+	mute string
 	// detached counts the hosts that have said so.
 	detached int
 	// callsWait says that a machine with no cache keeps all calls on it waiting, so that it has no gap.
@@ -40,7 +44,7 @@ type verdict struct {
 }
 
 func newVerdict() *verdict {
-	return &verdict{occupied: map[string]bool{}, polled: map[string]bool{}, hadRanks: map[string]bool{}}
+	return &verdict{occupied: map[string]bool{}, polled: map[string]bool{}, hadRanks: map[string]bool{}, used: map[string]bool{}, moreUsed: make(chan struct{}, 1)}
 }
 
 func (v *verdict) harm() error {
@@ -98,11 +102,27 @@ func (v *verdict) busy() (heard, unheard []string) {
 	return heard, unheard
 }
 
-// failures is the file with a line for each error that has been heard of, for the steps on a running cache.
-func (c Cache) failures() string { return filepath.Join(c.launcherDir(), "failures") }
+// usedHosts returns those that have said so.
+func (v *verdict) usedHosts() []string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Collect(maps.Keys(v.used))
+}
+
+// noteMute is told of a host that has no last word. If all ranks are wrapped, one that has had some has told of their end.
+func (v *verdict) noteMute(host string, allWrapped bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.used[host] && (!allWrapped || !v.hadRanks[host]) {
+		v.mute = cmp.Or(v.mute, host)
+	}
+}
 
 // judge notes m if it is news of ranks, and reports whether it is.
 func (f *Fleet) judge(m message) bool {
+	if f.judgeForRuns(m) {
+		return true
+	}
 	v := f.verdict
 	if m.stage == polled && m.detail != "" {
 		v.noteGap(m.host, m.detail)
@@ -112,9 +132,18 @@ func (f *Fleet) judge(m message) bool {
 	switch m.stage {
 	case harmed:
 		v.first = cmp.Or(v.first, fmt.Errorf("%s: %s", m.host, m.detail))
-		if file, err := os.OpenFile(f.failures(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil { // or else only Stop tells
-			fmt.Fprintf(file, "%s: %s\n", m.host, m.detail)
-			_ = file.Close()
+	case used:
+		if v.used[m.host] = true; len(v.moreUsed) == 0 {
+			v.moreUsed <- struct{}{}
+		}
+	case doubted:
+		const witnesses = 3
+		hosts := slices.Collect(maps.Keys(v.occupied))
+		if len(hosts) == 0 {
+			hosts = slices.Collect(maps.Keys(v.hadRanks))
+		}
+		for _, host := range hosts[:min(len(hosts), witnesses)] {
+			f.bulletin.post(askStorage, host, "")
 		}
 	case occupied:
 		v.occupied[m.host], v.hadRanks[m.host] = true, true
@@ -130,9 +159,14 @@ func (f *Fleet) judge(m message) bool {
 	return true
 }
 
+const jobFailed = "the job has failed, and its results may be wrong: "
+
+func (f *Fleet) lostInUse(host string) error {
+	return fmt.Errorf(jobFailed+"%s was lost while ranks were using %q there", host, f.Prefix)
+}
+
 // failure returns why the job has failed, if it has. It is for when the hosts have had their last word.
 func (f *Fleet) failure() error {
-	const failed = "the job has failed, and its results may be wrong: "
 	running, lost := f.verdict.busy()
 	if f.lastWord == stopWord {
 		lost = append(lost, running...)
@@ -143,21 +177,11 @@ func (f *Fleet) failure() error {
 	case f.verdict.first != nil:
 		return f.verdict.first
 	case len(lost) > 0:
-		return fmt.Errorf(failed+"%s was lost while ranks were using %q there", lost[0], f.Prefix)
+		return f.lostInUse(lost[0])
 	case f.verdict.gap != "" && !f.allWrapped:
-		return fmt.Errorf(failed+"%s, so a command that used %q there may have taken its files for missing", f.verdict.gap, f.Prefix)
+		return fmt.Errorf(jobFailed+"%s, so a command that used %q there may have taken its files for missing", f.verdict.gap, f.Prefix)
+	case f.verdict.mute != "":
+		return fmt.Errorf(jobFailed+"there is no word from %s, where a process has used %q", f.verdict.mute, f.Prefix)
 	}
 	return nil
-}
-
-// WatchFailures returns a function that gives the first error that ranks have had since this call.
-func (c Cache) WatchFailures() func() error {
-	before, _ := os.ReadFile(c.failures()) // mostly there is none
-	return func() error {
-		now, _ := os.ReadFile(c.failures())
-		if line, _, _ := strings.Cut(strings.TrimPrefix(string(now), string(before)), "\n"); line != "" {
-			return errors.New(line)
-		}
-		return nil
-	}
 }

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"os"
 	"syscall"
 
 	"kestrel.example/treecache/internal/front/mount"
@@ -15,6 +16,8 @@ type attachment interface {
 	runFront(ctx context.Context, n *Node)
 	// equip completes, in the front, what that has from the supervisor.
 	equip(in Inheritance, s *mount.Supervision)
+	// halt keeps ranks, which are pidfds, from going on after a failure that no command will report.
+	halt(ranks []*os.File, why error)
 	// isUsed reports whether a process other than an enrolled rank depends on the node's mount.
 	isUsed(n *Node) bool
 

@@ -54,6 +54,10 @@ const (
 	isReady news = "ready"
 	// hasHarmed gives an error that a rank is about to get.
 	hasHarmed news = "harmed"
+	// These are for a mount.Oversight. wouldHarm gives a mount.Harm, as JSON.
+	wouldHarm, wasUsed news = "harming", "used"
+	// sawOutage gives a failure of storage above a tree in place.
+	sawOutage news = "outage"
 	// isEnding gives the reason.
 	isEnding news = "ending"
 )
@@ -63,6 +67,7 @@ type childConfig struct {
 	Node, CacheSize int64
 	Incarnation     uint64
 	IgnoreTerm      bool
+	Overseen        bool
 	// Passed says which of the descriptors from heartbeatFD are there.
 	Passed [listenerFD + 1 - heartbeatFD]bool
 }
@@ -90,7 +95,7 @@ type child struct {
 // spawn starts command with files as its descriptors from cacheFD.
 func (n *Node) spawn(ctx context.Context, command string, files ...*os.File) (*child, error) {
 	c := &child{node: n, command: command, name: processNames[command], ready: make(chan bool, 1), heard: make(chan struct{})}
-	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm}
+	o := childConfig{Node: int64(n.Node), CacheSize: n.CacheSize, Incarnation: n.Incarnation, IgnoreTerm: n.host.ignoreTerm, Overseen: n.host.verdict.overseer != nil}
 	start := func() (err error) {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -178,7 +183,13 @@ func (c *child) listen(status *os.File) {
 		case isReady:
 			c.ready <- true
 		case hasHarmed:
-			c.node.failJob(errors.New(detail))
+			c.node.noteFailure(errors.New(detail))
+		case sawOutage:
+			c.node.sawOutage(errors.New(detail))
+		case wouldHarm:
+			c.node.rule(detail)
+		case wasUsed:
+			c.node.host.verdict.overseer.Used()
 		case isEnding:
 			c.exitReason = detail
 		}
@@ -223,6 +234,7 @@ type Inheritance struct {
 
 	status, alarm, listener *os.File
 	heartbeat               heartbeat
+	overseen                bool
 }
 
 // Inherit calls run with this process's inheritance. When run returns, it tells
@@ -251,6 +263,7 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 		status:    o.file(statusFD, "supervisor"),
 		alarm:     o.file(alarmFD, "alarm"),
 		heartbeat: heartbeat{o.file(heartbeatFD, "heartbeat")},
+		overseen:  o.Overseen,
 	}
 	in.explain(run(in))
 	os.Exit(1)
@@ -270,9 +283,12 @@ func (in Inheritance) Beat(check func()) { go in.heartbeat.keepUp(check) }
 // harmed tells the supervisor why the job must fail.
 func (in Inheritance) harmed(why error) { in.tell(hasHarmed, why.Error()) }
 
+// misled tells the supervisor of an outage that may have misled ranks.
+func (in Inheritance) misled(why error) { in.tell(sawOutage, why.Error()) }
+
 // Supervision is for the front.
 func (in Inheritance) Supervision() (mount.Supervision, error) {
-	s := mount.Supervision{Alarm: mount.NewAlarm(in.alarm), Ranks: &mount.Ranks{Software: mount.SoftwareOf(in.Local.Spec), Failed: in.harmed}}
+	s := mount.Supervision{Alarm: mount.NewAlarm(in.alarm), Ranks: &mount.Ranks{Software: mount.SoftwareOf(in.Local.Spec), Failed: in.harmed, Oversight: in.oversight()}}
 	attachmentOf(in.Local.Spec).equip(in, &s)
 	err := s.Attend(in.Extra, in.Beat)
 	return s, err

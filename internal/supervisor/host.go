@@ -45,6 +45,8 @@ type Config struct {
 	Failed func(error)
 	// Occupied, if set, is told when the machine gets its first rank, and when its last has ended.
 	Occupied func(bool)
+	// Overseer is set unless the caller itself exits with Host.Failure, or every error ends the job.
+	Overseer Overseer
 }
 
 // A Slot is one of the machine's nodes.
@@ -65,8 +67,9 @@ type Host struct {
 	share       int64  // about the most of the job's memory that one of a node's processes counts as its own, in thousandths
 	threadLimit uint64 // of ranks
 	verdict     verdict
-	spec        *os.File // encoded once for all children
-	environ     []string // the children's environment
+	hadRanks    atomic.Bool // of any kind
+	spec        *os.File    // encoded once for all children
+	environ     []string    // the children's environment
 	timerSlack  time.Duration
 	ignoreTerm  bool
 	restartable bool // see Config.JobFile
@@ -110,7 +113,10 @@ func Start(c Config) (*Host, error) {
 		stop:        stop,
 		attached:    attached,
 		detach:      detach,
-		verdict:     verdict{onFailure: c.Failed, onOccupied: c.Occupied, ranks: map[*os.File]*Node{}},
+		verdict: verdict{
+			onFailure: c.Failed, onOccupied: c.Occupied, overseer: c.Overseer,
+			ranks: map[*os.File]*Node{}, runsOf: map[*os.File]job.Runs{}, hosted: map[job.Runs]int{},
+		},
 	}
 	// The supervisor needs at most one core for each node. With more, Go's idle threads
 	// wake each other and disturb the ranks.

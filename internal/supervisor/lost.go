@@ -51,7 +51,7 @@ func (h *Host) HasLostMount() bool {
 }
 
 func (n *Node) hasLostMount() bool {
-	return n.unmounted.Load() || n.front.Load() != 0 && n.entrance.HasLostMount()
+	return n.unmounted.Load() || n.front.Load() != 0 && (n.entrance.HasLostMount() || n.isUnmounted())
 }
 
 // rankVariables are set by treecache, or by a launcher whose ranks it has not wrapped.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/supervisor/entrance"
-	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
 // A Node is one supervised node.
@@ -45,7 +43,11 @@ type Node struct {
 	// lastUser is the process that was last found to use the mount.
 	lastUser atomic.Int64
 
-	finishOnce, loseOnce sync.Once
+	// keeper is the namespace process. storageFailed says that it has seen an outage since the last rank came.
+	keeper        atomic.Pointer[child]
+	storageFailed atomic.Bool
+
+	finishOnce, loseOnce, outageOnce sync.Once
 
 	// detached is closed once the front has ended.
 	detached chan struct{}
@@ -171,12 +173,11 @@ func (n *Node) open(ctx context.Context) {
 		n.announce(err)
 		return
 	}
+	n.keeper.Store(c)
 	defer c.whenReady(func() { n.announce(attachmentOf(n.Spec).publishBinds(n, c)) }).Wait()
 	err = c.watch(ctx)
 	switch wasStarting := n.announce(err); {
 	case wasStarting || errors.Is(err, context.Canceled):
-	case strings.HasPrefix(err.Error(), mountns.OutageText):
-		n.failJob(err)
 	default:
 		// A bind is found to be lost only afterwards, when the rank that it misled may have ended.
 		if _, killed := errors.AsType[killedError](err); !killed && n.hadRanks.Load() {

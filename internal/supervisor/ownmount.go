@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -33,12 +34,20 @@ func (ownMount) runFront(ctx context.Context, n *Node) {
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	context.AfterFunc(ctx, func() {
-		if !n.entrance.HasLostMount() { // which may have ended the job, and must still be reported
+		if !n.entrance.HasLostMount() && !n.isUnmounted() { // which may have ended the job, and must still be reported
 			n.entrance.Leave()
 			stop()
 		}
 	})
-	err := n.keepFront(watching, func() {
+	mounted, lose := context.WithCancelCause(watching)
+	defer lose(nil)
+	go func() {
+		if n.awaitUnmount(mounted) {
+			n.entrance.KillTethered() // at once, since their calls do not wait
+			lose(errors.New("it was unmounted"))
+		}
+	}()
+	err := n.keepFront(mounted, func() {
 		background.Go(func() {
 			if _, err := lifeline(); err != nil {
 				n.announce(err)
@@ -48,7 +57,7 @@ func (ownMount) runFront(ctx context.Context, n *Node) {
 		})
 	})
 	if wasStarting := n.announce(err); !wasStarting && watching.Err() == nil {
-		n.loseFront(err, letGo)
+		n.loseFront(cmp.Or(context.Cause(mounted), err), letGo)
 	}
 }
 
@@ -84,7 +93,7 @@ func (ownMount) checkBinds() error { return proc.Undisturbed(mountns.Check) }
 func (ownMount) bindsAttr() syscall.SysProcAttr { return mountns.Attr() }
 
 func (ownMount) keepBinds(in Inheritance, lost func(error)) error {
-	return mountns.Keep(in.Local, in.Extra, os.Stdin, in.Ready, in.harmed, lost)
+	return mountns.Keep(in.Local, in.Extra, os.Stdin, in.Ready, in.misled, lost)
 }
 
 func (ownMount) publishBinds(n *Node, keeper *child) (err error) {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -23,11 +24,15 @@ type verdict struct {
 	// See Config.
 	onFailure  func(error)
 	onOccupied func(bool)
+	overseer   Overseer
 
 	mu    sync.Mutex // guards the rest
 	first error
 	// ranks holds a pidfd for each running rank, and for each that has ended after its mount.
 	ranks map[*os.File]*Node
+	// runsOf has those of them that are in any, and hosted counts them.
+	runsOf map[*os.File]job.Runs
+	hosted map[job.Runs]int
 }
 
 // Failure returns the first error that must fail the job. It is final once Close has returned.
@@ -41,7 +46,7 @@ func jobFailure(node int, why error) error {
 	return fmt.Errorf("the job has failed, and its results may be wrong: on node %d, %w", node, why)
 }
 
-func (n *Node) failJob(why error) {
+func (n *Node) noteFailure(why error) {
 	v := &n.host.verdict
 	why = jobFailure(n.Node, why)
 	v.mu.Lock()
@@ -59,12 +64,15 @@ func (n *Node) enrolled(rank mount.Rank) {
 	putFirstForOOMKiller(rank.PID, n.host.share)
 	limitThreads(rank.PID, n.host.threadLimit)
 	if !rank.TakesPlainErrors {
-		n.follow(rank.PID)
+		n.follow(rank.PID, rank.Runs)
+	}
+	if n.host.hadRanks.Store(true); n.storageFailed.Swap(false) {
+		n.askStorage()
 	}
 }
 
 // follow counts a process among n's ranks until it ends.
-func (n *Node) follow(pid int) {
+func (n *Node) follow(pid int, runs job.Runs) {
 	n.hadRanks.Store(true)
 	fd, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
@@ -72,7 +80,10 @@ func (n *Node) follow(pid int) {
 	}
 	_ = unix.SetNonblock(fd, true) // never fails
 	rank, v := os.NewFile(uintptr(fd), "rank"), &n.host.verdict
-	v.change(func() { v.ranks[rank] = n })
+	v.change(func() {
+		v.ranks[rank] = n
+		v.host(rank, runs)
+	})
 	go func() {
 		if proc.AwaitReadable(rank) && !n.hasLostMount() {
 			v.forget(rank)
@@ -81,7 +92,10 @@ func (n *Node) follow(pid int) {
 }
 
 func (v *verdict) forget(rank *os.File) {
-	v.change(func() { delete(v.ranks, rank) })
+	v.change(func() {
+		delete(v.ranks, rank)
+		v.host(rank, "")
+	})
 	_ = rank.Close()
 }
 

@@ -103,8 +103,11 @@ func endJob(why error) {
 func (siteMount) equip(in Inheritance, s *mount.Supervision) {
 	s.Connect = func(string) ([]int, error) { return mount.Take(string(in.Local.Dir)) }
 	s.Ranks.Everyone = true
-	if in.Local.Spec.Lasting { // no command would fail
-		s.Ranks.Failed = func(why error) { endJob(jobFailure(in.Local.Node, why)) }
+	end := func(why error) { endJob(jobFailure(in.Local.Node, why)) }
+	if o := s.Ranks.Oversight; o != nil {
+		o.EndJob = end
+	} else { // no command would fail
+		s.Ranks.Failed = end
 	}
 }
 
@@ -153,7 +156,7 @@ func (siteMount) checkBinds() error { return nil }
 func (siteMount) bindsAttr() (none syscall.SysProcAttr) { return none }
 
 func (siteMount) keepBinds(in Inheritance, lost func(error)) error {
-	return mountns.KeepCovers(in.Local, os.Stdin, in.Ready, in.harmed, lost)
+	return mountns.KeepCovers(in.Local, os.Stdin, in.Ready, in.misled, lost)
 }
 
 func (siteMount) publishBinds(*Node, *child) error { return nil }

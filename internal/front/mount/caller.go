@@ -29,12 +29,21 @@ func (c caller) path(name string) string { return fmt.Sprintf("/proc/%d/%s", c, 
 func promptly(read func() string) string {
 	result := make(chan string, 1)
 	go func() { result <- read() }()
-	select {
-	case text := <-result:
-		return text
-	case <-time.After(procPatience):
-		return ""
+	text, _ := receiveAwake(result, procPatience)
+	return text
+}
+
+// receiveAwake reports false if no value comes in time. It counts ticks, so a pause of this process is not taken for a wait.
+func receiveAwake[T any](from <-chan T, patience time.Duration) (value T, ok bool) {
+	const ticks = 10
+	for range ticks {
+		select {
+		case value = <-from:
+			return value, true
+		case <-time.After(patience / ticks):
+		}
 	}
+	return value, false
 }
 
 // read returns one of c's files in /proc, or "" if that is hidden.
@@ -46,17 +55,47 @@ func (c caller) read(name string) string {
 // file is read, within procPatience.
 func (c caller) file(name string) string { return promptly(func() string { return c.read(name) }) }
 
-// program returns the path of c's executable. It reports false if c is one of treecache's
-// own threads, or cannot be identified as the one that made a request at the given time.
+// program returns the path of c's executable, or its name if that is hidden. It reports false if c is one of
+// treecache's own threads, or cannot be identified as the one that made a request at the given time.
 func (c caller) program(asked time.Time) (path string, foreign bool) {
 	self, _ := os.Readlink("/proc/self")
-	own, _ := os.Readlink("/proc/self/exe")
 	path, err := os.Readlink(c.path("exe"))
+	if errors.Is(err, os.ErrPermission) {
+		path, err = c.status("Name"), nil
+	}
 	// A /proc of another PID namespace would describe a stranger. And a thread may end
 	// while its read-ahead is under way, and leave its ID to a younger one.
-	age := c.age()
-	return path, err == nil && path != own && self == strconv.Itoa(os.Getpid()) && (age == 0 || age >= time.Since(asked))
+	return path, err == nil && !c.isOwn() && self == strconv.Itoa(os.Getpid()) && !c.startedAfter(asked)
 }
+
+// isOwn reports whether c runs the same program as this process.
+func (c caller) isOwn() bool {
+	own, _ := os.Readlink("/proc/self/exe")
+	path, err := os.Readlink(c.path("exe"))
+	return err == nil && path == own
+}
+
+// startedAfter reports whether c is known to have.
+func (c caller) startedAfter(t time.Time) bool {
+	since := time.Since(t) // first, since this process may be paused
+	age := c.age()
+	return age != 0 && age < since
+}
+
+// status returns one value from that file of c's.
+func (c caller) status(name string) string {
+	_, rest, _ := strings.Cut("\n"+c.file("status"), "\n"+name+":\t")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
+}
+
+// process returns the first thread of c's process, or 0 if that is hidden.
+func (c caller) process() caller {
+	pid, _ := strconv.Atoi(c.status("Tgid"))
+	return caller(pid)
+}
+
+func (c caller) parent() caller { return caller(c.stat().number(parentField)) }
 
 // The fields of a thread's stat file, counted after its name. See proc_pid_stat(5).
 const stateField, parentField, groupField, userTimeField, startField, signalsField = 0, 1, 2, 11, 19, 28
@@ -89,10 +128,7 @@ func (c caller) age() time.Duration {
 
 // lineage returns the IDs of c's process, of its ancestors and of their groups' leaders.
 func (c caller) lineage() (pids []int) {
-	var pid int
-	_, rest, _ := strings.Cut(c.file("status"), "\nTgid:")
-	_, _ = fmt.Sscan(rest, &pid)
-	for pid > 0 {
+	for pid := int(c.process()); pid > 0; {
 		s := caller(pid).stat()
 		pids = append(pids, pid, s.number(groupField))
 		pid = s.number(parentField)
@@ -115,11 +151,11 @@ func (c caller) mayAwaitReply() bool {
 	if c != 0 && errors.Is(unix.Kill(int(c), 0), unix.ESRCH) || c.isKilled() {
 		return false
 	}
-	ran := c.stat().number(userTimeField)
+	first := c.stat()
 	// A request can get here before its thread has gone to sleep.
 	for start := time.Now(); time.Since(start) < procPatience; time.Sleep(time.Millisecond) {
 		s := c.stat()
-		if s.number(userTimeField) > ran+1 {
+		if len(first) > 0 && s.number(userTimeField) > first.number(userTimeField)+1 {
 			return false
 		}
 		if len(s) == 0 || s[stateField] != "R" {
@@ -133,10 +169,17 @@ func (c caller) mayAwaitReply() bool {
 	return true
 }
 
-// showsEnviron reports false if c has written its title over its environment, as Perl's $0 and Python's setproctitle do.
+// showsEnviron reports false if c's environment cannot be read, or c has written its title over it, as Perl's $0 and Python's setproctitle do.
 func (c caller) showsEnviron() bool {
-	text := c.file("environ")
-	return text == "" || !slices.ContainsFunc(strings.Split(strings.TrimSuffix(text, "\x00"), "\x00"), func(s string) bool { return !strings.Contains(s, "=") })
+	const shown = "shown"
+	return shown == promptly(func() string {
+		text, err := os.ReadFile(c.path("environ"))
+		isTitle := func(s string) bool { return !strings.Contains(s, "=") }
+		if err != nil || len(text) > 0 && slices.ContainsFunc(strings.Split(strings.TrimSuffix(string(text), "\x00"), "\x00"), isTitle) {
+			return ""
+		}
+		return shown
+	})
 }
 
 func (c caller) start() Start { return c.startFrom(c.file) }
@@ -259,6 +302,12 @@ var twoPathCalls = append(map[string][]int{"amd64": {82, 86, 264}, "arm64": {38}
 // populates reports whether a call brings in the pages of a mapping. Linux has it try a page that fails again and again.
 func (s systemCall) populates() bool {
 	return slices.Contains([]int{unix.SYS_MMAP, unix.SYS_MREMAP, unix.SYS_MLOCK, unix.SYS_MLOCK2, unix.SYS_MLOCKALL}, s.number)
+}
+
+// mayStat reports whether a call may be stat, by which Python tries each directory of its search path.
+func (s systemCall) mayStat() bool {
+	const oldStat = 4
+	return s.number == unknownCall || s.number == unix.SYS_NEWFSTATAT && s.args[3]&unix.AT_SYMLINK_NOFOLLOW == 0 || runtime.GOARCH == "amd64" && s.number == oldStat
 }
 
 // opensToWrite reports whether a call opens a file for writing.

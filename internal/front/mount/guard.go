@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/plan/imports"
 	"kestrel.example/treecache/internal/view"
@@ -36,8 +37,8 @@ func newGuard(o Options) *guard {
 	return &guard{Options: o, logging: rate.Sometimes{First: 20, Interval: 10 * time.Second}}
 }
 
-// failed is told that q is about to get err.
-func (g *guard) failed(q question, err error) {
+// failed is told that q is about to get err, which it must have by due.
+func (g *guard) failed(q question, err error, due time.Time) {
 	file := q.file()
 	if errno(err) == syscall.EACCES && imports.IsZippedLibrary(file) || !q.isAwaited() {
 		return
@@ -46,14 +47,7 @@ func (g *guard) failed(q question, err error) {
 	if code := errno(err); code != syscall.EIO && code != syscall.ESTALE {
 		return // storage would have said the same
 	}
-	start := q.caller.start()
-	own, enrolled := start.Enrolment(g.Dir), false
-	if len(start.Command) == 0 {
-		own, enrolled = g.Ranks.enrolmentOf(q.caller)
-	} else if !q.caller.showsEnviron() {
-		inherited := g.Ranks.inheritedBy(q.caller, g.Dir)
-		own = Enrolment{Named: slices.Concat(own.Named, inherited.Named), TakesPlainErrors: inherited.TakesPlainErrors}
-	}
+	own := g.identify(q.caller)
 	if q.isRead() && q.caller.call().populates() { // before it has its answer, and after the job has failed
 		defer g.kill(q, fmt.Sprintf("would have tried for ever to map %q", file), err)
 	}
@@ -69,9 +63,54 @@ func (g *guard) failed(q question, err error) {
 		return // Python then reads the source
 	}
 	// Any reader may be the job's: nothing marks a worker that came by ssh, or a script that gained the prefix by eval.
-	g.Ranks.fail(fmt.Errorf("a rank could not read %q: %w", file, err))
-	if (enrolled || g.Ranks.isRank(q.caller, start, g.Dir)) && q.seeksCode(g.Ranks.Software.with(own.Named), file, sought) {
+	why := fmt.Errorf("a rank could not read %q: %w", file, err)
+	g.Ranks.fail(why)
+	if o := g.Ranks.Oversight; o != nil && !o.isReported(own.Runs, why, time.Until(due)) {
+		g.halt(q, why)
+	}
+	if (own.enrolled || g.Ranks.isRank(q.caller, own.start, g.Dir)) && q.seeksCode(g.Ranks.Software.with(own.Named), file, sought) {
 		g.kill(q, fmt.Sprintf("could have taken the failure of %q for missing code", file), err)
+	}
+}
+
+// A profile is what is known of a caller.
+type profile struct {
+	Enrolment
+	start Start
+	// enrolled says that /proc shows nothing of it, but it is a rank.
+	enrolled bool
+}
+
+func (g *guard) identify(c caller) profile {
+	id := profile{start: c.start()}
+	if id.Enrolment = id.start.Enrolment(g.Dir); len(id.start.Command) == 0 {
+		id.Enrolment, id.enrolled = g.Ranks.enrolmentOf(c)
+	} else if !c.showsEnviron() {
+		named := id.Named
+		id.Enrolment = g.Ranks.inheritedBy(c, g.Dir)
+		id.Named = slices.Concat(named, id.Named)
+	}
+	return id
+}
+
+// halt keeps q's caller from going on after an error that no command will report. Its rank
+// is killed too, which could ignore the loss of a child, so that the ranks' launcher fails.
+func (g *guard) halt(q question, why error) {
+	if endJob := g.Ranks.Oversight.EndJob; endJob != nil {
+		endJob(why)
+		return
+	}
+	program, foreign := g.programOf(q)
+	if !foreign {
+		return
+	}
+	reader := q.caller.process()
+	victims := slices.DeleteFunc([]caller{g.Ranks.rankOf(reader), reader}, func(c caller) bool { return c == 0 })
+	text := fmt.Sprintf("killed process %d (%q), since no `treecache run` can report its error: %v", reader, program, why)
+	g.logging.Do(func() { slog.Error(text) })
+	tell("treecache: "+text, victims...)
+	for _, c := range append(victims, q.caller) {
+		_ = unix.Kill(int(c), unix.SIGKILL) // it may have ended
 	}
 }
 
@@ -92,20 +131,22 @@ func (q question) isAwaited() bool {
 // So outside the software, one counts as code only if it is known to be there.
 var markers = []string{"__init__.py", "pyvenv.cfg"}
 
-// isListed reports whether q's file is known to exist. It does not wait for a listing.
+// isListed reports whether q's file is known to exist.
 func (q question) isListed() bool {
-	if q.name == "" { // it has been looked up
-		return true
-	}
+	_, listed := q.listed()
+	return listed || q.name == "" // it has been looked up
+}
+
+// listed returns what its directory says of q's name. It does not wait for a listing.
+func (q question) listed() (name item.Name, ok bool) {
 	dir := q.inode.kept()
 	if dir == nil {
-		return false
+		return name, false
 	}
 	ended, end := context.WithCancel(context.Background())
 	end()
 	names, _ := view.ModestList(ended, dir) // with no listing, nothing is known
-	_, listed := names.Find(q.name)
-	return listed
+	return names.Find(q.name)
 }
 
 // seeksCode reports whether q, about file, is for code. If it is a lookup, the call names sought, or hides it.
@@ -121,7 +162,18 @@ func (q question) seeksCode(software Software, file, sought string) bool {
 		return software.isCode(p) && (!slices.Contains(markers, path.Base(p)) || job.WithinAny(p, software.trees) || p == file && q.isListed())
 	}
 	return isCode(file) && !software.isInput(sought) || isCode(sought) && !software.isInput(file) ||
-		q.name != "" && job.Holds(sought, software.trees...) // it is on the way to the software
+		q.name != "" && job.Holds(sought, software.trees...) || // it is on the way to the software
+		q.name != "" && !software.isInput(sought) && q.mayTrySysPath(file, sought)
+}
+
+// mayTrySysPath reports whether a lookup may be Python's, of a directory that the program has put on sys.path.
+func (q question) mayTrySysPath(file, sought string) bool {
+	mayBeDir := path.Ext(sought) == ""
+	if name, listed := q.listed(); listed && file == sought && name.Type != unix.DT_UNKNOWN && name.Type != unix.DT_LNK {
+		mayBeDir = name.Type == unix.DT_DIR
+	}
+	program, _ := q.caller.program(q.arrived)
+	return mayBeDir && strings.HasPrefix(path.Base(program), "python") && q.caller.call().mayStat()
 }
 
 // afterName returns what follows name in a relative path.
@@ -130,8 +182,12 @@ func afterName(relative, name string) string {
 	return rest
 }
 
+func (g *guard) programOf(q question) (path string, foreign bool) {
+	return q.caller.program(slices.MaxFunc([]time.Time{q.arrived, g.since}, time.Time.Compare))
+}
+
 func (g *guard) kill(q question, risk string, err error) {
-	program, foreign := q.caller.program(slices.MaxFunc([]time.Time{q.arrived, g.since}, time.Time.Compare))
+	program, foreign := g.programOf(q)
 	if !foreign {
 		return
 	}

@@ -5,6 +5,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -201,10 +202,21 @@ func Detach(dir string) error {
 // mounted reports whether dir is a mount point, without asking its server. It
 // compares devices, since statx names a mount's root only from Linux 5.8.
 func mounted(dir string) bool {
+	is, _ := isMountPoint(dir)
+	return is
+}
+
+// IsBare reports whether dir is sure to be no mount point. It does not ask its server.
+func IsBare(dir string) bool {
+	is, err := isMountPoint(dir)
+	return !is && (err == nil || errors.Is(err, unix.ENOENT))
+}
+
+func isMountPoint(dir string) (bool, error) {
 	const flags = unix.AT_STATX_DONT_SYNC | unix.AT_SYMLINK_NOFOLLOW
 	var own, above unix.Statx_t
-	return unix.Statx(unix.AT_FDCWD, dir, flags, 0, &own) == nil && unix.Statx(unix.AT_FDCWD, filepath.Dir(dir)+"/", flags, 0, &above) == nil &&
-		(own.Dev_major != above.Dev_major || own.Dev_minor != above.Dev_minor)
+	err := cmp.Or(unix.Statx(unix.AT_FDCWD, dir, flags, 0, &own), unix.Statx(unix.AT_FDCWD, filepath.Dir(dir)+"/", flags, 0, &above))
+	return err == nil && (own.Dev_major != above.Dev_major || own.Dev_minor != above.Dev_minor), err
 }
 
 func unmount(dir string) error {

@@ -18,11 +18,12 @@ type Enrolment struct {
 	// Named are the directories that it names by the prefix. See Start.named.
 	Named            []string
 	TakesPlainErrors bool
+	Runs             job.Runs
 }
 
 // Enrolment returns that of a process which is started so, with the mount at prefix.
 func (s Start) Enrolment(prefix string) Enrolment {
-	return Enrolment{Named: s.named(prefix), TakesPlainErrors: s.TakesPlainErrors()}
+	return Enrolment{Named: s.named(prefix), TakesPlainErrors: s.TakesPlainErrors(), Runs: job.RunsIn(s.Environ)}
 }
 
 // A Rank is a process that has enrolled.
@@ -67,6 +68,8 @@ type Ranks struct {
 	Everyone bool
 	// Failed is called before a rank gets an error that must fail the job.
 	Failed func(error)
+	// Oversight is nil if that is enough to make the job fail.
+	Oversight *Oversight
 
 	mu   sync.Mutex // guards the rest
 	roll Roll
@@ -120,7 +123,7 @@ func (r *Ranks) enrolmentOf(c caller) (e Enrolment, ok bool) {
 // inheritedBy stands in for an environment that c does not show. It returns what
 // the nearest of c and its ancestors has enrolled with, or still shows.
 func (r *Ranks) inheritedBy(c caller, prefix string) Enrolment {
-	for ; c != 0; c = caller(c.stat().number(parentField)) {
+	for ; c != 0; c = c.parent() {
 		if c.showsEnviron() {
 			return c.start().Enrolment(prefix)
 		}
@@ -131,13 +134,29 @@ func (r *Ranks) inheritedBy(c caller, prefix string) Enrolment {
 	return Enrolment{}
 }
 
+// rankOf returns the nearest of a process and its ancestors that has enrolled, or 0. One that takes plain errors answers for its children.
+func (r *Ranks) rankOf(process caller) caller {
+	r.mu.Lock()
+	ranks := r.roll.All()
+	r.mu.Unlock()
+	for c := process; c != 0; c = c.parent() {
+		for _, rank := range slices.Backward(ranks) {
+			if caller(rank.PID) != c || c.startedAfter(rank.Since.time()) {
+				continue
+			}
+			if rank.TakesPlainErrors {
+				return 0
+			}
+			return c
+		}
+	}
+	return 0
+}
+
 // isRank reports whether c, which was started so, has been enrolled with the mount at prefix, or descends from a process that has.
 func (r *Ranks) isRank(c caller, start Start, prefix string) bool {
 	if job.Getenv(start.Environ, job.PrefixVariable) == prefix && job.Getenv(start.Environ, job.NodeVariable) != "" {
 		return true
-	}
-	if unix.Access(c.path("environ"), unix.R_OK) != nil { // so it may take plain errors
-		return false
 	}
 	if r.Everyone {
 		return true
@@ -145,7 +164,7 @@ func (r *Ranks) isRank(c caller, start Start, prefix string) bool {
 	r.mu.Lock()
 	running := r.roll.All()
 	r.mu.Unlock()
-	running = slices.DeleteFunc(running, func(e Rank) bool { return caller(e.PID).age() < time.Since(e.Since.time()) })
+	running = slices.DeleteFunc(running, func(e Rank) bool { return time.Since(e.Since.time()) > caller(e.PID).age() })
 	lineage := c.lineage()
 	// The supervisor adopts what the ranks that it has started leave behind.
 	return slices.Contains(lineage, os.Getppid()) || slices.ContainsFunc(running, func(e Rank) bool { return slices.Contains(lineage, e.PID) })

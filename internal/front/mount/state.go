@@ -40,6 +40,8 @@ type stateHeader struct {
 	greeted  atomic.Bool
 	greeting [longestKept]byte
 	sums     sums
+	// callers is set by Adopt.
+	callers pidSpace
 }
 
 // IncompleteAt is the byte of a state's file by which tests keep any front from taking it over.

@@ -50,7 +50,13 @@ func mountForStep(socketDir, point string) error {
 	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil || mounted(point) {
 		return err
 	}
-	return SendToNode(socketDir, func() ([]int, error) { return Connect(point) })
+	return SendToNode(socketDir, func() ([]int, error) {
+		fds, err := Connect(point)
+		if space, noSpaces := unix.Open(ownPIDSpace, unix.O_RDONLY|unix.O_CLOEXEC, 0); noSpaces == nil { // for Adopt
+			fds = append(fds, space)
+		}
+		return fds, err
+	})
 }
 
 // SendToNode reaches a node's supervisor, and hands it the descriptors that open then returns.

@@ -21,6 +21,8 @@ type Notice struct {
 	Unread Instant
 	// Refused stands for a connection that the supervisor could not hold.
 	Refused bool
+	// Ruling, if set, answers Oversight.Ask.
+	Ruling *Ruling
 }
 
 // A Link is the supervisor's end of a socket to one front. It is safe for concurrent use.
@@ -147,6 +149,9 @@ func (s *Supervision) Attend(link *os.File, beat func(check func())) error {
 		}
 		for _, rank := range n.Ranks {
 			s.Ranks.add(rank)
+		}
+		if n.Ruling != nil {
+			s.Ranks.Oversight.rule(*n.Ruling)
 		}
 		_, err = socket.Write(mark)
 		return n, err

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -86,9 +85,8 @@ func (e *Entrance) takeConnection(connection []int) {
 		mount.CloseAll(connection)
 		return
 	}
-	state, err := mount.NewState()
+	connection, err := mount.Adopt(connection)
 	if err == nil {
-		connection = slices.Insert(connection, 1, state)
 		e.mu.Lock()
 		err = e.mooring.add(connection)
 		e.mu.Unlock()

@@ -17,8 +17,8 @@ import (
 
 // Keep runs in the new namespace. It binds the cache over the job's in-place
 // directories, and calls ready. If ranks can no longer rely on that, it tells lost why, and returns that.
-// Otherwise it lasts until the pipe ending is closed, and returns any outage that may have misled them.
-// It also tells misled of that at once, since a job is judged before its nodes end if it leaves a process running.
+// Otherwise it lasts until the pipe ending is closed. It tells misled of each outage that may have misled them,
+// and looks for one whenever that pipe is written to.
 // Outside is "/" in the namespace that this one was copied from.
 func Keep(local job.Local, outside, ending *os.File, ready func(), misled, lost func(why error)) error {
 	// The machine's later mounts still come in, as automounts must; ours stay here.
@@ -51,13 +51,16 @@ func keep(local job.Local, bind binder, ending *os.File, ready func(), misled, l
 			return err
 		}
 	}
-	outages := watchForOutages(local, misled)
+	outages := watchForOutages(local, ending, misled)
 	ready()
 	if err := guard.wait(ending); err != nil {
 		lost(err)
 		return err
 	}
-	return outages.end(local.Node == 0)
+	if local.Node == 0 {
+		outages.askLast()
+	}
+	return nil
 }
 
 // patiently tries a walk on storage again and again while storage is away, for as long as a read would wait.

@@ -3,10 +3,9 @@ package mountns
 import (
 	"errors"
 	"fmt"
-	"log/slog"
+	"io"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,19 +31,15 @@ func turnOf(spec *job.Spec) time.Duration {
 	return min(max(share*time.Second/time.Duration(spec.StorageOps), shortest), longest)
 }
 
-// OutageText begins the text of such a failure.
-const OutageText = "storage failed"
-
 // An outageWatch looks for failures of the storage above a node's binds.
 type outageWatch struct {
 	// above has a directory for each file system. To walk to it again could itself detach a bind.
-	above   map[uint64]*os.File
-	failure atomic.Pointer[error] // the first
-	misled  func(why error)
+	above  map[uint64]*os.File
+	misled func(why error)
 }
 
-// watchForOutages starts a watch, which tells misled of the first failure. It asks storage nothing if each bind is on a mount point.
-func watchForOutages(local job.Local, misled func(why error)) *outageWatch {
+// watchForOutages starts a watch, which tells misled of each failure. It also asks out of turn whenever prompts can be read.
+func watchForOutages(local job.Local, prompts io.Reader, misled func(why error)) *outageWatch {
 	w := &outageWatch{above: map[uint64]*os.File{}, misled: misled}
 	mounts, _ := storage.ReadMounts() // the guard has just read them too
 	for _, point := range local.Spec.InPlace {
@@ -58,9 +53,16 @@ func watchForOutages(local job.Local, misled func(why error)) *outageWatch {
 	go func() {
 		turn := turnOf(local.Spec)
 		round, phase := turn*time.Duration(len(local.Spec.Nodes)), turn*time.Duration(local.Node)
-		for len(w.above) > 0 && w.failure.Load() == nil {
+		for len(w.above) > 0 {
 			time.Sleep(round - (time.Duration(time.Now().UnixNano())-phase)%round)
 			w.ask()
+		}
+	}()
+	go func() {
+		for some := make([]byte, 64); ; w.ask() {
+			if _, err := prompts.Read(some); err != nil {
+				return
+			}
 		}
 	}()
 	return w
@@ -72,27 +74,17 @@ func (w *outageWatch) ask() {
 		if err == nil || errors.Is(err, unix.EINTR) || errors.Is(err, unix.ESTALE) || errors.Is(err, unix.ENOENT) {
 			continue // a directory that is gone takes its bind with it, once a rank walks there
 		}
-		err = fmt.Errorf(OutageText+" at %q (%w, at %s), above a tree in place. Ranks that searched there may have loaded other code",
-			dir.Name(), err, time.Now().Format(time.DateTime))
-		if w.failure.CompareAndSwap(nil, &err) {
-			w.misled(err)
-			slog.Warn("the job will end with an error: " + err.Error())
-		}
+		w.misled(fmt.Errorf("storage failed at %q (%w, at %s), above a tree in place. Ranks that searched there may have loaded other code",
+			dir.Name(), err, time.Now().Format(time.DateTime)))
 	}
 }
 
-// end returns the first failure. With askAgain it first asks once more, since a job may end within a turn of one.
-func (w *outageWatch) end(askAgain bool) error {
-	if askAgain && w.failure.Load() == nil {
-		asked := make(chan struct{})
-		go func() { w.ask(); close(asked) }()
-		select {
-		case <-asked:
-		case <-time.After(time.Second): // a stall misleads no search
-		}
+// askLast asks once more, since a job may end within a turn of a failure.
+func (w *outageWatch) askLast() {
+	asked := make(chan struct{})
+	go func() { w.ask(); close(asked) }()
+	select {
+	case <-asked:
+	case <-time.After(time.Second): // a stall misleads no search
 	}
-	if failure := w.failure.Load(); failure != nil {
-		return *failure
-	}
-	return nil
 }
