@@ -274,6 +274,8 @@ await clean`, "treecache")
 	assert.Equal(t, "cached\n7.pbs "+waitedReason+"n2: its cache has died or is frozen\n", c.stdout)
 }
 
+const withTaskProlog = "CENTRE_CONF=TaskProlog=/usr/libexec/treecache/taskprolog"
+
 // tryStep shows whether a step fails, with its output and the start of treecache's messages.
 const tryStep = `try() {
 	local failed=0
@@ -299,7 +301,7 @@ try "own prolog" srun --prolog=/bin/true pwd
 try remedy srun --chdir=/ env --chdir=$dir cat data
 JOB
 as-user sbatch --quiet --wait --chdir=/treecache/shared --output=/shared/out --wrap pwd || cut -d, -f1 out | grep ^treecache
-await idle`, "treecache", release)
+await idle`, "treecache", release, withTaskProlog)
 		assert.Equal(t, `cover: 1 treecache: a task cannot start in "/shared/storage/env"
 option: 1 treecache: a task cannot start in "/treecache/shared/storage/env"
 really /tmp: 0 /tmp
@@ -328,7 +330,7 @@ try run as-user salloc -Q --exclusive treecache run -q -- srun cat data
 cd /shared
 try cover as-user salloc -Q --exclusive bash -c 'ssh $SLURM_NODELIST "SLURM_JOB_ID=$SLURM_JOB_ID treecache start -q --in-place /shared/storage/env >/dev/null 2>&1"
 	cd storage/env; srun pwd'
-await idle; await clean`, "treecache", "shared-nodes", "work-on-storage", release)
+await idle; await clean`, "treecache", "shared-nodes", "work-on-storage", release, withTaskProlog)
 		const refused = `: 1 treecache: a task cannot start in "/treecache/shared/storage/env"`
 		assert.Equal(t, "salloc"+refused+`
 alone: 1 treecache: a task cannot start in "/shared/link"

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/launch"
 )
 
@@ -16,6 +17,12 @@ func init() {
 			adviseBareSrun(os.Getppid())
 			return launch.SrunProlog(c.Context())
 		},
+	}, &cobra.Command{
+		Use: "srunepilog", Hidden: true, Args: takes(0),
+		RunE: func(c *cobra.Command, _ []string) error { return launch.SrunEpilog(c.Context()) },
+	}, &cobra.Command{
+		Use: door.WorkDirCommand, Hidden: true, Args: takes(0),
+		RunE: func(c *cobra.Command, _ []string) error { return launch.RefuseScript(c.Context()) },
 	}, &cobra.Command{
 		Use: "taskprolog", Hidden: true, Args: takes(0),
 		RunE: func(*cobra.Command, []string) error {

@@ -31,6 +31,8 @@ type Job struct {
 	// Cancel is a command that puts one more argument in the job's output, and cancels the job.
 	// It works for root and for the job's user, with the variables in Env.
 	Cancel, Env []string
+	// Needs are files that root must be able to read during the job, so that no cover may hide them.
+	Needs []string
 	// WorkDir is where the job was told to start, if the scheduler says. Root only passes it on.
 	WorkDir string
 	// Began is when the prolog ran. Records is the directory for the job's record, if the centre has one.
@@ -42,6 +44,9 @@ type Job struct {
 	Bystanders []int
 	Place
 }
+
+// WorkDirCommand follows "treecache site" in the command by which the prolog has the user check WorkDir.
+const WorkDirCommand = "workdir"
 
 // A Place is where the scheduler keeps a job on this node. Any part may be missing.
 type Place struct {
@@ -69,6 +74,12 @@ func (j Job) IsCache(thread int) bool {
 	return thread > 1
 }
 
+// isOver reports whether the scheduler has ended the keeper, and all of the job's processes here are gone or killed.
+func (j Job) isOver() bool {
+	state := ProcessOf(j.Keeper).State
+	return j.Keeper != 0 && (state == "" || state == "Z") && !slices.ContainsFunc(j.processes(), func(p Process) bool { return !p.dying() })
+}
+
 // suspended reports whether the scheduler has frozen the job's cgroup, or stopped the keeper.
 func (p Place) suspended() bool {
 	for _, dir := range p.Cgroups {
@@ -83,6 +94,7 @@ func (p Place) suspended() bool {
 
 const (
 	cancelTimeout = 4 * time.Second
+	dyingTime     = 100 * time.Millisecond
 	staggerStep   = 100 * time.Millisecond
 )
 
@@ -112,25 +124,27 @@ func oneLine(text string) string {
 }
 
 func (j Job) cancel(line string, limit time.Duration) bool {
-	// The scheduler's programs may lie on storage that has stalled, and then no signal ends them.
-	result, err := make(chan error, 1), os.ErrDeadlineExceeded
-	go func() { result <- j.Run(limit, "", slices.Concat(j.Cancel, []string{line})) }()
-	select {
-	case err = <-result:
-	case <-time.After(limit):
-	}
+	err := j.Run(limit, "", slices.Concat(j.Cancel, []string{line}))
 	log.Printf("job %s: %q; error in cancelling it: %v", j.ID, line, err)
 	return err == nil
 }
 
 // Run runs a command with Env, and kills all that it has started at the limit.
+// It then waits no longer, since no signal ends a process that storage has stalled.
 func (j Job) Run(limit time.Duration, input string, argv []string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	c := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	c.Env, c.Dir, c.Stdin, c.SysProcAttr = j.Env, "/", strings.NewReader(input), &syscall.SysProcAttr{Setpgid: true}
 	c.Cancel = func() error { return syscall.Kill(-c.Process.Pid, syscall.SIGKILL) }
-	return c.Run()
+	result := make(chan error, 1)
+	go func() { result <- c.Run() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(limit + dyingTime):
+		return os.ErrDeadlineExceeded
+	}
 }
 
 // AsUser returns a command that runs argv as the job's user, with their groups, their HOME and Env.

@@ -75,4 +75,4 @@ func inFUSECall(function string) bool {
 }
 
 // dying reports whether a thread has had a fatal signal, on which it cannot act until its call is answered.
-func dying(thread int) bool { return ProcessOf(thread).pending&(1<<(syscall.SIGKILL-1)) != 0 }
+func (p Process) dying() bool { return p.pending&(1<<(syscall.SIGKILL-1)) != 0 }

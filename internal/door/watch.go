@@ -72,14 +72,19 @@ func (w *Watch) Finish() { w.ending.Do(func() {}) }
 // Look is called once a Tick. It counts those calls and reads no clock, so time in which it is frozen does not count.
 // A watch that is on standby only counts.
 func (w *Watch) Look(j Job, standby bool) {
-	w.Trap.Fail(dying)
+	w.Trap.Fail(func(thread int) bool { return ProcessOf(thread).dying() })
 	silent, overdue := w.silent(sync.OnceValue(j.suspended))
-	if !silent {
+	if len(silent) == 0 {
 		w.sleepers = nil
 		return
 	}
+	longest, killed := w.longestSleep(j)
+	if killed && j.isOver() { // the scheduler runs no epilog until that thread has gone
+		abort(silent...)
+		return
+	}
 	// The calls may all be the cache's own, or the kernel's, and then no job suffers.
-	if lateBeat+w.longestSleep(j) < Patience || len(overdue) == 0 || standby {
+	if lateBeat+longest < Patience || len(overdue) == 0 || standby {
 		return
 	}
 	why := "its cache has died or is frozen"
@@ -89,19 +94,28 @@ func (w *Watch) Look(j Job, standby bool) {
 		}
 	}
 	w.End(j, fmt.Sprintf("the job is cancelled, since a call on %s waited %v on %s: %s", Prefix, Patience, j.Host, why))
-	for _, f := range overdue {
+	abort(overdue...)
+}
+
+// Abort fails every call on the job's mounts, now and later. It is for the job's end.
+func (w *Watch) Abort() { w.Each(func(f *Front) { abort(f) }) }
+
+func abort(fronts ...*Front) {
+	for _, f := range fronts {
 		_, _ = f.Abort.WriteString("1") // it may be gone
 	}
 }
 
 // longestSleep returns how long any of the job's threads has been in one call. It may wait behind another's request, and have none itself.
-func (w *Watch) longestSleep(j Job) (longest time.Duration) {
+// The cache's own count only once they are killed, since no signal ends a call that a front has read. It also reports whether any is killed.
+func (w *Watch) longestSleep(j Job) (longest time.Duration, killed bool) {
 	const wakesInOneCall = 8 // a signal causes one
 	before := w.sleepers
 	w.sleepers = map[int]sleeper{}
 	for _, t := range j.blockedThreads() {
 		s, seen := before[t.ID]
-		if !seen && j.IsCache(t.ID) {
+		killed = killed || t.dying()
+		if !seen && !t.dying() && j.IsCache(t.ID) {
 			continue
 		}
 		if !seen || t.sleeps > s.sleeps+wakesInOneCall {
@@ -110,11 +124,11 @@ func (w *Watch) longestSleep(j Job) (longest time.Duration) {
 		s.waited += Tick
 		w.sleepers[t.ID], longest = s, max(longest, s.waited)
 	}
-	return longest
+	return longest, killed
 }
 
-// silent reports whether any connection has calls and no heartbeat, and returns those that have been so for Patience.
-func (w *Watch) silent(suspended func() bool) (silent bool, overdue []*Front) {
+// silent returns the connections that have calls and no heartbeat, and those that have been so for Patience.
+func (w *Watch) silent(suspended func() bool) (silent, overdue []*Front) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.fronts = slices.DeleteFunc(w.fronts, func(f *watched) bool {
@@ -126,7 +140,9 @@ func (w *Watch) silent(suspended func() bool) (silent bool, overdue []*Front) {
 		if pulse := head(f.Pulse); pulse != f.pulse || head(f.Waiting) == "0\n" || suspended() {
 			f.pulse, f.waited = pulse, 0
 		}
-		silent = silent || f.waited > lateBeat
+		if f.waited > lateBeat {
+			silent = append(silent, f.Front)
+		}
 		if f.waited >= Patience {
 			overdue = append(overdue, f.Front)
 		}

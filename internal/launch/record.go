@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -141,14 +142,21 @@ func NoteInRecord(ctx context.Context, reason string) {
 }
 
 // publishRecord moves the draft, if this host has one, to the centre's directory.
+// If the job caches that in place, it fails, and the holder has it run again when the cover has gone.
 func publishRecord() error {
 	r, err := readDraft()
-	if errors.Is(err, fs.ErrNotExist) || os.Remove(draftRecord) != nil { // whoever removes it publishes it
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	j, jobErr := door.ReadJob()
 	if err := cmp.Or(err, jobErr); err != nil {
 		return err
+	}
+	if leadsIntoCache(j.Records) {
+		return fmt.Errorf("%q is still cached in place", j.Records)
+	}
+	if os.Remove(draftRecord) != nil { // whoever removes it publishes it
+		return nil //nolint:nilerr // another has
 	}
 	r.End(time.Now())
 	file, err := os.CreateTemp(j.Records, j.ID+"-*.json") // other users write there too

@@ -69,7 +69,10 @@ func SpareSitePrefix(command []string) (marked []string, restore func()) {
 
 // suitsSitePrefix reports whether each host has one node, and the centre lets each tree in place be covered.
 func (f *Fleet) suitsSitePrefix(spec *job.Spec, o Options) bool {
-	return len(f.allocation.Hosts) == len(f.hosts) && !slices.ContainsFunc(spec.InPlace, func(dir string) bool { return !job.WithinAny(dir, o.Coverable) })
+	j, _ := door.ReadJob() // then there is no such prefix
+	return len(f.allocation.Hosts) == len(f.hosts) && !slices.ContainsFunc(spec.InPlace, func(dir string) bool {
+		return !job.WithinAny(dir, o.Coverable) || job.Holds(dir, j.Needs...)
+	})
 }
 
 // takeSitePrefix makes f the launch of a spec that has it.

@@ -8,57 +8,136 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
+	"kestrel.example/treecache/internal/mounttable"
+	"kestrel.example/treecache/internal/symlinks"
 )
 
 // slurmstepd enters a task's directory while its real user is root, whom a centre's cache keeps out. It then starts the task in /tmp,
-// and does not tell it which directory was meant. Only srun's host knows that, and only a task's own prolog can stop the task.
+// and does not tell it which directory was meant. Only srun's host knows that, so srun's hooks cancel the step and fail it.
+// A TaskProlog can also keep the task from starting at all. But that is optional, since Slurm looks for it inside a step's container.
 
 // refusalFile holds the reason why this process's step may not run, or is empty if that is meant to start in /tmp.
 func refusalFile() string { return door.UserDir + "/refused-" + os.Getenv(stepVariable) }
 
-// SrunProlog is run by srun. If the step's directory is in the cache, it sends the job's hosts a refusal.
+// SrunProlog is run by srun. If the step's directory is in the cache, it sends the job's hosts a refusal, and cancels the step.
 // It sends an empty one for a step in /tmp, if CheckTaskInTmp would otherwise go by another directory.
 func SrunProlog(ctx context.Context) error {
+	step, err := stepOfParent()
+	if err != nil || !step.refuse(ctx) {
+		return err
+	}
+	// Slurm starts the tasks all the same, and kills them at once. To kill srun now would leave the step holding its CPUs.
+	cancel := exec.CommandContext(ctx, step.commands+"/scancel", schedulersJob()+"."+os.Getenv(stepVariable))
+	return errors.Join(unix.Prlimit(os.Getppid(), unix.RLIMIT_LOCKS, &refusedMark, nil), cancel.Run())
+}
+
+// refusedMark is set on a refused srun, as a limit that Linux ignores. A file could outlast that process.
+var refusedMark = unix.Rlimit{Cur: 7, Max: 7}
+
+// SrunEpilog is run by srun, and kills it if its step was refused, since a short task can exit 0 before it is cancelled.
+// It makes the check itself if the user has put another prolog in SrunProlog's place.
+func SrunEpilog(ctx context.Context) error {
+	step, err := stepOfParent()
+	var mark unix.Rlimit
+	if err := cmp.Or(err, unix.Getrlimit(unix.RLIMIT_LOCKS, &mark)); err != nil {
+		return err
+	}
+	if mark == refusedMark || step.hasOwnProlog() && step.refuse(ctx) {
+		// salloc would take SIGKILL for success.
+		return errors.Join(unix.Prlimit(os.Getppid(), unix.RLIMIT_CORE, new(unix.Rlimit), nil), unix.Kill(os.Getppid(), unix.SIGABRT))
+	}
+	return nil
+}
+
+// A hookedStep is that of the srun which runs this process.
+type hookedStep struct {
+	srun mount.Start
+	// commands is the directory of Slurm's.
+	commands string
+}
+
+func stepOfParent() (hookedStep, error) {
 	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", os.Getppid()))
 	if !strings.Contains(filepath.Base(program), "srun") {
-		return errors.New("this is not a child of srun; a centre's own SrunProlog must run treecache's by exec")
+		return hookedStep{}, errors.New("this is not a child of srun; a centre's own SrunProlog or SrunEpilog must run treecache's by exec")
 	}
-	srun := mount.StartOf(os.Getppid())
-	var why error
-	leavesForTmp := false
-	for _, dir := range taskDirs(srun) {
-		if why = checkWorkDir(dir); why != nil {
+	return hookedStep{mount.StartOf(os.Getppid()), filepath.Dir(program)}, nil
+}
+
+func (s hookedStep) hasOwnProlog() bool {
+	line, _ := cmdline.Parse(s.srun.Command) // its options are known up to any error
+	options, _ := line.Split()
+	return job.Getenv(s.srun.Environ, "SLURM_PROLOG") != "" || slices.ContainsFunc(options, func(word string) bool { return strings.HasPrefix(word, "--prol") })
+}
+
+// refuse reports whether the step's directory is in the job's cache. If so, it has told the user and the job's hosts.
+func (s hookedStep) refuse(ctx context.Context) bool {
+	why, leavesForTmp := "", false
+	tmp, _ := filepath.EvalSymlinks("/tmp") // Slurm itself needs that
+	for _, dir := range taskDirs(s.srun) {
+		if err := checkWorkDir(dir); err != nil {
+			why = err.Error()
 			break
 		}
 		resolved, _ := filepath.EvalSymlinks(dir) // only other hosts may have it
-		leavesForTmp = leavesForTmp || resolved == "/tmp" && job.Getenv(srun.Environ, "PWD") != "/tmp"
+		leavesForTmp = leavesForTmp || resolved == tmp && job.Getenv(s.srun.Environ, "PWD") != "/tmp"
 	}
-	if why == nil && !leavesForTmp {
-		return nil
+	// Sending fails on shared nodes, where the prefix is storage, which Slurm can enter.
+	if why == "" && !leavesForTmp || s.send(ctx, why) != nil || why == "" {
+		return false
 	}
+	fmt.Fprintln(os.Stderr, "treecache:", why)
+	return true
+}
+
+func (s hookedStep) send(ctx context.Context, why string) error {
 	fd, err := unix.MemfdCreate("refusal", unix.MFD_CLOEXEC)
 	if err != nil {
-		return errors.Join(why, err)
+		return err
 	}
 	refusal := os.NewFile(uintptr(fd), "a refusal")
 	defer refusal.Close()
-	if why != nil {
-		_, err = refusal.WriteString(why.Error())
-	}
-	send := exec.CommandContext(ctx, filepath.Dir(program)+"/sbcast", "--force", "--jobid", schedulersJob(), "/dev/stdin", refusalFile())
+	_, err = refusal.WriteString(why)
+	send := exec.CommandContext(ctx, s.commands+"/sbcast", "--force", "--jobid", schedulersJob(), "/dev/stdin", refusalFile())
 	send.Stdin = refusal
-	_ = send.Run() // it fails on shared nodes, where the prefix is storage, which Slurm can enter
-	return err
+	return cmp.Or(err, send.Run())
+}
+
+// batchErrors finds where a script's errors go, in what scontrol shows of its job.
+var batchErrors = regexp.MustCompile(`(?s) BatchFlag=[1-9].*
+ +StdErr=([^
+]*).*
+ +StdOut=([^
+]*)`)
+
+// RefuseScript is run before this host's job starts. It cancels the job if that has a batch script which is meant to start in the cache.
+func RefuseScript(ctx context.Context) error {
+	j, err := door.ReadJob()
+	why := checkWorkDir(j.WorkDir)
+	if why == nil {
+		return err
+	}
+	shown, err := exec.CommandContext(ctx, "scontrol", "show", "job", j.ID).Output()
+	files := batchErrors.FindStringSubmatch(string(shown))
+	if files == nil {
+		return err
+	}
+	output, err := os.OpenFile(cmp.Or(files[1], files[2]), os.O_WRONLY|os.O_APPEND|os.O_CREATE|unix.O_NONBLOCK, 0o600)
+	if err == nil {
+		defer output.Close()
+		_, err = fmt.Fprintln(output, "treecache:", why)
+	}
+	return errors.Join(err, exec.CommandContext(ctx, "scancel", j.ID).Run())
 }
 
 // shellDirVariable is set by the packaged TaskProlog to the PWD that the task has from srun.
@@ -96,25 +175,29 @@ func taskDirs(srun mount.Start) (dirs []string) {
 	return dirs
 }
 
-// checkWorkDir fails if the way to dir leads through the prefix, or through one of this host's covers.
+// checkWorkDir fails if Slurm cannot enter dir because of the cache.
 func checkWorkDir(dir string) error {
+	if !leadsIntoCache(dir) {
+		return nil
+	}
+	return fmt.Errorf("a task cannot start in %q, since Slurm cannot enter the cache and would use /tmp: "+
+		"change directory in the task itself, as in `srun --chdir=/ env --chdir=DIR PROGRAM`", filepath.Clean(dir))
+}
+
+// leadsIntoCache reports whether the way to path leads through the prefix, or through one of this host's covers. It looks into neither.
+func leadsIntoCache(path string) (leads bool) {
 	closed := []string{door.Prefix}
-	mounts, err := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) {
-		return !strings.HasPrefix(m.Source, door.SourcePrefix), false
-	})
+	mounts, _ := mounttable.Read(nil) // without /proc nothing runs
 	for _, m := range mounts {
-		closed = append(closed, m.Mountpoint)
-	}
-	at := "/"
-	for name := range strings.SplitSeq(dir, "/") {
-		if at = filepath.Join(at, name); !job.WithinAny(at, closed) {
-			resolved, _ := filepath.EvalSymlinks(at) // only other hosts may have it
-			at = cmp.Or(resolved, at)
-		}
-		if job.WithinAny(at, closed) {
-			return fmt.Errorf("a task cannot start in %q, since Slurm cannot enter the cache and would use /tmp: "+
-				"change directory in the task itself, as in `srun --chdir=/ env --chdir=DIR PROGRAM`", filepath.Clean(dir))
+		if strings.HasPrefix(m.Source, door.SourcePrefix) {
+			closed = append(closed, m.Mountpoint)
 		}
 	}
-	return err
+	symlinks.Resolve(path, func(step string) (target string) {
+		if leads = leads || job.WithinAny(step, closed); !leads {
+			target, _ = os.Readlink(step) // most are none
+		}
+		return target
+	})
+	return leads
 }

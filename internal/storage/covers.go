@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/mounttable"
 )
 
 // At a centre's installation, a tree in place is covered by the cache for all of the job's processes, this one too.
@@ -16,7 +17,7 @@ import (
 
 // listMounts returns the kernel's mounts but for covers, and where those are.
 func listMounts() (infos []*mountinfo.Info, covers []string, err error) {
-	infos, err = mountinfo.GetMounts(func(m *mountinfo.Info) (isCover, stop bool) {
+	infos, err = mounttable.Read(func(m *mountinfo.Info) (isCover, stop bool) {
 		if isCover = classify(m.FSType) == own && strings.HasPrefix(m.Source, door.SourcePrefix) && !strings.HasPrefix(m.Mountpoint+"/", door.Prefix+"/"); isCover {
 			covers = append(covers, m.Mountpoint)
 		}

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/symlinks"
 )
 
 const (
@@ -134,7 +135,7 @@ func (p *Planner) Take(paths []string) (instant time.Time, encoded []byte) {
 func (p *Planner) resolveAll(paths []string) (resolved, stuck []string) {
 	ends, steps := make([]atomic.Pointer[string], len(paths)), make([]atomic.Pointer[string], len(paths))
 	forEachInTime(len(paths), func(i int) {
-		end := resolve(paths[i], func(step string) string {
+		end := symlinks.Resolve(paths[i], func(step string) string {
 			steps[i].Store(&step)
 			if slices.Contains(p.existing, paths[i]) {
 				p.noteIfUnlisted(step)
@@ -272,7 +273,7 @@ func once[T any](m *sync.Map, key string, get func() T) T {
 }
 
 func (p *Planner) resolve(name string) string {
-	return resolve(name, func(step string) string { return p.entry(step).Target })
+	return symlinks.Resolve(name, func(step string) string { return p.entry(step).Target })
 }
 
 // request returns the request for name, unless its directory shows that there is none.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/symlinks"
 )
 
 // systemDirs hold a machine's own files, even when it keeps everything on one disk.
@@ -82,30 +83,10 @@ func (t mountTable) system(name string) bool {
 // followLocalLinks resolves name for as long as it stays on this machine's own
 // file systems, where /home is often only a link to the real mount.
 func (t mountTable) followLocalLinks(name string) string {
-	return resolve(name, func(step string) (target string) {
+	return symlinks.Resolve(name, func(step string) (target string) {
 		if t.covering(step).class == local {
 			target, _ = os.Readlink(step)
 		}
 		return target
 	})
-}
-
-// resolve returns where name leads. It calls readLink for each step on the way,
-// which returns "" for anything but a symlink.
-func resolve(name string, readLink func(step string) string) string {
-	const mostLinks = 40
-	resolved, rest := "/", name
-	for links := 0; rest != "" && links < mostLinks; {
-		var first string
-		first, rest, _ = strings.Cut(rest, "/")
-		resolved = path.Join(resolved, first)
-		if target := readLink(resolved); target != "" {
-			links++
-			resolved, rest = path.Dir(resolved), target+"/"+rest
-			if path.IsAbs(target) {
-				resolved = "/"
-			}
-		}
-	}
-	return path.Join(resolved, rest)
 }

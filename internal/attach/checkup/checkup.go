@@ -23,11 +23,12 @@ import (
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/doctor"
+	"kestrel.example/treecache/internal/mounttable"
 )
 
 // Where the packages put things.
 const (
-	hooks   = "/usr/libexec/treecache"
+	hooks   = site.Hooks
 	samples = "/usr/share/treecache"
 )
 
@@ -109,8 +110,8 @@ func checkSecret() doctor.Finding {
 
 func checkView(config site.Config) doctor.Finding {
 	const t = doctor.Topic("storage view")
-	host, _ := os.Hostname()                                              // then it is not named
-	mounts, _ := mountinfo.GetMounts(mountinfo.PrefixFilter(door.Prefix)) // then none is found
+	host, _ := os.Hostname()                                          // then it is not named
+	mounts, _ := mounttable.Read(mountinfo.PrefixFilter(door.Prefix)) // then none is found
 	for _, dir := range config.Mounts {
 		_, err := os.Stat(dir)
 		if err == nil && !slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool {
@@ -157,7 +158,7 @@ func checkSlurm() doctor.Finding {
 	if !has("PrologFlags", "Contain") {
 		return t.Fail("PrologFlags lacks Contain", remedy)
 	}
-	for _, setting := range []string{"Prolog", "Epilog", "SrunProlog", "TaskProlog"} {
+	for _, setting := range []string{"Prolog", "Epilog", "SrunProlog", "SrunEpilog"} {
 		if hook := hooks + "/" + strings.ToLower(setting); !has(setting, hook) {
 			return t.Warn(setting+" is not "+hook, "see that the centre's own "+setting+" calls it, or "+remedy)
 		}

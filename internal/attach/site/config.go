@@ -18,6 +18,8 @@ import (
 const (
 	// Program is this one.
 	Program = "/usr/bin/treecache"
+	// Hooks has the scripts that a scheduler runs.
+	Hooks = "/usr/libexec/treecache"
 	// ConfigFile is written by the administrator. A machine without it has no installation.
 	ConfigFile = job.SiteConfigFile
 	// SecretFile is the same on all compute nodes, and only root can read it.

@@ -15,6 +15,7 @@ import (
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mounttable"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 )
 
 func claimRecord(id string) (*os.File, error) {
-	if err := errors.Join(os.MkdirAll(door.Dir, 0o755), os.MkdirAll(records, 0o700)); err != nil {
+	if err := errors.Join(os.MkdirAll(door.Dir, 0o755), makePrefix(), os.MkdirAll(records, 0o700)); err != nil {
 		return nil, err
 	}
 	record, err := os.Create(records + id)
@@ -36,6 +37,14 @@ func claimRecord(id string) (*os.File, error) {
 		return nil, err
 	}
 	return record, unix.FcntlFlock(record.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+}
+
+// makePrefix is for a machine on which the view's service has never run. It does not ask a file system that is mounted there.
+func makePrefix() error {
+	if err := os.Mkdir(door.Prefix, 0o755); !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 // signalHolder reports whether the job has a holder still.
@@ -88,7 +97,7 @@ func await(limit time.Duration, done func() bool) bool {
 
 // leftMounts returns those of every job that has no record.
 func leftMounts() ([]*mountinfo.Info, error) {
-	return mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) {
+	return mounttable.Read(func(m *mountinfo.Info) (skip, stop bool) {
 		name, ours := strings.CutPrefix(m.Source, door.SourcePrefix)
 		id, _, _ := strings.Cut(name, "@")
 		return !ours || checkID(id) != nil || unix.Access(records+id, unix.F_OK) == nil, false
@@ -98,6 +107,7 @@ func leftMounts() ([]*mountinfo.Info, error) {
 // sweep removes them. One that lies beneath another job's goes after that.
 func sweep() error {
 	mounts, err := leftMounts()
+	removeCovers(mounts) // first, since they may hide the place for the job's record
 	// A user can give a mount of their own any source, but cannot put it on these two directories.
 	isLeft := func(dir string) bool {
 		top := deviceAt(dir)
@@ -114,6 +124,11 @@ func sweep() error {
 	for err == nil && isLeft(door.Prefix) { // by force, all calls that wait fail
 		err = os.NewSyscallError("unmount "+door.Prefix, unix.Unmount(door.Prefix, unix.MNT_FORCE|unix.MNT_DETACH))
 	}
+	awaitView()
+	return err
+}
+
+func removeCovers(mounts []*mountinfo.Info) {
 	uncovered := make(chan struct{})
 	go func() {
 		defer close(uncovered)
@@ -127,8 +142,6 @@ func sweep() error {
 	case <-uncovered:
 	case <-time.After(listenerGrace): // storage has stalled, which is no fault of this node's
 	}
-	awaitView()
-	return err
 }
 
 func deviceIn(m *mountinfo.Info) uint64 { return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) }

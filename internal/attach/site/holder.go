@@ -76,12 +76,17 @@ func Hold() error {
 			log.Printf("job %s: %v", h.Job.ID, err) // a call on the prefix will end it
 			return
 		}
+		if h.Job.Refusal != "" {
+			log.Printf("job %s: %v", h.Job.ID, h.refusal())
+			return
+		}
 		h.listener.keep(*h.job.Load(), *h.inJob.Load(), h.watch)
 	}()
 	<-epilog
 	h.watch.Finish()
 	h.listener.stop()
 	h.uncover(h.tenant.Load())
+	h.watch.Abort()               // a process that has a connection open may be waiting for it
 	if h.listener.untidy.Load() { // Slurm kills all that is in the job's cgroup before the epilog
 		return h.inJob.Load().do(func() error {
 			return h.Job.Run(listenerGrace/2, "", h.Job.AsUser(h.Job.Program, "site", door.TidyCommand))
@@ -178,9 +183,19 @@ func (h *holder) enterNamespace() error {
 func (h *holder) caught(thread int) {
 	if h.Job.IsCache(thread) {
 		h.watch.Trap.Fail(h.Job.IsCache)
+	} else if err := h.refusal(); err != nil {
+		go h.watch.End(h.Job.Job, fmt.Sprintf("the job is cancelled, since it used %s, and %v", door.Prefix, err))
 	} else {
 		h.listener.tell(door.Message{Kind: door.KindWanted, Text: strconv.Itoa(thread)})
 	}
+}
+
+// refusal is nil if the job can have a cache here.
+func (h *holder) refusal() error {
+	if h.Job.Refusal == "" {
+		return nil
+	}
+	return fmt.Errorf("the centre's installation on %s gives no cache: %s", h.Job.Host, h.Job.Refusal)
 }
 
 func (h *holder) keepWatch() {

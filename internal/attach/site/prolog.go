@@ -22,6 +22,7 @@ import (
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/hostlist"
+	"kestrel.example/treecache/internal/symlinks"
 )
 
 // A Job is what a scheduler tells the prolog of a job that has its nodes to itself.
@@ -31,11 +32,13 @@ type Job struct {
 	Namespace string
 	// Slurm says that the holder must find the job's namespace and place, which do not exist yet.
 	Slurm bool
+	// ChecksScript says that no TaskProlog stops a batch script which Slurm cannot start in WorkDir, so the prolog must.
+	ChecksScript bool
 	// Program is the path of this one.
 	Program string
-	// Needs are files that root must be able to read during the job, so that no cover may hide them.
-	Needs  []string
-	Config Config
+	// Refusal, unless it is empty, says why the job cannot have a cache here. Only a use of the prefix then fails.
+	Refusal string
+	Config  Config
 }
 
 // jobID admits those of Slurm, PBS and Flux, and nothing that a file's name or the mount table treats specially.
@@ -51,11 +54,17 @@ func checkID(id string) error {
 	return nil
 }
 
-// Prolog starts a job's holder, and returns once the prefix is the job's.
+// Prolog starts a job's holder, and returns once the prefix is the job's. A scheduler drains
+// the node if this fails, so it fails only for its own arguments, or if the machine cannot mount.
 func Prolog(j Job) error {
 	unix.Umask(0o022)
-	if err := j.complete(); err != nil {
-		return err
+	hosts, err := j.hosts()
+	if err != nil && !j.Slurm || checkID(j.ID) != nil {
+		return cmp.Or(checkID(j.ID), err)
+	}
+	j.Nodes = len(hosts)
+	if err := cmp.Or(err, j.complete()); err != nil {
+		j.Refusal = err.Error()
 	}
 	if err := ClearFor(j.ID); err != nil {
 		return err
@@ -64,29 +73,47 @@ func Prolog(j Job) error {
 		return errors.Join(fmt.Errorf("start the holder: %w", err), Epilog(j.ID))
 	}
 	awaitView()
+	if j.ChecksScript && len(hosts) > 0 && hosts[0].Name == j.Host {
+		_ = j.Run(listenerGrace, "", j.AsUser(j.Program, "site", door.WorkDirCommand)) // Slurm prints an error of its own
+	}
 	return nil
 }
 
-// complete adds what comes from the installation.
-func (j *Job) complete() error {
+func (j *Job) hosts() ([]hostlist.Host, error) {
 	hosts, err := hostlist.Parse(j.Hosts)
 	if err != nil {
-		return fmt.Errorf("the job's hosts: %w", err)
+		return nil, fmt.Errorf("the job's hosts: %w", err)
 	}
 	if !slices.Contains(hosts, hostlist.Host{Name: j.Host}) {
-		return fmt.Errorf("this host, %q, is not among the job's", j.Host)
+		return nil, fmt.Errorf("this host, %q, is not among the job's", j.Host)
 	}
-	if j.Config, err = ReadConfig(ConfigFile); err != nil {
-		return err
-	}
-	if j.Program, err = os.Executable(); err != nil {
-		return err
-	}
-	secret, err := ReadSecret(SecretFile)
-	j.Key, j.Nodes, j.Needs = keyOf(secret, j.Job), len(hosts), append(j.Needs, j.Program)
-	j.Began, j.Records = time.Now(), j.Config.Records
+	return hosts, nil
+}
+
+// complete adds what comes from the installation. Even if it fails, the job can be cancelled.
+func (j *Job) complete() error {
+	config, configErr := ReadConfig(ConfigFile)
+	program, programErr := os.Executable()
+	secret, secretErr := ReadSecret(SecretFile)
+	j.Config, j.Program, j.Key = config, program, keyOf(secret, j.Job)
+	j.Began, j.Records = time.Now(), config.Records
 	j.Env = append(j.Env, "PATH="+searchPath())
-	return cmp.Or(checkID(j.ID), err)
+	j.Needs = config.waysTo(append(j.Needs, program, ConfigFile, SecretFile))
+	return cmp.Or(configErr, programErr, secretErr)
+}
+
+// waysTo returns all the directories and symlinks of storage that a lookup of files passes.
+func (c Config) waysTo(files []string) (steps []string) {
+	for _, file := range files {
+		symlinks.Resolve(file, func(step string) string {
+			if c.Serves(step) && !slices.Contains(steps, step) {
+				steps = append(steps, step)
+			}
+			target, _ := os.Readlink(step) // most are none
+			return target
+		})
+	}
+	return steps
 }
 
 // searchPath is where the scheduler's commands are. Slurm gives a prolog no PATH, so any is the administrator's.

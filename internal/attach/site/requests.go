@@ -60,6 +60,8 @@ func (h *holder) answer(request door.Message) door.Message {
 	answer, t := door.Message{Kind: door.KindDone}, cmp.Or(h.tenant.Load(), new(tenant))
 	var err error
 	switch kind := request.Kind; {
+	case h.refusal() != nil:
+		err = h.refusal()
 	case kind == door.KindAsk:
 		answer.Text = t.owner
 	case kind == door.KindTake && request.Text != "":
@@ -147,7 +149,7 @@ func (h *holder) cover(t *tenant, cached, dir *os.File) error {
 			return err
 		case !h.Job.Config.Serves(path):
 			return fmt.Errorf("%q is not under a mount that %s lists", path, ConfigFile)
-		case slices.ContainsFunc(h.Job.Needs, func(file string) bool { return job.Within(file, path) }):
+		case job.Holds(path, h.Job.Needs...):
 			return fmt.Errorf("the scheduler needs files under %q", path)
 		case deviceOf(cached) != t.device || deviceOf(dir) == t.device:
 			return errors.New("a cover shows a directory of the cache over one of storage")

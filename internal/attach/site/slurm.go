@@ -1,7 +1,6 @@
 package site
 
 import (
-	"cmp"
 	_ "embed"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mounttable"
 )
 
 //go:embed slurm-cancel.sh
@@ -26,32 +26,42 @@ func SlurmJob() (j Job, whole bool, err error) {
 	if os.Getenv("SLURM_SCRIPT_CONTEXT") != "prolog_slurmd" {
 		return j, false, errors.New("this is not Slurm's Prolog, so describe the job with --job and the other flags")
 	}
-	file := os.Getenv("SLURM_CONF")
-	conf, err := readSlurmConf(file, os.Getenv("SLURM_CLUSTER_NAME"))
-	if err != nil {
-		return j, false, err
-	}
-	if !conf.externStep {
-		return j, false, fmt.Errorf("%s lacks PrologFlags=Contain", file)
-	}
 	j.Slurm, j.ID, j.Hosts, j.Host = true, os.Getenv("SLURM_JOB_ID"), os.Getenv("SLURM_NODELIST"), os.Getenv("SLURMD_NODENAME")
 	for name, to := range map[string]any{"SLURM_JOB_UID": &j.UID, "SLURM_JOB_GID": &j.GID, "SLURM_JOB_RESTART_COUNT": &j.Restarts} {
 		if _, err := fmt.Sscan(os.Getenv(name), to); err != nil {
 			return j, false, fmt.Errorf("%s is not a number: %w", name, err)
 		}
 	}
+	file := os.Getenv("SLURM_CONF")
+	// slurmd goes by the file as it was at its start, and staff may be editing it.
+	conf, err := readSlurmConf(file, os.Getenv("SLURM_CLUSTER_NAME"))
+	if err != nil {
+		j.Refusal = err.Error()
+	} else if !conf.externStep {
+		j.Refusal = file + " lacks PrologFlags=Contain"
+	}
 	j.WorkDir = os.Getenv("SLURM_JOB_WORK_DIR")
 	j.Cancel, j.Env = []string{"/bin/sh", "-c", slurmCancel, "treecache-cancel", j.ID, fmt.Sprint(j.Restarts)}, []string{"SLURM_CONF=" + file}
-	for _, needed := range append(filepath.SplitList(searchPath()), file) {
-		resolved, _ := filepath.EvalSymlinks(needed) // it may be missing
-		j.Needs = append(j.Needs, cmp.Or(resolved, needed))
-	}
+	j.ChecksScript = !slices.Contains(conf.files, Hooks+"/taskprolog")
+	j.Needs = append(conf.files, slurmPrograms()...)
 	return j, conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE")), nil
+}
+
+// slurmPrograms returns where Slurm's commands may be, and the programs from which this process descends.
+func slurmPrograms() (files []string) {
+	for _, dir := range filepath.SplitList(searchPath()) {
+		files = append(files, dir+"/squeue", dir+"/scontrol", dir+"/scancel")
+	}
+	for pid := os.Getppid(); pid > 1; pid = door.ProcessOf(pid).Parent {
+		program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid)) // it may have ended
+		files = append(files, program)
+	}
+	return files
 }
 
 // slurmNamespace returns the file on which job_container/tmpfs or namespace/linux keeps a job's mount namespace, if any.
 func slurmNamespace(id string) string {
-	mounts, _ := mountinfo.GetMounts(mountinfo.FSTypeFilter("nsfs")) // without /proc nothing runs
+	mounts, _ := mounttable.Read(mountinfo.FSTypeFilter("nsfs")) // without /proc nothing runs
 	for _, m := range mounts {
 		if strings.HasPrefix(m.Root, "mnt:") && strings.Contains(m.Mountpoint+"/", "/"+id+"/.ns/") {
 			return m.Mountpoint

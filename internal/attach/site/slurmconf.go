@@ -17,6 +17,7 @@ import (
 // decide alike whether a job has its nodes to itself, and none need ask slurmctld.
 type slurmConf struct {
 	externStep bool
+	files      []string          // itself, and those that it has a node read or run
 	cpus       map[string]int    // those that jobs can have, by node
 	sharing    map[string]string // OverSubscribe, by partition
 	preemption map[string]string // PreemptMode, by partition; that of "" is the default
@@ -31,6 +32,7 @@ var (
 	slurmContinued = regexp.MustCompile(`\\[ \t\r]*\n`)
 	slurmInclude   = regexp.MustCompile(`(?i)^\s*include\s+"?([^"\s]+)`)
 	slurmSetting   = regexp.MustCompile(`(\w+)\s*=\s*("[^"]*"|\S+)`)
+	namesNodeFiles = regexp.MustCompile(`^((task|srun)?(pro|epi)log|(healthcheck|unkillablestep|reboot)program|plugindir|plugstackconfig|slurmd(spooldir|logfile|pidfile))$`)
 	impliesExtern  = regexp.MustCompile(`(?i)contain|x11|runinjob`)
 )
 
@@ -40,6 +42,7 @@ func readSlurmConf(file, cluster string) (*slurmConf, error) {
 }
 
 func (c *slurmConf) read(file, cluster string) error {
+	c.files = append(c.files, file)
 	text, err := os.ReadFile(file)
 	for line := range strings.Lines(slurmContinued.ReplaceAllString(slurmComment.ReplaceAllString(string(text), ""), "")) {
 		if m := slurmInclude.FindStringSubmatch(line); m != nil {
@@ -63,6 +66,11 @@ func (c *slurmConf) add(settings [][]string) {
 	maps.Copy(line, c.defaults[kind])
 	for _, s := range settings {
 		line[strings.ToLower(s[1])] = strings.Trim(s[2], `"`)
+	}
+	for name, value := range line {
+		if namesNodeFiles.MatchString(name) {
+			c.files = append(c.files, filepath.SplitList(value)...)
+		}
 	}
 	if mode, ok := line["preemptmode"]; ok {
 		c.preemption[line["partitionname"]] = strings.ToUpper(mode)

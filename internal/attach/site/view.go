@@ -18,6 +18,8 @@ import (
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mounttable"
+	"kestrel.example/treecache/internal/symlinks"
 )
 
 // ViewSource is the source, in the mount table, of the storage view's top directory.
@@ -27,7 +29,7 @@ const ViewSource = "treecache-view"
 //
 // Its top is a tmpfs with an entry for each of the machine's top-level directories. One that has listed
 // storage is bound there whole, so that the kernel checks the same parents as on the real path, and root
-// need not enter storage. Any other is a symlink to the real one.
+// need not enter storage. Any other is a symlink, into such a bind if the real one leads there.
 //
 // The binds are slaves: the kernel repeats in them each later mount and unmount, and nothing goes back.
 type view struct {
@@ -79,7 +81,7 @@ func ServeView(ctx context.Context, c Config) error {
 
 // mountsOnPrefix returns the view's top and, if a job holds the prefix, that job's mounts.
 func mountsOnPrefix() ([]*mountinfo.Info, error) {
-	return mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.Mountpoint != door.Prefix, false })
+	return mounttable.Read(func(m *mountinfo.Info) (skip, stop bool) { return m.Mountpoint != door.Prefix, false })
 }
 
 func openView(c Config) (*view, error) {
@@ -109,7 +111,7 @@ func openView(c Config) (*view, error) {
 
 // update does what the kernel does not. It changes no mount needlessly, since each change wakes ServeView.
 func (v *view) update() error {
-	mounts, err := mountinfo.GetMounts(nil)
+	mounts, err := mounttable.Read(nil)
 	if err != nil {
 		return err
 	}
@@ -124,17 +126,42 @@ func (v *view) update() error {
 		return err
 	}
 	defer unix.Close(top)
-	// With no cache, a venv's twin is the venv. These calls fail once the links are there.
+	// With no cache, a venv's twin is the venv. This fails once the link is there.
 	_ = unix.Symlinkat(".", top, job.ScriptsDir[1:])
 	for _, e := range entries {
 		if dir := "/" + e.Name(); !job.Holds(dir, v.config.Mounts...) {
-			_ = unix.Unlinkat(top, e.Name(), unix.AT_REMOVEDIR) // an earlier configuration may have listed it
-			_ = unix.Symlinkat(dir, top, e.Name())
+			v.link(e.Name(), top, mounts)
 		} else if err := v.bind(e, top, mounts); err != nil {
 			failed = errors.Join(failed, fmt.Errorf("show %s under %s: %w", dir, door.Prefix, err))
 		}
 	}
 	return failed
+}
+
+// link makes the view's entry for a top-level name that has no listed storage.
+func (v *view) link(name string, writableTop int, mounts []*mountinfo.Info) {
+	// It reads links only on the root file system, since any other may have stalled.
+	isLocal := func(step string) bool {
+		return !slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint != "/" && job.Within(step, m.Mountpoint) })
+	}
+	entered := false
+	target := door.Prefix + symlinks.Resolve("/"+name, func(step string) (next string) {
+		if entered = entered || step != "/" && job.Holds(step, v.config.Mounts...); !entered && isLocal(step) {
+			next, _ = os.Readlink(step) // most are none
+		}
+		return next
+	})
+	if !entered {
+		target = "/" + name
+	}
+	if old, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d/%s", writableTop, name)); old == target {
+		return
+	}
+	const draft = ".treecache-link"
+	_ = unix.Unlinkat(writableTop, name, unix.AT_REMOVEDIR) // an earlier configuration may have listed it
+	if unix.Symlinkat(target, writableTop, draft) != nil || unix.Renameat(writableTop, draft, writableTop, name) != nil {
+		_ = unix.Unlinkat(writableTop, draft, 0) // the next update tries again
+	}
 }
 
 // bind shows a top-level directory in the view, unless it is there already.
@@ -181,7 +208,7 @@ func (v *view) bind(e fs.DirEntry, writableTop int, mounts []*mountinfo.Info) er
 }
 
 func mountsBelow(dir string) []*mountinfo.Info {
-	mounts, _ := mountinfo.GetMounts(mountinfo.PrefixFilter(dir)) // update has just read the same table
+	mounts, _ := mounttable.Read(mountinfo.PrefixFilter(dir)) // update has just read the same table
 	return mounts
 }
 
@@ -202,7 +229,7 @@ func HoldsPrefix(m *mountinfo.Info) bool {
 // awaitView gives ServeView time to remove its binds if a job holds the prefix, or else to make them again.
 func awaitView() {
 	await(2*time.Second, func() bool {
-		mounts, _ := mountinfo.GetMounts(mountinfo.PrefixFilter(door.Prefix)) // without /proc nothing runs
+		mounts, _ := mounttable.Read(mountinfo.PrefixFilter(door.Prefix)) // without /proc nothing runs
 		bound := slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint != door.Prefix })
 		return len(mounts) == 0 || bound != slices.ContainsFunc(mounts, HoldsPrefix)
 	})
@@ -235,7 +262,7 @@ func (v *view) unbind(dir string) error {
 
 // unmount removes the view. Beneath a job's mounts it leaves the top, since they would go with it.
 func (v *view) unmount() error {
-	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(door.Prefix))
+	mounts, err := mounttable.Read(mountinfo.PrefixFilter(door.Prefix))
 	if err != nil {
 		return err
 	}

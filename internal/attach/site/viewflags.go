@@ -54,12 +54,14 @@ func (v *view) restrict(mounts []*mountinfo.Info) (failed error) {
 			own[m] = lacks & originals[original{m.Mountpoint, peerGroup(m, "master:")}] &^ v.flags()
 		}
 	}
-	for name, flag := range restrictions { // one by one, since a file that is open for writing prevents "ro"
+	for _, flag := range restrictions { // one by one, since a file that is open for writing prevents "ro"
 		if common&flag == 0 {
 			continue
 		}
 		if err := unix.MountSetattr(v.top, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: flag}); err != nil {
-			failed = fmt.Errorf("make %s %s, which takes Linux 5.12 and no file open for writing there: %w", door.Prefix, name, err)
+			for m := range own { // one mount that refuses it would keep it from all
+				own[m] |= flag &^ restrictionsOf(m)
+			}
 		}
 	}
 	for m, flags := range own {
@@ -67,7 +69,7 @@ func (v *view) restrict(mounts []*mountinfo.Info) (failed error) {
 			continue
 		}
 		if err := v.restrictOne(m, flags); err != nil {
-			failed = errors.Join(failed, fmt.Errorf("give %q the flags of its real path: %w", m.Mountpoint, err))
+			failed = errors.Join(failed, fmt.Errorf("give %q its flags, which takes no file open for writing there: %w", m.Mountpoint, err))
 		}
 	}
 	return failed
@@ -76,7 +78,7 @@ func (v *view) restrict(mounts []*mountinfo.Info) (failed error) {
 // restrictOne is the only place where the view looks up a path on storage. It follows no symlink.
 func (v *view) restrictOne(m *mountinfo.Info, flags uint64) error {
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
-	at, err := unix.Openat2(v.top, strings.TrimPrefix(m.Mountpoint, door.Prefix+"/"), &how)
+	at, err := unix.Openat2(v.top, "."+strings.TrimPrefix(m.Mountpoint, door.Prefix), &how)
 	if err != nil {
 		return err
 	}

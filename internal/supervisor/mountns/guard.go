@@ -8,9 +8,9 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/mounttable"
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
@@ -33,7 +33,7 @@ func newGuard(points []string) (*guard, error) {
 	if err != nil {
 		return nil, err
 	}
-	table, err := mountinfo.GetMounts(nil)
+	table, err := mounttable.Read(nil)
 	if err != nil {
 		return nil, err
 	}

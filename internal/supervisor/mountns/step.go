@@ -5,9 +5,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/moby/sys/mountinfo"
-
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mounttable"
 )
 
 // A mountKey is what two namespaces have in common if the same thing was mounted in each. It leaves out the
@@ -44,12 +43,7 @@ func checkStepMounts(dir job.Dir) error {
 }
 
 func countMounts(procDir string) (map[mountKey]int, error) {
-	table, err := os.Open(procDir + "/mountinfo")
-	if err != nil {
-		return nil, err
-	}
-	defer table.Close()
-	mounts, err := mountinfo.GetMountsFromReader(table, nil)
+	mounts, err := mounttable.Of(procDir, nil)
 	counts := map[mountKey]int{}
 	for _, m := range mounts {
 		counts[mountKey{m.Mountpoint, m.Root, m.FSType, m.Source}]++

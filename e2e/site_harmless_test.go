@@ -1,0 +1,137 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestFaultyInstallationFailsOnlyAUseOfThePrefix(t *testing.T) {
+	c := inCentre(t, holderSetUp+`
+try() {
+	as-user srun --nodes=2 true
+	as-user srun --exclusive --nodes=2 true
+	as-user sbatch --quiet --exclusive --output=out --wrap "cat $data; echo returned"
+	await idle
+	grep -oE 'returned|gives no cache.*' out | sed 's/ \*\*\*//'
+}
+mv /etc/treecache/secret{,.kept}; try
+mv /etc/treecache/secret{.kept,}
+mv /etc/treecache/site.conf{,.kept}; try
+mv /etc/treecache/site.conf{.kept,}
+sed -i '/libexec.treecache\|PrologFlags/d' /etc/slurm/slurm.conf; try
+sinfo --noheader --format='%D %T'`, "treecache", "shared-nodes")
+	assert.Equal(t, `gives no cache: /etc/treecache/secret: no such file or directory
+gives no cache: open /etc/treecache/site.conf: no such file or directory
+gives no cache: /etc/slurm/slurm.conf lacks PrologFlags=Contain
+4 idle
+`, c.stdout)
+}
+
+func TestNoCoverHidesWhatSlurmNeeds(t *testing.T) {
+	c := inCentre(t, holderSetUp+`
+mkdir fs/{commands,other}
+cp -L /usr/bin/squeue fs/commands
+on n1 sh -c 'mount -t tmpfs -o mode=755 none /usr/local/bin; ln -s /shared/fs/commands/squeue /usr/local/bin'
+batch --nodelist=n1 <<'JOB'
+#!/bin/bash
+for dir in hooks commands other; do
+	treecache run --quiet --in-place /shared/fs/$dir -- sh -c "echo $dir \$(grep -c ' /shared/fs/$dir ' /proc/$$/mounts)"
+done
+JOB
+await clean`, "treecache", `CENTRE_PREPARE=mkdir -p fs disk/hooks; cp /usr/libexec/treecache/epilog disk/hooks; bindfs disk fs
+sed -i s,^Epilog=.*,Epilog=/shared/fs/hooks/epilog, /etc/slurm/slurm.conf`)
+	assert.Equal(t, "hooks 0\ncommands 0\nother 1\n", c.stdout, "the covers that root would meet")
+}
+
+func TestJobThatCoversTheRecordsLeavesItsOwn(t *testing.T) {
+	c := inCentre(t, holderSetUp+`
+mkdir -m 3777 backing/records fs; bindfs backing fs
+for node in n1 n2 n3 n4; do
+	as-user sbatch --quiet --nodelist=$node --output=$node.out --wrap 'treecache start --quiet --in-place /shared/fs >/dev/null'
+done
+await idle; await clean
+cat n?.out; ls backing/records | wc -l`, "treecache", "linuxproc", "CENTRE_SITE=records = /shared/fs/records")
+	assert.Equal(t, "4\n", c.stdout)
+}
+
+// containerPlugin does what pyxis does, at the same point: it changes a task's root before Slurm runs any TaskProlog.
+const containerPlugin = `CENTRE_PREPARE=gcc -shared -fPIC -I"${CENTRE_SLURM:-/usr}/include" -o container.so -xc - <<'END'
+#define _GNU_SOURCE
+#include <sched.h>
+#include <stdint.h>
+#include <unistd.h>
+#include <slurm/spank.h>
+SPANK_PLUGIN(container, 1);
+int slurm_spank_task_init(spank_t spank, int argc, char **argv)
+{
+	char image[256];
+	if (spank_getenv(spank, "IMAGE", image, sizeof image) != ESPANK_SUCCESS)
+		return 0;
+	return unshare(CLONE_NEWUSER) || chroot(image) || chdir("/") ? -1 : 0;
+}
+END
+echo required /shared/container.so >>/etc/slurm/plugstack.conf`
+
+func TestPackagedHooksRunContainersAndFailStepsThatFallToTmp(t *testing.T) {
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, `
+cat >bin/try <<'END'
+#!/bin/bash
+"${@:2}" &>/shared/said
+echo "$1: $(($? != 0)) $(grep -c '^treecache: a task cannot start in' /shared/said)"
+END
+chmod +x bin/try
+dir=/treecache/shared/storage/env
+as-user try container env IMAGE=/shared/bin srun /treecache --version
+as-user try alone srun --exclusive --chdir=$dir true
+as-user try salloc salloc -Q --exclusive srun --chdir=$dir true
+as-user try "shared node" srun --chdir=$dir true
+as-user try "leaves the cache" env --chdir=$dir srun --exclusive --chdir=/tmp true
+batch --exclusive --nodes=2 --ntasks=2 <<JOB
+#!/bin/bash
+treecache start --quiet --in-place /shared/storage/env >/dev/null
+try cover env --chdir=storage/env srun true
+try long srun --chdir=$dir sleep 1000
+try "own prolog" srun --prolog=/bin/true --chdir=$dir true
+try next srun true
+JOB
+as-user sbatch --quiet --wait --exclusive --chdir=/treecache/shared --output=/shared/script-%j --wrap 'touch /shared/ran' || true
+cut -d, -f1 script-[0-9]*
+await idle; await clean
+[ ! -e ran ]
+sinfo --noheader --format='%D %T'`, "treecache", "shared-nodes", "work-on-storage", containerPlugin, release)
+		assert.Equal(t, `container: 0 0
+alone: 1 1
+salloc: 1 1
+shared node: 0 0
+leaves the cache: 0 0
+cover: 1 1
+long: 1 1
+own prolog: 1 1
+next: 0 0
+treecache: a task cannot start in "/treecache/shared"
+4 idle
+`, c.stdout)
+	})
+}
+
+func TestNoWritePassesTheViewByALinkOrBesideAnOpenFile(t *testing.T) {
+	c := inCentre(t, holderSetUp+`
+try() { echo "$1: $(as-user touch /treecache/$1/new 2>&1 | sed 's/.*: //')"; }
+try scratch; try relative; try chain
+view=$(</run/cluster/login.view.pid)
+stopped() { ! ps -Lo state= -p $view | grep -qv T; }
+kill -STOP $view; await stopped
+mount --mkdir -t tmpfs none busy
+exec 8>/treecache/shared/busy/log
+kill -CONT $view
+mount --mkdir -t tmpfs none later
+await grep -q ' /treecache/shared/later tmpfs ro' /proc/mounts
+try shared/later
+exec 8>&-
+await grep -q ' /treecache/shared/busy tmpfs ro' /proc/mounts`, "treecache",
+		"CENTRE_PREPARE=mkdir -m 777 scratch /links; ln -s /shared/scratch /scratch; ln -s shared/scratch /relative; ln -s ../scratch /links; ln -s /links/scratch /chain")
+	const refused = ": Read-only file system\n"
+	assert.Equal(t, "scratch"+refused+"relative"+refused+"chain"+refused+"shared/later"+refused, c.stdout)
+}
