@@ -22,6 +22,8 @@ const (
 	// awaitsWord says that the launcher's own run will fail unless it has the last word of a node's host. Its subject
 	// is a number in base 62, with a bit set for each node of which that is not yet so.
 	awaitsWord topic = topicMark + "awaits"
+	// endsJob has a batchJob as its text.
+	endsJob topic = topicMark + "batch"
 	// checkUp asks for a checked message. Its subject counts up.
 	checkUp topic = topicMark + "check"
 	// askStorage has the host that is its subject look whether storage fails.

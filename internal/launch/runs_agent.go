@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/big"
@@ -22,6 +23,8 @@ type overseer struct {
 	mayDoubt bool
 	// awaited is set by awaitsWord. The job then fails for any error here, even if this host is cut off.
 	awaited atomic.Bool
+	batch   atomic.Pointer[batchJob]
+	ending  sync.Once
 
 	mu sync.Mutex // guards the rest
 	// failing has the launcher's last word on each run that it has spoken of: willFail or isClosedTo.
@@ -113,6 +116,10 @@ func (o *overseer) hear(line string) {
 		if h := o.launcher.nodes.Load(); h != nil && ok && others.Bit(h.Nodes[0].Node) == 0 {
 			o.awaited.Store(true)
 		}
+	case endsJob:
+		if j := new(batchJob); json.Unmarshal([]byte(text), j) == nil {
+			o.batch.Store(j)
+		}
 	case checkUp:
 		o.launcher.say(checked, subject+" "+o.launcher.trouble())
 	case askStorage:
@@ -136,6 +143,9 @@ func (o *overseer) Blame(runs job.Runs, why error) (isReported func(time.Duratio
 			reported = reported || len(here) > 0 || o.awaited.Load() && o.launcher.alone.Err() == nil || o.launcher.stopped.Err() != nil
 			return reported || closed
 		})
+		if h := o.launcher.nodes.Load(); !reported && h != nil && !h.Nodes[0].Spec.SitePrefix {
+			o.endBatchJob(failure)
+		}
 		return reported
 	}
 }

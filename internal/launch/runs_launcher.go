@@ -86,6 +86,7 @@ func (h hostNews) hosts(id job.RunID) bool {
 
 // takeRuns begins to answer Cache.BeginRun.
 func (f *Fleet) takeRuns() error {
+	f.announceBatchJob()
 	f.runs.book.removed = func(id job.RunID) {
 		f.runs.mu.Lock()
 		failing := f.runs.said[id]

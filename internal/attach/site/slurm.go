@@ -1,7 +1,6 @@
 package site
 
 import (
-	_ "embed"
 	"errors"
 	"fmt"
 	"os"
@@ -16,9 +15,6 @@ import (
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mounttable"
 )
-
-//go:embed slurm-cancel.sh
-var slurmCancel string
 
 // SlurmJob returns the job for which slurmd runs this prolog, and whether it has all its nodes to itself.
 // Neither this nor the holder asks slurmctld anything, until a job must be cancelled.
@@ -41,7 +37,7 @@ func SlurmJob() (j Job, whole bool, err error) {
 		j.Refusal = file + " lacks PrologFlags=Contain"
 	}
 	j.WorkDir = os.Getenv("SLURM_JOB_WORK_DIR")
-	j.Cancel, j.Env = []string{"/bin/sh", "-c", slurmCancel, "treecache-cancel", j.ID, fmt.Sprint(j.Restarts)}, []string{"SLURM_CONF=" + file}
+	j.Cancel, j.Env = door.SlurmCancel(j.ID, j.Restarts), []string{"SLURM_CONF=" + file}
 	j.ChecksScript = !slices.Contains(conf.files, Hooks+"/taskprolog")
 	j.Needs = append(conf.files, slurmPrograms()...)
 	return j, conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE")), nil

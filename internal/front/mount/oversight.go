@@ -26,7 +26,10 @@ type Ruling struct {
 }
 
 // An error waits for its Ruling as long as its call's deadline allows, but within these bounds.
-const ShortestRuling, LongestRuling = time.Second, 5 * time.Second
+const (
+	shortestRuling = time.Second
+	LongestRuling  = 5 * time.Second
+)
 
 // An Oversight is a front's dealings with a command elsewhere.
 type Oversight struct {
@@ -51,7 +54,7 @@ func (o *Oversight) isReported(runs job.Runs, why error, patience time.Duration)
 	o.awaited.Store(h.ID, ruling)
 	defer o.awaited.Delete(h.ID)
 	go o.Ask(h)
-	reported, _ := receiveAwake(ruling, min(max(patience, ShortestRuling), LongestRuling))
+	reported, _ := receiveAwake(ruling, min(max(patience, shortestRuling), LongestRuling))
 	return reported
 }
 

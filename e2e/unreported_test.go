@@ -1,0 +1,133 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// A process gets an error only once the job is sure to fail for it. In these tests no `treecache run` is there to see to that, or it is elsewhere.
+
+// swallowing makes "swallow", a program that gets an error from the cache and goes on.
+const swallowing = `chmod 666 backing/env/data
+printf '#!/bin/sh\necho >>/shared/backing/env/data; cat ${TREECACHE_PREFIX:-/treecache}/shared/storage/env/data; echo swallowed' >bin/swallow; chmod +x bin/swallow
+`
+
+// killingAgents defines end_agent NODE, and sweep NODE for what that leaves.
+const killingAgents = `end_agent() { pid=$(on $1 sh -c 'head -n1 /tmp/treecache-job-*/owner'); kill -KILL $pid; await test ! -e /proc/$pid/exe; }
+swept() { on $1 as-user treecache run -q -- true; clean; }
+sweep() { await swept $1; }
+`
+
+const namesTheData = `treecache: .*could not read "/shared/storage/env/data"`
+
+func TestAtACentreAnErrorThatNoRunWillReportEndsTheJobFirst(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]string{
+		"after start":           `eval "$(treecache start -q)"`,
+		"after a run":           `treecache run -q -- sh -c 'sleep 60 >/dev/null 2>&1 &'`,
+		"after a signalled run": `treecache run -q -- sh -c 'setsid sleep 60 >/dev/null 2>&1 & kill $PPID; exec sleep 60' || true`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, swallowing+"batch -N2 <<'JOB'\n"+jobHelpers+before+"\nsrun -N1 -w n2 swallow\nJOB", "treecache")
+			assert.Empty(t, c.stdout)
+			assert.Regexp(t, namesTheData, c.stderr)
+		})
+	}
+}
+
+func TestAReaderIsKilledForAnErrorThatNoRunWillReport(t *testing.T) {
+	t.Parallel()
+	top := writeTree(t, map[string]int{"deep/data": 1})
+	r := startProgram(t, "sh", "-c", `eval "$($0 start -q --tmp-dir $1)"; echo >>$2/deep/data
+		TREECACHE_PLAIN_ERRORS=1 cat $TREECACHE_PREFIX$2/deep/data; echo $?
+		(exec cat $TREECACHE_PREFIX$2/deep/data 2>$1/own); echo $?; cat $1/own; $0 stop`, treecachePath, t.TempDir(), top).wait(t)
+	assert.Regexp(t, `^1\n137\ntreecache: killed process .*could not read "`+top+`/deep/data"`, r.stdout)
+	assertFailed(t, r, top+"/deep/data")
+}
+
+func TestABatchJobEndsForAnErrorInARankThatHasOutlivedItsRun(t *testing.T) {
+	c := inCentre(t, swallowing+`batch -N2 <<'JOB'
+`+jobHelpers+`treecache run -q -- bash -c '{ srun -N1 -w n2 bash -c "touch up; await test -e go; swallow"; touch ended; } & await test -e up'
+touch go; await test -e ended; echo went on
+JOB
+swept() { for node in n1 n2; do on $node as-user treecache run -q -- true; done; clean; }; await swept`)
+	assert.Empty(t, c.stdout)
+	assert.Regexp(t, namesTheData, c.stderr)
+}
+
+func TestARunFailsForItsOwnRanksErrorsOnAnyNode(t *testing.T) {
+	c := inCentre(t, swallowing+`batch -N3 <<'JOB'
+`+jobHelpers+`eval "$(treecache start -q)"
+on() { srun --overlap -N1 -w "$@"; }
+for node in n1 n2; do
+	on $node treecache run -- bash -c "touch up-$node; await test -e go" && echo bystander 0 &
+	await test -e up-$node
+done
+on n2 treecache run -- swallow 2>here || echo here $?
+srun --overlap -N3 bash -c '[ $SLURM_NODEID != 1 ] || treecache run -- srun --overlap -N1 -n1 -w n3 swallow' 2>elsewhere || echo elsewhere $?
+srun --overlap -N3 bash -c '[ $SLURM_NODEID != 1 ] || treecache run -- srun --overlap -N1 -n1 -w n3 true' && echo later 0
+touch go; wait; treecache stop || echo stop $?
+JOB`)
+	assert.Equal(t, "swallowed\nhere 1\nswallowed\nelsewhere 1\nlater 0\nbystander 0\nbystander 0\nstop 1\n", c.stdout)
+	assert.Regexp(t, namesTheData, c.file(t, "here"))
+	assert.Regexp(t, namesTheData, c.file(t, "elsewhere"))
+}
+
+func TestARunOnAStartedCacheFailsForAMountThatIsLostUnderItsRanks(t *testing.T) {
+	t.Parallel()
+	for name, command := range map[string]string{
+		"wrapped":     `srun -N1 -w n2 pause`,
+		"not wrapped": `sh -c 'ssh n2 "cat {treecache}/shared/storage/env/data >/dev/null; bin/pause"'`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, pausing+killingAgents+`batch -N3 <<'JOB' &
+`+jobHelpers+`eval "$(treecache start -q)"
+treecache run -- `+command+` || echo struck $?
+treecache run -- true && echo later 0
+treecache stop 2>/dev/null || true
+JOB
+paused; end_agent n2; resume; wait $!; sweep n2`)
+			assert.Equal(t, "struck 1\nlater 0\n", c.stdout)
+			assert.Contains(t, c.stderr, "n2 was lost while ranks were using")
+		})
+	}
+}
+
+func TestAHostThatCannotBeAskedAtTheEndFailsTheJobOnlyIfItWasUsed(t *testing.T) {
+	t.Parallel()
+	for worker, want := range map[string]string{"cat $1/shared/storage/env/data": "cached\n1\n", "true": "0\n"} {
+		t.Run(fmt.Sprintf("%.3s", worker), func(t *testing.T) {
+			c := inCentre(t, pausing+`echo n1 n2 n3 >hosts; echo '`+worker+`' >worker
+printf '#!/bin/sh\n[ ! -e ssh-$1 ] && echo $$ >ssh-$1 && exec ssh "$@"' >bin/ssh-once; chmod +x bin/ssh-once
+(as-user treecache run -q --hosts hosts --remote-shell ssh-once -- sh -c 'ssh n3 sh worker {treecache}; treecache run -- pause; pause' 2>errors && echo 0 || echo $?) &
+paused; sleep 1; resume; paused; kill -KILL $(cat ssh-n3); resume; wait $!; await clean`)
+			assert.Equal(t, want, c.stdout, c.file(t, "errors"))
+			if want != "0\n" {
+				assert.Contains(t, c.file(t, "errors"), "there is no word from n3")
+			}
+		})
+	}
+}
+
+func TestAtACentreAnErrorFailsTheJobThoughItsListenerIsPaused(t *testing.T) {
+	c := inCentre(t, swallowing+pausing+`batch -N3 --wrap 'treecache run -q -- sh -c "pause; srun -N1 -w n3 swallow" && echo succeeded' &
+paused; listener=$(pgrep --ns $(cat /run/cluster/n3.pid) --nslist net -f 'site listener$')
+kill -STOP $listener; resume; wait $!; await clean`, "treecache")
+	assert.NotContains(t, c.stdout, "succeeded")
+	assert.Contains(t, c.stderr, "the job has failed")
+}
+
+func TestAHeterogeneousJobIsToldWhyItsSecondComponentEndedIt(t *testing.T) {
+	c := inCentre(t, swallowing+`batch <<'JOB'
+#!/bin/sh
+#SBATCH -N2
+#SBATCH hetjob
+#SBATCH -N2
+srun --het-group=1 -N1 sh -c 'test -e /treecache/shared; swallow'
+echo went on
+JOB`, "treecache")
+	assert.Empty(t, c.stdout)
+	assert.Regexp(t, namesTheData, c.stderr)
+}
