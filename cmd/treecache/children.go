@@ -91,7 +91,7 @@ func runAgent(dir string, args []string) error {
 	args = append(args, os.Getenv("SLURMD_NODENAME"))
 	a := launch.Agent{Dir: dir, Host: args[1], Notify: notify, Progress: showProgress}
 	err := json.Unmarshal([]byte(args[0]), &a.AgentSettings)
-	if err == nil && !a.Run(os.Stdin, os.Stdout) {
+	if err == nil && !a.RunAsTask(os.Stdin, os.Stdout) {
 		return exitStatus(1) // it has told the launcher why
 	}
 	return err

@@ -30,6 +30,9 @@ const stepVariable = "SLURM_STEP_ID"
 
 // ownSteps holds the steps that a launch has started for itself. One that has never answered is taken for the user's.
 type ownSteps struct {
+	// beating starts Fleet.beat.
+	beating sync.Once
+
 	mu      sync.Mutex // guards the rest
 	numbers map[int]bool
 }
@@ -53,7 +56,7 @@ func (s *ownSteps) othersBefore(next int) int {
 
 // mayHaveNested reports whether Slurm may have run more steps than the command's own. It asks one of the hosts that are up.
 func (f *Fleet) mayHaveNested(up []string) bool {
-	if s, ok := f.allocation.executor.(slurm); !ok || s.alone || len(up) == 0 {
+	if _, ok := f.allocation.steps(); !ok || len(up) == 0 {
 		return false
 	} else if _, hasSteps := f.transport.(shells); !hasSteps {
 		return true // there is no step of its own to count from

@@ -20,8 +20,9 @@ import (
 type slurm struct {
 	// srunPath is found at the start, before a shim of that name comes on PATH.
 	srunPath string
-	// alone says that this process is the batch script of a job of one node. It has all that the job has, and needs no step.
-	alone bool
+	// uncounted says that steps are started as an external launcher's, which leave their node idle for the user's own.
+	// Such a step ends on all nodes if one fails, so it is only for a job of one node.
+	uncounted bool
 	// release is Slurm's, such as 24.11.5.
 	release string
 	// groups gives each host's --het-group, if the job is heterogeneous.
@@ -31,14 +32,14 @@ type slurm struct {
 // steps returns the Slurm in whose steps a cache on a runs, if it does.
 func (a Allocation) steps() (_ slurm, ok bool) {
 	s, ok := a.executor.(slurm)
-	return s, ok && !s.alone
+	return s, ok
 }
 
 // countsTasks returns Cache.CountsTasks, once f's transport is chosen.
 func (f *Fleet) countsTasks() bool {
 	_, byShells := f.transport.(shells)
 	s, ok := f.allocation.steps()
-	return byShells && ok && s.release >= countsOnIdleNodes
+	return byShells && ok && s.release >= countsOnIdleNodes && !s.uncounted
 }
 
 // stepOptions make a step that takes nothing from the user's steps, survives the
@@ -100,8 +101,7 @@ func slurmAllocation(ctx context.Context, id string) (Allocation, error) {
 	if a.Hosts, err = hostlist.Parse(list); err != nil {
 		return a, err
 	}
-	step := os.Getenv(stepVariable) // in a batch script it is unset, or negative
-	s.alone = list == os.Getenv("SLURMD_NODENAME") && (step == "" || step[0] == '-')
+	s.uncounted = len(a.Hosts) == 1 && s.release >= countsOnIdleNodes
 	a.executor = s
 	nodes, _ := query(ctx, "sinfo", "--all", "--Node", "--nodes="+list, "--format=%N %o %c") // a centre may hide them
 	allCPUs := 0
@@ -193,9 +193,6 @@ func (s slurm) startStep(ctx context.Context, f *Fleet, seeds, hosts []string) {
 }
 
 func (s slurm) command(ctx context.Context, host string, argv []string) *exec.Cmd {
-	if s.alone {
-		return background(ctx, argv)
-	}
 	return s.srun(ctx, host, []string{host}, argv)
 }
 
@@ -204,6 +201,9 @@ func (s slurm) srun(ctx context.Context, nodelist string, hosts, arguments []str
 	nodes := []string{"--nodelist=" + nodelist, fmt.Sprint("--nodes=", len(hosts)), fmt.Sprint("--ntasks=", len(hosts))}
 	if group, ok := s.groups[hosts[0]]; ok {
 		nodes = append(nodes, "--het-group="+group)
+	}
+	if s.uncounted {
+		nodes = append(nodes, "--external-launcher")
 	}
 	c := background(ctx, slices.Concat([]string{s.srunPath}, stepOptions, nodes, arguments))
 	// With OOMKillStep, a process that runs out of memory on one node would end the step on all. Releases before 24.11 refuse the option, but ignore its variable.
