@@ -23,6 +23,8 @@ type Listener struct {
 	Wanted <-chan int
 	// Ended is closed at the job's epilog.
 	Ended <-chan struct{}
+	// KillWait is the longest that ranks may then still run on other nodes.
+	KillWait time.Duration
 }
 
 // Inherit is called once, by the listener or a standby. From then on, it ends the job in the holder's place if that
@@ -67,7 +69,8 @@ func Inherit(announce func(reason string)) (*Listener, error) {
 			}
 		}
 	}()
-	return &Listener{j, wanted, ended}, nil
+	killWait, _ := time.ParseDuration(first.Text) // a standby has none
+	return &Listener{j, wanted, ended, killWait}, nil
 }
 
 // follow takes the holder's messages, and reports whether they ended with the epilog and not by its death.

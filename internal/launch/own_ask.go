@@ -121,17 +121,23 @@ func (s *server) askUp(ctx context.Context, use FirstUse) error {
 	return nil // even if none has answered, since their prologs may be late. The holder bounds the wait
 }
 
-// findUppers runs on every host, so it spares the scheduler if the names resolve.
+// locate returns the job's hosts, with the addresses of those named. It runs on every host, so it spares the scheduler if the names resolve.
+func (s site) locate(ctx context.Context, hosts ...string) Allocation {
+	a := s.hosts
+	if _, err := net.DefaultResolver.LookupHost(ctx, hosts[len(hosts)-1]); err != nil {
+		a.addresses = nodeAddresses(ctx, strings.Join(hosts, ","))
+	}
+	return a
+}
+
 func (s *server) findUppers(ctx context.Context) (uppers []upper) {
-	a, all := s.hosts, s.hosts.names()
+	all := s.hosts.names()
 	var ancestors []string
 	for i := slices.Index(all, s.job.Host) / askFanIn; i > 0; i /= askFanIn {
 		ancestors = append(ancestors, all[i])
 	}
 	hosts := slices.Concat(ancestors, listener.Voters(all))
-	if _, err := net.DefaultResolver.LookupHost(ctx, hosts[len(hosts)-1]); err != nil {
-		a.addresses = nodeAddresses(ctx, strings.Join(hosts, ","))
-	}
+	a := s.locate(ctx, hosts...)
 	for i, host := range hosts {
 		uppers = append(uppers, upper{a.address(host), i >= len(ancestors)})
 	}

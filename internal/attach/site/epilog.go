@@ -64,12 +64,13 @@ func Epilog(id string) error {
 		return err
 	}
 	dismiss(id)
+	defer evict(id) // a listener that has outlived its holder tidies up during the sweep
 	return sweep()
 }
 
 func dismiss(id string) {
 	signalHolder(id, epilogSignal)
-	await(2*listenerGrace, func() bool { return !signalHolder(id, unix.SIGCONT) })
+	await(lodgingOf(id).KillWait+2*listenerGrace, func() bool { return !signalHolder(id, unix.SIGCONT) })
 	await(listenerGrace, func() bool { return !signalHolder(id, unix.SIGKILL) })
 	_ = os.Remove(records + id) // a job on shared nodes has none
 }
@@ -81,6 +82,7 @@ func ClearFor(id string) error {
 		text, _ := os.ReadFile(records + other.Name()) // then it has no keeper
 		if keeper, _ := strconv.Atoi(string(text)); other.Name() == id || !alive(keeper) {
 			dismiss(other.Name())
+			defer evict(other.Name())
 		}
 	}
 	return sweep()

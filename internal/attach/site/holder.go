@@ -87,7 +87,7 @@ func Hold() error {
 	h.listener.stop()
 	h.uncover(h.tenant.Load())
 	h.watch.Abort()               // a process that has a connection open may be waiting for it
-	if h.listener.untidy.Load() { // Slurm kills all that is in the job's cgroup before the epilog
+	if h.listener.untidy.Load() { // a scheduler may kill all that is in the job's cgroup before the epilog
 		return h.inJob.Load().do(func() error {
 			return h.Job.Run(listenerGrace/2, "", h.Job.AsUser(h.Job.Program, "site", door.TidyCommand))
 		})
@@ -98,7 +98,7 @@ func Hold() error {
 func (h *holder) start() error {
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("-1000"), 0) // a container may forbid it
 	h.inJob.Store(new(namespace))
-	h.listener.program = h.Job.Program
+	h.listener.program, h.listener.killWait = h.Job.Program, h.Job.KillWait
 	entrance, err := h.makeDoor()
 	if err != nil {
 		return err

@@ -22,23 +22,23 @@ const listenerLog = door.UserDir + "/listener.log"
 
 // A listener is the holder's side of the process that runs as the job's user. Root reads nothing from it.
 type listener struct {
-	program string
-	log     *os.File
-	socket  atomic.Pointer[net.UnixConn]
-	pid     atomic.Int64 // 0 while none runs
-	stopped atomic.Bool
-	untidy  atomic.Bool // one has started, and none has ended well
+	program  string
+	killWait time.Duration // see Job
+	log      *os.File
+	socket   atomic.Pointer[net.UnixConn]
+	pid      atomic.Int64 // 0 while none runs
+	stopped  atomic.Bool
+	untidy   atomic.Bool // one has started, and none has ended well
 }
 
 // keep runs one listener after another, for as long as the job lasts.
 func (l *listener) keep(j door.Job, inJob namespace, watch *door.Watch) {
 	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) // so that stop finds what a listener has left
 	go l.reap()
-	goesOn := func() bool { return !l.stopped.Load() && (j.Keeper == 0 || alive(j.Keeper)) }
-	for pause := door.Tick; goesOn(); pause = min(pause+door.Tick, door.Patience/4) {
+	for pause := door.Tick; !l.stopped.Load(); pause = min(pause+door.Tick, door.Patience/4) {
 		err := l.run(j, inJob, watch)
 		time.Sleep(pause)
-		if err != nil && pause == door.Tick && goesOn() { // a scheduler may kill it with the job
+		if err != nil && pause == door.Tick && !l.stopped.Load() { // a scheduler may kill it with the job
 			log.Printf("job %s: its listener: %v", j.ID, err)
 		}
 	}
@@ -63,8 +63,8 @@ func (l *listener) run(j door.Job, inJob namespace, watch *door.Watch) error {
 	l.pid.Store(int64(c.Process.Pid))
 	defer l.pid.Store(0)
 	// It starts nothing until it has been sent the trap.
-	if err = confine(c.Process.Pid, j.Cgroups); err == nil {
-		err = door.Send(socket, door.Message{Kind: door.KindTrap, Files: watch.Trap.Files()})
+	if err = l.confine(c.Process.Pid, j); err == nil {
+		err = door.Send(socket, door.Message{Kind: door.KindTrap, Text: l.killWait.String(), Files: watch.Trap.Files()})
 	}
 	if err != nil {
 		return errors.Join(err, c.Process.Kill(), c.Wait())
@@ -82,8 +82,9 @@ func (l *listener) run(j door.Job, inJob namespace, watch *door.Watch) error {
 }
 
 // confine puts a process within the job's limits.
-func confine(pid int, cgroups []string) error {
-	err := os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("0"), 0)
+func (l *listener) confine(pid int, j door.Job) error {
+	cgroups, err := lodge(j, l.killWait)
+	err = errors.Join(err, os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("0"), 0))
 	for _, dir := range cgroups {
 		err = errors.Join(err, os.WriteFile(dir+"/cgroup.procs", []byte(strconv.Itoa(pid)), 0))
 	}
@@ -118,10 +119,10 @@ func (l *listener) reap() {
 	}
 }
 
-// stop gives the listener time to tidy up, and then kills it and all that it has started.
+// stop gives the listener time to outlast the job's ranks and to tidy up, and then kills it and all that it has started.
 func (l *listener) stop() {
 	l.stopped.Store(true)
-	await(listenerGrace, func() bool {
+	await(l.killWait+listenerGrace, func() bool {
 		l.tell(door.Message{Kind: door.KindOver})
 		return l.pid.Load() == 0
 	})

@@ -34,6 +34,8 @@ type Job struct {
 	Slurm bool
 	// ChecksScript says that no TaskProlog stops a batch script which Slurm cannot start in WorkDir, so the prolog must.
 	ChecksScript bool
+	// KillWait is the longest that ranks may still run on other nodes, once the epilog has begun on this one.
+	KillWait time.Duration
 	// Program is the path of this one.
 	Program string
 	// Refusal, unless it is empty, says why the job cannot have a cache here. Only a use of the prefix then fails.

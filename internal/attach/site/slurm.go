@@ -36,7 +36,7 @@ func SlurmJob() (j Job, whole bool, err error) {
 	} else if !conf.externStep {
 		j.Refusal = file + " lacks PrologFlags=Contain"
 	}
-	j.WorkDir = os.Getenv("SLURM_JOB_WORK_DIR")
+	j.WorkDir, j.KillWait = os.Getenv("SLURM_JOB_WORK_DIR"), conf.killWait()
 	j.Cancel, j.Env = door.SlurmCancel(j.ID, j.Restarts), []string{"SLURM_CONF=" + file}
 	j.ChecksScript = !slices.Contains(conf.files, Hooks+"/taskprolog")
 	j.Needs = append(conf.files, slurmPrograms()...)

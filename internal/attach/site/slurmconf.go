@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"kestrel.example/treecache/internal/launch/hostlist"
 )
@@ -21,6 +22,7 @@ type slurmConf struct {
 	cpus       map[string]int    // those that jobs can have, by node
 	sharing    map[string]string // OverSubscribe, by partition
 	preemption map[string]string // PreemptMode, by partition; that of "" is the default
+	seconds    map[string]int    // KillWait and the limits on the epilog, if they are set
 	defaults   map[string]slurmLine
 }
 
@@ -37,7 +39,7 @@ var (
 )
 
 func readSlurmConf(file, cluster string) (*slurmConf, error) {
-	c := &slurmConf{cpus: map[string]int{}, sharing: map[string]string{}, preemption: map[string]string{}, defaults: map[string]slurmLine{}}
+	c := &slurmConf{seconds: map[string]int{"killwait": 30}, cpus: map[string]int{}, sharing: map[string]string{}, preemption: map[string]string{}, defaults: map[string]slurmLine{}}
 	return c, c.read(file, cluster)
 }
 
@@ -72,6 +74,11 @@ func (c *slurmConf) add(settings [][]string) {
 			c.files = append(c.files, filepath.SplitList(value)...)
 		}
 	}
+	for _, name := range []string{"killwait", "epilogtimeout", "prologepilogtimeout"} {
+		if seconds, err := strconv.Atoi(line[name]); err == nil {
+			c.seconds[name] = seconds
+		}
+	}
 	if mode, ok := line["preemptmode"]; ok {
 		c.preemption[line["partitionname"]] = strings.ToUpper(mode)
 	}
@@ -89,6 +96,16 @@ func (c *slurmConf) add(settings [][]string) {
 	case line["prologflags"] != "":
 		c.externStep = impliesExtern.MatchString(line["prologflags"])
 	}
+}
+
+// killWait is Job's. Slurm drains a node whose epilog passes its limit, so this takes at most half of what tidying up leaves of that.
+func (c *slurmConf) killWait() time.Duration {
+	const least = 5 // slurmd gives ranks that many seconds, whatever the setting
+	wait := time.Duration(max(c.seconds["killwait"], least)) * time.Second
+	if limit := cmp.Or(c.seconds["epilogtimeout"], c.seconds["prologepilogtimeout"]); limit > 0 {
+		wait = min(wait, max(0, time.Duration(limit)*time.Second-2*listenerGrace)/2)
+	}
+	return wait
 }
 
 // cpus leaves out those that are kept for the system.
