@@ -64,8 +64,8 @@ func Dir() (string, error) {
 // names and which is a conda environment or a venv. A size of 0 stands for the default.
 // After a failure it has only its Dirs and Input.
 func Plan(spec *job.Spec, command []string, size int64, files *storage.Planner) (m job.Memory, _ error) {
-	named := map[string]bool{} // the real paths of --path, as those of spec.Software are
-	for _, dir := range spec.Paths {
+	named := map[string]bool{} // the real paths of --path and --preload, as those of spec.Software are
+	for _, dir := range slices.Concat(spec.Paths, spec.Preloads) {
 		resolved, _ := filepath.EvalSymlinks(dir) // one that fails is skipped below
 		named[resolved] = true
 	}

@@ -177,6 +177,8 @@ func (r *Reader) Entry(ctx context.Context, req storage.EntryRequest, buf []byte
 	}
 	if entry.IsFile() {
 		r.roster.add(req.Path)
+	} else if entry.IsSymlink() {
+		r.noteLink(req.Path, entry.Target)
 	}
 	switch {
 	case entry.IsDir():

@@ -46,7 +46,7 @@ func TestInputThatLiesInTheSoftwareIsNotRemembered(t *testing.T) {
 	s.want["latest"] = "env/more"
 	t.Setenv(memory.Variable, t.TempDir())
 	var err error
-	s.memory, err = memory.Plan(&job.Spec{Software: s.memory.Dirs, Paths: []string{s.top + "/env/data"}, Preloads: []string{s.top + "/latest", s.top + "/env"}}, nil, 0, nil)
+	s.memory, err = memory.Plan(&job.Spec{Software: s.memory.Dirs, Paths: []string{s.top + "/env/data"}, Preloads: []string{s.top + "/latest"}}, nil, 0, nil)
 	require.NoError(t, err)
 	s.launch()
 	_, bytes := s.launch()
