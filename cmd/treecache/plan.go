@@ -59,6 +59,7 @@ This is for launchers of your own. "treecache run" does it for you.`,
 			if spec.File, err = filepath.Abs(out); err != nil {
 				return err
 			}
+			spec.Sign()
 			if err := job.Save(out, spec); err != nil {
 				return err
 			}

@@ -78,7 +78,8 @@ func Load(path string) (s *Spec, err error) {
 		defer f.Close()
 	}
 	var data []byte
-	if err = checkPrivate(f); err == nil {
+	piped, err := checkPrivate(f)
+	if err == nil {
 		data, err = io.ReadAll(io.LimitReader(f, maxFileBytes))
 	}
 	if err == nil {
@@ -87,29 +88,33 @@ func Load(path string) (s *Spec, err error) {
 	if err == nil {
 		err = s.check()
 	}
+	if err == nil && piped {
+		err = s.checkSignature()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("job file %q: %w", path, err)
 	}
 	return s, nil
 }
 
-func checkPrivate(f *os.File) error {
+// checkPrivate reports whether f is a pipe or socket, which shows no owner.
+func checkPrivate(f *os.File) (piped bool, _ error) {
 	info, err := f.Stat()
 	if err != nil {
-		return err
+		return false, err
 	}
 	var holder unix.Statfs_t
 	isFIFO := info.Mode().Type() == fs.ModeNamedPipe && (unix.Fstatfs(int(f.Fd()), &holder) != nil || holder.Type != unix.PIPEFS_MAGIC)
-	if !info.Mode().IsRegular() && !isFIFO { // a pipe or socket, which has no name by which another user could reach it
-		return nil
+	if !info.Mode().IsRegular() && !isFIFO {
+		return true, nil
 	}
 	if err := owned.File(f); err != nil {
-		return fmt.Errorf("%w; plan a new job, and keep its file where only you can write", err)
+		return false, fmt.Errorf("%w; plan a new job, and keep its file where only you can write", err)
 	}
 	if info.Mode()&0o022 != 0 || info.Mode()&0o077 != 0 && !isFIFO {
-		return fmt.Errorf("it holds the job's key, but is open to other users (mode %04o); plan a new job, and keep its file at mode 0600", info.Mode().Perm())
+		return false, fmt.Errorf("it holds the job's key, but is open to other users (mode %04o); plan a new job, and keep its file at mode 0600", info.Mode().Perm())
 	}
-	return nil
+	return false, nil
 }
 
 // Encode returns v, which is a Spec or holds one, in the form of a job file. That includes the key.

@@ -16,6 +16,8 @@ import (
 // holds the key, so it must stay off command lines and out of logs.
 type Spec struct {
 	Key Key
+	// Signature shows whose job it is, where no file's owner does. See Sign.
+	Signature []byte
 	// Instant is the snapshot's time: files changed at or after it are not served.
 	Instant time.Time
 	// Pinned holds the attributes and listings of the directories around Pins, as of the Instant. They

@@ -14,6 +14,7 @@ import (
 const (
 	nameField, idField    = 0, 2
 	gidField, memberField = 3, 3
+	homeField             = 5
 )
 
 // isOwnGroup reports whether gid is a user's private group, which is what systems with a umask of 002 give each user.

@@ -1,0 +1,42 @@
+package job
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"kestrel.example/treecache/internal/owned"
+)
+
+// A node reads storage with its user's rights for whoever has the job's key. A pipe hides who
+// owns a job file, so the key is signed with a secret that the user's machines share.
+const signingSecret owned.Secret = "jobs"
+
+// Sign sets s.Signature, unless the user has no home that can keep the secret.
+func (s *Spec) Sign() {
+	if secret, err := signingSecret.AtHome(); err == nil {
+		s.Signature = s.signature(secret)
+	}
+}
+
+func (s *Spec) signature(secret string) []byte {
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write(s.Key[:])
+	return mac.Sum(nil)
+}
+
+// checkSignature returns an error unless the user has signed s, or this machine has no secret to tell by.
+func (s *Spec) checkSignature() error {
+	secret, err := signingSecret.FindAtHome()
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission):
+	case err != nil:
+		return fmt.Errorf("it came through a pipe, and cannot be checked: %w; give --job the file's name", err)
+	case !hmac.Equal(s.Signature, s.signature(secret)):
+		return fmt.Errorf("it came through a pipe, and you did not plan it, unless that was with another home than this machine's; "+
+			"plan a new job, and keep its file where only you can write, or give both homes the same ~/%s/%s", owned.SecretsDir, signingSecret)
+	}
+	return nil
+}
