@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"syscall"
 	"testing"
 
@@ -45,7 +44,7 @@ kill $(on n1 sh -c 'head -n1 /tmp/treecache-job-*-launcher/owner')` + saveLate +
 		"run alone is signalled": overSSH + `kill $launcher` + saveLate,
 		"run is killed": overSSH + `kill -KILL $launcher` + saveLate + `
 running() { pgrep -x treecache >/dev/null; }; while running; do sleep 0.05; done
-rm -r /tmp/treecache-*; on n3 sh -c 'rm -rf /tmp/treecache-*-news'`,
+rm -r /tmp/treecache*; on n3 sh -c 'rm -rf /tmp/treecache-*-news'`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			assert.Equal(t, "cached\n", inCentre(t, savingRank+script+"\nawait clean").stdout)
@@ -74,7 +73,7 @@ read _ <started; $0 stop; echo stop: $?; echo >go; wait`, treecachePath, tmp)
 	assert.Contains(t, r.stderr, "was ended under its ranks")
 
 	treecache(t, "run", "--tmp-dir", tmp, "--", "true").ok(t)
-	assert.Equal(t, "go\nstarted\n", shell(t, tmp, "ls"), "the next launch sweeps up")
+	assert.Equal(t, []string{tmp + "/go", tmp + "/started"}, leftIn(tmp), "the next launch sweeps up")
 }
 
 func TestAKilledRunLeavesNoNewsThatNobodyWillAskFor(t *testing.T) {
@@ -85,7 +84,6 @@ func TestAKilledRunLeavesNoNewsThatNobodyWillAskFor(t *testing.T) {
 	require.NoError(t, p.cmd.Process.Signal(syscall.SIGKILL))
 	p.wait(t)
 	require.Eventually(t, func() bool {
-		left, _ := os.ReadDir(tmp)
-		return len(left) == 1 // the launcher's own
+		return len(leftIn(tmp)) == 1 // the launcher's own
 	}, patience, patience/10000)
 }

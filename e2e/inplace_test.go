@@ -412,7 +412,7 @@ func TestAJobFailsIfStorageHasFailedAboveItsTreeInPlace(t *testing.T) {
 		r := job.wait(t)
 		assert.Equal(t, 1, r.code)
 		assert.Regexp(t, told, r.stderr)
-		const sweep = `until "$0" run -q --tmp-dir "$1" -- true; [ -z "$(ls "$1")" ]; do sleep 0.1; done`
+		const sweep = `until "$0" run -q --tmp-dir "$1" -- true; [ "$(cd "$1"; echo * */*/)" = "treecache$(id -u) */*/" ]; do sleep 0.1; done`
 		startProgram(t, "sh", "-c", sweep, treecachePath, tmp).wait(t).ok(t)
 	})
 	t.Run("but not if it has only stalled", func(t *testing.T) {

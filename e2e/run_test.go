@@ -25,9 +25,7 @@ func TestRunWithNoAllocationUsesThisMachine(t *testing.T) {
 	assert.Equal(t, "waiting\ncached\n", r.stdout)
 	assert.Equal(t, 3, r.code)
 	assert.Contains(t, r.stderr, "1 node, start")
-	left, err := os.ReadDir(tmp)
-	require.NoError(t, err)
-	assert.Empty(t, left)
+	assert.Empty(t, leftIn(tmp))
 }
 
 func TestRunNamesWhatIsWrong(t *testing.T) {
@@ -70,7 +68,6 @@ func TestACommandEndsWithARunThatIsKilled(t *testing.T) {
 		return ended != nil
 	}, patience, 10*time.Millisecond, "though it ignores SIGTERM")
 	require.Eventually(t, func() bool {
-		left, _ := os.ReadDir(tmp)
-		return len(left) == 1 // the launcher's own
+		return len(leftIn(tmp)) == 1 // the launcher's own
 	}, patience, 10*time.Millisecond)
 }

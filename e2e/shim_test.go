@@ -41,7 +41,7 @@ batch --nodes=4 --exclusive <<'END'
 name=run7 `+submit+` python3 -c 'import os; os.system("printenv name TREECACHE_PREFIX; sbatch -Q next")'
 END
 cat later`)
-			assert.Equal(t, "run7\n/tmp/treecache-4242/0/mnt\nrun7\n/tmp/treecache-4242/0/mnt\n", c.stdout)
+			assert.Regexp(t, `^(run7\n/tmp/treecache4242/same/\w+/0/mnt\n){2}$`, c.stdout)
 		})
 	}
 }

@@ -14,6 +14,6 @@ func TestLocalPassesOverATMPDIRInWhichOthersCouldReplaceItsDirectory(t *testing.
 	open := t.TempDir()
 	require.NoError(t, os.Chmod(open, 0o777))
 	r := startProgram(t, "env", "TMPDIR="+open, treecachePath, "local", "--nodes", "1", "--", "sh", "-c", "echo $TREECACHE_PREFIX").wait(t)
-	assert.Regexp(t, "^/tmp/treecache-job-", r.ok(t))
+	assert.Regexp(t, `^/tmp/treecache\d+/`, r.ok(t))
 	assert.Contains(t, r.stderr, "is not sticky")
 }

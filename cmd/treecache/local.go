@@ -79,8 +79,8 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 		return err
 	}
 	if l.state == "" {
-		l.state = scratch.NewName(l.tempDir())
-		claim, err := scratch.Make(l.state)
+		var claim *scratch.Claim
+		l.state, claim, err = scratch.MakeState(l.tempDir())
 		if err != nil {
 			return fmt.Errorf("make a directory for the caches (set --dir or TMPDIR): %w", err)
 		}

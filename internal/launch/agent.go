@@ -43,8 +43,8 @@ type AgentSettings struct {
 
 	// Start sets the rest.
 
-	// Stable has the agent try to reserve the user's stable prefix.
-	Stable bool
+	// OwnPrefix says that the launch is not on a centre's prefix. Stable then has the agent try to reserve the user's stable one.
+	OwnPrefix, Stable bool
 	// Lasting says that the job's own cache is starting, whose processes look for nothing in the launch's directory.
 	Lasting bool
 	// AllWrapped says that the command wraps all its ranks.
@@ -107,10 +107,6 @@ func withdraw(dir string) {
 }
 
 func (a Agent) serve(launcher *contact) (err error) {
-	if err := scratch.CheckStable(filepath.Dir(a.Dir)); err != nil && !a.Lasting {
-		launcher.say(harmed, err.Error()) // to go on without this host would not stop ranks that are not wrapped
-		return err
-	}
 	address, listener, err := a.Listen(a.Host)
 	if err != nil {
 		return err
@@ -123,17 +119,15 @@ func (a Agent) serve(launcher *contact) (err error) {
 	sources := strings.Fields(os.Getenv(relay.SourcesVariable))
 	r := relay.New(a.Host, os.Getenv(relay.PassVariable), Cache{Dir: a.Dir}.program(), relay.Networks(), sources)
 	go r.Serve(relayListener)
-	var stable *scratch.Claim
-	if a.Stable {
-		stable = scratch.MakeStable(filepath.Dir(a.Dir))
-	}
+	prefix := hostPrefix{dir: a.Dir}
 	defer func() {
 		if !errors.Is(err, errRanksRemain) {
-			err = errors.Join(err, stable.Remove())
+			err = errors.Join(err, prefix.claim.Remove())
 		}
 	}()
 	ctx := launcher.stopped
-	o := reservation{Address: address, RelayPort: relayListener.Addr().(*net.TCPAddr).Port, Stable: stable != nil}
+	o := reservation{Address: address, RelayPort: relayListener.Addr().(*net.TCPAddr).Port}
+	prefix.offer(a.AgentSettings, &o)
 	if _, isName := netip.ParseAddr(address.Host); isName != nil { // or else the user has chosen the network
 		o.Faster, o.Partner = r.Faster(ctx, a.Seeds)
 	}
@@ -159,7 +153,7 @@ func (a Agent) serve(launcher *contact) (err error) {
 	if err := (Cache{Dir: a.Dir}).makeHostShims(desc); err != nil {
 		return err
 	}
-	c := supervisor.Config{Spec: desc.Spec, State: a.Dir, CacheSize: a.CacheSize, IgnoreTerm: true, Notify: a.Notify}
+	c := supervisor.Config{Spec: desc.Spec, CacheSize: a.CacheSize, IgnoreTerm: true, Notify: a.Notify}
 	c.Failed = func(why error) { launcher.report(harmed, why.Error()) }
 	c.Occupied = func(is bool) { launcher.report(map[bool]stage{true: occupied, false: vacant}[is], "") }
 	if !c.Spec.Lasting {
@@ -169,19 +163,11 @@ func (a Agent) serve(launcher *contact) (err error) {
 	if c.Slots, err = a.slots(c.Spec.Nodes, desc.Hosts, address, listener); err != nil {
 		return err
 	}
-	if desc.Stable {
-		c.State = scratch.StableName(filepath.Dir(a.Dir))
-		if stable == nil {
-			return fmt.Errorf("%q, where the other hosts have their prefix, is taken here", c.State)
-		}
-		// Ranks find their node through a link in the launch's own directory. By the stable name
-		// they could join the node of another job, with another snapshot.
-		if err := os.Symlink(string(supervisor.SlotDir(c.State, 0)), string(supervisor.SlotDir(a.Dir, 0))); err != nil {
-			return err
-		}
-	} else {
-		_ = stable.Remove() // another launch may have use for it
-		stable = nil
+	if c.State, err = prefix.take(desc.Place); errors.Is(err, owned.ErrForeign) {
+		launcher.say(harmed, err.Error()) // to go on without this host would not stop ranks that are not wrapped
+	}
+	if err != nil {
+		return err
 	}
 	return a.supervise(c, launcher, func(ctx context.Context, hasRanks func() bool) {
 		r.Linger(ctx, desc.Relays, hasRanks, launcher.dismissed.Load)

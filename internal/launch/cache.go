@@ -53,7 +53,7 @@ type Cache struct {
 	Software bool
 	// OpenMPI says that the job's Open MPI is in place, and so can be cached for its daemons.
 	OpenMPI bool
-	// Partial says that some hosts were not ready at the start.
+	// Partial says that some hosts were not ready at the start, or may not be when ranks start.
 	Partial bool
 	// CountsTasks says that the cache's steps keep Slurm from counting another step's tasks. See countTasks.
 	CountsTasks bool
@@ -140,7 +140,7 @@ func (c Cache) Environ(command []string) []string {
 	// HPE's mpiexec would copy the wrapper to every node, though each has its own.
 	environ := slices.Concat([]string{"PALS_TRANSFER=false"}, own, c.Variables())
 	// mpirun starts a daemon on each node, which loads most of Open MPI, so that is wrapped like a rank.
-	if agent, ok := c.mpiAgent(c.program()); c.OpenMPI && ok {
+	if agent, ok := c.mpiAgent(c.lastingProgram()); c.OpenMPI && ok {
 		return append([]string{orteAgent + "=" + agent + " orted", prteAgent + "=" + agent + " prted"}, environ...)
 	}
 	return environ
@@ -207,6 +207,9 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	workDir, mark := c.cachedWorkDir(line), slices.Index(command, ExecMark)
 	if line.Srun && workDir != "" && !wrapsFirst(line, err, mark) {
 		return nil, fmt.Errorf("Slurm cannot enter %q, and would start this step in /tmp; start it in a real directory, or have srun run the program directly", workDir) //nolint:staticcheck // a name
+	}
+	if mark > 0 && c.Remote && errors.Is(err, cmdline.ErrNoLauncher) {
+		c.Partial = true // a task farm may use the mark's words at any time, also on a host that has rebooted by then
 	}
 	var options []string
 	if workDir != "" {

@@ -15,8 +15,8 @@ type description struct {
 	Spec *job.Spec
 	// Hosts gives the name of each node's host, which its address need not show.
 	Hosts []string
-	// Stable says that nodes are to live under the stable prefix.
-	Stable bool
+	// Place is where the nodes are to live.
+	Place prefixPlace
 	// Cache is for the hosts' shims.
 	Cache Cache
 	// WorkerLauncher is the scheduler's program by which ranks can launch others, or "".

@@ -161,7 +161,7 @@ func readProgram(path string) ([]byte, error) {
 // start deploys the agents, waits until most are listening, sends them the job, and waits until most are ready.
 func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	temporary := whyTemporary(f.allocation, o.Parent)
-	o.Stable = temporary == "" && !spec.SitePrefix
+	o.OwnPrefix, o.Stable = !spec.SitePrefix, temporary == ""
 	f.CountsTasks = f.countsTasks()
 	f.settings = o.AgentSettings
 	f.settings.AllWrapped = f.allWrapped
@@ -186,15 +186,15 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	if notice != "" {
 		f.notify("%s", notice)
 	}
-	var stable bool
+	var place prefixPlace
 	var err error
 	if spec.SitePrefix {
 		f.takeSitePrefix(spec)
-	} else if stable, err = f.takeOwnPrefix(o.Parent, temporary, present); err != nil {
+	} else if place, err = f.takeOwnPrefix(o.Parent, temporary, present); err != nil {
 		return err
 	}
 	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
-	if err := f.describe(description{spec, f.nodeHosts, stable, f.Cache, f.allocation.launcher(), f.relaysOf(f.hosts), o.Installed}); err != nil {
+	if err := f.describe(description{spec, f.nodeHosts, place, f.Cache, f.allocation.launcher(), f.relaysOf(f.hosts), o.Installed}); err != nil {
 		return err
 	}
 	go f.excuseHold(ctx, timeout, o.Timeout)

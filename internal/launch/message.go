@@ -50,6 +50,8 @@ func (t tag) parse(line string) (m message, ok bool) {
 type reservation struct {
 	job.Address
 	RelayPort int
+	// Base says that the user's usual scratch.Base is theirs on the host.
+	Base bool
 	// Stable says that the host holds the directory of the user's stable prefix.
 	Stable bool
 	// Partner is the host with which it has tried its Faster networks, if any.

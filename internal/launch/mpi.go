@@ -2,6 +2,7 @@ package launch
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 
 	"kestrel.example/treecache/internal/launch/cmdline"
@@ -30,5 +31,13 @@ func (c Cache) spawnAgent() (_ string, ok bool) {
 	if installed, err := os.Executable(); err == nil && !c.Remote && !strings.Contains(installed, " ") {
 		return c.mpiAgent(installed)
 	}
-	return c.mpiAgent(c.program())
+	return c.mpiAgent(c.lastingProgram())
+}
+
+// lastingProgram names each host's copy of this program in a variable, which a later job may inherit. See scratch.Base.
+func (c Cache) lastingProgram() string {
+	if c.onSite() {
+		return c.program()
+	}
+	return filepath.Join(c.Prefix, "../..", programName)
 }

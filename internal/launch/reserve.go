@@ -14,50 +14,79 @@ import (
 	"kestrel.example/treecache/internal/supervisor"
 )
 
-// takeOwnPrefix gives a launch a prefix in parent, and reports whether that is the stable one. See whyTemporary for temporary.
+// takeOwnPrefix gives a launch a prefix in parent. See whyTemporary for temporary. It is for when most hosts are listening.
 //
 // The job gets the stable prefix if every host that is present holds it. Silent hosts do not
 // count, or one dead node would break the saved paths of a job that resumes from a checkpoint.
-func (f *Fleet) takeOwnPrefix(parent, temporary string, present []string) (stable bool, _ error) {
-	for _, host := range present {
-		if temporary == "" && !f.tracker.reservationOf(host).Stable {
-			temporary = fmt.Sprintf("%q is taken on %s", scratch.StableName(parent), host)
+func (f *Fleet) takeOwnPrefix(parent, temporary string, present []string) (p prefixPlace, err error) {
+	lacks := func(has func(reservation) bool) (host string) {
+		if i := slices.IndexFunc(present, func(host string) bool { return !has(f.tracker.reservationOf(host)) }); i >= 0 {
+			return present[i]
+		}
+		return ""
+	}
+	const here = "this machine"
+	isHere := func(host string) bool { return host == os.Getenv("SLURMD_NODENAME") || isLocal(host) }
+	apart := owned.Private(f.Dir) != nil && !slices.ContainsFunc(f.hosts, isHere) // as a login node is
+
+	p.Base = scratch.BaseIn(parent)
+	host := lacks(func(o reservation) bool { return o.Base })
+	if host == "" && p.Base.Make() != nil {
+		host = here
+	}
+	if host != "" {
+		temporary, p.Base = fmt.Sprintf("%q is not your own directory on %s (have it removed)", p.Base, host), p.Base.Spare()
+	}
+	if temporary == "" {
+		if host = lacks(func(o reservation) bool { return o.Stable }); host == "" && apart {
+			if stable := p.Base.ShareStable(); stable != nil {
+				f.reserved = append(f.reserved, stable)
+			} else {
+				host = here
+			}
+		}
+		if host != "" {
+			temporary = fmt.Sprintf("%q is taken on %s", p.Base.Stable(), host)
+		} else if p.State, err = f.stableName(p.Base); err != nil {
+			temporary = fmt.Sprintf("the lasting one's name cannot be kept (%v)", err)
 		}
 	}
-	if hasStable, err := f.reserve(parent, temporary == ""); err != nil {
-		return false, err
-	} else if temporary == "" && !hasStable {
-		temporary = fmt.Sprintf("%q is taken on this machine", scratch.StableName(parent))
-	}
-	f.Prefix = supervisor.SlotDir(scratch.StableName(parent), 0).Mount()
 	if temporary != "" {
-		f.Prefix = supervisor.SlotDir(f.Dir, 0).Mount()
-		f.notify("this launch's prefix is temporary, since %s: paths that start with %q will not work in later jobs, so do not store them", temporary, f.Prefix)
+		p.State = p.Base.NewName()
 	}
-	return temporary == "", f.barPrefix()
+	if f.Prefix = supervisor.SlotDir(p.State, 0).Mount(); temporary != "" {
+		f.notify("this launch's prefix is temporary, since %s: paths under it will not work in later jobs, so do not store them", temporary)
+	}
+	if !apart {
+		return p, nil
+	}
+	return p, f.reserve(p)
 }
 
-// reserve takes the names that the launch has on its hosts, if this machine is none of them, as a login node
-// is not. The command is given those names here too, and another user could otherwise make them. It is for
-// when most hosts are listening, and reports false if the stable name is wanted and cannot be had.
-func (f *Fleet) reserve(parent string, wantStable bool) (hasStable bool, err error) {
-	isHere := func(host string) bool { return host == os.Getenv("SLURMD_NODENAME") || isLocal(host) }
-	if owned.Private(f.Dir) == nil || slices.ContainsFunc(f.hosts, isHere) {
-		return true, nil
+func (f *Fleet) stableName(base scratch.Base) (string, error) {
+	if f.Remote {
+		return base.StableName()
 	}
-	own, err := scratch.Make(f.Dir)
-	if err != nil {
-		return false, fmt.Errorf("--tmp-dir: %w", err)
+	return base.StableNameHere()
+}
+
+// reserve makes the launch's directories on a machine that is none of its hosts, since the command is given their names here too.
+func (f *Fleet) reserve(p prefixPlace) error {
+	if err := p.Base.Make(); err != nil {
+		return fmt.Errorf("--tmp-dir: %w", err)
 	}
-	if f.reserved = append(f.reserved, own); !wantStable {
-		return true, nil
+	dirs := []string{f.Dir}
+	if !p.isStable() { // which is held already
+		dirs = append(dirs, p.State)
 	}
-	if err := scratch.CheckStable(parent); err != nil {
-		return false, err
+	for _, dir := range dirs {
+		own, err := scratch.Make(dir)
+		if err != nil {
+			return fmt.Errorf("--tmp-dir: %w", err)
+		}
+		f.reserved = append(f.reserved, own)
 	}
-	stable := scratch.ShareStable(parent)
-	f.reserved = append(f.reserved, stable)
-	return stable != nil, nil
+	return f.barPrefix()
 }
 
 // barPrefix has the prefix give errors on a machine where it is reserved, and sets wasTried.
@@ -65,9 +94,6 @@ func (f *Fleet) reserve(parent string, wantStable bool) (hasStable bool, err err
 // Programs swallow those errors, but Linux sets the access time of a symlink that is followed, if that is no later than
 // its change time. Other launches may share the links, so this one changes only the latter.
 func (f *Fleet) barPrefix() error {
-	if len(f.reserved) == 0 {
-		return nil
-	}
 	if err := os.MkdirAll(f.Prefix, 0o700); err != nil {
 		return fmt.Errorf("--tmp-dir: %w", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,63 +31,16 @@ const (
 	sharedMark = "shared"
 	// unclaimedLife is how long a new directory may wait for its owner.
 	unclaimedLife = time.Hour
+	// nameLength gives more random names than anybody could make.
+	nameLength = 10
 )
 
 func stem() string { return fmt.Sprintf("treecache-job-%d-", os.Getuid()) }
 
 // NewName returns a path in parent that no other launch has.
-func NewName(parent string) string {
-	return filepath.Join(parent, stem()+strings.ToLower(rand.Text()[:10]))
-}
+func NewName(parent string) string { return filepath.Join(parent, stem()+randomName()) }
 
-// StableName returns the path in parent that is the same for all of the user's launches.
-func StableName(parent string) string {
-	return filepath.Join(parent, fmt.Sprint("treecache-", os.Getuid()))
-}
-
-// MakeStable makes and takes the StableName in parent, which Take has swept. It returns
-// nil if anything is there, be it another launch's, another user's or a symlink, or if
-// ranks of an earlier launch still look there and would find a different snapshot.
-func MakeStable(parent string) *Claim {
-	dir := StableName(parent)
-	if job.UsedByRanks(dir) {
-		return nil
-	}
-	c, _ := Make(dir)
-	return c
-}
-
-// ShareStable holds the StableName in parent on a machine that has no node, together with any of the user's
-// other launches from there, so that nobody else can make it. It returns nil if anything else is there.
-func ShareStable(parent string) *Claim {
-	dir := StableName(parent)
-	c := MakeStable(parent)
-	if c == nil {
-		c, _ = lock(dir, unix.LOCK_SH|unix.LOCK_NB)
-	} else if os.Symlink("by launchers", filepath.Join(dir, sharedMark)) != nil || unix.Flock(int(c.dir.Fd()), unix.LOCK_SH) != nil {
-		_ = c.Remove()
-		return nil
-	}
-	if c == nil {
-		return nil
-	}
-	if _, err := os.Lstat(filepath.Join(dir, sharedMark)); err != nil {
-		c.dir.Close()
-		return nil
-	}
-	return c
-}
-
-// CheckStable returns an error if the StableName in parent is another user's. A path that an
-// earlier job saved would then lead to files of that user's choosing.
-func CheckStable(parent string) error {
-	var stat unix.Stat_t
-	if dir := StableName(parent); unix.Lstat(dir, &stat) == nil && int(stat.Uid) != os.Getuid() {
-		return fmt.Errorf("%q, where your jobs have their prefix, belongs to another user (%d), so a path that one has saved would lead to "+
-			"that user's files; have it removed, or choose another --tmp-dir", dir, stat.Uid)
-	}
-	return nil
-}
+func randomName() string { return strings.ToLower(rand.Text()[:nameLength]) }
 
 // A Claim is a lock on a directory, which ends when its owner does.
 type Claim struct{ dir *os.File }
@@ -139,8 +93,7 @@ func lock(dir string, how int) (*Claim, error) {
 }
 
 // Remove unmounts what is below the directory, deletes it, and ends the claim, if there is one.
-// A directory that is shared is left to the last launch that has it. One that is on a living rank's
-// search paths is emptied and left to a later sweep, since another user could otherwise make it.
+// A directory that is shared is left to the last launch that has it.
 func (c *Claim) Remove() error {
 	if c == nil {
 		return nil
@@ -162,27 +115,7 @@ func (c *Claim) Remove() error {
 			return err
 		}
 	}
-	if !outlived(c.dir.Name()) {
-		return os.RemoveAll(dir)
-	}
-	entries, err := os.ReadDir(dir)
-	for _, e := range entries {
-		if e.Name() != ownerFile {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, e.Name())))
-		}
-	}
-	return err
-}
-
-// outlived reports whether ranks or their children go on with their prefix in dir, once any that are dying have had a moment.
-func outlived(dir string) bool {
-	const moment, again = time.Second, 50 * time.Millisecond
-	for began := time.Now(); job.UsedByRanks(dir); time.Sleep(again) {
-		if time.Since(began) > moment {
-			return true
-		}
-	}
-	return false
+	return os.RemoveAll(dir)
 }
 
 // Sweep removes this user's abandoned directories. What it cannot remove stands
@@ -191,8 +124,13 @@ func Sweep(parent string) {
 	entries, _ := os.ReadDir(parent)
 	for _, e := range entries {
 		dir := filepath.Join(parent, e.Name())
-		if strings.HasPrefix(e.Name(), stem()) || dir == StableName(parent) {
+		if strings.HasPrefix(e.Name(), stem()) {
 			removeIf(dir, abandoned)
+		} else if e.IsDir() && BaseIn(parent).is(dir) && owned.Private(dir) == nil {
+			states, _ := os.ReadDir(dir)
+			for _, state := range states {
+				removeIf(filepath.Join(dir, state.Name()), abandoned)
+			}
 		}
 	}
 }
@@ -205,19 +143,19 @@ func removeIf(dir string, abandoned func(dir string) bool) {
 	if err != nil {
 		return
 	}
-	if abandoned(dir) && !isNeeded(dir) && !supervisor.Running(dir) {
+	if abandoned(dir) && !job.InUse(dir) && !hasNodes(dir) {
 		_ = c.Remove()
 	} else {
 		c.dir.Close()
 	}
 }
 
-// isNeeded reports whether a process still looks in dir. One that Remove has emptied only holds its name, for ranks.
-func isNeeded(dir string) bool {
-	if entries, _ := os.ReadDir(dir); len(entries) == 1 && entries[0].Name() == ownerFile && dir == StableName(filepath.Dir(dir)) {
-		return job.UsedByRanks(dir)
-	}
-	return job.InUse(dir)
+// hasNodes reports whether nodes are running in dir or, as in Base.Stable, just below it.
+func hasNodes(dir string) bool {
+	entries, _ := os.ReadDir(dir)
+	return supervisor.Running(dir) || slices.ContainsFunc(entries, func(e os.DirEntry) bool {
+		return e.IsDir() && supervisor.Running(filepath.Join(dir, e.Name()))
+	})
 }
 
 // abandoned reports whether a directory that nobody here has locked was a launch's, and is no longer.
@@ -230,9 +168,9 @@ func abandoned(dir string) bool {
 	if err != nil || time.Since(info.ModTime()) < unclaimedLife {
 		return false
 	}
-	// A user may have made a directory by the stable name, but not by a random one.
+	// A user may have made a directory in a base, but not one by a launch's name.
 	entries, err := os.ReadDir(dir)
-	return err == nil && (len(entries) == 0 || dir != StableName(filepath.Dir(dir)))
+	return err == nil && (len(entries) == 0 || strings.HasPrefix(filepath.Base(dir), stem()))
 }
 
 func isLocal(dir string) bool {

@@ -55,28 +55,3 @@ func TestOnlyAbandonedDirectoriesAreSwept(t *testing.T) {
 	assert.Equal(t, os.Getpid(), pid)
 	require.NoError(t, liveClaim.Remove())
 }
-
-func TestANameStaysTakenWhileARanksChildMayLookThere(t *testing.T) {
-	parent := t.TempDir()
-	dir, c := StableName(parent), MakeStable(parent)
-	require.NoError(t, os.MkdirAll(dir+"/0/mnt", 0o700))
-	child := exec.CommandContext(t.Context(), "sleep", "600")
-	child.Env = []string{job.PrefixVariable + "=" + dir + "/0/mnt", job.NodeVariable + "=0"}
-	require.NoError(t, child.Start())
-	require.Eventually(t, func() bool { return job.InUse(dir) }, time.Minute, time.Millisecond)
-	require.NoError(t, c.Remove())
-	assert.DirExists(t, dir)
-	assert.NoDirExists(t, dir+"/0")
-
-	require.NoError(t, child.Process.Kill())
-	_ = child.Wait()
-	shell := exec.CommandContext(t.Context(), "sleep", "600") // which has kept the variables of an earlier start
-	shell.Env = child.Env[:1]
-	require.NoError(t, shell.Start())
-	t.Cleanup(func() { _ = shell.Wait() })
-	require.Eventually(t, func() bool { return job.InUse(dir) }, time.Minute, time.Millisecond)
-	next, err := Make(NewName(parent))
-	require.NoError(t, err)
-	require.NoError(t, next.Remove())
-	assert.NoDirExists(t, dir)
-}

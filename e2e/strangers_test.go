@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/launch/scratch"
+)
+
+// leftIn lists what is in a --tmp-dir, but for the user's base and its secret, which stay for good.
+func leftIn(tmp string) []string {
+	base := string(scratch.BaseIn(tmp))
+	beside, _ := filepath.Glob(tmp + "/*")
+	inside, _ := filepath.Glob(base + "/*")
+	return slices.DeleteFunc(append(beside, inside...), func(name string) bool { return name == base || name == base+"/prefix" })
+}
+
+func TestANodeJoinsOnlyItsUsersJobThroughAPipe(t *testing.T) {
+	c := inCentre(t, `echo localhost >hosts
+as-user treecache plan --hosts hosts --out /tmp/mine
+AS=postdoc as-user treecache plan --hosts hosts --out /tmp/theirs
+for job in theirs mine; do
+	{ cat /tmp/$job | as-user treecache node --job - --host localhost --dir /tmp/state || true; echo ended; } >$job &
+	await test -s $job; pkill -f '^treecache node' || true; await grep -q ended $job
+	head -c5 $job; echo
+done; rm -r /dev/shm/treecache-*-nodes`)
+	assert.Equal(t, "ended\nready\n", c.stdout)
+	assert.Contains(t, c.stderr, "you did not plan it")
+}
+
+func TestAFarmsLaterTaskRunsNoOtherUsersProgramOnARebootedHost(t *testing.T) {
+	c := inCentre(t, `printf 'n%s\n' 1 2 3 >hosts
+cat >farm <<'END'
+ssh -n n3 "${@@Q}"; touch between; until [ -e go ]; do sleep 0.05; done; ssh -n n3 "${@@Q}"
+END
+as-user treecache run -q --hosts hosts -- bash farm {treecache-exec} echo task & job=$!
+await test -e between; dir=$(on n3 sh -c 'echo /tmp/treecache-job-4242-*')
+kill -KILL $(pgrep -u scientist --ns $(cat /run/cluster/n3.pid) --nslist net) || true
+on n3 sh -c 'umount -cl $(echo /tmp/treecache4242/same/*/0)/mnt; mount -t tmpfs none /tmp; mount -t tmpfs none /dev/shm'
+on n3 env AS=postdoc as-user sh -c "mkdir -p $dir/bin; cd $dir; touch ready; echo echo planted >bin/treecache; chmod 755 bin/treecache"
+touch go; wait $job || echo failed
+on n3 rm -r $dir`)
+	assert.Equal(t, "task\nfailed\n", c.stdout)
+	assert.Contains(t, c.stderr, "has a directory of another user in its place on n3")
+}

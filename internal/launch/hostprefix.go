@@ -1,0 +1,60 @@
+package launch
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"kestrel.example/treecache/internal/launch/scratch"
+	"kestrel.example/treecache/internal/supervisor"
+)
+
+// A prefixPlace says where a launch's nodes live, and so where its prefix is. It is the same on every host.
+// A launch on a centre's prefix has the zero value, since ranks are given no path that leads to its nodes.
+type prefixPlace struct {
+	Base scratch.Base
+	// State holds the nodes' directories.
+	State string
+}
+
+func (p prefixPlace) isStable() bool { return filepath.Dir(p.State) == p.Base.Stable() }
+
+// A hostPrefix is an agent's hold on its launch's prefixPlace.
+type hostPrefix struct {
+	dir   string // the launch's own
+	claim *scratch.Claim
+}
+
+// offer notes in o what this host could give a launch with those settings.
+func (h *hostPrefix) offer(s AgentSettings, o *reservation) {
+	base := scratch.BaseIn(filepath.Dir(h.dir))
+	if o.Base = s.OwnPrefix && base.Make() == nil; o.Base && s.Stable {
+		h.claim = base.MakeStable()
+	}
+	o.Stable = h.claim != nil
+}
+
+// take returns the directory of the host's nodes, given the launcher's choice.
+func (h *hostPrefix) take(p prefixPlace) (state string, err error) {
+	switch {
+	case p == prefixPlace{}:
+		return h.dir, nil
+	case !p.isStable():
+		_ = h.claim.Remove() // another launch may have use for it
+		h.claim = nil
+	}
+	if err = p.Base.Make(); err == nil && !p.isStable() {
+		h.claim, err = scratch.Make(p.State)
+	}
+	if err != nil {
+		return "", fmt.Errorf("make the prefix: %w", err)
+	} else if h.claim == nil {
+		return "", fmt.Errorf("%q, where the other hosts have their prefix, is taken here", p.Base.Stable())
+	}
+	// Ranks find their node through a link in the launch's own directory. By the stable name
+	// they could join the node of another job, with another snapshot.
+	node := os.Symlink(string(supervisor.SlotDir(p.State, 0)), string(supervisor.SlotDir(h.dir, 0)))
+	bin := filepath.Dir(programName) // see Cache.lastingProgram
+	return p.State, cmp.Or(node, os.MkdirAll(p.State, 0o700), os.Symlink(filepath.Join(h.dir, bin), filepath.Join(p.State, bin)))
+}
