@@ -40,7 +40,7 @@ func SlurmJob() (j Job, whole bool, err error) {
 	j.Cancel, j.Env = door.SlurmCancel(j.ID, j.Restarts), []string{"SLURM_CONF=" + file}
 	j.ChecksScript = !slices.Contains(conf.files, Hooks+"/taskprolog")
 	j.Needs = append(conf.files, slurmPrograms()...)
-	return j, conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE")), nil
+	return j, conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE"), os.Getenv("SLURM_JOB_OVERSUBSCRIBE")), nil
 }
 
 // slurmPrograms returns where Slurm's commands may be, and the programs from which this process descends.

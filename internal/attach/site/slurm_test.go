@@ -35,7 +35,7 @@ NodeName=c1 CPUs=8 CpuSpecList=0-1,7`), 0o600))
 		{"plain", "c1", "5"}:               true,
 		{"plain", "unlisted", "64"}:        false,
 	} {
-		assert.Equal(t, whole, conf.givesWholeNodes(job[0], job[1], job[2]), "%q", job)
+		assert.Equal(t, whole, conf.givesWholeNodes(job[0], job[1], job[2], ""), "%q", job)
 	}
 }
 
@@ -52,7 +52,7 @@ func TestAJobThatAnotherCanSuspendHasNoWholeNodes(t *testing.T) {
 		require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
 		conf, err := readSlurmConf(file, "centre")
 		require.NoError(t, err)
-		assert.Equal(t, whole, conf.givesWholeNodes("low", "n1", "1"), text)
+		assert.Equal(t, whole, conf.givesWholeNodes("low", "n1", "1", ""), text)
 	}
 }
 
@@ -60,4 +60,13 @@ func TestTheListenerJoinsOnlyTheExternStepsCgroups(t *testing.T) {
 	assert.Equal(t, []string{"/sys/fs/cgroup/s.scope/job_7/step_extern/user/task_0"}, externCgroups("0::/s.scope/job_7/step_extern/user/task_0\n"))
 	assert.Equal(t, []string{"/sys/fs/cgroup/cpu,cpuacct/slurm/uid_1/job_7/step_extern"},
 		externCgroups("3:cpu,cpuacct:/slurm/uid_1/job_7/step_extern\n1:name=systemd:/system.slice/slurmd.service\n0::/\n"))
+}
+
+func TestAJobsOwnSharingOutranksItsCPUsAndTheFile(t *testing.T) {
+	conf := slurmConf{cpus: map[string]int{"n1": 8}, sharing: map[string]string{"opened": "EXCLUSIVE", "gang": "FORCE:2"}}
+	assert.True(t, conf.givesWholeNodes("main", "n1", "4", "NO"), "--exclusive --hint=nomultithread")
+	assert.False(t, conf.givesWholeNodes("main", "n1", "4", "OK"))
+	assert.False(t, conf.givesWholeNodes("opened", "n1", "4", "OK"))
+	assert.True(t, conf.givesWholeNodes("opened", "n1", "8", "OK"))
+	assert.False(t, conf.givesWholeNodes("gang", "n1", "8", "NO"))
 }

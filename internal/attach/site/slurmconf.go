@@ -126,14 +126,16 @@ func (l slurmLine) cpus() int {
 }
 
 // givesWholeNodes reports whether no other job can run beside one that has so many CPUs, such as "64(x2),32", on its hosts.
-func (c *slurmConf) givesWholeNodes(partition, hosts, cpus string) bool {
+// That count leaves out threads that the job does not use, and staff can change a partition without the file.
+// So the job's own OverSubscribe comes first, unless this Slurm is too old to tell it.
+func (c *slurmConf) givesWholeNodes(partition, hosts, cpus, jobsSharing string) bool {
 	switch sharing := c.sharing[partition]; {
 	case strings.Contains(cmp.Or(c.preemption[partition], c.preemption[""]), "SUSPEND"): // its mounts would be in the next job's way
 		return false
-	case sharing == "EXCLUSIVE":
-		return true
-	case sharing != "" && sharing != "NO" && !strings.HasSuffix(sharing, ":1"):
+	case sharing != "" && sharing != "NO" && sharing != "EXCLUSIVE" && !strings.HasSuffix(sharing, ":1"):
 		return false
+	case jobsSharing == "NO" || jobsSharing == "" && sharing == "EXCLUSIVE":
+		return true
 	}
 	nodes, err := hostlist.Parse(hosts)
 	for group := range strings.SplitSeq(cpus, ",") {

@@ -157,6 +157,9 @@ func (v *view) link(name string, writableTop int, mounts []*mountinfo.Info) {
 	if old, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d/%s", writableTop, name)); old == target {
 		return
 	}
+	if slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint == door.Prefix+"/"+name }) && !isEntered(door.Prefix+"/"+name) {
+		_ = v.unbind("/" + name) // the next update tries again
+	}
 	const draft = ".treecache-link"
 	_ = unix.Unlinkat(writableTop, name, unix.AT_REMOVEDIR) // an earlier configuration may have listed it
 	if unix.Symlinkat(target, writableTop, draft) != nil || unix.Renameat(writableTop, draft, writableTop, name) != nil {
@@ -181,7 +184,7 @@ func (v *view) bind(e fs.DirEntry, writableTop int, mounts []*mountinfo.Info) er
 		}
 	}
 	switch {
-	case held && bound != nil: // `df` looks at all that the mount table lists, and would start the job's cache
+	case held && bound != nil && !isEntered(door.Prefix+dir): // `df` looks at all that the mount table lists, and would start the job's cache
 		return v.unbind(dir)
 	case held:
 		return nil
@@ -255,23 +258,32 @@ func cloneMount(at int, path string, flags uint, attr unix.MountAttr) (int, erro
 	return tree, nil
 }
 
+// isEntered reports whether a process has its working directory within dir. To detach that would cut it off for good.
+func isEntered(dir string) bool {
+	return slices.ContainsFunc(job.OtherProcesses(), func(pid int) bool {
+		cwd, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid)) // it may have ended
+		return job.Within(cwd, dir)
+	})
+}
+
 // unbind removes the uppermost mount on a directory of the view. Open files keep it until they are closed.
 func (v *view) unbind(dir string) error {
 	return unix.Unmount(fmt.Sprint("/proc/self/fd/", v.top, dir), unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW)
 }
 
-// unmount removes the view. Beneath a job's mounts it leaves the top, since they would go with it.
+// unmount removes the view, but for binds that are entered, which the next service takes over.
+// Beneath a job's mounts it leaves the top, since they would go with it.
 func (v *view) unmount() error {
 	mounts, err := mounttable.Read(mountinfo.PrefixFilter(door.Prefix))
 	if err != nil {
 		return err
 	}
 	for _, m := range mounts {
-		if dir := strings.TrimPrefix(m.Mountpoint, door.Prefix); strings.Count(dir, "/") == 1 {
+		if dir := strings.TrimPrefix(m.Mountpoint, door.Prefix); strings.Count(dir, "/") == 1 && !isEntered(m.Mountpoint) {
 			err = errors.Join(err, v.unbind(dir))
 		}
 	}
-	if left, _ := mountsOnPrefix(); len(left) == 1 {
+	if left, _ := mounttable.Read(mountinfo.PrefixFilter(door.Prefix)); len(left) == 1 {
 		return errors.Join(err, unix.Unmount(door.Prefix, unix.MNT_DETACH))
 	}
 	return err

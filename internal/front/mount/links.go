@@ -137,6 +137,9 @@ func (o Options) linkFor(thread uint32, dir *inode, child, plain view.Node) (see
 	if !differs || !job.WithinAny(dir.path(), o.InPlace) {
 		return prefixed, true
 	}
+	if o.Dir == job.SitePrefix { // where every process sees the tree in place
+		return retargeted{child, child.Entry().Target, false}, true
+	}
 	ours, _ := os.Readlink("/proc/self/ns/mnt")
 	if theirs, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", thread)); theirs == ours {
 		return prefixed, false
