@@ -19,6 +19,7 @@ import (
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mounttable"
 	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/supervisor"
@@ -106,7 +107,7 @@ func (c *Claim) Remove() error {
 	if err != nil {
 		return err
 	}
-	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(dir))
+	mounts, err := mounttable.Read(mountinfo.PrefixFilter(dir))
 	if err != nil {
 		return err
 	}
