@@ -29,7 +29,7 @@ as-user treecache run --hosts hosts -- sh -c 'touch started; exec sleep 600' &
 await test -e started
 leftovers >running
 kill -KILL $(head -n1 /tmp/treecache-job-*-launcher/owner)
-alone() { [ "$(leftovers)" = "$(ls -d /tmp/treecache-*)" ] && ! pgrep -f 'sleep 600$'; }
+alone() { [ "$(leftovers)" = "$(ls -d /tmp/treecache-* /tmp/treecache4242/*/)" ] && ! pgrep -f 'sleep 600$'; }
 await alone >/dev/null
 as-user treecache run -q -- true`)
 	assert.Contains(t, c.file(t, "running"), "fuse.treecache")
