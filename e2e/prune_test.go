@@ -10,7 +10,7 @@ import (
 	"kestrel.example/treecache/testbed/standin"
 )
 
-func TestPruneIsStoppedOnlyByABrokenLinkThatIsNamedLikeASnapshot(t *testing.T) {
+func TestPruneIsStoppedByABrokenLinkThatMayKeepAVersion(t *testing.T) {
 	t.Parallel()
 	server := serveStandin(t, standin.Config{Dir: filesNamed(t, "data")})
 	scratch, tree, home := mountStandin(t, server, "all"), filesNamed(t, "a"), t.TempDir()
@@ -25,6 +25,8 @@ func TestPruneIsStoppedOnlyByABrokenLinkThatIsNamedLikeASnapshot(t *testing.T) {
 	require.NoError(t, os.Symlink(scratch+"/data", home+"/paper.snap"))
 	assert.Contains(t, treecache(t, "snapshot", "prune", "--older-than=0s", file).stderr, "cannot tell whether a symlink leads to a version")
 	require.NoError(t, os.Rename(home+"/paper.snap", home+"/data"))
+	assert.Contains(t, treecache(t, "snapshot", "prune", "--older-than=0s", file).stderr, "cannot tell whether a symlink leads to a version")
+	require.NoError(t, os.Remove(home+"/data"))
 	assert.Contains(t, treecache(t, "snapshot", "prune", "--older-than=0s", file).ok(t), "removed")
 
 	// A version's name ends in .snap, whatever the snapshot's does.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"regexp"
 	"strconv"
 	"strings"
@@ -34,6 +35,9 @@ func (d durationFlag) Set(text string) error {
 	inHours := func(days string) string {
 		n, _ := strconv.Atoi(days) // or there are none
 		return strconv.Itoa(24*n) + "h"
+	}
+	if strings.Contains(strings.ReplaceAll(text, "MS", ""), "M") {
+		return errors.New("a capital M could mean months or minutes: write days as in 180d, or minutes as in 6m")
 	}
 	text = strings.ToLower(strings.Join(strings.Fields(text), ""))
 	if t := clockTime.FindStringSubmatch(text); t != nil {

@@ -155,6 +155,7 @@ func warnOfUnmarkedInput(spec *job.Spec, command []string) {
 // the version's own path, so it serves just what was described, and reads no symlink again.
 func describeSnapshot(file string) (version string, info image.Info, err error) {
 	if version, err = versions.Resolve(file); err == nil {
+		versions.NoteUse(version)
 		info, err = image.Describe(version)
 	}
 	info.File = file
@@ -172,9 +173,16 @@ func warnOfInstalls(spec *job.Spec, interpreter string, saved image.Info, files 
 		return saved.Installed(used, searched, files.List), nil
 	})
 	if changed != "" {
-		notify("%q changed after the save, so packages were probably installed or removed. Ranks will NOT see them; to save again: "+
-			"treecache snapshot save %s --out %s", changed, shellescape.Quote(saved.Dir), shellescape.Quote(saved.File))
+		notify("%q changed after the save, so packages were probably installed or removed. Ranks will NOT see them%s", changed, adviceToSaveAgain(saved))
 	}
+}
+
+// adviceToSaveAgain is "" for a name that keeps one version, such as a second link or a copy, since a save there would lose it.
+func adviceToSaveAgain(saved image.Info) string {
+	if !versions.IsSavedName(saved.File) {
+		return ""
+	}
+	return "; to save again: " + shellescape.QuoteCommand([]string{"treecache", "snapshot", "save", saved.Dir, "--out", saved.File})
 }
 
 // checkServed refuses a job that names a path which neither storage nor a saved

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"kestrel.example/treecache/internal/image"
 	"kestrel.example/treecache/internal/image/save"
 	"kestrel.example/treecache/internal/image/versions"
+	"kestrel.example/treecache/internal/job"
 )
 
 func init() {
@@ -136,7 +138,11 @@ A job keeps reading the version that it started with, and fails if that is
 removed. So --older-than must be at least as long as your longest job.`,
 		Args: takes(1),
 		RunE: func(c *cobra.Command, args []string) error {
-			removed, kept, err := versions.Prune(args[0], grace)
+			if grace < 0 {
+				return errors.New("--older-than must not be negative")
+			}
+			file, _ := job.CutSitePrefix(args[0])
+			removed, kept, err := versions.Prune(file, grace)
 			if err == nil && len(removed)+len(kept) == 0 {
 				notify("%q has no earlier versions", args[0])
 			}

@@ -22,7 +22,7 @@ const saveProgressEvery = 2 * time.Second
 func snapshotSaveCommand() *cobra.Command {
 	var (
 		out, group, orderFile string
-		public                bool
+		public, shrink        bool
 		storage               storageFlags
 	)
 	c := &cobra.Command{
@@ -59,7 +59,7 @@ version is complete in itself.`,
 			var progress save.Progress
 			start := time.Now()
 			stop := showSaveProgress(&progress)
-			saved, err := save.Save(c.Context(), args[0], out, group, order, storage.Storage, &progress)
+			saved, err := save.Save(c.Context(), args[0], out, save.Choices{Group: group, Order: order, Shrink: shrink}, storage.Storage, &progress)
 			stop()
 			if err != nil {
 				return fmt.Errorf("snapshot not saved: %w", err)
@@ -72,6 +72,7 @@ version is complete in itself.`,
 	c.Flags().StringVar(&group, "group", "", "let this `group` read the snapshot; it must be able to read every file in it (default as in the last save, or only you)")
 	c.Flags().BoolVar(&public, "public", false, "let all users read the snapshot; they must be able to read every file in it (--public=false lets only you)")
 	c.MarkFlagsMutuallyExclusive("group", "public")
+	c.Flags().BoolVar(&shrink, "shrink", false, "replace the snapshot even though DIR has lost most of its files")
 	// Gain: importing PyTorch fetches 156 MiB in 372 calls, in place of 271 MiB in 676. Off because
 	// it needs a run with --record, and suits only that program. Turn it on for a large tree of which
 	// one program uses a small part. See journal/snapshot-frames.md.

@@ -109,12 +109,12 @@ func (f *jobFlags) coveringFlags() []string {
 	return added
 }
 
-// argumentsWith returns this command's arguments as the user would type them, with more flags.
+// argumentsWith returns this command's arguments as the user would type them, with more flags. The words of the user's own command stay as they are.
 func argumentsWith(added []string) []string {
-	flags := os.Args[2:]
-	end := slices.Index(append(slices.Clone(flags), "--"), "--")
-	own := slices.DeleteFunc(slices.Clone(flags[:end]), func(word string) bool { return word == "--"+daemonFlag || word == "--dry-run" })
-	return slices.Concat(os.Args[1:2], added, own, flags[end:])
+	c, _, _ := rootCommand.Find(os.Args[1:]) // it is running
+	end := len(os.Args) - c.Flags().NArg()
+	own := slices.DeleteFunc(slices.Clone(os.Args[2:end]), func(word string) bool { return word == "--"+daemonFlag || word == "--dry-run" })
+	return slices.Concat(os.Args[1:2], added, own, os.Args[end:])
 }
 
 // walkCost counts the directories of shared storage on the way down to dirs.

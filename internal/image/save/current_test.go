@@ -42,12 +42,12 @@ func TestSavingAnUnchangedTreeKeepsThePresentVersion(t *testing.T) {
 	s := savedAtRest(t)
 	before := s.version()
 	var p Progress
-	saved, err := Save(t.Context(), s.dir, s.out, "", nil, unlimited, &p)
+	saved, err := Save(t.Context(), s.dir, s.out, Choices{}, unlimited, &p)
 	require.NoError(t, err)
 	assert.True(t, saved.Kept)
 	assert.EqualValues(t, 3, saved.Files)
 	assert.Zero(t, p.Read.Load())
-	left, err := filepath.Glob(versions.Dir(s.out) + "/*")
+	left, err := filepath.Glob(versions.Dir(s.out) + "/[^.]*")
 	require.NoError(t, err)
 	assert.Equal(t, []string{before}, left)
 	assert.Equal(t, before, s.version())
@@ -86,7 +86,7 @@ func TestOtherReadersOrAnOrderMakeANewVersionOfAnUnchangedTree(t *testing.T) {
 		for _, dir := range []string{s.at(".."), s.at("../..")} {
 			require.NoError(t, os.Chmod(dir, 0o755))
 		}
-		_, err := Save(t.Context(), s.dir, s.out, versions.Everyone, nil, unlimited, new(Progress))
+		_, err := Save(t.Context(), s.dir, s.out, Choices{Group: versions.Everyone}, unlimited, new(Progress))
 		require.NoError(t, err)
 		info, err := os.Stat(s.out)
 		require.NoError(t, err)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"kestrel.example/treecache/internal/image"
 	"kestrel.example/treecache/internal/image/format"
@@ -56,17 +55,42 @@ func (old *previous) match(dir *node) {
 	}
 }
 
-// checkEmptied returns an error if dir, whose nodes are given, has no file though the snapshot that is to be replaced
-// may have. A purge of scratch storage leaves that, and the snapshot may then be the only copy. Replaced may be nil.
-func checkEmptied(dir string, nodes []*node, replaced *os.File) error {
-	if replaced == nil || slices.ContainsFunc(nodes, func(n *node) bool { return n.Entry.IsFile() }) {
-		return nil
+// checkPurged returns an error if dir, whose nodes are given, looks like what a purge of scratch storage has left of the
+// version that is to be replaced, which may then be the only copy. Replaced may be nil, and old is nil too if it is damaged.
+func checkPurged(dir string, nodes []*node, replaced *os.File, old *previous) error {
+	const remedy = "if they were purged, keep using that; otherwise save with --shrink"
+	var files int64
+	for _, n := range nodes {
+		if n.Entry.IsFile() {
+			files++
+		}
 	}
-	if old, err := image.Read(replaced); err == nil && old.Summary().Files == 0 {
-		return nil
+	switch {
+	case replaced == nil:
+	case files == 0 && (old == nil || old.Manifest().Files > 0):
+		return fmt.Errorf("%q has no files, unlike the snapshot that it would replace: %s", dir, remedy)
+	case old != nil && old.looksPurged(nodes, files):
+		return fmt.Errorf("%q is down to %d of the %d files in the snapshot that it would replace: %s", dir, files, old.Manifest().Files, remedy)
 	}
-	return fmt.Errorf("%q has no files, unlike the snapshot that it would replace: if they were purged, keep using that; "+
-		"otherwise save under another name", dir)
+	return nil
+}
+
+// looksPurged reports whether a tree with so many files has lost nine in ten, or has lost over half and kept their
+// directories. A purge leaves directories, which removing a package does not.
+func (old *previous) looksPurged(nodes []*node, files int64) bool {
+	const few = 8 // as are removed by hand
+	m := old.Manifest()
+	var inKeptDirs int64
+	for _, n := range nodes {
+		if n.Entry.IsDir() && (n.parent == nil || n.previous != 0) {
+			for child, end := m.Children(n.previous); child < end; child++ {
+				if m.Record(child).Entry.IsFile() {
+					inKeptDirs++
+				}
+			}
+		}
+	}
+	return m.Files >= 10*max(files, 1) || inKeptDirs-files > max(m.Files/2, few)
 }
 
 // checkDenials returns an error if any of nodes is denied, though the previous snapshot holds it

@@ -54,23 +54,31 @@ type Result struct {
 	Remark error
 }
 
+// Choices are what the user asks of a save.
+type Choices struct {
+	// Group may read the snapshot. With none, whoever could read the previous version may.
+	Group string
+	// Order names chunks to lay out together. With none, those of the previous version's are.
+	Order []item.Key
+	// Shrink lets a tree that looks purged replace the previous version.
+	Shrink bool
+}
+
 // Save packs dir into a new version of the snapshot out. It reads only what
-// differs from the version that out leads to now. The chunks that order names
-// are laid out together; with no order, those of the previous version's are. Likewise
-// group may read it, or with none, whoever could read the previous version.
+// differs from the version that out leads to now.
 // If it fails, or nothing differs, out is as it was.
-func Save(ctx context.Context, dir, out, group string, order []item.Key, storage Storage, progress *Progress) (Result, error) {
+func Save(ctx context.Context, dir, out string, asked Choices, storage Storage, progress *Progress) (Result, error) {
 	dir, out, err := locate(dir, out)
 	if err != nil {
 		return Result{}, err
 	}
-	draft, err := versions.NewDraft(out, group)
+	draft, err := versions.NewDraft(out, asked.Group)
 	if err != nil {
 		return Result{}, err
 	}
 	defer draft.Discard()
 	old := openPrevious(ctx, draft.Previous)
-	nodes, err := fill(ctx, draft, old, dir, order, storage, progress)
+	nodes, err := fill(ctx, draft, old, dir, asked, storage, progress)
 	if errors.Is(err, errCurrent) {
 		progress.Reused.Store(old.Summary().Bytes)
 		return Result{Summary: old.Summary(), Kept: true, Unsaved: unsaved(nodes)}, nil
@@ -91,7 +99,7 @@ func Save(ctx context.Context, dir, out, group string, order []item.Key, storage
 var errCurrent = errors.New("the present version holds the tree as it is")
 
 // fill writes and checks all of a draft, and returns the tree that it holds. With errCurrent it returns the tree too.
-func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string, order []item.Key, storage Storage, progress *Progress) ([]*node, error) {
+func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string, asked Choices, storage Storage, progress *Progress) ([]*node, error) {
 	place, err := draft.Dir()
 	if err := cmp.Or(err, checkOutside(place, dir)); err != nil {
 		return nil, err
@@ -114,8 +122,8 @@ func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string,
 		return nil, err
 	}
 	old.match(top)
-	leaves, hot := layOut(top, order)
-	if order == nil {
+	leaves, hot := layOut(top, asked.Order)
+	if asked.Order == nil {
 		leaves, _ = layOut(top, old.order())
 		if current, err := old.isCurrent(ctx, src, readers, nodes, leaves); err != nil || current && draft.PreviousServes() {
 			return nodes, cmp.Or(err, errCurrent)
@@ -126,7 +134,10 @@ func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string,
 	if err := (&copier{source: src, old: old, writer: writer}).copy(ctx, leaves); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(old.checkDenials(nodes), checkEmptied(dir, nodes, draft.Previous), readers.checkNodes(ctx, src, leaves)); err != nil {
+	if err := cmp.Or(old.checkDenials(nodes), readers.checkNodes(ctx, src, leaves)); err != nil {
+		return nil, err
+	}
+	if err := checkPurged(dir, nodes, draft.Previous, old); err != nil && !asked.Shrink {
 		return nil, err
 	}
 	writer.Marks = marksOf(nodes, src.Clock())
@@ -171,7 +182,7 @@ func checkOutside(out, dir string) error {
 	return nil
 }
 
-// resolve follows links before it applies "..", as the kernel does.
+// resolve follows links before it applies "..", as the kernel does. It returns storage's own path, without an installation's prefix.
 func resolve(dir string) (string, error) {
 	name := dir
 	if !filepath.IsAbs(dir) {
@@ -181,7 +192,9 @@ func resolve(dir string) (string, error) {
 		}
 		name = cwd + "/" + dir
 	}
+	name, _ = job.CutSitePrefix(name)
 	resolved, err := filepath.EvalSymlinks(name + "/")
+	resolved, _ = job.CutSitePrefix(resolved) // where a link may have led
 	if e, ok := errors.AsType[*fs.PathError](err); ok {
 		err = e.Err
 	}

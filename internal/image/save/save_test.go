@@ -66,7 +66,7 @@ func (s site) rewriteUnseen(name string) {
 
 func (s site) save(order ...item.Key) (*image.File, *Progress) {
 	var p Progress
-	_, err := Save(s.Context(), s.dir, s.out, "", order, unlimited, &p)
+	_, err := Save(s.Context(), s.dir, s.out, Choices{Order: order}, unlimited, &p)
 	require.NoError(s, err)
 	f, err := image.OpenFile(s.out)
 	require.NoError(s, err)
@@ -216,7 +216,7 @@ func TestOrderLaysChunksOutAndOutlastsASave(t *testing.T) {
 
 	f, _ = s.save()
 	assert.Equal(t, want, f.Order())
-	_, err := Save(t.Context(), s.dir, s.out, "", []item.Key{item.EntryOf("/elsewhere")}, unlimited, new(Progress))
+	_, err := Save(t.Context(), s.dir, s.out, Choices{Order: []item.Key{item.EntryOf("/elsewhere")}}, unlimited, new(Progress))
 	assert.ErrorContains(t, err, "names no file")
 }
 
@@ -229,7 +229,7 @@ func TestTreeThatChangesIsNotSaved(t *testing.T) {
 	var p Progress
 	failed := make(chan error)
 	go func() {
-		_, err := Save(t.Context(), s.dir, s.out, "", nil, Storage{Ops: 500, Calls: 8}, &p)
+		_, err := Save(t.Context(), s.dir, s.out, Choices{}, Storage{Ops: 500, Calls: 8}, &p)
 		failed <- err
 	}()
 	// The last file keeps changing from before the save until it has ended.
@@ -253,14 +253,14 @@ func TestCancelledSaveLeavesTheEarlierSnapshot(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = Save(ctx, s.dir, s.out, "", nil, unlimited, new(Progress))
+	_, err = Save(ctx, s.dir, s.out, Choices{}, unlimited, new(Progress))
 	require.ErrorIs(t, err, context.Canceled)
 	after, err := filepath.EvalSymlinks(s.out)
 	require.NoError(t, err)
 	assert.Equal(t, before, after)
 	left, err := os.ReadDir(versions.Dir(s.out))
 	require.NoError(t, err)
-	assert.Len(t, left, 1)
+	assert.Len(t, left, 2, "the version and its receipt")
 }
 
 func TestSnapshotIsPrivate(t *testing.T) {
@@ -294,7 +294,7 @@ func TestHarmfulOrImpossibleRequestsAreRefused(t *testing.T) {
 		{top + "/absent", s.out, "no such file"},
 		{top + "/thesis", s.out, "not a directory"},
 	} {
-		_, err := Save(t.Context(), c.dir, c.out, "", nil, unlimited, new(Progress))
+		_, err := Save(t.Context(), c.dir, c.out, Choices{}, unlimited, new(Progress))
 		assert.ErrorContains(t, err, c.reason, c)
 	}
 	thesis, err := os.ReadFile(top + "/thesis")

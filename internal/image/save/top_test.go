@@ -15,7 +15,7 @@ func TestASaveHoldsAllOrNothingOfAnInstallInItsTop(t *testing.T) {
 	const skew = 500 * time.Millisecond
 	ended := make(chan error)
 	go func() {
-		_, err := Save(t.Context(), s.dir, s.out, "", nil, Storage{Skew: skew, Calls: 8}, new(Progress))
+		_, err := Save(t.Context(), s.dir, s.out, Choices{}, Storage{Skew: skew, Calls: 8}, new(Progress))
 		ended <- err
 	}()
 	time.Sleep(skew / 2) // which aims between the pin and the instant; the test holds wherever it lands

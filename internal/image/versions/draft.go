@@ -21,8 +21,8 @@ type Draft struct {
 	*os.File
 	// Readers may read it once it is published. Until then only the user can.
 	Readers Readers
-	// Previous is the version that was present at the start, or the newest if the name was a link to
-	// something else. It is nil if the user had none.
+	// Previous is the version that was present at the start, or the newest if the name led to
+	// none. It is nil if the user had none.
 	Previous *os.File
 
 	store   store
@@ -33,6 +33,8 @@ type Draft struct {
 	follows string
 	// inherits says that Readers are that version's.
 	inherits bool
+	// renamed says that the version is in another store, as after a mv of the name.
+	renamed bool
 	// release ends the signs that the draft is in use.
 	release func()
 }
@@ -68,17 +70,8 @@ func (d *Draft) create(group string) (err error) {
 	if d.follows, err = present(d.store.file); err != nil {
 		return err
 	}
-	previous := d.follows
-	if _, notLink := os.Readlink(d.store.file); previous == "" && notLink == nil { // as to a backup
-		if previous, err = d.store.newest(); err != nil {
-			return err
-		}
-	}
-	if previous != "" {
-		d.Previous, err = d.store.open(previous)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, owned.ErrForeign) {
-			return err
-		}
+	if err := d.openPrevious(); err != nil {
+		return err
 	}
 	if d.Readers, err = chooseReaders(group, d.Previous); err != nil {
 		return err
@@ -90,6 +83,39 @@ func (d *Draft) create(group string) (err error) {
 	d.name = name
 	d.hold()
 	return d.prepareAccess()
+}
+
+// openPrevious sets Previous. It fails if the draft is to inherit its readers from a version that has gone.
+func (d *Draft) openPrevious() (err error) {
+	s := d.store
+	isNone := func(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, owned.ErrForeign) }
+	if d.follows != "" {
+		if d.Previous, err = s.open(d.follows); errors.Is(err, fs.ErrNotExist) {
+			d.Previous, err = ifOwned(os.OpenFile(s.file, os.O_RDONLY|unix.O_NONBLOCK, 0))
+			d.renamed = err == nil
+		}
+		if !isNone(err) {
+			return err
+		}
+		if errors.Is(err, fs.ErrNotExist) && d.inherits && d.mayHaveBeenShared() {
+			return fmt.Errorf("the version that %q links to has gone, so say again who may read it: "+
+				"give --group, --public, or --public=false for only you", s.file)
+		}
+	}
+	newest, err := s.newest()
+	if newest == "" || err != nil {
+		return err
+	}
+	if d.Previous, err = s.open(newest); isNone(err) {
+		return nil
+	}
+	return err
+}
+
+// mayHaveBeenShared is false if the store was there before the draft, and lets nobody else in.
+func (d *Draft) mayHaveBeenShared() bool {
+	dir, err := d.store.Stat(".")
+	return err != nil || d.madeDir || dir.Mode()&0o011 != 0
 }
 
 // hold shows prune that the draft is in use. A lock alone would not, since storage may have none,
@@ -114,7 +140,7 @@ func (d *Draft) hold() {
 // Dir returns the directory that the draft is in, which a link of the user's may have put elsewhere.
 func (d *Draft) Dir() (string, error) { return filepath.EvalSymlinks(d.store.Name()) }
 
-// PreviousServes reports whether the snapshot's name still leads to Previous, and that is shared just as the draft would be.
+// PreviousServes reports whether the snapshot's name still leads to Previous, and a save has shared that just as the draft would be.
 func (d *Draft) PreviousServes() bool {
 	current, presentErr := present(d.store.file)
 	named, nameErr := os.Stat(d.store.file)
@@ -122,6 +148,7 @@ func (d *Draft) PreviousServes() bool {
 	readers, readersErr := readersOf(d.Previous)
 	opening, err := d.dirMode()
 	return errors.Join(presentErr, nameErr, statErr, readersErr, err) == nil && current == d.follows && os.SameFile(named, previous) &&
+		!d.store.lacks(current) && d.store.receiptFor(current).Readers == readers &&
 		readers == d.Readers && previous.Mode() == 0o400|readers.Mode && opening == 0
 }
 

@@ -1,16 +1,12 @@
 package versions
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -34,7 +30,7 @@ type Obsolete struct {
 
 // Prune removes the abandoned drafts of file, and the versions that were replaced at least grace ago.
 // It returns them, and the replaced versions that it kept. A version stays while any symlink
-// beside file leads to it.
+// beside file leads to it, and all stay while one may.
 func Prune(file string, grace time.Duration) (removed, kept []Obsolete, err error) {
 	err = withObsolete(file, func(s store, obsolete []Obsolete) error {
 		reached, err := s.reached() // which a save does without, since a link may lead to storage that hangs
@@ -69,6 +65,14 @@ func (s store) note(version string, inUse bool) error {
 		return err
 	}
 	return nil
+}
+
+// NoteUse tells prune that a job is starting from the version at that path, whatever link has led there.
+// It has no effect unless the user may write among the versions.
+func NoteUse(version string) {
+	if kindOf(filepath.Base(version)) == whole {
+		_ = unix.Unlink(replaced.beside(version))
+	}
 }
 
 // mendNotes removes the notes of versions that have gone, or are in use again.
@@ -197,89 +201,4 @@ func (s store) made(name string) fs.FileInfo {
 
 func changeTime(info fs.FileInfo) time.Time {
 	return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
-}
-
-// links returns the paths of the symlinks in the snapshot's directory, its own included.
-func (s store) links() (links []string, _ error) {
-	dir := filepath.Dir(s.file)
-	entries, err := os.ReadDir(dir)
-	for _, e := range entries {
-		if e.Type() == fs.ModeSymlink {
-			links = append(links, filepath.Join(dir, e.Name()))
-		}
-	}
-	return links, err
-}
-
-// namedByOthers returns the base names that the symlinks beside the snapshot's own lead to.
-func (s store) namedByOthers() (map[string]bool, error) {
-	links, err := s.links()
-	names := map[string]bool{}
-	for _, link := range links {
-		if filepath.Base(link) == filepath.Base(s.file) {
-			continue
-		}
-		target, err := os.Readlink(link)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		names[filepath.Base(target)] = true
-	}
-	return names, err
-}
-
-// reached is namedByOthers, with the base names at which any link there ends, as a launch would follow it.
-func (s store) reached() (map[string]bool, error) {
-	names, err := s.namedByOthers()
-	links, listErr := s.links()
-	if err := cmp.Or(err, listErr); err != nil {
-		return nil, err
-	}
-	type end struct {
-		path string
-		err  error
-	}
-	ends := make([]chan end, len(links))
-	for i, link := range links {
-		ends[i] = make(chan end, 2)
-		go func() {
-			path, err := endOf(link)
-			ends[i] <- end{path, err}
-		}()
-		defer time.AfterFunc(followLimit, func() { ends[i] <- end{err: fmt.Errorf("%q leads to storage that does not answer", link)} }).Stop()
-	}
-	for i, link := range links {
-		switch end := <-ends[i]; {
-		case end.err == nil:
-			names[filepath.Base(end.path)] = true
-		case s.mayNameSnapshot(link):
-			return nil, fmt.Errorf("cannot tell whether a symlink leads to a version: %w", end.err)
-		default:
-			slog.Warn("a symlink cannot be followed, and is not named like a snapshot, so it keeps no version", "err", end.err)
-		}
-	}
-	return names, nil
-}
-
-// followLimit is how long storage has to say where a link ends.
-const followLimit = 10 * time.Second
-
-// endOf returns the real path of a link, or "" if it leads nowhere.
-func endOf(link string) (path string, _ error) {
-	deadEnds := []error{fs.ErrNotExist, fs.ErrPermission, syscall.ELOOP, syscall.ENOTDIR, syscall.ENAMETOOLONG}
-	_, err := os.Stat(link) // which names a loop, as EvalSymlinks does not
-	if err == nil {
-		path, err = filepath.EvalSymlinks(link)
-	}
-	if slices.ContainsFunc(deadEnds, func(end error) bool { return errors.Is(err, end) }) {
-		return "", nil
-	}
-	return path, err
-}
-
-// mayNameSnapshot reports whether a link holds the name of a version, or it or what it holds ends as the snapshot's own name does.
-func (s store) mayNameSnapshot(link string) bool {
-	target, err := os.Readlink(link)
-	ending := filepath.Ext(s.file)
-	return err != nil || strings.HasSuffix(link, ending) || strings.HasSuffix(target, ending) || kindOf(filepath.Base(target)) == whole
 }

@@ -34,7 +34,7 @@ const longestTurn, longestWait = 10 * time.Second, 5 * time.Minute
 
 // Publish makes the draft, which must be complete and synced, the version that the snapshot's
 // name leads to, unless that is of a later instant. Each step is on disk before the next is taken.
-// The last is one rename, and with any error but ErrUnsynced, the name is as it was.
+// The last is one rename or symlink, and with any error but ErrUnsynced, the name is as it was.
 func (d *Draft) Publish() error {
 	d.release()
 	label, err := image.Label(d.File)
@@ -106,8 +106,8 @@ func (d *Draft) takeTurn(label image.Info, named map[string]bool, dir, parent *o
 	s := d.store
 	// Each turn has a new name, so a version whose link has gone is never published later.
 	version := time.Now().UTC().Format(stampLayout) + "-" + rand.Text()[:6] + string(whole)
-	link := pending.beside(version)
-	if err := s.Symlink(filepath.Join(filepath.Base(Dir(s.file)), version), link); err != nil {
+	link, target := pending.beside(version), filepath.Join(filepath.Base(Dir(s.file)), version)
+	if err := s.Symlink(target, link); err != nil {
 		return err
 	}
 	defer s.Remove(link) //nolint:errcheck // it is mostly gone
@@ -115,6 +115,7 @@ func (d *Draft) takeTurn(label image.Info, named map[string]bool, dir, parent *o
 		return err
 	}
 	d.name = version
+	_, absent := os.Lstat(s.file)
 	if err := d.makeWay(label, named); err != nil {
 		return err
 	}
@@ -122,18 +123,21 @@ func (d *Draft) takeTurn(label image.Info, named map[string]bool, dir, parent *o
 		return err
 	}
 	d.name = ""
-	err := unix.Renameat(int(dir.Fd()), link, int(parent.Fd()), filepath.Base(s.file))
-	if err == nil {
-		return nil
+	var err error
+	if absent != nil { // or so this machine remembers, and a symlink replaces nothing
+		err = unix.Symlinkat(target, int(parent.Fd()), filepath.Base(s.file))
+	} else {
+		err = unix.Renameat(int(dir.Fd()), link, int(parent.Fd()), filepath.Base(s.file))
 	}
-	// A server can do a rename and yet report an error, when its first reply is lost.
+	// A server can do either and yet report an error, when its first reply is lost.
 	switch now, unknown := present(s.file); {
-	case now == version:
+	case err == nil, now == version:
+		s.writeReceipt(version, d.Readers)
 		return nil
-	case unknown == nil && errors.Is(err, fs.ErrNotExist):
+	case unknown == nil && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)):
 		d.name = version
 		return errLostTurn
-	case s.Remove(link) == nil:
+	case absent != nil && unknown == nil, absent == nil && s.Remove(link) == nil:
 		d.name = version
 	}
 	return fmt.Errorf("replace %q: %w", s.file, err)

@@ -112,18 +112,18 @@ var (
 	stillOpen = regexp.MustCompile(`^\.(nfs|fuse_hidden)[0-9a-f]+$`)
 )
 
-// dirMode returns the mode that the store needs for readers whom the user has just named, or 0 if it has that.
+// dirMode returns the mode that the store needs for readers who are new to it, or 0 if it has that.
 // It lets everyone in, so that each version's own mode decides, and earlier ones keep their readers. It lets nobody list them.
 // It fails if that would open anything but the draft to anybody.
 func (d *Draft) dirMode() (fs.FileMode, error) {
 	entries, listErr := d.store.list() // first, since another save may be opening the store
 	dir, err := d.store.Stat(".")
-	if err := cmp.Or(listErr, err); err != nil || d.inherits || admits(dir, d.Readers) {
+	if err := cmp.Or(listErr, err); err != nil || d.inherits && !d.renamed || admits(dir, d.Readers) {
 		return 0, err
 	}
 	for _, e := range entries {
 		name := e.Name()
-		shielded := kindOf(name) == foreign && !stillOpen.MatchString(name) && (name != claimName || e.Type() != fs.ModeSymlink)
+		shielded := kindOf(name) == foreign && name != receiptName && !stillOpen.MatchString(name) && (name != claimName || e.Type() != fs.ModeSymlink)
 		if info, err := d.store.Lstat(name); err == nil && kindOf(name) == whole {
 			shielded = !admits(dir, readersByMode(info))
 		}

@@ -11,6 +11,7 @@
 //	NAME.snap         a version, which nobody can write
 //	NAME.link         a symlink that a save is about to rename to FILE
 //	NAME.replaced     a note, written when FILE last left that version, or later
+//	.published        a receipt, which tells the last save's work from changes made by hand
 //	snapshot          a symlink back to FILE, if FILE.versions is only a link
 package versions
 
@@ -103,7 +104,11 @@ func present(file string) (string, error) {
 
 // open opens a file in s for reading, if it is the user's own.
 func (s store) open(name string) (*os.File, error) {
-	f, err := s.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	return ifOwned(s.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0))
+}
+
+// ifOwned passes on the result of an open, unless the file is another user's.
+func ifOwned(f *os.File, err error) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -114,13 +119,10 @@ func (s store) open(name string) (*os.File, error) {
 	return f, nil
 }
 
-// movedByHand reports whether anything but a save has last set the snapshot's name, which leads to
-// version. A save makes its link before it names its version, and that stamps the version.
-// A link that is moved or copied back keeps that time, but has changed later than any save's turn would explain.
-func (s store) movedByHand(version string) bool {
-	link, linkErr := os.Lstat(s.file)
-	target, err := s.Lstat(version)
-	return linkErr != nil || err != nil || link.ModTime().After(changeTime(target)) || changeTime(link).Sub(changeTime(target)) > longestTurn
+// IsSavedName reports whether file is a link into its own directory of versions, as a save makes it.
+func IsSavedName(file string) bool {
+	target, _ := os.Readlink(file)
+	return filepath.Dir(target) == filepath.Base(Dir(file))
 }
 
 func replaceable(file string) error {
@@ -133,7 +135,7 @@ func replaceable(file string) error {
 	case info.Mode().IsRegular() && info.Size() == 0: // as mktemp leaves it
 		return nil
 	}
-	if target, _ := os.Readlink(file); filepath.Dir(target) == filepath.Base(Dir(file)) {
+	if IsSavedName(file) {
 		return nil
 	}
 	switch _, err := image.Describe(file); {

@@ -101,7 +101,7 @@ func TestASlowSaveDoesNotUndoALaterOne(t *testing.T) {
 
 	slow.Discard()
 	shared.Discard()
-	left, err := os.ReadDir(Dir(file))
+	left, err := besideReceipt(file)
 	require.NoError(t, err)
 	assert.Len(t, left, 1)
 	require.NoError(t, draft(t, file, "", 2).Publish(), "this one is the later, though the other's clock was fast")
@@ -128,7 +128,7 @@ func TestOfSavesThatEndTogetherTheLatestStays(t *testing.T) {
 		assert.EqualValues(t, 7, secondOf(t, file))
 		_, _, err := Prune(file, 0)
 		require.NoError(t, err)
-		left, err := os.ReadDir(Dir(file))
+		left, err := besideReceipt(file)
 		require.NoError(t, err)
 		assert.Len(t, left, 1)
 	}

@@ -342,7 +342,7 @@ func TestChangesBetweenLaunchesAreServedNewAndThenRemembered(t *testing.T) {
 // saveForAll has the site's software saved as a centre would, with an order.
 func (s *site) saveForAll(order ...item.Key) {
 	out := s.TempDir() + "/env.snap"
-	_, err := save.Save(s.Context(), s.top+"/env", out, "", order, save.Storage{Calls: 8}, new(save.Progress))
+	_, err := save.Save(s.Context(), s.top+"/env", out, save.Choices{Order: order}, save.Storage{Calls: 8}, new(save.Progress))
 	require.NoError(s, err)
 	version, err := filepath.EvalSymlinks(out)
 	require.NoError(s, err)
