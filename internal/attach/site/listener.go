@@ -35,10 +35,11 @@ type listener struct {
 func (l *listener) keep(j door.Job, inJob namespace, watch *door.Watch) {
 	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) // so that stop finds what a listener has left
 	go l.reap()
-	for pause := door.Tick; !l.stopped.Load(); pause = min(pause+door.Tick, door.Patience/4) {
+	goesOn := func() bool { return !l.stopped.Load() && (j.Keeper == 0 || alive(j.Keeper)) }
+	for pause := door.Tick; goesOn(); pause = min(pause+door.Tick, door.Patience/4) {
 		err := l.run(j, inJob, watch)
 		time.Sleep(pause)
-		if err != nil && pause == door.Tick && !l.stopped.Load() { // a scheduler may kill it with the job
+		if err != nil && pause == door.Tick && goesOn() { // a scheduler may kill it with the job
 			log.Printf("job %s: its listener: %v", j.ID, err)
 		}
 	}
