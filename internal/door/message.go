@@ -48,13 +48,6 @@ const (
 	KindAlive  // once a Tick
 	KindOver   // the epilog has begun
 	KindEnding // the text says why the holder is ending the job
-
-	// More requests. A job's holder may be another build than its caller, so no Kind changes its number.
-
-	KindHold
-	KindResume
-	KindMissing
-	KindBypass
 )
 
 // A Message is one packet: a byte, some text and some descriptors.

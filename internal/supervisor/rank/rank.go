@@ -35,7 +35,7 @@ func Prepare(dir job.Dir, node int, command []string, settings ...string) (args,
 		return name == SpawnAgentVariable && strings.Contains(value, " exec --dir ") ||
 			slices.ContainsFunc(settings, func(s string) bool { return strings.HasPrefix(s, name+"=") })
 	})
-	return mountns.Wrap(dir, job.ToPrefix(command, prefix), append(job.ToPrefix(environ, prefix), settings...))
+	return mountns.Wrap(dir, job.Fill(command, prefix), append(job.Fill(environ, prefix), settings...))
 }
 
 // A StartError is a command that could not be run.
@@ -121,9 +121,6 @@ func Become(args, environ []string) error {
 	if err != nil {
 		return err
 	}
-	if err := enterOwnView(prefix); err != nil {
-		return err
-	}
 	args, environ, name, err := relocate(dir, args, environ)
 	if err != nil {
 		return err
@@ -139,15 +136,6 @@ func Become(args, environ []string) error {
 		_ = execAs(dir, name, args, environ) // a full disk may cost a rank its name, and Exec explains any other failure
 	}
 	return Exec(args, environ)
-}
-
-// enterOwnView is job.ToPrefix for the working directory.
-func enterOwnView(prefix string) error {
-	workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
-	if plain, found := job.CutSitePrefix(workDir); found && prefix != job.SitePrefix {
-		return os.Chdir(prefix + plain)
-	}
-	return nil
 }
 
 // nodeAt returns the directory of the node that serves on prefix.
