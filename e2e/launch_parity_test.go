@@ -15,7 +15,7 @@ var (
 	// eachStepsOwn matches the variables that differ between any two steps.
 	eachStepsOwn = regexp.MustCompile(`(?m)^variable '(SLURM_(STEP_?ID|\w+_PORT|TASK_PID)|SSH_C\w+|PMIX_\w+|OMPI_FILE_LOCATION|OMPI_MCA_(ess|orte)_\w+)=.*\n`)
 	// cachesOwn matches what docs/user-guide.md says that the cache adds, and the variables that name a rank's first program.
-	cachesOwn = regexp.MustCompile(`(?m)^variable '(TREECACHE_(PREFIX|NODE|DIR|CACHE|GIVEN_IN)|PALS_TRANSFER|OMPI_COMMAND|OMPI_ARGV|_)=.*\n|/proc/\S+-launcher/bin:`)
+	cachesOwn = regexp.MustCompile(`(?m)^variable '(TREECACHE_(PREFIX|NODE|DIR|CACHE|GIVEN_IN|RUNS)|PALS_TRANSFER|OMPI_COMMAND|OMPI_ARGV|_)=.*\n|/proc/\S+-launcher/bin:`)
 )
 
 func TestEachWayToLaunchIsTheSameWithAndWithoutTheCache(t *testing.T) {

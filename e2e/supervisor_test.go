@@ -227,7 +227,7 @@ func TestAFailedUnmountIsReported(t *testing.T) {
 		script := `"$@" & until [ -e $0/started ]; do sleep 0.05; done
 			nsenter -m -t $! mount --bind /bin/false /usr/bin/fusermount3; touch $0/swapped; wait $!`
 		r := startProgram(t, "sh", append([]string{"-c", script, dir}, user...)...).wait(t)
-		assert.Equal(t, 1, r.code, command)
+		assert.Zero(t, r.code, "%s: a failure to clean up fails no job", command)
 		assert.Regexp(t, `unmount ".*/mnt"`, r.stderr, command)
 	}
 }

@@ -42,6 +42,31 @@ func Marked(words []string) []string {
 	return marked
 }
 
+// SiteConfigFile is on every machine of a centre that has an installation.
+const SiteConfigFile = "/etc/treecache/site.conf"
+
+// AtSite reports whether SitePrefix is an installation's here. Elsewhere it is a name like any other.
+func AtSite() bool {
+	_, err := os.Lstat(SiteConfigFile)
+	return err == nil
+}
+
+// CutSitePrefix returns the path on storage of one that is under an installation's prefix, and reports whether it is.
+func CutSitePrefix(path string) (plain string, found bool) {
+	if strings.HasPrefix(path, SitePrefix+"/") && AtSite() {
+		return path[len(SitePrefix):], true
+	}
+	return path, false
+}
+
+// ToPrefix is Fill for a rank. An installation's prefix leads to another view unless it is the rank's own, so it counts as a mark.
+func ToPrefix(words []string, prefix string) []string {
+	if prefix != SitePrefix && AtSite() {
+		words = Marked(words)
+	}
+	return Fill(words, prefix)
+}
+
 // SchedulersJob returns the ID of the scheduler's job that has an environment, or "".
 func SchedulersJob(environ []string) string {
 	return cmp.Or(Getenv(environ, "SLURM_JOB_ID"), Getenv(environ, "PBS_JOBID"))

@@ -50,6 +50,7 @@ type server struct {
 	program func() string
 	// voter is nil on most hosts.
 	voter  *listener.Voter
+	vigil  *listener.Vigil
 	own    ownStart
 	agents fanout.Server[agentRequest]
 	// record is nil on all hosts but one.
@@ -75,7 +76,7 @@ func Listen(holder *door.Listener, version string) (err error) {
 	if s.site, err = newSite(s.job); err != nil {
 		return err
 	}
-	s.record = s.newRecorder(version)
+	s.record, s.vigil = s.newRecorder(version), s.newVigil()
 	s.agents.Dial, s.agents.Run = s.sendOrder, s.serveAgent
 	if slices.Contains(listener.Voters(s.hosts.names()), s.job.Host) {
 		if s.voter, err = listener.NewVoter(votesFile, s.prefixIsARuns, s.learn); err != nil {
@@ -93,6 +94,7 @@ func Listen(holder *door.Listener, version string) (err error) {
 	go s.Serve(port, func(c *listener.Conn) { s.answer(ctx, c) })
 	go s.joinWhenDue(ctx, holder.Wanted)
 	<-holder.Ended
+	s.outlastRanks(holder.KillWait)
 	cancel()
 	err = errors.Join(port.Close(), Tidy())
 	s.killAgents()
@@ -147,6 +149,8 @@ func (s *server) answer(ctx context.Context, c *listener.Conn) {
 	case r.Note != nil:
 		s.record.note(ctx, r.Note.Reason)
 		_ = c.Send(true)
+	case r.Ended != 0:
+		s.vigil.Serve(c, r.Ended)
 	case r.Join:
 		s.becomeDue()
 		_ = c.Send(true)

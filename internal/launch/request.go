@@ -1,6 +1,9 @@
 package launch
 
-import "kestrel.example/treecache/internal/launch/fanout"
+import (
+	"kestrel.example/treecache/internal/launch/fanout"
+	"kestrel.example/treecache/internal/launch/listener"
+)
 
 // A request opens each connection to a listener. It has one field set.
 type request struct {
@@ -19,6 +22,8 @@ type request struct {
 	Describe, Start *FirstUse
 	// Join says that the job's own cache has begun without this host. It is answered by true.
 	Join bool
+	// Ended leaves the connection to the listener's vigil.
+	Ended listener.Span
 	// Note is for the job's record, as in NoteInRecord. It is answered by true.
 	Note *note
 }

@@ -93,9 +93,11 @@ func (f *Fleet) hear(output io.Reader, r *roll) (why string, err error) {
 		var line string
 		line, err = lines.ReadString('\n')
 		line = strings.TrimSpace(line)
-		if m, ok := tagOf(f.Dir).parse(line); m.stage == signalled {
-			f.steps.beating.Do(func() { go f.beat() })
-		} else if ok {
+		if m, ok := tagOf(f.Dir).parse(line); ok {
+			if m.stage == signalled {
+				f.steps.beating.Do(func() { go f.beat() })
+				continue
+			}
 			f.handle(m)
 			if m.stage == reachable {
 				f.steps.note(m.detail)

@@ -123,9 +123,11 @@ func (l *listener) reap() {
 // stop gives the listener time to outlast the job's ranks and to tidy up, and then kills it and all that it has started.
 func (l *listener) stop() {
 	l.stopped.Store(true)
+	began := time.Now()
 	await(l.killWait+listenerGrace, func() bool {
 		l.tell(door.Message{Kind: door.KindOver})
-		return l.pid.Load() == 0
+		pid := int(l.pid.Load())
+		return pid == 0 || time.Since(began) > listenerGrace && door.ProcessOf(pid).State == "T" // one that is stopped waits for no rank
 	})
 	await(listenerGrace/2, func() bool {
 		left := l.adopted()
