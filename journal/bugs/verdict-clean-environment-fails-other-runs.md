@@ -1,0 +1,11 @@
+# An error in a rank's child with its own environment fails every parallel `run`
+Case: `verdict-clean-environment-fails-other-runs`. Group: `later`. Status: open.
+
+**Found by** an independent tester (a model), whose note follows. No fix has been tried. Its script is the test.
+
+- Kind: a right step fails. 3cbe8d6 has it too (seen in an equivalent job; the one run of this script there gave no result)
+- Promise: ready/verdict.md: "Parallel runs do not fail for each other"
+- Trigger: a rank's child under `env -i` gets ESTALE, while another run that reads nothing is on another node
+- Shows: the other run exits 1. The child is also killed "since no `treecache run` can report its error", though its run is live and does. 3 of 3 runs at c67985ea; the control is right
+- Cause: guard.identify takes Runs only from the caller's own environment if that can be read
+- A fix to try: with no TREECACHE_RUNS, take those of the enrolled ancestor, which rankOf finds already
