@@ -57,12 +57,12 @@ swept() { for node in n1 n2; do on $node as-user treecache run -q -- true; done;
 	assert.Regexp(t, namesTheData, c.stderr)
 }
 
-func TestARunFailsForItsOwnRanksErrorsOnAnyNode(t *testing.T) {
+func TestARunFailsForTheErrorsOfItsTimeOnAnyNode(t *testing.T) {
 	c := inCentre(t, swallowing+`batch -N3 <<'JOB'
 `+jobHelpers+`eval "$(treecache start -q)"
 on() { srun --overlap -N1 -w "$@"; }
 for node in n1 n2; do
-	on $node treecache run -- bash -c "touch up-$node; await test -e go" && echo bystander 0 &
+	on $node treecache run -- bash -c "touch up-$node; await test -e go" || echo beside $? &
 	await test -e up-$node
 done
 on n2 treecache run -- swallow 2>here || echo here $?
@@ -70,7 +70,7 @@ srun --overlap -N3 bash -c '[ $SLURM_NODEID != 1 ] || treecache run -- srun --ov
 srun --overlap -N3 bash -c '[ $SLURM_NODEID != 1 ] || treecache run -- srun --overlap -N1 -n1 -w n3 true' && echo later 0
 touch go; wait; treecache stop || echo stop $?
 JOB`)
-	assert.Equal(t, "swallowed\nhere 1\nswallowed\nelsewhere 1\nlater 0\nbystander 0\nbystander 0\nstop 1\n", c.stdout)
+	assert.Equal(t, "swallowed\nhere 1\nswallowed\nelsewhere 1\nlater 0\nbeside 1\nbeside 1\nstop 1\n", c.stdout)
 	assert.Regexp(t, namesTheData, c.file(t, "here"))
 	assert.Regexp(t, namesTheData, c.file(t, "elsewhere"))
 }

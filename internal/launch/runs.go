@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -141,30 +143,30 @@ func (b *runBook) remove(id job.RunID) {
 	}
 }
 
-// fail fails those of ids that are live. With no ids the error could be any run's, so it fails all.
+// fail fails those of ids that are live.
 func (b *runBook) fail(failure string, ids ...job.RunID) (live, others []job.RunID) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	tell := func(id job.RunID) {
-		if tell := b.live[id]; tell != nil {
-			b.live[id] = nil
+	for _, id := range ids {
+		tell, isLive := b.live[id]
+		if !isLive {
+			others = append(others, id)
+			continue
+		}
+		if live, b.live[id] = append(live, id), nil; tell != nil {
 			tell(failure)
 		}
 	}
-	if len(ids) == 0 {
-		for id := range b.live {
-			tell(id)
-		}
-	}
-	for _, id := range ids {
-		if _, isLive := b.live[id]; isLive {
-			tell(id)
-			live = append(live, id)
-		} else {
-			others = append(others, id)
-		}
-	}
 	return live, others
+}
+
+// failAll fails every live run, and sorts ids as fail does. One run may use what another's workers have read, and nobody need look at that one's status.
+func (b *runBook) failAll(failure string, ids ...job.RunID) (live, others []job.RunID) {
+	b.mu.Lock()
+	all := slices.Collect(maps.Keys(b.live))
+	b.mu.Unlock()
+	b.fail(failure, all...)
+	return b.fail(failure, ids...)
 }
 
 // state reports whether a run is live, and whether it has then failed.

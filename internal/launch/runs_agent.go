@@ -131,10 +131,8 @@ func (o *overseer) hear(line string) {
 
 func (o *overseer) Blame(runs job.Runs, why error) (isReported func(time.Duration) bool) {
 	failure := strings.ReplaceAll(why.Error(), "\n", "; ")
-	here, others := o.local.fail(o.launcher.host+": "+failure, runs.IDs()...)
-	if len(here) == 0 || len(others) > 0 {
-		o.tell(job.RunsOf(others...), failure)
-	}
+	here, others := o.local.failAll(o.launcher.host+": "+failure, runs.IDs()...)
+	o.tell(job.RunsOf(others...), failure)
 	others = append(others, launchersRun)
 	return func(patience time.Duration) (reported bool) {
 		awakeWithin(patience, func() (closed bool) {

@@ -172,10 +172,10 @@ func (f *Fleet) judgeForRuns(m message) bool {
 	return true
 }
 
-// blame fails the runs that an error belongs to, and only then lets its process have it.
+// blame fails the runs that are live at an error, and only then lets its process have it.
 func (f *Fleet) blame(runs job.Runs, host, why string) {
 	f.judge(message{harmed, host, why})
-	live, others := f.runs.book.fail(host+": "+why, runs.IDs()...)
+	live, others := f.runs.book.failAll(host+": "+why, runs.IDs()...)
 	for _, id := range live {
 		f.sayOfRun(id, true, "")
 	}
