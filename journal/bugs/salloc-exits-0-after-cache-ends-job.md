@@ -1,0 +1,12 @@
+# `salloc` exits 0 after the cache has ended its job, if its script ignores a failed step
+Case: `salloc-exits-0-after-cache-ends-job`. Group: `verdict`. Status: open.
+
+**Found by** an independent tester (a model) of 3cbe8d6.
+
+**How it showed.** The script finishes with 1 of 2 results, after a `treecache:` line.
+
+**Cause.** `salloc` returns its command's status, and that runs on the login node, where the job has no process of treecache's.
+
+**Fix.** None from a node. In Slurm's source, a revoked allocation signals the command only with `--kill-command`, or in a build with `SALLOC_KILL_CMD`. To set that for a whole centre would change jobs that do not use the cache. This was read, and not tried.
+
+**Test.** `testbed/known/testdata/salloc-exits-0-after-cache-ends-job.sh` shows it.
