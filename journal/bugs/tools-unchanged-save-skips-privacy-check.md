@@ -1,11 +1,14 @@
-# `snapshot save --public` of a tree with a private file is confirmed, if nothing has changed and the version was opened by hand
-Case: `tools-unchanged-save-skips-privacy-check`. Group: `later`. Status: open.
+# An unchanged shared save skipped its check of rights
+Case: `tools-unchanged-save-skips-privacy-check`. Group: `kept`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. No fix has been tried. Its script is the test.
+**Found by** an independent tester (a model) of 3cbe8d6.
 
-- Kind: security (a guard that does not fire; the chmod itself opened the file)
-- Promise: P9 (a shared save fails if any file's mode would keep out a reader)
-- Trigger: a private save; `chmod -R a+rX` of the snapshots' directory; `save --public`.
-- Shows: expected the refusal that names the file; got "saved", exit 0. 3 of 3; the control (another file touched) is refused.
-- Cause: save/save.go:fill returns errCurrent before readers.checkNodes(leaves), and takes the version's mode for proof that it was checked (read; matches the control).
-- A fix to try: check the leaves' modes on that path too, which costs nothing, and record in the version for which readers its ACLs were checked.
+**How it showed.** `--public` was confirmed for a tree with a private file.
+
+**Cause.** The version's mode passed for proof of a check.
+
+**Fix.** A shared version stays only if the last save's receipt names it and those readers.
+
+**Cost.** A shared snapshot is written anew once after an upgrade or rollback.
+
+**Test.** `TestAVersionThatWasOpenedByHandDoesNotPassForChecked` passes, and has not been run without the fix. The case was right in its one run. The five runs that confirm a fix are still to do.
