@@ -523,16 +523,16 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| open | `tools-advised-line-drops-dry-run` | The line that a launch tells the user to paste has lost the program's own `--dry-run` (or `--daemon`), so it does the real thing |
-| open | `partial-purge-replaces-snapshot` | After a purge that leaves 1 file of 301, a save replaces the good snapshot with no warning, and `prune` removes the only copy |
-| open | `tools-save-by-site-prefix-unusable` | `snapshot save /treecache/PATH` on a login node is confirmed and replaces the good snapshot, but no job can start from it |
-| open | `prune-removes-version-behind-down-link` | `prune` removes a version that `paper.snap` keeps, with no warning, if the link passes through a file system that is not mounted |
-| open | `prune-misses-passing-link` | `prune` removes at once a version that a second link has only just left, and a running job loses its files |
-| open | `tools-prune-takes-months-for-minutes` | `snapshot prune --older-than 6M` is read as six minutes, and deletes versions that running jobs use |
-| open | `first-two-saves-miss-each-other` | On storage that remembers missing names, a slow first save undoes a later one that was confirmed |
-| open | `memory-probe-takes-quota` | A launch memory's probe takes nearly all of a quota for an instant, and the job's own file is refused |
-| open | `cp-destroys-current-version` | The superuser's `cp backup FILE` overwrites the current version |
-| open | `tools-restore-then-save-locks-out-group` | After a shared snapshot is restored with `cp -f`, following the next save's remedy silently makes it private |
+| fixed | [`tools-advised-line-drops-dry-run`](tools-advised-line-drops-dry-run.md) | An advised line lost the program's own `--dry-run` |
+| fixed | [`partial-purge-replaces-snapshot`](partial-purge-replaces-snapshot.md) | A nearly purged tree replaced its snapshot |
+| fixed | [`tools-save-by-site-prefix-unusable`](tools-save-by-site-prefix-unusable.md) | No job could start from a snapshot saved by way of `/treecache` |
+| fixed | [`prune-removes-version-behind-down-link`](prune-removes-version-behind-down-link.md) | `prune` removed a version whose link passed through storage that was down |
+| fixed | [`prune-misses-passing-link`](prune-misses-passing-link.md) | `prune` removed a version that a second link had just left |
+| fixed | [`tools-prune-takes-months-for-minutes`](tools-prune-takes-months-for-minutes.md) | `--older-than 6M` was read as six minutes |
+| fixed | [`first-two-saves-miss-each-other`](first-two-saves-miss-each-other.md) | A slow first save undid a later one |
+| open | [`memory-probe-takes-quota`](memory-probe-takes-quota.md) | A launch memory's probe takes nearly all of a quota for an instant, and the job's own file is refused |
+| open | [`cp-destroys-current-version`](cp-destroys-current-version.md) | The superuser's `cp backup FILE` overwrites the current version |
+| fixed | [`tools-restore-then-save-locks-out-group`](tools-restore-then-save-locks-out-group.md) | A save after FILE was removed made a shared snapshot private |
 
 ### The exit status is wrong
 
@@ -795,17 +795,18 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`names-emptied-tmp-changes-stable-prefix`](names-emptied-tmp-changes-stable-prefix.md) | On one machine, the stable prefix silently changes whenever /tmp is emptied |
 | open | [`names-public-snapshot-refused`](names-public-snapshot-refused.md) | A --public snapshot below a sticky scratch is refused for users of other groups |
 | open | [`names-spare-base-runs-strangers-program`](names-spare-base-runs-strangers-program.md) | A launch that sees a stranger's directory at its base starts its ranks, which run the stranger's program |
+| open | [`site-one-node-misses-own-mount`](site-one-node-misses-own-mount.md) | A batch job of one node can no longer read its script's own mount through the cache |
 | open | [`tools-changed-licensed-directory-looks-empty`](tools-changed-licensed-directory-looks-empty.md) | From a shared snapshot, a changed directory that an ACL opens to the user gives `EACCES`, so the job runs other code, finds no input, and exits 0 |
 | open | [`tools-doctor-passes-fatal-site-conf`](tools-doctor-passes-fatal-site-conf.md) | `doctor` passes `packs-dir = $TMPDIR` and `interface = eth0, fast0` in site.conf, and each gets every job that uses `/treecache` cancelled |
-| open | [`tools-prune-forgets-rollback`](tools-prune-forgets-rollback.md) | After a rollback and its undoing, a `chgrp` of the newest version makes `prune` remove at once the version that a running job uses |
+| fixed | [`tools-prune-forgets-rollback`](tools-prune-forgets-rollback.md) | A `chgrp` hid a rollback from `prune` |
 | open | [`tools-purged-data-set-refuses-path`](tools-purged-data-set-refuses-path.md) | Once a saved data set's directory is purged, the job's unchanged line with `--snapshot` and `--path` is refused |
-| open | [`tools-save-after-purged-version-locks-out-readers`](tools-save-after-purged-version-locks-out-readers.md) | After the current version of a public snapshot is purged, or FILE is renamed, the next save silently makes it private |
+| fixed | [`tools-save-after-purged-version-locks-out-readers`](tools-save-after-purged-version-locks-out-readers.md) | A save after a purge or rename made a public snapshot private |
 | open | [`tools-shared-save-drops-execute-right`](tools-shared-save-drops-execute-right.md) | A shared snapshot drops a right to execute that an ACL gave, so the job runs the next program on `PATH` and exits 0 |
 | open | [`tools-snapshot-link-keeps-savers-mounts`](tools-snapshot-link-keeps-savers-mounts.md) | A saved symlink to storage that was not mounted where the snapshot was saved never gains the prefix, so ranks read and write live storage, with exit 0 |
 | open | [`tools-snapshot-link-reads-live`](tools-snapshot-link-reads-live.md) | With `--snapshot`, a path under `{treecache}` that passes an absolute symlink in the saved tree reads and writes live storage, and the job exits 0 |
 | open | [`tools-snapshot-other-case-is-missing`](tools-snapshot-other-case-is-missing.md) | From a snapshot of storage that ignores case, a name in another case is "not found", and the job exits 0 |
 | open | [`tools-status-job-ignores-remote-shell`](tools-status-job-ignores-remote-shell.md) | `status --job` ignores the centre's `remote-shell`, so it fails wherever plain `ssh` does not reach the nodes |
-| open | [`tools-unchanged-save-skips-privacy-check`](tools-unchanged-save-skips-privacy-check.md) | `snapshot save --public` of a tree with a private file is confirmed, if nothing has changed and the version was opened by hand |
+| fixed | [`tools-unchanged-save-skips-privacy-check`](tools-unchanged-save-skips-privacy-check.md) | An unchanged shared save skipped its check of rights |
 | open | [`tools-unparsed-host-file-finds-no-files`](tools-unparsed-host-file-finds-no-files.md) | If the host file of LSF or a like scheduler does not parse, `run` caches on one host only; ranks elsewhere find no input, and the job exits 0 |
 | open | [`tools-upgrade-gives-running-job-old-input`](tools-upgrade-gives-running-job-old-input.md) | After a site is upgraded under a running job, its later `treecache run` steps lose `/treecache`, so a second stage reads old input and the job exits 0 |
 | fixed | [`verdict-background-run-takes-error`](verdict-background-run-takes-error.md) | An error in a background `run`'s workers did not fail the driver's `run` |
