@@ -11,4 +11,4 @@ Case: `clients-start-second-error-exits-0`. Group: `verdict`. Status: fixed.
 
 **Cost.** None measured.
 
-**Test.** `TestARunFailsForTheErrorsOfItsTimeOnAnyNode` covers the mechanism though not unwrapped ranks. That is the test, which failed without the fix. The case's five runs are still to be counted.
+**Test.** No test has unwrapped ranks. The nearest is `TestARunFailsForTheErrorsOfItsTimeOnAnyNode`, which failed without the fix. The case was right in 5 of 5 runs.

@@ -11,4 +11,4 @@ Case: `hidden-process-runs-other-code`. Group: `verdict`. Status: fixed.
 
 **Cost.** `TREECACHE_PLAIN_ERRORS=1` must be set for such a process's parent or rank, since its own cannot be seen.
 
-**Test.** `TestWhoIsKilledForAFailureInSoftware`, whose row for a hidden process asserted the opposite before. The case is the script, which failed without the fix. The case's five runs are still to be counted.
+**Test.** `TestWhoIsKilledForAFailureInSoftware` asserted the opposite before, and now agrees with the tester's script, which failed without the fix. The case was right in 5 of 5 runs.

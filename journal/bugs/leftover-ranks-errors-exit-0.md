@@ -1,5 +1,5 @@
-# A rank that outlived its `run` lost input, and the job exited 0
-Case: `leftover-ranks-errors-exit-0`. Group: `verdict`. Status: fixed.
+# A job can exit 0 after a rank that outlived its `run` is killed for an error
+Case: `leftover-ranks-errors-exit-0`. Group: `verdict`. Status: open.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -7,10 +7,6 @@ Case: `leftover-ranks-errors-exit-0`. Group: `verdict`. Status: fixed.
 
 **Cause.** Once the launcher had left, the agents' news reached nobody.
 
-**Fix.** The reader and its rank are killed, with the reason in their own output, and a Slurm batch job is ended first. See [the rule](../errors-need-a-reporter.md).
+**Fix.** In part. The reader and its rank are killed, with the reason in their own output, so no wrong result is written. The agent should also end a Slurm batch job, but the job still exited 0 in 3 of 5 runs. Why is not known. See [the rule](../errors-need-a-reporter.md).
 
-**Wrong guesses.** Killing alone left the job's status 0, since the script never looked at its step's.
-
-**Cost.** An error in a leftover monitor ends the job, unless it has `TREECACHE_PLAIN_ERRORS=1`.
-
-**Test.** `TestABatchJobEndsForAnErrorInARankThatHasOutlivedItsRun` and `TestAReaderIsKilledForAnErrorThatNoRunWillReport`, which failed without the fix. The case's five runs are still to be counted.
+**Test.** `testbed/known/testdata/leftover-ranks-errors-exit-0.sh` shows it.

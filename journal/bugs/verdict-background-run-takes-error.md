@@ -11,4 +11,4 @@ Case: `verdict-background-run-takes-error`. Group: `verdict`. Status: fixed.
 
 **Cost.** Parallel tasks fail together, as in 3cbe8d6.
 
-**Test.** `TestARunFailsForTheErrorsOfItsTimeOnAnyNode`, whose earlier form showed the runs beside it exiting 0. The case is the script, which failed without the fix. The case was right in 5 of 5 runs.
+**Test.** `TestARunFailsForTheErrorsOfItsTimeOnAnyNode` now asserts it, as does the tester's script, which failed without the fix. The case was right in 5 of 5 runs.
