@@ -13,7 +13,7 @@ func TestMarksAreFilledIn(t *testing.T) {
 	c := Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true, InPlace: true}
 	argv, err := c.Command(strings.Fields("aprun -n 2 {treecache-exec} python --in={treecache}/x"), t.Errorf)
 	require.NoError(t, err)
-	assert.Equal(t, "aprun -n 2 "+strings.Join(c.wrapper(), " ")+" python --in=/d/0/mnt/x", strings.Join(argv, " "))
+	assert.Equal(t, "aprun -n 2 "+strings.Join(c.lateExec(), " ")+" --dir /d -- python --in=/d/0/mnt/x", strings.Join(argv, " "))
 	assert.Contains(t, strings.Join(argv, " "), " /d/bin/treecache --dir /d -- python ")
 
 	t.Setenv("PYTHONPATH", "{treecache}/a:{treecache}/b")

@@ -36,6 +36,9 @@ func lodge(j door.Job, killWait time.Duration) (cgroups []string, err error) {
 		}
 		cgroups = append(cgroups, dir)
 	}
+	if len(own.Cgroups) == 0 && killWait == 0 { // the epilog needs to know nothing
+		return cgroups, nil
+	}
 	text, _ := json.Marshal(own) // never fails
 	return cgroups, errors.Join(err, os.MkdirAll(lodgings, 0o700), os.WriteFile(lodgings+j.ID, text, 0o600))
 }
