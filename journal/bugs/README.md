@@ -506,33 +506,33 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| fixed | [`saved-prefix-path-runs-strangers-program`](saved-prefix-path-runs-strangers-program.md) | A path that a job saved ran another user's program in the next job |
-| fixed | [`later-job-keeps-removed-paths`](later-job-keeps-removed-paths.md) | A job submitted by `/usr/bin/sbatch` ran another user's program from its `PATH` |
-| fixed | [`unseen-leftover-runs-strangers-program`](unseen-leftover-runs-strangers-program.md) | A rank's leftover child ran another user's programs from the removed prefix |
-| fixed | [`lost-host-step-runs-strangers-program`](lost-host-step-runs-strangers-program.md) | After a reboot, a task farm's next task ran another user's program in place of the wrapper |
-| fixed | [`tools-save-in-site-job-ignores-acl`](tools-save-in-site-job-ignores-acl.md) | A shared save of a directory in place published files that an ACL kept private |
-| fixed | [`userns-hides-directory-owner`](userns-hides-directory-owner.md) | In a user namespace, `--tmp-dir` could be a directory that a stranger had made |
-| fixed | [`stranger-remakes-snapshot-directory`](stranger-remakes-snapshot-directory.md) | After a purge, a job ran the snapshot of a stranger who had made its directory again |
-| fixed | [`piped-job-file-unchecked`](piped-job-file-unchecked.md) | A node that read its job from a pipe joined a colleague's job |
-| fixed | [`stranger-stops-launch`](stranger-stops-launch.md) | Another user's empty directory on one node stopped every launch |
-| fixed | [`memory-stores-linked-or-preloaded-input`](memory-stores-linked-or-preloaded-input.md) | Linked or preloaded input was copied into the launch memory |
-| fixed | [`truth-public-false-stays-public`](truth-public-false-stays-public.md) | `snapshot save --public=false` published the new version all the same |
-| fixed | [`version-names-visible`](version-names-visible.md) | After one save with `--group`, anybody could list all versions |
+| open | [`saved-prefix-path-runs-strangers-program`](saved-prefix-path-runs-strangers-program.md) | A path that a job saved, such as `sys.executable`, runs another user's program in the next job |
+| open | [`later-job-keeps-removed-paths`](later-job-keeps-removed-paths.md) | A job that a rank submits by `/usr/bin/sbatch` has the removed prefix on its `PATH`, and runs another user's `date` |
+| open | [`unseen-leftover-runs-strangers-program`](unseen-leftover-runs-strangers-program.md) | A rank's leftover child that has set its process title runs another user's programs from the removed prefix |
+| open | [`lost-host-step-runs-strangers-program`](lost-host-step-runs-strangers-program.md) | After a host reboots, a task farm's next task there runs another user's program in place of the wrapper, and `run` exits 0 |
+| open | [`tools-save-in-site-job-ignores-acl`](tools-save-in-site-job-ignores-acl.md) | At a site, a shared `snapshot save` inside a job that caches the directory in place ignores ACLs, and publishes private files |
+| open | [`userns-hides-directory-owner`](userns-hides-directory-owner.md) | Inside a user namespace, `--tmp-dir` may be another user's directory, who can then make the job run their program |
+| open | [`stranger-remakes-snapshot-directory`](stranger-remakes-snapshot-directory.md) | After a purge, an unchanged job line runs the snapshot of a stranger who made the directory again |
+| open | [`piped-job-file-unchecked`](piped-job-file-unchecked.md) | With the help's own line, `ssh HOST treecache node --job - <job`, the user's node joins a colleague's job |
+| open | [`stranger-stops-launch`](stranger-stops-launch.md) | Another user's empty directory on one node stops every launch that has that node |
+| open | [`memory-stores-linked-or-preloaded-input`](memory-stores-linked-or-preloaded-input.md) | Input is copied into the launch memory if its links are spelt through a symlink, or with `--software . --preload .` |
+| open | [`truth-public-false-stays-public`](truth-public-false-stays-public.md) | `snapshot save --public=false` is accepted, and publishes the new version to all users all the same |
+| open | [`version-names-visible`](version-names-visible.md) | After one save with `--group`, anybody can list all versions' names, times and sizes |
 
 ### Saved work is lost
 
 | | case | bug |
 |---|---|---|
-| fixed | [`tools-advised-line-drops-dry-run`](tools-advised-line-drops-dry-run.md) | An advised line lost the program's own `--dry-run` |
-| fixed | [`partial-purge-replaces-snapshot`](partial-purge-replaces-snapshot.md) | A nearly purged tree replaced its snapshot |
-| fixed | [`tools-save-by-site-prefix-unusable`](tools-save-by-site-prefix-unusable.md) | No job could start from a snapshot saved by way of `/treecache` |
-| fixed | [`prune-removes-version-behind-down-link`](prune-removes-version-behind-down-link.md) | `prune` removed a version whose link passed through storage that was down |
-| fixed | [`prune-misses-passing-link`](prune-misses-passing-link.md) | `prune` removed a version that a second link had just left |
-| fixed | [`tools-prune-takes-months-for-minutes`](tools-prune-takes-months-for-minutes.md) | `--older-than 6M` was read as six minutes |
-| fixed | [`first-two-saves-miss-each-other`](first-two-saves-miss-each-other.md) | A slow first save undid a later one |
+| open | [`tools-advised-line-drops-dry-run`](tools-advised-line-drops-dry-run.md) | The line that a launch tells the user to paste has lost the program's own `--dry-run` (or `--daemon`), so it does the real thing |
+| open | [`partial-purge-replaces-snapshot`](partial-purge-replaces-snapshot.md) | After a purge that leaves 1 file of 301, a save replaces the good snapshot with no warning, and `prune` removes the only copy |
+| open | [`tools-save-by-site-prefix-unusable`](tools-save-by-site-prefix-unusable.md) | `snapshot save /treecache/PATH` on a login node is confirmed and replaces the good snapshot, but no job can start from it |
+| open | [`prune-removes-version-behind-down-link`](prune-removes-version-behind-down-link.md) | `prune` removes a version that `paper.snap` keeps, with no warning, if the link passes through a file system that is not mounted |
+| open | [`prune-misses-passing-link`](prune-misses-passing-link.md) | `prune` removes at once a version that a second link has only just left, and a running job loses its files |
+| open | [`tools-prune-takes-months-for-minutes`](tools-prune-takes-months-for-minutes.md) | `snapshot prune --older-than 6M` is read as six minutes, and deletes versions that running jobs use |
+| open | [`first-two-saves-miss-each-other`](first-two-saves-miss-each-other.md) | On storage that remembers missing names, a slow first save undoes a later one that was confirmed |
 | open | [`memory-probe-takes-quota`](memory-probe-takes-quota.md) | A launch memory's probe takes nearly all of a quota for an instant, and the job's own file is refused |
 | open | [`cp-destroys-current-version`](cp-destroys-current-version.md) | The superuser's `cp backup FILE` overwrites the current version |
-| fixed | [`tools-restore-then-save-locks-out-group`](tools-restore-then-save-locks-out-group.md) | A save after FILE was removed made a shared snapshot private |
+| open | [`tools-restore-then-save-locks-out-group`](tools-restore-then-save-locks-out-group.md) | After a shared snapshot is restored with `cp -f`, following the next save's remedy silently makes it private |
 
 ### The exit status is wrong
 
@@ -542,7 +542,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`start-step-on-other-node-exits-0`](start-step-on-other-node-exits-0.md) | After `start`, a `run` on another node exited 0 after its rank's error |
 | fixed | [`auto-leftover-error-outruns-cancel`](auto-leftover-error-outruns-cancel.md) | A cache that outlived its `run` gave the error before it cancelled the job |
 | fixed | [`auto-signalled-run-hides-later-errors`](auto-signalled-run-hides-later-errors.md) | After a `run` was ended by a signal, its cache's errors ended nothing |
-| fixed | [`leftover-ranks-errors-exit-0`](leftover-ranks-errors-exit-0.md) | A rank that outlived its `run` lost input, and the job exited 0 |
+| open | [`leftover-ranks-errors-exit-0`](leftover-ranks-errors-exit-0.md) | A rank that outlives the command of `run` loses input to `ESTALE`, nothing is printed, and the job exits 0 |
 | fixed | [`front-lazy-unmount-exits-0`](front-lazy-unmount-exits-0.md) | A lazy unmount under ranks went unnoticed |
 | fixed | [`start-step-exits-0-after-lost-mount`](start-step-exits-0-after-lost-mount.md) | After `start`, a `run` whose node lost its supervisor exited 0 |
 | fixed | [`unreachable-host-error-exits-0`](unreachable-host-error-exits-0.md) | A worker on a host that was cut off got `EIO`, and `run` exited 0 |
@@ -798,15 +798,15 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`site-one-node-misses-own-mount`](site-one-node-misses-own-mount.md) | A batch job of one node can no longer read its script's own mount through the cache |
 | open | [`tools-changed-licensed-directory-looks-empty`](tools-changed-licensed-directory-looks-empty.md) | From a shared snapshot, a changed directory that an ACL opens to the user gives `EACCES`, so the job runs other code, finds no input, and exits 0 |
 | open | [`tools-doctor-passes-fatal-site-conf`](tools-doctor-passes-fatal-site-conf.md) | `doctor` passes `packs-dir = $TMPDIR` and `interface = eth0, fast0` in site.conf, and each gets every job that uses `/treecache` cancelled |
-| fixed | [`tools-prune-forgets-rollback`](tools-prune-forgets-rollback.md) | A `chgrp` hid a rollback from `prune` |
+| open | [`tools-prune-forgets-rollback`](tools-prune-forgets-rollback.md) | After a rollback and its undoing, a `chgrp` of the newest version makes `prune` remove at once the version that a running job uses |
 | open | [`tools-purged-data-set-refuses-path`](tools-purged-data-set-refuses-path.md) | Once a saved data set's directory is purged, the job's unchanged line with `--snapshot` and `--path` is refused |
-| fixed | [`tools-save-after-purged-version-locks-out-readers`](tools-save-after-purged-version-locks-out-readers.md) | A save after a purge or rename made a public snapshot private |
+| open | [`tools-save-after-purged-version-locks-out-readers`](tools-save-after-purged-version-locks-out-readers.md) | After the current version of a public snapshot is purged, or FILE is renamed, the next save silently makes it private |
 | open | [`tools-shared-save-drops-execute-right`](tools-shared-save-drops-execute-right.md) | A shared snapshot drops a right to execute that an ACL gave, so the job runs the next program on `PATH` and exits 0 |
 | open | [`tools-snapshot-link-keeps-savers-mounts`](tools-snapshot-link-keeps-savers-mounts.md) | A saved symlink to storage that was not mounted where the snapshot was saved never gains the prefix, so ranks read and write live storage, with exit 0 |
 | open | [`tools-snapshot-link-reads-live`](tools-snapshot-link-reads-live.md) | With `--snapshot`, a path under `{treecache}` that passes an absolute symlink in the saved tree reads and writes live storage, and the job exits 0 |
 | open | [`tools-snapshot-other-case-is-missing`](tools-snapshot-other-case-is-missing.md) | From a snapshot of storage that ignores case, a name in another case is "not found", and the job exits 0 |
 | open | [`tools-status-job-ignores-remote-shell`](tools-status-job-ignores-remote-shell.md) | `status --job` ignores the centre's `remote-shell`, so it fails wherever plain `ssh` does not reach the nodes |
-| fixed | [`tools-unchanged-save-skips-privacy-check`](tools-unchanged-save-skips-privacy-check.md) | An unchanged shared save skipped its check of rights |
+| open | [`tools-unchanged-save-skips-privacy-check`](tools-unchanged-save-skips-privacy-check.md) | `snapshot save --public` of a tree with a private file is confirmed, if nothing has changed and the version was opened by hand |
 | open | [`tools-unparsed-host-file-finds-no-files`](tools-unparsed-host-file-finds-no-files.md) | If the host file of LSF or a like scheduler does not parse, `run` caches on one host only; ranks elsewhere find no input, and the job exits 0 |
 | open | [`tools-upgrade-gives-running-job-old-input`](tools-upgrade-gives-running-job-old-input.md) | After a site is upgraded under a running job, its later `treecache run` steps lose `/treecache`, so a second stage reads old input and the job exits 0 |
 | fixed | [`verdict-background-run-takes-error`](verdict-background-run-takes-error.md) | An error in a background `run`'s workers did not fail the driver's `run` |

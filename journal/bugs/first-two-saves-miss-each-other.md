@@ -1,5 +1,5 @@
 # A slow first save undid a later one
-Case: `first-two-saves-miss-each-other`. Group: `kept`. Status: fixed.
+Case: `first-two-saves-miss-each-other`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

@@ -1,5 +1,5 @@
 # A job submitted by `/usr/bin/sbatch` ran another user's program from its `PATH`
-Case: `later-job-keeps-removed-paths`. Group: `strangers`. Status: fixed.
+Case: `later-job-keeps-removed-paths`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

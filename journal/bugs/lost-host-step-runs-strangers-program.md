@@ -1,5 +1,5 @@
 # After a reboot, a task farm's next task ran another user's program in place of the wrapper
-Case: `lost-host-step-runs-strangers-program`. Group: `strangers`. Status: fixed.
+Case: `lost-host-step-runs-strangers-program`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

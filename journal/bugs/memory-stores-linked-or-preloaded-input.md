@@ -1,5 +1,5 @@
 # Linked or preloaded input was copied into the launch memory
-Case: `memory-stores-linked-or-preloaded-input`. Group: `strangers`. Status: fixed.
+Case: `memory-stores-linked-or-preloaded-input`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

@@ -1,5 +1,5 @@
 # A nearly purged tree replaced its snapshot
-Case: `partial-purge-replaces-snapshot`. Group: `kept`. Status: fixed.
+Case: `partial-purge-replaces-snapshot`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

@@ -1,5 +1,5 @@
 # A node that read its job from a pipe joined a colleague's job
-Case: `piped-job-file-unchecked`. Group: `strangers`. Status: fixed.
+Case: `piped-job-file-unchecked`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

@@ -1,5 +1,5 @@
 # `prune` removed a version whose link passed through storage that was down
-Case: `prune-removes-version-behind-down-link`. Group: `kept`. Status: fixed.
+Case: `prune-removes-version-behind-down-link`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

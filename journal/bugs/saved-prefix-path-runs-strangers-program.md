@@ -1,5 +1,5 @@
 # A path that a job saved ran another user's program in the next job
-Case: `saved-prefix-path-runs-strangers-program`. Group: `strangers`. Status: fixed.
+Case: `saved-prefix-path-runs-strangers-program`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

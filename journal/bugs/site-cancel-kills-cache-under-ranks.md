@@ -14,3 +14,4 @@ Case: `site-cancel-kills-cache-under-ranks`. Group: `cancel`. Status: fixed.
 **Cost.** A suspension no longer freezes the cache, and Slurm's accounts of the extern step leave it out. Only the freezer of cgroup v1 has been tried; the rest goes by Slurm's source.
 
 **Test.** `TestTheCacheLastsAsLongAsItsRanksAndNoLonger`, jobs `automatic cache` and `run at a site`.
+The case fails at 3cbe8d6, and was right in 5 of 5 runs after the fix. The new tests have not been run without it.

@@ -1,5 +1,5 @@
 # After a purge, a job ran the snapshot of a stranger who had made its directory again
-Case: `stranger-remakes-snapshot-directory`. Group: `strangers`. Status: fixed.
+Case: `stranger-remakes-snapshot-directory`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

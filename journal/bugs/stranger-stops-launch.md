@@ -1,5 +1,5 @@
 # Another user's empty directory on one node stopped every launch
-Case: `stranger-stops-launch`. Group: `strangers`. Status: fixed.
+Case: `stranger-stops-launch`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

@@ -1,5 +1,5 @@
 # An advised line lost the program's own `--dry-run`
-Case: `tools-advised-line-drops-dry-run`. Group: `kept`. Status: fixed.
+Case: `tools-advised-line-drops-dry-run`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

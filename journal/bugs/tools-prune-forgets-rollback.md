@@ -1,5 +1,5 @@
 # A `chgrp` hid a rollback from `prune`
-Case: `tools-prune-forgets-rollback`. Group: `kept`. Status: fixed.
+Case: `tools-prune-forgets-rollback`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

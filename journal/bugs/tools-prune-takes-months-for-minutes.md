@@ -1,5 +1,5 @@
 # `--older-than 6M` was read as six minutes
-Case: `tools-prune-takes-months-for-minutes`. Group: `kept`. Status: fixed.
+Case: `tools-prune-takes-months-for-minutes`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

@@ -1,5 +1,5 @@
 # A save after FILE was removed made a shared snapshot private
-Case: `tools-restore-then-save-locks-out-group`. Group: `kept`. Status: fixed.
+Case: `tools-restore-then-save-locks-out-group`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

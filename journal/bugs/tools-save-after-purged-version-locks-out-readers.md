@@ -1,5 +1,5 @@
 # A save after a purge or rename made a public snapshot private
-Case: `tools-save-after-purged-version-locks-out-readers`. Group: `kept`. Status: fixed.
+Case: `tools-save-after-purged-version-locks-out-readers`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

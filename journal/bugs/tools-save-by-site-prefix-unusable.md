@@ -1,5 +1,5 @@
 # No job could start from a snapshot saved by way of `/treecache`
-Case: `tools-save-by-site-prefix-unusable`. Group: `kept`. Status: fixed.
+Case: `tools-save-by-site-prefix-unusable`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

@@ -1,5 +1,5 @@
 # A shared save of a directory in place published files that an ACL kept private
-Case: `tools-save-in-site-job-ignores-acl`. Group: `strangers`. Status: fixed.
+Case: `tools-save-in-site-job-ignores-acl`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

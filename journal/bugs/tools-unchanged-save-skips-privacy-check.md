@@ -1,5 +1,5 @@
 # An unchanged shared save skipped its check of rights
-Case: `tools-unchanged-save-skips-privacy-check`. Group: `kept`. Status: fixed.
+Case: `tools-unchanged-save-skips-privacy-check`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

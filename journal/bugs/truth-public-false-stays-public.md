@@ -1,5 +1,5 @@
 # `snapshot save --public=false` published the new version all the same
-Case: `truth-public-false-stays-public`. Group: `strangers`. Status: fixed.
+Case: `truth-public-false-stays-public`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

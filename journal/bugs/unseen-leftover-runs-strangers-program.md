@@ -1,5 +1,5 @@
 # A rank's leftover child ran another user's programs from the removed prefix
-Case: `unseen-leftover-runs-strangers-program`. Group: `strangers`. Status: fixed.
+Case: `unseen-leftover-runs-strangers-program`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

@@ -14,3 +14,4 @@ Case: `user-cancelled-job-holds-nodes`. Group: `cancel`. Status: fixed.
 **Cost.** The nodes are free 4 s and the lingering time after the signal. A launcher that is stopped for 4 s after a SIGTERM loses its cache if no rank is running.
 
 **Test.** `TestTheCacheLastsAsLongAsItsRanksAndNoLonger`, jobs `four nodes`, and `TestACacheOutlivesASIGTERMAfterWhichItsJobGoesOn`. `TestRanksKeepTheCacheWhileTheyHandleScancel` failed as soon as the test centre had cgroups.
+The case fails at 3cbe8d6, and was right in 5 of 5 runs after the fix. The new tests have not been run without it.

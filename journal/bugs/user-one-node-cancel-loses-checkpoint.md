@@ -14,3 +14,4 @@ Case: `user-one-node-cancel-loses-checkpoint`. Group: `cancel`. Status: fixed.
 **Cost.** One step for each launch on one node, so for each task of an array. The ranks' first step is number 1. Where each step has a private `/tmp`, the batch script no longer sees the prefix, as in larger jobs.
 
 **Test.** `TestTheCacheLastsAsLongAsItsRanksAndNoLonger`, jobs `one node`, and `TestAPlainSrunCountsItsTasksBesideTheCacheOfOneNode`.
+The case fails at 3cbe8d6, and was right in 5 of 5 runs after the fix. The new tests have not been run without it.

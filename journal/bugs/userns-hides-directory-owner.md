@@ -1,5 +1,5 @@
 # In a user namespace, `--tmp-dir` could be a directory that a stranger had made
-Case: `userns-hides-directory-owner`. Group: `strangers`. Status: fixed.
+Case: `userns-hides-directory-owner`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 

@@ -1,5 +1,5 @@
 # After one save with `--group`, anybody could list all versions
-Case: `version-names-visible`. Group: `strangers`. Status: fixed.
+Case: `version-names-visible`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
