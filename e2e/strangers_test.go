@@ -46,3 +46,27 @@ on n3 rm -r $dir`)
 	assert.Equal(t, "task\nfailed\n", c.stdout)
 	assert.Contains(t, c.stderr, "has a directory of another user in its place on n3")
 }
+
+func TestNoRankStartsWhereAnotherUserHasMadeALastingPrefix(t *testing.T) {
+	c := inCentre(t, `printf 'n%s\n' 1 2 3 >hosts
+for flags in "" "--hosts hosts"; do
+	seen=$(as-user treecache run -q $flags -- printenv TREECACHE_PREFIX); there=${flags:+on n3}
+	$there rm -r /tmp/treecache4242
+	$there env AS=postdoc as-user mkdir -p /tmp/treecache4242/same
+	as-user treecache run -q $flags -- echo ran
+	$there env AS=postdoc as-user mkdir -p $seen
+	as-user treecache run -q $flags -- echo ran || echo refused
+	$there rm -r /tmp/treecache4242
+done`)
+	assert.Equal(t, "ran\nrefused\nran\nrefused\n", c.stdout)
+	assert.Contains(t, c.stderr, "paths that your earlier jobs saved")
+}
+
+func TestOneMachineKeepsItsPrefixWhenItsTemporaryFilesGo(t *testing.T) {
+	c := inCentre(t, `show() { as-user treecache run -q -- printenv TREECACHE_PREFIX; }
+{ show; rm -r /tmp/treecache4242; show; } 2>&1 | uniq | wc -l
+rm .local/state/treecache/prefix-here; chmod 500 .local/state/treecache
+{ show; show; } | uniq | wc -l`)
+	assert.Equal(t, "1\n1\n", c.stdout)
+	assert.Contains(t, c.stderr, "prefix is temporary")
+}

@@ -16,6 +16,8 @@ type prefixPlace struct {
 	Base scratch.Base
 	// State holds the nodes' directories.
 	State string
+	// HandedOut is that of the usual base, if the launch cannot have it.
+	HandedOut []string
 }
 
 func (p prefixPlace) isStable() bool { return filepath.Dir(p.State) == p.Base.Stable() }
@@ -38,13 +40,13 @@ func (h *hostPrefix) offer(s AgentSettings, o *reservation) {
 // take returns the directory of the host's nodes, given the launcher's choice.
 func (h *hostPrefix) take(p prefixPlace) (state string, err error) {
 	switch {
-	case p == prefixPlace{}:
+	case p.State == "":
 		return h.dir, nil
 	case !p.isStable():
 		_ = h.claim.Remove() // another launch may have use for it
 		h.claim = nil
 	}
-	if err = p.Base.Make(); err == nil && !p.isStable() {
+	if err = cmp.Or(scratch.CheckHandedOut(p.HandedOut), p.Base.Make()); err == nil && !p.isStable() {
 		h.claim, err = scratch.Make(p.State)
 	}
 	if err != nil {

@@ -35,6 +35,10 @@ func (f *Fleet) takeOwnPrefix(parent, temporary string, present []string) (p pre
 		host = here
 	}
 	if host != "" {
+		p.HandedOut = p.Base.HandedOut()
+		if err := scratch.CheckHandedOut(p.HandedOut); err != nil {
+			return p, err
+		}
 		temporary, p.Base = fmt.Sprintf("%q is not your own directory on %s (have it removed)", p.Base, host), p.Base.Spare()
 	}
 	if temporary == "" {
@@ -67,7 +71,12 @@ func (f *Fleet) stableName(base scratch.Base) (string, error) {
 	if f.Remote {
 		return base.StableName()
 	}
-	return base.StableNameHere()
+	name, noHome := base.StableNameHere()
+	if noHome == nil {
+		return name, nil
+	}
+	f.notify("this launch's prefix is temporary, since the lasting one's name cannot be kept (%v): paths under it work only until %q is removed", noHome, base)
+	return base.StableNameWithin()
 }
 
 // reserve makes the launch's directories on a machine that is none of its hosts, since the command is given their names here too.

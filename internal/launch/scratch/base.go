@@ -46,14 +46,38 @@ func (b Base) Make() error {
 // NewName returns a path in b that no other launch has.
 func (b Base) NewName() string { return filepath.Join(string(b), randomName()) }
 
-// prefixSecret gives the stable prefix its name.
-const prefixSecret owned.Secret = "prefix"
+// These give the stable prefixes their names.
+const prefixSecret, hereSecret owned.Secret = "prefix", "prefix-here"
 
 // StableName returns the path in Stable that is the same for all of the user's launches on other machines.
 func (b Base) StableName() (string, error) { return b.named(prefixSecret.AtHome()) }
 
 // StableNameHere is StableName for launches on this machine alone. It may be a login node, where all can see the name.
-func (b Base) StableNameHere() (string, error) { return b.named(prefixSecret.In(string(b))) }
+func (b Base) StableNameHere() (string, error) { return b.named(hereSecret.AtHome()) }
+
+// StableNameWithin is StableNameHere for a user whose home can keep nothing. It lasts only as long as b.
+func (b Base) StableNameWithin() (string, error) { return b.named(prefixSecret.In(string(b))) }
+
+// HandedOut returns the stable names that earlier launches may have given out, as far as the user's home tells.
+func (b Base) HandedOut() (names []string) {
+	for _, secret := range []owned.Secret{prefixSecret, hereSecret} {
+		if name, err := b.named(secret.FindAtHome()); err == nil {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// CheckHandedOut returns an error if another user has made one of those names on this machine.
+func CheckHandedOut(names []string) error {
+	for _, name := range names {
+		base := filepath.Dir(filepath.Dir(name))
+		if _, absent := os.Lstat(name); absent == nil && owned.Private(base) != nil {
+			return fmt.Errorf("paths that your earlier jobs saved lead into %q, and %w; have it removed", base, owned.ErrForeign)
+		}
+	}
+	return nil
+}
 
 func (b Base) named(secret string, err error) (string, error) {
 	if err != nil {
