@@ -1,5 +1,5 @@
 # A job submitted by `/usr/bin/sbatch` ran another user's program from its `PATH`
-Case: `later-job-keeps-removed-paths`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `later-job-keeps-removed-paths`. Group: `strangers`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -12,3 +12,5 @@ Case: `later-job-keeps-removed-paths`. Group: `strangers`. Status: open. The fix
 **Cost.** None of its own.
 
 **Test.** `TestAnotherUserCanNeitherMakeASavedPathNorStopALaunch`. The case's script makes the name that 3cbe8d6 used, so any new name would pass it; the test makes the new one. Each failed without the fix.
+
+**Runs.** The case is right 5 of 5.

@@ -1,5 +1,5 @@
 # After a reboot, a task farm's next task ran another user's program in place of the wrapper
-Case: `lost-host-step-runs-strangers-program`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `lost-host-step-runs-strangers-program`. Group: `strangers`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -12,3 +12,5 @@ Case: `lost-host-step-runs-strangers-program`. Group: `strangers`. Status: open.
 **Cost.** One shell for each such rank. A script there must pass the words on as `"$@"`.
 
 **Test.** `TestAFarmsLaterTaskRunsNoOtherUsersProgramOnARebootedHost`. Each failed without the fix.
+
+**Runs.** The case is right 5 of 5.

@@ -1,5 +1,5 @@
 # Linked or preloaded input was copied into the launch memory
-Case: `memory-stores-linked-or-preloaded-input`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `memory-stores-linked-or-preloaded-input`. Group: `strangers`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -12,3 +12,5 @@ Case: `memory-stores-linked-or-preloaded-input`. Group: `strangers`. Status: ope
 **Cost.** No call to storage. With both a memory and named input, the root node keeps the name of each symlink that it fetches.
 
 **Test.** `TestInputIsKnownThroughOtherSymlinksInAnyOrder` and `TestSoftwareThatIsAlsoPreloadedIsInput`. Each failed without the fix.
+
+**Runs.** The case is right 5 of 5.

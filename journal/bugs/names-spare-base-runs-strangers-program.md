@@ -1,11 +1,14 @@
 # A launch that sees a stranger's directory at its base starts its ranks, which run the stranger's program
-Case: `names-spare-base-runs-strangers-program`. Group: `later`. Status: open.
+Case: `names-spare-base-runs-strangers-program`. Group: `later`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. No fix has been tried. Its script is the test.
+**Found by** an independent tester (a model).
 
-- Kind: security (another user's code runs). NEW: 3cbe8d6 refuses the launch.
-- Promise: issue 51, "never hand out a path that another user can make later".
-- Trigger: a job saves a path under its stable prefix. Another user reads the prefix in /proc/mounts, and makes it once /tmp is emptied. One machine, no flag, no race.
-- Shows: the next launch says only "prefix is temporary", runs the stranger's program, and exits 0. 2 of 2 at ff18864d. The control is right.
-- Cause: ade502f6 removed scratch.CheckStable; takeOwnPrefix takes a spare base. The secret is never changed, so one look serves for good. The fixer's "known rest" names the leak, but not that the old guard caught it.
-- A fix to try: if the base is another's and the stable name exists in it, start no rank. An empty directory then still stops nothing. Use that check also for launches with a temporary prefix.
+**How it showed.** Another user read a lasting prefix in `/proc/mounts`, and made it once `/tmp` had been emptied. The next launch said only "prefix is temporary", ran that user's program by a saved path, and exited 0. 3cbe8d6 refused the launch.
+
+**Cause.** The fix of [`stranger-stops-launch`](stranger-stops-launch.md) took out the check of the usual base, and trusted that nobody knows the name.
+
+**Fix.** A launch that takes a spare base tells each host the lasting names. If one exists in a base that is not the user's, no rank starts (`scratch.CheckHandedOut`). A directory without that name still stops nothing. [A name that is made after the check](seen-prefix-runs-strangers-program.md) remains.
+
+**Cost.** A user who has seen the name can stop launches on that host.
+
+**Test.** `TestNoRankStartsWhereAnotherUserHasMadeALastingPrefix` failed without the fix. The case is right 5 of 5.

@@ -1,5 +1,5 @@
 # A node that read its job from a pipe joined a colleague's job
-Case: `piped-job-file-unchecked`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `piped-job-file-unchecked`. Group: `strangers`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -12,3 +12,5 @@ Case: `piped-job-file-unchecked`. Group: `strangers`. Status: open. The fix belo
 **Cost.** Each node that reads a pipe walks to one symlink in the home: about five lookups, or 50,000 at 9,600 nodes. It fails if the home stalls for 5 s. `run` is not affected.
 
 **Test.** `TestANodeJoinsOnlyItsUsersJobThroughAPipe`. Each failed without the fix.
+
+**Runs.** The case is right 5 of 5.

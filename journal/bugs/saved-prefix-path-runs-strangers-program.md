@@ -1,5 +1,5 @@
 # A path that a job saved ran another user's program in the next job
-Case: `saved-prefix-path-runs-strangers-program`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `saved-prefix-path-runs-strangers-program`. Group: `strangers`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -16,3 +16,5 @@ The lasting prefix takes its name from a secret in the user's home. A launch on 
 **Cost.** One directory for each user and node stays. A launch with whole nodes reads one symlink in the home, on one machine, and waits up to 5 s for it. Paths that 3cbe8d6 handed out no longer work.
 
 **Test.** `TestAnotherUserCanNeitherMakeASavedPathNorStopALaunch` and `TestTheLastingPrefixIsNamedByASecretInTheHome`. The case's script makes the name that 3cbe8d6 used, so any new name would pass it; the test makes the new one. Each failed without the fix.
+
+**Runs.** The case is right 5 of 5.

@@ -1,5 +1,5 @@
 # After a purge, a job ran the snapshot of a stranger who had made its directory again
-Case: `stranger-remakes-snapshot-directory`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `stranger-remakes-snapshot-directory`. Group: `strangers`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -12,3 +12,5 @@ Case: `stranger-remakes-snapshot-directory`. Group: `strangers`. Status: open. T
 **Cost.** One more walk of the path for each launch. A stranger's public snapshot in such a place must be copied first.
 
 **Test.** `TestNoStrangerMayHaveMadeTheWayToASnapshot`. Each failed without the fix.
+
+**Runs.** The case is right 5 of 5.

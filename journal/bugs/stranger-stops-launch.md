@@ -1,5 +1,5 @@
 # Another user's empty directory on one node stopped every launch
-Case: `stranger-stops-launch`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `stranger-stops-launch`. Group: `strangers`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -12,3 +12,5 @@ Case: `stranger-stops-launch`. Group: `strangers`. Status: open. The fix below i
 **Cost.** Each such launch leaves an empty directory on its nodes.
 
 **Test.** `TestAnotherUserCanNeitherMakeASavedPathNorStopALaunch`. The case's script makes the name that 3cbe8d6 used, so any new name would pass it; the test makes the new one. Each failed without the fix.
+
+**Runs.** The case is right 5 of 5.

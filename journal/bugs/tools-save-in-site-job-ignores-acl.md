@@ -1,5 +1,5 @@
 # A shared save of a directory in place published files that an ACL kept private
-Case: `tools-save-in-site-job-ignores-acl`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `tools-save-in-site-job-ignores-acl`. Group: `strangers`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -12,3 +12,5 @@ Case: `tools-save-in-site-job-ignores-acl`. Group: `strangers`. Status: open. Th
 **Cost.** Not measured. It asks for an ACL and a `stat` for each file, as before.
 
 **Test.** `TestASharedSaveSeesACLsBeneathACover`. Each failed without the fix.
+
+**Runs.** The case is right 5 of 5.

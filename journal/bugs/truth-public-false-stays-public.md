@@ -1,5 +1,5 @@
 # `snapshot save --public=false` published the new version all the same
-Case: `truth-public-false-stays-public`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `truth-public-false-stays-public`. Group: `strangers`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -12,3 +12,5 @@ Case: `truth-public-false-stays-public`. Group: `strangers`. Status: open. The f
 **Cost.** None.
 
 **Test.** `TestASnapshotIsSharedWithoutItsHistoryAndCanBeMadePrivateAgain`. Each failed without the fix.
+
+**Runs.** The case is right 5 of 5.

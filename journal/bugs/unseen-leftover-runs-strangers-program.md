@@ -1,5 +1,5 @@
 # A rank's leftover child ran another user's programs from the removed prefix
-Case: `unseen-leftover-runs-strangers-program`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `unseen-leftover-runs-strangers-program`. Group: `strangers`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -12,3 +12,5 @@ Case: `unseen-leftover-runs-strangers-program`. Group: `strangers`. Status: open
 **Cost.** None of its own.
 
 **Test.** `TestAnotherUserCanNeitherMakeASavedPathNorStopALaunch`. The case's script looks only for `treecache-*`, and so does not try the new directory; the test does. Each failed without the fix.
+
+**Runs.** The case is right 5 of 5.

@@ -1,5 +1,5 @@
 # In a user namespace, `--tmp-dir` could be a directory that a stranger had made
-Case: `userns-hides-directory-owner`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `userns-hides-directory-owner`. Group: `strangers`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -12,3 +12,5 @@ Case: `userns-hides-directory-owner`. Group: `strangers`. Status: open. The fix 
 **Cost.** In a user namespace, a directory that root has made in `/tmp` is refused too.
 
 **Test.** `TestAUserNamespaceDoesNotHideWhoMadeTheTemporaryDirectory`. Each failed without the fix.
+
+**Runs.** The case is right 5 of 5.

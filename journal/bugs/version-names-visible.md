@@ -1,5 +1,5 @@
 # After one save with `--group`, anybody could list all versions
-Case: `version-names-visible`. Group: `strangers`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `version-names-visible`. Group: `strangers`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -12,3 +12,5 @@ Case: `version-names-visible`. Group: `strangers`. Status: open. The fix below i
 **Cost.** Colleagues cannot list the versions either.
 
 **Test.** `TestASnapshotIsSharedWithoutItsHistoryAndCanBeMadePrivateAgain`. Each failed without the fix.
+
+**Runs.** The case is right 5 of 5.
