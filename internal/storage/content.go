@@ -69,6 +69,9 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 	case readErr != nil:
 		return readErr
 	}
+	if err := c.wayHolds(h.mount, path); err != nil {
+		return err
+	}
 	return got.check(size)
 }
 

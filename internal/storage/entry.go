@@ -121,7 +121,10 @@ func (q *entryCall) attempt() (e item.Entry, err error) {
 
 	h, err := q.find()
 	if miss, ok := errors.AsType[noEntry](err); ok {
-		return e, q.proveMiss(miss.errno)
+		if err = q.proveMiss(miss.errno); item.IsRefusal(err) && !errors.Is(err, unix.ESTALE) {
+			err = cmp.Or(q.wayHolds(q.dir.mount, q.dir.path), err)
+		}
+		return e, err
 	}
 	if err != nil {
 		return e, err
@@ -246,6 +249,9 @@ func (q *entryCall) prove(h *handle) (item.Entry, error) {
 
 	e := h.seen.Entry
 	if e.Granted, err = q.granted(h, e); err != nil {
+		return e, err
+	}
+	if err := q.wayHolds(h.mount, q.Path); err != nil {
 		return e, err
 	}
 	switch {

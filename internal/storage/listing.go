@@ -149,7 +149,7 @@ func (l *lister) unchanged(h *handle, st stat) error {
 	case !l.asAtInstant(h, st, l.dir) && !h.mount.automounter():
 		return changedNames(l.path)
 	}
-	return nil
+	return l.wayHolds(h.mount, l.path)
 }
 
 // flush emits the names so far, if it is time to and they can be proved just now.

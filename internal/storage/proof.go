@@ -82,7 +82,7 @@ func (r *Reader) altered(m *mount, dir stat) bool {
 // dirInPlace fails unless the directory's descriptor, which a name has just been found by,
 // still leads to the snapshot's directory. One stat serves all lookups that end meanwhile.
 func (q *entryCall) dirInPlace() error {
-	st, err := q.dir.proof.prove(alone{}, func() {}, func() (stat, error) { return q.forAll().fresh(q.dir) })
+	st, err := q.freshForAll(q.dir)
 	if err != nil || q.asAtInstant(q.dir, st, q.Parent) || isWaypoint(q.dir.path, q.Parent) {
 		return err
 	}

@@ -4,7 +4,6 @@
 // named by its image's stamps, and holds the bytes and a checksum. Packs are dealt into sets, as in a
 // processor's cache, and whoever adds to a full set removes its least recently used. So no job needs an
 // account of the whole. A job locks the file of a pack that it is fetching, and the others wait for it.
-// In the same way, jobs that run at once share their checks of remembered files.
 //
 // See journal/many-jobs.md.
 package kept
@@ -37,6 +36,9 @@ const (
 	// DefaultSize is that of the memories.
 	DefaultSize = memory.DefaultSize
 
+	// version is part of each pack's name. It changes when what earlier builds have kept may be wrong.
+	version = 2
+
 	sets    = 64
 	sumSize = 16
 	// packSize is what a whole pack takes on disk.
@@ -50,8 +52,7 @@ func Dir(parent string) string { return fmt.Sprint(parent, "/treecache.packs.", 
 
 // A Store is one job's use of the directory. It is safe for concurrent use.
 type Store struct {
-	dir    func() (*os.Root, error)
-	checks func() (checks, error)
+	dir func() (*os.Root, error)
 	// packs is how many fit.
 	packs    int64
 	patience time.Duration
@@ -68,7 +69,6 @@ func New(parent string, size int64) *Store {
 		}
 		return dir, err
 	})}
-	s.checks = sync.OnceValues(s.openChecks)
 	s.stalled.Store(new(time.Time))
 	return s
 }
@@ -81,7 +81,7 @@ type ID struct {
 
 // IDOf returns that of a chunk of a file, whose stamps must be sure to show any change.
 func IDOf(chunk item.Key, file item.Entry) ID {
-	image := sha256.Sum256(fmt.Appendln(nil, file.Volume, file.Ino, file.Size, file.Mtime, file.Ctime, chunk.Path))
+	image := sha256.Sum256(fmt.Appendln(nil, version, file.Volume, file.Ino, file.Size, file.Mtime, file.Ctime, chunk.Path))
 	set := (int64(image[0]) + int64(chunk.Index)) % sets
 	return ID{set, fmt.Sprintf("%d/%.16x-%d.pack", set, image, chunk.Index)}
 }

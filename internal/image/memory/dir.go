@@ -99,7 +99,7 @@ func Plan(spec *job.Spec, command []string, size int64, files *storage.Planner) 
 }
 
 // version is part of each memory's name. It changes when what earlier builds have remembered may be wrong, or they could not read this one's.
-const version = "4"
+const version = "5"
 
 // prepare makes the memory with a label if there is none, and returns its real path.
 func prepare(label string) (string, error) {

@@ -32,18 +32,3 @@ func (r *Reader) keptOrRead(ctx context.Context, key item.Key, file item.Entry, 
 func (r *Reader) isImage(name string) bool {
 	return r.inMemory(name) || slices.Contains(r.spec.Snapshots, name) && !r.spec.SavesInput(name)
 }
-
-// checkedOrRead is storage.Reader's Entry, but of the jobs on this node only one checks a remembered file.
-func (r *Reader) checkedOrRead(ctx context.Context, req storage.EntryRequest, buf []byte) (answer item.Answer, err error) {
-	if r.spec.Memory.Packs == "" || !r.MayShare(req) {
-		return r.Reader.Entry(ctx, req, buf)
-	}
-	if r.packs.Check(req.Path, req.Known, func() bool {
-		answer, err = r.Reader.Entry(ctx, req, buf)
-		e, _ := answer.Entry() // which is zero for a refusal
-		return err == nil && e == req.Known && r.MayShare(req)
-	}) {
-		answer.Meta = req.Known.Append(nil)
-	}
-	return answer, err
-}

@@ -12,7 +12,7 @@ import (
 	"kestrel.example/treecache/internal/view"
 )
 
-func TestJobsOnANodeShareChecksButSeeEachChangeBeforeTheirInstant(t *testing.T) {
+func TestJobsOnANodeEachCheckEveryFileThemselves(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	s.memory.Packs, s.memory.PacksSize = t.TempDir(), kept.DefaultSize
@@ -26,7 +26,7 @@ func TestJobsOnANodeShareChecksButSeeEachChangeBeforeTheirInstant(t *testing.T) 
 	first, second := begin(), begin()
 	s.readAll(first)
 	ops, _ := s.cost(func() { s.readAll(second) })
-	assert.Less(t, ops, int64(len(s.want)/3))
+	assert.Greater(t, ops, int64(len(s.want)*2/3), "another job may be looking at another tree")
 
 	s.write("env/d1/f5", "xy"+s.want["env/d1/f5"][2:])
 	s.readAll(begin())

@@ -170,7 +170,7 @@ func (r *Reader) Entry(ctx context.Context, req storage.EntryRequest, buf []byte
 	if len(records) > 0 && (!req.Inline || !records[0].Entry.IsFile()) {
 		req.Known = records[0].Entry
 	}
-	answer, err := r.checkedOrRead(ctx, req, buf)
+	answer, err := r.Reader.Entry(ctx, req, buf)
 	entry, refusal := answer.Entry()
 	if err != nil || refusal != nil {
 		return answer, err
