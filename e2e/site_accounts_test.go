@@ -72,3 +72,11 @@ test ! -e ran`, "treecache", "job-container", "CENTRE_SITE=cache-size = 256M")
 	assert.Regexp(t, badDefault, c.stderr)
 	assert.Regexp(t, badDefault, c.stdout)
 }
+
+func TestWithAnInstallationStatusOfAJobGoesByTheCentresRemoteShell(t *testing.T) {
+	c := inCentre(t, `ln -s /bin/false bin/ssh
+as-user sbatch -Q -N2 --exclusive --wait -o out --wrap 'cat /treecache/shared/storage/env/data; until [ -e go ]; do sleep 0.1; done' & job=$!
+await grep -qs cached out
+as-user treecache status --job 1 >&2 && echo answered; touch go; wait $job`, "CENTRE_SITE=remote-shell = /usr/bin/ssh -T")
+	assert.Equal(t, "answered\n", c.stdout)
+}

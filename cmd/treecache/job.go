@@ -52,6 +52,9 @@ func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error
 	if err == nil {
 		err = cmp.Or(checkServed(spec, mounts, spec.ManyMachines()), checkMarks(command))
 	}
+	if err == nil && !spec.Lasting { // which fills in no marks
+		err = checkMarkedPaths(os.Environ())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -125,13 +128,18 @@ func checkMarks(command []string) error {
 	bare := strings.Trim(job.PrefixMark, "{}")
 	exists := func(path string) bool { _, err := os.Lstat(path); return err == nil }
 	for _, word := range command {
-		if markedRelativePath.MatchString(word) {
-			return fmt.Errorf("%q leads nowhere, since %[2]s needs an absolute path after it, as in %[2]s$PWD/data", word, job.PrefixMark)
-		}
 		path, marked := strings.CutPrefix(word[strings.Index(word, "=")+1:], bare+"/")
 		if marked && strings.Contains(strings.Trim(path, "/"), "/") && !exists(bare) && exists("/"+path) {
 			return fmt.Errorf("%q leads nowhere; if your shell has dropped its braces, as csh does, write '%s'%s", word, job.PrefixMark, shellescape.Quote("/"+path))
 		}
+	}
+	return checkMarkedPaths(command)
+}
+
+// checkMarkedPaths refuses an argument or a variable that has a relative path after the mark.
+func checkMarkedPaths(words []string) error {
+	if at := slices.IndexFunc(words, markedRelativePath.MatchString); at >= 0 {
+		return fmt.Errorf("%q leads nowhere, since %[2]s needs an absolute path after it, as in %[2]s$PWD/data", words[at], job.PrefixMark)
 	}
 	return nil
 }

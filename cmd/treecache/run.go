@@ -136,7 +136,7 @@ func (f *launchFlags) startForSteps(ctx context.Context, command []string) (*lau
 // forStep returns a cache that is already running as a step should now use it, and tells the user what it will not serve.
 func forStep(cache launch.Cache, command []string) (launch.Cache, error) {
 	installed, err := cache.Installed()
-	if err != nil {
+	if err := cmp.Or(err, checkMarkedPaths(slices.Concat(command, os.Environ()))); err != nil {
 		return cache, err
 	}
 	if cache.OnStorage = installed.Changed(); len(cache.OnStorage) > 0 {

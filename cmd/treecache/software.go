@@ -32,10 +32,16 @@ func searchFor(command []string, mounts storage.Mounts) software.Search {
 	if at := slices.Index(command, launch.ExecMark); at >= 0 {
 		launcher, ranks = command[:at], command[at+1:]
 	}
+	var others [][]string
+	for at := len(command) - len(ranks) + 1; at < len(command); at++ {
+		if slices.Contains(line.Programs, at) || command[at-1] == launch.ExecMark {
+			others = append(others, job.Fill(command[at:], ""))
+		}
+	}
 	workDir, cached := strings.CutPrefix(line.WorkDir, job.PrefixMark)
 	self, _ := os.Executable() // the launch says if there is none
 	return software.Search{
-		Command: ranks, Self: self, WorkDir: workDir, WorkDirCached: cached,
+		Command: ranks, Others: others, Self: self, WorkDir: workDir, WorkDirCached: cached,
 		Environ: slices.Concat(os.Environ(), launcher), // which may begin with `env NAME=value`
 		Steps:   len(launcher) == 0,
 		IsMountPoint: func(dir string) bool {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -89,7 +90,11 @@ func (j numberedJob) askFirstHost(ctx context.Context, question string) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	argv := append(strings.Fields(defaultRemoteShell), host, shellescape.QuoteCommand(numberedJob(id).command(question)))
+	flags, c := unflaggedLaunch()
+	if err := cmp.Or(applySiteDefaults(c), flags.check()); err != nil {
+		return nil, err
+	}
+	argv := append(strings.Fields(flags.remoteShell), host, shellescape.QuoteCommand(numberedJob(id).command(question)))
 	var said bytes.Buffer
 	text, err := launch.OutputOf(exec.CommandContext(ctx, argv[0], argv[1:]...), &said)
 	if _, isShells := errors.AsType[*exec.ExitError](err); isShells {

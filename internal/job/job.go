@@ -55,6 +55,8 @@ type Spec struct {
 	Snapshots []string
 	// SavedDirs are the directories that those were saved from.
 	SavedDirs []string
+	// SavedNames are other names of those, or of their parts. They are sought only where the prefix may be needed.
+	SavedNames []Tree
 	// SavedInput are those of them that hold input. Ranks deal that out among them, so no node may guess by another's reads.
 	SavedInput []string
 	// Software are the real paths of the software that the launch found or was told, and caches.

@@ -59,6 +59,11 @@ func Plan(chosen Spec, command, environ []string, openSnapshot SnapshotOpener) (
 	if err := s.resolve(); err != nil {
 		return nil, err
 	}
+	for _, dir := range s.Excluded {
+		if !WithinAny(dir, s.Software) {
+			pins = append(pins, filepath.Dir(dir))
+		}
+	}
 	s.Pins = distinct(slices.Concat(pins, s.Snapshots, impliedPins(cwd, command, environ)))
 	s.Hints = distinct(slices.Concat(s.Paths, projectDirs(cwd, command)))
 	return s, nil
@@ -177,6 +182,12 @@ func (s *Spec) resolve() (err error) {
 	for _, dir := range s.Excluded {
 		if WithinAny(dir, slices.Concat(s.InPlace, s.SavedDirs)) {
 			err = fmt.Errorf("--exclude: %q cannot stay uncached, since it is inside a directory of --in-place or --snapshot", dir)
+		}
+	}
+	for _, dir := range s.Excluded { // under the prefix, a program comes to a symlink by its directory's real path
+		parent, _ := filepath.EvalSymlinks(filepath.Dir(dir)) // as dir has been
+		if link := filepath.Join(parent, filepath.Base(dir)); !slices.Contains(s.Excluded, link) && !WithinAny(link, slices.Concat(s.InPlace, s.SavedDirs)) {
+			s.Excluded = append(s.Excluded, link)
 		}
 	}
 	return err

@@ -86,6 +86,12 @@ func (s *Spec) Relocation() Relocation {
 			m.Trees, m.Saved = append(m.Trees, Tree{Path: dir, Real: dir}), append(m.Saved, dir)
 		}
 	}
+	for _, name := range s.SavedNames {
+		if tree, _ := TreeOf(name.Real, m.Trees); WithinAny(name.Real, m.Saved) {
+			name.Kind = tree.Kind
+			m.Trees, m.Saved = append(m.Trees, name), append(m.Saved, name.Path)
+		}
+	}
 	m.Environments = slices.DeleteFunc(slices.Clone(s.Environments), func(e Environment) bool { return WithinAny(e.Real, m.Except) })
 	return m
 }

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -136,6 +137,7 @@ func (c Cache) Environ(command []string) []string {
 			}
 		}
 	}
+	own = slices.DeleteFunc(own, func(setting string) bool { return strings.HasPrefix(setting, rank.OnStorageVariable+"=") }) // it may be of another cache
 	// Settings for launchers go first, so that any of the user's own win.
 	// HPE's mpiexec would copy the wrapper to every node, though each has its own.
 	environ := slices.Concat([]string{"PALS_TRANSFER=false"}, own, c.Variables())
@@ -166,9 +168,14 @@ func (c Cache) wrapper(options ...string) []string {
 // and would fall back to /tmp. It leaves out a line with several programs, since each may have a directory of its own.
 func (c Cache) cachedWorkDir(line cmdline.Line) string {
 	dir, closed := line.WorkDir, c.closedToSlurm()
+	environ, moved := cmdline.Surroundings(line.Words(), job.Fill(os.Environ(), c.Prefix))
+	if line.Srun {
+		dir = cmp.Or(dir, job.Getenv(environ, remoteDirVariable))
+	}
 	onTheWay := dir
 	if (line.Srun || line.Flux) && !filepath.IsAbs(dir) {
-		onTheWay, _ = syscall.Getwd()
+		cwd, _ := syscall.Getwd()
+		onTheWay = cmdline.From(cwd, moved)
 		dir = filepath.Join(onTheWay, dir)
 	}
 	if !job.WithinAny(dir, closed) && !job.WithinAny(onTheWay, closed) || len(line.Programs) > 1 {
@@ -196,6 +203,9 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	command = job.Fill(command, c.Prefix)
 	if dirs, ok := os.LookupEnv("PATH"); ok && c.onHost() { // for this process's own search for the launcher
 		_ = os.Setenv("PATH", job.Fill([]string{dirs}, c.Prefix)[0]) // it was a valid value
+	}
+	if command, err = c.seekAsSrun(command); err != nil {
+		return nil, err
 	}
 	perNode := false
 	if c.CountsTasks {
@@ -239,8 +249,10 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		line, err = cmdline.Parse(command)
 	}
 	if err == nil && wrapsFirst(line, nil, mark) { // the agent would also wrap what the user has put before the mark
-		if agent, ok := c.spawnAgent(); ok && c.Namespaced && !line.Srun && !line.Flux && os.Getenv(rank.SpawnAgentVariable) == "" {
-			_ = os.Setenv(rank.SpawnAgentVariable, agent) // it is a valid value
+		for _, variable := range rank.SpawnAgentVariables {
+			if agent, ok := c.spawnAgent(); ok && c.Namespaced && !line.Srun && !line.Flux && os.Getenv(variable) == "" {
+				_ = os.Setenv(variable, agent) // it is a valid value
+			}
 		}
 	}
 	if mark >= 0 {

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -50,4 +51,50 @@ func TestTheLaunchersOwnSearchIsNeverLeftToTheWrapper(t *testing.T) {
 
 	_, err = c.Command(strings.Fields("mpirun --path /new {treecache-exec} solver"), t.Errorf)
 	assert.ErrorContains(t, err, "whole path")
+}
+
+func TestRanksStartWhereEnvOrSlurmsVariableSays(t *testing.T) {
+	t.Chdir("/usr")
+	t.Setenv("PWD", "/usr")
+	for line, want := range map[string]string{
+		"env -C b srun a":                           "--chdir /usr/b ",
+		"nice env --chdir=b env -Cc srun -D d a":    "--chdir /usr/b/c/d ",
+		"env -C /etc srun a":                        "",
+		"numactl -C 0 srun a":                       "--chdir /usr ",
+		"env -C {treecache}/x srun a":               "--chdir /d/0/mnt/x ",
+		"env SLURM_REMOTE_CWD={treecache}/x srun a": "--chdir /d/0/mnt/x ",
+	} {
+		argv, err := Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true, Covered: []string{"/usr"}}.Command(strings.Fields(line), t.Errorf)
+		require.NoError(t, err)
+		assert.Contains(t, strings.Join(argv, " "), "exec --dir /d "+want+"--as-srun", line)
+	}
+}
+
+func TestSrunsProgramIsSoughtBelowPATHFirst(t *testing.T) {
+	t.Setenv("PATH", "/nowhere:/usr")
+	c := Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true}
+	for line, want := range map[string]string{"srun bin/env": "/usr/bin/env", "srun ./bin/env": "./bin/env", "srun bin/mine": "bin/mine", "mpirun bin/env": "bin/env"} {
+		argv, err := c.Command(strings.Fields(line), t.Errorf)
+		require.NoError(t, err)
+		assert.Equal(t, want, argv[len(argv)-1])
+	}
+	_, err := c.Command(strings.Fields("srun --export=NONE bin/env"), t.Errorf)
+	assert.ErrorContains(t, err, "whole path")
+}
+
+func TestWhatAnotherCacheLeftOnStorageIsNotInherited(t *testing.T) {
+	t.Setenv("TREECACHE_ON_STORAGE", "/env")
+	assert.NotContains(t, Cache{Dir: "/d"}.Environ(nil), "TREECACHE_ON_STORAGE=/env")
+}
+
+func TestWorkersOfOpenMPI4And5AreWrapped(t *testing.T) {
+	variables := []string{"OMPI_MCA_orte_fork_agent", "PRTE_MCA_odls_base_exec_agent"}
+	for _, name := range variables {
+		t.Setenv(name, "")
+	}
+	_, err := Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true, Namespaced: true}.Command([]string{"mpirun", "a"}, t.Errorf)
+	require.NoError(t, err)
+	for _, name := range variables {
+		assert.Contains(t, os.Getenv(name), " exec --dir /d")
+	}
 }

@@ -22,7 +22,7 @@ func (c Cache) mpiAgent(program string) (_ string, ok bool) {
 	return strings.Join(wrapper, " "), !c.lacksHosts() && !strings.Contains(strings.Join(wrapper, ""), " ")
 }
 
-// spawnAgent is mpiAgent for rank.SpawnAgentVariable.
+// spawnAgent is mpiAgent for rank.SpawnAgentVariables.
 //
 // On a machine that lacks that agent's program, Open MPI starts no worker, and yet exits 0. Only the cache's hosts have the
 // launch's copy. So a cache on one machine names the installed program, which refuses such a worker, and so fails the job.

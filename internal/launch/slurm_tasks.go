@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/hostlist"
 )
@@ -50,12 +51,13 @@ var cpusInTRES = regexp.MustCompile(`(?i)(?:^|,)cpu[=:](\d+)|$`)
 
 // countTasks returns command with a count for each component that needs one. It reports whether ranks would then get perNodeVariable.
 func countTasks(command []string) (_ []string, perNode bool, err error) {
+	environ, _ := cmdline.Surroundings(command, os.Environ())
 	for i, c := range slices.Backward(cmdline.Components(command)) {
 		// In a heterogeneous job, each group of nodes has its own variables. Slurm lists groups as it does hosts.
 		groups, _ := hostlist.Parse("g[" + cmp.Or(c.Options["het-group"], strconv.Itoa(i)) + "]") // or else srun refuses the line
 		var options []string
 		for _, g := range groups {
-			options = append(options, countOption(c, g.Name[1:]))
+			options = append(options, countOption(c, g.Name[1:], environ))
 		}
 		option := overlap
 		if options = slices.Compact(options); len(options) <= 1 {
@@ -63,6 +65,9 @@ func countTasks(command []string) (_ []string, perNode bool, err error) {
 		}
 		if c.Has("exclusive") && option == overlap {
 			return nil, false, errors.New("this step has --exclusive and CPUs per task, and Slurm cannot count its tasks beside the cache's steps; give srun --ntasks")
+		}
+		if option == overlap && (c.Has("gpus") || job.Getenv(environ, "SLURM_GPUS") != "") && os.Getenv("SLURM_JOB_NUM_NODES") != "1" {
+			return nil, false, errors.New("this step has --gpus and CPUs per task, and Slurm would give it fewer GPUs beside the cache's steps; give srun --ntasks")
 		}
 		if option != "" {
 			command, perNode = slices.Insert(slices.Clone(command), c.At, option), perNode || option != overlap
@@ -72,8 +77,10 @@ func countTasks(command []string) (_ []string, perNode bool, err error) {
 }
 
 // countOption returns the option that c needs on a group of the job's nodes, or "".
-func countOption(c cmdline.Component, group string) string {
-	variable := func(name string) string { return cmp.Or(os.Getenv(name+"_HET_GROUP_"+group), os.Getenv(name)) }
+func countOption(c cmdline.Component, group string, environ []string) string {
+	variable := func(name string) string {
+		return cmp.Or(job.Getenv(environ, name+"_HET_GROUP_"+group), job.Getenv(environ, name))
+	}
 	hasAny := func(s srunSettings) bool {
 		return slices.ContainsFunc(s.options, c.Has) || slices.ContainsFunc(s.variables, func(name string) bool { return variable(name) != "" })
 	}
@@ -99,5 +106,5 @@ func countOption(c cmdline.Component, group string) string {
 
 // StallsBareSrun reports whether an srun with no options, and no `treecache run` before it, would wait for as long as c runs.
 func (c Cache) StallsBareSrun() bool {
-	return c.CountsTasks && countOption(cmdline.Component{}, "0") != ""
+	return c.CountsTasks && countOption(cmdline.Component{}, "0", os.Environ()) != ""
 }

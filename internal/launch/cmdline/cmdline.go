@@ -142,6 +142,9 @@ func FirstProgram(command []string) int {
 	return -1
 }
 
+// Words returns the whole command.
+func (l Line) Words() []string { return l.words }
+
 // Split cuts the command before the first program that it launches, or else at its start.
 func (l Line) Split() (launcher, ranks []string) {
 	if len(l.Programs) == 0 {

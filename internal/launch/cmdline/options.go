@@ -73,7 +73,7 @@ func srunName(name string) string {
 
 // srunLetters names the short options that matter here.
 var srunLetters = map[byte]string{
-	'B': "extra-node-info", 'D': "chdir", 'N': "nodes", 'c': "cpus-per-task", 'e': "error", 'i': "input", 'm': "distribution", 'n': "ntasks", 'o': "output",
+	'G': "gpus", 'B': "extra-node-info", 'D': "chdir", 'N': "nodes", 'c': "cpus-per-task", 'e': "error", 'i': "input", 'm': "distribution", 'n': "ntasks", 'o': "output",
 }
 
 func srunOption(word, next string) (option, bool) {

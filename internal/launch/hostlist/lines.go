@@ -2,6 +2,7 @@ package hostlist
 
 import (
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -40,6 +41,19 @@ func splitLines(text string) (lines []line) {
 		}
 	}
 	return lines
+}
+
+// FirstColumn returns each name once that begins a line of a scheduler's host file, if there is such a file. Unlike ReadFile, it refuses no name.
+func FirstColumn(file string) (names []string) {
+	if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	text, _ := os.ReadFile(file) // or else it is not this user's job
+	for _, l := range splitLines(string(text)) {
+		names = append(names, l.words[0])
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // withoutHeading drops a line that names columns, as sinfo's first does, and any titles above it.

@@ -19,9 +19,12 @@ import (
 
 func (s Search) isEnvironment(top string) bool { return s.has(top, job.EnvironmentMarks...) }
 
-// findEnvironments adds the environment of the ranks' program, and those that a later step or a named search path may lead to.
+// findEnvironments adds the environments of the ranks' programs, and those that a later step or a named search path may lead to.
 func (f *finder) findEnvironments() {
-	if p := f.program; p.File != "" && !p.Shell && !p.Installer {
+	for _, p := range f.programs {
+		if p.File == "" || p.Shell || p.Installer {
+			continue
+		}
 		bin := filepath.Dir(p.Runs())
 		f.addEnvironment(bin)
 		if top := realPath(filepath.Dir(bin)); !f.Shared(top) && !job.WithinAny(top, f.Named) && f.isEnvironment(top) {
@@ -101,11 +104,14 @@ func (f *finder) addEnvironment(bin string) {
 		e.Path = e.Real
 		f.spec.Environments = append(f.spec.Environments, e)
 	}
+	var users []string
 	if job.Getenv(e.Settings, "PYTHONUSERBASE") != "" {
-		bases = append(bases, f.userBase())
+		users = []string{f.userBase()}
 	}
 	if !f.isInPlace(top) {
-		f.watch(top, append(bases, top))
+		f.watch(top, slices.Concat(bases, users, []string{top}))
+	} else if len(users) > 0 && f.firstVisit("watched", users[0]) {
+		f.watch(users[0], users)
 	}
 }
 

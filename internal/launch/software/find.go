@@ -22,6 +22,8 @@ import (
 type Search struct {
 	// Command is the ranks' own, without their launcher, or nil if it is not known. It and Environ may hold job.PrefixMark.
 	Command, Environ []string
+	// Others are the commands of the further programs on the launcher's line, with no marks.
+	Others [][]string
 	// Self is the real path of treecache's own program.
 	Self string
 	// Steps says that other ranks may be launched later, with commands of their own.
@@ -77,6 +79,8 @@ type finder struct {
 	// typed is the Search with its marks.
 	typed   Search
 	program job.Program
+	// programs are that, and those of Others.
+	programs []job.Program
 	// written are the directories that must stay writable, and wanted those that Cover must hold.
 	written, wanted []string
 	seen            map[string]bool
@@ -103,10 +107,15 @@ func Find(spec *job.Spec, typed Search) Found {
 	workDir, _ := filepath.Abs(s.WorkDir) // the job's plan has found the working directory
 	f.WorkDir = realPath(workDir)
 	f.program = job.Inspect(s.Command, s.Environ, f.WorkDir, f)
+	f.programs = []job.Program{f.program}
+	for _, command := range s.Others {
+		f.programs = append(f.programs, job.Inspect(command, s.Environ, f.WorkDir, f))
+	}
 	f.Interpreter = f.program.Interpreter
 	home := job.Getenv(s.Environ, "HOME")
 	f.written = slices.Concat(f.paths(writtenVariables...), []string{f.WorkDir, home + "/.cache", home + "/.julia", home + "/.local/share"})
 
+	f.nameSaved()
 	f.classifyNamed()
 	f.placeNamed()
 	f.findEnvironments()

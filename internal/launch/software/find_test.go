@@ -132,6 +132,27 @@ func TestAStepLearnsOfPackagesThatWereInstalledSinceTheStart(t *testing.T) {
 	assert.Equal(t, []string{top + "/v"}, found.Installed.Changed())
 }
 
+func TestAStepLearnsOfTheUsersPackagesBesideAnEnvironmentInPlace(t *testing.T) {
+	c := layout{files: conda + "home/x", environ: active + "HOME=@/home", named: "@/conda", steps: true}
+	top := c.install(t)
+	_, found := c.find(t, top)
+	assert.Empty(t, found.Installed.Changed())
+	require.NoError(t, os.MkdirAll(top+"/home/.local/lib/python3.12", 0o755))
+	assert.Equal(t, []string{top + "/home/.local"}, found.Installed.Changed())
+}
+
+func TestASavedTreeGainsThePrefixByEachNameThatRanksAreGiven(t *testing.T) {
+	top := layout{files: "p/data/a/x p/out/y scratch->@/p near->@/p/data/a"}.install(t)
+	files := storage.NewPlanner(storage.Config{})
+	defer files.Close()
+	spec := &job.Spec{SavedDirs: words(top, "@/p/data @/p/gone")}
+	Find(spec, Search{
+		Files: files, Command: words(top, "true --in=@/near/x @/scratch/out"), Environ: words(top, "PYTHONPATH=/x:@/scratch/gone/lib"),
+		Shared: func(string) bool { return false },
+	})
+	assert.Equal(t, words(top, "@/p/data @/p/gone @/near @/scratch/gone"), spec.Relocation().Saved)
+}
+
 // check also requires that the flags which a launch suggests leave nothing on storage.
 func check(t *testing.T, layouts map[string]layout) {
 	for name, c := range layouts {

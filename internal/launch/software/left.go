@@ -27,11 +27,12 @@ func (f *finder) leave(dir, why string) {
 
 func (f *finder) noteWhatIsLeft() {
 	m, p := f.spec.Relocation(), f.program
-	own, inEnvironment := m.EnvironmentOf(p)
+	own, _ := m.EnvironmentOf(p)
 	var environments []string
 	for _, e := range m.Environments {
+		isIn := func(p job.Program) bool { its, ok := m.EnvironmentOf(p); return ok && its.Real == e.Real }
 		switch {
-		case inEnvironment && e.Real == own.Real:
+		case slices.ContainsFunc(f.programs, isIn):
 			f.noteRelocated("the environment of the ranks' program", e.Dirs...)
 		case f.Steps:
 			f.noteRelocated("for each step whose program is in it, except shell scripts and installers", e.Dirs...)

@@ -22,8 +22,8 @@ import (
 	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
-// SpawnAgentVariable has Open MPI put the ranks' wrapper before all that it starts, as for MPI_Comm_spawn. Ranks do not inherit that.
-const SpawnAgentVariable = "OMPI_MCA_orte_fork_agent"
+// SpawnAgentVariables have Open MPI 4 and 5 put the ranks' wrapper before all that it starts, as for MPI_Comm_spawn. Ranks do not inherit that.
+var SpawnAgentVariables = []string{"OMPI_MCA_orte_fork_agent", "PRTE_MCA_odls_base_exec_agent"}
 
 // Prepare returns the command line and environment that run command as a rank
 // of a node. Each of settings is a further NAME=value.
@@ -32,7 +32,7 @@ func Prepare(dir job.Dir, node int, command []string, settings ...string) (args,
 	settings = slices.Concat(settings, job.PrefixSettings(prefix), []string{job.NodeVariable + "=" + strconv.Itoa(node)})
 	environ = slices.DeleteFunc(os.Environ(), func(old string) bool {
 		name, value, _ := strings.Cut(old, "=")
-		return name == SpawnAgentVariable && strings.Contains(value, " exec --dir ") ||
+		return slices.Contains(SpawnAgentVariables, name) && strings.Contains(value, " exec --dir ") ||
 			slices.ContainsFunc(settings, func(s string) bool { return strings.HasPrefix(s, name+"=") })
 	})
 	return mountns.Wrap(dir, job.Fill(command, prefix), append(job.Fill(environ, prefix), settings...))

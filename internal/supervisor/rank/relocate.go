@@ -236,7 +236,13 @@ func (m *relocator) plainDirs(searchPath string) (dirs []string) {
 
 func (m *relocator) environ(environ []string) []string {
 	e, _ := m.EnvironmentOf(m.program)
-	added := job.Fill(e.Settings, m.prefix)
+	added := slices.DeleteFunc(job.Fill(e.Settings, m.prefix), func(setting string) bool {
+		base, is := strings.CutPrefix(setting, "PYTHONUSERBASE="+m.prefix)
+		return is && job.WithinAny(base, m.Except)
+	})
+	if len(m.InPlace) > 0 { // each is a mount, at which git would give up its search for the repository
+		added = append(added, "GIT_DISCOVERY_ACROSS_FILESYSTEM=1")
+	}
 	if len(m.InPlace) > 0 || m.Frozen && !m.program.Installer {
 		added = append(added, job.NoUserInstall)
 	}

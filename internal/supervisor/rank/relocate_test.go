@@ -40,6 +40,7 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 		{Path: top + "/venv", Dirs: []string{top + "/venv", top + "/env"}, HasBase: true},
 	}
 	noFlag := job.Relocation{Environments: environments}
+	users := job.Relocation{Environments: []job.Environment{{Path: top + "/env", Dirs: []string{top + "/env"}, Settings: []string{"PYTHONUSERBASE={treecache}/u"}}}}
 	project := job.Relocation{Environments: []job.Environment{{Path: top + "/work", Real: top + "/work", Dirs: []string{top + "/work/bin"}}}}
 	saved := job.Relocation{Frozen: true, Saved: []string{top + "/work"}, Trees: []job.Tree{{Path: top + "/work", Kind: job.Project}}}
 	named := job.Relocation{Environments: environments, Frozen: true, Except: []string{top + "/tool/out"}, Trees: []job.Tree{
@@ -73,6 +74,9 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 		{noFlag, conda, "python -mvenv new", ""},
 		{noFlag, conda + " " + OnStorageVariable + "=@/env", "python", ""},
 		{noFlag, modules, "solver", ""},
+		{users, conda, "python", conda + " PYTHONUSERBASE=%/u %@/env/bin/python"},
+		{users, conda + " " + OnStorageVariable + "=/u", "python", conda + " " + OnStorageVariable + "=/u %@/env/bin/python"},
+		{job.Relocation{InPlace: []string{"/p"}}, "A=1", "solver", "A=1 GIT_DISCOVERY_ACROSS_FILESYSTEM=1 solver"},
 
 		{named, modules + " LD_LIBRARY_PATH=/x::@/tool/lib:@/tool/out ROOT=@/tool", "solver @/tool/c",
 			"PATH=R:%@/tool/bin:/usr/bin LD_LIBRARY_PATH=/x::%@/tool/lib:@/tool/out ROOT=@/tool %@/tool/bin/solver @/tool/c"},

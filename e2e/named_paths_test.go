@@ -1,0 +1,32 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAnExcludedDirectoryIsWritableBesideTheCodeAndBehindSymlinks(t *testing.T) {
+	c := inCentre(t, `mkdir -p fs disk/project/{src,beside} disk/elsewhere; ln -s ../../elsewhere disk/project/src/linked; ln -s project disk/shortcut
+echo 'for out in ../beside linked; do echo written >${0%/*}/$out/x; done' >disk/project/src/train.sh
+chown -hR scientist: disk; bindfs disk fs; cd fs/shortcut/src
+as-user treecache run -q --software . --exclude ../beside --exclude linked -- sh -e train.sh
+cat ../beside/x linked/x; cd /shared`)
+	assert.Equal(t, "written\nwritten\n", c.stdout)
+}
+
+func TestARelativePathAfterTheMarkIsRefusedInVariablesAndSteps(t *testing.T) {
+	c := inCentre(t, `as-user bash -c 'DATA={treecache}data treecache run -q -- echo ran
+eval "$(treecache start -q)"
+DATA={treecache}data treecache run -- echo ran; treecache run -- echo {treecache}data
+treecache stop'`)
+	assert.Empty(t, c.stdout)
+	assert.Equal(t, 3, strings.Count(c.stderr, "needs an absolute path"))
+}
+
+func TestEachProgramOfALineHasItsEnvironmentCached(t *testing.T) {
+	c := inCentre(t, `for name in learner actor; do mkdir -p backing/$name/conda-meta; install -D /bin/true backing/$name/bin/python; done
+as-user treecache run --dry-run -- mpirun -n 1 storage/learner/bin/python : -n 3 storage/actor/bin/python`)
+	assert.Contains(t, c.stdout, `cached: "/shared/storage/learner" "/shared/storage/actor"`)
+}

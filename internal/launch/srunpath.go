@@ -1,0 +1,41 @@
+package launch
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/cmdline"
+)
+
+// seekAsSrun gives a whole path to each program such as bin/solver that srun would find below a directory of PATH.
+// The wrapper, like a shell, would look only in the working directory.
+func (c Cache) seekAsSrun(command []string) ([]string, error) {
+	line, _ := cmdline.Parse(command) // or else it has no programs
+	environ, _ := cmdline.Surroundings(command, os.Environ())
+	command = slices.Clone(command)
+	for _, at := range line.Programs {
+		name := command[at]
+		if !line.Srun || !strings.Contains(name, "/") || name[0] == '/' || name[0] == '.' {
+			continue
+		}
+		for _, dir := range job.Fill(filepath.SplitList(job.Getenv(environ, "PATH")), c.Prefix) {
+			if _, absent := exec.LookPath(strings.TrimPrefix(dir, c.Prefix) + "/" + name); absent != nil || dir == "" { // a login node has no cache
+				continue
+			}
+			for _, component := range cmdline.Components(command) {
+				if export := cmp.Or(component.Options["export"], job.Getenv(environ, "SLURM_EXPORT_ENV"), "ALL"); !strings.EqualFold(export, "ALL") {
+					return nil, fmt.Errorf("srun may take %q from %q, which is on PATH; give the program's whole path", name, dir)
+				}
+			}
+			command[at] = dir + "/" + name
+			break
+		}
+	}
+	return command, nil
+}
