@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -24,8 +25,24 @@ import (
 
 // plan makes the Spec of a job on nodes whose ranks will run command (nil if it
 // is not known), and tells the user what they should know before it starts. Of
-// the nodes, only the hosts need be known yet.
-func (f *jobFlags) plan(nodes []job.Address, command []string) (*job.Spec, error) {
+// the nodes, only the hosts need be known yet. It gives up when ctx ends, since storage may be stalled.
+func (f *jobFlags) plan(ctx context.Context, nodes []job.Address, command []string) (*job.Spec, error) {
+	var spec *job.Spec
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		spec, err = f.makeSpec(nodes, command)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return spec, err
+	case <-ctx.Done():
+		return nil, errInterrupted
+	}
+}
+
+func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, error) {
 	f.Nodes, f.CacheMemory = nodes, int(f.cacheMemory)
 	mounts, err := storage.ReadMounts()
 	if err != nil {

@@ -71,7 +71,7 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 	if err != nil {
 		return nil, err
 	}
-	spec, o, err := f.planOn(allocation, command)
+	spec, o, err := f.planOn(ctx, allocation, command)
 	if err != nil {
 		return nil, err
 	}
@@ -87,9 +87,9 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 }
 
 // planOn returns all that launch.Start needs.
-func (f *launchFlags) planOn(allocation launch.Allocation, command []string) (*job.Spec, launch.Options, error) {
+func (f *launchFlags) planOn(ctx context.Context, allocation launch.Allocation, command []string) (*job.Spec, launch.Options, error) {
 	f.Ranks, _ = strconv.Atoi(os.Getenv("SLURM_NTASKS")) // or else it is not known
-	spec, err := f.plan(nodesOn(allocation.Hosts, 1), command)
+	spec, err := f.plan(ctx, nodesOn(allocation.Hosts, 1), command)
 	if err != nil {
 		return nil, launch.Options{}, err
 	}

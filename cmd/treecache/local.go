@@ -86,8 +86,10 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 		}
 		defer func() { _ = proc.Undisturbed(claim.Remove) }() // Close has reported what cannot go
 	}
-	h, err := l.start(command)
-	if err != nil {
+	h, err := l.start(ctx, command)
+	if errors.Is(err, errInterrupted) {
+		return interrupted()
+	} else if err != nil {
 		return err
 	}
 
@@ -121,7 +123,7 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 }
 
 // start plans the job and starts its nodes.
-func (l *localJob) start(command []string) (*supervisor.Host, error) {
+func (l *localJob) start(ctx context.Context, command []string) (*supervisor.Host, error) {
 	nodes, slots := make([]job.Address, l.nodes), make([]supervisor.Slot, l.nodes)
 	for i := range nodes {
 		nodes[i].Host, slots[i].Node = "127.0.0.1", i
@@ -130,7 +132,7 @@ func (l *localJob) start(command []string) (*supervisor.Host, error) {
 			return nil, fmt.Errorf("open a port for node %d: %w", i, err)
 		}
 	}
-	spec, err := l.plan(nodes, command)
+	spec, err := l.plan(ctx, nodes, command)
 	if err != nil {
 		return nil, err
 	}

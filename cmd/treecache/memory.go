@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"kestrel.example/treecache/internal/image"
 	"kestrel.example/treecache/internal/image/kept"
 	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
@@ -103,11 +105,24 @@ func (f *jobFlags) planPacks(m *job.Memory, mounts storage.Mounts) error {
 // centreSnapshots returns those of a centre's snapshots that hold any of the job's software.
 // The job can do without them, so one that cannot be used is left out.
 func centreSnapshots(spec *job.Spec, mounts storage.Mounts) (versions []string) {
-	for _, file := range filepath.SplitList(os.Getenv(memory.SnapshotsVariable)) {
-		if file == "" || len(spec.Memory.Dirs) == 0 {
-			continue
-		}
-		version, info, err := describeSnapshot(file)
+	type description struct {
+		version string
+		info    image.Info
+	}
+	files := slices.DeleteFunc(filepath.SplitList(os.Getenv(memory.SnapshotsVariable)), func(file string) bool { return file == "" || len(spec.Memory.Dirs) == 0 })
+	described, failures := make([]description, len(files)), make([]error, len(files))
+	var all sync.WaitGroup
+	for i, file := range files {
+		all.Go(func() {
+			described[i], failures[i] = memory.Within(memory.Patience(spec), func() (description, error) {
+				version, info, err := describeSnapshot(file)
+				return description{version, info}, err
+			})
+		})
+	}
+	all.Wait()
+	for i, file := range files {
+		version, info, err := described[i].version, described[i].info, failures[i]
 		if err == nil {
 			err = mounts.CheckServed(version, spec.ManyMachines())
 		}

@@ -46,7 +46,7 @@ This is for launchers of your own. "treecache run" does it for you.`,
 				return err
 			}
 			flags.Ranks = ranks * len(hosts) * perHost
-			spec, err := flags.plan(nodesOn(hosts, perHost), command)
+			spec, err := flags.plan(c.Context(), nodesOn(hosts, perHost), command)
 			if err != nil {
 				return err
 			}

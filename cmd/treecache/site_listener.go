@@ -102,7 +102,7 @@ func planOwn(a launch.Allocation, use launch.FirstUse) (*job.Spec, launch.Option
 		ranks = append(ranks, os.Getenv("SLURM_JOB_NAME")) // every batch script has that one name, but each needs a trace of its own
 	}
 	f.Lasting, f.steps, f.noFind = true, true, len(bins) == 0
-	spec, o, err := f.planOn(a, ranks)
+	spec, o, err := f.planOn(context.Background(), a, ranks)
 	if err == nil {
 		spec.InPlace = nil // no tree may be swapped under the job's running processes
 	}

@@ -28,9 +28,11 @@ const (
 )
 
 // tellStep is a script that runs its arguments, once it has written stepMark and its step's number as an error line.
+// Their output follows answerMark, since a login script or a TaskProlog may have printed something.
 const (
-	stepMark = "@treecache-step "
-	tellStep = `echo "` + stepMark + `$` + stepVariable + `" >&2; exec "$0" "$@"`
+	stepMark   = "@treecache-step "
+	answerMark = "@treecache-answer"
+	tellStep   = `echo "` + stepMark + `$` + stepVariable + `" >&2; echo ` + answerMark + `; exec "$0" "$@"`
 )
 
 // Summary gathers the job's totals.
@@ -94,5 +96,6 @@ func (s shells) ask(ctx context.Context, f *Fleet, host, command string) ([]byte
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", err, strings.TrimSpace(before+after))
 	}
-	return out, nil
+	_, answer, _ := bytes.Cut(out, []byte(answerMark+"\n"))
+	return answer, nil
 }

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"os"
 	"os/exec"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 type namesItself struct{ remoteShell }
 
 func (namesItself) command(ctx context.Context, host string, _ []string) *exec.Cmd {
-	return exec.CommandContext(ctx, "echo", host)
+	return exec.CommandContext(ctx, "echo", answerMark+"\n"+host)
 }
 
 func TestAfterThePollOnlyAHostThatAnsweredItIsAsked(t *testing.T) {
@@ -29,4 +30,13 @@ func TestAfterThePollOnlyAHostThatAnsweredItIsAsked(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "heard\n", string(answer))
 	}
+}
+
+func TestAGreetingIsNoPartOfAHostsAnswer(t *testing.T) {
+	f := &Fleet{Cache: Cache{Dir: t.TempDir()}, steps: &ownSteps{}}
+	require.NoError(t, os.Mkdir(f.Dir+"/bin", 0o700))
+	require.NoError(t, os.Symlink("/bin/echo", f.program()))
+	answer, err := shells{remoteShell{"sh", "-c", `printf Welcome; exec sh -c "$1"`}}.ask(t.Context(), f, "elsewhere", OrderCommand)
+	require.NoError(t, err)
+	require.Equal(t, OrderCommand+" "+f.Dir+"\n", string(answer))
 }

@@ -106,8 +106,8 @@ func (c Cache) onHost() bool {
 	if owned.Private(c.Dir) != nil {
 		return false
 	}
-	_, absent := os.Stat(c.program())
-	return absent == nil
+	program, absent := os.Lstat(c.program())
+	return absent == nil && program.Mode().IsRegular() // see reserveDir
 }
 
 // lossFile appears when a host has been lost, and with it the directory that ranks would run this program from.

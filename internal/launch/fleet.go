@@ -190,7 +190,13 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	var err error
 	if spec.SitePrefix {
 		f.takeSitePrefix(spec)
-	} else if place, err = f.takeOwnPrefix(o.Parent, temporary, present); err != nil {
+		if !spec.Lasting && f.isApart() {
+			err = f.reserveDir()
+		}
+	} else {
+		place, err = f.takeOwnPrefix(o.Parent, temporary, present)
+	}
+	if err != nil {
 		return err
 	}
 	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)

@@ -1,13 +1,12 @@
 package launch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/owned"
@@ -26,8 +25,7 @@ func (f *Fleet) takeOwnPrefix(parent, temporary string, present []string) (p pre
 		return ""
 	}
 	const here = "this machine"
-	isHere := func(host string) bool { return host == os.Getenv("SLURMD_NODENAME") || isLocal(host) }
-	apart := owned.Private(f.Dir) != nil && !slices.ContainsFunc(f.hosts, isHere) // as a login node is
+	apart := f.isApart()
 
 	p.Base = scratch.BaseIn(parent)
 	host := lacks(func(o reservation) bool { return o.Base })
@@ -84,45 +82,39 @@ func (f *Fleet) reserve(p prefixPlace) error {
 	if err := p.Base.Make(); err != nil {
 		return fmt.Errorf("--tmp-dir: %w", err)
 	}
-	dirs := []string{f.Dir}
-	if !p.isStable() { // which is held already
-		dirs = append(dirs, p.State)
+	err := f.reserveDir()
+	if err == nil && !p.isStable() { // which is held already
+		err = f.hold(p.State)
 	}
-	for _, dir := range dirs {
-		own, err := scratch.Make(dir)
-		if err != nil {
-			return fmt.Errorf("--tmp-dir: %w", err)
-		}
-		f.reserved = append(f.reserved, own)
+	if err != nil {
+		return err
 	}
-	return f.barPrefix()
+	return f.barPrefix(p)
 }
 
-// barPrefix has the prefix give errors on a machine where it is reserved, and sets wasTried.
-//
-// Programs swallow those errors, but Linux sets the access time of a symlink that is followed, if that is no later than
-// its change time. Other launches may share the links, so this one changes only the latter.
-func (f *Fleet) barPrefix() error {
-	if err := os.MkdirAll(f.Prefix, 0o700); err != nil {
+// isApart reports whether this machine is none of the launch's hosts, as a login node is.
+func (f *Fleet) isApart() bool {
+	isHere := func(host string) bool { return host == os.Getenv("SLURMD_NODENAME") || isLocal(host) }
+	return owned.Private(f.Dir) != nil && !slices.ContainsFunc(f.hosts, isHere)
+}
+
+// reserveDir makes the launch's own directory on such a machine. It has a link to the ranks' wrapper, which srun may look for here.
+func (f *Fleet) reserveDir() error {
+	self, err := os.Executable()
+	if err = cmp.Or(err, f.hold(f.Dir)); err != nil {
+		return err
+	}
+	return cmp.Or(os.Mkdir(filepath.Dir(f.program()), 0o700), os.Symlink(self, f.program()))
+}
+
+// hold makes a directory, which lasts until release.
+func (f *Fleet) hold(dir string) error {
+	own, err := scratch.Make(dir)
+	if err != nil {
 		return fmt.Errorf("--tmp-dir: %w", err)
 	}
-	supervisor.Obstruct(f.Prefix)
-	accessed := func() (times []unix.Timespec) {
-		links, _ := os.ReadDir(f.Prefix) // a change shows as well
-		for _, link := range links {
-			var stat unix.Stat_t
-			_ = unix.Lstat(filepath.Join(f.Prefix, link.Name()), &stat)
-			times = append(times, stat.Atim)
-		}
-		return times
-	}
-	links, err := os.ReadDir(f.Prefix)
-	for _, link := range links {
-		err = errors.Join(err, os.Lchown(filepath.Join(f.Prefix, link.Name()), -1, -1))
-	}
-	before := accessed()
-	f.wasTried = func() bool { return !slices.Equal(before, accessed()) }
-	return err
+	f.reserved = append(f.reserved, own)
+	return nil
 }
 
 // release removes the launch's directories on this machine, but for an agent's.

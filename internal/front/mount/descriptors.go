@@ -2,6 +2,8 @@ package mount
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"io"
 
 	"golang.org/x/sys/unix"
@@ -12,7 +14,11 @@ const mostDescriptors = 3
 
 // SendDescriptors sends copies of fds on a socket.
 func SendDescriptors(socket int, fds ...int) error {
-	return unix.Sendmsg(socket, []byte{0}, unix.UnixRights(fds...), nil, unix.MSG_NOSIGNAL)
+	err := unix.Sendmsg(socket, []byte{0}, unix.UnixRights(fds...), nil, unix.MSG_NOSIGNAL)
+	if errors.Is(err, unix.ETOOMANYREFS) {
+		return fmt.Errorf("%w: all of your nodes on this machine share the limit on open files; raise `ulimit -Hn`", err)
+	}
+	return err
 }
 
 // ReceiveDescriptors returns those of the next message on a socket. Flags are as for recvmsg(2).

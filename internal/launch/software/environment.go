@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -211,11 +212,19 @@ func (f *finder) examineSitePackages(top string, own ...string) (source string) 
 			source = code
 		}
 	}
+	// Python first looks in a project's directory that has a package's name. That is often the package's output, as ./wandb is.
+	var inProject item.Listing
+	if job.WithinAny(f.WorkDir, f.Named) {
+		inProject = f.Files.List(f.WorkDir)
+	}
 	for _, lib := range f.pythonLibraries(top) {
 		for _, e := range f.Files.List(lib + "/site-packages") {
 			file := filepath.Join(lib, "site-packages", e.Name)
 			if e.Type == syscall.DT_LNK {
 				check(file)
+			}
+			if name, shadows := inProject.Find(strings.TrimSuffix(e.Name, ".py")); shadows && name.Type == syscall.DT_DIR {
+				f.spec.Pins = append(f.spec.Pins, filepath.Join(f.WorkDir, name.Name))
 			}
 			for _, dir := range f.addedPaths(file) {
 				if strings.HasPrefix(dir, "..") {

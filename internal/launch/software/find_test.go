@@ -153,6 +153,14 @@ func TestASavedTreeGainsThePrefixByEachNameThatRanksAreGiven(t *testing.T) {
 	assert.Equal(t, words(top, "@/p/data @/p/gone @/near @/scratch/gone"), spec.Relocation().Saved)
 }
 
+func TestAProjectsDirectoryThatHasAPackagesNameIsPinned(t *testing.T) {
+	c := layout{files: conda + project + site + "wandb/__init__.py work/wandb/log", environ: active, command: "python t.py", named: "@/work"}
+	top := c.install(t)
+	spec, _ := c.find(t, top)
+	assert.Contains(t, spec.Pins, top+"/work/wandb")
+	assert.NotContains(t, spec.Pins, top+"/work/figures")
+}
+
 // check also requires that the flags which a launch suggests leave nothing on storage.
 func check(t *testing.T, layouts map[string]layout) {
 	for name, c := range layouts {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -66,6 +67,10 @@ func (f *finder) whyInPlace(t job.Tree) string {
 	leadsThere := func(path string) bool {
 		return job.Within(path, t.Real) || job.Within(realPath(filepath.Dir(path)), t.Real) || job.Within(realPath(path), t.Real)
 	}
+	holdsUsersPackages := func() bool { // the job may have no need of the home, which may be stalled
+		holds, _ := memory.Within(memory.Patience(f.spec), func() (bool, error) { return leadsThere(f.userBase() + "/lib"), nil })
+		return holds
+	}
 	switch {
 	case t.Kind == job.MountPoint:
 		return "a mount point"
@@ -73,7 +78,7 @@ func (f *finder) whyInPlace(t job.Tree) string {
 		return "the ranks' program is a shell script"
 	case len(f.Command) == 0:
 		return "a step's program may be a shell script"
-	case !slices.ContainsFunc(slices.Concat(f.code(), f.paths(job.SearchPaths...), []string{f.userBase() + "/lib"}), leadsThere):
+	case !slices.ContainsFunc(slices.Concat(f.code(), f.paths(job.SearchPaths...)), leadsThere) && !holdsUsersPackages():
 		return "neither the ranks' program nor a search path leads there"
 	}
 	return ""
