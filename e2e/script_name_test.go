@@ -40,3 +40,12 @@ END`)
 	const names = "train conda\ntrain venv\npython venv\npython venv\npython conda\n"
 	assert.Equal(t, names+names, c.stdout, c.stderr)
 }
+
+func TestARankGetsItsScriptsNameWithoutWritingToTheNodesDisk(t *testing.T) {
+	c := inCentre(t, `mkdir -p backing/conda/conda-meta; install -D /bin/cat backing/conda/bin/cat
+echo '#!/shared/storage/conda/bin/cat' | install /dev/stdin backing/conda/bin/train
+as-user PATH=/shared/storage/conda/bin:$PATH bash -ec 'eval "$(treecache start -q)"
+chmod 500 $TREECACHE_DIR/0/entrance; treecache run -- train /proc/self/comm | tail -1
+chmod 700 $TREECACHE_DIR/0/entrance; treecache stop'`)
+	assert.Equal(t, "train\n", c.stdout)
+}

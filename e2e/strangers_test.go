@@ -70,3 +70,10 @@ rm .local/state/treecache/prefix-here; chmod 500 .local/state/treecache
 	assert.Equal(t, "1\n1\n", c.stdout)
 	assert.Contains(t, c.stderr, "prefix is temporary")
 }
+
+func TestAFirstLaunchMakesItsSecretBeforeItTakesItsView(t *testing.T) {
+	c := inCentre(t, `mkdir -p fs disk/home/me/.local/share; chown -R scientist: disk; bindfs disk fs
+sed -i 's#4242::/shared#4242::/shared/fs/home/me#' /etc/passwd
+as-user treecache run -q --in-place fs/home -- sh -c 'cd fs/home; cd me; cd .loca?; ls'`)
+	assert.Equal(t, "share\nstate\n", c.stdout)
+}

@@ -71,6 +71,9 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 	if err != nil {
 		return nil, err
 	}
+	if !f.dryRun {
+		allocation.PrepareHome(f.options.Parent)
+	}
 	spec, o, err := f.planOn(ctx, allocation, command)
 	if err != nil {
 		return nil, err

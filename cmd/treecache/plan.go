@@ -46,6 +46,7 @@ This is for launchers of your own. "treecache run" does it for you.`,
 				return err
 			}
 			flags.Ranks = ranks * len(hosts) * perHost
+			sign := job.Signer()
 			spec, err := flags.plan(c.Context(), nodesOn(hosts, perHost), command)
 			if err != nil {
 				return err
@@ -59,7 +60,7 @@ This is for launchers of your own. "treecache run" does it for you.`,
 			if spec.File, err = filepath.Abs(out); err != nil {
 				return err
 			}
-			spec.Sign()
+			sign(spec)
 			if err := job.Save(out, spec); err != nil {
 				return err
 			}

@@ -12,7 +12,12 @@ const (
 	RankDir = "/.treecache-rank"
 	// RelocationFile is the file there that holds the job's Relocation, as a gob.
 	RelocationFile = ".relocation"
+	// NamesDir is the directory below the prefix that has the symlinks of Renamed.
+	NamesDir = "/.treecache-names"
 )
+
+// Renamed returns a symlink with that name to a program. Both paths follow the prefix.
+func Renamed(program, name string) string { return NamesDir + program + NamesDir + "/" + name }
 
 // Submitters returns the programs by which this process's scheduler, if it has one, hands a rank's environment to a later job.
 func Submitters() (names []string) {

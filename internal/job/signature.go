@@ -14,10 +14,14 @@ import (
 // owns a job file, so the key is signed with a secret that the user's machines share.
 const signingSecret owned.Secret = "jobs"
 
-// Sign sets s.Signature, unless the user has no home that can keep the secret.
-func (s *Spec) Sign() {
-	if secret, err := signingSecret.AtHome(); err == nil {
-		s.Signature = s.signature(secret)
+// Signer returns a function that sets a Spec's Signature, unless the user has no home that can keep the secret.
+// Call it before the plan, since it may change the home, which the job may cache.
+func Signer() func(*Spec) {
+	secret, err := signingSecret.AtHome()
+	return func(s *Spec) {
+		if err == nil {
+			s.Signature = s.signature(secret)
+		}
 	}
 }
 

@@ -98,3 +98,12 @@ func TestWorkersOfOpenMPI4And5AreWrapped(t *testing.T) {
 		assert.Contains(t, os.Getenv(name), " exec --dir /d")
 	}
 }
+
+func TestSrunsFilesAreNotSoughtFromACoveredDirectory(t *testing.T) {
+	t.Chdir("/usr")
+	c := Cache{Dir: "/d", Prefix: "/treecache", Remote: true, Covered: []string{"/usr"}}
+	argv, err := c.Command(strings.Fields("srun -o ../logs/%t --input=f -e none a"), t.Errorf)
+	require.NoError(t, err)
+	assert.Contains(t, strings.Join(argv, " "), " -o /logs/%t --input=/usr/f -e none ")
+	assert.NotContains(t, argv, "--chdir=/usr")
+}

@@ -65,6 +65,17 @@ func (f *Fleet) takeOwnPrefix(parent, temporary string, present []string) (p pre
 	return p, f.reserve(p)
 }
 
+// PrepareHome makes what a launch on a needs in the user's home. Call it before the plan, since the job may cache the home.
+func (a Allocation) PrepareHome(parent string) {
+	switch base := scratch.BaseIn(parent); { // the launch reports any failure
+	case whyTemporary(a, parent) != "":
+	case a.Remote():
+		_, _ = base.StableName()
+	default:
+		_, _ = base.StableNameHere()
+	}
+}
+
 func (f *Fleet) stableName(base scratch.Base) (string, error) {
 	if f.Remote {
 		return base.StableName()

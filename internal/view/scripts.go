@@ -13,7 +13,7 @@ import (
 	"kestrel.example/treecache/internal/job"
 )
 
-// WithScripts returns root with job.RankDir and job.ScriptsDir in it, which are not listed.
+// WithScripts returns root with job.RankDir, job.NamesDir and job.ScriptsDir in it, which are not listed.
 //
 // A venv names its base by an absolute path, which leads out of the prefix, and ranks must see that
 // file's exact bytes. So ScriptsDir has the directories that lead to each such venv, and in them:
@@ -23,7 +23,7 @@ import (
 //
 // A rank's interpreter is run from there. It is never on PATH, where only real files may be found.
 func WithScripts(root Node, prefix string, relocation job.Relocation) Node {
-	top := withUnlisted{root, map[string]Node{job.RankDir: madeDir{root, relocation.RankFiles()}}}
+	top := withUnlisted{root, map[string]Node{job.RankDir: madeDir{root, relocation.RankFiles()}, job.NamesDir: naming{root, job.NamesDir}}}
 	m := &mirrored{prefix: prefix, dirs: relocation.Dirs()}
 	for _, e := range relocation.Environments {
 		if e.HasBase {

@@ -40,12 +40,14 @@ type Line struct {
 	mostNodes int
 	// RelativeFiles says that srun or flux is given files which its nodes may seek from there, before any wrapper runs.
 	RelativeFiles bool
+	// files has each of those by the index of the word that it ends.
+	files map[int]string
 }
 
 // Parse reads a launcher's line, which may follow a command such as env or timeout. It never guesses: an unknown
 // option before a word that may be the program is an error. The Line then has no Programs, and the options before that one.
 func Parse(command []string) (Line, error) {
-	l := Line{words: command}
+	l := Line{words: command, files: map[int]string{}}
 	at := FirstProgram(command)
 	if at < 0 {
 		return l, ErrNoLauncher
@@ -101,7 +103,9 @@ func (l *Line) note(o option, at int) {
 	}
 	switch o.name {
 	case "input", "output", "error", "task-prolog", "task-epilog":
-		l.RelativeFiles = l.RelativeFiles || (l.Srun || l.Flux) && IsRelativeFile(value)
+		if (l.Srun || l.Flux) && IsRelativeFile(value) {
+			l.RelativeFiles, l.files[at] = true, value
+		}
 	case "nodes", "ntasks", "n", "np":
 		if count, err := strconv.Atoi(value); err == nil && count > 0 {
 			l.mostNodes = min(count, cmp.Or(l.mostNodes, count))
@@ -180,6 +184,15 @@ func (l Line) In(dir string) []string {
 		return slices.Insert(words, l.optionsAt, "--chdir="+dir)
 	}
 	return slices.Insert(words, l.optionsAt, "-wdir", dir)
+}
+
+// WithFilesFrom returns l with the whole path of each of its RelativeFiles, as seen from dir.
+func (l Line) WithFilesFrom(dir string) Line {
+	l.words, l.RelativeFiles = slices.Clone(l.words), false
+	for at, file := range l.files {
+		l.words[at] = strings.TrimSuffix(l.words[at], file) + job.Absolute(dir, file)
+	}
+	return l
 }
 
 // Nodes returns the most nodes that the line can use, in a job that has so many.

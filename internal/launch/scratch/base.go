@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -49,11 +50,14 @@ func (b Base) NewName() string { return filepath.Join(string(b), randomName()) }
 // These give the stable prefixes their names.
 const prefixSecret, hereSecret owned.Secret = "prefix", "prefix-here"
 
+// A launch asks for its secret twice, and should wait for a stalled home only once.
+var prefixWord, hereWord = sync.OnceValues(prefixSecret.AtHome), sync.OnceValues(hereSecret.AtHome)
+
 // StableName returns the path in Stable that is the same for all of the user's launches on other machines.
-func (b Base) StableName() (string, error) { return b.named(prefixSecret.AtHome()) }
+func (b Base) StableName() (string, error) { return b.named(prefixWord()) }
 
 // StableNameHere is StableName for launches on this machine alone. It may be a login node, where all can see the name.
-func (b Base) StableNameHere() (string, error) { return b.named(hereSecret.AtHome()) }
+func (b Base) StableNameHere() (string, error) { return b.named(hereWord()) }
 
 // StableNameWithin is StableNameHere for a user whose home can keep nothing. It lasts only as long as b.
 func (b Base) StableNameWithin() (string, error) { return b.named(prefixSecret.In(string(b))) }

@@ -133,7 +133,7 @@ func Become(args, environ []string) error {
 		return err
 	}
 	if name != "" {
-		_ = execAs(dir, name, args, environ) // a full disk may cost a rank its name, and Exec explains any other failure
+		_ = execAs(prefix, name, args, environ) // Exec explains any failure
 	}
 	return Exec(args, environ)
 }
