@@ -219,29 +219,8 @@ func TestAKilledRunGivesBackThePrefixAndItsCovers(t *testing.T) {
 	c := inCentre(t, mountWork+`batch -N2 <<'JOB'
 `+jobHelpers+`mkdir work/in
 treecache run -q --in-place work/in -- sh -c 'kill -KILL $PPID' || echo killed
-await srun touch work/in/new 2>/dev/null
+until srun touch work/in/new 2>/dev/null; do sleep 2; done # a step keeps the view while it runs
 srun ls /treecache/shared/work/in
 JOB`, "treecache")
 	assert.Equal(t, "killed\nnew\nnew\n", c.stdout)
-}
-
-// A host that answers its first poll late is polled again, by when it has given the prefix back.
-func TestAPrefixThatWasGivenBackIsNotReportedAsALostMount(t *testing.T) {
-	c := inCentre(t, `batch -N1 <<'JOB'
-#!/bin/bash -e
-eval "$(treecache start --quiet --in-place /shared/storage/env)"
-python3 - <<'LAUNCHER'
-import os, socket
-agent = socket.socket(socket.AF_UNIX)
-agent.connect(os.environ["TREECACHE_DIR"] + "/rejoin.socket")
-messages = (line.split()[1:] for line in agent.makefile())
-for word, answer in (b"poll\n", "polled"), (b"detach\n", "detached"), (b"poll\n", "polled"):
-    agent.send(word)
-    print(*next(m for m in messages if m[0] == answer))
-agent.send(b"stop\n")
-list(messages)
-LAUNCHER
-treecache stop || true # which finds the agent gone
-JOB`, "treecache")
-	assert.Equal(t, "polled n1\ndetached n1\npolled n1\n", c.stdout)
 }

@@ -186,9 +186,13 @@ func signalAll(processes []Process, signal syscall.Signal) {
 // processes returns the user's that see this job's prefix. It leaves out the cache's own, for which a killed caller must still wait.
 func (j Job) processes() []Process {
 	return slices.DeleteFunc(Processes(), func(p Process) bool {
-		return p.UID != j.UID || p.UID == 0 || // root's job cannot be told from the machine's daemons
-			slices.Contains(j.Bystanders, p.ID) || !p.sees(j.Source()+" ") || j.IsCache(p.ID)
+		return p.UID == 0 || !j.Has(p) // root's job cannot be told from the machine's daemons
 	})
+}
+
+// Has reports whether p is the user's, sees this job's prefix, and is not one of the cache's own.
+func (j Job) Has(p Process) bool {
+	return p.UID == j.UID && !slices.Contains(j.Bystanders, p.ID) && p.sees(j.Source()+" ") && !j.IsCache(p.ID)
 }
 
 // Source is what the mount table gives as the source of all that the job's holder on this node has mounted.

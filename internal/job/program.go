@@ -34,6 +34,8 @@ type Program struct {
 	File string
 	// Interpreter is the absolute path that File's #! line leads to, and Option what that line gives it.
 	Interpreter, Option string
+	// ByPrefix says that the line names Interpreter under an installation's prefix.
+	ByPrefix bool
 	// Direct says that the kernel starts Interpreter itself, with no env or shell in between.
 	Direct bool
 	// Script is the index of the word that the program interprets, or 0. Module is that of `python -m`.
@@ -124,6 +126,7 @@ func (s programSearch) describe(command []string, at int, file string) Program {
 		p.Interpreter, p.Option = s.find(p.Option), ""
 	} else {
 		p.Direct = p.Interpreter != "" && !shellLine.MatchString(head)
+		p.Interpreter, p.ByPrefix = CutSitePrefix(p.Interpreter)
 	}
 	// The shell also runs text that has no #! line.
 	bareText := head != "" && !strings.HasPrefix(head, "#!") && !strings.ContainsRune(head, 0)

@@ -17,11 +17,13 @@ import (
 	"time"
 
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/launch/handover"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
 // portTries is how many ports a host tries, going up from the job's usual one.
@@ -49,6 +51,10 @@ type AgentSettings struct {
 	Lasting bool
 	// AllWrapped says that the command wraps all its ranks.
 	AllWrapped bool `json:",omitempty"`
+	// HandsOver says that the launch has a centre's prefix, and so lasts until its hosts agree to give that back.
+	HandsOver bool
+	// Binds has the agent find out whether its host can serve a directory in place.
+	Binds bool
 	// RelayPort is the first port that its relay tries.
 	RelayPort int
 	// Variables are those of the launcher's that nodes go by. No remote shell or step passes them on.
@@ -79,7 +85,10 @@ func (a Agent) Run(input io.Reader, output io.Writer) bool {
 	launcher := newContact(a.Dir, a.Host, output)
 	claim, err := scratch.Take(a.Dir)
 	if err == nil {
-		if err = launcher.open(input); err == nil {
+		if err = launcher.open(input); err == nil && a.HandsOver {
+			err = handover.Attend(idOf(a.Dir), func() { launcher.follow(strings.NewReader(string(stopWord) + "\n")) })
+		}
+		if err == nil {
 			err = a.serve(launcher)
 		}
 		launcher.close()
@@ -131,6 +140,12 @@ func (a Agent) serve(launcher *contact) (err error) {
 	if _, isName := netip.ParseAddr(address.Host); isName != nil { // or else the user has chosen the network
 		o.Faster, o.Partner = r.Faster(ctx, a.Seeds)
 	}
+	var noBinds error
+	if a.Binds {
+		if noBinds = mountns.Check(); noBinds != nil {
+			o.NoBinds = noBinds.Error()
+		}
+	}
 	launcher.say(listening, o.String())
 
 	var parcel relay.Parcel
@@ -148,6 +163,14 @@ func (a Agent) serve(launcher *contact) (err error) {
 	desc, err := job.Decode[description](encoded)
 	if err != nil {
 		return err
+	}
+	if noBinds != nil && len(desc.Spec.InPlace) > 0 && len(desc.Spec.RequiredInPlace) == 0 {
+		return fmt.Errorf("it cannot serve %q in place, as the other hosts do: %w", desc.Spec.InPlace, noBinds)
+	}
+	if a.HandsOver {
+		if err := os.WriteFile(filepath.Join(a.Dir, cacheFile), job.Encode(desc.Cache), 0o600); err != nil {
+			return err
+		}
 	}
 	_ = os.WriteFile(filepath.Join(a.Dir, installedFile), job.Encode(desc.Installed), 0o600) // a step that needs it says so
 	if err := (Cache{Dir: a.Dir}).makeHostShims(desc); err != nil {
@@ -170,7 +193,7 @@ func (a Agent) serve(launcher *contact) (err error) {
 		return err
 	}
 	return a.supervise(c, launcher, func(ctx context.Context, hasRanks func() bool) {
-		r.Linger(ctx, desc.Relays, hasRanks, launcher.dismissed.Load)
+		r.Linger(ctx, desc.Relays, slices.Index(desc.RelayHosts, a.Host), hasRanks, launcher.dismissed.Load)
 	})
 }
 
@@ -184,15 +207,12 @@ func (a Agent) supervise(c supervisor.Config, launcher *contact, linger func(con
 	ctx, cancel := context.WithCancel(launcher.stopped)
 	defer cancel()
 	go func() {
-		if c.Spec.Lasting {
+		if c.Spec.SitePrefix {
 			return // its listener stops it
 		}
 		defer cancel()
 		<-launcher.alone.Done()
-		linger(ctx, func() bool { return h.HasRanks() || h.IsUsed() || job.InUse(h.Nodes[0].Dir.Mount()) })
-		if c.Spec.SitePrefix {
-			detachTogether(ctx, h, linger)
-		}
+		linger(ctx, func() bool { return h.HasRanks() || job.InUse(h.Nodes[0].Dir.Mount()) })
 	}()
 	starting, started := context.WithCancel(ctx)
 	if c.Slots[0].Node == 0 {

@@ -13,7 +13,6 @@ import (
 
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
-	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor/rank"
 )
@@ -41,6 +40,8 @@ type Cache struct {
 	ShimPath string
 	// Job is the scheduler's job that started it, if any.
 	Job string
+	// Launcher is the ID of the process that keeps it going.
+	Launcher int
 	// Remote says that ranks may start elsewhere than as the command's descendants.
 	Remote bool
 	// InPlace says that the user has asked for ranks to enter their node's mount namespace.
@@ -66,30 +67,6 @@ type Cache struct {
 }
 
 func schedulersJob() string { return job.SchedulersJob(os.Environ()) }
-
-// Running returns this job's cache, unless it has none or has stopped it. A job inherits the
-// environment of whatever submitted it, whose cache has an older snapshot and may end at any time.
-func Running() (c Cache, ok bool) {
-	ok = json.Unmarshal([]byte(os.Getenv(cacheVariable)), &c) == nil && c.Job == schedulersJob() && c.locate()
-	return c, ok
-}
-
-// locate sets c.away, and reports whether this machine has c's launcher or one of its agents.
-func (c *Cache) locate() bool {
-	if c.away = owned.Private(c.launcherDir()) != nil; !c.away {
-		return true
-	}
-	_, noAgent := scratch.Owner(c.Dir)
-	return c.onHost() && noAgent == nil
-}
-
-// Check returns an error if c's launcher has been killed.
-func (c Cache) Check() error {
-	if _, err := scratch.Owner(c.launcherDir()); err != nil {
-		return errors.New("this job's cache was killed, and a new one would show storage as it is now; `treecache stop` clears it away")
-	}
-	return nil
-}
 
 // launcherDir is the launcher's own directory, on its own machine. Away from there, the agent's has what a step cannot do without.
 func (c Cache) launcherDir() string {

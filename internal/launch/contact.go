@@ -28,8 +28,6 @@ type word string
 const (
 	// pollWord asks for a polled message, which shows that all earlier news has arrived.
 	pollWord word = "poll"
-	// detachWord has the agent give back the centre's prefix, and then send a detached message.
-	detachWord word = "detach"
 	// stopWord ends the agent, and leaveWord has it end after the job's last rank. Its shell goes by their first word.
 	stopWord, leaveWord word = "stop", "stop after ranks"
 	// finishWord is leaveWord for a launch at a centre that has ended by itself, and was not cancelled.
@@ -60,8 +58,6 @@ type contact struct {
 	dismissed atomic.Bool
 	// finished says that this was finishWord.
 	finished atomic.Bool
-	// gaveBack says that the mount was sound at detachWord, so that its end is no loss. A late host is polled again after that.
-	gaveBack atomic.Bool
 	// nodes are set once they have started.
 	nodes atomic.Pointer[supervisor.Host]
 	// isChild says that the launcher is this process's parent, the way to which ends only with the launcher.
@@ -122,8 +118,6 @@ func (c *contact) follow(input io.Reader) {
 			c.answerPoll()
 		case strings.HasPrefix(line, topicMark):
 			c.overseer.hear(line)
-		case w == detachWord:
-			go c.detach()
 		case w == finishWord:
 			c.finish()
 			return
@@ -140,15 +134,12 @@ func (c *contact) follow(input io.Reader) {
 }
 
 func (c *contact) answerPoll() {
-	if h := c.nodes.Load(); h != nil {
-		h.FollowUsers()
-	}
 	c.say(polled, c.trouble())
 }
 
 // trouble says why the prefix no longer leads to the cache, if it does not.
 func (c *contact) trouble() string {
-	if h := c.nodes.Load(); h != nil && h.HasLostMount() && !c.gaveBack.Load() {
+	if h := c.nodes.Load(); h != nil && h.HasLostMount() {
 		return "had lost its mount"
 	}
 	return ""

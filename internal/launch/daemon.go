@@ -86,6 +86,9 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 	select {
 	case <-ctx.Done():
 	case <-over:
+		if !inJob { // its directory stays, to tell later steps that it was not stopped
+			f.claim = nil
+		}
 	}
 	// A scheduler's signal is for the script, which may catch it and launch a last step.
 	for waiting := inJob; waiting && !f.StopAsked(); {
@@ -132,6 +135,11 @@ func (c Cache) StopAsked() bool {
 func (c Cache) StopDaemon() error {
 	if c.away {
 		return errors.New("this job's cache was started on another machine, and only there can it be stopped")
+	}
+	if c.hasLostFiles() {
+		err := syscall.Kill(c.Launcher, syscall.SIGTERM)
+		within(askTime, proc.ID(c.Launcher).Exiting)
+		return errors.Join(errLostFiles, err)
 	}
 	if c.Check() != nil {
 		return errors.Join(errors.New(killed), os.RemoveAll(c.launcherDir()))

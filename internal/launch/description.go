@@ -21,8 +21,8 @@ type description struct {
 	Cache Cache
 	// WorkerLauncher is the scheduler's program by which ranks can launch others, or "".
 	WorkerLauncher string
-	// Relays gives the address of each host's.
-	Relays []string
+	// Relays gives the address of that of each of RelayHosts.
+	RelayHosts, Relays []string
 	// Installed is for steps that are launched from the host. See Cache.Installed.
 	Installed software.Installed
 }
@@ -69,7 +69,6 @@ func (f *Fleet) instruct(input io.Writer, seed bool) {
 		}
 	}
 	sendWhen(f.polling, pollWord)
-	sendWhen(f.detaching, detachWord)
 	<-f.stopping
 	_, _ = fmt.Fprintln(input, f.lastWord)
 }

@@ -25,7 +25,7 @@ const (
 // Stop ends the agents, which clean up after themselves. It fails if the cache gave a rank an error, or any is still running.
 func (f *Fleet) Stop() error {
 	if f.onSite() {
-		return f.giveBack()
+		return f.giveBack(finishWord, leftoverWait)
 	}
 	silent := f.poll()
 	f.awaitLeftovers()
@@ -44,16 +44,24 @@ func (f *Fleet) awaitLeftovers() (goOn bool) {
 
 func (f *Fleet) stop(silent []string) error {
 	err := f.dismiss(silent, stopWord)
+	f.awaitAgents()
+	return f.conclude(err)
+}
+
+// awaitAgents gives those that have been told to end the time to clean up.
+func (f *Fleet) awaitAgents() {
 	timeout := time.AfterFunc(stopTime, f.kill)
 	<-f.ended
 	timeout.Stop()
 	f.kill()
-	return f.conclude(err)
 }
 
 // Leave is Stop for a job that has been told to end, whose ranks may be saving their work. The agents serve until
 // the last rank has ended. It waits about as long for that as Stop would, and they then go on without this process.
 func (f *Fleet) Leave() error {
+	if f.onSite() {
+		return f.giveBack(leaveWord, stopTime)
+	}
 	return f.leave(f.poll(), leaveWord, stopTime+relay.LingerTime(len(f.hosts)))
 }
 
@@ -71,7 +79,7 @@ func (f *Fleet) leave(silent []string, last word, patience time.Duration) error 
 // left running, as a monitor's are, keep their cache until they end, and are not waited for.
 func (f *Fleet) Finish() error {
 	if f.onSite() {
-		return f.giveBack()
+		return f.giveBack(finishWord, leftoverWait)
 	}
 	silent := f.poll()
 	if f.awaitLeftovers() {

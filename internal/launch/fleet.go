@@ -22,6 +22,7 @@ import (
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/launch/software"
+	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/resident"
 )
 
@@ -86,14 +87,13 @@ type Fleet struct {
 	parcel    relay.Parcel // set before described is closed
 	described chan struct{}
 
-	serving   atomic.Bool        // Start has returned
-	polling   chan struct{}      // closed when agents are to answer a poll
-	detaching chan struct{}      // closed when agents are to give back the centre's prefix
-	lastWord  word               // set before stopping is closed
-	stopping  chan struct{}      // closed when agents are to end
-	kill      context.CancelFunc // ends the commands that run them
-	ended     chan struct{}      // closed when those have all ended
-	spawned   sync.WaitGroup
+	serving  atomic.Bool        // Start has returned
+	polling  chan struct{}      // closed when agents are to answer a poll
+	lastWord word               // set before stopping is closed
+	stopping chan struct{}      // closed when agents are to end
+	kill     context.CancelFunc // ends the commands that run them
+	ended    chan struct{}      // closed when those have all ended
+	spawned  sync.WaitGroup
 
 	mu     sync.Mutex // guards the rest
 	logged int        // lines that have been forwarded from hosts
@@ -123,11 +123,11 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 	dir := scratch.NewName(o.Parent)
 	f := &Fleet{
-		Cache:      Cache{Dir: dir, Job: schedulersJob(), Remote: a.Remote(), InPlace: len(spec.RequiredInPlace) > 0, Software: len(spec.Software)+len(spec.SavedDirs) > 0},
+		Cache:      Cache{Dir: dir, Job: schedulersJob(), Launcher: os.Getpid(), Remote: a.Remote(), InPlace: len(spec.RequiredInPlace) > 0, Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		allocation: a, transport: shells{a.executor}, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
 		pass: rand.Text(), verdict: newVerdict(), steps: &ownSteps{numbers: map[int]bool{}},
 		command: o.Command, allWrapped: wrapsAll(o.Command), wasTried: func() bool { return false },
-		described: make(chan struct{}), polling: make(chan struct{}), detaching: make(chan struct{}),
+		described: make(chan struct{}), polling: make(chan struct{}),
 		stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
 	f.OpenMPI, f.Namespaced = spec.MPIDaemons, len(spec.InPlace) > 0
@@ -162,6 +162,8 @@ func readProgram(path string) ([]byte, error) {
 func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	temporary := whyTemporary(f.allocation, o.Parent)
 	o.OwnPrefix, o.Stable = !spec.SitePrefix, temporary == ""
+	o.HandsOver = spec.SitePrefix && !spec.Lasting
+	o.Binds = len(spec.InPlace) > 0 && !spec.SitePrefix
 	f.CountsTasks = f.countsTasks()
 	f.settings = o.AgentSettings
 	f.settings.AllWrapped = f.allWrapped
@@ -188,6 +190,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	}
 	var place prefixPlace
 	var err error
+	f.fitToHosts(spec, present)
 	if spec.SitePrefix {
 		f.takeSitePrefix(spec)
 		if !spec.Lasting && f.isApart() {
@@ -200,7 +203,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		return err
 	}
 	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
-	if err := f.describe(description{spec, f.nodeHosts, place, f.Cache, f.allocation.launcher(), f.relaysOf(f.hosts), o.Installed}); err != nil {
+	if err := f.describe(description{spec, f.nodeHosts, place, f.Cache, f.allocation.launcher(), f.hosts, f.relaysOf(f.hosts), o.Installed}); err != nil {
 		return err
 	}
 	go f.excuseHold(ctx, timeout, o.Timeout)
@@ -224,6 +227,15 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		f.notify("going on without %d of %d hosts%s: %s", len(f.late), len(f.hosts), hope, f.tracker.explain(ready))
 	}
 	return nil
+}
+
+// fitToHosts decides for all hosts whether they serve directories in place. Without that, some ranks would miss
+// a snapshot. So where any host can serve one in place, those that cannot are left to fail.
+func (f *Fleet) fitToHosts(spec *job.Spec, present []string) {
+	unable := slices.DeleteFunc(slices.Clone(present), func(host string) bool { return f.tracker.reservationOf(host).NoBinds == "" })
+	if len(unable) > 0 && len(spec.RequiredInPlace) == 0 && (len(spec.SavedDirs) == 0 || len(unable) == len(present)) {
+		supervisor.DropInPlace(spec, fmt.Errorf("on %s, %s", firstFew(unable), f.tracker.reservationOf(unable[0]).NoBinds), f.notify)
+	}
 }
 
 // excuseHold sets the start's timer back to limit each time that it finds the root holding ranks, until ctx ends.

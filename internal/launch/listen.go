@@ -22,6 +22,7 @@ import (
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/launch/fanout"
+	"kestrel.example/treecache/internal/launch/handover"
 	"kestrel.example/treecache/internal/launch/listener"
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
@@ -49,18 +50,19 @@ type server struct {
 	// program returns the hash of this one.
 	program func() string
 	// voter is nil on most hosts.
-	voter  *listener.Voter
-	vigil  *listener.Vigil
-	own    ownStart
-	agents fanout.Server[agentRequest]
+	voter    *listener.Voter
+	own      ownStart
+	agents   fanout.Server[agentRequest]
+	handover *handover.Server
+	vigil    *listener.Vigil
 	// record is nil on all hosts but one.
 	record *recorder
 	// running has each agent's directory, by its *os.Process.
 	running sync.Map
 
-	// onPrefix is locked while an agent runs that has the centre's prefix, and runOnPrefix says that it is not of the job's own cache.
-	onPrefix    sync.Mutex
-	runOnPrefix atomic.Bool
+	// onPrefix is locked while an agent runs that has the centre's prefix, and run is its launch's ID unless it is of the job's own cache.
+	onPrefix sync.Mutex
+	run      atomic.Pointer[string]
 	// due gives a token when this host should be in the job's own cache, and is not.
 	due chan struct{}
 }
@@ -82,6 +84,9 @@ func Listen(holder *door.Listener, version string) (err error) {
 		if s.voter, err = listener.NewVoter(votesFile, s.prefixIsARuns, s.learn); err != nil {
 			return err
 		}
+	}
+	if s.handover, err = handover.Listen(s.sendHandover); err != nil {
+		return err
 	}
 	port, err := s.Listen()
 	if err := cmp.Or(err, os.MkdirAll(agentLinks, 0o700)); err != nil {
@@ -127,6 +132,8 @@ func (s *server) answer(ctx context.Context, c *listener.Conn) {
 		_ = c.Send(likeness{s.program(), owned.Private(Cache{Dir: r.Compare}.launcherDir()) == nil})
 	case r.Claim && s.voter != nil:
 		s.voter.Serve(c)
+	case r.Handover != nil:
+		s.handover.Serve(*r.Handover, c)
 	case r.Agents != nil:
 		s.agents.Serve(*r.Agents, c)
 	case r.Question != nil && slices.Contains([]string{OrderCommand, SummaryCommand, StatusCommand}, r.Question.Text):
@@ -185,7 +192,13 @@ func prefixIsTaken() bool {
 // prefixIsARuns reports whether a `treecache run` or `start` has the prefix here.
 func (s *server) prefixIsARuns() bool {
 	_, notLasting := os.Stat(lastingMark)
-	return s.runOnPrefix.Load() || notLasting != nil && prefixIsTaken()
+	return s.hasRunsAgent() || notLasting != nil && prefixIsTaken()
+}
+
+// hasRunsAgent reports whether such a launch's agent runs here, and has the prefix or may take it.
+func (s *server) hasRunsAgent() bool {
+	id := s.run.Load()
+	return id != nil && !handover.IsOver(*id)
 }
 
 // serveAgent runs an agent for a launcher.
@@ -198,8 +211,10 @@ func (s *server) serveAgent(r agentRequest, sources []string, input io.Reader, o
 	if r.SitePrefix {
 		s.onPrefix.Lock()
 		defer s.onPrefix.Unlock()
-		s.runOnPrefix.Store(!r.Lasting)
-		defer s.runOnPrefix.Store(false)
+	}
+	if r.SitePrefix && !r.Lasting {
+		s.run.Store(new(idOf(r.Dir)))
+		defer s.run.Store(nil)
 	}
 	if err := s.runAgent(r, sources, input, output); err != nil {
 		_, _ = fmt.Fprintln(output, tagOf(r.Dir).line(message{failed, s.job.Host, err.Error()})) // only a host's first failure counts

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/listener"
 )
@@ -35,10 +39,13 @@ func (s *server) joinWhenDue(ctx context.Context, wanted <-chan int) {
 			return
 		}
 		use := s.own.use.Load()
-		if s.runOnPrefix.Load() || prefixIsTaken() {
+		if s.hasRunsAgent() || prefixIsTaken() {
 			continue
 		}
-		if use == nil {
+		if use == nil && seeksProgram(thread) {
+			_ = door.Missing(thread) // or else it is wanted again
+			continue
+		} else if use == nil {
 			use = new(firstUseBy(thread))
 		}
 		own, err := s.describe(ctx, *use)
@@ -53,6 +60,23 @@ func (s *server) joinWhenDue(ctx context.Context, wanted <-chan int) {
 		if isDue {
 			time.AfterFunc(listener.BeatInterval<<min(failures, 8), s.becomeDue)
 		}
+	}
+}
+
+// seeksProgram reports whether a thread only searches its PATH for treecache, in a directory that lacks it.
+// To start the job's own cache for that would take the prefix from the launch that is about to begin.
+func seeksProgram(thread int) bool {
+	file, found := job.CutSitePrefix(mount.PathAskedBy(thread))
+	if !found || filepath.Base(file) != filepath.Base(programName) {
+		return false
+	}
+	result := make(chan error, 1)
+	go func() { result <- syscall.Stat(file, new(syscall.Stat_t)) }()
+	select {
+	case err := <-result:
+		return errors.Is(err, syscall.ENOENT)
+	case <-time.After(listener.AnswerTime): // this host's storage may have stalled
+		return false
 	}
 }
 

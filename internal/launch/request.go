@@ -2,6 +2,7 @@ package launch
 
 import (
 	"kestrel.example/treecache/internal/launch/fanout"
+	"kestrel.example/treecache/internal/launch/handover"
 	"kestrel.example/treecache/internal/launch/listener"
 )
 
@@ -13,6 +14,8 @@ type request struct {
 	Claim bool
 	// Agents starts one here, and on the hosts that are reached through this one.
 	Agents *agentOrder
+	// Handover leaves the connection to the listener's handover.Server.
+	Handover *handover.Request
 	// Question is answered by a reply.
 	Question *question
 	// Rejoin is answered by the agent's lines. Its Text is the last word.

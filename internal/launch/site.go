@@ -10,6 +10,7 @@ import (
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/fanout"
+	"kestrel.example/treecache/internal/launch/handover"
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/listener"
 	"kestrel.example/treecache/internal/launch/relay"
@@ -84,7 +85,11 @@ func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) er
 			f.prefixClaim.Release()
 			f.prefixClaim, err = nil, listener.ErrTaken
 		}
+		if err == nil {
+			err = handover.Begin(f.tenancy(spec, state.Host))
+		}
 		if spec.SitePrefix = err == nil; err != nil {
+			f.prefixClaim.Release()
 			f.notify("this launch's prefix is not %s, since %v", door.Prefix, err)
 		}
 	}
@@ -166,6 +171,16 @@ func (s site) sendOrder(ctx context.Context, o agentOrder) (fanout.Conn, error) 
 		return nil, err
 	}
 	_ = c.Send(request{Agents: &o}) // or else receiving fails too
+	return c, nil
+}
+
+// sendHandover is a handover.Dialer.
+func (s site) sendHandover(ctx context.Context, address string, r handover.Request) (handover.Conn, error) {
+	c, err := s.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	_ = c.Send(request{Handover: &r}) // or else receiving fails too
 	return c, nil
 }
 

@@ -1,23 +1,21 @@
 package launch
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/supervisor"
+	"kestrel.example/treecache/internal/launch/handover"
 )
 
 // This file has what differs for a launch that has the centre's prefix. Every process of the job sees its
 // snapshot there, wrapped or not. When it gives the prefix back, the next use gets another snapshot.
-// So it does that only once no host has a process that uses it.
+// So all hosts decide that together, in package handover.
 
 // onSite reports whether c has the centre's prefix.
 func (c Cache) onSite() bool { return c.Prefix == job.SitePrefix }
@@ -50,12 +48,14 @@ func SitePrefixIsFree() bool {
 	return err == nil && state.ID == schedulersJob() && state.Owner == ""
 }
 
-// SpareSitePrefix has command and the environment name a free prefix by its mark, until restore is called.
+// SpareSitePrefix has command and the environment name the prefix by its mark, and any other way there lead to storage, until restore is called.
 // To look there while a launch is planned would start the job's own cache, which would take the prefix first.
 func SpareSitePrefix(command []string) (marked []string, restore func()) {
-	if !SitePrefixIsFree() {
+	if !job.AtSite() {
 		return command, func() {}
 	}
+	handover.Hasten()
+	_ = door.Bypass(true) // with no holder, the prefix leads there anyway
 	set := func(environ []string) {
 		for _, setting := range environ {
 			name, value, _ := strings.Cut(setting, "=")
@@ -64,7 +64,10 @@ func SpareSitePrefix(command []string) (marked []string, restore func()) {
 	}
 	typed := slices.DeleteFunc(os.Environ(), func(setting string) bool { return !strings.Contains(setting, job.SitePrefix) })
 	set(job.Marked(typed))
-	return job.Marked(command), func() { set(typed) }
+	return job.Marked(command), func() {
+		_ = door.Bypass(false) // likewise
+		set(typed)
+	}
 }
 
 // suitsSitePrefix reports whether each host has one node, and the centre lets each tree in place be covered.
@@ -89,21 +92,33 @@ func (f *Fleet) takeSitePrefix(spec *job.Spec) {
 	f.verdict.callsWait = len(f.Covered) == 0 // until it is covered, a tree is live storage
 }
 
-// giveBack is Stop and Finish. Nodes go on serving each other until all have left the prefix, since a call
-// that came just before may need any of them. If a process still uses the cache, that is left to the agents.
-func (f *Fleet) giveBack() error {
-	silent := f.poll()
-	allDetached := func() bool {
-		f.verdict.mu.Lock()
-		defer f.verdict.mu.Unlock()
-		return f.verdict.detached >= len(f.verdict.polled)
-	}
-	if within(leftoverWait, func() bool { running, _ := f.verdict.busy(); return len(running) == 0 }) {
-		if close(f.detaching); within(stopTime, allDetached) {
-			return f.stop(silent)
+// giveBack ends such a launch. If its hosts do not agree to within patience, its steward goes on trying.
+func (f *Fleet) giveBack(last word, patience time.Duration) error {
+	silent, began := f.poll(), time.Now()
+	f.awaitLeftovers()
+	err := f.dismiss(silent, last)
+	for end := time.Now().Add(max(patience-time.Since(began), exitGrace)); ; time.Sleep(exitGrace / 5) {
+		if objection := handover.Finish(idOf(f.Dir)); objection == nil {
+			f.awaitAgents()
+			break
+		} else if time.Now().After(end) {
+			f.notify("the cache goes on, and %s keeps its view on all hosts, since %v", job.SitePrefix, objection)
+			break
 		}
 	}
-	return f.leave(silent, finishWord, exitGrace)
+	return f.conclude(err)
+}
+
+// idOf returns the handover's name for the launch that has dir.
+func idOf(dir string) string { return filepath.Base(dir) }
+
+// tenancy describes f to its steward, which is on the host called own.
+func (f *Fleet) tenancy(spec *job.Spec, own string) handover.Tenancy {
+	t := handover.Tenancy{View: handover.View{ID: idOf(f.Dir), Covered: spec.Relocation().InPlace}}
+	for _, host := range append([]string{own}, slices.DeleteFunc(slices.Clone(f.hosts), func(host string) bool { return host == own })...) {
+		t.Hosts = append(t.Hosts, handover.Host{Name: host, Address: f.allocation.address(host)})
+	}
+	return t
 }
 
 // within reports whether done becomes true in time.
@@ -130,22 +145,4 @@ func (c *contact) finish() {
 func (c Cache) IsOver() bool {
 	_, goesOn := os.Lstat(filepath.Join(c.Dir, finishedFile))
 	return goesOn == nil && !isOneOfManyRanks()
-}
-
-func (c *contact) detach() {
-	if h := c.nodes.Load(); h != nil {
-		c.gaveBack.Store(!h.HasLostMount())
-		h.Detach()
-	}
-	c.say(detached, "")
-}
-
-// detachTogether is giveBack for an agent that has no launcher.
-func detachTogether(ctx context.Context, h *supervisor.Host, linger func(context.Context, func() bool)) {
-	var done atomic.Bool
-	go func() {
-		h.Detach()
-		done.Store(true)
-	}()
-	linger(ctx, func() bool { return !done.Load() })
 }

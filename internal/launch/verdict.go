@@ -20,8 +20,6 @@ const (
 	doubted stage = "doubted"
 	// polled answers pollWord. Its detail, if any, says why the prefix there no longer led to the cache.
 	polled stage = "polled"
-	// detached answers detachWord.
-	detached stage = "detached"
 )
 
 // A verdict gathers what must fail a job, whatever its command returns.
@@ -37,8 +35,6 @@ type verdict struct {
 	moreUsed chan struct{} // has a token when that has grown
 	// mute is a host that was used, and could not say at the end how that went.
 	mute string
-	// detached counts the hosts that have said so.
-	detached int
 	// callsWait says that a machine with no cache keeps all calls on it waiting, so that it has no gap.
 	callsWait bool
 }
@@ -151,8 +147,6 @@ func (f *Fleet) judge(m message) bool {
 		delete(v.occupied, m.host)
 	case polled:
 		v.polled[m.host] = true
-	case detached:
-		v.detached++
 	default:
 		return false
 	}

@@ -18,8 +18,6 @@ type attachment interface {
 	equip(in Inheritance, s *mount.Supervision)
 	// halt keeps ranks, which are pidfds, from going on after a failure that no command will report.
 	halt(ranks []*os.File, why error)
-	// isUsed reports whether a process other than an enrolled rank depends on the node's mount.
-	isUsed(n *Node) bool
 
 	// checkBinds returns why this machine cannot serve a directory in place, if it cannot.
 	checkBinds() error

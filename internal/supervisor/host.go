@@ -78,10 +78,8 @@ type Host struct {
 	// throttle is a semaphore that bounds how many children start, or nodes are released, at one time.
 	throttle chan struct{}
 
-	// detach ends attached, and so the nodes' mounts. stop ends all else too.
-	attached     context.Context
-	stop, detach context.CancelFunc
-	running      sync.WaitGroup
+	stop    context.CancelFunc
+	running sync.WaitGroup
 }
 
 // Start claims the nodes' directories and starts the nodes, without waiting for
@@ -99,7 +97,6 @@ func Start(c Config) (*Host, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	attached, detach := context.WithCancel(ctx)
 	h := &Host{
 		CacheSize:   c.CacheSize,
 		environ:     childEnviron(len(c.Slots)),
@@ -111,8 +108,6 @@ func Start(c Config) (*Host, error) {
 		notify:      c.Notify,
 		throttle:    make(chan struct{}, runtime.GOMAXPROCS(0)),
 		stop:        stop,
-		attached:    attached,
-		detach:      detach,
 		verdict: verdict{
 			onFailure: c.Failed, onOccupied: c.Occupied, overseer: c.Overseer,
 			ranks: map[*os.File]*Node{}, runsOf: map[*os.File]job.Runs{}, hosted: map[job.Runs]int{},
@@ -145,13 +140,16 @@ func fitToMachine(c Config) (*job.Spec, error) {
 	if len(c.Spec.RequiredInPlace) > 0 {
 		return nil, fmt.Errorf("--in-place cannot be used: %w; see `treecache doctor`", err)
 	}
-	if c.Slots[0].Node == 0 {
-		c.Notify("%q cannot be served in place: %v. The ranks' program and search paths reach it through $%s instead, "+
-			"unless that program is a shell script or binaries name the tree. All else is read from storage", c.Spec.InPlace, err, job.PrefixVariable)
-	}
 	spec := *c.Spec
-	spec.InPlace = nil
+	DropInPlace(&spec, err, c.Notify)
 	return &spec, nil
+}
+
+// DropInPlace has a job serve nothing in place, and says why.
+func DropInPlace(spec *job.Spec, why error, notify func(format string, args ...any)) {
+	notify("%q cannot be served in place: %v. The ranks' program and search paths reach it through $%s instead, "+
+		"unless that program is a shell script or binaries name the tree. All else is read from storage", spec.InPlace, why, job.PrefixVariable)
+	spec.InPlace = nil
 }
 
 // claim takes a directory for each slot, and gives its node a cache size and a ledger.
@@ -173,7 +171,7 @@ func (h *Host) claim(state string, c Config) (err error) {
 		}
 		h.Nodes = append(h.Nodes, &Node{
 			Local: job.Local{Spec: c.Spec, Node: slot.Node, Dir: home.Dir, Incarnation: incarnation},
-			host:  h, home: home, listener: slot.Listener, settled: make(chan struct{}), detached: make(chan struct{}), overdue: make(chan struct{}), began: time.Now(),
+			host:  h, home: home, listener: slot.Listener, settled: make(chan struct{}), detached: make(chan struct{}), overdue: make(chan struct{}),
 		})
 	}
 	if h.CacheSize, h.cacheMemory, err = chooseCacheSize(state, len(c.Slots), c.CacheSize, int64(c.Spec.CacheMemory)); err != nil {

@@ -33,15 +33,11 @@ type Node struct {
 	overdue chan struct{}
 	// entrance is set by run, before front is.
 	entrance *entrance.Entrance
-	began    time.Time
 	// lifeline is the pipe to that process, if there is one. It is set before the node is ready.
 	lifeline *os.File
 
 	front               atomic.Int64 // the latest one's process ID
 	hadRanks, unmounted atomic.Bool
-
-	// lastUser is the process that was last found to use the mount.
-	lastUser atomic.Int64
 
 	// keeper is the namespace process. storageFailed says that it has seen an outage since the last rank came.
 	keeper        atomic.Pointer[child]
@@ -129,7 +125,7 @@ func (n *Node) run(ctx context.Context) {
 		n.listen()
 	}
 	cache.Go(func() { n.keepCache(ctx) })
-	attachmentOf(n.Spec).runFront(n.host.attached, n)
+	attachmentOf(n.Spec).runFront(ctx, n)
 }
 
 // keepCache runs the cache process, and replaces it whenever it ends.

@@ -86,8 +86,6 @@ func (n *Node) spawnLifeline(ctx context.Context) (end func(), err error) {
 
 func (ownMount) equip(_ Inheritance, s *mount.Supervision) { s.Connect = mount.Connect }
 
-func (ownMount) isUsed(*Node) bool { return false }
-
 func (ownMount) checkBinds() error { return proc.Undisturbed(mountns.Check) }
 
 func (ownMount) bindsAttr() syscall.SysProcAttr { return mountns.Attr() }

@@ -2,14 +2,11 @@ package supervisor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
-	"time"
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/front/mount"
@@ -21,9 +18,6 @@ import (
 // siteMount is the attachment at a centre's installation. The job's holder mounts the front on job.SitePrefix, and covers
 // trees in place, for every process of the job. It also ends the job if calls wait with no front.
 type siteMount struct{}
-
-// busyRetry is how often a prefix that is in use is offered back to the holder.
-const busyRetry = 100 * time.Millisecond
 
 func (siteMount) runFront(ctx context.Context, n *Node) {
 	n.hadRanks.Store(true) // none has to say so
@@ -62,29 +56,16 @@ func (siteMount) runFront(ctx context.Context, n *Node) {
 	case <-ctx.Done():
 		n.finishMemory()
 	}
-	if n.Spec.Lasting || !n.isReady() { // the job is over, or no rank has been let in
+	if !n.isReady() { // no rank has been let in
 		stop()
 		<-ended
 	}
 	covers.Wait()
-	if !n.Spec.Lasting && n.giveBack() != nil {
-		stop() // the holder has died, and so the job is ending
+	n.entrance.Leave()
+	if n.Spec.Lasting || door.GiveBack(string(n.Dir)) != nil { // unless all hosts have decided on that, it stays taken
+		stop()
 	}
 	<-ended // the front serves until the last file that was opened through a cover is closed
-}
-
-// giveBack frees the prefix for the job's next cache, as soon as no process uses it.
-func (n *Node) giveBack() error {
-	n.entrance.Leave()
-	for pause := time.Millisecond; ; pause = min(2*pause, busyRetry) {
-		if front := proc.ID(n.front.Load()); !front.Exiting() {
-			front.KillChildren() // its helper works in the mount
-		}
-		if err := door.GiveBack(string(n.Dir)); !errors.Is(err, door.ErrBusy) {
-			return err
-		}
-		time.Sleep(pause)
-	}
 }
 
 // endJobIfOverdue keeps the deadline of a call that had waited long when the front died. The holder counts only from then.
@@ -111,44 +92,11 @@ func (siteMount) equip(in Inheritance, s *mount.Supervision) {
 	}
 }
 
-// isUsed counts each process that has a file of the cache open, or was started for it.
-func (siteMount) isUsed(n *Node) bool {
-	front := int(n.front.Load())
-	own, cacheAge := []int{os.Getpid(), front}, time.Since(n.began)
-	uses := func(pid int) bool {
-		n.lastUser.Store(int64(pid)) // so that one process is looked at for as long as it lasts
-		p := proc.ID(pid)
-		return !slices.Contains(own, p.Parent()) && (p.Holds(job.SitePrefix) || expectsSitePrefix(p) && mount.AgeOf(pid) <= cacheAge)
-	}
-	return uses(int(n.lastUser.Load())) || slices.ContainsFunc(job.OtherProcesses(), uses)
-}
-
 // isRankOnSitePrefix reports whether a process is of a rank that has a file of the cache open, or names the prefix in its command or variables.
 func isRankOnSitePrefix(pid int) bool {
 	start := mount.StartOf(pid)
 	words := slices.Concat(start.Command, start.Environ)
 	return errorsCount(start) && (proc.ID(pid).Holds(job.SitePrefix) || !slices.Equal(job.Marked(words), words) && job.Shares(pid, job.SitePrefix))
-}
-
-// expectsSitePrefix reports whether a process may come back to the prefix, though it has nothing open there now.
-// It is not enough to have the variables of `treecache start`, as every later command of that shell does.
-func expectsSitePrefix(p proc.ID) bool {
-	start := mount.StartOf(int(p))
-	if len(start.Environ) == 0 { // it is another user's, or has ended
-		return false
-	}
-	hasTitle := !strings.Contains(strings.Join(start.Environ, ""), "=") // which has overwritten all that could tell
-	if hasTitle || !slices.Equal(job.Marked(start.Command), start.Command) {
-		return job.Shares(int(p), job.SitePrefix)
-	}
-	if !job.Uses(int(p), job.SitePrefix) {
-		return false
-	}
-	parents := job.EnvironOf(p.Parent())
-	launched := func(variable string) bool {
-		return job.Getenv(start.Environ, variable) != job.Getenv(parents, variable)
-	}
-	return job.Getenv(start.Environ, job.NodeVariable) != "" || slices.ContainsFunc(rankVariables, launched)
 }
 
 func (siteMount) checkBinds() error { return nil }

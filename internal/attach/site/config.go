@@ -21,7 +21,7 @@ const (
 	// Hooks has the scripts that a scheduler runs.
 	Hooks = "/usr/libexec/treecache"
 	// ConfigFile is written by the administrator. A machine without it has no installation.
-	ConfigFile = "/etc/treecache/site.conf"
+	ConfigFile = job.SiteConfigFile
 	// SecretFile is the same on all compute nodes, and only root can read it.
 	SecretFile = "/etc/treecache/secret"
 )

@@ -2,15 +2,21 @@ package relay
 
 import (
 	"context"
+	"errors"
+	"io"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
 // Ranks on one host need the other hosts' nodes too. When there is no launcher to say that the last rank has
 // ended, each host keeps asking a few others how long ago they last knew of one.
+//
+// A host that is silent may have ranks, and one that hears nobody may be needed again. So each host has a few
+// wards, and answers for their silence as it would for a rank of its own.
 
 const (
 	// Every lingerRound a host asks so many others, so news spreads fourfold.
@@ -18,6 +24,10 @@ const (
 	askedInRound = 3
 	// spareRounds are for bad luck, and for hosts that lose their launcher a little later.
 	spareRounds = 8
+
+	wards = 3
+	// longestSilence is how long a host is waited for. Slurm gives a node up after as long.
+	longestSilence = 5 * time.Minute
 )
 
 // attended is the answer of a host that still has its launcher.
@@ -52,24 +62,50 @@ func LingerTime(hosts int) time.Duration {
 	return time.Duration(spareRounds+2*bits.Len(uint(hosts-1))) * lingerRound
 }
 
-// Linger returns when no host that is lingering has ranks, or ctx has ended. The job's relays are at those addresses.
+// Linger returns when no host that is lingering has ranks, or ctx has ended. The job's relays are at those addresses, and own is this one's place.
 // Until the launcher has dismissed this host, more ranks may come for as long as any other is attended.
-func (r *Relay) Linger(ctx context.Context, relays []string, hasRanks, dismissed func() bool) {
+func (r *Relay) Linger(ctx context.Context, relays []string, own int, hasRanks, dismissed func() bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.ranks.note(time.Now())
+	for _, address := range wardsOf(own, relays) {
+		go r.answerFor(ctx, address)
+	}
 	relays = slices.Clone(relays)
 	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
-	r.ranks.note(time.Now())
-	for next := 0; ctx.Err() == nil; time.Sleep(lingerRound) {
-		var asking sync.WaitGroup
+	for next, lastRound := 0, time.Now(); ctx.Err() == nil; time.Sleep(lingerRound) {
 		for range askedInRound {
-			address := relays[next%len(relays)]
+			go r.askAboutRanks(ctx, relays[next%len(relays)], dismissed())
 			next++
-			asking.Go(func() { r.askAboutRanks(ctx, address, dismissed()) })
 		}
-		asking.Wait()
-		if age, _ := r.ranks.age(); hasRanks() {
+		// Time in which this host was paused, or the job suspended, says nothing of ranks.
+		if age, _ := r.ranks.age(); time.Since(lastRound) > lingerRound+answerTime || hasRanks() {
 			r.ranks.note(time.Now())
 		} else if age > LingerTime(len(relays)) {
 			return
+		}
+		lastRound = time.Now()
+	}
+}
+
+// wardsOf returns those of the host at a place. Neighbours are cut off together, so they lie far apart.
+func wardsOf(own int, relays []string) (addresses []string) {
+	count := min(wards, len(relays)-1)
+	for i := range count {
+		addresses = append(addresses, relays[(own+1+i*(len(relays)-1)/count)%len(relays)])
+	}
+	return addresses
+}
+
+// answerFor follows a ward until ctx ends. One that refuses or closes the connection is not silent: its agent has ended.
+func (r *Relay) answerFor(ctx context.Context, address string) {
+	for silence := time.Duration(0); ctx.Err() == nil; time.Sleep(lingerRound) {
+		asked := time.Now()
+		_, _, err := r.ask(ctx, address, askRanks, 1)
+		if err == nil || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) {
+			silence = 0
+		} else if silence += lingerRound + min(time.Since(asked), 2*answerTime); silence < longestSilence {
+			r.ranks.note(time.Now())
 		}
 	}
 }

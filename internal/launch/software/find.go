@@ -199,6 +199,9 @@ func realPath(p string) string {
 
 // serves reports whether dir is a directory that the job may serve.
 func (f *finder) serves(dir string) bool {
+	if _, cached := job.CutSitePrefix(dir); cached {
+		return false
+	}
 	resolved, err := filepath.EvalSymlinks(dir + "/.")
 	return err == nil && !job.WithinAny(resolved, f.spec.Excluded) && (f.Shared(resolved) || job.WithinAny(resolved, f.Named))
 }

@@ -28,6 +28,8 @@ func (f *finder) isMarkedEntry(variable, dir string) bool {
 func (f *finder) isMarkedCode(file string) bool {
 	p := f.program
 	switch name := f.typed.Command[p.At]; {
+	case file == p.Interpreter && p.ByPrefix:
+		return true
 	case file == p.File && strings.Contains(name, "/"):
 		return strings.HasPrefix(name, job.PrefixMark)
 	case file == p.File || file == p.Interpreter && !p.Direct:

@@ -6,20 +6,23 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"kestrel.example/treecache/internal/job"
 )
 
 // Holds reports whether p has a file, a mapping or its working directory on the file system
 // that is mounted at point, by whichever of its mounts. It asks no file system anything.
-func (p ID) Holds(point string) bool {
-	own, device := fmt.Sprintf("/proc/%d/", p), Device(unix.AT_FDCWD, point)
+func (p ID) Holds(point string) bool { return p.HoldsDevice(Device(unix.AT_FDCWD, point)) }
+
+// HoldsDevice is Holds for a file system that Device has returned.
+func (p ID) HoldsDevice(device uint64) bool {
+	if device == 0 {
+		return false
+	}
+	own := fmt.Sprintf("/proc/%d/", p)
 	links, _ := filepath.Glob(own + "fd/*") // p may have ended, or be another user's
 	if slices.ContainsFunc(append(links, own+"cwd"), func(link string) bool { return Device(unix.AT_FDCWD, link) == device }) {
-		return device != 0
+		return true
 	}
 	maps, _ := os.ReadFile(own + "maps")
 	return bytes.Contains(maps, fmt.Appendf(nil, " %02x:%02x ", unix.Major(device), unix.Minor(device)))
@@ -30,13 +33,4 @@ func Device(dir int, name string) uint64 {
 	var s unix.Statx_t
 	_ = unix.Statx(dir, name, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &s) // then it is 0
 	return unix.Mkdev(s.Dev_major, s.Dev_minor)
-}
-
-// KillChildren kills p's children.
-func (p ID) KillChildren() {
-	for _, pid := range job.OtherProcesses() {
-		if ID(pid).Parent() == int(p) {
-			_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
-		}
-	}
 }

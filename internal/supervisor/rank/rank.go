@@ -35,7 +35,7 @@ func Prepare(dir job.Dir, node int, command []string, settings ...string) (args,
 		return slices.Contains(SpawnAgentVariables, name) && strings.Contains(value, " exec --dir ") ||
 			slices.ContainsFunc(settings, func(s string) bool { return strings.HasPrefix(s, name+"=") })
 	})
-	return mountns.Wrap(dir, job.Fill(command, prefix), append(job.Fill(environ, prefix), settings...))
+	return mountns.Wrap(dir, job.ToPrefix(command, prefix), append(job.ToPrefix(environ, prefix), settings...))
 }
 
 // A StartError is a command that could not be run.
@@ -121,6 +121,9 @@ func Become(args, environ []string) error {
 	if err != nil {
 		return err
 	}
+	if err := enterOwnView(prefix); err != nil {
+		return err
+	}
 	args, environ, name, err := relocate(dir, args, environ)
 	if err != nil {
 		return err
@@ -136,6 +139,15 @@ func Become(args, environ []string) error {
 		_ = execAs(prefix, name, args, environ) // Exec explains any failure
 	}
 	return Exec(args, environ)
+}
+
+// enterOwnView is job.ToPrefix for the working directory.
+func enterOwnView(prefix string) error {
+	workDir, _ := syscall.Getwd() // unlike os.Getwd, it asks storage nothing
+	if plain, found := job.CutSitePrefix(workDir); found && prefix != job.SitePrefix {
+		return os.Chdir(prefix + plain)
+	}
+	return nil
 }
 
 // nodeAt returns the directory of the node that serves on prefix.

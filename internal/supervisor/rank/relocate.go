@@ -142,7 +142,7 @@ func (m *relocator) command(words []string) []string {
 		words[p.Script] = m.code(words[p.Script])
 	}
 	e, inEnvironment := m.EnvironmentOf(p)
-	if inEnvironment = inEnvironment && m.staysIn(e, p.Runs()); !inEnvironment && !m.Relocates(p.Runs(), p) || m.denies(p.Runs()) {
+	if inEnvironment = inEnvironment && m.staysIn(e, p.Runs()); !inEnvironment && !p.ByPrefix && !m.Relocates(p.Runs(), p) || m.denies(p.Runs()) {
 		if strings.Contains(words[p.At], "/") || m.Relocates(p.File, p) {
 			words[p.At] = m.code(m.asExecuted(words[p.At]))
 		}

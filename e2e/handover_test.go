@@ -1,0 +1,197 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/door"
+)
+
+// These tests check that /treecache changes hands on all hosts or on none, and which cache a step joins.
+
+// nodeFaults gives a centre's script cut, heal and pids.
+const nodeFaults = `
+cut() { for net in eth0 fast0; do ip link set $1-$net nomaster; done; }
+heal() { for net in eth0 fast0; do ip link set $1-$net master $net; done; }
+pids() { pgrep --ns "$(cat /run/cluster/$1.pid)" --nslist uts --full "$2"; }
+`
+
+func TestWorkThatBeganWithALaunchKeepsItsViewThoughNothingNamesThePrefix(t *testing.T) {
+	for name, launch := range map[string]string{
+		"a child with no variables": `treecache run -q -- bash -c 'env -i /bin/sh reader & await test -e begun'`,
+		"a step beside the run": `treecache run -q -- bash -c 'touch launched; await test -e begun' & run=$!
+srun -N1 -w n2 bash -c 'await test -e launched; . ./reader' & wait $run`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, mountWork+`cat >reader <<'END'
+before=$(ls /treecache/shared/work); touch begun
+until [ -e go ]; do sleep 0.05; done
+ln -s "$before then $(ls /treecache/shared/work | xargs)" seen
+END
+batch -N2 <<'JOB'
+`+jobHelpers+"touch work/a\n"+launch+`
+touch work/b go; await test -L seen; readlink seen
+JOB`, "treecache")
+			assert.Equal(t, "a then a\n", c.stdout)
+			assert.Contains(t, c.stderr, "has a process that may use it")
+		})
+	}
+}
+
+func TestAScriptsPipelineAndOlderMonitorKeepNoView(t *testing.T) {
+	c := inCentre(t, mountWork+`batch -N2 <<'JOB'
+`+jobHelpers+`mkdir work/in
+while sleep 0.05; do :; done & monitor=$!
+export DATA=/treecache/shared/work/in
+for word in first second; do
+	echo $word >work/in/f
+	treecache run -q --in-place work/in -- srun cat $DATA/f 2>&1 | tee log | uniq
+done
+eval "$(treecache start -q --in-place work/in)"
+(timeout 100 treecache stop; true) 2>&1 | tee log
+echo third >work/in/f
+cat $DATA/f
+kill $monitor
+JOB`, "treecache")
+	assert.Equal(t, "first\nsecond\nthird\n", c.stdout)
+}
+
+func TestAHostThatIsSilentAsALaunchEndsKeepsTheViewOnAllHosts(t *testing.T) {
+	c := inCentre(t, mountWork+nodeFaults+`
+(await test -e begun; listener=$(pids n3 'site listener$'); kill -STOP $listener; touch paused; await test -e read; kill -CONT $listener) &
+batch -N3 <<'JOB'
+`+jobHelpers+`touch work/a
+show() { srun sh -c 'echo $(ls /treecache/shared/work)' | uniq; }
+treecache run -q -- bash -c 'ls {treecache}/shared/work; touch begun; await test -e paused'
+touch work/b; show; touch read
+await test ! -e /run/treecache/job/user/tenancy
+show
+JOB
+wait $!`, "treecache")
+	assert.Equal(t, "a\na\na b\n", c.stdout)
+	assert.Contains(t, c.stderr, "keeps its view on all hosts, since n3 does not answer")
+}
+
+func TestAStartedCacheKeepsThePrefixThoughItsListenerIsKilled(t *testing.T) {
+	c := inCentre(t, mountWork+nodeFaults+`
+(await test -e begun; kill -KILL $(pids n1 'site listener$'); sleep 2; await pids n1 'site listener$' >/dev/null; touch killed) &
+batch -N1 <<'JOB'
+`+jobHelpers+`touch work/a
+eval "$(treecache start -q)"
+echo $(ls /treecache/shared/work)
+touch begun work/b; await test -e killed
+echo $(ls /treecache/shared/work)
+treecache stop
+echo $(ls /treecache/shared/work)
+JOB
+wait $!`, "treecache")
+	assert.Equal(t, "a\na\na b\n", c.stdout)
+}
+
+func TestAHostWhoseAgentWasKilledGivesThePrefixBackWithTheOthers(t *testing.T) {
+	c := inCentre(t, nodeFaults+`
+(await test -e begun; kill -KILL $(pids n3 'treecache [a]gent'); touch killed) &
+batch -N3 <<'JOB'
+`+jobHelpers+`treecache run -q -- srun -N2 -w n1,n2 bash -c 'touch begun; await test -e killed'
+srun cat /treecache/shared/storage/env/data
+JOB
+wait $!`, "treecache")
+	assert.Equal(t, "cached\ncached\ncached\n", c.stdout)
+}
+
+// The script stands in for the listener, to make a hold last.
+func TestAHoldKeepsCallersOfThePrefixAndItsCoversWaitingUntilItEnds(t *testing.T) {
+	for name, quirk := range map[string]string{"plain": "", "with a namespace for each job": "job-container"} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, mountWork+fmt.Sprintf(`batch -N1 <<'JOB'
+`+jobHelpers+`mkdir work/a work/b; echo old | tee work/a/f >work/b/f
+door() { python3 -c 'import socket, sys
+s = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET); s.connect("%s")
+s.send(bytes([int(sys.argv[1])]) + sys.argv[2].encode()); sys.exit(s.recv(999)[1:].decode() or 0)' $1 $TREECACHE_DIR/0; }
+eval "$(treecache start -q --in-place work/a --in-place work/b)"
+cat work/?/f >/dev/null; echo new | tee disk/a/f >disk/b/f
+door %d
+for file in work/a/f work/b/f /treecache/shared/work/a/f; do cat $file & done
+sleep 1; echo held
+door %d
+wait; treecache stop; cat work/?/f
+JOB`, door.Path, door.KindHold, door.KindResume), "treecache", quirk)
+			assert.Equal(t, "held\nold\nold\nold\nnew\nnew\n", c.stdout)
+		})
+	}
+}
+
+func TestNeitherPlanningNorTheSearchForTreecacheCostsALaunchThePrefix(t *testing.T) {
+	c := inCentre(t, mountWork+`batch -N2 <<'JOB'
+#!/bin/bash -e
+mkdir -p work/env/{bin,conda-meta}; cp /bin/echo work/env/bin/python
+printf '#!/treecache/shared/work/env/bin/python\n' >work/env/bin/tool; chmod +x work/env/bin/tool
+ln -s /treecache/shared/work/env/bin/python link
+treecache run -q -- srun -N1 work/env/bin/tool
+treecache run -q -- srun -N1 ./link linked
+PATH=/treecache/shared/work/env/bin:$PATH
+treecache run -q -- srun -N1 python {treecache}
+JOB`, "treecache")
+	assert.Equal(t, "/treecache/shared/work/env/bin/tool\nlinked\n/treecache\n", c.stdout)
+	assert.NotContains(t, c.stderr, "prefix is not")
+}
+
+func TestALaunchThatLacksThePrefixMovesItsRanksPathsToItsOwn(t *testing.T) {
+	c := inCentre(t, mountWork+`batch -N2 <<'JOB'
+#!/bin/bash -e
+python3 -m venv --without-pip work/env
+tool=/treecache/shared/work/env/bin/tool package=$(echo work/env/lib/*/site-packages)/package.py
+printf '#!/treecache/shared/work/env/bin/python\nimport package, os\nprint(package.version, open(os.environ["DATA"]).read().strip())\n' >work/env/bin/tool
+chmod +x work/env/bin/tool
+export DATA=/treecache/shared/work/data
+echo version=1 >$package; echo old >work/data
+$tool
+echo version=22 >$package; echo new >work/data
+treecache run -q -- srun $tool
+cd /treecache/shared/work; treecache run -q -- cat data
+JOB`, "treecache")
+	assert.Equal(t, "1 old\n22 new\n22 new\nnew\n", c.stdout)
+}
+
+func TestARunThatCameBySSHJoinsTheLaunchThatHasThePrefix(t *testing.T) {
+	c := inCentre(t, mountWork+`batch -N2 <<'JOB'
+#!/bin/bash -e
+touch work/a
+eval "$(treecache start -q)"
+ls /treecache/shared/work; touch work/b
+ssh n2 treecache run -q -- ls {treecache}/shared/work
+treecache stop
+JOB`, "treecache")
+	assert.Equal(t, "a\na\n", c.stdout)
+}
+
+func TestAStepStartsNoSecondCacheInPlaceOfOneThatWasNotStopped(t *testing.T) {
+	for name, fault := range map[string]string{
+		"killed and swept": `pid=$(head -n 1 $TREECACHE_DIR-launcher/owner); kill -KILL $pid; await test ! -e /proc/$pid/fd/2
+(unset ${!TREECACHE_*} ${!SLURM_*}; treecache run -q -- true)`,
+		"cleaned away": `rm -r $TREECACHE_DIR-launcher`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, `cat >job <<'JOB'
+`+jobHelpers+`eval "$(treecache start -q)"
+`+fault+`
+treecache run -q -- srun echo second || echo refused
+treecache stop || echo failed
+treecache run -q -- srun echo new
+JOB
+as-user salloc -Q --exclusive -N1 bash -e job; await idle; await clean`)
+			assert.Equal(t, "refused\nfailed\nnew\n", c.stdout)
+		})
+	}
+}
+
+func TestAHostThatCannotServeASnapshotInPlaceGivesNoRankLiveStorage(t *testing.T) {
+	c := inCentre(t, mountWork+`as-user sh -ec 'mkdir work/sw; echo saved >work/sw/f; echo "cat /shared/work/sw/f" >show
+	treecache snapshot save work/sw --out work/sw.snap >&2; echo changed >work/sw/f'
+on n3 mount --bind /dev/null /usr/bin/nsenter
+batch -N3 --wrap 'treecache run -q --snapshot work/sw.snap -- srun --kill-on-bad-exit=0 sh show || echo failed'`)
+	assert.Equal(t, []string{"failed", "saved", "saved"}, c.lines())
+	assert.Regexp(t, "n3: it cannot serve .* in place", c.stderr)
+}

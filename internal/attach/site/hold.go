@@ -1,0 +1,131 @@
+package site
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/door"
+)
+
+// A hold keeps new callers from a tenant, while the job's hosts decide whether it gives the prefix back.
+type hold struct {
+	// front is the tenant's mount, which has left the prefix to the trap.
+	front *os.File
+	// gate is a trap of its own, since its callers go on whatever is decided. It has a mount on each cover.
+	gate   *door.Trap
+	mounts []*os.File
+}
+
+// hold leaves it to the kernel to say whether the mount is in use.
+func (h *holder) hold(t *tenant) error {
+	if t.hold != nil {
+		return nil
+	}
+	if deviceAt(door.Prefix) != t.device {
+		return errors.New("this cache is no longer on " + door.Prefix)
+	}
+	front, err := copyOf(door.Prefix)
+	if err != nil {
+		return err
+	}
+	h.watch.Trap.SetCovered(false)
+	h.tenant.Store(t.with(&hold{front: front})) // first, so that whoever misses the mount can learn why
+	for _, n := range []namespace{*h.inJob.Load(), {}} {
+		if n.shows(door.Prefix, t.device) && n.do(func() error { return unix.Unmount(door.Prefix, 0) }) != nil {
+			defer h.tenant.Store(t)
+			return cmp.Or(front.Close(), h.showFront(), door.ErrBusy)
+		}
+	}
+	return h.closeGate(h.tenant.Load())
+}
+
+func (t *tenant) with(h *hold) *tenant {
+	other := *t
+	other.hold = h
+	return &other
+}
+
+func (h *holder) closeGate(t *tenant) error {
+	if len(t.covers) == 0 {
+		return nil
+	}
+	if h.hasMostFronts() {
+		return door.ErrBusy
+	}
+	gate, tree, err := newFUSE(h.Job.Job)
+	if err != nil {
+		return err
+	}
+	h.add(gate)
+	t.hold.gate = door.NewGate(gate)
+	go t.hold.gate.Serve(func(int) {})
+	inJob := h.inJob.Load()
+	return inJob.do(func() (err error) {
+		for i, c := range t.covers {
+			if i > 0 {
+				if tree, err = copyOf(door.ByDescriptor(tree)); err != nil {
+					return err
+				}
+			}
+			if err := inJob.attach(tree, c.mount); err != nil {
+				return errors.Join(err, tree.Close())
+			}
+			t.hold.mounts = append(t.hold.mounts, tree)
+		}
+		return nil
+	})
+}
+
+// openGate takes the gate off each cover, does then with that cover, and at last sends the callers on.
+func (h *holder) openGate(t *tenant, then func(cover)) {
+	held := cmp.Or(t.hold, new(hold))
+	_ = h.inJob.Load().do(func() error { // it has been entered before
+		for i, c := range slices.Backward(t.covers) {
+			if i < len(held.mounts) {
+				detach(held.mounts[i])
+			}
+			then(c)
+		}
+		return nil
+	})
+	if held.gate != nil {
+		held.gate.SetCovered(true)
+	}
+	door.Message{Files: held.mounts}.Close()
+	held.mounts = nil
+}
+
+// detach does nothing if the mount has gone with its directory.
+func detach(mount *os.File) { _ = unix.Unmount(door.ByDescriptor(mount), unix.MNT_DETACH) }
+
+func (h *holder) resume(t *tenant) error {
+	if t.hold == nil {
+		return nil
+	}
+	h.openGate(t, func(cover) {})
+	if err := (namespace{}).attachAt(t.hold.front, door.Prefix); err != nil {
+		return err
+	}
+	defer h.tenant.Store(t.with(nil))
+	return h.showFront()
+}
+
+func (h *holder) giveBack(t *tenant) error {
+	if t.hold == nil {
+		return errors.New("the job's hosts have not decided to take " + door.Prefix + " back")
+	}
+	h.uncover(t)
+	h.tenant.Store(nil)
+	return t.hold.front.Close()
+}
+
+func (h *holder) uncover(t *tenant) {
+	h.openGate(cmp.Or(t, new(tenant)), func(c cover) {
+		detach(c.mount)
+		c.close()
+	})
+}

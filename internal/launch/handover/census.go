@@ -1,0 +1,168 @@
+package handover
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/mounttable"
+	"kestrel.example/treecache/internal/supervisor/proc"
+)
+
+// Linux answers most calls on the view by itself, so nobody can tell who has used it, or will. So all work that has begun
+// since the launcher did counts, whatever its command and variables. So does any other process that holds or names the view.
+// The script and its pipeline are no such work: they wait for the launch to end, and expect the next view.
+
+// A census is the job's processes on this host, but for the cache's own.
+type census struct {
+	View
+	// device is that of the view's mount, or 0 if this host has none.
+	device    uint64
+	processes map[int]status
+	// scripts wait for the launch to end, and filters read the output of one of those.
+	scripts, filters map[int]bool
+}
+
+func takeCensus(j door.Job, v View, device uint64) census {
+	c := census{v, device, map[int]status{}, map[int]bool{}, map[int]bool{}}
+	for _, p := range door.Processes() {
+		if !j.Has(p) {
+			continue
+		}
+		if s, runs := statusOf(p.ID); runs && !isGateway(s) {
+			c.processes[p.ID] = s
+		}
+	}
+	for _, p := range v.Waiting {
+		if c.processes[p.ID].process == p {
+			c.scripts[p.ID] = true
+		}
+	}
+	c.findFilters()
+	return c
+}
+
+// isGateway reports whether a process only starts others for the machine, though it may run as the job's user.
+func isGateway(s status) bool {
+	return slices.Contains([]string{"sshd", "sshd-session", "slurmstepd"}, s.name)
+}
+
+// findFilters follows the scripts' standard streams. `treecache stop` is found too, since it reads its daemon's.
+func (c census) findFilters() {
+	if len(c.scripts) == 0 {
+		return
+	}
+	all := map[int]streams{}
+	for pid, p := range c.processes {
+		all[pid] = streamsOf(p.process)
+	}
+	var reached []int
+	reach := func(pid int, as map[int]bool) {
+		if _, ours := c.processes[pid]; ours && !c.waits(pid) {
+			as[pid], reached = true, append(reached, pid)
+		}
+	}
+	for pid := range c.scripts {
+		reached = append(reached, pid)
+	}
+	for i := 0; i < len(reached); i++ {
+		for pid, other := range all {
+			if all[reached[i]].feeds(other) {
+				reach(pid, c.filters)
+			}
+		}
+		reach(c.processes[reached[i]].parent, c.scripts)
+	}
+}
+
+func (c census) waits(pid int) bool { return c.scripts[pid] || c.filters[pid] }
+
+// streams are what /proc calls the pipe and the files that a process reads, and its standard output and error.
+type streams struct{ inputs, outputs []string }
+
+func streamsOf(p process) (s streams) {
+	const mostFiles = 16 // a filter has few
+	for fd := range mostFiles {
+		link := p.file(fmt.Sprint("fd/", fd))
+		name, err := os.Readlink(link)
+		switch {
+		case err != nil || strings.HasPrefix(name, "/dev/") && !strings.HasPrefix(name, "/dev/shm/"):
+		case fd == unix.Stdin && strings.HasPrefix(name, "pipe:"):
+			s.inputs = append(s.inputs, name)
+		case fd == unix.Stdout || fd == unix.Stderr:
+			s.outputs = append(s.outputs, name)
+		case strings.HasPrefix(name, "/"):
+			if info, err := os.Lstat(link); err == nil && info.Mode()&unix.S_IWUSR == 0 {
+				s.inputs = append(s.inputs, name)
+			}
+		}
+	}
+	return s
+}
+
+func (s streams) feeds(other streams) bool {
+	return slices.ContainsFunc(other.inputs, func(file string) bool { return slices.Contains(s.outputs, file) })
+}
+
+func (c census) firstUser() (status, bool) {
+	for _, test := range []func(status) bool{c.isNewWork, c.showsUse} { // the first is cheap, and cannot hang
+		for _, p := range c.processes {
+			if test(p) {
+				return p, true
+			}
+		}
+	}
+	return status{}, false
+}
+
+// isNewWork reports whether p heads work that has begun since the launcher did. So an older monitor's children are none.
+func (c census) isNewWork(p status) bool {
+	_, hasParent := c.processes[p.parent]
+	switch {
+	case !p.isAfter(c.Launcher), c.waits(p.ID), hasParent && !c.waits(p.parent):
+		return false
+	case p.isLogin, p.name == "systemd": // whoever logs in to watch a job must not change its course
+		return false
+	}
+	return !c.isIdle(p)
+}
+
+// isIdle reports whether p is a script's pause, or one of the launcher's own helpers.
+func (c census) isIdle(p status) bool {
+	return c.scripts[p.parent] && (p.name == "sleep" || p.parent == c.Launcher.ID)
+}
+
+func (c census) showsUse(p status) bool {
+	start := mount.StartOf(p.ID)
+	switch {
+	case proc.ID(p.ID).HoldsDevice(c.device), c.hasOwnMount(p), isOfRank(start.Environ):
+		return true
+	case c.scripts[p.ID] || c.isIdle(p):
+		return false
+	}
+	isCovered := func(word string) bool {
+		return slices.ContainsFunc(c.Covered, func(dir string) bool { return strings.Contains(word+"/", dir+"/") })
+	}
+	return namesPrefix(start.Command) || slices.ContainsFunc(start.Command, isCovered) || !c.filters[p.ID] && namesPrefix(start.Environ)
+}
+
+func namesPrefix(words []string) bool { return !slices.Equal(job.Marked(words), words) }
+
+func isOfRank(environ []string) bool {
+	return job.Getenv(environ, job.NodeVariable) != "" && job.Getenv(environ, job.PrefixVariable) == door.Prefix && !job.Inherited(environ)
+}
+
+// hasOwnMount reports whether p has the view at a place of its own, as in a container.
+func (c census) hasOwnMount(p status) bool {
+	mounts, _ := mounttable.Of(p.file("."), nil) // it may just have ended
+	return slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool {
+		return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) == c.device && m.Mountpoint != door.Prefix && !slices.Contains(c.Covered, m.Mountpoint)
+	})
+}

@@ -1,0 +1,129 @@
+package handover
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A steward waits from shortestPause to longestPause before it looks again.
+const shortestPause, longestPause = 50 * time.Millisecond, time.Second
+
+// A steward leads the tries for the launch, if any, that was started on this host.
+type steward struct {
+	// running is the number of the try that is not yet decided, or 0.
+	running atomic.Uint64
+
+	mu      sync.Mutex // is held during a try, and guards the rest
+	tenancy *Tenancy
+	// finished says that its launcher has asked for the decision.
+	finished bool
+}
+
+// outcomeOf reads the decision last, since that is written while the try still runs.
+func (s *Server) outcomeOf(t try) step {
+	switch {
+	case s.steward.running.Load() == t.Number:
+		return undecided
+	case s.files.isOver(t.ID):
+		return giveBack
+	}
+	return resume
+}
+
+// begin makes this host the steward of t.
+func (s *Server) begin(t *Tenancy) error {
+	s.steward.mu.Lock()
+	defer s.steward.mu.Unlock()
+	if s.steward.tenancy != nil {
+		return errors.New("an earlier launch of this job has not given it back")
+	}
+	if err := s.files.keep(tenancyFile, t); err != nil {
+		return err
+	}
+	s.steward.tenancy, s.steward.finished = t, false
+	go s.keepTrying(t)
+	return nil
+}
+
+// keepTrying takes over once t's launcher has ended. While one host objects, it troubles no other.
+func (s *Server) keepTrying(t *Tenancy) {
+	for t.Launcher.runs() {
+		time.Sleep(2 * shortestPause)
+	}
+	for {
+		began := time.Now()
+		objection := s.decide(t.ID, nil)
+		for pause := max(shortestPause, time.Since(began)); ; pause = min(pause*3/2, longestPause) {
+			if time.Sleep(pause); s.files.isOver(t.ID) {
+				return
+			}
+			if !s.objects(t, objection.Host) {
+				break
+			}
+		}
+	}
+}
+
+// objects has one host look.
+func (s *Server) objects(t *Tenancy, host Host) bool {
+	if host == t.Hosts[0] {
+		return s.prefix.look(t.View) != nil
+	}
+	p := party{[]*member{s.remote(try{View: t.View}, host, nil)}, 1}
+	defer p.close()
+	return p.take(look) != Objection{}
+}
+
+// decide makes one try, if the launch is over. It is if its ID is finished. Waiting are processes that wait for the answer.
+func (s *Server) decide(finished string, waiting []process) (objection Objection) {
+	st := &s.steward
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.tenancy == nil || finished != "" && finished != st.tenancy.ID {
+		return objection
+	}
+	t := try{st.tenancy.View, rand.Uint64() | 1, st.tenancy.Hosts[0]}
+	if st.finished = st.finished || finished != ""; !st.finished && t.Launcher.runs() {
+		return Objection{t.Steward, "runs its launcher"}
+	}
+	t.Waiting = slices.Concat(t.Waiting, waiting)
+	p := s.newParty(t, st.tenancy.Hosts[1:])
+	defer p.close()
+	if objection = s.prepare(t, p); objection != (Objection{}) {
+		p.take(resume)
+		objection.Host = cmp.Or(objection.Host, t.Steward)
+		return objection
+	}
+	p.take(giveBack)
+	st.tenancy = nil
+	s.files.forget(tenancyFile)
+	return objection
+}
+
+// prepare decides to give the prefix back, unless it returns an objection.
+func (s *Server) prepare(t try, p party) Objection {
+	s.steward.running.Store(t.Number)
+	defer s.steward.running.Store(0)
+	for _, next := range []step{look, hold, look} {
+		if objection := p.take(next); objection != (Objection{}) {
+			return objection
+		}
+	}
+	if err := s.files.markOver(t.ID); err != nil {
+		return Objection{Reason: "cannot write the decision down: " + err.Error()}
+	}
+	return Objection{}
+}
+
+// recoverTenancy takes up one that an earlier listener has left.
+func (s *Server) recoverTenancy() error {
+	if t := kept[Tenancy](s.files, tenancyFile); t != nil && !s.files.isOver(t.ID) {
+		return s.begin(t)
+	}
+	return nil
+}
