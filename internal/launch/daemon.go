@@ -68,7 +68,8 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 	log, logErr := os.OpenFile(f.log(), os.O_WRONLY|os.O_CREATE, 0o600)
 	output, outputErr := os.OpenFile(f.output(), os.O_WRONLY|os.O_CREATE, 0o600)
 	outcome, err := os.OpenFile(f.outcome(), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err := errors.Join(logErr, outputErr, err); err != nil {
+	// If this process is killed, only its directory tells the caller's later steps that it was not stopped.
+	if err := errors.Join(logErr, outputErr, err, f.claim.KeepFor(os.Getppid())); err != nil {
 		return nil, err
 	}
 	defer log.Close()

@@ -30,6 +30,8 @@ const (
 	ownerFile = "owner"
 	// sharedMark is in a directory that launches share.
 	sharedMark = "shared"
+	// sessionLink leads to the number of a session, until whose end no sweep takes the directory.
+	sessionLink = "session"
 	// unclaimedLife is how long a new directory may wait for its owner.
 	unclaimedLife = time.Hour
 	// nameLength gives more random names than anybody could make.
@@ -91,6 +93,24 @@ func lock(dir string, how int) (*Claim, error) {
 		return nil, fmt.Errorf("lock %q: %w", dir, err)
 	}
 	return &Claim{f}, nil
+}
+
+// KeepFor has sweeps spare the directory, if its owner dies, for as long as the session of a process lasts.
+func (c *Claim) KeepFor(pid int) error {
+	return os.Symlink(sessionOf(pid), filepath.Join(c.dir.Name(), sessionLink))
+}
+
+func sessionOf(pid int) string {
+	session, err := unix.Getsid(pid)
+	if err != nil {
+		return ""
+	}
+	return strconv.Itoa(session)
+}
+
+func isKept(dir string) bool {
+	session, err := os.Readlink(filepath.Join(dir, sessionLink))
+	return err == nil && slices.ContainsFunc(job.OtherProcesses(), func(pid int) bool { return sessionOf(pid) == session })
 }
 
 // Remove unmounts what is below the directory, deletes it, and ends the claim, if there is one.
@@ -163,7 +183,7 @@ func hasNodes(dir string) bool {
 func abandoned(dir string) bool {
 	if _, machine, err := readOwner(dir); err == nil {
 		// On shared storage, another machine's lock does not show here.
-		return machine == thisMachine() || isLocal(dir)
+		return (machine == thisMachine() || isLocal(dir)) && !isKept(dir)
 	}
 	info, err := os.Lstat(dir)
 	if err != nil || time.Since(info.ModTime()) < unclaimedLife {
