@@ -15,6 +15,7 @@ package handover
 
 import (
 	"context"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -125,7 +126,8 @@ const (
 func (f files) path(name string) string { return filepath.Join(string(f), name) }
 
 func (f files) keep(name string, value any) error {
-	return job.ReplaceFile(f.path(name), name+"-", job.Encode(value))
+	data, _ := json.Marshal(value) // never fails
+	return job.ReplaceFile(f.path(name), name+"-", data)
 }
 
 // kept returns nil if there is no such file.
@@ -134,7 +136,8 @@ func kept[T any](f files, name string) *T {
 	if err != nil {
 		return nil
 	}
-	value, _ := job.Decode[T](data) // keep wrote it whole
+	value := new(T)
+	_ = json.Unmarshal(data, value) // keep wrote it whole
 	return value
 }
 
