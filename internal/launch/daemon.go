@@ -87,7 +87,7 @@ func (f *Fleet) BecomeDaemon(ctx context.Context, exports string) (end func(erro
 	select {
 	case <-ctx.Done():
 	case <-over:
-		if !inJob { // its directory stays, to tell later steps that it was not stopped
+		if f.Job == "" && !inJob { // its directory stays, to tell later steps that it was not stopped
 			f.claim = nil
 		}
 	}

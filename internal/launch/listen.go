@@ -337,6 +337,7 @@ func Tidy() error {
 		stopping.Go(func() {
 			_ = Rejoin(dir, string(stopWord), io.Discard) // it may have ended by itself
 			scratch.Discard(dir)
+			scratch.Discard(Cache{Dir: dir}.launcherDir())
 			scratch.Sweep(filepath.Dir(dir))
 		})
 	}
