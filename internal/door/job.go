@@ -12,9 +12,12 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 	"unicode"
+
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/job"
 )
@@ -68,11 +71,30 @@ func ReadJob() (j Job, err error) {
 
 // IsCache reports whether a thread is of the cache's own processes, such as its prefetcher. Only one of those, or the holder, may ask.
 func (j Job) IsCache(thread int) bool {
-	for thread > 1 && thread != j.Holder && thread != os.Getpid() {
+	for thread > 1 && thread != j.Holder && thread != os.Getpid() && !j.isInOwnSession(thread) {
 		thread = ProcessOf(thread).Parent
 	}
 	return thread > 1
 }
+
+// isInOwnSession tells the cache's processes, to one of them, also when the holder has died.
+func (j Job) isInOwnSession(thread int) bool {
+	if j.UID == 0 || int(j.UID) != os.Getuid() {
+		return false
+	}
+	session, err := unix.Getsid(thread)
+	return err == nil && ownSessions()[session]
+}
+
+// ownSessions are those of this process and of its user's ancestors, the last of which is the listener.
+var ownSessions = sync.OnceValue(func() map[int]bool {
+	sessions := map[int]bool{}
+	for p := ProcessOf(os.Getpid()); p.State != "" && int(p.UID) == os.Getuid(); p = ProcessOf(p.Parent) {
+		session, err := unix.Getsid(p.ID)
+		sessions[session] = err == nil
+	}
+	return sessions
+})
 
 // isOver reports whether the scheduler has ended the keeper, and all of the job's processes here are gone or killed.
 func (j Job) isOver() bool {
