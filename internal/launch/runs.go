@@ -66,7 +66,7 @@ func (c Cache) BeginRun(command []string) (end func() error, err error) {
 	return end, os.Setenv(job.RunsVariable, string(job.RunsOf(append(job.RunsIn(os.Environ()).IDs(), id)...)))
 }
 
-// awakeWithin is within, but leaves out the time for which this process is stopped.
+// awakeWithin is within, but leaves out the time for which this process is stopped. It reports whether done became true.
 func awakeWithin(limit time.Duration, done func() bool) bool {
 	for ; !done(); limit -= pollEvery {
 		if limit <= 0 {

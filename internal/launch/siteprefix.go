@@ -121,14 +121,11 @@ func (f *Fleet) tenancy(spec *job.Spec, own string) handover.Tenancy {
 	return t
 }
 
-// within reports whether done becomes true in time.
-func within(limit time.Duration, done func() bool) bool {
-	for began := time.Now(); !done(); time.Sleep(pollEvery) {
-		if time.Since(began) > limit {
-			return false
-		}
+// within waits until done is true, or for limit.
+func within(limit time.Duration, done func() bool) {
+	for began := time.Now(); !done() && time.Since(began) <= limit; {
+		time.Sleep(pollEvery)
 	}
-	return true
 }
 
 // finishedFile appears in a host's directory when its cache only serves what the launch has left running.
