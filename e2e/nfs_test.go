@@ -100,3 +100,26 @@ for v in 3 4; do (
 	mv swapped gone; mv twin swapped; rm emptied/f; echo new >filled/f
 ) done
 touch changed; wait $!`
+
+
+func TestNamesThatAnNFSClientRemembersAreNotTakenForStorage(t *testing.T) {
+	r := inGuest(t, "2", `
+chown root /export; install -d -o scientist /export/me; mkdir /p; cd /export/me
+for n in n1 n2; do on $n mount.nfs server:/export /p -o vers=3,nolock,nosharecache,actimeo=3600; done
+put() { as-user mkdir -p "${1%/*}"; echo "$2" >"$1"; }
+put linked/v1/f old; put linked/v2/f new; put rebuilt/env/f old; as-user mkdir saves; as-user ln -s v1 linked/current
+for n in n1 n2; do on $n as-user sh -c 'cat /p/me/linked/current/f /p/me/rebuilt/env/f; ! ls /p/me/saves/env.snap' >/dev/null 2>&1; done
+
+mv linked/current linked/was; as-user ln -s v2 linked/current; mv rebuilt/env rebuilt/was; put rebuilt/env/f saved
+mount --bind /export /p; as-user treecache snapshot save /p/me/rebuilt/env --out /p/me/saves/env.snap >&2; put rebuilt/env/f live
+
+printf 'n1\nn2\n' >/run/hosts
+on n1 as-user treecache plan --hosts /run/hosts --no-remember --in-place /p/me/linked/current --snapshot /p/me/saves/env.snap --out /dev/shm/job >&2
+for n in n1 n2; do on $n as-user treecache node --job - --cache-size 64M --dir /tmp/n </dev/shm/job >/run/$n.out & done
+for n in n1 n2; do await grep -q ready /run/$n.out; done
+for n in n1 n2; do
+	on $n as-user treecache exec --dir /tmp/n -- sh -c 'stat --cached=never /p/me/rebuilt >/dev/null
+		cat /p/me/linked/current/f /p/me/rebuilt/env/f; touch /p/me/linked/current/out 2>/dev/null || echo refused'
+done`)
+	assert.Equal(t, strings.Repeat("new\nsaved\nrefused\n", 2), r.stdout)
+}

@@ -50,6 +50,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	}
 	planner := storage.NewPlanner(storage.Config{Skew: f.Skew, MaxFetches: f.MaxFetches, OpsPerSecond: f.StorageOps, ManyMachines: f.ManyMachines()})
 	defer planner.Close()
+	f.renewNames(command)
 	for _, dir := range filepath.SplitList(os.Getenv(softwareVariable)) {
 		if _, err := os.Stat(dir); err == nil {
 			f.Software = append(f.Software, dir)
@@ -100,6 +101,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 		}
 	}
 	planner.Exist(slices.Concat(spec.Paths, spec.Preloads, spec.Software, spec.InPlace, spec.Snapshots)...)
+	planner.PinForRenewal(spec.InPlace)
 	spec.Instant, spec.Pinned = planner.Take(spec.Pins)
 	spec.RoundTrip = planner.RoundTrip()
 	if flawed, ok := planner.FlawedMounts(); ok {

@@ -25,15 +25,21 @@ func impliedPins(cwd string, command, environ []string) []string {
 		} else if program, err := exec.LookPath(command[0]); err == nil {
 			paths = append(paths, program)
 		}
-		words := distinct(pathWords(command[1:]))
-		paths = append(paths, words[:min(len(words), maxArgumentPins)]...)
+		command = command[1:]
 	}
+	return absolute(cwd, append(paths, Mentioned(command, environ)...))
+}
+
+// Mentioned returns the paths that some arguments and an environment seem to name, as they are written.
+func Mentioned(arguments, environ []string) []string {
+	paths := distinct(pathWords(arguments))
+	paths = paths[:min(len(paths), maxArgumentPins)]
 	for _, setting := range environ {
 		if name, value, _ := strings.Cut(setting, "="); slices.Contains(SearchVariables, name) {
 			paths = append(paths, filepath.SplitList(value)...)
 		}
 	}
-	return absolute(cwd, paths)
+	return paths
 }
 
 // isScript reports whether word names a program that may load code from beside itself.

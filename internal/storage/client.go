@@ -23,6 +23,8 @@ type client struct {
 	listsAttributes bool
 	// nameLife is how long it may remember what a name led to, whatever is done.
 	nameLife time.Duration
+	// givesUp, if set, is the least time after which it answers even a forced stat from its cache.
+	givesUp time.Duration
 	// flaw says why its stats prove nothing, or is "".
 	flaw string
 }
@@ -49,11 +51,15 @@ func clientOf(m *mount, options string) client {
 	case m.fuse():
 		return client{nameLife: fuseNameLife}
 	case m.fsType == "nfs" || m.fsType == "nfs4":
-		return client{listsAttributes: true}
+		c := client{listsAttributes: true}
+		if slices.Contains(strings.Split(options, ","), "softreval") {
+			tenths, _ := strconv.Atoi(optionValue(options, "timeo"))
+			c.givesUp = time.Duration(max(tenths, 1))*time.Second/10 - jiffy
+		}
+		return c
 	case m.fsType == "dvs":
 		// Cray DVS keeps names for this long, and on a read-only mount attributes too.
-		_, value, _ := strings.Cut(options, "attrcache_timeout=")
-		value, _, _ = strings.Cut(value, ",")
+		value := optionValue(options, "attrcache_timeout")
 		seconds, _ := strconv.ParseFloat(value, 64)
 		life := time.Duration(seconds * float64(time.Second))
 		if life > longestNameLife || life > 0 && m.readOnly {
@@ -67,6 +73,12 @@ func clientOf(m *mount, options string) client {
 		}
 	}
 	return client{}
+}
+
+func optionValue(options, name string) string {
+	_, value, _ := strings.Cut(","+options, ","+name+"=")
+	value, _, _ = strings.Cut(value, ",")
+	return value
 }
 
 // cachesAttributes reports whether a 9p option does. Newer kernels show the mode as bits.

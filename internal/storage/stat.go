@@ -62,8 +62,13 @@ func (c *call) fresh(h *handle) (stat, error) {
 	if err := c.spend(); err != nil {
 		return stat{}, err
 	}
+	asked := time.Now()
 	st, err := statx(h.fd, h.mount, unix.AT_STATX_FORCE_SYNC)
-	if err == nil && st.Ino != h.seen.Ino {
+	switch {
+	case err != nil:
+	case h.mount.givesUp > 0 && time.Since(asked) >= h.mount.givesUp:
+		err = unix.ETIMEDOUT
+	case st.Ino != h.seen.Ino:
 		err = unix.ESTALE // a server that goes by paths has lost track of the inode
 	}
 	if err != nil {

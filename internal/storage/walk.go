@@ -17,6 +17,7 @@ import (
 var (
 	errMountsMoved = errors.New("the mounts changed during the lookup")
 	errStaleName   = errors.New("the client's memory of the name disagrees with the snapshot")
+	errRemembered  = errors.New("the walk has gone by names that the client may only remember")
 	errOtherInode  = errors.New("it is not the inode that the snapshot has, though nothing shows a change")
 )
 
@@ -169,7 +170,9 @@ func (c *call) open(name string, want item.Entry) (h *handle, err error) {
 	}
 	inTurn(&c.opening, name, func() {
 		if h = c.kept(name, want); h == nil {
-			h, err = c.reach(name, want)
+			if h, err = c.reach(name, want, false); errors.Is(err, errRemembered) {
+				h, err = c.reach(name, want, true)
+			}
 		}
 	})
 	return h, err
@@ -209,9 +212,10 @@ func (c *call) kept(name string, want item.Entry) *handle {
 	return h
 }
 
-// reach walks to want, and keeps its handle.
-func (c *call) reach(name string, want item.Entry) (*handle, error) {
-	trail, err := c.walk(name, want)
+// reach walks to want, and keeps its handle. An NFS lookup cannot be forced, so a walk
+// that goes astray there is judged only if it was made afresh, with a stat of each directory.
+func (c *call) reach(name string, want item.Entry, afresh bool) (*handle, error) {
+	trail, err := c.walk(name, want, afresh)
 	defer func() {
 		for _, h := range trail {
 			h.release()
@@ -222,6 +226,9 @@ func (c *call) reach(name string, want item.Entry) (*handle, error) {
 	}
 	h := trail[len(trail)-1]
 	if !h.is(want) {
+		if h.mount.listsAttributes && !afresh {
+			return nil, errRemembered
+		}
 		return nil, c.explainLoss(name, want, trail[:len(trail)-1], errOtherInode)
 	}
 	if want.IsDir() && !h.current { // makes the client drop names that it cached before the last change
@@ -234,7 +241,7 @@ func (c *call) reach(name string, want item.Entry) (*handle, error) {
 
 // walk returns handles from name's nearest kept ancestor down to name, or as far
 // as it got.
-func (c *call) walk(name string, want item.Entry) (trail []*handle, err error) {
+func (c *call) walk(name string, want item.Entry, afresh bool) (trail []*handle, err error) {
 	var at *handle
 	steps := []string{name}
 	for dir := name; dir != "/"; {
@@ -250,10 +257,18 @@ func (c *call) walk(name string, want item.Entry) (trail []*handle, err error) {
 		if want.IsDir() || step != name {
 			how |= asDirectory
 		}
+		onNFS := at != nil && at.mount.listsAttributes
+		if onNFS && afresh {
+			if _, err := c.fresh(at); err != nil {
+				return trail, err
+			}
+		}
 		// Walks to all that lay below a removed directory meet at this step. Only the first asks storage.
 		inTurn(&c.stepping, step, func() {
 			at, err = c.lookup(at, step, how)
-			if miss, ok := errors.AsType[noEntry](err); ok {
+			if miss, ok := errors.AsType[noEntry](err); ok && onNFS && !afresh {
+				err = errRemembered
+			} else if ok {
 				err = c.explainLoss(step, want, trail, miss)
 				if miss.errno == unix.ENOENT && item.IsRefusal(err) {
 					c.config.Removals.NoteRemoved(step)

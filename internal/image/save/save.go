@@ -23,6 +23,7 @@ import (
 	"kestrel.example/treecache/internal/image/versions"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/storage"
 )
 
 // Storage says how shared storage may be read. Its fields are those of job.Spec.
@@ -193,6 +194,7 @@ func resolve(dir string) (string, error) {
 		name = cwd + "/" + dir
 	}
 	name, _ = job.CutSitePrefix(name)
+	storage.Renew(name)
 	resolved, err := filepath.EvalSymlinks(name + "/")
 	resolved, _ = job.CutSitePrefix(resolved) // where a link may have led
 	if e, ok := errors.AsType[*fs.PathError](err); ok {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"kestrel.example/treecache/internal/owned"
+	"kestrel.example/treecache/internal/storage"
 )
 
 // Resolve returns the path, absolute and free of symlinks, of the version that file leads to. It
@@ -19,6 +20,7 @@ func Resolve(file string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	storage.Renew(name)
 	steps := followAfresh(name)
 	version, err := filepath.EvalSymlinks(name)
 	if err != nil {
