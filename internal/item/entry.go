@@ -41,6 +41,9 @@ type Entry struct {
 	// Granted is 0, unless storage lets the job's user do more than Mode says, as an ACL
 	// can. It then holds all of their rights: R_OK and X_OK.
 	Granted uint8
+	// Withheld is 0, unless an ACL lets them do less than Mode says. It then holds all of those two rights that they lack.
+	// No snapshot or memory records it.
+	Withheld uint8
 	// Copied says that Ctime may be a copy, as in an image, which other content could have too.
 	Copied bool
 
@@ -81,7 +84,7 @@ func (e Entry) Append(w wire.Writer) wire.Writer {
 	return w.Uint(e.Volume).Uint(e.Ino).Int(e.Size).Int(e.Blocks).
 		Uint(uint64(e.Mode)).Uint(uint64(e.Nlink)).Uint(uint64(e.UID)).Uint(uint64(e.GID)).Uint(uint64(e.Rdev)).
 		Int(e.Mtime.Sec).Uint(uint64(e.Mtime.Nsec)).Int(e.Ctime.Sec).Uint(uint64(e.Ctime.Nsec)).
-		Uint(uint64(e.Granted)).Bool(e.Copied).Text(e.Target).Bool(e.Shared).Bool(e.Inline).Bool(e.ByName)
+		Uint(uint64(e.Granted)).Uint(uint64(e.Withheld)).Bool(e.Copied).Text(e.Target).Bool(e.Shared).Bool(e.Inline).Bool(e.ByName)
 }
 
 // Entry decodes the answer to a KindEntry key, or returns its refusal.
@@ -95,7 +98,8 @@ func (a Answer) Entry() (Entry, error) {
 		Volume: r.Uint(), Ino: r.Uint(), Size: r.Int(), Blocks: r.Int(),
 		Mode: u32(), Nlink: u32(), UID: u32(), GID: u32(), Rdev: u32(),
 		Mtime: Timestamp{r.Int(), u32()}, Ctime: Timestamp{r.Int(), u32()},
-		Granted: uint8(r.Below(8)), Copied: r.Bool(), Target: r.Text(), Shared: r.Bool(), Inline: r.Bool(), ByName: r.Bool(),
+		Granted: uint8(r.Below(8)), Withheld: uint8(r.Below(8)),
+		Copied: r.Bool(), Target: r.Text(), Shared: r.Bool(), Inline: r.Bool(), ByName: r.Bool(),
 	}
 	return e, r.Close()
 }

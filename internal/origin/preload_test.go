@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,5 +17,12 @@ func TestAPreloadOfASavedTreeLoadsItsSnapshot(t *testing.T) {
 		for i := range uint32(largeChunks) {
 			require.True(f, f.Has(item.ChunkOf(large.Path, i)))
 		}
+	})
+}
+
+func TestAPreloadPassesOverALargeFileThatIsDenied(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		f.fault, f.root.Spec.Preloads = &item.Refusal{Errno: syscall.EACCES}, []string{large.Path}
+		require.NoError(f, f.root.preload())
 	})
 }

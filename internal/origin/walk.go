@@ -353,7 +353,8 @@ func (r *Root) ensure(ctx context.Context, key item.Key, urgency item.Urgency) (
 	if r.Ledger.Fetches(r.id(key)) > 0 && r.Peers.Keep(ctx, key, r.budget(key)) {
 		return false, nil
 	}
-	return true, r.Cache.Await(ctx, key, urgency)
+	_, refused := r.Ledger.Get(r.id(refusalOf(key.Path))) // and the ledger loses nothing
+	return !refused, r.Cache.Await(ctx, key, urgency)
 }
 
 // fetches reports whether w has key under way. w may be nil.

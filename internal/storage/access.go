@@ -35,9 +35,9 @@ func (u user) shift(e item.Entry) uint32 {
 	return 0
 }
 
-// may reports whether e's mode, or what is granted beyond it, gives u a right: R_OK or X_OK.
+// may reports whether e's mode, as its ACL amends it, gives u a right: R_OK or X_OK.
 func (u user) may(e item.Entry, right uint32) bool {
-	return u.uid == 0 || (e.Mode>>u.shift(e)|uint32(e.Granted))&right != 0
+	return u.uid == 0 || (e.Mode>>u.shift(e)|uint32(e.Granted))&^uint32(e.Withheld)&right != 0
 }
 
 // mayByACL is may for a file that has a POSIX ACL.
@@ -70,14 +70,11 @@ func (c *call) granted(h *handle, e item.Entry) (uint8, error) {
 		if !e.IsDir() && (!e.IsFile() || right == unix.X_OK && (e.Mode&0o111 == 0 || h.mount.noExec)) {
 			continue
 		}
-		if err := c.spend(); err != nil {
+		switch allowed, err := c.access(h, right); {
+		case err != nil:
 			return 0, err
-		}
-		switch err := unix.Access(h.procPath(), right); {
-		case err == nil:
+		case allowed:
 			beyond |= right
-		case !isDenial(err):
-			return 0, c.failed("check access to", h, err)
 		default:
 			if err := c.denial(h.path, h, e, right); !item.IsRefusal(err) {
 				return 0, err
@@ -90,22 +87,85 @@ func (c *call) granted(h *handle, e item.Entry) (uint8, error) {
 	return uint8(byMode | beyond), nil
 }
 
+// withhold takes from e, the entry of h, the rights that its mode gives and its ACL denies. Storage has shown that it gives those in used.
+func (c *call) withhold(h *handle, e item.Entry, used uint32) (item.Entry, error) {
+	// The kernel consults no ACL for an owner, or if the group has no bits.
+	if c.user.uid == 0 || int(e.UID) == c.user.uid || e.Mode&0o070 == 0 || !e.IsDir() && !e.IsFile() {
+		return e, nil
+	}
+	if e.IsFile() && h.mount.noExec {
+		used |= unix.X_OK // that is no ACL's doing
+	}
+	var byMode, byACL uint32
+	for _, right := range []uint32{unix.R_OK, unix.X_OK} {
+		if !c.user.may(e, right) {
+			byMode |= right
+			continue
+		}
+		if right&used != 0 || !h.mayHaveACL() {
+			continue
+		}
+		allowed, err := c.access(h, right)
+		if err == nil && !allowed {
+			err = c.denial(h.path, h, e, right)
+		}
+		if item.IsRefusal(err) {
+			byACL |= right
+		} else if err != nil && !errors.Is(err, errUnexplained) { // that is left to whoever uses the right
+			return e, err
+		}
+	}
+	if byACL != 0 {
+		e.Granted, e.Withheld = e.Granted&^uint8(byACL), uint8(byMode|byACL)
+	}
+	return e, nil
+}
+
+// access asks storage whether the user has a right to h.
+func (c *call) access(h *handle, right uint32) (allowed bool, _ error) {
+	if err := c.spend(); err != nil {
+		return false, err
+	}
+	err := unix.Access(h.procPath(), right)
+	if err != nil && !isDenial(err) {
+		return false, c.failed("check access to", h, err)
+	}
+	return err == nil, nil
+}
+
+func (m *mount) aclAttribute() string {
+	if m.fsType == "nfs4" {
+		return "system.nfs4_acl"
+	}
+	return item.ACLAttribute
+}
+
+// mayHaveACL reports whether h's file system has ACLs. It asks once.
+func (h *handle) mayHaveACL() bool {
+	if known := h.mount.hasACLs.Load(); known != nil {
+		return *known
+	}
+	_, err := unix.Getxattr(h.procPath(), h.mount.aclAttribute(), nil)
+	has := !errors.Is(err, unix.EOPNOTSUPP)
+	h.mount.hasACLs.Store(&has)
+	return has
+}
+
+var errUnexplained = errors.New("its permissions allow it; the server may not know the user's groups or credentials")
+
 // denial returns the error for name, given that storage has denied a right to h, whose entry is e.
 // That is a refusal only if h's permissions say so too. A server also denies while it cannot
-// look up the user's groups, or a ticket is being renewed, and such a failure passes.
+// look up the user's groups, or a ticket is being renewed, and a virus scanner may. Such a failure passes.
 func (c *call) denial(name string, h *handle, e item.Entry, right uint32) error {
 	u := c.user
 	if u.uid == 0 {
 		u = user{uid: -1} // a server may take root for nobody
 	}
 	allowed := u.may(e, right)
-	if h.mount.class == local || !allowed && e.Mode>>3&right == 0 { // the group's bits bound a POSIX ACL
+	if !allowed && e.Mode>>3&right == 0 { // the group's bits bound a POSIX ACL
 		return denied(name)
 	}
-	attribute := item.ACLAttribute
-	if h.mount.fsType == "nfs4" {
-		attribute = "system.nfs4_acl"
-	}
+	attribute := h.mount.aclAttribute()
 	if err := c.spend(); err != nil {
 		return err
 	}
@@ -122,8 +182,7 @@ func (c *call) denial(name string, h *handle, e item.Entry, right uint32) error 
 	if !allowed {
 		return denied(name)
 	}
-	return fmt.Errorf("storage denies the job's user access to %q, though its permissions allow it; "+
-		"the server may not know the user's groups or credentials", h.path)
+	return fmt.Errorf("storage denies the job's user access to %q, though %w", h.path, errUnexplained)
 }
 
 // mayByNFS4ACL reports whether an NFS 4 ACL (RFC 7530, section 6.2.1) is sure to give u a right. Only the

@@ -107,3 +107,32 @@ func TestAProgramThatAnACLSharesIsReadOnANoexecMount(t *testing.T) {
 	j.impatient()
 	j.gives("tool", "text")
 }
+
+func TestRightsThatAnACLWithholdsAreInTheEntry(t *testing.T) {
+	s := onTmpfs(t)
+	s.write("d/a", "a", "program", "a", "readable", "a", "empty", "", "open", "a")
+	for name, rights := range map[string]uint16{"d": 0, "program": 0, "readable": 4, "empty": 0, "open": 5} {
+		s.giveNobody(name, rights, 5)
+	}
+	becomeNobody(s)
+	j := s.start()
+	for name, withheld := range map[string]uint8{"d": 5, "program": 5, "readable": 1, "empty": 5, "open": 0} {
+		assert.Equal(t, withheld, j.stat(name).Withheld, name)
+	}
+	j.gives("readable", "a")
+	j.refuses("d/a", unix.EACCES)
+}
+
+func TestAPassingDenialLeavesASmallFileInline(t *testing.T) {
+	t.Parallel()
+	for _, class := range []class{shared, local} {
+		q := &quirks{}
+		s := onQuirks(t, q)
+		s.write("a", "a")
+		j := s.start()
+		j.mounts.table[j.top].class = class
+		q.denials.Store(4)
+		assert.True(t, j.stat("a").Inline)
+		j.gives("a", "a")
+	}
+}

@@ -251,6 +251,9 @@ func (q *entryCall) prove(h *handle) (item.Entry, error) {
 	if e.Granted, err = q.granted(h, e); err != nil {
 		return e, err
 	}
+	if e, err = q.withhold(h, e, q.usedRights(e, inline)); err != nil {
+		return e, err
+	}
 	if err := q.wayHolds(h.mount, q.Path); err != nil {
 		return e, err
 	}
@@ -259,7 +262,7 @@ func (q *entryCall) prove(h *handle) (item.Entry, error) {
 	case e.IsDir() && !q.old(h.mount, e.Ctime) && !q.user.may(e, unix.X_OK):
 		return e, changed(q.Path)
 	case e.IsDir() && !q.old(h.mount, e.Ctime) && !q.user.may(e, unix.R_OK):
-		e.ByName, e.Granted = true, unix.R_OK|unix.X_OK // so a listing is asked for, and refused as changed
+		e.ByName, e.Granted, e.Withheld = true, unix.R_OK|unix.X_OK, 0 // so a listing is asked for, and refused as changed
 	case e.IsDir():
 		e.ByName = e.Size > hugeDirectory || !q.user.may(e, unix.R_OK)
 	case e.IsSymlink():
@@ -272,6 +275,17 @@ func (q *entryCall) prove(h *handle) (item.Entry, error) {
 		q.handles.keep(h).release()
 	}
 	return e, nil
+}
+
+// usedRights returns the rights to a file that no ACL can be withholding. One that was withheld any is not Lasting, and so not Known.
+func (q *entryCall) usedRights(e item.Entry, inline bool) uint32 {
+	switch {
+	case e.IsFile() && Unchanged(q.Known, e):
+		return unix.R_OK | unix.X_OK
+	case inline && e.Size > 0:
+		return unix.R_OK
+	}
+	return 0
 }
 
 // read gets the content or target that the entry needs of h, and then attributes
@@ -364,10 +378,17 @@ func (q *entryCall) readContent(h *handle) (bool, error) {
 	}
 	h.current = false
 	err := q.fill(h, &q.content, int(h.seen.Size))
-	if isDenial(err) {
-		return false, nil // it has attributes all the same, and a read of its chunk judges the denial
+	if !isDenial(err) {
+		return true, err
 	}
-	return true, err
+	// An entry has one form for the whole job, so only a denial that lasts leaves it without content.
+	if err := q.refresh(h); err != nil {
+		return false, err
+	}
+	if err := q.denial(q.Path, h, h.seen.Entry, unix.R_OK); !item.IsRefusal(err) {
+		return false, err
+	}
+	return false, nil
 }
 
 // readLink reads the target of h, if it is a symlink.

@@ -34,7 +34,7 @@ const Settling = 40 * time.Second
 // at the instant, which is the only time that is surely before it was read.
 func (r *Reader) Lasting(name string, e item.Entry) bool {
 	table, err := r.mounts.current()
-	if _, pinned := r.pinned.pins[name]; err != nil || pinned || e.Copied {
+	if _, pinned := r.pinned.pins[name]; err != nil || pinned || e.Copied || e.Withheld != 0 {
 		return false
 	}
 	m := table.covering(name)

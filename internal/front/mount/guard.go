@@ -44,13 +44,13 @@ func (g *guard) failed(q question, err error, due time.Time) {
 		return
 	}
 	g.Counters.fail(file, err)
+	if q.isRead() && q.caller.call().populates() { // before it has its answer, and after the job has failed
+		defer g.kill(q, fmt.Sprintf("would have tried for ever to map %q", file), err)
+	}
 	if code := errno(err); code != syscall.EIO && code != syscall.ESTALE {
 		return // storage would have said the same
 	}
 	own := g.identify(q.caller)
-	if q.isRead() && q.caller.call().populates() { // before it has its answer, and after the job has failed
-		defer g.kill(q, fmt.Sprintf("would have tried for ever to map %q", file), err)
-	}
 	if own.TakesPlainErrors {
 		return
 	}

@@ -4,12 +4,13 @@ import (
 	"os"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 )
 
 // The kernel checks permissions, and ranks must see storage's true modes. So what storage
-// grants the user beyond the mode is shown to the kernel as an ACL.
+// grants the user beyond the mode, or withholds, is shown to the kernel as an ACL.
 
 var user = uint32(os.Geteuid())
 
@@ -28,10 +29,13 @@ func owned(e item.Entry) item.Entry {
 // aclOf returns the ACL that e needs, or nil. It gives the file's group nothing, since the
 // group's bits in such a mode are only a bound, and cp -p copies the ACL.
 func aclOf(e item.Entry) []byte {
-	if e.Granted == 0 || !aclCounts(e) {
+	if e.Granted|e.Withheld == 0 || !aclCounts(e) {
 		return nil
 	}
 	mode, granted := uint16(e.Mode), uint16(e.Granted)
+	if e.Withheld != 0 {
+		granted = (unix.R_OK | unix.X_OK) &^ uint16(e.Withheld)
+	}
 	return item.ACL{
 		{Tag: item.ACLOwner, Rights: mode >> 6 & 7},
 		{Tag: item.ACLUser, Rights: granted, ID: user},

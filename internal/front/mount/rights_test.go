@@ -16,3 +16,8 @@ func TestRightsThatNoACLCanShowOpenAFileToNobodyElse(t *testing.T) {
 	assert.Equal(t, user, shown.Uid)
 	assert.Nil(t, aclOf(e))
 }
+
+func TestRightsThatAnACLWithholdsAreShownToTheKernel(t *testing.T) {
+	e := item.Entry{Mode: unix.S_IFREG | 0o755, UID: user + 1, Withheld: unix.X_OK}
+	assert.Contains(t, item.DecodeACL(aclOf(e)), item.ACL{{Tag: item.ACLUser, Rights: unix.R_OK, ID: user}}[0])
+}

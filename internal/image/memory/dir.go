@@ -107,8 +107,8 @@ func prepare(label string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	// Colleagues may share the directory, but not a memory.
-	dir = fmt.Sprintf("%s/memory-%x", dir, xxh3.HashString128Seed(version+label, uint64(os.Geteuid())).Bytes())
+	// Colleagues may share the directory, but not a memory. Nor does a user who has left a group keep what an ACL gave that.
+	dir = fmt.Sprintf("%s/memory-%x", dir, xxh3.HashString128Seed(version+groups()+label, uint64(os.Geteuid())).Bytes())
 	own, err := Make(dir)
 	if err != nil {
 		return "", err
@@ -121,6 +121,12 @@ func prepare(label string) (string, error) {
 		}
 	}
 	return filepath.EvalSymlinks(dir)
+}
+
+// groups names the user's groups, in whichever order a machine has them.
+func groups() string {
+	all, _ := os.Getgroups() // cannot fail on Linux
+	return fmt.Sprint(slices.Compact(slices.Sorted(slices.Values(append(all, os.Getegid())))))
 }
 
 // Make opens the memory in dir, which it makes if need be. It fails unless that is closed to other users.

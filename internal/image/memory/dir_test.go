@@ -3,6 +3,7 @@ package memory
 import (
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -46,4 +47,22 @@ func TestATraceBelongsToTheProgramAndTheInstalledTrees(t *testing.T) {
 	assert.NotEqual(t, live, of(job.Spec{Software: []string{env}}, "plot"))
 	assert.NotEqual(t, live, of(job.Spec{Software: []string{other}}, "solve"))
 	assert.NotEqual(t, live, of(job.Spec{Software: []string{project, env}, Trees: working, Environments: []job.Environment{{Real: project + "/.venv"}}}, "solve"))
+}
+
+func TestAUserWithOtherGroupsHasAnotherMemory(t *testing.T) {
+	t.Setenv(Variable, t.TempDir())
+	own, err := syscall.Getgroups()
+	require.NoError(t, err)
+	if syscall.Setgroups(own) != nil {
+		t.Skip("needs root")
+	}
+	defer func() { require.NoError(t, syscall.Setgroups(own)) }()
+	with := func(groups ...int) string {
+		require.NoError(t, syscall.Setgroups(groups))
+		dir, err := prepare("env")
+		require.NoError(t, err)
+		return dir
+	}
+	assert.Equal(t, with(41, 42), with(42, os.Getegid(), 41))
+	assert.NotEqual(t, with(41, 42), with(41))
 }

@@ -85,7 +85,7 @@ func (old *previous) restat(ctx context.Context, src *source, n *node) error {
 // holds reports whether n's previous record has all of its attributes, and is sure to have its content.
 func (old *previous) holds(n *node, readers audience) bool {
 	was, now := old.Manifest().Record(n.previous), n.Entry
-	now.Copied, now.ByName = false, false // which no record has
+	now.Copied, now.ByName, now.Withheld = false, false, 0 // which no record has
 	if readers.Mode != 0 {
 		now.Granted = 0
 	}
