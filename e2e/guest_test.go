@@ -14,9 +14,9 @@ await() { until "$@"; do sleep 0.5; done; }
 `
 
 // inGuest runs script as root on the NFS server of testbed/nfs/guest, which has
-// so many client nodes and treecache on its PATH, and returns what it prints. A
+// two client nodes and treecache on its PATH, and returns what it prints. A
 // boot costs most of a minute of one core, so one script should try many cases.
-func inGuest(t *testing.T, nodes, script string) result {
+func inGuest(t *testing.T, script string) result {
 	t.Helper()
 	needRoot(t)
 	if _, err := exec.LookPath("qemu-system-x86_64"); err != nil {
@@ -25,7 +25,7 @@ func inGuest(t *testing.T, nodes, script string) result {
 	t.Parallel()
 	shared := t.TempDir()
 	startProgram(t, "install", "-Dt", shared+"/bin", treecachePath, "testdata/output.py").wait(t).ok(t)
-	p := startProgram(t, "../testbed/nfs/guest", nodes, shared, "bash", "-c", guestSetUp+script)
+	p := startProgram(t, "../testbed/nfs/guest", "2", shared, "bash", "-c", guestSetUp+script)
 	select {
 	case <-p.ended:
 	case <-time.After(2 * patience): // emulation is slow

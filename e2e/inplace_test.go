@@ -268,7 +268,7 @@ func TestALostMountStopsNoProcessOfALaterNamespace(t *testing.T) {
 }
 
 func TestInPlaceOutlastsTheAutomounterOnNFSAndASwappedTreeStopsRanks(t *testing.T) {
-	r := inGuest(t, "2", `
+	r := inGuest(t, `
 mkdir -p /export/p/group/me/{env,next}
 (cd /export/p/group/me; echo old >env/f; echo new >next/f; chown -R scientist:project /export/p; chmod -R g+s /export/p)
 printf '10.1.0.1\n10.1.0.2\n' >hosts; chmod 777 .

@@ -8,7 +8,7 @@ import (
 )
 
 func TestSnapshotRuleAndMemoryOnRealNFS(t *testing.T) {
-	r := inGuest(t, "2", `
+	r := inGuest(t, `
 launch() { on n1 as-user env TREECACHE_MEMORY=/tmp/memory treecache local -q --nodes 1 --cache-size 64M "$@"; }
 mkdir -m 777 /export/mapped /export/lazy /shared/flags
 
@@ -101,9 +101,8 @@ for v in 3 4; do (
 ) done
 touch changed; wait $!`
 
-
 func TestNamesThatAnNFSClientRemembersAreNotTakenForStorage(t *testing.T) {
-	r := inGuest(t, "2", `
+	r := inGuest(t, `
 chown root /export; install -d -o scientist /export/me; mkdir /p; cd /export/me
 for n in n1 n2; do on $n mount.nfs server:/export /p -o vers=3,nolock,nosharecache,actimeo=3600; done
 put() { as-user mkdir -p "${1%/*}"; echo "$2" >"$1"; }

@@ -180,7 +180,7 @@ func TestASnapshotOutlivesTheDirectoriesAboveItsTree(t *testing.T) {
 
 func TestSharedSavesOnRealNFS(t *testing.T) {
 	//nolint:misspell // it is a command
-	r := inGuest(t, "2", `
+	r := inGuest(t, `
 save() { on n1 as-user treecache snapshot save "$@" 2>&1 | grep -Eo '^saved|mode 0...|whose ACL|not saved: [^eg].*' || true; }
 # acl FILE access|default RIGHTS: the file's mode is 0755, and user 4343 has those rights.
 acl() { python3 -c 'import os, struct, sys
