@@ -220,6 +220,7 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	if workDir != "" && err == nil { // Slurm would try it as root, whom the mount keeps out, and complain on every node
 		if cwd, _ := syscall.Getwd(); line.Srun && workDir == cwd && job.WithinAny(cwd, c.Covered) && !strings.ContainsAny(cwd, `%\`) { // which srun would expand
 			line = line.WithFilesFrom(cwd) // even its ordinary path keeps Slurm out
+			command = line.Words()
 		}
 		if line.RelativeFiles || line.Srun && slices.ContainsFunc(srunFiles, func(name string) bool { return cmdline.IsRelativeFile(os.Getenv(name)) }) {
 			command = line.In(filepath.Join("/", strings.TrimPrefix(workDir, c.Prefix)))
