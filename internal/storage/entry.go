@@ -83,6 +83,7 @@ type entryCall struct {
 	miss error
 	// absences counts the forced lookups that have not found a listed name.
 	absences int
+	twin     stat   // before the name was looked up
 	forced   stat   // the last forced stat
 	ino      uint64 // whose content or target follows
 	content  extent
@@ -153,11 +154,23 @@ func (q *entryCall) tellFromTwin(found stat) error {
 	}
 	defer twin.release()
 	st, err := q.fresh(twin)
-	stayed := q.old(twin.mount, st.Ctime) || st.IsDir() && !q.altered(twin.mount, st)
+	stayed := q.old(twin.mount, st.Ctime) || st.IsDir() && !q.altered(twin.mount, st) ||
+		found.Mode == 0 && Same(q.twin.Entry, st.Entry) // it was there all through the lookup that failed
 	if err == nil && stayed && st.Ino != found.Ino && st.Ctime != found.Ctime { // a server may number each spelling anew
 		return missing(q.Path)
 	}
 	return err
+}
+
+// noteTwin looks at the twin, if there is one. A failure only leaves less to prove a miss by.
+func (q *entryCall) noteTwin() {
+	if q.Twin == "" {
+		return
+	}
+	if twin, err := q.lookup(q.dir, path.Join(path.Dir(q.Path), q.Twin), revalidate); err == nil {
+		q.twin = twin.seen
+		twin.release()
+	}
 }
 
 // find looks the name up. With no listing to check the result against, it first
@@ -172,6 +185,7 @@ func (q *entryCall) find() (*handle, error) {
 				return nil, err
 			}
 		}
+		q.noteTwin()
 		if err := q.prepayProof(q.dir); err != nil {
 			return nil, err
 		}
@@ -219,7 +233,11 @@ func (q *entryCall) passThrough(h *handle) (e item.Entry, err error) {
 		return e, nil
 	case h.seen.IsSymlink():
 		e.Mode, e.ByName = unix.S_IFLNK|0o777, false
+		// Each machine has its own, which may be newer than the job and yet say what the planner's did.
 		err = q.readLink(h)
+		if err == nil && !q.old(h.mount, h.seen.Ctime) && q.target != q.pinned.pins[q.Path].entry.Target {
+			err = changed(q.Path)
+		}
 		return q.withTarget(e, h.mount), err
 	}
 	return e, notServed(q.Path, h.mount)

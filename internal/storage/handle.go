@@ -224,6 +224,9 @@ func (c *handleCache) close() {
 // failed returns the error for an operation on h, and drops the handles that it
 // shows to be dead, so that the next attempt starts from the path again.
 func (r *Reader) failed(op string, h *handle, err error) error {
+	if errors.Is(err, unix.EIO) && h.mount.fuse() && h.isDisowned() {
+		err = unix.ESTALE
+	}
 	table, _ := r.mounts.current()
 	switch {
 	case errors.Is(err, unix.ENOTCONN) || table[h.mount.point] != h.mount:
@@ -232,6 +235,12 @@ func (r *Reader) failed(op string, h *handle, err error) error {
 		r.handles.forget(h)
 	}
 	return &opError{op, h.path, err}
+}
+
+// isDisowned reports whether the kernel has given h's inode up, as FUSE does one whose type has changed. It does not ask storage.
+func (h *handle) isDisowned() bool {
+	err := unix.Statx(h.fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, new(unix.Statx_t))
+	return errors.Is(err, unix.EIO)
 }
 
 // An opError is like an os.PathError, but quotes the path.

@@ -106,7 +106,9 @@ func (l *lister) attempt() error {
 		if l.names = l.waysOn(table, l.path); len(l.names) == 0 && l.path != "/" {
 			return notServed(l.path, m)
 		}
-		return nil
+		links, err := table.linksToStorage(l.path)
+		l.names = append(l.names, links...)
+		return err
 	}
 	if !l.dir.IsDir() {
 		return refuse(unix.ENOTDIR, "%q is not a directory", l.path)

@@ -367,7 +367,7 @@ func (p *Planner) note(name string, found pin) {
 	if err != nil {
 		return
 	}
-	if m := table.covering(name); p.reader.serves(m) && !m.automounter() {
+	if m := table.covering(name); p.reader.serves(m) && !m.automounter() || m.class == local && found.entry.IsSymlink() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		found.mount = m.identity

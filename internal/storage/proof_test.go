@@ -520,3 +520,35 @@ func TestSwapOnStorageThatNumbersDirectoriesByPathGivesNoNewFile(t *testing.T) {
 		})
 	}
 }
+
+func TestANameStaysMissingThoughItsTwinIsReplaced(t *testing.T) {
+	everywhere(t, func(t *testing.T, s site) {
+		s.write("Makefile", "old")
+		j := s.start()
+		s.write("edited", "new")
+		s.rename("edited", "Makefile")
+		a, err := j.Entry(t.Context(), EntryRequest{Path: j.abs("makefile"), Parent: j.stat("."), Unlisted: true, Twin: "Makefile"}, nil)
+		require.NoError(t, err)
+		assertRefusal(t, unix.ENOENT, a.Err())
+	})
+}
+
+func TestDirectoryThatGivesWayToASymlinkIsStale(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	s := onQuirks(t, q)
+	s.write("in/a", "a", "in/b", "b")
+	j := s.start()
+	j.gives("in/a", "a")
+	s.rename("in", "moved")
+	s.link("in", "moved")
+	dir := j.handles.get(j.abs("in"), true)
+	defer dir.release()
+	q.hook(hooks{attributes: func(a *fuse.Attr) {
+		if a.Ino == dir.seen.Ino {
+			a.Mode = unix.S_IFLNK | 0o777
+		}
+	}})
+	_, _ = statx(dir.fd, dir.mount, unix.AT_STATX_FORCE_SYNC) // by which the kernel learns of the new type
+	j.refuses("in/b", unix.ESTALE)
+}

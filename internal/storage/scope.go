@@ -47,6 +47,28 @@ func (r *Reader) waysOn(table mountTable, dir string) item.Dirents {
 	return ways
 }
 
+// linksToStorage returns the symlinks in dir that lead into shared storage, if that is a directory of this machine's own.
+func (t mountTable) linksToStorage(dir string) (links item.Dirents, _ error) {
+	if t.covering(dir).class != local {
+		return nil, nil
+	}
+	entries, err := os.ReadDir(dir)
+	if isDenial(err) {
+		return nil, denied(dir)
+	}
+	for _, e := range entries {
+		if e.Type() == os.ModeSymlink && t.reachesStorage(t.followLocalLinks(path.Join(dir, e.Name()))) {
+			links = append(links, item.Name{Name: e.Name(), Ino: 1, Type: unix.DT_LNK})
+		}
+	}
+	return links, err
+}
+
+// reachesStorage reports whether a real path is on shared storage, or on the way to some.
+func (t mountTable) reachesStorage(name string) bool {
+	return t.covering(name).class == shared || t.hasSharedBelow(name)
+}
+
 // leadsToStorage reports whether a symlink on m with the given target should
 // resolve inside the cache. It costs shared storage nothing.
 func (r *Reader) leadsToStorage(table mountTable, m *mount, target string) bool {
@@ -55,7 +77,7 @@ func (r *Reader) leadsToStorage(table mountTable, m *mount, target string) bool 
 	}
 	target = path.Clean(target)
 	end := table.followLocalLinks(target)
-	if table.covering(end).class == shared || table.hasSharedBelow(end) {
+	if table.reachesStorage(end) {
 		return !table.system(end)
 	}
 	// A job on one machine is served all of its disks.

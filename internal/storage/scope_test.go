@@ -200,3 +200,31 @@ func TestUnreadableFilesAndDirectoriesAnswerAsOnStorage(t *testing.T) {
 	assertRefusal(t, unix.EACCES, err)
 	j.refuses("closed/a", unix.EACCES)
 }
+
+func TestALocalDirectoryAboveStorageListsItsLinksToStorage(t *testing.T) {
+	t.Parallel()
+	node := onDisk(t)
+	s := site{TB: t, disk: t.TempDir(), top: node.at("mounted")}
+	require.NoError(t, os.Mkdir(s.top, 0o755))
+	new(quirks).mount(t, s.disk, s.top)
+	node.link("absolute", s.top+"/a")
+	node.link("relative", "mounted/b")
+	node.link("local", "nowhere")
+	assert.Equal(t, "absolute mounted relative", s.startWith(Config{ManyMachines: true}).list(node.top))
+}
+
+func TestALocalLinkThatIsRepointedDoesNotLeadToItsNewTarget(t *testing.T) {
+	t.Parallel()
+	s, node := onStandIn(t), onDisk(t)
+	point := func(version string) {
+		for _, name := range []string{"named", "other"} {
+			node.remove(name)
+			node.link(name, s.top+version)
+		}
+	}
+	point("/old")
+	j := s.startWith(Config{ManyMachines: true}, node.at("named"))
+	point("/new")
+	assert.Equal(t, s.top+"/old", j.stat(node.at("named")).Target)
+	j.refuses(node.at("other"), unix.ESTALE)
+}
