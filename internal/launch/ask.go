@@ -86,7 +86,12 @@ func (f *Fleet) ask(ctx context.Context, command string) ([]byte, error) {
 }
 
 func (s shells) ask(ctx context.Context, f *Fleet, host, command string) ([]byte, error) {
-	c := s.command(ctx, host, []string{"/bin/sh", "-c", tellStep, f.program(), command, f.Dir})
+	return s.output(ctx, f, host, f.program(), command, f.Dir)
+}
+
+// output returns what argv prints on a host.
+func (s shells) output(ctx context.Context, f *Fleet, host string, argv ...string) ([]byte, error) {
+	c := s.command(ctx, host, append([]string{"/bin/sh", "-c", tellStep}, argv...))
 	var stderr bytes.Buffer
 	c.Stderr = &stderr
 	out, err := c.Output()

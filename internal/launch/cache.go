@@ -147,7 +147,8 @@ func (c Cache) cachedWorkDir(line cmdline.Line) string {
 	dir, closed := line.WorkDir, c.closedToSlurm()
 	environ, moved := cmdline.Surroundings(line.Words(), job.Fill(os.Environ(), c.Prefix))
 	if line.Srun {
-		dir = cmp.Or(dir, job.Getenv(environ, remoteDirVariable))
+		// WorkDir misses an option that follows one such as --multi-prog.
+		dir = cmp.Or(dir, cmdline.SrunOption(line.Words(), "chdir"), job.Getenv(environ, remoteDirVariable))
 	}
 	onTheWay := dir
 	if (line.Srun || line.Flux) && !filepath.IsAbs(dir) {

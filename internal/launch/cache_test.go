@@ -107,3 +107,8 @@ func TestSrunsFilesAreNotSoughtFromACoveredDirectory(t *testing.T) {
 	assert.Contains(t, strings.Join(argv, " "), " -o /logs/%t --input=/usr/f -e none ")
 	assert.NotContains(t, argv, "--chdir=/usr")
 }
+
+func TestRanksThatCannotBeWrappedAreNeverStartedInTmp(t *testing.T) {
+	_, err := Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true}.Command(strings.Fields("srun --multi-prog -D {treecache}/x ranks.conf"), t.Errorf)
+	assert.ErrorContains(t, err, "would start this step in /tmp")
+}

@@ -114,9 +114,11 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	if f.Namespaced && !spec.SitePrefix && SitePrefixIsFree() { // which the plan has counted on
 		f.notify("this launch does without %s, so its ranks run in a user namespace, where copies of files can lose their group", job.SitePrefix)
 	}
+	f.stayBesideScript(ctx)
 	if err := f.start(ctx, spec, o); err != nil {
 		return nil, errors.Join(err, f.Stop())
 	}
+	f.showPrefix()
 	return f, nil
 }
 

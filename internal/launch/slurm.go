@@ -20,6 +20,8 @@ import (
 type slurm struct {
 	// srunPath is found at the start, before a shim of that name comes on PATH.
 	srunPath string
+	// alone says that the one host is this machine, and is reached with no step. See stayBesideScript.
+	alone bool
 	// uncounted says that steps are started as an external launcher's, which leave their node idle for the user's own.
 	// Such a step ends on all nodes if one fails, so it is only for a job of one node.
 	uncounted bool
@@ -32,7 +34,7 @@ type slurm struct {
 // steps returns the Slurm in whose steps a cache on a runs, if it does.
 func (a Allocation) steps() (_ slurm, ok bool) {
 	s, ok := a.executor.(slurm)
-	return s, ok
+	return s, ok && !s.alone
 }
 
 // countsTasks returns Cache.CountsTasks, once f's transport is chosen.
@@ -193,6 +195,9 @@ func (s slurm) startStep(ctx context.Context, f *Fleet, seeds, hosts []string) {
 }
 
 func (s slurm) command(ctx context.Context, host string, argv []string) *exec.Cmd {
+	if s.alone {
+		return background(ctx, argv)
+	}
 	return s.srun(ctx, host, []string{host}, argv)
 }
 

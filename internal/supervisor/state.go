@@ -63,13 +63,25 @@ func Join(ctx context.Context, state string, slot int) (dir job.Dir, node int, e
 	if dir.Prefix() == job.SitePrefix { // the job's holder sees to the rest
 		return dir, node, nil
 	}
-	if err := entrance.UnlessFrozen(dir, func() error { return mount.Join(dir.Entrance(), dir.Mount()) }); err != nil {
+	if err := joinMount(dir); err != nil {
 		return "", 0, fmt.Errorf("this rank was not started, as it cannot see the cache on %q: %w", dir.Mount(), err)
 	}
 	if err := beWatched(dir); err != nil {
 		return "", 0, fmt.Errorf("this rank was not started: %w", err)
 	}
 	return dir, node, nil
+}
+
+func joinMount(dir job.Dir) error {
+	return entrance.UnlessFrozen(dir, func() error { return mount.Join(dir.Entrance(), dir.Mount()) })
+}
+
+// Show mounts the prefix of the node in dir, which is ready, if this process's mount namespace lacks it.
+func Show(dir job.Dir) error {
+	if !mount.IsBare(dir.Mount()) {
+		return nil
+	}
+	return joinMount(dir)
 }
 
 // running reports whether a node is running in dir. It fails if that could be another user's.

@@ -47,3 +47,11 @@ func Components(command []string) (components []Component) {
 	}
 	return components
 }
+
+// SrunOption returns the value that an srun line's first component is sure to give an option, or "".
+func SrunOption(command []string, name string) string {
+	if all := Components(command); len(all) > 0 && !all[0].Doubtful {
+		return all[0].Options[name]
+	}
+	return ""
+}
