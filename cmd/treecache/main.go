@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/treecache/internal/launch"
 	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/supervisor/rank"
@@ -58,6 +59,11 @@ func execute() error {
 	case "local", "node":
 		moveToMemory()
 	case "run":
+		if cache, ok := launch.Running(); ok && !cache.IsOver() {
+			if err := cache.BecomeItsBuild(); err != nil {
+				return err
+			}
+		}
 		if err := freeSIGURG(); err != nil {
 			return err
 		}

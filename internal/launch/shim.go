@@ -111,6 +111,11 @@ func LeaveShims() (command []string, c Cache, wraps bool, err error) {
 		text, _ := os.ReadFile(shimNoteIn(filepath.Dir(dir)))
 		wraps = json.Unmarshal(text, &note) == nil && note.Cache.locate()
 	}
+	if wraps {
+		if err := note.Cache.BecomeItsBuild(); err != nil {
+			return nil, c, false, err
+		}
+	}
 	c, command = note.Cache, append([]string{name}, os.Args[1:]...)
 	if !slices.ContainsFunc(filepath.SplitList(os.Getenv("PATH")), job.ShimDir.MatchString) { // its caller has found it on a PATH that it has not passed on
 		command[0] = cmp.Or(note.Real[name], name)
