@@ -17,8 +17,11 @@ type hold struct {
 }
 
 // awaitOpen returns once this node may read the job's snapshot.
-func awaitOpen(ctx context.Context, items *client.Client) (*hold, error) {
-	opening, err := items.AwaitOpen(ctx)
+func awaitOpen(ctx context.Context, items *client.Client, hasServed bool) (_ *hold, err error) {
+	var opening item.Opening
+	if !hasServed {
+		opening, err = items.AwaitOpen(ctx)
+	}
 	held, end := context.WithCancel(context.WithoutCancel(ctx))
 	h := &hold{Opening: opening, ctx: held}
 	if !opening.Held {

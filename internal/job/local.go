@@ -20,6 +20,8 @@ type Local struct {
 	Disk *os.File
 	// Ledger is the memory that holds the node's ledger. The front has none.
 	Ledger *os.File
+	// Legacy is the file of package legacy.
+	Legacy *os.File
 	// Incarnation is random and not 0. It stays the same while the supervisor
 	// lives, which shows that what was written under it is current.
 	Incarnation uint64

@@ -157,6 +157,7 @@ func (n *node) status() status.Node {
 	if n.hasRoot.Load() {
 		s.Storage = n.root().Status()
 	}
+	s.Storage = s.Storage.Plus(n.load.earlier)
 	_ = json.Unmarshal(n.askFront(protocol.OpReport), &s.Front) // a front that cannot report shows as idle
 	return s
 }

@@ -48,6 +48,7 @@ type node struct {
 	// root is made when this node first may need one.
 	root    func() rootRole
 	hasRoot atomic.Bool
+	load    *load
 	shared  singleflight.Group // merges the checkups of a mount, so that a hung one takes no thread for each, and calls to finish the memory
 	// ticket is for the next hedge that this node reads, or 0.
 	ticket    atomic.Uint64
@@ -109,6 +110,7 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 	n := &node{
 		ctx: ctx, spec: spec, front: topology.None, leader: topology.None, self: topology.Node(local.Node), salt: spec.Key.Salt(),
 		topology: topology.New(hosts, spec.FanOut, spec.Stripes, spec.Key.Salt()),
+		load:     inheritLoad(local.Legacy),
 		complain: rate.Sometimes{Interval: time.Minute}, trimming: rate.Sometimes{Interval: health.Doubt.Duration()},
 		dialled: map[topology.Node]*outlet{}, accepted: map[topology.Node]*link.Link{}, interrupts: map[item.ID]context.CancelFunc{},
 		fetchBegan: make(chan struct{}, 1), working: make(chan struct{}, 1), delivering: make(chan struct{}, 1),
@@ -124,7 +126,9 @@ func open(ctx context.Context, local job.Local, cache *os.File) (_ *node, err er
 	}
 	n.root = sync.OnceValue(func() rootRole {
 		defer n.hasRoot.Store(true)
-		return n.newRoot()
+		r := n.newRoot()
+		go n.load.bequeath(ctx, r.Status)
+		return r
 	})
 	memory, err := ledger.Map(local.Ledger)
 	if err != nil {

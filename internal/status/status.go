@@ -59,7 +59,9 @@ type Front struct {
 	WaitSeconds float64 `json:"wait_seconds"`
 	// Reconnects counts the times that the cache process was lost.
 	Reconnects int64 `json:"cache_restarts"`
-	Errors     int64 `json:"errors"`
+	// Takeovers counts the times that the mount process was replaced.
+	Takeovers int64 `json:"mount_restarts"`
+	Errors    int64 `json:"errors"`
 	// Failures holds the first few errors.
 	Failures []Failure `json:"failures,omitempty"`
 	// RefusedWrites counts the new files and directories that ranks were seen to try, and

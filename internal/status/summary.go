@@ -127,6 +127,12 @@ func add[T Front | Cache | Storage](job *T, node T) {
 	}
 }
 
+// Plus returns the sum of two loads.
+func (s Storage) Plus(other Storage) Storage {
+	add(&s, other)
+	return s
+}
+
 // Keepable returns about how many bytes of storage so many caches can keep a
 // copy of. The rest of their room goes to what ranks are reading.
 func Keepable(cacheSize int64, nodes int) int64 { return cacheSize * int64(nodes) / 5 * 3 }

@@ -85,6 +85,7 @@ func (s Summary) faultRows(out *table) {
 	out.row("down", append(down, unlessZero(more, "and "+humanize.Comma(int64(more))+" more"))...)
 	out.row("faults",
 		unlessZero(s.Ranks.Reconnects, count(s.Ranks.Reconnects, "cache restart")),
+		unlessZero(s.Ranks.Takeovers, count(s.Ranks.Takeovers, "mount restart")),
 		unlessZero(s.Caches.Suspicions, count(s.Caches.Suspicions, "peer")+" given up on"),
 		unlessZero(s.Elections(), count(s.Elections(), "election")+" of a new root node"))
 	out.row("space", s.Overflow())

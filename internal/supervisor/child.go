@@ -43,6 +43,7 @@ const (
 	cacheFD
 	extraFD
 	diskFD
+	legacyFD
 	ledgerFD
 	listenerFD
 )
@@ -255,7 +256,7 @@ func Inherit(dir job.Dir, run func(Inheritance) error) (err error) {
 	in := Inheritance{
 		Local: job.Local{
 			Spec: spec, Node: int(o.Node), Dir: dir, CacheSize: o.CacheSize, Incarnation: o.Incarnation,
-			Disk: o.file(diskFD, dir.Cache()), Ledger: o.file(ledgerFD, "ledger"),
+			Disk: o.file(diskFD, dir.Cache()), Legacy: o.file(legacyFD, "legacy"), Ledger: o.file(ledgerFD, "ledger"),
 		},
 		Cache:     o.file(cacheFD, "arena"),
 		Extra:     o.file(extraFD, "extra"),

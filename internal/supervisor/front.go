@@ -112,7 +112,7 @@ func (n *Node) runFront(ctx context.Context, g *gap, ready func()) (next *gap, e
 	if err != nil {
 		return nil, nil, err
 	}
-	c, err := n.spawn(ctx, FrontCommand, n.cache, theirs, n.Disk)
+	c, err := n.spawn(ctx, FrontCommand, n.cache, theirs, n.Disk, n.Legacy)
 	if _ = theirs.Close(); err != nil {
 		return nil, nil, err
 	}

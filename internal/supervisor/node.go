@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/job/legacy"
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/supervisor/entrance"
 )
@@ -105,6 +106,9 @@ func (n *Node) run(ctx context.Context) {
 		if n.control, err = listenForControl(n.Dir); err != nil {
 			return err
 		}
+		if n.Legacy, err = legacy.NewFile(); err != nil {
+			return err
+		}
 		timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 		if err != nil {
 			return err
@@ -133,7 +137,7 @@ func (n *Node) keepCache(ctx context.Context) {
 	var pace backoff
 	for {
 		started := time.Now()
-		c, err := n.spawn(ctx, CacheCommand, n.cache, n.control, n.Disk, n.Ledger, n.listener)
+		c, err := n.spawn(ctx, CacheCommand, n.cache, n.control, n.Disk, n.Legacy, n.Ledger, n.listener)
 		if err == nil {
 			err = c.watch(ctx)
 		}
@@ -210,6 +214,7 @@ func (n *Node) release(inUse bool) error {
 	_ = n.namespace.Close()                   // likewise
 	_ = n.control.Close()
 	_ = n.alarm.Close()
+	_ = n.Legacy.Close()
 	_ = n.listener.Close() // it may be nil
 	inUse = inUse || n.hasRunningRanks()
 	for _, rank := range n.ranks() {

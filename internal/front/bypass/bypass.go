@@ -46,8 +46,13 @@ type Sampler struct {
 	Prefix string
 	// Storage returns the mount point of each device that is shared storage.
 	Storage func() map[uint64]string
+	// Earlier are the trees that the node's earlier samplers have seen.
+	Earlier []status.Tree
+	// Found, if set, is called after each sample that has shown something new.
+	Found func()
 
 	storage map[uint64]string // as of the last scan for ranks
+	hasNews bool              // since Found was last called
 
 	mu    sync.Mutex
 	files map[string]file
@@ -85,7 +90,12 @@ func (s *Sampler) Run(ctx context.Context) {
 		if pid := newestProcess(); job.Uses(pid, s.Prefix) { // a script may start one for each file
 			openFiles(pid, s.see)
 		}
-		time.Sleep(max(min(max(now.Sub(began)/100, shortestGap), longestGap), idleShare*time.Since(now)))
+		gap := max(min(max(now.Sub(began)/100, shortestGap), longestGap), idleShare*time.Since(now))
+		if s.hasNews && s.Found != nil {
+			s.Found()
+		}
+		s.hasNews = false
+		time.Sleep(gap)
 	}
 }
 
@@ -108,6 +118,7 @@ func (s *Sampler) see(path string, device uint64, size int64, isCode bool) {
 	if point, ok := s.storage[device]; ok && len(s.files) < rememberedFiles {
 		was := s.files[path]
 		s.files[path] = file{point, max(size, was.size), isCode || was.isCode || strings.HasSuffix(path, ".pyc")}
+		s.hasNews = s.hasNews || s.files[path] != was
 	}
 }
 
@@ -168,7 +179,23 @@ func (s *Sampler) Trees() []status.Tree {
 		}
 		trees[group] = status.Tree{Dir: t.Dir, Files: t.Files + 1, Bytes: t.Bytes + f.size, HasCode: t.HasCode || f.isCode}
 	}
-	largest := slices.SortedFunc(maps.Values(trees), func(a, b status.Tree) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	largest := withEarlier(slices.Collect(maps.Values(trees)), s.Earlier)
+	slices.SortFunc(largest, func(a, b status.Tree) int { return cmp.Compare(b.Bytes, a.Bytes) })
 	largest = slices.DeleteFunc(largest, func(t status.Tree) bool { return t.Bytes < leastBytes && t.Files < leastFiles })
 	return largest[:min(len(largest), 5)]
+}
+
+// withEarlier joins what two samplers have seen. Where their trees overlap, both may have seen the same files.
+func withEarlier(trees, earlier []status.Tree) []status.Tree {
+	own := len(trees)
+	for _, old := range earlier {
+		i := slices.IndexFunc(trees[:own], func(t status.Tree) bool { return job.Within(t.Dir, old.Dir) || job.Within(old.Dir, t.Dir) })
+		if i < 0 {
+			trees = append(trees, old)
+			continue
+		}
+		t := trees[i]
+		trees[i] = status.Tree{Dir: min(t.Dir, old.Dir), Files: max(t.Files, old.Files), Bytes: max(t.Bytes, old.Bytes), HasCode: t.HasCode || old.HasCode}
+	}
+	return trees
 }

@@ -47,7 +47,7 @@ type Client struct {
 }
 
 // New returns a Client that lasts as long as its process. It calls report to
-// fill in the mount's own counters when the job's status is gathered, and finish as the job ends.
+// fill in the front's counters when the job's status is gathered or the cache process is lost, and finish as the job ends.
 func New(local job.Local, cache *os.File, report func(*status.Front), finish func()) (*Client, error) {
 	reader, err := store.NewReader(local, cache)
 	if err != nil {
@@ -71,6 +71,7 @@ func (c *Client) stayConnected(dir job.Dir) {
 			go c.closeIfReplaced(l, dir)
 			_ = l.Serve(c.handle) // whatever ended it, the remedy is to connect again
 			c.reconnects.Add(1)
+			c.report(new(status.Front))
 			pause = firstPause
 		}
 		time.Sleep(pause)
@@ -103,15 +104,20 @@ func (c *Client) handle(l *link.Link, m link.Message) error {
 		return call.Answer(l, m, func(context.Context) ([]byte, error) { return protocol.EncodeIDs(c.recent.list(time.Now())), nil })
 	case protocol.OpReport:
 		return call.Answer(l, m, func(context.Context) ([]byte, error) {
-			front := status.Front{
-				Hits: c.hits.Load(), Waits: c.misses.Load(), Reconnects: c.reconnects.Load(),
-				WaitSeconds: time.Duration(c.waited.Load()).Seconds(),
-			}
+			var front status.Front
 			c.report(&front)
 			return json.Marshal(front)
 		})
 	}
 	return errors.ErrUnsupported
+}
+
+// AddTo adds c's counts to s.
+func (c *Client) AddTo(s *status.Front) {
+	s.Hits += c.hits.Load()
+	s.Waits += c.misses.Load()
+	s.Reconnects += c.reconnects.Load()
+	s.WaitSeconds += time.Duration(c.waited.Load()).Seconds()
 }
 
 // read calls try until the item is in the cache when it looks.
