@@ -27,3 +27,19 @@ timeout --foreground -k 100 100 treecache run --path /shared/stalled/data -- ech
 await stuck; kill $launch; wait $launch || echo $?`)
 	assert.Equal(t, "143\n", c.stdout)
 }
+
+func TestAVariableOnStalledStorageDoesNotHoldUpASnapshot(t *testing.T) {
+	c := inCentre(t, `as-user sh -ec 'mkdir gone; echo saved >gone/data; sleep 1; treecache snapshot save gone --out gone.snap >&2; rm -r gone'
+`+stalledStorage+`as-user ARCHIVE=/shared/stalled/x timeout -s KILL 100 treecache run -q --snapshot gone.snap -- cat /shared/gone/data`)
+	assert.Equal(t, "saved\n", c.stdout)
+}
+
+func TestAPipedNodeOutlastsAStalledHome(t *testing.T) {
+	c := inCentre(t, `echo localhost >hosts; as-user treecache plan --hosts hosts --no-remember --out /tmp/job
+`+stalledStorage+`sed -i 's#4242::/shared#4242::/shared/stalled/me#' /etc/passwd
+cat /tmp/job | as-user sh -c 'echo $$ >/tmp/pid; exec treecache node --job - --host localhost --dir /tmp/state' >said 2>&1 & node=$!
+sleep 8; kill -CONT $stalled
+await grep -qE '^ready|home directory' said; grep -o ^ready said
+kill $(cat /tmp/pid); wait $node || true; rm -r /dev/shm/treecache-*-nodes`)
+	assert.Equal(t, "ready\n", c.stdout)
+}

@@ -85,6 +85,10 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	search := searchFor(command, mounts)
 	search.Steps, search.OnlyNamed, search.Files = search.Steps && f.steps, f.noFind, planner
 	f.found = software.Find(spec, search)
+	spec.ExcludedBeside = slices.DeleteFunc(spec.ExcludedBeside, func(dir string) bool { return mounts.CheckServed(filepath.Dir(dir), spec.ManyMachines()) != nil })
+	if late := f.found.Unfollowed; len(late) > 0 {
+		notify("storage has not answered for %s; if that leads into a snapshot's directory by a symlink, ranks will NOT get the saved files", firstFew(late))
+	}
 	for _, info := range saved {
 		warnOfInstalls(spec, f.found.Interpreter, info, planner)
 		if isInput(spec, info) {

@@ -73,6 +73,8 @@ type Spec struct {
 	MPIDaemons bool
 	// Excluded are the directories that the user has left out of Software.
 	Excluded []string
+	// ExcludedBeside are those outside it at which the prefix leads to storage too. Their parents are real paths.
+	ExcludedBeside []string
 	// Imports are the Python modules that the ranks' command line says they will import.
 	Imports []string
 	// Order is the absolute path of an earlier launch's recorded order, or "".

@@ -59,11 +59,6 @@ func Plan(chosen Spec, command, environ []string, openSnapshot SnapshotOpener) (
 	if err := s.resolve(); err != nil {
 		return nil, err
 	}
-	for _, dir := range s.Excluded {
-		if !WithinAny(dir, s.Software) {
-			pins = append(pins, filepath.Dir(dir))
-		}
-	}
 	s.Pins = distinct(slices.Concat(pins, s.Snapshots, impliedPins(cwd, command, environ)))
 	s.Hints = distinct(slices.Concat(s.Paths, projectDirs(cwd, command)))
 	return s, nil

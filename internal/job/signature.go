@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"kestrel.example/treecache/internal/owned"
 )
@@ -33,7 +34,8 @@ func (s *Spec) signature(secret string) []byte {
 
 // checkSignature returns an error unless the user has signed s, or this machine has no secret to tell by.
 func (s *Spec) checkSignature() error {
-	secret, err := signingSecret.FindAtHome()
+	const patience = 2 * time.Minute // as a launch has for its start, and all nodes ask at once
+	secret, err := signingSecret.FindAtHome(patience)
 	switch {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission):
 	case err != nil:

@@ -73,13 +73,16 @@ func TestRanksStartWhereEnvOrSlurmsVariableSays(t *testing.T) {
 func TestSrunsProgramIsSoughtBelowPATHFirst(t *testing.T) {
 	t.Setenv("PATH", "/nowhere:/usr")
 	c := Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true}
-	for line, want := range map[string]string{"srun bin/env": "/usr/bin/env", "srun ./bin/env": "./bin/env", "srun bin/mine": "bin/mine", "mpirun bin/env": "bin/env"} {
+	for line, want := range map[string]string{"srun bin/env": "/usr/bin/env", "srun --export=ALL,X=1 bin/env": "/usr/bin/env", "srun ./bin/env": "./bin/env", "srun bin/mine": "bin/mine", "mpirun bin/env": "bin/env"} {
 		argv, err := c.Command(strings.Fields(line), t.Errorf)
 		require.NoError(t, err)
 		assert.Equal(t, want, argv[len(argv)-1])
 	}
 	_, err := c.Command(strings.Fields("srun --export=NONE bin/env"), t.Errorf)
 	assert.ErrorContains(t, err, "whole path")
+	t.Chdir("/usr")
+	_, err = c.Command(strings.Fields("srun --export=NONE bin/env"), t.Errorf)
+	assert.NoError(t, err, "both searches find one file")
 }
 
 func TestWhatAnotherCacheLeftOnStorageIsNotInherited(t *testing.T) {

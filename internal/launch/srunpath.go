@@ -17,7 +17,7 @@ import (
 // The wrapper, like a shell, would look only in the working directory.
 func (c Cache) seekAsSrun(command []string) ([]string, error) {
 	line, _ := cmdline.Parse(command) // or else it has no programs
-	environ, _ := cmdline.Surroundings(command, os.Environ())
+	environ, moved := cmdline.Surroundings(command, os.Environ())
 	command = slices.Clone(command)
 	for _, at := range line.Programs {
 		name := command[at]
@@ -28,8 +28,11 @@ func (c Cache) seekAsSrun(command []string) ([]string, error) {
 			if _, absent := exec.LookPath(strings.TrimPrefix(dir, c.Prefix) + "/" + name); absent != nil || dir == "" { // a login node has no cache
 				continue
 			}
+			if dir == "." || line.WorkDir+moved == "" && isSameFile(name, strings.TrimPrefix(dir, c.Prefix)+"/"+name) {
+				break
+			}
 			for _, component := range cmdline.Components(command) {
-				if export := cmp.Or(component.Options["export"], job.Getenv(environ, "SLURM_EXPORT_ENV"), "ALL"); !strings.EqualFold(export, "ALL") {
+				if export := cmp.Or(component.Options["export"], job.Getenv(environ, "SLURM_EXPORT_ENV"), "ALL"); !keepsPath(export) {
 					return nil, fmt.Errorf("srun may take %q from %q, which is on PATH; give the program's whole path", name, dir)
 				}
 			}
@@ -38,4 +41,15 @@ func (c Cache) seekAsSrun(command []string) ([]string, error) {
 		}
 	}
 	return command, nil
+}
+
+func isSameFile(a, b string) bool {
+	first, _ := os.Stat(a) // or else it is like no other
+	second, _ := os.Stat(b)
+	return os.SameFile(first, second)
+}
+
+// keepsPath reports whether ranks have srun's own PATH with that value of --export.
+func keepsPath(export string) bool {
+	return strings.HasPrefix(strings.ToUpper(export)+",", "ALL,") && !strings.Contains(export, ",PATH=")
 }

@@ -39,10 +39,13 @@ func (s Secret) In(dir string) (string, error) {
 }
 
 // AtHome is In for the user's home, where all of their machines can find it.
-func (s Secret) AtHome() (string, error) { return atHome(s.In) }
+func (s Secret) AtHome() (string, error) { return atHome(s.In, UsualPatience) }
 
 // FindAtHome is AtHome, but makes nothing.
-func (s Secret) FindAtHome() (string, error) { return atHome(s.read) }
+func (s Secret) FindAtHome(patience time.Duration) (string, error) { return atHome(s.read, patience) }
+
+// UsualPatience is how long to wait for the home, for a secret that one can do without.
+const UsualPatience = 5 * time.Second
 
 func (s Secret) read(dir string) (string, error) {
 	own, err := Open(dir)
@@ -61,8 +64,7 @@ func (s Secret) read(dir string) (string, error) {
 const SecretsDir = ".local/state/treecache"
 
 // atHome calls get with the user's SecretsDir, and gives up on a home that has stalled.
-func atHome(get func(dir string) (string, error)) (string, error) {
-	const patience = 5 * time.Second
+func atHome(get func(dir string) (string, error), patience time.Duration) (string, error) {
 	var word string
 	done := make(chan error, 1)
 	go func() {

@@ -65,7 +65,7 @@ func (b Base) StableNameWithin() (string, error) { return b.named(prefixSecret.I
 // HandedOut returns the stable names that earlier launches may have given out, as far as the user's home tells.
 func (b Base) HandedOut() (names []string) {
 	for _, secret := range []owned.Secret{prefixSecret, hereSecret} {
-		if name, err := b.named(secret.FindAtHome()); err == nil {
+		if name, err := b.named(secret.FindAtHome(owned.UsualPatience)); err == nil {
 			names = append(names, name)
 		}
 	}

@@ -60,6 +60,8 @@ type Found struct {
 	LeftOutside []string
 	// Unshared is the environment of the ranks' program, if it was passed over since it is not on shared storage.
 	Unshared string
+	// Unfollowed are the paths that may lead into a saved tree, for all that their storage has said in time.
+	Unfollowed []string
 	// Cover are the directories for --software that would cache what is Left.
 	Cover []string
 	// ImportsWorkDir says that ranks load code from the working directory by a relative name.
@@ -128,6 +130,7 @@ func Find(spec *job.Spec, typed Search) Found {
 		}
 	}
 	spec.Software = job.Outermost(spec.Software)
+	f.excludeBeside()
 	if f.Installed.Known = slices.Concat(spec.InPlace, spec.Excluded); f.OnlyNamed {
 		f.Installed.Known = []string{"/"}
 	}

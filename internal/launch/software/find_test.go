@@ -161,6 +161,16 @@ func TestAProjectsDirectoryThatHasAPackagesNameIsPinned(t *testing.T) {
 	assert.NotContains(t, spec.Pins, top+"/work/figures")
 }
 
+func TestAnExclusionBesideSoftwareIsNeitherAmongInputNorInsideAnother(t *testing.T) {
+	c := layout{
+		files: app + "out/run/logs/x latest->@/out/run data/new/x", command: "true {treecache}@/data",
+		named: "@/app", excluded: "@/out @/latest/logs @/data/new",
+	}
+	top := c.install(t)
+	spec, _ := c.find(t, top)
+	assert.Equal(t, []string{top + "/out"}, spec.ExcludedBeside)
+}
+
 // check also requires that the flags which a launch suggests leave nothing on storage.
 func check(t *testing.T, layouts map[string]layout) {
 	for name, c := range layouts {

@@ -4,35 +4,55 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
+	"kestrel.example/treecache/internal/image/memory"
 	"kestrel.example/treecache/internal/job"
 )
 
 // nameSaved adds the other names by which the command and the variables lead into a saved tree that only the prefix can serve.
 func (f *finder) nameSaved() {
-	if !slices.ContainsFunc(f.spec.SavedDirs, func(dir string) bool { return !job.WithinAny(dir, f.spec.InPlace) || !f.HasNamespaces() }) {
+	saved := f.spec.SavedDirs
+	if !slices.ContainsFunc(saved, func(dir string) bool { return !job.WithinAny(dir, f.spec.InPlace) || !f.HasNamespaces() }) {
 		return
 	}
-	for _, word := range slices.Concat(f.Command, f.Environ) {
-		for path := range strings.FieldsFuncSeq(word, func(r rune) bool { return r == '=' || r == ':' }) {
-			if filepath.IsAbs(path) && !job.WithinAny(path, []string{"/proc", "/dev", job.SitePrefix}) {
-				f.followToSaved(filepath.Clean(path))
-			}
+	paths := strings.FieldsFunc(strings.Join(slices.Concat(f.Command, f.Environ), ":"), func(r rune) bool { return r == '=' || r == ':' })
+	paths = slices.DeleteFunc(paths, func(path string) bool {
+		return !filepath.IsAbs(path) || job.WithinAny(path, []string{"/proc", "/dev", job.SitePrefix})
+	})
+	slices.Sort(paths)
+	paths = slices.Compact(paths)
+	var (
+		all   sync.WaitGroup
+		steps sync.Map // so that stalled storage holds few threads
+	)
+	resolve := func(path string) string {
+		once, _ := steps.LoadOrStore(path, sync.OnceValue(func() string { return realPath(path) }))
+		return once.(func() string)()
+	}
+	names, late := make([]job.Tree, len(paths)), make([]error, len(paths))
+	for i, path := range paths {
+		all.Go(func() {
+			names[i], late[i] = memory.Within(f.spec.Patience()/2, func() (job.Tree, error) { return firstWithin(path, saved, resolve), nil })
+		})
+	}
+	all.Wait()
+	for i, name := range names {
+		if late[i] != nil {
+			f.Unfollowed = append(f.Unfollowed, paths[i])
+		} else if name.Path != name.Real && f.firstVisit("saved", name.Path) {
+			f.spec.SavedNames, f.spec.Pins = append(f.spec.SavedNames, name), append(f.spec.Pins, name.Path)
 		}
 	}
 }
 
-// followToSaved adds the first directory on the way to path that lies in a saved tree.
-func (f *finder) followToSaved(path string) {
-	typed, resolved := "/", "/"
-	for name := range strings.SplitSeq(path[1:], "/") {
-		typed, resolved = filepath.Join(typed, name), realPath(filepath.Join(resolved, name))
-		if job.WithinAny(resolved, f.spec.SavedDirs) {
-			if typed != resolved && f.firstVisit("saved", typed) {
-				f.spec.SavedNames = append(f.spec.SavedNames, job.Tree{Path: typed, Real: resolved})
-				f.spec.Pins = append(f.spec.Pins, typed)
-			}
-			return
+// firstWithin returns the first directory on the way to path that lies in one of dirs, if any does.
+func firstWithin(path string, dirs []string, resolve func(string) string) job.Tree {
+	at := job.Tree{Path: "/", Real: "/"}
+	for name := range strings.SplitSeq(filepath.Clean(path)[1:], "/") {
+		if at.Path, at.Real = filepath.Join(at.Path, name), resolve(filepath.Join(at.Real, name)); job.WithinAny(at.Real, dirs) {
+			return at
 		}
 	}
+	return job.Tree{}
 }
