@@ -105,6 +105,7 @@ func TestNoRankRunsAnotherProgramWhicheverOfItsNodesProcessesAreLost(t *testing.
 		"supervisor held":   {held: []string{"supervisor"}, killed: []string{"front"}},
 		"supervisor killed": {killed: []string{"supervisor"}},
 		"lifeline held":     {held: []string{"lifeline"}, killed: []string{"front"}, ruined: true},
+		"both held":         {held: []string{"supervisor", "lifeline"}, killed: []string{"front"}, leads: true},
 		"only the tether":   {held: []string{"front", "lifeline"}, killed: []string{"supervisor"}, leads: true},
 		"all killed":        {killed: []string{"lifeline", "supervisor"}, leads: true},
 		"front hung too":    {held: []string{"supervisor", "front"}},

@@ -102,6 +102,7 @@ func runCache(in supervisor.Inheritance) error {
 	if err != nil {
 		return err
 	}
+	in.WatchOthers()
 	return peer.Run(context.Background(), in.Local, in.Cache, control, peers, in.Beat)
 }
 

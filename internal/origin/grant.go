@@ -117,8 +117,11 @@ func (g *grant) renew(mayHaveServed bool) error {
 // out, so that they outlast a short outage, and a hedge has time to try. A guess leaves the last.
 func (r *Root) awaitNextFetch(f *fetch) error {
 	f.seen++
-	wait := r.Spec.Patience() / 5
-	if f.seen > 1 || r.left(f.key) <= 1 {
+	const longestFirstWait = 5 * time.Second
+	wait := min(r.Spec.Patience()/5, longestFirstWait)
+	if f.seen > 1 {
+		wait = r.Spec.Patience()/5 - wait + r.lastFetchWait()
+	} else if r.left(f.key) <= 1 {
 		wait = r.lastFetchWait()
 	}
 	if f.failedSince.IsZero() && f.turn != nil {

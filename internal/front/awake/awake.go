@@ -6,6 +6,7 @@ package awake
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,8 +19,11 @@ const (
 	remembered = 64
 )
 
-// A Clock knows when its process was suspended, if something was waiting then. The zero value is ready.
+// A Clock knows when its process was suspended, if something was waiting or had just begun then. The zero value is ready.
 type Clock struct {
+	// touched says that Touch has been called since the last beat.
+	touched atomic.Bool
+
 	mu      sync.Mutex // guards the rest
 	waiting int
 	beating bool
@@ -31,7 +35,7 @@ type gap struct{ from, to time.Time }
 
 // look notes a gap that has just ended. The caller holds c.mu.
 func (c *Clock) look(now time.Time) {
-	if c.waiting > 0 && now.Sub(c.seen) >= suspension {
+	if c.beating && now.Sub(c.seen) >= suspension {
 		c.gaps = append(c.gaps[max(len(c.gaps)+1-remembered, 0):], gap{c.seen, now})
 	}
 	c.seen = now
@@ -42,12 +46,26 @@ func (c *Clock) count(waiters int) {
 	defer c.mu.Unlock()
 	c.look(time.Now())
 	c.waiting += waiters
-	if waiters == 0 {
-		c.beating = false
-	}
-	if c.waiting > 0 && !c.beating {
+	if !c.beating {
 		c.beating = true
-		time.AfterFunc(beat, func() { c.count(0) })
+		time.AfterFunc(beat, c.tick)
+	}
+}
+
+func (c *Clock) tick() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.look(time.Now())
+	if c.beating = c.touched.Swap(false) || c.waiting > 0; c.beating {
+		time.AfterFunc(beat, c.tick)
+	}
+}
+
+// Touch has c look out for suspensions for at least a beat. It is cheap enough for each request.
+func (c *Clock) Touch() {
+	if !c.touched.Load() {
+		c.touched.Store(true)
+		c.count(0)
 	}
 }
 

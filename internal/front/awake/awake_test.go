@@ -36,3 +36,19 @@ func TestOnlyALongGapThatAWaitLivesThroughMovesItsEnd(t *testing.T) {
 		time.Sleep(2 * beat)
 	})
 }
+
+func TestASuspensionCountsThoughItsRequestWasNotWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c Clock
+		c.Touch()
+		time.Sleep(beat * 3 / 2)
+		c.mu.Lock()
+		c.seen = time.Now().Add(-time.Hour)
+		c.mu.Unlock()
+		assert.Equal(t, time.Now().Add(time.Second), c.After(time.Now().Add(-time.Hour), time.Second))
+		time.Sleep(beat)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		assert.False(t, c.beating, "an idle front sleeps")
+	})
+}

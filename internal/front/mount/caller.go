@@ -202,7 +202,7 @@ func words(text string) []string {
 // A systemCall is what a caller waits in.
 type systemCall struct {
 	number int
-	args   [4]uint64
+	args   [5]uint64
 }
 
 // Numbers that stand for no system call.
@@ -223,7 +223,7 @@ func (c caller) call() systemCall {
 
 func parseCall(text string) systemCall {
 	s := systemCall{number: unknownCall}
-	_, _ = fmt.Sscan(text, &s.number, &s.args[0], &s.args[1], &s.args[2], &s.args[3]) // as many as there are
+	_, _ = fmt.Sscan(text, &s.number, &s.args[0], &s.args[1], &s.args[2], &s.args[3], &s.args[4]) // as many as there are
 	return s
 }
 
@@ -264,16 +264,38 @@ func stringAt(memory *os.File, address int64) string {
 // that it has come to off. It reports false if that is hidden.
 func (c caller) readStart(off uint64) (start uint64, known bool) {
 	call := c.call()
-	if call.number == pageFault {
-		return off, true
+	if length, ok := call.bytesTouched(); ok {
+		return off - min(off, length), true
 	}
 	return c.startOf(call)
 }
 
+// bytesTouched returns how much of a file a call may need that does not show where it began. It copies from a descriptor, or uses a mapping.
+func (s systemCall) bytesTouched() (length uint64, known bool) {
+	switch s.number {
+	case pageFault:
+		return 0, true
+	case unix.SYS_MMAP, unix.SYS_MLOCK, unix.SYS_MLOCK2:
+		return s.args[1], true
+	case unix.SYS_MADVISE:
+		return s.args[1], s.args[2] == unix.MADV_POPULATE_READ || s.args[2] == unix.MADV_POPULATE_WRITE
+	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_SENDTO:
+		return s.args[2], true
+	case unix.SYS_SENDFILE:
+		return s.args[3], true
+	case unix.SYS_COPY_FILE_RANGE:
+		return s.args[4], true
+	}
+	return 0, false
+}
+
 // startOf returns the offset at which c's call began, and reports whether that is a read.
 func (c caller) startOf(call systemCall) (start uint64, isRead bool) {
+	if call.number == unix.SYS_PREADV2 && int64(call.args[3]) == -1 {
+		call.number = unix.SYS_READV
+	}
 	switch call.number {
-	case unix.SYS_PREAD64, unix.SYS_PREADV:
+	case unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2:
 		return call.args[3], true
 	case unix.SYS_READ, unix.SYS_READV: // the position moves only when the call ends
 		_, err := fmt.Sscanf(c.file(fmt.Sprint("fdinfo/", call.args[0])), "pos: %d", &start)
@@ -291,12 +313,7 @@ func (s systemCall) creates() bool {
 // The last of makingCalls is mkdir itself, which newer architectures do not have.
 var makingCalls = []int{unix.SYS_MKDIRAT, unix.SYS_MKNODAT, cmp.Or(map[string]int{"amd64": 83}[runtime.GOARCH], unix.SYS_MKDIRAT)}
 
-// walksTwice reports whether c's call names two paths, as link and rename do.
-func (c caller) walksTwice() bool {
-	return slices.Contains(twoPathCalls, parseCall(c.file("syscall")).number)
-}
-
-// The numbers are those of the older forms, which not every architecture has.
+// twoPathCalls are link and rename. The numbers are those of the older forms, which not every architecture has.
 var twoPathCalls = append(map[string][]int{"amd64": {82, 86, 264}, "arm64": {38}}[runtime.GOARCH], unix.SYS_LINKAT, unix.SYS_RENAMEAT2)
 
 // populates reports whether a call brings in the pages of a mapping. Linux has it try a page that fails again and again.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
@@ -129,11 +131,12 @@ func TestOnlyTheCallThatMetASymlinkInheritsItsWait(t *testing.T) {
 		"/b":      patience,
 	} {
 		withTimer(t, nil, func(t *testing.T, tm *timer) {
-			asked := "/a/link"
-			tm.fs.history.pathOf = func(caller) string { return asked }
+			var asked atomic.Pointer[string]
+			asked.Store(new("/a/link"))
+			tm.fs.history.callOf = func(caller) pathCall { return pathCall{path: *asked.Load()} }
 			a, _ := tm.lookup(fuse.FUSE_ROOT_ID, "a", waited)
 			tm.lookup(a, "link", 0)
-			asked = next
+			asked.Store(&next)
 			_, took := tm.lookup(fuse.FUSE_ROOT_ID, "b", forGood)
 			assert.Equal(t, want, took, next)
 		})
@@ -178,7 +181,7 @@ func TestAWalkThatQueuedBehindAFailureKeepsItsDeadlineFurtherDown(t *testing.T) 
 // One slow request makes the symlinks after it worth a record.
 func BenchmarkSymlinksAfterASlowRequest(b *testing.B) {
 	for b.Loop() {
-		h := history{patience: patience}
+		h := history{patience: patience, callOf: hiddenCall}
 		h.add(question{arrived: time.Now().Add(-time.Second)}, nil, item.Entry{})
 		for range 20_000 {
 			h.add(question{name: "link", arrived: time.Now()}, nil, item.Entry{Mode: syscall.S_IFLNK})
@@ -196,4 +199,51 @@ func TestRequestsThatDoNotWaitLeaveNoHistory(t *testing.T) {
 		}
 		assert.Len(t, slices.Collect(tm.fs.history.latestFirst(0)), 1+maxLinks)
 	})
+}
+
+func TestEachCallOnTheWayDownATreeHasItsOwnDeadline(t *testing.T) {
+	for rider, passes := range map[string]bool{"/elsewhere": true, "/0/1/2/3/4/5/6/7/8/9/f": false} {
+		withTimer(t, nil, func(t *testing.T, tm *timer) {
+			var asked atomic.Pointer[string]
+			asked.Store(new(""))
+			dir := uint64(fuse.FUSE_ROOT_ID)
+			tm.fs.history.callOf = func(caller) pathCall { return pathCall{path: *asked.Load()} }
+			tm.fs.history.queue.find = func() walkers { return walkers{1: {walk: walk{path: *asked.Load()}}, 2: {walk: walk{path: rider}}} }
+			for level := 0; level < 10 && dir != 0; level++ {
+				asked.Store(new(fmt.Sprint(*asked.Load(), "/", level)))
+				dir, _ = tm.lookup(dir, fmt.Sprint(level), 5*time.Second)
+			}
+			assert.Equal(t, passes, dir != 0, "beside one call for %s", rider)
+		})
+	}
+}
+
+func TestAPathThatTurnsBackKeepsItsDeadline(t *testing.T) {
+	withTimer(t, nil, func(t *testing.T, tm *timer) {
+		tm.fs.history.callOf = func(caller) pathCall { return pathCall{path: "/a/../b"} }
+		_, first := tm.lookup(fuse.FUSE_ROOT_ID, "a", 20*time.Second)
+		_, second := tm.lookup(fuse.FUSE_ROOT_ID, "b", forGood)
+		assert.Equal(t, callPatience, first+second)
+	})
+}
+
+func TestReadsAheadAreRefusedBeforeTheKernelWouldQueueThem(t *testing.T) {
+	withTimer(t, nil, func(t *testing.T, tm *timer) {
+		tm.fs.reading.Store(tm.fs.mostReading)
+		assert.Zero(t, tm.read(0, 1<<17, time.Second))
+		assert.Equal(t, time.Second, tm.read(0, 4096, time.Second), "the page that is needed")
+		assert.Zero(t, tm.fs.Counters.errors.Load())
+	})
+}
+
+func TestEveryWayOfReadingShowsHowFarItReaches(t *testing.T) {
+	for number, args := range map[int]string{
+		unix.SYS_SENDFILE: "0x4 0x3 0x0 0x800000", unix.SYS_COPY_FILE_RANGE: "0x3 0x0 0x4 0x0 0x800000",
+		unix.SYS_MMAP: "0x0 0x800000 0x1 0x8002", unix.SYS_WRITE: "0x4 0x7f00000000 0x800000",
+	} {
+		length, _ := parseCall(fmt.Sprint(number, " ", args)).bytesTouched()
+		assert.EqualValues(t, 8<<20, length, number)
+	}
+	start, _ := caller(0).startOf(parseCall(fmt.Sprint(unix.SYS_PREADV2, " 0x3 0x7f00000000 0x1 0x1000")))
+	assert.EqualValues(t, 4096, start)
 }

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path"
 	"strings"
@@ -126,23 +125,31 @@ func onStorage(dir string, link view.Node) view.Node {
 }
 
 // linkFor returns what a thread sees of a child of dir, and whether all see the same.
-// In place a link must lead where it does on storage, which may be to output. But a
-// process that is not in the ranks' namespace has only the prefix to stay in.
+// In place a link must lead where it does on storage, which may be to output. By the prefix it must stay in the cache.
 // Plain is the child as withoutLateClimb gives it.
-func (o Options) linkFor(thread uint32, dir *inode, child, plain view.Node) (seen view.Node, byAll bool) {
+func (fs *fileSystem) linkFor(thread uint32, dir *inode, child, plain view.Node) (seen view.Node, byAll bool) {
 	if !child.Entry().IsSymlink() {
 		return child, true
 	}
-	prefixed, differs := o.byPrefix(dir.path(), plain)
-	if !differs || !job.WithinAny(dir.path(), o.InPlace) {
+	prefixed, differs := fs.byPrefix(dir.path(), plain)
+	if !differs || !job.WithinAny(dir.path(), fs.InPlace) {
 		return prefixed, true
 	}
-	if o.Dir == job.SitePrefix { // where every process sees the tree in place
-		return retargeted{child, child.Entry().Target, false}, true
-	}
-	ours, _ := os.Readlink("/proc/self/ns/mnt")
-	if theirs, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", thread)); theirs == ours {
+	if fs.cameByPrefix(caller(thread)) {
 		return prefixed, false
 	}
 	return retargeted{child, child.Entry().Target, false}, false
+}
+
+// cameByPrefix reports how c has reached a tree that is in place. A request does not say which mount it came through.
+func (fs *fileSystem) cameByPrefix(c caller) bool {
+	if fs.Dir != job.SitePrefix { // where every process sees the tree in place
+		ours, _ := os.Readlink("/proc/self/ns/mnt")
+		if theirs, _ := os.Readlink(c.path("ns/mnt")); theirs == ours {
+			return true
+		}
+	}
+	fs.beforeWait() // the look needs a lock that a reader of this mount may hold
+	asked := path.Clean(fs.history.callOf(c).path)
+	return job.Within(asked, fs.Dir) && !job.Within(asked, fs.Dir+job.ScriptsDir) // which has links to storage itself
 }

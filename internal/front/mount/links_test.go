@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -76,4 +77,19 @@ func TestALinkToWhatIsMissingInACachedDirectoryStaysInTheCache(t *testing.T) {
 	require.Equal(t, fuse.OK, fs.Lookup(nil, &fuse.InHeader{NodeId: packages.NodeId}, "libx.so", &out))
 	target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
 	assert.Equal(t, "libx.so.1", string(target))
+}
+
+func TestALinkInPlaceStaysInTheCacheForACallThatCameByThePrefix(t *testing.T) {
+	link := branch{entry: item.Entry{Mode: syscall.S_IFLNK | 0o777, Target: "/raw/f", Shared: true}}
+	for _, prefix := range []string{"/prefix", job.SitePrefix} {
+		fs := fileSystemOf(branch{entry: item.Entry{Mode: syscall.S_IFDIR}, children: map[string]branch{"f": link}})
+		fs.Dir, fs.InPlace = prefix, []string{"/"}
+		for asked, want := range map[string]string{"/f": "/raw/f", "": "/raw/f", prefix + "/f": prefix + "/raw/f"} {
+			fs.history.callOf = func(caller) pathCall { return pathCall{path: asked} }
+			out, _ := lookup(fs, "f")
+			target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
+			assert.Equal(t, want, string(target))
+			assert.Zero(t, out.EntryValid)
+		}
+	}
 }

@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"fmt"
 	"os"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -27,6 +29,15 @@ func (s *server) answerRead(r request, arrived time.Time, buf []byte) {
 // isReadAhead reports whether the kernel, should q fail, asks again for each page that is needed.
 func (q question) isReadAhead() bool { return !q.direct && q.end-q.off > uint64(os.Getpagesize()) }
 
+// mostReading returns how many reads may be under way before any more that are ahead of need are refused. At its
+// own limit the kernel would hold those back, where they have no deadline, with all the ranks that need their pages.
+var mostReading = sync.OnceValue(func() int64 {
+	usersLimit := int64(maxBackground)
+	text, _ := os.ReadFile("/sys/module/fuse/parameters/max_user_bgreq") // a container may hide it
+	_, _ = fmt.Sscan(string(text), &usersLimit)
+	return min(usersLimit, maxBackground) * 3 / 4
+})
+
 // openedToRun is the kernel's mark on a file that execve has opened.
 const openedToRun = 0x20
 
@@ -40,6 +51,10 @@ func (fs *fileSystem) read(in *fuse.ReadIn, arrived time.Time, buf []byte) (int,
 	w := fs.begin(&in.InHeader)
 	w.arrived = arrived
 	w.setRange(in)
+	defer fs.reading.Add(-1)
+	if fs.reading.Add(1) > fs.mostReading && w.isReadAhead() {
+		return 0, fuse.EIO // which no program gets
+	}
 	counted := !isRankFile(w.inode)
 	if counted && !w.byWarmer {
 		fs.Counters.reads.Add(1)

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/job"
 )
 
 // A thread that finds a page already being read waits for it in the kernel, and makes no request. Its call
@@ -27,11 +29,11 @@ type waiter struct {
 }
 
 // reads reports whether w's file is n, in the mount at prefix or in place. Hard links share n, which knows only one of their paths.
-func (w waiter) reads(n *inode, prefix string) bool {
+func (w waiter) reads(n *inode, prefix string, inPlace []string) bool {
 	if w.ino != 0 && strings.HasPrefix(w.file, prefix+"/") {
 		return w.ino == n.identity.number
 	}
-	return w.file == n.path() || w.file == prefix+n.path()
+	return w.file == n.path() || w.file == prefix+n.path() || w.ino != 0 && w.ino == n.identity.number && job.WithinAny(w.file, inPlace)
 }
 
 // A look is the latest at all threads. Requests run out of time together, and share it.
@@ -60,10 +62,10 @@ type waiters struct {
 
 // earliest returns where the longest call began that may be waiting for q's pages, or else where q does.
 // It goes by a look that is younger than fresh.
-func (ws *waiters) earliest(q question, prefix string, fresh time.Duration) uint64 {
+func (ws *waiters) earliest(q question, prefix string, inPlace []string, fresh time.Duration) uint64 {
 	start := q.off
 	for _, w := range ws.latest.within(fresh, ws.find) {
-		if w.reads(q.inode, prefix) && w.start < start && q.off < w.end && q.off-w.start <= longestRead {
+		if w.reads(q.inode, prefix, inPlace) && w.start < start && q.off < w.end && q.off-w.start <= longestRead {
 			start = w.start
 		}
 	}

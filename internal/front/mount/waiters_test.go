@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
@@ -114,27 +115,30 @@ func TestOnlyAReadOfTheSameFileThatReachesARequestsPagesWaitsForIt(t *testing.T)
 		{"/prefix/d/f", 0, 1 << 20, 4 << 20}: 1 << 20,
 		{"/prefix/d/g", 7, 1 << 20, 4 << 20}: 1 << 20,
 		{"/prefix/d/g", 8, 1 << 20, 4 << 20}: q.off,
+		{"/d/g", 7, 1 << 20, 4 << 20}:        1 << 20,
+		{"/d/g", 8, 1 << 20, 4 << 20}:        q.off,
 		{"/d/f", 7, 1 << 20, 4 << 20}:        1 << 20,
 		{"/prefix/d/f", 7, 1 << 20, 2 << 20}: q.off,
 		{"/other/d/f", 7, 1 << 20, 4 << 20}:  q.off,
 	} {
 		ws := waiters{find: func() []waiter { return []waiter{w} }}
-		assert.Equal(t, want, ws.earliest(q, "/prefix", 0), w)
+		assert.Equal(t, want, ws.earliest(q, "/prefix", []string{"/d"}, 0), w)
 	}
 }
 
 func TestBothPathsOfALinkShareADeadline(t *testing.T) {
 	top, now := &inode{name: "/"}, time.Now()
-	for twice, want := range map[bool]time.Time{true: now.Add(-20 * time.Second), false: now} {
-		h := history{patience: patience, walksTwice: func(caller) bool { return twice }, pathOf: func(caller) string { return "/d/from" }}
+	for number, want := range map[int]time.Time{unix.SYS_LINKAT: now.Add(-20 * time.Second), unix.SYS_STATX: now} {
+		h := history{patience: patience, callOf: func(caller) pathCall { return pathCall{number, "/d/from"} }}
 		h.add(question{caller: 1, inode: &inode{parent: top, name: "d"}, name: "from", arrived: now.Add(-20 * time.Second)}, nil, item.Entry{})
+		number = unix.SYS_LINKAT
 		assert.Equal(t, want, h.callBegan(question{caller: 1, inode: &inode{parent: top, name: "e"}, name: "to", arrived: now}, 0))
 	}
 }
 
 func TestALinkIsNotChargedWithTheWaitOfAnEarlierOne(t *testing.T) {
 	dir, now, asked := &inode{name: "/"}, time.Now(), "/first"
-	h := history{patience: patience, walksTwice: func(caller) bool { return true }, pathOf: func(caller) string { return asked }}
+	h := history{patience: patience, callOf: func(caller) pathCall { return pathCall{unix.SYS_LINKAT, asked} }}
 	h.add(question{caller: 1, inode: dir, name: "first", arrived: now.Add(-20 * time.Second)}, nil, item.Entry{})
 	asked = "/second"
 	assert.Equal(t, now, h.callBegan(question{caller: 1, inode: dir, name: "second", arrived: now}, 0))

@@ -1,6 +1,9 @@
 package mount
 
 import (
+	"fmt"
+	"os"
+	"path"
 	"runtime"
 	"slices"
 	"strings"
@@ -23,16 +26,50 @@ func (w walk) isHidden() bool { return w.number == unknownCall }
 
 // pathCalls are the usual calls that name a path. Another's argument may be a page that waits for this mount.
 // The numbers are those of open, stat, lstat, access and readlink, which newer architectures do not have.
-var pathCalls = slices.Concat(makingCalls, twoPathCalls, map[string][]int{"amd64": {2, 4, 6, 21, 89}}[runtime.GOARCH], []int{
-	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
+var pathCalls = slices.Concat(atCalls, makingCalls, twoPathCalls, map[string][]int{"amd64": {2, 4, 6, 21, 89}}[runtime.GOARCH], []int{
 	unix.SYS_EXECVE, unix.SYS_CHDIR, unix.SYS_STATFS, unix.SYS_GETXATTR, unix.SYS_LGETXATTR,
 })
+
+// atCalls have a directory's descriptor before their path. The numbers are those of renameat.
+var atCalls = append(map[string][]int{"amd64": {264}, "arm64": {38}}[runtime.GOARCH],
+	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
+	unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_LINKAT, unix.SYS_RENAMEAT2)
 
 func (c caller) walkOf(call systemCall) walk {
 	if slices.Contains(pathCalls, call.number) {
 		return walk{call, c.pathIn(call)}
 	}
 	return walk{systemCall: call}
+}
+
+// A pathCall is a call that names a path, or else zero. Two that differ are not the same call.
+type pathCall struct {
+	number int
+	// path is absolute, but not clean.
+	path string
+}
+
+// pathCall is zero too if /proc hides it.
+func (c caller) pathCall() pathCall {
+	call := c.call()
+	if !slices.Contains(pathCalls, call.number) {
+		return pathCall{}
+	}
+	name := c.pathIn(call)
+	if name != "" && !path.IsAbs(name) {
+		from := "cwd"
+		if fd := int32(call.args[0]); fd != unix.AT_FDCWD && slices.Contains(atCalls, call.number) {
+			from = fmt.Sprint("fd/", fd)
+		}
+		dir, err := os.Readlink(c.path(from))
+		if name = strings.TrimSuffix(dir, "/") + "/" + name; err != nil {
+			name = ""
+		}
+	}
+	if name == "" {
+		return pathCall{}
+	}
+	return pathCall{call.number, name}
 }
 
 // walkers are the threads that may be queued for a directory, at one look.
@@ -81,6 +118,22 @@ func newQueue() *queue {
 func (ws walkers) include(c caller, w walk) bool {
 	then, slept := ws[c]
 	return slept && (then.walk == w || then.isHidden())
+}
+
+// endAt reports whether none of ws names a path that goes on beyond a directory of that name.
+func (ws walkers) endAt(name string) bool {
+	for _, w := range ws {
+		if strings.Contains("/"+w.path+"/", "/"+name+"/") && !endsAt(w.path, name) {
+			return false
+		}
+	}
+	return true
+}
+
+// endsAt reports whether a path has a name at its end, and only there.
+func endsAt(whole, name string) bool {
+	names := strings.Split(strings.TrimRight(whole, "/"), "/")
+	return slices.Index(names, name) == len(names)-1
 }
 
 // mayAwait reports whether any of ws can have come to wait for a lookup of the call w, going by a later look.

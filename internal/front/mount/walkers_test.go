@@ -102,9 +102,11 @@ func TestAFailedLookupsWaitIsInheritedWhileACallThatQueuedMayDependOnIt(t *testi
 		"another has ended":             {walkers{3: old}, walkers{3: young}, young, dir, now},
 		"a stranger sleeps":             {walkers{3: hidden}, walkers{3: hidden}, mkdir, dir, now},
 	} {
-		h := history{patience: patience, queue: &queue{find: func() walkers { return c.then }}}
+		h := history{patience: patience, callOf: hiddenCall, queue: &queue{find: func() walkers { return c.then }}}
 		h.add(question{caller: 1, inode: dir, name: "failed", arrived: before}, syscall.EIO, item.Entry{})
 		h.queue = &queue{find: func() walkers { return c.now }, walkOf: func(caller) walk { return c.own.walk }}
 		assert.Equal(t, c.want, h.callBegan(question{caller: 2, inode: c.in, name: "x", arrived: now}, 0), name)
 	}
 }
+
+func hiddenCall(caller) pathCall { return pathCall{} }

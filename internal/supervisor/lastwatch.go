@@ -1,0 +1,87 @@
+package supervisor
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"kestrel.example/treecache/internal/front/mount"
+	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/supervisor/proc"
+)
+
+// Calls wait for as long as any process holds the node's anchor, even one that hangs, and no signal ends a rank
+// whose request a dead front had read. If all of those processes hang, only the cache process is left to end them.
+
+// stillBeats is for how long none of them may have run. A watcher that works runs at every beat.
+const stillBeats = 7
+
+// WatchOthers is for the cache process. It works in the background.
+func (in Inheritance) WatchOthers() {
+	if in.Local.Spec.SitePrefix { // the job's holder sees to that
+		return
+	}
+	go func() {
+		supervisor := proc.ID(os.Getppid())
+		var own, others stillness
+		for {
+			time.Sleep(untilLook())
+			if own.beats(supervisor) == 0 {
+				others = stillness{}
+			} else if holders := holdersOf(in.Local.Dir); others.beats(holders...) >= stillBeats-1 && own.count >= stillBeats && holders != nil {
+				endHungNode(in.Local, supervisor, holders)
+			}
+		}
+	}()
+}
+
+// A stillness is the time for which some processes have neither run nor waited for a core or a disk.
+type stillness struct {
+	cpuTime time.Duration
+	count   int
+}
+
+// beats is called at each, and returns how many it has lasted.
+func (s *stillness) beats(processes ...proc.ID) int {
+	before := s.cpuTime
+	s.cpuTime = 0
+	for _, p := range processes {
+		s.cpuTime += p.CPUTime()
+	}
+	if s.count++; s.cpuTime != before || slices.ContainsFunc(processes, func(p proc.ID) bool { return p.Runnable() || p.Blocked() }) {
+		s.count = 0
+	}
+	return s.count
+}
+
+// holdersOf returns the processes that keep the mount in dir open, but for its supervisor.
+func holdersOf(dir job.Dir) (holders []proc.ID) {
+	for _, pid := range job.OtherProcesses() {
+		// A rank's command line is behind a lock that its call on the mount may hold.
+		if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)); string(name) != "treecache\n" {
+			continue
+		}
+		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		for _, command := range []string{FrontCommand, LifelineCommand, WatcherCommand} {
+			if string(line) == fmt.Sprintf("treecache\x00%s\x00%s\x00", command, dir) {
+				holders = append(holders, proc.ID(pid))
+			}
+		}
+	}
+	return holders
+}
+
+// endHungNode kills the supervisor last, since that ends this process, kills the tethered ranks and then lets calls fail.
+func endHungNode(local job.Local, supervisor proc.ID, holders []proc.ID) {
+	go slog.Error("all of its other processes hang, so it ends them, and stops the ranks that have software there")
+	end := func() {
+		for _, p := range append(holders, supervisor) {
+			_ = syscall.Kill(int(p), syscall.SIGKILL) // it may just have ended
+		}
+	}
+	killRanks(mount.SoftwareOf(local.Spec), len(local.Spec.InPlace) > 0, end, local.Dir)
+	end()
+}
