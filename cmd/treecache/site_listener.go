@@ -95,6 +95,10 @@ func planOwn(a launch.Allocation, use launch.FirstUse) (*job.Spec, launch.Option
 		}
 		f.Pins = append(f.Pins, filepath.Clean(path))
 	}
+	if j, _ := door.ReadJob(); filepath.IsAbs(j.WorkDir) { // the job may write there, wherever its first use came from
+		workDir, _ := job.CutSitePrefix(filepath.Clean(j.WorkDir))
+		f.Pins = append(f.Pins, workDir)
+	}
 	_ = os.Setenv("PATH", strings.Join(append(bins, "/usr/bin", "/bin"), ":")) // it is valid
 	line, _ := cmdline.Parse(command)                                          // any other is the ranks' own
 	_, ranks := line.Split()

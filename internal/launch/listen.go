@@ -150,9 +150,13 @@ func (s *server) answer(ctx context.Context, c *listener.Conn) {
 			_, _ = os.Remove(file), os.Remove(newsDir(dir))
 		}
 	case r.Describe != nil:
-		_ = c.Send(replyOf(s.describe(ctx, *r.Describe)))
+		answer := replyOf(s.describe(ctx, *r.Describe))
+		answer.Progresses = s.own.progresses()
+		_ = c.Send(answer)
 	case r.Start != nil && s.voter != nil:
-		_ = c.Send(replyOf(s.start(ctx, *r.Start)))
+		answer := replyOf(s.start(ctx, *r.Start))
+		answer.Progresses = starterProgresses()
+		_ = c.Send(answer)
 	case r.Note != nil:
 		s.record.note(ctx, r.Note.Reason)
 		_ = c.Send(true)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"kestrel.example/treecache/internal/door"
@@ -21,7 +22,7 @@ import (
 // StarterCommand follows "treecache site" in the command that must call ReadFirstUse and StartOwn.
 const StarterCommand = "starter"
 
-// planTime is how long a starter keeps its claim while it plans. No more than three then plan while a call waits, as promise 2 demands.
+// planTime is how long a starter keeps its claim while its planning is stalled. No more than three then plan while a call waits, as promise 2 demands.
 const planTime = door.Patience / job.DefaultMaxFetches
 
 // An ownCache is what the voters decide on. With it any host can join.
@@ -50,9 +51,20 @@ func StartOwn(ctx context.Context, use FirstUse, plan func(Allocation, FirstUse)
 	}
 	defer func() { claim.Release() }()
 	// This host's storage may have stalled, so another gets a chance.
-	yield := time.AfterFunc(planTime, claim.Release)
+	planning, planned := context.WithCancel(ctx)
+	first := claim
+	yield := time.AfterFunc(planTime, func() { planned(); first.Release() })
+	var following sync.WaitGroup
+	following.Go(func() {
+		followPlanning(planning, func() {
+			if yield.Stop() {
+				yield.Reset(planTime)
+			}
+		})
+	})
 	spec, o, err := plan(a, use)
-	if err == nil && !yield.Stop() {
+	planned()
+	if following.Wait(); err == nil && !yield.Stop() {
 		claim.Release()
 		claim, err = s.claimOwn(ctx, a)
 	}

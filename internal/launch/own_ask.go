@@ -36,6 +36,8 @@ type ownStart struct {
 	asks   int
 	// use is set once a starter has reached this host.
 	use atomic.Pointer[FirstUse]
+	// progress is when a reply last had Progresses.
+	progress atomic.Pointer[time.Time]
 
 	learning sync.Once
 	decided  []byte // an ownCache, set before known is closed
@@ -105,6 +107,10 @@ func (s *server) askUp(ctx context.Context, use FirstUse) error {
 		}
 		var r reply
 		err := s.call(ctx, first.address, question, &r)
+		if r.Progresses {
+			o.asks = 0
+			o.progress.Store(new(time.Now()))
+		}
 		if o.asks++; err != nil || first.isVoter && (r.Failure != "" || o.asks >= asksPerVoter) {
 			o.uppers, o.asks = append(o.uppers[1:], first), 0
 		}

@@ -51,6 +51,8 @@ func (s *server) joinWhenDue(ctx context.Context, wanted <-chan int) {
 		own, err := s.describe(ctx, *use)
 		if own != nil {
 			err = s.join(own)
+		} else if s.own.progresses() {
+			_ = door.Postpone() // with no holder, no front can come
 		}
 		if err != nil {
 			if failures++; failures >= mostFailures && !isDue {

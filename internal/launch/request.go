@@ -60,6 +60,8 @@ type question struct{ Dir, Text string }
 type reply struct {
 	Answer  []byte
 	Failure string
+	// Progresses says that the job's own cache is being planned, and that this is not stalled.
+	Progresses bool
 }
 
 func replyOf(answer []byte, err error) reply {

@@ -163,6 +163,9 @@ func checkSlurm() doctor.Finding {
 			return t.Warn(setting+" is not "+hook, "see that the centre's own "+setting+" calls it, or "+remedy)
 		}
 	}
+	if !has("PrologFlags", "DeferBatch") {
+		return t.Warn("PrologFlags lacks DeferBatch, so a job that uses "+door.Prefix+" at once is cancelled if the prolog is slow on half of its nodes", remedy)
+	}
 	if has("PreemptMode", "SUSPEND") {
 		return t.Warn(door.Prefix+" is storage in each job that can be preempted by suspension", "give each partition that needs the cache another PreemptMode, such as OFF")
 	}
