@@ -14,6 +14,7 @@ import (
 	"kestrel.example/treecache/internal/launch/hostlist"
 	"kestrel.example/treecache/internal/launch/listener"
 	"kestrel.example/treecache/internal/launch/relay"
+	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
 // A site reaches hosts through the listeners of a centre's installation, and so takes no step of the scheduler's.
@@ -80,7 +81,9 @@ func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) er
 		f.notify("this launch does without the centre's installation, and %s: %v", door.Prefix, err)
 		return nil
 	}
-	if wantPrefix && (f.allocation.scheduled() || len(f.hosts) == len(all)) { // a job may have lost hosts, but a host file chooses some
+	if wantPrefix && mountns.WouldHide(spec.InPlace) {
+		f.notify("this launch's prefix is not %s, since another launch caches part of its directories in place", door.Prefix)
+	} else if wantPrefix && (f.allocation.scheduled() || len(f.hosts) == len(all)) { // a job may have lost hosts, but a host file chooses some
 		if f.prefixClaim, err = s.claim(ctx, f.allocation); err == nil && f.prefixClaim.Earlier != nil {
 			f.prefixClaim.Release()
 			f.prefixClaim, err = nil, listener.ErrTaken

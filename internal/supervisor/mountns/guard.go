@@ -126,6 +126,12 @@ func (g *guard) followEvents(ending *os.File) error {
 		if err := g.check(); err != nil {
 			return err
 		}
+		table, _ := mounttable.Read(nil) // newGuard could
+		for point := range g.binds {
+			if err := checkShown(table, point); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
