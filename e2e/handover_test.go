@@ -206,3 +206,13 @@ wait $!
 JOB`, "treecache")
 	assert.Equal(t, "a\na\na b\n", c.stdout)
 }
+
+func TestALinkThatNamesThePrefixLeadsToEachLaunchsOwnView(t *testing.T) {
+	c := inCentre(t, mountWork+`batch -N1 <<'JOB'
+#!/bin/bash -e
+echo old >work/f; ln -s /treecache/shared/work/f work/link
+cat work/link; echo new >work/f
+treecache run -q -- cat {treecache}/shared/work/link
+JOB`, "treecache")
+	assert.Equal(t, "old\nnew\n", c.stdout)
+}

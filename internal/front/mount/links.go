@@ -16,9 +16,10 @@ import (
 
 // target returns a symlink's target as ranks see it. An absolute link into
 // shared storage gains the prefix, or ranks would follow it out of the cache.
+// So does one that names a centre's prefix, which may have another view.
 func (o Options) target(link item.Entry) string {
-	if link.Shared {
-		inside, _ := climb("/", link.Target)
+	if plain, found := job.CutSitePrefix(link.Target); found || link.Shared {
+		inside, _ := climb("/", plain)
 		return o.Dir + inside
 	}
 	return link.Target
