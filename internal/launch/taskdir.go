@@ -75,9 +75,8 @@ func stepOfParent() (hookedStep, error) {
 }
 
 func (s hookedStep) hasOwnProlog() bool {
-	line, _ := cmdline.Parse(s.srun.Command) // its options are known up to any error
-	options, _ := line.Split()
-	return job.Getenv(s.srun.Environ, "SLURM_PROLOG") != "" || slices.ContainsFunc(options, func(word string) bool { return strings.HasPrefix(word, "--prol") })
+	return job.Getenv(s.srun.Environ, "SLURM_PROLOG") != "" ||
+		slices.ContainsFunc(componentsOf(s.srun), func(c cmdline.Component) bool { return c.Has("prolog") })
 }
 
 // refuse reports whether the step's directory is in the job's cache. If so, it has told the user and the job's hosts.
@@ -159,15 +158,15 @@ func CheckTaskInTmp() error {
 	return nil
 }
 
+func componentsOf(srun mount.Start) []cmdline.Component {
+	return cmdline.Components(slices.Concat([]string{"srun"}, srun.Command[min(1, len(srun.Command)):]))
+}
+
 // taskDirs returns the directory of each of a step's components.
 func taskDirs(srun mount.Start) (dirs []string) {
 	dir := job.Getenv(srun.Environ, remoteDirVariable)
-	for i, word := range srun.Command {
-		if i > 0 && word != ":" { // which begins another component
-			continue
-		}
-		line, _ := cmdline.Parse(slices.Concat([]string{"srun"}, srun.Command[i+1:])) // its options are known up to any error
-		if dir = cmp.Or(line.WorkDir, dir); !filepath.IsAbs(dir) {
+	for _, component := range componentsOf(srun) {
+		if dir = cmp.Or(component.Options["chdir"], dir); !filepath.IsAbs(dir) {
 			dir = srun.Dir + "/" + dir
 		}
 		dirs = append(dirs, dir)
