@@ -216,3 +216,19 @@ treecache run -q -- cat {treecache}/shared/work/link
 JOB`, "treecache")
 	assert.Equal(t, "old\nnew\n", c.stdout)
 }
+
+func TestAJobKeepsThePrefixForItsLaunchesThoughTheCentreIsUpgraded(t *testing.T) {
+	c := inCentre(t, mountWork+`sed 's/the cache goes on/the cache GOES on/' /usr/bin/treecache >next; chmod +x next
+(await test -e begun; for node in n1 n2; do on $node mount --bind /shared/next /usr/bin/treecache; done; touch upgraded) &
+batch -N2 <<'JOB'
+`+jobHelpers+`PATH=/usr/bin:/bin
+treecache run -q -- true; touch begun; await test -e upgraded
+for file in a b; do
+	touch work/$file
+	treecache run -q -- srun sh -c 'echo $TREECACHE_PREFIX $(ls $TREECACHE_PREFIX/shared/work)' | uniq
+done
+eval "$(treecache start -q)"; treecache run -q -- printenv TREECACHE_PREFIX; treecache stop
+JOB
+wait $!`, "treecache")
+	assert.Equal(t, "/treecache a\n/treecache a b\n/treecache\n", c.stdout)
+}

@@ -58,11 +58,17 @@ func execute() error {
 		return rootCommand.Execute()
 	case "local", "node":
 		moveToMemory()
+	case "start", "stop":
+		if err := launch.BecomeJobsBuild(); err != nil {
+			return err
+		}
 	case "run":
 		if cache, ok := launch.Running(); ok && !cache.IsOver() {
 			if err := cache.BecomeItsBuild(); err != nil {
 				return err
 			}
+		} else if err := launch.BecomeJobsBuild(); err != nil {
+			return err
 		}
 		if err := freeSIGURG(); err != nil {
 			return err
