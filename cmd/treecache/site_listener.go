@@ -63,7 +63,13 @@ func init() {
 	})
 }
 
-func noteEnding(reason string) { launch.NoteInRecord(context.Background(), reason) }
+func noteEnding(e door.Ending) {
+	if e.Uncancelled {
+		launch.HaltScript(context.Background(), e.Reason)
+	} else {
+		launch.NoteInRecord(context.Background(), e.Reason)
+	}
+}
 
 // planOwn plans a job's own cache as `treecache run` would in the place of the process that has first used
 // the prefix. Nothing will be relocated, so its software is only what that process names under the prefix.

@@ -118,27 +118,45 @@ const (
 	cancelTimeout = 4 * time.Second
 	dyingTime     = 100 * time.Millisecond
 	staggerStep   = 100 * time.Millisecond
+	// headStart lets the job's script be killed before it can see its worker on this host end.
+	headStart = 500 * time.Millisecond
 )
+
+// An Ending says why a job is being ended.
+type Ending struct {
+	Reason string
+	// Uncancelled says that the scheduler has failed to, so that the job's script still runs.
+	Uncancelled bool
+}
 
 // End has the scheduler cancel the job, and goes on trying that for as long as this process lives.
 // It also kills the job's processes on this host, since the scheduler would leave them time to exit 0.
-// Announce is given the reason meanwhile.
-func (j Job) End(reason string, announce func(reason string)) {
-	defer j.kill()
-	line := "treecache: " + oneLine(reason)
+// Announce is told meanwhile, and again if the scheduler fails.
+func (j Job) End(reason string, announce func(Ending)) {
+	reason = oneLine(reason)
+	line := "treecache: " + reason
 	// Every node may come here at once. Twice as many go in each step, and most find the job cancelled.
 	stagger := time.Duration(bits.Len(rand.UintN(uint(max(j.Nodes, 1))))) * staggerStep
 	time.Sleep(stagger)
-	go announce(oneLine(reason))
+	go announce(Ending{Reason: reason})
 	if j.cancel(line, cancelTimeout-stagger) {
+		j.kill()
 		return
 	}
-	j.tell(line + " (the scheduler did not cancel the job, so its processes on this host are killed)")
+	go announce(Ending{reason, true})
+	time.Sleep(headStart)
+	j.Halt(reason)
 	go func() {
 		for wait := time.Second; !j.cancel(line, cancelTimeout+wait); wait = min(2*wait, 5*time.Minute) {
 			time.Sleep(wait + rand.N(wait))
 		}
 	}()
+}
+
+// Halt kills the job's processes on this host in the scheduler's place, and tells them why.
+func (j Job) Halt(reason string) {
+	j.tell("treecache: " + reason + " (the scheduler did not cancel the job, so its processes on this host are killed)")
+	j.kill()
 }
 
 func oneLine(text string) string {

@@ -29,7 +29,7 @@ type Listener struct {
 
 // Inherit is called once, by the listener or a standby. From then on, it ends the job in the holder's place if that
 // is dead or frozen while a call waits. Announce is told why, whichever of them ends the job.
-func Inherit(announce func(reason string)) (*Listener, error) {
+func Inherit(announce func(Ending)) (*Listener, error) {
 	inherited := os.NewFile(3, "the holder's socket")
 	c, err := net.FileConn(inherited)
 	holder, ok := c.(*net.UnixConn)
@@ -85,8 +85,8 @@ func follow(holder *net.UnixConn, s *standby, wanted chan<- int, heard *atomic.B
 		case m.Kind == KindFront:
 			s.watch.Add(frontOf(m.Files))
 			s.renew()
-		case m.Kind == KindEnding:
-			go s.watch.announce(m.Text)
+		case m.Kind == KindEnding || m.Kind == KindUncancelled:
+			go s.watch.announce(Ending{m.Text, m.Kind == KindUncancelled})
 		case m.Kind == KindWanted:
 			thread, _ := strconv.Atoi(m.Text) // the holder wrote it
 			go func() {

@@ -23,7 +23,7 @@ type Watch struct {
 	Trap *Trap
 
 	ending   sync.Once
-	announce func(reason string)
+	announce func(Ending)
 	// sleepers are the job's threads that may be waiting for a silent connection. Only Look uses them.
 	sleepers map[int]sleeper
 
@@ -43,7 +43,7 @@ type sleeper struct {
 }
 
 // NewWatch returns a watch over the trap on a connection. Announce is for Job.End.
-func NewWatch(trap *Front, announce func(reason string)) *Watch {
+func NewWatch(trap *Front, announce func(Ending)) *Watch {
 	return &Watch{Trap: NewTrap(trap), announce: announce, fronts: []*watched{{Front: trap}}}
 }
 
@@ -63,8 +63,13 @@ func (w *Watch) Each(do func(*Front)) {
 	}
 }
 
-// End ends the job, once.
-func (w *Watch) End(j Job, reason string) { w.ending.Do(func() { j.End(reason, w.announce) }) }
+// End ends the job. A later call kills what has been started here since, while the scheduler was away.
+func (w *Watch) End(j Job, reason string) {
+	isLater := true
+	if w.ending.Do(func() { isLater = false; j.End(reason, w.announce) }); isLater {
+		j.kill()
+	}
+}
 
 // Finish waits for any End that has begun, which the job's epilog can overtake.
 func (w *Watch) Finish() { w.ending.Do(func() {}) }

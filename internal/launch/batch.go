@@ -42,7 +42,7 @@ func (f *Fleet) announceBatchJob() {
 func (o *overseer) endBatchJob(reason string) {
 	if j := o.batch.Load(); j != nil && o.launcher.dismissed.Load() {
 		o.ending.Do(func() {
-			door.Job{ID: j.ID, Nodes: j.Nodes, Env: j.Env, Cancel: door.SlurmCancel(j.ID, j.Restarts)}.End(reason, func(string) {})
+			door.Job{ID: j.ID, Nodes: j.Nodes, Env: j.Env, Cancel: door.SlurmCancel(j.ID, j.Restarts)}.End(reason, func(door.Ending) {})
 		})
 	}
 }

@@ -160,6 +160,9 @@ func (s *server) answer(ctx context.Context, c *listener.Conn) {
 	case r.Note != nil:
 		s.record.note(ctx, r.Note.Reason)
 		_ = c.Send(true)
+	case r.Halt != nil:
+		s.job.Halt(r.Halt.Reason)
+		_ = c.Send(true)
 	case r.Ended != 0:
 		s.vigil.Serve(c, r.Ended)
 	case r.Join:

@@ -29,6 +29,8 @@ type request struct {
 	Ended listener.Span
 	// Note is for the job's record, as in NoteInRecord. It is answered by true.
 	Note *note
+	// Halt is for door.Job.Halt. It is answered by true.
+	Halt *note
 }
 
 type note struct{ Reason string }

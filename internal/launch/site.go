@@ -57,6 +57,15 @@ func (s site) call(ctx context.Context, address string, r request, answer any) e
 	return c.Call(r, answer)
 }
 
+// HaltScript has the job's processes killed on its first host, which runs its script, unless this is that host.
+func HaltScript(ctx context.Context, reason string) {
+	j, _ := door.ReadJob() // then it has no hosts
+	if s, err := newSite(j); err == nil && j.Nodes > 1 && s.firstHost() != j.Host {
+		first := s.firstHost()
+		_ = s.call(ctx, s.locate(ctx, first).address(first), request{Halt: &note{reason}}, new(bool)) // the scheduler is asked again too
+	}
+}
+
 // useSite has f go through the job's listeners, if it has any that can serve it, and gives spec the centre's prefix if that is wanted and free.
 func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) error {
 	state, err := door.Ask()

@@ -27,7 +27,7 @@ func TestAListenersDeathIsLoggedOnlyIfTheJobGoesOn(t *testing.T) {
 		text := fmt.Appendf(nil, "#!/bin/sh\nkeeper=%d\nhead -c 1 <&3\n%s\nkill -KILL $$\n", keeper.Process.Pid, script)
 		require.NoError(t, os.WriteFile(l.program, text, 0o700))
 		j := door.Job{UID: uint32(os.Getuid()), Place: door.Place{Keeper: keeper.Process.Pid}}
-		l.keep(j, namespace{}, door.NewWatch(&door.Front{FUSE: os.Stdin, Pulse: os.Stdin, Waiting: os.Stdin, Abort: os.Stdin}, func(string) {}))
+		l.keep(j, namespace{}, door.NewWatch(&door.Front{FUSE: os.Stdin, Pulse: os.Stdin, Waiting: os.Stdin, Abort: os.Stdin}, func(door.Ending) {}))
 		require.Error(t, keeper.Wait())
 		assert.Equal(t, isNews, logged.Len() > 0, "%s: %s", script, &logged)
 	}

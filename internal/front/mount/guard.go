@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -47,7 +48,9 @@ func (g *guard) failed(q question, err error, due time.Time) {
 	if q.isRead() && q.caller.call().populates() { // before it has its answer, and after the job has failed
 		defer g.kill(q, fmt.Sprintf("would have tried for ever to map %q", file), err)
 	}
-	if code := errno(err); code != syscall.EIO && code != syscall.ESTALE {
+	if group, lacks := g.lacksGroupFor(q, err); lacks {
+		err = fmt.Errorf("the cache lacks the job's group %d, in which this node's name service does not list the user: %w", group, err)
+	} else if code := errno(err); code != syscall.EIO && code != syscall.ESTALE {
 		return // storage would have said the same
 	}
 	own := g.identify(q.caller)
@@ -71,6 +74,22 @@ func (g *guard) failed(q question, err error, due time.Time) {
 	if (own.enrolled || g.Ranks.isRank(q.caller, own.start, g.Dir)) && q.seeksCode(g.Ranks.Software.with(own.Named), file, sought) {
 		g.kill(q, fmt.Sprintf("could have taken the failure of %q for missing code", file), err)
 	}
+}
+
+// lacksGroupFor reports whether err is a denial that q's caller might not have had from storage, and by which group.
+// A centre's cache has its groups from the node, and the job has them from where it was submitted.
+func (g *guard) lacksGroupFor(q question, err error) (group int, lacks bool) {
+	if !g.Ranks.Everyone || errno(err) != syscall.EACCES {
+		return 0, false
+	}
+	own, _ := unix.Getgroups() // never fails
+	for word := range strings.FieldsSeq(q.caller.status("Groups")) {
+		group, _ = strconv.Atoi(word) // the kernel wrote it
+		if node := q.inode.kept(); group != unix.Getgid() && !slices.Contains(own, group) && (node == nil || int(node.Entry().GID) == group) {
+			return group, true
+		}
+	}
+	return 0, false
 }
 
 // A profile is what is known of a caller.

@@ -97,11 +97,11 @@ func (r *Ranks) Running() (n int) {
 	return n
 }
 
-// fail passes on the first error of each step.
+// fail passes on the first error of each step. If Failed is all that stops a caller, it passes on every one.
 func (r *Ranks) fail(err error) {
 	r.mu.Lock() // no other rank may have its error before the first is on record
 	defer r.mu.Unlock()
-	if !r.failed {
+	if !r.failed || r.Everyone && r.Oversight == nil {
 		r.failed = true
 		r.Failed(err)
 	}
