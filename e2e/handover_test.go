@@ -232,3 +232,18 @@ JOB
 wait $!`, "treecache")
 	assert.Equal(t, "/treecache a\n/treecache a b\n/treecache\n", c.stdout)
 }
+
+func TestACoverIsSeenOutsideTheJobsOwnNamespace(t *testing.T) {
+	for name, setting := range map[string]string{"private": "", "shared": "Shared=true"} {
+		t.Run(name, func(t *testing.T) {
+			c := inCentre(t, mountWork+`batch -N2 <<'JOB'
+#!/bin/bash -e
+mkdir work/in; echo old >work/in/f
+treecache run -q --in-place work/in -- sh -c 'cat work/in/f; echo new >disk/in/f; ssh n2 "cat /shared/work/in/f; touch /shared/work/in/g || echo refused"'
+ssh n2 cat /shared/work/in/f; srun -N1 -w n2 cat work/in/f
+treecache start -q --in-place work/in >/dev/null
+JOB`, "treecache", "job-container", "CENTRE_CONTAINER="+setting)
+			assert.Equal(t, "old\nold\nrefused\nnew\nnew\n", c.stdout)
+		})
+	}
+}

@@ -63,35 +63,36 @@ func (h *holder) closeGate(t *tenant) error {
 	h.add(gate)
 	t.hold.gate = door.NewGate(gate)
 	go t.hold.gate.Serve(func(int) {})
-	inJob := h.inJob.Load()
-	return inJob.do(func() (err error) {
-		for i, c := range t.covers {
-			if i > 0 {
-				if tree, err = copyOf(door.ByDescriptor(tree)); err != nil {
-					return err
-				}
-			}
-			if err := inJob.attach(tree, c.mount); err != nil {
-				return errors.Join(err, tree.Close())
-			}
-			t.hold.mounts = append(t.hold.mounts, tree)
+	for i, c := range t.covers {
+		if i > 0 {
+			err = t.covers[0].in.do(func() (err error) {
+				tree, err = copyOf(door.ByDescriptor(t.hold.mounts[0]))
+				return err
+			})
 		}
-		return nil
-	})
+		if err != nil {
+			return err
+		}
+		if err := c.in.attach(tree, c.mount); err != nil {
+			return errors.Join(err, tree.Close())
+		}
+		t.hold.mounts = append(t.hold.mounts, tree)
+	}
+	return nil
 }
 
 // openGate takes the gate off each cover, does then with that cover, and at last sends the callers on.
 func (h *holder) openGate(t *tenant, then func(cover)) {
 	held := cmp.Or(t.hold, new(hold))
-	_ = h.inJob.Load().do(func() error { // it has been entered before
-		for i, c := range slices.Backward(t.covers) {
+	for i, c := range slices.Backward(t.covers) {
+		_ = c.in.do(func() error { // it has been entered before
 			if i < len(held.mounts) {
 				detach(held.mounts[i])
 			}
 			then(c)
-		}
-		return nil
-	})
+			return nil
+		})
+	}
 	if held.gate != nil {
 		held.gate.SetCovered(true)
 	}
