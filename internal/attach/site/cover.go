@@ -44,7 +44,7 @@ func (h *holder) cover(t *tenant, cached, dir *os.File) error {
 	if err != nil {
 		return nil //nolint:nilerr // the user cannot reach it outside the job's namespace
 	}
-	if name, _ := (namespace{}).pathOf(outside); name != path || deviceOf(outside) == t.device { // it is another directory, or the cover has spread
+	if name, _ := (namespace{}).pathOf(outside); name != path || deviceOf(outside) != deviceOf(dir) { // it is another directory, or the cover has spread
 		return outside.Close()
 	}
 	return h.addCover(cover{path: path, beneath: outside}, cached)
