@@ -40,7 +40,18 @@ func SlurmJob() (j Job, whole bool, err error) {
 	j.Cancel, j.Env = door.SlurmCancel(j.ID, j.Restarts), []string{"SLURM_CONF=" + file}
 	j.ChecksScript = !slices.Contains(conf.files, Hooks+"/taskprolog")
 	j.Needs = slices.Concat(conf.files, slurmPrograms())
-	return j, conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE"), os.Getenv("SLURM_JOB_OVERSUBSCRIBE")), nil
+	return j, conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE"), jobsSharing()), nil
+}
+
+// jobsSharing returns the job's OverSubscribe as it was until Slurm 26.05: NO only with whole nodes. Since then it is NO for most jobs.
+func jobsSharing() string {
+	switch os.Getenv("SLURM_JOB_EXCLUSIVE") {
+	case "":
+		return os.Getenv("SLURM_JOB_OVERSUBSCRIBE")
+	case "NODE", "TOPO":
+		return "NO"
+	}
+	return "OK"
 }
 
 // slurmPrograms returns where Slurm's commands may be, and the programs from which this process descends.
@@ -104,9 +115,13 @@ func isExternStep(pid int, id string) bool {
 }
 
 // externCgroups returns the directories of those that belong to the step, given a process's cgroups as /proc lists them.
+// From Slurm 26.05 the step has no process, and with cgroup v1 its slurmstepd is in the job's own.
 func externCgroups(list string) (dirs []string) {
 	for line := range strings.Lines(list) {
-		if fields := strings.SplitN(strings.TrimSpace(line), ":", 3); strings.Contains(line, "/step_extern") {
+		if line = strings.TrimSpace(line); strings.HasPrefix(filepath.Base(line), "job_") {
+			line += "/step_extern"
+		}
+		if fields := strings.SplitN(line, ":", 3); strings.Contains(line, "/step_extern") {
 			dirs = append(dirs, filepath.Join("/sys/fs/cgroup", fields[1], fields[2]))
 		}
 	}

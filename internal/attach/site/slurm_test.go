@@ -70,3 +70,16 @@ func TestAJobsOwnSharingOutranksItsCPUsAndTheFile(t *testing.T) {
 	assert.True(t, conf.givesWholeNodes("opened", "n1", "8", "OK"))
 	assert.False(t, conf.givesWholeNodes("gang", "n1", "8", "NO"))
 }
+
+func TestSlurm26TellsOfWholeNodesByAnotherVariable(t *testing.T) {
+	conf := slurmConf{cpus: map[string]int{"n1": 8}}
+	t.Setenv("SLURM_JOB_OVERSUBSCRIBE", "NO")
+	for exclusive, whole := range map[string]bool{"": true, "NODE": true, "TOPO": true, "NO": false, "USER": false} {
+		t.Setenv("SLURM_JOB_EXCLUSIVE", exclusive)
+		assert.Equal(t, whole, conf.givesWholeNodes("main", "n1", "1", jobsSharing()), exclusive)
+	}
+}
+
+func TestAnExternStepWithNoProcessHasItsCgroups(t *testing.T) {
+	assert.Equal(t, []string{"/sys/fs/cgroup/freezer/slurm/uid_1/job_7/step_extern"}, externCgroups("6:freezer:/slurm/uid_1/job_7\n5:memory:/\n"))
+}
