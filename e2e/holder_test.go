@@ -351,3 +351,17 @@ scancel 1; await idle`, "treecache", "shared-nodes",
 		"CENTRE_CONF=PreemptType=preempt/partition_prio\nPreemptMode=SUSPEND,GANG\nPartitionName=urgent Nodes=ALL PriorityTier=2 PreemptMode=OFF")
 	assert.Equal(t, "cached\n", c.stdout)
 }
+
+func TestAStepIsRefusedItsCachedDirectoryThoughANodeCannotBeTold(t *testing.T) {
+	c := inCentre(t, `on n1 mount --bind /bin/false /usr/bin/sbcast
+batch -w n1 --wrap 'cd /treecache/shared/storage/env; /usr/bin/srun true || echo refused'`, "treecache")
+	assert.Equal(t, "refused\n", c.stdout)
+}
+
+func TestAScriptIsRefusedItsCachedDirectoryThoughSlurmIsSlowToAnswer(t *testing.T) {
+	c := inCentre(t, `cp /usr/bin/scontrol real; printf '#!/bin/sh\nmkdir /tmp/asked && exit 1; exec /shared/real "$@"' >slow; chmod +x slow
+on n1 mount --bind /shared/slow /usr/bin/scontrol
+as-user sbatch --quiet -w n1 --chdir=/treecache/shared --output=/shared/out --wrap 'echo ran'; await idle; cat out`, "treecache", "CENTRE_SLURM=")
+	assert.Regexp(t, "^treecache: a task cannot start in", c.stdout)
+	assert.NotContains(t, c.stdout, "ran\n")
+}

@@ -22,6 +22,9 @@ func init() {
 		RunE: func(c *cobra.Command, _ []string) error { return launch.SrunEpilog(c.Context()) },
 	}, &cobra.Command{
 		Use: door.WorkDirCommand, Hidden: true, Args: takes(0),
+		RunE: func(*cobra.Command, []string) error { return launch.CheckJobsDir() },
+	}, &cobra.Command{
+		Use: door.RefuseCommand, Hidden: true, Args: takes(0),
 		RunE: func(c *cobra.Command, _ []string) error { return launch.RefuseScript(c.Context()) },
 	}, &cobra.Command{
 		Use: "taskprolog", Hidden: true, Args: takes(0),

@@ -48,8 +48,8 @@ type Job struct {
 	Place
 }
 
-// WorkDirCommand follows "treecache site" in the command by which the prolog has the user check WorkDir.
-const WorkDirCommand = "workdir"
+// These follow "treecache site" in the commands by which the prolog has the user check WorkDir and, if that fails, cancel a batch job.
+const WorkDirCommand, RefuseCommand = "workdir", "refuse"
 
 // A Place is where the scheduler keeps a job on this node. Any part may be missing.
 type Place struct {

@@ -91,12 +91,17 @@ func (s hookedStep) refuse(ctx context.Context) bool {
 		resolved, _ := filepath.EvalSymlinks(dir) // only other hosts may have it
 		leavesForTmp = leavesForTmp || resolved == tmp && job.Getenv(s.srun.Environ, "PWD") != "/tmp"
 	}
-	// Sending fails on shared nodes, where the prefix is storage, which Slurm can enter.
-	if why == "" && !leavesForTmp || s.send(ctx, why) != nil || why == "" {
+	if why == "" && !leavesForTmp || !hasHolders(s.send(ctx, why)) || why == "" {
 		return false
 	}
 	fmt.Fprintln(os.Stderr, "treecache:", why)
 	return true
+}
+
+// hasHolders is given the result of send. That fails on shared nodes, where the prefix is storage, which Slurm can enter. But so it does if a node is down.
+func hasHolders(sending error) bool {
+	j, none := door.ReadJob()
+	return sending == nil || none == nil && j.ID == schedulersJob()
 }
 
 func (s hookedStep) send(ctx context.Context, why string) error {
@@ -119,12 +124,18 @@ var batchErrors = regexp.MustCompile(`(?s) BatchFlag=[1-9].*
  +StdOut=([^
 ]*)`)
 
-// RefuseScript is run before this host's job starts. It cancels the job if that has a batch script which is meant to start in the cache.
-func RefuseScript(ctx context.Context) error {
+// CheckJobsDir fails if this host's job is meant to start in the cache.
+func CheckJobsDir() error {
 	j, err := door.ReadJob()
+	return cmp.Or(err, checkWorkDir(j.WorkDir))
+}
+
+// RefuseScript is run before such a job starts, and cancels it if it has a batch script. It fails if Slurm does not answer.
+func RefuseScript(ctx context.Context) error {
+	j, _ := door.ReadJob() // then it has no directory
 	why := checkWorkDir(j.WorkDir)
 	if why == nil {
-		return err
+		return nil
 	}
 	shown, err := exec.CommandContext(ctx, "scontrol", "show", "job", j.ID).Output()
 	files := batchErrors.FindStringSubmatch(string(shown))
@@ -134,9 +145,9 @@ func RefuseScript(ctx context.Context) error {
 	output, err := os.OpenFile(cmp.Or(files[1], files[2]), os.O_WRONLY|os.O_APPEND|os.O_CREATE|unix.O_NONBLOCK, 0o600)
 	if err == nil {
 		defer output.Close()
-		_, err = fmt.Fprintln(output, "treecache:", why)
+		_, _ = fmt.Fprintln(output, "treecache:", why) // there is no other way to tell
 	}
-	return errors.Join(err, exec.CommandContext(ctx, "scancel", j.ID).Run())
+	return exec.CommandContext(ctx, "scancel", "--quiet", j.ID).Run()
 }
 
 // shellDirVariable is set by the packaged TaskProlog to the PWD that the task has from srun.
@@ -146,8 +157,7 @@ const shellDirVariable = "TASK_PWD"
 func CheckTaskInTmp() error {
 	title := strings.Join(mount.StartOf(os.Getppid()).Command, " ")         // which is still slurmstepd's
 	if os.Getenv(stepVariable) == "" || strings.Contains(title, ".batch") { // a script has that variable if a task submitted it
-		j, err := door.ReadJob()
-		return cmp.Or(err, checkWorkDir(j.WorkDir))
+		return CheckJobsDir()
 	}
 	why, err := os.ReadFile(refusalFile())
 	if err != nil { // srun had its own --prolog, or could not see this host's covers

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -34,6 +35,8 @@ type Job struct {
 	Slurm bool
 	// ChecksScript says that no TaskProlog stops a batch script which Slurm cannot start in WorkDir, so the prolog must.
 	ChecksScript bool
+	// RefusalTime is how long the prolog may go on trying that.
+	RefusalTime time.Duration
 	// KillWait is the longest that ranks may still run on other nodes, once the epilog has begun on this one.
 	KillWait time.Duration
 	// Program is the path of this one.
@@ -76,9 +79,20 @@ func Prolog(j Job) error {
 	}
 	awaitView()
 	if j.ChecksScript && len(hosts) > 0 && hosts[0].Name == j.Host {
-		_ = j.Run(listenerGrace, "", j.AsUser(j.Program, "site", door.WorkDirCommand)) // Slurm prints an error of its own
+		j.checkScript()
 	}
 	return nil
+}
+
+// checkScript gives storage only a moment, since every job waits for that. One that is to be refused waits for Slurm too.
+func (j *Job) checkScript() {
+	run := func(command string) error { return j.Run(listenerGrace, "", j.AsUser(j.Program, "site", command)) }
+	if exit, ok := errors.AsType[*exec.ExitError](run(door.WorkDirCommand)); !ok || exit.ExitCode() != 1 {
+		return
+	}
+	for began := time.Now(); run(door.RefuseCommand) != nil && time.Since(began) < j.RefusalTime; {
+		time.Sleep(door.Tick)
+	}
 }
 
 func (j *Job) hosts() ([]hostlist.Host, error) {

@@ -38,7 +38,7 @@ func SlurmJob() (j Job, whole bool, err error) {
 	}
 	j.WorkDir, j.KillWait = os.Getenv("SLURM_JOB_WORK_DIR"), conf.killWait()
 	j.Cancel, j.Env = door.SlurmCancel(j.ID, j.Restarts), []string{"SLURM_CONF=" + file}
-	j.ChecksScript = !slices.Contains(conf.files, Hooks+"/taskprolog")
+	j.ChecksScript, j.RefusalTime = !slices.Contains(conf.files, Hooks+"/taskprolog"), conf.fitted(5*time.Minute, "prologtimeout")
 	j.Needs = slices.Concat(conf.files, slurmPrograms())
 	return j, conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE"), jobsSharing()), nil
 }

@@ -22,7 +22,7 @@ type slurmConf struct {
 	cpus       map[string]int    // those that jobs can have, by node
 	sharing    map[string]string // OverSubscribe, by partition
 	preemption map[string]string // PreemptMode, by partition; that of "" is the default
-	seconds    map[string]int    // KillWait and the limits on the epilog, if they are set
+	seconds    map[string]int    // KillWait and the limits on the hooks, if they are set
 	defaults   map[string]slurmLine
 }
 
@@ -74,7 +74,7 @@ func (c *slurmConf) add(settings [][]string) {
 			c.files = append(c.files, filepath.SplitList(value)...)
 		}
 	}
-	for _, name := range []string{"killwait", "epilogtimeout", "prologepilogtimeout"} {
+	for _, name := range []string{"killwait", "prologtimeout", "epilogtimeout", "prologepilogtimeout"} {
 		if seconds, err := strconv.Atoi(line[name]); err == nil {
 			c.seconds[name] = seconds
 		}
@@ -98,11 +98,15 @@ func (c *slurmConf) add(settings [][]string) {
 	}
 }
 
-// killWait is Job's. Slurm drains a node whose epilog passes its limit, so this takes at most half of what tidying up leaves of that.
+// killWait is Job's.
 func (c *slurmConf) killWait() time.Duration {
 	const least = 5 // slurmd gives ranks that many seconds, whatever the setting
-	wait := time.Duration(max(c.seconds["killwait"], least)) * time.Second
-	if limit := cmp.Or(c.seconds["epilogtimeout"], c.seconds["prologepilogtimeout"]); limit > 0 {
+	return c.fitted(time.Duration(max(c.seconds["killwait"], least))*time.Second, "epilogtimeout")
+}
+
+// fitted shortens a hook's wait to half of what its other work leaves of its limit. Slurm drains a node whose hook passes that.
+func (c *slurmConf) fitted(wait time.Duration, setting string) time.Duration {
+	if limit := cmp.Or(c.seconds[setting], c.seconds["prologepilogtimeout"]); limit > 0 {
 		wait = min(wait, max(0, time.Duration(limit)*time.Second-2*listenerGrace)/2)
 	}
 	return wait
