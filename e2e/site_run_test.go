@@ -224,3 +224,13 @@ srun ls /treecache/shared/work/in
 JOB`, "treecache")
 	assert.Equal(t, "killed\nnew\nnew\n", c.stdout)
 }
+
+func TestAReportIsWrittenBeneathItsLaunchsOwnCover(t *testing.T) {
+	c := inCentre(t, mountWork+`batch -N1 <<'JOB'
+#!/bin/bash -e
+mkdir work/in
+treecache run -q --in-place work/in --report $PWD/work/in/report --record work/in/order -- ls work/in
+ls disk/in
+JOB`, "treecache")
+	assert.Equal(t, "order\nreport\n", c.stdout)
+}

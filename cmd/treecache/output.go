@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 
@@ -47,4 +50,32 @@ func inheritedOutput(file string) (fd int, ok bool) {
 		return err == nil && os.SameFile(named, held)
 	})
 	return fd, ok
+}
+
+// outputDirs holds the directory of each file that is written at a job's end. By then a centre's cover may lie on its path.
+type outputDirs map[string]*os.File
+
+func (dirs outputDirs) open(file string) {
+	dir, _ := filepath.Split(file)
+	dirs[file], _ = os.OpenFile(dir+".", unix.O_PATH, 0) // or else it is written by its path alone
+}
+
+// write is writeOutput.
+func (dirs outputDirs) write(file string, data []byte) error {
+	if err := writeOutput(file, data); !errors.Is(err, unix.EROFS) || dirs[file] == nil {
+		return err
+	}
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // which ends with its own working directory
+		err := unix.Unshare(unix.CLONE_FS)
+		if err == nil {
+			err = dirs[file].Chdir()
+		}
+		if err == nil {
+			err = writeOutput(filepath.Base(file), data)
+		}
+		result <- err
+	}()
+	return <-result
 }

@@ -30,6 +30,7 @@ type session struct {
 
 	// began is when the command did, and ready when ranks could start.
 	began, ready time.Time
+	outputs      outputDirs
 }
 
 func (s *session) register(c *cobra.Command) {
@@ -43,7 +44,7 @@ func (s *session) register(c *cobra.Command) {
 
 // begin starts the clock. It finds out now, and not after the job, that a file cannot be written.
 func (s *session) begin() error {
-	s.began = time.Now()
+	s.began, s.outputs = time.Now(), outputDirs{}
 	for flag, file := range map[string]string{"--record": s.record, "--report": s.report} {
 		if _, open := inheritedOutput(file); open || file == "" {
 			continue
@@ -59,6 +60,7 @@ func (s *session) begin() error {
 		if err := cmp.Or(err, owned.CheckOutput(file)); err != nil {
 			return fmt.Errorf("%s: cannot write %q: %w", flag, file, err)
 		}
+		s.outputs.open(file)
 	}
 	return nil
 }
@@ -104,7 +106,7 @@ func (s *session) finish(ctx context.Context, running runningJob, ranksEnded tim
 	if s.record != "" {
 		order, err := running.Order(ctx)
 		if err == nil {
-			err = writeOutput(s.record, order)
+			err = s.outputs.write(s.record, order)
 		}
 		if err != nil {
 			recordErr = fmt.Errorf("--record: %w", err)
@@ -126,7 +128,7 @@ func (s *session) finish(ctx context.Context, running runningJob, ranksEnded tim
 	r.Changed, r.Snapshot = s.changed(ctx, running), s.adviseSnapshots(ctx, running, r)
 	if s.report != "" {
 		data, _ := json.MarshalIndent(r, "", "  ") // it holds nothing that JSON cannot
-		if err = writeOutput(s.report, append(data, '\n')); err != nil {
+		if err = s.outputs.write(s.report, append(data, '\n')); err != nil {
 			err = fmt.Errorf("--report: %w", err)
 		}
 	}
