@@ -11,7 +11,13 @@ echo "$jobs" | while read -r id restarts state batch name first; do
 		scontrol notify "$id" "$3" && sleep 0.5
 		# A script's status is the job's, and a plain cancel would let it exit 0. Both flags together mean its process group.
 		# One task of an array has the number of the whole array, so its full name is needed.
-		[ "$batch" = 0 ] || { scancel --quiet --batch --full --signal=KILL "$name" && sleep 0.5; }
+		if [ "$batch" != 0 ] && scancel --quiet --batch --full --signal=KILL "$name"; then
+			# Until Slurm has the script's status, `sbatch --wait` would take a cancelled job's for 0.
+			for _ in 1 2 3 4 5 6 7 8; do
+				sleep 0.25
+				squeue --noheader --jobs="$name" --format=%T | grep -q RUNNING || break
+			done
+		fi
 		scancel --quiet "$name" || exit
 	fi
 done
