@@ -134,9 +134,9 @@ JOB`, "treecache")
 
 func TestWhileSlurmCannotCancelEachErrorKillsItsCallerAndTheFirstTheScript(t *testing.T) {
 	c := inCentre(t, swallowing+`on n2 mount --bind /bin/false /usr/bin/squeue
-as-user sbatch -Q -N2 -o out --wait --wrap 'srun -N1 -w n2 swallow; sleep 30; echo went on' || echo failed
+as-user sbatch -Q -N2 -o out --wait --wrap 'ls /treecache/shared; srun -N1 -w n2 swallow; sleep 30; echo went on' || echo failed
 grep -h 'swallowed\|went on' out || true; await idle
-as-user salloc -Q -w n2 sh -c 'for i in 1 2; do ssh n2 bin/swallow; done' || true; await idle`, "treecache")
+as-user salloc -Q -w n2 sh -c 'ssh n2 ls /treecache/shared >&2; for i in 1 2; do ssh n2 bin/swallow; done' || true; await idle`, "treecache")
 	assert.Equal(t, "failed\n", c.stdout)
 }
 

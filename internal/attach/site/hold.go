@@ -81,17 +81,16 @@ func (h *holder) closeGate(t *tenant) error {
 	return nil
 }
 
-// openGate takes the gate off each cover, does then with that cover, and at last sends the callers on.
-func (h *holder) openGate(t *tenant, then func(cover)) {
+// openGate takes the gate off all covers, then removes those that are to go, and at last sends the callers on.
+// A gate can spread to another cover, and an unmount takes whatever is on top.
+func openGate(t *tenant, toGo []cover) {
 	held := cmp.Or(t.hold, new(hold))
-	for i, c := range slices.Backward(t.covers) {
-		_ = c.in.do(func() error { // it has been entered before
-			if i < len(held.mounts) {
-				detach(held.mounts[i])
-			}
-			then(c)
-			return nil
-		})
+	for i, gate := range slices.Backward(held.mounts) {
+		t.covers[i].in.detach(gate)
+	}
+	for _, c := range slices.Backward(toGo) {
+		c.in.detach(c.mount)
+		c.close()
 	}
 	if held.gate != nil {
 		held.gate.SetCovered(true)
@@ -101,13 +100,15 @@ func (h *holder) openGate(t *tenant, then func(cover)) {
 }
 
 // detach does nothing if the mount has gone with its directory.
-func detach(mount *os.File) { _ = unix.Unmount(door.ByDescriptor(mount), unix.MNT_DETACH) }
+func (n namespace) detach(mount *os.File) {
+	_ = n.do(func() error { return unix.Unmount(door.ByDescriptor(mount), unix.MNT_DETACH) })
+}
 
 func (h *holder) resume(t *tenant) error {
 	if t.hold == nil {
 		return nil
 	}
-	h.openGate(t, func(cover) {})
+	openGate(t, nil)
 	if err := (namespace{}).attachAt(t.hold.front, door.Prefix); err != nil {
 		return err
 	}
@@ -119,14 +120,13 @@ func (h *holder) giveBack(t *tenant) error {
 	if t.hold == nil {
 		return errors.New("the job's hosts have not decided to take " + door.Prefix + " back")
 	}
-	h.uncover(t)
+	uncover(t)
 	h.tenant.Store(nil)
 	return t.hold.front.Close()
 }
 
-func (h *holder) uncover(t *tenant) {
-	h.openGate(cmp.Or(t, new(tenant)), func(c cover) {
-		detach(c.mount)
-		c.close()
-	})
+func uncover(t *tenant) {
+	if t != nil {
+		openGate(t, t.covers)
+	}
 }
