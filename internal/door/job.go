@@ -49,7 +49,10 @@ type Job struct {
 }
 
 // These follow "treecache site" in the commands by which the prolog has the user check WorkDir and, if that fails, cancel a batch job.
-const WorkDirCommand, RefuseCommand = "workdir", "refuse"
+const (
+	WorkDirCommand = "workdir"
+	RefuseCommand  = "refuse"
+)
 
 // A Place is where the scheduler keeps a job on this node. Any part may be missing.
 type Place struct {
