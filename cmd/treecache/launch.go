@@ -51,6 +51,8 @@ func (f *launchFlags) check() error {
 		return fmt.Errorf("--start-timeout must be more than 0s, not %v", f.options.Timeout)
 	case !filepath.IsAbs(f.options.Parent):
 		return fmt.Errorf("--tmp-dir must be an absolute path, not %q", f.options.Parent)
+	case strings.ContainsAny(f.options.Interface, " \t,/$"):
+		return fmt.Errorf("--interface must be one name or pattern, as in ib0 or 'hsn*', not %q", f.options.Interface)
 	case strings.TrimSpace(f.remoteShell) == "":
 		return errors.New("--remote-shell is empty")
 	}

@@ -88,16 +88,20 @@ func planMemory(spec *job.Spec, command []string, mounts storage.Mounts, files *
 // planPacks has nodes keep packs for later jobs, if the user or the centre has said where.
 func (f *jobFlags) planPacks(m *job.Memory, mounts storage.Mounts) error {
 	dir := filepath.Clean(f.packsDir)
-	switch {
-	case f.packsDir == "":
-		return nil
-	case !filepath.IsAbs(dir):
-		return fmt.Errorf("--packs-dir: %q is not an absolute path", f.packsDir)
+	if err := f.checkPacksDir(); err != nil || f.packsDir == "" {
+		return err
 	}
 	if point, shared := mounts.Shared(dir); shared && !mounts.Local(dir) {
 		notify("--packs-dir: ignoring %q: it is on the shared storage at %q, and must be each node's own", dir, point)
 	} else {
 		m.Packs, m.PacksSize = dir, cmp.Or(int64(f.packsSize), kept.DefaultSize)
+	}
+	return nil
+}
+
+func (f *jobFlags) checkPacksDir() error {
+	if f.packsDir != "" && !filepath.IsAbs(f.packsDir) {
+		return fmt.Errorf("--packs-dir: %q is not an absolute path", f.packsDir)
 	}
 	return nil
 }

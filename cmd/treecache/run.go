@@ -70,7 +70,7 @@ var errInterrupted = errors.New("interrupted")
 
 func (f *launchFlags) run(ctx context.Context, command []string) error {
 	planned, restore := launch.SpareSitePrefix(command)
-	inCache := strings.Contains(planned[0], "{treecache") || len(f.Snapshots) > 0 && strings.Contains(command[0], "/")
+	inCache := strings.Contains(planned[0], "{treecache") || len(f.Snapshots) > 0
 	if _, err := rank.Find(command[0]); err != nil && !inCache {
 		return err
 	}

@@ -56,7 +56,7 @@ func unflaggedLaunch() (*launchFlags, *cobra.Command) {
 func checkDefaults(defaults []site.Default) error {
 	f, c := unflaggedLaunch()
 	for _, d := range defaults {
-		if err := cmp.Or(c.Flag(d.Flag).Value.Set(d.Value), f.check(), f.CheckTuning()); err != nil {
+		if err := cmp.Or(c.Flag(d.Flag).Value.Set(d.Value), f.check(), f.checkPacksDir(), f.CheckTuning()); err != nil {
 			return fmt.Errorf("%s, line %d: %w", site.ConfigFile, d.Line, err)
 		}
 	}

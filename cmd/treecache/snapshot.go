@@ -92,7 +92,7 @@ The exit status is 0 if nothing has, 1 if something has, and 2 if the
 comparison failed.`,
 		Args: takes(1),
 		RunE: func(c *cobra.Command, args []string) error {
-			if err := storage.check(); err != nil {
+			if err := storage.check(c); err != nil {
 				return err
 			}
 			f, err := image.OpenFile(args[0])

@@ -40,7 +40,7 @@ version is complete in itself.`,
 			if out == "" || args[0] == "" {
 				return errors.New("name the directory to save, and the snapshot with --out FILE")
 			}
-			if err := storage.check(); err != nil {
+			if err := storage.check(c); err != nil {
 				return err
 			}
 			order, err := readSaveOrder(orderFile)
@@ -90,7 +90,10 @@ func (f *storageFlags) register(c *cobra.Command) {
 	c.Flags().DurationVar(&f.Skew, "clock-skew", job.DefaultSkew, "how far the clocks of this machine and storage may differ")
 }
 
-func (f *storageFlags) check() error {
+func (f *storageFlags) check(c *cobra.Command) error {
+	if !c.Flags().Changed("storage-calls") { // a centre's default is for launches too, which may make more
+		f.Calls = min(f.Calls, save.MaxCalls)
+	}
 	switch {
 	case f.Ops < 0:
 		return errors.New("--storage-ops must not be negative")

@@ -14,6 +14,7 @@ import (
 	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/plan/imports"
+	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -36,8 +37,13 @@ func graft(ctx context.Context, live view.Node, spec *job.Spec, room view.Room) 
 	}
 	// An outer tree goes first, or it would hide the trees inside it.
 	slices.SortStableFunc(snapshots, func(a, b *image.Snapshot) int { return len(a.Dir()) - len(b.Dir()) })
+	mounts, err := storage.ReadMounts()
+	if err != nil {
+		return nil, nil, err
+	}
 	root = live
 	for _, s := range snapshots {
+		s.LeadsToStorage = mounts.LeadsToStorage
 		if root, err = view.Graft(ctx, root, s.Dir(), s.Root()); err != nil {
 			return nil, nil, fmt.Errorf("serve the saved snapshot of %q: %w", s.Dir(), err)
 		}

@@ -25,7 +25,11 @@ type node struct {
 }
 
 func (s *Snapshot) node(number int, parent *node) *node {
-	return &node{snapshot: s, parent: parent, number: number, record: s.manifest.Record(number)}
+	n := &node{snapshot: s, parent: parent, number: number, record: s.manifest.Record(number)}
+	if e := &n.record.Entry; !e.Shared && path.IsAbs(e.Target) && s.LeadsToStorage != nil {
+		e.Shared = s.LeadsToStorage(e.Target)
+	}
+	return n
 }
 
 func (n *node) path() string {
@@ -61,6 +65,9 @@ func (n *node) Lookup(ctx context.Context, name string) (view.Node, error) {
 		return dir.Lookup(ctx, name)
 	}
 	number, ok := s.manifest.Child(n.number, name)
+	if !ok && s.header.IgnoresCase && n.record.Entry.Volume == s.manifest.Record(0).Entry.Volume {
+		number, ok = s.manifest.Child(n.number, n.names().InAnyCase(name))
+	}
 	if !ok {
 		return nil, item.ErrMissing
 	}
@@ -71,7 +78,7 @@ func (n *node) Lookup(ctx context.Context, name string) (view.Node, error) {
 	// Only storage knows what an ACL gives this user. Where it has no answer, saved attributes still do for a stat.
 	live, err := child.live(ctx)
 	if item.IsRefusal(err) && child.record.Denied&format.DenyStat == 0 {
-		return child, nil
+		return child, child.takeLiveRights(ctx)
 	}
 	return live, err
 }
@@ -87,6 +94,11 @@ func (n *node) List(ctx context.Context) (item.Listing, error) {
 		}
 		return dir.List(ctx)
 	}
+	return n.names(), nil
+}
+
+// names lists a directory that was saved.
+func (n *node) names() item.Listing {
 	n.listOnce.Do(func() {
 		first, end := n.snapshot.manifest.Children(n.number)
 		n.listing = make(item.Listing, end-first)
@@ -99,7 +111,7 @@ func (n *node) List(ctx context.Context) (item.Listing, error) {
 			n.listing[i] = item.Name{Name: child.record.Name, Ino: e.Ino, Type: uint8(e.Mode >> 12)}
 		}
 	})
-	return n.listing, nil
+	return n.listing
 }
 
 func (n *node) ReadAt(ctx context.Context, p []byte, off int64) error {

@@ -30,6 +30,10 @@ type Source interface {
 
 // A Snapshot is an open saved snapshot. It is safe for concurrent use.
 type Snapshot struct {
+	// LeadsToStorage, if it is set before Root is called, judges the absolute targets of
+	// symlinks by this machine's mounts. The one that saved them may have had fewer.
+	LeadsToStorage func(target string) bool
+
 	file     string
 	source   Source
 	header   format.Header

@@ -45,6 +45,21 @@ func (n *node) live(ctx context.Context) (view.Node, error) {
 	return unsaved{live, s, name}, nil
 }
 
+// takeLiveRights gives n what an ACL on storage now grants the user. With only its saved
+// mode the kernel would deny them, and they would never learn why it cannot be served.
+func (n *node) takeLiveRights(ctx context.Context) error {
+	if n.snapshot.live == nil {
+		return nil
+	}
+	live, err := view.Resolve(ctx, n.snapshot.live, n.path())
+	if err == nil {
+		n.record.Entry.Granted = live.Entry().Granted
+	} else if !item.IsRefusal(err) {
+		return err
+	}
+	return nil
+}
+
 func changedSinceSave(name string) error {
 	return &item.Refusal{Errno: syscall.ESTALE, Reason: fmt.Sprintf(
 		"%q has changed since the snapshot was saved, and is not in it, as its saver could not read there; save it again", name)}

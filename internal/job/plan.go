@@ -42,19 +42,13 @@ func Plan(chosen Spec, command, environ []string, openSnapshot SnapshotOpener) (
 	if err != nil {
 		return nil, fmt.Errorf("find the working directory: %w", err)
 	}
-	if err := s.makeAbsolute(cwd); err != nil {
+	if err := s.makeAbsolute(cwd, openSnapshot); err != nil {
 		return nil, err
 	}
 
 	pins := slices.Concat([]string{cwd}, s.Pins, s.Paths, s.Preloads, s.InPlace, s.Software)
 	if s.Order != "" {
 		pins = append(pins, s.Order)
-	}
-	s.SavedDirs = make([]string, len(s.Snapshots))
-	for i, file := range s.Snapshots {
-		if s.Snapshots[i], s.SavedDirs[i], err = openSnapshot(file); err != nil {
-			return nil, err
-		}
 	}
 	if err := s.resolve(); err != nil {
 		return nil, err
@@ -102,13 +96,13 @@ func (s *Spec) CheckTuning() error {
 	return nil
 }
 
-// makeAbsolute replaces the paths that the user named, each of which must exist.
-func (s *Spec) makeAbsolute(cwd string) error {
+// makeAbsolute replaces the paths that the user named, and opens the snapshots. Each path must exist, but input may do so only in a snapshot.
+func (s *Spec) makeAbsolute(cwd string, openSnapshot SnapshotOpener) (err error) {
 	var problems []error
-	resolve := func(flag string, paths []string) []string {
+	resolve := func(flag string, paths []string, saved ...string) []string {
 		var resolved []string
 		for _, p := range paths {
-			p, err := existing(cwd, p)
+			p, err := existing(cwd, p, saved)
 			if err != nil {
 				problems = append(problems, fmt.Errorf("%s: %w", flag, err))
 			}
@@ -116,9 +110,17 @@ func (s *Spec) makeAbsolute(cwd string) error {
 		}
 		return distinct(resolved)
 	}
-	s.Paths = resolve("--path", s.Paths)
-	s.Preloads = resolve("--preload", s.Preloads)
 	s.Snapshots = resolve("--snapshot", s.Snapshots)
+	if len(problems) == 0 {
+		s.SavedDirs = make([]string, len(s.Snapshots))
+		for i, file := range s.Snapshots {
+			if s.Snapshots[i], s.SavedDirs[i], err = openSnapshot(file); err != nil {
+				return err
+			}
+		}
+	}
+	s.Paths = resolve("--path", s.Paths, s.SavedDirs...)
+	s.Preloads = resolve("--preload", s.Preloads, s.SavedDirs...)
 	s.Software = resolve("--software", s.Software)
 	s.InPlace = resolve("--in-place", s.InPlace)
 	s.Excluded = resolve("--exclude", s.Excluded)
@@ -128,8 +130,8 @@ func (s *Spec) makeAbsolute(cwd string) error {
 	return errors.Join(problems...)
 }
 
-// existing returns p as a clean absolute path, if there is such a file. If that is a symlink, it stays one.
-func existing(cwd, p string) (string, error) {
+// existing returns p as a clean absolute path, if there is such a file or it is in a saved directory. If that is a symlink, it stays one.
+func existing(cwd, p string, saved []string) (string, error) {
 	if p == "" {
 		return "", errors.New("the path is empty")
 	}
@@ -138,10 +140,23 @@ func existing(cwd, p string) (string, error) {
 		p = cwd + "/" + p
 	}
 	_, err := os.Stat(p)
+	if errors.Is(err, unix.ENOENT) {
+		if resolved := resolvedAsFarAsItExists(p); WithinAny(resolved, saved) {
+			return resolved, nil
+		}
+	}
 	if bad, ok := errors.AsType[*os.PathError](err); ok {
 		return "", fmt.Errorf("%q: %w", bad.Path, bad.Err)
 	}
 	return Absolute("/", p), err // cwd may have symlinks
+}
+
+func resolvedAsFarAsItExists(p string) string {
+	if resolved, err := filepath.EvalSymlinks(p); err == nil {
+		return resolved
+	}
+	p = filepath.Clean(p)
+	return filepath.Join(resolvedAsFarAsItExists(filepath.Dir(p)), filepath.Base(p))
 }
 
 // resolve finds the real paths of the trees that the user named, since the cache is

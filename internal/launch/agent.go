@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -242,7 +241,7 @@ func (a Agent) supervise(c supervisor.Config, launcher *contact, linger func(con
 func (a AgentSettings) Listen(host string) (address job.Address, listener *os.File, err error) {
 	address.Host = host
 	if a.Interface != "" {
-		if address.Host, err = interfaceAddress(a.Interface); err != nil {
+		if address.Host, err = relay.InterfaceAddress(a.Interface); err != nil {
 			return address, nil, err
 		}
 	}
@@ -312,16 +311,4 @@ func (a Agent) slots(nodes []job.Address, hosts []string, reserved job.Address, 
 		err = errors.New("it is not one of the job's hosts")
 	}
 	return slots, err
-}
-
-// interfaceAddress returns the address of the fastest working interface that matches pattern.
-func interfaceAddress(pattern string) (string, error) {
-	var usable []string
-	for _, n := range relay.Networks() {
-		if match, _ := path.Match(pattern, n.Name); match {
-			return n.Address.String(), nil
-		}
-		usable = append(usable, n.Name)
-	}
-	return "", fmt.Errorf("--interface %q matches none of the working interfaces %q", pattern, usable)
 }

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -23,6 +24,9 @@ func (r *Root) preload() error {
 	w := &walk{root: r, required: true, goesOn: func(p progress) bool { return p.found <= room }}
 	for _, p := range r.Spec.Preloads {
 		resolved, _, err := r.resolve(p)
+		if i := slices.IndexFunc(r.Spec.SavedDirs, func(dir string) bool { return job.Within(p, dir) }); i >= 0 && errors.Is(err, syscall.ENOENT) {
+			resolved, _, err = r.resolve(r.Spec.Snapshots[i]) // which alone still has it
+		}
 		if err != nil {
 			return fmt.Errorf("--preload %q: %w", p, err)
 		}

@@ -84,6 +84,12 @@ func (r *Reader) leadsToStorage(table mountTable, m *mount, target string) bool 
 	return m.class == local && r.serves(m) && table.covering(target).class == local && !table.system(target) && !strings.HasPrefix(target, "/dev/")
 }
 
+// LeadsToStorage reports whether a symlink with that absolute target ends in shared storage, or on the way to it.
+func (mounts Mounts) LeadsToStorage(target string) bool {
+	end := mounts.table.followLocalLinks(path.Clean(target))
+	return mounts.table.reachesStorage(end) && !mounts.table.system(end)
+}
+
 // hasSharedBelow reports whether dir is on the way to a mount of shared storage.
 func (t mountTable) hasSharedBelow(dir string) bool {
 	prefix := strings.TrimSuffix(dir, "/") + "/"

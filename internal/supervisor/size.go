@@ -68,6 +68,12 @@ func chooseCacheSize(state string, nodes int, size, memory int64) (int64, int64,
 		return 0, 0, err
 	}
 	room, err := RoomIn(state)
-	usualSize, usualMemory := room.CacheSize(nodes)
-	return cmp.Or(size, max(usualSize, memory)), cmp.Or(memory, usualMemory), err
+	size, memory = room.Sizes(nodes, size, memory)
+	return size, memory, err
+}
+
+// Sizes is CacheSize for a user who may have chosen either, and has left the rest at 0.
+func (r Room) Sizes(nodes int, size, memory int64) (int64, int64) {
+	usualSize, usualMemory := r.CacheSize(nodes)
+	return cmp.Or(size, max(usualSize, memory)), cmp.Or(memory, usualMemory)
 }

@@ -13,15 +13,15 @@ import (
 )
 
 // Graft returns a view that is root with the directory tree at an absolute,
-// clean path. Directories on the way that root lacks are added, with nothing else in them.
+// clean path. Directories on the way that root lacks or refuses are added, with nothing else in them.
 func Graft(ctx context.Context, root Node, at string, tree Node) (Node, error) {
 	if at == "/" {
 		return tree, nil
 	}
 	dir, name := path.Split(at)
 	steps, _, err := walk(ctx, root, dir)
-	if errors.Is(err, syscall.ENOENT) {
-		return Graft(ctx, root, path.Dir(at), &grafted{Node: bare{path: dir}, name: name, child: tree})
+	if errors.Is(err, syscall.ENOENT) || item.IsRefusal(err) {
+		return Graft(ctx, root, path.Dir(at), &grafted{Node: bare{path: dir, why: err}, name: name, child: tree})
 	}
 	if err != nil {
 		return nil, err
@@ -32,17 +32,24 @@ func Graft(ctx context.Context, root Node, at string, tree Node) (Node, error) {
 	return tree, nil
 }
 
-// A bare directory is empty, and stands for one that a tree was saved below and that has gone.
+// A bare directory is empty, and stands for one that a tree was saved below and that has gone, or is not served.
 type bare struct {
 	Node
 	path string
+	why  error
 }
 
 func (b bare) Entry() item.Entry {
 	return item.Entry{Volume: xxh3.HashString("gone " + b.path), Ino: 1, Mode: syscall.S_IFDIR | 0o555, Nlink: 1}
 }
-func (bare) Lookup(context.Context, string) (Node, error) { return nil, item.ErrMissing }
-func (bare) List(context.Context) (item.Listing, error)   { return nil, nil }
+func (b bare) Lookup(context.Context, string) (Node, error) { return nil, b.why }
+
+func (b bare) List(context.Context) (item.Listing, error) {
+	if errors.Is(b.why, syscall.ENOENT) {
+		return nil, nil
+	}
+	return nil, b.why
+}
 
 // A grafted is a directory with one child replaced or added.
 type grafted struct {

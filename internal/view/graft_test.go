@@ -1,6 +1,7 @@
 package view
 
 import (
+	"context"
 	"syscall"
 	"testing"
 
@@ -45,5 +46,23 @@ func TestAGraftReplacesOrAddsOneName(t *testing.T) {
 		n, ok := listing.Find(name)
 		require.True(t, ok)
 		assert.Equal(t, Inode(7, tree.Entry().Ino), Inode(parent.Entry().Volume, n.Ino))
+	}
+}
+
+// A refusing directory answers every lookup with one error.
+type refusing struct {
+	Node
+	err error
+}
+
+func (r refusing) Lookup(context.Context, string) (Node, error) { return nil, r.err }
+
+func TestATreeIsGraftedBelowWhatIsNotServed(t *testing.T) {
+	tree := newFake().file("/new", nil).open(t, "/")
+	root, err := Graft(t.Context(), refusing{tree, &item.Refusal{Errno: syscall.EIO}}, "/tmp/me/data", tree)
+	require.NoError(t, err)
+	for p, want := range map[string]error{"/tmp/me/data/new": nil, "/tmp/me/other": syscall.EIO} {
+		_, err := Resolve(t.Context(), root, p)
+		assert.ErrorIs(t, err, want, p)
 	}
 }

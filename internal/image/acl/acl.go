@@ -52,10 +52,14 @@ func readOpen(f *os.File) (list, error) {
 	})
 }
 
+func readLinked(name, link string) (list, error) {
+	return read(name, func(attribute string, value []byte) (int, error) { return unix.Getxattr(link, attribute, value) })
+}
+
 // Narrow returns mode less the rights of its group and of others that the file's ACL
 // keeps from any of them. The file is called name, and is reached by link.
 func Narrow(name, link string, mode uint32) (uint32, error) {
-	l, err := read(name, func(attribute string, value []byte) (int, error) { return unix.Getxattr(link, attribute, value) })
+	l, err := readLinked(name, link)
 	return l.narrow(mode), err
 }
 
@@ -73,6 +77,17 @@ func (l list) narrow(mode uint32) uint32 {
 		members, others = surelyAllowed(l.nfs4, group, everyone), surelyAllowed(l.nfs4, everyone)
 	}
 	return mode & (^uint32(0o77) | members<<3 | others)
+}
+
+// LetsRun reports whether the ACL of a file lets anyone run it by name. The file is as for Narrow.
+func LetsRun(name, link string) (bool, error) {
+	l, err := readLinked(name, link)
+	for _, r := range l.posix {
+		if (r.Tag == item.ACLUser || r.Tag == item.ACLGroup) && r.Rights&unix.X_OK != 0 {
+			return true, nil
+		}
+	}
+	return slices.ContainsFunc(l.nfs4, func(r rule) bool { return r.named() && r.Type == allow && r.Rights&execute != 0 }), err
 }
 
 // HasNames reports whether f's ACL names any user or group.

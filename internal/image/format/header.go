@@ -71,6 +71,10 @@ type Marks struct {
 	Shallowest string
 	// DataFiles counts the tree's files if it holds no software, and is 0 otherwise.
 	DataFiles int64
+	// IgnoresCase says that the file system of the tree's top finds a name in any case.
+	IgnoresCase bool
+	// Layout is a sum of what an order put together, and is 0 if the save was given none.
+	Layout uint64
 }
 
 // MaxPackages and MaxShallowest fit a header whatever else that holds.
@@ -97,7 +101,7 @@ func (h Header) Encode() []byte {
 	b := make([]byte, HeaderSize)
 	copy(b, wire.Writer(binary.LittleEndian.AppendUint32([]byte(magic), Version)).Bytes(fields).
 		Int(h.Clock.Sec).Uint(uint64(h.Clock.Nsec)).Int(h.Newest.Sec).Uint(uint64(h.Newest.Nsec)).Text(h.Packages).Text(h.Shallowest).
-		Uint(uint64(h.DataFiles)))
+		Uint(uint64(h.DataFiles)).Bool(h.IgnoresCase).Uint(h.Layout))
 	sum := sumOf(b[:HeaderSize-sumSize])
 	copy(b[HeaderSize-sumSize:], sum[:])
 	return b
@@ -129,7 +133,10 @@ func ParseHeader(b []byte, size int64) (Header, error) {
 		Dir: r.Text(), Instant: time.Unix(r.Int(), int64(r.Below(1e9))),
 		FrameBytes: readSize(r), HotStart: readSize(r), HotBytes: readSize(r),
 		Manifest: readBlock(r, MaxTable), Chunks: readBlock(r, MaxTable),
-		Marks: Marks{Clock: readStamp(rest), Newest: readStamp(rest), Packages: rest.Text(), Shallowest: rest.Text(), DataFiles: readSize(rest)},
+		Marks: Marks{
+			Clock: readStamp(rest), Newest: readStamp(rest), Packages: rest.Text(), Shallowest: rest.Text(), DataFiles: readSize(rest),
+			IgnoresCase: rest.Bool(), Layout: rest.Uint(),
+		},
 	}
 	switch {
 	case r.Close() != nil || version == 0 || h.HotStart+h.HotBytes > h.ManifestOffset():

@@ -10,8 +10,12 @@ import (
 
 // isCurrent reports whether the previous snapshot is sound, and is just what saving nodes for readers would make.
 // It reads no file that the snapshot has, and a save that must go on need not stat any again.
-func (old *previous) isCurrent(ctx context.Context, src *source, readers audience, nodes, leaves []*node) (bool, error) {
-	differs := func(n *node) bool { return n.hasEntry && !old.holds(n, readers) || n.parent != nil && n.previous == 0 }
+func (old *previous) isCurrent(ctx context.Context, src *source, readers audience, marks format.Marks, nodes, leaves []*node) (bool, error) {
+	// What has changed below a closed directory is served only by a version that is newer than the change.
+	closed := func(n *node) bool { return n.Entry.IsDir() && n.Denied != 0 || n.Denied&format.DenyStat != 0 }
+	differs := func(n *node) bool {
+		return closed(n) || n.hasEntry && !old.holds(n, readers) || n.parent != nil && n.previous == 0
+	}
 	if old == nil || old.Dir() != src.dir {
 		return false, nil
 	}
@@ -34,7 +38,10 @@ func (old *previous) isCurrent(ctx context.Context, src *source, readers audienc
 			stopChecking()
 		}
 	}
-	if marks := old.Marks(); checking.Err() != nil || marks != marksOf(nodes, marks.Clock) {
+	was := old.Marks()
+	marks = marksOf(nodes, marks)
+	marks.Clock, marks.Newest, marks.Layout = was.Clock, was.Newest, cmp.Or(marks.Layout, was.Layout)
+	if checking.Err() != nil || marks != was {
 		return false, context.Cause(ctx)
 	}
 	select {
@@ -86,6 +93,9 @@ func (old *previous) restat(ctx context.Context, src *source, n *node) error {
 func (old *previous) holds(n *node, readers audience) bool {
 	was, now := old.Manifest().Record(n.previous), n.Entry
 	now.Copied, now.ByName, now.Withheld = false, false, 0 // which no record has
+	if n.parent == nil {                                   // whose times move when storage's clock is read in it
+		now.Mtime, now.Ctime = was.Entry.Mtime, was.Entry.Ctime
+	}
 	if readers.Mode != 0 {
 		now.Granted = 0
 	}

@@ -98,3 +98,24 @@ func TestOtherReadersOrAnOrderMakeANewVersionOfAnUnchangedTree(t *testing.T) {
 		assert.Equal(t, []item.Key{item.ChunkOf(s.at("d/small"), 0)}, f.Order())
 	})
 }
+
+func TestOnlyAnotherOrderMakesANewVersion(t *testing.T) {
+	s := savedAtRest(t)
+	s.save(item.ChunkOf(s.at("big"), 1))
+	before := s.version()
+	s.settle()
+	require.NoError(t, os.Chmod(s.out, 0o400))
+	s.save(item.ChunkOf(s.at("big"), 1))
+	assert.Equal(t, before, s.version())
+	s.save(item.ChunkOf(s.at("big"), 2))
+	assert.NotEqual(t, before, s.version())
+}
+
+func TestAFileThatCameAndWentInTheTopMakesNoVersion(t *testing.T) {
+	s := savedAtRest(t)
+	before := s.version()
+	s.write("probe", nil)
+	require.NoError(t, os.Remove(s.at("probe")))
+	s.save()
+	assert.Equal(t, before, s.version())
+}

@@ -84,5 +84,15 @@ func (a audience) checkNode(ctx context.Context, src *source, n *node) error {
 	if n.Denied != 0 || !e.IsDir() && !e.IsFile() { // it has no content
 		return nil
 	}
-	return src.inspect(ctx, name, e, func(link string) error { return a.check(name, link, e.Mode, e.GID, rights) })
+	return src.inspect(ctx, name, e, func(link string) error {
+		if err := a.check(name, link, e.Mode, e.GID, rights); err != nil || e.Mode&0o111 == 0 || !a.lacks(e.Mode, e.GID, syscall.S_IXOTH) {
+			return err
+		}
+		// A snapshot keeps no ACL, and a search of PATH passes over a program that may not be run.
+		runs, err := acl.LetsRun(name, link)
+		if runs {
+			return fmt.Errorf("an ACL lets some users run %q, which a shared snapshot cannot keep; open that with chmod +x, or move it away", name)
+		}
+		return err
+	})
 }

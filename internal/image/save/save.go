@@ -124,13 +124,17 @@ func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string,
 	}
 	old.match(top)
 	leaves, hot := layOut(top, asked.Order)
+	marks := format.Marks{Layout: layoutSum(leaves[:hot])}
 	if asked.Order == nil {
 		leaves, _ = layOut(top, old.order())
-		if current, err := old.isCurrent(ctx, src, readers, nodes, leaves); err != nil || current && draft.PreviousServes() {
-			return nodes, cmp.Or(err, errCurrent)
-		}
 	} else if hot == 0 {
 		return nil, fmt.Errorf("the order names no file in %q: record a launch that reads it without --snapshot", dir)
+	}
+	if marks.IgnoresCase, err = ignoresCase(dirs); err != nil {
+		return nil, err
+	}
+	if current, err := old.isCurrent(ctx, src, readers, marks, nodes, leaves); err != nil || current && draft.PreviousServes() {
+		return nodes, cmp.Or(err, errCurrent)
 	}
 	if err := (&copier{source: src, old: old, writer: writer}).copy(ctx, leaves); err != nil {
 		return nil, err
@@ -141,7 +145,8 @@ func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string,
 	if err := checkPurged(dir, nodes, draft.Previous, old); err != nil && !asked.Shrink {
 		return nil, err
 	}
-	writer.Marks = marksOf(nodes, src.Clock())
+	marks.Clock = src.Clock()
+	writer.Marks = marksOf(nodes, marks)
 	return nodes, writer.Finish(dir, src.instant, recordsOf(nodes))
 }
 

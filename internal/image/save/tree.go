@@ -2,11 +2,9 @@ package save
 
 import (
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 
-	"kestrel.example/treecache/internal/image"
 	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
@@ -67,34 +65,6 @@ func recordsOf(nodes []*node) []format.Record {
 		records[i].Children = len(n.children)
 	}
 	return records
-}
-
-// mostShallowest bounds the directories of packages that every launch lists.
-const mostShallowest = 8
-
-// marksOf returns the marks of a tree that was saved when storage's clock said clock.
-func marksOf(nodes []*node, clock item.Timestamp) format.Marks {
-	marks := format.Marks{Clock: clock, DataFiles: dataFiles(nodes)}
-	for _, n := range nodes {
-		if marks.Newest.Before(n.Entry.Ctime) {
-			marks.Newest = n.Entry.Ctime
-		}
-		if !n.Entry.IsDir() || n.Denied != 0 || n.parent != nil && !image.HoldsPackages(n.path()) {
-			continue
-		}
-		var names item.Listing
-		for _, child := range n.children {
-			names = append(names, child.listed)
-		}
-		if more := marks.Packages + image.Fingerprint(n.path(), names); len(more) <= format.MaxPackages {
-			marks.Packages = more
-		}
-		if below, _ := filepath.Rel(nodes[0].path(), n.path()); n.parent != nil && strings.Count(marks.Shallowest, "\x00") < mostShallowest &&
-			len(marks.Shallowest)+len(below) < format.MaxShallowest {
-			marks.Shallowest += below + "\x00"
-		}
-	}
-	return marks
 }
 
 // unsaved returns the paths of those of nodes whose content a snapshot lacks.

@@ -42,11 +42,18 @@ type Options struct {
 	Storage string
 	Skew    time.Duration
 	Port    int
+	// CacheSize and CacheMemory are 0, and Interface is "", unless a default has been set.
+	CacheSize, CacheMemory int64
+	Interface              string
 }
 
 // Examine runs every check.
 func Examine(o Options) []Finding {
-	return []Finding{checkFUSE(o.TmpDir), checkNamespaces(), checkSpace(o.TmpDir), checkClock(o.Storage, o.Skew), checkPorts(o.Port)}
+	findings := []Finding{checkFUSE(o.TmpDir), checkNamespaces(), checkSpace(o), checkClock(o.Storage, o.Skew), checkPorts(o.Port)}
+	if o.Interface != "" {
+		findings = append(findings, checkInterface(o.Interface))
+	}
+	return findings
 }
 
 // A Topic makes findings.

@@ -26,7 +26,7 @@ func TestAClockIsBlamedOnlyForWhatRoundingCannotExplain(t *testing.T) {
 
 func TestAMissingDirectoryIsNamedWithARemedy(t *testing.T) {
 	missing := filepath.Join(t.TempDir(), "missing")
-	for _, f := range []Finding{checkSpace(missing), checkClock(missing, time.Second)} {
+	for _, f := range []Finding{checkSpace(Options{TmpDir: missing}), checkClock(missing, time.Second)} {
 		assert.NotEqual(t, OK, f.Verdict)
 		assert.Contains(t, f.Detail, missing)
 		assert.Contains(t, f.String(), "remedy: ")
@@ -39,4 +39,8 @@ func TestABusyPortIsNoFailure(t *testing.T) {
 	defer l.Close()
 	f := checkPorts(l.Addr().(*net.TCPAddr).Port)
 	assert.Equal(t, OK, f.Verdict, f)
+}
+
+func TestTheCacheSizeShownIsTheOneThatLaunchesGet(t *testing.T) {
+	assert.Contains(t, checkSpace(Options{TmpDir: t.TempDir(), CacheSize: 128 << 20}).Detail, "the default cache is 128 MiB")
 }

@@ -18,7 +18,8 @@ var sharedTypes = map[int64]string{
 // programRoom holds a node's copy of this program.
 const programRoom = 32 << 20
 
-func checkSpace(dir string) Finding {
+func checkSpace(o Options) Finding {
+	dir := o.TmpDir
 	const t = Topic("cache space")
 	var fs unix.Statfs_t
 	room, err := supervisor.RoomIn(dir)
@@ -37,11 +38,11 @@ func checkSpace(dir string) Finding {
 	case fs.Blocks > 0 && int64(fs.Bavail)*fs.Bsize < programRoom:
 		return t.Fail(fmt.Sprintf("%q has only %s free", dir, humanize.IBytes(fs.Bavail*uint64(fs.Bsize))), "make room, or "+chooseTmpDir)
 	}
-	size, memory := room.CacheSize(1)
+	size, memory := room.Sizes(1, o.CacheSize, o.CacheMemory)
 	disk := "has " + humanize.IBytes(uint64(room.Disk)) + " of free disk"
 	if fs.Type == unix.TMPFS_MAGIC {
 		disk = "is in memory"
 	}
 	return t.OK("%q %s; the default cache is %s, of which %s counts against the job's RAM",
-		dir, disk, humanize.IBytes(uint64(size)), humanize.IBytes(uint64(memory)))
+		dir, disk, humanize.IBytes(uint64(size)), humanize.IBytes(uint64(min(memory, size))))
 }

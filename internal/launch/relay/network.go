@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -107,4 +109,16 @@ func (r *Relay) askAbout(ctx context.Context, address string) (a about, local ne
 		return about{}, local
 	}
 	return a, from.(*net.TCPAddr).AddrPort().Addr().Unmap()
+}
+
+// InterfaceAddress returns the address of the first working interface whose name matches pattern.
+func InterfaceAddress(pattern string) (string, error) {
+	var usable []string
+	for _, n := range Networks() {
+		if match, _ := path.Match(pattern, n.Name); match {
+			return n.Address.String(), nil
+		}
+		usable = append(usable, n.Name)
+	}
+	return "", fmt.Errorf("--interface %q matches none of the working interfaces %q", pattern, usable)
 }
