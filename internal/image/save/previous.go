@@ -70,7 +70,7 @@ func checkPurged(dir string, nodes []*node, replaced *os.File, old *previous) er
 	case files == 0 && (old == nil || old.Manifest().Files > 0):
 		return fmt.Errorf("%q has no files, unlike the snapshot that it would replace: %s", dir, remedy)
 	case old != nil && old.looksPurged(nodes, files):
-		return fmt.Errorf("%q is down to %d of the %d files in the snapshot that it would replace: %s", dir, files, old.Manifest().Files, remedy)
+		return fmt.Errorf("%q has lost most of the %d files in the snapshot that it would replace: %s", dir, old.Manifest().Files, remedy)
 	}
 	return nil
 }
@@ -80,8 +80,11 @@ func checkPurged(dir string, nodes []*node, replaced *os.File, old *previous) er
 func (old *previous) looksPurged(nodes []*node, files int64) bool {
 	const few = 8 // as are removed by hand
 	m := old.Manifest()
-	var inKeptDirs int64
+	var inKeptDirs, left int64
 	for _, n := range nodes {
+		if n.previous != 0 && m.Record(n.previous).Entry.IsFile() {
+			left++
+		}
 		if n.Entry.IsDir() && (n.parent == nil || n.previous != 0) {
 			for child, end := m.Children(n.previous); child < end; child++ {
 				if m.Record(child).Entry.IsFile() {
@@ -90,7 +93,7 @@ func (old *previous) looksPurged(nodes []*node, files int64) bool {
 			}
 		}
 	}
-	return m.Files >= 10*max(files, 1) || inKeptDirs-files > max(m.Files/2, few)
+	return m.Files >= 10*max(files, 1) || inKeptDirs-left > max(m.Files/2, few)
 }
 
 // checkDenials returns an error if any of nodes is denied, though the previous snapshot holds it

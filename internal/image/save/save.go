@@ -164,7 +164,9 @@ func locate(dir, out string) (string, string, error) {
 	if parent, err = resolve(parent); err != nil {
 		return "", "", err
 	}
-	out = filepath.Join(parent, name)
+	if out = filepath.Join(parent, name); versions.IsAlias(out) {
+		return "", "", fmt.Errorf("%q is only a symlink to another name: save to that name, or remove the symlink", out)
+	}
 	return dir, out, cmp.Or(checkOutside(out, dir), checkOutside(versions.Dir(out), dir))
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -74,4 +75,49 @@ func TestAVersionThatWasOpenedByHandDoesNotPassForChecked(t *testing.T) {
 	assert.False(t, d.PreviousServes())
 	require.NoError(t, d.Publish())
 	assert.True(t, draft(t, file, Everyone, 3).PreviousServes())
+}
+
+func TestASaveKeepsTheLastChoiceOfReadersAfterARollback(t *testing.T) {
+	file := t.TempDir() + "/env.snap"
+	require.NoError(t, draft(t, file, Everyone, 1).Publish())
+	public := publish(t, file)
+	require.NoError(t, draft(t, file, Nobody, 2).Publish())
+	pointAt(t, file, public)
+	assert.EqualValues(t, 0o400, permissions(t, publish(t, file)))
+}
+
+func TestASaveKeepsItsReadersAfterTheLinkAndItsVersionArePurged(t *testing.T) {
+	file := t.TempDir() + "/env.snap"
+	require.NoError(t, draft(t, file, Everyone, 1).Publish())
+	version, err := filepath.EvalSymlinks(file)
+	require.NoError(t, errors.Join(err, os.Remove(version), os.Remove(file)))
+	assert.EqualValues(t, 0o444, permissions(t, publish(t, file)))
+}
+
+func TestASaveAsksForItsReadersIfASharedStoreHasBeenEmptied(t *testing.T) {
+	file := t.TempDir() + "/env.snap"
+	require.NoError(t, draft(t, file, Everyone, 1).Publish())
+	version, err := filepath.EvalSymlinks(file)
+	require.NoError(t, errors.Join(err, os.Remove(version), os.Remove(file), os.Remove(Dir(file)+"/.published")))
+	_, err = NewDraft(file, "")
+	assert.ErrorContains(t, err, "say again who may read it")
+}
+
+func TestPruneFindsTheLinksBesideASnapshotWhosePathClimbs(t *testing.T) {
+	top, home := t.TempDir(), t.TempDir()
+	first := publish(t, top+"/env.snap")
+	publish(t, top+"/env.snap")
+	require.NoError(t, errors.Join(os.Symlink(first, top+"/paper.snap"), os.Mkdir(top+"/work", 0o755), os.Symlink(top+"/work", home+"/work")))
+	removed, _, err := Prune(home+"/work/../env.snap", 0)
+	require.NoError(t, err)
+	assert.Empty(t, removed)
+}
+
+func TestPruneKeepsAVersionThatAJobHasJustStartedFrom(t *testing.T) {
+	file := t.TempDir() + "/env.snap"
+	first := publish(t, file)
+	publish(t, file)
+	launched := nextStamp(t)
+	NoteUse(first)
+	assert.Empty(t, replacedBefore(t, file, launched))
 }

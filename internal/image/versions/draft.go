@@ -31,7 +31,7 @@ type Draft struct {
 	name string
 	// follows is the name of the version that was present at the start.
 	follows string
-	// inherits says that Readers are that version's.
+	// inherits says that Readers are the last save's.
 	inherits bool
 	// renamed says that the version is in another store, as after a mv of the name.
 	renamed bool
@@ -40,7 +40,7 @@ type Draft struct {
 }
 
 // NewDraft creates the next version of file, for a group that is given by name or number, for
-// Everyone, for Nobody, or with "", for whoever may read the present version. It refuses a file that could
+// Everyone, for Nobody, or with "", for the readers of the last save. It refuses a file that could
 // not be replaced without harm.
 func NewDraft(file, group string) (*Draft, error) {
 	if err := replaceable(file); err != nil {
@@ -73,7 +73,7 @@ func (d *Draft) create(group string) (err error) {
 	if err := d.openPrevious(); err != nil {
 		return err
 	}
-	if d.Readers, err = chooseReaders(group, d.Previous); err != nil {
+	if d.Readers, err = d.chooseReaders(group); err != nil {
 		return err
 	}
 	name := rand.Text() + string(partial)
@@ -98,8 +98,7 @@ func (d *Draft) openPrevious() (err error) {
 			return err
 		}
 		if errors.Is(err, fs.ErrNotExist) && d.inherits && d.mayHaveBeenShared() {
-			return fmt.Errorf("the version that %q links to has gone, so say again who may read it: "+
-				"give --group, --public, or --public=false for only you", s.file)
+			return s.askForReaders()
 		}
 	}
 	newest, err := s.newest()

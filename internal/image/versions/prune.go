@@ -32,8 +32,12 @@ type Obsolete struct {
 // It returns them, and the replaced versions that it kept. A version stays while any symlink
 // beside file leads to it, and all stay while one may.
 func Prune(file string, grace time.Duration) (removed, kept []Obsolete, err error) {
-	err = withObsolete(file, func(s store, obsolete []Obsolete) error {
+	err = withStore(file, func(s store) error {
 		reached, err := s.reached() // which a save does without, since a link may lead to storage that hangs
+		if err != nil {
+			return err
+		}
+		obsolete, err := s.obsolete() // only now, since a link may have moved during that wait
 		if err != nil {
 			return err
 		}
@@ -92,16 +96,23 @@ func (s store) lacks(name string) bool {
 
 // ObsoleteBytes returns how much Prune could remove, given time.
 func ObsoleteBytes(file string) (total int64, err error) {
-	err = withObsolete(file, func(_ store, obsolete []Obsolete) error {
+	err = withStore(file, func(s store) error {
+		obsolete, err := s.obsolete()
 		for _, old := range obsolete {
 			total += old.Size
 		}
-		return nil
+		return err
 	})
 	return total, err
 }
 
-func withObsolete(file string, do func(store, []Obsolete) error) error {
+func withStore(file string, do func(store) error) error {
+	parent, name := filepath.Split(file)
+	parent, err := filepath.EvalSymlinks(parent + ".") // after a symlink, ".." does not lead where the text says
+	if err != nil {
+		return err
+	}
+	file = filepath.Join(parent, name)
 	dir, err := owned.Open(Dir(file))
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = os.Lstat(file)
@@ -115,11 +126,7 @@ func withObsolete(file string, do func(store, []Obsolete) error) error {
 	if err := s.checkUnshared(); err != nil {
 		return err
 	}
-	obsolete, err := s.obsolete()
-	if err != nil {
-		return err
-	}
-	return do(s, obsolete)
+	return do(s)
 }
 
 func (s store) obsolete() (obsolete []Obsolete, _ error) {

@@ -37,14 +37,41 @@ const (
 	ForEveryone fs.FileMode = 0o044
 )
 
-func chooseReaders(group string, previous *os.File) (Readers, error) {
-	switch {
-	case group == Everyone:
+func (s store) askForReaders() error {
+	return fmt.Errorf("the last version of %q has gone, so say again who may read it: give --group, --public, or --public=false for only you", s.file)
+}
+
+// lastReaders returns those of the last save, even if the name has been rolled back since, or its version has gone.
+func (d *Draft) lastReaders() (Readers, error) {
+	last := d.store.receipt()
+	if last.Version <= d.follows { // an earlier release leaves no receipt
+		if d.Previous != nil {
+			return readersOf(d.Previous)
+		}
+		dir, err := d.store.Stat(".")
+		if err == nil && d.follows == "" && dir.Mode().Perm() == 0o711 { // as sharing leaves it
+			err = d.store.askForReaders()
+		}
+		return Readers{}, err
+	}
+	version, err := d.store.open(last.Version)
+	if errors.Is(err, fs.ErrNotExist) {
+		return last.Readers, nil
+	} else if err != nil {
+		return Readers{}, err
+	}
+	defer version.Close()
+	return readersOf(version)
+}
+
+func (d *Draft) chooseReaders(group string) (Readers, error) {
+	switch group {
+	case Everyone:
 		return Readers{Mode: ForEveryone}, nil
-	case group == Nobody, group == "" && previous == nil:
+	case Nobody:
 		return Readers{}, nil
-	case group == "":
-		return readersOf(previous)
+	case "":
+		return d.lastReaders()
 	}
 	// Package user would read only /etc/group, and a centre's groups are in LDAP.
 	if out, err := exec.Command("getent", "group", "--", group).Output(); err == nil {

@@ -27,13 +27,20 @@ func (s store) writeReceipt(version string, readers Readers) {
 }
 
 // receiptFor returns the zero receipt unless version is the last save's.
-func (s store) receiptFor(version string) (r receipt) {
+func (s store) receiptFor(version string) receipt {
+	if r := s.receipt(); r.Version == version {
+		return r
+	}
+	return receipt{}
+}
+
+func (s store) receipt() (r receipt) {
 	f, err := s.open(receiptName)
 	if err != nil {
 		return receipt{}
 	}
 	defer f.Close()
-	if json.NewDecoder(f).Decode(&r) != nil || r.Version != version {
+	if json.NewDecoder(f).Decode(&r) != nil {
 		return receipt{}
 	}
 	return r

@@ -125,6 +125,14 @@ func IsSavedName(file string) bool {
 	return filepath.Dir(target) == filepath.Base(Dir(file))
 }
 
+// IsAlias reports whether file has no versions of its own, and is a symlink to another name of a snapshot.
+func IsAlias(file string) bool {
+	target, notLink := os.Readlink(file)
+	_, unfit := image.Describe(file)
+	_, noStore := os.Lstat(Dir(file))
+	return notLink == nil && unfit == nil && noStore != nil && kindOf(filepath.Base(target)) != whole
+}
+
 func replaceable(file string) error {
 	info, err := os.Lstat(file)
 	switch {
