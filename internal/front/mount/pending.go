@@ -21,7 +21,7 @@ const (
 	// A request gets a strike for each new front that dies while answering it, or finds it out of time.
 	// With mostStrikes it is failed untried.
 	mostStrikes = 3
-	// lastChance is how long a request that is out of time may still wait, since its item may be at hand.
+	// lastChance is how long a request that is out of time may still wait, since its item may be at hand. It gets only one.
 	lastChance = time.Second
 )
 
@@ -107,9 +107,9 @@ func (s *server) inheritRequests(unread time.Time) (owed []cell) {
 			s.pending.drop(c) // the kernel holds the inode of any request that it still waits for
 			continue
 		}
-		if s.fs.inherited[h.Unique], owed = c.arrived(), append(owed, c); c.arrived().Before(earliest) {
+		s.fs.inherited[h.Unique], owed = c.arrived(), append(owed, c)
+		if c.arrived().Before(earliest) && c.header().small.Add(1) == 1 {
 			s.fs.inherited[h.Unique] = earliest
-			c.header().small.Add(1)
 		}
 	}
 	return owed

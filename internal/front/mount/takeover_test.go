@@ -247,3 +247,17 @@ func BenchmarkTakingOverAMillionInodes(b *testing.B) {
 		nextFront(b, file, root)
 	}
 }
+
+func TestARequestThatIsOutOfTimeGetsOnlyOneLastChance(t *testing.T) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer CloseAll(pair[:])
+	k, file, asked := &kernel{T: t, fd: pair[1]}, newStateFile(t), time.Now().Add(-time.Hour)
+	k.ask(2, "far")
+	for _, hasChance := range []bool{true, false} {
+		st := nextFront(k, file, &stub{}).inodes.cells.state
+		s := newServer(pair[0], st, &stub{}, Options{Patience: time.Minute, Counters: &Counters{}, IsWarmer: isHelper})
+		require.Len(t, s.inheritRequests(asked), 1)
+		require.Equal(t, hasChance, s.fs.inherited[2].Sub(asked) > time.Minute)
+	}
+}
