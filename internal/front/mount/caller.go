@@ -327,7 +327,12 @@ func (s systemCall) mayStat() bool {
 	return s.number == unknownCall || s.number == unix.SYS_NEWFSTATAT && s.args[3]&unix.AT_SYMLINK_NOFOLLOW == 0 || runtime.GOARCH == "amd64" && s.number == oldStat
 }
 
-// opensToWrite reports whether a call opens a file for writing.
-func (s systemCall) opensToWrite() bool {
-	return s.number == unix.SYS_OPENAT && s.args[2]&unix.O_PATH == 0 && s.args[2]&unix.O_ACCMODE != unix.O_RDONLY
+// writes reports whether a call opens a file for writing, or makes a name.
+func (s systemCall) writes() bool {
+	const oldOpen, oldCreat, oldSymlink, oldMknod = 2, 85, 88, 133
+	toWrite := func(flags uint64) bool { return flags&unix.O_PATH == 0 && flags&unix.O_ACCMODE != unix.O_RDONLY }
+	if runtime.GOARCH == "amd64" && (s.number == oldOpen && toWrite(s.args[1]) || slices.Contains([]int{oldCreat, oldSymlink, oldMknod}, s.number)) {
+		return true
+	}
+	return s.number == unix.SYS_OPENAT && toWrite(s.args[2]) || s.number == unix.SYS_SYMLINKAT || slices.Contains(makingCalls, s.number)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -185,14 +186,17 @@ func (q question) seeksCode(software Software, file, sought string) bool {
 		q.name != "" && !software.isInput(sought) && q.mayTrySysPath(file, sought)
 }
 
-// mayTrySysPath reports whether a lookup may be Python's, of a directory that the program has put on sys.path.
+// dirEnding matches the extensions that name no type of file, as in model-1.2, model-2.dev0 and lib.linux-x86_64.
+var dirEnding = regexp.MustCompile(`^$|^\.(dev|post|rc|v)?\d|[-_+]`)
+
+// mayTrySysPath reports whether a lookup may be Python's, of a directory or archive that the program has put on sys.path.
 func (q question) mayTrySysPath(file, sought string) bool {
-	mayBeDir := path.Ext(sought) == ""
+	mayBeDir := dirEnding.MatchString(path.Ext(sought))
 	if name, listed := q.listed(); listed && file == sought && name.Type != unix.DT_UNKNOWN && name.Type != unix.DT_LNK {
 		mayBeDir = name.Type == unix.DT_DIR
 	}
 	program, _ := q.caller.program(q.arrived)
-	return mayBeDir && strings.HasPrefix(path.Base(program), "python") && q.caller.call().mayStat()
+	return (mayBeDir || path.Ext(sought) == ".zip") && strings.HasPrefix(path.Base(program), "python") && q.caller.call().mayStat()
 }
 
 // afterName returns what follows name in a relative path.
