@@ -63,8 +63,8 @@ done`)
 }
 
 func TestOneMachineKeepsItsPrefixWhenItsTemporaryFilesGo(t *testing.T) {
-	c := inCentre(t, `show() { as-user treecache run -q -- printenv TREECACHE_PREFIX; }
-{ show; rm -r /tmp/treecache4242; show; } 2>&1 | uniq | wc -l
+	c := inCentre(t, `show() { as-user treecache run "$@" -- printenv TREECACHE_PREFIX; }
+{ show -q; rm -r /tmp/treecache4242; show -q; } 2>&1 | uniq | wc -l
 rm .local/state/treecache/prefix-here; chmod 500 .local/state/treecache
 { show; show; } | uniq | wc -l`)
 	assert.Equal(t, "1\n1\n", c.stdout)

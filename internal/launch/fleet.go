@@ -48,6 +48,8 @@ type Options struct {
 	Installed software.Installed
 	// Coverable are the mounts below which a centre's installation serves trees in place.
 	Coverable []string
+	// Quiet leaves out the notice that a user with no home would get at each launch on one machine.
+	Quiet bool
 	// Notify tells the user something.
 	Notify func(format string, args ...any)
 }
@@ -199,7 +201,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 			err = f.reserveDir()
 		}
 	} else {
-		place, err = f.takeOwnPrefix(o.Parent, temporary, present)
+		place, err = f.takeOwnPrefix(o, temporary, present)
 	}
 	if err != nil {
 		return err

@@ -13,11 +13,11 @@ import (
 	"kestrel.example/treecache/internal/supervisor"
 )
 
-// takeOwnPrefix gives a launch a prefix in parent. See whyTemporary for temporary. It is for when most hosts are listening.
+// takeOwnPrefix gives a launch a prefix in o.Parent. See whyTemporary for temporary. It is for when most hosts are listening.
 //
 // The job gets the stable prefix if every host that is present holds it. Silent hosts do not
 // count, or one dead node would break the saved paths of a job that resumes from a checkpoint.
-func (f *Fleet) takeOwnPrefix(parent, temporary string, present []string) (p prefixPlace, err error) {
+func (f *Fleet) takeOwnPrefix(o Options, temporary string, present []string) (p prefixPlace, err error) {
 	lacks := func(has func(reservation) bool) (host string) {
 		if i := slices.IndexFunc(present, func(host string) bool { return !has(f.tracker.reservationOf(host)) }); i >= 0 {
 			return present[i]
@@ -27,7 +27,7 @@ func (f *Fleet) takeOwnPrefix(parent, temporary string, present []string) (p pre
 	const here = "this machine"
 	apart := f.isApart()
 
-	p.Base = scratch.BaseIn(parent)
+	p.Base = scratch.BaseIn(o.Parent)
 	host := lacks(func(o reservation) bool { return o.Base })
 	if host == "" && p.Base.Make() != nil {
 		host = here
@@ -49,7 +49,7 @@ func (f *Fleet) takeOwnPrefix(parent, temporary string, present []string) (p pre
 		}
 		if host != "" {
 			temporary = fmt.Sprintf("%q is taken on %s", p.Base.Stable(), host)
-		} else if p.State, err = f.stableName(p.Base); err != nil {
+		} else if p.State, err = f.stableName(p.Base, o.Quiet); err != nil {
 			temporary = fmt.Sprintf("the lasting one's name cannot be kept (%v)", err)
 		}
 	}
@@ -76,7 +76,7 @@ func (a Allocation) PrepareHome(parent string) {
 	}
 }
 
-func (f *Fleet) stableName(base scratch.Base) (string, error) {
+func (f *Fleet) stableName(base scratch.Base, quiet bool) (string, error) {
 	if f.Remote {
 		return base.StableName()
 	}
@@ -84,7 +84,9 @@ func (f *Fleet) stableName(base scratch.Base) (string, error) {
 	if noHome == nil {
 		return name, nil
 	}
-	f.notify("this launch's prefix is temporary, since the lasting one's name cannot be kept (%v): paths under it work only until %q is removed", noHome, base)
+	if !quiet {
+		f.notify("this launch's prefix is temporary, since the lasting one's name cannot be kept (%v): paths under it work only until %q is removed", noHome, base)
+	}
 	return base.StableNameWithin()
 }
 

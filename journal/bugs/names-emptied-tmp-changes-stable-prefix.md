@@ -7,7 +7,7 @@ Case: `names-emptied-tmp-changes-stable-prefix`. Group: `later`. Status: fixed.
 
 **Cause.** The secret that names the prefix lay in `/tmp`.
 
-**Fix.** It lies in the home, as `prefix-here`. Only if the home cannot keep it does it lie in the base, and the launch then says that its prefix is temporary.
+**Fix.** It lies in the home, as `prefix-here`. Only if the home cannot keep it does it lie in the base, and the launch then says that its prefix is temporary, unless it has `--quiet`.
 
 **Cost.** A launch on one machine reads a symlink in the home, and waits up to 5 s for it.
 

@@ -1,11 +1,12 @@
 # If the host file of LSF or a like scheduler does not parse, `run` caches on one host only; ranks elsewhere find no input, and the job exits 0
-Case: `tools-unparsed-host-file-finds-no-files`. Group: `later`. Status: open.
+Case: `tools-unparsed-host-file-finds-no-files`. Group: `later`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. No fix has been tried. Its script is the test.
+**Found by** an independent tester (a model).
 
-- Kind: wrong answer
-- Promise: L23, B4
-- Trigger: `LSB_DJOB_HOSTFILE` has two hosts, one of which has a name that hostlist refuses (`r1-r2`; by the code also digits alone). No fault.
-- Shows: expected a refusal; "n2 did 0 cases", "the cache was used", exit 0. 3 of 3; the control (`r1-c2`) is right.
-- Cause: launch/unsupported.go:checkOneHost drops the error of hostlist.ReadFile.
-- A fix to try: refuse if the variable is set and the file cannot be read or parsed.
+**How it showed.** With a host named `r1-r2`, the launch was not refused, and a rank did 0 cases.
+
+**Cause.** The error of parsing the file was dropped.
+
+**Fix.** The check counts the distinct first words of its lines, which cannot fail.
+
+**Test.** `TestOnlyAnotherSchedulersJobOfSeveralHostsIsRefused` failed without the fix. The case is right 5 of 5.
