@@ -147,3 +147,14 @@ batch -w n1 --wrap 'ls /treecache/shared/work/closed || echo denied; ls work/pro
 	assert.Equal(t, "denied\ninput\n", c.stdout)
 	assert.Contains(t, c.stderr, "the cache lacks the job's group")
 }
+
+func TestABatchJobEndsForAnErrorInAPlainStepAfterStart(t *testing.T) {
+	c := inCentre(t, swallowing+`batch -N2 <<'JOB'
+#!/bin/bash
+eval "$(treecache start -q)"
+srun -N1 -w n2 swallow >/dev/null; echo went on
+JOB
+swept() { for node in n1 n2; do on $node as-user treecache run -q -- true; done; clean; }; await swept`)
+	assert.Empty(t, c.stdout)
+	assert.Regexp(t, namesTheData, c.stderr)
+}

@@ -11,7 +11,7 @@ import (
 	"kestrel.example/treecache/internal/door"
 )
 
-// Once a launcher has ended and left ranks running, no command can fail for their errors, and the script need never look
+// No command can fail for the errors of a plain step after `start`, or of ranks that have outlived their launcher, and the script need never look
 // at their status. So in a Slurm batch job the agents then end the job, as a centre's installation would.
 
 // A batchJob is what an agent needs for that.
@@ -38,10 +38,14 @@ func (f *Fleet) announceBatchJob() {
 	f.bulletin.post(endsJob, launchersRun, string(text))
 }
 
-// endBatchJob ends it, if there is one and its launcher has left.
+// endBatchJob ends it, if there is one and its launcher has left, or has said that it has no command to fail.
 func (o *overseer) endBatchJob(reason string) {
-	if j := o.batch.Load(); j != nil && o.launcher.dismissed.Load() {
+	o.mu.Lock()
+	failing, known := o.failing[launchersRun]
+	o.mu.Unlock()
+	if j := o.batch.Load(); j != nil && (o.launcher.dismissed.Load() || known && !failing) {
 		o.ending.Do(func() {
+			o.launcher.dismissed.Store(true) // it ends with the job, so no news need be kept for it
 			door.Job{ID: j.ID, Nodes: j.Nodes, Env: j.Env, Cancel: door.SlurmCancel(j.ID, j.Restarts)}.End(reason, func(door.Ending) {})
 		})
 	}
