@@ -112,6 +112,14 @@ func onOwnThread(f func() error) error {
 	return <-done
 }
 
+// leaveNamespace gives a thread of onOwnThread a copy of its mounts, from which no change goes back.
+func leaveNamespace() error {
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return os.NewSyscallError("unshare", err)
+	}
+	return os.NewSyscallError("mount", unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""))
+}
+
 // A namespace is a mount namespace. Its zero value is the machine's.
 type namespace struct{ file *os.File }
 
