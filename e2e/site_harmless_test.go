@@ -135,3 +135,12 @@ await grep -q ' /treecache/shared/busy tmpfs ro' /proc/mounts`, "treecache",
 	const refused = ": Read-only file system\n"
 	assert.Equal(t, "scratch"+refused+"relative"+refused+"chain"+refused+"shared/later"+refused, c.stdout)
 }
+
+func TestOnlyWholeNodesGetACacheInAPartitionThatStaffHaveOpened(t *testing.T) {
+	onBothSlurms(t, func(t *testing.T, release string) {
+		c := inCentre(t, `scontrol update PartitionName=main OverSubscribe=NO
+for option in --quiet --exclusive; do as-user srun --ntasks=1 $option sh -c '[ -e /run/treecache/job/job.json ] && echo cache || echo storage'; done
+await idle; await clean`, "treecache", release)
+		assert.Equal(t, "storage\ncache\n", c.stdout)
+	})
+}

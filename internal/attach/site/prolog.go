@@ -35,8 +35,8 @@ type Job struct {
 	Slurm bool
 	// ChecksScript says that no TaskProlog stops a batch script which Slurm cannot start in WorkDir, so the prolog must.
 	ChecksScript bool
-	// RefusalTime is how long the prolog may go on trying that.
-	RefusalTime time.Duration
+	// SlurmTime is how much longer the prolog may wait for slurmctld.
+	SlurmTime time.Duration
 	// KillWait is the longest that ranks may still run on other nodes, once the epilog has begun on this one.
 	KillWait time.Duration
 	// Program is the path of this one.
@@ -90,7 +90,7 @@ func (j *Job) checkScript() {
 	if exit, ok := errors.AsType[*exec.ExitError](run(door.WorkDirCommand)); !ok || exit.ExitCode() != 1 {
 		return
 	}
-	for began := time.Now(); run(door.RefuseCommand) != nil && time.Since(began) < j.RefusalTime; {
+	for began := time.Now(); run(door.RefuseCommand) != nil && time.Since(began) < j.SlurmTime; {
 		time.Sleep(door.Tick)
 	}
 }

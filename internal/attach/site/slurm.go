@@ -1,9 +1,11 @@
 package site
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,7 +19,6 @@ import (
 )
 
 // SlurmJob returns the job for which slurmd runs this prolog, and whether it has all its nodes to itself.
-// Neither this nor the holder asks slurmctld anything, until a job must be cancelled.
 func SlurmJob() (j Job, whole bool, err error) {
 	if os.Getenv("SLURM_SCRIPT_CONTEXT") != "prolog_slurmd" {
 		return j, false, errors.New("this is not Slurm's Prolog, so describe the job with --job and the other flags")
@@ -38,9 +39,32 @@ func SlurmJob() (j Job, whole bool, err error) {
 	}
 	j.WorkDir, j.KillWait = os.Getenv("SLURM_JOB_WORK_DIR"), conf.killWait()
 	j.Cancel, j.Env = door.SlurmCancel(j.ID, j.Restarts), []string{"SLURM_CONF=" + file}
-	j.ChecksScript, j.RefusalTime = !slices.Contains(conf.files, Hooks+"/taskprolog"), conf.fitted(5*time.Minute, "prologtimeout")
+	j.ChecksScript, j.SlurmTime = !slices.Contains(conf.files, Hooks+"/taskprolog"), conf.fitted(5*time.Minute, "prologtimeout")
 	j.Needs = slices.Concat(conf.files, slurmPrograms())
-	return j, conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE"), jobsSharing()), nil
+	whole = conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE"), jobsSharing(), j.askSharing)
+	return j, whole, nil
+}
+
+// askSharing has slurmctld tell the job's OverSubscribe, or returns "". The wait costs nothing, since no job starts while that is away.
+func (j *Job) askSharing() string {
+	end := time.Now().Add(j.SlurmTime)
+	defer func() { j.SlurmTime = time.Until(end) }()
+	ctx, cancel := context.WithTimeout(context.Background(), max(j.SlurmTime, door.Tick))
+	defer cancel()
+	for {
+		c := exec.CommandContext(ctx, "/usr/bin/env", "PATH="+searchPath(), "squeue", "--noheader", "--all", "--format=%A %h", "--jobs", j.ID)
+		c.Env, c.WaitDelay = j.Env, door.Tick
+		began := time.Now()
+		rows, err := c.Output()
+		for row := range strings.Lines(string(rows)) { // an array's first ID gives all of its jobs
+			if sharing, found := strings.CutPrefix(row, j.ID+" "); found {
+				return strings.TrimSpace(sharing)
+			}
+		}
+		if err == nil || time.Since(began) < door.Tick { // then it has not timed out
+			return ""
+		}
+	}
 }
 
 // jobsSharing returns the job's OverSubscribe as it was until Slurm 26.05: NO only with whole nodes. Since then it is NO for most jobs.

@@ -35,7 +35,7 @@ NodeName=c1 CPUs=8 CpuSpecList=0-1,7`), 0o600))
 		{"plain", "c1", "5"}:               true,
 		{"plain", "unlisted", "64"}:        false,
 	} {
-		assert.Equal(t, whole, conf.givesWholeNodes(job[0], job[1], job[2], ""), "%q", job)
+		assert.Equal(t, whole, conf.givesWholeNodes(job[0], job[1], job[2], "", noAnswer), "%q", job)
 	}
 }
 
@@ -52,7 +52,7 @@ func TestAJobThatAnotherCanSuspendHasNoWholeNodes(t *testing.T) {
 		require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
 		conf, err := readSlurmConf(file, "centre")
 		require.NoError(t, err)
-		assert.Equal(t, whole, conf.givesWholeNodes("low", "n1", "1", ""), text)
+		assert.Equal(t, whole, conf.givesWholeNodes("low", "n1", "1", "", noAnswer), text)
 	}
 }
 
@@ -64,11 +64,11 @@ func TestTheListenerJoinsOnlyTheExternStepsCgroups(t *testing.T) {
 
 func TestAJobsOwnSharingOutranksItsCPUsAndTheFile(t *testing.T) {
 	conf := slurmConf{cpus: map[string]int{"n1": 8}, sharing: map[string]string{"opened": "EXCLUSIVE", "gang": "FORCE:2"}}
-	assert.True(t, conf.givesWholeNodes("main", "n1", "4", "NO"), "--exclusive --hint=nomultithread")
-	assert.False(t, conf.givesWholeNodes("main", "n1", "4", "OK"))
-	assert.False(t, conf.givesWholeNodes("opened", "n1", "4", "OK"))
-	assert.True(t, conf.givesWholeNodes("opened", "n1", "8", "OK"))
-	assert.False(t, conf.givesWholeNodes("gang", "n1", "8", "NO"))
+	assert.True(t, conf.givesWholeNodes("main", "n1", "4", "NO", noAnswer), "--exclusive --hint=nomultithread")
+	assert.False(t, conf.givesWholeNodes("main", "n1", "4", "OK", noAnswer))
+	assert.False(t, conf.givesWholeNodes("opened", "n1", "4", "OK", noAnswer))
+	assert.True(t, conf.givesWholeNodes("opened", "n1", "8", "OK", noAnswer))
+	assert.False(t, conf.givesWholeNodes("gang", "n1", "8", "NO", noAnswer))
 }
 
 func TestSlurm26TellsOfWholeNodesByAnotherVariable(t *testing.T) {
@@ -76,10 +76,27 @@ func TestSlurm26TellsOfWholeNodesByAnotherVariable(t *testing.T) {
 	t.Setenv("SLURM_JOB_OVERSUBSCRIBE", "NO")
 	for exclusive, whole := range map[string]bool{"": true, "NODE": true, "TOPO": true, "NO": false, "USER": false} {
 		t.Setenv("SLURM_JOB_EXCLUSIVE", exclusive)
-		assert.Equal(t, whole, conf.givesWholeNodes("main", "n1", "1", jobsSharing()), exclusive)
+		assert.Equal(t, whole, conf.givesWholeNodes("main", "n1", "1", jobsSharing(), noAnswer), exclusive)
 	}
 }
 
 func TestAnExternStepWithNoProcessHasItsCgroups(t *testing.T) {
 	assert.Equal(t, []string{"/sys/fs/cgroup/freezer/slurm/uid_1/job_7/step_extern"}, externCgroups("6:freezer:/slurm/uid_1/job_7\n5:memory:/\n"))
+}
+
+func noAnswer() string { return "" }
+
+func TestAnOldSlurmIsAskedAboutAJobsSharingOnlyInDoubt(t *testing.T) {
+	file := t.TempDir() + "/slurm.conf"
+	require.NoError(t, os.WriteFile(file, []byte("NodeName=n1 CoresPerSocket=4 ThreadsPerCore=2\nPartitionName=opened OverSubscribe=EXCLUSIVE"), 0o600))
+	conf, err := readSlurmConf(file, "centre")
+	require.NoError(t, err)
+	for answer, whole := range map[string]bool{"NO": true, "OK": false} {
+		ask := func() string { return answer }
+		assert.Equal(t, whole, conf.givesWholeNodes("opened", "n1", "1", "", ask))
+		assert.Equal(t, whole, conf.givesWholeNodes("main", "n1", "4", "", ask), "--hint=nomultithread")
+	}
+	assert.True(t, conf.givesWholeNodes("opened", "n1", "8", "", nil))
+	assert.False(t, conf.givesWholeNodes("main", "n1", "2", "", nil))
+	assert.False(t, conf.givesWholeNodes("opened", "n1", "4", "OK", nil))
 }

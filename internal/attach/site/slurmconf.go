@@ -15,11 +15,12 @@ import (
 )
 
 // A slurmConf is what slurm.conf says of nodes and partitions. Every node has the same file, so all
-// decide alike whether a job has its nodes to itself, and none need ask slurmctld.
+// decide alike whether a job has its nodes to itself.
 type slurmConf struct {
 	externStep bool
 	files      []string          // itself, and those that it has a node read or run
 	cpus       map[string]int    // those that jobs can have, by node
+	threads    map[string]int    // how many of those make a core, by node
 	sharing    map[string]string // OverSubscribe, by partition
 	preemption map[string]string // PreemptMode, by partition; that of "" is the default
 	seconds    map[string]int    // KillWait and the limits on the hooks, if they are set
@@ -39,7 +40,7 @@ var (
 )
 
 func readSlurmConf(file, cluster string) (*slurmConf, error) {
-	c := &slurmConf{seconds: map[string]int{"killwait": 30}, cpus: map[string]int{}, sharing: map[string]string{}, preemption: map[string]string{}, defaults: map[string]slurmLine{}}
+	c := &slurmConf{seconds: map[string]int{"killwait": 30}, cpus: map[string]int{}, threads: map[string]int{}, sharing: map[string]string{}, preemption: map[string]string{}, defaults: map[string]slurmLine{}}
 	return c, c.read(file, cluster)
 }
 
@@ -89,9 +90,9 @@ func (c *slurmConf) add(settings [][]string) {
 		c.sharing[line[kind]] = strings.ToUpper(cmp.Or(line["oversubscribe"], line["shared"]))
 	case kind == "nodename":
 		nodes, _ := hostlist.Parse(line[kind]) // a job on them then counts as sharing
-		cpus := line.cpus()
+		cpus, threads := line.cpus()
 		for _, node := range nodes {
-			c.cpus[node.Name] = cpus
+			c.cpus[node.Name], c.threads[node.Name] = cpus, threads
 		}
 	case line["prologflags"] != "":
 		c.externStep = impliesExtern.MatchString(line["prologflags"])
@@ -113,7 +114,7 @@ func (c *slurmConf) fitted(wait time.Duration, setting string) time.Duration {
 }
 
 // cpus leaves out those that are kept for the system.
-func (l slurmLine) cpus() int {
+func (l slurmLine) cpus() (all, perCore int) {
 	n := func(name string) int {
 		value, _ := strconv.Atoi(l[name]) // 0 if it is not set
 		return value
@@ -126,27 +127,35 @@ func (l slurmLine) cpus() int {
 		threads = 1
 	}
 	kept, _ := hostlist.Parse("cpu[" + l["cpuspeclist"] + "]") // none if it is not set
-	return cpus - cmp.Or(len(kept), n("corespeccount")*threads)
+	return cpus - cmp.Or(len(kept), n("corespeccount")*threads), threads
 }
 
 // givesWholeNodes reports whether no other job can run beside one that has so many CPUs, such as "64(x2),32", on its hosts.
 // That count leaves out threads that the job does not use, and staff can change a partition without the file.
-// So the job's own OverSubscribe comes first, unless this Slurm is too old to tell it.
-func (c *slurmConf) givesWholeNodes(partition, hosts, cpus, jobsSharing string) bool {
-	switch sharing := c.sharing[partition]; {
+// So the job's own OverSubscribe comes first, which is asked for in doubt if this Slurm is too old to tell it.
+func (c *slurmConf) givesWholeNodes(partition, hosts, cpus, jobsSharing string, ask func() string) bool {
+	sharing := c.sharing[partition]
+	switch {
 	case strings.Contains(cmp.Or(c.preemption[partition], c.preemption[""]), "SUSPEND"): // its mounts would be in the next job's way
 		return false
 	case sharing != "" && sharing != "NO" && sharing != "EXCLUSIVE" && !strings.HasSuffix(sharing, ":1"):
 		return false
-	case jobsSharing == "NO" || jobsSharing == "" && sharing == "EXCLUSIVE":
+	case c.fills(hosts, cpus, nil):
 		return true
+	case jobsSharing == "" && (sharing == "EXCLUSIVE" || c.fills(hosts, cpus, c.threads)):
+		jobsSharing = ask()
 	}
+	return jobsSharing == "NO" || jobsSharing == "" && sharing == "EXCLUSIVE"
+}
+
+// fills reports whether those are all of the hosts' CPUs, if each counts for its node's weight.
+func (c *slurmConf) fills(hosts, cpus string, weights map[string]int) bool {
 	nodes, err := hostlist.Parse(hosts)
 	for group := range strings.SplitSeq(cpus, ",") {
 		has, repeats := 0, 1
 		_, _ = fmt.Sscanf(group, "%d(x%d)", &has, &repeats) // the second is optional
 		for ; repeats > 0 && len(nodes) > 0; repeats, nodes = repeats-1, nodes[1:] {
-			if all, listed := c.cpus[nodes[0].Name]; !listed || has < all {
+			if all, listed := c.cpus[nodes[0].Name]; !listed || has*max(weights[nodes[0].Name], 1) < all {
 				return false
 			}
 		}
