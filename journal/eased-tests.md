@@ -9,8 +9,8 @@ None has its old form back, since each then fails, always or on a busy machine.
 
 | change | in its old form | verdict |
 |---|---|---|
-| `both-held-case-removed` (0e41a44c) | Fails in all three layouts: the rank is still there after 120 s. | **Hides a bug.** The script `dead-front-hung-supervisor-hangs.py` shows it. Restore the case with its fix. |
-| `open-files-test-root-only` (fb03a81a) | Passes 20 of 20 alone. It failed beside the same user's other nodes, as in a full run, and that cause remains. | **Hides a bug.** `anchors-use-up-open-files.sh` still shows it. Remove `needRoot` with its fix. |
+| `both-held-case-removed` (0e41a44c) | Fails in all three layouts: the rank is still there after 120 s. | **Hid [a bug](bugs/dead-front-hung-supervisor-hangs.md).** That is fixed, and the case is restored. |
+| `open-files-test-root-only` (fb03a81a) | Passes 20 of 20 alone. It failed beside the same user's other nodes, as in a full run, and that cause remains. | **Still eased.** [The refusal now names the limit](bugs/anchors-use-up-open-files.md), but other tests' nodes would still use that limit up, so `needRoot` stays. |
 | `cold-crowd-test-preloads` (d28a1fb1) | Fails: slices move 6,323 MiB, against a bound of 4,840. There is no error and no second fetch. | **Eased.** On cold input, slices save 35% of the traffic, and not half. No open bug's script shows that, or the errors that [the simulation of 1,024 nodes](slices.md) had. To see it, remove `w.preload(input)`. |
 | `seeds-test-unbounded` (bf3a0cac) | Passes 20 of 20 by Slurm and by ssh. On two starved cores, 1 launch of 8 fails. | **The old test was wrong:** by design, the launcher tries more seeds after 2 s. The new one is too loose, so `TestTheLauncherTriesMoreSeedsOnlyWhileNoneHasStarted` now counts seeds exactly, on a simulated clock. |
 

@@ -1,11 +1,14 @@
-# On slow storage, a rank that goes down a tree gets EIO from a call that has waited only 3 s, because its earlier calls are counted against it
-Case: `core-earlier-calls-use-up-deadline`. Group: `later`. Status: open.
+# On slow storage, a rank that went down a tree got `EIO` from a call that had waited only 3 s
+Case: `core-earlier-calls-use-up-deadline`. Group: `later`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. No fix has been tried. Its script is the test.
+**Found by** an independent tester (a model).
 
-- Kind: needless error
-- Promise: C11: each system call has the deadline, and the cache gives up after 25 or 26 s of it.
-- Trigger: Storage takes 1.2 s for a call. One rank makes an `lstat` for each level of a path, as `realpath` does.
-- Shows: Seven calls succeed, and the eighth gives EIO after about 3 s, which fails the job. The control, which rests 3 s after every third call, passes. 2 of 2 runs; the control passed each time.
-- Cause: front/mount/deadline.go:callBegan takes any slow lookup that `leadsTo` the inode, within 2 s, for part of the same call, whichever call or process made it.
-- A fix to try: Compare the caller and its call's path, as is done for symlinks.
+**How it showed.** With one `lstat` for each level, the eighth failed.
+
+**Cause.** `callBegan` took every slow lookup above a name for part of the same call.
+
+**Fix.** After a third of the time has gone, a lookup of a directory is marked as final if `/proc` shows that the waiting calls' paths end there. Later lookups are not charged with it. To compare only the caller's own calls would not do, since another thread's one long call may be waiting for the same lookups.
+
+**Test.** `TestEachCallOnTheWayDownATreeHasItsOwnDeadline`. Six ranks in step also passed, in one run. The case is right 5 of 5.
+
+**Cost.** A look at all of the user's threads after such a lookup, at most twice a second.

@@ -1,11 +1,14 @@
-# On slow storage, one `execve` of a script, or one `open` of a path with `..`, passes the 30 s deadline
-Case: `core-long-walk-passes-deadline`. Group: `later`. Status: open.
+# On slow storage, one `execve` of a script, or one `open` of a path with `..`, passed the deadline
+Case: `core-long-walk-passes-deadline`. Group: `later`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. No fix has been tried. Its script is the test.
+**Found by** an independent tester (a model).
 
-- Kind: late call
-- Promise: B3, C11. There is no second problem on the node, so X28 does not cover it.
-- Trigger: Storage takes 1.2 s for a call. The script and its interpreter are each four directories deep in a tree in place; the other path goes down, up by `..`, and down again.
-- Shows: Both calls succeed after 31 to 36 s at 1.2 s. The control, a plain path that is as slow, gets its error at 26 s. 3 of 3 runs; the control passed each time.
-- Cause: front/mount/deadline.go:callBegan joins an earlier lookup to a call only if it `leadsTo` the present inode or was a symlink. After `..`, or when the kernel turns to the interpreter, the clock starts again.
-- A fix to try: Join the same thread's slow outcomes while /proc shows the same system call.
+**How it showed.** The calls took 31 to 36 s.
+
+**Cause.** The clock began again where the walk turned back, or went to the interpreter.
+
+**Fix.** A thread's slow requests belong to one call while `/proc` shows the same system call and whole path. That replaces the special rule for `link` and `rename`.
+
+**Test.** `TestAPathThatTurnsBackKeepsItsDeadline`. The control of `TestBothPathsOfALinkShareADeadline` is now another call with the same path. The case is right 5 of 5.
+
+**Cost.** Each lookup that takes over 250 ms reads its caller's path.

@@ -1,11 +1,14 @@
-# With `--snapshot`, a path under `{treecache}` that passes an absolute symlink in the saved tree reads and writes live storage, and the job exits 0
-Case: `tools-snapshot-link-reads-live`. Group: `later`. Status: open.
+# With `--snapshot`, a path under the prefix that passed an absolute symlink read and wrote live storage
+Case: `tools-snapshot-link-reads-live`. Group: `later`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. No fix has been tried. Its script is the test.
+**Found by** an independent tester (a model).
 
-- Kind: wrong answer
-- Promise: B1, B5, M1; M5 (an absolute symlink into storage gains the prefix). mount.md does say "Symlinks in a directory that is cached in place are unchanged", so this may be by design; but the path is under the prefix, and X has no such exception
-- Trigger: a data set with absolute links, read under the prefix; `--snapshot` of it is added to the same line. No fault.
-- Shows: expected `old old` and `EROFS`; the rank read `old new`, and its write succeeded; exit 0. 3 of 3; the control (no `--snapshot`) is right.
-- Cause: front/mount/links.go:linkFor picks the target by the caller's mount namespace, and not by the mount that it came through. A wrapped rank so gets the unchanged target under the prefix too (read). `--in-place` should do the same; not run.
-- A fix to try: serve the tree in place from inodes of its own (as ScriptsDir does), so that the prefix and the bind can show different targets.
+**How it showed.** The rank read new bytes, its write succeeded, and the job exited 0. `--in-place` gave the same targets.
+
+**Cause.** `linkFor` chose the target by the caller's mount namespace. A FUSE request does not say which mount it came through.
+
+**Fix.** It also reads the path of the caller's system call, with its working directory or descriptor. A path under the prefix gets the prefixed target. Separate inodes for the tree in place were not tried, since the warmer would no longer serve it.
+
+**Test.** `TestALinkInPlaceStaysInTheCacheForACallThatCameByThePrefix`. Four ranks that took both routes at once got no wrong target in 12,000 calls. The case is right 5 of 5.
+
+**Cost.** A call through such a link took 520 µs for 290 with one rank, and about 800 for 310 with four (one run against 3cbe8d6, on a busy machine). At a site the kernel no longer remembers these links. What remains is [`link-in-place-reached-indirectly`](link-in-place-reached-indirectly.md).
