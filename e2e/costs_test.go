@@ -80,8 +80,9 @@ print(total, flush=True)`, files, tree))
 
 			// The budgets leave room for a busy machine, which spends a little more than a quiet one,
 			// since its batches are smaller and storage's client forgets names before the root comes back to them.
-			launch("--software", tree).assertAtMost(t, "first launch", costs{requests + c.acl, 5, 4.2})
-			launch("--software", tree).assertAtMost(t, "second launch", costs{requests + c.acl, 1.5, 1.8})
+			const way = 2 // the most stats of directories above a file, which any FUSE storage is asked for
+			launch("--software", tree).assertAtMost(t, "first launch", costs{requests + c.acl, 5, 4.2 + way})
+			launch("--software", tree).assertAtMost(t, "second launch", costs{requests + c.acl, 1.5, 1.8 + way})
 			snapshot := filepath.Join(t.TempDir(), "sw.snap")
 			treecache(t, "snapshot", "save", tree, "--out", snapshot).ok(t)
 			launch("--snapshot", snapshot).assertAtMost(t, "launch from a snapshot", costs{requests + c.acl, 1, 0.2})

@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"os"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -33,7 +36,11 @@ func TestOutputBesideAndAboveTheInputIsNotTakenForAMove(t *testing.T) {
 	j := s.start("me/run/in", "soft/env")
 	s.write("out", "", "me/out", "", "me/run/out/log", "", "me/run/in/out", "")
 	s.rename("me/run/out", "me/done")
+	s.write("soft/log", "")
 	s.chmod("soft/env", 0o775)
+	results := time.Now()
+	time.Sleep(2 * time.Second)
+	require.NoError(t, os.Chtimes(s.at("me/run"), results, results)) // as cp -a does
 	j.gives("me/run/in/small", "v1")
 	j.gives("me/run/in/large", large)
 	j.gives("soft/env/lib/a", "a")

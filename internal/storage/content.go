@@ -58,7 +58,7 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 	}
 	defer h.release()
 	var readErr error
-	st, err := h.proof.prove(turn, func() { readErr = c.fillMerged(turn.Part(), h, got, size) }, func() (stat, error) { return c.forAll().settled(h) })
+	st, err := h.proof.prove(turn, func() { readErr = c.fillMerged(turn.Part(), h, got, size) }, func() (stat, error) { return c.forAll().settledInPlace(h) })
 	switch {
 	case err != nil:
 		return err
@@ -69,10 +69,16 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 	case readErr != nil:
 		return readErr
 	}
-	if err := c.wayHolds(h.mount, path); err != nil {
-		return err
-	}
 	return got.check(size)
+}
+
+// settledInPlace is settled, but also fails unless the way to h holds.
+func (c *call) settledInPlace(h *handle) (stat, error) {
+	st, err := c.settled(h)
+	if err == nil {
+		err = c.wayHolds(h.mount, h.path)
+	}
+	return st, err
 }
 
 // forAll returns a call for a stat that serves other calls too, and so outlives this one's context.

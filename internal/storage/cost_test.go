@@ -36,14 +36,15 @@ func TestEachItemCostsItsLeast(t *testing.T) {
 	j := s.start()
 	j.list("a/b/c")
 
-	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/small") }))
-	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/link") }))
-	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/empty") }))
-	assert.EqualValues(t, 2, j.cost(func() { j.stat("a/b/c/large") }))
-	assert.EqualValues(t, 3, j.cost(func() { j.list("a/b/c/d") }))
+	const way = 2 // every other directory above, since a FUSE server may go by paths
+	assert.EqualValues(t, 3+way, j.cost(func() { j.stat("a/b/c/small") }))
+	assert.EqualValues(t, 3+way, j.cost(func() { j.stat("a/b/c/link") }))
+	assert.EqualValues(t, 3+way, j.cost(func() { j.stat("a/b/c/empty") }))
+	assert.EqualValues(t, 2+way, j.cost(func() { j.stat("a/b/c/large") }))
+	assert.EqualValues(t, 3+2*way, j.cost(func() { j.list("a/b/c/d") }))
 	time.Sleep(standin.CacheTime + 100*time.Millisecond)
-	assert.EqualValues(t, 3, j.cost(func() { j.stat("a/b/c/later") }), "no ancestor is walked again")
-	assert.EqualValues(t, 2*3, j.cost(func() { j.gives("a/b/c/large", large) }))
+	assert.EqualValues(t, 3+way, j.cost(func() { j.stat("a/b/c/later") }), "no ancestor is walked again")
+	assert.EqualValues(t, (2+way)*3, j.cost(func() { j.gives("a/b/c/large", large) }))
 
 	counts := j.server.Counts()
 	assert.Equal(t, 1, counts.MostFetches)
@@ -72,10 +73,11 @@ func TestAnUrgentStatPassesADirectorysOthersAndIsAsFresh(t *testing.T) {
 	h := j.handles.get(j.abs("d"), true)
 	defer h.release()
 	h.forcers.Add(worthWaitingFor)
-	assert.EqualValues(t, 1, j.cost(func() { ask("d/guessed", false) }))
+	const way = 1
+	assert.EqualValues(t, 1+way, j.cost(func() { ask("d/guessed", false) }))
 	h.forcing.Lock()
 	defer h.forcing.Unlock()
-	assert.EqualValues(t, 2, j.cost(func() { ask("d/urgent", true) }))
+	assert.EqualValues(t, 2+way, j.cost(func() { ask("d/urgent", true) }))
 	assert.EqualValues(t, len("longer text"), ask("d/cached", true).Size)
 }
 

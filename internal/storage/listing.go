@@ -125,7 +125,7 @@ func (l *lister) attempt() error {
 	l.expect(h)
 	readErr := l.read(h)
 	if readErr == nil && l.Known != nil && l.From.Offset == 0 && l.Known(l.names) {
-		return nil
+		return l.wayHolds(h.mount, l.path)
 	}
 	st, err := l.fresh(h)
 	switch {

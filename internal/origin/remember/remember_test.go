@@ -254,7 +254,7 @@ func (s *site) assertRemembered() {
 	s.Helper()
 	ops, bytes := s.launch()
 	assert.Zero(s, bytes)
-	assert.Less(s, ops, int64(len(s.want)+3*5+12), "one for each name, three for each listing, and a few for the pins")
+	assert.Less(s, ops, int64(2*len(s.want)+5*5+12), "one for each name and three for each listing, one more for each answer's way, and a few for the pins")
 }
 
 func TestWhatHasLeftTheCachesIsRememberedByALaterLaunch(t *testing.T) {
