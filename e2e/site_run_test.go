@@ -234,3 +234,14 @@ ls disk/in
 JOB`, "treecache")
 	assert.Equal(t, "order\nreport\n", c.stdout)
 }
+
+func TestAJobThatARankSubmitsKeepsOnlyThePrefixesThatTheUserTyped(t *testing.T) {
+	c := inCentre(t, mountWork+`batch -N1 <<'JOB'
+#!/bin/bash -e
+mkdir -p work/project/src; export PYTHONPATH=/shared/work/project/src:/treecache/shared/storage/env
+treecache run -q --no-remember --software work/project -- srun perl -le 'print $ENV{PYTHONPATH}; exec qw(sbatch -Q -o later --wrap), "printenv PYTHONPATH"'
+JOB
+cat later`, "treecache")
+	const paths = "/shared/work/project/src:/treecache/shared/storage/env\n"
+	assert.Equal(t, "/treecache"+paths+paths, c.stdout)
+}

@@ -32,6 +32,9 @@ func Submitters() (names []string) {
 // AddedVariable lists the variables that a rank has only because of relocation.
 const AddedVariable = "TREECACHE_ADDED"
 
+// MovedVariable is a search path of the entries that relocation has put under SitePrefix. The user may have put others there.
+const MovedVariable = "TREECACHE_MOVED"
+
 // submitShim stands in for a submitter on a rank's PATH. The prefix ends with this job, so the shim
 // removes it from the environment, the arguments and the working directory, with all else that relocation added. It then
 // runs the real program.

@@ -47,7 +47,7 @@ func (c Cache) makeHostShims(d *description) error {
 	if d.WorkerLauncher != "" && d.Cache.Namespaced { // or its workers would read live storage for a tree in place
 		names = append(names, d.WorkerLauncher)
 	}
-	if len(names) == 0 || d.Spec.SitePrefix {
+	if len(names) == 0 || d.Spec.Lasting || d.Spec.SitePrefix && !d.Cache.Software {
 		return nil
 	}
 	note := shimNote{Cache: d.Cache}
@@ -146,10 +146,17 @@ func leaveJob(prefix string, command []string) error {
 	workDir, _ := os.Getwd() // with none, the submitter says so
 	dropFromPath(func(dir string) bool { return dir == prefix+job.RankDir })
 	ours := append(strings.Fields(os.Getenv(job.AddedVariable)),
-		job.AddedVariable, job.PrefixVariable, job.GivenInVariable, job.NodeVariable, job.DirVariable, cacheVariable)
+		job.AddedVariable, job.MovedVariable, job.PrefixVariable, job.GivenInVariable, job.NodeVariable, job.DirVariable, cacheVariable)
+	moved := filepath.SplitList(os.Getenv(job.MovedVariable))
 	plain := func(word string) string {
-		if prefix == "" || prefix == job.SitePrefix { // which later jobs have too
-			return word
+		if prefix == "" || prefix == job.SitePrefix { // which later jobs have too, with another view
+			dirs := strings.Split(word, ":")
+			for i, dir := range dirs {
+				if slices.Contains(moved, dir) {
+					dirs[i] = strings.TrimPrefix(dir, job.SitePrefix)
+				}
+			}
+			return strings.Join(dirs, ":")
 		}
 		return strings.NewReplacer(prefix+job.ScriptsDir, "", prefix, "").Replace(word)
 	}

@@ -249,6 +249,7 @@ func (m *relocator) environ(environ []string) []string {
 	if base := job.Getenv(environ, "HOME") + "/.local"; m.Relocates(base+"/lib", m.program) { // PYTHONUSERBASE's default
 		added = append(added, "PYTHONUSERBASE="+m.prefix+base)
 	}
+	typed := environ
 	environ = slices.Clone(environ)
 	if m.Frozen || len(m.InPlace) > 0 {
 		for i, setting := range environ {
@@ -256,6 +257,9 @@ func (m *relocator) environ(environ []string) []string {
 				environ[i] = withShims(environ[i], m.prefix+job.RankDir, environ)
 			}
 		}
+	}
+	if m.SitePrefix {
+		environ = withMoved(typed, environ)
 	}
 	for _, setting := range added {
 		if name, _, _ := strings.Cut(setting, "="); !slices.ContainsFunc(environ, named(name)) {

@@ -36,6 +36,9 @@ func withHostShims(prefix string, environ []string) ([]string, error) {
 		return environ, nil
 	}
 	passesPrefix := slices.ContainsFunc(environ, func(setting string) bool { return strings.Contains(setting, prefix) && !notUsers.MatchString(setting) })
+	if prefix == job.SitePrefix { // which a later job may be meant to use
+		passesPrefix = job.Getenv(environ, job.MovedVariable) != ""
+	}
 	needed := job.WrapsWorkers(dir) || passesPrefix && unix.Access(dir+job.HostShims, unix.F_OK) == nil
 	if !needed || owned.Private(dir) != nil { // the variable may be left from another job
 		return environ, nil
@@ -44,4 +47,21 @@ func withHostShims(prefix string, environ []string) ([]string, error) {
 	environ = slices.Clone(environ)
 	environ[at] = withShims("PATH="+strings.Join(dirs, ":"), shims, environ)
 	return environ, err
+}
+
+// withMoved adds to job.MovedVariable what relocation has made of the search paths in typed.
+func withMoved(typed, environ []string) []string {
+	moved := filepath.SplitList(job.Getenv(environ, job.MovedVariable))
+	for _, name := range job.SearchPaths {
+		before := filepath.SplitList(job.Getenv(typed, name))
+		for _, dir := range filepath.SplitList(job.Getenv(environ, name)) {
+			if job.Within(dir, job.SitePrefix) && !slices.Contains(before, dir) && !slices.Contains(moved, dir) {
+				moved = append(moved, dir)
+			}
+		}
+	}
+	if len(moved) == 0 {
+		return environ
+	}
+	return append(slices.DeleteFunc(environ, named(job.MovedVariable)), job.MovedVariable+"="+strings.Join(moved, ":"))
 }
