@@ -36,6 +36,12 @@ type Refusal struct {
 // ErrMissing is the refusal for a name that is not in its directory.
 var ErrMissing = &Refusal{Errno: syscall.ENOENT}
 
+// ErrCostlyGuess is the failure of a KindGuess item. The kernel then asks for each page that it needs.
+var ErrCostlyGuess = errors.New("the kernel's read-ahead is not worth another fetch from storage")
+
+// ErrSpent is in the failure of an item that has no fetch left.
+var ErrSpent = errors.New("no node has it any more")
+
 // IsRefusal reports whether err is the snapshot's answer, and not a passing failure.
 func IsRefusal(err error) bool {
 	_, ok := errors.AsType[*Refusal](err)

@@ -42,6 +42,9 @@ const (
 	// KindSlice is a part of a chunk, in Body, that a node cuts from its copy. Scattered
 	// reads ask for slices while the job's caches have room for whole chunks.
 	KindSlice
+	// KindGuess is a piece that a kernel has asked for, though no rank may need all of it.
+	// It is as urgent as a piece, but fails unless it costs no fetch that a rank could miss.
+	KindGuess
 	kinds
 )
 
@@ -84,7 +87,7 @@ func (k Key) String() string {
 		return fmt.Sprintf("the names in %q", k.Path)
 	case KindChunk:
 		return fmt.Sprintf("chunk %d of %q", k.Index, k.Path)
-	case KindPiece, KindSlice:
+	case KindPiece, KindSlice, KindGuess:
 		offset, length := k.Range()
 		return fmt.Sprintf("the %d KiB at byte %d of %q", length>>10, offset, k.Path)
 	case KindProof:

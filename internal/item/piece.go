@@ -7,7 +7,7 @@ import (
 
 // A piece is a half of a chunk, or a half of a piece, down to MinPiece. So a scattered read can
 // ask for just its own pages, and few items can overlap. A piece's Index has its size in the
-// top three bits, and in the others its number among those of that size. A slice has the shape of a piece.
+// top three bits, and in the others its number among those of that size. A slice or a guess has the shape of a piece.
 
 const (
 	// MinPiece is the size of the smallest pieces.
@@ -33,12 +33,18 @@ func (k Key) Range() (offset, length int64) {
 	switch k.Kind {
 	case KindChunk:
 		return int64(k.Index) * ChunkSize, ChunkSize
-	case KindPiece, KindSlice:
+	case KindPiece, KindSlice, KindGuess:
 		length = MinPiece << (k.Index >> numberBits)
 		return int64(k.Index%(1<<numberBits)) * length, length
 	default:
 		return 0, 0
 	}
+}
+
+// IsPart reports whether k has the shape of a piece.
+func (k Key) IsPart() bool {
+	_, length := k.Range()
+	return 0 < length && length < ChunkSize
 }
 
 // Within returns where k's bytes lie in the body of an item around it, which has the given size.

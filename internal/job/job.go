@@ -121,6 +121,11 @@ type Memory struct {
 	PacksSize int64
 }
 
+// Holds reports whether a real path is a file of m itself, or of a snapshot that serves as a part of it.
+func (m *Memory) Holds(path string) bool {
+	return m.Dir != "" && Within(path, m.Dir) || WithinAny(path, m.Snapshots)
+}
+
 // Keeps reports whether a real path is of the software that m is for, and is not input.
 func (m *Memory) Keeps(path string) bool { return WithinAny(path, m.Dirs) && !WithinAny(path, m.Input) }
 

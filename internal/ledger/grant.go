@@ -46,6 +46,14 @@ func (c *Core) Fetches(id item.ID) int {
 	return int(n.logged - n.unused)
 }
 
+// Age returns about how many grants have been logged since id's last, if it has had one. Only the leader knows.
+func (c *Core) Age(id item.ID) (grants int, granted bool) {
+	if c.Fetches(id) == 0 {
+		return 0, false
+	}
+	return int(c.index.grants - c.index.counts[counterOf(id)].latest), true
+}
+
 // Grant permits one fetch of id, if Fetches still returns seen. It calls done
 // once, now or from a later call of the Core, and done must not call the Core.
 func (c *Core) Grant(now time.Duration, id item.ID, seen int, done func(error)) {
@@ -77,9 +85,9 @@ func (c *Core) grant(id item.ID, seen int) error {
 		if err := c.append(countEntry(of, batch)); err != nil {
 			return err
 		}
-		n = count{logged: n.logged + int32(batch), unused: int32(batch)}
+		n = count{logged: n.logged + int32(batch), unused: int32(batch), latest: c.index.grants}
 	}
-	c.index.counts[of] = count{logged: n.logged, unused: n.unused - 1, refundable: true}
+	c.index.counts[of] = count{logged: n.logged, unused: n.unused - 1, latest: n.latest, refundable: true}
 	return nil
 }
 

@@ -14,6 +14,7 @@ type index struct {
 	truncations int // the log's, when the index was begun
 	counts      map[counter]count
 	values      map[item.ID]place
+	grants      int32 // how many it has taken in; it may wrap around
 	settled     map[term]bool
 	parts       int // the size of the entryParts just before end
 }
@@ -22,6 +23,8 @@ type index struct {
 type count struct {
 	// logged is the sum of its entries. Of those, this leader has yet to hand out unused.
 	logged, unused int32
+	// latest is the index's count of grants at its last.
+	latest int32
 	// refundable says that the last grant was made by this leader.
 	refundable bool
 }
@@ -59,7 +62,11 @@ func (x *index) update(l *log, before int) {
 		case entryCount:
 			of, grants := e.count()
 			n := x.counts[of]
-			x.counts[of] = count{logged: n.logged + int32(grants), unused: n.unused}
+			if grants > 0 {
+				x.grants++
+				n.latest = x.grants
+			}
+			x.counts[of] = count{logged: n.logged + int32(grants), unused: n.unused, latest: n.latest}
 		case entryPart:
 			parts = x.parts + len(e)
 		case entryValue:

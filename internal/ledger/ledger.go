@@ -121,6 +121,13 @@ func (l *Ledger) Fetches(id item.ID) int {
 	return l.core.Fetches(id)
 }
 
+// Age is [Core.Age].
+func (l *Ledger) Age(id item.ID) (grants int, granted bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.core.Age(id)
+}
+
 // Get is [Core.Get].
 func (l *Ledger) Get(id item.ID) (value []byte, ok bool) {
 	l.mu.Lock()

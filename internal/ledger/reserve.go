@@ -59,7 +59,7 @@ func (c *Core) reserve(of counter) error {
 	if err := c.append(countEntry(of, 1)); err != nil {
 		return err
 	}
-	c.index.counts[of], l.reserved = count{logged: 1, unused: 1}, append(l.reserved, reservation{of, c.log.end()})
+	c.index.counts[of], l.reserved = count{logged: 1, unused: 1, latest: c.index.grants}, append(l.reserved, reservation{of, c.log.end()})
 	return nil
 }
 

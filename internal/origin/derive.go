@@ -2,6 +2,8 @@ package origin
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
@@ -13,7 +15,10 @@ import (
 func (r *Root) fromOtherItem(ctx context.Context, f *fetch) (found bool, err error) {
 	var answer item.Answer
 	switch key := f.key; {
-	case isRange(key) && f.urgency == item.Demand && r.below(key) > 0 && r.left(key) <= 0:
+	case key.Kind == item.KindGuess:
+		answer, err = r.guess(ctx, f)
+		found = true
+	case isRange(key) && f.urgency == item.Demand && r.below(key) > 0 && (r.left(key) <= 0 || r.hasFreshPiece(key)):
 		if answer, found, err = r.cutPiece(ctx, f); !found && err == nil {
 			answer, err = r.assemble(ctx, f)
 			found = true
@@ -35,11 +40,26 @@ func (r *Root) fromOtherItem(ctx context.Context, f *fetch) (found bool, err err
 	if !found || err != nil {
 		return false, err
 	}
+	if f.key.IsPart() || r.below(f.key) > 0 { // a keeper's copy could push out the only one of what it was made from
+		return true, r.Cache.Add(f.key, answer, Budget{Left: r.Spec.MaxFetches}, nil)
+	}
 	return true, r.cache(f.key, answer)
 }
 
-// cutPiece takes a piece from an item around it that the job has, or from its chunk if the job has
-// room for that. The chunk costs storage no more than the piece, and then none of it need be fetched twice.
+// guess returns the piece that a guess stands for, if the job has it or can spare the first fetch of its bytes.
+func (r *Root) guess(ctx context.Context, f *fetch) (item.Answer, error) {
+	piece, urgency := f.key, f.urgency
+	if piece.Kind = item.KindPiece; r.left(piece) < max(r.Spec.MaxFetches, 2) {
+		urgency = item.Idle
+	}
+	answer, err := r.items(urgency).Whole(ctx, piece)
+	if errors.Is(err, ErrUnwanted) {
+		err = item.ErrCostlyGuess
+	}
+	return answer, err
+}
+
+// cutPiece takes a piece from an item around it that the job has.
 func (r *Root) cutPiece(ctx context.Context, f *fetch) (answer item.Answer, found bool, err error) {
 	for _, around := range f.key.Around() {
 		switch _, waitsForPiece := r.assembling.Load(around); {
@@ -48,10 +68,6 @@ func (r *Root) cutPiece(ctx context.Context, f *fetch) (answer item.Answer, foun
 			r.awaitCopy(ctx, around)
 			answer, found = r.Cache.ReadPart(around, f.key)
 			err = ctx.Err()
-		case around.Kind == item.KindChunk && r.fetchedBytes.Load() < r.keepable() && r.below(around) == 0 && !r.Peers.Crowded():
-			answer, err = r.items(f.urgency).Whole(ctx, around)
-			from, to := f.key.Within(around, len(answer.Body))
-			answer.Body, found = answer.Body[from:to], true
 		default:
 			answer, found = r.Cache.ReadPart(around, f.key)
 		}
@@ -62,8 +78,15 @@ func (r *Root) cutPiece(ctx context.Context, f *fetch) (answer item.Answer, foun
 	return answer, found, err
 }
 
-// assemble makes a range from its halves. A piece that has used up its fetches is being kept,
-// and bars a fetch of the whole, while the rest may still be fetched.
+// hasFreshPiece reports whether a part of a range has just been fetched, and the job still has it.
+func (r *Root) hasFreshPiece(key item.Key) bool {
+	return slices.ContainsFunc(key.Halves(), func(half item.Key) bool {
+		return r.readers.isFresh(r.id(half)) && (r.Cache.Has(half) || r.Peers.Recover(r.ctx, half, r.budget(half))) || r.hasFreshPiece(half)
+	})
+}
+
+// assemble makes a range from its halves. So a piece that the job has is not fetched again,
+// and one that has used up its fetches does not bar the rest.
 func (r *Root) assemble(ctx context.Context, f *fetch) (whole item.Answer, _ error) {
 	r.assembling.Store(f.key, true)
 	defer r.assembling.Delete(f.key)

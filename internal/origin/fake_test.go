@@ -135,6 +135,9 @@ func (f *fake) Add(key item.Key, a answer, _ Budget, kept func()) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.cached[key] = a
+	if kept == nil {
+		return nil
+	}
 	chunks := len(a.Body) / item.ChunkSize
 	time.AfterFunc(occupy(&f.linkFree, time.Duration(chunks)*f.perChunk), func() {
 		f.locked(func() { f.keptChunks += chunks })
@@ -156,7 +159,7 @@ func (f *fake) Crowded() bool                                       { return f.c
 
 func (f *fake) Renew(item.Key) {}
 
-func (f *fake) LatestReads(context.Context) map[int][]item.ID { return nil }
+func (f *fake) Readings(context.Context) map[int]Reading { return nil }
 
 func (f *fake) Search(context.Context, item.Key, Budget) (found bool, silent int, canKeep bool) {
 	f.did("ask all")
@@ -164,6 +167,8 @@ func (f *fake) Search(context.Context, item.Key, Budget) (found bool, silent int
 }
 
 func (f *fake) Leading() bool { return true }
+
+func (f *fake) Age(item.ID) (int, bool) { return 0, false }
 
 func (f *fake) Fetches(id item.ID) (n int) {
 	f.locked(func() { n = f.counts[id] })

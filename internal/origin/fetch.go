@@ -20,6 +20,9 @@ import (
 // a fetch which a rank may come to need.
 var ErrUnwanted = errors.New("not worth another fetch from storage")
 
+// errMemoryCrowds has nodes read files from storage instead. The memory's chunks would be fetched until they had to be kept for good.
+var errMemoryCrowds = errors.New("the job's caches have no room for the launch memory")
+
 // A fetch is one attempt to get an item.
 type fetch struct {
 	key     item.Key
@@ -98,11 +101,13 @@ func (r *Root) fetch(ctx context.Context, f *fetch) error {
 	return r.fromStorage(ctx, f)
 }
 
-// unwanted reports whether f is a prefetch of bytes that have been fetched before, and
-// is not urgent enough to spend one of the fetches that they have left.
+// unwanted reports whether f is a prefetch that is not urgent enough to spend one of the fetches that its bytes have left.
 func (r *Root) unwanted(f *fetch) bool {
-	if f.urgency == item.Demand || f.seen+r.overlapping(f.key) == 0 {
+	if f.urgency == item.Demand {
 		return false
+	}
+	if f.seen+r.overlapping(f.key) == 0 { // an only fetch must be sure to be kept until its reader comes
+		return r.Spec.MaxFetches == 1 && f.key.Kind != item.KindListing && r.started() && (r.fetchedBytes.Load() > r.keepable()*3/4 || r.Peers.Crowded())
 	}
 	if r.isOvershoot(f) {
 		return true
@@ -116,6 +121,9 @@ func (r *Root) unwanted(f *fetch) bool {
 func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	if r.unwanted(f) || r.isBroken(f) {
 		return ErrUnwanted
+	}
+	if f.seen > 0 && f.key.Kind == item.KindChunk && r.Spec.Memory.Holds(f.key.Path) && !slices.Contains(r.Spec.Snapshots, f.key.Path) && r.Peers.Crowded() {
+		return errMemoryCrowds
 	}
 	err := r.prepare(ctx, f)
 	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
@@ -144,7 +152,7 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	answer, err := r.readGranted(f, buf[:])
 	leaveLane()
 	if errors.Is(err, ledger.ErrSpent) {
-		return r.errSpent(f.key)
+		return r.failPreload(f.key, r.errSpent(f.key))
 	} else if err != nil {
 		r.noteFailure(f, err)
 		return err

@@ -141,6 +141,42 @@ func TestAPageIsFetchedThreeTimesInAllWhateverPiecesItIsIn(t *testing.T) {
 	})
 }
 
+func TestAKernelsGuessTakesOnlyAFirstFetch(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		guess := piece
+		guess.Kind = item.KindGuess
+		require.NoError(f, f.demand(guess))
+		f.lose(guess, 0)
+		require.NoError(f, f.demand(guess))
+		f.hasDone("grant", "read")
+		f.lose(guess, 0)
+		f.lose(piece, 1)
+		require.ErrorIs(f, f.demand(guess), item.ErrCostlyGuess)
+	})
+}
+
+func TestACrowdedJobFetchesNoChunkOfItsMemoryAgain(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.root.Spec.Memory.Snapshots = []string{large.Path}
+		f.lose(chunk, 1)
+		require.NoError(f, f.demand(chunk))
+		f.lose(chunk, 1)
+		f.crowded = true
+		require.ErrorIs(f, f.demand(chunk), errMemoryCrowds)
+	})
+}
+
+func TestAPreloadThatHasLostAnItemForGoodIsRefusedAtOnce(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		hold := f.root.spawn(func() error { return f.root.sleep(time.Minute) })
+		f.root.hold.Store(hold)
+		f.root.loading.Store(&walk{root: f.root, required: true, tops: []string{"/d"}})
+		f.lose(chunk, 3)
+		require.ErrorIs(f, f.demand(chunk), item.ErrSpent)
+		require.True(f, item.IsRefusal(hold.outcome()))
+	})
+}
+
 func TestAnAnswerThatAnEarlierRootPublishedBeatsAMiss(t *testing.T) {
 	withRoot(t, []item.Key{item.EntryOf("/d/sub")}, func(f *fake) {
 		key, earlier := item.EntryOf("/d/sub/absent"), (&item.Refusal{Errno: syscall.ESTALE}).Answer()

@@ -47,6 +47,9 @@ func (r *Root) HandIn(ctx context.Context, late LateRead) error {
 // MayHedge reports whether an item that is stuck at storage has a fetch to spare, when a rank has waited
 // so long for it. The last is staked only shortly before this root would take it, and only if it can be handed in.
 func (r *Root) MayHedge(key item.Key, waited time.Duration) bool {
+	if key.Kind == item.KindGuess { // it only waits for its piece
+		return false
+	}
 	left := r.left(key)
 	return left > 1 || left == 1 && key.Kind != item.KindListing && waited >= r.lastFetchWait()+r.Spec.Patience()/12
 }

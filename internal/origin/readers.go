@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -25,13 +26,22 @@ const (
 	stuckAfter, blockedAfter = 6 * time.Second, 250 * time.Millisecond
 	// waitsPerCall is what a rank's wait is a part of its patience. One call may need nine chunks.
 	waitsPerCall = 16
+	// briefWeight is how many times a piece or a last fetch counts, since keepers turn those over in a third of their room.
+	briefWeight = 3
+	// firstStamp leaves room for what earlier roots have fetched.
+	firstStamp = 1 << 56
 )
 
 // A slidingWindow follows the job's nodes through what has been fetched. It does not wait.
 type slidingWindow struct {
-	size int64
+	// longestStep has surveys come in time even if all disks fill.
+	longestStep int64
 
 	mu sync.Mutex // guards the fields below
+	// size is how far a node may lead, and reach how far behind one can be and still be waited for.
+	size, reach int64
+	// fetches counts the items behind clock.
+	fetches int64
 	// clock counts the bytes fetched, and tail is the slowest node's place on it at the last survey.
 	clock, tail int64
 	// stamps and older have the clock at each item's fetch. They change places at turnAt.
@@ -52,15 +62,22 @@ type reader struct {
 	since    time.Time
 }
 
-// newSlidingWindow leaves a fifth of what the caches keep as slack, since each keeper evicts by its own share.
-func newSlidingWindow(keepable int64) *slidingWindow {
-	return &slidingWindow{size: keepable / 5 * 4, nodes: map[int]*reader{}}
+// newSlidingWindow is given what the caches keep, and what they would with no disks.
+func newSlidingWindow(keepable, inMemory int64) *slidingWindow {
+	w := &slidingWindow{longestStep: cmp.Or(inMemory, keepable) / 4, clock: firstStamp, tail: firstStamp, surveyed: firstStamp, nodes: map[int]*reader{}}
+	w.resize(keepable)
+	return w
+}
+
+// resize leaves a fifth of what the caches keep as slack, since each keeper evicts by its own share.
+func (w *slidingWindow) resize(keepable int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.size = keepable / 5 * 4
+	w.reach = max(w.reach, w.size*3/2)
 }
 
 func (w *slidingWindow) step() int64 { return w.size / windowSteps }
-
-// reach is how far behind a node can be and still find copies, since the window leaves some slack.
-func (w *slidingWindow) reach() int64 { return w.size * 3 / 2 }
 
 func (w *slidingWindow) stampOf(id item.ID) (stamp int64, ok bool) {
 	if stamp, ok = w.stamps[id]; !ok {
@@ -75,20 +92,51 @@ func (w *slidingWindow) follows(id item.ID, place int64) bool {
 	return ok && stamp >= place-w.step()
 }
 
+// isFresh reports whether an item was fetched within the last window.
+func (w *slidingWindow) isFresh(id item.ID) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.follows(id, w.clock-w.size)
+}
+
 // fetched stamps an item, and reports whether the caller is to start surveys.
 func (w *slidingWindow) fetched(id item.ID, bytes int) (survey bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.clock >= w.turnAt {
-		w.stamps, w.older, w.turnAt = map[item.ID]int64{}, w.stamps, w.clock+w.reach()
+		w.stamps, w.older, w.turnAt = map[item.ID]int64{}, w.stamps, w.clock+w.reach
 	}
 	if !w.follows(id, w.tail) { // or else it was lost before the slowest node came, and keeps its place
 		w.stamps[id] = w.clock
 	}
-	w.clock += int64(bytes)
-	survey = !w.surveying && w.clock-w.surveyed > w.step()
+	w.clock, w.fetches = w.clock+int64(bytes), w.fetches+1
+	survey = !w.surveying && w.clock-w.surveyed > min(w.step(), w.longestStep)
 	w.surveying = w.surveying || survey
 	return survey
+}
+
+// unstamped returns the items that have no place, for as long as an earlier root's fetches are within reach.
+func (w *slidingWindow) unstamped(latest map[int][]item.ID) map[item.ID]bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	found := map[item.ID]bool{}
+	for _, ids := range latest {
+		for _, id := range ids {
+			if _, ok := w.stampOf(id); !ok && w.clock-firstStamp < w.reach {
+				found[id] = true
+			}
+		}
+	}
+	return found
+}
+
+// inherit stamps an item that was fetched so many fetches ago, unless that was under this root. Those are taken to be as large as its own.
+func (w *slidingWindow) inherit(id item.ID, age int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if before := int64(age) - w.fetches; before >= 0 {
+		w.stamps[id] = firstStamp - before*((w.clock-firstStamp)/w.fetches)
+	}
 }
 
 // limit returns how far ahead of the slowest node a fetch may be. Guesses stop first.
@@ -116,7 +164,7 @@ func (w *slidingWindow) update(latest map[int][]item.ID, now time.Time) (again b
 			w.nodes[node] = &reader{furthest: -1}
 		}
 		n := w.nodes[node]
-		place, ok := w.place(ids, max(n.floor, w.clock-w.reach()))
+		place, ok := w.place(ids, max(n.floor, w.clock-w.reach))
 		switch {
 		case !ok:
 			continue
@@ -154,19 +202,32 @@ func (w *slidingWindow) place(ids []item.ID, floor int64) (_ int64, ok bool) {
 
 // stamp notes a fetch of so many bytes of content, and surveys the nodes if that is due.
 func (r *Root) stamp(key item.Key, size int) {
+	if key.Kind == item.KindPiece || size > 0 && r.left(key) <= 0 {
+		size *= briefWeight
+	}
 	if !r.readers.fetched(r.id(key), size) {
 		return
 	}
 	r.Scheduler.After(0, func() {
 		for {
 			began := r.Scheduler.Now()
-			latest := r.Peers.LatestReads(r.ctx)
+			latest := r.survey()
+			r.stampInherited(latest)
 			now := r.Scheduler.Now()
 			if !r.readers.update(latest, now) || r.sleep(max(now.Sub(began), surveyPause)) != nil {
 				return
 			}
 		}
 	})
+}
+
+// stampInherited places what nodes are reading of an earlier root's fetches, by the order of the ledger's grants.
+func (r *Root) stampInherited(latest map[int][]item.ID) {
+	for id := range r.readers.unstamped(latest) {
+		if age, granted := r.Ledger.Age(id); granted {
+			r.readers.inherit(id, age)
+		}
+	}
 }
 
 // awaitReaders slows a fetch of content that would leave a node behind. A guess is refused.

@@ -20,7 +20,7 @@ func chunkID(n int) item.ID { return item.Salt{}.ID(item.ChunkOf("/input", uint3
 
 // newRace has fetched 170 chunks.
 func newRace() *race {
-	r := &race{slidingWindow: newSlidingWindow(200 * item.ChunkSize)}
+	r := &race{slidingWindow: newSlidingWindow(200*item.ChunkSize, 0)}
 	for ; r.fetches < 170; r.fetches++ {
 		r.fetched(chunkID(r.fetches), item.ChunkSize)
 	}

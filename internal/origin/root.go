@@ -20,6 +20,7 @@ package origin
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,8 +64,16 @@ type Peers interface {
 	Renew(item.Key)
 	// Crowded reports whether last copies have had to give way for lack of room.
 	Crowded() bool
-	// LatestReads returns, for each node that answers, the items that its ranks have just asked for, the latest last.
-	LatestReads(context.Context) map[int][]item.ID
+	// Readings returns one for each node that answers.
+	Readings(context.Context) map[int]Reading
+}
+
+// A Reading is a node's answer to a survey.
+type Reading struct {
+	// Room is how many bytes its cache can hold just now.
+	Room int64
+	// Latest has the items that its ranks have just asked for, the latest last.
+	Latest []item.ID
 }
 
 // A Budget is how often an item has been fetched, and how often it still may be.
@@ -82,6 +91,7 @@ type Ledger interface {
 	Leading() bool
 
 	Fetches(item.ID) int
+	Age(item.ID) (grants int, granted bool)
 	Grant(_ context.Context, id item.ID, seen int) error
 	Reserve(item.ID) error
 	Refund(item.ID)
@@ -150,6 +160,8 @@ type Root struct {
 	assembling sync.Map
 
 	fetches, refetches, prefetched, fetchedBytes atomic.Int64
+	// meanRoom is the size of a node's cache: this one's, until a survey has told the mean.
+	meanRoom atomic.Int64
 	// silence is nil unless the latest search has found nodes silent.
 	silence atomic.Pointer[silence]
 	// warned is done once the user has been told that the job does not fit.
@@ -177,7 +189,8 @@ func New(ctx context.Context, c Config) *Root {
 	r := &Root{Config: c, ctx: ctx, salt: c.Spec.Key.Salt(), queue: newQueue(c)}
 	r.lanes.dirs = map[string]*window.Queue[*fetch, func()]{}
 	r.dirs, _ = lru.New[string, *directory](knownDirs) // fails only for a size below 1
-	r.record.root, r.readers = r, newSlidingWindow(r.keepable())
+	r.meanRoom.Store(c.CacheSize)
+	r.record.root, r.readers = r, newSlidingWindow(r.keepable(), status.Keepable(c.ArenaSize, len(c.Spec.Nodes)))
 	return r
 }
 
@@ -212,7 +225,21 @@ func (r *Root) Unkept() int64 {
 func (r *Root) Order() []byte { return item.FormatOrder(r.record.keys()) }
 
 // allCaches returns the size of the job's caches together.
-func (r *Root) allCaches() int64 { return r.CacheSize * int64(len(r.Spec.Nodes)) }
+func (r *Root) allCaches() int64 { return r.meanRoom.Load() * int64(len(r.Spec.Nodes)) }
 
 // keepable returns how much of storage the job's caches can keep.
-func (r *Root) keepable() int64 { return status.Keepable(r.CacheSize, len(r.Spec.Nodes)) }
+func (r *Root) keepable() int64 { return status.Keepable(r.meanRoom.Load(), len(r.Spec.Nodes)) }
+
+// survey asks the nodes what they have just read, and notes how much room they have.
+func (r *Root) survey() (latest map[int][]item.ID) {
+	latest = map[int][]item.ID{}
+	total, least := int64(0), int64(math.MaxInt64)
+	for node, reading := range r.Peers.Readings(r.ctx) {
+		latest[node], total, least = reading.Latest, total+reading.Room, min(least, reading.Room)
+	}
+	if len(latest) > 0 {
+		r.meanRoom.Store(total / int64(len(latest)))
+		r.readers.resize(status.Keepable(least, len(r.Spec.Nodes))) // all keepers get equal shares, so the smallest evicts soonest
+	}
+	return latest
+}

@@ -101,7 +101,7 @@ func (r *Root) errSpent(key item.Key) error {
 	if r.Peers.Crowded() {
 		why = r.tooSmall()
 	}
-	return fmt.Errorf("%v has been fetched from storage %d times, the most that this job may, and no node has it any more: %s", key, r.Spec.MaxFetches, why)
+	return fmt.Errorf("%v has been fetched from storage %d times, the most that this job may, and %w: %s", key, r.Spec.MaxFetches, item.ErrSpent, why)
 }
 
 func (r *Root) tooSmall() string {

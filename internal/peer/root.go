@@ -16,6 +16,7 @@ import (
 	"kestrel.example/treecache/internal/origin/remember"
 	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/core"
+	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/keep"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/store"
@@ -195,9 +196,9 @@ func (c rootCache) Crowded() (crowded bool) {
 	return crowded
 }
 
-func (c rootCache) LatestReads(ctx context.Context) map[int][]item.ID {
-	latest, _ := await(ctx, c.node, c.core.LatestReads)
-	return latest
+func (c rootCache) Readings(ctx context.Context) map[int]origin.Reading {
+	readings, _ := await(ctx, c.node, c.core.Readings)
+	return readings
 }
 
 func (c rootCache) Recover(ctx context.Context, key item.Key, b origin.Budget) bool {
@@ -249,15 +250,24 @@ func (c rootCache) hold(id item.ID, header, body []byte) (release func(), err er
 // to its usual keepers. One paused node on the way through the tree would leave
 // the root with the only copy for a second.
 func (c rootCache) scatter(id item.ID, sealed item.Sealed) {
-	body := append(protocol.EncodeID(id), sealed...)
 	keepers := c.topology.Keepers(id)
 	nodes := append(c.otherMembers(), keepers[:min(2, len(keepers))]...)
 	slices.Sort(nodes)
-	for _, node := range slices.Compact(nodes) {
-		if node != c.self {
-			c.post(node, protocol.OpHave, body)
+	most := int(keep.MaxUnkept(c.store.Memory(), len(c.spec.Nodes)))
+	d := link.Delivery{Op: protocol.OpHave, Head: protocol.EncodeID(id), ID: id, Size: len(sealed), Load: func() []byte { return sealed }, Due: dueFor(protocol.Demand)}
+	c.do(func() {
+		for _, node := range slices.Compact(nodes) {
+			if node == c.self || c.core.Health.Verdict(node) != health.Up || c.core.Health.Congested(node) || !c.core.Health.Post(node) {
+				continue
+			}
+			// As messages, these would hold up the calls that each last fetch waits for on a slow link.
+			if o := c.dialled[node]; o.link != nil && o.link.Backlog() < most {
+				o.link.Deliver(d)
+			} else if o.link == nil && len(o.unsent) < maxUnsent {
+				network(c).Ask(node, d.Op, slices.Concat(d.Head, sealed))
+			}
 		}
-	}
+	})
 }
 
 func (n *node) otherMembers() []topology.Node {

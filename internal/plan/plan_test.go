@@ -85,7 +85,7 @@ func (w *world) start(spec job.Spec, earlier ...item.Key) {
 	live, err := view.Live(w.t.Context(), w)
 	if w.readAhead > 0 {
 		room := view.Room{Ahead: w.readAhead, Job: 1 << 40}
-		live, err = view.LiveAhead(w.t.Context(), w, room, readahead.New(w, room, readahead.Paging{}))
+		live, err = view.LiveAhead(w.t.Context(), w, room, readahead.New(w, room, func() bool { return false }, readahead.Paging{}))
 	}
 	require.NoError(w.t, err)
 	p := New(w.t.Context(), live, Config{Spec: &spec, Recorder: w.recorder, Budget: budget, Memory: 3 << 30, Keepable: 1 << 30, Cores: 1, Ask: w.Prefetch, Prove: w.prove})

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -144,9 +146,18 @@ func (n *liveNode) ReadAt(ctx context.Context, p []byte, off int64) error {
 		thread, _ := ctx.Value(ThreadKey{}).(uint32)
 		kind = n.tree.ahead.Note(LargeFile{path, n.entry.Size, n.streamed}, Read{off, int64(len(p)), thread})
 	}
+	keys := item.Cover(kind, path, off, end)
+	if kind == item.KindPiece {
+		keys = slices.Values(piecesFor(ctx, LargeFile{Path: path, Size: n.entry.Size}, off, end))
+	}
+	return readItems(ctx, items, keys, p, off)
+}
+
+// readItems fills p from the items that cover it, side by side.
+func readItems(ctx context.Context, items Items, keys iter.Seq[item.Key], p []byte, off int64) (err error) {
 	var reads errgroup.Group
-	var err error
-	for key := range item.Cover(kind, path, off, end) {
+	end := off + int64(len(p))
+	for key := range keys {
 		start, length := key.Range()
 		part, skip := p[max(start-off, 0):min(start+length, end)-off], int(max(off-start, 0))
 		if start+length < end {

@@ -63,6 +63,9 @@ func New(local job.Local, cache *os.File, report func(*status.Front), finish fun
 // Memory returns how many bytes of items the node can have at hand.
 func (c *Client) Memory() int64 { return c.cache.Memory() }
 
+// Crowded reports whether the job has had to give up items for lack of room.
+func (c *Client) Crowded() bool { return c.cache.JobIsCrowded() }
+
 func (c *Client) stayConnected(dir job.Dir) {
 	const firstPause, longestPause = 2 * time.Millisecond, 100 * time.Millisecond
 	for pause := firstPause; ; pause = min(pause*3/2, longestPause) {
@@ -176,9 +179,14 @@ func (c *Client) Whole(ctx context.Context, key item.Key) (answer item.Answer, e
 
 // ReadAt fills all of p with the bytes of an item's body from off.
 func (c *Client) ReadAt(ctx context.Context, key item.Key, p []byte, off int) error {
-	if key.Kind == item.KindSlice && c.cache.InMemory(c.salt.ID(key.Chunk())) {
+	if key.IsPart() && c.cache.InMemory(c.salt.ID(key.Chunk())) {
 		start, _ := key.Range()
 		key, off = key.Chunk(), off+int(start%item.ChunkSize)
 	}
 	return c.read(ctx, key, func(id item.ID) error { return c.cache.ReadAt(id, p, off) })
+}
+
+// IsLast reports whether an item that has been read came by its last allowed fetch.
+func (c *Client) IsLast(key item.Key) bool {
+	return c.cache.Marks(c.salt.ID(key))&store.FromLastFetch != 0
 }

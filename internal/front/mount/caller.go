@@ -221,6 +221,16 @@ func (c caller) call() systemCall {
 	return parseCall(text)
 }
 
+// glance is call for a thread that may well have gone on with its work, as one does that reads ahead.
+func (c caller) glance() systemCall {
+	text := c.file("syscall")
+	if text == "running\n" {
+		time.Sleep(time.Millisecond)
+		text = c.file("syscall")
+	}
+	return parseCall(text)
+}
+
 func parseCall(text string) systemCall {
 	s := systemCall{number: unknownCall}
 	_, _ = fmt.Sscan(text, &s.number, &s.args[0], &s.args[1], &s.args[2], &s.args[3], &s.args[4]) // as many as there are
@@ -319,6 +329,11 @@ var twoPathCalls = append(map[string][]int{"amd64": {82, 86, 264}, "arm64": {38}
 // populates reports whether a call brings in the pages of a mapping. Linux has it try a page that fails again and again.
 func (s systemCall) populates() bool {
 	return slices.Contains([]int{unix.SYS_MMAP, unix.SYS_MREMAP, unix.SYS_MLOCK, unix.SYS_MLOCK2, unix.SYS_MLOCKALL}, s.number)
+}
+
+// readsUntold reports whether a call reads a range that its arguments do not show.
+func (s systemCall) readsUntold() bool {
+	return slices.Contains([]int{unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE, unix.SYS_IO_URING_ENTER}, s.number)
 }
 
 // mayStat reports whether a call may be stat, by which Python tries each directory of its search path.

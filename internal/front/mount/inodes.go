@@ -30,8 +30,10 @@ type inode struct {
 	// link says how a symlink reads, which may depend on who first asked.
 	link *retargeted
 	// parent and name are where the node was first found. The root has no parent, and a blank neither.
-	parent   *inode
-	name     string
+	parent *inode
+	name   string
+	// others are the hard links by which it has been found since.
+	others   atomic.Pointer[[]hardLink]
 	identity identity
 	acl      []byte
 
@@ -170,6 +172,8 @@ func (t *inodes) hold(parent *inode, name string, child view.Node) uint64 {
 		}
 		n.node, n.parent, n.name, n.acl = child, parent, name, aclOf(entry)
 		t.save(n)
+	} else if entry.IsFile() {
+		n.noteLink(hardLink{parent, name})
 	}
 	return n.id
 }

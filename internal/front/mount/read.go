@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 )
@@ -38,6 +40,28 @@ var mostReading = sync.OnceValue(func() int64 {
 	return min(usersLimit, maxBackground) * 3 / 4
 })
 
+// Needed is the method of view.Call. Where the caller's call does not tell, all of the request is needed.
+func (w *wait) Needed() (off, end int64) {
+	off, end = int64(w.off), int64(w.end)
+	if w.direct {
+		return off, end
+	}
+	w.fs.beforeWait()
+	call := w.caller.glance()
+	if call.number == unix.SYS_READ || call.number == unix.SYS_PREAD64 {
+		start, _ := w.caller.startOf(call)
+		if to := start + min(call.args[2], item.MaxOffset); start < w.off+item.MinPiece && w.end < to+item.MinPiece {
+			return int64(start), int64(to)
+		}
+	} else if call.readsUntold() || call.number == unknownCall && (w.caller == 0 || w.caller.isHidden()) {
+		return off, end
+	}
+	if w.isReadAhead() {
+		return off, off
+	}
+	return off, end
+}
+
 // openedToRun is the kernel's mark on a file that execve has opened.
 const openedToRun = 0x20
 
@@ -64,8 +88,12 @@ func (fs *fileSystem) read(in *fuse.ReadIn, arrived time.Time, buf []byte) (int,
 		size := uint64(file.Entry().Size)
 		buf = buf[:min(uint64(in.Size), size-min(size, in.Offset))]
 		if len(buf) > 0 {
-			err = file.ReadAt(w, buf, int64(in.Offset))
+			err = w.inode.readAt(w, file, buf, int64(in.Offset))
 		}
+	}
+	if errors.Is(err, item.ErrCostlyGuess) { // no rank sees this
+		w.finish(nil, item.Entry{})
+		return 0, fuse.EIO
 	}
 	if w.finish(err, item.Entry{}); err != nil {
 		return 0, fs.fail(w.question, err)

@@ -28,7 +28,7 @@ const mayDrop = 3 * gib
 
 func newKernel(size int64) *kernel {
 	k := &kernel{pages: make([]bool, size/pageSize), arrived: size}
-	k.rule, k.file = New(k, view.Room{Ahead: 64 * mib, Node: 1 << 40, Job: 1 << 40}, Paging{k, mayDrop}), newFile(size)
+	k.rule, k.file = New(k, view.Room{Ahead: 64 * mib, Node: 1 << 40, Job: 1 << 40}, func() bool { return false }, Paging{k, mayDrop}), newFile(size)
 	return k
 }
 

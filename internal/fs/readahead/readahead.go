@@ -38,20 +38,24 @@ type Items interface {
 type Rule struct {
 	items Items
 	room  view.Room
+	// crowded reports whether the job has had to give up items for lack of room.
+	crowded func() bool
 
 	mu    sync.Mutex // guards the fields below
 	runs  runs
 	seeks seeks
+	debt  debt
 	pager pager
 	// filled is the cost of all that was fetched for scattered reads.
 	filled int64
 }
 
 // New returns a Rule that has seen no read.
-func New(items Items, room view.Room, paging Paging) *Rule {
+func New(items Items, room view.Room, crowded func() bool, paging Paging) *Rule {
 	return &Rule{
-		items: items, room: room, runs: runs{anywhere: map[fileID]*run{}},
+		items: items, room: room, crowded: crowded, runs: runs{anywhere: map[fileID]*run{}},
 		seeks: seeks{room: room, byFile: map[fileID]bool{}, chunks: map[fileChunk]int{}},
+		debt:  debt{cache: room.Node, loans: map[fileChunk]*loan{}},
 		pager: pager{Paging: paging, items: items, lead: min(room.Ahead/2, maxLead), maxTrail: firstTrail, dropped: map[fileChunk]int{}},
 	}
 }
@@ -66,11 +70,27 @@ func (a *Rule) Note(file view.LargeFile, read view.Read) item.Kind {
 	r, sought := a.runs.add(f, read, mayScatter)
 	a.seeks.note(r.onward, read.Off, sought)
 	kind := a.seeks.kindFor(r.onward, read.Off)
+	if a.owes(r) {
+		a.debt.begin(r, read.Off)
+		why := forSeek
+		if r.onward.isStream() {
+			why = forStream
+		}
+		if !a.debt.take(r, read.Off, why) || !a.debt.take(r, read.Off+read.Length-1, why) {
+			kind = item.KindPiece
+		}
+		defer a.debt.repay(r, read.Off, read.Off+read.Length)
+	}
 	if r.proved() && kind != item.KindPiece { // which leaves no room for a guess
 		a.fetch(r, kind)
 		a.pager.follow(r.onward)
 	}
 	return kind
+}
+
+// owes reports whether the chunks that r takes count as a debt.
+func (a *Rule) owes(r *run) bool {
+	return !r.sparse() && r.Size <= item.MaxPieced && a.seeks.isWide() && a.crowded()
 }
 
 // fetch asks for as many of r's blocks as its window pays for, each only once.
@@ -79,6 +99,9 @@ func (a *Rule) fetch(r *run, kind item.Kind) {
 	var last item.Key
 	for block := max(r.fetched-r.next+r.step/2, 0) / r.step; block*r.cost() < window && r.next+block*r.step < size; block++ {
 		off := r.next + block*r.step
+		if a.owes(r) && !a.debt.take(r, off, forWindow) {
+			return
+		}
 		if r.fetched = off + r.step; r.scattered() {
 			a.filled += r.cost()
 		}

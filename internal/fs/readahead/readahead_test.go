@@ -22,11 +22,13 @@ type reader struct {
 	*Rule
 	fetched []item.Key
 	thread  uint32
+	// full says that the job is crowded.
+	full bool
 }
 
 func newReader(room view.Room) *reader {
 	rd := &reader{}
-	rd.Rule = New(rd, room, Paging{})
+	rd.Rule = New(rd, room, func() bool { return rd.full }, Paging{})
 	return rd
 }
 
@@ -272,27 +274,34 @@ func byPieces(rd *reader, files, size, record int) float64 {
 	return float64(count) / float64(len(order))
 }
 
+func crowded(room view.Room) *reader {
+	rd := newReader(room)
+	rd.full = true
+	return rd
+}
+
 func TestShuffledRecordsGoByPiecesOnceTheirChunksWouldNotFit(t *testing.T) {
 	for _, record := range []int{4 << 10, 32 << 10, view.KernelRead} {
 		room := view.Room{Ahead: 4 * mib, Node: 32 * mib, Job: 64 * mib}
-		assert.Zero(t, byPieces(newReader(room), 1, 60*mib, record), "they fit")
-		rd := newReader(room)
+		assert.Zero(t, byPieces(newReader(room), 30, 2*mib, record), "they fit")
+		assert.Zero(t, byPieces(crowded(room), 1, 7*mib, record), "the job can keep that for good")
+		rd := crowded(room)
 		assert.Greater(t, byPieces(rd, 1, 96*mib, record), 0.95, record)
-		assert.Greater(t, byPieces(newReader(room), 12, 8*mib, record), 0.93, record)
-		many := newReader(view.Room{Ahead: 4 * mib, Node: 32 * mib, Job: 200 * mib})
+		assert.Greater(t, byPieces(crowded(room), 12, 8*mib, record), 0.93, record)
+		many := crowded(view.Room{Ahead: 4 * mib, Node: 32 * mib, Job: 200 * mib})
 		for i := range int64(20) {
-			require.Equal(t, i >= 16, many.note(newFile(2*mib), mib, int64(record)).kind == item.KindPiece)
+			require.Equal(t, i >= 6, many.note(newFile(2*mib), mib, int64(record)).kind == item.KindPiece, i)
 		}
 
 		file := hugeFile() // a reader that goes on is a stream again
-		assert.Greater(t, readInOrder(t, rd, file, 900*mib, 920*mib), int64(920*mib))
+		assert.Greater(t, readInOrder(t, rd, file, 880*mib, 920*mib), int64(920*mib))
 		assert.False(t, rd.note(file, 920*mib, view.KernelRead).kind == item.KindPiece)
 	}
 }
 
 func TestRecordsThatAreShuffledFileByFileGoByChunks(t *testing.T) {
-	rd := newReader(view.Room{Ahead: 4 * mib, Node: 64 * mib, Job: 64 * mib})
-	for range 20 {
+	rd := crowded(view.Room{Ahead: 4 * mib, Node: 512 * mib, Job: 512 * mib})
+	for range 40 {
 		require.Zero(t, byPieces(rd, 1, 8*mib, 32<<10))
 	}
 }

@@ -82,6 +82,7 @@ type extent struct {
 	inherited int64
 	// paged is the end of what was put in the page cache, and passed of what has joined the trail.
 	paged, passed int64
+	bout          bout
 	// sought says that its start counts as a seek, and dense that it belongs to a stride which reads much of each chunk.
 	sought, dense bool
 }
@@ -98,6 +99,9 @@ func (r *run) cost() int64 { return max(r.length, min(r.step, item.ChunkSize)) }
 
 // shard returns how much of r's credit is its latest reader's. A rank that is behind begins just where its neighbour has ended.
 func (r *run) shard() int64 { return max(r.credit-r.inherited, 0) }
+
+// isStream reports whether r has read a chunk's worth, or from the start with nothing skipped and no seek in between.
+func (r *run) isStream() bool { return r.credit == r.end || r.credit >= item.ChunkSize }
 
 func (r *run) proved() bool { return r.credit >= r.proof }
 

@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// denseSeeks is how many seeks to a chunk show that it is used up while the node has it.
-	denseSeeks = 4
 	// fewChunks is how many a node takes whole before it asks for slices. Headers and indexes are the same for all nodes.
 	fewChunks = 16
 	// slicesPerChunk is how many slices take as much CPU as their whole chunk.
@@ -20,15 +18,12 @@ type seeks struct {
 	// files is the size of the files that have had any.
 	files  int64
 	byFile map[fileID]bool
-	// A round lasts until its chunks would fill half of the node's cache. It has had count seeks,
-	// of which firsts were the first in their file.
-	chunks        map[fileChunk]int
-	count, firsts int64
+	// count is how many seeks there have been.
+	count int64
+	// chunks counts those of a round, which lasts until its chunks would fill half of the node's cache.
+	chunks map[fileChunk]int
 	// spread says that a round has had more than fewChunks.
 	spread bool
-	// crowded says that, by the last round, scattered reads would evict each other's chunks.
-	// Each would then be fetched again for its other parts, until it had no fetch left.
-	crowded bool
 }
 
 // note counts r's latest read if it was a seek, and takes back one that has led to a stream.
@@ -36,7 +31,7 @@ func (s *seeks) note(r *run, off int64, sought bool) {
 	if r.credit >= item.ChunkSize {
 		if r.sought {
 			delete(s.chunks, fileChunk{r.id, chunkAt(r.start)})
-			s.count, s.spread, r.sought = max(s.count-1, s.firsts), len(s.chunks) > fewChunks, false
+			s.spread, r.sought = len(s.chunks) > fewChunks, false
 		}
 		return
 	}
@@ -44,27 +39,20 @@ func (s *seeks) note(r *run, off int64, sought bool) {
 		return
 	}
 	if !s.byFile[r.id] {
-		s.byFile[r.id], s.files, s.firsts = true, s.files+r.Size, s.firsts+1
+		s.byFile[r.id], s.files = true, s.files+r.Size
 	}
 	s.chunks[fileChunk{r.id, chunkAt(off)}]++
 	s.count, s.spread, r.sought = s.count+1, s.spread || len(s.chunks) > fewChunks, true
 	if int64(len(s.chunks))*item.ChunkSize > s.room.Node/2 {
-		// The more seeks met a new file, the more files there are yet to meet.
-		all := s.files / max(s.count-s.firsts, 1) * s.count
-		s.crowded = all > s.room.Job && s.count < denseSeeks*int64(len(s.chunks))
-		s.count, s.firsts = 0, 0
 		clear(s.chunks)
 	}
 }
 
-// kindFor returns what r's read at off should ask for.
+// kindFor returns what r's read at off should ask for, if its whole chunk may be fetched.
 func (s *seeks) kindFor(r *run, off int64) item.Kind {
-	fromStart := r.credit == r.end // with nothing skipped, and no seek in between
 	switch {
-	case fromStart || r.credit >= item.ChunkSize || r.Streamed || r.Size > item.MaxPieced:
+	case r.isStream() || r.Streamed || r.Size > item.MaxPieced:
 		return item.KindChunk
-	case s.crowded:
-		return item.KindPiece
 	case r.dense || r.credit >= minRun || r.library || !s.spread || s.chunks[fileChunk{r.id, chunkAt(off)}] > slicesPerChunk:
 		return item.KindChunk
 	case s.room.Job <= s.room.Node: // no other node could hold the chunk
@@ -73,4 +61,10 @@ func (s *seeks) kindFor(r *run, off int64) item.Kind {
 		return item.KindChunk
 	}
 	return item.KindSlice
+}
+
+// isWide reports whether ranks seek in more than the job could keep for good, should all of that run out of fetches.
+func (s *seeks) isWide() bool {
+	// The more seeks met a new file, the more files there are yet to meet.
+	return float64(s.files)*float64(s.count)/float64(max(s.count-int64(len(s.byFile)), 1)) > float64(s.room.Job/4)
 }

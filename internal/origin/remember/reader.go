@@ -147,10 +147,7 @@ func (r *Reader) inSoftware(name string) bool {
 	return r.spec.Memory.Keeps(name) && !r.linked.holds(name)
 }
 
-func (r *Reader) inMemory(name string) bool {
-	m := &r.spec.Memory
-	return m.Dir != "" && job.Within(name, m.Dir) || slices.Contains(m.Snapshots, name)
-}
+func (r *Reader) inMemory(name string) bool { return r.spec.Memory.Holds(name) }
 
 // Entry is storage.Reader's.
 func (r *Reader) Entry(ctx context.Context, req storage.EntryRequest, buf []byte) (item.Answer, error) {

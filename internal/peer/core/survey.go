@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"strconv"
 
-	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/origin"
 	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/transport/link"
@@ -43,15 +43,15 @@ func encode(s status.Summary) []byte {
 	return text
 }
 
-// LatestReads gathers the items that each node's ranks have just read.
-func (n *Node) LatestReads(done func(map[int][]item.ID)) {
+// Readings gathers what each node's ranks have just read, and its room.
+func (n *Node) Readings(done func(map[int]origin.Reading)) {
 	n.surveyAll(protocol.OpLatest, nil, func(answers []byte) {
-		latest := map[int][]item.ID{}
+		readings := map[int]origin.Reading{}
 		for r := wire.NewReader(answers); r.More(); {
 			node := r.Below(n.Topology.Nodes())
-			latest[node] = protocol.ReadIDs(r.Bytes())
+			readings[node] = origin.Reading{Room: r.Int(), Latest: protocol.ReadIDs(r.Bytes())}
 		}
-		done(latest)
+		done(readings)
 	})
 }
 
@@ -108,7 +108,9 @@ func (n *Node) gather(top topology.Node, question []byte, done func(answers []by
 	case kind == protocol.OpHolds:
 		add(n.count(protocol.ReadIDs(about)).encode())
 	case kind == protocol.OpLatest:
-		n.Host.Serve(kind, nil, func(_ call.Outcome, ids []byte) { add(wire.Writer(nil).Uint(uint64(n.Self)).Bytes(ids)) })
+		n.Host.Serve(kind, nil, func(_ call.Outcome, ids []byte) {
+			add(wire.Writer(nil).Uint(uint64(n.Self)).Int(n.Cache.Room()).Bytes(ids))
+		})
 	default:
 		n.Host.Serve(kind, about, func(_ call.Outcome, own []byte) { add(own) })
 	}

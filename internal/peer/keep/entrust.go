@@ -34,7 +34,7 @@ type trust struct {
 func (k *Keeper) Entrust(key item.Key, size int, terms Terms, done func()) {
 	id := k.Topology.ID(key)
 	t := &trust{ends: k.Health.Now() + entrustFor, done: done}
-	t.offer = protocol.Offer{ID: id, Key: key, Size: size, Worth: terms.Worth, Fresh: true, Rest: k.Topology.Keepers(id), Holder: topology.None}
+	t.offer = protocol.Offer{ID: id, Key: key, Size: size, Worth: terms.Worth, Piece: key.Kind == item.KindPiece, Fresh: true, Rest: k.Topology.Keepers(id), Holder: topology.None}
 	if t.offer.Readers, t.offer.Bypass = terms.Readers, terms.Bypass; len(terms.Readers) > 0 {
 		k.readers.Add(id, terms.Readers)
 		// Only the root knows of a reader's copy, so it should not have the other.

@@ -41,7 +41,11 @@ type Cache interface {
 	// Keepable returns how many bytes kept copies may take, and Footprint how many one does.
 	Keepable() int64
 	Footprint(size int) int64
+	// Memory returns how many bytes fit in memory, and Room how many in all, as its disk now is.
 	Memory() int64
+	Room() int64
+	// NoteCrowdedJob tells the node's front that all of some item's keepers were full.
+	NoteCrowdedJob()
 }
 
 // Source brings items here. It is a route.Router.
@@ -141,7 +145,9 @@ func (k *Keeper) Renew(id item.ID) bool {
 }
 
 // HasReserves reports whether irreplaceable items take under half of the room.
-func (k *Keeper) HasReserves() bool { return 2*k.room.bytes[soleVital] < k.Cache.Keepable() }
+func (k *Keeper) HasReserves() bool {
+	return 2*(k.room.bytes[soleVital]+k.room.bytes[lateVital]) < k.Cache.Keepable()
+}
 
 // Tick lets one beat pass.
 func (k *Keeper) Tick() {

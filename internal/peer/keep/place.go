@@ -24,7 +24,8 @@ type refusal struct {
 
 // A pass is one round of offers. It may wait for a busy keeper or force room, and may leave out the nodes that keep rebooting.
 // One is only for the nodes that have stepped back, whose room the job may need though their links are slow.
-type pass struct{ patient, force, trustedOnly, steppedBack bool }
+// The last for a new item with no fetch left loses another such, since a reader is likelier to come for the new one.
+type pass struct{ patient, force, displace, trustedOnly, steppedBack bool }
 
 // passes returns the rounds that a copy gets. Later copies go only to later keepers, so a first copy
 // on a node that keeps rebooting has no second. If it is vital, another item's had better give way.
@@ -45,12 +46,15 @@ func passes(o protocol.Offer) []pass {
 	if all = append(all, pass{trustedOnly: trustedOnly, force: true}); trustedOnly {
 		all = append(all, pass{}, pass{force: true})
 	}
+	if trustedOnly && o.Fresh {
+		all = append(all, pass{force: true, displace: true})
+	}
 	return all
 }
 
 // place offers one copy to the keepers that are left, pass after pass, until one takes it.
 func (k *Keeper) place(o protocol.Offer, left []pass, done func(protocol.Placed)) {
-	o.Patient, o.Force = left[0].patient, left[0].force
+	o.Patient, o.Force, o.Displace = left[0].patient, left[0].force, left[0].displace
 	k.offer(o, left[0], func(p protocol.Placed) {
 		if len(p.Holders) == 0 && len(left) > 1 {
 			k.place(o, left[1:], done)
@@ -117,6 +121,9 @@ func (k *Keeper) isIn(round pass, node topology.Node) bool {
 func (k *Keeper) Offered(o protocol.Offer, reply call.Reply) {
 	if o.Reboots > trustedReboots {
 		k.Distrust()
+	}
+	if o.Force && o.Fresh {
+		k.Cache.NoteCrowdedJob()
 	}
 	o.Reboots = 0
 	switch {
@@ -201,7 +208,7 @@ func (k *Keeper) passOn(o protocol.Offer, done func(protocol.Placed)) {
 		k.watch(before)
 	}
 	next := o
-	next.Copy, next.Force = o.Copy+1, false
+	next.Copy, next.Force, next.Displace = o.Copy+1, false, false
 	if isReader && o.Bypass != 0 {
 		next.Bypass = protocol.Keeping
 	}

@@ -20,6 +20,7 @@ const (
 	sole      // nobody has come back for the item
 	soleInUse // it has been read or fetched again
 	spareVital
+	lateVital // it came when those of the next rank had their share of the room
 	soleVital
 	rankCount
 )
@@ -41,6 +42,11 @@ const (
 	// inUseFor is how many times the room may be filled anew before a copy that nobody has
 	// come for no longer counts as in use.
 	inUseFor = 2
+	// Vital copies have 1/vitalShare of the cache for good. The rest of the room must be able to take
+	// new items, or a job that has once run out of fetches could share nothing more.
+	vitalShare = 2
+	// Pieces beyond 1/pieceShare of the cache give way before older chunks, whose fetch most of their readers have yet to use.
+	pieceShare = 5
 )
 
 func rankOf(o protocol.Offer) rank {
@@ -56,8 +62,11 @@ func rankOf(o protocol.Offer) rank {
 
 // outranks returns the rank below which copies give way to o. Only force costs another item its sole copy.
 func outranks(o protocol.Offer) rank {
+	if o.Displace {
+		return soleVital
+	}
 	if o.Force {
-		return max(rankOf(o), spareVital)
+		return min(max(rankOf(o), spareVital), lateVital)
 	}
 	if !o.Fresh && !o.Shaky { // the item has a sound holder, so this is no more than its second copy
 		o.Copy = max(o.Copy, 1)
@@ -72,10 +81,15 @@ type room struct {
 	copies map[item.ID]*kept
 	queues [rankCount]ordered.Map[item.ID, *kept]
 	bytes  [rankCount]int64
+	// pieces has those of the sole copies that are pieces, which take pieceBytes.
+	pieces     ordered.Map[item.ID, *kept]
+	pieceBytes int64
 	// misplaced is told of a copy whose item should be placed again.
 	misplaced func(*kept)
 	// clock counts the bytes of all sole copies that have come, and spent how far second chances have used it up.
 	clock, spent int64
+	// overflowed says that the job has had more vital copies than room, and that late ones are still here.
+	overflowed bool
 }
 
 type kept struct {
@@ -89,6 +103,7 @@ type kept struct {
 	after topology.Node
 	stake protocol.Stake
 	rank  rank
+	piece bool
 	// secured says that it has come, and that the cache keeps it.
 	secured bool
 }
@@ -123,9 +138,21 @@ func (r *room) file(c *kept, rank rank) {
 	if r.remove(c.id) == nil && rank >= sole {
 		r.clock += int64(c.size)
 	}
+	if rank == soleVital && r.isLate(c.size) {
+		rank = lateVital
+	}
 	c.rank, c.filed, r.copies[c.id] = rank, r.clock, c
 	r.queues[rank].Push(c.id, c)
 	r.bytes[rank] += r.cache.Footprint(c.size)
+	if c.piece && rank == sole {
+		r.pieces.Push(c.id, c)
+		r.pieceBytes += int64(c.size)
+	}
+}
+
+// isLate reports whether vital copies have had their share. A page or two always has room, since two records can share one.
+func (r *room) isLate(size int) bool {
+	return size > 2*item.MinPiece && r.bytes[soleVital] >= r.cache.Room()/vitalShare
 }
 
 func (r *room) remove(id item.ID) *kept {
@@ -134,6 +161,10 @@ func (r *room) remove(id item.ID) *kept {
 		delete(r.copies, id)
 		r.queues[c.rank].Delete(id)
 		r.bytes[c.rank] -= r.cache.Footprint(c.size)
+		if c.piece && c.rank == sole {
+			r.pieces.Delete(id)
+			r.pieceBytes -= int64(c.size)
+		}
 	}
 	return c
 }
@@ -184,13 +215,20 @@ func (r *room) reserve(o protocol.Offer) bool {
 		}
 		return true
 	}
+	if !o.Fresh && !o.Shaky && !o.Insist && rankOf(o) == soleVital && r.isLate(o.Size) { // its holder would step down, and may have it for good
+		return false
+	}
+	r.overflowed = o.Displace || r.overflowed && r.bytes[lateVital] > 0
+	for r.overflowed && o.Fresh && o.Force && o.Stake != protocol.Irreplaceable && r.bytes[lateVital] > 0 && !r.fits(o.Size, sole) {
+		r.giveUp(r.queues[lateVital].Oldest().id)
+	}
 	if !r.fits(o.Size, outranks(o)) {
 		return false
 	}
 	for !r.fits(o.Size, surplus) {
 		r.giveWay(r.victim(rankCount))
 	}
-	r.put(&kept{id: o.ID, size: o.Size, after: o.Holder, stake: o.Stake}, rankOf(o))
+	r.put(&kept{id: o.ID, size: o.Size, after: o.Holder, stake: o.Stake, piece: o.Piece}, rankOf(o))
 	return true
 }
 
@@ -213,6 +251,9 @@ func (r *room) giveWay(c *kept) (freed int) {
 // victim returns the copy below a rank that gives way next, or nil.
 func (r *room) victim(below rank) *kept {
 	for rank := range below {
+		if rank == sole && r.pieceBytes > r.cache.Room()/pieceShare {
+			return r.pieces.Oldest()
+		}
 		if oldest := r.queues[rank].Oldest(); oldest != nil {
 			return oldest
 		}

@@ -34,6 +34,8 @@ type Offer struct {
 	ID   item.ID
 	Size int
 	Worth
+	// Piece says that the item is one, and so holds only bytes that have had their reader.
+	Piece bool
 	// Copy is how many nodes have taken one before.
 	Copy int
 	// Fresh says that the root waits for the copies.
@@ -42,6 +44,8 @@ type Offer struct {
 	Patient bool
 	// Force says that no keeper has free room, so that another item's only copy should give way.
 	Force bool
+	// Displace says that force was not enough, since all keepers are full of items with no fetch left.
+	Displace bool
 	// Rest are the keepers that have yet to be asked. Reluctant come after them, and have said that they keep rebooting.
 	Rest, Reluctant []topology.Node
 	// Busy are those of Rest for which the root has a long queue. They get only a copy that no other takes at once.
@@ -66,7 +70,7 @@ type Offer struct {
 func (m Offer) Encode() []byte {
 	w := wire.Writer(nil).Bytes(m.ID[:]).Uint(uint64(m.Size)).Uint(uint64(m.Stake)).Bool(m.InUse).Uint(uint64(m.Copy)).Bool(m.Fresh).Bool(m.Patient).Bool(m.Force)
 	w = appendNodes(appendNodes(w, m.Rest), m.Reluctant).Uint(uint64(m.Reboots)).Bool(m.Insist).Bool(m.Shaky).Uint(uint64(m.Holder + 1))
-	w = appendNodes(appendNodes(w, m.Busy), m.Readers).Uint(uint64(m.Bypass)).Bool(m.Fits)
+	w = appendNodes(appendNodes(w, m.Busy), m.Readers).Uint(uint64(m.Bypass)).Bool(m.Fits).Bool(m.Displace).Bool(m.Piece)
 	if m.Holder == topology.None {
 		w = m.Key.Append(w)
 	}
@@ -81,7 +85,7 @@ func ReadOffer(body []byte, nodes int) (Offer, error) {
 		ID: item.ReadID(r), Size: r.Below(item.MaxSealed + 1), Worth: Worth{Stake(r.Below(int(Stakes))), r.Bool()},
 		Copy: r.Below(nodes), Fresh: r.Bool(), Patient: r.Bool(), Force: r.Bool(), Rest: readNodes(r, nodes), Reluctant: readNodes(r, nodes),
 		Reboots: r.Below(mostReboots), Insist: r.Bool(), Shaky: r.Bool(), Holder: topology.Node(r.Below(nodes+1) - 1),
-		Busy: readNodes(r, nodes), Readers: readNodes(r, nodes), Bypass: Need(r.Below(needs)), Fits: r.Bool(),
+		Busy: readNodes(r, nodes), Readers: readNodes(r, nodes), Bypass: Need(r.Below(needs)), Fits: r.Bool(), Displace: r.Bool(), Piece: r.Bool(),
 	}
 	if m.Holder == topology.None {
 		m.Key = item.ReadKey(r)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"strings"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
@@ -196,6 +197,11 @@ const (
 )
 
 func (m *Fail) Error() string { return m.Reason }
+
+// Is reports whether m carries target, which has travelled as its text.
+func (m *Fail) Is(target error) bool {
+	return (target == item.ErrCostlyGuess || target == item.ErrSpent) && strings.Contains(m.Reason, target.Error())
+}
 
 // Encode returns the message's body.
 func (m *Fail) Encode() []byte {

@@ -11,6 +11,8 @@ import (
 // A cache models the store: it evicts the oldest copy in transit.
 type cache struct {
 	node    *node
+	size    int64
+	crowded bool
 	copies  map[item.ID]*cached // nil for an item that was evicted
 	marks   map[item.ID]store.Marks
 	classes [store.Last + 1]ordered.Map[item.ID, *cached]
@@ -28,7 +30,7 @@ type cached struct {
 }
 
 func newCache(n *node) *cache {
-	return &cache{node: n, copies: map[item.ID]*cached{}, marks: map[item.ID]store.Marks{}}
+	return &cache{node: n, size: n.setup.cache, copies: map[item.ID]*cached{}, marks: map[item.ID]store.Marks{}}
 }
 
 func (c *cache) file(e *cached, class store.Class) {
@@ -49,7 +51,7 @@ func (c *cache) put(id item.ID) *cached {
 		e.stuck = false
 		return e
 	}
-	size := c.node.setup.cache
+	size := c.size
 	// A root may have all that is not kept shielded, and must still receive.
 	for held := 0; c.bytes[store.Transit]+c.kept()+int64(c.node.sizes[id]) > size && held < c.classes[store.Transit].Len(); {
 		e := c.classes[store.Transit].Oldest()
@@ -81,9 +83,11 @@ func (c *cache) Lists(id item.ID) bool    { return c.copies[id] != nil }
 func (c *cache) InMemory(id item.ID) bool { return c.Lists(id) && !c.copies[id].stuck }
 func (c *cache) Unfinished(item.ID) bool  { return false }
 func (c *cache) DiskIsBusy() bool         { return false }
+func (c *cache) NoteCrowdedJob()          { c.crowded = true }
 func (c *cache) Pass(item.ID)             {}
-func (c *cache) Memory() int64            { return c.node.setup.cache }
-func (c *cache) Keepable() int64          { return c.node.setup.cache / 4 * 3 }
+func (c *cache) Memory() int64            { return c.size }
+func (c *cache) Room() int64              { return c.size }
+func (c *cache) Keepable() int64          { return c.size / 4 * 3 }
 func (c *cache) Footprint(size int) int64 { return int64(size) }
 func (c *cache) Release(id item.ID)       { c.setClass(id, store.Transit) }
 

@@ -40,6 +40,8 @@ type rank struct {
 	told int
 	// then, if set, is called when it has read all.
 	then func()
+	// more, if set, is asked for further items first.
+	more func() []item.Key
 }
 
 // files returns new items of one size.
@@ -97,6 +99,9 @@ func (n *node) abandon() {
 func (r *rank) next() {
 	if r.ended {
 		return
+	}
+	if r.at == len(r.keys) && r.more != nil {
+		r.keys = append(r.keys, r.more()...)
 	}
 	if r.at == len(r.keys) {
 		r.ended = true

@@ -56,7 +56,7 @@ func (n *node) root() *origin.Root {
 		n.interrupts = map[item.ID]func(){}
 		n.made = origin.New(context.Background(), origin.Config{
 			Spec: &n.spec, Cache: rootCache{n}, Peers: rootCache{n}, Ledger: rootLedger{n}, Storage: storageClient{n}, Scheduler: scheduler{n},
-			Memory: remember.NewReader(nil, &n.spec), CacheSize: n.setup.cache, ArenaSize: min(n.setup.cache, GiB), MaxUnkept: keep.MaxUnkept(n.setup.cache, n.nodes),
+			Memory: remember.NewReader(nil, &n.spec), CacheSize: n.cache.size, ArenaSize: min(n.cache.size, GiB), MaxUnkept: keep.MaxUnkept(n.cache.size, n.nodes),
 		})
 	}
 	return n.made
@@ -126,10 +126,14 @@ func (c rootCache) Add(key item.Key, answer item.Answer, b origin.Budget, kept f
 	if c.sizes[id] == 0 {
 		c.sizes[id] = 1 + len(answer.Meta) + len(answer.Body)
 	}
-	for c.shielded+int64(c.sizes[id]) > c.setup.cache/4 { // the store is clogged
+	for c.shielded+int64(c.sizes[id]) > c.cache.size/4 { // the store is clogged
 		scheduler(c).sleep(time.Millisecond)
 	}
 	e := c.cache.put(id)
+	if kept == nil {
+		c.core.Router.Arrived(id, c.self)
+		return nil
+	}
 	e.holds++
 	c.shielded += int64(c.sizes[id])
 	c.core.Fetched(key, c.sizes[id], core.TermsOf(b), func() {
@@ -142,9 +146,9 @@ func (c rootCache) Add(key item.Key, answer item.Answer, b origin.Budget, kept f
 
 func (c rootCache) Renew(key item.Key) { c.later(0, func() { c.core.Renew(salt.ID(key)) }) }
 
-func (c rootCache) LatestReads(ctx context.Context) map[int][]item.ID {
-	latest, _ := await(ctx, c.node, c.core.LatestReads)
-	return latest
+func (c rootCache) Readings(ctx context.Context) map[int]origin.Reading {
+	readings, _ := await(ctx, c.node, c.core.Readings)
+	return readings
 }
 
 func (c rootCache) Recover(ctx context.Context, key item.Key, b origin.Budget) bool {
@@ -173,6 +177,7 @@ type rootLedger struct{ *node }
 
 func (l rootLedger) Leading() bool                 { return l.ledger.Leading() }
 func (l rootLedger) Fetches(id item.ID) int        { return l.ledger.Fetches(id) }
+func (l rootLedger) Age(id item.ID) (int, bool)    { return l.ledger.Age(id) }
 func (l rootLedger) Get(id item.ID) ([]byte, bool) { return l.ledger.Get(id) }
 func (l rootLedger) Refund(id item.ID)             { l.inLedger(func(c *ledger.Core) { c.Refund(l.now, id) }) }
 

@@ -35,7 +35,7 @@ const MinSize = 8 << 20
 
 const (
 	page = 4096
-	// memoryAt is where the first page, after the clock, says how large the arena is without the index's overflow.
+	// memoryAt is where the first page, after two words, says how large the arena is without the index's overflow.
 	memoryAt    = 8
 	segmentSize = (item.MaxSealed + page - 1) / page * page
 )
@@ -73,10 +73,12 @@ const (
 // An arena is the shared memory as one process has it mapped.
 type arena struct {
 	// clock ticks for each segment that is given a frame.
-	clock    *atomic.Uint32
-	segments []segment
-	index    index
-	frames   []byte
+	clock *atomic.Uint32
+	// jobCrowded is 1 once NoteCrowdedJob has been called.
+	jobCrowded *atomic.Uint32
+	segments   []segment
+	index      index
+	frames     []byte
 	// places counts the frames and the blocks.
 	places [media]int
 }
@@ -156,7 +158,8 @@ func mapArena(f *os.File, size int64) (a arena, err error) {
 	mem, plan := all[:memory], planIndex(size, memory)
 	segments := min(size/segmentSize, memory/8/int64(unsafe.Sizeof(segment{})))
 
-	a.clock = &carve[atomic.Uint32](&mem, 1)[0]
+	words := carve[atomic.Uint32](&mem, 2)
+	a.clock, a.jobCrowded = &words[0], &words[1]
 	a.segments = carve[segment](&mem, int(segments))
 	a.index.addLevels(carve[bucket](&mem, plan.share*allShares), plan.share, levelShares[:])
 	if len(plan.overflow) > 0 {
@@ -182,6 +185,12 @@ func (a *arena) frame(place uint32) []byte {
 
 // Memory returns how many bytes of items fit in memory.
 func (a *arena) Memory() int64 { return int64(a.places[inMemory]) * segmentSize }
+
+// NoteCrowdedJob tells all who map the arena that the job has had to give up items for lack of room.
+func (a *arena) NoteCrowdedJob() { a.jobCrowded.Store(1) }
+
+// JobIsCrowded reports whether any process has called NoteCrowdedJob.
+func (a *arena) JobIsCrowded() bool { return a.jobCrowded.Load() != 0 }
 
 // Capacity returns how many bytes of items fit while the disk works.
 func (a *arena) Capacity() int64 { return a.Memory() + int64(a.places[onDisk])*segmentSize }

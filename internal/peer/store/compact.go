@@ -40,10 +40,11 @@ func (s *Store) compact() bool {
 	if open := s.open[Last]; open != nil && open.class() < Last {
 		s.open[Last] = nil // so that the survivors take one more frame at most
 	}
-	// A survivor is never without a last copy. So they may borrow a frame, if they are about to free one.
+	// A survivor is never without a last copy. So they may borrow frames, if they are about to free one.
+	// Those that reach into other segments can take two, which the next compaction makes up for.
 	memory := &s.tiers[inMemory]
-	borrows := !emptiest.at(onDisk) && memory.taken(Last) <= len(memory.owners)-memory.floor()
-	if !borrows && !s.hasRoom(Last, int(emptiest.keptBytes)) {
+	borrows := !emptiest.at(onDisk) && memory.taken(Last) <= len(memory.owners)-memory.floor()+1
+	if !borrows && !s.hasRoom(Last, int(emptiest.movedBytes)) {
 		return false
 	}
 	survives := func(id item.ID) bool {

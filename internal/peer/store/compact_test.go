@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,5 +43,28 @@ func TestALastCopyIsNeverAbsentWhileItIsMoved(t *testing.T) {
 			f.SetClass(idOf(n), Transit)
 		}
 		kept.Add(1)
+	}
+}
+
+// Such an item often lies in two segments, which must not pass for full on its account.
+func TestGapsBetweenItemsOfHalfASegmentAreClosed(t *testing.T) {
+	for _, size := range []int{330_000, 480_000, 600_000} {
+		f := inMemoryOnly(t)
+		keep := func(n int) bool {
+			f.Put(idOf(n), f.salt.Seal(nil, idOf(n), item.Answer{Body: make([]byte, size)}))
+			return f.SetClass(idOf(n), Last)
+		}
+		var kept []int
+		for n := range int(f.Keepable()) * 4 / 5 / size {
+			require.True(t, keep(n))
+			kept = append(kept, n)
+		}
+		random := rand.New(rand.NewPCG(1, 1))
+		for n := len(kept); n < 8*len(kept); n++ {
+			at := random.IntN(len(kept))
+			f.SetClass(idOf(kept[at]), Transit)
+			require.True(t, keep(n), "item %d of %d bytes", n, size)
+			kept[at] = n
+		}
 	}
 }

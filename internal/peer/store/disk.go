@@ -60,6 +60,8 @@ type disk struct {
 	lateReads, lateWrites atomic.Int32
 	// slowCalls counts those that have outlasted busyAfter.
 	slowCalls atomic.Int32
+	// refused counts the blocks that were empty when a write last failed, and have not been filled since.
+	refused atomic.Int64
 }
 
 func (d *disk) init(file *os.File) {
@@ -299,7 +301,18 @@ func (s *Store) save(a *account, block uint32) error {
 	} else {
 		t.free = append(t.free, block)
 	}
+	if empty := int64(len(t.free)); err != nil || empty < s.disk.refused.Load() {
+		s.disk.refused.Store(empty)
+	}
 	return err
+}
+
+// Room is Capacity, less what the disk has failed to take.
+func (s *Store) Room() int64 {
+	if s.disk.file == nil {
+		return s.Memory()
+	}
+	return s.Capacity() - s.disk.refused.Load()*segmentSize
 }
 
 // Settle waits while last copies come faster than a working disk takes them, for

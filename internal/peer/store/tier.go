@@ -15,9 +15,9 @@ type account struct {
 	// member is its index among each tier's members.
 	member [media]int
 	// kept lists the items that have been Last in it, and keptBytes is the room of those that are.
-	// An item that lies in two segments counts whole in both.
-	kept      []item.ID
-	keptBytes int64
+	// movedBytes is what must be moved to empty it, in which an item that lies in two segments counts whole.
+	kept                  []item.ID
+	keptBytes, movedBytes int64
 	// holds counts the reasons why it must keep its frame, and copying those of
 	// them that are writes to it.
 	holds, copying int

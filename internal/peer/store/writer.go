@@ -96,10 +96,13 @@ func (s *Store) homes(row *slot) []*account {
 // countItem counts row's item in or out of its segments, if it is live.
 func (s *Store) countItem(row *slot, step int) {
 	homes, class := s.homes(row), Class(row.class.Load())
-	for _, a := range homes {
+	size := s.Footprint(int(row.length.Load()))
+	inFirst := min(size, segmentSize-int64(row.start.Load()))
+	for i, a := range homes {
 		s.update(a, func() { a.items[class] += step })
 		if class == Last {
-			a.keptBytes += int64(step) * s.Footprint(int(row.length.Load()))
+			a.keptBytes += int64(step) * [...]int64{inFirst, size - inFirst}[i]
+			a.movedBytes += int64(step) * size
 		}
 		if step > 0 && (class == Last || len(homes) > 1) {
 			a.kept = append(a.kept, row.item())

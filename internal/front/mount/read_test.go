@@ -1,0 +1,41 @@
+package mount
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/status"
+)
+
+// readLinks looks up a hard link for each of the errors that reads by them give, and reads the file.
+func readLinks(errs ...error) (code fuse.Status, report status.Front) {
+	top := &stub{children: map[string]*stub{}}
+	fs, in := fileSystemOf(top), fuse.ReadIn{Size: 1 << 17}
+	for i, err := range errs {
+		name := string(rune('a' + i))
+		entry := item.Entry{Mode: syscall.S_IFREG, Size: 1 << 30, Ino: 5, Nlink: 9, Ctime: item.Timestamp{Nsec: 1}}
+		top.children[name] = &stub{entry: entry, fail: func(context.Context) error { return err }}
+		out, _ := lookup(fs, name)
+		in.NodeId = out.NodeId
+	}
+	_, code = fs.read(&in, time.Now(), make([]byte, in.Size))
+	fs.Counters.Report(&report)
+	return code, report
+}
+
+func TestEachHardLinkHasFetchesOfItsOwn(t *testing.T) {
+	code, _ := readLinks(item.ErrSpent, nil, item.ErrSpent)
+	assert.Equal(t, fuse.OK, code)
+}
+
+func TestReadAheadThatIsTurnedDownIsNoFailure(t *testing.T) {
+	code, report := readLinks(item.ErrCostlyGuess)
+	assert.Equal(t, fuse.EIO, code)
+	assert.Equal(t, status.Front{Lookups: 1, Reads: 1}, report)
+}

@@ -1,0 +1,28 @@
+package view
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+type callFor struct{ off, end int64 }
+
+func (c callFor) Needed() (off, end int64) { return c.off, c.end }
+
+func TestPiecesFollowTheRanksCallAndNotTheKernelsRequest(t *testing.T) {
+	const page = item.MinPiece
+	pieces := func(call callFor, first, end int64) []item.Key {
+		return piecesFor(context.WithValue(t.Context(), CallKey{}, call), LargeFile{Path: "/f", Size: 1 << 30}, first*page, end*page)
+	}
+	piece := func(first, count int64) item.Key { return item.RangeOf("/f", first*page, count*page) }
+	assert.Equal(t, []item.Key{piece(16, 16)}, pieces(callFor{16 * page, 32 * page}, 20, 21))
+	assert.Equal(t, []item.Key{piece(4, 1), piece(5, 1), piece(6, 1), piece(7, 1)}, pieces(callFor{4*page + 1, 8*page - 1}, 4, 8), "other records share its ends")
+	guess := piece(16, 16)
+	guess.Kind = item.KindGuess
+	assert.Equal(t, []item.Key{guess}, pieces(callFor{16 * page, 20 * page}, 16, 32))
+	assert.Equal(t, []item.Key{guess}, pieces(callFor{}, 16, 32))
+}
