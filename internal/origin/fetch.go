@@ -180,7 +180,7 @@ func (r *Root) deliver(f *fetch, answer item.Answer) (err error) {
 	}
 	key := f.key
 	key.Index += f.page
-	if !belongsInLedger(key, answer, f.seen > 0) {
+	if !f.belongsInLedger(key, answer) {
 		return r.cache(key, answer)
 	}
 	if f.turn != nil {
@@ -270,7 +270,7 @@ func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() err
 	case f.key.Kind == item.KindListing:
 		return r.readListing(ctx, f)
 	}
-	return r.Storage.Entry(ctx, storage.EntryRequest{Path: f.key.Path, Parent: f.base, Listed: f.row, Unlisted: f.unlisted, Twin: f.twin, Inline: f.inline, Urgent: f.urgency == item.Demand, Permit: permit}, buf)
+	return r.Storage.Entry(ctx, storage.EntryRequest{Path: f.key.Path, Parent: f.base, Listed: f.row, Unlisted: f.unlisted, Twin: f.twin, Inline: f.inline, Again: f.seen > 0, Urgent: f.urgency == item.Demand, Permit: permit}, buf)
 }
 
 // count notes a fetch that storage has answered.

@@ -25,10 +25,11 @@ func (r *Root) cache(key item.Key, answer item.Answer) error {
 // belongsInLedger reports whether an answer is logged. All but content is, since a later
 // root might be unable to prove it again. So is the entry of a file with chunks, once it
 // has had to be fetched again: every chunk is proved against it, and in full caches they evict it.
-func belongsInLedger(key item.Key, answer item.Answer, again bool) bool {
+// And so is one that a denial has left without its content, since it must keep that form.
+func (f *fetch) belongsInLedger(key item.Key, answer item.Answer) bool {
 	if key.Kind == item.KindEntry || key.Kind == item.KindStat {
 		if entry, err := answer.Entry(); err == nil && entry.IsFile() {
-			return again && entry.Chunks() > 0
+			return entry.Chunks() > 0 && (f.seen > 0 || f.inline && entry.Size <= item.ChunkSize)
 		}
 	}
 	return !isRange(key) || answer.Errno != 0

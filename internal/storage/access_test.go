@@ -123,16 +123,28 @@ func TestRightsThatAnACLWithholdsAreInTheEntry(t *testing.T) {
 	j.refuses("d/a", unix.EACCES)
 }
 
-func TestAPassingDenialLeavesASmallFileInline(t *testing.T) {
+func TestAPassingDenialLeavesASmallFileInTheFormThatItHad(t *testing.T) {
 	t.Parallel()
-	for _, class := range []class{shared, local} {
-		q := &quirks{}
-		s := onQuirks(t, q)
-		s.write("a", "a")
-		j := s.start()
-		j.mounts.table[j.top].class = class
+	q := &quirks{}
+	s := onQuirks(t, q)
+	s.write("a", "a")
+	j := s.start()
+	for _, again := range []bool{false, true} {
 		q.denials.Store(4)
-		assert.True(t, j.stat("a").Inline)
-		j.gives("a", "a")
+		_, e, err := j.Reader.ask(EntryRequest{Path: j.abs("a"), Parent: j.stat("."), Inline: true, Again: again}, NewBuffer())
+		require.NoError(t, err)
+		assert.Equal(t, again, e.Inline)
 	}
+}
+
+func TestALocalDenialThatTheModeContradictsPasses(t *testing.T) {
+	t.Parallel()
+	s := onDisk(t)
+	s.write("a", large)
+	s.chmod("a", 0o644)
+	j := s.start()
+	e := j.stat("a")
+	h := j.handles.get(j.abs("a"), false)
+	defer h.release()
+	assertPassing(t, (&call{Reader: j.Reader, ctx: t.Context()}).denial(h.path, h, e, unix.R_OK))
 }

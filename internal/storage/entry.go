@@ -34,6 +34,8 @@ type EntryRequest struct {
 	Known item.Entry
 	// Inline also reads a regular file of at most item.ChunkSize bytes.
 	Inline bool
+	// Again says that the job may have had this entry with its content, so that a passing denial must not leave it without.
+	Again bool
 	// Urgent spends an operation more if that spares the wait for other names of the directory.
 	Urgent bool
 	// Permit, if set, is called before content or a link's target is read. If it
@@ -399,7 +401,9 @@ func (q *entryCall) readContent(h *handle) (bool, error) {
 	if !isDenial(err) {
 		return true, err
 	}
-	// An entry has one form for the whole job, so only a denial that lasts leaves it without content.
+	if !q.Again {
+		return false, nil // it has attributes all the same, and a read of its chunk judges the denial
+	}
 	if err := q.refresh(h); err != nil {
 		return false, err
 	}
