@@ -74,7 +74,7 @@ var errOneAttempt = errors.New("a hedge has one attempt")
 
 // Hedge makes the call to storage that the root is stuck on. It returns any content.
 func (r *Root) Hedge(ctx context.Context, key item.Key, granted bool) (_ *LateRead, took time.Duration, err error) {
-	f := &fetch{key: key, urgency: item.Demand}
+	f := &fetch{key: key, urgency: item.Demand, seen: 1} // the root has tried
 	if err := r.prepare(ctx, f); err != nil {
 		return nil, 0, err
 	}

@@ -106,7 +106,7 @@ type rootRole struct {
 func (n *node) newRoot() rootRole {
 	var r rootRole
 	r.Reader = remember.NewReader(storage.NewReader(storage.Config{
-		Instant: n.spec.Instant, Pinned: n.spec.Pinned, Skew: n.spec.Skew, Deadline: n.spec.Deadline,
+		Instant: n.spec.Instant, Pinned: n.spec.Pinned, Skew: n.spec.Skew, Deadline: n.spec.Deadline, Checked: n.spec.Snapshots,
 		Removals: origin.Removals{Ledger: n.ledger, Salt: n.salt}, OpsPerSecond: n.spec.StorageOps, ManyMachines: n.spec.ManyMachines(),
 		Timed: func(point string, took time.Duration) { r.TimedStat(point, took, n.mesh.QueueDelay()) },
 	}), n.spec)

@@ -45,3 +45,14 @@ func TestOutputBesideAndAboveTheInputIsNotTakenForAMove(t *testing.T) {
 	j.gives("me/run/in/large", large)
 	j.gives("soft/env/lib/a", "a")
 }
+
+func TestAFileWithChecksumsIsReadWhateverHappensAboveIt(t *testing.T) {
+	t.Parallel()
+	s := onQuirks(t, &quirks{})
+	s.write("snaps/env.snap", large)
+	j := s.startWith(Config{Checked: []string{s.top + "/snaps/env.snap"}})
+	j.stat("snaps/env.snap")
+	s.rename("snaps", "old")
+	s.rename("old", "snaps")
+	j.gives("snaps/env.snap", large)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -75,7 +76,7 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 // settledInPlace is settled, but also fails unless the way to h holds.
 func (c *call) settledInPlace(h *handle) (stat, error) {
 	st, err := c.settled(h)
-	if err == nil {
+	if err == nil && !slices.Contains(c.config.Checked, h.path) {
 		err = c.wayHolds(h.mount, h.path)
 	}
 	return st, err

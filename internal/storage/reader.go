@@ -52,6 +52,8 @@ type Config struct {
 	// Timed, if set, is told how long each fresh stat of shared storage took, with
 	// any wait for the budget, and on which mount.
 	Timed func(point string, took time.Duration)
+	// Checked are files whose readers verify each byte, so that no other tree's can pass for theirs.
+	Checked []string
 	// Removals, if set, is shared with the job's earlier and later Readers.
 	Removals Removals
 }
