@@ -26,6 +26,7 @@ func noteSignals() func() exitStatus {
 	caught := make(chan os.Signal, 1)
 	signal.Notify(caught, endingSignals()...)
 	return func() exitStatus {
+		signal.Stop(caught) // which waits for a signal that has so far reached only the context
 		select {
 		case s := <-caught:
 			return killedBy(s.(syscall.Signal))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -154,13 +155,18 @@ func (c Cache) cachedWorkDir(line cmdline.Line) string {
 	if (line.Srun || line.Flux) && !filepath.IsAbs(dir) {
 		cwd, _ := syscall.Getwd()
 		onTheWay = cmdline.From(cwd, moved)
-		dir = filepath.Join(onTheWay, dir)
+		if dir = cmdline.From(onTheWay, dir); !climbsAfterName.MatchString(strings.TrimPrefix(dir, cwd)) {
+			dir = filepath.Clean(dir)
+		}
 	}
-	if !job.WithinAny(dir, closed) && !job.WithinAny(onTheWay, closed) || len(line.Programs) > 1 {
+	if !job.WithinAny(filepath.Clean(dir), closed) && !job.WithinAny(onTheWay, closed) || len(line.Programs) > 1 {
 		return ""
 	}
 	return dir
 }
+
+// climbsAfterName matches a path whose ".." may follow a symlink, so that only the kernel can shorten it.
+var climbsAfterName = regexp.MustCompile(`[^./].*/\.\.(/|$)`)
 
 // srunFiles are the variables that give srun the files of cmdline.Line.RelativeFiles.
 var srunFiles = strings.Fields("SLURM_STDINMODE SLURM_STDOUTMODE SLURM_STDERRMODE SRUN_INPUT SRUN_OUTPUT SRUN_ERROR SLURM_TASK_PROLOG SLURM_TASK_EPILOG")

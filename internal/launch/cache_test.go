@@ -59,6 +59,9 @@ func TestRanksStartWhereEnvOrSlurmsVariableSays(t *testing.T) {
 	for line, want := range map[string]string{
 		"env -C b srun a":                           "--chdir /usr/b ",
 		"nice env --chdir=b env -Cc srun -D d a":    "--chdir /usr/b/c/d ",
+		"env -C latest srun -D .. a":                "--chdir /usr/latest/.. ",
+		"srun -D ../etc a":                          "--chdir /etc ",
+		"env -vC b --ch=c srun a":                   "--chdir /usr/c ",
 		"env -C /etc srun a":                        "",
 		"numactl -C 0 srun a":                       "--chdir /usr ",
 		"env -C {treecache}/x srun a":               "--chdir /d/0/mnt/x ",

@@ -9,4 +9,4 @@ Case: `anchors-use-up-open-files`. Group: `starting`. Status: fixed.
 
 **Fix.** The error says so, and names `ulimit -Hn`. The note that a limit of 96 passes the check was not followed up.
 
-**Test.** `TestTooManyQueuedDescriptorsNameTheLimit`, which was not run without the fix. The case is right 5 of 5.
+**Test.** `TestTooManyQueuedDescriptorsNameTheLimit` failed without the fix. The case is right 5 of 5.

@@ -9,4 +9,4 @@ Case: `dot-on-path-refuses-srun-export`. Group: `later`. Status: fixed.
 
 **Fix.** A list that keeps `PATH` is accepted, and so is a search that finds the working directory's own file.
 
-**Test.** New rows of `TestSrunsProgramIsSoughtBelowPATHFirst`, which were not run without the fix. The case is right 5 of 5.
+**Test.** New rows of `TestSrunsProgramIsSoughtBelowPATHFirst` failed without the fix. The case is right 5 of 5.

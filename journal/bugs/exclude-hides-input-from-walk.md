@@ -9,4 +9,4 @@ Case: `exclude-hides-input-from-walk`. Group: `later`. Status: fixed.
 
 **Fix.** Outside software there is one only with `--software`, and never in `--path`, `--preload` or a marked path.
 
-**Test.** `TestAnExclusionBesideSoftwareIsNeitherAmongInputNorInsideAnother`, which was not run without the fix. The case is right 5 of 5.
+**Test.** `TestAnExclusionBesideSoftwareIsNeitherAmongInputNorInsideAnother` failed without the fix. The case is right 5 of 5.

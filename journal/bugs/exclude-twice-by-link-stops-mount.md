@@ -9,4 +9,4 @@ Case: `exclude-twice-by-link-stops-mount`. Group: `later`. Status: fixed.
 
 **Fix.** Exclusions beside software are compared with their parents resolved, and only the outermost count.
 
-**Test.** `TestAnExclusionBesideSoftwareIsNeitherAmongInputNorInsideAnother`, which was not run without the fix. The case is right 5 of 5.
+**Test.** `TestAnExclusionBesideSoftwareIsNeitherAmongInputNorInsideAnother` failed without the fix. The case is right 5 of 5.

@@ -7,6 +7,6 @@ Case: `review-env-before-srun-changes-rank-count`. Group: `past-the-cache`. Stat
 
 **Cause.** The count came from treecache's own environment.
 
-**Fix.** `cmdline.Surroundings` applies each `env` before the launcher. It does not read `env -S`, or joined letters such as `-iu`.
+**Fix.** `cmdline.Surroundings` applies each `env` before the launcher. It does not read `env -S`.
 
 **Test.** `TestOnlyALineThatSlurmWouldHoldGainsACount` failed without the fix. The case is right 5 of 5.

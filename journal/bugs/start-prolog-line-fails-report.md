@@ -9,4 +9,4 @@ Case: `start-prolog-line-fails-report`. Group: `starting`. Status: fixed.
 
 **Fix.** The answer follows a mark.
 
-**Test.** `TestAGreetingIsNoPartOfAHostsAnswer`, which was not run without the fix. The case is right 5 of 5.
+**Test.** `TestAGreetingIsNoPartOfAHostsAnswer` failed without the fix. The case is right 5 of 5.

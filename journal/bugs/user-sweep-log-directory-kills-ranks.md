@@ -9,4 +9,4 @@ Case: `user-sweep-log-directory-kills-ranks`. Group: `starting`. Status: fixed.
 
 **Fix.** The plan pins each directory in a cached working directory that has an installed package's name.
 
-**Test.** `TestAProjectsDirectoryThatHasAPackagesNameIsPinned`, which was not run without the fix. The case is right 5 of 5.
+**Test.** `TestAProjectsDirectoryThatHasAPackagesNameIsPinned` failed without the fix. The case is right 5 of 5.
