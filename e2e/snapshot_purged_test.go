@@ -17,3 +17,9 @@ as-user treecache run --snapshot lab/env.snap --path lab/other -- true || echo r
 as-user treecache run --snapshot lab/env.snap -- no-such-program || echo $?`)
 	assert.Equal(t, "42\n42\n42\nrefused\n127\n", c.stdout)
 }
+
+func TestASaveByTheSitesPrefixHoldsStoragesOwnPath(t *testing.T) {
+	c := inCentre(t, `install -d -o scientist lab; sleep 1
+as-user treecache snapshot save /treecache/shared/storage/env --out lab/env.snap`, "treecache")
+	assert.Contains(t, c.stdout, `saved "/shared/storage/env"`)
+}

@@ -5,4 +5,4 @@ Case: `cp-destroys-current-version`. Group: `kept`. Status: open.
 
 **Cause.** Only its mode guards a version, and root ignores modes.
 
-**No fix has been tried.** The immutable attribute is a candidate, but it would also stop root's `rm`, and not all storage has it.
+**Tried, by hand.** The immutable attribute is the only guard that binds root. On a local disk it stopped `cp`, but also `rm -r`, `chgrp` and the `prune` of 3cbe8d6, so it was not built in.

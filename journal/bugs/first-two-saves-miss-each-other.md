@@ -1,5 +1,5 @@
 # A slow first save undid a later one
-Case: `first-two-saves-miss-each-other`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `first-two-saves-miss-each-other`. Group: `kept`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -11,4 +11,4 @@ Case: `first-two-saves-miss-each-other`. Group: `kept`. Status: open. The fix be
 
 **Cost.** None.
 
-**Test.** It has no test in the project yet. The case was right in its one run. The five runs that confirm a fix are still to do.
+**Test.** `TestASlowFirstSaveUndoesNoLaterOneWhereAMissingNameIsRemembered` fails at 3cbe8d6. The case is right in 5 of 5 runs.

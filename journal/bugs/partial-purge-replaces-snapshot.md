@@ -1,5 +1,5 @@
 # A nearly purged tree replaced its snapshot
-Case: `partial-purge-replaces-snapshot`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `partial-purge-replaces-snapshot`. Group: `kept`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -11,4 +11,4 @@ Case: `partial-purge-replaces-snapshot`. Group: `kept`. Status: open. The fix be
 
 **Cost.** Shrinking on purpose needs `--shrink`.
 
-**Test.** It has no test in the project yet. The case was right in its one run. The five runs that confirm a fix are still to do.
+**Test.** `TestAPurgedTreeReplacesNoSnapshotUnasked` uses `--shrink`, so it was not run on the old code. The case is right in 5 of 5 runs.

@@ -1,5 +1,5 @@
 # `prune` removed a version that a second link had just left
-Case: `prune-misses-passing-link`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `prune-misses-passing-link`. Group: `kept`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -11,4 +11,4 @@ Case: `prune-misses-passing-link`. Group: `kept`. Status: open. The fix below is
 
 **Cost.** One unlink for each snapshot of a launch, on one machine.
 
-**Test.** It has no test in the project yet. The case was right in its one run. The five runs that confirm a fix are still to do.
+**Test.** `TestPruneKeepsAVersionThatAJobHasJustStartedFrom` uses what the fix added, so it was not run on the old code. The case is right in 5 of 5 runs.

@@ -1,5 +1,5 @@
 # `prune` removed a version whose link passed through storage that was down
-Case: `prune-removes-version-behind-down-link`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `prune-removes-version-behind-down-link`. Group: `kept`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -11,4 +11,4 @@ Case: `prune-removes-version-behind-down-link`. Group: `kept`. Status: open. The
 
 **Cost.** An unrelated broken link stops `prune` again, which undoes part of [an earlier fix](check4-prune-follows-unrelated-link.md).
 
-**Test.** `TestPruneRemovesNothingWhileALinkLeadsToStorageThatIsNotMounted` passes, and has not been run without the fix. The case was right in its one run. The five runs that confirm a fix are still to do.
+**Test.** `TestPruneRemovesNothingWhileALinkLeadsToStorageThatIsNotMounted` fails without the fix. The case is right in 5 of 5 runs.

@@ -1,5 +1,5 @@
 # A `chgrp` hid a rollback from `prune`
-Case: `tools-prune-forgets-rollback`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `tools-prune-forgets-rollback`. Group: `kept`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -11,4 +11,4 @@ Case: `tools-prune-forgets-rollback`. Group: `kept`. Status: open. The fix below
 
 **Cost.** The first save after an upgrade starts every week again.
 
-**Test.** `TestStampingTheNewestVersionHidesNoRollback` passes, and has not been run without the fix. The case was right in its one run. The five runs that confirm a fix are still to do.
+**Test.** `TestStampingTheNewestVersionHidesNoRollback` fails without the fix. The case is right in 5 of 5 runs.

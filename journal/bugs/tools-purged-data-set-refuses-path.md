@@ -1,11 +1,12 @@
-# Once a saved data set's directory is purged, the job's unchanged line with `--snapshot` and `--path` is refused
-Case: `tools-purged-data-set-refuses-path`. Group: `later`. Status: open.
+# Once a saved data set was purged, the job's line with `--path` was refused
+Case: `tools-purged-data-set-refuses-path`. Group: `later`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. No fix has been tried. Its script is the test.
+**Found by** an independent tester (a model).
 
-- Kind: needless error
-- Promise: I1 (if the directory is gone, it is served under the prefix), I10 (`--path` names a snapshot as input)
-- Trigger: `run --snapshot data.snap --path DIR`, or `--preload DIR`, after DIR is removed.
-- Shows: `--path: "DIR": no such file or directory`, exit 1. 3 of 3; the control (no such flag) is served.
-- Cause: job/plan.go:makeAbsolute demands that each path exists on live storage, before the snapshots are opened.
-- A fix to try: open the snapshots first, and accept a path at or below a saved directory.
+**Cause.** Each named path had to exist on live storage.
+
+**Fix.** Snapshots are opened first, and input may lie in one. `--preload` of what only a snapshot has loads that snapshot.
+
+**Cost.** A mistyped `--path` inside a saved directory is no longer refused.
+
+**Test.** `TestAJobsLineStillWorksOnceItsSavedTreeIsPurged` fails without the fix. The case is right in 5 of 5 runs.

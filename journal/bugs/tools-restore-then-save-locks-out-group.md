@@ -1,5 +1,5 @@
 # A save after FILE was removed made a shared snapshot private
-Case: `tools-restore-then-save-locks-out-group`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `tools-restore-then-save-locks-out-group`. Group: `kept`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -11,4 +11,4 @@ Case: `tools-restore-then-save-locks-out-group`. Group: `kept`. Status: open. Th
 
 **Cost.** Removing FILE no longer starts afresh.
 
-**Test.** `TestASaveKeepsItsReadersAfterTheLinkIsRemovedOrRenamed` passes, and has not been run without the fix. The case was right in its one run. The five runs that confirm a fix are still to do.
+**Test.** `TestASaveKeepsItsReadersAfterTheLinkIsRemovedOrRenamed` fails without the fix. The case is right in 5 of 5 runs.

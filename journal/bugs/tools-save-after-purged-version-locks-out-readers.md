@@ -1,5 +1,5 @@
 # A save after a purge or rename made a public snapshot private
-Case: `tools-save-after-purged-version-locks-out-readers`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `tools-save-after-purged-version-locks-out-readers`. Group: `kept`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -11,4 +11,4 @@ Case: `tools-save-after-purged-version-locks-out-readers`. Group: `kept`. Status
 
 **Cost.** That save needs a flag.
 
-**Test.** `TestASaveAsksForItsReadersIfASharedVersionHasGone` passes, and has not been run without the fix. The case was right in its one run. The five runs that confirm a fix are still to do.
+**Test.** `TestASaveAsksForItsReadersIfASharedVersionHasGone` fails without the fix. The case is right in 5 of 5 runs.

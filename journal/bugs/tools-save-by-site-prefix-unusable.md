@@ -1,5 +1,5 @@
 # No job could start from a snapshot saved by way of `/treecache`
-Case: `tools-save-by-site-prefix-unusable`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `tools-save-by-site-prefix-unusable`. Group: `kept`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -11,4 +11,4 @@ Case: `tools-save-by-site-prefix-unusable`. Group: `kept`. Status: open. The fix
 
 **Cost.** None.
 
-**Test.** It has no test in the project yet. The case was right in its one run. The five runs that confirm a fix are still to do.
+**Test.** `TestASaveByTheSitesPrefixHoldsStoragesOwnPath` fails at 3cbe8d6. The case is right in 5 of 5 runs.

@@ -1,5 +1,5 @@
 # An unchanged shared save skipped its check of rights
-Case: `tools-unchanged-save-skips-privacy-check`. Group: `kept`. Status: open. The fix below is in place, but its case has not had five runs.
+Case: `tools-unchanged-save-skips-privacy-check`. Group: `kept`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
@@ -11,4 +11,4 @@ Case: `tools-unchanged-save-skips-privacy-check`. Group: `kept`. Status: open. T
 
 **Cost.** A shared snapshot is written anew once after an upgrade or rollback.
 
-**Test.** `TestAVersionThatWasOpenedByHandDoesNotPassForChecked` passes, and has not been run without the fix. The case was right in its one run. The five runs that confirm a fix are still to do.
+**Test.** `TestAVersionThatWasOpenedByHandDoesNotPassForChecked` fails without the fix. The case is right in 5 of 5 runs.

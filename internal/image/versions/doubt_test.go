@@ -1,13 +1,18 @@
 package versions
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"syscall"
 	"testing"
 
+	fusefs "github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -120,4 +125,29 @@ func TestPruneKeepsAVersionThatAJobHasJustStartedFrom(t *testing.T) {
 	launched := nextStamp(t)
 	NoteUse(first)
 	assert.Empty(t, replacedBefore(t, file, launched))
+}
+
+// A watched directory is empty, and calls a function at each lookup.
+type watched struct {
+	fusefs.Inode
+	onLookup func()
+}
+
+func (w *watched) Lookup(context.Context, string, *fuse.EntryOut) (*fusefs.Inode, syscall.Errno) {
+	w.onLookup()
+	return nil, syscall.ENOTDIR
+}
+
+func TestPruneSeesARollbackThatCameWhileItFollowedLinks(t *testing.T) {
+	top, point := t.TempDir(), t.TempDir()
+	file := top + "/env.snap"
+	first := publish(t, file)
+	publish(t, file)
+	server, err := fusefs.Mount(point, &watched{onLookup: sync.OnceFunc(func() { pointAt(t, file, first) })}, nil)
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, server.Unmount()) }()
+	require.NoError(t, os.Symlink(point+"/slow", top+"/paper.snap"))
+	removed, _, err := Prune(file, 0)
+	require.NoError(t, err)
+	assert.Empty(t, removed)
 }

@@ -1,0 +1,12 @@
+# A purged tree replaced its snapshot if it had gained files since
+Case: `tools-new-files-hide-purge`. Group: `later`. Status: fixed.
+
+**Found by** an independent tester (a model).
+
+**Cause.** The guard compared totals, so each new file made up for a lost one. Two testers found this apart.
+
+**Fix.** It counts the snapshot's own files that are left.
+
+**Cost.** A tree in which most files have new names in the same directories needs `--shrink`.
+
+**Test.** `TestAPurgedTreeReplacesNoSnapshotUnasked` fails without the fix. The case is right in 5 of 5 runs.
