@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -71,8 +72,10 @@ func (s *Sampler) Run(ctx context.Context) {
 		began, nextScan = time.Now(), time.Time{}
 		ranks           []int
 	)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	for ctx.Err() == nil {
-		now := time.Now()
+		now, worked := time.Now(), threadTime()
 		// To find the ranks and read their maps costs far more than a look at their descriptors.
 		if now.After(nextScan) {
 			s.storage, ranks = s.Storage(), job.Users(s.Prefix)
@@ -81,8 +84,8 @@ func (s *Sampler) Run(ctx context.Context) {
 			for _, pid := range ranks {
 				mappedFiles(pid, s.see)
 			}
-			nextScan = now.Add(max(min(max(now.Sub(began)/4, 5*shortestGap), 100*longestGap), idleShare*time.Since(now)))
-			now = time.Now()
+			nextScan = now.Add(max(min(max(now.Sub(began)/4, 5*shortestGap), 100*longestGap), idleShare*(threadTime()-worked)))
+			worked = threadTime()
 		}
 		for _, pid := range ranks {
 			openFiles(pid, s.see)
@@ -90,13 +93,20 @@ func (s *Sampler) Run(ctx context.Context) {
 		if pid := newestProcess(); job.Uses(pid, s.Prefix) { // a script may start one for each file
 			openFiles(pid, s.see)
 		}
-		gap := max(min(max(now.Sub(began)/100, shortestGap), longestGap), idleShare*time.Since(now))
+		gap := max(min(max(now.Sub(began)/100, shortestGap), longestGap), idleShare*(threadTime()-worked))
 		if s.hasNews && s.Found != nil {
 			s.Found()
 		}
 		s.hasNews = false
 		time.Sleep(gap)
 	}
+}
+
+// threadTime returns how long this thread has run. A wait for a busy core costs the ranks nothing.
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // never fails
+	return time.Duration(t.Nano())
 }
 
 // newestProcess returns the last process ID that the kernel gave out.

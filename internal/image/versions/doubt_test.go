@@ -15,6 +15,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"kestrel.example/treecache/internal/image"
 )
 
 // besideReceipt lists all else that is among the versions of file.
@@ -150,4 +151,13 @@ func TestPruneSeesARollbackThatCameWhileItFollowedLinks(t *testing.T) {
 	removed, _, err := Prune(file, 0)
 	require.NoError(t, err)
 	assert.Empty(t, removed)
+}
+
+func TestASaveThatWasOvertakenAfterItChoseItsNameChoosesAgain(t *testing.T) {
+	file := t.TempDir() + "/env.snap"
+	slow := draft(t, file, "", 2)
+	label, err := image.Label(slow.File)
+	require.NoError(t, errors.Join(err, draft(t, file, "", 1).Publish()))
+	slow.name = "20000101T000000.000000Z-AAAAAA.snap"
+	assert.ErrorIs(t, slow.makeWay(label, nil), errLostTurn)
 }

@@ -169,6 +169,9 @@ func (d *Draft) makeWay(label image.Info, named map[string]bool) error {
 	if err != nil {
 		return err
 	}
+	if d.name < current && current < time.Now().UTC().Format(stampLayout) {
+		return errLostTurn // for a later name, since the names' order tells which version is the newest
+	}
 	byHand := s.movedByHand(current) // and so any version may have been in use until then
 	if kindOf(current) == whole {
 		err = s.note(current, named[current])
