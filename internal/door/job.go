@@ -36,8 +36,8 @@ type Job struct {
 	Cancel, Env []string
 	// Needs are files that root must be able to read during the job, so that no cover may hide them.
 	Needs []string
-	// WorkDir is where the job was told to start, if the scheduler says. Root only passes it on.
-	WorkDir string
+	// WorkDir is where the job was told to start, and Input is its standard input, if the scheduler says. Root only passes them on.
+	WorkDir, Input string
 	// Began is when the prolog ran. Records is the directory for the job's record, if the centre has one.
 	Began   time.Time
 	Records string
@@ -48,7 +48,7 @@ type Job struct {
 	Place
 }
 
-// These follow "treecache site" in the commands by which the prolog has the user check WorkDir and, if that fails, cancel a batch job.
+// These follow "treecache site" in the commands by which the prolog has the user check WorkDir and Input and, if that fails, refuse a batch job.
 const (
 	WorkDirCommand = "workdir"
 	RefuseCommand  = "refuse"

@@ -33,8 +33,12 @@ func refusalFile() string { return door.UserDir + "/refused-" + os.Getenv(stepVa
 // It sends an empty one for a step in /tmp, if CheckTaskInTmp would otherwise go by another directory.
 func SrunProlog(ctx context.Context) error {
 	step, err := stepOfParent()
-	if err != nil || !step.refuse(ctx) {
+	if err != nil {
 		return err
+	}
+	if !step.refuse(ctx) {
+		step.sendVariables(ctx)
+		return nil
 	}
 	// Slurm starts the tasks all the same, and kills them at once. To kill srun now would leave the step holding its CPUs.
 	cancel := exec.CommandContext(ctx, step.commands+"/scancel", schedulersJob()+"."+os.Getenv(stepVariable))
@@ -79,7 +83,7 @@ func (s hookedStep) hasOwnProlog() bool {
 		slices.ContainsFunc(componentsOf(s.srun), func(c cmdline.Component) bool { return c.Has("prolog") })
 }
 
-// refuse reports whether the step's directory is in the job's cache. If so, it has told the user and the job's hosts.
+// refuse reports whether the step's directory, or a task's own input, is in the job's cache. If so, it has told the user and the job's hosts.
 func (s hookedStep) refuse(ctx context.Context) bool {
 	why, leavesForTmp := "", false
 	tmp, _ := filepath.EvalSymlinks("/tmp") // Slurm itself needs that
@@ -91,30 +95,50 @@ func (s hookedStep) refuse(ctx context.Context) bool {
 		resolved, _ := filepath.EvalSymlinks(dir) // only other hosts may have it
 		leavesForTmp = leavesForTmp || resolved == tmp && job.Getenv(s.srun.Environ, "PWD") != "/tmp"
 	}
-	if why == "" && !leavesForTmp || !hasHolders(s.send(ctx, why)) || why == "" {
+	for _, component := range componentsOf(s.srun) {
+		if input := cmp.Or(component.Options["input"], job.Getenv(s.srun.Environ, "SLURM_STDINMODE")); eachTasksFile.MatchString(input) {
+			if err := checkInput(input); err != nil {
+				why = err.Error()
+			}
+		}
+	}
+	if why == "" && !leavesForTmp || !hasHolders(s.send(ctx, refusalFile(), why)) || why == "" {
 		return false
 	}
 	fmt.Fprintln(os.Stderr, "treecache:", why)
 	return true
 }
 
-// hasHolders is given the result of send. That fails on shared nodes, where the prefix is storage, which Slurm can enter. But so it does if a node is down.
+// eachTasksFile matches a name that slurmstepd opens. Any other is opened by srun.
+var eachTasksFile = regexp.MustCompile(`[^%]%\d*[utnN]`)
+
+// hasHolders is given the result of send. That finds no directory on shared nodes, where the prefix is storage, which Slurm can enter.
+// Any other failure, as for a node that is down, tells nothing.
 func hasHolders(sending error) bool {
 	j, none := door.ReadJob()
-	return sending == nil || none == nil && j.ID == schedulersJob()
+	return !errors.Is(sending, errNoDoor) || none == nil && j.ID == schedulersJob()
 }
 
-func (s hookedStep) send(ctx context.Context, why string) error {
-	fd, err := unix.MemfdCreate("refusal", unix.MFD_CLOEXEC)
+var errNoDoor = errors.New("the job's hosts lack " + door.UserDir)
+
+// send writes a file on each of the job's hosts.
+func (s hookedStep) send(ctx context.Context, file, text string) error {
+	fd, err := unix.MemfdCreate("text", unix.MFD_CLOEXEC)
 	if err != nil {
 		return err
 	}
-	refusal := os.NewFile(uintptr(fd), "a refusal")
-	defer refusal.Close()
-	_, err = refusal.WriteString(why)
-	send := exec.CommandContext(ctx, s.commands+"/sbcast", "--force", "--jobid", schedulersJob(), "/dev/stdin", refusalFile())
-	send.Stdin = refusal
-	return cmp.Or(err, send.Run())
+	content := os.NewFile(uintptr(fd), file)
+	defer content.Close()
+	if _, err := content.WriteString(text); err != nil {
+		return err
+	}
+	send := exec.CommandContext(ctx, s.commands+"/sbcast", "--force", "--jobid", schedulersJob(), "/dev/stdin", file)
+	send.Stdin = content
+	said, err := send.CombinedOutput()
+	if err != nil && strings.Contains(string(said), "No such file or directory") {
+		return errNoDoor
+	}
+	return err
 }
 
 // batchErrors finds where a script's errors go, in what scontrol shows of its job.
@@ -124,16 +148,17 @@ var batchErrors = regexp.MustCompile(`(?s) BatchFlag=[1-9].*
  +StdOut=([^
 ]*)`)
 
-// CheckJobsDir fails if this host's job is meant to start in the cache.
+// CheckJobsDir fails if this host's job is meant to start in the cache, or has its input there.
 func CheckJobsDir() error {
 	j, err := door.ReadJob()
-	return cmp.Or(err, checkWorkDir(j.WorkDir))
+	return cmp.Or(err, checkInput(j.Input), checkWorkDir(j.WorkDir))
 }
 
 // RefuseScript is run before such a job starts, and cancels it if it has a batch script. It fails if Slurm does not answer.
 func RefuseScript(ctx context.Context) error {
 	j, _ := door.ReadJob() // then it has no directory
-	why := checkWorkDir(j.WorkDir)
+	badInput := checkInput(j.Input)
+	why := cmp.Or(badInput, checkWorkDir(j.WorkDir))
 	if why == nil {
 		return nil
 	}
@@ -146,6 +171,9 @@ func RefuseScript(ctx context.Context) error {
 	if err == nil {
 		defer output.Close()
 		_, _ = fmt.Fprintln(output, "treecache:", why) // there is no other way to tell
+	}
+	if badInput != nil {
+		return nil //nolint:nilerr // Slurm fails that job itself, and gives it a status
 	}
 	return exec.CommandContext(ctx, "scancel", "--quiet", j.ID).Run()
 }
@@ -191,6 +219,15 @@ func checkWorkDir(dir string) error {
 	}
 	return fmt.Errorf("a task cannot start in %q, since Slurm cannot enter the cache and would use /tmp: "+
 		"change directory in the task itself, as in `srun --chdir=/ env --chdir=DIR PROGRAM`", filepath.Clean(dir))
+}
+
+// checkInput fails if Slurm cannot open a task's standard input because of the cache.
+func checkInput(file string) error {
+	if !filepath.IsAbs(file) || !leadsIntoCache(file) {
+		return nil
+	}
+	return fmt.Errorf("Slurm cannot open %q as standard input, since it cannot enter the cache: "+ //nolint:staticcheck // a name
+		"have the task open it, as in `PROGRAM <FILE`", file)
 }
 
 // leadsIntoCache reports whether the way to path leads through the prefix, or through one of this host's covers. It looks into neither.

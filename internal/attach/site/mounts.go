@@ -134,6 +134,30 @@ func (n namespace) do(f func() error) error {
 	})
 }
 
+// start runs c in n. If /proc is that of other process IDs there, c would not find itself in it, and so gets a copy of n with the machine's.
+func (n namespace) start(c *exec.Cmd) error {
+	return n.do(func() error {
+		if _, err := os.Readlink("/proc/self"); err != nil {
+			if err := useMachinesProc(); err != nil {
+				return fmt.Errorf("mount /proc: %w", err)
+			}
+		}
+		return c.Start()
+	})
+}
+
+func useMachinesProc() error {
+	var tree *os.File
+	if err := (namespace{}).do(func() (err error) { tree, err = copyOf("/proc"); return err }); err != nil {
+		return err
+	}
+	defer tree.Close()
+	if err := leaveNamespace(); err != nil {
+		return err
+	}
+	return unix.MoveMount(int(tree.Fd()), "", unix.AT_FDCWD, "/proc", unix.MOVE_MOUNT_F_EMPTY_PATH)
+}
+
 // MountCommand follows "treecache site" in the command that calls Mount.
 const MountCommand = "mount"
 

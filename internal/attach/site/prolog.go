@@ -78,7 +78,7 @@ func Prolog(j Job) error {
 		return errors.Join(fmt.Errorf("start the holder: %w", err), Epilog(j.ID))
 	}
 	awaitView()
-	if j.ChecksScript && len(hosts) > 0 && hosts[0].Name == j.Host {
+	if (j.ChecksScript || j.Input != "" && j.Input != os.DevNull) && len(hosts) > 0 && hosts[0].Name == j.Host {
 		j.checkScript()
 	}
 	return nil

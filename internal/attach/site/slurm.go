@@ -37,7 +37,7 @@ func SlurmJob() (j Job, whole bool, err error) {
 	} else if !conf.externStep {
 		j.Refusal = file + " lacks PrologFlags=Contain"
 	}
-	j.WorkDir, j.KillWait = os.Getenv("SLURM_JOB_WORK_DIR"), conf.killWait()
+	j.WorkDir, j.Input, j.KillWait = os.Getenv("SLURM_JOB_WORK_DIR"), os.Getenv("SLURM_JOB_STDIN"), conf.killWait()
 	j.Cancel, j.Env = door.SlurmCancel(j.ID, j.Restarts), []string{"SLURM_CONF=" + file}
 	j.ChecksScript, j.SlurmTime = !slices.Contains(conf.files, Hooks+"/taskprolog"), conf.fitted(5*time.Minute, "prologtimeout")
 	j.Needs = slices.Concat(conf.files, slurmPrograms())

@@ -1,0 +1,58 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAFirstUseThatOnlyOpensAPathGetsTheCache(t *testing.T) {
+	c := inCentre(t, `cat >look.py <<'END'
+import ctypes, os, struct, sys
+if sys.argv[1] == "openat":
+    top = os.open("/treecache/shared", os.O_PATH)
+else:
+    top = ctypes.CDLL(None).syscall(437, 0, b"/treecache/shared", struct.pack("3Q", os.O_PATH, 0, 0), ctypes.c_size_t(24))
+os.fstat(top)
+print(os.stat("storage/env/data", dir_fd=top).st_size)
+END
+for call in openat openat2; do as-user srun /usr/bin/python3 -I look.py $call || echo failed; done
+await idle; await clean`, "treecache")
+	assert.Equal(t, "7\n7\n", c.stdout)
+}
+
+func TestAJobWithItsOwnProcessIDsGetsACache(t *testing.T) {
+	c := inCentre(t, `cat >bin/job <<'END'
+#!/bin/bash
+unshare --mount --propagation slave --pid --mount-proc --fork sleep infinity 2>/dev/null &
+until first=$(pgrep --exact --parent $! sleep); do sleep 0.05; done
+/usr/bin/treecache site prolog --job 77 --uid 4242 --gid 4242 --hosts n1 --host n1 --cancel /bin/true --mount-namespace /proc/$first/ns/mnt
+nsenter --target $first --mount --pid as-user cat /treecache/shared/storage/env/data /proc/1/comm
+/usr/bin/treecache site epilog --job 77
+kill -KILL $first
+END
+on n1 bash bin/job; await clean`, "treecache")
+	assert.Equal(t, "cached\nsleep\n", c.stdout)
+}
+
+func TestAnSrunOutsideItsJobGivesTheCacheItsVariables(t *testing.T) {
+	c := inCentre(t, `as-user TREECACHE_PATH=/shared/storage/missing srun --nodes=2 /treecache/shared/storage/env/show 2>&1 || echo failed
+await idle; await clean`, "treecache")
+	assert.Contains(t, c.stdout, "failed\n")
+	assert.NotContains(t, c.stdout, "n1 cached")
+}
+
+func TestAJobIsToldThatSlurmCannotOpenItsInput(t *testing.T) {
+	c := inCentre(t, `as-user sbatch --quiet --wait --input=/treecache/shared/storage/env/data --output=/shared/said --wrap cat || echo failed
+cut -d, -f1 said || true
+as-user srun --input=/treecache/shared/storage/env/data%t cat 2>said.step || echo failed
+grep ^treecache: said.step | cut -d, -f1 || true
+as-user srun --input=/treecache/shared/storage/env/data cat
+await idle; await clean`, "treecache")
+	assert.Equal(t, `failed
+treecache: Slurm cannot open "/treecache/shared/storage/env/data" as standard input
+failed
+treecache: Slurm cannot open "/treecache/shared/storage/env/data%t" as standard input
+cached
+`, c.stdout)
+}
