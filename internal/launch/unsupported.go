@@ -30,7 +30,7 @@ func checkOneHost() error {
 		if !known && !hostFileVariable.MatchString(variable) {
 			continue
 		}
-		hosts := hostlist.FirstColumn(file)
+		hosts := hostlist.Machines(file)
 		if len(hosts) < 2 {
 			continue
 		}

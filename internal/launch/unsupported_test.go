@@ -17,6 +17,9 @@ func TestOnlyAnotherSchedulersJobOfSeveralHostsIsRefused(t *testing.T) {
 	}{
 		{"LSB_DJOB_HOSTFILE", "r1-c1\nr1-r2\n", true},
 		{"LSB_DJOB_HOSTFILE", "r1-r2\nr1-r2\n", false},
+		{"LSB_DJOB_HOSTFILE", "n[1-2]\n", true},
+		{"LSB_DJOB_HOSTFILE", "h:2\nh:4\n", false},
+		{"LSB_DJOB_HOSTFILE", here + "\nlocalhost\n", false},
 		{"CCS_NODEFILE", here + "\nother\n", true},
 		{"MY_HOSTFILE", "far1\nfar2\n", false},
 		{"HOSTFILE", here + "\nother\n", false},

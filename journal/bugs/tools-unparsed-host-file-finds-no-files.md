@@ -7,6 +7,6 @@ Case: `tools-unparsed-host-file-finds-no-files`. Group: `later`. Status: fixed.
 
 **Cause.** The error of parsing the file was dropped.
 
-**Fix.** The check counts the distinct first words of its lines, which cannot fail.
+**Fix.** Where it does not parse, the check counts the distinct first words of its lines. To do so always took `h:2` and `h:4` for two hosts, and `n[1-2]` for one.
 
 **Test.** `TestOnlyAnotherSchedulersJobOfSeveralHostsIsRefused` failed without the fix. The case is right 5 of 5.

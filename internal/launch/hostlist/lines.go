@@ -43,14 +43,22 @@ func splitLines(text string) (lines []line) {
 	return lines
 }
 
-// FirstColumn returns each name once that begins a line of a scheduler's host file, if there is such a file. Unlike ReadFile, it refuses no name.
-func FirstColumn(file string) (names []string) {
+// Machines returns each host of a scheduler's host file once, if there is such a file. Where ReadFile refuses it, each line's first word counts.
+func Machines(file string) (names []string) {
 	if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() {
 		return nil
 	}
-	text, _ := os.ReadFile(file) // or else it is not this user's job
-	for _, l := range splitLines(string(text)) {
-		names = append(names, l.words[0])
+	hosts, refused := ReadFile(file)
+	for _, h := range hosts {
+		names = append(names, h.Name)
+	}
+	if refused != nil {
+		text, _ := os.ReadFile(file) // or else it is not this user's job
+		for _, l := range splitLines(string(text)) {
+			if !IsLoopback(l.words[0]) {
+				names = append(names, l.words[0])
+			}
+		}
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
