@@ -68,7 +68,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 		return version, info.Dir, err
 	})
 	if err == nil {
-		err = cmp.Or(checkServed(spec, mounts, spec.ManyMachines()), checkMarks(command))
+		err = cmp.Or(checkServed(spec, mounts, spec.ManyMachines()), checkSavedInput(spec), checkMarks(command))
 	}
 	if err == nil && !spec.Lasting { // which fills in no marks
 		err = checkMarkedPaths(os.Environ())

@@ -5,8 +5,8 @@ Case: `purge-hidden-by-new-files`. Group: `later`. Status: fixed.
 
 **Cause.** The guard compared totals, so each new file made up for a lost one. Two testers found this apart.
 
-**Fix.** It counts the snapshot's own files that are left.
+**Fix.** It counts the loss directory by directory. Counting by name caused `resharded-data-looks-purged`.
 
-**Cost.** A tree in which most files have new names in the same directories needs `--shrink`.
+**Cost.** None.
 
 **Test.** `TestAPurgedTreeReplacesNoSnapshotUnasked` fails without the fix. The case is right in 5 of 5 runs.

@@ -7,6 +7,6 @@ Case: `tools-purged-data-set-refuses-path`. Group: `later`. Status: fixed.
 
 **Fix.** Snapshots are opened first, and input may lie in one. `--preload` of what only a snapshot has loads that snapshot.
 
-**Cost.** A mistyped `--path` inside a saved directory is no longer refused.
+**Cost.** Such a launch reads the snapshot's manifest once more.
 
 **Test.** `TestAJobsLineStillWorksOnceItsSavedTreeIsPurged` fails without the fix. The case is right in 5 of 5 runs.

@@ -59,12 +59,7 @@ func (old *previous) match(dir *node) {
 // version that is to be replaced, which may then be the only copy. Replaced may be nil, and old is nil too if it is damaged.
 func checkPurged(dir string, nodes []*node, replaced *os.File, old *previous) error {
 	const remedy = "if they were purged, keep using that; otherwise save with --shrink"
-	var files int64
-	for _, n := range nodes {
-		if n.Entry.IsFile() {
-			files++
-		}
-	}
+	files := countFiles(nodes)
 	switch {
 	case replaced == nil:
 	case files == 0 && (old == nil || old.Manifest().Files > 0):
@@ -80,20 +75,28 @@ func checkPurged(dir string, nodes []*node, replaced *os.File, old *previous) er
 func (old *previous) looksPurged(nodes []*node, files int64) bool {
 	const few = 8 // as are removed by hand
 	m := old.Manifest()
-	var inKeptDirs, left int64
+	var lost int64
 	for _, n := range nodes {
-		if n.previous != 0 && m.Record(n.previous).Entry.IsFile() {
-			left++
-		}
 		if n.Entry.IsDir() && (n.parent == nil || n.previous != 0) {
+			var had int64
 			for child, end := m.Children(n.previous); child < end; child++ {
 				if m.Record(child).Entry.IsFile() {
-					inKeptDirs++
+					had++
 				}
 			}
+			lost += max(0, had-countFiles(n.children))
 		}
 	}
-	return m.Files >= 10*max(files, 1) || inKeptDirs-left > max(m.Files/2, few)
+	return m.Files >= 10*max(files, 1) || lost > max(m.Files/2, few)
+}
+
+func countFiles(nodes []*node) (files int64) {
+	for _, n := range nodes {
+		if n.Entry.IsFile() {
+			files++
+		}
+	}
+	return files
 }
 
 // checkDenials returns an error if any of nodes is denied, though the previous snapshot holds it

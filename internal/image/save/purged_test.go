@@ -38,3 +38,16 @@ func TestASaveReplacesNoAliasOfASnapshot(t *testing.T) {
 	_, err := Save(t.Context(), t.TempDir(), s.out+".alias", Choices{}, unlimited, new(Progress))
 	assert.ErrorContains(t, err, "save to that name")
 }
+
+func TestADirectoryThatWasFilledAnewIsNotTakenForPurged(t *testing.T) {
+	s := newSite(t, nil)
+	for i := range 16 {
+		s.write(fmt.Sprint("old", i), noise(1, 9))
+	}
+	s.save()
+	for i := range 16 {
+		require.NoError(t, os.Rename(s.at(fmt.Sprint("old", i)), s.at(fmt.Sprint("new", i))))
+	}
+	f, _ := s.save()
+	s.requireSame(f)
+}

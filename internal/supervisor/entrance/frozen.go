@@ -24,11 +24,16 @@ func supervisorLink(dir job.Dir) string { return filepath.Join(dir.Entrance(), "
 func UnlessFrozen(dir job.Dir, call func() error) error {
 	done := make(chan error, 1)
 	go func() { done <- call() }()
-	const tick, frozenTicks = 500 * time.Millisecond, 44
+	const tick, suspectTicks, frozenTicks = 500 * time.Millisecond, 10, 44
 	var cpuTime time.Duration
+	suspect := false
 	for silent := 0; silent < frozenTicks; silent++ { // so a suspension of the whole job counts as one tick
+		suspect = suspect || silent >= suspectTicks
 		select {
 		case err := <-done:
+			if err != nil && suspect { // the node has been ended for it
+				return ErrFrozen
+			}
 			return err
 		case <-time.After(tick):
 		}
