@@ -61,6 +61,7 @@ func (t Tree) SourcesOf(place int) []string {
 //
 // A host asks its parent for a second, as that may be fetching too. Then it asks any that come before its
 // parent, or the seeds in turn, so a host that is dead, full or has another port costs its children that second and no more.
+// So does one that is busy. A transfer that is cut short is taken up where it ended. Patience is for sources that do not answer.
 // The script is one line with no "!", which even a login shell such as tcsh passes on whole.
 var FetchScript = strings.Join(strings.Fields(fmt.Sprintf(`
 	all=("$@"); parent=$((place / %[1]d < seeds ? place %% seeds : place / %[1]d));
@@ -69,13 +70,18 @@ var FetchScript = strings.Join(strings.Fields(fmt.Sprintf(`
 		name=${source%%:*};
 		timeout "$2" bash --norc -pc 'exec <>"/dev/tcp/$0/$1" && echo "$%[2]s $2" >&0 && exec cat' "${name//[][]}" "${source##*:}" "$1" 2>/dev/null;
 	};
-	source=${all[parent]} waited=0 turn=0 SECONDS=0;
+	source=${all[parent]} waited=0 turn=0 have=0 SECONDS=0;
 	while :; do
-		ask %[3]s %[6]v >/dev/null; status=$?;
-		if [ $status = 0 ]; then
-			ask %[4]s %[7]v >"$program";
-			[[ $(sha256sum <"$program") = "$sha256"* ]] && break;
-			why=$(head -c "$size" /dev/zero 2>&1 >"$program") || fail "$no_room ${why##*: }";
+		about=$(ask %[3]s %[6]v); status=$?;
+		if [[ $about = {* ]]; then
+			[ $have = 0 ] && true >"$program";
+			ask "%[4]s $have" %[7]v >>"$program"; ended=$? had=$have have=$(($(wc -c <"$program")));
+			if [ $have -lt "$size" ] && [[ $ended = 0 || $ended = 124 ]]; then
+				SECONDS=0; [ $have -gt $had ] && continue; pause 0.2;
+			else
+				[[ $(sha256sum <"$program") = "$sha256"* ]] && break;
+				have=0; why=$(head -c "$size" /dev/zero 2>&1 >"$program") || fail "$no_room ${why##*: }";
+			fi;
 		fi;
 		[ $SECONDS -lt %[5]v ] || fail "it cannot fetch treecache from other hosts, such as ${all[0]}; TCP between them must be open (--port)";
 		if [ $status = 1 ] && [ $((waited += 1)) -le 20 ]; then pause 0.05; else waited=20; any; pause 0.02; fi;

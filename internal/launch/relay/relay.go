@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,10 +22,10 @@ import (
 
 // What can be asked for.
 const (
-	askAbout   = "about" // an about, as JSON
-	askProgram = "program"
-	askJob     = "job"   // it is answered once the host has the description
-	askRanks   = "ranks" // the age of a sighting if the host is lingering, or else attended
+	askAbout   = "about"   // an about, as JSON
+	askProgram = "program" // followed by how many bytes of it the asker has
+	askJob     = "job"     // it is answered once the host has the description
+	askRanks   = "ranks"   // the age of a sighting if the host is lingering, or else attended
 )
 
 const (
@@ -49,6 +50,9 @@ type Relay struct {
 	sealed []byte // set before hasJob is closed
 	hasJob chan struct{}
 
+	// sending has a value for each copy of the program that is on its way.
+	sending chan struct{}
+
 	ranks sighting
 }
 
@@ -60,7 +64,7 @@ type about struct {
 
 // New returns the relay of host, which has the program in that file.
 func New(host, pass, program string, networks []Network, sources []string) *Relay {
-	return &Relay{pass: pass, program: program, about: about{host, networks}, sources: sources, patience: patience, hasJob: make(chan struct{})}
+	return &Relay{pass: pass, program: program, about: about{host, networks}, sources: sources, patience: patience, hasJob: make(chan struct{}), sending: make(chan struct{}, fanOut)}
 }
 
 // Serve answers other hosts until l is closed.
@@ -78,14 +82,13 @@ func (r *Relay) Serve(l net.Listener) {
 }
 
 // answer reports no error, since the asker sees it and tries elsewhere.
-func (r *Relay) answer(conn net.Conn, what string) {
-	switch what {
+func (r *Relay) answer(conn net.Conn, request string) {
+	switch what, detail, _ := strings.Cut(request, " "); what {
 	case askAbout:
 		_ = json.NewEncoder(conn).Encode(r.about)
 	case askProgram:
-		if program, err := os.Open(r.program); err == nil {
-			defer program.Close()
-			_, _ = io.Copy(conn, program)
+		if offset, err := strconv.ParseInt(detail, 10, 64); err == nil {
+			r.sendProgram(conn, offset)
 		}
 	case askRanks:
 		if age, ok := r.ranks.age(); ok {
@@ -99,6 +102,24 @@ func (r *Relay) answer(conn net.Conn, what string) {
 			_, _ = conn.Write(r.sealed)
 		case <-time.After(answerTime):
 		}
+	}
+}
+
+// sendProgram sends nothing if this host is busy. More copies at once would only make each of them late.
+func (r *Relay) sendProgram(conn net.Conn, offset int64) {
+	select {
+	case r.sending <- struct{}{}:
+		defer func() { <-r.sending }()
+	default:
+		return
+	}
+	program, err := os.Open(r.program)
+	if err != nil {
+		return
+	}
+	defer program.Close()
+	if _, err := program.Seek(offset, io.SeekStart); err == nil {
+		_, _ = io.Copy(conn, program)
 	}
 }
 

@@ -27,6 +27,57 @@ func listen(t *testing.T) net.Listener {
 	return l
 }
 
+// fetchProgram has the script save program in file, and returns the sources that it leaves.
+func fetchProgram(t *testing.T, program []byte, file string, tree Tree, place int) []string {
+	script := `fail() { echo "$1" >&2; exit 1; }; pause() { sleep $1; }; ` + FetchScript + ` echo $` + SourcesVariable
+	c := exec.CommandContext(t.Context(), "bash", append([]string{"-c", script, "bash"}, tree.Sources...)...)
+	c.Env = append(os.Environ(), PassVariable+"="+pass, "program="+file, fmt.Sprint("size=", len(program)),
+		fmt.Sprintf("sha256=%x", sha256.Sum256(program)), fmt.Sprint("place=", place), "seeds=1")
+	c.Stderr = os.Stderr
+	sources, err := c.Output()
+	assert.NoError(t, err)
+	got, _ := os.ReadFile(file)
+	assert.Equal(t, program, got)
+	return strings.Fields(string(sources))
+}
+
+// A cuttingListener ends each answer after its first write.
+type cuttingListener struct{ net.Listener }
+
+type cutConn struct{ net.Conn }
+
+func (l cuttingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return cutConn{conn}, err
+}
+
+func (c cutConn) Write(p []byte) (int, error) {
+	defer c.Close()
+	return c.Conn.Write(p)
+}
+
+func TestATransferThatIsCutShortGoesOnWhereItEnded(t *testing.T) {
+	l, file, program := listen(t), filepath.Join(t.TempDir(), "seed"), bytes.Repeat([]byte("program"), 20_000)
+	require.NoError(t, os.WriteFile(file, program, 0o600))
+	go New("seed", pass, file, nil, nil).Serve(cuttingListener{l})
+	fetchProgram(t, program, file+"-copy", NewTree([]string{l.Addr().String()}, nil), 0)
+}
+
+func TestAHostSendsOnlyAFewCopiesAtOnce(t *testing.T) {
+	r, served := New("seed", pass, os.Args[0], nil, nil), 0
+	for range 3 * fanOut {
+		ours, theirs := net.Pipe()
+		t.Cleanup(func() { _ = ours.Close() })
+		go func() {
+			defer theirs.Close()
+			r.answer(theirs, askProgram+" 0")
+		}()
+		n, _ := ours.Read(make([]byte, 1))
+		served += n
+	}
+	assert.Equal(t, fanOut, served)
+}
+
 func TestHostsBelowADeadPausedOrWrongOneGetTheProgramAndTheJob(t *testing.T) {
 	const hosts, dead, paused, wrong = 44, 0, 1, 2 // each of the three has children
 	dir, program, parcel := t.TempDir(), bytes.Repeat([]byte("program"), 10_000), Seal([]byte("job"))
@@ -64,16 +115,7 @@ func TestHostsBelowADeadPausedOrWrongOneGetTheProgramAndTheJob(t *testing.T) {
 				branch, at = tree.For(place)
 			}
 			file := filepath.Join(dir, fmt.Sprint(place))
-			script := `fail() { echo "$1" >&2; exit 1; }; pause() { sleep $1; }; ` + FetchScript + ` echo $` + SourcesVariable
-			c := exec.CommandContext(t.Context(), "bash", append([]string{"-c", script, "bash"}, branch.Sources...)...)
-			c.Env = append(os.Environ(), PassVariable+"="+pass, "program="+file, fmt.Sprint("size=", len(program)),
-				fmt.Sprintf("sha256=%x", sha256.Sum256(program)), fmt.Sprint("place=", at), "seeds=1")
-			c.Stderr = os.Stderr
-			sources, err := c.Output()
-			assert.NoError(t, err)
-			got, _ := os.ReadFile(file)
-			assert.Equal(t, program, got)
-			r := New(file, pass, file, nil, strings.Fields(string(sources)))
+			r := New(file, pass, file, nil, fetchProgram(t, program, file, branch, at))
 			go r.Serve(listeners[place])
 			open(r, Parcel{Key: parcel.Key, Size: parcel.Size})
 		})
