@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"slices"
 	"sync"
@@ -21,6 +22,10 @@ const (
 	chainGap = 100 * time.Millisecond
 	// mostForced is how many calls at once may be let past a window on that account.
 	mostForced = 64
+	// leastDemands is how many calls may be made for ranks, however many guesses hang.
+	leastDemands = mostForced / 2
+	// A call is taken to hang once another has ended that began hangTime later.
+	hangTime = 2 * time.Second
 	// leastWeight is what a tiny item counts for while unkept, which bounds how many there are.
 	leastWeight = 16 << 10
 	// fewReads may be under way whatever is unkept.
@@ -74,6 +79,11 @@ type fileSystem struct {
 	mergeable map[request][]*turn
 	// reading counts the ranges of each file that have been admitted, and have yet to be read.
 	reading map[string]int
+	// out has the turns that are at storage and not known to hang, oldest first. demands counts those that are for ranks.
+	out     list.List // of *turn
+	demands int
+	// served is the resource of the latest demand to be admitted.
+	served resource
 	// watched says that a timer is set.
 	watched bool
 }
@@ -131,14 +141,14 @@ func (q *queue) change(do func(now time.Time)) {
 }
 
 // next returns the oldest turn of one urgency for which there is room, or nil. But a rank's
-// lookups go before all reads, since one system call may need many in a row, and the batch
-// goes in place of the oldest read.
+// lookups go before reads, since one system call may need many in a row, and take turns with those
+// that are overdue. The batch goes in place of the oldest read.
 func (q *queue) next(fs *fileSystem, u item.Urgency, now time.Time) *turn {
 	fits := func(t *turn) bool { return t != nil && fs.hasRoom(t, now) && q.keepersHaveRoom(t) }
 	reads := &fs.waiting[u][bandwidth]
 	lookup, oldest, batched := first(&fs.waiting[u][operations].List), first(&reads.List), first(fs.batched(reads))
 	switch {
-	case fits(lookup) && (u == item.Demand || oldest == nil || !oldest.joined.Before(lookup.joined)):
+	case fits(lookup) && (oldest == nil || fs.goesBefore(lookup, oldest, now)):
 		return lookup
 	case fits(batched):
 		return batched
@@ -150,15 +160,24 @@ func (q *queue) next(fs *fileSystem, u item.Urgency, now time.Time) *turn {
 	return nil
 }
 
+func (fs *fileSystem) goesBefore(lookup, read *turn, now time.Time) bool {
+	if lookup.IsUrgent() {
+		return fs.served == bandwidth || !fs.isOverdue(read, now)
+	}
+	return !read.joined.Before(lookup.joined)
+}
+
+// isOverdue allows more where many jobs have made storage slow, or each that passed its window would make the others overdue.
+func (fs *fileSystem) isOverdue(t *turn, now time.Time) bool {
+	return t.IsUrgent() && now.Sub(t.joined) >= min(max(turnTimeout, fs.calls.UsualWait()), longestTurnTimeout)
+}
+
 func (fs *fileSystem) hasRoom(t *turn, now time.Time) bool {
 	if t.awaitsRestOfRequest() || t.urgency == filler && now.Sub(fs.chained) < chainGap && !fs.spare.HasRoom(false, now) {
 		return false
 	}
-	urgent := t.urgency == item.Demand
-	// Where many jobs have made storage slow, each that passed its window would make the others overdue.
-	overdue := urgent && now.Sub(t.joined) >= min(max(turnTimeout, fs.calls.UsualWait()), longestTurnTimeout)
 	fits := func(w *window.Window) bool {
-		return w.HasRoom(urgent, now) || overdue && w.Used() < min(mostForced, w.Max)
+		return w.HasRoom(t.IsUrgent(), now) || fs.isOverdue(t, now) && !w.IsAtMax() && (w.Used() < mostForced || fs.demands < leastDemands)
 	}
 	return fits(fs.calls) && (!isRange(t.key) || fits(fs.reads))
 }
@@ -194,12 +213,18 @@ func (q *queue) admit(t *turn, now time.Time) {
 	fs.calls.Begin(1, now)
 	fs.spare.Begin(1, now)
 	t.hasCall = true
+	if t.IsUrgent() {
+		fs.served = resourceOf(t.key)
+	}
 	if t.urgency == item.Demand || t.urgency == item.Ahead && !isRange(t.key) {
 		fs.chained = now
 	}
 	for _, t := range together {
 		t.quit()
-		t.admitted = now
+		t.admitted, t.place = now, fs.out.PushBack(t)
+		if t.IsUrgent() {
+			fs.demands++
+		}
 		if isRange(t.key) {
 			fs.reads.Begin(1, now)
 			fs.reading[t.key.Path]++

@@ -315,3 +315,65 @@ func TestFetchesPrepareInTimeButNotFarAhead(t *testing.T) {
 		require.Less(t, longest.Load(), int64(50))
 	})
 }
+
+// Any number of guesses hang, and a crowd of ranks keeps asking for one kind of item.
+func TestADemandOfEitherKindIsServedInBoundedTime(t *testing.T) {
+	for _, hung := range []int{0, 40, 100, 300} {
+		for _, keys := range [][2]item.Key{{small, small}, {small, chunk}, {chunk, small}, {chunk, chunk}} {
+			synctest.Test(t, func(t *testing.T) {
+				q := queueOf(job.DefaultStorageCalls, job.DefaultStorageCalls, roomy)
+				q.reads.Min = job.DefaultStorageCalls
+				ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+				var others sync.WaitGroup
+				defer others.Wait()
+				defer stop()
+				slow := take(ctx, q, item.Ahead, keys[0])
+				for range hung {
+					others.Go(func() { take(ctx, q, item.Ahead, keys[0]) })
+				}
+				synctest.Wait()
+				q.change(func(now time.Time) { // the windows have shrunk since
+					for _, w := range []*window.Window{slow.fs.calls, slow.fs.reads} {
+						used := w.Used()
+						w.Min = 1
+						*w = *window.New(w.Config)
+						w.Begin(used, now)
+					}
+				})
+				for range 300 {
+					others.Go(func() {
+						for ctx.Err() == nil {
+							if turn := take(ctx, q, item.Demand, keys[1]); turn != nil {
+								time.Sleep(400 * time.Millisecond)
+								turn.leave()
+							}
+						}
+					})
+				}
+				time.Sleep(3 * time.Second)
+				for _, key := range []item.Key{small, chunk} {
+					require.NotNil(t, take(ctx, q, item.Demand, key), "%v, with %d of %v hung and a crowd for %v", key, hung, keys[0], keys[1])
+				}
+			})
+		}
+	}
+}
+
+func TestGuessesGoOnPastCallsThatHangWhileStorageAnswersOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueOf(40, 64, roomy)
+		require.Equal(t, 40, fill(t, q, item.Ahead, operations))
+		time.Sleep(hangTime)
+		take(t.Context(), q, item.Demand, small).leave()
+		require.Equal(t, 16, fill(t, q, item.Ahead, operations))
+		require.Equal(t, 8, fill(t, q, item.Demand, operations))
+	})
+}
+
+func TestAReadCountsTowardsTheMostCallsUntilItIsProved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := queueOf(2, 2, roomy)
+		take(t.Context(), q, item.Demand, chunk).ReadEnded()
+		require.Equal(t, 1, fill(t, q, item.Demand, bandwidth))
+	})
+}

@@ -77,6 +77,8 @@ type turn struct {
 	plugged bool
 	// hasCall says that it counts in its file system's calls. Of a merged read, only one part does.
 	hasCall bool
+	// hung says that it has been taken out of its windows.
+	hung bool
 }
 
 // awaitTurn waits until f is admitted to storage.
@@ -109,13 +111,21 @@ func (t *turn) OthersFollow() bool {
 	return t.fs.reading[t.key.Path] > 0
 }
 
+// endCall leaves t its place among the most calls that are allowed, since a read has yet to be proved.
 func (t *turn) endCall(now time.Time) {
 	if t.stage != atStorage {
 		return
 	}
-	if t.stage = answered; t.hasCall {
-		t.fs.calls.End(1, now)
-		t.fs.spare.End(1, now)
+	if t.stage = answered; !t.hung {
+		t.quitOut()
+		if t.hasCall {
+			t.fs.calls.End(1, now)
+			t.fs.calls.AddAside(1)
+			t.fs.spare.End(1, now)
+		}
+	}
+	for old := first(&t.fs.out); old != nil && t.admitted.Sub(old.admitted) >= max(hangTime, t.fs.calls.UsualWait()); old = first(&t.fs.out) {
+		old.setAside()
 	}
 	if isRange(t.key) {
 		t.fs.reads.Observe(now.Sub(t.admitted), now)
@@ -125,14 +135,41 @@ func (t *turn) endCall(now time.Time) {
 	}
 }
 
+func (t *turn) quitOut() {
+	if t.fs.out.Remove(t.place); t.IsUrgent() {
+		t.fs.demands--
+	}
+}
+
+// setAside is for a call that hangs while storage answers others. It is no load, and must not keep them out.
+func (t *turn) setAside() {
+	t.quitOut()
+	if t.hung = true; t.hasCall {
+		t.fs.calls.Abandon(1)
+		t.fs.calls.AddAside(1)
+		t.fs.spare.Abandon(1)
+	}
+	if isRange(t.key) {
+		t.fs.reads.Abandon(1)
+		t.fs.reads.AddAside(1)
+	}
+}
+
 // leave ends a turn that has been admitted. It may be called again.
 func (t *turn) leave() {
 	t.part.Withdraw()
 	t.queue.change(func(now time.Time) {
-		if t.endCall(now); t.stage == answered && isRange(t.key) {
+		if t.endCall(now); t.stage != answered {
+			return
+		}
+		if t.stage = left; t.hasCall {
+			t.fs.calls.AddAside(-1)
+		}
+		if isRange(t.key) && t.hung {
+			t.fs.reads.AddAside(-1)
+		} else if isRange(t.key) {
 			t.fs.reads.End(1, now)
 		}
-		t.stage = left
 	})
 }
 

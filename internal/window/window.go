@@ -34,6 +34,8 @@ type Window struct {
 	// size may be below Min, so that a burst of work does not pass for a higher rate.
 	size float64
 	used int64
+	// aside is the work that counts only towards Max.
+	aside int64
 	// moved is when work last ended, or began with none under way.
 	moved time.Time
 	delay delay
@@ -56,12 +58,23 @@ func (w *Window) Used() int64 { return w.used }
 func (w *Window) HasRoom(urgent bool, now time.Time) bool {
 	switch {
 	case urgent:
-		return w.used < min(2*w.Size()-1, w.Max)
+		return w.used < 2*w.Size()-1 && !w.IsAtMax()
+	case w.used+w.aside >= max(w.Max*7/8, 1):
+		return false
 	case w.isDraining(now):
 		return w.used < w.Min
 	}
-	return w.used < min(w.Size(), w.Max-w.Max/8)
+	return w.used < w.Size()
 }
+
+// IsAtMax reports whether no work may begin, however urgent.
+func (w *Window) IsAtMax() bool { return w.used+w.aside >= w.Max }
+
+// Abandon takes work out that has not ended, and so says nothing of the rate.
+func (w *Window) Abandon(cost int64) { w.used -= cost }
+
+// AddAside changes the amount of work that counts only towards Max.
+func (w *Window) AddAside(cost int64) { w.aside += cost }
 
 // Begin counts work as under way, whether or not there is room.
 func (w *Window) Begin(cost int64, now time.Time) {
