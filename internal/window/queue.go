@@ -68,6 +68,16 @@ func (q *Queue[K, V]) Leave(key K) {
 	delete(q.all, key)
 }
 
+// Waive has all work that is under way take no room.
+func (q *Queue[K, V]) Waive() {
+	for _, w := range q.all {
+		if w.place == nil {
+			w.cost = 0
+		}
+	}
+	clear(q.used[:])
+}
+
 // Started reports whether key's work is under way.
 func (q *Queue[K, V]) Started(key K) bool { return q.all[key] != nil && q.all[key].place == nil }
 

@@ -8,16 +8,44 @@ import (
 	"kestrel.example/treecache/internal/topology"
 )
 
-// A node at the top of a tree may be the only one that cannot reach the root. It then makes a
-// detour by a member of the ledger, who asks the root itself. The member may lie below it in the
+// A node that reaches none of its parents may be one of few that cannot reach the root. It then makes a
+// detour by another node, who asks the root itself. That node may lie below it in the
 // tree, so the two can come to wait for each other, but only while neither reaches the root.
 
-// detours returns the members, if this node has given the root up.
-func (r *Router) detours() []topology.Node {
+// strangers is how many detours are spread over the whole job.
+const strangers = 8
+
+// detours returns none until this node has given the root up. The ledger's members are the first to be tried.
+func (r *Router) detours(s *stripe) (nodes []topology.Node) {
 	if r.Health.Verdict(r.lead.Root) != health.Down {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(r.lead.Members), func(m topology.Node) bool { return m == r.Self || m == r.lead.Root })
+	others, size := slices.Clone(r.lead.Members), r.Topology.Nodes()
+	for i := range strangers {
+		const stride = strangers / 2 // neighbours are cut off together, so each is far from the one before
+		others = append(others, topology.Node((int(r.Self)+(i+1)*stride*size/(strangers+1))%size))
+	}
+	for _, node := range append(others, s.children...) {
+		if node != r.Self && r.isDetour(s, node) && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	first := s.detour % max(len(nodes), 1)
+	return slices.Concat(nodes[first:], nodes[:first])
+}
+
+// doubtDetour counts a beat for which the detour by a node has given nothing. In time it tries the next.
+func (r *Router) doubtDetour(s *stripe, by topology.Node) {
+	if s.detoured++; s.detoured < health.Doubt {
+		return
+	}
+	s.detour, s.detoured = s.detour+slices.Index(r.detours(s), by)+1, 0
+	next := r.upstream(s)
+	for _, f := range r.flights.All() {
+		if f.stripe == s && f.stage == asked && f.parent != next {
+			r.enqueue(f)
+		}
+	}
 }
 
 // isDetour reports whether a source lies off a stripe's tree.

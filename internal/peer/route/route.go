@@ -115,6 +115,8 @@ type flight struct {
 	stage stage
 	// These say that the disk, the keepers, and a relay have been tried.
 	loaded, searched, relayed bool
+	// sought says that the keepers have been tried for want of a root.
+	sought bool
 	// fewWant says that few nodes are thought to want the item.
 	fewWant bool
 	// forDetour says that an asker cannot reach the root.
@@ -462,7 +464,10 @@ func (r *Router) Forget(node topology.Node) {
 func (r *Router) Follow(lead Lead) {
 	former := r.lead.Root
 	r.lead = lead
-	for i := range r.stripes {
+	for i, s := range r.stripes {
+		if former != lead.Root {
+			s.detour = 0
+		}
 		// A new link carries the news to the head, and is ready before a rank needs it.
 		if head := r.Topology.Head(topology.Stripe(i)); lead.Root == r.Self && head != r.Self {
 			r.Health.Probe(head)

@@ -149,3 +149,26 @@ func TestAHedgeCanBeReferredToTheKeepers(t *testing.T) {
 	require.Len(t, s.asked, 3)
 	require.Equal(t, id, s.peek.ID)
 }
+
+func TestRequestsThatAreNeverAnsweredDoNotCloseATreesWindow(t *testing.T) {
+	s := &surroundings{}
+	r := New(Config{Self: 3, Topology: topology.New([]string{"a", "b", "c", "d"}, 2, 1, item.Salt{}), Network: s, Cache: s, Health: health.New(s, func(topology.Node, bool) {})})
+	r.Follow(Lead{Root: 0})
+	for node := range topology.Node(3) {
+		r.Health.Opened(node, 1)
+	}
+	const wanted = 2 * mostStuck
+	for i := range uint32(wanted) {
+		r.Await(item.ChunkOf("/stalled", i), protocol.Demand, func(error) {})
+	}
+	askedAfter := func(beats health.Beats) int {
+		for range beats {
+			r.Health.Tick()
+			r.Tick()
+		}
+		return wanted - r.stripes[0].line.Waiting()
+	}
+	assert.Equal(t, stripeWindow, askedAfter(stuckAfter-1))
+	assert.Equal(t, 2*stripeWindow, askedAfter(1))
+	assert.Equal(t, mostStuck, askedAfter(30*stuckAfter))
+}

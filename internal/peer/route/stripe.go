@@ -7,12 +7,16 @@ import (
 	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/topology"
+	"kestrel.example/treecache/internal/window"
 )
 
 const (
 	// stripeWindow is how many items a node asks of a stripe at a time. It
 	// bounds every queue above, whatever the size of the subtree.
 	stripeWindow = 256
+	// A full window from which nothing has come for stuckAfter is opened again, while fewer than mostStuck items
+	// have been asked for. Those may all wait for one stalled file system, and the next for another, or for a cache.
+	stuckAfter, mostStuck = health.Doubt / 2, 16 * stripeWindow
 	// lateStart is how long a node that has just started gives each parent before it
 	// tries the next. At a launch they are late, not lost.
 	lateStart = 2 * health.Hesitation / 3
@@ -38,7 +42,12 @@ type stripe struct {
 	hedgeAt, probeAt, reportAt health.Beats
 	// deliveredAt is when a parent last delivered an item.
 	deliveredAt health.Beats
-	overtaken   *race
+	// startedAt is when the window last let a flight start.
+	startedAt health.Beats
+	// detour is the place of the detour that is tried first, and detoured counts the beats for which that has given nothing.
+	detour    int
+	detoured  health.Beats
+	overtaken *race
 }
 
 // A race is a hedged request that has been won by the stand-in. The parent is to
@@ -79,6 +88,9 @@ func (r *Router) pump(s *stripe) {
 		return
 	}
 	for f, ok := s.line.Start(stripeWindow); ok; f, ok = s.line.Start(stripeWindow) {
+		if f.priority() != window.Exempt {
+			s.startedAt = r.Health.Now()
+		}
 		r.ask(f, parent)
 	}
 }
@@ -154,10 +166,7 @@ func (r *Router) sources(s *stripe) []topology.Node {
 	}
 	nearTop := len(s.parents) <= r.Topology.FanOut()
 	if root := r.lead.Root; root != topology.None && root != r.Self && (nearTop || s.orphaned > desperateAfter) {
-		if nearTop {
-			return slices.Concat(s.parents, []topology.Node{root}, r.detours())
-		}
-		return append(slices.Clip(s.parents), root)
+		return slices.Concat(s.parents, []topology.Node{root}, r.detours(s))
 	}
 	return s.parents
 }
@@ -206,13 +215,20 @@ func (r *Router) tickStripe(s *stripe) {
 		r.Health.Shun(lost.parent)
 	}
 	if s.line.Len() == 0 {
-		s.stranded = 0
+		s.stranded, s.detoured = 0, 0
 		return
+	}
+	if waiting := s.line.Waiting(); waiting > 0 && s.line.Len()-waiting < mostStuck && r.Health.Now() >= s.startedAt+stuckAfter {
+		s.startedAt = r.Health.Now()
+		s.line.Waive()
 	}
 	s.orphaned++ // until a parent is found up
 	parent := r.upstream(s)
 	if r.isDetour(s, parent) && r.Health.Now() > s.deliveredAt+health.Doubt {
+		r.doubtDetour(s, parent)
 		parent = topology.None // it seems to have no root either
+	} else {
+		s.detoured = 0
 	}
 	if r.pump(s); parent != topology.None && r.Health.Verdict(parent) == health.Up {
 		s.stranded = 0
@@ -225,6 +241,17 @@ func (r *Router) tickStripe(s *stripe) {
 		m := protocol.Stranded{Node: r.Self, Stripe: s.number}
 		r.Stranded(m)
 		r.PassStranded(m)
+		r.seekCopies(s)
+	}
+}
+
+// seekCopies looks once among their keepers for the items that ranks want of a stranded stripe.
+func (r *Router) seekCopies(s *stripe) {
+	for _, f := range r.flights.All() {
+		if f.stripe == s && (f.stage == queued || f.stage == asked) && f.need&protocol.Demand != 0 && !f.sought && r.searches.Len() < stripeWindow {
+			f.sought = true
+			r.Find(f.id, r.Topology.Keepers(f.id), f.need, func(bool) {})
+		}
 	}
 }
 

@@ -17,7 +17,7 @@ func TestAHeadThatAloneCannotReachTheRootMakesADetour(t *testing.T) {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			w := start(t, setup{nodes: nodes})
 			root := w.leader
-			w.busiest().parted = root
+			w.busiest().parted = []*node{root}
 			w.readAll(w.files("stack", 300, 20*kB), readPattern{work: time.Millisecond})
 			w.finish()
 			require.Empty(t, w.errors)
@@ -33,7 +33,7 @@ func TestADetourEndsWhenTheRootIsLostAndAnotherLeads(t *testing.T) {
 	t.Parallel()
 	w := start(t, setup{nodes: 5})
 	root := w.leader
-	w.busiest().parted = root
+	w.busiest().parted = []*node{root}
 	w.readAll(w.files("stack", 300, 20*kB), readPattern{work: 20 * time.Millisecond}, root)
 	w.after(4*time.Second, root.pause)
 	w.finish()
@@ -64,4 +64,41 @@ func TestRanksDoNotWaitForTheOnlyCopyOnALinkThatIsKnownToCrawl(t *testing.T) {
 	t.Logf("slowest call %v, %d refetches", w.slowest, w.refetches())
 	require.Empty(t, w.errors)
 	require.Less(t, w.slowest, 10*time.Second)
+}
+
+func TestEveryNodeIsServedThoughTwoRacksOfThreeAreParted(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{36, 71, 200} {
+		w := start(t, setup{nodes: nodes})
+		w.readAll(w.files("stack", 100, 20*kB), readPattern{work: 10 * time.Millisecond})
+		w.after(100*time.Millisecond, func() {
+			rack := (nodes + 2) / 3
+			for _, n := range w.all[:rack] {
+				n.parted = w.all[rack : 2*rack]
+			}
+		})
+		took := w.finish()
+		t.Logf("%d nodes: %v, slowest call %v", nodes, took, w.slowest)
+		require.Empty(t, w.errors)
+	}
+}
+
+func TestSurvivorsWithNoRootReadEachOthersCopies(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 7})
+	keys, survivors := w.files("f", 90, 20*kB), w.all[4:]
+	for i, n := range survivors {
+		n.read(keys[30*i:][:30], readPattern{})
+	}
+	w.finish()
+	for _, n := range w.all[:4] {
+		n.kill()
+	}
+	for _, n := range survivors {
+		for _, key := range keys {
+			n.read([]item.Key{key}, readPattern{})
+		}
+	}
+	w.finish()
+	require.Empty(t, w.errors)
 }

@@ -68,7 +68,7 @@ func (n *network) init() {
 }
 
 func (n *node) reaches(other *node) bool {
-	return n.side == other.side && n.parted != other && other.parted != n
+	return n.side == other.side && !slices.Contains(n.parted, other) && !slices.Contains(other.parted, n)
 }
 
 // send has a packet come to one end, in order, when no cut is in the way.

@@ -166,8 +166,8 @@ type node struct {
 	paused   bool
 	deferred []func()
 	ranks    []*rank
-	// parted, unless it is nil, is the one node to which its link is dead.
-	parted                *node
+	// parted are the nodes to which its links are dead.
+	parted                []*node
 	wakeUps, taken, given int64
 	// packets counts those that it has sent or been sent.
 	packets int
