@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/treecache/internal/item"
@@ -114,11 +115,42 @@ func (r *Root) holdForInput() error {
 		}
 		return release
 	})
-	if err != nil || !few {
+	if err != nil {
 		return err
+	}
+	if !few {
+		return r.replaceLost(w)
 	}
 	r.loading.Store(nil)
 	return r.Ledger.Put(r.id(largeJob), []byte{0})
+}
+
+// replaceLost fetches again what w has brought and the job has since lost, as with a rack. Any loss that
+// could overload storage shows in a sample. What has given way for lack of room would only do so again.
+func (r *Root) replaceLost(w *walk) error {
+	const sampleSize = 256
+	keys, p := w.takeBrought(), w.progress()
+	if !r.keeps(extent{p.files, p.found}) {
+		return nil
+	}
+	var lost atomic.Bool
+	replace := func(key item.Key) error {
+		if !r.Peers.Crowded() {
+			brought, _ := r.ensure(r.ctx, key, item.Idle) // or else it is left to the rank that wants it
+			lost.CompareAndSwap(false, brought)
+		}
+		return nil
+	}
+	sample := make([]item.Key, min(len(keys), sampleSize))
+	for i := range sample {
+		sample[i] = keys[i*len(keys)/len(sample)]
+	}
+	// What the root still has is not lost, and may be on its way to a keeper.
+	err := r.forEachKey(slices.DeleteFunc(sample, r.Cache.Has), r.Spec.StorageCalls, replace)
+	if err != nil || !lost.Load() {
+		return err
+	}
+	return r.forEachKey(keys, r.Spec.StorageCalls, replace)
 }
 
 // isLarge reports whether a root has found that the job must be held.

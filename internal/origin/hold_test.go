@@ -141,3 +141,21 @@ func TestRanksAreNotHeldForADeadMountWithinTheirInput(t *testing.T) {
 		}
 	})
 }
+
+func TestTheHoldReplacesWhatIsLostWhileItLasts(t *testing.T) {
+	withRoot(t, nil, func(f *fake) {
+		const lost = 50
+		f.holdFor(&f.root.Spec.Paths)
+		time.AfterFunc(20*time.Second, func() {
+			for i := range uint32(largeChunks) {
+				if key := item.ChunkOf(large.Path, i); f.Has(key) {
+					f.lose(key, 1)
+				}
+			}
+		})
+		f.requireRelease(150)
+		for i := range uint32(lost) {
+			require.True(f, f.Has(item.ChunkOf(large.Path, i)), i)
+		}
+	})
+}

@@ -55,7 +55,7 @@ type walk struct {
 	large  []unfetched
 	failed []step
 	state  progress
-	// brought holds the keys of a required walk's items.
+	// brought holds the keys of the items that it has fetched for ranks that are held.
 	brought []item.Key
 }
 
@@ -342,9 +342,17 @@ func (w *walk) count(key item.Key, size, ops int64, fresh bool) {
 	if fresh {
 		w.state.ops += ops
 	}
-	if w.required {
+	if w.required || !w.root.started() {
 		w.brought = append(w.brought, key)
 	}
+}
+
+// takeBrought returns the keys that w has brought since it was last called.
+func (w *walk) takeBrought() (keys []item.Key) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	keys, w.brought = w.brought, nil
+	return keys
 }
 
 // ensure returns once key is in the job's caches, and reports whether it had to be
