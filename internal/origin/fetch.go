@@ -175,6 +175,7 @@ func (r *Root) deliver(f *fetch, answer item.Answer) (err error) {
 	if answer, err = r.sameAsFirst(f, answer); err != nil {
 		return err
 	}
+	r.failures.forget(f.key)
 	if f.suffices != nil && f.suffices(answer) {
 		return nil
 	}

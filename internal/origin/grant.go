@@ -126,6 +126,7 @@ func (r *Root) awaitNextFetch(f *fetch) error {
 	}
 	if f.failedSince.IsZero() && f.turn != nil {
 		f.failedSince = f.turn.admitted
+		r.failures.note(f.key, f.failedSince)
 	}
 	if err := r.sleep(wait); err != nil {
 		return err
@@ -139,16 +140,21 @@ func (r *Root) awaitNextFetch(f *fetch) error {
 // awaitLastFetch puts off an item's last fetch after the planner's failures, or after this root's until another node
 // has had the chance to take it. For a new attempt it comes before f's turn at storage, which others can use meanwhile.
 func (r *Root) awaitLastFetch(ctx context.Context, f *fetch) error {
+	now := r.Scheduler.Now()
+	if age, failed := r.failures.age(f.key, now); failed && f.failedSince.IsZero() {
+		f.failedSince = now.Add(-min(age, r.lastFetchWait())) // a hedge needs time, however old the failure
+	}
 	var due time.Time
 	switch {
 	case !f.failedSince.IsZero() && r.Spec.ManyMachines():
 		due = f.failedSince.Add(r.Spec.Patience()/5 + r.lastFetchWait())
+		defer r.failures.beginPutOff(f)()
 	case !f.isStat() && f.seen == 0 && r.Storage.Spent(f.key) > 1:
 		due = r.Spec.Instant.Add(r.lastFetchWait())
 	default:
 		return nil
 	}
-	if wait := due.Sub(r.Scheduler.Now()); wait > 0 && r.left(f.key) == 1 {
+	if wait := due.Sub(now); wait > 0 && r.left(f.key) == 1 {
 		return r.sleepWithin(ctx, min(wait, r.lastFetchWait()))
 	}
 	return nil

@@ -51,7 +51,8 @@ func (r *Root) MayHedge(key item.Key, waited time.Duration) bool {
 		return false
 	}
 	left := r.left(key)
-	return left > 1 || left == 1 && key.Kind != item.KindListing && waited >= r.lastFetchWait()+r.Spec.Patience()/12
+	age, _ := r.failures.age(key, r.Scheduler.Now())
+	return left > 1 || left == 1 && key.Kind != item.KindListing && max(waited, age) >= r.lastFetchWait()+r.Spec.Patience()/12
 }
 
 // GrantHedge takes the grant for another node's [Root.Hedge], and reports false if attributes are all that it needs.

@@ -116,3 +116,22 @@ func TestWhatIsHandedInMustMatchTheFirstFetch(t *testing.T) {
 		assert.Equal(f, syscall.ESTALE, got.Errno)
 	})
 }
+
+func TestTheLastFetchOfAFailedGuessIsOfferedToAnotherNode(t *testing.T) {
+	for _, pause := range []time.Duration{2 * time.Second, time.Minute} {
+		withRoot(t, []item.Key{large}, func(f *fake) {
+			f.root.Spec.Nodes[1].Host = "another"
+			f.lose(chunk, 2)
+			guess := &fetch{key: chunk, urgency: item.Ahead, turn: &turn{admitted: time.Now()}}
+			require.ErrorIs(f, f.root.awaitNextFetch(guess), ErrUnwanted)
+			time.Sleep(pause)
+			var rank sync.WaitGroup
+			defer rank.Wait()
+			rank.Go(func() { assert.NoError(f, f.demand(chunk)) })
+			const waited = 4 * time.Second
+			time.Sleep(waited)
+			assert.Equal(f, []item.Key{chunk}, f.root.PutOff())
+			assert.True(f, f.root.MayHedge(chunk, waited))
+		})
+	}
+}

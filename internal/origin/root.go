@@ -145,15 +145,16 @@ type Config struct {
 type Root struct {
 	Config
 	// ctx lasts as long as the process. Work that must not be cut short runs under it.
-	ctx     context.Context
-	salt    item.Salt
-	queue   *queue
-	dirs    *lru.Cache[string, *directory]
-	lanes   lanes
-	locks   locks
-	record  record
-	readers *slidingWindow
-	edges   edges
+	ctx      context.Context
+	salt     item.Salt
+	queue    *queue
+	dirs     *lru.Cache[string, *directory]
+	lanes    lanes
+	locks    locks
+	record   record
+	readers  *slidingWindow
+	edges    edges
+	failures failures
 	// huge is the last that isRuledOut has decoded, under its lock.
 	huge hugeListing
 	// assembling holds the keys of the chunks that are being made from their pieces.

@@ -32,7 +32,7 @@ const (
 	sampleEvery = time.Duration(health.Doubt) * health.Beat / 4
 	// stuckAfter is how long ranks wait before the root checks its mount, and how long that has to answer.
 	stuckAfter = 2 * sampleEvery
-	// checkupLimit is how long a rival's mount has to answer.
+	// checkupLimit is how long a rival's mount may take to answer, before storage is taken to be slow for all.
 	checkupLimit = sampleEvery
 	// replyLimit is how long any answer may queue behind the root's own reads, on its link or in its client.
 	replyLimit = 4 * stuckAfter
@@ -90,6 +90,7 @@ func (n *node) mark() mark {
 // loses reports whether the root has lost a race that a rival has just finished, for a step that it has been on since
 // from. When an outage ends, the rival may be a moment sooner. A root that delivers much else is only busy, and gets longer.
 func (n *node) loses(from mark, theirs protocol.Progress, finished func() bool) bool {
+	time.Sleep(time.Duration((muchFaster - 1) * float64(theirs.Took)))
 	for range replyLimit / sampleEvery {
 		if time.Sleep(sampleEvery); finished() || !n.ledger.Leading() {
 			return false
@@ -110,11 +111,14 @@ type wait struct {
 	from   mark
 }
 
-func (w waits) next(sample []item.Key, now mark) waits {
+// next does not count a sample against the items that are excused.
+func (w waits) next(sample []item.Key, now mark, excused func(item.Key) bool) waits {
 	next := make(waits, len(sample))
 	for _, key := range sample {
 		next[key] = wait{from: now}
-		if before, ok := w[key]; ok {
+		if before, ok := w[key]; ok && excused(key) {
+			next[key] = before
+		} else if ok {
 			next[key] = wait{before.lasted + sampleEvery, before.from}
 		}
 	}
@@ -130,20 +134,22 @@ func (n *node) watchStorage() {
 		var keys []item.Key
 		n.do(func() { keys = n.core.Router.Demanded(math.MaxInt) })
 		now := n.mark()
-		demanded, stuck = demanded.next(keys, now), stuck.next(n.root().Stuck(), now)
+		demanded = demanded.next(keys, now, func(item.Key) bool { return false })
+		stuck = stuck.next(append(n.root().Stuck(), n.root().PutOff()...), now, func(key item.Key) bool {
+			return slices.ContainsFunc(n.root().MountPoints([]string{key.Path}), h.mounts.isRacing)
+		})
+		n.hedge(&h, demanded, stuck)
 		var paths []string
 		for key, w := range demanded {
-			if w.lasted >= stuckAfter && now.at.Sub(h.checked) >= stuckAfter {
+			if w.lasted >= stuckAfter {
 				if paths = append(paths, key.Path); key.Kind == item.KindStart {
 					paths = append(paths, n.spec.Pins...)
 				}
 			}
 		}
 		for _, point := range n.root().MountPoints(paths) {
-			n.raceForMount(point)
-			h.checked = time.Now()
+			h.mounts.begin(point, func() { n.raceForMount(&h.mounts, point) })
 		}
-		n.hedge(&h, demanded, stuck)
 	}
 }
 
@@ -162,7 +168,7 @@ func (n *node) awaitFetch() bool {
 }
 
 // raceForMount returns once the storage at point answers a stat. That is no fetch, so rivals may try it again and again.
-func (n *node) raceForMount(point string) {
+func (n *node) raceForMount(races *mountRaces, point string) {
 	answered, answer := context.WithCancel(n.ctx)
 	go func() {
 		defer answer()
@@ -176,8 +182,8 @@ func (n *node) raceForMount(point string) {
 		return
 	case <-time.After(stuckAfter):
 	}
-	n.ledger.SetEligible(false)
-	defer n.ledger.SetEligible(true)
+	races.addLate(1, n.ledger.SetEligible)
+	defer races.addLate(-1, n.ledger.SetEligible)
 	for anyHasIt := !n.root().Lacks(point); !finished(); {
 		rival := n.findRival(point)
 		switch anyHasIt = anyHasIt || rival.node != topology.None; {
@@ -185,7 +191,7 @@ func (n *node) raceForMount(point string) {
 			return // it may be the planner's alone, and would never come
 		case rival.node == topology.None:
 			time.Sleep(sampleEvery)
-		case n.loses(from, protocol.Progress{}, finished):
+		case n.loses(from, protocol.Progress{Took: rival.took}, finished):
 			n.giveWay(rival.node, "its mount of "+point+" fails or hangs")
 		}
 	}
@@ -193,8 +199,9 @@ func (n *node) raceForMount(point string) {
 
 // A hedger paces a root's races. One for a read costs a fetch.
 type hedger struct {
-	// checked is when a mount last answered, and next is when another read may be hedged.
-	checked, next time.Time
+	mounts mountRaces
+	// next is when another read may be hedged.
+	next time.Time
 	// tried are the latest rivals, whose clients may be as bad.
 	tried []topology.Node
 	// unused holds the keys of hedges that were surely served nothing. Their grants are good for the next.
@@ -216,28 +223,27 @@ func (n *node) hedge(h *hedger, demanded, stuck waits) {
 	for key, w := range stuck {
 		_, hasGrant := h.unused.Load(key)
 		if w.lasted >= least && (held || awaited[key.Path]) && (hasGrant || n.root().MayHedge(key, demanded[key].lasted)) {
-			if on := n.root().MountPoints([]string{key.Path}); len(on) > 0 {
+			if on := n.root().MountPoints([]string{key.Path}); len(on) > 0 && !h.mounts.isRacing(on[0]) {
 				oldest, points, least = key, on, w.lasted+1
 			}
 		}
 	}
-	finished := func() bool { return !slices.Contains(n.root().Underway(), oldest) }
-	if len(points) == 0 || finished() {
+	ended := func() bool { return !slices.Contains(append(n.root().Underway(), n.root().PutOff()...), oldest) }
+	if len(points) == 0 || ended() {
 		return
 	}
+	finished, stop := n.root().Watch(oldest) // a call that ends in failure has lost too
 	rival := n.findRival(points[0], h.tried...)
-	if rival.node == topology.None || finished() {
+	if rival.node == topology.None || ended() || rival.explains(stuck[oldest].lasted) {
+		stop()
 		h.tried = nil
 		return
 	}
 	h.next, h.tried = time.Now().Add(n.spec.Patience()/8), append(h.tried, rival.node)
 	go func() { // since the rival may hang too
+		defer stop()
 		theirs := n.sendHedge(h, rival, oldest, demanded[oldest].lasted)
-		if theirs.Done == 0 {
-			return
-		}
-		time.Sleep(time.Duration((muchFaster - 1) * float64(theirs.Took)))
-		if n.loses(stuck[oldest].from, theirs, finished) {
+		if theirs.Done != 0 && n.loses(stuck[oldest].from, theirs, finished) {
 			n.giveWay(rival.node, fmt.Sprintf("it is stuck on %v, which took that node %v", oldest, theirs.Took.Round(time.Millisecond)))
 		}
 	}()
@@ -267,6 +273,12 @@ func (n *node) sendHedge(h *hedger, to rival, key item.Key, waited time.Duration
 type rival struct {
 	node   topology.Node
 	ticket uint64
+	took   time.Duration
+}
+
+// explains reports whether storage is so slow for r too, that one call may take that long with nothing amiss.
+func (r rival) explains(wait time.Duration) bool {
+	return r.took > checkupLimit && !outdoes(wait.Seconds(), r.took.Seconds())
 }
 
 // some shuffles nodes, and returns the first few.
@@ -283,14 +295,14 @@ func (n *node) findRival(point string, except ...topology.Node) rival {
 	}), checkupsAtOnce)
 	ctx, cancel := context.WithTimeout(n.ctx, replyLimit)
 	defer cancel()
-	passed := make(chan rival, len(nodes))
+	began, passed := time.Now(), make(chan rival, len(nodes))
 	for _, node := range nodes {
 		go func() {
 			reply, outcome := n.call(ctx, node, protocol.OpCheckup, []byte(point))
 			if outcome != call.Done {
 				node = topology.None
 			}
-			passed <- rival{node, wire.NewReader(reply).Uint()}
+			passed <- rival{node, wire.NewReader(reply).Uint(), time.Since(began)}
 		}()
 	}
 	for range nodes {

@@ -4,7 +4,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -112,4 +114,30 @@ func TestARootThatFillsASmallMachineIsBusyAndOneOnASlowLinkIsNot(t *testing.T) {
 	require.True(t, isBusy(cores(1), 4))
 	require.False(t, isBusy(cores(0.5), 1))
 	require.False(t, isBusy(cores(2), 104))
+}
+
+func TestACheckupPassesOnSlowStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := new(node)
+		n.shared.DoChan("/slow", func() (any, error) { return <-time.After(4 * checkupLimit), nil })
+		outcome, _ := n.serveCheckup("/slow")
+		require.Equal(t, call.Done, outcome)
+	})
+	slow := rival{took: 3 * time.Second}
+	require.True(t, slow.explains(4*time.Second), "so no fetch is spent on a hedge")
+	require.False(t, slow.explains(8*time.Second))
+}
+
+func TestAMountThatNeverAnswersHoldsUpNoOthersRace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var races mountRaces
+		var dead, live atomic.Int64
+		for range 3 {
+			races.begin("/dead", func() { dead.Add(1); <-t.Context().Done() })
+			races.begin("/live", func() { live.Add(1) })
+			time.Sleep(stuckAfter)
+		}
+		require.Equal(t, []int64{1, 3}, []int64{dead.Load(), live.Load()})
+		require.False(t, races.isRacing("/live"))
+	})
 }

@@ -19,13 +19,13 @@ import (
 // handInsAtOnce keeps a former root's late reads from crowding its other messages out.
 const handInsAtOnce = 2
 
-// serveCheckup gives a ticket if the storage at point answers soon.
+// serveCheckup gives a ticket if the storage at point answers while the root waits.
 func (n *node) serveCheckup(point string) (call.Outcome, []byte) {
 	select {
 	case outcome := <-n.shared.DoChan(point, func() (any, error) { return nil, n.root().CheckMount(point) }):
 		n.ticket.CompareAndSwap(0, rand.Uint64()|1)
 		return call.If(outcome.Err == nil), wire.Writer(nil).Uint(n.ticket.Load())
-	case <-time.After(checkupLimit):
+	case <-time.After(replyLimit):
 		return call.Refused, nil
 	}
 }

@@ -161,6 +161,9 @@ func (c *call) run(what item.Key, attempt func() error) error {
 		defer c.underway.enter(&c.progress, what)()
 		err = retry(attempt)
 	}
+	if err == nil || item.IsRefusal(err) {
+		c.underway.succeeded(what)
+	}
 	if refusal, ok := errors.AsType[*item.Refusal](err); ok {
 		return refusal
 	}

@@ -21,6 +21,8 @@ type progress struct {
 type underway struct {
 	mu    sync.Mutex
 	calls map[*progress]item.Key
+	// watches maps each *atomic.Bool of Watch to its item.
+	watches sync.Map
 }
 
 func (u *underway) enter(p *progress, what item.Key) (leave func()) {
@@ -35,6 +37,22 @@ func (u *underway) enter(p *progress, what item.Key) (leave func()) {
 		defer u.mu.Unlock()
 		delete(u.calls, p)
 	}
+}
+
+// succeeded notes that storage has answered a call.
+func (u *underway) succeeded(what item.Key) {
+	for answered, key := range u.watches.Range {
+		if key == what {
+			answered.(*atomic.Bool).Store(true)
+		}
+	}
+}
+
+// Watch tells whether storage has answered a call for key, from now until stop is called.
+func (r *Reader) Watch(key item.Key) (answered func() bool, stop func()) {
+	flag := new(atomic.Bool)
+	r.underway.watches.Store(flag, key)
+	return flag.Load, func() { r.underway.watches.Delete(flag) }
 }
 
 // Underway returns the items whose calls have yet to end.
