@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"net"
 	"testing"
@@ -183,5 +184,20 @@ func TestALateItemIsBlamedOnALostRootOnlyWhileItIsLost(t *testing.T) {
 		require.ErrorContains(t, <-waiting, "node 7 can find no root")
 		time.Sleep(protocol.StrandedLasts)
 		require.ErrorContains(t, <-f.rank(), "storage is stalled")
+	})
+}
+
+func TestANodeWhoseStartWasRefusedDoesNotWaitForANewRoot(t *testing.T) {
+	withClient(t, func(t *testing.T, f *fixture) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		for _, at := range []time.Duration{time.Minute, 3 * time.Minute} {
+			time.AfterFunc(at, func() { f.process.Send(protocol.OpStranded, protocol.Stranded{}.Encode()) })
+		}
+		time.AfterFunc(2*time.Minute, func() {
+			f.process.Send(protocol.OpFail, (&protocol.Fail{ID: f.salt.ID(item.Open), Reason: "plan a new job"}).Encode())
+		})
+		_, err := f.AwaitOpen(ctx)
+		require.ErrorContains(t, err, "plan a new job")
 	})
 }

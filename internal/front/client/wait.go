@@ -168,22 +168,34 @@ func (c *Client) AwaitStart(ctx context.Context) error {
 }
 
 // awaitStage waits for a stage of the job's start. It has no deadline, since a hold takes as long as it takes.
+// But a node that has been refused does not wait for a new root, since nodes that were refused sooner have ended.
 func (c *Client) awaitStage(ctx context.Context, stage item.Key) (item.Answer, error) {
 	const attempts = 3
-	for attempt := 1; ; attempt++ {
+	var refusal error
+	var look <-chan time.Time
+	for failed := 0; failed < attempts && (refusal == nil || !c.isStranded()); {
 		w, _ := c.want(stage, item.Demand)
 		select {
 		case <-ctx.Done():
 			return item.Answer{}, context.Cause(ctx)
+		case <-look:
+			continue
 		case <-w.done:
 		}
 		if w.err == nil {
 			return c.Whole(ctx, stage)
 		}
-		if attempt == attempts {
-			return item.Answer{}, fmt.Errorf("the job could not start: %w", w.err)
+		refusal, look = w.err, time.Tick(rememberFailure)
+		if failed++; failed < attempts {
+			slog.Debug("waiting for the job's start", "err", w.err)
+			time.Sleep(2 * rememberFailure)
 		}
-		slog.Debug("waiting for the job's start", "err", w.err)
-		time.Sleep(2 * rememberFailure)
 	}
+	return item.Answer{}, fmt.Errorf("the job could not start: %w", refusal)
+}
+
+func (c *Client) isStranded() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.strandedAt) < protocol.StrandedLasts
 }
