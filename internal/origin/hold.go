@@ -125,10 +125,10 @@ func (r *Root) holdForInput() error {
 	return r.Ledger.Put(r.id(largeJob), []byte{0})
 }
 
-// replaceLost fetches again what w has brought and the job has since lost, as with a rack. Any loss that
-// could overload storage shows in a sample. What has given way for lack of room would only do so again.
+// replaceLost fetches again what w has brought and the job has since lost, as with a rack. A large
+// loss shows in a sample. What has given way for lack of room would only do so again.
 func (r *Root) replaceLost(w *walk) error {
-	const sampleSize = 256
+	const sampleSize = 64
 	keys, p := w.takeBrought(), w.progress()
 	if !r.keeps(extent{p.files, p.found}) {
 		return nil
