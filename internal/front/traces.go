@@ -68,5 +68,6 @@ func (t *traces) saveAtLulls() {
 func (t *traces) save() {
 	if t.recorder.IsNew() {
 		t.hint.Write(t.spec.Memory.Trace, t.recorder.Trace().Encode(), t.spec.Instant)
+		memory.TrimHints(t.spec.Memory)
 	}
 }

@@ -197,7 +197,21 @@ func stampsWholeSeconds(path string, m *mount) bool {
 // stamped returns the time, by the job's clock, of an event that m stamped t.
 func (r *Reader) stamped(m *mount, t item.Timestamp) time.Time {
 	const farthest = 1 << 40 // seconds; a Time wraps round long before a stamp does
-	return time.Unix(max(min(t.Sec, farthest), -farthest), int64(t.Nsec)).Add(r.pinned.lags[m.point])
+	return time.Unix(max(min(t.Sec, farthest), -farthest), int64(t.Nsec)).Add(r.pinned.lagOf(m))
+}
+
+// lagOf returns the lag of m's clock. The planner may have mounted a part of m, or a larger whole.
+func (p pinned) lagOf(m *mount) time.Duration {
+	lag, known := p.lags[m.point]
+	if known || m.class != shared || m.automatic || p.storage[m.point] != nil {
+		return lag
+	}
+	for point, other := range p.lags {
+		if (within(point, m.point) || within(m.point, point)) && (!known || other > lag) {
+			lag, known = other, true
+		}
+	}
+	return lag
 }
 
 // old reports whether a change that m stamped t is surely part of the snapshot.

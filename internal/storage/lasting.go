@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -20,8 +21,25 @@ var copiedStamps = strings.Fields("cramfs erofs exfat iso9660 squashfs vfat fuse
 // time, mostly in whole seconds, for both. Lustre stamps whole seconds by itself.
 func (m *mount) mayHaveCopied(e item.Entry, hasBirth bool) bool {
 	return slices.Contains(copiedStamps, m.fsType) ||
+		m.fsType == "tmpfs" && e.IsFile() || // which never stamps a store to a mapped page that was read first
 		m.fsType == "overlay" && !hasBirth && e.Ctime == e.Mtime ||
 		m.fsType != "lustre" && e.Ctime.Nsec == 0 && e.Ctime.Sec <= e.Mtime.Sec
+}
+
+// mayExportImage reports whether m, which holds fd, exports a file system that has free inodes but not one free block, as EROFS says of itself.
+// Other images keep only whole seconds. It asks once.
+func (m *mount) mayExportImage(fd int) bool {
+	if !m.goesByPaths() && !m.listsAttributes {
+		return false
+	}
+	if m.isFull.Load() == nil {
+		var st unix.Statfs_t
+		if err := unix.Fstatfs(fd, &st); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			return true
+		}
+		m.isFull.CompareAndSwap(nil, new(st.Bfree == 0 && st.Ffree > 0))
+	}
+	return *m.isFull.Load()
 }
 
 // Settling is how long after a change a file is taken to be at rest. Only the first store to a

@@ -89,7 +89,29 @@ func (q *entryCall) dirInPlace() error {
 	if m := q.dir.mount; q.old(m, st.Ctime) && st.Ctime != q.Parent.Ctime || q.altered(m, st) || m.numbersByPath() {
 		return changed(q.dir.path)
 	}
-	return nil // it has only gained or lost names
+	return q.dirStillNamed()
+}
+
+// dirStillNamed fails unless the directory's name still leads to it. A server may keep a descriptor's number while it follows the path.
+func (q *entryCall) dirStillNamed() error {
+	if q.dir.path == q.dir.mount.point {
+		return nil
+	}
+	above := path.Dir(q.dir.path)
+	parent, err := q.open(above, waypoint(above))
+	if err != nil {
+		return err
+	}
+	defer parent.release()
+	now, err := q.lookup(parent, q.dir.path, revalidate)
+	if err != nil {
+		return err
+	}
+	defer now.release()
+	if !now.is(q.Parent) {
+		return changed(q.dir.path)
+	}
+	return nil
 }
 
 // provePin returns the directory that was pinned, if h is still that one.

@@ -36,8 +36,10 @@ type quirks struct {
 	mountOptions   []string
 	cacheLife      time.Duration // of names and attributes
 	cachesListings bool
+	image          bool // statfs is that of EROFS
 	writeBack      bool
 	longestRead    uint32
+	branches       string // what mergerfs says of each directory
 	slowMkdir      time.Duration
 
 	mu    sync.Mutex // guards hooks, and is held while one runs
@@ -141,6 +143,21 @@ func (f quirkyFS) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string,
 		out.Size = *f.lazySize
 	}
 	return status
+}
+
+func (f quirkyFS) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, out []byte) (uint32, fuse.Status) {
+	if name == "user.mergerfs.allpaths" {
+		return uint32(copy(out, f.branches)), fuse.OK
+	}
+	return f.RawFileSystem.GetXAttr(cancel, in, name, out)
+}
+
+func (f quirkyFS) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	if f.image {
+		*out = fuse.StatfsOut{Blocks: 1, Ffree: 1}
+		return fuse.OK
+	}
+	return f.RawFileSystem.StatFs(cancel, in, out)
 }
 
 func (f quirkyFS) Statx(<-chan struct{}, *fuse.StatxIn, *fuse.StatxOut) fuse.Status {

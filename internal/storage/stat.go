@@ -38,7 +38,7 @@ func statx(fd int, m *mount, sync int) (stat, error) {
 		device:  device,
 		trigger: x.Attributes&unix.STATX_ATTR_AUTOMOUNT != 0,
 	}
-	st.Copied = m.mayHaveCopied(st.Entry, x.Mask&unix.STATX_BTIME != 0)
+	st.Copied = m.mayHaveCopied(st.Entry, x.Mask&unix.STATX_BTIME != 0) || st.IsFile() && st.Ctime == st.Mtime && m.mayExportImage(fd)
 	if st.IsFile() && st.Size > item.ChunkSize {
 		m.blockSize.Store(x.Blksize)
 	}
@@ -73,6 +73,9 @@ func (c *call) fresh(h *handle) (stat, error) {
 	}
 	if err != nil {
 		return stat{}, c.failed("stat", h, err)
+	}
+	if st.IsDir() && h.mount.fsType == "fuse.mergerfs" && !c.pinning {
+		return c.withAllBranches(h, st)
 	}
 	return st, nil
 }

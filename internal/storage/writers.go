@@ -68,19 +68,20 @@ func (c *call) awaitWriters(h *handle) error {
 
 // awaitTruncation waits while h may be in the midst of a truncation, and leaves its attributes current.
 // A disk shows the new size first, then frees the file's pages and blocks, and only then stamps the
-// change. Few clients can wait for that. So a file that has far more blocks than its size needs
+// change. Few clients can wait for that. So a file that has more blocks than its size needs
 // must keep them for as long as it could take to free its pages.
 func (c *call) awaitTruncation(h *handle) error {
 	const (
-		// Replicas and parity take up to so many times a file's size. An empty file may count
-		// its inode, and a small one have a large block.
+		// Replicas and parity take up to so many times a file's size, which the first such file shows.
+		// An empty file may count its inode, and a small one have a large block.
 		overhead, emptySlack, slack              = 4, 2 << 10, 4 << 20
 		shortestRest, longestRest, freedPerMilli = 100 * time.Millisecond, 8 * time.Second, 500 << 10
 		// A writer on a crowded machine may wait this long for its turn.
 		stall = 2 * time.Second
 	)
 	st := h.seen
-	excess := st.Blocks*512 - overhead*min(st.Size, st.Blocks*512)
+	needed := min(st.Size, st.Blocks*512)
+	excess := st.Blocks*512 - needed - needed/16*h.mount.sixteenths.Load()
 	if !st.IsFile() || excess <= emptySlack || st.Size > 0 && excess <= slack {
 		return nil
 	}
@@ -110,8 +111,13 @@ func (c *call) awaitTruncation(h *handle) error {
 		}
 		h.seen = now
 	}
-	if h.seen.Size == 0 && c.old(h.mount, h.seen.Ctime) {
-		h.mount.emptyBlocks.Store(h.seen.Blocks, nil)
+	switch st = h.seen; {
+	case !c.old(h.mount, st.Ctime):
+	case st.Size == 0:
+		h.mount.emptyBlocks.Store(st.Blocks, nil)
+	default:
+		more := min((st.Blocks*512-st.Size)/(st.Size/16+1)+2, (overhead-1)*16)
+		h.mount.sixteenths.Store(max(h.mount.sixteenths.Load(), more))
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ type fakeItems struct {
 	entries  map[string]item.Entry
 	contents map[string][]byte
 	errs     map[item.Key]error
+	untyped  bool // says that listings have no types
 
 	mu         sync.Mutex // guards the fields below
 	asked      []item.Key
@@ -77,6 +78,11 @@ func (f *fakeItems) Whole(_ context.Context, key item.Key) (item.Answer, error) 
 	for _, p := range slices.Sorted(maps.Keys(f.entries)) {
 		if p != "/" && path.Dir(p) == key.Path {
 			l = append(l, item.Name{Name: path.Base(p), Ino: f.entries[p].Ino, Type: uint8(f.entries[p].Mode >> 12)})
+		}
+	}
+	for i := range l {
+		if f.untyped {
+			l[i].Type = syscall.DT_UNKNOWN
 		}
 	}
 	return l.Pages(true)[key.Index], f.ask(key)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"syscall"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -81,14 +82,14 @@ func (l *listings) get(ctx context.Context, p part) (item.Page, error) {
 	}
 }
 
-// typeOf returns the type of a name in dir, as far as the decoded listings show it.
-func (l *listings) typeOf(dir *liveNode, name string) uint8 {
+// mayBeFile reports whether the decoded listings have a name in dir, as a regular file or with no type.
+func (l *listings) mayBeFile(dir *liveNode, name string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for p := (part{dir, modestPages}); ; p.page++ {
 		page, decoded := l.recent.Peek(p)
 		if row, found := page.Names.Find(name); found || !decoded && p.page > allPages {
-			return row.Type
+			return found && (row.Type == syscall.DT_REG || row.Type == syscall.DT_UNKNOWN)
 		}
 	}
 }

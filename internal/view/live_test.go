@@ -158,3 +158,23 @@ func TestOnlyAttributesAreAskedForWhileMuchContentLiesUnread(t *testing.T) {
 		lookUp("d", item.EntryOf)
 	}
 }
+
+func TestOnlyAttributesAreAskedForThoughListingsHaveNoTypes(t *testing.T) {
+	f := newFake().file("/a", make([]byte, 20)).file("/b", make([]byte, 20))
+	f.untyped = true
+	top, err := LiveAhead(t.Context(), f, Room{Node: 40, Job: 40}, nil)
+	require.NoError(t, err)
+	for _, name := range []string{"a", "b"} {
+		_, err := top.Lookup(t.Context(), name)
+		require.NoError(t, err)
+	}
+	assert.NotContains(t, f.asked, item.EntryOf("/b"))
+}
+
+func TestAFileWhoseContentIsLateStillHasAttributes(t *testing.T) {
+	f := newFake().file("/offline", []byte("text"))
+	f.errs[item.EntryOf("/offline")] = ErrLate
+	n := f.open(t, "/offline")
+	assert.EqualValues(t, 4, n.Entry().Size)
+	assert.Error(t, n.ReadAt(t.Context(), make([]byte, 4), 0))
+}

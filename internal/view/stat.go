@@ -2,8 +2,9 @@ package view
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"kestrel.example/treecache/internal/item"
 )
@@ -28,19 +29,56 @@ func (u *unreadContent) read(bytes int) {
 	}
 }
 
+// BriefKey is the key under which a context holds true if its wait for an item may end after half of the deadline, with ErrLate.
+type BriefKey struct{}
+
+// ErrLate ends such a wait. The item is still on its way.
+var ErrLate = errors.New("the item is late")
+
 // getEntry sets n's attributes.
 func (n *liveNode) getEntry(ctx context.Context) (err error) {
 	t := n.tree
-	n.statOnly = t.unread.tooMuch() && t.listings.typeOf(n.parent, n.name) == syscall.DT_REG
-	if n.statOnly {
-		answer, err := t.items.Whole(ctx, item.StatOf(n.path()))
-		if err == nil {
-			n.entry, err = answer.Entry()
+	if t.unread.tooMuch() && t.listings.mayBeFile(n.parent, n.name) {
+		// Names in a directory are proved against its entry, so no stat can stand for that.
+		if n.entry, err = n.stat(ctx); err != nil || !n.entry.IsDir() {
+			n.statOnly = true
+			return err
 		}
-		return err
 	}
-	if n.entry, err = t.items.Entry(ctx, n.path()); n.entry.Inline && item.UrgencyOf(ctx) == item.Demand {
+	if n.entry, err = t.items.Entry(context.WithValue(ctx, BriefKey{}, true), n.path()); errors.Is(err, ErrLate) {
+		err = n.awaitEntryOrStat(ctx)
+	}
+	if n.entry.Inline && item.UrgencyOf(ctx) == item.Demand {
 		t.unread.bytes.Add(n.entry.Size)
+	}
+	return err
+}
+
+func (n *liveNode) stat(ctx context.Context) (item.Entry, error) {
+	answer, err := n.tree.items.Whole(ctx, item.StatOf(n.path()))
+	if err != nil {
+		return item.Entry{}, err
+	}
+	return answer.Entry()
+}
+
+// awaitEntryOrStat takes a file's attributes alone if they come before its entry. Its content may be offline, as on tape.
+func (n *liveNode) awaitEntryOrStat(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var alone item.Entry
+	var asking sync.WaitGroup
+	if n.tree.listings.mayBeFile(n.parent, n.name) {
+		asking.Go(func() {
+			if alone, _ = n.stat(ctx); alone.IsFile() { // or else the entry says what is wrong
+				cancel()
+			}
+		})
+	}
+	n.entry, err = n.tree.items.Entry(ctx, n.path())
+	cancel()
+	asking.Wait()
+	if err != nil && !item.IsRefusal(err) && alone.IsFile() {
+		n.entry, n.statOnly, err = alone, true, nil
 	}
 	return err
 }

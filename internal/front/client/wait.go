@@ -11,6 +11,7 @@ import (
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/transport/link"
+	"kestrel.example/treecache/internal/view"
 )
 
 // Ranks that wait on one page or name retry one after another, each with a
@@ -112,7 +113,12 @@ func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error
 		began = demanded
 	}
 	defer c.Clock.Watch()()
-	left := func() time.Duration { return time.Until(c.Clock.After(began, c.patience)) }
+	patience := c.patience
+	brief, _ := ctx.Value(view.BriefKey{}).(bool)
+	if brief {
+		patience /= 2
+	}
+	left := func() time.Duration { return time.Until(c.Clock.After(began, patience)) }
 	for over := false; !over; over = ctx.Err() != nil || left() <= 0 {
 		select {
 		case <-w.done:
@@ -125,6 +131,9 @@ func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error
 	case <-w.done: // a failure that is remembered names the true cause
 		return w.err
 	default:
+	}
+	if brief && ctx.Err() == nil {
+		return view.ErrLate
 	}
 	return fmt.Errorf("%v did not arrive in time: %s", key, c.whyLate())
 }

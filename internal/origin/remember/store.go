@@ -139,7 +139,7 @@ func (s *store) sizes() (own, all int64) {
 // spare returns how many more bytes fit the size that memories may take.
 func (s *store) spare() int64 {
 	_, all := s.sizes()
-	return s.Size - s.Size/128 - all // the rest is for manifests and traces
+	return s.Size - memory.HintRoom(s.Memory) - all
 }
 
 // evict removes other memories, the least recently used first, until want more bytes fit. It returns how many do.

@@ -1,0 +1,31 @@
+package storage
+
+import (
+	"fmt"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// withAllBranches gives st, a stat of the directory h on mergerfs, the times of a branch that has changed since
+// the instant. The union shows those of only one, though it lists the names of all.
+func (c *call) withAllBranches(h *handle, st stat) (stat, error) {
+	const longestValue = 64 << 10
+	value := make([]byte, longestValue)
+	n, err := unix.Getxattr(h.procPath(), "user.mergerfs.allpaths", value)
+	if err != nil {
+		return st, c.failed("ask mergerfs for the branches of", h, err)
+	}
+	for branch := range strings.FieldsFuncSeq(string(value[:n]), func(r rune) bool { return r == 0 }) {
+		var x unix.Statx_t
+		if err := unix.Statx(unix.AT_FDCWD, branch, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, &x); err != nil {
+			return st, fmt.Errorf("mergerfs hides changes in its branch %q, which is out of reach: %s", branch, err.Error())
+		}
+		if ctime := (item.Timestamp{Sec: x.Ctime.Sec, Nsec: x.Ctime.Nsec}); c.old(h.mount, st.Ctime) && !c.old(h.mount, ctime) {
+			st.Ctime, st.Mtime = ctime, item.Timestamp{Sec: x.Mtime.Sec, Nsec: x.Mtime.Nsec}
+		}
+	}
+	return st, nil
+}
