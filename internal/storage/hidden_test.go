@@ -58,17 +58,26 @@ func TestAClocksLagHoldsAtAnyLevelOfItsMount(t *testing.T) {
 func TestAFileThatIsBeingCutInHalfIsNotServedShort(t *testing.T) {
 	t.Parallel()
 	const size = 64 << 20
-	q := &quirks{}
+	q := &quirks{cacheLife: time.Hour}
 	s := onQuirks(t, q)
-	s.write("shard", "")
-	require.NoError(t, os.Truncate(s.at("shard"), size))
+	for _, name := range []string{"shard", "whole"} {
+		s.write(name, "")
+		require.NoError(t, os.Truncate(s.at(name), size))
+	}
 	j := s.start()
+	// The stamp comes only after all the looks that a file at rest gets.
 	looks := 0
+	q.hook(hooks{attributes: func(a *fuse.Attr) {
+		if a.IsRegular() {
+			looks++
+		}
+	}})
+	j.stat("whole")
 	q.hook(hooks{attributes: func(a *fuse.Attr) {
 		if !a.IsRegular() {
 			return
 		}
-		if looks++; looks == 1 {
+		if looks--; looks >= 0 {
 			a.Blocks = 2 * size / 512
 		} else {
 			a.Ctime += 3600
