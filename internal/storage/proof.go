@@ -147,13 +147,13 @@ func (q *entryCall) proveMiss(errno unix.Errno) error {
 	if !q.serves(q.dir.mount) && (errno != unix.ENOENT || len(q.waysOn(q.table, q.dir.path)) == 0) {
 		return notServed(q.Path, q.dir.mount)
 	}
-	unchanged, err := q.dirUnchanged()
+	st, err := q.freshNames(q.dir)
 	if err != nil {
 		q.absences = 0
 		return err
 	}
 	// Only served storage has a history: an automounter's changes with each mount.
-	unchanged = unchanged || q.dir.mount.automounter() || !q.serves(q.dir.mount)
+	unchanged := q.asAtInstant(q.dir, st, q.Parent) || q.dir.mount.automounter() || !q.serves(q.dir.mount)
 	switch {
 	case errno == unix.ENAMETOOLONG:
 		return refuse(errno, "the last name in %q is too long for storage", q.Path)

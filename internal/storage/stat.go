@@ -74,9 +74,6 @@ func (c *call) fresh(h *handle) (stat, error) {
 	if err != nil {
 		return stat{}, c.failed("stat", h, err)
 	}
-	if st.IsDir() && h.mount.fsType == "fuse.mergerfs" && !c.pinning {
-		return c.withAllBranches(h, st)
-	}
 	return st, nil
 }
 

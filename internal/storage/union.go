@@ -9,9 +9,13 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// withAllBranches gives st, a stat of the directory h on mergerfs, the times of a branch that has changed since
-// the instant. The union shows those of only one, though it lists the names of all.
-func (c *call) withAllBranches(h *handle, st stat) (stat, error) {
+// freshNames is fresh for the proof of a directory's names. mergerfs lists those of all its branches,
+// but shows the times of only one. So the stat gets those of any branch that has changed since the instant.
+func (c *call) freshNames(h *handle) (stat, error) {
+	st, err := c.fresh(h)
+	if err != nil || h.mount.fsType != "fuse.mergerfs" || c.pinning {
+		return st, err
+	}
 	const longestValue = 64 << 10
 	value := make([]byte, longestValue)
 	n, err := unix.Getxattr(h.procPath(), "user.mergerfs.allpaths", value)
