@@ -24,7 +24,7 @@ const (
 	shares = 32
 	// A loan is due when ranks have read 1/dueShare of the cache, since its chunk may then have left the job.
 	dueShare = 8
-	// Losses are forgiven by 1/readShare of the chunks that are read whole, and of what ranks have read since they last sought.
+	// Losses are forgiven by 1/readShare of the chunks that are read whole, and of each longBout that ranks have read since they last sought.
 	readShare = 32
 	// A bout of longBout needs no loan for the chunk that it is in, nor for 1/readShare of its length ahead.
 	longBout = 8 << 20
@@ -74,7 +74,7 @@ func (d *debt) take(r *run, off int64, why purpose) bool {
 	switch {
 	case r.bout.read >= longBout && chunk.index <= chunkAt(r.end-1)+chunkAt(r.bout.read/readShare), d.loans[chunk] != nil:
 		return true
-	case d.lost-(d.read-d.soughtAt)/readShare >= share, d.owed[why] >= limits[why]*share:
+	case d.lost-(d.read-d.soughtAt)/longBout*longBout/readShare >= share, d.owed[why] >= limits[why]*share:
 		return false
 	}
 	start := int64(chunk.index) * item.ChunkSize
