@@ -32,6 +32,9 @@ func piecesFor(ctx context.Context, file LargeFile, off, end int64) (keys []item
 			until = file.Size
 		}
 		key := item.FirstPiece(file.Path, at, until)
+		if kind == item.KindGuess && key.Kind == item.KindChunk { // a guess is never that large
+			key = key.Halves()[0]
+		}
 		start, length := key.Range()
 		if at = start + length; key.Kind == item.KindPiece {
 			key.Kind = kind

@@ -25,4 +25,7 @@ func TestPiecesFollowTheRanksCallAndNotTheKernelsRequest(t *testing.T) {
 	guess.Kind = item.KindGuess
 	assert.Equal(t, []item.Key{guess}, pieces(callFor{16 * page, 20 * page}, 16, 32))
 	assert.Equal(t, []item.Key{guess}, pieces(callFor{}, 16, 32))
+	halves := item.ChunkOf("/f", 1).Halves()
+	halves[0].Kind, halves[1].Kind = item.KindGuess, item.KindGuess
+	assert.Equal(t, halves, pieces(callFor{}, 256, 512))
 }
