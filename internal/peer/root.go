@@ -16,7 +16,6 @@ import (
 	"kestrel.example/treecache/internal/origin/remember"
 	"kestrel.example/treecache/internal/peer/call"
 	"kestrel.example/treecache/internal/peer/core"
-	"kestrel.example/treecache/internal/peer/health"
 	"kestrel.example/treecache/internal/peer/keep"
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/store"
@@ -250,24 +249,15 @@ func (c rootCache) hold(id item.ID, header, body []byte) (release func(), err er
 // to its usual keepers. One paused node on the way through the tree would leave
 // the root with the only copy for a second.
 func (c rootCache) scatter(id item.ID, sealed item.Sealed) {
+	body := append(protocol.EncodeID(id), sealed...)
 	keepers := c.topology.Keepers(id)
 	nodes := append(c.otherMembers(), keepers[:min(2, len(keepers))]...)
 	slices.Sort(nodes)
-	most := int(keep.MaxUnkept(c.store.Memory(), len(c.spec.Nodes)))
-	d := link.Delivery{Op: protocol.OpHave, Head: protocol.EncodeID(id), ID: id, Size: len(sealed), Load: func() []byte { return sealed }, Due: dueFor(protocol.Demand)}
-	c.do(func() {
-		for _, node := range slices.Compact(nodes) {
-			if node == c.self || c.core.Health.Verdict(node) != health.Up || c.core.Health.Congested(node) || !c.core.Health.Post(node) {
-				continue
-			}
-			// As messages, these would hold up the calls that each last fetch waits for on a slow link.
-			if o := c.dialled[node]; o.link != nil && o.link.Backlog() < most {
-				o.link.Deliver(d)
-			} else if o.link == nil && len(o.unsent) < maxUnsent {
-				network(c).Ask(node, d.Op, slices.Concat(d.Head, sealed))
-			}
+	for _, node := range slices.Compact(nodes) {
+		if node != c.self {
+			c.post(node, protocol.OpHave, body)
 		}
-	})
+	}
 }
 
 func (n *node) otherMembers() []topology.Node {
