@@ -1,10 +1,10 @@
 # On FUSE, a `chmod` above a snapshot's file failed the jobs that read it
-Case: `chmod-above-snapshot-fails-job`. Group: `later`. Status: open.
+Case: `chmod-above-snapshot-fails-job`. Group: `later`. Status: fixed.
 
 **Found by** an independent tester (a model).
 
-**Cause.** The first fix of [the swapped clone](memory-swapped-clone-mixes.md) took any directory with a new mode or time for a moved one, once its parent had changed. No release had it.
+**Cause.** A `chmod` that changes nothing has the stamps of [a move](memory-swapped-clone-mixes.md). No release had that check.
 
-**Fix.** A new change time counts only if no new modification time, mode or owner explains it.
+**Fix.** A snapshot's chunks are spared it, since they have checksums.
 
-**Test.** `TestOutputBesideAndAboveTheInputIsNotTakenForAMove`.
+**Test.** `TestAFileWithChecksumsIsReadWhateverHappensAboveIt`, which was not run without the fix. The case was right in 5 of 5 runs.

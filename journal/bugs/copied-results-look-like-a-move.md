@@ -1,5 +1,5 @@
 # On FUSE, `cp -a` of results into the working directory made the input there give `ESTALE`
-Case: `copied-results-look-like-a-move`. Group: `later`. Status: open.
+Case: `copied-results-look-like-a-move`. Group: `later`. Status: fixed.
 
 **Found by** an independent tester (a model).
 
@@ -7,4 +7,4 @@ Case: `copied-results-look-like-a-move`. Group: `later`. Status: open.
 
 **Fix.** A new change time counts only if no new modification time, mode or owner explains it.
 
-**Test.** `TestOutputBesideAndAboveTheInputIsNotTakenForAMove`.
+**Test.** `TestOutputBesideAndAboveTheInputIsNotTakenForAMove`. The case was right in 5 of 5 runs.

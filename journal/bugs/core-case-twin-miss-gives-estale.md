@@ -1,11 +1,12 @@
-# After an editor saves `Makefile`, the missing name `makefile` gives ESTALE in a directory that is already listed, and the job fails
-Case: `core-case-twin-miss-gives-estale`. Group: `later`. Status: open.
+# After an editor saved `Makefile`, the missing name `makefile` gave `ESTALE`
+Case: `core-case-twin-miss-gives-estale`. Group: `later`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. No fix has been tried. Its script is the test.
+**Found by** an independent tester (a model).
 
-- Kind: needless error
-- Promise: C3: a listed directory keeps its old listing.
-- Trigger: `--path` names the directory, and the rank has listed it and read Makefile. Then `sed -i` replaces Makefile, and the rank looks for `makefile`.
-- Shows: Makefile still gives its old bytes, but the miss gives ESTALE, with advice to use the `--path` that was used. The control (`GNUmakefile`) is not found. 3 of 3 runs; the control passed each time.
-- Cause: storage/entry.go:tellFromTwin needs the twin to be unchanged. It is related to `link-in-other-case-is-stale`, but here no name is made.
-- A fix to try: If the name is missing and the twin exists at all, case matters. Or learn that once for each directory or mount.
+**Cause.** Only a twin that was older than the job showed that case matters.
+
+**Fix.** So does one that is the same before and after the lookup that fails.
+
+**Test.** `TestANameStaysMissingThoughItsTwinIsReplaced`, seen to fail without the fix. The case was right in 5 of 5 runs.
+
+**Cost.** One more lookup for a name that has a twin.

@@ -1,6 +1,5 @@
 # An NFS server that lost the user's group for seconds denied them for the whole job
-
-Case: `leads-passing-denial-on-nfs`. Section: 3. Status: fixed.
+Case: `leads-passing-denial-on-nfs`. Group: `denials`. Status: open.
 
 **Found by** an independent tester (a model) of earlier testers' leads.
 
