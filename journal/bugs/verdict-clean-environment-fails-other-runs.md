@@ -1,7 +1,9 @@
 # An error in a rank's child with its own environment fails every parallel `run`
 Case: `verdict-clean-environment-fails-other-runs`. Group: `later`. Status: open.
 
-**Found by** an independent tester (a model), whose note follows. No fix has been tried. Its script is the test.
+**Found by** an independent tester (a model), whose note follows. Its script is the test.
+
+Since that note, every live `run` fails for any error, on purpose: nobody need wait for a `run` in the background, so the one that uses its results must fail. To spare the other `run` here would bring that silent wrong answer back, so no fix was tried.
 
 - Kind: a right step fails. 3cbe8d6 has it too (seen in an equivalent job; the one run of this script there gave no result)
 - Promise: ready/verdict.md: "Parallel runs do not fail for each other"
