@@ -247,3 +247,36 @@ JOB`, "treecache", "job-container", "CENTRE_CONTAINER="+setting)
 		})
 	}
 }
+
+// A host that answers its first poll late is polled again, by when it may have given the prefix back.
+// The script stands in for the launcher and the listener, and polls without a pause until the agent has ended.
+func TestAPrefixThatWasGivenBackIsNotReportedAsALostMount(t *testing.T) {
+	c := inCentre(t, fmt.Sprintf(`batch -N1 <<'JOB'
+#!/bin/bash -e
+eval "$(treecache start --quiet --in-place /shared/storage/env)"
+python3 - <<'LAUNCHER'
+import contextlib, os, socket
+home = os.environ["TREECACHE_DIR"]
+def call(path, kind=socket.SOCK_STREAM):
+    s = socket.socket(socket.AF_UNIX, kind)
+    s.connect(path)
+    return s
+agent = call(home + "/rejoin.socket")
+messages = (line.split()[1:] for line in agent.makefile())
+def poll():
+    agent.send(b"poll\n")
+    return " ".join(next(m for m in messages if m[0] == "polled"))
+print(poll())
+door = call("%s", socket.SOCK_SEQPACKET)
+door.send(bytes([%d]) + (home + "/0").encode())
+door.recv(999)
+answers = {poll()}
+with call("%s/" + os.path.basename(home) + ".socket"), contextlib.suppress(OSError, StopIteration):
+    while True: answers.add(poll())
+print(*answers)
+LAUNCHER
+echo covers: $(grep -c /shared/storage/env /proc/mounts)
+treecache stop || true # which finds the agent gone
+JOB`, door.Path, door.KindHold, door.UserDir), "treecache")
+	assert.Equal(t, "polled n1\npolled n1\ncovers: 0\n", c.stdout)
+}

@@ -219,7 +219,7 @@ func TestAKilledRunGivesBackThePrefixAndItsCovers(t *testing.T) {
 	c := inCentre(t, mountWork+`batch -N2 <<'JOB'
 `+jobHelpers+`mkdir work/in
 treecache run -q --in-place work/in -- sh -c 'kill -KILL $PPID' || echo killed
-until srun touch work/in/new 2>/dev/null; do sleep 2; done # a step keeps the view while it runs
+await srun touch work/in/new 2>/dev/null
 srun ls /treecache/shared/work/in
 JOB`, "treecache")
 	assert.Equal(t, "killed\nnew\nnew\n", c.stdout)

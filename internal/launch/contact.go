@@ -58,6 +58,8 @@ type contact struct {
 	dismissed atomic.Bool
 	// finished says that this was finishWord.
 	finished atomic.Bool
+	// wasSound says that the mount was there at stopWord, so that its end is no loss. A late host may be polled after that.
+	wasSound atomic.Bool
 	// nodes are set once they have started.
 	nodes atomic.Pointer[supervisor.Host]
 	// isChild says that the launcher is this process's parent, the way to which ends only with the launcher.
@@ -122,6 +124,7 @@ func (c *contact) follow(input io.Reader) {
 			c.finish()
 			return
 		case w == stopWord:
+			c.wasSound.Store(c.trouble() == "")
 			c.stop()
 			fallthrough
 		case w == leaveWord:
@@ -139,7 +142,7 @@ func (c *contact) answerPoll() {
 
 // trouble says why the prefix no longer leads to the cache, if it does not.
 func (c *contact) trouble() string {
-	if h := c.nodes.Load(); h != nil && h.HasLostMount() {
+	if h := c.nodes.Load(); h != nil && h.HasLostMount() && !c.wasSound.Load() {
 		return "had lost its mount"
 	}
 	return ""

@@ -1,7 +1,9 @@
 package handover
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -111,9 +113,11 @@ func (s streams) feeds(other streams) bool {
 	return slices.ContainsFunc(other.inputs, func(file string) bool { return slices.Contains(s.outputs, file) })
 }
 
+// firstUser returns the same one for as long as that lasts.
 func (c census) firstUser() (status, bool) {
+	byAge := slices.SortedFunc(maps.Values(c.processes), func(a, b status) int { return cmp.Or(cmp.Compare(a.Start, b.Start), a.ID-b.ID) })
 	for _, test := range []func(status) bool{c.isNewWork, c.showsUse} { // the first is cheap, and cannot hang
-		for _, p := range c.processes {
+		for _, p := range byAge {
 			if test(p) {
 				return p, true
 			}

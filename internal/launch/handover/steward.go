@@ -10,8 +10,9 @@ import (
 	"time"
 )
 
-// A steward waits from shortestPause to longestPause before it looks again.
-const shortestPause, longestPause = 50 * time.Millisecond, time.Second
+// A steward waits from shortestPause to longestPause before it looks again: a tenth of the time for which
+// the same objection has stood. So it finds the gap between two short steps, and spends little on a long one.
+const shortestPause, longestPause = 5 * time.Millisecond, time.Second
 
 // A steward leads the tries for the launch, if any, that was started on this host.
 type steward struct {
@@ -53,30 +54,42 @@ func (s *Server) begin(t *Tenancy) error {
 // keepTrying takes over once t's launcher has ended. While one host objects, it troubles no other.
 func (s *Server) keepTrying(t *Tenancy) {
 	for t.Launcher.runs() {
-		time.Sleep(2 * shortestPause)
+		time.Sleep(longestPause / 10)
 	}
-	for {
+	for !s.files.isOver(t.ID) {
 		began := time.Now()
 		objection := s.decide(t.ID, nil)
-		for pause := max(shortestPause, time.Since(began)); ; pause = min(pause*3/2, longestPause) {
-			if time.Sleep(pause); s.files.isOver(t.ID) {
-				return
-			}
-			if !s.objects(t, objection.Host) {
-				break
-			}
+		if tried := time.Since(began); objection == (Objection{}) || !s.outwait(t, objection.Host) {
+			time.Sleep(max(tried, shortestPause)) // no look shows the cause, and callers must get their turn
 		}
 	}
 }
 
-// objects has one host look.
-func (s *Server) objects(t *Tenancy, host Host) bool {
-	if host == t.Hosts[0] {
-		return s.prefix.look(t.View) != nil
+// outwait returns when a host has no objection, and reports whether it had one.
+func (s *Server) outwait(t *Tenancy, host Host) bool {
+	var last Objection
+	for since := time.Now(); !s.files.isOver(t.ID); {
+		began := time.Now()
+		objection := s.lookAt(t, host)
+		if objection == (Objection{}) {
+			break
+		} else if objection != last {
+			last, since = objection, began
+		}
+		time.Sleep(min(max(shortestPause, time.Since(since)/10, time.Since(began)), longestPause))
 	}
-	p := party{[]*member{s.remote(try{View: t.View}, host, nil)}, 1}
+	return last != Objection{}
+}
+
+func (s *Server) lookAt(t *Tenancy, host Host) Objection {
+	p := party{below: 1}
+	if host == t.Hosts[0] {
+		p.members = append(p.members, s.local(try{View: t.View}))
+	} else {
+		p.members = append(p.members, s.remote(try{View: t.View}, host, nil))
+	}
 	defer p.close()
-	return p.take(look) != Objection{}
+	return p.take(look)
 }
 
 // decide makes one try, if the launch is over. It is if its ID is finished. Waiting are processes that wait for the answer.
