@@ -18,6 +18,7 @@ import (
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
+	"kestrel.example/treecache/internal/launch/handover"
 	"kestrel.example/treecache/internal/mounttable"
 	"kestrel.example/treecache/internal/symlinks"
 )
@@ -32,6 +33,7 @@ func refusalFile() string { return door.UserDir + "/refused-" + os.Getenv(stepVa
 // SrunProlog is run by srun. If the step's directory is in the cache, it sends the job's hosts a refusal, and cancels the step.
 // It sends an empty one for a step in /tmp, if CheckTaskInTmp would otherwise go by another directory.
 func SrunProlog(ctx context.Context) error {
+	handover.HastenForStep()
 	step, err := stepOfParent()
 	if err != nil {
 		return err

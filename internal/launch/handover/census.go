@@ -138,9 +138,10 @@ func (c census) isNewWork(p status) bool {
 	return !c.isIdle(p)
 }
 
-// isIdle reports whether p is a script's pause, or one of the launcher's own helpers.
+// isIdle reports whether p is a script's pause, one of the launcher's own helpers, or a step that has no tasks yet.
 func (c census) isIdle(p status) bool {
-	return c.scripts[p.parent] && (p.name == "sleep" || p.parent == c.Launcher.ID)
+	return c.scripts[p.parent] && (p.name == "sleep" || p.parent == c.Launcher.ID) || slices.Contains(c.Step, p.process) ||
+		p.name == "srun" && slices.Contains(c.Step, c.processes[p.parent].process) // which srun forks
 }
 
 func (c census) showsUse(p status) bool {

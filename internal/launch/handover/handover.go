@@ -46,6 +46,8 @@ type View struct {
 	Launcher process
 	// Waiting are processes on this host that wait for the launch to end.
 	Waiting []process
+	// Step are processes on this host that wait for a try, and will only then start a step's tasks.
+	Step []process
 }
 
 // An Objection is why the view must stay. The zero value is none.

@@ -131,7 +131,7 @@ func (s *Server) remote(t try, host Host, below []Host) *member {
 	return newMember(host, func(next step) (answer Objection) {
 		if c == nil && err == nil {
 			r := Request{Try: t, Below: below, Age: sinceBoot() - t.Launcher.Start}
-			r.Try.Launcher, r.Try.Waiting = process{}, nil
+			r.Try.Launcher, r.Try.Waiting, r.Try.Step = process{}, nil, nil
 			ctx, cancel := context.WithTimeout(context.Background(), answerTime)
 			defer cancel()
 			c, err = s.dial(ctx, host.Address, r)

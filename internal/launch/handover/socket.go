@@ -28,6 +28,8 @@ const (
 type call struct {
 	Begin    *Tenancy
 	Finished string
+	// ForStep says that the caller's parent is about to start one.
+	ForStep bool
 }
 
 // Listen returns this host's Server, which goes on where any earlier listener's has stopped.
@@ -72,6 +74,8 @@ func (s *Server) answer(c *net.UnixConn) {
 	switch t := request.Begin; {
 	case len(callers) == 0:
 		refusal = "the job's listener cannot see this process"
+	case request.ForStep && len(callers) > 1:
+		s.decideFor(callers[1], callers[0])
 	case t != nil:
 		t.Launcher, t.Waiting = callers[0], callers
 		if err := s.begin(t); err != nil {
@@ -108,6 +112,13 @@ func Finish(id string) error { return call{Finished: id}.make() }
 
 // Hasten makes one try at once, if a launch from this host is over and still has the prefix.
 func Hasten() { _ = call{}.make() } // then the prefix stays taken
+
+// HastenForStep is Hasten for a hook that srun runs before its tasks. Whatever has started that srun may still be a user.
+func HastenForStep() {
+	if t := kept[Tenancy](hostFiles, tenancyFile); t != nil && !t.Launcher.runs() {
+		_ = call{ForStep: true}.make() // then the step keeps the view
+	}
+}
 
 // IsOver reports whether a launch is to have the prefix no more.
 func IsOver(id string) bool { return hostFiles.isOver(id) }

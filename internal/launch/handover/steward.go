@@ -18,11 +18,15 @@ const shortestPause, longestPause = 5 * time.Millisecond, time.Second
 type steward struct {
 	// running is the number of the try that is not yet decided, or 0.
 	running atomic.Uint64
+	// stuck says that the last try met a silent host, which another would only wait for again.
+	stuck atomic.Bool
 
 	mu      sync.Mutex // is held during a try, and guards the rest
 	tenancy *Tenancy
 	// finished says that its launcher has asked for the decision.
 	finished bool
+	// overSince is when the first try was made, by sinceBoot.
+	overSince time.Duration
 }
 
 // outcomeOf reads the decision last, since that is written while the try still runs.
@@ -46,7 +50,7 @@ func (s *Server) begin(t *Tenancy) error {
 	if err := s.files.keep(tenancyFile, t); err != nil {
 		return err
 	}
-	s.steward.tenancy, s.steward.finished = t, false
+	s.steward.tenancy, s.steward.finished, s.steward.overSince = t, false, 0
 	go s.keepTrying(t)
 	return nil
 }
@@ -93,18 +97,43 @@ func (s *Server) lookAt(t *Tenancy, host Host) Objection {
 }
 
 // decide makes one try, if the launch is over. It is if its ID is finished. Waiting are processes that wait for the answer.
-func (s *Server) decide(finished string, waiting []process) (objection Objection) {
+func (s *Server) decide(finished string, waiting []process) Objection {
 	st := &s.steward
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if st.tenancy == nil || finished != "" && finished != st.tenancy.ID {
-		return objection
+		return Objection{}
 	}
-	t := try{st.tenancy.View, rand.Uint64() | 1, st.tenancy.Hosts[0]}
-	if st.finished = st.finished || finished != ""; !st.finished && t.Launcher.runs() {
-		return Objection{t.Steward, "runs its launcher"}
+	v := st.tenancy.View
+	if st.finished = st.finished || finished != ""; !st.finished && v.Launcher.runs() {
+		return Objection{st.tenancy.Hosts[0], "runs its launcher"}
 	}
-	t.Waiting = slices.Concat(t.Waiting, waiting)
+	v.Waiting, st.overSince = slices.Concat(v.Waiting, waiting), cmp.Or(st.overSince, sinceBoot())
+	return s.attempt(v)
+}
+
+// decideFor makes one try for a step that has come after the launch was over. Or else steps that follow each other closely would keep its view for ever.
+func (s *Server) decideFor(srun, hook process) {
+	st := &s.steward
+	if st.stuck.Load() {
+		return
+	}
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.tenancy == nil || st.overSince == 0 || srun.Start < st.overSince || st.stuck.Load() {
+		return
+	}
+	v := st.tenancy.View
+	if v.Step = []process{srun, hook}; s.prefix.look(v) == nil { // most steps of a farm trouble no other host
+		s.attempt(v)
+	}
+}
+
+// attempt makes one try. Its caller holds s.steward.mu.
+func (s *Server) attempt(v View) (objection Objection) {
+	st := &s.steward
+	defer func() { st.stuck.Store(objection.Reason == silence) }()
+	t := try{v, rand.Uint64() | 1, st.tenancy.Hosts[0]}
 	p := s.newParty(t, st.tenancy.Hosts[1:])
 	defer p.close()
 	if objection = s.prepare(t, p); objection != (Objection{}) {
