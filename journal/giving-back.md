@@ -10,6 +10,9 @@ A host that does not hear the outcome keeps its callers waiting, and asks until 
 Linux answers most calls from its own caches, so the mount cannot tell who has used it. All work that began after the launcher therefore counts, whatever it runs.
 The exceptions are the script, what reads its output, its `sleep`, and logins. Those are still guesses: a process that began before the launch, and neither holds nor names the prefix, sees the next view.
 
+A loop of short steps once kept a view for 120 s, since a try had to fit between two of them. Looking more often did not cure that.
+Now the `SrunProlog` of a step that comes after the launch waits for one try, in which that `srun` does not count. One in a pipeline or a subshell still needs a gap.
+
 ## Costs
 
 - A monitor that starts during a launch keeps its view for plain steps until it ends. `run` says so.
