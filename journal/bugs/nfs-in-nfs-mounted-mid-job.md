@@ -9,4 +9,4 @@ Case: `nfs-in-nfs-mounted-mid-job`. Group: `weak-proof`. Status: fixed.
 
 **Test.** `TestOnlyNFSThatShowsThePathWhichItCoversIsTheClientsOwnMount`, seen to fail without the fix. The case was right in 5 of 5 runs.
 
-**What is left.** [Another server](other-servers-nfs-mounted-mid-job.md).
+**What is left.** By the code, a mount of another server still passes for a referral. The rig has only one server, and a mount by its other name was refused rightly.

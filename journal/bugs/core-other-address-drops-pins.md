@@ -1,0 +1,11 @@
+# If the planner mounts storage by another address than the nodes, one new file makes a directory of `--path` give ESTALE
+Case: `core-other-address-drops-pins`. Group: `later`. Status: open.
+
+**Found by** an independent tester (a model). The cause is read from the code.
+
+- Kind: needless error
+- Promise: C4, C3.
+- Trigger: The mount's source differs, as for a login node on another network. The directory gains a file between `plan` and the nodes' start. With `run`, the root's early listings should narrow this to a race (not run).
+- Shows: The listing and a missing name give ESTALE. 3 of 3 runs; the control passed each time.
+- Cause: pins.go:find needs the same `identity`, which has the source, so the root ignores the pins. description.shows accepts that same mount.
+- A fix to try: Accept a pin where the description shows the mount and the inode matches.
