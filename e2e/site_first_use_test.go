@@ -27,12 +27,16 @@ func TestAJobWithItsOwnProcessIDsGetsACache(t *testing.T) {
 unshare --mount --propagation slave --pid --mount-proc --fork sleep infinity 2>/dev/null &
 until first=$(pgrep --exact --parent $! sleep); do sleep 0.05; done
 /usr/bin/treecache site prolog --job 77 --uid 4242 --gid 4242 --hosts n1 --host n1 --cancel /bin/true --mount-namespace /proc/$first/ns/mnt
-nsenter --target $first --mount --pid as-user cat /treecache/shared/storage/env/data /proc/1/comm
+echo n1 >nodes
+inside() { nsenter --target $first --mount --pid as-user PBS_JOBID=77 PBS_NODEFILE=/shared/nodes "$@"; }
+inside treecache run --quiet --in-place /shared/storage/env -- cat /shared/storage/env/data
+inside treecache doctor | grep 'service is not running'
+inside cat /treecache/shared/storage/env/data /proc/1/comm
 /usr/bin/treecache site epilog --job 77
 kill -KILL $first
 END
 on n1 bash bin/job; await clean`, "treecache")
-	assert.Equal(t, "cached\nsleep\n", c.stdout)
+	assert.Equal(t, "cached\ncached\nsleep\n", c.stdout)
 }
 
 func TestAnSrunOutsideItsJobGivesTheCacheItsVariables(t *testing.T) {

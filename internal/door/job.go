@@ -45,6 +45,8 @@ type Job struct {
 	Holder int
 	// Bystanders are the user's processes that were here before the job, such as those of one that is suspended.
 	Bystanders []int
+	// OwnPIDs says that the job has a PID namespace, in which it sees neither the holder nor the listener.
+	OwnPIDs bool
 	Place
 }
 

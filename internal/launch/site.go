@@ -85,6 +85,8 @@ func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) er
 		err = errors.New("this program is another build than the centre's")
 	} else if err == nil && !like.SameTmp { // ranks would not find their wrapper
 		err = errors.New("each step has its own --tmp-dir")
+	} else if j, _ := door.ReadJob(); j.OwnPIDs { // which is known once there is a listener
+		err = errors.New("the job has its own PID namespace")
 	}
 	if err != nil {
 		f.notify("this launch does without the centre's installation, and %s: %v", door.Prefix, err)

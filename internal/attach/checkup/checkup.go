@@ -137,7 +137,8 @@ func checkView(config site.Config) doctor.Finding {
 // viewIsStopped is false if /proc hides root's processes.
 func viewIsStopped() bool {
 	_, hidden := os.ReadFile("/proc/1/cmdline")
-	return hidden == nil && !slices.ContainsFunc(job.OtherProcesses(), func(pid int) bool {
+	j, _ := door.ReadJob() // most machines have none
+	return hidden == nil && !j.OwnPIDs && !slices.ContainsFunc(job.OtherProcesses(), func(pid int) bool {
 		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // it may have ended
 		return strings.HasSuffix(string(line), "\x00site\x00view\x00")
 	})

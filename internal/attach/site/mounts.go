@@ -137,13 +137,18 @@ func (n namespace) do(f func() error) error {
 // start runs c in n. If /proc is that of other process IDs there, c would not find itself in it, and so gets a copy of n with the machine's.
 func (n namespace) start(c *exec.Cmd) error {
 	return n.do(func() error {
-		if _, err := os.Readlink("/proc/self"); err != nil {
+		if findSelf() != nil {
 			if err := useMachinesProc(); err != nil {
 				return fmt.Errorf("mount /proc: %w", err)
 			}
 		}
 		return c.Start()
 	})
+}
+
+func findSelf() error {
+	_, err := os.Readlink("/proc/self")
+	return err
 }
 
 func useMachinesProc() error {
