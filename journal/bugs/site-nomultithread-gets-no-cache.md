@@ -1,12 +1,12 @@
-# On Slurm 22.05, an `--exclusive` job with `--hint=nomultithread` silently gets no cache
-Case: `site-nomultithread-gets-no-cache`. Group: `site-view`. Status: open.
+# An `--exclusive` job with `--hint=nomultithread` silently got no cache
+Case: `site-nomultithread-gets-no-cache`. Group: `site-view`. Status: fixed.
 
-**Found by** an independent tester (a model) of 3cbe8d6.
+**Found by** an independent tester (a model).
 
-**How it showed.** It showed on 22.05 and 24.11.
+**How it showed.** `/treecache` was live storage on every node, on Slurm 22.05 and 24.11.
 
 **Cause.** The prolog counted CPUs, and Slurm leaves out unused threads.
 
-**Fix.** In part: the prolog goes by `SLURM_JOB_OVERSUBSCRIBE`, which mends 24.11. Slurm 22.05 does not set that. Asking `slurmctld` from every node of every job would, and was not tried.
+**Fix and cost.** Those of [site-partition-update-stacks-jobs](site-partition-update-stacks-jobs.md).
 
-**Test.** `TestAJobsOwnSharingOutranksItsCPUsAndTheFile`, which does not compile without the fix. The case was right 5 times of 5 on 24.11.
+**Test.** `TestAJobsOwnSharingOutranksItsCPUsAndTheFile` and `TestAnOldSlurmIsAskedAboutAJobsSharingOnlyInDoubt`, which do not compile without the fix. The case was right 5 times of 5 on each release.

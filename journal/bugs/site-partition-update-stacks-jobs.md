@@ -1,12 +1,14 @@
-# On Slurm 22.05, opening an exclusive partition by `scontrol update` lets one job mount over another's `/treecache`
-Case: `site-partition-update-stacks-jobs`. Group: `site-view`. Status: open.
+# Opening an exclusive partition by `scontrol update` let one job mount over another's `/treecache`
+Case: `site-partition-update-stacks-jobs`. Group: `site-view`. Status: fixed.
 
-**Found by** an independent tester (a model) of 3cbe8d6.
+**Found by** an independent tester (a model).
 
-**How it showed.** It showed on 22.05 and 24.11.
+**How it showed.** The first job found 3 inputs, then none, and completed, on Slurm 22.05 and 24.11.
 
 **Cause.** The prolog trusted `slurm.conf`.
 
-**Fix.** In part: the prolog goes by `SLURM_JOB_OVERSUBSCRIBE`, which mends 24.11. Slurm 22.05 does not set that. Asking `slurmctld` from every node of every job would, and was not tried.
+**Fix.** The prolog goes by the job's own `OverSubscribe`. Slurm 22.05 does not give that to a prolog, so there it runs `squeue`, but only in doubt: the job lacks some CPUs, and has one for each core or is in an exclusive partition. It asks again after a timeout, for up to 5 minutes or what the prolog's limit allows. With no answer it goes by the file, as before.
 
-**Test.** `TestAJobsOwnSharingOutranksItsCPUsAndTheFile`, which does not compile without the fix. The case was right 5 times of 5 on 24.11.
+**Cost.** On 22.05, one call to `slurmctld` from each node of such a job. That was not measured at scale, and a paused controller was not tried.
+
+**Test.** `TestOnlyWholeNodesGetACacheInAPartitionThatStaffHaveOpened` failed on 22.05 without the fix. The case was right 5 times of 5 on each release.

@@ -7,4 +7,4 @@ Case: `site-step-runs-briefly-in-tmp`. Group: `harmless-site`. Status: open.
 
 **Cause.** Slurm launches a step whatever its `SrunProlog` does, and gives no status to a job that is cancelled in its prolog.
 
-**Fix.** None. [Three ways to stop the launch failed](reports-taskprolog-fails-every-container.md). A SPANK plugin would mend it.
+**Fix.** None. [Three ways to stop the launch failed](reports-taskprolog-fails-every-container.md). Three ways to give the job a status during its prolog were then tried on Slurm 24.11, each before a plain `scancel`: `scontrol requeuehold`, `scancel --batch --full --signal=KILL`, and a step that fails. `sbatch --wait` exited 0 after each. A SPANK plugin would mend it.

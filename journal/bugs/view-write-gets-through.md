@@ -7,6 +7,8 @@ Case: `view-write-gets-through`. Group: `harmless-site`. Status: open.
 
 **Cause.** Linux repeats a mount with its original's flags. The service made the whole tree read-only in one call, which one busy mount failed.
 
-**Fix.** In part: each mount is now restricted by itself, so no other stays writable. The first write still passes, since no flag applies to mounts that propagate later. By reasoning, a view with no propagation would show a new mount as empty for a moment and break automounts, which is worse.
+**Fix.** In part: each mount is now restricted by itself, so no other stays writable. The first write still passes, since no flag applies to mounts that propagate later.
+
+**Attempt.** A trial build had private, read-only binds, and made them again after each change. Straight after each of 20 mounts, no write passed (13 do today), but a file that exists was missing all 20 times (never today), and a process inside the view lost its working directory. That is worse, so it was dropped.
 
 **Test.** `TestNoWritePassesTheViewByALinkOrBesideAnOpenFile` covers the part that is fixed. The case still showed the first write in 5 runs of 5.

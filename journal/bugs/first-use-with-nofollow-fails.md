@@ -1,0 +1,10 @@
+# A job fails if its first use of `/treecache` opens a top-level directory with `O_PATH` and `O_NOFOLLOW`
+Case: `first-use-with-nofollow-fails`. Group: `starting`. Status: open.
+
+**Found by** the developer (a model) who fixed the plain `O_PATH`.
+
+**How it shows.** `fstat` of the descriptor gives `ESTALE`. It is what remains of [reports-first-use-by-descriptor-fails](reports-first-use-by-descriptor-fails.md).
+
+**Cause.** The open's only request is a lookup. To hold that would lock the directory on which the cache must be mounted.
+
+**Fix.** None. The cache would have to take over the trap's own connection, which was not tried.
