@@ -22,5 +22,13 @@ func (h *Helper) ReadAhead(path string, off, length int64) {
 	h.give(order{readAhead, path, off, length})
 }
 
+// ReadOnceStarted is ReadAhead for a range that is not to be skipped because the helper has yet to start.
+func (h *Helper) ReadOnceStarted(path string, off, length int64) {
+	go func() {
+		h.start()
+		h.ReadAhead(path, off, length)
+	}()
+}
+
 // Drop frees the pages of a range that are not mapped.
 func (h *Helper) Drop(path string, off, length int64) { h.give(order{drop, path, off, length}) }
