@@ -344,10 +344,15 @@ func (s systemCall) mayStat() bool {
 
 // writes reports whether a call opens a file for writing, or makes a name.
 func (s systemCall) writes() bool {
-	const oldOpen, oldCreat, oldSymlink, oldMknod = 2, 85, 88, 133
+	const oldOpen, oldCreat, oldMknod = 2, 85, 133
 	toWrite := func(flags uint64) bool { return flags&unix.O_PATH == 0 && flags&unix.O_ACCMODE != unix.O_RDONLY }
-	if runtime.GOARCH == "amd64" && (s.number == oldOpen && toWrite(s.args[1]) || slices.Contains([]int{oldCreat, oldSymlink, oldMknod}, s.number)) {
+	if runtime.GOARCH == "amd64" && (s.number == oldOpen && toWrite(s.args[1]) || slices.Contains([]int{oldCreat, oldMknod}, s.number)) {
 		return true
 	}
-	return s.number == unix.SYS_OPENAT && toWrite(s.args[2]) || s.number == unix.SYS_SYMLINKAT || slices.Contains(makingCalls, s.number)
+	return s.number == unix.SYS_OPENAT && toWrite(s.args[2]) || s.makesSymlink() || slices.Contains(makingCalls, s.number)
+}
+
+func (s systemCall) makesSymlink() bool {
+	const oldSymlink = 88
+	return s.number == unix.SYS_SYMLINKAT || runtime.GOARCH == "amd64" && s.number == oldSymlink
 }

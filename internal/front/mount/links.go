@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -151,6 +152,8 @@ func (fs *fileSystem) cameByPrefix(c caller) bool {
 		}
 	}
 	fs.beforeWait() // the look needs a lock that a reader of this mount may hold
-	asked := path.Clean(fs.history.callOf(c).path)
-	return job.Within(asked, fs.Dir) && !job.Within(asked, fs.Dir+job.ScriptsDir) // which has links to storage itself
+	call := fs.history.callOf(c)
+	return slices.ContainsFunc([]string{path.Clean(call.path), path.Clean(call.newPath)}, func(asked string) bool {
+		return job.Within(asked, fs.Dir) && !job.Within(asked, fs.Dir+job.ScriptsDir) // which has links to storage itself
+	})
 }

@@ -129,7 +129,7 @@ func TestOnlyAReadOfTheSameFileThatReachesARequestsPagesWaitsForIt(t *testing.T)
 func TestBothPathsOfALinkShareADeadline(t *testing.T) {
 	top, now := &inode{name: "/"}, time.Now()
 	for number, want := range map[int]time.Time{unix.SYS_LINKAT: now.Add(-20 * time.Second), unix.SYS_STATX: now} {
-		h := history{patience: patience, callOf: func(caller) pathCall { return pathCall{number, "/d/from"} }}
+		h := history{patience: patience, callOf: func(caller) pathCall { return pathCall{number: number, path: "/d/from"} }}
 		h.add(question{caller: 1, inode: &inode{parent: top, name: "d"}, name: "from", arrived: now.Add(-20 * time.Second)}, nil, item.Entry{})
 		number = unix.SYS_LINKAT
 		assert.Equal(t, want, h.callBegan(question{caller: 1, inode: &inode{parent: top, name: "e"}, name: "to", arrived: now}, 0))
@@ -138,7 +138,7 @@ func TestBothPathsOfALinkShareADeadline(t *testing.T) {
 
 func TestALinkIsNotChargedWithTheWaitOfAnEarlierOne(t *testing.T) {
 	dir, now, asked := &inode{name: "/"}, time.Now(), "/first"
-	h := history{patience: patience, callOf: func(caller) pathCall { return pathCall{unix.SYS_LINKAT, asked} }}
+	h := history{patience: patience, callOf: func(caller) pathCall { return pathCall{number: unix.SYS_LINKAT, path: asked} }}
 	h.add(question{caller: 1, inode: dir, name: "first", arrived: now.Add(-20 * time.Second)}, nil, item.Entry{})
 	asked = "/second"
 	assert.Equal(t, now, h.callBegan(question{caller: 1, inode: dir, name: "second", arrived: now}, 0))

@@ -25,15 +25,23 @@ type walk struct {
 func (w walk) isHidden() bool { return w.number == unknownCall }
 
 // pathCalls are the usual calls that name a path. Another's argument may be a page that waits for this mount.
-// The numbers are those of open, stat, lstat, access and readlink, which newer architectures do not have.
-var pathCalls = slices.Concat(atCalls, makingCalls, twoPathCalls, map[string][]int{"amd64": {2, 4, 6, 21, 89}}[runtime.GOARCH], []int{
-	unix.SYS_EXECVE, unix.SYS_CHDIR, unix.SYS_STATFS, unix.SYS_GETXATTR, unix.SYS_LGETXATTR,
+var pathCalls = slices.Concat(atCalls, makingCalls, twoPathCalls, oldPathCalls, []int{
+	unix.SYS_EXECVE, unix.SYS_CHDIR, unix.SYS_STATFS, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR,
+	unix.SYS_TRUNCATE, unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR,
 })
 
-// atCalls have a directory's descriptor before their path. The numbers are those of renameat.
-var atCalls = append(map[string][]int{"amd64": {264}, "arm64": {38}}[runtime.GOARCH],
+// oldPathCalls are those that newer architectures do not have.
+var oldPathCalls = map[string][]int{"amd64": {
+	2, 4, 6, 21, 89, // open, stat, lstat, access, readlink
+	84, 85, 87, 133, // rmdir, creat, unlink, mknod
+	90, 92, 94, 132, 235, // chmod, chown, lchown, utime, utimes
+}}[runtime.GOARCH]
+
+// atCalls have a directory's descriptor before their path. The numbers are those of renameat and futimesat.
+var atCalls = append(map[string][]int{"amd64": {264, 261}, "arm64": {38}}[runtime.GOARCH],
 	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
-	unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_LINKAT, unix.SYS_RENAMEAT2)
+	unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_LINKAT, unix.SYS_RENAMEAT2, unix.SYS_EXECVEAT,
+	unix.SYS_UNLINKAT, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT)
 
 func (c caller) walkOf(call systemCall) walk {
 	if slices.Contains(pathCalls, call.number) {
@@ -45,31 +53,51 @@ func (c caller) walkOf(call systemCall) walk {
 // A pathCall is a call that names a path, or else zero. Two that differ are not the same call.
 type pathCall struct {
 	number int
-	// path is absolute, but not clean.
-	path string
+	// These are absolute, but not clean. Only link and rename have a newPath.
+	path, newPath string
 }
 
 // pathCall is zero too if /proc hides it.
-func (c caller) pathCall() pathCall {
-	call := c.call()
-	if !slices.Contains(pathCalls, call.number) {
+func (c caller) pathCall() pathCall { return c.pathsOf(c.call()) }
+
+func (c caller) pathsOf(call systemCall) pathCall {
+	found, at := pathCall{number: call.number}, slices.Contains(atCalls, call.number)
+	switch {
+	case call.makesSymlink(): // whose target is only text
+		found.path = c.absolutePathIn(call.args[1:], call.number == unix.SYS_SYMLINKAT)
+	case slices.Contains(pathCalls, call.number):
+		found.path = c.absolutePathIn(call.args[:], at)
+	}
+	if found.path == "" {
 		return pathCall{}
 	}
+	if slices.Contains(twoPathCalls, call.number) {
+		rest := call.args[1:]
+		if at {
+			rest = rest[1:]
+		}
+		found.newPath = c.absolutePathIn(rest, at)
+	}
+	return found
+}
+
+// absolutePathIn returns the path that args begin with, after a directory's descriptor if at is set, or "" if that is hidden.
+func (c caller) absolutePathIn(args []uint64, at bool) string {
+	var call systemCall
+	copy(call.args[:], args)
 	name := c.pathIn(call)
-	if name != "" && !path.IsAbs(name) {
-		from := "cwd"
-		if fd := int32(call.args[0]); fd != unix.AT_FDCWD && slices.Contains(atCalls, call.number) {
-			from = fmt.Sprint("fd/", fd)
-		}
-		dir, err := os.Readlink(c.path(from))
-		if name = strings.TrimSuffix(dir, "/") + "/" + name; err != nil {
-			name = ""
-		}
+	if name == "" || path.IsAbs(name) {
+		return name
 	}
-	if name == "" {
-		return pathCall{}
+	from := "cwd"
+	if fd := int32(args[0]); at && fd != unix.AT_FDCWD {
+		from = fmt.Sprint("fd/", fd)
 	}
-	return pathCall{call.number, name}
+	dir, err := os.Readlink(c.path(from))
+	if err != nil {
+		return ""
+	}
+	return strings.TrimSuffix(dir, "/") + "/" + name
 }
 
 // walkers are the threads that may be queued for a directory, at one look.
