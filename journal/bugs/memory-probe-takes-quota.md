@@ -5,4 +5,13 @@ Case: `memory-probe-takes-quota`. Group: `kept`. Status: open.
 
 **Cause.** `withinQuota` learns what is free by setting it aside, so a job's own write in that instant can be refused.
 
-**No fix has been tried.** Candidates are `quotactl`, and one probe before ranks start.
+**Fix.** None. Any probe that succeeds may have left nothing free.
+
+**Tried and wrong.** Both were built, run once, and not kept.
+
+| change | result |
+|---|---|
+| Ask only for what the memory is about to write. | The case passed. But the memory no longer leaves as much as it takes, so it could fill a quota for good. `TestAMemoryLeavesHalfOfAQuotaThatStatfsDoesNotShow` failed. |
+| Measure the quota once, by halving, when the root opens the memory. Ranks were not held back for it. | The case still failed. A writer outside the job was refused too, which holding ranks would not prevent. |
+
+`quotactl` was not built. It does not serve btrfs, which the case uses, or NFS.
