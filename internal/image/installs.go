@@ -67,6 +67,44 @@ func (i Info) Installed(used, searched []string, list func(dir string) item.List
 			return dir
 		}
 	}
+	for _, dir := range i.alike(list) {
+		if !slices.Contains(dirs, dir) && i.changed(dir, list) {
+			return dir
+		}
+	}
+	return ""
+}
+
+// alike returns directories of packages that the header has a fingerprint of, but no room to name.
+// It finds those whose path differs from a named one in a single name.
+func (i Info) alike(list func(dir string) item.Listing) []string {
+	named := strings.FieldsFunc(i.marks.Shallowest, func(r rune) bool { return r == 0 })
+	known := []string{i.Dir}
+	for _, below := range named {
+		known = append(known, filepath.Join(i.Dir, below))
+	}
+	for _, below := range named {
+		for parent := i.Dir; filepath.IsLocal(below) && len(known) < len(i.marks.Packages)/(2*sumLength); {
+			name, rest, _ := strings.Cut(below, "/")
+			for _, n := range list(parent) {
+				if dir := filepath.Join(parent, n.Name, rest); i.fingerprintOf(dir) != "" && !slices.Contains(known, dir) {
+					known = append(known, dir)
+				}
+			}
+			parent, below = filepath.Join(parent, name), rest
+		}
+	}
+	return known[1+len(named):]
+}
+
+// fingerprintOf returns the header's fingerprint of dir, or "".
+func (i Info) fingerprintOf(dir string) string {
+	ofPath := Fingerprint(dir, nil)[:sumLength]
+	for all := i.marks.Packages; len(all) >= 2*sumLength; all = all[2*sumLength:] {
+		if all[:sumLength] == ofPath {
+			return all[:2*sumLength]
+		}
+	}
 	return ""
 }
 
@@ -102,12 +140,9 @@ func (i Info) changed(dir string, list func(dir string) item.Listing) bool {
 		stamp, _, err := storage.ChangeTime(name)
 		return err == nil && cmp.Or(i.marks.Newest, item.TimestampOf(i.Instant)).Before(stamp)
 	}
-	for all := i.marks.Packages; len(all) >= 2*sumLength; all = all[2*sumLength:] {
-		if all[:sumLength] != Fingerprint(dir, nil)[:sumLength] {
-			continue
-		}
+	if saved := i.fingerprintOf(dir); saved != "" {
 		if names := list(dir); len(names) > 0 { // or else it may be too large, or closed
-			return all[:2*sumLength] != Fingerprint(dir, names) || isNew(dir) && (len(names) > mostNames ||
+			return saved != Fingerprint(dir, names) || isNew(dir) && (len(names) > mostNames ||
 				slices.ContainsFunc(names, func(n item.Name) bool { return n.Name != compiled && isNew(filepath.Join(dir, n.Name)) }))
 		}
 	}
