@@ -129,7 +129,7 @@ func onStorage(dir string, link view.Node) view.Node {
 // linkFor returns what a thread sees of a child of dir, and whether all see the same.
 // In place a link must lead where it does on storage, which may be to output. By the prefix it must stay in the cache.
 // Plain is the child as withoutLateClimb gives it.
-func (fs *fileSystem) linkFor(thread uint32, dir *inode, child, plain view.Node) (seen view.Node, byAll bool) {
+func (fs *fileSystem) linkFor(thread uint32, dir *inode, name string, child, plain view.Node) (seen view.Node, byAll bool) {
 	if !child.Entry().IsSymlink() {
 		return child, true
 	}
@@ -137,14 +137,14 @@ func (fs *fileSystem) linkFor(thread uint32, dir *inode, child, plain view.Node)
 	if !differs || !job.WithinAny(dir.path(), fs.InPlace) {
 		return prefixed, true
 	}
-	if fs.cameByPrefix(caller(thread)) {
+	if fs.cameByPrefix(caller(thread), name) {
 		return prefixed, false
 	}
 	return retargeted{child, child.Entry().Target, false}, false
 }
 
-// cameByPrefix reports how c has reached a tree that is in place. A request does not say which mount it came through.
-func (fs *fileSystem) cameByPrefix(c caller) bool {
+// cameByPrefix reports how c has reached a link of that name in a tree that is in place. A request does not say which mount it came through.
+func (fs *fileSystem) cameByPrefix(c caller, name string) bool {
 	if fs.Dir != job.SitePrefix { // where every process sees the tree in place
 		ours, _ := os.Readlink("/proc/self/ns/mnt")
 		if theirs, _ := os.Readlink(c.path("ns/mnt")); theirs == ours {
@@ -153,7 +153,12 @@ func (fs *fileSystem) cameByPrefix(c caller) bool {
 	}
 	fs.beforeWait() // the look needs a lock that a reader of this mount may hold
 	call := fs.history.callOf(c)
-	return slices.ContainsFunc([]string{path.Clean(call.path), path.Clean(call.newPath)}, func(asked string) bool {
+	paths := []string{call.path, call.newPath}
+	if naming := slices.DeleteFunc(slices.Clone(paths), func(p string) bool { return !strings.Contains(p+"/", "/"+name+"/") }); len(naming) > 0 {
+		paths = naming
+	}
+	return slices.ContainsFunc(paths, func(asked string) bool {
+		asked = path.Clean(asked)
 		return job.Within(asked, fs.Dir) && !job.Within(asked, fs.Dir+job.ScriptsDir) // which has links to storage itself
 	})
 }

@@ -93,3 +93,19 @@ func TestALinkInPlaceStaysInTheCacheForACallThatCameByThePrefix(t *testing.T) {
 		}
 	}
 }
+
+func TestOfACallsTwoPathsALinkGoesByTheOneThatNamesIt(t *testing.T) {
+	link := branch{entry: item.Entry{Mode: syscall.S_IFLNK | 0o777, Target: "/raw", Shared: true}}
+	fs := fileSystemOf(branch{entry: item.Entry{Mode: syscall.S_IFDIR}, children: map[string]branch{"out": link}})
+	fs.Dir, fs.InPlace = "/prefix", []string{"/"}
+	for call, want := range map[pathCall]string{
+		{path: "/prefix/a", newPath: "/out/a"}:   "/raw",
+		{path: "/a", newPath: "/prefix/out/a"}:   "/prefix/raw",
+		{path: "/prefix/alias/a", newPath: "/a"}: "/prefix/raw",
+	} {
+		fs.history.callOf = func(caller) pathCall { return call }
+		out, _ := lookup(fs, "out")
+		target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
+		assert.Equal(t, want, string(target), call)
+	}
+}
