@@ -40,7 +40,7 @@ JOB`, "treecache")
 	}
 }
 
-func TestAScriptsPipelineAndOlderMonitorKeepNoView(t *testing.T) {
+func TestAScriptsPipelineAndMonitorsKeepNoView(t *testing.T) {
 	c := inCentre(t, mountWork+`batch -N2 <<'JOB'
 `+jobHelpers+`mkdir work/in
 while sleep 0.05; do :; done & monitor=$!
@@ -50,6 +50,7 @@ for word in first second; do
 	treecache run -q --in-place work/in -- srun cat $DATA/f 2>&1 | tee log | uniq
 done
 eval "$(treecache start -q --in-place work/in)"
+while sleep 0.05; do :; done & monitor="$monitor $!"
 (timeout 100 treecache stop; true) 2>&1 | tee log
 echo third >work/in/f
 cat $DATA/f
@@ -106,7 +107,7 @@ func TestAHoldKeepsCallersOfThePrefixAndItsCoversWaitingUntilItEnds(t *testing.T
 	for name, quirk := range map[string]string{"plain": "", "with a namespace for each job": "job-container"} {
 		t.Run(name, func(t *testing.T) {
 			c := inCentre(t, mountWork+fmt.Sprintf(`batch -N1 <<'JOB'
-`+jobHelpers+`mkdir work/a work/b; echo old | tee work/a/f >work/b/f
+`+jobHelpers+`mkdir work/a work/b; ln -s old work/a/link; echo old | tee work/a/f >work/b/f
 door() { python3 -c 'import socket, sys
 s = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET); s.connect("%s")
 s.send(bytes([int(sys.argv[1])]) + sys.argv[2].encode()); sys.exit(s.recv(999)[1:].decode() or 0)' $1 $TREECACHE_DIR/0; }
@@ -114,11 +115,12 @@ eval "$(treecache start -q --in-place work/a --in-place work/b)"
 cat work/?/f >/dev/null; echo new | tee disk/a/f >disk/b/f
 door %d
 for file in work/a/f work/b/f /treecache/shared/work/a/f; do cat $file & done
+readlink work/a/link &
 sleep 1; echo held
 door %d
 wait; treecache stop; cat work/?/f
 JOB`, door.Path, door.KindHold, door.KindResume), "treecache", quirk)
-			assert.Equal(t, "held\nold\nold\nold\nnew\nnew\n", c.stdout)
+			assert.Equal(t, "held\nold\nold\nold\nold\nnew\nnew\n", c.stdout)
 		})
 	}
 }

@@ -57,6 +57,9 @@ func (h *holder) addCover(c cover, cached *os.File) error {
 		c.mount, err = copyOf(door.ByDescriptor(cached))
 		return err
 	})
+	if err == nil && c.in != *h.inJob.Load() { // or the other cover's gate would spread to it, and nothing can be mounted on a gate
+		err = unix.MountSetattr(int(c.mount.Fd()), "", unix.AT_EMPTY_PATH, &unix.MountAttr{Propagation: unix.MS_PRIVATE})
+	}
 	if err == nil {
 		// It is listed first, so that whoever meets the cover can get beneath it. The kernel
 		// refuses a directory from another namespace, where its path could be anything.

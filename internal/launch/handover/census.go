@@ -18,8 +18,8 @@ import (
 	"kestrel.example/treecache/internal/supervisor/proc"
 )
 
-// Linux answers most calls on the view by itself, so nobody can tell who has used it, or will. So all work that has begun
-// since the launcher did counts, whatever its command and variables. So does any other process that holds or names the view.
+// Linux answers most calls on the view by itself, so nobody can tell who has used it, or will. So each step, remote command
+// and orphan that has begun since the launcher did counts, whatever its command and variables. So does any other process that holds or names the view.
 // The script and its pipeline are no such work: they wait for the launch to end, and expect the next view.
 
 // A census is the job's processes on this host, but for the cache's own.
@@ -116,7 +116,7 @@ func (s streams) feeds(other streams) bool {
 // firstUser returns the same one for as long as that lasts.
 func (c census) firstUser() (status, bool) {
 	byAge := slices.SortedFunc(maps.Values(c.processes), func(a, b status) int { return cmp.Or(cmp.Compare(a.Start, b.Start), a.ID-b.ID) })
-	for _, test := range []func(status) bool{c.isNewWork, c.showsUse} { // the first is cheap, and cannot hang
+	for _, test := range []func(status) bool{c.isNewWork, c.showsUse} { // the first is cheap
 		for _, p := range byAge {
 			if test(p) {
 				return p, true
@@ -126,16 +126,21 @@ func (c census) firstUser() (status, bool) {
 	return status{}, false
 }
 
-// isNewWork reports whether p heads work that has begun since the launcher did. So an older monitor's children are none.
+// isNewWork reports whether p heads such work. A script's background commands, such as monitors, are none. Nor are another launch's ranks.
 func (c census) isNewWork(p status) bool {
 	_, hasParent := c.processes[p.parent]
 	switch {
-	case !p.isAfter(c.Launcher), c.waits(p.ID), hasParent && !c.waits(p.parent):
+	case !p.isAfter(c.Launcher), c.waits(p.ID), hasParent && p.name != "srun":
 		return false
 	case p.isLogin, p.name == "systemd": // whoever logs in to watch a job must not change its course
 		return false
 	}
-	return !c.isIdle(p)
+	if parent, _ := statusOf(p.parent); c.isIdle(p) || (p.name == "sleep" || p.name == "treecache") && !isGateway(parent) { // left by a watchdog, or another launch
+		return false
+	}
+	environ := mount.StartOf(p.ID).Environ
+	prefix := job.Getenv(environ, job.PrefixVariable)
+	return prefix == "" || prefix == door.Prefix || job.Inherited(environ)
 }
 
 // isIdle reports whether p is a script's pause, one of the launcher's own helpers, or a step that has no tasks yet.
