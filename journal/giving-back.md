@@ -7,15 +7,17 @@ A host that does not hear the outcome keeps its callers waiting, and asks until 
 
 ## Who counts as a user
 
-Linux answers most calls from its own caches, so the mount cannot tell who has used it. All work that began after the launcher therefore counts, whatever it runs.
-The exceptions are the script, what reads its output, its `sleep`, and logins. Those are still guesses: a process that began before the launch, and neither holds nor names the prefix, sees the next view.
+Linux answers most calls from its own caches, so the mount cannot tell who has used it. A process counts if it holds or names the view, or is a rank. So does every step, `ssh` command and orphan that began after the launcher.
+At first the script's later background commands counted too, and a `vmstat` then defeated `stop`.
+
+This is still a guess. A background script that has the prefix only in its text sees the next view.
 
 A loop of short steps once kept a view for 120 s, since a try had to fit between two of them. Looking more often did not cure that.
 Now the `SrunProlog` of a step that comes after the launch waits for one try, in which that `srun` does not count. One in a pipeline or a subshell still needs a gap.
 
 ## Costs
 
-- A monitor that starts during a launch keeps its view for plain steps until it ends. `run` says so.
+- A monitor's step that starts during a launch keeps its view for plain steps until it ends. `run` says so.
 - A dead or silent host keeps the view on all hosts. With one of three cut off, `run` took about 45 s to end, where it took 17.
 - If the launcher's host is lost during a hold, callers wait, and the job is cancelled after 20 s. This was reasoned, and not run.
 

@@ -1,12 +1,12 @@
-# While `slurmctld` is away, only a node's first error ends its processes
-Case: `clients-site-paused-controller-loses-cancel`. Group: `verdict`. Status: open.
+# While `slurmctld` was away, only a node's first error ended its processes
+Case: `clients-site-paused-controller-loses-cancel`. Group: `verdict`. Status: fixed.
 
 **Found by** an independent tester (a model) of 3cbe8d6.
 
-**How it showed.** Later workers get `ESTALE`, and the job completes if its script ends before the cancel is tried again.
+**How it showed.** Later workers got `ESTALE`, and the job completed.
 
-**Cause.** The holder ends a job once, the automatic cache passes on one error, and only Slurm reaches the script's node.
+**Cause.** The holder ended a job once, the automatic cache passed on one error, and only Slurm reached the script's node.
 
-**Fix.** Not tried, for lack of time. Each later error should kill the node's processes again, and the first host's listener should be told to kill the script.
+**Fix.** Each error kills the node's processes. If the cancel fails, the first host's listener kills the script, which is given 0.5 s for that.
 
-**Test.** `testbed/known/testdata/clients-site-paused-controller-loses-cancel.sh` shows it.
+**Test.** `TestWhileSlurmCannotCancelEachErrorKillsItsCallerAndTheFirstTheScript`. The case was right 5 times of 5.

@@ -8,7 +8,7 @@ Case: `late-poll-fails-right-job`. Section: 10. Status: fixed.
 
 **Cause.** A host that misses the poll is polled again before its last word. By then it had given the prefix back, as it had been told to, and took that for a loss.
 
-**Fix.** The agent notes whether its mount was sound when it was told to detach. One that was lost before then is still reported.
+**Fix.** The agent notes whether its mount was sound when it was told to stop. One that was lost before then is still reported.
 
 **Test.** `TestAPrefixThatWasGivenBackIsNotReportedAsALostMount`, seen to fail.
 

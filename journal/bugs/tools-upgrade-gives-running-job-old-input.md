@@ -1,11 +1,12 @@
-# After a site is upgraded under a running job, its later `treecache run` steps lose `/treecache`, so a second stage reads old input and the job exits 0
-Case: `tools-upgrade-gives-running-job-old-input`. Group: `later`. Status: open.
+# After a site's upgrade, a running job's later `run` lost `/treecache`
+Case: `tools-upgrade-gives-running-job-old-input`. Group: `later`. Status: fixed.
 
-**Found by** an independent tester (a model), whose note follows. No fix has been tried. Its script is the test.
+**Found by** an independent tester (a model).
 
-- Kind: wrong answer (a notice is printed, but the job completes)
-- Promise: I23 (running jobs keep their caches), S11 (each `run` takes a new view). S12 excepts "another build", but this job uses only the centre's /usr/bin/treecache
-- Trigger: all machines are upgraded together, as centre.md says, during a job of two stages. The script builds the same source with another `-X main.version`.
-- Shows: expected `next`; stage 2 read `data`, status 0. 3 of 3; the control (the same build is installed again) is right.
-- Cause: the job's listeners are the old build, so launch/site.go:useSite does without the installation. The ranks' paths then start the automatic cache, whose one view lasts for the job. By the code, `--snapshot` would not apply to those paths either.
-- A fix to try: have `run` and `start` execute the job's own build (the listener's /proc/PID/exe) when they are the centre's program.
+**How it showed.** A second stage read old input, and the job exited 0.
+
+**Cause.** The job's listeners serve only their own build.
+
+**Fix.** If the centre's program has been replaced, `run`, `start` and `stop` become a copy of the listener's. That copy takes the node's memory until the job ends. A job that began under 3cbe8d6 gets only its ranks' paths moved to the launch's own prefix.
+
+**Test.** `TestAJobKeepsThePrefixForItsLaunchesThoughTheCentreIsUpgraded`. The case was right 5 times of 5.
