@@ -20,6 +20,7 @@ None has its old form back, since each then fails, always or on a busy machine.
 
 | change | verdict |
 |---|---|
+| `TestRecordsThatAreShuffledFileByFileGoByChunks` (13137a22) | **Eased.** Its cache went from 64 to 512 MiB. In a full job a node may now owe only 1/32 of its cache for seeks, so at 64 MiB most reads of its 8 MiB files go by pieces. That is [a cost in operations](fetch-budget.md). |
 | `lost-mount-fault-softened` (fc9bc01e) | Sound now. The old fault can no longer be dealt: see `TestAStateCannotShrink`. |
 | `whole-node-kill-reordered` (47d4eb2a) | Sound. A mount process that lives a moment longer may rightly answer. The assertions are the same. |
 | `hold-rate-measure-changed-twice` (77a0b260, e6554c92) | Sound. The limit is the same, and two new checks cover what the measure leaves out. |

@@ -10,4 +10,4 @@ That was so in 2 runs of 9 at 3aa1cbc2, 1 of 33 at b2097102 and 1 of 17 at fc9bc
 **Cause.** Not proved. That is the size of a rank's read, so it was likely a piece whose chunk was fetched afterwards. A node asks for pieces once it guesses that the input will not fit (`seeks.note`),
 and early on it counts files that it expects to meet. Here that adds about a third.
 
-**Fix.** None has been tried.
+**Fix.** That guess is gone: [no node asks for pieces until the caches are full](../fetch-budget.md). The case has not been run since.

@@ -1,0 +1,12 @@
+# One kill of the root node's cache process makes a first pass in order over large input give EIO
+Case: `input-new-root-leaves-readers-behind`. Group: `input`. Status: open.
+
+**Found by** an independent tester (a model), and shown by the case.
+
+**Cause.** The window's stamps were only in the old root's heap.
+
+**Fix.** A new root places what nodes are reading by the order of the ledger's grants. See [the design and its cost](../fetch-budget.md).
+
+**Test.** `TestANewRootLeavesNoSlowNodeBehind`.
+
+**Runs.** Right 3 of 5. So it stays open. The machine was badly overloaded, and what failed was not traced. A lead: while a survey is late, the root goes by the last one, and a new root assumes that no node is behind.
