@@ -39,13 +39,6 @@ on n1 bash bin/job; await clean`, "treecache")
 	assert.Equal(t, "cached\ncached\nsleep\n", c.stdout)
 }
 
-func TestAnSrunOutsideItsJobGivesTheCacheItsVariables(t *testing.T) {
-	c := inCentre(t, `as-user TREECACHE_PATH=/shared/storage/missing srun --nodes=2 /treecache/shared/storage/env/show 2>&1 || echo failed
-await idle; await clean`, "treecache")
-	assert.Contains(t, c.stdout, "failed\n")
-	assert.NotContains(t, c.stdout, "n1 cached")
-}
-
 func TestAJobIsToldThatSlurmCannotOpenItsInput(t *testing.T) {
 	c := inCentre(t, `as-user sbatch --quiet --wait --input=/treecache/shared/storage/env/data --output=/shared/said --wrap cat || echo failed
 cut -d, -f1 said || true

@@ -35,21 +35,3 @@ for run in "on n"{1..4} env; do $run sh -ec 'mount --bind /tmp /local; umount --
 rmdir /tmp; ln -s local /tmp`)
 	assert.Equal(t, "refused\n", c.stdout)
 }
-
-func TestAUseOfTheViewKeepsStorageMounted(t *testing.T) {
-	c := inCentre(t, `
-for top in plain stacked; do
-	await test -e /treecache/$top/upper
-	exec 8</treecache/$top/upper
-	umount /$top 2>&1 | grep -o 'is busy' || { echo unmounted; break; }
-	exec 8<&-
-	await umount /$top
-	echo $top: $(ls /treecache/$top)
-done`, "treecache", "CENTRE_SITE=mount = /plain /stacked",
-		`CENTRE_PREPARE=view=$(</run/cluster/login.view.pid)
-until [ -e /treecache/shared/bin ]; do sleep 0.05; done
-kill $view; while [ -e /proc/$view/fd/0 ]; do sleep 0.05; done
-for file in /plain/upper /stacked/{lower,upper}; do mount --mkdir -t tmpfs none ${file%/*}; touch $file; done
-/usr/bin/treecache site view --once`)
-	assert.Equal(t, "is busy\nplain:\nis busy\nstacked: lower\n", c.stdout)
-}

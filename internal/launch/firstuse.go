@@ -54,8 +54,8 @@ func (u FirstUse) completed(id string) FirstUse {
 	if len(u.Environ) == 0 {
 		u.Start = launcher
 	}
-	for _, setting := range ownSettings(slices.Concat(sentVariables(), script.Environ)) {
-		if name, _, _ := strings.Cut(setting, "="); job.Getenv(u.Environ, name) == "" {
+	for _, setting := range script.Environ {
+		if name, _, _ := strings.Cut(setting, "="); strings.HasPrefix(name, "TREECACHE_") && job.Getenv(u.Environ, name) == "" {
 			u.Environ = append(u.Environ, setting)
 		}
 	}

@@ -35,12 +35,8 @@ func refusalFile() string { return door.UserDir + "/refused-" + os.Getenv(stepVa
 func SrunProlog(ctx context.Context) error {
 	handover.HastenForStep()
 	step, err := stepOfParent()
-	if err != nil {
+	if err != nil || !step.refuse(ctx) {
 		return err
-	}
-	if !step.refuse(ctx) {
-		step.sendVariables(ctx)
-		return nil
 	}
 	// Slurm starts the tasks all the same, and kills them at once. To kill srun now would leave the step holding its CPUs.
 	cancel := exec.CommandContext(ctx, step.commands+"/scancel", schedulersJob()+"."+os.Getenv(stepVariable))

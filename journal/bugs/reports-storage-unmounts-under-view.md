@@ -1,5 +1,5 @@
 # A job's use of `/treecache/projects` did not keep `/projects` mounted
-Case: `reports-storage-unmounts-under-view`. Group: `site-view`. Status: fixed.
+Case: `reports-storage-unmounts-under-view`. Group: `site-view`. Status: open.
 
 **Found by** an independent tester (a model).
 
@@ -7,8 +7,4 @@ Case: `reports-storage-unmounts-under-view`. Group: `site-view`. Status: fixed.
 
 **Cause.** The view was a copy of the top mount alone. Linux looks for busy copies only on copies of a mount's parent.
 
-**Fix.** The view has the directory that storage hides, and on it a copy of each mount, as if it had been there before them. The service takes those apart in a short-lived mount namespace.
-
-**Cost.** One more line in the mount table for each top-level mount.
-
-**Test.** `TestAUseOfTheViewKeepsStorageMounted` failed without the fix, and passed 20 times of 20 with it. The find has no script. A real automounter was not run.
+**Attempt.** The view had the directory that storage hides, and on it a copy of each mount. That kept storage busy. But a tester found that a refused `umount --all-targets` then left the view empty for all users, so it was undone. The service would have to compare the whole stack of mounts.

@@ -1,5 +1,5 @@
 # `srun /treecache/.../PROGRAM` on a login node ignored `TREECACHE_PATH`
-Case: `site-direct-srun-ignores-variables`. Group: `later`. Status: fixed.
+Case: `site-direct-srun-ignores-variables`. Group: `later`. Status: open.
 
 **Found by** an independent tester (a model).
 
@@ -7,8 +7,4 @@ Case: `site-direct-srun-ignores-variables`. Group: `later`. Status: fixed.
 
 **Cause.** The first use is the `execve` of a task that `/proc` still hides, and the job has no other process on its nodes.
 
-**Fix.** Outside compute nodes, the `SrunProlog` sends its `TREECACHE_` variables to the job's nodes.
-
-**Cost.** One `sbcast` for such an `srun`, if it has any of them.
-
-**Test.** `TestAnSrunOutsideItsJobGivesTheCacheItsVariables` failed without the fix. The case was right 5 times of 5 on Slurm 24.11.
+**Attempt.** The `SrunProlog` sent its `TREECACHE_` variables to the job's nodes, and the case was right 5 times of 5. But a tester found that they then applied to a cache that a later step started, which cancelled a right job, so it was undone. They would have to be kept by step.

@@ -201,14 +201,10 @@ func (v *view) bind(e fs.DirEntry, writableTop int, mounts []*mountinfo.Info) er
 	// The kernel repeats nothing in a copy that is not attached yet, so one that has missed a change is made again.
 	for {
 		before := mountsBelow(dir)
-		err := v.attachCopy(name)
-		if err == nil && reflect.DeepEqual(before, mountsBelow(dir)) {
-			return nil
+		if err := v.attachCopy(name); err != nil || reflect.DeepEqual(before, mountsBelow(dir)) {
+			return err
 		}
-		for left := true; left; { // a lower layer by itself would pass for storage
-			left = v.unbind(dir) == nil
-		}
-		if err != nil {
+		if err := v.unbind(dir); err != nil {
 			return err
 		}
 	}
@@ -220,34 +216,12 @@ func mountsBelow(dir string) []*mountinfo.Info {
 }
 
 func (v *view) attachCopy(name string) error {
-	layers, err := v.copyLayers("/" + name)
-	for _, tree := range slices.Backward(layers) {
-		if err == nil {
-			err = unix.MoveMount(tree, "", v.top, name, unix.MOVE_MOUNT_F_EMPTY_PATH)
-		}
-		unix.Close(tree)
+	tree, err := cloneMount(unix.AT_FDCWD, "/"+name, unix.AT_RECURSIVE|unix.AT_NO_AUTOMOUNT, unix.MountAttr{Propagation: unix.MS_SLAVE, Attr_set: v.flags()})
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-// copyLayers copies each mount on dir from the top down, and then the directory that they hide.
-// Only on a copy of its parent does the kernel count a use of a copy as a use of the mount, and refuse to unmount that.
-func (v *view) copyLayers(dir string) (layers []int, err error) {
-	err = onOwnThread(func() error {
-		if err := leaveNamespace(); err != nil {
-			return err
-		}
-		for {
-			tree, err := cloneMount(unix.AT_FDCWD, dir, unix.AT_RECURSIVE|unix.AT_NO_AUTOMOUNT, unix.MountAttr{Attr_set: v.flags()})
-			if err != nil {
-				return err
-			}
-			if layers = append(layers, tree); unix.Unmount(dir, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW) != nil {
-				return nil //nolint:nilerr // it is no mount point
-			}
-		}
-	})
-	return layers, err
+	defer unix.Close(tree)
+	return unix.MoveMount(tree, "", v.top, name, unix.MOVE_MOUNT_F_EMPTY_PATH)
 }
 
 // HoldsPrefix reports whether m is a job's mount over the view, which has no binds meanwhile.
