@@ -89,7 +89,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`truth-root-lacks-mount`](truth-root-lacks-mount.md) | If the first host lacked a mount, healthy hosts were told that its files did not exist |
 | fixed | [`recovery-root-without-mount`](recovery-root-without-mount-first.md) | One node that starts without its storage mount ruins the whole job once it is the root, and Python runs other code |
 | fixed | [`leads-job-keeps-passing-denial`](leads-job-keeps-passing-denial.md) | One second of "Permission denied" from storage lasted for the whole job |
-| fixed | [`leads-passing-denial-on-nfs`](leads-passing-denial-on-nfs.md) | An NFS server that lost the user's group for seconds denied them for the whole job |
+| open | [`leads-passing-denial-on-nfs`](leads-passing-denial-on-nfs.md) | An NFS server that lost the user's group for seconds denied them for the whole job |
 | fixed | [`truth-nfs3-listing-from-client-cache`](truth-nfs3-listing-from-client-cache.md) | On NFS 3 a stale listing in the client's cache made files "not found" |
 | fixed | [`truth-outage-becomes-missing`](truth-outage-becomes-missing.md) | A 2 s outage left a false "not found", or an empty listing, for the rest of the job |
 | fixed | [`truth-listing-older-than-files`](truth-listing-older-than-files.md) | Listings made at the launch were older than the job's instant |
@@ -486,7 +486,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`auto-cancel-loses-checkpoint`](auto-cancel-loses-checkpoint.md) | At a site, a rank that saved its work alone lost the other nodes |
 | fixed | [`site-cancel-kills-cache-under-ranks`](site-cancel-kills-cache-under-ranks.md) | Slurm killed a site's cache under ranks that were saving their work |
 | fixed | [`user-cancelled-job-holds-nodes`](user-cancelled-job-holds-nodes.md) | A cancelled job's cache held its nodes until `KillWait` |
-| open | `start-brief-cut-ends-cache-under-rank` | While the cache stays for leftover ranks, a 7 s cut of their node makes all other nodes end for good, and the ranks then get EIO |
+| fixed | [`start-brief-cut-ends-cache-under-rank`](start-brief-cut-ends-cache-under-rank.md) | A cut of 7 s ended the cache under a rank that had outlived its `run` |
 
 ### The site installation harms nodes, other jobs or storage
 
@@ -495,44 +495,44 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`site-job-end-drains-node`](site-job-end-drains-node.md) | A job that ended normally could leave its warmer unkillable, and Slurm drained the node |
 | fixed | [`reports-taskprolog-fails-every-container`](reports-taskprolog-fails-every-container.md) | The site installation made every container step fail |
 | fixed | [`site-view-writable-through-top-link`](site-view-writable-through-top-link.md) | `/treecache/scratch` was writable where `/scratch` is a symlink into storage |
-| open | [`view-write-gets-through`](view-write-gets-through.md) | One write that beats the view service keeps `/treecache` writable on a login node, also for other users and later mounts |
+| open | [`view-write-gets-through`](view-write-gets-through.md) | A write that beats the view service succeeds under `/treecache`, and keeps that one mount writable while its file is open |
 | fixed | [`reports-removal-by-manual-drains-nodes`](reports-removal-by-manual-drains-nodes.md) | Taking the lines out of `slurm.conf` made the next job drain its nodes |
 | fixed | [`site-cover-hides-epilog-drains-node`](site-cover-hides-epilog-drains-node.md) | A directory in place could hide the centre's Epilog from root, which drained the job's nodes |
 | fixed | [`site-long-mount-path-drains-node`](site-long-mount-path-drains-node.md) | Any user could drain a node with a mount at a path of over 64 KB |
-| open | [`reports-health-check-finds-rogue-listener`](reports-health-check-finds-rogue-listener.md) | Node Health Check calls the site's listener a rogue process, in every job that has whole nodes |
+| open | [`reports-health-check-finds-rogue-listener`](reports-health-check-finds-rogue-listener.md) | Node Health Check's lineage check calls the site's listener a rogue process |
 | fixed | [`site-record-written-into-own-cover`](site-record-written-into-own-cover.md) | A job wrote its record into its own cover, and lost it |
 
 ### Another user's program runs, or private data leaks
 
 | | case | bug |
 |---|---|---|
-| open | [`saved-prefix-path-runs-strangers-program`](saved-prefix-path-runs-strangers-program.md) | A path that a job saved, such as `sys.executable`, runs another user's program in the next job |
-| open | [`later-job-keeps-removed-paths`](later-job-keeps-removed-paths.md) | A job that a rank submits by `/usr/bin/sbatch` has the removed prefix on its `PATH`, and runs another user's `date` |
-| open | [`unseen-leftover-runs-strangers-program`](unseen-leftover-runs-strangers-program.md) | A rank's leftover child that has set its process title runs another user's programs from the removed prefix |
-| open | [`lost-host-step-runs-strangers-program`](lost-host-step-runs-strangers-program.md) | After a host reboots, a task farm's next task there runs another user's program in place of the wrapper, and `run` exits 0 |
-| open | [`tools-save-in-site-job-ignores-acl`](tools-save-in-site-job-ignores-acl.md) | At a site, a shared `snapshot save` inside a job that caches the directory in place ignores ACLs, and publishes private files |
-| open | [`userns-hides-directory-owner`](userns-hides-directory-owner.md) | Inside a user namespace, `--tmp-dir` may be another user's directory, who can then make the job run their program |
-| open | [`stranger-remakes-snapshot-directory`](stranger-remakes-snapshot-directory.md) | After a purge, an unchanged job line runs the snapshot of a stranger who made the directory again |
-| open | [`piped-job-file-unchecked`](piped-job-file-unchecked.md) | With the help's own line, `ssh HOST treecache node --job - <job`, the user's node joins a colleague's job |
-| open | [`stranger-stops-launch`](stranger-stops-launch.md) | Another user's empty directory on one node stops every launch that has that node |
-| open | [`memory-stores-linked-or-preloaded-input`](memory-stores-linked-or-preloaded-input.md) | Input is copied into the launch memory if its links are spelt through a symlink, or with `--software . --preload .` |
-| open | [`truth-public-false-stays-public`](truth-public-false-stays-public.md) | `snapshot save --public=false` is accepted, and publishes the new version to all users all the same |
-| open | [`version-names-visible`](version-names-visible.md) | After one save with `--group`, anybody can list all versions' names, times and sizes |
+| fixed | [`saved-prefix-path-runs-strangers-program`](saved-prefix-path-runs-strangers-program.md) | A path that a job saved ran another user's program in the next job |
+| fixed | [`later-job-keeps-removed-paths`](later-job-keeps-removed-paths.md) | A job submitted by `/usr/bin/sbatch` ran another user's program from its `PATH` |
+| fixed | [`unseen-leftover-runs-strangers-program`](unseen-leftover-runs-strangers-program.md) | A rank's leftover child ran another user's programs from the removed prefix |
+| fixed | [`lost-host-step-runs-strangers-program`](lost-host-step-runs-strangers-program.md) | After a reboot, a task farm's next task ran another user's program in place of the wrapper |
+| fixed | [`tools-save-in-site-job-ignores-acl`](tools-save-in-site-job-ignores-acl.md) | A shared save of a directory in place published files that an ACL kept private |
+| fixed | [`userns-hides-directory-owner`](userns-hides-directory-owner.md) | In a user namespace, `--tmp-dir` could be a directory that a stranger had made |
+| fixed | [`stranger-remakes-snapshot-directory`](stranger-remakes-snapshot-directory.md) | After a purge, a job ran the snapshot of a stranger who had made its directory again |
+| fixed | [`piped-job-file-unchecked`](piped-job-file-unchecked.md) | A node that read its job from a pipe joined a colleague's job |
+| fixed | [`stranger-stops-launch`](stranger-stops-launch.md) | Another user's empty directory on one node stopped every launch |
+| fixed | [`memory-stores-linked-or-preloaded-input`](memory-stores-linked-or-preloaded-input.md) | Linked or preloaded input was copied into the launch memory |
+| fixed | [`truth-public-false-stays-public`](truth-public-false-stays-public.md) | `snapshot save --public=false` published the new version all the same |
+| fixed | [`version-names-visible`](version-names-visible.md) | After one save with `--group`, anybody could list all versions |
 
 ### Saved work is lost
 
 | | case | bug |
 |---|---|---|
-| open | [`tools-advised-line-drops-dry-run`](tools-advised-line-drops-dry-run.md) | The line that a launch tells the user to paste has lost the program's own `--dry-run` (or `--daemon`), so it does the real thing |
-| open | [`partial-purge-replaces-snapshot`](partial-purge-replaces-snapshot.md) | After a purge that leaves 1 file of 301, a save replaces the good snapshot with no warning, and `prune` removes the only copy |
-| open | [`tools-save-by-site-prefix-unusable`](tools-save-by-site-prefix-unusable.md) | `snapshot save /treecache/PATH` on a login node is confirmed and replaces the good snapshot, but no job can start from it |
-| open | [`prune-removes-version-behind-down-link`](prune-removes-version-behind-down-link.md) | `prune` removes a version that `paper.snap` keeps, with no warning, if the link passes through a file system that is not mounted |
-| open | [`prune-misses-passing-link`](prune-misses-passing-link.md) | `prune` removes at once a version that a second link has only just left, and a running job loses its files |
-| open | [`tools-prune-takes-months-for-minutes`](tools-prune-takes-months-for-minutes.md) | `snapshot prune --older-than 6M` is read as six minutes, and deletes versions that running jobs use |
-| open | [`first-two-saves-miss-each-other`](first-two-saves-miss-each-other.md) | On storage that remembers missing names, a slow first save undoes a later one that was confirmed |
-| open | [`memory-probe-takes-quota`](memory-probe-takes-quota.md) | A launch memory's probe takes nearly all of a quota for an instant, and the job's own file is refused |
+| fixed | [`tools-advised-line-drops-dry-run`](tools-advised-line-drops-dry-run.md) | An advised line lost the program's own `--dry-run` |
+| fixed | [`partial-purge-replaces-snapshot`](partial-purge-replaces-snapshot.md) | A nearly purged tree replaced its snapshot |
+| fixed | [`tools-save-by-site-prefix-unusable`](tools-save-by-site-prefix-unusable.md) | No job could start from a snapshot saved by way of `/treecache` |
+| fixed | [`prune-removes-version-behind-down-link`](prune-removes-version-behind-down-link.md) | `prune` removed a version whose link passed through storage that was down |
+| fixed | [`prune-misses-passing-link`](prune-misses-passing-link.md) | `prune` removed a version that a second link had just left |
+| fixed | [`tools-prune-takes-months-for-minutes`](tools-prune-takes-months-for-minutes.md) | `--older-than 6M` was read as six minutes |
+| fixed | [`first-two-saves-miss-each-other`](first-two-saves-miss-each-other.md) | A slow first save undid a later one |
+| open | [`memory-probe-takes-quota`](memory-probe-takes-quota.md) | A launch memory's probe takes nearly all of a quota for an instant |
 | open | [`cp-destroys-current-version`](cp-destroys-current-version.md) | The superuser's `cp backup FILE` overwrites the current version |
-| open | [`tools-restore-then-save-locks-out-group`](tools-restore-then-save-locks-out-group.md) | After a shared snapshot is restored with `cp -f`, following the next save's remedy silently makes it private |
+| fixed | [`tools-restore-then-save-locks-out-group`](tools-restore-then-save-locks-out-group.md) | A save after FILE was removed made a shared snapshot private |
 
 ### The exit status is wrong
 
@@ -542,7 +542,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`start-step-on-other-node-exits-0`](start-step-on-other-node-exits-0.md) | After `start`, a `run` on another node exited 0 after its rank's error |
 | fixed | [`auto-leftover-error-outruns-cancel`](auto-leftover-error-outruns-cancel.md) | A cache that outlived its `run` gave the error before it cancelled the job |
 | fixed | [`auto-signalled-run-hides-later-errors`](auto-signalled-run-hides-later-errors.md) | After a `run` was ended by a signal, its cache's errors ended nothing |
-| open | [`leftover-ranks-errors-exit-0`](leftover-ranks-errors-exit-0.md) | A rank that outlives the command of `run` loses input to `ESTALE`, nothing is printed, and the job exits 0 |
+| fixed | [`leftover-ranks-errors-exit-0`](leftover-ranks-errors-exit-0.md) | A job could exit 0 after a rank that outlived its `run` had an error |
 | fixed | [`front-lazy-unmount-exits-0`](front-lazy-unmount-exits-0.md) | A lazy unmount under ranks went unnoticed |
 | fixed | [`start-step-exits-0-after-lost-mount`](start-step-exits-0-after-lost-mount.md) | After `start`, a `run` whose node lost its supervisor exited 0 |
 | fixed | [`unreachable-host-error-exits-0`](unreachable-host-error-exits-0.md) | A worker on a host that was cut off got `EIO`, and `run` exited 0 |
@@ -551,7 +551,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`front-step-pid-namespace-error-exits-0`](front-step-pid-namespace-error-exits-0.md) | A failed read was not counted in a step with its own PID namespace |
 | fixed | [`hidden-process-runs-other-code`](hidden-process-runs-other-code.md) | A rank whose program cannot be read ran the next match on `PATH` |
 | fixed | [`late-sys-path-loads-wrong-module`](late-sys-path-loads-wrong-module.md) | After a `chmod` of a directory added to `sys.path`, a rank imported another module |
-| open | [`salloc-exits-0-after-cache-ends-job`](salloc-exits-0-after-cache-ends-job.md) | At a site, the cache ends a job for an error, but the script under `salloc` goes on, and `salloc` exits 0 |
+| open | [`salloc-exits-0-after-cache-ends-job`](salloc-exits-0-after-cache-ends-job.md) | `salloc` exits 0 after the cache has ended its job, if its script ignores a failed step |
 | fixed | [`auto-hetjob-killed-with-no-reason`](auto-hetjob-killed-with-no-reason.md) | An error in a later component killed a heterogeneous job with no reason given |
 | fixed | [`history-paused-front-fails-plain-errors-job`](history-paused-front-fails-plain-errors-job.md) | A pause of the mount process failed a job with `TREECACHE_PLAIN_ERRORS=1` |
 | fixed | [`start-idle-host-disk-fails-job`](start-idle-host-disk-fails-job.md) | A node that could not delete its directory failed a right job |
@@ -561,196 +561,196 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| open | `auto-second-run-runs-old-code` | With an environment that was created under /treecache, `treecache run` starts the automatic cache by itself, and a second `run` runs old code |
-| open | `tools-site-env-on-path-skips-snapshot` | At a site, with an environment activated under `/treecache`, `run --snapshot` says that it serves the snapshot, but ranks run the live code |
-| open | `auto-view-changes-under-parallel-step` | A step that starts beside a `treecache run`, with /treecache on its command line, has the view changed under it when that `run` ends |
-| open | `auto-child-with-own-variables-loses-view` | A rank's child that has an environment of its own does not keep /treecache, and reads a second view when `run` ends |
-| open | `auto-step-meets-half-returned-prefix` | A step that starts as a leftover cache gives /treecache back gets two views on its nodes, or has its job cancelled |
-| open | `auto-cut-off-node-keeps-old-view` | A node that is cut off while a `run` ends keeps that launch on /treecache, so the next step reads two views and the job completes |
-| open | `auto-brief-cut-drops-lasting-cache` | While a finished launch's cache goes on, a 7 s network cut makes one node drop /treecache and its bind mounts, so its ranks read live storage |
-| open | `auto-killed-listener-changes-view` | A killed listener makes a running `treecache start` give /treecache back, so its next step reads a newer view and `stop` exits 0 |
-| open | `auto-cover-hides-other-launch` | A launch that caches a directory in place at a site changes the view under another launch's ranks, if those cache a subdirectory of it in place |
-| open | `auto-ssh-run-has-second-view` | With /treecache too, `ssh NODE treecache run` after `treecache start` starts a second cache, though the known issue is marked as not occurring there |
-| open | `start-one-host-skips-snapshot` | If any node but the first cannot serve a directory in place, its ranks read live storage in place of the snapshot, with no message and exit 0 |
-| open | `start-swept-launcher-gives-second-view` | If `start`'s process is killed and the user has any other launch on that machine, later steps silently start new caches, with a new view and none of the flags |
-| open | `reports-cleaned-dir-starts-second-cache` | If the cache's temporary files are cleaned away after `treecache start`, the next `run` starts a second cache, reads newer bytes and exits 0 |
-| open | `exec-joins-earlier-job-briefly` | With one's own launcher, a rank that comes just before its node is served by the previous job's node, and reads old input |
-| open | `auto-idle-dead-node-blocks-cache` | One idle node whose cache was killed during a `run` keeps the automatic cache from ever starting on the healthy nodes, and the job is cancelled |
+| fixed | [`auto-second-run-runs-old-code`](auto-second-run-runs-old-code.md) | With an environment under `/treecache`, a second `run` ran old code |
+| fixed | [`tools-site-env-on-path-skips-snapshot`](tools-site-env-on-path-skips-snapshot.md) | With `/treecache` on `PATH`, `run --snapshot` ran the live code |
+| fixed | [`auto-view-changes-under-parallel-step`](auto-view-changes-under-parallel-step.md) | A step that began beside a `run` had its view changed when that ended |
+| fixed | [`auto-child-with-own-variables-loses-view`](auto-child-with-own-variables-loses-view.md) | A rank's child with its own environment read a second view |
+| fixed | [`auto-step-meets-half-returned-prefix`](auto-step-meets-half-returned-prefix.md) | A step that began as `/treecache` was given back got two views |
+| fixed | [`auto-cut-off-node-keeps-old-view`](auto-cut-off-node-keeps-old-view.md) | A node that was cut off as a `run` ended kept its view alone |
+| fixed | [`auto-brief-cut-drops-lasting-cache`](auto-brief-cut-drops-lasting-cache.md) | A cut of 7 s made one node drop a cache that was still going on |
+| fixed | [`auto-killed-listener-changes-view`](auto-killed-listener-changes-view.md) | A killed listener made a running `start` give `/treecache` back |
+| fixed | [`auto-cover-hides-other-launch`](auto-cover-hides-other-launch.md) | A site's cover hid another launch's directory in place |
+| fixed | [`auto-ssh-run-has-second-view`](auto-ssh-run-has-second-view.md) | At a site, `ssh NODE treecache run` after `start` began a second cache |
+| fixed | [`start-one-host-skips-snapshot`](start-one-host-skips-snapshot.md) | A node that could not serve a snapshot in place gave its ranks live storage |
+| fixed | [`start-swept-launcher-gives-second-view`](start-swept-launcher-gives-second-view.md) | After `start` was killed and swept away, later steps began new caches |
+| fixed | [`reports-cleaned-dir-starts-second-cache`](reports-cleaned-dir-starts-second-cache.md) | After `start`'s files were cleaned away, the next `run` began a second cache |
+| fixed | [`exec-joins-earlier-job-briefly`](exec-joins-earlier-job-briefly.md) | A rank that came just before its node was served by the previous job's node |
+| fixed | [`auto-idle-dead-node-blocks-cache`](auto-idle-dead-node-blocks-cache.md) | An idle node's dead cache kept the automatic cache from starting anywhere |
 
 ### /treecache shows something else than the manual says
 
 | | case | bug |
 |---|---|---|
-| open | [`site-nomultithread-gets-no-cache`](site-nomultithread-gets-no-cache.md) | An `--exclusive` job with `--hint=nomultithread` silently gets no cache: `/treecache` is live storage on every node |
+| fixed | [`site-nomultithread-gets-no-cache`](site-nomultithread-gets-no-cache.md) | An `--exclusive` job with `--hint=nomultithread` silently got no cache |
 | fixed | [`reports-site-in-place-rewrites-links`](reports-site-in-place-rewrites-links.md) | At a site, an absolute symlink in a directory in place gained the prefix |
 | fixed | [`reports-container-loses-linked-input`](reports-container-loses-linked-input.md) | At a site, the Apptainer recipe lost input that is an absolute symlink |
-| open | `site-cache-lacks-jobs-groups` | A site's cache gets the node's groups and not the job's, so a project directory that the job can read is "empty" under `/treecache`, and the job exits 0 |
-| open | [`site-partition-update-stacks-jobs`](site-partition-update-stacks-jobs.md) | After `scontrol update PartitionName=... OverSubscribe=NO`, a second user's job mounts over a running job's `/treecache`, whose input is then "missing" |
+| open | [`site-cache-lacks-jobs-groups`](site-cache-lacks-jobs-groups.md) | A job is ended if its site's cache lacks the group that lets it read a file |
+| fixed | [`site-partition-update-stacks-jobs`](site-partition-update-stacks-jobs.md) | Opening an exclusive partition by `scontrol update` let one job mount over another's `/treecache` |
 | fixed | [`site-view-restart-cuts-off-shared-job`](site-view-restart-cuts-off-shared-job.md) | A restart of the view cut jobs off from their working directory |
 | fixed | [`reports-preempted-job-loses-its-directory`](reports-preempted-job-loses-its-directory.md) | A preempted job lost its working directory under `/treecache` |
-| open | `reports-storage-unmounts-under-view` | A job's use of `/treecache/projects` on a shared node does not keep `/projects` mounted, so an idle unmount cuts it off from its directory |
+| open | [`reports-storage-unmounts-under-view`](reports-storage-unmounts-under-view.md) | A job's use of `/treecache/projects` did not keep `/projects` mounted |
 | fixed | [`reports-linked-tmp-runs-step-there`](reports-linked-tmp-runs-step-there.md) | Where `/tmp` is a symlink, a step from a cached directory ran there and exited 0 |
 
 ### A process misses the cache, or the launch changes the job
 
 | | case | bug |
 |---|---|---|
-| open | `user-private-tmp-plain-srun-finds-no-input` | Where each step has its own mount namespace, a process that is not wrapped finds nothing under the prefix, and the job exits 0 |
-| open | `noatime-login-finds-no-input` | With `/tmp` mounted `noatime`, a script under `salloc` finds no input under the prefix, and the job exits 0 |
-| open | `tools-symlinked-path-skips-snapshot` | Where a snapshot is served only by the prefix, paths that reach it through a symlink (such as `/scratch`) read live storage, with exit 0 |
-| open | `user-exclude-ignored` | `--exclude DIR` is accepted and does nothing if DIR is beside the code, or is a symlink in a directory that was reached by a symlink |
-| open | `user-open-mpi-5-workers-read-live` | Under Open MPI 5, the workers of `MPI_Comm_spawn` read live storage for a directory in place, while their driver reads the cache |
+| open | [`user-private-tmp-plain-srun-finds-no-input`](user-private-tmp-plain-srun-finds-no-input.md) | Where each step has its own mount namespace, a process that is not wrapped finds nothing under the prefix, and the job exits 0 |
+| fixed | [`noatime-login-finds-no-input`](noatime-login-finds-no-input.md) | With `/tmp` mounted `noatime`, a script under `salloc` finds no input under the prefix, and the job exits 0 |
+| fixed | [`tools-symlinked-path-skips-snapshot`](tools-symlinked-path-skips-snapshot.md) | Where a snapshot is served only by the prefix, paths that reach it through a symlink (such as `/scratch`) read live storage, with exit 0 |
+| fixed | [`user-exclude-ignored`](user-exclude-ignored.md) | `--exclude DIR` is accepted and does nothing if DIR is beside the code, or is a symlink in a directory that was reached by a symlink |
+| fixed | [`user-open-mpi-5-workers-read-live`](user-open-mpi-5-workers-read-live.md) | Under Open MPI 5, the workers of `MPI_Comm_spawn` read live storage for a directory in place, while their driver reads the cache |
 | open | `ssh-ranks-read-live-in-place` | With `--in-place`, a worker that a rank starts by `ssh` reads newer bytes than the rank, and the job exits 0 |
-| open | `user-added-overlap-loses-gpus` | The `--overlap` that `treecache run` adds takes GPUs away from the ranks |
-| open | `review-env-before-srun-changes-rank-count` | From Slurm 24.05, `treecache run -- env ... srun` starts the wrong number of ranks, or waits for ever, if `env` sets or removes one of srun's variables |
-| open | `unlisted-scheduler-finds-no-files` | Under a scheduler that treecache does not know, ranks on other hosts find no input, and `run` says that the cache was used and exits 0 |
-| open | `slurm-path-search-differs` | `srun bin/solver` runs another program under treecache than without it |
-| open | `user-editable-package-loses-git` | With `--software .`, a package from `pip install -e` no longer finds its git repository, so the job records no commit |
+| fixed | [`user-added-overlap-loses-gpus`](user-added-overlap-loses-gpus.md) | The `--overlap` that `treecache run` adds takes GPUs away from the ranks |
+| fixed | [`review-env-before-srun-changes-rank-count`](review-env-before-srun-changes-rank-count.md) | From Slurm 24.05, `treecache run -- env ... srun` starts the wrong number of ranks, or waits for ever, if `env` sets or removes one of srun's variables |
+| fixed | [`unlisted-scheduler-finds-no-files`](unlisted-scheduler-finds-no-files.md) | Under a scheduler that treecache does not know, ranks on other hosts find no input, and `run` says that the cache was used and exits 0 |
+| fixed | [`slurm-path-search-differs`](slurm-path-search-differs.md) | `srun bin/solver` runs another program under treecache than without it |
+| fixed | [`user-editable-package-loses-git`](user-editable-package-loses-git.md) | With `--software .`, a package from `pip install -e` no longer finds its git repository, so the job records no commit |
 | open | `front-locks-not-shared-on-node` | Two processes of one node both get an exclusive lock on the same cached file |
 
 ### An NFS client's cache is taken for storage
 
 | | case | bug |
 |---|---|---|
-| open | `truth-repointed-link-reads-live` | On NFS, `--in-place` of a symlink that was repointed just before the launch covers the old target, so ranks read and write live storage, and the job exits 0 |
-| open | `truth-rebuilt-tree-kills-next-job` | On NFS, a directory that was rebuilt just before the launch loses its cover on other nodes, so ranks read live storage instead of the snapshot, and are killed |
-| open | `truth-linked-directory-runs-old-snapshot` | On NFS, a launch just after a save still runs the version before, if the snapshot's directory is reached by a symlink and the old link was kept |
-| open | `truth-softerr-outage-serves-old-file` | On NFS 3 mounted with `softerr`, an outage makes the launch memory serve a file that was rewritten before the launch, and the job exits 0 |
-| open | `truth-new-root-refuses-unchanged-files` | On NFS, a new root gives `ESTALE` for good for a file that was replaced before the job, because its client remembers the earlier one |
-| open | `truth-first-save-is-not-found` | On NFS, a launch straight after a first save is refused with "no such file or directory", if its node has looked for the snapshot before |
+| fixed | [`truth-repointed-link-reads-live`](truth-repointed-link-reads-live.md) | On NFS, `--in-place` of a symlink that had just been repointed covered the old target |
+| fixed | [`truth-rebuilt-tree-kills-next-job`](truth-rebuilt-tree-kills-next-job.md) | On NFS, a directory that was rebuilt just before the launch lost its cover on other nodes |
+| fixed | [`truth-linked-directory-runs-old-snapshot`](truth-linked-directory-runs-old-snapshot.md) | On NFS, a launch just after a save ran the version before, if a symlink led to the snapshot's directory |
+| fixed | [`truth-softerr-outage-serves-old-file`](truth-softerr-outage-serves-old-file.md) | On NFS 3 with `softerr`, an outage made the launch memory serve a rewritten file |
+| fixed | [`truth-new-root-refuses-unchanged-files`](truth-new-root-refuses-unchanged-files.md) | On NFS, a new root gave `ESTALE` for a file that was replaced before the job |
+| fixed | [`truth-first-save-is-not-found`](truth-first-save-is-not-found.md) | On NFS, a launch straight after a first save was refused with "no such file or directory" |
 
 ### A change passes the proof
 
 | | case | bug |
 |---|---|---|
-| open | `memory-swapped-clone-mixes` | An environment that is replaced during the job by an edited Btrfs snapshot of itself gives a mixture of both versions |
-| open | `memory-rollback-poisons-memory` | A directory that is swapped and rolled back during a read gives the other version's bytes, and the launch memory then serves them to later launches |
-| open | `truth-rollback-spoils-save` | A directory that is swapped and rolled back during `snapshot save` gives a confirmed snapshot with the other version's bytes, which `diff` says matches storage |
-| open | `memory-shared-check-serves-other-tree` | With `--packs-dir`, a launch that begins after an update runs the old code, because an older job vouches for a file in the tree that was replaced |
-| open | `truth-mapped-edit-stays-stale` | A finished edit through `mmap` on tmpfs is never seen by the launch memory, `snapshot save` or `snapshot diff` |
-| open | `partial-truncation-served` | A file that is being cut to half its size during the job is served at the new size, with an end of file where its records were, and exit 0 |
-| open | `brief-outage-becomes-missing` | Outages of milliseconds behind a file server leave files that exist "not found" for the rest of the job, with exit 0 |
-| open | `closed-directory-change-unseen` | A job from a snapshot reads the old program with a new library from a closed directory, if storage's clock lags and cannot be read |
-| open | `piece-differs-from-chunk` | Two nodes read different bytes of one file with no error, if a writer has had it mapped on an exported tmpfs for over two minutes |
-| open | `unseen-writeback-fuse-mixes` | On FUSE storage with the write-back cache where the user cannot write, a rank reads old and new bytes, and the job exits 0 |
-| open | `exported-image-served-stale` | A launch memory serves old bytes from an exported EROFS image that was rebuilt, if its times have fractions |
-| open | `nfs-in-nfs-mounted-mid-job` | NFS that is mounted by hand over a directory on NFS during the job is served as if it had been there at the start |
-| open | `union-branch-change-unseen` | On mergerfs, a file that is removed from the second branch during the job is missing from the listing, with exit 0 |
-| open | `failed-automount-reads-as-missing` | One failed automount of an export named `lib` leaves its files "not found" after it can be mounted again |
-| open | `hidden-name-is-missing` | A directory that storage hides from listings is "not found" unless it has one of seven names, and the job exits 0 |
+| fixed | [`memory-swapped-clone-mixes`](memory-swapped-clone-mixes.md) | An environment that was replaced during the job by a Btrfs snapshot of itself gave a mixture of both |
+| fixed | [`memory-rollback-poisons-memory`](memory-rollback-poisons-memory.md) | A directory that was swapped and put back during a read gave the other version's bytes, which the launch memory kept |
+| fixed | [`truth-rollback-spoils-save`](truth-rollback-spoils-save.md) | A directory that was swapped and put back during a save gave a confirmed snapshot with the other version's bytes |
+| fixed | [`memory-shared-check-serves-other-tree`](memory-shared-check-serves-other-tree.md) | With `--packs-dir`, a launch ran old code because an older job vouched for a file in a replaced tree |
+| fixed | [`truth-mapped-edit-stays-stale`](truth-mapped-edit-stays-stale.md) | A finished edit through `mmap` on tmpfs was never seen by the launch memory, a save or `diff` |
+| fixed | [`partial-truncation-served`](partial-truncation-served.md) | A file that was being cut to half its size was served at the new size |
+| open | [`brief-outage-becomes-missing`](brief-outage-becomes-missing.md) | Outages of milliseconds behind a file server leave files "not found" for the rest of the job |
+| open | [`closed-directory-change-unseen`](closed-directory-change-unseen.md) | A job from a snapshot reads a new file from a closed directory, if storage's clock lags and cannot be read |
+| open | [`piece-differs-from-chunk`](piece-differs-from-chunk.md) | Two nodes read different bytes of a file that a writer has had mapped on an exported tmpfs for over two minutes |
+| open | [`unseen-writeback-fuse-mixes`](unseen-writeback-fuse-mixes.md) | On FUSE storage with the write-back cache where the user cannot write, a rank reads old and new bytes |
+| fixed | [`exported-image-served-stale`](exported-image-served-stale.md) | A launch memory served old bytes from an exported EROFS image that was rebuilt |
+| fixed | [`nfs-in-nfs-mounted-mid-job`](nfs-in-nfs-mounted-mid-job.md) | NFS that was mounted by hand inside NFS during the job was served |
+| fixed | [`union-branch-change-unseen`](union-branch-change-unseen.md) | On mergerfs, a file that was removed from the second branch during the job was missing from the listing |
+| open | [`failed-automount-reads-as-missing`](failed-automount-reads-as-missing.md) | One failed automount of an export named `lib` leaves its files "not found" |
+| open | [`hidden-name-is-missing`](hidden-name-is-missing.md) | A directory that storage hides from listings is "not found" unless it has one of seven names |
 | open | `directory-shows-later-attributes` | A directory that gains a subdirectory during the job shows its new time and link count, with exit 0 |
 
 ### A denial is mishandled
 
 | | case | bug |
 |---|---|---|
-| open | `front-acl-denial-passes-access` | A file that an ACL denies passes `access` and `open`, and a search of `PATH` that meets it is killed |
-| open | `front-denied-populate-hangs` | `MAP_POPULATE` of a file that an ACL denies spins for ever, with no fault |
-| open | `history-brief-denial-breaks-small-files` | A wrong denial of one second, while small files are fetched again, leaves them giving EIO, and lets storage serve them 4 times |
-| open | `memory-serves-file-that-acl-denies` | After a user leaves a group, a launch still reads a file from the launch memory that its ACL now denies them |
-| open | `memory-preload-refused-for-private-file` | `--preload` refuses most launches as too large for the caches, if the directory has an unreadable file of a few MiB |
+| fixed | [`front-acl-denial-passes-access`](front-acl-denial-passes-access.md) | A file that an ACL denied passed `access` and `open`, and a search of `PATH` that met it was killed |
+| fixed | [`front-denied-populate-hangs`](front-denied-populate-hangs.md) | `MAP_POPULATE` of a file that an ACL denied spun for ever |
+| fixed | [`history-brief-denial-breaks-small-files`](history-brief-denial-breaks-small-files.md) | A wrong denial of one second left small files giving `EIO`, and let storage serve them 4 times |
+| fixed | [`memory-serves-file-that-acl-denies`](memory-serves-file-that-acl-denies.md) | After a user left a group, a launch still read a file from the memory that its ACL denied them |
+| fixed | [`memory-preload-refused-for-private-file`](memory-preload-refused-for-private-file.md) | `--preload` was refused as too large if the directory had an unreadable file of a few MiB |
 
 ### A large or busy job fails
 
 | | case | bug |
 |---|---|---|
-| open | `start-hosts-stampede-seeds` | If one level of the start's tree takes over a second, the hosts below it crowd onto the seeds, transfers are cut off and begun again, and a healthy launch fails |
-| open | `scale-cut-between-two-racks-fails-job` | A lost link between two racks gives EIO on nearly all nodes, even those of a third rack that can reach every node |
-| open | `scale-rack-lost-in-preload-fails-reads` | If a rack crashes during a `--path` preload, ranks are let go as if nothing was lost, and get EIO on healthy nodes |
-| open | `review-small-files-starve-large-read` | While some hundreds of readers keep reading small files, a read of any file over 1 MiB never gets its turn at storage, and gives EIO |
-| open | `review-hung-prefetches-block-healthy-files` | Once 64 prefetches hang on files that no rank wants, the root fetches nothing more from that file system, and healthy files give EIO |
+| fixed | [`start-hosts-stampede-seeds`](start-hosts-stampede-seeds.md) | If one level of the start's tree takes over a second, the hosts below it crowd onto the seeds, transfers are cut off and begun again, and a healthy launch fails |
+| open | [`scale-cut-between-two-racks-fails-job`](scale-cut-between-two-racks-fails-job.md) | A lost link between two racks gives EIO on nearly all nodes, even those of a third rack that can reach every node |
+| fixed | [`scale-rack-lost-in-preload-fails-reads`](scale-rack-lost-in-preload-fails-reads.md) | If a rack crashes during a `--path` preload, ranks are let go as if nothing was lost, and get EIO on healthy nodes |
+| fixed | [`review-small-files-starve-large-read`](review-small-files-starve-large-read.md) | While some hundreds of readers keep reading small files, a read of any file over 1 MiB never gets its turn at storage, and gives EIO |
+| fixed | [`review-hung-prefetches-block-healthy-files`](review-hung-prefetches-block-healthy-files.md) | Once 64 prefetches hang on files that no rank wants, the root fetches nothing more from that file system, and healthy files give EIO |
 | open | `directories-never-freed` | Each directory that ranks enter costs a node kilobytes for good, so a data set with a directory for each sample runs the job out of memory |
-| open | `review-storage-calls-exceeded` | The root makes more calls at once than `--storage-calls` allows |
+| fixed | [`review-storage-calls-exceeded`](review-storage-calls-exceeded.md) | The root makes more calls at once than `--storage-calls` allows |
 
 ### Input runs out of fetches
 
 | | case | bug |
 |---|---|---|
-| open | `input-shuffled-epochs-lose-input-that-fits` | Shuffled epochs over input that fits the caches use up its fetches, and then give EIO |
-| open | `history-shuffled-epochs-fail-though-input-fits` | Shuffled epochs over input that fits in half of the caches give EIO by the second to fourth epoch, with no fault |
-| open | `input-mid-size-files-that-fit-are-lost` | Files of a few hundred KB that fit the caches lose their only copies, and give EIO in a later epoch |
-| open | `history-small-caches-lose-midsize-files` | Caches of 32 to 64 MiB cannot keep 55% in files of about 600 kB, so input that "fits" is fetched again, and can give EIO |
-| open | `memory-snapshot-chunks-crowd-out-input` | A centre's snapshot makes a job fail with `EIO` on its input, though all that the job reads takes 40% of its caches |
-| open | `input-one-shuffled-pass-of-large-records-fails` | A single shuffled pass by `pread` over records of just over 1 MiB gives EIO |
-| open | `history-one-mapped-shuffled-pass-fails` | One shuffled pass through `mmap` over input that outgrows the caches kills the ranks with SIGBUS, with no fault |
-| open | `input-one-pass-by-columns-fails` | One pass over large input, column by column, gives EIO |
-| open | `history-one-strided-pass-fails` | One strided pass over input that outgrows the caches gives EIO half way, with no fault |
-| open | `input-new-root-leaves-readers-behind` | One kill of the root node's cache process makes a first pass in order over large input give EIO |
-| open | `input-uneven-caches-fail-one-pass` | If the first host's cache is larger than the others', one pass in order over large input gives EIO |
-| open | `input-uneven-caches-refuse-preload` | If the first host's cache is smaller than the others', a `--preload` that fits is refused |
-| open | `input-full-disks-fail-one-pass` | When the job fills its nodes' local disks, one pass in order over the input gives EIO |
-| open | `front-hard-links-share-fetch-limit` | A single pass over large input fails with `EIO` if a file has four hard links in it |
-| open | `input-second-shuffled-pass-fails` | The second shuffled pass over large input fails, though the launch says that three are allowed |
-| open | `history-second-shuffled-pass-fails` | Over input that outgrows the caches, it is already the second shuffled pass that fails, and not the fourth |
-| open | `input-third-pass-leaves-slow-node-behind` | In the third pass over large input, nodes that read a little slower get EIO |
-| open | `input-slow-link-in-last-pass-stalls-job` | In the last allowed pass, one standby with a slow link stalls the whole job, and healthy nodes get EIO |
-| open | `late-reader-loses-last-fetch` | In a third pass, a rank that reads all files' headers before their bodies gets `EIO` for many of them, with no fault |
+| fixed | [`input-shuffled-epochs-lose-input-that-fits`](input-shuffled-epochs-lose-input-that-fits.md) | Shuffled epochs over input that fits the caches use up its fetches, and then give EIO |
+| fixed | [`history-shuffled-epochs-fail-though-input-fits`](history-shuffled-epochs-fail-though-input-fits.md) | Shuffled epochs over input that fits in half of the caches give EIO by the second to fourth epoch, with no fault |
+| fixed | [`input-mid-size-files-that-fit-are-lost`](input-mid-size-files-that-fit-are-lost.md) | Files of a few hundred KB that fit the caches lose their only copies, and give EIO in a later epoch |
+| fixed | [`history-small-caches-lose-midsize-files`](history-small-caches-lose-midsize-files.md) | Caches of 32 to 64 MiB cannot keep 55% in files of about 600 kB, so input that "fits" is fetched again, and can give EIO |
+| fixed | [`memory-snapshot-chunks-crowd-out-input`](memory-snapshot-chunks-crowd-out-input.md) | A centre's snapshot makes a job fail with `EIO` on its input, though all that the job reads takes 40% of its caches |
+| fixed | [`input-one-shuffled-pass-of-large-records-fails`](input-one-shuffled-pass-of-large-records-fails.md) | A single shuffled pass by `pread` over records of just over 1 MiB gives EIO |
+| open | [`history-one-mapped-shuffled-pass-fails`](history-one-mapped-shuffled-pass-fails.md) | One shuffled pass through `mmap` over input that outgrows the caches kills the ranks with SIGBUS, with no fault |
+| fixed | [`input-one-pass-by-columns-fails`](input-one-pass-by-columns-fails.md) | One pass over large input, column by column, gives EIO |
+| fixed | [`history-one-strided-pass-fails`](history-one-strided-pass-fails.md) | One strided pass over input that outgrows the caches gives EIO half way, with no fault |
+| open | [`input-new-root-leaves-readers-behind`](input-new-root-leaves-readers-behind.md) | One kill of the root node's cache process makes a first pass in order over large input give EIO |
+| fixed | [`input-uneven-caches-fail-one-pass`](input-uneven-caches-fail-one-pass.md) | If the first host's cache is larger than the others', one pass in order over large input gives EIO |
+| fixed | [`input-uneven-caches-refuse-preload`](input-uneven-caches-refuse-preload.md) | If the first host's cache is smaller than the others', a `--preload` that fits is refused |
+| fixed | [`input-full-disks-fail-one-pass`](input-full-disks-fail-one-pass.md) | When the job fills its nodes' local disks, one pass in order over the input gives EIO |
+| fixed | [`front-hard-links-share-fetch-limit`](front-hard-links-share-fetch-limit.md) | A single pass over large input fails with `EIO` if a file has four hard links in it |
+| open | [`input-second-shuffled-pass-fails`](input-second-shuffled-pass-fails.md) | The second shuffled pass over large input fails, though the launch says that three are allowed |
+| open | [`history-second-shuffled-pass-fails`](history-second-shuffled-pass-fails.md) | Over input that outgrows the caches, it is already the second shuffled pass that fails, and not the fourth |
+| open | [`input-third-pass-leaves-slow-node-behind`](input-third-pass-leaves-slow-node-behind.md) | In the third pass over large input, nodes that read a little slower get EIO |
+| open | [`input-slow-link-in-last-pass-stalls-job`](input-slow-link-in-last-pass-stalls-job.md) | In the last allowed pass, one standby with a slow link stalls the whole job, and healthy nodes get EIO |
+| fixed | [`late-reader-loses-last-fetch`](late-reader-loses-last-fetch.md) | In a third pass, a rank that reads all files' headers before their bodies gets `EIO` for many of them, with no fault |
 
 ### Recovery fails
 
 | | case | bug |
 |---|---|---|
-| open | `history-bad-root-spends-last-fetch` | A root whose own reads fail spends all three fetches of what it reads ahead, so one bad client costs every node the file for good |
-| open | `history-denied-root-keeps-lead` | A root that alone is denied its reads keeps the lead though hedge after hedge succeeds, so ranks on healthy nodes get EIO |
-| open | `history-broken-root-stays-on-busy-storage` | On storage that takes over half a second for a call, a root whose own mount has failed never hands over, and healthy nodes get EIO |
-| open | `review-dead-unused-mount-stops-handover` | While an unused file system on `PATH` is down, the root never hands over or hedges, so its own bad mount gives EIO on every node |
+| fixed | [`history-bad-root-spends-last-fetch`](history-bad-root-spends-last-fetch.md) | A root whose own reads fail spends all three fetches of what it reads ahead, so one bad client costs every node the file for good |
+| fixed | [`history-denied-root-keeps-lead`](history-denied-root-keeps-lead.md) | A root that alone is denied its reads keeps the lead though hedge after hedge succeeds, so ranks on healthy nodes get EIO |
+| fixed | [`history-broken-root-stays-on-busy-storage`](history-broken-root-stays-on-busy-storage.md) | On storage that takes over half a second for a call, a root whose own mount has failed never hands over, and healthy nodes get EIO |
+| fixed | [`review-dead-unused-mount-stops-handover`](review-dead-unused-mount-stops-handover.md) | While an unused file system on `PATH` is down, the root never hands over or hedges, so its own bad mount gives EIO on every node |
 | open | `remounted-root-calls-stay-stuck` | In a job of one node, a directory whose lookup met a hung mount keeps giving `EIO` after storage is mounted afresh |
-| open | `history-survivors-miss-each-others-copies` | With most nodes down, a rank gets EIO for files that a node beside it has cached |
+| fixed | [`history-survivors-miss-each-others-copies`](history-survivors-miss-each-others-copies.md) | With most nodes down, a rank gets EIO for files that a node beside it has cached |
 | open | `wiped-nodes-forget-ledger` | If the job file's directory cannot be reached, nodes that are wiped and restarted fetch the same file again without limit |
-| open | `rebooted-nodes-never-refuse` | After all nodes reboot, only some say "plan a new job", and the others wait with no end |
+| fixed | [`rebooted-nodes-never-refuse`](rebooted-nodes-never-refuse.md) | After all nodes reboot, only some say "plan a new job", and the others wait with no end |
 
 ### A call is late, or a mount is lost
 
 | | case | bug |
 |---|---|---|
-| open | `front-sendfile-passes-deadline` | On slow storage, one `sendfile`, `preadv2` or populating `mmap` of 8 MiB takes up to 70 s |
-| open | `front-advised-reads-pass-deadline` | While storage stalls, a small read takes 48 s if other ranks have announced many reads with `WILLNEED` |
-| open | `front-suspension-fails-read` | A job that is suspended while its mount serves cached data gets a failed read on resume, and fails |
-| open | `tools-data-snapshot-mount-not-replaced` | With a data set's snapshot that outgrows the caches, one killed mount process cannot be replaced, and the job fails in its first pass |
-| open | `front-cannot-be-replaced` | A node that is cut off for 23 s loses its mount for good if its mount process dies meanwhile, since it has evicted the top directory |
-| open | `dead-front-hung-supervisor-hangs` | With the mount process dead and the supervisor, lifeline and watcher frozen, a read never ends, and SIGKILL cannot end the rank |
+| fixed | [`front-sendfile-passes-deadline`](front-sendfile-passes-deadline.md) | On slow storage, one `sendfile`, `preadv2` or populating `mmap` of 8 MiB took up to 70 s |
+| fixed | [`front-advised-reads-pass-deadline`](front-advised-reads-pass-deadline.md) | While storage stalled, a small read took 48 s if other ranks had announced many reads |
+| fixed | [`front-suspension-fails-read`](front-suspension-fails-read.md) | A job that was suspended while its mount served cached data got a failed read on resume |
+| fixed | [`tools-data-snapshot-mount-not-replaced`](tools-data-snapshot-mount-not-replaced.md) | With a snapshot that outgrew the caches, a killed mount process could not be replaced |
+| fixed | [`front-cannot-be-replaced`](front-cannot-be-replaced.md) | A node that was cut off lost its mount for good if its mount process died meanwhile |
+| fixed | [`dead-front-hung-supervisor-hangs`](dead-front-hung-supervisor-hangs.md) | With the mount process dead and the supervisor, lifeline and watcher frozen, a read never ended |
 | open | `all-processes-frozen-hangs` | A rank in its own PID namespace has no watcher, so its read hangs while the cache's step is frozen |
-| open | `hard-link-waiter-passes-deadline` | In place, a read that waits for ranks reading through another hard link takes 40 s |
-| open | `front-death-passes-deadline` | A read of stalled storage takes 32 s if three mount processes hang in turn |
+| fixed | [`hard-link-waiter-passes-deadline`](hard-link-waiter-passes-deadline.md) | In place, a read that waited for ranks reading through another hard link took 40 s |
+| fixed | [`front-death-passes-deadline`](front-death-passes-deadline.md) | A read of stalled storage took 32 s if three mount processes hung in turn |
 | open | `large-read-gets-30s-per-8mib` | One `read` of 200 MiB from busy storage takes 75 s |
 
 ### A right job hangs or fails at its start
 
 | | case | bug |
 |---|---|---|
-| open | `auto-starters-outbid-each-other` | On busy storage the automatic cache never starts, because each starter throws its finished plan away, and the job is cancelled |
-| open | `site-slow-prolog-cancels-job` | A job is killed if the centre's own prolog takes over 20 s longer on half of its nodes than on the first |
-| open | `auto-output-in-workdir-ends-job` | The automatic cache kills a job for writing in its own working directory, if /treecache was first used from another directory |
-| open | `user-sweep-log-directory-kills-ranks` | In a sweep with `--software .`, tasks are killed at `import wandb`, because other tasks write their logs to `./wandb` |
-| open | `truth-stalled-home-hangs-launch` | A stalled `$HOME` hangs a launch with `--software` that does not need it, even with `--no-remember`, and SIGTERM does not end it |
-| open | `memory-stalled-site-snapshot-hangs-launch` | A snapshot in `TREECACHE_SNAPSHOTS` on stalled storage hangs a launch that does not need it, and SIGTERM does not end that launch |
-| open | `first-rank-waits-for-stalled-disk` | While a node's own disk is stalled, its first rank whose program is a cached script does not start |
-| open | `reports-first-use-by-descriptor-fails` | A job fails, or is cancelled after 20 s, if its first use of `/treecache` opens a top-level directory with `O_PATH`, as bubblewrap does |
-| open | `first-use-in-unshare-ends-job` | At a site, a job whose first use of `/treecache` is inside `unshare -Urm` waits 20 s and is cancelled |
-| open | `reports-job-pid-namespace-cancels-job` | Where Slurm gives each job a PID namespace, every job that looks inside `/treecache` is cancelled |
-| open | `reports-stdin-under-prefix-fails-job` | `sbatch --input=/treecache/...` fails the job with no output file and no message |
-| open | `auto-in-place-refuses-srun-files` | At a site installation, `treecache run --in-place . -- srun` starts no rank if srun has a relative `-o` or `-i`, even one outside the cached directory |
-| open | `user-test-exec-refuses-salloc` | At a centre with `LaunchParameters=test_exec`, no rank starts under `salloc ... treecache run -- srun` |
-| open | `start-prolog-line-fails-report` | One line from a TaskProlog or ~/.bashrc makes `--report` fail a right job, and spoils the file of `--record` |
-| open | `site-clock-skew-cancels-every-job` | `clock-skew = 10s` in site.conf passes doctor, and gets every job that uses `/treecache` cancelled |
-| open | `anchors-use-up-open-files` | A user's other nodes keep a launch from starting, with "too many references: cannot splice" |
+| fixed | [`auto-starters-outbid-each-other`](auto-starters-outbid-each-other.md) | On busy storage the automatic cache never started |
+| fixed | [`site-slow-prolog-cancels-job`](site-slow-prolog-cancels-job.md) | A job was killed if the centre's prolog was slow on half of its nodes |
+| fixed | [`auto-output-in-workdir-ends-job`](auto-output-in-workdir-ends-job.md) | The automatic cache killed a job for writing in its own working directory |
+| fixed | [`user-sweep-log-directory-kills-ranks`](user-sweep-log-directory-kills-ranks.md) | In a sweep with `--software .`, tasks are killed at `import wandb`, because other tasks write their logs to `./wandb` |
+| fixed | [`truth-stalled-home-hangs-launch`](truth-stalled-home-hangs-launch.md) | A stalled `$HOME` hangs a launch with `--software` that does not need it, even with `--no-remember`, and SIGTERM does not end it |
+| fixed | [`memory-stalled-site-snapshot-hangs-launch`](memory-stalled-site-snapshot-hangs-launch.md) | A snapshot in `TREECACHE_SNAPSHOTS` on stalled storage hangs a launch that does not need it, and SIGTERM does not end that launch |
+| fixed | [`first-rank-waits-for-stalled-disk`](first-rank-waits-for-stalled-disk.md) | While a node's own disk is stalled, its first rank whose program is a cached script does not start |
+| fixed | [`reports-first-use-by-descriptor-fails`](reports-first-use-by-descriptor-fails.md) | A job failed if its first use of `/treecache` opened a top-level directory with `O_PATH` |
+| open | [`first-use-in-unshare-ends-job`](first-use-in-unshare-ends-job.md) | A job whose first use of `/treecache` is inside `unshare -Urm` waits 20 s and is cancelled |
+| fixed | [`reports-job-pid-namespace-cancels-job`](reports-job-pid-namespace-cancels-job.md) | Where each job has a PID namespace, every job that looked inside `/treecache` was cancelled |
+| fixed | [`reports-stdin-under-prefix-fails-job`](reports-stdin-under-prefix-fails-job.md) | `sbatch --input=/treecache/...` failed the job with no output file and no message |
+| fixed | [`auto-in-place-refuses-srun-files`](auto-in-place-refuses-srun-files.md) | At a site installation, `treecache run --in-place . -- srun` starts no rank if srun has a relative `-o` or `-i`, even one outside the cached directory |
+| fixed | [`user-test-exec-refuses-salloc`](user-test-exec-refuses-salloc.md) | At a centre with `LaunchParameters=test_exec`, no rank starts under `salloc ... treecache run -- srun` |
+| fixed | [`start-prolog-line-fails-report`](start-prolog-line-fails-report.md) | One line from a TaskProlog or ~/.bashrc makes `--report` fail a right job, and spoils the file of `--record` |
+| fixed | [`site-clock-skew-cancels-every-job`](site-clock-skew-cancels-every-job.md) | `clock-skew = 10s` got every job that used `/treecache` cancelled |
+| fixed | [`anchors-use-up-open-files`](anchors-use-up-open-files.md) | A user's other nodes keep a launch from starting, with "too many references: cannot splice" |
 
 ### A tool refuses right work, or reports wrongly
 
 | | case | bug |
 |---|---|---|
-| open | `tools-save-again-keeps-stale-version` | "Save it again" no longer mends `ESTALE` below a directory that the saver cannot read: the save keeps the old version |
-| open | `tools-centre-storage-calls-refuses-save` | A centre's default of `storage-calls` above 96 makes every `snapshot save` and `snapshot diff` fail |
-| open | `tools-snapshot-program-not-found` | `run --snapshot env.snap -- python ...` exits 127 once the live environment has lost the program, though the snapshot holds it |
-| open | `tools-snapshot-of-absent-mount-unusable` | A snapshot of a directory in the login node's `/tmp`, or on retired storage, cannot start a job of several nodes |
-| open | `tools-report-says-served-after-new-mount` | After a mount process is replaced, the report turns "served only PART" into `served: true`, and shows no fault |
-| open | `tools-report-forgets-storage-load` | After the root node's cache process restarts, the report and `status` say that storage served 0 B in 0 calls |
-| open | `tools-save-with-order-always-writes` | With `--order`, every save of an unchanged tree writes a complete new version |
-| open | `tools-save-changes-own-tree` | A save can change its own tree to read the clock, and then writes a complete new version every time |
-| open | `memory-traces-outgrow-size` | Traces are not counted in `TREECACHE_MEMORY_SIZE`, so a program that is run for many named samples fills the home without bound |
-| open | `stale-software-no-warning` | In a snapshot with nine environments, a package that is upgraded in the ninth runs in its old version with no warning |
-| open | `tools-doctor-shows-wrong-cache-size` | `doctor` shows the built-in cache size, and not the one that the centre or the user's variable has set |
-| open | `centre-write-gives-eacces` | At a site, opening a file of mode 444 for writing through the cache gives `EACCES`, not `EROFS` |
+| fixed | [`tools-save-again-keeps-stale-version`](tools-save-again-keeps-stale-version.md) | "Save it again" did not mend `ESTALE` below a directory that the saver cannot read |
+| fixed | [`tools-centre-storage-calls-refuses-save`](tools-centre-storage-calls-refuses-save.md) | A centre's default of `storage-calls` above 96 made every save and diff fail |
+| fixed | [`tools-snapshot-program-not-found`](tools-snapshot-program-not-found.md) | `run --snapshot` exited 127 once the live environment had lost the program |
+| fixed | [`tools-snapshot-of-absent-mount-unusable`](tools-snapshot-of-absent-mount-unusable.md) | A snapshot of a directory on the login node's disk could not start a job of several nodes |
+| fixed | [`tools-report-says-served-after-new-mount`](tools-report-says-served-after-new-mount.md) | After a mount process was replaced, the report turned "served only PART" into `served: true` |
+| fixed | [`tools-report-forgets-storage-load`](tools-report-forgets-storage-load.md) | After the root's cache process restarted, the report said that storage had served 0 B |
+| fixed | [`tools-save-with-order-always-writes`](tools-save-with-order-always-writes.md) | With `--order`, every save of an unchanged tree wrote a new version |
+| fixed | [`tools-save-changes-own-tree`](tools-save-changes-own-tree.md) | A save that read the clock in its own tree wrote a new version every time |
+| fixed | [`memory-traces-outgrow-size`](memory-traces-outgrow-size.md) | Traces were not counted in `TREECACHE_MEMORY_SIZE` |
+| fixed | [`stale-software-no-warning`](stale-software-no-warning.md) | A package that was upgraded in a snapshot's ninth environment ran in its old version with no warning |
+| fixed | [`tools-doctor-shows-wrong-cache-size`](tools-doctor-shows-wrong-cache-size.md) | `doctor` showed the built-in cache size, and not the one that was set |
+| fixed | [`centre-write-gives-eacces`](centre-write-gives-eacces.md) | At a site, opening a file of mode 444 for writing through the cache gave `EACCES` |
 
 ### The tests
 
@@ -763,59 +763,131 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| open | [`clients-env-chdir-runs-elsewhere`](clients-env-chdir-runs-elsewhere.md) | `treecache run -- env -C DIR srun ...` starts the ranks in another directory, where they read other input, and exits 0 |
-| open | [`clients-next-job-inherits-on-storage`](clients-next-job-inherits-on-storage.md) | A job that a step submits after a `pip install` never caches that environment, though its launch says "cached" |
-| open | [`clients-relative-mark-in-variable`](clients-relative-mark-in-variable.md) | A relative path after `{treecache}` in an exported variable is accepted, so ranks find no input and the job exits 0 |
-| open | [`clients-second-program-left-uncached`](clients-second-program-left-uncached.md) | On a line with several programs, the second one's environment is read from storage by every node, and the report says that the cache served the job |
-| open | [`clients-site-dead-helper-drains-node`](clients-site-dead-helper-drains-node.md) | If the site helper has died and a rank then gets an error, the cache kills itself half-way, and a reader cannot be killed until Slurm has drained the node |
-| open | [`clients-site-link-leads-to-other-view`](clients-site-link-leads-to-other-view.md) | At a site, a symlink to a `/treecache` path takes a later `treecache run` into the automatic cache's older view, so its ranks read old input and exit 0 |
-| open | [`clients-site-multi-prog-runs-in-tmp`](clients-site-multi-prog-runs-in-tmp.md) | At a site, a step with `--multi-prog` or `--bcast` before `--chdir=/treecache/...` runs in `/tmp`, finds no input, and the job completes |
-| open | [`clients-site-paused-controller-loses-cancel`](clients-site-paused-controller-loses-cancel.md) | While `slurmctld` is away for some seconds, the automatic cache hands all but a node's first error to the programs, and the job ends as `COMPLETED` |
-| open | [`clients-site-ssh-misses-cover`](clients-site-ssh-misses-cover.md) | At a site with `job_container/tmpfs`, a worker that `ssh` starts reads and writes live storage in a directory that is cached in place |
-| open | [`clients-site-submitted-job-runs-old-code`](clients-site-submitted-job-runs-old-code.md) | At a site, a job that a rank submits inherits `/treecache` in the search paths that `--software` changed, and runs old code even under its own `treecache run` |
-| open | [`clients-start-hides-user-packages`](clients-start-hides-user-packages.md) | After `treecache start --software ENV`, later steps do not see a `pip install --user`, and silently run the environment's older package |
+| fixed | [`clients-env-chdir-runs-elsewhere`](clients-env-chdir-runs-elsewhere.md) | `treecache run -- env -C DIR srun ...` starts the ranks in another directory, where they read other input, and exits 0 |
+| fixed | [`clients-next-job-inherits-on-storage`](clients-next-job-inherits-on-storage.md) | A job that a step submits after a `pip install` never caches that environment, though its launch says "cached" |
+| fixed | [`clients-relative-mark-in-variable`](clients-relative-mark-in-variable.md) | A relative path after `{treecache}` in an exported variable is accepted, so ranks find no input and the job exits 0 |
+| fixed | [`clients-second-program-left-uncached`](clients-second-program-left-uncached.md) | On a line with several programs, the second one's environment is read from storage by every node, and the report says that the cache served the job |
+| fixed | [`clients-site-dead-helper-drains-node`](clients-site-dead-helper-drains-node.md) | With the site helper dead, an error made the cache kill itself half-way |
+| fixed | [`clients-site-link-leads-to-other-view`](clients-site-link-leads-to-other-view.md) | A symlink to a `/treecache` path led a later `run` into an older view |
+| fixed | [`clients-site-multi-prog-runs-in-tmp`](clients-site-multi-prog-runs-in-tmp.md) | A step with `--multi-prog` before `--chdir=/treecache/...` ran in `/tmp` |
+| fixed | [`clients-site-paused-controller-loses-cancel`](clients-site-paused-controller-loses-cancel.md) | While `slurmctld` was away, only a node's first error ended its processes |
+| fixed | [`clients-site-ssh-misses-cover`](clients-site-ssh-misses-cover.md) | With `job_container/tmpfs`, a worker that came by `ssh` missed a directory in place |
+| fixed | [`clients-site-submitted-job-runs-old-code`](clients-site-submitted-job-runs-old-code.md) | A job that a rank submitted ran old code under its own `treecache run` |
+| fixed | [`clients-start-hides-user-packages`](clients-start-hides-user-packages.md) | After `treecache start --software ENV`, later steps do not see a `pip install --user`, and silently run the environment's older package |
 | fixed | [`clients-start-second-error-exits-0`](clients-start-second-error-exits-0.md) | After `start`, a second step of unwrapped ranks exited 0 after the same error |
-| open | [`core-case-twin-miss-gives-estale`](core-case-twin-miss-gives-estale.md) | After an editor saves `Makefile`, the missing name `makefile` gives ESTALE in a directory that is already listed, and the job fails |
-| open | [`core-directory-replaced-by-link-gives-eio`](core-directory-replaced-by-link-gives-eio.md) | On FUSE storage, when a directory is moved and a symlink is left in its place, each file below it gives EIO after 10 s instead of ESTALE |
-| open | [`core-earlier-calls-use-up-deadline`](core-earlier-calls-use-up-deadline.md) | On slow storage, a rank that goes down a tree gets EIO from a call that has waited only 3 s, because its earlier calls are counted against it |
+| fixed | [`core-case-twin-miss-gives-estale`](core-case-twin-miss-gives-estale.md) | After an editor saved `Makefile`, the missing name `makefile` gave `ESTALE` |
+| fixed | [`core-directory-replaced-by-link-gives-eio`](core-directory-replaced-by-link-gives-eio.md) | On FUSE, files below a directory that gave way to a symlink gave `EIO` after 10 s |
+| fixed | [`core-earlier-calls-use-up-deadline`](core-earlier-calls-use-up-deadline.md) | On slow storage, a rank that went down a tree got `EIO` from a call that had waited only 3 s |
 | open | [`core-huge-directory-one-lookup-at-a-time`](core-huge-directory-one-lookup-at-a-time.md) | On FUSE storage the root node looks up a huge directory's names one at a time, so 800 readers get EIO from idle storage that serves them all in a second |
-| open | [`core-listing-above-mounts-omits-links`](core-listing-above-mounts-omits-links.md) | In a job of several machines, the listing of a local directory above storage silently lacks its symlinks into storage, so a glob finds only part of the input |
-| open | [`core-local-denial-is-kept`](core-local-denial-is-kept.md) | On a local disk, a wrong denial of one second leaves a file of mode 644 giving EACCES for the rest of the job, which exits 0 |
-| open | [`core-long-deadline-delays-retry`](core-long-deadline-delays-retry.md) | With a long `--deadline`, a storage error of one second stalls a read for far longer than the 5 s that the manual gives |
-| open | [`core-long-walk-passes-deadline`](core-long-walk-passes-deadline.md) | On slow storage, one `execve` of a script, or one `open` of a path with `..`, passes the 30 s deadline |
+| fixed | [`core-listing-above-mounts-omits-links`](core-listing-above-mounts-omits-links.md) | On several machines, the listing of a local directory above storage lacked its symlinks into storage |
+| fixed | [`core-local-denial-is-kept`](core-local-denial-is-kept.md) | On a local disk, a wrong denial of one second lasted for the rest of the job |
+| fixed | [`core-long-deadline-delays-retry`](core-long-deadline-delays-retry.md) | With a long `--deadline`, a storage error of one second stalled a read for minutes |
+| fixed | [`core-long-walk-passes-deadline`](core-long-walk-passes-deadline.md) | On slow storage, one `execve` of a script, or one `open` of a path with `..`, passed the deadline |
 | open | [`core-lookup-waits-for-long-listing`](core-lookup-waits-for-long-listing.md) | On storage that takes 150 ms for a call, opening one file in a directory of 30,000 gives EIO |
 | open | [`core-one-hung-name-blocks-directory`](core-one-hung-name-blocks-directory.md) | On FUSE storage, one hung subdirectory that no rank names makes its healthy neighbours give EIO, and blocks the job's own output beside it |
-| open | [`core-prefetch-takes-only-fetch`](core-prefetch-takes-only-fetch.md) | With `--max-fetches 1`, read-ahead uses the only fetch of bytes that no rank has read, and their first read gives EIO |
-| open | [`core-preload-on-full-disks-waits`](core-preload-on-full-disks-waits.md) | `--preload` onto nearly full disks fetches the input three times, and then holds the job and blames storage, instead of failing |
-| open | [`core-repointed-local-link-mixes`](core-repointed-local-link-mixes.md) | In a job of several machines, a node's own symlink into storage that is repointed during the job leads to the new release, so a rank mixes two versions with no error |
-| open | [`core-spent-input-crowds-out-later-data`](core-spent-input-crowds-out-later-data.md) | After the three allowed passes over large input, a small test set that each node reads once gives EIO |
-| open | [`core-stat-needs-content`](core-stat-needs-content.md) | `ls -l` gives EIO after 25 s for a small file whose content is offline, though no rank opens it |
-| open | [`core-two-hangs-kill-mount`](core-two-hangs-kill-mount.md) | If a node's cache process hangs a few seconds after its mount process, the mount is lost for good |
-| open | [`core-untyped-listing-stat-spends-fetches`](core-untyped-listing-stat-spends-fetches.md) | If storage's listings have no file types, `du` on four nodes uses up the input's fetches, and its first read gives EIO |
-| open | [`names-emptied-tmp-changes-stable-prefix`](names-emptied-tmp-changes-stable-prefix.md) | On one machine, the stable prefix silently changes whenever /tmp is emptied |
+| fixed | [`core-prefetch-takes-only-fetch`](core-prefetch-takes-only-fetch.md) | With `--max-fetches 1`, read-ahead uses the only fetch of bytes that no rank has read, and their first read gives EIO |
+| fixed | [`core-preload-on-full-disks-waits`](core-preload-on-full-disks-waits.md) | `--preload` onto nearly full disks fetches the input three times, and then holds the job and blames storage, instead of failing |
+| fixed | [`core-repointed-local-link-mixes`](core-repointed-local-link-mixes.md) | On several machines, a local symlink that was repointed during the job led to the new release |
+| fixed | [`core-spent-input-crowds-out-later-data`](core-spent-input-crowds-out-later-data.md) | After the three allowed passes over large input, a small test set that each node reads once gives EIO |
+| fixed | [`core-stat-needs-content`](core-stat-needs-content.md) | `ls -l` gave `EIO` for a small file whose content was offline |
+| fixed | [`core-two-hangs-kill-mount`](core-two-hangs-kill-mount.md) | If a node's cache process hung a few seconds after its mount process, the mount was lost |
+| fixed | [`core-untyped-listing-stat-spends-fetches`](core-untyped-listing-stat-spends-fetches.md) | If listings had no file types, `du` on four nodes used up the input's fetches |
+| fixed | [`names-emptied-tmp-changes-stable-prefix`](names-emptied-tmp-changes-stable-prefix.md) | On one machine, the stable prefix silently changes whenever /tmp is emptied |
 | open | [`names-public-snapshot-refused`](names-public-snapshot-refused.md) | A --public snapshot below a sticky scratch is refused for users of other groups |
-| open | [`names-spare-base-runs-strangers-program`](names-spare-base-runs-strangers-program.md) | A launch that sees a stranger's directory at its base starts its ranks, which run the stranger's program |
-| open | [`site-one-node-misses-own-mount`](site-one-node-misses-own-mount.md) | A batch job of one node can no longer read its script's own mount through the cache |
-| open | [`tools-changed-licensed-directory-looks-empty`](tools-changed-licensed-directory-looks-empty.md) | From a shared snapshot, a changed directory that an ACL opens to the user gives `EACCES`, so the job runs other code, finds no input, and exits 0 |
-| open | [`tools-doctor-passes-fatal-site-conf`](tools-doctor-passes-fatal-site-conf.md) | `doctor` passes `packs-dir = $TMPDIR` and `interface = eth0, fast0` in site.conf, and each gets every job that uses `/treecache` cancelled |
-| open | [`tools-prune-forgets-rollback`](tools-prune-forgets-rollback.md) | After a rollback and its undoing, a `chgrp` of the newest version makes `prune` remove at once the version that a running job uses |
-| open | [`tools-purged-data-set-refuses-path`](tools-purged-data-set-refuses-path.md) | Once a saved data set's directory is purged, the job's unchanged line with `--snapshot` and `--path` is refused |
-| open | [`tools-save-after-purged-version-locks-out-readers`](tools-save-after-purged-version-locks-out-readers.md) | After the current version of a public snapshot is purged, or FILE is renamed, the next save silently makes it private |
-| open | [`tools-shared-save-drops-execute-right`](tools-shared-save-drops-execute-right.md) | A shared snapshot drops a right to execute that an ACL gave, so the job runs the next program on `PATH` and exits 0 |
-| open | [`tools-snapshot-link-keeps-savers-mounts`](tools-snapshot-link-keeps-savers-mounts.md) | A saved symlink to storage that was not mounted where the snapshot was saved never gains the prefix, so ranks read and write live storage, with exit 0 |
-| open | [`tools-snapshot-link-reads-live`](tools-snapshot-link-reads-live.md) | With `--snapshot`, a path under `{treecache}` that passes an absolute symlink in the saved tree reads and writes live storage, and the job exits 0 |
-| open | [`tools-snapshot-other-case-is-missing`](tools-snapshot-other-case-is-missing.md) | From a snapshot of storage that ignores case, a name in another case is "not found", and the job exits 0 |
-| open | [`tools-status-job-ignores-remote-shell`](tools-status-job-ignores-remote-shell.md) | `status --job` ignores the centre's `remote-shell`, so it fails wherever plain `ssh` does not reach the nodes |
-| open | [`tools-unchanged-save-skips-privacy-check`](tools-unchanged-save-skips-privacy-check.md) | `snapshot save --public` of a tree with a private file is confirmed, if nothing has changed and the version was opened by hand |
-| open | [`tools-unparsed-host-file-finds-no-files`](tools-unparsed-host-file-finds-no-files.md) | If the host file of LSF or a like scheduler does not parse, `run` caches on one host only; ranks elsewhere find no input, and the job exits 0 |
-| open | [`tools-upgrade-gives-running-job-old-input`](tools-upgrade-gives-running-job-old-input.md) | After a site is upgraded under a running job, its later `treecache run` steps lose `/treecache`, so a second stage reads old input and the job exits 0 |
+| fixed | [`names-spare-base-runs-strangers-program`](names-spare-base-runs-strangers-program.md) | A launch that sees a stranger's directory at its base starts its ranks, which run the stranger's program |
+| fixed | [`site-one-node-misses-own-mount`](site-one-node-misses-own-mount.md) | A batch job of one node can no longer read its script's own mount through the cache |
+| fixed | [`tools-changed-licensed-directory-looks-empty`](tools-changed-licensed-directory-looks-empty.md) | From a shared snapshot, a changed directory that an ACL opens gave `EACCES`, so the job found no input and exited 0 |
+| fixed | [`tools-doctor-passes-fatal-site-conf`](tools-doctor-passes-fatal-site-conf.md) | `doctor` passed values of `packs-dir` and `interface` that got jobs cancelled |
+| fixed | [`tools-prune-forgets-rollback`](tools-prune-forgets-rollback.md) | A `chgrp` hid a rollback from `prune` |
+| fixed | [`tools-purged-data-set-refuses-path`](tools-purged-data-set-refuses-path.md) | Once a saved data set was purged, the job's line with `--path` was refused |
+| fixed | [`tools-save-after-purged-version-locks-out-readers`](tools-save-after-purged-version-locks-out-readers.md) | A save after a purge or rename made a public snapshot private |
+| fixed | [`tools-shared-save-drops-execute-right`](tools-shared-save-drops-execute-right.md) | A shared snapshot dropped a right to execute that an ACL gave, so the job ran the next program on `PATH` |
+| fixed | [`tools-snapshot-link-keeps-savers-mounts`](tools-snapshot-link-keeps-savers-mounts.md) | A saved symlink to storage that the saver had not mounted never gained the prefix |
+| fixed | [`tools-snapshot-link-reads-live`](tools-snapshot-link-reads-live.md) | With `--snapshot`, a path under the prefix that passed an absolute symlink read and wrote live storage |
+| fixed | [`tools-snapshot-other-case-is-missing`](tools-snapshot-other-case-is-missing.md) | From a snapshot of storage that ignores case, a name in another case was "not found" |
+| fixed | [`tools-status-job-ignores-remote-shell`](tools-status-job-ignores-remote-shell.md) | `status --job` ignores the centre's `remote-shell`, so it fails wherever plain `ssh` does not reach the nodes |
+| fixed | [`tools-unchanged-save-skips-privacy-check`](tools-unchanged-save-skips-privacy-check.md) | An unchanged shared save skipped its check of rights |
+| fixed | [`tools-unparsed-host-file-finds-no-files`](tools-unparsed-host-file-finds-no-files.md) | If the host file of LSF or a like scheduler does not parse, `run` caches on one host only; ranks elsewhere find no input, and the job exits 0 |
+| fixed | [`tools-upgrade-gives-running-job-old-input`](tools-upgrade-gives-running-job-old-input.md) | After a site's upgrade, a running job's later `run` lost `/treecache` |
 | fixed | [`verdict-background-run-takes-error`](verdict-background-run-takes-error.md) | An error in a background `run`'s workers did not fail the driver's `run` |
 | open | [`verdict-clean-environment-fails-other-runs`](verdict-clean-environment-fails-other-runs.md) | An error in a rank's child with its own environment fails every parallel `run` |
-| open | [`verdict-far-script-run-misses-lost-mount`](verdict-far-script-run-misses-lost-mount.md) | A `run -- SCRIPT` on another node than `start`'s exits 0 though its rank on a third node lost its mount |
-| open | [`verdict-killed-reader-in-pipe-exits-0`](verdict-killed-reader-in-pipe-exits-0.md) | After `start`, a killed reader in a pipeline leaves a wrong result, and the batch job is COMPLETED |
+| open | [`verdict-far-script-run-misses-lost-mount`](verdict-far-script-run-misses-lost-mount.md) | After `start`, a script's `run` on another node misses a mount that is lost on a third |
+| fixed | [`verdict-killed-reader-in-pipe-exits-0`](verdict-killed-reader-in-pipe-exits-0.md) | After `start` with no `stop`, a job whose shell ignored its killed reader exited 0 |
 | open | [`piped-job-file-with-no-home`](piped-job-file-with-no-home.md) | A host that does not share the user's home cannot tell whose job file comes through a pipe |
 | open | [`seen-prefix-runs-strangers-program`](seen-prefix-runs-strangers-program.md) | A user who has seen a prefix in use can make it on a machine that lacks the owner's directory |
 | open | [`site-step-runs-briefly-in-tmp`](site-step-runs-briefly-in-tmp.md) | With no `TaskProlog`, a refused step can run for a moment in `/tmp`, and `sbatch --wait` exits 0 for a refused script |
 | open | [`userns-hides-given-directory`](userns-hides-given-directory.md) | In a user namespace, `--tmp-dir` may be a directory that root has given to another user |
 | open | `stress-shrunk-job-loses-cache` | A job that gives up some of its nodes can lose its cache |
 | open | `step-zero-misses-signal` | `scancel --signal JOB.0` reaches the cache's step, and not the ranks |
+| open | [`advised-pages-pass-deadline`](advised-pages-pass-deadline.md) | While storage stalls, a small read takes 48 s if other ranks have announced many thousands of single pages |
+| fixed | [`chmod-above-snapshot-fails-job`](chmod-above-snapshot-fails-job.md) | On FUSE, a `chmod` above a snapshot's file failed the jobs that read it |
+| fixed | [`copied-results-look-like-a-move`](copied-results-look-like-a-move.md) | On FUSE, `cp -a` of results into the working directory made the input there give `ESTALE` |
+| open | [`copies-on-busy-storage-fail`](copies-on-busy-storage-fail.md) | Since 824a0eaf, ranks that copy or populate their input from busy storage get EIO or are killed, though they are making progress |
+| fixed | [`core-exported-union-swap-mixes`](core-exported-union-swap-mixes.md) | Behind an export of mergerfs, a data set that was swapped gave a mixture of both versions |
+| open | [`core-hard-link-takes-other-paths-error`](core-hard-link-takes-other-paths-error.md) | An unchanged file gives ESTALE because the directory of another hard link to it was renamed |
+| open | [`core-listed-huge-directory-misses-cost`](core-listed-huge-directory-misses-cost.md) | Each missing name in a huge directory is asked of storage, though the node has its listing |
+| fixed | [`core-long-name-is-skipped`](core-long-name-is-skipped.md) | A file whose name had over 255 bytes was listed but silently skipped |
+| open | [`core-manifest-check-spends-fetches`](core-manifest-check-spends-fetches.md) | In a huge directory that ranks do not list, `stat` on four nodes uses up the input's fetches, and its first read fails |
+| open | [`core-new-root-with-other-mounts-fails`](core-new-root-with-other-mounts-fails.md) | A new root node that mounts storage at another level gives EIO for unchanged files on healthy nodes |
+| open | [`core-other-address-drops-pins`](core-other-address-drops-pins.md) | If the planner mounts storage by another address than the nodes, one new file makes a directory of `--path` give ESTALE |
+| fixed | [`core-other-mount-point-drops-clock-lag`](core-other-mount-point-drops-clock-lag.md) | If nodes mounted storage at another level than the planner, its clock's lag was dropped |
+| open | [`core-output-on-union-fails-subdirectories`](core-output-on-union-fails-subdirectories.md) | On mergerfs, a job's own output in its working directory makes unchanged subdirectories give ESTALE |
+| fixed | [`core-refused-write-fails-job`](core-refused-write-fails-job.md) | In a changed directory, `mkdir`, `symlink` and `creat` gave `ESTALE` instead of `EROFS`, and failed a right job |
+| fixed | [`core-stall-hides-cached-files`](core-stall-hides-cached-files.md) | While storage stalls under some hundreds of reads, files that healthy nodes have cached give EIO |
+| fixed | [`core-stuck-reads-block-healthy-storage`](core-stuck-reads-block-healthy-storage.md) | While some hundreds of reads wait for one stalled file system, files on a healthy one give EIO |
+| fixed | [`core-swap-then-new-name-mixes`](core-swap-then-new-name-mixes.md) | On FUSE, a huge directory that was swapped and then gained a name gave a mixture of both versions |
+| fixed | [`core-versioned-sys-path-loads-wrong-module`](core-versioned-sys-path-loads-wrong-module.md) | A rank imported another module if what it had added to `sys.path` had a dot in its name |
+| fixed | [`dot-on-path-refuses-srun-export`](dot-on-path-refuses-srun-export.md) | Since 1afbab37, srun build/solver is refused with . on PATH under sbatch --export=ALL,X=1 |
+| open | [`exclude-among-input-ignored`](exclude-among-input-ignored.md) | `--exclude` does nothing for a directory beside the code that also lies among input |
+| fixed | [`exclude-hides-input-from-walk`](exclude-hides-input-from-walk.md) | Since 1afbab37, a walk of cached input passes over a directory of --exclude, and the job exits 0 |
+| fixed | [`exclude-twice-by-link-stops-mount`](exclude-twice-by-link-stops-mount.md) | Since 1afbab37, the cache cannot start if one --exclude leads by a symlink into another |
+| open | [`exec-joins-earlier-job-long-before-its-node`](exec-joins-earlier-job-long-before-its-node.md) | With one's own launcher, a rank that comes over 3 s before its node is served by the previous job's node |
+| open | [`exported-tmpfs-edit-stays-stale`](exported-tmpfs-edit-stays-stale.md) | A finished edit through `mmap` on an exported tmpfs is not seen by the launch memory, a save or `diff` |
+| fixed | [`first-launch-changes-own-home`](first-launch-changes-own-home.md) | A user's first launch on whole nodes makes ~/.local/state after its view is fixed, and its own Python ranks are killed if the home is cached |
+| fixed | [`first-local-launch-changes-own-home`](first-local-launch-changes-own-home.md) | Since bba17a02, a first launch on one machine changes ~/.local after its view is fixed, and its Python is killed |
+| open | [`first-use-with-nofollow-fails`](first-use-with-nofollow-fails.md) | A job fails if its first use of `/treecache` opens a top-level directory with `O_PATH` and `O_NOFOLLOW` |
+| fixed | [`handover-gate-runs-other-program`](handover-gate-runs-other-program.md) | While `/treecache` was given back, any name in a covered directory looked like a directory |
+| fixed | [`handover-parallel-runs-keep-old-view`](handover-parallel-runs-keep-old-view.md) | After two runs side by side had ended, the next step read the first one's view |
+| fixed | [`handover-vmstat-keeps-old-view`](handover-vmstat-keeps-old-view.md) | A `vmstat` that began after `start` kept its view after `stop` |
+| open | [`hung-demands-block-healthy-files`](hung-demands-block-healthy-files.md) | Once 64 reads that ranks wait for hang together, healthy files of that file system give EIO |
+| open | [`input-third-shuffled-pass-fails`](input-third-shuffled-pass-fails.md) | The third shuffled pass over large input can fail, though the launch says that three are allowed |
+| open | [`link-in-place-reached-indirectly`](link-in-place-reached-indirectly.md) | An absolute symlink in a directory that is cached in place leads to live storage, if the way under the prefix is itself a symlink |
+| fixed | [`link-to-output-gives-erofs`](link-to-output-gives-erofs.md) | A hard link from the prefix into output behind a symlink in place gave `EROFS`, and not `EXDEV` |
+| open | [`lone-environment-no-warning`](lone-environment-no-warning.md) | In a snapshot of over eight environments, an install in one at an unlike path gets no warning |
+| open | [`marker-then-swap-mixes`](marker-then-swap-mixes.md) | Since f57a6a01, a data set that gains a name and is then swapped in gives a mixture, behind an export of mergerfs |
+| fixed | [`mistyped-path-in-snapshot-runs-empty`](mistyped-path-in-snapshot-runs-empty.md) | A mistyped `--path` below a saved directory was accepted, so ranks found no input |
+| open | [`noatime-everywhere-finds-no-input`](noatime-everywhere-finds-no-input.md) | With `/tmp` and `/dev/shm` both `noatime`, a script on a login node finds no input, and the job exits 0 |
+| fixed | [`one-node-job-under-sg-is-refused`](one-node-job-under-sg-is-refused.md) | In a Slurm job of one node, a command under sg or newgrp is denied the cache that its own `treecache run` has started |
+| fixed | [`one-node-script-loses-prefix`](one-node-script-loses-prefix.md) | Where each step has its own mount namespace, the script of a job of one node no longer sees the cache that it has started, finds no input, and exits 0 |
+| fixed | [`overtaken-save-misorders-versions`](overtaken-save-misorders-versions.md) | A save that another overtook could leave the newest version under an older name, so `prune` kept a replaced one |
+| fixed | [`piped-node-needs-home`](piped-node-needs-home.md) | With the help's piped line, every `treecache node` asks the home's storage for a secret, and none starts if that stalls for 8 s |
+| fixed | [`prefix-link-in-place-deletes-live-files`](prefix-link-in-place-deletes-live-files.md) | Through a link in a tree that is in place, `unlink`, `truncate` and `chmod` under the prefix changed live storage |
+| fixed | [`purge-hidden-by-new-files`](purge-hidden-by-new-files.md) | A purged tree replaced its snapshot if it had gained files since |
+| fixed | [`purged-link-and-version-lock-out-readers`](purged-link-and-version-lock-out-readers.md) | After a purge of both FILE and its version, the next save was silently private |
+| open | [`relative-argument-skips-snapshot`](relative-argument-skips-snapshot.md) | Where a snapshot is served only by the prefix, a relative argument reads live storage, and the job exits 0 |
+| fixed | [`resharded-data-looks-purged`](resharded-data-looks-purged.md) | A data set that was rewritten under new names was refused as purged |
+| open | [`silent-scheduler-finds-no-files`](silent-scheduler-finds-no-files.md) | Under a scheduler that names no host file, ranks on other hosts find no input, and the job exits 0 |
+| fixed | [`site-dead-node-lets-step-run-in-tmp`](site-dead-node-lets-step-run-in-tmp.md) | While a node of the job was down, a step from a cached directory ran in `/tmp` and exited 0 |
+| open | [`site-direct-srun-ignores-variables`](site-direct-srun-ignores-variables.md) | `srun /treecache/.../PROGRAM` on a login node ignored `TREECACHE_PATH` |
+| open | [`site-earlier-step-variable-cancels-job`](site-earlier-step-variable-cancels-job.md) | A TREECACHE_ variable given to one srun only is used for the cache that a later srun starts, which cancels a right job |
+| fixed | [`site-env-chdir-by-link-starts-elsewhere`](site-env-chdir-by-link-starts-elsewhere.md) | At a site, env -C LINK srun -D .. still starts ranks in the wrong directory, with exit 0 |
+| open | [`site-failed-unmount-empties-view`](site-failed-unmount-empties-view.md) | After root's refused umount -A of busy storage, /treecache/projects stays an empty directory on that machine |
+| fixed | [`site-new-slurm-cache-leaves-cgroup`](site-new-slurm-cache-leaves-cgroup.md) | On Slurm 26.05, a site's cache ran outside the job's cgroup |
+| fixed | [`site-new-slurm-stacks-shared-jobs`](site-new-slurm-stacks-shared-jobs.md) | On Slurm 26.05, every job on a shared node took `/treecache` |
+| fixed | [`site-report-into-own-cover-fails-job`](site-report-into-own-cover-fails-job.md) | `--report` in a directory that a site cached in place failed a right job |
+| fixed | [`site-slow-controller-lets-script-run-in-tmp`](site-slow-controller-lets-script-run-in-tmp.md) | If `slurmctld` paused, a script from a cached directory ran in `/tmp` |
+| fixed | [`stat-of-denied-file-fails-job`](stat-of-denied-file-fails-job.md) | `stat` of a small file that the server denied in spite of its mode gave `EIO` |
+| open | [`swap-then-marker-mixes-again`](swap-then-marker-mixes-again.md) | A data set that is swapped in and then gains a name gives a mixture, behind an export of mergerfs |
+| open | [`swapped-clone-with-new-name-mixes`](swapped-clone-with-new-name-mixes.md) | A Btrfs snapshot that is swapped in during a job, and then gains a name, gives a mixture of both versions |
+| fixed | [`tools-first-launch-changes-home`](tools-first-launch-changes-home.md) | A user's first launch with whole nodes writes in `~/.local` after taking its view, and so kills its own ranks if the home is cached |
+| open | [`tools-launch-meets-save-not-found`](tools-launch-meets-save-not-found.md) | On FUSE storage, a launch that starts just as a save replaces FILE fails with "no such file or directory" |
+| fixed | [`tools-new-files-hide-purge`](tools-new-files-hide-purge.md) | A purged tree replaced its snapshot if it had gained files since |
+| fixed | [`tools-prune-by-dotdot-misses-keep-links`](tools-prune-by-dotdot-misses-keep-links.md) | `prune $PWD/../env.snap` removed a version that another link kept |
+| open | [`tools-prune-misses-launch-from-read-only-mount`](tools-prune-misses-launch-from-read-only-mount.md) | `prune` removes the version that its user has just launched from, if the job's node mounts that storage read-only |
+| fixed | [`tools-rollback-undoes-sharing-choice`](tools-rollback-undoes-sharing-choice.md) | After a rollback, a plain save undid `--public=false` or `--public` |
+| fixed | [`tools-save-through-alias-skips-guards`](tools-save-through-alias-skips-guards.md) | A save to a symlink to a snapshot's name replaced it even with an empty tree |
+| fixed | [`tools-slow-prune-removes-rolled-back-version`](tools-slow-prune-removes-rolled-back-version.md) | A `prune` that waited for a hung link removed the version that FILE was rolled back to meanwhile |
+| fixed | [`tools-upgrade-breaks-started-job`](tools-upgrade-breaks-started-job.md) | After an upgrade, every `treecache run` of a job that had used `treecache start` failed |
+| open | [`union-with-closed-branches-fails`](union-with-closed-branches-fails.md) | Since 3248e8dc, unchanged input gives EIO on mergerfs with xattr=nosys or with branches out of sight |
+| fixed | [`variable-on-stalled-storage-hangs-snapshot`](variable-on-stalled-storage-hangs-snapshot.md) | Since 1afbab37, a launch from a snapshot by the prefix hangs if any variable names a path on other, stalled storage |
+| fixed | [`warned-job-loses-cache-in-brief-cut`](warned-job-loses-cache-in-brief-cut.md) | After a SIGTERM that a job survived, a 12 s cut of its first node ended the cache on all others |

@@ -63,7 +63,7 @@ func run(names []string) error {
 		return err
 	}
 	var all errgroup.Group
-	all.SetLimit(1 + runtime.NumCPU()/3)
+	all.SetLimit(1 + runtime.NumCPU()/2)
 	for _, b := range bugs {
 		if len(names) == 0 || slices.Contains(names, b.name) {
 			all.Go(func() error { return b.play(programs) })

@@ -1,0 +1,14 @@
+# Since f57a6a01, a data set that gains a name and is then swapped in gives a mixture, behind an export of mergerfs
+Case: `marker-then-swap-mixes`. Group: `later`. Status: open.
+
+**Found by** an independent tester (a model).
+
+**Kind.** A silent wrong answer. **Promise.** B1, C2.
+
+**Trigger.** During the job: `touch data.next/READY; sleep 3; mv data data.old; mv data.next data`.
+
+**How it shows.** Images of version 1, labels of version 2, exit 0. 3 of 3. The control and ac8aeee8 (2 of 2) give `ESTALE`; ee62eeb2 mixes too.
+
+**Cause.** `looksMoved` needs an old modification time. `altered` also took a change time later than that for a move.
+
+**A fix to try.** Use `altered` again, at least for a directory that is not the working directory or above it.
