@@ -56,3 +56,15 @@ All are judged from the journal, and none was run again. Later passes clear none
 | `holder-kill-test-fails` | Its fix is only reasoned, and the longer waits would hide a return. |
 | `nfs-cases-time-out` | At least once the set-up's fault. |
 | `struck-test-finds-no-front`, `large-file-grants-test-fails`, `slurmctld-unreachable`, `four-full-runs-each-failed` | No cause is known, so there is no ground to change a test. |
+
+## Tests that later fixes made easier
+
+An independent tester (a model) judged these by reading. None has been restored.
+
+| test | verdict |
+|---|---|
+| `assertRemembered`, `stamps_test.go` | Their budgets grew by the new stats of directories. Nothing keeps the old budgets for NFS or Lustre. |
+| `TestWhatAFileCostsByThePrefix` | Its budgets are 6.2 and 3.8 operations, where 3.6 and 1.9 are measured. |
+| `TestFilesStayReadableAfterAnAncestorIsRenamed` | On FUSE it now expects `ESTALE`. |
+| the test of a passing denial | What it expects of the first fetch is reversed, and its local half is narrower. |
+| `strangers_test.go` | The half with a home that cannot be written lost `-q`. |

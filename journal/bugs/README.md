@@ -270,7 +270,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`few_descriptors`](few_descriptors.md) | Later steps' ranks were killed in silence |
 | fixed | [`innocent_killed`](innocent_killed.md) | Readers of data, and the user's own shell, were killed |
 | fixed | [`neighbour_job_killed`](neighbour_job_killed.md) | One job's end killed another's rank |
-| fixed | [`pytest-neighbour`](pytest-neighbour.md) | pytest was killed for looking beside the environment |
+| open | [`pytest-neighbour`](pytest-neighbour.md) | pytest fails with `ESTALE` if it is given an installed file, and the job writes near its environment |
 | fixed | [`script-srun-console-script-uncached`](script-srun-console-script-uncached.md) | The launch said that a step was cached, and it was not |
 | fixed | [`mode-eval-uncaches-environment`](mode-eval-uncaches-environment.md) | A word in the command left the environment on storage |
 | fixed | [`gpu-wrapper-modules`](gpu-wrapper-modules.md) | The advice named 31 flags |
@@ -869,9 +869,9 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`silent-scheduler-finds-no-files`](silent-scheduler-finds-no-files.md) | Under a scheduler that names no host file, ranks on other hosts find no input, and the job exits 0 |
 | fixed | [`site-dead-node-lets-step-run-in-tmp`](site-dead-node-lets-step-run-in-tmp.md) | While a node of the job was down, a step from a cached directory ran in `/tmp` and exited 0 |
 | open | [`site-direct-srun-ignores-variables`](site-direct-srun-ignores-variables.md) | `srun /treecache/.../PROGRAM` on a login node ignored `TREECACHE_PATH` |
-| open | [`site-earlier-step-variable-cancels-job`](site-earlier-step-variable-cancels-job.md) | A TREECACHE_ variable given to one srun only is used for the cache that a later srun starts, which cancels a right job |
+| fixed | [`site-earlier-step-variable-cancels-job`](site-earlier-step-variable-cancels-job.md) | A TREECACHE_ variable given to one srun only is used for the cache that a later srun starts, which cancels a right job |
 | fixed | [`site-env-chdir-by-link-starts-elsewhere`](site-env-chdir-by-link-starts-elsewhere.md) | At a site, env -C LINK srun -D .. still starts ranks in the wrong directory, with exit 0 |
-| open | [`site-failed-unmount-empties-view`](site-failed-unmount-empties-view.md) | After root's refused umount -A of busy storage, /treecache/projects stays an empty directory on that machine |
+| fixed | [`site-failed-unmount-empties-view`](site-failed-unmount-empties-view.md) | After root's refused umount -A of busy storage, /treecache/projects stays an empty directory on that machine |
 | fixed | [`site-new-slurm-cache-leaves-cgroup`](site-new-slurm-cache-leaves-cgroup.md) | On Slurm 26.05, a site's cache ran outside the job's cgroup |
 | fixed | [`site-new-slurm-stacks-shared-jobs`](site-new-slurm-stacks-shared-jobs.md) | On Slurm 26.05, every job on a shared node took `/treecache` |
 | fixed | [`site-report-into-own-cover-fails-job`](site-report-into-own-cover-fails-job.md) | `--report` in a directory that a site cached in place failed a right job |
@@ -891,3 +891,5 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`union-with-closed-branches-fails`](union-with-closed-branches-fails.md) | Since 3248e8dc, unchanged input gives EIO on mergerfs with xattr=nosys or with branches out of sight |
 | fixed | [`variable-on-stalled-storage-hangs-snapshot`](variable-on-stalled-storage-hangs-snapshot.md) | Since 1afbab37, a launch from a snapshot by the prefix hangs if any variable names a path on other, stalled storage |
 | fixed | [`warned-job-loses-cache-in-brief-cut`](warned-job-loses-cache-in-brief-cut.md) | After a SIGTERM that a job survived, a 12 s cut of its first node ended the cache on all others |
+| open | [`stress-idle-guard-wakes`](stress-idle-guard-wakes.md) | An idle cache process wakes about 25 times a second, and not 4 |
+| open | [`submitted-script-names-prefix`](submitted-script-names-prefix.md) | A script that a job submits cannot start, if it names the job's `sys.executable` |

@@ -1,5 +1,7 @@
-# pytest was killed for looking beside the environment
-Case: `pytest-neighbour`. Section: 8. Status: fixed.
+# pytest fails with `ESTALE` if it is given an installed file, and the job writes near its environment
+Case: `pytest-neighbour`. Group: `later`. Status: open.
+
+**Reopened.** The case fails at ee62eeb2 and 8ed54833. No new fix has been tried. The earlier entry follows.
 
 **Found by** an independent tester (a model) of 4be865c.
 
