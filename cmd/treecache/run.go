@@ -28,6 +28,7 @@ func init() {
 		Short: "Run srun, mpiexec or any command with the cache on the job's nodes",
 		Long: `Start the cache on the nodes of this Slurm, Flux or PBS job (or on --hosts, or else
 on this machine), run COMMAND, report, clean up, and exit as COMMAND did.
+If the cache gave any process an error, the exit status is not 0.
 
 With no flag, the conda environment or venv that holds the ranks' program is cached.
 All else is uncached: modules, your own code, and an environment behind a

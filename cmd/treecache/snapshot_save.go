@@ -31,9 +31,9 @@ func snapshotSaveCommand() *cobra.Command {
 		Long: `Pack a directory into a snapshot, for --snapshot FILE on a launch.
 
 FILE becomes a symlink to the newest version in FILE.versions. Saving again
-reads only what may have changed, and writes nothing if nothing has. Jobs that
-use an earlier version carry on. To put a snapshot elsewhere, cp FILE: each
-version is complete in itself.`,
+reads only what may have changed, and writes nothing if it finds no such file.
+Jobs that use an earlier version carry on. To put a snapshot elsewhere, cp FILE:
+each version is complete in itself.`,
 		Example: "  treecache snapshot save /projects/me/env --out /projects/me/env.snap",
 		Args:    takes(1),
 		RunE: func(c *cobra.Command, args []string) error {
