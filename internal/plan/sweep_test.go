@@ -125,8 +125,10 @@ func TestLookingFilledFilesUpAgainDoesNotEndTheFilling(t *testing.T) {
 			w.read(file)
 			w.stat(file)
 		}
-		last := slices.Concat(dirs[90:]...)
-		assert.LessOrEqual(t, len(slices.DeleteFunc(last, w.isStored)), 100/coldEvery+2)
+		assert.Empty(t, slices.DeleteFunc(slices.Concat(dirs[90:]...), func(p string) bool { return w.ahead[item.EntryOf(p)] }))
+		// A sweep's steps run side by side, so the cold files may be any. But their number is fixed.
+		guesses := w.fetched(item.KindEntry, "/sw")
+		assert.Equal(t, guesses-guesses/coldEvery, len(w.stored))
 	})
 }
 
