@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,10 +14,17 @@ func TestAStepGoesOnOnlyIfAllOfItsHostsAnswer(t *testing.T) {
 	call := func(answers map[string]time.Duration) (complete bool, batches [][]string, left []string) {
 		synctest.Test(t, func(*testing.T) {
 			r := newRoll(4)
+			var answering sync.WaitGroup
 			for host, at := range answers {
-				time.AfterFunc(at*time.Second, func() { r.answers <- host })
+				answering.Go(func() {
+					time.Sleep(at * time.Second)
+					r.answers <- host
+				})
 			}
-			time.AfterFunc(20*time.Second, func() { close(r.answers) })
+			time.AfterFunc(20*time.Second, func() {
+				answering.Wait()
+				close(r.answers)
+			})
 			left = r.call([]string{"a", "b", "c", "d"}, func(answered, _ []string) { batches = append(batches, answered) })
 			complete = <-r.complete
 		})
