@@ -45,21 +45,51 @@ func (c *call) wayHolds(m *mount, name string) error {
 		if err := cmp.Or(parentErr, err); err != nil {
 			return err
 		}
-		if !c.old(m, parent.Ctime) && c.looksMoved(dirs[i], dir) {
+		if !c.old(m, parent.Ctime) && !c.old(m, dir.Ctime) && (c.looksMoved(dirs[i], dir) || c.leadsElsewhere(dirs[i])) {
 			return changed(way[i])
+		}
+	}
+	for i, sub := range dirs[1:] {
+		if dirs[i].witness.Load() == nil && c.old(m, sub.seen.Ctime) {
+			dirs[i].witness.CompareAndSwap(nil, &witness{sub.path, sub.seen.Ctime})
 		}
 	}
 	return nil
 }
 
-// looksMoved reports whether dir, now as st says, has a new change time that no other of its attributes explains.
+// looksMoved reports whether no other attribute of dir, now as st says, explains its new change time.
 func (r *Reader) looksMoved(dir *handle, st stat) bool {
 	was := dir.seen.Entry
 	if p, ok := r.pinned.find(dir.path, dir.mount); ok {
 		was = p.entry
 	}
 	rights := func(e item.Entry) [3]uint32 { return [3]uint32{e.Mode, e.UID, e.GID} }
-	return !r.old(dir.mount, st.Ctime) && r.old(dir.mount, st.Mtime) && rights(st.Entry) == rights(was)
+	return r.old(dir.mount, st.Mtime) && rights(st.Entry) == rights(was)
+}
+
+// A witness is a subdirectory through which an answer has come, with its change time from before the instant.
+type witness struct {
+	path  string
+	ctime item.Timestamp
+}
+
+// leadsElsewhere reports whether dir's witness now has another change time from before the instant, which
+// no change can have given it. That shows a move even where a new name explains dir's own stamps.
+// A witness that is gone or has changed shows nothing, and makes way for another.
+func (c *call) leadsElsewhere(dir *handle) bool {
+	w := dir.witness.Load()
+	if w == nil {
+		return false
+	}
+	if sub := c.held(w.path, true); sub != nil {
+		defer sub.release()
+		st, err := c.freshForAll(sub)
+		if err != nil || c.old(sub.mount, st.Ctime) {
+			return err == nil && st.Ctime != w.ctime
+		}
+	}
+	dir.witness.CompareAndSwap(w, nil)
+	return false
 }
 
 // freshForAll is fresh for a directory. One stat serves all calls that come before it begins.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -44,6 +45,47 @@ func TestOutputBesideAndAboveTheInputIsNotTakenForAMove(t *testing.T) {
 	j.gives("me/run/in/small", "v1")
 	j.gives("me/run/in/large", large)
 	j.gives("soft/env/lib/a", "a")
+}
+
+func TestASwapThatANewNameHidesShowsInWhatWasReadBefore(t *testing.T) {
+	t.Parallel()
+	q := &quirks{}
+	s := onQuirks(t, q)
+	s.write("lab/data/images/a", "v1", "lab/data/labels/a", "v1", "lab/data/labels/b", "v1")
+	j := s.start("lab/data")
+	j.gives("lab/data/images/a", "v1")
+	images := j.stat("lab/data/images")
+	s.write("lab/data.old/a", "", "lab/data/READY", "") // the stamps of the swap, and those of output
+	j.gives("lab/data/labels/a", "v1")
+	q.hook(hooks{attributes: func(a *fuse.Attr) {
+		if a.Ino == images.Ino { // another tree's, with the same number
+			a.Ctime -= 60
+		}
+	}})
+	j.refuses("lab/data/labels/b", unix.ESTALE)
+}
+
+func TestChangesToWhatWasReadBeforeAreNotTakenForAMove(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(site){
+		"output":  func(s site) { s.write("me/run/first/out", "") },
+		"mode":    func(s site) { s.chmod("me/run/first", 0o700) },
+		"moved":   func(s site) { s.rename("me/run/first", "me/run/done") },
+		"removed": func(s site) { s.remove("me/run/first") },
+		"remade":  func(s site) { s.remove("me/run/first"); s.write("me/run/first/a", "") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := onQuirks(t, &quirks{})
+			s.write("me/run/first/a", "a", "me/run/second/a", "a", "me/run/second/large", large)
+			j := s.start("me/run")
+			j.gives("me/run/first/a", "a")
+			s.write("me/log", "", "me/run/log", "")
+			change(s)
+			j.gives("me/run/second/a", "a")
+			j.gives("me/run/second/large", large)
+		})
+	}
 }
 
 func TestAFileWithChecksumsIsReadWhateverHappensAboveIt(t *testing.T) {

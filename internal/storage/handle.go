@@ -30,6 +30,7 @@ type handle struct {
 	// forcers counts the lookups in a directory that would rather be forced.
 	forcers atomic.Int32
 	proof   groupStat
+	witness atomic.Pointer[witness] // of a directory; see leadsElsewhere
 
 	// used is when a file's handle was last taken from the cache, whose lock guards it.
 	used time.Time
