@@ -31,6 +31,8 @@ type handle struct {
 	forcers atomic.Int32
 	proof   groupStat
 	witness atomic.Pointer[witness] // of a directory; see leadsElsewhere
+	// mappingsStamp says that a file was seen with no mapping for writing, and that any later one stamps its first store.
+	mappingsStamp atomic.Bool
 
 	// used is when a file's handle was last taken from the cache, whose lock guards it.
 	used time.Time

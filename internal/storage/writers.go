@@ -47,13 +47,16 @@ func (c *call) awaitWriters(h *handle) error {
 		_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK)
 		if err == nil {
 			_, _ = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK)
+			h.mappingsStamp.Store(h.mount.stampsFirstStore())
 			return nil
 		}
-		if errors.Is(err, unix.EAGAIN) {
+		// The search waits for each process's mmap lock, which a rank may hold while it waits for this very read.
+		if errors.Is(err, unix.EAGAIN) && !h.mappingsStamp.Load() {
 			if pid, ok := mapper(h); ok {
 				return refuse(unix.ESTALE, "%q is mapped for writing by process %s, so it can change unnoticed; "+
 					"start the job when that has finished", h.path, pid)
 			}
+			h.mappingsStamp.Store(h.mount.stampsFirstStore())
 		}
 	}
 	switch {

@@ -72,6 +72,32 @@ func TestFileThatIsMerelyOpenForWritingIsServed(t *testing.T) {
 	})
 }
 
+func TestALaterMappingIsSoughtOnlyWhereItsStoreMayLeaveNoStamp(t *testing.T) {
+	t.Parallel()
+	for name, build := range map[string]func(testing.TB) site{"disk": onDisk, "tmpfs": onTmpfs} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := build(t)
+			s.write("d/large", large)
+			f, err := os.OpenFile(s.at("d/large"), os.O_RDWR, 0)
+			require.NoError(t, err)
+			defer f.Close()
+			j := s.start()
+			j.stat("d/large")
+			pages, err := unix.Mmap(int(f.Fd()), 0, len(large), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+			require.NoError(t, err)
+			defer unix.Munmap(pages) //nolint:errcheck // the test is over
+			table, err := j.mounts.current()
+			require.NoError(t, err)
+			if table.covering(s.top).stampsFirstStore() {
+				j.gives("d/large", large)
+			}
+			pages[0] = ^pages[1] // the page is read first
+			j.refuses("d/large", unix.ESTALE)
+		})
+	}
+}
+
 // stalling returns memory of which all but the first filled bytes are zeros that
 // cannot be touched, even by the kernel, until release is called.
 func stalling(t *testing.T, filled, size int) (pages []byte, release func()) {
