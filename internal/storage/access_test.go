@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -57,6 +58,19 @@ func TestDenialThatTheModeContradictsPasses(t *testing.T) {
 	q.denials.Store(3)
 	j.everythingWorks()
 	j.gives("d/denied", "b")
+}
+
+func TestAStallDoesNotUseUpThePatienceForADenial(t *testing.T) {
+	t.Parallel()
+	const patience = time.Hour
+	goesOn := func(failure error, lasted, paused time.Duration) bool {
+		c := &call{Reader: &Reader{patience: patience}, ctx: t.Context(), giveUp: time.Now().Add(patience - lasted), paused: paused}
+		return c.backOff(failure)
+	}
+	assert.True(t, goesOn(errUnexplained, patience, patience/10))
+	assert.False(t, goesOn(errUnexplained, patience, patience))
+	assert.False(t, goesOn(errUnexplained, 2*patience, patience/10))
+	assert.False(t, goesOn(unix.EIO, patience, patience/10))
 }
 
 func TestDenialByAnACLOnSharedStorageIsAnAnswer(t *testing.T) {

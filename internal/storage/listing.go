@@ -213,7 +213,7 @@ func (l *lister) leaveToRetryPage() error {
 }
 
 // pageCame gives the next page that fails a patience of its own.
-func (l *lister) pageCame() { l.repeats, l.backoff, l.giveUp = 0, 0, time.Time{} }
+func (l *lister) pageCame() { l.repeats, l.backoff, l.paused, l.giveUp = 0, 0, 0, time.Time{} }
 
 // read lists h, unless an earlier attempt has.
 func (l *lister) read(h *handle) error {
@@ -249,7 +249,7 @@ func (l *lister) read(h *handle) error {
 			l.pageCame()
 		case !l.delivered:
 			return l.failed("list", h, err)
-		case !isGone(err) && l.backOff() && l.leaveToRetryPage() == nil:
+		case !isGone(err) && l.backOff(err) && l.leaveToRetryPage() == nil:
 			continue // a position holds only for this descriptor
 		default:
 			return hopeless{l.failed("list", h, err)} // starting over would be a second fetch

@@ -124,7 +124,8 @@ type call struct {
 	// prepaid counts the operations that the budget has allowed already.
 	prepaid  int
 	backoff  time.Duration
-	giveUp   time.Time // zero until the first failure
+	paused   time.Duration // the sum of its backoffs
+	giveUp   time.Time     // zero until the first failure
 	progress progress
 }
 
@@ -191,7 +192,7 @@ func (c *call) retry(attempt func() error) error {
 	for {
 		err := attempt()
 		c.void = c.void || c.delivered && isGone(err)
-		if err == nil || item.IsRefusal(err) || errors.As(err, new(hopeless)) || !c.backOff() {
+		if err == nil || item.IsRefusal(err) || errors.As(err, new(hopeless)) || !c.backOff(err) {
 			return err
 		}
 		if refused := c.leaveToRetry(); refused != nil {
@@ -226,13 +227,19 @@ func (c *call) stillHolds() error {
 	return nil
 }
 
-// backOff waits after a failure, and reports whether to try again.
-func (c *call) backOff() bool {
+// backOff waits after a failure, and reports whether to try again. A denial may be this machine's alone, which no
+// other node can show while storage stalls. So its patience is spent only by pauses, until twice that time has passed.
+func (c *call) backOff(failure error) bool {
 	if c.giveUp.IsZero() {
 		c.giveUp = time.Now().Add(c.patience)
 	}
+	end := c.giveUp
+	if errors.Is(failure, errUnexplained) && c.paused < c.patience {
+		end = end.Add(c.patience)
+	}
 	c.backoff = min(max(2*c.backoff, firstBackoff), longestBackoff)
-	return time.Now().Before(c.giveUp) && sleep(c.ctx, c.backoff) == nil
+	c.paused += c.backoff
+	return time.Now().Before(end) && sleep(c.ctx, c.backoff) == nil
 }
 
 // spend waits until the budget allows one more storage operation.
