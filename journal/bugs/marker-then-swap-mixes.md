@@ -1,5 +1,5 @@
-# Since f57a6a01, a data set that gains a name and is then swapped in gives a mixture, behind an export of mergerfs
-Case: `marker-then-swap-mixes`. Group: `later`. Status: open.
+# A data set that gains a name and is then swapped in gives a mixture, behind an export of mergerfs
+Case: `marker-then-swap-mixes`. Group: `later`. Status: fixed.
 
 **Found by** an independent tester (a model).
 
@@ -11,4 +11,6 @@ Case: `marker-then-swap-mixes`. Group: `later`. Status: open.
 
 **Cause.** `looksMoved` needs an old modification time. `altered` also took a change time later than that for a move.
 
-**A fix to try.** Use `altered` again, at least for a directory that is not the working directory or above it.
+**Fix.** The witness of [the other order](swap-then-marker-mixes-again.md), with the same test, cost and remainder. The case was right in 5 of 5 runs.
+
+**Not built.** `altered` for all but the working directory and those above it. It would fail a job that [copies its results](copied-results-look-like-a-move.md) to any other directory above its input, and miss a swap within a second of the marker.

@@ -1,5 +1,5 @@
 # A data set that is swapped in and then gains a name gives a mixture, behind an export of mergerfs
-Case: `swap-then-marker-mixes-again`. Group: `later`. Status: open.
+Case: `swap-then-marker-mixes-again`. Group: `later`. Status: fixed.
 
 **Found by** an independent tester (a model).
 
@@ -11,4 +11,10 @@ Case: `swap-then-marker-mixes-again`. Group: `later`. Status: open.
 
 **Cause.** The new name stamps both times, so `wayHolds` takes the move for output. The numbers go by path.
 
-**A fix to try.** When a directory on the way and its parent have both changed, compare the change time of a child that the job has seen with the one that it had.
+**Fix.** Each directory on the way keeps a witness: a subdirectory through which an answer has come, with its change time. Once the directory and its parent have both changed, each fetch below it looks at the witness too. Another change time from before the instant can only be another tree's.
+
+**Test.** `TestASwapThatANewNameHidesShowsInWhatWasReadBefore`, seen to fail without the fix. `TestChangesToWhatWasReadBeforeAreNotTakenForAMove` guards the other side. The case was right in 5 of 5 runs.
+
+**Cost.** On FUSE, SMB and 9p, one more stat a fetch for each changed directory above it whose parent has changed too. Fetches that end together share it. Those fetches wait if the witness alone hangs.
+
+**What is left.** [A swap with no witness](swap-with-marker-before-any-subdirectory.md), and [a clone](swapped-clone-with-new-name-mixes.md).

@@ -7,4 +7,4 @@ Case: `swapped-clone-with-new-name-mixes`. Group: `weak-proof`. Status: open.
 
 **Cause.** That stamps both of the directory's times. It then has the old inode number, and just the stamps of a directory in which a right job has made its output. The export hides the device and the birth time.
 
-**Not fixed.** No stat tells the two apart, and to refuse both would fail every job that writes above its input. The same holds for a directory that is swapped, put back and given a name, all within one fetch.
+**Not fixed.** No stat tells the two apart, and to refuse both would fail every job that writes above its input. [A witness](swap-then-marker-mixes-again.md) cannot, since a clone copies the stamps of all that it has not changed. The same holds for a directory that is swapped, put back and given a name, all within one fetch.
