@@ -38,6 +38,19 @@ func TestAChangeInAnyBranchOfAUnionIsSeen(t *testing.T) {
 	assertRefusal(t, unix.ESTALE, err)
 }
 
+func TestABranchThatIsOutOfSightMattersOnlyBesideAnother(t *testing.T) {
+	t.Parallel()
+	absent := t.TempDir() + "/absent"
+	for branches, isListed := range map[string]bool{absent: true, absent + "\x00" + absent + "2": false} {
+		s := onQuirks(t, &quirks{name: "mergerfs", branches: branches})
+		s.write("d/a", "")
+		j := s.start()
+		j.stat("d")
+		_, err := j.names("d")
+		assert.Equal(t, isListed, err == nil, "%v", err)
+	}
+}
+
 func TestOnlyNFSThatShowsThePathWhichItCoversIsTheClientsOwnMount(t *testing.T) {
 	for source, automatic := range map[string]bool{"server:/export/a": true, "referred:/b": true, "server:/export/b": false} {
 		table := newMountTable([]*mountinfo.Info{

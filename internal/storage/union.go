@@ -22,9 +22,13 @@ func (c *call) freshNames(h *handle) (stat, error) {
 	if err != nil {
 		return st, c.failed("ask mergerfs for the branches of", h, err)
 	}
-	for branch := range strings.FieldsFuncSeq(string(value[:n]), func(r rune) bool { return r == 0 }) {
+	branches := strings.FieldsFunc(string(value[:n]), func(r rune) bool { return r == 0 })
+	for _, branch := range branches {
 		var x unix.Statx_t
 		if err := unix.Statx(unix.AT_FDCWD, branch, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, &x); err != nil {
+			if len(branches) == 1 { // so the pool has shown its times
+				break
+			}
 			return st, fmt.Errorf("mergerfs hides changes in its branch %q, which is out of reach: %s", branch, err.Error())
 		}
 		if ctime := (item.Timestamp{Sec: x.Ctime.Sec, Nsec: x.Ctime.Nsec}); c.old(h.mount, st.Ctime) && !c.old(h.mount, ctime) {

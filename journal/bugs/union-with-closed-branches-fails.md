@@ -1,14 +1,14 @@
-# Since 3248e8dc, unchanged input gives EIO on mergerfs with xattr=nosys or with branches out of sight
-Case: `union-with-closed-branches-fails`. Group: `later`. Status: open.
+# Since 3248e8dc, unchanged input on one disk of mergerfs gave EIO if the disks were out of sight
+Case: `union-with-closed-branches-fails`. Group: `later`. Status: fixed.
 
 **Found by** an independent tester (a model).
 
-**Kind.** A right job fails. **Promise.** B9, and C6, by which such a mount is refused at the launch.
+**How it showed.** In a namespace that had only the pool, named directories worked, but their subdirectories gave `EIO`.
 
-**Trigger.** mergerfs with `xattr=nosys`, or a job whose namespace has only the pool. Nothing changes.
+**Cause.** `freshNames` had to reach every branch of a directory, even if there was only one.
 
-**How it shows.** The launch is accepted and named directories work, but their subdirectories give `EIO`. Once in each form; the control and ee62eeb2 pass.
+**Fix.** A directory with one branch needs no look at it, since the pool shows that branch's times. [Several branches, and `xattr=nosys`](union-with-two-closed-branches-fails.md) remain.
 
-**Cause.** `freshNames` fails by design. Only edge-cases.md says so.
+**Test.** `TestABranchThatIsOutOfSightMattersOnlyBesideAnother` failed without the fix.
 
-**A fix to try.** Refuse at the launch, and put the cost in the changelog.
+**Runs.** The case and `union-branch-change-unseen` are each right 5 of 5.
