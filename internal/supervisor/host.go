@@ -221,12 +221,12 @@ func (h *Host) failRunningRanks() {
 	for i, n := range h.Nodes {
 		dirs[i], running[i] = n.Dir, n.hasRunningRanks()
 	}
-	found := make([]atomic.Bool, len(dirs))
+	found := make([]runSet, len(dirs))
 	if h.restartable && len(dirs) > 0 && job.InUse(h.state) { // one search serves all nodes, since it looks at every process
 		_, found = killRanks(mount.SoftwareOf(h.Nodes[0].Spec), true, func() {}, dirs...) // the fronts still answer
 	}
 	for i, n := range h.Nodes {
-		if running[i] || found[i].Load() {
+		if running[i] || len(found[i].list()) > 0 {
 			n.failJob(fmt.Errorf("the cache on %q was ended under its ranks", n.Prefix()))
 		}
 	}

@@ -34,15 +34,15 @@ func (n *Node) loseMount(why error, unblock func()) {
 		n.unmounted.Store(true)
 		_ = n.home.announce(n.Node, false) // so that no more ranks start
 		_, found := killRanks(mount.SoftwareOf(n.Spec), true, unblock, n.Dir)
-		if found[0].Load() || len(n.ranks()) > 0 {
-			n.failForLostMount(why)
+		if runs := found[0].list(); len(runs) > 0 || len(n.ranks()) > 0 {
+			n.failForLostMount(why, runs...)
 		}
 		n.notify("%v; its ranks were stopped if they had software there, and its reads now fail. It goes on serving the other nodes", why)
 	})
 }
 
-func (n *Node) failForLostMount(why error) {
-	n.failJob(fmt.Errorf("the mount on %q died under its ranks: %w", n.Prefix(), why))
+func (n *Node) failForLostMount(why error, found ...job.Runs) {
+	n.failJob(fmt.Errorf("the mount on %q died under its ranks: %w", n.Prefix(), why), found...)
 }
 
 // HasLostMount reports whether one of the nodes has, even if that has yet to be dealt with.
@@ -63,15 +63,35 @@ func errorsCount(start mount.Start) bool {
 	return !start.TakesPlainErrors() && slices.ContainsFunc(rankVariables, has)
 }
 
+// A runSet has the runs of some processes, with "" for any that is in none. It is safe for concurrent use.
+type runSet struct {
+	mu   sync.Mutex
+	runs []job.Runs
+}
+
+func (s *runSet) add(runs job.Runs) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !slices.Contains(s.runs, runs) {
+		s.runs = append(s.runs, runs)
+	}
+}
+
+func (s *runSet) list() []job.Runs {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.runs)
+}
+
 // killRanks kills those of the nodes' ranks, and of their descendants, that have software in the cache.
 // They would carry on with whatever lies under the mount, or comes next on their search paths. They
 // are known by their environment, or by their mount namespace if the caller holds that. It returns
-// how many it has killed, and for each node whether it has found such a rank, or one whose errors count.
+// how many it has killed, and for each node the runs of such ranks, and of those whose errors count.
 //
 // To read a process's environment takes a lock, which a call that waits on the mount may hold.
 // If looks block like that, it calls unblock once all others are done. That must make such calls fail.
-func killRanks(software mount.Software, holdsNamespace bool, unblock func(), nodes ...job.Dir) (killed int, found []atomic.Bool) {
-	found, prefixes := make([]atomic.Bool, len(nodes)), make([]string, len(nodes))
+func killRanks(software mount.Software, holdsNamespace bool, unblock func(), nodes ...job.Dir) (killed int, found []runSet) {
+	found, prefixes := make([]runSet, len(nodes)), make([]string, len(nodes))
 	for i, dir := range nodes {
 		prefixes[i] = dir.Prefix()
 	}
@@ -79,7 +99,7 @@ func killRanks(software mount.Software, holdsNamespace bool, unblock func(), nod
 	killed = killAll(job.OtherProcesses, func(pid int) bool {
 		if holdsNamespace {
 			if i := finder()(fmt.Sprint("/proc/", pid)); i >= 0 {
-				found[i].Store(true)
+				found[i].add("") // a look at its environment could block
 				return true
 			}
 		}
@@ -90,7 +110,7 @@ func killRanks(software mount.Software, holdsNamespace bool, unblock func(), nod
 		start := mount.StartOf(pid)
 		doomed := job.Getenv(start.Environ, job.NodeVariable) != "" && software.NeededBy(start.Enrolment(prefixes[i]))
 		if doomed || errorsCount(start) {
-			found[i].Store(true)
+			found[i].add(job.RunsIn(start.Environ))
 		}
 		return doomed
 	}, unblock)

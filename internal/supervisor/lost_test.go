@@ -15,8 +15,39 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 )
+
+// A blameList is an Overseer whose commands fail for all that they are told.
+type blameList struct {
+	Overseer
+	runs []job.Runs
+}
+
+func (b *blameList) Blame(runs job.Runs, _ error) func(time.Duration) bool {
+	b.runs = append(b.runs, runs)
+	return func(time.Duration) bool { return true }
+}
+
+func TestALostMountFailsTheRunOfARankThatIsNotWrapped(t *testing.T) {
+	blamed, runs := new(blameList), job.RunsOf(job.NewRunID())
+	n := &Node{Local: job.Local{Spec: new(job.Spec), Dir: job.Dir(t.TempDir())}, host: &Host{verdict: verdict{overseer: blamed}}}
+	rank := exec.CommandContext(t.Context(), "sh", "-c", "echo; read line")
+	rank.Env = []string{job.PrefixVariable + "=" + n.Prefix(), job.RunsVariable + "=" + string(runs), "SLURM_STEP_ID=1"}
+	_, err := rank.StdinPipe()
+	require.NoError(t, err)
+	output, err := rank.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, rank.Start())
+	t.Cleanup(func() { _ = rank.Wait() })
+	_, err = output.Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	_, found := killRanks(mount.Software{}, false, func() {}, n.Dir)
+	n.failForLostMount(io.EOF, found[0].list()...)
+	assert.Contains(t, blamed.runs, runs)
+}
 
 func TestAParentIsKilledBeforeItsChildThoughTheLookAtItIsSlower(t *testing.T) {
 	parent := exec.Command("sh", "-c", "sleep 600 & echo $!; wait; echo went on")

@@ -48,7 +48,8 @@ func (n *Node) rule(detail string) {
 }
 
 // failJob is for a failure that any of n's ranks may have met. Those that no command will fail for do not go on.
-func (n *Node) failJob(why error) {
+// Found are the runs of further processes that may have met it, such as ranks that nothing has wrapped.
+func (n *Node) failJob(why error, found ...job.Runs) {
 	const patience = 2 * time.Second // calls on a lost mount wait meanwhile
 	n.noteFailure(why)
 	v := &n.host.verdict
@@ -64,6 +65,11 @@ func (n *Node) failJob(why error) {
 	}
 	if v.mu.Unlock(); len(ranks) == 0 {
 		ranks[""] = nil
+	}
+	for _, runs := range found {
+		if _, isWrapped := ranks[runs]; !isWrapped && runs != "" {
+			ranks[runs] = nil
+		}
 	}
 	rulings := map[job.Runs]func(time.Duration) bool{}
 	for runs := range ranks {
