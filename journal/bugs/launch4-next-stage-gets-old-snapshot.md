@@ -14,3 +14,6 @@ The case has a child call it, and passes since children keep no cache. With a ra
 
 **Tried and wrong.** An agent that was told to end after its ranks removed its socket, and a `run` there then started a new cache. An independent tester (a model) found three jobs that this broke:
 a cancelled rank that was saving its work was refused, so was a rank of a step with several, and with a tree in place no new cache could be mounted (`last4-cancelled-rank-loses-run`, `last4-leftover-srun-rank-loses-run`, `last4-leftover-run-in-place`).
+
+**Why no rule passes both.** In the case and in those three jobs, a wrapped rank that has outlived the command of `run` calls `treecache run`. The one wants a new view, and the others need the view that they are in.
+Only the script's purpose differs. The rank keeps one view for its whole life, which is what promise 1 says.

@@ -15,3 +15,5 @@ Every process of ours sees just what it sees in a good job that leaves the host 
 
 **Tried and wrong.** These were reasoned through, and not built. To fail both jobs would give an error for a fault elsewhere.
 To bar the prefix on that host, as on a login node, needs room in the `/tmp` that has just refused the cache, and a dead mount keeps no record of who tried it.
+
+**Why no fix can spare good jobs.** No process of ours runs on that host, and the other hosts see the same calls as in a job that never goes there. So the two get the same verdict, and one of them is wrong. Only a mount that root keeps on every host, as a site installation does, tells them apart.

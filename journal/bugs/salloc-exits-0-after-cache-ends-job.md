@@ -7,6 +7,7 @@ Case: `salloc-exits-0-after-cache-ends-job`. Group: `verdict`. Status: open.
 
 **Cause.** `salloc` returns its command's status, and that runs on the login node, where the job has no process of treecache's.
 
-**Fix.** None from a node. In Slurm's source, a revoked allocation signals the command only with `--kill-command`, or in a build with `SALLOC_KILL_CMD`. To set that for a whole centre would change jobs that do not use the cache. This was read, and not tried.
+**Fix.** None from a node. In Slurm's source, a revoked allocation signals the command only with `--kill-command`, or in a build with `SALLOC_KILL_CMD`. To set that for a whole centre would change jobs that do not use the cache. With `salloc --kill-command`, the case is right (2 runs, Slurm 24.11), and the manual now advises it.
+The site's `SrunEpilog` does run on the login node, but only after an `srun`. It would have to ask Slurm after every step of every job, and then kill a process that may be the user's own shell. That was not built.
 
 **Test.** `testbed/known/testdata/salloc-exits-0-after-cache-ends-job.sh` shows it.

@@ -14,3 +14,5 @@ Case: `sbatch-by-path-passes-prefix`. Section: 6. Status: open.
 
 **Tried and wrong.** `SBATCH_EXPORT=ALL,INPUT=/in` does reach that `sbatch`, and on Slurm 22.05 the later job got the real path.
 But it also got it when the rank had set `INPUT` to something else, which is a new wrong answer, and it inherited `SBATCH_EXPORT` for its own submissions.
+
+**Why no fix is left.** The rank must be given a path under the prefix, and it copies that to another job by a program that is not ours. To answer there, the prefix must exist on nodes and at times at which the user runs nothing of ours. That takes root, and is what a site installation's `/treecache` does.

@@ -8,3 +8,7 @@ Case: `seen-prefix-runs-strangers-program`. Group: `strangers`. Status: open.
 **Attempt.** A launch with a prefix of its own now [refuses a host on which the name has been made](names-spare-base-runs-strangers-program.md). That does not help any other use of the saved path, nor against a user who owns the base and makes the name only after the start. To refuse every base of another user's would close the latter, but then an empty directory would stop every launch again.
 
 **Test.** `testbed/known/testdata/seen-prefix-runs-strangers-program.sh`.
+
+**Why no check can close it.** A saved path is used when none of our code need run, so only the rights on its directories can protect it. On a node that the user has never been on, the user owns nothing local, and whatever they can create there another user can create first.
+That leaves a directory that root provides, or shared storage. The first is the site installation, or a `--tmp-dir` that a prolog makes for each user where others cannot write. `/run/user/UID` is one only where a login session makes it.
+The second is safe, but has every node ask storage on its walks to the prefix, and hang when storage does. That breaks promise 3 for all jobs.
