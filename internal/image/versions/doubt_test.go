@@ -161,3 +161,15 @@ func TestASaveThatWasOvertakenAfterItChoseItsNameChoosesAgain(t *testing.T) {
 	slow.name = "20000101T000000.000000Z-AAAAAA.snap"
 	assert.ErrorIs(t, slow.makeWay(label, nil), errLostTurn)
 }
+
+func TestAVersionThatWasGoneBackToDoesNotRecordANewChoiceOfReaders(t *testing.T) {
+	file := t.TempDir() + "/env.snap"
+	private := publish(t, file)
+	require.NoError(t, draft(t, file, Everyone, 2).Publish())
+	pointAt(t, file, private)
+	d := draft(t, file, Nobody, 3)
+	assert.False(t, d.PreviousServes())
+	require.NoError(t, d.Publish())
+	assert.True(t, draft(t, file, "", 4).PreviousServes())
+	assert.EqualValues(t, 0o400, permissions(t, publish(t, file)))
+}

@@ -139,16 +139,18 @@ func (d *Draft) hold() {
 // Dir returns the directory that the draft is in, which a link of the user's may have put elsewhere.
 func (d *Draft) Dir() (string, error) { return filepath.EvalSymlinks(d.store.Name()) }
 
-// PreviousServes reports whether the snapshot's name still leads to Previous, and a save has shared that just as the draft would be.
+// PreviousServes reports whether the snapshot's name still leads to Previous, a save has shared that just as the draft would be,
+// and later saves would inherit those readers.
 func (d *Draft) PreviousServes() bool {
 	current, presentErr := present(d.store.file)
 	named, nameErr := os.Stat(d.store.file)
 	previous, statErr := d.Previous.Stat()
 	readers, readersErr := readersOf(d.Previous)
+	last, lastErr := d.lastReaders()
 	opening, err := d.dirMode()
-	return errors.Join(presentErr, nameErr, statErr, readersErr, err) == nil && current == d.follows && os.SameFile(named, previous) &&
+	return errors.Join(presentErr, nameErr, statErr, readersErr, lastErr, err) == nil && current == d.follows && os.SameFile(named, previous) &&
 		!d.store.lacks(current) && d.store.receiptFor(current).Readers == readers &&
-		readers == d.Readers && previous.Mode() == 0o400|readers.Mode && opening == 0
+		readers == d.Readers && readers == last && previous.Mode() == 0o400|readers.Mode && opening == 0
 }
 
 // Discard removes the draft, unless it has been published, and closes its files.
