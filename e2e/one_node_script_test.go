@@ -29,3 +29,26 @@ END
 done`, "private-tmp")
 	assert.Equal(t, "cached\ncached\n", c.stdout)
 }
+
+func TestTheScriptOfOneNodeCanStartACacheAsItsJobEnds(t *testing.T) {
+	c := inCentre(t, `(await test -e begun; scancel --user=scientist) &
+batch --nodes=1 <<'END'
+#!/bin/bash
+trap 'treecache run -q -- cat {treecache}/shared/storage/env/data; exit' TERM
+touch begun
+while :; do sleep 0.1 & wait; done
+END`, "work-on-storage")
+	assert.Equal(t, "cached\n", c.stdout)
+}
+
+func TestTheScriptOfOneNodeIsServedFromAMountThatStepsLack(t *testing.T) {
+	c := inCentre(t, `mkdir image mnt; touch image/program
+(await test -s script; nsenter --target "$(<script)" --mount sh -c 'mount --make-rslave / && mount --bind /shared/image /shared/mnt'; touch mounted) &
+batch --nodes=1 <<'END'
+#!/bin/bash
+echo $$ >script
+until [ -e mounted ]; do sleep 0.05; done
+treecache run -q -- ls {treecache}/shared/mnt
+END`, "private-tmp", "work-on-storage")
+	assert.Equal(t, "program\n", c.stdout)
+}

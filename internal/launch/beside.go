@@ -26,7 +26,7 @@ func (f *Fleet) stayBesideScript(ctx context.Context) {
 	line, _ := cmdline.Parse(f.command)
 	step := os.Getenv(stepVariable) // in a batch script it is unset, or negative
 	isScript := slices.Equal(f.hosts, []string{os.Getenv("SLURMD_NODENAME")}) && (step == "" || step[0] == '-')
-	if isSlurm && byShells && isScript && !line.Srun && (hasLeftJobsIDs() || hasOwnMounts() && !f.stepSharesMounts(ctx, s)) {
+	if isSlurm && byShells && isScript && !line.Srun && (hasLeftJobsIDs() || !f.stepCanServe(ctx, s)) {
 		s.alone = true
 		f.allocation.executor, f.transport = s, shells{s}
 	}
@@ -38,22 +38,33 @@ func hasLeftJobsIDs() bool {
 	return len(strings.Fields(ids)) == 2 && ids != fmt.Sprint(os.Getuid(), os.Getgid())
 }
 
-// hasOwnMounts reports whether this process sees storage that the user has mounted.
-func hasOwnMounts() bool {
-	mounts, _ := mounttable.Read(nil) // the plan has read them
-	return slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool {
-		return m.FSType != "fuse.treecache" && slices.Contains(strings.Split(m.VFSOptions, ","), fmt.Sprint("user_id=", os.Getuid()))
-	})
-}
-
-// stepSharesMounts starts a step, and reports whether that is in this process's mount namespace.
-func (f *Fleet) stepSharesMounts(ctx context.Context, s slurm) bool {
-	const namespace = "/proc/self/ns/mnt"
+// stepCanServe starts a step, and reports whether that has all of this process's mounts. A job that is ending gets no step.
+func (f *Fleet) stepCanServe(ctx context.Context, s slurm) bool {
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
-	own, _ := os.Readlink(namespace) // or else it matches nothing
-	its, err := shells{s}.output(ctx, f, f.hosts[0], "readlink", namespace)
-	return err == nil && string(its) == own+"\n"
+	table, err := shells{s}.output(ctx, f, f.hosts[0], "cat", "/proc/self/mountinfo")
+	if err != nil {
+		return false
+	}
+	notCache := mountinfo.FilterFunc(func(m *mountinfo.Info) (skip, stop bool) { return m.FSType == "fuse.treecache", false })
+	own, _ := mounttable.Read(notCache) // the plan has read them
+	its, err := mounttable.Parse(table, notCache)
+	return err == nil && hasAll(its, own)
+}
+
+// hasAll reports whether one table of mounts is of another's namespace, or has as many at each of its mount points.
+// What is mounted there may differ, since each step can have a /tmp of its own.
+func hasAll(its, own []*mountinfo.Info) bool {
+	ids, spare := map[int]bool{}, map[string]int{}
+	for _, m := range its {
+		ids[m.ID] = true
+		spare[m.Mountpoint]++
+	}
+	isSame := slices.ContainsFunc(own, func(m *mountinfo.Info) bool { return m.Mountpoint == "/" && ids[m.ID] })
+	return isSame || !slices.ContainsFunc(own, func(m *mountinfo.Info) bool {
+		spare[m.Mountpoint]--
+		return spare[m.Mountpoint] < 0
+	})
 }
 
 // showPrefix mounts the prefix for the script too, if this host's node has mounted it in another namespace.

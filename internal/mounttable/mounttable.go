@@ -23,6 +23,11 @@ func Of(procDir string, filter mountinfo.FilterFunc) ([]*mountinfo.Info, error) 
 	if err != nil {
 		return nil, err
 	}
+	return Parse(table, filter)
+}
+
+// Parse is Read for a table's text.
+func Parse(table []byte, filter mountinfo.FilterFunc) ([]*mountinfo.Info, error) {
 	var readable bytes.Buffer
 	for line := range bytes.Lines(table) {
 		readable.Write(shorten(line))
