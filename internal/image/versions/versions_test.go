@@ -78,7 +78,7 @@ func replacedBefore(t *testing.T, file string, then time.Time) (paths []string) 
 }
 
 func pointAt(t *testing.T, file, version string) {
-	require.NoError(t, errors.Join(os.Remove(file), os.Symlink(filepath.Join(filepath.Base(Dir(file)), filepath.Base(version)), file)))
+	require.NoError(t, errors.Join(os.Symlink(filepath.Join(filepath.Base(Dir(file)), filepath.Base(version)), file+".new"), os.Rename(file+".new", file)))
 }
 
 func TestPublishingLeavesTheEarlierVersionUntouched(t *testing.T) {
