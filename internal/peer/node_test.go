@@ -106,10 +106,7 @@ func TestAParentsDamagedCopyIsDroppedAndTheItemComesFromElsewhere(t *testing.T) 
 	j := startJob(t, 12, 1)
 	leaf, parent := j.leaf()
 	require.NoError(t, j.read(parent, 0))
-	j.eventually("two keepers", func() bool {
-		keepers := parent.topology.Keepers(j.id(j.chunk(0)))
-		return j.keeps(keepers[0]) && j.keeps(keepers[1])
-	})
+	j.twoCopies()
 	parent.store.Unchecked(j.id(j.chunk(0)))[item.ChunkSize/2]++
 	require.NoError(t, j.read(leaf, 0))
 	require.Equal(t, len(j.content), j.bytesFetched())
@@ -177,10 +174,9 @@ func TestKeepersMendTheCopiesOfOneThatIsLostOrReplaced(t *testing.T) {
 	kept := func(last, spare topology.Node) func() bool {
 		return func() bool { return j.keeps(last) && j.keeps(spare) }
 	}
-	j.eventually("two copies", kept(keepers[0], keepers[1]))
-
-	j.nodes[keepers[0]].kill()
-	j.boot(j.nodes[keepers[0]])
+	wiped := j.nodes[j.twoCopies()[0]]
+	wiped.kill()
+	j.boot(wiped)
 	j.eventually("a copy on the empty disk", kept(keepers[0], keepers[1]))
 
 	j.lose(keepers[0])
@@ -235,8 +231,7 @@ func TestANewRootFetchesNothingThatIsKept(t *testing.T) {
 	j := startJob(t, 8, 2)
 	old := j.root()
 	require.NoError(t, j.read(old, 0))
-	keepers := old.topology.Keepers(j.id(j.chunk(0)))
-	j.eventually("two copies", func() bool { return j.keeps(keepers[0]) && j.keeps(keepers[1]) })
+	j.twoCopies()
 	j.lose(old.self)
 	for _, n := range j.nodes {
 		if n != old {

@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/ledger"
+	"kestrel.example/treecache/internal/peer/store"
 )
 
 // filled returns a job whose input takes so many percent of its caches.
@@ -210,4 +211,17 @@ func TestManyItemsOnTheirLastFetchShareTheSearchOfTheJob(t *testing.T) {
 	require.Empty(t, w.errors)
 	require.Zero(t, w.fetches[salt.ID(found)])
 	require.Less(t, w.messages-messages, int64(nodes*items)) // half of one survey each
+}
+
+func TestANewItemIsKeptByItsFirstTwoKeepers(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 8})
+	keys := w.files("f", 16, item.ChunkSize)
+	w.readAgain(keys)
+	w.wait(time.Second)
+	for _, key := range keys {
+		for place, keeper := range w.topology.Keepers(salt.ID(key)) {
+			require.Equal(t, place < 2, w.all[keeper].cache.Class(salt.ID(key)) == store.Last, "keeper %d of %v", place, key)
+		}
+	}
 }
