@@ -202,7 +202,7 @@ func words(text string) []string {
 // A systemCall is what a caller waits in.
 type systemCall struct {
 	number int
-	args   [5]uint64
+	args   [6]uint64
 }
 
 // Numbers that stand for no system call.
@@ -233,7 +233,7 @@ func (c caller) glance() systemCall {
 
 func parseCall(text string) systemCall {
 	s := systemCall{number: unknownCall}
-	_, _ = fmt.Sscan(text, &s.number, &s.args[0], &s.args[1], &s.args[2], &s.args[3], &s.args[4]) // as many as there are
+	_, _ = fmt.Sscan(text, &s.number, &s.args[0], &s.args[1], &s.args[2], &s.args[3], &s.args[4], &s.args[5]) // as many as there are
 	return s
 }
 
@@ -314,6 +314,42 @@ func (c caller) startOf(call systemCall) (start uint64, isRead bool) {
 	return 0, false
 }
 
+// rangeOf returns the part of a file that c's call needs, and reports whether the call tells that.
+func (c caller) rangeOf(call systemCall) (start, length uint64, told bool) {
+	if call.number == unix.SYS_READ || call.number == unix.SYS_PREAD64 {
+		start, _ = c.startOf(call)
+		return start, call.args[2], true
+	}
+	return call.mappedRange(func() string { return c.file("maps") })
+}
+
+// mappedRange is rangeOf for a call that uses a mapping. It may ask for its process's maps.
+func (s systemCall) mappedRange(maps func() string) (start, length uint64, told bool) {
+	if length, told = s.bytesTouched(); told {
+		switch s.number {
+		case unix.SYS_MMAP:
+			return s.args[5], length, true
+		case unix.SYS_MADVISE, unix.SYS_MLOCK, unix.SYS_MLOCK2:
+			return mappedAt(maps(), s.args[0], length)
+		case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_SENDTO:
+			return mappedAt(maps(), s.args[1], length)
+		}
+	}
+	return 0, 0, false
+}
+
+// mappedAt returns the part of a file that some memory shows, up to the end of its first mapping. See proc_pid_maps(5).
+func mappedAt(maps string, address, size uint64) (start, length uint64, found bool) {
+	for line := range strings.Lines(maps) {
+		var from, to, ino uint64
+		var rights, disk string
+		if _, err := fmt.Sscanf(line, "%x-%x %s %x %s %d", &from, &to, &rights, &start, &disk, &ino); err == nil && from <= address && address < to {
+			return start + address - from, min(size, to-address), ino != 0
+		}
+	}
+	return 0, 0, false
+}
+
 // creates reports whether a call looks a name up in order to make it. The kernel refuses
 // writes without telling a read-only file system, and that lookup is the only sign of one.
 func (s systemCall) creates() bool {
@@ -355,4 +391,9 @@ func (s systemCall) writes() bool {
 func (s systemCall) makesSymlink() bool {
 	const oldSymlink = 88
 	return s.number == unix.SYS_SYMLINKAT || runtime.GOARCH == "amd64" && s.number == oldSymlink
+}
+
+func (s systemCall) makesLink() bool {
+	const oldLink = 86
+	return s.number == unix.SYS_LINKAT || runtime.GOARCH == "amd64" && s.number == oldLink
 }

@@ -98,6 +98,42 @@ func TestTheRequestsOfOneReadShareADeadline(t *testing.T) {
 	})
 }
 
+func TestBriefWaitsOfOneReadAddUp(t *testing.T) {
+	const page, brief = 4096, slow / 2
+	for name, longAt := range map[string]uint64{"before them": 0, "after them": 100, "never": 1 << 20} {
+		withTimer(t, nil, func(t *testing.T, tm *timer) {
+			start := time.Now()
+			for i := uint64(0); i < usualRead/page && tm.fs.Counters.errors.Load() == 0; i++ {
+				if i == longAt {
+					tm.read(i*page, page, 20*time.Second)
+				} else {
+					tm.read(i*page, page, brief+time.Microsecond)
+				}
+			}
+			assert.Equal(t, callPatience, time.Since(start), "a long wait comes %s", name)
+		})
+	}
+}
+
+func TestBriefWaitsOfManyReadsDoNotAddUp(t *testing.T) {
+	const size = 1 << 17
+	for name, offsetOf := range map[string]func(i uint64) uint64{
+		"a stream":       func(i uint64) uint64 { return i * size },
+		"in reverse":     func(i uint64) uint64 { return (1000 - i) * size },
+		"the same again": func(uint64) uint64 { return size },
+		"short epochs":   func(i uint64) uint64 { return i % 5 * size },
+	} {
+		withTimer(t, nil, func(t *testing.T, tm *timer) {
+			for i := range uint64(1000) {
+				tm.read(offsetOf(i), size, slow/2)
+			}
+			assert.LessOrEqual(t, len(tm.fs.history.briefReads[0]), longestRead/size+1, name)
+			assert.Greater(t, tm.read(offsetOf(1000), size, forGood), patience-gap, name)
+			assert.Len(t, tm.fs.history.outcomes, 1, "%s: only that one has failed", name)
+		})
+	}
+}
+
 func TestASlowStreamDoesNotRunOutOfTime(t *testing.T) {
 	withTimer(t, nil, func(t *testing.T, tm *timer) {
 		for chunk := range uint64(100) {
@@ -197,7 +233,7 @@ func TestRequestsThatDoNotWaitLeaveNoHistory(t *testing.T) {
 		for range 100 {
 			tm.lookup(fuse.FUSE_ROOT_ID, "link", 0)
 		}
-		assert.Len(t, slices.Collect(tm.fs.history.latestFirst(0)), 1+maxLinks)
+		assert.Len(t, slices.Collect(tm.fs.history.latestFirst(question{name: "next"})), 1+maxLinks)
 	})
 }
 

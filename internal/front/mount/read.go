@@ -9,7 +9,6 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
 )
@@ -48,9 +47,8 @@ func (w *wait) Needed() (off, end int64) {
 	}
 	w.fs.beforeWait()
 	call := w.caller.glance()
-	if call.number == unix.SYS_READ || call.number == unix.SYS_PREAD64 {
-		start, _ := w.caller.startOf(call)
-		if to := start + min(call.args[2], item.MaxOffset); start < w.off+item.MinPiece && w.end < to+item.MinPiece {
+	if start, length, told := w.caller.rangeOf(call); told {
+		if to := start + min(length, item.MaxOffset); start < w.off+item.MinPiece && w.end < to+item.MinPiece {
 			return int64(start), int64(to)
 		}
 	} else if call.readsUntold() || call.number == unknownCall && (w.caller == 0 || w.caller.isHidden()) {
@@ -97,6 +95,9 @@ func (fs *fileSystem) read(in *fuse.ReadIn, arrived time.Time, buf []byte) (int,
 	}
 	if w.finish(err, item.Entry{}); err != nil {
 		return 0, fs.fail(w.question, err)
+	}
+	if w.hasWaited() && !w.byWarmer {
+		fs.history.addBrief(w.question)
 	}
 	if counted {
 		fs.Counters.readBytes.Add(int64(len(buf)))

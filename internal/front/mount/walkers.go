@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A mkdir locks its directory, even on a read-only mount, and can wait for a lookup there that fails. Walks
+// A mkdir locks its directory, even on a read-only mount, and can wait long for a lookup there. Walks
 // then queue behind it in the kernel, and make no request until it ends. Only /proc tells them from later
 // calls, which must have a wait of their own, or errors would outlast an outage.
 
