@@ -60,9 +60,10 @@ func TestOnlyACallThatQueuedBehindAFailedLookupInheritsItsWait(t *testing.T) {
 	start("mkdir", dir+"/held-by-mkdir")
 	blocker := <-top.asked
 	rank := start("python3", "-c", "import os, sys\nfor p in sys.argv[1:]: os.path.exists(p)", dir+"/held-queued", dir+"/held-later")
+	time.Sleep(slow) // a lookup that fails sooner passes on no wait
 	require.Eventually(t, func() bool {
 		c := caller(rank.Process.Pid)
-		return slices.Contains(sleepers(), c) && c.askedPath() == dir+"/held-queued"
+		return c.askedPath() == dir+"/held-queued" && slices.Contains(sleepers(), c)
 	}, patience, slow)
 	blocker.queue.find = func() walkers { // other tests' threads could pass for ranks that wait
 		found := findWalkers()
