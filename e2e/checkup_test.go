@@ -55,3 +55,11 @@ doctor typo`, "treecache")
 		}
 	}
 }
+
+func TestDoctorFailsInAJobThatItsNodeGivesNoCache(t *testing.T) {
+	c := inCentre(t, `rm /etc/treecache/site.conf
+as-user srun --nodes=1 treecache doctor >job || echo failed
+await idle`, "treecache")
+	assert.Equal(t, "failed\n", c.stdout)
+	assert.Regexp(t, `FAILED +this job.*site.conf`, c.file(t, "job"))
+}

@@ -32,12 +32,18 @@ const (
 	samples = "/usr/share/treecache"
 )
 
+const thisJob = doctor.Topic("this job")
+
 const restartView = "run `systemctl enable treecache-view` and `systemctl restart treecache-view`, and see `journalctl -u treecache-view`"
 
 // Examine runs every check. It has no findings on a machine with no installation.
 // CheckDefaults says whether a launch would take them.
 func Examine(checkDefaults func([]site.Default) error) []doctor.Finding {
 	const t = doctor.Topic("site.conf")
+	_, asked := door.Ask()
+	if j, err := door.ReadJob(); err == nil && int(j.UID) == os.Getuid() && asked != nil && !errors.Is(asked, door.ErrNoHolder) {
+		return []doctor.Finding{thisJob.Fail(asked, "staff should complete the installation on this node")}
+	}
 	config, err := site.ReadConfig(site.ConfigFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -49,10 +55,10 @@ func Examine(checkDefaults func([]site.Default) error) []doctor.Finding {
 		findings = append(findings, checkRecords(config.Records))
 	}
 	if _, err := exec.LookPath("scontrol"); err == nil {
-		findings = append(findings, checkSlurm())
+		findings = append(findings, checkSlurm()...)
 	}
-	if _, err := door.Ask(); err == nil || os.Getenv("SLURM_JOB_ID") != "" {
-		findings = append(findings, checkJob(err))
+	if asked == nil || os.Getenv("SLURM_JOB_ID") != "" {
+		findings = append(findings, checkJob(asked))
 	}
 	return findings
 }
@@ -144,40 +150,42 @@ func viewIsStopped() bool {
 	})
 }
 
-func checkSlurm() doctor.Finding {
+func checkSlurm() (findings []doctor.Finding) {
 	const t = doctor.Topic("slurm.conf")
 	const remedy = "add the lines of " + samples + "/slurm.conf, and restart slurmctld and each slurmd"
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
 	shown, err := exec.CommandContext(ctx, "scontrol", "show", "config").Output()
 	if err != nil {
-		return t.Warn(fmt.Errorf("scontrol show config: %w", err), "try again when slurmctld answers")
+		return append(findings, t.Warn(fmt.Errorf("scontrol show config: %w", err), "try again when slurmctld answers"))
 	}
 	has := func(setting, value string) bool {
 		return regexp.MustCompile(`(?m)^` + setting + `(\[\d+\])? *=.*` + value).Match(shown)
 	}
 	if !has("PrologFlags", "Contain") {
-		return t.Fail("PrologFlags lacks Contain", remedy)
+		findings = append(findings, t.Fail("PrologFlags lacks Contain", remedy))
 	}
 	for _, setting := range []string{"Prolog", "Epilog", "SrunProlog", "SrunEpilog"} {
 		if hook := hooks + "/" + strings.ToLower(setting); !has(setting, hook) {
-			return t.Warn(setting+" is not "+hook, "see that the centre's own "+setting+" calls it, or "+remedy)
+			findings = append(findings, t.Warn(setting+" is not "+hook, "see that the centre's own "+setting+" calls it, or "+remedy))
 		}
 	}
 	if !has("PrologFlags", "DeferBatch") {
-		return t.Warn("PrologFlags lacks DeferBatch, so a job that uses "+door.Prefix+" at once is cancelled if the prolog is slow on half of its nodes", remedy)
+		findings = append(findings, t.Warn("PrologFlags lacks DeferBatch, so a job that uses "+door.Prefix+" at once is cancelled if the prolog is slow on half of its nodes", remedy))
 	}
 	if has("PreemptMode", "SUSPEND") {
-		return t.Warn(door.Prefix+" is storage in each job that can be preempted by suspension", "give each partition that needs the cache another PreemptMode, such as OFF")
+		findings = append(findings, t.Warn(door.Prefix+" is storage in each job that can be preempted by suspension", "give each partition that needs the cache another PreemptMode, such as OFF"))
 	}
-	return t.OK("Slurm calls all four hooks")
+	if findings == nil {
+		return append(findings, t.OK("Slurm calls all four hooks"))
+	}
+	return findings
 }
 
 // checkJob takes the result of asking the job's holder.
 func checkJob(asked error) doctor.Finding {
-	const t = doctor.Topic("this job")
 	if asked != nil {
-		return t.Warn(door.Prefix+" is storage here, and not a cache", "submit it with --exclusive; if it has whole nodes already, staff should see that the prolog runs")
+		return thisJob.Warn(door.Prefix+" is storage here, and not a cache", "submit it with --exclusive; if it has whole nodes already, staff should see that the prolog runs")
 	}
-	return t.OK("%s is its cache", door.Prefix)
+	return thisJob.OK("%s is its cache", door.Prefix)
 }
