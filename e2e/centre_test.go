@@ -67,6 +67,21 @@ func inCentre(t *testing.T, script string, quirks ...string) centre {
 		t.Skip("needs the packages that testbed/slurm/cluster names")
 	}
 	t.Parallel()
+	c := runCentre(t, script, quirks)
+	// Slurm's controller has died in about one centre of thousands. Such a run says nothing of treecache.
+	if c.code != 0 && strings.Contains(c.stderr, "cluster: slurmctld has died") {
+		t.Logf("building the centre once more, after:\n%s", c.stderr)
+		c = runCentre(t, script, quirks)
+	}
+	require.Zero(t, c.code, "%s%s", c.stdout, c.stderr)
+	assert.Empty(t, c.file(t, "leftovers"))
+	assert.NotContains(t, c.stderr, notSpoiled)
+	t.Log(c.stderr)
+	return c
+}
+
+func runCentre(t *testing.T, script string, quirks []string) centre {
+	t.Helper()
 	c := centre{shared: t.TempDir()}
 	for name, content := range map[string]string{
 		"backing/env/data": "cached\n",
@@ -90,10 +105,6 @@ func inCentre(t *testing.T, script string, quirks ...string) centre {
 		}
 	}
 	c.result = startProgram(t, "env", append(settings, "../testbed/slurm/cluster", "4", c.shared, "bash", "-c", script)...).wait(t)
-	require.Zero(t, c.code, "%s%s", c.stdout, c.stderr)
-	assert.Empty(t, c.file(t, "leftovers"))
-	assert.NotContains(t, c.stderr, notSpoiled)
-	t.Log(c.stderr)
 	return c
 }
 
