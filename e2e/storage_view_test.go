@@ -91,7 +91,7 @@ later flags: ro,nosuid,nodev,noexec,relatime
 parent's owner: cached
 closed parent: Permission denied
 after a crash: Read-only file system
-stopped: No such file or directory
+stopped: cached
 real storage: cached
 restarted: cached
 mounted first: cached

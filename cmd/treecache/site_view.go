@@ -12,7 +12,8 @@ func init() {
 		Use:   "view [--once]",
 		Short: "Show shared storage under /treecache, for all but jobs that have the node to themselves",
 		Long: `Mount the storage that ` + site.ConfigFile + ` lists under /treecache, and make
-later mounts there read-only too. SIGTERM removes the view.`,
+later mounts there read-only too. The view stays when this ends;
+"umount --lazy /treecache" removes it.`,
 		Example: `  systemctl enable --now treecache-view`,
 		Args:    takes(0),
 		RunE: func(c *cobra.Command, _ []string) error {

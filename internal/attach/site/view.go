@@ -49,7 +49,8 @@ func MountView(c Config) error {
 	return v.update()
 }
 
-// ServeView does the same after each change of the machine's mounts. It removes the view when ctx ends.
+// ServeView does the same after each change of the machine's mounts. When ctx ends it leaves the view,
+// since files would be missing until the next service had started.
 func ServeView(ctx context.Context, c Config) error {
 	v, err := openView(c)
 	if err != nil {
@@ -76,7 +77,7 @@ func ServeView(ctx context.Context, c Config) error {
 		// This fails only for a signal.
 		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}, {Fd: int32(ended.Fd())}}, retry, nil)
 	}
-	return v.unmount()
+	return nil
 }
 
 // mountsOnPrefix returns the view's top and, if a job holds the prefix, that job's mounts.
@@ -114,6 +115,9 @@ func (v *view) update() error {
 	mounts, err := mounttable.Read(nil)
 	if err != nil {
 		return err
+	}
+	if v.writable {
+		v.allowWrites(mounts)
 	}
 	failed := v.restrict(mounts)
 	entries, err := os.ReadDir("/")
@@ -269,22 +273,4 @@ func isEntered(dir string) bool {
 // unbind removes the uppermost mount on a directory of the view. Open files keep it until they are closed.
 func (v *view) unbind(dir string) error {
 	return unix.Unmount(fmt.Sprint("/proc/self/fd/", v.top, dir), unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW)
-}
-
-// unmount removes the view, but for binds that are entered, which the next service takes over.
-// Beneath a job's mounts it leaves the top, since they would go with it.
-func (v *view) unmount() error {
-	mounts, err := mounttable.Read(mountinfo.PrefixFilter(door.Prefix))
-	if err != nil {
-		return err
-	}
-	for _, m := range mounts {
-		if dir := strings.TrimPrefix(m.Mountpoint, door.Prefix); strings.Count(dir, "/") == 1 && !isEntered(m.Mountpoint) {
-			err = errors.Join(err, v.unbind(dir))
-		}
-	}
-	if left, _ := mounttable.Read(mountinfo.PrefixFilter(door.Prefix)); len(left) == 1 {
-		return errors.Join(err, unix.Unmount(door.Prefix, unix.MNT_DETACH))
-	}
-	return err
 }

@@ -38,14 +38,22 @@ func (v *view) flags() uint64 {
 	return unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | unix.MOUNT_ATTR_RDONLY
 }
 
-// restrict gives each mount in the view those flags, and its original's. It is needed again and again,
-// because the kernel repeats a mount with the flags that it has at first, and repeats no remount.
-func (v *view) restrict(mounts []*mountinfo.Info) (failed error) {
-	type original struct{ path, group string }
+// An original is a mount, by its path in the view and its peer group.
+type original struct{ path, group string }
+
+// originalsOf returns the restrictions of each.
+func originalsOf(mounts []*mountinfo.Info) map[original]uint64 {
 	originals := map[original]uint64{}
 	for _, m := range mounts {
 		originals[original{door.Prefix + m.Mountpoint, peerGroup(m, "shared:")}] = restrictionsOf(m)
 	}
+	return originals
+}
+
+// restrict gives each mount in the view those flags, and its original's. It is needed again and again,
+// because the kernel repeats a mount with the flags that it has at first, and repeats no remount.
+func (v *view) restrict(mounts []*mountinfo.Info) (failed error) {
+	originals := originalsOf(mounts)
 	var common uint64
 	own := map[*mountinfo.Info]uint64{}
 	for _, m := range mounts {
@@ -68,15 +76,30 @@ func (v *view) restrict(mounts []*mountinfo.Info) (failed error) {
 		if flags == 0 {
 			continue
 		}
-		if err := v.restrictOne(m, flags); err != nil {
+		if err := v.changeOne(m, unix.MountAttr{Attr_set: flags}); err != nil {
 			failed = errors.Join(failed, fmt.Errorf("give %q its flags, which takes no file open for writing there: %w", m.Mountpoint, err))
 		}
 	}
 	return failed
 }
 
-// restrictOne is the only place where the view looks up a path on storage. It follows no symlink.
-func (v *view) restrictOne(m *mountinfo.Info, flags uint64) error {
+// allowWrites lifts "ro" from each mount whose original lacks it, as an earlier configuration may have left it.
+func (v *view) allowWrites(mounts []*mountinfo.Info) {
+	originals := originalsOf(mounts)
+	for _, m := range mounts {
+		group := peerGroup(m, "master:")
+		flags, found := originals[original{m.Mountpoint, group}]
+		if !found { // a directory of the root file system
+			flags, found = originals[original{door.Prefix + "/", group}]
+		}
+		if found && group != "" && job.Within(m.Mountpoint, door.Prefix) && restrictionsOf(m)&^flags&unix.MOUNT_ATTR_RDONLY != 0 {
+			_ = v.changeOne(m, unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY}) // one that root cannot reach stays read-only
+		}
+	}
+}
+
+// changeOne is the only place where the view looks up a path on storage. It follows no symlink.
+func (v *view) changeOne(m *mountinfo.Info, attr unix.MountAttr) error {
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS}
 	at, err := unix.Openat2(v.top, "."+strings.TrimPrefix(m.Mountpoint, door.Prefix), &how)
 	if err != nil {
@@ -87,5 +110,5 @@ func (v *view) restrictOne(m *mountinfo.Info, flags uint64) error {
 	if err := unix.Statx(at, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &s); err != nil || s.Mnt_id != uint64(m.ID) {
 		return err // nil if another mount hides it
 	}
-	return unix.MountSetattr(at, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: flags})
+	return unix.MountSetattr(at, "", unix.AT_EMPTY_PATH, &attr)
 }
