@@ -26,10 +26,14 @@ func (f *Fleet) stayBesideScript(ctx context.Context) {
 	line, _ := cmdline.Parse(f.command)
 	step := os.Getenv(stepVariable) // in a batch script it is unset, or negative
 	isScript := slices.Equal(f.hosts, []string{os.Getenv("SLURMD_NODENAME")}) && (step == "" || step[0] == '-')
-	if isSlurm && byShells && isScript && !line.Srun && (hasLeftJobsIDs() || !f.stepCanServe(ctx, s)) {
-		s.alone = true
-		f.allocation.executor, f.transport = s, shells{s}
+	if !isSlurm || !byShells || !isScript || line.Srun {
+		return
 	}
+	if s.alone = hasLeftJobsIDs(); !s.alone && !f.stepCanServe(ctx, s) {
+		s.withPlugins = true // one of which may have made the script's mounts
+		s.alone = !f.stepCanServe(ctx, s)
+	}
+	f.allocation.executor, f.transport = s, shells{s}
 }
 
 // hasLeftJobsIDs reports whether this process has another group or user than its job, as after sg or in a user namespace.

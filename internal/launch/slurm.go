@@ -22,6 +22,8 @@ type slurm struct {
 	srunPath string
 	// alone says that the one host is this machine, and is reached with no step. See stayBesideScript.
 	alone bool
+	// withPlugins says that steps get the options that the job gave to Slurm's plugins.
+	withPlugins bool
 	// uncounted says that steps are started as an external launcher's, which leave their node idle for the user's own.
 	// Such a step ends on all nodes if one fails, so it is only for a job of one node.
 	uncounted bool
@@ -213,6 +215,9 @@ func (s slurm) srun(ctx context.Context, nodelist string, hosts, arguments []str
 	c := background(ctx, slices.Concat([]string{s.srunPath}, stepOptions, nodes, arguments))
 	// With OOMKillStep, a process that runs out of memory on one node would end the step on all. Releases before 24.11 refuse the option, but ignore its variable.
 	c.Env = append(slurmEnviron(), "SLURM_OOM_KILL_STEP=0")
+	if s.withPlugins {
+		c.Env = append(c.Env, slices.DeleteFunc(os.Environ(), func(setting string) bool { return !strings.HasPrefix(setting, "SLURM_SPANK_") })...)
+	}
 	return c
 }
 

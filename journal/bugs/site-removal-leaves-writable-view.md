@@ -15,4 +15,4 @@ Case: `site-removal-leaves-writable-view`. Group: `later`. Status: fixed.
 
 **Fix.** `before-removal` detaches the view, unless a job's mounts lie over it.
 
-**Test.** `TestAViewThatIsInUseFollowsWritableOnAndGoesWithThePackage`. The case is right in 5 of 5 runs.
+**Test.** `TestAViewThatIsInUseFollowsWritableOnAndGoesWithThePackage` failed without the fixes, at its first check. The case is right in 5 of 5 runs, once amended to run the real `before-removal` in place of its imitation.

@@ -5,7 +5,7 @@
 d=$(mktemp -d -p /var/tmp); trap 'rm -rf "$d"' EXIT; chmod 755 "$d"; mkdir "$d/bin"; cp "${TREECACHE:?}" "$d/bin/treecache" || exit 2
 cat >"$d/main.sh" <<'MAIN'
 mount --mkdir -t tmpfs none /projects && touch /projects/x || exit 2
-sleep 2; kill $(</run/cluster/login.view.pid); sleep 2; treecache site view --once || exit 2 # storage comes first, as at boot
+sleep 2; kill $(</run/cluster/login.view.pid); sleep 2; umount --lazy /treecache; treecache site view --once || exit 2 # storage comes first, as at boot
 [ -n "$CONTROL" ] || prefix=/treecache
 exec 5<$prefix/projects/x || exit 2
 ! umount /projects || exit 10
