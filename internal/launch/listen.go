@@ -100,7 +100,7 @@ func Listen(holder *door.Listener, version string) (err error) {
 	go s.joinWhenDue(ctx, holder.Wanted)
 	<-holder.Ended
 	s.outlastRanks(holder.KillWait)
-	cancel()
+	s.own.endStarter(cancel)
 	err = errors.Join(port.Close(), Tidy())
 	s.killAgents()
 	return err

@@ -68,6 +68,20 @@ func (s *server) start(ctx context.Context, use FirstUse) ([]byte, error) {
 	})
 }
 
+// endStarter gives any starter a moment to clear its directory away, and calls kill. It then waits for it
+// to die, since until then it has that directory locked.
+func (o *ownStart) endStarter(kill func()) {
+	wait := func() {
+		select {
+		case <-o.starting.DoChan("", func() (any, error) { return nil, nil }): //nolint:nilnil // none is running
+		case <-time.After(time.Second):
+		}
+	}
+	wait()
+	kill()
+	wait()
+}
+
 // await returns what has been decided, which find may bring about. It returns nil rather than keep a caller waiting for too long.
 func (o *ownStart) await(calls *singleflight.Group, find func() error) ([]byte, error) {
 	var err error
