@@ -68,8 +68,8 @@ func inCentre(t *testing.T, script string, quirks ...string) centre {
 	}
 	t.Parallel()
 	c := runCentre(t, script, quirks)
-	// Slurm's controller has died in about one centre of thousands. Such a run says nothing of treecache.
-	if c.code != 0 && strings.Contains(c.stderr, "cluster: slurmctld has died") {
+	// Slurm's controller has died in about one centre of thousands. Before any job has begun, that says nothing of treecache.
+	if c.code != 0 && strings.Contains(c.stderr, "slurmctld has died before starting a job") {
 		t.Logf("building the centre once more, after:\n%s", c.stderr)
 		c = runCentre(t, script, quirks)
 	}
