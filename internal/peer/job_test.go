@@ -220,12 +220,14 @@ func (j *testJob) keeps(n topology.Node) bool {
 	return j.nodes[n].store.Class(j.id(j.chunk(0))) == store.Last
 }
 
-// twoCopies waits until two keepers have the first chunk, and returns them. They need not
-// be its first two, since one that is slow to answer is passed over.
-func (j *testJob) twoCopies() (holders []topology.Node) {
+// twoCopies waits until two keepers other than those lost have the first chunk, and returns them.
+// They need not be its first two, since one that is slow to answer is passed over.
+func (j *testJob) twoCopies(lost ...topology.Node) (holders []topology.Node) {
 	j.Helper()
 	j.eventually("two copies", func() bool {
-		holders = slices.DeleteFunc(j.nodes[0].topology.Keepers(j.id(j.chunk(0))), func(n topology.Node) bool { return !j.keeps(n) })
+		holders = slices.DeleteFunc(j.nodes[0].topology.Keepers(j.id(j.chunk(0))), func(n topology.Node) bool {
+			return slices.Contains(lost, n) || !j.keeps(n)
+		})
 		return len(holders) >= 2
 	})
 	return holders

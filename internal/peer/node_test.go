@@ -170,17 +170,13 @@ func TestAFullCacheCanStillPassALargeFileThroughOnce(t *testing.T) {
 func TestKeepersMendTheCopiesOfOneThatIsLostOrReplaced(t *testing.T) {
 	j := startJob(t, 8, 2)
 	require.NoError(t, j.read(j.root(), 0))
-	keepers := j.root().topology.Keepers(j.id(j.chunk(0)))
-	kept := func(last, spare topology.Node) func() bool {
-		return func() bool { return j.keeps(last) && j.keeps(spare) }
-	}
 	wiped := j.nodes[j.twoCopies()[0]]
 	wiped.kill()
 	j.boot(wiped)
-	j.eventually("a copy on the empty disk", kept(keepers[0], keepers[1]))
 
-	j.lose(keepers[0])
-	j.eventually("two copies without the first keeper", kept(keepers[1], keepers[2]))
+	lost := j.twoCopies()[0]
+	j.lose(lost)
+	j.twoCopies(lost)
 	require.Equal(t, item.ChunkSize, j.bytesFetched())
 }
 

@@ -225,3 +225,22 @@ func TestANewItemIsKeptByItsFirstTwoKeepers(t *testing.T) {
 		}
 	}
 }
+
+func TestMendedCopiesGoToTheFirstTwoKeepersThatAreUp(t *testing.T) {
+	t.Parallel()
+	w := start(t, setup{nodes: 8})
+	keys := w.files("f", 1, item.ChunkSize)
+	w.readAgain(keys)
+	w.wait(time.Second)
+	keepers := w.topology.Keepers(salt.ID(keys[0]))
+	keeps := func(place int) bool { return w.all[keepers[place]].cache.Class(salt.ID(keys[0])) == store.Last }
+
+	w.reboot(0, w.all[keepers[0]])
+	require.False(t, keeps(0))
+	w.wait(10 * time.Second)
+	require.True(t, keeps(0) && keeps(1), "a copy on the empty disk")
+
+	w.all[keepers[0]].kill()
+	w.wait(10 * time.Second)
+	require.True(t, keeps(1) && keeps(2), "two copies without the first keeper")
+}
