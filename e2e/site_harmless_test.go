@@ -139,8 +139,10 @@ await grep -q ' /treecache/shared/busy tmpfs ro' /proc/mounts`, "treecache",
 func TestOnlyWholeNodesGetACacheInAPartitionThatStaffHaveOpened(t *testing.T) {
 	onBothSlurms(t, func(t *testing.T, release string) {
 		c := inCentre(t, `scontrol update PartitionName=main OverSubscribe=NO
-for option in --quiet --exclusive; do as-user srun --ntasks=1 $option sh -c '[ -e /run/treecache/job/job.json ] && echo cache || echo storage'; done
-await idle; await clean`, "treecache", release)
-		assert.Equal(t, "storage\ncache\n", c.stdout)
+try() { as-user srun --ntasks=1 "$@" sh -c '[ -e /run/treecache/job/job.json ] && echo cache || echo storage'; await idle; await clean; }
+try --quiet; try --exclusive; try --cpus-per-task=2 --oversubscribe
+scontrol update PartitionName=main OverSubscribe=FORCE:2
+try --cpus-per-task=2`, "treecache", release)
+		assert.Equal(t, "storage\ncache\ncache\nstorage\n", c.stdout)
 	})
 }

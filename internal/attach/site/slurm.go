@@ -41,38 +41,51 @@ func SlurmJob() (j Job, whole bool, err error) {
 	j.Cancel, j.Env = door.SlurmCancel(j.ID, j.Restarts), []string{"SLURM_CONF=" + file}
 	j.ChecksScript, j.SlurmTime = !slices.Contains(conf.files, Hooks+"/taskprolog"), conf.fitted(5*time.Minute, "prologtimeout")
 	j.Needs = slices.Concat(conf.files, slurmPrograms())
-	whole = conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE"), jobsSharing(), j.askSharing)
+	whole = conf.givesWholeNodes(os.Getenv("SLURM_JOB_PARTITION"), j.Hosts, os.Getenv("SLURM_JOB_CPUS_PER_NODE"), jobsSharing(), &j)
 	return j, whole, nil
 }
 
-// askSharing has slurmctld tell the job's OverSubscribe, or returns "". The wait costs nothing, since no job starts while that is away.
-func (j *Job) askSharing() string {
+func (j *Job) sharingOfJob() string {
+	for row := range strings.Lines(j.askController("squeue", "--noheader", "--all", "--format=%A %h", "--jobs", j.ID)) { // an array's first ID gives all of its jobs
+		if sharing, found := strings.CutPrefix(row, j.ID+" "); found {
+			return strings.TrimSpace(sharing)
+		}
+	}
+	return ""
+}
+
+func (j *Job) sharingOfPartition(name string) string {
+	for setting := range strings.FieldsSeq(j.askController("scontrol", "--all", "show", "partition", name)) {
+		if sharing, found := strings.CutPrefix(setting, "OverSubscribe="); found {
+			return sharing
+		}
+	}
+	return ""
+}
+
+// askController returns the output of one of Slurm's commands. The wait costs nothing, since no job starts while slurmctld is away.
+func (j *Job) askController(command ...string) string {
 	end := time.Now().Add(j.SlurmTime)
 	defer func() { j.SlurmTime = time.Until(end) }()
 	ctx, cancel := context.WithTimeout(context.Background(), max(j.SlurmTime, door.Tick))
 	defer cancel()
 	for {
-		c := exec.CommandContext(ctx, "/usr/bin/env", "PATH="+searchPath(), "squeue", "--noheader", "--all", "--format=%A %h", "--jobs", j.ID)
+		c := exec.CommandContext(ctx, "/usr/bin/env", append([]string{"PATH=" + searchPath()}, command...)...)
 		c.Env, c.WaitDelay = j.Env, door.Tick
 		began := time.Now()
-		rows, err := c.Output()
-		for row := range strings.Lines(string(rows)) { // an array's first ID gives all of its jobs
-			if sharing, found := strings.CutPrefix(row, j.ID+" "); found {
-				return strings.TrimSpace(sharing)
-			}
-		}
-		if err == nil || time.Since(began) < door.Tick { // then it has not timed out
-			return ""
+		if output, err := c.Output(); err == nil || time.Since(began) < door.Tick { // then it has not timed out
+			return string(output)
 		}
 	}
 }
 
 // jobsSharing returns the job's OverSubscribe as it was until Slurm 26.05: NO only with whole nodes. Since then it is NO for most jobs.
 func jobsSharing() string {
-	switch os.Getenv("SLURM_JOB_EXCLUSIVE") {
-	case "":
-		return os.Getenv("SLURM_JOB_OVERSUBSCRIBE")
-	case "NODE", "TOPO":
+	sharing, exclusive := os.Getenv("SLURM_JOB_OVERSUBSCRIBE"), os.Getenv("SLURM_JOB_EXCLUSIVE")
+	switch {
+	case exclusive == "", sharing == "YES":
+		return sharing
+	case exclusive == "NODE", exclusive == "TOPO":
 		return "NO"
 	}
 	return "OK"

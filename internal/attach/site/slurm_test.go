@@ -84,7 +84,37 @@ func TestAnExternStepWithNoProcessHasItsCgroups(t *testing.T) {
 	assert.Equal(t, []string{"/sys/fs/cgroup/freezer/slurm/uid_1/job_7/step_extern"}, externCgroups("6:freezer:/slurm/uid_1/job_7\n5:memory:/\n"))
 }
 
-func noAnswer() string { return "" }
+// answers are what a controller says.
+type answers struct{ job, partition string }
+
+func (a answers) sharingOfJob() string { return a.job }
+
+func (a answers) sharingOfPartition(string) string { return a.partition }
+
+var noAnswer answers
+
+func TestAnExclusiveJobHasWholeNodesWhereOthersMayShare(t *testing.T) {
+	conf := slurmConf{cpus: map[string]int{"n1": 8}, sharing: map[string]string{"open": "YES", "pairs": "YES:2"}}
+	for partition := range conf.sharing {
+		for sharing, whole := range map[string]bool{"NO": true, "YES": false, "OK": false, "": false} {
+			assert.Equal(t, whole, conf.givesWholeNodes(partition, "n1", "8", sharing, noAnswer), sharing)
+			assert.Equal(t, whole, conf.givesWholeNodes(partition, "n1", "8", "", answers{job: sharing}), sharing)
+		}
+	}
+}
+
+func TestAJobThatMayShareItsCPUsGoesByItsPartitionAsItIsNow(t *testing.T) {
+	conf := slurmConf{cpus: map[string]int{"n1": 8}, sharing: map[string]string{"opened": "EXCLUSIVE"}}
+	for _, partition := range []string{"opened", "unlisted"} {
+		for now, whole := range map[string]bool{"FORCE:2": false, "YES:4": false, "FORCE:1": true, "NO": true} {
+			assert.Equal(t, whole, conf.givesWholeNodes(partition, "n1", "8", "YES", answers{partition: now}), now)
+			assert.Equal(t, whole, conf.givesWholeNodes(partition, "n1", "8", "", answers{"YES", now}), now)
+		}
+	}
+	t.Setenv("SLURM_JOB_EXCLUSIVE", "NO")
+	t.Setenv("SLURM_JOB_OVERSUBSCRIBE", "YES")
+	assert.Equal(t, "YES", jobsSharing(), "Slurm 26.05")
+}
 
 func TestAnOldSlurmIsAskedAboutAJobsSharingOnlyInDoubt(t *testing.T) {
 	file := t.TempDir() + "/slurm.conf"
@@ -92,11 +122,12 @@ func TestAnOldSlurmIsAskedAboutAJobsSharingOnlyInDoubt(t *testing.T) {
 	conf, err := readSlurmConf(file, "centre")
 	require.NoError(t, err)
 	for answer, whole := range map[string]bool{"NO": true, "OK": false} {
-		ask := func() string { return answer }
+		ask := answers{job: answer}
 		assert.Equal(t, whole, conf.givesWholeNodes("opened", "n1", "1", "", ask))
 		assert.Equal(t, whole, conf.givesWholeNodes("main", "n1", "4", "", ask), "--hint=nomultithread")
 	}
-	assert.True(t, conf.givesWholeNodes("opened", "n1", "8", "", nil))
+	assert.True(t, conf.givesWholeNodes("main", "n1", "8", "OK", nil))
+	assert.True(t, conf.givesWholeNodes("main", "n1", "8", "", noAnswer))
 	assert.False(t, conf.givesWholeNodes("main", "n1", "2", "", nil))
 	assert.False(t, conf.givesWholeNodes("opened", "n1", "4", "OK", nil))
 }

@@ -130,22 +130,39 @@ func (l slurmLine) cpus() (all, perCore int) {
 	return cpus - cmp.Or(len(kept), n("corespeccount")*threads), threads
 }
 
+// A controller is slurmctld. It tells an OverSubscribe as it is now, or gives "" if it does not answer.
+type controller interface {
+	sharingOfJob() string
+	sharingOfPartition(name string) string
+}
+
 // givesWholeNodes reports whether no other job can run beside one that has so many CPUs, such as "64(x2),32", on its hosts.
 // That count leaves out threads that the job does not use, and staff can change a partition without the file.
-// So the job's own OverSubscribe comes first, which is asked for in doubt if this Slurm is too old to tell it.
-func (c *slurmConf) givesWholeNodes(partition, hosts, cpus, jobsSharing string, ask func() string) bool {
+// So the job's own OverSubscribe comes first. If this Slurm is too old to tell it, it is asked for unless the job is plainly too small.
+func (c *slurmConf) givesWholeNodes(partition, hosts, cpus, jobsSharing string, ask controller) bool {
 	sharing := c.sharing[partition]
-	switch {
-	case strings.Contains(cmp.Or(c.preemption[partition], c.preemption[""]), "SUSPEND"): // its mounts would be in the next job's way
+	if strings.Contains(cmp.Or(c.preemption[partition], c.preemption[""]), "SUSPEND") { // its mounts would be in the next job's way
 		return false
-	case sharing != "" && sharing != "NO" && sharing != "EXCLUSIVE" && !strings.HasSuffix(sharing, ":1"):
-		return false
-	case c.fills(hosts, cpus, nil):
-		return true
-	case jobsSharing == "" && (sharing == "EXCLUSIVE" || c.fills(hosts, cpus, c.threads)):
-		jobsSharing = ask()
 	}
-	return jobsSharing == "NO" || jobsSharing == "" && sharing == "EXCLUSIVE"
+	if oversubscribes(sharing) && !strings.HasPrefix(sharing, "YES") { // then no job has a say
+		return false
+	}
+	if jobsSharing == "" && (sharing == "EXCLUSIVE" || c.fills(hosts, cpus, c.threads)) {
+		jobsSharing = ask.sharingOfJob()
+	}
+	switch {
+	case jobsSharing == "NO", jobsSharing == "" && sharing == "EXCLUSIVE":
+		return true
+	case oversubscribes(sharing), !c.fills(hosts, cpus, nil):
+		return false
+	}
+	// YES may be the partition's doing, or a wish of the job's that the partition does not grant.
+	return jobsSharing != "YES" || !oversubscribes(ask.sharingOfPartition(partition))
+}
+
+// oversubscribes reports whether a partition with that OverSubscribe can give one CPU to two jobs.
+func oversubscribes(sharing string) bool {
+	return sharing != "" && sharing != "NO" && sharing != "EXCLUSIVE" && !strings.HasSuffix(sharing, ":1")
 }
 
 // fills reports whether those are all of the hosts' CPUs, if each counts for its node's weight.
