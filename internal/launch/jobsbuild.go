@@ -12,25 +12,38 @@ import (
 
 // A job's listeners serve only their own build. If the centre replaces its program under a job, the job's commands go on with the old one.
 
-// listenerLink leads to the program that this host's listener runs, and jobsBuild is a copy of that.
-const listenerLink, jobsBuild = door.UserDir + "/listener", door.UserDir + "/treecache"
+// jobsBuild is a copy of the program that this host's listener runs.
+const jobsBuild = door.UserDir + "/treecache"
 
-func linkOwnBuild() error {
-	_ = os.Remove(listenerLink) // this may be the first listener
-	return os.Symlink(fmt.Sprintf("/proc/%d/exe", os.Getpid()), listenerLink)
+// listenersProgram returns the link in /proc to that program, or "" if no listener of this user's is in sight.
+func listenersProgram(holder int) string {
+	for _, p := range door.Processes() {
+		if p.Parent != holder || int(p.UID) != os.Getuid() {
+			continue
+		}
+		command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", p.ID)) // it may have ended
+		if strings.HasSuffix(string(command), "\x00site\x00"+door.ListenerCommand+"\x00") {
+			return fmt.Sprintf("/proc/%d/exe", p.ID)
+		}
+	}
+	return ""
 }
 
 // BecomeJobsBuild starts this command again in that build, if this program has taken its place. Otherwise it returns nil.
 func BecomeJobsBuild() error {
-	exe, _ := os.Readlink(listenerLink) // most machines have none
-	theirPath, _ := os.Readlink(exe)    // likewise
+	j, _ := door.ReadJob() // most machines have none
+	if j.Holder == 0 {
+		return nil
+	}
+	exe := listenersProgram(j.Holder)
+	theirPath, _ := os.Readlink(exe) // it may have ended
 	ownPath, _ := os.Executable()
 	theirs, _ := os.Stat(exe)
 	own, _ := os.Stat(ownProgram)
 	if theirs == nil || strings.TrimSuffix(theirPath, " (deleted)") != ownPath || os.SameFile(theirs, own) {
 		return nil
 	}
-	err := copyJobsBuild()
+	err := copyJobsBuild(exe)
 	if err == nil {
 		err = syscall.Exec(jobsBuild, os.Args, os.Environ())
 	}
@@ -38,7 +51,7 @@ func BecomeJobsBuild() error {
 }
 
 // copyJobsBuild takes turns with other commands, since there is room for only one copy.
-func copyJobsBuild() error {
+func copyJobsBuild(exe string) error {
 	turn, err := os.Open(door.UserDir)
 	if err != nil {
 		return err
@@ -50,7 +63,7 @@ func copyJobsBuild() error {
 	if _, none := os.Stat(jobsBuild); none == nil {
 		return nil
 	}
-	program, err := os.ReadFile(listenerLink)
+	program, err := os.ReadFile(exe)
 	if err := cmp.Or(err, os.WriteFile(jobsBuild+".new", program, 0o700)); err != nil { //nolint:gosec // a program
 		return err
 	}

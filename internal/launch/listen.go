@@ -89,7 +89,7 @@ func Listen(holder *door.Listener, version string) (err error) {
 		return err
 	}
 	port, err := s.Listen()
-	if err := cmp.Or(err, os.MkdirAll(agentLinks, 0o700), linkOwnBuild()); err != nil {
+	if err := cmp.Or(err, os.MkdirAll(agentLinks, 0o700)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
