@@ -132,7 +132,7 @@ func (c census) isNewWork(p status) bool {
 	switch {
 	case !p.isAfter(c.Launcher), c.waits(p.ID), hasParent && p.name != "srun":
 		return false
-	case p.isLogin, p.name == "systemd": // whoever logs in to watch a job must not change its course
+	case p.leadsTerminal && isPromptingShell(mount.StartOf(p.ID).Command), p.name == "systemd": // whoever logs in to watch a job must not change its course
 		return false
 	}
 	if parent, _ := statusOf(p.parent); c.isIdle(p) || (p.name == "sleep" || p.name == "treecache") && !isGateway(parent) { // left by a watchdog, or another launch
@@ -141,6 +141,12 @@ func (c census) isNewWork(p status) bool {
 	environ := mount.StartOf(p.ID).Environ
 	prefix := job.Getenv(environ, job.PrefixVariable)
 	return prefix == "" || prefix == door.Prefix || job.Inherited(environ)
+}
+
+// isPromptingShell reports whether a command starts a shell, and gives it nothing to run.
+func isPromptingShell(command []string) bool {
+	isOperand := func(word string) bool { return !strings.HasPrefix(word, "-") }
+	return len(command) > 0 && (strings.HasPrefix(command[0], "-") || strings.HasSuffix(command[0], "sh")) && !slices.ContainsFunc(command[1:], isOperand)
 }
 
 // isIdle reports whether p is a script's pause, one of the launcher's own helpers, or a step that has no tasks yet.
