@@ -62,8 +62,8 @@ func lodgingOf(id string) (l lodging) {
 }
 
 // evict kills what is left of a job's cache, and removes its cgroups.
-func evict(id string) {
-	await(listenerGrace, func() bool {
+func evict(id string, by deadline) {
+	await(by.cut(listenerGrace), func() bool {
 		gone := true
 		for _, dir := range lodgingOf(id).Cgroups {
 			members, _ := os.ReadFile(dir + "/cgroup.procs") // it may be gone

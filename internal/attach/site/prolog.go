@@ -77,7 +77,7 @@ func Prolog(j Job) error {
 	if err := startHolder(j); err != nil {
 		return errors.Join(fmt.Errorf("start the holder: %w", err), Epilog(j.ID))
 	}
-	awaitView()
+	awaitView(deadline{})
 	if (j.ChecksScript || j.Input != "" && j.Input != os.DevNull) && len(hosts) > 0 && hosts[0].Name == j.Host {
 		j.checkScript()
 	}

@@ -234,8 +234,8 @@ func HoldsPrefix(m *mountinfo.Info) bool {
 }
 
 // awaitView gives ServeView time to remove its binds if a job holds the prefix, or else to make them again.
-func awaitView() {
-	await(2*time.Second, func() bool {
+func awaitView(by deadline) {
+	await(by.cut(2*time.Second), func() bool {
 		mounts, _ := mounttable.Read(mountinfo.PrefixFilter(door.Prefix)) // without /proc nothing runs
 		bound := slices.ContainsFunc(mounts, func(m *mountinfo.Info) bool { return m.Mountpoint != door.Prefix })
 		return len(mounts) == 0 || bound != slices.ContainsFunc(mounts, HoldsPrefix)
