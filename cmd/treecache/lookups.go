@@ -102,7 +102,7 @@ func adviseWorkDir(cost string, remedy []string) {
 func costOfWorkDir(launcher mount.Start, cached []string) (line cmdline.Line, dir, cost string) {
 	line, _ = cmdline.Parse(launcher.Command) // or else it has no programs
 	all, _ := strconv.Atoi(job.Getenv(launcher.Environ, "SLURM_JOB_NUM_NODES"))
-	dir = cmp.Or(line.WorkDir, job.Getenv(launcher.Environ, "SLURM_REMOTE_CWD"))
+	dir = cmp.Or(line.WorkDir, launch.SrunsDir(launcher.Environ))
 	if line.Nodes(all) <= fewNodes || !canStartInCache(line) || line.RelativeFiles || strings.HasPrefix(dir, job.PrefixMark) {
 		return line, "", ""
 	}

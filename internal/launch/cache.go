@@ -149,7 +149,7 @@ func (c Cache) cachedWorkDir(line cmdline.Line) string {
 	environ, moved := cmdline.Surroundings(line.Words(), job.Fill(os.Environ(), c.Prefix))
 	if line.Srun {
 		// WorkDir misses an option that follows one such as --multi-prog.
-		dir = cmp.Or(dir, cmdline.SrunOption(line.Words(), "chdir"), job.Getenv(environ, remoteDirVariable))
+		dir = cmp.Or(dir, cmdline.SrunOption(line.Words(), "chdir"), SrunsDir(environ))
 	}
 	onTheWay := dir
 	if (line.Srun || line.Flux) && !filepath.IsAbs(dir) {

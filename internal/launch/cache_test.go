@@ -66,6 +66,9 @@ func TestRanksStartWhereEnvOrSlurmsVariableSays(t *testing.T) {
 		"numactl -C 0 srun a":                       "--chdir /usr ",
 		"env -C {treecache}/x srun a":               "--chdir /d/0/mnt/x ",
 		"env SLURM_REMOTE_CWD={treecache}/x srun a": "--chdir /d/0/mnt/x ",
+
+		"env SLURM_WORKING_DIR={treecache}/x SLURM_REMOTE_CWD=/etc srun a": "--chdir /d/0/mnt/x ",
+		"env SLURM_WORKING_DIR= SLURM_REMOTE_CWD=/etc srun a":              "--chdir /usr ",
 	} {
 		argv, err := Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true, Covered: []string{"/usr"}}.Command(strings.Fields(line), t.Errorf)
 		require.NoError(t, err)

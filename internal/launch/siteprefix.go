@@ -34,6 +34,15 @@ func (c Cache) closedToSlurm() []string {
 // remoteDirVariable stands for srun's --chdir.
 const remoteDirVariable = "SLURM_REMOTE_CWD"
 
+// SrunsDir returns the --chdir that srun takes from its variables. A second one outranks that, even if it is empty.
+func SrunsDir(environ []string) string {
+	const second = "SLURM_WORKING_DIR"
+	if slices.ContainsFunc(environ, func(setting string) bool { return strings.HasPrefix(setting, second+"=") }) {
+		return job.Getenv(environ, second)
+	}
+	return job.Getenv(environ, remoteDirVariable)
+}
+
 // startDaemonsElsewhere sets that, and reports true, if the step of mpirun's daemons would be refused for its working
 // directory, or would be alone in looking it up on storage. They enter their ranks' directory by themselves.
 func (c Cache) startDaemonsElsewhere(ranksStartInCache bool) bool {

@@ -200,7 +200,7 @@ func componentsOf(srun mount.Start) []cmdline.Component {
 
 // taskDirs returns the directory of each of a step's components.
 func taskDirs(srun mount.Start) (dirs []string) {
-	dir := job.Getenv(srun.Environ, remoteDirVariable)
+	dir := SrunsDir(srun.Environ)
 	for _, component := range componentsOf(srun) {
 		if dir = cmp.Or(component.Options["chdir"], dir); !filepath.IsAbs(dir) {
 			dir = srun.Dir + "/" + dir
