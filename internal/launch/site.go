@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
@@ -203,7 +204,7 @@ func (s site) ask(ctx context.Context, f *Fleet, host, command string) ([]byte, 
 }
 
 func (s site) askAt(ctx context.Context, address string, q question) ([]byte, error) {
-	c, err := s.open(ctx, address, request{Question: &q})
+	c, err := s.open(ctx, address, 0, request{Question: &q})
 	if err != nil {
 		return nil, err
 	}
@@ -215,15 +216,16 @@ func (s site) askAt(ctx context.Context, address string, q question) ([]byte, er
 }
 
 func (s site) rejoin(ctx context.Context, f *Fleet, host string, last word) (lines []byte) {
-	if c, err := s.open(ctx, f.allocation.address(host), request{Rejoin: &question{f.Dir, string(last)}}); err == nil {
+	const restartTime = door.Patience/4 + door.Tick // the holder's longest pause before another listener, and that one's start
+	if c, err := s.open(ctx, f.allocation.address(host), restartTime, request{Rejoin: &question{f.Dir, string(last)}}); err == nil {
 		lines, _ = io.ReadAll(c) // what it says is all that counts
 	}
 	return lines
 }
 
-// open sends r on a connection that lasts until ctx ends.
-func (s site) open(ctx context.Context, address string, r request) (*listener.Conn, error) {
-	c, err := s.Dial(ctx, address)
+// open sends r on a connection that lasts until ctx ends. Patience is Redial's.
+func (s site) open(ctx context.Context, address string, patience time.Duration, r request) (*listener.Conn, error) {
+	c, err := s.Redial(ctx, address, patience)
 	if err != nil {
 		return nil, err
 	}

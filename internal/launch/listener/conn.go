@@ -123,6 +123,15 @@ func (n Network) Dial(ctx context.Context, address string) (*Conn, error) {
 	return nil, fmt.Errorf("the job's listener does not answer: %w", first)
 }
 
+// Redial is Dial for a host whose listener may be starting again. It tries for as long as the host refuses, up to patience.
+func (n Network) Redial(ctx context.Context, address string, patience time.Duration) (*Conn, error) {
+	for began := time.Now(); ; time.Sleep(AnswerTime / 10) {
+		if c, err := n.Dial(ctx, address); !errors.Is(err, syscall.ECONNREFUSED) || time.Since(began) >= patience {
+			return c, err
+		}
+	}
+}
+
 // Await is Dial for a host whose prolog may be late. It tries less and less often, until ctx ends.
 func (n Network) Await(ctx context.Context, address string) (*Conn, error) {
 	for delay := 10 * time.Millisecond; ; delay = min(2*delay, AnswerTime) {
