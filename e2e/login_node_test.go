@@ -29,3 +29,11 @@ func TestSrunFindsTheWrapperOnALoginNode(t *testing.T) {
 func TestWithAnInstallationSrunFindsTheWrapperOnALoginNode(t *testing.T) {
 	assert.Equal(t, "cached\ncached\n", inCentre(t, fromLoginNode+"; await clean", testExec).stdout)
 }
+
+func TestMpirunsSrunFindsTheWrapperOnALoginNode(t *testing.T) {
+	c := inCentre(t, `install -D /usr/bin/orted backing/env/bin/orted
+for share in --exclusive --oversubscribe; do
+	as-user salloc -Q -N2 $share sh -c 'PATH=/shared/storage/env/bin:$PATH treecache run -q --in-place /shared/storage/env -- mpirun -n 1 cat /shared/storage/env/data'
+done`, testExec)
+	assert.Equal(t, "cached\ncached\n", c.stdout)
+}

@@ -77,3 +77,12 @@ sed -i 's#4242::/shared#4242::/shared/fs/home/me#' /etc/passwd
 as-user treecache run -q --in-place fs/home -- sh -c 'cd fs/home; cd me; cd .loca?; ls'`)
 	assert.Equal(t, "share\nstate\n", c.stdout)
 }
+
+func TestAPathThatIsStoredOnALoginNodeWorksOnHostsAndTheReverse(t *testing.T) {
+	c := inCentre(t, `printf 'n%s\n' 1 2 >hosts
+here=$(as-user treecache run -q -- printenv TREECACHE_PREFIX)
+there=$(as-user treecache run -q --hosts hosts -- printenv TREECACHE_PREFIX)
+as-user treecache run -q --hosts hosts -- ssh n2 {treecache-exec} cat $here/shared/storage/env/data
+as-user treecache run -q -- cat $there/shared/storage/env/data`)
+	assert.Equal(t, "cached\ncached\n", c.stdout)
+}

@@ -3,6 +3,9 @@ package launch
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -86,9 +89,13 @@ func TestSrunsProgramIsSoughtBelowPATHFirst(t *testing.T) {
 	}
 	_, err := c.Command(strings.Fields("srun --export=NONE bin/env"), t.Errorf)
 	assert.ErrorContains(t, err, "whole path")
+	_, err = c.Command(strings.Fields("srun --export=NONE --chdir=/usr bin/env"), t.Errorf)
+	assert.NoError(t, err, "both searches find one file")
 	t.Chdir("/usr")
 	_, err = c.Command(strings.Fields("srun --export=NONE bin/env"), t.Errorf)
 	assert.NoError(t, err, "both searches find one file")
+	_, err = c.Command(strings.Fields("srun --export=NONE --chdir=/etc bin/env"), t.Errorf)
+	assert.ErrorContains(t, err, "whole path")
 }
 
 func TestWhatAnotherCacheLeftOnStorageIsNotInherited(t *testing.T) {
@@ -120,4 +127,25 @@ func TestSrunsFilesAreNotSoughtFromACoveredDirectory(t *testing.T) {
 func TestRanksThatCannotBeWrappedAreNeverStartedInTmp(t *testing.T) {
 	_, err := Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true}.Command(strings.Fields("srun --multi-prog -D {treecache}/x ranks.conf"), t.Errorf)
 	assert.ErrorContains(t, err, "would start this step in /tmp")
+}
+
+func TestTheMarksWordsSurviveATaskFarm(t *testing.T) {
+	c := Cache{Dir: t.TempDir()}
+	require.NoError(t, os.Mkdir(filepath.Dir(c.program()), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(c.Dir, readyFile), nil, 0o600))
+	// Another test's fork could keep a file that this process writes from being run.
+	const program = "#!/bin/sh\nkill -KILL $3; shift 3; echo \"$@\"\n"
+	require.NoError(t, exec.Command("sh", "-c", `printf %s "$1" >"$0" && chmod 700 "$0"`, c.program(), program).Run())
+	words := append(c.lateExec(), "task")
+	for _, placeholder := range []string{"%", "@", "_", "{}", "R"} {
+		assert.NotContains(t, words[slices.Index(words, "-c")+1], placeholder)
+	}
+	ssh := filepath.Join(c.Dir, "ssh")
+	require.NoError(t, os.WriteFile(ssh, []byte(`exec sh -c "$*"`), 0o600))
+	for shells := range 4 {
+		argv := append(slices.Repeat([]string{"sh", ssh}, shells), words...)
+		out, err := exec.Command(argv[0], argv[1:]...).CombinedOutput()
+		require.NoError(t, err, "%d shells: %s", shells, out)
+		assert.Equal(t, "task\n", string(out))
+	}
 }

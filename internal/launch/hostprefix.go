@@ -2,7 +2,9 @@ package launch
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -16,11 +18,31 @@ type prefixPlace struct {
 	Base scratch.Base
 	// State holds the nodes' directories.
 	State string
-	// HandedOut is that of the usual base, if the launch cannot have it.
+	// HandedOut is that of the usual base, if the launch has its stable prefix or cannot have that base at all.
 	HandedOut []string
 }
 
 func (p prefixPlace) isStable() bool { return filepath.Dir(p.State) == p.Base.Stable() }
+
+// linkOtherNames has the user's other stable names lead to a stable p, so that a path stored on a login node works in a job, and the reverse.
+func (p prefixPlace) linkOtherNames() error {
+	for _, name := range p.HandedOut {
+		if p.isStable() && name != p.State {
+			if err := linkOnce(p.State, name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// linkOnce makes a symlink, unless another launch that shares its directory has.
+func linkOnce(target, name string) error {
+	if err := os.Symlink(target, name); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
 
 // A hostPrefix is an agent's hold on its launch's prefixPlace.
 type hostPrefix struct {
@@ -58,5 +80,5 @@ func (h *hostPrefix) take(p prefixPlace) (state string, err error) {
 	// they could join the node of another job, with another snapshot.
 	node := os.Symlink(string(supervisor.SlotDir(p.State, 0)), string(supervisor.SlotDir(h.dir, 0)))
 	bin := filepath.Dir(programName) // see Cache.lastingProgram
-	return p.State, cmp.Or(node, os.MkdirAll(p.State, 0o700), os.Symlink(filepath.Join(h.dir, bin), filepath.Join(p.State, bin)))
+	return p.State, cmp.Or(node, os.MkdirAll(p.State, 0o700), os.Symlink(filepath.Join(h.dir, bin), filepath.Join(p.State, bin)), p.linkOtherNames())
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 
+	"al.essio.dev/pkg/shellescape"
+
 	"kestrel.example/treecache/internal/job"
 )
 
@@ -22,7 +24,6 @@ const EnvironFlag = "environ-of"
 
 // awaitReady is that shell's script. It waits for the file $0, for less than a read's deadline, and runs the program $2 with
 // the remaining arguments. A shell drops and rewrites variables, so it leaves a stopped copy of itself that shows what it was given.
-// It has no single quote, and a "!" only before a space, where tcsh leaves it alone.
 var awaitReady = `give_up() { echo "treecache: the cache $1 on $(command -p uname -n)" >&2; exit 125; }; unset LD_LIBRARY_PATH LD_PRELOAD; i=0; ` +
 	`until [ -e "$0" ]; do [ $((i+=1)) -le 25 ] || give_up "did not start"; command -p sleep 1; done; ` +
 	isOwn("${0%/*}") + ` && [ -O "$0" ] || give_up "has a directory of another user in its place"; ` +
@@ -32,10 +33,18 @@ var awaitReady = `give_up() { echo "treecache: the cache $1 on $(command -p unam
 // lateExec returns the words that stand for `treecache exec`.
 //
 // Most launchers pass words on as they are. The shell's $1 is then "eval", which runs the quoted script. Others, such
-// as ssh, join them for a shell that has no $1. That takes the quotes off, and the script again arrives as one word.
+// as ssh, join them for a shell that has no $1. That takes one layer of quotes off, and the script again arrives as one word.
 func (c Cache) lateExec() []string {
-	return append(systemShell(), "-c", "$1 '"+awaitReady+"'", filepath.Join(c.Dir, readyFile), "eval", c.program())
+	const mostShells = 3
+	script := `eval "$(printf "` + placeholders.ReplaceAllStringFunc(awaitReady, func(s string) string { return fmt.Sprintf(`\%03o`, s[0]) }) + `")"`
+	for range mostShells {
+		script = "$1 " + shellescape.Quote(script)
+	}
+	return append(systemShell(), "-c", script, filepath.Join(c.Dir, readyFile), "eval", c.program())
 }
+
+// placeholders matches what the script carries as octal escapes, since a launcher such as `xargs -I%` would write over it.
+var placeholders = regexp.MustCompile(`[^a-z0-9 ]`)
 
 // systemShell returns the command that runs /bin/sh with the system's libraries. Run
 // plainly in a rank's environment, it would search LD_LIBRARY_PATH on shared storage.

@@ -49,7 +49,7 @@ func (f *Fleet) takeOwnPrefix(o Options, temporary string, present []string) (p 
 		}
 		if host != "" {
 			temporary = fmt.Sprintf("%q is taken on %s", p.Base.Stable(), host)
-		} else if p.State, err = f.stableName(p.Base, o.Quiet); err != nil {
+		} else if p.State, p.HandedOut, err = f.stableName(p.Base, o.Quiet); err != nil {
 			temporary = fmt.Sprintf("the lasting one's name cannot be kept (%v)", err)
 		}
 	}
@@ -76,18 +76,23 @@ func (a Allocation) PrepareHome(parent string) {
 	}
 }
 
-func (f *Fleet) stableName(base scratch.Base, quiet bool) (string, error) {
+// stableName returns the launch's name in base, and all those that the user's launches may have given out.
+func (f *Fleet) stableName(base scratch.Base, quiet bool) (name string, handedOut []string, err error) {
+	atHome := base.StableNameHere
 	if f.Remote {
-		return base.StableName()
+		atHome = base.StableName
 	}
-	name, noHome := base.StableNameHere()
+	name, noHome := atHome()
 	if noHome == nil {
-		return name, nil
+		return name, base.HandedOut(), nil
+	} else if f.Remote {
+		return "", nil, noHome
 	}
 	if !quiet {
 		f.notify("this launch's prefix is temporary, since the lasting one's name cannot be kept (%v): paths under it work only until %q is removed", noHome, base)
 	}
-	return base.StableNameWithin()
+	name, err = base.StableNameWithin()
+	return name, nil, err
 }
 
 // reserve makes the launch's directories on a machine that is none of its hosts, since the command is given their names here too.
@@ -102,7 +107,16 @@ func (f *Fleet) reserve(p prefixPlace) error {
 	if err != nil {
 		return err
 	}
-	return f.barPrefix(p)
+	return cmp.Or(f.barPrefix(p), p.linkOtherNames(), f.linkLastingProgram())
+}
+
+// linkLastingProgram is for mpirun's srun, which may look for the daemons' wrapper on this machine.
+func (f *Fleet) linkLastingProgram() error {
+	self, err := os.Executable()
+	if err = cmp.Or(err, os.MkdirAll(filepath.Dir(f.lastingProgram()), 0o700)); err != nil {
+		return err
+	}
+	return linkOnce(self, f.lastingProgram())
 }
 
 // isApart reports whether this machine is none of the launch's hosts, as a login node is.

@@ -28,7 +28,9 @@ func (c Cache) seekAsSrun(command []string) ([]string, error) {
 			if _, absent := exec.LookPath(strings.TrimPrefix(dir, c.Prefix) + "/" + name); absent != nil || dir == "" { // a login node has no cache
 				continue
 			}
-			if dir == "." || line.WorkDir+moved == "" && isSameFile(name, strings.TrimPrefix(dir, c.Prefix)+"/"+name) {
+			inWorkDir := strings.TrimPrefix(cmdline.From(moved, line.WorkDir, name), c.Prefix)
+			isKnown := line.WorkDir == "" || len(line.Programs) == 1 // each of several may have a directory of its own
+			if dir == "." || isKnown && isSameFile(inWorkDir, strings.TrimPrefix(dir, c.Prefix)+"/"+name) {
 				break
 			}
 			for _, component := range cmdline.Components(command) {

@@ -10,3 +10,5 @@ Case: `clients-relative-mark-in-variable`. Group: `later`. Status: fixed.
 **Fix.** Variables are checked too, and so is every step on a running cache.
 
 **Test.** `TestARelativePathAfterTheMarkIsRefusedInVariablesAndSteps` failed without the fix. The case is right 5 of 5.
+
+**Cost.** A variable that no rank uses is refused too, since nothing shows that it is unused. The message names it.

@@ -11,3 +11,6 @@ Case: `clients4-ssh-run-starts-second-cache`. Section: 6. Status: open.
 **Fix.** None was built. Such a step looks just like a job of its own by the same user. To join whatever cache is on the machine would bring back [`clients-exec-joins-earlier-job`](clients-exec-joins-earlier-job.md), and to refuse would stop two jobs from sharing one.
 
 **What could tell them apart.** Neither was built. Where `pam_slurm_adopt` is in use, the step's cgroup names its job. Elsewhere `SSH_CONNECTION` names the client's socket, whose process on the other host has the job's variables. That needs a new request between hosts, and fails with a shared `ssh` connection.
+
+**A narrower refusal** was only reasoned about: refuse a `run` with no job's number that came by `ssh` from a host of a running cache. It would fail a second job that shares both hosts, or the user's own login from there.
+The cgroup is no proof either, since `pam_slurm_adopt` may pick the newest job when a user has several on the node.

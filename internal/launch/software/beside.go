@@ -13,7 +13,7 @@ import (
 var markedPath = regexp.MustCompile(`(?:` + regexp.QuoteMeta(job.PrefixMark) + `|` + job.PrefixVariable + `\}?"?)(/[^\s:,;'"]*)`)
 
 // excludeBeside finds the excluded directories that code in a named tree may reach from its own path.
-// It leaves out those among input, since a walk would pass over their symlinks.
+// A walk of input would pass over their symlinks. So it takes only those whose parent holds such a tree, and none among known input.
 func (f *finder) excludeBeside() {
 	if len(f.Named) == 0 {
 		return
@@ -28,7 +28,8 @@ func (f *finder) excludeBeside() {
 			other = realPath(other)
 			return job.Within(dir, other) || job.Within(other, dir)
 		}
-		if !slices.ContainsFunc(cached, overlaps) {
+		isBeside := func(tree string) bool { return job.Within(tree, filepath.Dir(dir)) }
+		if slices.ContainsFunc(f.Named, isBeside) && !slices.ContainsFunc(cached, overlaps) {
 			f.spec.ExcludedBeside = append(f.spec.ExcludedBeside, dir)
 		}
 	}

@@ -163,8 +163,8 @@ func TestAProjectsDirectoryThatHasAPackagesNameIsPinned(t *testing.T) {
 
 func TestAnExclusionBesideSoftwareIsNeitherAmongInputNorInsideAnother(t *testing.T) {
 	c := layout{
-		files: app + "out/run/logs/x latest->@/out/run data/new/x", command: "true {treecache}@/data",
-		named: "@/app", excluded: "@/out @/latest/logs @/data/new",
+		files: app + "out/run/logs/x latest->@/out/run data/new/x in/x later/made/x", command: "true {treecache}@/data {treecache}@/in",
+		named: "@/app", excluded: "@/out @/latest/logs @/data/new @/in @/later/made",
 	}
 	top := c.install(t)
 	spec, _ := c.find(t, top)

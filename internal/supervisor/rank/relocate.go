@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -193,13 +194,31 @@ func (m *relocator) code(name string) string {
 // saved relocates a path, which may follow an equals sign, if it leads into one of m.Saved.
 func (m *relocator) saved(word string) string {
 	at := 0
-	if !filepath.IsAbs(word) {
+	if !filepath.IsAbs(word) && !fromWorkDir.MatchString(word) {
 		at = strings.Index(word, "=") + 1
 	}
-	if path := filepath.Clean(word[at:]); job.WithinAny(path, m.Saved) && m.Relocates(path, m.program) && word[:at] != "PWD=" {
-		return word[:at] + m.prefix + word[at:]
+	whole := m.spelledOut(word[at:])
+	if path := filepath.Clean(whole); job.WithinAny(path, m.Saved) && m.Relocates(path, m.program) && word[:at] != "PWD=" {
+		return word[:at] + m.prefix + whole
 	}
 	return word
+}
+
+// fromWorkDir matches the start of a word that is plainly a path from the working directory. Any other relative word may be no path.
+var fromWorkDir = regexp.MustCompile(`^(\.\.?/)+`)
+
+// spelledOut makes such a path absolute, if it leads to something saved, in a tree that the rank does not work in.
+func (m *relocator) spelledOut(word string) string {
+	start := fromWorkDir.FindString(word)
+	whole := strings.TrimSuffix(filepath.Join(m.workDir, start), "/") + "/" + word[len(start):]
+	enters := func(tree string) bool { return job.Within(filepath.Clean(whole), tree) && !job.Within(m.workDir, tree) }
+	if start == "" || !slices.ContainsFunc(m.Saved, enters) {
+		return word
+	}
+	if _, err := os.Lstat(m.prefix + whole); errors.Is(err, fs.ErrNotExist) { // it may be output
+		return word
+	}
+	return whole
 }
 
 // setting relocates NAME=value, if it sets a search path.

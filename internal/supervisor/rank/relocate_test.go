@@ -43,6 +43,7 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 	users := job.Relocation{Environments: []job.Environment{{Path: top + "/env", Dirs: []string{top + "/env"}, Settings: []string{"PYTHONUSERBASE={treecache}/u"}}}}
 	project := job.Relocation{Environments: []job.Environment{{Path: top + "/work", Real: top + "/work", Dirs: []string{top + "/work/bin"}}}}
 	saved := job.Relocation{Frozen: true, Saved: []string{top + "/work"}, Trees: []job.Tree{{Path: top + "/work", Kind: job.Project}}}
+	input := job.Relocation{Frozen: true, Saved: []string{top + "/tool"}, Trees: []job.Tree{{Path: top + "/tool"}}}
 	named := job.Relocation{Environments: environments, Frozen: true, Except: []string{top + "/tool/out"}, Trees: []job.Tree{
 		{Path: top + "/tool", Kind: job.Named}, {Path: top + "/work", Kind: job.Project},
 	}}
@@ -86,6 +87,8 @@ func TestWhichPathsGainThePrefix(t *testing.T) {
 		{named, "CONF=", "../env/bin/python -c pass train.py", "CONF= %@/env/bin/python -c pass train.py"},
 		{named, "CONF=", "../env/bin/python made-later.py", "CONF= %@/env/bin/python made-later.py"},
 		{saved, "PYTHONPATH=src:../tool", "./solve", "PYTHONPATH=%@/work/src:../tool %@/work/solve"},
+		{saved, "A=./bin", "./solve ./train.py ../work/bin", "A=./bin %@/work/solve ./train.py ../work/bin"},
+		{input, "A=../tool", "./solve ../tool/ --in=./../tool/bin/. ../tool/new ../env tool", "A=%@/tool ./solve %@/tool/ --in=%@/tool/bin/. ../tool/new ../env tool"},
 		{named, "CONF=", "./solve train.py", "CONF= %@/work/solve train.py"},
 		{named, "HOME=@/tool", "./solve", "HOME=@/tool PYTHONUSERBASE=%@/tool/.local %@/work/solve"},
 	} {
