@@ -66,6 +66,9 @@ func (r *Root) cutPiece(ctx context.Context, f *fetch) (answer item.Answer, foun
 		case waitsForPiece:
 		case r.Ledger.Fetches(r.id(around)) > 0: // or is being fetched
 			r.awaitCopy(ctx, around)
+			if f.urgency == item.Demand && r.left(f.key) <= 0 && !r.Cache.Has(around) { // no fetch can make up for a hasty look
+				r.Peers.Search(r.ctx, around, r.budget(around))
+			}
 			answer, found = r.Cache.ReadPart(around, f.key)
 			err = ctx.Err()
 		default:
@@ -94,14 +97,19 @@ func (r *Root) assemble(ctx context.Context, f *fetch) (whole item.Answer, _ err
 	if err != nil {
 		return whole, err
 	}
-	for _, key := range f.key.Halves() {
-		if offset, _ := key.Range(); offset < entry.Size {
-			half, err := r.items(f.urgency).Whole(ctx, key)
-			if err != nil || half.Errno != 0 {
-				return half, err
-			}
-			whole.Body = append(whole.Body, half.Body...)
+	keys := slices.DeleteFunc(f.key.Halves(), func(key item.Key) bool { offset, _ := key.Range(); return offset >= entry.Size })
+	halves := make([]item.Answer, len(keys))
+	if err := r.forEach(len(keys), len(keys), func(i int) (err error) { // side by side, since a chunk can lie in hundreds of pieces
+		halves[i], err = r.items(f.urgency).Whole(ctx, keys[i])
+		return err
+	}); err != nil {
+		return whole, err
+	}
+	for _, half := range halves {
+		if half.Errno != 0 {
+			return half, nil
 		}
+		whole.Body = append(whole.Body, half.Body...)
 	}
 	return whole, nil
 }

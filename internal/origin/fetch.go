@@ -30,6 +30,9 @@ type fetch struct {
 	// seen is how often the item had been fetched when the job was found to have no copy.
 	// The ledger grants the next fetch only if that still holds.
 	seen int
+	// overlapped is how often its bytes had then been fetched as other items. passesOverlaps says that it has given up waiting for one.
+	overlapped     int
+	passesOverlaps bool
 	// failedSince is when it came to storage, if it or an earlier attempt has spent a fetch on a failure there.
 	failedSince time.Time
 
@@ -92,6 +95,9 @@ func (r *Root) fetch(ctx context.Context, f *fetch) error {
 	if found, err := r.fromPeers(f); found || err != nil {
 		return err
 	}
+	if err := r.awaitOverlaps(ctx, f); err != nil {
+		return err
+	}
 	if found, err := r.fromOtherItem(ctx, f); found || err != nil {
 		return err
 	}
@@ -147,6 +153,11 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 		return err
 	}
 	defer f.turn.leave()
+	endRead, err := r.beginRead(f)
+	defer endRead()
+	if err != nil {
+		return err
+	}
 	buf := buffer.Get()
 	defer buf.Release()
 	answer, err := r.readGranted(f, buf[:])

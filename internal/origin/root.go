@@ -7,6 +7,7 @@
 //	readers.go  leave no slow node behind what the caches keep
 //	lanes.go    let other directories go first
 //	queue.go    wait for a turn at storage (turn.go)
+//	overlap.go  let a range that shares its bytes end first
 //	grant.go    read only under the ledger's grant, which is promise 2
 //	publish.go  log what no later root may answer differently, and cache the answer
 //
@@ -145,16 +146,17 @@ type Config struct {
 type Root struct {
 	Config
 	// ctx lasts as long as the process. Work that must not be cut short runs under it.
-	ctx      context.Context
-	salt     item.Salt
-	queue    *queue
-	dirs     *lru.Cache[string, *directory]
-	lanes    lanes
-	locks    locks
-	record   record
-	readers  *slidingWindow
-	edges    edges
-	failures failures
+	ctx        context.Context
+	salt       item.Salt
+	queue      *queue
+	dirs       *lru.Cache[string, *directory]
+	lanes      lanes
+	locks      locks
+	record     record
+	readers    *slidingWindow
+	edges      edges
+	failures   failures
+	rangeReads rangeReads
 	// huge is the last that isRuledOut has decoded, under its lock.
 	huge hugeListing
 	// assembling holds the keys of the chunks that are being made from their pieces.
@@ -189,6 +191,7 @@ func New(ctx context.Context, c Config) *Root {
 	const knownDirs = 8192
 	r := &Root{Config: c, ctx: ctx, salt: c.Spec.Key.Salt(), queue: newQueue(c)}
 	r.lanes.dirs = map[string]*window.Queue[*fetch, func()]{}
+	r.rangeReads.byChunk = map[item.Key][]*rangeRead{}
 	r.dirs, _ = lru.New[string, *directory](knownDirs) // fails only for a size below 1
 	r.meanRoom.Store(c.CacheSize)
 	r.record.root, r.readers = r, newSlidingWindow(r.keepable(), status.Keepable(c.ArenaSize, len(c.Spec.Nodes)))
