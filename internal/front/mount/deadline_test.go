@@ -12,6 +12,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
@@ -29,6 +30,7 @@ type sluggish struct {
 	view.Node
 	entry item.Entry
 	delay *time.Duration
+	told  *extent
 	err   error
 }
 
@@ -42,6 +44,9 @@ func (s sluggish) Lookup(ctx context.Context, name string) (view.Node, error) {
 }
 
 func (s sluggish) ReadAt(ctx context.Context, _ []byte, _ int64) error {
+	if w, ok := ctx.(*wait); ok && s.told != nil {
+		w.told = *s.told
+	}
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
@@ -54,12 +59,14 @@ func (s sluggish) ReadAt(ctx context.Context, _ []byte, _ int64) error {
 type timer struct {
 	fs    *fileSystem
 	delay time.Duration
+	// told is what the calls of reads are seen to ask for.
+	told extent
 }
 
 func withTimer(t *testing.T, err error, test func(*testing.T, *timer)) {
 	synctest.Test(t, func(t *testing.T) {
 		tm := new(timer)
-		tm.fs = fileSystemOf(sluggish{entry: item.Entry{Size: 1 << 30}, delay: &tm.delay, err: err})
+		tm.fs = fileSystemOf(sluggish{entry: item.Entry{Size: 1 << 30}, delay: &tm.delay, told: &tm.told, err: err})
 		test(t, tm)
 	})
 }
@@ -103,6 +110,7 @@ func TestBriefWaitsOfOneReadAddUp(t *testing.T) {
 	for name, longAt := range map[string]uint64{"before them": 0, "after them": 100, "never": 1 << 20} {
 		withTimer(t, nil, func(t *testing.T, tm *timer) {
 			start := time.Now()
+			tm.told = extent{0, usualRead}
 			for i := uint64(0); i < usualRead/page && tm.fs.Counters.errors.Load() == 0; i++ {
 				if i == longAt {
 					tm.read(i*page, page, 20*time.Second)
@@ -124,12 +132,25 @@ func TestBriefWaitsOfManyReadsDoNotAddUp(t *testing.T) {
 		"short epochs":   func(i uint64) uint64 { return i % 5 * size },
 	} {
 		withTimer(t, nil, func(t *testing.T, tm *timer) {
+			tm.told = extent{0, 1 << 30}
 			for i := range uint64(1000) {
 				tm.read(offsetOf(i), size, slow/2)
 			}
 			assert.LessOrEqual(t, len(tm.fs.history.briefReads[0]), longestRead/size+1, name)
 			assert.Greater(t, tm.read(offsetOf(1000), size, forGood), patience-gap, name)
 			assert.Len(t, tm.fs.history.outcomes, 1, "%s: only that one has failed", name)
+		})
+	}
+}
+
+func TestSmallReadsWithWorkBetweenThemDoNotAddUp(t *testing.T) {
+	for name, length := range map[string]uint64{"seen": 4096, "hidden": 0} {
+		withTimer(t, nil, func(t *testing.T, tm *timer) {
+			for page := range uint64(300) {
+				tm.told = extent{page * length, length}
+				require.Equal(t, time.Millisecond, tm.read(page*4096, 4096, time.Millisecond), name)
+				time.Sleep(150 * time.Millisecond)
+			}
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 	"unsafe"
 
@@ -27,6 +28,36 @@ func TestACallThatQueuedBehindAMkdirInheritsTheWaitThatKeptTheMkdir(t *testing.T
 			assert.Equal(t, want, h.callBegan(question{caller: 2, inode: dir, name: "x", arrived: now}, 0), "%q, with a mkdir in %q", name, locks)
 		}
 	}
+}
+
+func TestALaterCallInheritsNoWaitThatKeptAMkdir(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, start := &inode{parent: &inode{name: "/"}, name: "d"}, time.Now()
+		paths := map[caller]string{1: "/d/first", 2: "/d/slow", 3: "/d/queued"}
+		walkOf := func(c caller) walk { return walk{path: paths[c]} }
+		h := history{patience: patience, callOf: func(c caller) pathCall { return pathCall{path: paths[c]} }, queue: &queue{
+			find: func() walkers {
+				return walkers{1: {walk: walkOf(1)}, 3: {walk: walkOf(3), sleeps: time.Now().String()}}
+			},
+			walkOf: walkOf,
+		}}
+		h.lockers.latest.found, h.lockers.latest.ended = []string{"/d"}, start.Add(forGood)
+		time.Sleep(15 * time.Second)
+		h.add(question{caller: 1, inode: dir, name: "first", arrived: start}, nil, item.Entry{})
+		firstEnded := time.Now()
+		paths[1] = "/d/second"
+		time.Sleep(5 * time.Second)
+		h.add(question{caller: 2, inode: dir, name: "slow", arrived: start}, nil, item.Entry{})
+		paths[2] = "/d/next"
+		time.Sleep(time.Second)
+
+		began := func(c caller) time.Time {
+			return h.callBegan(question{caller: c, inode: dir, name: "x", arrived: time.Now()}, 0)
+		}
+		assert.Equal(t, start, began(3), "it has queued throughout")
+		assert.Equal(t, firstEnded, began(1), "it has queued since its last call")
+		assert.Equal(t, time.Now(), began(2), "it has just begun")
+	})
 }
 
 func TestOnlyACallThatMakesANameLocksItsDirectory(t *testing.T) {

@@ -48,6 +48,7 @@ func (w *wait) Needed() (off, end int64) {
 	w.fs.beforeWait()
 	call := w.caller.glance()
 	if start, length, told := w.caller.rangeOf(call); told {
+		w.told = extent{start, length}
 		if to := start + min(length, item.MaxOffset); start < w.off+item.MinPiece && w.end < to+item.MinPiece {
 			return int64(start), int64(to)
 		}
@@ -97,7 +98,7 @@ func (fs *fileSystem) read(in *fuse.ReadIn, arrived time.Time, buf []byte) (int,
 		return 0, fs.fail(w.question, err)
 	}
 	if w.hasWaited() && !w.byWarmer {
-		fs.history.addBrief(w.question)
+		fs.history.addBrief(w.question, w.told)
 	}
 	if counted {
 		fs.Counters.readBytes.Add(int64(len(buf)))
