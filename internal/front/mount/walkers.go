@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"runtime"
@@ -23,6 +24,8 @@ type walk struct {
 }
 
 func (w walk) isHidden() bool { return w.number == unknownCall }
+
+func (w walk) passes(name string) bool { return strings.Contains("/"+w.path+"/", "/"+name+"/") }
 
 // pathCalls are the usual calls that name a path. Another's argument may be a page that waits for this mount.
 var pathCalls = slices.Concat(atCalls, makingCalls, twoPathCalls, oldPathCalls, []int{
@@ -148,10 +151,20 @@ func (ws walkers) include(c caller, w walk) bool {
 	return slept && (then.walk == w || then.isHidden())
 }
 
+// show reports whether c was seen asleep in the call w.
+func (ws walkers) show(c caller, w walk) bool { return w.path != "" && ws[c].walk == w }
+
+// through returns those of ws whose path has a name in it.
+func (ws walkers) through(name string) walkers {
+	found := maps.Clone(ws)
+	maps.DeleteFunc(found, func(_ caller, w walker) bool { return !w.passes(name) })
+	return found
+}
+
 // endAt reports whether none of ws names a path that goes on beyond a directory of that name.
 func (ws walkers) endAt(name string) bool {
 	for _, w := range ws {
-		if strings.Contains("/"+w.path+"/", "/"+name+"/") && !endsAt(w.path, name) {
+		if w.passes(name) && !endsAt(w.path, name) {
 			return false
 		}
 	}

@@ -110,4 +110,20 @@ func TestAFailedLookupsWaitIsInheritedWhileACallThatQueuedMayDependOnIt(t *testi
 	}
 }
 
+func TestACallThatWaitedForAnothersSymlinkKeepsItsDeadlineBeyondIt(t *testing.T) {
+	top, now := &inode{name: "/"}, time.Now()
+	dir, before := &inode{parent: top, name: "d"}, now.Add(-20*time.Second)
+	for _, c := range []struct {
+		then, now string
+		want      time.Time
+	}{{"/d/link/x", "/d/link/x", before}, {"/d/link", "/d/link/x", now}, {"/d/other/x", "/d/other/x", now}, {"", "", now}} {
+		h := history{patience: patience, callOf: hiddenCall, queue: &queue{
+			find:   func() walkers { return walkers{2: {walk: walk{path: c.then}}} },
+			walkOf: func(caller) walk { return walk{path: c.now} },
+		}}
+		h.add(question{caller: 1, inode: dir, name: "link", arrived: before}, nil, item.Entry{Mode: syscall.S_IFLNK})
+		assert.Equal(t, c.want, h.callBegan(question{caller: 2, inode: &inode{parent: top, name: "target"}, name: "x", arrived: now}, 0), c)
+	}
+}
+
 func hiddenCall(caller) pathCall { return pathCall{} }
