@@ -5,10 +5,10 @@ Case: `handover-ssh-tty-worker-sees-two-views`. Group: `later`. Status: fixed.
 
 **How it showed.** One process read `old` and then `new` from the same path, and the job completed.
 
-**Cause.** Whatever led a terminal's session was taken for an idle login.
+**Cause.** Whatever leads a terminal's session is taken for a login.
 
-**Fix.** Only a shell that was given nothing to run is taken for one. [A program that is typed into it](handover-worker-typed-in-login-sees-two-views.md) is still missed.
+**Fix.** The job's own `ssh -tt` counts for its command, as an `srun` counts for its step. A first fix counted the command itself, which [let a watcher keep the old view](handover-watcher-keeps-old-view.md). [A terminal that is opened in another way](handover-worker-typed-in-login-sees-two-views.md) is still missed.
 
-**Cost.** `ssh -t NODE top` now keeps a launch's view, as any `ssh` command does.
+**Cost.** A job's `ssh -tt` to a machine outside the job keeps the view too.
 
-**Test.** `TestACommandWithATerminalIsWorkAndALoginIsNot`. The case was right 5 times of 5.
+**Test.** `TestAScriptsSSHCountsForACommandThatItGivesATerminal`. The case was right 5 times of 5.

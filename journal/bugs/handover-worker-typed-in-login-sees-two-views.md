@@ -3,8 +3,8 @@ Case: `handover-worker-typed-in-login-sees-two-views`. Group: `later`. Status: o
 
 **Found by** the developer (a model) who fixed [handover-ssh-tty-worker-sees-two-views](handover-ssh-tty-worker-sees-two-views.md).
 
-**How it shows.** The worker has its `/treecache` path only in its code, and has no file open there as the launch ends. It reads `old` and then `new`, and the job completes. 1 run of 1; with `ssh -T` it was right.
+**How it shows.** The worker has its `/treecache` path only in its code, and has no file open there as the launch ends. It reads `old` and then `new`, and the job completes. By the code, it is the same for `ssh -t NODE COMMAND` from outside the job, and for `RequestTTY=force`.
 
-**Cause.** What runs in a login counts only if it holds or names the view.
+**Cause.** What runs in a terminal counts only if it holds or names the view, or if the job's own `ssh -tt` has started it.
 
-**Fix.** None. Nothing tells that worker from `top`. To count both would let anyone who watches a job keep the old view for its next stage, and keep a directory in place read-only, which is the likelier harm.
+**Fix.** None. Nothing tells that worker from `top`. Counting such commands was tried, and [let anyone who watches a job keep the old view](handover-watcher-keeps-old-view.md), which is the likelier harm.

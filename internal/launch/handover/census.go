@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -130,9 +131,9 @@ func (c census) firstUser() (status, bool) {
 func (c census) isNewWork(p status) bool {
 	_, hasParent := c.processes[p.parent]
 	switch {
-	case !p.isAfter(c.Launcher), c.waits(p.ID), hasParent && p.name != "srun":
+	case !p.isAfter(c.Launcher), c.waits(p.ID), hasParent && p.name != "srun" && !opensTerminal(p):
 		return false
-	case p.leadsTerminal && isPromptingShell(mount.StartOf(p.ID).Command), p.name == "systemd": // whoever logs in to watch a job must not change its course
+	case p.isLogin, p.name == "systemd": // whoever logs in to watch a job must not change its course
 		return false
 	}
 	if parent, _ := statusOf(p.parent); c.isIdle(p) || (p.name == "sleep" || p.name == "treecache") && !isGateway(parent) { // left by a watchdog, or another launch
@@ -143,11 +144,22 @@ func (c census) isNewWork(p status) bool {
 	return prefix == "" || prefix == door.Prefix || job.Inherited(environ)
 }
 
-// isPromptingShell reports whether a command starts a shell, and gives it nothing to run.
-func isPromptingShell(command []string) bool {
-	isOperand := func(word string) bool { return !strings.HasPrefix(word, "-") }
-	return len(command) > 0 && (strings.HasPrefix(command[0], "-") || strings.HasSuffix(command[0], "sh")) && !slices.ContainsFunc(command[1:], isOperand)
+// opensTerminal reports whether p is an `ssh -tt`. It counts for its command, which the other host cannot tell from a login.
+func opensTerminal(p status) bool {
+	if p.name != "ssh" {
+		return false
+	}
+	times := 0
+	for _, word := range mount.StartOf(p.ID).Command {
+		if sshSwitches.MatchString(word) {
+			times += strings.Count(word, "t")
+		}
+	}
+	return times > 1
 }
+
+// sshSwitches matches options that take no value.
+var sshSwitches = regexp.MustCompile(`^-[46AaCfgKkMnqtvXxYy]+$`)
 
 // isIdle reports whether p is a script's pause, one of the launcher's own helpers, or a step that has no tasks yet.
 func (c census) isIdle(p status) bool {

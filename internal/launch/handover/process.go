@@ -39,8 +39,8 @@ type status struct {
 	process
 	name   string
 	parent int
-	// leadsTerminal says that it leads the session of a terminal.
-	leadsTerminal bool
+	// isLogin says that it leads the session of a terminal.
+	isLogin bool
 }
 
 func statusOf(pid int) (s status, runs bool) {
@@ -61,7 +61,7 @@ func statusOf(pid int) (s status, runs bool) {
 		return n
 	}
 	s.Start, s.name, s.parent = time.Duration(number(start))*tick, text[from+1:to], number(parent)
-	s.leadsTerminal = number(session) == pid && number(terminal) != 0
+	s.isLogin = number(session) == pid && number(terminal) != 0
 	return s, fields[state] != "Z" || number(threads) > 1
 }
 

@@ -20,19 +20,22 @@ E
 cat >"$W/job" <<'E'
 #!/bin/bash -e
 eval "$(treecache start -q)"
-echo 'python3 worker.py; exit' | env -i ssh "$1" n2 &
+touch started
 until [ -e has-read ]; do sleep 0.1; done
 echo new >fs/f
 treecache stop
-touch stopped; wait
+touch stopped; until [ -e left ]; do sleep 0.1; done
 E
 cat >"$W/bin/drive" <<'E'
 #!/bin/bash
-bindfs /shared/disk /shared/fs && sleep 1 && as-user sbatch -N2 -o out job "$([[ ${CONTROL-} ]] && echo -T || echo -tt)" || exit 2
+bindfs /shared/disk /shared/fs && sleep 1 && as-user sbatch -N2 -o out job || exit 2
+until [[ -e started ]]; do ((SECONDS < 40)) || exit 2; sleep 0.1; done
+echo 'python3 worker.py; exit' | as-user timeout 30 ssh "$([[ ${CONTROL-} ]] && echo -T || echo -tt)" n2 >typed
+touch left
 while [[ $(squeue -h) ]]; do ((SECONDS < 75)) || exit 2; sleep 0.3; done
-cat out
-grep -q 'worker read old new' out && exit 10
-grep -q 'worker read old old' out || exit 2
+cat out typed
+grep -q 'worker read old new' typed && exit 10
+grep -q 'worker read old old' typed || exit 2
 E
 chmod 755 "$W"/bin/*
 CENTRE=treecache timeout 88 testbed/slurm/cluster 2 "$W" drive
