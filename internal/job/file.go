@@ -121,7 +121,9 @@ func checkPrivate(f *os.File) (piped bool, _ error) {
 func Encode(v any) []byte {
 	var plain bytes.Buffer
 	_ = gob.NewEncoder(&plain).Encode(v) // a buffer takes every write
-	data := zstd.EncodeTo([]byte(magic), plain.Bytes())
+	// zstd.EncodeTo would build an encoder for each core, while a voter's answer is due. Only a bad option can fail.
+	packer, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true), zstd.WithZeroFrames(true))
+	data := packer.EncodeAll(plain.Bytes(), []byte(magic))
 	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 

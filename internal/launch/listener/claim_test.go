@@ -3,7 +3,6 @@ package listener
 import (
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -31,13 +30,10 @@ func newPanel(t *testing.T, size int) *panel {
 	n, err := NewNetwork(job.NewKey())
 	require.NoError(t, err)
 	p := &panel{Network: n, voters: make([]atomic.Pointer[Voter], size)}
-	dir, err := os.MkdirTemp("/dev/shm", "votes") // on a busy disk, to replace a file can take longer than AnswerTime
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	subnet := job.NewKey()
 	for i := range size {
 		p.addresses = append(p.addresses, fmt.Sprintf("127.%d.%d.%d", subnet[0], subnet[1], i+1))
-		p.files = append(p.files, filepath.Join(dir, fmt.Sprint(i)))
+		p.files = append(p.files, filepath.Join(t.TempDir(), "votes"))
 		p.restart(t, i)
 		if i == 0 {
 			p.ports = []string{"0"}
