@@ -107,6 +107,8 @@ func TestOnlyManyRanksOnASnapshotWithPythonInItGetAnOverlay(t *testing.T) {
 	require.NoError(t, os.MkdirAll(p.dir+"/lib/package/__pycache__", 0o755))
 	assert.Equal(t, "overlayfs\n", filesystem("9"))
 	assert.Equal(t, "fuseblk\n", filesystem("8"))
+	require.NoError(t, os.Symlink(p.dir+"/lib", p.dir+"/absolute"))
+	assert.Equal(t, "fuseblk\n", filesystem("9"), "an overlay cannot show both targets of a link")
 }
 
 func TestASnapshotThatTheCachesCannotKeepLeavesRanksTheirFetches(t *testing.T) {

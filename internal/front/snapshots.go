@@ -82,8 +82,9 @@ func sizeOfSoftware(spec *job.Spec, snapshots []*image.Snapshot) (stored int64) 
 func python(m *format.Manifest) bool { return m.HasName(imports.CacheDir) }
 
 // unfitForOverlay reports whether an overlay could change an answer. It takes a device for
-// a removed file, and would keep a passing failure of what comes from live storage.
-func unfitForOverlay(m *format.Manifest) bool { return m.Devices+m.Denied > 0 }
+// a removed file, and would keep a passing failure of what comes from live storage. A symlink that
+// leaves the tree may have one target in place and another by the prefix, and an overlay holds only the first that it meets.
+func unfitForOverlay(m *format.Manifest) bool { return m.Devices+m.Denied+m.Exits > 0 }
 
 // manyRanks reports whether a node has so many that an overlay saves them more than it costs.
 func manyRanks(spec *job.Spec) bool {

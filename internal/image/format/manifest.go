@@ -1,7 +1,9 @@
 package format
 
 import (
+	"path"
 	"sort"
+	"strings"
 	"syscall"
 
 	"kestrel.example/treecache/internal/item/wire"
@@ -23,6 +25,8 @@ type Manifest struct {
 	Files, Bytes int64
 	// Denied counts the records that were closed to the saver, and Devices those of character devices.
 	Denied, Devices int
+	// Exits counts the symlinks that may lead out of the saved directory.
+	Exits int
 
 	frames  []frameStart // one more than there are frames
 	raw     []byte
@@ -126,6 +130,9 @@ func (m *Manifest) index() error {
 		if i == levelEnd {
 			depth, levelEnd = depth+1, next
 		}
+		if rec.Entry.IsSymlink() && mayExit(rec.Entry.Target, depth-1) {
+			m.Exits++
+		}
 		switch {
 		case !possibleName(rec.Name):
 			return damaged("the manifest holds the impossible name %.300q", rec.Name)
@@ -136,6 +143,16 @@ func (m *Manifest) index() error {
 		}
 	}
 	return nil
+}
+
+// mayExit reports whether a symlink's target may lead out of a tree, from so many directories below its top.
+// A step up that follows a name can, since the name may be another link's.
+func mayExit(target string, depth int) bool {
+	steps := target + "/"
+	for range depth {
+		steps = strings.TrimPrefix(steps, "../")
+	}
+	return path.IsAbs(target) || strings.Contains("/"+steps, "/../")
 }
 
 func (m *Manifest) encoded(i int) []byte { return m.raw[m.offsets[i]:m.offsets[i+1]] }
