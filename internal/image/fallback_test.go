@@ -11,6 +11,7 @@ import (
 
 	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/view"
 )
 
 // An imageFile has stamps that say nothing of its content.
@@ -44,4 +45,18 @@ func TestWhereStampsCannotSayALiveFileStandsInByItsContent(t *testing.T) {
 	for _, s.live = range []liveTop{{file: imageFile{live}}, {file: live}} {
 		assert.ErrorContains(t, f.ReadAt(t.Context(), make([]byte, 20), item.ChunkSize-10), "fetched 3 times")
 	}
+}
+
+func TestAFileThatIsGoneFromStorageWaitsForARangeThatIsOutOfReach(t *testing.T) {
+	content := noise(1000)
+	f, snapshot := openOne(t, packed(t, content, pack.Main))
+	snapshot.before = func(ctx context.Context) error {
+		if ctx.Value(view.OtherSourceKey{}) != nil {
+			return item.ErrOutOfReach
+		}
+		return nil
+	}
+	p := make([]byte, len(content))
+	require.NoError(t, f.ReadAt(t.Context(), p, 0))
+	assert.Equal(t, content, p)
 }

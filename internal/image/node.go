@@ -132,9 +132,12 @@ func (n *node) ReadAt(ctx context.Context, p []byte, off int64) error {
 			n.snapshot.decodeAhead(first, n.snapshot.manifest.FrameAt(start+n.record.Extents[0].End-1)-first)
 		}
 	}
-	err := n.snapshot.ReadExtents(ctx, n.record.Extents, p, off)
+	err := n.snapshot.ReadExtents(context.WithValue(ctx, view.OtherSourceKey{}, true), n.record.Extents, p, off)
 	if err != nil && !errors.Is(err, format.ErrDamaged) && n.readLive(ctx, p, off) {
 		return nil
+	}
+	if errors.Is(err, item.ErrOutOfReach) {
+		return n.snapshot.ReadExtents(ctx, n.record.Extents, p, off)
 	}
 	return err
 }

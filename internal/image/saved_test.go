@@ -71,7 +71,7 @@ func TestReaderWhoGivesUpFailsNobodyElse(t *testing.T) {
 	impatient, giveUp := context.WithCancel(t.Context())
 	reading := make(chan struct{})
 	live.before = func(ctx context.Context) error {
-		if ctx == impatient {
+		if ctx.Done() == impatient.Done() {
 			close(reading)
 			<-ctx.Done()
 		}

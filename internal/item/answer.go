@@ -42,6 +42,9 @@ var ErrCostlyGuess = errors.New("the kernel's read-ahead is not worth another fe
 // ErrSpent is in the failure of an item that has no fetch left.
 var ErrSpent = errors.New("no node has it any more")
 
+// ErrOutOfReach is in the failure of an item that has no fetch left, but that a silent node may still have. It is worth asking again.
+var ErrOutOfReach = errors.New("only a silent node may still have it")
+
 // IsRefusal reports whether err is the snapshot's answer, and not a passing failure.
 func IsRefusal(err error) bool {
 	_, ok := errors.AsType[*Refusal](err)

@@ -39,6 +39,8 @@ type fake struct {
 	// fault is what reads of content fail with, and outage what all calls do.
 	fault, outage error
 	crowded       bool
+	// silent is how many nodes answer no search.
+	silent int
 	// planned is how many fetches of each item the planner has spent.
 	planned int
 	// Storage takes perOp over each call, and the link to keepers perChunk over each chunk.
@@ -163,7 +165,7 @@ func (f *fake) Readings(context.Context) map[int]Reading { return nil }
 
 func (f *fake) Search(context.Context, item.Key, Budget) (found bool, silent int, canKeep bool) {
 	f.did("ask all")
-	return false, 0, true
+	return false, f.silent, true
 }
 
 func (f *fake) Leading() bool { return true }

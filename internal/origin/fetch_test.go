@@ -253,3 +253,31 @@ func TestEveryFetchOfThePlannerCounts(t *testing.T) {
 		require.ErrorContains(f, f.demand(chunk), "3 times")
 	})
 }
+
+func TestOnlyASnapshotsReaderIsLeftToWaitForASilentNode(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.crowded, f.silent = true, 1
+		f.lose(chunk, 3)
+		began := time.Now()
+		require.ErrorContains(f, f.demand(chunk), "no node within reach")
+		require.Greater(f, time.Since(began), 19*time.Second)
+
+		f.root.Spec.Snapshots, began = []string{large.Path}, time.Now()
+		require.ErrorIs(f, f.demand(chunk), item.ErrOutOfReach)
+		require.Less(f, time.Since(began), time.Second)
+	})
+}
+
+func TestARangeIsMadeFromThePieceThatTookItsLastFetch(t *testing.T) {
+	withRoot(t, []item.Key{large}, func(f *fake) {
+		f.lose(chunk, 2)
+		f.perOp = time.Second // the chunk's probe, during which the piece is granted
+		time.AfterFunc(f.perOp/2, func() {
+			f.lose(piece, 1)
+			assert.NoError(f, f.Add(piece, answer{Body: zeros[:32<<10]}, Budget{}, nil))
+		})
+		require.NoError(f, f.demand(chunk))
+		got, _ := f.Read(chunk)
+		require.Len(f, got.Body, item.ChunkSize)
+	})
+}

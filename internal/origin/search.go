@@ -3,6 +3,7 @@ package origin
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -39,9 +40,13 @@ func (r *Root) fromPeers(f *fetch) (found bool, err error) {
 		if lasts := r.silenceLasts(silent, began); silent == 0 || budget.Left > 0 && (canKeep || lasts) {
 			return false, nil
 		}
+		why := fmt.Sprintf("%d of %d nodes are lost or cut off", silent, len(r.Spec.Nodes))
+		// A saved snapshot's reader may have the file from storage instead, so whether to wait is left to it.
+		if budget.Left <= 0 && isRange(f.key) && slices.Contains(r.Spec.Snapshots, f.key.Path) && r.Peers.Crowded() {
+			return false, fmt.Errorf("%v has been fetched from storage %d times, and %w: %s", f.key, f.seen, item.ErrOutOfReach, why)
+		}
 		if r.Scheduler.Now().After(until) {
-			return false, fmt.Errorf("%v has been fetched from storage %d times, and no node within reach has it: %d of %d nodes are lost or cut off",
-				f.key, f.seen, silent, len(r.Spec.Nodes))
+			return false, fmt.Errorf("%v has been fetched from storage %d times, and no node within reach has it: %s", f.key, f.seen, why)
 		}
 		if err := r.sleep(searchEvery); err != nil {
 			return false, err

@@ -29,6 +29,9 @@ func (u *unreadContent) read(bytes int) {
 	}
 }
 
+// OtherSourceKey is the key under which a context holds true if its reader has another source, and so waits for no item that is out of reach.
+type OtherSourceKey struct{}
+
 // BriefKey is the key under which a context holds true if its wait for an item may end after half of the deadline, with ErrLate.
 type BriefKey struct{}
 

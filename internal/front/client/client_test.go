@@ -15,6 +15,7 @@ import (
 	"kestrel.example/treecache/internal/peer/protocol"
 	"kestrel.example/treecache/internal/peer/store"
 	"kestrel.example/treecache/internal/peer/transport/link"
+	"kestrel.example/treecache/internal/view"
 )
 
 var key = item.ChunkOf("/file", 0)
@@ -199,5 +200,33 @@ func TestANodeWhoseStartWasRefusedDoesNotWaitForANewRoot(t *testing.T) {
 		})
 		_, err := f.AwaitOpen(ctx)
 		require.ErrorContains(t, err, "plan a new job")
+	})
+}
+
+func TestOnlyAReaderWithNoOtherSourceWaitsForAnItemThatIsOutOfReach(t *testing.T) {
+	withClient(t, func(t *testing.T, f *fixture) {
+		refuse := func() {
+			for range f.asked() {
+				f.process.Send(protocol.OpFail, (&protocol.Fail{ID: f.salt.ID(key), Reason: item.ErrOutOfReach.Error()}).Encode())
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		outcome, began := f.rank(), time.Now()
+		refuse()
+		require.ErrorIs(t, f.ReadAt(context.WithValue(t.Context(), view.OtherSourceKey{}, true), key, nil, 0), item.ErrOutOfReach)
+		require.Less(t, time.Since(began), time.Second)
+		for len(outcome) == 0 {
+			refuse()
+		}
+		require.Error(t, <-outcome)
+		require.InDelta(t, patience, time.Since(began), float64(time.Second))
+
+		refuse()
+		time.Sleep(2 * rememberFailure)
+		outcome = f.rank()
+		refuse()
+		time.Sleep(2 * rememberFailure)
+		f.deliver()
+		require.NoError(t, <-outcome)
 	})
 }

@@ -122,7 +122,13 @@ func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error
 	for over := false; !over; over = ctx.Err() != nil || left() <= 0 {
 		select {
 		case <-w.done:
-			return w.err
+			if !errors.Is(w.err, item.ErrOutOfReach) || ctx.Value(view.OtherSourceKey{}) != nil {
+				return w.err
+			}
+			if sleep(ctx, min(left(), rememberFailure/2)); ctx.Err() != nil || left() <= 0 {
+				return w.err
+			}
+			w, _ = c.want(key, item.UrgencyOf(ctx))
 		case <-time.After(left()):
 		case <-ctx.Done():
 		}
@@ -136,6 +142,13 @@ func (c *Client) await(ctx context.Context, key item.Key, began time.Time) error
 		return view.ErrLate
 	}
 	return fmt.Errorf("%v did not arrive in time: %s", key, c.whyLate())
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
 }
 
 func (c *Client) whyLate() string {
