@@ -242,15 +242,18 @@ func parseCall(text string) systemCall {
 func (c caller) askedPath() string { return c.pathIn(c.call()) }
 
 func (c caller) pathIn(call systemCall) string {
-	return promptly(func() string {
-		memory, err := os.Open(c.path("mem"))
-		if err != nil {
-			return ""
-		}
-		defer memory.Close()
-		// The path comes first, or after a descriptor, which is no address.
-		return cmp.Or(stringAt(memory, int64(call.args[0])), stringAt(memory, int64(call.args[1])))
-	})
+	return promptly(func() string { return c.readPathIn(call) })
+}
+
+// readPathIn is pathIn with no bound. It waits while another of c's threads maps memory.
+func (c caller) readPathIn(call systemCall) string {
+	memory, err := os.Open(c.path("mem"))
+	if err != nil {
+		return ""
+	}
+	defer memory.Close()
+	// The path comes first, or after a descriptor, which is no address.
+	return cmp.Or(stringAt(memory, int64(call.args[0])), stringAt(memory, int64(call.args[1])))
 }
 
 // stringAt reads a C string. It touches no page beyond its end, which could be a page of this mount.

@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -126,33 +127,37 @@ func onStorage(dir string, link view.Node) view.Node {
 	return retargeted{link, target, false}
 }
 
-// linkFor returns what a thread sees of a child of dir, and whether all see the same.
+// linkFor returns what a thread sees of the child that it looks up, and whether all see the same.
 // In place a link must lead where it does on storage, which may be to output. By the prefix it must stay in the cache.
 // Plain is the child as withoutLateClimb gives it.
-func (fs *fileSystem) linkFor(thread uint32, dir *inode, name string, child, plain view.Node) (seen view.Node, byAll bool) {
+func (fs *fileSystem) linkFor(w *wait, child, plain view.Node) (seen view.Node, byAll bool, _ error) {
 	if !child.Entry().IsSymlink() {
-		return child, true
+		return child, true, nil
 	}
-	prefixed, differs := fs.byPrefix(dir.path(), plain)
-	if !differs || !job.WithinAny(dir.path(), fs.InPlace) {
-		return prefixed, true
+	dir := w.inode.path()
+	prefixed, differs := fs.byPrefix(dir, plain)
+	if !differs || !job.WithinAny(dir, fs.InPlace) {
+		return prefixed, true, nil
 	}
-	if fs.cameByPrefix(caller(thread), name) {
-		return prefixed, false
+	if came, err := fs.cameByPrefix(w.caller, w.name, time.Until(w.ownDeadline())); came || err != nil {
+		return prefixed, false, err
 	}
-	return retargeted{child, child.Entry().Target, false}, false
+	return retargeted{child, child.Entry().Target, false}, false, nil
 }
 
 // cameByPrefix reports how c has reached a link of that name in a tree that is in place. A request does not say which mount it came through.
-func (fs *fileSystem) cameByPrefix(c caller, name string) bool {
+func (fs *fileSystem) cameByPrefix(c caller, name string, patience time.Duration) (bool, error) {
 	if fs.Dir != job.SitePrefix { // where every process sees the tree in place
 		ours, _ := os.Readlink("/proc/self/ns/mnt")
 		if theirs, _ := os.Readlink(c.path("ns/mnt")); theirs == ours {
-			return true
+			return true, nil
 		}
 	}
 	fs.beforeWait() // the look needs a lock that a reader of this mount may hold
-	call := fs.history.callOf(c)
+	call, err := fs.awaitCall(c, patience)
+	if err != nil {
+		return false, err
+	}
 	paths := []string{call.path, call.newPath}
 	if naming := slices.DeleteFunc(slices.Clone(paths), func(p string) bool { return !strings.Contains(p+"/", "/"+name+"/") }); len(naming) > 0 {
 		paths = naming
@@ -160,5 +165,5 @@ func (fs *fileSystem) cameByPrefix(c caller, name string) bool {
 	return slices.ContainsFunc(paths, func(asked string) bool {
 		asked = path.Clean(asked)
 		return job.Within(asked, fs.Dir) && !job.Within(asked, fs.Dir+job.ScriptsDir) // which has links to storage itself
-	})
+	}), nil
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
@@ -85,7 +87,7 @@ func TestALinkInPlaceStaysInTheCacheForACallThatCameByThePrefix(t *testing.T) {
 		fs := fileSystemOf(branch{entry: item.Entry{Mode: syscall.S_IFDIR}, children: map[string]branch{"f": link}})
 		fs.Dir, fs.InPlace = prefix, []string{"/"}
 		for asked, want := range map[string]string{"/f": "/raw/f", "": "/raw/f", prefix + "/f": prefix + "/raw/f"} {
-			fs.history.callOf = func(caller) pathCall { return pathCall{path: asked} }
+			fs.awaitCall = func(caller, time.Duration) (pathCall, error) { return pathCall{path: asked}, nil }
 			out, _ := lookup(fs, "f")
 			target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
 			assert.Equal(t, want, string(target))
@@ -103,9 +105,21 @@ func TestOfACallsTwoPathsALinkGoesByTheOneThatNamesIt(t *testing.T) {
 		{path: "/a", newPath: "/prefix/out/a"}:   "/prefix/raw",
 		{path: "/prefix/alias/a", newPath: "/a"}: "/prefix/raw",
 	} {
-		fs.history.callOf = func(caller) pathCall { return call }
+		fs.awaitCall = func(caller, time.Duration) (pathCall, error) { return call, nil }
 		out, _ := lookup(fs, "out")
 		target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
 		assert.Equal(t, want, string(target), call)
 	}
+}
+
+func TestAPathThatIsSlowToReadIsNotTakenForAHiddenOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := func() pathCall { time.Sleep(20 * time.Second); return pathCall{path: "/f"} }
+		call, err := awaitPaths(25*time.Second, slow)
+		require.NoError(t, err)
+		assert.Equal(t, "/f", call.path)
+		_, err = awaitPaths(5*time.Second, slow)
+		assert.Error(t, err)
+		time.Sleep(time.Minute) // lets the read end
+	})
 }

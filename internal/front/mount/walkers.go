@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -63,13 +65,31 @@ type pathCall struct {
 // pathCall is zero too if /proc hides it.
 func (c caller) pathCall() pathCall { return c.pathsOf(c.call()) }
 
-func (c caller) pathsOf(call systemCall) pathCall {
+// awaitPathCall is pathCall for an answer that depends on it, so a path that is slow to read is not taken for a hidden one.
+func (c caller) awaitPathCall(patience time.Duration) (pathCall, error) {
+	call := c.call()
+	return awaitPaths(patience, func() pathCall { return c.pathsBy(c.readPathIn, call) })
+}
+
+// awaitPaths returns what read does, or fails if that takes too long.
+func awaitPaths(patience time.Duration, read func() pathCall) (pathCall, error) {
+	result := make(chan pathCall, 1)
+	go func() { result <- read() }()
+	if found, ok := receiveAwake(result, max(patience, procPatience)); ok {
+		return found, nil
+	}
+	return pathCall{}, errors.New("the process's memory stayed locked, so the path by which it came to this symlink is not known")
+}
+
+func (c caller) pathsOf(call systemCall) pathCall { return c.pathsBy(c.pathIn, call) }
+
+func (c caller) pathsBy(pathIn func(systemCall) string, call systemCall) pathCall {
 	found, at := pathCall{number: call.number}, slices.Contains(atCalls, call.number)
 	switch {
 	case call.makesSymlink(): // whose target is only text
-		found.path = c.absolutePathIn(call.args[1:], call.number == unix.SYS_SYMLINKAT)
+		found.path = c.absolutePathIn(pathIn, call.args[1:], call.number == unix.SYS_SYMLINKAT)
 	case slices.Contains(pathCalls, call.number):
-		found.path = c.absolutePathIn(call.args[:], at)
+		found.path = c.absolutePathIn(pathIn, call.args[:], at)
 	}
 	if found.path == "" {
 		return pathCall{}
@@ -79,16 +99,16 @@ func (c caller) pathsOf(call systemCall) pathCall {
 		if at {
 			rest = rest[1:]
 		}
-		found.newPath = c.absolutePathIn(rest, at)
+		found.newPath = c.absolutePathIn(pathIn, rest, at)
 	}
 	return found
 }
 
 // absolutePathIn returns the path that args begin with, after a directory's descriptor if at is set, or "" if that is hidden.
-func (c caller) absolutePathIn(args []uint64, at bool) string {
+func (c caller) absolutePathIn(pathIn func(systemCall) string, args []uint64, at bool) string {
 	var call systemCall
 	copy(call.args[:], args)
-	name := c.pathIn(call)
+	name := pathIn(call)
 	if name == "" || path.IsAbs(name) {
 		return name
 	}
