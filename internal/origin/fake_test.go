@@ -141,7 +141,8 @@ func (f *fake) Add(key item.Key, a answer, _ Budget, kept func()) error {
 		return nil
 	}
 	chunks := len(a.Body) / item.ChunkSize
-	time.AfterFunc(occupy(&f.linkFree, time.Duration(chunks)*f.perChunk), func() {
+	// Not time.AfterFunc: in a bubble, timers that are due as they are made can crash the race detector.
+	Goroutines{}.After(occupy(&f.linkFree, time.Duration(chunks)*f.perChunk), func() {
 		f.locked(func() { f.keptChunks += chunks })
 		kept()
 	})

@@ -28,7 +28,7 @@ func (Goroutines) Now() time.Time { return time.Now() }
 
 // After runs task in a goroutine.
 func (Goroutines) After(d time.Duration, task func()) {
-	if d == 0 {
+	if d <= 0 {
 		go func() { growStack(); task() }()
 	} else {
 		time.AfterFunc(d, task)
