@@ -163,6 +163,9 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 	answer, err := r.readGranted(f, buf[:])
 	leaveLane()
 	if errors.Is(err, ledger.ErrSpent) {
+		if r.overlapping(f.key) > f.overlapped { // it can be made from the item that took its last fetch
+			return ledger.ErrConflict
+		}
 		return r.failPreload(f.key, r.errSpent(f.key))
 	} else if err != nil {
 		r.noteFailure(f, err)
