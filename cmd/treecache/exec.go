@@ -18,7 +18,8 @@ import (
 func init() {
 	var (
 		state, workDir string
-		unset, runs    string
+		unset, set     string
+		runs           string
 		slot, shell    int
 		onStorage      []string
 		asSrun         bool
@@ -38,6 +39,9 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 				}
 			}
 			_ = os.Unsetenv(unset) // it never fails
+			if name, value, found := strings.Cut(set, "="); found {
+				_ = os.Setenv(name, value) // the launcher had that setting
+			}
 			state, err := filepath.Abs(state)
 			if err != nil {
 				return err
@@ -90,5 +94,7 @@ the cache. It keeps the process, its descriptors and its CPU binding.`,
 	_ = c.Flags().MarkHidden("as-srun")
 	c.Flags().StringVar(&unset, "unset", "", "a variable that the launcher has set only for the cache's sake")
 	_ = c.Flags().MarkHidden("unset")
+	c.Flags().StringVar(&set, "set", "", "a variable that the launcher has changed only for the cache's sake, as it was before")
+	_ = c.Flags().MarkHidden("set")
 	rootCommand.AddCommand(c)
 }

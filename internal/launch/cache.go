@@ -215,8 +215,8 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 	if perNode { // or a rank's own steps would inherit the count
 		options = append(options, "--unset", perNodeVariable)
 	}
-	if !line.Srun && err == nil && c.startDaemonsElsewhere(workDir != "") {
-		options = append(options, "--unset", remoteDirVariable)
+	if !line.Srun && err == nil {
+		options = append(options, c.startDaemonsElsewhere(workDir != "")...)
 	}
 	wrapper := c.wrapper(options...)
 	if workDir != "" && err == nil && wrapsFirst(line, nil, mark) {

@@ -31,24 +31,29 @@ func (c Cache) closedToSlurm() []string {
 	return append([]string{c.Prefix, job.SitePrefix}, c.Covered...)
 }
 
-// remoteDirVariable stands for srun's --chdir.
-const remoteDirVariable = "SLURM_REMOTE_CWD"
+// Both of these stand for srun's --chdir. The second outranks the first, even if it is empty.
+const remoteDirVariable, workingDirVariable = "SLURM_REMOTE_CWD", "SLURM_WORKING_DIR"
 
-// SrunsDir returns the --chdir that srun takes from its variables. A second one outranks that, even if it is empty.
+// SrunsDir returns the --chdir that srun takes from its variables.
 func SrunsDir(environ []string) string {
-	const second = "SLURM_WORKING_DIR"
-	if slices.ContainsFunc(environ, func(setting string) bool { return strings.HasPrefix(setting, second+"=") }) {
-		return job.Getenv(environ, second)
+	if slices.ContainsFunc(environ, func(setting string) bool { return strings.HasPrefix(setting, workingDirVariable+"=") }) {
+		return job.Getenv(environ, workingDirVariable)
 	}
 	return job.Getenv(environ, remoteDirVariable)
 }
 
-// startDaemonsElsewhere sets that, and reports true, if the step of mpirun's daemons would be refused for its working
-// directory, or would be alone in looking it up on storage. They enter their ranks' directory by themselves.
-func (c Cache) startDaemonsElsewhere(ranksStartInCache bool) bool {
+// startDaemonsElsewhere sets one of them, if the step of mpirun's daemons would be refused for its working directory, or would be
+// alone in looking it up on storage. They enter their ranks' directory by themselves. It returns the wrapper's options that undo that.
+func (c Cache) startDaemonsElsewhere(ranksStartInCache bool) []string {
 	cwd, _ := syscall.Getwd() // with none, mpirun says so
 	wanted := ranksStartInCache || job.WithinAny(cwd, c.closedToSlurm()) && stepsAreChecked(cwd)
-	return wanted && os.Getenv(remoteDirVariable) == "" && os.Setenv(remoteDirVariable, "/") == nil
+	if dir, isSet := os.LookupEnv(workingDirVariable); wanted && isSet && os.Setenv(workingDirVariable, "/") == nil {
+		return []string{"--set", workingDirVariable + "=" + dir}
+	}
+	if wanted && os.Getenv(remoteDirVariable) == "" && os.Setenv(remoteDirVariable, "/") == nil {
+		return []string{"--unset", remoteDirVariable}
+	}
+	return nil
 }
 
 // SitePrefixIsFree reports whether a launch from here can expect to get it.
