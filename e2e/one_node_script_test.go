@@ -49,6 +49,9 @@ batch --nodes=1 <<'END'
 echo $$ >script
 until [ -e mounted ]; do sleep 0.05; done
 treecache run -q -- ls {treecache}/shared/mnt
+eval "$(treecache start -q)"
+squeue --steps --noheader --format=%j | grep -x treecache | uniq
+treecache stop
 END`, "private-tmp", "work-on-storage")
-	assert.Equal(t, "program\n", c.stdout)
+	assert.Equal(t, "program\ntreecache\n", c.stdout)
 }

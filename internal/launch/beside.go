@@ -42,7 +42,7 @@ func hasLeftJobsIDs() bool {
 	return len(strings.Fields(ids)) == 2 && ids != fmt.Sprint(os.Getuid(), os.Getgid())
 }
 
-// stepCanServe starts a step, and reports whether that has all of this process's mounts. A job that is ending gets no step.
+// stepCanServe starts a step, and reports whether that has those of this process's mounts that it needs. A job that is ending gets no step.
 func (f *Fleet) stepCanServe(ctx context.Context, s slurm) bool {
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
@@ -52,8 +52,16 @@ func (f *Fleet) stepCanServe(ctx context.Context, s slurm) bool {
 	}
 	notCache := mountinfo.FilterFunc(func(m *mountinfo.Info) (skip, stop bool) { return m.FSType == "fuse.treecache", false })
 	own, _ := mounttable.Read(notCache) // the plan has read them
+	if len(f.command) == 0 { // plain steps follow `treecache start`, and see only a cache outside any plugin's namespace
+		own = slices.DeleteFunc(own, func(m *mountinfo.Info) bool { return m.Mountpoint != "/" && !isUsers(m) })
+	}
 	its, err := mounttable.Parse(table, notCache)
 	return err == nil && hasAll(its, own)
+}
+
+// isUsers reports whether the user has made a mount.
+func isUsers(m *mountinfo.Info) bool {
+	return slices.Contains(strings.Split(m.VFSOptions, ","), fmt.Sprint("user_id=", os.Getuid()))
 }
 
 // hasAll reports whether one table of mounts is of another's namespace, or has as many at each of its mount points.
