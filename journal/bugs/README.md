@@ -82,7 +82,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`proof2-rsync-beside-input-fails-job`](proof2-rsync-beside-input-fails-job.md) | `rsync -a` of one new file into a directory makes its old files `ESTALE` |
 | open | [`proof2-small-overwrite-served-empty`](proof2-small-overwrite-served-empty.md) | A file of up to 64 KB that was being overwritten was still served as empty |
 | open | [`link-in-other-case-is-stale`](link-in-other-case-is-stale.md) | A new hard link whose name differs from its file's only in case gives `ESTALE` |
-| open | [`core4-writer-scan-deadlocks-root`](core4-writer-scan-deadlocks-root.md) | The root's search for writers can wait for a rank that waits for the root |
+| fixed | [`core4-writer-scan-deadlocks-root`](core4-writer-scan-deadlocks-root.md) | The root's search for writers can wait for a rank that waits for the root |
 | fixed | [`truth-overwrite-served-empty`](truth-overwrite-served-empty.md) | A file that was being overwritten was served as empty |
 | fixed | [`core4-changed-link-target-served-live`](core4-changed-link-target-served-live.md) | A package that was linked into site-packages, and changed after the start, was read live |
 | fixed | [`core4-fault-sends-link-to-storage`](core4-fault-sends-link-to-storage.md) | A fault turned a symlink in site-packages into one to real storage |
@@ -811,7 +811,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`tools-upgrade-gives-running-job-old-input`](tools-upgrade-gives-running-job-old-input.md) | After a site's upgrade, a running job's later `run` lost `/treecache` |
 | fixed | [`verdict-background-run-takes-error`](verdict-background-run-takes-error.md) | An error in a background `run`'s workers did not fail the driver's `run` |
 | open | [`verdict-clean-environment-fails-other-runs`](verdict-clean-environment-fails-other-runs.md) | An error in a rank's child with its own environment fails every parallel `run` |
-| open | [`verdict-far-script-run-misses-lost-mount`](verdict-far-script-run-misses-lost-mount.md) | After `start`, a script's `run` on another node misses a mount that is lost on a third |
+| fixed | [`verdict-far-script-run-misses-lost-mount`](verdict-far-script-run-misses-lost-mount.md) | After `start`, a script's `run` on another node missed a mount that was lost under its rank on a third |
 | fixed | [`verdict-killed-reader-in-pipe-exits-0`](verdict-killed-reader-in-pipe-exits-0.md) | After `start` with no `stop`, a job whose shell ignored its killed reader exited 0 |
 | open | [`piped-job-file-with-no-home`](piped-job-file-with-no-home.md) | A host that does not share the user's home cannot tell whose job file comes through a pipe |
 | open | [`seen-prefix-runs-strangers-program`](seen-prefix-runs-strangers-program.md) | A user who has seen a prefix in use can make it on a machine that lacks the owner's directory |
@@ -854,7 +854,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`link-in-place-reached-indirectly`](link-in-place-reached-indirectly.md) | An absolute symlink in a directory that is cached in place leads to live storage, if the way under the prefix is itself a symlink |
 | fixed | [`link-to-output-gives-erofs`](link-to-output-gives-erofs.md) | A hard link from the prefix into output behind a symlink in place gave `EROFS`, and not `EXDEV` |
 | open | [`lone-environment-no-warning`](lone-environment-no-warning.md) | In a snapshot of over eight environments, an install in one at an unlike path gets no warning |
-| open | [`marker-then-swap-mixes`](marker-then-swap-mixes.md) | Since f57a6a01, a data set that gains a name and is then swapped in gives a mixture, behind an export of mergerfs |
+| fixed | [`marker-then-swap-mixes`](marker-then-swap-mixes.md) | A data set that gains a name and is then swapped in gives a mixture, behind an export of mergerfs |
 | fixed | [`mistyped-path-in-snapshot-runs-empty`](mistyped-path-in-snapshot-runs-empty.md) | A mistyped `--path` below a saved directory was accepted, so ranks found no input |
 | open | [`noatime-everywhere-finds-no-input`](noatime-everywhere-finds-no-input.md) | With `/tmp` and `/dev/shm` both `noatime`, a script on a login node finds no input, and the job exits 0 |
 | fixed | [`one-node-job-under-sg-is-refused`](one-node-job-under-sg-is-refused.md) | In a Slurm job of one node, a command under sg or newgrp is denied the cache that its own `treecache run` has started |
@@ -864,7 +864,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`prefix-link-in-place-deletes-live-files`](prefix-link-in-place-deletes-live-files.md) | Through a link in a tree that is in place, `unlink`, `truncate` and `chmod` under the prefix changed live storage |
 | fixed | [`purge-hidden-by-new-files`](purge-hidden-by-new-files.md) | A purged tree replaced its snapshot if it had gained files since |
 | fixed | [`purged-link-and-version-lock-out-readers`](purged-link-and-version-lock-out-readers.md) | After a purge of both FILE and its version, the next save was silently private |
-| open | [`relative-argument-skips-snapshot`](relative-argument-skips-snapshot.md) | Where a snapshot is served only by the prefix, a relative argument reads live storage, and the job exits 0 |
+| fixed | [`relative-argument-skips-snapshot`](relative-argument-skips-snapshot.md) | Where a snapshot is served only by the prefix, an argument such as `../data` reads live storage, and the job exits 0 |
 | fixed | [`resharded-data-looks-purged`](resharded-data-looks-purged.md) | A data set that was rewritten under new names was refused as purged |
 | open | [`silent-scheduler-finds-no-files`](silent-scheduler-finds-no-files.md) | Under a scheduler that names no host file, ranks on other hosts find no input, and the job exits 0 |
 | fixed | [`site-dead-node-lets-step-run-in-tmp`](site-dead-node-lets-step-run-in-tmp.md) | While a node of the job was down, a step from a cached directory ran in `/tmp` and exited 0 |
@@ -877,7 +877,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`site-report-into-own-cover-fails-job`](site-report-into-own-cover-fails-job.md) | `--report` in a directory that a site cached in place failed a right job |
 | fixed | [`site-slow-controller-lets-script-run-in-tmp`](site-slow-controller-lets-script-run-in-tmp.md) | If `slurmctld` paused, a script from a cached directory ran in `/tmp` |
 | fixed | [`stat-of-denied-file-fails-job`](stat-of-denied-file-fails-job.md) | `stat` of a small file that the server denied in spite of its mode gave `EIO` |
-| open | [`swap-then-marker-mixes-again`](swap-then-marker-mixes-again.md) | A data set that is swapped in and then gains a name gives a mixture, behind an export of mergerfs |
+| fixed | [`swap-then-marker-mixes-again`](swap-then-marker-mixes-again.md) | A data set that is swapped in and then gains a name gives a mixture, behind an export of mergerfs |
 | open | [`swapped-clone-with-new-name-mixes`](swapped-clone-with-new-name-mixes.md) | A Btrfs snapshot that is swapped in during a job, and then gains a name, gives a mixture of both versions |
 | fixed | [`tools-first-launch-changes-home`](tools-first-launch-changes-home.md) | A user's first launch with whole nodes writes in `~/.local` after taking its view, and so kills its own ranks if the home is cached |
 | open | [`tools-launch-meets-save-not-found`](tools-launch-meets-save-not-found.md) | On FUSE storage, a launch that starts just as a save replaces FILE fails with "no such file or directory" |
@@ -888,8 +888,54 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`tools-save-through-alias-skips-guards`](tools-save-through-alias-skips-guards.md) | A save to a symlink to a snapshot's name replaced it even with an empty tree |
 | fixed | [`tools-slow-prune-removes-rolled-back-version`](tools-slow-prune-removes-rolled-back-version.md) | A `prune` that waited for a hung link removed the version that FILE was rolled back to meanwhile |
 | fixed | [`tools-upgrade-breaks-started-job`](tools-upgrade-breaks-started-job.md) | After an upgrade, every `treecache run` of a job that had used `treecache start` failed |
-| open | [`union-with-closed-branches-fails`](union-with-closed-branches-fails.md) | Since 3248e8dc, unchanged input gives EIO on mergerfs with xattr=nosys or with branches out of sight |
+| fixed | [`union-with-closed-branches-fails`](union-with-closed-branches-fails.md) | Since 3248e8dc, unchanged input on one disk of mergerfs gave EIO if the disks were out of sight |
 | fixed | [`variable-on-stalled-storage-hangs-snapshot`](variable-on-stalled-storage-hangs-snapshot.md) | Since 1afbab37, a launch from a snapshot by the prefix hangs if any variable names a path on other, stalled storage |
 | fixed | [`warned-job-loses-cache-in-brief-cut`](warned-job-loses-cache-in-brief-cut.md) | After a SIGTERM that a job survived, a 12 s cut of its first node ended the cache on all others |
 | open | [`stress-idle-guard-wakes`](stress-idle-guard-wakes.md) | An idle cache process wakes about 25 times a second, and not 4 |
 | open | [`submitted-script-names-prefix`](submitted-script-names-prefix.md) | A script that a job submits cannot start, if it names the job's `sys.executable` |
+| open | [`bare-argument-skips-snapshot`](bare-argument-skips-snapshot.md) | Where a snapshot is served only by the prefix, an argument such as `data` reads live storage, and the job exits 0 |
+| open | [`busy-fuse-storage-slows-preload`](busy-fuse-storage-slows-preload.md) | On busy FUSE storage, a preload of small files takes a third longer than it did |
+| fixed | [`clients-chdir-export-none-refused`](clients-chdir-export-none-refused.md) | With the project on PATH and --export=NONE, `srun --chdir $PWD bin/solver` is refused |
+| fixed | [`clients-exec-mark-breaks-task-farms`](clients-exec-mark-breaks-task-farms.md) | {treecache-exec} no longer works under xargs -I% or -I@, or through two shells as in `parallel ssh` |
+| fixed | [`clients-login-prefix-differs-from-jobs`](clients-login-prefix-differs-from-jobs.md) | A path that a launch on a login node stores no longer works in jobs with whole nodes, and neither launch says "temporary" |
+| fixed | [`clients-one-node-script-loses-plugin-mount`](clients-one-node-script-loses-plugin-mount.md) | In a batch job of one node, a plugin's mount in the script is empty under the prefix with exit 0, and a directory in place is refused |
+| fixed | [`clients-one-node-term-trap-gets-no-cache`](clients-one-node-term-trap-gets-no-cache.md) | In a batch job of one node, a `treecache run` in the script's SIGTERM trap no longer starts, so its work is not saved |
+| fixed | [`clients-start-exclude-hides-input`](clients-start-exclude-hides-input.md) | After `start --software . --exclude DIR`, a step's walk of its input passes over DIR, and the job exits 0 |
+| fixed | [`denied-root-in-a-stall`](denied-root-in-a-stall.md) | Healthy nodes got `EIO` if storage stalled while it denied reads to the root alone |
+| open | [`exclude-below-sibling-is-read-only`](exclude-below-sibling-is-read-only.md) | Since 09074711, `--software src --exclude out/run1` leaves that directory read-only, and the job fails |
+| open | [`failing-root-in-a-stall`](failing-root-in-a-stall.md) | Healthy nodes get `EIO` if the root node's mount fails while storage stalls for 10 s |
+| open | [`far-script-run-misses-killed-agent`](far-script-run-misses-killed-agent.md) | After start, a script's run on another node exits 0 though its rank lost all input when that node's agent was killed |
+| open | [`far-script-run-misses-mount-lost-between-steps`](far-script-run-misses-mount-lost-between-steps.md) | After `start`, a script's `run` on another node misses a mount that is lost between its steps |
+| fixed | [`handover-ssh-tty-worker-sees-two-views`](handover-ssh-tty-worker-sees-two-views.md) | A worker that `ssh -tt` had started read a second view after `stop` |
+| fixed | [`handover-watcher-keeps-old-view`](handover-watcher-keeps-old-view.md) | While someone ran `ssh -t NODE top`, a job's second stage read the first stage's input |
+| open | [`handover-worker-typed-in-login-sees-two-views`](handover-worker-typed-in-login-sees-two-views.md) | A worker that is typed into an `ssh` login can read a second view after `stop` |
+| fixed | [`load-busy-rank-leaves-prefix-by-link`](load-busy-rank-leaves-prefix-by-link.md) | While a rank's other threads allocate memory, a path under the prefix leads through a link to live storage, and takes writes |
+| fixed | [`load-dead-node-blocks-snapshot-fallback`](load-dead-node-blocks-snapshot-fallback.md) | With one node down, each file that a large snapshot must take from storage waits 20 s, and larger reads give EIO |
+| fixed | [`load-link-in-snapshot-gives-estale`](load-link-in-snapshot-gives-estale.md) | A symlink in a snapshot that a rank has passed by the prefix gives ESTALE by its ordinary path, so ranks import other code and exit 0 |
+| fixed | [`load-overlapping-reads-fail-in-brief-outage`](load-overlapping-reads-fail-in-brief-outage.md) | One second of storage errors gives EIO 20 s later, if it meets two reads that overlap |
+| fixed | [`load-venv-snapshot-cannot-start`](load-venv-snapshot-cannot-start.md) | A snapshot of an ordinary venv cannot start with over 8 ranks a node, or under plain `treecache run`: its interpreter gives ESTALE |
+| open | [`many-prompt-reads-run-out-of-time`](many-prompt-reads-run-out-of-time.md) | Since 644a9401, a rank that reads small neighbouring records from healthy storage gets EIO after 26 s, if /proc does not show where its call began |
+| fixed | [`mpirun-test-exec-misses-wrapper`](mpirun-test-exec-misses-wrapper.md) | With `LaunchParameters=test_exec`, a cached `mpirun` starts no daemon from a login node |
+| fixed | [`one-node-plugin-mount-cancel-loses-checkpoint`](one-node-plugin-mount-cancel-loses-checkpoint.md) | Since af6baa5f, scancel loses the checkpoint of a one-node job that has a Slurm plugin mount and uses treecache start |
+| fixed | [`one-node-plugin-plain-srun-finds-no-input`](one-node-plugin-plain-srun-finds-no-input.md) | With a plugin's mount, a one-node job's plain `srun` still finds no input after `start`, and the job completes |
+| open | [`one-node-start-misses-plugin-mount`](one-node-start-misses-plugin-mount.md) | After `start` in a job of one node, a mount that a Slurm plugin gave the script is empty under the prefix |
+| open | [`overlap-on-busy-storage-queues-twice`](overlap-on-busy-storage-queues-twice.md) | Since 51d214e8, a read that overlaps another's queues twice on busy storage, and gives EIO |
+| open | [`refused-mkdir-chains-separate-calls`](refused-mkdir-chains-separate-calls.md) | Since 644a9401, on busy storage, a rank's refused mkdir makes other ranks' opens give EIO after a few seconds |
+| fixed | [`site-exclusive-job-in-open-partition-gets-no-cache`](site-exclusive-job-in-open-partition-gets-no-cache.md) | An `--exclusive` job in a partition with `OverSubscribe=YES` silently got no cache |
+| fixed | [`site-forced-sharing-stacks-full-jobs`](site-forced-sharing-stacks-full-jobs.md) | After `scontrol update` had forced sharing, one job mounted over another's `/treecache` |
+| fixed | [`site-listener-killed-at-end-fails-run`](site-listener-killed-at-end-fails-run.md) | A listener that was killed in the last second of a `run` failed the job |
+| fixed | [`site-removal-leaves-writable-view`](site-removal-leaves-writable-view.md) | If a shell is under /treecache when the package is removed, the view stays for good, and later mounts are writable there |
+| fixed | [`site-stalled-storage-at-end-drains-node`](site-stalled-storage-at-end-drains-node.md) | If storage stalled as a job ended, the epilog passed its limit and drained the node |
+| fixed | [`site-upgrade-from-release-gives-old-input`](site-upgrade-from-release-gives-old-input.md) | After an upgrade from 3cbe8d6, a running job's second stage read the first stage's input |
+| fixed | [`site-upgrade-then-dead-listener-cancels-job`](site-upgrade-then-dead-listener-cancels-job.md) | After an upgrade under a job, a restarted listener got the job cancelled |
+| fixed | [`site-view-restart-hides-input`](site-view-restart-hides-input.md) | The documented restart of the view makes input "missing" for a moment to jobs on shared nodes, which exit 0 |
+| fixed | [`site-working-dir-variable-fails-mpirun`](site-working-dir-variable-fails-mpirun.md) | `SLURM_WORKING_DIR` in a directory in place failed `mpirun` at a site on Slurm 22.05 |
+| fixed | [`site-working-dir-variable-runs-step-in-tmp`](site-working-dir-variable-runs-step-in-tmp.md) | A step whose directory came from `SLURM_WORKING_DIR` ran in `/tmp` |
+| fixed | [`site-writable-on-ignored-while-entered`](site-writable-on-ignored-while-entered.md) | `writable-on` does not take effect while any shell is under /treecache, and the remedy that `doctor` gives does nothing |
+| open | [`snapshot-fallback-by-content-fails-records`](snapshot-fallback-by-content-fails-records.md) | One shuffled pass over a large snapshot gives EIO for unchanged files, if their stamps cannot vouch for them |
+| open | [`swap-with-marker-before-any-subdirectory`](swap-with-marker-before-any-subdirectory.md) | Behind an export of mergerfs, a data set that is swapped and gains a name gives a mixture, if the root node has read nothing from its subdirectories |
+| fixed | [`tools-doctor-passes-node-without-site-conf`](tools-doctor-passes-node-without-site-conf.md) | `doctor` passes a node that has the hooks but no site.conf, where every job that uses /treecache is cancelled |
+| fixed | [`tools-unchanged-save-forgets-private`](tools-unchanged-save-forgets-private.md) | After a rollback, a confirmed `save --public=false` is forgotten, and the next plain save is public again |
+| open | [`union-tidied-directory-fails-neighbours`](union-tidied-directory-fails-neighbours.md) | Since 9980534c, on mergerfs, removing an empty copy of one directory from one disk makes its unchanged neighbours give ESTALE |
+| open | [`union-with-two-closed-branches-fails`](union-with-two-closed-branches-fails.md) | Since 3248e8dc, unchanged input gives EIO on mergerfs with xattr=nosys, or on several disks that are out of sight |
+| open | [`writer-scan-deadlocks-on-tmpfs`](writer-scan-deadlocks-on-tmpfs.md) | On tmpfs, `mprotect` on a locked mapping gives `EIO` if some process has the file open for writing |
