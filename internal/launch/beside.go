@@ -52,7 +52,7 @@ func (f *Fleet) stepCanServe(ctx context.Context, s slurm) bool {
 	}
 	notCache := mountinfo.FilterFunc(func(m *mountinfo.Info) (skip, stop bool) { return m.FSType == "fuse.treecache", false })
 	own, _ := mounttable.Read(notCache) // the plan has read them
-	if len(f.command) == 0 { // plain steps follow `treecache start`, and see only a cache outside any plugin's namespace
+	if len(f.command) == 0 {            // plain steps follow `treecache start`, and see only a cache outside any plugin's namespace
 		own = slices.DeleteFunc(own, func(m *mountinfo.Info) bool { return m.Mountpoint != "/" && !isUsers(m) })
 	}
 	its, err := mounttable.Parse(table, notCache)
