@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/ledger"
@@ -52,6 +53,9 @@ func (rs *rangeReads) begin(key item.Key) (end func(), first bool) {
 	}, first
 }
 
+// overlapWait is how much of a rank's time it is worth to spare a fetch.
+func (r *Root) overlapWait() time.Duration { return r.Spec.Patience() / 5 }
+
 // awaitOverlaps comes before f's look at other items. A rank's fetch waits for those that are being read, but not for one that hangs.
 func (r *Root) awaitOverlaps(ctx context.Context, f *fetch) error {
 	if f.key.Kind != item.KindChunk && f.key.Kind != item.KindPiece {
@@ -62,7 +66,7 @@ func (r *Root) awaitOverlaps(ctx context.Context, f *fetch) error {
 	if len(reads) == 0 || f.urgency != item.Demand {
 		return nil
 	}
-	f.passesOverlaps = r.within(ctx, r.Spec.Patience()/5, func() error {
+	f.passesOverlaps = r.within(ctx, r.overlapWait(), func() error {
 		return r.forEach(len(reads), 1, func(i int) error { return r.await(r.ctx, &reads[i].ended) })
 	}) != nil
 	return context.Cause(ctx)
@@ -79,6 +83,8 @@ func (r *Root) beginRead(f *fetch) (end func(), _ error) {
 		return end, nil
 	case f.urgency != item.Demand:
 		return end, ErrUnwanted
+	case f.turn.admitted.Sub(f.turn.joined) > r.overlapWait(): // its rank has no time to queue again
+		return end, nil
 	}
 	return end, ledger.ErrConflict
 }

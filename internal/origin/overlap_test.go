@@ -72,3 +72,13 @@ func TestTheRestOfAChunkIsFetchedAllAtOnce(t *testing.T) {
 		assert.Len(f, whole.Body, item.ChunkSize)
 	})
 }
+
+func TestARangeThatHasQueuedLongKeepsItsTurn(t *testing.T) {
+	withRoot(t, []item.Key{large, page}, func(f *fake) {
+		for queued, want := range map[time.Duration]error{time.Second: ledger.ErrConflict, 14 * time.Second: nil} {
+			end, err := f.root.beginRead(&fetch{key: piece, urgency: item.Demand, turn: &turn{joined: time.Now().Add(-queued), admitted: time.Now()}})
+			end()
+			assert.Equal(f, want, err, queued)
+		}
+	})
+}
