@@ -77,3 +77,10 @@ In place the number cannot be trusted, since another job's mount shows the same 
 `TestACallThatOnlyWaitsForOthersRequestsEndsInTime` once ended a request 0.4 s past its limit, at a load of 300 on 20 cores with some 10,000 threads.
 One thread read every thread's state, and the request waited for it. With 7,000 threads at that load a look took 0.38 to 0.87 s, and on all cores it takes 0.14 to 0.73.
 The failure itself was not reproduced, so that the look caused it is an inference.
+
+## What fault runs showed later
+
+That `mkdir` behind a lookup that succeeds is now counted, and so are two other waits: see [the bug](bugs/tiny-caches-passes-deadline.md).
+
+`scattered-overfull` has little margin. Its 800 reads and about 110 stats take 22.7 s of storage's time, and a request may wait 25. It took 22.3 to 24.2 s on a busy machine.
+With eight or more jobs sharing a few cores, storage was idle at times and reads failed in every run, at ee62eeb2 too. No plain cause was found in the product, and nothing was changed.

@@ -1,5 +1,5 @@
 # Since 644a9401, a rank that reads small neighbouring records from healthy storage gets EIO after 26 s, if /proc does not show where its call began
-Case: `many-prompt-reads-run-out-of-time`. Group: `later`. Status: open.
+Case: `many-prompt-reads-run-out-of-time`. Group: `later`. Status: fixed.
 
 **Found by** an independent tester (a model).
 
@@ -11,4 +11,8 @@ Case: `many-prompt-reads-run-out-of-time`. Group: `later`. Status: open.
 
 **Cause.** `addBrief` keeps every read that waited at all. `ownCallStart` takes an unknown call for 1 MiB long, and `callBegan` bridges gaps of 2 s. So 256 separate calls count as one, with the rank's own work between them as waiting.
 
-**A fix to try.** Count brief reads only where the call's start is known. Or add up their waits, and not the time since the first.
+**Fix.** Short waits add up only among the requests of one call, whose range `/proc` has shown.
+
+**Test.** `TestSmallReadsWithWorkBetweenThemDoNotAddUp`. The case is right 5 of 5, and each of its other ways once.
+
+**Cost.** A hidden call of many short waits can still pass the deadline.

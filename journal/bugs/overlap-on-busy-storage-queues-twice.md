@@ -1,5 +1,5 @@
 # Since 51d214e8, a read that overlaps another's queues twice on busy storage, and gives EIO
-Case: `overlap-on-busy-storage-queues-twice`. Group: `later`. Status: open.
+Case: `overlap-on-busy-storage-queues-twice`. Group: `later`. Status: fixed.
 
 **Found by** an independent tester (a model).
 
@@ -11,4 +11,8 @@ Case: `overlap-on-busy-storage-queues-twice`. Group: `later`. Status: open.
 
 **Cause.** Both ranges queue, since `rangeReads` knows only those that have had their turn. At the large one's turn, `beginRead` gives `ErrConflict`, and the turn is lost. `assemble` then puts its halves at the back of the queue.
 
-**A fix to try.** Let the halves inherit the turn's place. Or use the turn while the bytes have two fetches or more left, and give way only for the last. Or note a range when it joins the queue, so that the larger is split at once.
+**Fix.** A range that has queued for over a fifth of a request's time keeps its turn.
+
+**Test.** `TestARangeThatHasQueuedLongKeepsItsTurn`. The case is right 5 of 5.
+
+**Cost.** On storage that busy, ranges that overlap each spend a fetch again.

@@ -1,5 +1,5 @@
 # Since 644a9401, on busy storage, a rank's refused mkdir makes other ranks' opens give EIO after a few seconds
-Case: `refused-mkdir-chains-separate-calls`. Group: `later`. Status: open.
+Case: `refused-mkdir-chains-separate-calls`. Group: `later`. Status: fixed.
 
 **Found by** an independent tester (a model).
 
@@ -11,4 +11,8 @@ Case: `refused-mkdir-chains-separate-calls`. Group: `later`. Status: open.
 
 **Cause** (inferred). `mayHaveBlocked` now marks successful lookups as blocking. `callBegan` then moves `began` back through one blocking outcome after another, by `queued.include` or `mayAwait`, though the thread has finished several calls meanwhile.
 
-**A fix to try.** End the chain at the thread's own last finished call with another path. Or undo this part, since the old bug was only a late answer.
+**Fix.** A request that succeeded counts only for a call that was seen asleep as it ended, and only from the end of that thread's last call.
+
+**Test.** `TestALaterCallInheritsNoWaitThatKeptAMkdir`. The case is right 5 of 5, and 3 of 3 with one rank calling `mkdir`.
+
+**Cost.** A call that queued is still charged from the slow request's start if its thread had no slow call meanwhile, as one is that waits for the same name.
