@@ -119,6 +119,7 @@ treecache: a task cannot start in "/treecache/shared"
 func TestNoWritePassesTheViewByALinkOrBesideAnOpenFile(t *testing.T) {
 	c := inCentre(t, holderSetUp+`
 try() { echo "$1: $(as-user touch /treecache/$1/new 2>&1 | sed 's/.*: //')"; }
+for link in scratch relative chain; do await test -L /treecache/$link; done # the service began before they were made
 try scratch; try relative; try chain
 view=$(</run/cluster/login.view.pid)
 stopped() { ! ps -Lo state= -p $view | grep -qv T; }
