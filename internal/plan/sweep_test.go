@@ -103,18 +103,25 @@ func TestATreeOfSymlinksIsPrefetchedAsFilesAre(t *testing.T) {
 	})
 }
 
+// The order of a sweep's steps is left to chance, and now and then it costs a launch more waits. So this goes by the median.
 func TestInAShuffledOrderLargeFilesLeaveTheSweepRoomForSmallOnes(t *testing.T) {
-	inWorld(t, func(w *world) {
-		dirs := w.tree(100)
-		for _, files := range dirs {
-			w.put(files[0], item.Entry{Mode: syscall.S_IFREG, Size: 2 * item.ChunkSize})
-		}
-		paths := slices.Concat(dirs...)
-		rand.New(rand.NewPCG(1, 1)).Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
-		w.start(job.Spec{Software: []string{"/sw"}})
-		w.plan.Budget, w.plan.Keepable = 16<<20, 64<<20
-		assert.Less(t, w.read(paths...), len(paths)/4)
-	})
+	const launches, files = 11, 1000
+	var waits []int
+	for range launches {
+		inWorld(t, func(w *world) {
+			dirs := w.tree(files / 10)
+			for _, dir := range dirs {
+				w.put(dir[0], item.Entry{Mode: syscall.S_IFREG, Size: 2 * item.ChunkSize})
+			}
+			paths := slices.Concat(dirs...)
+			rand.New(rand.NewPCG(1, 1)).Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+			w.start(job.Spec{Software: []string{"/sw"}})
+			w.plan.Budget, w.plan.Keepable = 16<<20, 64<<20
+			waits = append(waits, w.read(paths...))
+		})
+	}
+	slices.Sort(waits)
+	assert.Less(t, waits[launches/2], files/6, waits)
 }
 
 func TestLookingFilledFilesUpAgainDoesNotEndTheFilling(t *testing.T) {
