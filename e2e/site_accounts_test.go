@@ -77,6 +77,7 @@ func TestWithAnInstallationStatusOfAJobGoesByTheCentresRemoteShell(t *testing.T)
 	c := inCentre(t, `ln -s /bin/false bin/ssh
 as-user sbatch -Q -N2 --exclusive --wait -o out --wrap 'cat /treecache/shared/storage/env/data; until [ -e go ]; do sleep 0.1; done' & job=$!
 await grep -qs cached out
-as-user treecache status --job 1 >&2 && echo answered; touch go; wait $job`, "CENTRE_SITE=remote-shell = /usr/bin/ssh -T")
+as-user treecache status --job 1 >&2 && echo answered; touch go; wait $job
+await idle # sbatch returns before the epilog has ended`, "CENTRE_SITE=remote-shell = /usr/bin/ssh -T")
 	assert.Equal(t, "answered\n", c.stdout)
 }
