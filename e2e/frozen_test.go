@@ -5,7 +5,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -37,7 +36,7 @@ func TestARankThatWaitsForItsWatcherAsTheNodeFreezesIsRefused(t *testing.T) {
 	c.startRank(t, "sh", "-c", "echo ready; cat").awaitOutput(t, "ready", 1)
 	watcher := c.watchers()[0]
 	hang(t, watcher)
-	t.Cleanup(func() { _ = syscall.Kill(watcher, syscall.SIGKILL) }) // it may have been already
+	killAtEnd(t, watcher)
 	began := time.Now()
 	late := c.startRank(t, "echo", "started")
 	require.Eventually(t, func() bool { return hasQueuedRank(watcher) }, patience, 50*time.Millisecond)

@@ -80,7 +80,7 @@ func (l loss) strike(t *testing.T, c *cluster) {
 	for _, role := range l.held {
 		require.Contains(t, pids, role)
 		hang(t, pids[role])
-		t.Cleanup(func() { _ = syscall.Kill(pids[role], syscall.SIGKILL) }) // it may have been already
+		killAtEnd(t, pids[role])
 	}
 	for _, role := range l.killed {
 		require.Contains(t, pids, role)

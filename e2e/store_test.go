@@ -112,7 +112,7 @@ func TestNoProcessOutlivesSIGKILLWhilePagesAreStored(t *testing.T) {
 		for _, point := range mountsUnder(t, state) {
 			startProgram(t, "fusermount3", "-uz", point).wait(t).ok(t)
 		}
-		_ = syscall.Kill(p.cmd.Process.Pid, syscall.SIGKILL)
+		_ = p.cmd.Process.Kill()
 		require.NoError(t, os.RemoveAll(state))
 	}
 }

@@ -43,6 +43,12 @@ func cat(t *testing.T, path string) result {
 
 func kill(t *testing.T, pid int) { require.NoError(t, syscall.Kill(pid, syscall.SIGKILL)) }
 
+// killAtEnd holds the process by a pidfd, since it may end long before the test, and another may get its ID.
+func killAtEnd(t *testing.T, pid int) {
+	p, _ := os.FindProcess(pid)        // which never fails on Linux
+	t.Cleanup(func() { _ = p.Kill() }) // it may have ended
+}
+
 // spoiling defines spoil for a shell. If it fails it says notSpoiled, since a script may have called it in the background.
 var spoiling = fmt.Sprintf(`
 spoil() {
