@@ -55,10 +55,11 @@ var blows = map[string]blow{
 			pause()
 		}
 	}},
-	"storage fails": {false, func(_ *testing.T, v victim, pause func()) {
+	"storage fails": {false, func(t *testing.T, v victim, pause func()) {
 		v.storage.SetMode(standin.Fail)
 		time.Sleep(11 * time.Second) // the root's patience
 		pause()
+		v.awaitOutput(t, "failed", 1) // a read of content has more patience, and all searches may be in one
 		v.storage.SetMode(standin.Up)
 	}},
 }
