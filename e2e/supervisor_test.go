@@ -149,14 +149,24 @@ func TestLostFrontGivesErrorsAndHarmsNoOtherNode(t *testing.T) {
 	}
 }
 
+// reservePort returns an address on host that the kernel gives to nobody else until the test ends.
+// Its socket does not listen, so it refuses callers, and a program that names the address can listen there.
+func reservePort(t *testing.T, host [4]byte) string {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = unix.Close(fd) })
+	require.NoError(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	require.NoError(t, unix.Bind(fd, &unix.SockaddrInet4{Addr: host}))
+	bound, err := unix.Getsockname(fd)
+	require.NoError(t, err)
+	return fmt.Sprintf("%s:%d", net.IP(host[:]), bound.(*unix.SockaddrInet4).Port)
+}
+
 // planOnLoopback returns the arguments that plan a job in file, on so many
 // hosts, which are 127.0.0.1 and up.
 func planOnLoopback(t *testing.T, hosts int) (plan []string, file string, addresses []string) {
 	for i := range hosts {
-		l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.%d:0", i+1))
-		require.NoError(t, err)
-		addresses = append(addresses, l.Addr().String())
-		require.NoError(t, l.Close())
+		addresses = append(addresses, reservePort(t, [4]byte{127, 0, 0, byte(i + 1)}))
 	}
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(dir+"/hosts", []byte(strings.Join(addresses, "\n")), 0o644))
