@@ -23,6 +23,9 @@ paused() { await rm paused 2>/dev/null; }
 resume() { touch go; }
 `
 
+// n3IsReady waits for n3's cache. A launch whose ranks are all wrapped goes on without a host that is slow.
+const n3IsReady = `await on n3 sh -c 'test -e /tmp/treecache-job-*/ready'`
+
 func TestAnErrorIsHeardThoughItsHostFellSilentWithNoRank(t *testing.T) {
 	// A host that left once it had no launcher would do so in about 3 s.
 	const drop = `kill -KILL $(cat ssh-n3); await grep -q 'lost touch with n3' errors; sleep 5`
@@ -36,7 +39,7 @@ func TestAnErrorIsHeardThoughItsHostFellSilentWithNoRank(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			centre := inCentre(t, notedSSH+pausing+`echo 'cat $1/shared/storage/env/data' >rank # on the line, it would be fetched at the start
 (as-user treecache run --hosts hosts --remote-shell noted-ssh -- sh -c 'pause; "$@"; true' - `+c.rank+` 2>errors && echo 0 || echo $?) &
-paused
+paused; `+n3IsReady+`
 `+c.fault+`
 resume; wait $!; await clean`)
 			assert.Equal(t, c.want, centre.stdout, centre.file(t, "errors"))
@@ -59,7 +62,7 @@ func TestACacheThatDiedWithNoRankFailsTheJobIfOthersCouldHaveComeForIt(t *testin
 		t.Run(name, func(t *testing.T) {
 			centre := inCentre(t, pausing+`batch --nodes=4 --wrap '`+c.job+`; echo $?' &
 end() { kill -KILL $1; await test ! -e /proc/$1/exe; }
-paused; `+c.fault+`
+paused; `+n3IsReady+`; `+c.fault+`
 resume; wait $!
 swept() { on n3 as-user treecache run -q -- true; clean; }; await swept`)
 			assert.Equal(t, c.status, centre.stdout)
