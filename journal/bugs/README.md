@@ -914,13 +914,13 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`load-link-in-snapshot-gives-estale`](load-link-in-snapshot-gives-estale.md) | A symlink in a snapshot that a rank has passed by the prefix gives ESTALE by its ordinary path, so ranks import other code and exit 0 |
 | fixed | [`load-overlapping-reads-fail-in-brief-outage`](load-overlapping-reads-fail-in-brief-outage.md) | One second of storage errors gives EIO 20 s later, if it meets two reads that overlap |
 | fixed | [`load-venv-snapshot-cannot-start`](load-venv-snapshot-cannot-start.md) | A snapshot of an ordinary venv cannot start with over 8 ranks a node, or under plain `treecache run`: its interpreter gives ESTALE |
-| open | [`many-prompt-reads-run-out-of-time`](many-prompt-reads-run-out-of-time.md) | Since 644a9401, a rank that reads small neighbouring records from healthy storage gets EIO after 26 s, if /proc does not show where its call began |
+| fixed | [`many-prompt-reads-run-out-of-time`](many-prompt-reads-run-out-of-time.md) | Since 644a9401, a rank that reads small neighbouring records from healthy storage gets EIO after 26 s, if /proc does not show where its call began |
 | fixed | [`mpirun-test-exec-misses-wrapper`](mpirun-test-exec-misses-wrapper.md) | With `LaunchParameters=test_exec`, a cached `mpirun` starts no daemon from a login node |
 | fixed | [`one-node-plugin-mount-cancel-loses-checkpoint`](one-node-plugin-mount-cancel-loses-checkpoint.md) | Since af6baa5f, scancel loses the checkpoint of a one-node job that has a Slurm plugin mount and uses treecache start |
 | fixed | [`one-node-plugin-plain-srun-finds-no-input`](one-node-plugin-plain-srun-finds-no-input.md) | With a plugin's mount, a one-node job's plain `srun` still finds no input after `start`, and the job completes |
 | open | [`one-node-start-misses-plugin-mount`](one-node-start-misses-plugin-mount.md) | After `start` in a job of one node, a mount that a Slurm plugin gave the script is empty under the prefix |
-| open | [`overlap-on-busy-storage-queues-twice`](overlap-on-busy-storage-queues-twice.md) | Since 51d214e8, a read that overlaps another's queues twice on busy storage, and gives EIO |
-| open | [`refused-mkdir-chains-separate-calls`](refused-mkdir-chains-separate-calls.md) | Since 644a9401, on busy storage, a rank's refused mkdir makes other ranks' opens give EIO after a few seconds |
+| fixed | [`overlap-on-busy-storage-queues-twice`](overlap-on-busy-storage-queues-twice.md) | Since 51d214e8, a read that overlaps another's queues twice on busy storage, and gives EIO |
+| fixed | [`refused-mkdir-chains-separate-calls`](refused-mkdir-chains-separate-calls.md) | Since 644a9401, on busy storage, a rank's refused mkdir makes other ranks' opens give EIO after a few seconds |
 | fixed | [`site-exclusive-job-in-open-partition-gets-no-cache`](site-exclusive-job-in-open-partition-gets-no-cache.md) | An `--exclusive` job in a partition with `OverSubscribe=YES` silently got no cache |
 | fixed | [`site-forced-sharing-stacks-full-jobs`](site-forced-sharing-stacks-full-jobs.md) | After `scontrol update` had forced sharing, one job mounted over another's `/treecache` |
 | fixed | [`site-listener-killed-at-end-fails-run`](site-listener-killed-at-end-fails-run.md) | A listener that was killed in the last second of a `run` failed the job |
@@ -939,3 +939,5 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`union-tidied-directory-fails-neighbours`](union-tidied-directory-fails-neighbours.md) | Since 9980534c, on mergerfs, removing an empty copy of one directory from one disk makes its unchanged neighbours give ESTALE |
 | open | [`union-with-two-closed-branches-fails`](union-with-two-closed-branches-fails.md) | Since 3248e8dc, unchanged input gives EIO on mergerfs with xattr=nosys, or on several disks that are out of sight |
 | open | [`writer-scan-deadlocks-on-tmpfs`](writer-scan-deadlocks-on-tmpfs.md) | On tmpfs, `mprotect` on a locked mapping gives `EIO` if some process has the file open for writing |
+| fixed | [`overlapping-ranges-spend-all-fetches`](overlapping-ranges-spend-all-fetches.md) | A chunk and its pieces, read side by side, spent all three fetches at once |
+| fixed | [`tiny-caches-passes-deadline`](tiny-caches-passes-deadline.md) | A call took over 30 s while roots were struck and tiny caches fetched again |
