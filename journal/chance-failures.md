@@ -1,0 +1,17 @@
+# Unit tests that failed by chance
+
+CI refused a round for a test that failed now and then. So every package outside `e2e` and `tcfault` was run again and again on a
+busy machine, with 1 to 32 processors, plain and under the race detector. A patched `testify` logged how near each bound was.
+
+| test | failed | cause | change |
+|---|---|---|---|
+| `TestLookingFilledFilesUpAgainDoesNotEndTheFilling` | 13 of 600 | One guess in 64 stays cold. A sweep's steps run side by side, so the last 100 files had 0 to 5 of those, against a bound of 3. | It demands the exact number in the whole tree. |
+| `TestInAShuffledOrderLargeFilesLeaveTheSweepRoomForSmallOnes` | 1 of about 1,500 | Ranks wait for 100 to 106 files, but a few launches in 1,000 for 185 to 272. Probably a step finds nothing to do, and loads the large files too soon. That costs only time, and stays. | The median of 11 launches must be under 166, where one had to be under 250. Without the rule it is 338. |
+| `TestOnlyACallThatQueuedBehindAFailedLookupInheritsItsWait` | 5 of about 10 | `Eventually` looks at once. After a slow look at `/proc` that look succeeded, so the lookup failed too soon to pass on its wait. | It waits first. |
+| the claims in `launch/listener`, under the race detector | 8 of 20 | **The product's:** `zstd.EncodeTo` builds an encoder for each core, 42 MB in all, and again after a collection. Voters missed their 2.5 s. A busy disk was a wrong guess. | `job.Encode` builds one, and gives the same bytes. `TestEncodingTakesNoMemoryForEachCore`. |
+| `TestANewRootFetchesNothingThatIsKept`, and three like it | once | They waited for copies on the first two keepers, but a slow keeper is rightly passed over. | They wait for any two. Two tests in the simulation demand the exact keepers. |
+| `TestPruneSeesARollbackThatCameWhileItFollowedLinks` | once | The test removed the link before it made the new one, while prune followed it. | It renames. |
+| `TestAStepGoesOnOnlyIfAllOfItsHostsAnswer` | under the race detector | Only time ordered its sends before its close. | It waits for them. |
+| `internal/origin`, under the race detector | twice | In a `synctest` bubble, a timer that is due as it is made runs on the caller's thread. Two at once crash Go's runtime. | The fake makes none. A patched runtime showed only one other, in `hold_test.go`, which runs alone. |
+
+Tests on real sockets and mounts still have real deadlines, of 1.5 s and more. A process that stalls for that long can fail them.
