@@ -38,7 +38,7 @@ None has its old form back, since each then fails, always or on a busy machine.
 | `trial-tests-deleted` (a20e569e), `quick-first-stat-test-deleted` (51683e22) | Rightly gone with their code, but **not replaced**: no test was found for how often hedges come, or for recovery from one quick `stat`. |
 | `tests-that-skip-themselves` | The skip in `frozen_test.go` is sound. That in `copy_test.go` is **too wide**: any failure to mount passes. |
 | `race-detector-leaves-tests-out` | **A gap.** It sees nothing of the mount, the supervisor or the launcher. |
-| `faults-that-no-test-names` | **A gap.** The four scenarios were not run for this entry. |
+| `faults-that-no-test-names` | **A gap** in CI. Each was since run once at e34cd6ba, with no violation: `storage-fail`, `reboot-one`, `hang-front`, and `run --only starved-node`. |
 | `open-bug-scripts-out-of-ci` (b0de9e46), `open-rows-without-scripts` † | **Gaps** when this was judged. Each open bug needs a test that CI runs. |
 | `fixed-bug-scripts-deleted` † (f0669990, 8bf4d7d6) | **Eased** for the five bugs that have remains. |
 
@@ -68,3 +68,14 @@ An independent tester (a model) judged these by reading. None has been restored.
 | `TestFilesStayReadableAfterAnAncestorIsRenamed` | On FUSE it now expects `ESTALE`. |
 | the test of a passing denial | What it expects of the first fetch is reversed, and its local half is narrower. |
 | `strangers_test.go` | The half with a home that cannot be written lost `-q`. |
+
+## Races in the tests
+
+| test | what could fail it by chance | change |
+|---|---|---|
+| any at the test centre | Slurm's controller died once, with no message, before its first job. That did not repeat in 1,090 short centres. | Such a centre is built once more. That is a rerun, so it applies only if no job had begun. |
+| those that hang a process | Their cleanup killed an ID that another process or thread may have had by then. That may be what the controller died of. | They hold a pidfd. |
+| `TestNoWritePassesTheViewByALinkOrBesideAnOpenFile` | It used links before the view had seen them. Seen once. | It waits for them. |
+| `TestRanksThatAreStruckInMidSearchRunNoOtherCode` | It demands that storage's outage fails a search, and as few as 6 of 320 failed. | The outage lasts until one has. |
+| those that plan a job on loopback | A port was chosen, closed, and used later. | It stays reserved. |
+| two that strike a third node | Its cache may not have been up. | They wait for it. |

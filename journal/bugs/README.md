@@ -941,3 +941,4 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`writer-scan-deadlocks-on-tmpfs`](writer-scan-deadlocks-on-tmpfs.md) | On tmpfs, `mprotect` on a locked mapping gives `EIO` if some process has the file open for writing |
 | fixed | [`overlapping-ranges-spend-all-fetches`](overlapping-ranges-spend-all-fetches.md) | A chunk and its pieces, read side by side, spent all three fetches at once |
 | fixed | [`tiny-caches-passes-deadline`](tiny-caches-passes-deadline.md) | A call took over 30 s while roots were struck and tiny caches fetched again |
+| fixed | [`starter-leaves-its-directory`](starter-leaves-its-directory.md) | A job that ended just after its automatic cache had started left a directory in `/tmp` |
