@@ -822,7 +822,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`advised-pages-pass-deadline`](advised-pages-pass-deadline.md) | While storage stalls, a small read takes 48 s if other ranks have announced many thousands of single pages |
 | fixed | [`chmod-above-snapshot-fails-job`](chmod-above-snapshot-fails-job.md) | On FUSE, a `chmod` above a snapshot's file failed the jobs that read it |
 | fixed | [`copied-results-look-like-a-move`](copied-results-look-like-a-move.md) | On FUSE, `cp -a` of results into the working directory made the input there give `ESTALE` |
-| open | [`copies-on-busy-storage-fail`](copies-on-busy-storage-fail.md) | Since 824a0eaf, ranks that copy or populate their input from busy storage get EIO or are killed, though they are making progress |
+| open | [`copies-on-busy-storage-fail`](copies-on-busy-storage-fail.md) | Ranks that copy or populate their input from busy storage get EIO or are killed, though they are making progress |
 | fixed | [`core-exported-union-swap-mixes`](core-exported-union-swap-mixes.md) | Behind an export of mergerfs, a data set that was swapped gave a mixture of both versions |
 | open | [`core-hard-link-takes-other-paths-error`](core-hard-link-takes-other-paths-error.md) | An unchanged file gives ESTALE because the directory of another hard link to it was renamed |
 | open | [`core-listed-huge-directory-misses-cost`](core-listed-huge-directory-misses-cost.md) | Each missing name in a huge directory is asked of storage, though the node has its listing |
@@ -902,7 +902,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients-one-node-term-trap-gets-no-cache`](clients-one-node-term-trap-gets-no-cache.md) | In a batch job of one node, a `treecache run` in the script's SIGTERM trap no longer starts, so its work is not saved |
 | fixed | [`clients-start-exclude-hides-input`](clients-start-exclude-hides-input.md) | After `start --software . --exclude DIR`, a step's walk of its input passes over DIR, and the job exits 0 |
 | fixed | [`denied-root-in-a-stall`](denied-root-in-a-stall.md) | Healthy nodes got `EIO` if storage stalled while it denied reads to the root alone |
-| open | [`exclude-below-sibling-is-read-only`](exclude-below-sibling-is-read-only.md) | Since 09074711, `--software src --exclude out/run1` leaves that directory read-only, and the job fails |
+| open | [`exclude-below-sibling-is-read-only`](exclude-below-sibling-is-read-only.md) | `--software src --exclude out/run1` leaves that directory read-only, and the job fails |
 | open | [`failing-root-in-a-stall`](failing-root-in-a-stall.md) | Healthy nodes get `EIO` if the root node's mount fails while storage stalls for 10 s |
 | open | [`far-script-run-misses-killed-agent`](far-script-run-misses-killed-agent.md) | After start, a script's run on another node exits 0 though its rank lost all input when that node's agent was killed |
 | open | [`far-script-run-misses-mount-lost-between-steps`](far-script-run-misses-mount-lost-between-steps.md) | After `start`, a script's `run` on another node misses a mount that is lost between its steps |
@@ -936,8 +936,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`swap-with-marker-before-any-subdirectory`](swap-with-marker-before-any-subdirectory.md) | Behind an export of mergerfs, a data set that is swapped and gains a name gives a mixture, if the root node has read nothing from its subdirectories |
 | fixed | [`tools-doctor-passes-node-without-site-conf`](tools-doctor-passes-node-without-site-conf.md) | `doctor` passes a node that has the hooks but no site.conf, where every job that uses /treecache is cancelled |
 | fixed | [`tools-unchanged-save-forgets-private`](tools-unchanged-save-forgets-private.md) | After a rollback, a confirmed `save --public=false` is forgotten, and the next plain save is public again |
-| open | [`union-tidied-directory-fails-neighbours`](union-tidied-directory-fails-neighbours.md) | Since 9980534c, on mergerfs, removing an empty copy of one directory from one disk makes its unchanged neighbours give ESTALE |
-| open | [`union-with-two-closed-branches-fails`](union-with-two-closed-branches-fails.md) | Since 3248e8dc, unchanged input gives EIO on mergerfs with xattr=nosys, or on several disks that are out of sight |
+| open | [`union-tidied-directory-fails-neighbours`](union-tidied-directory-fails-neighbours.md) | On mergerfs, removing an empty copy of one directory from one disk makes its unchanged neighbours give ESTALE |
+| open | [`union-with-two-closed-branches-fails`](union-with-two-closed-branches-fails.md) | Unchanged input gives EIO on mergerfs with xattr=nosys, or on several disks that are out of sight |
 | open | [`writer-scan-deadlocks-on-tmpfs`](writer-scan-deadlocks-on-tmpfs.md) | On tmpfs, `mprotect` on a locked mapping gives `EIO` if some process has the file open for writing |
 | fixed | [`overlapping-ranges-spend-all-fetches`](overlapping-ranges-spend-all-fetches.md) | A chunk and its pieces, read side by side, spent all three fetches at once |
 | fixed | [`tiny-caches-passes-deadline`](tiny-caches-passes-deadline.md) | A call took over 30 s while roots were struck and tiny caches fetched again |

@@ -1,5 +1,7 @@
-# Since 09074711, `--software src --exclude out/run1` leaves that directory read-only, and the job fails
+# `--software src --exclude out/run1` leaves that directory read-only, and the job fails
 Case: `exclude-below-sibling-is-read-only`. Group: `later`. Status: open.
+
+It began with 09074711, and 3cbe8d6 has it too. That fix stays, since it ends [a silent loss of input](clients-start-exclude-hides-input.md), and this failure is loud.
 
 **Found by** an independent tester (a model).
 

@@ -1,5 +1,7 @@
-# Since 9980534c, on mergerfs, removing an empty copy of one directory from one disk makes its unchanged neighbours give ESTALE
+# On mergerfs, removing an empty copy of one directory from one disk makes its unchanged neighbours give ESTALE
 Case: `union-tidied-directory-fails-neighbours`. Group: `later`. Status: open.
+
+It began with 9980534c.
 
 **Found by** an independent tester (a model).
 

@@ -1,5 +1,7 @@
-# Since 3248e8dc, unchanged input gives EIO on mergerfs with xattr=nosys, or on several disks that are out of sight
+# Unchanged input gives EIO on mergerfs with xattr=nosys, or on several disks that are out of sight
 Case: `union-with-two-closed-branches-fails`. Group: `later`. Status: open.
+
+It began with 3248e8dc.
 
 **Found by** an independent tester (a model). It is the rest of [`union-with-closed-branches-fails`](union-with-closed-branches-fails.md).
 
