@@ -15,3 +15,40 @@ busy machine, with 1 to 32 processors, plain and under the race detector. A patc
 | `internal/origin`, under the race detector | twice | In a `synctest` bubble, a timer that is due as it is made runs on the caller's thread. Two at once crash Go's runtime. | The fake makes none. A patched runtime showed only one other, in `hold_test.go`, which runs alone. |
 
 Tests on real sockets and mounts still have real deadlines, of 1.5 s and more. A process that stalls for that long can fail them.
+`TestTheNodeBelowTheRootCompressesWhatNoRankWaitsFor` failed so once, and is unchanged: starved roots were resigning, and it plants its items in the first root only.
+
+## Runs
+
+Runs that are not whole leave out the tests that take over 1.5 s. "The end" is d9e46cfd. The two simulations depend only on their seeds, and were hardly repeated.
+The failures in `relay`, `remember` and `check` came when the runs together filled their memory limit and froze. So did a first batch of runs, which is left out.
+
+| package | runs | failures | runs at the end | of those, whole | failures at the end |
+|---|---|---|---|---|---|
+| `internal/front/mount` | 66 | 5 | 34 | 34 | 0 |
+| `internal/fs/readahead` | 47 | 0 | 3 | 2 | 0 |
+| `internal/launch` | 153 | 0 | 24 | 24 | 0 |
+| `internal/launch/handover` | 520 | 0 | 196 | 23 | 0 |
+| `internal/launch/listener` | 325 | 6 | 134 | 56 | 0 |
+| `internal/launch/relay` | 241 | 1 | 85 | 19 | 0 |
+| `internal/launch/scratch` | 103 | 0 | 9 | 9 | 0 |
+| `internal/ledger` | 4 | 0 | 0 | 0 | 0 |
+| `internal/origin` | 237 | 1 | 144 | 33 | 0 |
+| `internal/origin/remember` | 67 | 1 | 22 | 7 | 0 |
+| `internal/peer` | 239 | 1 | 137 | 30 | 0 |
+| `internal/peer/sim` | 2 | 0 | 0 | 0 | 0 |
+| `internal/peer/store` | 83 | 0 | 26 | 8 | 0 |
+| `internal/plan` | 272 | 0 | 171 | 127 | 0 |
+| `internal/storage` | 131 | 0 | 46 | 21 | 0 |
+| `internal/supervisor` | 116 | 0 | 43 | 8 | 0 |
+| `internal/supervisor/mountns` | 106 | 0 | 12 | 12 | 0 |
+| `internal/supervisor/proc` | 64 | 0 | 20 | 20 | 0 |
+| `internal/topology` | 48 | 0 | 3 | 2 | 0 |
+| `internal/window` | 43 | 0 | 4 | 2 | 0 |
+| `packaging` | 125 | 0 | 20 | 20 | 0 |
+| `testbed/bench/stage` | 115 | 0 | 12 | 12 | 0 |
+| `testbed/bench/swarm` | 121 | 0 | 22 | 22 | 0 |
+| `testbed/check` | 454 | 1 | 174 | 30 | 0 |
+| `testbed/cmd/tcbench` | 699 | 0 | 275 | 8 | 0 |
+| `testbed/known` | 118 | 0 | 17 | 17 | 0 |
+| `testbed/standin` | 122 | 0 | 37 | 17 | 0 |
+| 47 others | 60178 | 0 | 7530 | 27 or more each | 0 |
