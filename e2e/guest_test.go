@@ -28,7 +28,7 @@ func inGuest(t *testing.T, script string) result {
 	p := startProgram(t, "../testbed/nfs/guest", "2", shared, "bash", "-c", guestSetUp+script)
 	select {
 	case <-p.ended:
-	case <-time.After(2 * patience): // emulation is slow
+	case <-time.After(5 * patience): // emulation is slow
 	}
 	r := p.wait(t)
 	require.Zero(t, r.code, "%s%s", r.stdout, r.stderr)

@@ -79,3 +79,4 @@ An independent tester (a model) judged these by reading. None has been restored.
 | `TestRanksThatAreStruckInMidSearchRunNoOtherCode` | It demands that storage's outage fails a search, and as few as 6 of 320 failed. | The outage lasts until one has. |
 | those that plan a job on loopback | A port was chosen, closed, and used later. | It stays reserved. |
 | two that strike a third node | Its cache may not have been up. | They wait for it. |
+| those in the NFS guest | One takes 150 to 190 s, and its guard against hangs was 360 s. Beside a second full run and heavy cases, it went three times slower and was ended in its last stage. | The guard is 720 s. That is **looser**, though it bounds no promise. |

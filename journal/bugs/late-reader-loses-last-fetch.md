@@ -10,3 +10,5 @@ Case: `late-reader-loses-last-fetch`. Group: `input`. Status: fixed.
 **Test.** `TestASmallFilesLastFetchGoesWholeIntoThePageCache`.
 
 **Runs.** Right 5 of 5.
+
+**Since then** its case has failed once, at 7062be14 on an overloaded machine: 4 of 100 files in the third pass. The next five runs that ended were right. That may be the open `input-third-pass-leaves-slow-node-behind`, and was not traced.
