@@ -2,6 +2,7 @@
 
 Each bug that has been worked on has a file here, named after its case: the script that first showed it. An open bug's script is in `testbed/known/testdata`, and `go run ./testbed/known` runs it.
 [Some of them do not show at a centre's installation](../centre-runs.md#what-it-mends).
+A row is `open`, `fixed`, `refused` (the launch stops before any rank runs) or a `limit` (no fix exists, or real attempts failed; it keeps its script).
 An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 fixed were written afterwards, from their cases and that change.
 
 ## 1. Another user's program runs, or private data leaks

@@ -13,6 +13,6 @@ func TestEachOpenBugHasAScriptAndIsOpenInTheJournal(t *testing.T) {
 	bugs, err := openBugs("testdata")
 	require.NoError(t, err)
 	for _, b := range bugs {
-		require.Regexp(t, "(?m)^\\| open \\|[^|]*`"+b.name+"[ `]", string(index), b.name)
+		require.Regexp(t, "(?m)^\\| (open|limit) \\|[^|]*`"+b.name+"[ `]", string(index), b.name)
 	}
 }
