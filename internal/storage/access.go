@@ -134,7 +134,7 @@ func (c *call) access(h *handle, right uint32) (allowed bool, _ error) {
 }
 
 func (m *mount) aclAttribute() string {
-	if m.fsType == "nfs4" {
+	if m.traits().NFS4ACLs {
 		return "system.nfs4_acl"
 	}
 	return item.ACLAttribute

@@ -5,6 +5,7 @@ import (
 	"path"
 	"strings"
 
+	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/item/wire"
 )
 
@@ -55,7 +56,7 @@ func (d description) apply(first, now mountTable) mountTable {
 	for point, m := range now {
 		switch covered := first.covering(point); {
 		case d.flaws[point] != "" && m.class == shared:
-			table[point] = &mount{point: point, fsType: m.fsType, class: unprovable, client: client{flaw: d.flaws[point]}}
+			table[point] = &mount{point: point, fsType: m.fsType, class: unprovable, Client: fstype.Client{Flaw: d.flaws[point]}}
 		case d.expects(m, first):
 		case m.lost:
 			delete(table, point)

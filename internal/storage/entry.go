@@ -207,7 +207,7 @@ func (q *entryCall) find() (*handle, error) {
 	case q.dir == nil:
 	default:
 		defer q.dir.forcers.Add(-1)
-		if q.dir.forcers.Add(1) <= worthWaitingFor || !q.Urgent || !q.dir.mount.forcible || q.Listed.Type == unix.DT_DIR {
+		if q.dir.forcers.Add(1) <= worthWaitingFor || !q.Urgent || !q.dir.mount.Forcible || q.Listed.Type == unix.DT_DIR {
 			how = revalidate
 		}
 	}

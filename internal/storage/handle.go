@@ -46,8 +46,7 @@ func (h *handle) is(e item.Entry) bool {
 	if isWaypoint(h.path, e) {
 		return h.seen.IsDir()
 	}
-	// squashfuse numbers a file anew once the kernel has forgotten it, but its image never changes.
-	if h.mount.fsType == "fuse.squashfuse" && h.seen.Mtime == e.Mtime && h.seen.Size == e.Size {
+	if h.mount.traits().Renumbers && h.seen.Mtime == e.Mtime && h.seen.Size == e.Size {
 		e.Ino = h.seen.Ino
 	}
 	return h.seen.Volume == e.Volume && h.seen.Ino == e.Ino && (h.seen.Mode^e.Mode)&unix.S_IFMT == 0

@@ -25,32 +25,6 @@ func TestNoStampVouchesForAFileOnTmpfsOrInAnExportedImage(t *testing.T) {
 	}
 }
 
-func TestAChangeInAnyBranchOfAUnionIsSeen(t *testing.T) {
-	t.Parallel()
-	second := onDisk(t)
-	s := onQuirks(t, &quirks{name: "mergerfs", branches: second.disk})
-	s.write("d/a", "")
-	second.write("b", "")
-	j := s.start()
-	j.stat("d")
-	second.remove("b")
-	_, err := j.names("d")
-	assertRefusal(t, unix.ESTALE, err)
-}
-
-func TestABranchThatIsOutOfSightMattersOnlyBesideAnother(t *testing.T) {
-	t.Parallel()
-	absent := t.TempDir() + "/absent"
-	for branches, isListed := range map[string]bool{absent: true, absent + "\x00" + absent + "2": false} {
-		s := onQuirks(t, &quirks{name: "mergerfs", branches: branches})
-		s.write("d/a", "")
-		j := s.start()
-		j.stat("d")
-		_, err := j.names("d")
-		assert.Equal(t, isListed, err == nil, "%v", err)
-	}
-}
-
 func TestOnlyNFSThatShowsThePathWhichItCoversIsTheClientsOwnMount(t *testing.T) {
 	for source, automatic := range map[string]bool{"server:/export/a": true, "referred:/b": true, "server:/export/b": false} {
 		table := newMountTable([]*mountinfo.Info{

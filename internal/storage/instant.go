@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/item"
 )
 
@@ -41,17 +42,16 @@ func (c clocks) instant(skew time.Duration) time.Time {
 	return time.Now().Add(skew + c.doubt).Truncate(c.tick).Add(c.tick)
 }
 
-// hasOwnClock reports whether m can be made to show a clock. Lustre and GPFS have none: each
-// machine stamps what it writes.
+// hasOwnClock reports whether m can be made to show a clock.
 func (m *mount) hasOwnClock() bool {
-	return m.class == shared && !m.readOnly && !m.automounter() && m.fsType != "lustre" && m.fsType != "gpfs"
+	return m.class == shared && !m.readOnly && !m.automounter() && !m.traits().WritersStamp
 }
 
 // readClocks looks at each file system that holds one of the real paths. Those that
 // hold one of stuck have failed to answer already.
 func readClocks(table mountTable, paths, stuck []string, skew time.Duration) clocks {
 	c := clocks{tick: fineTick, lags: map[string]time.Duration{}, flaws: map[string]string{}}
-	if table.has("lustre") {
+	if table.has(func(t fstype.Traits) bool { return t.WholeSeconds }) {
 		c.tick = time.Second
 	}
 	pathsOn, unread := map[*mount][]string{}, map[*mount]bool{}

@@ -12,18 +12,15 @@ import (
 	"kestrel.example/treecache/internal/item"
 )
 
-// copiedStamps are the file systems whose change times are only copies of others,
-// which whoever makes an image or writes a file can put back.
-var copiedStamps = strings.Fields("cramfs erofs exfat iso9660 squashfs vfat fuse.erofsfuse fuse.squashfuse fuse.squashfuse_ll")
-
 // mayHaveCopied reports whether the change time of e, which is on m, may be a copy. An export or an
 // overlay hides the type of what it shows. But an image has no birth times, and gives a modification
 // time, mostly in whole seconds, for both. Lustre stamps whole seconds by itself.
 func (m *mount) mayHaveCopied(e item.Entry, hasBirth bool) bool {
-	return slices.Contains(copiedStamps, m.fsType) ||
-		m.fsType == "tmpfs" && e.IsFile() || // which never stamps a store to a mapped page that was read first
-		m.fsType == "overlay" && !hasBirth && e.Ctime == e.Mtime ||
-		m.fsType != "lustre" && e.Ctime.Nsec == 0 && e.Ctime.Sec <= e.Mtime.Sec
+	t := m.traits()
+	return t.CopiedStamps ||
+		t.UnstampedStores && e.IsFile() ||
+		t.Overlay && !hasBirth && e.Ctime == e.Mtime ||
+		!t.WholeSeconds && e.Ctime.Nsec == 0 && e.Ctime.Sec <= e.Mtime.Sec
 }
 
 // mayExportImage reports whether m, which holds fd, exports a file system that has free inodes but not one free block, as EROFS says of itself.
@@ -63,7 +60,7 @@ func (r *Reader) Lasting(name string, e item.Entry) bool {
 // StampsLast reports whether all at and below the real path dir has change times that nobody can put back.
 func (mounts Mounts) StampsLast(dir string) bool {
 	for _, m := range mounts.table {
-		if (m == mounts.table.covering(dir) || strings.HasPrefix(m.point, dir+"/")) && slices.Contains(copiedStamps, m.fsType) {
+		if (m == mounts.table.covering(dir) || strings.HasPrefix(m.point, dir+"/")) && m.traits().CopiedStamps {
 			return false
 		}
 	}

@@ -127,7 +127,7 @@ func (l *lister) attempt() error {
 	if readErr == nil && l.Known != nil && l.From.Offset == 0 && l.Known(l.names) {
 		return l.wayHolds(h.mount, l.path)
 	}
-	st, err := l.freshNames(h)
+	st, err := l.fresh(h)
 	switch {
 	case err != nil && (l.complete || !l.delivered || isGone(err)):
 		return err
@@ -165,7 +165,7 @@ func (l *lister) flush(h *handle) error {
 	if l.Emit == nil || l.OnlyIfMany || l.complete || time.Since(l.emitted) < l.Every {
 		return nil
 	}
-	if st, err := l.freshNames(h); isGone(err) {
+	if st, err := l.fresh(h); isGone(err) {
 		return err
 	} else if err == nil {
 		if err := l.unchanged(h, st); err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/symlinks"
 )
@@ -87,7 +88,7 @@ func (p *Planner) Has(name string) bool {
 
 func newPinningReader(config Config, t *tally, mostFetches int) *Reader {
 	r := NewReader(config)
-	r.pinning, r.patience = true, fuseNameLife+time.Second
+	r.pinning, r.patience = true, fstype.FUSENameLife+time.Second
 	r.tally, r.mostFetches = t, mostFetches
 	return r
 }

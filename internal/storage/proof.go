@@ -20,7 +20,7 @@ func (q *entryCall) checkListing(h *handle) (vouched bool, err error) {
 	if q.dir == nil || h.mount != q.dir.mount {
 		return true, nil // a mount point cannot be renamed or replaced
 	}
-	if q.Listed == nil || h.seen.device != q.dir.seen.device || h.seen.IsDir() && h.mount.numbersByPath() {
+	if q.Listed == nil || h.seen.device != q.dir.seen.device {
 		return false, nil
 	}
 	// A freed number is soon given to a new inode.
@@ -28,7 +28,7 @@ func (q *entryCall) checkListing(h *handle) (vouched bool, err error) {
 		h.mount.agreements.Add(1)
 		return true, nil
 	}
-	if q.unsettled(q.dir) > 0 || h.mount.forcible && !h.current {
+	if q.unsettled(q.dir) > 0 || h.mount.Forcible && !h.current {
 		return false, errStaleName
 	}
 	if !h.mount.listsTrueInodes() {
@@ -37,7 +37,7 @@ func (q *entryCall) checkListing(h *handle) (vouched bool, err error) {
 	switch unchanged, err := q.dirUnchanged(); {
 	case err != nil:
 		return false, err
-	case unchanged && q.retrying && h.mount.nameLife == 0:
+	case unchanged && q.retrying && h.mount.NameLife == 0:
 		return false, nil // storage itself says both, as where its server has a mount
 	case unchanged:
 		return false, errStaleName
@@ -86,7 +86,7 @@ func (q *entryCall) dirInPlace() error {
 	if err != nil || q.asAtInstant(q.dir, st, q.Parent) || isWaypoint(q.dir.path, q.Parent) {
 		return err
 	}
-	if m := q.dir.mount; q.old(m, st.Ctime) && st.Ctime != q.Parent.Ctime || q.altered(m, st) || m.numbersByPath() {
+	if m := q.dir.mount; q.old(m, st.Ctime) && st.Ctime != q.Parent.Ctime || q.altered(m, st) {
 		return changed(q.dir.path)
 	}
 	return q.dirStillNamed()
@@ -147,7 +147,7 @@ func (q *entryCall) proveMiss(errno unix.Errno) error {
 	if !q.serves(q.dir.mount) && (errno != unix.ENOENT || len(q.waysOn(q.table, q.dir.path)) == 0) {
 		return notServed(q.Path, q.dir.mount)
 	}
-	st, err := q.freshNames(q.dir)
+	st, err := q.fresh(q.dir)
 	if err != nil {
 		q.absences = 0
 		return err
@@ -165,7 +165,7 @@ func (q *entryCall) proveMiss(errno unix.Errno) error {
 		return noEntry{errno}
 	case q.dir.mount.automounter() && (!isProbed(path.Base(q.Path)) || q.pinned.pins[q.Path].entry.IsDir()):
 		return hopeless{errors.New("the automounter has no such name, or has failed to mount it")}
-	case q.Listed != nil && unchanged && q.dir.mount.forcible:
+	case q.Listed != nil && unchanged && q.dir.mount.Forcible:
 		return q.listedButMissing()
 	case q.Listed != nil && (unchanged || q.unsettled(q.dir) > 0):
 		return errStaleName
@@ -182,7 +182,7 @@ func (q *entryCall) proveMiss(errno unix.Errno) error {
 
 // resumeAbsence counts the planner's lookup, if that did not find a name which is listed.
 func (q *entryCall) resumeAbsence() error {
-	if p, ok := q.pinned.find(q.Path, q.dir.mount); !ok || !p.missing() || !q.dir.mount.forcible || q.retrying {
+	if p, ok := q.pinned.find(q.Path, q.dir.mount); !ok || !p.missing() || !q.dir.mount.Forcible || q.retrying {
 		return nil
 	}
 	q.absences, q.retrying = 1, true

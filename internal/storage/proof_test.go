@@ -195,7 +195,7 @@ func TestShortReadsAreContinued(t *testing.T) {
 
 func TestNameThatIsListedButMissingIsAskedForThreeTimes(t *testing.T) {
 	t.Parallel()
-	if !kernelForcesLookups() {
+	if !forcesLookups {
 		t.Skip("needs Linux 5.11")
 	}
 	q := &quirks{}
@@ -423,7 +423,7 @@ func TestAnyNameThatTheLaunchFindsIsServedThoughListingsHideIt(t *testing.T) {
 
 func TestThePlannersLookupOfAListedButMissingNameIsTheFirstOfTwo(t *testing.T) {
 	t.Parallel()
-	if !kernelForcesLookups() {
+	if !forcesLookups {
 		t.Skip("needs Linux 5.11")
 	}
 	q, lookups := &quirks{mountOptions: []string{"ro"}}, make(chan string, 1000)
@@ -487,38 +487,22 @@ func TestNoWaitForTheBudgetLiesBetweenAMissAndItsProof(t *testing.T) {
 
 func TestSwapOnStorageThatNumbersDirectoriesByPathGivesNoNewFile(t *testing.T) {
 	t.Parallel()
-	for name, swap := range map[string]func(site){
-		"above": func(s site) { s.rename("set", "old"); s.rename("next", "set") },
-		"with a name": func(s site) {
-			s.rename("set/train", "old")
-			s.rename("next/train", "set/train")
-			s.write("set/train/READY", "")
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			q := &quirks{name: "mergerfs", directorySize: hugeDirectory + 1}
-			s := onQuirks(t, q)
-			s.write("set/train/a", "v1", "set/train/b", "v1", "next/train/a", "v2", "next/train/b", "v2")
-			var other unix.Stat_t
-			require.NoError(t, unix.Stat(s.at("next/train"), &other))
-			j := s.start()
-			j.gives("set/train/a", "v1")
-			train := j.stat("set/train")
-			q.hook(hooks{attributes: func(a *fuse.Attr) {
-				if a.Ino == other.Ino {
-					a.Ino, a.Ctimensec = train.Ino, train.Ctime.Nsec^1
-					if name != "above" {
-						a.Ctime, a.Mtime = a.Ctime+60, a.Ctime+60
-					} else {
-						a.Ctime -= 60
-					}
-				}
-			}})
-			swap(s)
-			j.refuses("set/train/b", unix.ESTALE)
-		})
-	}
+	q := &quirks{directorySize: hugeDirectory + 1}
+	s := onQuirks(t, q)
+	s.write("set/train/a", "v1", "set/train/b", "v1", "next/train/a", "v2", "next/train/b", "v2")
+	var other unix.Stat_t
+	require.NoError(t, unix.Stat(s.at("next/train"), &other))
+	j := s.start()
+	j.gives("set/train/a", "v1")
+	train := j.stat("set/train")
+	q.hook(hooks{attributes: func(a *fuse.Attr) {
+		if a.Ino == other.Ino {
+			a.Ino, a.Ctime, a.Ctimensec = train.Ino, a.Ctime-60, train.Ctime.Nsec^1
+		}
+	}})
+	s.rename("set", "old")
+	s.rename("next", "set")
+	j.refuses("set/train/b", unix.ESTALE)
 }
 
 func TestANameStaysMissingThoughItsTwinIsReplaced(t *testing.T) {

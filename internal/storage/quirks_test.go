@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/item"
 )
 
@@ -39,7 +40,6 @@ type quirks struct {
 	image          bool // statfs is that of EROFS
 	writeBack      bool
 	longestRead    uint32
-	branches       string // what mergerfs says of each directory
 	slowMkdir      time.Duration
 
 	mu    sync.Mutex // guards hooks, and is held while one runs
@@ -143,13 +143,6 @@ func (f quirkyFS) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string,
 		out.Size = *f.lazySize
 	}
 	return status
-}
-
-func (f quirkyFS) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, out []byte) (uint32, fuse.Status) {
-	if name == "user.mergerfs.allpaths" {
-		return uint32(copy(out, f.branches)), fuse.OK
-	}
-	return f.RawFileSystem.GetXAttr(cancel, in, name, out)
 }
 
 func (f quirkyFS) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
@@ -308,23 +301,12 @@ func TestStorageWhoseClockIsWrongGivesTheSnapshotAllTheSame(t *testing.T) {
 	}
 }
 
-func TestMountsWhoseOptionsHideChangesAreRefused(t *testing.T) {
-	defer func(was string) { fstab = was }(fstab)
-	fstab = t.TempDir() + "/fstab"
-	require.NoError(t, os.WriteFile(fstab, []byte("a /exact gpfs rw,mtime,dev=a 0 0\nb /lazy gpfs rw,nomtime,dev=b 0 0\n"), 0o644))
-	for line, want := range map[string]string{
-		"/exact gpfs rw": "", "/lazy gpfs rw": "-E no", "/other gpfs rw,nomtime": "-E no",
-		"/d dvs ro,attrcache_timeout=14400,cache": "14400 s", "/d dvs ro,attrcache_timeout=3": "3 s",
-		"/d dvs ro,attrcache_timeout=0": "", "/d dvs rw,attrcache_timeout=0.5,cache": "", "/d dvs rw,attrcache_timeout=60": "60 s",
-	} {
-		info := new(mountinfo.Info)
-		_, err := fmt.Sscan(line, &info.Mountpoint, &info.FSType, &info.VFSOptions)
-		require.NoError(t, err)
-		m := newMount(info, nil)
-		if assert.Equal(t, want == "", new(Reader).serves(m), line) && want != "" {
-			assert.ErrorContains(t, notServed("/x", m), want)
-		}
-	}
+var forcesLookups = fstype.ClientOf(fstype.Mount{Type: "fuse"}).Forcible
+
+func TestAMountWithAFlawIsNotServed(t *testing.T) {
+	m := newMount(&mountinfo.Info{Mountpoint: "/pool", FSType: "fuse.mergerfs"}, nil)
+	assert.False(t, new(Reader).serves(m))
+	assert.ErrorContains(t, notServed("/pool/x", m), "only one of its branches")
 }
 
 func TestFineStampsKeepTheInstantClose(t *testing.T) {
@@ -358,7 +340,7 @@ func remembersOldName(t *testing.T) *job {
 
 func TestClientThatRemembersNamesForLongIsMadeToAskAgain(t *testing.T) {
 	t.Parallel()
-	if !kernelForcesLookups() {
+	if !forcesLookups {
 		t.Skip("needs Linux 5.11")
 	}
 	remembersOldName(t).gives("d/name", "v2")
@@ -370,7 +352,7 @@ func TestClientThatRemembersNamesForLongIsMadeToAskAgain(t *testing.T) {
 func TestClientThatCannotBeMadeToAskGivesAnErrorAndNotTheWrongFile(t *testing.T) {
 	t.Parallel()
 	j := remembersOldName(t)
-	j.mounts.table[j.top].client = client{nameLife: time.Second}
+	j.mounts.table[j.top].Client = fstype.Client{NameLife: time.Second}
 	j.gives("d/a", "a")
 	j.gives("d/b", "b")
 	assertRefusal(t, unix.ENOENT, j.alone("d/absent")) // waits until names are taken to have settled
@@ -388,7 +370,7 @@ func TestALazySizeIsNeverHeldAgainstAFile(t *testing.T) {
 			s, small := onQuirks(t, q), noise(20_000)
 			s.write("emptied", "", "small", small, "large", large)
 			j := s.start()
-			likeLustre := func() { j.mounts.table[j.top].client = client{} }
+			likeLustre := func() { j.mounts.table[j.top].Client = fstype.Client{} }
 			likeLustre()
 			j.gives("emptied", "")
 			j.gives("small", small)

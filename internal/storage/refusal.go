@@ -53,7 +53,7 @@ func notServed(name string, m *mount) error {
 	switch m.class {
 	case unprovable:
 		return refuse(unix.EIO, "%q is on %s storage at %q that %s, so the cache could serve outdated files; "+
-			"use this path without the cache, or through another mount", name, m.fsType, m.point, m.flaw)
+			"use this path without the cache, or through another mount", name, m.fsType, m.point, m.Flaw)
 	case own:
 		what = "a mount of the cache itself"
 	case local:

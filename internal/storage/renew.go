@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/symlinks"
 )
@@ -20,7 +21,7 @@ import (
 // absolute. Those then lead where they do on storage. It gives up on storage that does not answer in time.
 func Renew(paths ...string) {
 	table, _ := readMounts() // then none is known
-	if !table.has("nfs") && !table.has("nfs4") {
+	if !table.has(func(t fstype.Traits) bool { return t.NFS }) {
 		return
 	}
 	var targets sync.Map

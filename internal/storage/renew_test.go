@@ -6,17 +6,19 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/fstype"
 )
 
 func TestAStatThatASoftClientMayHaveAnsweredItselfProvesNothing(t *testing.T) {
 	t.Parallel()
-	assert.Zero(t, clientOf(&mount{fsType: "nfs"}, "rw,hard,timeo=1").givesUp)
+	assert.Zero(t, fstype.ClientOf(fstype.Mount{Type: "nfs", Options: "rw,hard,timeo=1"}).GivesUp)
 	q := &quirks{}
 	s := onQuirks(t, q)
 	s.write("a", "a")
 	j := s.start()
 	j.impatient()
-	j.mounts.table[j.top].givesUp = clientOf(&mount{fsType: "nfs"}, "rw,softerr,softreval,timeo=1,retrans=1").givesUp
+	j.mounts.table[j.top].GivesUp = fstype.ClientOf(fstype.Mount{Type: "nfs", Options: "rw,softerr,softreval,timeo=1,retrans=1"}).GivesUp
 	q.hook(hooks{attributes: func(*fuse.Attr) { time.Sleep(100 * time.Millisecond) }})
 	_, err := j.read("a")
 	assertPassing(t, err)
@@ -31,7 +33,7 @@ func TestANewRootJudgesAWalkOnNFSOnlyOnceItsDirectoriesAreRenewed(t *testing.T) 
 	j.stat("d/large")
 	s.write("log", "")
 	j.changeRoot()
-	j.mounts.table[j.top].client = clientOf(&mount{fsType: "nfs"}, "rw")
+	j.mounts.table[j.top].Client, j.mounts.table[j.top].listsAttributes = fstype.Client{}, true
 	remembered, dir := true, j.stat("d").Ino
 	q.hook(hooks{
 		hides:      func(name string) bool { return remembered && name == "large" },

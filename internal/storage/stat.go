@@ -66,7 +66,7 @@ func (c *call) fresh(h *handle) (stat, error) {
 	st, err := statx(h.fd, h.mount, unix.AT_STATX_FORCE_SYNC)
 	switch {
 	case err != nil:
-	case h.mount.givesUp > 0 && time.Since(asked) >= h.mount.givesUp:
+	case h.mount.GivesUp > 0 && time.Since(asked) >= h.mount.GivesUp-jiffy:
 		err = unix.ETIMEDOUT
 	case st.Ino != h.seen.Ino:
 		err = unix.ESTALE // a server that goes by paths has lost track of the inode

@@ -50,7 +50,7 @@ func (c *call) lookup(dir *handle, name string, how lookupFlags) (*handle, error
 	if err := c.spend(); err != nil {
 		return nil, err
 	}
-	forced := how&revalidate != 0 && dir != nil && dir.mount.forcible
+	forced := how&revalidate != 0 && dir != nil && dir.mount.Forcible
 	if forced {
 		if err := c.force(dir, path.Base(name)); err != nil {
 			return nil, c.lookupFailed(dir, name, err)
@@ -152,14 +152,14 @@ func (h *handle) automounted() bool {
 // unsettled returns for how much longer the client may remember a name in dir as
 // it was before the directory's last change that is part of the snapshot.
 func (r *Reader) unsettled(dir *handle) time.Duration {
-	if dir.mount.nameLife == 0 {
+	if dir.mount.NameLife == 0 {
 		return 0
 	}
 	lastChange := r.stamped(dir.mount, dir.seen.Ctime)
 	if lastChange.After(r.config.Instant) {
 		lastChange = r.config.Instant
 	}
-	return time.Until(lastChange.Add(r.config.Skew + dir.mount.nameLife))
+	return time.Until(lastChange.Add(r.config.Skew + dir.mount.NameLife))
 }
 
 // open returns a handle of want, which is the snapshot's entry for name. Calls that

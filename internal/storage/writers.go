@@ -47,7 +47,7 @@ func (c *call) awaitWriters(h *handle) error {
 		_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK)
 		if err == nil {
 			_, _ = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_UNLCK)
-			h.mappingsStamp.Store(h.mount.stampsFirstStore())
+			h.mappingsStamp.Store(h.mount.traits().StampsFirstStore)
 			return nil
 		}
 		// The search waits for each process's mmap lock, which a rank may hold while it waits for this very read.
@@ -56,12 +56,12 @@ func (c *call) awaitWriters(h *handle) error {
 				return refuse(unix.ESTALE, "%q is mapped for writing by process %s, so it can change unnoticed; "+
 					"start the job when that has finished", h.path, pid)
 			}
-			h.mappingsStamp.Store(h.mount.stampsFirstStore())
+			h.mappingsStamp.Store(h.mount.traits().StampsFirstStore)
 		}
 	}
 	switch {
 	case !c.recent(h):
-	case h.mount.fuse() || h.mount.fsType == "overlay": // the pages are another file system's
+	case h.mount.fuse() || h.mount.traits().Overlay: // the pages are another file system's
 		_ = unix.Fdatasync(fd)
 	default:
 		_ = unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)

@@ -89,7 +89,7 @@ func TestALaterMappingIsSoughtOnlyWhereItsStoreMayLeaveNoStamp(t *testing.T) {
 			defer unix.Munmap(pages) //nolint:errcheck // the test is over
 			table, err := j.mounts.current()
 			require.NoError(t, err)
-			if table.covering(s.top).stampsFirstStore() {
+			if table.covering(s.top).traits().StampsFirstStore {
 				j.gives("d/large", large)
 			}
 			pages[0] = ^pages[1] // the page is read first
