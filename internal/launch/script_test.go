@@ -1,0 +1,30 @@
+package launch
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"kestrel.example/treecache/internal/launch/hostlist"
+)
+
+func TestAScriptIsWhatStartsStepsItself(t *testing.T) {
+	here := []hostlist.Host{{Name: "localhost"}}
+	alone, inJob := Allocation{Hosts: here}, Allocation{Hosts: here, executor: slurm{}}
+	for _, c := range []struct {
+		on            Allocation
+		command       string
+		shell, script bool
+	}{
+		{alone, "", false, true},
+		{alone, "./job.sh", true, false},
+		{inJob, "./job.sh", true, true},
+		{inJob, "python train.py", false, false},
+		{inJob, "srun ./rank.sh", true, false},
+		{inJob, ExecMark + " ./rank.sh", true, false},
+		{inJob, "srun --no-such-option value app", false, true},
+	} {
+		assert.Equal(t, c.script, c.on.IsScript(strings.Fields(c.command), c.shell), "%q", c.command)
+	}
+}
