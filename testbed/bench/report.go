@@ -122,7 +122,7 @@ func (r *Report) addUse(left map[string]leaving, job status.Job, storage []Stora
 	}
 	if input := r.Work.InputBytes(); input > 0 && r.Run == 1 {
 		r.Input = r.Timeline.cost(forever, r.firstHost(), input)
-		if served := r.Timeline.served(r.released()); r.Method.cached() && served > input/4 {
+		if served := r.Timeline.storageUntil(r.released()).Bytes; r.Method.cached() && served > input/4 {
 			r.Hold = r.Timeline.cost(r.released(), r.firstHost(), served)
 		}
 	}

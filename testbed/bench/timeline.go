@@ -45,14 +45,14 @@ func watchStorage(ctx context.Context, server *standin.Remote, start time.Time) 
 // forever is after every sample.
 const forever time.Duration = math.MaxInt64
 
-// served returns the bytes that storage had served by a time.
-func (t Timeline) served(until time.Duration) (bytes int64) {
+// storageUntil returns what storage had served by a time.
+func (t Timeline) storageUntil(until time.Duration) (last StorageSample) {
 	for _, s := range t.Storage {
 		if s.At <= until {
-			bytes = s.Bytes
+			last = s
 		}
 	}
-	return bytes
+	return last
 }
 
 // A Cost is what moving the input had taken up to some time.

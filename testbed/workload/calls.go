@@ -28,7 +28,15 @@ func (c *caller) call(trap uintptr, fd int, p unsafe.Pointer, a3, a4 uintptr) (i
 		if errno == unix.EINTR {
 			continue
 		}
-		c.timed(start)
+		took := c.timed(start)
+		switch {
+		case trap == unix.SYS_PREAD64:
+			c.Calls.Read.Record(took)
+		case trap == unix.SYS_OPENAT && errno == unix.ENOENT:
+			c.Calls.Miss.Record(took)
+		case trap == unix.SYS_OPENAT:
+			c.Calls.Open.Record(took)
+		}
 		if errno != 0 {
 			return 0, errno
 		}
@@ -36,7 +44,12 @@ func (c *caller) call(trap uintptr, fd int, p unsafe.Pointer, a3, a4 uintptr) (i
 	}
 }
 
-func (c *caller) timed(start time.Time) { c.SlowestCall = max(c.SlowestCall, time.Since(start)) }
+// timed notes a call that has just ended, and returns how long it took.
+func (c *caller) timed(start time.Time) time.Duration {
+	took := time.Since(start)
+	c.SlowestCall = max(c.SlowestCall, took)
+	return took
+}
 
 func (c *caller) open(name string) (int, error) {
 	c.path = append(append(append(append(c.path[:0], c.top...), '/'), name...), 0)

@@ -33,7 +33,9 @@ func (s Spec) Run(number int, top string) Result {
 	result := steps[0].run(number, top)
 	if s.IsWholeLaunch() {
 		result.Loaded = time.Now()
-		result.Add(steps[1].run(number, filepath.Join(filepath.Dir(top), string(s.Input.Kind))))
+		input := steps[1].run(number, filepath.Join(filepath.Dir(top), string(s.Input.Kind)))
+		input.Calls, input.InputCalls = Calls{}, input.Calls
+		result.Add(input)
 	}
 	return result
 }
@@ -171,7 +173,7 @@ func (r *rank) touch(fd int, f seeded.File) {
 			r.wrong(f.Path, err)
 			return
 		}
-		r.timed(start)
+		r.Calls.Read.Record(r.timed(start))
 		r.Bytes += int64(len(piece))
 	}
 }

@@ -20,6 +20,9 @@ type Result struct {
 	Bytes int64 `json:"bytes_checked"`
 	// Loaded is when the last rank of a whole launch turned from its stack to its input.
 	Loaded time.Time `json:"stack_loaded,omitzero"`
+	// Calls leaves out those on the input of a whole launch, which are InputCalls.
+	Calls      Calls `json:"calls,omitzero"`
+	InputCalls Calls `json:"input_calls,omitzero"`
 }
 
 // Add includes other in r.
@@ -31,6 +34,8 @@ func (r *Result) Add(other Result) {
 	r.SlowestCall = max(r.SlowestCall, other.SlowestCall)
 	r.Files += other.Files
 	r.Bytes += other.Bytes
+	r.Calls.Add(other.Calls)
+	r.InputCalls.Add(other.InputCalls)
 	if other.Loaded.After(r.Loaded) {
 		r.Loaded = other.Loaded
 	}

@@ -16,11 +16,26 @@ type Sample struct {
 	Busy    time.Duration `json:"busy_ns"`
 	Idle    time.Duration `json:"idle_ns"`
 	Watched time.Duration `json:"watched_ns"`
+	// Ranks is the part of Busy that ranks took.
+	Ranks time.Duration `json:"ranks_ns"`
+	// Disk and Stolen are the parts of Idle in which a core waited for a disk, or for the host of a virtual machine.
+	Disk   time.Duration `json:"disk_ns"`
+	Stolen time.Duration `json:"stolen_ns"`
 	// Sent and Received are the bytes of its network device.
 	Sent     int64 `json:"sent_bytes"`
 	Received int64 `json:"received_bytes"`
 	// Read is the bytes that ranks have read, other than through a mapping.
 	Read int64 `json:"read_bytes"`
+}
+
+// Plus returns s with each figure of t added so many times. With -1, that is what was done between the two.
+func (s Sample) Plus(t Sample, times int64) Sample {
+	d := time.Duration(times)
+	return Sample{
+		At: s.At + d*t.At, Busy: s.Busy + d*t.Busy, Idle: s.Idle + d*t.Idle, Watched: s.Watched + d*t.Watched,
+		Ranks: s.Ranks + d*t.Ranks, Disk: s.Disk + d*t.Disk, Stolen: s.Stolen + d*t.Stolen,
+		Sent: s.Sent + times*t.Sent, Received: s.Received + times*t.Received, Read: s.Read + times*t.Read,
+	}
 }
 
 // BusyShare returns how much of the cores' time was used since an earlier sample, from 0 to 1.
@@ -70,6 +85,7 @@ func sinceBoot(device string) (s Sample) {
 	if ticks := numbers("/proc/stat", "cpu "); len(ticks) >= 8 {
 		s.Busy = time.Duration(ticks[0]+ticks[1]+ticks[2]+ticks[5]+ticks[6]) * tick
 		s.Idle = time.Duration(ticks[3]+ticks[4]+ticks[7]) * tick
+		s.Disk, s.Stolen = time.Duration(ticks[4])*tick, time.Duration(ticks[7])*tick
 	}
 	if counts := numbers("/proc/net/dev", device+":"); len(counts) > 8 {
 		s.Received, s.Sent = counts[0], counts[8]

@@ -47,6 +47,8 @@ type Watcher struct {
 	groups map[int]int
 	cpu    map[int]time.Duration
 	peaks  map[int]Use
+	// ranksCPU is like cpu, for ranks and their descendants.
+	ranksCPU map[int]time.Duration
 	// before is the machine's counts when the watch began.
 	before   Sample
 	timeline Timeline
@@ -62,6 +64,7 @@ func Watch(start time.Time, device string, tops []int, groupOf func(pid int) (gr
 	w := &Watcher{
 		start: start, device: device, tops: tops, groupOf: groupOf, quit: make(chan struct{}), done: make(chan struct{}), before: sinceBoot(device),
 		groups: map[int]int{}, cpu: map[int]time.Duration{}, peaks: map[int]Use{}, ranks: map[int]int64{},
+		ranksCPU: map[int]time.Duration{},
 	}
 	go func() {
 		defer close(w.done)
@@ -107,11 +110,8 @@ func (w *Watcher) Stop() (map[int]Use, Timeline) {
 }
 
 func (w *Watcher) sample() {
-	now := sinceBoot(w.device)
-	s := Sample{
-		At: time.Since(w.start), Busy: now.Busy - w.before.Busy, Idle: now.Idle - w.before.Idle,
-		Sent: now.Sent - w.before.Sent, Received: now.Received - w.before.Received,
-	}
+	s := sinceBoot(w.device).Plus(w.before, -1)
+	s.At = time.Since(w.start)
 	w.family.scan()
 	w.scanned.Store(w.family)
 	w.sampleGroups()
@@ -121,8 +121,17 @@ func (w *Watcher) sample() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for pid, read := range w.ranks {
-		w.ranks[pid] = max(read, bytesRead(w.family.below(pid)))
+		family := w.family.below(pid)
+		w.ranks[pid] = max(read, bytesRead(family))
 		s.Read += w.ranks[pid]
+		for _, member := range family {
+			if now, ok := stat(member); ok {
+				w.ranksCPU[member] = now.cpu
+			}
+		}
+	}
+	for _, cpu := range w.ranksCPU {
+		s.Ranks += cpu
 	}
 	w.timeline = append(w.timeline, s)
 }

@@ -17,7 +17,7 @@ import (
 func main() {
 	bench.PlayRole()
 	root := &cobra.Command{Use: "tcbench", Short: "Time cold launches through treecache and its rivals", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(localCommand(), machineCommand(), netnsCommand(), drawCommand())
+	root.AddCommand(localCommand(), machineCommand(), netnsCommand(), drawCommand(), phasesCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	err := root.ExecuteContext(ctx)
 	stop()

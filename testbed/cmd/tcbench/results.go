@@ -13,11 +13,24 @@ import (
 )
 
 func drawCommand() *cobra.Command {
+	return rowCommand("draw", "Print a picture of a launch over time, as SVG", func(r bench.Report) error {
+		picture, err := r.Draw()
+		fmt.Print(picture)
+		return err
+	})
+}
+
+func phasesCommand() *cobra.Command {
+	return rowCommand("phases", "Print where a launch's time went, as Markdown", func(r bench.Report) error { return r.WritePhases(os.Stdout) })
+}
+
+// rowCommand returns a command that shows one row of a file of results.
+func rowCommand(name, short string, show func(bench.Report) error) *cobra.Command {
 	var row int
 	c := &cobra.Command{
-		Use:     "draw FILE",
-		Short:   "Print a picture of a launch over time, as SVG, from the file that --json wrote",
-		Example: "  tcbench draw results.json --row 2 > launch.svg",
+		Use:     name + " FILE",
+		Short:   short + ", from the file that --json wrote",
+		Example: "  tcbench " + name + " results.json --row 2",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			reports, err := readReports(args[0])
@@ -30,9 +43,7 @@ func drawCommand() *cobra.Command {
 			if row < 1 || row > len(reports) {
 				return fmt.Errorf("%q has %d rows, and no row %d", args[0], len(reports), row)
 			}
-			picture, err := reports[row-1].Draw()
-			fmt.Print(picture)
-			return err
+			return show(reports[row-1])
 		},
 	}
 	c.Flags().IntVar(&row, "row", 0, "the row of the table, counted from 1 (default the last)")
