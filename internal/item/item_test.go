@@ -75,10 +75,13 @@ func TestLongListingSpansPages(t *testing.T) {
 
 func TestOrderFileKeepsOddNamesAndForgivesEditors(t *testing.T) {
 	want := []Key{EntryOf("/a b/\"\n\xff"), ListingOf("/", 0), ChunkOf("/a", 12)}
-	edited := "\ufeff# a comment\r\n\r\n" + strings.ReplaceAll(string(FormatOrder(want)), "\n", " \r\n")
-	got, err := ParseOrder([]byte(edited))
-	require.NoError(t, err)
-	require.Equal(t, want, got)
+	for _, end := range []string{"\n", "\r\n", "\r"} {
+		for _, heading := range []string{"", "\ufeff# a comment\n\n"} {
+			got, err := ParseOrder([]byte(strings.ReplaceAll(heading+string(FormatOrder(want)), "\n", " "+end)))
+			require.NoError(t, err)
+			require.Equal(t, want, got, "lines end in %q", end)
+		}
+	}
 
 	for _, bad := range []string{`entry /a`, `entry "a"`, `chunk "/a"`, `entry "/a" 1`, `file "/a" 1`} {
 		_, err := ParseOrder([]byte("\n" + bad))

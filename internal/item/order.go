@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/flate"
 
 	"kestrel.example/treecache/internal/item/wire"
+	"kestrel.example/treecache/internal/textfile"
 )
 
 var orderWords = []string{KindEntry: "entry", KindListing: "listing", KindChunk: "chunk"}
@@ -34,7 +35,7 @@ func FormatOrder(keys []Key) []byte {
 // ParseOrder reads an order file. It skips blank lines and # comments.
 func ParseOrder(text []byte) ([]Key, error) {
 	var keys []Key
-	for i, line := range strings.Split(string(bytes.TrimPrefix(text, []byte("\ufeff"))), "\n") {
+	for i, line := range textfile.Lines(string(text)) {
 		line = strings.TrimSpace(line)
 		if line == "" || line[0] == '#' {
 			continue

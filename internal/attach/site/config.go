@@ -12,6 +12,7 @@ import (
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/textfile"
 )
 
 // Where an installation lies on every machine.
@@ -68,7 +69,7 @@ func ReadConfig(file string) (Config, error) {
 		return Config{}, err
 	}
 	var c Config
-	for i, line := range lineEnd.Split(strings.TrimPrefix(string(text), "\ufeff"), -1) {
+	for i, line := range textfile.Lines(string(text)) {
 		if err := c.readLine(line, i+1); err != nil {
 			return Config{}, fmt.Errorf("%s, line %d: %w", file, i+1, err)
 		}
@@ -80,7 +81,6 @@ func ReadConfig(file string) (Config, error) {
 }
 
 var (
-	lineEnd     = regexp.MustCompile(`\r\n?|\n`)
 	comment     = regexp.MustCompile(`(^|[\s\pZ])#.*`)
 	hostPattern = regexp.MustCompile(`^[a-z0-9*][a-z0-9*._-]*$`)
 )

@@ -6,10 +6,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"kestrel.example/treecache/internal/textfile"
 )
 
 var (
-	lineBreak = regexp.MustCompile(`\r\n|\r|\n`)
 	// A word runs to the next separator that is outside brackets.
 	word    = regexp.MustCompile(`(?:\[[^\]]*\]|[^\s\p{Z},;"'])+`)
 	setting = regexp.MustCompile(`(?i)\b(?:slots|max[-_]slots|cpu|count|np)\s*=\s*\d+`)
@@ -29,7 +30,7 @@ type line struct {
 }
 
 func splitLines(text string) (lines []line) {
-	for i, text := range lineBreak.Split(strings.TrimPrefix(text, "\uFEFF"), -1) {
+	for i, text := range textfile.Lines(text) {
 		text, _, _ = strings.Cut(text, "#")
 		text = gridEngine.ReplaceAllString(text, "$1")
 		text = braces.ReplaceAllString(text, "[$1-$2]")
