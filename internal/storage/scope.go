@@ -24,10 +24,8 @@ func (r *Reader) serves(m *mount) bool {
 // waypoint returns the entry of a directory on the way to storage, whose true attributes depend on
 // which root looks: one that is not served, or is not mounted until it is used.
 func waypoint(name string) item.Entry {
-	return item.Entry{
-		Volume: xxh3.HashString("placeholder " + name), Ino: 1,
-		Mode: unix.S_IFDIR | 0o555, Nlink: 1, ByName: true,
-	}
+	id := xxh3.HashString("placeholder " + name)
+	return item.Entry{Volume: id, Ino: id, Mode: unix.S_IFDIR | 0o555, Nlink: 1, ByName: true}
 }
 
 func isWaypoint(name string, e item.Entry) bool {

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/zeebo/xxh3"
-
 	"kestrel.example/treecache/internal/item"
 )
 
@@ -40,7 +38,7 @@ type bare struct {
 }
 
 func (b bare) Entry() item.Entry {
-	return item.Entry{Volume: xxh3.HashString("gone " + b.path), Ino: 1, Mode: syscall.S_IFDIR | 0o555, Nlink: 1}
+	return item.Entry{Ino: madeInode("gone " + b.path), Mode: syscall.S_IFDIR | 0o555, Nlink: 1}
 }
 func (b bare) Lookup(context.Context, string) (Node, error) { return nil, b.why }
 

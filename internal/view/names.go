@@ -17,7 +17,7 @@ type naming struct {
 }
 
 func (n naming) Entry() item.Entry {
-	return item.Entry{Volume: madeInode(n.path), Ino: 1, Mode: syscall.S_IFDIR | 0o555, Nlink: 1}
+	return item.Entry{Ino: madeInode(n.path), Mode: syscall.S_IFDIR | 0o555, Nlink: 1}
 }
 
 func (naming) List(context.Context) (item.Listing, error) { return nil, nil }
@@ -29,5 +29,5 @@ func (n naming) Lookup(_ context.Context, name string) (Node, error) {
 		return naming{n.Node, file}, nil
 	}
 	target := path.Join(strings.Repeat("../", strings.Count(n.path, "/")), program)
-	return made{Node: n.Node, entry: item.Entry{Volume: madeInode(file), Ino: 1, Mode: syscall.S_IFLNK | 0o777, Nlink: 1, Size: int64(len(target)), Target: target}}, nil
+	return made{Node: n.Node, entry: item.Entry{Ino: madeInode(file), Mode: syscall.S_IFLNK | 0o777, Nlink: 1, Size: int64(len(target)), Target: target}}, nil
 }
