@@ -186,7 +186,9 @@ func warnOfUnmarkedInput(spec *job.Spec, command []string) {
 // the version's own path, so it serves just what was described, and reads no symlink again.
 func describeSnapshot(file string) (version string, info image.Info, err error) {
 	if version, err = versions.Resolve(file); err == nil {
-		versions.NoteUse(version)
+		err = versions.NoteUse(file, version)
+	}
+	if err == nil {
 		info, err = image.Describe(version)
 	}
 	info.File = file

@@ -124,8 +124,25 @@ func TestPruneKeepsAVersionThatAJobHasJustStartedFrom(t *testing.T) {
 	first := publish(t, file)
 	publish(t, file)
 	launched := nextStamp(t)
-	NoteUse(first)
+	require.NoError(t, NoteUse(first, first))
 	assert.Empty(t, replacedBefore(t, file, launched))
+}
+
+func TestALaunchThatCannotRemoveAVersionsNoteNeedsTheSnapshotsOwnName(t *testing.T) {
+	top := t.TempDir()
+	file, old := top+"/env.snap", top+"/old.snap"
+	first := publish(t, file)
+	second := publish(t, file)
+	note := replaced.beside(first)
+	require.NoError(t, errors.Join(os.Remove(note), os.Mkdir(note, 0o700))) // which not even root can unlink
+	require.NoError(t, errors.Join(os.Symlink(first, old), os.Symlink(file, top+"/alias.snap")))
+	assert.ErrorContains(t, NoteUse(old, first), "cannot tell prune to keep it")
+	assert.ErrorContains(t, NoteUse(first, first), "cannot tell prune to keep it")
+	assert.NoError(t, NoteUse(second, second))
+
+	pointAt(t, file, first)
+	assert.NoError(t, NoteUse(file, first))
+	assert.NoError(t, NoteUse(top+"/alias.snap", first))
 }
 
 // A watched directory is empty, and calls a function at each lookup.

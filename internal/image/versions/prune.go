@@ -2,6 +2,7 @@ package versions
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -71,12 +72,25 @@ func (s store) note(version string, inUse bool) error {
 	return nil
 }
 
-// NoteUse tells prune that a job is starting from the version at that path, whatever link has led there.
-// It has no effect unless the user may write among the versions.
-func NoteUse(version string) {
-	if kindOf(filepath.Base(version)) == whole {
-		_ = unix.Unlink(replaced.beside(version))
+// NoteUse tells prune that a job is starting from version, which file leads to. It does so by removing
+// the version's note. It fails if a note stays by which prune could remove the version under the job.
+func NoteUse(file, version string) error {
+	if kindOf(filepath.Base(version)) != whole {
+		return nil
 	}
+	note := replaced.beside(version)
+	stays := unix.Unlink(note)
+	if stays == nil || errors.Is(unix.Access(note, unix.F_OK), fs.ErrNotExist) {
+		return nil
+	}
+	// The snapshot's own name is safe: whatever moves it begins the version's week anew.
+	for _, step := range followAfresh(file) {
+		if store, _ := filepath.EvalSymlinks(Dir(step.name)); store == filepath.Dir(version) {
+			return nil
+		}
+	}
+	return fmt.Errorf("snapshot %q is a replaced version, and this launch cannot tell prune to keep it (%q: %w); "+
+		"give --snapshot the current version or a copy of this one, or have its owner link it beside the snapshot and run `treecache snapshot prune`", file, note, stays)
 }
 
 // mendNotes removes the notes of versions that have gone, or are in use again.
