@@ -1,6 +1,7 @@
 package fstype
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -13,7 +14,7 @@ import (
 )
 
 // A Mount is a row of the kernel's table. Options are the file system's own.
-type Mount struct{ Type, Point, Options string }
+type Mount struct{ Type, Source, Point, Options string }
 
 // A Client is how a mount's driver caches. The zero value suits one that answers a
 // forced stat from the server, and renews a directory's names when it does, as those
@@ -38,7 +39,11 @@ const (
 
 // ClientOf returns the client of m.
 func ClientOf(m Mount) Client {
-	switch t := Of(m.Type); {
+	t := Of(m.Type)
+	if m.Type == "fuse" { // a server that gives no subtype may give its name as the source
+		t = Of("fuse." + m.Source)
+	}
+	switch {
 	case t.flaw != "":
 		return Client{Flaw: t.flaw}
 	case t.client != nil:
@@ -68,6 +73,14 @@ func dvsClient(m Mount) Client {
 		return Client{Flaw: fmt.Sprintf("hides changes for up to %s s (attrcache_timeout)", value)}
 	}
 	return Client{NameLife: life}
+}
+
+// wekaClient is WEKA's, which agrees with other machines about attributes only if it keeps no names.
+func wekaClient(m Mount) Client {
+	if optionValue(m.Options, "dentry_max_age_positive") != "0" || cmp.Or(optionValue(m.Options, "dentry_max_age_negative"), "0") != "0" {
+		return Client{Flaw: "may answer from its cache of names (unless dentry_max_age_positive and dentry_max_age_negative are 0)"}
+	}
+	return Client{}
 }
 
 func plan9Client(m Mount) Client {

@@ -17,6 +17,8 @@ func TestMountsWhoseOptionsHideChangesHaveAFlaw(t *testing.T) {
 		"/exact gpfs rw": "", "/lazy gpfs rw": "-E no", "/other gpfs rw,nomtime": "-E no",
 		"/d dvs ro,attrcache_timeout=14400,cache": "14400 s", "/d dvs ro,attrcache_timeout=3": "3 s",
 		"/d dvs ro,attrcache_timeout=0": "", "/d dvs rw,attrcache_timeout=0.5,cache": "", "/d dvs rw,attrcache_timeout=60": "60 s",
+		"/w wekafs rw,writecache": "cache of names", "/w wekafs rw,dentry_max_age_positive=1000,dentry_max_age_negative=0": "cache of names",
+		"/w wekafs rw,dentry_max_age_positive=0,dentry_max_age_negative=5": "cache of names", "/w wekafs rw,dentry_max_age_positive=0,dentry_max_age_negative=0": "",
 		"/p 9p rw,cache=mmap": "", "/p 9p rw,cache=loose": "never asks again", "/p 9p rw,cache=0x8f,msize=1": "never asks again",
 	} {
 		var m Mount
@@ -25,5 +27,14 @@ func TestMountsWhoseOptionsHideChangesHaveAFlaw(t *testing.T) {
 		flaw := ClientOf(m).Flaw
 		assert.Equal(t, want == "", flaw == "", line)
 		assert.Contains(t, flaw, want, line)
+	}
+}
+
+func TestAFUSEServerIsKnownByItsSubtypeOrElseByItsSource(t *testing.T) {
+	for m, isServed := range map[Mount]bool{
+		{Type: "fuse.daos", Source: "dfuse"}: false, {Type: "fuse.gcsfuse", Source: "bucket"}: false, {Type: "fuse", Source: "blobfuse2"}: false,
+		{Type: "fuse", Source: "/disk"}: true, {Type: "fuse.unknown", Source: "daos"}: true,
+	} {
+		assert.Equal(t, isServed, ClientOf(m).Flaw == "", m)
 	}
 }

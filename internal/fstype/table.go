@@ -25,6 +25,8 @@ type Traits struct {
 	NFS bool
 	// Automounter says that its names are triggers, which mount storage.
 	Automounter bool
+	// Namespaces says that each of its files keeps a namespace alive.
+	Namespaces bool
 	// Submounts says that its client mounts a server's volumes as it comes to them.
 	Submounts bool
 	// GoesByPaths says that its server may know a file only by its path, so that a
@@ -57,17 +59,19 @@ type Traits struct {
 }
 
 const (
-	noChangeTimes = "has no change times of its own, and answers from a cache"
-	hidesBranches = "shows the times of only one of its branches, and numbers directories by their paths"
+	noChangeTimes   = "has no change times of its own, and answers from a cache"
+	keepsAttributes = "may answer from its own cache of attributes, for a time that no program can learn"
+	hidesBranches   = "shows the times of only one of its branches, and numbers directories by their paths"
 )
 
 // rows has the types by their names in the kernel's table of mounts.
 var rows = map[string]Traits{
 	"fuse.treecache": {Class: Own},
+	"nsfs":           {Class: Pseudo, Namespaces: true},
 	"autofs":         {Automounter: true},
 
 	"binfmt_misc bpf cgroup cgroup2 configfs debugfs devpts devtmpfs efivarfs fuse.lxcfs fusectl hugetlbfs " +
-		"mqueue nfsd nsfs proc pstore resctrl rpc_pipefs securityfs selinuxfs sysfs tracefs": {Class: Pseudo},
+		"mqueue nfsd proc pstore resctrl rpc_pipefs securityfs selinuxfs sysfs tracefs": {Class: Pseudo},
 
 	"aufs bcachefs ext2 ext3 f2fs fuseblk jfs ntfs ntfs3 ramfs rootfs udf": {Class: Local},
 
@@ -86,12 +90,14 @@ var rows = map[string]Traits{
 	"lustre":                  {WritersStamp: true, WholeSeconds: true},
 	"gpfs":                    {WritersStamp: true, client: gpfsClient},
 	"dvs":                     {client: dvsClient},
+	"wekafs":                  {client: wekaClient},
 	"9p":                      {GoesByPaths: true, client: plan9Client},
 	"cifs smb3":               {GoesByPaths: true, Submounts: true},
 	"afs auristorfs virtiofs": {Submounts: true},
 
-	"fuse.rclone fuse.s3fs fuse.sshfs": {flaw: noChangeTimes},
-	"fuse.mergerfs":                    {flaw: hidesBranches},
+	"fuse.blobfuse2 fuse.daos fuse.glusterfs":       {flaw: keepsAttributes},
+	"fuse.gcsfuse fuse.rclone fuse.s3fs fuse.sshfs": {flaw: noChangeTimes},
+	"fuse.mergerfs": {flaw: hidesBranches},
 }
 
 var byName = func() map[string]Traits {

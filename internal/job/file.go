@@ -16,6 +16,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/owned"
 )
 
@@ -104,7 +105,7 @@ func checkPrivate(f *os.File) (piped bool, _ error) {
 		return false, err
 	}
 	var holder unix.Statfs_t
-	isFIFO := info.Mode().Type() == fs.ModeNamedPipe && (unix.Fstatfs(int(f.Fd()), &holder) != nil || holder.Type != unix.PIPEFS_MAGIC)
+	isFIFO := info.Mode().Type() == fs.ModeNamedPipe && (unix.Fstatfs(int(f.Fd()), &holder) != nil || !fstype.MediumOf(holder).Pipes)
 	if !info.Mode().IsRegular() && !isFIFO {
 		return true, nil
 	}

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/ledger"
 	"kestrel.example/treecache/internal/owned"
@@ -93,7 +94,7 @@ func openInShm(name string) (f *os.File, path string) {
 	if f == nil {
 		_ = os.Remove(path) // it would be out of date at the next start
 		var stat unix.Statfs_t
-		if unix.Statfs(dir, &stat) == nil && stat.Type == unix.TMPFS_MAGIC && stat.Bavail*uint64(stat.Bsize) >= room {
+		if unix.Statfs(dir, &stat) == nil && fstype.MediumOf(stat).InMemory && stat.Bavail*uint64(stat.Bsize) >= room {
 			f, _ = lockFile(path, os.O_CREATE|os.O_EXCL)
 		}
 	}

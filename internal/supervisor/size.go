@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/peer/store"
 )
@@ -31,10 +32,10 @@ func RoomIn(dir string) (Room, error) {
 	_ = unix.Sysinfo(&machine) // never fails
 	machineMemory := int64(machine.Totalram) * int64(machine.Unit)
 	room.Memory, _ = job.RAM(os.DirFS("/"))
+	medium := fstype.MediumOf(fs)
 	// A machine with no disk often runs from an overlay on tmpfs, which only its size gives away.
-	inMemory := fs.Type == unix.TMPFS_MAGIC || fs.Type == unix.RAMFS_MAGIC ||
-		fs.Type == unix.OVERLAYFS_SUPER_MAGIC && int64(fs.Blocks)*fs.Bsize <= machineMemory
-	if !inMemory && fs.Type != unix.NFS_SUPER_MAGIC {
+	inMemory := medium.InMemory || medium.Overlay && int64(fs.Blocks)*fs.Bsize <= machineMemory
+	if !inMemory && !medium.NFS {
 		room.Disk = int64(fs.Bavail) * fs.Bsize
 	}
 	return room, nil

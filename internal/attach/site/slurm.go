@@ -11,9 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/moby/sys/mountinfo"
-
 	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mounttable"
 )
@@ -105,9 +104,9 @@ func slurmPrograms() (files []string) {
 
 // slurmNamespace returns the file on which job_container/tmpfs or namespace/linux keeps a job's mount namespace, if any.
 func slurmNamespace(id string) string {
-	mounts, _ := mounttable.Read(mountinfo.FSTypeFilter("nsfs")) // without /proc nothing runs
+	mounts, _ := mounttable.Read(nil) // without /proc nothing runs
 	for _, m := range mounts {
-		if strings.HasPrefix(m.Root, "mnt:") && strings.Contains(m.Mountpoint+"/", "/"+id+"/.ns/") {
+		if fstype.Of(m.FSType).Namespaces && strings.HasPrefix(m.Root, "mnt:") && strings.Contains(m.Mountpoint+"/", "/"+id+"/.ns/") {
 			return m.Mountpoint
 		}
 	}

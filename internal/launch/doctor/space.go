@@ -6,14 +6,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/supervisor"
 )
-
-// sharedTypes names the file systems that machines share, by their statfs type.
-var sharedTypes = map[int64]string{
-	unix.NFS_SUPER_MAGIC: "NFS", unix.CEPH_SUPER_MAGIC: "CephFS", unix.FUSE_SUPER_MAGIC: "FUSE",
-	0x0BD00BD0: "Lustre", 0x47504653: "GPFS", 0x19830326: "BeeGFS",
-}
 
 // programRoom holds a node's copy of this program.
 const programRoom = 32 << 20
@@ -26,13 +21,14 @@ func checkSpace(o Options) Finding {
 	if err == nil {
 		err = unix.Statfs(dir, &fs)
 	}
+	medium := fstype.MediumOf(fs)
 	switch {
 	case err != nil:
 		return t.Fail(err, chooseTmpDir)
 	case unix.Access(dir, unix.W_OK|unix.X_OK) != nil:
 		return t.Fail(fmt.Sprintf("you cannot write in %q", dir), chooseTmpDir)
-	case sharedTypes[fs.Type] != "":
-		return t.Fail(fmt.Sprintf("%q is on %s, and not on this machine", dir, sharedTypes[fs.Type]), chooseTmpDir)
+	case medium.Remote != "":
+		return t.Fail(fmt.Sprintf("%q is on %s, and not on this machine", dir, medium.Remote), chooseTmpDir)
 	case fs.Flags&unix.ST_NOEXEC != 0:
 		return t.Fail(fmt.Sprintf("%q is mounted noexec, and each node runs its copy of treecache from there", dir), chooseTmpDir)
 	case fs.Blocks > 0 && int64(fs.Bavail)*fs.Bsize < programRoom:
@@ -40,7 +36,7 @@ func checkSpace(o Options) Finding {
 	}
 	size, memory := room.Sizes(1, o.CacheSize, o.CacheMemory)
 	disk := "has " + humanize.IBytes(uint64(room.Disk)) + " of free disk"
-	if fs.Type == unix.TMPFS_MAGIC {
+	if medium.InMemory {
 		disk = "is in memory"
 	}
 	return t.OK("%q %s; the default cache is %s, of which %s counts against the job's RAM",

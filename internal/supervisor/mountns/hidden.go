@@ -9,6 +9,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 
 	"kestrel.example/treecache/internal/door"
+	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/mounttable"
 )
@@ -16,7 +17,9 @@ import (
 // A centre's cover spreads into the namespaces of the job's other launches. There it hides any bind below it, and shows another view.
 
 // isBind reports whether m shows a cache in place, and isCover whether a job's holder has made it.
-func isBind(m *mountinfo.Info) bool { return m.FSType == "fuse.treecache" && m.Root == m.Mountpoint }
+func isBind(m *mountinfo.Info) bool {
+	return fstype.Of(m.FSType).Class == fstype.Own && m.Root == m.Mountpoint
+}
 func isCover(m *mountinfo.Info) bool {
 	return isBind(m) && strings.HasPrefix(m.Source, door.SourcePrefix)
 }
