@@ -15,7 +15,7 @@ import (
 )
 
 func TestRanksStayHeldThroughAFailureOfStorage(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const chunks, ops = 320, 40 // 8 s, of which a deadline of 6 s leaves 3 to ranks
 	server, top := slowStorage(t, ops, chunks/4<<20, numbered("input/f%d", 4)...)
 	c := &cluster{state: t.TempDir()}
@@ -33,7 +33,7 @@ func TestRanksStayHeldThroughAFailureOfStorage(t *testing.T) {
 }
 
 func TestASnapshotIsLoadedWhileRanksAreHeld(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 8)
 	const chunks, ops, size = 320, 40, 1 << 20
 	for _, outage := range []bool{false, true} {
 		t.Run(fmt.Sprint("outage=", outage), func(t *testing.T) {

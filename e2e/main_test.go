@@ -6,12 +6,8 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,8 +25,7 @@ var (
 	standinPath   = filepath.Join(os.Getenv(passVariable), "standin")
 )
 
-// TestMain runs the tests as an ordinary user, as the product is run. Started by
-// root, it then runs as root those tests that called needRoot.
+// TestMain runs the tests if this process is one of the passes, and else starts those. See runPasses.
 func TestMain(m *testing.M) {
 	if os.Getenv(passVariable) != "" {
 		memories, _ := os.MkdirTemp("", "treecache-e2e-memory-") // or they would fill the user's own
@@ -50,51 +45,31 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func runPasses(dir string) error {
-	run := func(env []string, argv ...string) error {
-		cmd := exec.Command(argv[0], argv[1:]...)
-		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), os.Stdout, os.Stderr
-		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-		return cmd.Run()
-	}
-	err := errors.Join(os.Chmod(dir, 0o755),
-		run([]string{"CGO_ENABLED=0"}, "go", "build", "-o", dir, "../cmd/treecache", "../testbed/cmd/standin"),
-		run(nil, "install", os.Args[0], dir+"/tests"),
-		run(nil, "install", "-m", "666", os.DevNull, dir+"/need-root"),
-		run(nil, "cp", "-r", "testdata", dir))
-	if err != nil {
-		return fmt.Errorf("build the programs: %w", err)
-	}
-	env := []string{passVariable + "=" + dir, "PATH=/usr/local/bin:/usr/bin:/usr/sbin", mount.PlainErrorsVariable + "=1"}
-	tests := slices.Concat([]string{dir + "/tests"}, os.Args[1:], []string{"-test.testlogfile="})
-	if os.Geteuid() != 0 {
-		return run(env, tests...)
-	}
-	// The user may be unable to enter the source tree, and so has a copy of testdata.
-	err = run(env, slices.Concat([]string{"../scripts/as-user", "env", "-C", dir}, tests)...)
-	names, readErr := os.ReadFile(dir + "/need-root")
-	if len(names) == 0 {
-		return errors.Join(err, readErr)
-	}
-	pattern := "^(" + strings.Join(strings.Fields(regexp.QuoteMeta(string(names))), "|") + ")$"
-	if _, subtests, ok := strings.Cut(flag.Lookup("test.run").Value.String(), "/"); ok {
-		pattern += "/" + subtests
-	}
-	return errors.Join(err, run(env, append(tests, "-test.run="+pattern)...))
-}
-
 // needRoot has the test run by root, if root started the tests, and else skips it.
 // Such a test should still start the product with asUser.
 func needRoot(t *testing.T) {
-	if os.Geteuid() == 0 {
-		return
+	if os.Geteuid() != 0 {
+		putOff(t, needRootList, 0)
+		t.Skip("left for root")
 	}
-	list, err := os.OpenFile(os.Getenv(passVariable)+"/need-root", os.O_WRONLY|os.O_APPEND, 0)
+}
+
+// ownCores has the test run after the others, in a process of its own, on n cores that no other test uses.
+// It is the first line of every test that asserts an exact count or a real time.
+func ownCores(t *testing.T, n int) {
+	if os.Getenv(ownCoresVariable) == "" {
+		putOff(t, needCoresList, n)
+		t.Skip("left for cores of its own")
+	}
+}
+
+// putOff adds the test to a list for a later pass.
+func putOff(t *testing.T, list string, ownCores int) {
+	file, err := os.OpenFile(filepath.Join(os.Getenv(passVariable), list), os.O_WRONLY|os.O_APPEND, 0)
 	require.NoError(t, err)
 	test, _, _ := strings.Cut(t.Name(), "/")
-	_, err = fmt.Fprintln(list, test)
-	require.NoError(t, errors.Join(err, list.Close()))
-	t.Skip("left for root")
+	_, err = fmt.Fprintln(file, test, ownCores)
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 // userArgv returns a command line that runs argv as an ordinary user. For root,

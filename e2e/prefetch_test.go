@@ -51,7 +51,7 @@ func (c *cluster) killRoot(t *testing.T) {
 }
 
 func TestAPreloadIsWholeWhenRanksStartThoughTheRootIsLostMidway(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const chunks = 64
 	server, top := slowStorage(t, 20, chunks<<20, "input")
 	c := &cluster{state: t.TempDir()}
@@ -76,7 +76,7 @@ func TestAPreloadThatCannotFitStartsNoRank(t *testing.T) {
 }
 
 func TestAnOrderAndItsRecordOutliveTheRoot(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const files = 300
 	names := numbered("f%03d", files)
 	server, top := slowStorage(t, 200, 100, names...)
@@ -104,7 +104,7 @@ func TestAnOrderAndItsRecordOutliveTheRoot(t *testing.T) {
 }
 
 func TestANodeSweepsBelowDirectoriesThatAreUsedWhole(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	var used []string
 	for _, dir := range numbered("d%d", 8) {
 		used = append(used, numbered(dir+"/f%d", 4)...)
@@ -119,7 +119,7 @@ func TestANodeSweepsBelowDirectoriesThatAreUsedWhole(t *testing.T) {
 }
 
 func TestScatteredReadsCostAboutOneOperationAChunk(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const files, chunks = 4, 64
 	server, top := slowStorage(t, 100, chunks<<20, numbered("f%d", files)...)
 	script := fmt.Sprintf(`for i in $(seq %d); do for f in "$TREECACHE_PREFIX"%s/f*; do
@@ -131,6 +131,7 @@ func TestScatteredReadsCostAboutOneOperationAChunk(t *testing.T) {
 }
 
 func TestOnlyAJobThatCouldOverloadStorageIsHeldForItsInput(t *testing.T) {
+	ownCores(t, 8)
 	const chunks, ops = 320, 40 // 8 s, of which a deadline of 6 s leaves 3 to ranks
 	for name, c := range map[string]struct {
 		ranks           int
@@ -160,7 +161,7 @@ func TestOnlyAJobThatCouldOverloadStorageIsHeldForItsInput(t *testing.T) {
 }
 
 func TestRecordsOfAFileThatOutgrowsTheCachesAreEachReadOnceWithNoError(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const records = 768 // of 128 KiB: three times the cache
 	server, top := slowStorage(t, 0, records<<17, "input")
 	c := startCluster(t, 1, "--cache-size", "32MiB")
@@ -176,7 +177,7 @@ func TestRecordsOfAFileThatOutgrowsTheCachesAreEachReadOnceWithNoError(t *testin
 }
 
 func TestAJobIsToldAtItsStartThatItsInputWillNotFit(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	server, top := slowStorage(t, 0, 100<<20, numbered("input/f%d", 10)...)
 	c := startCluster(t, 2, "--path", top+"/input")
 	require.Eventually(t, func() bool { return strings.Contains(c.stderr.String(), "--path is about 1000 MiB") }, patience, 10*time.Millisecond)
@@ -184,7 +185,7 @@ func TestAJobIsToldAtItsStartThatItsInputWillNotFit(t *testing.T) {
 }
 
 func TestAFileThatHasChangedIsRefusedWithoutAskingStorageForEachChunk(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const chunks = 8
 	disk := t.TempDir()
 	sparse(t, disk+"/input", 4*chunks<<20)

@@ -1,22 +1,34 @@
 package main
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
-	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"kestrel.example/treecache/testbed/cores"
 )
 
 // programs holds tcfault and treecache, built from this checkout.
 var programs string
+
+var pool *cores.Pool
+
+// coresFor returns how many cores a command gets. A job's time runs while it starts, so with too few it can end before its faults are dealt.
+func coresFor(args []string) int {
+	switch args[len(args)-1] {
+	case "tiny-caches", "crawling-root", "scattered-readers", "scattered-overfull", "reboot-members": // hundreds of readers, or ten busy nodes
+		return 8
+	default:
+		return 4
+	}
+}
 
 func TestMain(m *testing.M) {
 	var err error
@@ -30,14 +42,20 @@ func TestMain(m *testing.M) {
 	if out, err := build.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, out))
 	}
-	// A job's time runs while it starts. With too few cores for each, it can end before its faults are dealt.
-	flag.Parse()
-	_ = flag.Set("test.parallel", strconv.Itoa(max(1, runtime.NumCPU()*3/8)))
+	if pool, err = cores.NewPool(); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
-func tcfault(args ...string) (string, error) {
-	out, err := exec.Command(filepath.Join(programs, "tcfault"), args...).CombinedOutput()
+// tcfault runs the program on cores of its own.
+func tcfault(t *testing.T, args ...string) (string, error) {
+	loan := pool.Borrow(coresFor(args))
+	defer loan.Return()
+	argv := append(loan.Pin(filepath.Join(programs, "tcfault")), args...)
+	cmd, began := exec.Command(argv[0], argv[1:]...), time.Now()
+	out, err := cmd.CombinedOutput()
+	t.Logf("%d cores for %v, and %v of CPU time:\n%s", coresFor(args), time.Since(began).Round(time.Second), (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Round(time.Second), out)
 	return string(out), err
 }
 
@@ -50,9 +68,23 @@ func needRoot(t *testing.T) {
 func shortRun(t *testing.T, flags ...string) string {
 	needRoot(t)
 	t.Parallel()
-	out, err := tcfault(append([]string{"run", "--nodes", "8", "--seconds", "32", "--rest", "50ms"}, flags...)...)
+	out, err := tcfault(t, append([]string{"run", "--nodes", "8", "--seconds", "32", "--rest", "50ms"}, flags...)...)
 	require.NoError(t, err, out)
 	return out
+}
+
+// scenarios runs each as a subtest, whose output must match its pattern.
+func scenarios(t *testing.T, patterns map[string]string) {
+	needRoot(t)
+	t.Parallel()
+	for name, pattern := range patterns {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			out, err := tcfault(t, "scenarios", name)
+			require.NoError(t, err, out)
+			assert.Regexp(t, pattern, out)
+		})
+	}
 }
 
 func TestPromisesHoldInAShortSeededRun(t *testing.T) {
@@ -70,7 +102,7 @@ func TestJobsOfOneOrTwoNodesOutliveTheirProcesses(t *testing.T) {
 	var both sync.WaitGroup
 	for _, nodes := range []string{"1", "2"} {
 		both.Go(func() {
-			out, err := tcfault("run", "--nodes", nodes, "--seconds", "14", "--cache-size", "64MiB", "--rest", "50ms", "--only", "kill-cache")
+			out, err := tcfault(t, "run", "--nodes", nodes, "--seconds", "14", "--cache-size", "64MiB", "--rest", "50ms", "--only", "kill-cache")
 			assert.NoError(t, err, out)
 			assert.Contains(t, out, "kill-cache:")
 		})
@@ -80,55 +112,58 @@ func TestJobsOfOneOrTwoNodesOutliveTheirProcesses(t *testing.T) {
 
 // Most of these have a fault that lasts longer than a read may wait. `tcfault scenarios` runs all.
 func TestScenarios(t *testing.T) {
-	needRoot(t)
-	out, err := tcfault("scenarios", "--parallel", "6",
-		"bad-root-disk", "mount-hang", "mount-fail", "slow-root", "stall-members", "lose-minority")
-	require.NoError(t, err, out)
-	assert.Regexp(t, `faults: \[.*bad-disk:.*crash:.*mount-fail:.*mount-hang:.*slow-link:.*stall-disk:`, out)
+	scenarios(t, map[string]string{
+		"bad-root-disk": `faults: \[bad-disk:`,
+		"mount-hang":    `faults: \[mount-hang:`,
+		"mount-fail":    `faults: \[mount-fail:`,
+		"slow-root":     `faults: \[slow-link:`,
+		"stall-members": `faults: \[stall-disk:`,
+		"lose-minority": `faults: \[crash:`,
+	})
 }
 
-// Its one reader makes 6,000 calls in turn, and on two cores would queue behind all the nodes of other jobs for each.
 func TestTouchingALibraryLargerThanTheCacheGivesNoError(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	out, err := tcfault("scenarios", "touched-library")
+	out, err := tcfault(t, "scenarios", "touched-library")
 	require.NoError(t, err, out)
 }
 
 func TestARootGivesWayOnlyIfItsLinkIsWorseThanOthers(t *testing.T) {
-	needRoot(t)
-	out, err := tcfault("scenarios", "crawling-root", "lossy-root", "equal-links")
-	require.NoError(t, err, out)
-	assert.Contains(t, out, "faults: [lose-large:1 slow-link:1]")
+	scenarios(t, map[string]string{
+		"crawling-root": `faults: \[slow-link:1\]`,
+		"lossy-root":    `faults: \[lose-large:1\]`,
+		"equal-links":   `faults: \[\]`,
+	})
 }
 
 func TestNoNodeSuffersForTheRootsOwnReadsOrForOneDeadLink(t *testing.T) {
-	needRoot(t)
-	t.Parallel()
-	out, err := tcfault("scenarios", "--parallel", "3", "reads-hang", "reads-fail", "dead-link")
-	require.NoError(t, err, out)
-	assert.Contains(t, out, "faults: [dead-link:1 reads-fail:1 reads-hang:1]")
+	scenarios(t, map[string]string{
+		"reads-hang": `faults: \[reads-hang:1\]`,
+		"reads-fail": `faults: \[reads-fail:1\]`,
+		"dead-link":  `faults: \[dead-link:1\]`,
+	})
 }
 
 func TestARootGivesWayForLackOfCPUButNotForSlowStorage(t *testing.T) {
-	needRoot(t)
-	t.Parallel()
-	out, err := tcfault("scenarios", "--parallel", "2", "starved-root", "lagging-storage")
-	require.NoError(t, err, out)
-	assert.Regexp(t, `faults: \[starve-cache:\d storage-lag:`, out)
+	scenarios(t, map[string]string{
+		"starved-root":    `faults: \[starve-cache:\d\]`,
+		"lagging-storage": `faults: \[storage-lag:`,
+	})
 }
 
-// Their readers need 20 of the 25 s that they may wait, so each runs alone.
+// Their readers need 20 of the 25 s that they may wait.
 func TestScatteredReadersGetNoError(t *testing.T) {
-	needRoot(t)
-	out, err := tcfault("scenarios", "--parallel", "1", "scattered-readers", "scattered-overfull")
-	require.NoError(t, err, out)
+	scenarios(t, map[string]string{
+		"scattered-readers":  `faults: \[\]`,
+		"scattered-overfull": `faults: \[\]`,
+	})
 }
 
 func TestNoCallPassesTheDeadlineWhileRootsAreStruckAndTinyCachesRefetch(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	out, err := tcfault("scenarios", "tiny-caches")
+	out, err := tcfault(t, "scenarios", "tiny-caches")
 	require.NoError(t, err, out)
 	assert.Regexp(t, `faults: \[crash:`, out)
 	assert.Regexp(t, `most fetches [23]`, out)
@@ -137,7 +172,7 @@ func TestNoCallPassesTheDeadlineWhileRootsAreStruckAndTinyCachesRefetch(t *testi
 func TestANodeThatOpensASnapshotTakesTheLastFetch(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	out, err := tcfault("scenarios", "saved-thrice")
+	out, err := tcfault(t, "scenarios", "saved-thrice")
 	require.NoError(t, err, out)
 	assert.Contains(t, out, "most fetches 3")
 }
@@ -145,23 +180,23 @@ func TestANodeThatOpensASnapshotTakesTheLastFetch(t *testing.T) {
 func TestAJobOutlivesRestartsOfMostMembers(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	out, err := tcfault("run", "--nodes", "5", "--seconds", "18", "--rest", "50ms", "--only", "most-members")
+	out, err := tcfault(t, "run", "--nodes", "5", "--seconds", "18", "--rest", "50ms", "--only", "most-members")
 	require.NoError(t, err, out)
 	assert.Contains(t, out, "faults: [crash:")
 }
 
 func TestOnlyAMajorityThatHasItsMemoryCarriesOn(t *testing.T) {
-	needRoot(t)
-	t.Parallel()
-	out, err := tcfault("scenarios", "--parallel", "3", "reboot-members", "majority", "forget-most")
-	require.NoError(t, err, out)
-	assert.Regexp(t, `faults: \[crash:[5-9] wipe:1`, out)
+	scenarios(t, map[string]string{
+		"reboot-members": `faults: \[crash:[4-8]\]`,
+		"majority":       `faults: \[crash:1\]`,
+		"forget-most":    `faults: \[wipe:1\]`,
+	})
 }
 
 func TestANodeThatHasForgottenGivesAMinorityNoVote(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	out, err := tcfault("scenarios", "moving-cut")
+	out, err := tcfault(t, "scenarios", "moving-cut")
 	require.NoError(t, err, out)
 	assert.Contains(t, out, "faults: [partition:2]")
 }
@@ -169,7 +204,7 @@ func TestANodeThatHasForgottenGivesAMinorityNoVote(t *testing.T) {
 func TestRememberedSoftwareIsNeverStale(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	out, err := tcfault("launches", "--seed", "12", "--launches", "5", "--only", "harm-memory,pause")
+	out, err := tcfault(t, "launches", "--seed", "12", "--launches", "5", "--only", "harm-memory,pause")
 	require.NoError(t, err, out)
 	assert.Regexp(t, `6 launches, [1-5] spared most reads`, out)
 }
@@ -177,7 +212,7 @@ func TestRememberedSoftwareIsNeverStale(t *testing.T) {
 func TestNewRootsDoNotKeepLookingForARemovedDirectory(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	out, err := tcfault("launches", "--seed", "4", "--launches", "3", "--edits", "remove-dir,rename-dir", "--only", "kill-root-cache")
+	out, err := tcfault(t, "launches", "--seed", "4", "--launches", "3", "--edits", "remove-dir,rename-dir", "--only", "kill-root-cache")
 	require.NoError(t, err, out)
 	assert.Regexp(t, `faults: \[.*delete:.*kill-cache:`, out)
 }
@@ -189,7 +224,7 @@ func TestHarnessFailsAProductThatBypassesItsCache(t *testing.T) {
 	bypass := filepath.Join(t.TempDir(), "bypass")
 	script := fmt.Sprintf("#!/bin/bash\nset -o pipefail\n%q \"$@\" | sed -uE 's|^(ready [0-9]+) .*|\\1 /|'\n", filepath.Join(programs, "treecache"))
 	require.NoError(t, os.WriteFile(bypass, []byte(script), 0o755))
-	out, err := tcfault("run", "--treecache", bypass, "--out", t.TempDir(), "--nodes", "5", "--seconds", "3", "--only", "none", "--seed", "1")
+	out, err := tcfault(t, "run", "--treecache", bypass, "--out", t.TempDir(), "--nodes", "5", "--seconds", "3", "--only", "none", "--seed", "1")
 	require.Error(t, err)
 	assert.Regexp(t, `2 at most 3 fetches +\d+ +[1-9]`, out)
 	assert.Regexp(t, `1 right bytes +[1-9]\d* +0`, out)
@@ -204,7 +239,7 @@ func TestBadFlagsAreNamed(t *testing.T) {
 		"inside the harness":      {"sandboxed-job", "{}"},
 		`unknown change "shrink"`: {"change", "--dir", t.TempDir(), "--group", "0", "shrink"},
 	} {
-		out, err := tcfault(args...)
+		out, err := tcfault(t, args...)
 		require.Error(t, err)
 		assert.Contains(t, out, want)
 	}
