@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -38,4 +39,20 @@ func TestAUserNamespaceDoesNotHideWhoMadeTheTemporaryDirectory(t *testing.T) {
 for dir in /tmp/theirs /tmp; do as-user unshare -Urm treecache run -q --tmp-dir $dir -- echo ran || echo refused; done`)
 	assert.Equal(t, "refused\nran\n", c.stdout)
 	assert.Contains(t, c.stderr, `"/tmp/theirs" belongs to another user`)
+}
+
+func TestAUserNamespaceRefusesADirectoryWhoseOwnerItHides(t *testing.T) {
+	c := inCentre(t, `mkdir /local; install -d -o postdoc -m 1777 /local/given
+install -d -o postdoc /local/theirs; install -d -o scientist /local/theirs/mine; as-user mkdir /tmp/mine
+for dir in /local/given /local/theirs/mine /tmp/mine /dev/shm; do
+	as-user unshare -Urm treecache run -q --tmp-dir $dir -- echo ran || echo refused
+done
+as-user unshare -Urm treecache local -q --nodes 1 --dir /local/given/state -- echo ran || echo refused
+find /local -mindepth 2 ! -name mine; rm -r /dev/shm/treecache0
+
+# A launch's own ranks are in such a namespace too, but the launch has seen the owners.
+mkdir -m 1777 /local/scratch
+as-user treecache run -q --tmp-dir /local/scratch --in-place storage/env -- sh -ec 'treecache status >/dev/null; treecache run -q -- cat storage/env/data'`)
+	assert.Equal(t, "refused\nrefused\nran\nran\nrefused\ncached\n", c.stdout)
+	assert.Equal(t, 3, strings.Count(c.stderr, `hides who owns "/local", so use /tmp, /var/tmp or /dev/shm`), c.stderr)
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -29,6 +30,24 @@ for job in theirs mine; do
 done; rm -r /dev/shm/treecache-*-nodes`)
 	assert.Equal(t, "ended\nready\n", c.stdout)
 	assert.Contains(t, c.stderr, "you did not plan it")
+}
+
+func TestAHostWithNoSecretRefusesAPipedJobUntilItIsCopied(t *testing.T) {
+	c := inCentre(t, `echo localhost >hosts
+as-user treecache plan --hosts hosts --out /tmp/mine
+AS=postdoc as-user treecache plan --hosts hosts --out /tmp/theirs
+pipe() {
+	rm -f said
+	{ cat /tmp/$1 | as-user sh -c 'echo $$ >pid; exec treecache node --job - --host localhost --dir /tmp/state' || true; echo ended; } >said &
+	await test -s said; head -c5 said; echo
+	! grep -q ready said || kill $(cat pid); wait $!
+}
+as-user mv .local/state/treecache/jobs elsewhere
+pipe theirs; pipe mine
+as-user cp -a elsewhere .local/state/treecache/jobs
+pipe mine; rm -r /dev/shm/treecache-*-nodes`)
+	assert.Equal(t, "ended\nended\nready\n", c.stdout)
+	assert.Equal(t, 2, strings.Count(c.stderr, "give --job the file's name, or copy ~/.local/state/treecache/jobs here"), c.stderr)
 }
 
 func TestAFarmsLaterTaskRunsNoOtherUsersProgramOnARebootedHost(t *testing.T) {

@@ -32,12 +32,14 @@ func (s *Spec) signature(secret string) []byte {
 	return mac.Sum(nil)
 }
 
-// checkSignature returns an error unless the user has signed s, or this machine has no secret to tell by.
+// checkSignature returns an error unless this machine's secret shows that the user has signed s.
 func (s *Spec) checkSignature() error {
 	const patience = 2 * time.Minute // as a launch has for its start, and all nodes ask at once
 	secret, err := signingSecret.FindAtHome(patience)
 	switch {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission):
+		return fmt.Errorf("it came through a pipe, which hides its owner, and this machine has no secret to check it by; "+
+			"give --job the file's name, or copy ~/%s/%s here with cp -a or rsync -a", owned.SecretsDir, signingSecret)
 	case err != nil:
 		return fmt.Errorf("it came through a pipe, and cannot be checked: %w; give --job the file's name", err)
 	case !hmac.Equal(s.Signature, s.signature(secret)):

@@ -7,13 +7,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// Private returns an error unless dir is the user's own, nobody else can write to it, and it is
-// Guarded. Whatever is found by a path in it is then the user's, for as long as it exists.
+// Private returns an error unless dir is the user's own, nobody else can write to it, and it
+// SeemsGuarded. Whatever is found by a path in it is then the user's, for as long as it exists.
 func Private(dir string) error {
 	path, info, err := walk(dir)
 	switch {
@@ -31,7 +32,15 @@ func Private(dir string) error {
 
 // Guarded returns an error if anybody but the user and root could make dir lead elsewhere, or
 // replace what the user makes in it. They may be able to add names of their own, as in /tmp.
+// It also returns one if a user namespace hides an owner, so that there is no telling.
 func Guarded(dir string) error {
+	_, err := traverse(dir, func(n, in name) error { return cmp.Or(checkGuarded(n, in), checkOwnerShows(n)) })
+	return err
+}
+
+// SeemsGuarded is Guarded, but takes a hidden owner for root where it could be root. It is for a
+// directory that was Guarded when a cache started there, as that cache's ranks may be in a user namespace.
+func SeemsGuarded(dir string) error {
 	_, _, err := walk(dir)
 	return err
 }
@@ -82,6 +91,17 @@ func checkGuarded(n, in name) error {
 		return foreign(fmt.Sprintf("other users can replace what is in %q, as they can write to it and it is not sticky", n.path))
 	}
 	return nil
+}
+
+// rootsDirs are root's on every machine.
+var rootsDirs = []string{"/", "/tmp", "/var", "/var/tmp", "/dev", "/dev/shm"}
+
+func checkOwnerShows(n name) error {
+	uid := owner(n)
+	if uid == 0 || uid == os.Geteuid() || !isRoot(uid) || slices.Contains(rootsDirs, n.path) {
+		return nil
+	}
+	return foreign(fmt.Sprintf("this user namespace hides who owns %q, so use /tmp, /var/tmp or /dev/shm", n.path))
 }
 
 // isRoot reports whether root's files may show with uid. In a user namespace

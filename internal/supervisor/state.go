@@ -147,7 +147,7 @@ func ask[T any](ctx context.Context, state string, question func(context.Context
 	if state, err = filepath.Abs(state); err != nil {
 		return answer, err
 	}
-	if err := owned.Guarded(state); errors.Is(err, owned.ErrForeign) {
+	if err := owned.SeemsGuarded(state); errors.Is(err, owned.ErrForeign) {
 		return answer, fmt.Errorf("--dir: %w", err)
 	}
 	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {

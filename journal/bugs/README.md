@@ -814,10 +814,10 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`verdict-clean-environment-fails-other-runs`](verdict-clean-environment-fails-other-runs.md) | An error in a rank's child with its own environment fails every parallel `run` |
 | fixed | [`verdict-far-script-run-misses-lost-mount`](verdict-far-script-run-misses-lost-mount.md) | After `start`, a script's `run` on another node missed a mount that was lost under its rank on a third |
 | fixed | [`verdict-killed-reader-in-pipe-exits-0`](verdict-killed-reader-in-pipe-exits-0.md) | After `start` with no `stop`, a job whose shell ignored its killed reader exited 0 |
-| open | [`piped-job-file-with-no-home`](piped-job-file-with-no-home.md) | A host that does not share the user's home cannot tell whose job file comes through a pipe |
+| refused | [`piped-job-file-with-no-home`](piped-job-file-with-no-home.md) | A host that does not share the user's home cannot tell whose job file comes through a pipe |
 | open | [`seen-prefix-runs-strangers-program`](seen-prefix-runs-strangers-program.md) | A user who has seen a prefix in use can make it on a machine that lacks the owner's directory |
 | open | [`site-step-runs-briefly-in-tmp`](site-step-runs-briefly-in-tmp.md) | With no `TaskProlog`, a refused step can run for a moment in `/tmp`, and `sbatch --wait` exits 0 for a refused script |
-| open | [`userns-hides-given-directory`](userns-hides-given-directory.md) | In a user namespace, `--tmp-dir` may be a directory that root has given to another user |
+| refused | [`userns-hides-given-directory`](userns-hides-given-directory.md) | In a user namespace, `--tmp-dir` may be a directory that root has given to another user |
 | open | `stress-shrunk-job-loses-cache` | A job that gives up some of its nodes can lose its cache |
 | open | `step-zero-misses-signal` | `scancel --signal JOB.0` reaches the cache's step, and not the ranks |
 | open | [`advised-pages-pass-deadline`](advised-pages-pass-deadline.md) | While storage stalls, a small read takes 48 s if other ranks have announced many thousands of single pages |

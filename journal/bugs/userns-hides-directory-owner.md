@@ -7,7 +7,7 @@ Case: `userns-hides-directory-owner`. Group: `strangers`. Status: fixed.
 
 **Cause.** Every unmapped user shows as root does.
 
-**Fix.** An unmapped owner counts as root only for a mount point, or in a directory that others cannot write to. [The latter](userns-hides-given-directory.md) can still be wrong.
+**Fix.** An unmapped owner counts as root only for a mount point, or in a directory that others cannot write to. [The latter](userns-hides-given-directory.md) could still be wrong, and is now refused.
 
 **Cost.** In a user namespace, a directory that root has made in `/tmp` is refused too.
 
