@@ -11,7 +11,7 @@ func TestWhatALaunchSaysIsTrueAndItsAdviceWorks(t *testing.T) {
 	c := inCentre(t, centreSoftware+deepProject+`
 install -D bin/treecache $in/home/go/bin/treecache
 install -do scientist disk/study/results scratch
-echo 'import os; print("written", file=open(os.path.dirname(__file__) + "/results/x", "a"))' >disk/study/save.py
+echo 'print("written", file=open("results/x", "a"))' >disk/study/save.py
 bindfs disk scratch
 
 # A driver starts its workers through a shell, as Parsl does. The worker ends once it has the cache, or the node has seen that it has not.
@@ -32,7 +32,7 @@ PYTHONPATH={treecache}$at/code treecache run --report /shared/marked -- srun pyt
 
 cd /shared/scratch/study
 treecache run -- srun python save.py 2>/shared/first
-eval "\$(sed -n '/^  treecache run/s/ -- / --exclude results&/p' /shared/first)" 2>/shared/second
+eval "\$(sed -n '/^  treecache run/p' /shared/first)" 2>/shared/second
 cat results/x
 
 treecache run -- python /shared/driver.py 2>/shared/driver
@@ -42,7 +42,7 @@ END`, "work-on-storage")
 	assert.Contains(t, c.file(t, "marked"), `"served": true`)
 	assert.NotContains(t, c.file(t, "nothing-left"), "left on storage")
 	assert.Contains(t, c.file(t, "second"), `cached: "/shared/scratch/study"`)
-	assert.Contains(t, c.file(t, "first"), "add --exclude DIR for output")
+	assert.Contains(t, c.file(t, "first"), "write output by a relative or ordinary path")
 	assert.Equal(t, "written\nwritten\nworker has storage\nworker has the cache\n", c.stdout)
 }
 

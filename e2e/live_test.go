@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -128,17 +129,24 @@ END`)
 	assert.Contains(t, c.stderr, "Read-only file system")
 }
 
-func TestWhatIsExcludedFromAProjectIsRealEvenFromItsOwnPath(t *testing.T) {
+func TestAProjectWritesByRelativePathsAndCannotExcludeAPart(t *testing.T) {
 	t.Parallel()
 	dir := openDir(t)
 	shell(t, dir, `mkdir configs results; echo 1 >configs/a; cat >run.sh <<'END'
 here=$(dirname "$0")
-echo 2 >configs/a; cat "$here/configs/a" >"$here/results/out"
+cat "$here/configs/a" >results/out
 echo 3 >"$here/beside" || echo refused
 END`)
-	run := startProgram(t, "env", "-C", dir, treecachePath, "local", "--nodes", "1", "--software", ".", "--exclude", "configs", "--exclude", "results", "--", "sh", "run.sh")
-	assert.Equal(t, "refused\n", run.wait(t).ok(t))
-	assert.Equal(t, "2\n", readText(t, dir, "results/out"))
+	launch := func(flags ...string) result {
+		return startProgram(t, "env", slices.Concat([]string{"-C", dir, treecachePath, "local", "--nodes", "1", "--software", "."}, flags, []string{"--", "sh", "run.sh"})...).wait(t)
+	}
+	excluded := launch("--exclude", "results")
+	assert.NotZero(t, excluded.code)
+	assert.Contains(t, excluded.stderr, "drop --exclude")
+	assert.NoFileExists(t, dir+"/results/out")
+
+	assert.Equal(t, "refused\n", launch().ok(t))
+	assert.Equal(t, "1\n", readText(t, dir, "results/out"))
 }
 
 func TestAJobEndsThoughTheStorageOfItsSoftwareIsStalled(t *testing.T) {

@@ -7,15 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func TestAnExcludedDirectoryIsWritableBesideTheCodeAndBehindSymlinks(t *testing.T) {
-	c := inCentre(t, `mkdir -p fs disk/project/{src,beside} disk/elsewhere; ln -s ../../elsewhere disk/project/src/linked; ln -s project disk/shortcut
-echo 'for out in ../beside linked; do echo written >${0%/*}/$out/x; done' >disk/project/src/train.sh
-chown -hR scientist: disk; bindfs disk fs; cd fs/shortcut/src
-as-user treecache run -q --software . --exclude ../beside --exclude linked -- sh -e train.sh
-cat ../beside/x linked/x; cd /shared`)
-	assert.Equal(t, "written\nwritten\n", c.stdout)
-}
-
 func TestARelativePathAfterTheMarkIsRefusedInVariablesAndSteps(t *testing.T) {
 	c := inCentre(t, `as-user bash -c 'DATA={treecache}data treecache run -q -- echo ran
 eval "$(treecache start -q)"

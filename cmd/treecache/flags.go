@@ -49,7 +49,7 @@ func (f *jobFlags) registerWhat(flags *pflag.FlagSet) {
 
 	// Gain: none in speed, since every node reads the directory from storage. Use it for
 	// configuration or output that lies inside cached software. See journal/installed-only.md.
-	flags.StringArrayVar(&f.Excluded, "exclude", nil, "leave this `directory` uncached and writable, though it is inside cached software (repeatable)")
+	flags.StringArrayVar(&f.Excluded, "exclude", nil, "do not cache software that treecache finds in this `directory` (repeatable)")
 
 	// Gain: absolute paths that are built into programs (RPATHs, #! lines) reach the cache too, so
 	// that only the root reads the tree. Off because it takes a user namespace, where copies of files

@@ -85,7 +85,9 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	search := searchFor(command, mounts)
 	search.Steps, search.OnlyNamed, search.Files = search.Steps && f.steps, f.noFind, planner
 	f.found = software.Find(spec, search)
-	spec.ExcludedBeside = slices.DeleteFunc(spec.ExcludedBeside, func(dir string) bool { return mounts.CheckServed(filepath.Dir(dir), spec.ManyMachines()) != nil })
+	if err := f.found.CheckExclusions(); err != nil {
+		return nil, err
+	}
 	if late := f.found.Unfollowed; len(late) > 0 {
 		notify("storage has not answered for %s; if that leads into a snapshot's directory by a symlink, ranks will NOT get the saved files", firstFew(late))
 	}

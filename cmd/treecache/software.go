@@ -95,7 +95,7 @@ func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mou
 		say("each node reads that for itself. To cache it too, read-only:\n  treecache %s", shellescape.QuoteCommand(argumentsWith(f.coveringFlags())))
 	}
 	if job.WithinAny(f.found.WorkDir, slices.Concat(f.found.Named, f.found.Cover)) {
-		say("files that your code finds through __file__ are read-only with --software; add --exclude DIR for output that goes there")
+		say("files that your code finds through __file__ are read-only with --software; write output by a relative or ordinary path")
 	}
 }
 

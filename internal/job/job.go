@@ -71,10 +71,8 @@ type Spec struct {
 	Environments []Environment
 	// MPIDaemons says that Open MPI is in place, so that mpirun's daemons should start as ranks do.
 	MPIDaemons bool
-	// Excluded are the directories that the user has left out of Software.
+	// Excluded are the directories in which no software is to be found. None overlaps anything that is cached.
 	Excluded []string
-	// ExcludedBeside are those outside it at which the prefix leads to storage too. Their parents are real paths.
-	ExcludedBeside []string
 	// Imports are the Python modules that the ranks' command line says they will import.
 	Imports []string
 	// Order is the absolute path of an earlier launch's recorded order, or "".

@@ -189,17 +189,6 @@ func (s *Spec) resolve() (err error) {
 			s.Trees = append(s.Trees, Tree{Path: dir, Real: dir, Kind: Project})
 		}
 	}
-	for _, dir := range s.Excluded {
-		if WithinAny(dir, slices.Concat(s.InPlace, s.SavedDirs)) {
-			err = fmt.Errorf("--exclude: %q cannot stay uncached, since it is inside a directory of --in-place or --snapshot", dir)
-		}
-	}
-	for _, dir := range s.Excluded { // under the prefix, a program comes to a symlink by its directory's real path
-		parent, _ := filepath.EvalSymlinks(filepath.Dir(dir)) // as dir has been
-		if link := filepath.Join(parent, filepath.Base(dir)); !slices.Contains(s.Excluded, link) && !WithinAny(link, slices.Concat(s.InPlace, s.SavedDirs)) {
-			s.Excluded = append(s.Excluded, link)
-		}
-	}
 	return err
 }
 

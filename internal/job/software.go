@@ -77,7 +77,7 @@ func (s *Spec) Relocation() Relocation {
 		}
 		if t.Kind == Fixed || t.Kind == MountPoint && inPlace {
 			m.Except = append(m.Except, t.Path, t.Real)
-		} else if !inPlace && !WithinAny(t.Real, s.Excluded) {
+		} else if !inPlace {
 			m.Trees = append(m.Trees, t)
 		}
 	}

@@ -315,7 +315,7 @@ func (w *walk) follow(ctx context.Context, link string) error {
 	w.mu.Unlock()
 	spec, from := w.root.Spec, w.root.items(w.urgency())
 	target, err := from.realPath(ctx, link)
-	if err != nil || spec.Saved(target) || job.WithinAny(target, spec.Excluded) {
+	if err != nil || spec.Saved(target) {
 		return err
 	}
 	entry, err := from.Entry(ctx, target)

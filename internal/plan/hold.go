@@ -124,7 +124,7 @@ func (r *replay) costOf(s *step) (c cost) {
 // loadTree brings all that is below d to the node, in the order in which it is saved. Only the files that
 // programs read whole go into the page cache, since this launch's trace cannot see what ranks read of those.
 func (p *Plan) loadTree(l *loading, d *directory) {
-	if d == nil || !l.goesOn() || job.WithinAny(d.path, p.Spec.Excluded) {
+	if d == nil || !l.goesOn() {
 		return
 	}
 	var dirs []*directory

@@ -57,8 +57,8 @@ func TestAHoldLoadsASnapshotWithNoTraceOnlyIfThatIsCheap(t *testing.T) {
 	}{{heldInput, 100 << 20, true}, {heldInput / 4, 100 << 20, false}, {100 * heldInput, 300 << 20, false}} {
 		inWorld(t, func(w *world) {
 			w.tree(30)
-			large, output := w.files("/sw/lib", 1, 3*item.ChunkSize)[0], w.files("/sw/out", 1, 100)[0]
-			w.start(job.Spec{SavedDirs: []string{"/sw"}, Excluded: []string{"/sw/out"}})
+			large := w.files("/sw/lib", 1, 3*item.ChunkSize)[0]
+			w.start(job.Spec{SavedDirs: []string{"/sw"}})
 			w.plan.LoadSoftware(w.t.Context(), item.Opening{Input: c.input, Room: held.Room}, c.saved)
 			if !c.loaded {
 				assert.Empty(t, w.ahead, fmt.Sprint(c))
@@ -67,7 +67,6 @@ func TestAHoldLoadsASnapshotWithNoTraceOnlyIfThatIsCheap(t *testing.T) {
 			assert.Len(t, w.stored, 300)
 			assert.Equal(t, 3, w.fetched(item.KindChunk, large))
 			assert.Zero(t, w.stored[large], "the trace must see which parts of it are read")
-			assert.Zero(t, w.fetched(item.KindEntry, output))
 		})
 	}
 }

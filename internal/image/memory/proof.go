@@ -47,7 +47,7 @@ type Run struct {
 func (all Runs) Run(number int) Run {
 	r := Run{memory: all.memory}
 	for _, name := range all.paths[min(number*runLength, len(all.paths)):min((number+1)*runLength, len(all.paths))] {
-		if name == "" || !job.WithinAny(name, all.spec.Memory.Dirs) || job.WithinAny(name, all.spec.Excluded) || all.spec.Saved(name) {
+		if name == "" || !job.WithinAny(name, all.spec.Memory.Dirs) || all.spec.Saved(name) {
 			continue
 		}
 		records := all.memory.Find(name)

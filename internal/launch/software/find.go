@@ -130,7 +130,6 @@ func Find(spec *job.Spec, typed Search) Found {
 		}
 	}
 	spec.Software = job.Outermost(spec.Software)
-	f.excludeBeside()
 	if f.Installed.Known = slices.Concat(spec.InPlace, spec.Excluded); f.OnlyNamed {
 		f.Installed.Known = []string{"/"}
 	}

@@ -84,7 +84,6 @@ func TestANamedTreeGoesInPlaceWhereThePrefixIsNotEnough(t *testing.T) {
 		"RPATHs to other trees":   {files: app + "app/bin/x=elf:@/b/lib b/lib/libdep.so=elf:@/c/x c/x/y", environ: loaded, command: "x", named: "@/app", relocated: "app", inPlace: "b/lib c/x"},
 		"a Spack view":            {files: "view/bin/x->@/opt/a/bin/x opt/a/bin/x", environ: "PATH=@/view/bin", command: "x", named: "@/view", inPlace: "view opt/a/bin"},
 		"R":                       {files: conda + "conda/lib/R/x", environ: active, command: "python", named: "@/conda", inPlace: "conda"},
-		"with a part excluded":    {files: app, environ: loaded, command: "bash", named: "@/app", excluded: "@/app/share", inPlace: "app/bin app/lib"},
 		"an environment":          {files: venv, environ: "PATH=@/v/bin", command: "python", named: "@/v", relocated: "v conda"},
 		"a venv takes its base":   {files: venv, environ: "PATH=@/v/bin:/usr/bin", command: "bash", named: "@/v", inPlace: "v conda"},
 		"as with --in-place":      {files: venv, environ: "PATH=@/v/bin", command: "python", insisted: "@/v", inPlace: "v conda"},
@@ -161,14 +160,35 @@ func TestAProjectsDirectoryThatHasAPackagesNameIsPinned(t *testing.T) {
 	assert.NotContains(t, spec.Pins, top+"/work/figures")
 }
 
-func TestAnExclusionBesideSoftwareIsNeitherAmongInputNorInsideAnother(t *testing.T) {
-	c := layout{
-		files: app + "out/run/logs/x latest->@/out/run data/new/x in/x later/made/x", command: "true {treecache}@/data {treecache}@/in",
-		named: "@/app", excluded: "@/out @/latest/logs @/data/new @/in @/later/made",
+func TestAnExclusionThatCannotTakeEffectIsRefused(t *testing.T) {
+	const whole, reached = "is cached whole", "would reach it through the cache"
+	const files = "work/out/x work/linked->@/elsewhere elsewhere/x shortcut->@/work data/new/x out/run1/x "
+	for name, c := range map[string]struct {
+		layout
+		want string
+	}{
+		"in a project":            {layout{command: "python", named: "@/work", excluded: "@/work/out"}, whole},
+		"a symlink in a project":  {layout{command: "python", named: "@/work", excluded: "@/shortcut/linked"}, whole},
+		"around a project":        {layout{command: "python", named: "@/work", excluded: "@"}, whole},
+		"in a tree in place":      {layout{command: "python", insisted: "@/data", excluded: "@/data/new"}, whole},
+		"among marked input":      {layout{command: "python {treecache}@/data", excluded: "@/data/new"}, whole},
+		"an environment":          {layout{command: "python", excluded: "@/conda"}, ""},
+		"a part of one":           {layout{command: "python", excluded: "@/conda/conda-meta"}, whole},
+		"beside a project":        {layout{command: "python", named: "@/work", excluded: "@/out"}, reached},
+		"below a sibling":         {layout{command: "python", named: "@/work", excluded: "@/out/run1"}, reached},
+		"a project's environment": {layout{command: "python", named: "@/work", excluded: "@/conda"}, ""},
+		"apart from all code":     {layout{command: "python", excluded: "@/out"}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.files, c.environ = files+conda, active
+			_, found := c.find(t, c.install(t))
+			if c.want == "" {
+				assert.NoError(t, found.CheckExclusions())
+			} else {
+				assert.ErrorContains(t, found.CheckExclusions(), c.want)
+			}
+		})
 	}
-	top := c.install(t)
-	spec, _ := c.find(t, top)
-	assert.Equal(t, []string{top + "/out"}, spec.ExcludedBeside)
 }
 
 // check also requires that the flags which a launch suggests leave nothing on storage.

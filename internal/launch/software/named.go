@@ -123,14 +123,14 @@ func (f *finder) needsOwnPath(dir, why string) {
 }
 
 // place serves a real directory in place. Output must stay on storage's own mount,
-// so one that holds the working directory, or an excluded one, gives only parts.
+// so one that holds the working directory gives only parts.
 func (f *finder) place(dir, why string) {
 	working := job.Within(f.WorkDir, dir)
 	switch {
-	case job.WithinAny(dir, slices.Concat(f.spec.InPlace, f.spec.Excluded)):
-	case working || job.Holds(dir, f.spec.Excluded...):
+	case job.WithinAny(dir, f.spec.InPlace):
+	case working:
 		for _, sub := range f.subdirectories(dir) {
-			if !working || isCodeDir(sub) || f.has(sub, "__init__.py") {
+			if isCodeDir(sub) || f.has(sub, "__init__.py") {
 				f.place(sub, why)
 			}
 		}

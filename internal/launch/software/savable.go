@@ -22,7 +22,7 @@ func (f Found) Savable(wanted func(dir string) bool) (dirs []string) {
 // SavableInput returns the real paths of the live directories that are named as input and wanted. It leaves
 // out any that holds the job's software, script or working directory, or that seems to be under development.
 func (f Found) SavableInput(wanted func(dir string) bool) (dirs []string) {
-	own := slices.Concat(f.spec.Software, f.spec.Excluded, f.spec.Snapshots, []string{realPath(f.WorkDir)})
+	own := slices.Concat(f.spec.Software, f.spec.Snapshots, []string{realPath(f.WorkDir)})
 	if script := job.Script(f.Command); script != "" {
 		own = append(own, realPath(job.Absolute(f.WorkDir, script)))
 	}
@@ -40,7 +40,6 @@ func (f Found) holdsOwnWork(env string) bool {
 		own = append(own, job.Absolute(f.WorkDir, script))
 	}
 	return f.has(env, ".git", "src") || // where pip keeps editable checkouts
-		job.Holds(env, f.spec.Excluded...) ||
 		slices.ContainsFunc(own, func(path string) bool {
 			path = realPath(path)
 			return path != env && job.Within(path, env) && !job.WithinAny(path, []string{env + "/bin", env + "/lib"})

@@ -22,7 +22,6 @@ func TestAnEnvironmentThatHoldsTheUsersOwnWorkIsNotSavable(t *testing.T) {
 
 	assert.False(t, savable(Search{Command: []string{"python", env + "/train.py"}}, job.Spec{}))
 	assert.False(t, savable(Search{}, job.Spec{Paths: []string{env + "/data"}}))
-	assert.False(t, savable(Search{}, job.Spec{Excluded: []string{env + "/lib/output"}}))
 	assert.False(t, savable(Search{}, job.Spec{SavedDirs: []string{env}}))
 	require.NoError(t, os.Mkdir(env+"/src", 0o755))
 	assert.False(t, savable(Search{}, job.Spec{}))
