@@ -12,8 +12,7 @@ func (mounts Mounts) LeavesStorage(dir, to string, manyMachines bool) bool {
 	from := table.covering(dir)
 	if manyMachines && from.class == shared && table.covering(to) != from {
 		to = table.followLocalLinks(to)
-		r := Reader{config: Config{ManyMachines: true}}
-		if table.covering(to).class == local && len(r.waysOn(table, to)) == 0 {
+		if table.covering(to).class == local && !table.hasSharedBelow(to) {
 			return true
 		}
 	}

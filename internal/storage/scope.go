@@ -62,9 +62,13 @@ func (t mountTable) linksToStorage(dir string) (links item.Dirents, _ error) {
 	return links, err
 }
 
+// isStorage reports whether m is shared storage, served or not. A way into any must stay in the
+// cache, so that ranks get the view or an error, and never the live files.
+func (m *mount) isStorage() bool { return m.class == shared || m.class == unprovable }
+
 // reachesStorage reports whether a real path is on shared storage, or on the way to some.
 func (t mountTable) reachesStorage(name string) bool {
-	return t.covering(name).class == shared || t.hasSharedBelow(name)
+	return t.covering(name).isStorage() || t.hasSharedBelow(name)
 }
 
 // leadsToStorage reports whether a symlink on m with the given target should
@@ -92,7 +96,7 @@ func (mounts Mounts) LeadsToStorage(target string) bool {
 func (t mountTable) hasSharedBelow(dir string) bool {
 	prefix := strings.TrimSuffix(dir, "/") + "/"
 	for point, m := range t {
-		if m.class == shared && strings.HasPrefix(point, prefix) {
+		if m.isStorage() && strings.HasPrefix(point, prefix) {
 			return true
 		}
 	}

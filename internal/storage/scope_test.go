@@ -63,6 +63,21 @@ func TestManyMachinesGetSharedStorageAndTheWayToItOnly(t *testing.T) {
 	assertRefusal(t, unix.EACCES, err)
 }
 
+func TestNoLinkLeadsRanksToTheLiveFilesOfStorageThatIsRefused(t *testing.T) {
+	mounts := Mounts{newMountTable([]*mountinfo.Info{
+		{ID: 2, Parent: 1, Mountpoint: "/project", FSType: "nfs"},
+		{ID: 3, Parent: 1, Mountpoint: "/absent/pool", FSType: "fuse.mergerfs"},
+		{ID: 4, Parent: 3, Mountpoint: "/absent/pool/served", FSType: "nfs"},
+		{ID: 5, Parent: 1, Mountpoint: "/absent2/pool", FSType: "fuse.mergerfs"},
+	}, nil)}
+	for _, to := range []string{"/absent2", "/absent2/pool", "/absent2/pool/data"} {
+		assert.True(t, mounts.LeadsToStorage(to), to)
+		assert.False(t, mounts.LeavesStorage("/project", to, true), to)
+	}
+	assert.Error(t, mounts.CheckServed("/absent/pool", false))
+	assert.NoError(t, mounts.CheckServed("/absent/pool/served", false))
+}
+
 func TestOnlyAbsoluteLinksIntoStorageStayInside(t *testing.T) {
 	t.Parallel()
 	remote, disk := onStandIn(t), onDisk(t)
