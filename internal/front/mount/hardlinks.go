@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
 )
 
 // Hard links share an inode, and a request does not say by which of them its file was opened.
-// But each name has fetches of its own, so a read goes on to the next when one has none left.
+// But each name has fetches and directories of its own, so a read goes on to the next when one has no fetch left, or is stale.
 
 // mostLinks bounds the names of one inode.
 const mostLinks = 1024
@@ -38,7 +39,7 @@ func (n *inode) noteLink(l hardLink) {
 func (n *inode) readAt(ctx context.Context, file view.Node, p []byte, off int64) error {
 	err := file.ReadAt(ctx, p, off)
 	for _, l := range slices.Backward(n.otherLinks()) { // the latest is likeliest to have a fetch left
-		if !errors.Is(err, item.ErrSpent) {
+		if !errors.Is(err, item.ErrSpent) && errno(err) != syscall.ESTALE {
 			break
 		}
 		if file, err = (&inode{parent: l.parent, name: l.name}).find(ctx); err == nil {

@@ -40,6 +40,14 @@ func TestEachHardLinkHasFetchesOfItsOwn(t *testing.T) {
 	assert.Equal(t, fuse.OK, code)
 }
 
+func TestAHardLinkThatHasMovedLeavesTheOthersReadable(t *testing.T) {
+	moved := &item.Refusal{Errno: syscall.ESTALE}
+	code, _ := readLinks(moved, nil)
+	assert.Equal(t, fuse.OK, code)
+	code, _ = readLinks(moved, moved)
+	assert.Equal(t, fuse.Status(syscall.ESTALE), code)
+}
+
 func TestACallThatUsesAMappingTellsWhichPagesItNeeds(t *testing.T) {
 	page := uint64(os.Getpagesize())
 	file, err := os.Create(filepath.Join(t.TempDir(), "file"))
