@@ -15,7 +15,19 @@ import (
 
 // Resolve returns the path, absolute and free of symlinks, of the version that file leads to. It
 // refuses what another user could have put in the way of that name, as after a purge of scratch.
-func Resolve(file string) (string, error) {
+func Resolve(file string) (version string, err error) {
+	// A server that goes by paths may fail a look at a link just as a save replaces it.
+	const mostLooks = 3
+	for range mostLooks {
+		version, err = resolveOnce(file)
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ESTALE) {
+			break
+		}
+	}
+	return version, err
+}
+
+func resolveOnce(file string) (string, error) {
 	name, err := filepath.Abs(file)
 	if err != nil {
 		return "", err
