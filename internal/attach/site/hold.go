@@ -25,7 +25,7 @@ func (h *holder) hold(t *tenant) error {
 	if t.hold != nil {
 		return nil
 	}
-	if deviceAt(door.Prefix) != t.shown {
+	if deviceAt(door.Prefix) != t.device {
 		return errors.New("this cache is no longer on " + door.Prefix)
 	}
 	front, err := copyOf(door.Prefix)
@@ -35,7 +35,7 @@ func (h *holder) hold(t *tenant) error {
 	h.watch.Trap.SetCovered(false)
 	h.tenant.Store(t.with(&hold{front: front})) // first, so that whoever misses the mount can learn why
 	for _, n := range []namespace{*h.inJob.Load(), {}} {
-		if n.shows(door.Prefix, t.shown) && n.do(func() error { return unix.Unmount(door.Prefix, 0) }) != nil {
+		if n.shows(door.Prefix, t.device) && n.do(func() error { return unix.Unmount(door.Prefix, 0) }) != nil {
 			defer h.tenant.Store(t)
 			return cmp.Or(front.Close(), h.showFront(), door.ErrBusy)
 		}
@@ -62,7 +62,6 @@ func (h *holder) closeGate(t *tenant) error {
 	}
 	h.add(gate)
 	t.hold.gate = door.NewGate(gate)
-	t.hold.gate.User = h.Job.UID
 	go t.hold.gate.Serve(func(int) {})
 	for i, c := range t.covers {
 		if i > 0 {
@@ -122,7 +121,6 @@ func (h *holder) giveBack(t *tenant) error {
 		return errors.New("the job's hosts have not decided to take " + door.Prefix + " back")
 	}
 	uncover(t)
-	_ = unix.Unmount(door.FrontDir, unix.MNT_DETACH)
 	h.tenant.Store(nil)
 	return t.hold.front.Close()
 }
