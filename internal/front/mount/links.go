@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/job"
+	"kestrel.example/treecache/internal/symlinks"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -154,11 +156,18 @@ func (fs *fileSystem) cameByPrefix(c caller, name string, patience time.Duration
 		}
 	}
 	fs.beforeWait() // the look needs a lock that a reader of this mount may hold
+	end := time.Now().Add(patience)
 	call, err := fs.awaitCall(c, patience)
 	if err != nil {
 		return false, err
 	}
-	paths := []string{call.path, call.newPath}
+	entered, err := awaitPaths(time.Until(end), func() pathCall {
+		return pathCall{path: fs.enteredAt(c, call.path), newPath: fs.enteredAt(c, call.newPath)}
+	})
+	if err != nil {
+		return false, err
+	}
+	paths := []string{entered.path, entered.newPath}
 	if naming := slices.DeleteFunc(slices.Clone(paths), func(p string) bool { return !strings.Contains(p+"/", "/"+name+"/") }); len(naming) > 0 {
 		paths = naming
 	}
@@ -166,4 +175,26 @@ func (fs *fileSystem) cameByPrefix(c caller, name string, patience time.Duration
 		asked = path.Clean(asked)
 		return job.Within(asked, fs.Dir) && !job.Within(asked, fs.Dir+job.ScriptsDir) // which has links to storage itself
 	}), nil
+}
+
+// enteredAt follows the symlinks in a path that c has asked for, as far as the prefix or a tree in place. It looks at nothing in this mount.
+func (fs *fileSystem) enteredAt(c caller, asked string) string {
+	if clean := path.Clean(asked); asked == "" || job.Within(clean, fs.Dir) || job.WithinAny(clean, fs.InPlace) {
+		return asked
+	}
+	parent, _ := filepath.EvalSymlinks(path.Dir(fs.Dir)) // the mount is in it
+	point := path.Join(parent, path.Base(fs.Dir))
+	resolved := symlinks.Resolve(asked, func(step string) (target string) {
+		switch {
+		case step == "/proc/self":
+			target = c.path("")
+		case !job.Within(step, point) && !job.WithinAny(step, fs.InPlace):
+			target, _ = os.Readlink(step) // most are no symlinks
+		}
+		return target
+	})
+	if job.Within(resolved, point) {
+		return fs.Dir + strings.TrimPrefix(resolved, point)
+	}
+	return resolved
 }

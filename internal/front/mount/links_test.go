@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"os"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -122,4 +123,21 @@ func TestAPathThatIsSlowToReadIsNotTakenForAHiddenOne(t *testing.T) {
 		assert.Error(t, err)
 		time.Sleep(time.Minute) // lets the read end
 	})
+}
+
+func TestALinkInPlaceStaysInTheCacheForACallThatASymlinkLedToThePrefix(t *testing.T) {
+	local := t.TempDir()
+	link := branch{entry: item.Entry{Mode: syscall.S_IFLNK | 0o777, Target: "/raw/f", Shared: true}}
+	dir := item.Entry{Mode: syscall.S_IFDIR | 0o755}
+	fs := fileSystemOf(branch{entry: dir, children: map[string]branch{"tree": {entry: dir, children: map[string]branch{"f": link}}}})
+	fs.Dir, fs.InPlace = local+"/mnt", []string{"/tree"}
+	require.NoError(t, errors.Join(os.Symlink(fs.Dir+"/tree", local+"/cached"), os.Symlink("/tree", local+"/plain")))
+	tree, _ := lookup(fs, "tree")
+	for asked, want := range map[string]string{"/cached/f": fs.Dir + "/raw/f", "/plain/f": "/raw/f"} {
+		fs.awaitCall = func(caller, time.Duration) (pathCall, error) { return pathCall{path: local + asked}, nil }
+		var out fuse.EntryOut
+		require.Equal(t, fuse.OK, fs.Lookup(nil, &fuse.InHeader{NodeId: tree.NodeId}, "f", &out))
+		target, _ := fs.Readlink(nil, &fuse.InHeader{NodeId: out.NodeId})
+		assert.Equal(t, want, string(target), asked)
+	}
 }
