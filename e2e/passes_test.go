@@ -57,7 +57,7 @@ func runOnOwnCores(dir string) error {
 		return err
 	}
 	var all errgroup.Group
-	all.SetLimit(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int))
+	all.SetLimit(mostInParallel())
 	largestFirst := func(a, b string) int { return cmp.Or(cmp.Compare(wanted[b], wanted[a]), cmp.Compare(a, b)) }
 	for _, test := range slices.SortedFunc(maps.Keys(wanted), largestFirst) {
 		all.Go(func() error {
@@ -68,6 +68,8 @@ func runOnOwnCores(dir string) error {
 	}
 	return all.Wait()
 }
+
+func mostInParallel() int { return flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int) }
 
 // printing keeps the outputs of two processes apart.
 var printing sync.Mutex
@@ -80,6 +82,7 @@ func runAlone(dir, test string, loan cores.Loan) error {
 	}
 	defer output.Close()
 	alone := pass{dir: dir, only: test, wrapper: loan.Pin("env", ownCoresVariable+"=1"), output: output}
+	alone.flags = []string{selecting(test), fmt.Sprint("-test.parallel=", min(mostInParallel(), loan.Size()))} // a core for each subtest
 	failure := alone.run()
 	if failure == nil && !testing.Verbose() {
 		return nil
@@ -97,18 +100,16 @@ func runAlone(dir, test string, loan cores.Loan) error {
 // A pass runs tests as an ordinary user. Started by root, it then runs as root those that called needRoot.
 type pass struct {
 	dir     string
-	only    string   // the one test to run, or "" for all that the command line selects
+	only    string   // the one test that flags select, or ""
 	wrapper []string // starts each process
+	flags   []string // override the command line's
 	output  *os.File
 }
 
 func (p pass) run() error {
 	tests := slices.Concat(p.wrapper,
 		[]string{"env", passVariable + "=" + p.dir, "PATH=/usr/local/bin:/usr/bin:/usr/sbin", mount.PlainErrorsVariable + "=1", p.dir + "/tests"},
-		os.Args[1:], []string{"-test.testlogfile="})
-	if p.only != "" {
-		tests = append(tests, selecting(p.only))
-	}
+		os.Args[1:], []string{"-test.testlogfile="}, p.flags)
 	if os.Geteuid() != 0 {
 		return runTo(p.output, tests...)
 	}

@@ -60,6 +60,9 @@ func (p *Pool) Borrow(n int) Loan {
 	return l
 }
 
+// Size returns how many cores it has.
+func (l Loan) Size() int { return len(l.cores) }
+
 // Return gives the cores back.
 func (l Loan) Return() {
 	for _, core := range l.cores {
