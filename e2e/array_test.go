@@ -15,7 +15,7 @@ import (
 )
 
 func TestALaterJobOnANodeReadsNoPackAgainAndACentresSnapshotSparesListings(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	disk, packs := t.TempDir(), t.TempDir()
 	const site = "/venv/lib/python3.12/site-packages"
 	for i := range 30 {

@@ -32,6 +32,7 @@ func (c costs) assertAtMost(t *testing.T, launch string, budget costs) {
 }
 
 func TestWhatAFileCostsByThePrefix(t *testing.T) {
+	ownCores(t, 8)
 	const nodes, files, size = 2, 2000, 100
 	// A file takes two lookups, and a third before Linux 6.12.
 	var major, minor int

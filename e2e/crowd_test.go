@@ -46,7 +46,7 @@ func fourCores(t *testing.T) string {
 
 // A call that has waited long for its first chunk must not get a whole new wait for its second.
 func TestNoCallOfACrowdOnOverloadedStoragePassesTheDeadline(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 8)
 	const ranks = 260
 	_, top := slowStorage(t, 24, 8*ranks<<20, "input")
 	out := startProgram(t, "taskset", "-c", fourCores(t), treecachePath, "local", "--nodes", "1", "--dir", t.TempDir(), "--cache-size", "2GiB", "--",

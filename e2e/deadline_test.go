@@ -15,7 +15,7 @@ import (
 )
 
 func TestAShortDeadlineEndsTheWaitForStalledStorage(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	server := serveStandin(t, standin.Config{Dir: filesNamed(t, "a")})
 	top := mountStandin(t, server, "job")
 	c := startCluster(t, 2, "--deadline", "8s")
@@ -28,7 +28,7 @@ func TestAShortDeadlineEndsTheWaitForStalledStorage(t *testing.T) {
 }
 
 func TestALongDeadlineOutlastsAFailoverOfStorage(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 8)
 	for _, mode := range []standin.Mode{standin.Stall, standin.Fail} {
 		t.Run(string(mode), func(t *testing.T) {
 			t.Parallel()
@@ -50,7 +50,7 @@ func TestADeadlineThatNoJobCouldKeepIsRefused(t *testing.T) {
 }
 
 func TestACallThatHasWaitedLongEndsInTimeThoughTheFrontHangs(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 8)
 	for name, held := range map[string][]string{"alone": {"front"}, "with the supervisor": {"supervisor", "front"}, "with the lifeline": {"lifeline", "front"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -76,6 +76,7 @@ func TestACallThatHasWaitedLongEndsInTimeThoughTheFrontHangs(t *testing.T) {
 
 // The cgroup freezer is how Slurm suspends a job.
 func TestAJobThatIsSuspendedForLongerThanItsDeadlineGoesOn(t *testing.T) {
+	ownCores(t, 4)
 	needRoot(t)
 	t.Parallel()
 	server := serveStandin(t, standin.Config{Dir: filesNamed(t, "a")})

@@ -37,12 +37,12 @@ func readEverywhere(t *testing.T, nodes, size int, strike func(c *cluster, node 
 }
 
 func TestWhatOutgrowsMemoryIsKeptOnDisk(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	assert.Equal(t, 1, readEverywhere(t, 3, 200<<20, func(*cluster, int) {}))
 }
 
 func TestNodesThatCannotWriteServeFromMemory(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	assert.Equal(t, 1, readEverywhere(t, 3, 40<<20, func(c *cluster, node int) {
 		const limit = 8 << 20 // the ledger's files are smaller
 		require.NoError(t, unix.Prlimit(c.child(t, node, "cache"), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
@@ -58,6 +58,7 @@ func freezeDisk(t *testing.T, dir string) {
 }
 
 func TestACacheProcessIsReplacedWhileItsDiskIsStalled(t *testing.T) {
+	ownCores(t, 8)
 	needRoot(t)
 	t.Parallel()
 	for name, strike := range map[string]func(*testing.T, int){"killed": kill, "hung": hang} {

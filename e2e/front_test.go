@@ -17,7 +17,7 @@ import (
 // The kernel retries a failed page for each rank in turn, and a saved file that
 // cannot be had from its snapshot is then tried on live storage.
 func TestRanksQueuedForAStalledPageAllGetTheirErrorInTime(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	p := newPackedTree(t)
 	p.write(t, "middle", 200, 8<<20)
 	p.write(t, "zone", 201, 8<<20) // keeps the former away from the manifest's range

@@ -13,7 +13,7 @@ import (
 )
 
 func TestARankThatComesToAFrozenNodeIsRefused(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	c := startLoneNode(t)
 	loss{held: wholeNode}.strike(t, c)
 	r := c.startRank(t, "echo", "started").wait(t)
@@ -31,7 +31,7 @@ func hasQueuedRank(watcher int) bool {
 }
 
 func TestARankThatWaitsForItsWatcherAsTheNodeFreezesIsRefused(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	c := startLoneNode(t)
 	c.startRank(t, "sh", "-c", "echo ready; cat").awaitOutput(t, "ready", 1)
 	watcher := c.watchers()[0]
@@ -85,6 +85,7 @@ func (c *cluster) ownProcesses(t *testing.T) []int {
 }
 
 func TestTheOlderFreezerCostsAnIdleRankNothing(t *testing.T) {
+	ownCores(t, 4)
 	needRoot(t)
 	t.Parallel()
 	dir := filesNamed(t, "a")
@@ -99,6 +100,7 @@ func TestTheOlderFreezerCostsAnIdleRankNothing(t *testing.T) {
 }
 
 func TestTheOlderFreezerEndsTheReadOfEachStepThatHasAMountOfItsOwn(t *testing.T) {
+	ownCores(t, 4)
 	needRoot(t)
 	t.Parallel()
 	dir := filesNamed(t, "a")
@@ -119,6 +121,7 @@ func TestTheOlderFreezerEndsTheReadOfEachStepThatHasAMountOfItsOwn(t *testing.T)
 }
 
 func TestTheOlderFreezerEndsAReadOnlyIfItsRankRunsOn(t *testing.T) {
+	ownCores(t, 8)
 	needRoot(t)
 	t.Parallel()
 	for _, rankToo := range []bool{false, true} {

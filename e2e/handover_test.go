@@ -104,6 +104,7 @@ wait $!`, "treecache")
 
 // The script stands in for the listener, to make a hold last.
 func TestAHoldKeepsCallersOfThePrefixAndItsCoversWaitingUntilItEnds(t *testing.T) {
+	ownCores(t, 8)
 	for name, quirk := range map[string]string{"plain": "", "with a namespace for each job": "job-container"} {
 		t.Run(name, func(t *testing.T) {
 			c := inCentre(t, mountWork+fmt.Sprintf(`batch -N1 <<'JOB'
@@ -236,6 +237,7 @@ wait $!`, "treecache")
 }
 
 func TestACoverIsSeenOutsideTheJobsOwnNamespace(t *testing.T) {
+	ownCores(t, 8)
 	for name, setting := range map[string]string{"private": "", "shared": "Shared=true"} {
 		t.Run(name, func(t *testing.T) {
 			c := inCentre(t, mountWork+`batch -N2 <<'JOB'

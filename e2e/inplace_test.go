@@ -97,6 +97,7 @@ func shell(t *testing.T, dir, script string) string {
 }
 
 func TestStoragesMountPointInPlaceLeansOnItForNothing(t *testing.T) {
+	ownCores(t, 4)
 	needRoot(t)
 	t.Parallel()
 	dir := openDir(t)
@@ -117,6 +118,7 @@ func TestStoragesMountPointInPlaceLeansOnItForNothing(t *testing.T) {
 }
 
 func TestVenvAndItsEditableSourcesRunInPlace(t *testing.T) {
+	ownCores(t, 4)
 	needRoot(t)
 	t.Parallel()
 	dir := openDir(t)
@@ -426,7 +428,7 @@ func TestAJobFailsIfStorageHasFailedAboveItsTreeInPlace(t *testing.T) {
 }
 
 func TestWatchingStorageAboveATreeCostsALargerJobNoMore(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 8)
 	for limit, perSecond := range map[string]float64{"0": 10, "100": 1} {
 		t.Run("--storage-ops "+limit, func(t *testing.T) {
 			t.Parallel()
@@ -442,7 +444,7 @@ func TestWatchingStorageAboveATreeCostsALargerJobNoMore(t *testing.T) {
 
 // An array has thousands of them.
 func TestAJobOfOneNodeAsksAboutItsTreeOnlyOnceASecond(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	job, server := searchInPlace(t, 1, "exit 0")
 	time.Sleep(2 * time.Second) // until the root has fetched all that it foresees
 	before, began := server.Counts().Clients["node"].Total, time.Now()
@@ -452,7 +454,7 @@ func TestAJobOfOneNodeAsksAboutItsTreeOnlyOnceASecond(t *testing.T) {
 }
 
 func TestStorageAboveATreeIsWatchedOftenEnoughToSeeABriefOutage(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	job, server := searchInPlace(t, 8, "exit 0")
 	asked := func() int64 { return server.Counts().Clients["node"].Total }
 	before := asked()

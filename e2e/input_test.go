@@ -10,7 +10,7 @@ import (
 )
 
 func TestAJobWithSoftwareFetchesItsInputBeforeRanksAskForIt(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const files, chunks = 4, 8
 	server, top := slowStorage(t, 0, chunks<<20, append(numbered("input/f%d", files), "software/lib")...)
 	c := startCluster(t, 3, "--software", top+"/software", "--path", top+"/input", "--ranks", "3")

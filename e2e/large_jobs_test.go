@@ -58,6 +58,7 @@ func withAndWithoutInstallation(t *testing.T, test func(t *testing.T, site strin
 const summed = "8 ranks read 500500\n"
 
 func TestInTheLargeTorchrunJobOnlyTheRootAsksStorage(t *testing.T) {
+	ownCores(t, 8)
 	withAndWithoutInstallation(t, func(t *testing.T, site string) {
 		c := inLargeJobsCentre(t, condaEnv(t), copyFromManual(t, largeJobs, "PyTorch with torchrun", "job.sh")+"submit job --gpus-per-node=1", "gpus", site)
 		assert.Equal(t, summed, c.stdout)
@@ -66,12 +67,14 @@ func TestInTheLargeTorchrunJobOnlyTheRootAsksStorage(t *testing.T) {
 }
 
 func TestInTheLargeJobWithNoCommandOnlyTheRootAsksStorage(t *testing.T) {
+	ownCores(t, 8)
 	c := inLargeJobsCentre(t, condaEnv(t), copyFromManual(t, largeJobs, "With no treecache command", "job.sh")+"submit job --gpus-per-node=1", "gpus", "treecache")
 	assert.Equal(t, summed, c.stdout)
 	assert.Zero(t, c.mostOfTheRest(t, "job"))
 }
 
 func TestInTheLargeMPIJobsOnlyTheRootAsksStorage(t *testing.T) {
+	ownCores(t, 8)
 	withAndWithoutInstallation(t, func(t *testing.T, site string) {
 		c := inLargeJobsCentre(t, "", copyFromManual(t, largeJobs, "An MPI program from modules", "srun.sh", "mpirun.sh")+`
 submit srun --ntasks-per-node=2
@@ -83,6 +86,7 @@ submit mpirun --ntasks-per-node=2`, site)
 }
 
 func TestALateNodeSendsNoDaemonOfMpirunToStorage(t *testing.T) {
+	ownCores(t, 4)
 	c := inLargeJobsCentre(t, "", copyFromManual(t, largeJobs, "An MPI program from modules", "srun.sh", "mpirun.sh")+`
 late=$(cat /run/cluster/n4.slurmd.pid)
 kill -STOP $late
@@ -96,6 +100,7 @@ const saveEnvironment = `user treecache snapshot save /projects/lab/env --out /s
 `
 
 func TestInTheLargeJobFromASnapshotOnlyTheRootAsksStorage(t *testing.T) {
+	ownCores(t, 8)
 	withAndWithoutInstallation(t, func(t *testing.T, site string) {
 		c := inLargeJobsCentre(t, "", saveEnvironment+copyFromManual(t, largeJobs, "With a snapshot", "job.sh")+"submit job --ntasks-per-node=2", site)
 		assert.Equal(t, strings.Repeat("simulated\n", 8), c.stdout)
@@ -106,7 +111,7 @@ func TestInTheLargeJobFromASnapshotOnlyTheRootAsksStorage(t *testing.T) {
 
 // Each line is run as typed, and then as it is advised for 9,600 nodes.
 func TestALargeLaunchForetellsItsNodesLookupsAndItsRemedyLeavesNone(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 8)
 	const modules, conda, solve = "module load openmpi solver", ". ~/miniforge3/bin/activate /projects/lab/env", " solve {treecache}/projects/lab/data"
 	for name, launch := range map[string]struct {
 		load, line, result string
@@ -153,7 +158,7 @@ done`)
 
 // A step takes the size of its job from a variable. Its own range of nodes keeps srun from doing so.
 func TestALargeStepIsToldOfItsWorkingDirectory(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 8)
 	const step = "srun --nodes=4-4 --ntasks-per-node=1 /bin/cat "
 	for name, job := range map[string]struct{ site, before, line string }{
 		"after start":     {"", `eval "$(treecache start --no-find)"`, "treecache run -- " + step + "{treecache}"},

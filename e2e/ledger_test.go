@@ -110,7 +110,7 @@ func restartBeside(t *testing.T, lost func(address string)) {
 
 // A node that reads its job from a pipe has nowhere but its own machine to note its start, and may come back without that.
 func TestANodeThatCannotTellItHasRunDoesNotVote(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	storage := mountStandin(t, serveStandin(t, standin.Config{Dir: filesNamed(t, "a", "b")}), "all")
 	plan, file, _ := planOnLoopback(t, 5)
 	treecache(t, append(plan, "--max-fetches", "1", "--deadline", "8s")...).ok(t)

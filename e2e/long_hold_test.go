@@ -10,7 +10,7 @@ import (
 )
 
 func TestAHoldDoesNotCountAgainstTheStartTimeout(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const chunks, ops, timeout = 200, 40, 15 * time.Second
 	server, top := slowStorage(t, ops, chunks/4<<20, numbered("input/f%d", 4)...)
 	p := startProgram(t, "env", "SLURM_NTASKS=2000", treecachePath, "run", "-q", "--tmp-dir", t.TempDir(), "--cache-size", "512MiB",

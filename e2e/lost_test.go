@@ -14,7 +14,7 @@ import (
 
 // The supervisor is paused, so that the rank surely searches while it has no front.
 func TestARankRunsNoOtherProgramWhenItsFrontDies(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	dir := t.TempDir()
 	shell(t, dir, `for v in wanted other; do mkdir -p $v/bin; printf '#!/bin/sh\necho %s\n' $v >$v/bin/tool; chmod +x $v/bin/tool; done`)
 	for _, flag := range []string{"--software", "--in-place"} {
@@ -98,7 +98,7 @@ func (l loss) strike(t *testing.T, c *cluster) {
 }
 
 func TestNoRankRunsAnotherProgramWhicheverOfItsNodesProcessesAreLost(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 8)
 	dir := t.TempDir()
 	shell(t, dir, `for v in wanted other; do mkdir -p $v/bin; printf '#!/bin/sh\necho %s\n' $v >$v/bin/tool; chmod +x $v/bin/tool; done`)
 	for name, loss := range map[string]loss{
@@ -134,7 +134,7 @@ func TestNoRankRunsAnotherProgramWhicheverOfItsNodesProcessesAreLost(t *testing.
 
 // Ranks must have been killed before the first of their calls fails. On one core, a rank that is woken runs at once.
 func TestNoCallFailsWhenAllOfANodesProcessesAreKilledTogether(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const search = `import itertools, os, sys
 print("ready", flush=True)
 for i in itertools.count():
@@ -162,7 +162,7 @@ for i in itertools.count():
 }
 
 func TestARankWithNoEnvironmentIsKilledWhenItsFrontAndSupervisorHang(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	dir := filesNamed(t, "a")
 	c := startLoneNode(t)
 	rank := startProgram(t, "env", "PYTHONPATH="+c.prefix(0)+dir, treecachePath, "exec", "--dir", c.state, "--",
@@ -173,7 +173,7 @@ func TestARankWithNoEnvironmentIsKilledWhenItsFrontAndSupervisorHang(t *testing.
 }
 
 func TestAReaderOfInputGetsAnErrorWhenItsFrontAndSupervisorHang(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	dir := filesNamed(t, "a")
 	c := startLoneNode(t)
 	rank := startProgram(t, treecachePath, "exec", "--dir", c.state, "--", "sh", "-c", `echo ready; read _; LC_ALL=C cat "$0"`, c.prefix(0)+dir+"/a")
@@ -185,6 +185,7 @@ func TestAReaderOfInputGetsAnErrorWhenItsFrontAndSupervisorHang(t *testing.T) {
 }
 
 func TestNoRankOrChildGoesOnWhenSlurmKillsTheCachesStep(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, `cat >search.py <<'END'
 import itertools, os, socket, time
 open("started-%s-%s" % (socket.gethostname(), os.environ["SLURM_LOCALID"]), "w")

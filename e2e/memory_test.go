@@ -21,7 +21,7 @@ func remembering(t *testing.T, dir string, args ...string) *process {
 }
 
 func TestLaunchesRememberTheirSoftwareButNeverServeItStale(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	disk, memory := t.TempDir(), t.TempDir()+"/memory"
 	require.NoError(t, os.MkdirAll(disk+"/venv/lib", 0o755))
 	files := map[string]string{"venv/pyvenv.cfg": "", "venv/lib/z": "old", "input": "input"}
@@ -61,7 +61,7 @@ func TestLaunchesRememberTheirSoftwareButNeverServeItStale(t *testing.T) {
 }
 
 func TestALaterLaunchProvesOnlyWhatItsProgramUses(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const packages = 200
 	disk, memory := t.TempDir(), t.TempDir()
 	for i := range packages {
@@ -149,7 +149,7 @@ func (j *rememberedJob) read(t *testing.T) (check func()) {
 }
 
 func TestAMemoryIsReadOnceHoweverManyNodesUseIt(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	j := startRemembered(t, 0)
 	j.read(t)()
 	assert.Zero(t, j.software.Counts().Ops.Bytes)
@@ -162,6 +162,7 @@ func TestAMemoryIsReadOnceHoweverManyNodesUseIt(t *testing.T) {
 }
 
 func TestNoNodeHasAnErrorWhenTheMemoryStallsAndTheRootIsThenLost(t *testing.T) {
+	ownCores(t, 8)
 	for _, after := range []time.Duration{time.Second, 4 * time.Second, 7 * time.Second} {
 		t.Run(after.String(), func(t *testing.T) {
 			t.Parallel()

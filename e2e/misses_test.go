@@ -13,7 +13,7 @@ import (
 )
 
 func TestAnEarlierLaunchsMissesAreMadeAheadButNeverServedStale(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const misses = 5000
 	disk, memory := writeTree(t, map[string]int{"sw/lib/present": 1}), t.TempDir()
 	top := mountStandin(t, serveStandin(t, standin.Config{Dir: disk, Age: time.Hour}), "root")

@@ -21,6 +21,7 @@ END
 `
 
 func TestOpenMPIRunsInPlaceUnderSlurm(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, gather+`batch --nodes=4 --ntasks-per-node=2 <<'END'
 #!/bin/sh
 treecache run --in-place /shared/storage/env -- mpiexec --bind-to none python3 gather.py
@@ -30,6 +31,7 @@ END`)
 }
 
 func TestOpenMPIRunsInPlaceFromAScriptThatWorksBesideTheTree(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, gather+`printf '#!/bin/sh\ncd /shared/storage\nmpirun --bind-to none python3 /shared/gather.py\n' >launch.sh; chmod +x launch.sh
 batch --nodes=4 --ntasks-per-node=2 <<'END'
 #!/bin/sh

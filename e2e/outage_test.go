@@ -11,7 +11,7 @@ import (
 )
 
 func TestARootThatIsLostWhileStorageFailsSpendsNoFetch(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	server, top := slowStorage(t, 0, 100, "d/a", "d/b")
 	c := startCluster(t, 3, "--max-fetches", "1")
 	readText(t, c.prefix(2)+top, "d/a")

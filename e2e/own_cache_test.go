@@ -26,6 +26,7 @@ state() { scontrol show job $1 | grep -o 'JobState=[A-Z]*'; }
 `
 
 func TestAScriptWithNoTreecacheCommandHasOneSnapshotAndAllItsSteps(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, ownCacheSetUp+`batch --nodes=4 <<'END'
 #!/bin/sh -e
 echo written >backing/env/input
@@ -63,6 +64,7 @@ state 1`, "treecache")
 }
 
 func TestFirstUseOnAllNodesAtOnceStartsOneCache(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, ownCacheSetUp+`as-user salloc -Q -N4 srun look; await idle
 as-user salloc -Q -N4 srun -N1 -w n4 ls /treecache/shared/storage; await idle`, "treecache", "node-addr")
 	assert.Equal(t, slices.Concat([]string{"env"}, everyNode), c.lines())
@@ -138,7 +140,7 @@ state 1`, "treecache")
 }
 
 func TestFaultsOnOtherNodesCostTheJobsOwnCacheOnlyTime(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 8)
 	for name, fault := range map[string][2]string{
 		"the root is killed":            {"kill -KILL $(of n1 cache-process)", ""},
 		"the root's node is paused":     {"paused=$(of n1 'site listener| agent |-process'); kill -STOP $paused", "kill -CONT $paused"},
@@ -200,6 +202,7 @@ state 1`, "treecache")
 }
 
 func TestAnEnvironmentUnderThePrefixIsRememberedBeforeTheJobEnds(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, mountWork+ownCacheSetUp+`mkdir backing/env/{conda-meta,bin}; cp bin/look backing/env/bin/solver
 batch --nodes=4 --export=ALL,TREECACHE_MEMORY=/shared/work <<'END'
 #!/bin/bash -e

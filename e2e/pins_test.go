@@ -57,7 +57,7 @@ func TestChangesBetweenPlanAndNodeDoNotGetIn(t *testing.T) {
 }
 
 func TestCompilingAVenvDuringTheJobBreaksNoImport(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	venv := t.TempDir()
 	site, modules := venv+"/lib/python3.12/site-packages", []string{"space.inner"}
 	for i := range 40 {

@@ -13,7 +13,7 @@ import (
 )
 
 func TestPlanningSeeksNoMissingPathTwiceThoughTheClientKeepsNoMiss(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	disk := t.TempDir()
 	for _, name := range []string{"conda/conda-meta/history", "conda/bin/python", "conda/lib/a", "stack/tool", "input/a"} {
 		require.NoError(t, os.MkdirAll(filepath.Dir(disk+"/"+name), 0o755))

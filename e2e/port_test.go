@@ -34,6 +34,7 @@ func TestANodeWaitsForAPortThatIsAboutToBeFree(t *testing.T) {
 
 // A job that is described before a host has answered expects it at the usual port, which another job may have there.
 func TestALateHostWhosePortIsTakenServesItsRanks(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, `on n2 python3 -c '
 import signal, socket
 held = socket.create_server(("", 12000))

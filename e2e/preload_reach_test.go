@@ -11,7 +11,7 @@ import (
 )
 
 func TestAPreloadFollowsLinksToFiles(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const size = 4 << 20
 	disk := t.TempDir()
 	sparse(t, disk+"/blobs/a", size)

@@ -50,6 +50,7 @@ func (c centre) mostOfTheRest(t *testing.T, name string) (most int64) {
 }
 
 func TestAProjectCostsANodeNoMoreThanSrunTrue(t *testing.T) {
+	ownCores(t, 8)
 	for _, kind := range []string{"conda", "venv"} {
 		t.Run(kind, func(t *testing.T) {
 			c := inCentre(t, centreSoftware+deepProject+`batch --nodes=4 --ntasks-per-node=2 <<END
@@ -77,6 +78,7 @@ END`, "work-on-storage")
 }
 
 func TestARankReadsNothingOfATreeInPlaceFromStorageOnItsWayIn(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, centreSoftware+deepProject+`batch --nodes=4 <<END
 #!/bin/sh -e
 $login; $conda

@@ -30,6 +30,7 @@ mkdir -p $backing backing/projects/data
 `
 
 func TestTheREADMEsLinesReadARealEnvironmentOnlyOnce(t *testing.T) {
+	ownCores(t, 8)
 	env := condaEnv(t)
 	c := inCentre(t, softwareMount+`software `+env+` `+env+`
 seq 1000 >backing/projects/data/numbers
@@ -78,6 +79,7 @@ software installed /shared/sw
 `
 
 func TestAModulesMPIProgramBehindAWrapperCostsTheOtherNodesNothing(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, softwareMount+mpiModule+`batch --nodes=4 --ntasks-per-node=2 <<END
 #!/bin/bash -e
 . /usr/share/lmod/lmod/init/bash; module use /shared/modules; module load app; cd $work

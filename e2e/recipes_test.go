@@ -75,6 +75,7 @@ func (c centre) readsOf(t *testing.T, name, ending string) (reads int) {
 }
 
 func TestTheManualsFirstJobReadsItsEnvironmentAndCodeOnce(t *testing.T) {
+	ownCores(t, 4)
 	c := followManual(t, smallVenv+copyFromManual(t, "README.md", "Your first job", "job.sh")+"submit job sbatch job.sh")
 	assert.Equal(t, "1\n1\n1\n1\n", c.stdout)
 	assert.Equal(t, 1, c.readsOf(t, "job", "/model.py"))
@@ -82,6 +83,7 @@ func TestTheManualsFirstJobReadsItsEnvironmentAndCodeOnce(t *testing.T) {
 }
 
 func TestTheManualsSubmissionRunsWhatWasInstalledByThenFromASnapshot(t *testing.T) {
+	ownCores(t, 4)
 	c := followManual(t, smallVenv+copyFromManual(t, "docs/recipes.md", "Saving a snapshot at submission", "submit.sh", "job.sh")+`
 submit first ./submit.sh
 echo 'version = 22' >$package
@@ -94,6 +96,7 @@ submit second ./submit.sh`)
 }
 
 func TestTheManualsSweepRunsEachRateFromASnapshot(t *testing.T) {
+	ownCores(t, 4)
 	c := followManual(t, smallVenv+copyFromManual(t, "docs/recipes.md", "Saving a snapshot at submission", "submit.sh", "job.sh")+
 		copyFromManual(t, "docs/recipes.md", "Job arrays", "job.sh")+"submit sweep ./submit.sh")
 	assert.Equal(t, []string{"1 --rate 0.003", "1 --rate 0.01", "1 --rate 0.03", "1 --rate 0.1"}, c.lines())
@@ -102,6 +105,7 @@ func TestTheManualsSweepRunsEachRateFromASnapshot(t *testing.T) {
 }
 
 func TestTheManualsDaskClusterReadsDaskOnce(t *testing.T) {
+	ownCores(t, 8)
 	env := condaEnv(t)
 	c := followManual(t, "cd /shared\n"+softwareMount+"software "+env+" "+env+"\ncd /projects/me/work; ln -s "+env+" ../env\n"+
 		copyFromManual(t, "docs/recipes.md", "Dask", "job.sh", "analyse.py")+`

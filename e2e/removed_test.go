@@ -13,7 +13,7 @@ import (
 )
 
 func TestARemovedDirectoryIsLookedUpOnceByAllRootsTogether(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const roots, size = 4, 3 << 20 // a stat of so large a file brings none of its content
 	file := func(i int) string { return fmt.Sprintf("removed/%d/file", i) }
 	sizes := map[string]int{"kept": 1}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAnOrderOfSmallFilesIsFollowedOnlyAsFarAsTheCachesKeep(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const files = 400
 	names := numbered("f%03d", files)
 	server, top := slowStorage(t, 0, 512<<10, append(names, "last/f")...)
@@ -30,7 +30,7 @@ func TestAnOrderOfSmallFilesIsFollowedOnlyAsFarAsTheCachesKeep(t *testing.T) {
 }
 
 func TestAnOrderLeavesInputToItsOwnWalk(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	names := numbered("data/f%03d", 400)
 	server, top := slowStorage(t, 0, 512<<10, append(names, "last/f")...)
 	farthest := names[len(names)-1]

@@ -112,7 +112,7 @@ func TestOnlyManyRanksOnASnapshotWithPythonInItGetAnOverlay(t *testing.T) {
 }
 
 func TestASnapshotThatTheCachesCannotKeepLeavesRanksTheirFetches(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	p := newPackedTree(t)
 	p.write(t, "huge", 9, 96<<20)
 	p.addTinyFiles(t, 1000)
@@ -123,7 +123,7 @@ func TestASnapshotThatTheCachesCannotKeepLeavesRanksTheirFetches(t *testing.T) {
 }
 
 func TestReadingASnapshotOutlastsFaultsAndCostsStorageOneRead(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const nodes = 3
 	p := newPackedTree(t)
 	p.save(t)

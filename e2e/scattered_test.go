@@ -14,7 +14,7 @@ import (
 )
 
 func TestScatteredReadsDoNotCarryTheWholeFileToEachNode(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const nodes, size, record = 8, 96<<20 + 5000, 6000
 	disk, content := t.TempDir(), make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)

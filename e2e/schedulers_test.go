@@ -58,6 +58,7 @@ END
 `
 
 func TestFluxsRanksHaveTheCacheOnEveryHost(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, centreFlux+`influx <<'END'
 env=/shared/storage/env
 treecache run -q -- flux run -N4 --cwd={treecache}$env sh -c 'echo $(hostname) $(cat data)' | sort

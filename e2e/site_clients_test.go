@@ -39,6 +39,7 @@ func (c centre) assertOnlyOneHostAsked(t *testing.T, file string) {
 }
 
 func TestTorchrunNeedsOnlyThePrefixAndResumesInALaterJob(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, clientsSetUp(t, "train.py")+`
 cat >job <<'JOB'
 #!/bin/bash -e

@@ -103,6 +103,7 @@ JOB`, "treecache")
 }
 
 func TestThePrefixKeepsItsSnapshotUnderAProcessThatOutlivesItsLaunch(t *testing.T) {
+	ownCores(t, 8)
 	const started = `eval "$(treecache start -q)"; `
 	const stop = ` & await test -e begun; treecache stop`
 	for name, launch := range map[string]string{
@@ -147,6 +148,7 @@ JOB`, "treecache")
 }
 
 func TestARunWorksAsElsewhereIfItCannotHaveThePrefix(t *testing.T) {
+	ownCores(t, 8)
 	for name, quirk := range map[string]string{
 		"on shared nodes":      "shared-nodes",
 		"with a private tmp":   "private-tmp",
@@ -164,6 +166,7 @@ JOB`, "treecache", quirk)
 }
 
 func TestRanksStartInADirectoryThatSlurmCannotEnter(t *testing.T) {
+	ownCores(t, 8)
 	onBothSlurms(t, func(t *testing.T, release string) {
 		c := inCentre(t, `batch -N2 <<'JOB'
 #!/bin/bash -e
@@ -185,6 +188,7 @@ JOB`, "treecache", "work-on-storage", release)
 }
 
 func TestANewRootReadsBeneathACoverOverStoragesMountPoint(t *testing.T) {
+	ownCores(t, 8)
 	for name, quirk := range map[string]string{"plain": "", "with a namespace for each job": "job-container"} {
 		t.Run(name, func(t *testing.T) {
 			c := inCentre(t, `mkdir backing/far; echo unread >backing/far/f

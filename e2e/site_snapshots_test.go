@@ -15,7 +15,7 @@ import (
 
 // Each launch is a user's first, of a stack of 300 Python modules whose modulefile names a snapshot.
 func TestACentresSnapshotOnlySpeedsUpWhatIsCachedAndIsNeverStale(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	disk := t.TempDir()
 	shell(t, disk, `mkdir stack; for i in $(seq 300); do echo "n = $i" >stack/m$i.py; done`)
 	server := serveStandin(t, standin.Config{Dir: disk, Age: time.Hour})
@@ -52,6 +52,7 @@ print(sum(__import__(f"m{i}").n for i in range(1, 301)), "/mnt/" in sys.modules[
 
 // The stand-in is read-only, so the installer writes to what it serves, and waits for its clients to forget.
 func TestAJobLoadsAStackFromTheSnapshotThatAnotherUserSaved(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, `echo 'installer:*:4300:4300::/shared:/bin/sh' >>/etc/passwd; echo 'installer:x:4300:' >>/etc/group
 mkdir -p backing/sw/stack
 for i in $(seq 300); do echo "n = $i" >backing/sw/stack/m$i.py; done

@@ -105,6 +105,7 @@ ls written`)
 }
 
 func TestEveryPartOfAHeterogeneousJobHasTheCache(t *testing.T) {
+	ownCores(t, 8)
 	onBothSlurms(t, func(t *testing.T, release string) {
 		// Only the backfill scheduler starts such jobs.
 		c := inCentre(t, placement+`batch -N1 : -N3 -c2 <<'END'

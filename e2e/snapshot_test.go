@@ -55,7 +55,7 @@ func requireFiles(t *testing.T, dir string, content map[string][]byte) {
 }
 
 func TestSavedTreeCostsStorageAFewLargeReads(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	p := newPackedTree(t)
 	require.NoError(t, os.WriteFile(p.top+"/outside", []byte("live"), 0o644))
 	server := serveStandin(t, standin.Config{Dir: p.top})
@@ -76,7 +76,7 @@ func TestSavedTreeCostsStorageAFewLargeReads(t *testing.T) {
 }
 
 func TestASnapshotsSymlinkIsReadOnceWhenAnotherMachinePlans(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 8)
 	p := newPackedTree(t)
 	p.save(t)
 	server := serveStandin(t, standin.Config{Dir: p.top})
@@ -278,7 +278,7 @@ func TestALaunchSaysThatPackagesWereInstalledSinceTheSave(t *testing.T) {
 }
 
 func TestALaunchFetchesAtOnceWhatTheLastUsedOfASnapshot(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	p := newPackedTree(t)
 	p.save(t)
 	fetched := func(c *cluster) int64 { return c.status(t).Nodes[0].Storage.Bytes }

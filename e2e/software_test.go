@@ -76,7 +76,7 @@ func readText(t *testing.T, dir, name string) string {
 }
 
 func TestRealSoftwareGivesTheSameResultsAsOnPlainDisk(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 16)
 	s := installSite(t)
 	sources := map[string][]string{"live": nil, "saved": s.save(t)}
 	ways := map[string]struct{ flags, before []string }{
@@ -106,6 +106,7 @@ func TestRealSoftwareGivesTheSameResultsAsOnPlainDisk(t *testing.T) {
 }
 
 func TestTiedTreesDoNotLeakInPlace(t *testing.T) {
+	ownCores(t, 8)
 	needRoot(t)
 	t.Parallel()
 	s := installSite(t)
@@ -128,6 +129,7 @@ func TestTiedTreesDoNotLeakInPlace(t *testing.T) {
 }
 
 func TestACondaEnvironmentInPlaceIsReadOnlyByTheRoot(t *testing.T) {
+	ownCores(t, 8)
 	env := condaEnv(t)
 	needRoot(t)
 	t.Parallel()

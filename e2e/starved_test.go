@@ -12,6 +12,7 @@ import (
 
 // On a machine that is overloaded, the supervisor can take that long to start a process.
 func TestANodeThatIsStartingOutlastsALongTimeWithNoFront(t *testing.T) {
+	ownCores(t, 4)
 	needRoot(t)
 	t.Parallel()
 	storage := mountStandin(t, serveStandin(t, standin.Config{Dir: filesNamed(t, "a")}), "all")

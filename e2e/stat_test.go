@@ -14,7 +14,7 @@ import (
 
 // Each node in turn looks at a tree of small files that is three times the job's caches.
 func TestLookingAtALargeTreeNeitherFillsTheCachesNorSpendsFetches(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const nodes, files, size = 4, 800, 256 << 10
 	disk := t.TempDir()
 	var names []string

@@ -15,7 +15,7 @@ import (
 // A read that spans two chunks keeps the first one's last page locked until the second has come. So if
 // stores could reach pages that are being read, one would be waiting here for as long as storage stalls.
 func TestAFrontEndsThoughItIsKilledWhileReadsSpanChunksThatItStores(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const chunks, opsPerSecond = 64, 100
 	server, top := slowStorage(t, opsPerSecond, chunks*item.ChunkSize, "input")
 	keys := []item.Key{item.EntryOf(top + "/input")}

@@ -42,7 +42,7 @@ func orderedTree(t *testing.T, files, most int) (paths []string, order string) {
 
 // Under its secret name a file is padded to whole pages, which no rank may ever see.
 func TestReadersThatRaceWithStoresSeeTrueSizesAndZerosPastTheEnd(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const files, readers = 4000, 16
 	paths, order := orderedTree(t, files, 10_000)
 	c := startCluster(t, 1, "--order", order)

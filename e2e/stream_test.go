@@ -75,20 +75,20 @@ func mostFetches(t *testing.T, script string, flags ...string) int {
 }
 
 func TestAFullCacheKeepsAllOfTheLatestInput(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const script = `for skip in 0 260; do dd if=$input of=/dev/null iflag=direct bs=1M skip=$skip status=none; done`
 	assert.Equal(t, 1, mostFetches(t, script, "--cache-size", "256MiB", "--cache-memory", "64MiB"))
 }
 
 func TestShardsOfAFileThatOutgrowsTheCacheTakeOneFetch(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	// Each shard ends in the middle of a chunk, where one began that has been read and evicted.
 	const script = `for shard in 2 1 0; do dd if=$input of=/dev/null iflag=direct bs=128k skip=$((shard*1003)) count=1003 status=none; done`
 	assert.Equal(t, 1, mostFetches(t, script, "--cache-size", "64MiB"))
 }
 
 func TestNodesReadAnInputThatOutgrowsTheCachesOnceEachAtItsOwnPace(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const nodes, chunks = 6, 6 * 32 * 3 / 2
 	server, top := slowStorage(t, 0, chunks<<20, "input")
 	c := startCluster(t, nodes, "--cache-size", "32MiB")
@@ -103,7 +103,7 @@ func TestNodesReadAnInputThatOutgrowsTheCachesOnceEachAtItsOwnPace(t *testing.T)
 }
 
 func TestNodesReadEachSmallRecordOfAnInputThatOutgrowsTheCachesOnce(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const nodes, size = 2, 2 * 16 << 20 * 3 / 2
 	for _, record := range []int{32 << 10, 30_000} {
 		server, top := slowStorage(t, 0, size, "input")

@@ -66,7 +66,7 @@ var blows = map[string]blow{
 
 // Ranks make every kind of search at once, each in one copy of the code after another, so that they keep needing storage.
 func TestRanksThatAreStruckInMidSearchRunNoOtherCode(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 16)
 	const nodes, copies = 2, 8
 	first, _ := installSought(t, "first")
 	second, _ := installSought(t, "second")

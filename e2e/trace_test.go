@@ -14,7 +14,7 @@ import (
 )
 
 func TestEachNewSnapshotFollowsALiveLaunchsTraceButGivesItsOwnAnswers(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 4)
 	const misses = 500
 	top, memories := writeTree(t, map[string]int{"env/lib/first": 1, "env/lib/old": 2, "env/lib/kept": 3, "a/run": 1, "b/run": 1}), t.TempDir()
 	lib := top + "/env/lib/"

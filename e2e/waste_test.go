@@ -14,6 +14,7 @@ import (
 
 // Each job uses 45% of its caches, and tempts the guessers with several times more.
 func TestWrongGuessesLeaveRoomForWhatRanksUse(t *testing.T) {
+	ownCores(t, 8)
 	const nodes, cache, used = 2, 64 << 20, 56 << 20
 	for name, c := range map[string]struct {
 		dirs, size, below, beside int

@@ -71,7 +71,7 @@ func TestRanksThatComeToACrowdedNodeStillHaveAWatcherWhenTheOthersHaveEnded(t *t
 }
 
 func TestAReaderGetsAnErrorInTimeThoughItsWholeNodeHangs(t *testing.T) {
-	t.Parallel()
+	ownCores(t, 8)
 	for _, waited := range []time.Duration{0, 2 * time.Second, 20 * time.Second} {
 		t.Run(fmt.Sprint("after ", waited), func(t *testing.T) {
 			t.Parallel()
