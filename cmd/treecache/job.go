@@ -85,7 +85,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	search := searchFor(command, mounts)
 	search.Steps, search.OnlyNamed, search.Files = search.Steps && f.steps, f.noFind, planner
 	f.found = software.Find(spec, search)
-	if err := f.found.CheckExclusions(); err != nil {
+	if err := cmp.Or(f.checkFound(spec, mounts), f.found.CheckExclusions()); err != nil {
 		return nil, err
 	}
 	if late := f.found.Unfollowed; len(late) > 0 {
@@ -111,13 +111,8 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	spec.Instant, spec.Pinned = planner.Take(spec.Pins)
 	spec.RoundTrip = planner.RoundTrip()
 	if flawed, ok := planner.FlawedMounts(); ok {
-		if err := checkServed(spec, flawed, spec.ManyMachines()); err != nil {
+		if err := cmp.Or(checkServed(spec, flawed, spec.ManyMachines()), f.checkFound(spec, flawed)); err != nil {
 			return nil, err
-		}
-		for _, dir := range spec.Relocation().Dirs() {
-			if err := flawed.CheckServed(dir, false); err != nil {
-				return nil, fmt.Errorf("%w; --no-find leaves the program there", err)
-			}
 		}
 	}
 	for _, point := range planner.UnreadClocks() {
@@ -231,7 +226,7 @@ func checkServed(spec *job.Spec, mounts storage.Mounts, manyMachines bool) error
 			}
 			resolved, err := filepath.EvalSymlinks(p)
 			if err == nil {
-				err = mounts.CheckServed(resolved, manyMachines)
+				err = cmp.Or(mounts.CheckServed(resolved, manyMachines), mounts.CheckProvable(p))
 			}
 			if err != nil {
 				problems = append(problems, fmt.Errorf("%s: %w", flag, err))
@@ -245,6 +240,16 @@ func checkServed(spec *job.Spec, mounts storage.Mounts, manyMachines bool) error
 	check("--snapshot", spec.Snapshots...)
 	check("--order", spec.Order)
 	return errors.Join(problems...)
+}
+
+// checkFound refuses a job whose software has been found on storage that hides changes.
+func (f *jobFlags) checkFound(spec *job.Spec, mounts storage.Mounts) error {
+	for _, dir := range slices.Concat(spec.Relocation().Dirs(), f.found.PassedOver) {
+		if err := mounts.CheckProvable(dir); err != nil && !spec.Saved(dir) {
+			return fmt.Errorf("%w; --no-find leaves the program there", err)
+		}
+	}
+	return nil
 }
 
 // nodesOn returns so many nodes on each host, with no ports.

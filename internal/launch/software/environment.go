@@ -56,10 +56,20 @@ func (f *finder) findEnvironments() {
 // addEnvironment adds the environment, if any, whose programs are in bin.
 func (f *finder) addEnvironment(bin string) {
 	top := filepath.Dir(bin)
-	if filepath.Base(bin) != "bin" || !f.firstVisit("environment", top) || !f.serves(top) || !f.isEnvironment(top) {
+	if filepath.Base(bin) != "bin" || !f.firstVisit("environment", top) {
 		return
 	}
-	e := job.Environment{Path: top, Real: realPath(top), Dirs: f.codeDirs(top, true)}
+	resolved, ok := f.candidate(top)
+	if !ok || !f.isEnvironment(top) {
+		return
+	}
+	if !f.canServe(resolved) {
+		if !f.OnlyNamed {
+			f.PassedOver = append(f.PassedOver, resolved)
+		}
+		return
+	}
+	e := job.Environment{Path: top, Real: resolved, Dirs: f.codeDirs(top, true)}
 	f.Installed.Seen = append(f.Installed.Seen, e.Real)
 	tree, named := job.TreeOf(e.Real, f.spec.Trees)
 	if f.OnlyNamed && !named {
@@ -154,7 +164,14 @@ var (
 func (f *finder) venvConfig(venv string) (config string, bases []string) {
 	config = f.Head(venv + "/pyvenv.cfg")
 	home := homeLine.FindStringSubmatch(config)
-	if home == nil || !f.serves(home[1]) {
+	if home == nil {
+		return config, nil
+	}
+	switch resolved, ok := f.candidate(home[1]); {
+	case !ok:
+		return config, nil
+	case !f.canServe(resolved):
+		f.PassedOver = append(f.PassedOver, resolved)
 		return config, nil
 	}
 	f.spec.Pins = append(f.spec.Pins, venv+"/bin/python")

@@ -60,6 +60,8 @@ type Found struct {
 	LeftOutside []string
 	// Unshared is the environment of the ranks' program, if it was passed over since it is not on shared storage.
 	Unshared string
+	// PassedOver are the real paths of the installations that would have been cached, on other storage.
+	PassedOver []string
 	// Unfollowed are the paths that may lead into a saved tree, for all that their storage has said in time.
 	Unfollowed []string
 	// Cover are the directories for --software that would cache what is Left.
@@ -201,11 +203,21 @@ func realPath(p string) string {
 
 // serves reports whether dir is a directory that the job may serve.
 func (f *finder) serves(dir string) bool {
+	resolved, ok := f.candidate(dir)
+	return ok && f.canServe(resolved)
+}
+
+// candidate returns the real path of dir, unless that is no directory, or is excluded or cached already.
+func (f *finder) candidate(dir string) (resolved string, ok bool) {
 	if _, cached := job.CutSitePrefix(dir); cached {
-		return false
+		return "", false
 	}
 	resolved, err := filepath.EvalSymlinks(dir + "/.")
-	return err == nil && !job.WithinAny(resolved, f.spec.Excluded) && (f.Shared(resolved) || job.WithinAny(resolved, f.Named))
+	return resolved, err == nil && !job.WithinAny(resolved, f.spec.Excluded)
+}
+
+func (f *finder) canServe(resolved string) bool {
+	return f.Shared(resolved) || job.WithinAny(resolved, f.Named)
 }
 
 func (f *finder) isInPlace(path string) bool {
