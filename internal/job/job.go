@@ -111,9 +111,9 @@ type Memory struct {
 	Snapshots []string
 	// Trace is the file in Dir that has this program's trace. It need not exist.
 	Trace string
-	// Size is the most bytes in all of the user's memories together, and Sized says that the user chose it.
+	// Size is the most bytes in all of the user's memories together.
 	Size  int64
-	Sized bool
+	Quota Quota
 	// Packs is where on a node the chunks of images are kept for later jobs, or "". They take at most PacksSize bytes.
 	Packs     string
 	PacksSize int64

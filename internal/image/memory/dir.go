@@ -48,7 +48,7 @@ const (
 var (
 	ownName = regexp.MustCompile(`^memory-[0-9a-f]{32}$`)
 	// partName matches the files that launches write in a memory, also those of earlier releases.
-	partName = regexp.MustCompile(`^(` + LabelName + `|` + TemporaryName + `\d+|\d{8}\.snap(\.draft)?|[0-9a-f]{10,16}\.(trace|order|misses)(\.roster|\.listings|\.used)?)$`)
+	partName = regexp.MustCompile(`^(` + LabelName + `|` + TemporaryName + `\d+|\d{8}\.snap(\.draft)?|[0-9a-f]{10,16}\.(trace|order|misses)(\.roster|\.listings|\.used|\.probed)?)$`)
 )
 
 // Dir returns the directory of the user's memories.
@@ -91,10 +91,13 @@ func Plan(spec *job.Spec, command []string, size int64, files *storage.Planner) 
 			return job.Memory{}, err
 		}
 		own.Trace = fmt.Sprintf("%s/%x.trace", own.Dir, xxh3.HashString(program(command, spec.Imports)))
-		own.Size, own.Sized = cmp.Or(size, defaultSize(filepath.Dir(own.Dir))), size > 0
+		own.Size = cmp.Or(size, defaultSize(filepath.Dir(own.Dir)))
 		return own, nil
 	})
 	own.Dirs, own.Input = m.Dirs, m.Input
+	if err == nil {
+		own.Quota = planQuota(spec, own, size > 0)
+	}
 	return own, err
 }
 

@@ -658,6 +658,10 @@ func (n quotaNode) Write(ctx context.Context, file fs.FileHandle, data []byte, o
 	return file.(fs.FileWriter).Write(ctx, data, off)
 }
 
+func (quotaNode) Allocate(context.Context, fs.FileHandle, uint64, uint64, uint32) syscall.Errno {
+	return syscall.EOPNOTSUPP
+}
+
 func (quotaNode) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno { return 0 }
 
 func (quotaNode) Setlk(context.Context, fs.FileHandle, uint64, *fuse.FileLock, uint32) syscall.Errno {

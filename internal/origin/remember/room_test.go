@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -53,14 +54,36 @@ func TestInputThatLiesInTheSoftwareIsNotRemembered(t *testing.T) {
 	assert.EqualValues(t, len("private")+len("secret"), bytes)
 }
 
-// An allocatingNode is a quotaNode that can also be asked for room, which it grants if it has that much.
-type allocatingNode struct{ quotaNode }
+// planIn gives s a memory in home, as a launch does before its ranks start.
+func (s *site) planIn(home string, spec job.Spec, size int64) {
+	s.Setenv(memory.Variable, home)
+	spec.Software, spec.Deadline = s.memory.Dirs, time.Hour
+	var err error
+	s.memory, err = memory.Plan(&spec, nil, size, nil)
+	require.NoError(s, err)
+}
+
+// An allocatingNode is a quotaNode that can also be asked for room, which it grants if it has that much. It counts such probes.
+type allocatingNode struct {
+	quotaNode
+	probes *atomic.Int64
+}
+
+// homeWithQuota returns a directory of allocatingNodes.
+func homeWithQuota(t *testing.T, quota int64) (home string, left, probes *atomic.Int64) {
+	left, probes = new(atomic.Int64), new(atomic.Int64)
+	left.Store(quota)
+	return mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &allocatingNode{quotaNode{n, left}, probes} }), left, probes
+}
 
 func (n allocatingNode) WrapChild(_ context.Context, child fs.InodeEmbedder) fs.InodeEmbedder {
-	return &allocatingNode{quotaNode{child.(*fs.LoopbackNode), n.left}}
+	return &allocatingNode{quotaNode{child.(*fs.LoopbackNode), n.left}, n.probes}
 }
 
 func (n allocatingNode) Allocate(_ context.Context, _ fs.FileHandle, _, size uint64, _ uint32) syscall.Errno {
+	if size > 1 {
+		n.probes.Add(1)
+	}
 	if int64(size) > n.left.Load() {
 		return syscall.EDQUOT
 	}
@@ -68,15 +91,53 @@ func (n allocatingNode) Allocate(_ context.Context, _ fs.FileHandle, _, size uin
 }
 
 func TestAMemoryLeavesHalfOfAQuotaThatStatfsDoesNotShow(t *testing.T) {
-	t.Parallel()
 	const quota = 10 << 20 // the software takes 7
-	s, left := newSite(t), new(atomic.Int64)
-	left.Store(quota)
-	s.rememberIn(mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &allocatingNode{quotaNode{n, left}} }), 0)
+	s := newSite(t)
+	home, left, probes := homeWithQuota(t, quota)
+	for range 4 {
+		s.planIn(home, job.Spec{}, 0)
+		before := probes.Load()
+		s.launch()
+		assert.Equal(t, before, probes.Load(), "the job's own write could be refused during a probe")
+		assert.GreaterOrEqual(t, left.Load(), int64(quota/2))
+		assert.NotEmpty(t, s.segments(), "what fits is still remembered")
+	}
+}
+
+func TestALaunchProbesOnlyIfItIsTheFirstOrTheLastHadMoreToStore(t *testing.T) {
+	s := newSite(t)
+	home, _, probes := homeWithQuota(t, 1<<40)
+	launch := func() (probed bool, read int64) {
+		probes.Store(0)
+		s.planIn(home, job.Spec{}, 0)
+		_, read = s.launch()
+		return probes.Load() > 0, read
+	}
+	expect := func(wantProbe bool, wantRead int) {
+		t.Helper()
+		probed, read := launch()
+		assert.Equal(t, wantProbe, probed)
+		assert.EqualValues(t, wantRead, read)
+	}
+	probed, _ := launch()
+	require.True(t, probed)
+	expect(false, 0)
+	s.write("env/d0/new", "new")
+	expect(false, len("new"))
+	expect(true, len("new"))
+	expect(false, 0)
+}
+
+func TestACacheThatStartsUnderARunningJobNeverProbes(t *testing.T) {
+	s := newSite(t)
+	home, _, probes := homeWithQuota(t, 1<<40)
+	s.planIn(home, job.Spec{Lasting: true}, 0)
 	s.launch()
+	assert.Empty(t, s.segments())
+	s.planIn(home, job.Spec{Lasting: true}, memory.DefaultSize)
 	s.launch()
-	assert.GreaterOrEqual(t, left.Load(), int64(quota/2))
-	assert.NotEmpty(t, s.segments(), "what fits is still remembered")
+	assert.NotEmpty(t, s.segments())
+	assert.Zero(t, probes.Load())
 }
 
 // A smallDisk always has smallDiskFree bytes free, and notes the most that it is asked to set aside.
@@ -102,10 +163,8 @@ func (n smallDisk) Allocate(_ context.Context, _ fs.FileHandle, _, size uint64, 
 }
 
 func TestTheProbeForAQuotaLeavesHalfOfTheFreeSpace(t *testing.T) {
-	t.Parallel()
-	s, asked := &site{T: t}, new(atomic.Uint64)
-	s.rememberIn(mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &smallDisk{n, asked} }), 0)
-	s.memory.Size = memory.DefaultSize
+	s, asked := newSite(t), new(atomic.Uint64)
+	s.planIn(mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &smallDisk{n, asked} }), job.Spec{}, 0)
 	assert.Positive(t, newStore(s.memory, nil).makeRoom(smallDiskFree, 0))
 	assert.EqualValues(t, smallDiskFree/2, asked.Load())
 }
@@ -122,19 +181,19 @@ func (blindNode) Allocate(context.Context, fs.FileHandle, uint64, uint64, uint32
 }
 
 func TestWhereAQuotaCannotBeSeenAMemoryTakesOnlyASizeThatTheUserChose(t *testing.T) {
-	t.Parallel()
 	s := newSite(t)
-	s.rememberIn(mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &blindNode{n} }), 0)
+	home := mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &blindNode{n} })
+	s.planIn(home, job.Spec{}, 0)
 	s.launch()
 	assert.Empty(t, s.segments())
-	s.memory.Sized = true
+	s.planIn(home, job.Spec{}, memory.DefaultSize)
 	s.launch()
 	assert.NotEmpty(t, s.segments())
 }
 
 func TestAMemoryThatMayKeepNothingEvictsNoOther(t *testing.T) {
 	t.Parallel()
-	home := mountHome(t, func(n *fs.LoopbackNode) fs.InodeEmbedder { return &blindNode{n} })
+	home := t.TempDir()
 	const size, each = 20 << 20, 15 << 20
 	earlier, later := &site{T: t}, &site{T: t}
 	earlier.rememberIn(home, 0)
@@ -147,6 +206,7 @@ func TestAMemoryThatMayKeepNothingEvictsNoOther(t *testing.T) {
 	require.NoError(t, draft.Close())
 	require.NoError(t, s.add(draft.Name(), nil))
 
+	later.memory.Quota = job.Quota{State: job.QuotaKnown, Free: 0}
 	assert.Zero(t, newStore(later.memory, nil).makeRoom(each, 0))
 	assert.EqualValues(t, each, sizeOfAll(t, home))
 }

@@ -32,8 +32,10 @@ const (
 )
 
 var (
-	errFull = errors.New("it may take no more room")
-	errBusy = errors.New("another job is adding to it")
+	errFull     = errors.New("it may take no more room")
+	errBusy     = errors.New("another job is adding to it")
+	errHidden   = errors.New("its storage does not show how much of your quota is free")
+	errUnprobed = errors.New("the next launch will probe the quota")
 )
 
 // A Cache is the job's items. It must never fetch one a second time for the scribe.
@@ -263,15 +265,15 @@ func (s *Scribe) stop(err error) {
 	}
 	advice := fmt.Sprintf("set %s to a directory on shared storage that you can write", memory.Variable)
 	switch {
-	case errors.Is(err, errFull) && s.store.hidesQuota:
-		advice = fmt.Sprintf("this storage does not show how much of your quota is free, so set %s to what you can spare, such as 8GiB", memory.SizeVariable)
+	case errors.Is(err, errHidden):
+		advice = fmt.Sprintf("every launch reads all of its software from storage until you set %s to what you can spare, such as 8GiB", memory.SizeVariable)
 	case errors.Is(err, errFull):
-		advice = fmt.Sprintf("launch memories take at most %s (%s), and a third of the free space", humanize.IBytes(uint64(s.store.Size)), memory.SizeVariable)
+		advice = fmt.Sprintf("launch memories take at most %s (%s), and leave as much of your quota and of the disk free as they take", humanize.IBytes(uint64(s.store.Size)), memory.SizeVariable)
 	case errors.Is(err, syscall.EDQUOT):
 		s.store.giveBack(discarded)
 		advice = fmt.Sprintf("it has been removed, and launch memories will take half as much unless you set %s", memory.SizeVariable)
 	}
-	if s.stopped == nil && !errors.Is(err, errBusy) {
+	if s.stopped == nil && !errors.Is(err, errBusy) && !errors.Is(err, errUnprobed) {
 		slog.Warn(fmt.Sprintf("the next launch will read more from storage, since the launch memory %q cannot be added to: %v; %s", s.store.Dir, err, advice))
 	}
 	s.stopped = err

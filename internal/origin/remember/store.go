@@ -27,12 +27,12 @@ type store struct {
 	job.Memory
 	// first is the number of this job's first segment, and next that of its next.
 	first, next int
-	// survey fills in segments, which has their sizes by path, and the user's other memories.
+	// survey fills in segments, which has their sizes by path, the user's other memories, and most.
 	survey   func()
 	segments map[string]int64
 	others   []memory.Info
-	// hidesQuota says that there is no room only because storage would not say how much.
-	hidesQuota bool
+	// most is the size that the quota allows this memory, which leaves as much free as it takes.
+	most int64
 }
 
 // newStore returns the store of a memory that had names at the job's start.
@@ -57,6 +57,10 @@ func newStore(m job.Memory, names item.Listing) *store {
 				others = append(others, n.Name)
 			}
 		}
+		s.most = m.Size
+		if m.Quota.State == job.QuotaKnown {
+			s.most = (m.Quota.Free + s.ownSize()) / 2
+		}
 		_ = memory.RemoveParts(m.Dir, others, func(part fs.FileInfo) bool { return time.Since(part.ModTime()) > memory.TraceLife })
 	})
 	return s
@@ -80,6 +84,13 @@ func (s *store) nextSegment() string {
 // create makes the draft of the next segment, unless another job has since this one began. Of many
 // jobs that fetch the same at once, one thus writes it. That takes no lock, which storage may lack.
 func (s *store) create() (*os.File, error) {
+	switch s.Quota.State {
+	case job.QuotaHidden:
+		return nil, errHidden
+	case job.QuotaUnprobed:
+		_ = os.Remove(memory.ProbedFile(s.Memory)) // another job may have been quicker
+		return nil, errUnprobed
+	}
 	own, err := memory.Make(s.Dir) // the user may have cleared it
 	if err != nil {
 		return nil, err
@@ -124,12 +135,17 @@ func (s *store) remove(segment string) {
 	delete(s.segments, segment)
 }
 
-// sizes returns how many bytes this memory takes, and all of the user's.
-func (s *store) sizes() (own, all int64) {
-	s.survey()
+func (s *store) ownSize() (own int64) {
 	for _, size := range s.segments {
 		own += size
 	}
+	return own
+}
+
+// sizes returns how many bytes this memory takes, and all of the user's.
+func (s *store) sizes() (own, all int64) {
+	s.survey()
+	own = s.ownSize()
 	for _, other := range s.others {
 		all += other.Size
 	}
@@ -156,33 +172,14 @@ func (s *store) evict(want int64) int64 {
 // makeRoom returns how far a draft may grow towards want bytes, of which it has written some.
 // The job's own output comes first, so a memory leaves as much free as it takes.
 func (s *store) makeRoom(want, written int64) int64 {
-	if s.spare() < want && !s.withinQuota(1) && s.hidesQuota { // to evict would gain nothing
-		return written
-	}
-	room := min(want, s.evict(want))
 	own, _ := s.sizes()
+	want = min(want, s.most-own)
+	room := min(want, s.evict(want))
 	var disk unix.Statfs_t
-	if unix.Statfs(s.Dir, &disk) == nil && disk.Blocks > 0 {
-		// The probe below takes what it asks for, if only for an instant, so it may ask for half of what is free.
+	if unix.Statfs(s.Dir, &disk) == nil && disk.Blocks > 0 { // of which half is for other users
 		room = min(room, (int64(disk.Bavail)*disk.Bsize/2+written-own)/2)
 	}
-	if room > written && !s.withinQuota(own+2*room-written) {
-		return written
-	}
 	return room
-}
-
-// withinQuota reports whether the user may write so many more bytes. Statfs shows no quota, so it has storage set them
-// aside for an instant. Storage that cannot, such as NFS 3, shows its quota only to a write, which may be the job's own.
-// There only a size that the user has chosen is safe.
-func (s *store) withinQuota(bytes int64) bool {
-	probe, err := os.CreateTemp(s.Dir, memory.TemporaryName)
-	if err == nil {
-		defer probe.Close()
-		err = cmp.Or(os.Remove(probe.Name()), unix.Fallocate(int(probe.Fd()), 0, 0, bytes))
-	}
-	s.hidesQuota = errors.Is(err, unix.EOPNOTSUPP) && !s.Sized
-	return !s.hidesQuota && !errors.Is(err, unix.EDQUOT) && !errors.Is(err, unix.ENOSPC)
 }
 
 // dropUnused makes room for the next launch, by removing the segments that this one has had little use for.

@@ -1,0 +1,18 @@
+package job
+
+// A Quota is what a launch has learnt, before its ranks started, of the user's quota where the launch memory lies.
+type Quota struct {
+	State QuotaState
+	// Free is how many bytes were free at least, if the state is QuotaKnown.
+	Free int64
+}
+
+// A QuotaState says whether a launch memory may be added to.
+type QuotaState uint8
+
+const (
+	QuotaNone     QuotaState = iota // only the memory's size bounds it
+	QuotaKnown                      // so does Free
+	QuotaHidden                     // it may not, since storage does not tell
+	QuotaUnprobed                   // it may not, since the launch expected to have nothing to add
+)
