@@ -18,10 +18,10 @@ func TestRanksStayHeldThroughAFailureOfStorage(t *testing.T) {
 	ownCores(t, 4)
 	const chunks, ops = 320, 40 // 8 s, of which a deadline of 6 s leaves 3 to ranks
 	server, top := slowStorage(t, ops, chunks/4<<20, numbered("input/f%d", 4)...)
+	soonAfterTheStart := atRead(t, server, ops/2+1)
 	c := &cluster{state: t.TempDir()}
 	c.process = startLocal(t, c.state, 3, "echo ready; exec cat", "--ranks", "20", "--path", top+"/input", "--deadline", "6s")
-	awaitReads(t, server, ops/2)
-	server.SetMode(standin.Fail)
+	soonAfterTheStart(func() { server.SetMode(standin.Fail) })
 	defer server.SetMode(standin.Up)
 	time.Sleep(15 * time.Second) // the root gives up on a read after 10 s
 	assert.NotContains(t, c.stdout.String(), "ready")
@@ -52,13 +52,15 @@ func TestASnapshotIsLoadedWhileRanksAreHeld(t *testing.T) {
 			treecache(t, "snapshot", "save", top+"/sw", "--out", disk+"/sw.snap").ok(t)
 			saving := software.Counts().Ops.Bytes
 
+			afterASecond := atRead(t, input, ops+1)
 			c := &cluster{state: t.TempDir()}
 			c.process = startLocal(t, c.state, 3, "echo ready; exec cat", "--ranks", "20", "--path", inputTop+"/input", "--snapshot", top+"/sw.snap", "--deadline", "6s", "--no-remember")
-			awaitReads(t, input, ops)
-			if outage { // the hold then cannot end
-				input.SetMode(standin.Fail)
-				defer input.SetMode(standin.Up)
-			}
+			afterASecond(func() {
+				if outage { // the hold then cannot end
+					input.SetMode(standin.Fail)
+				}
+			})
+			defer input.SetMode(standin.Up)
 			require.Eventually(t, func() bool { return software.Counts().Ops.Bytes-saving >= int64(len(names))*size }, patience, 10*time.Millisecond)
 			if outage {
 				assert.NotContains(t, c.stdout.String(), "ready")

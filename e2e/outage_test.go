@@ -22,7 +22,8 @@ func TestARootThatIsLostWhileStorageFailsSpendsNoFetch(t *testing.T) {
 		_, err := os.ReadFile(c.prefix(2) + top + "/d/b")
 		outcome <- err
 	}()
-	time.Sleep(2 * time.Second) // the root has tried, and waits to try again
+	require.Eventually(t, func() bool { return server.Counts().Refused > 0 }, patience, time.Millisecond)
+	time.Sleep(2 * time.Second) // in which the root tries again and again
 	c.killRoot(t)
 	server.SetMode(standin.Up)
 	require.NoError(t, <-outcome)

@@ -54,10 +54,10 @@ func TestAPreloadIsWholeWhenRanksStartThoughTheRootIsLostMidway(t *testing.T) {
 	ownCores(t, 4)
 	const chunks = 64
 	server, top := slowStorage(t, 20, chunks<<20, "input")
+	midway := atRead(t, server, chunks/4+1)
 	c := &cluster{state: t.TempDir()}
 	c.process = startLocal(t, c.state, 3, "echo ready; exec cat", "--preload", top+"/input")
-	awaitReads(t, server, chunks/4)
-	c.killRoot(t) // which holds grants for chunks that it has not read yet
+	midway(func() { c.killRoot(t) }) // which holds grants for chunks that it has not read yet
 	c.awaitOutput(t, "ready\n", 3)
 	assert.EqualValues(t, chunks<<20, status.Summarize(c.status(t)).Storage.PreloadDone)
 

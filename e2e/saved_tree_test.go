@@ -128,12 +128,11 @@ func TestReadingASnapshotOutlastsFaultsAndCostsStorageOneRead(t *testing.T) {
 	p := newPackedTree(t)
 	p.save(t)
 	server := serveStandin(t, standin.Config{Dir: p.top, Ops: 20}) // so that reading takes a while
+	midway := atRead(t, server, 10)
 	c := &cluster{state: t.TempDir()}
 	c.process = startLocal(t, c.state, nodes, "cd "+p.dir+"; sha256sum big; exec cat",
 		"--snapshot", mountStandin(t, server, "root")+"/sw.snap")
-	require.Eventually(t, func() bool { return server.Counts().Ops.Reads > 8 }, patience, time.Millisecond)
-
-	server.SetMode(standin.Stall)
+	midway(func() { server.SetMode(standin.Stall) })
 	defer server.SetMode(standin.Up)
 	for _, n := range c.status(t).Nodes {
 		if !n.Root {

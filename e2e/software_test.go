@@ -49,7 +49,7 @@ func (s site) save(t *testing.T) (flags []string) {
 	dir := openDir(t)
 	for i, tree := range []string{s.env, s.dir} {
 		file := filepath.Join(dir, strconv.Itoa(i))
-		treecache(t, "snapshot", "save", tree, "--out", file).ok(t)
+		startProgram(t, treecachePath, "snapshot", "save", tree, "--out", file).waitWhileItReads(t).ok(t)
 		flags = append(flags, "--snapshot", file)
 	}
 	startProgram(t, "chmod", "-R", "a+rX", dir).wait(t).ok(t)
