@@ -42,6 +42,7 @@ func endsBeforeItStalls(ended <-chan struct{}, progress func() string) bool {
 }
 
 func TestTheGuardAgainstHangsOutlastsSlowProgress(t *testing.T) {
+	ownCores(t, 4)
 	synctest.Test(t, func(t *testing.T) {
 		ended := make(chan struct{})
 		time.AfterFunc(time.Hour, func() { close(ended) })
