@@ -254,7 +254,7 @@ func locks(t *testing.T, top string) []string {
 	errs := []error{
 		unix.Flock(a, unix.LOCK_SH),
 		unix.Flock(b, unix.LOCK_SH|unix.LOCK_NB),
-		unix.Flock(b, unix.LOCK_EX|unix.LOCK_NB),
+		unix.Flock(b, unix.LOCK_UN),
 		unix.FcntlFlock(uintptr(a), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}),
 		unix.FcntlFlock(uintptr(b), unix.F_OFD_GETLK, &asked),
 		unix.FcntlFlock(uintptr(a), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}),

@@ -52,6 +52,12 @@ func compareWithDisk(t *testing.T, prefix, disk string) {
 			assert.ErrorIs(t, err, unix.EROFS, name)
 		}
 	})
+	t.Run("an exclusive lock is refused", func(t *testing.T) {
+		fd := openFD(t, top+"/plain")
+		assert.ErrorIs(t, unix.Flock(fd, unix.LOCK_EX), unix.EROFS)
+		assert.ErrorIs(t, unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB), unix.EROFS)
+		assert.ErrorIs(t, unix.FcntlFlock(uintptr(fd), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}), unix.EBADF)
+	})
 	t.Run("an absolute link stays inside", func(t *testing.T) {
 		target, err := os.Readlink(top + "/absolute/link")
 		require.NoError(t, err)

@@ -88,27 +88,21 @@ func TestATreeKeepsItsInodesAndLocksFromStartToEnd(t *testing.T) {
 	p.save(t)
 	script := `set -e; cd ` + p.dir + `; out=$(mktemp -d); trap 'rm -r $out' EXIT
 		identify() { stat -c '%d %i %u %g' . small1 $PWD $PWD/small1; }
-		before=$(identify); exec 3<small1; flock 3
+		before=$(identify); exec 3<.; flock 3
 		cp -r $PWD $out/copy & for i in $(seq 20000); do test ! -e absent$i; done; wait $!
-		test "$(identify)" = "$before"; flock -n $PWD/small1 true || echo excluded
+		test "$(identify)" = "$before"; flock -n $PWD true || echo excluded
 		tar c . | tar x -C $out/copy; diff -r . $out/copy; stat -fc %T .`
 	assert.Equal(t, "excluded\nfuseblk\n", runLocal(t, 1, script, "--snapshot", p.file).ok(t))
 }
 
-// An overlay saves Python a request for each file that it opens, and makes every miss dearer.
-func TestOnlyManyRanksOnASnapshotWithPythonInItGetAnOverlay(t *testing.T) {
+// An overlay of the mount would spare such ranks requests, but would grant the lock itself.
+func TestManyRanksOnASnapshotOfPythonGetNoExclusiveLock(t *testing.T) {
 	t.Parallel()
 	p := newPackedTree(t)
-	filesystem := func(ranks string) string {
-		p.save(t)
-		return runLocal(t, 1, "[ $TREECACHE_RANK != 0 ] || stat -fc %T "+p.dir, "--snapshot", p.file, "--ranks", ranks).ok(t)
-	}
-	assert.Equal(t, "fuseblk\n", filesystem("9"))
-	require.NoError(t, os.MkdirAll(p.dir+"/lib/package/__pycache__", 0o755))
-	assert.Equal(t, "overlayfs\n", filesystem("9"))
-	assert.Equal(t, "fuseblk\n", filesystem("8"))
-	require.NoError(t, os.Symlink(p.dir+"/lib", p.dir+"/absolute"))
-	assert.Equal(t, "fuseblk\n", filesystem("9"), "an overlay cannot show both targets of a link")
+	require.NoError(t, os.Mkdir(p.dir+"/__pycache__", 0o755))
+	p.save(t)
+	script := `[ $TREECACHE_RANK = 0 ] || exit 0; exec <` + p.dir + `/small1; flock -s 0 && echo shared; flock 0 2>&1 || true`
+	assert.Equal(t, "shared\nflock: 0: Read-only file system\n", runLocal(t, 1, script, "--snapshot", p.file, "--in-place", p.dir, "--ranks", "9").ok(t))
 }
 
 func TestASnapshotThatTheCachesCannotKeepLeavesRanksTheirFetches(t *testing.T) {
@@ -144,25 +138,5 @@ func TestReadingASnapshotOutlastsFaultsAndCostsStorageOneRead(t *testing.T) {
 	assert.Equal(t, repeated([]string{fmt.Sprintf("%x  big\n", sha256.Sum256(p.content["big"]))}, nodes), sortedLines(c.stdout.String()))
 	for _, n := range c.status(t).Nodes {
 		assert.Zero(t, n.Storage.Refetches)
-	}
-}
-
-func TestRanksInPlaceAskTheFrontNothingTwice(t *testing.T) {
-	t.Parallel()
-	p := newPackedTree(t)
-	require.NoError(t, os.Mkdir(p.dir+"/__pycache__", 0o755)) // it is Python that makes these calls
-	p.save(t)
-	c, roots := startRanks(t, t.TempDir(), 1, "--snapshot", p.file, "--ranks", "9")
-	front := c.child(t, 0, "front")
-	fd, before := openFD(t, roots[0]+p.dir+"/small1"), writeCalls(t, front)
-	for range 2000 {
-		_, err := unix.IoctlGetTermios(fd, unix.TCGETS)
-		require.ErrorIs(t, err, unix.ENOTTY)
-	}
-	assert.Less(t, writeCalls(t, front)-before, 200)
-	for _, name := range []string{p.dir, p.dir + "/small1"} {
-		outside, inside := lstat(t, c.prefix(0)+name), lstat(t, roots[0]+name)
-		outside.Dev = inside.Dev
-		assert.Equal(t, outside, inside)
 	}
 }

@@ -31,18 +31,19 @@ func (c *cluster) replaceFront(t *testing.T) {
 
 func TestWhatARankHoldsOutlivesItsFront(t *testing.T) {
 	t.Parallel()
-	const rank = `import fcntl, mmap, os, sys
+	const rank = `import fcntl, mmap, os, struct, sys
 os.chdir(sys.argv[1] + "/deep")
 data, mapped, names = open("data", "rb"), mmap.mmap(os.open("mapped", 0), 0, prot=1), os.scandir("../many")
-fcntl.flock(data, fcntl.LOCK_EX)
+lock = lambda file, call, kind: struct.unpack_from("h", fcntl.fcntl(file, call, struct.pack("hhqqi4x", kind, 0, 0, 0, 0)))[0]
+lock(data, fcntl.F_OFD_SETLK, fcntl.F_RDLCK)
 before, first = [os.lstat(p) for p in (".", "data", "link")], next(names).name
 print("ready", flush=True); sys.stdin.read()
 assert data.read() == mapped[:] == b"x" * (8 << 20)
 assert sorted([first] + [n.name for n in names]) == sorted(map(str, range(1, 3001)))
 assert before == [os.lstat(p) for p in (".", "data", "link")]
 assert os.readlink("link") == "er/new" and open("link").read() == "xxx"
-try: fcntl.flock(open("../hard"), fcntl.LOCK_EX | fcntl.LOCK_NB)
-except BlockingIOError: print("locked")`
+fcntl.flock(data, fcntl.LOCK_SH)
+if lock(open("../hard"), fcntl.F_OFD_GETLK, fcntl.F_WRLCK) == fcntl.F_RDLCK: print("locked")`
 	top := writeTree(t, map[string]int{"deep/data": 8 << 20, "deep/mapped": 8 << 20, "deep/er/new": 3})
 	shell(t, top, "ln deep/data hard; ln -s er/new deep/link; mkdir many; cd many; seq 3000 | xargs touch; sleep 0.1")
 	snapshot := t.TempDir() + "/s"

@@ -9,11 +9,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/image"
-	"kestrel.example/treecache/internal/image/format"
 	"kestrel.example/treecache/internal/job"
-	"kestrel.example/treecache/internal/plan/imports"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/view"
 )
@@ -51,20 +48,12 @@ func graft(ctx context.Context, live view.Node, spec *job.Spec, room view.Room) 
 	return root, snapshots, nil
 }
 
-// prepare warns of snapshots that do not fit the job's caches, and asks for the overlays that pay.
-func prepare(local job.Local, snapshots []*image.Snapshot, room view.Room) {
+// warnOfSize warns of snapshots that do not fit the job's caches.
+func warnOfSize(local job.Local, snapshots []*image.Snapshot, room view.Room) {
 	for _, s := range snapshots {
 		if info := s.Summary(); info.StoredBytes > room.Job && local.Node == 0 {
 			slog.Warn(fmt.Sprintf("snapshot %q takes %s, but this job's caches can keep about %s. If ranks read most of it, raise --cache-size or use more nodes",
 				info.File, humanize.IBytes(uint64(info.StoredBytes)), humanize.IBytes(uint64(room.Job))))
-		}
-	}
-	for _, dir := range job.Outermost(local.Spec.SavedDirs) {
-		has := func(what func(*format.Manifest) bool) bool {
-			return slices.ContainsFunc(snapshots, func(s *image.Snapshot) bool { return job.Within(s.Dir(), dir) && what(s.Manifest()) })
-		}
-		if manyRanks(local.Spec) && has(python) && !has(unfitForOverlay) {
-			_ = mount.WantOverlay(local.Dir, dir) // it only saves time
 		}
 	}
 }
@@ -77,17 +66,4 @@ func sizeOfSoftware(spec *job.Spec, snapshots []*image.Snapshot) (stored int64) 
 		}
 	}
 	return stored
-}
-
-func python(m *format.Manifest) bool { return m.HasName(imports.CacheDir) }
-
-// unfitForOverlay reports whether an overlay could change an answer. It takes a device for
-// a removed file, and would keep a passing failure of what comes from live storage. A symlink that
-// leaves the tree may have one target in place and another by the prefix, and an overlay holds only the first that it meets.
-func unfitForOverlay(m *format.Manifest) bool { return m.Devices+m.Denied+m.Exits > 0 }
-
-// manyRanks reports whether a node has so many that an overlay saves them more than it costs.
-func manyRanks(spec *job.Spec) bool {
-	const few = 8
-	return spec.Ranks == 0 || spec.Ranks > few*len(spec.Nodes)
 }

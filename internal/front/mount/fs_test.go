@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"kestrel.example/treecache/internal/item"
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/internal/view"
 )
@@ -83,7 +84,7 @@ func TestAFilterAnswersNeitherForTheTopDirectoryNorForANameThatIsTooLong(t *test
 	fs := fileSystemOf(filtered{&stub{entry: item.Entry{Mode: syscall.S_IFDIR}}})
 	dir, _ := lookup(fs, "dir")
 	in := &fuse.InHeader{NodeId: dir.NodeId}
-	assert.False(t, fs.rulesOut(&fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, []byte(emptyName), true))
+	assert.False(t, fs.rulesOut(&fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, []byte(job.RankDir[1:]), true))
 	assert.False(t, fs.rulesOut(in, make([]byte, 256), true))
 	name := []byte("libm.so")
 	assert.True(t, fs.rulesOut(in, name, false))

@@ -83,9 +83,6 @@ func (n *inode) find(ctx context.Context) (view.Node, error) {
 
 // lookUp returns the child of a directory.
 func (n *inode) lookUp(ctx context.Context, name string) (view.Node, error) {
-	if n.parent == nil && name == emptyName {
-		return emptyDir{}, nil
-	}
 	dir, err := n.find(ctx)
 	if err != nil {
 		return nil, err

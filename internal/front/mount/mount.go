@@ -6,6 +6,7 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -18,6 +19,7 @@ import (
 
 	"kestrel.example/treecache/internal/front/awake"
 	"kestrel.example/treecache/internal/fs/escort"
+	"kestrel.example/treecache/internal/item"
 	"kestrel.example/treecache/internal/view"
 )
 
@@ -171,6 +173,12 @@ func connect(dir string) (int, error) {
 	}
 	return fd, nil
 }
+
+type emptyDir struct{ view.Node }
+
+func (emptyDir) Entry() item.Entry                                 { return item.Entry{Mode: unix.S_IFDIR | 0o555, Nlink: 2} }
+func (emptyDir) Lookup(context.Context, string) (view.Node, error) { return nil, item.ErrMissing }
+func (emptyDir) List(context.Context) (item.Listing, error)        { return nil, nil }
 
 // Try mounts an empty view on dir as Serve does, and removes it again.
 func Try(dir string) error {

@@ -50,14 +50,6 @@ func TestManifestKeepsEveryAttribute(t *testing.T) {
 	assert.False(t, found)
 }
 
-func TestAManifestCountsTheLinksThatMayLeaveItsTree(t *testing.T) {
-	for target, want := range map[string]int{"x": 0, "..x": 0, "..": 0, "../x": 0, "/x": 1, "../..": 1, "../../x": 1, "x/../y": 1} {
-		m, err := ParseManifest(EncodeManifest(oneFrame, []Record{dir("", 1), dir("a", 1), link("l", target, int64(len(target)))}), 10)
-		require.NoError(t, err)
-		assert.Equal(t, want, m.Exits, target)
-	}
-}
-
 func TestImpossibleManifestsAreRefused(t *testing.T) {
 	only := func(r Record) []Record { return []Record{dir("", 1), r} }
 	deep := []Record{dir("", 1)}

@@ -1,10 +1,7 @@
 package format
 
 import (
-	"path"
 	"sort"
-	"strings"
-	"syscall"
 
 	"kestrel.example/treecache/internal/item/wire"
 )
@@ -23,10 +20,6 @@ const (
 type Manifest struct {
 	// Files counts the names of regular files, and Bytes adds up their sizes.
 	Files, Bytes int64
-	// Denied counts the records that were closed to the saver, and Devices those of character devices.
-	Denied, Devices int
-	// Exits counts the symlinks that may lead out of the saved directory.
-	Exits int
 
 	frames  []frameStart // one more than there are frames
 	raw     []byte
@@ -111,12 +104,6 @@ func (m *Manifest) index() error {
 		if rec.Entry.IsFile() {
 			m.Files, m.Bytes = m.Files+1, min(m.Bytes+rec.Entry.Size, 1<<62)
 		}
-		if rec.Denied != 0 {
-			m.Denied++
-		}
-		if rec.Entry.Mode&syscall.S_IFMT == syscall.S_IFCHR {
-			m.Devices++
-		}
 		if i == 0 {
 			if rec.Name != "" || !rec.Entry.IsDir() || rec.Denied != 0 {
 				return damaged("the manifest does not start with the saved directory")
@@ -130,9 +117,6 @@ func (m *Manifest) index() error {
 		if i == levelEnd {
 			depth, levelEnd = depth+1, next
 		}
-		if rec.Entry.IsSymlink() && mayExit(rec.Entry.Target, depth-1) {
-			m.Exits++
-		}
 		switch {
 		case !possibleName(rec.Name):
 			return damaged("the manifest holds the impossible name %.300q", rec.Name)
@@ -145,32 +129,12 @@ func (m *Manifest) index() error {
 	return nil
 }
 
-// mayExit reports whether a symlink's target may lead out of a tree, from so many directories below its top.
-// A step up that follows a name can, since the name may be another link's.
-func mayExit(target string, depth int) bool {
-	steps := target + "/"
-	for range depth {
-		steps = strings.TrimPrefix(steps, "../")
-	}
-	return path.IsAbs(target) || strings.Contains("/"+steps, "/../")
-}
-
 func (m *Manifest) encoded(i int) []byte { return m.raw[m.offsets[i]:m.offsets[i+1]] }
 
 func (m *Manifest) name(i int) []byte { return wire.NewReader(m.encoded(i)).Bytes() }
 
 // Name returns the name of record i.
 func (m *Manifest) Name(i int) string { return string(m.name(i)) }
-
-// HasName reports whether any directory holds name.
-func (m *Manifest) HasName(name string) bool {
-	for i := range m.Records() {
-		if string(m.name(i)) == name {
-			return true
-		}
-	}
-	return false
-}
 
 // Records returns how many records there are.
 func (m *Manifest) Records() int { return len(m.offsets) - 1 }

@@ -1,4 +1,4 @@
-"""HDF5 with locking required, and a lock that another process can see."""
+"""HDF5 with locking required, beside which another process gets only a shared lock."""
 
 import os
 import subprocess
@@ -11,6 +11,7 @@ with h5py.File(path, "r", locking=True) as f:
     for name in f:
         print(name, f[name].shape, zlib.crc32(f[name][()]), f[name][::7].sum())
     for kind in "--shared", "--exclusive":
-        print(kind, subprocess.call(["flock", "--nonblock", kind, path, "true"]))
+        status = subprocess.call(["flock", "--nonblock", kind, path, "true"], stderr=subprocess.DEVNULL)
+        print(kind, "refused" if status else "granted")
 with h5py.File(path, "r", swmr=True) as f:
     print(f["packed"][899, 899])
