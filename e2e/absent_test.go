@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -38,7 +39,7 @@ func TestAnErrorIsHeardThoughItsHostFellSilentWithNoRank(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			centre := inCentre(t, notedSSH+pausing+`echo 'cat $1/shared/storage/env/data' >rank # on the line, it would be fetched at the start
-(as-user treecache run --hosts hosts --remote-shell noted-ssh -- sh -c 'pause; "$@"; true' - `+c.rank+` 2>errors && echo 0 || echo $?) &
+(on n1 as-user treecache run --hosts hosts --remote-shell noted-ssh -- sh -c 'pause; "$@"; true' - `+c.rank+` 2>errors && echo 0 || echo $?) &
 paused; `+n3IsReady+`
 `+c.fault+`
 resume; wait $!; await clean`)
@@ -83,7 +84,7 @@ func TestStepsThatAreNotWrappedFindALateHostReady(t *testing.T) {
 	for name, job := range map[string]string{"start": `eval "$(treecache start -q)"; sh step; treecache stop`, "script": "treecache run -q -- sh step"} {
 		t.Run(name, func(t *testing.T) {
 			c := inCentre(t, pausing+`echo 'touch launched; /usr/bin/srun sh -c "echo \$(hostname) \$(cat $TREECACHE_PREFIX/shared/storage/env/data)"' >step
-as-user salloc -Q -N4 sh -ec 'pause; `+job+`' &
+on n1 as-user salloc -Q -N4 sh -ec 'pause; `+job+`' &
 job=$!; paused
 late=$(cat /run/cluster/n3.slurmd.pid); kill -STOP $late; resume
 await on n1 sh -c 'test -e /tmp/treecache-job-*/ready'
@@ -94,11 +95,48 @@ kill -CONT $late; wait $job`)
 	}
 }
 
-func TestAHostWithNoCacheFailsAJobWhoseStepsAreNotWrapped(t *testing.T) {
+func TestAHostWithNoCacheStopsAScriptBeforeItsFirstStep(t *testing.T) {
 	c := inCentre(t, `on n3 mount -o remount,size=1m /tmp
-batch --nodes=4 --wrap 'eval "$(treecache start -q)"; srun -N1 -w n3 test -e $TREECACHE_PREFIX/shared/storage/env/data; treecache stop; echo $?'`)
+batch --nodes=4 --wrap 'treecache run -q -- sh -c "echo ran"; echo $?; (eval "$(treecache start -q)"; echo went on); echo $?'`)
+	assert.Equal(t, "1\n1\n", c.stdout)
+	assert.Equal(t, 2, strings.Count(c.stderr, "n3 was up without its cache (--tmp-dir cannot hold treecache"))
+}
+
+func TestAScriptDoesNotRunOnAHostThatTheCacheCouldNotReach(t *testing.T) {
+	c := inCentre(t, `printf '#!/bin/sh\ncase "$*" in *--nodelist=n1*) exit 1; esac; exec /usr/bin/srun "$@"' >bin/srun; chmod +x bin/srun
+batch --nodes=4 --wrap 'treecache run -q -- sh -c "echo ran"; echo $?'`)
 	assert.Equal(t, "1\n", c.stdout)
-	assert.Contains(t, c.stderr, "n3 was up without its cache")
+	assert.Contains(t, c.stderr, "the cache has not started on this machine")
+}
+
+func TestAScriptsRunOnAnyNodeFailsForAHostThatIsUpWithoutItsMount(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ fault, says string }{
+		"unmounted":    {"on n3 umount -l $(cat prefix)", "n3 had lost its mount"},
+		"agent killed": {"end_agent n3", "n3 was up without its cache"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			centre := inCentre(t, pausing+killingAgents+`batch -N3 <<'JOB' &
+#!/bin/sh
+eval "$(treecache start -q)"; echo $TREECACHE_PREFIX >prefix
+on() { node=$1; shift; srun --overlap -N1 -n1 -w $node treecache run -- "$@" 2>>said; echo $node $?; }
+on n2 true; on n2 pause; on n1 true
+treecache run -- srun -N1 -n1 -w n2 true; echo wrapped $?
+treecache stop; echo stop $?
+JOB
+paused; `+c.fault+`; resume; wait $!; sweep n3`)
+			assert.Equal(t, "n2 0\nn2 1\nn1 1\nwrapped 0\nstop 1\n", centre.stdout)
+			assert.Equal(t, 2, strings.Count(centre.file(t, "said"), c.says))
+		})
+	}
+}
+
+func TestAPausedHostFailsNoScript(t *testing.T) {
+	c := inCentre(t, pausing+`batch -N3 --wrap 'treecache run -q -- pause; echo $?' &
+paused; stopped=$(pgrep --ns $(cat /run/cluster/n3.pid) --nslist net -x treecache); kill -STOP $stopped
+resume; await test -s out; kill -CONT $stopped || true; wait $!
+swept() { on n3 as-user treecache run -q -- true; clean; }; await swept`)
+	assert.Equal(t, "0\n", c.stdout)
 }
 
 func TestAHostWithNoCacheFailsAJobWhoseRankLaunchesWorkers(t *testing.T) {
@@ -151,16 +189,6 @@ on n1 as-user treecache run -q --hosts hosts --remote-shell slow-ssh -- {treecac
 			}
 		})
 	}
-}
-
-func TestAScriptThatTriesThePrefixOnALoginNodeFails(t *testing.T) {
-	c := inCentre(t, `echo 'srun -N1 $1/show >/dev/null || exit 2; srun -N1 cat $1/data; for f in $2/*; do :; done' >steps
-launch() { as-user salloc -Q -N2 --exclusive treecache run -q -- sh steps {treecache}/shared/storage/env $1 >>read && echo 0 || echo $?; }
-launch /shared/storage/env
-launch {treecache}/shared/storage/env`)
-	assert.Equal(t, "0\n1\n", c.stdout)
-	assert.Equal(t, "cached\ncached\n", c.file(t, "read"))
-	assert.Contains(t, c.stderr, "this machine is none of the job's hosts")
 }
 
 func TestEveryStepOfAJobAndNoOtherUsesItsCache(t *testing.T) {

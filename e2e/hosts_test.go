@@ -33,7 +33,7 @@ func TestNodesGoByTheLaunchersLogLevel(t *testing.T) {
 	for name, launch := range map[string]string{"slurm": "salloc -Q -N2 treecache run", "ssh": "treecache run --hosts hosts"} {
 		t.Run(name, func(t *testing.T) {
 			c := inCentre(t, `echo n1 n2 >hosts
-as-user TREECACHE_LOG=debug `+launch+` -- sh -c 'touch started; until [ -e go ]; do sleep 0.05; done' 2>log &
+on n1 as-user TREECACHE_LOG=debug `+launch+` -- sh -c 'touch started; until [ -e go ]; do sleep 0.05; done' 2>log &
 await test -e started
 kill -KILL $(pgrep --ns $(cat /run/cluster/n2.pid) --nslist net -f '^treecache cache-process')
 await grep -q 'lost a peer' log

@@ -46,7 +46,7 @@ END`, "work-on-storage")
 }
 
 func TestAChangeToWhatSoftwareServedIsToldAtTheNextStepAndTheEnd(t *testing.T) {
-	c := inCentre(t, centreSoftware+project+`as-user salloc -Q -N2 sh -e <<END
+	c := inCentre(t, centreSoftware+project+`on n1 as-user salloc -Q -N2 sh -e <<END
 $activate; export PYTHONPATH=$work/src
 eval "\$(treecache start --software . --report /shared/report)"
 treecache run -- srun -N1 python train.py </dev/null; echo unchanged >&2

@@ -1,20 +1,23 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 )
 
-func TestAUseOfThePrefixOnALoginNodeIsNoticedWithoutAccessTimes(t *testing.T) {
-	c := inCentre(t, `mount -o remount,bind,noatime /tmp
-for share in --exclusive --oversubscribe; do
-	for script in 'srun -N1 -n1 cat $0' 'test -e $0; true'; do
-		as-user salloc -Q -N2 $share treecache run -q -- sh -c "$script" {treecache}/shared/storage/env/data || echo failed
-	done
-done
-ls -A /dev/shm/treecache4242`)
-	assert.Equal(t, "cached\nfailed\ncached\nfailed\n", c.stdout)
+func TestOnlyALaunchersLineRunsOnAMachineThatIsNoneOfTheHosts(t *testing.T) {
+	c := inCentre(t, `echo n1 n2 >hosts
+cat >job <<'END'
+treecache run -q -- sh -c 'echo script'; echo $?
+treecache run -q --hosts hosts -- echo process; echo $?
+(eval "$(treecache start -q)"; echo went on); echo $?
+treecache run -q -- srun -N1 cat {treecache}/shared/storage/env/data
+END
+as-user salloc -Q -N2 sh job`)
+	assert.Equal(t, "1\n1\n1\ncached\n", c.stdout)
+	assert.Equal(t, 3, strings.Count(c.stderr, "none of the job's hosts, so this command would find no files under the prefix; run it on one of them"))
 }
 
 const (

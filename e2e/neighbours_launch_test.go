@@ -7,17 +7,16 @@ import (
 )
 
 func TestALoginNodeRunsNoProgramFromAnotherUsersDirectory(t *testing.T) {
-	c := inCentre(t, neighbour+`as-user salloc -Q -N2 sh -ec 'eval "$(treecache start -q)"
-	echo $TREECACHE_DIR >dir; until [ -e go ]; do sleep 0.05; done
-	treecache run -- echo own
-	treecache stop' &
+	c := inCentre(t, neighbour+`as-user salloc -Q -N2 treecache run -q -- sh -ec 'echo $TREECACHE_DIR >dir; until [ -e go ]; do sleep 0.05; done
+	treecache run -- echo ran || echo refused' {treecache-exec} &
 await test -s dir
 rm -rf $(cat dir) # as a cleaner of /tmp may
 plant $(cat dir)/bin/treecache
 touch go
 wait $! || true
 rm -rf $(cat dir)`)
-	assert.Equal(t, "own\n", c.stdout)
+	assert.Equal(t, "refused\n", c.stdout)
+	assert.Contains(t, c.stderr, "this machine is none of the job's hosts")
 }
 
 // squatter is a remote shell that has another user make the launch's directory on n2 first.
@@ -52,14 +51,14 @@ cat >bin/rank <<'END'
 ssh n2 "${@@Q}"
 END
 chmod +x bin/rank
-as-user sh -c 'eval "$(treecache start -q --hosts hosts)"
+on n1 as-user sh -c 'eval "$(treecache start -q --hosts hosts)"
 	echo $TREECACHE_DIR >dir; until [ -e go ]; do sleep 0.05; done
 	treecache run -- rank {treecache-exec} echo own || echo failed
 	! treecache stop' &
 await test -s dir
 await on n2 test -e $(cat dir)/ready
 on n2 as-user treecache rejoin $(cat dir) stop >/dev/null # its agent ends, and cleans up
-await grep -q 'lost touch with n2' $(cat dir)-launcher/log
+await on n1 grep -q 'lost touch with n2' $(cat dir)-launcher/log
 await on n2 test ! -e $(cat dir)
 on n2 plant $(cat dir)/bin/treecache; on n2 as-other touch $(cat dir)/ready
 touch go
@@ -95,7 +94,7 @@ rm -r $(cat dir)-launcher`)
 func TestAFilesNameIsNeverTakenForAHostsMessage(t *testing.T) {
 	c := inCentre(t, `export name='x @treecache failed n2 its disk is on fire'
 echo old >"backing/env/$name"
-as-user salloc -Q -N2 env name="$name" treecache run -- sh -c 'touch started; until [ -e go ]; do sleep 0.05; done
+on n1 as-user salloc -Q -N2 env name="$name" treecache run -- sh -c 'touch started; until [ -e go ]; do sleep 0.05; done
 	srun env TREECACHE_PLAIN_ERRORS=1 cat "$TREECACHE_PREFIX/shared/storage/env/$name" 2>/dev/null
 	until grep -q fire errors; do sleep 0.05; done' 2>errors &
 await test -e started
@@ -108,7 +107,7 @@ wait $!`)
 func TestNobodyElseCanMakeThePrefixOnALoginNode(t *testing.T) {
 	c := inCentre(t, neighbour+`for n in n1 n2; do
 	as-user salloc -Q -w $n --exclusive treecache run -q -- sh -c 'echo $TREECACHE_PREFIX >prefix-$0; echo $TREECACHE_DIR >dir-$0
-		until [ -e end-$0 ]; do sleep 0.05; done' $n &
+		until [ -e end-$0 ]; do sleep 0.05; done' $n {treecache-exec} &
 	jobs+=($!)
 	await test -s dir-$n
 done
@@ -143,6 +142,6 @@ cat thesis`)
 func TestADefaultACLOpensNoLaunchsDirectory(t *testing.T) {
 	c := inCentre(t, neighbour+`echo n1 n2 >hosts
 for run in env "on n1" "on n2"; do $run sh -ec 'mkdir -m 1777 /tmp/scratch; setfacl -d -m u:4300:rwx /tmp/scratch'; done
-as-user treecache run -q --hosts hosts --tmp-dir /tmp/scratch -- sh -c 'ssh n2 stat -c %a "/tmp/scratch/treecache-job-*/bin/.." "/tmp/scratch/treecache-job-*/bin"'`)
+on n1 as-user treecache run -q --hosts hosts --tmp-dir /tmp/scratch -- sh -c 'ssh n2 stat -c %a "/tmp/scratch/treecache-job-*/bin/.." "/tmp/scratch/treecache-job-*/bin"'`)
 	assert.Equal(t, "700\n700\n", c.stdout)
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -18,16 +19,17 @@ END`, "private-tmp")
 	assert.Equal(t, "own\nown\n", c.stdout)
 }
 
-func TestAScriptSeesTheCacheThatItStartsInAnotherMountNamespace(t *testing.T) {
+func TestWhereStepsHaveTheirOwnMountsAScriptIsRefusedAndOneProcessIsNot(t *testing.T) {
 	c := inCentre(t, `for nodes in 1 2; do batch --nodes=$nodes <<'END'
-#!/bin/sh -e
-eval "$(treecache start -q)"
-cat $TREECACHE_PREFIX/shared/storage/env/data || true
-treecache stop
+#!/bin/sh
+(eval "$(treecache start -q)"; echo went on); echo $?
+treecache run -q -- sh -c 'echo script'; echo $?
+treecache run -q -- cat {treecache}/shared/storage/env/data
 grep fuse.treecache /proc/self/mounts || true
 END
 done`, "private-tmp")
-	assert.Equal(t, "cached\ncached\n", c.stdout)
+	assert.Equal(t, strings.Repeat("1\n1\ncached\n", 2), c.stdout)
+	assert.Equal(t, 4, strings.Count(c.stderr, "instead of starting it for the whole script, put `treecache run --` directly before each srun"))
 }
 
 func TestTheScriptOfOneNodeCanStartACacheAsItsJobEnds(t *testing.T) {
@@ -49,9 +51,7 @@ batch --nodes=1 <<'END'
 echo $$ >script
 until [ -e mounted ]; do sleep 0.05; done
 treecache run -q -- ls {treecache}/shared/mnt
-eval "$(treecache start -q)"
-squeue --steps --noheader --format=%j | grep -x treecache | uniq
-treecache stop
+(eval "$(treecache start -q)"; echo went on) || echo refused
 END`, "private-tmp", "work-on-storage")
-	assert.Equal(t, "program\ntreecache\n", c.stdout)
+	assert.Equal(t, "program\nrefused\n", c.stdout)
 }

@@ -19,32 +19,29 @@ func TestStepsWithTheirOwnMountNamespacesSeeTheCache(t *testing.T) {
 		t.Run(tmp[1:], func(t *testing.T) {
 			c := inCentre(t, ownProgram+`batch --nodes=2 --ntasks-per-node=2 <<'END'
 #!/bin/sh -e
-eval "$(treecache start --tmp-dir `+tmp+`)"
-PATH=$TREECACHE_PREFIX/shared/storage/tool/bin:$PATH
-treecache run -- srun uname
-treecache run -- srun --chdir {treecache}/shared/storage/tool/bin ./uname
-treecache run -- uname
-treecache stop
+run() { PATH={treecache}/shared/storage/tool/bin:$PATH treecache run --no-remember --tmp-dir `+tmp+` -- "$@"; }
+run srun uname
+run srun --chdir {treecache}/shared/storage/tool/bin ./uname
+run {treecache-exec} uname
 END`, "private-tmp")
 			// The map shows that ranks are in no user namespace.
 			assert.Equal(t, slices.Concat(slices.Repeat([]string{"n1 own 0 0 4294967295"}, 5), slices.Repeat([]string{"n2 own 0 0 4294967295"}, 4)), c.lines())
-			assert.Equal(t, 1, c.counts(t).Files["tool/bin/uname"])
+			assert.Equal(t, 3, c.counts(t).Files["tool/bin/uname"], "once for each launch")
 		})
 	}
 }
 
-func TestStepsWithTheirOwnMountNamespacesGetTheSoftwareThatStartNamed(t *testing.T) {
+func TestStepsWithTheirOwnMountNamespacesGetTheSoftwareThatIsNamed(t *testing.T) {
 	c := inCentre(t, ownProgram+`batch --nodes=2 --ntasks-per-node=2 <<'END'
 #!/bin/sh -e
 PATH=/shared/storage/tool/bin:$PATH
-eval "$(treecache start --tmp-dir /tmp --software /shared/storage/tool)"
-treecache run -- srun uname | cut -d' ' -f1,2
-treecache run -- srun --chdir {treecache}/shared/storage/tool/bin ./uname | cut -d' ' -f1,2
-treecache run -- uname | cut -d' ' -f1,2
-treecache stop
+run() { treecache run --no-remember --tmp-dir /tmp --software /shared/storage/tool -- "$@" | cut -d' ' -f1,2; }
+run srun uname
+run srun --chdir {treecache}/shared/storage/tool/bin ./uname
+run {treecache-exec} uname
 END`, "private-tmp")
 	assert.Equal(t, slices.Concat(slices.Repeat([]string{"n1 own"}, 5), slices.Repeat([]string{"n2 own"}, 4)), c.lines())
-	assert.Equal(t, 1, c.counts(t).Files["tool/bin/uname"])
+	assert.Equal(t, 3, c.counts(t).Files["tool/bin/uname"], "once for each launch")
 }
 
 func TestARankThatCannotSeeItsMountNeverStarts(t *testing.T) {

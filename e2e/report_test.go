@@ -68,7 +68,7 @@ END`)
 	assert.Contains(t, c.file(t, "unused"), `"served": false`)
 }
 
-func TestAScriptOnALoginNodeGetsItsReport(t *testing.T) {
-	c := inCentre(t, `as-user salloc -Q -N2 treecache run -- sh -c 'srun cat {treecache}/shared/storage/env/data'`)
+func TestALaunchFromALoginNodeGetsItsReport(t *testing.T) {
+	c := inCentre(t, `as-user salloc -Q -N2 treecache run -- srun cat {treecache}/shared/storage/env/data`)
 	assert.Contains(t, c.stderr, "the cache was used")
 }

@@ -18,7 +18,7 @@ env -i SLURM_JOB_ID=$SLURM_JOB_ID "$(command -v srun)" -N1 -w n3 /shared/job-lau
 env -i PATH="$PATH" mpirun --host n4 -n 1 /shared/job-launcher/bin/solver
 END
 chmod +x steps
-as-user PATH=/shared/job-launcher/bin:$PATH salloc -Q -N4 treecache run --in-place /shared/storage/env -- ./steps`)
+on n1 as-user PATH=/shared/job-launcher/bin:$PATH salloc -Q -N4 treecache run --in-place /shared/storage/env -- ./steps`)
 	assert.Equal(t, everyNode[1:], c.lines())
 	assert.Equal(t, 1, c.counts(t).Files["env/data"], "every rank was wrapped")
 }

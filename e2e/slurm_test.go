@@ -94,7 +94,7 @@ wait $!`)
 
 func TestTheCacheOutlivesANodeThatSlurmTakesAway(t *testing.T) {
 	onBothSlurms(t, func(t *testing.T, release string) {
-		c := inCentre(t, `as-user salloc -Q -N4 --no-kill sh -ec 'eval "$(treecache start --in-place /shared/storage/env)"
+		c := inCentre(t, `on n2 as-user salloc -Q -N4 --no-kill sh -ec 'eval "$(treecache start --in-place /shared/storage/env)"
 	touch started; until [ -e go ]; do sleep 0.05; done
 	treecache run -- srun -N3 /shared/storage/env/show
 	treecache stop

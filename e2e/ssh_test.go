@@ -18,14 +18,14 @@ on n1 as-user PBS_NODEFILE=nodes treecache run --in-place /shared/storage/env --
 func TestAHostFileMayListAHostThatIsSilent(t *testing.T) {
 	c := inCentre(t, `echo 'n[1-4]  # the whole rack' >hosts
 ip link set n1-eth0 down
-as-user treecache run --hosts hosts -- ssh n4 cat {treecache}/shared/storage/env/data`)
+on n2 as-user treecache run --hosts hosts -- ssh n4 cat {treecache}/shared/storage/env/data`)
 	assert.Equal(t, "cached\n", c.stdout)
 	assert.Contains(t, c.stderr, "going on without 1 of 4 hosts")
 }
 
 func TestAKilledLauncherTakesItsCacheWithIt(t *testing.T) {
 	c := inCentre(t, `echo n1 n2 n3 n4 >hosts
-as-user treecache run --hosts hosts -- sh -c 'touch started; exec sleep 600' &
+as-user treecache run --hosts hosts -- sh -c 'touch started; exec sleep 600' {treecache-exec} &
 await test -e started
 leftovers >running
 kill -KILL $(head -n1 /tmp/treecache-job-*-launcher/owner)

@@ -28,7 +28,7 @@ func TestALinkThatDropsDuringTheStartCostsOnlyItsNode(t *testing.T) {
 	// The cache must outlast the time in which Slurm gives up on a step that n4 never answered.
 	c := inCentre(t, `printf '#!/bin/sh\ncase "$*" in */hosts-*|*--nodelist=n4*) touch begun; until [ -e dropped ]; do sleep 0.05; done; esac; exec /usr/bin/srun "$@"' >bin/srun
 chmod +x bin/srun
-as-user salloc -Q -N4 --no-kill sh -ec 'eval "$(treecache start --in-place /shared/storage/env)"
+on n1 as-user salloc -Q -N4 --no-kill sh -ec 'eval "$(treecache start --in-place /shared/storage/env)"
 	until ! pgrep -f "^/usr/bin/srun.*ntasks=[2]" >/dev/null; do sleep 0.05; done
 	treecache run -- /usr/bin/srun -N3 -x n4 /shared/storage/env/show
 	treecache stop' &
@@ -44,7 +44,7 @@ func TestTheLauncherSendsTheProgramOnlyToSeeds(t *testing.T) {
 	for name, launch := range map[string]string{"slurm": "salloc -Q -N4 treecache run", "ssh": "treecache run --hosts hosts"} {
 		t.Run(name, func(t *testing.T) {
 			c := inCentre(t, `echo 'n[1-4]' >hosts
-as-user `+launch+` -- true
+as-user `+launch+` -- true {treecache-exec} true
 awk '$1 == "eth0:" { print $10 }' /proc/net/dev`, "private-tmp")
 			_, summary, _ := strings.Cut(c.stderr, "4 nodes, start ")
 			whole, _, _ := strings.Cut(summary, ".")

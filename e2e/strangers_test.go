@@ -69,12 +69,12 @@ on n3 rm -r $dir`)
 func TestNoRankStartsWhereAnotherUserHasMadeALastingPrefix(t *testing.T) {
 	c := inCentre(t, `printf 'n%s\n' 1 2 3 >hosts
 for flags in "" "--hosts hosts"; do
-	seen=$(as-user treecache run -q $flags -- printenv TREECACHE_PREFIX); there=${flags:+on n3}
+	seen=$(${flags:+on n1} as-user treecache run -q $flags -- printenv TREECACHE_PREFIX); there=${flags:+on n3}
 	$there rm -r /tmp/treecache4242
 	$there env AS=postdoc as-user mkdir -p /tmp/treecache4242/same
-	as-user treecache run -q $flags -- echo ran
+	${flags:+on n1} as-user treecache run -q $flags -- echo ran
 	$there env AS=postdoc as-user mkdir -p $seen
-	as-user treecache run -q $flags -- echo ran || echo refused
+	${flags:+on n1} as-user treecache run -q $flags -- echo ran || echo refused
 	$there rm -r /tmp/treecache4242
 done`)
 	assert.Equal(t, "ran\nrefused\nran\nrefused\n", c.stdout)
@@ -100,7 +100,7 @@ as-user treecache run -q --in-place fs/home -- sh -c 'cd fs/home; cd me; cd .loc
 func TestAPathThatIsStoredOnALoginNodeWorksOnHostsAndTheReverse(t *testing.T) {
 	c := inCentre(t, `printf 'n%s\n' 1 2 >hosts
 here=$(as-user treecache run -q -- printenv TREECACHE_PREFIX)
-there=$(as-user treecache run -q --hosts hosts -- printenv TREECACHE_PREFIX)
+there=$(as-user treecache run -q --hosts hosts -- ssh n2 {treecache-exec} printenv TREECACHE_PREFIX)
 as-user treecache run -q --hosts hosts -- ssh n2 {treecache-exec} cat $here/shared/storage/env/data
 as-user treecache run -q -- cat $there/shared/storage/env/data`)
 	assert.Equal(t, "cached\ncached\n", c.stdout)

@@ -77,20 +77,20 @@ JOB`)
 
 func TestARunOnAStartedCacheFailsForAMountThatIsLostUnderItsRanks(t *testing.T) {
 	t.Parallel()
-	for name, command := range map[string]string{
-		"wrapped":     `srun -N1 -w n2 pause`,
-		"not wrapped": `sh -c 'ssh n2 "cat {treecache}/shared/storage/env/data >/dev/null; bin/pause"'`,
+	for name, run := range map[string]struct{ command, says string }{
+		"wrapped":     {`srun -N1 -w n2 pause`, "n2 was lost while ranks were using"},
+		"not wrapped": {`sh -c 'ssh n2 "cat {treecache}/shared/storage/env/data >/dev/null; bin/pause"'`, "n2 was up without its cache"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := inCentre(t, pausing+killingAgents+`batch -N3 <<'JOB' &
 `+jobHelpers+`eval "$(treecache start -q)"
-treecache run -- `+command+` || echo struck $?
-treecache run -- true && echo later 0
+treecache run -- `+run.command+` || echo struck $?
+treecache run -- srun -N1 -w n3 true && echo later 0
 treecache stop 2>/dev/null || true
 JOB
 paused; end_agent n2; resume; wait $!; sweep n2`)
 			assert.Equal(t, "struck 1\nlater 0\n", c.stdout)
-			assert.Contains(t, c.stderr, "n2 was lost while ranks were using")
+			assert.Contains(t, c.stderr, run.says)
 		})
 	}
 }
@@ -101,7 +101,7 @@ func TestAHostThatCannotBeAskedAtTheEndFailsTheJobOnlyIfItWasUsed(t *testing.T) 
 		t.Run(fmt.Sprintf("%.3s", worker), func(t *testing.T) {
 			c := inCentre(t, pausing+`echo n1 n2 n3 >hosts; echo '`+worker+`' >worker
 printf '#!/bin/sh\n[ ! -e ssh-$1 ] && echo $$ >ssh-$1 && exec ssh "$@"' >bin/ssh-once; chmod +x bin/ssh-once
-(as-user treecache run -q --hosts hosts --remote-shell ssh-once -- sh -c 'ssh n3 sh worker {treecache}; treecache run -- pause; pause' 2>errors && echo 0 || echo $?) &
+(on n1 as-user treecache run -q --hosts hosts --remote-shell ssh-once -- sh -c 'ssh n3 sh worker {treecache}; treecache run -- pause; pause' 2>errors && echo 0 || echo $?) &
 paused; sleep 1; resume; paused; kill -KILL $(cat ssh-n3); resume; wait $!; await clean`)
 			assert.Equal(t, want, c.stdout, c.file(t, "errors"))
 			if want != "0\n" {

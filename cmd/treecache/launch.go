@@ -101,6 +101,7 @@ func (f *launchFlags) planOn(ctx context.Context, allocation launch.Allocation, 
 	o := f.options
 	o.Port, o.CacheSize, o.Notify = cmp.Or(o.Port, spec.Key.DefaultPort()), int64(f.cacheSize), notify
 	o.Command, o.Installed, o.Quiet = command, f.found.Installed, f.quiet
+	o.Script = allocation.IsScript(command, f.found.RunsShell())
 	return spec, o, nil
 }
 

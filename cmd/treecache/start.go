@@ -17,6 +17,9 @@ import (
 // daemonFlag makes `start` the background process that keeps the cache going.
 const daemonFlag = "daemon"
 
+// endScript is what a failed start gives to eval, which would otherwise succeed, and let the script go on with no prefix. It spares an interactive shell.
+const endScript = "case $- in *i*) false ;; *) exit 1 ;; esac\n"
+
 func init() {
 	var (
 		flags  launchFlags
@@ -38,6 +41,9 @@ served as it is now, so steps must not read each other's output through the cach
 				return flags.runDaemon(c.Context())
 			}
 			exports, err := launch.StartDaemon(c.Context(), append(os.Args[1:], "--"+daemonFlag))
+			if err != nil {
+				exports = endScript
+			}
 			fmt.Print(exports)
 			return err
 		},

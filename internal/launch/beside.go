@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +18,26 @@ import (
 )
 
 // A step has the job's user and group, and may have a mount namespace of its own. The script that starts a cache need not share those.
+
+// errOwnMounts refuses a script there. Any step that it did not have wrapped would find no files under the prefix, or miss the script's own mounts.
+var errOwnMounts = errors.New("this script and its steps have different mount namespaces, so only wrapped ranks could see the cache; " +
+	"instead of starting it for the whole script, " + wrapEachStep)
+
+// stepsHaveOwnMounts starts a step on this machine, and reports whether that is in another mount namespace than this process.
+func (f *Fleet) stepsHaveOwnMounts(ctx context.Context) bool {
+	const namespace = "/proc/self/ns/mnt"
+	s, isSlurm := f.allocation.steps()
+	_, byShells := f.transport.(shells)
+	here := slices.IndexFunc(f.hosts, isHere)
+	if !isSlurm || !byShells || here < 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	its, noStep := shells{s}.output(ctx, f, f.hosts[here], "readlink", namespace) // a job that is ending gets none
+	own, err := os.Readlink(namespace)
+	return noStep == nil && err == nil && strings.TrimSpace(string(its)) != own
+}
 
 // stayBesideScript has the cache of a batch job of one node run in no step, if a step could not serve the script.
 // It then ends with the script, even if ranks are still saving their work, so an srun line always gets a step.
@@ -52,16 +73,8 @@ func (f *Fleet) stepCanServe(ctx context.Context, s slurm) bool {
 	}
 	notCache := mountinfo.FilterFunc(func(m *mountinfo.Info) (skip, stop bool) { return m.FSType == "fuse.treecache", false })
 	own, _ := mounttable.Read(notCache) // the plan has read them
-	if len(f.command) == 0 {            // plain steps follow `treecache start`, and see only a cache outside any plugin's namespace
-		own = slices.DeleteFunc(own, func(m *mountinfo.Info) bool { return m.Mountpoint != "/" && !isUsers(m) })
-	}
 	its, err := mounttable.Parse(table, notCache)
 	return err == nil && hasAll(its, own)
-}
-
-// isUsers reports whether the user has made a mount.
-func isUsers(m *mountinfo.Info) bool {
-	return slices.Contains(strings.Split(m.VFSOptions, ","), fmt.Sprint("user_id=", os.Getuid()))
 }
 
 // hasAll reports whether one table of mounts is of another's namespace, or has as many at each of its mount points.

@@ -26,6 +26,8 @@ const (
 	endsJob topic = topicMark + "batch"
 	// checkUp asks for a checked message. Its subject counts up.
 	checkUp topic = topicMark + "check"
+	// checkedAll says that the check with that number is over. Any text is why runs now fail whose ranks need not be wrapped.
+	checkedAll topic = topicMark + "checked"
 	// askStorage has the host that is its subject look whether storage fails.
 	askStorage topic = topicMark + "storage"
 )

@@ -3,11 +3,11 @@ package launch
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/treecache/internal/launch/relay"
 )
@@ -16,7 +16,7 @@ import (
 // launcher polls every agent, and it reaches afresh each host that does not answer.
 
 const (
-	// mostRejoined is how many hosts it reaches like that.
+	// mostRejoined is how many hosts it reaches like that at a time.
 	mostRejoined = 256
 	// leftoverWait is how long ranks get to end after the command that launched them, which may just have killed them.
 	leftoverWait = 2 * time.Second
@@ -43,9 +43,9 @@ func (f *Fleet) awaitLeftovers() (goOn bool) {
 }
 
 func (f *Fleet) stop(silent []string) error {
-	err := f.dismiss(silent, stopWord)
+	f.dismiss(silent, stopWord)
 	f.awaitAgents()
-	return f.conclude(err)
+	return f.conclude()
 }
 
 // awaitAgents gives those that have been told to end the time to clean up.
@@ -66,13 +66,13 @@ func (f *Fleet) Leave() error {
 }
 
 func (f *Fleet) leave(silent []string, last word, patience time.Duration) error {
-	err := f.dismiss(silent, last)
+	f.dismiss(silent, last)
 	select {
 	case <-f.ended:
 	case <-time.After(patience):
 		f.notify("the cache goes on until its ranks have ended")
 	}
-	return f.conclude(err)
+	return f.conclude()
 }
 
 // Finish is Stop for a job whose command has ended by itself. Ranks that the command has
@@ -103,7 +103,7 @@ func (f *Fleet) poll() (silent []string) {
 	}
 	silent = f.verdict.unheard(f.hosts...)
 	if f.allWrapped {
-		f.allWrapped = !f.workersMayHaveMissed(len(silent) > 0 || f.verdict.hasGap())
+		f.allWrapped = !f.workersMayHaveMissed(len(silent) > 0 || f.verdict.firstGap() != "")
 	}
 	return slices.DeleteFunc(silent, func(host string) bool {
 		hadAgent := f.tracker.reservationOf(host).RelayPort != 0
@@ -112,27 +112,25 @@ func (f *Fleet) poll() (silent []string) {
 }
 
 // dismiss gives every agent its last word: first those of the silent hosts, which serve only while the others do.
-func (f *Fleet) dismiss(silent []string, last word) (err error) {
-	if len(silent) > mostRejoined {
-		err = fmt.Errorf("the job has failed, and its results may be wrong: there is no word from %s", firstFew(silent))
-		silent = nil
-	}
-	var asking sync.WaitGroup
-	for _, host := range silent {
-		asking.Go(func() { f.rejoin(host, last) })
-	}
-	asking.Wait()
+func (f *Fleet) dismiss(silent []string, last word) {
+	forEach(silent, func(host string) { f.rejoin(host, last) })
 	for _, host := range f.late {
 		if len(f.verdict.unheard(host)) == 0 {
-			f.verdict.noteGap(host, "joined the cache late")
+			f.verdict.noteGap(host, joinedLate)
 		}
-	}
-	if f.wasTried() {
-		f.verdict.noteGap("this machine", "is none of the job's hosts, and has no cache")
 	}
 	f.lastWord = last
 	close(f.stopping)
-	return err
+}
+
+// forEach calls ask for all hosts, with up to mostRejoined calls at a time.
+func forEach(hosts []string, ask func(host string)) {
+	var asking errgroup.Group
+	asking.SetLimit(mostRejoined)
+	for _, host := range hosts {
+		asking.Go(func() error { ask(host); return nil })
+	}
+	_ = asking.Wait() // none fails
 }
 
 // rejoinScript is given an agent's directory, its newsDir, its last word, and a line that shows that the host is up.
@@ -146,36 +144,60 @@ func (s shells) rejoin(ctx context.Context, f *Fleet, host string, last word) []
 	return lines
 }
 
-// rejoin gets the news of a silent host. One that cannot be reached may be down, or only cut off.
-func (f *Fleet) rejoin(host string, last word) {
+// A presence is what a host shows when it is reached afresh.
+type presence int
+
+const (
+	// unreachable hosts may be down, or only cut off.
+	unreachable presence = iota
+	// stalled hosts have begun to answer, and have not finished. An agent that is paused still has its mount.
+	stalled
+	// responsive hosts have said all that they know.
+	responsive
+)
+
+// askAfresh gives w to a host's agent by a new connection, and passes each message that comes back to hear.
+func (f *Fleet) askAfresh(host string, w word, hear func(message)) presence {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
 	defer cancel()
-	tag, isUp := tagOf(f.Dir), false
-	news := f.transport.rejoin(ctx, f, host, last)
+	news, found := f.transport.rejoin(ctx, f, host, w), responsive
+	if ctx.Err() != nil {
+		found = stalled
+	}
+	answered := false
 	for line := range strings.Lines(string(news)) {
-		if m, ok := tag.parse(strings.TrimSpace(line)); ok {
-			isUp = true
-			f.judge(m)
+		if m, ok := tagOf(f.Dir).parse(strings.TrimSpace(line)); ok {
+			answered = true
+			hear(m)
 		}
 	}
+	if !answered {
+		return unreachable
+	}
+	return found
+}
+
+// rejoin gets the news of a silent host, and gives it its last word.
+func (f *Fleet) rejoin(host string, last word) {
+	found := f.askAfresh(host, last, func(m message) { f.judge(m) })
 	if len(f.verdict.unheard(host)) == 0 {
 		return
 	}
-	if isUp {
-		f.verdict.noteGap(host, "was up without its cache")
+	if found == responsive || found == stalled && slices.Contains(f.late, host) {
+		f.verdict.noteGap(host, upWithoutCache)
 	}
-	if !isUp || !f.onSite() { // where a dead cache gives no errors
+	if found == unreachable || !f.onSite() { // where a dead cache gives no errors
 		f.verdict.noteMute(host, f.allWrapped)
 	}
 }
 
 // conclude returns all that has gone wrong, and removes the launch's directories here.
-func (f *Fleet) conclude(err error) error {
+func (f *Fleet) conclude() error {
 	f.prefixClaim.Release()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if unclean := errors.Join(append(f.unclean, f.release())...); unclean != nil { // which has harmed no rank
 		f.notify("%v", unclean)
 	}
-	return errors.Join(err, f.failure())
+	return f.failure()
 }

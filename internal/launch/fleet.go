@@ -17,6 +17,7 @@ import (
 	"time"
 	"unicode"
 
+	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/listener"
 	"kestrel.example/treecache/internal/launch/relay"
@@ -44,6 +45,8 @@ type Options struct {
 	Timeout time.Duration
 	// Command is what the cache is started for, or nil.
 	Command []string
+	// Script says that it starts steps itself. See Allocation.IsScript.
+	Script bool
 	// Installed is what later steps are told. See Cache.Installed.
 	Installed software.Installed
 	// Coverable are the mounts below which a centre's installation serves trees in place.
@@ -78,8 +81,6 @@ type Fleet struct {
 	allWrapped bool     // see wrapsAll; poll clears it if ranks may have launched others
 	// late are the hosts that were not ready when the command could start.
 	late []string
-	// wasTried reports whether a command has tried the prefix on this machine, if that is none of the hosts.
-	wasTried func() bool
 
 	// prefixClaim is set if the launch has asked for a centre's prefix, and got it.
 	prefixClaim *listener.Claim
@@ -116,9 +117,15 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	if f.Namespaced && !spec.SitePrefix && SitePrefixIsFree() { // which the plan has counted on
 		f.notify("this launch does without %s, so its ranks run in a user namespace, where copies of files can lose their group", job.SitePrefix)
 	}
+	if o.Script && f.stepsHaveOwnMounts(ctx) {
+		return nil, errors.Join(errOwnMounts, f.release())
+	}
 	f.stayBesideScript(ctx)
 	if err := f.start(ctx, spec, o); err != nil {
 		return nil, errors.Join(err, f.Stop())
+	}
+	if o.Script && !f.onSite() && mount.IsBare(f.Prefix) { // the trial step may have failed
+		return nil, errors.Join(errOwnMounts, f.Stop())
 	}
 	f.showPrefix()
 	return f, nil
@@ -130,7 +137,7 @@ func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 		Cache:      Cache{Dir: dir, Job: schedulersJob(), Launcher: os.Getpid(), Remote: a.Remote(), InPlace: len(spec.RequiredInPlace) > 0, Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		allocation: a, transport: shells{a.executor}, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
 		pass: rand.Text(), verdict: newVerdict(), steps: &ownSteps{numbers: map[int]bool{}},
-		command: o.Command, allWrapped: wrapsAll(o.Command), wasTried: func() bool { return false },
+		command: o.Command, allWrapped: wrapsAll(o.Command),
 		described: make(chan struct{}), polling: make(chan struct{}),
 		stopping: make(chan struct{}), ended: make(chan struct{}),
 	}
@@ -203,7 +210,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	} else {
 		place, err = f.takeOwnPrefix(o, temporary, present)
 	}
-	if err != nil {
+	if err := cmp.Or(err, f.checkBrokenHosts()); err != nil {
 		return err
 	}
 	spec.Nodes, f.nodeHosts = f.tracker.nodes(f.allocation, o.Port, network)
@@ -217,6 +224,9 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 
 	if !f.allWrapped || f.cachesDaemonsOf(f.command) {
 		f.awaitStragglers(ctx)
+	}
+	if err := cmp.Or(f.checkBrokenHosts(), f.checkOwnHost()); err != nil {
+		return err
 	}
 	f.serving.Store(true)
 	if !f.allWrapped && len(f.command) > 0 {

@@ -26,6 +26,9 @@ func (f *Fleet) takeOwnPrefix(o Options, temporary string, present []string) (p 
 	}
 	const here = "this machine"
 	apart := f.isApart()
+	if apart && !f.allWrapped {
+		return p, errOutsideHosts
+	}
 
 	p.Base = scratch.BaseIn(o.Parent)
 	host := lacks(func(o reservation) bool { return o.Base })
@@ -107,7 +110,11 @@ func (f *Fleet) reserve(p prefixPlace) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(f.barPrefix(p), p.linkOtherNames(), f.linkLastingProgram())
+	if err := os.MkdirAll(f.Prefix, 0o700); err != nil {
+		return fmt.Errorf("--tmp-dir: %w", err)
+	}
+	supervisor.Obstruct(f.Prefix)
+	return cmp.Or(p.linkOtherNames(), f.linkLastingProgram())
 }
 
 // linkLastingProgram is for mpirun's srun, which may look for the daemons' wrapper on this machine.
@@ -121,9 +128,11 @@ func (f *Fleet) linkLastingProgram() error {
 
 // isApart reports whether this machine is none of the launch's hosts, as a login node is.
 func (f *Fleet) isApart() bool {
-	isHere := func(host string) bool { return host == os.Getenv("SLURMD_NODENAME") || isLocal(host) }
 	return owned.Private(f.Dir) != nil && !slices.ContainsFunc(f.hosts, isHere)
 }
+
+// isHere reports whether one of a job's hosts is this machine.
+func isHere(host string) bool { return host == os.Getenv("SLURMD_NODENAME") || isLocal(host) }
 
 // reserveDir makes the launch's own directory on such a machine. It has a link to the ranks' wrapper, which srun may look for here.
 func (f *Fleet) reserveDir() error {

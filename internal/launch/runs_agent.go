@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/big"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,9 @@ type overseer struct {
 	// blames counts those messages, and latest has the last few.
 	blames int
 	latest []string
+	// These are the numbers of the last check that it has answered, asked for, and heard the end of. The last had that gap.
+	answered, wanted, checked int
+	gap                       string
 }
 
 func newOverseer(launcher *contact) *overseer {
@@ -72,10 +76,10 @@ func copyNews(dir string, output io.Writer) error {
 	return err
 }
 
-// beginRun signs a run in with the launcher too, if it has ranks on other hosts. The tasks of a farm cost the launcher nothing.
+// beginRun signs a run in with the launcher too, if it launches ranks. The others, such as the many tasks of a farm, only share its checks.
 func (o *overseer) beginRun(id job.RunID, launches bool) (end func()) {
 	if !launches {
-		return func() {}
+		return func() { o.awaitCheck(id) }
 	}
 	o.launcher.say(runBegan, string(id))
 	return func() {
@@ -83,6 +87,30 @@ func (o *overseer) beginRun(id job.RunID, launches bool) (end func()) {
 		if !awakeWithin(runPatience, func() bool { failing, closed := o.wordOn(id); return !failing && closed }) {
 			o.local.fail(jobFailed+o.launcher.host+" has no word from the machine that started the cache", id)
 		}
+	}
+}
+
+// awaitCheck fails a run that has just ended, if the launcher finds a gap on any host. A launcher that is silent counts as down.
+//
+// The next check that this agent hears of may have begun before now. But that one waits for its answer, so the one after it has not.
+func (o *overseer) awaitCheck(id job.RunID) {
+	o.mu.Lock()
+	number := o.answered + 2
+	isNew := number > o.wanted
+	o.wanted = number
+	o.mu.Unlock()
+	if isNew {
+		o.launcher.say(wantsCheck, strconv.Itoa(number))
+	}
+	var gap string
+	awakeWithin(runPatience, func() bool {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		gap = o.gap
+		return gap != "" || o.checked >= number || o.launcher.alone.Err() != nil
+	})
+	if gap != "" {
+		o.local.fail(gap, id)
 	}
 }
 
@@ -121,7 +149,14 @@ func (o *overseer) hear(line string) {
 			o.batch.Store(j)
 		}
 	case checkUp:
+		o.mu.Lock()
+		o.answered, _ = strconv.Atoi(subject) // the launcher has written it
+		o.mu.Unlock()
 		o.launcher.say(checked, subject+" "+o.launcher.trouble())
+	case checkedAll:
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.checked, o.gap = o.answered, text
 	case askStorage:
 		if h := o.launcher.nodes.Load(); h != nil && subject == o.launcher.host {
 			h.AskStorage()

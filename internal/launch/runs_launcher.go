@@ -1,7 +1,6 @@
 package launch
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"math/big"
@@ -9,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/treecache/internal/job"
@@ -22,6 +22,8 @@ const (
 	entered, left stage = "entered", "left"
 	// checked answers checkUp, with its number and then as polled does.
 	checked stage = "checked"
+	// wantsCheck asks for checks up to the number in its detail.
+	wantsCheck stage = "wants"
 	// These give the ID of a run on the host. isClosedTo answers the second.
 	runBegan, runEnding stage = "began", "ending"
 )
@@ -33,13 +35,15 @@ const settleTime = 200 * time.Millisecond
 type runDesk struct {
 	book runBook
 
+	// checks counts those that have begun. They run one at a time, under checking, which also guards checkBegan.
+	checks     atomic.Int64
+	checking   sync.Mutex
+	checkBegan time.Time
+
 	mu    sync.Mutex // guards the rest
 	hosts map[string]*hostNews
 	// said has the last word on each run, as overseer.failing does.
 	said map[job.RunID]bool
-	// checks counts those that have been asked for. The last is sent at checkDue.
-	checks   int
-	checkDue time.Time
 }
 
 // hostNews is what a runDesk knows of a host.
@@ -95,11 +99,7 @@ func (f *Fleet) takeRuns() error {
 		}
 	}
 	return serveRuns(f.launcherDir(), &f.runs.book, func(id job.RunID, launches bool) (end func()) {
-		since := 0
-		if !launches {
-			since = f.checkHosts()
-		}
-		return func() { f.judgeRun(id, since) }
+		return func() { f.judgeRun(id, launches) }
 	})
 }
 
@@ -158,11 +158,16 @@ func (f *Fleet) judgeForRuns(m message) bool {
 		f.runs.update(m.host, func(h *hostNews) { delete(h.hosting, job.Runs(first)) })
 	case checked:
 		f.runs.update(m.host, func(h *hostNews) { h.checked, h.trouble, h.gone = max(number, h.checked), rest, false })
+		if rest != "" {
+			f.verdict.noteGap(m.host, rest)
+		}
+	case wantsCheck:
+		go f.checkUpTo(number)
 	case runBegan:
 		f.runs.book.add(id, func(failure string) { f.sayOfRun(id, true, failure) })
 	case runEnding:
 		go func() {
-			f.judgeRun(id, 0)
+			f.judgeRun(id, true)
 			f.runs.book.remove(id)
 			f.sayOfRun(id, false, "")
 		}()
@@ -185,79 +190,77 @@ func (f *Fleet) blame(runs job.Runs, host, why string) {
 	f.sayOfRun(launchersRun, len(f.command) > 0, "")
 }
 
-// checkHosts has every agent send a checked message soon, and returns its number. Runs share one, so that
-// the launcher gets no more than 20,000 answers a second.
-func (f *Fleet) checkHosts() (number int) {
-	const eachHost = 50 * time.Microsecond
+// checkUpTo returns once the check with that number is over. Runs share checks, so that
+// the launcher gets no more than 20,000 answers a second, and its bulletin grows slowly.
+func (f *Fleet) checkUpTo(last int) {
+	const eachHost, shortest = 50 * time.Microsecond, 50 * time.Millisecond
 	d := &f.runs
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if time.Until(d.checkDue) <= 0 {
-		wait := max(time.Until(d.checkDue.Add(time.Duration(len(f.hosts))*eachHost)), 0)
-		d.checks, d.checkDue = d.checks+1, time.Now().Add(wait)
-		next := d.checks
-		time.AfterFunc(wait, func() { f.bulletin.post(checkUp, next, "") })
+	d.checking.Lock()
+	defer d.checking.Unlock()
+	for int(d.checks.Load()) < last && !f.isStopping() {
+		time.Sleep(max(time.Duration(len(f.hosts))*eachHost, shortest) - time.Since(d.checkBegan))
+		d.checkBegan = time.Now()
+		f.check(int(d.checks.Add(1)))
 	}
-	return d.checks
 }
 
-// judgeRun returns once all errors of a run have been heard of. It fails the run for any host that cannot vouch for it.
-//
-// A host's news comes in order, so one that has told of the end of the run's ranks has no more to say. But if its ranks
-// need not be wrapped, since is the number of a check at its start, and every host in use that answered that is asked.
-func (f *Fleet) judgeRun(id job.RunID, since int) {
-	d := &f.runs
-	isDecided := func() bool { _, failed := d.book.state(id); return failed || f.isStopping() }
+// check has every host say whether it still has its mount. A silent one is asked afresh, and is then not waited for again until it speaks.
+func (f *Fleet) check(number int) {
+	f.bulletin.post(checkUp, number, "")
+	isDue := func(h hostNews) bool { return h.checked < number && !h.gone }
 	awaited := f.hosts
-	within(settleTime, func() bool {
-		awaited = d.where(awaited, func(h hostNews) bool { return h.hosts(id) })
-		return len(awaited) == 0
+	awakeWithin(stopTime, func() bool {
+		awaited, _ = f.tracker.sift(f.runs.where(awaited, isDue), listening)
+		return len(awaited) == 0 || f.isStopping()
 	})
-	concerned := d.where(f.hosts, func(h hostNews) bool { return h.hosts(id) })
-	var outOfTouch []string
-	if since > 0 {
-		concerned = append(concerned, d.where(f.verdict.usedHosts(), func(h hostNews) bool { return h.checked >= since && h.trouble == "" && !h.hosts(id) })...)
-		_, outOfTouch = f.tracker.partition(listening)
-		outOfTouch = slices.DeleteFunc(outOfTouch, func(host string) bool {
-			return f.tracker.reservationOf(host).RelayPort == 0 || slices.Contains(concerned, host)
-		})
-		outOfTouch = d.where(outOfTouch, func(h hostNews) bool { return !h.gone })
+	if silent := f.runs.where(f.hosts, isDue); !f.isStopping() {
+		forEach(silent[:min(len(silent), mostRejoined)], func(host string) { f.checkAfresh(host, number) })
 	}
-	if len(concerned)+len(outOfTouch) == 0 || isDecided() {
+	failure := ""
+	if err := f.gapFailure(); err != nil {
+		failure = err.Error()
+	}
+	f.bulletin.post(checkedAll, number, failure)
+}
+
+// checkAfresh gets a host's answer to a check by a new connection.
+func (f *Fleet) checkAfresh(host string, number int) {
+	found := f.askAfresh(host, newsWord, func(m message) {
+		if _, trouble, _ := strings.Cut(m.detail, " "); m.stage == checked {
+			m.detail = fmt.Sprint(number, " ", trouble)
+		}
+		f.judge(m)
+	})
+	var gone bool
+	f.runs.update(host, func(h *hostNews) { h.gone = h.checked < number; gone = h.gone })
+	if gone && found == responsive && !f.isStopping() {
+		f.verdict.noteGap(host, upWithoutCache)
+	}
+}
+
+// judgeRun returns once all errors of a run have been heard of. It fails the run for any host that was lost under its wrapped ranks.
+//
+// A host's news comes in order, so one that has told of the end of the run's ranks has no more to say. But unless its
+// command launches them all, a run may have used any host. Then all are asked, and it fails for any gap.
+func (f *Fleet) judgeRun(id job.RunID, launches bool) {
+	d := &f.runs
+	hosting := f.hosts
+	within(settleTime, func() bool {
+		hosting = d.where(hosting, func(h hostNews) bool { return h.hosts(id) })
+		return len(hosting) == 0
+	})
+	hosting = d.where(f.hosts, func(h hostNews) bool { return h.hosts(id) })
+	if _, failed := d.book.state(id); failed || launches && len(hosting) == 0 {
 		return
 	}
-
-	number := f.checkHosts()
-	isSilent := func(h hostNews) bool { return h.checked < number }
-	awaited = concerned
-	awakeWithin(stopTime, func() bool {
-		awaited, _ = f.tracker.sift(d.where(awaited, isSilent), listening)
-		return len(awaited) == 0 || isDecided()
-	})
-	if silent := append(d.where(concerned, isSilent), outOfTouch...); !isDecided() {
-		var asking sync.WaitGroup
-		for _, host := range silent[:min(len(silent), mostRejoined)] {
-			asking.Go(func() { f.askAfresh(host, number) })
-		}
-		asking.Wait()
-	}
-	if lost := d.where(concerned, func(h hostNews) bool { return isSilent(h) || h.trouble != "" }); len(lost) > 0 && !isDecided() {
+	number := int(d.checks.Load()) + 1
+	f.checkUpTo(number)
+	lost := d.where(hosting, func(h hostNews) bool { return h.checked < number || h.trouble != "" })
+	switch gap := f.gapFailure(); {
+	case f.isStopping():
+	case len(lost) > 0:
 		d.book.fail(f.lostInUse(lost[0]).Error(), id)
-	}
-}
-
-// askAfresh gets a host's answer to a check by a new connection.
-func (f *Fleet) askAfresh(host string, number int) {
-	ctx, cancel := context.WithTimeout(context.Background(), stopTime)
-	defer cancel()
-	news := f.transport.rejoin(ctx, f, host, newsWord)
-	f.runs.update(host, func(h *hostNews) { h.gone = true })
-	for line := range strings.Lines(string(news)) {
-		if m, ok := tagOf(f.Dir).parse(strings.TrimSpace(line)); ok {
-			if _, trouble, _ := strings.Cut(m.detail, " "); m.stage == checked {
-				m.detail = fmt.Sprint(number, " ", trouble)
-			}
-			f.judge(m)
-		}
+	case gap != nil && !launches:
+		d.book.fail(gap.Error(), id)
 	}
 }

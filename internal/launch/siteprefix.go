@@ -110,7 +110,7 @@ func (f *Fleet) takeSitePrefix(spec *job.Spec) {
 func (f *Fleet) giveBack(last word, patience time.Duration) error {
 	silent, began := f.poll(), time.Now()
 	f.awaitLeftovers()
-	err := f.dismiss(silent, last)
+	f.dismiss(silent, last)
 	for end := time.Now().Add(max(patience-time.Since(began), exitGrace)); ; time.Sleep(exitGrace / 5) {
 		if objection := handover.Finish(idOf(f.Dir)); objection == nil {
 			f.awaitAgents()
@@ -120,7 +120,7 @@ func (f *Fleet) giveBack(last word, patience time.Duration) error {
 			break
 		}
 	}
-	return f.conclude(err)
+	return f.conclude()
 }
 
 // idOf returns the handover's name for the launch that has dir.

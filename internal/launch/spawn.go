@@ -138,6 +138,13 @@ func (f *Fleet) track(m message) (lost bool) {
 
 // handle acts on a host's message.
 func (f *Fleet) handle(m message) {
+	switch {
+	case f.isStopping():
+	case m.stage == failed: // only a host that is up can say so
+		f.verdict.noteGap(m.host, upWithoutCache+" ("+m.detail+")")
+	case m.stage == ready && f.serving.Load() && !f.settings.AllWrapped:
+		f.verdict.noteGap(m.host, joinedLate)
+	}
 	if f.judge(m) || !f.track(m) {
 		return
 	}

@@ -49,18 +49,23 @@ func (v *verdict) harm() error {
 	return v.first
 }
 
+// These are gaps.
+const upWithoutCache, joinedLate = "was up without its cache", "joined the cache late"
+
 func (v *verdict) noteGap(host, what string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if !v.callsWait {
-		v.gap = cmp.Or(v.gap, host+" "+what)
-	}
+	v.gap = cmp.Or(v.gap, host+" "+what)
 }
 
-func (v *verdict) hasGap() bool {
+// firstGap returns the gap, or "" if there is none that could mislead a process.
+func (v *verdict) firstGap() string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.gap != ""
+	if v.callsWait {
+		return ""
+	}
+	return v.gap
 }
 
 // heard returns the hosts that have answered a poll.
@@ -159,12 +164,22 @@ func (f *Fleet) lostInUse(host string) error {
 	return fmt.Errorf(jobFailed+"%s was lost while ranks were using %q there", host, f.Prefix)
 }
 
+// gapFailure returns why a command has failed whose ranks need not be wrapped, if there is a gap.
+func (f *Fleet) gapFailure() error {
+	gap := f.verdict.firstGap()
+	if gap == "" {
+		return nil
+	}
+	return fmt.Errorf(jobFailed+"%s, so a command that used %q there may have taken its files for missing", gap, f.Prefix)
+}
+
 // failure returns why the job has failed, if it has. It is for when the hosts have had their last word.
 func (f *Fleet) failure() error {
 	running, lost := f.verdict.busy()
 	if f.lastWord == stopWord {
 		lost = append(lost, running...)
 	}
+	gap := f.gapFailure()
 	f.verdict.mu.Lock()
 	defer f.verdict.mu.Unlock()
 	switch {
@@ -172,8 +187,8 @@ func (f *Fleet) failure() error {
 		return f.verdict.first
 	case len(lost) > 0:
 		return f.lostInUse(lost[0])
-	case f.verdict.gap != "" && !f.allWrapped:
-		return fmt.Errorf(jobFailed+"%s, so a command that used %q there may have taken its files for missing", f.verdict.gap, f.Prefix)
+	case gap != nil && !f.allWrapped && f.serving.Load():
+		return gap
 	case f.verdict.mute != "":
 		return fmt.Errorf(jobFailed+"there is no word from %s, where a process has used %q", f.verdict.mute, f.Prefix)
 	}
