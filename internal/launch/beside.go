@@ -11,6 +11,7 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 
+	"kestrel.example/treecache/internal/fstype"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/mounttable"
@@ -71,7 +72,7 @@ func (f *Fleet) stepCanServe(ctx context.Context, s slurm) bool {
 	if err != nil {
 		return false
 	}
-	notCache := mountinfo.FilterFunc(func(m *mountinfo.Info) (skip, stop bool) { return m.FSType == "fuse.treecache", false })
+	notCache := mountinfo.FilterFunc(func(m *mountinfo.Info) (skip, stop bool) { return fstype.Of(m.FSType).Class == fstype.Own, false })
 	own, _ := mounttable.Read(notCache) // the plan has read them
 	its, err := mounttable.Parse(table, notCache)
 	return err == nil && hasAll(its, own)

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Files of 40 KB are overwritten during the job (open with O_TRUNC) by a process of low priority on a busy core. A rank that comes
-# to one just then must get its old bytes or an error. Run as root. Needs bindfs, python3 and ext4. CONTROL=1: they are 400 KB.
+# Sparse files of 40 KB are overwritten during the job (open with O_TRUNC) by a process of low priority on a busy core. A rank that comes
+# to one just then must get its old bytes or an error. Run as root. Needs bindfs, python3 and ext4. FULL=1: they are full, and it is rare.
 TC=${TREECACHE:-${BIN:?set BIN or TREECACHE}/treecache}
 [ -n "$INSIDE" ] || INSIDE=1 exec timeout -s KILL 170 unshare --mount --net --pid --fork --kill-child --mount-proc bash "$0"
 top=$PWD d=$(mktemp -d) && chmod 755 "$d" && cd "$d" || exit 2
@@ -11,12 +11,14 @@ ip link set lo up && mount --bind passwd /etc/passwd && mount -t tmpfs x /dev/sh
 	mknod -m 666 dev/fuse c 10 229 && mount --bind dev/fuse /dev/fuse || exit 2
 as() { setpriv --reuid 4242 --regid 4242 --clear-groups env -i HOME="$d/home" PATH=/usr/bin:/bin TREECACHE_TMP_DIR="$d/tmp" "$@"; }
 await() { for _ in $(seq 600); do [ -e "$1" ] && return; sleep .05; done; echo "set-up: no $1"; exit 2; }
-size=40000; [ -z "$CONTROL" ] || size=400000
+size=40000; [ -z "$FULL" ] || size=400000
 as python3 - $size <<'P' || exit 2
 import os, sys
 for i in range(3000):
     os.makedirs(f"disk/d{i % 200}/{i}")
-    with open(f"disk/d{i % 200}/{i}/f", "wb") as f: f.write(b"o" * int(sys.argv[1]))
+    with open(f"disk/d{i % 200}/{i}/f", "w+b") as f:
+        if int(sys.argv[1]) > 40000: f.write(b"o" * int(sys.argv[1]))
+        else: f.truncate(40000); f.read()
 P
 sync -f disk; bindfs disk fs || exit 2
 sleep 2; cd home; head -c 8 /dev/zero >at; chown 4242 at
