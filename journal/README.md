@@ -26,7 +26,6 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | one suggested line that covers what is left | not measured | `TestALaunchPrintsOneLineThatLeavesNothingOnStorage`, check in find_test.go | [only-the-program](only-the-program.md) |
 | `srun`, `mpiexec` and `mpirun` shims | a script's ranks are cached | `TestACondaEnvironmentIsFoundAndNeedsNoNamespace` | [finding-software](finding-software.md) |
 | `sbatch` and `qsub` shims, with a flag | a submitted job gets real search paths; not measured | `TestASubmittedJobGetsRealSearchPaths` | [finding-software](finding-software.md) |
-| `--exclude` as a symlink to storage | a directory stays live even from `__file__` | `TestWhatIsExcludedFromAProjectIsRealEvenFromItsOwnPath` | [installed-only](installed-only.md) |
 | the bind in a namespace, its guard and outage watch | not measured again | e2e/inplace_test.go, e2e/outage_test.go | [guarded-bind](guarded-bind.md) |
 | sampling what ranks read around the cache | the report's `bypassed` row; not measured | `TestTheReportNoticesManySmallFilesReadAroundTheCache` | [report](report.md) |
 | **Errors** | | | |
@@ -174,7 +173,6 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | spinners keep a searcher's cores awake | a snapshot's first launch: 18.6 to 17.3 s on one node, and 35.6 to 30.9 on four | `TestCoresAreKeptAwakeOnAPlannedHostButNeverByLocal`, `TestNoMoreCoresAreKeptAwakeThanThereAreRanks` | [node-costs](node-costs.md) |
 | a filter answers misses | 0.7 CPU seconds of 18.7 | `TestAFilterRulesOutOnlyWhatItsListingDoes` | [node-costs](node-costs.md) |
 | the warmer keeps directories open | a later launch: 10.5 to 9.4 s | `TestANamerOpensEachDirectoryOnceAndOnlySoMany` | [node-costs](node-costs.md) |
-| an overlay for over 8 Python ranks | 3 s for 100 ranks, on an earlier build | `TestRanksInPlaceAskTheFrontNothingTwice` | [unpacking](unpacking.md), [unknown-misses](unknown-misses.md) |
 | a rank at a gate hurries its step | a second launch on a large node: 6.8 to 6.1 s | `TestARankAtAGateHurriesThatStepAndNoOther` | [trace-in-steps](trace-in-steps.md) |
 
 ## Storage and its proofs
@@ -242,6 +240,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [ledger-review](ledger-review.md) | What did a second reader find in the ledger, `du` and huge listings? | the same |
 | [arena](arena.md) | How does nothing wait on a disk? | |
 | [room](room.md) | What gives way when the caches are full? | keepers that pace readers; extra copies |
+| [quota](quota.md) | How does a launch memory learn its quota? | a probe each time that it grew |
 | [streams](streams.md) | What does a streamed byte cost? | TLS for data; the pager's own detector |
 | [shard-edges](shard-edges.md) | Why were the chunks where shards meet fetched twice? | |
 | [weak-uplinks](weak-uplinks.md) | What do very uneven uplinks cost? | |

@@ -157,7 +157,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients2-nested-link-freezes-source`](clients2-nested-link-freezes-source.md) | With no flag, the user's source was frozen if its symlink lay deeper in site-packages |
 | fixed | [`clients2-new-env-runs-base-python`](clients2-new-env-runs-base-python.md) | A step in a new environment under conda's `envs` ran the base's Python |
 | fixed | [`steps2-link-climbs-after-link`](steps2-link-climbs-after-link.md) | A symlink that passes through another and then climbs past / is a false "not found" |
-| open | [`excluded-directory-is-skipped`](excluded-directory-is-skipped.md) | By the prefix, a directory that `--exclude` names is a symlink, which `find` and `os.walk` do not enter |
+| refused | [`excluded-directory-is-skipped`](excluded-directory-is-skipped.md) | By the prefix, a directory that `--exclude` names is a symlink, which `find` and `os.walk` do not enter |
 | open | [`path-climbs-out-of-prefix`](path-climbs-out-of-prefix.md) | A path with more `..` than its directory is deep climbs out of the prefix, and is "not found" |
 | open | [`launch4-rank-finds-shim-for-srun`](launch4-rank-finds-shim-for-srun.md) | With a tree in place, the path that a rank finds for `srun` fails in a job that it submits |
 | open | [`centre-trap-invents-top-name`](centre-trap-invents-top-name.md) | Before a job's cache has started, any name directly under `/treecache` can look like a directory |
@@ -531,8 +531,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`prune-misses-passing-link`](prune-misses-passing-link.md) | `prune` removed a version that a second link had just left |
 | fixed | [`tools-prune-takes-months-for-minutes`](tools-prune-takes-months-for-minutes.md) | `--older-than 6M` was read as six minutes |
 | fixed | [`first-two-saves-miss-each-other`](first-two-saves-miss-each-other.md) | A slow first save undid a later one |
-| open | [`memory-probe-takes-quota`](memory-probe-takes-quota.md) | A launch memory's probe takes nearly all of a quota for an instant |
-| open | [`cp-destroys-current-version`](cp-destroys-current-version.md) | The superuser's `cp backup FILE` overwrites the current version |
+| fixed | [`memory-probe-takes-quota`](memory-probe-takes-quota.md) | A launch memory's probe takes nearly all of a quota for an instant |
+| limit | [`cp-destroys-current-version`](cp-destroys-current-version.md) | The superuser's `cp backup FILE` overwrites the current version |
 | fixed | [`tools-restore-then-save-locks-out-group`](tools-restore-then-save-locks-out-group.md) | A save after FILE was removed made a shared snapshot private |
 
 ### The exit status is wrong
@@ -607,7 +607,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`unlisted-scheduler-finds-no-files`](unlisted-scheduler-finds-no-files.md) | Under a scheduler that treecache does not know, ranks on other hosts find no input, and `run` says that the cache was used and exits 0 |
 | fixed | [`slurm-path-search-differs`](slurm-path-search-differs.md) | `srun bin/solver` runs another program under treecache than without it |
 | fixed | [`user-editable-package-loses-git`](user-editable-package-loses-git.md) | With `--software .`, a package from `pip install -e` no longer finds its git repository, so the job records no commit |
-| open | `front-locks-not-shared-on-node` | Two processes of one node both get an exclusive lock on the same cached file |
+| fixed | [`front-locks-not-shared-on-node`](front-locks-not-shared-on-node.md) | Two processes of one node both get an exclusive lock on the same cached file |
 
 ### An NFS client's cache is taken for storage
 
@@ -839,7 +839,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`core-swap-then-new-name-mixes`](core-swap-then-new-name-mixes.md) | On FUSE, a huge directory that was swapped and then gained a name gave a mixture of both versions |
 | fixed | [`core-versioned-sys-path-loads-wrong-module`](core-versioned-sys-path-loads-wrong-module.md) | A rank imported another module if what it had added to `sys.path` had a dot in its name |
 | fixed | [`dot-on-path-refuses-srun-export`](dot-on-path-refuses-srun-export.md) | Since 1afbab37, srun build/solver is refused with . on PATH under sbatch --export=ALL,X=1 |
-| open | [`exclude-among-input-ignored`](exclude-among-input-ignored.md) | `--exclude` does nothing for a directory beside the code that also lies among input |
+| refused | [`exclude-among-input-ignored`](exclude-among-input-ignored.md) | `--exclude` does nothing for a directory beside the code that also lies among input |
 | fixed | [`exclude-hides-input-from-walk`](exclude-hides-input-from-walk.md) | Since 1afbab37, a walk of cached input passes over a directory of --exclude, and the job exits 0 |
 | fixed | [`exclude-twice-by-link-stops-mount`](exclude-twice-by-link-stops-mount.md) | Since 1afbab37, the cache cannot start if one --exclude leads by a symlink into another |
 | open | [`exec-joins-earlier-job-long-before-its-node`](exec-joins-earlier-job-long-before-its-node.md) | With one's own launcher, a rank that comes over 3 s before its node is served by the previous job's node |
@@ -884,7 +884,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`tools-launch-meets-save-not-found`](tools-launch-meets-save-not-found.md) | On FUSE storage, a launch that starts just as a save replaces FILE fails with "no such file or directory" |
 | fixed | [`tools-new-files-hide-purge`](tools-new-files-hide-purge.md) | A purged tree replaced its snapshot if it had gained files since |
 | fixed | [`tools-prune-by-dotdot-misses-keep-links`](tools-prune-by-dotdot-misses-keep-links.md) | `prune $PWD/../env.snap` removed a version that another link kept |
-| open | [`tools-prune-misses-launch-from-read-only-mount`](tools-prune-misses-launch-from-read-only-mount.md) | `prune` removes the version that its user has just launched from, if the job's node mounts that storage read-only |
+| refused | [`tools-prune-misses-launch-from-read-only-mount`](tools-prune-misses-launch-from-read-only-mount.md) | `prune` removes the version that its user has just launched from, if the job's node mounts that storage read-only |
 | fixed | [`tools-rollback-undoes-sharing-choice`](tools-rollback-undoes-sharing-choice.md) | After a rollback, a plain save undid `--public=false` or `--public` |
 | fixed | [`tools-save-through-alias-skips-guards`](tools-save-through-alias-skips-guards.md) | A save to a symlink to a snapshot's name replaced it even with an empty tree |
 | fixed | [`tools-slow-prune-removes-rolled-back-version`](tools-slow-prune-removes-rolled-back-version.md) | A `prune` that waited for a hung link removed the version that FILE was rolled back to meanwhile |
@@ -903,7 +903,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients-one-node-term-trap-gets-no-cache`](clients-one-node-term-trap-gets-no-cache.md) | In a batch job of one node, a `treecache run` in the script's SIGTERM trap no longer starts, so its work is not saved |
 | fixed | [`clients-start-exclude-hides-input`](clients-start-exclude-hides-input.md) | After `start --software . --exclude DIR`, a step's walk of its input passes over DIR, and the job exits 0 |
 | fixed | [`denied-root-in-a-stall`](denied-root-in-a-stall.md) | Healthy nodes got `EIO` if storage stalled while it denied reads to the root alone |
-| open | [`exclude-below-sibling-is-read-only`](exclude-below-sibling-is-read-only.md) | `--software src --exclude out/run1` leaves that directory read-only, and the job fails |
+| refused | [`exclude-below-sibling-is-read-only`](exclude-below-sibling-is-read-only.md) | `--software src --exclude out/run1` leaves that directory read-only, and the job fails |
 | open | [`failing-root-in-a-stall`](failing-root-in-a-stall.md) | Healthy nodes get `EIO` if the root node's mount fails while storage stalls for 10 s |
 | open | [`far-script-run-misses-killed-agent`](far-script-run-misses-killed-agent.md) | After start, a script's run on another node exits 0 though its rank lost all input when that node's agent was killed |
 | open | [`far-script-run-misses-mount-lost-between-steps`](far-script-run-misses-mount-lost-between-steps.md) | After `start`, a script's `run` on another node misses a mount that is lost between its steps |
@@ -943,3 +943,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`overlapping-ranges-spend-all-fetches`](overlapping-ranges-spend-all-fetches.md) | A chunk and its pieces, read side by side, spent all three fetches at once |
 | fixed | [`tiny-caches-passes-deadline`](tiny-caches-passes-deadline.md) | A call took over 30 s while roots were struck and tiny caches fetched again |
 | fixed | [`starter-leaves-its-directory`](starter-leaves-its-directory.md) | A job that ended just after its automatic cache had started left a directory in `/tmp` |
+| fixed | [`git-takes-files-for-changed`](git-takes-files-for-changed.md) | `git describe --dirty` fails beside `__file__` in a repository with LFS, and the job exits 0 |
+| limit | [`git-fails-in-fresh-lfs-clone`](git-fails-in-fresh-lfs-clone.md) | `git describe --dirty` fails under the prefix in a fresh clone with LFS |
+| fixed | [`order-file-with-cr-loses-lines`](order-file-with-cr-loses-lines.md) | An order file with bare CR line ends keeps only its first line |
+| limit | [`probe-refuses-other-jobs-write`](probe-refuses-other-jobs-write.md) | A launch's probe of the quota can refuse a write of the same user's outside that launch |

@@ -1,8 +1,8 @@
 # `--exclude` does nothing for a directory beside the code that also lies among input
-Case: `exclude-among-input-ignored`. Group: `past-the-cache`. Status: open.
+Case: `exclude-among-input-ignored`. Group: `past-the-cache`. Status: refused.
 
 **Found by** the developer (a model) who fixed [`user-exclude-ignored`](user-exclude-ignored.md), of which it is the rest. It showed in the one run made.
 
-**Why it is open.** A symlink there was tried, and [hid input from walks](exclude-hides-input-from-walk.md).
+**Tried and wrong.** A symlink there [hid input from walks](exclude-hides-input-from-walk.md).
 
-**Test.** `testbed/known/testdata/exclude-among-input-ignored.sh`.
+**Now** the launch is refused, and says to drop the flag and write by an ordinary path. See [the rule](excluded-directory-is-skipped.md#the-rule).

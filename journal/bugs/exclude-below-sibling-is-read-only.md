@@ -1,5 +1,5 @@
 # `--software src --exclude out/run1` leaves that directory read-only, and the job fails
-Case: `exclude-below-sibling-is-read-only`. Group: `later`. Status: open.
+Case: `exclude-below-sibling-is-read-only`. Group: `later`. Status: refused.
 
 It began with 09074711, and 3cbe8d6 has it too. That fix stays, since it ends [a silent loss of input](clients-start-exclude-hides-input.md), and this failure is loud.
 
@@ -13,4 +13,4 @@ It began with 09074711, and 3cbe8d6 has it too. That fix stays, since it ends [a
 
 **Cause.** `excludeBeside` now wants the exclusion's own parent to hold a named tree.
 
-**Fix to try.** Narrow it only for `start`, whose later commands are unknown. A single `run` already leaves out the input on its line.
+**Now** the launch is refused, and says to drop the flag and write by an ordinary path. See [the rule](excluded-directory-is-skipped.md#the-rule).
