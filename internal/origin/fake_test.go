@@ -285,4 +285,8 @@ func (f *fake) MountOf(name string) string {
 func (f *fake) ChunksPerRequest(string) uint32 { return 1 }
 func (f *fake) Spent(item.Key) int             { return f.planned }
 func (f *fake) ProvesInTurn(string) bool       { return true }
-func (f *fake) Lacks(name string) bool         { return name == "/login" }
+func (f *fake) ChecksWays(string) bool         { return false }
+
+func (f *fake) Check(context.Context, storage.Round) func(storage.Way) error { return nil }
+
+func (f *fake) Lacks(name string) bool { return name == "/login" }

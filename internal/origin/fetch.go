@@ -51,6 +51,10 @@ type fetch struct {
 	page uint32
 	// turn is set once it has joined the queue.
 	turn *turn
+	// leaveLane gives up its place in its directory's lane, if it still has one.
+	leaveLane func()
+	// checker, if set, has its answer wait for a round.
+	checker storage.Checker
 	// suffices, if set, is given storage's answer, and reports whether that need not be cached.
 	suffices func(item.Answer) bool
 }
@@ -144,24 +148,30 @@ func (r *Root) fromStorage(ctx context.Context, f *fetch) error {
 		return err
 	}
 
-	leaveLane, err := r.enterLane(ctx, f)
-	defer leaveLane()
+	f.leaveLane, err = r.enterLane(ctx, f)
+	defer f.leaveLane()
 	if err != nil {
 		return err
 	}
 	if err := r.awaitTurn(ctx, f); err != nil {
 		return err
 	}
-	defer f.turn.leave()
+	defer func() { f.turn.leave() }() // it may have another by then
 	endRead, err := r.beginRead(f)
 	defer endRead()
 	if err != nil {
 		return err
 	}
-	buf := buffer.Get()
-	defer buf.Release()
-	answer, err := r.readGranted(f, buf[:])
-	leaveLane()
+	var buf []byte // none for an answer that waits, since storage then makes one of the content's size
+	if r.joinsRounds(f) {
+		f.checker = func(way storage.Way, bytes int) error { return r.awaitRound(ctx, f, way, bytes) }
+	} else {
+		pooled := buffer.Get()
+		defer pooled.Release()
+		buf = pooled[:]
+	}
+	answer, err := r.readGranted(f, buf)
+	f.leaveLane()
 	if errors.Is(err, ledger.ErrSpent) {
 		if r.overlapping(f.key) > f.overlapped { // it can be made from the item that took its last fetch
 			return ledger.ErrConflict
@@ -279,6 +289,9 @@ func (r *Root) prepareEntry(ctx context.Context, f *fetch) error {
 // read asks storage for f's answer, which for a listing is its last page. The read of an
 // entry calls permit before it goes beyond attributes.
 func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() error) (item.Answer, error) {
+	if f.checker != nil {
+		ctx = storage.WithChecker(ctx, f.checker)
+	}
 	switch {
 	case isRange(f.key):
 		return r.Storage.Range(storage.WithTurn(ctx, f.turn), f.key, f.base, buf)

@@ -44,8 +44,10 @@ type check struct {
 	run   *run
 	index int
 	taken bool
-	// asked is set if it is asked with all urgency, and happens when storage has answered.
+	// asked is set if it is asked with all urgency, and happens when the answer is proved.
 	asked *event
+	// answered happens when storage has nothing more to do for it but look at the directories above.
+	answered event
 }
 
 func (c *check) key() item.Key { return c.run.Questions[c.index] }
@@ -117,27 +119,19 @@ func (r *Root) hire(p *prover, most int) {
 	}
 }
 
-// work makes c, and goes on to whichever check is due next, while storage has room for this worker.
+// work begins c, and makes way for whichever check is due next once storage has answered it.
 func (r *Root) work(p *prover, c *check, line *scheduled[*check]) {
-	for line != nil {
-		r.check(p, c, item.Ahead)
-		most := r.checkers()
-		p.mu.Lock()
-		p.schedule.giveBack(line)
-		if line = nil; p.workers <= most && r.Ledger.Leading() {
-			c, line = p.schedule.take()
-		}
-		if line == nil {
-			p.workers--
-		}
-		r.hire(p, most)
-		p.mu.Unlock()
-	}
+	r.begin(p, c, item.Ahead)
+	most := r.checkers()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.schedule.giveBack(line)
+	p.workers--
+	r.hire(p, most)
 }
 
-// check asks storage c's question, unless another task has begun to. After a failure the name counts as changed,
-// so whoever needs it asks for it alone.
-func (r *Root) check(p *prover, c *check, urgency item.Urgency) {
+// begin starts c, unless another task has, and returns once storage has answered it. It may then still wait for a round.
+func (r *Root) begin(p *prover, c *check, urgency item.Urgency) {
 	p.mu.Lock()
 	taken := c.taken
 	if c.taken = true; !taken && urgency == item.Demand {
@@ -147,6 +141,16 @@ func (r *Root) check(p *prover, c *check, urgency item.Urgency) {
 	if taken {
 		return
 	}
+	r.Scheduler.After(0, func() {
+		defer c.answered.fire(nil)
+		r.check(p, c, urgency)
+	})
+	_ = r.await(r.ctx, &c.answered)
+}
+
+// check asks storage c's question. After a failure the name counts as changed,
+// so whoever needs it asks for it alone.
+func (r *Root) check(p *prover, c *check, urgency item.Urgency) {
 	f := &fetch{key: c.key(), urgency: urgency}
 	unchanged := false
 	if f.key.Kind == item.KindStat {
@@ -216,7 +220,7 @@ func (r *Root) hurryOn(p *prover, ended int) {
 		c := p.hurried[0]
 		p.hurried = p.hurried[1:]
 		r.Scheduler.After(0, func() {
-			r.check(p, c, item.Demand)
+			r.begin(p, c, item.Demand)
 			r.hurryOn(p, 1)
 		})
 	}
@@ -224,7 +228,15 @@ func (r *Root) hurryOn(p *prover, ended int) {
 
 // checkOf returns the check that stands for a stat, or nil.
 func (r *Root) checkOf(key item.Key) *check {
-	if p := r.prover.Load(); p != nil && key.Kind == item.KindStat {
+	if key.Kind == item.KindStat {
+		return r.questionOf(key)
+	}
+	return nil
+}
+
+// questionOf returns the check that asks for key, or nil.
+func (r *Root) questionOf(key item.Key) *check {
+	if p := r.prover.Load(); p != nil {
 		return p.checks[key]
 	}
 	return nil

@@ -54,6 +54,8 @@ type queue struct {
 	unhurried *window.Window
 	// kept is the bytes that keepers have confirmed.
 	kept int64
+	// unchecked is the weight of the answers that wait for rounds, which may be up to mostUnchecked.
+	unchecked, mostUnchecked int64
 	// stats counts those that were timed, and statTime sums the time of each
 	// over the number of fetches that shared it.
 	stats    int
@@ -85,7 +87,8 @@ type fileSystem struct {
 	// served is the resource of the latest demand to be admitted.
 	served resource
 	// watched says that a timer is set.
-	watched bool
+	watched   bool
+	gathering gathering
 }
 
 func newQueue(c Config) *queue {
@@ -96,12 +99,13 @@ func newQueue(c Config) *queue {
 		tolerance = 1.0 / 6
 	}
 	return &queue{
-		scheduler: c.Scheduler,
-		memory:    max(c.MaxUnkept, c.ArenaSize),
-		calls:     window.Config{Min: 1, Max: calls, Horizon: time.Second, Target: time.Millisecond, Interval: 200 * time.Millisecond, Tolerance: tolerance},
-		reads:     window.Config{Min: 12, Max: 3 * calls, Horizon: 100 * time.Millisecond},
-		unkept:    window.New(window.Config{Min: c.MaxUnkept, Max: held, Horizon: 200 * time.Millisecond}),
-		unhurried: window.New(window.Config{Min: 8 << 20, Max: held, Horizon: time.Second}),
+		scheduler:     c.Scheduler,
+		memory:        max(c.MaxUnkept, c.ArenaSize),
+		mostUnchecked: c.MaxUnkept / 2,
+		calls:         window.Config{Min: 1, Max: calls, Horizon: time.Second, Target: time.Millisecond, Interval: 200 * time.Millisecond, Tolerance: tolerance},
+		reads:         window.Config{Min: 12, Max: 3 * calls, Horizon: 100 * time.Millisecond},
+		unkept:        window.New(window.Config{Min: c.MaxUnkept, Max: held, Horizon: 200 * time.Millisecond}),
+		unhurried:     window.New(window.Config{Min: 8 << 20, Max: held, Horizon: time.Second}),
 	}
 }
 
@@ -113,7 +117,7 @@ func (q *queue) mount(point string) *fileSystem {
 	spare.Target, spare.Interval = spare.Target/4, 0
 	fs := &fileSystem{
 		point: point, calls: window.New(q.calls), spare: window.New(spare), reads: window.New(q.reads),
-		mergeable: map[request][]*turn{}, reading: map[string]int{},
+		mergeable: map[request][]*turn{}, reading: map[string]int{}, gathering: gathering{byWay: map[storage.Way]*party{}},
 	}
 	q.mounts = append(q.mounts, fs)
 	return fs

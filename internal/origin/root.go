@@ -9,6 +9,7 @@
 //	queue.go    wait for a turn at storage (turn.go)
 //	overlap.go  let a range that shares its bytes end first
 //	grant.go    read only under the ledger's grant, which is promise 2
+//	rounds.go   wait for looks at the directories above it, where storage needs those
 //	publish.go  log what no later root may answer differently, and cache the answer
 //
 // The other files make up work of the root's own: holding ranks at the start, and
@@ -111,6 +112,8 @@ type Storage interface {
 	Probe(_ context.Context, path string, known item.Entry) error
 	Spent(item.Key) int
 	ProvesInTurn(dir string) bool
+	ChecksWays(path string) bool
+	Check(context.Context, storage.Round) (verdict func(storage.Way) error)
 	Lacks(path string) bool
 	MountOf(path string) string
 	ChunksPerRequest(path string) uint32

@@ -77,7 +77,7 @@ func (c *call) chunk(path string, file item.Entry, got *extent, size int) error 
 func (c *call) settledInPlace(h *handle) (stat, error) {
 	st, err := c.settled(h)
 	if err == nil && !slices.Contains(c.config.Checked, h.path) {
-		err = c.wayHolds(h.mount, h.path)
+		err = c.checkWay(c.wayTo(h.mount, h.path))
 	}
 	return st, err
 }
@@ -125,7 +125,7 @@ func (c *call) fill(h *handle, got *extent, size int) error {
 			return c.failed("read", h, err)
 		}
 		c.bytes.Add(int64(n))
-		c.delivered = c.delivered || n > 0
+		c.delivered, c.received = c.delivered || n > 0, c.received+n
 		got.n = from + n
 		got.ended = n == 0 || n%pageSize != 0 && !h.mount.fuse()
 	}

@@ -43,9 +43,9 @@ type EntryRequest struct {
 	Permit func() error
 }
 
-// Entry answers req. An inline file's content is read into buf.
+// Entry answers req. An inline file's content is read into buf, or if that is nil into a buffer of its own size.
 func (r *Reader) Entry(ctx context.Context, req EntryRequest, buf []byte) (item.Answer, error) {
-	q := &entryCall{call: call{Reader: r, ctx: ctx}, EntryRequest: req, content: extent{buf: buf}}
+	q := &entryCall{call: call{Reader: r, ctx: ctx}, EntryRequest: req, content: extent{buf: buf}, lent: buf != nil}
 	ruledOut := false
 	if dir, name := r.pinned.pins[path.Dir(req.Path)], path.Base(req.Path); dir.listed && IsHuge(dir.entry) && dir.entry == req.Parent {
 		row, listed := dir.names.Find(name) // the caller does not look at the listing of a huge directory
@@ -65,8 +65,8 @@ func (r *Reader) Entry(ctx context.Context, req EntryRequest, buf []byte) (item.
 		err = missing(req.Path)
 	}
 	a := item.Answer{Meta: e.Append(nil)}
-	if e.Inline {
-		a.Body = buf[:e.Size]
+	if e.Inline && err == nil {
+		a.Body = q.content.buf[:e.Size]
 	}
 	return answer(a, err)
 }
@@ -90,6 +90,8 @@ type entryCall struct {
 	ino      uint64 // whose content or target follows
 	content  extent
 	target   string
+	// lent says that content's buffer is the caller's.
+	lent bool
 }
 
 func (q *entryCall) attempt() (e item.Entry, err error) {
@@ -115,6 +117,7 @@ func (q *entryCall) attempt() (e item.Entry, err error) {
 			q.target = p.entry.Target
 			return q.withTarget(p.entry, q.dir.mount), nil
 		case ok && p.entry.Inline:
+			q.makeRoom(len(p.content))
 			q.content.n, p.entry.Inline = copy(q.content.buf, p.content), q.Inline
 			return p.entry, nil
 		case ok && p.missing() && q.Listed == nil:
@@ -125,7 +128,7 @@ func (q *entryCall) attempt() (e item.Entry, err error) {
 	h, err := q.find()
 	if miss, ok := errors.AsType[noEntry](err); ok {
 		if err = q.proveMiss(miss.errno); item.IsRefusal(err) && !errors.Is(err, unix.ESTALE) {
-			err = cmp.Or(q.wayHolds(q.dir.mount, q.dir.path), err)
+			q.way = q.wayTo(q.dir.mount, q.dir.path)
 		}
 		return e, err
 	}
@@ -274,9 +277,7 @@ func (q *entryCall) prove(h *handle) (item.Entry, error) {
 	if e, err = q.withhold(h, e, q.usedRights(e, inline)); err != nil {
 		return e, err
 	}
-	if err := q.wayHolds(h.mount, q.Path); err != nil {
-		return e, err
-	}
+	q.way = q.wayTo(h.mount, q.Path)
 	switch {
 	// A changed directory may have been open at the instant, and ranks would pass over a closed one in silence.
 	case e.IsDir() && !q.old(h.mount, e.Ctime) && !q.user.may(e, unix.X_OK):
@@ -397,6 +398,7 @@ func (q *entryCall) readContent(h *handle) (bool, error) {
 		return false, err
 	}
 	h.current = false
+	q.makeRoom(int(h.seen.Size))
 	err := q.fill(h, &q.content, int(h.seen.Size))
 	if !isDenial(err) {
 		return true, err
@@ -411,6 +413,14 @@ func (q *entryCall) readContent(h *handle) (bool, error) {
 		return false, err
 	}
 	return false, nil
+}
+
+// makeRoom sees that a buffer of the call's own holds so many bytes.
+func (q *entryCall) makeRoom(size int) {
+	if had := q.content.buf; !q.lent && len(had) < wholePages(size) {
+		q.content.buf = aligned(wholePages(size))
+		copy(q.content.buf, had)
+	}
 }
 
 // readLink reads the target of h, if it is a symlink.

@@ -125,7 +125,8 @@ func (l *lister) attempt() error {
 	l.expect(h)
 	readErr := l.read(h)
 	if readErr == nil && l.Known != nil && l.From.Offset == 0 && l.Known(l.names) {
-		return l.wayHolds(h.mount, l.path)
+		l.way = l.wayTo(h.mount, l.path)
+		return nil
 	}
 	st, err := l.fresh(h)
 	switch {
@@ -137,6 +138,7 @@ func (l *lister) attempt() error {
 	if err := l.unchanged(h, st); err != nil {
 		return err
 	}
+	l.way = l.wayTo(h.mount, l.path)
 	if isDenial(readErr) {
 		return l.denial(l.path, h, st.Entry, unix.R_OK)
 	}
@@ -151,7 +153,7 @@ func (l *lister) unchanged(h *handle, st stat) error {
 	case !l.asAtInstant(h, st, l.dir) && !h.mount.automounter():
 		return changedNames(l.path)
 	}
-	return l.wayHolds(h.mount, l.path)
+	return nil
 }
 
 // flush emits the names so far, if it is time to and they can be proved just now.
@@ -168,7 +170,7 @@ func (l *lister) flush(h *handle) error {
 	if st, err := l.fresh(h); isGone(err) {
 		return err
 	} else if err == nil {
-		if err := l.unchanged(h, st); err != nil {
+		if err := cmp.Or(l.unchanged(h, st), l.checkWay(l.wayTo(h.mount, l.path))); err != nil {
 			return err
 		}
 		if err := l.Emit(l.gathered(), l.reached); err != nil {

@@ -44,6 +44,8 @@ type quirks struct {
 
 	mu    sync.Mutex // guards hooks, and is held while one runs
 	hooks hooks
+	// beforeStat, if set, is told of each forced stat before that is answered, and may hold it up.
+	beforeStat atomic.Pointer[func(ino uint64)]
 
 	statFailuresAfterRead         atomic.Int64
 	statFailures, lostReads       atomic.Int64
@@ -163,6 +165,9 @@ func (f quirkyFS) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.
 	}
 	if _, err := os.Stat(f.disk); err != nil {
 		return fuse.ENOENT
+	}
+	if before := f.beforeStat.Load(); before != nil && f.RawFileSystem.GetAttr(cancel, in, out).Ok() {
+		(*before)(out.Ino)
 	}
 	defer f.distort(&out.Attr)
 	return f.RawFileSystem.GetAttr(cancel, in, out)

@@ -121,6 +121,10 @@ type call struct {
 	unanswered bool
 	// void says that storage has since lost the inode, so those may have been another's.
 	void bool
+	// received counts the bytes of content that it has read by itself.
+	received int
+	// way is that of the latest attempt's answer, and is checked once the attempt has released its descriptors.
+	way Way
 	// prepaid counts the operations that the budget has allowed already.
 	prepaid  int
 	backoff  time.Duration
@@ -160,7 +164,7 @@ func (c *call) run(what item.Key, attempt func() error) error {
 	}
 	if err == nil {
 		defer c.underway.enter(&c.progress, what)()
-		err = retry(attempt)
+		err = retry(c.withWay(attempt))
 	}
 	if err == nil || item.IsRefusal(err) {
 		c.underway.succeeded(what)

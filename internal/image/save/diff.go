@@ -42,7 +42,7 @@ func Diff(ctx context.Context, snapshot *image.File, storage Storage) (_ []Diffe
 	// Storage's clock is read by changing a directory on the way to these, which must not be the tree's.
 	file, _ := filepath.Abs(snapshot.Summary().File) // it has just been opened
 	pins := []string{filepath.Dir(dir), filepath.Dir(file)}
-	d := differ{source: newSource(dir, pins, storage, new(Progress)), snapshot: snapshot.Snapshot}
+	d := differ{source: newSource(ctx, dir, pins, storage, new(Progress)), snapshot: snapshot.Snapshot}
 	defer d.Close()
 	top, err := d.scan(ctx)
 	if err != nil {
@@ -58,7 +58,7 @@ func Diff(ctx context.Context, snapshot *image.File, storage Storage) (_ []Diffe
 		}
 	}
 	slices.SortFunc(d.found, func(a, b Difference) int { return strings.Compare(a.Path, b.Path) })
-	return d.found, d.unsaved, nil
+	return d.found, d.unsaved, d.checkWays(ctx)
 }
 
 type differ struct {

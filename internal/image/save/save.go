@@ -112,7 +112,7 @@ func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pins := []string{filepath.Dir(place), dir} // in this order, so that storage's clock is read outside the tree if it can be
-	src, top, err := scanAtRest(ctx, func() *source { return newSource(dir, pins, storage, progress) })
+	src, top, err := scanAtRest(ctx, func() *source { return newSource(ctx, dir, pins, storage, progress) })
 	if err != nil {
 		return nil, err
 	}
@@ -133,13 +133,15 @@ func fill(ctx context.Context, draft *versions.Draft, old *previous, dir string,
 	if marks.IgnoresCase, err = ignoresCase(dirs); err != nil {
 		return nil, err
 	}
-	if current, err := old.isCurrent(ctx, src, readers, marks, nodes, leaves); err != nil || current && draft.PreviousServes() {
-		return nodes, cmp.Or(err, errCurrent)
+	if current, err := old.isCurrent(ctx, src, readers, marks, nodes, leaves); err != nil {
+		return nil, err
+	} else if current && draft.PreviousServes() {
+		return nodes, cmp.Or(src.checkWays(ctx), errCurrent)
 	}
 	if err := (&copier{source: src, old: old, writer: writer}).copy(ctx, leaves); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(old.checkDenials(nodes), readers.checkNodes(ctx, src, leaves)); err != nil {
+	if err := cmp.Or(src.checkWays(ctx), old.checkDenials(nodes), readers.checkNodes(ctx, src, leaves)); err != nil {
 		return nil, err
 	}
 	if err := checkPurged(dir, nodes, draft.Previous, old); err != nil && !asked.Shrink {

@@ -28,19 +28,23 @@ type source struct {
 	limits   Storage
 	progress *Progress
 	// buffers has one for each call that may be under way, and so also limits them.
-	buffers chan []byte
+	buffers   chan []byte
+	unchecked unchecked
 }
 
-func newSource(dir string, pins []string, s Storage, progress *Progress) *source {
+// newSource returns one that is to be closed, and whose ctx is to end.
+func newSource(ctx context.Context, dir string, pins []string, s Storage, progress *Progress) *source {
 	config := storage.Config{Skew: s.Skew, OpsPerSecond: s.Ops}
 	config.Instant, config.Pinned = storage.Take(pins, config)
 	src := &source{
 		Reader: storage.NewReader(config),
 		dir:    dir, instant: config.Instant, limits: s, progress: progress, buffers: make(chan []byte, s.Calls),
+		unchecked: unchecked{ways: map[storage.Way]bool{}},
 	}
 	for range s.Calls {
 		src.buffers <- storage.NewBuffer()
 	}
+	go src.watchWays(ctx)
 	return src
 }
 
@@ -75,7 +79,7 @@ func (n *node) deny(what format.Denial, err error) error {
 }
 
 func (s *source) entry(ctx context.Context, req storage.EntryRequest) (item.Entry, []byte, error) {
-	a, err := s.ask(req.Path, func(buf []byte) (item.Answer, error) { return s.Entry(ctx, req, buf) })
+	a, err := s.ask(req.Path, func(buf []byte) (item.Answer, error) { return s.Entry(s.checkLater(ctx), req, buf) })
 	if err != nil {
 		return item.Entry{}, nil, err
 	}
@@ -226,7 +230,7 @@ func (s *source) list(ctx context.Context, n *node) error {
 	}
 	var names item.Listing
 	_, err := s.ask(n.path(), func([]byte) (a item.Answer, err error) {
-		names, err = s.Listing(ctx, n.path(), n.Entry)
+		names, err = s.Listing(s.checkLater(ctx), n.path(), n.Entry)
 		return a, err
 	})
 	if err != nil && n.parent == nil {

@@ -37,7 +37,7 @@ func TestASaveHoldsAllOrNothingOfAnInstallInItsTop(t *testing.T) {
 
 func TestASaveDoesNotTrustThePinOfATopThatIsChanging(t *testing.T) {
 	s := newSite(t, map[string][]byte{"f": {1}})
-	src := newSource(s.dir, []string{s.dir}, unlimited, new(Progress))
+	src := newSource(t.Context(), s.dir, []string{s.dir}, unlimited, new(Progress))
 	defer src.Close()
 	s.write("new", nil)
 	_, err := src.scan(t.Context())
@@ -48,7 +48,7 @@ func TestASaveStartsAgainIfItsTopChangedForAMoment(t *testing.T) {
 	s := newSite(t, nil)
 	starts := 0
 	src, top, err := scanAtRest(t.Context(), func() *source {
-		src := newSource(s.dir, []string{s.dir}, unlimited, new(Progress))
+		src := newSource(t.Context(), s.dir, []string{s.dir}, unlimited, new(Progress))
 		if starts++; starts == 1 {
 			s.write("new", nil)
 		}

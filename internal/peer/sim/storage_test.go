@@ -120,4 +120,8 @@ func (c storageClient) Lacks(string) bool                               { return
 func (c storageClient) MountOf(string) string                           { return "/" }
 func (c storageClient) ChunksPerRequest(string) uint32                  { return 1 }
 func (c storageClient) ProvesInTurn(string) bool                        { return false }
-func (c storageClient) Order(int64) []item.Key                          { return nil }
+func (c storageClient) ChecksWays(string) bool                          { return false }
+
+func (c storageClient) Check(context.Context, storage.Round) func(storage.Way) error { return nil }
+
+func (c storageClient) Order(int64) []item.Key { return nil }
