@@ -103,7 +103,7 @@ func (l *lister) attempt() error {
 	}
 	m := table.covering(l.path)
 	if isWaypoint(l.path, l.dir) && !l.serves(m) {
-		if l.names = l.waysOn(table, l.path); len(l.names) == 0 && l.path != "/" {
+		if l.names = l.waysOn(table, l.path); m.class == unprovable || len(l.names) == 0 && l.path != "/" {
 			return notServed(l.path, m)
 		}
 		links, err := table.linksToStorage(l.path)

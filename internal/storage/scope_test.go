@@ -78,6 +78,19 @@ func TestNoLinkLeadsRanksToTheLiveFilesOfStorageThatIsRefused(t *testing.T) {
 	assert.NoError(t, mounts.CheckServed("/absent/pool/served", false))
 }
 
+func TestRefusedStorageIsNotListedAsIfItHeldOnlyItsMounts(t *testing.T) {
+	needRoot(t)
+	s := onQuirks(t, &quirks{name: "mergerfs"})
+	s.write("a", "a", "served/hidden", "")
+	disk := onDisk(t)
+	disk.write("b", "b")
+	new(quirks).mount(t, disk.disk, s.top+"/served")
+	j := s.start()
+	_, err := j.names(s.top)
+	assertRefusal(t, unix.EIO, err)
+	j.gives("served/b", "b")
+}
+
 func TestOnlyAbsoluteLinksIntoStorageStayInside(t *testing.T) {
 	t.Parallel()
 	remote, disk := onStandIn(t), onDisk(t)

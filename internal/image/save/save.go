@@ -169,7 +169,16 @@ func locate(dir, out string) (string, string, error) {
 	if out = filepath.Join(parent, name); versions.IsAlias(out) {
 		return "", "", fmt.Errorf("%q is only a symlink to another name: save to that name, or remove the symlink", out)
 	}
-	return dir, out, cmp.Or(checkOutside(out, dir), checkOutside(versions.Dir(out), dir))
+	return dir, out, cmp.Or(checkProvable(dir), checkProvable(out), checkOutside(out, dir), checkOutside(versions.Dir(out), dir))
+}
+
+// checkProvable refuses a real path on storage that hides changes. A save could prove nothing there, and no job would read a snapshot there.
+func checkProvable(name string) error {
+	mounts, err := storage.ReadMounts()
+	if err != nil {
+		return err
+	}
+	return mounts.CheckProvable(name)
 }
 
 // checkCount refuses a tree whose manifest would be too large, before hours have gone into reading it.

@@ -100,7 +100,7 @@ func (s *source) trueEntry(ctx context.Context, req storage.EntryRequest) (item.
 	}
 	defer entered.Close()
 	if e, content, err = s.entry(ctx, req); err == nil && storage.IsPlaceholder(req.Path, e) {
-		err = fmt.Errorf("%q is not on storage that can be saved: %w", req.Path, syscall.EACCES)
+		err = cmp.Or(checkProvable(req.Path), fmt.Errorf("%q is not on storage that can be saved: %w", req.Path, syscall.EACCES))
 	}
 	return e, content, err
 }
