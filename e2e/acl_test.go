@@ -32,7 +32,7 @@ func TestInputThatIsSharedByAnACLKeepsItsModes(t *testing.T) {
 	asUser(t, treecachePath, "snapshot", "save", data, "--out", snapshot).wait(t).ok(t)
 
 	const look = `cd "$0" && stat -c '%a %u' . table tool && cat table && ./tool && [ ! -x table ]`
-	for _, flags := range [][]string{nil, {"--in-place", data}, {"--snapshot", snapshot}} {
+	for _, flags := range [][]string{nil, {"--in-place", data}, {"--snapshot", snapshot, "--in-place", data}} {
 		dir := data
 		if flags == nil {
 			dir = "{treecache}" + data

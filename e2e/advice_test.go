@@ -32,7 +32,7 @@ PYTHONPATH={treecache}$at/code treecache run --report /shared/marked -- srun pyt
 
 cd /shared/scratch/study
 treecache run -- srun python save.py 2>/shared/first
-eval "\$(sed -n '/^  treecache run/p' /shared/first)" 2>/shared/second
+treecache run \$(sed -n 's/^  add the flags: //p' /shared/first) -- srun python save.py 2>/shared/second
 cat results/x
 
 treecache run -- python /shared/driver.py 2>/shared/driver

@@ -84,8 +84,9 @@ func runCentre(t *testing.T, script string, quirks []string) centre {
 	t.Helper()
 	c := centre{shared: t.TempDir()}
 	for name, content := range map[string]string{
-		"backing/env/data": "cached\n",
-		"backing/env/show": "#!/bin/sh\necho $(hostname) $(cat /shared/storage/env/data)\n",
+		"backing/env/data":   "cached\n",
+		"backing/env/show":   "#!/bin/sh\necho $(hostname) $(cat /shared/storage/env/data)\n",
+		"bin/show-by-prefix": "#!/bin/sh\necho $(hostname) $(cat ${TREECACHE_NODE:+$TREECACHE_PREFIX/shared/storage/env/data} </dev/null)\n", // for a wrapped rank
 	} {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(c.shared, name)), 0o755))
 		require.NoError(t, os.WriteFile(filepath.Join(c.shared, name), []byte(content), 0o755))

@@ -7,8 +7,10 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,6 +21,7 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/require"
 
+	"kestrel.example/treecache/internal/image"
 	"kestrel.example/treecache/internal/status"
 	"kestrel.example/treecache/testbed/standin"
 )
@@ -137,7 +140,26 @@ func runLocal(t testing.TB, nodes int, script string, flags ...string) result {
 func startLocal(t testing.TB, state string, nodes int, script string, flags ...string) *process {
 	t.Helper()
 	args := []string{"local", "--nodes", strconv.Itoa(nodes), "--dir", state, "--cache-size", "256MiB"}
-	return startProgram(t, treecachePath, append(append(args, flags...), "--", "sh", "-c", script)...)
+	return startProgram(t, treecachePath, slices.Concat(args, alsoInPlace(flags...), []string{"--", "sh", "-c", script})...)
+}
+
+// alsoInPlace adds the --in-place that a shell's ranks need for each tree of --software and --snapshot, since the tests' user has a further group.
+func alsoInPlace(flags ...string) []string {
+	all := slices.Clone(flags)
+	for i, flag := range flags {
+		var dir string
+		switch flag {
+		case "--software":
+			dir = flags[i+1]
+		case "--snapshot":
+			info, _ := image.Describe(flags[i+1]) // the launch says what is wrong with it
+			dir = info.Dir
+		}
+		if _, err := os.Stat(dir); err == nil {
+			all = append(all, "--in-place", dir)
+		}
+	}
+	return all
 }
 
 // A cluster is a local job that runs until the test ends, for the test itself to read from.

@@ -137,9 +137,9 @@ export VIRTUAL_ENV=$at/venv PATH=$at/venv/bin:\$PATH
 treecache run -q -- srun -N1 sh -ec 'python -c "import greeting" >/dev/null; tool; chgrp project out'
 treecache run -q -- srun -N1 tool
 treecache run -q -- srun -N1 python -c pass
-export FLAGS="--software $at/tool --software $at/venv" TREECACHE_SOFTWARE=$at/code
+export FLAGS="--software $at/tool --in-place $at/venv" TREECACHE_SOFTWARE=$at/code
 IN_PLACE=1 only-root srun sh -c 'python -c "import greeting"; tool'
-treecache run -- sh -c 'ssh n3 echo ssh works >out2; cat out2'
+treecache run --in-place $at/venv -- {treecache-exec} sh -c 'ssh n3 echo ssh works >out2; cat out2'
 END`)
 	assert.Equal(t, slices.Concat(repeated([]string{"cached"}, 6), everyNode, []string{"ssh works"}), c.lines())
 	const at = `"/shared/storage/projects/me/`

@@ -194,17 +194,17 @@ func TestAHostThatCannotServeASnapshotInPlaceGivesNoRankLiveStorage(t *testing.T
 	c := inCentre(t, mountWork+`as-user sh -ec 'mkdir work/sw; echo saved >work/sw/f; echo "cat /shared/work/sw/f" >show
 	treecache snapshot save work/sw --out work/sw.snap >&2; echo changed >work/sw/f'
 on n3 mount --bind /dev/null /usr/bin/nsenter
-batch -N3 --wrap 'treecache run -q --snapshot work/sw.snap -- srun --kill-on-bad-exit=0 sh show || echo failed'`)
+batch -N3 --wrap 'treecache run -q --snapshot work/sw.snap --in-place work/sw -- srun --kill-on-bad-exit=0 sh show || echo failed'`)
 	assert.Equal(t, []string{"failed", "saved", "saved"}, c.lines())
-	assert.Regexp(t, "n3: it cannot serve .* in place", c.stderr)
+	assert.Regexp(t, "n3: .* cannot be served in place", c.stderr)
 }
 
 func TestACoverDoesNotHideAnotherLaunchsDirectoryInPlace(t *testing.T) {
 	c := inCentre(t, mountWork+`batch -N2 <<'JOB'
 `+jobHelpers+`mkdir -p work/all/part; touch work/all/part/a; echo n1 >hosts
-treecache run -q --hosts hosts --in-place work/all/part -- bash -c 'ls work/all/part; touch begun; await test -e covered; echo $(ls work/all/part); touch seen' &
+treecache run -q --hosts hosts --in-place work/all/part -- {treecache-exec} bash -c 'ls work/all/part; touch begun; await test -e covered; echo $(ls work/all/part); touch seen' &
 await test -e begun; touch work/all/part/b
-treecache run -q --in-place work/all -- bash -c 'touch covered; await test -e seen; echo $(ls work/all/part)'
+treecache run -q --in-place work/all -- {treecache-exec} bash -c 'touch covered; await test -e seen; echo $(ls work/all/part)'
 wait $!
 JOB`, "treecache")
 	assert.Equal(t, "a\na\na b\n", c.stdout)

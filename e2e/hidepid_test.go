@@ -6,12 +6,12 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// From its user namespace the script may not trace the launcher, so hidepid hides that from it.
-func TestAScriptInPlaceFindsItsShimsThoughProcHidesOtherProcesses(t *testing.T) {
+// From its user namespace the driver may not trace the launcher, so hidepid hides that from it.
+func TestADriverInPlaceFindsItsShimsThoughProcHidesOtherProcesses(t *testing.T) {
 	c := inCentre(t, `mount -o remount,hidepid=2 /proc
 batch --nodes=2 <<'END'
 #!/bin/sh
-treecache run -q --in-place /shared/storage/env -- sh -c 'srun sh -c "echo node \$TREECACHE_NODE"'
+treecache run -q --in-place /shared/storage/env -- `+driver+` sh -c 'srun sh -c "echo node \$TREECACHE_NODE"'
 END`)
 	assert.Equal(t, []string{"node 0", "node 1"}, c.lines())
 }

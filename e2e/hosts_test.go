@@ -45,7 +45,7 @@ touch go; wait $!`)
 
 func TestRanksOnOtherHostsOfAPBSJobHaveItsShim(t *testing.T) {
 	c := inCentre(t, `echo n1 n2 >hosts
-as-user PBS_JOBID=7.pbs treecache run --hosts hosts --software /shared/storage/env -- ssh n2 {treecache-exec} which qsub`)
+as-user PBS_JOBID=7.pbs treecache run --hosts hosts --in-place /shared/storage/env -- ssh n2 {treecache-exec} which qsub`)
 	assert.Contains(t, c.stdout, "/.treecache-rank/qsub")
 }
 

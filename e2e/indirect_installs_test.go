@@ -26,7 +26,7 @@ func TestAnInstallIsNoticedWhereNeitherCommandNorPathLeadsToIt(t *testing.T) {
 			treecache(t, "snapshot", "save", project, "--out", file).ok(t)
 			launch := func() string {
 				r := startProgram(t, "env", "R_LIBS="+project+"/rlib", treecachePath,
-					"local", "--nodes", "1", "--cache-size", "64MiB", "--snapshot", file, "--", project+"/train").wait(t)
+					"local", "--nodes", "1", "--cache-size", "64MiB", "--snapshot", file, "--in-place", project, "--", project+"/train").wait(t)
 				r.ok(t)
 				return r.stderr
 			}

@@ -146,7 +146,7 @@ func TestLinksInPlaceReadAndLeadAsOnStorage(t *testing.T) {
 	assert.Equal(t, c.prefix(0)+storage+"/deep/code/f", link)
 }
 
-func TestSavedSnapshotAloneIsServedAtItsOwnPath(t *testing.T) {
+func TestASnapshotIsServedAtItsOwnPathWithInPlaceAndByThePrefixOnceThatIsGone(t *testing.T) {
 	t.Parallel()
 	_, storage := writableStorage(t)
 	for _, dir := range []string{storage, t.TempDir()} {
@@ -154,7 +154,7 @@ func TestSavedSnapshotAloneIsServedAtItsOwnPath(t *testing.T) {
 		shell(t, dir, "mkdir -p a/b/tree; echo saved >a/b/tree/f")
 		treecache(t, "snapshot", "save", tree, "--out", saved).ok(t)
 		shell(t, dir, "echo live >a/b/tree/f")
-		run := []string{treecachePath, "run", "--snapshot", saved, "--", "sh", "-c", `cat "$0" ` + tree + "/f", tree + "/f"}
+		run := []string{treecachePath, "run", "--snapshot", saved, "--in-place", tree, "--", "sh", "-c", `cat "$0" ` + tree + "/f", tree + "/f"}
 		assert.Equal(t, "saved\nsaved\n", startProgram(t, run[0], run[1:]...).wait(t).ok(t))
 		shell(t, dir, "rm a/b/tree/f")
 		assert.Equal(t, "saved\nsaved\n", startProgram(t, run[0], run[1:]...).wait(t).ok(t))
@@ -178,17 +178,17 @@ func TestWithoutUserNamespacesASnapshotIsServedByThePrefix(t *testing.T) {
 	r := chrooted(`cd $1; mkdir tree; echo saved >tree/f; $0 snapshot save tree --out s >&2; echo live >tree/f
 		$0 local --nodes 1 --snapshot s -- cat $1/tree/f`)
 	assert.Equal(t, "saved\n", r.ok(t))
-	assert.Contains(t, r.stderr, "cannot be served in place: this machine refuses mounts in a user namespace")
+	assert.Contains(t, r.stderr, "only the prefix serves the snapshot of")
 
-	// A shell script could unload what has the prefix, so its search paths stay on storage.
+	// A shell script could unload what has the prefix, so the prefix cannot serve it.
 	r = chrooted(`cd /; export PYTHONPATH=$1/tree
 		$0 local -q --nodes 1 --software $1/tree -- sh -c 'echo $PYTHONPATH'`)
-	assert.Equal(t, dir+"/tree\n", r.ok(t))
-	assert.Contains(t, r.stderr, "All else is read from storage")
+	assert.Equal(t, result{"", r.stderr, 1}, r)
+	assert.Contains(t, r.stderr, "the prefix alone cannot serve")
 
 	r = chrooted(`$0 local --nodes 1 --in-place $1/tree -- echo ran`)
 	assert.Equal(t, result{"", r.stderr, 1}, r)
-	assert.Contains(t, r.stderr, "--in-place cannot be used")
+	assert.Contains(t, r.stderr, "cannot be served in place: this machine refuses mounts in a user namespace")
 }
 
 func TestALostMountStopsThatNodesRanks(t *testing.T) {
@@ -383,12 +383,12 @@ func TestAJobFailsIfStorageHasFailedAboveItsTreeInPlace(t *testing.T) {
 		assert.Equal(t, 1, r.code)
 		assert.Regexp(t, told, r.stderr)
 	})
-	t.Run("between start and stop", func(t *testing.T) {
+	t.Run("after its last step", func(t *testing.T) {
 		t.Parallel()
 		dir := t.TempDir()
 		shell(t, dir, "mkdir -p deep/env")
 		server := serveStandin(t, standin.Config{Dir: dir})
-		job := startProgram(t, "sh", "-c", `eval "$("$0" start --tmp-dir "$2" --in-place "$1")"; "$0" run -- true; echo started; read _; "$0" stop`,
+		job := startProgram(t, "sh", "-c", `exec "$0" run --tmp-dir "$2" --in-place "$1" -- sh -c '"$0" run -- true; echo started; read _; exit 0' "$0"`,
 			treecachePath, mountStandin(t, server, "node")+"/deep/env", t.TempDir())
 		job.awaitOutput(t, "started", 1)
 		server.SetMode(standin.Fail)

@@ -28,6 +28,16 @@ submit() {
 	[ "$(squeue --noheader --states=all --format=%T | sort -u)" = COMPLETED ]
 	cat /scratch/me/*/result; rm -r /scratch/me/*
 }
+# follow LOG LINE prints LINE with the changes that LOG advises.
+follow() {
+	local log=$1 line=$2 old new
+	said() { sed -n "s/^  $1: //p" $log; }
+	line=${line/treecache run/"treecache run $(said 'add the flags')"}
+	line=${line/\/bin\/cat/"$(said 'put before the program') /bin/cat"}
+	for old in srun mpirun; do line=${line/$old/"$(said 'put before the launcher') $old $(said 'give the launcher')"}; done
+	while read -r old new; do line=${line/ $old / $new }; done < <(sed -n 's/^  in place of \(.*\): /\1 /p' $log)
+	echo "$line"
+}
 `
 
 // inLargeJobsCentre is inCentre with the layout of testdata/large/centre.sh. Env is the conda environment "torch", or "".
@@ -117,8 +127,8 @@ func TestALargeLaunchForetellsItsNodesLookupsAndItsRemedyLeavesNone(t *testing.T
 		load, line, result string
 		lookups            int
 	}{
-		"srun":       {modules, "--software /sw -- srun --mpi=pmix" + solve, summed, 6},
-		"a wrapper":  {modules, "--software /sw -- mpirun nice" + solve, summed, 12},
+		"srun":       {modules, "--in-place /sw -- srun --mpi=pmix" + solve, summed, 6},
+		"a wrapper":  {modules, "--in-place /sw -- mpirun nice" + solve, summed, 12},
 		"no flag":    {conda, "-- srun python simulate.py", "simulated\n", 5},
 		"a snapshot": {conda, "--snapshot /projects/lab/env.snap -- srun python simulate.py", "simulated\n", 6},
 	} {
@@ -129,7 +139,7 @@ foretell() { sed "s|treecache run|& --dry-run --hosts <(echo 'n[1-$1]')|" $2 | u
 script 'treecache run `+launch.line+` /scratch/me/out' >typed.sh
 foretell 100 typed.sh >small
 foretell 9600 typed.sh >foretold
-script "$(sed -n '/^  treecache run/s/ --hosts [^ ]*//p' foretold)" >advised.sh
+script "$(follow foretold "$(tail -1 typed.sh)")" >advised.sh
 foretell 9600 advised.sh >followed
 cat foretold followed >&2
 submit typed --ntasks-per-node=2
@@ -152,7 +162,7 @@ func TestTheLargeJobsOfTheManualAreToldOfNoLookups(t *testing.T) {
 for job in torch srun mpirun saved; do
 	sed "s|treecache run|& --dry-run --hosts <(echo 'n[1-20000]')|" $job.sh | user env SLURM_JOB_NUM_NODES=20000 SLURM_GPUS_ON_NODE=4 bash -e
 done`)
-	assert.Equal(t, 2, strings.Count(c.stdout, `"/sw" (a mount point)`))
+	assert.Equal(t, 2, strings.Count(c.stdout, `cached in place, in a user namespace: "/sw"`))
 	assert.NotContains(t, c.stdout, "will ask storage")
 }
 
@@ -169,7 +179,7 @@ func TestALargeStepIsToldOfItsWorkingDirectory(t *testing.T) {
 script() { printf '#!/bin/bash -e\n%s\nmkdir /scratch/me/out\nexport SLURM_JOB_NUM_NODES=9600\n%s | wc -l >/scratch/me/out/result\n' '`+job.before+`' "$1"; }
 script '`+job.line+`/projects/lab/data/numbers' >typed.sh
 submit typed
-script "$(grep '^  .*srun' typed.log)" >advised.sh
+script "$(follow typed.log '`+job.line+`/projects/lab/data/numbers')" >advised.sh
 submit advised
 await clean`, job.site)
 			assert.Equal(t, "4000\n4000\n", c.stdout)

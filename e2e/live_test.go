@@ -73,7 +73,7 @@ batch --nodes=4 <<END
 FLAGS="--software $at/tool2" only-root srun solver
 treecache run -- srun -N1 ./rank
 treecache run -- srun -N1 timeout -s KILL 60 ./rank
-treecache run --software $at/tool1 --software $at/tool2 -- srun -N1 ./rank
+treecache run --in-place $at/tool1 --in-place $at/tool2 -- srun -N1 ./rank
 eval "\$(treecache start)"
 treecache run -- srun -N1 bash -c 'module unload tool2; solver'
 treecache stop
@@ -153,7 +153,7 @@ func TestAJobEndsThoughTheStorageOfItsSoftwareIsStalled(t *testing.T) {
 	t.Parallel()
 	server := serveStandin(t, standin.Config{Dir: filesNamed(t, "a")})
 	top := mountStandin(t, server, "root")
-	run := startProgram(t, "env", "PYTHONPATH="+top, treecachePath, "local", "--nodes", "1", "--no-remember", "--software", top, "--",
+	run := startProgram(t, "env", "PYTHONPATH="+top, treecachePath, "local", "--nodes", "1", "--no-remember", "--software", top, "--in-place", top, "--",
 		"sh", "-c", "cat "+top+"/a; echo ' read'; read _ || true")
 	run.awaitOutput(t, "read", 1)
 	server.SetMode(standin.Stall)

@@ -30,12 +30,12 @@ END`)
 	assert.Equal(t, 1, c.counts(t).Files["env/data"])
 }
 
-func TestOpenMPIRunsInPlaceFromAScriptThatWorksBesideTheTree(t *testing.T) {
+func TestOpenMPIRunsInPlaceFromADriverThatWorksBesideTheTree(t *testing.T) {
 	ownCores(t, 4)
 	c := inCentre(t, gather+`printf '#!/bin/sh\ncd /shared/storage\nmpirun --bind-to none python3 /shared/gather.py\n' >launch.sh; chmod +x launch.sh
 batch --nodes=4 --ntasks-per-node=2 <<'END'
 #!/bin/sh
-treecache run --in-place /shared/storage/env -- ./launch.sh
+treecache run --in-place /shared/storage/env -- `+driver+` ./launch.sh
 END`)
 	assert.Equal(t, repeated(everyNode, 2), c.lines())
 	assert.Equal(t, 1, c.counts(t).Files["env/data"])

@@ -23,7 +23,7 @@ func TestJobsThatLookAroundTheirEnvironmentAreTheSameWithAndWithoutTheCache(t *t
 	})
 	t.Run("modules", func(t *testing.T) {
 		t.Parallel()
-		compareWays(t, coherent, modules, []way{plain, noFlag, bySoftware},
+		compareWays(t, coherent, modules, []way{plain, noFlag, bySoftware, byInPlace},
 			ordinaryJob{name: "unload_in_python", want: "tool1\n"},
 			ordinaryJob{name: "purge", want: "2.0\n"},
 			ordinaryJob{name: "link", want: "tool1\n/shared/fs/sw/tool1/lib\n"},

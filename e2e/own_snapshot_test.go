@@ -21,7 +21,7 @@ func TestAJobsOwnSnapshotIsNotAlsoTakenForACentres(t *testing.T) {
 	}
 	plan, file, _ := planOnLoopback(t, 1)
 	startProgram(t, "env", append([]string{"TREECACHE_SNAPSHOTS=" + saved + "/stack:" + saved + "/other", treecachePath},
-		append(plan, "--software", top+"/sw", "--snapshot", saved+"/stack")...)...).wait(t).ok(t)
+		append(plan, "--software", top+"/sw", "--snapshot", saved+"/stack", "--in-place", top+"/sw")...)...).wait(t).ok(t)
 	spec, err := job.Load(file)
 	require.NoError(t, err)
 	require.Len(t, spec.Memory.Snapshots, 1)

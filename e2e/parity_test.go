@@ -32,11 +32,21 @@ const (
 	bySoftware way = "software"
 	byInPlace  way = "in-place"
 	bySnapshot way = "snapshot"
+	byBoth     way = "snapshot-in-place"
 )
 
-// inNamespace reports whether docs/flags.md says that ranks enter a user namespace.
-func inNamespace(l layout, w way) bool {
-	return w == byInPlace || w == bySnapshot || w == bySoftware && (l == modules || l == editable)
+// inNamespace reports whether docs/flags.md says that ranks enter a user namespace. The centre's user has a further group.
+func inNamespace(w way) bool { return w == byInPlace || w == byBoth }
+
+// isRefused reports whether docs/flags.md says that the launch stops before any rank runs.
+func (j ordinaryJob) isRefused(l layout, w way) bool {
+	switch w {
+	case byInPlace, byBoth:
+		return j.name == "sweep" // which calls start
+	case bySoftware, bySnapshot:
+		return l == modules || l == editable || j.isShell || w == bySnapshot && j.name == "pip"
+	}
+	return false
 }
 
 // An ordinaryJob is a batch script in testdata/parity/jobs.
@@ -44,6 +54,8 @@ type ordinaryJob struct {
 	name string
 	// layouts are those that it runs in, or nil for all.
 	layouts []layout
+	// isShell says that its ranks' program is a shell.
+	isShell bool
 	// want matches its output with no cache.
 	want string
 	// instead returns what matches its output where docs/flags.md says that the cache changes
@@ -54,7 +66,7 @@ type ordinaryJob struct {
 var ordinaryJobs = []ordinaryJob{
 	{name: "where", want: "storage, no namespace\n", instead: func(l layout, w way) string {
 		switch {
-		case inNamespace(l, w):
+		case inNamespace(w):
 			return "cache, namespace\n"
 		case w == noFlag && l != conda && l != venv:
 			return ""
@@ -68,17 +80,16 @@ var ordinaryJobs = []ordinaryJob{
  +2 crossed_locks_are_refused 1
  +2 output_is_on_storages_own_mount True
  +2 tools_keep_a_setgid_group see the files\n`},
-	// Its rank is a shell, for which every flag takes a namespace.
-	{name: "groups", want: "acl\nssh\ncopy project\nb.gz project\na project\nc project\n", instead: func(_ layout, w way) string {
-		return when(w != noFlag, "ssh\ncopy scientist\nb.gz scientist\na scientist\nc scientist\n")
+	{name: "groups", isShell: true, want: "acl\nssh\ncopy project\nb.gz project\na project\nc project\n", instead: func(_ layout, w way) string {
+		return when(inNamespace(w), "ssh\ncopy scientist\nb.gz scientist\na scientist\nc scientist\n")
 	}},
 	{name: "sweep", layouts: []layout{source, editable}, want: "1\n2\n3\n"},
 	{name: "unload", layouts: []layout{modules}, want: "tool2\ntool1\ntool2\n"},
-	{name: "pip", layouts: []layout{conda, venv}, want: "(conda|project)\n", instead: func(l layout, w way) string {
-		return when(inNamespace(l, w), "refused\n")
+	{name: "pip", layouts: []layout{conda, venv}, want: "(conda|project)\n", instead: func(_ layout, w way) string {
+		return when(inNamespace(w), "refused\n")
 	}},
-	{name: "copy", layouts: []layout{venv, source}, want: "word = \"hello\"\nexcluded\n"},
-	{name: "changed", layouts: []layout{source}, want: "(right or failed\n){4}", instead: func(layout, way) string {
+	{name: "copy", isShell: true, layouts: []layout{venv, source}, want: "word = \"hello\"\nexcluded\n"},
+	{name: "changed", isShell: true, layouts: []layout{source}, want: "(right or failed\n){4}", instead: func(layout, way) string {
 		return "(right or failed\n){4}status 1\n"
 	}},
 	{name: "signals", layouts: []layout{pipUser}, want: "hello\nhello\n"},
@@ -97,7 +108,7 @@ func TestOrdinaryJobsAreTheSameWithAndWithoutTheCache(t *testing.T) {
 		t.Run(string(l), func(t *testing.T) {
 			t.Parallel()
 			jobs := slices.DeleteFunc(slices.Clone(ordinaryJobs), func(j ordinaryJob) bool { return j.layouts != nil && !slices.Contains(j.layouts, l) })
-			compareWays(t, coherent, l, []way{plain, noFlag, bySoftware, byInPlace, bySnapshot}, jobs...)
+			compareWays(t, coherent, l, []way{plain, noFlag, bySoftware, byInPlace, bySnapshot, byBoth}, jobs...)
 		})
 	}
 }
@@ -105,8 +116,8 @@ func TestOrdinaryJobsAreTheSameWithAndWithoutTheCache(t *testing.T) {
 func TestCPythonsFileTestsAreTheSameWithAndWithoutTheCache(t *testing.T) {
 	needParityCentre(t)
 	const ran = `skipped \d{1,3} of 1\d{3}\n`
-	j := ordinaryJob{name: "cpython", want: ran, instead: func(l layout, w way) string {
-		return when(inNamespace(l, w), ran+`failed \S+test_chown_gid\nfailed \S+test_chown_without_permission\n`)
+	j := ordinaryJob{name: "cpython", want: ran, instead: func(_ layout, w way) string {
+		return when(inNamespace(w), ran+`failed \S+test_chown_gid\nfailed \S+test_chown_without_permission\n`)
 	}}
 	// The tests remove directories that hold open files, which a client would otherwise keep for a moment.
 	compareWays(t, coherent+",hard_remove", venv, []way{plain, noFlag, byInPlace}, j)
@@ -141,6 +152,9 @@ func (j ordinaryJob) check(t *testing.T, dir string, l layout, w way) {
 	switch {
 	case w == plain:
 		assert.Regexp(t, "^("+j.want+")exit 0\n$", seen(w, ""), "%s", seen(w, ".errors"))
+	case j.isRefused(l, w):
+		assert.Regexp(t, "(add|treecache run) --in-place /shared/fs/", seen(w, ".errors"))
+		assert.NotRegexp(t, "^("+j.want+")", seen(w, ""))
 	case instead != "":
 		assert.Regexp(t, "^("+instead+")exit 0\n$", seen(w, ""), "%s", seen(w, ".errors"))
 	default:

@@ -90,21 +90,22 @@ END`, "work-on-storage")
 	}
 }
 
-func TestALaunchPrintsOneLineThatLeavesNothingOnStorage(t *testing.T) {
+func TestALaunchPrintsTheFlagsThatLeaveNothingOnStorage(t *testing.T) {
 	c := inCentre(t, centreSoftware+deepProject+`seq -f n%g 9600 >hosts
 batch --nodes=2 <<END
 #!/bin/sh -e
 $login; $conda; PATH=\$PATH:$at/tool/bin
 treecache run --dry-run -- srun python train.py 'a b' >/shared/dry
 treecache run --dry-run --hosts /shared/hosts -- srun python train.py 'a b' >/shared/dry-large
-treecache run --dry-run --hosts /shared/hosts --software $at/tool -- srun tool >/shared/large
+treecache run --dry-run --hosts /shared/hosts --in-place $at/tool -- srun tool >/shared/large
 treecache run --dry-run --exclude $at/conda -- srun python -c pass >/shared/excluded
 treecache run -q -- srun python train.py /dev/null 2>/shared/first
-eval "\$(grep '^  treecache run' /shared/first)" 2>/shared/second
+treecache run \$(sed -n 's/^  add the flags: //p' /shared/first) -q -- srun python train.py /dev/null 2>/shared/second
 END`, "work-on-storage")
 	assert.Contains(t, c.file(t, "dry"), `cached: "/shared/storage/projects/me/conda"`)
-	assert.Contains(t, c.file(t, "dry"), "\n  treecache run --software . --software /shared/storage/projects/me/tool -- srun python train.py 'a b'\n")
-	assert.Contains(t, c.file(t, "dry-large"), "\n  treecache run --software . --software /shared/storage/projects/me/tool --hosts /shared/hosts -- srun '--chdir={treecache}"+projectDir+"' python train.py 'a b'\n")
+	assert.Contains(t, c.file(t, "dry"), "\n  add the flags: --software . --software /shared/storage/projects/me/tool\n")
+	assert.Contains(t, c.file(t, "dry-large"), "\n  add the flags: --software . --software /shared/storage/projects/me/tool\n  give the launcher: --chdir='{treecache}'\"$(pwd -P)\"\n")
+	assert.NotContains(t, c.file(t, "dry")+c.file(t, "dry-large"), "a b", "the shell may have put this job's variables in an argument")
 	assert.Contains(t, c.file(t, "dry-large"), "uncached software that can need thousands more")
 	assert.NotContains(t, c.file(t, "dry"), "operations", "it cannot know what is left costs")
 	assert.Contains(t, c.file(t, "large"), "about 12800 operations a second")

@@ -25,7 +25,7 @@ func TestWhatOneRootHasProvedHoldsOnEveryNodeUnderTheNext(t *testing.T) {
 	tree, want := mountStandin(t, server, "root")+"/sw", strings.Repeat("x", files)
 	launch := func() *cluster {
 		c := &cluster{state: t.TempDir()}
-		c.process = remembering(t, memory, "local", "--nodes", fmt.Sprint(nodes), "--dir", c.state, "--cache-size", "64MiB", "--software", tree,
+		c.process = remembering(t, memory, "local", "--nodes", fmt.Sprint(nodes), "--dir", c.state, "--cache-size", "64MiB", "--software", tree, "--in-place", tree,
 			"--", "sh", "-c", "echo ready; exec cat")
 		c.awaitOutput(t, "ready\n", nodes)
 		return c

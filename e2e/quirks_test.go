@@ -49,7 +49,7 @@ func TestARankThatCannotSeeItsMountNeverStarts(t *testing.T) {
 	c := inCentre(t, ownProgram+`batch --nodes=1 <<'END'
 #!/bin/sh
 PATH=/shared/storage/tool/bin:$PATH
-treecache run --tmp-dir /dev/shm --software /shared/storage/tool -- srun setpriv --no-new-privs {treecache-exec} uname || echo refused
+treecache run --tmp-dir /dev/shm --in-place /shared/storage/tool -- srun setpriv --no-new-privs {treecache-exec} uname || echo refused
 END`, "private-tmp")
 	assert.Equal(t, []string{"refused"}, c.lines())
 	assert.Contains(t, c.stderr, "this rank was not started, as it cannot see the cache")

@@ -85,11 +85,11 @@ func TestAModulesMPIProgramBehindAWrapperCostsTheOtherNodesNothing(t *testing.T)
 . /usr/share/lmod/lmod/init/bash; module use /shared/modules; module load app; cd $work
 count true srun ./select_gpu true
 count none treecache run -q -- srun --mpi=pmix ./select_gpu app 2>/shared/advice
-count srun treecache run -q --software /shared/sw -- srun --mpi=pmix ./select_gpu app
-count mpirun treecache run -q --software /shared/sw -- mpirun --bind-to none ./select_gpu app
+count srun treecache run -q --in-place /shared/sw -- srun --mpi=pmix ./select_gpu app
+count mpirun treecache run -q --in-place /shared/sw -- mpirun --bind-to none ./select_gpu app
 END`, "work-on-storage")
 	assert.Equal(t, "36\n36\n36\n", c.stdout)
-	assert.Contains(t, c.file(t, "advice"), "\n  treecache run --software . --software /shared/sw -q -- srun --mpi=pmix ./select_gpu app\n")
+	assert.Contains(t, c.file(t, "advice"), "\n  add the flags: --software . --software /shared/sw\n")
 	baseline := c.mostOfTheRest(t, "true")
 	assert.Greater(t, c.mostOfTheRest(t, "none"), baseline)
 	assert.Zero(t, c.mostOfTheRest(t, "srun"))

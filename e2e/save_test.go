@@ -172,7 +172,7 @@ func TestASnapshotOutlivesTheDirectoriesAboveItsTree(t *testing.T) {
 
 	require.NoError(t, os.MkdirAll(env, 0o755))
 	run := func(program string) result {
-		return treecache(t, "run", "--cache-size", "64MiB", "--snapshot", top+"/env.snap", "--", env+"/bin/"+program, "hello")
+		return treecache(t, "run", "--cache-size", "64MiB", "--snapshot", top+"/env.snap", "--in-place", env, "--", env+"/bin/"+program, "hello")
 	}
 	assert.Equal(t, "hello\n", run("tool").ok(t))
 	assert.Equal(t, 127, run("absent").code)

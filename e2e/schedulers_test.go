@@ -62,13 +62,14 @@ func TestFluxsRanksHaveTheCacheOnEveryHost(t *testing.T) {
 	c := inCentre(t, centreFlux+`influx <<'END'
 env=/shared/storage/env
 treecache run -q -- flux run -N4 --cwd={treecache}$env sh -c 'echo $(hostname) $(cat data)' | sort
-treecache run -q --in-place $env -- sh -ec "flux getattr hostlist >/dev/null; flux submit --quiet --watch -N4 $env/show" | sort
-eval "$(treecache start -q --in-place $env)"
-treecache run -- flux run -N1 --requires=host:n4 sh -c "flux run -N3 $env/show; $env/show" | sort
+treecache run -q --in-place $env -- `+driver+` sh -ec "flux getattr hostlist >/dev/null; flux submit --quiet --watch -N4 $env/show" | sort
+treecache run -q --in-place $env -- flux run -N1 --requires=host:n4 sh -c "flux run -N3 $env/show; $env/show" | sort
+eval "$(treecache start -q)"
+treecache run -- flux run -N4 show-by-prefix | sort
 treecache stop
 END`)
-	assert.Equal(t, strings.Repeat(strings.Join(everyNode, "\n")+"\n", 3), c.stdout, c.stderr)
-	assert.Equal(t, 3, c.counts(t).Files["env/data"], "once for each cache")
+	assert.Equal(t, strings.Repeat(strings.Join(everyNode, "\n")+"\n", 4), c.stdout, c.stderr)
+	assert.Equal(t, 4, c.counts(t).Files["env/data"], "once for each cache")
 }
 
 func TestWhatFluxRunsApartFromTheCacheDoesNotRelyOnIt(t *testing.T) {

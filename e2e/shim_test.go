@@ -18,7 +18,7 @@ env -i SLURM_JOB_ID=$SLURM_JOB_ID "$(command -v srun)" -N1 -w n3 /shared/job-lau
 env -i PATH="$PATH" mpirun --host n4 -n 1 /shared/job-launcher/bin/solver
 END
 chmod +x steps
-on n1 as-user PATH=/shared/job-launcher/bin:$PATH salloc -Q -N4 treecache run --in-place /shared/storage/env -- ./steps`)
+on n1 as-user PATH=/shared/job-launcher/bin:$PATH salloc -Q -N4 treecache run --in-place /shared/storage/env -- `+driver+` ./steps`)
 	assert.Equal(t, everyNode[1:], c.lines())
 	assert.Equal(t, 1, c.counts(t).Files["env/data"], "every rank was wrapped")
 }
@@ -27,7 +27,7 @@ func TestAJobThatTheCommandSubmitsRunsAsTheFirstDid(t *testing.T) {
 	for name, submit := range map[string]string{
 		"by a script":          "treecache run -q --",
 		"by a rank":            "treecache run -q -- srun -N1 -w n1",
-		"by a rank with shims": "treecache run -q --software /shared/storage/env -- srun -N1 -w n1",
+		"by a rank with shims": "treecache run -q --in-place /shared/storage/env -- srun -N1 -w n1",
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := inCentre(t, `cat >next <<'END'
@@ -74,7 +74,7 @@ batch -N1 <<'END'
 #!/bin/bash
 set -eu; export SHELLOPTS
 treecache run -q -- sh submit
-treecache run -q --software /shared/storage/env -- srun sh submit
+treecache run -q --in-place /shared/storage/env -- srun sh submit
 treecache run -q -- srun --chdir {treecache}/shared/storage sh /shared/submit
 END`, "work-on-storage")
 	assert.Equal(t, strings.Repeat("/shared/storage/env /venv/python\n", 3), c.file(t, "later"), c.stderr)

@@ -36,7 +36,7 @@ on n1 sh -c 'mount -t tmpfs -o mode=755 none /usr/local/bin; ln -s /shared/fs/co
 batch --nodelist=n1 <<'JOB'
 #!/bin/bash
 for dir in hooks commands other; do
-	treecache run --quiet --in-place /shared/fs/$dir -- sh -c "echo $dir \$(grep -c ' /shared/fs/$dir ' /proc/$$/mounts)"
+	treecache run --quiet --in-place /shared/fs/$dir -- {treecache-exec} sh -c "echo $dir \$(grep -c ' /shared/fs/$dir ' /proc/$$/mounts)"
 done
 JOB
 await clean`, "treecache", `CENTRE_PREPARE=mkdir -p fs disk/hooks; cp /usr/libexec/treecache/epilog disk/hooks; bindfs disk fs

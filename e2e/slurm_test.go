@@ -44,8 +44,8 @@ func TestStepsShareTheCacheBetweenStartAndStop(t *testing.T) {
 	onBothSlurms(t, func(t *testing.T, release string) {
 		c := inCentre(t, `batch --nodes=4 <<'END'
 #!/bin/sh -e
-eval "$(treecache start --in-place /shared/storage/env)"
-treecache run -- srun /shared/storage/env/show
+eval "$(treecache start)"
+treecache run -- srun show-by-prefix
 srun -N1 -w n3 cat "$TREECACHE_PREFIX/shared/storage/env/data"
 treecache run --preload /shared -- true || echo refused
 treecache stop
@@ -94,9 +94,9 @@ wait $!`)
 
 func TestTheCacheOutlivesANodeThatSlurmTakesAway(t *testing.T) {
 	onBothSlurms(t, func(t *testing.T, release string) {
-		c := inCentre(t, `on n2 as-user salloc -Q -N4 --no-kill sh -ec 'eval "$(treecache start --in-place /shared/storage/env)"
+		c := inCentre(t, `on n2 as-user salloc -Q -N4 --no-kill sh -ec 'eval "$(treecache start)"
 	touch started; until [ -e go ]; do sleep 0.05; done
-	treecache run -- srun -N3 /shared/storage/env/show
+	treecache run -- srun -N3 show-by-prefix
 	treecache stop
 	treecache run -- srun -N3 true' &
 await test -e started

@@ -7,16 +7,16 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// advisedEnv has an environment with an awkward name, whose solver is a shell, and a project. `paste-lines LOG` runs what LOG advises.
+// advisedEnv has an environment with an awkward name, whose solver is a shell, and a project. `follow LOG` saves as LOG advises, and prints the flags to add.
 const advisedEnv = mountWork + `
 export ENV_NAME='it'\''s $(touch PWNED) env'
 mkdir -p "disk/$ENV_NAME"/{conda-meta,bin,share} disk/study
 cp /bin/dash "disk/$ENV_NAME/bin/solver"
 head -c 3M /dev/urandom | tee disk/study/table >"disk/$ENV_NAME/share/table"
-cat >bin/paste-lines <<'END'; chmod +x bin/paste-lines
+cat >bin/follow <<'END'; chmod +x bin/follow
 #!/bin/bash -e
-eval "$(grep -A2 '^  snapshot ' $1 | sed '1d; 2s|$| >&2|')"
-shift; "$@"
+eval "$(grep -A1 '^  snapshot ' $1 | sed 1d)" >&2
+sed -n 's/^    add the flags: //p' $1
 END
 cat >login <<END
 $(declare -p ENV_NAME)
@@ -35,7 +35,8 @@ relink='ln "/shared/disk/$1/table" $(mktemp -up /shared/disk)
 	cat "$TREECACHE_PREFIX/shared/work/$1/table" >/dev/null && printf "%s\n" "$2"'
 word=$'\e[2J \' \\ "!x $HOME \xff'
 ! treecache run -- srun -N1 solver -c "$relink" - "$ENV_NAME/share" "$word" 2>/shared/failed
-paste-lines /shared/failed 2>/shared/saved
+eval "flags=($(follow /shared/failed))"
+treecache run "${flags[@]}" -- srun -N1 solver -c "$relink" - "$ENV_NAME/share" "$word" 2>/shared/saved
 
 ! treecache run --software . -- srun -N1 solver -c "$relink" - study own 2>/shared/own
 
@@ -44,7 +45,10 @@ paste-lines /shared/failed 2>/shared/saved
 	! treecache run -- srun -N1 solver -c "$relink" - "$ENV_NAME/share" never
 	! treecache stop 2>/shared/stopped
 )
-paste-lines /shared/stopped bash -ec 'treecache run -- srun -N1 solver -c "$0" - "$ENV_NAME/share" step; treecache stop' "$relink"
+eval "flags=($(follow /shared/stopped))"
+eval "$(treecache start "${flags[@]}")"
+treecache run -- srun -N1 solver -c "$relink" - "$ENV_NAME/share" step
+treecache stop
 find /shared/disk -name PWNED
 END`)
 	assert.Equal(t, "\x1b[2J ' \\ \"!x $HOME \xff\nstep\n", c.stdout)
@@ -64,8 +68,9 @@ batch --nodes=2 <<'END'
 . ./login
 solver=/shared/storage/big/bin/solver
 treecache run -- srun $solver -c 'ls $TREECACHE_PREFIX/shared/storage/big/lib/7 | wc -l' 2>/shared/small
-PAUSE=10 treecache run -- srun $solver -c 'sleep ${PAUSE-0} & cd $TREECACHE_PREFIX/shared/storage/big; find lib -size 0 -type f | wc -l; wait' 2>/shared/large
-paste-lines /shared/large 2>/shared/saved
+check='sleep ${PAUSE-0} & cd $TREECACHE_PREFIX/shared/storage/big; find lib -size 0 -type f | wc -l; wait'
+PAUSE=10 treecache run -- srun $solver -c "$check" 2>/shared/large
+treecache run $(follow /shared/large) -- srun $solver -c "$check" 2>/shared/saved
 END`)
 	assert.Equal(t, 4, strings.Count(c.stdout, "8100\n"))
 	assert.Contains(t, c.file(t, "saved"), `from snapshot "/shared/work/study/big.snap"`)
@@ -82,7 +87,7 @@ batch --nodes=2 <<'END'
 . ./login
 check='sleep ${PAUSE-0} & cd $0; grep -r "" . | grep -cx "\./\(.*\):\1"; wait'
 PAUSE=10 treecache run --path /shared/storage/set -- srun sh -c "$check" {treecache}/shared/storage/set 2>/shared/live
-paste-lines /shared/live 2>/shared/saved
+treecache run $(follow /shared/live) --path /shared/storage/set -- srun sh -c "$check" {treecache}/shared/storage/set 2>/shared/saved
 END`)
 	assert.Equal(t, strings.Repeat("8100\n", 4), c.stdout)
 	assert.Contains(t, c.file(t, "live"), "small files")

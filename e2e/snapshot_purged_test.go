@@ -15,7 +15,7 @@ as-user treecache run --snapshot lab/env.snap --path lab/env/data -- cat {treeca
 as-user treecache run --snapshot lab/env.snap --preload lab/env/data -- cat {treecache}/shared/lab/env/data/f || echo no preload
 as-user treecache run --snapshot lab/env.snap --path lab/other -- true || echo refused
 as-user treecache run --snapshot lab/env.snap --path lab/env/dtaa -- true || echo refused
-as-user treecache run --snapshot lab/env.snap -- no-such-program || echo $?`)
+as-user env PATH=/shared/lab/env/bin:$PATH treecache run --snapshot lab/env.snap -- no-such-program || echo $?`)
 	assert.Equal(t, "42\n42\n42\nrefused\nrefused\n127\n", c.stdout)
 }
 

@@ -15,7 +15,7 @@ waiting() { cat connections/${device#*:}/waiting; }
 
 func TestALaunchDoesWithoutAStalledHomeOrSnapshotThatItDoesNotNeed(t *testing.T) {
 	c := inCentre(t, `mkdir -p backing/{plugins,conda/conda-meta}; install -D /bin/echo backing/conda/bin/echo
-`+stalledStorage+`as-user HOME=/shared/stalled timeout -s KILL 100 treecache run -q --no-remember --software storage/plugins -- echo ran
+`+stalledStorage+`as-user HOME=/shared/stalled timeout -s KILL 100 treecache run -q --no-remember --software storage/plugins --in-place storage/conda -- echo ran
 as-user TREECACHE_SNAPSHOTS=/shared/stalled/a.snap timeout -s KILL 100 treecache run -q -- storage/conda/bin/echo ran`)
 	assert.Equal(t, "ran\nran\n", c.stdout)
 	assert.Contains(t, c.stderr, `ignoring "/shared/stalled/a.snap"`)

@@ -28,9 +28,9 @@ func TestALinkThatDropsDuringTheStartCostsOnlyItsNode(t *testing.T) {
 	// The cache must outlast the time in which Slurm gives up on a step that n4 never answered.
 	c := inCentre(t, `printf '#!/bin/sh\ncase "$*" in */hosts-*|*--nodelist=n4*) touch begun; until [ -e dropped ]; do sleep 0.05; done; esac; exec /usr/bin/srun "$@"' >bin/srun
 chmod +x bin/srun
-on n1 as-user salloc -Q -N4 --no-kill sh -ec 'eval "$(treecache start --in-place /shared/storage/env)"
+on n1 as-user salloc -Q -N4 --no-kill sh -ec 'eval "$(treecache start)"
 	until ! pgrep -f "^/usr/bin/srun.*ntasks=[2]" >/dev/null; do sleep 0.05; done
-	treecache run -- /usr/bin/srun -N3 -x n4 /shared/storage/env/show
+	treecache run -- /usr/bin/srun -N3 -x n4 show-by-prefix
 	treecache stop' &
 await test -e begun
 ip link set n4-eth0 down

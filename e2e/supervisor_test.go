@@ -184,7 +184,7 @@ func TestJobOnSeveralMachinesMayNotNameOneMachinesFiles(t *testing.T) {
 		r := treecache(t, append(several, flag, path)...)
 		assert.Equal(t, 1, r.code)
 		assert.Regexp(t, flag+`: "/.*" is on this machine's own`, r.stderr)
-		treecache(t, append(one, flag, path)...).ok(t)
+		treecache(t, append(one, alsoInPlace(flag, path)...)...).ok(t)
 	}
 	assert.Contains(t, treecache(t, append(one, "--path", "/proc/sys")...).stderr, "a pseudo file system")
 

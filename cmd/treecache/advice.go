@@ -41,17 +41,13 @@ func (s *session) adviseSnapshots(ctx context.Context, running runningJob, r sta
 			}
 			if file := s.snapshotFile(dir, flags); file != "" {
 				reasons, flags = append(reasons, why(dir, keys)), append(flags, "--snapshot", file)
-				saves = append(saves, shellLine("snapshot", "save", dir, "--out", file))
+				saves = append(saves, shellWords(os.Args[0], "snapshot", "save", dir, "--out", file))
 			}
 		}
 		if saves == nil {
 			return status.SnapshotAdvice{}, nil
 		}
-		run := shellLine(argumentsWith(flags)...)
-		if os.Args[1] == "start" {
-			run = `eval "$(` + run + `)"`
-		}
-		return status.SnapshotAdvice{Why: strings.Join(reasons, "; "), Save: strings.Join(saves, " && "), Run: run}, nil
+		return status.SnapshotAdvice{Why: strings.Join(reasons, "; "), Save: strings.Join(saves, " && "), Flags: shellWords(flags...)}, nil
 	})
 	return advice
 }
@@ -84,9 +80,9 @@ func isFreeFor(file, dir string) bool {
 	return storeErr == nil && err == nil && info.Dir == dir
 }
 
-// shellLine returns one printable line that runs this program with args.
-func shellLine(args ...string) string {
-	words := append([]string{os.Args[0]}, args...)
+// shellWords quotes words for a shell, on one printable line.
+func shellWords(words ...string) string {
+	words = slices.Clone(words)
 	for i, word := range words {
 		words[i] = shellescape.Quote(word)
 		if escaped := strconv.Quote(word); !utf8.ValidString(word) || shellescape.StripUnsafe(word) != word {

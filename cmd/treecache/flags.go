@@ -24,6 +24,8 @@ type jobFlags struct {
 	packsDir               string
 	// steps says that the cache will serve whatever ranks are launched while it runs.
 	steps bool
+	// isScript is for software.Search. It is nil where the command can only be the ranks' own.
+	isScript func(isShell bool) bool
 	// noFind leaves the software to what the user names.
 	noFind     bool
 	noRemember bool
@@ -70,10 +72,10 @@ func (f *jobFlags) registerWhat(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.Preloads, "preload", nil, "make ranks wait until all of this `path` is cached (repeatable)")
 
 	// Gain: 40,000 files load in about a third of the time that a first launch takes. Off because
-	// someone must save the tree, ranks see it as it was then, and it takes a user namespace.
+	// someone must save the tree, ranks see it as it was then, and at its usual path it takes a user namespace.
 	// Turn it on for a large stack that seldom changes. See docs/figures.md and
 	// journal/one-plan.md.
-	flags.StringArrayVar(&f.Snapshots, "snapshot", nil, "serve a directory at its usual path from this snapshot `file`, as it was when saved (repeatable)")
+	flags.StringArrayVar(&f.Snapshots, "snapshot", nil, "serve a directory from this snapshot `file`, as it was when saved (repeatable)")
 
 	// Gain: the root fetches ahead what no guess would foresee. For Python that is little (6.9 to
 	// 7.2 s, against 6.8 to 7.3), since its imports are followed anyway. Off because it needs a run

@@ -84,7 +84,12 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	warnOfUnmarkedInput(spec, command)
 	search := searchFor(command, mounts)
 	search.Steps, search.OnlyNamed, search.Files = search.Steps && f.steps, f.noFind, planner
+	search.IsScript = func(isShell bool) bool { return f.isScript != nil && f.isScript(isShell) }
+	search.MayPlace = func(isScript bool) bool { return f.mayPlace(spec, isScript) }
 	f.found = software.Find(spec, search)
+	if f.found.PrefixOnly && len(spec.InPlace) > 0 {
+		return nil, f.refuseNamespace(spec)
+	}
 	if err := cmp.Or(f.checkFound(spec, mounts), f.found.CheckExclusions()); err != nil {
 		return nil, err
 	}
@@ -92,7 +97,9 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 		notify("storage has not answered for %s; if that leads into a snapshot's directory by a symlink, ranks will NOT get the saved files", firstFew(late))
 	}
 	for _, info := range saved {
-		warnOfInstalls(spec, f.found.Interpreter, info, planner)
+		if err := f.checkInstalls(spec, info, planner); err != nil {
+			return nil, err
+		}
 		if isInput(spec, info) {
 			spec.SavedInput = append(spec.SavedInput, info.Dir)
 		}
@@ -192,9 +199,10 @@ func describeSnapshot(file string) (version string, info image.Info, err error) 
 	return version, info, err
 }
 
-// warnOfInstalls tells the user if packages have been installed, since the save, in the parts of a saved tree that the job uses.
-func warnOfInstalls(spec *job.Spec, interpreter string, saved image.Info, files *storage.Planner) {
-	used := slices.Concat([]string{interpreter}, spec.Pins)
+// checkInstalls tells the user if packages have been installed, since the save, in the parts of a saved tree that the job uses.
+// That is an error for an environment that only the prefix serves, since a rank's children may run the live one.
+func (f *jobFlags) checkInstalls(spec *job.Spec, saved image.Info, files *storage.Planner) error {
+	used := slices.Concat([]string{f.found.Interpreter}, spec.Pins)
 	var searched []string
 	for _, name := range strings.Fields("PYTHONPATH R_LIBS R_LIBS_USER R_LIBS_SITE PERL5LIB") {
 		searched = append(searched, filepath.SplitList(os.Getenv(name))...)
@@ -202,9 +210,16 @@ func warnOfInstalls(spec *job.Spec, interpreter string, saved image.Info, files 
 	changed, _ := memory.Within(spec.Patience(), func() (string, error) { // any of those may be on storage that hangs
 		return saved.Installed(used, searched, files.List), nil
 	})
-	if changed != "" {
+	holds := func(e job.Environment) bool { return job.Holds(saved.Dir, e.Dirs...) }
+	switch {
+	case changed == "":
+	case f.found.PrefixOnly && slices.ContainsFunc(spec.Environments, holds):
+		return fmt.Errorf("%q changed after the save, and a child whose #! line names this environment would run the new code beside the saved%s\nTo keep the saved code, %w",
+			changed, adviceToSaveAgain(saved), barToNamespace(spec, f.found.Script, saved.Dir))
+	default:
 		notify("%q changed after the save, so packages were probably installed or removed. Ranks will NOT see them%s", changed, adviceToSaveAgain(saved))
 	}
+	return nil
 }
 
 // adviceToSaveAgain is "" for a name that keeps one version, such as a second link or a copy, since a save there would lose it.

@@ -93,6 +93,7 @@ func (f *launchFlags) start(ctx context.Context, command []string) (*launch.Flee
 
 // planOn returns all that launch.Start needs.
 func (f *launchFlags) planOn(ctx context.Context, allocation launch.Allocation, command []string) (*job.Spec, launch.Options, error) {
+	f.isScript = func(isShell bool) bool { return allocation.IsScript(command, isShell) }
 	f.Ranks, _ = strconv.Atoi(os.Getenv("SLURM_NTASKS")) // or else it is not known
 	spec, err := f.plan(ctx, nodesOn(allocation.Hosts, 1), command)
 	if err != nil {
@@ -101,7 +102,7 @@ func (f *launchFlags) planOn(ctx context.Context, allocation launch.Allocation, 
 	o := f.options
 	o.Port, o.CacheSize, o.Notify = cmp.Or(o.Port, spec.Key.DefaultPort()), int64(f.cacheSize), notify
 	o.Command, o.Installed, o.Quiet = command, f.found.Installed, f.quiet
-	o.Script = allocation.IsScript(command, f.found.RunsShell())
+	o.Script, o.CheckNamespace = f.found.Script, func() error { return f.refuseNamespace(spec) }
 	return spec, o, nil
 }
 

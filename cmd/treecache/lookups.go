@@ -12,8 +12,6 @@ import (
 	"strings"
 	"syscall"
 
-	"al.essio.dev/pkg/shellescape"
-
 	"kestrel.example/treecache/internal/front/mount"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
@@ -47,19 +45,49 @@ func (f *jobFlags) adviceOnLookups(spec *job.Spec, command []string, mounts stor
 	if cost == "" {
 		return ""
 	}
-	better, caveat := slices.Concat(command[:len(command)-len(l.Command)], l.Command), "What it caches is read-only"
-	if line, _ = cmdline.Parse(better); asksWorkDir && canStartInCache(line) {
-		better, caveat = line.In(job.PrefixMark+workDir), caveat+", "+workDirCaveat
-	}
+	changes, caveat := change("add the flags", slices.Concat(f.coveringFlags(), l.Flags)...), "What is cached is read-only"
 	if len(l.Settings) > 0 {
-		better = slices.Concat([]string{"env"}, l.Settings, better)
+		changes += change("put before the launcher", slices.Concat([]string{"env"}, l.Settings)...)
 	}
-	flags := slices.Concat(f.coveringFlags(), l.Flags)
-	if len(flags) == 0 && slices.Equal(better, command) {
+	if asksWorkDir && canStartInCache(line) {
+		changes, caveat = changes+startInCache(line), caveat+", "+workDirCaveat
+	}
+	_, typed := line.Split()
+	for at, word := range l.Command {
+		if word != typed[at] {
+			changes += change("in place of "+shellWords(typed[at]), word)
+		}
+	}
+	if changes == "" {
 		return cost
 	}
-	own := argumentsWith(flags)
-	return fmt.Sprintf("%s The next line avoids all that it can. %s:\n  %s", cost, caveat, shellLine(slices.Concat(own[:len(own)-len(command)], better)...))
+	return fmt.Sprintf("%s These changes avoid all that can be avoided. %s:%s", cost, caveat, changes)
+}
+
+// change returns a line of advice, or "" if there are no words. Advice never repeats the user's
+// command, in which the shell has replaced variables such as SLURM_JOB_ID by this job's values.
+func change(where string, words ...string) string {
+	if len(words) == 0 {
+		return ""
+	}
+	return "\n  " + where + ": " + shellWords(words...)
+}
+
+// currentDir is how advice names the working directory.
+const currentDir = `"$(pwd -P)"`
+
+// startInCache returns the change that has a line's ranks start under the prefix.
+func startInCache(line cmdline.Line) string {
+	const give, dir = "\n  give the launcher: ", "'" + job.PrefixMark + "'" + currentDir
+	switch {
+	case line.WorkDir != "" || line.Srun && launch.SrunsDir(os.Environ()) != "":
+		return "\n  give the ranks' directory by its full path, with " + job.PrefixMark + " before it"
+	case line.Srun:
+		return give + "--chdir=" + dir
+	case line.Flux:
+		return give + "--cwd=" + dir
+	}
+	return give + "-wdir " + dir
 }
 
 func workDirNote(dir string) software.Note {
@@ -71,8 +99,8 @@ const workDirCaveat = "so give output a full path"
 // adviseStep is for a launcher's line that uses a running cache.
 func adviseStep(cache launch.Cache, command []string) {
 	here, _ := syscall.Getwd() // with none, the launcher says so
-	if line, dir, cost := costOfWorkDir(mount.Start{Command: command, Environ: os.Environ(), Dir: here}, append(cache.Covered, cache.Prefix)); cost != "" {
-		adviseWorkDir(cost, slices.Concat([]string{"treecache", "run", "--"}, line.In(job.PrefixMark+dir)))
+	if line, cost := costOfWorkDir(mount.Start{Command: command, Environ: os.Environ(), Dir: here}, append(cache.Covered, cache.Prefix)); cost != "" {
+		adviseWorkDir(cost, startInCache(line))
 	}
 }
 
@@ -86,37 +114,40 @@ func adviseBareSrun(pid int) {
 	if caller, err := cmdline.Parse(mount.StartOf(proc.ID(pid).Parent()).Command); err == nil && !caller.Srun {
 		return // mpirun has written this line, so the user cannot change it
 	}
-	if line, dir, cost := costOfWorkDir(srun, nil); cost != "" {
-		_, ranks := line.Split()
-		moved := line.In("/")
+	if line, cost := costOfWorkDir(srun, nil); cost != "" {
+		dir := currentDir
+		if line.WorkDir != "" || launch.SrunsDir(srun.Environ) != "" {
+			dir = "DIR, where DIR is the full path of the ranks' directory"
+		}
 		// Slurm cannot enter the cache, and the shell of its TaskProlog would look up PWD.
-		adviseWorkDir(cost, slices.Concat([]string{"env", "--unset=PWD"}, moved[:len(moved)-len(ranks)], []string{"/usr/bin/env", "--chdir=" + job.SitePrefix + dir}, ranks))
+		adviseWorkDir(cost, change("put before the launcher", "env", "--unset=PWD")+change("give the launcher", "--chdir=/")+
+			change("put before the program", "/usr/bin/env", "--chdir="+job.SitePrefix)+dir)
 	}
 }
 
-func adviseWorkDir(cost string, remedy []string) {
-	notify("%s The next line avoids it. That directory is then read-only, %s:\n  %s", cost, workDirCaveat, shellescape.QuoteCommand(remedy))
+func adviseWorkDir(cost, changes string) {
+	notify("%s You can avoid it. That directory is then read-only, %s:%s", cost, workDirCaveat, changes)
 }
 
 // costOfWorkDir is costOfLookups for the directory in which a launcher in a Slurm job starts its ranks, unless that is in one of cached.
-func costOfWorkDir(launcher mount.Start, cached []string) (line cmdline.Line, dir, cost string) {
+func costOfWorkDir(launcher mount.Start, cached []string) (line cmdline.Line, cost string) {
 	line, _ = cmdline.Parse(launcher.Command) // or else it has no programs
 	all, _ := strconv.Atoi(job.Getenv(launcher.Environ, "SLURM_JOB_NUM_NODES"))
-	dir = cmp.Or(line.WorkDir, launch.SrunsDir(launcher.Environ))
+	dir := cmp.Or(line.WorkDir, launch.SrunsDir(launcher.Environ))
 	if line.Nodes(all) <= fewNodes || !canStartInCache(line) || line.RelativeFiles || strings.HasPrefix(dir, job.PrefixMark) {
-		return line, "", ""
+		return line, ""
 	}
 	if !filepath.IsAbs(dir) {
 		dir = filepath.Join("/", launcher.Dir, dir)
 	}
 	mounts, err := storage.ReadMounts()
 	if err != nil || job.WithinAny(dir, append(cached, job.SitePrefix)) { // to look there could start the job's own cache
-		return line, "", ""
+		return line, ""
 	}
 	if dir, err = filepath.EvalSymlinks(dir); err != nil {
-		return line, "", ""
+		return line, ""
 	}
-	return line, dir, costOfLookups(line.Nodes(all), mounts, workDirNote(dir))
+	return line, costOfLookups(line.Nodes(all), mounts, workDirNote(dir))
 }
 
 // canStartInCache reports whether a line's ranks can be given a directory under the prefix.

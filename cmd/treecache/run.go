@@ -16,6 +16,7 @@ import (
 	"kestrel.example/treecache/internal/attach/site"
 	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch"
+	"kestrel.example/treecache/internal/launch/software"
 	"kestrel.example/treecache/internal/storage"
 	"kestrel.example/treecache/internal/supervisor/proc"
 	"kestrel.example/treecache/internal/supervisor/rank"
@@ -140,6 +141,9 @@ func forStep(cache launch.Cache, command []string) (launch.Cache, error) {
 	if err := cmp.Or(err, checkMarkedPaths(slices.Concat(command, os.Environ()))); err != nil {
 		return cache, err
 	}
+	if err := installed.CheckSaved(stepOf(job.MarkedFor(command, cache.Prefix), cache.Prefix)); err != nil {
+		return cache, err
+	}
 	if cache.OnStorage = installed.Changed(); len(cache.OnStorage) > 0 {
 		notify("packages were installed in %s, or removed, after the cache started, so this step reads it from storage; "+
 			"start the cache again to cache it", firstFew(cache.OnStorage))
@@ -156,6 +160,13 @@ func forStep(cache launch.Cache, command []string) (launch.Cache, error) {
 	}
 	adviseStep(cache, command)
 	return cache, nil
+}
+
+// stepOf describes a step's ranks, with the mark in place of prefix.
+func stepOf(command []string, prefix string) software.Search {
+	step := searchFor(command, storage.Mounts{})
+	step.Environ = job.MarkedFor(step.Environ, prefix)
+	return step
 }
 
 func runOn(ctx context.Context, cache launch.Cache, command []string) error {

@@ -6,10 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 
-	"al.essio.dev/pkg/shellescape"
 	"github.com/moby/sys/mountinfo"
 	"github.com/spf13/cobra"
 
@@ -18,7 +16,6 @@ import (
 	"kestrel.example/treecache/internal/launch/cmdline"
 	"kestrel.example/treecache/internal/launch/software"
 	"kestrel.example/treecache/internal/storage"
-	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
 // softwareVariable is a list of directories that adds to --software, as a modulefile may.
@@ -48,7 +45,6 @@ func searchFor(command []string, mounts storage.Mounts) software.Search {
 			mounted, _ := mountinfo.Mounted(dir) // what cannot be looked at is none
 			return mounted
 		},
-		HasNamespaces: sync.OnceValue(func() bool { return launch.SitePrefixIsFree() || mountns.Check() == nil }),
 		Shared: func(path string) bool {
 			// Where "/" itself is shared, the system's own directories are left alone.
 			point, shared := mounts.Shared(path)
@@ -69,6 +65,11 @@ func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mou
 	}
 	for _, r := range byReason(f.found.InPlace) {
 		say("cached in place, at its own path: %s (%s)", firstFew(r.dirs), r.why)
+	}
+	for _, dir := range spec.SavedDirs {
+		if f.found.PrefixOnly {
+			say("only the prefix serves the snapshot of %q: its ordinary path stays live storage, also for a child whose #! line names it", dir)
+		}
 	}
 	if len(f.found.InPlace) > 0 && launch.SitePrefixIsFree() {
 		say("that is read-only for the whole job, until this cache ends")
@@ -92,7 +93,7 @@ func (f *jobFlags) announce(spec *job.Spec, command []string, mounts storage.Mou
 	if advice := f.adviceOnLookups(spec, command, mounts); advice != "" { // its line has those flags too
 		say("%s", advice)
 	} else if len(f.found.Cover) > 0 {
-		say("each node reads that for itself. To cache it too, read-only:\n  treecache %s", shellescape.QuoteCommand(argumentsWith(f.coveringFlags())))
+		say("each node reads that for itself. To cache it too, read-only:%s", change("add the flags", f.coveringFlags()...))
 	}
 	if job.WithinAny(f.found.WorkDir, slices.Concat(f.found.Named, f.found.Cover)) {
 		say("files that your code finds through __file__ are read-only with --software; write output by a relative or ordinary path")
@@ -115,14 +116,6 @@ func (f *jobFlags) coveringFlags() []string {
 	return added
 }
 
-// argumentsWith returns this command's arguments as the user would type them, with more flags. The words of the user's own command stay as they are.
-func argumentsWith(added []string) []string {
-	c, _, _ := rootCommand.Find(os.Args[1:]) // it is running
-	end := len(os.Args) - c.Flags().NArg()
-	own := slices.DeleteFunc(slices.Clone(os.Args[2:end]), func(word string) bool { return word == "--"+daemonFlag || word == "--dry-run" })
-	return slices.Concat(os.Args[1:2], added, own, os.Args[end:])
-}
-
 // walkCost counts the directories of shared storage on the way down to dirs.
 func walkCost(mounts storage.Mounts, dirs ...string) int {
 	walked := map[string]bool{}
@@ -140,7 +133,8 @@ func (f *jobFlags) describe(spec *job.Spec, command []string, mounts storage.Mou
 	if input := slices.Concat(spec.Paths, spec.Preloads); len(input) > 0 {
 		say("input, below %s: %s", job.PrefixMark, firstFew(input))
 	}
-	if asked := slices.Concat(spec.RequiredInPlace, spec.SavedDirs); len(asked) > 0 {
+	asked := slices.DeleteFunc(slices.Concat(spec.RequiredInPlace, spec.SavedDirs), func(dir string) bool { return !job.WithinAny(dir, spec.InPlace) })
+	if len(asked) > 0 {
 		how := "in a user namespace"
 		if launch.SitePrefixIsFree() {
 			how = "for the whole job"

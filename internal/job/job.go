@@ -55,16 +55,17 @@ type Spec struct {
 	Snapshots []string
 	// SavedDirs are the directories that those were saved from.
 	SavedDirs []string
-	// SavedNames are other names of those, or of their parts. They are sought only where the prefix may be needed.
+	// SavedNames are other names of those, or of their parts. They are sought only where the prefix alone serves them.
 	SavedNames []Tree
-	// SavedInput are those of them that hold input. Ranks deal that out among them, so no node may guess by another's reads.
+	// UnknownProgram says that the launch has not found the ranks' program, which only a snapshot may have.
+	UnknownProgram bool
+	// SavedInput are those of SavedDirs that hold input. Ranks deal that out among them, so no node may guess by another's reads.
 	SavedInput []string
 	// Software are the real paths of the software that the launch found or was told, and caches.
 	Software []string
 	// InPlace are absolute paths that ranks see through the cache without a prefix.
 	InPlace []string
-	// RequiredInPlace are those of InPlace that --in-place named. A node that cannot bind one of
-	// them fails. The rest of InPlace then goes by the prefix where that is safe, and else stays on storage.
+	// RequiredInPlace are those of InPlace that --in-place named.
 	RequiredInPlace []string
 	// Trees and Environments are Software in detail: what --software named, and what the launch found. See Relocation.
 	Trees        []Tree

@@ -54,7 +54,7 @@ type Relocation struct {
 	Environments []Environment
 	// Except are the directories whose paths never gain the prefix.
 	Except []string
-	// Saved are the trees of saved snapshots that cannot be in place. Only the prefix leads
+	// Saved are the trees of saved snapshots that are not in place. Only the prefix leads
 	// to what was saved, so every argument and variable that leads there gains it.
 	Saved []string
 	// InPlace are the directories that ranks see in place, with and without symlinks resolved.
@@ -63,13 +63,15 @@ type Relocation struct {
 	Frozen bool
 	// SitePrefix is the Spec's. Paths under that prefix work in later jobs too.
 	SitePrefix bool
+	// Unchecked says that each rank must call CheckSaved, since no launcher has.
+	Unchecked bool
 }
 
 // Relocation returns what goes by the prefix. A tree in place does not. An environment inside one still
 // does, unless that is a mount point, since the directories on the way to a bind are real storage.
 func (s *Spec) Relocation() Relocation {
 	m := Relocation{Except: slices.Concat(s.RequiredInPlace, s.Excluded), InPlace: slices.Clone(s.InPlace), Frozen: len(s.Trees)+len(s.SavedDirs) > 0}
-	m.SitePrefix = s.SitePrefix
+	m.SitePrefix, m.Unchecked = s.SitePrefix, s.File != "" || s.UnknownProgram
 	for _, t := range s.Trees {
 		inPlace := WithinAny(t.Real, s.InPlace)
 		if inPlace {

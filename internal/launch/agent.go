@@ -22,7 +22,6 @@ import (
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor"
-	"kestrel.example/treecache/internal/supervisor/mountns"
 )
 
 // portTries is how many ports a host tries, going up from the job's usual one.
@@ -52,8 +51,6 @@ type AgentSettings struct {
 	AllWrapped bool `json:",omitempty"`
 	// HandsOver says that the launch has a centre's prefix, and so lasts until its hosts agree to give that back.
 	HandsOver bool
-	// Binds has the agent find out whether its host can serve a directory in place.
-	Binds bool
 	// RelayPort is the first port that its relay tries.
 	RelayPort int
 	// Variables are those of the launcher's that nodes go by. No remote shell or step passes them on.
@@ -139,12 +136,6 @@ func (a Agent) serve(launcher *contact) (err error) {
 	if _, isName := netip.ParseAddr(address.Host); isName != nil { // or else the user has chosen the network
 		o.Faster, o.Partner = r.Faster(ctx, a.Seeds)
 	}
-	var noBinds error
-	if a.Binds {
-		if noBinds = mountns.Check(); noBinds != nil {
-			o.NoBinds = noBinds.Error()
-		}
-	}
 	launcher.say(listening, o.String())
 
 	var parcel relay.Parcel
@@ -162,9 +153,6 @@ func (a Agent) serve(launcher *contact) (err error) {
 	desc, err := job.Decode[description](encoded)
 	if err != nil {
 		return err
-	}
-	if noBinds != nil && len(desc.Spec.InPlace) > 0 && len(desc.Spec.RequiredInPlace) == 0 {
-		return fmt.Errorf("it cannot serve %q in place, as the other hosts do: %w", desc.Spec.InPlace, noBinds)
 	}
 	if a.HandsOver {
 		if err := os.WriteFile(filepath.Join(a.Dir, cacheFile), job.Encode(desc.Cache), 0o600); err != nil {

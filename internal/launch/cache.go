@@ -45,9 +45,7 @@ type Cache struct {
 	Launcher int
 	// Remote says that ranks may start elsewhere than as the command's descendants.
 	Remote bool
-	// InPlace says that the user has asked for ranks to enter their node's mount namespace.
-	InPlace bool
-	// Namespaced says that they enter it, whether or not the user has asked.
+	// Namespaced says that ranks enter their node's mount namespace.
 	Namespaced bool
 	// Covered are the directories that every process of the job sees in place, at a centre's installation.
 	Covered []string `json:",omitempty"`
@@ -236,9 +234,12 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		}
 		line, err = cmdline.Parse(command)
 	}
-	if err == nil && wrapsFirst(line, nil, mark) { // the agent would also wrap what the user has put before the mark
+	if err == nil && c.Namespaced && !line.Srun && !line.Flux {
+		if !wrapsFirst(line, nil, mark) { // the agent would also wrap what the user has put before the mark
+			return nil, fmt.Errorf("with a program before %s, workers that the ranks spawn would not see what is cached in place; leave the mark out", ExecMark)
+		}
 		for _, variable := range rank.SpawnAgentVariables {
-			if agent, ok := c.spawnAgent(); ok && c.Namespaced && !line.Srun && !line.Flux && os.Getenv(variable) == "" {
+			if agent, ok := c.spawnAgent(); ok && os.Getenv(variable) == "" {
 				_ = os.Setenv(variable, agent) // it is a valid value
 			}
 		}
@@ -283,9 +284,9 @@ func (c Cache) Command(command []string, warn func(format string, args ...any)) 
 		remedy = err.Error()
 	}
 	switch {
-	case c.InPlace && !errors.Is(err, cmdline.ErrNoLauncher):
-		return nil, errors.New("--in-place cannot reach the ranks: " + remedy)
-	case c.InPlace || c.Software:
+	case c.Namespaced && !errors.Is(err, cmdline.ErrNoLauncher):
+		return nil, errors.New("the ranks would not see what is cached in place: " + remedy)
+	case c.Namespaced || c.Software:
 		warn("the ranks that this command launches will read straight from storage, except for paths with the prefix: %s", remedy)
 	case c.Partial && !c.onSite():
 		warn("ranks on hosts that are not ready will find no files under the prefix: %s", remedy)

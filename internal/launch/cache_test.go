@@ -14,7 +14,7 @@ import (
 )
 
 func TestMarksAreFilledIn(t *testing.T) {
-	c := Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true, InPlace: true}
+	c := Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true, Namespaced: true}
 	argv, err := c.Command(strings.Fields("aprun -n 2 {treecache-exec} python --in={treecache}/x"), t.Errorf)
 	require.NoError(t, err)
 	assert.Equal(t, "aprun -n 2 "+strings.Join(c.lateExec(), " ")+" --dir /d -- python --in=/d/0/mnt/x", strings.Join(argv, " "))
@@ -35,7 +35,7 @@ func TestRanksThatCannotBeWrappedNeverMissInPlaceSilently(t *testing.T) {
 	require.NoError(t, err)
 	assert.Contains(t, caveat, ExecMark)
 
-	_, err = Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true, InPlace: true}.Command(command, t.Errorf)
+	_, err = Cache{Dir: "/d", Prefix: "/d/0/mnt", Remote: true, Namespaced: true}.Command(command, t.Errorf)
 	assert.ErrorContains(t, err, ExecMark)
 }
 

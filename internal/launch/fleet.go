@@ -23,7 +23,6 @@ import (
 	"kestrel.example/treecache/internal/launch/relay"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/launch/software"
-	"kestrel.example/treecache/internal/supervisor"
 	"kestrel.example/treecache/internal/supervisor/resident"
 )
 
@@ -47,6 +46,8 @@ type Options struct {
 	Command []string
 	// Script says that it starts steps itself. See Allocation.IsScript.
 	Script bool
+	// CheckNamespace returns why the ranks may not enter a namespace, which they must for a tree in place without a centre's prefix.
+	CheckNamespace func() error
 	// Installed is what later steps are told. See Cache.Installed.
 	Installed software.Installed
 	// Coverable are the mounts below which a centre's installation serves trees in place.
@@ -114,6 +115,11 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 	if err := f.useSite(ctx, spec, f.suitsSitePrefix(spec, o)); err != nil {
 		return nil, errors.Join(err, f.release())
 	}
+	if f.Namespaced && !spec.SitePrefix {
+		if err := o.CheckNamespace(); err != nil {
+			return nil, errors.Join(fmt.Errorf("this launch does without %s:\n%w", job.SitePrefix, err), f.release())
+		}
+	}
 	if f.Namespaced && !spec.SitePrefix && SitePrefixIsFree() { // which the plan has counted on
 		f.notify("this launch does without %s, so its ranks run in a user namespace, where copies of files can lose their group", job.SitePrefix)
 	}
@@ -134,7 +140,7 @@ func Start(ctx context.Context, a Allocation, spec *job.Spec, o Options) (*Fleet
 func newFleet(a Allocation, spec *job.Spec, o Options) (*Fleet, error) {
 	dir := scratch.NewName(o.Parent)
 	f := &Fleet{
-		Cache:      Cache{Dir: dir, Job: schedulersJob(), Launcher: os.Getpid(), Remote: a.Remote(), InPlace: len(spec.RequiredInPlace) > 0, Software: len(spec.Software)+len(spec.SavedDirs) > 0},
+		Cache:      Cache{Dir: dir, Job: schedulersJob(), Launcher: os.Getpid(), Remote: a.Remote(), Software: len(spec.Software)+len(spec.SavedDirs) > 0},
 		allocation: a, transport: shells{a.executor}, hosts: a.names(), tracker: newTracker(a.names()), notify: o.Notify,
 		pass: rand.Text(), verdict: newVerdict(), steps: &ownSteps{numbers: map[int]bool{}},
 		command: o.Command, allWrapped: wrapsAll(o.Command),
@@ -174,7 +180,6 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	temporary := whyTemporary(f.allocation, o.Parent)
 	o.OwnPrefix, o.Stable = !spec.SitePrefix, temporary == ""
 	o.HandsOver = spec.SitePrefix && !spec.Lasting
-	o.Binds = len(spec.InPlace) > 0 && !spec.SitePrefix
 	f.CountsTasks = f.countsTasks()
 	f.settings = o.AgentSettings
 	f.settings.AllWrapped = f.allWrapped
@@ -201,7 +206,6 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	}
 	var place prefixPlace
 	var err error
-	f.fitToHosts(spec, present)
 	if spec.SitePrefix {
 		f.takeSitePrefix(spec)
 		if !spec.Lasting && f.isApart() {
@@ -241,15 +245,6 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 		f.notify("going on without %d of %d hosts%s: %s", len(f.late), len(f.hosts), hope, f.tracker.explain(ready))
 	}
 	return nil
-}
-
-// fitToHosts decides for all hosts whether they serve directories in place. Without that, some ranks would miss
-// a snapshot. So where any host can serve one in place, those that cannot are left to fail.
-func (f *Fleet) fitToHosts(spec *job.Spec, present []string) {
-	unable := slices.DeleteFunc(slices.Clone(present), func(host string) bool { return f.tracker.reservationOf(host).NoBinds == "" })
-	if len(unable) > 0 && len(spec.RequiredInPlace) == 0 && (len(spec.SavedDirs) == 0 || len(unable) == len(present)) {
-		supervisor.DropInPlace(spec, fmt.Errorf("on %s, %s", firstFew(unable), f.tracker.reservationOf(unable[0]).NoBinds), f.notify)
-	}
 }
 
 // excuseHold sets the start's timer back to limit each time that it finds the root holding ranks, until ctx ends.

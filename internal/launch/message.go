@@ -54,8 +54,6 @@ type reservation struct {
 	Base bool
 	// Stable says that the host holds the directory of the user's stable prefix.
 	Stable bool
-	// NoBinds says why it cannot serve a directory in place, if it was asked and cannot.
-	NoBinds string `json:",omitempty"`
 	// Partner is the host with which it has tried its Faster networks, if any.
 	Partner string
 	Faster  []relay.Network

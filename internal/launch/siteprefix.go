@@ -96,7 +96,7 @@ func (f *Fleet) suitsSitePrefix(spec *job.Spec, o Options) bool {
 func (f *Fleet) takeSitePrefix(spec *job.Spec) {
 	f.Prefix, f.Covered = job.SitePrefix, spec.Relocation().InPlace
 	// A rank needs its wrapper only so that its program gains the prefix.
-	f.InPlace, f.Namespaced, f.OpenMPI = false, false, false
+	f.Namespaced, f.OpenMPI = false, false
 	f.Software = false
 	for _, dir := range spec.Relocation().Dirs() {
 		f.Software = f.Software || !job.WithinAny(dir, f.Covered)

@@ -18,9 +18,9 @@ const (
 // SnapshotAdvice tells how to start a job from saved snapshots of its environments and input.
 type SnapshotAdvice struct {
 	Why string `json:"why"`
-	// Save and Run are lines for a shell.
-	Save string `json:"save"`
-	Run  string `json:"run"`
+	// Save is a line for a shell, and Flags are what to add to the launch.
+	Save  string `json:"save"`
+	Flags string `json:"flags"`
 }
 
 // IsLarge reports whether the job had several nodes, and storage may have cost it much time.
@@ -67,6 +67,6 @@ func countIn(dir string, kind item.Kind, keys []item.Key) (n int) {
 func (a SnapshotAdvice) rows(out *table) {
 	if a.Why != "" {
 		out.row("snapshot", a.Why+". Ranks will then NOT see later changes there, so save before each submission:")
-		fmt.Fprintf(out, "    %s\n    %s\n", a.Save, a.Run)
+		fmt.Fprintf(out, "    %s\n    add the flags: %s\n", a.Save, a.Flags)
 	}
 }

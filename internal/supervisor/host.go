@@ -93,8 +93,10 @@ func Start(c Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.Spec, err = fitToMachine(c); err != nil {
-		return nil, err
+	if len(c.Spec.InPlace) > 0 {
+		if err := attachmentOf(c.Spec).checkBinds(); err != nil {
+			return nil, fmt.Errorf("%q cannot be served in place: %w; see `treecache doctor`", c.Spec.InPlace, err)
+		}
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	h := &Host{
@@ -126,30 +128,6 @@ func Start(c Config) (*Host, error) {
 		h.running.Go(func() { n.run(ctx) })
 	}
 	return h, nil
-}
-
-// fitToMachine returns the job as this machine can run it.
-func fitToMachine(c Config) (*job.Spec, error) {
-	if len(c.Spec.InPlace) == 0 {
-		return c.Spec, nil
-	}
-	err := attachmentOf(c.Spec).checkBinds()
-	if err == nil {
-		return c.Spec, nil
-	}
-	if len(c.Spec.RequiredInPlace) > 0 {
-		return nil, fmt.Errorf("--in-place cannot be used: %w; see `treecache doctor`", err)
-	}
-	spec := *c.Spec
-	DropInPlace(&spec, err, c.Notify)
-	return &spec, nil
-}
-
-// DropInPlace has a job serve nothing in place, and says why.
-func DropInPlace(spec *job.Spec, why error, notify func(format string, args ...any)) {
-	notify("%q cannot be served in place: %v. The ranks' program and search paths reach it through $%s instead, "+
-		"unless that program is a shell script or binaries name the tree. All else is read from storage", spec.InPlace, why, job.PrefixVariable)
-	spec.InPlace = nil
 }
 
 // claim takes a directory for each slot, and gives its node a cache size and a ledger.

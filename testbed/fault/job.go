@@ -153,7 +153,9 @@ func (j Job) prepare(ctx context.Context) (r *run, err error) {
 		return nil, err
 	}
 	if j.Remembered {
-		flags = append(flags, "--software", rig.Storage+"/stack", "--software", rig.Storage+"/live")
+		for _, tree := range []string{rig.Storage + "/stack", rig.Storage + "/live"} {
+			flags = append(flags, "--software", tree, "--in-place", tree)
+		}
 		if err := r.launchEarlier(ctx, flags); err != nil {
 			return nil, fmt.Errorf("run the earlier launch: %w", err)
 		}

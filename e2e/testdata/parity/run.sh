@@ -16,6 +16,7 @@ for run; do
 	software) FLAGS="-q --software $TREE" ;;
 	in-place) FLAGS="-q --in-place $TREE" ;;
 	snapshot) FLAGS="-q --snapshot /shared/fs/tree.snap" ;;
+	snapshot-in-place) FLAGS="-q --snapshot /shared/fs/tree.snap --in-place $TREE" ;;
 	esac
 	echo "$SECONDS s: $run" >&2
 	{

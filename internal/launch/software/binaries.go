@@ -91,7 +91,7 @@ func (f *finder) followBinary(file string) {
 			f.leave(dir, why)
 		}
 	}
-	if tree.Real == "" || tree.Kind == job.MountPoint && f.HasNamespaces() {
+	if tree.Real == "" || tree.Kind == job.MountPoint && !f.PrefixOnly {
 		return // its libraries are examined if they are named, or are all in place
 	}
 	for _, library := range libraries {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 
+	"al.essio.dev/pkg/shellescape"
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
@@ -273,12 +274,20 @@ func (f *finder) addedPaths(file string) (dirs []string) {
 // addEditable deals with the directory of an editable install, which is a package or holds some.
 func (f *finder) addEditable(dir string, isPackage bool) {
 	const why = "an editable install"
+	searched := dir
+	if isPackage {
+		searched = filepath.Dir(dir)
+	}
 	switch path := f.paths("PYTHONPATH"); {
-	case slices.Contains(path, dir) || isPackage && slices.Contains(path, filepath.Dir(dir)): // Python finds it there first
-	case job.WithinAny(realPath(dir), f.Named):
-		f.place(realPath(dir), why)
-	default:
+	case slices.Contains(path, dir) || slices.Contains(path, searched): // Python finds it there first
+	case !job.WithinAny(realPath(dir), f.Named):
 		f.leave(dir, why)
+	case !f.PrefixOnly:
+		f.place(realPath(dir), why)
+	case f.program.Script > 0 && filepath.Dir(realPath(job.Absolute(f.WorkDir, f.Command[f.program.Script]))) == realPath(searched):
+		// Python finds it beside the script, which has the prefix.
+	default:
+		f.place(realPath(dir), fmt.Sprintf("%s, which the prefix serves only after: export PYTHONPATH=%s${PYTHONPATH:+:$PYTHONPATH}", why, shellescape.Quote(searched)))
 	}
 }
 

@@ -37,8 +37,10 @@ type Search struct {
 	// Shared reports whether a real path is on storage that the job can serve.
 	Shared       func(path string) bool
 	IsMountPoint func(dir string) bool
-	// HasNamespaces reports whether trees can be served in place.
-	HasNamespaces func() bool
+	// IsScript reports whether the command starts steps itself, given whether its program is a shell.
+	IsScript func(isShell bool) bool
+	// MayPlace reports whether the launch may serve trees in place, given whether it is for a script.
+	MayPlace func(isScript bool) bool
 	// Files is what the search reads through, so that the job need not read it again.
 	Files *storage.Planner
 }
@@ -51,6 +53,10 @@ type Found struct {
 	Search
 	spec   *job.Spec
 	finder *finder
+	// Script says that the command starts steps itself.
+	Script bool
+	// PrefixOnly says that the launch may serve nothing in place. It must then be refused if InPlace has any tree.
+	PrefixOnly bool
 	// Named are the trees that the user has named, with and without symlinks resolved.
 	Named []string
 	// Relocated are the trees that ranks will reach by the prefix, InPlace those that will
@@ -119,10 +125,15 @@ func Find(spec *job.Spec, typed Search) Found {
 	home := job.Getenv(s.Environ, "HOME")
 	f.written = slices.Concat(f.paths(writtenVariables...), []string{f.WorkDir, home + "/.cache", home + "/.julia", home + "/.local/share"})
 
+	f.Script = f.IsScript(f.program.Shell)
+	if len(spec.Trees)+len(spec.InPlace) > 0 && !f.MayPlace(f.Script) {
+		f.keepToPrefix()
+	}
 	f.nameSaved()
 	f.classifyNamed()
 	f.placeNamed()
 	f.findEnvironments()
+	f.checkSaved()
 	f.noteWhatIsLeft()
 
 	spec.Pins = slices.Concat(spec.Pins, f.Named, spec.Relocation().Dirs())
@@ -174,6 +185,9 @@ func (f *finder) Head(file string) string {
 func (s Search) entriesFor(p job.Program, variable string) []string {
 	return filepath.SplitList(job.Getenv(slices.Concat(s.Environ, s.Command[:p.At]), variable))
 }
+
+// hasLaterCommands reports whether the ranks' commands are not known yet.
+func (f *finder) hasLaterCommands() bool { return f.Script || len(f.Command) == 0 }
 
 // paths returns the directories that some search paths lead to at the start.
 func (f *finder) paths(variables ...string) (paths []string) {

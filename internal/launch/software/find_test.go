@@ -20,7 +20,9 @@ type layout struct {
 	// A file is NAME, NAME=TEXT, NAME->TARGET, or NAME=elf:RPATH.
 	files, environ, command   string
 	named, insisted, excluded string
-	steps, noNamespaces       bool
+	steps, prefixOnly         bool
+	// saved are directories that have snapshots, and input those of --path.
+	saved, input string
 	// The rest is what Find must make of it.
 	relocated, inPlace, left, cover string
 }
@@ -98,13 +100,63 @@ func TestANamedTreeGoesInPlaceWhereThePrefixIsNotEnough(t *testing.T) {
 	})
 }
 
-func TestWithoutNamespacesAMountPointGoesByThePrefixUnlessItsBinariesNameIt(t *testing.T) {
-	for files, want := range map[string]bool{"sw/a/bin/x sw/a/lib/y": true, "sw/a/bin/x sw/a/lib/y.so=elf:@/sw/a/lib": false} {
-		c := layout{files: files, environ: "PATH=@/sw/a/bin LD_LIBRARY_PATH=@/sw/a/lib", command: "x", named: "@/sw", noNamespaces: true}
-		top := c.install(t)
-		spec, _ := c.find(t, top)
-		spec.InPlace = nil
-		assert.Equal(t, want, spec.Relocation().Relocates(top+"/sw/a/lib", job.Program{File: "x"}), files)
+// Whatever is then in place is what the refusal tells the user to give to --in-place.
+func TestByThePrefixAloneATreeIsServedOrItsNeedIsNamed(t *testing.T) {
+	const module, data = "sw/a/bin/x ", conda + "data/a near->@/data work/here->@/data "
+	const onMount, editable = "PATH=@/sw/a/bin LD_LIBRARY_PATH=@/sw/a/lib", conda + project + "work/src/p/__init__.py " + site + "a.pth="
+	for name, c := range map[string]layout{
+		"a mount point":               {files: module + "sw/a/lib/y", environ: onMount, command: "x", named: "@/sw", relocated: "sw"},
+		"with an RPATH":               {files: module + "sw/a/lib/y.so=elf:@/sw/a/lib", environ: onMount, command: "x", named: "@/sw", inPlace: "sw"},
+		"behind a wrapper":            {files: app + wrapper, environ: loaded, command: "./go x", named: "@/app", inPlace: "app"},
+		"nothing leads there":         {files: app, command: "/bin/true", named: "@/app", inPlace: "app"},
+		"only the mark leads there":   {files: app, command: "/bin/sh -c {treecache}@/app/bin/x", named: "@/app"},
+		"for later steps":             {files: app, environ: loaded, steps: true, named: "@/app", relocated: "app"},
+		"an editable beside a script": {files: editable + "@/work", environ: active, command: "python t.py", named: "@/work", relocated: "work conda"},
+		"an editable elsewhere":       {files: editable + "@/work/src", environ: active, command: "python t.py", named: "@/work", relocated: "work conda", inPlace: "work/src"},
+		"a saved environment":         {files: conda, environ: active, command: "python", saved: "@/conda", relocated: "conda"},
+		"for a script":                {files: conda + wrapper, environ: active, command: "./go", steps: true, saved: "@/conda", relocated: "conda"},
+		"for a rank's shell":          {files: conda + wrapper, environ: active, command: "./go", saved: "@/conda", inPlace: "conda"},
+		"for an installer":            {files: conda, environ: active, command: "python -m pip list", saved: "@/conda", inPlace: "conda"},
+		"with R":                      {files: conda + "conda/lib/R/x", environ: active, command: "python", saved: "@/conda", inPlace: "conda"},
+		"a saved project":             {files: conda + project, environ: active, command: "python t.py", saved: "@/work", relocated: "conda", inPlace: "work"},
+		"input by the mark":           {files: data, command: "/bin/true --in={treecache}@/data/a", saved: "@/data", relocated: "data"},
+		"by its full path":            {files: data, command: "/bin/true @/near/a", saved: "@/data", relocated: "data"},
+		"by no path":                  {files: data, command: "/bin/true", saved: "@/data", inPlace: "data"},
+		"by a bare word":              {files: data, command: "/bin/true here", saved: "@/data", input: "@/data", inPlace: "data"},
+		"by a relative symlink":       {files: data, command: "/bin/true ./here/a", saved: "@/data", input: "@/data", inPlace: "data"},
+		"by a shell's argument":       {files: data + wrapper, command: "./go @/data", saved: "@/data", input: "@/data", inPlace: "data"},
+		"for steps, with no --path":   {files: data, steps: true, saved: "@/data", inPlace: "data"},
+		"for steps":                   {files: data, steps: true, saved: "@/data", input: "@/data", relocated: "data"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.prefixOnly = true
+			top := c.install(t)
+			spec, found := c.find(t, top)
+			assert.ElementsMatch(t, strings.Fields(c.inPlace), below(top, spec.InPlace), "in place")
+			if c.inPlace == "" {
+				assert.ElementsMatch(t, strings.Fields(c.relocated), below(top, dirsOf(found.Relocated)), "by the prefix")
+			}
+		})
+	}
+}
+
+func TestAStepThatWouldReadASavedTreeLiveIsRefused(t *testing.T) {
+	c := layout{files: conda + wrapper + "data/a near->@/data", environ: active, steps: true, saved: "@/conda @/data", input: "@/data", prefixOnly: true}
+	top := c.install(t)
+	_, found := c.find(t, top)
+	for command, missed := range map[string]string{
+		"python @/data/a ../data {treecache}@/near/a": "",
+		"python @/near/a":              "@/near/a",
+		"python --in=../near":          "../near",
+		"env PYTHONPATH=@/near python": "@/near",
+		"./go":                         "@/conda/bin",
+	} {
+		err := found.Installed.CheckSaved(Search{Command: words(top, command), Environ: words(top, active), WorkDir: top + "/work"})
+		if missed == "" {
+			assert.NoError(t, err)
+		} else {
+			assert.ErrorContains(t, err, words(top, missed)[0]+`" leads to live storage`, command)
+		}
 	}
 }
 
@@ -147,7 +199,7 @@ func TestASavedTreeGainsThePrefixByEachNameThatRanksAreGiven(t *testing.T) {
 	spec := &job.Spec{SavedDirs: words(top, "@/p/data @/p/gone")}
 	Find(spec, Search{
 		Files: files, Command: words(top, "true --in=@/near/x @/scratch/out"), Environ: words(top, "PYTHONPATH=/x:@/scratch/gone/lib"),
-		Shared: func(string) bool { return false },
+		Shared: func(string) bool { return false }, IsScript: func(bool) bool { return false },
 	})
 	assert.Equal(t, words(top, "@/p/data @/p/gone @/near @/scratch/gone"), spec.Relocation().Saved)
 }
@@ -237,13 +289,15 @@ func (c layout) find(t *testing.T, top string) (*job.Spec, Found) {
 	spec, err := job.Plan(job.Spec{
 		Software: words(top, c.named), InPlace: words(top, c.insisted), Excluded: words(top, c.excluded),
 		Nodes: make([]job.Address, 1), FanOut: 1, Stripes: 1, MaxFetches: 1, StorageCalls: 1, Deadline: job.DefaultDeadline,
-	}, nil, nil, nil)
+		Snapshots: words(top, c.saved), Paths: words(top, c.input),
+	}, nil, nil, func(dir string) (string, string, error) { return dir + ".snap", dir, nil })
 	require.NoError(t, err)
 	return spec, Find(spec, Search{
 		Files: files, Command: words(top, c.command), Environ: words(top, c.environ), WorkDir: top + "/work", Steps: c.steps,
-		Shared:        func(p string) bool { return job.Within(p, top) },
-		IsMountPoint:  func(p string) bool { return p == top+"/sw" },
-		HasNamespaces: func() bool { return !c.noNamespaces },
+		Shared:       func(p string) bool { return job.Within(p, top) },
+		IsMountPoint: func(p string) bool { return p == top+"/sw" },
+		IsScript:     func(isShell bool) bool { return c.steps && (isShell || c.command == "") },
+		MayPlace:     func(bool) bool { return !c.prefixOnly },
 	})
 }
 

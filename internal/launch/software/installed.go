@@ -18,6 +18,8 @@ type Installed struct {
 	Seen []string
 	// Watched are the environments that go by the prefix.
 	Watched []installation
+	// Relocation is the job's, if it has snapshots that only the prefix serves.
+	Relocation job.Relocation
 }
 
 // An installation records the directories that installers change.
@@ -81,6 +83,35 @@ func (all Installed) Unknown(step Search) string {
 		return ""
 	}
 	return top
+}
+
+// CheckSaved returns an error if a step would reach a saved tree by its ordinary path, which is live storage.
+func (all Installed) CheckSaved(step Search) error {
+	if len(all.Relocation.Saved) == 0 {
+		return nil
+	}
+	workDir, _ := filepath.Abs(step.WorkDir) // or else no program is found by a relative name
+	plain := step.withoutMarks()
+	p := job.Inspect(plain.Command, plain.Environ, workDir, readFiles{})
+	if step.WorkDirCached {
+		workDir = job.PrefixMark + workDir
+	}
+	if step.Steps && p.Shell { // a script's own steps are checked when they come
+		step.Environ = nil
+	}
+	return all.Relocation.CheckSaved(step.Command, step.Environ, p, workDir)
+}
+
+// readFiles is plainFiles that also tells a script by its first line.
+type readFiles struct{ plainFiles }
+
+func (readFiles) Head(file string) string {
+	content, err := os.Open(file)
+	if err != nil {
+		return ""
+	}
+	defer content.Close()
+	return job.Head(content)
 }
 
 // plainFiles looks at storage for job.Inspect. It reads no file, which would cost the job a fetch.

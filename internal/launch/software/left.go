@@ -41,9 +41,13 @@ func (f *finder) noteWhatIsLeft() {
 		}
 		environments = append(environments, e.Dirs...)
 	}
+	ranks, where := p, "where the command or a search path leads into it"
+	if f.PrefixOnly && f.hasLaterCommands() {
+		ranks, where = job.Program{File: "any"}, "where a step's command or search path leads into it, except for shell scripts and installers"
+	}
 	for _, t := range m.Trees {
-		if m.Relocates(t.Path, p) {
-			f.noteRelocated("where the command or a search path leads into it", t.Real)
+		if m.Relocates(t.Path, ranks) {
+			f.noteRelocated(where, t.Real)
 		}
 	}
 
@@ -64,7 +68,7 @@ func (f *finder) noteWhatIsLeft() {
 				if f.serves(dir) { // no flag would help
 					f.Left = append(f.Left, Note{dir, "PYTHONPATH names it by a relative path; --software covers only a full one"})
 				}
-			case !m.Relocates(dir, p):
+			case !m.Relocates(dir, ranks):
 				f.leave(dir, onSearchPath)
 			}
 		}

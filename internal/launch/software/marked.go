@@ -37,3 +37,33 @@ func (f *finder) isMarkedCode(file string) bool {
 	}
 	return file != p.Interpreter && strings.HasPrefix(f.typed.Command[p.Script], job.PrefixMark)
 }
+
+// unmarkedCode returns the ranks' code and search paths, but for those that have the mark.
+func (f *finder) unmarkedCode() []string {
+	paths := slices.DeleteFunc(f.code(), f.isMarkedCode)
+	for _, variable := range job.SearchPaths {
+		paths = append(paths, slices.DeleteFunc(f.paths(variable), func(dir string) bool { return f.isMarkedEntry(variable, dir) })...)
+	}
+	return paths
+}
+
+// isOnlyMarked reports whether the user names t by the prefix, or as input, and no code or search path leads there without it.
+func (f *finder) isOnlyMarked(t job.Tree) bool {
+	marked := slices.Concat(f.spec.Paths, f.spec.Preloads)
+	if f.WorkDirCached {
+		marked = append(marked, f.WorkDir)
+	}
+	for _, word := range slices.Concat(f.typed.Command, f.typed.Environ) {
+		if path, whole := strings.CutPrefix(word[strings.Index(word, "=")+1:], job.PrefixMark); whole { // which may have spaces
+			marked = append(marked, filepath.Clean(path))
+		}
+		for _, match := range markedPath.FindAllStringSubmatch(word, -1) {
+			marked = append(marked, filepath.Clean(match[1]))
+		}
+	}
+	overlaps := func(path string) bool {
+		path = resolvedAsFarAsItExists(path)
+		return job.Within(path, t.Real) || job.Within(t.Real, path)
+	}
+	return slices.ContainsFunc(marked, overlaps) && !f.holdsCode(t, f.unmarkedCode())
+}

@@ -1,6 +1,7 @@
 package software
 
 import (
+	"cmp"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -43,10 +44,20 @@ func (f *finder) addTree(dir string, kind job.Kind) {
 
 // placeNamed puts in place each named tree for which the prefix is not enough, and what its binaries need.
 func (f *finder) placeNamed() {
-	trees := slices.DeleteFunc(slices.Clone(f.spec.Trees), func(t job.Tree) bool { return t.Path != t.Real || t.Kind == job.Project })
-	for _, t := range trees {
-		if why := f.whyInPlace(t); why != "" {
-			f.place(t.Real, why)
+	var examined []job.Tree
+	for _, t := range slices.Clone(f.spec.Trees) {
+		switch {
+		case t.Path != t.Real || t.Kind == job.Project:
+		case t.Kind == job.MountPoint && !f.PrefixOnly:
+			f.place(t.Real, "a mount point")
+		case f.PrefixOnly && f.isOnlyMarked(t):
+		default:
+			if why := f.whyInPlace(t); why != "" {
+				f.place(t.Real, why)
+			}
+			if !f.spec.Saved(t.Real) || !f.PrefixOnly || f.holdsCode(t, f.unmarkedCode()) {
+				examined = append(examined, t)
+			}
 		}
 	}
 	const mostWrapperWords = 8 // a wrapper's program is one of its first arguments
@@ -55,33 +66,48 @@ func (f *finder) placeNamed() {
 			f.followBinary(job.Inspect([]string{word}, []string{"PATH=" + strings.Join(f.paths("PATH"), ":")}, f.WorkDir, f).File)
 		}
 	}
-	for _, t := range trees {
-		if t.Kind != job.MountPoint || !f.HasNamespaces() {
-			f.examineNamed(t)
-		}
+	for _, t := range examined {
+		f.examineNamed(t)
 	}
 }
 
 // whyInPlace returns what the command shows to need a tree at its own path, or "".
 func (f *finder) whyInPlace(t job.Tree) string {
-	leadsThere := func(path string) bool {
-		return job.Within(path, t.Real) || job.Within(realPath(filepath.Dir(path)), t.Real) || job.Within(realPath(path), t.Real)
-	}
-	holdsUsersPackages := func() bool { // the job may have no need of the home, which may be stalled
-		holds, _ := memory.Within(memory.Patience(f.spec), func() (bool, error) { return leadsThere(f.userBase() + "/lib"), nil })
-		return holds
-	}
+	saved := f.PrefixOnly && f.spec.Saved(t.Real)
 	switch {
-	case t.Kind == job.MountPoint:
-		return "a mount point"
+	case f.PrefixOnly && f.hasLaterCommands():
+		if !saved || f.isEnvironment(t.Real) || f.holdsCode(t, f.unmarkedCode()) {
+			return "" // each step's program and search paths gain the prefix
+		}
 	case f.program.Shell:
 		return "the ranks' program is a shell script"
 	case len(f.Command) == 0:
 		return "a step's program may be a shell script"
-	case !slices.ContainsFunc(slices.Concat(f.code(), f.paths(job.SearchPaths...)), leadsThere) && !holdsUsersPackages():
-		return "neither the ranks' program nor a search path leads there"
+	case f.holdsCode(t, slices.Concat(f.code(), f.paths(job.SearchPaths...))), saved && f.isGiven(t):
+		return ""
 	}
-	return ""
+	return "neither the ranks' program nor a search path leads there"
+}
+
+// holdsCode reports whether one of paths leads into t, or t has the packages of `pip install --user`.
+func (f *finder) holdsCode(t job.Tree, paths []string) bool {
+	leadsThere := func(path string) bool {
+		holds, _ := memory.Within(memory.Patience(f.spec), func() (bool, error) { // the job may have no need of a path that is stalled
+			return job.Within(path, t.Real) || job.Within(realPath(filepath.Dir(path)), t.Real) || job.Within(realPath(path), t.Real), nil
+		})
+		return holds
+	}
+	return slices.ContainsFunc(paths, leadsThere) || leadsThere(f.userBase()+"/lib")
+}
+
+// isGiven reports whether an argument or a variable of the user's is a path in the saved tree t, to which a rank will add the prefix.
+func (f *finder) isGiven(t job.Tree) bool {
+	m := f.spec.Relocation()
+	return slices.ContainsFunc(slices.Concat(f.Command, f.Environ), func(word string) bool {
+		name, value, _ := strings.Cut(word, "=")
+		tree, _ := job.TreeOf(filepath.Join("/", job.Spelled(f.WorkDir, cmp.Or(value, name))), m.Trees)
+		return name != "PWD" && name != "OLDPWD" && job.Within(tree.Real, t.Real)
+	})
 }
 
 // examineNamed looks for a tree's own path in its installations and binaries.
@@ -135,8 +161,12 @@ func (f *finder) place(dir, why string) {
 			}
 		}
 	default:
-		f.spec.InPlace = job.Outermost(append(f.spec.InPlace, dir))
-		f.spec.Software = append(f.spec.Software, dir)
-		f.InPlace = append(slices.DeleteFunc(f.InPlace, func(n Note) bool { return job.Within(n.Dir, dir) }), Note{dir, why})
+		f.placeWhole(dir, why)
 	}
+}
+
+func (f *finder) placeWhole(dir, why string) {
+	f.spec.InPlace = job.Outermost(append(f.spec.InPlace, dir))
+	f.spec.Software = append(f.spec.Software, dir)
+	f.InPlace = append(slices.DeleteFunc(f.InPlace, func(n Note) bool { return job.Within(n.Dir, dir) }), Note{dir, why})
 }

@@ -1,6 +1,7 @@
 package software
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -10,10 +11,40 @@ import (
 	"kestrel.example/treecache/internal/job"
 )
 
+// keepToPrefix takes the saved trees out of place, and treats them as if --software had named them.
+func (f *finder) keepToPrefix() {
+	f.PrefixOnly, f.spec.InPlace = true, slices.Clone(f.spec.RequiredInPlace)
+	for _, dir := range f.spec.SavedDirs {
+		if !slices.ContainsFunc(f.spec.Trees, func(t job.Tree) bool { return t.Path == dir }) {
+			f.spec.Trees = append(f.spec.Trees, job.Tree{Path: dir, Real: dir})
+		}
+	}
+}
+
+// checkSaved puts a saved tree in place if the command would reach it by its ordinary path, and tells later steps what to check.
+func (f *finder) checkSaved() {
+	m := f.spec.Relocation()
+	if !f.PrefixOnly || len(m.Saved) == 0 {
+		return
+	}
+	f.Installed.Relocation = m
+	if f.spec.UnknownProgram = len(f.Command) > 0 && f.program.File == ""; f.spec.UnknownProgram {
+		return
+	}
+	workDir := f.WorkDir
+	if f.WorkDirCached {
+		workDir = job.PrefixMark + workDir
+	}
+	// nameSaved has followed the search paths.
+	if path, tree := m.MissedBy(f.typed.Command, nil, f.program, workDir); path != "" {
+		f.placeWhole(tree, fmt.Sprintf("%q leads there without %s", path, job.PrefixMark))
+	}
+}
+
 // nameSaved adds the other names by which the command and the variables lead into a saved tree that only the prefix can serve.
 func (f *finder) nameSaved() {
 	saved := f.spec.SavedDirs
-	if !slices.ContainsFunc(saved, func(dir string) bool { return !job.WithinAny(dir, f.spec.InPlace) || !f.HasNamespaces() }) {
+	if !slices.ContainsFunc(saved, func(dir string) bool { return !job.WithinAny(dir, f.spec.InPlace) }) {
 		return
 	}
 	paths := strings.FieldsFunc(strings.Join(slices.Concat(f.Command, f.Environ), ":"), func(r rune) bool { return r == '=' || r == ':' })

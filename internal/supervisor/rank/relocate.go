@@ -2,12 +2,12 @@ package rank
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -55,8 +55,27 @@ func relocate(dir job.Dir, command, environ []string) (_, _ []string, name strin
 		m.program = job.Inspect(command, []string{searchPath}, m.workDir, m)
 		m.program.File = strings.TrimPrefix(m.program.File, m.prefix)
 	}
+	if err := m.checkSaved(command, environ); err != nil {
+		return nil, nil, "", err
+	}
 	command, environ = m.command(command), m.environ(environ)
 	return command, environ, m.name, m.err
+}
+
+// checkSaved refuses a rank that would reach a saved tree by its ordinary path, unless its launcher has seen to that.
+func (m *relocator) checkSaved(command, environ []string) error {
+	switch {
+	case len(m.Saved) == 0:
+		return nil
+	case m.program.File == "": // so nothing gains the prefix
+		if _, err := Find(command[0]); err != nil {
+			return cmp.Or(m.err, err)
+		}
+	case !m.Unchecked:
+		return nil
+	}
+	workDir := job.MarkedFor([]string{m.workDir}, m.prefix)[0]
+	return m.CheckSaved(job.MarkedFor(command, m.prefix), job.MarkedFor(environ, m.prefix), m.program, workDir)
 }
 
 // withoutPrefix takes the prefix off the words that lead into dirs. An outer rank may have passed on its own sys.executable.
@@ -194,7 +213,7 @@ func (m *relocator) code(name string) string {
 // saved relocates a path, which may follow an equals sign, if it leads into one of m.Saved.
 func (m *relocator) saved(word string) string {
 	at := 0
-	if !filepath.IsAbs(word) && !fromWorkDir.MatchString(word) {
+	if !filepath.IsAbs(word) && !job.FromWorkDir.MatchString(word) {
 		at = strings.Index(word, "=") + 1
 	}
 	whole := m.spelledOut(word[at:])
@@ -204,12 +223,9 @@ func (m *relocator) saved(word string) string {
 	return word
 }
 
-// fromWorkDir matches the start of a word that is plainly a path from the working directory. Any other relative word may be no path.
-var fromWorkDir = regexp.MustCompile(`^(\.\.?/)+`)
-
-// spelledOut makes such a path absolute, if it leads to something saved, in a tree that the rank does not work in.
+// spelledOut makes a path of job.FromWorkDir absolute, if it leads to something saved, in a tree that the rank does not work in.
 func (m *relocator) spelledOut(word string) string {
-	start := fromWorkDir.FindString(word)
+	start := job.FromWorkDir.FindString(word)
 	whole := strings.TrimSuffix(filepath.Join(m.workDir, start), "/") + "/" + word[len(start):]
 	enters := func(tree string) bool { return job.Within(filepath.Clean(whole), tree) && !job.Within(m.workDir, tree) }
 	if start == "" || !slices.ContainsFunc(m.Saved, enters) {
