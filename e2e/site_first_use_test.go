@@ -53,3 +53,24 @@ treecache: Slurm cannot open "/treecache/shared/storage/env/data%t" as standard 
 cached
 `, c.stdout)
 }
+
+func TestAFirstUseGetsNoInventedNameOrKind(t *testing.T) {
+	c := inCentre(t, `batch --wrap 'realpath -e /treecache/nope || stat --cached=always /treecache/nope || echo missing; readlink /treecache/scratch'`,
+		"treecache", "CENTRE_PREPARE=ln -s shared/storage /scratch")
+	assert.Equal(t, "missing\nshared/storage\n", c.stdout)
+}
+
+func TestAHeterogeneousJobIsRefusedTheAutomaticCache(t *testing.T) {
+	onBothSlurms(t, func(t *testing.T, release string) {
+		// Only the backfill scheduler starts such jobs.
+		c := inCentre(t, `batch -N1 : -N1 <<'JOB'
+#!/bin/sh
+srun --het-group=0,1 echo unused
+treecache run -q -- srun --het-group=0,1 cat {treecache}/shared/storage/env/data
+srun --het-group=1 cat /treecache/shared/storage/env/data
+echo went on
+JOB`, "treecache", "CENTRE_PREPARE=sed -i '/^SchedulerParameters=/s/$/,bf_interval=1/' /etc/slurm/slurm.conf", release)
+		assert.Equal(t, "unused\nunused\ncached\ncached\n", c.stdout)
+		assert.Regexp(t, "treecache: .*heterogeneous job.*write `treecache run -- srun", c.stderr)
+	})
+}

@@ -1,7 +1,6 @@
 package door
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"os"
@@ -60,7 +59,7 @@ func (b *Bypasses) has(thread int) bool {
 }
 
 // bypass answers a request if it is a planner's.
-func (t *Trap) bypass(in fuse.InHeader, body []byte) bool {
+func (t *Trap) bypass(in fuse.InHeader, path string) bool {
 	b, thread := &t.Bypasses, int(in.Pid)
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -70,7 +69,7 @@ func (t *Trap) bypass(in fuse.InHeader, body []byte) bool {
 	case !b.has(thread):
 		return false
 	case in.Opcode == opLookup && in.NodeId == fuse.FUSE_ROOT_ID:
-		b.targets[thread] = append([]byte("/"), bytes.TrimRight(body, "\x00")...)
+		b.targets[thread] = []byte(path)
 		t.reply(in.Unique, 0, fuse.EntryOut{NodeId: in.Unique | isLink, Attr: link})
 	case in.Opcode == opGetattr && in.NodeId&isLink != 0:
 		t.reply(in.Unique, 0, fuse.AttrOut{Attr: link})

@@ -31,6 +31,8 @@ type Job struct {
 	// Hosts is the scheduler's list, such as "n[1-3]". Nodes is its length, and Host is this node's name in it.
 	Hosts, Host string
 	Nodes       int
+	// Heterogeneous says that this is one component of a job, which has other hosts too.
+	Heterogeneous bool
 	// Cancel is a command that puts one more argument in the job's output, and cancels the job.
 	// It works for root and for the job's user, with the variables in Env.
 	Cancel, Env []string

@@ -19,10 +19,12 @@ type FirstUse struct {
 	// Start is that of the process whose call waits, and Path is what the call names. Either may be hidden.
 	mount.Start
 	Path string
+	// Groups are that process's, and the job's.
+	Groups []int
 }
 
 func firstUseBy(thread int) FirstUse {
-	return FirstUse{mount.StartOf(thread), mount.PathAskedBy(thread)}
+	return FirstUse{mount.StartOf(thread), mount.PathAskedBy(thread), mount.GroupsOf(thread)}
 }
 
 // ReadFirstUse reads a starter's input.
@@ -48,7 +50,7 @@ func (u FirstUse) completed(id string) FirstUse {
 			launcher = start
 		}
 		if script.Command == nil {
-			script = start
+			script, u.Groups = start, slices.Concat(u.Groups, mount.GroupsOf(pid))
 		}
 	}
 	if len(u.Environ) == 0 {

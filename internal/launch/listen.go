@@ -129,7 +129,7 @@ func (s *server) answer(ctx context.Context, c *listener.Conn) {
 	switch err := c.Receive(&r, askTime); {
 	case err != nil:
 	case r.Compare != "":
-		_ = c.Send(likeness{s.program(), owned.Private(Cache{Dir: r.Compare}.launcherDir()) == nil})
+		_ = c.Send(likeness{s.program(), owned.Private(Cache{Dir: r.Compare}.launcherDir()) == nil, ownGroups()})
 	case r.Claim && s.voter != nil:
 		s.voter.Serve(c)
 	case r.Handover != nil:
@@ -233,6 +233,9 @@ func (s *server) runAgent(r agentRequest, sources []string, input io.Reader, out
 	tag := tagOf(r.Dir)
 	if r.Program != s.program() {
 		return errors.New("its treecache is another build than on the job's other hosts")
+	}
+	if err := checkGroups(r.Groups, ownGroups()); err != nil {
+		return err
 	}
 	if r.SitePrefix && prefixIsTaken() {
 		return door.ErrTaken

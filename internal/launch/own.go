@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,8 +40,12 @@ func StartOwn(ctx context.Context, use FirstUse, plan func(Allocation, FirstUse)
 	if err != nil {
 		return err
 	}
+	if state.Heterogeneous {
+		return errors.New("each component of a heterogeneous job would have its own view of storage: " +
+			"write `treecache run -- srun ...`, with " + job.PrefixMark + " in place of " + door.Prefix)
+	}
 	s, err := newSite(state.Job)
-	if err != nil {
+	if err := cmp.Or(err, checkGroups(use.Groups, ownGroups())); err != nil {
 		return err
 	}
 	a := s.hosts
@@ -76,7 +81,7 @@ func StartOwn(ctx context.Context, use FirstUse, plan func(Allocation, FirstUse)
 	if err != nil {
 		return err
 	}
-	s = s.forSpec(spec)
+	s = s.forSpec(spec, use.Groups)
 	s.kind.Use = &use
 	f.transport, f.allWrapped = s, true // a late host's callers wait by themselves
 	f.decide = func() error {

@@ -41,6 +41,7 @@ type likeness struct {
 	Program string
 	// SameTmp says that it sees the launcher's directory, as it does not if steps have a private /tmp.
 	SameTmp bool
+	Groups  []int
 }
 
 // An agentRequest is all that a listener needs to start an agent.
@@ -49,6 +50,8 @@ type agentRequest struct {
 	Settings           AgentSettings
 	// SitePrefix and Lasting are those of the job.Spec, and Holds says that the root may hold ranks for their input.
 	SitePrefix, Lasting, Holds bool
+	// Groups are those that the agent must have.
+	Groups []int
 	// Use is what a Lasting cache was planned from. If its starter is lost, the next plans from the same.
 	Use *FirstUse
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -34,8 +35,8 @@ func newSite(j door.Job) (s site, err error) {
 	return s, err
 }
 
-func (s site) forSpec(spec *job.Spec) site {
-	s.kind = agentRequest{SitePrefix: spec.SitePrefix, Lasting: spec.Lasting, Holds: len(spec.Paths)+len(spec.Preloads) > 0}
+func (s site) forSpec(spec *job.Spec, groups []int) site {
+	s.kind = agentRequest{SitePrefix: spec.SitePrefix, Lasting: spec.Lasting, Holds: len(spec.Paths)+len(spec.Preloads) > 0, Groups: groups}
 	return s
 }
 
@@ -88,6 +89,10 @@ func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) er
 		err = errors.New("each step has its own --tmp-dir")
 	} else if j, _ := door.ReadJob(); j.OwnPIDs { // which is known once there is a listener
 		err = errors.New("the job has its own PID namespace")
+	} else if os.Getgid() != int(state.GID) { // the kernel admits no other to the listeners' mounts
+		err = errors.New("this command has another group than its job")
+	} else if err == nil {
+		err = checkGroups(ownGroups(), like.Groups)
 	}
 	if err != nil {
 		f.notify("this launch does without the centre's installation, and %s: %v", door.Prefix, err)
@@ -108,7 +113,7 @@ func (f *Fleet) useSite(ctx context.Context, spec *job.Spec, wantPrefix bool) er
 			f.notify("this launch's prefix is not %s, since %v", door.Prefix, err)
 		}
 	}
-	f.transport = s.forSpec(spec)
+	f.transport = s.forSpec(spec, ownGroups())
 	return nil
 }
 

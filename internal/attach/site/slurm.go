@@ -28,6 +28,7 @@ func SlurmJob() (j Job, whole bool, err error) {
 			return j, false, fmt.Errorf("%s is not a number: %w", name, err)
 		}
 	}
+	j.Heterogeneous = os.Getenv("SLURM_HET_JOB_ID") != ""
 	file := os.Getenv("SLURM_CONF")
 	// slurmd goes by the file as it was at its start, and staff may be editing it.
 	conf, err := readSlurmConf(file, os.Getenv("SLURM_CLUSTER_NAME"))

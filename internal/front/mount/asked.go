@@ -3,6 +3,9 @@ package mount
 import (
 	"encoding/binary"
 	"os"
+	"runtime"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,11 +13,26 @@ import (
 // PathAskedBy returns the path that a thread's system call names, or "" if that is hidden.
 func PathAskedBy(thread int) string { return caller(thread).askedPath() }
 
-// OpenFlagsOf returns those with which a thread is opening a file, or 0 if it is not seen to.
-func OpenFlagsOf(thread int) (flags uint64) {
+// GroupsOf returns a thread's supplementary groups.
+func GroupsOf(thread int) (groups []int) {
+	for word := range strings.FieldsSeq(caller(thread).status("Groups")) {
+		group, _ := strconv.Atoi(word) // the kernel wrote it
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+// AsksOnlyOfLinks reports whether a thread is seen in a call that asks nothing of a directory which it has looked up, but must read a symlink.
+func AsksOnlyOfLinks(thread int) bool {
+	const oldReadlink = 89 // on amd64
+	var flags uint64
 	switch call := caller(thread).call(); call.number {
+	case unix.SYS_READLINKAT:
+		return true
+	case oldReadlink:
+		return runtime.GOARCH == "amd64"
 	case unix.SYS_OPENAT:
-		return call.args[2]
+		flags = call.args[2]
 	case unix.SYS_OPENAT2:
 		how := promptly(func() string {
 			word := make([]byte, binary.Size(uint64(0)))
@@ -26,5 +44,5 @@ func OpenFlagsOf(thread int) (flags uint64) {
 		})
 		_, _ = binary.Decode([]byte(how), binary.NativeEndian, &flags) // or /proc was too slow
 	}
-	return flags
+	return flags&(unix.O_PATH|unix.O_NOFOLLOW) == unix.O_PATH
 }

@@ -8,7 +8,6 @@ import (
 	"path"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -78,14 +77,13 @@ func (g *guard) failed(q question, err error, due time.Time) {
 }
 
 // lacksGroupFor reports whether err is a denial that q's caller might not have had from storage, and by which group.
-// A centre's cache has its groups from the node, and the job has them from where it was submitted.
+// A centre's cache checks the job's groups as it starts, but sees none if only ssh has started the job's processes by then.
 func (g *guard) lacksGroupFor(q question, err error) (group int, lacks bool) {
 	if !g.Ranks.Everyone || errno(err) != syscall.EACCES {
 		return 0, false
 	}
 	own, _ := unix.Getgroups() // never fails
-	for word := range strings.FieldsSeq(q.caller.status("Groups")) {
-		group, _ = strconv.Atoi(word) // the kernel wrote it
+	for _, group := range GroupsOf(int(q.caller)) {
 		if node := q.inode.kept(); group != unix.Getgid() && !slices.Contains(own, group) && (node == nil || int(node.Entry().GID) == group) {
 			return group, true
 		}

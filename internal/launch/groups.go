@@ -1,0 +1,24 @@
+package launch
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"kestrel.example/treecache/internal/front/mount"
+)
+
+// A job has its groups from the scheduler, and a centre's listener has them from its node's name service.
+// A cache that lacks one would deny files that the job can read, and programs take that for missing files.
+
+// checkGroups fails unless a listener has all of the job's groups.
+func checkGroups(ofJob, ofListener []int) error {
+	for _, group := range ofJob {
+		if !slices.Contains(ofListener, group) {
+			return fmt.Errorf("the node does not list you in the job's group %d: use `treecache run` or ordinary paths until the centre's nodes know that group", group)
+		}
+	}
+	return nil
+}
+
+func ownGroups() []int { return append(mount.GroupsOf(os.Getpid()), os.Getgid()) }
