@@ -65,7 +65,6 @@ func ServeView(ctx context.Context, c Config) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { end.Close() })
-	go endUnwatchedJobs()
 	// A new mount is writable until this thread has run, so it goes before all others.
 	runtime.LockOSThread()
 	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, -20)
