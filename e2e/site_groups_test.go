@@ -25,7 +25,7 @@ func TestADenialForAGroupThatOnlyALaterStepHasEndsTheJob(t *testing.T) {
 ssh n1 ls /treecache/shared/work
 srun --jobid=1 sh -c 'ls /treecache/shared/work/closed || echo denied; ls work/project; ls /treecache/shared/work/project; echo went on'
 END
-as-user salloc -Q -w n1 env -i PATH=$PATH sh steps || true # the nodes see the login node's processes
+as-user salloc -w n1 env -i PATH=$PATH sh steps || true # the nodes see the login node's processes
 await idle`, "treecache")
 	assert.Equal(t, "closed\nproject\ndenied\ninput\n", c.stdout)
 	assert.Contains(t, c.stderr, "the cache lacks the job's group")

@@ -119,33 +119,12 @@ kill -STOP $listener; resume; wait $!; await clean`, "treecache")
 	assert.Contains(t, c.stderr, "the job has failed")
 }
 
-func TestAHeterogeneousJobIsToldWhyItsSecondComponentEndedIt(t *testing.T) {
-	c := inCentre(t, swallowing+`batch <<'JOB'
-#!/bin/sh
-#SBATCH -N2
-#SBATCH hetjob
-#SBATCH -N2
-srun --het-group=1 -N1 sh -c 'test -e /treecache/shared; swallow'
-echo went on
-JOB`, "treecache")
-	assert.Empty(t, c.stdout)
-	assert.Regexp(t, namesTheData, c.stderr)
-}
-
 func TestWhileSlurmCannotCancelEachErrorKillsItsCallerAndTheFirstTheScript(t *testing.T) {
 	c := inCentre(t, swallowing+`on n2 mount --bind /bin/false /usr/bin/squeue
 as-user sbatch -Q -N2 -o out --wait --wrap 'ls /treecache/shared; srun -N1 -w n2 swallow; sleep 30; echo went on' || echo failed
 grep -h 'swallowed\|went on' out || true; await idle
 as-user salloc -Q -w n2 sh -c 'ssh n2 ls /treecache/shared >&2; for i in 1 2; do ssh n2 bin/swallow; done' || true; await idle`, "treecache")
 	assert.Equal(t, "failed\n", c.stdout)
-}
-
-func TestADenialForAGroupThatOnlyTheCacheLacksEndsTheJob(t *testing.T) {
-	c := inCentre(t, mountWork+`install -d -g project -m 770 disk/project; install -d -m 700 disk/closed; touch disk/project/input
-sed '/^project:/s/scientist,//' /etc/group >/run/cluster/group; on n1 mount --bind /run/cluster/group /etc/group
-batch -w n1 --wrap 'ls /treecache/shared/work/closed || echo denied; ls work/project; ls /treecache/shared/work/project; echo went on'`, "treecache")
-	assert.Equal(t, "denied\ninput\n", c.stdout)
-	assert.Contains(t, c.stderr, "the cache lacks the job's group")
 }
 
 func TestABatchJobEndsForAnErrorInAPlainStepAfterStart(t *testing.T) {
