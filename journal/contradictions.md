@@ -13,7 +13,7 @@ They were settled by reading the code and its tests. Nothing was run for this en
 | a path that is not on storage (Y5) | `EIO`. |
 | links that keep a version (Y6, Y7) | Any ending will do, and `prune` stops at one that it cannot follow. |
 | a save that writes nothing (Y8) | It must find no file that *may* have changed. |
-| steps that start in `/tmp` (Y9) | They still do with `--chdir`: the open `centre-step-still-in-tmp`. |
+| steps that start in `/tmp` (Y9) | They still do with `--chdir`: the limit `centre-step-still-in-tmp`. |
 | old snapshots (Y10) | They serve when a flag names them. `TREECACHE_SNAPSHOTS` ignores them. |
 | `--storage-calls` (Y11) | 256 for a launch, 64 for a save or a diff. |
 | the command's variables (Y12) | It also gets `PALS_TRANSFER`, and ranks of cached software get up to three more. |
@@ -30,7 +30,7 @@ They were settled by reading the code and its tests. Nothing was run for this en
 | late calls and the automounter (Y23, Y24) | The pages that say "each" and "never" now lead to the exceptions, which are open bugs. |
 | snapshots and changes (Y25, Y26) | A snapshot that fits in the caches is not affected, though it is in place. |
 | `MAP_POPULATE` (Y27) | `TREECACHE_PLAIN_ERRORS` does not spare a process, and `/proc` must show it. |
-| who sees `/treecache` (Y28) | Processes with the job's group: the open `centre-other-group`. |
+| who sees `/treecache` (Y28) | Processes with the job's group: the limit `centre-other-group`. |
 | `stop` with a rank running (Y29) | It fails, unless the launch has `/treecache`. |
 | passes over large input (Y31) | The fourth fails, and a shuffled one can fail sooner, which is open. |
 | the soft limit on threads (Y32) | Not in a user namespace: the open `others-use-up-threads`. |

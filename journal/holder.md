@@ -43,12 +43,12 @@ A mount of the job's own cache that died under ranks ended nothing unless they c
 ## Suspension
 
 A suspended job's mounts stay, and give `EACCES` to another user's job on its nodes, under its covers too. A storage view on top would take more of root's code, and would show live storage to a job that resumes first.
-So a job that `slurm.conf` lets be preempted by suspension gets no holder. [Other ways to suspend it](bugs/centre-other-jobs-mount.md) are still open.
+So a job that `slurm.conf` lets be preempted by suspension gets no holder. [Other ways to suspend it](bugs/centre-other-jobs-mount.md) are a limit.
 
 ## The deadlock
 
 A mount waits, unkillably, for the lock of the directory beneath it, and a lookup in the trap has that lock. So the trap answers a lookup in its top at once and holds the caller's
-next request, and mounts are made by a process with no FUSE descriptor. The cost is that `open(O_PATH)` or `readlink` of a top-level name sees a directory before any cache has started.
+next request, and mounts are made by a process with no FUSE descriptor. [What that answer says](bugs/centre-trap-invents-top-name.md) depends on the call.
 
 The test holds `move_mount` by `strace`, stops the holder, starts a lookup, sees the mount in state D, and kills everything. All end.
 On Linux 7.3 a lookup by `stat` or a plain `open` did not block the mount, as we had expected it to. One for `O_CREAT` did.
@@ -90,5 +90,5 @@ So the view removes its binds while a job holds the prefix.
 
 - If the holder, the listener and the standby all die, a call with no live front fails, and nothing cancels the job.
 - If the holder dies and Slurm then kills the listener, the cache's directory in `/tmp` stays until the user's next job there.
-- The bugs whose names begin with `centre-` in [the list](bugs/README.md) are open.
+- [The list of bugs](bugs/README.md) has others, whose names begin with `centre-` or `site-`.
 - No test reboots a node. All of root's state is in `/run` and the mount table.

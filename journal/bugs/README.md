@@ -160,7 +160,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | refused | [`excluded-directory-is-skipped`](excluded-directory-is-skipped.md) | By the prefix, a directory that `--exclude` names is a symlink, which `find` and `os.walk` do not enter |
 | open | [`path-climbs-out-of-prefix`](path-climbs-out-of-prefix.md) | A path with more `..` than its directory is deep climbs out of the prefix, and is "not found" |
 | open | [`launch4-rank-finds-shim-for-srun`](launch4-rank-finds-shim-for-srun.md) | With a tree in place, the path that a rank finds for `srun` fails in a job that it submits |
-| open | [`centre-trap-invents-top-name`](centre-trap-invents-top-name.md) | Before a job's cache has started, any name directly under `/treecache` can look like a directory |
+| fixed | [`centre-trap-invents-top-name`](centre-trap-invents-top-name.md) | Before a job's cache has started, any name directly under `/treecache` can look like a directory |
 
 ## 6. The cache is absent, or is another job's
 
@@ -200,10 +200,10 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`launch4-next-stage-gets-old-snapshot`](launch4-next-stage-gets-old-snapshot.md) | A `run` that a leftover rank calls joins the cache of a run that has ended |
 | open | [`launch4-workers-still-miss-in-place`](launch4-workers-still-miss-in-place.md) | Workers that `mpirun` spawns read live storage for a tree in place, if a program comes before the mark |
 | fixed | [`final4-reused-job-file-serves-old-snapshot`](final4-reused-job-file-serves-old-snapshot.md) | In a job of two nodes, a reused job file served the ended job's snapshot |
-| open | [`centre-other-group`](centre-other-group.md) | At a centre, a process with another group than its job cannot enter the prefix |
-| open | [`centre-heterogeneous-job`](centre-heterogeneous-job.md) | At a centre, each component of a heterogeneous job has its own snapshot |
-| open | [`centre-other-jobs-mount`](centre-other-jobs-mount.md) | At a centre, a job can meet the mounts of one that is suspended, or whose epilog its node missed |
-| open | [`centre-step-still-in-tmp`](centre-step-still-in-tmp.md) | At a centre, two kinds of step still start in `/tmp` |
+| limit | [`centre-other-group`](centre-other-group.md) | At a centre, a process with another group than its job cannot enter the prefix |
+| refused | [`centre-heterogeneous-job`](centre-heterogeneous-job.md) | At a centre, each component of a heterogeneous job has its own snapshot |
+| limit | [`centre-other-jobs-mount`](centre-other-jobs-mount.md) | At a centre, a job can meet the mounts of one that is suspended, or whose epilog its node missed |
+| limit | [`centre-step-still-in-tmp`](centre-step-still-in-tmp.md) | At a centre, two kinds of step still start in `/tmp` |
 
 ## 7. The launcher changes the command
 
@@ -402,7 +402,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`description-never-came`](description-never-came.md) | A launch failed because its second host never got the job's description |
 | fixed | [`stress-slow-root-keeps-lead`](stress-slow-root-keeps-lead.md) | A root that was short of CPU kept the lead |
 | fixed | [`final4-clean-restart-beside-frozen-node`](final4-clean-restart-beside-frozen-node.md) | With one node of three frozen, a clean restart of a second stops fetching |
-| open | [`centre-killed-listener`](centre-killed-listener.md) | At a centre, some kills of a host's listener still fail a job, or go unnoticed |
+| limit | [`centre-killed-listener`](centre-killed-listener.md) | At a centre, some kills of a host's listener still fail a job, or go unnoticed |
 | fixed | [`next-front-hangs-at-once`](next-front-hangs-at-once.md) | A read of stalled storage passes 30 s if its front dies, and the next hangs in its first second |
 
 ## 11. Smaller broken promises
@@ -496,7 +496,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`site-job-end-drains-node`](site-job-end-drains-node.md) | A job that ended normally could leave its warmer unkillable, and Slurm drained the node |
 | fixed | [`reports-taskprolog-fails-every-container`](reports-taskprolog-fails-every-container.md) | The site installation made every container step fail |
 | fixed | [`site-view-writable-through-top-link`](site-view-writable-through-top-link.md) | `/treecache/scratch` was writable where `/scratch` is a symlink into storage |
-| open | [`view-write-gets-through`](view-write-gets-through.md) | A write that beats the view service succeeds under `/treecache`, and keeps that one mount writable while its file is open |
+| limit | [`view-write-gets-through`](view-write-gets-through.md) | A write that beats the view service succeeds under `/treecache`, and keeps that one mount writable while its file is open |
 | fixed | [`reports-removal-by-manual-drains-nodes`](reports-removal-by-manual-drains-nodes.md) | Taking the lines out of `slurm.conf` made the next job drain its nodes |
 | fixed | [`site-cover-hides-epilog-drains-node`](site-cover-hides-epilog-drains-node.md) | A directory in place could hide the centre's Epilog from root, which drained the job's nodes |
 | fixed | [`site-long-mount-path-drains-node`](site-long-mount-path-drains-node.md) | Any user could drain a node with a mount at a path of over 64 KB |
@@ -585,7 +585,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`site-nomultithread-gets-no-cache`](site-nomultithread-gets-no-cache.md) | An `--exclusive` job with `--hint=nomultithread` silently got no cache |
 | fixed | [`reports-site-in-place-rewrites-links`](reports-site-in-place-rewrites-links.md) | At a site, an absolute symlink in a directory in place gained the prefix |
 | fixed | [`reports-container-loses-linked-input`](reports-container-loses-linked-input.md) | At a site, the Apptainer recipe lost input that is an absolute symlink |
-| open | [`site-cache-lacks-jobs-groups`](site-cache-lacks-jobs-groups.md) | A job is ended if its site's cache lacks the group that lets it read a file |
+| refused | [`site-cache-lacks-jobs-groups`](site-cache-lacks-jobs-groups.md) | A job is ended if its site's cache lacks the group that lets it read a file |
+| limit | [`site-cache-started-by-ssh-lacks-group`](site-cache-started-by-ssh-lacks-group.md) | A site's cache that only `ssh` has started can lack a group of the job's later steps |
 | fixed | [`site-partition-update-stacks-jobs`](site-partition-update-stacks-jobs.md) | Opening an exclusive partition by `scontrol update` let one job mount over another's `/treecache` |
 | fixed | [`site-view-restart-cuts-off-shared-job`](site-view-restart-cuts-off-shared-job.md) | A restart of the view cut jobs off from their working directory |
 | fixed | [`reports-preempted-job-loses-its-directory`](reports-preempted-job-loses-its-directory.md) | A preempted job lost its working directory under `/treecache` |
@@ -816,7 +817,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`verdict-killed-reader-in-pipe-exits-0`](verdict-killed-reader-in-pipe-exits-0.md) | After `start` with no `stop`, a job whose shell ignored its killed reader exited 0 |
 | refused | [`piped-job-file-with-no-home`](piped-job-file-with-no-home.md) | A host that does not share the user's home cannot tell whose job file comes through a pipe |
 | open | [`seen-prefix-runs-strangers-program`](seen-prefix-runs-strangers-program.md) | A user who has seen a prefix in use can make it on a machine that lacks the owner's directory |
-| open | [`site-step-runs-briefly-in-tmp`](site-step-runs-briefly-in-tmp.md) | With no `TaskProlog`, a refused step can run for a moment in `/tmp`, and `sbatch --wait` exits 0 for a refused script |
+| limit | [`site-step-runs-briefly-in-tmp`](site-step-runs-briefly-in-tmp.md) | With no `TaskProlog`, a refused step can run for a moment in `/tmp`, and `sbatch --wait` exits 0 for a refused script |
 | refused | [`userns-hides-given-directory`](userns-hides-given-directory.md) | In a user namespace, `--tmp-dir` may be a directory that root has given to another user |
 | open | `stress-shrunk-job-loses-cache` | A job that gives up some of its nodes can lose its cache |
 | open | `step-zero-misses-signal` | `scancel --signal JOB.0` reaches the cache's step, and not the ranks |
@@ -909,7 +910,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | open | [`far-script-run-misses-mount-lost-between-steps`](far-script-run-misses-mount-lost-between-steps.md) | After `start`, a script's `run` on another node misses a mount that is lost between its steps |
 | fixed | [`handover-ssh-tty-worker-sees-two-views`](handover-ssh-tty-worker-sees-two-views.md) | A worker that `ssh -tt` had started read a second view after `stop` |
 | fixed | [`handover-watcher-keeps-old-view`](handover-watcher-keeps-old-view.md) | While someone ran `ssh -t NODE top`, a job's second stage read the first stage's input |
-| open | [`handover-worker-typed-in-login-sees-two-views`](handover-worker-typed-in-login-sees-two-views.md) | A worker that is typed into an `ssh` login can read a second view after `stop` |
+| limit | [`handover-worker-typed-in-login-sees-two-views`](handover-worker-typed-in-login-sees-two-views.md) | A worker that is typed into an `ssh` login can read a second view after `stop` |
 | fixed | [`load-busy-rank-leaves-prefix-by-link`](load-busy-rank-leaves-prefix-by-link.md) | While a rank's other threads allocate memory, a path under the prefix leads through a link to live storage, and takes writes |
 | fixed | [`load-dead-node-blocks-snapshot-fallback`](load-dead-node-blocks-snapshot-fallback.md) | With one node down, each file that a large snapshot must take from storage waits 20 s, and larger reads give EIO |
 | fixed | [`load-link-in-snapshot-gives-estale`](load-link-in-snapshot-gives-estale.md) | A symlink in a snapshot that a rank has passed by the prefix gives ESTALE by its ordinary path, so ranks import other code and exit 0 |

@@ -11,4 +11,4 @@ Case: `auto-hetjob-killed-with-no-reason`. Group: `verdict`. Status: fixed.
 
 **Cost.** None measured.
 
-**Test.** `TestAHeterogeneousJobIsToldWhyItsSecondComponentEndedIt`, which failed without the fix. The case's five runs are still to be counted.
+**Test.** `TestAHeterogeneousJobIsToldWhyItsSecondComponentEndedIt`, which failed without the fix. Since [the refusal](centre-heterogeneous-job.md), `TestAHeterogeneousJobIsRefusedTheAutomaticCache` has its place.

@@ -1,6 +1,6 @@
 # At a centre, each component of a heterogeneous job has its own snapshot
 
-Case: `centre-heterogeneous-job`. Section: 6. Status: open.
+Case: `centre-heterogeneous-job`. Section: 6. Status: refused.
 
 **Found by** an independent tester (a model) of a centre's installation.
 
@@ -8,7 +8,11 @@ Case: `centre-heterogeneous-job`. Section: 6. Status: open.
 
 **Cause.** Each component is a job of its own to Slurm's prolog, with its own ID and hosts. The key and the voters follow from those.
 
-**Fix.** None was built. Every host would need the hosts of all components, which its prolog is not given. To show such a job storage would mix versions as well.
+**Refusal.** Such a job gets no automatic cache. Its first use of `/treecache` ends it before that call returns, and says to write `treecache run -- srun ...`, which gives all components one cache.
+Slurm 22.05 and 24.11 both give each component's prolog `SLURM_HET_JOB_ID`. A job that never uses the prefix notices nothing.
 
-To end the job when a second component starts a cache would be loud, but would also fail every such job whose files never change.
-A shared instant would give `ESTALE` only for a changed file. It needs a key that the components share, and a planner that can pin paths as of an earlier instant.
+**Cost.** Such jobs worked if their files never changed, and must now be edited.
+
+**Not built.** One cache for all components needs their hosts, which a prolog is not given. To show such a job storage would mix versions as well.
+
+**Test.** `TestAHeterogeneousJobIsRefusedTheAutomaticCache`, on both releases.

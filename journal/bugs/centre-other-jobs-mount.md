@@ -1,6 +1,6 @@
 # At a centre, a job can meet the mounts of one that is suspended, or whose epilog its node missed
 
-Case: `centre-other-jobs-mount`. Section: 6. Status: open.
+Case: `centre-other-jobs-mount`. Section: 6. Status: limit.
 
 **Found by** an independent tester (a model) of a centre's installation.
 
@@ -9,5 +9,14 @@ In one try of four, a job on shared nodes also got it 5 s after its node, which 
 
 **Cause.** A job's mounts are in the machine's namespace, and stay as long as its extern step does.
 
-**Fix.** Only for suspension that `slurm.conf` declares: [such a job gets no holder](../holder.md#suspension).
-A prolog could also clear away any other job that is not suspended just then. But it can run before Slurm has stopped that job, which would then resume on live storage.
+**In part.** A job that `slurm.conf` lets be suspended [gets no holder](../holder.md#suspension).
+
+**Why it stays.** One path in one mount namespace shows one mount, and the kernel refuses another user [before any request is made](centre-other-group.md). Slurm runs no hook on a node when it suspends or resumes a job, so nothing can change the mounts over in time.
+
+| what the second job's prolog could do | result |
+|---|---|
+| mount storage over the first job's prefix | Tried by hand. The second job read its input. The first, once resumed, read `content` and then `changed` from one file. |
+| remove the first job's mounts | Not tried: the same, and the prolog can run before Slurm has stopped that job. |
+| cancel either job | Not built. One loses work that staff meant to keep, and the other may never use the cache. |
+
+A mount namespace for each job would end it. That takes a Slurm plugin, and `ssh` logins would be outside it.

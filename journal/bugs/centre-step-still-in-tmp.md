@@ -1,6 +1,6 @@
 # At a centre, two kinds of step still start in `/tmp`
 
-Case: `centre-step-still-in-tmp`. Section: 6. Status: open.
+Case: `centre-step-still-in-tmp`. Section: 6. Status: limit.
 
 **Found by** the developer (a model) of the `SrunProlog`.
 
@@ -8,7 +8,9 @@ Case: `centre-step-still-in-tmp`. Section: 6. Status: open.
 
 **Cause.** `srun --prolog` replaces the centre's `SrunProlog`. And an `srun` outside the job's nodes cannot see which directories are covered there.
 
-**Fix.** Only where the directory is that of `srun`'s shell. A task that is in `/tmp` with no word from an `SrunProlog` now fails if its `PWD` is in the cache. For a step that is meant for `/tmp`, the `SrunProlog` says so.
-So `srun --prolog=X --chdir=/tmp` from a directory of the cache is refused needlessly.
+**In part.** The `SrunEpilog` fails a step that has replaced only the prolog. A centre's `TaskProlog` stops a task whose `PWD` is in the cache.
 
-A directory that `--chdir` names is still unknown to the task. [A SPANK plugin](../holder.md#a-working-directory-in-the-cache) would mend that.
+**Why it stays.** The script shows both kinds, with exit 0. With `--prolog` and `--epilog`, no program of the installation's runs beside `srun`, and Slurm's `chdir` is refused by the kernel with no request. Only the task is left to tell.
+So the variables of such a task were compared with those of one that was meant for `/tmp`, on Slurm 24.11. They differed only in the step's number, ports and process ID, and none named the directory.
+
+An `srun` on a login node could ask the job's nodes for their covers, by `sbcast`. That was not built, since every step of every job would wait for it. [A SPANK plugin](../holder.md#a-working-directory-in-the-cache) would mend both.

@@ -1,5 +1,5 @@
 # With no `TaskProlog`, a refused step can run for a moment in `/tmp`, and `sbatch --wait` exits 0 for a refused script
-Case: `site-step-runs-briefly-in-tmp`. Group: `harmless-site`. Status: open.
+Case: `site-step-runs-briefly-in-tmp`. Group: `harmless-site`. Status: limit.
 
 **Found by** the developer (a model) who took the `TaskProlog` out.
 
@@ -7,4 +7,22 @@ Case: `site-step-runs-briefly-in-tmp`. Group: `harmless-site`. Status: open.
 
 **Cause.** Slurm launches a step whatever its `SrunProlog` does, and gives no status to a job that is cancelled in its prolog.
 
-**Fix.** None. [Three ways to stop the launch failed](reports-taskprolog-fails-every-container.md). Three ways to give the job a status during its prolog were then tried on Slurm 24.11, each before a plain `scancel`: `scontrol requeuehold`, `scancel --batch --full --signal=KILL`, and a step that fails. `sbatch --wait` exited 0 after each. A SPANK plugin would mend it.
+**Attempts to give the script a status,** each from the prolog on Slurm 24.11. `sbatch --wait` exited 0 after all of them.
+
+| attempt | result |
+|---|---|
+| `scontrol requeuehold`, `scancel --batch --full --signal=KILL`, or a step that fails, and then `scancel` | no status |
+| `requeuehold State=SpecialExit`, or `EndTime=now` and a `Deadline`, and then `scancel` | no status |
+| change `StdOut` or `StdIn` so that the launch fails, or change `WorkDir` | "Job is no longer pending" |
+
+**Attempts to keep the step from running,** each from an `SrunProlog` on 24.11, beside [three earlier ones](reports-taskprolog-fails-every-container.md).
+
+| attempt | result |
+|---|---|
+| cancel the step, and wait 2 s | Slurm still launches it, and then kills it. |
+| kill `srun` and cancel the step | No task runs, but the step keeps its CPUs, and the next one waits. |
+| take `srun`'s descriptors by `prlimit` | It crashes, with the same result. |
+| kill `srun` and cancel the job | No task runs, and it fails at once. Not kept: one mistyped `srun`, even a `--jobid` from someone who only watches, would cost a whole allocation or a running job. |
+
+An earlier try is reported to have held the step until its job had ended, which took 125 s. That was not repeated.
+A centre with no containers can stop both by the packaged `TaskProlog`. A SPANK plugin would do so everywhere.

@@ -28,7 +28,7 @@ import (
 const limit = 5 * time.Minute
 
 // rigs gives, by a script's ending, the program that runs it. Others run by themselves.
-var rigs = map[string]string{".py": "rig/machines", ".job": "rig/slurm-job"}
+var rigs = map[string]string{".py": "rig/machines", ".job": "rig/slurm-job", ".centre": "rig/centre"}
 
 type bug struct {
 	name string
