@@ -97,10 +97,12 @@ batch --nodes=2 <<END
 $login; $conda; PATH=\$PATH:$at/tool/bin
 treecache run --dry-run -- srun python train.py 'a b' >/shared/dry
 treecache run --dry-run --hosts /shared/hosts -- srun python train.py 'a b' >/shared/dry-large
-treecache run --dry-run --hosts /shared/hosts --in-place $at/tool -- srun tool >/shared/large
+treecache run --dry-run --hosts /shared/hosts --software $at/tool --in-place $at/dep/lib -- srun tool >/shared/large
 treecache run --dry-run --exclude $at/conda -- srun python -c pass >/shared/excluded
 treecache run -q -- srun python train.py /dev/null 2>/shared/first
-treecache run \$(sed -n 's/^  add the flags: //p' /shared/first) -q -- srun python train.py /dev/null 2>/shared/second
+flags=\$(sed -n 's/^  add the flags: //p' /shared/first)
+treecache run \$flags -q -- srun python train.py /dev/null 2>/shared/refused || true
+treecache run \$flags \$(sed -n 's/^add \(.*\)\. Ranks.*/\1/p' /shared/refused) -q -- srun python train.py /dev/null 2>/shared/second
 END`, "work-on-storage")
 	assert.Contains(t, c.file(t, "dry"), `cached: "/shared/storage/projects/me/conda"`)
 	assert.Contains(t, c.file(t, "dry"), "\n  add the flags: --software . --software /shared/storage/projects/me/tool\n")

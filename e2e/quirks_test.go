@@ -35,7 +35,7 @@ func TestStepsWithTheirOwnMountNamespacesGetTheSoftwareThatIsNamed(t *testing.T)
 	c := inCentre(t, ownProgram+`batch --nodes=2 --ntasks-per-node=2 <<'END'
 #!/bin/sh -e
 PATH=/shared/storage/tool/bin:$PATH
-run() { treecache run --no-remember --tmp-dir /tmp --software /shared/storage/tool -- "$@" | cut -d' ' -f1,2; }
+run() { treecache run --no-remember --tmp-dir /tmp --in-place /shared/storage/tool -- "$@" | cut -d' ' -f1,2; }
 run srun uname
 run srun --chdir {treecache}/shared/storage/tool/bin ./uname
 run {treecache-exec} uname
