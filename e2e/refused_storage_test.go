@@ -35,6 +35,12 @@ func TestMergerfsIsRefusedBeforeAnyRankRunsOrElseLoudly(t *testing.T) {
 	run := func(t *testing.T, line string) result {
 		return asUser(t, append([]string{treecachePath}, strings.Fields(strings.ReplaceAll(line, "@", top))...)...).wait(t)
 	}
+	fails := func(t *testing.T, line string) result {
+		r := run(t, line)
+		assert.NotZero(t, r.code)
+		assert.Regexp(t, `fuse.mergerfs storage .* use this path without the cache`, r.stderr)
+		return r
+	}
 	run(t, "snapshot save @/input --out @/input.snap").ok(t)
 	shell(t, top, "cp -pL input.snap 1/copy.snap")
 
@@ -54,17 +60,19 @@ func TestMergerfsIsRefusedBeforeAnyRankRunsOrElseLoudly(t *testing.T) {
 		"a save of its top": "snapshot save @/pool --out @/s.snap",
 		"a save above it":   "snapshot save @/project --out @/s.snap",
 		"a save to it":      "snapshot save @/input --out @/pool/s.snap",
-
-		"read by the prefix":   local + "-- cat {treecache}@/pool/data/f",
-		"read by a link":       local + "--path @/project -- cat {treecache}@/project/link/f",
-		"read in a submount":   local + "--path @/project -- cat {treecache}@/project/inner/data/f",
-		"a submount is listed": local + "--path @/project -- ls {treecache}@/project/inner",
+		"a marked path":     local + "-- echo ran --in={treecache}@/pool/data",
+	} {
+		t.Run(name, func(t *testing.T) { assert.Empty(t, fails(t, line).stdout) })
+	}
+	for name, command := range map[string]string{
+		"a link is followed":   "cat link/f",
+		"a submount is read":   "cat inner/data/f",
+		"a submount is listed": "ls inner",
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := run(t, line)
-			assert.NotZero(t, r.code)
+			r := fails(t, local+"--path @/project -- env -C {treecache}@/project "+command)
 			assert.Empty(t, r.stdout)
-			assert.Regexp(t, `fuse.mergerfs storage .* use this path without the cache`, r.stderr)
+			assert.Contains(t, r.stderr, "Input/output error")
 		})
 	}
 	assert.NoFileExists(t, top+"/s.snap")

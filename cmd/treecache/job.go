@@ -90,7 +90,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	if f.found.PrefixOnly && len(spec.InPlace) > 0 {
 		return nil, f.refuseNamespace(spec)
 	}
-	if err := cmp.Or(f.checkFound(spec, mounts), f.found.CheckExclusions()); err != nil {
+	if err := cmp.Or(f.checkProvable(spec, command, mounts), f.found.CheckExclusions()); err != nil {
 		return nil, err
 	}
 	if late := f.found.Unfollowed; len(late) > 0 {
@@ -118,7 +118,7 @@ func (f *jobFlags) makeSpec(nodes []job.Address, command []string) (*job.Spec, e
 	spec.Instant, spec.Pinned = planner.Take(spec.Pins)
 	spec.RoundTrip = planner.RoundTrip()
 	if flawed, ok := planner.FlawedMounts(); ok {
-		if err := cmp.Or(checkServed(spec, flawed, spec.ManyMachines()), f.checkFound(spec, flawed)); err != nil {
+		if err := cmp.Or(checkServed(spec, flawed, spec.ManyMachines()), f.checkProvable(spec, command, flawed)); err != nil {
 			return nil, err
 		}
 	}
@@ -257,8 +257,16 @@ func checkServed(spec *job.Spec, mounts storage.Mounts, manyMachines bool) error
 	return errors.Join(problems...)
 }
 
-// checkFound refuses a job whose software has been found on storage that hides changes.
-func (f *jobFlags) checkFound(spec *job.Spec, mounts storage.Mounts) error {
+// checkProvable refuses a job whose command marks a path on storage that hides changes, or whose software has been found there.
+func (f *jobFlags) checkProvable(spec *job.Spec, command []string, mounts storage.Mounts) error {
+	for _, word := range command {
+		for _, marked := range strings.Split(word, job.PrefixMark+"/")[1:] {
+			path := filepath.Join("/", marked)
+			if err := mounts.CheckProvable(path); err != nil && !spec.Saved(path) {
+				return err
+			}
+		}
+	}
 	for _, dir := range slices.Concat(spec.Relocation().Dirs(), f.found.PassedOver) {
 		if err := mounts.CheckProvable(dir); err != nil && !spec.Saved(dir) {
 			return fmt.Errorf("%w; --no-find leaves the program there", err)
