@@ -1,6 +1,6 @@
 # Half a second of errors above a tree in place runs other code, and the job can exit 0
 
-Case: `inplace_outage_other_code`. Section: 12. Status: open.
+Case: `inplace_outage_other_code`. Section: 12. Status: limit.
 
 **Found by** an independent tester (a model) of the limits that the documents admit.
 
@@ -26,3 +26,6 @@ the caller if the walk failed or ended outside the cache. This case and [the swa
 - a `stat` took 17 µs in place of 3, and a rank that has finished with the tree would go on costing storage its walks.
 
 It would also only narrow the race: the kernel's memory of a name can run out between the listener's walk and the rank's.
+
+**Why it is a limit.** A walk that fails above the mount sends the cache no request, so nothing of ours is asked. The one built way to be asked first harmed right jobs, as above, and [so did the relay](../relay.md).
+The layout shows only that a tree lies below a mount point, which is so for nearly every environment, and not that storage will fail. Since [the rule for namespaces](../who-enters-a-namespace.md), a user with a further group meets this only with `--in-place`.

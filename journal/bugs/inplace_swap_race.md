@@ -1,6 +1,6 @@
 # A tree in place is swapped, and ranks read its new bytes before they are killed
 
-Case: `inplace_swap_race`. Section: 12. Status: open.
+Case: `inplace_swap_race`. Section: 12. Status: limit.
 
 **Found by** an independent tester (a model) of the limits that the documents admit.
 
@@ -13,3 +13,5 @@ The job does fail: in five more runs ranks read new bytes in three, and every no
 
 **Tried and wrong.** [A seccomp listener that walks first](inplace_outage_other_code.md) passed the case five times, also with no pause between reads, but gives ordinary calls `EINTR`.
 Only on paper: Landlock cannot deny a directory whose parent it allows, and to allow only the siblings would deny new output beside the tree.
+
+**Why it is a limit.** The kernel drops the mount and finishes the rank's walk in one system call, and tells others afterwards. Nothing shows before ranks start that a tree will be swapped. Since [the rule for namespaces](../who-enters-a-namespace.md), a user with a further group meets this only with `--in-place`.

@@ -1,6 +1,6 @@
 # A killed cache process costs its node's ranks their tree in place, on some FUSE storage
 
-Case: `killed-cache-loses-bind`. Section: 13. Status: open.
+Case: `killed-cache-loses-bind`. Section: 13. Status: limit.
 
 **Found by** [an independent check](../third-independent-check.md) (a model). The stand-in was then changed, and not the product. `standin mount --fail-killed` brings the old answer back.
 
@@ -14,3 +14,6 @@ A process of any program that is killed in such a lookup would do the same.
 
 **Tried and wrong.** Only on paper. The root must look those names up to prove its answers, and a helper that did so could be killed as well. A mount namespace of its own would share the same names.
 To bind again would hide a time in which ranks [read live storage](inplace_swap_race.md).
+
+**Why it is a limit.** Any process on the node, ours or not, can cause the lookup that makes the kernel detach the mount, and Linux has no way to pin a mount to a name that storage has disowned.
+How storage answers a killed caller cannot be seen before one is killed. The job fails, and gives no wrong answer. Since [the rule for namespaces](../who-enters-a-namespace.md), a user with a further group meets this only with `--in-place`.

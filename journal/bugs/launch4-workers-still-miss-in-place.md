@@ -1,6 +1,6 @@
 # Workers that `mpirun` spawns read live storage for a tree in place, if a program comes before the mark
 
-Case: `launch4-workers-still-miss-in-place`. Section: 6. Status: open.
+Case: `launch4-workers-still-miss-in-place`. Section: 6. Status: refused.
 
 **Found by** an independent tester (a model) of the launcher's fixes.
 
@@ -12,6 +12,6 @@ if the driver is started by `srun --export=PATH` (`FORM=export`), passes on only
 **Fix.** Those three are fixed. Each host's shim now reads a note of its cache, as a script's does, and the wrapper tells the rank where the shim is.
 The fork agent is also set when the mark is `mpirun`'s own program.
 
-One form is open: a program before the mark. The fork agent would wrap that too, though the user has asked that it be left outside. To refuse the line would fail every such job that spawns nothing.
+The last form has a program before the mark. The fork agent would wrap that too, though the user has asked that it be left outside. With a tree in place, that line is now refused, even if it would have spawned nothing. The error says to leave the mark out.
 
-**Test.** `TestTheWorkersOfARankThatHasLostItsVariablesSeeATreeInPlace` and `TestTheWorkersThatOpenMPISpawnsSeeATreeInPlace`, seen to fail.
+**Test.** `TestTheWorkersOfARankThatHasLostItsVariablesSeeATreeInPlace` and `TestTheWorkersThatOpenMPISpawnsSeeATreeInPlace`, seen to fail. `TestWithNoSiteAScriptIsRefusedADirectoryInPlace` has the refusal.

@@ -1,5 +1,5 @@
 # An absolute symlink in a directory that is cached in place leads to live storage, if the way under the prefix is itself a symlink
-Case: `link-in-place-reached-indirectly`. Group: `later`. Status: open.
+Case: `link-in-place-reached-indirectly`. Group: `later`. Status: fixed.
 
 **Found by** the author of that fix.
 
@@ -7,6 +7,7 @@ Case: `link-in-place-reached-indirectly`. Group: `later`. Status: open.
 
 **Cause.** [The fix for direct paths](tools-snapshot-link-reads-live.md) goes by the path that the call names. By the code, a process that `/proc` hides, or a call that is not in `pathCalls`, gets the same.
 
-**Fix.** None was tried. The tree in place would need inodes of its own.
+**Fix.** If the call's path names neither the prefix nor a tree in place, the front follows its symlinks as far as one of those. It looks at nothing in its own mount, and a look that stalls ends in `EIO`.
+The tree in place still has no inodes of its own, since a library that is opened by both paths would then be loaded twice. So a process that `/proc` hides from the front still counts as in place.
 
-**Test.** Its script. It showed in the one run, and the control passed.
+**Test.** `TestALinkInPlaceStaysInTheCacheForACallThatASymlinkLedToThePrefix`, seen to fail without the fix. The script was right in three runs of three.

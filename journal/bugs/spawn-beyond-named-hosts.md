@@ -1,6 +1,6 @@
 # `MPI_Comm_spawn` beyond the machines of `--hosts` still runs nothing, and `run` exits 0
 
-Case: `spawn-beyond-named-hosts`. Section: 7. Status: open.
+Case: `spawn-beyond-named-hosts`. Section: 7. Status: limit.
 
 **Found by** the developer (a model) who fixed [`launch4-spawn-beyond-hosts-runs-nothing`](launch4-spawn-beyond-hosts-runs-nothing.md).
 
@@ -22,3 +22,6 @@ The same must follow with no `--hosts`, if the other machine lacks treecache at 
 | the same, with `orted` wrapped too | An idle machine with no cache would stop a right job. |
 
 **At a centre.** It shows only in a launch that does not get `/treecache`, as when `--hosts` leaves out one of the job's nodes.
+
+**Why it is a limit.** The table has every kind of program that could be the agent. Nor does the line show the case: it does not say whether ranks will spawn, and `MPI_Comm_spawn` can name further hosts itself.
+To delete the fork agent would end this row, and bring back [workers that read and write live storage](clients4-workers-miss-in-place.md) in every job that spawns. Since [the rule for namespaces](../who-enters-a-namespace.md), a user with a further group meets this only with `--in-place`.
