@@ -326,6 +326,7 @@ Each gain was measured as its entry says, most of them in single runs. The table
 | [installed-only](installed-only.md) | What may be frozen with no flag, and how does a venv do without a namespace? | all but its venvs and `--software .` |
 | [ordinary-jobs](ordinary-jobs.md) | Which ordinary jobs did the prefix still change? | the search for words |
 | [guarded-bind](guarded-bind.md) | Why was the relay deleted, and what does a plain bind need? | |
+| [who-enters-a-namespace](who-enters-a-namespace.md) | Which launches may show a tree at its own path, and what do the others get? | |
 | [in-place](in-place.md) | How do ranks enter one namespace? | a bind with no guard; the warning of leaks |
 | [dead-fronts](dead-fronts.md) | Who stops the ranks when their front dies, if its supervisor is lost too? | that a front's death ends its ranks; the lifeline's own logic |
 | [new-fronts](new-fronts.md) | How does a new front take a dead one's mount over? | the probe |

@@ -33,7 +33,7 @@ If the cache gave any process an error, the exit status is not 0.
 
 With no flag, the conda environment or venv that holds the ranks' program is cached.
 All else is uncached: modules, your own code, and an environment behind a
-wrapper script. Name those with --software; the launch prints the line to use.
+wrapper script. Name those with --software; the launch prints the flags to add.
 
 With --in-place DIR, ranks read DIR through the cache under its own name. Any
 other path /a/b is cached as {treecache}/a/b in COMMAND and in variables, and as
@@ -42,7 +42,7 @@ $TREECACHE_PREFIX/a/b to ranks.
 After "treecache start", this uses the cache that is running, and takes no flags.`,
 		Example: `  treecache run -- srun python train.py
   treecache run --software . -- srun python train.py
-  treecache run --software /sw -- srun ./select_gpu app
+  treecache run --in-place /sw -- srun ./select_gpu app
   treecache run --path /projects/data -- mpiexec -n 512 ./solve {treecache}/projects/data`,
 		Args: needsCommand,
 		RunE: func(c *cobra.Command, command []string) error {

@@ -159,7 +159,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`steps2-link-climbs-after-link`](steps2-link-climbs-after-link.md) | A symlink that passes through another and then climbs past / is a false "not found" |
 | refused | [`excluded-directory-is-skipped`](excluded-directory-is-skipped.md) | By the prefix, a directory that `--exclude` names is a symlink, which `find` and `os.walk` do not enter |
 | open | [`path-climbs-out-of-prefix`](path-climbs-out-of-prefix.md) | A path with more `..` than its directory is deep climbs out of the prefix, and is "not found" |
-| open | [`launch4-rank-finds-shim-for-srun`](launch4-rank-finds-shim-for-srun.md) | With a tree in place, the path that a rank finds for `srun` fails in a job that it submits |
+| limit | [`launch4-rank-finds-shim-for-srun`](launch4-rank-finds-shim-for-srun.md) | With a tree in place, the path that a rank finds for `srun` fails in a job that it submits |
 | fixed | [`centre-trap-invents-top-name`](centre-trap-invents-top-name.md) | Before a job's cache has started, any name directly under `/treecache` can look like a directory |
 
 ## 6. The cache is absent, or is another job's
@@ -194,11 +194,11 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`clients4-submit-from-prefix-directory`](clients4-submit-from-prefix-directory.md) | A job that was submitted from a directory under the prefix started in `/tmp` |
 | open | [`clients4-child-loses-cache`](clients4-child-loses-cache.md) | `run` took the cache away under a child that a rank had left running |
 | fixed | [`clients4-suffixed-launcher-in-script`](clients4-suffixed-launcher-in-script.md) | A script's `mpirun.openmpi` was not wrapped |
-| open | [`clients4-script-path-passes-shim`](clients4-script-path-passes-shim.md) | A script that resets `PATH`, or puts Slurm's directory first, launches ranks that read live storage for a tree in place |
+| refused | [`clients4-script-path-passes-shim`](clients4-script-path-passes-shim.md) | A script that resets `PATH`, or puts Slurm's directory first, launches ranks that read live storage for a tree in place |
 | fixed | [`clients4-workers-miss-in-place`](clients4-workers-miss-in-place.md) | Workers that a rank launched read live storage for a tree in place |
 | fixed | [`launch4-child-hides-outage`](launch4-child-hides-outage.md) | A process that a job left running turned an outage above its tree in place into exit 0 |
 | open | [`launch4-next-stage-gets-old-snapshot`](launch4-next-stage-gets-old-snapshot.md) | A `run` that a leftover rank calls joins the cache of a run that has ended |
-| open | [`launch4-workers-still-miss-in-place`](launch4-workers-still-miss-in-place.md) | Workers that `mpirun` spawns read live storage for a tree in place, if a program comes before the mark |
+| refused | [`launch4-workers-still-miss-in-place`](launch4-workers-still-miss-in-place.md) | Workers that `mpirun` spawns read live storage for a tree in place, if a program comes before the mark |
 | fixed | [`final4-reused-job-file-serves-old-snapshot`](final4-reused-job-file-serves-old-snapshot.md) | In a job of two nodes, a reused job file served the ended job's snapshot |
 | limit | [`centre-other-group`](centre-other-group.md) | At a centre, a process with another group than its job cannot enter the prefix |
 | refused | [`centre-heterogeneous-job`](centre-heterogeneous-job.md) | At a centre, each component of a heterogeneous job has its own snapshot |
@@ -209,6 +209,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
+| fixed | [`advice-freezes-variables`](advice-freezes-variables.md) | Advice repeated the user's command, with the shell's variables already replaced |
 | open | [`signals-that-go-keeps`](signals-that-go-keeps.md) | Some signals are not as they would be with no cache |
 | fixed | [`clients-late-host-drops-functions`](clients-late-host-drops-functions.md) | One late host changed every rank's environment |
 | fixed | [`clients-ctrl-c-script-goes-on`](clients-ctrl-c-script-goes-on.md) | After Ctrl-C a script went on to its next line |
@@ -247,7 +248,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`check4-module-launcher-script-live`](check4-module-launcher-script-live.md) | With `--software .`, the script of `python -m LAUNCHER` stays on storage unless that module is known |
 | fixed | [`proof4-relative-pythonpath-skips-snapshot`](proof4-relative-pythonpath-skips-snapshot.md) | With a relative `PYTHONPATH`, a snapshot that only the prefix serves was mixed with live code |
 | fixed | [`launch4-spawn-beyond-hosts-runs-nothing`](launch4-spawn-beyond-hosts-runs-nothing.md) | With a tree in place, `MPI_Comm_spawn` to a machine with no cache runs nothing, and `run` exits 0 |
-| open | [`spawn-beyond-named-hosts`](spawn-beyond-named-hosts.md) | `MPI_Comm_spawn` beyond the machines of `--hosts` still runs nothing, and `run` exits 0 |
+| limit | [`spawn-beyond-named-hosts`](spawn-beyond-named-hosts.md) | `MPI_Comm_spawn` beyond the machines of `--hosts` still runs nothing, and `run` exits 0 |
 | fixed | [`last4-cancelled-rank-loses-run`](last4-cancelled-rank-loses-run.md) | A cancelled or leftover rank's own `run` was refused |
 | fixed | [`last4-fork-agent-loads-live-code`](last4-fork-agent-loads-live-code.md) | `mpirun`'s ranks ran a preloaded library from live storage, and each searched storage |
 
@@ -431,8 +432,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| open | [`inplace_outage_other_code`](inplace_outage_other_code.md) | Half a second of errors above a tree in place runs other code, and the job can exit 0 |
-| open | [`inplace_swap_race`](inplace_swap_race.md) | A tree in place is swapped, and ranks read its new bytes before they are killed |
+| limit | [`inplace_outage_other_code`](inplace_outage_other_code.md) | Half a second of errors above a tree in place runs other code, and the job can exit 0 |
+| limit | [`inplace_swap_race`](inplace_swap_race.md) | A tree in place is swapped, and ranks read its new bytes before they are killed |
 | open | [`mixed_versions`](mixed_versions.md) | Stores to pages that were dirty before the launch give a mixture |
 | fixed | [`second-fetch-differs`](second-fetch-differs.md) | Bytes that the job had read could differ when they were fetched again |
 | fixed | [`worker_outlives_node`](worker_outlives_node.md) | A rank's worker runs other code once all of its node's processes are killed |
@@ -440,7 +441,8 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`frozen_node`](frozen_node.md) | Ranks hang while all of their node's cache processes are frozen |
 | open | [`saved-path`](saved-path.md) | A script that a job installs names the prefix, and cannot start later |
 | open | [`two-copies`](two-copies.md) | A library that is opened by both of its paths is loaded twice |
-| open | [`userns`](userns.md) | In a user namespace `chgrp` fails. Copies silently lose their group |
+| limit | [`userns`](userns.md) | With `--in-place`, `chgrp` fails, and a copy can silently open to another group |
+| limit | [`console-script-sees-unnoticed-edit`](console-script-sees-unnoticed-edit.md) | Where only the prefix serves an environment's snapshot, a rank's child runs code that was edited after the save |
 | open | [`uncached-python-beside-job-kills-ranks`](uncached-python-beside-job-kills-ranks.md) | A `__pycache__` made outside the job kills it |
 | open | [`new-conda-env-kills-running-job`](new-conda-env-kills-running-job.md) | `conda create` kills a running job, by adding hard links |
 | fixed | [`lmdb-reader`](lmdb-reader.md) | Another reader's lock file fails a reader of LMDB |
@@ -461,7 +463,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 
 | | case | bug |
 |---|---|---|
-| open | [`killed-cache-loses-bind`](killed-cache-loses-bind.md) | A killed cache process costs its node's ranks their tree in place, on some FUSE storage |
+| limit | [`killed-cache-loses-bind`](killed-cache-loses-bind.md) | A killed cache process costs its node's ranks their tree in place, on some FUSE storage |
 | open | [`shell-ranks-starve-root`](shell-ranks-starve-root.md) | Shell ranks that work on slow storage flood it, and reads through the cache fail |
 | fixed | [`changed-warning-ignores-clock`](changed-warning-ignores-clock.md) | The warning that a cached file had changed ignored storage's clock |
 | fixed | [`memory-test-spans-a-rest`](memory-test-spans-a-rest.md) | A test of damaged memories failed now and then on a busy machine |
@@ -602,7 +604,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`tools-symlinked-path-skips-snapshot`](tools-symlinked-path-skips-snapshot.md) | Where a snapshot is served only by the prefix, paths that reach it through a symlink (such as `/scratch`) read live storage, with exit 0 |
 | fixed | [`user-exclude-ignored`](user-exclude-ignored.md) | `--exclude DIR` is accepted and does nothing if DIR is beside the code, or is a symlink in a directory that was reached by a symlink |
 | fixed | [`user-open-mpi-5-workers-read-live`](user-open-mpi-5-workers-read-live.md) | Under Open MPI 5, the workers of `MPI_Comm_spawn` read live storage for a directory in place, while their driver reads the cache |
-| open | `ssh-ranks-read-live-in-place` | With `--in-place`, a worker that a rank starts by `ssh` reads newer bytes than the rank, and the job exits 0 |
+| limit | [`ssh-ranks-read-live-in-place`](ssh-ranks-read-live-in-place.md) | With `--in-place`, a worker that a rank starts by `ssh` reads newer bytes than the rank, and the job exits 0 |
 | fixed | [`user-added-overlap-loses-gpus`](user-added-overlap-loses-gpus.md) | The `--overlap` that `treecache run` adds takes GPUs away from the ranks |
 | fixed | [`review-env-before-srun-changes-rank-count`](review-env-before-srun-changes-rank-count.md) | From Slurm 24.05, `treecache run -- env ... srun` starts the wrong number of ranks, or waits for ever, if `env` sets or removes one of srun's variables |
 | fixed | [`unlisted-scheduler-finds-no-files`](unlisted-scheduler-finds-no-files.md) | Under a scheduler that treecache does not know, ranks on other hosts find no input, and `run` says that the cache was used and exits 0 |
@@ -853,7 +855,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`handover-vmstat-keeps-old-view`](handover-vmstat-keeps-old-view.md) | A `vmstat` that began after `start` kept its view after `stop` |
 | open | [`hung-demands-block-healthy-files`](hung-demands-block-healthy-files.md) | Once 64 reads that ranks wait for hang together, healthy files of that file system give EIO |
 | open | [`input-third-shuffled-pass-fails`](input-third-shuffled-pass-fails.md) | The third shuffled pass over large input can fail, though the launch says that three are allowed |
-| open | [`link-in-place-reached-indirectly`](link-in-place-reached-indirectly.md) | An absolute symlink in a directory that is cached in place leads to live storage, if the way under the prefix is itself a symlink |
+| fixed | [`link-in-place-reached-indirectly`](link-in-place-reached-indirectly.md) | An absolute symlink in a directory that is cached in place leads to live storage, if the way under the prefix is itself a symlink |
 | fixed | [`link-to-output-gives-erofs`](link-to-output-gives-erofs.md) | A hard link from the prefix into output behind a symlink in place gave `EROFS`, and not `EXDEV` |
 | open | [`lone-environment-no-warning`](lone-environment-no-warning.md) | In a snapshot of over eight environments, an install in one at an unlike path gets no warning |
 | fixed | [`marker-then-swap-mixes`](marker-then-swap-mixes.md) | A data set that gains a name and is then swapped in gives a mixture, behind an export of mergerfs |
@@ -895,7 +897,7 @@ An open bug with no file has had no attempt yet. The files of bugs that 4bc25d9 
 | fixed | [`warned-job-loses-cache-in-brief-cut`](warned-job-loses-cache-in-brief-cut.md) | After a SIGTERM that a job survived, a 12 s cut of its first node ended the cache on all others |
 | open | [`stress-idle-guard-wakes`](stress-idle-guard-wakes.md) | An idle cache process wakes about 25 times a second, and not 4 |
 | open | [`submitted-script-names-prefix`](submitted-script-names-prefix.md) | A script that a job submits cannot start, if it names the job's `sys.executable` |
-| open | [`bare-argument-skips-snapshot`](bare-argument-skips-snapshot.md) | Where a snapshot is served only by the prefix, an argument such as `data` reads live storage, and the job exits 0 |
+| refused | [`bare-argument-skips-snapshot`](bare-argument-skips-snapshot.md) | Where a snapshot is served only by the prefix, an argument such as `data` reads live storage, and the job exits 0 |
 | open | [`busy-fuse-storage-slows-preload`](busy-fuse-storage-slows-preload.md) | On busy FUSE storage, a preload of small files takes a third longer than it did |
 | fixed | [`clients-chdir-export-none-refused`](clients-chdir-export-none-refused.md) | With the project on PATH and --export=NONE, `srun --chdir $PWD bin/solver` is refused |
 | fixed | [`clients-exec-mark-breaks-task-farms`](clients-exec-mark-breaks-task-farms.md) | {treecache-exec} no longer works under xargs -I% or -I@, or through two shells as in `parallel ssh` |
