@@ -17,6 +17,7 @@ END
 `
 
 func TestTheCachesOwnStepsNeverEnterStorage(t *testing.T) {
+	ownCores(t, 8)
 	const launch = `treecache run --software /shared/storage/env --software /shared/storage/tools -- env -u TMPDIR srun --chdir=/ -N3 -x n4 solve`
 	for name, c := range map[string]struct{ quirk, script string }{
 		"slurm":       {"", `as-user salloc -Q -N4 sh -c '. ./login; ` + launch + `'`},

@@ -15,6 +15,7 @@ chmod +x backing/tool/bin/uname
 `
 
 func TestStepsWithTheirOwnMountNamespacesSeeTheCache(t *testing.T) {
+	ownCores(t, 8)
 	for _, tmp := range []string{"/dev/shm", "/tmp"} {
 		t.Run(tmp[1:], func(t *testing.T) {
 			c := inCentre(t, ownProgram+`batch --nodes=2 --ntasks-per-node=2 <<'END'
@@ -32,6 +33,7 @@ END`, "private-tmp")
 }
 
 func TestStepsWithTheirOwnMountNamespacesGetTheSoftwareThatIsNamed(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, ownProgram+`batch --nodes=2 --ntasks-per-node=2 <<'END'
 #!/bin/sh -e
 PATH=/shared/storage/tool/bin:$PATH

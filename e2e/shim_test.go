@@ -10,6 +10,7 @@ import (
 )
 
 func TestAShimNeedsNoVariableAndLeavesTheUsersPath(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, `mkdir -p job-launcher/bin; cp backing/env/show job-launcher/bin/solver
 cat >steps <<'END'
 #!/bin/sh -e
@@ -100,6 +101,7 @@ on n1 as-user treecache run -q --hosts hosts -- sh -c 'mpirun.openmpi -H n2 -n 1
 }
 
 func TestTheStepsThatARankLaunchesSeeATreeInPlace(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, `chmod 666 backing/env/data
 cat >driver <<'END'
 cat /shared/storage/env/data >/dev/null; echo changed >backing/env/data

@@ -10,6 +10,7 @@ import (
 var everyNode = []string{"n1 cached", "n2 cached", "n3 cached", "n4 cached"}
 
 func TestOneLineMakesABatchJobReadStorageOnce(t *testing.T) {
+	ownCores(t, 8)
 	onBothSlurms(t, func(t *testing.T, release string) {
 		c := inCentre(t, `batch --nodes=4 --ntasks-per-node=2 --mem=4096 <<'END'
 #!/bin/sh
@@ -41,6 +42,7 @@ func TestSrunOutsideAJobIsToldWhyItFails(t *testing.T) {
 }
 
 func TestStepsShareTheCacheBetweenStartAndStop(t *testing.T) {
+	ownCores(t, 8)
 	onBothSlurms(t, func(t *testing.T, release string) {
 		c := inCentre(t, `batch --nodes=4 <<'END'
 #!/bin/sh -e
@@ -58,6 +60,7 @@ END`, release)
 }
 
 func TestTwoJobsShareNodesAndEvenAskForOnePort(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, `for job in a b; do
 	as-user salloc -Q -N4 treecache run --port 12000 --in-place /shared/storage/env -- srun sh -c "
 		touch $job; until [ -e a -a -e b ]; do sleep 0.05; done; /shared/storage/env/show" &
@@ -80,6 +83,7 @@ wait $!`)
 }
 
 func TestRanksOfASlowNodeWaitForItsCache(t *testing.T) {
+	ownCores(t, 4)
 	c := inCentre(t, `as-user salloc -Q -N4 sh -c 'touch granted; until [ -e go ]; do sleep 0.05; done
 	treecache run --in-place /shared/storage/env -- srun sh -c "touch started; /shared/storage/env/show"' &
 await test -e granted

@@ -41,6 +41,7 @@ wait $!`)
 }
 
 func TestTheLauncherSendsTheProgramOnlyToSeeds(t *testing.T) {
+	ownCores(t, 8)
 	for name, launch := range map[string]string{"slurm": "salloc -Q -N4 treecache run", "ssh": "treecache run --hosts hosts"} {
 		t.Run(name, func(t *testing.T) {
 			c := inCentre(t, `echo 'n[1-4]' >hosts
