@@ -23,7 +23,7 @@ func TestAFailedStorageClientFailsTheJobOnlyIfItsHostGetsARank(t *testing.T) {
 			c := inCentre(t, pausing+`install -d -o scientist disk/data work
 on n1 bindfs disk work; on n2 bindfs disk work; on n3 bindfs -f disk work & client=$!
 await on n3 mountpoint -q work
-batch -N3 --wrap 'treecache run -q --in-place /shared/work/data -- sh -c "pause; srun -N1 -w `+node+` sleep 0.5"; echo $?' &
+batch -N3 --wrap 'treecache run -q --in-place /shared/work/data -- {treecache-exec} sh -c "pause; srun -N1 -w `+node+` sleep 0.5"; echo $?' &
 paused; kill -KILL $client; sleep 2; resume; wait $!`)
 			assert.Equal(t, want, c.stdout)
 			if want != "0\n" {

@@ -84,7 +84,7 @@ func TestASnapshotsSymlinkIsReadOnceWhenAnotherMachinePlans(t *testing.T) {
 	require.NoError(t, os.WriteFile(files+"/hosts", []byte("127.0.0.1\n"), 0o644))
 	t.Run("plan", func(t *testing.T) { // its mount ends with it
 		mountStandinOn(t, server, "launcher", shared)
-		treecache(t, "plan", "--hosts", files+"/hosts", "--snapshot", shared+"/sw.snap", "--out", files+"/job").ok(t)
+		treecache(t, "plan", "--hosts", files+"/hosts", "--snapshot", shared+"/sw.snap", "--in-place", p.dir, "--out", files+"/job").ok(t)
 	})
 
 	mountStandinOn(t, server, "root", shared)

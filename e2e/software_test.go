@@ -78,7 +78,7 @@ func readText(t *testing.T, dir, name string) string {
 func TestRealSoftwareGivesTheSameResultsAsOnPlainDisk(t *testing.T) {
 	ownCores(t, 16)
 	s := installSite(t)
-	sources := map[string][]string{"live": nil, "saved": s.save(t)}
+	sources := map[string][]string{"live": nil, "saved": alsoInPlace(s.save(t)...)}
 	ways := map[string]struct{ flags, before []string }{
 		"prefix":   {[]string{"--path", s.env, "--path", s.dir}, []string{"env", "BY_PREFIX=1"}},
 		"in place": {[]string{"--in-place", s.env, "--in-place", s.dir}, nil},
