@@ -171,7 +171,7 @@ func TestRanksBeyondTheLimitOnOpenFilesAreRefusedAloud(t *testing.T) {
 	plan, job, _ := planOnLoopback(t, 1)
 	treecache(t, append(plan, "--software", filesNamed(t, "a"))...).ok(t)
 	c := &cluster{state: t.TempDir()}
-	c.process = startProgram(t, "prlimit", "--nofile=168", treecachePath, "node", "--host", "127.0.0.1", "--job", job, "--dir", c.state, "--cache-size", "64MiB")
+	c.process = startProgram(t, "prlimit", "--nofile=152", treecachePath, "node", "--host", "127.0.0.1", "--job", job, "--dir", c.state, "--cache-size", "64MiB")
 	c.awaitOutput(t, "ready", 1)
 	const most = 24
 	for range 5 {
@@ -182,7 +182,7 @@ func TestRanksBeyondTheLimitOnOpenFilesAreRefusedAloud(t *testing.T) {
 		for _, rank := range step {
 			rank.awaitOutput(t, "ready", 1)
 		}
-		assert.Contains(t, c.startRank(t, "true").wait(t).stderr, "ulimit -Hn is 168")
+		assert.Contains(t, c.startRank(t, "true").wait(t).stderr, "ulimit -Hn is 152")
 		for _, rank := range step {
 			rank.wait(t).ok(t)
 		}

@@ -280,7 +280,7 @@ func (w *watcher) watch() error {
 			switch {
 			case e.Revents == 0:
 			case e.Fd == w.supervisor:
-				if n, _ := unix.Read(int(e.Fd), make([]byte, 1)); n > 0 {
+				if unread, _ := unix.IoctlGetInt(int(e.Fd), unix.TIOCINQ); unread > 0 { // see entrance.Watch
 					return nil
 				}
 				return errors.New("its supervisor died")

@@ -87,7 +87,7 @@ func (e *Entrance) add(rank mount.Rank) error {
 	if e.closed || !e.mooring.used {
 		return errors.New("it is not there")
 	}
-	most := (fileLimit() - SpareFiles - mostWatchers()) / FilesPerRank
+	most := (fileLimit() - SpareFiles - manyWatchers) / FilesPerRank
 	if left := e.ranks.Prune(most, e.tethers.release); left >= most {
 		return fmt.Errorf("it has %d ranks, and more would need more open files, but ulimit -Hn is %d", left, fileLimit())
 	}

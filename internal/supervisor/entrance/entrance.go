@@ -37,9 +37,11 @@ type Entrance struct {
 	mooring mooring
 	tethers tethers
 	ranks   mount.Roll
-	// watchers has a socket to each, with those that have yet to start.
+	// watchers has a socket to each of Siblings, with those that have yet to start.
 	watchers []*os.File
-	closed   bool
+	// toSteps is the pipe to all watchers of RestOfStep, once one has come. It closes only with this process.
+	toSteps []int
+	closed  bool
 }
 
 // Open returns the entrance of the node in dir.
@@ -170,6 +172,9 @@ func (e *Entrance) Leave() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.tethers.releaseAll()
+	if e.toSteps != nil {
+		_, _ = unix.Write(e.toSteps[1], []byte{0}) // it has a reader, and room
+	}
 	for _, socket := range e.watchers {
 		_, _ = socket.Write([]byte{0}) // it may just have ended
 	}

@@ -19,21 +19,18 @@ type Watched int
 const (
 	// Siblings have the same parent. They are turned away while the node has manyWatchers.
 	Siblings Watched = iota + 1
-	// RestOfStep are those of one step that have been turned away. They are too, once the node has mostWatchers.
+	// RestOfStep are those of one step that have been turned away. All steps' watchers share one pipe, so none is.
 	RestOfStep
 )
 
 // manyWatchers bounds what a node spends on ranks that each have a parent of their own.
 const manyWatchers = 16
 
-// mostWatchers is how many of its open files the supervisor sets aside for watchers, which take one each.
-func mostWatchers() int { return min(max(fileLimit()/32, 32), 256) }
-
-// admit reports whether there is room for a watcher of whom, and if so counts its socket.
-func (e *Entrance) admit(socket *os.File, whom Watched) bool {
+// admit reports whether there is room for a watcher of siblings, and if so counts its socket.
+func (e *Entrance) admit(socket *os.File) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if whom == Siblings && len(e.watchers) >= manyWatchers || len(e.watchers) >= mostWatchers() || e.closed {
+	if len(e.watchers) >= manyWatchers || e.closed {
 		return false
 	}
 	e.watchers = append(e.watchers, socket)
@@ -47,6 +44,20 @@ func (e *Entrance) dismiss(socket *os.File) {
 	e.watchers = slices.DeleteFunc(e.watchers, func(w *os.File) bool { return w == socket })
 }
 
+// stepsEnd returns the watchers' end of e.toSteps, or -1, which cannot be sent.
+func (e *Entrance) stepsEnd() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.toSteps == nil {
+		pipe := make([]int, 2)
+		if unix.Pipe2(pipe, unix.O_CLOEXEC) != nil {
+			return -1
+		}
+		e.toSteps = pipe
+	}
+	return e.toSteps[0]
+}
+
 // A Brief is what a watcher must know of its node.
 type Brief struct {
 	// These are process IDs, as the supervisor sees them.
@@ -56,8 +67,8 @@ type Brief struct {
 	Software mount.Software
 }
 
-// Watch returns a socket to the supervisor of the node in dir, and then the node's anchor and alarm. The socket
-// brings a byte if the watcher is no longer needed, and closes without one if the supervisor dies.
+// Watch returns a socket or pipe from the supervisor of the node in dir, and then the node's anchor and alarm. The first
+// holds a byte, which must be left there, if the watcher is no longer needed. It closes without one if the supervisor dies.
 func Watch(dir job.Dir, whom Watched) (files []*os.File, b Brief, err error) {
 	socket, err := call(dir)
 	if err != nil {
@@ -77,6 +88,10 @@ func Watch(dir job.Dir, whom Watched) (files []*os.File, b Brief, err error) {
 		mount.CloseAll(fds)
 		return nil, b, errors.Join(err, socket.Close())
 	}
+	if whom == RestOfStep {
+		_ = socket.Close() // the supervisor has closed its end
+		socket = os.NewFile(uintptr(fds[2]), "supervisor")
+	}
 	return []*os.File{socket, os.NewFile(uintptr(fds[0]), "anchor"), os.NewFile(uintptr(fds[1]), "alarm")}, b, nil
 }
 
@@ -86,12 +101,22 @@ func (e *Entrance) serveWatcher(socket *os.File, asker int, whom Watched) {
 	if err != nil {
 		return
 	}
-	if errors.Join(mount.SendDescriptors(int(socket.Fd()), int(anchor.Fd()), int(e.alarm.Fd())), anchor.Close()) != nil || !e.admit(socket, whom) {
+	fds := []int{int(anchor.Fd()), int(e.alarm.Fd())}
+	if whom == RestOfStep {
+		fds = append(fds, e.stepsEnd())
+	}
+	if errors.Join(mount.SendDescriptors(int(socket.Fd()), fds...), anchor.Close()) != nil {
 		return
 	}
-	defer e.dismiss(socket)
-	if gob.NewEncoder(socket).Encode(Brief{os.Getpid(), asker, e.dir, e.software}) == nil {
-		_, _ = io.Copy(io.Discard, socket) // until the watcher ends
+	brief := Brief{os.Getpid(), asker, e.dir, e.software}
+	switch {
+	case whom == RestOfStep:
+		_ = gob.NewEncoder(socket).Encode(brief) // or else the rank has ended
+	case e.admit(socket):
+		defer e.dismiss(socket)
+		if gob.NewEncoder(socket).Encode(brief) == nil {
+			_, _ = io.Copy(io.Discard, socket) // until the watcher ends
+		}
 	}
 }
 
