@@ -63,3 +63,17 @@ func TestAnErrorFailsTheJobThoughTheWayToTheLauncherIsLost(t *testing.T) {
 	assert.Contains(t, c.file(t, "errors"), "n3: the job has failed")
 	assert.Contains(t, c.file(t, "errors"), `a rank could not read "/shared/storage/env/data"`)
 }
+
+func TestARunThatComesBySSHStartsNoSecondCacheBesideAScripts(t *testing.T) {
+	c := inCentre(t, `batch -N2 <<'END'
+#!/bin/sh
+eval "$(treecache start -q)"
+ssh n2 bin/treecache run -q -- echo second view; echo $?
+treecache run -- ssh n2 {treecache-exec} cat {treecache}/shared/storage/env/data
+ssh n2 'bash -c "bin/treecache run -q --hosts <(hostname) -- echo its own"'
+treecache stop
+ssh n2 bin/treecache run -q -- echo afterwards
+END`)
+	assert.Equal(t, "1\ncached\nits own\nafterwards\n", c.stdout)
+	assert.Contains(t, c.stderr, "a script's cache is running on this machine")
+}

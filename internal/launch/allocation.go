@@ -52,7 +52,7 @@ func Find(ctx context.Context, hostFile string, shellCommand []string) (a Alloca
 	case pbsFile != "":
 		a.Hosts, err = hostlist.ReadFile(pbsFile)
 	default:
-		a.Hosts, err = []hostlist.Host{{Name: "localhost"}}, checkOneHost()
+		a.Hosts, err = []hostlist.Host{{Name: "localhost"}}, cmp.Or(checkOneHost(), checkNotInScript())
 	}
 	if local := slices.DeleteFunc(a.names(), func(h string) bool { return !isLocal(h) }); len(local) > 1 && !a.scheduled() {
 		err = fmt.Errorf("the hosts %s and %s are both this machine; for several nodes here, use `treecache local`", local[0], local[1])

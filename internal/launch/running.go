@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"kestrel.example/treecache/internal/door"
 	"kestrel.example/treecache/internal/job"
@@ -76,4 +77,31 @@ func (c Cache) Check() error {
 		return errors.New("this job's cache was killed" + consequence)
 	}
 	return nil
+}
+
+// checkNotInScript refuses a new cache to a command that has come by ssh to a host of a running script's. It may be
+// a step of that script, for which a second cache would show another view. Nothing proves that, so it cannot join either.
+func checkNotInScript() error {
+	if os.Getenv("SSH_CONNECTION") == "" || !slices.ContainsFunc(job.OtherProcesses(), servesScript) {
+		return nil
+	}
+	return errors.New("a script's cache is running on this machine, and ssh has not passed on the variables that lead to it; " +
+		"in that script, write `treecache run -- ssh HOST " + ExecMark + " PROGRAM`, or for a cache of its own add --hosts <(hostname)")
+}
+
+// servesScript reports whether a process is the user's agent for a command on named hosts, whose ranks need not be wrapped.
+func servesScript(pid int) bool {
+	// Another program's command line is behind a lock that its call on a mount may hold. A listener starts its agents as "exe".
+	if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)); string(name) != "treecache\n" && string(name) != "exe\n" {
+		return false
+	}
+	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // it may have ended
+	words := strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")
+	if len(words) != 5 || words[1] != AgentCommand {
+		return false
+	}
+	dir, encoded, host := words[2], words[3], words[4]
+	var settings AgentSettings
+	_ = json.Unmarshal([]byte(encoded), &settings) // or else it has no prefix of its own
+	return settings.OwnPrefix && !settings.AllWrapped && host != "localhost" && owned.Private(dir) == nil
 }
