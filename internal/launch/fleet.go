@@ -234,7 +234,7 @@ func (f *Fleet) start(ctx context.Context, spec *job.Spec, o Options) error {
 	}
 	f.serving.Store(true)
 	if !f.allWrapped && len(f.command) > 0 {
-		_ = f.announceUse
+		go f.announceUse()
 	}
 	if _, f.late = f.tracker.partition(ready); len(f.late) > 0 {
 		f.Partial = true

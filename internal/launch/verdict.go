@@ -114,7 +114,7 @@ func (v *verdict) usedHosts() []string {
 func (v *verdict) noteMute(host string, allWrapped bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if false {
+	if v.used[host] && (!allWrapped || !v.hadRanks[host]) {
 		v.mute = cmp.Or(v.mute, host)
 	}
 }

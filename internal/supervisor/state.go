@@ -63,9 +63,6 @@ func Join(ctx context.Context, state string, slot int) (dir job.Dir, node int, e
 	if dir.Prefix() == job.SitePrefix { // the job's holder sees to the rest
 		return dir, node, nil
 	}
-	if mount.IsBare(dir.Mount()) { // each step has its own mounts, so the rank's own steps need the wrapper too
-		_ = os.Link(state+job.HostShims+"/sbatch", state+job.HostShims+"/srun")
-	}
 	if err := joinMount(dir); err != nil {
 		return "", 0, fmt.Errorf("this rank was not started, as it cannot see the cache on %q: %w", dir.Mount(), err)
 	}
