@@ -45,8 +45,13 @@ const (
 	// KindGuess is a piece that a kernel has asked for, though no rank may need all of it.
 	// It is as urgent as a piece, but fails unless it costs no fetch that a rank could miss.
 	KindGuess
+	// KindLock says that no writer had a file locked when a rank first asked for a shared lock. Its answer is empty.
+	KindLock
 	kinds
 )
+
+// InOrders reports whether an order file can name items of this kind.
+func (k Kind) InOrders() bool { return int(k) < len(orderWords) }
 
 // A Key names an item.
 type Key struct {
@@ -81,7 +86,7 @@ func ChunkOf(path string, index uint32) Key { return Key{KindChunk, path, index}
 
 func (k Key) String() string {
 	switch k.Kind {
-	case KindEntry, KindStat:
+	case KindEntry, KindStat, KindLock:
 		return fmt.Sprintf("%q", k.Path)
 	case KindListing:
 		return fmt.Sprintf("the names in %q", k.Path)

@@ -250,7 +250,7 @@ func (r *Root) prepare(ctx context.Context, f *fetch) (err error) {
 		return err
 	case listing && f.urgency == item.Ahead && f.base.ByName:
 		return ErrUnwanted // nodes ask before they know that it is huge
-	case listing && f.base.IsDir(), !listing && f.base.Chunks() > 0 && offset < f.base.Size:
+	case listing && f.base.IsDir(), f.key.Kind == item.KindLock && f.base.IsFile(), !listing && f.base.Chunks() > 0 && offset < f.base.Size:
 		return nil
 	}
 	return fmt.Errorf("the snapshot has no such item as %v", f.key)
@@ -293,7 +293,7 @@ func (r *Root) read(ctx context.Context, f *fetch, buf []byte, permit func() err
 		ctx = storage.WithChecker(ctx, f.checker)
 	}
 	switch {
-	case isRange(f.key):
+	case isRange(f.key), f.key.Kind == item.KindLock:
 		return r.Storage.Range(storage.WithTurn(ctx, f.turn), f.key, f.base, buf)
 	case f.key.Kind == item.KindListing:
 		return r.readListing(ctx, f)

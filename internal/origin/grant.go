@@ -29,8 +29,8 @@ func (r *Root) readGranted(f *fetch, buf []byte) (item.Answer, error) {
 	}
 	g := &grant{root: r, fetch: f}
 	switch {
-	case f.key.Kind == item.KindStat:
-		return r.read(r.ctx, f, buf, nil) // attributes alone are no fetch
+	case f.key.Kind == item.KindStat, f.key.Kind == item.KindLock:
+		return r.read(r.ctx, f, buf, nil) // attributes and locks are no fetch
 	case f.row == nil:
 		if err := g.await(); err != nil {
 			return item.Answer{}, err

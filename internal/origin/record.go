@@ -37,7 +37,7 @@ func (r *record) add(key item.Key) {
 	if key.Kind == item.KindChunk {
 		r.chunks++
 	}
-	if r.items >= maxRecorded || key.Kind == item.KindPiece || key.Kind == item.KindStat || key.Kind == item.KindChunk && r.chunks > maxRecordedChunks {
+	if r.items >= maxRecorded || !key.Kind.InOrders() || key.Kind == item.KindChunk && r.chunks > maxRecordedChunks {
 		return
 	}
 	r.items++

@@ -33,9 +33,12 @@ func (r *Reader) Chunk(ctx context.Context, path string, file item.Entry, index 
 	return r.Range(ctx, item.ChunkOf(path, index), file, buf)
 }
 
-// Range is Chunk for the key of a chunk or a piece.
+// Range is Chunk for the key of a chunk or a piece, or of the lock on all of them.
 func (r *Reader) Range(ctx context.Context, key item.Key, file item.Entry, buf []byte) (item.Answer, error) {
 	c := &call{Reader: r, ctx: ctx}
+	if key.Kind == item.KindLock {
+		return answer(item.Answer{}, c.run(key, func() error { return c.unlocked(key.Path, file) }))
+	}
 	offset, length := key.Range()
 	if p := r.pinned.pins[key.Path]; p.entry.Inline && Same(p.entry, file) && offset == 0 {
 		return item.Answer{Body: buf[:copy(buf, p.content)]}, nil

@@ -4,13 +4,26 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"kestrel.example/treecache/internal/item"
 )
 
 // SetLk answers flock. An exclusive lock could bind only this mount, so it is refused, and shared ones then never conflict.
 // The kernel keeps fcntl's locks itself, and allows no exclusive one on a file that is open only for reading.
-func (*fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	if in.Lk.Typ == syscall.F_WRLCK {
+func (fs *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	switch {
+	case in.Lk.Typ == syscall.F_WRLCK:
 		return fuse.EROFS
+	case in.Lk.Typ == syscall.F_UNLCK, fs.Unlocked == nil:
+		return fuse.OK
+	}
+	w := fs.begin(&in.InHeader)
+	file, err := w.inode.find(w)
+	if err == nil && file.Entry().Size > 0 {
+		err = fs.Unlocked(w, w.inode.path())
+	}
+	if w.finish(err, item.Entry{}); err != nil {
+		return fs.fail(w.question, err)
 	}
 	return fuse.OK
 }

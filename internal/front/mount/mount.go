@@ -40,6 +40,8 @@ type Options struct {
 	LeavesStorage func(dir, to string) bool
 	// Withholds reports whether a path that the cache denies can be read on this machine without it. It may be nil.
 	Withholds func(file string) bool
+	// Unlocked returns an error if a writer may have left the file at a path half written. It may be nil.
+	Unlocked func(ctx context.Context, file string) error
 	// Environments are the directories of the job's environments, and Named all that the job has or was told to cache.
 	Environments, Named []string
 	// Patience is how long a request may take, however many items it needs.

@@ -1,0 +1,36 @@
+package storage
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/treecache/internal/item"
+)
+
+// unlocked returns nil if a reader can now get a shared lock on file, and file is still as at the instant. The snapshot
+// then has what that reader would read. A writer that holds the lock, as HDF5's does, may have written only half.
+func (c *call) unlocked(path string, file item.Entry) error {
+	h, err := c.open(path, file)
+	if err != nil {
+		return err
+	}
+	defer h.release()
+	fd, err := h.data()
+	if err != nil {
+		return c.failed("open", h, err)
+	}
+	if err := c.spend(); err != nil {
+		return err
+	}
+	// Any other failure says that this storage has no locks, for a writer either.
+	if errors.Is(unix.Flock(fd, unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK) {
+		return refuse(unix.ESTALE, "%q is locked by a process that may be writing it; close it there, and start the job again", path)
+	}
+	_ = unix.Flock(fd, unix.LOCK_UN) // or else it ends with the descriptor
+	st, err := c.settled(h)
+	if err == nil && st.Ctime != file.Ctime {
+		return changedFile(path, st, st.Nlink != file.Nlink && st.Mtime == file.Mtime)
+	}
+	return err
+}
