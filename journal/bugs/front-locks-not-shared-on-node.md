@@ -18,6 +18,6 @@ Case: `front-locks-not-shared-on-node`. Status: fixed.
 | SQLite: WAL without that, and `vfs=unix-dotfile`, which both create files | an error | the same error |
 | LMDB 0.9.24: read-only, with and without its lock | right | right |
 
-**Cost.** A shared `flock` and its release are two requests: 91 µs in place of 2.3, on a busy machine. `fcntl`'s locks, which SQLite and LMDB use, take no request. To send those to the mount too, as a trial did, would gain nothing.
+**Cost.** A shared `flock` and its release are two requests: 91 µs in place of 2.3, on a busy machine. Since then the first one also [asks storage](writers-lock-unseen.md). `fcntl`'s locks, which SQLite and LMDB use, take no request. To send those to the mount too, as a trial did, would gain nothing.
 
 **Tests.** `TestFilesBehaveAsOnPlainDisk` and `TestManyRanksOnASnapshotOfPythonGetNoExclusiveLock`.
