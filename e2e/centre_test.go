@@ -25,7 +25,7 @@ batch() { as-user sbatch --quiet --output=out --error=errors "$@"; await idle; c
 # leftovers lists whatever a launch has left on any machine.
 leftovers() {
 	for run in env "on n1" "on n2" "on n3" "on n4"; do
-		$run sh -c 'ls -d /tmp/treecache-* /tmp/treecache[0-9]*/*/ /tmp/job-*/treecache-* /tmp/job-*/treecache[0-9]*/*/ /dev/shm/treecache-* 2>/dev/null; grep fuse.treecache /proc/mounts' || true
+		$run sh -c 'ls -d /tmp/treecache-* /tmp/treecache[0-9]*/*/ /tmp/job-*/treecache-* /tmp/job-*/treecache[0-9]*/*/ /run/treecache/users/*/*/ /dev/shm/treecache-* 2>/dev/null; grep fuse.treecache /proc/mounts' || true
 	done
 	pgrep --list-full --exact treecache | grep -v ' site view$' || true # that one is the machine's
 }

@@ -197,6 +197,7 @@ as-user salloc --quiet --nodes=4 srun --ntasks=4 cat $data | uniq -c | xargs
 as-user srun --ntasks=1 sh -c 'df; ls -l /; grep -c " /treecache fuse" /proc/mounts >fuses' >/dev/null
 try "mounts after df" cat fuses
 await idle
+for node in n1 n2 n3 n4; do on $node rmdir /run/treecache/users/4242; done # which takes a bare mount point
 for node in n1 n2 n3 n4; do on $node find /run/treecache -mindepth 2; try storage on $node as-user cat $data; done | uniq`, "treecache", quirk)
 			assert.Equal(t, "COMPLETED\nCANCELLED\nCOMPLETED\nCOMPLETED\n4 idle\n2\n"+strings.Repeat("other: Permission denied\n", 4)+
 				"scientist\n1\n4 cached\nmounts after df: 1\nstorage: cached\n", c.stdout)

@@ -22,7 +22,7 @@ import (
 type localJob struct {
 	session
 	nodes, ranks int
-	state        string
+	state, disk  string // see supervisor.Config
 
 	mu     sync.Mutex // guards ready and failed while ranks run
 	failed []failedRank
@@ -80,7 +80,8 @@ func (l *localJob) run(ctx context.Context, command []string) error {
 	}
 	if l.state == "" {
 		var claim *scratch.Claim
-		l.state, claim, err = scratch.MakeState(l.tempDir())
+		l.disk = l.tempDir()
+		l.state, claim, err = scratch.MakeState(l.disk)
 		if err != nil {
 			return fmt.Errorf("make a directory for the caches (set --dir or TMPDIR): %w", err)
 		}
@@ -136,7 +137,7 @@ func (l *localJob) start(ctx context.Context, command []string) (*supervisor.Hos
 	if err != nil {
 		return nil, err
 	}
-	return supervisor.Start(supervisor.Config{Spec: spec, State: l.state, Slots: slots, CacheSize: int64(l.cacheSize), Notify: notify})
+	return supervisor.Start(supervisor.Config{Spec: spec, State: l.state, Disk: l.disk, Slots: slots, CacheSize: int64(l.cacheSize), Notify: notify})
 }
 
 // runRanks starts each node's ranks as soon as it is ready, and waits until all have

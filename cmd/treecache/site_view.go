@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/treecache/internal/attach/site"
+	"kestrel.example/treecache/internal/owned"
 )
 
 func init() {
@@ -13,7 +14,8 @@ func init() {
 		Short: "Show shared storage under /treecache, for all but jobs that have the node to themselves",
 		Long: `Mount the storage that ` + site.ConfigFile + ` lists under /treecache, and make
 later mounts there read-only too. The view stays when this ends;
-"umount --lazy /treecache" removes it.`,
+"umount --lazy /treecache" removes it. Also make a directory in
+` + owned.SiteBases + ` for each user who launches with another prefix.`,
 		Example: `  systemctl enable --now treecache-view`,
 		Args:    takes(0),
 		RunE: func(c *cobra.Command, _ []string) error {
@@ -23,6 +25,9 @@ later mounts there read-only too. The view stays when this ends;
 				return err
 			case once:
 				return site.MountView(config)
+			}
+			if err := site.ServeBases(); err != nil {
+				notify("users cannot ask for the directories of their prefixes: %v", err) // the view must be served anyway
 			}
 			return site.ServeView(c.Context(), config)
 		},

@@ -45,6 +45,8 @@ type AgentSettings struct {
 
 	// OwnPrefix says that the launch is not on a centre's prefix. Stable then has the agent try to reserve the user's stable one.
 	OwnPrefix, Stable bool
+	// AtSite says that the launcher's machine has a site installation.
+	AtSite bool `json:",omitempty"`
 	// Lasting says that the job's own cache is starting, whose processes look for nothing in the launch's directory.
 	Lasting bool
 	// AllWrapped says that the command wraps all its ranks.
@@ -132,7 +134,9 @@ func (a Agent) serve(launcher *contact) (err error) {
 	}()
 	ctx := launcher.stopped
 	o := reservation{Address: address, RelayPort: relayListener.Addr().(*net.TCPAddr).Port}
-	prefix.offer(a.AgentSettings, &o)
+	if err := prefix.offer(a.AgentSettings, &o); err != nil {
+		return err
+	}
 	if _, isName := netip.ParseAddr(address.Host); isName != nil { // or else the user has chosen the network
 		o.Faster, o.Partner = r.Faster(ctx, a.Seeds)
 	}
@@ -163,7 +167,7 @@ func (a Agent) serve(launcher *contact) (err error) {
 	if err := (Cache{Dir: a.Dir}).makeHostShims(desc); err != nil {
 		return err
 	}
-	c := supervisor.Config{Spec: desc.Spec, CacheSize: a.CacheSize, IgnoreTerm: true, Notify: a.Notify}
+	c := supervisor.Config{Spec: desc.Spec, Disk: a.Dir, CacheSize: a.CacheSize, IgnoreTerm: true, Notify: a.Notify}
 	c.Failed = func(why error) { launcher.report(harmed, why.Error()) }
 	c.Occupied = func(is bool) { launcher.report(map[bool]stage{true: occupied, false: vacant}[is], "") }
 	if !c.Spec.Lasting {
@@ -209,8 +213,7 @@ func (a Agent) supervise(c supervisor.Config, launcher *contact, linger func(con
 	err = h.Nodes[0].Ready(ctx)
 	started()
 	if err == nil {
-		// The cache's file is unlinked while it is open, so that its space is freed even after SIGKILL.
-		err = errors.Join(os.Remove(h.Nodes[0].Dir.Cache()), os.WriteFile(filepath.Join(a.Dir, readyFile), nil, 0o600))
+		err = os.WriteFile(filepath.Join(a.Dir, readyFile), nil, 0o600)
 	}
 	if err == nil {
 		launcher.say(ready, "")
@@ -243,6 +246,7 @@ func (a AgentSettings) Listen(host string) (address job.Address, listener *os.Fi
 
 // complete fills in what the user has not chosen, for a job on hosts.
 func (a *AgentSettings) complete(hosts []hostlist.Host) {
+	a.AtSite = job.AtSite()
 	a.Variables = map[string]string{}
 	for _, name := range []string{"TREECACHE_LOG", "SLURM_JOB_ID", "PBS_JOBID"} {
 		if value := os.Getenv(name); value != "" {

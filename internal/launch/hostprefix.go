@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/supervisor"
 )
@@ -51,12 +52,24 @@ type hostPrefix struct {
 }
 
 // offer notes in o what this host could give a launch with those settings.
-func (h *hostPrefix) offer(s AgentSettings, o *reservation) {
+// At a site it fails if that is not the site's base, since any other would be open to other users.
+func (h *hostPrefix) offer(s AgentSettings, o *reservation) error {
+	switch {
+	case !s.OwnPrefix:
+		return nil
+	case s.AtSite != job.AtSite():
+		return errors.New("only one of this host and the launching machine has a site installation; launch from one of the hosts, and list only hosts like it")
+	}
 	base := scratch.BaseIn(filepath.Dir(h.dir))
-	if o.Base = s.OwnPrefix && base.Make() == nil; o.Base && s.Stable {
+	err := base.Make()
+	if err != nil && s.AtSite {
+		return err
+	}
+	if err == nil && s.Stable {
 		h.claim = base.MakeStable()
 	}
-	o.Stable = h.claim != nil
+	o.Base, o.Stable = err == nil, h.claim != nil
+	return nil
 }
 
 // take returns the directory of the host's nodes, given the launcher's choice.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/launch/scratch"
 	"kestrel.example/treecache/internal/owned"
 	"kestrel.example/treecache/internal/supervisor"
@@ -31,6 +32,9 @@ func (f *Fleet) takeOwnPrefix(o Options, temporary string, present []string) (p 
 	}
 
 	p.Base = scratch.BaseIn(o.Parent)
+	if err := p.Base.Make(); err != nil && job.AtSite() { // a site has no spare base
+		return p, err
+	}
 	host := lacks(func(o reservation) bool { return o.Base })
 	if host == "" && p.Base.Make() != nil {
 		host = here

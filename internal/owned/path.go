@@ -93,8 +93,11 @@ func checkGuarded(n, in name) error {
 	return nil
 }
 
-// rootsDirs are root's on every machine.
-var rootsDirs = []string{"/", "/tmp", "/var", "/var/tmp", "/dev", "/dev/shm"}
+// SiteBases is where a site installation makes a directory for each user.
+const SiteBases = "/run/treecache/users"
+
+// rootsDirs are root's on every machine that has them.
+var rootsDirs = []string{"/", "/tmp", "/var", "/var/tmp", "/dev", "/dev/shm", "/run", "/run/treecache", SiteBases}
 
 func checkOwnerShows(n name) error {
 	uid := owner(n)

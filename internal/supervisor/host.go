@@ -9,6 +9,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,9 @@ type Config struct {
 	Spec *job.Spec
 	// State is the directory under which the i-th slot's node lives, in State/i.
 	State string
+	// Disk, if set, is the directory for the caches' files, in place of State. They
+	// have no names there, so that their space is freed even after SIGKILL.
+	Disk  string
 	Slots []Slot
 	// CacheSize is each node's, or 0 for a default that suits the machine.
 	CacheSize int64
@@ -72,8 +76,8 @@ type Host struct {
 	environ     []string    // the children's environment
 	timerSlack  time.Duration
 	ignoreTerm  bool
-	restartable bool // see Config.JobFile
-	state       string
+	restartable bool   // see Config.JobFile
+	state, disk string // see Config
 	notify      func(format string, args ...any)
 	// throttle is a semaphore that bounds how many children start, or nodes are released, at one time.
 	throttle chan struct{}
@@ -107,6 +111,7 @@ func Start(c Config) (*Host, error) {
 		ignoreTerm:  c.IgnoreTerm,
 		restartable: c.JobFile != "",
 		state:       state,
+		disk:        c.Disk,
 		notify:      c.Notify,
 		throttle:    make(chan struct{}, runtime.GOMAXPROCS(0)),
 		stop:        stop,
@@ -133,8 +138,10 @@ func Start(c Config) (*Host, error) {
 // claim takes a directory for each slot, and gives its node a cache size and a ledger.
 func (h *Host) claim(state string, c Config) (err error) {
 	for _, p := range c.Spec.InPlace {
-		if resolved, _ := filepath.EvalSymlinks(state); job.Within(resolved, p) {
-			return fmt.Errorf("serving %q in place would hide the cache's own directory %q; keep the cache outside it, with --dir or --tmp-dir", p, state)
+		for _, dir := range []string{state, c.Disk} {
+			if resolved, _ := filepath.EvalSymlinks(dir); job.Within(resolved, p) {
+				return fmt.Errorf("serving %q in place would hide the cache's own directory %q; keep the cache outside it, with --dir or --tmp-dir", p, dir)
+			}
 		}
 	}
 	incarnation := rand.Uint64() | 1
@@ -152,7 +159,7 @@ func (h *Host) claim(state string, c Config) (err error) {
 			host:  h, home: home, listener: slot.Listener, settled: make(chan struct{}), detached: make(chan struct{}), overdue: make(chan struct{}),
 		})
 	}
-	if h.CacheSize, h.cacheMemory, err = chooseCacheSize(state, len(c.Slots), c.CacheSize, int64(c.Spec.CacheMemory)); err != nil {
+	if h.CacheSize, h.cacheMemory, err = chooseCacheSize(cmp.Or(c.Disk, state), len(c.Slots), c.CacheSize, int64(c.Spec.CacheMemory)); err != nil {
 		return err
 	}
 	const heap = 512 << 20

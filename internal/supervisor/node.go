@@ -2,9 +2,11 @@ package supervisor
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,7 +104,7 @@ func (n *Node) run(ctx context.Context) {
 	defer close(n.detached)
 	err := n.host.throttled(func() (err error) {
 		Obstruct(n.Dir.Mount())
-		n.Disk = store.NewFile(n.Dir)
+		n.Disk = n.newCacheFile()
 		if n.control, err = listenForControl(n.Dir); err != nil {
 			return err
 		}
@@ -193,6 +195,16 @@ func RunNamespace(in Inheritance) error {
 		in.explain(why) // first, since the job may end with its ranks
 		killRanks(mount.SoftwareOf(in.Local.Spec), true, func() {}, in.Local.Dir)
 	})
+}
+
+// newCacheFile returns nil if the disk gives none. See Config.Disk.
+func (n *Node) newCacheFile() *os.File {
+	if n.host.disk == "" {
+		return store.NewFile(n.Dir.Cache())
+	}
+	name := filepath.Join(n.host.disk, ".treecache-"+rand.Text())
+	defer os.Remove(name)
+	return store.NewFile(name)
 }
 
 func (n *Node) spawnNamespace(ctx context.Context) (*child, error) {

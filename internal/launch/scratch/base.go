@@ -18,10 +18,19 @@ import (
 // A path under a prefix outlives its launch, in scripts, checkpoints, later jobs and processes that are left behind. So nobody
 // else may ever make it. A base is never removed, which keeps them out wherever it has been made. Nor can they list it, and each
 // prefix has a random name there. So where it is missing, as after a reboot or on another machine, they do not know what to make.
+// That does not stop a user who has seen a prefix in use. Only a SiteBase does.
 type Base string
 
-// BaseIn returns the user's usual base in parent. Its name escapes an epilog that removes treecache-*.
+// BaseIn returns the user's usual base, which is in parent unless this machine has a site installation.
 func BaseIn(parent string) Base {
+	if job.AtSite() {
+		return ownSiteBase()
+	}
+	return publicBase(parent)
+}
+
+// publicBase has a name that escapes an epilog that removes treecache-*.
+func publicBase(parent string) Base {
 	return Base(filepath.Join(parent, fmt.Sprint("treecache", os.Getuid())))
 }
 
@@ -33,6 +42,9 @@ func (b Base) is(dir string) bool { return strings.HasPrefix(dir+"-", string(b)+
 
 // Make makes b, unless it is there and the user's own, and closes it to others.
 func (b Base) Make() error {
+	if b == ownSiteBase() {
+		return b.askSite()
+	}
 	if err := owned.MakePrivate(string(b)); err != nil {
 		return err
 	}
@@ -127,7 +139,7 @@ func (b Base) ShareStable() *Claim {
 // MakeState makes and takes a new directory in a base in parent, for nodes that run on this machine alone.
 func MakeState(parent string) (string, *Claim, error) {
 	b := BaseIn(parent)
-	if b.Make() != nil {
+	if !job.AtSite() && b.Make() != nil {
 		b = b.Spare()
 	}
 	if err := b.Make(); err != nil {

@@ -147,12 +147,22 @@ func Sweep(parent string) {
 		dir := filepath.Join(parent, e.Name())
 		if strings.HasPrefix(e.Name(), stem()) {
 			removeIf(dir, abandoned)
-		} else if e.IsDir() && BaseIn(parent).is(dir) && owned.Private(dir) == nil {
-			states, _ := os.ReadDir(dir)
-			for _, state := range states {
-				removeIf(filepath.Join(dir, state.Name()), abandoned)
-			}
+		} else if e.IsDir() && publicBase(parent).is(dir) {
+			sweepBase(dir)
 		}
+	}
+	if job.AtSite() {
+		sweepBase(string(ownSiteBase()))
+	}
+}
+
+func sweepBase(dir string) {
+	if owned.Private(dir) != nil {
+		return
+	}
+	states, _ := os.ReadDir(dir)
+	for _, state := range states {
+		removeIf(filepath.Join(dir, state.Name()), abandoned)
 	}
 }
 

@@ -27,7 +27,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/job"
 )
 
 // MinSize is the smallest cache, and the smallest arena.
@@ -84,9 +83,9 @@ type arena struct {
 }
 
 // NewFile returns an empty cache file, or nil if the disk does not give one.
-func NewFile(dir job.Dir) *os.File {
-	_ = os.Remove(dir.Cache()) // a stalled process of an earlier job may still write to its own
-	f, err := os.OpenFile(dir.Cache(), os.O_RDWR|os.O_CREATE|os.O_EXCL|unix.O_NOATIME, 0o600)
+func NewFile(name string) *os.File {
+	_ = os.Remove(name) // a stalled process of an earlier job may still write to its own
+	f, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL|unix.O_NOATIME, 0o600)
 	if err != nil {
 		slog.Warn("this node caches only in RAM; free some space or choose another --dir", "err", err)
 	}

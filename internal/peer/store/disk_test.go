@@ -16,7 +16,6 @@ import (
 
 	"kestrel.example/treecache/internal/image/pack"
 	"kestrel.example/treecache/internal/item"
-	"kestrel.example/treecache/internal/job"
 	"kestrel.example/treecache/internal/status"
 )
 
@@ -478,7 +477,7 @@ func TestThePageCacheTakesABurstThatASlowDiskCannot(t *testing.T) {
 
 func TestARealFileTakesChunksAndGivesThemBack(t *testing.T) {
 	f := newFixture(t, diskCacheSize, testSize, nil)
-	file := NewFile(job.Dir(t.TempDir()))
+	file := NewFile(t.TempDir() + "/cache")
 	defer file.Close()
 	f.disk.init(file)
 	for n := range 50 {
